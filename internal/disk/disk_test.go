@@ -37,3 +37,31 @@ func TestClaimRefusesAnotherOwnerOrFormat(t *testing.T) {
 		t.Fatalf("a newer format: %v", err)
 	}
 }
+
+func TestMigrationSurvivesAPowerCutAtEveryWrite(t *testing.T) {
+	move := Migration{From: Format1, Run: func(d Disk) error {
+		for _, key := range []string{"a", "b"} {
+			if value := d.Get([]byte(key)); value != nil {
+				d.Write(Change{Key: []byte("new " + key), Value: value}, Change{Key: []byte(key), End: End([]byte(key))})
+			}
+		}
+		return nil
+	}}
+	old := NewMemory()
+	old.Write(Change{Key: ownerKey, Value: []byte(Format1 + " storage 1")},
+		Change{Key: []byte("a"), Value: []byte("1")}, Change{Key: []byte("b"), Value: []byte("2")})
+	migrated := old.Copy(0)
+	if err := Claim(migrated, "storage 1", move); err != nil {
+		t.Fatal(err)
+	}
+	for lost := range migrated.Unflushed() + 1 {
+		m, got := migrated.Copy(lost), ""
+		if err := Claim(m, "storage 1", move); err != nil {
+			t.Fatal(err)
+		}
+		m.Scan(nil, []byte("z"), func(key, value []byte) bool { got += string(key) + "=" + string(value) + ";"; return true })
+		if want := "!owner=" + Format + " storage 1;new a=1;new b=2;"; got != want {
+			t.Errorf("after losing %d writes: %s, want %s", lost, got, want)
+		}
+	}
+}

@@ -2,28 +2,58 @@ package disk
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 )
 
-// Format is the version of all that nodes store. A release that changes it
-// must migrate the earlier ones in Claim.
-const Format = "levee-format-1"
+// Format is the version of all that nodes store. Format1 is the one before.
+const (
+	Format  = "levee-format-2"
+	Format1 = "levee-format-1"
+)
+
+// formats lists every format that this release opens, oldest first.
+var formats = []string{Format1, Format}
 
 var ownerKey = []byte("!owner")
 
+// A Migration brings one part of a store from format From to the next. Its
+// writes may survive a power cut only in part, and it is then run again, so it
+// must be able to start from any prefix of them.
+type Migration struct {
+	From string
+	Run  func(Disk) error
+}
+
 // Claim marks an empty disk with the format and its owner, and refuses a disk
-// of another format or owner.
-func Claim(d Disk, owner string) error {
-	mark := d.Get(ownerKey)
-	if mark == nil {
-		d.Write(Change{Key: ownerKey, Value: []byte(Format + " " + owner)})
+// of another owner or an unknown format. It brings a disk of an earlier format
+// up to date, one format at a time. The new mark is written after the
+// migrations' writes, so it survives a power cut only if they all do.
+func Claim(d Disk, owner string, migrations ...Migration) error {
+	mark := func(format string) { d.Write(Change{Key: ownerKey, Value: []byte(format + " " + owner)}) }
+	found := d.Get(ownerKey)
+	if found == nil {
+		mark(Format)
 		return nil
 	}
-	switch format, was, _ := strings.Cut(string(mark), " "); {
-	case format != Format:
+	format, was, _ := strings.Cut(string(found), " ")
+	at := slices.Index(formats, format)
+	switch {
+	case at < 0:
 		return fmt.Errorf("the data is in %q, and this release reads %q: use a newer release", format, Format)
 	case was != owner:
 		return fmt.Errorf("the data belongs to %s, not to %s", was, owner)
+	}
+	for ; formats[at] != Format; at++ {
+		for _, m := range migrations {
+			if m.From != formats[at] {
+				continue
+			}
+			if err := m.Run(d); err != nil {
+				return fmt.Errorf("migrating the data from %s: %w", m.From, err)
+			}
+		}
+		mark(formats[at+1])
 	}
 	return nil
 }
