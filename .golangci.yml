@@ -13,7 +13,7 @@ linters:
         # The simulator's truth never reaches the system under test.
         nodes-know-no-truth:
           files:
-            - "**/internal/{admit,air,alarm,archive,codec,console,control,detect,disk,disk/pebbledisk,export,keys,ledger,mesh,network,peer,proof,query,replica,report,sensor,server,storage}/*.go"
+            - "**/internal/{admit,air,alarm,archive,availability,codec,console,control,detect,disk,disk/pebbledisk,export,keys,ledger,mesh,network,peer,proof,query,replica,report,sensor,server,storage}/*.go"
             - "!$test"
           deny:
             - {pkg: example.com/levee/internal/agenda, desc: nodes must not know of the simulator}
@@ -39,6 +39,7 @@ linters:
           files: ["**/internal/check/*.go", "!$test"]
           deny:
             - {pkg: example.com/levee/internal/alarm, desc: the checker judges on its own}
+            - {pkg: example.com/levee/internal/availability, desc: the checker judges on its own}
             - {pkg: example.com/levee/internal/control, desc: the checker judges on its own}
             - {pkg: example.com/levee/internal/detect, desc: the checker judges on its own}
             - {pkg: example.com/levee/internal/ledger, desc: the checker judges on its own}

@@ -37,10 +37,20 @@ type Action struct {
 	Comment string `json:"comment"`
 }
 
+// The states of a storage node.
+const (
+	StateUp         = "up"
+	StateDown       = "down"
+	StateCatchingUp = "catching-up"
+	StateImpaired   = "impaired"
+	// StateUnknown means that no control process could tell.
+	StateUnknown = "unknown"
+)
+
 // Node is a storage node and its subregion as one control process sees them.
 type Node struct {
 	Subregion int `json:"subregion"`
-	// State is "up", "down", "catching-up" or "impaired". Reason explains all but the first.
+	// State is one of the states above. Reason explains all but StateUp.
 	State       string `json:"state"`
 	Reason      string `json:"reason,omitempty"`
 	Incarnation string `json:"incarnation"`

@@ -7,6 +7,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/alarm"
+	"example.com/levee/internal/availability"
 	"example.com/levee/internal/network"
 )
 
@@ -97,8 +98,9 @@ func (n *Node) steady(sub *subregion, d time.Duration) bool {
 }
 
 func (n *Node) watchNode(sub *subregion) {
-	state, reason := n.condition(sub)
-	if well := state == stateUp; well != sub.well || sub.since == 0 {
+	facts := n.facts(sub)
+	state := facts.Storage.State()
+	if well := state == availability.Up; well != sub.well || sub.since == 0 {
 		sub.well, sub.since = well, n.now
 	}
 	out := !sub.well && n.now.Sub(sub.since) >= downAfter && n.settled()
@@ -110,9 +112,9 @@ func (n *Node) watchNode(sub *subregion) {
 	case n.steady(sub, upAfter):
 		sub.raisedDown = false
 		n.end(sub, api.NodeDown, "", n.now.Add(-upAfter))
-	case out && state != stateCatchingUp && !sub.raisedDown:
+	case out && state != availability.CatchingUp && !sub.raisedDown:
 		if sub.raisedDown = true; sub.standing(api.NodeDown, "") == nil {
-			n.raise(sub, api.NodeDown, fmt.Sprintf("Subregion %d is unavailable: %s.", sub.index, reason))
+			n.raise(sub, api.NodeDown, fmt.Sprintf("Subregion %d is unavailable: %s.", sub.index, facts.Explain(facts.Storage, sub.index)))
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/alarm"
 	"example.com/levee/internal/archive"
+	"example.com/levee/internal/availability"
 	"example.com/levee/internal/codec"
 	"example.com/levee/internal/network"
 )
@@ -98,8 +99,11 @@ func (n *Node) Nodes(now network.Time) (all []api.Node) {
 		primary := sub.holders[0].node
 		node := api.Node{Subregion: sub.index, Incarnation: incarnationName(primary.incarnation),
 			Audited: sub.audited.Stamp(), Challenges: primary.challenged, Inquiries: primary.asked}
-		if node.State, node.Reason = n.condition(sub); node.State == stateUp && sub.audited < n.Watermark(now) {
-			node.State, node.Reason = stateCatchingUp, auditBehind(sub)
+		facts := n.facts(sub)
+		reason := availability.Of(n.Plan, facts, availability.Window{From: now, To: now, Watermark: n.Watermark(now)})
+		node.State = string(reason.State())
+		if reason.State() != availability.Up {
+			node.Reason = facts.Explain(reason, sub.index)
 		}
 		for _, h := range sub.holders {
 			if !h.node.down && h.node.replied != 0 && !h.short {

@@ -1,15 +1,14 @@
 package control
 
 import (
-	"fmt"
 	"slices"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/archive"
+	"example.com/levee/internal/availability"
 	"example.com/levee/internal/codec"
 	"example.com/levee/internal/ledger"
 	"example.com/levee/internal/network"
-	"example.com/levee/internal/peer"
 )
 
 // Query is a range query over subregions that the process owns, in ascending
@@ -101,7 +100,7 @@ func (n *Node) settle(sub *subregion) {
 	if sub.waiting[0].ticket.round > fresh {
 		return
 	}
-	_, trouble := n.condition(sub)
+	standing := ledger.Standing{Facts: n.facts(sub), Doubts: sub.doubts()}
 	released := 0
 	for _, w := range sub.waiting {
 		if w.ticket.round > fresh {
@@ -109,70 +108,13 @@ func (n *Node) settle(sub *subregion) {
 		}
 		released++
 		part := &w.ticket.parts[w.part]
-		part.Standing = ledger.Standing{Unavailable: trouble, Doubts: sub.doubts()}
-		if trouble == "" {
-			part.Unavailable = n.unfitFor(sub, &w.ticket.query)
-		}
-		if part.Unavailable == "" {
+		part.Standing = standing
+		if q := &w.ticket.query; availability.Of(n.Plan, part.Facts, availability.Window{From: q.From, To: q.To, Watermark: q.Watermark}) == availability.Available {
 			n.askHistory(sub, w.ticket, part)
 		}
 		w.ticket.done()
 	}
 	sub.waiting = slices.Delete(sub.waiting, 0, released)
-}
-
-// The states of a storage node, as api.Node gives them.
-const (
-	stateUp         = "up"
-	stateDown       = "down"
-	stateCatchingUp = "catching-up"
-	stateImpaired   = "impaired"
-)
-
-// condition says whether a subregion can be answered for, and if not, why.
-func (n *Node) condition(sub *subregion) (state, reason string) {
-	primary := sub.holders[0]
-	node := primary.node
-	because := func(state, what string) (string, string) { return state, fmt.Sprintf("%v %s", node.addr, what) }
-	switch {
-	case node.down || node.replied == 0:
-		return because(stateDown, "is down or cut off")
-	case primary.lagging || slices.ContainsFunc(sub.holders, func(h *holder) bool {
-		return h.lagging && n.delivering(h)
-	}):
-		return because(stateCatchingUp, "has more in its log than the audit has read")
-	case sub.data.Full() && slices.ContainsFunc(sub.holders, func(h *holder) bool { return h.lagging }):
-		// That backup may be honest, and hold stored readings that the audit cannot take.
-		return because(stateImpaired, "has signed more chains or rival batches than the audit has room for")
-	case slices.ContainsFunc(primary.owed(), func(h archive.Head) bool {
-		return h.Incarnation != node.incarnation && primary.data.Claimed().Of(h.Incarnation).Seq < h.Seq
-	}):
-		return because(stateCatchingUp, "is catching up after a restart")
-	case node.trouble == peer.RadioQuiet:
-		return because(stateImpaired, "hears nothing on its radio")
-	case node.trouble == peer.NoBackup:
-		return because(stateImpaired, "can reach no backup, so it acknowledges nothing")
-	case node.trouble != peer.Well:
-		return because(stateImpaired, "cannot write to its disk")
-	}
-	return stateUp, ""
-}
-
-// unfitFor says why a subregion in good condition still cannot answer this query.
-func (n *Node) unfitFor(sub *subregion, q *Query) string {
-	// A horizon is past the retention if it was signed by another clock.
-	horizon, _ := sub.data.Horizon()
-	if expired := max(horizon.Time, n.now.Add(-n.Plan.Retention)); max(q.From, n.Plan.Start) < expired {
-		return ledger.Expired(expired)
-	}
-	if sub.audited < q.Watermark {
-		return auditBehind(sub)
-	}
-	return ""
-}
-
-func auditBehind(sub *subregion) string {
-	return fmt.Sprintf("the audit of storage %d is behind", sub.index)
 }
 
 // askHistory has the primary sign for the rows that are older than the
@@ -184,7 +126,7 @@ func (n *Node) askHistory(sub *subregion, t *Ticket, part *ticketPart) {
 	piece := historyPiece * n.Plan.Period
 	for from, end := max(q.From, n.Plan.Start-1), min(q.To, n.now.Add(-ledger.Recent)); from < end; from = from.Add(piece) {
 		if primary.awaited >= maxAwaited {
-			part.Unavailable = fmt.Sprintf("%v is too busy to answer for this window", primary.addr)
+			part.Facts.History = availability.TooBusy
 			return
 		}
 		t.awaiting++
@@ -219,7 +161,7 @@ func (t *Ticket) AppendPart(i int, a *api.Answer) {
 		// The comparison takes no lock, so that long windows cannot hold up the audit.
 		s := n.openStatement(sub.holders[0].node, h.inquiry, h.statement)
 		if s == nil {
-			part.Unavailable = fmt.Sprintf("storage %d did not sign for this window in time", sub.index)
+			part.Facts.History = availability.Unsigned
 		} else if rows, _ := sub.data.Rows(h.inquiry); !slices.Equal(rows, s.Rows) {
 			n.mu.Lock()
 			n.judge(sub, s, h.statement)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/levee/internal/availability"
 	"example.com/levee/internal/network"
 )
 
@@ -107,7 +108,7 @@ func (n *Node) tendSubregion(sub *subregion) {
 	}
 	n.watchIsolation(sub)
 	// An impaired node is audited too, so that it is fit the moment it recovers.
-	if state, _ := n.condition(sub); state == stateUp || state == stateImpaired {
+	if state := n.condition(sub).State(); state == availability.Up || state == availability.Impaired {
 		n.audit(sub)
 		n.challenge(sub)
 	}
@@ -124,8 +125,7 @@ func (n *Node) settled() bool {
 func (n *Node) checkReady() {
 	behind := 0
 	for _, sub := range n.subregions {
-		state, _ := n.condition(sub)
-		if n.owned.Contains(sub.index) && state == stateUp && sub.audited == 0 || slices.ContainsFunc(sub.holders, n.unread) {
+		if n.owned.Contains(sub.index) && n.condition(sub) == availability.Available && sub.audited == 0 || slices.ContainsFunc(sub.holders, n.unread) {
 			behind++
 		}
 	}

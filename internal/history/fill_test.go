@@ -6,6 +6,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/archive"
+	"example.com/levee/internal/availability"
 	"example.com/levee/internal/cluster"
 	"example.com/levee/internal/disk"
 	"example.com/levee/internal/ledger"
@@ -44,7 +45,7 @@ func TestEveryCopyOfAHistoryAccountsForEverySlot(t *testing.T) {
 			}
 			a, end := &api.Answer{Label: api.Complete}, plan.PeriodStart(4)-1
 			for s := range all.All {
-				l.AppendPart(a, ledger.Query{Values: network.AllValues, To: end, Watermark: end}, s, ledger.Standing{})
+				l.AppendPart(a, ledger.Query{Values: network.AllValues, To: end, Watermark: end}, s, ledger.Standing{Facts: availability.Sound()})
 			}
 			if err := d.Close(); err != nil || a.Label != api.Complete || len(a.Readings) != 4*300 || witnessed < 7*reports {
 				t.Errorf("%s, storage %d: %s, %d rows, %d witness records in %d reports, %v", encoding, n, a.Label, len(a.Readings), witnessed, reports, err)

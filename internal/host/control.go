@@ -93,7 +93,7 @@ func (h *controlHost) awaitReady(ctx context.Context) {
 	const downPatience, patience = 2 * time.Second, 15 * time.Second
 	for began := time.Now(); ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
 		awaited := func(n api.Node) bool {
-			return n.State != "up" && time.Since(began) < patience && (n.State != "down" || time.Since(began) < downPatience)
+			return n.State != api.StateUp && time.Since(began) < patience && (n.State != api.StateDown || time.Since(began) < downPatience)
 		}
 		if h.node.Ready() && !slices.ContainsFunc(h.node.Nodes(h.clock.now()), awaited) {
 			return

@@ -6,6 +6,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/alarm"
+	"example.com/levee/internal/availability"
 	"example.com/levee/internal/network"
 )
 
@@ -16,11 +17,6 @@ const (
 	reasonUnanswered = "challenge unanswered: primary and backup have not both signed that it never reached them"
 	reasonSuspicion  = "lost on a path under suspicion"
 )
-
-// Expired is why a window that begins before the horizon is unavailable.
-func Expired(horizon network.Time) string {
-	return fmt.Sprintf("the window reaches into expired data: readings up to %v are no longer kept", horizon)
-}
 
 // doubt returns an alarm's doubt about some reading from first to last, or nil.
 func (t *tally) doubt(first, last network.Time) *alarm.Doubt {
@@ -47,11 +43,10 @@ func (t *tally) cause(n *note, taken network.Time) (api.Cause, string) {
 // label is the only place where a part can be called complete.
 func (t *tally) label() (api.Label, string) {
 	doubt := t.doubt(t.From+1, t.To)
+	reason := availability.Of(t.plan, t.Facts, availability.Window{From: t.From, To: t.To, Watermark: t.Watermark})
 	switch {
-	case t.Unavailable != "":
-		return api.Unavailable, t.Unavailable
-	case max(t.From, t.plan.Start-1) >= t.Watermark:
-		return api.Unavailable, "the window has no slot at or before the watermark, so nothing in it is accounted for yet"
+	case reason != availability.Available:
+		return api.Unavailable, t.Facts.Explain(reason, t.part.Subregion)
 	case t.withheld > 0:
 		return api.Suspect, fmt.Sprintf("storage %d withheld %s that it had signed for", t.part.Subregion, count(t.withheld, "reading"))
 	case t.twoFaced != nil:

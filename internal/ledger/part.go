@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/alarm"
 	"example.com/levee/internal/network"
 )
 
@@ -16,14 +15,6 @@ type Query struct {
 	From, To, Watermark network.Time
 	// AllGaps also lists missing readings whose band proves them out of range.
 	AllGaps bool
-}
-
-// Standing is what the ledger cannot know of a subregion by itself.
-type Standing struct {
-	// Unavailable is why its storage cannot be relied on just now, or empty.
-	Unavailable string
-	// Doubts are the spans that misbehaviour alarms cover.
-	Doubts []alarm.Doubt
 }
 
 // chunkPeriods are read under one hold of the lock. Within them each slot is
@@ -72,9 +63,7 @@ func (l *Ledger) lastPeriod(q *Query) network.Period {
 func (t *tally) readChunk(periods run) {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
-	if periods.First < t.floor && t.Unavailable == "" {
-		t.Unavailable = Expired(t.plan.PeriodStart(t.floor))
-	}
+	t.Facts.Expired = max(t.Facts.Expired, t.plan.PeriodStart(t.floor))
 	for period := max(periods.First, t.floor); period <= periods.Last; period++ {
 		if start := t.plan.PeriodStart(period); !t.readSkim(period, start) {
 			t.readPage(t.read(t.part.Subregion, period), start)

@@ -9,6 +9,7 @@ import (
 	"pgregory.net/rapid"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/availability"
 	"example.com/levee/internal/disk"
 	"example.com/levee/internal/keys"
 	"example.com/levee/internal/network"
@@ -65,7 +66,7 @@ func TestEveryReadingIsARowOrAGapWhereItWasTaken(t *testing.T) {
 			}
 			a := new(api.Answer)
 			for s := range 3 {
-				l.AppendPart(a, Query{Kind: network.Pressure, Values: network.AllValues, To: plan.PeriodStart(periods) - 1, Watermark: now}, s, Standing{})
+				l.AppendPart(a, Query{Kind: network.Pressure, Values: network.AllValues, To: plan.PeriodStart(periods) - 1, Watermark: now}, s, Standing{Facts: availability.Sound()})
 			}
 			return a
 		}

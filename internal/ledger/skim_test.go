@@ -8,6 +8,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/archive"
+	"example.com/levee/internal/availability"
 	"example.com/levee/internal/disk"
 	"example.com/levee/internal/keys"
 	"example.com/levee/internal/network"
@@ -74,10 +75,10 @@ func TestSkimsChangeNoAnswer(t *testing.T) {
 			skimmed++
 		}
 		var with, without api.Answer
-		l.AppendPart(&with, q, s, Standing{})
+		l.AppendPart(&with, q, s, Standing{Facts: availability.Sound()})
 		skims := l.district(s).skims
 		clear(l.district(s).skims[:])
-		l.AppendPart(&without, q, s, Standing{})
+		l.AppendPart(&without, q, s, Standing{Facts: availability.Sound()})
 		l.district(s).skims = skims
 		if !reflect.DeepEqual(with, without) {
 			t.Fatalf("%+v: %d rows and %+v with skims, %d and %+v without", q, len(with.Readings), with.Subregions, len(without.Readings), without.Subregions)
@@ -100,7 +101,7 @@ func BenchmarkAnswer(b *testing.B) {
 			for b.Loop() {
 				a.Subregions, a.Readings = a.Subregions[:0], a.Readings[:0]
 				for first, i := r.IntN(184), 0; i < 16; i++ {
-					l.AppendPart(&a, q, first+i, Standing{})
+					l.AppendPart(&a, q, first+i, Standing{Facts: availability.Sound()})
 				}
 			}
 			b.ReportMetric(float64(len(a.Readings)), "rows")

@@ -41,7 +41,7 @@ func (s *Server) markDegraded(c *call, a *api.Answer) {
 	if now := s.Now(); now.Sub(h.checked).Abs() > 20*time.Millisecond {
 		nodes, up := s.Node.Nodes(now), 0
 		for _, n := range nodes {
-			if n.State == "up" {
+			if n.State == api.StateUp {
 				up++
 			}
 		}

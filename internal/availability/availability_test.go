@@ -1,0 +1,39 @@
+package availability
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/levee/internal/network"
+)
+
+func TestOf(t *testing.T) {
+	plan := &network.Plan{Config: network.Config{Start: network.Time(time.Hour)}}
+	at := func(minutes time.Duration) network.Time { return plan.Start.Add(minutes * time.Minute) }
+	for name, c := range map[string]struct {
+		change func(*Facts, *Window)
+		want   Reason
+	}{
+		"sound":                    {func(*Facts, *Window) {}, Available},
+		"no facts":                 {func(f *Facts, _ *Window) { *f = Facts{} }, Unchecked},
+		"history never asked":      {func(f *Facts, _ *Window) { f.History = 0 }, Unchecked},
+		"history unsigned":         {func(f *Facts, _ *Window) { f.History = Unsigned }, Unsigned},
+		"node down":                {func(f *Facts, _ *Window) { f.Storage = NodeDown }, NodeDown},
+		"expired up to the window": {func(f *Facts, w *Window) { f.Expired = w.From }, Available},
+		"expired into the window":  {func(f *Facts, w *Window) { f.Expired = w.From + 1 }, Expired},
+		"audited to the watermark": {func(f *Facts, w *Window) { f.Audited = w.Watermark }, Available},
+		"audit behind":             {func(f *Facts, w *Window) { f.Audited = w.Watermark - 1 }, AuditBehind},
+		"after the watermark":      {func(_ *Facts, w *Window) { w.From = w.Watermark }, NoSlot},
+	} {
+		f, w := Sound(), Window{From: at(10), To: at(20), Watermark: at(19)}
+		c.change(&f, &w)
+		got := Of(plan, f, w)
+		if got != c.want {
+			t.Errorf("%s: reason %d, want %d", name, got, c.want)
+		}
+		if words := f.Explain(got, 3); (words == "") != (got == Available) || strings.Contains(words, "{") {
+			t.Errorf("%s: explained as %q", name, words)
+		}
+	}
+}

@@ -1,0 +1,68 @@
+package availability
+
+import "example.com/levee/api"
+
+// Reason is why a part is unavailable, or Available. Proofs store these
+// numbers, so a new one goes at the end.
+type Reason uint8
+
+// The zero Reason is not Available: a check that never ran cannot earn a label.
+const (
+	Unchecked Reason = iota
+	Available
+
+	// The condition of a subregion's storage.
+	NodeDown
+	LogUnread
+	AuditFull
+	Restarted
+	RadioCut
+	NoBackup
+	DiskStalled
+
+	// What stands in the way of one query.
+	ClockWrong
+	Expired
+	AuditBehind
+	TooBusy
+	Unsigned
+	NoSlot
+)
+
+// State is how status shows a storage node.
+type State string
+
+// The states of a storage node.
+const (
+	Up         State = api.StateUp
+	Down       State = api.StateDown
+	CatchingUp State = api.StateCatchingUp
+	Impaired   State = api.StateImpaired
+	Unknown    State = api.StateUnknown
+)
+
+// reasons has each Reason's state and sentence. {n} stands for the subregion,
+// and {expired} for the time up to which readings have expired.
+var reasons = map[Reason]struct {
+	state    State
+	sentence string
+}{
+	Unchecked:   {Unknown, "nothing vouches for storage {n}"},
+	Available:   {Up, ""},
+	NodeDown:    {Down, "storage {n} is down or cut off"},
+	LogUnread:   {CatchingUp, "storage {n} has more in its log than the audit has read"},
+	AuditFull:   {Impaired, "storage {n} has signed more chains or rival batches than the audit has room for"},
+	Restarted:   {CatchingUp, "storage {n} is catching up after a restart"},
+	RadioCut:    {Impaired, "storage {n} hears nothing on its radio"},
+	NoBackup:    {Impaired, "storage {n} can reach no backup, so it acknowledges nothing"},
+	DiskStalled: {Impaired, "storage {n} cannot write to its disk"},
+	ClockWrong:  {Unknown, "this control process's clock is out of step with the sensors: ask another"},
+	Expired:     {Up, "the window reaches into expired data: readings up to {expired} are no longer kept"},
+	AuditBehind: {CatchingUp, "the audit of storage {n} is behind"},
+	TooBusy:     {Up, "storage {n} is too busy to answer for this window"},
+	Unsigned:    {Up, "storage {n} did not sign for this window in time"},
+	NoSlot:      {Up, "the window has no slot at or before the watermark, so nothing in it is accounted for yet"},
+}
+
+// State returns the state of a storage node of which r is the worst that can be said.
+func (r Reason) State() State { return reasons[r].state }

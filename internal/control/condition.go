@@ -1,0 +1,44 @@
+package control
+
+import (
+	"slices"
+
+	"example.com/levee/internal/archive"
+	"example.com/levee/internal/availability"
+	"example.com/levee/internal/peer"
+)
+
+// condition returns what the latest replies say of a subregion's storage.
+func (n *Node) condition(sub *subregion) availability.Reason {
+	primary := sub.holders[0]
+	node := primary.node
+	switch {
+	case node.down || node.replied == 0:
+		return availability.NodeDown
+	case primary.lagging || slices.ContainsFunc(sub.holders, func(h *holder) bool {
+		return h.lagging && n.delivering(h)
+	}):
+		return availability.LogUnread
+	case sub.data.Full() && slices.ContainsFunc(sub.holders, func(h *holder) bool { return h.lagging }):
+		// That backup may be honest, and hold stored readings that the audit cannot take.
+		return availability.AuditFull
+	case slices.ContainsFunc(primary.owed(), func(h archive.Head) bool {
+		return h.Incarnation != node.incarnation && primary.data.Claimed().Of(h.Incarnation).Seq < h.Seq
+	}):
+		return availability.Restarted
+	case node.trouble == peer.RadioQuiet:
+		return availability.RadioCut
+	case node.trouble == peer.NoBackup:
+		return availability.NoBackup
+	case node.trouble != peer.Well:
+		return availability.DiskStalled
+	}
+	return availability.Available
+}
+
+// facts returns all that bears on a subregion's availability, but for a window's history.
+func (n *Node) facts(sub *subregion) availability.Facts {
+	horizon, _ := sub.data.Horizon()
+	return availability.Facts{Storage: n.condition(sub), Audited: sub.audited, History: availability.Available,
+		Expired: max(horizon.Time, n.now.Add(-n.Plan.Retention))}
+}
