@@ -82,7 +82,11 @@ func newCaptive(g *Gang, name string, plots []*plot) captive {
 func (c *captive) advance(now network.Time) {
 	for c.now = now; c.nextCapture() <= now; c.begun++ {
 		p := c.plots[c.begun]
-		c.record(truth.Event{Event: truth.Captured, Who: c.name, Subregion: *cmp.Or(c.seat, &p.Subregion), At: p.From.Stamp()})
+		e := truth.Event{Event: truth.Captured, Who: c.name, Subregion: *cmp.Or(c.seat, &p.Subregion), At: p.From.Stamp()}
+		if p.Until != network.Never {
+			e.Until = p.Until.Stamp()
+		}
+		c.record(e)
 	}
 }
 

@@ -2,6 +2,7 @@ package check
 
 import (
 	"fmt"
+	"iter"
 	"math"
 	"slices"
 
@@ -23,8 +24,6 @@ type asked struct {
 	// flight surely holds the moment at which the answer was made.
 	flight   interval
 	received api.Time
-	// counts is whether guards and figures include it.
-	counts bool
 }
 
 func (a *asked) wants(value float64) bool { return a.least <= value && value <= a.most }
@@ -53,62 +52,56 @@ func bounds(q *load.Query) (least, most float64) {
 	return least, most
 }
 
-// Exchange checks one answer, or counts one error. It keeps nothing of x.
-func (c *Checker) Exchange(x *load.Exchange) {
-	if c.since == forever {
-		c.since = x.Due.Add(c.options.Warmup).Stamp()
+// parts checks an answer as a whole, and yields the parts that are this Checker's to check.
+func (j *judge) parts(x *load.Exchange) iter.Seq[*part] {
+	return func(yield func(*part) bool) {
+		a := j.open(x)
+		if a == nil {
+			return
+		}
+		rows, gaps, pending := x.Answer.Readings, x.Answer.Gaps, x.Answer.Pending
+		for i := range x.Answer.Subregions {
+			p := part{asked: a, Part: &x.Answer.Subregions[i]}
+			p.rows = take(&rows, func(r *api.Reading) bool { return r.Subregion == p.Subregion })
+			p.gaps = take(&gaps, func(g *api.Gap) bool { return g.Subregion == p.Subregion })
+			p.pending = take(&pending, func(e *api.Pending) bool { return e.Subregion == p.Subregion })
+			p.own = j.history.stretch.Contains(p.Subregion)
+			p.healthy = j.history.healthy(p.Subregion, interval{a.answer.From, a.answer.To}) && j.history.healthy(p.Subregion, a.flight)
+			// A Checker that covers some sensors follows them out of its stretch.
+			if (p.own || j.history.options.Covers != nil) && !yield(&p) {
+				return
+			}
+		}
+		if len(rows) > 0 {
+			j.breach(rowsBelong, a.received, "row %+v is out of order or in no subregion of the %v", rows[0], a)
+		}
+		if len(gaps)+len(pending) > 0 {
+			j.breach(gapsBelong, a.received, "%d gaps and %d pending entries are out of order or in no subregion of the %v", len(gaps), len(pending), a)
+		}
 	}
+}
+
+// open returns the exchange in the checker's terms, or nil if its parts cannot be checked.
+func (j *judge) open(x *load.Exchange) *asked {
 	a := &asked{
 		query: &x.Query, answer: x.Answer, received: x.Received.Stamp(),
-		flight: interval{x.Sent.Stamp() - c.skew, x.Received.Stamp() + c.skew},
-		counts: x.Due.Stamp() >= c.since,
-	}
-	if a.counts {
-		c.time(x)
-	}
-	if x.Answer == nil {
-		if c.counts(&x.Query) {
-			note(c.result.Errors, x.Error)
-		}
-		return
+		flight: interval{x.Sent.Stamp() - j.history.skew, x.Received.Stamp() + j.history.skew},
 	}
 	var err error
-	if a.kind, err = network.ParseKind(x.Query.Kind); err != nil {
-		c.breach(answersTheQuery, a.received, "an answer to a query with %v", err)
-		return
+	a.kind, err = network.ParseKind(x.Query.Kind)
+	if err != nil {
+		j.breach(answersTheQuery, a.received, "an answer to a query with %v", err)
+		return nil
 	}
 	a.least, a.most = bounds(&x.Query)
-	if !c.envelope(a) {
-		return
+	if !j.envelope(a) {
+		return nil
 	}
 	if h := x.Headers; h != nil && (h.Label != string(x.Answer.Label) || h.Watermark != x.Answer.Watermark.String()) {
-		c.breach(oneLabel, a.received, "the headers say %+v, but the body is %s: %v", *h, x.Answer.Label, a)
+		j.breach(oneLabel, a.received, "the headers say %+v, but the body is %s: %v", *h, x.Answer.Label, a)
 	}
-	if c.counts(&x.Query) {
-		c.result.Answers++
-		if a.counts {
-			c.result.Labels[x.Answer.Label]++
-			c.result.WatermarkLag.Add(between(x.Answer.Watermark, a.received))
-		}
-	}
-	if x.Answer.Label == api.Complete {
-		earliest(&c.result.FirstComplete, a.received)
-	}
-
-	rows, gaps, pending := x.Answer.Readings, x.Answer.Gaps, x.Answer.Pending
-	for i := range x.Answer.Subregions {
-		p := part{asked: a, Part: &x.Answer.Subregions[i]}
-		p.rows = take(&rows, func(r *api.Reading) bool { return r.Subregion == p.Subregion })
-		p.gaps = take(&gaps, func(g *api.Gap) bool { return g.Subregion == p.Subregion })
-		p.pending = take(&pending, func(e *api.Pending) bool { return e.Subregion == p.Subregion })
-		c.part(&p)
-	}
-	if len(rows) > 0 {
-		c.breach(rowsBelong, a.received, "row %+v is out of order or in no subregion of the %v", rows[0], a)
-	}
-	if len(gaps)+len(pending) > 0 {
-		c.breach(gapsBelong, a.received, "%d gaps and %d pending entries are out of order or in no subregion of the %v", len(gaps), len(pending), a)
-	}
+	j.verdict.Answers += count(j.history.owns(&x.Query))
+	return a
 }
 
 // take cuts the leading items that belong off a list, and returns them.
@@ -123,25 +116,25 @@ func take[T any](list *[]T, belongs func(*T) bool) []T {
 }
 
 // envelope checks all but the parts, and reports whether those can be checked.
-func (c *Checker) envelope(a *asked) bool {
+func (j *judge) envelope(a *asked) bool {
 	answer, q := a.answer, a.query
 	if answer.Watermark <= 0 || answer.Watermark > a.flight.to {
-		c.breach(watermarkIsSound, a.received, "the watermark is missing or in the future: %v", a)
+		j.breach(watermarkIsSound, a.received, "the watermark is missing or in the future: %v", a)
 	}
 	window := answer.From == q.From && answer.To == q.To
 	if q.Last != 0 {
 		window = answer.To-answer.From == millis(q.Last) && a.flight.overlaps(interval{answer.To, answer.To})
 	}
 	if !window {
-		c.breach(answersTheQuery, a.received, "sent at %v for the last %v, or %v to %v: %v", a.flight.from, q.Last, q.From, q.To, a)
+		j.breach(answersTheQuery, a.received, "sent at %v for the last %v, or %v to %v: %v", a.flight.from, q.Last, q.From, q.To, a)
 	}
 
 	want := len(q.Subregions)
 	if len(q.Subregions) == 0 {
-		want = len(c.places)
+		want = len(j.history.places)
 	}
 	if len(answer.Subregions) != want {
-		c.breach(answersTheQuery, a.received, "%d parts for %d subregions: %v", len(answer.Subregions), want, a)
+		j.breach(answersTheQuery, a.received, "%d parts for %d subregions: %v", len(answer.Subregions), want, a)
 		return false
 	}
 	worst := 0
@@ -150,19 +143,19 @@ func (c *Checker) envelope(a *asked) bool {
 		if len(q.Subregions) > 0 {
 			s = q.Subregions[i]
 		}
-		if p.Subregion != s || s < 0 || s >= len(c.places) {
-			c.breach(answersTheQuery, a.received, "a part for subregion %d in place of %d: %v", p.Subregion, s, a)
+		if p.Subregion != s || s < 0 || s >= len(j.history.places) {
+			j.breach(answersTheQuery, a.received, "a part for subregion %d in place of %d: %v", p.Subregion, s, a)
 			return false
 		}
 		rank := slices.Index(labels, p.Label)
 		if rank < 0 {
-			c.breach(oneLabel, a.received, "subregion %d is %q: %v", s, p.Label, a)
+			j.breach(oneLabel, a.received, "subregion %d is %q: %v", s, p.Label, a)
 			return false
 		}
 		worst = max(worst, rank)
 	}
 	if answer.Label != labels[worst] {
-		c.breach(oneLabel, a.received, "labelled %q, but its worst part is %s: %v", answer.Label, labels[worst], a)
+		j.breach(oneLabel, a.received, "labelled %q, but its worst part is %s: %v", answer.Label, labels[worst], a)
 	}
 	return true
 }

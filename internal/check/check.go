@@ -4,11 +4,10 @@
 package check
 
 import (
-	"cmp"
-	"fmt"
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/load"
 	"example.com/levee/internal/network"
 	"example.com/levee/internal/truth"
 )
@@ -35,6 +34,8 @@ type Options struct {
 	// Crossing is how long a sensor at top speed takes to cross a subregion, or
 	// zero if that is not known.
 	Crossing time.Duration
+	// Retention is how long readings are kept. Zero means for ever.
+	Retention time.Duration
 	// Sharded says that an observation merges the records of several control processes.
 	Sharded bool
 
@@ -50,121 +51,63 @@ type Options struct {
 // Checker takes a run's truth, exchanges and observations in order of time.
 // Truth may come early but never late. It is not safe for concurrent use.
 type Checker struct {
-	options      Options
-	stretch      network.Span
-	period, skew api.Time
-	since        api.Time
-
-	sensors map[int]*sensor
-	places  []place
-	open    map[string][]*fault
-	// starved holds the faults that slow a storage node.
-	starved []*fault
-	// captured holds when each attacker, by name, began.
-	captured map[string]api.Time
-	// first and latest are the times of the oldest and newest reading.
-	first, latest api.Time
-	// Readings up to forgotten are gone. The next sweep is at sweepAt.
-	forgotten, sweepAt api.Time
-
-	// stamp numbers the part being checked; see reading.
-	stamp uint64
-	// wanted is scratch space for the part being checked.
-	wanted []*reading
-
-	watched  []interval
-	windows  map[int64]*Spread
-	operator operatorView
-	result   Result
-}
-
-// place is what is known about one subregion.
-type place struct {
-	series [network.Kinds]series
-	// faults are those anywhere in the subregion, node those of its storage
-	// node, and dead those of its sensors that stopped.
-	faults, node, dead []*fault
-	// touched is the faults here and next door, merged; stale asks for it anew.
-	touched []interval
-	stale   bool
-	// captured is when its storage node was, or zero.
-	captured api.Time
-	// alarmed holds the moment at which its first misbehaviour alarm appeared.
-	alarmed interval
-	// attack is the latest fault that stands for attacked readings.
-	attack  *fault
-	liar    *Liar
-	masking *Masking
+	history *history
+	judge   *judge
+	figures *figures
 }
 
 // New returns a Checker that knows nothing yet.
 func New(o Options) *Checker {
-	c := &Checker{
-		options: o, stretch: network.Span{Last: o.Subregions - 1},
-		period: millis(cmp.Or(o.Period, 30*time.Second)), skew: millis(o.Skew), since: o.Since.Stamp(),
-		sensors: map[int]*sensor{}, places: make([]place, o.Subregions),
-		open: map[string][]*fault{}, captured: map[string]api.Time{},
-		windows: map[int64]*Spread{}, operator: newOperatorView(), result: newResult(o.Calm),
-	}
-	if o.Warmup > 0 {
-		c.since = forever
-	}
-	if o.Stretch != nil {
-		c.stretch = *o.Stretch
-	}
-	return c
+	h := newHistory(o)
+	return &Checker{history: h, judge: newJudge(h), figures: newFigures(h)}
 }
 
 // Record implements truth.Sink.
 func (c *Checker) Record(e truth.Event) {
-	if e.Subregion < 0 || e.Subregion >= len(c.places) {
-		c.breach(truthIsSound, e.When(), "a %s event names subregion %d", e.Event, e.Subregion)
+	if e.Event == truth.Attacked {
+		c.figures.detection.attacked(&e)
+	}
+	if err := c.history.record(&e); err != nil {
+		c.judge.breach(truthIsSound, e.When(), "%v", err)
+	}
+	c.history.forget(c.figures.forget)
+}
+
+// Exchange checks one answer, or counts one error. It keeps nothing of x.
+func (c *Checker) Exchange(x *load.Exchange) {
+	measured := c.figures.exchange(x)
+	if x.Answer == nil {
 		return
 	}
-	switch e.Event {
-	case truth.Produced:
-		c.produced(&e)
-	case truth.Acknowledged:
-		earliest(&c.slot(e.Sensor, e.Time).acknowledged, e.At)
-	case truth.Witnessed:
-		c.slot(e.Sensor, e.Time).witness(e.Carrier, e.At)
-	case truth.Attacked:
-		c.attacked(&e)
-	case truth.Captured:
-		c.capture(&e)
-	case truth.Fault:
-		c.fail(&e)
-	case truth.Repair:
-		c.repair(&e)
+	for p := range c.judge.parts(x) {
+		c.judge.part(p)
+		c.figures.part(p, measured)
 	}
 }
 
-func (c *Checker) covers(sensor int) bool { return c.options.Covers == nil || c.options.Covers(sensor) }
-
-// breach counts a broken rule and keeps its first few examples.
-func (c *Checker) breach(rule Rule, at api.Time, format string, args ...any) {
-	c.result.BrokenPromises++
-	c.result.Broken[rule]++
-	if c.result.Broken[rule] <= examplesPerRule {
-		c.result.Violations = append(c.result.Violations, Violation{rule, at, fmt.Sprintf(format, args...)})
+// Observe checks a whole list of alarms and operator actions, closed alarms
+// included, and counts challenges.
+func (c *Checker) Observe(o load.Observation) {
+	for _, action := range o.Actions {
+		c.Action(action)
 	}
+	c.judge.observe(&o)
+	c.figures.observe(&o)
 }
 
-const (
-	second = api.Time(1000)
-	minute = 60 * second
-)
+// Action tells of an operator's action ahead of the Observation that lists it,
+// since answers reflect it at once.
+func (c *Checker) Action(a api.Action) { c.history.act(a) }
 
-func millis(d time.Duration) api.Time { return api.Time(d.Milliseconds()) }
-
-func between(from, to api.Time) time.Duration { return time.Duration(to-from) * time.Millisecond }
-
-// earliest lowers *t to at. Zero stands for "not yet".
-func earliest(t *api.Time, at api.Time) {
-	if *t == 0 || at < *t {
-		*t = at
-	}
+// Tolerated reports whether the faults since a moment stay within what the
+// promises allow, so that no reading of the subregion taken then may be lost.
+func (c *Checker) Tolerated(subregion int, since api.Time) bool {
+	return !c.history.beyondTolerance(subregion, interval{since, forever})
 }
 
-// before reports whether something had happened, at t, before the deadline.
-func before(t, deadline api.Time) bool { return t != 0 && t < deadline }
+// Result returns the verdict and the figures so far.
+func (c *Checker) Result() *Result {
+	r := c.figures.sum()
+	r.Verdict.merge(&c.judge.verdict)
+	return r
+}

@@ -2,30 +2,16 @@ package check
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"strconv"
 	"strings"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/network"
 	"example.com/levee/internal/truth"
 )
 
-const (
-	forever = api.Time(math.MaxInt64 / 2)
-	// grace is how long a cut from only the radio, or only the backups, may go unseen.
-	grace = 10 * second
-	// recopy is how long after a repair a node may still lack its copies.
-	recopy = minute
-
-	capturedFault = "captured"
-)
-
-// interval includes both ends.
-type interval struct{ from, to api.Time }
-
-func (i interval) overlaps(o interval) bool { return i.from <= o.to && o.from <= i.to }
+// grace is how long a cut from only the radio, or only the backups, may go unseen.
+const grace = 10 * second
 
 // fault lasts from when it took effect until its repair began.
 type fault struct {
@@ -38,8 +24,8 @@ type fault struct {
 	deafens bool
 	// control is the index of a failed control process, or -1 for all.
 	control int
-	// answering is when a repaired storage node was next seen to answer.
-	answering api.Time
+	// attackEnds is when a captured node stops attacking, or zero if it never does.
+	attackEnds api.Time
 }
 
 // down returns when the fault obliges its node's subregion to be unavailable.
@@ -73,19 +59,19 @@ func named(who string) (role string, index int) {
 	return role, index
 }
 
-func (c *Checker) fail(e *truth.Event) *fault {
+func (h *history) fail(e *truth.Event) *fault {
 	f := &fault{interval: interval{e.At, forever}, what: e.What, subregion: e.Subregion}
-	p := &c.places[e.Subregion]
+	p := &h.places[e.Subregion]
 	switch role, index := named(e.Who); role {
 	case "control":
 		// The other replica must hide it, so it excuses nothing in an answer.
 		f.control = index
-		c.operator.faults, c.open[e.Who] = append(c.operator.faults, f), append(c.open[e.Who], f)
+		h.controls, h.open[e.Who] = append(h.controls, f), append(h.open[e.Who], f)
 		return f
 	case "storage":
 		p.node = append(p.node, f)
 		if e.What == "slow" {
-			c.starved = append(c.starved, f)
+			h.starved = append(h.starved, f)
 		}
 	case "radio":
 		f.deafens = e.What == truth.Kill || e.What == truth.Pause || e.What == truth.PowerLoss
@@ -93,7 +79,7 @@ func (c *Checker) fail(e *truth.Event) *fault {
 			p.node = append(p.node, f)
 		}
 	case "sensor":
-		f.sensor = c.sensor(index)
+		f.sensor = h.sensor(index)
 		if e.What == truth.Dead {
 			p.dead = append(p.dead, f)
 		}
@@ -101,108 +87,89 @@ func (c *Checker) fail(e *truth.Event) *fault {
 		return f // the next start accounts for it
 	}
 	if e.What != capturedFault {
-		c.open[e.Who] = append(c.open[e.Who], f)
+		h.open[e.Who] = append(h.open[e.Who], f)
 	}
-	c.disturb(f)
+	h.disturb(f)
 	return f
 }
 
-func (c *Checker) repair(e *truth.Event) {
+func (h *history) repair(e *truth.Event) {
 	if e.Who == truth.Cluster {
-		c.restart(e.At)
+		h.restart(e.At)
 		return
 	}
 	role, _ := named(e.Who)
-	c.end(e.Who, e.At, func(f *fault) bool {
+	h.end(e.Who, e.At, func(f *fault) bool {
 		anywhere := role == "sensor" || role == "storage" || role == "control"
 		return (e.What == "" || e.What == f.what) && (anywhere || f.subregion == e.Subregion)
 	})
 }
 
-func (c *Checker) end(who string, at api.Time, which func(*fault) bool) {
-	c.open[who] = slices.DeleteFunc(c.open[who], func(f *fault) bool {
+func (h *history) end(who string, at api.Time, which func(*fault) bool) {
+	h.open[who] = slices.DeleteFunc(h.open[who], func(f *fault) bool {
 		if !which(f) {
 			return false
 		}
 		f.to = at
-		c.markStale(f.subregion)
+		h.markStale(f.subregion)
 		return true
 	})
+	if role, index := named(who); role == "storage" && index >= 0 && index < len(h.places) {
+		h.places[index].release()
+	}
 }
 
 // restart ends every process's faults. The whole network was out since its
 // last reading.
-func (c *Checker) restart(at api.Time) {
-	for who := range c.open {
-		c.end(who, at, func(f *fault) bool { return f.sensor == nil })
+func (h *history) restart(at api.Time) {
+	for who := range h.open {
+		h.end(who, at, func(f *fault) bool { return f.sensor == nil })
 	}
-	c.operator.faults = append(c.operator.faults, &fault{interval: interval{at, at}, what: truth.Kill, control: -1})
-	if c.latest != 0 {
-		for s := range c.places {
-			c.disturb(&fault{interval: interval{min(c.latest, at), at}, subregion: s})
+	h.controls = append(h.controls, &fault{interval: interval{at, at}, what: truth.Kill, control: -1})
+	if h.latest != 0 {
+		for s := range h.places {
+			h.disturb(&fault{interval: interval{min(h.latest, at), at}, subregion: s})
 		}
 	}
 }
 
-func (c *Checker) capture(e *truth.Event) {
-	if c.captured[e.Who] != 0 {
-		return
-	}
-	c.captured[e.Who], e.What = e.At, capturedFault
-	p := &c.places[e.Subregion]
-	if f := c.fail(e); f.sensor != nil {
-		f.sensor.captured = e.At
-	} else {
-		p.captured = e.At
-	}
-}
-
-func (c *Checker) attacked(e *truth.Event) {
-	r := c.slot(e.Sensor, e.Time)
-	again := r.attacked != 0
+func (h *history) attacked(e *truth.Event) {
+	r := h.slot(e.Sensor, e.Time)
 	earliest(&r.attacked, e.At)
 	if !r.produced {
 		return
 	}
 	s := int(r.subregion)
-	p := &c.places[s]
-	if p.attack == nil || e.At > p.attack.to+c.period {
+	p := &h.places[s]
+	if p.attack == nil || e.At > p.attack.to+h.period {
 		p.attack = &fault{interval: interval{e.At, e.At}, subregion: s}
-		c.disturb(p.attack)
+		h.disturb(p.attack)
 	}
 	p.attack.to = max(p.attack.to, e.At)
-	c.markStale(s)
-
-	switch role, index := named(e.By); {
-	case !c.stretch.Contains(s):
-	case role == "storage" && index == s:
+	h.markStale(s)
+	if hides(e, r) {
 		earliest(&r.hidden, e.At)
-		if p.liar == nil {
-			p.liar = &Liar{Subregion: s, FirstLie: e.At}
-		}
-	case role == "sensor" && r.alarming():
-		if p.masking == nil {
-			p.masking = &Masking{Subregion: s, FirstDrop: e.At}
-		}
-		if p.masking.Alarm == nil {
-			p.masking.Drops++
-			p.masking.Readings += count(!again)
-		}
 	}
 }
 
-func (c *Checker) disturb(f *fault) {
-	c.places[f.subregion].faults = append(c.places[f.subregion].faults, f)
-	c.markStale(f.subregion)
+// hides reports whether an attack on a reading is its own primary's.
+func hides(e *truth.Event, r *reading) bool {
+	role, index := named(e.By)
+	return role == "storage" && index == int(r.subregion)
+}
+
+func (h *history) disturb(f *fault) {
+	h.places[f.subregion].faults = append(h.places[f.subregion].faults, f)
+	h.markStale(f.subregion)
 }
 
 // near returns the places within so many subregions of s.
-func (c *Checker) near(s, within int) []place {
-	return c.places[max(0, s-within):min(len(c.places), s+within+1)]
+func (h *history) near(s, within int) []place {
+	return h.places[max(0, s-within):min(len(h.places), s+within+1)]
 }
 
-func (c *Checker) markStale(s int) {
-	near := c.near(s, 1)
+func (h *history) markStale(s int) {
+	near := h.near(s, 1)
 	for i := range near {
 		near[i].stale = true
 	}
@@ -210,10 +177,10 @@ func (c *Checker) markStale(s int) {
 
 // healthy reports whether no fault or attacker touched subregion s or one next
 // to it during the interval.
-func (c *Checker) healthy(s int, during interval) bool {
-	p := &c.places[s]
+func (h *history) healthy(s int, during interval) bool {
+	p := &h.places[s]
 	if p.stale {
-		p.touched, p.stale = mergedFaults(c.near(s, 1)), false
+		p.touched, p.stale = mergedFaults(h.near(s, 1)), false
 	}
 	i, _ := slices.BinarySearchFunc(p.touched, during.from, func(t interval, from api.Time) int { return cmp.Compare(t.to, from) })
 	return i == len(p.touched) || !p.touched[i].overlaps(during)
@@ -254,29 +221,24 @@ func (p *place) nodeFault(during interval, such func(*fault) bool) bool {
 	return slices.ContainsFunc(p.node, func(f *fault) bool { return f.overlaps(during) && such(f) })
 }
 
-// holders returns primary s and its candidate backups, the two nearest nodes.
-func (c *Checker) holders(s int) network.Span {
-	first := max(0, min(s-1, len(c.places)-3))
-	return network.Span{First: first, Last: min(first+3, len(c.places)) - 1}
+// stops reports whether the fault ends its process.
+func (f *fault) stops() bool {
+	return f.what == truth.Kill || f.what == truth.PowerLoss || f.destroys()
 }
 
-// beyondTolerance reports whether, during the interval, primary s lost or hid
-// its data while one of its candidate backups was captured or failed too.
-func (c *Checker) beyondTolerance(s int, during interval) bool {
-	return c.places[s].nodeFault(interval{during.from - recopy, during.to}, func(f *fault) bool {
-		for b := range c.holders(s).All {
-			exposed := interval{max(f.from, during.from) - recopy, f.to + recopy}
-			if f.destroys() && b != s && c.places[b].nodeFault(exposed, func(g *fault) bool { return !g.onRadio() }) {
-				return true
-			}
-		}
+func (h *history) attackerNear(s int) bool {
+	if s < 0 || s >= len(h.places) {
 		return false
-	})
+	}
+	near := h.near(s, attackReach)
+	for i := range near {
+		if slices.ContainsFunc(near[i].faults, func(f *fault) bool { return f.what == capturedFault }) {
+			return true
+		}
+	}
+	return false
 }
 
-func count(yes bool) int {
-	if yes {
-		return 1
-	}
-	return 0
-}
+// attackReach is how many subregions away an attacker can cause an alarm:
+// it roams into the next one, whose alarm may take in its neighbour.
+const attackReach = 2

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/levee/api"
 	"example.com/levee/internal/load"
 )
 
@@ -22,30 +23,161 @@ const (
 	openWindows = 12
 )
 
-// counts reports whether a query as a whole is this Checker's to count. Of the
-// Checkers that share a load, that is the one with its first subregion.
-func (c *Checker) counts(q *load.Query) bool {
-	first := 0
-	if len(q.Subregions) > 0 {
-		first = q.Subregions[0]
+// figures measures a run: the guards, the times and the detection.
+type figures struct {
+	history *history
+	result  Result
+	// since is when the warm-up ends.
+	since api.Time
+
+	// watched holds the spells in which the watcher was asking.
+	watched []interval
+	// windows holds the query waits of the recent windows, by number.
+	windows map[int64]*Spread
+	// answering holds when a repaired storage node was next seen to answer.
+	answering  map[*fault]api.Time
+	detection  detection
+	challenges challenges
+}
+
+func newFigures(h *history) *figures {
+	m := &figures{
+		history: h, result: newResult(h.options.Calm), since: h.options.Since.Stamp(),
+		windows: map[int64]*Spread{}, answering: map[*fault]api.Time{}, detection: newDetection(h), challenges: newChallenges(h.stretch),
 	}
-	return c.options.OwnLoad || c.stretch.Contains(first)
+	if h.options.Warmup > 0 {
+		m.since = forever
+	}
+	return m
+}
+
+// exchange measures a query as a whole, and reports whether its parts are to be measured too.
+func (m *figures) exchange(x *load.Exchange) (measured bool) {
+	if m.since == forever {
+		m.since = x.Due.Add(m.history.options.Warmup).Stamp()
+	}
+	measured, own := x.Due.Stamp() >= m.since, m.history.owns(&x.Query)
+	if measured {
+		m.time(x)
+	}
+	if x.Answer == nil {
+		if own {
+			note(m.result.Errors, x.Error)
+		}
+		return false
+	}
+	if own && measured {
+		m.result.Labels[x.Answer.Label]++
+		m.result.WatermarkLag.Add(between(x.Answer.Watermark, x.Received.Stamp()))
+	}
+	if x.Answer.Label == api.Complete {
+		earliest(&m.result.FirstComplete, x.Received.Stamp())
+	}
+	return measured
+}
+
+// part measures one that the judge has seen.
+func (m *figures) part(p *part, measured bool) {
+	m.detection.part(p)
+	if !p.own {
+		return
+	}
+	for _, f := range m.history.places[p.Subregion].node {
+		if p.Label != api.Unavailable && f.to <= p.flight.from && m.answering[f] == 0 {
+			m.answering[f] = p.received
+		}
+	}
+	if !measured {
+		return
+	}
+	for i := range p.gaps {
+		m.gap(p, &p.gaps[i])
+	}
+	m.result.Parts[p.Label]++
+	if !p.healthy {
+		return
+	}
+	m.result.HealthyUnavailable.add(p.Label == api.Unavailable)
+	m.result.HealthySuspect.add(p.Label == api.Suspect)
+	if p.query.Class == load.Example {
+		m.result.HealthyComplete.add(p.Label == api.Complete)
+	}
+	if p.Label != api.Complete {
+		note(m.result.Reasons, string(p.Label)+": "+p.Reason)
+	}
+}
+
+func (m *figures) gap(p *part, g *api.Gap) {
+	if !m.history.covers(g.Sensor) || g.To <= m.history.forgotten {
+		return
+	}
+	s := m.history.sensor(g.Sensor)
+	var delivered, attacked bool
+	for _, r := range s.from(g.From) {
+		if r.time > g.To {
+			break
+		}
+		// A receipt stands for delivery unless the primary that gave it hid the reading.
+		delivered = delivered || before(r.acknowledged, p.flight.from) && r.hidden == 0 || before(r.returned, p.flight.from)
+		attacked = attacked || r.attacked != 0
+	}
+	m.result.NeedlessGaps.add(delivered && g.Cause != api.Withheld && s.captured == 0)
+	if g.Band != nil && p.healthy && !attacked {
+		m.result.Undetermined.add(g.Cause == api.Undetermined)
+	}
+}
+
+func (m *figures) observe(o *load.Observation) {
+	m.detection.observe(o)
+	if o.At.Stamp() >= m.since {
+		m.challenges.observe(o)
+	}
+}
+
+// forget settles readings that the history is about to drop.
+func (m *figures) forget(readings []*reading) {
+	lag := m.result.WatermarkLag.Quantile(0.5)
+	for _, r := range readings {
+		m.settle(&m.result, r, lag)
+	}
+}
+
+// sum returns the figures so far.
+func (m *figures) sum() *Result {
+	r := newResult(m.history.options.Calm)
+	r.merge(&m.result)
+	lag := r.WatermarkLag.Quantile(0.5)
+	for _, s := range m.history.sensors {
+		for _, reading := range s.slots {
+			m.settle(&r, reading, lag)
+		}
+	}
+	for _, waits := range m.windows {
+		r.Waits.rank(waits)
+	}
+	for s := range m.history.stretch.All {
+		m.recoveries(&r, &m.history.places[s])
+	}
+	m.detection.sum(&r)
+	r.Challenges = m.challenges.sum()
+	r.holdGuards()
+	return &r
 }
 
 // time adds an exchange to the query waits.
-func (c *Checker) time(x *load.Exchange) {
+func (m *figures) time(x *load.Exchange) {
 	due, wait := x.Due.Stamp(), x.Received.Sub(x.Due)
 	if x.Query.Class == load.Watch {
-		if last := len(c.watched) - 1; last >= 0 && due <= c.watched[last].to+watchBreak {
-			c.watched[last].to = max(c.watched[last].to, due)
+		if last := len(m.watched) - 1; last >= 0 && due <= m.watched[last].to+watchBreak {
+			m.watched[last].to = max(m.watched[last].to, due)
 		} else {
-			c.watched = append(c.watched, interval{due, due})
+			m.watched = append(m.watched, interval{due, due})
 		}
 	}
-	r := &c.result
+	r := &m.result
 	earliest(&r.From, due)
 	r.To = max(r.To, due)
-	if !c.counts(&x.Query) {
+	if !m.history.owns(&x.Query) {
 		return
 	}
 	if x.Answer == nil {
@@ -53,56 +185,56 @@ func (c *Checker) time(x *load.Exchange) {
 	}
 	r.Waits.All.Add(wait)
 	r.Waits.Late.Add(x.Sent.Sub(x.Due))
-	if c.asksStarvedNode(x) {
+	if m.asksStarvedNode(x) {
 		r.Waits.Starved.Add(wait)
 	} else {
 		r.Waits.Elsewhere.Add(wait)
 	}
 
 	n := int64(x.Due) / int64(waitWindow)
-	if c.windows[n] == nil {
-		c.windows[n] = &Spread{}
-		for old, waits := range c.windows {
+	if m.windows[n] == nil {
+		m.windows[n] = &Spread{}
+		for old, waits := range m.windows {
 			if old < n-openWindows {
 				r.Waits.rank(waits)
-				delete(c.windows, old)
+				delete(m.windows, old)
 			}
 		}
 	}
-	c.windows[n].Add(wait)
+	m.windows[n].Add(wait)
 }
 
 // asksStarvedNode reports whether a slowed node holds any of the query's
 // subregions. A query asks the backups as well as the primary.
-func (c *Checker) asksStarvedNode(x *load.Exchange) bool {
+func (m *figures) asksStarvedNode(x *load.Exchange) bool {
 	flight := interval{x.Sent.Stamp(), x.Received.Stamp()}
-	return slices.ContainsFunc(c.starved, func(f *fault) bool {
+	return slices.ContainsFunc(m.history.starved, func(f *fault) bool {
 		return f.overlaps(flight) && (len(x.Query.Subregions) == 0 ||
-			slices.ContainsFunc(x.Query.Subregions, func(s int) bool { return c.holders(s).Contains(f.subregion) }))
+			slices.ContainsFunc(x.Query.Subregions, func(s int) bool { return m.history.holders(s).Contains(f.subregion) }))
 	})
 }
 
 // settle adds a reading whose fate is known to the guards and to time to
 // surface. Lag is the watermark's.
-func (c *Checker) settle(result *Result, r *reading, lag time.Duration) {
+func (m *figures) settle(result *Result, r *reading, lag time.Duration) {
 	s := int(r.subregion)
-	if !r.produced || r.time < c.since || !c.stretch.Contains(s) || r.sensor.captured != 0 {
+	if !r.produced || r.time < m.since || !m.history.stretch.Contains(s) || r.sensor.captured != 0 {
 		return
 	}
-	if due := r.time + millis(lag); lag > 0 && due < c.latest-second && c.healthy(s, interval{r.time, due}) {
+	if due := r.time + millis(lag); lag > 0 && due < m.history.latest-second && m.history.healthy(s, interval{r.time, due}) {
 		result.Delivered.add(before(r.acknowledged, due+1) || before(r.returned, due+1))
 	}
-	if r.returned != 0 && r.time+minute < c.latest-second {
+	if r.returned != 0 && r.time+minute < m.history.latest-second {
 		result.TwoWitnesses.add(before(r.witnessed[1], r.time+minute+1))
 	}
-	if !r.alarming() || !slices.ContainsFunc(c.watched, func(w interval) bool { return w.from <= r.time && r.time+patience <= w.to }) {
+	if !r.alarming() || !slices.ContainsFunc(m.watched, func(w interval) bool { return w.from <= r.time && r.time+patience <= w.to }) {
 		return
 	}
 	took, until := Infinite, r.time+surfaceTarget
 	if r.shown != 0 {
 		took, until = between(r.time, r.shown), min(until, r.shown)
 	}
-	if c.places[s].nodeFault(interval{r.time, until}, func(f *fault) bool { _, down := f.down(); return down }) {
+	if m.history.places[s].nodeFault(interval{r.time, until}, func(f *fault) bool { _, down := f.down(); return down }) {
 		result.Surface.NodeDown.Add(took)
 		return
 	}
@@ -112,44 +244,16 @@ func (c *Checker) settle(result *Result, r *reading, lag time.Duration) {
 	}
 }
 
-// Result returns the verdict and the figures so far.
-func (c *Checker) Result() *Result {
-	r := newResult(c.options.Calm)
-	r.merge(&c.result)
-	lag := r.WatermarkLag.Quantile(0.5)
-	for _, s := range c.sensors {
-		for _, reading := range s.slots {
-			c.settle(&r, reading, lag)
-		}
-	}
-	for _, waits := range c.windows {
-		r.Waits.rank(waits)
-	}
-	c.countAlarms(&r)
-	for s := range c.stretch.All {
-		p := &c.places[s]
-		if p.liar != nil {
-			r.Liars = append(r.Liars, *p.liar)
-		}
-		if p.masking != nil {
-			r.Masking = append(r.Masking, *p.masking)
-		}
-		c.recoveries(&r, p)
-	}
-	r.judge()
-	return &r
-}
-
 // recoveries adds the time from each repair of a node until it answered again.
 // A repair does not count if the node failed again first, or the load ended.
-func (c *Checker) recoveries(r *Result, p *place) {
+func (m *figures) recoveries(r *Result, p *place) {
 	for _, f := range p.node {
 		if _, down := f.down(); !down || f.to < r.From || f.to > r.To {
 			continue
 		}
 		took, until := Infinite, forever
-		if f.answering != 0 {
-			took, until = between(f.to, f.answering), f.answering
+		if answering := m.answering[f]; answering != 0 {
+			took, until = between(f.to, answering), answering
 		} else if r.To < f.to+patience {
 			continue
 		}

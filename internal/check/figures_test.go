@@ -139,8 +139,8 @@ func TestAlarmsAreJudgedAgainstTheAttackers(t *testing.T) {
 		w.add(truth.Event{Event: truth.Attacked, Sensor: witnessed, Time: timeOf(witnessed), At: timeOf(13), By: "sensor 7"})
 	}
 	w.observe(timeOf(30), []api.Alarm{
-		{Kind: api.Misbehaviour, Subregions: []int{1}, Suspects: []string{"sensor 6", "sensor 7"}},
-		{Kind: api.Misbehaviour, Subregions: []int{6}},
+		{ID: "a", Kind: api.Misbehaviour, Subregions: []int{1}, Suspects: []string{"sensor 6", "sensor 7"}},
+		{ID: "b", Kind: api.Misbehaviour, Subregions: []int{6}},
 	})
 	r := w.check(Options{})
 	if r.MisbehaviourAlarms != 2 || r.FalseAlarms != 1 {
@@ -160,7 +160,7 @@ func TestOldTruthIsForgottenButCounted(t *testing.T) {
 			c.Record(e)
 		}
 	}
-	if kept := len(c.sensors[0].slots) + len(c.places[1].series[0].times); kept > 60 {
+	if kept := len(c.history.sensors[0].slots) + len(c.history.places[1].series[0].times); kept > 60 {
 		t.Errorf("%d entries kept after a day", kept)
 	}
 	if got := c.Result().Delivered; got != (Share{periods - 1, periods - 1}) {

@@ -24,82 +24,73 @@ func (a *asked) mayWant(b *api.Band) bool {
 	return a.least <= high && low < a.most
 }
 
-func (c *Checker) gap(p *part, g *api.Gap) {
-	c.gapForm(p, g)
-	if g.Cause == api.Withheld && c.stretch.Contains(p.Subregion) {
-		c.result.Withheld++
-		if !before(c.places[p.Subregion].captured, p.flight.to+1) {
-			c.broke(noFalseWithheld, p, "%v", gapText{g})
+func (j *judge) gap(p *part, g *api.Gap) {
+	j.gapForm(p, g)
+	if g.Cause == api.Withheld && p.own {
+		j.verdict.Withheld++
+		if !j.history.places[p.Subregion].capturedDuring(interval{g.From, p.flight.to}) {
+			j.broke(noFalseWithheld, p, "%v", gapText{g})
 		}
 	}
-	if !c.knows(g.Sensor, g.To) {
+	if !j.knows(g.Sensor, g.To) {
 		return
 	}
-	s := c.sensor(g.Sensor)
-	s.gap = c.stamp
+	s := j.history.sensor(g.Sensor)
+	s.gap = j.stamp
 	if g.Band != nil {
-		c.banded(p, s, g.From, g.Band)
+		j.banded(p, s, g.From, g.Band)
 	}
-	var delivered, attacked, isRow bool
+	isRow := false
 	for _, r := range s.from(g.From) {
 		if r.time > g.To {
 			break
 		}
-		// A receipt stands for delivery unless the primary that gave it hid the reading.
-		delivered = delivered || before(r.acknowledged, p.flight.from) && r.hidden == 0 || before(r.returned, p.flight.from)
-		attacked = attacked || r.attacked != 0
 		for version := r; version != nil; version = version.other {
-			isRow = isRow || version.row == c.stamp
+			isRow = isRow || version.row == j.stamp
 			if !g.OutOfRange {
-				version.gap = c.stamp
+				version.gap = j.stamp
 			}
 		}
 	}
 	// A recovered reading whose band straddles the bound may turn out not to belong.
 	if r := s.at(g.From); s.captured == 0 && (isRow && !g.Recovered || g.Recovered && !isRow && r != nil && p.wants(r.value)) {
-		c.broke(gapsBelong, p, "%v: recovered is %v, but being a row is %v", gapText{g}, g.Recovered, isRow)
-	}
-	if p.counts {
-		c.result.NeedlessGaps.add(delivered && g.Cause != api.Withheld && s.captured == 0)
-		if g.Band != nil && p.healthy && !attacked {
-			c.result.Undetermined.add(g.Cause == api.Undetermined)
-		}
+		j.broke(gapsBelong, p, "%v: recovered is %v, but being a row is %v", gapText{g}, g.Recovered, isRow)
 	}
 }
 
 // gapForm checks what needs no truth.
-func (c *Checker) gapForm(p *part, g *api.Gap) {
+func (j *judge) gapForm(p *part, g *api.Gap) {
 	switch {
-	case !c.stretch.Contains(p.Subregion):
+	case !p.own:
 	case g.Cause != api.Withheld && g.Cause != api.LostInTransit && g.Cause != api.Undetermined:
-		c.broke(witnessedListed, p, "%v has no known cause", gapText{g})
+		j.broke(witnessedListed, p, "%v has no known cause", gapText{g})
 	case g.To > p.answer.Watermark:
-		c.broke(watermarkIsSound, p, "%v is newer than the watermark", gapText{g})
+		j.broke(watermarkIsSound, p, "%v is newer than the watermark", gapText{g})
 	case g.From > g.To || !p.inWindow(g.From) || !p.inWindow(g.To):
-		c.broke(gapsBelong, p, "%v is outside the window", gapText{g})
+		j.broke(gapsBelong, p, "%v is outside the window", gapText{g})
 	case g.Band == nil && (g.Cause != api.Undetermined || g.OutOfRange):
-		c.broke(gapsBelong, p, "%v: silence can only be undetermined and in range", gapText{g})
+		j.broke(gapsBelong, p, "%v: silence can only be undetermined and in range", gapText{g})
 	case g.Cause == api.Undetermined && g.Reason == "":
-		c.broke(gapsBelong, p, "%v has no reason", gapText{g})
+		j.broke(gapsBelong, p, "%v has no reason", gapText{g})
 	case g.OutOfRange && !p.query.AllGaps, !g.OutOfRange && g.Band != nil && !p.mayWant(g.Band):
-		c.broke(gapsBelong, p, "%v is out of range", gapText{g})
+		j.broke(gapsBelong, p, "%v is out of range", gapText{g})
 	case g.Recovered && g.Cause != api.Withheld:
-		c.broke(gapsBelong, p, "%v is recovered without being withheld", gapText{g})
+		j.broke(gapsBelong, p, "%v is recovered without being withheld", gapText{g})
 	}
 }
 
-func (c *Checker) pendingEntry(p *part, e *api.Pending) {
+func (j *judge) pendingEntry(p *part, e *api.Pending) {
 	if e.Time <= p.answer.Watermark && p.Label != api.Unavailable || !p.inWindow(e.Time) || !p.mayWant(&e.Band) {
-		c.broke(gapsBelong, p, "the pending entry of sensor %d at %v is too old, or was not asked for", e.Sensor, e.Time)
+		j.broke(gapsBelong, p, "the pending entry of sensor %d at %v is too old, or was not asked for", e.Sensor, e.Time)
 	}
-	if c.knows(e.Sensor, e.Time) {
-		c.banded(p, c.sensor(e.Sensor), e.Time, &e.Band)
+	if j.knows(e.Sensor, e.Time) {
+		j.banded(p, j.history.sensor(e.Sensor), e.Time, &e.Band)
 	}
 }
 
 // banded checks a band against the reading that it stands for, which has
 // thereby surfaced. A captured sensor may sign any band.
-func (c *Checker) banded(p *part, s *sensor, t api.Time, b *api.Band) {
+func (j *judge) banded(p *part, s *sensor, t api.Time, b *api.Band) {
 	low, high := edges(b)
 	for r := s.at(t); r != nil; r = r.other {
 		if low < r.value && r.value <= high && int(r.subregion) == p.Subregion && s.kind == p.kind {
@@ -108,12 +99,12 @@ func (c *Checker) banded(p *part, s *sensor, t api.Time, b *api.Band) {
 		}
 	}
 	if s.captured == 0 {
-		c.broke(bandsAreTrue, p, "sensor %d produced no reading in (%v, %v] here at %v", s.id, low, high, t)
+		j.broke(bandsAreTrue, p, "sensor %d produced no reading in (%v, %v] here at %v", s.id, low, high, t)
 	}
 }
 
 // label checks the part's label against its own gaps.
-func (c *Checker) label(p *part) {
+func (j *judge) label(p *part) {
 	var gaps, withheld int
 	for i := range p.gaps {
 		if g := &p.gaps[i]; !g.OutOfRange {
@@ -123,24 +114,24 @@ func (c *Checker) label(p *part) {
 	}
 	switch {
 	case p.Label == api.Complete && gaps > 0, p.Label == api.GapsExplained && (gaps == 0 || withheld > 0):
-		c.broke(labelFits, p, "it has %d gaps, %d of them withheld", gaps, withheld)
+		j.broke(labelFits, p, "it has %d gaps, %d of them withheld", gaps, withheld)
 	case p.Label != api.Complete && p.Reason == "":
-		c.broke(labelFits, p, "it has no reason")
+		j.broke(labelFits, p, "it has no reason")
 	case p.Expected != p.Delivered+p.WitnessedOnly+p.Silent, p.Label == api.Complete && p.Silent > 0:
-		c.broke(labelFits, p, "its counts are %+v", *p.Part)
+		j.broke(labelFits, p, "its counts are %+v", *p.Part)
 	}
 }
 
 // counted checks that a complete part expected exactly the readings that were
 // taken, in range or not. Captured and retired sensors may take more than they owe.
-func (c *Checker) counted(p *part) {
-	if p.Label != api.Complete || c.options.Covers != nil || p.answer.From < c.forgotten || c.operator.retires {
+func (j *judge) counted(p *part) {
+	if p.Label != api.Complete || j.history.options.Covers != nil || p.answer.From < j.history.forgotten || j.history.retires {
 		return
 	}
-	s := &c.places[p.Subregion].series[p.kind]
+	s := &j.history.places[p.Subregion].series[p.kind]
 	taken := max(0, s.after(min(p.answer.To, p.answer.Watermark))-s.after(p.answer.From))
-	if taken != p.Expected && p.healthy && !c.attackerNear(p.Subregion) {
-		c.broke(countsAreTrue, p, "it expected %d readings, but %d were taken", p.Expected, taken)
+	if taken != p.Expected && p.healthy && !j.history.attackerNear(p.Subregion) {
+		j.broke(countsAreTrue, p, "it expected %d readings, but %d were taken", p.Expected, taken)
 	}
 }
 

@@ -77,7 +77,7 @@ var plants = []struct {
 		w.Answer.Gaps = w.Answer.Gaps[:1]
 		w.observe(start, nil, api.Action{At: start, What: "retire", Subject: "sensor 14"}, api.Action{At: timeOf(1), What: "enroll", Subject: "sensor 14"})
 	}},
-	{"a silent loss two subregions from where it was last heard", allowed, func(w *world) {
+	{"a silent loss two subregions from where it was last heard", slotsAccounted, func(w *world) {
 		w.Answer.Gaps = w.Answer.Gaps[:1]
 		w.add(store(unheard, start-10*minute, 50, 3)...)
 	}},
@@ -98,6 +98,28 @@ var plants = []struct {
 		w.fault(truth.Wipe, "storage 1", 1, timeOf(20))
 		w.fault(truth.Wipe, "storage 2", 2, timeOf(21))
 		w.repair("storage 1", 1, timeOf(30))
+	}},
+	{"a stored reading lost to a capture and, after its repair, a wipe", storedSurvives, func(w *world) {
+		w.storedAsGap()
+		w.captureUntil("storage 1", 1, start-8*minute)
+		w.wipe(1, start-7*minute)
+		w.wipe(2, timeOf(20))
+	}},
+	{"the same with the captured node wiped too early", allowed, func(w *world) {
+		w.storedAsGap()
+		w.captureUntil("storage 1", 1, start-6*minute)
+		w.wipe(1, start-7*minute)
+		w.wipe(2, timeOf(20))
+	}},
+	{"a stored reading lost although both disks went before it was taken", storedSurvives, func(w *world) {
+		w.storedAsGap()
+		w.wipe(1, start-2*minute)
+		w.wipe(2, start-2*minute)
+	}},
+	{"a stored reading lost while a backup's clock was wrong", storedSurvives, func(w *world) {
+		w.storedAsGap()
+		w.fault(truth.SkewClock, "storage 2", 2, start)
+		w.wipe(1, timeOf(20))
 	}},
 	{"complete a moment after a kill", downUnavailable, func(w *world) { w.fault(truth.Kill, "storage 0", 0, w.Sent.Stamp()-1) }},
 	{"gaps-explained during a pause", downUnavailable, func(w *world) { w.fault(truth.Pause, "storage 1", 1, start) }},
@@ -151,6 +173,12 @@ var plants = []struct {
 		w.label(api.Suspect)
 		w.Answer.Gaps[0].Cause = api.Withheld
 	}},
+	{"withheld by a node that was wiped after its capture", noFalseWithheld, func(w *world) {
+		w.captureUntil("storage 1", 1, start-8*minute)
+		w.wipe(1, start-7*minute)
+		w.label(api.Suspect)
+		w.Answer.Gaps[0].Cause = api.Withheld
+	}},
 	{"an honest node proven", noFalseProof, func(w *world) { w.observe(timeOf(50), proof) }},
 	{"a captured node proven", allowed, func(w *world) { w.capture("storage 1", 1); w.observe(timeOf(50), proof) }},
 	{"a proof forgotten", recordsAreKept, func(w *world) {
@@ -191,6 +219,14 @@ var plants = []struct {
 		w.observe(timeOf(10), proof)
 		w.fault(truth.Wipe, "control 0", 0, timeOf(11))
 		w.observe(timeOf(50), nil)
+	}},
+	{"a proof lost with every disk that held it", allowed, func(w *world) { w.loseProof(0, 1, 2) }},
+	{"a proof lost although one of its holders kept its disk", recordsAreKept, func(w *world) { w.loseProof(1, 2) }},
+	{"two loads that each observe their own stretch", allowed, func(w *world) {
+		w.capture("storage 1", 1)
+		w.observe(timeOf(10), proof, api.Action{At: start, What: "ack", Subject: "a"})
+		w.observe(timeOf(50), nil)
+		w.observations[0].Stretch, w.observations[1].Stretch = &network.Span{Last: 3}, &network.Span{First: 4, Last: 7}
 	}},
 	{"an alarm that leaves its subregion's label alone", alarmIsSuspect, func(w *world) {
 		w.observe(timeOf(20), nil)

@@ -2,6 +2,7 @@ package check
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"example.com/levee/api"
@@ -15,7 +16,7 @@ import (
 type reading struct {
 	time  api.Time
 	value float64
-	// row and gap hold the Checker's stamp if the part being checked has the
+	// row and gap hold the judge's stamp if the part being checked has the
 	// reading as a row, or as a gap.
 	row, gap uint64
 	// returned is when an answer first had it as a row, and shown when one
@@ -62,10 +63,9 @@ type sensor struct {
 	// began is the time of its first reading.
 	began    api.Time
 	captured api.Time
-	// retired and enrolled hold the times of the operators' actions.
-	retired, enrolled []api.Time
-	// heardIn is where it took the newest forgotten reading that was acknowledged, or -1.
-	heardIn int
+	orders   orders
+	// heard is the first of its readings to get a receipt, or nil.
+	heard *reading
 	// gap is as in reading.
 	gap uint64
 }
@@ -84,16 +84,6 @@ func (s *sensor) at(t api.Time) *reading {
 	return nil
 }
 
-// excused reports whether, for a query in flight, retirement may excuse the
-// sensor's silence at t. Enrolment ends a retirement, and so does a reading.
-func (s *sensor) excused(t api.Time, flight interval) bool {
-	return slices.ContainsFunc(s.retired, func(retired api.Time) bool {
-		return retired <= flight.to &&
-			!slices.ContainsFunc(s.enrolled, func(at api.Time) bool { return retired < at && at < t }) &&
-			!slices.ContainsFunc(s.from(retired+1), func(r *reading) bool { return r.time < t && before(r.returned, flight.from) })
-	})
-}
-
 // series is one subregion's readings of one kind in order of time, in columns
 // because every part of every answer scans the values.
 type series struct {
@@ -108,19 +98,19 @@ func (s *series) after(t api.Time) int {
 	return i
 }
 
-func (c *Checker) sensor(id int) *sensor {
-	s := c.sensors[id]
+func (h *history) sensor(id int) *sensor {
+	s := h.sensors[id]
 	if s == nil {
-		s = &sensor{id: id, heardIn: -1}
-		c.sensors[id] = s
+		s = &sensor{id: id}
+		h.sensors[id] = s
 	}
 	return s
 }
 
 // slot returns the first version of a reading, which may not be produced yet:
 // processes write their own logs, and those merge only roughly in order.
-func (c *Checker) slot(id int, t api.Time) *reading {
-	s := c.sensor(id)
+func (h *history) slot(id int, t api.Time) *reading {
+	s := h.sensor(id)
 	i := len(s.slots)
 	for i > 0 && s.slots[i-1].time >= t {
 		i--
@@ -131,19 +121,18 @@ func (c *Checker) slot(id int, t api.Time) *reading {
 	return s.slots[i]
 }
 
-func (c *Checker) produced(e *truth.Event) {
+func (h *history) produced(e *truth.Event) error {
 	kind, err := network.ParseKind(e.Kind)
 	if err != nil {
-		c.breach(truthIsSound, e.Time, "sensor %d: %v", e.Sensor, err)
-		return
+		return fmt.Errorf("sensor %d: %w", e.Sensor, err)
 	}
-	if e.Time <= c.forgotten {
-		return
+	if e.Time <= h.forgotten {
+		return nil
 	}
-	r := c.slot(e.Sensor, e.Time)
+	r := h.slot(e.Sensor, e.Time)
 	for ; r.produced; r = r.other {
 		if r.value == e.Value && int(r.subregion) == e.Subregion {
-			return
+			return nil
 		}
 		if r.other == nil {
 			r.other = &reading{time: e.Time, sensor: r.sensor}
@@ -152,7 +141,7 @@ func (c *Checker) produced(e *truth.Event) {
 	r.produced, r.value, r.subregion, r.sensor.kind = true, e.Value, int32(e.Subregion), kind
 	earliest(&r.sensor.began, e.Time)
 
-	s := &c.places[e.Subregion].series[kind]
+	s := &h.places[e.Subregion].series[kind]
 	i := len(s.times)
 	for i > 0 && s.times[i-1] > e.Time {
 		i--
@@ -162,36 +151,44 @@ func (c *Checker) produced(e *truth.Event) {
 
 	// A captured sensor may date a reading as it likes, so it moves no clock.
 	if r.sensor.captured == 0 {
-		earliest(&c.first, e.Time)
-		c.latest = max(c.latest, e.Time)
-		c.sweep()
+		earliest(&h.first, e.Time)
+		h.latest = max(h.latest, e.Time)
 	}
+	return nil
 }
 
-// sweep settles and forgets the readings that no query can reach any more.
-func (c *Checker) sweep() {
-	if c.options.Keep == 0 || c.latest < c.sweepAt {
+// forget drops the readings that no query can reach any more, and shows them to last first.
+func (h *history) forget(last func([]*reading)) {
+	if h.options.Keep == 0 || h.latest < h.forgetAt {
 		return
 	}
-	c.sweepAt = c.latest + minute
-	c.forgotten = max(c.forgotten, c.latest-millis(c.options.Keep)-2*minute)
-	lag := c.result.WatermarkLag.Quantile(0.5)
-	for _, s := range c.sensors {
-		old := len(s.slots) - len(s.from(c.forgotten+1))
-		for _, r := range s.slots[:old] {
-			c.settle(&c.result, r, lag)
-			if r.produced && r.acknowledged != 0 {
-				s.heardIn = int(r.subregion)
-			}
-		}
+	h.forgetAt = h.latest + minute
+	h.forgotten = max(h.forgotten, h.latest-millis(h.options.Keep)-2*minute)
+	var gone []*reading
+	for _, s := range h.sensors {
+		old := len(s.slots) - len(s.from(h.forgotten+1))
+		gone = append(gone, s.slots[:old]...)
 		s.slots = slices.Delete(s.slots, 0, old)
 	}
-	for p := range c.places {
-		for k := range c.places[p].series {
-			s := &c.places[p].series[k]
-			old := s.after(c.forgotten)
+	last(gone)
+	for p := range h.places {
+		for k := range h.places[p].series {
+			s := &h.places[p].series[k]
+			old := s.after(h.forgotten)
 			s.times, s.values = slices.Delete(s.times, 0, old), slices.Delete(s.values, 0, old)
 			s.readings = slices.Delete(s.readings, 0, old)
 		}
 	}
+}
+func (r *reading) describe() string {
+	text := fmt.Sprintf("sensor %d's %v at %v", r.sensor.id, r.value, r.time)
+	for _, event := range []struct {
+		what string
+		at   api.Time
+	}{{"acknowledged", r.acknowledged}, {"witnessed", r.witnessed[0]}, {"attacked", r.attacked}, {"first returned", r.returned}} {
+		if event.at != 0 {
+			text += fmt.Sprintf(" (%s %v later)", event.what, between(r.time, event.at))
+		}
+	}
+	return text
 }

@@ -91,7 +91,7 @@ func Recorded(ctx context.Context, files Files, o Options) (*Result, error) {
 			}
 		}
 	}
-	for it := range merged(c.skew, sources...) {
+	for it := range merged(c.history.skew, sources...) {
 		switch {
 		case it.Exchange != nil:
 			c.Exchange(it.Exchange)

@@ -11,6 +11,9 @@ import (
 	"example.com/levee/internal/truth"
 )
 
+// spreadTime is how long one control replica's news may take to reach another.
+const spreadTime = 15 * second
+
 // record is an alarm, acknowledgement, proof or operator action that was shown.
 type record struct {
 	// subregion is whose storage nodes keep it, or -1 if that is not known.
@@ -23,11 +26,11 @@ type record struct {
 
 // recordsIn describes an Observation's records, and gives each one's subregion.
 // An alarm is described by kind and place, since its id may change as it is grouped.
-func (c *Checker) recordsIn(o *load.Observation) map[string]int {
+func (j *judge) recordsIn(o *load.Observation) map[string]int {
 	records, places := map[string]int{}, map[string]int{}
 	for _, alarm := range o.Alarms {
 		for _, s := range alarm.Subregions {
-			if !c.stretch.Contains(s) {
+			if !j.history.stretch.Contains(s) {
 				continue
 			}
 			places[alarm.ID] = s
@@ -57,8 +60,8 @@ func (c *Checker) recordsIn(o *load.Observation) map[string]int {
 // kept checks that a control process shows every record that it showed before,
 // unless it has lost its memory since; and every record that any showed, once
 // that has had the time to spread.
-func (c *Checker) kept(at api.Time, o *load.Observation) {
-	records, shown := c.operator.records, c.recordsIn(o)
+func (j *judge) kept(records map[string]*record, at api.Time, o *load.Observation) {
+	shown := j.recordsIn(o)
 	for text, s := range shown {
 		r := records[text]
 		if r == nil {
@@ -66,7 +69,7 @@ func (c *Checker) kept(at api.Time, o *load.Observation) {
 			records[text] = r
 		}
 		r.shown[o.Control] = at
-		if r.owed == 0 && c.spreads(r.subregion, at, false) {
+		if r.owed == 0 && j.history.spreads(r.subregion, at, false) {
 			r.owed = at
 		}
 	}
@@ -79,10 +82,10 @@ func (c *Checker) kept(at api.Time, o *load.Observation) {
 		switch {
 		case last == at:
 			continue
-		case last != 0 && !c.restarted(o.Control, interval{last - spreadTime, at}):
-			c.breach(recordsAreKept, at, "control %d has forgotten %s, which it showed at %v", o.Control, text, last)
-		case before(r.owed, at-spreadTime) && c.spreads(r.subregion, at, true):
-			c.breach(recordsAreKept, at, "control %d lacks %s, shown since %v", o.Control, text, r.owed)
+		case last != 0 && !j.history.restarted(o.Control, interval{last - spreadTime, at}):
+			j.breach(recordsAreKept, at, "control %d has forgotten %s, which it showed at %v", o.Control, text, last)
+		case before(r.owed, at-spreadTime) && j.history.spreads(r.subregion, at, true) && !j.history.lostEverywhere(r.subregion, interval{r.owed, at}):
+			j.breach(recordsAreKept, at, "control %d lacks %s, shown since %v", o.Control, text, r.owed)
 		default:
 			continue
 		}
@@ -90,16 +93,11 @@ func (c *Checker) kept(at api.Time, o *load.Observation) {
 	}
 }
 
-// stops reports whether the fault ends its process.
-func (f *fault) stops() bool {
-	return f.what == truth.Kill || f.what == truth.PowerLoss || f.destroys()
-}
-
 // restarted reports whether a control process may have started anew during the
 // interval. A full disk stops one too.
-func (c *Checker) restarted(control int, during interval) bool {
-	return slices.ContainsFunc(c.operator.faults, func(f *fault) bool {
-		return (f.control == control || f.control < 0 || c.options.Sharded) && f.overlaps(during) && (f.stops() || f.what == "fill-disk")
+func (h *history) restarted(control int, during interval) bool {
+	return slices.ContainsFunc(h.controls, func(f *fault) bool {
+		return (f.control == control || f.control < 0 || h.options.Sharded) && f.overlaps(during) && (f.stops() || f.what == "fill-disk")
 	})
 }
 
@@ -109,23 +107,39 @@ func (c *Checker) restarted(control int, during interval) bool {
 // control processes that can reach them. Until then a record is not owed, and
 // one that is owed is not yet missed. Killing or wiping a control process
 // excuses nothing, and pausing one only gives it time to read.
-func (c *Checker) spreads(s int, at api.Time, reading bool) bool {
+func (h *history) spreads(s int, at api.Time, reading bool) bool {
 	lately := interval{at - spreadTime, at}
-	if slices.ContainsFunc(c.operator.faults, func(f *fault) bool {
+	if slices.ContainsFunc(h.controls, func(f *fault) bool {
 		return f.overlaps(lately) && !f.stops() && (reading || f.what != truth.Pause)
 	}) {
 		return false
 	}
 	subregions := network.Span{First: s, Last: s}
 	if s < 0 {
-		subregions = network.Span{Last: len(c.places) - 1}
+		subregions = network.Span{Last: len(h.places) - 1}
 	}
 	for s := range subregions.All {
 		sound := 0
-		for n := range c.holders(s).All {
-			sound += count(!c.places[n].nodeFault(lately, func(f *fault) bool { return !f.onRadio() }))
+		for n := range h.holders(s).All {
+			sound += count(!h.places[n].nodeFault(lately, func(f *fault) bool { return !f.onRadio() }))
 		}
 		if sound < 2 {
+			return false
+		}
+	}
+	return true
+}
+
+// lostEverywhere reports whether a record of subregion s may have lost every
+// copy during the interval. That takes more than the promises allow, and then
+// some: the disks of all its holders at once, and a control process's too.
+func (h *history) lostEverywhere(s int, during interval) bool {
+	lost := func(f *fault) bool { return f.destroys() && f.unrecovered().overlaps(during) }
+	if s < 0 || !h.beyondTolerance(s, during) || !slices.ContainsFunc(h.controls, lost) {
+		return false
+	}
+	for n := range h.holders(s).All {
+		if !slices.ContainsFunc(h.places[n].node, lost) {
 			return false
 		}
 	}

@@ -10,22 +10,12 @@ import (
 // Result is the verdict on a run, and its figures. The Results of separate
 // stretches merge into that of the whole.
 type Result struct {
-	// BrokenPromises counts breaches of every Rule.
-	BrokenPromises int          `json:"broken_promises"`
-	Broken         map[Rule]int `json:"broken"`
-	Violations     []Violation  `json:"violations"`
+	Verdict
 
 	// From and To are when the first and last query were due.
 	From          api.Time `json:"from"`
 	To            api.Time `json:"to"`
 	FirstComplete api.Time `json:"first_complete,omitempty"`
-	// These count what was checked. Unchecked counts rows and gaps that were
-	// older than the truth that was kept.
-	Answers        int `json:"answers"`
-	Rows           int `json:"rows"`
-	Withheld       int `json:"withheld_gaps"`
-	PartsWhileDown int `json:"parts_while_down"`
-	Unchecked      int `json:"unchecked"`
 
 	Labels map[api.Label]int `json:"labels"`
 	Parts  map[api.Label]int `json:"parts"`
@@ -136,7 +126,7 @@ func (c *Challenges) merge(o Challenges) {
 
 func newResult(calm bool) Result {
 	return Result{
-		Calm: calm, Broken: map[Rule]int{}, Violations: []Violation{},
+		Calm: calm, Verdict: newVerdict(),
 		Labels: map[api.Label]int{}, Parts: map[api.Label]int{}, Errors: map[string]int{}, Reasons: map[string]int{},
 		Alarms: map[api.AlarmKind]int{}, Liars: []Liar{}, Masking: []Masking{},
 	}
@@ -148,13 +138,12 @@ func Merged(results ...*Result) *Result {
 	for _, r := range results {
 		all.merge(r)
 	}
-	all.judge()
+	all.holdGuards()
 	return &all
 }
 
 func (r *Result) merge(o *Result) {
-	r.BrokenPromises += o.BrokenPromises
-	r.Violations = append(r.Violations, o.Violations...)
+	r.Verdict.merge(&o.Verdict)
 	if o.From != 0 {
 		earliest(&r.From, o.From)
 	}
@@ -162,14 +151,8 @@ func (r *Result) merge(o *Result) {
 		earliest(&r.FirstComplete, o.FirstComplete)
 	}
 	r.To = max(r.To, o.To)
-	r.Answers += o.Answers
-	r.Rows += o.Rows
-	r.Withheld += o.Withheld
-	r.PartsWhileDown += o.PartsWhileDown
-	r.Unchecked += o.Unchecked
 	r.MisbehaviourAlarms += o.MisbehaviourAlarms
 	r.FalseAlarms += o.FalseAlarms
-	addCounts(r.Broken, o.Broken)
 	addCounts(r.Labels, o.Labels)
 	addCounts(r.Parts, o.Parts)
 	addCounts(r.Errors, o.Errors)
@@ -219,7 +202,7 @@ func (s *Shares) guards() []bound {
 	}
 }
 
-func (r *Result) judge() {
+func (r *Result) holdGuards() {
 	r.Guards = nil
 	for _, b := range r.guards() {
 		g := Guard{Name: b.name, Share: *b.share, Bound: b.storm, AtLeast: b.atLeast}

@@ -41,3 +41,32 @@ type Violation struct {
 	At     api.Time `json:"at"`
 	Detail string   `json:"detail"`
 }
+
+// Verdict says which Rules a run broke, and how much was checked.
+type Verdict struct {
+	// BrokenPromises counts breaches of every Rule.
+	BrokenPromises int          `json:"broken_promises"`
+	Broken         map[Rule]int `json:"broken"`
+	Violations     []Violation  `json:"violations"`
+
+	// These count what was checked. Unchecked counts rows and gaps that were
+	// older than the truth that was kept.
+	Answers        int `json:"answers"`
+	Rows           int `json:"rows"`
+	Withheld       int `json:"withheld_gaps"`
+	PartsWhileDown int `json:"parts_while_down"`
+	Unchecked      int `json:"unchecked"`
+}
+
+func newVerdict() Verdict { return Verdict{Broken: map[Rule]int{}, Violations: []Violation{}} }
+
+func (v *Verdict) merge(o *Verdict) {
+	v.BrokenPromises += o.BrokenPromises
+	v.Violations = append(v.Violations, o.Violations...)
+	addCounts(v.Broken, o.Broken)
+	v.Answers += o.Answers
+	v.Rows += o.Rows
+	v.Withheld += o.Withheld
+	v.PartsWhileDown += o.PartsWhileDown
+	v.Unchecked += o.Unchecked
+}

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -92,6 +93,28 @@ func (w *world) capture(who string, subregion int) {
 	w.add(truth.Event{Event: truth.Captured, Who: who, Subregion: subregion, At: start})
 }
 
+// captureUntil captures a node long before the world's readings.
+func (w *world) captureUntil(who string, subregion int, until api.Time) {
+	w.add(truth.Event{Event: truth.Captured, Who: who, Subregion: subregion, At: start - 10*minute, Until: until})
+}
+
+func (w *world) wipe(node int, at api.Time) {
+	w.fault(truth.Wipe, fmt.Sprint("storage ", node), node, at)
+	w.repair(fmt.Sprint("storage ", node), node, at+second)
+}
+
+// loseProof shows a proof, wipes the control process and some storage nodes, and shows it no more.
+func (w *world) loseProof(wiped ...int) {
+	w.captureUntil("storage 1", 1, start)
+	w.observe(timeOf(1), proof)
+	w.observe(timeOf(2), proof)
+	w.fault(truth.Wipe, "control 0", 0, timeOf(3))
+	for _, node := range wiped {
+		w.wipe(node, timeOf(3))
+	}
+	w.observe(timeOf(50), nil)
+}
+
 func (w *world) label(l api.Label) { w.Answer.Label, w.Answer.Subregions[1].Label = l, l }
 
 // completed removes the lost readings from the history and the answer alike.
@@ -117,7 +140,7 @@ func (w *world) check(o Options) *Result {
 	o.Subregions = subregions
 	c := New(o)
 	for _, e := range w.events {
-		if e.Event != truth.Produced || c.covers(e.Sensor) {
+		if e.Event != truth.Produced || c.history.covers(e.Sensor) {
 			c.Record(e)
 		}
 	}

@@ -43,6 +43,7 @@ func (r *runner) observe(ctx context.Context, sent <-chan struct{}, out chan<- E
 				case <-time.After(observeEvery):
 				}
 				if o := look(context.WithoutCancel(ctx), c, subregions, span); o != nil {
+					o.Stretch = r.Stretch
 					out <- Entry{Observation: o}
 				}
 			}

@@ -46,4 +46,14 @@ type Observation struct {
 	Alarms  []api.Alarm
 	Actions []api.Action
 	Nodes   []api.Node
+	// Stretch is the subregions that were asked about, or nil for all.
+	Stretch *network.Span
+}
+
+// Covers returns the subregions that were asked about, in a network of so many.
+func (o *Observation) Covers(subregions int) network.Span {
+	if o.Stretch == nil {
+		return network.Span{Last: subregions - 1}
+	}
+	return *o.Stretch
 }

@@ -22,7 +22,7 @@ const (
 //	acknowledged  Sensor Time At
 //	witnessed     Sensor Time At Carrier
 //	attacked      Sensor Time At By
-//	captured      Who Subregion At
+//	captured      Who Subregion At, and Until if the attack has an end
 //	fault         What Who Subregion At
 //	repair        Who Subregion At, and What if it ends only that fault
 type Event struct {
@@ -32,7 +32,7 @@ type Event struct {
 	Kind      string
 	Value     float64
 	Subregion int
-	At        api.Time
+	At, Until api.Time
 	// Carrier and By are both "by" in the log.
 	Carrier int
 	By      string
@@ -58,6 +58,9 @@ const (
 	CutRadio   = "cut-radio"
 	CutBackup  = "cut-backup"
 )
+
+// SkewClock is the fault of a process whose clock is wrong.
+const SkewClock = "skew-clock"
 
 // Dead is the fault of a sensor that has stopped for good, or until its repair.
 const Dead = "dead"

@@ -19,6 +19,7 @@ type line struct {
 	Value     *float64 `json:"value,omitempty"`
 	Subregion *int     `json:"subregion,omitempty"`
 	At        api.Time `json:"at,omitempty"`
+	Until     api.Time `json:"until,omitempty"`
 	By        any      `json:"by,omitempty"`
 }
 
@@ -34,7 +35,7 @@ func (e *Event) line() *line {
 	case Attacked:
 		l.Sensor, l.Time, l.At, l.By = &e.Sensor, e.Time, e.At, e.By
 	default:
-		l.What, l.Who, l.Subregion, l.At = e.What, e.Who, &e.Subregion, e.At
+		l.What, l.Who, l.Subregion, l.At, l.Until = e.What, e.Who, &e.Subregion, e.At, e.Until
 	}
 	return l
 }
@@ -45,7 +46,7 @@ func parse(text []byte) (Event, error) {
 	if err := json.Unmarshal(text, &l); err != nil {
 		return e, err
 	}
-	e.Event, e.What, e.Who, e.Time, e.Kind, e.At = l.Event, l.What, l.Who, l.Time, l.Kind, l.At
+	e.Event, e.What, e.Who, e.Time, e.Kind, e.At, e.Until = l.Event, l.What, l.Who, l.Time, l.Kind, l.At, l.Until
 	switch by := l.By.(type) {
 	case float64:
 		e.Carrier = int(by)

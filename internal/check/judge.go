@@ -1,0 +1,52 @@
+package check
+
+import (
+	"fmt"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/network"
+)
+
+// judge holds answers and observations against the Rules.
+type judge struct {
+	history *history
+	verdict Verdict
+
+	// stamp numbers the part being checked; see reading.
+	stamp uint64
+	// wanted is scratch space for that part.
+	wanted []*reading
+
+	// views holds what has been shown to the observers of each stretch.
+	views map[network.Span]*view
+	// alarmed holds the moment at which each subregion's first misbehaviour alarm appeared.
+	alarmed map[int]interval
+	// framed holds the honest nodes that have been called proven cheats.
+	framed map[string]bool
+}
+
+func newJudge(h *history) *judge {
+	return &judge{history: h, verdict: newVerdict(), views: map[network.Span]*view{}, alarmed: map[int]interval{}, framed: map[string]bool{}}
+}
+
+// breach counts a broken rule and keeps its first few examples.
+func (j *judge) breach(rule Rule, at api.Time, format string, args ...any) {
+	j.verdict.BrokenPromises++
+	j.verdict.Broken[rule]++
+	if j.verdict.Broken[rule] <= examplesPerRule {
+		j.verdict.Violations = append(j.verdict.Violations, Violation{rule, at, fmt.Sprintf(format, args...)})
+	}
+}
+
+func (j *judge) broke(rule Rule, p *part, format string, args ...any) {
+	if j.verdict.Broken[rule] >= examplesPerRule {
+		j.breach(rule, p.received, "") // only counted, and there may be millions
+		return
+	}
+	j.breach(rule, p.received, "subregion %d (%s): %s; %v", p.Subregion, p.Label, fmt.Sprintf(format, args...), p.asked)
+}
+
+// lazy puts off making a text until it is printed.
+type lazy func() string
+
+func (l lazy) String() string { return l() }

@@ -1,0 +1,77 @@
+package check
+
+import (
+	"time"
+
+	"example.com/levee/api"
+)
+
+// missing judges each wanted reading up to the watermark that is not a row.
+func (j *judge) missing(p *part) {
+	sent := p.flight.from
+	for _, r := range p.wanted {
+		if r.time > p.answer.Watermark {
+			break
+		}
+		if r.row == j.stamp || !j.owed(r, sent) {
+			continue
+		}
+		what := r.describe
+		switch stored := r.stored(sent); {
+		case stored && p.Label == api.Complete:
+			j.broke(completeIsWhole, p, "%v is missing", lazy(what))
+		case stored && !j.history.beyondTolerance(p.Subregion, interval{r.time, p.flight.to}):
+			j.broke(storedSurvives, p, "%v is missing", lazy(what))
+		case r.gap == j.stamp:
+		case !stored && j.mayGoUnnoticed(r, p):
+		case before(r.witnessed[0], sent):
+			j.broke(witnessedListed, p, "%v is neither a row nor a gap", lazy(what))
+		default:
+			j.broke(slotsAccounted, p, "%v is neither a row nor a gap", lazy(what))
+		}
+	}
+}
+
+// owed reports whether the system answers for a reading at all. A captured
+// sensor may keep one to itself, and of several versions the truth does not say
+// which was acknowledged; any that an answer has shown is owed from then on.
+func (j *judge) owed(r *reading, sent api.Time) bool {
+	if r.sensor.captured == 0 || before(r.returned, sent) {
+		return true
+	}
+	return r.other == nil && before(r.acknowledged, sent)
+}
+
+// mayGoUnnoticed reports whether the roster does not owe a slot of which no
+// answer has shown anything: its sensor is retired, or a spare that was never heard.
+func (j *judge) mayGoUnnoticed(r *reading, p *part) bool {
+	s := r.sensor
+	spare := s.began > j.history.first+j.history.period
+	heard := s.heard != nil && s.heard.time < r.time && before(s.heard.acknowledged, p.flight.from)
+	return !before(r.shown, p.flight.from) && (spare && !heard || s.excused(r.time, p.flight))
+}
+
+// silence checks that the slots which dead sensors owe are gaps.
+func (j *judge) silence(p *part) {
+	for _, f := range j.history.places[p.Subregion].dead {
+		s := f.sensor
+		if s.began == 0 || s.kind != p.kind || s.gap == j.stamp || s.captured != 0 {
+			continue
+		}
+		after := max(f.from, p.answer.From, s.began)
+		slot := after + j.history.period - (after-s.began)%j.history.period
+		if back := s.from(slot); f.to <= p.flight.to && len(back) > 0 && back[0].produced && j.mayHaveLeft(p.Subregion, slot, back[0]) {
+			continue
+		}
+		if slot <= min(p.answer.To, p.answer.Watermark, f.to-1) && !s.excused(slot, p.flight) {
+			j.broke(silenceIsAGap, p, "sensor %d died at %v, but its slot at %v is no gap", s.id, f.from, slot)
+		}
+	}
+}
+
+// mayHaveLeft reports whether a later reading may show that its sensor, which
+// drifts while it is dead, was no longer in a subregion at the time of a slot.
+func (j *judge) mayHaveLeft(subregion int, slot api.Time, back *reading) bool {
+	apart := max(int(back.subregion)-subregion, subregion-int(back.subregion))
+	return apart > 0 && (j.history.options.Crossing == 0 || between(slot, back.time) <= time.Duration(apart)*j.history.options.Crossing)
+}
