@@ -14,11 +14,8 @@ import (
 
 // Node is a storage node as its host drives it.
 type Node interface {
+	peer.Node
 	Hear(now network.Time, sealed []byte)
-	Receive(now network.Time, from peer.Addr, m *peer.Message)
-	Synced(now network.Time, ticket uint64)
-	Tick(now network.Time)
-	Due() network.Time
 }
 
 // Outlets is a storage node's ways out: to its peers, and to its radio.

@@ -17,7 +17,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/check"
-	"example.com/levee/internal/rig"
+	"example.com/levee/internal/fault"
 	"example.com/levee/internal/scenario"
 )
 
@@ -92,7 +92,7 @@ func (r *Report) add(sc *scenario.Scenario, o Outcome) {
 		r.Failed = append(r.Failed, o)
 	}
 	for _, f := range sc.Faults {
-		r.Drawn[fmt.Sprint(rig.FaultName(f), " ", f.Who.Role)]++
+		r.Drawn[fmt.Sprint(fault.Name(f), " ", f.Who.Role)]++
 	}
 	for _, a := range sc.Attackers {
 		r.Drawn[string(a.Kind)]++

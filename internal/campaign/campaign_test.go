@@ -48,8 +48,8 @@ func TestSeedsDrawEveryFaultAndAttackerAndEndThemInTime(t *testing.T) {
 	for _, role := range []scenario.Role{
 		scenario.Storage, scenario.Control, scenario.Radio, scenario.Sensors, scenario.Cluster, scenario.Sensor, scenario.Subregion,
 	} {
-		for _, what := range role.Actions() {
-			if !drawn[scenario.Fault{What: what, Who: scenario.Target{Role: role}}] {
+		for _, what := range scenario.ActionsOn(role) {
+			if (what != scenario.SkewClock || role != scenario.Control) && !drawn[scenario.Fault{What: what, Who: scenario.Target{Role: role}}] {
 				t.Errorf("no seed does %s to %s", what, role)
 			}
 		}

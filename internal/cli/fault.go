@@ -17,7 +17,7 @@ func faultCommand() *cobra.Command {
 	)
 	cmd := &cobra.Command{
 		Use:   "fault WHAT ROLE N",
-		Short: "Break or repair a running process",
+		Short: "Break or repair a running process or sensor",
 		Long: `Fault does something to a real process, and returns once it has taken effect.
 ROLE is storage, control, radio or sensors; 'cluster', with no N, is all of them.
 
@@ -34,12 +34,22 @@ For storage and control also:
   cut         sever its links; see --from and --direction
   slow        starve it of CPU and disk; see --cpu and --delay
   fill-disk   fail its writes, which stops it
-  skew-clock  set a storage node's clock wrong by --offset
-  heal        end cut, slow, fill-disk and skew-clock`,
+  skew-clock  set its clock wrong by --offset
+  heal        end cut, slow, fill-disk and skew-clock
+
+ROLE may also be 'sensor', for one in the field, or 'subregion', for the sensors
+whose home it is (see --share):
+
+  kill        it is dead
+  restart     it reboots, or comes back to life
+  strand      it goes on measuring, out of everyone's radio reach
+  heal        end strand`,
 		Example: `  levee fault kill storage 43
   levee fault restart storage 43
   levee fault cut storage 7 --from control --direction out
-  levee fault heal storage 7`,
+  levee fault heal storage 7
+  levee fault skew-clock control 0 --offset -5h
+  levee fault strand sensor 8101`,
 		Args: cobra.RangeArgs(2, 3),
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
 			f.What = scenario.Action(args[0])
@@ -67,5 +77,6 @@ For storage and control also:
 	flags.Float64Var(&f.CPU, "cpu", 0, "the `share` of time that a slow process runs (0.1 unless --delay is given)")
 	flags.DurationVar(&f.Delay, "delay", 0, "what each sync of a slow process takes extra (200ms unless --cpu is given)")
 	flags.DurationVar(&f.Offset, "offset", 0, "how far ahead a skewed clock is; may be negative")
+	flags.Float64Var(&f.Share, "share", 0, "the `part` of a subregion's sensors to strike, from 0 to 1 (all by default)")
 	return cmd
 }

@@ -8,7 +8,6 @@ import (
 
 	"example.com/levee/internal/cluster"
 	"example.com/levee/internal/host"
-	"example.com/levee/internal/peer"
 	"example.com/levee/internal/scenario"
 )
 
@@ -32,7 +31,7 @@ func runCommand() *cobra.Command {
 				}
 			}
 			log := slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: level}))
-			p, err := cluster.Join(dir, peer.Addr{Role: peer.Role(who.Role), Index: who.Index}, cmd.InOrStdin(), cmd.OutOrStdout(), log)
+			p, err := cluster.Join(dir, who.Process(), cmd.InOrStdin(), cmd.OutOrStdout(), log)
 			if err != nil {
 				return err
 			}

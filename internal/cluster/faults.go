@@ -4,17 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
-	"os"
-	"path/filepath"
 	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"example.com/levee/api"
+	"example.com/levee/internal/fault"
+	"example.com/levee/internal/network"
 	"example.com/levee/internal/peer"
-	"example.com/levee/internal/rig"
 	"example.com/levee/internal/scenario"
 	"example.com/levee/internal/truth"
 )
@@ -22,36 +19,43 @@ import (
 // faultTimeout bounds the wait for a process to start or to obey.
 const faultTimeout = time.Minute
 
-func processOf(t scenario.Target) peer.Addr {
-	return peer.Addr{Role: peer.Role(t.Role), Index: t.Index}
+func wallClock() network.Time { return network.TimeOf(time.Now()) }
+
+func (c *Cluster) newMember(who peer.Addr) *member {
+	m := &member{who: who}
+	m.faults = fault.Process{Who: who, Serves: c.dir.Stretch(who), Machine: machine{c, m}, Now: wallClock}
+	return m
 }
 
-// CheckFault reports why a fault makes no sense in this cluster.
+// CheckFault reports why a fault cannot be given to this cluster while it runs.
 func (d *Directory) CheckFault(f scenario.Fault) error {
-	if err := f.Check(d.Plan); err != nil {
-		return err
+	if f.What == scenario.Retire || f.What == scenario.Enroll {
+		return fmt.Errorf("%s is an operator's order, not a fault: use 'levee sensors %[1]s'", f.What)
 	}
-	if count := d.Count(peer.Role(f.Who.Role)); count > 0 && f.Who.Index >= count {
-		return fmt.Errorf("there is no %s: the last is %s %d", f.Who, f.Who.Role, count-1)
-	}
-	return nil
+	return f.CheckAmong(d.Plan, d.Count(f.Who.Role))
 }
 
-// Apply does a fault to one of this machine's processes, or to all of them,
-// and returns once it has taken effect.
+// struckBy returns the processes that a fault is given to, unless it strikes the whole cluster.
+func (l Layout) struckBy(f scenario.Fault) []peer.Addr {
+	if !f.Who.InField() {
+		return []peer.Addr{f.Who.Process()}
+	}
+	var runners []peer.Addr
+	for _, id := range f.Victims(l.Plan) {
+		runners = append(runners, l.runnerOf(id))
+	}
+	return slices.Compact(runners)
+}
+
+// Apply does a fault to this machine's processes or sensors, and returns once
+// it has taken effect.
 func (c *Cluster) Apply(f scenario.Fault) error {
 	if err := c.dir.CheckFault(f); err != nil {
 		return err
 	}
-	targets := c.members
-	if f.Who.Role != scenario.Cluster {
-		targets = []*member{c.member(processOf(f.Who))}
-	}
-	switch {
-	case f.Who.InField():
-		return fmt.Errorf("%s is in the field, not a process: give it a fault in the scenario", f.Who)
-	case len(targets) == 1 && targets[0] == nil:
-		return fmt.Errorf("%s runs on %s: give the command there", f.Who, c.dir.HostOf(processOf(f.Who)))
+	targets, err := c.targets(f)
+	if err != nil {
+		return err
 	}
 	ctx, cancel := context.WithTimeout(c.ctx, faultTimeout)
 	defer cancel()
@@ -60,169 +64,43 @@ func (c *Cluster) Apply(f scenario.Fault) error {
 		group.Go(func() error {
 			m.mu.Lock()
 			defer m.mu.Unlock()
-			return c.strike(ctx, m, f)
+			if f.Who.InField() {
+				return c.strikeSensors(ctx, m, f)
+			}
+			return m.faults.Suffer(ctx, f)
 		})
 	}
-	err := errors.Join(group.Wait(), c.publish())
+	err = errors.Join(group.Wait(), c.publish())
 	if err == nil {
 		c.notify("%s", f)
 	}
 	return err
 }
 
-func (c *Cluster) strike(ctx context.Context, m *member, f scenario.Fault) error {
-	switch f.What {
-	case scenario.Kill, scenario.PowerLoss, scenario.Wipe, scenario.Rollback:
-		return c.kill(m, f)
-	case scenario.Restart:
-		if m.child.running() {
-			if err := c.kill(m, scenario.Fault{What: scenario.Kill}); err != nil {
-				return err
-			}
+func (c *Cluster) targets(f scenario.Fault) (targets []*member, _ error) {
+	if f.Who.Role == scenario.Cluster {
+		return c.members, nil
+	}
+	for _, who := range c.dir.struckBy(f) {
+		m := c.member(who)
+		if m == nil {
+			return nil, fmt.Errorf("%s runs on %s: give the command there", f.Who, c.dir.HostOf(who))
 		}
-		return c.restart(ctx, m)
-	case scenario.Heal:
-		return c.heal(ctx, m)
-	case scenario.Pause, scenario.Resume, scenario.Snapshot:
-		if !m.child.running() {
-			return fmt.Errorf("%s is not running: restart it first", m.who)
-		}
+		targets = append(targets, m)
 	}
-	switch {
-	case f.What == scenario.Pause:
-		m.paused = true
-		m.schedule()
-	case f.What == scenario.Resume:
-		c.recordRepairs(m, scenario.Resume)
-		m.paused = false
-		m.schedule()
-		return nil
-	case m.paused && m.child.running():
-		// It could answer a probe between waking and reading the order.
-		return fmt.Errorf("%s is paused: resume it first", m.who)
-	case f.What == scenario.Snapshot:
-		return c.snapshot(ctx, m)
-	default:
-		if err := m.trouble(ctx, append(slices.Clone(m.troubles), f)); err != nil {
-			return err
-		}
-	}
-	c.recordFault(m, f)
-	return nil
+	return targets, nil
 }
 
-// kill loses what the store has not synced, since that waits in the process.
-func (c *Cluster) kill(m *member, f scenario.Fault) error {
-	data, snapshot := c.dir.fileOf(m.who, dataDir), c.dir.fileOf(m.who, snapshotDir)
-	if _, err := os.Stat(snapshot); f.What == scenario.Rollback && err != nil {
-		return fmt.Errorf("%s has no old disk to go back to: take one with 'levee fault snapshot %[1]s'", m.who)
-	}
-	m.child.kill()
-	m.pid.Store(0)
-	c.recordFault(m, f)
-	if f.What == scenario.Wipe || f.What == scenario.Rollback {
-		if err := os.RemoveAll(data); err != nil {
-			return err
-		}
-	}
-	if f.What == scenario.Rollback {
-		return os.CopyFS(data, os.DirFS(snapshot))
-	}
-	return nil
-}
-
-func (c *Cluster) restart(ctx context.Context, m *member) error {
-	c.recordRepairs(m, scenario.Restart, scenario.Resume)
-	return c.launch(ctx, m)
-}
-
-func (c *Cluster) heal(ctx context.Context, m *member) error {
-	_, wasFull := m.troubles.Latest(scenario.FillDisk)
-	c.recordRepairs(m, scenario.Heal)
-	if err := m.trouble(ctx, nil); err != nil || !wasFull {
-		return err
-	}
-	// A full disk stops a process, or is about to.
-	m.child.kill()
-	return c.restart(ctx, m)
-}
-
-func (c *Cluster) snapshot(ctx context.Context, m *member) error {
-	dir, err := filepath.Abs(c.dir.fileOf(m.who, snapshotDir))
-	if err = errors.Join(err, os.RemoveAll(dir)); err != nil {
-		return err
-	}
-	m.child.tell(order{Troubles: m.troubles, Snapshot: dir})
-	return m.child.obeyed(ctx)
-}
-
-// trouble replaces the faults in force. They outlast restarts, as a cut cable does.
-func (m *member) trouble(ctx context.Context, troubles Troubles) error {
-	m.troubles = troubles
-	if !m.child.running() {
-		return nil
-	}
-	m.schedule()
-	m.child.tell(order{Troubles: troubles})
-	if m.paused {
-		return nil
-	}
-	return m.child.obeyed(ctx)
-}
-
-// schedule gives a running process the share of time that its faults leave.
-func (m *member) schedule() {
-	share := 1.0
-	if slow, ok := m.troubles.Latest(scenario.Slow); ok {
-		share, _ = slow.Starvation()
-	}
-	if m.paused {
-		m.child.pause()
-	} else {
-		m.child.run(share)
-	}
-}
-
-func (c *Cluster) recordFault(m *member, f scenario.Fault) {
-	repair, _ := f.Repair()
-	if name := rig.FaultName(f); m.faults[name] == "" {
-		m.faults[name] = repair.What
-		c.record(truth.Fault, m.who, name)
-	}
-}
-
-// recordRepairs notes the end of the faults that these actions repair.
-func (c *Cluster) recordRepairs(m *member, by ...scenario.Action) {
-	for _, name := range slices.Sorted(maps.Keys(m.faults)) {
-		if slices.Contains(by, m.faults[name]) {
-			delete(m.faults, name)
-			c.record(truth.Repair, m.who, name)
-		}
-	}
-}
-
-// recordStart ends whatever faults the last run left open on this machine.
+// recordStart gives the members the truth log, and ends whatever faults the
+// last run left open on this machine.
 func (c *Cluster) recordStart() {
 	if c.options.Host == "" {
-		c.truth.Record(truth.Event{Event: truth.Repair, Who: truth.Cluster, At: api.Time(time.Now().UnixMilli())})
-		return
+		c.truth.Record(truth.Event{Event: truth.Repair, Who: truth.Cluster, At: wallClock().Stamp()})
 	}
 	for _, m := range c.members {
-		c.record(truth.Repair, m.who, "")
-	}
-}
-
-func (c *Cluster) record(event string, who peer.Addr, what string) {
-	if c.truth == nil {
-		return
-	}
-	// A fault and its repair are rounded alike, so that they stay in order.
-	now := time.Now()
-	places := c.dir.Stretch(who)
-	if who.Role == peer.Control {
-		places.Last = places.First
-	}
-	for s := range places.All {
-		c.truth.Record(truth.Event{Event: event, What: what, Who: who.String(), Subregion: s, At: api.Time(now.UnixMilli())})
+		m.faults.Truth = c.truth
+		if c.options.Host != "" {
+			m.faults.Reset()
+		}
 	}
 }

@@ -48,10 +48,13 @@ func (c *Cluster) serveFaults() (url string, err error) {
 // Inject has the supervisor of the cluster in dir apply a fault.
 func Inject(ctx context.Context, dir string, f scenario.Fault) error {
 	if d, err := Open(dir); err == nil && len(d.Hosts()) > 0 && d.manifest.Share == "" {
-		if f.Who.Index >= d.Count(processOf(f.Who).Role) {
+		if f.Who.Role == scenario.Cluster {
 			return fmt.Errorf("%s is no process: name one, or give the command in one machine's share", f.Who)
 		}
-		host := d.HostOf(processOf(f.Who))
+		if err := d.CheckFault(f); err != nil {
+			return err
+		}
+		host := d.HostOf(d.struckBy(f)[0])
 		if _, err := ReadInfo(d.SharePath(host)); err != nil {
 			return fmt.Errorf("%s runs on %s: give the command there", f.Who, host)
 		}

@@ -14,7 +14,6 @@ import (
 	"example.com/levee/internal/keys"
 	"example.com/levee/internal/link"
 	"example.com/levee/internal/peer"
-	"example.com/levee/internal/scenario"
 )
 
 // startAll returns once every process is ready. A resumed network goes on
@@ -61,7 +60,7 @@ func (c *Cluster) launch(ctx context.Context, m *member) (err error) {
 		return err
 	}
 	cmd := exec.Command(c.options.Executable, "run", string(m.who.Role), strconv.Itoa(m.who.Index), "--dir", c.dir.Path)
-	launch := Launch{Record: c.options.Record, Troubles: m.troubles}
+	launch := Launch{Record: c.options.Record, Troubles: m.faults.Troubles()}
 	if m.who.Role != peer.Control { // the others work under one lock, and idle threads would only spin
 		cmd.Env = append(os.Environ(), "GOMAXPROCS=1")
 	}
@@ -90,12 +89,11 @@ func (c *Cluster) launch(ctx context.Context, m *member) (err error) {
 	if err != nil {
 		return fmt.Errorf("starting %s: %w", m.who, err)
 	}
-	m.child, m.paused = child, false
+	m.child = child
 	m.pid.Store(int64(cmd.Process.Pid))
 	if err := child.await(ctx, child.started); err != nil {
 		return fmt.Errorf("%s did not start: %w", m.who, err)
 	}
-	m.schedule()
 	return nil
 }
 
@@ -110,7 +108,7 @@ func (c *Cluster) exited(m *member, gone *child) {
 		return
 	}
 	m.pid.Store(0)
-	c.recordFault(m, scenario.Fault{What: scenario.Kill})
+	m.faults.Died()
 	c.notify("%s has stopped (%s); 'levee fault restart %[1]s' starts it again", m.who, gone.epitaph())
 	if c.options.Died != nil && c.isPublished() {
 		c.options.Died(fmt.Errorf("%s has stopped", m.who))

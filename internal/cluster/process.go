@@ -9,10 +9,10 @@ import (
 	"log/slog"
 	"net"
 	"os"
-	"slices"
 	"sync"
 	"sync/atomic"
 
+	"example.com/levee/internal/fault"
 	"example.com/levee/internal/keys"
 	"example.com/levee/internal/link"
 	"example.com/levee/internal/peer"
@@ -30,7 +30,7 @@ type Launch struct {
 	// Observer lets a radio that records tell real readings from forged ones.
 	Observer *keys.Authority `json:",omitempty"`
 	Backhaul link.Conditions
-	Troubles Troubles
+	Troubles fault.Troubles
 
 	// Controls has every control process's URL. A control process finds its
 	// listener at apiDescriptor.
@@ -42,29 +42,13 @@ type Launch struct {
 
 const apiDescriptor = 3
 
-// Troubles are the faults in force that a process does to itself.
-type Troubles []scenario.Fault
-
-// Latest returns the newest trouble of one kind.
-func (t Troubles) Latest(what scenario.Action) (scenario.Fault, bool) {
-	for _, f := range slices.Backward(t) {
-		if f.What == what {
-			return f, true
-		}
-	}
-	return scenario.Fault{}, false
-}
-
-// Block reports whether some cut stops those links in that direction.
-func (t Troubles) Block(links scenario.Links, d scenario.Direction) bool {
-	return slices.ContainsFunc(t, func(f scenario.Fault) bool { return f.Blocks(links, d) })
-}
-
 type order struct {
 	ID       uint64
-	Troubles Troubles
+	Troubles fault.Troubles
 	// Snapshot is a directory to copy the process's store into.
 	Snapshot string `json:",omitempty"`
+	// Field is a fault for the process's sensors.
+	Field *scenario.Fault `json:",omitempty"`
 }
 
 type sign struct {
@@ -83,7 +67,7 @@ type Process struct {
 	Log    *slog.Logger
 
 	orders   *json.Decoder
-	troubles atomic.Pointer[Troubles]
+	troubles atomic.Pointer[fault.Troubles]
 	links    *link.Links
 	truth    *truth.Writer
 
@@ -111,7 +95,7 @@ func Join(dir string, self peer.Addr, orders io.Reader, signs io.Writer, log *sl
 func (p *Process) DataDir() string { return p.fileOf(p.Self, dataDir) }
 
 // Troubles returns the faults in force.
-func (p *Process) Troubles() Troubles { return *p.troubles.Load() }
+func (p *Process) Troubles() fault.Troubles { return *p.troubles.Load() }
 
 // Truth opens the process's truth log: nil if none is kept.
 func (p *Process) Truth() (truth.Sink, error) {
@@ -168,13 +152,11 @@ func bindAddress(address string) string {
 
 func isLoopback(host string) bool { return host == "localhost" || net.ParseIP(host).IsLoopback() }
 
-var linksTo = map[peer.Role]scenario.Links{peer.Control: scenario.ControlLinks, peer.Storage: scenario.BackupLinks}
-
 func (p *Process) impair() {
 	byRole := map[peer.Role]link.Conditions{}
-	for role, links := range linksTo {
+	for _, role := range []peer.Role{peer.Control, peer.Storage} {
 		c := p.Launch.Backhaul
-		c.Mute, c.Deaf = p.Troubles().Block(links, scenario.Outbound), p.Troubles().Block(links, scenario.Inbound)
+		c.Mute, c.Deaf = p.Troubles().Cut(role, scenario.Outbound), p.Troubles().Cut(role, scenario.Inbound)
 		byRole[role] = c
 	}
 	p.links.Impair(func(who peer.Addr) link.Conditions { return byRole[who.Role] })
@@ -185,6 +167,8 @@ type Hooks struct {
 	// Troubled is called at the start, and when Troubles has changed.
 	Troubled func()
 	Snapshot func(dir string) error
+	// Strike does a fault to sensors in the field.
+	Strike func(scenario.Fault)
 	// AwaitReady returns once the process can do its work.
 	AwaitReady func(context.Context)
 }
@@ -227,6 +211,9 @@ func (p *Process) follow(o *order, hooks Hooks) sign {
 	p.impair()
 	if hooks.Troubled != nil {
 		hooks.Troubled()
+	}
+	if o.Field != nil {
+		hooks.Strike(*o.Field)
 	}
 	if o.Snapshot != "" {
 		if err := hooks.Snapshot(o.Snapshot); err != nil {

@@ -47,7 +47,7 @@ func (c *Cluster) doer(f scenario.Fault) func(scenario.Fault) error {
 	switch {
 	case operates && c.member(peer.Addr{Role: peer.Control}) != nil:
 		return c.operate
-	case f.Who.Role == scenario.Cluster || c.member(processOf(f.Who)) != nil:
+	case f.Who.Role == scenario.Cluster || c.member(f.Who.Process()) != nil:
 		return c.Apply
 	}
 	return nil

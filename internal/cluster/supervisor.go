@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/levee/internal/fault"
 	"example.com/levee/internal/link"
 	"example.com/levee/internal/network"
 	"example.com/levee/internal/peer"
@@ -77,12 +78,9 @@ type member struct {
 	pid atomic.Int64
 
 	// mu is held throughout a fault, and guards the rest.
-	mu       sync.Mutex
-	child    *child
-	paused   bool
-	troubles Troubles
-	// faults are those that the truth log has yet to see repaired, by name.
-	faults map[string]scenario.Action
+	mu     sync.Mutex
+	child  *child
+	faults fault.Process
 }
 
 // Start runs the processes and returns once they can answer. ctx bounds the
@@ -108,7 +106,7 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 		return err
 	}
 	for _, who := range c.dir.On(c.options.Host) {
-		c.members = append(c.members, &member{who: who, faults: map[string]scenario.Action{}})
+		c.members = append(c.members, c.newMember(who))
 	}
 	c.info = c.dir.blankInfo()
 	if err := c.openAPI(); err != nil {
@@ -322,7 +320,7 @@ func (c *Cluster) stopMember(m *member) {
 		m.child.stop()
 		m.pid.Store(0)
 		if c.options.Host != "" { // the rest of the network goes on without it
-			c.recordFault(m, scenario.Fault{What: scenario.Kill})
+			m.faults.Died()
 		}
 	}
 }

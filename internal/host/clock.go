@@ -4,29 +4,24 @@ import (
 	"sync"
 	"time"
 
+	"example.com/levee/internal/clock"
+	"example.com/levee/internal/cluster"
 	"example.com/levee/internal/network"
 )
 
-// steadyClock follows the wall clock, but rides out a step backwards at half
-// speed. A control node's time never goes back, so on the wall clock its
-// deadlines, probes and audits would stand still for the length of the step.
-type steadyClock struct {
-	mu sync.Mutex
-	// last is the previous reading, and lastElapsed the monotonic time of it.
-	last        network.Time
-	lastElapsed time.Duration
+// controlClock is a control process's time, as its faults leave it.
+type controlClock struct {
+	process *cluster.Process
+
+	mu     sync.Mutex
+	steady clock.Steady
 }
 
 var processStart = time.Now()
 
-func (c *steadyClock) now() network.Time {
+func (c *controlClock) now() network.Time {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	t := time.Now()
-	return c.advance(network.TimeOf(t), t.Sub(processStart))
-}
-
-func (c *steadyClock) advance(wall network.Time, elapsed time.Duration) network.Time {
-	c.last, c.lastElapsed = max(wall, c.last.Add((elapsed-c.lastElapsed)/2)), elapsed
-	return c.last
+	return c.steady.Read(network.TimeOf(t).Add(c.process.Troubles().ClockOffset()), t.Sub(processStart))
 }

@@ -23,12 +23,12 @@ type controlHost struct {
 	// opened is closed once node is set.
 	opened chan struct{}
 	node   *control.Node
-	clock  steadyClock
+	clock  controlClock
 	timer  *timer
 }
 
 func runControl(ctx context.Context, p *cluster.Process) error {
-	h := &controlHost{Process: p, opened: make(chan struct{})}
+	h := &controlHost{Process: p, clock: controlClock{process: p}, opened: make(chan struct{})}
 	h.timer = newTimer(h.clock.now, h.tick)
 	links, err := p.Links(link.Handler{Receive: h.receive, Down: h.down})
 	if err != nil {

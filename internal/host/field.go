@@ -5,13 +5,14 @@ import (
 	"context"
 	"runtime/debug"
 
-	"example.com/levee/internal/air"
 	"example.com/levee/internal/cluster"
 	"example.com/levee/internal/host/radiohost"
+	"example.com/levee/internal/keys"
 	"example.com/levee/internal/link"
 	"example.com/levee/internal/network"
 	"example.com/levee/internal/peer"
 	"example.com/levee/internal/rig"
+	"example.com/levee/internal/scenario"
 )
 
 // openWorld assembles the simulated field around a process's nodes.
@@ -57,16 +58,50 @@ func runSensors(ctx context.Context, p *cluster.Process) error {
 	if err != nil {
 		return err
 	}
-	options := radiohost.SensorsOptions{
-		Layout: p.Radios(), Sensors: p.SensorsOf(p.Self.Index), Dial: cluster.RadioDialer(links), Log: p.Log,
-		Station: func(id network.SensorID, port air.Port) air.Station {
-			return world.Sensor(id, p.Keys.Sensors[id], port)
-		},
+	ids := p.SensorsOf(p.Self.Index)
+	radios, err := radiohost.NewSensors(radiohost.SensorsOptions{Layout: p.Radios(), Sensors: ids, Dial: cluster.RadioDialer(links), Log: p.Log})
+	if err != nil {
+		return err
 	}
-	if len(options.Sensors) == 1 {
+	given, err := p.FieldFaults(p.Self)
+	if err != nil {
+		return err
+	}
+	h := &sensorsHost{radios: radios, sensors: world.Sensors(ids, func(id network.SensorID) keys.Sensor { return p.Keys.Sensors[id] }, radios)}
+	h.timer = newTimer(now, func() { h.change(func(network.Time) {}) })
+	h.change(func(now network.Time) {
+		for _, f := range given {
+			h.sensors.Schedule(f)
+		}
+		h.sensors.Start(now)
+	})
+	if len(ids) == 1 {
 		// A machine holds hundreds of these, and by default each heap would grow to 4 MB.
 		debug.SetGCPercent(25)
 		debug.FreeOSMemory()
 	}
-	return p.Serve(ctx, cluster.Hooks{}, func(ctx context.Context) error { return radiohost.RunSensors(ctx, options) })
+	return p.Serve(ctx, cluster.Hooks{Strike: h.strike}, func(ctx context.Context) error {
+		radios.Run(ctx)
+		return nil
+	})
+}
+
+// sensorsHost gives a process's sensors their faults, each at its time.
+type sensorsHost struct {
+	radios  *radiohost.Sensors
+	sensors *rig.Sensors
+	timer   *timer
+}
+
+// change calls do while no sensor runs, and then does the faults that are due.
+func (h *sensorsHost) change(do func(now network.Time)) {
+	h.radios.Do(func(now network.Time) {
+		do(now)
+		h.sensors.Tick(now)
+		h.timer.set(h.sensors.Due())
+	})
+}
+
+func (h *sensorsHost) strike(f scenario.Fault) {
+	h.change(func(network.Time) { h.sensors.Schedule(f) })
 }

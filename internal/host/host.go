@@ -17,7 +17,6 @@ import (
 	"example.com/levee/internal/link"
 	"example.com/levee/internal/network"
 	"example.com/levee/internal/peer"
-	"example.com/levee/internal/scenario"
 )
 
 // Run does a process's work until its supervisor ends it.
@@ -49,11 +48,10 @@ func openDisk(p *cluster.Process, synced func(ticket uint64)) (*pebbledisk.Disk,
 			os.Exit(1)
 		},
 		Interfere: func(sync bool) error {
-			if _, full := p.Troubles().Latest(scenario.FillDisk); full {
+			if p.Troubles().DiskFull() {
 				return syscall.ENOSPC
 			}
-			if slow, ok := p.Troubles().Latest(scenario.Slow); ok && sync {
-				_, delay := slow.Starvation()
+			if _, delay := p.Troubles().Starvation(); sync {
 				time.Sleep(delay)
 			}
 			return nil

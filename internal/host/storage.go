@@ -10,11 +10,9 @@ import (
 	"example.com/levee/internal/cluster"
 	"example.com/levee/internal/host/radiohost"
 	"example.com/levee/internal/link"
-	"example.com/levee/internal/medium"
 	"example.com/levee/internal/network"
 	"example.com/levee/internal/peer"
 	"example.com/levee/internal/rig"
-	"example.com/levee/internal/scenario"
 	"example.com/levee/internal/storage"
 )
 
@@ -118,18 +116,10 @@ func (h *storageHost) synced(ticket uint64) {
 }
 
 func (h *storageHost) troubled() {
-	skew, _ := h.Troubles().Latest(scenario.SkewClock)
-	var cut medium.Cut
-	if h.Troubles().Block(scenario.RadioLink, scenario.Inbound) {
-		cut |= medium.Deaf
-	}
-	if h.Troubles().Block(scenario.RadioLink, scenario.Outbound) {
-		cut |= medium.Mute
-	}
 	h.Lock()
 	defer h.Unlock()
-	h.site.SetClock(skew.Offset)
-	h.gateway.SetCut(cut)
+	h.site.SetClock(h.Troubles().ClockOffset())
+	h.gateway.SetCut(h.Troubles().RadioCut())
 }
 
 func (h *storageHost) receive(from peer.Addr, frame []byte) {

@@ -26,8 +26,8 @@ type World struct {
 	radio medium.Config
 	truth truth.Sink
 	gang  *attack.Gang
-	// fates has the steps of each sensor that a fault strikes, in order.
-	fates map[network.SensorID][]step
+	// timeline is the scenario's faults as single steps.
+	timeline []scenario.Fault
 }
 
 // New prepares a scenario's world. With a nil sink no truth is written.
@@ -36,9 +36,8 @@ func New(sc *scenario.Scenario, plan *network.Plan, sink truth.Sink) (*World, er
 	if err != nil {
 		return nil, err
 	}
-	w := &World{Plan: plan, Field: f, seed: sc.Seed, radio: sc.Radio, truth: sink}
+	w := &World{Plan: plan, Field: f, seed: sc.Seed, radio: sc.Radio, truth: sink, timeline: scenario.Timeline(sc.Faults)}
 	w.gang = attack.New(attack.World{Plan: plan, Seed: sc.Seed, Attacks: sc.Attacks(plan), Locate: f.Locate, Truth: sink})
-	w.foretell(scenario.Timeline(sc.Faults))
 	return w, nil
 }
 
@@ -46,7 +45,7 @@ func New(sc *scenario.Scenario, plan *network.Plan, sink truth.Sink) (*World, er
 // it needs to tell real records and receipts from false ones, the radio writes
 // witnessed and acknowledged.
 func (w *World) Medium(authority *keys.Authority) (medium.Options, error) {
-	o := medium.Options{Field: w.Field, Seed: w.seed, Config: w.radio, Outages: w.outages(), Identify: mesh.Identify}
+	o := medium.Options{Field: w.Field, Seed: w.seed, Config: w.radio, Identify: mesh.Identify}
 	for _, id := range w.gang.Captured() {
 		o.Exempt = append(o.Exempt, air.OfSensor(id))
 	}

@@ -8,6 +8,7 @@ import (
 
 	"example.com/levee/internal/air"
 	"example.com/levee/internal/keys"
+	"example.com/levee/internal/medium"
 	"example.com/levee/internal/network"
 	"example.com/levee/internal/scenario"
 	"example.com/levee/internal/truth"
@@ -15,12 +16,24 @@ import (
 
 // diary is a lone sensor's port, and its truth by the second.
 type diary struct {
+	station air.Station
 	wake    network.Time
 	entries []string
 }
 
 func (d *diary) Transmit(air.Frame)    {}
 func (d *diary) WakeAt(t network.Time) { d.wake = t }
+
+func (d *diary) Port(air.Addr) air.Port      { return d }
+func (d *diary) SetCut(air.Addr, medium.Cut) {}
+func (d *diary) Detach(air.Addr)             { d.station, d.wake = nil, network.Never }
+
+func (d *diary) Attach(now network.Time, addr air.Addr, s air.Station) {
+	if addr != air.OfSensor(0) {
+		d.entries = append(d.entries, "a spare that is never enrolled is on the air")
+	}
+	d.station, d.wake = s, now
+}
 
 func (d *diary) Record(e truth.Event) {
 	d.entries = append(d.entries, fmt.Sprint(int64(e.When())/1000, " ", e.Event, " ", e.What))
@@ -39,16 +52,21 @@ faults:
 		t.Fatal(err)
 	}
 	plan, _ := sc.Plan(0)
-	d := &diary{wake: network.Time(from)}
+	d := &diary{wake: network.Never}
 	w, err := New(sc, plan, d)
 	if err != nil {
 		t.Fatal(err)
 	}
-	if spare := network.SensorID(plan.Enrolled()); w.Sensor(spare, keys.Sensor{}, d) != nil {
-		t.Error("a spare that is never enrolled is on the air")
-	}
-	for s := w.Sensor(0, keys.Authority{}.Sensor(plan, 0), d); d.wake < network.Time(200*time.Second); {
-		s.Wake(d.wake)
+	sensors := w.Sensors([]network.SensorID{0, network.SensorID(plan.Enrolled())}, func(id network.SensorID) keys.Sensor {
+		return keys.Authority{}.Sensor(plan, id)
+	}, d)
+	sensors.Start(network.Time(from))
+	for min(d.wake, sensors.Due()) < network.Time(200*time.Second) {
+		if sensors.Due() <= d.wake {
+			sensors.Tick(sensors.Due())
+		} else {
+			d.station.Wake(d.wake)
+		}
 	}
 	return d.entries
 }

@@ -16,10 +16,7 @@ import (
 // reads Due again after each.
 type Site interface {
 	air.Station
-	Receive(now network.Time, from peer.Addr, m *peer.Message)
-	Synced(now network.Time, ticket uint64)
-	Tick(now network.Time)
-	Due() network.Time
+	peer.Node
 	// SetClock puts the storage node's clock this far ahead of the host's.
 	SetClock(offset time.Duration)
 }

@@ -10,17 +10,18 @@ import (
 	"time"
 
 	"example.com/levee/internal/network"
+	"example.com/levee/internal/peer"
 )
 
-// Role is a kind of thing that a fault can strike.
-type Role string
+// Role is a kind of thing that a fault can strike: a kind of process, or one of three more.
+type Role = peer.Role
 
 // The roles. The first four are processes.
 const (
-	Storage Role = "storage"
-	Control Role = "control"
-	Radio   Role = "radio"
-	Sensors Role = "sensors"
+	Storage = peer.Storage
+	Control = peer.Control
+	Radio   = peer.Radio
+	Sensors = peer.Sensors
 	// Cluster is every process at once. It has no index.
 	Cluster Role = "cluster"
 	// Sensor is one sensor in the field, by id.
@@ -63,6 +64,9 @@ func (t *Target) UnmarshalText(text []byte) (err error) {
 	*t, err = ParseTarget(string(text))
 	return err
 }
+
+// Process returns the address of a target that is one process.
+func (t Target) Process() peer.Addr { return peer.Addr(t) }
 
 // InField reports whether the target is sensors in the field, not a process.
 func (t Target) InField() bool { return t.Role == Sensor || t.Role == Subregion }
@@ -107,7 +111,7 @@ const (
 // actions lists what can be done to each role.
 var actions = map[Role][]Action{
 	Storage:   {Kill, Restart, Pause, Resume, Wipe, PowerLoss, Snapshot, Rollback, Cut, Slow, FillDisk, SkewClock, Heal},
-	Control:   {Kill, Restart, Pause, Resume, Wipe, PowerLoss, Snapshot, Rollback, Cut, Slow, FillDisk, Heal},
+	Control:   {Kill, Restart, Pause, Resume, Wipe, PowerLoss, Snapshot, Rollback, Cut, Slow, FillDisk, SkewClock, Heal},
 	Radio:     {Kill, Restart, Pause, Resume},
 	Sensors:   {Kill, Restart, Pause, Resume},
 	Cluster:   {Kill, Restart, PowerLoss},
@@ -121,8 +125,8 @@ var repairs = map[Action]Action{
 	Cut: Heal, Slow: Heal, FillDisk: Heal, SkewClock: Heal, Strand: Heal, Retire: Enroll,
 }
 
-// Actions returns what can be done to the role.
-func (r Role) Actions() []Action { return slices.Clone(actions[r]) }
+// ActionsOn returns what can be done to a role.
+func ActionsOn(r Role) []Action { return slices.Clone(actions[r]) }
 
 // Links names whom a Cut separates its target from. Empty means all.
 type Links string
@@ -209,13 +213,16 @@ func (f Fault) Victims(plan *network.Plan) []network.SensorID {
 	}
 }
 
-// Check reports why the fault makes no sense in that network. Whoever places
-// radio and sensors processes knows their number and checks those indices.
-func (f Fault) Check(plan *network.Plan) error {
+// Check reports why the fault makes no sense in that network. It leaves the
+// indices of radio and sensors processes to CheckAmong.
+func (f Fault) Check(plan *network.Plan) error { return f.CheckAmong(plan, 0) }
+
+// CheckAmong is Check for whoever has placed so many processes of the target's role.
+func (f Fault) CheckAmong(plan *network.Plan, processes int) error {
 	allowed, known := actions[f.Who.Role]
 	_, lasting := repairs[f.What]
 	count := map[Role]int{
-		Storage: plan.Subregions(), Subregion: plan.Subregions(), Control: plan.Controls(),
+		Storage: plan.Subregions(), Subregion: plan.Subregions(), Control: plan.Controls(), Radio: processes, Sensors: processes,
 		Sensor: plan.Enrolled() + plan.Spares*plan.Subregions(),
 	}[f.Who.Role]
 	switch {

@@ -89,7 +89,8 @@ func (s *Simulation) ask(q load.Query, done func(*load.Exchange)) {
 		x.finish()
 		return
 	}
-	whole, err := query.Resolve(s.Plan, q.Query, s.now, s.controls[entry].control.Watermark(s.now))
+	now := s.controls[entry].time()
+	whole, err := query.Resolve(s.Plan, q.Query, now, s.controls[entry].control.Watermark(now))
 	if err != nil {
 		x.Error = err.Error()
 		x.finish()
@@ -124,7 +125,7 @@ func (r *request) send() {
 			r.answered()
 		}
 		// The callback runs under the node's lock, so the answer is read afterwards.
-		ticket = h.control.Begin(r.now, r.query, func() { h.later(0, h.life, func() { h.do(read) }) })
+		ticket = h.control.Begin(h.time(), r.query, func() { h.later(0, h.life, func() { h.do(read) }) })
 	})
 }
 

@@ -1,17 +1,13 @@
 package sim
 
 import (
-	"log/slog"
-	"slices"
-
 	"example.com/levee/internal/air"
-	"example.com/levee/internal/control"
 	"example.com/levee/internal/disk"
+	"example.com/levee/internal/fault"
 	"example.com/levee/internal/medium"
 	"example.com/levee/internal/network"
 	"example.com/levee/internal/peer"
 	"example.com/levee/internal/rig"
-	"example.com/levee/internal/scenario"
 	"example.com/levee/internal/storage"
 )
 
@@ -22,16 +18,17 @@ func (s *Simulation) placeProcesses() {
 	s.processes = map[peer.Role][]*process{}
 	add := func(role peer.Role, serves network.Span) *process {
 		p := &process{
-			Simulation: s, addr: peer.Addr{Role: role, Index: len(s.processes[role])}, serves: serves,
+			Simulation: s, addr: peer.Addr{Role: role, Index: len(s.processes[role])},
 			disk: disk.NewMemory(), cpu: 1, links: map[peer.Addr]*link{},
 		}
+		p.faults = fault.Process{Who: p.addr, Serves: serves, Machine: machine{p}, Truth: recorder{s}, Now: s.Now}
 		s.processes[role] = append(s.processes[role], p)
 		return p
 	}
 	for first := 0; first < s.Plan.Subregions(); first += stretch {
 		span := network.Span{First: first, Last: min(first+stretch, s.Plan.Subregions()) - 1}
-		radio, sensors := add(peer.Radio, span), add(peer.Sensors, span)
-		radio.host, sensors.host = radioHost{radio}, sensorsHost{sensors}
+		radio, sensors := add(peer.Radio, span), &sensorsHost{process: add(peer.Sensors, span)}
+		radio.host, sensors.host, s.sensors = radioHost{radio}, sensors, append(s.sensors, sensors)
 	}
 	for n := range s.Plan.Subregions() {
 		h := &storageHost{process: add(peer.Storage, network.Span{First: n, Last: n})}
@@ -43,18 +40,10 @@ func (s *Simulation) placeProcesses() {
 	}
 }
 
-func (p *process) sensors() []network.SensorID {
-	var ids []network.SensorID
-	for home := range p.serves.All {
-		ids = append(ids, p.Plan.Members(home)...)
-	}
-	return ids
-}
-
 // radioHost stands for a radio process. While it is stopped, its stretch is off the air.
 type radioHost struct{ *process }
 
-func (h radioHost) open() (node, error) {
+func (h radioHost) open() (peer.Node, error) {
 	h.retune()
 	return nil, nil
 }
@@ -62,47 +51,17 @@ func (h radioHost) open() (node, error) {
 func (h radioHost) close() { h.retune() }
 
 func (h radioHost) retune() {
-	for _, id := range h.sensors() {
-		h.medium.SetCut(air.OfSensor(id), h.cut())
-	}
-	for n := range h.serves.All {
+	h.Simulation.sensors[h.addr.Index].retuneRadios()
+	for n := range h.faults.Serves.All {
 		h.storage[n].retune()
 	}
 }
 
 func (h radioHost) cut() (cut medium.Cut) {
-	if !h.running || h.paused {
+	if !h.running || h.faults.Paused() {
 		return medium.Severed
 	}
 	return cut
-}
-
-// sensorsHost runs the sensors of one stretch. They lose their memory when it stops.
-type sensorsHost struct{ *process }
-
-func (h sensorsHost) open() (node, error) {
-	// Sensors are the hot path, so they go through the process only if it can ever hold them up.
-	pausable := slices.ContainsFunc(h.scenario.Faults, func(f scenario.Fault) bool {
-		return f.What == scenario.Pause && f.Who.Role == scenario.Sensors
-	})
-	for _, id := range h.sensors() {
-		addr := air.OfSensor(id)
-		station := h.world.Sensor(id, h.authority.Sensor(h.Plan, id), h.medium.Port(addr))
-		if station == nil {
-			continue
-		}
-		if pausable {
-			station = hosted{h.process, station}
-		}
-		h.medium.Attach(h.now, addr, station)
-	}
-	return nil, nil
-}
-
-func (h sensorsHost) close() {
-	for _, id := range h.sensors() {
-		h.medium.Detach(air.OfSensor(id))
-	}
 }
 
 type storageHost struct {
@@ -110,7 +69,7 @@ type storageHost struct {
 	site rig.Site
 }
 
-func (h *storageHost) open() (_ node, err error) {
+func (h *storageHost) open() (_ peer.Node, err error) {
 	n := h.addr.Index
 	h.site, err = h.world.Site(h.now, storage.Options{
 		Plan: h.Plan, Index: n, Keys: h.authority.Storage(n), Public: h.public,
@@ -131,47 +90,9 @@ func (h *storageHost) close() {
 
 // retune applies the faults of the node's radio and clock.
 func (h *storageHost) retune() {
-	cut := radioHost{h.processes[peer.Radio][h.addr.Index/stretch]}.cut()
-	if h.blocks(scenario.RadioLink, scenario.Inbound) {
-		cut |= medium.Deaf
-	}
-	if h.blocks(scenario.RadioLink, scenario.Outbound) {
-		cut |= medium.Mute
-	}
-	h.medium.SetCut(air.OfStorage(h.addr.Index), cut)
-	if skew, _ := h.trouble(scenario.SkewClock); h.site != nil {
-		h.site.SetClock(skew.Offset)
+	troubles := h.faults.Troubles()
+	h.medium.SetCut(air.OfStorage(h.addr.Index), radioHost{h.processes[peer.Radio][h.addr.Index/stretch]}.cut()|troubles.RadioCut())
+	if h.site != nil {
+		h.site.SetClock(troubles.ClockOffset())
 	}
 }
-
-type controlHost struct {
-	*process
-	control *control.Node
-	// waiting is the queries that it has been given and has not answered.
-	waiting []*request
-}
-
-func (h *controlHost) open() (_ node, err error) {
-	log := slog.New(slog.DiscardHandler)
-	if h.options.Log != nil {
-		log = h.options.Log.With("control", h.addr.Index)
-	}
-	h.control, err = control.Open(h.now, control.Options{
-		Plan: h.Plan, Index: h.addr.Index, Authority: h.authority,
-		Incarnation: h.incarnation(), Disk: h.mount(), Out: h.process, Log: log,
-	})
-	if err != nil {
-		return nil, err
-	}
-	return h.control, nil
-}
-
-func (h *controlHost) close() {
-	for _, r := range h.waiting {
-		h.after(0, r.send)
-	}
-	h.control, h.waiting = nil, nil
-}
-
-// serving reports whether a client that tried the process would stay with it.
-func (h *controlHost) serving() bool { return h.running && !h.paused && h.control.Ready() }

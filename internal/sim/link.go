@@ -133,18 +133,7 @@ func (p *process) mayBeCaptured() bool {
 }
 
 func (l *link) cut() bool {
-	if len(l.from.troubles)+len(l.to.troubles) == 0 {
-		return false
-	}
-	links := scenario.BackupLinks
-	if l.from.addr.Role == peer.Control || l.to.addr.Role == peer.Control {
-		links = scenario.ControlLinks
-	}
-	return l.from.blocks(links, scenario.Outbound) || l.to.blocks(links, scenario.Inbound)
-}
-
-func (p *process) blocks(links scenario.Links, d scenario.Direction) bool {
-	return slices.ContainsFunc(p.troubles, func(f scenario.Fault) bool { return f.Blocks(links, d) })
+	return l.from.faults.Troubles().Cut(l.to.addr.Role, scenario.Outbound) || l.to.faults.Troubles().Cut(l.from.addr.Role, scenario.Inbound)
 }
 
 // reconnect follows the end of the process's cuts.
@@ -180,6 +169,6 @@ func (p *process) hangUp() {
 func (p *process) lose(other *process) {
 	if p.addr.Role == peer.Control && p.running {
 		c := p.controls[p.addr.Index]
-		p.offer(func() { c.control.Disconnected(p.now, other.addr.Index) })
+		p.offer(func() { c.control.Disconnected(c.time(), other.addr.Index) })
 	}
 }

@@ -49,7 +49,7 @@ func (s *Simulation) Observe(replica int) (load.Observation, bool) {
 		}
 		episodes = append(episodes, h.control.Episodes()...)
 		o.Actions = append(o.Actions, h.control.Actions()...)
-		o.Nodes = append(o.Nodes, h.control.Nodes(s.now)...)
+		o.Nodes = append(o.Nodes, h.control.Nodes(h.time())...)
 	}
 	o.Alarms = alarm.Group(episodes)
 	return o, true
@@ -59,7 +59,7 @@ func (s *Simulation) Observe(replica int) (load.Observation, bool) {
 func (s *Simulation) ActOnSensor(id network.SensorID, what string) {
 	home, _ := s.Plan.Home(id)
 	s.act(home, what, fmt.Sprint("sensor ", id), func(h *controlHost, a api.Action, confirmed func()) error {
-		return h.control.ActOnSensor(s.now, id, a, confirmed)
+		return h.control.ActOnSensor(h.time(), id, a, confirmed)
 	})
 }
 
@@ -73,7 +73,7 @@ func (s *Simulation) ActOnAlarm(id, what string) {
 	}
 	for _, e := range alarm.Members(episodes, id) {
 		s.act(e.Subregion, what, id, func(h *controlHost, a api.Action, confirmed func()) error {
-			return h.control.ActOnAlarm(s.now, e, a, confirmed)
+			return h.control.ActOnAlarm(h.time(), e, a, confirmed)
 		})
 	}
 }
@@ -96,7 +96,7 @@ func (s *Simulation) act(subregion int, what, subject string, call func(*control
 			return
 		}
 		h.do(func() {
-			a := api.Action{At: s.now.Stamp(), What: what, Subject: subject, By: "simulated operator"}
+			a := api.Action{At: h.time().Stamp(), What: what, Subject: subject, By: "simulated operator"}
 			s.checker.Action(a)
 			if err := call(h, a, func() {
 				settled = true

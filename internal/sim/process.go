@@ -2,49 +2,38 @@ package sim
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"example.com/levee/internal/air"
 	"example.com/levee/internal/archive"
 	"example.com/levee/internal/disk"
+	"example.com/levee/internal/fault"
 	"example.com/levee/internal/network"
 	"example.com/levee/internal/peer"
-	"example.com/levee/internal/scenario"
 )
 
 // host is what one role adds to a process.
 type host interface {
 	// open starts the role's work. It returns a nil node if that needs no peers or disk.
-	open() (node, error)
+	open() (peer.Node, error)
 	// close forgets all that open made.
 	close()
-}
-
-// node is a storage or control state machine.
-type node interface {
-	Receive(now network.Time, from peer.Addr, m *peer.Message)
-	Synced(now network.Time, ticket uint64)
-	Tick(now network.Time)
-	Due() network.Time
 }
 
 // process stands in for an operating-system process with its disk and its
 // cables. Work takes no virtual time, but waits while the process is stopped.
 type process struct {
 	*Simulation
-	addr peer.Addr
-	// serves is the subregions that its faults are recorded against.
-	serves network.Span
+	addr   peer.Addr
+	faults fault.Process
 	host   host
-	node   node
+	node   peer.Node
 
 	running bool
 	// life counts starts and stops, so that events of an earlier life are dropped.
 	life int
 	// unplugged is set from a power loss until the next start. Peers get no refusal meanwhile.
 	unplugged bool
-	paused    bool
 	backlog   []func()
 	thawing   bool
 	tickAt    network.Time
@@ -52,13 +41,9 @@ type process struct {
 
 	disk, snapshot *disk.Memory
 	lastSync       network.Time
-	// exhausted is set if the process ended itself because its disk was full.
-	exhausted bool
 
-	// troubles are the faults in force that Heal ends.
-	troubles []scenario.Fault
-	cpu      float64
-	links    map[peer.Addr]*link
+	cpu   float64
+	links map[peer.Addr]*link
 	// uplink and downlink are when a rate-limited backhaul is next free.
 	uplink, downlink network.Time
 }
@@ -80,7 +65,7 @@ func (p *process) start() {
 	if p.running {
 		return
 	}
-	p.running, p.unplugged, p.exhausted, p.tickAt = true, false, false, network.Never
+	p.running, p.unplugged, p.tickAt = true, false, network.Never
 	p.life++
 	var err error
 	if p.node, err = p.host.open(); err != nil {
@@ -92,9 +77,8 @@ func (p *process) start() {
 
 // stop ends the process. Its newest lost writes never reach the disk.
 func (p *process) stop(lost int) {
-	p.exhausted = false
 	if p.running {
-		p.running, p.paused, p.thawing, p.node, p.backlog = false, false, false, nil, nil
+		p.running, p.thawing, p.node, p.backlog = false, false, nil, nil
 		p.life++
 		p.host.close()
 		p.hangUp()
@@ -110,15 +94,12 @@ func (p *process) mount() disk.Disk {
 	d, life := p.disk.Copy(0), p.life
 	p.disk = d
 	d.OnSync = func(ticket uint64) {
-		if _, full := p.trouble(scenario.FillDisk); full {
+		if p.faults.Troubles().DiskFull() {
 			p.later(0, life, p.exhaust)
 			return
 		}
-		took := minSync + time.Duration(p.random.Int64N(int64(syncSpread)))
-		if slow, ok := p.trouble(scenario.Slow); ok {
-			_, delay := slow.Starvation()
-			took += delay
-		}
+		_, delay := p.faults.Troubles().Starvation()
+		took := minSync + time.Duration(p.random.Int64N(int64(syncSpread))) + delay
 		p.lastSync = max(p.lastSync, p.now.Add(took))
 		p.later(p.lastSync.Sub(p.now), life, func() {
 			d.Flush(ticket)
@@ -132,19 +113,10 @@ func (p *process) mount() disk.Disk {
 // exhaust ends a process whose write has failed, as the real host does.
 func (p *process) exhaust() {
 	p.stop(p.random.IntN(p.disk.Unflushed() + 1))
-	p.exhausted = true
+	p.faults.Died()
 }
 
 func (p *process) incarnation() archive.Incarnation { return archive.Incarnation(p.random.Uint64()) }
-
-func (p *process) trouble(what scenario.Action) (scenario.Fault, bool) {
-	for _, f := range slices.Backward(p.troubles) {
-		if f.What == what {
-			return f, true
-		}
-	}
-	return scenario.Fault{}, false
-}
 
 // later schedules an event that only counts in the given life.
 func (p *process) later(d time.Duration, life int, event func()) {
@@ -156,7 +128,7 @@ func (p *process) later(d time.Duration, life int, event func()) {
 }
 
 func (p *process) frozen() bool {
-	return p.paused || p.cpu < 1 && float64(p.Elapsed()%cpuSlice) >= p.cpu*float64(cpuSlice)
+	return p.faults.Paused() || p.cpu < 1 && float64(p.Elapsed()%cpuSlice) >= p.cpu*float64(cpuSlice)
 }
 
 // free reports whether the process would do new work at once.
@@ -189,7 +161,7 @@ func (p *process) thaw() {
 			work()
 		}
 		p.arm()
-	} else if !p.paused && !p.thawing {
+	} else if !p.faults.Paused() && !p.thawing {
 		p.thawing = true
 		p.later(cpuSlice-p.Elapsed()%cpuSlice, p.life, func() {
 			p.thawing = false

@@ -98,6 +98,7 @@ type Simulation struct {
 	failure error
 
 	processes map[peer.Role][]*process
+	sensors   []*sensorsHost
 	storage   []*storageHost
 	controls  []*controlHost
 	// turn spreads queries over the replicas.
@@ -135,7 +136,7 @@ func New(sc *scenario.Scenario, o Options) (*Simulation, error) {
 	}
 	s.placeProcesses()
 	for _, f := range scenario.Timeline(sc.Faults) {
-		if err := s.checkTarget(f); err != nil {
+		if err := f.CheckAmong(plan, len(s.processes[f.Who.Role])); err != nil {
 			return nil, err
 		}
 		s.at(Start.Add(f.At), func() { s.apply(f) })

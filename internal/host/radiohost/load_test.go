@@ -81,11 +81,11 @@ func TestNoFrameIsRepeatedOrLeftHangingUnderLoad(t *testing.T) {
 	for stretch := range stops {
 		_, dial := l.links(peer.Addr{Role: peer.Sensors, Index: stretch}, nil)
 		l.start(func(ctx context.Context) error {
-			return RunSensors(ctx, SensorsOptions{l.Layout, l.Plan.Members(stretch), func(id network.SensorID, port air.Port) air.Station {
+			return runSensors(ctx, SensorsOptions{l.Layout, l.Plan.Members(stretch), dial, quiet}, func(id network.SensorID, port air.Port) air.Station {
 				s := talkers[air.OfSensor(id)]
 				s.port = port
 				return s
-			}, dial, quiet})
+			})
 		})
 	}
 	for round := range 6 {

@@ -109,12 +109,25 @@ func (l *levee) sensors(target air.Addr, addrs ...air.Addr) (pingers []*pinger, 
 	pingers[0].target = target
 	_, dial := l.links(peer.Addr{Role: peer.Sensors, Index: int(addrs[0])}, nil)
 	return pingers, l.start(func(ctx context.Context) error {
-		return RunSensors(ctx, SensorsOptions{l.Layout, ids, func(id network.SensorID, port air.Port) air.Station {
+		return runSensors(ctx, SensorsOptions{l.Layout, ids, dial, quiet}, func(id network.SensorID, port air.Port) air.Station {
 			p := pingers[slices.Index(ids, id)]
 			p.port = port
 			return p
-		}, dial, quiet})
+		})
 	})
+}
+
+func runSensors(ctx context.Context, o SensorsOptions, build func(network.SensorID, air.Port) air.Station) error {
+	sensors, err := NewSensors(o)
+	if err != nil {
+		return err
+	}
+	for _, id := range o.Sensors {
+		addr := air.OfSensor(id)
+		sensors.Attach(clock(), addr, build(id, sensors.Port(addr)))
+	}
+	sensors.Run(ctx)
+	return nil
 }
 
 // pinger keeps one unicast under way, and so stalls if an outcome is ever lost.

@@ -17,17 +17,22 @@ type SensorsOptions struct {
 	Layout
 	// Sensors all have their homes in one stretch.
 	Sensors []network.SensorID
-	// Station builds a sensor, or returns nil to leave it off the air.
-	Station func(network.SensorID, air.Port) air.Station
 	Dial    Dial
 	Log     *slog.Logger
 }
 
-// RunSensors runs sensors in real time, on one connection, until ctx ends.
-// Calls on them never overlap.
-func RunSensors(ctx context.Context, o SensorsOptions) error {
+// Sensors runs sensors in real time, on one connection. Calls on them never
+// overlap. Once it runs, its other methods may be called only within Do.
+type Sensors struct {
+	options SensorsOptions
+	stretch int
+	host    *stations
+}
+
+// NewSensors returns places for the sensors, all empty.
+func NewSensors(o SensorsOptions) (*Sensors, error) {
 	if len(o.Sensors) == 0 {
-		return errors.New("a sensors process needs at least one sensor")
+		return nil, errors.New("a sensors process needs at least one sensor")
 	}
 	var stretch int
 	addrs := make([]air.Addr, len(o.Sensors))
@@ -38,16 +43,55 @@ func RunSensors(ctx context.Context, o SensorsOptions) error {
 			stretch = o.StretchOf(home)
 		}
 		if !exists || o.StretchOf(home) != stretch {
-			return fmt.Errorf("sensor %d has no home in stretch %d", id, stretch)
+			return nil, fmt.Errorf("sensor %d has no home in stretch %d", id, stretch)
 		}
 	}
 	h := newStations(new(sync.Mutex), addrs)
 	h.lag = &lagTally{byMillis: map[int64]uint32{}}
-	for i, id := range o.Sensors {
-		h.ports[i].station = o.Station(id, &h.ports[i])
+	return &Sensors{o, stretch, h}, nil
+}
+
+// Run keeps the sensors on the air until ctx ends.
+func (s *Sensors) Run(ctx context.Context) {
+	s.host.run(ctx, s.options.Dial, s.stretch, s.options.Log, func() {})
+}
+
+// Do calls change between two calls on the sensors.
+func (s *Sensors) Do(change func(now network.Time)) {
+	s.host.lock.Lock()
+	defer s.host.lock.Unlock()
+	change(s.host.time())
+	s.host.settle()
+}
+
+func (s *Sensors) port(addr air.Addr) *port { return &s.host.ports[s.host.index[addr]] }
+
+// Port returns a sensor's radio.
+func (s *Sensors) Port(addr air.Addr) air.Port { return s.port(addr) }
+
+// Attach powers a sensor on.
+func (s *Sensors) Attach(now network.Time, addr air.Addr, station air.Station) {
+	p := s.port(addr)
+	p.station = station
+	p.attach()
+	if s.host.timer != nil { // otherwise Run wakes it
+		s.host.alarms.Set(int(p.index), now)
 	}
-	h.run(ctx, o.Dial, stretch, o.Log, func() {})
-	return nil
+}
+
+// Detach powers a sensor off. Its timer and the outcomes of its frames are lost.
+func (s *Sensors) Detach(addr air.Addr) {
+	p := s.port(addr)
+	p.station, p.unsettled = nil, nil
+	p.attach()
+	s.host.alarms.Set(int(p.index), network.Never)
+}
+
+// SetCut cuts a sensor from the air until the next call.
+func (s *Sensors) SetCut(addr air.Addr, cut medium.Cut) {
+	p := s.port(addr)
+	p.cut = cut
+	p.attach()
 }
 
 // GatewayOptions configure a storage node's place on the air.

@@ -59,8 +59,10 @@ type port struct {
 
 // failure is a unicast that no radio will report on.
 type failure struct {
-	port  *port
-	frame air.Frame
+	port *port
+	// sender is the station that the port had then.
+	sender air.Station
+	frame  air.Frame
 }
 
 func newStations(lock sync.Locker, addrs []air.Addr) *stations {
@@ -84,7 +86,7 @@ func (p *port) Transmit(f air.Frame) {
 			p.unsettled = append(p.unsettled, f)
 		}
 	case unicast:
-		h.failures.Add(h.time().Add(giveUp), failure{p, f})
+		h.failures.Add(h.time().Add(giveUp), failure{p, p.station, f})
 	}
 	h.settle()
 }
@@ -143,7 +145,9 @@ func (h *stations) batch(do func() error) error {
 	err := do()
 	for h.failures.Due() <= now {
 		_, f := h.failures.Pop()
-		f.port.station.Sent(now, f.frame, false)
+		if f.sender == f.port.station {
+			f.sender.Sent(now, f.frame, false)
+		}
 	}
 	for due := h.alarms.Due(); due <= now; due = h.alarms.Due() {
 		if i, rings := h.alarms.Pop(); rings {
@@ -205,7 +209,11 @@ func (h *stations) connect(conn net.Conn) {
 }
 
 func (p *port) attach() {
-	p.host.out.add(&record{kind: attach, station: p.addr, number: uint32(p.cut)})
+	cut := p.cut
+	if p.station == nil {
+		cut = medium.Severed
+	}
+	p.host.out.add(&record{kind: attach, station: p.addr, number: uint32(cut)})
 }
 
 func (h *stations) serve(conn net.Conn) error {
@@ -217,7 +225,7 @@ func (h *stations) serve(conn net.Conn) error {
 		for i := range h.ports {
 			p := &h.ports[i]
 			for _, f := range p.unsettled {
-				h.failures.Add(h.now, failure{p, f})
+				h.failures.Add(h.now, failure{p, p.station, f})
 			}
 			p.unsettled = nil
 		}

@@ -1,0 +1,13 @@
+package peer
+
+import "example.com/levee/internal/network"
+
+// Node is a storage or control state machine, as its host drives it. The host
+// reads Due again after each call, and calls Tick once that time has come.
+type Node interface {
+	Receive(now network.Time, from Addr, m *Message)
+	// Synced says that the writes before the disk's Sync(ticket) are durable.
+	Synced(now network.Time, ticket uint64)
+	Tick(now network.Time)
+	Due() network.Time
+}

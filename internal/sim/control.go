@@ -1,0 +1,72 @@
+package sim
+
+import (
+	"log/slog"
+	"time"
+
+	"example.com/levee/internal/clock"
+	"example.com/levee/internal/control"
+	"example.com/levee/internal/network"
+	"example.com/levee/internal/peer"
+)
+
+// controlHost runs a control node on the process's own clock. It is the
+// peer.Node that the process drives in true time.
+type controlHost struct {
+	*process
+	control *control.Node
+	clock   clock.Steady
+	// waiting is the queries that it has been given and has not answered.
+	waiting []*request
+}
+
+func (h *controlHost) open() (_ peer.Node, err error) {
+	log := slog.New(slog.DiscardHandler)
+	if h.options.Log != nil {
+		log = h.options.Log.With("control", h.addr.Index)
+	}
+	h.clock = clock.Steady{}
+	h.control, err = control.Open(h.time(), control.Options{
+		Plan: h.Plan, Index: h.addr.Index, Authority: h.authority,
+		Incarnation: h.incarnation(), Disk: h.mount(), Out: h.process, Log: log,
+	})
+	if err != nil {
+		return nil, err
+	}
+	return h, nil
+}
+
+func (h *controlHost) close() {
+	for _, r := range h.waiting {
+		h.after(0, r.send)
+	}
+	h.control, h.waiting = nil, nil
+}
+
+// serving reports whether a client that tried the process would stay with it.
+func (h *controlHost) serving() bool { return h.running && !h.faults.Paused() && h.control.Ready() }
+
+// time reads the process's clock.
+func (h *controlHost) time() network.Time {
+	return h.clock.Read(h.now.Add(h.faults.Troubles().ClockOffset()), h.Elapsed())
+}
+
+func (h *controlHost) Receive(_ network.Time, from peer.Addr, m *peer.Message) {
+	h.control.Receive(h.time(), from, m)
+}
+
+func (h *controlHost) Synced(_ network.Time, ticket uint64) { h.control.Synced(h.time(), ticket) }
+
+func (h *controlHost) Tick(network.Time) { h.control.Tick(h.time()) }
+
+// Due comes early while the clock runs slow, and the process then asks again.
+func (h *controlHost) Due() network.Time {
+	due := h.control.Due()
+	if due == network.Never {
+		return due
+	}
+	if own := h.time(); due > own {
+		return h.now.Add(max(due.Sub(own), time.Microsecond))
+	}
+	return h.now
+}
