@@ -70,10 +70,10 @@ func (l *Ledger) Withhold(h *report.Header, proof archive.Head) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	at := placeOf(l.plan, h.Sensor)
-	if !l.concerns(h.Slot, network.MaxPeriods) || l.read(h.Subregion, h.Period).withheld(at, h.Value) {
+	if !l.concerns(h.Slot) || l.read(h.Subregion, h.Period).withheld(at, h.Value) {
 		return
 	}
-	(&writer{Ledger: l, ceiling: network.MaxPeriods}).deliver(h)
+	(&writer{Ledger: l}).deliver(h)
 	p := l.edit(h.Subregion, h.Period)
 	_, end := p.notesAt(at)
 	p.Notes = slices.Insert(p.Notes, end, note{Place: at, Band: h.Claim(l.plan).Band, Value: h.Value, Proof: &proof})
@@ -91,7 +91,7 @@ type Dossier struct {
 func (l *Ledger) Dossiers(slot network.Slot) (all []Dossier) {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
-	if !l.plan.Exists(slot.Sensor) || !l.concerns(slot, network.MaxPeriods) {
+	if !l.plan.Exists(slot.Sensor) || !l.concerns(slot) {
 		return nil
 	}
 	home, _ := l.plan.Home(slot.Sensor)

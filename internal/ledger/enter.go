@@ -10,8 +10,7 @@ import (
 )
 
 const (
-	// maxLead is how far in the future a reading may be dated. Honest storage
-	// refuses well short of it, so nothing beyond it was ever stored.
+	// maxLead is further in the future than honest storage lets a reading be dated.
 	maxLead = 2 * time.Hour
 	// maxVersions bounds what a captured sensor can say of one slot in one
 	// subregion. The slot is suspect from the second version on.
@@ -50,9 +49,10 @@ func (l *Ledger) Examine(b *archive.Batch) []Testimony {
 }
 
 // Enter records testimony. It returns a claim for each subregion and slot
-// that it newly shows a sensor to have told two ways.
+// that it newly shows a sensor to have told two ways. The time decides
+// only what is worth caching: a wrong one must not keep a reading out.
 func (l *Ledger) Enter(now network.Time, all []Testimony) (conflicts []report.Claim) {
-	w := writer{Ledger: l, ceiling: l.Ceiling(now)}
+	w := writer{Ledger: l}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, t := range all {
@@ -66,7 +66,7 @@ func (l *Ledger) Enter(now network.Time, all []Testimony) (conflicts []report.Cl
 			w.witness(c, t.Sensor)
 		}
 	}
-	l.reskim()
+	l.reskim(l.Ceiling(now))
 	for _, dist := range l.narrowed {
 		dist.widenHeard()
 	}
@@ -74,23 +74,22 @@ func (l *Ledger) Enter(now network.Time, all []Testimony) (conflicts []report.Cl
 	return w.conflicts
 }
 
-// Ceiling returns the last period in which a reading can be dated.
+// Ceiling returns the last period in which an honest reading can be dated.
 func (l *Ledger) Ceiling(now network.Time) network.Period { return l.plan.PeriodAt(now.Add(maxLead)) }
 
 type writer struct {
 	*Ledger
-	ceiling   network.Period
 	conflicts []report.Claim
 }
 
 // concerns reports whether the ledger accounts for the slot.
-func (l *Ledger) concerns(slot network.Slot, ceiling network.Period) bool {
+func (l *Ledger) concerns(slot network.Slot) bool {
 	home, _ := l.plan.Home(slot.Sensor)
-	return l.homes.Contains(home) && slot.Period >= l.floor && slot.Period <= ceiling
+	return l.homes.Contains(home) && slot.Period >= l.floor
 }
 
 func (w *writer) deliver(h *report.Header) {
-	if !w.concerns(h.Slot, w.ceiling) {
+	if !w.concerns(h.Slot) {
 		return
 	}
 	kind, at := w.plan.Kind(h.Sensor), placeOf(w.plan, h.Sensor)
@@ -109,7 +108,7 @@ func (w *writer) deliver(h *report.Header) {
 }
 
 func (w *writer) witness(c report.Claim, by network.SensorID) {
-	if !w.concerns(c.Slot, w.ceiling) {
+	if !w.concerns(c.Slot) {
 		return
 	}
 	at, scale := placeOf(w.plan, c.Sensor), w.plan.Scale(c.Sensor)

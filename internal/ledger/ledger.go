@@ -128,7 +128,7 @@ func (l *Ledger) firstRecent(now network.Time) network.Period {
 func (l *Ledger) Unsaved() int { return l.dirtyPages }
 
 // Checkpoint saves the ledger in one write with the caller's record of how
-// far it has read the logs, and drops old pages from memory.
+// far it has read the logs, and drops all but recent pages from memory.
 func (l *Ledger) Checkpoint(now network.Time, changes ...disk.Change) {
 	// Only this goroutine writes, so encoding needs no lock.
 	for s := range l.places.All {
@@ -151,9 +151,9 @@ func (l *Ledger) Checkpoint(now network.Time, changes ...disk.Change) {
 
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	oldest := l.firstRecent(now)
+	oldest, newest := l.firstRecent(now), l.Ceiling(now)
 	for i := range l.districts {
-		maps.DeleteFunc(l.districts[i].pages, func(p network.Period, _ *page) bool { return p < oldest })
+		maps.DeleteFunc(l.districts[i].pages, func(p network.Period, _ *page) bool { return p < oldest || p > newest })
 	}
 }
 

@@ -48,10 +48,10 @@ func (l *Ledger) unskim(id pageID) {
 	}
 }
 
-// reskim skims the pages that have changed. The caller holds the write lock.
-func (l *Ledger) reskim() {
+// reskim skims the pages that have changed, up to a period. The caller holds the write lock.
+func (l *Ledger) reskim(last network.Period) {
 	for _, id := range l.unskimmed {
-		if p := l.district(id.subregion).pages[id.period]; p != nil {
+		if p := l.district(id.subregion).pages[id.period]; p != nil && id.period <= last {
 			l.skimPage(id, p)
 		}
 	}
