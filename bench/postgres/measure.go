@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/check"
 )
 
 type system interface {
@@ -133,9 +134,8 @@ func (t *trial) run(ctx context.Context, length time.Duration) result {
 		r.cpu += (used - before[pid]) / time.Duration(n)
 		r.busiest = max(r.busiest, (used-before[pid])/time.Duration(n))
 	}
-	if slices.Sort(t.waits); len(t.waits) > 0 {
-		r.p50, r.p99 = t.waits[n/2], t.waits[n*99/100]
-	}
+	slices.Sort(t.waits)
+	r.p50, r.p99 = check.Quantile(t.waits, 0.5), check.Quantile(t.waits, 0.99)
 	return r
 }
 

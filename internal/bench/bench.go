@@ -59,9 +59,7 @@ func Run(ctx context.Context, o Options) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	r.Result, err = check.Recorded(context.WithoutCancel(ctx), files, check.Options{
-		Calm: o.Scenario.Calm(), Crossing: c.Plan().Crossing(), Sharded: c.Plan().Shards() > 1, Since: network.TimeOf(since),
-	})
+	r.Result, err = check.Recorded(context.WithoutCancel(ctx), files, check.Options{Network: check.NetworkOf(o.Scenario, c.Plan()), Since: network.TimeOf(since)})
 	if err != nil {
 		return nil, err
 	}

@@ -14,14 +14,13 @@ import (
 
 // Options describe the run.
 type Options struct {
+	Network
 	Subregions int
 	// Period is how often a sensor reports. Zero means 30 s.
 	Period time.Duration
 	// Keep is how far back queries reach. Older truth is forgotten, which
 	// bounds memory. Zero keeps everything.
 	Keep time.Duration
-	// Calm chooses the guards' bounds for calm weather over those for storms.
-	Calm bool
 	// Since leaves earlier readings and queries out of guards and figures.
 	// Promises are checked from the start.
 	Since network.Time
@@ -30,14 +29,6 @@ type Options struct {
 	// Skew is how far the clocks of the clients, the control center and the
 	// simulator may differ.
 	Skew time.Duration
-
-	// Crossing is how long a sensor at top speed takes to cross a subregion, or
-	// zero if that is not known.
-	Crossing time.Duration
-	// Retention is how long readings are kept. Zero means for ever.
-	Retention time.Duration
-	// Sharded says that an observation merges the records of several control processes.
-	Sharded bool
 
 	// Stretch, if set, limits the check to these subregions.
 	Stretch *network.Span

@@ -276,7 +276,7 @@ func TestComingBackElsewhereExcusesOnlyTheLastOfASilence(t *testing.T) {
 		w.fault(truth.Dead, "sensor 10", 1, timeOf(20))
 		w.repair("sensor 10", 2, timeOf(50))
 		w.add(produce(stored, timeOf(70), 50, 2))
-		if r := w.check(Options{Crossing: crossing}); r.Broken[silenceIsAGap] != broken {
+		if r := w.check(Options{Network: Network{Crossing: crossing}}); r.Broken[silenceIsAGap] != broken {
 			t.Errorf("crossing in %v: %s", crossing, r.Details())
 		}
 	}

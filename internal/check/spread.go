@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"math"
@@ -51,17 +52,28 @@ func (s *Spread) Count() int64 {
 	return s.never + s.finite.TotalCount()
 }
 
-// Quantile returns the least duration that share q of them do not exceed, or
-// zero if there are none.
+// rank is the project's one definition of a quantile: of n values, it is the
+// least that share q of them do not exceed. Ranks count from 1.
+func rank(q float64, n int64) int64 { return int64(math.Ceil(q * float64(n))) }
+
+// Quantile returns the quantile of sorted values exactly, or zero if there are none.
+func Quantile[T cmp.Ordered](sorted []T, q float64) (value T) {
+	if r := rank(q, int64(len(sorted))); r > 0 {
+		value = sorted[r-1]
+	}
+	return value
+}
+
+// Quantile returns the quantile to within 1%, or zero if there are no durations.
 func (s *Spread) Quantile(q float64) time.Duration {
-	rank, finite := math.Ceil(q*float64(s.Count())), float64(s.Count()-s.never)
+	r, finite := rank(q, s.Count()), s.Count()-s.never
 	switch {
-	case rank == 0:
+	case r == 0:
 		return 0
-	case rank > finite:
+	case r > finite:
 		return Infinite
 	}
-	return time.Duration(s.finite.ValueAtQuantile(100*rank/finite)) * time.Microsecond
+	return time.Duration(s.finite.ValueAtQuantile(100*float64(r)/float64(finite))) * time.Microsecond
 }
 
 func (s *Spread) String() string {

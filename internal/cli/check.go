@@ -22,8 +22,9 @@ func checkCommand() *cobra.Command {
 		Use:   "check DIR...",
 		Short: "Hold a recorded run against the five promises and the guards",
 		Long: `Check compares every answer that levee load recorded with the truth that
-levee up --record wrote, and prints the figures. Several directories are read
-as one run. A missed guard is reported; a broken promise gives exit status 3.
+levee up --record wrote, and prints the figures. It also reads what levee sim
+--record wrote. Several directories are read as one run. A missed guard is
+reported; a broken promise gives exit status 3.
 
 On many machines, check each stretch where its truth is, with --json, and
 --merge the results.`,
@@ -72,7 +73,9 @@ func checkDirs(cmd *cobra.Command, dirs []string, o check.Options, local bool) (
 	if err != nil {
 		return nil, err
 	}
-	o.Calm, o.Sharded = sc.Calm(), plan != nil && plan.Shards() > 1
+	if plan != nil {
+		o.Network = check.NetworkOf(sc, plan)
+	}
 	if local {
 		if plan == nil {
 			return nil, fmt.Errorf("--local needs the cluster's scenario.yaml in %s", dirs[0])

@@ -24,6 +24,7 @@ func simCommand() *cobra.Command {
 		options        sim.Options
 		seeds, workers int
 		verbose        bool
+		record         string
 	)
 	cmd := &cobra.Command{
 		Use:   "sim [SCENARIO]",
@@ -33,12 +34,14 @@ core and in virtual time. The same scenario and seed give the same output.
 It exits with status 1 if a promise is broken.`,
 		Example: `  levee sim storm --subregions 10 --for 1h
   levee sim masking --subregions 10 --seeds 8 --json
-  levee sim storm --subregions 10 --set witnesses=0`,
+  levee sim storm --subregions 10 --set witnesses=0
+  levee sim peak --subregions 10 --record run && levee check run --warmup 1m`,
 		Args: cobra.MaximumNArgs(1),
 	}
 	flags, asJSON := addScenarioFlags(cmd), addJSONFlag(cmd)
 	cmd.Flags().DurationVar(&options.For, "for", sim.DefaultFor, "how much virtual time to run")
 	cmd.Flags().BoolVar(&verbose, "verbose", false, "print the control processes' logs")
+	cmd.Flags().StringVar(&record, "record", "", "write the truth, answers and alarms into a new `DIR`, for levee check")
 	addSeedsFlags(cmd, &seeds, 1, &workers)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		sc, err := flags.load(args)
@@ -51,6 +54,9 @@ It exits with status 1 if a promise is broken.`,
 		if err := checkSeedsFlags(seeds, workers); err != nil {
 			return err
 		}
+		if record != "" && seeds > 1 {
+			return usagef("--record takes one seed, not %d", seeds)
+		}
 		if verbose {
 			options.Log = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
 		}
@@ -59,7 +65,12 @@ It exits with status 1 if a promise is broken.`,
 		}
 		meter := newMeter(cmd.ErrOrStderr(), float64(seeds)*options.For.Seconds())
 		options.Progress = func(step time.Duration) { meter.add(step.Seconds()) }
-		results, err := sim.Seeds(cmd.Context(), sc, options, seeds, workers)
+		results := make([]*sim.Result, 1)
+		if record != "" {
+			results[0], err = sim.Record(cmd.Context(), sc, options, record)
+		} else {
+			results, err = sim.Seeds(cmd.Context(), sc, options, seeds, workers)
+		}
 		if err != nil {
 			return err
 		}

@@ -222,7 +222,7 @@ func (r *run) askCold(ctx context.Context) error {
 		r.Report.Rows = len(want)
 	}
 	slices.Sort(waits)
-	r.Report.Median, r.Report.P99, r.Report.Worst = check.Took(waits[len(waits)/2]), check.Took(waits[(len(waits)-1)*99/100]), check.Took(waits[len(waits)-1])
+	r.Report.Median, r.Report.P99, r.Report.Worst = check.Took(check.Quantile(waits, 0.5)), check.Took(check.Quantile(waits, 0.99)), check.Took(check.Quantile(waits, 1))
 	return nil
 }
 

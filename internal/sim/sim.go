@@ -120,7 +120,7 @@ func New(sc *scenario.Scenario, o Options) (*Simulation, error) {
 		authority: keys.Authority{Secret: sha256.Sum256(fmt.Append(nil, "simulated authority ", sc.Seed))},
 		checker: check.New(check.Options{
 			Subregions: plan.Subregions(), Period: plan.Period, Keep: sc.Queries.LongestWindow(),
-			Calm: sc.Calm(), Crossing: plan.Crossing(), Sharded: plan.Shards() > 1, Since: Start.Add(cmp.Or(o.WarmUp, DefaultWarmUp)),
+			Network: check.NetworkOf(sc, plan), Since: Start.Add(cmp.Or(o.WarmUp, DefaultWarmUp)),
 		}),
 	}
 	s.public = s.authority.Public(network.Span{Last: plan.Subregions() - 1})
@@ -163,6 +163,9 @@ func (r recorder) Record(e truth.Event) {
 
 // Authority returns the run's keys, for reading the batches that Options.Logged sees.
 func (s *Simulation) Authority() keys.Authority { return s.authority }
+
+// Checker returns the run's checker, which knows what has happened so far.
+func (s *Simulation) Checker() *check.Checker { return s.checker }
 
 // Now returns the virtual time.
 func (s *Simulation) Now() network.Time { return s.now }

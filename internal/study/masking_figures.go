@@ -79,8 +79,7 @@ func spreadOf(sorted []float64) string {
 	if len(sorted) == 0 {
 		return "-"
 	}
-	at := func(q float64) float64 { return sorted[int(math.Ceil(q*float64(len(sorted))))-1] }
-	return fmt.Sprintf("%.0f / %.0f / %.0f", at(0.5), at(0.95), at(1))
+	return fmt.Sprintf("%.0f / %.0f / %.0f", check.Quantile(sorted, 0.5), check.Quantile(sorted, 0.95), check.Quantile(sorted, 1))
 }
 
 func percent(count, of int) string {

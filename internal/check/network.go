@@ -1,0 +1,26 @@
+package check
+
+import (
+	"time"
+
+	"example.com/levee/internal/network"
+	"example.com/levee/internal/scenario"
+)
+
+// Network is what the Checker takes from a run's scenario. Where that is not at
+// hand, the zero value asks for a little less.
+type Network struct {
+	// Calm chooses the guards' bounds for calm weather over those for storms.
+	Calm bool
+	// Crossing is how long a sensor at top speed takes to cross a subregion.
+	Crossing time.Duration
+	// Retention is how long readings are kept.
+	Retention time.Duration
+	// Sharded says that answers and observations merge those of several control processes.
+	Sharded bool
+}
+
+// NetworkOf describes a scenario's network.
+func NetworkOf(sc *scenario.Scenario, plan *network.Plan) Network {
+	return Network{Calm: sc.Calm(), Crossing: plan.Crossing(), Retention: plan.Retention, Sharded: plan.Shards() > 1}
+}
