@@ -85,7 +85,8 @@ func LoadTrace(path string) (*Trace, error) {
 }
 
 // ParseTrace reads the k7 format: a line of JSON, then CSV with at least the
-// columns datetime, src, dst, channel and pdr, in any order of rows.
+// columns datetime, src, dst, channel and pdr, in any order of rows. An empty
+// src, dst or channel means all of them.
 func ParseTrace(r io.Reader) (*Trace, error) {
 	limited := &io.LimitedReader{R: r, N: maxTraceBytes + 1}
 	rows, err := readMeasurements(bufio.NewReader(limited))
@@ -104,6 +105,8 @@ type measurement struct {
 	at                time.Time
 	src, dst, channel string
 	delivery          float64
+	// general is set for a link that a row named only as one of all the nodes.
+	general bool
 }
 
 func readMeasurements(in *bufio.Reader) ([]measurement, error) {
@@ -111,7 +114,8 @@ func readMeasurements(in *bufio.Reader) ([]measurement, error) {
 	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
 	}
-	if json.Unmarshal(first, new(map[string]any)) != nil {
+	var testbed testbed
+	if json.Unmarshal(first, &testbed) != nil {
 		return nil, errors.New("line 1 is not the JSON header of a k7 file (a gzipped file's name must end in .gz)")
 	}
 	table := csv.NewReader(io.MultiReader(strings.NewReader("\n"), in)) // keeps the line numbers in its errors right
@@ -129,7 +133,7 @@ func readMeasurements(in *bufio.Reader) ([]measurement, error) {
 	for {
 		cells, err := table.Read()
 		if errors.Is(err, io.EOF) {
-			return rows, nil
+			return testbed.expand(rows)
 		} else if err != nil {
 			return nil, err
 		}
@@ -147,19 +151,20 @@ func parseMeasurement(datetime, src, dst, channel, pdr string) (measurement, err
 	if err != nil {
 		return measurement{}, fmt.Errorf("datetime %q is not like 2018-01-11T16:32:22.0", datetime)
 	}
-	if src == "" || dst == "" || src == dst {
-		return measurement{}, errors.New("src and dst must name two different nodes")
+	if src == dst && src != "" {
+		return measurement{}, errors.New("src and dst must be two different nodes")
 	}
 	delivery, err := strconv.ParseFloat(pdr, 64)
 	if err != nil || checkShare("pdr", delivery) != nil {
 		return measurement{}, fmt.Errorf("pdr %q is not a number from 0 to 1", pdr)
 	}
-	return measurement{at, src, dst, channel, delivery}, nil
+	return measurement{at: at, src: src, dst: dst, channel: channel, delivery: delivery}, nil
 }
 
 // assemble turns rows into series. A testbed writes no row when a node heard
 // nothing, so a node that is absent from one of its sender's rounds gets a
-// sample of zero there. Leaving those out would flatter the links.
+// sample of zero there. Leaving those out would flatter the links. A general
+// row is no such measurement, and stands until another replaces it.
 func assemble(rows []measurement) (*Trace, error) {
 	slices.SortStableFunc(rows, func(a, b measurement) int { return a.at.Compare(b.at) })
 	begins := rows[0].at
@@ -171,13 +176,14 @@ func assemble(rows []measurement) (*Trace, error) {
 	type progress struct {
 		samples series
 		// round counts the sender's rounds that samples covers.
-		round int
+		round   int
+		general bool
 	}
 	rounds, links := map[sender][]time.Time{}, map[link]*progress{}
 	var order []link
 	// skip records that a link heard nothing from its last round until round n.
 	skip := func(p *progress, times []time.Time, n int) {
-		if p.round < n {
+		if p.round < n && !p.general {
 			p.samples = append(p.samples, sample{at: times[p.round].Sub(begins)})
 		}
 	}
@@ -187,6 +193,11 @@ func assemble(rows []measurement) (*Trace, error) {
 			links[l], order = &progress{}, append(order, l)
 		}
 		p, times := links[l], rounds[s]
+		p.general = p.general || r.general
+		if last := len(p.samples) - 1; last >= 0 && p.samples[last].at == r.at.Sub(begins) {
+			p.samples[last].delivery = r.delivery
+			continue
+		}
 		if p.round == len(times) || r.at.Sub(times[len(times)-1]) > roundGap {
 			times = append(times, r.at)
 			rounds[s] = times

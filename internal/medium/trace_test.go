@@ -65,7 +65,7 @@ func TestBadTraceIsNamed(t *testing.T) {
 		"no measurements":               traceHead,
 		`line 9: pdr "87"`:              traceHead + traceRows + "2018-01-11T13:00:00.0,0,1,11,-70,87,100\n",
 		`line 3: datetime "noon"`:       traceHead + "noon,0,1,11,-70,1,100\n",
-		"line 3: src and dst":           traceHead + "2018-01-11T13:00:00.0,,,11,-70,1,100\n",
+		"line 3: src and dst":           traceHead + "2018-01-11T13:00:00.0,1,1,11,-70,1,100\n",
 		"line 3: wrong number":          traceHead + "2018-01-11T13:00:00.0,0,1\n",
 	} {
 		if _, err := ParseTrace(strings.NewReader(text)); err == nil || !strings.Contains(err.Error(), want) {
