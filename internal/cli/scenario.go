@@ -78,11 +78,11 @@ func scenarioReplayCommand() *cobra.Command {
 		out := bufio.NewWriter(cmd.OutOrStdout())
 		fmt.Fprintln(out, "replay,kind,time,value")
 		for i, r := range s.Values.Replays {
-			samples, err := logfile.ReadFile(r.File, r.Spec)
+			series, err := logfile.ReadFile(r.File, r.Spec)
 			if err != nil {
 				return err
 			}
-			for _, sample := range samples {
+			for _, sample := range series.Samples {
 				value := ""
 				if !math.IsNaN(sample.Value) {
 					value = strconv.FormatFloat(sample.Value, 'f', 3, 64)

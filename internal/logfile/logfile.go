@@ -11,6 +11,7 @@ import (
 	"math"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/text/encoding/unicode"
@@ -24,14 +25,20 @@ const maxSize = 64 << 20
 
 // Spec says which measurements to take from a file, and what they mean.
 type Spec struct {
+	// Columns go by name, or by number from 1 if those of time do too.
 	// The measurement is Column's cell times Scale (1 if 0) plus Offset, in Unit.
 	Column string  `yaml:"column"`
 	Unit   string  `yaml:"unit"`
 	Scale  float64 `yaml:"scale,omitempty"`
 	Offset float64 `yaml:"offset,omitempty"`
 	// Barometer names a column of air pressure, which turns absolute pressure into gauge.
+	// It is in BarometerFile, or else in the same file, and may have times of its own.
 	Barometer     string `yaml:"barometer,omitempty"`
 	BarometerUnit string `yaml:"barometer_unit,omitempty"`
+	BarometerFile string `yaml:"barometer_file,omitempty"`
+	// Hold is how long a row's value stands if no other follows. If 0, it is
+	// one and a half times the logger's step in that part of the file.
+	Hold time.Duration `yaml:"hold,omitempty"`
 	// Zone is the time zone of times that state none.
 	Zone string `yaml:"zone,omitempty"`
 
@@ -41,13 +48,6 @@ type Spec struct {
 	DateOrder  string   `yaml:"date_order,omitempty"`
 	Decimal    string   `yaml:"decimal,omitempty"`
 	Missing    []string `yaml:"missing,omitempty,flow"`
-}
-
-// Sample is one row. Value is in kPa or percent, and NaN if it is missing.
-type Sample struct {
-	Time  time.Time
-	Value float64
-	line  int
 }
 
 // Kind returns what a checked Spec measures, which follows from its unit.
@@ -64,7 +64,7 @@ func (s *Spec) Check() error {
 	if _, err := unitOf(s.Unit); err != nil {
 		return err
 	}
-	if s.Barometer != "" || s.BarometerUnit != "" {
+	if s.Barometer != "" || s.BarometerUnit != "" || s.BarometerFile != "" {
 		if u, err := unitOf(s.BarometerUnit); err != nil {
 			return fmt.Errorf("barometer_unit: %w", err)
 		} else if s.Barometer == "" || u.kind != network.Pressure || s.Kind() != network.Pressure {
@@ -72,8 +72,10 @@ func (s *Spec) Check() error {
 		}
 	}
 	switch {
-	case !slices.Contains([]string{"", dayFirst, monthFirst}, s.DateOrder):
-		return fmt.Errorf("date_order %q: use %s or %s", s.DateOrder, dayFirst, monthFirst)
+	case s.Hold < 0:
+		return errors.New("hold cannot be negative")
+	case s.DateOrder != "" && !slices.Contains(dateOrders, s.DateOrder):
+		return fmt.Errorf("date_order %q: use %s", s.DateOrder, strings.Join(dateOrders, ", "))
 	case !slices.Contains([]string{"", point, comma}, s.Decimal):
 		return fmt.Errorf("decimal %q: use %s or %s", s.Decimal, point, comma)
 	case s.Zone == "":
@@ -83,98 +85,85 @@ func (s *Spec) Check() error {
 	return err
 }
 
-// ReadFile is Read for a path.
-func ReadFile(path string, spec Spec) ([]Sample, error) {
+// ReadFile returns the series that the Spec names in a file.
+func ReadFile(path string, spec Spec) (*Series, error) {
+	if err := spec.Check(); err != nil {
+		return nil, err
+	}
+	rows, err := readColumn(path, &spec)
+	if err != nil {
+		return nil, err
+	}
+	if spec.Barometer != "" {
+		air, err := readColumn(cmp.Or(spec.BarometerFile, path), spec.barometer())
+		if err != nil {
+			return nil, fmt.Errorf("barometer: %w", err)
+		}
+		standing := seriesOf(air, 0)
+		for i := range rows {
+			rows[i].Value -= standing.At(rows[i].Time) // NaN carries a missing value through
+		}
+		if !slices.ContainsFunc(rows, Sample.measured) {
+			return nil, fmt.Errorf("%s: the barometer, which runs from %s to %s, has no value at the time of any measurement",
+				path, air[0].Time.Format(time.RFC3339), standing.End.Format(time.RFC3339))
+		}
+	}
+	for _, r := range rows {
+		if math.Abs(r.Value) > network.MaxValue.Float() {
+			return nil, fmt.Errorf("%s: line %d: the cell comes to %.6g %s, more than a sensor measures: check the unit, or list the code under missing",
+				path, r.line, r.Value, [...]string{"kPa", "%"}[spec.Kind()])
+		}
+	}
+	return seriesOf(rows, spec.Hold), nil
+}
+
+// barometer returns the Spec of the air pressure. Its file is written as the measurements' is.
+func (s Spec) barometer() *Spec {
+	s.Column, s.Unit, s.Scale, s.Offset = s.Barometer, s.BarometerUnit, 0, 0
+	return &s
+}
+
+// readColumn returns one Sample for each of the instrument's times, oldest first.
+func readColumn(path string, spec *Spec) ([]Sample, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	samples, err := Read(file, spec)
+	text, err := io.ReadAll(io.LimitReader(transform.NewReader(file, unicode.BOMOverride(unicode.UTF8.NewDecoder())), maxSize+1))
+	if err != nil {
+		return nil, err
+	}
+	samples, err := parse(string(text), spec)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return samples, nil
 }
 
-// Read returns one Sample for each time in the file, oldest first. At least
-// one of them has a value.
-func Read(r io.Reader, spec Spec) ([]Sample, error) {
-	if err := spec.Check(); err != nil {
-		return nil, err
-	}
-	text, err := io.ReadAll(io.LimitReader(transform.NewReader(r, unicode.BOMOverride(unicode.UTF8.NewDecoder())), maxSize+1))
-	if err != nil {
-		return nil, err
-	}
+func parse(text string, spec *Spec) ([]Sample, error) {
 	if len(text) > maxSize {
 		return nil, fmt.Errorf("the file is over %d MiB: keep only the columns and dates to replay", maxSize>>20)
 	}
-	t, err := readTable(string(text), &spec)
+	t, err := readTable(text, spec)
 	if err != nil {
 		return nil, err
 	}
-	times, err := readTimes(t.rows, &spec)
+	times, err := readTimes(t.rows, spec)
 	if err != nil {
 		return nil, err
 	}
-	values, err := measurements(t, &spec)
+	cells, err := readNumbers(t, spec)
 	if err != nil {
 		return nil, err
-	}
-	samples := make([]Sample, len(t.rows))
-	for i, r := range t.rows {
-		samples[i] = Sample{Time: times[i], Value: values[i], line: r.line}
-	}
-	return inOrder(samples, spec.Column)
-}
-
-// measurements returns each row's value in kPa or percent. NaN carries a
-// missing cell through the arithmetic.
-func measurements(t *table, spec *Spec) ([]float64, error) {
-	values, err := readNumbers(t, valueCell, spec)
-	if err != nil {
-		return nil, err
-	}
-	air := make([]float64, len(values))
-	if spec.Barometer != "" {
-		if air, err = readNumbers(t, barometerCell, spec); err != nil {
-			return nil, err
-		}
 	}
 	u, _ := unitOf(spec.Unit)
-	airUnit, _ := unitOf(spec.BarometerUnit)
-	for i, cell := range values {
-		v := (cell*cmp.Or(spec.Scale, 1)+spec.Offset)*u.size - air[i]*airUnit.size
-		if math.Abs(v) > network.MaxValue.Float() {
-			return nil, fmt.Errorf("line %d: %s %s comes to %.6g %s, more than a sensor measures: check the unit, or list the code under missing",
-				t.rows[i].line, t.rows[i].cells[valueCell], spec.Unit, v, [...]string{"kPa", "%"}[u.kind])
-		}
-		values[i] = v
+	samples := make([]Sample, len(t.rows))
+	for i, r := range t.rows {
+		samples[i] = Sample{Time: times[i], Value: (cells[i]*cmp.Or(spec.Scale, 1) + spec.Offset) * u.size, line: r.line}
 	}
-	return values, nil
-}
-
-// inOrder sorts the samples and merges rows of the same time. A row that was
-// collected again later may fill a hole, but must not disagree.
-func inOrder(samples []Sample, column string) ([]Sample, error) {
-	slices.SortStableFunc(samples, func(a, b Sample) int { return a.Time.Compare(b.Time) })
-	var merged []Sample
-	for _, s := range samples {
-		if len(merged) == 0 || !merged[len(merged)-1].Time.Equal(s.Time) {
-			merged = append(merged, s)
-			continue
-		}
-		switch last := &merged[len(merged)-1]; {
-		case math.IsNaN(last.Value):
-			*last = s
-		case !math.IsNaN(s.Value) && s.Value != last.Value:
-			return nil, fmt.Errorf("lines %d and %d give different values for %s: a replay takes one instrument, and a logger that follows daylight saving needs a named zone",
-				last.line, s.line, s.Time.Format(time.RFC3339))
-		}
+	if !slices.ContainsFunc(samples, Sample.measured) {
+		return nil, fmt.Errorf("column %q holds no measurement", spec.Column)
 	}
-	if !slices.ContainsFunc(merged, func(s Sample) bool { return !math.IsNaN(s.Value) }) {
-		return nil, fmt.Errorf("column %q holds no measurement", column)
-	}
-	return merged, nil
+	return inOrder(samples)
 }

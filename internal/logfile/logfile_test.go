@@ -3,6 +3,8 @@ package logfile
 import (
 	"fmt"
 	"math"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -10,14 +12,27 @@ import (
 	"golang.org/x/text/encoding/unicode"
 )
 
-// read returns the samples as "day hour:minute=value", in UTC.
-func read(text string, spec Spec) (string, error) {
-	samples, err := Read(strings.NewReader(text), spec)
+func write(t *testing.T, text string) string {
+	t.Helper()
+	path := filepath.Join(t.TempDir(), "logger.csv")
+	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
+// read returns the samples as "month-day hour:minute=value", in UTC.
+func read(t *testing.T, text string, spec Spec) (string, error) {
+	t.Helper()
+	series, err := ReadFile(write(t, text), spec)
+	if err != nil {
+		return "", err
+	}
 	var out []string
-	for _, s := range samples {
+	for _, s := range series.Samples {
 		out = append(out, fmt.Sprintf("%s=%.6g", s.Time.Format("01-02 15:04"), s.Value))
 	}
-	return strings.Join(out, " "), err
+	return strings.Join(out, " "), nil
 }
 
 func TestFilesAsPeopleSaveThemReadLikeTheCleanOne(t *testing.T) {
@@ -31,6 +46,7 @@ func TestFilesAsPeopleSaveThemReadLikeTheCleanOne(t *testing.T) {
 		"UTF-16":    utf16,
 		"tabs":      strings.ReplaceAll(clean, ",", "\t"),
 		"padded":    strings.NewReplacer(",", " , ", "\n", ",,\n,,,\n\n").Replace(clean),
+		"quoted":    "\"time\" ,\"p\"  \n" + strings.TrimPrefix(clean, "time,p\n"),
 		"titled":    "sep=,\nP,\nWell 4, north toe\n\n" + clean + "Exported 2024-04-01\n",
 		"Dutch":     "Date;Time;P\n;;[kPa]\n13-03-2024;23:00;1.234,5\n13-03-2024;23:30;-9999\n14-03-2024;0:00;\u22120,25",
 		"American":  "#,Date Time,p\n1,3/13/24 11:00 PM,\"1,234.5\"\n2,3/13/24 11:30 PM,#N/A\n3,3/14/24 12:00 AM,-.25",
@@ -41,7 +57,7 @@ func TestFilesAsPeopleSaveThemReadLikeTheCleanOne(t *testing.T) {
 		"RDB": "# \"note\n#\nagency_cd\tdatetime\ttz_cd\tp\tp_cd\n5s\t20d\t6s\t14n\t10s\n" +
 			"USGS\t2024-03-13 17:00\tEST\t1234.5\tP\nUSGS\t2024-03-13 18:30\tEDT\tIce\tP\nUSGS\t2024-03-13 19:00\tEDT\t-0.25\tP\n",
 	} {
-		if got, err := read(text, Spec{Column: "p", Unit: "kPa", Zone: "Europe/Amsterdam"}); got != want {
+		if got, err := read(t, text, Spec{Column: "p", Unit: "kPa", Zone: "Europe/Amsterdam"}); got != want {
 			t.Errorf("%s: got %s, %v", name, got, err)
 		}
 	}
@@ -61,7 +77,7 @@ func TestSettings(t *testing.T) {
 		{Spec{Unit: "kPa", DateColumn: "Datum", TimeColumn: "Tijd"}, "Datum;Tijd;p\n2024-01-01;12:00;3", "01-01 12:00=3"},
 	} {
 		c.spec.Column, c.spec.Zone = "p", "UTC"
-		if got, err := read(c.text, c.spec); got != c.want {
+		if got, err := read(t, c.text, c.spec); got != c.want {
 			t.Errorf("%q: got %s, %v; want %s", c.text, got, err, c.want)
 		}
 	}
@@ -72,13 +88,13 @@ func TestTheHourThatComesTwice(t *testing.T) {
 	const want = "10-26 23:30=1 10-27 00:00=2 10-27 00:30=3 10-27 01:00=4 10-27 01:30=5 10-27 02:00=6"
 	spec := Spec{Column: "p", Unit: "kPa", Zone: "Europe/Amsterdam"}
 	for range 2 {
-		if got, err := read("time,p\n"+strings.Join(rows, "\n"), spec); got != want {
+		if got, err := read(t, "time,p\n"+strings.Join(rows, "\n"), spec); got != want {
 			t.Errorf("got %s, %v", got, err)
 		}
 		slices.Reverse(rows)
 	}
 	rows[0], rows[3] = rows[3], rows[0]
-	if _, err := read("time,p\n"+strings.Join(rows, "\n"), spec); err == nil || !strings.Contains(err.Error(), "came twice") {
+	if _, err := read(t, "time,p\n"+strings.Join(rows, "\n"), spec); err == nil || !strings.Contains(err.Error(), "came twice") {
 		t.Errorf("shuffled rows gave %v", err)
 	}
 }
@@ -96,8 +112,8 @@ func TestRefusalsNameTheCause(t *testing.T) {
 		"time;p\n2024-01-01;1.5\n2024-01-02;1,5":        `line 3: "1,5" is not a number with a decimal point`,
 		"time,p\n2024-01-01,1 kPa":                      `line 2: "1 kPa" is not a number`,
 		"time,p\n2024-01-01,0x10":                       "not a number",
-		"time,p\n2024-01-01,99999":                      "line 2: 99999 kPa comes to 99999 kPa, more than a sensor measures",
-		"time,p\n01/02/2024,1":                          "could be 1 February or 2 January: set date_order",
+		"time,p\n2024-01-01,99999":                      "line 2: the cell comes to 99999 kPa, more than a sensor measures",
+		"time,p\n01/02/2024,1":                          "could be 1 February 2024 or 2 January 2024: set date_order",
 		"time,p\n13/02/2024,1\n02/13/2024,1":            `line 3: "02/13/2024" is not a date`,
 		"time,p\n45292.5,1":                             "is not a date",
 		"time,p\n2024-01-01 25:00,1":                    "not a time of day",
@@ -107,11 +123,11 @@ func TestRefusalsNameTheCause(t *testing.T) {
 		"time,p\n2024-01-01,1\n2024-01-01,2":            "lines 2 and 3 give different values",
 		"time,p,note\n2024-01-01,1,\"a\n2024-01-02,2,b": "line 2: a quotation mark",
 	} {
-		if _, err := read(text, Spec{Column: "p", Unit: "kPa", Zone: "Europe/Amsterdam"}); err == nil || !strings.Contains(err.Error(), want) {
+		if _, err := read(t, text, Spec{Column: "p", Unit: "kPa", Zone: "Europe/Amsterdam"}); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q: got %v, want %s", text, err, want)
 		}
 	}
-	if _, err := read("time,p\n2024-01-01,1", Spec{Column: "p", Unit: "kPa"}); err == nil || !strings.Contains(err.Error(), "set zone") {
+	if _, err := read(t, "time,p\n2024-01-01,1", Spec{Column: "p", Unit: "kPa"}); err == nil || !strings.Contains(err.Error(), "set zone") {
 		t.Errorf("no zone gave %v", err)
 	}
 }
@@ -120,7 +136,11 @@ func FuzzRead(f *testing.F) {
 	f.Add("time,p\n2024-10-27 02:30,1.5\n")
 	f.Add("TOA5\nDate;Time;p\n;;kPa\n13/3/24;1:00 PM +01:00;\"1,5\"\n")
 	f.Fuzz(func(t *testing.T, text string) {
-		samples, _ := Read(strings.NewReader(text), Spec{Column: "p", Unit: "kPa", Zone: "Europe/Amsterdam"})
+		series, err := ReadFile(write(t, text), Spec{Column: "p", Unit: "kPa", Zone: "Europe/Amsterdam"})
+		if err != nil {
+			return
+		}
+		samples := series.Samples
 		for i, s := range samples {
 			if math.Abs(s.Value) > 3277 || i > 0 && !s.Time.After(samples[i-1].Time) {
 				t.Fatalf("sample %d of %v", i, samples)

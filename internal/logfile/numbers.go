@@ -44,8 +44,8 @@ func parseNumber(cell, mark string) (float64, bool) {
 	return x, err == nil && numbers[mark].MatchString(cell)
 }
 
-// readNumbers returns one cell of every row as a number, or NaN where it is missing.
-func readNumbers(t *table, cell int, spec *Spec) ([]float64, error) {
+// readNumbers returns each row's value as a number, or NaN where it is missing.
+func readNumbers(t *table, spec *Spec) ([]float64, error) {
 	mark, err := decimalMark(t, spec)
 	if err != nil {
 		return nil, err
@@ -58,7 +58,7 @@ func readNumbers(t *table, cell int, spec *Spec) ([]float64, error) {
 	}
 	values := make([]float64, len(t.rows))
 	for i, r := range t.rows {
-		text := r.cells[cell]
+		text := r.cells[valueCell]
 		x, ok := parseNumber(text, mark)
 		switch {
 		case ok && !slices.Contains(codes, x):
@@ -82,20 +82,19 @@ func decimalMark(t *table, spec *Spec) (string, error) {
 	}
 	var doubt error
 	for _, r := range t.rows {
-		for _, cell := range []string{r.cells[valueCell], r.cells[barometerCell]} {
-			if !strings.ContainsAny(cell, ".,") {
-				continue
-			}
-			withPoint, pointFits := parseNumber(cell, point)
-			withComma, commaFits := parseNumber(cell, comma)
-			switch {
-			case pointFits && !commaFits:
-				return point, nil
-			case commaFits && !pointFits:
-				return comma, nil
-			case pointFits && doubt == nil && (t.delimiter == ';' || strings.Contains(cell, ",")):
-				doubt = fmt.Errorf("line %d: %q could be %v or %v: set decimal to %s or %s", r.line, cell, withPoint, withComma, point, comma)
-			}
+		cell := r.cells[valueCell]
+		if !strings.ContainsAny(cell, ".,") {
+			continue
+		}
+		withPoint, pointFits := parseNumber(cell, point)
+		withComma, commaFits := parseNumber(cell, comma)
+		switch {
+		case pointFits && !commaFits:
+			return point, nil
+		case commaFits && !pointFits:
+			return comma, nil
+		case pointFits && doubt == nil && (t.delimiter == ';' || strings.Contains(cell, ",")):
+			doubt = fmt.Errorf("line %d: %q could be %v or %v: set decimal to %s or %s", r.line, cell, withPoint, withComma, point, comma)
 		}
 	}
 	return point, doubt

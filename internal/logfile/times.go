@@ -13,10 +13,11 @@ import (
 	_ "time/tzdata" // named zones must work on machines that have no zone files
 )
 
-// The orders of a date such as 01/02/2024.
+// The orders of a date such as 01/02/03.
 const (
 	dayFirst   = "day-first"
 	monthFirst = "month-first"
+	yearFirst  = "year-first"
 )
 
 var (
@@ -25,13 +26,18 @@ var (
 	dateMarks  = strings.NewReplacer("/", "-", ".", "-", ", ", "-", " ", "-")
 	offsetForm = regexp.MustCompile(`^(?:UTC|GMT)?([+-])(\d\d?)(?::?([0-5]\d))?$`)
 
-	plainDates = []string{"2006-1-2", "2-Jan-2006", "2-Jan-06", "2-January-2006", "Jan-2-2006", "January-2-2006", "20060102"}
-	orderDates = map[string][]string{dayFirst: {"2-1-2006", "2-1-06"}, monthFirst: {"1-2-2006", "1-2-06"}}
+	plainDates = []string{"2006-1-2", "2-Jan-2006", "2-January-2006", "Jan-2-2006", "January-2-2006", "20060102"}
+	dateOrders = []string{dayFirst, monthFirst, yearFirst}
+	orderDates = map[string][]string{dayFirst: {"2-1-2006", "2-1-06"}, monthFirst: {"1-2-2006", "1-2-06"}, yearFirst: {"06-1-2", "06-Jan-2"}}
+	// Spreadsheets write 14-Mar-24, so that is day first unless the Spec says year first.
+	spreadsheetDates = []string{"2-Jan-06"}
+	// dateStart is how any date or time of day begins, and no column's name.
+	dateStart = regexp.MustCompile(`^(\d+[-/.]\d+[-/.]\d|\d+:\d\d|\d{8}\b|\d+[-/ ]\pL{3,9}[-/ ]\d|\pL{3,9}[-/ ]\d\d?,?[-/ ]\d{4})`)
 
-	// zoneCodes are the hours east of UTC of the codes in a USGS tz_cd column.
+	// zoneCodes are the hours east of UTC of the codes in a header or a USGS tz_cd column.
 	zoneCodes = map[string]int{
 		"Z": 0, "UTC": 0, "GMT": 0, "AST": -4, "EST": -5, "EDT": -4, "CST": -6, "CDT": -5, "MST": -7, "MDT": -6,
-		"PST": -8, "PDT": -7, "AKST": -9, "AKDT": -8, "HST": -10,
+		"PST": -8, "PDT": -7, "AKST": -9, "AKDT": -8, "HST": -10, "CET": 1, "CEST": 2,
 	}
 )
 
@@ -91,33 +97,49 @@ func (s *stamp) day(layouts []string) (time.Time, bool) {
 	return time.Time{}, false
 }
 
-// dateOrder goes by the first date that reads only one way.
+// isDate reports whether a cell is meant as a date or a time, and not as words.
+func isDate(cell string) bool { return dateStart.MatchString(cell) }
+
+// dateOrder returns the one order in which the dates can be read. Orders that
+// agree on every date count as one.
 func dateOrder(stamps []stamp, rows []row) (string, error) {
-	var doubt error
-	for i, s := range stamps {
-		byDay, dayFits := s.day(orderDates[dayFirst])
-		byMonth, monthFits := s.day(orderDates[monthFirst])
-		switch {
-		case dayFits && !monthFits:
-			return dayFirst, nil
-		case monthFits && !dayFits:
-			return monthFirst, nil
-		case doubt == nil && !byDay.Equal(byMonth):
-			doubt = fmt.Errorf("line %d: %q could be %s or %s: set date_order to %s or %s",
-				rows[i].line, s.text, byDay.Format("2 January"), byMonth.Format("2 January"), dayFirst, monthFirst)
+	orders := dateOrders
+	for _, s := range stamps {
+		if len(orders) == 1 {
+			return orders[0], nil
+		}
+		if _, plain := s.day(plainDates); plain {
+			continue
+		}
+		if _, named := s.day(spreadsheetDates); named {
+			continue
+		}
+		fitting := slices.DeleteFunc(slices.Clone(orders), func(order string) bool {
+			_, fits := s.day(orderDates[order])
+			return !fits
+		})
+		if len(fitting) > 0 {
+			orders = fitting
 		}
 	}
-	return dayFirst, doubt
+	for i, s := range stamps {
+		first, fits := s.day(orderDates[orders[0]])
+		for _, order := range orders[1:] {
+			if other, alsoFits := s.day(orderDates[order]); fits && alsoFits && !other.Equal(first) {
+				return "", fmt.Errorf("line %d: %q could be %s or %s: set date_order to %s",
+					rows[i].line, s.text, first.Format("2 January 2006"), other.Format("2 January 2006"), strings.Join(orders, " or "))
+			}
+		}
+	}
+	return orders[0], nil
 }
 
 // instants returns when the zone's clocks showed the stamp, earliest first:
 // twice as summer time ends, and never as it begins.
 func (s *stamp) instants(order string, zones map[string]*time.Location) ([]time.Time, error) {
-	day, ok := s.day(plainDates)
+	day, ok := s.day(slices.Concat(plainDates, orderDates[order], spreadsheetDates))
 	if !ok {
-		if day, ok = s.day(orderDates[order]); !ok {
-			return nil, fmt.Errorf("%.40q is not a date and time: use a form such as 2024-01-31 13:45:00, the same in every row", s.text)
-		}
+		return nil, fmt.Errorf("%.40q is not a date and time: use a form such as 2024-01-31 13:45:00, the same in every row", s.text)
 	}
 	zone := zones[s.zone]
 	if zone == nil {
@@ -145,15 +167,33 @@ func (s *stamp) instants(order string, zones map[string]*time.Location) ([]time.
 	return found, nil
 }
 
+// inZone returns the stamp's instants in its own zone, or else in that of its
+// header or of the Spec. Where both give one, they must agree.
+func (s stamp) inZone(header, stated, order string, zones map[string]*time.Location) ([]time.Time, error) {
+	if s.zone != "" {
+		return s.instants(order, zones)
+	}
+	s.zone = cmp.Or(header, stated)
+	found, err := s.instants(order, zones)
+	if err != nil || header == "" || stated == "" {
+		return found, err
+	}
+	s.zone = stated
+	if other, _ := s.instants(order, zones); !slices.ContainsFunc(other, found[0].Equal) {
+		return nil, fmt.Errorf("the file gives its times in %s, but the scenario says %s: correct the zone, or leave it out", header, stated)
+	}
+	return found, nil
+}
+
 // readTimes returns each row's instant.
 func readTimes(rows []row, spec *Spec) ([]time.Time, error) {
 	var err error
 	stamps := make([]stamp, len(rows))
 	for i, r := range rows {
-		if stamps[i], err = stampOf(strings.TrimSpace(r.cells[dateCell] + " " + r.cells[timeCell])); err != nil {
+		if stamps[i], err = stampOf(r.stamp()); err != nil {
 			return nil, fmt.Errorf("line %d: %w", r.line, err)
 		}
-		stamps[i].zone = cmp.Or(stamps[i].zone, r.cells[zoneCell], spec.Zone)
+		stamps[i].zone = cmp.Or(stamps[i].zone, r.cells[zoneCell])
 	}
 	order := spec.DateOrder
 	if order == "" {
@@ -163,7 +203,7 @@ func readTimes(rows []row, spec *Spec) ([]time.Time, error) {
 	}
 	choices, zones := make([][]time.Time, len(rows)), map[string]*time.Location{}
 	for i, s := range stamps {
-		if choices[i], err = s.instants(order, zones); err != nil {
+		if choices[i], err = s.inZone(rows[i].header.zone, spec.Zone, order, zones); err != nil {
 			return nil, fmt.Errorf("line %d: %w", rows[i].line, err)
 		}
 	}

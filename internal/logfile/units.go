@@ -2,6 +2,7 @@ package logfile
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"example.com/levee/internal/network"
@@ -48,11 +49,34 @@ func unitOf(name string) (unit, error) {
 	return unit{}, fmt.Errorf("unknown unit %q: use one of %s", name, strings.Join(all, ", "))
 }
 
-// checkUnit refuses a file whose row of units contradicts the Spec.
-func checkUnit(column, inFile, stated string) error {
-	found, err := unitOf(strings.Trim(inFile, "[]()"))
-	if u, _ := unitOf(stated); err == nil && found.names[0] != u.names[0] {
-		return fmt.Errorf("the file gives %q in %s, but the scenario says %s", column, inFile, stated)
+// checkUnit refuses a column whose name or row of units contradicts the Spec.
+func checkUnit(heading string, spec *Spec) error {
+	stated, _ := unitOf(spec.Unit)
+	written, found := unitIn(heading, stated.kind)
+	switch {
+	case written != "" && found.names[0] != stated.names[0]:
+		return fmt.Errorf("the file gives %q in %s, but the scenario says %s: correct the unit or, if the file is wrong, set scale to 1", spec.Column, written, spec.Unit)
+	case strings.EqualFold(written, "psia") && spec.Barometer == "" && spec.Offset == 0:
+		return fmt.Errorf("the file gives %q as absolute pressure: name a barometer, or subtract the air with offset", spec.Column)
 	}
 	return nil
+}
+
+// unitIn finds the unit in a heading such as "kPa", "Pres, psi", "Level[cm]" or "stage_ft".
+func unitIn(heading string, kind network.Kind) (written string, found unit) {
+	for _, phrase := range slices.Backward(phrases(heading)) {
+		if u, err := unitOf(phrase); err == nil {
+			return phrase, u
+		}
+	}
+	// A last word is less sure: "moisture 10 cm" gives a depth, "P_in" an inlet and "PZ_M" a place.
+	all := words(heading)
+	if len(all) < 2 || startsNumber(all[len(all)-2]) {
+		return "", unit{}
+	}
+	last := all[len(all)-1]
+	if u, err := unitOf(last); err == nil && u.kind == kind && last != "in" && (len(last) > 2 || slices.Contains(u.names, last)) {
+		return last, u
+	}
+	return "", unit{}
 }

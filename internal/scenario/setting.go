@@ -125,7 +125,7 @@ func (s setting) apply(sc *Scenario) error {
 func (s *Scenario) files() []*string {
 	paths := []*string{&s.Radio.Trace}
 	for i := range s.Values.Replays {
-		paths = append(paths, &s.Values.Replays[i].File)
+		paths = append(paths, &s.Values.Replays[i].File, &s.Values.Replays[i].BarometerFile)
 	}
 	return paths
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"sort"
 	"time"
 
 	"example.com/levee/internal/chance"
@@ -26,17 +25,14 @@ type Replay struct {
 	Speed float64 `yaml:"speed,omitempty"`
 	// Stagger puts each sensor ahead in the file by its own time, up to this much.
 	Stagger time.Duration `yaml:"stagger,omitempty"`
-	// Hold is how long a row's value stands if no other follows. If 0, it is
-	// one and a half times the usual step between rows.
-	Hold time.Duration `yaml:"hold,omitempty"`
 }
 
 func (r *Replay) check(subregions int) error {
 	switch {
 	case r.File == "":
 		return errors.New("file is missing")
-	case !(r.Speed >= 0 && r.Speed <= 1e6) || r.Stagger < 0 || r.Hold < 0:
-		return errors.New("speed goes from 0 to 1000000, and stagger and hold cannot be negative")
+	case !(r.Speed >= 0 && r.Speed <= 1e6) || r.Stagger < 0:
+		return errors.New("speed goes from 0 to 1000000, and stagger cannot be negative")
 	}
 	return cmp.Or(r.Check(), r.where().Check(subregions))
 }
@@ -48,38 +44,31 @@ func (r *Replay) where() place.Set {
 	return r.Subregions
 }
 
-// tape is a file's series on a loop. Its times are seconds from the first row.
+// tape is a file's series on a loop.
 type tape struct {
-	times, values []float64
+	series *logfile.Series
 	// sorted is the values that are not missing.
-	sorted                             []float64
-	length, hold, from, speed, stagger float64
+	sorted []float64
+	// length, from and stagger are in seconds, and from counts from the first row.
+	length, from, speed, stagger float64
 }
 
 func (r *Replay) open() (*tape, error) {
-	samples, err := logfile.ReadFile(r.File, r.Spec)
+	series, err := logfile.ReadFile(r.File, r.Spec)
 	if err != nil {
 		return nil, err
 	}
-	first, last := samples[0].Time, samples[len(samples)-1].Time
-	t := &tape{speed: cmp.Or(r.Speed, 1), stagger: r.Stagger.Seconds()}
-	var steps []float64
-	for i, s := range samples {
-		t.times, t.values = append(t.times, s.Time.Sub(first).Seconds()), append(t.values, s.Value)
+	first := series.Samples[0].Time
+	t := &tape{series: series, length: series.End.Sub(first).Seconds(), speed: cmp.Or(r.Speed, 1), stagger: r.Stagger.Seconds()}
+	if t.length == 0 {
+		return nil, fmt.Errorf("%s: a replay needs at least two rows", r.File)
+	}
+	for _, s := range series.Samples {
 		if !math.IsNaN(s.Value) {
 			t.sorted = append(t.sorted, s.Value)
 		}
-		if i > 0 {
-			steps = append(steps, t.times[i]-t.times[i-1])
-		}
-	}
-	if len(steps) == 0 {
-		return nil, fmt.Errorf("%s: a replay needs at least two rows", r.File)
 	}
 	slices.Sort(t.sorted)
-	slices.Sort(steps)
-	step := steps[(len(steps)-1)/2]
-	t.length, t.hold = t.times[len(t.times)-1]+step, cmp.Or(r.Hold.Seconds(), 1.5*step)
 	if r.From == "" {
 		return t, nil
 	}
@@ -87,22 +76,17 @@ func (r *Replay) open() (*tape, error) {
 	if err != nil {
 		return nil, fmt.Errorf("from: %w", err)
 	}
-	if from.Before(first) || from.After(last) {
-		return nil, fmt.Errorf("from %s is outside %s, which runs from %s to %s", r.From, r.File, first.Format(time.RFC3339), last.Format(time.RFC3339))
+	if from.Before(first) || !from.Before(series.End) {
+		return nil, fmt.Errorf("from %s is outside %s, which runs from %s to %s", r.From, r.File, first.Format(time.RFC3339), series.End.Format(time.RFC3339))
 	}
 	t.from = from.Sub(first).Seconds()
 	return t, nil
 }
 
-// at returns the row that stands at that time for the sensor with that draw,
-// or NaN. Nothing is interpolated: every value is one that was measured.
+// at returns the value that stands at that time for the sensor with that draw, or NaN.
 func (t *tape) at(sensor chance.Draw, elapsed time.Duration) float64 {
-	now := math.Mod(t.from+sensor.Between(0, t.stagger)+t.speed*max(0, elapsed.Seconds()), t.length)
-	i := sort.Search(len(t.times), func(i int) bool { return t.times[i] > now }) - 1
-	if now-t.times[i] >= t.hold {
-		return math.NaN()
-	}
-	return t.values[i]
+	seconds := math.Mod(t.from+sensor.Between(0, t.stagger)+t.speed*max(0, elapsed.Seconds()), t.length)
+	return t.series.At(t.series.Samples[0].Time.Add(time.Duration(seconds * float64(time.Second))))
 }
 
 // exceeded returns the value that this share of the file's values lie above.

@@ -1,0 +1,209 @@
+package logfile
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"unicode"
+)
+
+// headerLines is how far into a file its header may be.
+const headerLines = 1000
+
+var (
+	delimiters = []rune{'\t', ';', ',', '|'}
+	// stampNames are the usual names of a column with both date and time.
+	stampNames = []string{"timestamp", "datetime", "date time", "date/time", "date_time", "time stamp", "tmstamp"}
+	// formatNames begin the first line of a Campbell file, which describes the logger.
+	formatNames = []string{"TOA5", "TOACI1"}
+)
+
+// header says where each cell is in a record: -1 if the table has no such column.
+type header struct {
+	at [cellCount]int
+	// named counts the columns up to the last that has a name, and width all of them.
+	named, width int
+	// zone is the time zone that the header gives, if any.
+	zone string
+}
+
+// findDelimiter returns the one under which an early line is the Spec's header,
+// or, if the Spec numbers its columns, one of its data rows.
+func findDelimiter(text string, spec *Spec) (rune, error) {
+	var likeliest []string
+	var tooLong error
+	for _, delimiter := range delimiters {
+		for r, err := range records(text, delimiter) {
+			if err != nil {
+				tooLong = err
+				break
+			}
+			if r.line > headerLines {
+				break
+			}
+			if beginsTable(r, spec) {
+				return delimiter, nil
+			}
+			if !describesLogger(r) && likeness(r.cells, spec) > max(1, likeness(likeliest, spec)) {
+				likeliest = slices.Clone(r.cells)
+			}
+		}
+	}
+	switch {
+	case tooLong != nil:
+		return 0, tooLong
+	case numberedHeader(spec) != nil:
+		return 0, fmt.Errorf("no row has a time in the column given for it, and a number in column %s: columns count from 1", spec.Column)
+	case likeliest == nil:
+		return 0, errors.New("no row of column names: save the file as CSV, TSV, TOA5 or RDB text, or give column and time_column as numbers from 1")
+	case index(likeliest, spec.Column) < 0:
+		return 0, fmt.Errorf("no column %q: the columns are %.60q", spec.Column, likeliest[:min(len(likeliest), 100)])
+	}
+	return 0, fmt.Errorf("no column of times: set time_column (and date_column, if the date is apart) to one of %.60q", likeliest[:min(len(likeliest), 100)])
+}
+
+func beginsTable(r *record, spec *Spec) bool {
+	if h := numberedHeader(spec); h != nil {
+		row := h.row(r)
+		return startsNumber(row.cells[valueCell]) && strings.ContainsAny(row.stamp(), digits)
+	}
+	h := headerOf(r, spec)
+	return h != nil && h.at[valueCell] >= 0
+}
+
+func describesLogger(r *record) bool { return slices.Contains(formatNames, r.cells[0]) }
+
+// likeness scores how like the Spec's header a row is, for saying what it lacks.
+func likeness(cells []string, spec *Spec) (score int) {
+	for _, cell := range cells {
+		if strings.ContainsFunc(cell, unicode.IsLetter) && !strings.ContainsFunc(cell, unicode.IsControl) {
+			score++
+		}
+	}
+	if score > 1 && index(cells, spec.Column) >= 0 {
+		score += maxRecord
+	}
+	return score
+}
+
+// index finds the first of the names that the cells have, in exactly that case if possible.
+func index(cells []string, names ...string) int {
+	for _, name := range names {
+		if name == "" {
+			continue
+		}
+		if i := slices.Index(cells, name); i >= 0 {
+			return i
+		}
+		if i := slices.IndexFunc(cells, func(cell string) bool { return strings.EqualFold(cell, name) }); i >= 0 {
+			return i
+		}
+	}
+	return -1
+}
+
+// numberedHeader returns the header of a Spec that gives its columns by number, or nil.
+func numberedHeader(spec *Spec) *header {
+	h := &header{named: maxRecord, width: maxRecord}
+	for cell, name := range [cellCount]string{valueCell: spec.Column, dateCell: spec.DateColumn, timeCell: spec.TimeColumn} {
+		n, err := strconv.Atoi(name)
+		if name != "" && (err != nil || n < 1) {
+			return nil
+		}
+		h.at[cell] = n - 1
+	}
+	if h.at[dateCell] < 0 && h.at[timeCell] < 0 {
+		return nil
+	}
+	return h
+}
+
+// headerOf returns the header that a record is, or nil. Any row that names the
+// columns of time is one, even if its table lacks the Spec's column.
+func headerOf(r *record, spec *Spec) *header {
+	if slices.ContainsFunc(r.cells, isDate) { // a data row, though a note in it may say "time"
+		return nil
+	}
+	h := &header{named: len(r.cells), width: r.width}
+	h.at[dateCell], h.at[timeCell] = index(r.cells, spec.DateColumn), index(r.cells, spec.TimeColumn)
+	if spec.DateColumn != "" && h.at[dateCell] < 0 || spec.TimeColumn != "" && h.at[timeCell] < 0 {
+		return nil
+	}
+	if spec.DateColumn == "" && spec.TimeColumn == "" {
+		h.at[dateCell], h.at[timeCell] = timeColumns(r.cells)
+	}
+	if h.at[dateCell] < 0 && h.at[timeCell] < 0 {
+		return nil
+	}
+	h.at[valueCell], h.at[zoneCell] = index(r.cells, spec.Column), index(r.cells, "tz_cd")
+	return h
+}
+
+// timeColumns finds the columns of date and time by their usual names, which
+// may go on to give a zone or a format: "Date Time, GMT-04:00".
+func timeColumns(cells []string) (date, time int) {
+	if i := index(cells, stampNames...); i >= 0 {
+		return -1, i
+	}
+	date, time = index(cells, "date"), index(cells, "time")
+	if date >= 0 && time >= 0 {
+		return date, time
+	}
+	bare := make([]string, len(cells))
+	for i, cell := range cells {
+		if parts := phrases(cell); len(parts) > 0 {
+			bare[i] = parts[0]
+		}
+	}
+	if i := index(bare, stampNames...); i >= 0 && date < 0 && time < 0 {
+		return -1, i
+	}
+	return index(bare, "date"), index(bare, "time")
+}
+
+// phrases splits a column's name at its commas and brackets.
+func phrases(name string) []string {
+	parts := strings.FieldsFunc(name, func(r rune) bool { return strings.ContainsRune(",;()[]", r) })
+	for i := range parts {
+		parts[i] = strings.TrimSpace(parts[i])
+	}
+	return parts
+}
+
+// words splits a column's name at its spaces and underscores too.
+func words(name string) []string {
+	return strings.FieldsFunc(name, func(r rune) bool { return strings.ContainsRune(",;()[]_ ", r) })
+}
+
+// checkNames refuses a header that has a wanted name twice.
+func (h *header) checkNames(r *record) error {
+	for _, i := range h.at {
+		if i >= 0 && slices.Contains(r.cells[i+1:], r.cells[i]) {
+			return fmt.Errorf("two columns are named %q: rename one", r.cells[i])
+		}
+	}
+	return nil
+}
+
+// learn takes the unit and the zone that a row of names or of units gives.
+func (h *header) learn(r *record, spec *Spec) error {
+	for _, word := range words(r.cell(h.at[dateCell]) + " " + r.cell(h.at[timeCell])) {
+		if _, err := zoneOf(word); err == nil && word != "Z" {
+			h.zone = word
+		}
+	}
+	if spec.Scale != 0 { // a scaled column is in the file's unit no longer
+		return nil
+	}
+	return checkUnit(r.cell(h.at[valueCell]), spec)
+}
+
+func (h *header) row(r *record) row {
+	taken := row{line: r.line, header: h}
+	for c, i := range h.at {
+		taken.cells[c] = r.cell(i)
+	}
+	return taken
+}
