@@ -19,6 +19,9 @@ type Disk interface {
 	// Sync starts making earlier writes durable and returns at once. When they
 	// are, the host calls the node's Synced with this ticket or a later one.
 	Sync(ticket uint64)
+	// Damaged stops a node that has found its stored data to contradict itself.
+	// It does not return. The next start sets the store aside and begins empty.
+	Damaged(cause error)
 }
 
 // Change sets Key to Value, or, if End is set, deletes the keys in [Key, End).

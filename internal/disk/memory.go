@@ -78,6 +78,9 @@ func (m *Memory) Sync(ticket uint64) {
 	}
 }
 
+// Damaged implements Disk. Nothing damages memory, so the cause is a bug.
+func (m *Memory) Damaged(cause error) { panic(cause) }
+
 // Flush makes durable what was written before Sync(ticket).
 func (m *Memory) Flush(ticket uint64) {
 	for len(m.marks) > 0 && m.marks[0].ticket <= ticket {
