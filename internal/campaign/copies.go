@@ -1,7 +1,7 @@
 package campaign
 
 import (
-	"bytes"
+	"context"
 	"fmt"
 	"slices"
 
@@ -39,23 +39,20 @@ func (t *trial) keeps(log *archive.Archive, slot network.Slot) bool {
 // failed within that millisecond.
 func (t *trial) checkReceipt(slot network.Slot) {
 	s := t.produced[slot]
-	holds := func(n int) bool { return t.unsound[n] || t.keeps(t.synced(n, archive.Log{Subregion: s}), slot) }
+	holds := func(n int) bool { return !t.Checker().Intact(n, t.Plan.TimeOf(slot).Stamp()) || t.keeps(t.synced(n, archive.Log{Subregion: s}), slot) }
 	if primary, backup := holds(s), slices.ContainsFunc(t.Plan.Backups(s), holds); !primary || !backup {
 		t.breach(SyncedFirst, "subregion %d: sensor %d's reading at %v; synced on the primary: %v, on a backup: %v",
 			s, slot.Sensor, t.Plan.TimeOf(slot), primary, backup)
 	}
 }
 
-func (t *trial) unsoundHolders(s int) int {
-	return len(slices.DeleteFunc(t.Plan.Holders(s), func(n int) bool { return !t.unsound[n] }))
-}
-
 // checkAdopted looks for honest sensors' rows on their primaries, unless those
-// or their neighbours have lost a disk or been captured.
+// or their neighbours have since lost a disk or been captured.
 func (t *trial) checkAdopted(rows []api.Reading) {
 	logs := map[int]*archive.Archive{}
 	for _, r := range rows {
-		if t.unsoundHolders(r.Subregion) > 0 || t.capturedSensors[fmt.Sprint("sensor ", r.Sensor)] {
+		lost := func(n int) bool { return !t.Checker().Intact(n, r.Time) }
+		if slices.ContainsFunc(t.Plan.Holders(r.Subregion), lost) || t.capturedSensors[fmt.Sprint("sensor ", r.Sensor)] {
 			continue
 		}
 		if logs[r.Subregion] == nil {
@@ -67,56 +64,30 @@ func (t *trial) checkAdopted(rows []api.Reading) {
 	}
 }
 
-// checkCopies covers each subregion of which at most one holder was unsound.
-func (t *trial) checkCopies() {
+// checkCopies counts copies by their content. Each reading that has a receipt
+// must reach every holder's disk. Faults beyond the promises may have destroyed
+// it, but if it is left on one, the others must have it too.
+func (t *trial) checkCopies(ctx context.Context) error {
+	stored := t.stored
+	if err := t.RunUntil(ctx, t.Elapsed()+adoptWithin); err != nil {
+		return err
+	}
 	for s := range t.Plan.Subregions() {
 		holders := t.Plan.Holders(s)
-		if t.unsoundHolders(s) > 1 {
-			continue
-		}
 		logs := map[int]*archive.Archive{}
 		for _, n := range holders {
 			logs[n] = t.synced(n, archive.Log{Subregion: s})
 		}
-		for _, slot := range t.stored {
+		for _, slot := range stored {
 			if t.produced[slot] != s {
 				continue
 			}
+			taken := t.Plan.TimeOf(slot)
 			on := slices.DeleteFunc(slices.Clone(holders), func(n int) bool { return !t.keeps(logs[n], slot) })
-			if len(on) > 0 && on[0] != s && t.keptAsProof(s, logs[on[0]], slot) {
-				on = slices.Insert(on, 0, s)
-			}
-			if len(on) < 2 || on[0] != s && (!t.unsound[s] || !t.onRivalBranch(logs[s], logs[on[0]], slot)) {
-				t.breach(TwoCopiesReturn, "subregion %d: sensor %d's reading at %v is on storage %v", s, slot.Sensor, t.Plan.TimeOf(slot), on)
+			if len(on) < len(holders) && (len(on) > 0 || t.Checker().Tolerated(s, taken.Stamp())) {
+				t.breach(CopiesReturn, "subregion %d: sensor %d's reading at %v is on storage %v", s, slot.Sensor, taken, on)
 			}
 		}
 	}
-}
-
-// onRivalBranch reports whether the backup has the slot's reading only in chains
-// of which the primary holds a rival history, so that it cannot take the batch in.
-func (t *trial) onRivalBranch(primary, backup *archive.Archive, slot network.Slot) bool {
-	q := t.about(slot, backup)
-	rows, _ := backup.Rows(q)
-	for b := range backup.Find(q, rows) {
-		chain := b.Head.Incarnation
-		if backup.Has(primary.Vector().Of(chain)) || primary.Has(backup.Vector().Of(chain)) {
-			return false
-		}
-	}
-	return true
-}
-
-// keptAsProof reports whether primary s has the slot's batch in its office log.
-// A log holds only one of two histories that a captured primary signed; the
-// readings that it lacks may be in the proof of their withholding.
-func (t *trial) keptAsProof(s int, backup *archive.Archive, slot network.Slot) (found bool) {
-	q := t.about(slot, backup)
-	rows, _ := backup.Rows(q)
-	for b := range backup.Find(q, rows) {
-		t.synced(s, archive.Log{Subregion: s, Office: true}).Replay(nil, func(office *archive.Batch) {
-			found = found || bytes.Contains(office.Signed, b.Signed)
-		})
-	}
-	return found
+	return nil
 }

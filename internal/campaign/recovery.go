@@ -19,7 +19,7 @@ func (t *trial) checkNodes() {
 			t.breach(LabelsReturn, "a control process of replica %d is not ready", replica)
 		}
 		for _, n := range o.Nodes {
-			if n.State != "up" || n.Copies < 2 {
+			if n.State != "up" || n.Copies < len(t.Plan.Holders(n.Subregion)) {
 				t.breach(LabelsReturn, "replica %d has storage %d %s, with %d copies: %s", replica, n.Subregion, n.State, n.Copies, n.Reason)
 			}
 		}
@@ -72,16 +72,13 @@ func (t *trial) missing(a *api.Answer) (slots int) {
 	return slots
 }
 
-// checkActions covers each subregion whose records cannot have lost both their disks.
+// checkActions excuses only a control disk that was lost on top of faults beyond the promises.
 func (t *trial) checkActions() {
 	for replica := range t.Plan.Replicas {
 		o, serving := t.Observe(replica)
 		for s := range t.Plan.Subregions() {
-			if !serving || t.controlLost && t.unsoundHolders(s) > 0 {
-				continue
-			}
 			for _, a := range t.confirmed[s] {
-				if !slices.Contains(o.Actions, a) {
+				if serving && !slices.Contains(o.Actions, a) && (!t.controlLost || t.Checker().Tolerated(s, a.At)) {
 					t.breach(ActionsSurvive, "replica %d lacks the %s of %s at %v", replica, a.What, a.Subject, a.At)
 				}
 			}

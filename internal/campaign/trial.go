@@ -23,7 +23,7 @@ const (
 	SyncedFirst     check.Rule = "a receipt follows syncs on the primary and a backup"
 	LabelsReturn    check.Rule = "recovery: labels return"
 	SensorsReturn   check.Rule = "recovery: readings arrive again"
-	TwoCopiesReturn check.Rule = "recovery: every acknowledged reading is on two disks"
+	CopiesReturn check.Rule = "recovery: every acknowledged reading is on all its holders"
 	PrimaryAdopts   check.Rule = "recovery: what a neighbour logged ends up at the primary"
 	ActionsSurvive  check.Rule = "recovery: confirmed operator actions are kept"
 	ReplicasAgree   check.Rule = "recovery: replicas show the same rows and alarms"
@@ -47,8 +47,6 @@ type trial struct {
 	// produced has every reading's subregion; stored is those with a receipt.
 	produced map[network.Slot]int
 	stored   []network.Slot
-	// unsound marks the storage nodes that have been wiped, rolled back or captured.
-	unsound         map[int]bool
 	capturedSensors map[string]bool
 	// confirmed has the operator's actions by subregion. controlLost is set once a control process has lost its disk.
 	confirmed   map[int][]api.Action
@@ -60,7 +58,7 @@ type trial struct {
 func Try(ctx context.Context, sc *scenario.Scenario) (Outcome, error) {
 	t := &trial{
 		Outcome: Outcome{Seed: sc.Seed}, produced: map[network.Slot]int{},
-		unsound: map[int]bool{}, capturedSensors: map[string]bool{}, confirmed: map[int][]api.Action{},
+		capturedSensors: map[string]bool{}, confirmed: map[int][]api.Action{},
 	}
 	var err error
 	t.Simulation, err = sim.New(sc, sim.Options{
@@ -97,9 +95,8 @@ func (t *trial) run(ctx context.Context, sc *scenario.Scenario) error {
 		return err
 	}
 	t.checkNodes()
-	t.checkCopies()
 	t.checkActions()
-	if err := cmp.Or(t.checkLabels(ctx), t.checkAgreement(ctx)); err != nil {
+	if err := cmp.Or(t.checkLabels(ctx), t.checkAgreement(ctx), t.checkCopies(ctx)); err != nil {
 		return err
 	}
 	t.Verdict, t.Receipts = t.Result().Result, len(t.stored)
@@ -130,13 +127,8 @@ func (t *trial) Record(e truth.Event) {
 		t.checkReceipt(t.slot(e))
 	case e.Event == truth.Captured && who.Role == scenario.Sensor:
 		t.capturedSensors[e.Who] = true
-	case e.Event == truth.Captured:
-		t.unsound[who.Index] = true
-	case e.Event != truth.Fault || e.What != truth.Wipe && e.What != truth.Rollback:
-	case who.Role == scenario.Control:
+	case e.Event == truth.Fault && who.Role == scenario.Control && truth.LosesDisk(e.What):
 		t.controlLost = true
-	default:
-		t.unsound[who.Index] = true
 	}
 }
 

@@ -96,6 +96,11 @@ func (c *Checker) Tolerated(subregion int, since api.Time) bool {
 	return !c.history.beyondTolerance(subregion, interval{since, forever})
 }
 
+// Intact reports whether a storage node has kept its disk, and not been captured, since a moment.
+func (c *Checker) Intact(node int, since api.Time) bool {
+	return !c.history.places[node].nodeFault(interval{since, forever}, (*fault).destroys)
+}
+
 // Result returns the verdict and the figures so far.
 func (c *Checker) Result() *Result {
 	r := c.figures.sum()

@@ -34,7 +34,7 @@ func (f *fault) down() (interval, bool) {
 		return interval{f.from + grace, f.to}, true
 	}
 	switch f.what {
-	case truth.Kill, truth.Pause, truth.Wipe, truth.Rollback, truth.PowerLoss, truth.Cut, truth.CutControl:
+	case truth.Kill, truth.Pause, truth.Wipe, truth.Rollback, truth.Corrupt, truth.PowerLoss, truth.Cut, truth.CutControl:
 		return f.interval, true
 	}
 	return interval{}, false
@@ -45,9 +45,7 @@ func (f *fault) down() (interval, bool) {
 func (f *fault) onRadio() bool { return f.deafens || f.what == truth.CutRadio }
 
 // destroys reports whether the node's copy of the data cannot be relied on.
-func (f *fault) destroys() bool {
-	return f.what == truth.Wipe || f.what == truth.Rollback || f.what == capturedFault
-}
+func (f *fault) destroys() bool { return truth.LosesDisk(f.what) || f.what == capturedFault }
 
 // named splits "storage 2" or "sensor 8123".
 func named(who string) (role string, index int) {

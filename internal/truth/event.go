@@ -52,12 +52,16 @@ const (
 	Pause      = "pause"
 	Wipe       = "wipe"
 	Rollback   = "rollback"
+	Corrupt    = "corrupt"
 	PowerLoss  = "power-loss"
 	Cut        = "cut"
 	CutControl = "cut-control"
 	CutRadio   = "cut-radio"
 	CutBackup  = "cut-backup"
 )
+
+// LosesDisk reports whether a fault may take from a process's disk what it had synced.
+func LosesDisk(what string) bool { return what == Wipe || what == Rollback || what == Corrupt }
 
 // SkewClock is the fault of a process whose clock is wrong.
 const SkewClock = "skew-clock"
