@@ -9,17 +9,11 @@ import (
 	"example.com/levee/internal/codec"
 	"example.com/levee/internal/ledger"
 	"example.com/levee/internal/network"
+	"example.com/levee/internal/query"
 )
 
-// Query is a range query over subregions that the process owns, in ascending
-// order. The window is From < time <= To.
-type Query struct {
-	Kind                network.Kind
-	Values              network.Range
-	Subregions          []int
-	From, To, Watermark network.Time
-	AllGaps             bool
-}
+// Query is a range query over subregions that the process owns.
+type Query = query.Query
 
 // Ticket is a query that waits until its subregions can be answered for.
 type Ticket struct {
@@ -176,9 +170,7 @@ func (t *Ticket) AppendPart(i int, a *api.Answer) {
 
 // Answer returns the whole answer, once the ticket is ready.
 func (t *Ticket) Answer() *api.Answer {
-	q := &t.query
-	a := &api.Answer{Label: api.Complete, Watermark: q.Watermark.Stamp(), From: q.From.Stamp(), To: q.To.Stamp(),
-		Subregions: make([]api.Part, 0, len(t.parts)), Gaps: []api.Gap{}, Pending: []api.Pending{}, Readings: []api.Reading{}}
+	a := t.query.EmptyAnswer()
 	for i := range t.parts {
 		t.AppendPart(i, a)
 	}

@@ -19,11 +19,14 @@ import (
 // question. A report that is left out becomes a silent slot, so leaving
 // evidence out cannot support a better label.
 func (v *verifier) recompute(secret keys.Authority, batches [][]*archive.Batch, withheld [][]byte) error {
-	q, subregions, err := v.question()
+	resolved, err := v.question()
 	if err != nil {
 		return fmt.Errorf("the signed query cannot be read: %w", err)
 	}
-	again := &api.Answer{Label: api.Complete, Watermark: v.Answer.Watermark, From: v.Answer.From, To: v.Answer.To}
+	q, subregions := ledger.Query{
+		Kind: resolved.Kind, Values: resolved.Values, From: resolved.From, To: resolved.To, Watermark: resolved.Watermark, AllGaps: resolved.AllGaps,
+	}, resolved.Subregions
+	again := resolved.EmptyAnswer()
 	for i, s := range v.Sections {
 		if len(s.Subregions) == 0 || len(s.Standings) != len(s.Subregions) || !slices.IsSorted(s.Subregions) ||
 			slices.ContainsFunc(s.Subregions, func(n int) bool { return !slices.Contains(subregions, n) }) {
@@ -51,20 +54,20 @@ func (v *verifier) recompute(secret keys.Authority, batches [][]*archive.Batch, 
 }
 
 // question returns the signed query as the ledger takes it.
-func (v *verifier) question() (_ ledger.Query, subregions []int, err error) {
+func (v *verifier) question() (query.Query, error) {
 	params, err := url.ParseQuery(v.Query)
 	if err != nil {
-		return ledger.Query{}, nil, err
+		return query.Query{}, err
 	}
 	asked, err := api.ParseQuery(params)
 	if err != nil {
-		return ledger.Query{}, nil, err
+		return query.Query{}, err
 	}
 	q, err := query.Resolve(v.plan, asked, query.Instant(v.Answer.To), query.Instant(v.Answer.Watermark))
 	if err == nil && (q.From != query.Instant(v.Answer.From) || q.To != query.Instant(v.Answer.To)) {
 		err = errors.New("its window is not the answer's")
 	}
-	return ledger.Query{Kind: q.Kind, Values: q.Values, From: q.From, To: q.To, Watermark: q.Watermark, AllGaps: q.AllGaps}, q.Subregions, err
+	return q, err
 }
 
 func (v *verifier) rebuild(secret keys.Authority, s *control.Section, batches []*archive.Batch, withheld [][]byte) (*ledger.Ledger, error) {

@@ -1,5 +1,6 @@
 // Package query turns a user's query into the exact terms that the control
-// center works in: whole tenths, named subregions and a fixed window.
+// center works in: whole tenths, named subregions and a fixed window. It
+// also splits one by shard, and merges the shards' answers.
 package query
 
 import (
@@ -9,29 +10,38 @@ import (
 	"time"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/control"
 	"example.com/levee/internal/network"
 )
 
+// Query is a range query in exact terms. The subregions ascend, and the window
+// is From < time <= To.
+type Query struct {
+	Kind                network.Kind
+	Values              network.Range
+	Subregions          []int
+	From, To, Watermark network.Time
+	AllGaps             bool
+}
+
 // Resolve fixes a query against the plan and the clock. Its times are whole
 // milliseconds, so the answer states exactly the window that was searched.
-func Resolve(plan *network.Plan, q api.Query, now, watermark network.Time) (control.Query, error) {
+func Resolve(plan *network.Plan, q api.Query, now, watermark network.Time) (Query, error) {
 	if err := q.Check(); err != nil {
-		return control.Query{}, err
+		return Query{}, err
 	}
 	kind, err := network.ParseKind(q.Kind)
 	if err != nil {
-		return control.Query{}, err
+		return Query{}, err
 	}
 	subregions, err := Subregions(plan, q.Subregions)
 	if err != nil {
-		return control.Query{}, err
+		return Query{}, err
 	}
 	if q.Last != 0 {
 		q.To = now.Stamp()
 		q.From = max(0, q.To-api.Time(q.Last/time.Millisecond))
 	}
-	return control.Query{
+	return Query{
 		Kind: kind, Values: values(q), Subregions: subregions, AllGaps: q.AllGaps,
 		From: Instant(q.From), To: Instant(q.To), Watermark: Instant(watermark.Stamp()),
 	}, nil

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"fmt"
 	"net/http"
 	"sync"
 	"time"
@@ -111,28 +110,18 @@ func (s *Server) answer(c *call, q control.Query) (*api.Answer, error) {
 // merge appends a shard's parts. A shard that is out of reach costs only its
 // own subregions; one that refuses the query refuses it for all.
 func (s *Server) merge(a *api.Answer, sh share[*api.Answer]) error {
-	p := asProblem(sh.err)
-	switch {
-	case sh.err == nil && sh.out != nil && len(sh.out.Subregions) == len(sh.subregions):
-		a.Label = a.Label.Worse(sh.out.Label)
-		a.Subregions = append(a.Subregions, sh.out.Subregions...)
-		a.Gaps = append(a.Gaps, sh.out.Gaps...)
-		a.Pending = append(a.Pending, sh.out.Pending...)
-		a.Readings = append(a.Readings, sh.out.Readings...)
+	switch p := asProblem(sh.err); {
+	case sh.err == nil && sh.out != nil:
+		sh.Merge(a, sh.out, "")
 		recycle(sh.out)
-		return nil
-	case sh.err != nil && sh.shard == s.shard:
+	case sh.err != nil && sh.Shard == s.shard:
 		return sh.err
-	case p != nil && (p.Status == http.StatusBadRequest || p.Status == http.StatusTooManyRequests):
+	case p == nil:
+		sh.Merge(a, nil, "")
+	case p.Status == http.StatusBadRequest || p.Status == http.StatusTooManyRequests:
 		return p
-	}
-	a.Label = api.Unavailable
-	reason := fmt.Sprintf("no control process of shard %d answered", sh.shard)
-	if p != nil {
-		reason += ": " + p.Detail
-	}
-	for _, n := range sh.subregions {
-		a.Subregions = append(a.Subregions, api.Part{Subregion: n, Label: api.Unavailable, Reason: reason})
+	default:
+		sh.Merge(a, nil, p.Detail)
 	}
 	return nil
 }
@@ -196,22 +185,7 @@ func footprint(readings, gaps int) int64 {
 
 var answers = sync.Pool{New: func() any { return new(api.Answer) }}
 
-func emptyAnswer(q *control.Query) *api.Answer {
-	a := answers.Get().(*api.Answer)
-	*a = api.Answer{
-		Label: api.Complete, Watermark: q.Watermark.Stamp(), From: q.From.Stamp(), To: q.To.Stamp(),
-		Subregions: emptied(a.Subregions), Gaps: emptied(a.Gaps), Pending: emptied(a.Pending), Readings: emptied(a.Readings),
-	}
-	return a
-}
-
-// emptied is never nil, which JSON would write as null.
-func emptied[T any](s []T) []T {
-	if s == nil {
-		return []T{}
-	}
-	return s[:0]
-}
+func emptyAnswer(q *control.Query) *api.Answer { return q.EmptyAnswerIn(answers.Get().(*api.Answer)) }
 
 // recycle keeps an answer's memory for the next, unless it is unusually large.
 func recycle(a *api.Answer) {

@@ -75,7 +75,7 @@ func (s *Server) proof(c *call) error {
 		part.Subregions = subregions
 		return part
 	}) {
-		if err := s.merge(&statement.Answer, share[*api.Answer]{sh.shard, sh.subregions, sh.out.Answer, sh.err}); err != nil {
+		if err := s.merge(&statement.Answer, share[*api.Answer]{sh.Share, sh.out.Answer, sh.err}); err != nil {
 			return err
 		}
 		if sh.err == nil {

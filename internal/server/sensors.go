@@ -64,7 +64,7 @@ func (s *Server) sensors(c *call) error {
 	list := api.Sensors{Sensors: []api.Sensor{}}
 	for _, sh := range shardSensors.across(s, c, homes, s.shardPatience(), func(homes []int) sensorFilter { return sensorFilter{homes, state} }) {
 		if sh.err != nil {
-			list.Unreachable = append(list.Unreachable, sh.subregions...)
+			list.Unreachable = append(list.Unreachable, sh.Subregions...)
 		}
 		list.Sensors = append(list.Sensors, sh.out...)
 	}

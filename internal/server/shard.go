@@ -5,11 +5,11 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
-	"slices"
 	"sync"
 	"time"
 
 	"example.com/levee/client"
+	"example.com/levee/internal/query"
 )
 
 // shardCall is something that only a shard's own control processes can do.
@@ -70,31 +70,27 @@ func (op shardCall[In, Out]) on(s *Server, c *call, shard int, patience time.Dur
 
 // share is the subregions of a request that one shard owns, and its reply.
 type share[Out any] struct {
-	shard      int
-	subregions []int
-	out        Out
-	err        error
+	query.Share
+	out Out
+	err error
 }
 
 // across asks, all at once, each shard that owns some of the ascending
 // subregions. It returns their shares in order.
 func (op shardCall[In, Out]) across(s *Server, c *call, subregions []int, patience time.Duration, in func(subregions []int) In) []share[Out] {
 	var shares []share[Out]
-	for len(subregions) > 0 {
-		shard := s.Plan.ShardOf(subregions[0])
-		n, _ := slices.BinarySearch(subregions, (shard+1)*s.Plan.ShardSize)
-		shares = append(shares, share[Out]{shard: shard, subregions: subregions[:n]})
-		subregions = subregions[n:]
+	for _, sh := range query.Split(s.Plan, subregions) {
+		shares = append(shares, share[Out]{Share: sh})
 	}
 	var others sync.WaitGroup
 	for i := range shares {
-		if sh := &shares[i]; sh.shard != s.shard {
-			others.Go(func() { sh.out, sh.err = op.remote(c.Context(), s, sh.shard, patience, in(sh.subregions)) })
+		if sh := &shares[i]; sh.Shard != s.shard {
+			others.Go(func() { sh.out, sh.err = op.remote(c.Context(), s, sh.Shard, patience, in(sh.Subregions)) })
 		}
 	}
 	for i := range shares {
-		if sh := &shares[i]; sh.shard == s.shard {
-			sh.out, sh.err = op.run(s, c, in(sh.subregions))
+		if sh := &shares[i]; sh.Shard == s.shard {
+			sh.out, sh.err = op.run(s, c, in(sh.Subregions))
 		}
 	}
 	others.Wait()
@@ -107,7 +103,7 @@ func collect[T any](s *Server, c *call, op shardCall[[]int, []T], subregions []i
 	all = []T{}
 	for _, sh := range op.across(s, c, subregions, s.shardPatience(), func(subregions []int) []int { return subregions }) {
 		if sh.err != nil {
-			unreachable = append(unreachable, sh.subregions...)
+			unreachable = append(unreachable, sh.Subregions...)
 		} else {
 			all = append(all, sh.out...)
 		}

@@ -61,46 +61,44 @@ func (s *Simulation) Ask(ctx context.Context, q api.Query) (*api.Answer, error) 
 	return got.Answer, nil
 }
 
-// exchange is a query on its way, split by shard as the API's front end splits it.
+// exchange is a query on its way, split by shard.
 type exchange struct {
 	*Simulation
 	load.Exchange
+	whole    query.Query
 	requests []*request
 	// unanswered counts the requests that are still out.
 	unanswered int
 	done       func(*load.Exchange)
 }
 
-// request is one shard's share of a query.
+// request is one shard's share of a query. Its answer stays nil if no replica gives one.
 type request struct {
 	*exchange
-	query  control.Query
+	query.Share
 	answer *api.Answer
 }
 
-const noReplica = "no control process of the shard is ready"
-
+// ask sends a query to the control processes in turn. The one that takes it
+// sets the window and the watermark by its own clock, and answers for its own shard.
 func (s *Simulation) ask(q load.Query, done func(*load.Exchange)) {
 	s.turn++
 	x := &exchange{Simulation: s, Exchange: load.Exchange{Query: q, Due: s.now, Sent: s.now}, done: done}
-	entry := slices.IndexFunc(s.controls, (*controlHost).serving)
-	if entry < 0 {
-		x.Error = noReplica
+	entry := s.entry()
+	if entry == nil {
+		x.Error = "no control process is ready"
 		x.finish()
 		return
 	}
-	now := s.controls[entry].time()
-	whole, err := query.Resolve(s.Plan, q.Query, now, s.controls[entry].control.Watermark(now))
-	if err != nil {
+	now := entry.time()
+	var err error
+	if x.whole, err = query.Resolve(s.Plan, q.Query, now, entry.control.Watermark(now)); err != nil {
 		x.Error = err.Error()
 		x.finish()
 		return
 	}
-	for rest := whole.Subregions; len(rest) > 0; {
-		r := &request{exchange: x, query: whole}
-		n, _ := slices.BinarySearch(rest, (s.Plan.ShardOf(rest[0])+1)*s.Plan.ShardSize)
-		r.query.Subregions, rest = rest[:n], rest[n:]
-		x.requests = append(x.requests, r)
+	for _, share := range query.Split(s.Plan, x.whole.Subregions) {
+		x.requests = append(x.requests, &request{exchange: x, Share: share})
 	}
 	x.unanswered = len(x.requests)
 	for _, r := range x.requests {
@@ -108,14 +106,26 @@ func (s *Simulation) ask(q load.Query, done func(*load.Exchange)) {
 	}
 }
 
+// entry returns the process whose turn it is to take a query, or nil. It is
+// the one that replica gives for its shard.
+func (s *Simulation) entry() *controlHost {
+	for i := range s.Plan.Shards() {
+		if h := s.replica((s.turn/s.Plan.Replicas + i) % s.Plan.Shards()); h != nil {
+			return h
+		}
+	}
+	return nil
+}
+
 // send gives the request to a replica. If that one dies first, it is sent again.
 func (r *request) send() {
-	h := r.replica(r.Plan.ShardOf(r.query.Subregions[0]))
-	if h == nil {
-		r.Error = noReplica
+	h := r.replica(r.Shard)
+	if h == nil || r.whole.Watermark > h.time() { // no process vouches for its own future
 		r.answered()
 		return
 	}
+	q := r.whole
+	q.Subregions = r.Subregions
 	h.waiting = append(h.waiting, r)
 	h.do(func() {
 		var ticket *control.Ticket
@@ -125,22 +135,18 @@ func (r *request) send() {
 			r.answered()
 		}
 		// The callback runs under the node's lock, so the answer is read afterwards.
-		ticket = h.control.Begin(h.time(), r.query, func() { h.later(0, h.life, func() { h.do(read) }) })
+		ticket = h.control.Begin(h.time(), q, func() { h.later(0, h.life, func() { h.do(read) }) })
 	})
 }
 
 func (x *exchange) answered() {
-	if x.unanswered--; x.unanswered > 0 {
+	x.unanswered--
+	if x.unanswered > 0 {
 		return
 	}
-	if x.Error == "" {
-		x.Answer = x.requests[0].answer
-		for _, r := range x.requests[1:] {
-			a, more := x.Answer, r.answer
-			a.Label = a.Label.Worse(more.Label)
-			a.Subregions, a.Gaps = append(a.Subregions, more.Subregions...), append(a.Gaps, more.Gaps...)
-			a.Pending, a.Readings = append(a.Pending, more.Pending...), append(a.Readings, more.Readings...)
-		}
+	x.Answer = x.whole.EmptyAnswer()
+	for _, r := range x.requests {
+		r.Merge(x.Answer, r.answer, "")
 	}
 	x.finish()
 }

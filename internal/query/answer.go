@@ -1,0 +1,23 @@
+package query
+
+import "example.com/levee/api"
+
+// EmptyAnswer returns the answer to q before any part is appended.
+func (q *Query) EmptyAnswer() *api.Answer { return q.EmptyAnswerIn(new(api.Answer)) }
+
+// EmptyAnswerIn is EmptyAnswer in the memory of an answer that is done with.
+func (q *Query) EmptyAnswerIn(a *api.Answer) *api.Answer {
+	*a = api.Answer{
+		Label: api.Complete, Watermark: q.Watermark.Stamp(), From: q.From.Stamp(), To: q.To.Stamp(),
+		Subregions: emptied(a.Subregions), Gaps: emptied(a.Gaps), Pending: emptied(a.Pending), Readings: emptied(a.Readings),
+	}
+	return a
+}
+
+// emptied is never nil, which JSON would write as null.
+func emptied[T any](s []T) []T {
+	if s == nil {
+		return []T{}
+	}
+	return s[:0]
+}
