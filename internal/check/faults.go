@@ -13,6 +13,9 @@ import (
 // grace is how long a cut from only the radio, or only the backups, may go unseen.
 const grace = 10 * second
 
+// clockError is how wrong a control process's clock may be while it goes on answering.
+const clockError = 3 * second
+
 // fault lasts from when it took effect until its repair began.
 type fault struct {
 	interval

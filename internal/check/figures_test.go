@@ -195,7 +195,7 @@ func TestARecordedRunGivesTheSameResult(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		r, err := Recorded(t.Context(), files, Options{})
+		r, err := Recorded(t.Context(), files, Options{Network: Network{Retention: time.Hour}})
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"strings"
 	"time"
 
 	"example.com/levee/api"
@@ -20,7 +21,7 @@ func (j *judge) missing(p *part) {
 		switch stored := r.stored(sent); {
 		case stored && p.Label == api.Complete:
 			j.broke(completeIsWhole, p, "%v is missing", lazy(what))
-		case stored && !j.history.beyondTolerance(p.Subregion, interval{r.time, p.flight.to}):
+		case before(r.acknowledged, sent) && !j.history.beyondTolerance(p.Subregion, interval{r.time, p.flight.to}):
 			j.broke(storedSurvives, p, "%v is missing", lazy(what))
 		case r.gap == j.stamp:
 		case !stored && j.mayGoUnnoticed(r, p):
@@ -28,6 +29,30 @@ func (j *judge) missing(p *part) {
 			j.broke(witnessedListed, p, "%v is neither a row nor a gap", lazy(what))
 		default:
 			j.broke(slotsAccounted, p, "%v is neither a row nor a gap", lazy(what))
+		}
+	}
+}
+
+// retained checks that being unavailable does not cover a loss. Nothing is
+// called expired early; and once the network has had time to recover, the part
+// still holds the readings that have long been acknowledged.
+func (j *judge) retained(p *part) {
+	h := j.history
+	if h.options.Retention == 0 {
+		return
+	}
+	expired := p.flight.to - millis(h.options.Retention) + clockError
+	if p.own && strings.Contains(p.Reason, "expired") && p.answer.To > h.first && max(p.answer.From, h.first-h.period) > expired {
+		j.broke(nothingExpires, p, "%s", p.Reason)
+	}
+	// Another shard's part comes empty if that shard is too busy to answer.
+	if h.options.Sharded || !h.recovered(p.Subregion, p.flight) {
+		return
+	}
+	for _, r := range p.wanted {
+		if r.row != j.stamp && r.time > expired && before(r.acknowledged, p.flight.from-recovery) &&
+			j.owed(r, p.flight.from) && !h.beyondTolerance(p.Subregion, interval{r.time, p.flight.to}) {
+			j.broke(nothingExpires, p, "%v is missing", lazy(r.describe))
 		}
 	}
 }

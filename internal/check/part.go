@@ -27,7 +27,9 @@ func (j *judge) part(p *part) {
 	for i := range p.pending {
 		j.pendingEntry(p, &p.pending[i])
 	}
-	if p.Label != api.Unavailable {
+	if p.Label == api.Unavailable {
+		j.retained(p)
+	} else {
 		j.missing(p)
 		j.silence(p)
 	}

@@ -133,6 +133,20 @@ var plants = []struct {
 		w.repair(truth.Cluster, 0, timeOf(30))
 	}},
 	{"unavailable without rows", allowed, func(w *world) { w.label(api.Unavailable); w.Answer.Readings = nil }},
+	{"a stored reading that an unavailable part has lost", nothingExpires, func(w *world) { w.hideOld() }},
+	{"the same while a control process recovers", allowed, func(w *world) {
+		w.hideOld()
+		w.fault(truth.Wipe, "control 0", 0, timeOf(20))
+		w.repair("control 0", 0, timeOf(21))
+	}},
+	{"a fresh window called expired", nothingExpires, func(w *world) {
+		w.label(api.Unavailable)
+		w.Answer.Subregions[1].Reason = "the window reaches into expired data"
+	}},
+	{"an acknowledged reading without witnesses lost", storedSurvives, func(w *world) {
+		w.events = slices.DeleteFunc(w.events, func(e truth.Event) bool { return e.Sensor == stored && e.Event == truth.Witnessed })
+		w.storedAsGap()
+	}},
 	{"complete 11 s after a cut from the radio", downUnavailable, func(w *world) { w.fault(truth.CutRadio, "storage 0", 0, timeOf(49)) }},
 	{"complete 11 s after its radio process died", downUnavailable, func(w *world) { w.fault(truth.Kill, "radio 0", 0, timeOf(49)) }},
 	{"complete 9 s after its radio process died", allowed, func(w *world) { w.fault(truth.Kill, "radio 0", 0, timeOf(51)) }},

@@ -81,3 +81,15 @@ func (h *history) beyondTolerance(s int, during interval) bool {
 	}
 	return false
 }
+
+// recovered reports whether no control process, and none of subregion s's
+// holders, was captured, failed or still recovering during the interval.
+func (h *history) recovered(s int, during interval) bool {
+	lately := func(f *fault) bool { return f.unrecovered().overlaps(during) }
+	for n := range h.holders(s).All {
+		if slices.ContainsFunc(h.places[n].node, lately) {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(h.controls, lately)
+}

@@ -115,6 +115,13 @@ func (w *world) loseProof(wiped ...int) {
 	w.observe(timeOf(50), nil)
 }
 
+// hideOld widens the window to an older stored reading, which an unavailable answer lacks.
+func (w *world) hideOld() {
+	w.add(store(stored, start-2*minute, 85, 1)...)
+	w.Query.Last, w.Answer.From = 5*time.Minute, w.Answer.To-5*minute
+	w.label(api.Unavailable)
+}
+
 func (w *world) label(l api.Label) { w.Answer.Label, w.Answer.Subregions[1].Label = l, l }
 
 // completed removes the lost readings from the history and the answer alike.
@@ -137,7 +144,7 @@ func (w *world) observe(at api.Time, alarms []api.Alarm, actions ...api.Action) 
 }
 
 func (w *world) check(o Options) *Result {
-	o.Subregions = subregions
+	o.Subregions, o.Retention = subregions, time.Hour
 	c := New(o)
 	for _, e := range w.events {
 		if e.Event != truth.Produced || c.history.covers(e.Sensor) {
