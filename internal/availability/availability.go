@@ -15,6 +15,8 @@ type Facts struct {
 	// Storage is the condition of the subregion's nodes, from replies to probes
 	// that were sent after the query arrived.
 	Storage Reason
+	// InStep is set if the clock that set the window and the watermark agrees with the others.
+	InStep bool
 	// Expired is the time before which readings may have been deleted.
 	Expired network.Time
 	// Audited is the time up to which the primary has signed for its rows.
@@ -25,7 +27,9 @@ type Facts struct {
 }
 
 // Sound returns the facts of a subregion against which nothing stands.
-func Sound() Facts { return Facts{Storage: Available, Audited: network.Never, History: Available} }
+func Sound() Facts {
+	return Facts{Storage: Available, InStep: true, Audited: network.Never, History: Available}
+}
 
 // Window is the times From < t <= To, accounted for up to Watermark.
 type Window struct{ From, To, Watermark network.Time }
@@ -35,6 +39,8 @@ func Of(plan *network.Plan, f Facts, w Window) Reason {
 	switch {
 	case f.Storage != Available:
 		return f.Storage
+	case !f.InStep:
+		return ClockWrong
 	case max(w.From, plan.Start) < f.Expired:
 		return Expired
 	case f.Audited < w.Watermark:

@@ -5,6 +5,7 @@ import (
 
 	"example.com/levee/internal/archive"
 	"example.com/levee/internal/availability"
+	"example.com/levee/internal/clock"
 	"example.com/levee/internal/peer"
 )
 
@@ -39,6 +40,6 @@ func (n *Node) condition(sub *subregion) availability.Reason {
 // facts returns all that bears on a subregion's availability, but for a window's history.
 func (n *Node) facts(sub *subregion) availability.Facts {
 	horizon, _ := sub.data.Horizon()
-	return availability.Facts{Storage: n.condition(sub), Audited: sub.audited, History: availability.Available,
+	return availability.Facts{Storage: n.condition(sub), InStep: n.clock.Verdict() == clock.InStep, Audited: sub.audited, History: availability.Available,
 		Expired: max(horizon.Time, n.now.Add(-n.Plan.Retention))}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/levee/internal/archive"
+	"example.com/levee/internal/clock"
 	"example.com/levee/internal/codec"
 	"example.com/levee/internal/disk"
 	"example.com/levee/internal/ledger"
@@ -21,6 +22,34 @@ const expiryBytes = 64 << 10
 // have a horizon signed over a rival that holds stored readings.
 const ripeAfter = 10 * time.Second
 
+// agreement is the time on which deleting rests. A horizon deletes every copy
+// for good, so no one clock, process or sensor may bring it about.
+type agreement struct {
+	// time has been reached both by a clock that is in step and by the recent
+	// reports of most of the roster. It is 0 while they do not agree.
+	time network.Time
+	// reported is the ledger's Reported, as of soughtAt.
+	reported, soughtAt network.Time
+}
+
+// recentPeriods is how old the reports of most of the roster may be, beyond the lag.
+const recentPeriods = 3
+
+// watchAgreement is due each heartbeat.
+func (n *Node) watchAgreement() {
+	a := &n.agreement
+	if n.now.Add(-n.Plan.Retention) <= n.Plan.Start || !n.Ready() {
+		return // nothing is due to expire
+	}
+	if n.now.Sub(a.soughtAt) >= n.Plan.Period/3 {
+		a.reported, a.soughtAt = n.ledger.Reported(), n.now
+	}
+	a.time = 0
+	if n.clock.Verdict() == clock.InStep && n.now.Sub(a.reported) <= recentPeriods*n.Plan.Period+n.Plan.Lag {
+		a.time = min(n.now, a.reported)
+	}
+}
+
 type expiry struct {
 	// expired is the period before which expiry has nothing left to do.
 	expired network.Period
@@ -31,14 +60,11 @@ type expiry struct {
 
 // expire signs a new horizon for a log. Replicas reach the same floor on
 // their own, since it follows from the log and the time alone.
-//
-// A horizon deletes every copy for good, so the sensors' clocks must agree
-// with this one that the time has come.
 func (n *Node) expire(sub *subregion) {
 	if n.now.Sub(sub.ripenedAt) >= ripeAfter {
 		sub.ripe, sub.ripening, sub.ripenedAt = sub.ripening, sub.data.Vector(), n.now
 	}
-	period := n.Plan.PeriodAt(min(n.now, n.ledger.HeardUntil()).Add(-n.Plan.Retention)) - 1
+	period := n.Plan.PeriodAt(n.agreement.time.Add(-n.Plan.Retention)) - 1
 	if period <= 0 || period == sub.expired || !n.Ready() {
 		return
 	}
@@ -61,10 +87,12 @@ func (n *Node) expire(sub *subregion) {
 	n.Disk.Write(disk.Change{Key: denialKey(sub.index, ledger.Denial{}), End: denialKey(sub.index, ledger.Denial{Period: period})})
 }
 
-// stillNeeded reports whether a batch has an authentic report from the given period on.
+// stillNeeded reports whether a batch has an authentic report from the given
+// period on. One that is dated absurdly far ahead would hold up its chain for
+// ever, but it takes the storage nodes' clocks too to call it so.
 func (n *Node) stillNeeded(b *archive.Batch, period network.Period) bool {
 	return slices.ContainsFunc(b.Entries, func(entry []byte) bool {
-		if row, _ := b.RowOf(n.Plan, entry); row.Period < period || row.Period > n.ledger.Ceiling(n.now) {
+		if row, _ := b.RowOf(n.Plan, entry); row.Period < period || row.Period > n.ledger.Ceiling(n.now) && n.clock.Seconded() {
 			return false
 		}
 		return n.ledger.Authentic(entry) != nil

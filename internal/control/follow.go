@@ -29,6 +29,9 @@ func (n *Node) catchUp(h *holder) {
 	if !h.lagging {
 		n.watchDeadline(h.behindSince)
 	}
+	if n.clock.Checking() {
+		return // what the batches bring to light could not be dated
+	}
 	n.pull(h, &h.office)
 	if h.data.FarAhead() {
 		n.awaitTurn(h)
@@ -89,6 +92,9 @@ func (n *Node) enter(sub *subregion, b *archive.Batch, outcome archive.Outcome) 
 	conflicts := n.ledger.Enter(n.now, testimony)
 	for _, t := range testimony {
 		n.detector.Report(n.now, sub.index, t.Report, t.Witnessed, t.Spoiled)
+		if home, _ := n.Plan.Home(t.Sensor); t.HasReading && n.owned.Contains(home) {
+			n.clock.Hear(t.Sensor, n.Plan.TimeOf(t.Slot))
+		}
 		if t.HasReading && t.Subregion == sub.index {
 			sub.reaudit(n.Plan.TimeOf(t.Slot))
 		}

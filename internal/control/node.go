@@ -55,9 +55,12 @@ type Node struct {
 	nodes                    []*storageNode
 
 	mu sync.Mutex
-	// now is the latest time that any caller gave.
-	now      network.Time
-	detector *detect.Detector
+	// now is the time that the process acts on. It never goes back, and it may
+	// be late, but a wrong wall clock cannot make it early.
+	now       network.Time
+	clock     timekeeping
+	agreement agreement
+	detector  *detect.Detector
 	prober
 	backlog
 	schedule
@@ -116,7 +119,7 @@ func (h *holder) sources() [2]*replica.Source { return [2]*replica.Source{&h.dat
 func Open(now network.Time, o Options) (*Node, error) {
 	plan := o.Plan
 	o.Log = cmp.Or(o.Log, slog.New(slog.DiscardHandler))
-	n := &Node{Options: o, signer: o.Authority.Signer(), now: now,
+	n := &Node{Options: o, signer: o.Authority.Signer(),
 		owned: plan.Owned(o.Index), followed: plan.Followed(o.Index),
 		serial: uint64(o.Incarnation) >> 2, inquiries: map[uint64]*inquiry{}}
 	err := disk.Claim(o.Disk, fmt.Sprintf("the control center of subregions %d-%d of the network begun at %v", n.owned.First, n.owned.Last, plan.Start))
@@ -138,10 +141,12 @@ func Open(now network.Time, o Options) (*Node, error) {
 			return nil, err
 		}
 	}
+	n.startClock(now)
 	if err := n.replay(); err != nil {
 		return nil, err
 	}
-	n.schedule = schedule{started: now, beatAt: now, lastBeat: now, checkpointAt: now.Add(checkpointEvery)}
+	n.startClock(now) // the replay may show that it is later
+	n.schedule = schedule{started: n.now, beatAt: n.now, lastBeat: n.now, checkpointAt: n.now.Add(checkpointEvery)}
 	return n, nil
 }
 
@@ -168,13 +173,6 @@ func (n *Node) subregion(s int) *subregion { return n.subregions[s-n.followed.Fi
 
 func (n *Node) ownedSubregions() []*subregion {
 	return n.subregions[n.owned.First-n.followed.First:][:n.owned.Len()]
-}
-
-// lock takes the lock and moves the clock on. Callers read their clocks
-// before they wait for it, so times may arrive a little out of order.
-func (n *Node) lock(now network.Time) {
-	n.mu.Lock()
-	n.now = max(n.now, now)
 }
 
 // Watermark returns the time up to which answers account for every slot. It

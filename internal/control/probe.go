@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"example.com/levee/internal/archive"
+	"example.com/levee/internal/clock"
 	"example.com/levee/internal/network"
 	"example.com/levee/internal/peer"
 	"example.com/levee/internal/replica"
@@ -116,7 +117,11 @@ func (n *Node) probe(node *storageNode) {
 	node.unanswered = append(node.unanswered, sentProbe{n.serial, n.now})
 	node.wanted = false
 	n.watchDeadline(n.now)
-	n.Out.Send(node.addr, &peer.Message{Probe: &peer.Probe{Round: n.serial, Incarnation: node.incarnation, Version: node.version, Now: n.now}})
+	probe := &peer.Probe{Round: n.serial, Incarnation: node.incarnation, Version: node.version}
+	if n.clock.Verdict() == clock.InStep {
+		probe.Now = n.now
+	}
+	n.Out.Send(node.addr, &peer.Message{Probe: probe})
 }
 
 func (n *Node) watchDeadline(since network.Time) {
@@ -129,6 +134,7 @@ func (n *Node) takeStatus(node *storageNode, s *peer.Status) {
 		return
 	}
 	n.pace.answered(n.now, s.Round)
+	n.compareClock(node, node.unanswered[i].at, s.Now)
 	sent := node.unanswered[i].at
 	node.unanswered = slices.Delete(node.unanswered, 0, i+1)
 	restarted := s.Incarnation != node.incarnation

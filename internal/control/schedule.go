@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/levee/internal/availability"
+	"example.com/levee/internal/clock"
 	"example.com/levee/internal/network"
 )
 
@@ -37,7 +38,7 @@ type schedule struct {
 func (n *Node) Due() network.Time {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return min(n.beatAt, n.probesDue())
+	return n.clock.WallAt(max(n.now, min(n.beatAt, n.probesDue())))
 }
 
 // Tick does the work that has come due.
@@ -76,6 +77,8 @@ func (n *Node) Tick(now network.Time) {
 }
 
 func (n *Node) everyHeartbeat() {
+	n.watchClock()
+	n.watchAgreement()
 	for _, f := range n.unconfirmed {
 		n.push(f)
 	}
@@ -108,7 +111,8 @@ func (n *Node) tendSubregion(sub *subregion) {
 	}
 	n.watchIsolation(sub)
 	// An impaired node is audited too, so that it is fit the moment it recovers.
-	if state := n.condition(sub).State(); state == availability.Up || state == availability.Impaired {
+	state := n.condition(sub).State()
+	if (state == availability.Up || state == availability.Impaired) && n.clock.Verdict() != clock.Unchecked {
 		n.audit(sub)
 		n.challenge(sub)
 	}

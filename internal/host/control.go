@@ -13,6 +13,7 @@ import (
 	"example.com/levee/internal/control"
 	"example.com/levee/internal/host/radiohost"
 	"example.com/levee/internal/link"
+	"example.com/levee/internal/network"
 	"example.com/levee/internal/peer"
 	"example.com/levee/internal/server"
 )
@@ -23,13 +24,12 @@ type controlHost struct {
 	// opened is closed once node is set.
 	opened chan struct{}
 	node   *control.Node
-	clock  controlClock
 	timer  *timer
 }
 
 func runControl(ctx context.Context, p *cluster.Process) error {
-	h := &controlHost{Process: p, clock: controlClock{process: p}, opened: make(chan struct{})}
-	h.timer = newTimer(h.clock.now, h.tick)
+	h := &controlHost{Process: p, opened: make(chan struct{})}
+	h.timer = newTimer(h.now, h.tick)
 	links, err := p.Links(link.Handler{Receive: h.receive, Down: h.down})
 	if err != nil {
 		return err
@@ -38,7 +38,7 @@ func runControl(ctx context.Context, p *cluster.Process) error {
 	if err != nil {
 		return err
 	}
-	h.node, err = control.Open(h.clock.now(), control.Options{
+	h.node, err = control.Open(h.now(), control.Options{
 		Plan: p.Plan, Index: p.Self.Index, Authority: *p.Keys.Authority,
 		Incarnation: newIncarnation(), Disk: disk, Out: newOutbox(ctx, sender{links}), Log: p.Log,
 	})
@@ -76,7 +76,7 @@ func (h *controlHost) api(radios radiohost.Client) (serve func(context.Context) 
 	s, err := server.New(server.Options{
 		Plan: h.Plan, Index: h.Self.Index, Node: h.node, Authority: *h.Keys.Authority,
 		Controls: h.Launch.Controls, Token: h.Keys.Access.Token, ViewerToken: h.Keys.Access.ViewerToken,
-		CA: h.Launch.CA, Webhook: h.Launch.Webhook, Wake: h.rearm, Log: h.Log,
+		CA: h.Launch.CA, Webhook: h.Launch.Webhook, Wake: h.rearm, Now: h.now, Log: h.Log,
 		Console:  console.Handler(),
 		RadioMap: func(ctx context.Context, subregion int) (any, error) { return radios.Map(ctx, subregion) },
 	})
@@ -95,35 +95,36 @@ func (h *controlHost) awaitReady(ctx context.Context) {
 		awaited := func(n api.Node) bool {
 			return n.State != api.StateUp && time.Since(began) < patience && (n.State != api.StateDown || time.Since(began) < downPatience)
 		}
-		if h.node.Ready() && !slices.ContainsFunc(h.node.Nodes(h.clock.now()), awaited) {
+		if h.node.Ready() && !slices.ContainsFunc(h.node.Nodes(h.now()), awaited) {
 			return
 		}
 	}
 }
 
+// now reads the wall clock, as any fault has set it. The node finds out whether it is right.
+func (h *controlHost) now() network.Time { return now().Add(h.Troubles().ClockOffset()) }
+
 func (h *controlHost) rearm() { h.timer.set(h.node.Due()) }
 
 func (h *controlHost) tick() {
-	if t := h.clock.now(); t >= h.node.Due() {
-		h.node.Tick(t)
-	}
+	h.node.Tick(h.now())
 	h.rearm()
 }
 
 func (h *controlHost) synced(ticket uint64) {
 	<-h.opened
-	h.node.Synced(h.clock.now(), ticket)
+	h.node.Synced(h.now(), ticket)
 	h.rearm()
 }
 
 func (h *controlHost) receive(from peer.Addr, frame []byte) {
 	if m := decode(h.Process, from, frame); m != nil {
-		h.node.Receive(h.clock.now(), from, m)
+		h.node.Receive(h.now(), from, m)
 		h.rearm()
 	}
 }
 
 func (h *controlHost) down(who peer.Addr) {
-	h.node.Disconnected(h.clock.now(), who.Index)
+	h.node.Disconnected(h.now(), who.Index)
 	h.rearm()
 }

@@ -63,7 +63,7 @@ type Probe struct {
 	// Incarnation and Version are those of the last Status that the sender saw.
 	Incarnation archive.Incarnation
 	Version     uint64
-	// Now is the control center's clock.
+	// Now is the control center's clock, or 0 unless that is known to be right.
 	Now network.Time
 }
 
@@ -77,6 +77,8 @@ type Status struct {
 	Version  uint64
 	Holdings []Holding
 	Trouble  Trouble
+	// Now is the node's clock.
+	Now network.Time
 }
 
 // Trouble is why a running storage node cannot do its work.

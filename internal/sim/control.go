@@ -15,7 +15,6 @@ import (
 type controlHost struct {
 	*process
 	control *control.Node
-	clock   clock.Steady
 	// waiting is the queries that it has been given and has not answered.
 	waiting []*request
 }
@@ -25,7 +24,6 @@ func (h *controlHost) open() (_ peer.Node, err error) {
 	if h.options.Log != nil {
 		log = h.options.Log.With("control", h.addr.Index)
 	}
-	h.clock = clock.Steady{}
 	h.control, err = control.Open(h.time(), control.Options{
 		Plan: h.Plan, Index: h.addr.Index, Authority: h.authority,
 		Incarnation: h.incarnation(), Disk: h.mount(), Out: h.process, Log: log,
@@ -44,11 +42,17 @@ func (h *controlHost) close() {
 }
 
 // serving reports whether a client that tried the process would stay with it.
-func (h *controlHost) serving() bool { return h.running && !h.faults.Paused() && h.control.Ready() }
+func (h *controlHost) serving() bool {
+	if !h.running || h.faults.Paused() || !h.control.Ready() {
+		return false
+	}
+	verdict, _ := h.control.Clock(h.time())
+	return verdict == clock.InStep || verdict == clock.Unchecked && h.control.Isolated()
+}
 
 // time reads the process's clock.
 func (h *controlHost) time() network.Time {
-	return h.clock.Read(h.now.Add(h.faults.Troubles().ClockOffset()), h.Elapsed())
+	return h.now.Add(h.faults.Troubles().ClockOffset())
 }
 
 func (h *controlHost) Receive(_ network.Time, from peer.Addr, m *peer.Message) {
@@ -59,14 +63,11 @@ func (h *controlHost) Synced(_ network.Time, ticket uint64) { h.control.Synced(h
 
 func (h *controlHost) Tick(network.Time) { h.control.Tick(h.time()) }
 
-// Due comes early while the clock runs slow, and the process then asks again.
+// Due is at once if the clock was stepped back under the node.
 func (h *controlHost) Due() network.Time {
-	due := h.control.Due()
-	if due == network.Never {
-		return due
+	wait := h.control.Due().Sub(h.time())
+	if wait <= 0 || wait > 2*clock.Tolerance {
+		return h.now
 	}
-	if own := h.time(); due > own {
-		return h.now.Add(max(due.Sub(own), time.Microsecond))
-	}
-	return h.now
+	return h.now.Add(max(wait, time.Microsecond))
 }

@@ -10,13 +10,15 @@ import (
 
 // answerProbe touches no disk, so that a busy node still answers at once.
 func (n *Node) answerProbe(from peer.Addr, p *peer.Probe) {
-	n.skew = p.Now.Sub(n.now) | 1
+	if p.Now != 0 {
+		n.skew = p.Now.Sub(n.now) | 1
+	}
 	if i := slices.IndexFunc(n.followers, func(f follower) bool { return f.addr == from }); i >= 0 {
 		n.followers[i].probed = n.now
 	} else {
 		n.followers = append(n.followers, follower{from, n.now})
 	}
-	status := &peer.Status{Round: p.Round, Incarnation: n.Incarnation, Version: n.version, Trouble: n.trouble()}
+	status := &peer.Status{Round: p.Round, Incarnation: n.Incarnation, Version: n.version, Trouble: n.trouble(), Now: n.hostNow}
 	if p.Incarnation != n.Incarnation || p.Version != n.version {
 		status.Holdings = n.currentHoldings()
 	}

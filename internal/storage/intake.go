@@ -17,7 +17,8 @@ const (
 	// sealSpacing bounds the batch rate when a flood makes every report urgent.
 	sealSpacing = 250 * time.Millisecond
 
-	// maxLead is how far ahead of the control center's clock a report may be dated.
+	// maxLead is how far ahead a report may be dated. It takes both this node's
+	// clock and the control center's to refuse one.
 	maxLead = time.Hour
 
 	rememberFor = 40 * time.Second
@@ -83,7 +84,7 @@ func (n *Node) Hear(now network.Time, sealed []byte) {
 func (n *Node) admissible(sealed []byte) (report.Header, bool) {
 	h, err := report.ParseHeader(n.Plan, sealed)
 	near := h.Subregion >= n.Index-2 && h.Subregion <= n.Index+2
-	return h, err == nil && near && (n.skew == 0 || n.Plan.TimeOf(h.Slot) <= n.now.Add(n.skew+maxLead))
+	return h, err == nil && near && (n.skew == 0 || n.Plan.TimeOf(h.Slot) <= max(n.hostNow, n.now.Add(n.skew)).Add(maxLead))
 }
 
 func (n *Node) accept(h report.Header, sealed []byte, via int) {

@@ -1,0 +1,59 @@
+package clock
+
+import (
+	"slices"
+	"time"
+
+	"example.com/levee/internal/network"
+)
+
+// A report is timely if it arrives within timelyWithin of its date, or before
+// it by no more than earlyWithin. Later ones say nothing about any clock.
+const (
+	timelyWithin = 3 * time.Second
+	earlyWithin  = 500 * time.Millisecond
+)
+
+// poll gives each sensor one vote in a round that is long enough for all to report.
+type poll struct {
+	began network.Time
+	// leads has the furthest that each sensor's reports were ahead of the wall
+	// clock on arrival. Anyone can delay or replay a report, but not hasten it.
+	leads map[network.SensorID]time.Duration
+
+	// verdict is that of the last round. If Slow, most of the roster reached lead.
+	verdict Verdict
+	lead    time.Duration
+}
+
+func (p *poll) vote(id network.SensorID, lead time.Duration) {
+	if earlier, voted := p.leads[id]; lead < -timelyWithin || voted && lead <= earlier {
+		return
+	}
+	if p.leads == nil {
+		p.leads = map[network.SensorID]time.Duration{}
+	}
+	p.leads[id] = lead
+}
+
+// close ends a round and begins the next.
+func (p *poll) close(wall network.Time, roster int) {
+	var early []time.Duration
+	timely := 0
+	for _, lead := range p.leads {
+		if lead > Tolerance {
+			early = append(early, lead)
+		} else if lead <= earlyWithin {
+			timely++
+		}
+	}
+	clear(p.leads)
+	p.began, p.verdict, p.lead = wall, Unchecked, 0
+	switch {
+	case 2*len(early) > roster:
+		slices.Sort(early)
+		p.verdict, p.lead = Slow, early[len(early)-1-roster/2]
+	case 2*timely > roster:
+		p.verdict = InStep
+	}
+}

@@ -1,0 +1,134 @@
+package control
+
+import (
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"example.com/levee/internal/clock"
+	"example.com/levee/internal/network"
+)
+
+// Every time that a caller gives is a reading of the wall clock, which may be
+// wrong. The process acts only on n.now, which its clock.Keeper draws from that.
+
+// timekeeping is the keeper, and what queries may know of it without the lock.
+type timekeeping struct {
+	*clock.Keeper
+	// inStepAt is the latest reading if the clock is in step, or else 0.
+	inStepAt atomic.Int64
+}
+
+// startClock begins at the latest time that the disk shows to have passed.
+func (n *Node) startClock(wall network.Time) {
+	passed, voters := max(n.Plan.Start, n.ledger.Reported()), 0
+	for _, node := range n.nodes {
+		if len(node.holders) > 0 {
+			voters++
+		}
+	}
+	for _, e := range n.Episodes() {
+		if !e.Open() {
+			passed = max(passed, e.Closed+1)
+		}
+	}
+	n.clock.Keeper = clock.NewKeeper(wall, passed, len(n.nodes), voters)
+	n.now = n.clock.Now()
+}
+
+// lock takes the lock and moves the clock on. After a jump it asks every node for the time.
+func (n *Node) lock(wall network.Time) {
+	n.mu.Lock()
+	jumped := n.clock.Read(wall)
+	n.now = n.clock.Now()
+	n.publishClock()
+	if jumped {
+		for _, node := range n.nodes {
+			if len(node.holders) > 0 {
+				n.want(node)
+			}
+		}
+		n.sendWanted()
+	}
+}
+
+func (n *Node) publishClock() {
+	var at network.Time
+	if n.clock.Verdict() == clock.InStep {
+		at = n.clock.WallAt(n.now)
+	}
+	n.clock.inStepAt.Store(int64(at))
+}
+
+// compareClock takes a node's time from its reply to a probe. A verdict lets catching up go on.
+func (n *Node) compareClock(node *storageNode, sent, theirs network.Time) {
+	checking := n.clock.Checking()
+	n.clock.Compare(node.addr.Index-n.reached.First, sent, theirs)
+	n.followClock()
+	if checking && !n.clock.Checking() {
+		for _, sub := range n.subregions {
+			n.grown(sub)
+		}
+	}
+}
+
+// followClock follows a keeper that has learnt something. If its time has
+// leapt, whoever is being waited for gets no less time to answer.
+func (n *Node) followClock() {
+	n.publishClock()
+	leap := n.clock.Now().Sub(n.now)
+	if leap == 0 {
+		return
+	}
+	n.now = n.clock.Now()
+	postpone := func(times ...*network.Time) {
+		for _, t := range times {
+			if *t != 0 && *t != network.Never {
+				*t = t.Add(leap)
+			}
+		}
+	}
+	postpone(&n.started, &n.halfReady, &n.checkpointAt, &n.overdueAt)
+	for _, q := range n.inquiries {
+		postpone(&q.deadline)
+	}
+	for _, node := range n.nodes {
+		for i := range node.unanswered {
+			postpone(&node.unanswered[i].at)
+		}
+		for _, h := range node.holders {
+			postpone(&h.behindSince, &h.progressAt, &h.queuedAt, &h.turnAt)
+		}
+	}
+}
+
+// Clock says whether the wall clock, which reads as given, can be relied on.
+// If it is wrong, by is about how far it is ahead.
+func (n *Node) Clock(wall network.Time) (_ clock.Verdict, by time.Duration) {
+	if at := network.Time(n.clock.inStepAt.Load()); at != 0 && wall.Sub(at).Abs() <= clock.Tolerance {
+		return clock.InStep, 0
+	}
+	n.lock(wall)
+	defer n.mu.Unlock()
+	if verdict := n.clock.Verdict(); !verdict.Wrong() {
+		return verdict, 0
+	}
+	return n.clock.Verdict(), n.clock.Offset()
+}
+
+// ClockTrouble puts what Clock returns into words. It is empty for a clock that is in step.
+func (n *Node) ClockTrouble(v clock.Verdict, by time.Duration) string {
+	switch {
+	case v == clock.InStep:
+		return ""
+	case v == clock.Unchecked:
+		return fmt.Sprintf("the clock of control %d has not been checked against the storage nodes' since it started or jumped", n.Index)
+	}
+	return fmt.Sprintf("the clock of control %d is about %v %v, going by the sensors and storage nodes", n.Index, by.Abs().Round(time.Second), v)
+}
+
+// watchClock is due each heartbeat.
+func (n *Node) watchClock() {
+	n.clock.Review(n.Plan, n.ledger)
+	n.followClock()
+}
