@@ -49,7 +49,7 @@ func TestSeedsDrawEveryFaultAndAttackerAndEndThemInTime(t *testing.T) {
 		scenario.Storage, scenario.Control, scenario.Radio, scenario.Sensors, scenario.Cluster, scenario.Sensor, scenario.Subregion,
 	} {
 		for _, what := range scenario.ActionsOn(role) {
-			if (what != scenario.SkewClock || role != scenario.Control) && !drawn[scenario.Fault{What: what, Who: scenario.Target{Role: role}}] {
+			if what != scenario.Corrupt && (what != scenario.SkewClock || role != scenario.Control) && !drawn[scenario.Fault{What: what, Who: scenario.Target{Role: role}}] {
 				t.Errorf("no seed does %s to %s", what, role)
 			}
 		}

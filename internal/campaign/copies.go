@@ -39,7 +39,9 @@ func (t *trial) keeps(log *archive.Archive, slot network.Slot) bool {
 // failed within that millisecond.
 func (t *trial) checkReceipt(slot network.Slot) {
 	s := t.produced[slot]
-	holds := func(n int) bool { return !t.Checker().Intact(n, t.Plan.TimeOf(slot).Stamp()) || t.keeps(t.synced(n, archive.Log{Subregion: s}), slot) }
+	holds := func(n int) bool {
+		return !t.Checker().Intact(n, t.Plan.TimeOf(slot).Stamp()) || t.keeps(t.synced(n, archive.Log{Subregion: s}), slot)
+	}
 	if primary, backup := holds(s), slices.ContainsFunc(t.Plan.Backups(s), holds); !primary || !backup {
 		t.breach(SyncedFirst, "subregion %d: sensor %d's reading at %v; synced on the primary: %v, on a backup: %v",
 			s, slot.Sensor, t.Plan.TimeOf(slot), primary, backup)

@@ -180,7 +180,7 @@ func (d *dice) strike(who scenario.Target, at time.Duration) scenario.Fault {
 	choices := slices.DeleteFunc(scenario.ActionsOn(who.Role), func(a scenario.Action) bool {
 		destroys := a == scenario.Wipe || a == scenario.Rollback
 		return a == scenario.Resume || a == scenario.Heal || a == scenario.Snapshot ||
-			a == scenario.SkewClock && who.Role == scenario.Control ||
+			a == scenario.Corrupt || a == scenario.SkewClock && who.Role == scenario.Control ||
 			destroys && who.Role == scenario.Storage && !slices.Contains(d.exposed, who.Index)
 	})
 	if who.Role == scenario.Storage {

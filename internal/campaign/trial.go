@@ -19,14 +19,14 @@ import (
 
 // The rules that a campaign adds to the checker's.
 const (
-	RunsOn          check.Rule = "no node panics, spins or fails to start"
-	SyncedFirst     check.Rule = "a receipt follows syncs on the primary and a backup"
-	LabelsReturn    check.Rule = "recovery: labels return"
-	SensorsReturn   check.Rule = "recovery: readings arrive again"
-	CopiesReturn check.Rule = "recovery: every acknowledged reading is on all its holders"
-	PrimaryAdopts   check.Rule = "recovery: what a neighbour logged ends up at the primary"
-	ActionsSurvive  check.Rule = "recovery: confirmed operator actions are kept"
-	ReplicasAgree   check.Rule = "recovery: replicas show the same rows and alarms"
+	RunsOn         check.Rule = "no node panics, spins or fails to start"
+	SyncedFirst    check.Rule = "a receipt follows syncs on the primary and a backup"
+	LabelsReturn   check.Rule = "recovery: labels return"
+	SensorsReturn  check.Rule = "recovery: readings arrive again"
+	CopiesReturn   check.Rule = "recovery: every acknowledged reading is on all its holders"
+	PrimaryAdopts  check.Rule = "recovery: what a neighbour logged ends up at the primary"
+	ActionsSurvive check.Rule = "recovery: confirmed operator actions are kept"
+	ReplicasAgree  check.Rule = "recovery: replicas show the same rows and alarms"
 )
 
 // Outcome is how one scenario went.
@@ -45,8 +45,8 @@ type trial struct {
 	*sim.Simulation
 	Outcome
 	// produced has every reading's subregion; stored is those with a receipt.
-	produced map[network.Slot]int
-	stored   []network.Slot
+	produced        map[network.Slot]int
+	stored          []network.Slot
 	capturedSensors map[string]bool
 	// confirmed has the operator's actions by subregion. controlLost is set once a control process has lost its disk.
 	confirmed   map[int][]api.Action
@@ -66,6 +66,7 @@ func Try(ctx context.Context, sc *scenario.Scenario) (Outcome, error) {
 		Confirmed: func(s int, a api.Action) { t.confirmed[s] = append(t.confirmed[s], a) },
 	})
 	if err == nil {
+		defer t.Close()
 		err = t.run(ctx, sc)
 	}
 	if err != nil && ctx.Err() == nil {

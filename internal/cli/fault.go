@@ -31,6 +31,7 @@ For storage and control also:
   power-loss  kill it, losing the writes that wait in it for a sync
   snapshot    copy its data, disturbing nothing
   rollback    kill it and put that copy back: an old disk
+  corrupt     kill it and harm one file of its store; see --file and --harm
   cut         sever its links; see --from and --direction
   slow        starve it of CPU and disk; see --cpu and --delay
   fill-disk   fail its writes, which stops it
@@ -77,6 +78,8 @@ whose home it is (see --share):
 	flags.Float64Var(&f.CPU, "cpu", 0, "the `share` of time that a slow process runs (0.1 unless --delay is given)")
 	flags.DurationVar(&f.Delay, "delay", 0, "what each sync of a slow process takes extra (200ms unless --cpu is given)")
 	flags.DurationVar(&f.Offset, "offset", 0, "how far ahead a skewed clock is; may be negative")
+	flags.StringVar(&f.File, "file", "", "corrupt the newest file that matches this `pattern`, such as 'MANIFEST-*', '*.log' or '*.sst' (any by default)")
+	flags.StringVar((*string)(&f.Harm), "harm", "", "the `kind` of corruption: remove, empty, tear, truncate, flip or blank (any by default)")
 	flags.Float64Var(&f.Share, "share", 0, "the `part` of a subregion's sensors to strike, from 0 to 1 (all by default)")
 	return cmd
 }

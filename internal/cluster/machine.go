@@ -4,8 +4,14 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/levee/internal/fault"
+	"example.com/levee/internal/scenario"
 )
 
 // machine is a member as a fault.Machine. Its caller holds the member's lock.
@@ -69,6 +75,14 @@ func (m machine) Rollback() error {
 		return err
 	}
 	return os.CopyFS(m.path(dataDir), os.DirFS(m.path(snapshotDir)))
+}
+
+func (m machine) Corrupt(f scenario.Fault) error {
+	harm, err := fault.Corrupt(f, vfs.Default, m.path(dataDir), rand.New(rand.NewPCG(rand.Uint64(), 0)))
+	if err == nil {
+		m.cluster.notify("the store of %s is harmed: %s", m.member.who, harm)
+	}
+	return err
 }
 
 // give has the running process carry out an order, and tells it the troubles in force.

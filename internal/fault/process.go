@@ -32,10 +32,11 @@ type Machine interface {
 	// These change the disk of a stopped process.
 	Wipe() error
 	Rollback() error
+	// Corrupt calls this package's Corrupt on its files.
+	Corrupt(scenario.Fault) error
 }
 
 // ErrRefused marks a fault that cannot be done in the process's present state.
-// It has changed nothing.
 var ErrRefused = errors.New("cannot be done now")
 
 // Process is the faults of one process, through all its runs. Calls on it must
@@ -76,6 +77,9 @@ func (p *Process) Suffer(ctx context.Context, f scenario.Fault) error {
 	case scenario.Wipe:
 		p.kill(f)
 		return p.Machine.Wipe()
+	case scenario.Corrupt:
+		p.kill(f)
+		return p.Machine.Corrupt(f)
 	case scenario.Snapshot:
 		return p.Machine.Snapshot(ctx)
 	case scenario.Rollback:
@@ -104,6 +108,14 @@ func (p *Process) Suffer(ctx context.Context, f scenario.Fault) error {
 func (p *Process) Died() {
 	p.paused = false
 	p.recordFault(scenario.Fault{What: scenario.Kill})
+}
+
+// Revive restarts a process that has Died, unless a fault has since ordered it stopped.
+func (p *Process) Revive(ctx context.Context) error {
+	if p.killed || p.Machine.Running() {
+		return nil
+	}
+	return p.restart(ctx)
 }
 
 // Reset tells the truth log that nothing is wrong with the process, whatever

@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"path"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
 
+	"example.com/levee/internal/damage"
 	"example.com/levee/internal/network"
 	"example.com/levee/internal/peer"
 )
@@ -90,6 +92,8 @@ const (
 	// the process and puts the latest copy back: an old disk.
 	Snapshot Action = "snapshot"
 	Rollback Action = "rollback"
+	// Corrupt kills a process and harms one file of its store: see Fault.File and Fault.Harm.
+	Corrupt Action = "corrupt"
 	// Cut severs Fault.From in Fault.Direction.
 	Cut Action = "cut"
 	// Slow leaves a process Fault.CPU of its time and adds Fault.Delay to each sync.
@@ -110,8 +114,8 @@ const (
 
 // actions lists what can be done to each role.
 var actions = map[Role][]Action{
-	Storage:   {Kill, Restart, Pause, Resume, Wipe, PowerLoss, Snapshot, Rollback, Cut, Slow, FillDisk, SkewClock, Heal},
-	Control:   {Kill, Restart, Pause, Resume, Wipe, PowerLoss, Snapshot, Rollback, Cut, Slow, FillDisk, SkewClock, Heal},
+	Storage:   {Kill, Restart, Pause, Resume, Wipe, PowerLoss, Snapshot, Rollback, Corrupt, Cut, Slow, FillDisk, SkewClock, Heal},
+	Control:   {Kill, Restart, Pause, Resume, Wipe, PowerLoss, Snapshot, Rollback, Corrupt, Cut, Slow, FillDisk, SkewClock, Heal},
 	Radio:     {Kill, Restart, Pause, Resume},
 	Sensors:   {Kill, Restart, Pause, Resume},
 	Cluster:   {Kill, Restart, PowerLoss},
@@ -121,7 +125,7 @@ var actions = map[Role][]Action{
 
 // repairs gives the action that ends each lasting one.
 var repairs = map[Action]Action{
-	Kill: Restart, Wipe: Restart, PowerLoss: Restart, Rollback: Restart, Pause: Resume,
+	Kill: Restart, Wipe: Restart, PowerLoss: Restart, Rollback: Restart, Corrupt: Restart, Pause: Resume,
 	Cut: Heal, Slow: Heal, FillDisk: Heal, SkewClock: Heal, Strand: Heal, Retire: Enroll,
 }
 
@@ -166,6 +170,10 @@ type Fault struct {
 	Offset    time.Duration `yaml:"offset,omitempty" json:"offset,omitempty"`
 	// Age makes a scenario take a Snapshot this long before its Rollback.
 	Age time.Duration `yaml:"age,omitempty" json:"age,omitempty"`
+	// File is a pattern, such as "MANIFEST-*", whose newest match Corrupt harms.
+	// It and Harm are drawn if empty.
+	File string      `yaml:"file,omitempty" json:"file,omitempty"`
+	Harm damage.Kind `yaml:"harm,omitempty" json:"harm,omitempty"`
 	// Share is the part of a Subregion's sensors that is struck. Zero means all.
 	Share float64 `yaml:"share,omitempty" json:"share,omitempty"`
 }
@@ -241,6 +249,7 @@ func (f Fault) CheckAmong(plan *network.Plan, processes int) error {
 }
 
 func (f Fault) checkOptions() error {
+	_, badPattern := path.Match(f.File, "")
 	switch {
 	case (f.From != "" || f.Direction != "") && f.What != Cut:
 		return errors.New("only cut takes from and direction")
@@ -260,6 +269,12 @@ func (f Fault) checkOptions() error {
 		return errors.New("only rollback takes an age")
 	case f.Age > f.At:
 		return fmt.Errorf("a rollback at %v cannot go back %v", f.At, f.Age)
+	case (f.File != "" || f.Harm != "") && f.What != Corrupt:
+		return errors.New("only corrupt takes file and harm")
+	case badPattern != nil:
+		return fmt.Errorf("file %q: %w", f.File, badPattern)
+	case f.Harm != "" && !slices.Contains(damage.Kinds, f.Harm):
+		return fmt.Errorf("unknown harm %q: use one of %v", f.Harm, damage.Kinds)
 	case f.Share != 0 && f.Who.Role != Subregion:
 		return errors.New("only a subregion takes a share")
 	}

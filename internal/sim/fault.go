@@ -26,12 +26,18 @@ func (s *Simulation) apply(f scenario.Fault) {
 		return
 	}
 	for _, p := range s.targets(f.Who) {
-		// Like a cluster, a run goes on past a step that is refused.
-		if err := p.faults.Suffer(context.Background(), f); err != nil && !errors.Is(err, fault.ErrRefused) {
-			s.fail(err)
-		}
+		s.mustSuffer(p.faults.Suffer(context.Background(), f))
 	}
 }
+
+// mustSuffer stops the run if a fault has failed. Like a cluster, it goes on past one that is refused.
+func (s *Simulation) mustSuffer(err error) {
+	if err != nil && !errors.Is(err, fault.ErrRefused) {
+		s.fail(err)
+	}
+}
+
+func (p *process) revive() { p.mustSuffer(p.faults.Revive(context.Background())) }
 
 func (s *Simulation) applyInField(f scenario.Fault) {
 	for _, h := range s.sensors {
@@ -56,8 +62,7 @@ func (m machine) Start(context.Context) error {
 
 func (m machine) Kill(unplugged bool) {
 	p := m.process
-	// The kernel keeps what it was given, but not what the process had buffered.
-	lost := p.random.IntN(p.disk.Unflushed() + 1)
+	lost := p.buffered()
 	if unplugged {
 		p.unplugged, lost = true, max(lost, p.random.IntN(2)*p.disk.Unflushed())
 	}
@@ -77,19 +82,40 @@ func (m machine) Settle(context.Context) error {
 	return nil
 }
 
-func (m machine) Snapshot(context.Context) error {
-	m.process.snapshot = m.process.disk.Copy(0)
-	return nil
+func (m machine) Snapshot(context.Context) (err error) {
+	p := m.process
+	p.snapshot = p.disk.Copy(0)
+	if p.engine != nil {
+		p.guard(func() { err = p.engine.snapshot() })
+	}
+	return err
 }
 
 func (m machine) HasSnapshot() bool { return m.process.snapshot != nil }
 
 func (m machine) Wipe() error {
-	m.process.disk = disk.NewMemory()
+	p := m.process
+	p.disk = disk.NewMemory()
+	if p.engine != nil {
+		return p.engine.wipe()
+	}
 	return nil
 }
 
 func (m machine) Rollback() error {
-	m.process.disk = m.process.snapshot.Copy(0)
+	p := m.process
+	p.disk = p.snapshot.Copy(0)
+	if p.engine != nil {
+		return p.engine.rollback()
+	}
 	return nil
+}
+
+func (m machine) Corrupt(f scenario.Fault) error {
+	p := m.process
+	harm, err := fault.Corrupt(f, p.engine.files, storeDir, p.random)
+	if err == nil && p.options.Log != nil {
+		p.options.Log.Info("harmed a store", "process", p.addr, "harm", harm)
+	}
+	return err
 }

@@ -34,6 +34,7 @@ func tellWith(t *testing.T, sc *scenario.Scenario, o sim.Options) story {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() {
+		defer s.Close()
 		if result := s.Result(); result.BrokenPromises > 0 {
 			t.Error(result.Details())
 		}
@@ -97,6 +98,7 @@ func TestFault(t *testing.T) {
 		{"power-loss", "what: power-loss, who: storage 1", atOnce, unavailable, "node-down", complete},
 		{"empty-disk", "what: wipe, who: storage 1", atOnce, unavailable, "node-down", complete},
 		{"old-disk", "what: rollback, who: storage 1, age: 20s", atOnce, unavailable, "node-down", complete},
+		{"damaged-disk", "what: corrupt, who: storage 1", atOnce, unavailable, "node-down", complete},
 		{"full-disk", "what: fill-disk, who: storage 1", 2 * time.Second, unavailable, "node-down", complete},
 		{"slow", "what: slow, who: storage 1", late, complete, "", complete},
 		{"clock-ahead", "what: skew-clock, who: storage 1, offset: 1000h", late, complete, "", complete},
@@ -111,6 +113,7 @@ func TestFault(t *testing.T) {
 		{"control-killed", "what: kill, who: control 0", atOnce, complete, "", complete},
 		{"control-paused", "what: pause, who: control 0", atOnce, complete, "", complete},
 		{"control-wiped", "what: wipe, who: control 1", atOnce, complete, "", complete},
+		{"control-damaged", "what: corrupt, who: control 1, file: MANIFEST-*, harm: tear", atOnce, complete, "", complete},
 		{"radio-killed", "what: kill, who: radio 0", 10 * time.Second, unavailable, "node-down", complete},
 		{"sensors-killed", "what: kill, who: sensors 0", 10 * time.Second, unavailable, "node-down", gaps},
 		{"sensors-paused", "what: pause, who: sensors 0", 10 * time.Second, unavailable, "node-down", gaps},

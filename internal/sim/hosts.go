@@ -1,6 +1,10 @@
 package sim
 
 import (
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"example.com/levee/internal/air"
 	"example.com/levee/internal/disk"
 	"example.com/levee/internal/fault"
@@ -8,6 +12,7 @@ import (
 	"example.com/levee/internal/network"
 	"example.com/levee/internal/peer"
 	"example.com/levee/internal/rig"
+	"example.com/levee/internal/scenario"
 	"example.com/levee/internal/storage"
 )
 
@@ -22,6 +27,9 @@ func (s *Simulation) placeProcesses() {
 			disk: disk.NewMemory(), cpu: 1, links: map[peer.Addr]*link{},
 		}
 		p.faults = fault.Process{Who: p.addr, Serves: serves, Machine: machine{p}, Truth: recorder{s}, Now: s.Now}
+		if slices.ContainsFunc(s.scenario.Faults, func(f scenario.Fault) bool { return f.What == scenario.Corrupt && f.Who.Process() == p.addr }) {
+			p.engine = &engine{files: vfs.NewMem()}
+		}
 		s.processes[role] = append(s.processes[role], p)
 		return p
 	}

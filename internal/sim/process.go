@@ -41,6 +41,8 @@ type process struct {
 
 	disk, snapshot *disk.Memory
 	lastSync       network.Time
+	// engine is set if the node runs on the real storage engine. disk then mirrors that.
+	engine *engine
 
 	cpu   float64
 	links map[peer.Addr]*link
@@ -67,11 +69,14 @@ func (p *process) start() {
 	}
 	p.running, p.unplugged, p.tickAt = true, false, network.Never
 	p.life++
-	var err error
-	if p.node, err = p.host.open(); err != nil {
-		p.fail(fmt.Errorf("%s cannot start: %w", p.addr, err))
-		return
-	}
+	p.guard(func() {
+		node, err := p.host.open()
+		if err != nil {
+			p.fail(fmt.Errorf("%s cannot start: %w", p.addr, err))
+			return
+		}
+		p.node = node
+	})
 	p.arm()
 }
 
@@ -83,7 +88,9 @@ func (p *process) stop(lost int) {
 		p.host.close()
 		p.hangUp()
 	}
-	if lost > 0 {
+	if p.engine != nil {
+		p.engine.close()
+	} else if lost > 0 {
 		p.disk = p.disk.Copy(lost)
 	}
 }
@@ -91,28 +98,42 @@ func (p *process) stop(lost int) {
 // mount returns the disk for a new life. What the last one left unsynced has
 // reached it by now.
 func (p *process) mount() disk.Disk {
-	d, life := p.disk.Copy(0), p.life
-	p.disk = d
-	d.OnSync = func(ticket uint64) {
-		if p.faults.Troubles().DiskFull() {
-			p.later(0, life, p.exhaust)
-			return
-		}
-		_, delay := p.faults.Troubles().Starvation()
-		took := minSync + time.Duration(p.random.Int64N(int64(syncSpread))) + delay
-		p.lastSync = max(p.lastSync, p.now.Add(took))
-		p.later(p.lastSync.Sub(p.now), life, func() {
-			d.Flush(ticket)
-			p.do(func() { p.node.Synced(p.now, ticket) })
-		})
-	}
 	p.lastSync = 0
-	return d
+	if p.engine != nil {
+		return p.mountEngine()
+	}
+	p.disk = p.disk.Copy(0)
+	p.disk.OnSync = p.sync
+	return p.disk
 }
 
-// exhaust ends a process whose write has failed, as the real host does.
-func (p *process) exhaust() {
-	p.stop(p.random.IntN(p.disk.Unflushed() + 1))
+// sync makes the writes so far durable after a while, or ends a process whose disk is full.
+func (p *process) sync(ticket uint64) {
+	if p.faults.Troubles().DiskFull() {
+		p.later(0, p.life, p.die)
+		return
+	}
+	_, delay := p.faults.Troubles().Starvation()
+	took := minSync + time.Duration(p.random.Int64N(int64(syncSpread))) + delay
+	p.lastSync = max(p.lastSync, p.now.Add(took))
+	p.later(p.lastSync.Sub(p.now), p.life, func() {
+		p.disk.Flush(ticket)
+		p.do(func() {
+			if p.engine != nil {
+				p.engine.store.Flush()
+			}
+			p.node.Synced(p.now, ticket)
+		})
+	})
+}
+
+// buffered draws how many writes a crash loses. The kernel keeps what it was
+// given, but not what still waited in the process.
+func (p *process) buffered() int { return p.random.IntN(p.disk.Unflushed() + 1) }
+
+// die ends a process whose disk has failed, as the real host does.
+func (p *process) die() {
+	p.stop(p.buffered())
 	p.faults.Died()
 }
 
@@ -137,7 +158,7 @@ func (p *process) free() bool { return len(p.backlog) == 0 && !p.frozen() }
 // do runs work in the running process, now or when it next gets the CPU.
 func (p *process) do(work func()) {
 	if p.free() {
-		work()
+		p.guard(work)
 		p.arm()
 		return
 	}
@@ -157,9 +178,11 @@ func (p *process) thaw() {
 	if !p.frozen() {
 		backlog := p.backlog
 		p.backlog = nil
-		for _, work := range backlog {
-			work()
-		}
+		p.guard(func() {
+			for _, work := range backlog {
+				work()
+			}
+		})
 		p.arm()
 	} else if !p.faults.Paused() && !p.thawing {
 		p.thawing = true

@@ -72,6 +72,7 @@ func Run(ctx context.Context, sc *scenario.Scenario, o Options) (*Result, error)
 	if err != nil {
 		return nil, err
 	}
+	defer s.Close()
 	if err := s.RunUntil(ctx, cmp.Or(o.For, DefaultFor)); err != nil {
 		return nil, err
 	}
@@ -149,6 +150,15 @@ func New(sc *scenario.Scenario, o Options) (*Simulation, error) {
 		s.observe()
 	})
 	return s, nil
+}
+
+// Close frees the storage engines, which a scenario has only if it corrupts a store.
+func (s *Simulation) Close() {
+	for _, p := range s.targets(scenario.Target{Role: scenario.Cluster}) {
+		if p.engine != nil {
+			p.engine.close()
+		}
+	}
 }
 
 // recorder is the truth.Sink of the whole run.

@@ -15,8 +15,8 @@ import (
 // A table's checksums are otherwise tested only when it is read, so a rotten
 // copy of old readings would count as a copy until the day it was needed.
 const (
-	// The scrub begins after scrubDelay, and again scrubEvery after it ended.
-	scrubDelay = 10 * time.Second
+	// ScrubDelay is when the scrub begins, after Open. It does again scrubEvery after it ended.
+	ScrubDelay = 10 * time.Second
 	scrubEvery = time.Hour
 	// After each table it rests scrubRest times as long as it took.
 	scrubRest = 200
@@ -31,7 +31,7 @@ func (d *Disk) keepScrubbing(ctx context.Context) {
 			return false
 		}
 	}
-	for wait := scrubDelay; sleep(wait); wait = scrubEvery {
+	for wait := ScrubDelay; sleep(wait); wait = scrubEvery {
 		for _, table := range d.tables() {
 			began := time.Now()
 			d.scrubTable(table)
