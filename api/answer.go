@@ -73,13 +73,24 @@ type Answer struct {
 	Label Label `json:"label"`
 	// Watermark is the time up to which every slot is accounted for, in each
 	// subregion that is not Unavailable.
-	Watermark  Time      `json:"watermark"`
-	From       Time      `json:"from"`
-	To         Time      `json:"to"`
+	Watermark Time `json:"watermark"`
+	From      Time `json:"from"`
+	To        Time `json:"to"`
+	// Started is when the network began. The label says nothing of earlier
+	// times. It is 0 in a proof of version 1.
+	Started    Time      `json:"started,omitempty"`
 	Subregions []Part    `json:"subregions"`
 	Gaps       []Gap     `json:"gaps"`
 	Pending    []Pending `json:"pending"`
 	Readings   []Reading `json:"readings"`
+}
+
+// Caveat says in words that the window begins before the network did, or is empty.
+func (a *Answer) Caveat() string {
+	if a.From+1 >= a.Started {
+		return ""
+	}
+	return "the network began at " + a.Started.String() + ", and nothing is known of earlier times"
 }
 
 // Part is one subregion's share of an Answer. It counts slots of the query's

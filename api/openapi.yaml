@@ -290,6 +290,7 @@ components:
         watermark: {$ref: "#/components/schemas/Time"}
         from: {$ref: "#/components/schemas/Time"}
         to: {$ref: "#/components/schemas/Time"}
+        started: {allOf: [{$ref: "#/components/schemas/Time"}], description: When the network began. The label says nothing of earlier times.}
         subregions: {type: array, items: {$ref: "#/components/schemas/Part"}}
         gaps: {type: array, items: {$ref: "#/components/schemas/Gap"}}
         pending: {type: array, items: {$ref: "#/components/schemas/Pending"}}
@@ -347,6 +348,7 @@ components:
         watermark: {$ref: "#/components/schemas/Time"}
         from: {$ref: "#/components/schemas/Time"}
         to: {$ref: "#/components/schemas/Time"}
+        started: {$ref: "#/components/schemas/Time"}
         subregions: {type: array, items: {$ref: "#/components/schemas/Summary"}}
     Summary:
       allOf:
@@ -393,13 +395,14 @@ components:
         signed: {type: string, format: byte}
     Status:
       type: object
-      required: [control, role, now, watermark, start, subregions, sensors, period_seconds, length, width, limits, nodes]
+      required: [control, role, now, watermark, start, clock, subregions, sensors, period_seconds, length, width, limits, nodes]
       properties:
         control: {type: integer}
         role: {type: string, enum: [operator, viewer]}
         now: {$ref: "#/components/schemas/Time"}
         watermark: {$ref: "#/components/schemas/Time"}
         start: {$ref: "#/components/schemas/Time"}
+        clock: {$ref: "#/components/schemas/ClockStatus"}
         subregions: {type: integer}
         sensors: {type: integer}
         period_seconds: {type: number}
@@ -407,6 +410,14 @@ components:
         width: {type: number}
         limits: {type: object, additionalProperties: {$ref: "#/components/schemas/Limits"}}
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
+    ClockStatus:
+      description: How this control process's clock compares with the sensors' and the storage nodes'. Unless it is in step, the process answers no queries.
+      type: object
+      required: [state, offset_seconds]
+      properties:
+        state: {type: string, enum: [in-step, slow, fast, unchecked]}
+        reason: {type: string}
+        offset_seconds: {type: number, description: "About how far a slow or fast clock is ahead, and otherwise 0."}
     Limits:
       description: Values below `low` or above `high` are alarming.
       type: object

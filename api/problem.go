@@ -12,8 +12,8 @@ const (
 )
 
 // DegradedHeader marks an unavailable answer from a control process that cannot
-// vouch for most of its subregions. The fault may be its own, so another
-// replica may have a better answer.
+// vouch for most of its subregions, and any reply from one whose clock is wrong.
+// The fault may be its own, so another replica may have a better answer.
 const DegradedHeader = "Levee-Degraded"
 
 // Problem is a refused request, as RFC 9457 describes it.

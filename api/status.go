@@ -5,10 +5,11 @@ type Status struct {
 	// Control is the index of the control process that answered.
 	Control int `json:"control"`
 	// Role is "operator" or "viewer": what the request's token may do.
-	Role      string `json:"role"`
-	Now       Time   `json:"now"`
-	Watermark Time   `json:"watermark"`
-	Start     Time   `json:"start"`
+	Role      string      `json:"role"`
+	Now       Time        `json:"now"`
+	Watermark Time        `json:"watermark"`
+	Start     Time        `json:"start"`
+	Clock     ClockStatus `json:"clock"`
 
 	Subregions    int     `json:"subregions"`
 	Sensors       int     `json:"sensors"`
@@ -24,6 +25,16 @@ type Status struct {
 	Nodes []Node `json:"nodes"`
 }
 
+// ClockStatus is how a control process's clock compares with the sensors' and
+// the storage nodes'. Unless it is in step, the process answers no queries.
+type ClockStatus struct {
+	// State is "in-step", "slow", "fast" or "unchecked". Reason explains all but the first.
+	State  string `json:"state"`
+	Reason string `json:"reason,omitempty"`
+	// OffsetSeconds is about how far a slow or fast clock is ahead, and otherwise 0.
+	OffsetSeconds float64 `json:"offset_seconds"`
+}
+
 // Limits says that values below Low or above High are alarming. Nil is no limit.
 type Limits struct {
 	Low  *float64 `json:"low"`
@@ -36,6 +47,7 @@ type Overview struct {
 	Watermark  Time      `json:"watermark"`
 	From       Time      `json:"from"`
 	To         Time      `json:"to"`
+	Started    Time      `json:"started"`
 	Subregions []Summary `json:"subregions"`
 }
 

@@ -41,6 +41,8 @@ func Of(plan *network.Plan, f Facts, w Window) Reason {
 		return f.Storage
 	case !f.InStep:
 		return ClockWrong
+	case w.To < plan.Start:
+		return BeforeStart
 	case max(w.From, plan.Start) < f.Expired:
 		return Expired
 	case f.Audited < w.Watermark:
@@ -49,6 +51,8 @@ func Of(plan *network.Plan, f Facts, w Window) Reason {
 		return f.History
 	case max(w.From, plan.Start-1) >= w.Watermark:
 		return NoSlot
+	case min(w.To, w.Watermark) >= plan.PeriodStart(network.MaxPeriods):
+		return AfterEnd
 	}
 	return Available
 }

@@ -9,7 +9,7 @@ import (
 )
 
 func TestOf(t *testing.T) {
-	plan := &network.Plan{Config: network.Config{Start: network.Time(time.Hour)}}
+	plan := &network.Plan{Config: network.Config{Start: network.Time(time.Hour), Period: time.Second}}
 	at := func(minutes time.Duration) network.Time { return plan.Start.Add(minutes * time.Minute) }
 	for name, c := range map[string]struct {
 		change func(*Facts, *Window)
@@ -24,6 +24,10 @@ func TestOf(t *testing.T) {
 		"expired into the window":  {func(f *Facts, w *Window) { f.Expired = w.From + 1 }, Expired},
 		"audited to the watermark": {func(f *Facts, w *Window) { f.Audited = w.Watermark }, Available},
 		"audit behind":             {func(f *Facts, w *Window) { f.Audited = w.Watermark - 1 }, AuditBehind},
+		"clock unchecked":          {func(f *Facts, _ *Window) { f.InStep = false }, ClockWrong},
+		"before the start":         {func(_ *Facts, w *Window) { w.From, w.To = at(-5), plan.Start-1 }, BeforeStart},
+		"up to the first slot":     {func(_ *Facts, w *Window) { w.From, w.To = at(-5), plan.Start }, Available},
+		"after the last period":    {func(_ *Facts, w *Window) { w.To, w.Watermark = at(1e6), at(1e6) }, AfterEnd},
 		"after the watermark":      {func(_ *Facts, w *Window) { w.From = w.Watermark }, NoSlot},
 	} {
 		f, w := Sound(), Window{From: at(10), To: at(20), Watermark: at(19)}

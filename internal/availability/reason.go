@@ -27,6 +27,8 @@ const (
 	TooBusy
 	Unsigned
 	NoSlot
+	BeforeStart
+	AfterEnd
 )
 
 // State is how status shows a storage node.
@@ -62,6 +64,8 @@ var reasons = map[Reason]struct {
 	TooBusy:     {Up, "storage {n} is too busy to answer for this window"},
 	Unsigned:    {Up, "storage {n} did not sign for this window in time"},
 	NoSlot:      {Up, "the window has no slot at or before the watermark, so nothing in it is accounted for yet"},
+	BeforeStart: {Up, "the window ends before the network began: check its dates"},
+	AfterEnd:    {Up, "the window reaches past the last period that this network can number"},
 }
 
 // State returns the state of a storage node of which r is the worst that can be said.

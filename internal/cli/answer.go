@@ -27,6 +27,9 @@ func printAnswer(out io.Writer, format, kind string, a *api.Answer) error {
 	fmt.Fprintf(w, "label      %s: %s\n", a.Label, meanings[a.Label])
 	fmt.Fprintf(w, "watermark  %v\n", a.Watermark)
 	fmt.Fprintf(w, "window     %v < time <= %v\n", a.From, a.To)
+	if caveat := a.Caveat(); caveat != "" {
+		fmt.Fprintf(w, "           %s\n", caveat)
+	}
 	var expected, delivered, outOfRange int
 	for _, p := range a.Subregions {
 		expected, delivered, outOfRange = expected+p.Expected, delivered+p.Delivered, outOfRange+p.OutOfRange

@@ -31,6 +31,9 @@ func statusCommand() *cobra.Command {
 		}
 		out := cmd.OutOrStdout()
 		fmt.Fprintf(out, "watermark  %v (%.1f s ago, from control %d)\n", status.Watermark, float64(status.Now-status.Watermark)/1000, status.Control)
+		if status.Clock.Reason != "" {
+			fmt.Fprintf(out, "clock      %s\n", status.Clock.Reason)
+		}
 		fmt.Fprintf(out, "network    %s, %s, reporting since %v\n", count(status.Subregions, "subregion"), count(status.Sensors, "sensor"), status.Start)
 		fmt.Fprintf(out, "storage    %s\n", nodeStates(status.Nodes))
 		t := newTable(out, "STORAGE", "STATE", "COPIES", "AUDITED TO", "CHALLENGES", "REASON")

@@ -75,7 +75,7 @@ func records(a *api.Answer) iter.Seq[record] {
 			return record{colRecord: kind, colLabel: labels[subregion], colSubregion: strconv.Itoa(subregion), colSensor: strconv.Itoa(sensor)}
 		}
 		_ = yield(header) &&
-			yield(record{colRecord: "answer", colLabel: string(a.Label), colWatermark: a.Watermark.String(), colFrom: a.From.String(), colTo: a.To.String()}) &&
+			yield(record{colRecord: "answer", colLabel: string(a.Label), colWatermark: a.Watermark.String(), colFrom: a.From.String(), colTo: a.To.String(), colReason: a.Caveat()}) &&
 			each(a.Subregions, yield, partRecord) &&
 			each(a.Gaps, yield, func(g api.Gap) record { return gapRecord(entry("gap", g.Subregion, g.Sensor), g) }) &&
 			each(a.Pending, yield, func(p api.Pending) record {

@@ -16,6 +16,9 @@ func JSON(buf []byte, a *api.Answer, flush Flush) (_ []byte, err error) {
 	buf = a.Watermark.Append(append(buf, `","watermark":"`...))
 	buf = a.From.Append(append(buf, `","from":"`...))
 	buf = a.To.Append(append(buf, `","to":"`...))
+	if a.Started != 0 {
+		buf = a.Started.Append(append(buf, `","started":"`...))
+	}
 	if buf, err = appendEach(append(buf, `","subregions":[`...), a.Subregions, flush); err != nil {
 		return buf, err
 	}

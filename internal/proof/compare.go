@@ -24,6 +24,7 @@ func (c comparison) answers(claimed, known *api.Answer) error {
 		c.field("watermark", claimed.Watermark, known.Watermark),
 		c.field("window's start", claimed.From, known.From),
 		c.field("window's end", claimed.To, known.To),
+		c.field("network's start", claimed.Started, known.Started),
 	} {
 		if err != nil {
 			return err

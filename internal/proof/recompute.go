@@ -27,6 +27,7 @@ func (v *verifier) recompute(secret keys.Authority, batches [][]*archive.Batch, 
 		Kind: resolved.Kind, Values: resolved.Values, From: resolved.From, To: resolved.To, Watermark: resolved.Watermark, AllGaps: resolved.AllGaps,
 	}, resolved.Subregions
 	again := resolved.EmptyAnswer()
+	again.Started = v.Answer.Started // which version 1 did not give
 	for i, s := range v.Sections {
 		if len(s.Subregions) == 0 || len(s.Standings) != len(s.Subregions) || !slices.IsSorted(s.Subregions) ||
 			slices.ContainsFunc(s.Subregions, func(n int) bool { return !slices.Contains(subregions, n) }) {

@@ -8,7 +8,7 @@ func (q *Query) EmptyAnswer() *api.Answer { return q.EmptyAnswerIn(new(api.Answe
 // EmptyAnswerIn is EmptyAnswer in the memory of an answer that is done with.
 func (q *Query) EmptyAnswerIn(a *api.Answer) *api.Answer {
 	*a = api.Answer{
-		Label: api.Complete, Watermark: q.Watermark.Stamp(), From: q.From.Stamp(), To: q.To.Stamp(),
+		Label: api.Complete, Watermark: q.Watermark.Stamp(), From: q.From.Stamp(), To: q.To.Stamp(), Started: q.Started.Stamp(),
 		Subregions: emptied(a.Subregions), Gaps: emptied(a.Gaps), Pending: emptied(a.Pending), Readings: emptied(a.Readings),
 	}
 	return a

@@ -21,6 +21,8 @@ type Query struct {
 	Subregions          []int
 	From, To, Watermark network.Time
 	AllGaps             bool
+	// Started is when the network began. A window may begin sooner, and the answer says so.
+	Started network.Time
 }
 
 // Resolve fixes a query against the plan and the clock. Its times are whole
@@ -37,12 +39,17 @@ func Resolve(plan *network.Plan, q api.Query, now, watermark network.Time) (Quer
 	if err != nil {
 		return Query{}, err
 	}
+	values := values(q)
+	if values.Min > values.Max {
+		// The answer would be empty and complete, which reads as "all is well".
+		return Query{}, fmt.Errorf("no reading can be within these bounds: values are whole tenths from %v to %v", network.MinValue.Float(), network.MaxValue.Float())
+	}
 	if q.Last != 0 {
 		q.To = now.Stamp()
 		q.From = max(0, q.To-api.Time(q.Last/time.Millisecond))
 	}
 	return Query{
-		Kind: kind, Values: values(q), Subregions: subregions, AllGaps: q.AllGaps,
+		Kind: kind, Values: values, Started: plan.Start, Subregions: subregions, AllGaps: q.AllGaps,
 		From: Instant(q.From), To: Instant(q.To), Watermark: Instant(watermark.Stamp()),
 	}, nil
 }

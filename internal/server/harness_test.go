@@ -70,6 +70,8 @@ type world struct {
 	dead [subregions]atomic.Bool
 	// cut has the control processes that reach no storage node.
 	cut [4]atomic.Bool
+	// skew is how far each control process's clock is ahead.
+	skew [4]atomic.Int64
 
 	// inquiries counts those on their way from control 0 to storage 0.
 	inquiries, mostInquiries atomic.Int32
@@ -79,6 +81,10 @@ type world struct {
 }
 
 func (w *world) now() network.Time { return network.Time(w.clock.Load()) }
+
+func (w *world) clockOf(control int) network.Time {
+	return w.now() + network.Time(w.skew[control].Load())
+}
 
 func (w *world) later(f func()) {
 	w.mu.Lock()
@@ -104,13 +110,13 @@ func (p port) Send(to peer.Addr, m *peer.Message) {
 		case p.from.Role == peer.Storage && p.dead[p.from.Index].Load():
 		case to.Role == peer.Control && p.cut[to.Index].Load():
 		case p.from.Role == peer.Control && p.cut[p.from.Index].Load():
-			p.controls[p.from.Index].Disconnected(p.now(), to.Index)
+			p.controls[p.from.Index].Disconnected(p.clockOf(p.from.Index), to.Index)
 		case to.Role == peer.Control:
-			p.controls[to.Index].Receive(p.now(), p.from, p.tamper(m))
+			p.controls[to.Index].Receive(p.clockOf(to.Index), p.from, p.tamper(m))
 		case !p.dead[to.Index].Load():
 			p.storage[to.Index].Receive(p.now(), p.from, m)
 		case p.from.Role == peer.Control:
-			p.controls[p.from.Index].Disconnected(p.now(), to.Index)
+			p.controls[p.from.Index].Disconnected(p.clockOf(p.from.Index), to.Index)
 		}
 	})
 }
@@ -149,7 +155,7 @@ func newWorld(t testing.TB, age time.Duration, adjust ...func(*Options)) *world 
 	for i := range w.plan.Controls() {
 		w.controls = append(w.controls, must(control.Open(start, control.Options{
 			Plan: w.plan, Index: i, Authority: authority, Incarnation: archive.Incarnation(i+1) << 40,
-			Disk: w.disk(func(ticket uint64) { w.controls[i].Synced(w.now(), ticket) }),
+			Disk: w.disk(func(ticket uint64) { w.controls[i].Synced(w.clockOf(i), ticket) }),
 			Out:  port{w, peer.Addr{Role: peer.Control, Index: i}},
 		})))
 		w.web = append(w.web, httptest.NewUnstartedServer(nil))
@@ -162,7 +168,8 @@ func newWorld(t testing.TB, age time.Duration, adjust ...func(*Options)) *world 
 		w.keepRunning()
 	}
 	for i, web := range w.web {
-		o := Options{Plan: w.plan, Index: i, Node: w.controls[i], Authority: authority, Controls: urls, Token: operatorToken, ViewerToken: viewerToken, Now: w.now}
+		o := Options{Plan: w.plan, Index: i, Node: w.controls[i], Authority: authority, Controls: urls, Token: operatorToken, ViewerToken: viewerToken,
+			Now: func() network.Time { return w.clockOf(i) }}
 		for _, f := range adjust {
 			f(&o)
 		}
@@ -201,10 +208,8 @@ func (w *world) step(d time.Duration) {
 			n.Tick(now)
 		}
 	}
-	for _, n := range w.controls {
-		if n.Due() <= now {
-			n.Tick(now)
-		}
+	for i, n := range w.controls {
+		n.Tick(w.clockOf(i))
 	}
 	for {
 		w.mu.Lock()

@@ -20,6 +20,9 @@ func (s *Server) readiness(c *call) error {
 	case s.Node.Isolated():
 		return problem(http.StatusServiceUnavailable, "control %d cannot reach most of its storage nodes", s.Index)
 	}
+	if _, err := s.checkedNow(); err != nil {
+		return err
+	}
 	return c.text("text/plain", "ready\n")
 }
 

@@ -66,6 +66,7 @@ type shardCollector struct{ s *Server }
 
 var (
 	readyDesc      = prometheus.NewDesc("levee_ready", "1 once this process has caught up and answers queries.", nil, nil)
+	clockDesc      = prometheus.NewDesc("levee_clock_offset_seconds", "How far this process's clock is ahead, or 0 unless it is out of step.", nil, nil)
 	watermarkDesc  = prometheus.NewDesc("levee_watermark_lag_seconds", "How far the watermark trails the clock.", nil, nil)
 	upDesc         = prometheus.NewDesc("levee_storage_up", "1 if the subregion's storage node is up and well.", []string{"subregion"}, nil)
 	copiesDesc     = prometheus.NewDesc("levee_storage_copies", "Running storage nodes that hold the subregion's log.", []string{"subregion"}, nil)
@@ -74,7 +75,7 @@ var (
 )
 
 func (c shardCollector) Describe(out chan<- *prometheus.Desc) {
-	for _, d := range []*prometheus.Desc{readyDesc, watermarkDesc, upDesc, copiesDesc, challengesDesc, alarmsDesc} {
+	for _, d := range []*prometheus.Desc{readyDesc, clockDesc, watermarkDesc, upDesc, copiesDesc, challengesDesc, alarmsDesc} {
 		out <- d
 	}
 }
@@ -85,7 +86,9 @@ func (c shardCollector) Collect(out chan<- prometheus.Metric) {
 	}
 	truth := map[bool]float64{true: 1}
 	node, now := c.s.Node, c.s.Now()
-	gauge(readyDesc, truth[node.Ready()])
+	verdict, by := node.Clock(now)
+	gauge(readyDesc, truth[node.Ready() && !verdict.Wrong()])
+	gauge(clockDesc, by.Seconds())
 	gauge(watermarkDesc, now.Sub(node.Watermark(now)).Seconds())
 	for _, n := range node.Nodes(now) {
 		subregion := strconv.Itoa(n.Subregion)

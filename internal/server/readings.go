@@ -22,8 +22,11 @@ type asked struct {
 }
 
 func (s *Server) parseQuery(params url.Values) (q asked, err error) {
+	now, err := s.checkedNow()
+	if err != nil {
+		return q, err
+	}
 	if q.Query, err = api.ParseQuery(params); err == nil {
-		now := s.Now()
 		q.resolved, err = query.Resolve(s.Plan, q.Query, now, s.Node.Watermark(now))
 	}
 	if err != nil {
@@ -113,7 +116,7 @@ func (s *Server) overview(c *call) error {
 
 // summarise relies on entries being in order of subregion, as parts are.
 func summarise(a *api.Answer) *api.Overview {
-	o := &api.Overview{Label: a.Label, Watermark: a.Watermark, From: a.From, To: a.To, Subregions: make([]api.Summary, len(a.Subregions))}
+	o := &api.Overview{Label: a.Label, Watermark: a.Watermark, From: a.From, To: a.To, Started: a.Started, Subregions: make([]api.Summary, len(a.Subregions))}
 	gaps, pending, readings := a.Gaps, a.Pending, a.Readings
 	for i, part := range a.Subregions {
 		sum := &o.Subregions[i]

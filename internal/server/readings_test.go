@@ -18,6 +18,7 @@ import (
 	"example.com/levee/client"
 	"example.com/levee/internal/export"
 	"example.com/levee/internal/ledger"
+	"example.com/levee/internal/query"
 )
 
 const settled = 3 * time.Minute
@@ -204,11 +205,11 @@ func TestQueriesPastALimitAreRefused(t *testing.T) {
 	w := newWorld(t, 0)
 	s := w.servers[0]
 	w.clock.Store(int64(start.Add(30 * 24 * time.Hour)))
-	month := must(s.parseQuery(api.Query{Kind: "pressure", Last: 1000 * time.Hour}.Values()))
-	if err := s.checkSize(&month.resolved); err == nil || !strings.Contains(err.Error(), "1728000 readings in one subregion") {
+	month := must(query.Resolve(w.plan, api.Query{Kind: "pressure", Last: 1000 * time.Hour}, w.now(), w.now()))
+	if err := s.checkSize(&month); err == nil || !strings.Contains(err.Error(), "1728000 readings in one subregion") {
 		t.Errorf("a month: %v", err)
 	}
-	if err := s.reserveProof(nil, &month.resolved); err == nil || !strings.Contains(err.Error(), "limit is 300000") {
+	if err := s.reserveProof(nil, &month); err == nil || !strings.Contains(err.Error(), "limit is 300000") {
 		t.Errorf("a month's proof: %v", err)
 	}
 	if err := hold(nil, &api.Answer{Readings: make([]api.Reading, 3), Gaps: make([]api.Gap, 2)}, 4); err == nil || !strings.Contains(err.Error(), "more than 4") {

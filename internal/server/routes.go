@@ -152,6 +152,9 @@ func (s *Server) dispatch(r route, c *call) (err error) {
 	case !s.Node.Ready():
 		return s.notReady()
 	}
+	if err := s.standAside(c, r.path); err != nil {
+		return err
+	}
 	c.client = c.clientName(r.path)
 	if c.pass, err = s.gate.Enter(c.client); err != nil {
 		return err

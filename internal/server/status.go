@@ -23,12 +23,14 @@ func (s *Server) status(c *call) error {
 	}
 	nodes, unreachable := collect(s, c, shardNodes, subregions)
 	for _, n := range unreachable {
-		nodes = append(nodes, api.Node{Subregion: n, State: "unknown", Reason: "no control process of its shard answered"})
+		nodes = append(nodes, api.Node{Subregion: n, State: api.StateUnknown, Reason: "no control process of its shard answered"})
 	}
 	slices.SortFunc(nodes, func(a, b api.Node) int { return cmp.Compare(a.Subregion, b.Subregion) })
 
 	now, plan := s.Now(), s.Plan
+	verdict, by := s.Node.Clock(now)
 	status := api.Status{
+		Clock:   api.ClockStatus{State: verdict.String(), OffsetSeconds: by.Seconds(), Reason: s.Node.ClockTrouble(verdict, by)},
 		Control: s.Index, Role: c.role.String(), Now: now.Stamp(), Watermark: s.Node.Watermark(now).Stamp(), Start: plan.Start.Stamp(),
 		Subregions: plan.Subregions(), Sensors: plan.Enrolled(), PeriodSeconds: plan.Period.Seconds(),
 		Length: plan.Length, Width: plan.Width, Limits: map[string]api.Limits{}, Nodes: nodes,

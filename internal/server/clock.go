@@ -1,0 +1,46 @@
+package server
+
+import (
+	"net/http"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/clock"
+	"example.com/levee/internal/network"
+)
+
+// timeless are the paths that a process still serves when its clock is wrong,
+// since they are how an operator finds out.
+var timeless = map[string]bool{"/v1/status": true, "/v1/alarms": true, "/v1/actions": true}
+
+// standAside refuses a request that a wrong clock could spoil, so that the
+// client asks another replica.
+func (s *Server) standAside(c *call, path string) error {
+	_, err := s.checkedNow()
+	if err != nil && timeless[path] {
+		c.header().Set(api.DegradedHeader, "true")
+		return nil
+	}
+	return err
+}
+
+// checkedNow reads the clock, and fails unless it is in step. After a jump it
+// gives the storage nodes a deadline to say so.
+func (s *Server) checkedNow() (network.Time, error) {
+	const poll = 5 * time.Millisecond
+	for waited := time.Duration(0); ; waited += poll {
+		now := s.Now()
+		verdict, by := s.Node.Clock(now)
+		switch {
+		case verdict == clock.InStep:
+			return now, nil
+		case verdict == clock.Unchecked && s.Node.Isolated() && s.Plan.Shards() == 1:
+			// Nobody may be left to ask, and every part will be unavailable.
+			return now, nil
+		case verdict.Wrong() || waited >= s.Plan.Deadline:
+			return now, problem(http.StatusServiceUnavailable, "%s: ask another control process", s.Node.ClockTrouble(verdict, by))
+		}
+		s.Wake()
+		time.Sleep(poll)
+	}
+}
