@@ -77,6 +77,7 @@ func NewStretchGenerator(mix Mix, stretch network.Span, seed uint64) *Generator 
 	}
 	g.steady(mix.Watch, g.watch, func() float64 { return 1 })
 	g.steady(mix.Census, g.census, g.random.ExpFloat64)
+	g.steady(mix.Odd, g.odd, g.random.ExpFloat64)
 	g.steady(mix.Rate, func() Query { return g.engineer(g.place()) }, g.random.ExpFloat64)
 	for _, b := range mix.Bursts {
 		if stretch.Contains(b.Subregion) {

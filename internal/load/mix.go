@@ -44,6 +44,9 @@ type Mix struct {
 	// Census is how many times a second a query asks for every row and gap of
 	// one subregion, on top of Rate, so that ordinary readings are checked too.
 	Census float64 `yaml:"census" json:"census"`
+	// Odd is how many times a second a query names a window or bounds that make
+	// little sense, on top of Rate. Some of these are rightly refused.
+	Odd float64 `yaml:"odd,omitempty" json:"odd,omitempty"`
 
 	Bursts []Burst `yaml:"bursts" json:"bursts"`
 }
@@ -72,8 +75,8 @@ func (m *Mix) Validate(subregions int) error {
 		return !slices.ContainsFunc(xs, func(x float64) bool { return !(0 <= x && x <= most) })
 	}
 	switch {
-	case !within(MaxRate, m.Rate, m.Watch, m.Census):
-		return fmt.Errorf("rate, watch and census must be 0 to %d a second", MaxRate)
+	case !within(MaxRate, m.Rate, m.Watch, m.Census, m.Odd):
+		return fmt.Errorf("rate, watch, census and odd must be 0 to %d a second", MaxRate)
 	case !within(1, m.HotShare, m.Example, m.Flood, m.Everywhere):
 		return errors.New("hot_share, example, flood and everywhere must be 0 to 1")
 	case !(m.MinAbove <= m.MaxAbove):

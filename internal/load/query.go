@@ -16,6 +16,7 @@ const (
 	Everywhere Class = "everywhere"
 	Watch      Class = "watch"
 	Census     Class = "census"
+	Odd        Class = "odd"
 )
 
 // Query is a range query and its Class. Its Subregions are ascending.

@@ -176,6 +176,8 @@ type Fault struct {
 	Harm damage.Kind `yaml:"harm,omitempty" json:"harm,omitempty"`
 	// Share is the part of a Subregion's sensors that is struck. Zero means all.
 	Share float64 `yaml:"share,omitempty" json:"share,omitempty"`
+	// OrderOnly leaves the sensors of a Retire or Enroll as they are: only the operator acts.
+	OrderOnly bool `yaml:"order_only,omitempty" json:"order_only,omitempty"`
 }
 
 func (f Fault) String() string { return fmt.Sprintf("%s %s", f.What, f.Who) }
@@ -196,6 +198,9 @@ func (f Fault) Starvation() (cpu float64, delay time.Duration) {
 	return cmp.Or(f.CPU, 1), f.Delay
 }
 
+// IsOrder reports whether an operator has a part in the action.
+func (f Fault) IsOrder() bool { return f.What == Retire || f.What == Enroll }
+
 // IsRepair reports whether the action ends a fault.
 func (f Fault) IsRepair() bool {
 	return f.What == Restart || f.What == Resume || f.What == Heal || f.What == Enroll
@@ -204,7 +209,7 @@ func (f Fault) IsRepair() bool {
 // Repair returns the step that ends the fault, timed For after it.
 func (f Fault) Repair() (Fault, bool) {
 	what, ok := repairs[f.What]
-	return Fault{What: what, Who: f.Who, At: f.At + f.For, Share: f.Share}, ok
+	return Fault{What: what, Who: f.Who, At: f.At + f.For, Share: f.Share, OrderOnly: f.OrderOnly}, ok
 }
 
 // Victims returns the sensors that a fault in the field strikes. A share is a
@@ -275,6 +280,8 @@ func (f Fault) checkOptions() error {
 		return fmt.Errorf("file %q: %w", f.File, badPattern)
 	case f.Harm != "" && !slices.Contains(damage.Kinds, f.Harm):
 		return fmt.Errorf("unknown harm %q: use one of %v", f.Harm, damage.Kinds)
+	case f.OrderOnly && !f.IsOrder():
+		return errors.New("only retire and enroll take order_only")
 	case f.Share != 0 && f.Who.Role != Subregion:
 		return errors.New("only a subregion takes a share")
 	}
