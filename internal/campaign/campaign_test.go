@@ -32,7 +32,7 @@ func TestSeedsDrawEveryFaultAndAttackerAndEndThemInTime(t *testing.T) {
 		}
 		for _, f := range scenario.Timeline(sc.Faults) {
 			drawn[scenario.Fault{What: f.What, Who: scenario.Target{Role: f.Who.Role}}] = true
-			if f.At > ageOf(sc)+stormUntil+2*time.Second {
+			if f.At > endOf(sc)-end+stormUntil+6*time.Second {
 				t.Errorf("seed %d: %v comes at %v", seed, f, f.At)
 			}
 		}
@@ -49,7 +49,7 @@ func TestSeedsDrawEveryFaultAndAttackerAndEndThemInTime(t *testing.T) {
 		scenario.Storage, scenario.Control, scenario.Radio, scenario.Sensors, scenario.Cluster, scenario.Sensor, scenario.Subregion,
 	} {
 		for _, what := range scenario.ActionsOn(role) {
-			if what != scenario.Corrupt && (what != scenario.SkewClock || role != scenario.Control) && !drawn[scenario.Fault{What: what, Who: scenario.Target{Role: role}}] {
+			if !drawn[scenario.Fault{What: what, Who: scenario.Target{Role: role}}] {
 				t.Errorf("no seed does %s to %s", what, role)
 			}
 		}

@@ -13,18 +13,23 @@ import (
 	"example.com/levee/internal/network"
 	"example.com/levee/internal/place"
 	"example.com/levee/internal/scenario"
+	"example.com/levee/internal/truth"
 )
 
 // A seed's timetable. Faults and attacks begin after stormFrom and are over by
-// stormUntil. An operator clears the alarms at clearAt, and at end the network
-// must have recovered. An aged network first runs for oldAge without faults,
-// so that its queries reach past what the control center keeps in memory.
+// stormUntil. At end the network must have recovered, and clearBefore that an
+// operator clears the alarms. An aged network first runs for oldAge without
+// faults, so that its queries reach past what the control center keeps in
+// memory. That, and replacing the disks, puts off the end: see endOf.
 const (
-	stormFrom  = 20 * time.Second
-	stormUntil = 5 * time.Minute
-	clearAt    = 7 * time.Minute
-	end        = 9 * time.Minute
-	oldAge     = ledger.Recent
+	stormFrom   = 20 * time.Second
+	stormUntil  = 5 * time.Minute
+	end         = 9 * time.Minute
+	clearBefore = 2 * time.Minute
+	oldAge      = ledger.Recent
+
+	// shortRetention has readings expire while the storm lasts.
+	shortRetention = 3 * time.Minute
 )
 
 // dice draws one scenario.
@@ -38,6 +43,8 @@ type dice struct {
 	// bugs need several at once.
 	focus   int
 	focusAt time.Duration
+	// replacesDisks asks for replaceEveryDisk.
+	replacesDisks bool
 }
 
 // Draw returns a seed's scenario: a small network with a random mix of faults
@@ -52,11 +59,20 @@ func Draw(seed uint64) (*scenario.Scenario, error) {
 	}
 	d.focus, d.focusAt = d.IntN(d.Layout.Subregions), d.between(stormFrom, stormUntil-time.Minute)
 	d.expose()
-	for range pick(d, 0, 1, 2, 3, 4, 6, 9, 14) {
+	faults, attackers := pick(d, 0, 1, 2, 3, 4, 6, 9, 14), pick(d, 0, 0, 0, 1, 1, 2, 3)
+	d.replacesDisks = d.oneIn(8)
+	if d.oneIn(2) {
+		pick(d, sequences...)(d)
+		faults, attackers = faults/3, attackers/2
+	}
+	for range faults {
 		d.fault()
 	}
-	for range pick(d, 0, 0, 0, 1, 1, 2, 3) {
+	for range attackers {
 		d.attacker()
+	}
+	if d.replacesDisks {
+		d.replaceEveryDisk()
 	}
 	if l := d.Layout; l.Subregions*l.Sensors < 200 && d.oneIn(12) {
 		d.age()
@@ -72,11 +88,11 @@ func (d *dice) age() {
 		d.Attackers[i].At += oldAge
 	}
 	d.Queries.MaxWindow += oldAge
-	d.Protocol.Retention = pick(d, d.Protocol.Retention+oldAge, oldAge+3*time.Minute)
+	d.Protocol.Retention = pick(d, d.Protocol.Retention+oldAge, oldAge+shortRetention)
 }
 
-// ageOf returns how much later than usual a drawn scenario's timetable runs.
-func ageOf(sc *scenario.Scenario) time.Duration { return sc.Queries.MaxWindow - end }
+// endOf returns how long a drawn scenario runs. Its queries reach back as far.
+func endOf(sc *scenario.Scenario) time.Duration { return sc.Queries.MaxWindow }
 
 func pick[T any](d *dice, choices ...T) T { return choices[d.IntN(len(choices))] }
 
@@ -89,6 +105,11 @@ func (d *dice) between(low, high time.Duration) time.Duration {
 // scaled draws evenly over orders of magnitude.
 func (d *dice) scaled(low, high time.Duration) time.Duration {
 	return time.Duration(float64(low) * math.Pow(float64(high)/float64(low), d.Float64())).Round(time.Millisecond)
+}
+
+// offset draws a clock's error, from a second to twenty years either way.
+func (d *dice) offset() time.Duration {
+	return d.scaled(time.Second, 20*365*24*time.Hour) * pick[time.Duration](d, -1, 1)
 }
 
 func (d *dice) network() {
@@ -111,12 +132,12 @@ func (d *dice) network() {
 		d.Protocol.Witnesses = pick(d, 0, 2, 4, 8, 12)
 	}
 	if d.oneIn(10) {
-		d.Protocol.Retention = 3 * time.Minute
+		d.Protocol.Retention = shortRetention
 	}
 	d.Radio.Loss, d.Radio.ReportLoss = pick(d, 0.05, 0.12, 0.15), pick(d, 0, 0, 0.12)
 	// About 1%, 6% or 22% of the pressure readings are alarming.
 	d.Values.Pressure.Mean = pick(d, 50.0, 60, 60, 70)
-	d.Queries.Rate, d.Queries.Watch, d.Queries.Census, d.Queries.MaxWindow = 0.5, 0.5, 0.5, end
+	d.Queries.Rate, d.Queries.Watch, d.Queries.Census, d.Queries.Odd, d.Queries.MaxWindow = 0.5, 0.5, 0.5, 0.2, end
 }
 
 // expose chooses the nodes that may be wiped or captured. The promises allow
@@ -150,7 +171,7 @@ func (d *dice) moment() time.Duration {
 
 func (d *dice) target() scenario.Target {
 	switch d.IntN(20) {
-	case 0, 1, 2:
+	case 0, 1, 2, 8:
 		return scenario.Target{Role: scenario.Control, Index: d.IntN(d.plan.Controls())}
 	case 3:
 		return scenario.Target{Role: pick(d, scenario.Radio, scenario.Sensors)}
@@ -161,7 +182,7 @@ func (d *dice) target() scenario.Target {
 	case 6, 7:
 		return scenario.Target{Role: scenario.Subregion, Index: d.subregion()}
 	}
-	return scenario.Target{Role: scenario.Storage, Index: d.subregion()}
+	return storage(d.subregion())
 }
 
 // fault adds one, and often more that strike the same target while it recovers.
@@ -178,9 +199,8 @@ func (d *dice) fault() {
 
 func (d *dice) strike(who scenario.Target, at time.Duration) scenario.Fault {
 	choices := slices.DeleteFunc(scenario.ActionsOn(who.Role), func(a scenario.Action) bool {
-		destroys := a == scenario.Wipe || a == scenario.Rollback
+		destroys := truth.LosesDisk(string(a))
 		return a == scenario.Resume || a == scenario.Heal || a == scenario.Snapshot ||
-			a == scenario.Corrupt || a == scenario.SkewClock && who.Role == scenario.Control ||
 			destroys && who.Role == scenario.Storage && !slices.Contains(d.exposed, who.Index)
 	})
 	if who.Role == scenario.Storage {
@@ -202,14 +222,16 @@ func (d *dice) strike(who scenario.Target, at time.Duration) scenario.Fault {
 	case scenario.Slow:
 		f.CPU, f.Delay = pick(d, 0.02, 0.1, 1), d.scaled(20*time.Millisecond, 15*time.Second)
 	case scenario.SkewClock:
-		f.Offset = d.scaled(time.Second, 400*24*time.Hour) * pick[time.Duration](d, -1, 1)
+		f.Offset = d.offset()
 	case scenario.Rollback:
 		f.Age = min(at, d.scaled(time.Second, stormUntil))
 	case scenario.Retire:
+		f.OrderOnly = d.oneIn(3)
 		if who.Role == scenario.Sensor && d.oneIn(2) {
 			f.For = 0
 		}
 	case scenario.Enroll:
+		f.OrderOnly = d.oneIn(2)
 		if who.Role == scenario.Sensor {
 			f.Who.Index = d.plan.Enrolled() + d.IntN(d.plan.Spares*d.plan.Subregions())
 		}
@@ -248,8 +270,7 @@ func (d *dice) reimage(a scenario.Attacker) {
 		nodes = d.plan.Holders(nodes[0])
 	}
 	for _, n := range nodes {
-		who := scenario.Target{Role: scenario.Storage, Index: n}
-		wipe := scenario.Fault{What: scenario.Wipe, Who: who, At: d.between(a.At+a.For, stormUntil+time.Second), For: time.Second}
+		wipe := scenario.Fault{What: scenario.Wipe, Who: storage(n), At: d.between(a.At+a.For, stormUntil+time.Second), For: time.Second}
 		if d.Seed%2 == 0 || !slices.Contains(keepOneHistory, a.Kind) {
 			d.Faults = append(d.Faults, wipe)
 		}

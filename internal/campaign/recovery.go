@@ -37,7 +37,7 @@ const mostMissing = 0.05
 
 // checkLabels asks each replica in turn about recent readings and about all that are kept.
 func (t *trial) checkLabels(ctx context.Context) error {
-	const recent = end - clearAt - 30*time.Second
+	const recent = clearBefore - 30*time.Second
 	for _, last := range []time.Duration{recent, t.kept()} {
 		for i := range network.Kinds * t.Plan.Replicas {
 			q := api.Query{Kind: network.Kind(i / t.Plan.Replicas).String(), Last: last, AllGaps: true}

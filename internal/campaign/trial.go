@@ -86,13 +86,13 @@ func (t *trial) run(ctx context.Context, sc *scenario.Scenario) error {
 		if err := t.RunUntil(ctx, step.At+time.Millisecond); err != nil {
 			return err
 		}
-		t.Send(api.Query{Kind: "pressure", Last: min(ageOf(sc)+2*time.Minute, t.Plan.Retention)})
+		t.Send(api.Query{Kind: "pressure", Last: min(endOf(sc)-end+2*time.Minute, t.Plan.Retention)})
 	}
-	if err := t.RunUntil(ctx, ageOf(sc)+clearAt); err != nil {
+	if err := t.RunUntil(ctx, endOf(sc)-clearBefore); err != nil {
 		return err
 	}
 	t.answerAlarms(true)
-	if err := t.RunUntil(ctx, ageOf(sc)+end); err != nil {
+	if err := t.RunUntil(ctx, endOf(sc)); err != nil {
 		return err
 	}
 	t.checkNodes()
