@@ -118,12 +118,13 @@ func take[T any](list *[]T, belongs func(*T) bool) []T {
 // envelope checks all but the parts, and reports whether those can be checked.
 func (j *judge) envelope(a *asked) bool {
 	answer, q := a.answer, a.query
-	if answer.Watermark <= 0 || answer.Watermark > a.flight.to {
+	now := j.history.controlClock(a.flight)
+	if answer.Watermark <= 0 || answer.Watermark > now.to {
 		j.breach(watermarkIsSound, a.received, "the watermark is missing or in the future: %v", a)
 	}
 	window := answer.From == q.From && answer.To == q.To
 	if q.Last != 0 {
-		window = answer.To-answer.From == millis(q.Last) && a.flight.overlaps(interval{answer.To, answer.To})
+		window = answer.To-answer.From == millis(q.Last) && now.overlaps(interval{answer.To, answer.To})
 	}
 	if !window {
 		j.breach(answersTheQuery, a.received, "sent at %v for the last %v, or %v to %v: %v", a.flight.from, q.Last, q.From, q.To, a)

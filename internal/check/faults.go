@@ -243,3 +243,11 @@ func (h *history) attackerNear(s int) bool {
 // attackReach is how many subregions away an attacker can cause an alarm:
 // it roams into the next one, whose alarm may take in its neighbour.
 const attackReach = 2
+
+// controlClock returns what the clock of a control process that answers may have read during the interval.
+func (h *history) controlClock(during interval) interval {
+	if slices.ContainsFunc(h.controls, func(f *fault) bool { return f.what == truth.SkewClock && f.overlaps(during) }) {
+		return interval{during.from - clockError, during.to + clockError}
+	}
+	return during
+}

@@ -53,6 +53,9 @@ func newFigures(h *history) *figures {
 
 // exchange measures a query as a whole, and reports whether its parts are to be measured too.
 func (m *figures) exchange(x *load.Exchange) (measured bool) {
+	if x.Query.Class == load.Odd { // many are rightly refused or unavailable
+		return false
+	}
 	if m.since == forever {
 		m.since = x.Due.Add(m.history.options.Warmup).Stamp()
 	}

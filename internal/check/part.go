@@ -1,6 +1,8 @@
 package check
 
 import (
+	"math"
+
 	"example.com/levee/api"
 )
 
@@ -107,7 +109,7 @@ func (j *judge) knows(sensor int, t api.Time) bool {
 	return t > j.history.forgotten
 }
 
-// availability checks promise 4's label.
+// availability checks that a part is unavailable if its node is down, or if it can vouch for nothing.
 func (j *judge) availability(p *part) {
 	place := &j.history.places[p.Subregion]
 	if f := place.downThroughout(p.flight); f != nil {
@@ -121,5 +123,12 @@ func (j *judge) availability(p *part) {
 	}
 	if p.answer.From >= p.answer.Watermark {
 		j.broke(watermarkIsSound, p, "the window lies wholly after the watermark")
+	}
+	// Every sensor takes its first reading within a period of the network's start.
+	if h := j.history; p.answer.To < h.first-h.period {
+		j.broke(canBeMet, p, "the window lies wholly before the first reading, at %v", h.first)
+	}
+	if tenth := math.Floor(p.least * 10); !p.wants(tenth/10) && !p.wants((tenth+1)/10) {
+		j.broke(canBeMet, p, "values are kept to a tenth, so none is within the bounds")
 	}
 }

@@ -161,9 +161,20 @@ var plants = []struct {
 		w.Answer.Watermark, w.Answer.Subregions[1] = start, api.Part{Subregion: 1, Label: api.Complete}
 	}},
 
+	{"complete a year before the network began", canBeMet, func(w *world) {
+		w.empty()
+		w.Query.Last, w.Query.From, w.Query.To = 0, start-525600*minute, start-525590*minute
+		w.Answer.From, w.Answer.To = w.Query.From, w.Query.To
+		w.Answer.Subregions[1] = api.Part{Subregion: 1, Label: api.Complete}
+	}},
+	{"complete for bounds that no value can meet", canBeMet, func(w *world) { w.empty(); w.Query.Below = new(80.1) }},
+	{"complete for bounds that one value can meet", allowed, func(w *world) { w.empty(); w.Query.Max = new(80.1) }},
+
 	{"a part left out", answersTheQuery, func(w *world) { w.Answer.Subregions = w.Answer.Subregions[1:] }},
 	{"a shortened window", answersTheQuery, func(w *world) { w.Answer.From += second }},
 	{"a cached answer", answersTheQuery, func(w *world) { w.Answer.From -= second; w.Answer.To -= second }},
+	{"an answer by a clock that is a little slow", allowed, func(w *world) { w.slowClock(2 * second) }},
+	{"an answer by a clock that should stand aside", answersTheQuery, func(w *world) { w.slowClock(4 * second) }},
 	{"a row twice", rowsBelong, func(w *world) { w.Answer.Readings = slices.Repeat(w.Answer.Readings, 2) }},
 	{"a row at a strict bound", rowsBelong, func(w *world) {
 		w.Answer.Readings = append(w.Answer.Readings, api.Reading{Sensor: ordinary, Subregion: 1, Time: timeOf(ordinary), Value: 80})

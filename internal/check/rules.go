@@ -21,6 +21,7 @@ const (
 	slotsAccounted  Rule = "every missing reading is a gap, witnessed or not"
 	silenceIsAGap   Rule = "a dead sensor is a gap until it is retired"
 	nothingExpires  Rule = "nothing expires or is hidden before the retention ends"
+	canBeMet        Rule = "a query that no reading could meet is refused or unavailable"
 	answersTheQuery Rule = "the answer covers the query's subregions and window"
 	rowsBelong      Rule = "rows match the query, in order, once each"
 	bandsAreTrue    Rule = "a gap's or pending entry's band holds the true value"

@@ -131,6 +131,17 @@ func (w *world) completed() {
 	w.label(api.Complete)
 }
 
+// empty makes the answer complete without a row.
+func (w *world) empty() {
+	w.completed()
+	w.Answer.Readings = nil
+}
+
+func (w *world) slowClock(by api.Time) {
+	w.fault(truth.SkewClock, "control 0", 0, start)
+	w.Answer.From, w.Answer.To = w.Answer.From-by, w.Answer.To-by
+}
+
 // storedAsGap lists the stored reading as a gap, and not as a row.
 func (w *world) storedAsGap() {
 	w.Answer.Readings = nil

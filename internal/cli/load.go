@@ -130,6 +130,9 @@ func newLoadTally(progress io.Writer) *loadTally {
 }
 
 func (t *loadTally) add(x *load.Exchange) {
+	if x.Query.Class == load.Odd { // many are rightly refused or unavailable
+		return
+	}
 	if x.Answer == nil {
 		t.Wait.Add(check.Infinite)
 		t.LastError = x.Error
