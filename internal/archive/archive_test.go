@@ -47,17 +47,14 @@ func TestCopyTakesOnlyWhatExtendsASignedChain(t *testing.T) {
 	for i, step := range []struct {
 		batch *Batch
 		want  Outcome
-	}{{second, Orphan}, {first, Added}, {first, Known}, {forged, Refused}, {second, Added}, {rival, Refused}, {restarted, Added}} {
+	}{{second, Orphan}, {first, Added}, {first, Known}, {forged, Refused}, {second, Added}, {rival, Forked}, {rival, Known}, {restarted, Added}} {
 		if got := backup.Add(step.batch); got != step.want {
 			t.Fatalf("step %d: outcome %d, want %d", i, got, step.want)
 		}
 	}
 	reopened := open(t, d)
-	if !slices.Equal(reopened.Vector(), writer.Vector()) {
-		t.Fatalf("reopened at %v, want %v", reopened.Vector(), writer.Vector())
-	}
-	if reopened.KeepForks = true; reopened.Add(rival) != Forked || !open(t, d).Has(rival.Head) {
-		t.Fatal("the control center must keep a rival batch")
+	if want := Ordered([]Head{second.Head, rival.Head, restarted.Head}); !slices.Equal(reopened.Vector(), want) {
+		t.Fatalf("reopened at %v, want %v", reopened.Vector(), want)
 	}
 	for asOf, want := range map[*Batch]int{first: 1, second: 3} {
 		if rows, _ := reopened.Rows(new(everything(Vector{asOf.Head}))); len(rows) != want || rows[0].Value != -900 {
@@ -98,7 +95,7 @@ func TestOnlyTheAuthorityCanExpire(t *testing.T) {
 	if a.Expire(h.Sign(primary)) || !a.Expire(h.Sign(authority.Signer())) {
 		t.Fatal("a horizon must bear the Authority's signature, and then be obeyed")
 	}
-	if left := a.Next(9, 0, 1<<20); len(left) != 1 || left[0].Head.Seq != 2 {
+	if left := a.Next(Head{Incarnation: 9}, 1<<20); len(left) != 1 || left[0].Head.Seq != 2 {
 		t.Fatalf("left: %v", left)
 	}
 }

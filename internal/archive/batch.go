@@ -1,14 +1,13 @@
 // Package archive keeps signed logs. A log is a grow-only set of batches, in
 // one hash chain for each start of its writer. No start rewrites another's
-// chain, so two copies of a log merge by union, and recovery is only copying.
+// chain, and a cheat's rival branches are all kept, so two copies of a log
+// merge by union, and recovery is only copying.
 // Primaries, backups and the control center all keep their copies with this code.
 package archive
 
 import (
-	"cmp"
 	"crypto/ed25519"
 	"crypto/sha256"
-	"slices"
 
 	"example.com/levee/internal/codec"
 	"example.com/levee/internal/keys"
@@ -43,46 +42,6 @@ type Incarnation uint64
 
 // Hash is the SHA-256 of a signed batch.
 type Hash [sha256.Size]byte
-
-// Head is a position in one incarnation's chain. Batches count from 1.
-type Head struct {
-	_           struct{} `cbor:",toarray"`
-	Incarnation Incarnation
-	Seq         uint64
-	Hash        Hash
-}
-
-// Vector is a position in a log: one Head for each incarnation, in order of
-// incarnation. It is immutable. A peer that sends one out of order only
-// understates what it holds.
-type Vector []Head
-
-func (v Vector) find(inc Incarnation) (int, bool) {
-	return slices.BinarySearchFunc(v, inc, func(h Head, inc Incarnation) int { return cmp.Compare(h.Incarnation, inc) })
-}
-
-// Of returns the position in one chain, which is 0 if the chain is absent.
-func (v Vector) Of(inc Incarnation) Head {
-	if i, found := v.find(inc); found {
-		return v[i]
-	}
-	return Head{Incarnation: inc}
-}
-
-// Covers reports whether v is at or past o in every chain.
-func (v Vector) Covers(o Vector) bool {
-	return !slices.ContainsFunc(o, func(h Head) bool { return v.Of(h.Incarnation).Seq < h.Seq })
-}
-
-// With returns v with h as the head of its chain.
-func (v Vector) With(h Head) Vector {
-	i, found := v.find(h.Incarnation)
-	rest := v[i:]
-	if found {
-		rest = rest[1:]
-	}
-	return slices.Concat(v[:i], Vector{h}, rest)
-}
 
 // Contents is what a batch's writer signs.
 type Contents struct {

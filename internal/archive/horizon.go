@@ -64,14 +64,8 @@ func (a *Archive) Expire(signed codec.Signed) bool {
 		changes = append(changes, disk.Change{Key: a.indexKey(0), End: a.indexKey(to)})
 	}
 	for _, floor := range h.Floor {
-		inc := floor.Incarnation
-		if floor.Seq == a.horizon.Floor.Of(inc).Seq {
-			continue
-		}
-		changes = append(changes, disk.Change{Key: a.batchKey(inc, 0), End: a.batchKey(inc, floor.Seq+1)})
-		if a.vector.Of(inc).Seq < floor.Seq {
-			a.vector = a.vector.With(floor)
-			changes = append(changes, a.headChange(floor))
+		if !a.Expired(floor) {
+			changes = append(changes, a.forget(floor)...)
 		}
 	}
 	a.disk.Write(changes...)

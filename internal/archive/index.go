@@ -14,12 +14,6 @@ import (
 // keeps writes few, and the batch's position in the key lets an inquiry be
 // answered as of any point in the log.
 
-// A Statement is bounded so that a proof made of it fits in a message.
-const (
-	MaxRows          = 300_000
-	MaxStatementSize = 3 << 20
-)
-
 // Offsets in an index key.
 const (
 	logEnd     = 4
@@ -82,17 +76,42 @@ func (a *Archive) visit(q *Inquiry, yield func(r Row, batchKey []byte) bool) {
 }
 
 // Rows answers an inquiry, in order and without repeats. It fails if there
-// are more than MaxRows.
+// are more than MaxRows: see Scope.Halves.
 func (a *Archive) Rows(q *Inquiry) (rows Rows, ok bool) {
+	fits := func() bool {
+		slices.SortFunc(rows, CompareRows)
+		rows = slices.Compact(rows)
+		return len(rows) <= MaxRows
+	}
 	a.visit(q, func(r Row, _ []byte) bool {
 		rows = append(rows, r)
-		return len(rows) <= MaxRows
+		return len(rows) < 2*MaxRows || fits()
 	})
-	if len(rows) > MaxRows {
+	if !fits() {
 		return nil, false
 	}
-	slices.SortFunc(rows, CompareRows)
-	return slices.Compact(rows), true
+	return rows, true
+}
+
+// Contains reports whether any batch holds the row.
+func (a *Archive) Contains(row Row) (found bool) {
+	a.disk.Scan(a.indexKey(row.Period), a.indexKey(row.Period+1), func(_, rows []byte) bool {
+		for ; len(rows) > 0 && !found; rows = rows[rowSize:] {
+			found = rowAt(rows) == row
+		}
+		return !found
+	})
+	return found
+}
+
+// chainsIn returns the chains that have a report from a period that overlaps the window.
+func (a *Archive) chainsIn(from, to network.Time) map[Incarnation]bool {
+	chains := map[Incarnation]bool{}
+	a.scanIndex(from, to, func(key, _ []byte) bool {
+		chains[Incarnation(binary.BigEndian.Uint64(key[positionAt:]))] = true
+		return true
+	})
+	return chains
 }
 
 // Find yields the batches, of those that q spans, that hold one of the sorted rows.

@@ -65,8 +65,10 @@ func (rows *Rows) UnmarshalCBOR(item []byte) error {
 type Inquiry struct {
 	ID        uint64
 	Subregion int
-	// Only batches past Floor and within AsOf count.
+	// Only batches numbered past Floor and within AsOf count, on whatever branch.
 	Floor, AsOf Vector
+	// Branches says which branches those are: see Archive.branches.
+	Branches Hash `cbor:",omitzero"`
 	// The window is From < time <= To.
 	From, To network.Time
 	// Values gives the wanted range for each kind; an empty one skips the kind.

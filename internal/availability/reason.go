@@ -14,7 +14,6 @@ const (
 	// The condition of a subregion's storage.
 	NodeDown
 	LogUnread
-	AuditFull
 	Restarted
 	RadioCut
 	NoBackup
@@ -53,7 +52,6 @@ var reasons = map[Reason]struct {
 	Available:   {Up, ""},
 	NodeDown:    {Down, "storage {n} is down or cut off"},
 	LogUnread:   {CatchingUp, "storage {n} has more in its log than the audit has read"},
-	AuditFull:   {Impaired, "storage {n} has signed more chains or rival batches than the audit has room for"},
 	Restarted:   {CatchingUp, "storage {n} is catching up after a restart"},
 	RadioCut:    {Impaired, "storage {n} hears nothing on its radio"},
 	NoBackup:    {Impaired, "storage {n} can reach no backup, so it acknowledges nothing"},

@@ -20,6 +20,8 @@ const (
 	// Every sampleEvery-th audit also asks for sampleSpan of history.
 	sampleEvery = 8
 	sampleSpan  = time.Minute
+	// auditRows is about how many rows one inquiry asks for, so that a slow link can carry the reply.
+	auditRows = 8192
 
 	// challengeEvery gives a node, which holds up to four logs, at most two
 	// challenges a second from a shard's two replicas.
@@ -54,20 +56,34 @@ func (n *Node) audit(sub *subregion) {
 		return
 	}
 	sub.reaudit(sub.audited + 1)
-	late, primary := sub.late, sub.holders[0].node
-	ask := n.newInquiry(sub, max(late-1, n.now.Add(-ledger.Recent)), n.now)
+	from, to := max(sub.late-1, n.now.Add(-ledger.Recent), n.Plan.Start-1), n.now
 	sub.auditing, sub.late = true, 0
-	n.inquire(&inquiry{node: primary, ask: ask, reply: func(signed codec.Signed) {
+	n.auditWindow(sub, from, to, func(left []archive.Scope) {
 		sub.auditing = false
-		if !n.examine(sub, ask, signed) {
-			sub.reaudit(late)
+		if len(left) > 0 {
+			sub.reaudit(left[0].From + 1)
 			return
 		}
-		sub.audited, sub.auditAt = ask.To, ask.To.Add(n.auditEvery())
-		if sub.audits++; sub.audits%sampleEvery == 0 {
+		sub.audited, sub.auditAt = to, to.Add(n.auditEvery())
+		sub.audits++
+		if sub.audits%sampleEvery == 0 {
 			n.sampleHistory(sub)
 		}
-	}}, auditPatience)
+	})
+}
+
+// auditWindow has the primary sign for every row in a window, oldest first.
+func (n *Node) auditWindow(sub *subregion, from, to network.Time, done func(left []archive.Scope)) {
+	piece := n.Plan.Period * auditRows / time.Duration(n.Plan.Sensors[sub.index])
+	var pieces []archive.Scope
+	for more := true; more; from = from.Add(piece) {
+		more = to.Sub(from) > piece
+		pieces = append(pieces, archive.Scope{From: from, To: min(to, from.Add(piece)), Values: archive.Everything})
+	}
+	n.askSeries(&series{sub: sub, left: pieces, patience: auditPatience, done: done, take: func(ask *archive.Inquiry, signed codec.Signed) bool {
+		s := n.openStatement(sub.holders[0].node, ask, signed)
+		return s != nil && n.judge(sub, s, signed)
+	}})
 }
 
 // sampleHistory audits a minute that the node cannot foresee.
@@ -78,14 +94,7 @@ func (n *Node) sampleHistory(sub *subregion) {
 	}
 	draw := n.dice.Uint64()
 	from := oldest + network.Time(draw%uint64(n.now-oldest))
-	ask := n.newInquiry(sub, from, from.Add(sampleSpan))
-	n.inquire(&inquiry{node: sub.holders[0].node, ask: ask, reply: func(signed codec.Signed) { n.examine(sub, ask, signed) }}, auditPatience)
-}
-
-// examine judges the primary's reply to an inquiry, and reports whether it made one.
-func (n *Node) examine(sub *subregion, ask *archive.Inquiry, signed codec.Signed) bool {
-	s := n.openStatement(sub.holders[0].node, ask, signed)
-	return s != nil && n.judge(sub, s, signed)
+	n.auditWindow(sub, from, from.Add(sampleSpan), func([]archive.Scope) {})
 }
 
 // challenge asks every holder about the witnessed readings that are still
@@ -98,18 +107,26 @@ func (n *Node) challenge(sub *subregion) {
 	if len(slots) == 0 {
 		return
 	}
+	for len(slots) > 1 && !fits(sub, n.challengeAbout(sub, slots)) {
+		slots = slots[:len(slots)/2]
+	}
 	sub.challenging, sub.challengeAt = true, n.now.Add(challengeEvery)
 	c := &challenge{sub: sub, slots: slots}
 	for _, h := range sub.holders {
 		if h.node.down {
 			continue
 		}
-		ask := n.newInquiry(sub, n.Plan.TimeOf(slots[0])-1, n.Plan.TimeOf(slots[len(slots)-1]))
-		ask.Slots = slots
+		ask := n.challengeAbout(sub, slots)
 		c.awaiting++
 		h.node.challenged++
 		n.inquire(&inquiry{node: h.node, ask: ask, reply: func(signed codec.Signed) { n.takeDenial(c, h, ask, signed) }}, challengeEvery)
 	}
+}
+
+func (n *Node) challengeAbout(sub *subregion, slots []network.Slot) *archive.Inquiry {
+	ask, _ := n.newInquiry(sub, archive.Scope{From: n.Plan.TimeOf(slots[0]) - 1, To: n.Plan.TimeOf(slots[len(slots)-1]), Values: archive.Everything})
+	ask.Slots = slots
+	return ask
 }
 
 type challenge struct {

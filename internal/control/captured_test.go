@@ -19,7 +19,7 @@ func TestBorrowedSignatureFramesNobody(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	genuine := held.Next(held.Vector()[0].Incarnation, 0, 1)[0]
+	genuine := held.Next(archive.Head{Incarnation: held.Vector()[0].Incarnation}, 1)[0]
 	rival := genuine.Head
 	rival.Hash[0]++
 	for _, fields := range []any{
@@ -57,7 +57,7 @@ func TestLogThatCannotBeReadWholeIsUnavailable(t *testing.T) {
 		}
 		b.drain()
 	}
-	for inc := range archive.Incarnation(archive.MaxChains - 1) {
+	for inc := range archive.Incarnation(4096) {
 		push(inc+2, nil, center(0), store(2))
 	}
 	push(1, [][]byte{b.seal(r)}, store(1))
@@ -84,7 +84,7 @@ func TestBranchThatCannotBeReadWholeIsUnavailable(t *testing.T) {
 		b.nodes[to].Receive(b.now, store(2), &peer.Message{Push: archive.Seal(b.authority.Storage(2).Signer,
 			archive.Contents{Log: archive.Log{Subregion: 2}, Parent: archive.Head{Incarnation: 1}, Entries: [][]byte{entry}})})
 	}
-	for i := range archive.MaxForks + 1 {
+	for i := range 4097 {
 		push(center(0), codec.Encode(i))
 	}
 	push(store(1), b.seal(r))

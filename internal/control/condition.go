@@ -3,7 +3,6 @@ package control
 import (
 	"slices"
 
-	"example.com/levee/internal/archive"
 	"example.com/levee/internal/availability"
 	"example.com/levee/internal/clock"
 	"example.com/levee/internal/peer"
@@ -16,16 +15,9 @@ func (n *Node) condition(sub *subregion) availability.Reason {
 	switch {
 	case node.down || node.replied == 0:
 		return availability.NodeDown
-	case primary.lagging || slices.ContainsFunc(sub.holders, func(h *holder) bool {
-		return h.lagging && n.delivering(h)
-	}):
+	case primary.lagging || slices.ContainsFunc(sub.holders[1:], n.holdsMore):
 		return availability.LogUnread
-	case sub.data.Full() && slices.ContainsFunc(sub.holders, func(h *holder) bool { return h.lagging }):
-		// That backup may be honest, and hold stored readings that the audit cannot take.
-		return availability.AuditFull
-	case slices.ContainsFunc(primary.owed(), func(h archive.Head) bool {
-		return h.Incarnation != node.incarnation && primary.data.Claimed().Of(h.Incarnation).Seq < h.Seq
-	}):
+	case primary.lacksEarlierStarts():
 		return availability.Restarted
 	case node.trouble == peer.RadioQuiet:
 		return availability.RadioCut

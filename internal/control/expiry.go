@@ -72,15 +72,16 @@ func (n *Node) expire(sub *subregion) {
 	n.ledger.Expire(limit)
 	h, _ := sub.data.Horizon()
 	h.Time, sub.expired = max(h.Time, limit), period
-	for _, tip := range sub.ripe {
-		next := sub.data.Next(tip.Incarnation, h.Floor.Of(tip.Incarnation).Seq, expiryBytes)
-		if needed := slices.IndexFunc(next, func(b *archive.Batch) bool { return b.Head.Seq > tip.Seq || n.stillNeeded(b, period) }); needed >= 0 {
-			next = next[:needed]
-		} else if len(next) > 0 {
-			sub.expired = 0
+	for _, tip := range sub.ripe.Highest() {
+		if sub.data.Expired(tip) {
+			continue
 		}
-		if len(next) > 0 {
-			h.Floor = h.Floor.With(next[len(next)-1].Head)
+		floor, more := sub.data.Spent(tip, expiryBytes, func(b *archive.Batch) bool { return n.stillNeeded(b, period) })
+		if floor.Seq > 0 {
+			h.Floor = h.Floor.With(floor)
+		}
+		if more {
+			sub.expired = 0
 		}
 	}
 	n.grant(sub, h)

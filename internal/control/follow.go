@@ -24,6 +24,7 @@ func (n *Node) catchUp(h *holder) {
 	}
 	if h.data.Matched() && h.office.Matched() {
 		h.fresh, h.behindSince, h.lagging = h.node.replied, 0, false
+		n.accuseOfFork(h.sub)
 		return
 	}
 	if !h.lagging {
@@ -50,6 +51,7 @@ func (n *Node) grown(sub *subregion) {
 	for _, h := range sub.holders {
 		n.catchUp(h)
 	}
+	n.accuseOfFork(sub)
 	n.settle(sub)
 	if n.ledger.Unsaved() > maxUnsaved {
 		n.checkpoint()
@@ -61,8 +63,16 @@ func (n *Node) takePush(node *storageNode, b *archive.Batch) {
 	if source == nil {
 		return
 	}
-	if outcome := source.Archive.Add(b); outcome == archive.Added || outcome == archive.Forked {
-		n.enter(h.sub, b, outcome)
+	// Only a primary pushes, and only its own reports.
+	if h != h.sub.holders[0] || source != &h.data {
+		return
+	}
+	outcome := source.Add(n.now, b)
+	if outcome == archive.Forked {
+		n.noteFork(h.sub, h.sub.data.Rivals(b), true)
+	}
+	if outcome.New() {
+		n.enter(h.sub, b)
 		n.grown(h.sub)
 	}
 }
@@ -75,7 +85,13 @@ func (n *Node) takeBatches(node *storageNode, reply *peer.Batches) {
 	if reply.Horizon != nil {
 		n.takeHorizon(reply.Horizon)
 	}
-	if source.Take(n.now, reply, func(b *archive.Batch, outcome archive.Outcome) { n.enter(h.sub, b, outcome) }) {
+	kept := func(b *archive.Batch, outcome archive.Outcome) {
+		if outcome == archive.Forked {
+			n.noteFork(h.sub, source.Archive.Rivals(b), false)
+		}
+		n.enter(h.sub, b)
+	}
+	if source.Take(n.now, reply, kept) {
 		h.progressAt = n.now
 	}
 	n.endTurn(h)
@@ -83,7 +99,7 @@ func (n *Node) takeBatches(node *storageNode, reply *peer.Batches) {
 }
 
 // enter takes a batch that is new to the archive into the ledger.
-func (n *Node) enter(sub *subregion, b *archive.Batch, outcome archive.Outcome) {
+func (n *Node) enter(sub *subregion, b *archive.Batch) {
 	if b.Log.Office {
 		n.readRecords(sub, b)
 		return
@@ -104,43 +120,6 @@ func (n *Node) enter(sub *subregion, b *archive.Batch, outcome archive.Outcome) 
 	}
 	for _, c := range conflicts {
 		n.accuseSensor(c)
-	}
-	if outcome == archive.Forked {
-		n.accuseOfFork(sub, b)
-	}
-}
-
-// owed returns how much of the data log a holder should have: all that the
-// ledger has read. But once it has copied one branch of a chain that an earlier
-// start forked, it can take nothing from another, however much longer.
-func (h *holder) owed() archive.Vector {
-	all := h.sub.data.Vector()
-	for _, tip := range all {
-		if fork := h.sub.data.ForkedAt(tip.Incarnation); fork != 0 && tip.Incarnation != h.sub.holders[0].node.incarnation {
-			if held := h.data.Claimed().Of(tip.Incarnation); fork <= held.Seq && held.Seq < tip.Seq {
-				all = all.With(held)
-			}
-		}
-	}
-	return all
-}
-
-// offer invites a holder to fetch what it has lacked for a whole heartbeat.
-// That is how a node gets back what only the audit saw, and how records reach
-// a node that was down when they were written.
-func (n *Node) offer(h *holder) {
-	var lacking []peer.Holding
-	for i, source := range h.sources() {
-		if !source.Claimed().Covers(h.offered[i]) {
-			lacking = append(lacking, replica.Holding(source.Archive))
-		}
-	}
-	h.offered = [2]archive.Vector{h.owed(), h.sub.office.Vector()}
-	if horizon, signed := h.sub.data.Horizon(); h.horizon < horizon.Time {
-		n.Out.Send(h.node.addr, &peer.Message{Horizon: signed})
-	}
-	if h.short = lacking != nil; h.short {
-		n.Out.Send(h.node.addr, &peer.Message{Offer: lacking})
 	}
 }
 
@@ -164,10 +143,20 @@ func (n *Node) replay() error {
 		}
 	}
 	for _, sub := range n.subregions {
-		sub.office.Replay(nil, func(b *archive.Batch) { n.readRecords(sub, b) })
+		for b := range sub.office.Since(nil) {
+			n.readRecords(sub, b)
+		}
 	}
 	for i, sub := range n.subregions {
-		sub.data.Replay(cursors[i], func(b *archive.Batch) { n.enter(sub, b, archive.Added) })
+		for b := range sub.data.Since(cursors[i]) {
+			n.enter(sub, b)
+		}
+		// The last incarnation may have died before it put a fork on record.
+		for _, tip := range sub.data.Vector().Highest() {
+			if sub.data.Vector().Forked(tip.Incarnation) {
+				n.noteFork(sub, sub.data.Fork(tip.Incarnation), false)
+			}
+		}
 	}
 	return nil
 }

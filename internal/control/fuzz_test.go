@@ -19,7 +19,7 @@ func FuzzCapturedStorage(f *testing.F) {
 	for _, m := range []*peer.Message{
 		{Status: &peer.Status{Round: 1, Holdings: []peer.Holding{{Log: log, Vector: archive.Vector{head, {}}}}}},
 		{Offer: []peer.Holding{{Log: log, Vector: archive.Vector{head}}}},
-		{Fetch: &peer.Fetch{Log: log, After: ^uint64(0)}},
+		{Fetch: &peer.Fetch{Log: log, After: archive.Head{Seq: ^uint64(0)}}},
 		{Batches: &peer.Batches{Fetch: peer.Fetch{Log: log}, Horizon: []byte{3}, Batches: []*archive.Batch{nil}}},
 		{Stored: &peer.Stored{Log: log, Head: head}},
 		{Answer: &peer.Answer{ID: 1, Statement: []byte{2}}},

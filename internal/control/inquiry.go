@@ -22,12 +22,56 @@ type inquiry struct {
 	forQuery bool
 }
 
-// newInquiry asks for every row in a window, as of all that the ledger has read.
-func (n *Node) newInquiry(sub *subregion, from, to network.Time) *archive.Inquiry {
+// newInquiry asks for the rows in a scope, as of all that the ledger has read.
+func (n *Node) newInquiry(sub *subregion, scope archive.Scope) (ask *archive.Inquiry, rest []archive.Scope) {
 	n.serial++
-	horizon, _ := sub.data.Horizon()
-	return &archive.Inquiry{ID: n.serial, Subregion: sub.index, Floor: horizon.Floor, AsOf: sub.holders[0].owed(),
-		From: max(from, horizon.Time), To: to, Values: archive.Everything}
+	ask, rest = sub.data.Ask(scope, sub.holders[0].node.incarnation)
+	ask.ID = n.serial
+	return ask, rest
+}
+
+// series has a primary sign for some rows, in as many pieces as that takes, one at a time.
+type series struct {
+	sub *subregion
+	// left is what has not been signed for.
+	left     []archive.Scope
+	patience time.Duration
+	forQuery bool
+	// take is given each reply, which may have no statement, and says whether to go on.
+	take func(ask *archive.Inquiry, statement codec.Signed) bool
+	// done is called once. If a reply was not taken, left begins with its piece.
+	done func(left []archive.Scope)
+}
+
+func (n *Node) askSeries(s *series) {
+	if len(s.left) == 0 {
+		s.done(nil)
+		return
+	}
+	scope, primary := s.left[0], s.sub.holders[0].node
+	ask, rest := n.newInquiry(s.sub, scope)
+	n.inquire(&inquiry{node: primary, ask: ask, forQuery: s.forQuery, reply: func(statement codec.Signed) {
+		refused := len(statement) == 0 && !primary.down
+		horizon, _ := s.sub.data.Horizon()
+		switch {
+		case refused && horizon.Time <= scope.From && s.sub.data.Outlived(ask):
+			// Another control process had just moved the floor: ask again.
+		case refused && !fits(s.sub, ask) && scope.Halves() != nil:
+			s.left = slices.Replace(s.left, 0, 1, scope.Halves()...)
+		case s.take(ask, statement):
+			s.left = slices.Replace(s.left, 0, 1, rest...)
+		default:
+			s.done(s.left)
+			return
+		}
+		n.askSeries(s)
+	}}, s.patience)
+}
+
+// fits reports whether one statement can answer the inquiry.
+func fits(sub *subregion, ask *archive.Inquiry) bool {
+	_, ok := sub.data.Rows(ask)
+	return ok
 }
 
 func (n *Node) inquire(q *inquiry, patience time.Duration) {

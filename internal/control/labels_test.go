@@ -291,7 +291,7 @@ func TestProofCarriesARivalBranchThatIsTheLongerOne(t *testing.T) {
 	}
 }
 
-func TestAWipedCheatIsNotFlaggedAgainForTheBranchItLacks(t *testing.T) {
+func TestAWipedCheatGetsBothBranchesAndIsNotFlaggedAgain(t *testing.T) {
 	b := forked(t)
 	if err := b.control(0).ActOnAlarm(b.now, b.control(0).Episodes()[0], api.Action{What: "clear"}, func() {}); err != nil {
 		t.Fatal(err)
@@ -304,7 +304,10 @@ func TestAWipedCheatIsNotFlaggedAgainForTheBranchItLacks(t *testing.T) {
 	}
 	b.start(store(2), disk.NewMemory())
 	b.run(10 * time.Minute)
-	b.expect(b.ask(2), api.Suspect, 1, 1)
+	b.expect(b.ask(2), api.Complete, 1, 0)
+	if alarms := b.alarms(0); len(alarms) != 1 || alarms[0].Closed == nil {
+		t.Fatalf("alarms: %+v", alarms)
+	}
 	recent := b.above80(2)
 	recent.From = b.now.Add(-time.Minute)
 	b.expect(b.askAt(0, recent), api.Complete, 0, 0)

@@ -82,38 +82,11 @@ type subregion struct {
 	holders []*holder
 	// waiting are the queries that need fresh replies, oldest first.
 	waiting []waiter
+	fork    fork
 	expiry
 	auditState
 	alarms
 }
-
-// holder is one storage node's copy of one subregion's logs.
-type holder struct {
-	node         *storageNode
-	sub          *subregion
-	data, office replica.Source
-	horizon      network.Time
-
-	// fresh is the latest probe whose reply the ledger has caught up with.
-	fresh uint64
-	// behindSince is when the first probe was sent that it has not caught up
-	// with, or 0. Past the deadline the holder is lagging.
-	behindSince network.Time
-	lagging     bool
-	// progressAt is when a fetch from the holder last brought something new.
-	progressAt network.Time
-	// queuedAt is when it began to wait for a turn in the backlog, or 0, and
-	// turnAt when it last had one.
-	queuedAt, turnAt network.Time
-	// waited is all the time that it has spent so.
-	waited time.Duration
-	// offered is what the control center held one heartbeat ago.
-	offered [2]archive.Vector
-	// short is set if the holder still lacked some of that a heartbeat later.
-	short bool
-}
-
-func (h *holder) sources() [2]*replica.Source { return [2]*replica.Source{&h.data, &h.office} }
 
 // Open starts a new incarnation on whatever the disk holds.
 func Open(now network.Time, o Options) (*Node, error) {
@@ -122,7 +95,8 @@ func Open(now network.Time, o Options) (*Node, error) {
 	n := &Node{Options: o, signer: o.Authority.Signer(),
 		owned: plan.Owned(o.Index), followed: plan.Followed(o.Index),
 		serial: uint64(o.Incarnation) >> 2, inquiries: map[uint64]*inquiry{}}
-	err := disk.Claim(o.Disk, fmt.Sprintf("the control center of subregions %d-%d of the network begun at %v", n.owned.First, n.owned.Last, plan.Start))
+	err := disk.Claim(o.Disk, fmt.Sprintf("the control center of subregions %d-%d of the network begun at %v", n.owned.First, n.owned.Last, plan.Start),
+		disk.Migration{From: disk.Format1, Run: archive.NoteRivalTips})
 	if err != nil {
 		return nil, err
 	}
@@ -158,11 +132,12 @@ func (n *Node) follow(s int) (err error) {
 	if sub.office, err = archive.Open(n.Plan, n.public, n.Disk, archive.Log{Subregion: s, Office: true}); err != nil {
 		return err
 	}
-	sub.data.KeepForks = true
 	for _, index := range n.Plan.Holders(s) {
 		h := &holder{node: n.node(index), sub: sub, data: replica.Source{Archive: sub.data}, office: replica.Source{Archive: sub.office}}
 		sub.holders, h.node.holders = append(sub.holders, h), append(h.node.holders, h)
 	}
+	// The backups have rationed what they hold.
+	sub.holders[0].data.Ration = replica.WriteRation(n.Plan, s)
 	n.subregions = append(n.subregions, sub)
 	return nil
 }

@@ -106,7 +106,7 @@ func (n *Node) Nodes(now network.Time) (all []api.Node) {
 			node.Reason = facts.Explain(reason, sub.index)
 		}
 		for _, h := range sub.holders {
-			if !h.node.down && h.node.replied != 0 && !h.short {
+			if h.isCopy() {
 				node.Copies++
 			}
 		}
@@ -150,7 +150,7 @@ func (n *Node) Evidence(slot network.Slot) api.Evidence {
 
 // proofOf returns the statement and the batch that prove a slot withheld.
 func (n *Node) proofOf(slot network.Slot, sub *subregion, filed archive.Head) (statement []codec.Signed, batch []byte) {
-	for _, office := range sub.office.Next(filed.Incarnation, filed.Seq-1, 1) {
+	for _, office := range sub.office.Next(archive.Head{Incarnation: filed.Incarnation, Seq: filed.Seq}, 1) {
 		for _, r := range recordsOf(office) {
 			for _, b := range r.Proof.Batches {
 				rows, _ := archive.ProveWithheld(n.Plan, n.public, b.Signed, r.Proof.Statement)

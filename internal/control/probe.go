@@ -174,20 +174,6 @@ func (n *Node) takeStatus(node *storageNode, s *peer.Status) {
 	}
 }
 
-func (h *holder) claim(holdings []peer.Holding) {
-	h.data.Claim(nil)
-	h.office.Claim(nil)
-	for _, held := range holdings {
-		switch held.Log {
-		case h.sub.data.Log:
-			h.data.Claim(held.Vector)
-			h.horizon = held.Horizon
-		case h.sub.office.Log:
-			h.office.Claim(held.Vector)
-		}
-	}
-}
-
 // forgetRequests drops what a broken link or a restart may have lost.
 func (n *Node) forgetRequests(node *storageNode) {
 	for _, h := range node.holders {

@@ -66,7 +66,7 @@ func (t *Ticket) Prove(a *api.Answer) Section {
 	}
 	section := Section{Subregions: q.Subregions}
 	asked := ledger.Query{Kind: q.Kind, Values: q.Values, From: q.From, To: q.To, Watermark: q.Watermark, AllGaps: q.AllGaps}
-	c := cut{Node: n, logs: Sources(n.Plan, q.Subregions), asOf: map[int]archive.Vector{}, forks: map[int][]archive.Hash{},
+	c := cut{Node: n, logs: Sources(n.Plan, q.Subregions), asOf: map[int]archive.Snapshot{},
 		taken: map[archive.Hash]bool{}, section: &section}
 
 	// The ledger changes only under this lock, so the answer is exactly what
@@ -77,7 +77,7 @@ func (t *Ticket) Prove(a *api.Answer) Section {
 		n.ledger.AppendPart(a, asked, s, t.parts[i].Standing)
 	}
 	for _, log := range c.logs {
-		c.asOf[log], c.forks[log] = n.subregion(log).data.Vector(), n.subregion(log).data.Forks()
+		c.asOf[log] = n.subregion(log).data.Snapshot()
 	}
 	var leads []ledger.Lead
 	section.Orders, leads = n.ledger.Basis(asked, section.Span())
@@ -100,8 +100,7 @@ func (t *Ticket) Prove(a *api.Answer) Section {
 type cut struct {
 	*Node
 	logs    []int
-	asOf    map[int]archive.Vector
-	forks   map[int][]archive.Hash
+	asOf    map[int]archive.Snapshot
 	taken   map[archive.Hash]bool
 	section *Section
 }
@@ -109,8 +108,7 @@ type cut struct {
 // take adds the wanted batches among those with a report from the periods first to last.
 func (c *cut) take(log int, first, last network.Period, wanted func(*archive.Batch) bool) {
 	for b := range c.subregion(log).data.Touching(c.Plan.PeriodStart(first), c.Plan.PeriodStart(last+1)-1) {
-		entered := b.Head.Seq <= c.asOf[log].Of(b.Head.Incarnation).Seq || slices.Contains(c.forks[log], b.Head.Hash)
-		if entered && wanted(b) && !c.taken[b.Head.Hash] {
+		if c.asOf[log].Holds(b.Head) && wanted(b) && !c.taken[b.Head.Hash] {
 			c.taken[b.Head.Hash] = true
 			c.section.Batches = append(c.section.Batches, b.Signed)
 		}

@@ -115,7 +115,7 @@ func (n *Node) settle(sub *subregion) {
 // running audit, so that tampering with old data shows in the answer.
 func (n *Node) askHistory(sub *subregion, t *Ticket, part *ticketPart) {
 	q, primary := &t.query, sub.holders[0].node
-	values := [network.Kinds]network.Range{{Min: 1}, {Min: 1}}
+	values := archive.Nothing
 	values[q.Kind] = q.Values
 	piece := historyPiece * n.Plan.Period
 	for from, end := max(q.From, n.Plan.Start-1), min(q.To, n.now.Add(-ledger.Recent)); from < end; from = from.Add(piece) {
@@ -124,26 +124,14 @@ func (n *Node) askHistory(sub *subregion, t *Ticket, part *ticketPart) {
 			return
 		}
 		t.awaiting++
-		n.askPiece(sub, from, min(end, from.Add(piece)), values, func(a answered) {
-			part.history = append(part.history, a)
-			t.done()
-		})
+		n.askSeries(&series{sub: sub, left: []archive.Scope{{From: from, To: min(end, from.Add(piece)), Values: values}},
+			patience: historyDeadlines * n.Plan.Deadline, forQuery: true,
+			take: func(ask *archive.Inquiry, statement codec.Signed) bool {
+				part.history = append(part.history, answered{ask, statement})
+				return len(statement) > 0
+			},
+			done: func([]archive.Scope) { t.done() }})
 	}
-}
-
-// askPiece asks again if the node refused only because another control process
-// had just moved the horizon.
-func (n *Node) askPiece(sub *subregion, from, to network.Time, values [network.Kinds]network.Range, done func(answered)) {
-	ask := n.newInquiry(sub, from, to)
-	ask.Values = values
-	n.inquire(&inquiry{node: sub.holders[0].node, ask: ask, forQuery: true, reply: func(statement codec.Signed) {
-		horizon, _ := sub.data.Horizon()
-		if len(statement) == 0 && !sub.holders[0].node.down && horizon.Time <= from && !ask.Floor.Covers(horizon.Floor) {
-			n.askPiece(sub, from, to, values, done)
-			return
-		}
-		done(answered{ask, statement})
-	}}, historyDeadlines*n.Plan.Deadline)
 }
 
 // AppendPart adds the query's i-th subregion to an answer, once the ticket is

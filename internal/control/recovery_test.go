@@ -210,7 +210,9 @@ func TestAdoptionNeedsNoResend(t *testing.T) {
 					t.Fatal(err)
 				}
 				found := false
-				held.Replay(nil, func(batch *archive.Batch) { found = found || bytes.Contains(batch.Signed, b.seal(r)) })
+				for batch := range held.Since(nil) {
+					found = found || bytes.Contains(batch.Signed, b.seal(r))
+				}
 				return found
 			}
 			if tc.crash {
@@ -270,7 +272,7 @@ func TestDataExpiresOnlyBySignedHorizon(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if oldest := held.Next(held.Vector()[0].Incarnation, 0, 1)[0]; oldest.Head.Seq < 40 {
+	if oldest := held.Next(archive.Head{Incarnation: held.Vector()[0].Incarnation}, 1)[0]; oldest.Head.Seq < 40 {
 		t.Fatalf("batch %d was not deleted", oldest.Head.Seq)
 	}
 
@@ -292,7 +294,7 @@ func TestHistoryIsAnsweredWhileAnotherReplicaMovesTheHorizon(t *testing.T) {
 		t.Fatal(err)
 	}
 	h, _ := held.Horizon()
-	h.Floor = h.Floor.With(held.Next(held.Vector()[0].Incarnation, 0, 1)[0].Head)
+	h.Floor = h.Floor.With(held.Next(archive.Head{Incarnation: held.Vector()[0].Incarnation}, 1)[0].Head)
 	b.nodes[store(2)].Receive(b.now, center(1), &peer.Message{Horizon: h.Sign(b.authority.Signer())})
 
 	kept := b.above80(2)

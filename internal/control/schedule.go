@@ -106,6 +106,9 @@ func (n *Node) tendNode(node *storageNode) {
 func (n *Node) tendSubregion(sub *subregion) {
 	n.watchNode(sub)
 	n.expire(sub)
+	for _, backup := range sub.holders[1:] {
+		n.countStall(backup)
+	}
 	if !n.owned.Contains(sub.index) {
 		return
 	}

@@ -18,10 +18,9 @@ import (
 const maxProofBytes = 256 << 10
 
 // judge holds a primary's statement against its own signed log. It reports
-// false if it cannot, because the log has expired or grown too large under it.
+// false if it cannot, because the log has expired, forked or grown too large under it.
 func (n *Node) judge(sub *subregion, s *archive.Statement, signed codec.Signed) bool {
-	horizon, _ := sub.data.Horizon()
-	if !(archive.Horizon{Time: s.Inquiry.From, Floor: s.Inquiry.Floor}).Covers(horizon) {
+	if sub.data.Outlived(&s.Inquiry) || !sub.data.Agrees(&s.Inquiry, sub.holders[0].node.incarnation) {
 		return false
 	}
 	logged, ok := sub.data.Rows(&s.Inquiry)
@@ -60,10 +59,7 @@ func (n *Node) accuseOfWithholding(sub *subregion, s *archive.Statement, signed 
 	size, since := 0, network.Never
 	flush := func() {
 		if len(batches) > 0 {
-			var event *alarm.Event
-			if since != network.Never {
-				event = n.accusation(sub, since, "left readings that it had signed for out of a signed answer")
-			}
+			event := n.accusation(sub, since, "left readings that it had signed for out of a signed answer")
 			n.record(sub, record{Event: event, Proof: &proof{Statement: signed, Batches: batches}}, nil)
 		}
 		batches, size = nil, 0
@@ -76,12 +72,8 @@ func (n *Node) accuseOfWithholding(sub *subregion, s *archive.Statement, signed 
 		if size+len(b.Signed) > maxProofBytes {
 			flush()
 		}
-		// A node can hold only one branch of a chain that an earlier start forked.
-		// The other's readings stay withheld, but the fork has had its alarm.
-		if b.Head.Incarnation == s.Incarnation || sub.data.ForkedAt(b.Head.Incarnation) == 0 {
-			for _, r := range hidden {
-				since = min(since, n.Plan.TimeOf(r.Slot))
-			}
+		for _, r := range hidden {
+			since = min(since, n.Plan.TimeOf(r.Slot))
 		}
 		batches, size = append(batches, b), size+len(b.Signed)
 	}
@@ -96,17 +88,6 @@ func (n *Node) hidden(b *archive.Batch, s *archive.Statement) (reports []*report
 		}
 	}
 	return reports
-}
-
-func (n *Node) accuseOfFork(sub *subregion, b *archive.Batch) {
-	since := n.now
-	for _, t := range n.ledger.Examine(b) {
-		since = min(since, n.Plan.TimeOf(t.Slot))
-	}
-	if event := n.accusation(sub, since, "signed two different versions of its log"); event != nil && n.owned.Contains(sub.index) {
-		rival := sub.data.Next(b.Head.Incarnation, b.Head.Seq-1, 1)
-		n.record(sub, record{Event: event, Proof: &proof{Batches: append(rival, b)}}, nil)
-	}
 }
 
 // accusation returns the event that flags a primary from a given time until

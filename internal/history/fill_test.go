@@ -33,7 +33,7 @@ func TestEveryCopyOfAHistoryAccountsForEverySlot(t *testing.T) {
 			l := must(ledger.Open(now, plan, disk.NewMemory(), authority, all))
 			reports, witnessed := 0, 0
 			for s := range all.All {
-				must(archive.Open(plan, authority.Public(all), d, archive.Log{Subregion: s})).Replay(nil, func(b *archive.Batch) {
+				for b := range must(archive.Open(plan, authority.Public(all), d, archive.Log{Subregion: s})).Since(nil) {
 					testimony := l.Examine(b)
 					if len(testimony) != len(b.Entries) || !b.Genuine(authority.Public(all)) || len(l.Enter(now, testimony)) > 0 {
 						t.Fatalf("%s: batch %d of log %d is not sound", encoding, b.Head.Seq, s)
@@ -41,7 +41,7 @@ func TestEveryCopyOfAHistoryAccountsForEverySlot(t *testing.T) {
 					for _, r := range testimony {
 						reports, witnessed = reports+1, witnessed+len(r.Witnessed)
 					}
-				})
+				}
 			}
 			a, end := &api.Answer{Label: api.Complete}, plan.PeriodStart(4)-1
 			for s := range all.All {

@@ -94,9 +94,12 @@ const (
 
 // Holding says how much of a log the sender has. In an Offer it invites a Fetch.
 type Holding struct {
-	_       struct{} `cbor:",toarray"`
-	Log     archive.Log
+	_   struct{} `cbor:",toarray"`
+	Log archive.Log
+	// Vector has every tip, unless Digest is set: it then has those that moved
+	// last, and Digest stands for all.
 	Vector  archive.Vector
+	Digest  *archive.Hash
 	Horizon network.Time
 }
 
@@ -108,23 +111,35 @@ type Stored struct {
 	Shares []keys.Tag
 }
 
-// Fetch asks for one chain's batches after a position.
+// Fetch asks for one chain's batches after a position or, if Tips is set, for
+// the log's tips after it.
 type Fetch struct {
-	Log         archive.Log
-	Incarnation archive.Incarnation
-	After       uint64
+	Log   archive.Log
+	After archive.Head
+	Tips  bool
 }
 
-// Batches is the reply to a Fetch: the next batches, in order, if any.
+// Batches is the reply to a Fetch: the next batches or tips, in order, if any.
 type Batches struct {
 	Fetch Fetch
 	// Horizon is set if the wanted batches begin among those that have expired.
 	Horizon codec.Signed
 	Batches []*archive.Batch
+	Tips    archive.Vector
+}
+
+// Size returns about how many bytes the reply takes.
+func (b *Batches) Size() int {
+	const headSize = 48
+	size := len(b.Horizon) + headSize*len(b.Tips)
+	for _, batch := range b.Batches {
+		size += len(batch.Signed)
+	}
+	return size
 }
 
 // Answer is the reply to an Inquiry. Statement is empty if the node does not
-// hold the log that far, or the rows would not fit a message.
+// hold the same batches, or there are more than archive.MaxRows.
 type Answer struct {
 	ID        uint64
 	Statement codec.Signed

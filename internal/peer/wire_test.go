@@ -32,7 +32,7 @@ func TestShortFormsKeepEveryField(t *testing.T) {
 }
 
 func FuzzDecode(f *testing.F) {
-	for _, m := range []*Message{{Probe: &Probe{Round: 1}}, {Status: &Status{Trouble: NoBackup}}, {Fetch: &Fetch{After: 3}}} {
+	for _, m := range []*Message{{Probe: &Probe{Round: 1}}, {Status: &Status{Trouble: NoBackup}}, {Fetch: &Fetch{Tips: true}}} {
 		f.Add(Encode(m))
 		f.Add(codec.Encode(m))
 	}

@@ -1,6 +1,6 @@
-// Package replica copies a signed log from whichever peers hold more of it.
-// Pushes make copying quick; this pull makes it certain. Storage nodes and
-// the control center both catch up this way.
+// Package replica copies a signed log, with all its branches, from whichever
+// peers hold more of it. Pushes make copying quick; this pull makes it certain.
+// Storage nodes and the control center both catch up this way.
 package replica
 
 import (
@@ -22,14 +22,25 @@ const (
 
 // Holding describes a copy to its peers.
 func Holding(a *archive.Archive) peer.Holding {
-	h, _ := a.Horizon()
-	return peer.Holding{Log: a.Log, Vector: a.Vector(), Horizon: h.Time}
+	horizon, _ := a.Horizon()
+	recent, all := a.Recent()
+	h := peer.Holding{Log: a.Log, Vector: recent, Horizon: horizon.Time}
+	if !all {
+		h.Digest = new(a.Vector().Digest())
+	}
+	return h
 }
 
 // Serve answers a Fetch.
 func Serve(a *archive.Archive, f peer.Fetch) *peer.Message {
-	reply := &peer.Batches{Fetch: f, Batches: a.Next(f.Incarnation, f.After, fetchBytes)}
-	if h, signed := a.Horizon(); f.After < h.Floor.Of(f.Incarnation).Seq {
+	reply := &peer.Batches{Fetch: f}
+	if f.Tips {
+		rest := a.Vector()[after(a.Vector(), f.After):]
+		reply.Tips = rest[:min(len(rest), pageSize)]
+		return &peer.Message{Batches: reply}
+	}
+	reply.Batches = a.Next(f.After, fetchBytes)
+	if h, signed := a.Horizon(); f.After.Seq <= h.Floor.Of(f.After.Incarnation).Seq {
 		reply.Horizon = signed
 	}
 	return &peer.Message{Batches: reply}
@@ -39,70 +50,74 @@ func Serve(a *archive.Archive, f peer.Fetch) *peer.Message {
 // peer has its own, so one that lies or stalls delays no other.
 type Source struct {
 	Archive *archive.Archive
-	claim   archive.Vector
-	// matched counts the heads of claim that are known to be held.
-	matched int
+	// Ration, if not nil, limits what the peer can have written. Sources may share one.
+	Ration *Ration
+
+	claim claim
+	// refuted is set by a reply that leads no nearer to the claim, until one does.
+	refuted bool
 
 	asked   *peer.Fetch
 	askFrom network.Time
-	// resume is the first chain to try. It moves past one that brings nothing,
-	// such as a cheat's rival branch, so that the others are still copied.
-	resume archive.Incarnation
-
-	// While branched, the peer's chain is not ours: fetching follows it from
-	// branch.After, and steps back by stride to find where the two part.
-	branched bool
-	branch   peer.Fetch
-	stride   uint64
+	// wanted is the tip being fetched towards, or the first to try next. It
+	// moves past one that brings nothing, so that the others are still copied.
+	wanted archive.Head
+	// next is where to go on from on the way to wanted, if its Seq is not 0. A
+	// batch of an unknown branch sends it back by stride, to where the two part.
+	next   archive.Head
+	stride uint64
 }
 
-// Claim replaces what the peer says it holds.
-func (s *Source) Claim(v archive.Vector) {
-	s.claim, s.matched = v[:min(len(v), archive.MaxChains)], 0
-}
+// Claim takes what the peer says it holds.
+func (s *Source) Claim(h peer.Holding) { s.claim.update(h, len(s.Archive.Vector())+2*pageSize) }
 
 // Claimed returns what the peer says it holds.
-func (s *Source) Claimed() archive.Vector { return s.claim }
+func (s *Source) Claimed() archive.Vector { return s.claim.tips }
 
 // Matched reports whether the archive holds all that the peer claims.
 func (s *Source) Matched() bool {
-	for ; s.matched < len(s.claim); s.matched++ {
-		if s.lacks(s.claim[s.matched]) {
-			return false
-		}
-	}
-	return true
+	matched := len(s.claim.unmatched(s.Archive)) == 0 && !s.claim.listing
+	s.refuted = s.refuted && !matched
+	return matched
 }
 
-func (s *Source) lacks(h archive.Head) bool {
-	if s.Archive.KeepForks {
-		return !s.Archive.Has(h)
-	}
-	return s.Archive.Vector().Of(h.Incarnation).Seq < h.Seq
-}
+// Credible reports whether the peer claims more than the archive holds, and
+// has not been asked for it in vain.
+func (s *Source) Credible() bool { return !s.Matched() && !s.refuted }
 
-// wanted returns the head to fetch towards. The claim must not be Matched.
-func (s *Source) wanted() archive.Head {
-	for _, h := range s.claim[s.matched:] {
-		if h.Incarnation >= s.resume && s.lacks(h) {
-			return h
+// Lacks reports whether the peer's claim leaves out any of these held batches.
+func (s *Source) Lacks(heads archive.Vector) bool {
+	for _, h := range heads {
+		if !s.Archive.Includes(s.claim.tips, h) {
+			return true
 		}
 	}
-	return s.claim[s.matched]
+	return false
+}
+
+// choose returns the tip to fetch towards, unless all that are known are held.
+func (s *Source) choose() (_ archive.Head, found bool) {
+	unmatched := s.claim.unmatched(s.Archive)
+	if len(unmatched) == 0 {
+		return archive.Head{}, false
+	}
+	for _, h := range unmatched {
+		if archive.CompareHeads(h, s.wanted) >= 0 && !s.Archive.Has(h) {
+			return h, true
+		}
+	}
+	return unmatched[0], true
 }
 
 // FarAhead reports whether what the peer has next is a long run of batches.
 func (s *Source) FarAhead() bool {
 	const long = 16
-	if s.Matched() {
-		return false
-	}
-	want := s.wanted()
-	return want.Seq > s.Archive.Vector().Of(want.Incarnation).Seq+long
+	want, found := s.choose()
+	return found && want.Seq > s.Archive.Vector().Of(want.Incarnation).Seq+long
 }
 
 // Idle reports whether Pull would fetch now, if anything is lacking.
-func (s *Source) Idle(now network.Time) bool { return now >= s.askFrom }
+func (s *Source) Idle(now network.Time) bool { return now >= s.askFrom && s.Ration.Left(now) }
 
 // Reset forgets a fetch that a broken link may have lost.
 func (s *Source) Reset() { s.asked, s.askFrom = nil, 0 }
@@ -112,50 +127,86 @@ func (s *Source) Pull(now network.Time) *peer.Message {
 	if s.Matched() || !s.Idle(now) {
 		return nil
 	}
-	want := s.wanted()
-	f := peer.Fetch{Log: s.Archive.Log, Incarnation: want.Incarnation}
-	f.After = min(s.Archive.Vector().Of(want.Incarnation).Seq, max(want.Seq, 1)-1)
-	if s.branched && s.branch.Incarnation == f.Incarnation && s.branch.After < want.Seq {
-		f = s.branch
+	f := peer.Fetch{Log: s.Archive.Log, Tips: true, After: s.claim.listed}
+	if want, found := s.choose(); found {
+		inc := want.Incarnation
+		onAnotherBranch := s.stride > 0 || s.Archive.Vector().Forked(inc)
+		if !onAnotherBranch || s.next.Seq == 0 || s.next.Incarnation != inc || archive.CompareHeads(s.next, want) >= 0 {
+			s.next = archive.Head{Incarnation: inc, Seq: max(1, min(s.Archive.Vector().Of(inc).Seq+1, want.Seq))}
+			s.stride = 0
+		}
+		s.wanted, f.Tips, f.After = want, false, s.next
 	}
 	s.asked, s.askFrom = &f, now.Add(fetchTimeout)
 	return &peer.Message{Fetch: &f}
 }
 
+// Add writes a batch from the peer, within its ration.
+func (s *Source) Add(now network.Time, b *archive.Batch) archive.Outcome {
+	if !s.Ration.Left(now) && !s.Archive.Has(b.Head) {
+		return archive.Refused
+	}
+	tips := len(s.Archive.Vector())
+	outcome := s.Archive.Add(b)
+	if outcome.New() {
+		s.Ration.Spend(now, Cost(b)+tipCost*(len(s.Archive.Vector())-tips))
+	}
+	return outcome
+}
+
+// Expect adds to the claim a batch that the peer pushed before its parent.
+func (s *Source) Expect(h archive.Head) {
+	if len(s.claim.tips) < len(s.Archive.Vector())+pageSize {
+		s.claim.tips, s.claim.matched = s.claim.tips.With(h), 0
+	}
+}
+
 // Take adds the batches that a Fetch brought, calling kept for each new one.
-// It reports whether the copy moved towards the claim.
+// It reports whether the peer showed something that the copy lacked.
 func (s *Source) Take(now network.Time, reply *peer.Batches, kept func(*archive.Batch, archive.Outcome)) (progress bool) {
 	if s.asked == nil || *s.asked != reply.Fetch {
 		return false
 	}
-	at := *s.asked
+	s.asked, s.askFrom = nil, now
+	if reply.Fetch.Tips {
+		return s.claim.listing && s.claim.listed == reply.Fetch.After && s.claim.takePage(reply.Tips)
+	}
 	progress = reply.Horizon != nil && s.Archive.Expire(reply.Horizon)
-	searching := false
-	for i, b := range reply.Batches {
-		if b == nil || b.Head.Incarnation != at.Incarnation || b.Head.Seq <= at.After {
+	progress = s.takeBatches(now, reply.Batches, kept) || progress
+	onTheWay := s.next != reply.Fetch.After && archive.CompareHeads(s.next, s.wanted) < 0
+	switch {
+	case s.Archive.Has(s.wanted) || s.Archive.Expired(s.next):
+		s.next = archive.Head{}
+		s.refuted = s.refuted && !progress
+	case progress:
+		s.refuted = false
+	case !onTheWay:
+		s.refuted, s.next, s.askFrom = true, archive.Head{}, now.Add(fetchPause)
+		s.wanted.Seq++
+	}
+	return progress
+}
+
+func (s *Source) takeBatches(now network.Time, batches []*archive.Batch, kept func(*archive.Batch, archive.Outcome)) (progress bool) {
+	for _, b := range batches {
+		if b == nil || b.Head.Incarnation != s.next.Incarnation || archive.CompareHeads(b.Head, s.next) <= 0 {
 			break
 		}
-		outcome := s.Archive.Add(b)
-		if outcome == archive.Orphan && i == 0 && s.Archive.KeepForks && at.After > 0 {
-			s.stride = min(at.After, 4*s.stride+4)
-			at.After -= s.stride
-			s.branched, searching = true, true
+		outcome := s.Add(now, b)
+		// A parent that is not held, at a number that is, proves a fork further back.
+		if outcome == archive.Orphan && b.Parent.Seq > 0 && b.Parent.Seq <= s.Archive.Vector().Of(b.Head.Incarnation).Seq {
+			s.stride = min(b.Parent.Seq, 4*s.stride+4)
+			s.next = archive.Head{Incarnation: b.Head.Incarnation, Seq: b.Head.Seq - s.stride}
+			return true
 		}
-		if outcome > archive.Known {
+		if !outcome.Held() {
 			break
 		}
-		at.After = b.Head.Seq
-		searching = s.branched
-		if outcome != archive.Known {
-			s.branched = outcome == archive.Forked
+		s.next = b.Head
+		if outcome.New() {
 			progress = true
 			kept(b, outcome)
 		}
-	}
-	s.branch, s.asked, s.askFrom, s.resume = at, nil, now, at.Incarnation
-	if !progress && !searching && !s.Matched() {
-		s.branched, s.stride, s.askFrom = false, 0, now.Add(fetchPause)
-		s.resume++
 	}
 	return progress
 }

@@ -31,9 +31,10 @@ func TestChainThatCannotBeCopiedHoldsUpNoOther(t *testing.T) {
 	source, now := Source{Archive: ours}, plan.Start
 	for range 10 {
 		now = now.Add(time.Second)
-		source.Claim(theirs.Vector())
-		fetch := source.Pull(now).Fetch
-		source.Take(now, Serve(theirs, *fetch).Batches, func(*archive.Batch, archive.Outcome) {})
+		source.Claim(Holding(theirs))
+		if m := source.Pull(now); m != nil {
+			source.Take(now, Serve(theirs, *m.Fetch).Batches, func(*archive.Batch, archive.Outcome) {})
+		}
 	}
 	for _, inc := range []archive.Incarnation{1, 3, 5} {
 		if ours.Vector().Of(inc) != theirs.Vector().Of(inc) {

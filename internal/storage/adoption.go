@@ -11,10 +11,19 @@ import (
 	"example.com/levee/internal/report"
 )
 
+// A neighbour's log is replicated here anyway, so that is how it passes on the
+// reports of this subregion that it heard: the strays. The neighbour may have
+// forged them, so they are adopted at a limited pace. None is dropped for that:
+// what does not fit in the queue waits on the disk.
 const (
-	// A captured neighbour can write at wire speed, so adoption is rationed.
-	maxStrays      = 1 << 16
-	straysPerBatch = 256
+	maxQueued = 4096
+	// Each time the node seals, it looks at so many strays from each neighbour,
+	// and reads so many bytes of its log for more.
+	straysPerSeal = 256
+	readPerSeal   = 256 << 10
+	// adoptedShare is the part of the node's own write ration that one neighbour
+	// can use. A node has at most four.
+	adoptedShare = 6
 
 	markEvery = 10 * time.Second
 )
@@ -29,48 +38,92 @@ type stray struct {
 	live bool
 }
 
-// adopt queues this subregion's reports from a neighbour's batch. A
-// neighbour's log is replicated here anyway, so that is how it passes them on.
-// Reports of the subregion beyond are logged here too, since their primary has
-// no copy of that neighbour's log.
-func (n *Node) adopt(b *archive.Batch, live bool) {
-	if b.Log.Office || b.Log.Subregion == n.Index {
+// adopts reports whether the copy is of a neighbour's reports.
+func (n *Node) adopts(c *logCopy) bool { return !c.Log.Office && c.Log.Subregion != n.Index }
+
+// adopt queues the strays of a batch that has just been written, if it is the
+// next in its chain and there is room. Otherwise readStrays will come to it.
+func (n *Node) adopt(c *logCopy, b *archive.Batch, live bool) {
+	if !n.adopts(c) {
 		return
 	}
-	for _, sealed := range b.Entries {
-		h, ok := n.admissible(sealed)
-		s := stray{sealed, b.Log.Subregion, live}
-		switch {
-		case !ok || len(n.strays) >= maxStrays:
-			continue
-		case h.Subregion == n.Index && (live || h.HasReading):
-		case h.Subregion+b.Log.Subregion == 2*n.Index && h.HasReading:
-			s.via = n.Index // the sensor has its custody note already
-		default:
-			continue
+	if len(n.open) == 0 && !n.adopting() {
+		n.sealAt = n.now.Add(sealAfter)
+	}
+	switch read := c.read.Of(b.Head.Incarnation); {
+	case archive.CompareHeads(b.Head, read) < 0:
+		// A rival of a batch that was read. Its writer is a cheat, and the
+		// strays that overflow stay only in the copies of its log.
+		if len(c.strays) < maxQueued {
+			n.queueStrays(c, b, live)
 		}
-		if len(n.open) == 0 && len(n.strays) == 0 {
-			n.sealAt = n.now.Add(sealAfter)
-		}
-		n.strays = append(n.strays, s)
+	case b.Parent == read && len(c.strays) < maxQueued && !c.unread:
+		n.queueStrays(c, b, live)
+		c.read = c.read.With(b.Head)
+	default:
+		c.unread = true
 	}
 }
 
-func (n *Node) takeStrays() {
-	count := min(len(n.strays), straysPerBatch)
-	for _, s := range n.strays[:count] {
-		if h, ok := n.admissible(s.sealed); ok && (s.live || !n.logged(h)) {
-			n.accept(h, s.sealed, s.via)
+// queueStrays takes this subregion's reports, and those of the subregion
+// beyond, whose primary has no copy of that neighbour's log.
+func (n *Node) queueStrays(c *logCopy, b *archive.Batch, live bool) {
+	for _, sealed := range b.Entries {
+		switch h, ok := n.admissible(sealed); {
+		case !ok:
+		case h.Subregion == n.Index && (live || h.HasReading):
+			c.strays = append(c.strays, stray{sealed, b.Log.Subregion, live})
+		case h.Subregion+b.Log.Subregion == 2*n.Index && h.HasReading:
+			c.strays = append(c.strays, stray{sealed, n.Index, live}) // the sensor has its custody note already
 		}
 	}
-	n.strays = slices.Delete(n.strays, 0, count)
+}
+
+// readStrays queues the strays of batches that adopt passed over.
+func (n *Node) readStrays(c *logCopy) {
+	budget := readPerSeal
+	for _, tip := range c.Vector().Highest() {
+		read := c.read.Of(tip.Incarnation)
+		if read == tip {
+			continue
+		}
+		for b := range c.After(read) {
+			if budget <= 0 || len(c.strays) >= maxQueued {
+				return
+			}
+			n.queueStrays(c, b, false)
+			c.read, budget = c.read.With(b.Head), budget-len(b.Signed)
+		}
+		c.read = c.read.With(tip) // which may have expired
+	}
+	c.unread = false
+}
+
+// adopting reports whether any stray may be waiting.
+func (n *Node) adopting() bool {
+	return slices.ContainsFunc(n.copies, func(c *logCopy) bool { return c.unread || len(c.strays) > 0 })
+}
+
+func (n *Node) takeStrays() {
+	for _, c := range n.copies {
+		if c.unread {
+			n.readStrays(c)
+		}
+		taken := 0
+		for ; taken < min(len(c.strays), straysPerSeal) && c.adopted.Left(n.now) && n.accepting(); taken++ {
+			s := c.strays[taken]
+			if h, ok := n.admissible(s.sealed); ok && (s.live || !n.logged(h)) {
+				c.adopted.Spend(n.now, len(s.sealed))
+				n.accept(h, s.sealed, s.via)
+			}
+		}
+		c.strays = slices.Delete(c.strays, 0, taken)
+	}
 }
 
 // logged reports whether the node's own log holds the header's reading.
 func (n *Node) logged(h report.Header) bool {
-	taken := n.Plan.TimeOf(h.Slot)
-	rows, _ := n.own.Rows(&archive.Inquiry{AsOf: n.own.Vector(), From: taken - 1, To: taken, Values: archive.Everything})
-	return slices.Contains(rows, archive.Row{Slot: h.Slot, Value: h.Value})
+	return n.own.Contains(archive.Row{Slot: h.Slot, Value: h.Value})
 }
 
 // markAdopted needs no sync: the disk keeps its order, so the mark cannot
@@ -78,26 +131,33 @@ func (n *Node) logged(h report.Header) bool {
 func (n *Node) markAdopted() {
 	marks := make([]archive.Vector, len(n.copies))
 	for i, c := range n.copies {
-		marks[i] = c.Vector()
+		if len(c.strays) == 0 {
+			c.mark = c.read
+		}
+		marks[i] = c.mark
 	}
 	n.Disk.Write(disk.Change{Key: adoptedKey, Value: codec.Encode(marks)})
 	n.markAt = n.now.Add(markEvery)
 }
 
-// resumeAdoption queues again the strays that the last incarnation may have
+// resumeAdoption goes back to the strays that the last incarnation may have
 // stored and not adopted. Their sensors may have rebooted since.
 func (n *Node) resumeAdoption() error {
+	marks := make([]archive.Vector, len(n.copies))
 	blob := n.Disk.Get(adoptedKey)
-	if blob == nil {
-		n.markAdopted()
-		return nil
-	}
-	var marks []archive.Vector
-	if err := codec.DecodeOwn(blob, &marks); err != nil || len(marks) != len(n.copies) {
-		return fmt.Errorf("the record of adopted reports is damaged; empty this directory to rebuild it from the backups: %w", err)
+	if blob != nil {
+		if err := codec.DecodeOwn(blob, &marks); err != nil || len(marks) != len(n.copies) {
+			return fmt.Errorf("the record of adopted reports is damaged; empty this directory to rebuild it from the backups: %w", err)
+		}
 	}
 	for i, c := range n.copies {
-		c.Replay(marks[i], func(b *archive.Batch) { n.adopt(b, false) })
+		if blob == nil {
+			marks[i] = c.Vector().Highest()
+		}
+		if n.adopts(c) {
+			c.read, c.mark, c.unread = marks[i], marks[i], !slices.Equal(marks[i], c.Vector().Highest())
+		}
 	}
+	n.markAdopted()
 	return nil
 }

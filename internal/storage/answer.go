@@ -33,7 +33,7 @@ func (n *Node) changed() {
 func (n *Node) currentHoldings() []peer.Holding {
 	if n.holdings == nil {
 		for _, c := range n.copies {
-			if h := replica.Holding(c.Archive); len(h.Vector) > 0 || h.Horizon != 0 {
+			if h := replica.Holding(c.Archive); len(c.Vector()) > 0 || h.Horizon != 0 {
 				n.holdings = append(n.holdings, h)
 			}
 		}
@@ -59,11 +59,11 @@ func (n *Node) answerInquiry(from peer.Addr, q *archive.Inquiry) {
 	answer := &peer.Answer{ID: q.ID}
 	defer n.Out.Send(from, &peer.Message{Answer: answer})
 	c := n.copyOf(archive.Log{Subregion: q.Subregion})
-	if c == nil || !c.Vector().Covers(q.AsOf) {
+	if c == nil || !c.Agrees(q, n.Incarnation) {
 		return
 	}
 	horizon, signed := c.Horizon()
-	if !(archive.Horizon{Time: q.From, Floor: q.Floor}).Covers(horizon) {
+	if c.Outlived(q) {
 		n.Out.Send(from, &peer.Message{Horizon: signed})
 		return
 	}

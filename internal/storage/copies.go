@@ -1,8 +1,6 @@
 package storage
 
 import (
-	"slices"
-
 	"example.com/levee/internal/archive"
 	"example.com/levee/internal/codec"
 	"example.com/levee/internal/keys"
@@ -15,14 +13,35 @@ import (
 type logCopy struct {
 	*archive.Archive
 	sources map[peer.Addr]*replica.Source
+	// ration is for what partners send. It is nil where none of them can have
+	// signed the batches.
+	ration *replica.Ration
+
+	// strays are queued for adoption, from the batches up to read. The copy has
+	// more batches than that only if unread is set. All up to mark are adopted.
+	strays     []stray
+	read, mark archive.Vector
+	unread     bool
+	adopted    *replica.Ration
 }
 
+func (n *Node) newCopy(a *archive.Archive) *logCopy {
+	c := &logCopy{Archive: a, sources: map[peer.Addr]*replica.Source{}}
+	if n.adopts(c) {
+		c.ration, c.adopted = replica.WriteRation(n.Plan, a.Log.Subregion), replica.WriteRation(n.Plan, n.Index)
+		c.adopted.PerSecond /= adoptedShare
+	}
+	return c
+}
+
+// source returns a peer's claim. The control center is not rationed: it has
+// rationed what it took, and an empty disk refills from it at full speed.
 func (c *logCopy) source(from peer.Addr) *replica.Source {
 	if c.sources[from] == nil {
-		if c.sources == nil {
-			c.sources = map[peer.Addr]*replica.Source{}
-		}
 		c.sources[from] = &replica.Source{Archive: c.Archive}
+		if from.Role != peer.Control {
+			c.sources[from].Ration = c.ration
+		}
 	}
 	return c.sources[from]
 }
@@ -36,17 +55,12 @@ func (n *Node) copyOf(log archive.Log) *logCopy {
 	return nil
 }
 
-// isPartner reports whether one of the two nodes backs up the other.
-func (n *Node) isPartner(index int) bool {
-	return index != n.Index && (slices.Contains(n.backups, index) || n.copyOf(archive.Log{Subregion: index}) != nil)
-}
-
 // offer tells each partner what this node holds. Whoever is short then
 // fetches, which is all that recovery and the repair of a backup take.
 func (n *Node) offer() {
 	if holdings := n.currentHoldings(); len(holdings) > 0 {
 		for index := n.Index - 2; index <= n.Index+2; index++ {
-			if n.isPartner(index) {
+			if n.partners[storageAddr(index)] != nil {
 				n.Out.Send(storageAddr(index), &peer.Message{Offer: holdings})
 			}
 		}
@@ -56,14 +70,14 @@ func (n *Node) offer() {
 func (n *Node) takeOffer(from peer.Addr, offer []peer.Holding) {
 	for _, h := range offer {
 		if c := n.copyOf(h.Log); c != nil {
-			c.source(from).Claim(h.Vector)
+			c.source(from).Claim(h)
 			n.pull(from, c)
 		}
 	}
 }
 
 func (n *Node) pull(from peer.Addr, c *logCopy) {
-	if n.stalled() {
+	if n.stalled(from) {
 		return
 	}
 	if fetch := c.source(from).Pull(n.now); fetch != nil {
@@ -72,9 +86,15 @@ func (n *Node) pull(from peer.Addr, c *logCopy) {
 }
 
 func (n *Node) serveFetch(from peer.Addr, f peer.Fetch) {
-	if c := n.copyOf(f.Log); c != nil {
-		n.Out.Send(from, replica.Serve(c.Archive, f))
+	c := n.copyOf(f.Log)
+	if c == nil {
+		return
 	}
+	reply := replica.Serve(c.Archive, f)
+	if s := n.partners[from]; s != nil {
+		s.served.Spend(n.now, reply.Batches.Size())
+	}
+	n.Out.Send(from, reply)
 }
 
 func (n *Node) takeBatches(from peer.Addr, reply *peer.Batches) {
@@ -82,7 +102,7 @@ func (n *Node) takeBatches(from peer.Addr, reply *peer.Batches) {
 	if c == nil {
 		return
 	}
-	if c.source(from).Take(n.now, reply, func(b *archive.Batch, _ archive.Outcome) { n.adopt(b, false) }) {
+	if c.source(from).Take(n.now, reply, func(b *archive.Batch, _ archive.Outcome) { n.adopt(c, b, false) }) {
 		n.changed()
 		n.sync(from, nil)
 	}
@@ -93,19 +113,23 @@ func (n *Node) takeBatches(from peer.Addr, reply *peer.Batches) {
 // each receipt, so it must not leave before the batch is on disk.
 func (n *Node) takePush(from peer.Addr, b *archive.Batch) {
 	c := n.copyOf(b.Log)
-	if c == nil || n.stalled() || from.Role != peer.Control && from != storageAddr(b.Log.Subregion) {
+	if c == nil || n.stalled(from) || from.Role != peer.Control && from != storageAddr(b.Log.Subregion) {
 		return
 	}
-	switch c.Add(b) {
-	case archive.Added:
+	source := c.source(from)
+	outcome := source.Add(n.now, b)
+	if outcome.New() {
 		n.changed()
-		n.adopt(b, true)
-	case archive.Known:
-	case archive.Orphan:
-		c.source(from).Claim(c.source(from).Claimed().With(b.Head))
+		n.adopt(c, b, true)
+	}
+	if outcome == archive.Orphan {
+		source.Expect(b.Head)
 		n.pull(from, c)
-		return
-	default:
+	}
+	// A rival with an old number could expire with the batches around it before
+	// the control center has read it, so no receipt may rest on one.
+	tips := c.Vector()
+	if !outcome.Held() || tips.Forked(b.Head.Incarnation) && b.Head.Seq < tips.Of(b.Head.Incarnation).Seq {
 		return
 	}
 	stored := &peer.Stored{Log: b.Log, Head: b.Head}

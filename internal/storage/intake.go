@@ -6,6 +6,7 @@ import (
 	"example.com/levee/internal/archive"
 	"example.com/levee/internal/network"
 	"example.com/levee/internal/peer"
+	"example.com/levee/internal/replica"
 	"example.com/levee/internal/report"
 )
 
@@ -31,8 +32,8 @@ type intake struct {
 	sealAt   network.Time
 	lastSeal network.Time
 	flights  []*flight
-	// strays are reports in a neighbour's log that must go into this one.
-	strays []stray
+	// ration keeps the node's own writes within what its backups will take.
+	ration *replica.Ration
 	// markAt is when to note again how far adoption has got.
 	markAt network.Time
 
@@ -87,6 +88,10 @@ func (n *Node) admissible(sealed []byte) (report.Header, bool) {
 	return h, err == nil && near && (n.skew == 0 || n.Plan.TimeOf(h.Slot) <= max(n.hostNow, n.now.Add(n.skew)).Add(maxLead))
 }
 
+// accepting reports whether the node can log more. A report that it cannot is
+// not acknowledged, so its sensor sends it again.
+func (n *Node) accepting() bool { return !n.stalled(peer.Addr{}) && n.ration.Left(n.now) }
+
 func (n *Node) accept(h report.Header, sealed []byte, via int) {
 	e := &entry{Header: h, id: report.IDOf(sealed), sealed: sealed, via: via, used: -1}
 	for _, m := range n.recent {
@@ -96,7 +101,7 @@ func (n *Node) accept(h report.Header, sealed []byte, via int) {
 			return
 		}
 	}
-	if n.stalled() {
+	if !n.accepting() {
 		return
 	}
 	if h.HasReading {
@@ -122,7 +127,7 @@ func (n *Node) accept(h report.Header, sealed []byte, via int) {
 
 func (n *Node) intakeDue() network.Time {
 	due := network.Never
-	if len(n.open) > 0 || len(n.strays) > 0 {
+	if len(n.open) > 0 || n.adopting() {
 		due = n.sealAt
 	}
 	for _, f := range n.flights {
@@ -133,11 +138,9 @@ func (n *Node) intakeDue() network.Time {
 
 func (n *Node) tickIntake() {
 	if n.now >= n.sealAt {
-		if !n.stalled() {
-			n.takeStrays()
-		}
+		n.takeStrays()
 		n.seal()
-		if len(n.strays) == 0 && n.now >= n.markAt {
+		if n.now >= n.markAt {
 			n.markAdopted()
 		}
 	}
@@ -161,6 +164,7 @@ func (n *Node) seal() {
 		entries[i], e.sealed = e.sealed, nil
 	}
 	batch := n.own.Append(n.Keys.Signer, n.Incarnation, entries)
+	n.ration.Spend(n.now, replica.Cost(batch))
 	n.changed()
 	f := &flight{batch: batch, entries: n.open, sealed: n.now, ticket: n.sync(peer.Addr{}, nil)}
 	n.open, n.lastSeal = nil, n.now

@@ -17,6 +17,7 @@ import (
 	"example.com/levee/internal/keys"
 	"example.com/levee/internal/network"
 	"example.com/levee/internal/peer"
+	"example.com/levee/internal/replica"
 	"example.com/levee/internal/report"
 )
 
@@ -49,6 +50,8 @@ type Node struct {
 
 	own    *archive.Archive
 	copies []*logCopy
+	// partners are the nodes that this one backs up or is backed up by.
+	partners map[peer.Addr]*share
 	// version changes with any copy; holdings is nil when out of date.
 	version  uint64
 	holdings []peer.Holding
@@ -89,8 +92,6 @@ const (
 	// after unbackedLimit. A radio that is not quiet brings batches sooner.
 	unbackedLimit = quietLimit + 500*time.Millisecond
 	stallLimit    = 8 * time.Second
-	// maxUnsynced bounds the work taken on while the disk is stalled.
-	maxUnsynced = 256
 )
 
 // Open starts a new incarnation on whatever the disk holds.
@@ -108,9 +109,18 @@ func Open(now network.Time, o Options) (*Node, error) {
 			if err != nil {
 				return nil, err
 			}
-			n.copies = append(n.copies, &logCopy{Archive: a})
+			n.copies = append(n.copies, n.newCopy(a))
 		}
 	}
+	n.partners = map[peer.Addr]*share{}
+	for _, index := range slices.Concat(n.backups, o.Plan.Held(o.Index)) {
+		if index != o.Index {
+			n.partners[storageAddr(index)] = newShare()
+		}
+	}
+	// Saving up less than its backups do, an honest node is never refused by them.
+	n.ration = replica.WriteRation(o.Plan, o.Index)
+	n.ration.Saved -= n.ration.Saved / 4
 	n.own = n.copyOf(archive.Log{Subregion: o.Index}).Archive
 	if err := n.resumeAdoption(); err != nil {
 		return nil, err
@@ -156,7 +166,7 @@ func (n *Node) Tick(now network.Time) {
 func (n *Node) Receive(now network.Time, from peer.Addr, m *peer.Message) {
 	n.advance(now)
 	trusted := from.Role == peer.Control
-	if !trusted && (from.Role != peer.Storage || !n.isPartner(from.Index)) {
+	if !trusted && !n.admit(from, m) {
 		return
 	}
 	switch {
@@ -200,7 +210,5 @@ func (n *Node) Synced(now network.Time, ticket uint64) {
 	}
 	n.release()
 }
-
-func (n *Node) stalled() bool { return len(n.unsynced) >= maxUnsynced }
 
 func storageAddr(index int) peer.Addr { return peer.Addr{Role: peer.Storage, Index: index} }

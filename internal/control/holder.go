@@ -1,0 +1,119 @@
+package control
+
+import (
+	"slices"
+	"time"
+
+	"example.com/levee/internal/archive"
+	"example.com/levee/internal/network"
+	"example.com/levee/internal/peer"
+	"example.com/levee/internal/replica"
+)
+
+// holder is one storage node's copy of one subregion's logs.
+type holder struct {
+	node         *storageNode
+	sub          *subregion
+	data, office replica.Source
+	horizon      network.Time
+
+	// fresh is the latest probe whose reply the ledger has caught up with.
+	fresh uint64
+	// behindSince is when the first probe was sent that it has not caught up
+	// with, or 0. Past the deadline the holder is lagging.
+	behindSince network.Time
+	lagging     bool
+	// progressAt is when a fetch from the holder last brought something new.
+	progressAt network.Time
+	// queuedAt is when it began to wait for a turn in the backlog, or 0, and
+	// turnAt when it last had one.
+	queuedAt, turnAt network.Time
+	// waited is all the time that it has spent so.
+	waited time.Duration
+
+	// owed is what the control center held of each log one heartbeat ago, and
+	// owedNext what it holds at this one.
+	owed, owedNext [2]archive.Vector
+	// stalled is how long, since stalledAt, its word alone has kept the subregion unavailable.
+	stalled   time.Duration
+	stalledAt network.Time
+}
+
+func (h *holder) sources() [2]*replica.Source { return [2]*replica.Source{&h.data, &h.office} }
+
+func (h *holder) claim(holdings []peer.Holding) {
+	for _, source := range h.sources() {
+		var held peer.Holding
+		if i := slices.IndexFunc(holdings, func(held peer.Holding) bool { return held.Log == source.Archive.Log }); i >= 0 {
+			held = holdings[i]
+		}
+		source.Claim(held)
+		if source == &h.data {
+			h.horizon = held.Horizon
+		}
+	}
+}
+
+// isCopy reports whether the holder has every batch, of every branch, that the
+// control center has had for a heartbeat. One that claims what it has not shown does not count.
+func (h *holder) isCopy() bool {
+	return !h.node.down && h.node.replied != 0 && !h.lagging && !h.data.Lacks(h.owed[0]) && !h.office.Lacks(h.owed[1])
+}
+
+// lacksEarlierStarts reports whether a primary has yet to copy back something
+// that it wrote before it last started.
+func (h *holder) lacksEarlierStarts() bool {
+	return slices.ContainsFunc(h.sub.data.Vector(), func(tip archive.Head) bool {
+		return tip.Incarnation != h.node.incarnation && !h.sub.data.Includes(h.data.Claimed(), tip)
+	})
+}
+
+// offer invites a holder to fetch what it has lacked for a whole heartbeat.
+// That is how a node gets what only the audit saw, such as a rival branch, and
+// how records reach a node that was down when they were written.
+func (n *Node) offer(h *holder) {
+	h.owed, h.owedNext = h.owedNext, [2]archive.Vector{h.sub.data.Vector(), h.sub.office.Vector()}
+	var lacking []peer.Holding
+	for i, source := range h.sources() {
+		if source.Lacks(h.owed[i]) {
+			lacking = append(lacking, replica.Holding(source.Archive))
+		}
+	}
+	if horizon, signed := h.sub.data.Horizon(); h.horizon < horizon.Time {
+		n.Out.Send(h.node.addr, &peer.Message{Horizon: signed})
+	}
+	if lacking != nil {
+		n.Out.Send(h.node.addr, &peer.Message{Offer: lacking})
+	}
+}
+
+// A backup that claims more than its primary has shown may hold stored readings
+// that the primary hides, and the primary chooses how long they take to read.
+// So the backup is believed, however slow it is. But it may be the liar: its
+// word alone counts for only so long in each hour.
+const (
+	// stallPatience lets the longest reply cross a link of 256 kbit/s.
+	stallPatience = 12 * time.Second
+	stallMemory   = time.Hour
+)
+
+// holdsMore reports whether a holder that queries no longer wait for is believed
+// to have batches that the ledger has not read.
+func (n *Node) holdsMore(h *holder) bool {
+	if !h.lagging && !h.node.down || h.behindSince == 0 {
+		return false
+	}
+	return n.delivering(h) || h.stalled < stallPatience && (h.data.Credible() || h.office.Credible())
+}
+
+// countStall is due each heartbeat. Time counts against a backup only while
+// its primary answers: otherwise it may be this process that is cut off.
+func (n *Node) countStall(h *holder) {
+	primary := h.sub.holders[0]
+	if n.now.Sub(h.stalledAt) > stallMemory || n.delivering(h) {
+		h.stalled = 0
+	}
+	if n.holdsMore(h) && !n.delivering(h) && h.queuedAt == 0 && !primary.node.down && !primary.lagging {
+		h.stalled, h.stalledAt = h.stalled+heartbeat, n.now
+	}
+}

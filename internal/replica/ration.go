@@ -1,0 +1,61 @@
+package replica
+
+import (
+	"time"
+
+	"example.com/levee/internal/archive"
+	"example.com/levee/internal/network"
+	"example.com/levee/internal/report"
+)
+
+// Ration limits the work that a peer can cause to a steady rate, of which some
+// may be saved up. It starts full. Work is paid for afterwards, so none is too
+// large ever to be done. A nil Ration limits nothing.
+type Ration struct {
+	PerSecond int
+	Saved     time.Duration
+	// paidAt is when all the work so far will have been paid for.
+	paidAt network.Time
+}
+
+// Left reports whether more work may begin.
+func (r *Ration) Left(now network.Time) bool { return r == nil || r.paidAt <= now }
+
+// Spend counts work that has been done.
+func (r *Ration) Spend(now network.Time, cost int) {
+	if r != nil {
+		r.paidAt = max(r.paidAt, now.Add(-r.Saved)).Add(time.Duration(cost) * time.Second / time.Duration(r.PerSecond))
+	}
+}
+
+// Take spends, if anything is left, and reports whether it did.
+func (r *Ration) Take(now network.Time, cost int) bool {
+	if !r.Left(now) {
+		return false
+	}
+	r.Spend(now, cost)
+	return true
+}
+
+// What a batch costs beyond its bytes: a signature, an index entry and a sync;
+// and, if it begins a chain or a branch, a tip that every copy keeps in memory.
+const (
+	batchCost = 512
+	tipCost   = 64 << 10
+)
+
+// Cost returns what a batch that extends a branch takes of a WriteRation.
+func Cost(b *archive.Batch) int { return len(b.Signed) + batchCost }
+
+// WriteRation returns the bytes that a subregion's primary may have a copy of
+// its log write: the largest report, each period, from every sensor that can
+// come there. Storage cannot tell a forged report from a true one, so nothing
+// else keeps a captured primary from filling its backups' disks.
+func WriteRation(plan *network.Plan, subregion int) *Ration {
+	const least, saved = 10 << 10, 30 * time.Minute
+	sensors := 0
+	for s := range plan.Around(subregion).All {
+		sensors += plan.Sensors[s] + plan.Spares
+	}
+	return &Ration{PerSecond: max(least, int(float64(sensors*report.MaxSize)/plan.Period.Seconds())), Saved: saved}
+}

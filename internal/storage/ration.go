@@ -1,0 +1,63 @@
+package storage
+
+import (
+	"time"
+
+	"example.com/levee/internal/peer"
+	"example.com/levee/internal/replica"
+)
+
+// A partner may be captured, and can then send at wire speed. Each has its own
+// share of this node's disk, link, radio and time, several times what an honest
+// one uses. What it sends beyond that is dropped.
+const (
+	messagesPerSecond = 128
+	receiptsPerSecond = 256
+	servedPerSecond   = 2 << 20
+	// leastServed is what a fetch costs, in bytes, even if it brings nothing.
+	leastServed = 2 << 10
+	savedFor    = 4 * time.Second
+
+	// maxUnsynced bounds the syncs that one partner, or the node's own intake, may have waiting.
+	maxUnsynced = 64
+)
+
+// share is what one partner may still ask of the node.
+type share struct {
+	messages, receipts, served replica.Ration
+}
+
+func newShare() *share {
+	return &share{
+		messages: replica.Ration{PerSecond: messagesPerSecond, Saved: savedFor},
+		receipts: replica.Ration{PerSecond: receiptsPerSecond, Saved: savedFor},
+		served:   replica.Ration{PerSecond: servedPerSecond, Saved: savedFor},
+	}
+}
+
+// admit reports whether a message is from a partner, and within its share.
+// Fetched batches and shares of receipts are taken only if they were asked for.
+func (n *Node) admit(from peer.Addr, m *peer.Message) bool {
+	s := n.partners[from]
+	switch {
+	case s == nil:
+		return false
+	case m.Fetch != nil:
+		return s.served.Take(n.now, leastServed)
+	case m.Push != nil || m.Offer != nil:
+		return len(m.Offer) <= 2*len(n.copies) && s.messages.Take(n.now, 1)
+	}
+	return len(m.Receipts) == 0 || s.receipts.Take(n.now, len(m.Receipts))
+}
+
+// stalled reports whether a peer, or the node's own intake (the zero Addr),
+// has too many syncs waiting to start another.
+func (n *Node) stalled(who peer.Addr) bool {
+	waiting := 0
+	for _, p := range n.unsynced {
+		if p.to == who {
+			waiting++
+		}
+	}
+	return waiting >= maxUnsynced
+}
