@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -161,18 +162,30 @@ func noProcessOutlivesUpAndTheNextResumes(t *testing.T) {
 	if out := levee(t, 1, "up", small, "--seed", "99", "--dir", dir); !strings.Contains(out, "other settings") {
 		t.Fatalf("up with another seed said: %s", out)
 	}
-	// One ruined store keeps only its own process down.
+	// One unusable folder keeps only its own process down. Its ruined store is then rebuilt.
+	log := filepath.Join(dir, "storage/3/log")
+	if err := errors.Join(os.Remove(log), os.Mkdir(log, 0o700)); err != nil {
+		t.Fatal(err)
+	}
 	manifests, _ := filepath.Glob(filepath.Join(dir, "storage/3/data/MANIFEST-*"))
 	for _, path := range manifests {
 		if err := os.Remove(path); err != nil {
 			t.Fatal(err)
 		}
 	}
+	if out := levee(t, 1, "up", "--dir", dir, "--listen", "127.0.0.1:0", "--stop-on-death"); !strings.Contains(out, "storage 3 did not start") {
+		t.Fatalf("up --stop-on-death said: %s", out)
+	}
 	second, r := up(t, dir)
 	r.requireUnavailable(3)
-	r.fault("wipe storage 3")
+	if err := os.Remove(log); err != nil {
+		t.Fatal(err)
+	}
 	r.fault("restart storage 3")
 	r.requireRows(before)
+	if _, err := os.Stat(filepath.Join(dir, "storage/3/data.damaged-1")); err != nil {
+		t.Fatalf("the ruined store was not kept: %v", err)
+	}
 	requireGone(second, r, syscall.SIGTERM)
 	if _, err := cluster.ReadInfo(dir); err == nil || second.ProcessState.ExitCode() != 0 {
 		t.Fatalf("up ended with %v; reading cluster.json then gave the error %v", second.ProcessState, err)
@@ -222,6 +235,9 @@ func shardsOnSeveralMachinesSurviveTheLossOfOne(t *testing.T) {
 	before := r.awaitComplete()
 
 	ups["c"].end(syscall.SIGTERM)
+	if out := ups["c"].output.String(); !strings.Contains(out, "Console:") || strings.Contains(out, r.info().Token) {
+		t.Fatalf("a machine's log should name the console, and no token: %s", out)
+	}
 	r.requireUnavailable(2)
 	replacement := filepath.Join(t.TempDir(), "c")
 	levee(t, 0, "init", "--host", "c", "--dir", dir, "--out", replacement)

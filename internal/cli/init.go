@@ -92,24 +92,19 @@ func (f *initFlags) plan(cmd *cobra.Command, args []string) error {
 	if err != nil {
 		return err
 	}
-	counts := map[string]map[peer.Role]int{}
-	for _, h := range hosts {
-		counts[h.Name] = map[peer.Role]int{}
-		if f.shares {
-			if err := d.WriteShare(h.Name, d.SharePath(h.Name)); err != nil {
-				return err
-			}
+	if f.shares {
+		if err := d.WriteShares(cmd.Context()); err != nil {
+			return err
 		}
 	}
-	for _, role := range cluster.Roles {
-		for i := range d.Count(role) {
-			counts[d.HostOf(peer.Addr{Role: role, Index: i})][role]++
-		}
-	}
+	processes := d.ByHost()
 	table := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "HOST\tADDRESS\tPORTS\tCONTROL\tSTORAGE\tRADIO\tSENSORS")
 	for _, h := range hosts {
-		n := counts[h.Name]
+		n := map[peer.Role]int{}
+		for _, who := range processes[h.Name] {
+			n[who.Role]++
+		}
 		fmt.Fprintf(table, "%s\t%s\t%d-%d\t%d\t%d\t%d\t%d\n", h.Name, h.Address, h.Port, h.Port+d.Ports()-1,
 			n[peer.Control], n[peer.Storage], n[peer.Radio], n[peer.Sensors])
 	}

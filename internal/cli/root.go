@@ -8,10 +8,11 @@ import (
 	"io"
 	"os"
 	"os/signal"
-	"runtime/debug"
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"example.com/levee/internal/release"
 )
 
 func rootCommand() *cobra.Command {
@@ -20,7 +21,7 @@ func rootCommand() *cobra.Command {
 		Short: "Range queries over a levee's sensors, with every missing reading accounted for",
 		Example: `  levee up --subregions 20
   levee query 'pressure > 80' --subregions 4-15 --last 10m`,
-		Version:       version(),
+		Version:       release.Version(),
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
@@ -48,14 +49,6 @@ func rootCommand() *cobra.Command {
 	}
 	addCompletion(root)
 	return root
-}
-
-// version is the module's version, which Go derives from the commit.
-func version() string {
-	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
-		return info.Main.Version
-	}
-	return "(devel)"
 }
 
 // Exit statuses that all commands share.
@@ -86,7 +79,8 @@ func usageError(err error) error { return exitError{statusUsage, err} }
 func usagef(format string, args ...any) error { return usageError(fmt.Errorf(format, args...)) }
 
 // Main runs a command line and returns its exit status. SIGINT and SIGTERM
-// cancel the command's context; a second signal ends the process.
+// cancel the command's context, and it has a moment to return; a second signal
+// ends the process.
 func Main(args []string, stdout, stderr io.Writer) int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
@@ -96,9 +90,7 @@ func Main(args []string, stdout, stderr io.Writer) int {
 	root.SetArgs(args)
 	root.SetOut(stdout)
 	root.SetErr(stderr)
-	started := false
-	onRun(root, func() { started = true })
-	cmd, err := root.ExecuteContextC(ctx)
+	cmd, started, err := execute(ctx, root)
 	if err == nil {
 		return 0
 	}
@@ -119,17 +111,4 @@ func Main(args []string, stdout, stderr io.Writer) int {
 		fmt.Fprintf(stderr, "See '%s --help'.\n", cmd.CommandPath())
 	}
 	return exit.status
-}
-
-// onRun calls started before the body of cmd or of any command under it.
-func onRun(cmd *cobra.Command, started func()) {
-	if run := cmd.RunE; run != nil {
-		cmd.RunE = func(cmd *cobra.Command, args []string) error {
-			started()
-			return run(cmd, args)
-		}
-	}
-	for _, sub := range cmd.Commands() {
-		onRun(sub, started)
-	}
 }

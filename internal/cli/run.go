@@ -31,11 +31,9 @@ func runCommand() *cobra.Command {
 				}
 			}
 			log := slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: level}))
-			p, err := cluster.Join(dir, who.Process(), cmd.InOrStdin(), cmd.OutOrStdout(), log)
-			if err != nil {
-				return err
-			}
-			return host.Run(cmd.Context(), p)
+			return cluster.Be(dir, who.Process(), cmd.InOrStdin(), cmd.OutOrStdout(), log, func(p *cluster.Process) error {
+				return host.Run(cmd.Context(), p)
+			})
 		},
 	}
 	dirFlag(cmd, &dir)

@@ -6,16 +6,17 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/cluster"
-	"example.com/levee/internal/link"
 	"example.com/levee/internal/scenario"
 )
 
@@ -23,7 +24,6 @@ type upFlags struct {
 	options           cluster.Options
 	scenario          *scenarioFlags
 	duration          time.Duration
-	stopOnDeath       bool
 	certFile, keyFile string
 }
 
@@ -50,7 +50,7 @@ that holds a network, up resumes it with the stored data.`,
 	flags.DurationVar(&f.duration, "for", 0, "stop this long after the cluster is ready")
 	flags.BoolVar(&f.options.Record, "record", false, "write what really happens to the truth log, for 'levee check'")
 	flags.StringVar(&f.options.Host, "host", "", "run this machine's share of a network planned by 'levee init'")
-	flags.BoolVar(&f.stopOnDeath, "stop-on-death", false, "stop with status 1 if a process dies, so that a service manager starts them all again")
+	flags.BoolVar(&f.options.StopOnDeath, "stop-on-death", false, "stop with status 1 if a process dies or cannot start, so that a service manager starts them all again")
 	flags.StringVar(&f.options.Webhook, "webhook", "", "post alarms to this `URL`")
 	flags.StringVar(&f.certFile, "tls-cert", "", "PEM `file` of the API's certificate, instead of one from the cluster's CA")
 	flags.StringVar(&f.keyFile, "tls-key", "", "PEM `file` of that certificate's key")
@@ -68,20 +68,18 @@ func (f *upFlags) run(cmd *cobra.Command, args []string) (err error) {
 			return err
 		}
 	}
-	if f.options.Certificate, err = f.certificate(); err != nil {
-		return err
-	}
-	ctx, out := cmd.Context(), cmd.OutOrStdout()
+	ctx, cancel := context.WithCancel(cmd.Context())
+	defer cancel()
+	out := cmd.OutOrStdout()
 	f.options.Notify = func(message string) { fmt.Fprintf(out, "%s %s\n", time.Now().UTC().Format(time.TimeOnly), message) }
-	deaths := make(chan error, 1)
-	if f.stopOnDeath {
-		f.options.Died = func(err error) {
-			select {
-			case deaths <- err:
-			default:
-			}
+	if f.certFile != "" {
+		var expires time.Time
+		if f.options.Certificate, expires, err = readCertificate(f.certFile, f.keyFile, time.Now()); err != nil {
+			return err
 		}
+		go warnOfExpiry(ctx, f.certFile, expires, f.options.Notify)
 	}
+	syscall.Umask(0o077) // for Pebble's files, in every process
 	fmt.Fprintf(out, "Starting in %s.\n", f.options.Dir)
 	c, err := cluster.Start(ctx, f.options)
 	if err != nil {
@@ -93,9 +91,11 @@ func (f *upFlags) run(cmd *cobra.Command, args []string) (err error) {
 	}
 	f.greet(out, c, cmd.Flags().Changed("dir"))
 	if f.duration > 0 {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, f.duration)
-		defer cancel()
+		defer time.AfterFunc(f.duration, cancel).Stop()
+	}
+	var deaths <-chan error
+	if f.options.StopOnDeath {
+		deaths = c.Deaths()
 	}
 	select {
 	case <-ctx.Done():
@@ -106,18 +106,19 @@ func (f *upFlags) run(cmd *cobra.Command, args []string) (err error) {
 	return err
 }
 
-func (f *upFlags) certificate() (*link.Identity, error) {
-	if f.certFile == "" {
-		return nil, nil
+// mayPrintToken reports whether a person reads the output. A service's goes to
+// a log that more people can read than may act as the operator.
+func (f *upFlags) mayPrintToken(out io.Writer, url string) bool {
+	if f.options.Host != "" {
+		return false
 	}
-	certificate, certErr := os.ReadFile(f.certFile)
-	key, keyErr := os.ReadFile(f.keyFile)
-	if err := errors.Join(certErr, keyErr); err != nil {
-		return nil, err
+	if file, ok := out.(*os.File); ok {
+		if info, err := file.Stat(); err == nil && info.Mode()&os.ModeCharDevice != 0 {
+			return true
+		}
 	}
-	id := &link.Identity{Certificate: string(certificate), Key: string(key)}
-	_, err := id.KeyPair()
-	return id, err
+	isService := f.options.StopOnDeath || os.Getenv("JOURNAL_STREAM") != ""
+	return !isService && strings.HasPrefix(url, "http://") // only loopback goes without TLS
 }
 
 func (f *upFlags) greet(out io.Writer, c *cluster.Cluster, ownDir bool) {
@@ -136,7 +137,11 @@ func (f *upFlags) greet(out io.Writer, c *cluster.Cluster, ownDir bool) {
 		return // this machine has no control process
 	}
 	first := min(40, plan.Subregions()/5)
-	fmt.Fprintf(out, "\nConsole: %s/#token=%s\n", info.Control[0], info.Token)
+	if url := c.ConsoleURL(); f.mayPrintToken(out, url) {
+		fmt.Fprintf(out, "\nConsole: %s/#token=%s\n", url, info.Token)
+	} else {
+		fmt.Fprintf(out, "\nConsole: %s/ (its tokens are in %s)\n", url, filepath.Join(c.Directory().Path, "cluster.json"))
+	}
 	fmt.Fprintf(out, "Try:     %s\n\n", scenario.QueryToTry(api.Span(first, min(first+15, plan.Subregions()-1)), flags))
 	if resumed {
 		return // the hints' times count from the first start

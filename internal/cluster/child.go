@@ -1,7 +1,7 @@
 package cluster
 
 import (
-	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -25,6 +25,8 @@ type child struct {
 	started, ready, exited chan struct{}
 	// expected is set before the supervisor ends the process itself.
 	expected atomic.Bool
+	// lastWords say why it ended, if it knew. They may be read once it has exited.
+	lastWords lastWords
 
 	lastOrder uint64
 	done      chan sign
@@ -33,8 +35,8 @@ type child struct {
 	unthrottle func()
 }
 
-// spawn starts a process and calls onExit when it has gone.
-func spawn(cmd *exec.Cmd, logPath string, launch Launch, onExit func(*child)) (*child, error) {
+// spawn starts a process, passes its notices on, and calls onExit when it has gone.
+func spawn(cmd *exec.Cmd, logPath string, launch Launch, onNotice func(string), onExit func(*child)) (*child, error) {
 	log, err := os.OpenFile(logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return nil, err
@@ -56,12 +58,12 @@ func spawn(cmd *exec.Cmd, logPath string, launch Launch, onExit func(*child)) (*
 		return nil, err
 	}
 	go func() {
-		c.readSigns(signs)
+		c.readSigns(signs, onNotice)
 		_ = cmd.Wait() // the outcome is in cmd.ProcessState
 		close(c.exited)
 		onExit(c)
 	}()
-	_ = json.NewEncoder(c.orders).Encode(launch) // fails only if it has died, which await reports
+	_ = json.NewEncoder(c.orders).Encode(launch) // fails only if it has died, which awaitStart reports
 	return c, nil
 }
 
@@ -84,7 +86,7 @@ func startOnLastingThread(cmd *exec.Cmd) error {
 	return <-result
 }
 
-func (c *child) readSigns(r io.Reader) {
+func (c *child) readSigns(r io.Reader, onNotice func(string)) {
 	signs := json.NewDecoder(r)
 	for s := new(sign); signs.Decode(s) == nil; s = new(sign) {
 		switch {
@@ -92,6 +94,10 @@ func (c *child) readSigns(r io.Reader) {
 			close(c.started)
 		case s.Ready:
 			close(c.ready)
+		case s.Notice != "":
+			onNotice(s.Notice)
+		case s.LastWords != nil:
+			c.lastWords = *s.LastWords
 		default:
 			select {
 			case c.done <- *s:
@@ -101,21 +107,20 @@ func (c *child) readSigns(r io.Reader) {
 	}
 }
 
-func (c *child) running() bool {
-	if c == nil {
-		return false
-	}
+func reached(state <-chan struct{}) bool {
 	select {
-	case <-c.exited:
-		return false
-	default:
+	case <-state:
 		return true
+	default:
+		return false
 	}
 }
 
-func (c *child) await(ctx context.Context, state <-chan struct{}) error {
+func (c *child) running() bool { return c != nil && !reached(c.exited) }
+
+func (c *child) awaitStart(ctx context.Context) error {
 	select {
-	case <-state:
+	case <-c.started:
 		return nil
 	case <-c.exited:
 		return errors.New(c.epitaph())
@@ -126,12 +131,7 @@ func (c *child) await(ctx context.Context, state <-chan struct{}) error {
 
 // epitaph says how an exited process ended.
 func (c *child) epitaph() string {
-	state := c.cmd.ProcessState
-	if log, _ := os.ReadFile(c.logPath); state.ExitCode() == 1 && len(log) > 0 {
-		log = bytes.TrimSpace(log)
-		return fmt.Sprintf("%s; see %s", log[bytes.LastIndexByte(log, '\n')+1:], c.logPath)
-	}
-	return fmt.Sprintf("%v; see %s", state, c.logPath)
+	return fmt.Sprintf("%s; see %s", cmp.Or(c.lastWords.Cause, c.cmd.ProcessState.String()), c.logPath)
 }
 
 // tell sends an order. A process that has died needs none.

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"example.com/levee/internal/keys"
@@ -14,8 +15,9 @@ import (
 	"example.com/levee/internal/scenario"
 )
 
-// format numbers the layout of a cluster's directory and of the stores in it.
-const format = 1
+// format numbers the layout of a cluster's directory. Format 1 differs only in
+// having no checksums, and in that each share lists every machine.
+const format = 2
 
 // manifest is network.json: what every process may know. It is written last,
 // so a directory that has one is whole.
@@ -29,6 +31,8 @@ type manifest struct {
 	Record bool `json:"record,omitempty"`
 	// Share names the machine whose keys the directory holds, if only one's.
 	Share string `json:"share,omitempty"`
+	// HostCounts is how many machines may take each role, if Hosts lists only some.
+	HostCounts map[peer.Role]int `json:"host_counts,omitempty"`
 }
 
 // Directory is a cluster's directory, or one machine's share of it.
@@ -43,13 +47,13 @@ var errNoNetwork = errors.New("holds no network: start one with 'levee up', or n
 // Open reads an existing directory.
 func Open(path string) (*Directory, error) {
 	var m manifest
-	if err := readJSON(filepath.Join(path, manifestFile), &m); errors.Is(err, fs.ErrNotExist) {
+	if err := readChecked(filepath.Join(path, manifestFile), &m); errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%s %w", path, errNoNetwork)
 	} else if err != nil {
 		return nil, err
 	}
-	if m.Format != format || m.RadioSize < 1 {
-		return nil, fmt.Errorf("%s is in format %d; this version of levee reads format %d", path, m.Format, format)
+	if m.Format < 1 || m.Format > format || m.RadioSize < 1 {
+		return nil, fmt.Errorf("%s is in format %d; this version of levee reads formats 1 to %d", path, m.Format, format)
 	}
 	return m.at(path)
 }
@@ -60,7 +64,10 @@ func (m manifest) at(path string) (*Directory, error) {
 		return nil, err
 	}
 	d := &Directory{path, Placement{Layout{plan, m.RadioSize, m.ProcessPerSensor}, hostsByRole(m.Hosts)}, m}
-	if len(m.Hosts) > 0 {
+	switch {
+	case m.HostCounts != nil:
+		d.hosts, err = someHostsByRole(m.Hosts, m.HostCounts)
+	case len(m.Hosts) > 0:
 		err = d.check(m.Hosts)
 	}
 	return d, err
@@ -107,12 +114,16 @@ func (d *Directory) startSoon() {
 	d.manifest.Network.Start = d.Plan.Start
 }
 
-// Hosts returns the machines, or nothing if one runs everything.
+// Hosts returns the machines, or nothing if one runs everything. A share knows only those that it calls.
 func (d *Directory) Hosts() []Host { return d.manifest.Hosts }
 
 // Scenario reads what the simulated field does.
 func (d *Directory) Scenario() (*scenario.Scenario, error) {
-	return scenario.Load(d.file(scenarioFile), scenario.Overrides{})
+	sc, err := scenario.Load(d.file(scenarioFile), scenario.Overrides{})
+	if err == nil && !slices.Equal(sc.Config(0).Sensors, d.Plan.Sensors) {
+		err = fmt.Errorf("%s has other sensors than %s: restore it from a backup", d.file(scenarioFile), manifestFile)
+	}
+	return sc, err
 }
 
 // TruthDir returns where the truth log is kept.
@@ -123,7 +134,7 @@ func (d *Directory) DataDir(who peer.Addr) string { return d.fileOf(who, dataDir
 
 // Authority reads the Authority's secret, which no machine's share holds.
 func (d *Directory) Authority() (a keys.Authority, err error) {
-	err = readJSON(d.file(authorityFile), &a)
+	err = readChecked(d.file(authorityFile), &a)
 	return a, err
 }
 

@@ -44,8 +44,12 @@ func readJSON(path string, v any) error {
 	if err != nil {
 		return err
 	}
+	return decodeJSON(path, data, v)
+}
+
+func decodeJSON(path string, data []byte, v any) error {
 	if err := json.Unmarshal(data, v); err != nil {
-		return fmt.Errorf("%s: %w", path, err)
+		return fmt.Errorf("%s is damaged: %w", path, err)
 	}
 	return nil
 }
@@ -64,6 +68,14 @@ func writeFile(path string, data []byte) error {
 		return err
 	}
 	if err := os.WriteFile(path+".new", data, 0o600); err != nil {
+		return err
+	}
+	return os.Rename(path+".new", path)
+}
+
+// writeDurably is writeFile for a file that a power cut must leave whole or absent.
+func writeDurably(path string, data []byte) error {
+	if err := errors.Join(os.WriteFile(path+".new", data, 0o600), syncFile(path+".new")); err != nil {
 		return err
 	}
 	return os.Rename(path+".new", path)

@@ -14,9 +14,13 @@ import (
 	"time"
 
 	"example.com/levee/internal/scenario"
+	"example.com/levee/internal/sockets"
 )
 
-const maxFaultRequest = 4 << 10
+const (
+	maxFaultRequest = 4 << 10
+	maxFaultCallers = 128
+)
 
 // serveFaults takes faults on loopback, from whoever can read cluster.json.
 func (c *Cluster) serveFaults() (url string, err error) {
@@ -39,7 +43,7 @@ func (c *Cluster) serveFaults() (url string, err error) {
 			http.Error(w, err.Error(), http.StatusUnprocessableEntity)
 		}
 	})
-	server := &http.Server{Handler: mux, ReadHeaderTimeout: 5 * time.Second}
+	server := &http.Server{Handler: mux, ReadTimeout: 5 * time.Second, ConnState: sockets.NewTable(maxFaultCallers).Track}
 	c.background.Go(func() { _ = server.Serve(listener) }) // ends with the next line
 	context.AfterFunc(c.ctx, func() { _ = server.Close() })
 	return "http://" + listener.Addr().String(), nil

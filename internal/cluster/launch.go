@@ -6,56 +6,38 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"runtime"
 	"strconv"
-
-	"golang.org/x/sync/errgroup"
+	"time"
 
 	"example.com/levee/internal/keys"
 	"example.com/levee/internal/link"
 	"example.com/levee/internal/peer"
 )
 
-// startAll returns once every process is ready. A resumed network goes on
-// without one that fails, as it would had that died later, so that one bad
-// disk cannot keep it down. It needs one of each role.
-func (c *Cluster) startAll(ctx context.Context) error {
-	var group errgroup.Group
-	group.SetLimit(4 * runtime.GOMAXPROCS(0))
-	children, failures := make([]*child, len(c.members)), make([]error, len(c.members))
-	for i, m := range c.members {
-		group.Go(func() error {
-			m.mu.Lock()
-			defer m.mu.Unlock()
-			failures[i] = c.launch(ctx, m)
-			if children[i] = m.child; m.child == nil || !c.resumed {
-				return failures[i]
-			}
-			return nil
-		})
-	}
-	if err := group.Wait(); err != nil {
-		return err
-	}
-	running := map[peer.Role]bool{}
-	for i, m := range c.members {
-		if failures[i] == nil {
-			if err := children[i].await(ctx, children[i].ready); err != nil {
-				failures[i] = fmt.Errorf("%s did not become ready: %w", m.who, err)
-			}
-		}
-		running[m.who.Role] = running[m.who.Role] || failures[i] == nil
-	}
-	for i, m := range c.members {
-		if failures[i] != nil && (!c.resumed || !running[m.who.Role]) {
-			return failures[i]
-		}
-	}
-	return ctx.Err()
-}
+// rebuildEvery is how often a member may be restarted for a damaged store. One
+// that finds damage again so soon has a failing disk, and would only fill it.
+const rebuildEvery = 10 * time.Minute
 
 // launch starts a member that is not running. The caller holds m.mu.
-func (c *Cluster) launch(ctx context.Context, m *member) (err error) {
+func (c *Cluster) launch(ctx context.Context, m *member) error {
+	m.child, m.failure = nil, nil
+	err := c.launchOnce(ctx, m)
+	if err != nil && c.grantRebuild(m) {
+		err = c.launchOnce(ctx, m)
+	}
+	return err
+}
+
+// grantRebuild reports whether to restart a member that has exited for a damaged store.
+func (c *Cluster) grantRebuild(m *member) bool {
+	if m.child == nil || m.child.running() || !m.child.lastWords.Damaged || time.Since(m.rebuilt) < rebuildEvery {
+		return false
+	}
+	m.rebuilt = time.Now()
+	return true
+}
+
+func (c *Cluster) launchOnce(ctx context.Context, m *member) (err error) {
 	if err := cmp.Or(ctx.Err(), c.ctx.Err()); err != nil {
 		return err
 	}
@@ -71,7 +53,7 @@ func (c *Cluster) launch(ctx context.Context, m *member) (err error) {
 	case peer.Radio:
 		if launch.Record && c.options.Host == "" {
 			launch.Observer = new(keys.Authority)
-			err = readJSON(c.dir.file(authorityFile), launch.Observer)
+			*launch.Observer, err = c.dir.Authority()
 		}
 	case peer.Control:
 		launch.Controls, launch.CA, launch.API = c.info.Control, c.info.CA, c.api.identity
@@ -82,36 +64,38 @@ func (c *Cluster) launch(ctx context.Context, m *member) (err error) {
 			defer func() { _ = listener.Close() }()
 		}
 	}
-	if err != nil {
-		return err
+	if err == nil {
+		m.child, err = spawn(cmd, c.dir.fileOf(m.who, logFile), launch,
+			func(notice string) { c.notify("%s %s", m.who, notice) }, func(gone *child) { c.exited(m, gone) })
 	}
-	child, err := spawn(cmd, c.dir.fileOf(m.who, logFile), launch, func(gone *child) { c.exited(m, gone) })
-	if err != nil {
-		return fmt.Errorf("starting %s: %w", m.who, err)
+	if err == nil {
+		m.pid.Store(int64(cmd.Process.Pid))
+		err = m.child.awaitStart(ctx)
 	}
-	m.child = child
-	m.pid.Store(int64(cmd.Process.Pid))
-	if err := child.await(ctx, child.started); err != nil {
+	if err != nil {
 		return fmt.Errorf("%s did not start: %w", m.who, err)
 	}
 	return nil
 }
 
-// exited notes a death that the supervisor did not cause. It restarts nothing.
+// exited notes a death that the supervisor did not cause. It restarts only a
+// process that has stopped to rebuild its store.
 func (c *Cluster) exited(m *member, gone *child) {
 	if gone.expected.Load() {
 		return
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.child != gone || c.ctx.Err() != nil {
+	if m.child != gone || gone.expected.Load() || c.ctx.Err() != nil {
 		return
 	}
-	m.pid.Store(0)
-	m.faults.Died()
-	c.notify("%s has stopped (%s); 'levee fault restart %[1]s' starts it again", m.who, gone.epitaph())
-	if c.options.Died != nil && c.isPublished() {
-		c.options.Died(fmt.Errorf("%s has stopped", m.who))
+	err := fmt.Errorf("%s has stopped (%s)", m.who, gone.epitaph())
+	if c.grantRebuild(m) {
+		m.faults.Died()
+		err = m.faults.Revive(c.ctx)
+	}
+	if err != nil && c.ctx.Err() == nil {
+		c.mourn(m, err)
 	}
 	if err := c.publish(); err != nil {
 		c.notify("%v", err)

@@ -63,11 +63,11 @@ func (c *Cluster) openAPI() error {
 		if m.who.Role != peer.Control {
 			continue
 		}
-		var k Keys
-		if err := errors.Join(readJSON(c.dir.fileOf(m.who, keysFile), &k), c.api.open(m.who.Index, bindAddress(c.dir.address(m.who)))); err != nil {
-			return err
+		// A process whose keys or port are amiss says so when it is launched.
+		c.api.addresses[m.who.Index] = bindAddress(c.dir.address(m.who))
+		if k, err := c.dir.readKeys(m.who); err == nil {
+			c.info.Access = *k.Access
 		}
-		c.info.Access = *k.Access
 	}
 	return nil
 }

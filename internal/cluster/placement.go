@@ -31,7 +31,12 @@ type Host struct {
 	Port int `json:"port"`
 	// Roles are those that it may be given. None means all.
 	Roles []peer.Role `json:"roles,omitempty"`
+	// Places numbers it among the machines of each role, in a list that leaves some out.
+	Places map[peer.Role]int `json:"places,omitempty"`
 }
+
+// MaxHosts bounds the machines of a network.
+const MaxHosts = 10_000
 
 var hostName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]*$`)
 
@@ -56,6 +61,9 @@ func ParseHosts(r io.Reader) ([]Host, error) {
 				return nil, fmt.Errorf("line %d: %s is already on line %d", number, key, earlier)
 			}
 			seen[key] = number
+		}
+		if len(hosts) == MaxHosts {
+			return nil, fmt.Errorf("line %d: a network has at most %d machines", number, MaxHosts)
 		}
 		hosts = append(hosts, h)
 	}
@@ -116,6 +124,26 @@ func hostsByRole(hosts []Host) map[peer.Role][]Host {
 		}
 	}
 	return byRole
+}
+
+// someHostsByRole is hostsByRole for a list that leaves machines out.
+func someHostsByRole(hosts []Host, counts map[peer.Role]int) (map[peer.Role][]Host, error) {
+	byRole := map[peer.Role][]Host{}
+	for _, role := range Roles {
+		if counts[role] < 1 || counts[role] > MaxHosts {
+			return nil, fmt.Errorf("%d machines may run %s", counts[role], role)
+		}
+		byRole[role] = slices.Repeat([]Host{{Name: "another machine"}}, counts[role])
+	}
+	for _, h := range hosts {
+		for role, place := range h.Places {
+			if place < 0 || place >= len(byRole[role]) {
+				return nil, fmt.Errorf("%s has no place %d among the machines for %s", h.Name, place, role)
+			}
+			byRole[role][place] = h
+		}
+	}
+	return byRole, nil
 }
 
 // check reports why the machines cannot keep copies apart.
@@ -200,13 +228,16 @@ func (p Placement) address(who peer.Addr) string {
 }
 
 // On returns the processes of one machine, in the order in which they start.
-func (p Placement) On(host string) []peer.Addr {
-	var all []peer.Addr
+func (p Placement) On(host string) []peer.Addr { return p.ByHost()[host] }
+
+// ByHost returns On for every machine.
+func (p Placement) ByHost() map[string][]peer.Addr {
+	all := map[string][]peer.Addr{}
 	for _, role := range Roles {
 		for i := range p.Count(role) {
-			if who := (peer.Addr{Role: role, Index: i}); p.HostOf(who) == host {
-				all = append(all, who)
-			}
+			who := peer.Addr{Role: role, Index: i}
+			host := p.HostOf(who)
+			all[host] = append(all[host], who)
 		}
 	}
 	return all

@@ -125,7 +125,7 @@ func TestAShareHoldsOnlyItsMachinesKeys(t *testing.T) {
 		}
 		return err
 	})
-	if want := []string{"network.json 600", "scenario.yaml 600", "storage/4/keys.json 600"}; err != nil || !slices.Equal(files, want) {
+	if want := []string{"network.json 600", "network.json.sha256 600", "scenario.yaml 600", "storage/4/keys.json 600", "storage/4/keys.json.sha256 600"}; err != nil || !slices.Equal(files, want) {
 		t.Fatalf("the share holds %q (%v), want %q", files, err, want)
 	}
 	var k Keys
@@ -155,7 +155,7 @@ func TestAnotherFormatIsRefused(t *testing.T) {
 	if err := writeJSON(filepath.Join(dir, manifestFile), manifest{Format: format + 1}); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := Open(dir); err == nil || !strings.Contains(err.Error(), "in format 2") {
+	if _, err := Open(dir); err == nil || !strings.Contains(err.Error(), "in format 3") {
 		t.Fatalf("got %v", err)
 	}
 }

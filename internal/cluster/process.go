@@ -9,9 +9,12 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
+	"example.com/levee/internal/disk/pebbledisk"
 	"example.com/levee/internal/fault"
 	"example.com/levee/internal/keys"
 	"example.com/levee/internal/link"
@@ -56,6 +59,16 @@ type sign struct {
 	Started, Ready bool   `json:",omitempty"`
 	Done           uint64 `json:",omitempty"`
 	Error          string `json:",omitempty"`
+	// Notice is news for the operator, which follows the process's name.
+	Notice    string     `json:",omitempty"`
+	LastWords *lastWords `json:",omitempty"`
+}
+
+// lastWords do not go by way of the log, which a full disk would lose.
+type lastWords struct {
+	Cause string
+	// Damaged asks for a restart, which rebuilds the store.
+	Damaged bool
 }
 
 // Process is a supervised process as it sees itself.
@@ -75,20 +88,45 @@ type Process struct {
 	signs *json.Encoder
 }
 
-// Join reads what the supervisor has prepared for this process.
-func Join(dir string, self peer.Addr, orders io.Reader, signs io.Writer, log *slog.Logger) (p *Process, err error) {
-	p = &Process{Self: self, Log: log, orders: json.NewDecoder(orders), signs: json.NewEncoder(signs)}
+// Be makes this program one process of the cluster in dir: it reads what the
+// supervisor has prepared, calls run, and tells the supervisor of any failure.
+func Be(dir string, self peer.Addr, orders io.Reader, signs io.Writer, log *slog.Logger, run func(*Process) error) error {
+	p := &Process{Self: self, Log: log, orders: json.NewDecoder(orders), signs: json.NewEncoder(signs)}
 	if err := p.orders.Decode(&p.Launch); err != nil {
-		return nil, fmt.Errorf("no orders from a supervisor: %w", err)
+		return fmt.Errorf("no orders from a supervisor: %w", err)
 	}
 	p.troubles.Store(&p.Launch.Troubles)
-	if p.Directory, err = Open(dir); err != nil {
-		return nil, err
+	var err error
+	if p.Directory, err = Open(dir); err == nil {
+		p.Keys, err = p.readKeys(self)
 	}
-	if err := readJSON(p.fileOf(self, keysFile), &p.Keys); err != nil {
-		return nil, err
+	if err == nil {
+		err = run(p)
 	}
-	return p, nil
+	if err != nil {
+		p.sayLastWords(err)
+	}
+	return err
+}
+
+// Abort ends the process at once, from any goroutine.
+func (p *Process) Abort(cause error) {
+	p.sayLastWords(cause)
+	p.Log.Error("stopping", "error", cause)
+	os.Exit(1)
+}
+
+func (p *Process) sayLastWords(cause error) {
+	text, _, _ := strings.Cut(cause.Error(), "\n")
+	if errors.Is(cause, syscall.ENOSPC) || errors.Is(cause, syscall.EDQUOT) {
+		text = "its disk is full, so free some space first: " + text
+	}
+	p.say(sign{LastWords: &lastWords{text, errors.Is(cause, pebbledisk.ErrDamaged)}})
+}
+
+// Notify has the supervisor tell the operator what the process has done.
+func (p *Process) Notify(format string, args ...any) {
+	p.say(sign{Notice: fmt.Sprintf(format, args...)})
 }
 
 // DataDir returns where the process keeps its store.

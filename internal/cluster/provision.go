@@ -8,7 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
-	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -47,7 +46,7 @@ type operator struct {
 const Operator peer.Role = "operator"
 
 func (d *Directory) operator() (o operator, err error) {
-	err = readJSON(d.file(operatorFile), &o)
+	err = readChecked(d.file(operatorFile), &o)
 	if d.manifest.Share != "" && errors.Is(err, fs.ErrNotExist) {
 		err = fmt.Errorf("%s is one machine's share; this needs the directory that 'levee init' made", d.Path)
 	}
@@ -55,7 +54,7 @@ func (d *Directory) operator() (o operator, err error) {
 }
 
 // Create plans a new network in a directory that holds none, and makes the
-// Authority's keys. WriteShare then makes each machine's.
+// Authority's keys. WriteShares then makes each machine's.
 func Create(path string, sc *scenario.Scenario, dep Deployment) (*Directory, error) {
 	d, err := dep.manifest(sc).at(path)
 	if err != nil {
@@ -83,8 +82,8 @@ func Create(path string, sc *scenario.Scenario, dep Deployment) (*Directory, err
 		o.Access.CA = o.CA.Certificate
 	}
 	err = errors.Join(
-		writeJSON(d.file(authorityFile), authority),
-		writeJSON(d.file(operatorFile), o),
+		writeChecked(d.file(authorityFile), authority),
+		writeChecked(d.file(operatorFile), o),
 		writeJSON(d.file(publicFile), authority.Public(network.Span{Last: d.Plan.Subregions() - 1})),
 		writeFile(d.file(scenarioFile), text),
 	)
@@ -96,7 +95,7 @@ func Create(path string, sc *scenario.Scenario, dep Deployment) (*Directory, err
 		info.Control, info.Access = d.controlURLs(), o.Access
 		err = writeJSON(d.file(infoFile), info)
 	} else {
-		err = d.writeKeys(d, "")
+		err = d.writeKeys(issuer{authority, o}, d.On(""))
 	}
 	if err != nil {
 		return nil, err
@@ -107,9 +106,12 @@ func Create(path string, sc *scenario.Scenario, dep Deployment) (*Directory, err
 // requireUnused refuses to write over a network, or over what is left of one:
 // new keys would make its stored data unreadable.
 func requireUnused(path string) error {
-	stores, _ := filepath.Glob(filepath.Join(path, "*", "*", dataDir, "MANIFEST-*"))
-	if _, err := os.Stat(filepath.Join(path, manifestFile)); err == nil || len(stores) > 0 {
-		return fmt.Errorf("%s already holds a network or its data: remove it, or use another directory", path)
+	stores, _ := filepath.Glob(filepath.Join(path, "*", "*", dataDir+"*", "*[0-9]*"))
+	if _, err := os.Stat(filepath.Join(path, manifestFile)); err == nil {
+		return fmt.Errorf("%s already holds a network: use another directory", path)
+	}
+	if len(stores) > 0 {
+		return fmt.Errorf("%s holds a network's data but not its %s: restore that from a backup, or use another directory", path, manifestFile)
 	}
 	// An attempt that was given up leaves its keys beside the scenario.
 	keyFiles, _ := filepath.Glob(filepath.Join(path, "*", "*", keysFile))
@@ -130,10 +132,10 @@ func (d *Directory) commit() error {
 	if d.Plan.Start == 0 {
 		d.startSoon()
 	}
-	if err := writeJSON(d.file(manifestFile), d.manifest); err != nil {
+	if err := writeChecked(d.file(manifestFile), d.manifest); err != nil {
 		return err
 	}
-	return errors.Join(syncFile(d.file(manifestFile)), syncFile(d.Path))
+	return errors.Join(syncFile(d.file(manifestFile+checksumSuffix)), syncFile(d.file(manifestFile)), syncFile(d.Path))
 }
 
 // discard forgets a new network that never became ready, so that the next
@@ -146,55 +148,48 @@ func (d *Directory) discard() error {
 	return err
 }
 
-// SharePath returns where WriteShare puts a machine's share by default.
-func (d *Directory) SharePath(host string) string { return filepath.Join(d.Path, sharesDir, host) }
-
-func (d *Directory) checkHost(host string) error {
-	switch {
-	case len(d.Hosts()) == 0:
-		return fmt.Errorf("%s was made for one machine, so it has no host %q", d.Path, host)
-	case !slices.ContainsFunc(d.Hosts(), func(h Host) bool { return h.Name == host }):
-		return fmt.Errorf("the network in %s has no host %q", d.Path, host)
-	}
-	return nil
+// issuer is the secrets that every process's keys are made from.
+type issuer struct {
+	authority keys.Authority
+	operator  operator
 }
 
-// WriteShare makes a directory with all that one machine needs, and no other
-// machine's keys. It can be made again for a machine that was lost.
-func (d *Directory) WriteShare(host, path string) error {
-	if err := errors.Join(d.checkHost(host), requireUnused(path)); err != nil {
-		return err
+func (d *Directory) issuer() (i issuer, err error) {
+	if i.operator, err = d.operator(); err != nil {
+		return i, err
 	}
-	share := *d
-	share.Path, share.manifest.Share = path, host
-	text, err := os.ReadFile(d.file(scenarioFile))
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(d.writeKeys(&share, host), writeFile(share.file(scenarioFile), text)); err != nil {
-		return err
-	}
-	return share.commit()
+	i.authority, err = d.Authority()
+	return i, err
 }
 
-func (d *Directory) writeKeys(into *Directory, host string) error {
-	o, err := d.operator()
-	if err != nil {
-		return err
+// readKeys refuses a file that was made for another process.
+func (d *Directory) readKeys(who peer.Addr) (k Keys, err error) {
+	path := d.fileOf(who, keysFile)
+	if err := readChecked(path, &k); err != nil {
+		return k, err
 	}
-	var authority keys.Authority
-	if err := readJSON(d.file(authorityFile), &authority); err != nil {
-		return err
+	switch named, err := k.Identity.Names(); {
+	case err != nil:
+		return k, fmt.Errorf("%s is damaged: %w", path, err)
+	case named != who:
+		return k, fmt.Errorf("%s holds the keys of %s", path, named)
+	case who.Role == peer.Storage && (k.Storage == nil || k.Public == nil),
+		who.Role == peer.Control && (k.Authority == nil || k.Access == nil):
+		return k, fmt.Errorf("%s is damaged: a key is missing", path)
 	}
+	return k, nil
+}
+
+func (d *Directory) writeKeys(from issuer, processes []peer.Addr) error {
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
-	for _, who := range d.On(host) {
+	for _, who := range processes {
 		group.Go(func() error {
-			k, err := d.keysOf(who, authority, o)
+			k, err := d.keysOf(who, from.authority, from.operator)
 			if err != nil {
 				return err
 			}
-			return writeJSON(into.fileOf(who, keysFile), k)
+			return writeChecked(d.fileOf(who, keysFile), k)
 		})
 	}
 	return group.Wait()

@@ -7,9 +7,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -45,8 +43,8 @@ type Options struct {
 	Executable string
 	// Notify, if set, is told of each fault and unexpected exit.
 	Notify func(message string)
-	// Died, if set, is also told of each unexpected exit after the start.
-	Died func(error)
+	// StopOnDeath makes Start fail if any process does. Deaths tells of later ones.
+	StopOnDeath bool
 }
 
 // Cluster supervises one machine's processes.
@@ -66,6 +64,7 @@ type Cluster struct {
 	cancel     context.CancelFunc
 	background sync.WaitGroup
 	stop       func() error
+	deaths     chan error
 
 	mu        sync.Mutex
 	info      Info
@@ -81,12 +80,16 @@ type member struct {
 	mu     sync.Mutex
 	child  *child
 	faults fault.Process
+	// failure is why it is not running, unless a fault is.
+	failure error
+	// rebuilt is when it was last restarted for a damaged store.
+	rebuilt time.Time
 }
 
 // Start runs the processes and returns once they can answer. ctx bounds the
 // start alone; call Stop afterwards.
 func Start(ctx context.Context, o Options) (*Cluster, error) {
-	c := &Cluster{options: o}
+	c := &Cluster{options: o, deaths: make(chan error, 1)}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.stop = sync.OnceValue(c.shutDown)
 	if err := c.start(ctx); err != nil {
@@ -121,6 +124,7 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 	if err := c.startAll(ctx); err != nil {
 		return err
 	}
+	c.addChecksums()
 	c.info.SupervisorToken = rand.Text()
 	if c.info.Supervisor, err = c.serveFaults(); err != nil {
 		return err
@@ -132,6 +136,7 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 	c.mu.Lock()
 	c.published = true
 	c.mu.Unlock()
+	c.background.Go(c.keepPublished)
 	return c.publish()
 }
 
@@ -187,79 +192,24 @@ func (c *Cluster) openDirectory() (err error) {
 	case o.Record && o.Host != "" && !c.dir.manifest.Record:
 		return errors.New("to keep a truth log on several machines, give --record to 'levee init'")
 	}
+	if o.Scenario != nil {
+		o.Webhook = cmp.Or(o.Webhook, o.Scenario.Deployment.Webhook)
+	}
 	o.Record = o.Record || c.dir.manifest.Record
 	c.published = true // a cluster.json left by a crash names dead processes
 	return c.unpublish()
 }
 
 func sameSettings(a, b *scenario.Scenario) bool {
-	textA, errA := a.YAML()
-	textB, errB := b.YAML()
+	textA, errA := withoutSecrets(a).YAML()
+	textB, errB := withoutSecrets(b).YAML()
 	return errA == nil && errB == nil && bytes.Equal(textA, textB)
-}
-
-// findShare takes a machine's share, or the directory that holds all shares.
-func findShare(dir, host string) (string, error) {
-	d, err := Open(dir)
-	if err != nil {
-		return "", err
-	}
-	if err := d.checkHost(host); err != nil {
-		return "", err
-	}
-	switch _, err := os.Stat(d.SharePath(host)); {
-	case d.manifest.Share == host:
-		return dir, nil
-	case d.manifest.Share != "":
-		return "", fmt.Errorf("%s is the share of %s, not of %s", dir, d.manifest.Share, host)
-	case err != nil:
-		return "", fmt.Errorf("%s has no share for %s: make it with 'levee init --host %[2]s'", dir, host)
-	}
-	return d.SharePath(host), nil
 }
 
 func (c *Cluster) notify(format string, args ...any) {
 	if c.options.Notify != nil {
 		c.options.Notify(fmt.Sprintf(format, args...))
 	}
-}
-
-// Info returns what cluster.json says.
-func (c *Cluster) Info() Info {
-	info := c.info
-	info.Processes = make([]ProcessInfo, len(c.members))
-	for i, m := range c.members {
-		info.Processes[i] = ProcessInfo{m.who.Role, m.who.Index, int(m.pid.Load()), processDir(m.who)}
-	}
-	return info
-}
-
-func (c *Cluster) isPublished() bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.published
-}
-
-func (c *Cluster) publish() error {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if !c.published {
-		return nil
-	}
-	return writeJSON(c.dir.file(infoFile), c.Info())
-}
-
-func (c *Cluster) unpublish() error {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if !c.published {
-		return nil
-	}
-	c.published = false
-	if err := os.Remove(filepath.Join(c.dir.Path, infoFile)); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return nil
 }
 
 // Directory returns where the cluster lives.

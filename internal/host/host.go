@@ -6,7 +6,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"os"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -42,10 +42,10 @@ func newIncarnation() archive.Incarnation { return archive.Incarnation(rand.Uint
 // openDisk opens the process's store, subject to its troubles.
 func openDisk(p *cluster.Process, synced func(ticket uint64)) (*pebbledisk.Disk, error) {
 	return pebbledisk.Open(p.DataDir(), pebbledisk.Options{
-		Synced: synced,
-		Fail: func(err error) {
-			p.Log.Error("stopping, since the disk failed", "error", err)
-			os.Exit(1)
+		Synced: synced, Fail: p.Abort, Log: p.Log,
+		SetAside: func(damage error, path string) {
+			p.Log.Error("rebuilding the store from other nodes", "cause", damage, "kept", path)
+			p.Notify("is rebuilding its store from other nodes, and has kept the old one as %s: %s", path, strings.Join(strings.Fields(damage.Error()), " "))
 		},
 		Interfere: func(sync bool) error {
 			if p.Troubles().DiskFull() {

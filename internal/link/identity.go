@@ -99,6 +99,15 @@ func (id Identity) KeyPair() (*tls.Certificate, error) {
 	return &pair, err
 }
 
+// Names returns the process that the certificate is for, if it fits the key.
+func (id Identity) Names() (peer.Addr, error) {
+	pair, err := id.KeyPair()
+	if err != nil {
+		return peer.Addr{}, err
+	}
+	return named(pair.Leaf)
+}
+
 // config returns the settings for both ends of a mutually authenticated connection.
 func (id Identity) config() (*tls.Config, error) {
 	pair, err := id.KeyPair()

@@ -9,10 +9,12 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/http"
 	"sync"
 	"time"
 
 	"example.com/levee/internal/peer"
+	"example.com/levee/internal/sockets"
 )
 
 // MaxFrame bounds a frame, in bytes.
@@ -20,7 +22,7 @@ const MaxFrame = peer.MaxMessage
 
 const (
 	handshakeTimeout = 5 * time.Second
-	// maxHandshakes bounds what callers who have proved nothing can hold.
+	// maxHandshakes bounds what callers who have proved nothing can hold. The oldest gives way.
 	maxHandshakes = 256
 	firstRedial   = 20 * time.Millisecond
 	lastRedial    = 500 * time.Millisecond
@@ -110,18 +112,17 @@ func (l *Links) Send(to peer.Addr, frame []byte) bool {
 
 func (l *Links) listen(serve func(*conn)) {
 	context.AfterFunc(l.ctx, func() { _ = l.options.Listener.Close() })
-	handshakes := make(chan struct{}, maxHandshakes)
+	handshakes := sockets.NewTable(min(maxHandshakes, sockets.Share(0)))
 	for l.ctx.Err() == nil {
-		handshakes <- struct{}{}
 		socket, err := l.options.Listener.Accept()
 		if err != nil {
-			<-handshakes
 			l.sleep(firstRedial) // closed, or out of descriptors
 			continue
 		}
+		handshakes.Track(socket, http.StateNew)
 		l.running.Go(func() {
 			c, err := l.handshake(l.ctx, socket, tls.Server, l.tls)
-			<-handshakes
+			handshakes.Track(socket, http.StateHijacked)
 			switch {
 			case err != nil:
 				l.options.Log.Debug("caller refused", "address", socket.RemoteAddr(), "error", err)

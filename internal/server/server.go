@@ -20,6 +20,7 @@ import (
 	"example.com/levee/internal/control"
 	"example.com/levee/internal/keys"
 	"example.com/levee/internal/network"
+	"example.com/levee/internal/sockets"
 )
 
 // Options is what a Server needs from its process.
@@ -130,7 +131,8 @@ func (s *Server) Serve(ctx context.Context, l net.Listener, certificate *tls.Cer
 	web := &http.Server{
 		// net/http reads a body that the handler ignores, and only ReadTimeout bounds that.
 		Handler: s, ReadTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 64 << 10,
-		ErrorLog: slog.NewLogLogger(s.Log.Handler(), slog.LevelDebug),
+		ConnState: sockets.NewTable(sockets.Share(s.Plan.Followed(s.Index).Len())).Track,
+		ErrorLog:  slog.NewLogLogger(s.Log.Handler(), slog.LevelDebug),
 	}
 	var background sync.WaitGroup
 	defer background.Wait()

@@ -88,7 +88,9 @@ func (s store) setAside(damage error) error {
 	if err := s.fs.Rename(s.dir, aside); err != nil {
 		return fmt.Errorf("%w, and cannot be set aside (%w): move it away to have it rebuilt", damage, err)
 	}
-	s.log.Error("rebuilding the store from other nodes", "cause", damage, "kept", aside)
+	if s.onSetAside != nil {
+		s.onSetAside(damage, aside)
+	}
 	return s.syncDir(parent)
 }
 

@@ -31,6 +31,8 @@ type Options struct {
 	Interfere func(sync bool) error
 	// FS defaults to the machine's.
 	FS vfs.FS
+	// SetAside, if set, is told why and where Open has put a damaged store.
+	SetAside func(damage error, path string)
 	// Log may be nil.
 	Log *slog.Logger
 }
@@ -57,13 +59,15 @@ type store struct {
 	fs   vfs.FS
 	log  *slog.Logger
 	fail func(error)
+	// onSetAside may be nil.
+	onSetAside func(damage error, path string)
 }
 
 // Open opens or creates the store in dir. If that is damaged, Open sets it
 // aside and creates an empty one. What it finds is durable when it returns:
 // Pebble writes the log it replays into synced tables.
 func Open(dir string, o Options) (*Disk, error) {
-	s := store{dir, cmp.Or(o.FS, vfs.Default), cmp.Or(o.Log, slog.New(slog.DiscardHandler)), o.Fail}
+	s := store{dir, cmp.Or(o.FS, vfs.Default), cmp.Or(o.Log, slog.New(slog.DiscardHandler)), o.Fail, o.SetAside}
 	d, err := s.open(func(options *pebble.Options) {
 		if o.Interfere != nil {
 			options.FS = interfering(options.FS, o.Interfere)

@@ -29,7 +29,7 @@ type Stepped struct {
 // OpenStepped is Open for virtual time. Sync only calls onSync, whose owner
 // later calls Flush and the node's Synced. fail is as in Options.
 func OpenStepped(fs vfs.FS, dir string, onSync func(ticket uint64), fail func(error)) (*Stepped, error) {
-	d, err := store{dir, fs, slog.New(slog.DiscardHandler), fail}.open(func(options *pebble.Options) {
+	d, err := store{dir: dir, fs: fs, log: slog.New(slog.DiscardHandler), fail: fail}.open(func(options *pebble.Options) {
 		options.DisableAutomaticCompactions, options.DisableTableStats = true, true
 		options.L0StopWritesThreshold = 1 << 20
 		// Only a Flush or Compact of ours can meet one, and returns it.

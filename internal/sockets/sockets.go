@@ -1,0 +1,108 @@
+// Package sockets keeps a listener's callers from using up the process's
+// files, which its store needs too. A listener that merely stopped accepting
+// would let idle callers lock everyone else out, so room is made instead.
+package sockets
+
+import (
+	"container/list"
+	"crypto/tls"
+	"net"
+	"net/http"
+	"sync"
+	"syscall"
+)
+
+const (
+	// reserved is for the store's files, logs and pipes.
+	reserved = 192
+	// A listener always gets minShare connections. maxShare bounds their memory.
+	minShare, maxShare = 8, 32768
+)
+
+// Share returns how many connections one listener may hold, in a process that
+// also keeps so many links. It is half of the files that are left, since each
+// caller may cause a call to another process.
+func Share(links int) int {
+	limit := syscall.Rlimit{Cur: 1024}
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // fails only for a bad argument
+	files := int(min(limit.Cur, 1<<30))
+	return min(max((files-reserved-links)/2, minShare), maxShare)
+}
+
+// Table holds a listener's connections, and closes one for each past its limit.
+type Table struct {
+	limit int
+
+	mu sync.Mutex
+	// unused have yet to ask anything, and idle have had their answers; both
+	// are oldest first. A connection that is at work is in neither.
+	unused, idle list.List
+	places       map[net.Conn]place
+}
+
+type place struct {
+	list    *list.List
+	element *list.Element
+}
+
+// NewTable returns a table for at most limit connections.
+func NewTable(limit int) *Table { return &Table{limit: limit, places: map[net.Conn]place{}} }
+
+// Track follows a connection from StateNew until it is closed or hijacked. It
+// fits http.Server.ConnState.
+func (t *Table) Track(c net.Conn, state http.ConnState) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if !t.forget(c) && state != http.StateNew {
+		return
+	}
+	switch state {
+	case http.StateNew:
+		if t.makeRoom() {
+			t.places[c] = place{&t.unused, t.unused.PushBack(c)}
+		} else {
+			hangUp(c)
+		}
+	case http.StateIdle:
+		t.places[c] = place{&t.idle, t.idle.PushBack(c)}
+	case http.StateActive:
+		t.places[c] = place{}
+	default:
+	}
+}
+
+func (t *Table) forget(c net.Conn) (known bool) {
+	p, known := t.places[c]
+	if p.list != nil {
+		p.list.Remove(p.element)
+	}
+	delete(t.places, c)
+	return known
+}
+
+// makeRoom closes the oldest of the longer list, so that a flood of one sort
+// does not drive out the other. It fails if every connection is at work.
+func (t *Table) makeRoom() bool {
+	if len(t.places) < t.limit {
+		return true
+	}
+	oldest := t.unused.Front()
+	if t.idle.Len() > t.unused.Len() {
+		oldest = t.idle.Front()
+	}
+	if oldest == nil {
+		return false
+	}
+	c := oldest.Value.(net.Conn)
+	t.forget(c)
+	hangUp(c)
+	return true
+}
+
+// hangUp skips TLS's farewell, which can block.
+func hangUp(c net.Conn) {
+	if secured, ok := c.(*tls.Conn); ok {
+		c = secured.NetConn()
+	}
+	_ = c.Close()
+}
