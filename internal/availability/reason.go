@@ -53,7 +53,7 @@ var reasons = map[Reason]struct {
 	NodeDown:    {Down, "storage {n} is down or cut off"},
 	LogUnread:   {CatchingUp, "storage {n} has more in its log than the audit has read"},
 	Restarted:   {CatchingUp, "storage {n} is catching up after a restart"},
-	RadioCut:    {Impaired, "storage {n} hears nothing on its radio"},
+	RadioCut:    {Impaired, "storage {n} reaches no sensor by radio"},
 	NoBackup:    {Impaired, "storage {n} can reach no backup, so it acknowledges nothing"},
 	DiskStalled: {Impaired, "storage {n} cannot write to its disk"},
 	ClockWrong:  {Unknown, "this control process's clock is out of step with the sensors: ask another"},

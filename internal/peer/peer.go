@@ -54,6 +54,9 @@ type Message struct {
 	Receipts []report.Receipt `cbor:"9,keyasint,omitempty"`
 	Horizon  codec.Signed     `cbor:"10,keyasint,omitempty"`
 	Offer    []Holding        `cbor:"11,keyasint,omitempty"`
+	// Ping asks a backup for a Pong with the same time, which is the sender's own.
+	Ping network.Time `cbor:"20,keyasint,omitempty"`
+	Pong network.Time `cbor:"21,keyasint,omitempty"`
 }
 
 // Probe asks a storage node for its Status, now.

@@ -22,10 +22,12 @@ type Site interface {
 }
 
 // Site opens a storage node behind its gateway, wrapped by its attacker if it
-// is ever captured. It sets o.Air.
+// is ever captured. It sets o.Air and o.Hail.
 func (w *World) Site(now network.Time, o storage.Options, port air.Port) (Site, error) {
 	s := new(site)
-	s.Gateway = mesh.NewGateway(w.Plan, o.Index, port, func(now network.Time, sealed []byte) { s.node.Hear(now, sealed) })
+	gateway := mesh.NewGateway(w.Plan, o.Index, port, func(now network.Time, sealed []byte) { s.node.Hear(now, sealed) })
+	s.Hailer = mesh.NewHailer(gateway, func(now network.Time) { s.honest.node.Reached(now.Add(s.honest.offset)) })
+	o.Hail = s.Hail
 	var err error
 	s.node, err = w.gang.Storage(o.Index, o.Keys, attack.Outlets{Out: o.Out, Air: s.Acknowledge}, func(out attack.Outlets) (attack.Node, error) {
 		o.Out = out.Out
@@ -40,7 +42,7 @@ func (w *World) Site(now network.Time, o storage.Options, port air.Port) (Site, 
 }
 
 type site struct {
-	*mesh.Gateway
+	*mesh.Hailer
 	// node is honest, or the attacker around it.
 	node   attack.Node
 	honest skewed

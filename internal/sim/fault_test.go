@@ -82,6 +82,7 @@ func TestFault(t *testing.T) {
 	t.Parallel()
 	const (
 		complete, gaps, unavailable = api.Complete, api.GapsExplained, api.Unavailable
+		noticed                     = 3 * time.Second
 		atOnce, late                = time.Millisecond, repairAt - strikeAt - time.Second
 	)
 	for _, tc := range []struct {
@@ -107,15 +108,19 @@ func TestFault(t *testing.T) {
 		{"cut-in", "what: cut, who: storage 1, direction: in", atOnce, unavailable, "node-down", complete},
 		{"cut-out", "what: cut, who: storage 1, direction: out", atOnce, unavailable, "node-down", complete},
 		{"cut-control", "what: cut, who: storage 1, from: control", atOnce, unavailable, "node-down", complete},
-		{"cut-backups", "what: cut, who: storage 1, from: backup", 10 * time.Second, unavailable, "node-down", complete},
-		{"cut-radio", "what: cut, who: storage 1, from: radio", 10 * time.Second, unavailable, "node-down", complete},
+		{"cut-backups", "what: cut, who: storage 1, from: backup", noticed, unavailable, "node-down", complete},
+		{"cut-backups-in", "what: cut, who: storage 1, from: backup, direction: in", noticed, unavailable, "node-down", complete},
+		{"cut-backups-out", "what: cut, who: storage 1, from: backup, direction: out", noticed, unavailable, "node-down", complete},
+		{"cut-radio", "what: cut, who: storage 1, from: radio", noticed, unavailable, "node-down", complete},
+		{"cut-radio-in", "what: cut, who: storage 1, from: radio, direction: in", noticed, unavailable, "node-down", complete},
+		{"cut-radio-out", "what: cut, who: storage 1, from: radio, direction: out", noticed, unavailable, "node-down", complete},
 		{"backup-down", "what: kill, who: storage 2", late, complete, "node-down", complete},
 		{"control-killed", "what: kill, who: control 0", atOnce, complete, "", complete},
 		{"control-paused", "what: pause, who: control 0", atOnce, complete, "", complete},
 		{"control-wiped", "what: wipe, who: control 1", atOnce, complete, "", complete},
 		{"control-damaged", "what: corrupt, who: control 1, file: MANIFEST-*, harm: tear", atOnce, complete, "", complete},
-		{"radio-killed", "what: kill, who: radio 0", 10 * time.Second, unavailable, "node-down", complete},
-		{"sensors-killed", "what: kill, who: sensors 0", 10 * time.Second, unavailable, "node-down", gaps},
+		{"radio-killed", "what: kill, who: radio 0", noticed, unavailable, "node-down", complete},
+		{"sensors-killed", "what: kill, who: sensors 0", noticed, unavailable, "node-down", gaps},
 		{"sensors-paused", "what: pause, who: sensors 0", 10 * time.Second, unavailable, "node-down", gaps},
 		{"sensors-dead", "what: kill, who: subregion 1, share: 0.3", late, gaps, "silence", gaps},
 		{"sensors-stranded", "what: strand, who: subregion 1, share: 0.3", late, gaps, "silence", complete},
@@ -193,7 +198,9 @@ func TestReportsThatWaitedOutAPauseDoNotHideARadioCut(t *testing.T) {
 	s := tell(t, `faults:
   - {what: pause, who: storage 1, at: 40s, for: 20s}
   - {what: cut, who: storage 1, from: radio, at: 55s}`)
-	s.expect(65*time.Second, struck, api.Unavailable)
+	for at := 60 * time.Second; at <= 65*time.Second; at += 500 * time.Millisecond {
+		s.expect(at, struck, api.Unavailable)
+	}
 }
 
 func TestTheWholeClusterLosesPower(t *testing.T) {

@@ -45,9 +45,9 @@ func (n *Node) trouble() peer.Trouble {
 	switch {
 	case len(n.unsynced) > 0 && n.now.Sub(n.unsynced[0].began) > stallLimit:
 		return peer.DiskStalled
-	case n.now.Sub(n.lastHeard) >= quietLimit:
+	case n.radio.lost(n.now):
 		return peer.RadioQuiet
-	case n.now.Sub(n.lastBacked) >= unbackedLimit:
+	case n.backed.lost(n.now):
 		return peer.NoBackup
 	}
 	return peer.Well

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"time"
 
 	"example.com/levee/internal/archive"
@@ -42,8 +43,6 @@ type intake struct {
 	forgetAt network.Time
 
 	preference
-	// lastBacked is when a backup last confirmed a batch.
-	lastBacked network.Time
 }
 
 // memory lets a repeated report be answered without being logged again. It is
@@ -75,7 +74,10 @@ func (in *intake) forget() {
 // Hear takes a whole report from the node's gateway.
 func (n *Node) Hear(now network.Time, sealed []byte) {
 	n.advance(now)
-	n.lastHeard = n.arrival()
+	n.radio.heard = n.arrival()
+	if n.Hail == nil {
+		n.Reached(now)
+	}
 	if h, ok := n.admissible(sealed); ok {
 		n.accept(h, sealed, n.Index)
 	}
@@ -168,6 +170,7 @@ func (n *Node) seal() {
 	n.changed()
 	f := &flight{batch: batch, entries: n.open, sealed: n.now, ticket: n.sync(peer.Addr{}, nil)}
 	n.open, n.lastSeal = nil, n.now
+	n.backed.unconfirmed = cmp.Or(n.backed.unconfirmed, n.now)
 	n.flights = append(n.flights, f)
 	push := n.replicate(f)
 	for _, follower := range n.followers {

@@ -33,6 +33,9 @@ type Options struct {
 	Out         peer.Sender
 	// Air hands receipts to the node's gateway.
 	Air func(now network.Time, receipts []report.Receipt)
+	// Hail has the gateway send a frame for a sensor to acknowledge; see Reached.
+	// Without it, any report that the node hears passes for contact.
+	Hail func()
 }
 
 // Node is one storage node. The host serialises calls.
@@ -64,7 +67,8 @@ type Node struct {
 	unsynced      []pendingSync
 
 	intake
-	lastHeard network.Time
+	radio  radioContact
+	backed backupContact
 	// Input read before backlogUntil counts as having come at backlogDated.
 	backlogDated, backlogUntil network.Time
 }
@@ -83,15 +87,10 @@ type pendingSync struct {
 
 const (
 	choreEvery = 2 * time.Second
-	// quietLimit is under the promised 10 s by more than a probe takes.
-	quietLimit = 9 * time.Second
-	// queuedFor is what remains of those 10 s for a report to wait unnoticed.
-	queuedFor = 900 * time.Millisecond
-	drainTime = 200 * time.Millisecond
-	// A node counts as without a backup until one confirms a batch, and again
-	// after unbackedLimit. A radio that is not quiet brings batches sooner.
-	unbackedLimit = quietLimit + 500*time.Millisecond
-	stallLimit    = 8 * time.Second
+	// queuedFor is how long input may wait, while the node is held up, and still count as fresh.
+	queuedFor  = 400 * time.Millisecond
+	drainTime  = 200 * time.Millisecond
+	stallLimit = 8 * time.Second
 )
 
 // Open starts a new incarnation on whatever the disk holds.
@@ -100,8 +99,7 @@ func Open(now network.Time, o Options) (*Node, error) {
 		return nil, err
 	}
 	n := &Node{Options: o, ring: o.Keys.Ring(), backups: o.Plan.Backups(o.Index),
-		now: now, hostNow: now, nextChore: now, version: 1, lastHeard: now.Add(-quietLimit)}
-	n.lastBacked = now.Add(-unbackedLimit)
+		now: now, hostNow: now, nextChore: now, version: 1, radio: newRadioContact(now, o.Plan, o.Index)}
 	n.forget()
 	for _, s := range o.Plan.Held(o.Index) {
 		for _, office := range []bool{false, true} {
@@ -148,13 +146,14 @@ func (n *Node) arrival() network.Time {
 
 // Due returns when Tick must next be called.
 func (n *Node) Due() network.Time {
-	return n.hostNow.Add(min(n.nextChore, n.intakeDue()).Sub(n.now))
+	return n.hostNow.Add(min(n.nextChore, n.intakeDue(), n.contactDue()).Sub(n.now))
 }
 
 // Tick does the work that has come due.
 func (n *Node) Tick(now network.Time) {
 	n.advance(now)
 	n.tickIntake()
+	n.keepContact()
 	if n.now >= n.nextChore {
 		n.nextChore = n.now.Add(choreEvery)
 		n.followers = slices.DeleteFunc(n.followers, func(f follower) bool { return n.now.Sub(f.probed) > stallLimit })
@@ -186,6 +185,10 @@ func (n *Node) Receive(now network.Time, from peer.Addr, m *peer.Message) {
 		n.takeBatches(from, m.Batches)
 	case m.Stored != nil && !trusted:
 		n.takeShares(from.Index, m.Stored)
+	case m.Ping != 0 && !trusted:
+		n.Out.Send(from, &peer.Message{Pong: m.Ping})
+	case m.Pong != 0 && !trusted:
+		n.takePong(from.Index, m.Pong)
 	case len(m.Receipts) > 0 && len(m.Receipts) <= archive.MaxEntries:
 		n.Air(n.hostNow, m.Receipts)
 	}

@@ -93,7 +93,8 @@ func (n *Node) takeShares(from int, stored *peer.Stored) {
 		if f.batch.Head == stored.Head && len(stored.Shares) == len(f.entries) && f.shares[backup] == nil {
 			f.shares[backup] = stored.Shares
 			f.due = n.now.Add(secondShareWait)
-			n.lastBacked = n.arrival()
+			n.backed.replied(n.now, backup, f.sealed)
+			n.backed.unconfirmed = 0
 		}
 	}
 	n.release()

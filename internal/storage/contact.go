@@ -1,0 +1,128 @@
+package storage
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"example.com/levee/internal/network"
+	"example.com/levee/internal/peer"
+)
+
+// A node that is cut from only its radio, or only its backups, still answers
+// probes, so it must notice for itself. Only a round trip counts as contact,
+// which shows a cut in either direction. Ordinary traffic makes enough of
+// them, and the node asks for one when it has had none for a while.
+const (
+	// backupLimit, with two round trips, is how long a node may be without a
+	// backup's reply. The rest of the promised 3 s is for it to be held up.
+	backupLimit = 2800 * time.Millisecond
+	// pingAfter is a little longer than a busy node takes from one batch to the next.
+	pingAfter = 1300 * time.Millisecond
+	pingEvery = 400 * time.Millisecond
+	// longestTrip bounds what a backup can gain by being slow on purpose.
+	longestTrip = time.Second
+
+	// denseLimit, with queuedFor, is within the promised 3 s. It holds where a
+	// node has denseNeighbours in range on average, and so always some.
+	denseLimit      = 2500 * time.Millisecond
+	denseNeighbours = 16
+	// Elsewhere it is the quiet limit, which also bounds the wait for a report:
+	// the time in which quietReports are due, and quietLimit at least.
+	quietLimit   = 9 * time.Second
+	quietReports = 9
+	// A node hails its neighbours hails times in the second half of the limit.
+	hails = 6
+)
+
+// radioContact is how lately the node has reached a sensor, and heard a report.
+type radioContact struct {
+	limit, quiet time.Duration
+	// last is when a sensor acknowledged one of the node's frames.
+	last, heard, hailed network.Time
+}
+
+func newRadioContact(now network.Time, plan *network.Plan, s int) radioContact {
+	quiet := max(quietLimit, quietReports*plan.Period/time.Duration(plan.Sensors[s]))
+	c := radioContact{limit: quiet, quiet: quiet, last: now.Add(-quiet), heard: now.Add(-quiet)}
+	area := plan.Length * plan.Width
+	inRange := min(area, 2*plan.Range*plan.Width, math.Pi*plan.Range*plan.Range)
+	if float64(plan.Sensors[s])*inRange/area >= denseNeighbours {
+		c.limit = denseLimit
+	}
+	return c
+}
+
+func (c *radioContact) lost(now network.Time) bool {
+	return now.Sub(c.last) >= c.limit || now.Sub(c.heard) >= c.quiet
+}
+
+// hailDue slows once contact is lost, since sensors may still hear a deaf node, and pay for it.
+func (c *radioContact) hailDue() network.Time {
+	if c.hailed.Sub(c.last) >= c.limit {
+		return c.hailed.Add(time.Second)
+	}
+	return max(c.last.Add(c.limit/2), c.hailed.Add(c.limit/2/hails))
+}
+
+// backupContact is how lately a backup has replied.
+type backupContact struct {
+	// last is when the node sent the newest message that one has replied to. A
+	// reply may wait unread while the node is held up, so its arrival proves less.
+	last, pinged network.Time
+	// trip is the shortest round trip to each backup, or 0.
+	trip [2]time.Duration
+	// unconfirmed is when the first batch was sealed since a backup last confirmed one, or 0.
+	unconfirmed network.Time
+}
+
+func (c *backupContact) replied(now network.Time, backup int, sent network.Time) {
+	c.last = max(c.last, sent)
+	if trip := now.Sub(sent) | 1; c.trip[backup] == 0 || trip < c.trip[backup] {
+		c.trip[backup] = trip
+	}
+}
+
+func (c *backupContact) roundTrip() time.Duration { return min(max(c.trip[0], c.trip[1]), longestTrip) }
+
+// lost also holds while backups reply to pings but store nothing.
+func (c *backupContact) lost(now network.Time) bool {
+	return c.last == 0 || now.Sub(c.last) >= backupLimit+2*c.roundTrip() || c.unconfirmed != 0 && now.Sub(c.unconfirmed) > stallLimit
+}
+
+func (c *backupContact) pingDue() network.Time {
+	return max(c.last.Add(pingAfter+c.roundTrip()), c.pinged.Add(pingEvery))
+}
+
+// Reached tells the node that a sensor has acknowledged one of its frames.
+func (n *Node) Reached(now network.Time) {
+	n.advance(now)
+	n.radio.last = max(n.radio.last, n.arrival())
+}
+
+func (n *Node) contactDue() network.Time {
+	if n.Hail == nil {
+		return max(n.now, n.backed.pingDue())
+	}
+	return max(n.now, min(n.backed.pingDue(), n.radio.hailDue()))
+}
+
+func (n *Node) keepContact() {
+	if n.now >= n.backed.pingDue() {
+		n.backed.pinged = n.now
+		for _, backup := range n.backups {
+			n.Out.Send(storageAddr(backup), &peer.Message{Ping: n.now})
+		}
+	}
+	if n.Hail != nil && n.now >= n.radio.hailDue() {
+		n.radio.hailed = n.now
+		n.Hail()
+	}
+}
+
+// takePong ignores a time at which the node cannot have pinged.
+func (n *Node) takePong(from int, sent network.Time) {
+	if backup := slices.Index(n.backups, from); backup >= 0 && 0 < sent && sent <= n.backed.pinged {
+		n.backed.replied(n.now, backup, sent)
+	}
+}
