@@ -436,19 +436,41 @@ func TestAdoptionSurvivesARestartAndLogsNothingTwice(t *testing.T) {
 
 func TestAStalledDiskTakesOnBoundedWork(t *testing.T) {
 	r := newRig(t)
-	const batches = 1000
-	for range batches {
+	const tries = 300
+	logged := 0
+	for i := range tries {
 		r.tell(store(2), peer.Message{Push: r.batchOf(2)})
+		if r.log(r.reading(self, i%100)) != nil {
+			logged++
+		}
 	}
-	if r.log(r.reading(self, 0)) != nil {
-		t.Error("it logged a report that it could not sync")
-	}
-	r.wait(10*time.Second, center)
 	if trouble := r.status().Trouble; trouble != peer.DiskStalled {
 		t.Errorf("its trouble is %v", trouble)
 	}
-	if confirmed := len(r.sync()); confirmed == 0 || confirmed >= batches {
-		t.Errorf("it took %d batches", confirmed)
+	if confirmed := len(r.sync()); min(logged, confirmed) == 0 || max(logged, confirmed) > tries/2 {
+		t.Errorf("it logged %d batches and took %d", logged, confirmed)
+	}
+}
+
+func TestAPartnerAtWireSpeedGetsOnlyItsShare(t *testing.T) {
+	const flood = 5000
+	for name, m := range map[string]func(*rig) peer.Message{
+		"pushes":   func(r *rig) peer.Message { return peer.Message{Push: r.batchOf(2)} },
+		"fetches":  func(*rig) peer.Message { return peer.Message{Fetch: &peer.Fetch{Log: archive.Log{Subregion: self}}} },
+		"receipts": func(*rig) peer.Message { return peer.Message{Receipts: make([]report.Receipt, 1)} },
+	} {
+		r := newRig(t)
+		for range flood {
+			r.tell(store(2), m(r))
+			r.sync()
+		}
+		if done := len(r.sent) + len(r.receipts); done == 0 || done >= flood {
+			t.Errorf("%s: it acted on %d", name, done)
+		}
+		x := r.reading(self, 0)
+		if r.confirm(r.log(x)); r.backupOf(x) < 0 {
+			t.Errorf("%s: its own reports get no receipt", name)
+		}
 	}
 }
 
