@@ -78,7 +78,8 @@ type Answer struct {
 	To        Time `json:"to"`
 	// Started is when the network began. The label says nothing of earlier
 	// times. It is 0 in a proof of version 1.
-	Started    Time      `json:"started,omitempty"`
+	Started Time `json:"started,omitempty"`
+	Heading
 	Subregions []Part    `json:"subregions"`
 	Gaps       []Gap     `json:"gaps"`
 	Pending    []Pending `json:"pending"`
@@ -93,6 +94,37 @@ func (a *Answer) Caveat() string {
 	return "the network began at " + a.Started.String() + ", and nothing is known of earlier times"
 }
 
+// Heading lets an answer that has been saved be understood on its own.
+type Heading struct {
+	Query Question `json:"query"`
+	// Network is the id of the network that answered.
+	Network string `json:"network"`
+	Totals  Totals `json:"totals"`
+}
+
+// Question is the kind and the bounds of a Query, in the unit of the answer's values.
+type Question struct {
+	Kind  string   `json:"kind"`
+	Unit  string   `json:"unit"`
+	Above *float64 `json:"above,omitempty"`
+	Below *float64 `json:"below,omitempty"`
+	Min   *float64 `json:"min,omitempty"`
+	Max   *float64 `json:"max,omitempty"`
+}
+
+// Totals are the counts of all the parts together. A silent slot is in every
+// part where its sensor can have been, but counts once here.
+type Totals struct {
+	Expected      int `json:"expected"`
+	Delivered     int `json:"delivered"`
+	WitnessedOnly int `json:"witnessed_only"`
+	Silent        int `json:"silent"`
+	OutOfRange    int `json:"out_of_range"`
+}
+
+// Units has the unit of each kind's values.
+var Units = map[string]string{"pressure": "kPa", "moisture": "%"}
+
 // Part is one subregion's share of an Answer. It counts slots of the query's
 // kind and window up to the watermark, whatever their values.
 type Part struct {
@@ -105,6 +137,9 @@ type Part struct {
 	Silent        int    `json:"silent"`
 	// OutOfRange counts missing readings whose band proves that they do not belong.
 	OutOfRange int `json:"out_of_range"`
+	// Retired counts the sensors with slots that would be silent here, but are
+	// excused because an operator had retired them. Those slots are not Expected.
+	Retired int `json:"retired"`
 }
 
 // Band is the values above its first edge, up to and including its second.
@@ -121,11 +156,12 @@ type Gap struct {
 	Cause     Cause  `json:"cause"`
 	Reason    string `json:"reason"`
 	Band      *Band  `json:"band,omitempty"`
-	// Witnesses counts the sensors that carried its digest, up to 32. They are
-	// counted only while a reading is missing, so a withheld one has 0.
+	// Witnesses counts the sensors that carried its digest, up to 32.
 	Witnesses int `json:"witnesses"`
-	// Recovered marks a withheld reading that is among the Readings all the same.
-	Recovered bool `json:"recovered,omitempty"`
+	// Recovered marks a withheld reading whose Value is known all the same.
+	// Unless it is OutOfRange, it is among the Readings too.
+	Recovered bool     `json:"recovered,omitempty"`
+	Value     *float64 `json:"value,omitempty"`
 	// OutOfRange marks an entry that only gaps=all lists.
 	OutOfRange bool `json:"out_of_range,omitempty"`
 }

@@ -135,7 +135,7 @@ paths:
   /v1/sensors/{id}/retire:
     post:
       operationId: retireSensor
-      summary: Stop expecting readings from a sensor
+      summary: Excuse a sensor's later slots, until it is enrolled or heard
       parameters: [{$ref: "#/components/parameters/sensor"}]
       requestBody: {$ref: "#/components/requestBodies/Note"}
       responses:
@@ -284,21 +284,45 @@ components:
         detail: {type: string, description: The cause and what to change.}
     Answer:
       type: object
-      required: [label, watermark, from, to, subregions, gaps, pending, readings]
+      required: [label, watermark, from, to, started, query, network, totals, subregions, gaps, pending, readings]
       properties:
         label: {$ref: "#/components/schemas/Label"}
         watermark: {$ref: "#/components/schemas/Time"}
         from: {$ref: "#/components/schemas/Time"}
         to: {$ref: "#/components/schemas/Time"}
         started: {allOf: [{$ref: "#/components/schemas/Time"}], description: When the network began. The label says nothing of earlier times.}
+        query: {$ref: "#/components/schemas/Question"}
+        network: {type: string, description: The id of the network that answered.}
+        totals: {$ref: "#/components/schemas/Totals"}
         subregions: {type: array, items: {$ref: "#/components/schemas/Part"}}
         gaps: {type: array, items: {$ref: "#/components/schemas/Gap"}}
         pending: {type: array, items: {$ref: "#/components/schemas/Pending"}}
         readings: {type: array, items: {$ref: "#/components/schemas/Reading"}}
+    Question:
+      description: The kind and the bounds that were asked for.
+      type: object
+      required: [kind, unit]
+      properties:
+        kind: {$ref: "#/components/schemas/Kind"}
+        unit: {type: string, enum: [kPa, "%"]}
+        above: {type: number}
+        below: {type: number}
+        min: {type: number}
+        max: {type: number}
+    Totals:
+      description: The counts of all the parts together. A silent slot is in every part where its sensor can have been, but counts once here.
+      type: object
+      required: [expected, delivered, witnessed_only, silent, out_of_range]
+      properties:
+        expected: {type: integer}
+        delivered: {type: integer}
+        witnessed_only: {type: integer}
+        silent: {type: integer}
+        out_of_range: {type: integer}
     Part:
       description: One subregion's share. It counts slots of the query's kind and window up to the watermark, whatever their values.
       type: object
-      required: [subregion, label, expected, delivered, witnessed_only, silent, out_of_range]
+      required: [subregion, label, expected, delivered, witnessed_only, silent, out_of_range, retired]
       properties:
         subregion: {type: integer}
         label: {$ref: "#/components/schemas/Label"}
@@ -308,6 +332,7 @@ components:
         witnessed_only: {type: integer}
         silent: {type: integer}
         out_of_range: {type: integer, description: Missing readings whose band proves that they do not belong.}
+        retired: {type: integer, description: Sensors with slots that would be silent here but are excused by an operator's order. Those slots are not expected.}
     Gap:
       description: A missing or withheld reading, or a run of silence from `from` to `to` inclusive.
       type: object
@@ -321,7 +346,8 @@ components:
         reason: {type: string}
         band: {$ref: "#/components/schemas/Band"}
         witnesses: {type: integer}
-        recovered: {type: boolean, description: The withheld reading is among the readings all the same.}
+        recovered: {type: boolean, description: "The withheld reading's value is known all the same. Unless it is out of range, it is among the readings too."}
+        value: {type: number, description: Present if it is recovered.}
         out_of_range: {type: boolean, description: Only `gaps=all` lists this entry.}
     Pending:
       description: An in-range digest newer than the watermark, whose reading has not arrived.
@@ -342,13 +368,16 @@ components:
         value: {type: number}
     Overview:
       type: object
-      required: [label, watermark, from, to, subregions]
+      required: [label, watermark, from, to, started, query, network, totals, subregions]
       properties:
         label: {$ref: "#/components/schemas/Label"}
         watermark: {$ref: "#/components/schemas/Time"}
         from: {$ref: "#/components/schemas/Time"}
         to: {$ref: "#/components/schemas/Time"}
         started: {$ref: "#/components/schemas/Time"}
+        query: {$ref: "#/components/schemas/Question"}
+        network: {type: string, description: The id of the network that answered.}
+        totals: {$ref: "#/components/schemas/Totals"}
         subregions: {type: array, items: {$ref: "#/components/schemas/Summary"}}
     Summary:
       allOf:
@@ -378,9 +407,15 @@ components:
         sensor: {type: integer}
         subregion: {type: integer}
         time: {$ref: "#/components/schemas/Time"}
+        band: {$ref: "#/components/schemas/Band"}
+        value: {type: number, description: Present if the reading was withheld.}
         witnesses: {$ref: "#/components/schemas/Numbers"}
         replies: {type: array, items: {$ref: "#/components/schemas/Reply"}}
         batch: {type: string, format: byte, description: The signed batch that holds a withheld reading.}
+        others:
+          description: Further missing or withheld versions that the sensor gave of the same slot.
+          type: array
+          items: {$ref: "#/components/schemas/Evidence"}
     Reply:
       description: A storage node's signed statement that lacks the reading.
       type: object

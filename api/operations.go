@@ -52,17 +52,22 @@ type Sensor struct {
 	Y float64 `json:"y"`
 }
 
-// Evidence is what the control center holds about one slot.
+// Evidence is what the control center holds about one missing or withheld reading.
 type Evidence struct {
 	Sensor    int  `json:"sensor"`
 	Subregion int  `json:"subregion"`
 	Time      Time `json:"time"`
+	// Band is nil if no such reading is known. Value is known if it was withheld.
+	Band  *Band    `json:"band,omitempty"`
+	Value *float64 `json:"value,omitempty"`
 	// Witnesses carried its digest.
 	Witnesses []int `json:"witnesses"`
 	// Replies are signed statements that lack the reading.
 	Replies []Reply `json:"replies"`
 	// Batch is the signed batch that holds a withheld reading.
 	Batch []byte `json:"batch,omitempty"`
+	// Others are the further versions that the sensor gave of the same slot.
+	Others []Evidence `json:"others,omitempty"`
 }
 
 // Reply is a storage node's signed statement about the window From < time <= To.

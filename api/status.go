@@ -43,11 +43,12 @@ type Limits struct {
 
 // Overview is an Answer with each subregion's entries counted, not listed.
 type Overview struct {
-	Label      Label     `json:"label"`
-	Watermark  Time      `json:"watermark"`
-	From       Time      `json:"from"`
-	To         Time      `json:"to"`
-	Started    Time      `json:"started"`
+	Label     Label `json:"label"`
+	Watermark Time  `json:"watermark"`
+	From      Time  `json:"from"`
+	To        Time  `json:"to"`
+	Started   Time  `json:"started"`
+	Heading
 	Subregions []Summary `json:"subregions"`
 }
 

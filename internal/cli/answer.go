@@ -4,13 +4,12 @@ import (
 	"bufio"
 	"fmt"
 	"io"
+	"strings"
 	"time"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/export"
 )
-
-var units = map[string]string{"pressure": "kPa", "moisture": "%"}
 
 var meanings = map[api.Label]string{
 	api.Complete:      "every reading that could match is here, up to the watermark",
@@ -24,18 +23,13 @@ func printAnswer(out io.Writer, format, kind string, a *api.Answer) error {
 		return write.To(out, a)
 	}
 	w := bufio.NewWriter(out) // it keeps the first error for Flush
-	fmt.Fprintf(w, "label      %s: %s\n", a.Label, meanings[a.Label])
+	fmt.Fprintf(w, "label      %s: %s\n", plain(string(a.Label)), meanings[a.Label])
 	fmt.Fprintf(w, "watermark  %v\n", a.Watermark)
 	fmt.Fprintf(w, "window     %v < time <= %v\n", a.From, a.To)
 	if caveat := a.Caveat(); caveat != "" {
 		fmt.Fprintf(w, "           %s\n", caveat)
 	}
-	var expected, delivered, outOfRange int
-	for _, p := range a.Subregions {
-		expected, delivered, outOfRange = expected+p.Expected, delivered+p.Delivered, outOfRange+p.OutOfRange
-	}
-	fmt.Fprintf(w, "accounted  %s: %d of %d %s readings delivered, %d missing but proven out of range\n",
-		count(len(a.Subregions), "subregion"), delivered, expected, kind, outOfRange)
+	printAccount(w, kind, a)
 
 	t := newTable(w, "SUBREGION", "LABEL", "REASON")
 	if a.Label != api.Complete {
@@ -48,7 +42,7 @@ func printAnswer(out io.Writer, format, kind string, a *api.Answer) error {
 	}
 	t = nextSection(w, t, count(len(a.Gaps), "gap"), "TIME", "SUBREGION", "SENSOR", "BAND", "WITNESSES", "CAUSE", "REASON")
 	for _, g := range a.Gaps {
-		t.row(gapTime(g), g.Subregion, g.Sensor, bandText(g.Band, kind), g.Witnesses, gapCause(g), g.Reason)
+		t.row(gapTime(g), g.Subregion, g.Sensor, bandText(g.Band, kind), g.Witnesses, gapCause(g, kind), g.Reason)
 	}
 	if len(a.Pending) > 0 {
 		t = nextSection(w, t, fmt.Sprint(len(a.Pending), " pending: witnessed after the watermark, not yet arrived"), "TIME", "SUBREGION", "SENSOR", "BAND")
@@ -64,24 +58,40 @@ func printAnswer(out io.Writer, format, kind string, a *api.Answer) error {
 	return w.Flush()
 }
 
+func printAccount(w io.Writer, kind string, a *api.Answer) {
+	fmt.Fprintf(w, "accounted  %s: %d of %d %s readings delivered, %d missing but proven out of range\n",
+		count(len(a.Subregions), "subregion"), a.Totals.Delivered, a.Totals.Expected, kind, a.Totals.OutOfRange)
+	var excused []string
+	for _, p := range a.Subregions {
+		if p.Retired > 0 {
+			excused = append(excused, fmt.Sprintf("%s in subregion %d", count(p.Retired, "sensor"), p.Subregion))
+		}
+	}
+	if excused != nil {
+		fmt.Fprintf(w, "retired    nothing was expected of %s\n", strings.Join(excused, ", "))
+	}
+}
+
 func nextSection(w *bufio.Writer, previous *table, title string, header ...any) *table {
 	_ = previous.flush()
 	fmt.Fprintf(w, "\n%s\n", title)
 	return newTable(w, header...)
 }
 
-func valueText(value float64, kind string) string { return fmt.Sprintf("%.1f %s", value, units[kind]) }
+func valueText(value float64, kind string) string {
+	return fmt.Sprintf("%.1f %s", value, api.Units[kind])
+}
 
 func bandText(b *api.Band, kind string) string {
 	switch {
 	case b == nil || b[0] == nil && b[1] == nil:
 		return "unknown"
 	case b[0] == nil:
-		return fmt.Sprintf("up to %v %s", *b[1], units[kind])
+		return fmt.Sprintf("up to %v %s", *b[1], api.Units[kind])
 	case b[1] == nil:
-		return fmt.Sprintf("above %v %s", *b[0], units[kind])
+		return fmt.Sprintf("above %v %s", *b[0], api.Units[kind])
 	}
-	return fmt.Sprintf("%v to %v %s", *b[0], *b[1], units[kind])
+	return fmt.Sprintf("%v to %v %s", *b[0], *b[1], api.Units[kind])
 }
 
 func gapTime(g api.Gap) string {
@@ -91,12 +101,13 @@ func gapTime(g api.Gap) string {
 	return fmt.Sprintf("%v +%v", g.From, time.Duration(g.To-g.From)*time.Millisecond)
 }
 
-func gapCause(g api.Gap) string {
-	switch {
-	case g.Recovered:
-		return string(g.Cause) + " (recovered)"
-	case g.OutOfRange:
-		return string(g.Cause) + " (out of range)"
+func gapCause(g api.Gap, kind string) string {
+	cause := string(g.Cause)
+	if g.Value != nil {
+		cause += " (recovered: " + valueText(*g.Value, kind) + ")"
 	}
-	return string(g.Cause)
+	if g.OutOfRange {
+		cause += " (out of range)"
+	}
+	return cause
 }

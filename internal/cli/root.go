@@ -102,7 +102,7 @@ func Main(args []string, stdout, stderr io.Writer) int {
 		err = errors.New("interrupted")
 	}
 	if exit.err != nil {
-		fmt.Fprintln(stderr, "levee:", err)
+		fmt.Fprintln(stderr, "levee:", plainLines(err.Error()))
 	}
 	if !started && cmd.Runnable() {
 		fmt.Fprintln(stderr, "Usage:", cmd.UseLine())

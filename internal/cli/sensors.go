@@ -43,7 +43,7 @@ func sensorsCommand() *cobra.Command {
 		return errors.Join(t.flush(), partial(list.Coverage))
 	})
 	cmd.AddCommand(
-		rosterCommand(find, asJSON, "retire", "Stop expecting readings from sensors; any sign of life brings one back", "washed away"),
+		rosterCommand(find, asJSON, "retire", "Excuse sensors' readings from now on; any sign of life makes the excuse void", "washed away"),
 		rosterCommand(find, asJSON, "enroll", "Start expecting readings from spare or retired sensors", "deployed at the sluice"))
 	return cmd
 }

@@ -37,7 +37,7 @@ Exit status: 0 if the proof holds, whatever its label; 1 if not.`,
 	cmd.Flags().StringVar(&keyFile, "key", "", "a copy of the cluster's public.json or authority.json `file`, instead of --dir")
 	asJSON := addJSONFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		text, err := os.ReadFile(args[0])
+		text, err := readUpTo(args[0], proof.MaxSize)
 		if err != nil {
 			return err
 		}
@@ -56,22 +56,36 @@ Exit status: 0 if the proof holds, whatever its label; 1 if not.`,
 				*proof.Verdict
 			}{Verified: err == nil, Verdict: verdict}
 			if err != nil {
-				outcome.Reason = err.Error()
+				outcome.Reason = plain(err.Error())
 			}
 			err = errors.Join(err, printJSON(cmd, outcome))
 		} else if err == nil {
 			printProven(cmd.OutOrStdout(), verdict)
 		}
 		if err != nil {
-			return fmt.Errorf("%s is NOT verified: %w", args[0], err)
+			return fmt.Errorf("%s is NOT verified: %s", args[0], plain(err.Error()))
 		}
 		return nil
 	}
 	return cmd
 }
 
+// maxKeyFile has room for the keys of the most storage nodes that a network can have.
+const maxKeyFile = 16 << 20
+
+// readUpTo reads one byte more than the limit at most, so that a longer file
+// cannot pass for a whole one, and an endless one ends.
+func readUpTo(path string, limit int64) ([]byte, error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	return io.ReadAll(io.LimitReader(f, limit+1))
+}
+
 func readVerifyingKey(path string) (ed25519.PublicKey, *keys.Authority, error) {
-	text, err := os.ReadFile(path)
+	text, err := readUpTo(path, maxKeyFile)
 	if err != nil {
 		return nil, nil, fmt.Errorf("%w: name the cluster's directory with --dir, or its public.json with --key", err)
 	}
@@ -91,9 +105,12 @@ func readVerifyingKey(path string) (ed25519.PublicKey, *keys.Authority, error) {
 
 func printProven(out io.Writer, v *proof.Verdict) {
 	fmt.Fprintf(out, "verified    the Authority signed this answer at %v\n", v.Issued)
-	fmt.Fprintf(out, "query       %s\n", v.Query)
-	fmt.Fprintf(out, "answer      %s, watermark %v, %s, %s\n", v.Label, v.Watermark, count(v.Readings, "reading"), count(v.Gaps, "gap"))
+	fmt.Fprintf(out, "query       %s\n", plain(v.Query))
+	fmt.Fprintf(out, "answer      %s, watermark %v, %s, %s\n", plain(string(v.Label)), v.Watermark, count(v.Readings, "reading"), count(v.Gaps, "gap"))
 	fmt.Fprintf(out, "signatures  storage nodes signed all %d log batches and %s\n", v.Batches, count(v.Denials, "denial"))
+	if v.Version == 1 {
+		fmt.Fprintln(out, "rules       version 1, under which retiring a sensor also excused its earlier silence")
+	}
 	if v.Withheld > 0 {
 		fmt.Fprintf(out, "withheld    %s proven against %s, by its own signatures\n", count(v.Withheld, "reading"), strings.Join(v.Proven, ", "))
 	}

@@ -28,7 +28,7 @@ const heartbeat = api.Time(30 * time.Second / time.Millisecond)
 func (w *watcher) update(a *api.Answer) error {
 	out := bufio.NewWriter(w.out)
 	if w.failing || a.Label != w.label || a.Watermark-w.stamped >= heartbeat {
-		fmt.Fprintf(out, "label    %s, watermark %v\n", a.Label, a.Watermark)
+		fmt.Fprintf(out, "label    %s, watermark %v\n", plain(string(a.Label)), a.Watermark)
 		w.failing, w.label, w.stamped = false, a.Label, a.Watermark
 	}
 	now := make(map[any]bool, len(w.shown))
@@ -39,7 +39,7 @@ func (w *watcher) update(a *api.Answer) error {
 	for _, p := range a.Subregions {
 		wasComplete := w.shown == nil && p.Label == api.Complete
 		if isNew(api.Part{Subregion: p.Subregion, Label: p.Label}) && !wasComplete {
-			fmt.Fprintf(out, "part     subregion %d is %s  %s\n", p.Subregion, p.Label, plain(p.Reason))
+			fmt.Fprintf(out, "part     subregion %d is %s  %s\n", p.Subregion, plain(string(p.Label)), plain(p.Reason))
 		}
 	}
 	for _, g := range a.Gaps {
@@ -48,7 +48,7 @@ func (w *watcher) update(a *api.Answer) error {
 			key.From = g.From
 		}
 		if isNew(key) {
-			fmt.Fprintf(out, "gap      %s  subregion %d  sensor %d  %s  %s: %s\n", gapTime(g), g.Subregion, g.Sensor, bandText(g.Band, w.kind), gapCause(g), plain(g.Reason))
+			fmt.Fprintf(out, "gap      %s  subregion %d  sensor %d  %s  %s: %s\n", gapTime(g), g.Subregion, g.Sensor, bandText(g.Band, w.kind), plain(gapCause(g, w.kind)), plain(g.Reason))
 		}
 	}
 	for _, p := range a.Pending {
@@ -67,7 +67,7 @@ func (w *watcher) update(a *api.Answer) error {
 
 func (w *watcher) lost(stderr io.Writer, err error) {
 	if !w.failing {
-		fmt.Fprintf(stderr, "NO ANSWER since %v; still trying: %v\n", api.TimeOf(time.Now()), err)
+		fmt.Fprintf(stderr, "NO ANSWER since %v; still trying: %v\n", api.TimeOf(time.Now()), plainLines(err.Error()))
 	}
 	w.failing = true
 }

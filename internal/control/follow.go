@@ -114,10 +114,8 @@ func (n *Node) enter(sub *subregion, b *archive.Batch) {
 		if t.HasReading && t.Subregion == sub.index {
 			sub.reaudit(n.Plan.TimeOf(t.Slot))
 		}
-		if !t.HasReading {
-			n.revive(t.Slot)
-		}
 	}
+	n.recordReturns(testimony)
 	for _, c := range conflicts {
 		n.accuseSensor(c)
 	}

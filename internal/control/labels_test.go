@@ -62,7 +62,7 @@ func TestMissingReadingGoesFromPendingToLostToDelivered(t *testing.T) {
 	if gap := b.expect(b.ask(2), api.GapsExplained, 0, 1).Gaps[0]; gap.Cause != api.LostInTransit || gap.Witnesses != 2 {
 		t.Fatalf("gap: %+v", gap)
 	}
-	if e := b.control(0).Evidence(r.Slot); len(e.Replies) != 3 || e.Replies[0].Node != 2 || !slices.Equal(e.Witnesses, []int{22, 23}) {
+	if e := b.control(0).Evidence(r.Slot)[0]; len(e.Replies) != 3 || e.Replies[0].Node != 2 || !slices.Equal(e.Witnesses, []int{22, 23}) {
 		t.Fatalf("evidence: %+v", e)
 	}
 
@@ -112,20 +112,28 @@ func TestSilenceBlocksCompleteUntilRetired(t *testing.T) {
 		t.Fatalf("alarms: %+v", alarms)
 	}
 
-	confirmed := false
-	if err := b.control(0).ActOnSensor(b.now, 21, api.Action{What: "retire"}, func() { confirmed = true }); err != nil || confirmed {
+	before, confirmed := b.above80(2), false
+	if err := b.control(0).ActOnSensor(b.now, 21, api.Action{At: b.now.Stamp(), What: "retire"}, func() { confirmed = true }); err != nil || confirmed {
 		t.Fatalf("confirmed before it was on two disks, or %v", err)
 	}
 	if b.drain(); !confirmed {
 		t.Fatal("the order was never confirmed")
 	}
-	b.expect(b.askAt(1, b.above80(2)), api.Complete, 0, 0)
+	b.run(time.Minute)
+	since := b.above80(2)
+	since.From = before.To
+	if part := b.expect(b.askAt(1, before), api.GapsExplained, 0, 1).Subregions[0]; part.Retired != 0 {
+		t.Fatalf("before the order: %+v", part)
+	}
+	if part := b.expect(b.askAt(1, since), api.Complete, 0, 0).Subregions[0]; part.Retired != 1 {
+		t.Fatalf("after the order: %+v", part)
+	}
 
 	b.mute[21] = false
-	b.run(10 * time.Second)
-	b.mute[21] = true
 	b.run(30 * time.Second)
-	b.expect(b.ask(2), api.GapsExplained, 0, 1)
+	if part := b.expect(b.askAt(1, since), api.GapsExplained, 0, 1).Subregions[0]; part.Retired != 0 || part.Silent != 6 {
+		t.Fatalf("after its return: %+v", part)
+	}
 }
 
 func TestWithheldReadingIsProvenAndOutlivesBothControlDisks(t *testing.T) {
@@ -144,7 +152,7 @@ func TestWithheldReadingIsProvenAndOutlivesBothControlDisks(t *testing.T) {
 	b.start(center(1), disk.NewMemory())
 	b.run(5 * time.Second)
 	b.expect(b.ask(2), api.Suspect, 1, 1)
-	e := b.control(0).Evidence(r.Slot)
+	e := b.control(0).Evidence(r.Slot)[0]
 	if rows, err := archive.ProveWithheld(b.plan, b.public(), e.Batch, e.Replies[0].Signed); err != nil || rows[0].Slot != r.Slot {
 		t.Fatalf("the kept evidence proves %v: %v", rows, err)
 	}
@@ -343,14 +351,12 @@ func TestCarryingWitnessRecordsBringsARetiredSensorBack(t *testing.T) {
 	b.mute[21] = true
 	b.run(time.Minute)
 	stale := b.reading(22, b.plan.LastDue(21, b.now), ordinary)
-	if err := b.control(0).ActOnSensor(b.now, 21, api.Action{What: "retire"}, func() {}); err != nil {
-		t.Fatal(err)
-	}
+	since := b.order21(0, "retire")
 	b.witness(stale, 21) // made before the order, so anyone could replay it
 	b.run(time.Minute)
-	b.expect(b.ask(2), api.Complete, 0, 0)
+	b.expect(b.askAt(0, since), api.Complete, 0, 0)
 
 	b.witness(b.reading(22, b.plan.LastDue(21, b.now), ordinary), 21)
 	b.run(b.plan.Lag + 2*b.plan.Period)
-	b.expect(b.askAt(1, b.above80(2)), api.GapsExplained, 0, 1)
+	b.expect(b.askAt(1, since), api.GapsExplained, 0, 1)
 }

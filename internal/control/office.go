@@ -20,10 +20,11 @@ import (
 
 // record is an entry of an office log. It is a stored format.
 type record struct {
-	Event  *alarm.Event  `cbor:"1,keyasint,omitempty"`
-	Order  *ledger.Order `cbor:"2,keyasint,omitempty"`
-	Action *api.Action   `cbor:"3,keyasint,omitempty"`
-	Proof  *proof        `cbor:"4,keyasint,omitempty"`
+	Event   *alarm.Event    `cbor:"1,keyasint,omitempty"`
+	OrderV1 *ledger.OrderV1 `cbor:"2,keyasint,omitempty"`
+	Action  *api.Action     `cbor:"3,keyasint,omitempty"`
+	Proof   *proof          `cbor:"4,keyasint,omitempty"`
+	Order   *ledger.Order   `cbor:"5,keyasint,omitempty"`
 }
 
 // proof is signed evidence against a primary: a statement with the batches
@@ -131,21 +132,17 @@ func (n *Node) readRecords(sub *subregion, b *archive.Batch) {
 				n.detector.Dismiss(sub.index, r.Event.At)
 			}
 		}
+		if r.OrderV1 != nil {
+			r.Order = new(r.OrderV1.Upgrade(n.Plan, r.Action != nil))
+		}
 		if r.Order != nil {
 			n.ledger.Obey(*r.Order)
 		}
 		if r.Action != nil {
 			sub.actions = append(sub.actions, *r.Action)
 		}
-		if r.Proof == nil {
-			continue
-		}
-		if s, err := archive.OpenStatement(r.Proof.Statement, n.public); err == nil {
-			for _, signedFor := range r.Proof.Batches {
-				for _, hidden := range n.hidden(signedFor, s) {
-					n.ledger.Withhold(&hidden.Header, b.Head)
-				}
-			}
+		if r.Proof != nil {
+			n.withhold(sub, r.Proof, b.Head)
 		}
 	}
 }

@@ -9,7 +9,6 @@ import (
 	"example.com/levee/internal/alarm"
 	"example.com/levee/internal/archive"
 	"example.com/levee/internal/availability"
-	"example.com/levee/internal/codec"
 	"example.com/levee/internal/network"
 )
 
@@ -26,58 +25,8 @@ func (n *Node) ActOnAlarm(now network.Time, e alarm.Episode, a api.Action, confi
 	n.lock(now)
 	defer n.mu.Unlock()
 	n.record(n.subregion(e.Subregion), record{Action: &a,
-		Event: &alarm.Event{At: max(n.now, e.Opened), Kind: e.Kind, Step: step, Of: e.Opened, Action: &a}}, confirmed)
+		Event: &alarm.Event{At: max(n.given(a), e.Opened), Kind: e.Kind, Step: step, Of: e.Opened, Action: &a}}, confirmed)
 	return nil
-}
-
-// ActOnSensor retires or enrolls a sensor. It calls confirmed once the action is on two disks.
-func (n *Node) ActOnSensor(now network.Time, id network.SensorID, a api.Action, confirmed func()) error {
-	if a.What != "retire" && a.What != "enroll" {
-		return fmt.Errorf("cannot %q a sensor: use retire or enroll", a.What)
-	}
-	if !n.Plan.Exists(id) {
-		return fmt.Errorf("sensor %d is not in the roster", id)
-	}
-	home, _ := n.Plan.Home(id)
-	if !n.owned.Contains(home) {
-		return fmt.Errorf("sensor %d belongs to another control shard", id)
-	}
-	n.lock(now)
-	defer n.mu.Unlock()
-	order := n.ledger.NewOrder(n.now, id, a.What == "retire")
-	if !n.readsAllAround(home) {
-		// The sensor's past silence may be only this process's blindness, with
-		// stored readings behind it. Only the slots to come can be excused.
-		order.Heard = max(order.Heard, n.Plan.LastDue(id, n.now))
-	}
-	n.record(n.subregion(home), record{Action: &a, Order: &order}, confirmed)
-	return nil
-}
-
-// readsAllAround reports whether the ledger has every reading that a sensor of
-// this home has stored. Each is on two holders, so one may be out of reach.
-func (n *Node) readsAllAround(home int) bool {
-	for s := range n.Plan.Around(home).All {
-		unread := 0
-		for _, h := range n.subregion(s).holders {
-			if h.node.down || h.lagging || h.fresh == 0 {
-				unread++
-			}
-		}
-		if unread > 1 {
-			return false
-		}
-	}
-	return true
-}
-
-// revive enrols a retired sensor that has sent a report without a reading. Such
-// a report leaves no mark in the ledger, as a reading or a digest would.
-func (n *Node) revive(slot network.Slot) {
-	home, _ := n.Plan.Home(slot.Sensor)
-	if alive := n.Plan.TimeOf(slot); n.owned.Contains(home) && alive <= n.now && n.ledger.Revives(slot) {
-		n.record(n.subregion(home), record{Order: new(n.ledger.NewOrder(alive, slot.Sensor, false))}, nil)
-	}
 }
 
 // Actions returns what operators have done in the owned subregions, oldest first.
@@ -120,47 +69,6 @@ func incarnationName(inc archive.Incarnation) string { return fmt.Sprintf("%016x
 // Sensors describes the sensors of an owned home subregion.
 func (n *Node) Sensors(now network.Time, home int) []api.Sensor {
 	return n.ledger.Sensors(home, n.Watermark(now))
-}
-
-// Evidence returns what the process holds about a missing or withheld reading.
-func (n *Node) Evidence(slot network.Slot) api.Evidence {
-	e := api.Evidence{Sensor: int(slot.Sensor), Time: n.Plan.TimeOf(slot).Stamp(), Witnesses: []int{}, Replies: []api.Reply{}}
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	for _, d := range n.ledger.Dossiers(slot) {
-		e.Subregion = d.Subregion
-		for _, id := range d.Witnesses {
-			e.Witnesses = append(e.Witnesses, int(id))
-		}
-		var replies []codec.Signed
-		if d.Proof != nil {
-			replies, e.Batch = n.proofOf(slot, n.subregion(d.Subregion), *d.Proof)
-		} else if d.Denial != nil && codec.DecodeOwn(n.Disk.Get(denialKey(d.Subregion, *d.Denial)), &replies) != nil {
-			continue // expired
-		}
-		for _, signed := range replies {
-			if s, err := archive.OpenStatement(signed, n.public); err == nil {
-				e.Replies = append(e.Replies, api.Reply{Node: s.Node, Incarnation: incarnationName(s.Incarnation), Challenge: len(s.Inquiry.Slots) > 0,
-					From: s.Inquiry.From.Stamp(), To: s.Inquiry.To.Stamp(), Rows: len(s.Rows), Signed: signed})
-			}
-		}
-	}
-	return e
-}
-
-// proofOf returns the statement and the batch that prove a slot withheld.
-func (n *Node) proofOf(slot network.Slot, sub *subregion, filed archive.Head) (statement []codec.Signed, batch []byte) {
-	for _, office := range sub.office.Next(archive.Head{Incarnation: filed.Incarnation, Seq: filed.Seq}, 1) {
-		for _, r := range recordsOf(office) {
-			for _, b := range r.Proof.Batches {
-				rows, _ := archive.ProveWithheld(n.Plan, n.public, b.Signed, r.Proof.Statement)
-				if slices.ContainsFunc(rows, func(r archive.Row) bool { return r.Slot == slot }) {
-					return []codec.Signed{r.Proof.Statement}, b.Signed
-				}
-			}
-		}
-	}
-	return nil, nil
 }
 
 // Batches returns the signed batches, of one followed log, that hold a report

@@ -6,7 +6,6 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/archive"
-	"example.com/levee/internal/codec"
 	"example.com/levee/internal/ledger"
 	"example.com/levee/internal/network"
 	"example.com/levee/internal/report"
@@ -18,24 +17,6 @@ const (
 	// leadPeriods is how much later a sensor may still tell of its own reading.
 	leadPeriods = 128
 )
-
-// Section is the evidence for the parts that one control shard gave. It is a stored format.
-type Section struct {
-	Subregions []int
-	// Standings and Orders are the control center's own word: which nodes
-	// answered, which alarms stood, and which sensors were retired or enrolled.
-	Standings []ledger.Standing
-	Orders    []ledger.Order
-	// Batches are the storage nodes' signed logs of the sensors' reports.
-	Batches []codec.Signed
-	// Evidence has the signed replies about each gap that has a band.
-	Evidence []api.Evidence
-}
-
-// Span returns the section's first and last subregion.
-func (s *Section) Span() network.Span {
-	return network.Span{First: s.Subregions[0], Last: s.Subregions[len(s.Subregions)-1]}
-}
 
 // Sources returns the logs that hold the reports behind an answer about the subregions.
 func Sources(plan *network.Plan, subregions []int) (logs []int) {
@@ -59,13 +40,13 @@ func Provable(plan *network.Plan, q *Query, now network.Time) error {
 
 // Prove appends every part to an empty answer, once the ticket is ready, and
 // returns the evidence from which they can be worked out again.
-func (t *Ticket) Prove(a *api.Answer) Section {
+func (t *Ticket) Prove(a *api.Answer) ledger.Section {
 	n, q := t.node, &t.query
 	for i := range t.parts {
 		t.AppendPart(i, new(api.Answer)) // settles each part's standing
 	}
-	section := Section{Subregions: q.Subregions}
-	asked := ledger.Query{Kind: q.Kind, Values: q.Values, From: q.From, To: q.To, Watermark: q.Watermark, AllGaps: q.AllGaps}
+	section := ledger.Section{Subregions: q.Subregions}
+	asked := q.Terms()
 	c := cut{Node: n, logs: Sources(n.Plan, q.Subregions), asOf: map[int]archive.Snapshot{},
 		taken: map[archive.Hash]bool{}, section: &section}
 
@@ -88,9 +69,11 @@ func (t *Ticket) Prove(a *api.Answer) Section {
 		c.take(log, n.Plan.PeriodAt(q.From), n.Plan.PeriodAt(q.To)+witnessPeriods, func(*archive.Batch) bool { return true })
 	}
 	c.follow(leads, latest)
+	told := map[network.Slot]bool{}
 	for _, g := range a.Gaps {
-		if id := network.SensorID(g.Sensor); g.Band != nil {
-			section.Evidence = append(section.Evidence, n.Evidence(network.Slot{Sensor: id, Period: n.Plan.LastDue(id, network.Time(g.From)*1e6)}))
+		id := network.SensorID(g.Sensor)
+		if slot := (network.Slot{Sensor: id, Period: n.Plan.LastDue(id, network.Time(g.From)*1e6)}); g.Band != nil && !told[slot] {
+			told[slot], section.Evidence = true, append(section.Evidence, n.Evidence(slot)...)
 		}
 	}
 	return section
@@ -102,7 +85,7 @@ type cut struct {
 	logs    []int
 	asOf    map[int]archive.Snapshot
 	taken   map[archive.Hash]bool
-	section *Section
+	section *ledger.Section
 }
 
 // take adds the wanted batches among those with a report from the periods first to last.

@@ -152,8 +152,7 @@ func (t *Ticket) AppendPart(i int, a *api.Answer) {
 		}
 	}
 	part.history = nil
-	n.ledger.AppendPart(a, ledger.Query{Kind: q.Kind, Values: q.Values, From: q.From, To: q.To, Watermark: q.Watermark, AllGaps: q.AllGaps},
-		sub.index, part.Standing)
+	n.ledger.AppendPart(a, q.Terms(), sub.index, part.Standing)
 }
 
 // Answer returns the whole answer, once the ticket is ready.

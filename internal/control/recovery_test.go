@@ -410,12 +410,7 @@ func TestRetiringBlindExcusesNoPastSlot(t *testing.T) {
 	b.kill(store(1))
 	b.kill(store(2))
 	b.run(2 * time.Second)
-	retire := func() {
-		if err := b.control(0).ActOnSensor(b.now, 21, api.Action{What: "retire"}, func() {}); err != nil {
-			t.Fatal(err)
-		}
-	}
-	retire()
+	b.order21(0, "retire")
 	retired := api.Time(b.now.Millis())
 	b.start(store(1), b.afterPowerCut(store(1)))
 	b.start(store(2), b.afterPowerCut(store(2)))
@@ -423,8 +418,8 @@ func TestRetiringBlindExcusesNoPastSlot(t *testing.T) {
 	if gap := b.expect(b.ask(2), api.GapsExplained, 0, 1).Gaps[0]; gap.Sensor != 21 || gap.To > retired {
 		t.Fatalf("gap: %+v", gap)
 	}
-	retire()
-	b.expect(b.ask(2), api.Complete, 0, 0)
+	b.order21(0, "retire")
+	b.expect(b.ask(2), api.GapsExplained, 0, 1)
 }
 
 func TestRestartedNodeSignsAgainForRecentRows(t *testing.T) {

@@ -33,6 +33,15 @@ const (
 	colSilent
 	colOutOfRange
 	colReason
+	colRetired
+	colKind
+	colUnit
+	colAbove
+	colBelow
+	colMin
+	colMax
+	colNetwork
+	colStarted
 	columns
 )
 
@@ -40,7 +49,7 @@ type record [columns]string
 
 var header = record{"record", "label", "subregion", "sensor", "time", "value", "watermark", "from", "to",
 	"cause", "band_above", "band_max", "witnesses", "recovered", "expected", "delivered", "witnessed_only", "silent",
-	"out_of_range", "reason"}
+	"out_of_range", "reason", "retired", "kind", "unit", "above", "below", "min", "max", "network", "started"}
 
 // CSV is the Format of one table whose first column says what each line is.
 // Every line carries its subregion's label, which therefore survives sorting
@@ -75,7 +84,7 @@ func records(a *api.Answer) iter.Seq[record] {
 			return record{colRecord: kind, colLabel: labels[subregion], colSubregion: strconv.Itoa(subregion), colSensor: strconv.Itoa(sensor)}
 		}
 		_ = yield(header) &&
-			yield(record{colRecord: "answer", colLabel: string(a.Label), colWatermark: a.Watermark.String(), colFrom: a.From.String(), colTo: a.To.String(), colReason: a.Caveat()}) &&
+			yield(answerRecord(a)) &&
 			each(a.Subregions, yield, partRecord) &&
 			each(a.Gaps, yield, func(g api.Gap) record { return gapRecord(entry("gap", g.Subregion, g.Sensor), g) }) &&
 			each(a.Pending, yield, func(p api.Pending) record {
@@ -102,17 +111,30 @@ func each[T any](items []T, yield func(record) bool, convert func(T) record) boo
 	return true
 }
 
+func answerRecord(a *api.Answer) record {
+	q, t := &a.Query, &a.Totals
+	return record{
+		colRecord: "answer", colLabel: string(a.Label), colWatermark: a.Watermark.String(), colFrom: a.From.String(), colTo: a.To.String(),
+		colKind: q.Kind, colUnit: q.Unit, colAbove: number(q.Above), colBelow: number(q.Below), colMin: number(q.Min), colMax: number(q.Max),
+		colNetwork: a.Network, colStarted: a.Started.String(), colReason: a.Caveat(),
+		colExpected: strconv.Itoa(t.Expected), colDelivered: strconv.Itoa(t.Delivered),
+		colWitnessedOnly: strconv.Itoa(t.WitnessedOnly), colSilent: strconv.Itoa(t.Silent), colOutOfRange: strconv.Itoa(t.OutOfRange),
+	}
+}
+
 func partRecord(p api.Part) record {
 	return record{
 		colRecord: "subregion", colLabel: string(p.Label), colSubregion: strconv.Itoa(p.Subregion), colReason: p.Reason,
 		colExpected: strconv.Itoa(p.Expected), colDelivered: strconv.Itoa(p.Delivered),
 		colWitnessedOnly: strconv.Itoa(p.WitnessedOnly), colSilent: strconv.Itoa(p.Silent), colOutOfRange: strconv.Itoa(p.OutOfRange),
+		colRetired: strconv.Itoa(p.Retired),
 	}
 }
 
 func gapRecord(r record, g api.Gap) record {
 	r[colFrom], r[colTo], r[colCause], r[colReason] = g.From.String(), g.To.String(), string(g.Cause), g.Reason
 	r[colWitnesses], r[colRecovered], r[colOutOfRange] = strconv.Itoa(g.Witnesses), strconv.FormatBool(g.Recovered), strconv.FormatBool(g.OutOfRange)
+	r[colValue] = number(g.Value)
 	if g.Band != nil {
 		r[colBandAbove], r[colBandMax] = number(g.Band[0]), number(g.Band[1])
 	}

@@ -19,8 +19,11 @@ const noon api.Time = 1799064000000
 func sample(readings int) *api.Answer {
 	a := &api.Answer{
 		Label: api.Suspect, Watermark: noon + 5, From: noon - 600_000, To: noon + 18_050,
-		Subregions: []api.Part{{Subregion: 0, Label: api.Complete}, {Subregion: 1, Label: api.Suspect, Reason: "=HYPERLINK(\"x\")\n<é>"}},
-		Gaps:       []api.Gap{{Sensor: 7, Subregion: 1, From: noon, To: noon, Cause: api.Withheld, Reason: " @SUM(1)", Band: &api.Band{nil, new(-5.0)}, Recovered: true}},
+		Started: noon - 3_600_000,
+		Heading: api.Heading{Query: api.Question{Kind: "moisture", Unit: "%", Above: new(-6.0), Max: new(35.5)}, Network: "0a1b",
+			Totals: api.Totals{Expected: 9, Delivered: 4, WitnessedOnly: 3, Silent: 2, OutOfRange: 1}},
+		Subregions: []api.Part{{Subregion: 0, Label: api.Complete, Retired: 3}, {Subregion: 1, Label: api.Suspect, Reason: "=HYPERLINK(\"x\")\n<é>"}},
+		Gaps:       []api.Gap{{Sensor: 7, Subregion: 1, From: noon, To: noon, Cause: api.Withheld, Reason: " @SUM(1)", Band: &api.Band{nil, new(-5.0)}, Recovered: true, Value: new(-5.5)}},
 		Pending:    []api.Pending{{Sensor: 9, Time: noon + 9, Band: api.Band{new(150.0), nil}}},
 		Readings:   []api.Reading{},
 	}
@@ -74,10 +77,11 @@ func TestCSV(t *testing.T) {
 	}
 	want := [][]string{
 		header[:],
-		{"answer", "suspect", "2027-01-04T12:00:00.005Z", "2027-01-04T11:50:00.000Z", "2027-01-04T12:00:18.050Z"},
-		{"subregion", "complete", "0", "0", "0", "0", "0", "0"},
-		{"subregion", "suspect", "1", "0", "0", "0", "0", "0", "'=HYPERLINK(\"x\")\n<é>"},
-		{"gap", "suspect", "1", "7", "2027-01-04T12:00:00.000Z", "2027-01-04T12:00:00.000Z", "withheld", "-5", "0", "true", "false", "' @SUM(1)"},
+		{"answer", "suspect", "2027-01-04T12:00:00.005Z", "2027-01-04T11:50:00.000Z", "2027-01-04T12:00:18.050Z", "9", "4", "3", "2", "1",
+			"moisture", "%", "-6", "35.5", "0a1b", "2027-01-04T11:00:00.000Z"},
+		{"subregion", "complete", "0", "0", "0", "0", "0", "0", "3"},
+		{"subregion", "suspect", "1", "0", "0", "0", "0", "0", "'=HYPERLINK(\"x\")\n<é>", "0"},
+		{"gap", "suspect", "1", "7", "-5.5", "2027-01-04T12:00:00.000Z", "2027-01-04T12:00:00.000Z", "withheld", "-5", "0", "true", "false", "' @SUM(1)"},
 		{"pending", "complete", "0", "9", "2027-01-04T12:00:00.009Z", "150"},
 		{"reading", "complete", "0", "0", "2027-01-04T12:00:00.000Z", "0"},
 		{"reading", "suspect", "1", "251", "2027-01-04T12:00:01.777Z", "0.1"},

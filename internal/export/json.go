@@ -19,7 +19,10 @@ func JSON(buf []byte, a *api.Answer, flush Flush) (_ []byte, err error) {
 	if a.Started != 0 {
 		buf = a.Started.Append(append(buf, `","started":"`...))
 	}
-	if buf, err = appendEach(append(buf, `","subregions":[`...), a.Subregions, flush); err != nil {
+	if buf, err = appendFields(append(buf, '"'), &a.Heading); err != nil {
+		return buf, err
+	}
+	if buf, err = appendEach(append(buf, `,"subregions":[`...), a.Subregions, flush); err != nil {
 		return buf, err
 	}
 	if buf, err = appendEach(append(buf, `],"gaps":[`...), a.Gaps, flush); err != nil {
@@ -42,6 +45,17 @@ func JSON(buf []byte, a *api.Answer, flush Flush) (_ []byte, err error) {
 		}
 	}
 	return append(buf, "]}\n"...), nil
+}
+
+// appendFields adds a struct's fields to the object that is being written.
+func appendFields(buf []byte, fields any) ([]byte, error) {
+	opening := len(buf)
+	buf, err := json.Append(buf, fields, json.EscapeHTML)
+	if err != nil {
+		return buf, err
+	}
+	buf[opening] = ','
+	return buf[:len(buf)-1], nil
 }
 
 func appendEach[T any](buf []byte, items []T, flush Flush) (_ []byte, err error) {

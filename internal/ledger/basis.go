@@ -3,8 +3,28 @@ package ledger
 import (
 	"slices"
 
+	"example.com/levee/api"
+	"example.com/levee/internal/codec"
 	"example.com/levee/internal/network"
 )
+
+// Section is the evidence for the parts that one control shard gave. It is a stored format.
+type Section struct {
+	Subregions []int
+	// Standings and Orders are the control center's own word: which nodes
+	// answered, which alarms stood, and which sensors were retired or enrolled.
+	Standings []Standing
+	Orders    []Order
+	// Batches are the storage nodes' signed logs of the sensors' reports.
+	Batches []codec.Signed
+	// Evidence has the signed replies about each gap that has a band.
+	Evidence []api.Evidence
+}
+
+// Span returns the section's first and last subregion.
+func (s *Section) Span() network.Span {
+	return network.Span{First: s.Subregions[0], Last: s.Subregions[len(s.Subregions)-1]}
+}
 
 // Lead points to reports, beyond the readings of a query's own periods, that
 // its answer rests on.
@@ -27,7 +47,9 @@ func (l *Ledger) Basis(q Query, span network.Span) (orders []Order, leads []Lead
 			if l.plan.Kind(id) != q.Kind {
 				continue
 			}
-			orders = append(orders, dist.orders[id]...)
+			if book := dist.orders[id]; book != nil {
+				orders = append(orders, book.orders...)
+			}
 			for _, f := range dist.Tracks[member].nearest(window) {
 				leads = append(leads, Lead{network.Slot{Sensor: id, Period: f.Period}, int(f.Subregion)})
 			}
@@ -47,9 +69,7 @@ func (l *Ledger) Basis(q Query, span network.Span) (orders []Order, leads []Lead
 
 // nearest returns the fixes outside a window that bound a silence reaching into it.
 func (t track) nearest(window run) (fixes []fix) {
-	heard := func(p network.Period) bool {
-		return slices.ContainsFunc(t, func(s stretch) bool { return s.First.Period <= p && p <= s.Last.Period })
-	}
+	heard := func(p network.Period) bool { return t.heardIn(run{p, p}) }
 	if !heard(window.First) {
 		for _, s := range slices.Backward(t) {
 			if s.Last.Period < window.First {

@@ -3,6 +3,7 @@ package ledger
 import (
 	"slices"
 
+	"example.com/levee/api"
 	"example.com/levee/internal/archive"
 	"example.com/levee/internal/network"
 	"example.com/levee/internal/report"
@@ -65,23 +66,50 @@ func (l *Ledger) Withheld(s int, r archive.Row) bool {
 }
 
 // Withhold records an authentic reading that the office batch proof shows
-// its primary to have signed for and then left out.
-func (l *Ledger) Withhold(h *report.Header, proof archive.Head) {
+// its primary to have signed for and then left out. It reports whether that is news.
+func (l *Ledger) Withhold(h *report.Header, proof archive.Head) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	at := placeOf(l.plan, h.Sensor)
 	if !l.concerns(h.Slot) || l.read(h.Subregion, h.Period).withheld(at, h.Value) {
-		return
+		return false
 	}
 	(&writer{Ledger: l}).deliver(h)
 	p := l.edit(h.Subregion, h.Period)
 	_, end := p.notesAt(at)
 	p.Notes = slices.Insert(p.Notes, end, note{Place: at, Band: h.Claim(l.plan).Band, Value: h.Value, Proof: &proof})
+	return true
+}
+
+// Rewitness reads testimony again, for the witnesses of readings that have
+// since been withheld. It changes nothing else.
+func (l *Ledger) Rewitness(all []Testimony) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, t := range all {
+		for _, c := range t.Witnessed {
+			if l.concerns(c.Slot) {
+				l.witnessWithheld(c, t.Sensor)
+			}
+		}
+	}
+}
+
+func (l *Ledger) witnessWithheld(c report.Claim, by network.SensorID) {
+	p := l.read(c.Subregion, c.Period)
+	for i, end := p.notesAt(placeOf(l.plan, c.Sensor)); i < end; i++ {
+		if n := &p.Notes[i]; !n.missing() && n.Band == c.Band {
+			l.edit(c.Subregion, c.Period).Notes[i].addWitness(by)
+		}
+	}
 }
 
 // Dossier is where to find the evidence about one missing or withheld reading.
 type Dossier struct {
 	Subregion int
+	Band      api.Band
+	// Value is known if there is a Proof.
+	Value     network.Value
 	Witnesses []network.SensorID
 	Denial    *Denial
 	Proof     *archive.Head
@@ -100,7 +128,7 @@ func (l *Ledger) Dossiers(slot network.Slot) (all []Dossier) {
 		first, end := p.notesAt(placeOf(l.plan, slot.Sensor))
 		for _, n := range p.Notes[first:end] {
 			if l.owned.Contains(s) {
-				all = append(all, Dossier{s, slices.Clone(n.Witnesses), n.Denial, n.Proof})
+				all = append(all, Dossier{s, edges(l.plan.Scale(slot.Sensor).Range(n.Band)), n.Value, slices.Clone(n.Witnesses), n.Denial, n.Proof})
 			}
 		}
 	}

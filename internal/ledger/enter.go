@@ -116,6 +116,9 @@ func (w *writer) witness(c report.Claim, by network.SensorID) {
 	band := scale.Range(c.Band)
 	for _, r := range p.Rows[w.plan.Kind(c.Sensor)].at(at) {
 		if band.Contains(r.value()) {
+			if len(p.Notes) > 0 {
+				w.witnessWithheld(c, by)
+			}
 			return
 		}
 	}
@@ -127,7 +130,11 @@ func (w *writer) witness(c report.Claim, by network.SensorID) {
 		w.reopen(c.Subregion, c.Period)
 		w.added(c, fix{Period: c.Period, Subregion: uint16(c.Subregion)})
 	}
-	if n := &p.Notes[i]; by != c.Sensor && len(n.Witnesses) < maxWitnesses && !slices.Contains(n.Witnesses, by) {
+	p.Notes[i].addWitness(by)
+}
+
+func (n *note) addWitness(by network.SensorID) {
+	if by != n.Place.sensor() && len(n.Witnesses) < maxWitnesses && !slices.Contains(n.Witnesses, by) {
 		n.Witnesses = append(n.Witnesses, by)
 	}
 }

@@ -55,6 +55,8 @@ type Ledger struct {
 	unskimmed []pageID
 	// narrowed are the homes whose heard may be less than their watches allow.
 	narrowed []*district
+	// version1 is nil unless the ledger checks a proof of that version.
+	version1 map[network.SensorID][]OrderV1
 }
 
 // district is what the ledger knows by subregion.
@@ -70,7 +72,7 @@ type district struct {
 	narrowed bool
 	// watchOf gives each member's place in its list.
 	watchOf []int32
-	orders  map[network.SensorID][]Order
+	orders  map[network.SensorID]*orderBook
 	dirty   bool
 }
 

@@ -129,8 +129,13 @@ func (m *model) step() {
 		}
 		m.ledger.Deny(modelled, []network.Slot{h.Slot}, ledger.Denial{ID: 1})
 	case action < 36:
-		m.deliver(h).withheld = true
+		v := m.deliver(h)
+		v.withheld = true
 		m.ledger.Withhold(&h, archive.Head{Seq: 1})
+		for by := range v.witnesses {
+			carrier := &report.Report{Header: report.Header{Slot: network.Slot{Sensor: by}}}
+			m.ledger.Rewitness([]ledger.Testimony{{Report: carrier, Witnessed: []report.Claim{h.Claim(m.plan)}}})
+		}
 	case action < 37 && h.Period < 2:
 		m.floor = max(m.floor, h.Period)
 		m.versions = slices.DeleteFunc(m.versions, func(v *version) bool { return v.Period < m.floor })
@@ -181,7 +186,8 @@ func (m *model) expect(q ledger.Query, doubt alarm.Doubt) (a api.Answer, p api.P
 			continue
 		case v.delivered:
 			p.Delivered++
-			gap.Cause, gap.Recovered = api.Withheld, true
+			gap.Cause, gap.Recovered, gap.Value = api.Withheld, true, new(v.Value.Float())
+			gap.Witnesses = len(v.witnesses)
 		default:
 			p.WitnessedOnly++
 			gap.Witnesses = len(v.witnesses)
@@ -229,8 +235,8 @@ func text(a *api.Answer) string {
 	}
 	var lines []string
 	for _, g := range a.Gaps {
-		band := edges(g.Band)
-		g.Band, g.Reason = nil, ""
+		band := edges(g.Band) + edges(&api.Band{g.Value})
+		g.Band, g.Value, g.Reason = nil, nil, ""
 		lines = append(lines, fmt.Sprintf("gap %+v%s", g, band))
 	}
 	for _, p := range a.Pending {
@@ -309,7 +315,7 @@ func (m *model) challenge() {
 	for _, v := range m.of(h.Slot) {
 		withheld = withheld || v.withheld && v.Value == h.Value
 		if v.withheld {
-			evidence = append(evidence, fmt.Sprint(v.Subregion, []int{}, true))
+			evidence = append(evidence, fmt.Sprint(v.Subregion, slices.Sorted(maps.Keys(v.witnesses)), true))
 		} else if !v.delivered {
 			evidence = append(evidence, fmt.Sprint(v.Subregion, slices.Sorted(maps.Keys(v.witnesses)), false))
 		}

@@ -85,7 +85,8 @@ func (rs *rows) UnmarshalBinary(b []byte) error {
 type note struct {
 	Place place        `cbor:"1,keyasint"`
 	Band  network.Band `cbor:"2,keyasint"`
-	// Witnesses carried its digest. They are kept only while it is missing.
+	// Witnesses carried its digest. They are dropped with the note when a
+	// missing reading arrives, and read from the logs again if it is withheld.
 	Witnesses []network.SensorID `cbor:"3,keyasint,omitempty"`
 	// Denial names the signed replies to its challenge, once there are any.
 	Denial *Denial `cbor:"4,keyasint,omitempty"`

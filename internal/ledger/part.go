@@ -33,7 +33,9 @@ type tally struct {
 	// twoFaced is a sensor that gave two versions of a slot in the window.
 	twoFaced *network.SensorID
 	silent   []silence
-	picked   picked
+	// excused are the retired sensors, some more than once.
+	excused []network.SensorID
+	picked  picked
 }
 
 // AppendPart adds subregion s, which the ledger must own, to an answer.
@@ -45,6 +47,8 @@ func (l *Ledger) AppendPart(a *api.Answer, q Query, s int, standing Standing) {
 		t.readChunk(run{first, min(last, first+chunkPeriods-1)})
 	}
 	t.listSilences()
+	slices.Sort(t.excused)
+	t.part.Retired = len(slices.Compact(t.excused))
 	if gaps := a.Gaps[firstGap:]; len(gaps) > 1 {
 		slices.SortStableFunc(gaps, func(a, b api.Gap) int { return cmp.Compare(a.From, b.From) })
 	}
@@ -73,6 +77,7 @@ func (t *tally) readChunk(periods run) {
 	to := min(t.To, t.Watermark, t.plan.PeriodStart(periods.Last+1)-1)
 	if from < to {
 		t.silent = t.silences(t.silent, t.part.Subregion, t.Kind, from, to)
+		t.excused = t.retired(t.excused, t.part.Subregion, t.Kind, from, to)
 	}
 }
 
@@ -172,6 +177,9 @@ func (t *tally) readNote(n *note, taken network.Time) {
 	if inRange || t.AllGaps {
 		gap := api.Gap{Sensor: sensor, Subregion: t.part.Subregion, From: at, To: at, Band: new(edges(band)),
 			Witnesses: len(n.Witnesses), Recovered: !n.missing(), OutOfRange: !inRange}
+		if gap.Recovered {
+			gap.Value = new(n.Value.Float())
+		}
 		gap.Cause, gap.Reason = t.cause(n, taken)
 		t.answer.Gaps = append(t.answer.Gaps, gap)
 	}

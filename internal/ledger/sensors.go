@@ -1,78 +1,9 @@
 package ledger
 
 import (
-	"cmp"
-	"slices"
-
 	"example.com/levee/api"
 	"example.com/levee/internal/network"
 )
-
-// Order is an operator's retiring or enrolling of a sensor.
-type Order struct {
-	Sensor network.SensorID
-	At     network.Time
-	Retire bool
-	// Heard is the sensor's newest period when it was retired, or -1. The order
-	// excuses only the silence that follows it, so any later reading or digest
-	// brings the sensor back.
-	Heard network.Period
-}
-
-// NewOrder makes the order that an operator gives now.
-func (l *Ledger) NewOrder(now network.Time, id network.SensorID, retire bool) Order {
-	o := Order{Sensor: id, At: now, Retire: retire, Heard: -1}
-	home, member := l.plan.Home(id)
-	if last := l.district(home).Tracks[member].last(); last != nil {
-		o.Heard = last.Period
-	}
-	return o
-}
-
-// Revives reports whether a sign of life, given in this slot, comes from a
-// retired sensor and is newer than the order, so that it is no replay.
-func (l *Ledger) Revives(slot network.Slot) bool {
-	home, member := l.plan.Home(slot.Sensor)
-	dist := l.district(home)
-	if dist.watches[l.plan.Kind(slot.Sensor)][dist.watchOf[member]].nextDue != network.Never {
-		return false
-	}
-	orders := dist.orders[slot.Sensor]
-	return len(orders) > 0 && orders[len(orders)-1].At < l.plan.TimeOf(slot)
-}
-
-// Obey applies an order. Orders are not checkpointed: the caller keeps them.
-func (l *Ledger) Obey(o Order) {
-	home, member := l.plan.Home(o.Sensor)
-	if !l.homes.Contains(home) {
-		return
-	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	dist := l.district(home)
-	dist.orders[o.Sensor] = append(dist.orders[o.Sensor], o)
-	slices.SortStableFunc(dist.orders[o.Sensor], func(a, b Order) int { return cmp.Compare(a.At, b.At) })
-	l.rewatch(dist, o.Sensor, member)
-}
-
-// owed returns what is left of a whole run of silence once the part is taken
-// out in which the sensor was retired, or a spare not yet enrolled.
-func (l *Ledger) owed(dist *district, id network.SensorID, quiet run) [2]run {
-	excused := run{network.MaxPeriods, network.MaxPeriods}
-	if l.plan.Spare(id) && quiet.First == 0 {
-		excused.First = 0
-	}
-	if len(dist.orders) > 0 {
-		for _, o := range dist.orders[id] {
-			if o.Retire && quiet.First <= o.Heard+1 && o.Heard < quiet.Last {
-				excused = run{o.Heard + 1, network.MaxPeriods}
-			} else if !o.Retire && excused.First < network.MaxPeriods {
-				excused.Last = min(excused.Last, max(excused.First-1, l.plan.LastDue(id, o.At)))
-			}
-		}
-	}
-	return [2]run{quiet.within(run{0, excused.First - 1}), quiet.within(run{excused.Last + 1, network.MaxPeriods})}
-}
 
 // Sensors describes the sensors of one home. One is silent if it owes a slot
 // at or before the watermark and has not been heard since.
@@ -95,7 +26,7 @@ func (l *Ledger) Sensors(home int, watermark network.Time) []api.Sensor {
 		}
 		s.X, s.Y = (seen.west+seen.east)/2, across*l.plan.Width
 		switch due := dist.watches[kind][dist.watchOf[member]].nextDue; {
-		case due == network.Never && last == nil && len(dist.orders[id]) == 0:
+		case due == network.Never && last == nil && dist.orders[id] == nil:
 			s.State = "spare"
 		case due == network.Never:
 			s.State = "retired"

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"iter"
+	"slices"
 	"sort"
 	"time"
 
@@ -20,8 +22,13 @@ type silence struct {
 	run
 }
 
+// slotsOf returns a sensor's slots in from < time <= to that have not expired.
+func (l *Ledger) slotsOf(id network.SensorID, from, to network.Time) run {
+	return run{max(l.floor, l.plan.LastDue(id, from)+1), l.plan.LastDue(id, to)}
+}
+
 // silences appends the silent slots of a kind, in from < time <= to, that may
-// have been taken in subregion s.
+// have been taken in subregion s and that no retirement excuses.
 func (l *Ledger) silences(found []silence, s int, kind network.Kind, from, to network.Time) []silence {
 	for home := range l.plan.Around(s).All {
 		dist := l.district(home)
@@ -30,8 +37,7 @@ func (l *Ledger) silences(found []silence, s int, kind network.Kind, from, to ne
 		}
 		for i := range dist.watches[kind] {
 			if w := &dist.watches[kind][i]; !w.covers(from, to) {
-				window := run{max(l.floor, l.plan.LastDue(w.id, from)+1), l.plan.LastDue(w.id, to)}
-				found = l.silencesOf(found, dist, w, s, window)
+				found = l.silencesOf(found, dist, w, s, l.slotsOf(w.id, from, to))
 			}
 		}
 	}
@@ -39,31 +45,61 @@ func (l *Ledger) silences(found []silence, s int, kind network.Kind, from, to ne
 }
 
 func (l *Ledger) silencesOf(found []silence, dist *district, w *watch, s int, window run) []silence {
-	t := dist.Tracks[w.member]
-	// The silence before t[i] is the first that can reach into the window.
-	i := sort.Search(len(t), func(i int) bool { return t[i].First.Period > window.First })
-	for ; i <= len(t); i++ {
-		var before, after *fix
-		quiet := run{0, network.MaxPeriods - 1}
-		if i > 0 {
-			before = &t[i-1].Last
-			quiet.First = before.Period + 1
+	book := dist.orders[w.id]
+	for q := range dist.Tracks[w.member].quietIn(window) {
+		charged := l.reachable(w.id, q, s).within(window)
+		if l.version1 != nil {
+			found = l.silencesV1(found, w.id, q, s, charged)
+			continue
 		}
-		if i < len(t) {
-			after = &t[i].First
-			quiet.Last = after.Period - 1
-		}
-		if quiet.First > window.Last {
-			break
-		}
-		charged := l.reachable(w.id, before, after, s).within(window)
-		for _, owed := range l.owed(dist, w.id, quiet) {
-			if r := owed.within(charged); !r.empty() {
-				found = append(found, silence{w.id, r})
+		book.owed(l.inService(book, w.id, q.run).within(charged), func(r run) { found = append(found, silence{w.id, r}) })
+	}
+	return found
+}
+
+// retired appends the sensors with a slot that silences would list, but for a retirement.
+func (l *Ledger) retired(found []network.SensorID, s int, kind network.Kind, from, to network.Time) []network.SensorID {
+	for home := range l.plan.Around(s).All {
+		dist := l.district(home)
+		for id, book := range dist.orders {
+			if l.plan.Kind(id) != kind || len(book.excused) == 0 {
+				continue
+			}
+			window := l.slotsOf(id, from, to)
+			for q := range dist.Tracks[book.member].quietIn(window) {
+				charged := l.inService(book, id, q.run).within(l.reachable(id, q, s)).within(window)
+				if slices.ContainsFunc(book.excused, func(r run) bool { return !r.within(charged).empty() }) {
+					found = append(found, id)
+				}
 			}
 		}
 	}
 	return found
+}
+
+// quiet is a whole run of silence, between two fixes. Either may be nil.
+type quiet struct {
+	run
+	before, after *fix
+}
+
+// quietIn yields the runs of silence that can reach into a window.
+func (t track) quietIn(window run) iter.Seq[quiet] {
+	return func(yield func(quiet) bool) {
+		// Silence i is the one before t[i].
+		for i := sort.Search(len(t), func(i int) bool { return t[i].First.Period > window.First }); i <= len(t); i++ {
+			q := quiet{run: run{0, network.MaxPeriods - 1}}
+			if i > 0 {
+				q.before, q.First = &t[i-1].Last, t[i-1].Last.Period+1
+			}
+			if i < len(t) {
+				q.after, q.Last = &t[i].First, t[i].First.Period-1
+			}
+			if q.First > window.Last || !yield(q) {
+				return
+			}
+		}
+	}
 }
 
 // sighting is a stretch of levee, in metres, that held a sensor at some time.
@@ -98,23 +134,21 @@ func (l *Ledger) travel(a, b sighting) time.Duration {
 	return time.Duration(min(metres/l.plan.TopSpeed, forever) * float64(time.Second))
 }
 
-// reachable returns the periods in which a sensor, silent between two fixes,
-// can have been in subregion s. Either fix may be nil.
-func (l *Ledger) reachable(id network.SensorID, before, after *fix, s int) run {
-	origin, _ := l.plan.Home(id)
-	left := l.wholeOf(origin, l.plan.Start)
-	if before != nil {
-		origin, left = int(before.Subregion), l.sightingOf(id, before)
+// reachable returns the periods of a silence in which the sensor, at its top
+// speed, can have been in subregion s.
+func (l *Ledger) reachable(id network.SensorID, q quiet, s int) run {
+	home, _ := l.plan.Home(id)
+	left := l.wholeOf(home, l.plan.Start)
+	if q.before != nil {
+		left = l.sightingOf(id, q.before)
 	}
 	here := l.wholeOf(s, 0)
 	r := run{l.plan.LastDue(id, left.at.Add(l.travel(left, here))-1) + 1, network.MaxPeriods - 1}
-	if after != nil {
+	if q.after != nil {
 		// A second fix narrows things down, unless the two cannot both be true.
-		if back := l.sightingOf(id, after); l.travel(left, back) <= back.at.Sub(left.at) {
+		if back := l.sightingOf(id, q.after); l.travel(left, back) <= back.at.Sub(left.at) {
 			r.Last = l.plan.LastDue(id, back.at.Add(-l.travel(here, back)))
 		}
-	} else if s < origin-1 || s > origin+1 {
-		r.Last = -1
 	}
-	return r
+	return r.within(q.run)
 }

@@ -60,7 +60,7 @@ func (t *track) UnmarshalBinary(b []byte) error {
 // hear adds a fix, and reports whether its period had been heard of already.
 func (t *track) hear(f fix) (before bool) {
 	all := *t
-	i := sort.Search(len(all), func(i int) bool { return all[i].Last.Period >= f.Period-1 })
+	i := all.from(f.Period - 1)
 	switch {
 	case i == len(all) || all[i].First.Period > f.Period+1:
 		*t = slices.Insert(all, i, stretch{First: f, Last: f})
@@ -87,6 +87,17 @@ func (t *track) expire(floor network.Period) {
 	for len(*t) > 1 && (*t)[1].First.Period <= floor {
 		*t = (*t)[1:]
 	}
+}
+
+// from returns the index of the first stretch that ends in or after a period.
+func (t track) from(p network.Period) int {
+	return sort.Search(len(t), func(i int) bool { return t[i].Last.Period >= p })
+}
+
+// heardIn reports whether any period of a run was heard of.
+func (t track) heardIn(r run) bool {
+	i := t.from(r.First)
+	return i < len(t) && t[i].First.Period <= r.Last
 }
 
 // last returns the newest fix, if any.
@@ -129,7 +140,7 @@ func (d *district) widenHeard() {
 func (l *Ledger) watchMembers(home int) {
 	dist, members := l.district(home), l.plan.Members(home)
 	dist.Tracks = append(dist.Tracks, make([]track, max(0, len(members)-len(dist.Tracks)))...)
-	dist.orders = map[network.SensorID][]Order{}
+	dist.orders = map[network.SensorID]*orderBook{}
 	for member, id := range members {
 		list := &dist.watches[l.plan.Kind(id)]
 		dist.watchOf = append(dist.watchOf, int32(len(*list)))
@@ -149,11 +160,17 @@ func (l *Ledger) rewatch(dist *district, id network.SensorID, member int) {
 		}
 	}
 	w.nextDue = network.Never
-	for _, owed := range l.owed(dist, id, open) {
-		if !owed.empty() {
-			w.nextDue = min(w.nextDue, l.plan.TimeOf(network.Slot{Sensor: id, Period: owed.First}))
-		}
+	book := dist.orders[id]
+	if book != nil {
+		book.review(t)
 	}
+	book.owed(l.inService(book, id, open), func(owed run) {
+		if owed.Last == open.Last {
+			w.nextDue = l.plan.TimeOf(network.Slot{Sensor: id, Period: owed.First})
+		} else {
+			w.lastSilent = l.plan.TimeOf(network.Slot{Sensor: id, Period: owed.Last})
+		}
+	})
 	dist.heard[l.plan.Kind(id)] = dist.heard[l.plan.Kind(id)].within(w.heard)
 	if !dist.narrowed {
 		dist.narrowed, l.narrowed = true, append(l.narrowed, dist)

@@ -21,6 +21,7 @@ func (c comparison) answers(claimed, known *api.Answer) error {
 		differ(c, "pending reading", claimed.Pending, known.Pending, func(p api.Pending) string { return entry(p.Sensor, p.Time) }),
 		c.field("label", claimed.Label, known.Label),
 		differ(c, "part", claimed.Subregions, known.Subregions, func(p api.Part) string { return fmt.Sprint("subregion ", p.Subregion) }),
+		c.field("heading", text(claimed.Heading), text(known.Heading)),
 		c.field("watermark", claimed.Watermark, known.Watermark),
 		c.field("window's start", claimed.From, known.From),
 		c.field("window's end", claimed.To, known.To),

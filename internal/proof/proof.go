@@ -9,24 +9,25 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/go-json-experiment/json/jsontext"
 	"github.com/segmentio/encoding/json"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/codec"
-	"example.com/levee/internal/control"
 	"example.com/levee/internal/keys"
+	"example.com/levee/internal/ledger"
 	"example.com/levee/internal/network"
 )
 
 const (
-	version = 1
+	version = 2
 	// kindStatement differs from every other kind that the Authority signs.
 	kindStatement = 'P'
 )
 
 // Statement is what the control center signs. It is a stored format.
 type Statement struct {
+	// Version is set by Sign.
+	Version int
 	// Query is the question in its URL form.
 	Query   string
 	Answer  api.Answer
@@ -36,7 +37,10 @@ type Statement struct {
 	// Storage has the public keys of the nodes whose signatures are in evidence.
 	Storage map[int]ed25519.PublicKey
 	// Sections has one entry for each shard that answered.
-	Sections []control.Section
+	Sections []ledger.Section
+
+	// ordersV1 has each section's orders, if Version is 1.
+	ordersV1 [][]ledger.OrderV1
 }
 
 // file is an ordinary answer with one more field, so that any tool can read it.
@@ -55,16 +59,23 @@ type file struct {
 
 // Sign returns the text of a proof.
 func Sign(s *Statement, authority keys.Authority) ([]byte, error) {
+	s.Version = version
 	signer := authority.Signer()
 	f := file{Answer: s.Answer}
 	f.Proof.Version, f.Proof.Query = version, s.Query
 	f.Proof.Authority, f.Proof.Signed = signer[ed25519.SeedSize:], codec.Sign(signer, kindStatement, s)
 	text, err := json.Append(make([]byte, 0, base64.StdEncoding.EncodedLen(len(f.Proof.Signed))+100*len(s.Answer.Readings)), &f, 0)
+	if len(text) >= MaxSize {
+		return nil, ErrTooLarge
+	}
 	return append(text, '\n'), err
 }
 
 // open returns the answer that a file shows and the statement that the Authority signed.
 func open(text []byte, authority ed25519.PublicKey) (*api.Answer, *Statement, error) {
+	if err := checkText(text); err != nil {
+		return nil, nil, fmt.Errorf("the file is not a whole proof: %w", err)
+	}
 	var f file
 	// A field that a reader would see and this check would skip is refused.
 	rest, err := json.Parse(text, &f, json.DisallowUnknownFields|json.DontMatchCaseInsensitiveStructFields)
@@ -74,24 +85,36 @@ func open(text []byte, authority ed25519.PublicKey) (*api.Answer, *Statement, er
 		return nil, nil, fmt.Errorf("the file is not a whole proof: %.200w", err)
 	case len(bytes.TrimSpace(rest)) > 0:
 		return nil, nil, errors.New("the file has more text after the proof")
-	case !jsontext.Value(text).IsValid():
-		// Readers disagree on which of two fields of one name counts.
-		return nil, nil, errors.New("the file gives a field twice, or is not UTF-8")
 	case len(signed) == 0:
 		return nil, nil, errors.New("the file has no signature: save an answer with `levee query --proof FILE`")
-	case f.Proof.Version != version:
-		return nil, nil, fmt.Errorf("the proof has format %d, and this program reads format %d", f.Proof.Version, version)
+	case f.Proof.Version < 1 || f.Proof.Version > version:
+		return nil, nil, fmt.Errorf("the proof has format %d, and this program reads 1 to %d", f.Proof.Version, version)
 	case !bytes.Equal(f.Proof.Authority, authority):
 		return nil, nil, errors.New("the proof is signed with another key than this Authority's: is it from another cluster?")
 	case signed[0] != kindStatement || !signed.By(authority):
 		return nil, nil, errors.New("the Authority's signature does not match: the signed statement or its evidence was changed")
 	}
-	s := new(Statement)
-	if err := codec.DecodeOwn(signed[1:len(signed)-ed25519.SignatureSize], s); err != nil {
+	s, err := decode(signed[1 : len(signed)-ed25519.SignatureSize])
+	switch {
+	case err != nil:
 		return nil, nil, fmt.Errorf("the signed statement cannot be read: %w", err)
-	}
-	if f.Proof.Query != s.Query {
+	case f.Proof.Version != s.Version:
+		return nil, nil, fmt.Errorf("the version was changed: the file says %d, but the Authority signed %d", f.Proof.Version, s.Version)
+	case f.Proof.Query != s.Query:
 		return nil, nil, fmt.Errorf("the query was changed: the file says %q, but the Authority answered %q", f.Proof.Query, s.Query)
 	}
 	return &f.Answer, s, nil
+}
+
+// decode reads a statement of any version. One of version 1 does not name it.
+func decode(body []byte) (*Statement, error) {
+	var head struct{ Version int }
+	if err := codec.DecodeOwn(body, &head); err != nil {
+		return nil, err
+	}
+	if head.Version == 0 {
+		return decodeV1(body)
+	}
+	s := new(Statement)
+	return s, codec.DecodeOwn(body, s)
 }

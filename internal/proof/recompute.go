@@ -8,7 +8,6 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/archive"
-	"example.com/levee/internal/control"
 	"example.com/levee/internal/disk"
 	"example.com/levee/internal/keys"
 	"example.com/levee/internal/ledger"
@@ -19,33 +18,33 @@ import (
 // question. A report that is left out becomes a silent slot, so leaving
 // evidence out cannot support a better label.
 func (v *verifier) recompute(secret keys.Authority, batches [][]*archive.Batch, withheld [][]byte) error {
-	resolved, err := v.question()
+	asked, q, err := v.question()
 	if err != nil {
 		return fmt.Errorf("the signed query cannot be read: %w", err)
 	}
-	q, subregions := ledger.Query{
-		Kind: resolved.Kind, Values: resolved.Values, From: resolved.From, To: resolved.To, Watermark: resolved.Watermark, AllGaps: resolved.AllGaps,
-	}, resolved.Subregions
-	again := resolved.EmptyAnswer()
-	again.Started = v.Answer.Started // which version 1 did not give
+	again := q.EmptyAnswer()
 	for i, s := range v.Sections {
 		if len(s.Subregions) == 0 || len(s.Standings) != len(s.Subregions) || !slices.IsSorted(s.Subregions) ||
-			slices.ContainsFunc(s.Subregions, func(n int) bool { return !slices.Contains(subregions, n) }) {
+			slices.ContainsFunc(s.Subregions, func(n int) bool { return !slices.Contains(q.Subregions, n) }) {
 			return errors.New("the evidence is about other subregions than the query")
 		}
-		l, err := v.rebuild(secret, &s, batches[i], withheld)
+		l, err := v.rebuild(secret, i, batches[i], withheld)
 		if err != nil {
 			return err
 		}
 		for j, n := range s.Subregions {
-			l.AppendPart(again, q, n, s.Standings[j])
+			l.AppendPart(again, q.Terms(), n, s.Standings[j])
 		}
 	}
 	// A shard that gave no evidence can have vouched for nothing.
-	for _, n := range subregions {
+	for _, n := range q.Subregions {
 		if !slices.ContainsFunc(again.Subregions, func(p api.Part) bool { return p.Subregion == n }) {
 			again.Label, again.Subregions = api.Unavailable, append(again.Subregions, api.Part{Subregion: n, Label: api.Unavailable})
 		}
+	}
+	again.Heading = query.Heading(v.plan, asked, again)
+	if v.Version == 1 {
+		v.asVersion1(again)
 	}
 	if err := (comparison{"the signed answer", "the sensors' own record"}).answers(essence(&v.Answer), essence(again)); err != nil {
 		return fmt.Errorf("the signature is good, but the evidence gives another answer: %w", err)
@@ -54,24 +53,29 @@ func (v *verifier) recompute(secret keys.Authority, batches [][]*archive.Batch, 
 	return nil
 }
 
-// question returns the signed query as the ledger takes it.
-func (v *verifier) question() (query.Query, error) {
+// question returns the signed query as it was put, and as it was answered.
+func (v *verifier) question() (asked api.Query, q query.Query, err error) {
 	params, err := url.ParseQuery(v.Query)
 	if err != nil {
-		return query.Query{}, err
+		return asked, q, err
 	}
-	asked, err := api.ParseQuery(params)
+	asked, err = api.ParseQuery(params)
 	if err != nil {
-		return query.Query{}, err
+		return asked, q, err
 	}
-	q, err := query.Resolve(v.plan, asked, query.Instant(v.Answer.To), query.Instant(v.Answer.Watermark))
+	resolve := query.Resolve
+	if v.Version == 1 {
+		resolve = resolveV1
+	}
+	q, err = resolve(v.plan, asked, query.Instant(v.Answer.To), query.Instant(v.Answer.Watermark))
 	if err == nil && (q.From != query.Instant(v.Answer.From) || q.To != query.Instant(v.Answer.To)) {
 		err = errors.New("its window is not the answer's")
 	}
-	return q, err
+	return asked, q, err
 }
 
-func (v *verifier) rebuild(secret keys.Authority, s *control.Section, batches []*archive.Batch, withheld [][]byte) (*ledger.Ledger, error) {
+func (v *verifier) rebuild(secret keys.Authority, section int, batches []*archive.Batch, withheld [][]byte) (*ledger.Ledger, error) {
+	s := &v.Sections[section]
 	l, err := ledger.Open(v.Issued, v.plan, disk.NewMemory(), secret, s.Span())
 	if err != nil {
 		return nil, err
@@ -80,6 +84,9 @@ func (v *verifier) rebuild(secret keys.Authority, s *control.Section, batches []
 		testimony := l.Examine(b)
 		l.Enter(v.Issued, testimony)
 		v.verdict.Reports += len(testimony)
+	}
+	if v.Version == 1 {
+		l.UseVersion1(v.ordersV1[section])
 	}
 	for _, o := range s.Orders {
 		l.Obey(o)

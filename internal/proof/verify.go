@@ -7,13 +7,15 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/archive"
-	"example.com/levee/internal/control"
 	"example.com/levee/internal/keys"
+	"example.com/levee/internal/ledger"
 	"example.com/levee/internal/network"
 )
 
 // Verdict is what a sound proof was found to say.
 type Verdict struct {
+	// Version is the proof's, and so that of the rules that it was held to.
+	Version   int       `json:"version"`
 	Query     string    `json:"query"`
 	Label     api.Label `json:"label"`
 	Watermark api.Time  `json:"watermark"`
@@ -54,7 +56,7 @@ func Verify(text []byte, authority ed25519.PublicKey, secret *keys.Authority) (*
 	}
 	a := &s.Answer
 	v := verifier{Statement: s, public: &keys.Public{Authority: authority, Storage: s.Storage}, verdict: Verdict{
-		Query: s.Query, Label: a.Label, Watermark: a.Watermark, From: a.From, To: a.To, Issued: s.Issued.Stamp(),
+		Version: s.Version, Query: s.Query, Label: a.Label, Watermark: a.Watermark, From: a.From, To: a.To, Issued: s.Issued.Stamp(),
 		Readings: len(a.Readings), Gaps: len(a.Gaps), Proven: []string{},
 	}}
 	if v.plan, err = network.NewPlan(s.Network); err != nil {
@@ -76,7 +78,7 @@ func Verify(text []byte, authority ed25519.PublicKey, secret *keys.Authority) (*
 	return &v.verdict, nil
 }
 
-func (v *verifier) checkBatches(s *control.Section) (batches []*archive.Batch, err error) {
+func (v *verifier) checkBatches(s *ledger.Section) (batches []*archive.Batch, err error) {
 	for i, signed := range s.Batches {
 		b, err := archive.ParseBatch(signed)
 		if err != nil || b.Log.Office || !b.Genuine(v.public) {
@@ -91,35 +93,42 @@ func (v *verifier) checkBatches(s *control.Section) (batches []*archive.Batch, e
 // checkGaps checks the signed replies about each gap. It returns the log
 // entries that they prove withheld.
 func (v *verifier) checkGaps() (withheld [][]byte, err error) {
-	evidence := map[string]*api.Evidence{}
+	evidence := map[string][]api.Evidence{}
 	for _, s := range v.Sections {
-		for i, e := range s.Evidence {
-			evidence[entry(e.Sensor, e.Time)] = &s.Evidence[i]
+		for _, e := range s.Evidence {
+			name := entry(e.Sensor, e.Time)
+			evidence[name] = append(evidence[name], e)
 		}
 	}
 	for _, g := range v.Answer.Gaps {
 		name := entry(g.Sensor, g.From)
-		switch e := evidence[name]; {
-		case g.Cause == api.Withheld:
-			entries, err := v.checkWithheld(g, e)
+		var e api.Evidence
+		for _, version := range evidence[name] {
+			// Version 1 has one entry for a whole slot.
+			if v.Version == 1 || version.Subregion == g.Subregion && text(version.Band) == text(g.Band) && text(version.Value) == text(g.Value) {
+				e = version
+			}
+		}
+		if g.Cause == api.Withheld {
+			entries, err := v.checkWithheld(g, &e)
 			if err != nil {
 				return nil, fmt.Errorf("the reading of %s is not proven withheld: %w", name, err)
 			}
 			withheld = append(withheld, entries...)
-		case e != nil:
-			for _, reply := range e.Replies {
-				if _, err := archive.OpenStatement(reply.Signed, v.public); err != nil {
-					return nil, fmt.Errorf("a reply about the reading of %s is not signed by storage %d: %w", name, reply.Node, err)
-				}
-				v.verdict.Denials++
+			continue
+		}
+		for _, reply := range e.Replies {
+			if _, err := archive.OpenStatement(reply.Signed, v.public); err != nil {
+				return nil, fmt.Errorf("a reply about the reading of %s is not signed by storage %d: %w", name, reply.Node, err)
 			}
+			v.verdict.Denials++
 		}
 	}
 	return withheld, nil
 }
 
 func (v *verifier) checkWithheld(g api.Gap, e *api.Evidence) (entries [][]byte, err error) {
-	if e == nil || len(e.Replies) == 0 {
+	if len(e.Replies) == 0 {
 		return nil, fmt.Errorf("there is no statement by storage %d in the evidence", g.Subregion)
 	}
 	rows, err := archive.ProveWithheld(v.plan, v.public, e.Batch, e.Replies[0].Signed)
@@ -132,7 +141,8 @@ func (v *verifier) checkWithheld(g api.Gap, e *api.Evidence) (entries [][]byte, 
 	}
 	for _, sealed := range b.Entries {
 		row, own := b.RowOf(v.plan, sealed)
-		if own && b.Log.Subregion == g.Subregion && slices.Contains(rows, row) && int(row.Sensor) == g.Sensor && v.plan.TimeOf(row.Slot).Millis() == int64(g.From) {
+		if own && b.Log.Subregion == g.Subregion && slices.Contains(rows, row) && int(row.Sensor) == g.Sensor &&
+			v.plan.TimeOf(row.Slot).Stamp() == g.From && (v.Version == 1 || text(g.Value) == text(row.Value.Float())) {
 			entries = append(entries, sealed)
 		}
 	}

@@ -88,7 +88,8 @@ func TestOpenAPIDescribesEveryRouteAndItsReplies(t *testing.T) {
 func TestOpenAPIHasEveryField(t *testing.T) {
 	schemas := specification(t).Components.Schemas
 	for _, value := range []any{
-		api.Answer{}, api.Part{}, api.Gap{}, api.Pending{}, api.Reading{}, api.Overview{}, api.Summary{}, api.Evidence{}, api.Reply{},
+		api.Answer{}, api.Question{}, api.Totals{},
+		api.Part{}, api.Gap{}, api.Pending{}, api.Reading{}, api.Overview{}, api.Summary{}, api.Evidence{}, api.Reply{},
 		api.Status{}, api.Limits{}, api.Node{}, api.Alarms{}, api.Alarm{}, api.Sensors{}, api.Sensor{}, api.Actions{}, api.Action{}, api.Problem{},
 	} {
 		typ := reflect.TypeOf(value)

@@ -35,7 +35,7 @@ func TestAnAcknowledgementThroughOneControlReachesAll(t *testing.T) {
 	}
 }
 
-func TestRetiringASilentSensorRestoresComplete(t *testing.T) {
+func TestRetiringASilentSensorLeavesThePast(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, settled)
 	c := w.client(0)
@@ -43,8 +43,11 @@ func TestRetiringASilentSensorRestoresComplete(t *testing.T) {
 		t.Fatalf("silent: %+v", silent)
 	}
 	must(c.ActOnSensor(t.Context(), deadSensor, "retire", api.Note{}))
-	if a := must(c.Query(t.Context(), alarming(6, 6))); a.Label != api.Complete {
+	if a := must(c.Query(t.Context(), alarming(6, 6))); a.Label != api.GapsExplained {
 		t.Errorf("after retiring: %+v", a.Subregions)
+	}
+	if retired := must(c.Sensors(t.Context(), nil, "retired")).Sensors; len(retired) != 1 || retired[0].Sensor != deadSensor {
+		t.Errorf("retired: %+v", retired)
 	}
 	must(c.ActOnSensor(t.Context(), deadSensor, "enroll", api.Note{}))
 	if retired := must(c.Sensors(t.Context(), api.Span(6, 6), "retired")).Sensors; len(retired) != 0 {

@@ -2,14 +2,17 @@ package server
 
 import (
 	"crypto/ed25519"
+	"errors"
 	"maps"
 	"net/http"
 	"time"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/control"
+	"example.com/levee/internal/ledger"
 	"example.com/levee/internal/network"
 	"example.com/levee/internal/proof"
+	"example.com/levee/internal/query"
 )
 
 const (
@@ -22,7 +25,7 @@ const (
 
 type provenShare struct {
 	Answer  *api.Answer
-	Section control.Section
+	Section ledger.Section
 }
 
 var shardProof = shardCall[control.Query, provenShare]{"proof", func(s *Server, c *call, q control.Query) (provenShare, error) {
@@ -88,9 +91,11 @@ func (s *Server) proof(c *call) error {
 	for _, n := range control.Sources(s.Plan, q.resolved.Subregions) {
 		maps.Copy(statement.Storage, s.Authority.Public(network.Span{First: n, Last: n}).Storage)
 	}
-	statement.Issued = s.Now()
+	statement.Issued, statement.Answer.Heading = s.Now(), query.Heading(s.Plan, q.Query, &statement.Answer)
 	text, err := proof.Sign(&statement, s.Authority)
-	if err != nil {
+	if errors.Is(err, proof.ErrTooLarge) {
+		return problem(http.StatusBadRequest, "%v: ask for fewer subregions or a shorter window", err)
+	} else if err != nil {
 		return err
 	}
 	return c.writeWhole(s.announce(c, &q, &statement.Answer), "application/json", text)

@@ -12,6 +12,7 @@ import (
 	"example.com/levee/internal/keys"
 	"example.com/levee/internal/network"
 	"example.com/levee/internal/proof"
+	"example.com/levee/internal/query"
 )
 
 var publicKey = authority.Public(network.Span{}).Authority
@@ -56,6 +57,8 @@ func TestAnEditedProofFailsWithTheReason(t *testing.T) {
 		"the part of subregion 1 was changed":                                             func(f object) { first(f, "subregions")["label"] = "complete" },
 		"the watermark was changed":                                                       func(f object) { f["watermark"] = "2028-01-01T00:00:00.000Z" },
 		"the query was changed":                                                           func(f object) { f["proof"].(object)["query"] = "kind=pressure&last=1h" },
+		"the heading was changed":                                                         func(f object) { f["query"].(object)["kind"] = "moisture" },
+		"the version was changed":                                                         func(f object) { f["proof"].(object)["version"] = 1 },
 		"not a whole proof":                                                               func(f object) { f["Label"] = "suspect" },
 		"no signature":                                                                    func(f object) { delete(f, "proof") },
 		"signature does not match": func(f object) {
@@ -100,6 +103,10 @@ func TestAFalseAnswerFailsThoughSigned(t *testing.T) {
 		"the gap of sensor 45": func(s *proof.Statement) {
 			s.Answer.Gaps, s.Answer.Subregions[1].Label = s.Answer.Gaps[1:], api.Complete
 		},
+		"the heading": func(s *proof.Statement) { s.Answer.Query.Above = nil },
+		"sensor 131 at 2027-01-04T10:00:28.873Z is not proven withheld": func(s *proof.Statement) {
+			*s.Answer.Gaps[1].Value, *s.Sections[0].Evidence[1].Value = 84, 84
+		},
 		"not proven withheld": func(s *proof.Statement) { s.Answer.Gaps[0].Cause = api.Withheld },
 		// Dropping a row together with its report leaves a silent slot.
 		"gap of sensor": func(s *proof.Statement) {
@@ -130,9 +137,10 @@ func TestAFalseAnswerFailsThoughSigned(t *testing.T) {
 func FuzzVerify(f *testing.F) {
 	q := alarming(3, 3)
 	q.To = q.From + 2000
-	genuine := must(proof.Sign(&proof.Statement{Query: q.Values().Encode(), Network: network.DefaultConfig(start, 4), Answer: api.Answer{
-		Label: api.Unavailable, From: q.From, To: q.To, Subregions: []api.Part{{Subregion: 3, Label: api.Unavailable}},
-	}}, authority))
+	plan := must(network.NewPlan(network.DefaultConfig(start, 4)))
+	a := api.Answer{Label: api.Unavailable, From: q.From, To: q.To, Started: start.Stamp(), Subregions: []api.Part{{Subregion: 3, Label: api.Unavailable}}}
+	a.Heading = query.Heading(plan, q, &a)
+	genuine := must(proof.Sign(&proof.Statement{Query: q.Values().Encode(), Network: plan.Config, Answer: a}, authority))
 	must(proof.Verify(genuine, publicKey, &authority))
 	f.Add(genuine)
 	f.Fuzz(func(t *testing.T, text []byte) {

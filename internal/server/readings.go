@@ -77,6 +77,7 @@ func (s *Server) readings(c *call) error {
 		return err
 	}
 	defer recycle(a)
+	a.Heading = query.Heading(s.Plan, q.Query, a)
 	status := s.announce(c, &q, a)
 
 	// An answer that fits one piece has a length; a longer one goes in chunks.
@@ -111,12 +112,14 @@ func (s *Server) overview(c *call) error {
 		return err
 	}
 	defer recycle(a)
+	a.Heading = query.Heading(s.Plan, q.Query, a)
 	return c.writeJSON(s.announce(c, &q, a), summarise(a))
 }
 
 // summarise relies on entries being in order of subregion, as parts are.
 func summarise(a *api.Answer) *api.Overview {
-	o := &api.Overview{Label: a.Label, Watermark: a.Watermark, From: a.From, To: a.To, Started: a.Started, Subregions: make([]api.Summary, len(a.Subregions))}
+	o := &api.Overview{Label: a.Label, Watermark: a.Watermark, From: a.From, To: a.To, Started: a.Started, Heading: a.Heading,
+		Subregions: make([]api.Summary, len(a.Subregions))}
 	gaps, pending, readings := a.Gaps, a.Pending, a.Readings
 	for i, part := range a.Subregions {
 		sum := &o.Subregions[i]

@@ -87,13 +87,11 @@ func (s *Server) sensor(text string) (network.SensorID, error) {
 	return network.SensorID(id), nil
 }
 
-var shardEvidence = shardCall[network.Slot, api.Evidence]{"evidence", func(s *Server, _ *call, slot network.Slot) (api.Evidence, error) {
+var shardEvidence = shardCall[network.Slot, []api.Evidence]{"evidence", func(s *Server, _ *call, slot network.Slot) ([]api.Evidence, error) {
 	if !s.Plan.Exists(slot.Sensor) || slot.Period < 0 || slot.Period >= network.MaxPeriods {
-		return api.Evidence{}, problem(http.StatusNotFound, "the roster has no such slot")
+		return nil, problem(http.StatusNotFound, "the roster has no such slot")
 	}
-	e := s.Node.Evidence(slot)
-	e.Witnesses, e.Replies = append([]int{}, e.Witnesses...), append([]api.Reply{}, e.Replies...)
-	return e, nil
+	return s.Node.Evidence(slot), nil
 }}
 
 func (s *Server) evidence(c *call) error {
@@ -120,9 +118,15 @@ func (s *Server) evidence(c *call) error {
 			return problem(http.StatusBadRequest, "subregion=%s: use one that sensor %d can reach", params.Get("subregion"), id)
 		}
 	}
-	e, err := shardEvidence.on(s, c, s.Plan.ShardOf(subregion), s.shardPatience(), slot)
+	versions, err := shardEvidence.on(s, c, s.Plan.ShardOf(subregion), s.shardPatience(), slot)
 	if err != nil {
 		return err
+	}
+	e := api.Evidence{Sensor: int(id), Subregion: subregion, Time: at, Witnesses: []int{}, Replies: []api.Reply{}}
+	if len(versions) > 0 {
+		first := max(0, slices.IndexFunc(versions, func(v api.Evidence) bool { return v.Subregion == subregion }))
+		e = versions[first]
+		e.Others = slices.Delete(versions, first, first+1)
 	}
 	return c.writeJSON(http.StatusOK, &e)
 }

@@ -64,6 +64,16 @@ func (s story) expect(at time.Duration, subregion int, labels ...api.Label) *api
 	return a
 }
 
+// since asks for every reading of a kind from a time until now.
+func (s story) since(kind string, from time.Duration) *api.Answer {
+	s.Helper()
+	a, err := s.Ask(s.Context(), api.Query{Kind: kind, Last: s.Elapsed() - from})
+	if err != nil {
+		s.Fatal(err)
+	}
+	return a
+}
+
 // alarms lists the kinds raised so far, and all who are proven cheats.
 func (s story) alarms() (kinds, proven string) {
 	s.Helper()
@@ -239,34 +249,28 @@ func TestRetiringDeadSensorsBringsCompleteBack(t *testing.T) {
   - {what: kill, who: subregion 1, share: 0.3, at: 40s}
   - {what: retire, who: subregion 1, share: 0.3, at: 140s}`)
 	s.expect(139*time.Second, struck, api.GapsExplained)
-	s.expect(150*time.Second, struck, api.Complete)
+	s.expect(200*time.Second, struck, api.GapsExplained) // no order changes the past
+	if part := s.since("pressure", 141*time.Second).Subregions[struck]; part.Label != api.Complete || part.Retired == 0 {
+		t.Errorf("since the order: %+v", part)
+	}
 	if o, _ := s.Observe(1); len(o.Alarms) != 1 || o.Alarms[0].Kind != api.Silence || o.Alarms[0].Closed == nil {
 		t.Errorf("want one closed silence alarm, got %+v", o.Alarms)
 	}
 }
 
-// An order excuses only the silence after what the control center had heard, so
-// a reading that is on its way counts as a sign of life.
-func TestAReadingOnItsWayUndoesOnlyItsOwnSensorsRetirement(t *testing.T) {
+// Stranded sensors go on measuring. Once they are back, their silence is no longer excused.
+func TestStrandedSensorsThatWereRetiredOweEveryReading(t *testing.T) {
 	t.Parallel()
-	const inFlight = 62 // measures moisture at 39.5 s, and has its receipt at 40.6 s
-	s := tell(t, fmt.Sprintf(`faults:
-  - {what: retire, who: subregion 1, share: 0.3, at: 40s}
-  - {what: retire, who: sensor %d, at: 140s}`, inFlight))
-	moistureGaps := func(at time.Duration) []api.Gap {
-		s.expect(at, struck, api.Complete)
-		a, err := s.Ask(t.Context(), api.Query{Kind: "moisture", Last: time.Hour})
-		if err != nil {
-			t.Fatal(err)
-		}
-		return a.Gaps
+	s := tell(t, `faults: [{what: strand, who: sensor 61, at: 40s, for: 160s}]`)
+	s.ask(130*time.Second, struck)
+	s.ActOnSensor(61, "retire")
+	s.ask(199*time.Second, struck)
+	if part := s.since("pressure", 131*time.Second).Subregions[struck]; part.Label != api.Complete || part.Retired != 1 {
+		t.Errorf("while it is retired: %+v", part)
 	}
-	if gaps := moistureGaps(139 * time.Second); len(gaps) == 0 ||
-		slices.ContainsFunc(gaps, func(g api.Gap) bool { return g.Sensor != inFlight }) {
-		t.Errorf("want only sensor %d silent, got %+v", inFlight, gaps)
-	}
-	if gaps := moistureGaps(wellAt); len(gaps) != 0 {
-		t.Errorf("after the second order: %+v", gaps)
+	s.ask(300*time.Second, struck)
+	if part := s.since("pressure", 131*time.Second).Subregions[struck]; part.Retired != 0 {
+		t.Errorf("after its return: %+v", part)
 	}
 	if o, _ := s.Observe(1); len(o.Alarms) != 1 || o.Alarms[0].Kind != api.Silence || o.Alarms[0].Closed == nil {
 		t.Errorf("want one closed silence alarm, got %+v", o.Alarms)

@@ -28,8 +28,9 @@ func (s *Simulation) ProveAndVerify(ctx context.Context, asked api.Query) (*proo
 		return nil, err
 	}
 	statement := proof.Statement{Query: asked.Values().Encode(), Issued: s.now, Network: s.Plan.Config, Storage: s.public.Storage,
-		Answer: api.Answer{Label: api.Complete, Watermark: q.Watermark.Stamp(), From: q.From.Stamp(), To: q.To.Stamp()}}
+		Answer: *q.EmptyAnswer()}
 	statement.Sections = append(statement.Sections, ticket.Prove(&statement.Answer))
+	statement.Answer.Heading = query.Heading(s.Plan, asked, &statement.Answer)
 	text, err := proof.Sign(&statement, s.authority)
 	if err != nil {
 		return nil, err

@@ -26,15 +26,17 @@ function sentence(query, answer) {
   const withheld = gaps.filter((g) => g.cause === 'withheld');
   const banded = gaps.filter((g) => g.band && g.cause !== 'withheld');
   const silent = new Set(gaps.filter((g) => !g.band && g.cause !== 'withheld').map((g) => g.sensor));
+  const excusing = answer.subregions.filter((p) => p.retired > 0).map((p) => p.subregion);
   return [
     `Found ${count(answer.readings.length, `${query.get('kind')} reading`)}${rangeText(query)} in ${places(answer.subregions.map((p) => p.subregion))}.`,
     unavailable.length && `Nobody can vouch for ${places(unavailable)}: readings may be missing there without being listed.`,
     suspect.length && `There are signs of misbehaviour in ${places(suspect)}.`,
     withheld.length && `Storage withheld ${count(withheld.length, 'reading')}; ${number(withheld.filter((g) => g.recovered).length)} recovered.`,
     banded.length && `${count(banded.length, 'reading')} that may belong here never arrived.`,
-    silent.size && `${count(silent.size, 'silent sensor')} could have measured anything.`,
+    silent.size && `${count(silent.size, 'silent sensor')} could have measured anything, in ${count(answer.totals.silent, 'missing reading')}.`,
+    excusing.length && `Nothing was expected of retired sensors in ${places(excusing)}.`,
     answer.label === 'complete' && 'Nothing that belongs here is missing, up to the watermark.',
-    answer.from < status.start && `The network started at ${dated(status.start)}; nothing is known of the time before.`,
+    answer.from < answer.started && `The network started at ${dated(answer.started)}; nothing is known of the time before.`,
     answer.pending.length && `${number(answer.pending.length)} more on the way, known so far only by band.`,
   ].filter(Boolean).join(' ');
 }
@@ -68,7 +70,7 @@ const gaps = pagedTable('gaps', 'Gaps', 8, {
   'Time (UTC)': (g) => (g.from === g.to ? dated(g.from) : `${dated(g.from)} to ${clock(g.to)}`),
   Subregion: (g) => g.subregion,
   Sensor: (g) => g.sensor,
-  Measured: (g) => (g.band ? bandText(g.band, unit) : 'unknown'),
+  Measured: (g) => (g.value !== undefined ? `${g.value.toFixed(1)} ${unit}` : g.band ? bandText(g.band, unit) : 'unknown'),
   Cause: (g) => [html('b', {}, g.cause), g.recovered && ', recovered', g.out_of_range && ', out of range'],
   Why: (g) => g.reason,
   '': (g) => html('button', { onclick: () => openEvidence(g, unit) }, 'Evidence'),

@@ -15,12 +15,10 @@ const exchange = (reply) => html('div', { class: 'exchange' },
   html('p', {}, html('b', {}, 'Reply'), `: a signed list of ${count(reply.rows, 'row')}, without this reading.`),
   signedBytes(`The signed statement, of incarnation ${reply.incarnation}`, reply.signed));
 
-/** @param {Gap} gap @param {Evidence} evidence */
-const findings = (gap, { witnesses, replies, batch }) => [
+/** @param {Evidence} evidence */
+const findings = ({ witnesses, replies, batch }) => [
   html('h3', {}, 'Witnesses'),
-  html('p', {}, witnesses?.length ? `${count(witnesses.length, 'sensor')} carried its digest to storage: ${witnesses.join(', ')}.`
-    : gap.recovered ? "None is needed: the control center holds the sensor's own report, and lists witnesses only while a reading is missing."
-      : 'No witness record of it is held.'),
+  html('p', {}, witnesses?.length ? `${count(witnesses.length, 'sensor')} carried its digest to storage: ${witnesses.join(', ')}.` : 'No witness record of it is held.'),
   batch ? html('div', {},
     html('h3', {}, 'What the primary signed for'),
     html('p', {}, 'The reading is in a batch that its primary signed. With a reply that lacks it, that is proof of withholding.'),
@@ -29,6 +27,23 @@ const findings = (gap, { witnesses, replies, batch }) => [
   html('div', {}, replies?.length ? replies.map(exchange) : html('p', {}, 'No storage node has signed a statement about it.')),
 ];
 
+/** The findings about the gap's own version of the slot. @param {Gap} gap @param {Evidence} evidence */
+function findingsAbout(gap, evidence) {
+  const versions = [evidence, ...evidence.others ?? []];
+  const own = versions.find((v) => v.subregion === gap.subregion && String(v.band) === String(gap.band) && v.value === gap.value);
+  return [
+    versions.length > 1 && html('p', {}, `The sensor gave ${versions.length} versions of this reading that are missing or withheld. Each has its own evidence.`),
+    ...findings(own ?? { subregion: gap.subregion, witnesses: [], replies: [] }),
+  ];
+}
+
+/** @param {Gap} gap @param {string} unit */
+function measured(gap, unit) {
+  if (gap.value === undefined) return gap.band ? `It measured ${bandText(gap.band, unit)}.` : 'What it measured is unknown.';
+  const where = gap.out_of_range ? 'It is outside the range asked for, so it is not among the rows.' : 'It is among the rows.';
+  return `The reading was recovered: ${gap.value.toFixed(1)} ${unit}. ${where}`;
+}
+
 /** @param {Gap} gap @param {string} unit */
 export async function openEvidence(gap, unit) {
   const found = html('div', {}, 'Fetching the evidence…');
@@ -36,11 +51,11 @@ export async function openEvidence(gap, unit) {
   fill(byId('evidence-body'),
     html('h2', {}, `Sensor ${gap.sensor} in subregion ${gap.subregion}, ${when} UTC`),
     html('p', {}, html('b', {}, gap.cause), `: ${gap.reason}`),
-    html('p', {}, gap.band ? `It measured ${bandText(gap.band, unit)}.` : 'What it measured is unknown.', gap.recovered && ' The reading was recovered, and is among the rows.'),
+    html('p', {}, measured(gap, unit)),
     found);
   byId('evidence', HTMLDialogElement).showModal();
   try {
-    fill(found, findings(gap, await get('v1/evidence', { sensor: String(gap.sensor), subregion: String(gap.subregion), time: gap.from })));
+    fill(found, findingsAbout(gap, await get('v1/evidence', { sensor: String(gap.sensor), subregion: String(gap.subregion), time: gap.from })));
   } catch (error) {
     fill(found, html('p', { class: 'error' }, `No evidence could be fetched: ${messageOf(error)}`));
   }

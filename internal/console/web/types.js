@@ -11,18 +11,18 @@
  */
 /**
  * @typedef {{subregion: number, label: Label, reason?: string, expected: number, delivered: number,
- *   witnessed_only: number, silent: number, out_of_range: number}} Part
+ *   witnessed_only: number, silent: number, out_of_range: number, retired: number}} Part
  */
 /** @typedef {Part & {readings: number, pending: number, banded_gaps: number, recovered: number, highest: number | null}} Summary */
 /** @typedef {{label: Label, watermark: string, from: string, to: string, subregions: Summary[]}} Overview */
 /**
  * @typedef {{sensor: number, subregion: number, from: string, to: string, cause: string, reason: string,
- *   band?: Band, witnesses: number, recovered?: boolean, out_of_range?: boolean}} Gap
+ *   band?: Band, witnesses: number, recovered?: boolean, value?: number, out_of_range?: boolean}} Gap
  */
 /** @typedef {{sensor: number, subregion: number, time: string, band: Band}} Pending */
 /** @typedef {{sensor: number, subregion: number, time: string, value: number}} Reading */
 /**
- * @typedef {{label: Label, watermark: string, from: string, to: string, subregions: Part[],
+ * @typedef {{label: Label, watermark: string, from: string, to: string, started: string, totals: {silent: number}, subregions: Part[],
  *   gaps: Gap[], pending: Pending[], readings: Reading[]}} Answer
  */
 /** @typedef {{at: string, what: string, subject: string, by: string, comment: string}} Action */
@@ -32,7 +32,10 @@
  */
 /** @typedef {{sensor: number, kind: string, state: string, subregion: number, last_heard: string | null, x: number, y: number}} Sensor */
 /** @typedef {{node: number, incarnation: string, challenge: boolean, from: string, to: string, rows: number, signed: string}} Reply */
-/** @typedef {{witnesses: number[] | null, replies: Reply[] | null, batch?: string}} Evidence */
+/**
+ * @typedef {{subregion: number, band?: Band, value?: number, witnesses: number[] | null, replies: Reply[] | null,
+ *   batch?: string, others?: Evidence[]}} Evidence
+ */
 /** @typedef {{sensor: number, x: number, y: number, via?: number, storage?: number, transmit_share: number}} Station */
 /** @typedef {{sensors: Station[]}} RadioMap */
 

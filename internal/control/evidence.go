@@ -1,0 +1,106 @@
+package control
+
+import (
+	"slices"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/archive"
+	"example.com/levee/internal/codec"
+	"example.com/levee/internal/ledger"
+	"example.com/levee/internal/network"
+	"example.com/levee/internal/report"
+)
+
+// withhold enters the readings that a proof, filed in an office batch, shows
+// to have been withheld.
+func (n *Node) withhold(sub *subregion, p *proof, filed archive.Head) {
+	s, err := archive.OpenStatement(p.Statement, n.public)
+	if err != nil {
+		return // the proof is of something else
+	}
+	var slots []network.Slot
+	for _, signedFor := range p.Batches {
+		for _, hidden := range n.hidden(signedFor, s) {
+			if n.ledger.Withhold(&hidden.Header, filed) {
+				slots = append(slots, hidden.Slot)
+			}
+		}
+	}
+	n.recallWitnesses(sub.index, slots)
+}
+
+// recallWitnesses finds the digests of some of a subregion's slots in the logs.
+// The ledger keeps no witnesses of a reading that has arrived.
+func (n *Node) recallWitnesses(s int, slots []network.Slot) {
+	wanted := map[network.Slot]bool{}
+	var periods []network.Period
+	for _, slot := range slots {
+		wanted[slot] = true
+		for later := range network.Period(witnessPeriods + 1) {
+			periods = append(periods, slot.Period+later)
+		}
+	}
+	slices.Sort(periods)
+	carries := func(entry []byte) bool {
+		r, err := report.Parse(n.Plan, entry)
+		return err == nil && slices.ContainsFunc(r.Block.Claims(), func(c report.Claim) bool { return wanted[c.Slot] })
+	}
+	for _, period := range slices.Compact(periods) {
+		for log := range n.Plan.Widen(network.Span{First: s, Last: s}, 1).All {
+			for _, b := range n.Batches(log, n.Plan.PeriodStart(period), n.Plan.PeriodStart(period+1)-1) {
+				if slices.ContainsFunc(b.Entries, carries) {
+					n.ledger.Rewitness(n.ledger.Examine(b))
+				}
+			}
+		}
+	}
+}
+
+// Evidence returns what the process holds about each missing or withheld
+// version of a slot. An honest sensor gives one.
+func (n *Node) Evidence(slot network.Slot) (versions []api.Evidence) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, d := range n.ledger.Dossiers(slot) {
+		versions = append(versions, n.evidenceIn(d, slot))
+	}
+	return versions
+}
+
+func (n *Node) evidenceIn(d ledger.Dossier, slot network.Slot) api.Evidence {
+	e := api.Evidence{Sensor: int(slot.Sensor), Subregion: d.Subregion, Time: n.Plan.TimeOf(slot).Stamp(), Band: &d.Band,
+		Witnesses: []int{}, Replies: []api.Reply{}}
+	for _, id := range d.Witnesses {
+		e.Witnesses = append(e.Witnesses, int(id))
+	}
+	var replies []codec.Signed
+	switch {
+	case d.Proof != nil:
+		e.Value = new(d.Value.Float())
+		replies, e.Batch = n.proofOf(d, slot)
+	case d.Denial != nil && codec.DecodeOwn(n.Disk.Get(denialKey(d.Subregion, *d.Denial)), &replies) != nil:
+		return e // they have expired
+	}
+	for _, signed := range replies {
+		if s, err := archive.OpenStatement(signed, n.public); err == nil {
+			e.Replies = append(e.Replies, api.Reply{Node: s.Node, Incarnation: incarnationName(s.Incarnation), Challenge: len(s.Inquiry.Slots) > 0,
+				From: s.Inquiry.From.Stamp(), To: s.Inquiry.To.Stamp(), Rows: len(s.Rows), Signed: signed})
+		}
+	}
+	return e
+}
+
+// proofOf returns the statement and the batch that prove a reading withheld.
+func (n *Node) proofOf(d ledger.Dossier, slot network.Slot) (statement []codec.Signed, batch []byte) {
+	for _, office := range n.subregion(d.Subregion).office.Next(archive.Head{Incarnation: d.Proof.Incarnation, Seq: d.Proof.Seq}, 1) {
+		for _, r := range recordsOf(office) {
+			for _, b := range r.Proof.Batches {
+				rows, _ := archive.ProveWithheld(n.Plan, n.public, b.Signed, r.Proof.Statement)
+				if slices.ContainsFunc(rows, func(r archive.Row) bool { return r.Slot == slot && r.Value == d.Value }) {
+					return []codec.Signed{r.Proof.Statement}, b.Signed
+				}
+			}
+		}
+	}
+	return nil, nil
+}

@@ -1,0 +1,63 @@
+package control_test
+
+import (
+	"testing"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/control"
+	"example.com/levee/internal/network"
+)
+
+// order21 gives an order about sensor 21, and returns a query about its home from then on.
+func (b *bench) order21(c int, what string) control.Query {
+	b.t.Helper()
+	if err := b.control(c).ActOnSensor(b.now, 21, api.Action{At: b.now.Stamp(), What: what}, func() {}); err != nil {
+		b.t.Fatal(err)
+	}
+	b.drain()
+	q := b.above80(2)
+	q.From, q.To = b.now, b.now.Add(time.Minute)
+	return q
+}
+
+func TestAnOrderThatWaitedIsDroppedAfterALaterOne(t *testing.T) {
+	b := running(t)
+	b.mute[21] = true
+	waiting := api.Action{At: b.now.Stamp(), What: "retire"}
+	b.run(2 * time.Second)
+	since := b.order21(1, "enroll")
+	b.run(2 * time.Second)
+	if err := b.control(0).ActOnSensor(b.now, 21, waiting, func() {}); err == nil {
+		t.Error("the stale order was taken")
+	}
+	b.run(time.Minute)
+	b.expect(b.askAt(1, since), api.GapsExplained, 0, 1)
+}
+
+// The sensor's home is in one shard, and it is last heard at the far side of
+// its range from the other.
+func TestSilenceAndOrdersReachAsFarAsTheSensorCanWalk(t *testing.T) {
+	b := running(t, func(c *network.Config) { c.ShardSize, c.Length = 3, 50 })
+	r := b.skip(21)
+	r.Subregion, r.Value = 1, ordinary
+	b.hear(1, r)
+	b.mute[21] = true
+	b.run(2 * time.Minute)
+	const otherShard = 2
+	if gap := b.expect(b.askAt(otherShard, b.above80(3)), api.GapsExplained, 0, 1).Gaps[0]; gap.Sensor != 21 ||
+		gap.From.UTC().Sub(b.plan.TimeOf(r.Slot).UTC()) != 5*b.plan.Period { // 75 m at 1.5 m/s
+		t.Errorf("gap: %+v", gap)
+	}
+	b.expect(b.askAt(otherShard, b.above80(4)), api.Complete, 0, 0)
+
+	since := b.order21(0, "retire")
+	since.Subregions = []int{3}
+	b.run(2 * time.Minute)
+	if part := b.expect(b.askAt(otherShard, since), api.Complete, 0, 0).Subregions[0]; part.Retired != 1 {
+		t.Errorf("after retiring: %+v", part)
+	}
+	b.witness(b.reading(12, b.plan.LastDue(21, b.now), ordinary), 21)
+	b.run(2 * time.Second)
+	b.expect(b.askAt(otherShard, since), api.GapsExplained, 0, 1)
+}

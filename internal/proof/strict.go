@@ -1,0 +1,95 @@
+package proof
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"unicode/utf8"
+)
+
+// MaxSize is the most bytes that a proof may have.
+const MaxSize = 256 << 20
+
+// ErrTooLarge means that a proof has more than MaxSize bytes.
+var ErrTooLarge = fmt.Errorf("a proof may have %d MiB at most", MaxSize>>20)
+
+// maxDepth is that of the edge of a gap's band, the deepest value in a proof.
+const maxDepth = 4
+
+// checkText refuses what a reader would see in a file and decoding would pass
+// over, and what would cost the decoder too much.
+func checkText(text []byte) error {
+	switch {
+	case len(text) > MaxSize:
+		return ErrTooLarge
+	case !utf8.Valid(text):
+		return errors.New("it is not UTF-8")
+	}
+	d := json.NewDecoder(bytes.NewReader(text))
+	d.UseNumber()
+	return checkValue(d, "", 0)
+}
+
+// checkValue reads the value of a field, or of an item in a list.
+func checkValue(d *json.Decoder, field string, depth int) error {
+	if depth > maxDepth {
+		return errors.New("it is nested more deeply than a proof")
+	}
+	token, err := d.Token()
+	if err != nil {
+		return err
+	}
+	switch token {
+	case json.Delim('{'):
+		err = checkFields(d, depth+1)
+	case json.Delim('['):
+		err = checkItems(d, field, depth+1)
+	default:
+		return nil
+	}
+	if err == nil {
+		_, err = d.Token() // the closing bracket
+	}
+	return err
+}
+
+func checkFields(d *json.Decoder, depth int) error {
+	const maxFields = 64
+	for seen := map[string]bool{}; d.More(); {
+		token, err := d.Token()
+		name, _ := token.(string)
+		switch {
+		case err != nil:
+			return err
+		case seen[name]:
+			// Readers disagree on which of the two counts.
+			return fmt.Errorf("it gives a field twice: %.40q", name)
+		case len(seen) == maxFields:
+			return errors.New("it has an object with more fields than any in a proof")
+		}
+		seen[name] = true
+		if err := checkValue(d, name, depth); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func checkItems(d *json.Decoder, field string, depth int) error {
+	// An empty entry takes 3 bytes of text, and thirty times that once decoded.
+	const maxItems = 2_000_000
+	items := 0
+	for ; d.More(); items++ {
+		if items == maxItems {
+			return fmt.Errorf("its list %.40q is longer than any in a proof", field)
+		}
+		if err := checkValue(d, "", depth); err != nil {
+			return err
+		}
+	}
+	if field == "band" && items != 2 {
+		return fmt.Errorf("a band has %d items instead of two edges", items)
+	}
+	return nil
+}
