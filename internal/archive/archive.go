@@ -26,7 +26,7 @@ const (
 	tableFork    = 'f' // incarnation, seq, hash: any other
 	tableHead    = 'h' // incarnation and, for a rival branch, its first hash: the branch's tip
 	tableIndex   = 'i' // period, then a batch's or fork's key: its rows of that period
-	tableHorizon = 'x' // the signed Horizon
+	tableHorizon = 'x' // a signed Horizon: see horizonKey
 )
 
 // Archive is one node's copy of one log. Only Rows, Find and Touching are safe
@@ -51,9 +51,8 @@ func Open(plan *network.Plan, public *keys.Public, d disk.Disk, log Log) (*Archi
 	a := &Archive{Log: log, plan: plan, public: public, disk: d, lastRival: new(arrival)}
 	a.tips.table = a.key(tableHead)
 	err := a.tips.load(d)
-	a.signedHorizon = d.Get(a.key(tableHorizon))
-	if err == nil && a.signedHorizon != nil {
-		err = a.signedHorizon.Peek(kindHorizon, &a.horizon)
+	if err == nil {
+		err = a.loadHorizon()
 	}
 	if err != nil {
 		return nil, fmt.Errorf("the log of subregion %d is damaged: %w", log.Subregion, err)

@@ -2,6 +2,8 @@ package archive
 
 import (
 	"crypto/ed25519"
+	"encoding/binary"
+	"slices"
 
 	"example.com/levee/internal/codec"
 	"example.com/levee/internal/disk"
@@ -10,7 +12,8 @@ import (
 )
 
 // Horizon is the control center's leave to forget. No node expires anything
-// by its own clock.
+// by its own clock. A copy obeys the union of those that it has been given, so
+// one need not name every chain.
 type Horizon struct {
 	Log Log
 	// Time is the newest reading that may be forgotten.
@@ -45,30 +48,80 @@ func (h Horizon) Merge(o Horizon) Horizon {
 	return h
 }
 
-// Horizon returns how far this copy has expired, and the signed leave for it.
+// Horizon returns how far this copy has expired, and the signed leave for its Time.
 func (a *Archive) Horizon() (Horizon, codec.Signed) {
 	h := a.horizon
 	h.Log = a.Log
 	return h, a.signedHorizon
 }
 
+// Each chain's floor is kept with a horizon that grants it, to show to a copy
+// that lacks the chain. Format 1 had one for all, under the table's own key.
+func (a *Archive) horizonKey(inc Incarnation) []byte {
+	return binary.BigEndian.AppendUint64(a.key(tableHorizon), uint64(inc))
+}
+
+func (a *Archive) latestHorizonKey() []byte { return append(a.key(tableHorizon), 0) }
+
+// Leave returns a signed horizon that grants a chain its floor.
+func (a *Archive) Leave(inc Incarnation) codec.Signed {
+	if signed := a.disk.Get(a.horizonKey(inc)); signed != nil {
+		return signed
+	}
+	return a.disk.Get(a.key(tableHorizon))
+}
+
+func (a *Archive) loadHorizon() (err error) {
+	a.disk.Scan(a.key(tableHorizon), disk.End(a.key(tableHorizon)), func(_, value []byte) bool {
+		var h Horizon
+		err = codec.Signed(value).Peek(kindHorizon, &h)
+		if h.Time >= a.horizon.Time {
+			a.signedHorizon = slices.Clone(value)
+		}
+		a.horizon = a.horizon.Merge(h)
+		return err == nil
+	})
+	return err
+}
+
+// Grant returns the horizons that move this copy's time and some of its floors
+// on. They repeat as many other floors as fit, a different few for each turn,
+// for a copy that has missed an earlier horizon.
+func (a *Archive) Grant(time network.Time, moved Vector, turn int) (all []Horizon) {
+	floors, held := slices.Clone(moved), a.horizon.Floor
+	for i := range min(len(held), maxChains-len(moved)%maxChains) {
+		if floor := held[(turn*maxChains/2+i)%len(held)]; len(moved.Tips(floor.Incarnation)) == 0 {
+			floors = append(floors, floor)
+		}
+	}
+	for more := true; more; more = len(floors) > 0 {
+		count := min(len(floors), maxChains)
+		all, floors = append(all, Horizon{Log: a.Log, Time: max(time, a.horizon.Time), Floor: Ordered(floors[:count])}), floors[count:]
+	}
+	return all
+}
+
 // Expire deletes what a signed horizon allows, if it is this log's and goes
-// further than the last. A copy that is short of the floor moves up to it.
+// further than the earlier ones. A copy that is short of a floor moves up to it.
 func (a *Archive) Expire(signed codec.Signed) bool {
 	h, err := OpenHorizon(signed, a.public)
-	if err != nil || h.Log != a.Log || !h.Covers(a.horizon) || a.horizon.Covers(h) {
+	if err != nil || h.Log != a.Log || a.horizon.Covers(h) {
 		return false
 	}
-	changes := []disk.Change{{Key: a.key(tableHorizon), Value: signed}}
+	var changes []disk.Change
+	if h.Time >= a.horizon.Time {
+		changes, a.signedHorizon = append(changes, disk.Change{Key: a.latestHorizonKey(), Value: signed}), signed
+	}
 	if from, to := a.plan.PeriodAt(a.horizon.Time), a.plan.PeriodAt(h.Time); to > max(from, 0) {
 		changes = append(changes, disk.Change{Key: a.indexKey(0), End: a.indexKey(to)})
 	}
 	for _, floor := range h.Floor {
 		if !a.Expired(floor) {
+			changes = append(changes, disk.Change{Key: a.horizonKey(floor.Incarnation), Value: signed})
 			changes = append(changes, a.forget(floor)...)
 		}
 	}
 	a.disk.Write(changes...)
-	a.horizon, a.signedHorizon = h, signed
+	a.horizon = a.horizon.Merge(h)
 	return true
 }

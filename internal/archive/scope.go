@@ -3,6 +3,7 @@ package archive
 import (
 	"slices"
 
+	"example.com/levee/internal/codec"
 	"example.com/levee/internal/network"
 )
 
@@ -11,7 +12,7 @@ import (
 const (
 	// MaxRows has room for every value that one slot can be given.
 	MaxRows = 1 << 16
-	// maxChains is how many chains one Inquiry names.
+	// maxChains is how many chains one Inquiry or Horizon names.
 	maxChains        = 256
 	MaxStatementSize = 1 << 20
 )
@@ -94,9 +95,16 @@ func (a *Archive) Agrees(q *Inquiry, live Incarnation) bool {
 		!slices.ContainsFunc(q.AsOf, func(h Head) bool { return h.Incarnation != live && !a.Has(h) })
 }
 
-// Outlived reports whether some of what the inquiry asks for has expired here.
-func (a *Archive) Outlived(q *Inquiry) bool {
-	return q.From < a.horizon.Time || slices.ContainsFunc(q.AsOf, func(h Head) bool {
-		return q.Floor.Of(h.Incarnation).Seq < a.horizon.Floor.Of(h.Incarnation).Seq
-	})
+// Outlived returns the leave by which some of what the inquiry asks for has
+// expired here, or nil if none has.
+func (a *Archive) Outlived(q *Inquiry) codec.Signed {
+	if q.From < a.horizon.Time {
+		return a.signedHorizon
+	}
+	for _, h := range q.AsOf {
+		if q.Floor.Of(h.Incarnation).Seq < a.horizon.Floor.Of(h.Incarnation).Seq {
+			return a.Leave(h.Incarnation)
+		}
+	}
+	return nil
 }

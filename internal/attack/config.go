@@ -81,6 +81,9 @@ const (
 	LyingBackup Kind = "lying-backup"
 	// RefusingBackup stores nothing for its neighbours.
 	RefusingBackup Kind = "refusing-backup"
+	// Swamp floods its backups and the control center with signed junk, forged
+	// reports for the backups to adopt, and requests.
+	Swamp Kind = "swamp"
 	// Collude captures the primary and both backups, which acknowledge
 	// alarming readings and keep none.
 	Collude Kind = "collude"
@@ -91,7 +94,7 @@ var (
 	SensorKinds = []Kind{Masking, DropAlarming, DropVictim, DropInBadWeather, DropInTurns, DropAndVouch, DropBlind,
 		AlterDigests, AttractRoutes, InventDigests, SpoilAggregates, Contradict, SpoofReports, SpoofReceipts, DigestOnly, Flood, Frame}
 	StorageKinds = []Kind{Hide, DropBeforeAck, DropWithWitnesses, AckUnreplicated, ForgeRows, AlterRows, ReplayRows,
-		DuplicateRows, RewriteLog, TwoFaced, StallChallenges, LyingBackup, RefusingBackup, Collude}
+		DuplicateRows, RewriteLog, TwoFaced, StallChallenges, LyingBackup, RefusingBackup, Swamp, Collude}
 )
 
 // Config is how an attacker behaves. A zero field takes its default.

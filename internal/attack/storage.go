@@ -34,6 +34,7 @@ type turncoat struct {
 	inner   Node
 	outlets Outlets
 	fork    fork
+	swamp   swamp
 	// told is the slots whose attacked event is recorded, by period.
 	told map[network.Period][]network.SensorID
 	// earlier is reports heard long enough ago to be worth replaying.
@@ -64,10 +65,11 @@ func (g *Gang) Storage(index int, own keys.Storage, outlets Outlets, open func(O
 	return t, nil
 }
 
-func (t *turncoat) Due() network.Time { return min(t.inner.Due(), t.nextCapture()) }
+func (t *turncoat) Due() network.Time { return min(t.inner.Due(), t.nextCapture(), t.swampDue()) }
 
 func (t *turncoat) Tick(now network.Time) {
 	t.advance(now)
+	t.flood()
 	t.inner.Tick(now)
 }
 

@@ -70,21 +70,23 @@ func (n *Node) expire(sub *subregion) {
 	}
 	limit := n.Plan.PeriodStart(period)
 	n.ledger.Expire(limit)
-	h, _ := sub.data.Horizon()
-	h.Time, sub.expired = max(h.Time, limit), period
+	sub.expired = period
+	var moved archive.Vector
 	for _, tip := range sub.ripe.Highest() {
 		if sub.data.Expired(tip) {
 			continue
 		}
 		floor, more := sub.data.Spent(tip, expiryBytes, func(b *archive.Batch) bool { return n.stillNeeded(b, period) })
-		if floor.Seq > 0 {
-			h.Floor = h.Floor.With(floor)
+		if !sub.data.Expired(floor) {
+			moved = append(moved, floor)
 		}
 		if more {
 			sub.expired = 0
 		}
 	}
-	n.grant(sub, h)
+	for _, h := range sub.data.Grant(limit, moved, int(period)) {
+		n.grant(sub, h.Sign(n.signer))
+	}
 	n.Disk.Write(disk.Change{Key: denialKey(sub.index, ledger.Denial{}), End: denialKey(sub.index, ledger.Denial{Period: period})})
 }
 
@@ -100,8 +102,8 @@ func (n *Node) stillNeeded(b *archive.Batch, period network.Period) bool {
 	})
 }
 
-func (n *Node) grant(sub *subregion, h archive.Horizon) {
-	if signed := h.Sign(n.signer); sub.data.Expire(signed) {
+func (n *Node) grant(sub *subregion, signed codec.Signed) {
+	if sub.data.Expire(signed) {
 		for _, holder := range sub.holders {
 			n.Out.Send(holder.node.addr, &peer.Message{Horizon: signed})
 		}
@@ -111,11 +113,7 @@ func (n *Node) grant(sub *subregion, h archive.Horizon) {
 // takeHorizon learns what another replica has allowed to expire.
 func (n *Node) takeHorizon(signed codec.Signed) {
 	theirs, err := archive.OpenHorizon(signed, n.public)
-	if err != nil || !n.followed.Contains(theirs.Log.Subregion) {
-		return
-	}
-	sub := n.subregion(theirs.Log.Subregion)
-	if ours, _ := sub.data.Horizon(); !ours.Covers(theirs) {
-		n.grant(sub, ours.Merge(theirs))
+	if err == nil && n.followed.Contains(theirs.Log.Subregion) {
+		n.grant(n.subregion(theirs.Log.Subregion), signed)
 	}
 }

@@ -54,7 +54,7 @@ func (n *Node) askSeries(s *series) {
 		refused := len(statement) == 0 && !primary.down
 		horizon, _ := s.sub.data.Horizon()
 		switch {
-		case refused && horizon.Time <= scope.From && s.sub.data.Outlived(ask):
+		case refused && horizon.Time <= scope.From && s.sub.data.Outlived(ask) != nil:
 			// Another control process had just moved the floor: ask again.
 		case refused && !fits(s.sub, ask) && scope.Halves() != nil:
 			s.left = slices.Replace(s.left, 0, 1, scope.Halves()...)

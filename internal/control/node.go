@@ -83,6 +83,8 @@ type subregion struct {
 	// waiting are the queries that need fresh replies, oldest first.
 	waiting []waiter
 	fork    fork
+	// proofs rations the records of a primary that stands accused.
+	proofs *replica.Ration
 	expiry
 	auditState
 	alarms
@@ -108,7 +110,7 @@ func Open(now network.Time, o Options) (*Node, error) {
 		return nil, err
 	}
 	for index := range n.reached.All {
-		n.nodes = append(n.nodes, &storageNode{addr: peer.Addr{Role: peer.Storage, Index: index}})
+		n.nodes = append(n.nodes, &storageNode{addr: peer.Addr{Role: peer.Storage, Index: index}, served: replica.ServeRation()})
 	}
 	for s := range n.followed.All {
 		if err := n.follow(s); err != nil {
@@ -136,6 +138,7 @@ func (n *Node) follow(s int) (err error) {
 		h := &holder{node: n.node(index), sub: sub, data: replica.Source{Archive: sub.data}, office: replica.Source{Archive: sub.office}}
 		sub.holders, h.node.holders = append(sub.holders, h), append(h.node.holders, h)
 	}
+	sub.proofs = replica.WriteRation(n.Plan, s)
 	// The backups have rationed what they hold.
 	sub.holders[0].data.Ration = replica.WriteRation(n.Plan, s)
 	n.subregions = append(n.subregions, sub)
@@ -185,8 +188,10 @@ func (n *Node) Receive(now network.Time, from peer.Addr, m *peer.Message) {
 	case m.Batches != nil:
 		n.takeBatches(node, m.Batches)
 	case m.Fetch != nil:
-		if source, _ := node.source(m.Fetch.Log); source != nil {
-			n.Out.Send(from, replica.Serve(source.Archive, *m.Fetch))
+		if source, _ := node.source(m.Fetch.Log); source != nil && node.served.Left(n.now) {
+			reply := replica.Serve(source.Archive, *m.Fetch)
+			node.served.Spend(n.now, replica.ServeCost(reply.Batches))
+			n.Out.Send(from, reply)
 		}
 	case m.Answer != nil:
 		n.takeAnswer(node, m.Answer)

@@ -38,6 +38,9 @@ type storageNode struct {
 	// faltered is set if it has been down, restarted or in trouble since the detector last asked.
 	faltered bool
 
+	// served rations the bytes that it may fetch.
+	served replica.Ration
+
 	asked, challenged int
 	// awaited counts its unanswered inquiries.
 	awaited int

@@ -20,7 +20,7 @@ const maxProofBytes = 256 << 10
 // judge holds a primary's statement against its own signed log. It reports
 // false if it cannot, because the log has expired, forked or grown too large under it.
 func (n *Node) judge(sub *subregion, s *archive.Statement, signed codec.Signed) bool {
-	if sub.data.Outlived(&s.Inquiry) || !sub.data.Agrees(&s.Inquiry, sub.holders[0].node.incarnation) {
+	if sub.data.Outlived(&s.Inquiry) != nil || !sub.data.Agrees(&s.Inquiry, sub.holders[0].node.incarnation) {
 		return false
 	}
 	logged, ok := sub.data.Rows(&s.Inquiry)
@@ -60,7 +60,10 @@ func (n *Node) accuseOfWithholding(sub *subregion, s *archive.Statement, signed 
 	flush := func() {
 		if len(batches) > 0 {
 			event := n.accusation(sub, since, "left readings that it had signed for out of a signed answer")
-			n.record(sub, record{Event: event, Proof: &proof{Statement: signed, Batches: batches}}, nil)
+			// The cheat chooses how large its statements are, and records are kept for good.
+			if event != nil || sub.proofs.Take(n.now, len(signed)+size) {
+				n.record(sub, record{Event: event, Proof: &proof{Statement: signed, Batches: batches}}, nil)
+			}
 		}
 		batches, size = nil, 0
 	}

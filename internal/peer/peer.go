@@ -131,16 +131,6 @@ type Batches struct {
 	Tips    archive.Vector
 }
 
-// Size returns about how many bytes the reply takes.
-func (b *Batches) Size() int {
-	const headSize = 48
-	size := len(b.Horizon) + headSize*len(b.Tips)
-	for _, batch := range b.Batches {
-		size += len(batch.Signed)
-	}
-	return size
-}
-
 // Answer is the reply to an Inquiry. Statement is empty if the node does not
 // hold the same batches, or there are more than archive.MaxRows.
 type Answer struct {

@@ -5,6 +5,7 @@ import (
 
 	"example.com/levee/internal/archive"
 	"example.com/levee/internal/network"
+	"example.com/levee/internal/peer"
 	"example.com/levee/internal/report"
 )
 
@@ -58,4 +59,17 @@ func WriteRation(plan *network.Plan, subregion int) *Ration {
 		sensors += plan.Sensors[s] + plan.Spares
 	}
 	return &Ration{PerSecond: max(least, int(float64(sensors*report.MaxSize)/plan.Period.Seconds())), Saved: saved}
+}
+
+// ServeRation returns the bytes that one storage node may fetch from a peer.
+func ServeRation() Ration { return Ration{PerSecond: 4 << 20, Saved: 2 * fetchTimeout} }
+
+// ServeCost returns what a reply takes of a ServeRation, even if it brings nothing.
+func ServeCost(reply *peer.Batches) int {
+	const least, headSize = 8 << 10, 48
+	cost := least + len(reply.Horizon) + headSize*len(reply.Tips)
+	for _, b := range reply.Batches {
+		cost += len(b.Signed)
+	}
+	return cost
 }

@@ -40,8 +40,8 @@ func Serve(a *archive.Archive, f peer.Fetch) *peer.Message {
 		return &peer.Message{Batches: reply}
 	}
 	reply.Batches = a.Next(f.After, fetchBytes)
-	if h, signed := a.Horizon(); f.After.Seq <= h.Floor.Of(f.After.Incarnation).Seq {
-		reply.Horizon = signed
+	if a.Expired(f.After) {
+		reply.Horizon = a.Leave(f.After.Incarnation)
 	}
 	return &peer.Message{Batches: reply}
 }

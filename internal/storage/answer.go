@@ -59,14 +59,17 @@ func (n *Node) answerInquiry(from peer.Addr, q *archive.Inquiry) {
 	answer := &peer.Answer{ID: q.ID}
 	defer n.Out.Send(from, &peer.Message{Answer: answer})
 	c := n.copyOf(archive.Log{Subregion: q.Subregion})
-	if c == nil || !c.Agrees(q, n.Incarnation) {
+	if c == nil {
 		return
 	}
-	horizon, signed := c.Horizon()
-	if c.Outlived(q) {
-		n.Out.Send(from, &peer.Message{Horizon: signed})
+	if leave := c.Outlived(q); leave != nil {
+		n.Out.Send(from, &peer.Message{Horizon: leave})
 		return
 	}
+	if !c.Agrees(q, n.Incarnation) {
+		return
+	}
+	horizon, _ := c.Horizon()
 	if rows, ok := c.Rows(q); ok {
 		s := archive.Statement{Node: n.Index, Incarnation: n.Incarnation, Horizon: horizon.Time, Inquiry: *q, Rows: rows}
 		answer.Statement = s.Sign(n.Keys.Signer)

@@ -92,7 +92,7 @@ func (n *Node) serveFetch(from peer.Addr, f peer.Fetch) {
 	}
 	reply := replica.Serve(c.Archive, f)
 	if s := n.partners[from]; s != nil {
-		s.served.Spend(n.now, reply.Batches.Size())
+		s.served.Spend(n.now, replica.ServeCost(reply.Batches))
 	}
 	n.Out.Send(from, reply)
 }

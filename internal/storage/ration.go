@@ -13,10 +13,7 @@ import (
 const (
 	messagesPerSecond = 128
 	receiptsPerSecond = 256
-	servedPerSecond   = 2 << 20
-	// leastServed is what a fetch costs, in bytes, even if it brings nothing.
-	leastServed = 2 << 10
-	savedFor    = 4 * time.Second
+	savedFor          = 4 * time.Second
 
 	// maxUnsynced bounds the syncs that one partner, or the node's own intake, may have waiting.
 	maxUnsynced = 64
@@ -31,7 +28,7 @@ func newShare() *share {
 	return &share{
 		messages: replica.Ration{PerSecond: messagesPerSecond, Saved: savedFor},
 		receipts: replica.Ration{PerSecond: receiptsPerSecond, Saved: savedFor},
-		served:   replica.Ration{PerSecond: servedPerSecond, Saved: savedFor},
+		served:   replica.ServeRation(),
 	}
 }
 
@@ -43,7 +40,7 @@ func (n *Node) admit(from peer.Addr, m *peer.Message) bool {
 	case s == nil:
 		return false
 	case m.Fetch != nil:
-		return s.served.Take(n.now, leastServed)
+		return s.served.Left(n.now)
 	case m.Push != nil || m.Offer != nil:
 		return len(m.Offer) <= 2*len(n.copies) && s.messages.Take(n.now, 1)
 	}
