@@ -17,7 +17,7 @@ const subjectOf = (sensors) => (sensors.length === 1 ? `sensor ${sensors[0].sens
 
 /** @param {Sensor[]} sensors */
 const retire = (sensors) => actionButton('Retire', subjectOf(sensors),
-  'A retired sensor owes no readings, so its silence no longer keeps answers from being complete. Drowned sensors can mean a breach: look first. Any sign of life brings one back.',
+  'A retired sensor owes no readings from now on; those it has missed stay gaps. Drowned sensors can mean a breach: look first. Any sign of life makes the excuse void.',
   sensors.map((s) => `v1/sensors/${s.sensor}/retire`));
 
 /** @param {Sensor} sensor */
