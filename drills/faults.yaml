@@ -46,6 +46,8 @@ faults:
   - {what: wipe, who: control 0, at: 120s, for: 5s}
   - {what: cut, who: control 1, at: 150s, for: 15s}
   - {what: rollback, who: control 0, at: 180s, age: 40s, for: 2s}
+  - {what: skew-clock, who: control 1, offset: -5h, at: 200s, for: 20s}
+  - {what: corrupt, who: control 0, at: 240s, for: 2s}
   - {what: wipe, who: control 0, at: 320s, for: 1s}
   - {what: wipe, who: control 1, at: 320s, for: 1s}
 
@@ -53,6 +55,7 @@ faults:
   - {what: wipe, who: storage 5, at: 160s, for: 1s}
   - {what: wipe, who: storage 4, at: 230s, for: 1s}
   - {what: wipe, who: storage 6, at: 300s, for: 1s}
+  - {what: corrupt, who: storage 11, at: 160s, for: 1s}
   # Neighbours fail together.
   - {what: kill, who: storage 17, at: 160s, for: 30s}
   - {what: kill, who: storage 18, at: 160s, for: 20s}

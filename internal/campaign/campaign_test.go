@@ -32,7 +32,7 @@ func TestSeedsDrawEveryFaultAndAttackerAndEndThemInTime(t *testing.T) {
 		}
 		for _, f := range scenario.Timeline(sc.Faults) {
 			drawn[scenario.Fault{What: f.What, Who: scenario.Target{Role: f.Who.Role}}] = true
-			if f.At > endOf(sc)-end+stormUntil+6*time.Second {
+			if f.At > endOf(sc)-end+stormUntil+7*time.Second {
 				t.Errorf("seed %d: %v comes at %v", seed, f, f.At)
 			}
 		}

@@ -47,13 +47,10 @@ func (d *dice) twoHistories() {
 	d.Attackers, d.Values.Pressure.Mean = append(d.Attackers, a), 70
 	wipeAt := a.At + a.For + d.between(0, time.Minute)
 	if !d.oneIn(4) {
-		from := a.At + d.between(a.For/2, a.For)
-		d.add(scenario.Fault{
-			What: scenario.Cut, Who: storage(d.focus), From: pick(d, scenario.ControlLinks, scenario.ControlLinks, scenario.BackupLinks),
-			At: from, For: wipeAt - from + 2*time.Second,
-		})
+		from := min(a.At+d.between(a.For/2, 2*a.For), a.At+a.For)
+		d.add(scenario.Fault{What: scenario.Cut, Who: storage(d.focus), From: scenario.ControlLinks, At: from, For: wipeAt - from + time.Millisecond})
 	}
-	d.add(scenario.Fault{What: scenario.Wipe, Who: storage(d.focus), At: wipeAt, For: d.scaled(time.Millisecond, 10*time.Second)})
+	d.replaceDisk(storage(d.focus), wipeAt)
 	d.replacesDisks = true
 }
 
@@ -151,21 +148,29 @@ func (d *dice) crossedCuts() {
 	}
 }
 
+// replaceDisk wipes a process. A storage node is often cut from some peers
+// until just after its start, which decides whose copy it meets first.
+func (d *dice) replaceDisk(who scenario.Target, at time.Duration) {
+	wipe := scenario.Fault{What: scenario.Wipe, Who: who, At: at, For: d.scaled(10*time.Millisecond, 3*time.Second)}
+	d.Faults = append(d.Faults, wipe)
+	if who.Role == scenario.Storage && !d.oneIn(3) {
+		from := pick(d, scenario.BackupLinks, scenario.BackupLinks, scenario.ControlLinks)
+		d.Faults = append(d.Faults, scenario.Fault{What: scenario.Cut, Who: who, From: from, At: at + wipe.For/2, For: wipe.For/2 + 3*time.Second})
+	}
+}
+
 // replaceEveryDisk wipes each process once after the storm, with a recovery
 // between any two that hold the same log, and lengthens the run to match.
 func (d *dice) replaceEveryDisk() {
-	const rounds, pause = 3, 75 * time.Second
-	wipe := func(who scenario.Target, at time.Duration) {
-		d.Faults = append(d.Faults, scenario.Fault{What: scenario.Wipe, Who: who, At: stormUntil + at, For: d.scaled(time.Millisecond, 5*time.Second)})
-	}
+	const rounds, pause = 3, 90 * time.Second
 	// The holders of a log are three neighbours, so every third node can go at once.
 	order := d.Perm(rounds)
 	for n := range d.plan.Subregions() {
-		wipe(storage(n), time.Duration(1+order[n%rounds])*pause)
+		d.replaceDisk(storage(n), stormUntil+time.Duration(1+order[n%rounds])*pause)
 	}
 	order = d.Perm(d.plan.Replicas)
 	for c := range d.plan.Controls() {
-		wipe(scenario.Target{Role: scenario.Control, Index: c}, time.Duration(1+order[c%d.plan.Replicas])*pause+pause/2)
+		d.replaceDisk(scenario.Target{Role: scenario.Control, Index: c}, stormUntil+time.Duration(1+order[c%d.plan.Replicas])*pause+pause/2)
 	}
 	d.Queries.MaxWindow += rounds * pause
 }

@@ -107,9 +107,9 @@ func (d *dice) scaled(low, high time.Duration) time.Duration {
 	return time.Duration(float64(low) * math.Pow(float64(high)/float64(low), d.Float64())).Round(time.Millisecond)
 }
 
-// offset draws a clock's error, from a second to twenty years either way.
+// offset draws a clock's error, from a second to ten years either way.
 func (d *dice) offset() time.Duration {
-	return d.scaled(time.Second, 20*365*24*time.Hour) * pick[time.Duration](d, -1, 1)
+	return d.scaled(time.Second, 10*365*24*time.Hour) * pick[time.Duration](d, -1, 1)
 }
 
 func (d *dice) network() {
