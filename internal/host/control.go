@@ -46,7 +46,9 @@ func runControl(ctx context.Context, p *cluster.Process) error {
 		return err
 	}
 	close(h.opened)
-	serve, err := h.api(radiohost.Client{Layout: p.Radios(), Dial: cluster.RadioDialer(links)})
+	radios := radiohost.Client{Layout: p.Radios(), Dial: cluster.RadioDialer(links)}
+	go h.announceSpares(ctx, radios)
+	serve, err := h.api(radios)
 	if err != nil {
 		return err
 	}

@@ -43,7 +43,7 @@ func (s *Simulation) applyInField(f scenario.Fault) {
 	for _, h := range s.sensors {
 		h.change(func() { h.sensors.Tick(s.now) })
 	}
-	if f.What == scenario.Retire || f.What == scenario.Enroll {
+	if f.IsOrder() {
 		for _, id := range f.Victims(s.Plan) {
 			s.ActOnSensor(id, string(f.What))
 		}

@@ -20,7 +20,22 @@ const (
 
 func (s *Simulation) observe() {
 	s.look()
+	s.installSpares()
 	s.after(observeEvery, s.observe)
+}
+
+// installSpares switches on the spares that a control process has as enrolled.
+func (s *Simulation) installSpares() {
+	for _, c := range s.controls {
+		if !c.running {
+			continue
+		}
+		for _, id := range c.control.EnrolledSpares() {
+			for _, h := range s.sensors {
+				h.change(func() { h.sensors.Install(s.now, id) })
+			}
+		}
+	}
 }
 
 // look shows the checker what one replica of each shard shows an operator.

@@ -130,7 +130,7 @@ func askAll[Reply any](ctx context.Context, c Client, stretches network.Span, qu
 	asking.SetLimit(askAtOnce)
 	for s := range stretches.All {
 		asking.Go(func() error {
-			if err := c.ask(ctx, s, &question, &replies[s-stretches.First]); err != nil {
+			if err := c.ask(ctx, s, &replies[s-stretches.First], question); err != nil {
 				return fmt.Errorf("radio %d: %w", s, err)
 			}
 			return nil
@@ -139,7 +139,8 @@ func askAll[Reply any](ctx context.Context, c Client, stretches network.Span, qu
 	return replies, asking.Wait()
 }
 
-func (c Client) ask(ctx context.Context, stretch int, question *record, answer any) error {
+// ask sends records, of which only the last gets a reply.
+func (c Client) ask(ctx context.Context, stretch int, answer any, records ...record) error {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
 	conn, err := c.Dial(ctx, stretch)
@@ -149,7 +150,9 @@ func (c Client) ask(ctx context.Context, stretch int, question *record, answer a
 	errAnswered := errors.New("answered")
 	err = use(ctx, conn, func(conn net.Conn) error {
 		out := outbox{conn: conn}
-		out.add(question)
+		for i := range records {
+			out.add(&records[i])
+		}
 		out.flush()
 		return receive(conn, func(packet []byte) error {
 			return decode(packet, func(rec *record) error {

@@ -48,6 +48,7 @@ type radio struct {
 	neighbours map[int]*neighbour
 	// waiting is the callers with something in their outbox.
 	waiting []*caller
+	spares  spares
 }
 
 // RunRadio runs a stretch's medium in real time until ctx ends. It closes the listener.
@@ -87,7 +88,7 @@ func newRadio(o RadioOptions) (*radio, error) {
 	if o.Stretch < 0 || o.Stretch >= o.Stretches() {
 		return nil, fmt.Errorf("no stretch %d: there are %d", o.Stretch, o.Stretches())
 	}
-	r := &radio{RadioOptions: o, lag: newLagHistogram(), hosts: map[air.Addr]*caller{}, neighbours: map[int]*neighbour{}}
+	r := &radio{RadioOptions: o, lag: newLagHistogram(), hosts: map[air.Addr]*caller{}, neighbours: map[int]*neighbour{}, spares: newSpares()}
 	for _, s := range o.Neighbours(o.Stretch) {
 		r.neighbours[s] = &neighbour{stretch: s, earshot: o.earshot(s)}
 	}
@@ -179,6 +180,12 @@ func (r *radio) obey(now network.Time, c *caller, rec *record) error {
 		c.reply(stretchFigures{r.medium.Figures(), r.lag.Export()})
 	case rec.kind == askMap && role != peer.Storage:
 		c.reply(r.medium.Map(int(rec.number)))
+	case rec.kind == shelved && role == peer.Sensors && r.medium.Owns(rec.station):
+		r.spares.shelve(rec.station, c)
+	case rec.kind == enrolled && role == peer.Control && r.medium.Owns(rec.station):
+		r.spares.enrol(rec.station)
+	case rec.kind == askDone:
+		c.reply(true)
 	default:
 		return fmt.Errorf("%v may not send a record of kind %d for station %d", c.peer, rec.kind, rec.station)
 	}

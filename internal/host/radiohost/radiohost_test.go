@@ -126,7 +126,7 @@ func runSensors(ctx context.Context, o SensorsOptions, build func(network.Sensor
 		addr := air.OfSensor(id)
 		sensors.Attach(clock(), addr, build(id, sensors.Port(addr)))
 	}
-	sensors.Run(ctx)
+	sensors.Run(ctx, func(network.Time, network.SensorID) {})
 	return nil
 }
 
@@ -306,7 +306,7 @@ func TestStorageCanOnlyBeItsOwnGateway(t *testing.T) {
 		"pose as a neighbour":    {kind: emission, station: 5},
 		"read the map":           {kind: askMap},
 	} {
-		err := Client{l.Layout, dial}.ask(t.Context(), 0, &rec, new(any))
+		err := Client{l.Layout, dial}.ask(t.Context(), 0, new(any), rec)
 		if err == nil || err.Error() != "EOF" {
 			t.Errorf("%s: got %v, want the connection closed", name, err)
 		}

@@ -48,11 +48,16 @@ func NewSensors(o SensorsOptions) (*Sensors, error) {
 	}
 	h := newStations(new(sync.Mutex), addrs)
 	h.lag = &lagTally{byMillis: map[int64]uint32{}}
+	for i, id := range o.Sensors {
+		h.ports[i].spare = o.Plan.Spare(id)
+	}
 	return &Sensors{o, stretch, h}, nil
 }
 
-// Run keeps the sensors on the air until ctx ends.
-func (s *Sensors) Run(ctx context.Context) {
+// Run keeps the sensors on the air until ctx ends. It calls install, as Do
+// would, for each spare that is off and has been enrolled.
+func (s *Sensors) Run(ctx context.Context, install func(now network.Time, spare network.SensorID)) {
+	s.host.install = func(now network.Time, spare air.Addr) { install(now, network.SensorID(spare)) }
 	s.host.run(ctx, s.options.Dial, s.stretch, s.options.Log, func() {})
 }
 

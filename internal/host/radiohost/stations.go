@@ -35,6 +35,8 @@ type stations struct {
 	// clock, so its time is never compared with the radio's.
 	lag   *lagTally
 	clock func() network.Time
+	// install, if set, is called for a port that is a spare, once that is enrolled.
+	install func(now network.Time, spare air.Addr)
 
 	now      network.Time
 	alarms   *agenda.Alarms
@@ -53,6 +55,7 @@ type port struct {
 	addr    air.Addr
 	index   int32
 	cut     medium.Cut
+	spare   bool
 	// unsettled is the unicasts whose outcome the radio owes, oldest first.
 	unsettled []air.Frame
 }
@@ -204,6 +207,8 @@ func (h *stations) connect(conn net.Conn) {
 	for i := range h.ports {
 		if p := &h.ports[i]; p.station != nil {
 			p.attach()
+		} else if p.spare {
+			h.out.add(&record{kind: shelved, station: p.addr})
 		}
 	}
 }
@@ -234,6 +239,10 @@ func (h *stations) serve(conn net.Conn) error {
 }
 
 func (h *stations) obey(rec *record) error {
+	if rec.kind == enrolled && h.install != nil {
+		h.install(h.now, rec.station)
+		return nil
+	}
 	late := h.now.Sub(rec.at)
 	h.lag.add(late)
 	fresh := h.lag == nil || late < stale

@@ -32,6 +32,11 @@ const (
 	askFigures
 	askMap // number is the subregion
 	reply
+	askDone // the reply says only that the records before it were carried out
+
+	// About a spare's station: see spares.go.
+	shelved  // from the host that would run it
+	enrolled // from a Client to the radio, and from there to that host
 )
 
 const (
