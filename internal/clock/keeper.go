@@ -44,9 +44,11 @@ type Keeper struct {
 	// So it can be late, as after a start or a pause, but one wrong clock cannot
 	// make it early. While the wall clock is InStep, now follows it.
 	now network.Time
-	// wall is the latest reading, and jumped is now as of the last jump.
-	wall, jumped network.Time
-	verdict      Verdict
+	// wall is the latest reading, and doubted is now as of the start or the last jump.
+	wall, doubted network.Time
+	verdict       Verdict
+	// jumped is set from a jump until the clock is next found InStep.
+	jumped bool
 
 	// storage has each node's opinion since the last jump, and votes counts them.
 	storage []opinion
@@ -77,7 +79,10 @@ func (k *Keeper) Now() network.Time { return k.now }
 func (k *Keeper) Verdict() Verdict { return k.verdict }
 
 // Checking reports whether a verdict is still to be expected at any moment.
-func (k *Keeper) Checking() bool { return k.verdict == Unchecked && k.now.Sub(k.jumped) < quorumWait }
+func (k *Keeper) Checking() bool { return k.verdict == Unchecked && k.now.Sub(k.doubted) < quorumWait }
+
+// Jumped reports whether the wall clock has jumped, and not been found InStep since.
+func (k *Keeper) Jumped() bool { return k.jumped }
 
 // Seconded reports whether the wall clock is InStep, and most of all the storage nodes say so.
 func (k *Keeper) Seconded() bool { return k.verdict == InStep && 2*k.votes[InStep] > k.voters }
@@ -100,7 +105,7 @@ func (k *Keeper) Read(wall network.Time) (jumped bool) {
 	passed := wall.Sub(k.wall)
 	switch {
 	case passed.Abs() > Tolerance:
-		k.wall = wall
+		k.wall, k.jumped = wall, true
 		k.now++ // what is sent from here on can be told from what was sent before
 		k.doubt()
 		return true
@@ -116,7 +121,7 @@ func (k *Keeper) Read(wall network.Time) (jumped bool) {
 
 func (k *Keeper) doubt() {
 	clear(k.storage)
-	k.jumped, k.verdict, k.votes = k.now, Unchecked, [verdicts]int{Unchecked: k.voters}
+	k.doubted, k.verdict, k.votes = k.now, Unchecked, [verdicts]int{Unchecked: k.voters}
 	k.sensors = poll{began: k.wall}
 }
 
@@ -124,7 +129,7 @@ func (k *Keeper) doubt() {
 // was sent at a time given by Now.
 func (k *Keeper) Compare(node int, sent, theirs network.Time) {
 	trip := k.now.Sub(sent)
-	if sent < k.jumped || trip > Tolerance {
+	if sent < k.doubted || trip > Tolerance {
 		return
 	}
 	o := opinion{InStep, theirs.Sub(k.wall)}
@@ -170,7 +175,7 @@ func (k *Keeper) Review(plan *network.Plan, s Sensors) {
 // source of time. But silent sensors look just like a fast clock, and sensors
 // take a period to speak, so storage is the usual judge.
 func (k *Keeper) decide() {
-	quorum, waited := k.voters, k.now.Sub(k.jumped) >= quorumWait
+	quorum, waited := k.voters, k.now.Sub(k.doubted) >= quorumWait
 	if waited {
 		quorum -= k.votes[Unchecked]
 	}
@@ -181,11 +186,11 @@ func (k *Keeper) decide() {
 		k.verdict = Slow
 	case 2*k.votes[Fast] > quorum:
 		k.verdict = Fast
-	case 2*k.votes[InStep] > quorum || waited && k.votes[InStep] > 0:
+	case 2*k.votes[InStep] > quorum || waited && k.votes[InStep] > 0 && !k.jumped:
 		k.verdict = InStep
 	}
 	if k.verdict == InStep {
-		k.now = max(k.now, k.wall)
+		k.now, k.jumped = max(k.now, k.wall), false
 	}
 }
 

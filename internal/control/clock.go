@@ -116,6 +116,18 @@ func (n *Node) Clock(wall network.Time) (_ clock.Verdict, by time.Duration) {
 	return n.clock.Verdict(), n.clock.Offset()
 }
 
+// MayAnswer reports whether requests may be served by the wall clock, which
+// reads as given. A process that has reached no storage since it started cannot
+// check it, but may say that all is unavailable, if that is all that it can say.
+func (n *Node) MayAnswer(wall network.Time) bool {
+	if verdict, _ := n.Clock(wall); verdict != clock.Unchecked {
+		return verdict == clock.InStep
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return !n.clock.Jumped() && n.Isolated() && n.Plan.Shards() == 1
+}
+
 // ClockTrouble puts what Clock returns into words. It is empty for a clock that is in step.
 func (n *Node) ClockTrouble(v clock.Verdict, by time.Duration) string {
 	switch {

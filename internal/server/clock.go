@@ -30,14 +30,11 @@ func (s *Server) checkedNow() (network.Time, error) {
 	const poll = 5 * time.Millisecond
 	for waited := time.Duration(0); ; waited += poll {
 		now := s.Now()
+		if s.Node.MayAnswer(now) {
+			return now, nil
+		}
 		verdict, by := s.Node.Clock(now)
-		switch {
-		case verdict == clock.InStep:
-			return now, nil
-		case verdict == clock.Unchecked && s.Node.Isolated() && s.Plan.Shards() == 1:
-			// Nobody may be left to ask, and every part will be unavailable.
-			return now, nil
-		case verdict.Wrong() || waited >= s.Plan.Deadline:
+		if verdict.Wrong() || verdict == clock.Unchecked && waited >= s.Plan.Deadline {
 			return now, problem(http.StatusServiceUnavailable, "%s: ask another control process", s.Node.ClockTrouble(verdict, by))
 		}
 		s.Wake()

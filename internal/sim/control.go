@@ -43,11 +43,7 @@ func (h *controlHost) close() {
 
 // serving reports whether a client that tried the process would stay with it.
 func (h *controlHost) serving() bool {
-	if !h.running || h.faults.Paused() || !h.control.Ready() {
-		return false
-	}
-	verdict, _ := h.control.Clock(h.time())
-	return verdict == clock.InStep || verdict == clock.Unchecked && h.control.Isolated()
+	return h.running && !h.faults.Paused() && h.control.Ready() && h.control.MayAnswer(h.time())
 }
 
 // time reads the process's clock.

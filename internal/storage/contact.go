@@ -31,6 +31,11 @@ const (
 	// the time in which quietReports are due, and quietLimit at least.
 	quietLimit   = 9 * time.Second
 	quietReports = 9
+	// With fewer than fewNeighbours, the sensors often all walk out of range. The
+	// quiet limit then grows by voidTime for each time over that they fall short.
+	fewNeighbours = 12
+	voidTime      = 45 * time.Second
+	longestQuiet  = 10 * time.Minute
 	// A node hails its neighbours hails times in the second half of the limit.
 	hails = 6
 )
@@ -43,11 +48,12 @@ type radioContact struct {
 }
 
 func newRadioContact(now network.Time, plan *network.Plan, s int) radioContact {
-	quiet := max(quietLimit, quietReports*plan.Period/time.Duration(plan.Sensors[s]))
-	c := radioContact{limit: quiet, quiet: quiet, last: now.Add(-quiet), heard: now.Add(-quiet)}
 	area := plan.Length * plan.Width
-	inRange := min(area, 2*plan.Range*plan.Width, math.Pi*plan.Range*plan.Range)
-	if float64(plan.Sensors[s])*inRange/area >= denseNeighbours {
+	neighbours := float64(plan.Sensors[s]) * min(area, 2*plan.Range*plan.Width, math.Pi*plan.Range*plan.Range) / area
+	void := time.Duration(min(float64(voidTime)*(fewNeighbours/neighbours-1), float64(longestQuiet)))
+	quiet := max(quietLimit, quietReports*plan.Period/time.Duration(plan.Sensors[s]), void)
+	c := radioContact{limit: quiet, quiet: quiet, last: now.Add(-quiet), heard: now.Add(-quiet)}
+	if neighbours >= denseNeighbours {
 		c.limit = denseLimit
 	}
 	return c
