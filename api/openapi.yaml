@@ -469,6 +469,7 @@ components:
         reason: {type: string}
         incarnation: {type: string}
         audited: {$ref: "#/components/schemas/Time"}
+        newest: {$ref: "#/components/schemas/Time"}
         copies: {type: integer}
         challenges: {type: integer}
         inquiries: {type: integer}

@@ -30,6 +30,8 @@ type Node struct {
 	Incarnation string `json:"incarnation"`
 	// Audited is the time up to which the node has signed for its rows.
 	Audited Time `json:"audited"`
+	// Newest is when the subregion's newest delivered reading was taken, if within about an hour.
+	Newest *Time `json:"newest,omitempty"`
 	// Copies is how many storage nodes that are up hold the subregion's log.
 	Copies int `json:"copies"`
 	// Challenges and Inquiries count what this control process has sent the

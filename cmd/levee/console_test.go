@@ -27,7 +27,7 @@ func TestConsole(t *testing.T) {
 	if got := p.eval("location.href"); got != address {
 		t.Errorf("the address to share is %s", got)
 	}
-	for _, step := range []func(page){dangerAndTrustAreApart, answerExplainsItself, formFollowsTheAddress, missingReadingHasWitnesses, mapShowsTheField, operatorActs} {
+	for _, step := range []func(page){dangerAndTrustAreApart, answerExplainsItself, formFollowsTheAddress, missingReadingHasWitnesses, mapShowsTheField, cancelledActionStaysCancelled, operatorActs} {
 		step(p)
 	}
 	if other := p.eval(`performance.getEntriesByType('resource').filter(e => !e.name.startsWith(location.origin)).map(e => e.name)`); other != "" {
@@ -47,6 +47,42 @@ func TestConsole(t *testing.T) {
 		p.see("#link", "Live")
 		p.see("#danger", "Widespread")
 	}
+
+	r.fault("kill radio 0")
+	p.see("#freshness", "without a reading from subregions 0–11")
+	missingDataLowersNoDanger(p)
+
+	p.do(chromedp.Navigate(info.Control[0] + "/?kind=pressure&abov=80&last=5m"))
+	p.see("#query-error", "abov")
+}
+
+// missingDataLowersNoDanger does not wait the two minutes in which the flood's
+// readings leave the window: it has the page ask about the last second instead.
+func missingDataLowersNoDanger(p page) {
+	p.eval(`(real => fetch = (url, init) => real(url.replace('last=2m', 'last=1s'), init))(fetch)`)
+	p.see("#danger", "0 readings", "Widespread alarming readings in subregion")
+}
+
+// cancelledActionStaysCancelled holds a bulk retire at its first request,
+// cancels it, and opens another dialog before the request returns.
+func cancelledActionStaysCancelled(p page) {
+	p.eval(`(real => { window.posts = 0; fetch = (url, init) => init.method !== 'POST' || window.released ? real(url, init) :
+		new Promise(resolve => { posts++; window.release = () => resolve(new Response('{}')) }) })(fetch)`)
+	p.click("#silent-4 summary")
+	p.click(`#silent-4 .buttons [aria-label^="Retire"]`)
+	p.enter("#act-by", "Anna")
+	p.enter("#act-comment", "all of them")
+	p.click("#act-confirm")
+	eventually(p.T, "the first request", func() bool { return p.eval("posts") == "1" })
+	p.click("#act-cancel")
+	p.click("#silent-4 td button")
+	p.eval("release(), setTimeout(() => window.released = true, 200)")
+	eventually(p.T, "the request's return", func() bool { return p.eval("window.released") == "true" })
+	if posts, title := p.eval("posts"), p.text("#act-title"); posts != "1" || title == "" {
+		p.Errorf("a cancelled action made %s requests, and left the next dialog as %q", posts, title)
+	}
+	p.click("#act-cancel")
+	p.click("#silent-4 summary")
 }
 
 func viewerSignsIn(p page, token string) {

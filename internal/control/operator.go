@@ -59,6 +59,9 @@ func (n *Node) Nodes(now network.Time) (all []api.Node) {
 				node.Copies++
 			}
 		}
+		if taken, found := n.ledger.Newest(sub.index, n.now); found {
+			node.Newest = new(taken.Stamp())
+		}
 		all = append(all, node)
 	}
 	return all

@@ -7,13 +7,14 @@ import { badge, clock, count, labels, number, places, unitOf } from './format.js
 import { age, lost, status } from './link.js';
 import { drawStrip } from './strip.js';
 
-/** @import {Label, Overview} from './types.js' */
+/** @import {Label, Overview, StorageNode} from './types.js' */
 
 /**
  * One subregion over the last two minutes. Alarming counts readings beyond a
- * limit, those known only by their band included. Blind means that more could be.
+ * limit, those known only by their band included. Blind means that more could be,
+ * and dark that too little is heard to tell.
  * @typedef {{subregion: number, label: Label, reason: string, alarming: number, share: number,
- *   highest: number | null, widespread: boolean, blind: boolean}} Stretch
+ *   highest: number | null, widespread: boolean, blind: boolean, dark: boolean}} Stretch
  */
 
 /** The share of readings from which a subregion's alarming ones count as widespread. */
@@ -39,12 +40,15 @@ function stretchesOf(overview, isHighPressure) {
   const stretch = (Date.parse(overview.to) - from) / Math.max(1, Date.parse(overview.watermark) - from);
   return overview.subregions.map((s) => {
     const alarming = s.readings + s.pending + s.banded_gaps - s.recovered;
-    const share = s.expected ? Math.min(1, alarming / (s.expected * stretch)) : 0;
+    // A silent slot is no calm one, so it does not thin the share.
+    const heard = s.expected - s.silent;
+    const share = heard ? Math.min(1, alarming / (heard * stretch)) : 0;
     return {
       subregion: s.subregion, label: s.label, reason: s.reason ?? '', alarming, share,
       highest: isHighPressure ? s.highest : null,
       widespread: share >= widespreadShare,
       blind: s.label === 'unavailable' || s.silent > 0,
+      dark: s.label === 'unavailable' || s.silent > heard,
     };
   });
 }
@@ -53,8 +57,18 @@ function stretchesOf(overview, isHighPressure) {
 const merge = (a, b) => ({
   ...(labels.indexOf(a.label) <= labels.indexOf(b.label) ? a : b),
   alarming: a.alarming + b.alarming, share: Math.max(a.share, b.share), highest: a.highest ?? b.highest,
-  widespread: a.widespread || b.widespread, blind: a.blind || b.blind,
+  widespread: a.widespread || b.widespread, blind: a.blind || b.blind, dark: a.dark || b.dark,
 });
+
+/** Where alarming readings were widespread when last seen. Only a clear view takes a subregion off. @type {Set<number>} */
+const flooded = new Set();
+
+/** @param {Stretch} s @returns {Stretch} */
+function remember(s) {
+  if (s.widespread) flooded.add(s.subregion);
+  else if (!s.dark) flooded.delete(s.subregion);
+  return { ...s, widespread: flooded.has(s.subregion) };
+}
 
 /** @param {Stretch[]} stretches @param {(s: Stretch) => unknown} test */
 const where = (stretches, test) => stretches.filter(test).map((s) => s.subregion);
@@ -67,6 +81,7 @@ const signal = (id, tone, headline, detail) =>
 function showDanger(stretches, limits) {
   const widespread = where(stretches, (s) => s.widespread);
   const blind = where(stretches, (s) => s.blind);
+  const dark = where(stretches, (s) => s.dark);
   const total = stretches.reduce((sum, s) => sum + s.alarming, 0);
   const peak = stretches.reduce((a, b) => ((b.highest ?? -Infinity) > (a.highest ?? -Infinity) ? b : a));
   const detail = [
@@ -75,6 +90,7 @@ function showDanger(stretches, limits) {
     blind.length ? `More could be hidden in ${places(blind)}.` : '',
   ].join(' ');
   if (widespread.length) signal('danger', 'danger', `▲ Widespread alarming readings in ${places(widespread, 3)}`, detail);
+  else if (dark.length) signal('danger', 'unknown', `? Out of sight: ${places(dark, 3)}`, detail);
   else if (total) signal('danger', '', `△ Isolated alarming readings in ${count(where(stretches, (s) => s.alarming).length, 'subregion')}`, detail);
   else if (blind.length) signal('danger', '', '? None seen, but part of the levee is out of sight', detail);
   else signal('danger', '', 'No alarming reading', detail);
@@ -93,8 +109,26 @@ function showTrust(stretches) {
   ]);
 }
 
+/**
+ * The watermark moves on whether or not anything arrives, so it is the data's age only while readings do.
+ * @param {Overview} overview @param {StorageNode[]} nodes
+ */
+function showAge({ watermark, to }, nodes) {
+  const overdue = Date.parse(watermark) - status.period_seconds * 1000;
+  const stale = nodes.filter((n) => !n.newest || Date.parse(n.newest) < overdue);
+  const stalest = stale.map((n) => n.newest ?? '').sort()[0];
+  const where = places(stale.map((n) => n.subregion), 3);
+  fill(byId('freshness'),
+    stale.length
+      ? html('p', { class: 'headline unknown' }, stalest ? ['? Up to ', age(stalest), ` without a reading from ${where}`] : `? No recent reading from ${where}`)
+      : html('p', { class: 'headline' }, age(watermark), ' to the watermark'),
+    stale.length < nodes.length && html('p', {}, `${stale.length ? 'The rest is accounted' : 'Accounted'} for up to ${clock(watermark)}.`),
+    html('p', {}, 'Asked ', age(to), ' ago.'));
+}
+
 /** @param {string} why */
 function showUnknown(why) {
+  fill(byId('freshness'), html('p', { class: 'headline unknown' }, '? Unknown'));
   for (const id of ['danger', 'trust']) signal(id, 'unknown', '? Unknown', why);
   byId('strip').classList.add('stale');
 }
@@ -108,16 +142,13 @@ async function look() {
   const stretches = overviews
     .map((overview, i) => stretchesOf(overview, asked[i].isHighPressure))
     .reduce((all, more) => all.map((s, i) => merge(s, more[i])))
-    .map((s) => (limits.length ? s : { ...s, alarming: 0, share: 0, widespread: false }));
+    .map((s) => (limits.length ? s : { ...s, alarming: 0, share: 0, widespread: false }))
+    .map(remember);
   if (limits.length) showDanger(stretches, limits.map((limit) => limit.text).join(' or '));
   else signal('danger', 'unknown', '? Unknown', 'No alarm limit is set.');
   showTrust(stretches);
   drawStrip(stretches);
-  const { watermark, to } = overviews[0];
-  fill(byId('freshness'),
-    html('p', { class: 'headline' }, age(watermark), ' to the watermark'),
-    html('p', {}, `Accounted for up to ${clock(watermark)}.`),
-    html('p', {}, 'Asked ', age(to), ' ago.'));
+  showAge(overviews[0], (await get('v1/status')).nodes);
 }
 
 export function watchLevee() {

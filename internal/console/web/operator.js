@@ -7,6 +7,8 @@ import { status } from './link.js';
 
 /** @import {Action} from './types.js' */
 
+let opened = 0;
+
 /** Asks for a name and a comment, and posts them to each path. @param {string} verb @param {string} subject @param {string} effect @param {string[]} paths */
 function confirmAction(verb, subject, effect, paths) {
   const dialog = byId('act', HTMLDialogElement);
@@ -18,20 +20,27 @@ function confirmAction(verb, subject, effect, paths) {
   by.value = sessionStorage.getItem('name') ?? '';
   comment.value = '';
   let done = 0; // a second try goes on from the one that failed
+  // The dialog is shared, so that it is open does not say that this action is still wanted.
+  const mine = ++opened;
+  const wanted = () => dialog.open && mine === opened;
+  confirm.disabled = false;
   byId('act-cancel').onclick = () => dialog.close();
   byId('act-form').onsubmit = async (event) => {
     event.preventDefault();
     sessionStorage.setItem('name', by.value);
     const note = { by: by.value, comment: comment.value };
     confirm.disabled = true;
+    let failure = '';
     try {
-      for (; done < paths.length && dialog.open; done++) await post(paths[done], note);
-      dialog.close();
+      for (; done < paths.length && wanted(); done++) await post(paths[done], note);
     } catch (error) {
-      byId('act-error').textContent = `${done ? `${done} of ${paths.length} done. ` : ''}Not confirmed: ${messageOf(error)}`;
+      failure = `${done ? `${done} of ${paths.length} done. ` : ''}Not confirmed: ${messageOf(error)}`;
     }
-    confirm.disabled = false;
     refresh();
+    if (!wanted()) return;
+    byId('act-error').textContent = failure;
+    confirm.disabled = false;
+    if (!failure) dialog.close();
   };
   dialog.showModal();
 }

@@ -6,8 +6,10 @@ import { get, messageOf, poll } from './api.js';
 import { byId } from './dom.js';
 import { status } from './link.js';
 
-const names = ['kind', 'above', 'min', 'below', 'max', 'subregions', 'last', 'from', 'to', 'gaps'];
-const cleared = Object.fromEntries(names.map((name) => [name, '']));
+/** These say what the page shows. Every other parameter goes to the server, which refuses one that is misspelt. */
+const viewNames = ['live', 'map'];
+
+const given = () => [...params()].filter(([name]) => !viewNames.includes(name));
 
 const form = byId('query', HTMLFormElement);
 
@@ -18,9 +20,8 @@ const field = (name) => /** @type {HTMLInputElement} */ (form.elements.namedItem
 const alarming = (subregions) => ({ kind: 'pressure', above: String(status.limits.pressure.high ?? ''), subregions, last: '10m' });
 
 function current() {
-  const given = [...params()].filter(([name]) => names.includes(name));
   const first = Object.entries(alarming(status.subregions > 55 ? '40-55' : '')).filter(([, value]) => value);
-  return new URLSearchParams(given.length ? given : first);
+  return new URLSearchParams(given().length ? given() : first);
 }
 
 function showWindow() {
@@ -81,7 +82,7 @@ async function ask() {
 /** @param {Record<string, string>} query */
 function submit(query) {
   const before = latest;
-  go({ ...cleared, ...query });
+  go({ ...Object.fromEntries(given().map(([name]) => [name, ''])), ...query });
   if (latest === before) ask(); // the same query again
 }
 

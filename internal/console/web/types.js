@@ -4,10 +4,10 @@
 /** @typedef {'complete' | 'gaps-explained' | 'suspect' | 'unavailable'} Label */
 /** @typedef {[number | null, number | null]} Band */
 /** @typedef {{low: number | null, high: number | null}} Limits */
-/** @typedef {{subregion: number, state: string, reason?: string, audited: string, copies: number, challenges: number}} StorageNode */
+/** @typedef {{subregion: number, state: string, reason?: string, audited: string, newest?: string, copies: number, challenges: number}} StorageNode */
 /**
  * @typedef {{role: string, now: string, watermark: string, start: string, subregions: number, sensors: number,
- *   length: number, width: number, limits: Record<string, Limits>, nodes: StorageNode[]}} Status
+ *   period_seconds: number, length: number, width: number, limits: Record<string, Limits>, nodes: StorageNode[]}} Status
  */
 /**
  * @typedef {{subregion: number, label: Label, reason?: string, expected: number, delivered: number,
