@@ -35,6 +35,7 @@ func (n *Node) judge(sub *subregion, s *archive.Statement, signed codec.Signed) 
 			since = max(since, min(n.Plan.PeriodStart(first.Period), s.Inquiry.To))
 		}
 		if event := n.accusation(sub, since, "served a row that is not in its own signed log"); event != nil {
+			sub.data.ConfirmAbsence(&s.Inquiry, invented[0])
 			n.record(sub, record{Event: event, Proof: &proof{Statement: signed}}, nil)
 		}
 	}

@@ -81,6 +81,8 @@ type saved struct {
 	Tracks []track
 	// Open lists the periods that may have a missing reading to challenge.
 	Open []network.Period
+	// Paged is the periods that have a page, but for those written in format 1.
+	Paged track
 }
 
 // Open reads the last checkpoint of a ledger that answers for owned.
@@ -102,12 +104,14 @@ func Open(now network.Time, plan *network.Plan, d disk.Disk, authority keys.Auth
 		if l.homes.Contains(s) {
 			l.watchMembers(s)
 		}
-		d.Scan(pageKey(s, l.firstRecent(now)), pageKey(s, plan.PeriodAt(now)+2), func(k, blob []byte) bool {
+		recent := run{l.firstRecent(now), plan.PeriodAt(now) + 1}
+		d.Scan(pageKey(s, recent.First), pageKey(s, recent.Last+1), func(k, blob []byte) bool {
 			period := network.Period(binary.BigEndian.Uint32(k[3:]))
 			dist.pages[period] = decodePage(blob)
 			l.skimPage(pageID{s, period}, dist.pages[period])
 			return true
 		})
+		l.checkPages(s, recent)
 	}
 	return l, nil
 }
@@ -177,6 +181,7 @@ func (l *Ledger) Expire(horizon network.Time) {
 		changes = append(changes, disk.Change{Key: pageKey(s, 0), End: pageKey(s, floor)})
 		maps.DeleteFunc(dist.pages, func(p network.Period, _ *page) bool { return p < floor })
 		dist.Open = slices.DeleteFunc(dist.Open, func(p network.Period) bool { return p < floor })
+		dist.Paged.expire(floor)
 		for i := range dist.Tracks {
 			dist.Tracks[i].expire(floor)
 		}

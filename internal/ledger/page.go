@@ -152,6 +152,7 @@ func (l *Ledger) read(s int, period network.Period) *page {
 	if blob := l.disk.Get(pageKey(s, period)); blob != nil {
 		return decodePage(blob)
 	}
+	l.requireNoPage(s, period)
 	return &emptyPage
 }
 
@@ -162,6 +163,7 @@ func (l *Ledger) edit(s int, period network.Period) *page {
 	if !p.dirty {
 		if p == &emptyPage {
 			p = new(page)
+			l.district(s).notePage(period)
 		}
 		p.dirty = true
 		l.dirtyPages++

@@ -1,0 +1,37 @@
+package ledger
+
+import (
+	"fmt"
+
+	"example.com/levee/internal/network"
+)
+
+// Tracks say that a slot was heard, and its page says what. With the page
+// gone, the slot would be neither a row nor a gap. So each district keeps the
+// periods that have a page, and is saved with them in one write.
+
+// notePage records a new page. The caller holds the write lock.
+func (d *district) notePage(period network.Period) {
+	d.Paged.hear(fix{Period: period})
+	d.dirty = true
+}
+
+// requireNoPage stops the process as damaged if a page that was not found should exist.
+func (l *Ledger) requireNoPage(s int, period network.Period) {
+	if period >= l.floor && l.district(s).Paged.heardIn(run{period, period}) {
+		l.disk.Damaged(fmt.Errorf("the ledger of subregion %d lacks its page of period %d", s, period))
+	}
+}
+
+// checkPages finds a loss among the pages just loaded before any query does.
+func (l *Ledger) checkPages(s int, loaded run) {
+	dist := l.district(s)
+	for _, stretch := range dist.Paged {
+		due := loaded.within(run{stretch.First.Period, stretch.Last.Period})
+		for period := due.First; period <= due.Last; period++ {
+			if dist.pages[period] == nil {
+				l.requireNoPage(s, period)
+			}
+		}
+	}
+}
