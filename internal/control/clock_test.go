@@ -1,13 +1,114 @@
 package control_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/control"
 	"example.com/levee/internal/disk"
 	"example.com/levee/internal/network"
+	"example.com/levee/internal/peer"
 )
+
+const day = 24 * time.Hour
+
+// skewed is a control process whose clock is ahead by an amount that may change.
+type skewed struct {
+	*control.Node
+	by time.Duration
+}
+
+func (s *skewed) Receive(now network.Time, from peer.Addr, m *peer.Message) {
+	s.Node.Receive(now.Add(s.by), from, m)
+}
+func (s *skewed) Synced(now network.Time, ticket uint64) { s.Node.Synced(now.Add(s.by), ticket) }
+func (s *skewed) Tick(now network.Time)                  { s.Node.Tick(now.Add(s.by)) }
+func (s *skewed) Due() network.Time                      { return 0 }
+
+// restartSkewed restarts control 1 on a disk, with its clock ahead.
+func (b *bench) restartSkewed(d *disk.Memory, by time.Duration) *skewed {
+	b.now = b.now.Add(by)
+	b.start(center(1), d)
+	b.now = b.now.Add(-by)
+	s := &skewed{b.control(1), by}
+	b.nodes[center(1)] = s
+	d.OnSync = func(ticket uint64) { b.work = append(b.work, func() { d.Flush(ticket); s.Synced(b.now, ticket) }) }
+	return s
+}
+
+// aged returns a network that is older than its retention, with one alarming reading and a query for it.
+func aged(t *testing.T) (*bench, control.Query) {
+	b := newBench(t)
+	b.now = b.now.Add(40 * day)
+	for _, who := range b.order {
+		b.start(who, disk.NewMemory())
+	}
+	b.run(30 * time.Second)
+	q := b.above80(2)
+	q.From = b.now
+	b.hear(2, b.skip(21))
+	q.To = b.now
+	return b, q
+}
+
+func TestOneWrongClockDeletesAndHidesNothing(t *testing.T) {
+	for _, by := range []time.Duration{-50 * 365 * day, -5 * time.Hour, -5 * time.Second, 5 * time.Second, 40 * day, 50 * 365 * day} {
+		for _, fromStart := range []bool{true, false} {
+			t.Run(fmt.Sprint(by, fromStart), func(t *testing.T) {
+				t.Parallel()
+				b, q := aged(t)
+				s := b.restartSkewed(disk.NewMemory(), map[bool]time.Duration{true: by}[fromStart])
+				b.run(2 * time.Second)
+				s.by = by
+				b.run(time.Second)
+				if verdict, _ := s.Clock(b.now.Add(by)); !verdict.Wrong() || s.MayAnswer(b.now.Add(by)) {
+					t.Errorf("its clock is %v", verdict)
+				}
+				// One sensor, with its storage node, says that a fast clock is right.
+				if period := b.plan.PeriodAt(b.now.Add(by)); by > time.Hour {
+					b.start(store(0), b.disks[store(0)].Copy(0))
+					b.hear(0, b.reading(3, period, ordinary))
+				}
+				meanwhile := b.skip(23)
+				id := b.hear(2, meanwhile)
+				b.run(40 * time.Second)
+				if !b.acknowledged(id, meanwhile) {
+					t.Error("storage refused a report")
+				}
+
+				s.by = 0
+				b.run(10 * time.Second)
+				b.nodes[center(1)] = s.Node
+				q.To = b.now
+				b.expect(b.askAt(1, q), api.Complete, 2, 0)
+				// The logs have it all too.
+				b.start(center(0), disk.NewMemory())
+				b.run(5 * time.Second)
+				b.expect(b.askAt(0, q), api.Complete, 2, 0)
+			})
+		}
+	}
+}
+
+func TestNothingExpiresWhileMostSensorsAreSilent(t *testing.T) {
+	b := running(t, func(c *network.Config) { c.Retention = 3 * time.Minute })
+	b.run(time.Minute)
+	q := b.above80(2)
+	q.From = b.now
+	b.hear(2, b.skip(21))
+	q.To = b.now
+	b.run(20 * time.Second)
+	for id := range network.SensorID(b.plan.Enrolled() / 2) {
+		b.mute[2*id] = true
+	}
+	b.run(5 * time.Minute)
+	b.expect(b.askAt(0, q), api.Unavailable, 1, 0)
+	clear(b.mute)
+	b.run(time.Minute)
+	b.expect(b.askAt(0, q), api.Unavailable, 0, 0)
+}
 
 func TestClockSteppedAheadExpiresNothing(t *testing.T) {
 	b := running(t, slow)

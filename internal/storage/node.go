@@ -88,9 +88,11 @@ type pendingSync struct {
 const (
 	choreEvery = 2 * time.Second
 	// queuedFor is how long input may wait, while the node is held up, and still count as fresh.
-	queuedFor  = 400 * time.Millisecond
-	drainTime  = 200 * time.Millisecond
-	stallLimit = 8 * time.Second
+	queuedFor = 400 * time.Millisecond
+	drainTime = 200 * time.Millisecond
+	// longestPause outlasts every timer. Steps of decades could otherwise add up to an overflow.
+	longestPause = time.Hour
+	stallLimit   = 8 * time.Second
 )
 
 // Open starts a new incarnation on whatever the disk holds.
@@ -128,7 +130,7 @@ func Open(now network.Time, o Options) (*Node, error) {
 
 func (n *Node) advance(hostNow network.Time) {
 	before := n.now
-	n.now = n.now.Add(max(0, hostNow.Sub(n.hostNow)))
+	n.now = n.now.Add(min(max(0, hostNow.Sub(n.hostNow)), longestPause))
 	if n.now.Sub(before) > queuedFor {
 		n.backlogDated, n.backlogUntil = before.Add(queuedFor), n.now.Add(drainTime)
 	}

@@ -1,0 +1,128 @@
+package clock
+
+import (
+	"testing"
+	"time"
+
+	"example.com/levee/internal/network"
+)
+
+const (
+	roster = 30
+	year   = 365 * 24 * time.Hour
+)
+
+// site is a keeper with three storage nodes, and sensors of which one reports each second.
+type site struct {
+	*testing.T
+	*Keeper
+	plan *network.Plan
+	time network.Time
+	// own and storage are how far ahead those clocks are.
+	own     time.Duration
+	storage [3]time.Duration
+	silent  bool
+	// reported is when the sensors last reported.
+	reported network.Time
+}
+
+func newSite(t *testing.T, own time.Duration) *site {
+	s := &site{T: t, plan: &network.Plan{Config: network.Config{Start: 1.8e18, Period: roster * time.Second}}, own: own}
+	s.time = s.plan.Start.Add(time.Hour)
+	s.Keeper = NewKeeper(s.time.Add(own), s.plan.Start, 3, 3)
+	return s
+}
+
+func (s *site) Roster() int            { return roster }
+func (s *site) Reported() network.Time { return s.reported.Add(-s.plan.Period / 2) }
+
+// run lets seconds pass, and checks that the keeper's time never goes back, stands or is early.
+func (s *site) run(seconds int, want Verdict) {
+	s.Helper()
+	for range seconds {
+		before := s.Now()
+		s.time = s.time.Add(time.Second)
+		s.Read(s.time.Add(s.own))
+		for node, ahead := range s.storage {
+			s.Compare(node, s.Now(), s.time.Add(ahead))
+		}
+		if !s.silent {
+			s.reported = s.time
+			s.Hear(network.SensorID(s.time/1e9%roster), s.time.Add(-time.Second))
+		}
+		s.Review(s.plan, s)
+		if s.Now() <= before || s.Now().Sub(s.time) > Tolerance {
+			s.Fatalf("at %v its time went from %v to %v", s.time, before, s.Now())
+		}
+	}
+	if s.Verdict() != want {
+		s.Fatalf("with its clock %v ahead and storage's %v, it is %v, not %v", s.own, s.storage, s.Verdict(), want)
+	}
+}
+
+func TestOneWrongClockIsFoundAtOnceAndMovesNothing(t *testing.T) {
+	for _, by := range []time.Duration{4 * time.Second, time.Minute, 5 * time.Hour, 50 * year} {
+		for want, by := range map[Verdict]time.Duration{Fast: by, Slow: -by} {
+			s := newSite(t, by)
+			for range 2 {
+				s.own = by
+				s.run(1, want)
+				s.run(100, want)
+				if s.Offset() < by-Tolerance || s.Offset() > by+Tolerance || s.time.Sub(s.Now()) > Tolerance {
+					t.Errorf("%v ahead, it says %v, and its time is %v late", by, s.Offset(), s.time.Sub(s.Now()))
+				}
+				s.own = 0
+				s.run(1, InStep)
+				s.run(100, InStep)
+			}
+		}
+	}
+}
+
+func TestSilentSensorsAreNoFastClock(t *testing.T) {
+	s := newSite(t, 0)
+	s.silent, s.storage[0] = true, -year
+	s.run(200, InStep)
+}
+
+func TestSensorsOverruleStorage(t *testing.T) {
+	s := newSite(t, 0)
+	s.storage = [3]time.Duration{-time.Hour, -time.Hour, 0}
+	s.run(1, Fast)
+	s.run(40, InStep)
+	if s.Seconded() {
+		t.Error("most of the storage nodes disagree")
+	}
+
+	// Every server takes its time from one wrong source.
+	s.own, s.storage[2] = -time.Hour, -time.Hour
+	s.run(40, Slow)
+}
+
+func TestAMinorityOfSensorsChangesNothing(t *testing.T) {
+	s := newSite(t, 0)
+	for range 100 {
+		for id := range network.SensorID(roster / 2) {
+			s.Hear(id, s.time.Add(time.Hour))
+		}
+		s.run(1, InStep)
+	}
+}
+
+func TestRepliesFromBeforeAPauseSayNothing(t *testing.T) {
+	s := newSite(t, 0)
+	s.run(5, InStep)
+	sent, replied := s.Now(), s.time
+	s.time = s.time.Add(time.Minute)
+	s.Read(s.time)
+	for node := range s.storage {
+		s.Compare(node, sent, replied)
+	}
+	if s.Verdict() != Unchecked || !s.Jumped() {
+		t.Fatalf("it is %v", s.Verdict())
+	}
+	s.run(1, InStep)
+	if s.Now() != s.time {
+		t.Errorf("its time is %v late", s.time.Sub(s.Now()))
+	}
+}
