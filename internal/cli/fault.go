@@ -61,7 +61,7 @@ whose home it is (see --share):
 			if err != nil {
 				return err
 			}
-			if err := d.CheckFault(f); err != nil {
+			if err := d.CheckCommand(f); err != nil {
 				return usageError(err)
 			}
 			if err := cluster.Inject(cmd.Context(), dir, f); err != nil {

@@ -27,12 +27,17 @@ func (c *Cluster) newMember(who peer.Addr) *member {
 	return m
 }
 
-// CheckFault reports why a fault cannot be given to this cluster while it runs.
+// CheckFault reports why a fault makes no sense in this cluster.
 func (d *Directory) CheckFault(f scenario.Fault) error {
-	if f.What == scenario.Retire || f.What == scenario.Enroll {
+	return f.CheckAmong(d.Plan, d.Count(f.Who.Role))
+}
+
+// CheckCommand is CheckFault for one that is given outside the scenario.
+func (d *Directory) CheckCommand(f scenario.Fault) error {
+	if f.IsOrder() {
 		return fmt.Errorf("%s is an operator's order, not a fault: use 'levee sensors %[1]s'", f.What)
 	}
-	return f.CheckAmong(d.Plan, d.Count(f.Who.Role))
+	return d.CheckFault(f)
 }
 
 // struckBy returns the processes that a fault is given to, unless it strikes the whole cluster.
@@ -50,7 +55,7 @@ func (l Layout) struckBy(f scenario.Fault) []peer.Addr {
 // Apply does a fault to this machine's processes or sensors, and returns once
 // it has taken effect.
 func (c *Cluster) Apply(f scenario.Fault) error {
-	if err := c.dir.CheckFault(f); err != nil {
+	if err := c.dir.CheckCommand(f); err != nil {
 		return err
 	}
 	targets, err := c.targets(f)

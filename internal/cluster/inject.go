@@ -55,7 +55,7 @@ func Inject(ctx context.Context, dir string, f scenario.Fault) error {
 		if f.Who.Role == scenario.Cluster {
 			return fmt.Errorf("%s is no process: name one, or give the command in one machine's share", f.Who)
 		}
-		if err := d.CheckFault(f); err != nil {
+		if err := d.CheckCommand(f); err != nil {
 			return err
 		}
 		host := d.HostOf(d.struckBy(f)[0])

@@ -43,9 +43,8 @@ func (c *Cluster) followSchedule() {
 
 // doer returns what carries out a step on this machine, if anything does.
 func (c *Cluster) doer(f scenario.Fault) func(scenario.Fault) error {
-	operates := f.What == scenario.Retire || f.What == scenario.Enroll
 	switch {
-	case operates && c.member(peer.Addr{Role: peer.Control}) != nil:
+	case f.IsOrder() && c.member(peer.Addr{Role: peer.Control}) != nil:
 		return c.operate
 	case f.Who.Role == scenario.Cluster || c.member(f.Who.Process()) != nil:
 		return c.Apply
