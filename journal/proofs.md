@@ -32,3 +32,19 @@ minutes: ledger and logs expire at different moments, so they disagreed. Such a 
 and the test share. Seeds 0 to 159 then passed, with about 28 queries each.
 
 One case is left, and is in the docs: a sensor that has been silent for longer than the retention has no last report to show.
+
+## Version 2
+
+New rules for retiring and for silence change what the same reports add up to, so the old proofs needed the old rules. The first thing
+done was to have the released binary write a directory and two proofs, and to test those before any format moved.
+
+A frozen copy of the old ledger inside the verifier was the obvious way, and was not built: it is over a thousand lines, of which the
+differences are about thirty. The ledger instead has one branch, where it lists a silence, and `ledger/version1.go` holds the old
+rule. The version is inside the signed statement. It had been only in the file, where an edit could have chosen the laxer rules.
+
+The strict reading had leant on an experimental JSON library for one call, made after the real parser had already recursed into 5 MB of
+`[`. A walk over the standard library's tokens now comes first. It bounds depth and length, and finds repeated fields and what Go's
+decoders drop silently from a fixed array: the third item of a `band`.
+
+A withheld gap showed 0 witnesses because the ledger forgets the witnesses of a reading once it arrives. Keeping them for every row
+would have added some 32 bytes to a row of 7. They are read from the logs again when a reading is proven withheld, which is rare.

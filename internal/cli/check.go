@@ -112,7 +112,7 @@ func printVerdict(cmd *cobra.Command, asJSON bool, report fmt.Stringer, result *
 	if asJSON {
 		err = printJSON(cmd, report)
 	} else {
-		_, err = fmt.Fprint(cmd.OutOrStdout(), report)
+		_, err = fmt.Fprint(cmd.OutOrStdout(), plainLines(report.String()))
 	}
 	switch {
 	case err != nil:

@@ -74,7 +74,7 @@ directory's load folder. Ctrl-C ends it early and keeps the recording.`,
 		if *asJSON {
 			return printJSON(cmd, tally)
 		}
-		_, err = fmt.Fprint(cmd.OutOrStdout(), tally)
+		_, err = fmt.Fprint(cmd.OutOrStdout(), plainLines(tally.String()))
 		return err
 	}
 	return cmd

@@ -71,7 +71,7 @@ func (f *upFlags) run(cmd *cobra.Command, args []string) (err error) {
 	ctx, cancel := context.WithCancel(cmd.Context())
 	defer cancel()
 	out := cmd.OutOrStdout()
-	f.options.Notify = func(message string) { fmt.Fprintf(out, "%s %s\n", time.Now().UTC().Format(time.TimeOnly), message) }
+	f.options.Notify = func(message string) { fmt.Fprintf(out, "%s %s\n", time.Now().UTC().Format(time.TimeOnly), plainLines(message)) }
 	if f.certFile != "" {
 		var expires time.Time
 		if f.options.Certificate, expires, err = readCertificate(f.certFile, f.keyFile, time.Now()); err != nil {
@@ -132,7 +132,7 @@ func (f *upFlags) greet(out io.Writer, c *cluster.Cluster, ownDir bool) {
 		flags = "--dir " + shellWord(c.Directory().Path)
 	}
 	fmt.Fprintf(out, "%s %s: %d sensors in %d subregions, %d processes on this machine.\n",
-		verb, c.Scenario().Name, plan.Enrolled(), plan.Subregions(), len(info.Processes))
+		verb, plain(c.Scenario().Name), plan.Enrolled(), plan.Subregions(), len(info.Processes))
 	if info.Token == "" {
 		return // this machine has no control process
 	}
@@ -147,7 +147,7 @@ func (f *upFlags) greet(out io.Writer, c *cluster.Cluster, ownDir bool) {
 		return // the hints' times count from the first start
 	}
 	for _, line := range c.Scenario().Advice(flags) {
-		fmt.Fprintln(out, line)
+		fmt.Fprintln(out, plainLines(line))
 	}
 }
 

@@ -128,6 +128,9 @@ func sameAnswer(t *testing.T, was, got *api.Answer) {
 		if !slices.Contains(format1Dead, g.Sensor) && !slices.ContainsFunc(was.Gaps, func(old api.Gap) bool { return covers(old, g) }) {
 			t.Errorf("the gap %+v is new", g)
 		}
+		if g.Recovered && (g.Witnesses == 0 || g.Value == nil) {
+			t.Errorf("the gap %+v lacks its witnesses or its value", g)
+		}
 	}
 	for i, p := range got.Subregions {
 		if p.Label == api.Unavailable || (p.Label == api.Suspect) != (was.Subregions[i].Label == api.Suspect) {

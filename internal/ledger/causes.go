@@ -55,24 +55,33 @@ func (l *Ledger) Deny(s int, slots []network.Slot, denial Denial) {
 	}
 }
 
-func (p *page) withheld(at place, v network.Value) bool {
-	first, end := p.notesAt(at)
-	return slices.ContainsFunc(p.Notes[first:end], func(n note) bool { return !n.missing() && n.Value == v })
+// withheld returns the note of a withheld reading, or nil.
+func (p *page) withheld(at place, v network.Value) *note {
+	for i, end := p.notesAt(at); i < end; i++ {
+		if n := &p.Notes[i]; !n.missing() && n.Value == v {
+			return n
+		}
+	}
+	return nil
 }
 
 // Withheld reports whether the row is already known to be withheld.
 func (l *Ledger) Withheld(s int, r archive.Row) bool {
-	return l.read(s, r.Period).withheld(placeOf(l.plan, r.Sensor), r.Value)
+	return l.read(s, r.Period).withheld(placeOf(l.plan, r.Sensor), r.Value) != nil
 }
 
-// Withhold records an authentic reading that the office batch proof shows
-// its primary to have signed for and then left out. It reports whether that is news.
-func (l *Ledger) Withhold(h *report.Header, proof archive.Head) bool {
+// Withhold records an authentic reading that the office batch proof shows its
+// primary to have signed for and then left out. It reports whether the reading
+// has no witness yet, so that the caller should Rewitness it.
+func (l *Ledger) Withhold(h *report.Header, proof archive.Head) (unwitnessed bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	at := placeOf(l.plan, h.Sensor)
-	if !l.concerns(h.Slot) || l.read(h.Subregion, h.Period).withheld(at, h.Value) {
+	if !l.concerns(h.Slot) {
 		return false
+	}
+	at := placeOf(l.plan, h.Sensor)
+	if known := l.read(h.Subregion, h.Period).withheld(at, h.Value); known != nil {
+		return len(known.Witnesses) == 0
 	}
 	(&writer{Ledger: l}).deliver(h)
 	p := l.edit(h.Subregion, h.Period)

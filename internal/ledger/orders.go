@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"example.com/levee/internal/network"
+	"example.com/levee/internal/report"
 )
 
 // No order changes the past. A retirement excuses the slots from its order to
@@ -103,7 +104,7 @@ func (l *Ledger) NewOrder(given, now network.Time, id network.SensorID, verb Ver
 		given = max(given, book.orders[len(book.orders)-1].At+1)
 	}
 	due := l.plan.LastDue(id, max(now, l.Reported()))
-	if last := dist.Tracks[member].last(); last != nil && last.Period > due {
+	if last := dist.Tracks[member].last(); verb == Retire && last != nil && last.Period > due {
 		due++ // the sensor's clock is a little ahead of this one
 	}
 	return Order{Sensor: id, Verb: verb, At: given, First: due + 1}
@@ -156,8 +157,10 @@ func (l *Ledger) Voids(all []Testimony) (orders []Order) {
 			// It was made between this slot and the next, so perhaps after an enrolment.
 			check(t.Slot, t.Period+1)
 		}
-		for _, c := range t.Witnessed {
-			check(c.Slot, c.Period)
+		for _, claims := range [...][]report.Claim{t.Earlier, t.Witnessed} {
+			for _, c := range claims {
+				check(c.Slot, c.Period)
+			}
 		}
 	}
 	return orders
