@@ -1,6 +1,6 @@
 // Package air is the boundary between a node and its IEEE 802.15.4 radio.
-// Nodes see frames and timers here; position, loss and airtime belong to the
-// medium on the other side.
+// Nodes see frames, timers and the schedule of sleep here; position, loss
+// and airtime belong to the medium on the other side.
 package air
 
 import (
@@ -46,12 +46,16 @@ func (a Addr) Storage() (int, bool) {
 type Frame struct {
 	From, To Addr
 	Payload  []byte
+	// Brief tells the radio not to wait for a sleeping addressee's next wake-up
+	// if the first fails, since the sender has other next hops. It is not on the air.
+	Brief bool
 }
 
 // Port is a station's radio and timer. Neither method calls back into the station.
 type Port interface {
-	// Transmit queues a frame. The radio retries a unicast a few times until
-	// it is acknowledged, and then reports the outcome to Station.Sent.
+	// Transmit queues a frame until the Schedule has its hearers awake. Frames
+	// for one addressee leave in order. The radio retries a unicast a few times
+	// until it is acknowledged, and then reports the outcome to Station.Sent.
 	Transmit(Frame)
 	// WakeAt asks for one call of Station.Wake, and replaces the last request.
 	WakeAt(network.Time)

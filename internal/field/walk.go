@@ -1,6 +1,7 @@
 package field
 
 import (
+	"iter"
 	"math"
 
 	"example.com/levee/internal/air"
@@ -138,4 +139,28 @@ func (r *territory) next(l leg) leg {
 		n.vx, n.vy = (to.x-n.start.x)/takes, (to.y-n.start.y)/takes
 	}
 	return n
+}
+
+// Roam returns how far along the levee sensors go from home: 0 if they are fixed.
+func (f *Field) Roam() float64 {
+	if f.mobility.MaxSpeed == 0 {
+		return 0
+	}
+	return f.mobility.Roam
+}
+
+// Haunts yields places along the levee, and the share of its life that a sensor
+// spends at each. A walk between random waypoints on a line crosses a point as
+// often as one waypoint falls on each side of it, which makes a parabola.
+func (f *Field) Haunts(id network.SensorID) iter.Seq2[float64, float64] {
+	const places = 64
+	r := f.territory(id)
+	return func(yield func(x, share float64) bool) {
+		for i := range places {
+			along := (float64(i) + 0.5) / places
+			if !yield(f.turnBack(air.Fix{X: r.west + along*(r.east-r.west)}).X, 6*along*(1-along)/places) {
+				return
+			}
+		}
+	}
 }

@@ -2,6 +2,7 @@ package medium
 
 import (
 	"math"
+	"time"
 
 	"example.com/levee/internal/air"
 	"example.com/levee/internal/network"
@@ -14,7 +15,7 @@ import (
 // Border takes what the media of nearby stretches must be told. Its methods
 // must not call back into the medium.
 type Border interface {
-	// Export passes an attempt to their Import.
+	// Export passes an attempt that ends now to their Import.
 	Export(now network.Time, e Emission)
 	// Publish passes a change in one of this medium's stations to their SetCut.
 	Publish(addr air.Addr, c Cut)
@@ -22,8 +23,11 @@ type Border interface {
 
 // Emission is one attempt to send a frame.
 type Emission struct {
-	Sender air.Addr
-	Frame  air.Frame
+	Sender  air.Addr
+	Frame   air.Frame
+	Channel uint8
+	// Signal is the length of the wake-up signal before the frame.
+	Signal time.Duration
 	// Delivered says that a unicast's addressee is to be handed the frame, and
 	// Answered that it sent a link ack.
 	Delivered, Answered bool
@@ -47,7 +51,7 @@ func (m *Medium) publish(n *node) {
 		return
 	}
 	c := n.cut
-	if !m.meter.affords(n, air.PHYHeader+air.MACHeader+air.MaxPayload) {
+	if !m.meter.affords(n, air.PHYHeader+air.MACHeader+air.MaxPayload+uint32(m.schedule.Signal/air.ByteTime)) {
 		c |= Mute
 	}
 	if c != n.published {
@@ -66,28 +70,35 @@ func (m *Medium) Published(yield func(air.Addr, Cut) bool) {
 	}
 }
 
-// Import replays another stretch's attempt among this medium's stations, now.
-func (m *Medium) Import(e Emission) {
+// Import replays among this medium's stations another stretch's attempt, which
+// ended at the given time. Frames that have ended here since are past spoiling.
+func (m *Medium) Import(end network.Time, e Emission) {
 	sender := m.node(e.Sender)
 	if sender != nil && !sender.foreign {
 		return
 	}
-	bytes := frameBytes(e.Frame)
-	end := m.now.Add(airtime(bytes))
+	t := transmission{data: end.Add(-airtime(frameBytes(e.Frame))), end: end, channel: e.Channel}
+	t.start = t.data.Add(-e.Signal)
 	if sender != nil {
+		// The sender's medium has decided a unicast, so here it is only overheard.
+		from, to := &m.line.spots[sender.spot], sender.addr
 		if e.Frame.To == air.Broadcast {
-			hearers := m.hearers(sender, air.Broadcast)
-			m.deliver(e.Frame, hearers...)
-			m.recycle(hearers)
+			to = air.Broadcast
 		}
-		m.line.radiate(sender.spot, bytes, end)
+		t.place, t.node = from.place, sender.index
+		hearers, _ := m.radiate(from, &t, t.bytes(), to, m.list())
+		m.deliver(e.Frame, m.decoders(&t, hearers)...)
+		m.recycle(hearers)
 	}
 	peer := m.node(e.Frame.To)
 	if peer == nil {
 		return
 	}
 	if e.Answered {
-		m.emit(peer, air.LinkAck, end)
+		m.acknowledge(peer, &t)
+	}
+	if e.Delivered && sender != nil {
+		m.lock(peer, sender)
 	}
 	if e.Delivered {
 		m.deliver(e.Frame, peer.index)

@@ -36,6 +36,8 @@ type Config struct {
 	Retries int `yaml:"retries" json:"retries"`
 	// Queue is how many frames a sensor's radio holds.
 	Queue int `yaml:"queue" json:"queue"`
+	// ClockError is the most that a sensor's radio is ahead of true time or behind it.
+	ClockError time.Duration `yaml:"clock_error" json:"clock_error"`
 
 	Battery Battery `yaml:"battery" json:"battery"`
 }
@@ -54,23 +56,12 @@ type Squall struct {
 	Burst      time.Duration `yaml:"burst" json:"burst"`
 }
 
-// Battery turns a sensor's bytes into days of life. Currents are in mA.
-type Battery struct {
-	Capacity float64 `yaml:"capacity_mah" json:"capacity_mah"`
-	Send     float64 `yaml:"send_ma" json:"send_ma"`
-	// Receive is drawn while receiving and while listening.
-	Receive float64 `yaml:"receive_ma" json:"receive_ma"`
-	Sleep   float64 `yaml:"sleep_ma" json:"sleep_ma"`
-	// Listen is the share of its idle time that the radio listens.
-	Listen float64 `yaml:"listen" json:"listen"`
-}
-
 // DefaultConfig returns calm weather: 5% of frames lost, half of them in bursts.
 func DefaultConfig() Config {
 	return Config{
 		Loss: 0.05, Burst: 3 * time.Second, BurstShare: 0.5, OneWay: 0.3, Unevenness: 0.25,
-		Retries: 3, Queue: 32,
-		Battery: Battery{Capacity: 2500, Send: 17.4, Receive: 18.8, Sleep: 0.02, Listen: 0.01},
+		Retries: 3, Queue: 32, ClockError: 200 * time.Microsecond,
+		Battery: Battery{Capacity: 2500, Send: 17.4, Receive: 18.8, Sleep: 0.02},
 	}
 }
 
@@ -79,7 +70,7 @@ func (c *Config) Check() error {
 	err := errors.Join(
 		checkShare("loss", c.Loss), checkShare("report_loss", c.ReportLoss), checkShare("burst_share", c.BurstShare),
 		checkShare("one_way", c.OneWay), checkShare("unevenness", c.Unevenness), checkShare("flood_loss", c.FloodLoss),
-		checkShare("flood_report_loss", c.FloodReportLoss), checkShare("battery listen", c.Battery.Listen))
+		checkShare("flood_report_loss", c.FloodReportLoss))
 	switch b := c.Battery; {
 	case err != nil:
 		return err
@@ -89,6 +80,8 @@ func (c *Config) Check() error {
 		return fmt.Errorf("retries %d: IEEE 802.15.4 allows 0 to 7", c.Retries)
 	case c.Queue < 1 || c.Queue > storageQueue:
 		return fmt.Errorf("queue %d: use 1 to %d frames", c.Queue, storageQueue)
+	case c.ClockError < 0 || c.ClockError > time.Second:
+		return fmt.Errorf("clock_error %v: use 0 to 1s", c.ClockError)
 	case !(b.Capacity > 0 && b.Send > 0 && b.Receive > 0 && b.Sleep > 0):
 		return errors.New("the battery's capacity and currents must be positive")
 	}

@@ -18,17 +18,21 @@ type Counts struct {
 	// Unacknowledged is the unicasts that the radio gave up on.
 	Unacknowledged uint64 `json:"unacknowledged"`
 	// Receptions counts each attempt and link ack once for each station in
-	// range that it was meant for. Faded and Collided are those lost.
+	// range that it was meant for. Faded, Collided and Missed are those lost,
+	// the last because the addressee was asleep or on another channel.
 	Receptions uint64 `json:"receptions"`
 	Faded      uint64 `json:"faded"`
 	Collided   uint64 `json:"collided"`
+	Missed     uint64 `json:"missed"`
 	// Swallowed is the frames lost to Config.ReportLoss.
 	Swallowed uint64 `json:"swallowed"`
-	// ChannelBusy is the attempts that found no clear channel. Overflowed and
-	// OverBudget are the frames dropped for a full queue and a spent budget.
+	// ChannelBusy, Overflowed and OverBudget are the frames dropped for want of
+	// a clear channel, of room in the queue, and of transmit budget.
 	ChannelBusy uint64 `json:"channel_busy"`
 	Overflowed  uint64 `json:"overflowed"`
 	OverBudget  uint64 `json:"over_budget"`
+	// FlatBatteries is the sensors whose batteries have run out.
+	FlatBatteries uint64 `json:"flat_batteries"`
 
 	SentBytes     uint64 `json:"sent_bytes"`
 	ReceivedBytes uint64 `json:"received_bytes"`
@@ -36,8 +40,8 @@ type Counts struct {
 
 func (c *Counts) fields() []*uint64 {
 	return []*uint64{
-		&c.Broadcasts, &c.Unicasts, &c.Attempts, &c.Unacknowledged, &c.Receptions, &c.Faded, &c.Collided,
-		&c.Swallowed, &c.ChannelBusy, &c.Overflowed, &c.OverBudget, &c.SentBytes, &c.ReceivedBytes,
+		&c.Broadcasts, &c.Unicasts, &c.Attempts, &c.Unacknowledged, &c.Receptions, &c.Faded, &c.Collided, &c.Missed,
+		&c.Swallowed, &c.ChannelBusy, &c.Overflowed, &c.OverBudget, &c.FlatBatteries, &c.SentBytes, &c.ReceivedBytes,
 	}
 }
 
@@ -51,13 +55,21 @@ type Busiest struct {
 	TransmitShare float64          `json:"transmit_share"`
 }
 
-// HopLoad is the bytes of honest sensors while they were so many radio ranges
+// HopLoad is the load on honest sensors while they were so many radio ranges
 // from the nearest storage node.
 type HopLoad struct {
 	Hops          int     `json:"hops"`
 	SensorSeconds float64 `json:"sensor_seconds"`
 	SentBytes     uint64  `json:"sent_bytes"`
 	ReceivedBytes uint64  `json:"received_bytes"`
+	OnSeconds     float64 `json:"on_seconds"`
+}
+
+// RadioOn is the share of the run that honest sensors' radios were powered.
+type RadioOn struct {
+	Mean float64 `json:"mean"`
+	// Busiest is among those that were switched on for half the run or more.
+	Busiest float64 `json:"busiest"`
 }
 
 // Figures is the meter's totals, up to the last whole second.
@@ -66,8 +78,9 @@ type Figures struct {
 	Counts
 	Busiest Busiest   `json:"busiest_sensor"`
 	ByHop   []HopLoad `json:"by_hop"`
-	// FirstDeathDays is when the first battery would run out if every sensor
-	// kept its mean load, or 0 if none has been on for half the run.
+	RadioOn RadioOn   `json:"radio_on"`
+	// FirstDeathDays is when the first battery would run out in the steady state
+	// of the run's weather and traffic, or 0 if no sensor has been on for half the run.
 	FirstDeathDays float64 `json:"first_death_days"`
 }
 
@@ -85,12 +98,24 @@ func (m *Medium) Figures() Figures {
 		id, sensor := n.addr.Sensor()
 		if u := &n.usage; sensor && !n.foreign && !n.exempt {
 			f.Busiest.merge(Busiest{id, u.sent + u.received, id, t.share(u.worst)})
-			if u.seconds > f.Seconds/2 {
-				f.noteDeath(m.Config.Battery.days(u))
+			if u.used.seconds > f.Seconds/2 {
+				f.RadioOn.Busiest = max(f.RadioOn.Busiest, u.on/u.used.seconds)
+				f.noteDeath(m.Config.Battery.days(m.steadyCurrent(n)))
 			}
 		}
 	}
+	f.average()
 	return f
+}
+
+func (f *Figures) average() {
+	var on, seconds float64
+	for _, h := range f.ByHop {
+		on, seconds = on+h.OnSeconds, seconds+h.SensorSeconds
+	}
+	if seconds > 0 {
+		f.RadioOn.Mean = on / seconds
+	}
 }
 
 func (b *Busiest) merge(o Busiest) {
@@ -117,6 +142,7 @@ func (f *Figures) Merge(o Figures) {
 	}
 	f.Busiest.merge(o.Busiest)
 	f.noteDeath(o.FirstDeathDays)
+	f.RadioOn.Busiest = max(f.RadioOn.Busiest, o.RadioOn.Busiest)
 	for _, h := range o.ByHop {
 		i, found := slices.BinarySearchFunc(f.ByHop, h.Hops, func(l HopLoad, hops int) int { return l.Hops - hops })
 		if !found {
@@ -125,17 +151,24 @@ func (f *Figures) Merge(o Figures) {
 		f.ByHop[i].SensorSeconds += h.SensorSeconds
 		f.ByHop[i].SentBytes += h.SentBytes
 		f.ByHop[i].ReceivedBytes += h.ReceivedBytes
+		f.ByHop[i].OnSeconds += h.OnSeconds
 	}
+	f.average()
 }
 
 func (f Figures) String() string {
 	percent := func(part, whole uint64) float64 { return 100 * float64(part) / float64(max(1, whole)) }
 	var b strings.Builder
-	fmt.Fprintf(&b, "frames: %d broadcast, %d unicast (%.2f%% unacknowledged); %.1f%% of receptions faded, %.2f%% collided\n",
-		f.Broadcasts, f.Unicasts, percent(f.Unacknowledged, f.Unicasts), percent(f.Faded, f.Receptions), percent(f.Collided, f.Receptions))
-	fmt.Fprintf(&b, "dropped: %d by full queues, %d over budget, %d with their reports\n", f.Overflowed, f.OverBudget, f.Swallowed)
-	fmt.Fprintf(&b, "busiest sensor: %d bytes sent and received, %.3f%% transmit time; first battery lasts %.0f days",
-		f.Busiest.Bytes, 100*f.Busiest.TransmitShare, f.FirstDeathDays)
+	fmt.Fprintf(&b, "frames: %d broadcast, %d unicast (%.2f%% unacknowledged); %.1f%% of receptions faded, %.2f%% collided, %.2f%% missed\n",
+		f.Broadcasts, f.Unicasts, percent(f.Unacknowledged, f.Unicasts), percent(f.Faded, f.Receptions), percent(f.Collided, f.Receptions),
+		percent(f.Missed, f.Receptions))
+	fmt.Fprintf(&b, "dropped: %d for a busy channel, %d by full queues, %d over budget, %d with their reports\n",
+		f.ChannelBusy, f.Overflowed, f.OverBudget, f.Swallowed)
+	fmt.Fprintf(&b, "busiest sensor: %d bytes sent and received, %.3f%% transmit time\n", f.Busiest.Bytes, 100*f.Busiest.TransmitShare)
+	fmt.Fprintf(&b, "radio on: mean %.2f%%, busiest %.2f%%; first battery lasts %.0f days", 100*f.RadioOn.Mean, 100*f.RadioOn.Busiest, f.FirstDeathDays)
+	if f.FlatBatteries > 0 {
+		fmt.Fprintf(&b, "; %d have run out", f.FlatBatteries)
+	}
 	return b.String()
 }
 

@@ -5,22 +5,34 @@ import (
 	"slices"
 
 	"example.com/levee/internal/air"
-	"example.com/levee/internal/network"
 )
 
 // perMetre is the resolution of positions in the line.
 const perMetre = 16
 
+// place is a position in the line's units.
+type place struct{ x, y int32 }
+
+func (p place) distance2(q place) int64 {
+	dx, dy := int64(p.x-q.x), int64(p.y-q.y)
+	return dx*dx + dy*dy
+}
+
 // spot is what a transmission needs to know of, and does to, a station near it.
 type spot struct {
-	// busy is when the last transmission in range of the station ends.
-	busy network.Time
-	x, y int32
-	// heard is the bytes that reached the station since the last survey.
-	heard         uint32
-	node          int32
-	addr          air.Addr
-	deaf, foreign bool
+	place
+	// engaged is when the radio last sent or received, or is about to.
+	engaged span
+	// followUp is the last cell that the sensor listens in besides those of its turn.
+	followUp air.Cell
+	// heard is the bytes that the station has received since the last survey, and
+	// awake the nanoseconds that its radio has been on beyond its idle wake-ups.
+	heard, awake uint32
+	node         int32
+	addr         air.Addr
+	turn         air.Turn
+	// dozes is set if the radio is off between wake-ups.
+	sensor, dozes, deaf, foreign bool
 }
 
 // line is every station in order along the levee, as of the last survey. A
@@ -28,21 +40,26 @@ type spot struct {
 // costs a few cache lines.
 type line struct {
 	spots []spot
-	// origin is the x that spots count from, in metres.
-	origin float64
-	reach  int64
+	// origin is the x that spots count from, and length how far they can go, in metres.
+	origin, length float64
+	reach          int64
 }
 
 func newLine(m *Medium) line {
+	covered := m.plan.Widen(m.known, m.plan.Reach)
 	l := line{
 		spots:  make([]spot, len(m.nodes)),
-		origin: float64(m.plan.Widen(m.known, m.plan.Reach).First) * m.plan.Length,
+		origin: float64(covered.First) * m.plan.Length,
+		length: float64(covered.Len()) * m.plan.Length,
 		reach:  int64(m.plan.Range * perMetre),
 	}
 	for i := range m.nodes {
 		n := &m.nodes[i]
-		l.spots[i] = spot{node: n.index, addr: n.addr, deaf: true, foreign: n.foreign}
-		l.place(&l.spots[i], n, m)
+		l.spots[i] = spot{
+			node: n.index, addr: n.addr, turn: m.schedule.TurnOf(n.addr),
+			sensor: n.sensor, dozes: m.schedule.Sleeps() && n.sensor && !n.exempt, deaf: true, foreign: n.foreign,
+		}
+		l.locate(&l.spots[i], n, m)
 	}
 	slices.SortStableFunc(l.spots, func(a, b spot) int { return cmp.Compare(a.x, b.x) })
 	for i, s := range l.spots {
@@ -51,7 +68,7 @@ func newLine(m *Medium) line {
 	return l
 }
 
-func (l *line) place(s *spot, n *node, m *Medium) {
+func (l *line) locate(s *spot, n *node, m *Medium) {
 	var fix air.Fix
 	if storage, ok := n.addr.Storage(); ok {
 		fix.X, fix.Y = m.plan.StorageAt(storage)
@@ -72,7 +89,7 @@ func (l *line) move(m *Medium) {
 	spots := l.spots
 	for i := range m.nodes {
 		n := &m.nodes[i]
-		l.place(&spots[n.spot], n, m)
+		l.locate(&spots[n.spot], n, m)
 	}
 	for i := 1; i < len(spots); i++ {
 		if spots[i-1].x <= spots[i].x {
@@ -87,10 +104,7 @@ func (l *line) move(m *Medium) {
 	}
 }
 
-func (l *line) inRange(a, b *spot) bool {
-	dx, dy := int64(a.x-b.x), int64(a.y-b.y)
-	return dx*dx+dy*dy <= l.reach*l.reach
-}
+func (l *line) inRange(a, b *spot) bool { return a.distance2(b.place) <= l.reach*l.reach }
 
 // around returns the run of spots that holds all in range of spot i, itself included.
 func (l *line) around(i int32) []spot {
@@ -104,24 +118,4 @@ func (l *line) around(i int32) []spot {
 		end++
 	}
 	return spots[first:end]
-}
-
-// radiate fills the channel around spot i until end, and charges the bytes to
-// every station that has its receiver on, whether or not it can decode them.
-// It reports whether a station of another stretch is in range.
-func (l *line) radiate(i int32, bytes uint32, end network.Time) (abroad bool) {
-	from := &l.spots[i]
-	own := from.heard
-	near := l.around(i)
-	for j := range near {
-		if s := &near[j]; l.inRange(from, s) {
-			s.busy = max(s.busy, end)
-			abroad = abroad || s.foreign
-			if !s.deaf {
-				s.heard += bytes
-			}
-		}
-	}
-	from.heard = own
-	return abroad
 }

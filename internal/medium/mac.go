@@ -9,46 +9,61 @@ import (
 	"example.com/levee/internal/network"
 )
 
-// Unslotted CSMA-CA with IEEE 802.15.4's default constants, at 2.4 GHz.
-const (
-	backoffUnit = 320 * time.Microsecond
-	minExponent = 3
-	maxExponent = 5
-	maxBackoffs = 4
-	turnaround  = 192 * time.Microsecond
-	ackWait     = 864 * time.Microsecond
-)
-
 // storageQueue is the frames that a storage node's radio holds.
 const storageQueue = 256
 
-// mac is a radio's queue, and its progress with the frame at the head.
+// maxSharedSlots is how many shared slots a broadcast contends for.
+const maxSharedSlots = 8
+
+// mac is a radio's queue, and its attempt under way. Frames for sleeping
+// addressees each wait for their own wake-up. Otherwise they leave in order.
 type mac struct {
-	// head is apart from the frames behind it, since there are seldom any.
-	head   air.Frame
-	behind []air.Frame
-	// sending is set while there is a head.
-	sending           bool
+	queue []queued
+	// serial is that of the last frame queued. It outlasts a reboot, which so
+	// voids the steps of the frames that it loses.
+	serial uint32
+
+	// onAir is the frame being sent, and then its link ack.
+	onAir transmission
+	// hearers is the nodes that are decoding the frame, in a list from Medium.lists.
+	hearers []int32
+	// abroad is set if a station of another stretch is in range of the frame.
+	abroad bool
+
+	phases phases
+}
+
+// queued is a frame and the radio's progress with it.
+type queued struct {
+	air.Frame
+	serial            uint32
 	retries, backoffs uint8
 	// aired is set once the frame has been on the air.
 	aired bool
 	// delivered is set once the addressee has the frame. It drops repeats by
 	// their sequence number, but still acknowledges them.
 	delivered bool
-	// abroad is set if a station of another stretch is in range of this attempt.
-	abroad bool
-	// hearers is the nodes that are decoding this attempt, in a list from Medium.lists.
-	hearers []int32
+	// channel and signal are those of the next attempt.
+	channel uint8
+	signal  time.Duration
 }
 
-// step is the next thing that a radio does: sense the channel, or end its frame.
+// step is the end of one stage of an attempt.
 type step struct {
-	node int32
-	boot uint32
-	ends bool
+	node   int32
+	serial uint32
+	stage  stage
 }
 
-// refusal tells a station, later, that its queue had no room for a unicast.
+type stage uint8
+
+const (
+	sampling stage = iota
+	sending
+	awaitingAck
+)
+
+// refusal tells a station, later, that its radio has dropped a unicast unsent.
 type refusal struct {
 	node  int32
 	boot  uint32
@@ -59,118 +74,120 @@ func frameBytes(f air.Frame) uint32 { return uint32(air.PHYHeader + air.MACHeade
 
 func airtime(bytes uint32) time.Duration { return time.Duration(bytes) * air.ByteTime }
 
+// bytes returns the length of the signal and frame together, in bytes' worth of time.
+func (t *transmission) bytes() uint32 {
+	return uint32((t.end.Sub(t.start) + air.ByteTime - 1) / air.ByteTime)
+}
+
 // Transmit implements air.Port.
 func (n *node) Transmit(f air.Frame) {
 	m := n.medium
 	if len(f.Payload) > air.MaxPayload {
 		panic(fmt.Sprintf("medium: station %d sent %d bytes in one frame; %d fit", n.addr, len(f.Payload), air.MaxPayload))
 	}
-	switch queued := 1 + len(n.mac.behind); {
+	switch held := len(n.mac.queue); {
 	case n.station == nil:
-	case !n.mac.sending:
-		n.mac.head, n.mac.sending = f, true
-		m.backOff(n, 0)
-	case queued >= storageQueue || n.sensor && queued >= m.Config.Queue:
+	case held >= storageQueue || n.sensor && held >= m.Config.Queue:
 		m.meter.Overflowed++
-		if f.To != air.Broadcast {
-			m.refused.Add(m.now.Add(ackWait), refusal{n.index, n.boot, f})
-		}
+		m.refuse(n, f)
 	default:
-		n.mac.behind = append(n.mac.behind, f)
+		first := m.nextInLine(n, f.To) == nil
+		n.mac.serial++
+		n.mac.queue = append(n.mac.queue, queued{Frame: f, serial: n.mac.serial})
+		if first {
+			m.attempt(n, &n.mac.queue[held], m.now, atNextWake)
+		}
 	}
 }
 
-// backOff has n sense the channel after the wait and a random time more.
-func (m *Medium) backOff(n *node, wait time.Duration) {
-	m.backoffs = m.backoffs.With(0)
-	units := m.backoffs >> (64 - min(minExponent+n.mac.backoffs, maxExponent))
-	m.steps.Add(m.now.Add(wait+turnaround+time.Duration(units)*backoffUnit), step{node: n.index, boot: n.boot})
+func (m *Medium) refuse(n *node, f air.Frame) {
+	if f.To != air.Broadcast {
+		m.refused.Add(m.now.Add(ackWait), refusal{n.index, n.boot, f})
+	}
+}
+
+// nextInLine returns the oldest frame that one for this addressee must wait behind, or nil.
+func (m *Medium) nextInLine(n *node, to air.Addr) *queued {
+	for i := range n.mac.queue {
+		if q := &n.mac.queue[i]; q.To == to || !m.schedule.Sleeps() {
+			return q
+		}
+	}
+	return nil
 }
 
 func (m *Medium) take(s step) {
-	switch n := &m.nodes[s.node]; {
-	case n.boot != s.boot:
-	case s.ends:
-		m.endAttempt(n)
-	default:
-		m.beginAttempt(n)
+	n := &m.nodes[s.node]
+	for i := range n.mac.queue {
+		switch q := &n.mac.queue[i]; {
+		case q.serial != s.serial:
+			continue
+		case s.stage == sampling:
+			m.begin(n, q)
+		case s.stage == sending:
+			m.endFrame(n, q)
+		default:
+			m.endAck(n, q)
+		}
+		return
 	}
 }
 
-func (m *Medium) beginAttempt(n *node) {
-	f := n.mac.head
-	bytes := frameBytes(f)
-	if !m.meter.affords(n, bytes) {
+// begin sends a frame, if the sample that has just ended found the channel clear.
+func (m *Medium) begin(n *node, q *queued) {
+	s := &m.line.spots[n.spot]
+	t := transmission{start: m.now.Add(air.Turnaround), place: s.place, node: n.index, channel: q.channel}
+	t.data = t.start.Add(q.signal)
+	t.end = t.data.Add(airtime(frameBytes(q.Frame)))
+	if !m.meter.affords(n, t.bytes()) {
 		m.meter.OverBudget++
-		m.finish(n, false, 0)
+		m.finish(n, q, false, m.now)
 		return
 	}
-	if n.cut&Deaf == 0 && m.line.spots[n.spot].busy > m.now {
-		if n.mac.backoffs++; n.mac.backoffs <= maxBackoffs {
-			m.backOff(n, 0)
-			return
-		}
-		m.meter.ChannelBusy++
-		m.retry(n, 0)
+	if s.engaged.from <= m.now && m.now < s.engaged.until {
+		m.deferTo(n, q, atNextWake)
+		return
+	}
+	s.stayOn(air.StartUp + air.Sample)
+	if !s.deaf && !m.channels.clear(m.now, s.place, t.channel) {
+		// Whatever is on the addressee's channel has woken it.
+		m.deferTo(n, q, atFollowUp)
 		return
 	}
 	m.meter.Attempts++
-	end := m.now.Add(airtime(bytes))
-	if n.cut&Mute == 0 {
-		n.mac.hearers = m.hearers(n, f.To)
-		if !n.sensor && !n.mac.aired && m.Tap != nil {
-			m.Tap(m.now, n.addr, f, true)
-		}
-		n.mac.aired = true
+	n.usage.fresh += t.bytes()
+	s.engaged = span{m.now, t.end}
+	if q.To != air.Broadcast {
+		s.engaged.until = t.end.Add(ackWait)
 	}
-	n.mac.abroad = m.emit(n, bytes, end)
-	m.steps.Add(end, step{node: n.index, boot: n.boot, ends: true})
+	s.stayOn(t.end.Sub(m.now))
+	n.mac.onAir, n.mac.abroad = t, false
+	if n.cut&Mute == 0 {
+		n.mac.hearers, n.mac.abroad = m.radiate(s, &t, t.bytes(), q.To, m.list())
+		if !n.sensor && !q.aired && m.Tap != nil {
+			m.Tap(m.now, n.addr, q.Frame, true)
+		}
+		q.aired = true
+	}
+	m.steps.Add(t.end, step{n.index, q.serial, sending})
 }
 
-// emit charges n for a transmission, and puts it on the channel unless n is mute.
-func (m *Medium) emit(n *node, bytes uint32, end network.Time) (abroad bool) {
-	n.usage.fresh += bytes
-	return n.cut&Mute == 0 && m.line.radiate(n.spot, bytes, end)
+// deferTo tries again later for a channel that is busy, or loses the frame.
+func (m *Medium) deferTo(n *node, q *queued, when timing) {
+	q.backoffs++
+	if q.backoffs <= maxBackoffs || q.To == air.Broadcast && m.schedule.Sleeps() && q.backoffs < maxSharedSlots {
+		m.attempt(n, q, m.now, when)
+		return
+	}
+	m.meter.ChannelBusy++
+	m.finish(n, q, false, m.now)
 }
 
-// hearers lists the nodes that will decode a frame that n begins now. A
-// broadcast's hearers in other stretches are left to their own medium.
-func (m *Medium) hearers(n *node, to air.Addr) (nodes []int32) {
+func (m *Medium) list() (nodes []int32) {
 	if last := len(m.lists) - 1; last >= 0 {
 		nodes, m.lists = m.lists[last], m.lists[:last]
 	}
-	from := &m.line.spots[n.spot]
-	if to != air.Broadcast {
-		if peer := m.node(to); peer != nil && m.decodes(from, &m.line.spots[peer.spot]) {
-			nodes = append(nodes, peer.index)
-		}
-		return nodes
-	}
-	near := m.line.around(n.spot)
-	for i := range near {
-		if s := &near[i]; !s.foreign && m.decodes(from, s) {
-			nodes = append(nodes, s.node)
-		}
-	}
 	return nodes
-}
-
-// decodes decides one attempt on one link. Of two frames that overlap at a
-// hearer, because their senders are hidden from each other, it keeps the first.
-func (m *Medium) decodes(from, to *spot) bool {
-	if to == from || to.deaf || !m.line.inRange(from, to) {
-		return false
-	}
-	m.meter.Receptions++
-	switch {
-	case to.busy > m.now:
-		m.meter.Collided++
-	case m.weather.fades(m.now, from, to):
-		m.meter.Faded++
-	default:
-		return true
-	}
-	return false
 }
 
 func (m *Medium) recycle(hearers []int32) {
@@ -179,36 +196,133 @@ func (m *Medium) recycle(hearers []int32) {
 	}
 }
 
-func (m *Medium) endAttempt(n *node) {
-	e, hearers := Emission{Sender: n.addr, Frame: n.mac.head}, n.mac.hearers
+// decoders keeps those of a frame's hearers at which it did not collide.
+func (m *Medium) decoders(t *transmission, hearers []int32) []int32 {
+	rivals := m.channels.overlapping(t)
+	if len(rivals) == 0 {
+		return hearers
+	}
+	kept := slices.DeleteFunc(hearers, func(i int32) bool { return !m.channels.captures(&m.line.spots[m.nodes[i].spot], t, rivals) })
+	m.meter.Collided += uint64(len(hearers) - len(kept))
+	return kept
+}
+
+func (m *Medium) endFrame(n *node, q *queued) {
+	t := n.mac.onAir
+	e := Emission{Sender: n.addr, Frame: q.Frame, Channel: t.channel, Signal: t.data.Sub(t.start)}
+	hearers := m.decoders(&t, n.mac.hearers)
 	n.mac.hearers = nil
 	defer m.recycle(hearers)
-	if e.Frame.To == air.Broadcast {
+	if q.To == air.Broadcast {
 		m.export(e, n.mac.abroad)
+		m.finish(n, q, true, m.now.Add(space(q.Frame)))
 		m.deliver(e.Frame, hearers...)
-		m.finish(n, true, 0)
 		return
 	}
-	if len(hearers) == 0 {
-		m.export(e, n.mac.abroad)
-		m.retry(n, ackWait)
-		return
+	answered := false
+	if len(hearers) > 0 {
+		peer := &m.nodes[hearers[0]]
+		e.Delivered = !q.delivered && m.survives(n, peer, q.Frame)
+		q.delivered = true
+		m.lock(peer, n)
+		e.Answered = peer.cut&Mute == 0 && m.meter.affords(peer, m.ackBytes())
+		answered = e.Answered && m.answer(n, peer, &t)
 	}
-	peer := &m.nodes[hearers[0]]
-	e.Delivered = !n.mac.delivered && m.survives(n, peer, e.Frame)
-	n.mac.delivered = true
-	e.Answered = peer.cut&Mute == 0 && m.meter.affords(peer, air.LinkAck)
-	acknowledged := e.Answered && m.decodes(&m.line.spots[peer.spot], &m.line.spots[n.spot])
-	abroad := e.Answered && m.emit(peer, air.LinkAck, m.now.Add(turnaround+airtime(air.LinkAck)))
-	m.export(e, abroad || n.mac.abroad)
-	if e.Delivered {
-		m.deliver(e.Frame, peer.index)
-	}
-	if acknowledged {
-		m.finish(n, true, ackWait)
+	m.export(e, n.mac.abroad)
+	if answered {
+		m.steps.Add(n.mac.onAir.end, step{n.index, q.serial, awaitingAck})
 	} else {
-		m.retry(n, ackWait)
+		m.retry(n, q, t.end)
 	}
+	if e.Delivered {
+		m.deliver(e.Frame, hearers...)
+	}
+}
+
+// answer has peer acknowledge n's frame, and reports whether the link carries that back.
+func (m *Medium) answer(n, peer *node, frame *transmission) bool {
+	ack, abroad := m.acknowledge(peer, frame)
+	n.mac.onAir, n.mac.abroad = ack, n.mac.abroad || abroad
+	from, to := &m.line.spots[peer.spot], &m.line.spots[n.spot]
+	if to.deaf {
+		return false
+	}
+	m.meter.Receptions++
+	if m.weather.fade(m.now, from, to) != unfaded {
+		m.meter.Faded++
+		return false
+	}
+	return true
+}
+
+// acknowledge puts peer's link ack of a frame on the air.
+func (m *Medium) acknowledge(peer *node, frame *transmission) (ack transmission, abroad bool) {
+	s := &m.line.spots[peer.spot]
+	ack = transmission{start: frame.end.Add(air.Turnaround), place: s.place, node: peer.index, channel: frame.channel}
+	ack.data, ack.end = ack.start, ack.start.Add(airtime(m.ackBytes()))
+	peer.usage.fresh += m.ackBytes()
+	s.engaged.until = max(s.engaged.until, ack.end)
+	s.stayOn(ack.end.Sub(frame.end))
+	_, abroad = m.radiate(s, &ack, m.ackBytes(), peer.addr, nil)
+	return ack, abroad
+}
+
+func (m *Medium) endAck(n *node, q *queued) {
+	ack, s := &n.mac.onAir, &m.line.spots[n.spot]
+	frameEnd := ack.start.Add(-air.Turnaround)
+	if !m.channels.captures(s, ack, m.channels.overlapping(ack)) {
+		m.meter.Collided++
+		m.retry(n, q, frameEnd)
+		return
+	}
+	s.stayOn(m.now.Sub(frameEnd))
+	s.engaged.until = m.now
+	m.lock(n, &m.nodes[ack.node])
+	m.finish(n, q, true, m.now.Add(space(q.Frame)))
+}
+
+// retry follows a frame that got no link ack. A sleeping addressee may have
+// been woken all the same, so every other attempt goes in its follow-up cells.
+func (m *Medium) retry(n *node, q *queued, frameEnd network.Time) {
+	m.line.spots[n.spot].stayOn(ackWait)
+	free, when := frameEnd.Add(ackWait), atFollowUp
+	if q.retries%2 == 1 {
+		when = atNextWake
+	}
+	if int(q.retries) >= m.Config.Retries || q.Brief && when == atNextWake && m.asleep(q.Frame) {
+		m.finish(n, q, false, free)
+		return
+	}
+	q.retries, q.backoffs = q.retries+1, 0
+	m.attempt(n, q, free, when)
+}
+
+// finish is done with a frame, and starts on the one behind it no sooner than the given time.
+func (m *Medium) finish(n *node, q *queued, acknowledged bool, free network.Time) {
+	f, serial := q.Frame, q.serial
+	// Other brief frames would wait a whole interval for a link that has just failed.
+	hopeless := !acknowledged && f.Brief && m.asleep(f)
+	n.mac.queue = slices.DeleteFunc(n.mac.queue, func(o queued) bool {
+		dropped := hopeless && o.serial != serial && o.To == f.To && o.Brief
+		if dropped {
+			m.refuse(n, o.Frame)
+		}
+		return dropped || o.serial == serial
+	})
+	if next := m.nextInLine(n, f.To); next != nil && acknowledged {
+		m.attempt(n, next, free, atOnce)
+	} else if next != nil {
+		m.attempt(n, next, free, atNextWake)
+	}
+	if f.To == air.Broadcast {
+		m.meter.Broadcasts++
+		return
+	}
+	m.meter.Unicasts++
+	if !acknowledged {
+		m.meter.Unacknowledged++
+	}
+	n.station.Sent(m.now, f, acknowledged)
 }
 
 // survives decides whether a frame that has crossed a link outlives the storm
@@ -248,33 +362,4 @@ func (m *Medium) deliver(f air.Frame, hearers ...int32) {
 		s.Hear(m.now, f)
 	}
 	m.listeners = stations
-}
-
-func (m *Medium) retry(n *node, wait time.Duration) {
-	if n.mac.head.To == air.Broadcast || int(n.mac.retries) >= m.Config.Retries {
-		m.finish(n, false, wait)
-		return
-	}
-	n.mac.retries++
-	n.mac.backoffs = 0
-	m.backOff(n, wait)
-}
-
-// finish is done with the head of n's queue, and starts on the next frame after the wait.
-func (m *Medium) finish(n *node, acknowledged bool, wait time.Duration) {
-	f, behind := n.mac.head, n.mac.behind
-	if n.mac = (mac{behind: behind}); len(behind) > 0 {
-		n.mac.head, n.mac.sending = behind[0], true
-		n.mac.behind = slices.Delete(behind, 0, 1)
-		m.backOff(n, wait)
-	}
-	if f.To == air.Broadcast {
-		m.meter.Broadcasts++
-		return
-	}
-	m.meter.Unicasts++
-	if !acknowledged {
-		m.meter.Unacknowledged++
-	}
-	n.station.Sent(m.now, f, acknowledged)
 }

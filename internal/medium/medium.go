@@ -1,6 +1,7 @@
-// Package medium is the simulated IEEE 802.15.4 channel: it decides who hears
-// each frame, loses some, and meters every byte. It does no I/O and reads no
-// clock, and the same calls give the same results. One Medium can carry the
+// Package medium is the simulated IEEE 802.15.4 radios and the air between them:
+// it decides who hears each frame, loses some, and meters the time that each
+// radio is on. It does no I/O and reads no clock,
+// and the same calls give the same results. One Medium can carry the
 // whole levee, or each of several can carry a stretch (see Border).
 package medium
 
@@ -21,10 +22,9 @@ type Options struct {
 	Seed   uint64
 	Config Config
 	// Trace is the file that Config.Trace names, from LoadTrace.
-	Trace   *Trace
-	Outages []Outage
-	// Exempt is the captured sensors. They ignore the transmit budget, and are
-	// left out of the figures about the busiest sensor.
+	Trace *Trace
+	// Exempt is the captured sensors. They never sleep, ignore the transmit
+	// budget and their batteries, and are left out of the figures about sensors.
 	Exempt []air.Addr
 	// Identify recognises the frames of a report on its way to storage. Sending
 	// is the same on every hop and fragment, and differs between resends.
@@ -32,28 +32,32 @@ type Options struct {
 	// Tap, if set, sees each frame that a storage node's radio delivers, and
 	// once each that it puts on the air.
 	Tap func(now network.Time, at air.Addr, f air.Frame, sent bool)
+	// Flat, if set, is told when a sensor's battery runs out. The sensor is off
+	// the air from then on.
+	Flat func(now network.Time, id network.SensorID)
 }
 
 // Medium is not safe for concurrent use.
 type Medium struct {
 	Options
-	plan *network.Plan
+	plan     *network.Plan
+	schedule air.Schedule
 	// The stations whose homes are in owned are this medium's. It follows the
 	// positions of all in known.
 	owned, known network.Span
 	border       Border
 
-	now, nextSurvey network.Time
-	roll            roll
-	nodes           []node
-	line            line
-	weather         weather
-	meter           meter
-	backoffs        chance.Draw
+	now, nextSurvey  network.Time
+	roll             roll
+	nodes            []node
+	line             line
+	channels         channels
+	weather          weather
+	meter            meter
+	backoffs, clocks chance.Draw
 
 	steps   agenda.Queue[step]
 	refused agenda.Queue[refusal]
-	outages agenda.Queue[outageEdge]
 	alarms  *agenda.Alarms
 
 	// lists and listeners are scratch space, which stays in the cache.
@@ -83,15 +87,15 @@ func NewStretch(now network.Time, o Options, owned network.Span, border Border) 
 	}
 	plan := o.Field.Plan()
 	m := &Medium{
-		Options: o, plan: plan, owned: owned, known: plan.Widen(owned, Earshot(plan)), border: border,
-		now: now, backoffs: chance.From(o.Seed, "backoff").With(uint64(owned.First)),
+		Options: o, plan: plan, schedule: air.ScheduleOf(plan), owned: owned, known: plan.Widen(owned, Earshot(plan)), border: border,
+		now: now, backoffs: chance.From(o.Seed, "backoff").With(uint64(owned.First)), clocks: chance.From(o.Seed, "clocks"),
 	}
 	m.enrol()
 	m.alarms = agenda.NewAlarms(len(m.nodes))
 	m.weather = newWeather(m)
-	m.meter = newMeter(m)
 	m.line = newLine(m)
-	m.scheduleOutages()
+	m.channels = newChannels(&m.line)
+	m.meter = newMeter(m)
 	m.survey()
 	m.Run(now)
 	return m, nil
@@ -99,7 +103,7 @@ func NewStretch(now network.Time, o Options, owned network.Span, border Border) 
 
 // Due returns when Run next has work. Calls on a Port can bring it forward.
 func (m *Medium) Due() network.Time {
-	return min(m.steps.Due(), m.alarms.Due(), m.refused.Due(), m.outages.Due(), m.nextSurvey)
+	return min(m.steps.Due(), m.alarms.Due(), m.refused.Due(), m.nextSurvey)
 }
 
 // Run moves the medium's clock to until, and makes the calls on stations that
@@ -111,9 +115,6 @@ func (m *Medium) Run(until network.Time) {
 		switch due {
 		case m.nextSurvey:
 			m.survey()
-		case m.outages.Due():
-			_, edge := m.outages.Pop()
-			m.crossEdge(edge)
 		case m.steps.Due():
 			_, s := m.steps.Pop()
 			m.take(s)

@@ -75,22 +75,6 @@ func TestCutsAndRetries(t *testing.T) {
 	}
 }
 
-func TestOverlappingOutages(t *testing.T) {
-	o := clearSky(t, 3, field.Mobility{}, nil)
-	o.Outages = []Outage{
-		{Who: []air.Addr{storage}, From: start.Add(-time.Hour), To: start.Add(2 * time.Second), Cut: Severed},
-		{Who: []air.Addr{storage}, From: start.Add(time.Second), To: start.Add(3 * time.Second), Cut: Deaf},
-		{Who: []air.Addr{storage}, From: start.Add(5 * time.Second), To: network.Never, Cut: Deaf},
-	}
-	w := newWorld(t, o)
-	for second, want := range []int{0, 0, 0, 1, 2, 2} {
-		w.send(w.near(storage)[0], storage, nil)
-		if w.wait(time.Second); len(w.at[storage].heard) != want {
-			t.Fatalf("%d frames heard after second %d, want %d", len(w.at[storage].heard), second, want)
-		}
-	}
-}
-
 func TestRebootLosesFramesAndTimer(t *testing.T) {
 	w := newWorld(t, clearSky(t, 3, field.Mobility{}, nil))
 	sensor := w.near(storage)[0]
@@ -177,9 +161,7 @@ func TestFiguresByHopAndBattery(t *testing.T) {
 	if f.ByHop[0].Hops != 1 || f.ByHop[0].SentBytes != 25000 || f.ByHop[1].SentBytes != 0 || f.Busiest.Bytes != 1000*(25+air.LinkAck) {
 		t.Errorf("figures: %+v", f)
 	}
-	// A neighbour receives 36 bytes, ten times a second, and listens for 1% of the rest.
-	const receiving = 360 * 32e-6
-	about(t, "first death", f.FirstDeathDays, 2500/((receiving+(1-receiving)*0.01)*18.8+(1-receiving)*0.99*0.02)/24, 0.01)
+	about(t, "first death", f.FirstDeathDays, 2500/18.8/24, 0.01)
 	view := w.Map(1)
 	i := slices.IndexFunc(view.Sensors, func(s MapSensor) bool { return air.OfSensor(s.Sensor) == sensor })
 	if s := view.Sensors[i]; len(view.Sensors) != 200 || s.Storage == nil || *s.Storage != 1 || s.Via != nil || !s.OnAir {
@@ -227,10 +209,10 @@ type border struct {
 	worlds *[]*world
 }
 
-func (b border) Export(_ network.Time, e Emission) {
+func (b border) Export(now network.Time, e Emission) {
 	for i, w := range *b.worlds {
 		if i != b.self {
-			w.Import(e)
+			w.Import(now, e)
 		}
 	}
 }

@@ -18,7 +18,8 @@ const (
 // maxHops is the last class in the figures by hop count, and holds all beyond it.
 const maxHops = 16
 
-// usage is one station's bytes on the air, headers, retries and link acks included.
+// usage is one station's bytes on the air, with wake-up signals, headers,
+// retries and link acks, and the time and charge that its radio has used.
 type usage struct {
 	// fresh is the bytes sent since the last survey, which adds them to the rest.
 	fresh uint32
@@ -26,8 +27,10 @@ type usage struct {
 	// before it, and worst the most that recent has been.
 	current, recent, worst uint32
 	sent, received         uint64
-	// seconds is how long the station has been attached.
-	seconds float64
+	// used covers the time that a sensor has been attached, and settled that
+	// after the medium's settling. on is the seconds of used with the radio on.
+	used, settled use
+	on            float64
 	// nextHop is who last took a report from the station, and routed is when.
 	routed  network.Time
 	nextHop air.Addr
@@ -39,13 +42,14 @@ type meter struct {
 	// budget is the bytes that a sensor may send in a window.
 	budget uint32
 	// history[b%buckets][i] is the bytes that node i sent in closed bucket b.
-	history [buckets][]uint32
-	closed  int64
-	byHop   [maxHops]HopLoad
+	history  [buckets][]uint32
+	closed   int64
+	byHop    [maxHops]HopLoad
+	forecast forecast
 }
 
 func newMeter(m *Medium) meter {
-	t := meter{began: m.now, lastRead: m.now, budget: math.MaxUint32}
+	t := meter{began: m.now, lastRead: m.now, budget: math.MaxUint32, forecast: newForecast(m)}
 	if share := m.plan.TransmitBudget; share > 0 && share < 1 {
 		t.budget = uint32(share * float64(window/air.ByteTime))
 	}
@@ -65,13 +69,15 @@ func (t *meter) affords(n *node, bytes uint32) bool {
 // read collects what each station has sent and heard since the last reading.
 func (t *meter) read(m *Medium) {
 	elapsed := m.now.Sub(t.lastRead).Seconds()
+	settled, idle := t.lastRead.Sub(t.began) >= settling, elapsed*m.schedule.IdleShare()
 	t.lastRead = m.now
 	for i := range m.nodes {
 		n := &m.nodes[i]
 		u, s := &n.usage, &m.line.spots[n.spot]
 		sent, heard := uint64(u.fresh), uint64(s.heard)
+		on := min(elapsed, idle+time.Duration(s.awake).Seconds())
 		u.current += u.fresh
-		u.fresh, s.heard = 0, 0
+		u.fresh, s.heard, s.awake = 0, 0, 0
 		if n.foreign {
 			continue
 		}
@@ -82,17 +88,38 @@ func (t *meter) read(m *Medium) {
 		if n.station == nil {
 			continue
 		}
-		u.seconds += elapsed
 		if n.sensor && !n.exempt {
 			h := &t.byHop[min(m.hops(s), maxHops)-1]
 			h.SensorSeconds += elapsed
 			h.SentBytes += sent
 			h.ReceivedBytes += heard
+			h.OnSeconds += on
+			u.on += on
+			t.drain(m, n, m.Config.Battery.drawn(elapsed, on, airtime(uint32(sent)).Seconds()), settled)
 		}
 		m.publish(n)
 	}
 	for t.closed < int64(m.now.Sub(t.began)/bucket) {
 		t.closeBucket(m.nodes)
+	}
+}
+
+// drain takes charge from a sensor's battery, and switches the sensor off if that empties it.
+func (t *meter) drain(m *Medium, n *node, drawn use, settled bool) {
+	n.usage.used.add(drawn)
+	if settled {
+		x, _ := m.line.metres(&m.line.spots[n.spot])
+		n.usage.settled.add(drawn)
+		t.forecast.at(x).add(drawn)
+	}
+	if !m.Config.Battery.flat(n.usage.used) {
+		return
+	}
+	t.FlatBatteries++
+	n.flat = true
+	m.plug(n, nil)
+	if m.Flat != nil {
+		m.Flat(m.now, network.SensorID(n.addr))
 	}
 }
 
@@ -121,13 +148,4 @@ func (m *Medium) hops(s *spot) int {
 	x, y := m.line.metres(s)
 	sx, sy := m.plan.StorageAt(m.plan.SubregionAt(x))
 	return 1 + int(math.Sqrt((x-sx)*(x-sx)+(y-sy)*(y-sy))/m.plan.Range)
-}
-
-// days returns how long a battery lasts at a station's mean load so far.
-func (b Battery) days(u *usage) float64 {
-	sending := float64(u.sent) * air.ByteTime.Seconds() / u.seconds
-	receiving := float64(u.received) * air.ByteTime.Seconds() / u.seconds
-	idle := max(0, 1-sending-receiving)
-	milliamps := sending*b.Send + (receiving+idle*b.Listen)*b.Receive + idle*(1-b.Listen)*b.Sleep
-	return b.Capacity / milliamps / 24
 }

@@ -18,13 +18,6 @@ const (
 	Severed = Deaf | Mute
 )
 
-// Outage cuts stations from the air during From <= t < To.
-type Outage struct {
-	Who      []air.Addr
-	From, To network.Time
-	Cut      Cut
-}
-
 // node is one station's radio. It is that station's air.Port.
 type node struct {
 	// What every frame touches comes first.
@@ -38,12 +31,13 @@ type node struct {
 	boot uint32
 	// sensor is false for a storage node, and foreign is true in another stretch.
 	sensor, foreign, exempt bool
-	// cut is the sum of imposed, the outages under way, and having no station.
+	// flat is set once the battery has run out. No station can be attached then.
+	flat bool
+	// cut is imposed, or Severed while there is no station.
 	cut, imposed, published Cut
 	usage                   usage
 	mac                     mac
 
-	deafOutages, muteOutages int32
 	// alarming is about the last reading before period nextGauging, for flood loss.
 	alarming    bool
 	nextGauging network.Period
@@ -128,18 +122,21 @@ func (m *Medium) own(addr air.Addr) *node {
 // Port returns a station's radio. It does nothing while no station is attached.
 func (m *Medium) Port(addr air.Addr) air.Port { return m.own(addr) }
 
-// Attach powers a station on, in place of any earlier one, and wakes it.
+// Attach powers a station on, in place of any earlier one, and wakes it. It
+// does nothing for a sensor whose battery has run out.
 func (m *Medium) Attach(now network.Time, addr air.Addr, s air.Station) {
 	m.Run(now)
-	m.plug(m.own(addr), s)
-	s.Wake(m.now)
+	if n := m.own(addr); !n.flat {
+		m.plug(n, s)
+		s.Wake(m.now)
+	}
 }
 
 // Detach powers a station off. Its queued frames and its timer are lost.
 func (m *Medium) Detach(addr air.Addr) { m.plug(m.own(addr), nil) }
 
 func (m *Medium) plug(n *node, s air.Station) {
-	n.station, n.mac = s, mac{}
+	n.station, n.mac = s, mac{serial: n.mac.serial}
 	n.boot++
 	m.alarms.Set(int(n.index), network.Never)
 	m.recut(n)
@@ -148,8 +145,8 @@ func (m *Medium) plug(n *node, s air.Station) {
 // WakeAt implements air.Port.
 func (n *node) WakeAt(t network.Time) { n.medium.alarms.Set(int(n.index), max(t, n.medium.now)) }
 
-// SetCut cuts a station from the air until the next call, on top of any
-// outage. It ignores stations that are out of this medium's earshot.
+// SetCut cuts a station from the air until the next call. It ignores
+// stations that are out of this medium's earshot.
 func (m *Medium) SetCut(addr air.Addr, c Cut) {
 	if n := m.node(addr); n != nil {
 		n.imposed = c & Severed
@@ -159,46 +156,9 @@ func (m *Medium) SetCut(addr air.Addr, c Cut) {
 
 func (m *Medium) recut(n *node) {
 	n.cut = n.imposed
-	if n.deafOutages > 0 {
-		n.cut |= Deaf
-	}
-	if n.muteOutages > 0 {
-		n.cut |= Mute
-	}
 	if n.station == nil && !n.foreign {
 		n.cut = Severed
 	}
 	m.line.spots[n.spot].deaf = n.cut&Deaf != 0
 	m.publish(n)
-}
-
-// outageEdge is the start (+1) or the end (-1) of an outage.
-type outageEdge struct {
-	outage *Outage
-	change int32
-}
-
-func (m *Medium) scheduleOutages() {
-	for i := range m.Outages {
-		if o := &m.Outages[i]; o.From < o.To && m.now < o.To {
-			m.outages.Add(o.From, outageEdge{o, +1})
-			m.outages.Add(o.To, outageEdge{o, -1})
-		}
-	}
-}
-
-func (m *Medium) crossEdge(e outageEdge) {
-	for _, addr := range e.outage.Who {
-		n := m.node(addr)
-		if n == nil {
-			continue
-		}
-		if e.outage.Cut&Deaf != 0 {
-			n.deafOutages += e.change
-		}
-		if e.outage.Cut&Mute != 0 {
-			n.muteOutages += e.change
-		}
-		m.recut(n)
-	}
 }

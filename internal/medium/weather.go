@@ -80,8 +80,20 @@ func newWeather(m *Medium) weather {
 
 func (w *weather) at(x int32) *patch { return &w.patches[(x+w.offset)/(patchMetres*perMetre)] }
 
-// fades decides whether an attempt on a link is lost.
-func (w *weather) fades(now network.Time, from, to *spot) bool {
+// fading is what a link does to one attempt.
+type fading uint8
+
+const (
+	unfaded fading = iota
+	// garbled frames wake a receiver and keep it on, but fail their checksum.
+	garbled
+	// blocked frames do not reach it at all.
+	blocked
+)
+
+// fade decides an attempt on a link. Bursts and a trace's losses block it, and
+// the independent losses between bursts garble it.
+func (w *weather) fade(now network.Time, from, to *spot) fading {
 	t := now - w.start
 	b := &w.at(from.x + (to.x-from.x)/2).frames
 	link := w.links.With(uint64(min(from.addr, to.addr))<<32 | uint64(max(from.addr, to.addr)))
@@ -92,10 +104,13 @@ func (w *weather) fades(now network.Time, from, to *spot) bool {
 			level++
 		}
 	}
-	if level < b.share || attempt.Unit() < b.between {
-		return true
+	switch {
+	case level < b.share, w.trace != nil && attempt.With(0).Unit() >= w.trace.delivery(link, back, time.Duration(t)):
+		return blocked
+	case attempt.Unit() < b.between:
+		return garbled
 	}
-	return w.trace != nil && attempt.With(0).Unit() >= w.trace.delivery(link, back, time.Duration(t))
+	return unfaded
 }
 
 // swallows decides whether a report vanishes after crossing a link. Whether

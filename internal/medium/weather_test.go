@@ -24,12 +24,12 @@ func sampleLoss(w *world, subregion int, d time.Duration) (loss, afterLoss, both
 				a, b = b, a
 			}
 			tries++
-			faded := w.weather.fades(w.now, a, b)
+			faded := w.weather.fade(w.now, a, b) != unfaded
 			if faded {
 				if lost++; previous[i] {
 					again++
 				}
-				if w.weather.fades(w.now, b, a) {
+				if w.weather.fade(w.now, b, a) != unfaded {
 					both++
 				}
 			}

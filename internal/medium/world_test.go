@@ -13,12 +13,12 @@ import (
 
 const start = network.Time(1_800_000_000e9)
 
-// clearSky returns a world without loss or budget, in which the pressure is
+// clearSky returns a world without loss, budget or sleep, in which the pressure is
 // alarming in subregion 1 only.
 func clearSky(t testing.TB, subregions int, mobility field.Mobility, change func(*network.Config)) Options {
 	t.Helper()
 	c := network.DefaultConfig(start, subregions)
-	c.TransmitBudget = 0
+	c.TransmitBudget, c.MAC = 0, network.AlwaysOn
 	if change != nil {
 		change(&c)
 	}

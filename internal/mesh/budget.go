@@ -32,9 +32,6 @@ const (
 	budgetSlice  = budgetWindow / budgetSlices
 
 	frameOverhead = air.PHYHeader + air.MACHeader
-	// The radio does not say how often it tried, so a unicast is charged, in
-	// quarters, a little over one attempt if it arrived and four if it did not.
-	onceQuarters, arrivedQuarters, failedQuarters = 4, 5, 16
 
 	// futilePace is the share of the budget, by the last minute's rate, that may go
 	// on resends that nobody answers. In an outage they would spend five minutes'
@@ -72,10 +69,6 @@ func (m *meter) charge(now network.Time, bytes int) {
 	m.total += int32(bytes)
 }
 
-func (m *meter) chargeFrame(now network.Time, payload []byte, quarters int) {
-	m.charge(now, (frameOverhead+len(payload))*quarters/4)
-}
-
 // share returns the part of the last five minutes spent sending.
 func (m *meter) share(now network.Time) float64 {
 	m.advance(now)
@@ -91,6 +84,28 @@ func (m *meter) pace(now network.Time) float64 {
 		bytes += m.bytes[(m.newest+int64(len(m.bytes))-i)%int64(len(m.bytes))]
 	}
 	return float64(bytes) * float64(air.ByteTime) / float64((slices-1)*budgetSlice+time.Duration(now)%budgetSlice)
+}
+
+// charge estimates the airtime of a frame. The radio does not say how often it
+// tried, so a unicast counts as a little over one attempt if it arrived, and as
+// all that it had if it did not.
+func (r *Router) charge(now network.Time, f air.Frame, arrived bool) {
+	bytes, quarters := frameOverhead+len(f.Payload), 5
+	_, awake := f.To.Storage()
+	if !awake {
+		// Contention lengthens the signal, but a busy relay's is mostly a short one.
+		bytes += int(r.schedule.Signal * 3 / 4 / air.ByteTime)
+	}
+	switch {
+	case f.To == air.Broadcast:
+		quarters = 4
+	case arrived:
+	case f.Brief && !awake && r.schedule.Sleeps():
+		quarters = 8
+	default:
+		quarters = 16
+	}
+	r.meter.charge(now, bytes*quarters/4)
 }
 
 // Affords reports whether the transmit budget has room for traffic of this need.

@@ -40,9 +40,8 @@ const (
 	maxTries = 5
 	// A job without a next hop solicits, waits for the answers, and is dropped
 	// if that does not help. Its sender will try another way.
-	solicitWait = answerJitter + 40*time.Millisecond
-	maxWaits    = 2
-	radioWait   = 5 * time.Second
+	maxWaits  = 2
+	radioWait = 5 * time.Second
 
 	// What one neighbour may bring in a third of a period: in all,
 	// of one origin's, and before its traffic counts as Spare.
@@ -167,18 +166,15 @@ func (r *Router) forward(now network.Time, j *job) bool {
 		j.tried[j.tries], j.frames = next, j.parcel.Frames(r.serial)
 		j.tries, j.unsent, j.failed, j.due = j.tries+1, len(j.frames), false, now.Add(radioWait)
 		for _, payload := range j.frames {
-			r.port.Transmit(air.Frame{From: r.self, To: next, Payload: payload})
+			r.port.Transmit(air.Frame{From: r.self, To: next, Payload: payload, Brief: j.urgent})
 		}
 		return true
 	}
 	if j.waits == maxWaits || j.parcel.Missed && j.tries > 0 {
 		return false
 	}
-	if now.Sub(r.solicited) >= beaconGap && r.Affords(now, Routine) {
-		r.solicited = now
-		r.Broadcast(now, Beacon{Solicit: true})
-	}
-	j.waits, j.due = j.waits+1, now.Add(solicitWait<<j.waits)
+	r.solicit(now)
+	j.waits, j.due = j.waits+1, now.Add(r.solicitWait()<<j.waits)
 	return true
 }
 
@@ -192,7 +188,8 @@ func (r *Router) nextHop(now network.Time, j *job) (air.Addr, bool) {
 		}
 		// The link may be fading or the node down. One other relay finds out.
 		within = r.plan.Range * lastHop
-	} else if next, ok := r.choose(now, j, here, goal, within); ok || j.waits == 0 {
+	} else if next, ok := r.choose(now, j, here, goal, within); ok || j.waits == 0 && !r.schedule.Sleeps() {
+		// Where answers to a solicitation are quick, they come before a sidestep.
 		return next, ok
 	} else {
 		within += r.plan.Range * sidestep
@@ -232,4 +229,19 @@ func (r *Router) sentReport(now network.Time, f air.Frame, acknowledged bool) {
 		r.owner.Handed(now, &j.header, f.To, j.parcel.Holder == 0)
 	}
 	r.jobs = slices.Delete(r.jobs, i, i+1)
+}
+
+// A hop gains hopGain radio ranges. A report and its receipt take hopTime over
+// it, besides waiting for two sleepers, who sometimes miss a first attempt.
+const (
+	hopGain = 0.7
+	hopTime = 15 * time.Millisecond
+)
+
+// RoundTrip returns the time that a report from here and its receipt seldom
+// exceed on the radio.
+func (r *Router) RoundTrip(now network.Time, h *report.Header, holder uint8) time.Duration {
+	hops := 1 + r.here(now).distance(storagePoint(r.plan, r.destination(h, holder)))/(hopGain*r.plan.Range)
+	hop := hopTime + r.schedule.WakeTime()*3/2 + r.schedule.FollowUpTime()
+	return time.Duration(hops * float64(hop))
 }

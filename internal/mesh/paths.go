@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/levee/internal/air"
+	"example.com/levee/internal/keys"
 	"example.com/levee/internal/network"
 	"example.com/levee/internal/report"
 )
@@ -29,7 +30,9 @@ type path struct {
 	from, to air.Addr
 	// answers counts the stubs sent back. A relay cannot tell a forged stub
 	// from a real one, so the first does not close the path.
-	answers            uint8
+	answers uint8
+	// last is the tag of the latest. A copy of it, which a lost link ack makes, goes no further.
+	last               keys.Tag
 	hasReading, urgent bool
 	// blamed says that to has had its strike for a false answer.
 	blamed bool
@@ -116,8 +119,8 @@ func (t *paths) answer(sender air.Addr, stubs []Stub, send func(to air.Addr, stu
 	hops, bound := hopBuf[:0], stubBuf[:0]
 	for _, s := range stubs {
 		for i := range t.list {
-			if p := &t.list[i]; p.report.ref() == s.Ref && p.answers < maxAnswers && p.from != sender {
-				p.answers++
+			if p := &t.list[i]; p.report.ref() == s.Ref && p.answers < maxAnswers && p.from != sender && (p.answers == 0 || p.last != s.Tag) {
+				p.answers, p.last = p.answers+1, s.Tag
 				hops, bound = append(hops, p.from), append(bound, s)
 			}
 		}

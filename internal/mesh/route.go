@@ -39,7 +39,12 @@ const (
 	shortHopPrice = 0.8
 	// fadePrice is for a link that has just failed.
 	fadePrice = 1
+	// waitPrice is for each second that an urgent report would wait for a neighbour to wake.
+	waitPrice = 2
 )
+
+// radioLead is how long a frame may take to reach the sensor's own radio.
+const radioLead = 3 * time.Millisecond
 
 // In radio ranges.
 const (
@@ -78,6 +83,12 @@ func (r *Router) choose(now network.Time, j *job, here, goal point, within float
 	usualLoad := lightLoad + float64(loads)/float64(len(candidates))
 	shortOf := max(lastHop, here.distance(goal)/reach-shortHop)
 
+	var cell air.Cell
+	hurries := j.urgent && r.schedule.Sleeps()
+	if hurries {
+		cell = r.schedule.NextCell(now.Add(radioLead))
+	}
+
 	best, cheapest := air.Broadcast, math.Inf(1)
 	for _, c := range candidates {
 		price := r.price(now, j, c, usualLoad)
@@ -87,6 +98,9 @@ func (r *Router) choose(now network.Time, j *job, here, goal point, within float
 		addr := r.neighbours.addrs[c.index]
 		if r.neighbours.last[c.index].load == overloaded && !j.urgent {
 			continue // it would only spend a link acknowledgement on dropping the report
+		}
+		if hurries {
+			price += waitPrice * r.schedule.Wait(addr, cell).Seconds()
 		}
 		if price >= cheapest || addr == j.from || slices.Contains(j.tried[:j.tries], addr) {
 			continue

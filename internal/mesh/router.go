@@ -25,6 +25,7 @@ type Owner interface {
 type Router struct {
 	plan       *network.Plan
 	neighbours neighbours
+	schedule   air.Schedule
 
 	self   air.Addr
 	port   air.Port
@@ -49,8 +50,6 @@ type Router struct {
 
 const (
 	maxRelayPaths = 128
-	// answerJitter spreads the answers to a solicitation.
-	answerJitter = 120 * time.Millisecond
 	// beaconGap is the least time between beacons that others asked for, and
 	// between solicitations.
 	beaconGap = 3 * time.Second
@@ -59,7 +58,7 @@ const (
 // NewRouter returns the router of a sensor that has just been powered on.
 func NewRouter(plan *network.Plan, id network.SensorID, port air.Port, owner Owner, random *rand.Rand) *Router {
 	return &Router{
-		plan: plan, self: air.OfSensor(id), port: port, owner: owner, random: random,
+		plan: plan, schedule: air.ScheduleOf(plan), self: air.OfSensor(id), port: port, owner: owner, random: random,
 		spread: plan.Routing == network.RoutingSpread, paths: paths{limit: maxRelayPaths}, beaconDue: network.Never,
 	}
 }
@@ -91,15 +90,16 @@ func (r *Router) Broadcast(now network.Time, b Beacon) {
 	b.Fix, b.Load = r.owner.Locate(now), r.load(now)
 	r.beaconDue, r.beaconed, r.toldLoad = network.Never, now, b.Load
 	payload := b.Encode(r.plan)
-	r.meter.chargeFrame(now, payload, onceQuarters)
-	r.port.Transmit(air.Frame{From: r.self, To: air.Broadcast, Payload: payload})
+	f := air.Frame{From: r.self, To: air.Broadcast, Payload: payload}
+	r.charge(now, f, true)
+	r.port.Transmit(f)
 }
 
 // Learn takes a neighbour's beacon.
 func (r *Router) Learn(now network.Time, from air.Addr, b *Beacon) {
 	r.neighbours.learn(now, from, b)
-	if b.Solicit && now.Sub(r.beaconed) >= beaconGap && r.Affords(now, Routine) {
-		r.Introduce(now.Add(time.Duration(r.random.Int64N(int64(answerJitter)))))
+	if b.Solicit {
+		r.answer(now)
 	}
 }
 
@@ -131,11 +131,7 @@ func (r *Router) Hear(now network.Time, f air.Frame) {
 
 // Sent takes the outcome of a unicast.
 func (r *Router) Sent(now network.Time, f air.Frame, acknowledged bool) {
-	quarters := failedQuarters
-	if acknowledged {
-		quarters = arrivedQuarters
-	}
-	r.meter.chargeFrame(now, f.Payload, quarters)
+	r.charge(now, f, acknowledged)
 	if KindOf(f.Payload) == KindReport {
 		r.sentReport(now, f, acknowledged)
 	} else if !acknowledged {

@@ -44,6 +44,7 @@ type Config struct {
 	Routing  string `json:"routing"`
 	// TransmitBudget is the share of any five minutes that a sensor may send.
 	TransmitBudget float64 `json:"transmit_budget"`
+	Sleep
 
 	// Lag is how far the watermark trails the control center's clock.
 	Lag time.Duration `json:"lag"`
@@ -66,7 +67,7 @@ func DefaultConfig(start Time, subregions int) Config {
 			Pressure: evenScale(0, 1500, 50, Range{MinValue, 800}),
 			Moisture: evenScale(50, 950, 50, AllValues),
 		},
-		Witnesses: 8, Encoding: EncodingBitmap, Routing: RoutingSpread, TransmitBudget: 0.01,
+		Witnesses: 8, Encoding: EncodingBitmap, Routing: RoutingSpread, TransmitBudget: 0.01, Sleep: Sleep{}.OrDefault(),
 		Lag: 18 * time.Second, Deadline: 400 * time.Millisecond, Retention: 35 * 24 * time.Hour,
 		ShardSize: 200, Replicas: 2,
 	}
@@ -81,6 +82,10 @@ type Plan struct {
 
 // NewPlan checks a Config.
 func NewPlan(c Config) (*Plan, error) {
+	c.Sleep = c.Sleep.OrDefault()
+	if err := c.Sleep.check(); err != nil {
+		return nil, err
+	}
 	p := &Plan{Config: c, first: make([]SensorID, len(c.Sensors)+1)}
 	total := 0
 	for s, n := range c.Sensors {

@@ -18,6 +18,7 @@ func (s *Scenario) Config(start network.Time) network.Config {
 	c.TopSpeed, c.Reach = s.Mobility.MaxSpeed, max(1, int(math.Ceil(s.Mobility.Roam/l.Length)))
 	c.Period, c.Lag, c.Deadline, c.Retention = p.Period, p.Lag, p.Deadline, p.Retention
 	c.Witnesses, c.Encoding, c.Routing, c.TransmitBudget = p.Witnesses, p.Encoding, p.Routing, p.TransmitBudget
+	c.Sleep = p.Sleep
 	c.Scales[network.Pressure], _ = p.Pressure.bands(network.Pressure) // Check has reported any error
 	c.Scales[network.Moisture], _ = p.Moisture.bands(network.Moisture)
 	c.ShardSize, c.Replicas = s.Deployment.ShardSize, s.Deployment.Replicas

@@ -67,6 +67,7 @@ type Protocol struct {
 	Encoding       string        `yaml:"encoding"`
 	Routing        string        `yaml:"routing"`
 	TransmitBudget float64       `yaml:"transmit_budget"`
+	network.Sleep  `yaml:",inline"`
 	Pressure       Scale         `yaml:"pressure"`
 	Moisture       Scale         `yaml:"moisture"`
 	Lag            time.Duration `yaml:"lag"`
@@ -122,7 +123,7 @@ func Default() *Scenario {
 		Mobility: field.DefaultMobility(), Radio: medium.DefaultConfig(), Values: values.DefaultConfig(),
 		Protocol: Protocol{
 			Period: c.Period, Witnesses: c.Witnesses, Encoding: c.Encoding, Routing: c.Routing,
-			TransmitBudget: c.TransmitBudget, Lag: c.Lag, Deadline: c.Deadline, Retention: c.Retention,
+			TransmitBudget: c.TransmitBudget, Sleep: c.Sleep, Lag: c.Lag, Deadline: c.Deadline, Retention: c.Retention,
 			Pressure: scaleOf(c.Scales[network.Pressure]), Moisture: scaleOf(c.Scales[network.Moisture]),
 		},
 		Deployment: Deployment{ShardSize: c.ShardSize, Replicas: c.Replicas},

@@ -46,7 +46,7 @@ const (
 	firstCouriers = 2
 	// floodShare is the share of neighbours' readings that are alarming in a
 	// flood. There couriers wait until the first sending has gone unanswered.
-	floodShare = 0.2
+	floodShare = 0.1
 	// maxErrands is how often a sensor serves as a courier in one period.
 	maxErrands = 6
 )

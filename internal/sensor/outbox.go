@@ -37,6 +37,8 @@ type entry struct {
 type sending struct {
 	id report.ID
 	to route
+	// back is when the radio alone would have brought its receipt.
+	back network.Time
 }
 
 // outbox is the reports that wait for a receipt.
@@ -137,8 +139,9 @@ func (s *Sensor) send(now network.Time, e *entry, to route, lane uint8) {
 	if len(e.sendings) == maxSendings {
 		e.sendings = slices.Delete(e.sendings, 0, 1)
 	}
-	e.sendings = append(e.sendings, sending{id, to})
-	s.router.Send(now, &r.Header, id, mesh.Parcel{Holder: s.holder(&e.header, to), Lane: lane, Sealed: sealed})
+	holder := s.holder(&e.header, to)
+	e.sendings = append(e.sendings, sending{id, to, now.Add(s.router.RoundTrip(now, &e.header, holder) * 2 / 3)})
+	s.router.Send(now, &r.Header, id, mesh.Parcel{Holder: holder, Lane: lane, Sealed: sealed})
 	if e.header.Attempt < 255 {
 		e.header.Attempt++
 	}
@@ -175,6 +178,7 @@ func (s *Sensor) settle(now network.Time, e *entry, sent sending, custody bool) 
 		return
 	}
 	s.unheard = 0
+	s.backhaul.note(now.Sub(sent.back))
 	if sent.to == primary {
 		s.unanswered = 0
 	}

@@ -25,7 +25,8 @@ type step struct {
 	plead bool
 	// couriers is how many neighbours the plea names to send the digest at once.
 	couriers int
-	// wait is how long to wait for a receipt afterwards.
+	// wait is how long to wait for a receipt afterwards, at the least: see
+	// patience. With none, the next step goes at once.
 	wait time.Duration
 }
 
@@ -94,7 +95,11 @@ func (s *Sensor) takeStep(now network.Time, e *entry) {
 		}
 		s.send(now, e, next.to, s.lane(e))
 	}
-	if e.steps, e.due = e.steps[1:], now.Add(next.wait); len(e.steps) == 0 {
+	e.steps, e.due = e.steps[1:], now
+	if next.wait > 0 {
+		e.due = now.Add(max(next.wait, s.patience(now, e, next.to)))
+	}
+	if len(e.steps) == 0 {
 		e.due = e.due.Add(s.backoff(e))
 	}
 }

@@ -39,7 +39,8 @@ type Sensor struct {
 	receipts    receiptKeys
 	armed       network.Time
 
-	watch watch
+	watch    watch
+	backhaul backhaul
 	outbox
 }
 

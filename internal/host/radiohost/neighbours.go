@@ -44,7 +44,7 @@ func (r *radio) inform(n *neighbour, conn net.Conn) error {
 func (r *radio) Export(now network.Time, e medium.Emission) {
 	for _, n := range r.neighbours {
 		if r.concerns(n, e.Sender) || r.concerns(n, e.Frame.To) {
-			n.add(&record{kind: emission, station: e.Sender, frame: e.Frame, at: now, number: bit(delivered, e.Delivered) | bit(answered, e.Answered)})
+			n.add(emissionRecord(now, e))
 		}
 	}
 }
@@ -74,7 +74,7 @@ func (r *radio) learn(now network.Time, c *caller, rec *record) {
 	}
 	if rec.kind == emission {
 		if r.timely(now, rec) {
-			r.medium.Import(medium.Emission{Sender: rec.station, Frame: rec.frame, Delivered: rec.number&delivered != 0, Answered: rec.number&answered != 0})
+			r.medium.Import(min(now, rec.at), rec.emission())
 		}
 	} else if home, exists := medium.Home(r.Plan, rec.station); exists && r.StretchOf(home) == n.stretch {
 		n.onAir[rec.station] = true

@@ -5,9 +5,11 @@ import (
 	"encoding/binary"
 	"errors"
 	"net"
+	"time"
 
 	"example.com/levee/internal/air"
 	"example.com/levee/internal/link"
+	"example.com/levee/internal/medium"
 	"example.com/levee/internal/network"
 )
 
@@ -25,7 +27,7 @@ const (
 	sent // station, frame, at; number is 1 if it was acknowledged
 
 	// From a radio to its neighbour.
-	emission // station, frame, at; number holds delivered and answered
+	emission // station, frame, at; number holds the rest of a medium.Emission
 	publish  // station; number is its medium.Cut
 
 	// From a Client, and the reply, whose payload is CBOR.
@@ -39,10 +41,24 @@ const (
 	enrolled // from a Client to the radio, and from there to that host
 )
 
+// An emission's number has these flags, then a byte for the channel, and then
+// the signal's length in microseconds.
 const (
 	delivered = 1 << iota
 	answered
 )
+
+func emissionRecord(now network.Time, e medium.Emission) *record {
+	number := bit(delivered, e.Delivered) | bit(answered, e.Answered) | uint32(e.Channel)<<8 | uint32(e.Signal.Microseconds())<<16
+	return &record{kind: emission, station: e.Sender, frame: e.Frame, at: now, number: number}
+}
+
+func (r *record) emission() medium.Emission {
+	return medium.Emission{
+		Sender: r.station, Frame: r.frame, Delivered: r.number&delivered != 0, Answered: r.number&answered != 0,
+		Channel: uint8(r.number >> 8), Signal: time.Duration(r.number>>16) * time.Microsecond,
+	}
+}
 
 // record is the one layout of everything on a radio's connections. Many go in
 // a packet, so that a system call carries a whole tick's traffic.
@@ -59,6 +75,8 @@ type record struct {
 const (
 	recordHeader = 1 + 4 + 4 + 8 + 4 + 4 + 4 + 4
 	packetHeader = 4
+	// brief, beside the kind in a record's first byte, is air.Frame.Brief.
+	brief = 1 << 7
 	// fullPacket is the size at which a packet leaves without waiting for the tick.
 	fullPacket = 15 << 10
 )
@@ -89,7 +107,7 @@ func (o *outbox) add(r *record) {
 		b = append(b, make([]byte, packetHeader)...)
 	}
 	o.last = len(b)
-	b = order.AppendUint32(append(b, byte(r.kind)), uint32(r.station))
+	b = order.AppendUint32(append(b, byte(r.kind)|byte(bit(brief, r.frame.Brief))), uint32(r.station))
 	b = order.AppendUint64(order.AppendUint32(b, r.number), uint64(r.at))
 	b = order.AppendUint32(order.AppendUint32(b, uint32(r.frame.From)), uint32(r.frame.To))
 	b = order.AppendUint32(order.AppendUint32(b, uint32(len(r.frame.Payload))), uint32(len(r.hearers)))
@@ -127,8 +145,8 @@ func decode(packet []byte, visit func(*record) error) error {
 			return errMalformed
 		}
 		r = record{
-			kind: kind(h[0]), station: air.Addr(order.Uint32(h[1:])), number: order.Uint32(h[5:]), at: network.Time(order.Uint64(h[9:])),
-			frame:   air.Frame{From: air.Addr(order.Uint32(h[17:])), To: air.Addr(order.Uint32(h[21:])), Payload: bytes.Clone(body[:payload])},
+			kind: kind(h[0] &^ brief), station: air.Addr(order.Uint32(h[1:])), number: order.Uint32(h[5:]), at: network.Time(order.Uint64(h[9:])),
+			frame:   air.Frame{From: air.Addr(order.Uint32(h[17:])), To: air.Addr(order.Uint32(h[21:])), Payload: bytes.Clone(body[:payload]), Brief: h[0]&brief != 0},
 			hearers: body[payload : payload+hearers],
 		}
 		if err := visit(&r); err != nil {

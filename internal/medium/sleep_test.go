@@ -1,0 +1,165 @@
+package medium
+
+import (
+	"testing"
+	"time"
+
+	"example.com/levee/internal/air"
+	"example.com/levee/internal/field"
+	"example.com/levee/internal/network"
+)
+
+func asleep(t *testing.T, mobility field.Mobility) Options {
+	return clearSky(t, 3, mobility, func(c *network.Config) { c.MAC = network.LowPower })
+}
+
+// onFor returns how long a sensor's radio has been on.
+func (w *world) onFor(addr air.Addr) time.Duration {
+	return time.Duration(w.node(addr).usage.on * float64(time.Second))
+}
+
+func TestIdleWakeUpsAreMeteredAndCostNoEvents(t *testing.T) {
+	w := newWorld(t, asleep(t, field.DefaultMobility()))
+	for range 100 {
+		if due := w.Due(); due != w.now.Add(time.Second) {
+			t.Fatalf("an idle medium has work after %v", due.Sub(w.now))
+		}
+		w.wait(time.Second)
+	}
+	// Count the wake-ups from the schedule itself.
+	wakes := 0
+	for slot := w.schedule.SlotAt(start); slot < w.schedule.SlotAt(w.now); slot++ {
+		if cell, shared := w.schedule.CellOf(slot); shared || w.schedule.NextWake(7, cell) == cell {
+			wakes++
+		}
+	}
+	on := float64(wakes) * (300e-6 + 128e-6) / 100
+	f := w.Figures()
+	about(t, "mean share on", f.RadioOn.Mean, on, 1e-5)
+	about(t, "busiest share on", f.RadioOn.Busiest, on, 1e-5)
+	about(t, "first death", f.FirstDeathDays, 2500/(on*18.8+(1-on)*0.02)/24, 2)
+}
+
+func TestAUnicastWaitsForItsAddresseeAndChargesBothEnds(t *testing.T) {
+	w := newWorld(t, asleep(t, field.Mobility{}))
+	const sender = 10
+	addressee := w.near(sender)[0]
+	var heard network.Time
+	w.at[addressee].onHear = func(air.Frame) { heard = w.now }
+	wake := w.schedule.SlotOf(w.schedule.NextWake(addressee, w.schedule.NextCell(w.now.Add(time.Millisecond))))
+	w.wait(time.Millisecond)
+	w.send(sender, addressee, make([]byte, 50))
+	w.wait(999 * time.Millisecond)
+	if w.schedule.SlotAt(heard) != wake || w.at[sender].acked != 1 {
+		t.Fatalf("heard in slot %d, and its wake-up is in %d; %d acknowledged", w.schedule.SlotAt(heard), wake, w.at[sender].acked)
+	}
+	idle, exchange := w.onFor(500), airtime(17+50)+air.Turnaround+airtime(air.LinkAck)
+	if got, least := w.onFor(sender)-idle, air.StartUp+air.Sample+air.Turnaround+w.plan.Guard+exchange; got < least {
+		t.Errorf("the sender was on for %v, want at least %v", got, least)
+	}
+	if got, least := w.onFor(addressee)-idle, exchange+air.FollowUps*(air.StartUp+air.Sample); got < least {
+		t.Errorf("the addressee was on for %v, want at least %v", got, least)
+	}
+}
+
+func TestSleepersMissFramesWhenClocksAreWorseThanTheGuard(t *testing.T) {
+	missed := func(clockError, guard time.Duration) float64 {
+		o := clearSky(t, 2, field.Mobility{}, func(c *network.Config) { c.MAC, c.Guard = network.LowPower, guard })
+		o.Config.ClockError = clockError
+		w := newWorld(t, o)
+		for sender := range air.Addr(100) {
+			w.send(sender, air.Broadcast, nil)
+			w.wait(time.Second)
+		}
+		f := w.Figures()
+		return float64(f.Missed) / float64(f.Receptions)
+	}
+	about(t, "missed within the guard", missed(200*time.Microsecond, time.Millisecond), 0, 0)
+	about(t, "missed beyond it", missed(2*time.Millisecond, time.Millisecond), 0.55, 0.15)
+	about(t, "missed with a guard to match", missed(2*time.Millisecond, 9*time.Millisecond), 0, 0)
+}
+
+func TestAMeasuredClockShortensTheSignal(t *testing.T) {
+	w := newWorld(t, asleep(t, field.Mobility{}))
+	const sender = 10
+	addressee := w.near(sender)[0]
+	sent := func(from, to air.Addr, wait time.Duration) uint64 {
+		before := w.node(from).usage.sent
+		w.send(from, to, nil)
+		w.wait(wait)
+		return w.node(from).usage.sent - before
+	}
+	first, reply, again := sent(sender, addressee, time.Second), sent(addressee, sender, time.Minute), sent(sender, addressee, time.Second)
+	if w.Figures().Attempts != 3 || first < 17+31 || reply > 17+22 || again < 17+31 {
+		t.Errorf("%d bytes' time at first, %d in reply, %d a minute later, in %d attempts", first, reply, again, w.Figures().Attempts)
+	}
+}
+
+func TestCaptureRule(t *testing.T) {
+	c := channels{reach: 50 * perMetre}
+	at := func(metres int32, node int32, channel uint8) transmission {
+		return transmission{place: place{x: metres * perMetre}, node: node, channel: channel}
+	}
+	for name, k := range map[string]struct {
+		wanted  transmission
+		rivals  []transmission
+		decodes bool
+	}{
+		"as strong":          {at(30, 1, 0), []transmission{at(-30, 2, 0)}, false},
+		"twice as strong":    {at(30, 1, 0), []transmission{at(-38, 2, 0)}, true},
+		"two weak ones":      {at(30, 1, 0), []transmission{at(-40, 2, 0), at(40, 3, 0)}, false},
+		"from beyond range":  {at(49, 1, 0), []transmission{at(-55, 2, 0)}, false},
+		"on another channel": {at(30, 1, 0), []transmission{at(-10, 2, 1)}, true},
+		"the hearer is busy": {at(30, 1, 0), []transmission{at(0, 0, 1)}, false},
+	} {
+		if got := c.captures(&spot{}, &k.wanted, k.rivals); got != k.decodes {
+			t.Errorf("%s: decodes is %v", name, got)
+		}
+	}
+}
+
+func TestHiddenSendersDestroyEachOthersFrames(t *testing.T) {
+	w := newWorld(t, asleep(t, field.Mobility{}))
+	for _, a := range w.near(storage) {
+		for _, b := range w.near(storage) {
+			if ratio := w.distance(a, storage) / w.distance(b, storage); w.distance(a, b) > w.plan.Range+1 && ratio > 0.9 && ratio < 1.1 {
+				w.send(a, air.Broadcast, make([]byte, 20))
+				w.send(b, air.Broadcast, make([]byte, 20))
+				if w.wait(time.Second); len(w.at[storage].heard) > 0 || w.Figures().Collided == 0 {
+					t.Errorf("storage heard %d of two frames in one slot", len(w.at[storage].heard))
+				}
+				return
+			}
+		}
+	}
+	t.Fatal("no two sensors are hidden from each other")
+}
+
+func TestAUnicastThatFindsNoClearChannelIsLost(t *testing.T) {
+	w := newWorld(t, clearSky(t, 3, field.Mobility{}, nil))
+	sender := w.near(storage)[0]
+	w.channels.add(w.now, &transmission{start: w.now, end: w.now.Add(time.Minute), place: w.line.spots[w.node(sender).spot].place})
+	w.send(sender, storage, nil)
+	w.wait(time.Second)
+	if f := w.Figures(); f.ChannelBusy != 1 || f.Attempts != 0 || w.at[sender].failed != 1 {
+		t.Errorf("%+v, and %d failures", f.Counts, w.at[sender].failed)
+	}
+}
+
+func TestABatteryRunsOutForGood(t *testing.T) {
+	for name, mains := range map[string]bool{"battery": false, "mains": true} {
+		o := clearSky(t, 2, field.Mobility{}, nil)
+		o.Config.Battery.Capacity, o.Config.Battery.Mains, o.Exempt = 18.8*9.5/3600, mains, []air.Addr{5}
+		flat := map[network.SensorID]time.Duration{}
+		o.Flat = func(now network.Time, id network.SensorID) { flat[id] = now.Sub(start) }
+		w := newWorld(t, o)
+		w.wait(20 * time.Second)
+		sensor := w.near(storage)[0]
+		w.Attach(w.now, sensor, w.at[sensor])
+		w.send(storage, sensor, nil)
+		w.wait(time.Second)
+		if _, captured := flat[5]; captured || mains != (len(flat) == 0) || mains != (w.at[storage].acked == 1) || !mains && flat[6] != 10*time.Second {
+			t.Errorf("%s: %d ran out, one after %v; %d frames acknowledged", name, len(flat), flat[6], w.at[storage].acked)
+		}
+	}
+}
