@@ -18,6 +18,12 @@ func (c *Cluster) Info() Info {
 	return info
 }
 
+func (c *Cluster) isPublished() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.published
+}
+
 func (c *Cluster) publish() error {
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -2,7 +2,6 @@ package cluster
 
 import (
 	"context"
-	"fmt"
 	"runtime"
 	"slices"
 	"time"
@@ -32,11 +31,10 @@ func (c *Cluster) startAll(ctx context.Context) error {
 			m.mu.Lock()
 			defer m.mu.Unlock()
 			err := c.launch(ctx, m)
-			if err == nil || ctx.Err() != nil || !c.toleratesFailure() {
-				return err
+			if err != nil && ctx.Err() == nil {
+				c.mourn(m, err)
 			}
-			c.mourn(m, err)
-			return nil
+			return ctx.Err()
 		})
 	}
 	if err := group.Wait(); err != nil {
@@ -139,9 +137,12 @@ func (c *Cluster) mourn(m *member, cause error) {
 	m.failure = cause
 	m.pid.Store(0)
 	m.faults.Died()
-	c.notify("%v; 'levee fault restart %s' starts it again", cause, m.who)
+	// Otherwise the cluster stops, and gives the cause then.
+	if !c.options.StopOnDeath && (c.resumed || c.isPublished()) {
+		c.notify("%v; 'levee fault restart %s' starts it again", cause, m.who)
+	}
 	select {
-	case c.deaths <- fmt.Errorf("%s has stopped", m.who):
+	case c.deaths <- cause:
 	default:
 	}
 }

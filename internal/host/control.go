@@ -120,10 +120,15 @@ func (h *controlHost) synced(ticket uint64) {
 }
 
 func (h *controlHost) receive(from peer.Addr, frame []byte) {
-	if m := decode(h.Process, from, frame); m != nil {
+	switch m := decode(h.Process, from, frame); {
+	case m == nil:
+		return
+	case m.Vitals != nil:
+		h.node.TakeVitals(h.now(), from, *m.Vitals)
+	default:
 		h.node.Receive(h.now(), from, m)
-		h.rearm()
 	}
+	h.rearm()
 }
 
 func (h *controlHost) down(who peer.Addr) {

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/levee/api"
 	"example.com/levee/internal/cluster"
 	"example.com/levee/internal/host/radiohost"
 	"example.com/levee/internal/link"
@@ -73,6 +74,7 @@ func runStorage(ctx context.Context, p *cluster.Process) error {
 		later = append(later, peer.Addr{Role: peer.Storage, Index: s})
 	}
 	links.Start(later...)
+	go watchVitals(ctx, disk, func(v api.Vitals) { h.sendVitals(sender{links}, v) })
 	return p.Serve(ctx, cluster.Hooks{Troubled: h.troubled, Snapshot: disk.Snapshot}, func(ctx context.Context) error {
 		h.gateway.Run(ctx, h.site)
 		return nil

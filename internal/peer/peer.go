@@ -6,6 +6,7 @@ package peer
 import (
 	"fmt"
 
+	"example.com/levee/api"
 	"example.com/levee/internal/archive"
 	"example.com/levee/internal/codec"
 	"example.com/levee/internal/keys"
@@ -57,6 +58,8 @@ type Message struct {
 	// Ping asks a backup for a Pong with the same time, which is the sender's own.
 	Ping network.Time `cbor:"20,keyasint,omitempty"`
 	Pong network.Time `cbor:"21,keyasint,omitempty"`
+	// Vitals go from a storage node to its shard's control processes.
+	Vitals *api.Vitals `cbor:"22,keyasint,omitempty"`
 }
 
 // Probe asks a storage node for its Status, now.

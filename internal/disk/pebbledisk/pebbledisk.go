@@ -215,6 +215,13 @@ func (d *Disk) syncLog() { d.must(d.db.LogData(nil, pebble.Sync)) }
 // Snapshot copies the store, as of now, into a directory that does not exist yet.
 func (d *Disk) Snapshot(dir string) error { return d.db.Checkpoint(dir, pebble.WithFlushedWAL()) }
 
+// Space returns the bytes that the store may still take, and the size of its
+// file system. Both are 0 if that cannot be told.
+func (d *Disk) Space() (free, size int64) {
+	usage, _ := d.fs.GetDiskUsage(d.dir)
+	return int64(usage.AvailBytes), int64(usage.TotalBytes)
+}
+
 type logger struct{ store store }
 
 func (logger) Infof(string, ...any) {}
