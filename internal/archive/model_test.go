@@ -1,0 +1,302 @@
+package archive_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/levee/internal/archive"
+	"example.com/levee/internal/disk"
+	"example.com/levee/internal/keys"
+	"example.com/levee/internal/network"
+	"example.com/levee/internal/report"
+)
+
+// The model of a copy is a plain list of batches and a floor. Its writer
+// restarts and cheats, so the log has several chains, with branches.
+const (
+	chains  = 3
+	periods = 5
+)
+
+var (
+	authority = keys.Authority{Secret: keys.Secret{3}}
+	public    = authority.Public(network.Span{Last: 2})
+	plan, _   = network.NewPlan(network.DefaultConfig(1e15, 3))
+	log       = archive.Log{Subregion: 1}
+)
+
+type model struct {
+	*testing.T
+	random *rand.Rand
+	disk   *disk.Memory
+	copy   *archive.Archive
+	// signed is all that the writer signed, parents first. held is what the copy has been given and has not let go.
+	signed, held []*archive.Batch
+	// rows and mentions have each batch's own rows, and the periods of all its reports.
+	rows     map[*archive.Batch]archive.Rows
+	mentions map[*archive.Batch][]network.Period
+	horizon  archive.Horizon
+}
+
+func pick[T any](m *model, from ...T) T { return from[m.random.IntN(len(from))] }
+
+func (m *model) row() archive.Row {
+	return archive.Row{
+		Slot:  network.Slot{Sensor: pick(m, plan.Members(1)[:4]...), Period: network.Period(m.random.IntN(periods))},
+		Value: pick[network.Value](m, 10, 11, 900),
+	}
+}
+
+func (m *model) moment() network.Time {
+	return plan.TimeOf(m.row().Slot).Add(pick(m, -time.Millisecond, 0, time.Millisecond))
+}
+
+func (m *model) sign() {
+	parent := archive.Head{Incarnation: archive.Incarnation(1 + m.random.IntN(chains))}
+	for _, b := range m.signed {
+		if b.Head.Incarnation == parent.Incarnation && (parent.Incarnation == chains || m.random.IntN(5) > 0) {
+			parent = b.Head
+		}
+	}
+	c := archive.Contents{Log: log, Parent: parent}
+	var rows archive.Rows
+	var mentions []network.Period
+	for range 1 + m.random.IntN(3) {
+		row := m.row()
+		r := report.Report{Header: report.Header{
+			Slot: row.Slot, Value: row.Value, X: uint8(len(m.signed)), Subregion: pick(m, 1, 1, 1, 2), HasReading: pick(m, true, true, true, false),
+		}}
+		c.Entries, mentions = append(c.Entries, r.Seal(plan, authority.Ring().For(r.Sensor))), append(mentions, r.Period)
+		if r.HasReading && r.Subregion == 1 {
+			rows = append(rows, row)
+		}
+	}
+	b := archive.Seal(authority.Storage(1).Signer, c)
+	m.signed, m.rows[b], m.mentions[b] = append(m.signed, b), rows, mentions
+}
+
+func (m *model) open() {
+	var err error
+	if m.copy, err = archive.Open(plan, public, m.disk, log); err != nil {
+		m.Fatal(err)
+	}
+}
+
+func (m *model) expired(h archive.Head) bool { return h.Seq <= m.horizon.Floor.Of(h.Incarnation).Seq }
+
+func (m *model) has(h archive.Head) bool {
+	return m.expired(h) || slices.ContainsFunc(m.held, func(b *archive.Batch) bool { return b.Head == h })
+}
+
+// where returns the held batches that pass a test, in the order of their heads.
+func (m *model) where(test func(*archive.Batch) bool) (found []*archive.Batch) {
+	for _, b := range m.held {
+		if test(b) {
+			found = append(found, b)
+		}
+	}
+	slices.SortFunc(found, func(a, b *archive.Batch) int { return archive.CompareHeads(a.Head, b.Head) })
+	return found
+}
+
+func (m *model) rivalsOf(b *archive.Batch) []*archive.Batch {
+	return m.where(func(o *archive.Batch) bool {
+		return o != b && o.Head.Incarnation == b.Head.Incarnation && o.Head.Seq == b.Head.Seq
+	})
+}
+
+func heads(batches []*archive.Batch) (all []archive.Head) {
+	for _, b := range batches {
+		all = append(all, b.Head)
+	}
+	return all
+}
+
+func (m *model) same(what string, got, want any) {
+	m.Helper()
+	if fmt.Sprint(got) != fmt.Sprint(want) {
+		m.Fatalf("%s:\ngot  %v\nwant %v", what, got, want)
+	}
+}
+
+func (m *model) add() {
+	b, want := pick(m, m.signed...), archive.Added
+	if next := slices.IndexFunc(m.signed, func(b *archive.Batch) bool { return !m.has(b.Head) }); next >= 0 && pick(m, true, false) {
+		b = m.signed[next]
+	}
+	switch {
+	case m.expired(b.Head):
+		want = archive.Refused
+	case m.has(b.Head):
+		want = archive.Known
+	case !m.has(b.Parent):
+		want = archive.Orphan
+	case m.rivalsOf(b) != nil:
+		want = archive.Forked
+	}
+	got := m.copy.Add(b)
+	m.same("the outcome", []any{got, got.New(), got.Held()}, []any{want, want <= archive.Forked, want <= archive.Known})
+	if got.New() {
+		m.held = append(m.held, b)
+	}
+}
+
+func (m *model) expire() {
+	h := archive.Horizon{Log: log, Time: pick(m, m.horizon.Time, plan.PeriodStart(1), plan.PeriodStart(2)), Floor: archive.Vector{pick(m, m.signed[:9]...).Head}}
+	floor := h.Floor[0]
+	further := h.Time > m.horizon.Time || !m.expired(floor)
+	covers := h.Time >= m.horizon.Time && !slices.ContainsFunc(m.horizon.Floor, func(old archive.Head) bool {
+		return old.Incarnation != floor.Incarnation || old.Seq > floor.Seq
+	})
+	if pick(m, true, false) {
+		m.horizon.Log = log
+		h, covers = m.horizon.Merge(h), true
+	}
+	m.same("obeying a horizon", m.copy.Expire(h.Sign(authority.Signer())), further && covers)
+	if further && covers {
+		m.horizon = h
+		m.held = slices.DeleteFunc(m.held, func(b *archive.Batch) bool { return m.expired(b.Head) })
+	}
+	h.Log.Office, h.Time = true, network.Never
+	m.same("obeying another log's horizon", m.copy.Expire(h.Sign(authority.Signer())), false)
+}
+
+func (m *model) comparePosition() {
+	tips := heads(m.where(func(b *archive.Batch) bool {
+		return !slices.ContainsFunc(m.held, func(child *archive.Batch) bool { return child.Parent == b.Head })
+	}))
+	var got []archive.Head
+	for _, tip := range m.copy.Vector() {
+		if !m.expired(tip) {
+			got = append(got, tip)
+		}
+	}
+	m.same("the tips", got, tips)
+	m.same("reaching the floor", m.copy.Vector().Covers(m.horizon.Floor), true)
+	for _, tip := range m.copy.Vector() {
+		m.same("an expired tip beside others", m.expired(tip) && m.copy.Vector().Forked(tip.Incarnation), false)
+	}
+
+	b := pick(m, m.signed...)
+	inc, held := b.Head.Incarnation, slices.Contains(m.held, b)
+	m.same("having a batch", []bool{m.copy.Has(b.Head), m.copy.Batch(b.Head) != nil}, []bool{m.has(b.Head), held})
+	after := m.where(func(o *archive.Batch) bool { return o.Head.Incarnation == inc && archive.CompareHeads(o.Head, b.Head) > 0 })
+	m.same("the batches after one", heads(slices.Collect(m.copy.After(b.Head))), heads(after))
+	if count := m.random.IntN(len(after) + 1); count > 0 {
+		size := 0
+		for _, o := range after[:count] {
+			size += len(o.Signed)
+		}
+		m.same("the batches that fill a size", heads(m.copy.Next(b.Head, size)), heads(after[:count]))
+	}
+	forked := m.where(func(o *archive.Batch) bool { return o.Head.Incarnation == inc && m.rivalsOf(o) != nil })
+	pair := m.copy.Fork(inc)
+	m.same("a proof of a fork", pair != nil && pair[0].Head.Seq == pair[1].Head.Seq && pair[0].Head != pair[1].Head, forked != nil)
+	if held {
+		m.same("having a rival", m.copy.Rivals(b) != nil, m.rivalsOf(b) != nil)
+	}
+}
+
+// compareWith looks back at an earlier state of the copy.
+func (m *model) compareWith(then archive.Snapshot, position archive.Vector, held []*archive.Batch) {
+	since := heads(slices.Collect(m.copy.Since(position)))
+	for _, b := range m.held {
+		was, inc := slices.Contains(held, b), b.Head.Incarnation
+		m.same("what a snapshot held", then.Holds(b.Head), was)
+		if m.horizon.Floor.Of(inc).Seq == 0 {
+			m.same("what a position includes", m.copy.Includes(position, b.Head), was)
+		}
+		if changed := !slices.Equal(position.Tips(inc), m.copy.Vector().Tips(inc)); !was || !changed || m.horizon.Floor.Of(inc).Seq == 0 && !m.copy.Vector().Forked(inc) {
+			m.same("what is new", slices.Contains(since, b.Head), !was)
+		}
+	}
+}
+
+func (m *model) compareRows() {
+	from, to, low, high := m.moment(), m.moment(), m.row().Value, m.row().Value
+	values := network.Range{Min: min(low, high), Max: max(low, high)}
+	q, _ := m.copy.Ask(archive.Scope{From: min(from, to), To: max(from, to), Values: [network.Kinds]network.Range{values, network.AllValues}}, chains)
+	m.same("answering its own inquiry", []bool{m.copy.Agrees(q, chains), m.copy.Outlived(q)}, []bool{true, false})
+	limit, floor := pick(m, m.signed...).Head, pick(m, m.signed[:9]...).Head
+	q.AsOf, q.Floor = q.AsOf.With(limit), q.Floor.With(floor)
+	if pick(m, true, false, false) {
+		q.Slots = []network.Slot{m.row().Slot, m.row().Slot, m.row().Slot}
+	}
+	m.same("being outlived", m.copy.Outlived(q), floor.Seq < m.horizon.Floor.Of(floor.Incarnation).Seq && q.AsOf.Tips(floor.Incarnation) != nil)
+	if m.copy.Outlived(q) {
+		return
+	}
+	var want archive.Rows
+	holders := m.where(func(b *archive.Batch) (holds bool) {
+		for _, r := range m.rows[b] {
+			taken, h := plan.TimeOf(r.Slot), b.Head
+			if q.From < taken && taken <= q.To && q.Values[plan.Kind(r.Sensor)].Contains(r.Value) && (q.Slots == nil || slices.Contains(q.Slots, r.Slot)) &&
+				q.Floor.Of(h.Incarnation).Seq < h.Seq && h.Seq <= q.AsOf.Of(h.Incarnation).Seq {
+				want, holds = append(want, r), true
+			}
+		}
+		return holds
+	})
+	slices.SortFunc(want, archive.CompareRows)
+	want = slices.Compact(want)
+	got, _ := m.copy.Rows(q)
+	m.same("the rows", got, want)
+	m.same("their batches", archive.Ordered(heads(slices.Collect(m.copy.Find(q, want)))), heads(holders))
+	m.same("the batches of no row", heads(slices.Collect(m.copy.Find(q, nil))), heads(nil))
+	touching := m.where(func(b *archive.Batch) bool {
+		return q.From < q.To && slices.ContainsFunc(m.mentions[b], func(p network.Period) bool { return plan.PeriodAt(q.From) <= p && p <= plan.PeriodAt(q.To) })
+	})
+	found := heads(slices.Collect(m.copy.Touching(q.From, q.To)))
+	slices.SortFunc(found, archive.CompareHeads)
+	m.same("the batches of a window", found, heads(touching))
+	if row := m.row(); m.horizon.Floor == nil {
+		m.same("containing a row", m.copy.Contains(row), m.where(func(b *archive.Batch) bool { return slices.Contains(m.rows[b], row) }) != nil)
+	}
+}
+
+func (m *model) compareSpent() {
+	limit, needed := pick(m, m.signed...).Head, pick(m, m.signed...).Head
+	want := m.horizon.Floor.Of(limit.Incarnation)
+	for _, b := range m.where(func(b *archive.Batch) bool { return b.Head.Incarnation == limit.Incarnation }) {
+		stops := m.has(needed) && !m.expired(needed) && needed.Incarnation == limit.Incarnation && needed.Seq <= b.Head.Seq
+		if b.Head.Seq > want.Seq && b.Head.Seq <= limit.Seq && !stops {
+			want = b.Head
+		}
+	}
+	isNeeded := func(b *archive.Batch) bool { return b.Head == needed }
+	got, more := m.copy.Spent(limit, 1<<20, isNeeded)
+	m.same("how far a floor can rise", []any{got, more}, []any{want, false})
+	floor := m.horizon.Floor.Of(limit.Incarnation).Seq
+	got, more = m.copy.Spent(limit, 1, isNeeded)
+	m.same("a floor that rises a step at a time", []any{got.Seq, more || want.Seq <= floor+1}, []any{min(want.Seq, floor+1), true})
+}
+
+func TestACopyMatchesAPlainModel(t *testing.T) {
+	for seed := range uint64(40) {
+		m := &model{T: t, random: rand.New(rand.NewPCG(seed, 0)), disk: disk.NewMemory(),
+			rows: map[*archive.Batch]archive.Rows{}, mentions: map[*archive.Batch][]network.Period{}}
+		for range 36 {
+			m.sign()
+		}
+		m.open()
+		for range 12 {
+			then, position, held := m.copy.Snapshot(), m.copy.Vector(), slices.Clone(m.held)
+			for range 6 {
+				m.add()
+				m.comparePosition()
+				m.compareRows()
+			}
+			m.compareWith(then, position, held)
+			m.compareSpent()
+			if seed%2 == 0 && pick(m, true, false, false) {
+				m.expire()
+			}
+			if pick(m, true, false) {
+				m.open()
+			}
+		}
+	}
+}
