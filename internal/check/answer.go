@@ -118,7 +118,7 @@ func take[T any](list *[]T, belongs func(*T) bool) []T {
 // envelope checks all but the parts, and reports whether those can be checked.
 func (j *judge) envelope(a *asked) bool {
 	answer, q := a.answer, a.query
-	now := j.history.controlClock(a.flight)
+	now := j.history.controlClock(a)
 	if answer.Watermark <= 0 || answer.Watermark > now.to {
 		j.breach(watermarkIsSound, a.received, "the watermark is missing or in the future: %v", a)
 	}

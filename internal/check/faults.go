@@ -10,12 +10,6 @@ import (
 	"example.com/levee/internal/truth"
 )
 
-// grace is how long a cut from only the radio, or only the backups, may go unseen.
-const grace = 10 * second
-
-// clockError is how wrong a control process's clock may be while it goes on answering.
-const clockError = 3 * second
-
 // fault lasts from when it took effect until its repair began.
 type fault struct {
 	interval
@@ -31,21 +25,20 @@ type fault struct {
 	attackEnds api.Time
 }
 
-// down returns when the fault obliges its node's subregion to be unavailable.
-func (f *fault) down() (interval, bool) {
-	if f.onRadio() || f.what == truth.CutBackup {
-		return interval{f.from + grace, f.to}, true
-	}
+// down reports whether the fault obliges its node's subregion to be unavailable: see unseenFor.
+func (f *fault) down() bool {
 	switch f.what {
-	case truth.Kill, truth.Pause, truth.Wipe, truth.Rollback, truth.Corrupt, truth.PowerLoss, truth.Cut, truth.CutControl:
-		return f.interval, true
+	case truth.Kill, truth.Pause, truth.Wipe, truth.Rollback, truth.Corrupt, truth.PowerLoss, truth.Cut, truth.CutControl, truth.CutBackup:
+		return true
 	}
-	return interval{}, false
+	return f.onRadio()
 }
 
 // onRadio reports whether a node's fault only cuts it from the radio, so that it
 // still serves as a backup.
-func (f *fault) onRadio() bool { return f.deafens || f.what == truth.CutRadio }
+func (f *fault) onRadio() bool {
+	return f.deafens || f.what == truth.CutRadio || f.what == truth.CutReceipts
+}
 
 // destroys reports whether the node's copy of the data cannot be relied on.
 func (f *fault) destroys() bool { return truth.LosesDisk(f.what) || f.what == capturedFault }
@@ -71,7 +64,7 @@ func (h *history) fail(e *truth.Event) *fault {
 		return f
 	case "storage":
 		p.node = append(p.node, f)
-		if e.What == "slow" {
+		if e.What == slowFault {
 			h.starved = append(h.starved, f)
 		}
 	case "radio":
@@ -206,17 +199,6 @@ func mergedFaults(places []place) []interval {
 	return merged
 }
 
-// downThroughout returns a fault that kept the node down or cut off from before
-// the interval until after it, or nil.
-func (p *place) downThroughout(during interval) *fault {
-	for _, f := range p.node {
-		if down, ok := f.down(); ok && down.from < during.from && during.to < down.to {
-			return f
-		}
-	}
-	return nil
-}
-
 // nodeFault reports whether such a fault of the node overlaps the interval.
 func (p *place) nodeFault(during interval, such func(*fault) bool) bool {
 	return slices.ContainsFunc(p.node, func(f *fault) bool { return f.overlaps(during) && such(f) })
@@ -243,11 +225,3 @@ func (h *history) attackerNear(s int) bool {
 // attackReach is how many subregions away an attacker can cause an alarm:
 // it roams into the next one, whose alarm may take in its neighbour.
 const attackReach = 2
-
-// controlClock returns what the clock of a control process that answers may have read during the interval.
-func (h *history) controlClock(during interval) interval {
-	if slices.ContainsFunc(h.controls, func(f *fault) bool { return f.what == truth.SkewClock && f.overlaps(during) }) {
-		return interval{during.from - clockError, during.to + clockError}
-	}
-	return during
-}

@@ -237,7 +237,7 @@ func (m *figures) settle(result *Result, r *reading, lag time.Duration) {
 	if r.shown != 0 {
 		took, until = between(r.time, r.shown), min(until, r.shown)
 	}
-	if m.history.places[s].nodeFault(interval{r.time, until}, func(f *fault) bool { _, down := f.down(); return down }) {
+	if m.history.places[s].nodeFault(interval{r.time, until}, (*fault).down) {
 		result.Surface.NodeDown.Add(took)
 		return
 	}
@@ -251,7 +251,7 @@ func (m *figures) settle(result *Result, r *reading, lag time.Duration) {
 // A repair does not count if the node failed again first, or the load ended.
 func (m *figures) recoveries(r *Result, p *place) {
 	for _, f := range p.node {
-		if _, down := f.down(); !down || f.to < r.From || f.to > r.To {
+		if !f.down() || f.to < r.From || f.to > r.To {
 			continue
 		}
 		took, until := Infinite, forever
@@ -260,7 +260,7 @@ func (m *figures) recoveries(r *Result, p *place) {
 		} else if r.To < f.to+patience {
 			continue
 		}
-		if !p.nodeFault(interval{f.to + 1, until}, func(g *fault) bool { _, down := g.down(); return down }) {
+		if !p.nodeFault(interval{f.to + 1, until}, (*fault).down) {
 			r.Recovery.Add(took)
 		}
 	}

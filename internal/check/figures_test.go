@@ -195,7 +195,7 @@ func TestARecordedRunGivesTheSameResult(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		r, err := Recorded(t.Context(), files, Options{Network: Network{Retention: time.Hour}})
+		r, err := Recorded(t.Context(), files, Options{Network: dense})
 		if err != nil {
 			t.Fatal(err)
 		}

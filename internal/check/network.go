@@ -8,7 +8,7 @@ import (
 )
 
 // Network is what the Checker takes from a run's scenario. Where that is not at
-// hand, the zero value asks for a little less.
+// hand, the zero value stands for a LAN and asks for a little less.
 type Network struct {
 	// Calm chooses the guards' bounds for calm weather over those for storms.
 	Calm bool
@@ -16,11 +16,22 @@ type Network struct {
 	Crossing time.Duration
 	// Retention is how long readings are kept.
 	Retention time.Duration
+	// RoundTrip is the backhaul's longest.
+	RoundTrip time.Duration
+	// RadioCutShows is how soon a cut from the radio must show, by subregion.
+	RadioCutShows []time.Duration
 	// Sharded says that answers and observations merge those of several control processes.
 	Sharded bool
 }
 
 // NetworkOf describes a scenario's network.
 func NetworkOf(sc *scenario.Scenario, plan *network.Plan) Network {
-	return Network{Calm: sc.Calm(), Crossing: plan.Crossing(), Retention: plan.Retention, Sharded: plan.Shards() > 1}
+	n := Network{
+		Calm: sc.Calm(), Crossing: plan.Crossing(), Retention: plan.Retention,
+		RoundTrip: sc.Deployment.Backhaul.RoundTrip, Sharded: plan.Shards() > 1,
+	}
+	for s := range plan.Subregions() {
+		n.RadioCutShows = append(n.RadioCutShows, radioCutShows(plan, s))
+	}
+	return n
 }

@@ -111,8 +111,7 @@ func (j *judge) knows(sensor int, t api.Time) bool {
 
 // availability checks that a part is unavailable if its node is down, or if it can vouch for nothing.
 func (j *judge) availability(p *part) {
-	place := &j.history.places[p.Subregion]
-	if f := place.downThroughout(p.flight); f != nil {
+	if f := j.history.downThroughout(p.Subregion, p.flight); f != nil {
 		j.verdict.PartsWhileDown++
 		if p.Label != api.Unavailable {
 			j.broke(downUnavailable, p, "asked at %v, after the %s at %v", p.flight.from, f.what, f.from)

@@ -147,11 +147,16 @@ var plants = []struct {
 		w.events = slices.DeleteFunc(w.events, func(e truth.Event) bool { return e.Sensor == stored && e.Event == truth.Witnessed })
 		w.storedAsGap()
 	}},
-	{"complete 11 s after a cut from the radio", downUnavailable, func(w *world) { w.fault(truth.CutRadio, "storage 0", 0, timeOf(49)) }},
-	{"complete 11 s after its radio process died", downUnavailable, func(w *world) { w.fault(truth.Kill, "radio 0", 0, timeOf(49)) }},
-	{"complete 9 s after its radio process died", allowed, func(w *world) { w.fault(truth.Kill, "radio 0", 0, timeOf(51)) }},
-	{"complete 11 s after a cut from its backups", downUnavailable, func(w *world) { w.fault(truth.CutBackup, "storage 0", 0, timeOf(49)) }},
-	{"complete 9 s after a cut from the radio", allowed, func(w *world) { w.fault(truth.CutRadio, "storage 0", 0, timeOf(51)) }},
+	{"complete 4 s after a cut from the radio", downUnavailable, func(w *world) { w.fault(truth.CutRadio, "storage 0", 0, timeOf(56)) }},
+	{"complete 4 s after its receipts were cut", downUnavailable, func(w *world) { w.fault(truth.CutReceipts, "storage 0", 0, timeOf(56)) }},
+	{"complete 4 s after its radio process died", downUnavailable, func(w *world) { w.fault(truth.Kill, "radio 0", 0, timeOf(56)) }},
+	{"complete 4 s after a cut from its backups", downUnavailable, func(w *world) { w.fault(truth.CutBackup, "storage 0", 0, timeOf(56)) }},
+	{"the same over a slow link", allowed, func(w *world) {
+		w.fault(slowFault, "storage 2", 2, start)
+		w.fault(truth.CutBackup, "storage 0", 0, timeOf(56))
+	}},
+	{"complete 3 s after a cut from the radio", allowed, func(w *world) { w.fault(truth.CutRadio, "storage 0", 0, timeOf(57)) }},
+	{"complete 3 s after a cut from its backups", allowed, func(w *world) { w.fault(truth.CutBackup, "storage 0", 0, timeOf(57)) }},
 
 	{"no watermark", watermarkIsSound, func(w *world) { w.Answer.Watermark = 0 }},
 	{"a watermark in the future", watermarkIsSound, func(w *world) { w.Answer.Watermark += minute }},
@@ -175,6 +180,17 @@ var plants = []struct {
 	{"a cached answer", answersTheQuery, func(w *world) { w.Answer.From -= second; w.Answer.To -= second }},
 	{"an answer by a clock that is a little slow", allowed, func(w *world) { w.slowClock(2 * second) }},
 	{"an answer by a clock that should stand aside", answersTheQuery, func(w *world) { w.slowClock(4 * second) }},
+	{"the same from a process that started with it and vouches for nothing", allowed, func(w *world) {
+		w.slowClock(4 * second)
+		w.fault(truth.Kill, "control 0", 0, timeOf(1))
+		w.Answer.Subregions[0].Label, w.Answer.Subregions[0].Reason = api.Unavailable, "down"
+		w.label(api.Unavailable)
+	}},
+	{"the same although it vouches for a part", answersTheQuery, func(w *world) {
+		w.slowClock(4 * second)
+		w.fault(truth.Kill, "control 0", 0, timeOf(1))
+		w.label(api.Unavailable)
+	}},
 	{"a row twice", rowsBelong, func(w *world) { w.Answer.Readings = slices.Repeat(w.Answer.Readings, 2) }},
 	{"a row at a strict bound", rowsBelong, func(w *world) {
 		w.Answer.Readings = append(w.Answer.Readings, api.Reading{Sensor: ordinary, Subregion: 1, Time: timeOf(ordinary), Value: 80})
@@ -304,5 +320,17 @@ func TestComingBackElsewhereExcusesOnlyTheLastOfASilence(t *testing.T) {
 		if r := w.check(Options{Network: Network{Crossing: crossing}}); r.Broken[silenceIsAGap] != broken {
 			t.Errorf("crossing in %v: %s", crossing, r.Details())
 		}
+	}
+}
+
+func TestARadioCutShowsInThreeSecondsAtTheDefaultDensity(t *testing.T) {
+	config := network.DefaultConfig(0, 2)
+	config.Sensors[1] = 10
+	plan, err := network.NewPlan(config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if dense, sparse := radioCutShows(plan, 0), radioCutShows(plan, 1); dense != 3*time.Second || sparse != 27400*time.Millisecond {
+		t.Errorf("%v, and %v with ten sensors", dense, sparse)
 	}
 }

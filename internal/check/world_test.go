@@ -25,6 +25,8 @@ const (
 	ordinary  = 16 // 80.0 kPa, lost but out of range
 )
 
+var dense = Network{Retention: time.Hour, RadioCutShows: slices.Repeat([]time.Duration{cutShows}, subregions)}
+
 func timeOf(sensor int) api.Time { return start + api.Time(sensor)*second }
 
 func nanos(t api.Time) network.Time { return network.TimeOf(t.UTC()) }
@@ -155,7 +157,7 @@ func (w *world) observe(at api.Time, alarms []api.Alarm, actions ...api.Action) 
 }
 
 func (w *world) check(o Options) *Result {
-	o.Subregions, o.Retention = subregions, time.Hour
+	o.Subregions, o.Retention, o.RadioCutShows = subregions, dense.Retention, dense.RadioCutShows
 	c := New(o)
 	for _, e := range w.events {
 		if e.Event != truth.Produced || c.history.covers(e.Sensor) {

@@ -17,7 +17,7 @@ func Name(f scenario.Fault) string {
 		return truth.CutBackup
 	case f.From == scenario.RadioLink && f.Direction == scenario.Outbound:
 		// The node still hears and stores every report; only its receipts are lost.
-		return "cut-receipts"
+		return truth.CutReceipts
 	case f.From == scenario.RadioLink:
 		return truth.CutRadio
 	}

@@ -57,7 +57,9 @@ const (
 	Cut        = "cut"
 	CutControl = "cut-control"
 	CutRadio   = "cut-radio"
-	CutBackup  = "cut-backup"
+	// CutReceipts is a cut of only what the node sends by radio.
+	CutReceipts = "cut-receipts"
+	CutBackup   = "cut-backup"
 )
 
 // LosesDisk reports whether a fault may take from a process's disk what it had synced.
