@@ -125,7 +125,7 @@ func (j *judge) label(p *part) {
 // counted checks that a complete part expected exactly the readings that were
 // taken, in range or not. Captured and retired sensors may take more than they owe.
 func (j *judge) counted(p *part) {
-	if p.Label != api.Complete || j.history.options.Covers != nil || p.answer.From < j.history.forgotten || j.history.retires {
+	if p.Label != api.Complete || j.history.options.Covers != nil || p.answer.From < j.history.forgotten || p.Retired > 0 {
 		return
 	}
 	s := &j.history.places[p.Subregion].series[p.kind]

@@ -28,8 +28,6 @@ type history struct {
 	captured map[string]api.Time
 	// cleared is when an operator first cleared an alarm.
 	cleared api.Time
-	// retires is whether any sensor has been retired.
-	retires bool
 	// first and latest are the times of the oldest and newest reading.
 	first, latest api.Time
 	// Readings up to forgotten are gone. More are forgotten at forgetAt.

@@ -73,7 +73,17 @@ func (j *judge) mayGoUnnoticed(r *reading, p *part) bool {
 	s := r.sensor
 	spare := s.began > j.history.first+j.history.period
 	heard := s.heard != nil && s.heard.time < r.time && before(s.heard.acknowledged, p.flight.from)
-	return !before(r.shown, p.flight.from) && (spare && !heard || s.excused(r.time, p.flight))
+	return !before(r.shown, p.flight.from) && (spare && !heard || j.excused(s, r.time, p))
+}
+
+// excused reports whether a slot that the part does not list may be excused,
+// and checks that the part then says so.
+func (j *judge) excused(s *sensor, t api.Time, p *part) bool {
+	excused := j.history.excused(s, t, p.flight)
+	if excused && p.Retired == 0 {
+		j.broke(excusesAreCounted, p, "sensor %d's slot at %v is excused without a trace", s.id, t)
+	}
+	return excused
 }
 
 // silence checks that the slots which dead sensors owe are gaps.
@@ -88,7 +98,7 @@ func (j *judge) silence(p *part) {
 		if back := s.from(slot); f.to <= p.flight.to && len(back) > 0 && back[0].produced && j.mayHaveLeft(p.Subregion, slot, back[0]) {
 			continue
 		}
-		if slot <= min(p.answer.To, p.answer.Watermark, f.to-1) && !s.excused(slot, p.flight) {
+		if slot <= min(p.answer.To, p.answer.Watermark, f.to-1) && !j.excused(s, slot, p) {
 			j.broke(silenceIsAGap, p, "sensor %d died at %v, but its slot at %v is no gap", s.id, f.from, slot)
 		}
 	}

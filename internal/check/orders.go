@@ -17,7 +17,7 @@ func (h *history) act(a api.Action) {
 		o := &h.sensor(id).orders
 		times := &o.enrolled
 		if a.What == "retire" {
-			times, h.retires = &o.retired, true
+			times = &o.retired
 		}
 		if !slices.Contains(*times, a.At) {
 			*times = append(*times, a.At)
@@ -25,12 +25,19 @@ func (h *history) act(a api.Action) {
 	}
 }
 
-// excused reports whether, for a query in flight, retirement may excuse the
-// sensor's silence at t. Enrolment ends a retirement, and so does a reading.
-func (s *sensor) excused(t api.Time, flight interval) bool {
+// excused reports whether, for a query in flight, an order may excuse a sensor's
+// silence at t. Retiring excuses the slots after it, until the next enrolment.
+// If the sensor is heard for any of them, it excuses none.
+func (h *history) excused(s *sensor, t api.Time, flight interval) bool {
 	return slices.ContainsFunc(s.orders.retired, func(retired api.Time) bool {
-		return retired <= flight.to &&
-			!slices.ContainsFunc(s.orders.enrolled, func(at api.Time) bool { return retired < at && at < t }) &&
-			!slices.ContainsFunc(s.from(retired+1), func(r *reading) bool { return r.time < t && before(r.returned, flight.from) })
+		excuse := interval{retired - clockError, forever}
+		for _, enrolled := range s.orders.enrolled {
+			if enrolled > retired {
+				excuse.to = min(excuse.to, enrolled)
+			}
+		}
+		return excuse.overlaps(interval{t, t}) && excuse.from <= flight.to && !slices.ContainsFunc(s.from(retired+clockError), func(r *reading) bool {
+			return r.time < excuse.to-clockError && before(r.returned, flight.from)
+		})
 	})
 }

@@ -69,13 +69,11 @@ var plants = []struct {
 	{"a gap without a cause", witnessedListed, func(w *world) { w.Answer.Gaps[0].Cause = "" }},
 	{"an in-range loss called out of range", witnessedListed, func(w *world) { w.Query.AllGaps, w.Answer.Gaps[0].OutOfRange = true, true }},
 	{"a silent loss not listed", slotsAccounted, func(w *world) { w.Answer.Gaps = w.Answer.Gaps[:1] }},
-	{"a retired sensor's silent loss not listed", allowed, func(w *world) {
-		w.Answer.Gaps = w.Answer.Gaps[:1]
-		w.observe(start, nil, api.Action{At: start, What: "retire", Subject: "sensor 14"})
-	}},
+	{"a retired sensor's silent loss not listed", allowed, func(w *world) { w.excuse(start) }},
+	{"the same without a trace", excusesAreCounted, func(w *world) { w.excuse(start); w.Answer.Subregions[1].Retired = 0 }},
+	{"the same although it was retired afterwards", slotsAccounted, func(w *world) { w.excuse(timeOf(20)) }},
 	{"the same after it was enrolled again", slotsAccounted, func(w *world) {
-		w.Answer.Gaps = w.Answer.Gaps[:1]
-		w.observe(start, nil, api.Action{At: start, What: "retire", Subject: "sensor 14"}, api.Action{At: timeOf(1), What: "enroll", Subject: "sensor 14"})
+		w.excuse(start, api.Action{At: timeOf(1), What: "enroll", Subject: "sensor 14"})
 	}},
 	{"a silent loss two subregions from where it was last heard", slotsAccounted, func(w *world) {
 		w.Answer.Gaps = w.Answer.Gaps[:1]
@@ -332,5 +330,21 @@ func TestARadioCutShowsInThreeSecondsAtTheDefaultDensity(t *testing.T) {
 	}
 	if dense, sparse := radioCutShows(plan, 0), radioCutShows(plan, 1); dense != 3*time.Second || sparse != 27400*time.Millisecond {
 		t.Errorf("%v, and %v with ten sensors", dense, sparse)
+	}
+}
+
+func TestHearingARetiredSensorVoidsItsExcuse(t *testing.T) {
+	w := newWorld()
+	w.excuse(start)
+	back := api.Reading{Sensor: unheard, Subregion: 1, Time: timeOf(unheard + 30), Value: 91}
+	w.add(store(unheard, back.Time, back.Value, 1)...)
+	w.Answer.Readings = append(w.Answer.Readings, back)
+	c := w.checker(Options{})
+	c.Exchange(&w.Exchange)
+	w.Sent = w.Received + nanos(1)
+	w.Received, w.Answer.From, w.Answer.To = w.Sent, w.Sent.Stamp()-minute, w.Sent.Stamp()
+	c.Exchange(&w.Exchange)
+	if r := c.Result(); r.BrokenPromises != 1 || r.Broken[slotsAccounted] != 1 {
+		t.Error(r.Details())
 	}
 }

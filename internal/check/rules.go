@@ -18,21 +18,22 @@ const (
 
 // The rules that the promises rest on.
 const (
-	slotsAccounted  Rule = "every missing reading is a gap, witnessed or not"
-	silenceIsAGap   Rule = "a dead sensor is a gap until it is retired"
-	nothingExpires  Rule = "nothing expires or is hidden before the retention ends"
-	canBeMet        Rule = "a query that no reading could meet is refused or unavailable"
-	answersTheQuery Rule = "the answer covers the query's subregions and window"
-	rowsBelong      Rule = "rows match the query, in order, once each"
-	bandsAreTrue    Rule = "a gap's or pending entry's band holds the true value"
-	gapsBelong      Rule = "gaps and pending entries match the query"
-	labelFits       Rule = "a part's label, reason and counts fit its gaps"
-	countsAreTrue   Rule = "a complete part counts the readings that were taken"
-	alarmIsSuspect  Rule = "a part that a misbehaviour alarm covers is suspect"
-	noFalseWithheld Rule = "an honest node withholds nothing"
-	noFalseProof    Rule = "no honest node is proven a cheat"
-	recordsAreKept  Rule = "alarms, proofs and operator actions are kept"
-	truthIsSound    Rule = "the truth log fits the network"
+	slotsAccounted    Rule = "every missing reading is a gap, witnessed or not"
+	silenceIsAGap     Rule = "a dead sensor is a gap until it is retired"
+	nothingExpires    Rule = "nothing expires or is hidden before the retention ends"
+	excusesAreCounted Rule = "a part counts the retired sensors that it excuses"
+	canBeMet          Rule = "a query that no reading could meet is refused or unavailable"
+	answersTheQuery   Rule = "the answer covers the query's subregions and window"
+	rowsBelong        Rule = "rows match the query, in order, once each"
+	bandsAreTrue      Rule = "a gap's or pending entry's band holds the true value"
+	gapsBelong        Rule = "gaps and pending entries match the query"
+	labelFits         Rule = "a part's label, reason and counts fit its gaps"
+	countsAreTrue     Rule = "a complete part counts the readings that were taken"
+	alarmIsSuspect    Rule = "a part that a misbehaviour alarm covers is suspect"
+	noFalseWithheld   Rule = "an honest node withholds nothing"
+	noFalseProof      Rule = "no honest node is proven a cheat"
+	recordsAreKept    Rule = "alarms, proofs and operator actions are kept"
+	truthIsSound      Rule = "the truth log fits the network"
 )
 
 const examplesPerRule = 3

@@ -156,7 +156,20 @@ func (w *world) observe(at api.Time, alarms []api.Alarm, actions ...api.Action) 
 	w.observations = append(w.observations, load.Observation{At: nanos(at), Alarms: alarms, Actions: actions})
 }
 
+// excuse retires the unheard sensor at a moment, and takes its gap out of the answer.
+func (w *world) excuse(at api.Time, later ...api.Action) {
+	w.Answer.Gaps, w.Answer.Subregions[1].Retired = w.Answer.Gaps[:1], 1
+	w.observe(at, nil, append(later, api.Action{At: at, What: "retire", Subject: "sensor 14"})...)
+}
+
 func (w *world) check(o Options) *Result {
+	c := w.checker(o)
+	c.Exchange(&w.Exchange)
+	return c.Result()
+}
+
+// checker returns one that knows all but the answer.
+func (w *world) checker(o Options) *Checker {
 	o.Subregions, o.Retention, o.RadioCutShows = subregions, dense.Retention, dense.RadioCutShows
 	c := New(o)
 	for _, e := range w.events {
@@ -167,6 +180,5 @@ func (w *world) check(o Options) *Result {
 	for _, o := range w.observations {
 		c.Observe(o)
 	}
-	c.Exchange(&w.Exchange)
-	return c.Result()
+	return c
 }
