@@ -39,6 +39,8 @@ type model struct {
 	rows     map[*archive.Batch]archive.Rows
 	mentions map[*archive.Batch][]network.Period
 	horizon  archive.Horizon
+	// addedSinceExpiry is set once a batch has come after the horizon last moved in time.
+	addedSinceExpiry bool
 }
 
 func pick[T any](m *model, from ...T) T { return from[m.random.IntN(len(from))] }
@@ -140,26 +142,23 @@ func (m *model) add() {
 	got := m.copy.Add(b)
 	m.same("the outcome", []any{got, got.New(), got.Held()}, []any{want, want <= archive.Forked, want <= archive.Known})
 	if got.New() {
-		m.held = append(m.held, b)
+		m.held, m.addedSinceExpiry = append(m.held, b), true
 	}
 }
 
 func (m *model) expire() {
-	h := archive.Horizon{Log: log, Time: pick(m, m.horizon.Time, plan.PeriodStart(1), plan.PeriodStart(2)), Floor: archive.Vector{pick(m, m.signed[:9]...).Head}}
+	h := archive.Horizon{Log: log, Time: pick(m, 0, plan.PeriodStart(1), plan.PeriodStart(2)), Floor: archive.Vector{pick(m, m.signed[:9]...).Head}}
 	floor := h.Floor[0]
 	further := h.Time > m.horizon.Time || !m.expired(floor)
-	covers := h.Time >= m.horizon.Time && !slices.ContainsFunc(m.horizon.Floor, func(old archive.Head) bool {
-		return old.Incarnation != floor.Incarnation || old.Seq > floor.Seq
-	})
-	if pick(m, true, false) {
-		m.horizon.Log = log
-		h, covers = m.horizon.Merge(h), true
-	}
-	m.same("obeying a horizon", m.copy.Expire(h.Sign(authority.Signer())), further && covers)
-	if further && covers {
-		m.horizon = h
+	m.same("obeying a horizon", m.copy.Expire(h.Sign(authority.Signer())), further)
+	m.addedSinceExpiry = m.addedSinceExpiry && h.Time <= m.horizon.Time
+	m.horizon.Time = max(m.horizon.Time, h.Time)
+	if !m.expired(floor) {
+		m.horizon.Floor = m.horizon.Floor.With(floor)
 		m.held = slices.DeleteFunc(m.held, func(b *archive.Batch) bool { return m.expired(b.Head) })
 	}
+	leave, err := archive.OpenHorizon(m.copy.Leave(floor.Incarnation), public)
+	m.same("the leave for a floor", []any{leave.Floor.Of(floor.Incarnation), err}, []any{m.horizon.Floor.Of(floor.Incarnation), nil})
 	h.Log.Office, h.Time = true, network.Never
 	m.same("obeying another log's horizon", m.copy.Expire(h.Sign(authority.Signer())), false)
 }
@@ -168,6 +167,11 @@ func (m *model) comparePosition() {
 	tips := heads(m.where(func(b *archive.Batch) bool {
 		return !slices.ContainsFunc(m.held, func(child *archive.Batch) bool { return child.Parent == b.Head })
 	}))
+	if horizon, signed := m.copy.Horizon(); m.horizon.Floor != nil {
+		leave, _ := archive.OpenHorizon(signed, public)
+		m.same("the horizon", []any{horizon.Time, leave.Time, horizon.Floor}, []any{m.horizon.Time, m.horizon.Time, m.horizon.Floor})
+		m.same("an inquiry from before it", m.copy.Outlived(&archive.Inquiry{From: horizon.Time - 1}), signed)
+	}
 	var got []archive.Head
 	for _, tip := range m.copy.Vector() {
 		if !m.expired(tip) {
@@ -183,7 +187,9 @@ func (m *model) comparePosition() {
 	b := pick(m, m.signed...)
 	inc, held := b.Head.Incarnation, slices.Contains(m.held, b)
 	m.same("having a batch", []bool{m.copy.Has(b.Head), m.copy.Batch(b.Head) != nil}, []bool{m.has(b.Head), held})
-	after := m.where(func(o *archive.Batch) bool { return o.Head.Incarnation == inc && archive.CompareHeads(o.Head, b.Head) > 0 })
+	after := m.where(func(o *archive.Batch) bool {
+		return o.Head.Incarnation == inc && archive.CompareHeads(o.Head, b.Head) > 0
+	})
 	m.same("the batches after one", heads(slices.Collect(m.copy.After(b.Head))), heads(after))
 	if count := m.random.IntN(len(after) + 1); count > 0 {
 		size := 0
@@ -219,14 +225,14 @@ func (m *model) compareRows() {
 	from, to, low, high := m.moment(), m.moment(), m.row().Value, m.row().Value
 	values := network.Range{Min: min(low, high), Max: max(low, high)}
 	q, _ := m.copy.Ask(archive.Scope{From: min(from, to), To: max(from, to), Values: [network.Kinds]network.Range{values, network.AllValues}}, chains)
-	m.same("answering its own inquiry", []bool{m.copy.Agrees(q, chains), m.copy.Outlived(q)}, []bool{true, false})
+	m.same("answering its own inquiry", []bool{m.copy.Agrees(q, chains), m.copy.Outlived(q) != nil}, []bool{true, false})
 	limit, floor := pick(m, m.signed...).Head, pick(m, m.signed[:9]...).Head
 	q.AsOf, q.Floor = q.AsOf.With(limit), q.Floor.With(floor)
 	if pick(m, true, false, false) {
 		q.Slots = []network.Slot{m.row().Slot, m.row().Slot, m.row().Slot}
 	}
-	m.same("being outlived", m.copy.Outlived(q), floor.Seq < m.horizon.Floor.Of(floor.Incarnation).Seq && q.AsOf.Tips(floor.Incarnation) != nil)
-	if m.copy.Outlived(q) {
+	m.same("being outlived", m.copy.Outlived(q) != nil, floor.Seq < m.horizon.Floor.Of(floor.Incarnation).Seq && q.AsOf.Tips(floor.Incarnation) != nil)
+	if m.copy.Outlived(q) != nil {
 		return
 	}
 	var want archive.Rows
@@ -252,7 +258,9 @@ func (m *model) compareRows() {
 	found := heads(slices.Collect(m.copy.Touching(q.From, q.To)))
 	slices.SortFunc(found, archive.CompareHeads)
 	m.same("the batches of a window", found, heads(touching))
-	if row := m.row(); m.horizon.Floor == nil {
+	if row := m.row(); row.Period < plan.PeriodAt(m.horizon.Time) {
+		m.same("containing an expired row", m.copy.Contains(row) && !m.addedSinceExpiry, false)
+	} else if m.horizon.Floor == nil {
 		m.same("containing a row", m.copy.Contains(row), m.where(func(b *archive.Batch) bool { return slices.Contains(m.rows[b], row) }) != nil)
 	}
 }
@@ -293,6 +301,7 @@ func TestACopyMatchesAPlainModel(t *testing.T) {
 			m.compareSpent()
 			if seed%2 == 0 && pick(m, true, false, false) {
 				m.expire()
+				m.compareRows()
 			}
 			if pick(m, true, false) {
 				m.open()
