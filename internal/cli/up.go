@@ -71,7 +71,9 @@ func (f *upFlags) run(cmd *cobra.Command, args []string) (err error) {
 	ctx, cancel := context.WithCancel(cmd.Context())
 	defer cancel()
 	out := cmd.OutOrStdout()
-	f.options.Notify = func(message string) { fmt.Fprintf(out, "%s %s\n", time.Now().UTC().Format(time.TimeOnly), plainLines(message)) }
+	f.options.Notify = func(message string) {
+		fmt.Fprintf(out, "%s %s\n", time.Now().UTC().Format(time.TimeOnly), plainLines(message))
+	}
 	if f.certFile != "" {
 		var expires time.Time
 		if f.options.Certificate, expires, err = readCertificate(f.certFile, f.keyFile, time.Now()); err != nil {
