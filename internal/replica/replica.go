@@ -129,16 +129,26 @@ func (s *Source) Pull(now network.Time) *peer.Message {
 	}
 	f := peer.Fetch{Log: s.Archive.Log, Tips: true, After: s.claim.listed}
 	if want, found := s.choose(); found {
-		inc := want.Incarnation
-		onAnotherBranch := s.stride > 0 || s.Archive.Vector().Forked(inc)
-		if !onAnotherBranch || s.next.Seq == 0 || s.next.Incarnation != inc || archive.CompareHeads(s.next, want) >= 0 {
-			s.next = archive.Head{Incarnation: inc, Seq: max(1, min(s.Archive.Vector().Of(inc).Seq+1, want.Seq))}
-			s.stride = 0
-		}
-		s.wanted, f.Tips, f.After = want, false, s.next
+		s.aimAt(want)
+		f.Tips, f.After = false, s.next
 	}
 	s.asked, s.askFrom = &f, now.Add(fetchTimeout)
 	return &peer.Message{Fetch: &f}
+}
+
+// aimAt sets where to fetch from. That is the end of the chain, unless a walk
+// along another branch is under way.
+func (s *Source) aimAt(want archive.Head) {
+	inc := want.Incarnation
+	end := archive.Head{Incarnation: inc, Seq: max(1, min(s.Archive.Vector().Of(inc).Seq+1, want.Seq))}
+	underWay := s.next.Seq != 0 && s.next.Incarnation == inc && archive.CompareHeads(s.next, want) < 0
+	if !underWay || s.stride == 0 && archive.CompareHeads(s.next, end) < 0 {
+		s.next, s.stride = end, 0
+	}
+	if horizon, _ := s.Archive.Horizon(); s.Archive.Expired(s.next) {
+		s.next = archive.Head{Incarnation: inc, Seq: horizon.Floor.Of(inc).Seq + 1}
+	}
+	s.wanted = want
 }
 
 // Add writes a batch from the peer, within its ration.
@@ -175,7 +185,7 @@ func (s *Source) Take(now network.Time, reply *peer.Batches, kept func(*archive.
 	progress = s.takeBatches(now, reply.Batches, kept) || progress
 	onTheWay := s.next != reply.Fetch.After && archive.CompareHeads(s.next, s.wanted) < 0
 	switch {
-	case s.Archive.Has(s.wanted) || s.Archive.Expired(s.next):
+	case s.Archive.Has(s.wanted):
 		s.next = archive.Head{}
 		s.refuted = s.refuted && !progress
 	case progress:
@@ -191,6 +201,10 @@ func (s *Source) takeBatches(now network.Time, batches []*archive.Batch, kept fu
 	for _, b := range batches {
 		if b == nil || b.Head.Incarnation != s.next.Incarnation || archive.CompareHeads(b.Head, s.next) <= 0 {
 			break
+		}
+		if s.Archive.Expired(b.Head) {
+			s.next = b.Head // the floor has risen since the fetch was sent
+			continue
 		}
 		outcome := s.Add(now, b)
 		// A parent that is not held, at a number that is, proves a fork further back.

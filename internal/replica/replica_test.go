@@ -1,6 +1,9 @@
 package replica
 
 import (
+	"encoding/binary"
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -8,37 +11,139 @@ import (
 	"example.com/levee/internal/disk"
 	"example.com/levee/internal/keys"
 	"example.com/levee/internal/network"
+	"example.com/levee/internal/peer"
 )
 
-func TestChainThatCannotBeCopiedHoldsUpNoOther(t *testing.T) {
-	authority := keys.Authority{}
-	plan, err := network.NewPlan(network.DefaultConfig(1e15, 2))
+var (
+	authority = keys.Authority{}
+	public    = authority.Public(network.Span{Last: 1})
+	writer    = authority.Storage(0).Signer
+	plan, _   = network.NewPlan(network.DefaultConfig(1e15, 2))
+)
+
+func open(t *testing.T, d disk.Disk) *archive.Archive {
+	a, err := archive.Open(plan, public, d, archive.Log{})
 	if err != nil {
 		t.Fatal(err)
 	}
-	write := func(entry string, chains ...archive.Incarnation) *archive.Archive {
-		a, err := archive.Open(plan, authority.Public(network.Span{Last: 1}), disk.NewMemory(), archive.Log{})
-		if err != nil {
-			t.Fatal(err)
+	return a
+}
+
+// child signs a batch of about size bytes, which differs from its siblings by id.
+func child(parent archive.Head, id uint64, size int) *archive.Batch {
+	return archive.Seal(writer, archive.Contents{Parent: parent, Entries: [][]byte{binary.BigEndian.AppendUint64(make([]byte, size), id)}})
+}
+
+// copyAll fetches until the source is matched. An honest peer must stay credible all the way.
+func copyAll(t *testing.T, s *Source, from *archive.Archive) {
+	t.Helper()
+	s.Claim(Holding(from))
+	for fetches := 0; !s.Matched(); fetches++ {
+		if fetches > 5000 || !s.Credible() {
+			t.Fatalf("stuck after %d fetches", fetches)
 		}
-		for _, inc := range chains {
-			a.Append(authority.Storage(0).Signer, inc, [][]byte{[]byte(entry)})
-		}
-		return a
+		s.Take(plan.Start, Serve(from, *s.Pull(plan.Start).Fetch).Batches, func(*archive.Batch, archive.Outcome) {})
 	}
-	// The two hold rival branches of chains 2 and 4, so only 1, 3 and 5 can be copied.
-	ours, theirs := write("one story", 2, 4), write("another", 1, 2, 2, 3, 4, 4, 5)
-	source, now := Source{Archive: ours}, plan.Start
+}
+
+func TestCopiesOfAForkedLogConverge(t *testing.T) {
+	for seed := range uint64(40) {
+		dice := rand.New(rand.NewPCG(seed, 0))
+		disks := []disk.Disk{disk.NewMemory(), disk.NewMemory()}
+		copies, whole := []*archive.Archive{open(t, disks[0]), open(t, disks[1])}, open(t, disk.NewMemory())
+		heads := []archive.Head{{Incarnation: 1}, {Incarnation: 2}}
+		for id := range uint64(150) {
+			// Mostly near the newest batch, so that branches grow long.
+			parent := heads[max(0, len(heads)-1-dice.IntN(1<<dice.IntN(7)))]
+			b := child(parent, id, dice.IntN(1<<dice.IntN(18)))
+			held := false
+			for _, c := range copies {
+				held = dice.IntN(8) > 0 && c.Add(b).New() || held
+			}
+			if held {
+				whole.Add(b)
+				heads = append(heads, b.Head)
+			}
+		}
+		if seed%2 == 0 {
+			floor, _ := whole.Spent(heads[dice.IntN(len(heads)/4)], 1<<30, func(*archive.Batch) bool { return false })
+			leave := archive.Horizon{Floor: archive.Vector{floor}}.Sign(authority.Signer())
+			whole.Expire(leave)
+			copies[0].Expire(leave)
+		}
+		copyAll(t, &Source{Archive: copies[0]}, copies[1])
+		copies[1] = open(t, disk.NewMemory())
+		copyAll(t, &Source{Archive: copies[1]}, open(t, disks[0]))
+		for i, c := range copies {
+			if !slices.Equal(c.Vector(), whole.Vector()) || len(slices.Collect(c.Since(nil))) != len(slices.Collect(whole.Since(nil))) {
+				t.Fatalf("seed %d: copy %d has %d tips, want %d", seed, i, len(c.Vector()), len(whole.Vector()))
+			}
+		}
+	}
+}
+
+func TestMessagesDoNotGrowWithTheLog(t *testing.T) {
+	theirs := open(t, disk.NewMemory())
+	for inc := range archive.Incarnation(2*pageSize + 1) {
+		theirs.Append(writer, inc, nil)
+	}
+	source := &Source{Archive: open(t, disk.NewMemory())}
+	copyAll(t, source, theirs)
+	if !slices.Equal(source.Archive.Vector(), theirs.Vector()) || !slices.Equal(source.Claimed(), theirs.Vector()) {
+		t.Fatalf("copied %d of %d chains", len(source.Archive.Vector()), len(theirs.Vector()))
+	}
+	source.Archive.Add(theirs.Append(writer, 7, nil))
+	held := Holding(theirs)
+	if source.Claim(held); len(held.Vector) > 16 || !source.Matched() {
+		t.Fatalf("one more batch took %d tips to tell; matched: %v", len(held.Vector), source.Matched())
+	}
+
+	// The peer comes back with an old disk, and then has a rival that is not among its recent tips.
+	old := open(t, disk.NewMemory())
+	rival := child(archive.Head{Incarnation: 5}, 0, 0)
+	old.Add(rival)
+	for inc := range archive.Incarnation(40) {
+		old.Append(writer, inc+10, nil)
+	}
+	copyAll(t, source, old)
+	if !source.Archive.Has(rival.Head) || !slices.Equal(source.Claimed(), old.Vector()) {
+		t.Fatalf("it is still thought to hold %d tips", len(source.Claimed()))
+	}
+}
+
+func TestFalseTipIsRefutedAndHoldsUpNoOther(t *testing.T) {
+	theirs := open(t, disk.NewMemory())
+	for _, inc := range []archive.Incarnation{1, 3, 5} {
+		theirs.Append(writer, inc, nil)
+	}
+	source, now := Source{Archive: open(t, disk.NewMemory())}, plan.Start
+	source.Claim(peer.Holding{Vector: theirs.Vector().With(archive.Head{Incarnation: 2, Seq: 9}).With(archive.Head{Incarnation: 4, Seq: 1})})
 	for range 10 {
 		now = now.Add(time.Second)
-		source.Claim(Holding(theirs))
-		if m := source.Pull(now); m != nil {
-			source.Take(now, Serve(theirs, *m.Fetch).Batches, func(*archive.Batch, archive.Outcome) {})
-		}
+		source.Take(now, Serve(theirs, *source.Pull(now).Fetch).Batches, func(*archive.Batch, archive.Outcome) {})
 	}
-	for _, inc := range []archive.Incarnation{1, 3, 5} {
-		if ours.Vector().Of(inc) != theirs.Vector().Of(inc) {
-			t.Errorf("chain %d was not copied", inc)
+	if !slices.Equal(source.Archive.Vector(), theirs.Vector()) || source.Credible() {
+		t.Errorf("copied %v; credible: %v", source.Archive.Vector(), source.Credible())
+	}
+}
+
+func TestAWriterGetsItsRationAndNoMore(t *testing.T) {
+	for name, newChains := range map[string]bool{"bytes": false, "chains": true} {
+		ration := &Ration{PerSecond: 10 << 10, Saved: time.Minute}
+		source, head, cost := Source{Archive: open(t, disk.NewMemory()), Ration: ration}, archive.Head{}, 0
+		for second := range 60 {
+			for range 10 {
+				if newChains {
+					head = archive.Head{Incarnation: head.Incarnation + 1}
+				}
+				if b := child(head, 0, 8<<10); source.Add(plan.Start.Add(time.Duration(second)*time.Second), b).New() {
+					head, cost = b.Head, cost+Cost(b)
+				}
+			}
+		}
+		cost += tipCost * len(source.Archive.Vector())
+		if allowed := 120 * ration.PerSecond; cost < allowed*9/10 || cost > allowed*11/10 {
+			t.Errorf("%s: wrote %d of a ration of %d", name, cost, allowed)
 		}
 	}
 }

@@ -1,0 +1,150 @@
+package control_test
+
+import (
+	"testing"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/archive"
+	"example.com/levee/internal/codec"
+	"example.com/levee/internal/disk"
+	"example.com/levee/internal/network"
+	"example.com/levee/internal/peer"
+	"example.com/levee/internal/report"
+)
+
+// fill puts batches on the disks of storage 2 and the control center, as if
+// they had come over a long time, and restarts both.
+func (b *bench) fill(batches []*archive.Batch) {
+	for _, who := range []peer.Addr{store(2), center(0)} {
+		d := b.disks[who].Copy(0)
+		log, err := archive.Open(b.plan, b.public(), d, archive.Log{Subregion: 2})
+		if err != nil {
+			b.t.Fatal(err)
+		}
+		for _, batch := range batches {
+			log.Add(batch)
+		}
+		b.start(who, d)
+	}
+}
+
+// However many chains or rivals a log has, one more that only a backup holds is
+// read, the subregion is answered for, and the reading gets three copies.
+func TestALogHasNoLimitOfChainsOrRivals(t *testing.T) {
+	for name, chain := range map[string]func(i int) archive.Incarnation{
+		"chains": func(i int) archive.Incarnation { return archive.Incarnation(i + 2) },
+		"rivals": func(int) archive.Incarnation { return 1 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			b := running(t, slow)
+			r := twoVersions(b)
+			var junk []*archive.Batch
+			for i := range 4200 {
+				junk = append(junk, b.signedBy2(archive.Head{Incarnation: chain(i)}, codec.Encode(i)))
+			}
+			b.fill(junk)
+			b.push(b.signedBy2(archive.Head{Incarnation: 1}, b.seal(r)), store(1))
+			if a := b.ask(2); a.Label == api.Complete {
+				t.Fatalf("a reading on a backup's disk is missing from %+v", a)
+			}
+			b.run(30 * time.Second)
+			b.expect(b.ask(2), api.Suspect, 1, 0)
+			if node := b.control(0).Nodes(b.now)[2]; node.State != api.StateUp || node.Copies != 3 || len(b.holding(r)) != 3 {
+				t.Fatalf("%+v; the reading is on storage %v", node, b.holding(r))
+			}
+		})
+	}
+}
+
+// forgedRows returns batches with every value of some slots, all dated in one period.
+func (b *bench) forgedRows(period network.Period, sensors ...network.SensorID) (batches []*archive.Batch) {
+	head := archive.Head{Incarnation: 1}
+	for _, id := range sensors {
+		for first := 0; first < 1<<16; first += archive.MaxEntries {
+			entries := make([][]byte, archive.MaxEntries)
+			for i := range entries {
+				entries[i] = b.reading(id, period, network.Value(first+i)).Seal(b.plan, b.ring.For(0))
+			}
+			batches = append(batches, b.signedBy2(head, entries...))
+			head = batches[len(batches)-1].Head
+		}
+	}
+	return batches
+}
+
+func TestMoreRowsThanAStatementHoldsAreAuditedAndChallengedInPieces(t *testing.T) {
+	t.Parallel()
+	b := running(t, slow)
+	b.run(b.plan.PeriodStart(1).Sub(b.now) - step)
+	b.mute[21], b.mute[23] = true, true
+	b.run(b.plan.Period)
+	clear(b.mute)
+	b.fill(b.forgedRows(1, 21, 22, 23, 24, 25))
+	b.witness(b.reading(21, 1, alarming), 22, 24)
+	b.witness(b.reading(23, 1, alarming), 22, 24)
+	b.run(2 * b.plan.Lag)
+	for _, gap := range b.expect(b.ask(2), api.GapsExplained, 0, 2).Gaps {
+		if gap.Cause != api.LostInTransit {
+			t.Errorf("no challenge settled %+v", gap)
+		}
+	}
+}
+
+func TestALargeSubregionIsAuditedInPiecesAfterARestart(t *testing.T) {
+	t.Parallel()
+	b := newBench(t, func(c *network.Config) { c.Period, c.Sensors, c.Replicas = 2*time.Second, []int{2400, 10}, 1 })
+	b.run(time.Minute)
+	largest, signedFor := 0, 0
+	b.lie(0, func(s *archive.Statement) { largest, signedFor = max(largest, len(s.Rows)), signedFor+len(s.Rows) })
+	b.start(store(0), b.afterPowerCut(store(0)))
+	b.run(10 * time.Second)
+	if b.expect(b.ask(0), api.Complete, 0, 0); signedFor <= archive.MaxRows || largest > archive.MaxRows/4 {
+		t.Fatalf("it signed for %d rows, %d of them at once", signedFor, largest)
+	}
+}
+
+func size(d *disk.Memory) (bytes int) {
+	d.Scan([]byte{0}, []byte{0xff}, func(key, value []byte) bool {
+		bytes += len(key) + len(value)
+		return true
+	})
+	return bytes
+}
+
+func TestACapturedNodeCannotFillOrStopItsNeighbour(t *testing.T) {
+	t.Parallel()
+	b := running(t, slow)
+	// Reports forged for storage 1 to adopt, of the largest size.
+	forged := func(i int) []byte {
+		sealed := b.reading(11, 0, network.Value(i)).Seal(b.plan, b.ring.For(0))
+		return append(sealed, make([]byte, report.MaxSize-len(sealed))...)
+	}
+	var entries [][]byte
+	for i := range archive.MaxEntries {
+		entries = append(entries, forged(i))
+	}
+	// A batch that one refuses is offered again, as a flood would.
+	sent, heads := 0, map[peer.Addr]archive.Head{store(1): {Incarnation: 1}, center(0): {Incarnation: 1}}
+	for range 200 {
+		for who, head := range heads {
+			batch := b.signedBy2(head, entries...)
+			b.push(batch, who)
+			if log, _ := archive.Open(b.plan, b.public(), b.disks[who], batch.Log); log.Has(batch.Head) {
+				heads[who] = batch.Head
+			}
+		}
+		sent += archive.MaxEntries * report.MaxSize
+		b.run(step)
+	}
+	r := b.skip(13)
+	id := b.hear(1, r)
+	b.run(b.plan.Lag)
+	if b.expect(b.ask(1), api.Complete, 1, 0); !b.acknowledged(id, r) {
+		t.Error("the neighbour's own reading got no receipt")
+	}
+	if written := size(b.disks[store(1)]); written > sent*3/4 {
+		t.Errorf("the neighbour wrote %d bytes of the %d sent", written, sent)
+	}
+}
