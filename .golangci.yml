@@ -13,7 +13,7 @@ linters:
         # The simulator's truth never reaches the system under test.
         nodes-know-no-truth:
           files:
-            - "**/internal/{admit,air,alarm,archive,availability,clock,codec,console,control,detect,disk,disk/pebbledisk,export,keys,ledger,mesh,network,peer,proof,query,replica,report,sensor,server,storage}/*.go"
+            - "**/internal/{admit,air,alarm,archive,availability,clock,codec,console,control,detect,disk,disk/pebbledisk,export,keys,ledger,mesh,network,peer,proof,query,replica,report,sensor,server,storage,webhook}/*.go"
             - "!$test"
           deny:
             - {pkg: example.com/levee/internal/agenda, desc: nodes must not know of the simulator}

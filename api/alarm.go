@@ -1,5 +1,7 @@
 package api
 
+import "strings"
+
 // AlarmKind says what an alarm is about.
 type AlarmKind string
 
@@ -19,15 +21,114 @@ var AlarmKinds = []AlarmKind{Misbehaviour, Silence, NodeDown, ControlDown, Clock
 // Alarm is one incident. Suspects read "storage 2" or "sensor 8123"; Proven
 // lists those against whom there is signed evidence.
 type Alarm struct {
-	ID           string    `json:"id"`
-	Kind         AlarmKind `json:"kind"`
-	Subregions   []int     `json:"subregions"`
-	Opened       Time      `json:"opened"`
-	Closed       *Time     `json:"closed"`
-	Suspects     []string  `json:"suspects"`
-	Proven       []string  `json:"proven"`
-	Reason       string    `json:"reason"`
-	Acknowledged *Action   `json:"acknowledged"`
+	ID   string    `json:"id"`
+	Kind AlarmKind `json:"kind"`
+	// Subregions and Processes, such as "control 1", are where the trouble is
+	// now. Once the alarm has closed, they are wherever it was.
+	Subregions []int    `json:"subregions"`
+	Processes  []string `json:"processes"`
+	// Affected is every subregion that the alarm has covered, recovered or not.
+	Affected []int `json:"affected"`
+	Opened   Time  `json:"opened"`
+	// Raised is when the alarm last asked for attention: it opened, spread or grew.
+	Raised   Time     `json:"raised"`
+	Closed   *Time    `json:"closed"`
+	Suspects []string `json:"suspects"`
+	Proven   []string `json:"proven"`
+	Reason   string   `json:"reason"`
+	// Acknowledged is the latest acknowledgement, or nil if the alarm holds
+	// anything that none has covered. Acknowledgements has them all, oldest first.
+	Acknowledged     *Action  `json:"acknowledged"`
+	Acknowledgements []Action `json:"acknowledgements"`
 	// Includes has the id of any alarm that has merged into this one.
 	Includes []string `json:"includes,omitempty"`
+}
+
+// Place says where the alarm is, such as "subregions 3-5 and control 1".
+func (a *Alarm) Place() string {
+	var places []string
+	switch len(a.Subregions) {
+	case 0:
+	case 1:
+		places = append(places, "subregion "+Subregions(a.Subregions).String())
+	default:
+		places = append(places, "subregions "+Subregions(a.Subregions).String())
+	}
+	return strings.Join(append(places, a.Processes...), " and ")
+}
+
+// Shown is the state of an alarm that an operator saw: its Raised and its
+// Affected. An action then covers no more than that.
+type Shown struct {
+	Raised   Time  `json:"raised"`
+	Affected []int `json:"affected"`
+}
+
+// AlarmNote is the body of a request about an alarm. Without Shown, the action
+// covers the alarm as it is when the request arrives.
+type AlarmNote struct {
+	Note
+	Shown *Shown `json:"shown,omitempty"`
+}
+
+// AlarmEvent is something that happens to an alarm.
+type AlarmEvent string
+
+// The events. After Opened, Spread, Grew and Proven the alarm wants an acknowledgement.
+const (
+	Opened AlarmEvent = "opened"
+	// Merged says that the alarm has taken in another, which will never close.
+	Merged AlarmEvent = "merged"
+	Spread AlarmEvent = "spread"
+	Grew   AlarmEvent = "grew"
+	Proven AlarmEvent = "proven"
+	// Eased says that some of its subregions or processes have recovered.
+	Eased        AlarmEvent = "eased"
+	Acknowledged AlarmEvent = "acknowledged"
+	Closed       AlarmEvent = "closed"
+)
+
+// Notice is what the alarm webhook receives.
+type Notice struct {
+	// ID differs between networks. One id always comes with one body, from any control process.
+	ID      string     `json:"id"`
+	Network string     `json:"network"`
+	Event   AlarmEvent `json:"event"`
+	// Text is one line for people. It holds nothing that an operator wrote.
+	Text string `json:"text"`
+	// Alarm is as it was just after the event.
+	Alarm Alarm `json:"alarm"`
+}
+
+// Webhook is how one control process's deliveries are going.
+type Webhook struct {
+	// Waiting counts the events not yet delivered, and Refused those that the
+	// receiver has rejected since the process started.
+	Waiting int `json:"waiting"`
+	Refused int `json:"refused"`
+	// Failure is why the latest attempt failed, if it did.
+	Failure string `json:"failure,omitempty"`
+}
+
+// WebhookSecret is the key that signs the webhook's events, as Standard Webhooks libraries take it.
+type WebhookSecret struct {
+	Secret string `json:"secret"`
+}
+
+// ControlState says whether a control process can be asked.
+type ControlState string
+
+// The states of a control process.
+const (
+	ControlUp       ControlState = "up"
+	ControlNotReady ControlState = "not-ready"
+	ControlIsDown   ControlState = "down"
+	ControlUnknown  ControlState = "unknown"
+)
+
+// Control is a control process as another sees it. Reason explains any state but up.
+type Control struct {
+	Control int          `json:"control"`
+	State   ControlState `json:"state"`
+	Reason  string       `json:"reason,omitempty"`
 }

@@ -107,7 +107,7 @@ paths:
       operationId: acknowledgeAlarm
       summary: Record that an operator has seen an alarm
       parameters: [{$ref: "#/components/parameters/alarm"}]
-      requestBody: {$ref: "#/components/requestBodies/Note"}
+      requestBody: {$ref: "#/components/requestBodies/AlarmNote"}
       responses:
         "200": {$ref: "#/components/responses/Action"}
         default: {$ref: "#/components/responses/Problem"}
@@ -116,9 +116,28 @@ paths:
       operationId: clearAlarm
       summary: Close an alarm, and lift the flag from a proven cheat
       parameters: [{$ref: "#/components/parameters/alarm"}]
-      requestBody: {$ref: "#/components/requestBodies/Note"}
+      requestBody: {$ref: "#/components/requestBodies/AlarmNote"}
       responses:
         "200": {$ref: "#/components/responses/Action"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/webhook/secret:
+    get:
+      operationId: webhookSecret
+      summary: The key that signs the webhook's events, each a `Notice`. It needs the operator token.
+      responses:
+        "200":
+          description: The key, as Standard Webhooks libraries take it.
+          content: {application/json: {schema: {$ref: "#/components/schemas/WebhookSecret"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/maintenance:
+    get:
+      operationId: maintenance
+      summary: The lone silent sensors, which raise no alarm, by the subregion where they were last heard
+      parameters: [{$ref: "#/components/parameters/subregions"}]
+      responses:
+        "200":
+          description: The sensors.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Sensors"}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/sensors:
     get:
@@ -215,6 +234,22 @@ components:
       description: The answer is unavailable, and this process cannot vouch for most of its subregions. Another replica may do better.
       schema: {type: boolean}
   requestBodies:
+    AlarmNote:
+      content:
+        application/json:
+          schema:
+            type: object
+            additionalProperties: false
+            properties:
+              by: {type: string, maxLength: 100}
+              comment: {type: string, maxLength: 1000}
+              shown:
+                description: From the alarm as it was listed. An acknowledgement then covers no more, and clearing one that has grown gives 409.
+                type: object
+                required: [raised, affected]
+                properties:
+                  raised: {$ref: "#/components/schemas/Time"}
+                  affected: {$ref: "#/components/schemas/Numbers"}
     Note:
       content:
         application/json:
@@ -430,7 +465,7 @@ components:
         signed: {type: string, format: byte}
     Status:
       type: object
-      required: [control, role, now, watermark, start, clock, subregions, sensors, period_seconds, length, width, limits, nodes]
+      required: [control, role, now, watermark, start, clock, subregions, sensors, period_seconds, length, width, limits, nodes, controls]
       properties:
         control: {type: integer}
         role: {type: string, enum: [operator, viewer]}
@@ -445,6 +480,8 @@ components:
         width: {type: number}
         limits: {type: object, additionalProperties: {$ref: "#/components/schemas/Limits"}}
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
+        controls: {type: array, items: {$ref: "#/components/schemas/Control"}}
+        webhook: {$ref: "#/components/schemas/Webhook"}
     ClockStatus:
       description: How this control process's clock compares with the sensors' and the storage nodes'. Unless it is in step, the process answers no queries.
       type: object
@@ -473,6 +510,16 @@ components:
         copies: {type: integer}
         challenges: {type: integer}
         inquiries: {type: integer}
+    # In OpenAPI 3.0 no reference can be made nullable, so Alarm repeats this schema through the anchors.
+    Action:
+      type: object
+      required: &actionRequired [at, what, subject, by, comment]
+      properties: &actionProperties
+        at: {$ref: "#/components/schemas/Time"}
+        what: {type: string, enum: [ack, clear, retire, enroll]}
+        subject: {type: string}
+        by: {type: string}
+        comment: {type: string}
     Alarms:
       type: object
       required: [alarms]
@@ -481,21 +528,60 @@ components:
         unreachable: {$ref: "#/components/schemas/Unreachable"}
     Alarm:
       type: object
-      required: [id, kind, subregions, opened, closed, suspects, proven, reason, acknowledged]
+      required: [id, kind, subregions, processes, affected, opened, raised, closed, suspects, proven, reason, acknowledged, acknowledgements]
       properties:
         id: {type: string}
-        kind: {type: string, enum: [misbehaviour, silence, node-down]}
-        subregions: {$ref: "#/components/schemas/Numbers"}
+        kind: {type: string, enum: [misbehaviour, silence, node-down, control-down, clock, disk]}
+        subregions: {type: array, items: {type: integer}, description: "Where the trouble is now; once closed, wherever it was."}
+        processes: {type: array, items: {type: string, example: control 1}, description: "Control processes in trouble, likewise."}
+        affected: {type: array, items: {type: integer}, description: Every subregion that the alarm has covered.}
         opened: {$ref: "#/components/schemas/Time"}
+        raised: {type: string, format: date-time, description: "When it last opened, spread or grew."}
         closed: {type: string, format: date-time, nullable: true}
         suspects: {type: array, items: {type: string, example: sensor 8123}}
         proven: {type: array, items: {type: string, example: storage 2}}
         reason: {type: string}
-        acknowledged: {nullable: true, allOf: [{$ref: "#/components/schemas/Action"}]}
+        acknowledged:
+          description: The latest acknowledgement, or null if the alarm holds anything that none has covered.
+          type: object
+          nullable: true
+          required: *actionRequired
+          properties: *actionProperties
+        acknowledgements: {type: array, items: {$ref: "#/components/schemas/Action"}}
         includes:
           description: The ids that parts of this incident had, or would have had, as alarms of their own.
           type: array
           items: {type: string}
+    Control:
+      type: object
+      required: [control, state]
+      properties:
+        control: {type: integer}
+        state: {type: string, enum: [up, not-ready, down, unknown]}
+        reason: {type: string}
+    Webhook:
+      description: How this control process's deliveries are going.
+      type: object
+      required: [waiting, refused]
+      properties:
+        waiting: {type: integer}
+        refused: {type: integer}
+        failure: {type: string, description: "Why the latest attempt failed, if it did."}
+    WebhookSecret:
+      type: object
+      required: [secret]
+      properties:
+        secret: {type: string}
+    Notice:
+      description: What the alarm webhook receives. One id always comes with one body.
+      type: object
+      required: [id, network, event, text, alarm]
+      properties:
+        id: {type: string}
+        network: {type: string}
+        event: {type: string, enum: [opened, merged, spread, grew, proven, eased, acknowledged, closed]}
+        text: {type: string}
+        alarm: {$ref: "#/components/schemas/Alarm"}
     Sensors:
       type: object
       required: [sensors]
@@ -520,12 +606,3 @@ components:
       properties:
         actions: {type: array, items: {$ref: "#/components/schemas/Action"}}
         unreachable: {$ref: "#/components/schemas/Unreachable"}
-    Action:
-      type: object
-      required: [at, what, subject, by, comment]
-      properties:
-        at: {$ref: "#/components/schemas/Time"}
-        what: {type: string, enum: [ack, clear, retire, enroll]}
-        subject: {type: string}
-        by: {type: string}
-        comment: {type: string}

@@ -23,6 +23,9 @@ type Status struct {
 	// Nodes has every subregion that was asked for. The state is "unknown"
 	// where no control process of its shard could be reached.
 	Nodes []Node `json:"nodes"`
+	// Controls has every control process. Webhook is nil if there is none.
+	Controls []Control `json:"controls"`
+	Webhook  *Webhook  `json:"webhook,omitempty"`
 }
 
 // ClockStatus is how a control process's clock compares with the sensors' and
@@ -97,13 +100,4 @@ type Note struct {
 	// By is the operator's name, as they give it.
 	By      string `json:"by"`
 	Comment string `json:"comment"`
-}
-
-// Notice is what the alarm webhook receives.
-type Notice struct {
-	// ID is the same in every delivery of this event, from any control process.
-	ID string `json:"id"`
-	// Event is "opened", "merged", "proven", "acknowledged" or "closed".
-	Event string `json:"event"`
-	Alarm Alarm  `json:"alarm"`
 }

@@ -93,7 +93,7 @@ func (c *Client) Actions(ctx context.Context, subregions ...int) (*api.Actions, 
 	return get[api.Actions](ctx, c, "/v1/actions", subregions, about(subregions))
 }
 
-// ActOnAlarm does "ack" or "clear", and returns once that is on two disks.
+// ActOnAlarm does "ack" or "clear" to the alarm as it is now, and returns once that is on two disks.
 func (c *Client) ActOnAlarm(ctx context.Context, id, what string, note api.Note) (*api.Action, error) {
 	return post(ctx, c, "/v1/alarms/"+url.PathEscape(id)+"/"+what, note)
 }
@@ -115,7 +115,7 @@ func get[T any](ctx context.Context, c *Client, path string, subregions []int, p
 	return decoded[T](c.do(ctx, c.order(subregions), c.patience, http.MethodGet, path+"?"+params.Encode(), nil))
 }
 
-func post(ctx context.Context, c *Client, path string, note api.Note) (*api.Action, error) {
+func post(ctx context.Context, c *Client, path string, note any) (*api.Action, error) {
 	body, err := json.Marshal(note)
 	if err != nil {
 		return nil, err

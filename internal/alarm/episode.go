@@ -1,5 +1,3 @@
-// Package alarm turns recorded events into incidents. The result depends only
-// on the set of events, so control replicas agree without consensus.
 package alarm
 
 import (
@@ -12,41 +10,6 @@ import (
 	"example.com/levee/internal/codec"
 	"example.com/levee/internal/network"
 )
-
-// Isolation is the kind of episode in which a control process cannot reach most of its
-// storage nodes. Operators see it as node-down, but it never takes in a node's own outage.
-const Isolation api.AlarmKind = "isolation"
-
-// Step is what an Event does.
-type Step uint8
-
-// The steps. They are stored, so their numbers are fixed.
-const (
-	Raise Step = iota + 1
-	End
-	Acknowledge
-	Clear
-)
-
-// Event is one thing that happened to a subregion's alarm of one kind.
-type Event struct {
-	At   network.Time
-	Kind api.AlarmKind
-	Step Step
-
-	// Cause tells apart the things that keep one alarm open: an End ends only
-	// the Raise of the same cause.
-	Cause string `cbor:",omitempty"`
-	// A Raise puts readings from Since to Until in doubt. An Until of 0 means
-	// for as long as the cause lasts.
-	Since, Until     network.Time `cbor:",omitempty"`
-	Suspects, Proven []string     `cbor:",omitempty"`
-	Reason           string       `cbor:",omitempty"`
-
-	// Of is when the episode that an operator acts on was opened.
-	Of     network.Time `cbor:",omitempty"`
-	Action *api.Action  `cbor:",omitempty"`
-}
 
 // Doubt is a span of readings, both ends included, that an alarm covers.
 type Doubt struct {
@@ -61,14 +24,17 @@ type Episode struct {
 	Subregion int
 	// Number counts the subregion's episodes of this kind from 1.
 	Number int
+	// Events is what happened, in order. All else follows from it.
+	Events []Event
 	// Closed is network.Never while the episode is open.
 	Opened, Closed network.Time
-	// Causes is what keeps it open.
-	Causes           []string
+	// Standing is what keeps it open, the latest last. Each has the least
+	// extent that its cause has had since it last asked.
+	Standing         []Finding
+	Asks             []Ask
 	Doubts           []Doubt
 	Suspects, Proven []string
 	Reason           string
-	Acknowledged     *api.Action
 }
 
 // ID names the episode, and the alarm that it begins.
@@ -105,43 +71,84 @@ func Episodes(subregion int, events []Event) []Episode {
 	return all
 }
 
+// AsOf returns the episodes as they stood at a time, without those that opened later.
+func AsOf(episodes []Episode, t network.Time) (then []Episode) {
+	for _, e := range episodes {
+		if e.Opened > t {
+			continue
+		}
+		past := Episode{Kind: e.Kind, Subregion: e.Subregion, Number: e.Number, Opened: e.Opened, Closed: network.Never}
+		for i := 0; i < len(e.Events) && e.Events[i].At <= t; i++ {
+			past.apply(&e.Events[i])
+		}
+		then = append(then, past)
+	}
+	return then
+}
+
 func (e *Episode) apply(ev *Event) {
+	e.Events = append(e.Events, *ev)
 	switch ev.Step {
 	case Raise:
 		e.raise(ev)
 	case End:
-		e.Causes = slices.DeleteFunc(e.Causes, func(c string) bool { return c == ev.Cause })
-		for i := range e.Doubts {
-			if d := &e.Doubts[i]; d.Cause == ev.Cause && d.Until == network.Never {
-				d.Until = ev.At
-			}
-		}
-	case Acknowledge:
-		e.Acknowledged = ev.Action
+		e.end(ev)
 	case Clear:
-		e.Causes, e.Doubts = nil, nil
-		e.Acknowledged = cmp.Or(e.Acknowledged, ev.Action)
+		e.Standing, e.Doubts = nil, nil
 	}
-	if len(e.Causes) == 0 {
+	if len(e.Standing) == 0 {
 		e.Closed = min(e.Closed, ev.At)
 	}
 }
 
+// standing returns the index of a cause in Standing, or -1.
+func (e *Episode) standing(cause string) int {
+	return slices.IndexFunc(e.Standing, func(f Finding) bool { return f.Cause == cause })
+}
+
+// outgrownBy reports whether a finding would ask for attention again.
+func (e *Episode) outgrownBy(f Finding) bool {
+	i := e.standing(f.Cause)
+	return i < 0 || f.exceeds(e.Standing[i].Extent)
+}
+
+// lastSaid returns the latest finding of a cause.
+func (e *Episode) lastSaid(cause string) Finding {
+	for _, ev := range slices.Backward(e.Events) {
+		if ev.Step == Raise && ev.Cause == cause {
+			return ev.Finding
+		}
+	}
+	return Finding{}
+}
+
 func (e *Episode) raise(ev *Event) {
-	e.Causes = union(e.Causes, []string{ev.Cause})
+	finding, asks := ev.Finding, e.outgrownBy(ev.Finding)
+	if i := e.standing(ev.Cause); i >= 0 {
+		if !asks {
+			finding.Extent = ev.least(e.Standing[i].Extent)
+		}
+		e.Standing = slices.Delete(e.Standing, i, i+1)
+	}
+	e.Standing = append(e.Standing, finding)
+	if asks {
+		e.Asks = append(e.Asks, Ask{ev.At, ev.Cause, ev.Extent})
+	}
 	e.Proven = union(e.Proven, ev.Proven)
 	// A later finding about the same thing knows better whom to suspect.
-	if len(e.Causes) == 1 {
+	if len(e.Standing) == 1 {
 		e.Suspects = nil
 	}
 	e.Suspects = union(union(e.Suspects, ev.Suspects), e.Proven)
 	if len(ev.Proven) > 0 || len(e.Proven) == 0 {
 		e.Reason = ev.Reason
 	}
-	if ev.Kind != api.Misbehaviour {
-		return
+	if ev.Kind == api.Misbehaviour {
+		e.doubt(Doubt{ev.Cause, ev.Since, cmp.Or(ev.Until, network.Never), ev.Reason})
 	}
-	doubt := Doubt{ev.Cause, ev.Since, cmp.Or(ev.Until, network.Never), ev.Reason}
+}
+
+func (e *Episode) doubt(doubt Doubt) {
 	for i := range e.Doubts {
 		if d := &e.Doubts[i]; d.Cause == doubt.Cause && d.Since <= doubt.Until && doubt.Since <= d.Until {
 			*d = Doubt{d.Cause, min(d.Since, doubt.Since), max(d.Until, doubt.Until), doubt.Reason}
@@ -150,6 +157,62 @@ func (e *Episode) raise(ev *Event) {
 	}
 	e.Doubts = append(e.Doubts, doubt)
 }
+
+func (e *Episode) end(ev *Event) {
+	e.Standing = slices.DeleteFunc(e.Standing, func(f Finding) bool { return f.Cause == ev.Cause })
+	if len(e.Standing) > 0 && len(e.Proven) == 0 {
+		e.Reason = e.Standing[len(e.Standing)-1].Reason
+	}
+	for i := range e.Doubts {
+		if d := &e.Doubts[i]; d.Cause == ev.Cause && d.Until == network.Never {
+			d.Until = ev.At
+		}
+	}
+}
+
+// Answer returns the event by which an operator acknowledges or clears the episode as it was shown.
+func (e *Episode) Answer(now network.Time, step Step, a api.Action) *Event {
+	return &Event{At: max(now, e.Events[len(e.Events)-1].At), Step: step, Finding: Finding{Kind: e.Kind}, Of: e.Opened, Shown: e.Asks, Action: &a}
+}
+
+// acknowledgements returns the operators' actions that acknowledged the
+// episode, and whether they cover all that it has asked. To clear what nobody
+// had acknowledged acknowledges it.
+func (e *Episode) acknowledgements() (actions []api.Action, covered bool) {
+	unanswered := slices.Clone(e.Asks)
+	for i := range e.Events {
+		if ev := &e.Events[i]; ev.Step == Acknowledge || ev.Step == Clear && len(unanswered) > 0 {
+			actions = append(actions, *ev.Action)
+			unanswered = slices.DeleteFunc(unanswered, ev.covers)
+		}
+	}
+	return actions, len(unanswered) == 0
+}
+
+// places returns the subregion and the processes that the episode is about,
+// now or at any time.
+func (e *Episode) places(ever bool) (subregions []int, processes []string) {
+	findings := e.Standing
+	if ever {
+		findings = nil
+		for _, ev := range e.Events {
+			if ev.Step == Raise {
+				findings = append(findings, ev.Finding)
+			}
+		}
+	}
+	for _, f := range findings {
+		if f.Process == "" {
+			subregions = []int{e.Subregion}
+		} else {
+			processes = append(processes, f.Process)
+		}
+	}
+	return subregions, processes
+}
+
+// lastAsk returns the latest ask. Every episode has at least its first.
+func (e *Episode) lastAsk() Ask { return e.Asks[len(e.Asks)-1] }
 
 // union appends to a what it lacks of b.
 func union[T comparable](a, b []T) []T {

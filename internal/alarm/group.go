@@ -4,97 +4,190 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/network"
 )
 
-// related reports whether two episodes are one incident: of one kind, at one
-// time, and side by side. Sensors that fall silent together may have roamed
-// to either side of one subregion, so silence reaches one further.
+const (
+	// Reach is how many subregions apart two episodes can be and still lie side by side.
+	Reach = 2
+	// together is how close in time processes must fail to be one incident,
+	// wherever they are. A machine's storage nodes are never neighbours.
+	together = 5 * time.Second
+)
+
+// related reports whether two episodes are one incident.
 func related(a, b *Episode) bool {
+	if a.Opened > b.Closed || b.Opened > a.Closed {
+		return false
+	}
+	if a.isOutage() && b.isOutage() && a.Opened.Sub(b.Opened).Abs() <= together {
+		return true
+	}
+	// Sensors that fall silent together may have roamed to either side of one
+	// subregion, so silence reaches further than the other kinds.
 	reach := 1
 	if a.Kind == api.Silence {
-		reach = 2
+		reach = Reach
 	}
-	return a.Kind == b.Kind && max(a.Subregion-b.Subregion, b.Subregion-a.Subregion) <= reach &&
-		a.Opened <= b.Closed && b.Opened <= a.Closed
+	return a.Kind == b.Kind && max(a.Subregion-b.Subregion, b.Subregion-a.Subregion) <= reach
 }
 
-// incidents partitions the episodes. Each incident begins with its oldest
-// episode, and the oldest incident comes first.
-func incidents(episodes []Episode) [][]Episode {
+func (e *Episode) isOutage() bool { return e.Kind == api.NodeDown || e.Kind == api.ControlDown }
+
+// Incident is related episodes, the oldest first.
+type Incident []Episode
+
+// Incidents partitions the episodes. The oldest incident comes first.
+func Incidents(episodes []Episode) []Incident {
 	episodes = slices.SortedFunc(slices.Values(episodes), func(a, b Episode) int {
 		return cmp.Or(cmp.Compare(a.Opened, b.Opened), cmp.Compare(a.Subregion, b.Subregion), cmp.Compare(a.Kind, b.Kind))
 	})
 	bySubregion := map[int][]int{}
-	for i, e := range episodes {
-		bySubregion[e.Subregion] = append(bySubregion[e.Subregion], i)
+	// outages links each outage to the ones that opened just before and after it.
+	outages, previous := map[int][]int{}, -1
+	for i := range episodes {
+		bySubregion[episodes[i].Subregion] = append(bySubregion[episodes[i].Subregion], i)
+		if !episodes[i].isOutage() {
+			continue
+		}
+		if previous >= 0 {
+			outages[i], outages[previous] = append(outages[i], previous), append(outages[previous], i)
+		}
+		previous = i
 	}
 	taken := make([]bool, len(episodes))
-	var all [][]Episode
+	var all []Incident
 	for first := range episodes {
 		if taken[first] {
 			continue
 		}
 		taken[first] = true
-		members := []Episode{episodes[first]}
+		members := []int{first}
 		for next := 0; next < len(members); next++ {
-			for s := members[next].Subregion - 2; s <= members[next].Subregion+2; s++ {
-				for _, i := range bySubregion[s] {
-					if !taken[i] && related(&members[next], &episodes[i]) {
-						taken[i], members = true, append(members, episodes[i])
-					}
+			e := &episodes[members[next]]
+			candidates := slices.Clone(outages[members[next]])
+			for s := e.Subregion - Reach; s <= e.Subregion+Reach; s++ {
+				candidates = append(candidates, bySubregion[s]...)
+			}
+			for _, i := range candidates {
+				if !taken[i] && related(e, &episodes[i]) {
+					taken[i], members = true, append(members, i)
 				}
 			}
 		}
-		all = append(all, members)
+		slices.Sort(members)
+		incident := make(Incident, len(members))
+		for j, i := range members {
+			incident[j] = episodes[i]
+		}
+		all = append(all, incident)
 	}
 	return all
 }
 
 // Members returns the episodes of the alarm with this id. An id stays good
 // after its alarm has merged into an older one.
-func Members(episodes []Episode, id string) []Episode {
-	for _, members := range incidents(episodes) {
-		if slices.ContainsFunc(members, func(e Episode) bool { return e.ID() == id }) {
-			return members
+func Members(episodes []Episode, id string) Incident {
+	for _, incident := range Incidents(episodes) {
+		if slices.ContainsFunc(incident, func(e Episode) bool { return e.ID() == id }) {
+			return incident
 		}
 	}
 	return nil
 }
 
+// AsShown returns as much of the incident as an operator saw.
+func (in Incident) AsShown(shown api.Shown) Incident {
+	end := network.TimeOf(shown.Raised.UTC().Add(time.Millisecond)) - 1 // the API's times are rounded down
+	return slices.DeleteFunc(AsOf(in, end), func(e Episode) bool {
+		subregions, _ := e.places(true)
+		return len(without(subregions, shown.Affected)) > 0
+	})
+}
+
 // Group returns one alarm for each incident, oldest first.
 func Group(episodes []Episode) []api.Alarm {
 	alarms := []api.Alarm{}
-	for _, members := range incidents(episodes) {
-		lead := &members[0]
-		a := api.Alarm{ID: lead.ID(), Kind: lead.Kind, Opened: lead.Opened.Stamp(), Suspects: []string{}, Proven: []string{}}
-		if a.Kind == Isolation {
-			a.Kind = api.NodeDown
-		}
-		var closed network.Time
-		for i := range members {
-			e := &members[i]
-			if i > 0 {
-				a.Includes = append(a.Includes, e.ID())
-			}
-			a.Subregions = union(a.Subregions, []int{e.Subregion})
-			a.Suspects, a.Proven = union(a.Suspects, e.Suspects), union(a.Proven, e.Proven)
-			a.Acknowledged = cmp.Or(a.Acknowledged, e.Acknowledged)
-			closed = max(closed, e.Closed)
-			if len(e.Proven) > len(lead.Proven) || e.Open() && !lead.Open() {
-				lead = e
-			}
-		}
-		slices.Sort(a.Subregions)
-		if a.Reason = lead.Reason; len(a.Subregions) > 1 {
-			a.Reason += fmt.Sprintf(" In all, %d subregions are affected.", len(a.Subregions))
-		}
-		if closed != network.Never {
-			a.Closed = new(closed.Stamp())
-		}
-		alarms = append(alarms, a)
+	for _, incident := range Incidents(episodes) {
+		alarms = append(alarms, incident.Alarm())
 	}
 	return alarms
+}
+
+// Closed returns when the last episode closed, or network.Never.
+func (in Incident) Closed() (closed network.Time) {
+	for i := range in {
+		closed = max(closed, in[i].Closed)
+	}
+	return closed
+}
+
+// Alarm returns the incident as operators see it.
+func (in Incident) Alarm() api.Alarm {
+	a := api.Alarm{ID: in[0].ID(), Kind: in[0].Kind, Opened: in[0].Opened.Stamp(), Subregions: []int{}, Processes: []string{},
+		Affected: []int{}, Suspects: []string{}, Proven: []string{}}
+	if closed := in.Closed(); closed != network.Never {
+		a.Closed = new(closed.Stamp())
+	}
+	for i := range in {
+		e := &in[i]
+		if i > 0 {
+			a.Includes = append(a.Includes, e.ID())
+		}
+		if e.Kind == Isolation || e.Kind == api.NodeDown {
+			a.Kind = api.NodeDown
+		}
+		subregions, processes := e.places(a.Closed != nil)
+		affected, _ := e.places(true)
+		a.Subregions, a.Processes, a.Affected = append(a.Subregions, subregions...), append(a.Processes, processes...), append(a.Affected, affected...)
+		a.Suspects, a.Proven = union(a.Suspects, e.Suspects), union(a.Proven, e.Proven)
+		a.Raised = max(a.Raised, e.lastAsk().At.Stamp())
+	}
+	a.Subregions, a.Processes, a.Affected = sortedSet(a.Subregions), sortedSet(a.Processes), sortedSet(a.Affected)
+	a.Acknowledgements, a.Acknowledged = in.acknowledgements()
+	a.Reason = in.reason()
+	if len(a.Subregions) > 1 {
+		a.Reason += fmt.Sprintf(" In all, %d subregions are affected.", len(a.Subregions))
+	}
+	return a
+}
+
+// acknowledgements returns them all, and the latest if every episode is
+// covered by its own. None is borrowed, so none is lost if the incident splits.
+func (in Incident) acknowledgements() (all []api.Action, latest *api.Action) {
+	all = []api.Action{}
+	whole := true
+	for i := range in {
+		actions, covered := in[i].acknowledgements()
+		all, whole = union(all, actions), whole && covered
+	}
+	slices.SortStableFunc(all, func(a, b api.Action) int { return cmp.Compare(a.At, b.At) })
+	if whole {
+		latest = new(all[len(all)-1])
+	}
+	return all, latest
+}
+
+// reason gives the gravest trouble that stands, and the newest if that is another.
+func (in Incident) reason() string {
+	standing := slices.DeleteFunc(slices.Clone(in), func(e Episode) bool { return !e.Open() })
+	if len(standing) == 0 {
+		standing = in
+	}
+	gravest := slices.MaxFunc(standing, func(a, b Episode) int {
+		return cmp.Or(cmp.Compare(len(a.Proven), len(b.Proven)), cmp.Compare(a.lastAsk().Level, b.lastAsk().Level), cmp.Compare(a.lastAsk().Size, b.lastAsk().Size))
+	})
+	newest := slices.MaxFunc(standing, func(a, b Episode) int { return cmp.Compare(a.lastAsk().At, b.lastAsk().At) })
+	if newest.Reason == gravest.Reason {
+		return gravest.Reason
+	}
+	return gravest.Reason + " " + newest.Reason
+}
+
+func sortedSet[T cmp.Ordered](list []T) []T {
+	slices.Sort(list)
+	return slices.Compact(list)
 }

@@ -34,7 +34,7 @@ func (j *judge) observe(o *load.Observation) {
 // alarm checks one that is listed at the end of an interval between two looks.
 func (j *judge) alarm(looks interval, alarm *api.Alarm) {
 	h := j.history
-	if !slices.ContainsFunc(alarm.Subregions, h.stretch.Contains) {
+	if !slices.ContainsFunc(covered(alarm), h.stretch.Contains) {
 		return
 	}
 	for _, who := range alarm.Proven {
@@ -49,6 +49,9 @@ func (j *judge) alarm(looks interval, alarm *api.Alarm) {
 		}
 	}
 }
+
+// covered returns every subregion that an alarm names, recovered or not.
+func covered(alarm *api.Alarm) []int { return slices.Concat(alarm.Affected, alarm.Subregions) }
 
 // suspicion checks that a misbehaviour alarm makes a part suspect, if the
 // window surely holds the moment at which the alarm appeared.

@@ -26,30 +26,37 @@ type record struct {
 
 // recordsIn describes an Observation's records, and gives each one's subregion.
 // An alarm is described by kind and place, since its id may change as it is grouped.
-func (j *judge) recordsIn(o *load.Observation) map[string]int {
+func (j *judge) recordsIn(o *load.Observation, known map[string]*record) map[string]int {
 	records, places := map[string]int{}, map[string]int{}
 	for _, alarm := range o.Alarms {
-		for _, s := range alarm.Subregions {
+		for _, s := range covered(&alarm) {
 			if !j.history.stretch.Contains(s) {
 				continue
 			}
 			places[alarm.ID] = s
 			name := fmt.Sprintf("the %s alarm in subregion %d", alarm.Kind, s)
 			records[name] = s
-			if alarm.Acknowledged != nil {
-				records["the acknowledgement of "+name] = s
+			if alarm.Acknowledged != nil || len(alarm.Acknowledgements) > 0 && known["the acknowledgement of "+name] != nil {
+				records["the acknowledgement of "+name] = s // an alarm that has grown keeps it only in the list
 			}
 			for _, who := range alarm.Proven {
 				// A storage node's proof is kept at its own subregion, if the alarm has that.
-				if _, known := records["the proof against "+who]; !known || who == fmt.Sprint("storage ", s) {
+				if _, listed := records["the proof against "+who]; !listed || who == fmt.Sprint("storage ", s) {
 					records["the proof against "+who] = s
 				}
 			}
 		}
 	}
+	for _, alarm := range o.Alarms {
+		for _, ack := range alarm.Acknowledgements {
+			if _, judged := places[alarm.ID]; judged && ack.What == "ack" {
+				records[fmt.Sprintf("the ack of %s at %v, in an alarm's list", ack.Subject, ack.At)] = -1
+			}
+		}
+	}
 	for _, action := range o.Actions {
-		s, known := places[action.Subject]
-		if !known {
+		s, placed := places[action.Subject]
+		if !placed {
 			s = -1
 		}
 		records[fmt.Sprintf("the %s of %s at %v", action.What, action.Subject, action.At)] = s
@@ -61,7 +68,7 @@ func (j *judge) recordsIn(o *load.Observation) map[string]int {
 // unless it has lost its memory since; and every record that any showed, once
 // that has had the time to spread.
 func (j *judge) kept(records map[string]*record, at api.Time, o *load.Observation) {
-	shown := j.recordsIn(o)
+	shown := j.recordsIn(o, records)
 	for text, s := range shown {
 		r := records[text]
 		if r == nil {

@@ -34,44 +34,84 @@ func alarmsCommand() *cobra.Command {
 		printAlarms(cmd.OutOrStdout(), list.Alarms)
 		return partial(list.Coverage)
 	})
-	for _, action := range [][3]string{
-		{"ack", "Record that an operator has seen an alarm", "patrol sent"},
-		{"clear", "Close an alarm, and lift the flag from a proven cheat", "node replaced"},
-	} {
-		sub := &cobra.Command{
-			Use: action[0] + " ID", Short: action[1], Args: cobra.ExactArgs(1),
-			Example: fmt.Sprintf("  levee alarms %s ID --comment '%s'", action[0], action[2]),
+	cmd.AddCommand(
+		alarmActionCommand(find, asJSON, "ack", "Record that an operator has seen an alarm", "patrol sent"),
+		alarmActionCommand(find, asJSON, "clear", "Close an alarm, and lift the flag from a proven cheat", "node replaced"),
+		webhookSecretCommand(find, asJSON))
+	return cmd
+}
+
+func alarmActionCommand(find func() (client.Config, error), asJSON *bool, what, short, comment string) *cobra.Command {
+	cmd := &cobra.Command{
+		Use: what + " ID", Short: short, Args: cobra.ExactArgs(1),
+		Example: fmt.Sprintf("  levee alarms %s ID --comment '%s'", what, comment),
+	}
+	note := noteFlags(cmd)
+	cmd.RunE = withClient(find, func(cmd *cobra.Command, args []string, c *client.Client) error {
+		act := func() (*api.Action, error) { return c.ActOnAlarm(cmd.Context(), args[0], what, *note) }
+		// An acknowledgement covers what was shown, so show it. If it cannot be
+		// listed, the request says why.
+		if list, err := c.Alarms(cmd.Context()); err == nil && what == "ack" && !*asJSON {
+			named := func(a api.Alarm) bool { return a.ID == args[0] }
+			if i := slices.IndexFunc(list.Alarms, named); i >= 0 {
+				printAlarm(cmd.OutOrStdout(), &list.Alarms[i])
+				act = func() (*api.Action, error) { return c.Acknowledge(cmd.Context(), list.Alarms[i], *note) }
+			}
 		}
-		note := noteFlags(sub)
-		sub.RunE = withClient(find, func(cmd *cobra.Command, args []string, c *client.Client) error {
-			done, err := c.ActOnAlarm(cmd.Context(), args[0], action[0], *note)
+		done, err := act()
+		if err != nil {
+			return err
+		}
+		return printActions(cmd, *asJSON, []api.Action{*done})
+	})
+	return cmd
+}
+
+func webhookSecretCommand(find func() (client.Config, error), asJSON *bool) *cobra.Command {
+	return &cobra.Command{
+		Use: "webhook-secret", Short: "Print the key with which a webhook's receiver checks signatures", Args: cobra.NoArgs,
+		Example: "  levee alarms webhook-secret",
+		RunE: withClient(find, func(cmd *cobra.Command, _ []string, c *client.Client) error {
+			key, err := c.WebhookSecret(cmd.Context())
 			if err != nil {
 				return err
 			}
-			return printActions(cmd, *asJSON, []api.Action{*done})
-		})
-		cmd.AddCommand(sub)
+			if *asJSON {
+				return printJSON(cmd, key)
+			}
+			_, err = fmt.Fprintln(cmd.OutOrStdout(), key.Secret)
+			return err
+		}),
 	}
-	return cmd
 }
 
 func printAlarms(out io.Writer, alarms []api.Alarm) {
 	fmt.Fprintln(out, count(len(alarms), "alarm"))
-	for _, a := range alarms {
-		state := "OPEN"
-		if a.Closed != nil {
-			state = "closed " + a.Closed.String()
-		}
-		fmt.Fprintf(out, "\n%s  %s in %s %v, opened %v, %s\n  %s\n",
-			a.ID, a.Kind, plural(len(a.Subregions), "subregion"), api.Subregions(a.Subregions), a.Opened, state, plain(a.Reason))
-		if len(a.Suspects) > 0 {
-			fmt.Fprintln(out, "  suspects:", strings.Join(a.Suspects, ", "))
-		}
-		if len(a.Proven) > 0 {
-			fmt.Fprintln(out, "  proven:", strings.Join(a.Proven, ", "))
-		}
-		if ack := a.Acknowledged; ack != nil {
-			fmt.Fprintf(out, "  acknowledged by %s at %v: %s\n", plain(ack.By), ack.At, plain(ack.Comment))
-		}
+	for i := range alarms {
+		fmt.Fprintln(out)
+		printAlarm(out, &alarms[i])
+	}
+}
+
+func printAlarm(out io.Writer, a *api.Alarm) {
+	state := "OPEN"
+	if a.Closed != nil {
+		state = "closed " + a.Closed.String()
+	}
+	fmt.Fprintf(out, "%s  %s in %s, opened %v, %s\n  %s\n", a.ID, a.Kind, a.Place(), a.Opened, state, plain(a.Reason))
+	if recovered := slices.DeleteFunc(slices.Clone(a.Affected), func(s int) bool { return slices.Contains(a.Subregions, s) }); len(recovered) > 0 {
+		fmt.Fprintln(out, "  recovered:", api.Subregions(recovered))
+	}
+	if len(a.Suspects) > 0 {
+		fmt.Fprintln(out, "  suspects:", strings.Join(a.Suspects, ", "))
+	}
+	if len(a.Proven) > 0 {
+		fmt.Fprintln(out, "  proven:", strings.Join(a.Proven, ", "))
+	}
+	for _, ack := range a.Acknowledgements {
+		fmt.Fprintf(out, "  acknowledged by %s at %v: %s\n", plain(ack.By), ack.At, plain(ack.Comment))
+	}
+	if a.Acknowledged == nil && len(a.Acknowledgements) > 0 {
+		fmt.Fprintf(out, "  NOT ACKNOWLEDGED since it spread or grew at %v\n", a.Raised)
 	}
 }

@@ -35,6 +35,7 @@ func rootCommand() *cobra.Command {
 		statusCommand,
 		alarmsCommand,
 		sensorsCommand,
+		maintenanceCommand,
 		actionsCommand,
 		verifyCommand,
 		loadCommand,

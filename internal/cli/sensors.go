@@ -28,24 +28,28 @@ func sensorsCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if *asJSON {
-			return errors.Join(printJSON(cmd, list), partial(list.Coverage))
-		}
 		noun := "sensor"
 		if *state != "any" {
 			noun = *state + " sensor"
 		}
-		fmt.Fprintln(cmd.OutOrStdout(), count(len(list.Sensors), noun))
-		t := newTable(cmd.OutOrStdout(), "SENSOR", "KIND", "STATE", "HOME", "LAST HEARD", "IN SUBREGION", "METRES ALONG")
-		for _, s := range list.Sensors {
-			t.row(s.Sensor, s.Kind, s.State, s.Home, timeOrNever(s.LastHeard), s.Subregion, int(s.X))
-		}
-		return errors.Join(t.flush(), partial(list.Coverage))
+		return printSensors(cmd, *asJSON, list, noun)
 	})
 	cmd.AddCommand(
 		rosterCommand(find, asJSON, "retire", "Excuse sensors' readings from now on; any sign of life makes the excuse void", "washed away"),
 		rosterCommand(find, asJSON, "enroll", "Start expecting readings from spare or retired sensors", "deployed at the sluice"))
 	return cmd
+}
+
+func printSensors(cmd *cobra.Command, asJSON bool, list *api.Sensors, noun string) error {
+	if asJSON {
+		return errors.Join(printJSON(cmd, list), partial(list.Coverage))
+	}
+	fmt.Fprintln(cmd.OutOrStdout(), count(len(list.Sensors), noun))
+	t := newTable(cmd.OutOrStdout(), "SENSOR", "KIND", "STATE", "HOME", "LAST HEARD", "IN SUBREGION", "METRES ALONG")
+	for _, s := range list.Sensors {
+		t.row(s.Sensor, s.Kind, s.State, s.Home, timeOrNever(s.LastHeard), s.Subregion, int(s.X))
+	}
+	return errors.Join(t.flush(), partial(list.Coverage))
 }
 
 func rosterCommand(find func() (client.Config, error), asJSON *bool, what, short, comment string) *cobra.Command {

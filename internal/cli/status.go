@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"io"
 	"maps"
 	"slices"
 	"strings"
@@ -15,7 +16,7 @@ import (
 func statusCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "status",
-		Short:   "Show the watermark, and the storage nodes that need attention",
+		Short:   "Show the watermark, and the processes that need attention",
 		Example: "  levee status\n  levee status --all\n  levee status --json",
 		Args:    cobra.NoArgs,
 	}
@@ -35,6 +36,7 @@ func statusCommand() *cobra.Command {
 			fmt.Fprintf(out, "clock      %s\n", status.Clock.Reason)
 		}
 		fmt.Fprintf(out, "network    %s, %s, reporting since %v\n", count(status.Subregions, "subregion"), count(status.Sensors, "sensor"), status.Start)
+		printControls(out, status)
 		fmt.Fprintf(out, "storage    %s\n", nodeStates(status.Nodes))
 		t := newTable(out, "STORAGE", "STATE", "COPIES", "AUDITED TO", "CHALLENGES", "REASON")
 		for _, n := range status.Nodes {
@@ -45,6 +47,20 @@ func statusCommand() *cobra.Command {
 		return t.flush()
 	})
 	return cmd
+}
+
+func printControls(out io.Writer, status *api.Status) {
+	unwell := slices.DeleteFunc(slices.Clone(status.Controls), func(c api.Control) bool { return c.State == api.ControlUp })
+	fmt.Fprintf(out, "control    %d of %d up\n", len(status.Controls)-len(unwell), len(status.Controls))
+	for _, c := range unwell {
+		fmt.Fprintf(out, "           control %d is %s: %s\n", c.Control, c.State, plain(c.Reason))
+	}
+	if w := status.Webhook; w != nil {
+		fmt.Fprintf(out, "webhook    %s waiting, %d refused\n", count(w.Waiting, "event"), w.Refused)
+		if w.Failure != "" {
+			fmt.Fprintf(out, "           the last attempt failed: %s\n", plain(w.Failure))
+		}
+	}
 }
 
 func nodeStates(nodes []api.Node) string {

@@ -48,7 +48,7 @@ func (n *Node) accuseOfFork(sub *subregion) {
 	sub.fork = fork{}
 	who := sub.holders[0].node.addr.String()
 	cleared := func(e alarm.Episode) bool { return !e.Open() && e.Closed >= f.deed && slices.Contains(e.Proven, who) }
-	if slices.ContainsFunc(sub.history(), cleared) {
+	if slices.ContainsFunc(sub.alarms.Episodes(), cleared) {
 		return
 	}
 	if event := n.accusation(sub, min(f.since, n.now), "signed two different versions of its log"); event != nil {

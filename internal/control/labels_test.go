@@ -108,8 +108,8 @@ func TestSilenceBlocksCompleteUntilRetired(t *testing.T) {
 	b.run(3 * time.Minute)
 	b.expect(b.ask(1), api.GapsExplained, 0, 1)
 	b.expect(b.ask(0), api.Complete, 0, 0)
-	if alarms := b.alarms(1); len(alarms) != 1 || alarms[0].Kind != api.Silence || alarms[0].Closed != nil {
-		t.Fatalf("alarms: %+v", alarms)
+	if alarms, lone := b.alarms(1), b.control(1).Maintenance(b.now, 2); len(alarms) != 0 || len(lone) != 1 || lone[0].Sensor != 21 {
+		t.Fatalf("one silent sensor is for maintenance: alarms %+v, list %+v", alarms, lone)
 	}
 
 	before, confirmed := b.above80(2), false

@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/levee/api"
 	"example.com/levee/internal/alarm"
 	"example.com/levee/internal/archive"
 	"example.com/levee/internal/detect"
@@ -71,7 +72,9 @@ type Node struct {
 	dice *rand.ChaCha8
 	// inquiries are those sent and not yet answered, by id.
 	inquiries map[uint64]*inquiry
-	office
+	office    office
+	// controls are the other control processes that this one is told of, by index.
+	controls map[int]*health
 }
 
 // subregion is a followed subregion's logs and their audit.
@@ -87,7 +90,9 @@ type subregion struct {
 	proofs *replica.Ration
 	expiry
 	auditState
-	alarms
+	health  health
+	alarms  *alarm.Log
+	actions []api.Action
 }
 
 // Open starts a new incarnation on whatever the disk holds.
@@ -96,7 +101,7 @@ func Open(now network.Time, o Options) (*Node, error) {
 	o.Log = cmp.Or(o.Log, slog.New(slog.DiscardHandler))
 	n := &Node{Options: o, signer: o.Authority.Signer(),
 		owned: plan.Owned(o.Index), followed: plan.Followed(o.Index),
-		serial: uint64(o.Incarnation) >> 2, inquiries: map[uint64]*inquiry{}}
+		serial: uint64(o.Incarnation) >> 2, inquiries: map[uint64]*inquiry{}, controls: map[int]*health{}}
 	err := disk.Claim(o.Disk, fmt.Sprintf("the control center of subregions %d-%d of the network begun at %v", n.owned.First, n.owned.Last, plan.Start),
 		disk.Migration{From: disk.Format1, Run: archive.NoteRivalTips})
 	if err != nil {
@@ -127,7 +132,7 @@ func Open(now network.Time, o Options) (*Node, error) {
 }
 
 func (n *Node) follow(s int) (err error) {
-	sub := &subregion{index: s, alarms: alarms{subregion: s}}
+	sub := &subregion{index: s, alarms: alarm.NewLog(s)}
 	if sub.data, err = archive.Open(n.Plan, n.public, n.Disk, archive.Log{Subregion: s}); err != nil {
 		return err
 	}
@@ -196,18 +201,9 @@ func (n *Node) Receive(now network.Time, from peer.Addr, m *peer.Message) {
 	case m.Answer != nil:
 		n.takeAnswer(node, m.Answer)
 	case m.Stored != nil:
-		n.takeStored(node, m.Stored)
+		n.office.stored(node, m.Stored)
+		n.office.confirm(n.now, n.Plan.Deadline)
 	case m.Horizon != nil:
 		n.takeHorizon(m.Horizon)
 	}
-}
-
-// Episodes returns the alarm history of the subregions that the process answers for.
-func (n *Node) Episodes() (all []alarm.Episode) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	for _, sub := range n.ownedSubregions() {
-		all = append(all, sub.history()...)
-	}
-	return all
 }

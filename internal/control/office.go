@@ -54,58 +54,70 @@ type filing struct {
 const abandonAfter = 30 * time.Second
 
 func (n *Node) sync() uint64 {
-	n.syncs++
-	n.Disk.Sync(n.syncs)
-	return n.syncs
+	n.office.syncs++
+	n.Disk.Sync(n.office.syncs)
+	return n.office.syncs
 }
 
 // Synced tells the process that its writes up to a Sync are durable.
 func (n *Node) Synced(now network.Time, ticket uint64) {
 	n.lock(now)
 	defer n.mu.Unlock()
-	n.synced = max(n.synced, ticket)
-	n.confirm()
+	n.office.synced = max(n.office.synced, ticket)
+	n.office.confirm(n.now, n.Plan.Deadline)
 }
 
 // record files a record, and calls confirmed, if not nil, once it is on this
 // disk and a storage node's.
 func (n *Node) record(sub *subregion, r record, confirmed func()) {
+	// An operator's action keeps the time at which it was given.
+	if r.Event != nil && r.Action == nil {
+		sub.alarms.Order(r.Event)
+	}
 	b := sub.office.Append(n.signer, n.Incarnation, [][]byte{codec.Encode(r)})
 	n.readRecords(sub, b)
-	f := &filing{sub: sub, batch: b, ticket: n.sync(), filed: n.now, confirmed: confirmed}
-	if confirmed != nil {
-		n.unconfirmed = append(n.unconfirmed, f)
-	}
-	n.push(f)
+	n.office.file(n.Out, &filing{sub: sub, batch: b, ticket: n.sync(), filed: n.now, confirmed: confirmed})
 	if r.Event != nil && r.Event.Step == alarm.Raise {
 		n.Log.Warn("alarm", "kind", r.Event.Kind, "subregion", sub.index, "reason", r.Event.Reason)
 	}
 }
 
-func (n *Node) push(f *filing) {
+func (o *office) file(out peer.Sender, f *filing) {
+	if f.confirmed != nil {
+		o.unconfirmed = append(o.unconfirmed, f)
+	}
+	f.push(out)
+}
+
+func (o *office) pushAgain(out peer.Sender) {
+	for _, f := range o.unconfirmed {
+		f.push(out)
+	}
+}
+
+func (f *filing) push(out peer.Sender) {
 	for _, h := range f.sub.holders {
 		if !slices.Contains(f.storedBy, h.node) {
-			n.Out.Send(h.node.addr, &peer.Message{Push: f.batch})
+			out.Send(h.node.addr, &peer.Message{Push: f.batch})
 		}
 	}
 }
 
-func (n *Node) takeStored(node *storageNode, s *peer.Stored) {
-	for _, f := range n.unconfirmed {
+func (o *office) stored(node *storageNode, s *peer.Stored) {
+	for _, f := range o.unconfirmed {
 		if source, _ := node.source(s.Log); source != nil && f.batch.Log == s.Log && f.batch.Head == s.Head && !slices.Contains(f.storedBy, node) {
 			f.storedBy = append(f.storedBy, node)
 		}
 	}
-	n.confirm()
 }
 
 // confirm waits for every holder that is up, since any one of them may be
 // lying; but for no longer than a deadline, since one may be stalling.
-func (n *Node) confirm() {
-	n.unconfirmed = slices.DeleteFunc(n.unconfirmed, func(f *filing) bool {
+func (o *office) confirm(now network.Time, deadline time.Duration) {
+	o.unconfirmed = slices.DeleteFunc(o.unconfirmed, func(f *filing) bool {
 		awaited := slices.ContainsFunc(f.sub.holders, func(h *holder) bool { return !h.node.down && !slices.Contains(f.storedBy, h.node) })
-		waited := n.now.Sub(f.filed)
-		if f.ticket <= n.synced && len(f.storedBy) > 0 && (!awaited || waited > n.Plan.Deadline) {
+		waited := now.Sub(f.filed)
+		if f.ticket <= o.synced && len(f.storedBy) > 0 && (!awaited || waited > deadline) {
 			f.confirmed()
 			return true
 		}
@@ -127,7 +139,7 @@ func recordsOf(b *archive.Batch) []record {
 func (n *Node) readRecords(sub *subregion, b *archive.Batch) {
 	for _, r := range recordsOf(b) {
 		if r.Event != nil {
-			sub.add(*r.Event)
+			sub.alarms.Add(*r.Event)
 			if r.Event.Kind == api.Misbehaviour && r.Event.Step == alarm.Clear && n.owned.Contains(sub.index) {
 				n.detector.Dismiss(sub.index, r.Event.At)
 			}

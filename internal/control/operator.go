@@ -12,20 +12,22 @@ import (
 	"example.com/levee/internal/network"
 )
 
-// ActOnAlarm acknowledges or clears one episode of an alarm. It calls
+// ActOnAlarm acknowledges or clears one episode of an alarm, as it was shown. It calls
 // confirmed once the action is on two disks.
 func (n *Node) ActOnAlarm(now network.Time, e alarm.Episode, a api.Action, confirmed func()) error {
 	step, known := map[string]alarm.Step{"ack": alarm.Acknowledge, "clear": alarm.Clear}[a.What]
 	if !known {
 		return fmt.Errorf("cannot %q an alarm: use ack or clear", a.What)
 	}
+	if len(e.Events) == 0 {
+		return fmt.Errorf("alarm %s was never raised", e.ID())
+	}
 	if !n.owned.Contains(e.Subregion) {
 		return fmt.Errorf("subregion %d belongs to another control shard", e.Subregion)
 	}
 	n.lock(now)
 	defer n.mu.Unlock()
-	n.record(n.subregion(e.Subregion), record{Action: &a,
-		Event: &alarm.Event{At: max(n.given(a), e.Opened), Kind: e.Kind, Step: step, Of: e.Opened, Action: &a}}, confirmed)
+	n.record(n.subregion(e.Subregion), record{Action: &a, Event: e.Answer(n.given(a), step, a)}, confirmed)
 	return nil
 }
 

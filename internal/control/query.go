@@ -94,7 +94,7 @@ func (n *Node) settle(sub *subregion) {
 	if sub.waiting[0].ticket.round > fresh {
 		return
 	}
-	standing := ledger.Standing{Facts: n.facts(sub), Doubts: sub.doubts()}
+	standing := ledger.Standing{Facts: n.facts(sub), Doubts: sub.alarms.Doubts()}
 	released := 0
 	for _, w := range sub.waiting {
 		if w.ticket.round > fresh {
@@ -147,7 +147,7 @@ func (t *Ticket) AppendPart(i int, a *api.Answer) {
 		} else if rows, _ := sub.data.Rows(h.inquiry); !slices.Equal(rows, s.Rows) {
 			n.mu.Lock()
 			n.judge(sub, s, h.statement)
-			part.Doubts = sub.doubts()
+			part.Doubts = sub.alarms.Doubts()
 			n.mu.Unlock()
 		}
 	}

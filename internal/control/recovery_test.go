@@ -349,8 +349,9 @@ func TestCutOffControlsAlarmClosesAndHidesNoOutage(t *testing.T) {
 	b.tamper = nil
 	b.run(30 * time.Second)
 	for c := range 2 {
-		alarms := b.alarms(c)
-		if b.control(c).Isolated() || len(alarms) != 2 || alarms[0].Closed == nil || !strings.Contains(alarms[0].Reason, "Control process 1") ||
+		alarms := b.alarms(c) // with no radio here, the dead node's sensors reach no neighbour
+		if b.control(c).Isolated() || len(alarms) != 3 || alarms[2].Kind != api.Silence || !slices.Equal(alarms[2].Subregions, []int{2}) ||
+			alarms[0].Closed == nil || !strings.Contains(alarms[0].Reason, "Control process 1") ||
 			alarms[1].Closed != nil || !slices.Equal(alarms[1].Subregions, []int{2}) {
 			t.Fatalf("afterwards, control %d shows %+v", c, alarms)
 		}

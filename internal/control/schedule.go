@@ -63,7 +63,7 @@ func (n *Node) Tick(now network.Time) {
 		n.tendSubregion(n.subregions[i])
 	}
 	n.failInquiries(func(q *inquiry) bool { return n.now >= q.deadline })
-	n.confirm()
+	n.office.confirm(n.now, n.Plan.Deadline)
 	n.takeTurns()
 	if n.Isolated() {
 		n.blindAt = n.now
@@ -79,9 +79,7 @@ func (n *Node) Tick(now network.Time) {
 func (n *Node) everyHeartbeat() {
 	n.watchClock()
 	n.watchAgreement()
-	for _, f := range n.unconfirmed {
-		n.push(f)
-	}
+	n.office.pushAgain(n.Out)
 	if n.Ready() {
 		n.watchLosses()
 	}

@@ -98,11 +98,11 @@ func (n *Node) hidden(b *archive.Batch, s *archive.Statement) (reports []*report
 // an operator clears it, or nil if it is flagged so already.
 func (n *Node) accusation(sub *subregion, since network.Time, deed string) *alarm.Event {
 	who := sub.holders[0].node.addr.String()
-	if sub.doubted(who, since, network.Never) {
+	if sub.alarms.Doubted(who, since, network.Never) {
 		return nil
 	}
-	return &alarm.Event{At: n.now, Kind: api.Misbehaviour, Step: alarm.Raise, Cause: who, Since: since, Proven: []string{who},
-		Reason: fmt.Sprintf("Storage %d %s. Its own signatures prove it.", sub.index, deed)}
+	return &alarm.Event{At: n.now, Step: alarm.Raise, Since: since, Proven: []string{who}, Finding: alarm.Finding{Kind: api.Misbehaviour, Cause: who,
+		Reason: fmt.Sprintf("Storage %d %s. Its own signatures prove it.", sub.index, deed)}}
 }
 
 // accuseSensor flags a sensor that told one slot two ways. The ledger already
@@ -112,9 +112,10 @@ func (n *Node) accuseSensor(c report.Claim) {
 		return
 	}
 	sub, who, taken := n.subregion(c.Subregion), fmt.Sprintf("sensor %d", c.Sensor), n.Plan.TimeOf(c.Slot)
-	if sub.dealtWith(who, taken) {
+	if sub.alarms.DealtWith(who, taken) {
 		return
 	}
-	n.record(sub, record{Event: &alarm.Event{At: n.now, Kind: api.Misbehaviour, Step: alarm.Raise, Cause: who, Since: taken, Until: taken,
-		Proven: []string{who}, Reason: fmt.Sprintf("Sensor %d gave two versions of its reading at %v, both under its own key.", c.Sensor, taken)}}, nil)
+	n.record(sub, record{Event: &alarm.Event{At: n.now, Step: alarm.Raise, Since: taken, Until: taken, Proven: []string{who},
+		Finding: alarm.Finding{Kind: api.Misbehaviour, Cause: who,
+			Reason: fmt.Sprintf("Sensor %d gave two versions of its reading at %v, both under its own key.", c.Sensor, taken)}}}, nil)
 }

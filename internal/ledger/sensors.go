@@ -12,35 +12,40 @@ func (l *Ledger) Sensors(home int, watermark network.Time) []api.Sensor {
 	defer l.mu.RUnlock()
 	dist := l.district(home)
 	var all []api.Sensor
-	for member, id := range l.plan.Members(home) {
-		kind := l.plan.Kind(id)
-		s := api.Sensor{Sensor: int(id), Kind: kind.String(), State: "reporting", Home: home, Subregion: home}
-		seen, across := l.wholeOf(home, 0), 0.5
-		last := dist.Tracks[member].last()
-		if last != nil {
-			seen, s.Subregion = l.sightingOf(id, last), int(last.Subregion)
-			s.LastHeard = new(seen.at.Stamp())
-			if last.Exact {
-				across = (float64(last.Y) + 0.5) / 256
-			}
-		}
-		s.X, s.Y = (seen.west+seen.east)/2, across*l.plan.Width
-		switch due := dist.watches[kind][dist.watchOf[member]].nextDue; {
-		case due == network.Never && last == nil && dist.orders[id] == nil:
-			s.State = "spare"
-		case due == network.Never:
-			s.State = "retired"
-		case due <= watermark:
-			s.State = "silent"
-		}
-		all = append(all, s)
+	for _, id := range l.plan.Members(home) {
+		all = append(all, l.describe(dist, id, watermark))
 	}
 	return all
 }
 
-// SilentIn counts the sensors last heard in subregion s that have owed a slot
+func (l *Ledger) describe(dist *district, id network.SensorID, watermark network.Time) api.Sensor {
+	home, member := l.plan.Home(id)
+	kind := l.plan.Kind(id)
+	s := api.Sensor{Sensor: int(id), Kind: kind.String(), State: "reporting", Home: home, Subregion: home}
+	seen, across := l.wholeOf(home, 0), 0.5
+	last := dist.Tracks[member].last()
+	if last != nil {
+		seen, s.Subregion = l.sightingOf(id, last), int(last.Subregion)
+		s.LastHeard = new(seen.at.Stamp())
+		if last.Exact {
+			across = (float64(last.Y) + 0.5) / 256
+		}
+	}
+	s.X, s.Y = (seen.west+seen.east)/2, across*l.plan.Width
+	switch due := dist.watches[kind][dist.watchOf[member]].nextDue; {
+	case due == network.Never && last == nil && dist.orders[id] == nil:
+		s.State = "spare"
+	case due == network.Never:
+		s.State = "retired"
+	case due <= watermark:
+		s.State = "silent"
+	}
+	return s
+}
+
+// SilentIn returns the sensors last heard in subregion s that have owed a slot
 // since a given time or longer.
-func (l *Ledger) SilentIn(s int, since network.Time) (count int) {
+func (l *Ledger) SilentIn(s int, since network.Time) (silent []api.Sensor) {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	for home := range l.plan.Around(s).All {
@@ -51,10 +56,10 @@ func (l *Ledger) SilentIn(s int, since network.Time) (count int) {
 					continue
 				}
 				if last := dist.Tracks[w.member].last(); last == nil && home == s || last != nil && int(last.Subregion) == s {
-					count++
+					silent = append(silent, l.describe(dist, w.id, since))
 				}
 			}
 		}
 	}
-	return count
+	return silent
 }

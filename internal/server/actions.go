@@ -16,6 +16,9 @@ import (
 const (
 	maxName    = 100
 	maxComment = 1000
+	maxNote    = 16 << 10
+	// maxAlarmNote has room to list every subregion as shown.
+	maxAlarmNote = 512 << 10
 )
 
 // confirmPatience is how long an action may take to reach two disks.
@@ -40,15 +43,16 @@ func (s *Server) actions(c *call) error {
 	return c.writeJSON(http.StatusOK, &log)
 }
 
-// action reads the operator's note.
-func (s *Server) action(c *call, what, subject string) (api.Action, error) {
-	var note api.Note
+// readNote reads the body of an operator's request.
+func (c *call) readNote(limit int64, note any) error {
 	if _, err := c.only(); err != nil {
-		return api.Action{}, err
+		return err
 	}
-	if err := c.readJSON(16<<10, &note); err != nil {
-		return api.Action{}, err
-	}
+	return c.readJSON(limit, note)
+}
+
+// action returns the entry for the operator log.
+func (s *Server) action(note api.Note, what, subject string) (api.Action, error) {
 	if len(note.By) > maxName || len(note.Comment) > maxComment {
 		return api.Action{}, problem(http.StatusBadRequest, "the note is too long: by may have %d bytes and comment %d", maxName, maxComment)
 	}
@@ -94,8 +98,12 @@ var shardAlarmAction = shardCall[alarmAction, struct{}]{"alarm-action", func(s *
 
 func actOnAlarm(what string) func(*Server, *call) error {
 	return func(s *Server, c *call) error {
+		var note api.AlarmNote
+		if err := c.readNote(maxAlarmNote, &note); err != nil {
+			return err
+		}
 		id := c.PathValue("id")
-		action, err := s.action(c, what, id)
+		action, err := s.action(note.Note, what, id)
 		if err != nil {
 			return err
 		}
@@ -106,6 +114,11 @@ func actOnAlarm(what string) func(*Server, *call) error {
 			return problem(http.StatusServiceUnavailable, "alarm %q is not known here, and subregions %v are out of reach", id, api.Subregions(unreachable))
 		case len(members) == 0:
 			return problem(http.StatusNotFound, "there is no alarm %q: /v1/alarms and `levee alarms` list them", id)
+		}
+		if note.Shown != nil {
+			if members, err = asShown(members, what, *note.Shown); err != nil {
+				return err
+			}
 		}
 		failures := make(chan error, len(members))
 		for _, e := range members {
@@ -122,6 +135,19 @@ func actOnAlarm(what string) func(*Server, *call) error {
 		}
 		return s.confirm(c, action)
 	}
+}
+
+// asShown returns what an operator's action covers. Clearing ends every cause
+// at once, so it cannot be narrowed to those that were shown.
+func asShown(members alarm.Incident, what string, shown api.Shown) (alarm.Incident, error) {
+	seen := members.AsShown(shown)
+	switch now := members.Alarm(); {
+	case len(seen) == 0:
+		return nil, problem(http.StatusConflict, "shown does not fit alarm %q: give its raised and affected as /v1/alarms listed them", now.ID)
+	case what == "clear" && (len(seen) < len(members) || now.Raised > shown.Raised):
+		return nil, problem(http.StatusConflict, "alarm %q has spread or grown since it was shown: look at it again", now.ID)
+	}
+	return seen, nil
 }
 
 type sensorAction struct {
@@ -141,7 +167,11 @@ func actOnSensor(what string) func(*Server, *call) error {
 		if err != nil {
 			return err
 		}
-		action, err := s.action(c, what, fmt.Sprint("sensor ", id))
+		var note api.Note
+		if err := c.readNote(maxNote, &note); err != nil {
+			return err
+		}
+		action, err := s.action(note, what, fmt.Sprint("sensor ", id))
 		if err != nil {
 			return err
 		}

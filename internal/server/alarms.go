@@ -19,7 +19,7 @@ func (s *Server) alarms(c *call) error {
 		return err
 	}
 	// An incident may have begun just across a shard's border.
-	near := s.Plan.Widen(network.Span{First: subregions[0], Last: subregions[len(subregions)-1]}, 2)
+	near := s.Plan.Widen(network.Span{First: subregions[0], Last: subregions[len(subregions)-1]}, alarm.Reach)
 	episodes, unreachable := collect(s, c, shardEpisodes, api.Span(near.First, near.Last))
 	asked := func(n int) bool {
 		_, found := slices.BinarySearch(subregions, n)
@@ -30,7 +30,9 @@ func (s *Server) alarms(c *call) error {
 	return c.writeJSON(http.StatusOK, &list)
 }
 
-// touching returns the alarms that include a wanted subregion.
+// touching returns the alarms that have covered a wanted subregion, or are about a control process.
 func touching(episodes []alarm.Episode, wanted func(subregion int) bool) []api.Alarm {
-	return slices.DeleteFunc(alarm.Group(episodes), func(a api.Alarm) bool { return !slices.ContainsFunc(a.Subregions, wanted) })
+	return slices.DeleteFunc(alarm.Group(episodes), func(a api.Alarm) bool {
+		return len(a.Processes) == 0 && len(a.Affected) > 0 && !slices.ContainsFunc(a.Affected, wanted)
+	})
 }

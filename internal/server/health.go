@@ -13,14 +13,20 @@ func (s *Server) notReady() error {
 	return problem(http.StatusServiceUnavailable, "control %d is catching up after a start: ask another, or try again shortly", s.Index)
 }
 
-func (s *Server) readiness(c *call) error {
+// unready says why another control process had better be asked, or is nil.
+func (s *Server) unready() error {
 	switch {
 	case !s.Node.Ready():
 		return s.notReady()
 	case s.Node.Isolated():
 		return problem(http.StatusServiceUnavailable, "control %d cannot reach most of its storage nodes", s.Index)
 	}
-	if _, err := s.checkedNow(); err != nil {
+	_, err := s.checkedNow()
+	return err
+}
+
+func (s *Server) readiness(c *call) error {
+	if err := s.unready(); err != nil {
 		return err
 	}
 	return c.text("text/plain", "ready\n")

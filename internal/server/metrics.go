@@ -96,11 +96,11 @@ func (c shardCollector) Collect(out chan<- prometheus.Metric) {
 		gauge(copiesDesc, float64(n.Copies), subregion)
 		out <- prometheus.MustNewConstMetric(challengesDesc, prometheus.CounterValue, float64(n.Challenges), subregion)
 	}
-	open := map[api.AlarmKind]float64{api.Misbehaviour: 0, api.Silence: 0, api.NodeDown: 0}
+	open := map[api.AlarmKind]float64{}
 	for _, a := range alarm.Group(node.Episodes()) {
 		open[a.Kind] += truth[a.Closed == nil]
 	}
-	for kind, n := range open {
-		gauge(alarmsDesc, n, string(kind))
+	for _, kind := range api.AlarmKinds {
+		gauge(alarmsDesc, open[kind], string(kind))
 	}
 }

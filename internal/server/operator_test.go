@@ -1,11 +1,7 @@
 package server
 
 import (
-	"encoding/json"
-	"net/http"
-	"net/http/httptest"
 	"slices"
-	"sync"
 	"testing"
 
 	"example.com/levee/api"
@@ -62,48 +58,4 @@ func TestEvidenceOfAGap(t *testing.T) {
 	if e := must(w.client(2).Evidence(t.Context(), lostSensor, 1, at)); e.Time != at || len(e.Replies) < 2 || !e.Replies[0].Challenge {
 		t.Errorf("got %+v", e)
 	}
-}
-
-func TestWebhookRetriesAndKeepsItsIDs(t *testing.T) {
-	t.Parallel()
-	var mu sync.Mutex
-	var received []string
-	failures := 1
-	receiver := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		mu.Lock()
-		defer mu.Unlock()
-		var n api.Notice
-		if err := json.NewDecoder(r.Body).Decode(&n); err != nil || r.Header.Get("Idempotency-Key") != n.ID {
-			t.Errorf("%+v, %v", n, err)
-		}
-		if n.Alarm.ID != cheatAlarm {
-			return
-		}
-		if failures--; failures >= 0 {
-			w.WriteHeader(http.StatusBadGateway)
-			return
-		}
-		received = append(received, n.ID)
-	}))
-	defer receiver.Close()
-	w := newWorld(t, settled, func(o *Options) { o.Webhook = receiver.URL })
-	expect := func(hook *webhook, failing bool, want ...string) {
-		t.Helper()
-		err := hook.deliverAll(t.Context())
-		mu.Lock()
-		defer mu.Unlock()
-		if (err != nil) != failing || !slices.Equal(received, want) {
-			t.Errorf("received %q, want %q; error %v", received, want, err)
-		}
-		received = nil
-	}
-	first, replica, otherShard := w.servers[0].newWebhook(), w.servers[1].newWebhook(), w.servers[2].newWebhook()
-	news := []string{cheatAlarm + "/opened", cheatAlarm + "/proven/storage 3"}
-	expect(first, true)
-	expect(first, false, news...)
-	expect(first, false)
-	expect(replica, false, news...)
-	expect(otherShard, false)
-	must(w.client(0).ActOnAlarm(t.Context(), cheatAlarm, "ack", api.Note{}))
-	expect(first, false, cheatAlarm+"/acknowledged")
 }

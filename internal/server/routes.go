@@ -56,6 +56,8 @@ var routes = []route{
 	{"GET", "/v1/alarms", viewer, true, (*Server).alarms},
 	{"POST", "/v1/alarms/{id}/ack", operator, true, actOnAlarm("ack")},
 	{"POST", "/v1/alarms/{id}/clear", operator, true, actOnAlarm("clear")},
+	{"GET", "/v1/webhook/secret", operator, false, (*Server).webhookSecret},
+	{"GET", "/v1/maintenance", viewer, true, (*Server).maintenance},
 	{"GET", "/v1/sensors", viewer, true, (*Server).sensors},
 	{"POST", "/v1/sensors/{id}/retire", operator, true, actOnSensor("retire")},
 	{"POST", "/v1/sensors/{id}/enroll", operator, true, actOnSensor("enroll")},
@@ -70,6 +72,7 @@ var routes = []route{
 var privateRoutes = []route{
 	shardAnswer.route(), shardNodes.route(), shardEpisodes.route(), shardSensors.route(), shardActions.route(),
 	shardEvidence.route(), shardProof.route(), shardAlarmAction.route(), shardSensorAction.route(),
+	shardHistory.route(), shardMaintenance.route(),
 	{"GET", "/simulator/map", viewer, true, (*Server).radioMap},
 	{"GET", "/debug/pprof/", operator, false, func(_ *Server, c *call) error { return c.delegate(pprof.Index) }},
 	{"GET", "/debug/pprof/profile", operator, false, func(_ *Server, c *call) error { return c.delegate(pprof.Profile) }},

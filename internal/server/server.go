@@ -21,6 +21,7 @@ import (
 	"example.com/levee/internal/keys"
 	"example.com/levee/internal/network"
 	"example.com/levee/internal/sockets"
+	"example.com/levee/internal/webhook"
 )
 
 // Options is what a Server needs from its process.
@@ -61,13 +62,15 @@ func DefaultLimits() admit.Limits {
 // Server is an http.Handler.
 type Server struct {
 	Options
-	shard   int
-	peers   []*peerShard // by shard; nil for this one
-	gate    *admit.Gate
-	history *admit.Gate
-	metrics *metrics
-	health  health
-	mux     *http.ServeMux
+	shard    int
+	peers    []*peerShard // by shard; nil for this one
+	gate     *admit.Gate
+	history  *admit.Gate
+	metrics  *metrics
+	health   health
+	mux      *http.ServeMux
+	controls *controlWatch
+	webhook  *webhook.Sender // nil if there is none
 }
 
 // New checks the options. It opens no connection.
@@ -77,9 +80,6 @@ func New(o Options) (*Server, error) {
 		return nil, errors.New("the API needs an operator token that differs from the viewer token")
 	case o.Plan.Shards() > 1 && len(o.Controls) != o.Plan.Controls():
 		return nil, fmt.Errorf("the plan has %d control processes, but %d addresses are given", o.Plan.Controls(), len(o.Controls))
-	}
-	if err := checkWebhook(o.Webhook); err != nil {
-		return nil, err
 	}
 	o.setDefaults()
 	s := &Server{Options: o, shard: o.Index / o.Plan.Replicas, gate: admit.New(o.Limits), history: admit.New(historyLimits), peers: make([]*peerShard, o.Plan.Shards())}
@@ -100,7 +100,12 @@ func New(o Options) (*Server, error) {
 	}
 	s.metrics = newMetrics(s)
 	s.mux = s.newMux()
-	return s, nil
+	var err error
+	s.controls, err = newControlWatch(&o)
+	if err == nil && o.Webhook != "" {
+		s.webhook, err = s.newWebhook()
+	}
+	return s, err
 }
 
 func (o *Options) setDefaults() {
@@ -120,7 +125,7 @@ func (o *Options) setDefaults() {
 
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) { s.mux.ServeHTTP(w, r) }
 
-// Serve answers requests and delivers the webhook until ctx ends. The
+// Serve answers requests, watches the other control processes and delivers the webhook until ctx ends. The
 // certificate may be nil only on loopback: tokens must not cross a network in the clear.
 func (s *Server) Serve(ctx context.Context, l net.Listener, certificate *tls.Certificate) error {
 	if certificate != nil {
@@ -138,9 +143,10 @@ func (s *Server) Serve(ctx context.Context, l net.Listener, certificate *tls.Cer
 	defer background.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	if s.Webhook != "" {
-		background.Go(func() { s.newWebhook().run(ctx) })
+	if s.webhook != nil {
+		background.Go(func() { s.webhook.Run(ctx) })
 	}
+	background.Go(func() { s.watchControls(ctx) })
 	background.Go(func() {
 		<-ctx.Done()
 		grace, cancel := context.WithTimeout(context.WithoutCancel(ctx), s.Plan.Deadline)

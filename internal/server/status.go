@@ -33,7 +33,10 @@ func (s *Server) status(c *call) error {
 		Clock:   api.ClockStatus{State: verdict.String(), OffsetSeconds: by.Seconds(), Reason: s.Node.ClockTrouble(verdict, by)},
 		Control: s.Index, Role: c.role.String(), Now: now.Stamp(), Watermark: s.Node.Watermark(now).Stamp(), Start: plan.Start.Stamp(),
 		Subregions: plan.Subregions(), Sensors: plan.Enrolled(), PeriodSeconds: plan.Period.Seconds(),
-		Length: plan.Length, Width: plan.Width, Limits: map[string]api.Limits{}, Nodes: nodes,
+		Length: plan.Length, Width: plan.Width, Limits: map[string]api.Limits{}, Nodes: nodes, Controls: s.controlStates(),
+	}
+	if s.webhook != nil {
+		status.Webhook = new(s.webhook.State())
 	}
 	for kind := range network.Kind(network.Kinds) {
 		var limits api.Limits

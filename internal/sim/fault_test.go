@@ -129,9 +129,9 @@ func TestFault(t *testing.T) {
 		{"control-paused", "what: pause, who: control 0", atOnce, complete, "", complete},
 		{"control-wiped", "what: wipe, who: control 1", atOnce, complete, "", complete},
 		{"control-damaged", "what: corrupt, who: control 1, file: MANIFEST-*, harm: tear", atOnce, complete, "", complete},
-		{"radio-killed", "what: kill, who: radio 0", noticed, unavailable, "node-down", complete},
-		{"sensors-killed", "what: kill, who: sensors 0", noticed, unavailable, "node-down", gaps},
-		{"sensors-paused", "what: pause, who: sensors 0", 10 * time.Second, unavailable, "node-down", gaps},
+		{"radio-killed", "what: kill, who: radio 0", noticed, unavailable, "node-down silence", complete},
+		{"sensors-killed", "what: kill, who: sensors 0", noticed, unavailable, "node-down silence", gaps},
+		{"sensors-paused", "what: pause, who: sensors 0", 10 * time.Second, unavailable, "node-down silence", gaps},
 		{"sensors-dead", "what: kill, who: subregion 1, share: 0.3", late, gaps, "silence", gaps},
 		{"sensors-stranded", "what: strand, who: subregion 1, share: 0.3", late, gaps, "silence", complete},
 	} {
@@ -272,8 +272,8 @@ func TestStrandedSensorsThatWereRetiredOweEveryReading(t *testing.T) {
 	if part := s.since("pressure", 131*time.Second).Subregions[struck]; part.Retired != 0 {
 		t.Errorf("after its return: %+v", part)
 	}
-	if o, _ := s.Observe(1); len(o.Alarms) != 1 || o.Alarms[0].Kind != api.Silence || o.Alarms[0].Closed == nil {
-		t.Errorf("want one closed silence alarm, got %+v", o.Alarms)
+	if o, _ := s.Observe(1); len(o.Alarms) != 0 {
+		t.Errorf("want no alarm for a lone sensor, got %+v", o.Alarms)
 	}
 }
 

@@ -1,0 +1,172 @@
+package webhook
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/cenkalti/backoff/v5"
+	standardwebhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
+	"golang.org/x/sync/semaphore"
+
+	"example.com/levee/api"
+)
+
+const (
+	// timeout is the longest that Standard Webhooks advises.
+	timeout    = 30 * time.Second
+	maxBackoff = 30 * time.Second
+	// maxRetryAfter keeps one reply from silencing the alarms for days.
+	maxRetryAfter = time.Hour
+	maxInFlight   = 16
+)
+
+// poster sends one notice at a time for each caller, and retries it.
+type poster struct {
+	url       string
+	signer    *standardwebhooks.Webhook
+	client    *http.Client
+	inFlight  *semaphore.Weighted
+	attempted func(id string, outcome Outcome, err error)
+
+	mu sync.Mutex
+	// notBefore follows from the receiver's Retry-After, which holds for every notice.
+	notBefore time.Time
+}
+
+func newPoster(address, secret string, attempted func(string, Outcome, error)) (*poster, error) {
+	if u, err := url.Parse(address); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
+		return nil, errors.New("the webhook must be an http or https URL")
+	}
+	signer, err := standardwebhooks.NewWebhook(secret)
+	return &poster{url: address, signer: signer, attempted: attempted, inFlight: semaphore.NewWeighted(maxInFlight), client: &http.Client{
+		Timeout: timeout,
+		// A redirected POST would arrive as a GET, and count as delivered.
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	}}, err
+}
+
+// post tries until the notice is Delivered or Refused. It has Failed only if ctx ends.
+func (p *poster) post(ctx context.Context, n *api.Notice) Outcome {
+	pauses := backoff.NewExponentialBackOff()
+	pauses.MaxInterval = maxBackoff
+	outcome := Failed
+	_, _ = backoff.Retry(ctx, func() (_ struct{}, err error) { // outcome says all that matters
+		outcome, err = p.attempt(ctx, n)
+		if ctx.Err() == nil {
+			p.attempted(n.ID, outcome, err)
+		}
+		if outcome == Refused {
+			err = backoff.Permanent(err)
+		}
+		return struct{}{}, err
+	}, backoff.WithBackOff(pauses), backoff.WithMaxElapsedTime(0))
+	return outcome
+}
+
+func (p *poster) attempt(ctx context.Context, n *api.Notice) (Outcome, error) {
+	if err := p.awaitTurn(ctx); err != nil {
+		return Failed, err
+	}
+	defer p.inFlight.Release(1)
+	req, err := p.request(ctx, n)
+	if err != nil {
+		return Refused, err
+	}
+	resp, err := p.client.Do(req)
+	if err != nil {
+		return Failed, errors.Unwrap(err) // the wrapper would show the URL, which may hold a secret
+	}
+	_ = resp.Body.Close() // nothing in it is needed
+	outcome := outcomeOf(resp.StatusCode)
+	if outcome == Delivered {
+		return outcome, nil
+	}
+	if outcome == Failed {
+		p.pause(retryAfter(resp.Header))
+	}
+	return outcome, fmt.Errorf("the receiver answered HTTP %d", resp.StatusCode)
+}
+
+// request signs anew each time, since receivers reject an old timestamp.
+func (p *poster) request(ctx context.Context, n *api.Notice) (*http.Request, error) {
+	body, err := json.Marshal(n)
+	if err != nil {
+		return nil, err
+	}
+	now := time.Now()
+	signature, err := p.signer.Sign(n.ID, now, body)
+	if err != nil {
+		return nil, err
+	}
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, p.url, bytes.NewReader(body))
+	if err != nil {
+		return nil, errors.Unwrap(err)
+	}
+	req.Header.Set("Content-Type", "application/json")
+	req.Header.Set("Idempotency-Key", n.ID)
+	req.Header.Set(standardwebhooks.HeaderWebhookID, n.ID)
+	req.Header.Set(standardwebhooks.HeaderWebhookTimestamp, strconv.FormatInt(now.Unix(), 10))
+	req.Header.Set(standardwebhooks.HeaderWebhookSignature, signature)
+	return req, nil
+}
+
+func outcomeOf(status int) Outcome {
+	switch {
+	case status/100 == 2:
+		return Delivered
+	case status == http.StatusRequestTimeout || status == http.StatusTooEarly || status == http.StatusTooManyRequests:
+		return Failed
+	case status/100 == 4:
+		return Refused
+	}
+	return Failed
+}
+
+// retryAfter reads the header, which gives seconds or a date.
+func retryAfter(h http.Header) time.Duration {
+	value := h.Get("Retry-After")
+	if seconds, err := strconv.ParseUint(value, 10, 32); err == nil {
+		return min(time.Duration(seconds)*time.Second, maxRetryAfter)
+	}
+	if date, err := http.ParseTime(value); err == nil {
+		return min(time.Until(date), maxRetryAfter)
+	}
+	return 0
+}
+
+func (p *poster) pause(d time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if until := time.Now().Add(d); until.After(p.notBefore) {
+		p.notBefore = until
+	}
+}
+
+// awaitTurn takes a place in flight, once the receiver wants to hear again.
+func (p *poster) awaitTurn(ctx context.Context) error {
+	if err := p.inFlight.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	for {
+		p.mu.Lock()
+		wait := time.Until(p.notBefore)
+		p.mu.Unlock()
+		if wait <= 0 {
+			return nil
+		}
+		select {
+		case <-ctx.Done():
+			p.inFlight.Release(1)
+			return ctx.Err()
+		case <-time.After(wait):
+		}
+	}
+}

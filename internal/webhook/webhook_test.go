@@ -1,0 +1,170 @@
+package webhook
+
+import (
+	"context"
+	"io"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	standardwebhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
+
+	"example.com/levee/api"
+)
+
+const secret = "whsec_MDEyMzQ1Njc4OWFiY2RlZjAxMjM0NTY3ODlhYmNkZWY="
+
+// receiver stands in for the network, so that these tests run in virtual time.
+// It is also the sender's disk.
+type receiver struct {
+	*testing.T
+	// reply answers the nth attempt at a notice, counted from 1.
+	reply func(w http.ResponseWriter, r *http.Request, id string, attempt int)
+
+	mu        sync.Mutex
+	attempts  map[string][]time.Time
+	taken     []string
+	delivered map[string]bool
+}
+
+func inVirtualTime(t *testing.T, test func(*receiver)) {
+	synctest.Test(t, func(t *testing.T) {
+		test(&receiver{T: t, attempts: map[string][]time.Time{}, delivered: map[string]bool{}})
+	})
+}
+
+func (rc *receiver) RoundTrip(r *http.Request) (*http.Response, error) {
+	body, _ := io.ReadAll(r.Body)
+	verifier, _ := standardwebhooks.NewWebhook(secret)
+	if err := verifier.Verify(body, r.Header); err != nil {
+		rc.Error(err)
+	}
+	id, w := r.Header.Get("Idempotency-Key"), httptest.NewRecorder()
+	rc.mu.Lock()
+	rc.attempts[id] = append(rc.attempts[id], time.Now())
+	attempt := len(rc.attempts[id])
+	rc.mu.Unlock()
+	rc.reply(w, r, id, attempt)
+	rc.mu.Lock()
+	defer rc.mu.Unlock()
+	if w.Code == http.StatusOK && r.Context().Err() == nil {
+		rc.taken = append(rc.taken, id)
+	}
+	return w.Result(), r.Context().Err()
+}
+
+func (rc *receiver) Delivered(id string) bool {
+	rc.mu.Lock()
+	defer rc.mu.Unlock()
+	return rc.delivered[id]
+}
+
+func (rc *receiver) SetDelivered(id string) {
+	rc.mu.Lock()
+	defer rc.mu.Unlock()
+	rc.delivered[id] = true
+}
+
+// run starts a process that has these stories, such as "a1 a2", and stops it after a while.
+func (rc *receiver) run(d time.Duration, stories ...string) api.Webhook {
+	var notices [][]api.Notice
+	for _, story := range stories {
+		var told []api.Notice
+		for id := range strings.FieldsSeq(story) {
+			told = append(told, api.Notice{ID: id, Alarm: api.Alarm{ID: id[:1]}})
+		}
+		notices = append(notices, told)
+	}
+	s, err := New(Options{URL: "http://127.0.0.1/hook", Secret: secret, Record: rc, Hold: 3 * time.Second, Count: func(Outcome) {},
+		Log: slog.New(slog.DiscardHandler), Stories: func(context.Context) [][]api.Notice { return notices }})
+	if err != nil {
+		rc.Fatal(err)
+	}
+	s.poster.client.Transport = rc
+	ctx, cancel := context.WithTimeout(rc.Context(), d)
+	defer cancel()
+	s.Run(ctx)
+	return s.State()
+}
+
+func (rc *receiver) expect(want ...string) {
+	rc.Helper()
+	if !slices.Equal(rc.taken, want) {
+		rc.Errorf("the receiver took %q, want %q", rc.taken, want)
+	}
+}
+
+func TestASlowReceiverGetsEverythingAndHoldsBackNoOtherAlarm(t *testing.T) {
+	inVirtualTime(t, func(rc *receiver) {
+		rc.reply = func(_ http.ResponseWriter, r *http.Request, id string, _ int) {
+			switch id {
+			case "a1":
+				time.Sleep(6 * time.Second)
+			case "c1":
+				<-r.Context().Done()
+			}
+		}
+		state := rc.run(5*time.Minute, "c1", "a1 a2", "b1")
+		rc.expect("b1", "a1", "a2")
+		if state.Waiting != 1 || state.Failure == "" || strings.Contains(state.Failure, "/hook") {
+			rc.Errorf("the state is %+v", state)
+		}
+	})
+}
+
+func TestRetryAfterIsHeeded(t *testing.T) {
+	for _, header := range []func() string{
+		func() string { return "120" },
+		func() string { return time.Now().Add(121 * time.Second).UTC().Format(http.TimeFormat) },
+	} {
+		inVirtualTime(t, func(rc *receiver) {
+			rc.reply = func(w http.ResponseWriter, _ *http.Request, _ string, attempt int) {
+				if attempt == 1 {
+					w.Header().Set("Retry-After", header())
+					w.WriteHeader(http.StatusTooManyRequests)
+				}
+			}
+			rc.run(5*time.Minute, "a1")
+			rc.expect("a1")
+			if at := rc.attempts["a1"]; len(at) != 2 || at[1].Sub(at[0]) < 2*time.Minute {
+				rc.Errorf("attempts at %v", at)
+			}
+		})
+	}
+}
+
+func TestARefusalIsNotRepeatedUntilTheNextStart(t *testing.T) {
+	inVirtualTime(t, func(rc *receiver) {
+		rc.reply = func(w http.ResponseWriter, _ *http.Request, id string, attempt int) {
+			if id != "a2" && attempt == 1 {
+				w.WriteHeader(http.StatusBadRequest)
+			}
+		}
+		if state := rc.run(5*time.Minute, "a1 a2", "b1"); state.Refused != 2 || state.Waiting != 0 {
+			rc.Errorf("the state is %+v", state)
+		}
+		rc.expect("a2")
+		rc.run(time.Minute, "a1 a2", "b1")
+		rc.expect("a2", "b1") // a1 would now come out of order
+	})
+}
+
+func TestARestartLosesAndRepeatsNothing(t *testing.T) {
+	inVirtualTime(t, func(rc *receiver) {
+		rc.reply = func(w http.ResponseWriter, _ *http.Request, id string, _ int) {
+			if id != "a1" {
+				w.WriteHeader(http.StatusBadGateway)
+			}
+		}
+		rc.run(2*time.Hour, "a1 a2 a3")
+		rc.reply = func(http.ResponseWriter, *http.Request, string, int) {}
+		rc.run(time.Minute, "a1 a2 a3")
+		rc.expect("a1", "a2", "a3")
+	})
+}
