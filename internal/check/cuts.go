@@ -19,6 +19,10 @@ const (
 	sparseReports   = 9
 	sparseLeast     = 9 * time.Second
 	sparseSlack     = 400 * time.Millisecond
+	// With fewer than fewNeighbours, it may take aloneFor for each time over that they fall short.
+	fewNeighbours = 12
+	aloneFor      = 45 * time.Second
+	aloneAtMost   = 10 * time.Minute
 	// slowestTrip is the most that a slowed link counts for.
 	slowestTrip = time.Second
 
@@ -28,10 +32,12 @@ const (
 // radioCutShows returns the bound for subregion s, without the round trips.
 func radioCutShows(plan *network.Plan, s int) time.Duration {
 	area := plan.Length * plan.Width
-	if float64(plan.Sensors[s])*min(area, 2*plan.Range*plan.Width, math.Pi*plan.Range*plan.Range)/area >= denseNeighbours {
+	neighbours := float64(plan.Sensors[s]) * min(area, 2*plan.Range*plan.Width, math.Pi*plan.Range*plan.Range) / area
+	if neighbours >= denseNeighbours {
 		return cutShows
 	}
-	return max(sparseLeast, sparseReports*plan.Period/time.Duration(plan.Sensors[s])) + sparseSlack
+	alone := time.Duration(min(float64(aloneFor)*(fewNeighbours/neighbours-1), float64(aloneAtMost)))
+	return max(sparseLeast, sparseReports*plan.Period/time.Duration(plan.Sensors[s]), alone) + sparseSlack
 }
 
 // unseenFor returns how long a fault that takes a node down may go unseen.

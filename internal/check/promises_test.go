@@ -323,13 +323,13 @@ func TestComingBackElsewhereExcusesOnlyTheLastOfASilence(t *testing.T) {
 
 func TestARadioCutShowsInThreeSecondsAtTheDefaultDensity(t *testing.T) {
 	config := network.DefaultConfig(0, 2)
-	config.Sensors[1] = 10
+	config.Sensors[1] = 70
 	plan, err := network.NewPlan(config)
 	if err != nil {
 		t.Fatal(err)
 	}
-	if dense, sparse := radioCutShows(plan, 0), radioCutShows(plan, 1); dense != 3*time.Second || sparse != 27400*time.Millisecond {
-		t.Errorf("%v, and %v with ten sensors", dense, sparse)
+	if dense, sparse := radioCutShows(plan, 0), radioCutShows(plan, 1); dense != 3*time.Second || sparse != 9400*time.Millisecond {
+		t.Errorf("%v, and %v with 70 sensors", dense, sparse)
 	}
 }
 
