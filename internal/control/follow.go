@@ -42,6 +42,10 @@ func (n *Node) catchUp(h *holder) {
 }
 
 func (n *Node) pull(h *holder, source *replica.Source) {
+	// A long reply on a slow link makes a node seem down. Asking again would queue another behind it.
+	if h.node.down && source.Awaited(n.now, stallPatience) {
+		return
+	}
 	if fetch := source.Pull(n.now); fetch != nil {
 		n.Out.Send(h.node.addr, fetch)
 	}

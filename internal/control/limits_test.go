@@ -105,6 +105,34 @@ func TestALargeSubregionIsAuditedInPiecesAfterARestart(t *testing.T) {
 	}
 }
 
+func TestASubregionThatNeverCatchesUpRaisesAnAlarm(t *testing.T) {
+	for name, lost := range map[string]func(*peer.Message) bool{
+		"audit": func(m *peer.Message) bool { return m.Answer != nil },
+		"log":   func(m *peer.Message) bool { return m.Fetch != nil },
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := running(t)
+			b.start(store(2), disk.NewMemory())
+			b.tamper = func(from, _ peer.Addr, m *peer.Message) *peer.Message {
+				if from == store(2) && lost(m) {
+					return nil
+				}
+				return m
+			}
+			b.run(90 * time.Second)
+			b.expect(b.ask(2), api.Unavailable, 0, 0)
+			if alarms := b.alarms(0); len(alarms) != 1 || alarms[0].Kind != api.NodeDown || alarms[0].Closed != nil {
+				t.Fatalf("alarms: %+v", alarms)
+			}
+			b.tamper = nil
+			b.run(30 * time.Second)
+			if alarms := b.alarms(0); len(alarms) != 1 || alarms[0].Closed == nil {
+				t.Fatalf("after it caught up: %+v", alarms)
+			}
+		})
+	}
+}
+
 func size(d *disk.Memory) (bytes int) {
 	d.Scan([]byte{0}, []byte{0xff}, func(key, value []byte) bool {
 		bytes += len(key) + len(value)

@@ -84,8 +84,9 @@ type subregion struct {
 	// holders are the storage nodes that keep the logs, the primary first.
 	holders []*holder
 	// waiting are the queries that need fresh replies, oldest first.
-	waiting []waiter
-	fork    fork
+	waiting    []waiter
+	fork       fork
+	catchingUp catchingUp
 	// proofs rations the records of a primary that stands accused.
 	proofs *replica.Ration
 	expiry

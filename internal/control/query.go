@@ -117,8 +117,10 @@ func (n *Node) askHistory(sub *subregion, t *Ticket, part *ticketPart) {
 	q, primary := &t.query, sub.holders[0].node
 	values := archive.Nothing
 	values[q.Kind] = q.Values
-	piece := historyPiece * n.Plan.Period
-	for from, end := max(q.From, n.Plan.Start-1), min(q.To, n.now.Add(-ledger.Recent)); from < end; from = from.Add(piece) {
+	from, end := max(q.From, n.Plan.Start-1), min(q.To, n.now.Add(-ledger.Recent))
+	// However long the window is, an idle node has room for it.
+	piece := max(historyPiece*n.Plan.Period, end.Sub(from)/(maxAwaited/2))
+	for ; from < end; from = from.Add(piece) {
 		if primary.awaited >= maxAwaited {
 			part.Facts.History = availability.TooBusy
 			return

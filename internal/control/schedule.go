@@ -111,6 +111,7 @@ func (n *Node) tendSubregion(sub *subregion) {
 		return
 	}
 	n.watchIsolation(sub)
+	n.watchStuck(sub)
 	// An impaired node is audited too, so that it is fit the moment it recovers.
 	state := n.condition(sub).State()
 	if (state == availability.Up || state == availability.Impaired) && n.clock.Verdict() != clock.Unchecked {

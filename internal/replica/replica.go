@@ -119,6 +119,11 @@ func (s *Source) FarAhead() bool {
 // Idle reports whether Pull would fetch now, if anything is lacking.
 func (s *Source) Idle(now network.Time) bool { return now >= s.askFrom && s.Ration.Left(now) }
 
+// Awaited reports whether a fetch sent less than so long ago is unanswered.
+func (s *Source) Awaited(now network.Time, within time.Duration) bool {
+	return s.asked != nil && now.Sub(s.askFrom)+fetchTimeout < within
+}
+
 // Reset forgets a fetch that a broken link may have lost.
 func (s *Source) Reset() { s.asked, s.askFrom = nil, 0 }
 
