@@ -7,35 +7,52 @@ import { age } from './link.js';
 import { actionButton, showFailure } from './operator.js';
 import { askAbout } from './query.js';
 
-/** @import {Alarm} from './types.js' */
+/** @import {Action, Alarm} from './types.js' */
 
 /** @type {Record<string, [string, string]>} */
-const kinds = { misbehaviour: ['suspect', '! Misbehaviour'], 'node-down': ['unavailable', '✕ Node down'], silence: ['gaps-explained', '≈ Silence'] };
+const kinds = {
+  misbehaviour: ['suspect', '! Misbehaviour'],
+  'node-down': ['unavailable', '✕ Node down'],
+  'control-down': ['unavailable', '✕ Replica down'],
+  silence: ['gaps-explained', '≈ Silence'],
+  clock: ['gaps-explained', '◷ Clock'],
+  disk: ['gaps-explained', '▤ Disk'],
+};
 
 const closedShown = 20;
 
 /** @param {Alarm} alarm */
+const placeOf = (alarm) => [...(alarm.subregions.length ? [places(alarm.subregions)] : []), ...alarm.processes].join(' and ');
+
+/** @param {Action} ack */
+const acknowledgement = (ack) => html('p', { class: 'note', title: `${dated(ack.at)} UTC` },
+  'Acknowledged by ', html('bdi', {}, ack.by), ' ', html('q', {}, html('bdi', {}, ack.comment)));
+
+/** @param {Alarm} alarm */
 function card(alarm) {
   const [tone, title] = kinds[alarm.kind] ?? ['', alarm.kind];
-  const { acknowledged: seen, closed } = alarm;
+  const { acknowledged: seen, closed, raised, affected } = alarm;
   const proven = alarm.proven ?? [];
   const suspects = (alarm.suspects ?? []).filter((s) => !proven.includes(s));
+  const recovered = affected.filter((s) => !alarm.subregions.includes(s));
   const path = `v1/alarms/${encodeURIComponent(alarm.id)}`;
-  const subject = `the alarm in ${places(alarm.subregions)}`;
+  const subject = `the alarm in ${placeOf(alarm)}`;
+  const shown = { shown: { raised, affected } }; // the alarm may grow while the dialog is open
   return html('article', { class: `alarm ${tone}${seen ? ' seen' : ''}`, 'data-kind': alarm.kind },
     html('div', { class: 'line' },
-      html('h3', {}, `${title} in ${places(alarm.subregions)}`),
+      html('h3', {}, `${title} in ${placeOf(alarm)}`),
       html('small', { title: `Alarm ${alarm.id}, opened ${dated(alarm.opened)} UTC` }, closed ? 'closed ' : '', age(closed ?? alarm.opened), ' ago')),
     html('p', {}, alarm.reason),
+    recovered.length > 0 && html('p', { class: 'quiet' }, `Recovered: ${places(recovered)}.`),
     proven.length > 0 && html('p', {}, html('b', {}, 'Proven by signatures: '), proven.join(', ')),
     suspects.length > 0 && html('p', {}, html('b', {}, 'Suspects: '), suspects.join(', ')),
-    seen && html('p', { class: 'note' }, 'Acknowledged by ', html('bdi', {}, seen.by), ' ', html('q', {}, html('bdi', {}, seen.comment))),
+    alarm.acknowledgements.map(acknowledgement),
     html('div', { class: 'buttons' },
-      !seen && html('b', { class: 'new' }, 'New'),
-      html('button', { onclick: () => askAbout(alarm.subregions) }, 'Readings'),
-      !seen && actionButton('Acknowledge', subject, 'This records that you have seen it. It does not close the alarm.', [`${path}/ack`]),
+      !seen && html('b', { class: 'new' }, alarm.acknowledgements.length ? ['Worse since then, ', age(raised), ' ago'] : 'New'),
+      alarm.subregions.length > 0 && html('button', { onclick: () => askAbout(alarm.subregions) }, 'Readings'),
+      !seen && actionButton('Acknowledge', subject, 'This records that you have seen it. It stays open, and asks again if it spreads or grows.', [`${path}/ack`], shown),
       seen && !closed && alarm.kind === 'misbehaviour' &&
-        actionButton('Clear', subject, 'Clear it once the node has been dealt with. The evidence is kept.', [`${path}/clear`])));
+        actionButton('Clear', subject, 'Clear it once the node has been dealt with. The evidence is kept.', [`${path}/clear`], shown)));
 }
 
 export function watchAlarms() {
@@ -43,7 +60,7 @@ export function watchAlarms() {
   poll(2000, async () => {
     /** @type {{alarms: Alarm[], unreachable?: number[]}} */
     const list = await get('v1/alarms');
-    const alarms = list.alarms.toSorted((a, b) => Number(!!a.acknowledged) - Number(!!b.acknowledged) || b.opened.localeCompare(a.opened));
+    const alarms = list.alarms.toSorted((a, b) => Number(!!a.acknowledged) - Number(!!b.acknowledged) || b.raised.localeCompare(a.raised));
     const [open, closed] = [alarms.filter((a) => !a.closed), alarms.filter((a) => a.closed)];
     const unseen = closed.filter((a) => !a.acknowledged).length;
     const waiting = open.filter((a) => !a.acknowledged).length;

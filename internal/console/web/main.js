@@ -6,7 +6,7 @@ import { watchLevee } from './levee.js';
 import { connect } from './link.js';
 import { watchLog } from './operator.js';
 import { startQueries } from './query.js';
-import { watchSilent } from './sensors.js';
+import { watchMaintenance, watchSilent } from './sensors.js';
 import { watchSubregion } from './subregion.js';
 
 /** @param {string} why */
@@ -37,7 +37,7 @@ if (token()) {
   byId('sign-in').hidden = true;
   byId('console').hidden = false;
   byId('sign-out').hidden = false;
-  for (const start of [watchLevee, watchSubregion, startQueries, watchAlarms, watchSilent, watchLog]) start();
+  for (const start of [watchLevee, watchSubregion, startQueries, watchAlarms, watchSilent, watchMaintenance, watchLog]) start();
 } else {
   askForToken('');
 }

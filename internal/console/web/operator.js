@@ -9,8 +9,8 @@ import { status } from './link.js';
 
 let opened = 0;
 
-/** Asks for a name and a comment, and posts them to each path. @param {string} verb @param {string} subject @param {string} effect @param {string[]} paths */
-function confirmAction(verb, subject, effect, paths) {
+/** Asks for a name and a comment, and posts them to each path. @param {string} verb @param {string} subject @param {string} effect @param {string[]} paths @param {object} [more] other fields to post */
+function confirmAction(verb, subject, effect, paths, more) {
   const dialog = byId('act', HTMLDialogElement);
   const [by, comment, confirm] = [byId('act-by', HTMLInputElement), byId('act-comment', HTMLTextAreaElement), byId('act-confirm', HTMLButtonElement)];
   byId('act-title').textContent = `${verb} ${subject}`;
@@ -28,7 +28,7 @@ function confirmAction(verb, subject, effect, paths) {
   byId('act-form').onsubmit = async (event) => {
     event.preventDefault();
     sessionStorage.setItem('name', by.value);
-    const note = { by: by.value, comment: comment.value };
+    const note = { ...more, by: by.value, comment: comment.value };
     confirm.disabled = true;
     let failure = '';
     try {

@@ -1,5 +1,5 @@
 // @ts-check
-// Silent sensors, by where they were last heard.
+// Silent sensors, by where they were last heard, and the lone ones that are only for maintenance.
 import { go } from './address.js';
 import { get, poll } from './api.js';
 import { byId, html, update } from './dom.js';
@@ -24,13 +24,16 @@ const retire = (sensors) => actionButton('Retire', subjectOf(sensors),
 const enroll = (sensor) => actionButton('Enroll', subjectOf([sensor]),
   'It will owe a reading every period, and be listed as silent until it reports.', [`v1/sensors/${sensor.sensor}/enroll`]);
 
-/** @param {Sensor[]} sensors */
-export const sensorTable = (sensors) => table(sensors, {
+/** @type {Record<string, (sensor: Sensor) => import('./dom.js').Child>} */
+const columns = {
   Sensor: (s) => s.sensor,
   Kind: (s) => s.kind,
   'Last heard': (s) => (s.last_heard ? [age(s.last_heard), ' ago'] : 'never'),
   '': (s) => (s.state === 'silent' ? retire([s]) : enroll(s)),
-});
+};
+
+/** @param {Sensor[]} sensors */
+export const sensorTable = (sensors) => table(sensors, columns);
 
 /** @param {[number, Sensor[]]} group */
 const groupOf = ([subregion, sensors]) => html('details', { id: `silent-${subregion}` },
@@ -52,4 +55,18 @@ export function watchSilent() {
         html('p', { class: 'quiet' }, `And ${count(groups.length - groupsShown, 'more subregion')}: see `, html('code', {}, 'levee sensors')),
     ]);
   }, showFailure('silent'));
+}
+
+export function watchMaintenance() {
+  poll(10000, async () => {
+    /** @type {{sensors: Sensor[], unreachable?: number[]}} */
+    const list = await get('v1/maintenance');
+    const longestFirst = list.sensors.toSorted((a, b) => (a.last_heard ?? '').localeCompare(b.last_heard ?? ''));
+    update(byId('maintenance'), list, () => [
+      coverage(list),
+      list.sensors.length === 0 ? html('p', { class: 'quiet' }, 'No sensor needs a visit.') : html('details', { id: 'lone-sensors' },
+        html('summary', {}, count(list.sensors.length, 'lone silent sensor'), ', with no alarm'),
+        table(longestFirst, { Subregion: (s) => s.subregion, ...columns })),
+    ]);
+  }, showFailure('maintenance'));
 }

@@ -27,8 +27,9 @@
  */
 /** @typedef {{at: string, what: string, subject: string, by: string, comment: string}} Action */
 /**
- * @typedef {{id: string, kind: string, subregions: number[], opened: string, closed: string | null,
- *   suspects: string[] | null, proven: string[] | null, reason: string, acknowledged: Action | null}} Alarm
+ * @typedef {{id: string, kind: string, subregions: number[], processes: string[], affected: number[],
+ *   opened: string, raised: string, closed: string | null, suspects: string[] | null, proven: string[] | null, reason: string,
+ *   acknowledged: Action | null, acknowledgements: Action[]}} Alarm
  */
 /** @typedef {{sensor: number, kind: string, state: string, subregion: number, last_heard: string | null, x: number, y: number}} Sensor */
 /** @typedef {{node: number, incarnation: string, challenge: boolean, from: string, to: string, rows: number, signed: string}} Reply */
