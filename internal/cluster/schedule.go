@@ -16,7 +16,7 @@ func (c *Cluster) followSchedule() {
 	began := time.Now()
 	// Steps on one target stay in order, and a slow one delays no other target.
 	previous := map[scenario.Target]chan struct{}{}
-	for _, f := range scenario.Timeline(c.scenario.Faults) {
+	for _, f := range c.scenario.Timeline(c.dir.Plan) {
 		at := c.dir.Plan.Start.Add(f.At).UTC()
 		do := c.doer(f)
 		if do == nil || c.resumed && at.Before(began) {

@@ -36,7 +36,7 @@ func New(sc *scenario.Scenario, plan *network.Plan, sink truth.Sink) (*World, er
 	if err != nil {
 		return nil, err
 	}
-	w := &World{Plan: plan, Field: f, seed: sc.Seed, radio: sc.Radio, truth: sink, timeline: scenario.Timeline(sc.Faults)}
+	w := &World{Plan: plan, Field: f, seed: sc.Seed, radio: sc.Radio, truth: sink, timeline: sc.Timeline(plan)}
 	w.gang = attack.New(attack.World{Plan: plan, Seed: sc.Seed, Attacks: sc.Attacks(plan), Locate: f.Locate, Truth: sink})
 	return w, nil
 }

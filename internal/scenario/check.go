@@ -43,7 +43,7 @@ func (s *Scenario) Check() error {
 	for _, f := range s.Faults {
 		err = cmp.Or(err, f.Check(plan))
 	}
-	err = cmp.Or(err, checkRollbacks(s.Faults))
+	err = cmp.Or(err, checkRollbacks(s.Faults), s.Wear.check(plan))
 	for _, h := range s.Hints {
 		err = cmp.Or(err, h.check(n))
 	}

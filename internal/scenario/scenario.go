@@ -35,6 +35,7 @@ type Scenario struct {
 
 	Attackers []Attacker `yaml:"attackers"`
 	Faults    []Fault    `yaml:"faults"`
+	Wear      Wear       `yaml:"wear"`
 	Queries   load.Mix   `yaml:"queries"`
 	Hints     []Hint     `yaml:"hints"`
 }
@@ -127,6 +128,7 @@ func Default() *Scenario {
 			Pressure: scaleOf(c.Scales[network.Pressure]), Moisture: scaleOf(c.Scales[network.Moisture]),
 		},
 		Deployment: Deployment{ShardSize: c.ShardSize, Replicas: c.Replicas},
+		Wear:       defaultWear(),
 		Queries:    load.DefaultMix(),
 	}
 }

@@ -136,7 +136,7 @@ func New(sc *scenario.Scenario, o Options) (*Simulation, error) {
 		return nil, err
 	}
 	s.placeProcesses()
-	for _, f := range scenario.Timeline(sc.Faults) {
+	for _, f := range sc.Timeline(plan) {
 		if err := f.CheckAmong(plan, len(s.processes[f.Who.Role])); err != nil {
 			return nil, err
 		}
