@@ -91,6 +91,7 @@ func New(config Config) (*Client, error) {
 	transport := &http.Transport{
 		MaxIdleConnsPerHost: 1024, IdleConnTimeout: 30 * time.Second,
 		DisableCompression: true, ReadBufferSize: 64 << 10,
+		ExpectContinueTimeout: time.Hour, // a request is given up long before
 	}
 	if config.CA != "" {
 		roots := x509.NewCertPool()

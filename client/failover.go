@@ -10,6 +10,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -192,6 +193,11 @@ func (c *Client) attempt(ctx context.Context, method, url string, body []byte, p
 	req.Header.Set("User-Agent", c.agent)
 	if body != nil {
 		req.Header.Set("Content-Type", "application/json")
+	}
+	if body != nil && strings.Contains(req.URL.Path, "/v1/") {
+		// A server that has stalled gets no body, so it cannot carry out an action
+		// after this client has moved on.
+		req.Header.Set("Expect", "100-continue")
 	}
 	resp, err := c.http.Do(req)
 	if err != nil {

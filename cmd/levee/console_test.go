@@ -113,7 +113,7 @@ func answerExplainsItself(p page) {
 	}
 	p.see("#rows", "kPa")
 	p.click("#gaps td button")
-	p.see("#evidence", "withheld", "proof of withholding", "to storage 1", "without this reading")
+	p.see("#evidence", "withheld", "was recovered: ", "It is among the rows", "proof of withholding", "to storage 1", "without this reading")
 	p.click("#evidence button")
 
 	dir := p.TempDir()

@@ -26,7 +26,9 @@ type edit struct{ file, right, wrong string }
 var plants = []plant{
 	{"label/silence-is-no-gap", "label, reason and counts", []edit{{"ledger/label.go", "t.gaps > 0 || t.part.Silent > 0", "t.gaps > 0"}}},
 	{"label/straddling-band-is-out-of-range", "promise 3", []edit{{"ledger/part.go", "band.Overlaps(t.Values)", "t.Values.Contains(band.Min)"}}},
-	{"label/silence-stays-where-last-heard", "every missing reading", []edit{{"ledger/silence.go", "s < origin-1 || s > origin+1", "s != origin"}}},
+	{"label/silence-stays-where-last-heard", "every missing reading", []edit{
+		{"ledger/silence.go", "return r.within(q.run)", "if q.after == nil && q.before != nil && int(q.before.Subregion) != s {\nr.Last = -1\n}\nreturn r.within(q.run)"},
+	}},
 	{"label/heartbeat-for-fresh-reply", "down or cut off", []edit{{"control/query.go", "t.round = n.serial + 1", "t.round = 0"}}},
 	{"label/quiet-radio-seen-late", "down or cut off", []edit{{"storage/node.go", "quietLimit = 9 * time.Second", "quietLimit = 15 * time.Second"}}},
 	{"label/tags-unchecked", "promise 2", []edit{{"ledger/enter.go", " || !report.Authentic(entry, l.ring.For(r.Sensor))", ""}}},

@@ -113,7 +113,7 @@ func printSim(cmd *cobra.Command, results []*sim.Result, asJSON bool) error {
 			fmt.Fprintf(cmd.OutOrStdout(), "seed %d: %d broken promises, %d misbehaviour alarms; time to surface %v\n",
 				r.Seeds[0], r.BrokenPromises, r.MisbehaviourAlarms, &r.Surface.All)
 		}
-		fmt.Fprint(cmd.OutOrStdout(), plainLines(all.Result.String()))
+		fmt.Fprint(cmd.OutOrStdout(), plainLines(all.String()))
 	}
 	if all.BrokenPromises > 0 {
 		return fmt.Errorf("%d broken promises", all.BrokenPromises)

@@ -109,7 +109,7 @@ func printProven(out io.Writer, v *proof.Verdict) {
 	fmt.Fprintf(out, "answer      %s, watermark %v, %s, %s\n", plain(string(v.Label)), v.Watermark, count(v.Readings, "reading"), count(v.Gaps, "gap"))
 	fmt.Fprintf(out, "signatures  storage nodes signed all %d log batches and %s\n", v.Batches, count(v.Denials, "denial"))
 	if v.Version == 1 {
-		fmt.Fprintln(out, "rules       version 1, under which retiring a sensor also excused its earlier silence")
+		fmt.Fprintln(out, "rules       version 1, which called some answers complete that today's rules do not")
 	}
 	if v.Withheld > 0 {
 		fmt.Fprintf(out, "withheld    %s proven against %s, by its own signatures\n", count(v.Withheld, "reading"), strings.Join(v.Proven, ", "))

@@ -27,7 +27,11 @@ func (n *Node) ActOnAlarm(now network.Time, e alarm.Episode, a api.Action, confi
 	}
 	n.lock(now)
 	defer n.mu.Unlock()
-	n.record(n.subregion(e.Subregion), record{Action: &a, Event: e.Answer(n.given(a), step, a)}, confirmed)
+	given := n.given(a)
+	if given < n.now && slices.ContainsFunc(e.Events, func(ev alarm.Event) bool { return ev.Step == alarm.Raise && ev.At > given }) {
+		return fmt.Errorf("alarm %s has had news while this action waited, so the action is dropped", e.ID())
+	}
+	n.record(n.subregion(e.Subregion), record{Action: &a, Event: e.Answer(given, step, a)}, confirmed)
 	return nil
 }
 

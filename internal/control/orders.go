@@ -16,7 +16,7 @@ const promptWithin = time.Second
 // given returns the time by which an action counts among others: now, unless
 // it has waited since the control center took it.
 func (n *Node) given(a api.Action) network.Time {
-	if taken := network.TimeOf(a.At.UTC()); n.now.Sub(taken) > promptWithin {
+	if taken := network.TimeOf(a.At.UTC()); a.At != 0 && n.now.Sub(taken) > promptWithin {
 		return taken
 	}
 	return n.now

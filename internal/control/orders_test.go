@@ -61,3 +61,14 @@ func TestSilenceAndOrdersReachAsFarAsTheSensorCanWalk(t *testing.T) {
 	b.run(2 * time.Second)
 	b.expect(b.askAt(otherShard, since), api.GapsExplained, 0, 1)
 }
+
+func TestAClearThatWaitedLiftsNoLaterFlag(t *testing.T) {
+	b := running(t)
+	waiting := api.Action{At: b.now.Stamp(), What: "clear"}
+	b.lie(2, hideAlarming)
+	b.hear(2, b.skip(21))
+	b.run(b.plan.Lag)
+	if err := b.control(0).ActOnAlarm(b.now, b.control(0).Episodes()[0], waiting, func() {}); err == nil {
+		t.Error("the stale action was taken")
+	}
+}

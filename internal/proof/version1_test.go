@@ -32,13 +32,16 @@ func verify(t testing.TB, text []byte) (*proof.Verdict, error) {
 }
 
 func TestVersion1VerifiesUnderItsOwnRules(t *testing.T) {
-	for name, label := range map[string]api.Label{"proof-all.json": api.Suspect, "proof-retired.json": api.GapsExplained} {
+	for name, label := range map[string]api.Label{
+		"proof-all.json": api.Suspect, "proof-retired.json": api.GapsExplained,
+		"proof-before-start.json": api.Complete, "proof-no-value.json": api.Complete,
+	} {
 		text := stored(t, name)
 		if v, err := verify(t, text); err != nil || !v.Recomputed || v.Label != label || (v.Withheld > 0) != (label == api.Suspect) {
 			t.Errorf("%s: %+v, %v", name, v, err)
 		}
-		if _, err := verify(t, bytes.Replace(text, []byte(label), []byte(api.Complete), 1)); err == nil {
-			t.Errorf("%s verifies with a better label", name)
+		if _, err := verify(t, bytes.Replace(text, []byte(label), []byte(api.Unavailable), 1)); err == nil {
+			t.Errorf("%s verifies with another label", name)
 		}
 	}
 }

@@ -43,20 +43,24 @@ func (s *Server) actions(c *call) error {
 	return c.writeJSON(http.StatusOK, &log)
 }
 
-// readNote reads the body of an operator's request.
-func (c *call) readNote(limit int64, note any) error {
+// readNote dates an operator's request, and then reads its body.
+func (s *Server) readNote(c *call, limit int64, note any) (taken network.Time, err error) {
 	if _, err := c.only(); err != nil {
-		return err
+		return 0, err
 	}
-	return c.readJSON(limit, note)
+	taken = s.Now()
+	if err := s.refuseStale(c); err != nil {
+		return 0, err
+	}
+	return taken, c.readJSON(limit, note)
 }
 
-// action returns the entry for the operator log.
-func (s *Server) action(note api.Note, what, subject string) (api.Action, error) {
+// newAction returns the entry for the operator log.
+func newAction(taken network.Time, note api.Note, what, subject string) (api.Action, error) {
 	if len(note.By) > maxName || len(note.Comment) > maxComment {
 		return api.Action{}, problem(http.StatusBadRequest, "the note is too long: by may have %d bytes and comment %d", maxName, maxComment)
 	}
-	return api.Action{At: s.Now().Stamp(), What: what, Subject: subject, By: cmp.Or(note.By, "operator"), Comment: note.Comment}, nil
+	return api.Action{At: taken.Stamp(), What: what, Subject: subject, By: cmp.Or(note.By, "operator"), Comment: note.Comment}, nil
 }
 
 func (s *Server) confirm(c *call, a api.Action) error {
@@ -99,11 +103,12 @@ var shardAlarmAction = shardCall[alarmAction, struct{}]{"alarm-action", func(s *
 func actOnAlarm(what string) func(*Server, *call) error {
 	return func(s *Server, c *call) error {
 		var note api.AlarmNote
-		if err := c.readNote(maxAlarmNote, &note); err != nil {
+		taken, err := s.readNote(c, maxAlarmNote, &note)
+		if err != nil {
 			return err
 		}
 		id := c.PathValue("id")
-		action, err := s.action(note.Note, what, id)
+		action, err := newAction(taken, note.Note, what, id)
 		if err != nil {
 			return err
 		}
@@ -168,10 +173,11 @@ func actOnSensor(what string) func(*Server, *call) error {
 			return err
 		}
 		var note api.Note
-		if err := c.readNote(maxNote, &note); err != nil {
+		taken, err := s.readNote(c, maxNote, &note)
+		if err != nil {
 			return err
 		}
-		action, err := s.action(note, what, fmt.Sprint("sensor ", id))
+		action, err := newAction(taken, note, what, fmt.Sprint("sensor ", id))
 		if err != nil {
 			return err
 		}

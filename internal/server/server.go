@@ -71,6 +71,7 @@ type Server struct {
 	mux      *http.ServeMux
 	controls *controlWatch
 	webhook  *webhook.Sender // nil if there is none
+	stalls   *stallWatch     // nil until Serve
 }
 
 // New checks the options. It opens no connection.
@@ -143,6 +144,8 @@ func (s *Server) Serve(ctx context.Context, l net.Listener, certificate *tls.Cer
 	defer background.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	s.stalls = new(stallWatch)
+	background.Go(func() { s.stalls.run(ctx) })
 	if s.webhook != nil {
 		background.Go(func() { s.webhook.Run(ctx) })
 	}
