@@ -271,6 +271,10 @@ var plants = []struct {
 		w.observe(timeOf(20), nil)
 		w.observe(timeOf(21), []api.Alarm{{Kind: api.Misbehaviour, Subregions: []int{1}}})
 	}},
+	{"an alarm about a process forgotten", recordsAreKept, func(w *world) {
+		w.observe(timeOf(10), []api.Alarm{{Kind: "control-down", Processes: []string{"control 1"}}})
+		w.observe(timeOf(50), nil)
+	}},
 	{"an operator's action forgotten", recordsAreKept, func(w *world) {
 		w.observe(timeOf(10), nil, api.Action{At: start, What: "ack", Subject: "a"})
 		w.observe(timeOf(50), nil)

@@ -29,6 +29,9 @@ type record struct {
 func (j *judge) recordsIn(o *load.Observation, known map[string]*record) map[string]int {
 	records, places := map[string]int{}, map[string]int{}
 	for _, alarm := range o.Alarms {
+		if len(covered(&alarm)) == 0 {
+			places[alarm.ID], records[fmt.Sprintf("a %s alarm about a process", alarm.Kind)] = -1, -1
+		}
 		for _, s := range covered(&alarm) {
 			if !j.history.stretch.Contains(s) {
 				continue
@@ -121,11 +124,7 @@ func (h *history) spreads(s int, at api.Time, reading bool) bool {
 	}) {
 		return false
 	}
-	subregions := network.Span{First: s, Last: s}
-	if s < 0 {
-		subregions = network.Span{Last: len(h.places) - 1}
-	}
-	for s := range subregions.All {
+	for s := range h.keepers(s).All {
 		sound := 0
 		for n := range h.holders(s).All {
 			sound += count(!h.places[n].nodeFault(lately, func(f *fault) bool { return !f.onRadio() }))
@@ -142,13 +141,22 @@ func (h *history) spreads(s int, at api.Time, reading bool) bool {
 // some: the disks of all its holders at once, and a control process's too.
 func (h *history) lostEverywhere(s int, during interval) bool {
 	lost := func(f *fault) bool { return f.destroys() && f.unrecovered().overlaps(during) }
-	if s < 0 || !h.beyondTolerance(s, during) || !slices.ContainsFunc(h.controls, lost) {
+	if !slices.ContainsFunc(h.controls, lost) {
 		return false
 	}
-	for n := range h.holders(s).All {
-		if !slices.ContainsFunc(h.places[n].node, lost) {
-			return false
+	for s := range h.keepers(s).All {
+		kept := slices.ContainsFunc(slices.Collect(h.holders(s).All), func(n int) bool { return !slices.ContainsFunc(h.places[n].node, lost) })
+		if !kept && h.beyondTolerance(s, during) {
+			return true
 		}
 	}
-	return true
+	return false
+}
+
+// keepers returns the subregions that may keep a record of subregion s, which is -1 if it is not known.
+func (h *history) keepers(s int) network.Span {
+	if s < 0 {
+		return network.Span{Last: len(h.places) - 1}
+	}
+	return network.Span{First: s, Last: s}
 }
