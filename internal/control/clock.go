@@ -5,8 +5,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/levee/api"
+	"example.com/levee/internal/alarm"
 	"example.com/levee/internal/clock"
 	"example.com/levee/internal/network"
+	"example.com/levee/internal/peer"
 )
 
 // Every time that a caller gives is a reading of the wall clock, which may be
@@ -136,11 +139,26 @@ func (n *Node) ClockTrouble(v clock.Verdict, by time.Duration) string {
 	case v == clock.Unchecked:
 		return fmt.Sprintf("the clock of control %d has not been checked against the storage nodes' since it started or jumped", n.Index)
 	}
-	return fmt.Sprintf("the clock of control %d is about %v %v, going by the sensors and storage nodes", n.Index, by.Abs().Round(time.Second), v)
+	return fmt.Sprintf("the clock of control %d is wrong: %s", n.Index, offBy(v, by))
+}
+
+func offBy(v clock.Verdict, by time.Duration) string {
+	return fmt.Sprintf("it is about %v %v", by.Abs().Round(time.Second), v)
 }
 
 // watchClock is due each heartbeat.
 func (n *Node) watchClock() {
 	n.clock.Review(n.Plan, n.ledger)
 	n.followClock()
+	if !n.Ready() {
+		return
+	}
+	sub, process := n.ownedSubregions()[0], peer.Addr{Role: peer.Control, Index: n.Index}.String()
+	switch verdict := n.clock.Verdict(); {
+	case verdict == clock.InStep:
+		n.end(sub, api.Clock, process)
+	case verdict.Wrong():
+		n.raise(sub, alarm.Finding{Kind: api.Clock, Cause: process, Process: process, Reason: fmt.Sprintf(
+			"Control %d answers no queries until its clock is put right: %s.", n.Index, offBy(verdict, n.clock.Offset()))})
+	}
 }

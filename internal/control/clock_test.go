@@ -2,6 +2,7 @@ package control_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -53,6 +54,15 @@ func aged(t *testing.T) (*bench, control.Query) {
 	return b, q
 }
 
+// expectClockAlarm requires control 0 to know of exactly one clock alarm.
+func (b *bench) expectClockAlarm(open bool) {
+	b.t.Helper()
+	all := slices.DeleteFunc(b.alarms(0), func(a api.Alarm) bool { return a.Kind != api.Clock })
+	if len(all) != 1 || (all[0].Closed == nil) != open || all[0].Opened > b.now.Stamp() || b.now.Sub(network.TimeOf(all[0].Opened.UTC())) > 10*time.Minute {
+		b.t.Errorf("at %v, want one recent clock alarm, open: %v; got %+v", b.now, open, all)
+	}
+}
+
 func TestOneWrongClockDeletesAndHidesNothing(t *testing.T) {
 	for _, by := range []time.Duration{-50 * 365 * day, -5 * time.Hour, -5 * time.Second, 5 * time.Second, 40 * day, 50 * 365 * day} {
 		for _, fromStart := range []bool{true, false} {
@@ -77,9 +87,11 @@ func TestOneWrongClockDeletesAndHidesNothing(t *testing.T) {
 				if !b.acknowledged(id, meanwhile) {
 					t.Error("storage refused a report")
 				}
+				b.expectClockAlarm(true)
 
 				s.by = 0
 				b.run(10 * time.Second)
+				b.expectClockAlarm(false)
 				b.nodes[center(1)] = s.Node
 				q.To = b.now
 				b.expect(b.askAt(1, q), api.Complete, 2, 0)
@@ -105,8 +117,10 @@ func TestNothingExpiresWhileMostSensorsAreSilent(t *testing.T) {
 	}
 	b.run(5 * time.Minute)
 	b.expect(b.askAt(0, q), api.Unavailable, 1, 0)
+	b.expectClockAlarm(true)
 	clear(b.mute)
 	b.run(time.Minute)
+	b.expectClockAlarm(false)
 	b.expect(b.askAt(0, q), api.Unavailable, 0, 0)
 }
 

@@ -1,9 +1,12 @@
 package control
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
+	"example.com/levee/api"
+	"example.com/levee/internal/alarm"
 	"example.com/levee/internal/archive"
 	"example.com/levee/internal/clock"
 	"example.com/levee/internal/codec"
@@ -35,6 +38,9 @@ type agreement struct {
 // recentPeriods is how old the reports of most of the roster may be, beyond the lag.
 const recentPeriods = 3
 
+// expiryCause is the cause of the alarm that nothing can expire.
+const expiryCause = "expiry"
+
 // watchAgreement is due each heartbeat.
 func (n *Node) watchAgreement() {
 	a := &n.agreement
@@ -45,8 +51,16 @@ func (n *Node) watchAgreement() {
 		a.reported, a.soughtAt = n.ledger.Reported(), n.now
 	}
 	a.time = 0
-	if n.clock.Verdict() == clock.InStep && n.now.Sub(a.reported) <= recentPeriods*n.Plan.Period+n.Plan.Lag {
+	sub, inStep := n.ownedSubregions()[0], n.clock.Verdict() == clock.InStep
+	switch recent := n.now.Sub(a.reported) <= recentPeriods*n.Plan.Period+n.Plan.Lag; {
+	case inStep && recent:
 		a.time = min(n.now, a.reported)
+		n.end(sub, api.Clock, expiryCause)
+	case inStep && n.settled() && n.now.Sub(n.started) > recentPeriods*n.Plan.Period:
+		// A wrong clock has its own alarm, and after a start the sensors get time to report.
+		n.raise(sub, alarm.Finding{Kind: api.Clock, Cause: expiryCause, Reason: fmt.Sprintf(
+			"Old readings of subregions %d-%d are being kept, since most of their sensors have not lately confirmed the time. Disks will fill.",
+			n.owned.First, n.owned.Last)})
 	}
 }
 

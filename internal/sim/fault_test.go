@@ -127,6 +127,8 @@ func TestFault(t *testing.T) {
 		{"backup-down", "what: kill, who: storage 2", late, complete, "node-down", complete},
 		{"control-killed", "what: kill, who: control 0", atOnce, complete, "", complete},
 		{"control-paused", "what: pause, who: control 0", atOnce, complete, "", complete},
+		{"control-clock-ahead", "what: skew-clock, who: control 0, offset: 1000h", atOnce, complete, "clock", complete},
+		{"control-clock-behind", "what: skew-clock, who: control 1, offset: -5s", atOnce, complete, "clock", complete},
 		{"control-wiped", "what: wipe, who: control 1", atOnce, complete, "", complete},
 		{"control-damaged", "what: corrupt, who: control 1, file: MANIFEST-*, harm: tear", atOnce, complete, "", complete},
 		{"radio-killed", "what: kill, who: radio 0", noticed, unavailable, "node-down silence", complete},
