@@ -465,9 +465,13 @@ components:
         signed: {type: string, format: byte}
     Status:
       type: object
-      required: [control, role, now, watermark, start, clock, subregions, sensors, period_seconds, length, width, limits, nodes, controls]
+      required: [control, version, disk_free_bytes, disk_size_bytes, damaged_stores, role, now, watermark, start, clock, subregions, sensors, period_seconds, length, width, limits, nodes, controls]
       properties:
         control: {type: integer}
+        version: &version {type: string, description: "That of the process's levee binary. This and the next three are empty or 0 until it has been heard."}
+        disk_free_bytes: &diskFree {type: integer, description: Space left for its store.}
+        disk_size_bytes: &diskSize {type: integer, description: Size of the file system that holds its store.}
+        damaged_stores: &damagedStores {type: integer, description: "Damaged stores that it has set aside, and nobody has removed."}
         role: {type: string, enum: [operator, viewer]}
         now: {$ref: "#/components/schemas/Time"}
         watermark: {$ref: "#/components/schemas/Time"}
@@ -499,7 +503,7 @@ components:
         high: {type: number, nullable: true}
     Node:
       type: object
-      required: [subregion, state, incarnation, audited, copies, challenges, inquiries]
+      required: [subregion, state, incarnation, audited, copies, challenges, inquiries, version, disk_free_bytes, disk_size_bytes, damaged_stores]
       properties:
         subregion: {type: integer}
         state: {type: string, enum: [up, down, catching-up, impaired, unknown]}
@@ -510,6 +514,10 @@ components:
         copies: {type: integer}
         challenges: {type: integer}
         inquiries: {type: integer}
+        version: *version
+        disk_free_bytes: *diskFree
+        disk_size_bytes: *diskSize
+        damaged_stores: *damagedStores
     # In OpenAPI 3.0 no reference can be made nullable, so Alarm repeats this schema through the anchors.
     Action:
       type: object

@@ -38,6 +38,7 @@ type Node struct {
 	// node; inquiries include challenges, audits and range queries.
 	Challenges int `json:"challenges"`
 	Inquiries  int `json:"inquiries"`
+	Vitals
 }
 
 // Sensor is a sensor as the control center last heard it.

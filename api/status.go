@@ -4,6 +4,8 @@ package api
 type Status struct {
 	// Control is the index of the control process that answered.
 	Control int `json:"control"`
+	// Vitals are that process's own.
+	Vitals
 	// Role is "operator" or "viewer": what the request's token may do.
 	Role      string      `json:"role"`
 	Now       Time        `json:"now"`

@@ -37,11 +37,12 @@ func statusCommand() *cobra.Command {
 		}
 		fmt.Fprintf(out, "network    %s, %s, reporting since %v\n", count(status.Subregions, "subregion"), count(status.Sensors, "sensor"), status.Start)
 		printControls(out, status)
+		fmt.Fprintf(out, "           control %d runs %s, with %s free\n", status.Control, plain(status.Version), diskFree(status.Vitals))
 		fmt.Fprintf(out, "storage    %s\n", nodeStates(status.Nodes))
-		t := newTable(out, "STORAGE", "STATE", "COPIES", "AUDITED TO", "CHALLENGES", "REASON")
+		t := newTable(out, "STORAGE", "STATE", "COPIES", "AUDITED TO", "CHALLENGES", "DISK FREE", "VERSION", "REASON")
 		for _, n := range status.Nodes {
-			if *all || n.State != "up" || n.Copies < 2 {
-				t.row(n.Subregion, n.State, n.Copies, timeOrNever(&n.Audited), n.Challenges, n.Reason)
+			if *all || n.State != "up" || n.Copies < 2 || n.DiskLow() {
+				t.row(n.Subregion, n.State, n.Copies, timeOrNever(&n.Audited), n.Challenges, diskFree(n.Vitals), n.Version, n.Reason)
 			}
 		}
 		return t.flush()
@@ -61,6 +62,13 @@ func printControls(out io.Writer, status *api.Status) {
 			fmt.Fprintf(out, "           the last attempt failed: %s\n", plain(w.Failure))
 		}
 	}
+}
+
+func diskFree(v api.Vitals) string {
+	if v.DiskSize <= 0 {
+		return "unknown"
+	}
+	return fmt.Sprintf("%.1f GiB (%.0f%%)", float64(v.DiskFree)/(1<<30), 100*float64(v.DiskFree)/float64(v.DiskSize))
 }
 
 func nodeStates(nodes []api.Node) string {

@@ -9,8 +9,10 @@ import (
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/archive"
 	"example.com/levee/internal/disk"
 	"example.com/levee/internal/ledger"
+	"example.com/levee/internal/network"
 )
 
 // The store's own check finds any hole that a damaged file leaves. These tests
@@ -27,18 +29,19 @@ func lose(d *disk.Memory, table byte) {
 	d.Write(changes...)
 }
 
-// requireRebuild runs do, which must stop control 0 as damaged. Rebuilt, it
-// must find the alarming reading and no cheat.
-func (b *bench) requireRebuild(want string, do func()) {
-	b.t.Helper()
-	func() {
-		defer func() {
-			if cause := fmt.Sprint(recover()); !strings.Contains(cause, want) {
-				b.t.Fatalf("want a stop because it %s, got: %s", want, cause)
-			}
-		}()
-		do()
+// requireStop runs do, which must stop control 0 as damaged.
+func (b *bench) requireStop(want string, do func()) {
+	defer func() {
+		if cause := fmt.Sprint(recover()); !strings.Contains(cause, want) {
+			b.t.Fatalf("want a stop because it %s, got: %s", want, cause)
+		}
 	}()
+	do()
+}
+
+// requireRebuild empties control 0, which must then find the alarming reading and no cheat.
+func (b *bench) requireRebuild() {
+	b.t.Helper()
 	b.work = nil
 	b.start(center(0), disk.NewMemory())
 	b.run(time.Minute)
@@ -70,11 +73,29 @@ func TestAHoleInItsOwnStoreStopsAControlBeforeItAccusesOrAnswers(t *testing.T) {
 			for _, table := range []byte(hole.tables) {
 				lose(d, table)
 			}
-			b.requireRebuild(hole.want, func() {
+			b.requireStop(hole.want, func() {
 				b.start(center(0), d)
 				b.run(10 * time.Second)
 				b.ask(2)
 			})
+			b.requireRebuild()
 		})
 	}
+}
+
+func TestAHoleIsFoundEvenIfThePrimaryStandsAccused(t *testing.T) {
+	b := running(t, slow)
+	b.run(3 * time.Minute)
+	b.lie(2, func(s *archive.Statement) {
+		s.Rows = append(s.Rows, archive.Row{Slot: network.Slot{Sensor: 21}, Value: alarming})
+	})
+	b.run(10 * time.Second)
+	b.tamper = nil
+	b.expect(b.ask(2), api.Suspect, 0, 0)
+	d := b.disks[center(0)].Copy(0)
+	lose(d, 'i')
+	b.requireStop("lacks a row", func() {
+		b.start(center(0), d)
+		b.run(10 * time.Second)
+	})
 }

@@ -72,7 +72,9 @@ type Node struct {
 	dice *rand.ChaCha8
 	// inquiries are those sent and not yet answered, by id.
 	inquiries map[uint64]*inquiry
-	office    office
+	// vitals are this process's and those of the storage nodes that it answers for.
+	vitals map[peer.Addr]api.Vitals
+	office office
 	// controls are the other control processes that this one is told of, by index.
 	controls map[int]*health
 }
@@ -102,7 +104,7 @@ func Open(now network.Time, o Options) (*Node, error) {
 	o.Log = cmp.Or(o.Log, slog.New(slog.DiscardHandler))
 	n := &Node{Options: o, signer: o.Authority.Signer(),
 		owned: plan.Owned(o.Index), followed: plan.Followed(o.Index),
-		serial: uint64(o.Incarnation) >> 2, inquiries: map[uint64]*inquiry{}, controls: map[int]*health{}}
+		serial: uint64(o.Incarnation) >> 2, inquiries: map[uint64]*inquiry{}, vitals: map[peer.Addr]api.Vitals{}, controls: map[int]*health{}}
 	err := disk.Claim(o.Disk, fmt.Sprintf("the control center of subregions %d-%d of the network begun at %v", n.owned.First, n.owned.Last, plan.Start),
 		disk.Migration{From: disk.Format1, Run: archive.NoteRivalTips})
 	if err != nil {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"example.com/levee/api"
 	"example.com/levee/internal/archive"
 	"example.com/levee/internal/clock"
 	"example.com/levee/internal/network"
@@ -29,8 +28,6 @@ type storageNode struct {
 	version     uint64
 	trouble     peer.Trouble
 	replied     uint64
-
-	vitals api.Vitals
 
 	unanswered []sentProbe
 	// wanted is set while a query needs a probe that has not been sent.

@@ -34,8 +34,12 @@ func (n *Node) judge(sub *subregion, s *archive.Statement, signed codec.Signed) 
 		if first := invented[0]; n.Plan.Exists(first.Sensor) {
 			since = max(since, min(n.Plan.PeriodStart(first.Period), s.Inquiry.To))
 		}
-		if event := n.accusation(sub, since, "served a row that is not in its own signed log"); event != nil {
+		event := n.accusation(sub, since, "served a row that is not in its own signed log")
+		// An accusation that already stands may rest on a hole that this store had at the start.
+		if event != nil || sub.audits == 0 {
 			sub.data.ConfirmAbsence(&s.Inquiry, invented[0])
+		}
+		if event != nil {
 			n.record(sub, record{Event: event, Proof: &proof{Statement: signed}}, nil)
 		}
 	}

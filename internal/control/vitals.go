@@ -1,9 +1,11 @@
 package control
 
 import (
+	"fmt"
 	"regexp"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/alarm"
 	"example.com/levee/internal/network"
 	"example.com/levee/internal/peer"
 )
@@ -11,15 +13,51 @@ import (
 // plainVersion keeps a captured node's text out of terminals and metric labels.
 var plainVersion = regexp.MustCompile(`^[\w.+()-]{1,64}$`)
 
-// TakeVitals notes what a storage node says of itself. No answer depends on it.
+// TakeVitals notes what this process, or a storage node that it answers for,
+// says of itself, and warns of trouble with its disk. No answer depends on it.
 func (n *Node) TakeVitals(now network.Time, from peer.Addr, v api.Vitals) {
-	if from.Role != peer.Storage || !n.owned.Contains(from.Index) {
-		return
-	}
 	if !plainVersion.MatchString(v.Version) {
 		v.Version = "unknown"
 	}
 	n.lock(now)
 	defer n.mu.Unlock()
-	n.node(from.Index).vitals = v
+	switch {
+	case from == peer.Addr{Role: peer.Control, Index: n.Index}:
+		n.vitals[from] = v
+		n.watchDisk(n.ownedSubregions()[0], from, v)
+	case from.Role == peer.Storage && n.owned.Contains(from.Index):
+		n.vitals[from] = v
+		n.watchDisk(n.subregion(from.Index), from, v)
+	}
+}
+
+// Vitals returns the last that TakeVitals noted of a process.
+func (n *Node) Vitals(who peer.Addr) api.Vitals {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.vitals[who]
+}
+
+// watchDisk puts no figure in a reason, so that a node cannot fill the office log by varying one.
+func (n *Node) watchDisk(keeper *subregion, who peer.Addr, v api.Vitals) {
+	if !n.Ready() {
+		return
+	}
+	watch := func(cause string, raised, over bool, reason string) {
+		f := alarm.Finding{Kind: api.Disk, Cause: fmt.Sprint(who, " ", cause), Reason: fmt.Sprintf(reason, who)}
+		if who.Role == peer.Control {
+			f.Process = who.String()
+		}
+		switch {
+		case raised:
+			n.raise(keeper, f)
+		case over:
+			n.end(keeper, f.Kind, f.Cause)
+		}
+	}
+	// Compactions make free space swing, so the alarm ends only well above where it began.
+	watch("space", v.DiskLow(), v.DiskFree > v.DiskReserve()*5/4,
+		"The disk of %s is nearly full, and the process stops when it is: free some space.")
+	watch("damage", v.DamagedStores > 0, v.DamagedStores <= 0,
+		"A damaged store of %s was set aside and is rebuilt from the other copies: check its disk, then remove its data.damaged folder.")
 }

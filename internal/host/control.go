@@ -53,6 +53,10 @@ func runControl(ctx context.Context, p *cluster.Process) error {
 		return err
 	}
 	links.Start(h.storageNodes()...)
+	go watchVitals(ctx, disk, func(v api.Vitals) {
+		h.node.TakeVitals(h.now(), h.Self, v)
+		h.rearm()
+	})
 	h.rearm()
 	return p.Serve(ctx, cluster.Hooks{Snapshot: disk.Snapshot, AwaitReady: h.awaitReady}, serve)
 }

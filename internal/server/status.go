@@ -10,10 +10,14 @@ import (
 )
 
 var shardNodes = shardCall[[]int, []api.Node]{"nodes", func(s *Server, _ *call, subregions []int) ([]api.Node, error) {
-	return slices.DeleteFunc(s.Node.Nodes(s.Now()), func(n api.Node) bool {
+	nodes := slices.DeleteFunc(s.Node.Nodes(s.Now()), func(n api.Node) bool {
 		_, asked := slices.BinarySearch(subregions, n.Subregion)
 		return !asked
-	}), s.owns(subregions...)
+	})
+	for i := range nodes {
+		nodes[i].Vitals = s.storageVitals(nodes[i].Subregion)
+	}
+	return nodes, s.owns(subregions...)
 }}
 
 func (s *Server) status(c *call) error {
@@ -31,7 +35,7 @@ func (s *Server) status(c *call) error {
 	verdict, by := s.Node.Clock(now)
 	status := api.Status{
 		Clock:   api.ClockStatus{State: verdict.String(), OffsetSeconds: by.Seconds(), Reason: s.Node.ClockTrouble(verdict, by)},
-		Control: s.Index, Role: c.role.String(), Now: now.Stamp(), Watermark: s.Node.Watermark(now).Stamp(), Start: plan.Start.Stamp(),
+		Control: s.Index, Vitals: s.ownVitals(), Role: c.role.String(), Now: now.Stamp(), Watermark: s.Node.Watermark(now).Stamp(), Start: plan.Start.Stamp(),
 		Subregions: plan.Subregions(), Sensors: plan.Enrolled(), PeriodSeconds: plan.Period.Seconds(),
 		Length: plan.Length, Width: plan.Width, Limits: map[string]api.Limits{}, Nodes: nodes, Controls: s.controlStates(),
 	}
