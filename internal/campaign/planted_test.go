@@ -30,9 +30,23 @@ var plants = []plant{
 		{"ledger/silence.go", "return r.within(q.run)", "if q.after == nil && q.before != nil && int(q.before.Subregion) != s {\nr.Last = -1\n}\nreturn r.within(q.run)"},
 	}},
 	{"label/heartbeat-for-fresh-reply", "down or cut off", []edit{{"control/query.go", "t.round = n.serial + 1", "t.round = 0"}}},
-	{"label/quiet-radio-seen-late", "down or cut off", []edit{{"storage/node.go", "quietLimit = 9 * time.Second", "quietLimit = 15 * time.Second"}}},
+	{"label/quiet-radio-seen-late", "down or cut off", []edit{{"storage/contact.go", "= 2500 * time.Millisecond", "= 6 * time.Second"}}},
 	{"label/tags-unchecked", "promise 2", []edit{{"ledger/enter.go", " || !report.Authentic(entry, l.ring.For(r.Sensor))", ""}}},
+	{"label/lost-shard-costs-nothing", "promise 1", []edit{{"query/shard.go", "whole.Label = api.Unavailable\n", ""}}},
+	{"label/before-the-start-is-complete", "could meet", []edit{
+		{"availability/availability.go", "case w.To < plan.Start:", "case false:"},
+	}},
+	{"label/retiring-excuses-the-past", "gap", []edit{{"ledger/orders.go", "First: due + 1}", "First: max(0, due-10)}"}}},
 
+	{"clock/own-clock-is-trusted", "window", []edit{{"control/clock.go", "at != 0 && wall.Sub(at).Abs() <= clock.Tolerance", "at != 0 || n.Ready()"}}},
+	{"clock/one-clock-deletes", "expires", []edit{
+		{"clock/keeper.go", "k.now++ //", "k.now = max(k.now+1, wall) //"},
+		{"control/expiry.go", "n.Plan.PeriodAt(n.agreement.time.Add(", "n.Plan.PeriodAt(n.now.Add("},
+	}},
+
+	{"replication/rival-branch-refused", "recovery", []edit{
+		{"archive/archive.go", "case !b.Genuine(a.public):", "case !b.Genuine(a.public), b.Head.Seq <= a.Vector().Of(b.Head.Incarnation).Seq:"},
+	}},
 	{"replication/receipt-before-own-sync", "follows syncs", []edit{{"storage/receipts.go", "f.ticket <= n.synced && ", ""}}},
 	{"replication/backup-replies-before-sync", "follows syncs", []edit{
 		{"storage/copies.go", "n.sync(from, &peer.Message{Stored: stored})", "n.Out.Send(from, &peer.Message{Stored: stored})\nn.sync(from, nil)"},
@@ -41,12 +55,15 @@ var plants = []plant{
 	{"recovery/incarnation-reused", "honest node", []edit{{"storage/node.go", "n := &Node{Options: o,", "o.Incarnation = 1\nn := &Node{Options: o,"}}},
 	// Storage and control each guard against this one, so both guards must go.
 	{"recovery/signs-before-catching-up", "honest node", []edit{
-		{"storage/answer.go", "c == nil || !c.Vector().Covers(q.AsOf)", "c == nil"},
-		{"control/query.go", "return h.Incarnation != node.incarnation &&", "return false &&"},
+		{"storage/answer.go", "if !c.Agrees(q, n.Incarnation) {", "if false {"},
+		{"control/holder.go", "return tip.Incarnation != h.node.incarnation &&", "return false &&"},
 	}},
-	{"recovery/backups-never-catch-up", "recovery", []edit{{"storage/copies.go", "if n.stalled() {", "if n.stalled() || c.Log.Subregion != n.Index {"}}},
-	{"recovery/ledger-not-replayed", "promise 4", []edit{{"control/follow.go", "sub.data.Replay(cursors[i], ", "_ = i\nsub.data.Replay(sub.data.Vector(), "}}},
-	{"recovery/records-not-replayed", "are kept", []edit{{"control/follow.go", "sub.office.Replay(nil, ", "sub.office.Replay(sub.office.Vector(), "}}},
+	{"recovery/backups-never-catch-up", "recovery", []edit{{"storage/copies.go", "if n.stalled(from) {", "if n.stalled(from) || c.Log.Subregion != n.Index {"}}},
+	{"recovery/holes-go-unseen", "honest node", []edit{
+		{"disk/pebbledisk/numbering.go", "case !began:", "case len(numbers) > 0:\nreturn numbers[len(numbers)-1], nil\ncase !began:"},
+	}},
+	{"recovery/ledger-not-replayed", "promise 4", []edit{{"control/follow.go", "for b := range sub.data.Since(cursors[i])", "_ = i\nfor b := range sub.data.Since(sub.data.Vector())"}}},
+	{"recovery/records-not-replayed", "are kept", []edit{{"control/follow.go", "sub.office.Since(nil)", "sub.office.Since(sub.office.Vector())"}}},
 }
 
 // TestPlantedBugsAreCaught runs the campaign on each bug, until a seed breaks
@@ -89,7 +106,7 @@ func (e edit) apply(t *testing.T) (string, []byte) {
 	}
 	text, err := os.ReadFile(source)
 	if n := strings.Count(string(text), e.right); n != 1 {
-		t.Fatalf("%s has %q %d times (%v); point the plant at the code as it is now", e.file, e.right, n, err)
+		t.Errorf("%s has %q %d times (%v); point the plant at the code as it is now", e.file, e.right, n, err)
 	}
 	return source, []byte(strings.Replace(string(text), e.right, e.wrong, 1))
 }
