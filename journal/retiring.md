@@ -48,3 +48,18 @@ logs for that. A slot is then often in three parts, which is why the answer has 
 They could have kept their old meaning, so that no old answer changed. That would have kept the false `complete` for exactly the windows
 that an inquiry asks about, so they are read under the new rule. Proofs of version 1 keep the old one, since they are about what was
 answered then.
+
+## On real processes
+
+At `51cc0ef`, four subregions ran under 100 queries a second. Ten sensors were stranded from 40 s to 400 s, and retired at 125 s.
+
+| Pressure above 80 kPa | Asked at | Label | Counts |
+|---|---|---|---|
+| 45 s to 360 s | 385 s | `gaps-explained` | 12 silent slots, which the parts add up to 17; 5, 5, 4 and 0 `retired` |
+| 130 s to 360 s | 385 s | `complete` | The same `retired` |
+| 45 s to 360 s | 470 s | `gaps-explained` | 21 more rows, 18 witnessed only, 13 silent, none `retired` |
+
+Each answer's proof recomputed, and the checker found no broken promise in 49,944 answers.
+
+At `b05eb8d`, control 0 was paused with a `curl` and a `levee sensors retire` in its socket, and both sensors were then enrolled at
+control 1. On waking it carried out neither: `curl` got 503, and the log had one retirement, before the enrolments.
