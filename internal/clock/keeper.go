@@ -162,11 +162,10 @@ func (k *Keeper) Review(plan *network.Plan, s Sensors) {
 	if k.wall.Sub(k.sensors.began) >= plan.Period+timelyWithin {
 		k.sensors.close(k.wall, s.Roster())
 	}
+	lead, known := k.storageLead()
+	k.sensors.drift(k.wall, lead)
 	k.decide()
-	if !k.verdict.Wrong() {
-		return
-	}
-	if lead, known := k.storageLead(); known && k.wall.Add(lead).Sub(k.now) > Tolerance {
+	if k.verdict.Wrong() && known && k.wall.Add(lead).Sub(k.now) > Tolerance {
 		k.now = max(k.now, min(k.wall.Add(lead), max(s.Reported(), plan.Start).Add(plan.Period)))
 	}
 }

@@ -79,6 +79,24 @@ func TestOneWrongClockIsFoundAtOnceAndMovesNothing(t *testing.T) {
 	}
 }
 
+func TestAClockThatCreepsAwayIsFoundToo(t *testing.T) {
+	s := newSite(t, 0)
+	s.run(35, InStep)
+	for _, want := range []Verdict{InStep, InStep, InStep, InStep, Slow, Slow} {
+		s.own -= 450 * time.Millisecond
+		s.run(1, want)
+	}
+}
+
+func TestStorageClocksThatAllStepChangeNothing(t *testing.T) {
+	s := newSite(t, 0)
+	s.run(35, InStep)
+	s.storage = [3]time.Duration{year, year, year}
+	for range 100 {
+		s.run(1, InStep)
+	}
+}
+
 func TestSilentSensorsAreNoFastClock(t *testing.T) {
 	s := newSite(t, 0)
 	s.silent, s.storage[0] = true, -year

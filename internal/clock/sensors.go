@@ -24,6 +24,22 @@ type poll struct {
 	// verdict is that of the last round. If Slow, most of the roster reached lead.
 	verdict Verdict
 	lead    time.Duration
+
+	// storage is the storage nodes' latest lead, and crept how far that has moved
+	// by small steps since the last round.
+	storage, crept time.Duration
+}
+
+// drift voids the sensors' word for a clock that may have crept away since they
+// gave it. A large step is storage's own: the wall clock's would be a jump.
+func (p *poll) drift(wall network.Time, storage time.Duration) {
+	if step := storage - p.storage; step.Abs() <= Tolerance {
+		p.crept += step
+	}
+	p.storage = storage
+	if p.verdict == InStep && p.crept.Abs() > Tolerance {
+		*p = poll{began: wall, storage: storage}
+	}
 }
 
 func (p *poll) vote(id network.SensorID, lead time.Duration) {
@@ -48,7 +64,7 @@ func (p *poll) close(wall network.Time, roster int) {
 		}
 	}
 	clear(p.leads)
-	p.began, p.verdict, p.lead = wall, Unchecked, 0
+	*p = poll{began: wall, leads: p.leads, storage: p.storage}
 	switch {
 	case 2*len(early) > roster:
 		slices.Sort(early)

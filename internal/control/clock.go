@@ -133,10 +133,10 @@ func (n *Node) MayAnswer(wall network.Time) bool {
 
 // ClockTrouble puts what Clock returns into words. It is empty for a clock that is in step.
 func (n *Node) ClockTrouble(v clock.Verdict, by time.Duration) string {
-	switch {
-	case v == clock.InStep:
+	switch v {
+	case clock.InStep:
 		return ""
-	case v == clock.Unchecked:
+	case clock.Unchecked:
 		return fmt.Sprintf("the clock of control %d has not been checked against the storage nodes' since it started or jumped", n.Index)
 	}
 	return fmt.Sprintf("the clock of control %d is wrong: %s", n.Index, offBy(v, by))

@@ -48,9 +48,9 @@ type Ledger struct {
 
 	mu        sync.RWMutex
 	districts []district
-	// floor is the first period that has not expired, newest the last heard of.
-	floor, newest network.Period
-	dirtyPages    int
+	// floor is the first period that has not expired.
+	floor      network.Period
+	dirtyPages int
 	// unskimmed are the pages changed since the last reskim.
 	unskimmed []pageID
 	// narrowed are the homes whose heard may be less than their watches allow.
@@ -162,9 +162,6 @@ func (l *Ledger) Checkpoint(now network.Time, changes ...disk.Change) {
 		maps.DeleteFunc(l.districts[i].pages, func(p network.Period, _ *page) bool { return p < oldest || p > newest })
 	}
 }
-
-// HeardUntil returns the end of the newest period that a sensor has vouched for.
-func (l *Ledger) HeardUntil() network.Time { return l.plan.PeriodStart(l.newest + 1) }
 
 // Expire forgets the periods that ended by the horizon.
 func (l *Ledger) Expire(horizon network.Time) {

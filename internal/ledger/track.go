@@ -154,7 +154,7 @@ func (l *Ledger) rewatch(dist *district, id network.SensorID, member int) {
 	open := run{First: 0, Last: network.MaxPeriods - 1}
 	w.lastSilent = math.MinInt64
 	if len(t) > 0 {
-		open.First, l.newest = t.last().Period+1, max(l.newest, t.last().Period)
+		open.First = t.last().Period + 1
 		if first := t[len(t)-1].First.Period; first > 0 {
 			w.lastSilent = l.plan.TimeOf(network.Slot{Sensor: id, Period: first - 1})
 		}
