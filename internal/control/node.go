@@ -98,6 +98,9 @@ type subregion struct {
 	actions []api.Action
 }
 
+// servedPerSecond is the bytes that one storage node may fetch.
+const servedPerSecond = 4 << 20
+
 // Open starts a new incarnation on whatever the disk holds.
 func Open(now network.Time, o Options) (*Node, error) {
 	plan := o.Plan
@@ -118,7 +121,7 @@ func Open(now network.Time, o Options) (*Node, error) {
 		return nil, err
 	}
 	for index := range n.reached.All {
-		n.nodes = append(n.nodes, &storageNode{addr: peer.Addr{Role: peer.Storage, Index: index}, served: replica.ServeRation()})
+		n.nodes = append(n.nodes, &storageNode{addr: peer.Addr{Role: peer.Storage, Index: index}, served: replica.ServeRation(servedPerSecond)})
 	}
 	for s := range n.followed.All {
 		if err := n.follow(s); err != nil {

@@ -61,12 +61,13 @@ func WriteRation(plan *network.Plan, subregion int) *Ration {
 	return &Ration{PerSecond: max(least, int(float64(sensors*report.MaxSize)/plan.Period.Seconds())), Saved: saved}
 }
 
-// ServeRation returns the bytes that one storage node may fetch from a peer.
-func ServeRation() Ration { return Ration{PerSecond: 4 << 20, Saved: 2 * fetchTimeout} }
+// ServeRation returns a ration of fetched bytes. It saves up for longer than a
+// fetcher waits, so one whose fetch was dropped loses none of the rate.
+func ServeRation(perSecond int) Ration { return Ration{PerSecond: perSecond, Saved: 2 * fetchTimeout} }
 
 // ServeCost returns what a reply takes of a ServeRation, even if it brings nothing.
 func ServeCost(reply *peer.Batches) int {
-	const least, headSize = 8 << 10, 48
+	const least, headSize = 2 << 10, 48
 	cost := least + len(reply.Horizon) + headSize*len(reply.Tips)
 	for _, b := range reply.Batches {
 		cost += len(b.Signed)

@@ -13,7 +13,10 @@ import (
 const (
 	messagesPerSecond = 128
 	receiptsPerSecond = 256
-	savedFor          = 4 * time.Second
+	// Replies share this node's uplink with its answers to probes, so this must
+	// be a small part of it. An empty disk refills mostly from the control center.
+	servedPerSecond = 32 << 10
+	savedFor        = 4 * time.Second
 
 	// maxUnsynced bounds the syncs that one partner, or the node's own intake, may have waiting.
 	maxUnsynced = 64
@@ -28,7 +31,7 @@ func newShare() *share {
 	return &share{
 		messages: replica.Ration{PerSecond: messagesPerSecond, Saved: savedFor},
 		receipts: replica.Ration{PerSecond: receiptsPerSecond, Saved: savedFor},
-		served:   replica.ServeRation(),
+		served:   replica.ServeRation(servedPerSecond),
 	}
 }
 
