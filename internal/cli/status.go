@@ -68,7 +68,7 @@ func diskFree(v api.Vitals) string {
 	if v.DiskSize <= 0 {
 		return "unknown"
 	}
-	return fmt.Sprintf("%.1f GiB (%.0f%%)", float64(v.DiskFree)/(1<<30), 100*float64(v.DiskFree)/float64(v.DiskSize))
+	return fmt.Sprintf("%.2f GiB (%.0f%%)", float64(v.DiskFree)/(1<<30), 100*float64(v.DiskFree)/float64(v.DiskSize))
 }
 
 func nodeStates(nodes []api.Node) string {

@@ -137,7 +137,7 @@ func (w shareWriter) write(host, path string) (*Directory, error) {
 	}
 	processes, sc := w.processes[host], w.scenario
 	if !slices.ContainsFunc(processes, func(who peer.Addr) bool { return who.Role == peer.Control }) {
-		sc = withoutSecrets(sc)
+		sc = sc.WithoutSecrets()
 	}
 	text, err := sc.YAML()
 	if err != nil {
@@ -150,13 +150,6 @@ func (w shareWriter) write(host, path string) (*Directory, error) {
 		share.manifest.HostCounts[role] = len(hosts)
 	}
 	return &share, errors.Join(share.writeKeys(w.issuer, processes), writeFile(share.file(scenarioFile), text))
-}
-
-// withoutSecrets drops what only a control process may know.
-func withoutSecrets(sc *scenario.Scenario) *scenario.Scenario {
-	plain := *sc
-	plain.Deployment.Webhook = ""
-	return &plain
 }
 
 // knownTo returns a machine and those that it calls. Were all listed in every

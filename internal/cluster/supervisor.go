@@ -201,8 +201,8 @@ func (c *Cluster) openDirectory() (err error) {
 }
 
 func sameSettings(a, b *scenario.Scenario) bool {
-	textA, errA := withoutSecrets(a).YAML()
-	textB, errB := withoutSecrets(b).YAML()
+	textA, errA := a.WithoutSecrets().YAML()
+	textB, errB := b.WithoutSecrets().YAML()
 	return errA == nil && errB == nil && bytes.Equal(textA, textB)
 }
 

@@ -142,7 +142,7 @@ func (d *Deployment) check() error {
 		return nil
 	}
 	if u, err := url.Parse(d.Webhook); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
-		return fmt.Errorf("webhook %q is not an http or https URL", d.Webhook)
+		return errors.New("the webhook is not an http or https URL") // which may be a secret
 	}
 	return nil
 }

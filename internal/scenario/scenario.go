@@ -156,3 +156,10 @@ func (s *Scenario) Field(plan *network.Plan) (*field.Field, error) {
 	}
 	return field.New(plan, s.Seed, s.Mobility, source.Probe)
 }
+
+// WithoutSecrets returns a copy that lacks what only a control process may know.
+func (s *Scenario) WithoutSecrets() *Scenario {
+	plain := *s
+	plain.Deployment.Webhook = ""
+	return &plain
+}

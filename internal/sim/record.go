@@ -19,7 +19,7 @@ func Record(ctx context.Context, sc *scenario.Scenario, o Options, dir string) (
 	if entries, _ := os.ReadDir(dir); len(entries) > 0 {
 		return nil, fmt.Errorf("%s is not empty: a recording needs a new directory", dir)
 	}
-	text, err := sc.YAML()
+	text, err := sc.WithoutSecrets().YAML()
 	if err != nil {
 		return nil, err
 	}
