@@ -74,7 +74,7 @@ func (m *mole) seal(slot network.Slot, subregion int, v network.Value) []byte {
 
 // announce takes a beacon from the honest sensor before it goes out, and
 // reports whether it changed it. Lies that are told once a period start here.
-func (m *mole) announce(b *mesh.Beacon) (changed bool) {
+func (m *mole) announce(b *mesh.Beacon, to air.Addr) (changed bool) {
 	if p := m.doing(AttractRoutes); p != nil {
 		m.lure(p, b)
 		changed = true
@@ -86,7 +86,7 @@ func (m *mole) announce(b *mesh.Beacon) (changed bool) {
 		// The widest window puts the bad tag in every neighbour's block.
 		b.Digest.Tag, b.Window, changed = b.Digest.Tag^keys.Tag(m.draw()|1), m.Plan.Period, true
 	}
-	if b.Plea {
+	if b.Plea || to != air.Broadcast {
 		return changed
 	}
 	if p := m.doing(Contradict); p != nil && p.wants(b.Digest.Slot) {

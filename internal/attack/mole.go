@@ -133,7 +133,7 @@ func (m *mole) Sent(now network.Time, f air.Frame, acknowledged bool) {
 // Transmit implements air.Port.
 func (m *mole) Transmit(f air.Frame) {
 	if mesh.KindOf(f.Payload) == mesh.KindBeacon {
-		if b, err := mesh.ParseBeacon(m.Plan, m.now, f); err == nil && m.announce(&b) {
+		if b, err := mesh.ParseBeacon(m.Plan, m.now, f); err == nil && m.announce(&b, f.To) {
 			f.Payload = b.Encode(m.Plan)
 		}
 	}

@@ -12,13 +12,15 @@ import (
 )
 
 // Beacon is a sensor's broadcast: where it is heading, and usually the digest
-// of the reading that it has just taken.
+// of the reading that it has just taken. Addressed to one neighbour, it asks that
+// one to be a courier: to send the digest at once, in a report of its own.
 type Beacon struct {
 	Fix air.Fix
 	// Load is the share of recent time that the sender spent sending: 255 is 1%.
 	Load uint8
-	// Solicit asks neighbours for their beacons.
-	Solicit bool
+	// Solicit asks neighbours for their beacons: most of all those to the east,
+	// if Eastward is set, and otherwise those to the west.
+	Solicit, Eastward bool
 
 	// HasDigest says whether the rest is set. The digest is the sender's own,
 	// at most MaxDigestAge periods old and from within 3 subregions of Fix.
@@ -29,25 +31,19 @@ type Beacon struct {
 	Window time.Duration
 	// Plea says that the reading has had no receipt.
 	Plea bool
-	// Couriers are asked to send the digest at once, in a report of its own.
-	Couriers []network.SensorID
 }
 
-const (
-	// MaxCouriers bounds Beacon.Couriers.
-	MaxCouriers = 3
-	// MaxDigestAge is what the three bits of a digest's period can span, less a
-	// period at each end for the time between sending and hearing.
-	MaxDigestAge = 5
-)
+// MaxDigestAge is what the three bits of a digest's period can span, less a
+// period at each end for the time between sending and hearing.
+const MaxDigestAge = 5
 
 const (
 	beaconSolicits = 1 << 0
 	beaconPleads   = 1 << 1
+	beaconEastward = 1 << 2
 
-	beaconSize  = 7
-	digestSize  = 2 + keys.TagSize
-	courierSize = 3
+	beaconSize = 7
+	digestSize = 2 + keys.TagSize
 
 	// X goes in 1,024ths of a subregion, modulo 64 subregions. The sender's
 	// home settles the rest.
@@ -55,19 +51,18 @@ const (
 	windowSteps = 32
 )
 
-// RoutineBeaconSize is the length of a beacon with a digest and no couriers.
-const RoutineBeaconSize = beaconSize + digestSize
+// MaxBeaconSize is the length of a beacon with a digest.
+const MaxBeaconSize = beaconSize + digestSize
 
-// CanWait reports whether the payload is a beacon that asks nothing of its
-// hearers at once.
-func CanWait(payload []byte) bool {
-	return KindOf(payload) == KindBeacon && len(payload) <= RoutineBeaconSize && payload[0]&beaconSolicits == 0
+// CanWait reports whether the frame is a beacon that asks nothing of its hearers at once.
+func CanWait(f air.Frame) bool {
+	return f.To == air.Broadcast && KindOf(f.Payload) == KindBeacon && len(f.Payload) <= MaxBeaconSize && f.Payload[0]&beaconSolicits == 0
 }
 
 // Encode returns the beacon's payload.
 func (b *Beacon) Encode(plan *network.Plan) []byte {
-	out := make([]byte, 0, beaconSize+digestSize+courierSize*len(b.Couriers))
-	out = append(out, KindBeacon.lead()|flag(beaconSolicits, b.Solicit)|flag(beaconPleads, b.Plea))
+	out := make([]byte, 0, MaxBeaconSize)
+	out = append(out, KindBeacon.lead()|flag(beaconSolicits, b.Solicit)|flag(beaconPleads, b.Plea)|flag(beaconEastward, b.Eastward))
 	x := int(math.Round(b.Fix.X / plan.Length * xSteps))
 	out = binary.BigEndian.AppendUint16(out, uint16(x))
 	out = append(out, byte(max(0, min(255, math.Round(b.Fix.Y/plan.Width*255)))),
@@ -77,11 +72,7 @@ func (b *Beacon) Encode(plan *network.Plan) []byte {
 	}
 	window := max(1, min(windowSteps, (b.Window*windowSteps+plan.Period-1)/plan.Period))
 	out = append(out, byte(b.Digest.Period)<<5|byte(window-1), byte(b.Digest.Subregion-x/xSteps)<<5|byte(b.Digest.Band))
-	out = binary.BigEndian.AppendUint64(out, uint64(b.Digest.Tag))
-	for _, id := range b.Couriers {
-		out = appendUint24(out, uint32(id))
-	}
-	return out
+	return binary.BigEndian.AppendUint64(out, uint64(b.Digest.Tag))
 }
 
 func packSpeed(plan *network.Plan, v float64) byte {
@@ -108,14 +99,13 @@ func ParseBeacon(plan *network.Plan, now network.Time, f air.Frame) (Beacon, err
 			X: float64(x) * plan.Length * (1.0 / xSteps), Y: float64(in[3]) * plan.Width * (1.0 / 255),
 			VX: float64(int8(in[4])) * speed, VY: float64(int8(in[5])) * speed,
 		},
-		Load: in[6], Solicit: in[0]&beaconSolicits != 0,
+		Load: in[6], Solicit: in[0]&beaconSolicits != 0, Eastward: in[0]&beaconEastward != 0,
 	}
 	rest := in[beaconSize:]
 	if len(rest) == 0 {
 		return b, nil
 	}
-	named := len(rest) - digestSize
-	if named < 0 || named%courierSize != 0 || named > MaxCouriers*courierSize {
+	if len(rest) != digestSize {
 		return Beacon{}, ErrMalformed
 	}
 	// The sender's clock may be a little ahead, and so in the next period.
@@ -127,9 +117,6 @@ func ParseBeacon(plan *network.Plan, now network.Time, f air.Frame) (Beacon, err
 	b.Digest.Tag = keys.Tag(binary.BigEndian.Uint64(rest[2:]))
 	if !b.Digest.Possible(plan) {
 		return Beacon{}, ErrMalformed
-	}
-	for rest = rest[digestSize:]; len(rest) > 0; rest = rest[courierSize:] {
-		b.Couriers = append(b.Couriers, network.SensorID(uint24(rest)))
 	}
 	return b, nil
 }

@@ -173,7 +173,7 @@ func (r *Router) forward(now network.Time, j *job) bool {
 	if j.waits == maxWaits || j.parcel.Missed && j.tries > 0 {
 		return false
 	}
-	r.solicit(now)
+	r.solicit(now, j.destination)
 	j.waits, j.due = j.waits+1, now.Add(r.solicitWait()<<j.waits)
 	return true
 }
@@ -192,6 +192,7 @@ func (r *Router) nextHop(now network.Time, j *job) (air.Addr, bool) {
 		// Where answers to a solicitation are quick, they come before a sidestep.
 		return next, ok
 	} else {
+		r.solicit(now, j.destination)
 		within += r.plan.Range * sidestep
 	}
 	if j.parcel.Missed && !j.stepped {
@@ -232,16 +233,20 @@ func (r *Router) sentReport(now network.Time, f air.Frame, acknowledged bool) {
 }
 
 // A hop gains hopGain radio ranges. A report and its receipt take hopTime over
-// it, besides waiting for two sleepers, who sometimes miss a first attempt.
+// it, besides waiting for sleepers.
 const (
-	hopGain = 0.7
+	hopGain = 0.75
 	hopTime = 15 * time.Millisecond
 )
 
-// RoundTrip returns the time that a report from here and its receipt seldom
-// exceed on the radio.
+// RoundTrip returns the usual time on the radio of a report from here and its receipt.
 func (r *Router) RoundTrip(now network.Time, h *report.Header, holder uint8) time.Duration {
-	hops := 1 + r.here(now).distance(storagePoint(r.plan, r.destination(h, holder)))/(hopGain*r.plan.Range)
-	hop := hopTime + r.schedule.WakeTime()*3/2 + r.schedule.FollowUpTime()
-	return time.Duration(hops * float64(hop))
+	hops := r.here(now).distance(storagePoint(r.plan, r.destination(h, holder))) / (hopGain * r.plan.Range)
+	// Each way waits half an interval and sometimes retries, except that an
+	// urgent report picks a relay that wakes soon.
+	intervals := 1.2
+	if r.urgent(h) {
+		intervals = 0.8
+	}
+	return time.Duration(hops * (float64(hopTime+2*r.schedule.FollowUpTime()) + intervals*float64(r.schedule.WakeTime())))
 }

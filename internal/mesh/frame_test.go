@@ -30,7 +30,7 @@ func TestBeaconSurvivesTheAirAnywhereOnTheLevee(t *testing.T) {
 			id := plan.Members(home)[3]
 			sent := Beacon{
 				Fix: air.Fix{X: float64(home+step)*plan.Length + 499.9, Y: 41, VX: -1.2, VY: 0.3}, Load: 17,
-				HasDigest: true, Plea: true, Window: plan.Period / 4, Couriers: []network.SensorID{id + 1, id - 1},
+				HasDigest: true, Plea: true, Window: plan.Period / 4,
 				Digest: report.Digest{Claim: report.Claim{Slot: network.Slot{Sensor: id, Period: 999}, Band: 17, Subregion: home}, Tag: 1<<63 + 5},
 			}
 			got, err := ParseBeacon(plan, now, air.Frame{From: air.OfSensor(id), Payload: sent.Encode(plan)})
@@ -84,10 +84,10 @@ func TestAParcelWithAFragmentMissingIsNeverWhole(t *testing.T) {
 
 func FuzzParseBeacon(f *testing.F) {
 	plan := testPlan(f, 3)
-	f.Add(uint32(1), (&Beacon{HasDigest: true, Couriers: []network.SensorID{4}}).Encode(plan))
+	f.Add(uint32(1), (&Beacon{HasDigest: true}).Encode(plan))
 	f.Fuzz(func(t *testing.T, from uint32, payload []byte) {
 		b, err := ParseBeacon(plan, plan.PeriodStart(9), air.Frame{From: air.Addr(from), Payload: payload})
-		if err == nil && b.HasDigest && (!b.Digest.Possible(plan) || b.Window > plan.Period || len(b.Couriers) > MaxCouriers) {
+		if err == nil && b.HasDigest && (!b.Digest.Possible(plan) || b.Window > plan.Period) {
 			t.Errorf("accepted %+v", b)
 		}
 	})

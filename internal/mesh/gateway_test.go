@@ -14,7 +14,7 @@ type recorder []air.Frame
 func (r *recorder) Transmit(f air.Frame) { *r = append(*r, f) }
 func (r *recorder) WakeAt(network.Time)  {}
 
-func TestGatewayBundlesReceiptsByHopAndDetoursOnce(t *testing.T) {
+func TestGatewayBundlesReceiptsByHopAndDetoursAFewTimes(t *testing.T) {
 	plan := testPlan(t, 3)
 	now, self := plan.Start, air.OfStorage(1)
 	var port recorder
@@ -25,18 +25,21 @@ func TestGatewayBundlesReceiptsByHopAndDetoursOnce(t *testing.T) {
 		g.Hear(now, air.Frame{From: from, To: self, Payload: Parcel{Sealed: sealed}.Frames(0)[0]})
 		receipts = append(receipts, report.Receipt{Report: report.IDOf(sealed)})
 	}
-	for from, x := range map[air.Addr]float64{202: 790, 203: 770, 204: 710} {
+	for from, x := range map[air.Addr]float64{202: 790, 203: 770, 204: 760} {
 		g.Hear(now, air.Frame{From: from, To: air.Broadcast, Payload: (&Beacon{Fix: air.Fix{X: x, Y: 30}}).Encode(plan)})
 	}
 
 	g.Acknowledge(now, append(receipts, report.Receipt{Report: report.IDOf([]byte("never heard"))}))
-	g.Sent(now, port[1], false)
-	g.Sent(now, port[2], false)
+	for i := 1; i < len(port); i++ {
+		g.Sent(now, port[i], false)
+	}
 	lone := []Stub{StubOf(receipts[1])}
 	want := recorder{
 		{From: self, To: 201, Payload: Receipts{Stubs: []Stub{StubOf(receipts[0]), StubOf(receipts[2])}}.Encode()},
 		{From: self, To: 202, Payload: Receipts{Stubs: lone}.Encode()},
-		{From: self, To: 203, Payload: Receipts{Detour: true, For: 202, Stubs: lone}.Encode()},
+		{From: self, To: 203, Payload: Receipts{Detour: true, For: 202, Detours: 1, Stubs: lone}.Encode()},
+		{From: self, To: 204, Payload: Receipts{Detour: true, For: 202, Detours: 2, Stubs: lone}.Encode()},
+		{From: self, To: 203, Payload: Receipts{Detour: true, For: 202, Detours: 3, Stubs: lone}.Encode()},
 	}
 	if !reflect.DeepEqual(port, want) {
 		t.Errorf("sent %v, want %v", port, want)

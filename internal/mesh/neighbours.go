@@ -82,8 +82,9 @@ func (t *neighbours) prune(now network.Time, plan *network.Plan, here point) {
 	t.addrs, t.last = t.addrs[:kept], t.last[:kept]
 }
 
-// between returns the neighbour best placed to reach far for a station that cannot.
-func (t *neighbours) between(now network.Time, here point, far air.Addr, reach float64) (air.Addr, bool) {
+// between returns the neighbour best placed to reach far for a station that
+// cannot, other than one that has just failed it.
+func (t *neighbours) between(now network.Time, here point, far, failed air.Addr, reach float64) (air.Addr, bool) {
 	there := here
 	if n := t.find(far); n != nil {
 		there = n.at(now)
@@ -91,7 +92,7 @@ func (t *neighbours) between(now network.Time, here point, far air.Addr, reach f
 	best, shortest := air.Broadcast, reach*reach
 	for i, addr := range t.addrs {
 		p := t.last[i].at(now)
-		if longer := max(p.distance2(here), p.distance2(there)); longer < shortest && addr != far {
+		if longer := max(p.distance2(here), p.distance2(there)); longer < shortest && addr != far && addr != failed {
 			best, shortest = addr, longer
 		}
 	}

@@ -145,14 +145,18 @@ func (t *paths) answer(sender air.Addr, stubs []Stub, send func(to air.Addr, stu
 }
 
 // detour returns the frame that takes receipts round a link that has just
-// failed. Each hop gets one detour.
+// failed, which may be a leg of an earlier detour. A lost receipt costs a resend
+// over the whole path, so a few are worth trying.
 func (t *neighbours) detour(now network.Time, plan *network.Plan, here point, failed air.Frame) (air.Frame, bool) {
 	r, err := ParseReceipts(failed.Payload, nil)
 	far, isSensor := failed.To.Sensor()
-	if err != nil || r.Detour || r.Detoured || !isSensor {
+	if err != nil || r.Detours == maxDetours || !isSensor {
 		return air.Frame{}, false
 	}
-	via, ok := t.between(now, here, failed.To, plan.Range)
-	r.Detour, r.For = true, far
+	if !r.Detour {
+		r.Detour, r.For = true, far
+	}
+	r.Detours++
+	via, ok := t.between(now, here, air.OfSensor(r.For), failed.To, plan.Range)
 	return air.Frame{From: failed.From, To: via, Payload: r.Encode()}, ok
 }

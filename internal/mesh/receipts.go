@@ -32,16 +32,17 @@ type Receipts struct {
 	// sender could not reach.
 	Detour bool
 	For    network.SensorID
-	// Detoured marks the second leg of a detour.
-	Detoured bool
-	Stubs    []Stub
+	// Detours counts those that have been tried on this hop, up to maxDetours.
+	Detours uint8
+	Stubs   []Stub
 }
 
 const (
-	receiptsDetour   = 1 << 0
-	receiptsDetoured = 1 << 1
-	detourSize       = 3
-	stubSize         = 3 + keys.TagSize
+	receiptsDetour = 1 << 0
+	detoursShift   = 1
+	maxDetours     = 3
+	detourSize     = 3
+	stubSize       = 3 + keys.TagSize
 
 	// MaxStubs is how many stubs fit in a frame.
 	MaxStubs = (air.MaxPayload - 1 - detourSize) / stubSize
@@ -49,7 +50,7 @@ const (
 
 // Encode returns the payload for at most MaxStubs stubs.
 func (r Receipts) Encode() []byte {
-	out := append(make([]byte, 0, 1+detourSize+stubSize*len(r.Stubs)), KindReceipts.lead()|flag(receiptsDetour, r.Detour)|flag(receiptsDetoured, r.Detoured))
+	out := append(make([]byte, 0, 1+detourSize+stubSize*len(r.Stubs)), KindReceipts.lead()|flag(receiptsDetour, r.Detour)|r.Detours&maxDetours<<detoursShift)
 	if r.Detour {
 		out = appendUint24(out, uint32(r.For))
 	}
@@ -65,7 +66,7 @@ func ParseReceipts(payload []byte, buf []Stub) (Receipts, error) {
 	if KindOf(payload) != KindReceipts || len(payload) < 1+stubSize || len(payload) > 1+detourSize+MaxStubs*stubSize {
 		return Receipts{}, ErrMalformed
 	}
-	r, in := Receipts{Detour: payload[0]&receiptsDetour != 0, Detoured: payload[0]&receiptsDetoured != 0, Stubs: buf}, payload[1:]
+	r, in := Receipts{Detour: payload[0]&receiptsDetour != 0, Detours: payload[0] >> detoursShift & maxDetours, Stubs: buf}, payload[1:]
 	if r.Detour {
 		r.For, in = network.SensorID(uint24(in)), in[detourSize:]
 	}

@@ -83,11 +83,7 @@ func (r *Router) choose(now network.Time, j *job, here, goal point, within float
 	usualLoad := lightLoad + float64(loads)/float64(len(candidates))
 	shortOf := max(lastHop, here.distance(goal)/reach-shortHop)
 
-	var cell air.Cell
-	hurries := j.urgent && r.schedule.Sleeps()
-	if hurries {
-		cell = r.schedule.NextCell(now.Add(radioLead))
-	}
+	wait := r.waitPrices(now, j.urgent)
 
 	best, cheapest := air.Broadcast, math.Inf(1)
 	for _, c := range candidates {
@@ -99,9 +95,7 @@ func (r *Router) choose(now network.Time, j *job, here, goal point, within float
 		if r.neighbours.last[c.index].load == overloaded && !j.urgent {
 			continue // it would only spend a link acknowledgement on dropping the report
 		}
-		if hurries {
-			price += waitPrice * r.schedule.Wait(addr, cell).Seconds()
-		}
+		price += wait(addr)
 		if price >= cheapest || addr == j.from || slices.Contains(j.tried[:j.tries], addr) {
 			continue
 		}
@@ -110,6 +104,20 @@ func (r *Router) choose(now network.Time, j *job, here, goal point, within float
 		}
 	}
 	return best, best != air.Broadcast
+}
+
+// waitPrices returns what each neighbour's sleep adds to its price.
+func (r *Router) waitPrices(now network.Time, urgent bool) func(air.Addr) float64 {
+	cell, counts := air.Cell(0), urgent && r.schedule.Sleeps()
+	if counts {
+		cell = r.schedule.NextCell(now.Add(radioLead))
+	}
+	return func(neighbour air.Addr) float64 {
+		if !counts {
+			return 0
+		}
+		return waitPrice * r.schedule.Wait(neighbour, cell).Seconds()
+	}
 }
 
 // price is the part of a relay's price that comes from its beacon.
@@ -159,12 +167,13 @@ func (r *Router) distaste(now network.Time, j *job, relay air.Addr) float64 {
 // sensor, of the given lane if there is one. The pick is random, so a captured
 // neighbour cannot arrange to be it every time.
 func (r *Router) Nearby(now network.Time, lane uint8) (network.SensorID, bool) {
-	here, j := r.here(now), job{parcel: Parcel{Lane: lane}}
+	here, j, wait := r.here(now), job{parcel: Parcel{Lane: lane}}, r.waitPrices(now, true)
 	best, cheapest := air.Broadcast, math.Inf(1)
 	for i, addr := range r.neighbours.addrs {
 		n := &r.neighbours.last[i]
 		if away := n.at(now).distance(here) / r.plan.Range; away < 1 && n.load != overloaded {
-			if price := 4*max(0, away-0.75) + r.distaste(now, &j, addr) + r.random.Float64()/2; price < cheapest {
+			price := 4*max(0, away-0.75) + r.distaste(now, &j, addr) + r.random.Float64()/2
+			if price += wait(addr); price < cheapest {
 				best, cheapest = addr, price
 			}
 		}

@@ -95,11 +95,17 @@ func (r *Router) Broadcast(now network.Time, b Beacon) {
 	r.port.Transmit(f)
 }
 
+// Ask sends a beacon with a digest to one neighbour, which so becomes its courier.
+func (r *Router) Ask(now network.Time, courier network.SensorID, b Beacon) {
+	b.Fix, b.Load = r.owner.Locate(now), r.load(now)
+	r.port.Transmit(air.Frame{From: r.self, To: air.OfSensor(courier), Payload: b.Encode(r.plan)})
+}
+
 // Learn takes a neighbour's beacon.
 func (r *Router) Learn(now network.Time, from air.Addr, b *Beacon) {
 	r.neighbours.learn(now, from, b)
 	if b.Solicit {
-		r.answer(now)
+		r.answer(now, b)
 	}
 }
 
@@ -149,7 +155,7 @@ func (r *Router) hearReceipts(now network.Time, f air.Frame) {
 	}
 	if in.Detour {
 		if r.Affords(now, Routine) && air.OfSensor(in.For) != r.self {
-			r.port.Transmit(air.Frame{From: r.self, To: air.OfSensor(in.For), Payload: Receipts{Detoured: true, Stubs: in.Stubs}.Encode()})
+			r.port.Transmit(air.Frame{From: r.self, To: air.OfSensor(in.For), Payload: Receipts{Detours: in.Detours, Stubs: in.Stubs}.Encode()})
 		}
 		return
 	}

@@ -9,15 +9,15 @@ import (
 // answerJitter spreads the answers to a solicitation.
 const answerJitter = 120 * time.Millisecond
 
-// fewAnswers is how many neighbours answer a solicitation where radios sleep,
-// since a shared slot carries only one beacon.
-const fewAnswers = 4
+// fewAnswers is about how many neighbours answer a solicitation where radios
+// sleep, since a shared slot carries only one beacon.
+const fewAnswers = 3
 
-// solicit asks the neighbours for their beacons.
-func (r *Router) solicit(now network.Time) {
+// solicit asks for the beacons of neighbours on the way to a storage node.
+func (r *Router) solicit(now network.Time, destination int) {
 	if now.Sub(r.solicited) >= beaconGap && r.Affords(now, Routine) {
 		r.solicited = now
-		r.Broadcast(now, Beacon{Solicit: true})
+		r.Broadcast(now, Beacon{Solicit: true, Eastward: storagePoint(r.plan, destination).x > r.here(now).x})
 	}
 }
 
@@ -27,11 +27,27 @@ func (r *Router) solicitWait() time.Duration {
 }
 
 // answer has a beacon go out for a neighbour that solicits.
-func (r *Router) answer(now network.Time) {
+func (r *Router) answer(now network.Time, asked *Beacon) {
 	if now.Sub(r.beaconed) < beaconGap || !r.Affords(now, Routine) {
 		return
 	}
-	if !r.schedule.Sleeps() || r.random.IntN(len(r.neighbours.addrs)) < fewAnswers {
-		r.Introduce(now.Add(time.Duration(r.random.Int64N(int64(answerJitter + fewAnswers*r.schedule.CycleTime())))))
+	spread := answerJitter
+	if r.schedule.Sleeps() {
+		// Only those ahead of it answer, and only a few if there are many.
+		ahead := func(p point) bool {
+			from := point{asked.Fix.X, asked.Fix.Y}
+			return p != from && p.x > from.x == asked.Eastward && p.distance(from) < r.plan.Range
+		}
+		rivals := 1
+		for i := range r.neighbours.last {
+			if ahead(r.neighbours.last[i].at(now)) {
+				rivals++
+			}
+		}
+		if r.here(now).x > asked.Fix.X != asked.Eastward || r.random.IntN(rivals) >= fewAnswers {
+			return
+		}
+		spread += time.Duration(min(rivals, fewAnswers)-1) * r.schedule.CycleTime()
 	}
+	r.Introduce(now.Add(time.Duration(r.random.Int64N(int64(spread)))))
 }

@@ -36,7 +36,7 @@ func FuzzHear(f *testing.F) {
 	const id = network.SensorID(5)
 	k := authority.Sensor(plan, id)
 	digest := report.Digest{Claim: report.Claim{Slot: network.Slot{Sensor: 9}}}
-	beacon := mesh.Beacon{Fix: air.Fix{X: 250}, Solicit: true, HasDigest: true, Digest: digest, Window: plan.Period, Couriers: []network.SensorID{id}}
+	beacon := mesh.Beacon{Fix: air.Fix{X: 250}, Solicit: true, HasDigest: true, Digest: digest, Window: plan.Period}
 	other := report.Report{Header: report.Header{Slot: digest.Slot, HasReading: true}}
 	f.Add(uint32(9), beacon.Encode(plan), mesh.Parcel{Holder: 3, Sealed: other.Seal(plan, keys.NewMAC(k.Own))}.Frames(0)[0])
 	f.Add(uint32(9), mesh.Receipts{Detour: true, Stubs: []mesh.Stub{{}}}.Encode(), mesh.Receipts{Stubs: []mesh.Stub{{}}}.Encode())

@@ -10,7 +10,7 @@ import (
 )
 
 // An alarming reading is hurried by its origin, which alone knows whether a
-// receipt has come. It resends within half a second, each time through relays
+// receipt has come. It resends as soon as one is overdue, each time through relays
 // of another lane, and names couriers: neighbours who send its digest at once
 // in a report of their own. To hide the reading for even a second, an attacker
 // must sit on several paths that share no relay.
@@ -23,9 +23,9 @@ var (
 	// the likeliest to be clean.
 	hurried = slices.Concat([]step{
 		{to: primary, wait: alarmWait},
-		{to: primary, plead: true, couriers: mesh.MaxCouriers, wait: alarmWait},
+		{to: primary, plead: true, couriers: mesh.Lanes, wait: alarmWait},
 		{to: primary, wait: 0}, {to: nearBackup, wait: 2 * alarmWait},
-		{to: primary, plead: true, couriers: mesh.MaxCouriers, wait: 0}, {to: farBackup, wait: 2 * alarmWait},
+		{to: primary, plead: true, couriers: mesh.Lanes, wait: 0}, {to: farBackup, wait: 2 * alarmWait},
 	}, slices.Repeat([]step{
 		{to: primary, wait: 2 * alarmWait}, {to: primary, wait: 2 * alarmWait}, {to: primary, wait: 2 * alarmWait},
 		{to: nearBackup, plead: true, couriers: 1, wait: 3 * alarmWait},
@@ -33,7 +33,7 @@ var (
 	// hurriedRound does not wait to learn that the primary is still quiet.
 	hurriedRound = slices.Concat([]step{
 		{to: primary, wait: 0}, {to: nearBackup, wait: alarmWait},
-		{to: nearBackup, plead: true, couriers: mesh.MaxCouriers, wait: 2 * alarmWait}, {to: farBackup, wait: receiptWait},
+		{to: nearBackup, plead: true, couriers: mesh.Lanes, wait: 2 * alarmWait}, {to: farBackup, wait: receiptWait},
 	}, primaryQuiet[2:])
 
 	// A courier gives up early. The origin names others for as long as it needs them.
@@ -42,46 +42,59 @@ var (
 )
 
 const (
-	// firstCouriers go with a reading's first sending, before anything has failed.
-	firstCouriers = 2
 	// floodShare is the share of neighbours' readings that are alarming in a
-	// flood. There couriers wait until the first sending has gone unanswered.
-	floodShare = 0.1
+	// flood. There couriers wait until the first sending has gone unanswered,
+	// and a plea names only floodCouriers.
+	floodShare, floodCouriers = 0.1, 1
 	// maxErrands is how often a sensor serves as a courier in one period.
 	maxErrands = 6
 )
 
-// gauge counts the digests heard lately. Each period halves the counts.
-type gauge struct{ heard, alarming uint16 }
+// firstCouriers returns how many go with an alarming reading's first sending,
+// before anything has failed. Where radios sleep a second round comes late, so
+// every lane gets one.
+func (s *Sensor) firstCouriers() int {
+	switch {
+	case s.gauge.flood():
+		return 0
+	case s.plan.MAC == network.AlwaysOn:
+		return mesh.Lanes - 1
+	}
+	return mesh.Lanes
+}
+
+// gauge counts the digests heard lately. Each period takes a third off the counts.
+type gauge struct{ heard, alarming float32 }
 
 func (g *gauge) note(alarming bool) {
-	if g.heard < 1<<16-1 {
-		if g.heard++; alarming {
-			g.alarming++
-		}
+	g.heard++
+	if alarming {
+		g.alarming++
 	}
 }
 
-func (g *gauge) fade()       { g.heard, g.alarming = g.heard/2, g.alarming/2 }
-func (g *gauge) flood() bool { return float64(g.alarming) > floodShare*float64(g.heard) }
+func (g *gauge) fade()       { g.heard, g.alarming = g.heard*2/3, g.alarming*2/3 }
+func (g *gauge) flood() bool { return g.alarming > floodShare*g.heard }
 
-// couriers names up to count neighbours, one a lane, beginning with the lanes
-// that the entry's next sending leaves free.
-func (s *Sensor) couriers(now network.Time, e *entry, count int) []network.SensorID {
+// announce broadcasts a beacon, and asks up to so many neighbours to be couriers
+// of its digest: one a lane, beginning with the lanes that the entry's next
+// sending leaves free. A broadcast is too easily missed to ask them in.
+func (s *Sensor) announce(now network.Time, e *entry, b mesh.Beacon, couriers int) {
+	s.router.Broadcast(now, b)
 	var named []network.SensorID
 	lane := s.lane(e)
-	for range min(count, s.plan.Witnesses) {
+	for range min(couriers, s.plan.Witnesses) {
 		lane = lane%mesh.Lanes + 1
 		if id, ok := s.router.Nearby(now, lane); ok && !slices.Contains(named, id) {
 			named = append(named, id)
+			s.router.Ask(now, id, b)
 		}
 	}
-	return named
 }
 
-// runErrand sends a digest at once, if the beacon names this sensor as a courier.
+// runErrand sends at once the digest that a neighbour has asked this sensor to take.
 func (s *Sensor) runErrand(now network.Time, b *mesh.Beacon) {
-	if !slices.Contains(b.Couriers, s.id) || !s.plan.Scale(b.Digest.Sensor).Alarming(b.Digest.Band) ||
+	if !s.plan.Scale(b.Digest.Sensor).Alarming(b.Digest.Band) ||
 		s.errands >= maxErrands || !s.router.Affords(now, mesh.Urgent) {
 		return
 	}

@@ -10,6 +10,8 @@ import (
 	"example.com/levee/internal/report"
 )
 
+func atOnce(s setup) time.Duration { return ifAsleep(s, 1500*time.Millisecond, time.Second) }
+
 // alarmingEvery makes one pressure reading in n alarming, and returns which.
 func alarmingEvery(s *setup, n int) func(network.Slot) bool {
 	is := func(slot network.Slot) bool {
@@ -25,54 +27,54 @@ func alarmingEvery(s *setup, n int) func(network.Slot) bool {
 }
 
 func TestAlarmsSurfaceAtOnceThoughATenthOfRelaysDropThem(t *testing.T) {
-	t.Parallel()
-	s := storm(3)
-	s.radio.Loss, s.radio.ReportLoss = 0.05, 0.12
-	isAlarming := alarmingEvery(&s, 10)
-	var l *levee
-	dropped := map[network.Slot]bool{}
-	s.wrap = func(id network.SensorID, honest air.Station) air.Station {
-		if id%10 != 1 {
-			return honest
+	eachMAC(t, 3, func(t *testing.T, s setup) {
+		s.radio.Loss, s.radio.ReportLoss = 0.05, 0.12
+		isAlarming := alarmingEvery(&s, 10)
+		var l *levee
+		dropped := map[network.Slot]bool{}
+		s.wrap = func(id network.SensorID, honest air.Station) air.Station {
+			if id%10 != 1 {
+				return honest
+			}
+			return tampered{honest, func(now network.Time, f air.Frame) bool {
+				if b, err := mesh.ParseBeacon(l.plan, now, f); err == nil {
+					return !isAlarming(b.Digest.Slot)
+				}
+				sealed, _ := mesh.ReportStart(f.Payload)
+				h, err := report.ParseHeader(l.plan, sealed)
+				if err == nil && h.Alarming(l.plan) {
+					dropped[h.Slot] = true
+				}
+				return err != nil || h.HasReading && !h.Alarming(l.plan)
+			}}
 		}
-		return tampered{honest, func(now network.Time, f air.Frame) bool {
-			if b, err := mesh.ParseBeacon(l.plan, now, f); err == nil {
-				return !isAlarming(b.Digest.Slot)
-			}
-			sealed, _ := mesh.ReportStart(f.Payload)
-			h, err := report.ParseHeader(l.plan, sealed)
-			if err == nil && h.Alarming(l.plan) {
-				dropped[h.Slot] = true
-			}
-			return err != nil || h.HasReading && !h.Alarming(l.plan)
-		}}
-	}
-	l = newLevee(t, s)
-	l.run(11 * time.Minute)
-	wasDropped := func(slot network.Slot) bool { return dropped[slot] }
-	atLeast(t, "readings dropped", float64(len(dropped)), 100)
-	atLeast(t, "all, in a second", l.share(0, 10*time.Minute, isAlarming, knownWithin(time.Second)), 0.98)
-	atLeast(t, "dropped, in 5 s", l.share(0, 10*time.Minute, wasDropped, knownWithin(5*time.Second)), 0.99)
-	atLeast(t, "dropped, as rows by the watermark", l.share(0, 10*time.Minute, wasDropped, arrivesWithin(lag)), 0.99)
+		l = newLevee(t, s)
+		l.run(11 * time.Minute)
+		wasDropped := func(slot network.Slot) bool { return dropped[slot] }
+		atLeast(t, "readings dropped", float64(len(dropped)), 100)
+		atLeast(t, "all, at once", l.share(0, 10*time.Minute, isAlarming, knownWithin(atOnce(s))), 0.98)
+		atLeast(t, "dropped, in 5 s", l.share(0, 10*time.Minute, wasDropped, knownWithin(5*time.Second)), 0.99)
+		atLeast(t, "dropped, as rows by the watermark", l.share(0, 10*time.Minute, wasDropped, arrivesWithin(lag)), 0.99)
+	})
 }
 
 func TestAlarmsSurfaceInSecondsWhileThePrimaryIsDown(t *testing.T) {
-	t.Parallel()
-	s := storm(3)
-	isAlarming := alarmingEvery(&s, 10)
-	l := newLevee(t, s)
-	l.air.Detach(air.OfStorage(1))
-	l.run(6 * time.Minute)
-	atLeast(t, "in 5 s", l.share(0, 5*time.Minute, isAlarming, knownWithin(5*time.Second)), 0.99)
+	eachMAC(t, 3, func(t *testing.T, s setup) {
+		isAlarming := alarmingEvery(&s, 10)
+		l := newLevee(t, s)
+		l.air.Detach(air.OfStorage(1))
+		l.run(6 * time.Minute)
+		atLeast(t, "in 5 s", l.share(0, 5*time.Minute, isAlarming, knownWithin(5*time.Second)), 0.99)
+	})
 }
 
 func TestAFloodOfAlarmsDoesNotJamTheAir(t *testing.T) {
-	t.Parallel()
-	s := storm(3)
-	isAlarming := alarmingEvery(&s, 1)
-	l := newLevee(t, s)
-	l.run(7 * time.Minute)
-	atLeast(t, "alarming, in a second", l.share(0, 6*time.Minute, isAlarming, knownWithin(time.Second)), 0.99)
-	atLeast(t, "all, by the watermark", l.share(0, 6*time.Minute, nil, arrivesWithin(lag)), 0.999)
-	atMost(t, "transmit share", l.air.Figures().Busiest.TransmitShare, 0.007)
+	eachMAC(t, 3, func(t *testing.T, s setup) {
+		isAlarming := alarmingEvery(&s, 1)
+		l := newLevee(t, s)
+		l.run(7 * time.Minute)
+		atLeast(t, "alarming, at once", l.share(0, 6*time.Minute, isAlarming, knownWithin(atOnce(s))), 0.99)
+		atLeast(t, "all, by the watermark", l.share(0, 6*time.Minute, nil, arrivesWithin(lag)), 0.999)
+		atMost(t, "transmit share", l.air.Figures().Busiest.TransmitShare, 0.007)
+	})
 }

@@ -19,12 +19,12 @@ type unread struct {
 	at      network.Time
 	from    air.Addr
 	size    uint8
-	payload [mesh.RoutineBeaconSize]byte
+	payload [mesh.MaxBeaconSize]byte
 }
 
 // keep puts a beacon by, unless it cannot wait or there is no room.
 func (in *inbox) keep(now network.Time, f air.Frame) bool {
-	if in.count == len(in.beacons) || !mesh.CanWait(f.Payload) {
+	if in.count == len(in.beacons) || !mesh.CanWait(f) {
 		return false
 	}
 	u := &in.beacons[in.count]
@@ -48,8 +48,11 @@ func (s *Sensor) readBeacon(at network.Time, f air.Frame) {
 		return
 	}
 	s.router.Learn(at, f.From, &b)
-	if b.HasDigest {
+	switch {
+	case !b.HasDigest:
+	case f.To == air.Broadcast:
 		s.witness(at, &b)
+	default:
 		s.runErrand(at, &b)
 	}
 }

@@ -33,6 +33,27 @@ type setup struct {
 
 const ordinary, alarming network.Value = 400, 900
 
+// eachMAC runs a test in a storm, with radios that are always on and with ones that sleep.
+func eachMAC(t *testing.T, subregions int, test func(t *testing.T, s setup)) {
+	t.Parallel()
+	for _, mac := range []network.MAC{network.AlwaysOn, network.LowPower} {
+		t.Run(string(mac), func(t *testing.T) {
+			t.Parallel()
+			s := storm(subregions)
+			s.MAC = mac
+			test(t, s)
+		})
+	}
+}
+
+// ifAsleep picks between the bounds of the two kinds of radio, where their targets differ.
+func ifAsleep[T any](s setup, asleep, alwaysOn T) T {
+	if s.MAC == network.AlwaysOn {
+		return alwaysOn
+	}
+	return asleep
+}
+
 func storm(subregions int) setup {
 	s := setup{
 		Config: network.DefaultConfig(start, subregions), radio: medium.DefaultConfig(), mobility: field.DefaultMobility(), seed: 1,

@@ -37,7 +37,7 @@ type entry struct {
 type sending struct {
 	id report.ID
 	to route
-	// back is when the radio alone would have brought its receipt.
+	// back is when the radio alone would usually have brought its receipt.
 	back network.Time
 }
 
@@ -140,7 +140,7 @@ func (s *Sensor) send(now network.Time, e *entry, to route, lane uint8) {
 		e.sendings = slices.Delete(e.sendings, 0, 1)
 	}
 	holder := s.holder(&e.header, to)
-	e.sendings = append(e.sendings, sending{id, to, now.Add(s.router.RoundTrip(now, &e.header, holder) * 2 / 3)})
+	e.sendings = append(e.sendings, sending{id, to, now.Add(s.router.RoundTrip(now, &e.header, holder))})
 	s.router.Send(now, &r.Header, id, mesh.Parcel{Holder: holder, Lane: lane, Sealed: sealed})
 	if e.header.Attempt < 255 {
 		e.header.Attempt++

@@ -12,12 +12,13 @@ import (
 // which follow from the distance and the schedule; storage's wait for a batch;
 // and the backhaul to a backup, which a sensor can only learn from its receipts.
 
-// The longest that storage takes to seal and sync a report, on a fast backhaul.
-const ordinaryBatch, urgentBatch = 1300 * time.Millisecond, 350 * time.Millisecond
+// What a receipt seldom takes beyond the radio's usual time, on a fast backhaul:
+// mostly storage's wait to seal and sync a batch.
+const ordinaryBatch, urgentBatch = 1300 * time.Millisecond, 450 * time.Millisecond
 
 const (
 	// usualDelay is as much as backhaul.delay makes of a fast backhaul.
-	usualDelay = 300 * time.Millisecond
+	usualDelay = 350 * time.Millisecond
 	// maxDelay bounds what a relay that holds receipts back can add to a wait.
 	maxDelay = time.Second
 )
@@ -45,11 +46,22 @@ func (b *backhaul) delay() time.Duration {
 	return max(0, min(maxDelay, known[len(known)/4]-usualDelay))
 }
 
-// patience returns how long the receipt for a sending may take when all is well.
-func (s *Sensor) patience(now network.Time, e *entry, to route) time.Duration {
+// trusted is how many of a report's sendings are so likely to arrive that
+// nothing more goes until their receipts are overdue. After them, silence means
+// an attack or an outage, and the watermark will not wait.
+const trusted = 2
+
+// overdue returns when the receipts should have come for those of the entry's
+// sendings that took one of the given routes.
+func (s *Sensor) overdue(e *entry, routes ...route) (due network.Time) {
 	batch := ordinaryBatch
-	if e.alarming || !e.header.HasReading {
+	if e.alarming || e.errand {
 		batch = urgentBatch
 	}
-	return s.router.RoundTrip(now, &e.header, s.holder(&e.header, to)) + batch + s.backhaul.delay()
+	for _, sent := range e.sendings {
+		if slices.Contains(routes, sent.to) {
+			due = max(due, sent.back.Add(batch+s.backhaul.delay()))
+		}
+	}
+	return due
 }

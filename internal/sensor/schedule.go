@@ -23,10 +23,10 @@ type step struct {
 	to route
 	// plead broadcasts the digest again, to those who report soonest.
 	plead bool
-	// couriers is how many neighbours the plea names to send the digest at once.
+	// couriers is how many neighbours the plea asks to send the digest at once.
 	couriers int
 	// wait is how long to wait for a receipt afterwards, at the least: see
-	// patience. With none, the next step goes at once.
+	// trusted. With none, the next step goes at once.
 	wait time.Duration
 }
 
@@ -50,7 +50,7 @@ var (
 	}
 	// allQuiet is for a sensor that nobody answers. Insisting would jam the
 	// air for those who can still get through.
-	allQuiet = []step{{to: primary, wait: 2 * receiptWait}, {to: nearBackup, plead: true, wait: 3 * receiptWait}, {to: farBackup, wait: receiptWait}}
+	allQuiet = []step{{to: primary, wait: 2 * receiptWait}, {to: nearBackup, plead: true, wait: 3 * receiptWait}, {to: farBackup, plead: true, wait: receiptWait}}
 )
 
 func (s *Sensor) schedule(e *entry) []step {
@@ -93,26 +93,29 @@ func (s *Sensor) takeStep(now network.Time, e *entry) {
 		if next.plead {
 			s.plead(now, e, next.couriers)
 		}
-		s.send(now, e, next.to, s.lane(e))
+		// The way to a backup is too long for a second sending while one is on it.
+		if next.to == primary || now >= s.overdue(e, next.to) {
+			s.send(now, e, next.to, s.lane(e))
+		}
 	}
-	e.steps, e.due = e.steps[1:], now
-	if next.wait > 0 {
-		e.due = now.Add(max(next.wait, s.patience(now, e, next.to)))
-	}
-	if len(e.steps) == 0 {
+	e.steps, e.due = e.steps[1:], now.Add(next.wait)
+	switch {
+	case len(e.steps) == 0:
 		e.due = e.due.Add(s.backoff(e))
+	case next.wait > 0 && e.header.Attempt <= trusted:
+		e.due = max(e.due, s.overdue(e, primary, nearBackup, farBackup))
 	}
 }
 
 // plead broadcasts the entry's digest again, if a beacon can still name it.
 func (s *Sensor) plead(now network.Time, e *entry, couriers int) {
+	if s.gauge.flood() {
+		couriers = min(couriers, floodCouriers)
+	}
 	claim := e.header.Claim(s.plan)
 	if e.header.HasReading && s.plan.Witnesses > 0 && s.plan.PeriodAt(now)-claim.Period <= mesh.MaxDigestAge &&
 		report.CanCarry(s.plan.SubregionAt(s.instruments.Locate(now).X), claim) {
-		s.router.Broadcast(now, mesh.Beacon{
-			HasDigest: true, Digest: claim.Digest(s.own), Plea: true,
-			Window: s.window(now, s.pleaCarriers()), Couriers: s.couriers(now, e, couriers),
-		})
+		s.announce(now, e, mesh.Beacon{HasDigest: true, Digest: claim.Digest(s.own), Plea: true, Window: s.window(now, s.pleaCarriers())}, couriers)
 	}
 }
 

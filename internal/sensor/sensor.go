@@ -136,8 +136,11 @@ func (s *Sensor) takeReading(now network.Time, period network.Period) {
 	e.block = s.takeBlock(now, &e.header)
 	e.header.Value, e.header.HasReading = s.instruments.Measure(period)
 	e.alarming = e.header.Alarming(s.plan)
-	if b := s.announcement(now, e); e.alarming || s.router.Affords(now, mesh.Own) {
-		s.router.Broadcast(now, b)
+	switch b := s.announcement(now, e); {
+	case e.alarming:
+		s.announce(now, e, b, s.firstCouriers())
+	case s.router.Affords(now, mesh.Own):
+		s.announce(now, e, b, 0)
 	}
 	if e.header.HasReading || !e.block.Empty() {
 		s.post(now, e)

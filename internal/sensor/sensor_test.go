@@ -42,32 +42,35 @@ func TestReadingsArriveAndAreWitnessedFromTheFirstSecond(t *testing.T) {
 		"running sensors": func(s *setup) { s.TopSpeed, s.mobility.MinSpeed, s.mobility.MaxSpeed = 5, 3, 5 },
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			s := storm(3)
-			change(&s)
-			l := newLevee(t, s)
-			l.run(4 * time.Minute)
-			atLeast(t, "arrived by the watermark", l.share(0, 3*time.Minute, nil, arrivesWithin(lag)), 0.999)
-			atLeast(t, "two witnesses", l.share(0, 3*time.Minute, nil, twiceWitnessed), 0.98)
-			if over := l.air.Figures().OverBudget; over > 0 {
-				t.Errorf("the radio had to refuse %d frames over budget", over)
-			}
+			eachMAC(t, 3, func(t *testing.T, s setup) {
+				change(&s)
+				l := newLevee(t, s)
+				l.run(4 * time.Minute)
+				atLeast(t, "arrived by the watermark", l.share(0, 3*time.Minute, nil, arrivesWithin(lag)), 0.999)
+				atLeast(t, "two witnesses", l.share(0, 3*time.Minute, nil, twiceWitnessed), 0.98)
+				if over := l.air.Figures().OverBudget; over > 0 {
+					t.Errorf("the radio had to refuse %d frames over budget", over)
+				}
+			})
 		})
 	}
 }
 
 func TestBitmapsKeepEightWitnessesCheap(t *testing.T) {
-	t.Parallel()
-	busiest := func(witnesses int) medium.Busiest {
-		s := storm(3)
-		s.Witnesses, s.Encoding = witnesses, network.EncodingBitmap
-		l := newLevee(t, s)
-		l.run(6 * time.Minute)
-		return l.air.Figures().Busiest
-	}
-	none, eight := busiest(0), busiest(8)
-	atMost(t, "bytes against no witnesses", float64(eight.Bytes)/float64(none.Bytes), 1.35)
-	atMost(t, "transmit share", eight.TransmitShare, 0.0025)
+	eachMAC(t, 3, func(t *testing.T, s setup) {
+		figures := func(witnesses int) medium.Figures {
+			s.Witnesses, s.Encoding = witnesses, network.EncodingBitmap
+			l := newLevee(t, s)
+			l.run(6 * time.Minute)
+			return l.air.Figures()
+		}
+		none, eight := figures(0), figures(8)
+		atMost(t, "bytes against no witnesses", float64(eight.ReceivedBytes)/float64(none.ReceivedBytes), 1.35)
+		atMost(t, "energy against no witnesses", none.FirstDeathDays/eight.FirstDeathDays, 1.2)
+		atMost(t, "transmit share", eight.Busiest.TransmitShare, ifAsleep(s, 0.005, 0.0025))
+		atMost(t, "busiest radio on", eight.RadioOn.Busiest, ifAsleep(s, 0.014, 1))
+		atMost(t, "mean radio on", eight.RadioOn.Mean, ifAsleep(s, 0.0125, 1))
+	})
 }
 
 func TestSameSeedSameFrames(t *testing.T) {
@@ -92,36 +95,36 @@ func TestFailsOverWhileThePrimaryIsOutAndCatchesUpGently(t *testing.T) {
 		"skips its backups": func(l *levee, on bool) { l.stores[1].cheat = on },
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			s := storm(3)
-			s.Encoding = network.EncodingBitmap
-			l := newLevee(t, s)
-			l.run(time.Minute)
-			fault(l, true)
-			l.run(5 * time.Minute)
-			fault(l, false)
-			l.run(20 * time.Minute)
-			atLeast(t, "logged by the watermark", l.share(0, 19*time.Minute, nil, arrivesWithin(lag)), 0.999)
-			atLeast(t, "with its primary in the end", l.share(0, 5*time.Minute, nil, storedAtAll), 1)
-			atMost(t, "transmit share", l.air.Figures().Busiest.TransmitShare, 0.008)
-			// No receipt was genuine meanwhile, so no sensor may have stopped at one sending.
-			atLeast(t, "sent again", l.share(70*time.Second, 290*time.Second, func(slot network.Slot) bool { return l.fate(slot).subregion == 1 },
-				func(_ network.Time, f *fate) bool { return f.sendings >= 2 }), 1)
+			eachMAC(t, 3, func(t *testing.T, s setup) {
+				s.Encoding = network.EncodingBitmap
+				l := newLevee(t, s)
+				l.run(time.Minute)
+				fault(l, true)
+				l.run(5 * time.Minute)
+				fault(l, false)
+				l.run(20 * time.Minute)
+				atLeast(t, "logged by the watermark", l.share(0, 19*time.Minute, nil, arrivesWithin(lag)), 0.999)
+				atLeast(t, "with its primary in the end", l.share(0, 5*time.Minute, nil, storedAtAll), 1)
+				atMost(t, "transmit share", l.air.Figures().Busiest.TransmitShare, 0.008)
+				// No receipt was genuine meanwhile, so no sensor may have stopped at one sending.
+				atLeast(t, "sent again", l.share(70*time.Second, 290*time.Second, func(slot network.Slot) bool { return l.fate(slot).subregion == 1 },
+					func(_ network.Time, f *fate) bool { return f.sendings >= 2 }), 1)
+			})
 		})
 	}
 }
 
 func TestKeepsReadingsThroughMoreThanAnHourAlone(t *testing.T) {
-	t.Parallel()
-	s := storm(2)
-	s.Sensors, s.Length, s.mobility.Roam = []int{40, 40}, 100, 80
-	l := newLevee(t, s)
-	const lonely = network.SensorID(7)
-	l.air.SetCut(air.OfSensor(lonely), medium.Severed)
-	l.run(70 * time.Minute)
-	l.air.SetCut(air.OfSensor(lonely), 0)
-	l.run(110 * time.Minute)
-	atLeast(t, "stored in the end", l.share(0, 109*time.Minute, func(slot network.Slot) bool { return slot.Sensor == lonely }, storedAtAll), 1)
+	eachMAC(t, 2, func(t *testing.T, s setup) {
+		s.Sensors, s.Length, s.mobility.Roam = []int{40, 40}, 100, 80
+		l := newLevee(t, s)
+		const lonely = network.SensorID(7)
+		l.air.SetCut(air.OfSensor(lonely), medium.Severed)
+		l.run(70 * time.Minute)
+		l.air.SetCut(air.OfSensor(lonely), 0)
+		l.run(110 * time.Minute)
+		atLeast(t, "stored in the end", l.share(0, 109*time.Minute, func(slot network.Slot) bool { return slot.Sensor == lonely }, storedAtAll), 1)
+	})
 }
 
 // tampered is a sensor whose radio passes what it hears through a filter.
@@ -137,72 +140,72 @@ func (c tampered) Hear(now network.Time, f air.Frame) {
 }
 
 func TestForgedReceiptsStopNoResend(t *testing.T) {
-	t.Parallel()
-	s := storm(2)
-	var l *levee
-	forged := 0
-	s.wrap = func(id network.SensorID, honest air.Station) air.Station {
-		if id%25 != 0 {
-			return honest
-		}
-		return tampered{honest, func(_ network.Time, f air.Frame) bool {
-			sealed, ok := mesh.ReportStart(f.Payload)
-			if ok {
-				forged++
-				stub := mesh.Stub{Ref: mesh.RefOf(report.IDOf(sealed)), Custody: forged%2 == 0, Tag: keys.Tag(forged)}
-				l.air.Port(air.OfSensor(id)).Transmit(air.Frame{From: f.To, To: f.From, Payload: mesh.Receipts{Stubs: []mesh.Stub{stub}}.Encode()})
+	eachMAC(t, 2, func(t *testing.T, s setup) {
+		var l *levee
+		forged := 0
+		s.wrap = func(id network.SensorID, honest air.Station) air.Station {
+			if id%25 != 0 {
+				return honest
 			}
-			return !ok
-		}}
-	}
-	s.Encoding = network.EncodingBitmap
-	l = newLevee(t, s)
-	l.run(4 * time.Minute)
-	atLeast(t, "receipts forged", float64(forged), 100)
-	atLeast(t, "arrived by the watermark", l.share(0, 3*time.Minute, nil, arrivesWithin(lag)), 0.999)
+			return tampered{honest, func(_ network.Time, f air.Frame) bool {
+				sealed, ok := mesh.ReportStart(f.Payload)
+				if ok {
+					forged++
+					stub := mesh.Stub{Ref: mesh.RefOf(report.IDOf(sealed)), Custody: forged%2 == 0, Tag: keys.Tag(forged)}
+					l.air.Port(air.OfSensor(id)).Transmit(air.Frame{From: f.To, To: f.From, Payload: mesh.Receipts{Stubs: []mesh.Stub{stub}}.Encode()})
+				}
+				return !ok
+			}}
+		}
+		s.Encoding = network.EncodingBitmap
+		l = newLevee(t, s)
+		l.run(4 * time.Minute)
+		atLeast(t, "receipts forged", float64(forged), 100)
+		atLeast(t, "arrived by the watermark", l.share(0, 3*time.Minute, nil, arrivesWithin(lag)), 0.999)
+	})
 }
 
 // A spoiler's neighbours lose their aggregates, but not the records that matter.
 func TestSpoilerHidesNoMissingReading(t *testing.T) {
-	t.Parallel()
-	s := storm(2)
-	s.Encoding = network.EncodingBitmap
-	const victim = network.SensorID(10)
-	var l *levee
-	s.wrap = func(id network.SensorID, honest air.Station) air.Station {
-		return tampered{honest, func(now network.Time, f air.Frame) bool {
-			if b, err := mesh.ParseBeacon(l.plan, now, f); err == nil && b.HasDigest && b.Digest.Sensor%4 == 1 {
-				b.Digest.Tag++
-				honest.Hear(now, air.Frame{From: f.From, To: f.To, Payload: b.Encode(l.plan)})
-				return false
-			}
-			origin, _, isReport := mesh.Identify(f.Payload)
-			return !isReport || origin != victim
-		}}
-	}
-	l = newLevee(t, s)
-	l.run(5 * time.Minute)
-	missing := func(slot network.Slot) bool { return slot.Sensor == victim && l.fate(slot).arrived == network.Never }
-	atLeast(t, "missing readings witnessed by the watermark", l.share(0, 4*time.Minute, missing, knownWithin(lag)), 1)
+	eachMAC(t, 2, func(t *testing.T, s setup) {
+		s.Encoding = network.EncodingBitmap
+		const victim = network.SensorID(10)
+		var l *levee
+		s.wrap = func(id network.SensorID, honest air.Station) air.Station {
+			return tampered{honest, func(now network.Time, f air.Frame) bool {
+				if b, err := mesh.ParseBeacon(l.plan, now, f); err == nil && b.HasDigest && b.Digest.Sensor%4 == 1 {
+					b.Digest.Tag++
+					honest.Hear(now, air.Frame{From: f.From, To: f.To, Payload: b.Encode(l.plan)})
+					return false
+				}
+				origin, _, isReport := mesh.Identify(f.Payload)
+				return !isReport || origin != victim
+			}}
+		}
+		l = newLevee(t, s)
+		l.run(5 * time.Minute)
+		missing := func(slot network.Slot) bool { return slot.Sensor == victim && l.fate(slot).arrived == network.Never }
+		atLeast(t, "missing readings witnessed by the watermark", l.share(0, 4*time.Minute, missing, knownWithin(lag)), 1)
+	})
 }
 
 func TestTightBudgetShedsOrdinaryReadingsFirst(t *testing.T) {
-	t.Parallel()
-	s := storm(2)
-	s.Encoding, s.TransmitBudget = network.EncodingBitmap, 0.0007
-	isAlarming := func(slot network.Slot) bool {
-		return slot.Sensor%2 == 1 && (int(slot.Sensor/2)+int(slot.Period))%40 == 0
-	}
-	s.value = func(slot network.Slot) network.Value {
-		if isAlarming(slot) {
-			return alarming
+	eachMAC(t, 2, func(t *testing.T, s setup) {
+		s.Encoding, s.TransmitBudget = network.EncodingBitmap, ifAsleep(s, 0.0014, 0.0007)
+		isAlarming := func(slot network.Slot) bool {
+			return slot.Sensor%2 == 1 && (int(slot.Sensor/2)+int(slot.Period))%40 == 0
 		}
-		return ordinary
-	}
-	l := newLevee(t, s)
-	l.run(11 * time.Minute)
-	all := l.share(5*time.Minute, 10*time.Minute, nil, arrivesWithin(lag))
-	atMost(t, "all readings, so that the budget binds", all, 0.9)
-	atLeast(t, "alarming readings", l.share(5*time.Minute, 10*time.Minute, isAlarming, knownWithin(lag)), 0.95)
-	atMost(t, "transmit share", l.air.Figures().Busiest.TransmitShare, s.TransmitBudget)
+		s.value = func(slot network.Slot) network.Value {
+			if isAlarming(slot) {
+				return alarming
+			}
+			return ordinary
+		}
+		l := newLevee(t, s)
+		l.run(11 * time.Minute)
+		all := l.share(5*time.Minute, 10*time.Minute, nil, arrivesWithin(lag))
+		atMost(t, "all readings, so that the budget binds", all, 0.9)
+		atLeast(t, "alarming readings", l.share(5*time.Minute, 10*time.Minute, isAlarming, knownWithin(lag)), 0.95)
+		atMost(t, "transmit share", l.air.Figures().Busiest.TransmitShare, s.TransmitBudget)
+	})
 }

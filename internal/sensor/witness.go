@@ -45,11 +45,7 @@ func (s *Sensor) announcement(now network.Time, e *entry) mesh.Beacon {
 	if !e.header.HasReading || s.plan.Witnesses == 0 {
 		return mesh.Beacon{}
 	}
-	b := mesh.Beacon{HasDigest: true, Digest: e.header.Claim(s.plan).Digest(s.own), Window: s.ownWindow}
-	if e.alarming && !s.gauge.flood() {
-		b.Couriers = s.couriers(now, e, firstCouriers)
-	}
-	return b
+	return mesh.Beacon{HasDigest: true, Digest: e.header.Claim(s.plan).Digest(s.own), Window: s.ownWindow}
 }
 
 // window returns how long it will be until so many neighbours have reported.
