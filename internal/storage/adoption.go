@@ -14,7 +14,8 @@ import (
 // A neighbour's log is replicated here anyway, so that is how it passes on the
 // reports of this subregion that it heard: the strays. The neighbour may have
 // forged them, so they are adopted at a limited pace. None is dropped for that:
-// what does not fit in the queue waits on the disk.
+// what does not fit in the queue waits on the disk. The newest go first, or the
+// junk of a neighbour that was once captured would hold up true readings for hours.
 const (
 	maxQueued = 4096
 	// Each time the node seals, it looks at so many strays from each neighbour,
@@ -55,28 +56,33 @@ func (n *Node) adopt(c *logCopy, b *archive.Batch, live bool) {
 		// A rival of a batch that was read. Its writer is a cheat, and the
 		// strays that overflow stay only in the copies of its log.
 		if len(c.strays) < maxQueued {
-			n.queueStrays(c, b, live)
+			c.strays = n.appendStrays(c.strays, b, live)
 		}
-	case b.Parent == read && len(c.strays) < maxQueued && !c.unread:
-		n.queueStrays(c, b, live)
+	case b.Parent == read && len(c.strays) < straysPerSeal && !c.unread:
+		c.strays = n.appendStrays(c.strays, b, live)
 		c.read = c.read.With(b.Head)
 	default:
 		c.unread = true
+		if live {
+			c.latest = n.appendStrays(c.latest, b, live)
+			c.latest = c.latest[max(0, len(c.latest)-maxQueued):]
+		}
 	}
 }
 
-// queueStrays takes this subregion's reports, and those of the subregion
+// appendStrays takes this subregion's reports, and those of the subregion
 // beyond, whose primary has no copy of that neighbour's log.
-func (n *Node) queueStrays(c *logCopy, b *archive.Batch, live bool) {
+func (n *Node) appendStrays(strays []stray, b *archive.Batch, live bool) []stray {
 	for _, sealed := range b.Entries {
 		switch h, ok := n.admissible(sealed); {
 		case !ok:
 		case h.Subregion == n.Index && (live || h.HasReading):
-			c.strays = append(c.strays, stray{sealed, b.Log.Subregion, live})
+			strays = append(strays, stray{sealed, b.Log.Subregion, live})
 		case h.Subregion+b.Log.Subregion == 2*n.Index && h.HasReading:
-			c.strays = append(c.strays, stray{sealed, n.Index, live}) // the sensor has its custody note already
+			strays = append(strays, stray{sealed, n.Index, live}) // the sensor has its custody note already
 		}
 	}
+	return strays
 }
 
 // readStrays queues the strays of batches that adopt passed over.
@@ -91,7 +97,7 @@ func (n *Node) readStrays(c *logCopy) {
 			if budget <= 0 || len(c.strays) >= maxQueued {
 				return
 			}
-			n.queueStrays(c, b, false)
+			c.strays = n.appendStrays(c.strays, b, false)
 			c.read, budget = c.read.With(b.Head), budget-len(b.Signed)
 		}
 		c.read = c.read.With(tip) // which may have expired
@@ -101,7 +107,7 @@ func (n *Node) readStrays(c *logCopy) {
 
 // adopting reports whether any stray may be waiting.
 func (n *Node) adopting() bool {
-	return slices.ContainsFunc(n.copies, func(c *logCopy) bool { return c.unread || len(c.strays) > 0 })
+	return slices.ContainsFunc(n.copies, func(c *logCopy) bool { return c.unread || len(c.strays)+len(c.latest) > 0 })
 }
 
 func (n *Node) takeStrays() {
@@ -109,16 +115,27 @@ func (n *Node) takeStrays() {
 		if c.unread {
 			n.readStrays(c)
 		}
-		taken := 0
-		for ; taken < min(len(c.strays), straysPerSeal) && c.adopted.Left(n.now) && n.accepting(); taken++ {
-			s := c.strays[taken]
+		for range straysPerSeal {
+			if len(c.strays)+len(c.latest) == 0 || !c.adopted.Left(n.now) || !n.accepting() {
+				break
+			}
+			s := c.nextStray()
 			if h, ok := n.admissible(s.sealed); ok && (s.live || !n.logged(h)) {
 				c.adopted.Spend(n.now, len(s.sealed))
 				n.accept(h, s.sealed, s.via)
 			}
 		}
-		c.strays = slices.Delete(c.strays, 0, taken)
 	}
+}
+
+// nextStray takes one off a queue. They must not both be empty.
+func (c *logCopy) nextStray() (s stray) {
+	if last := len(c.latest) - 1; last >= 0 {
+		s, c.latest = c.latest[last], c.latest[:last]
+	} else {
+		s, c.strays = c.strays[0], c.strays[1:]
+	}
+	return s
 }
 
 // logged reports whether the node's own log holds the header's reading.

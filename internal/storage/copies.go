@@ -22,7 +22,10 @@ type logCopy struct {
 	strays     []stray
 	read, mark archive.Vector
 	unread     bool
-	adopted    *replica.Ration
+	// latest are strays that have just been pushed while others wait, oldest
+	// first. They are adopted ahead of those, and read again in their turn.
+	latest  []stray
+	adopted *replica.Ration
 }
 
 func (n *Node) newCopy(a *archive.Archive) *logCopy {
