@@ -21,6 +21,8 @@ const (
 
 	// A connection outlives a cut of up to stallLimit, and then delivers what it held.
 	stallLimit = 3 * time.Second
+	// maxQueued is the bytes that may wait for a rate-limited backhaul, as on a real link. More are lost.
+	maxQueued = 4 * peer.MaxMessage
 )
 
 // link is one direction of a connection. It keeps messages in order.
@@ -52,7 +54,11 @@ func (p *process) Send(to peer.Addr, m *peer.Message) {
 		p.links[to] = l
 	}
 	sent, life := letter{m, l.to.life}, p.life
-	l.busy = max(l.busy, l.arrival(m))
+	at, carried := l.arrival(m)
+	if !carried {
+		return
+	}
+	l.busy = max(l.busy, at)
 	p.at(l.busy, func() {
 		if p.life == life || !p.unplugged {
 			l.arrive(sent)
@@ -60,21 +66,27 @@ func (p *process) Send(to peer.Addr, m *peer.Message) {
 	})
 }
 
-func (l *link) arrival(m *peer.Message) network.Time {
+func (l *link) arrival(m *peer.Message) (_ network.Time, carried bool) {
 	s, backhaul := l.from.Simulation, l.from.scenario.Deployment.Backhaul
 	delay := backhaul.RoundTrip/2 + minDelay + time.Duration(s.random.Int64N(int64(delaySpread)))
 	if s.options.Stragglers && s.random.IntN(stragglers) == 0 {
 		delay += time.Duration(s.random.Int64N(int64(stragglerDelay)))
 	}
 	if backhaul.Mbits == 0 {
-		return s.now.Add(delay)
+		return s.now.Add(delay), true
 	}
 	free := &l.from.uplink
 	if l.from.addr.Role != peer.Storage {
 		free = &l.to.downlink
 	}
-	*free = max(*free, s.now).Add(time.Duration(float64(8*len(peer.Encode(m))) / backhaul.Mbits * float64(time.Microsecond)))
-	return free.Add(delay)
+	sending := func(bytes int) time.Duration {
+		return time.Duration(float64(8*bytes) / backhaul.Mbits * float64(time.Microsecond))
+	}
+	if free.Sub(s.now) > sending(maxQueued) {
+		return 0, false
+	}
+	*free = max(*free, s.now).Add(sending(len(peer.Encode(m))))
+	return free.Add(delay), true
 }
 
 func (l *link) arrive(sent letter) {
