@@ -31,9 +31,10 @@ type holder struct {
 	// waited is all the time that it has spent so.
 	waited time.Duration
 
-	// owed is what the control center held of each log one heartbeat ago, and
-	// owedNext what it holds at this one.
-	owed, owedNext [2]archive.Vector
+	// owedNext is what the control center holds of each log at this heartbeat,
+	// and owed what it held at the one before. judged is owed as of the holder's
+	// latest reply, so that its claim is never held against anything newer.
+	owedNext, owed, judged [2]archive.Vector
 	// stalled is how long, since stalledAt, its word alone has kept the subregion unavailable.
 	stalled   time.Duration
 	stalledAt network.Time
@@ -57,7 +58,7 @@ func (h *holder) claim(holdings []peer.Holding) {
 // isCopy reports whether the holder has every batch, of every branch, that the
 // control center has had for a heartbeat. One that claims what it has not shown does not count.
 func (h *holder) isCopy() bool {
-	return !h.node.down && h.node.replied != 0 && !h.lagging && !h.data.Lacks(h.owed[0]) && !h.office.Lacks(h.owed[1])
+	return !h.node.down && h.node.replied != 0 && !h.lagging && !h.data.Lacks(h.judged[0]) && !h.office.Lacks(h.judged[1])
 }
 
 // lacksEarlierStarts reports whether a primary has yet to copy back something

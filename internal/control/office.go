@@ -36,7 +36,10 @@ type proof struct {
 
 // office is the records that are not yet on enough disks.
 type office struct {
-	unconfirmed   []*filing
+	unconfirmed []*filing
+	// unread are operators' actions that are not yet on this disk. They have no
+	// effect until then, so that nobody is shown one that a power cut takes back.
+	unread        []*filing
 	syncs, synced uint64
 }
 
@@ -64,6 +67,11 @@ func (n *Node) Synced(now network.Time, ticket uint64) {
 	n.lock(now)
 	defer n.mu.Unlock()
 	n.office.synced = max(n.office.synced, ticket)
+	for len(n.office.unread) > 0 && n.office.unread[0].ticket <= ticket {
+		f := n.office.unread[0]
+		n.office.unread = n.office.unread[1:]
+		n.readRecords(f.sub, f.batch)
+	}
 	n.office.confirm(n.now, n.Plan.Deadline)
 }
 
@@ -75,8 +83,13 @@ func (n *Node) record(sub *subregion, r record, confirmed func()) {
 		sub.alarms.Order(r.Event)
 	}
 	b := sub.office.Append(n.signer, n.Incarnation, [][]byte{codec.Encode(r)})
-	n.readRecords(sub, b)
-	n.office.file(n.Out, &filing{sub: sub, batch: b, ticket: n.sync(), filed: n.now, confirmed: confirmed})
+	f := &filing{sub: sub, batch: b, ticket: n.sync(), filed: n.now, confirmed: confirmed}
+	if r.Action == nil {
+		n.readRecords(sub, b)
+	} else {
+		n.office.unread = append(n.office.unread, f)
+	}
+	n.office.file(n.Out, f)
 	if r.Event != nil && r.Event.Step == alarm.Raise {
 		n.Log.Warn("alarm", "kind", r.Event.Kind, "subregion", sub.index, "reason", r.Event.Reason)
 	}

@@ -162,6 +162,7 @@ func (n *Node) takeStatus(node *storageNode, s *peer.Status) {
 	}
 	node.incarnation, node.version, node.trouble, node.replied = s.Incarnation, s.Version, s.Trouble, s.Round
 	for _, h := range node.holders {
+		h.judged = h.owed
 		if h.behindSince == 0 {
 			h.behindSince = sent
 		}

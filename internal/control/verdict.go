@@ -110,7 +110,8 @@ func (n *Node) accusation(sub *subregion, since network.Time, deed string) *alar
 }
 
 // accuseSensor flags a sensor that told one slot two ways. The ledger already
-// makes that slot suspect, so one record for each sensor is enough.
+// makes that slot suspect, so one record for each sensor is enough. It puts in
+// doubt the time for which the sensor was captured and nobody knew.
 func (n *Node) accuseSensor(c report.Claim) {
 	if !n.owned.Contains(c.Subregion) {
 		return
@@ -119,7 +120,7 @@ func (n *Node) accuseSensor(c report.Claim) {
 	if sub.alarms.DealtWith(who, taken) {
 		return
 	}
-	n.record(sub, record{Event: &alarm.Event{At: n.now, Step: alarm.Raise, Since: taken, Until: taken, Proven: []string{who},
+	n.record(sub, record{Event: &alarm.Event{At: n.now, Step: alarm.Raise, Since: taken, Until: max(taken, n.now), Proven: []string{who},
 		Finding: alarm.Finding{Kind: api.Misbehaviour, Cause: who,
 			Reason: fmt.Sprintf("Sensor %d gave two versions of its reading at %v, both under its own key.", c.Sensor, taken)}}}, nil)
 }
