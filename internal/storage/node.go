@@ -48,7 +48,7 @@ type Node struct {
 	// clock disturbs nothing and a step ahead counts as a pause. hostNow is the
 	// host's last reading.
 	now, hostNow network.Time
-	// skew is the control center's time less now, or 0 before the first probe.
+	// skew is the control center's time less now, or 0 until a probe has given that.
 	skew time.Duration
 
 	own    *archive.Archive
