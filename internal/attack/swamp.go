@@ -11,11 +11,11 @@ import (
 
 const (
 	// A volley is sent each swampEvery: about 20 times the write ration.
-	swampEvery = 250 * time.Millisecond
-	// junkReports of the largest size are in each volley's batch.
-	junkReports = 96
+	swampEvery = 150 * time.Millisecond
+	// junkReports of the largest size make a batch about as large as a backup takes.
+	junkReports = 60
 	// Each volley repeats its pushes and fetches so many times.
-	swampRepeats = 48
+	swampRepeats = 30
 	// A new chain begins after junkChain batches.
 	junkChain = 8
 )

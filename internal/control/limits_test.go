@@ -150,7 +150,7 @@ func TestACapturedNodeCannotFillOrStopItsNeighbour(t *testing.T) {
 		return append(sealed, make([]byte, report.MaxSize-len(sealed))...)
 	}
 	var entries [][]byte
-	for i := range archive.MaxEntries {
+	for i := range 60 {
 		entries = append(entries, forged(i))
 	}
 	// A batch that one refuses is offered again, as a flood would.
@@ -163,7 +163,7 @@ func TestACapturedNodeCannotFillOrStopItsNeighbour(t *testing.T) {
 				heads[who] = batch.Head
 			}
 		}
-		sent += archive.MaxEntries * report.MaxSize
+		sent += len(entries) * report.MaxSize
 		b.run(step)
 	}
 	r := b.skip(13)
@@ -172,7 +172,7 @@ func TestACapturedNodeCannotFillOrStopItsNeighbour(t *testing.T) {
 	if b.expect(b.ask(1), api.Complete, 1, 0); !b.acknowledged(id, r) {
 		t.Error("the neighbour's own reading got no receipt")
 	}
-	if written := size(b.disks[store(1)]); written > sent*3/4 {
+	if written := size(b.disks[store(1)]); written > sent/4 {
 		t.Errorf("the neighbour wrote %d bytes of the %d sent", written, sent)
 	}
 }

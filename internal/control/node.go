@@ -150,6 +150,7 @@ func (n *Node) follow(s int) (err error) {
 		sub.holders, h.node.holders = append(sub.holders, h), append(h.node.holders, h)
 	}
 	sub.proofs = replica.WriteRation(n.Plan, s)
+	sub.proofs.Peak = 0 // one audit may bring many to light
 	// The backups have rationed what they hold.
 	sub.holders[0].data.Ration = replica.WriteRation(n.Plan, s)
 	n.subregions = append(n.subregions, sub)

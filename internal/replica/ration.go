@@ -15,17 +15,24 @@ import (
 type Ration struct {
 	PerSecond int
 	Saved     time.Duration
-	// paidAt is when all the work so far will have been paid for.
-	paidAt network.Time
+	// Peak, if not 0, is how many times faster than PerSecond savings may be spent.
+	Peak int
+	// paidAt is when all the work so far will have been paid for, and peakPaidAt the same at the peak rate.
+	paidAt, peakPaidAt network.Time
 }
 
 // Left reports whether more work may begin.
-func (r *Ration) Left(now network.Time) bool { return r == nil || r.paidAt <= now }
+func (r *Ration) Left(now network.Time) bool { return r == nil || max(r.paidAt, r.peakPaidAt) <= now }
 
 // Spend counts work that has been done.
 func (r *Ration) Spend(now network.Time, cost int) {
-	if r != nil {
-		r.paidAt = max(r.paidAt, now.Add(-r.Saved)).Add(time.Duration(cost) * time.Second / time.Duration(r.PerSecond))
+	if r == nil {
+		return
+	}
+	price := time.Duration(cost) * time.Second / time.Duration(r.PerSecond)
+	r.paidAt = max(r.paidAt, now.Add(-r.Saved)).Add(price)
+	if r.Peak > 0 {
+		r.peakPaidAt = max(r.peakPaidAt, now.Add(-2*fetchTimeout)).Add(price / time.Duration(r.Peak))
 	}
 }
 
@@ -51,14 +58,15 @@ func Cost(b *archive.Batch) int { return len(b.Signed) + batchCost }
 // WriteRation returns the bytes that a subregion's primary may have a copy of
 // its log write: the largest report, each period, from every sensor that can
 // come there. Storage cannot tell a forged report from a true one, so nothing
-// else keeps a captured primary from filling its backups' disks.
+// else keeps a captured primary from filling its backups' disks. The peak, about
+// what a radio can deliver, keeps it from filling their links as they pass the junk on.
 func WriteRation(plan *network.Plan, subregion int) *Ration {
-	const least, saved = 10 << 10, 30 * time.Minute
+	const least, saved, peak = 10 << 10, 30 * time.Minute, 3
 	sensors := 0
 	for s := range plan.Around(subregion).All {
 		sensors += plan.Sensors[s] + plan.Spares
 	}
-	return &Ration{PerSecond: max(least, int(float64(sensors*report.MaxSize)/plan.Period.Seconds())), Saved: saved}
+	return &Ration{PerSecond: max(least, int(float64(sensors*report.MaxSize)/plan.Period.Seconds())), Saved: saved, Peak: peak}
 }
 
 // ServeRation returns a ration of fetched bytes. It saves up for longer than a

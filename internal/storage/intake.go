@@ -29,10 +29,11 @@ const (
 
 // intake takes reports from the air to a receipt.
 type intake struct {
-	open     []*entry
-	sealAt   network.Time
-	lastSeal network.Time
-	flights  []*flight
+	open      []*entry
+	openBytes int
+	sealAt    network.Time
+	lastSeal  network.Time
+	flights   []*flight
 	// ration keeps the node's own writes within what its backups will take.
 	ration *replica.Ration
 	// markAt is when to note again how far adoption has got.
@@ -122,7 +123,8 @@ func (n *Node) accept(h report.Header, sealed []byte, via int) {
 	if h.Alarming(n.Plan) || !h.HasReading {
 		n.sealAt = min(n.sealAt, max(n.now.Add(sealUrgentAfter), n.lastSeal.Add(sealSpacing)))
 	}
-	if n.open = append(n.open, e); len(n.open) == archive.MaxEntries {
+	n.open, n.openBytes = append(n.open, e), n.openBytes+len(sealed)
+	if len(n.open) == archive.MaxEntries || n.openBytes >= sealBytes {
 		n.seal()
 	}
 }
@@ -169,7 +171,7 @@ func (n *Node) seal() {
 	n.ration.Spend(n.now, replica.Cost(batch))
 	n.changed()
 	f := &flight{batch: batch, entries: n.open, sealed: n.now, ticket: n.sync(peer.Addr{}, nil)}
-	n.open, n.lastSeal = nil, n.now
+	n.open, n.openBytes, n.lastSeal = nil, 0, n.now
 	n.backed.unconfirmed = cmp.Or(n.backed.unconfirmed, n.now)
 	n.flights = append(n.flights, f)
 	push := n.replicate(f)

@@ -1,8 +1,10 @@
 package storage
 
 import (
+	"slices"
 	"time"
 
+	"example.com/levee/internal/archive"
 	"example.com/levee/internal/peer"
 	"example.com/levee/internal/replica"
 )
@@ -17,6 +19,11 @@ const (
 	// be a small part of it. An empty disk refills mostly from the control center.
 	servedPerSecond = 32 << 10
 	savedFor        = 4 * time.Second
+
+	// A node seals once it has sealBytes of reports. It takes no batch from a
+	// partner that is much larger, since passing one on would hold up its link.
+	sealBytes    = 24 << 10
+	largestBatch = 32 << 10
 
 	// maxUnsynced bounds the syncs that one partner, or the node's own intake, may have waiting.
 	maxUnsynced = 64
@@ -40,7 +47,7 @@ func newShare() *share {
 func (n *Node) admit(from peer.Addr, m *peer.Message) bool {
 	s := n.partners[from]
 	switch {
-	case s == nil:
+	case s == nil, oversized(m.Push), m.Batches != nil && slices.ContainsFunc(m.Batches.Batches, oversized):
 		return false
 	case m.Fetch != nil:
 		return s.served.Left(n.now)
@@ -49,6 +56,8 @@ func (n *Node) admit(from peer.Addr, m *peer.Message) bool {
 	}
 	return len(m.Receipts) == 0 || s.receipts.Take(n.now, len(m.Receipts))
 }
+
+func oversized(b *archive.Batch) bool { return b != nil && len(b.Signed) > largestBatch }
 
 // stalled reports whether a peer, or the node's own intake (the zero Addr),
 // has too many syncs waiting to start another.
