@@ -13,7 +13,7 @@ linters:
         # The simulator's truth never reaches the system under test.
         nodes-know-no-truth:
           files:
-            - "**/internal/{admit,air,alarm,archive,availability,clock,codec,console,control,detect,disk,disk/pebbledisk,export,keys,ledger,mesh,network,peer,proof,query,replica,report,sensor,server,storage,webhook}/*.go"
+            - "**/internal/{admit,air,alarm,archive,availability,clock,codec,console,control,detect,disk,disk/pebbledisk,export,keys,ledger,mesh,network,peer,proof,query,replica,report,sensor,server,sockets,storage,webhook}/*.go"
             - "!$test"
           deny:
             - {pkg: example.com/levee/internal/agenda, desc: nodes must not know of the simulator}
@@ -22,6 +22,7 @@ linters:
             - {pkg: example.com/levee/internal/campaign, desc: nodes must not know of the checker}
             - {pkg: example.com/levee/internal/chance, desc: nodes must not know of the simulator}
             - {pkg: example.com/levee/internal/check, desc: nodes must not know of the checker}
+            - {pkg: example.com/levee/internal/damage, desc: nodes must not know of the simulator}
             - {pkg: example.com/levee/internal/field, desc: nodes must not know true positions}
             - {pkg: example.com/levee/internal/history, desc: nodes must not know of the checker}
             - {pkg: example.com/levee/internal/load, desc: nodes must not know of the checker}
