@@ -21,11 +21,29 @@ const (
 	wornOneIn = 10
 )
 
+// With fewer than enoughInRange sensors within range of a point, groups of them
+// walk out of contact for up to driftTime. Such a stretch alarms sooner only
+// for one in sparseOneIn of its sensors.
+const (
+	enoughInRange = 10
+	driftTime     = 10 * time.Minute
+	sparseOneIn   = 4
+)
+
+// inRange returns how many of a subregion's sensors are within radio range of a point, on average.
+func inRange(plan *network.Plan, s int) float64 {
+	return float64(plan.Sensors[s]) * min(1, 2*plan.Range/plan.Length)
+}
+
 // Clustered reports whether the silent sensors last heard in subregion s call
 // for an alarm, and not just for maintenance. A spot may lie on a border, so
 // beside has those of the neighbouring subregions.
-func Clustered(plan *network.Plan, s int, silent, beside []api.Sensor) bool {
+func Clustered(plan *network.Plan, now network.Time, s int, silent, beside []api.Sensor) bool {
 	all := plan.Sensors[s]
+	if inRange(plan, s) < enoughInRange && len(silent)*sparseOneIn < all {
+		drifting := func(o api.Sensor) bool { return o.LastHeard != nil && now.UTC().Sub(o.LastHeard.UTC()) < driftTime }
+		silent, beside = slices.DeleteFunc(slices.Clone(silent), drifting), slices.DeleteFunc(slices.Clone(beside), drifting)
+	}
 	if len(silent) >= min(max(spotSensors, all/wornOneIn), (all+1)/2) && len(silent) >= min(2, all) {
 		return true
 	}
@@ -37,6 +55,16 @@ func Clustered(plan *network.Plan, s int, silent, beside []api.Sensor) bool {
 		spot := slices.DeleteFunc(slices.Clone(around), func(o api.Sensor) bool { return o.X < west.X || o.X > west.X+plan.Range })
 		return slices.ContainsFunc(spot, func(o api.Sensor) bool { return o.Subregion == s }) && crowded(spot, spotSensors, spotTime)
 	})
+}
+
+// SilenceHold returns how long a silence episode, which may be nil, stays open
+// at least. In a sparse stretch groups come and go, and each would otherwise be
+// a new alarm. The loss of nearly all its sensors is no such drift.
+func SilenceHold(plan *network.Plan, e *Episode) time.Duration {
+	if e != nil && inRange(plan, e.Subregion) < enoughInRange && 4*e.lastAsk().Size < 3*plan.Sensors[e.Subregion] {
+		return 2 * driftTime
+	}
+	return 0
 }
 
 // crowded reports whether n of the sensors were last heard within d of each other.
@@ -59,10 +87,6 @@ func crowded(sensors []api.Sensor, n int, d time.Duration) bool {
 // RadioPatience returns how long a storage node may hear nothing on its radio
 // before that is a fault. With few sensors, there is at times none in its range.
 func RadioPatience(plan *network.Plan, s int) time.Duration {
-	const enough = 10 // sensors in range, on average, never to be without one
-	inRange := float64(plan.Sensors[s]) * min(1, 2*plan.Range/plan.Length)
-	if inRange >= enough {
-		return 0
-	}
-	return time.Duration(float64(plan.Period) * (enough/inRange - 1) * enough)
+	shortfall := max(0, enoughInRange/inRange(plan, s)-1)
+	return time.Duration(shortfall * float64(driftTime) / 2)
 }

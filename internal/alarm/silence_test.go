@@ -33,6 +33,8 @@ func TestWhichSilenceIsACluster(t *testing.T) {
 		{"five far apart, at once", 200, row(5, 510, 100, time.Second), true},
 		{"a season's wear", 200, row(19, 505, 25, 24*time.Hour), false},
 		{"a tenth", 200, row(20, 505, 24, 24*time.Hour), true},
+		{"a group adrift in a sparse stretch", 30, row(6, 600, 10, time.Second), false},
+		{"a quarter of a sparse stretch", 30, row(8, 600, 10, time.Second), true},
 		{"one of two", 2, row(1, 600, 0, 0), false},
 		{"both of two", 2, row(2, 600, 200, time.Hour), true},
 		{"the only one", 1, row(1, 600, 0, 0), true},
@@ -44,7 +46,7 @@ func TestWhichSilenceIsACluster(t *testing.T) {
 			t.Fatal(err)
 		}
 		own := slices.DeleteFunc(slices.Clone(tc.silent), func(s api.Sensor) bool { return s.Subregion != 1 })
-		if got := Clustered(plan, 1, own, without(tc.silent, own)); got != tc.want {
+		if got := Clustered(plan, network.Time(5*time.Minute), 1, own, without(tc.silent, own)); got != tc.want {
 			t.Errorf("%s: got %v", tc.name, got)
 		}
 	}

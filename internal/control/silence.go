@@ -17,7 +17,7 @@ func (n *Node) watchSilence(sub *subregion) {
 		return // their reports may be among the unread
 	}
 	if _, clustered := n.silentIn(n.now, sub.index); !clustered {
-		n.end(sub, api.Silence, "")
+		n.endAfter(sub, api.Silence, "", max(upAfter, alarm.SilenceHold(n.Plan, sub.alarms.Standing(api.Silence, ""))))
 		return
 	}
 	// Sensors report in turn, so of those lost at one moment most have missed only one slot yet.
@@ -41,7 +41,7 @@ func (n *Node) silentIn(now network.Time, s int) (silent []api.Sensor, clustered
 			beside = append(beside, n.ledger.SilentIn(other, since)...)
 		}
 	}
-	return silent, alarm.Clustered(n.Plan, s, silent, beside)
+	return silent, alarm.Clustered(n.Plan, now, s, silent, beside)
 }
 
 // Maintenance returns the silent sensors, last heard in an owned subregion, that raise no alarm.
