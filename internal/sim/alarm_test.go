@@ -59,6 +59,17 @@ func TestNodesLostTogetherAreOneAlarm(t *testing.T) {
 	}
 }
 
+func TestADeadControlReplicaIsAnAlarmUntilItIsBack(t *testing.T) {
+	t.Parallel()
+	s := tell(t, "faults: [{what: kill, who: control 1, at: 40s, for: 30s}]")
+	if alarms := s.alarmsAt(time.Minute, api.ControlDown); len(alarms) != 1 || alarms[0].Closed != nil {
+		t.Fatalf("while it is dead: %+v", alarms)
+	}
+	if alarms := s.alarmsAt(90*time.Second, api.ControlDown); len(alarms) != 1 || alarms[0].Closed == nil {
+		t.Errorf("afterwards: %+v", alarms)
+	}
+}
+
 func TestOrdinaryWearRaisesNoAlarm(t *testing.T) {
 	t.Parallel()
 	s := tell(t, "wear: {fades: 10, reboots: 10, deaths: 1, restarts: 1000}")
@@ -68,13 +79,14 @@ func TestOrdinaryWearRaisesNoAlarm(t *testing.T) {
 	}
 }
 
-func TestASparseStretchIsNotANodeDown(t *testing.T) {
+func TestASparseStretchDoesNotCryWolf(t *testing.T) {
 	t.Parallel()
-	sc, err := scenario.Parse(t.Name(), []byte("extends: calm\nlayout: {subregions: 6, sensors: 15}\nqueries: {rate: 1, watch: 1, census: 1}"))
+	sc, err := scenario.Parse(t.Name(), []byte("extends: calm\nlayout: {subregions: 6, sensors: 25}\nqueries: {rate: 1, watch: 1, census: 1}"))
 	if err != nil {
 		t.Fatal(err)
 	}
-	if alarms := tellWith(t, sc, sim.Options{}).alarmsAt(20*time.Minute, api.NodeDown); len(alarms) > 0 {
-		t.Errorf("got %+v", alarms)
+	s := tellWith(t, sc, sim.Options{})
+	if down, silence := s.alarmsAt(20*time.Minute, api.NodeDown), s.alarmsAt(20*time.Minute, api.Silence); len(down) > 0 || len(silence) > 2 {
+		t.Errorf("got %+v and %+v", down, silence)
 	}
 }

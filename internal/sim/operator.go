@@ -20,6 +20,7 @@ const (
 
 func (s *Simulation) observe() {
 	s.look()
+	s.watchReplicas()
 	s.installSpares()
 	s.after(observeEvery, s.observe)
 }
@@ -33,6 +34,18 @@ func (s *Simulation) installSpares() {
 		for _, id := range c.control.EnrolledSpares() {
 			for _, h := range s.sensors {
 				h.change(func() { h.sensors.Install(s.now, id) })
+			}
+		}
+	}
+}
+
+// watchReplicas stands in for the requests by which a shard's replicas see each other.
+func (s *Simulation) watchReplicas() {
+	answers := func(h *controlHost) bool { return h.running && !h.faults.Paused() }
+	for i, h := range s.controls {
+		for other := i - i%s.Plan.Replicas; other/s.Plan.Replicas == i/s.Plan.Replicas; other++ {
+			if other != i && answers(h) {
+				h.do(func() { h.control.SawControl(h.time(), other, answers(s.controls[other])) })
 			}
 		}
 	}
