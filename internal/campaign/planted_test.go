@@ -29,7 +29,7 @@ var plants = []plant{
 	{"label/silence-stays-where-last-heard", "every missing reading", []edit{
 		{"ledger/silence.go", "return r.within(q.run)", "if q.after == nil && q.before != nil && int(q.before.Subregion) != s {\nr.Last = -1\n}\nreturn r.within(q.run)"},
 	}},
-	{"label/heartbeat-for-fresh-reply", "down or cut off", []edit{{"control/query.go", "t.round = n.serial + 1", "t.round = 0"}}},
+	{"label/heartbeat-for-fresh-reply", "down or cut off", []edit{{"control/query.go", "t.round = n.probes.nextRound()", "t.round = 0"}}},
 	{"label/quiet-radio-seen-late", "down or cut off", []edit{{"storage/contact.go", "= 2500 * time.Millisecond", "= 6 * time.Second"}}},
 	{"label/tags-unchecked", "promise 2", []edit{{"ledger/enter.go", " || !report.Authentic(entry, l.ring.For(r.Sensor))", ""}}},
 	{"label/lost-shard-costs-nothing", "promise 1", []edit{{"query/shard.go", "whole.Label = api.Unavailable\n", ""}}},
@@ -62,8 +62,8 @@ var plants = []plant{
 	{"recovery/holes-go-unseen", "honest node", []edit{
 		{"disk/pebbledisk/numbering.go", "case !began:", "case len(numbers) > 0:\nreturn numbers[len(numbers)-1], nil\ncase !began:"},
 	}},
-	{"recovery/ledger-not-replayed", "promise 4", []edit{{"control/follow.go", "for b := range sub.data.Since(cursors[i])", "_ = i\nfor b := range sub.data.Since(sub.data.Vector())"}}},
-	{"recovery/records-not-replayed", "are kept", []edit{{"control/follow.go", "sub.office.Since(nil)", "sub.office.Since(sub.office.Vector())"}}},
+	{"recovery/ledger-not-replayed", "promise 4", []edit{{"control/checkpoint.go", "for b := range sub.data.Since(cursors[i])", "_ = i\nfor b := range sub.data.Since(sub.data.Vector())"}}},
+	{"recovery/records-not-replayed", "are kept", []edit{{"control/checkpoint.go", "sub.office.Since(nil)", "sub.office.Since(sub.office.Vector())"}}},
 }
 
 // TestPlantedBugsAreCaught runs the campaign on each bug, until a seed breaks

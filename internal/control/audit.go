@@ -2,6 +2,7 @@ package control
 
 import (
 	"encoding/binary"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -32,6 +33,20 @@ const (
 // tableDenial holds the replies to a challenge: subregion, period, id.
 const tableDenial = 'N'
 
+// auditor holds what storage nodes sign against their own logs.
+type auditor struct {
+	plan      *network.Plan
+	clock     *timekeeping
+	inquiries *inquirer
+	ledger    *ledger.Ledger
+	disk      disk.Disk
+	// dice is seeded with the Authority's secret, so no node can foresee it.
+	dice *rand.ChaCha8
+	// record files what has been proven.
+	record func(*subregion, record)
+}
+
+// auditState is the auditor's record of one subregion.
 type auditState struct {
 	// audited is the time up to which the primary has signed for its rows.
 	audited network.Time
@@ -42,89 +57,89 @@ type auditState struct {
 	auditAt, challengeAt  network.Time
 }
 
-func (a *auditState) reaudit(taken network.Time) {
-	if a.late == 0 || taken < a.late {
-		a.late = taken
+func (s *auditState) reaudit(taken network.Time) {
+	if s.late == 0 || taken < s.late {
+		s.late = taken
 	}
 }
 
 // auditEvery leaves time for a few failed audits before the watermark overtakes the last.
-func (n *Node) auditEvery() time.Duration { return n.Plan.Lag / 4 }
+func (a *auditor) auditEvery() time.Duration { return a.plan.Lag / 4 }
 
-func (n *Node) audit(sub *subregion) {
-	if sub.auditing || n.now < sub.auditAt {
+func (a *auditor) audit(sub *subregion) {
+	if sub.audit.auditing || a.clock.Now() < sub.audit.auditAt {
 		return
 	}
-	sub.reaudit(sub.audited + 1)
-	from, to := max(sub.late-1, n.now.Add(-ledger.Recent), n.Plan.Start-1), n.now
-	sub.auditing, sub.late = true, 0
-	n.auditWindow(sub, from, to, func(left []archive.Scope) {
-		sub.auditing = false
+	sub.audit.reaudit(sub.audit.audited + 1)
+	from, to := max(sub.audit.late-1, a.clock.Now().Add(-ledger.Recent), a.plan.Start-1), a.clock.Now()
+	sub.audit.auditing, sub.audit.late = true, 0
+	a.auditWindow(sub, from, to, func(left []archive.Scope) {
+		sub.audit.auditing = false
 		if len(left) > 0 {
-			sub.reaudit(left[0].From + 1)
+			sub.audit.reaudit(left[0].From + 1)
 			return
 		}
-		sub.audited, sub.auditAt = to, to.Add(n.auditEvery())
-		sub.audits++
-		if sub.audits%sampleEvery == 0 {
-			n.sampleHistory(sub)
+		sub.audit.audited, sub.audit.auditAt = to, to.Add(a.auditEvery())
+		sub.audit.audits++
+		if sub.audit.audits%sampleEvery == 0 {
+			a.sampleHistory(sub)
 		}
 	})
 }
 
 // auditWindow has the primary sign for every row in a window, oldest first.
-func (n *Node) auditWindow(sub *subregion, from, to network.Time, done func(left []archive.Scope)) {
-	piece := n.Plan.Period * auditRows / time.Duration(n.Plan.Sensors[sub.index])
+func (a *auditor) auditWindow(sub *subregion, from, to network.Time, done func(left []archive.Scope)) {
+	piece := a.plan.Period * auditRows / time.Duration(a.plan.Sensors[sub.index])
 	var pieces []archive.Scope
 	for more := true; more; from = from.Add(piece) {
 		more = to.Sub(from) > piece
 		pieces = append(pieces, archive.Scope{From: from, To: min(to, from.Add(piece)), Values: archive.Everything})
 	}
-	n.askSeries(&series{sub: sub, left: pieces, patience: auditPatience, done: done, take: func(ask *archive.Inquiry, signed codec.Signed) bool {
-		s := n.openStatement(sub.holders[0].node, ask, signed)
-		return s != nil && n.judge(sub, s, signed)
+	a.inquiries.askSeries(&series{sub: sub, left: pieces, patience: auditPatience, done: done, take: func(ask *archive.Inquiry, signed codec.Signed) bool {
+		s := a.inquiries.openStatement(sub.holders[0].node, ask, signed)
+		return s != nil && a.judge(sub, s, signed)
 	}})
 }
 
 // sampleHistory audits a minute that the node cannot foresee.
-func (n *Node) sampleHistory(sub *subregion) {
-	oldest := max(n.Plan.Start, n.now.Add(-n.Plan.Retention))
-	if n.now <= oldest {
+func (a *auditor) sampleHistory(sub *subregion) {
+	oldest := max(a.plan.Start, a.clock.Now().Add(-a.plan.Retention))
+	if a.clock.Now() <= oldest {
 		return
 	}
-	draw := n.dice.Uint64()
-	from := oldest + network.Time(draw%uint64(n.now-oldest))
-	n.auditWindow(sub, from, from.Add(sampleSpan), func([]archive.Scope) {})
+	draw := a.dice.Uint64()
+	from := oldest + network.Time(draw%uint64(a.clock.Now()-oldest))
+	a.auditWindow(sub, from, from.Add(sampleSpan), func([]archive.Scope) {})
 }
 
 // challenge asks every holder about the witnessed readings that are still
 // missing, in time for the verdict to be in when the watermark reaches them.
-func (n *Node) challenge(sub *subregion) {
-	if sub.challenging || n.now < sub.challengeAt {
+func (a *auditor) challenge(sub *subregion, watermark network.Time) {
+	if sub.audit.challenging || a.clock.Now() < sub.audit.challengeAt {
 		return
 	}
-	slots := n.ledger.Unexplained(sub.index, n.Watermark(n.now).Add(challengeEvery+2*heartbeat), maxChallenged, historyPiece)
+	slots := a.ledger.Unexplained(sub.index, watermark.Add(challengeEvery+2*heartbeat), maxChallenged, historyPiece)
 	if len(slots) == 0 {
 		return
 	}
-	for len(slots) > 1 && !fits(sub, n.challengeAbout(sub, slots)) {
+	for len(slots) > 1 && !fits(sub, a.challengeAbout(sub, slots)) {
 		slots = slots[:len(slots)/2]
 	}
-	sub.challenging, sub.challengeAt = true, n.now.Add(challengeEvery)
+	sub.audit.challenging, sub.audit.challengeAt = true, a.clock.Now().Add(challengeEvery)
 	c := &challenge{sub: sub, slots: slots}
 	for _, h := range sub.holders {
 		if h.node.down {
 			continue
 		}
-		ask := n.challengeAbout(sub, slots)
+		ask := a.challengeAbout(sub, slots)
 		c.awaiting++
 		h.node.challenged++
-		n.inquire(&inquiry{node: h.node, ask: ask, reply: func(signed codec.Signed) { n.takeDenial(c, h, ask, signed) }}, challengeEvery)
+		a.inquiries.inquire(&inquiry{node: h.node, ask: ask, reply: func(signed codec.Signed) { a.takeDenial(c, h, ask, signed) }}, challengeEvery)
 	}
 }
 
-func (n *Node) challengeAbout(sub *subregion, slots []network.Slot) *archive.Inquiry {
-	ask, _ := n.newInquiry(sub, archive.Scope{From: n.Plan.TimeOf(slots[0]) - 1, To: n.Plan.TimeOf(slots[len(slots)-1]), Values: archive.Everything})
+func (a *auditor) challengeAbout(sub *subregion, slots []network.Slot) *archive.Inquiry {
+	ask, _ := a.inquiries.newInquiry(sub, archive.Scope{From: a.plan.TimeOf(slots[0]) - 1, To: a.plan.TimeOf(slots[len(slots)-1]), Values: archive.Everything})
 	ask.Slots = slots
 	return ask
 }
@@ -141,24 +156,25 @@ type challenge struct {
 
 // takeDenial counts a reply that matches the log. The ledger has every
 // authentic row in that log, so such a reply denies each slot still missing.
-func (n *Node) takeDenial(c *challenge, h *holder, ask *archive.Inquiry, signed codec.Signed) {
-	if c.awaiting--; c.awaiting == 0 {
-		c.sub.challenging = false
+func (a *auditor) takeDenial(c *challenge, h *holder, ask *archive.Inquiry, signed codec.Signed) {
+	c.awaiting--
+	if c.awaiting == 0 {
+		c.sub.audit.challenging = false
 	}
-	s := n.openStatement(h.node, ask, signed)
+	s := a.inquiries.openStatement(h.node, ask, signed)
 	if s == nil {
 		return
 	}
 	if h == c.sub.holders[0] {
-		c.byPrimary = n.judge(c.sub, s, signed)
+		c.byPrimary = a.judge(c.sub, s, signed)
 		c.replies = slices.Insert(c.replies, 0, signed)
 		c.denial = ledger.Denial{Period: c.slots[len(c.slots)-1].Period, ID: ask.ID}
 	} else if rows, _ := c.sub.data.Rows(ask); slices.Equal(rows, s.Rows) {
 		c.replies = append(c.replies, signed)
 	}
 	if c.byPrimary && len(c.replies) > 1 {
-		n.Disk.Write(disk.Change{Key: denialKey(c.sub.index, c.denial), Value: codec.Encode(c.replies)})
-		n.ledger.Deny(c.sub.index, c.slots, c.denial)
+		a.disk.Write(disk.Change{Key: denialKey(c.sub.index, c.denial), Value: codec.Encode(c.replies)})
+		a.ledger.Deny(c.sub.index, c.slots, c.denial)
 	}
 }
 

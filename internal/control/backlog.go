@@ -21,41 +21,41 @@ type backlog struct {
 	queued, fetching []*holder
 }
 
-func (n *Node) awaitTurn(h *holder) {
-	if h.queuedAt == 0 && h.data.Idle(n.now) {
-		h.queuedAt, n.queued = n.now, append(n.queued, h)
-		n.takeTurns()
+func (f *follower) awaitTurn(h *holder) {
+	if h.queuedAt == 0 && h.data.Idle(f.clock.Now()) {
+		h.queuedAt, f.backlog.queued = f.clock.Now(), append(f.backlog.queued, h)
+		f.takeTurns()
 	}
 }
 
-func (n *Node) endTurn(h *holder) {
-	n.fetching = slices.DeleteFunc(n.fetching, func(other *holder) bool { return other == h })
-	n.takeTurns()
+func (f *follower) endTurn(h *holder) {
+	f.backlog.fetching = slices.DeleteFunc(f.backlog.fetching, func(other *holder) bool { return other == h })
+	f.takeTurns()
 }
 
-func (n *Node) takeTurns() {
-	n.fetching = slices.DeleteFunc(n.fetching, func(h *holder) bool { return n.now.Sub(h.turnAt) >= turnLength })
-	for len(n.fetching) < maxTurns {
+func (f *follower) takeTurns() {
+	f.backlog.fetching = slices.DeleteFunc(f.backlog.fetching, func(h *holder) bool { return f.clock.Now().Sub(h.turnAt) >= turnLength })
+	for len(f.backlog.fetching) < maxTurns {
 		// Two holders of one log would send the same batches.
-		i := slices.IndexFunc(n.queued, func(h *holder) bool {
-			return !slices.ContainsFunc(n.fetching, func(other *holder) bool { return other.sub == h.sub })
+		i := slices.IndexFunc(f.backlog.queued, func(h *holder) bool {
+			return !slices.ContainsFunc(f.backlog.fetching, func(other *holder) bool { return other.sub == h.sub })
 		})
 		if i < 0 {
 			return
 		}
-		h := n.queued[i]
-		n.queued = slices.Delete(n.queued, i, i+1)
+		h := f.backlog.queued[i]
+		f.backlog.queued = slices.Delete(f.backlog.queued, i, i+1)
 		// Time spent waiting for a turn is not the holder's fault.
-		wait := n.now.Sub(h.queuedAt)
+		wait := f.clock.Now().Sub(h.queuedAt)
 		h.progressAt, h.waited, h.queuedAt = h.progressAt.Add(wait), h.waited+wait, 0
 		if !h.data.Matched() && !h.node.down {
-			h.turnAt, n.fetching = n.now, append(n.fetching, h)
-			n.pull(h, &h.data)
+			h.turnAt, f.backlog.fetching = f.clock.Now(), append(f.backlog.fetching, h)
+			f.pull(h, &h.data)
 		}
 	}
 }
 
 // delivering reports whether a holder's fetches have lately brought something new.
-func (n *Node) delivering(h *holder) bool {
-	return cmp.Or(h.queuedAt, n.now).Sub(h.progressAt) < progressWindow
+func (f *follower) delivering(h *holder) bool {
+	return cmp.Or(h.queuedAt, f.clock.Now()).Sub(h.progressAt) < progressWindow
 }

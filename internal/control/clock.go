@@ -48,10 +48,10 @@ func (n *Node) lock(wall network.Time) {
 	if jumped {
 		for _, node := range n.nodes {
 			if len(node.holders) > 0 {
-				n.want(node)
+				n.probes.want(node)
 			}
 		}
-		n.sendWanted()
+		n.probes.sendWanted()
 	}
 }
 
@@ -91,13 +91,13 @@ func (n *Node) followClock() {
 			}
 		}
 	}
-	postpone(&n.started, &n.halfReady, &n.checkpointAt, &n.overdueAt)
-	for _, q := range n.inquiries {
+	postpone(&n.started, &n.schedule.halfReady, &n.schedule.checkpointAt, &n.deadline.next)
+	for _, q := range n.inquiries.open {
 		postpone(&q.deadline)
 	}
 	for _, node := range n.nodes {
-		for i := range node.unanswered {
-			postpone(&node.unanswered[i].at)
+		for i := range node.probing.unanswered {
+			postpone(&node.probing.unanswered[i].at)
 		}
 		for _, h := range node.holders {
 			postpone(&h.behindSince, &h.progressAt, &h.queuedAt, &h.turnAt)

@@ -15,7 +15,7 @@ func (n *Node) condition(sub *subregion) availability.Reason {
 	switch {
 	case node.down || node.replied == 0:
 		return availability.NodeDown
-	case primary.lagging || slices.ContainsFunc(sub.holders[1:], n.holdsMore):
+	case primary.lagging || slices.ContainsFunc(sub.holders[1:], n.follower.holdsMore):
 		return availability.LogUnread
 	case primary.lacksEarlierStarts():
 		return availability.Restarted
@@ -32,6 +32,6 @@ func (n *Node) condition(sub *subregion) availability.Reason {
 // facts returns all that bears on a subregion's availability, but for a window's history.
 func (n *Node) facts(sub *subregion) availability.Facts {
 	horizon, _ := sub.data.Horizon()
-	return availability.Facts{Storage: n.condition(sub), InStep: n.clock.Verdict() == clock.InStep, Audited: sub.audited, History: availability.Available,
+	return availability.Facts{Storage: n.condition(sub), InStep: n.clock.Verdict() == clock.InStep, Audited: sub.audit.audited, History: availability.Available,
 		Expired: max(horizon.Time, n.now.Add(-n.Plan.Retention))}
 }

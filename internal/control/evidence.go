@@ -20,7 +20,7 @@ func (n *Node) withhold(sub *subregion, p *proof, filed archive.Head) {
 	}
 	var slots []network.Slot
 	for _, signedFor := range p.Batches {
-		for _, hidden := range n.hidden(signedFor, s) {
+		for _, hidden := range n.auditor.hidden(signedFor, s) {
 			if n.ledger.Withhold(&hidden.Header, filed) && n.Plan.Witnesses > 0 {
 				slots = append(slots, hidden.Slot)
 			}

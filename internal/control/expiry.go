@@ -75,18 +75,18 @@ type expiry struct {
 // expire signs a new horizon for a log. Replicas reach the same floor on
 // their own, since it follows from the log and the time alone.
 func (n *Node) expire(sub *subregion) {
-	if n.now.Sub(sub.ripenedAt) >= ripeAfter {
-		sub.ripe, sub.ripening, sub.ripenedAt = sub.ripening, sub.data.Vector(), n.now
+	if n.now.Sub(sub.expiry.ripenedAt) >= ripeAfter {
+		sub.expiry.ripe, sub.expiry.ripening, sub.expiry.ripenedAt = sub.expiry.ripening, sub.data.Vector(), n.now
 	}
 	period := n.Plan.PeriodAt(n.agreement.time.Add(-n.Plan.Retention)) - 1
-	if period <= 0 || period == sub.expired || !n.Ready() {
+	if period <= 0 || period == sub.expiry.expired || !n.Ready() {
 		return
 	}
 	limit := n.Plan.PeriodStart(period)
 	n.ledger.Expire(limit)
-	sub.expired = period
+	sub.expiry.expired = period
 	var moved archive.Vector
-	for _, tip := range sub.ripe.Highest() {
+	for _, tip := range sub.expiry.ripe.Highest() {
 		if sub.data.Expired(tip) {
 			continue
 		}
@@ -95,7 +95,7 @@ func (n *Node) expire(sub *subregion) {
 			moved = append(moved, floor)
 		}
 		if more {
-			sub.expired = 0
+			sub.expiry.expired = 0
 		}
 	}
 	for _, h := range sub.data.Grant(limit, moved, int(period)) {

@@ -51,7 +51,7 @@ func (n *Node) accuseOfFork(sub *subregion) {
 	if slices.ContainsFunc(sub.alarms.Episodes(), cleared) {
 		return
 	}
-	if event := n.accusation(sub, min(f.since, n.now), "signed two different versions of its log"); event != nil {
+	if event := n.auditor.accusation(sub, min(f.since, n.now), "signed two different versions of its log"); event != nil {
 		n.record(sub, record{Event: event, Proof: &proof{Batches: f.pair}}, nil)
 	}
 }

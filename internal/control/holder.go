@@ -72,7 +72,7 @@ func (h *holder) lacksEarlierStarts() bool {
 // offer invites a holder to fetch what it has lacked for a whole heartbeat.
 // That is how a node gets what only the audit saw, such as a rival branch, and
 // how records reach a node that was down when they were written.
-func (n *Node) offer(h *holder) {
+func (f *follower) offer(h *holder) {
 	h.owed, h.owedNext = h.owedNext, [2]archive.Vector{h.sub.data.Vector(), h.sub.office.Vector()}
 	var lacking []peer.Holding
 	for i, source := range h.sources() {
@@ -81,10 +81,10 @@ func (n *Node) offer(h *holder) {
 		}
 	}
 	if horizon, signed := h.sub.data.Horizon(); h.horizon < horizon.Time {
-		n.Out.Send(h.node.addr, &peer.Message{Horizon: signed})
+		f.out.Send(h.node.addr, &peer.Message{Horizon: signed})
 	}
 	if lacking != nil {
-		n.Out.Send(h.node.addr, &peer.Message{Offer: lacking})
+		f.out.Send(h.node.addr, &peer.Message{Offer: lacking})
 	}
 }
 
@@ -100,21 +100,21 @@ const (
 
 // holdsMore reports whether a holder that queries no longer wait for is believed
 // to have batches that the ledger has not read.
-func (n *Node) holdsMore(h *holder) bool {
+func (f *follower) holdsMore(h *holder) bool {
 	if !h.lagging && !h.node.down || h.behindSince == 0 {
 		return false
 	}
-	return n.delivering(h) || h.stalled < stallPatience && (h.data.Credible() || h.office.Credible())
+	return f.delivering(h) || h.stalled < stallPatience && (h.data.Credible() || h.office.Credible())
 }
 
 // countStall is due each heartbeat. Time counts against a backup only while
 // its primary answers: otherwise it may be this process that is cut off.
-func (n *Node) countStall(h *holder) {
+func (f *follower) countStall(h *holder) {
 	primary := h.sub.holders[0]
-	if n.now.Sub(h.stalledAt) > stallMemory || n.delivering(h) {
+	if f.clock.Now().Sub(h.stalledAt) > stallMemory || f.delivering(h) {
 		h.stalled = 0
 	}
-	if n.holdsMore(h) && !n.delivering(h) && h.queuedAt == 0 && !primary.node.down && !primary.lagging {
-		h.stalled, h.stalledAt = h.stalled+heartbeat, n.now
+	if f.holdsMore(h) && !f.delivering(h) && h.queuedAt == 0 && !primary.node.down && !primary.lagging {
+		h.stalled, h.stalledAt = h.stalled+heartbeat, f.clock.Now()
 	}
 }

@@ -7,9 +7,22 @@ import (
 
 	"example.com/levee/internal/archive"
 	"example.com/levee/internal/codec"
+	"example.com/levee/internal/keys"
 	"example.com/levee/internal/network"
 	"example.com/levee/internal/peer"
 )
+
+// inquirer has storage nodes sign for their rows.
+type inquirer struct {
+	out    peer.Sender
+	clock  *timekeeping
+	public *keys.Public
+	// serial numbers the inquiries. It starts at random, so that an answer
+	// meant for an earlier incarnation matches nothing.
+	serial uint64
+	// open are those sent and not yet answered, by id.
+	open map[uint64]*inquiry
+}
 
 // inquiry is an archive.Inquiry that awaits its answer.
 type inquiry struct {
@@ -23,10 +36,10 @@ type inquiry struct {
 }
 
 // newInquiry asks for the rows in a scope, as of all that the ledger has read.
-func (n *Node) newInquiry(sub *subregion, scope archive.Scope) (ask *archive.Inquiry, rest []archive.Scope) {
-	n.serial++
+func (in *inquirer) newInquiry(sub *subregion, scope archive.Scope) (ask *archive.Inquiry, rest []archive.Scope) {
+	in.serial++
 	ask, rest = sub.data.Ask(scope, sub.holders[0].node.incarnation)
-	ask.ID = n.serial
+	ask.ID = in.serial
 	return ask, rest
 }
 
@@ -43,14 +56,14 @@ type series struct {
 	done func(left []archive.Scope)
 }
 
-func (n *Node) askSeries(s *series) {
+func (in *inquirer) askSeries(s *series) {
 	if len(s.left) == 0 {
 		s.done(nil)
 		return
 	}
 	scope, primary := s.left[0], s.sub.holders[0].node
-	ask, rest := n.newInquiry(s.sub, scope)
-	n.inquire(&inquiry{node: primary, ask: ask, forQuery: s.forQuery, reply: func(statement codec.Signed) {
+	ask, rest := in.newInquiry(s.sub, scope)
+	in.inquire(&inquiry{node: primary, ask: ask, forQuery: s.forQuery, reply: func(statement codec.Signed) {
 		refused := len(statement) == 0 && !primary.down
 		horizon, _ := s.sub.data.Horizon()
 		switch {
@@ -64,7 +77,7 @@ func (n *Node) askSeries(s *series) {
 			s.done(s.left)
 			return
 		}
-		n.askSeries(s)
+		in.askSeries(s)
 	}}, s.patience)
 }
 
@@ -74,43 +87,43 @@ func fits(sub *subregion, ask *archive.Inquiry) bool {
 	return ok
 }
 
-func (n *Node) inquire(q *inquiry, patience time.Duration) {
-	q.deadline = n.now.Add(patience)
-	n.inquiries[q.ask.ID] = q
+func (in *inquirer) inquire(q *inquiry, patience time.Duration) {
+	q.deadline = in.clock.Now().Add(patience)
+	in.open[q.ask.ID] = q
 	q.node.asked++
 	q.node.awaited++
-	n.Out.Send(q.node.addr, &peer.Message{Inquiry: q.ask})
+	in.out.Send(q.node.addr, &peer.Message{Inquiry: q.ask})
 }
 
-func (n *Node) finish(q *inquiry, statement codec.Signed) {
-	delete(n.inquiries, q.ask.ID)
+func (in *inquirer) finish(q *inquiry, statement codec.Signed) {
+	delete(in.open, q.ask.ID)
 	q.node.awaited--
 	q.reply(statement)
 }
 
-func (n *Node) takeAnswer(node *storageNode, a *peer.Answer) {
-	if q := n.inquiries[a.ID]; q != nil && q.node == node {
-		n.finish(q, a.Statement)
+func (in *inquirer) takeAnswer(node *storageNode, a *peer.Answer) {
+	if q := in.open[a.ID]; q != nil && q.node == node {
+		in.finish(q, a.Statement)
 	}
 }
 
-func (n *Node) failInquiries(failed func(*inquiry) bool) {
+func (in *inquirer) fail(failed func(*inquiry) bool) {
 	var ids []uint64
-	for id, q := range n.inquiries {
+	for id, q := range in.open {
 		if failed(q) {
 			ids = append(ids, id)
 		}
 	}
 	slices.Sort(ids) // map order would make simulations differ
 	for _, id := range ids {
-		n.finish(n.inquiries[id], nil)
+		in.finish(in.open[id], nil)
 	}
 }
 
 // openStatement returns the statement if the node signed it in answer to this
 // very inquiry, without pleading an expiry that it was never granted.
-func (n *Node) openStatement(node *storageNode, ask *archive.Inquiry, signed codec.Signed) *archive.Statement {
-	s, err := archive.OpenStatement(signed, n.public)
+func (in *inquirer) openStatement(node *storageNode, ask *archive.Inquiry, signed codec.Signed) *archive.Statement {
+	s, err := archive.OpenStatement(signed, in.public)
 	if err != nil || len(signed) > archive.MaxStatementSize || s.Node != node.addr.Index || s.Horizon > ask.From || !bytes.Equal(codec.Encode(&s.Inquiry), codec.Encode(ask)) {
 		return nil
 	}

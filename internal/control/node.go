@@ -45,10 +45,10 @@ type Options struct {
 // under its lock, and must neither block nor call back.
 type Node struct {
 	Options
-	public          *keys.Public
-	signer          ed25519.PrivateKey
-	ledger          *ledger.Ledger
-	ready, isolated atomic.Bool
+	public *keys.Public
+	signer ed25519.PrivateKey
+	ledger *ledger.Ledger
+	ready  atomic.Bool
 
 	// subregions covers followed; nodes covers reached, which adds their backups.
 	owned, followed, reached network.Span
@@ -59,19 +59,16 @@ type Node struct {
 	// now is the time that the process acts on. It never goes back, and it may
 	// be late, but a wrong wall clock cannot make it early.
 	now       network.Time
+	started   network.Time
 	clock     timekeeping
 	agreement agreement
 	detector  *detect.Detector
-	prober
-	backlog
-	schedule
-	// serial numbers probes and inquiries. It starts at random, so that a
-	// reply meant for an earlier incarnation matches nothing.
-	serial uint64
-	// dice is seeded with the Authority's secret, so no node can foresee it.
-	dice *rand.ChaCha8
-	// inquiries are those sent and not yet answered, by id.
-	inquiries map[uint64]*inquiry
+	schedule  schedule
+	deadline  deadline
+	probes    prober
+	follower  follower
+	inquiries inquirer
+	auditor   auditor
 	// vitals are this process's and those of the storage nodes that it answers for.
 	vitals map[peer.Addr]api.Vitals
 	office office
@@ -90,9 +87,9 @@ type subregion struct {
 	fork       fork
 	catchingUp catchingUp
 	// proofs rations the records of a primary that stands accused.
-	proofs *replica.Ration
-	expiry
-	auditState
+	proofs  *replica.Ration
+	expiry  expiry
+	audit   auditState
 	health  health
 	alarms  *alarm.Log
 	actions []api.Action
@@ -107,7 +104,7 @@ func Open(now network.Time, o Options) (*Node, error) {
 	o.Log = cmp.Or(o.Log, slog.New(slog.DiscardHandler))
 	n := &Node{Options: o, signer: o.Authority.Signer(),
 		owned: plan.Owned(o.Index), followed: plan.Followed(o.Index),
-		serial: uint64(o.Incarnation) >> 2, inquiries: map[uint64]*inquiry{}, vitals: map[peer.Addr]api.Vitals{}, controls: map[int]*health{}}
+		vitals: map[peer.Addr]api.Vitals{}, controls: map[int]*health{}}
 	err := disk.Claim(o.Disk, fmt.Sprintf("the control center of subregions %d-%d of the network begun at %v", n.owned.First, n.owned.Last, plan.Start),
 		disk.Migration{From: disk.Format1, Run: archive.NoteRivalTips})
 	if err != nil {
@@ -115,7 +112,6 @@ func Open(now network.Time, o Options) (*Node, error) {
 	}
 	n.reached = plan.Widen(n.followed, 1)
 	n.public = o.Authority.Public(n.reached)
-	n.dice = rand.NewChaCha8(sha256.Sum256(fmt.Append(o.Authority.Secret[:], o.Incarnation)))
 	n.detector = detect.New(plan, n.owned)
 	if n.ledger, err = ledger.Open(now, plan, o.Disk, o.Authority, n.owned); err != nil {
 		return nil, err
@@ -123,6 +119,7 @@ func Open(now network.Time, o Options) (*Node, error) {
 	for index := range n.reached.All {
 		n.nodes = append(n.nodes, &storageNode{addr: peer.Addr{Role: peer.Storage, Index: index}, served: replica.ServeRation(servedPerSecond)})
 	}
+	n.assemble()
 	for s := range n.followed.All {
 		if err := n.follow(s); err != nil {
 			return nil, err
@@ -133,8 +130,21 @@ func Open(now network.Time, o Options) (*Node, error) {
 		return nil, err
 	}
 	n.startClock(now) // the replay may show that it is later
-	n.schedule = schedule{started: n.now, beatAt: n.now, lastBeat: n.now, checkpointAt: n.now.Add(checkpointEvery)}
+	n.started = n.now
+	n.schedule = schedule{beatAt: n.now, lastBeat: n.now, checkpointAt: n.now.Add(checkpointEvery)}
 	return n, nil
+}
+
+// assemble gives each part what it needs. They all run under the process's lock.
+func (n *Node) assemble() {
+	serial := uint64(n.Incarnation) >> 2
+	n.deadline = deadline{length: n.Plan.Deadline}
+	n.probes = prober{out: n.Out, log: n.Log, clock: &n.clock, deadline: &n.deadline, nodes: n.nodes, round: serial}
+	n.follower = follower{out: n.Out, clock: &n.clock, deadline: &n.deadline}
+	n.inquiries = inquirer{out: n.Out, clock: &n.clock, public: n.public, serial: serial, open: map[uint64]*inquiry{}}
+	n.auditor = auditor{plan: n.Plan, clock: &n.clock, inquiries: &n.inquiries, ledger: n.ledger, disk: n.Disk,
+		dice:   rand.NewChaCha8(sha256.Sum256(fmt.Append(n.Authority.Secret[:], n.Incarnation))),
+		record: func(sub *subregion, r record) { n.record(sub, r, nil) }}
 }
 
 func (n *Node) follow(s int) (err error) {
@@ -177,7 +187,7 @@ func (n *Node) Ready() bool { return n.ready.Load() }
 
 // Isolated reports whether the process cannot reach most of its storage nodes.
 // Its answers are then mostly unavailable, and another replica's may be better.
-func (n *Node) Isolated() bool { return n.isolated.Load() }
+func (n *Node) Isolated() bool { return n.probes.isolated.Load() }
 
 // Receive handles a message from an authenticated peer, which may be captured.
 func (n *Node) Receive(now network.Time, from peer.Addr, m *peer.Message) {
@@ -206,7 +216,7 @@ func (n *Node) Receive(now network.Time, from peer.Addr, m *peer.Message) {
 			n.Out.Send(from, reply)
 		}
 	case m.Answer != nil:
-		n.takeAnswer(node, m.Answer)
+		n.inquiries.takeAnswer(node, m.Answer)
 	case m.Stored != nil:
 		n.office.stored(node, m.Stored)
 		n.office.confirm(n.now, n.Plan.Deadline)

@@ -2,13 +2,13 @@ package control
 
 import (
 	"cmp"
+	"log/slog"
 	"slices"
+	"sync/atomic"
 
-	"example.com/levee/internal/archive"
 	"example.com/levee/internal/clock"
 	"example.com/levee/internal/network"
 	"example.com/levee/internal/peer"
-	"example.com/levee/internal/replica"
 )
 
 // A query may rely only on a reply to a probe that was sent after the query
@@ -18,32 +18,28 @@ import (
 // maxProbes may await one node's reply.
 const maxProbes = 8
 
-// storageNode is the link to one storage node.
-type storageNode struct {
-	addr    peer.Addr
-	holders []*holder
+// prober sends the probes that queries ask for, and decides which nodes are down.
+type prober struct {
+	out      peer.Sender
+	log      *slog.Logger
+	clock    *timekeeping
+	deadline *deadline
+	nodes    []*storageNode
 
-	// From its latest Status.
-	incarnation archive.Incarnation
-	version     uint64
-	trouble     peer.Trouble
-	replied     uint64
+	// round numbers the probes. It starts at random, so that a reply meant for
+	// an earlier incarnation matches nothing.
+	round uint64
+	queue []*storageNode
+	pace  pacer
+	// isolated is set while most of the nodes are down.
+	isolated atomic.Bool
+}
 
+// probing is the prober's record of one storage node.
+type probing struct {
 	unanswered []sentProbe
 	// wanted is set while a query needs a probe that has not been sent.
 	wanted, queued bool
-	// down is set once a reply is overdue, until one comes in time. No query
-	// waits for a node that is down.
-	down bool
-	// faltered is set if it has been down, restarted or in trouble since the detector last asked.
-	faltered bool
-
-	// served rations the bytes that it may fetch.
-	served replica.Ration
-
-	asked, challenged int
-	// awaited counts its unanswered inquiries.
-	awaited int
 }
 
 type sentProbe struct {
@@ -51,169 +47,59 @@ type sentProbe struct {
 	at    network.Time
 }
 
-// source returns the node's claim to a log, if it is one of the log's holders.
-func (node *storageNode) source(log archive.Log) (*replica.Source, *holder) {
-	for _, h := range node.holders {
-		for _, s := range h.sources() {
-			if s.Archive.Log == log {
-				return s, h
-			}
-		}
-	}
-	return nil, nil
-}
-
-// prober sends the probes that queries ask for.
-type prober struct {
-	queue []*storageNode
-	pace  pacer
-	// overdueAt is no later than the first deadline of a probe or a catch-up.
-	overdueAt network.Time
-	// excused is set once overdueAt has been put off, which happens only once.
-	excused bool
-}
-
-func (p *prober) probesDue() network.Time {
-	if len(p.queue) == 0 {
-		return p.overdueAt
-	}
-	return min(p.overdueAt, p.pace.due())
-}
-
-func (n *Node) want(node *storageNode) {
+func (p *prober) want(node *storageNode) {
 	if node.down {
 		return
 	}
-	node.wanted = true
-	if !node.queued && len(node.unanswered) < maxProbes {
-		node.queued, n.queue = true, append(n.queue, node)
+	node.probing.wanted = true
+	if !node.probing.queued && len(node.probing.unanswered) < maxProbes {
+		node.probing.queued, p.queue = true, append(p.queue, node)
 	}
 }
 
-func (n *Node) sendWanted() {
-	if len(n.queue) == 0 || n.now < n.pace.due() {
+func (p *prober) sendWanted() {
+	if len(p.queue) == 0 || p.clock.Now() < p.pace.due() {
 		return
 	}
-	volley := n.queue
-	if n.now < n.pace.calmAt() && len(volley) > volleySize {
-		ahead := func(node *storageNode) uint { return uint(node.addr.Index - n.pace.next) } // those behind wrap round
+	volley := p.queue
+	if p.clock.Now() < p.pace.calmAt() && len(volley) > volleySize {
+		ahead := func(node *storageNode) uint { return uint(node.addr.Index - p.pace.next) } // those behind wrap round
 		slices.SortFunc(volley, func(a, b *storageNode) int { return cmp.Compare(ahead(a), ahead(b)) })
 		volley = volley[:volleySize]
-		n.pace.next = volley[volleySize-1].addr.Index + 1
+		p.pace.next = volley[volleySize-1].addr.Index + 1
 	}
-	first := n.serial + 1
+	first := p.round + 1
 	for _, node := range volley {
-		if node.queued = false; node.wanted {
-			n.probe(node)
+		node.probing.queued = false
+		if node.probing.wanted {
+			p.probe(node)
 		}
 	}
-	if n.queue = slices.Delete(n.queue, 0, len(volley)); n.serial >= first {
-		n.pace.sent(n.now, first, n.serial)
+	p.queue = slices.Delete(p.queue, 0, len(volley))
+	if p.round >= first {
+		p.pace.sent(p.clock.Now(), first, p.round)
 	}
 }
 
-func (n *Node) probe(node *storageNode) {
-	n.serial++
-	if node.down && len(node.unanswered) >= maxProbes {
-		node.unanswered = slices.Delete(node.unanswered, 0, 1)
+func (p *prober) probe(node *storageNode) {
+	p.round++
+	if node.down && len(node.probing.unanswered) >= maxProbes {
+		node.probing.unanswered = slices.Delete(node.probing.unanswered, 0, 1)
 	}
-	node.unanswered = append(node.unanswered, sentProbe{n.serial, n.now})
-	node.wanted = false
-	n.watchDeadline(n.now)
-	probe := &peer.Probe{Round: n.serial, Incarnation: node.incarnation, Version: node.version}
-	if n.clock.Verdict() == clock.InStep {
-		probe.Now = n.now
+	node.probing.unanswered = append(node.probing.unanswered, sentProbe{p.round, p.clock.Now()})
+	node.probing.wanted = false
+	p.deadline.watch(p.clock.Now())
+	probe := &peer.Probe{Round: p.round, Incarnation: node.incarnation, Version: node.version}
+	if p.clock.Verdict() == clock.InStep {
+		probe.Now = p.clock.Now()
 	}
-	n.Out.Send(node.addr, &peer.Message{Probe: probe})
-}
-
-func (n *Node) watchDeadline(since network.Time) {
-	n.overdueAt = min(n.overdueAt, since.Add(n.Plan.Deadline))
-}
-
-func (n *Node) takeStatus(node *storageNode, s *peer.Status) {
-	i := slices.IndexFunc(node.unanswered, func(p sentProbe) bool { return p.round == s.Round })
-	if i < 0 {
-		return
-	}
-	n.pace.answered(n.now, s.Round)
-	n.compareClock(node, node.unanswered[i].at, s.Now)
-	sent := node.unanswered[i].at
-	node.unanswered = slices.Delete(node.unanswered, 0, i+1)
-	restarted := s.Incarnation != node.incarnation
-	node.faltered = node.faltered || restarted || s.Trouble != peer.Well
-	if node.down && n.now.Sub(sent) < n.Plan.Deadline {
-		node.down = false
-		node.wanted = slices.ContainsFunc(node.holders, func(h *holder) bool { return len(h.sub.waiting) > 0 })
-		n.countDown()
-		n.Log.Info("storage node is answering", "node", node.addr.Index)
-		n.forgetRequests(node)
-	} else if restarted {
-		n.forgetRequests(node)
-	}
-	if restarted && n.owned.Contains(node.addr.Index) {
-		// Its disk may be another one, so what it signed for before proves nothing.
-		n.subregion(node.addr.Index).reaudit(n.Plan.Start)
-	}
-	if restarted || s.Version != node.version {
-		for _, h := range node.holders {
-			h.claim(s.Holdings)
-		}
-	}
-	node.incarnation, node.version, node.trouble, node.replied = s.Incarnation, s.Version, s.Trouble, s.Round
-	for _, h := range node.holders {
-		h.judged = h.owed
-		if h.behindSince == 0 {
-			h.behindSince = sent
-		}
-		n.catchUp(h)
-		n.settle(h.sub)
-	}
-	switch {
-	case node.down && len(node.unanswered) == 0:
-		n.probe(node) // it is alive, so see at once whether it is still slow
-	case node.wanted:
-		n.want(node)
-		n.sendWanted()
-	}
-}
-
-// forgetRequests drops what a broken link or a restart may have lost.
-func (n *Node) forgetRequests(node *storageNode) {
-	for _, h := range node.holders {
-		h.data.Reset()
-		h.office.Reset()
-	}
-	n.failInquiries(func(q *inquiry) bool { return q.node == node })
-}
-
-// Disconnected tells the process that its link to a storage node is broken,
-// so that no query has to wait to find out.
-func (n *Node) Disconnected(now network.Time, index int) {
-	n.lock(now)
-	defer n.mu.Unlock()
-	if n.reached.Contains(index) {
-		n.markDown(n.node(index))
-	}
-}
-
-func (n *Node) markDown(node *storageNode) {
-	if node.down {
-		return
-	}
-	node.down, node.faltered, node.wanted = true, true, false
-	n.countDown()
-	n.Log.Warn("storage node is not answering", "node", node.addr.Index)
-	for _, h := range node.holders {
-		n.settle(h.sub)
-	}
-	n.failInquiries(func(q *inquiry) bool { return q.node == node && q.forQuery })
+	p.out.Send(node.addr, &peer.Message{Probe: probe})
 }
 
 // countDown decides whether the process is on the smaller side of a partition.
-func (n *Node) countDown() {
+func (p *prober) countDown() {
 	lead := 0 // of the nodes that are down over those that are up
-	for _, node := range n.nodes {
+	for _, node := range p.nodes {
 		switch {
 		case len(node.holders) == 0:
 		case node.down:
@@ -222,36 +108,75 @@ func (n *Node) countDown() {
 			lead--
 		}
 	}
-	n.isolated.Store(lead > 0)
+	p.isolated.Store(lead > 0)
 }
 
-// passDeadlines stops queries waiting for nodes that are late.
-func (n *Node) passDeadlines() {
-	if n.now < n.overdueAt {
-		return
+// nextRound returns the first round that can be sent from now on.
+func (p *prober) nextRound() uint64 { return p.round + 1 }
+
+// asked counts a query about so many subregions, and sends the probes that are wanted.
+func (p *prober) asked(subregions int) {
+	p.pace.asked(p.clock.Now(), subregions)
+	p.sendWanted()
+}
+
+func (p *prober) due() network.Time {
+	if len(p.queue) == 0 {
+		return network.Never
 	}
-	// If this process was itself held up, the replies may be waiting to be read.
-	if grace := n.Plan.Deadline / 8; n.now.Sub(n.overdueAt) > grace && !n.excused && n.overdueAt != 0 {
-		n.overdueAt, n.excused = n.now.Add(grace), true
-		return
+	return p.pace.due()
+}
+
+// beat is due for each node once a heartbeat.
+func (p *prober) beat(node *storageNode) {
+	if len(node.holders) > 0 && (node.down || len(node.probing.unanswered) < maxProbes) {
+		p.probe(node)
 	}
-	n.overdueAt, n.excused = network.Never, false
-	overdue := func(since network.Time) bool {
-		if n.now.Sub(since) >= n.Plan.Deadline {
-			return true
-		}
-		n.watchDeadline(since)
-		return false
+}
+
+func (p *probing) find(round uint64) int {
+	return slices.IndexFunc(p.unanswered, func(sent sentProbe) bool { return sent.round == round })
+}
+
+// sentAt returns when a probe was sent, if its reply is still awaited.
+func (p *prober) sentAt(node *storageNode, round uint64) (_ network.Time, awaited bool) {
+	if i := node.probing.find(round); i >= 0 {
+		return node.probing.unanswered[i].at, true
 	}
-	for _, node := range n.nodes {
-		if !node.down && len(node.unanswered) > 0 && overdue(node.unanswered[0].at) {
-			n.markDown(node)
-		}
-		for _, h := range node.holders {
-			if !h.lagging && h.behindSince != 0 && overdue(h.behindSince) {
-				h.lagging = true
-				n.settle(h.sub)
-			}
-		}
+	return 0, false
+}
+
+// answered takes the reply to an awaited probe, and reports whether it shows that a node is no longer down.
+func (p *prober) answered(node *storageNode, round uint64) (revived bool) {
+	i := node.probing.find(round)
+	revived = node.down && p.clock.Now().Sub(node.probing.unanswered[i].at) < p.deadline.length
+	node.probing.unanswered = slices.Delete(node.probing.unanswered, 0, i+1)
+	p.pace.answered(p.clock.Now(), round)
+	if revived {
+		node.down = false
+		p.countDown()
+		p.log.Info("storage node is answering", "node", node.addr.Index)
 	}
+	return revived
+}
+
+// followUp sends the probe that a reply has made room for.
+func (p *prober) followUp(node *storageNode) {
+	switch {
+	case node.down && len(node.probing.unanswered) == 0:
+		p.probe(node) // it is alive, so see at once whether it is still slow
+	case node.probing.wanted:
+		p.want(node)
+		p.sendWanted()
+	}
+}
+
+func (p *prober) overdue(node *storageNode) bool {
+	return !node.down && len(node.probing.unanswered) > 0 && p.deadline.passed(p.clock.Now(), node.probing.unanswered[0].at)
+}
+
+func (p *prober) giveUp(node *storageNode) {
+	node.down, node.probing.wanted = true, false
+	p.countDown()
+	p.log.Warn("storage node is not answering", "node", node.addr.Index)
 }

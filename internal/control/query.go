@@ -58,17 +58,16 @@ func (n *Node) Begin(now network.Time, q Query, ready func()) *Ticket {
 	t := &Ticket{node: n, query: q, parts: make([]ticketPart, len(q.Subregions)), awaiting: len(q.Subregions) + 1, ready: ready}
 	n.lock(now)
 	defer n.mu.Unlock()
-	t.round = n.serial + 1
+	t.round = n.probes.nextRound()
 	for i, s := range q.Subregions {
 		sub := n.subregion(s)
 		sub.waiting = append(sub.waiting, waiter{t, i})
 		for _, h := range sub.holders {
-			n.want(h.node)
+			n.probes.want(h.node)
 		}
 		n.settle(sub)
 	}
-	n.pace.asked(n.now, len(q.Subregions))
-	n.sendWanted()
+	n.probes.asked(len(q.Subregions))
 	t.done()
 	return t
 }
@@ -126,7 +125,7 @@ func (n *Node) askHistory(sub *subregion, t *Ticket, part *ticketPart) {
 			return
 		}
 		t.awaiting++
-		n.askSeries(&series{sub: sub, left: []archive.Scope{{From: from, To: min(end, from.Add(piece)), Values: values}},
+		n.inquiries.askSeries(&series{sub: sub, left: []archive.Scope{{From: from, To: min(end, from.Add(piece)), Values: values}},
 			patience: historyDeadlines * n.Plan.Deadline, forQuery: true,
 			take: func(ask *archive.Inquiry, statement codec.Signed) bool {
 				part.history = append(part.history, answered{ask, statement})
@@ -143,12 +142,12 @@ func (t *Ticket) AppendPart(i int, a *api.Answer) {
 	sub := n.subregion(q.Subregions[i])
 	for _, h := range part.history {
 		// The comparison takes no lock, so that long windows cannot hold up the audit.
-		s := n.openStatement(sub.holders[0].node, h.inquiry, h.statement)
+		s := n.inquiries.openStatement(sub.holders[0].node, h.inquiry, h.statement)
 		if s == nil {
 			part.Facts.History = availability.Unsigned
 		} else if rows, _ := sub.data.Rows(h.inquiry); !slices.Equal(rows, s.Rows) {
 			n.mu.Lock()
-			n.judge(sub, s, h.statement)
+			n.auditor.judge(sub, s, h.statement)
 			part.Doubts = sub.alarms.Doubts()
 			n.mu.Unlock()
 		}

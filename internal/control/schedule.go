@@ -26,8 +26,8 @@ const (
 )
 
 type schedule struct {
-	started, beatAt, lastBeat, checkpointAt network.Time
-	beat                                    int
+	beatAt, lastBeat, checkpointAt network.Time
+	beat                           int
 	// blindAt is when the process was last held up or cut off.
 	blindAt network.Time
 	// halfReady is when half the subregions had caught up.
@@ -38,40 +38,40 @@ type schedule struct {
 func (n *Node) Due() network.Time {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return n.clock.WallAt(max(n.now, min(n.beatAt, n.probesDue())))
+	return n.clock.WallAt(max(n.now, min(n.schedule.beatAt, n.probes.due(), n.deadline.next)))
 }
 
 // Tick does the work that has come due.
 func (n *Node) Tick(now network.Time) {
 	n.lock(now)
 	defer n.mu.Unlock()
-	n.sendWanted()
+	n.probes.sendWanted()
 	n.passDeadlines()
-	if n.now < n.beatAt {
+	if n.now < n.schedule.beatAt {
 		return
 	}
-	if n.now.Sub(n.lastBeat) > downAfter/2 {
+	if n.now.Sub(n.schedule.lastBeat) > downAfter/2 {
 		// This process was held up, so what it missed is no one else's fault.
-		n.blindAt = n.now
+		n.schedule.blindAt = n.now
 	}
-	n.lastBeat, n.beatAt = n.now, n.now.Add(heartbeat/beats)
-	n.beat++
-	for i := n.beat % beats; i < len(n.nodes); i += beats {
+	n.schedule.lastBeat, n.schedule.beatAt = n.now, n.now.Add(heartbeat/beats)
+	n.schedule.beat++
+	for i := n.schedule.beat % beats; i < len(n.nodes); i += beats {
 		n.tendNode(n.nodes[i])
 	}
-	for i := n.beat % beats; i < len(n.subregions); i += beats {
+	for i := n.schedule.beat % beats; i < len(n.subregions); i += beats {
 		n.tendSubregion(n.subregions[i])
 	}
-	n.failInquiries(func(q *inquiry) bool { return n.now >= q.deadline })
+	n.inquiries.fail(func(q *inquiry) bool { return n.now >= q.deadline })
 	n.office.confirm(n.now, n.Plan.Deadline)
-	n.takeTurns()
+	n.follower.takeTurns()
 	if n.Isolated() {
-		n.blindAt = n.now
+		n.schedule.blindAt = n.now
 	}
 	if !n.Ready() {
 		n.checkReady()
 	}
-	if n.beat%beats == 0 {
+	if n.schedule.beat%beats == 0 {
 		n.everyHeartbeat()
 	}
 }
@@ -83,8 +83,8 @@ func (n *Node) everyHeartbeat() {
 	if n.Ready() {
 		n.watchLosses()
 	}
-	if n.now >= n.checkpointAt {
-		n.checkpointAt = n.now.Add(checkpointEvery)
+	if n.now >= n.schedule.checkpointAt {
+		n.schedule.checkpointAt = n.now.Add(checkpointEvery)
 		n.checkpoint()
 	}
 }
@@ -93,19 +93,17 @@ func (n *Node) tendNode(node *storageNode) {
 	if !node.down && node.replied != 0 {
 		for _, h := range node.holders {
 			n.catchUp(h)
-			n.offer(h)
+			n.follower.offer(h)
 		}
 	}
-	if len(node.holders) > 0 && (node.down || len(node.unanswered) < maxProbes) {
-		n.probe(node)
-	}
+	n.probes.beat(node)
 }
 
 func (n *Node) tendSubregion(sub *subregion) {
 	n.watchNode(sub)
 	n.expire(sub)
 	for _, backup := range sub.holders[1:] {
-		n.countStall(backup)
+		n.follower.countStall(backup)
 	}
 	if !n.owned.Contains(sub.index) {
 		return
@@ -115,8 +113,8 @@ func (n *Node) tendSubregion(sub *subregion) {
 	// An impaired node is audited too, so that it is fit the moment it recovers.
 	state := n.condition(sub).State()
 	if (state == availability.Up || state == availability.Impaired) && n.clock.Verdict() != clock.Unchecked {
-		n.audit(sub)
-		n.challenge(sub)
+		n.auditor.audit(sub)
+		n.auditor.challenge(sub, n.Watermark(n.now))
 	}
 	if n.settled() {
 		n.watchSilence(sub)
@@ -125,20 +123,20 @@ func (n *Node) tendSubregion(sub *subregion) {
 
 // settled reports whether the process has had a clear view of a running network for a while.
 func (n *Node) settled() bool {
-	return n.Ready() && n.now.Sub(max(n.started, n.blindAt, n.Plan.Start)) >= settleAfter
+	return n.Ready() && n.now.Sub(max(n.started, n.schedule.blindAt, n.Plan.Start)) >= settleAfter
 }
 
 func (n *Node) checkReady() {
 	behind := 0
 	for _, sub := range n.subregions {
-		if n.owned.Contains(sub.index) && n.condition(sub) == availability.Available && sub.audited == 0 || slices.ContainsFunc(sub.holders, n.unread) {
+		if n.owned.Contains(sub.index) && n.condition(sub) == availability.Available && sub.audit.audited == 0 || slices.ContainsFunc(sub.holders, n.unread) {
 			behind++
 		}
 	}
-	if 2*behind <= len(n.subregions) && n.halfReady == 0 {
-		n.halfReady = n.now
+	if 2*behind <= len(n.subregions) && n.schedule.halfReady == 0 {
+		n.schedule.halfReady = n.now
 	}
-	if behind == 0 || n.halfReady != 0 && n.now.Sub(n.halfReady) > stragglerWait {
+	if behind == 0 || n.schedule.halfReady != 0 && n.now.Sub(n.schedule.halfReady) > stragglerWait {
 		n.ready.Store(true)
 		n.Log.Info("caught up", "after", n.now.Sub(n.started))
 	}

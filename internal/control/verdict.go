@@ -19,7 +19,7 @@ const maxProofBytes = 256 << 10
 
 // judge holds a primary's statement against its own signed log. It reports
 // false if it cannot, because the log has expired, forked or grown too large under it.
-func (n *Node) judge(sub *subregion, s *archive.Statement, signed codec.Signed) bool {
+func (a *auditor) judge(sub *subregion, s *archive.Statement, signed codec.Signed) bool {
 	if sub.data.Outlived(&s.Inquiry) != nil || !sub.data.Agrees(&s.Inquiry, sub.holders[0].node.incarnation) {
 		return false
 	}
@@ -27,20 +27,20 @@ func (n *Node) judge(sub *subregion, s *archive.Statement, signed codec.Signed) 
 	if !ok || slices.Equal(logged, s.Rows) {
 		return ok
 	}
-	omitted := slices.DeleteFunc(without(logged, s.Rows), func(r archive.Row) bool { return n.ledger.Withheld(sub.index, r) })
-	n.accuseOfWithholding(sub, s, signed, omitted)
+	omitted := slices.DeleteFunc(without(logged, s.Rows), func(r archive.Row) bool { return a.ledger.Withheld(sub.index, r) })
+	a.accuseOfWithholding(sub, s, signed, omitted)
 	if invented := without(s.Rows, logged); len(invented) > 0 {
 		since := s.Inquiry.From + 1
-		if first := invented[0]; n.Plan.Exists(first.Sensor) {
-			since = max(since, min(n.Plan.PeriodStart(first.Period), s.Inquiry.To))
+		if first := invented[0]; a.plan.Exists(first.Sensor) {
+			since = max(since, min(a.plan.PeriodStart(first.Period), s.Inquiry.To))
 		}
-		event := n.accusation(sub, since, "served a row that is not in its own signed log")
+		event := a.accusation(sub, since, "served a row that is not in its own signed log")
 		// An accusation that already stands may rest on a hole that this store had at the start.
-		if event != nil || sub.audits == 0 {
+		if event != nil || sub.audit.audits == 0 {
 			sub.data.ConfirmAbsence(&s.Inquiry, invented[0])
 		}
 		if event != nil {
-			n.record(sub, record{Event: event, Proof: &proof{Statement: signed}}, nil)
+			a.record(sub, record{Event: event, Proof: &proof{Statement: signed}})
 		}
 	}
 	return true
@@ -56,7 +56,7 @@ func without(a, b archive.Rows) (rest archive.Rows) {
 	return rest
 }
 
-func (n *Node) accuseOfWithholding(sub *subregion, s *archive.Statement, signed codec.Signed, omitted archive.Rows) {
+func (a *auditor) accuseOfWithholding(sub *subregion, s *archive.Statement, signed codec.Signed, omitted archive.Rows) {
 	if len(omitted) == 0 {
 		return
 	}
@@ -64,16 +64,16 @@ func (n *Node) accuseOfWithholding(sub *subregion, s *archive.Statement, signed 
 	size, since := 0, network.Never
 	flush := func() {
 		if len(batches) > 0 {
-			event := n.accusation(sub, since, "left readings that it had signed for out of a signed answer")
+			event := a.accusation(sub, since, "left readings that it had signed for out of a signed answer")
 			// The cheat chooses how large its statements are, and records are kept for good.
-			if event != nil || sub.proofs.Take(n.now, len(signed)+size) {
-				n.record(sub, record{Event: event, Proof: &proof{Statement: signed, Batches: batches}}, nil)
+			if event != nil || sub.proofs.Take(a.clock.Now(), len(signed)+size) {
+				a.record(sub, record{Event: event, Proof: &proof{Statement: signed, Batches: batches}})
 			}
 		}
 		batches, size = nil, 0
 	}
 	for b := range sub.data.Find(&s.Inquiry, omitted) {
-		hidden := n.hidden(b, s)
+		hidden := a.hidden(b, s)
 		if len(hidden) == 0 {
 			continue
 		}
@@ -81,7 +81,7 @@ func (n *Node) accuseOfWithholding(sub *subregion, s *archive.Statement, signed 
 			flush()
 		}
 		for _, r := range hidden {
-			since = min(since, n.Plan.TimeOf(r.Slot))
+			since = min(since, a.plan.TimeOf(r.Slot))
 		}
 		batches, size = append(batches, b), size+len(b.Signed)
 	}
@@ -89,9 +89,9 @@ func (n *Node) accuseOfWithholding(sub *subregion, s *archive.Statement, signed 
 }
 
 // hidden returns the authentic reports that a statement withholds from a batch.
-func (n *Node) hidden(b *archive.Batch, s *archive.Statement) (reports []*report.Report) {
-	for _, entry := range archive.Withheld(n.Plan, b, s) {
-		if r := n.ledger.Authentic(entry); r != nil {
+func (a *auditor) hidden(b *archive.Batch, s *archive.Statement) (reports []*report.Report) {
+	for _, entry := range archive.Withheld(a.plan, b, s) {
+		if r := a.ledger.Authentic(entry); r != nil {
 			reports = append(reports, r)
 		}
 	}
@@ -100,12 +100,12 @@ func (n *Node) hidden(b *archive.Batch, s *archive.Statement) (reports []*report
 
 // accusation returns the event that flags a primary from a given time until
 // an operator clears it, or nil if it is flagged so already.
-func (n *Node) accusation(sub *subregion, since network.Time, deed string) *alarm.Event {
+func (a *auditor) accusation(sub *subregion, since network.Time, deed string) *alarm.Event {
 	who := sub.holders[0].node.addr.String()
 	if sub.alarms.Doubted(who, since, network.Never) {
 		return nil
 	}
-	return &alarm.Event{At: n.now, Step: alarm.Raise, Since: since, Proven: []string{who}, Finding: alarm.Finding{Kind: api.Misbehaviour, Cause: who,
+	return &alarm.Event{At: a.clock.Now(), Step: alarm.Raise, Since: since, Proven: []string{who}, Finding: alarm.Finding{Kind: api.Misbehaviour, Cause: who,
 		Reason: fmt.Sprintf("Storage %d %s. Its own signatures prove it.", sub.index, deed)}}
 }
 

@@ -1,0 +1,42 @@
+package control
+
+import (
+	"time"
+
+	"example.com/levee/internal/network"
+)
+
+// deadline is the one timer for all the probes and catch-ups that queries wait for.
+type deadline struct {
+	length time.Duration
+	// next is no later than the first moment at which one of them is overdue.
+	next network.Time
+	// excused is set once next has been put off, which happens only once.
+	excused bool
+}
+
+// watch has the timer cover a wait that began at the given time.
+func (d *deadline) watch(since network.Time) { d.next = min(d.next, since.Add(d.length)) }
+
+// review reports whether it is time to ask of every wait whether it has passed.
+func (d *deadline) review(now network.Time) bool {
+	if now < d.next {
+		return false
+	}
+	// If this process was itself held up, the replies may be waiting to be read.
+	if grace := d.length / 8; now.Sub(d.next) > grace && !d.excused && d.next != 0 {
+		d.next, d.excused = now.Add(grace), true
+		return false
+	}
+	d.next, d.excused = network.Never, false
+	return true
+}
+
+// passed reports whether a wait is overdue. If not, it is watched again.
+func (d *deadline) passed(now, since network.Time) bool {
+	if now.Sub(since) >= d.length {
+		return true
+	}
+	d.watch(since)
+	return false
+}

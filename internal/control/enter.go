@@ -1,0 +1,87 @@
+package control
+
+import (
+	"example.com/levee/internal/archive"
+	"example.com/levee/internal/peer"
+)
+
+// catchUp has the follower fetch what a holder claims and the ledger lacks.
+func (n *Node) catchUp(h *holder) {
+	if n.follower.catchUp(h) {
+		n.accuseOfFork(h.sub)
+	}
+}
+
+func (n *Node) grown(sub *subregion) {
+	for _, h := range sub.holders {
+		n.catchUp(h)
+	}
+	n.accuseOfFork(sub)
+	n.settle(sub)
+	if n.ledger.Unsaved() > maxUnsaved {
+		n.checkpoint()
+	}
+}
+
+func (n *Node) takePush(node *storageNode, b *archive.Batch) {
+	source, h := node.source(b.Log)
+	if source == nil {
+		return
+	}
+	// Only a primary pushes, and only its own reports.
+	if h != h.sub.holders[0] || source != &h.data {
+		return
+	}
+	outcome := source.Add(n.now, b)
+	if outcome == archive.Forked {
+		n.noteFork(h.sub, h.sub.data.Rivals(b), true)
+	}
+	if outcome.New() {
+		n.enter(h.sub, b)
+		n.grown(h.sub)
+	}
+}
+
+func (n *Node) takeBatches(node *storageNode, reply *peer.Batches) {
+	source, h := node.source(reply.Fetch.Log)
+	if source == nil {
+		return
+	}
+	if reply.Horizon != nil {
+		n.takeHorizon(reply.Horizon)
+	}
+	kept := func(b *archive.Batch, outcome archive.Outcome) {
+		if outcome == archive.Forked {
+			n.noteFork(h.sub, source.Archive.Rivals(b), false)
+		}
+		n.enter(h.sub, b)
+	}
+	if source.Take(n.now, reply, kept) {
+		h.progressAt = n.now
+	}
+	n.follower.endTurn(h)
+	n.grown(h.sub)
+}
+
+// enter takes a batch that is new to the archive into the ledger.
+func (n *Node) enter(sub *subregion, b *archive.Batch) {
+	if b.Log.Office {
+		n.readRecords(sub, b)
+		return
+	}
+	testimony := n.ledger.Examine(b)
+	conflicts := n.ledger.Enter(n.now, testimony)
+	for _, t := range testimony {
+		n.detector.Report(n.now, sub.index, t.Report, t.Witnessed, t.Spoiled)
+		if home, _ := n.Plan.Home(t.Sensor); t.HasReading && n.owned.Contains(home) {
+			n.clock.Hear(t.Sensor, n.Plan.TimeOf(t.Slot))
+		}
+		if t.HasReading && t.Subregion == sub.index {
+			sub.audit.reaudit(n.Plan.TimeOf(t.Slot))
+		}
+	}
+	n.recordReturns(testimony)
+	for _, c := range conflicts {
+		n.accuseSensor(c)
+	}
+}

@@ -1,0 +1,133 @@
+package control
+
+import (
+	"slices"
+
+	"example.com/levee/internal/archive"
+	"example.com/levee/internal/network"
+	"example.com/levee/internal/peer"
+	"example.com/levee/internal/replica"
+)
+
+// storageNode is the link to one storage node.
+type storageNode struct {
+	addr    peer.Addr
+	holders []*holder
+
+	// From its latest Status.
+	incarnation archive.Incarnation
+	version     uint64
+	trouble     peer.Trouble
+	replied     uint64
+
+	probing probing
+	// down is set by the prober once a reply is overdue, until one comes in
+	// time. No query waits for a node that is down.
+	down bool
+	// faltered is set if it has been down, restarted or in trouble since the detector last asked.
+	faltered bool
+
+	// served rations the bytes that it may fetch.
+	served replica.Ration
+
+	asked, challenged int
+	// awaited counts its unanswered inquiries.
+	awaited int
+}
+
+// source returns the node's claim to a log, if it is one of the log's holders.
+func (node *storageNode) source(log archive.Log) (*replica.Source, *holder) {
+	for _, h := range node.holders {
+		for _, s := range h.sources() {
+			if s.Archive.Log == log {
+				return s, h
+			}
+		}
+	}
+	return nil, nil
+}
+
+func (n *Node) takeStatus(node *storageNode, s *peer.Status) {
+	sent, awaited := n.probes.sentAt(node, s.Round)
+	if !awaited {
+		return
+	}
+	n.compareClock(node, sent, s.Now)
+	sent, _ = n.probes.sentAt(node, s.Round) // the clock may have leapt
+	revived := n.probes.answered(node, s.Round)
+	restarted := s.Incarnation != node.incarnation
+	node.faltered = node.faltered || restarted || s.Trouble != peer.Well
+	if revived {
+		node.probing.wanted = slices.ContainsFunc(node.holders, func(h *holder) bool { return len(h.sub.waiting) > 0 })
+	}
+	if revived || restarted {
+		n.forgetRequests(node)
+	}
+	if restarted && n.owned.Contains(node.addr.Index) {
+		// Its disk may be another one, so what it signed for before proves nothing.
+		n.subregion(node.addr.Index).audit.reaudit(n.Plan.Start)
+	}
+	if restarted || s.Version != node.version {
+		for _, h := range node.holders {
+			h.claim(s.Holdings)
+		}
+	}
+	node.incarnation, node.version, node.trouble, node.replied = s.Incarnation, s.Version, s.Trouble, s.Round
+	for _, h := range node.holders {
+		h.judged = h.owed
+		if h.behindSince == 0 {
+			h.behindSince = sent
+		}
+		n.catchUp(h)
+		n.settle(h.sub)
+	}
+	n.probes.followUp(node)
+}
+
+// forgetRequests drops what a broken link or a restart may have lost.
+func (n *Node) forgetRequests(node *storageNode) {
+	for _, h := range node.holders {
+		h.data.Reset()
+		h.office.Reset()
+	}
+	n.inquiries.fail(func(q *inquiry) bool { return q.node == node })
+}
+
+// Disconnected tells the process that its link to a storage node is broken,
+// so that no query has to wait to find out.
+func (n *Node) Disconnected(now network.Time, index int) {
+	n.lock(now)
+	defer n.mu.Unlock()
+	if n.reached.Contains(index) {
+		n.markDown(n.node(index))
+	}
+}
+
+func (n *Node) markDown(node *storageNode) {
+	if node.down {
+		return
+	}
+	n.probes.giveUp(node)
+	node.faltered = true
+	for _, h := range node.holders {
+		n.settle(h.sub)
+	}
+	n.inquiries.fail(func(q *inquiry) bool { return q.node == node && q.forQuery })
+}
+
+// passDeadlines stops queries waiting for nodes that are late.
+func (n *Node) passDeadlines() {
+	if !n.deadline.review(n.now) {
+		return
+	}
+	for _, node := range n.nodes {
+		if n.probes.overdue(node) {
+			n.markDown(node)
+		}
+		for _, h := range node.holders {
+			if n.follower.beginsToLag(h) {
+				n.settle(h.sub)
+			}
+		}
+	}
+}
