@@ -30,8 +30,30 @@ func (t *trial) about(slot network.Slot, log *archive.Archive) *archive.Inquiry 
 
 // keeps reports whether the log has the slot's reading, or may have let it expire.
 func (t *trial) keeps(log *archive.Archive, slot network.Slot) bool {
+	return t.has(log, slot) || t.Plan.TimeOf(slot) <= t.Now().Add(-t.Plan.Retention)
+}
+
+func (t *trial) has(log *archive.Archive, slot network.Slot) bool {
 	rows, _ := log.Rows(t.about(slot, log))
-	return len(rows) > 0 || t.Plan.TimeOf(slot) <= t.Now().Add(-t.Plan.Retention)
+	return len(rows) > 0
+}
+
+// checkExpiry shows that no fault has stopped deletion for good. A reading
+// stays for as long as the newest in its batch, so it looks only at those that
+// were acknowledged before the storm.
+func (t *trial) checkExpiry() {
+	for _, slot := range t.stored[:t.storedEarly] {
+		s, taken := t.produced[slot], t.Plan.TimeOf(slot)
+		if t.Now().Sub(taken) < t.Plan.Retention+clearBefore {
+			continue
+		}
+		for _, n := range t.Plan.Holders(s) {
+			if t.has(t.synced(n, archive.Log{Subregion: s}), slot) {
+				t.breach(ExpiryGoesOn, "storage %d still has sensor %d's reading at %v", n, slot.Sensor, taken)
+				return
+			}
+		}
+	}
 }
 
 // checkReceipt looks at the disks at the instant that a receipt goes on the

@@ -43,6 +43,7 @@ var plants = []plant{
 		{"clock/keeper.go", "k.now++ //", "k.now = max(k.now+1, wall) //"},
 		{"control/expiry.go", "n.Plan.PeriodAt(n.agreement.time.Add(", "n.Plan.PeriodAt(n.now.Add("},
 	}},
+	{"clock/nothing-is-agreed", "old readings expire", []edit{{"control/expiry.go", "n.Plan.PeriodAt(n.agreement.time.Add(", "n.Plan.PeriodAt(n.Plan.Start.Add("}}},
 
 	{"replication/rival-branch-refused", "recovery", []edit{
 		{"archive/archive.go", "case !b.Genuine(a.public):", "case !b.Genuine(a.public), b.Head.Seq <= a.Vector().Of(b.Head.Incarnation).Seq:"},

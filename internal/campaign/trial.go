@@ -24,6 +24,7 @@ const (
 	LabelsReturn   check.Rule = "recovery: labels return"
 	SensorsReturn  check.Rule = "recovery: readings arrive again"
 	CopiesReturn   check.Rule = "recovery: every acknowledged reading is on all its holders"
+	ExpiryGoesOn   check.Rule = "recovery: old readings expire"
 	PrimaryAdopts  check.Rule = "recovery: what a neighbour logged ends up at the primary"
 	ActionsSurvive check.Rule = "recovery: confirmed operator actions are kept"
 	ReplicasAgree  check.Rule = "recovery: replicas show the same rows and alarms"
@@ -45,8 +46,10 @@ type trial struct {
 	*sim.Simulation
 	Outcome
 	// produced has every reading's subregion; stored is those with a receipt.
-	produced        map[network.Slot]int
-	stored          []network.Slot
+	produced map[network.Slot]int
+	stored   []network.Slot
+	// storedEarly counts those that had their receipt before any fault.
+	storedEarly     int
 	capturedSensors map[string]bool
 	// confirmed has the operator's actions by subregion. controlLost is set once a control process has lost its disk.
 	confirmed   map[int][]api.Action
@@ -97,6 +100,7 @@ func (t *trial) run(ctx context.Context, sc *scenario.Scenario) error {
 	}
 	t.checkNodes()
 	t.checkActions()
+	t.checkExpiry()
 	if err := cmp.Or(t.checkLabels(ctx), t.checkAgreement(ctx), t.checkCopies(ctx)); err != nil {
 		return err
 	}
@@ -125,6 +129,9 @@ func (t *trial) Record(e truth.Event) {
 		t.produced[t.slot(e)] = e.Subregion
 	case e.Event == truth.Acknowledged && !t.capturedSensors[fmt.Sprint("sensor ", e.Sensor)]:
 		t.stored = append(t.stored, t.slot(e))
+		if t.Elapsed() < stormFrom {
+			t.storedEarly++
+		}
 		t.checkReceipt(t.slot(e))
 	case e.Event == truth.Captured && who.Role == scenario.Sensor:
 		t.capturedSensors[e.Who] = true

@@ -148,6 +148,7 @@ func (x *exchange) answered() {
 	for _, r := range x.requests {
 		r.Merge(x.Answer, r.answer, "")
 	}
+	x.Answer.Heading = query.Heading(x.Plan, x.Query.Query, x.Answer)
 	x.finish()
 }
 

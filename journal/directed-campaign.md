@@ -1,0 +1,39 @@
+# Directing the campaign
+
+## The problem
+
+Random faults had met the loss of a rewritten log once in 4,000 seeds, and never drew a wrong control clock or a damaged file. That loss needs an
+attack, a cut, a wipe and four more wipes, in order. Half the seeds now start from a sequence that fixes an order and draws the rest.
+
+Before the fixes for copies and for silent walkers were in, 600 such seeds failed 26 times: 10 lost copies, 5 silent sensors that were neither row nor
+gap, 8 answers timed by a wrong clock, and 3 spares that were enrolled and never switched on. The first 100 seeds had failed none, which says
+how little 100 seeds show.
+
+## A drill that could not fail
+
+The first drill for two histories passed 8 of 8 seeds on the logic that loses readings. The loss needs the wiped primary, and then a wiped backup,
+each to meet the second history first, and each is a race.
+
+| Tried, on the old logic | Seeds that broke a promise |
+|---|---|
+| Two cheats, disks replaced 75 s apart | 0 of 8 |
+| The same, with the cheat cut from its backups as it starts | 0 of 6 |
+| 90 s apart, without that cut | 2 of 4 |
+| Four cheats, 90 s apart, to win the race by numbers | 1 of 8 |
+| Two cheats, 90 s apart, each empty node cut from its backups as it starts | 8 of 8 |
+
+At 75 s apart none of 16 more runs failed either. Why the spacing matters was not found. The campaign took over the 90 s and the short cuts.
+
+## What it found after the fixes
+
+| Seed | Seen as | Cause | Fix |
+|---|---|---|---|
+| 320, 368 | An `unavailable` answer with a watermark years ahead | A replica that reached no storage node served with a clock that had just jumped | See [wrong clocks](wrong-clocks.md) |
+| 130 | A window 7 s early | With two subregions, a storage node that shared the error tied the vote | The same |
+| 1309, 2305 | A reading was not in its primary's log four minutes on | It was queued for adoption behind a wiped cheat's junk, which is adopted at a rationed pace | The newest go first. `TestANewStrayDoesNotWaitBehindABacklog` |
+| 1041 | A node was down four minutes after it had stopped flooding | The simulated backhaul queued without limit, where a real link drops at 16 MB | The same limit. The flood's cost to the backups was a fault of its own |
+| 22087 | `up` with two copies, for one look | At a heartbeat a copy was judged against batches newer than its last reply | It is judged as of that reply. No test but the seed |
+| 1409 | An acknowledgement was shown, and then gone | The power failed 2 ms after it was given, before the sync. It had not been confirmed, so an exception in the checker was tempting | An action takes effect once it is on the replica's disk. `TestAnActionIsShownOnlyOnceItIsOnDisk` |
+| 36 | `complete` 15 s after a misbehaviour alarm | A sensor's two versions came to light two minutes late, and put only that instant in doubt | The doubt runs until the lie was found. No test but the seed |
+
+Seed numbers are those of the draws at the time.
