@@ -23,6 +23,7 @@ linters:
             - {pkg: example.com/levee/internal/chance, desc: nodes must not know of the simulator}
             - {pkg: example.com/levee/internal/check, desc: nodes must not know of the checker}
             - {pkg: example.com/levee/internal/damage, desc: nodes must not know of the simulator}
+            - {pkg: example.com/levee/internal/fault, desc: nodes must not know of the simulator}
             - {pkg: example.com/levee/internal/field, desc: nodes must not know true positions}
             - {pkg: example.com/levee/internal/history, desc: nodes must not know of the checker}
             - {pkg: example.com/levee/internal/load, desc: nodes must not know of the checker}

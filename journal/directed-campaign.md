@@ -36,4 +36,8 @@ At 75 s apart none of 16 more runs failed either. Why the spacing matters was no
 | 1409 | An acknowledgement was shown, and then gone | The power failed 2 ms after it was given, before the sync. It had not been confirmed, so an exception in the checker was tempting | An action takes effect once it is on the replica's disk. `TestAnActionIsShownOnlyOnceItIsOnDisk` |
 | 36 | `complete` 15 s after a misbehaviour alarm | A sensor's two versions came to light two minutes late, and put only that instant in doubt | The doubt runs until the lie was found. No test but the seed |
 
+One check was wrong. In seed 4318 an acknowledgement was confirmed while its primary was dead. The only backup and the only control process were then
+wiped, with the primary still dead. That is outside the promises, but the rule's exception knew only a primary that had lost its disk. It now
+also covers a primary that was out when the action was given, if every backup was out too or lost its disk before the primary recovered.
+
 Seed numbers are those of the draws at the time.

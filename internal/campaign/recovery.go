@@ -78,7 +78,7 @@ func (t *trial) checkActions() {
 		o, serving := t.Observe(replica)
 		for s := range t.Plan.Subregions() {
 			for _, a := range t.confirmed[s] {
-				if serving && !slices.Contains(o.Actions, a) && (!t.controlLost || t.Checker().Tolerated(s, a.At)) {
+				if serving && !slices.Contains(o.Actions, a) && (!t.controlLost || t.Checker().RecordTolerated(s, a.At)) {
 					t.breach(ActionsSurvive, "replica %d lacks the %s of %s at %v", replica, a.What, a.Subject, a.At)
 				}
 			}

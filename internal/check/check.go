@@ -96,6 +96,12 @@ func (c *Checker) Tolerated(subregion int, since api.Time) bool {
 	return !c.history.beyondTolerance(subregion, interval{since, forever})
 }
 
+// RecordTolerated is Tolerated for an operator's action. Unlike a reading, that
+// can be confirmed while the primary is out, and then rests on the backups.
+func (c *Checker) RecordTolerated(subregion int, given api.Time) bool {
+	return c.Tolerated(subregion, given) && !c.history.lostWithoutPrimary(subregion, given)
+}
+
 // Intact reports whether a storage node has kept its disk, and not been captured, since a moment.
 func (c *Checker) Intact(node int, since api.Time) bool {
 	return !c.history.places[node].nodeFault(interval{since, forever}, (*fault).destroys)

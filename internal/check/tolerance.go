@@ -3,6 +3,7 @@ package check
 import (
 	"slices"
 
+	"example.com/levee/api"
 	"example.com/levee/internal/network"
 	"example.com/levee/internal/truth"
 )
@@ -80,6 +81,24 @@ func (h *history) beyondTolerance(s int, during interval) bool {
 		}
 	}
 	return false
+}
+
+// lostWithoutPrimary reports whether primary s was out at a moment, and each
+// backup was then out too, or lost its disk before the primary had recovered.
+// At least one must have lost it.
+func (h *history) lostWithoutPrimary(s int, at api.Time) bool {
+	moment := interval{at, at}
+	return slices.ContainsFunc(h.places[s].node, func(out *fault) bool {
+		lost := false
+		for b := range h.holders(s).All {
+			if b != s && h.places[b].nodeFault(interval{at, out.unrecovered().to}, (*fault).destroys) {
+				lost = true
+			} else if b != s && !h.places[b].nodeFault(moment, (*fault).disables) {
+				return false
+			}
+		}
+		return lost && out.disables() && out.overlaps(moment)
+	})
 }
 
 // recovered reports whether no control process, and none of subregion s's
