@@ -36,3 +36,5 @@ A position is a vector of 48 bytes or so for each start, sent with each changed 
 A backup that kept a rival branch would sign receipts for batches that its position does not show, and the control center would never
 fetch them. So backups refuse forks, and only the control center keeps them. It finds a backup's branch by comparing hashes and
 stepping back until the two meet. `TestReadingOnlyInABackupsBranchIsFound` covers it.
+
+Both the cap and the refusal of forks proved wrong: see [rival branches](rival-branches.md) and [no dead ends](no-dead-ends.md).
