@@ -109,6 +109,14 @@ func TestOneLostMachineIsOneAlarm(t *testing.T) {
 	}
 }
 
+func TestOneFullDiskIsOneAlarm(t *testing.T) {
+	st := story{}
+	for s := 2; s < 200; s += 4 {
+		st.raise(s, 10+s%3, Finding{Kind: api.Disk})
+	}
+	st.only(t)
+}
+
 func TestAnAlarmThatSpreadsAsksAgainAndTellsThePresent(t *testing.T) {
 	st := story{}
 	st.raise(14, 10, down("14 is down."))

@@ -23,7 +23,7 @@ func related(a, b *Episode) bool {
 	if a.Opened > b.Closed || b.Opened > a.Closed {
 		return false
 	}
-	if a.isOutage() && b.isOutage() && a.Opened.Sub(b.Opened).Abs() <= together {
+	if a.mishap() != "" && a.mishap() == b.mishap() && a.Opened.Sub(b.Opened).Abs() <= together {
 		return true
 	}
 	// Sensors that fall silent together may have roamed to either side of one
@@ -35,7 +35,17 @@ func related(a, b *Episode) bool {
 	return a.Kind == b.Kind && max(a.Subregion-b.Subregion, b.Subregion-a.Subregion) <= reach
 }
 
-func (e *Episode) isOutage() bool { return e.Kind == api.NodeDown || e.Kind == api.ControlDown }
+// mishap returns the kind of trouble that would strike all of the episode's
+// machine with it, or "" if it is no matter of machines.
+func (e *Episode) mishap() api.AlarmKind {
+	switch e.Kind {
+	case api.NodeDown, api.ControlDown:
+		return api.NodeDown
+	case api.Disk:
+		return api.Disk
+	}
+	return ""
+}
 
 // Incident is related episodes, the oldest first.
 type Incident []Episode
@@ -46,17 +56,15 @@ func Incidents(episodes []Episode) []Incident {
 		return cmp.Or(cmp.Compare(a.Opened, b.Opened), cmp.Compare(a.Subregion, b.Subregion), cmp.Compare(a.Kind, b.Kind))
 	})
 	bySubregion := map[int][]int{}
-	// outages links each outage to the ones that opened just before and after it.
-	outages, previous := map[int][]int{}, -1
+	// inTurn links each episode to those of the same mishap that opened just before and after it.
+	inTurn, latest := map[int][]int{}, map[api.AlarmKind]int{}
 	for i := range episodes {
-		bySubregion[episodes[i].Subregion] = append(bySubregion[episodes[i].Subregion], i)
-		if !episodes[i].isOutage() {
-			continue
+		e := &episodes[i]
+		bySubregion[e.Subregion] = append(bySubregion[e.Subregion], i)
+		if before, found := latest[e.mishap()]; found && e.mishap() != "" {
+			inTurn[i], inTurn[before] = append(inTurn[i], before), append(inTurn[before], i)
 		}
-		if previous >= 0 {
-			outages[i], outages[previous] = append(outages[i], previous), append(outages[previous], i)
-		}
-		previous = i
+		latest[e.mishap()] = i
 	}
 	taken := make([]bool, len(episodes))
 	var all []Incident
@@ -68,7 +76,7 @@ func Incidents(episodes []Episode) []Incident {
 		members := []int{first}
 		for next := 0; next < len(members); next++ {
 			e := &episodes[members[next]]
-			candidates := slices.Clone(outages[members[next]])
+			candidates := slices.Clone(inTurn[members[next]])
 			for s := e.Subregion - Reach; s <= e.Subregion+Reach; s++ {
 				candidates = append(candidates, bySubregion[s]...)
 			}

@@ -1,6 +1,7 @@
 package alarm
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -14,7 +15,7 @@ const (
 	// So many sensors, within one radio range of each other and within spotTime, are a cluster.
 	spotSensors = 3
 	spotTime    = 30 * time.Minute
-	// So are this many anywhere in a subregion, within burstTime.
+	// So are this many anywhere in a subregion and its neighbours, within burstTime.
 	burstSensors = 5
 	burstTime    = 2 * time.Minute
 	// So is one in this many of a subregion's sensors, however slowly they went.
@@ -36,7 +37,7 @@ func inRange(plan *network.Plan, s int) float64 {
 }
 
 // Clustered reports whether the silent sensors last heard in subregion s call
-// for an alarm, and not just for maintenance. A spot may lie on a border, so
+// for an alarm, and not just for maintenance. A cluster may lie across a border, so
 // beside has those of the neighbouring subregions.
 func Clustered(plan *network.Plan, now network.Time, s int, silent, beside []api.Sensor) bool {
 	all := plan.Sensors[s]
@@ -47,13 +48,10 @@ func Clustered(plan *network.Plan, now network.Time, s int, silent, beside []api
 	if len(silent) >= min(max(spotSensors, all/wornOneIn), (all+1)/2) && len(silent) >= min(2, all) {
 		return true
 	}
-	if crowded(silent, burstSensors, burstTime) {
-		return true
-	}
 	around := slices.Concat(silent, beside)
-	return slices.ContainsFunc(around, func(west api.Sensor) bool {
+	return crowded(around, s, burstSensors, burstTime) || slices.ContainsFunc(around, func(west api.Sensor) bool {
 		spot := slices.DeleteFunc(slices.Clone(around), func(o api.Sensor) bool { return o.X < west.X || o.X > west.X+plan.Range })
-		return slices.ContainsFunc(spot, func(o api.Sensor) bool { return o.Subregion == s }) && crowded(spot, spotSensors, spotTime)
+		return crowded(spot, s, spotSensors, spotTime)
 	})
 }
 
@@ -67,17 +65,14 @@ func SilenceHold(plan *network.Plan, e *Episode) time.Duration {
 	return 0
 }
 
-// crowded reports whether n of the sensors were last heard within d of each other.
-func crowded(sensors []api.Sensor, n int, d time.Duration) bool {
-	var heard []api.Time
-	for _, s := range sensors {
-		if s.LastHeard != nil {
-			heard = append(heard, *s.LastHeard)
-		}
-	}
-	slices.Sort(heard)
-	for i := n - 1; i < len(heard); i++ {
-		if heard[i].UTC().Sub(heard[i-n+1].UTC()) <= d {
+// crowded reports whether n of the sensors, at least one of them in subregion
+// s, were last heard within d of each other.
+func crowded(sensors []api.Sensor, s, n int, d time.Duration) bool {
+	heard := slices.DeleteFunc(slices.Clone(sensors), func(o api.Sensor) bool { return o.LastHeard == nil })
+	slices.SortFunc(heard, func(a, b api.Sensor) int { return cmp.Compare(*a.LastHeard, *b.LastHeard) })
+	for last := n - 1; last < len(heard); last++ {
+		run := heard[last-n+1 : last+1]
+		if run[n-1].LastHeard.UTC().Sub(run[0].LastHeard.UTC()) <= d && slices.ContainsFunc(run, func(o api.Sensor) bool { return o.Subregion == s }) {
 			return true
 		}
 	}

@@ -31,6 +31,7 @@ func TestWhichSilenceIsACluster(t *testing.T) {
 		{"three at one spot, over days", 200, row(3, 600, 20, 24*time.Hour), false},
 		{"four far apart", 200, row(4, 510, 100, 0), false},
 		{"five far apart, at once", 200, row(5, 510, 100, time.Second), true},
+		{"five at once, two of which had roamed", 200, row(5, 710, 100, time.Second), true},
 		{"a season's wear", 200, row(19, 505, 25, 24*time.Hour), false},
 		{"a tenth", 200, row(20, 505, 24, 24*time.Hour), true},
 		{"a group adrift in a sparse stretch", 30, row(6, 600, 10, time.Second), false},

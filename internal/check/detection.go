@@ -78,7 +78,11 @@ func (d *detection) observe(o *load.Observation) {
 func (d *detection) sum(r *Result) {
 	h, counted := d.history, map[string]bool{}
 	for _, alarm := range slices.Concat(slices.Collect(maps.Values(d.alarms))...) {
-		if len(alarm.Subregions) == 0 || !h.stretch.Contains(alarm.Subregions[0]) || counted[alarm.ID] {
+		first := 0 // for one about a control process alone
+		if len(alarm.Subregions) > 0 {
+			first = alarm.Subregions[0]
+		}
+		if !h.stretch.Contains(first) || counted[alarm.ID] {
 			continue
 		}
 		counted[alarm.ID] = true
