@@ -13,6 +13,7 @@ import (
 	"github.com/getkin/kin-openapi/openapi3"
 	"github.com/getkin/kin-openapi/openapi3filter"
 	"github.com/getkin/kin-openapi/routers/legacy"
+	"github.com/goccy/go-yaml"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/network"
@@ -110,4 +111,30 @@ func TestOpenAPIHasEveryField(t *testing.T) {
 			t.Errorf("%v has %v, but its schema has %v", typ, fields, described)
 		}
 	}
+}
+
+// In OpenAPI 3.0, nullable counts only beside a type. The validator used here
+// overlooks that, but others would reject every null.
+func TestOpenAPIGivesEveryNullableAType(t *testing.T) {
+	var walk func(path string, node any)
+	walk = func(path string, node any) {
+		switch node := node.(type) {
+		case map[string]any:
+			if node["nullable"] == true && (node["type"] == nil || node["allOf"] != nil || node["$ref"] != nil || node["enum"] != nil) {
+				t.Errorf("%s cannot be null as it is written", path)
+			}
+			for key, child := range node {
+				walk(path+"/"+key, child)
+			}
+		case []any:
+			for _, child := range node {
+				walk(path, child)
+			}
+		}
+	}
+	var spec any
+	if err := yaml.Unmarshal([]byte(api.OpenAPI), &spec); err != nil {
+		t.Fatal(err)
+	}
+	walk("#", spec)
 }
