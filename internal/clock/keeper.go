@@ -185,7 +185,10 @@ func (k *Keeper) decide() {
 		k.verdict = Slow
 	case 2*k.votes[Fast] > quorum:
 		k.verdict = Fast
-	case 2*k.votes[InStep] > quorum || waited && k.votes[InStep] > 0 && !k.jumped:
+	case 2*k.votes[InStep] > k.voters, waited && k.votes[InStep] > 0 && !k.jumped:
+		k.verdict = InStep
+	case 2*k.votes[InStep] > quorum && k.sensors.heardTimely:
+		// The few nodes that answer may have been set with this one, so a sensor must agree.
 		k.verdict = InStep
 	}
 	if k.verdict == InStep {

@@ -144,3 +144,21 @@ func TestRepliesFromBeforeAPauseSayNothing(t *testing.T) {
 		t.Errorf("its time is %v late", s.time.Sub(s.Now()))
 	}
 }
+
+func TestAFewNodesDoNotVouchForAJumpAlone(t *testing.T) {
+	for by, want := range map[time.Duration]Verdict{-time.Hour: Unchecked, time.Hour: Unchecked, 0: InStep} {
+		s := newSite(t, 0)
+		s.run(5, InStep)
+		s.time = s.time.Add(time.Minute)
+		for range 5 {
+			s.time = s.time.Add(time.Second)
+			s.Read(s.time.Add(by))
+			s.Compare(0, s.Now(), s.time.Add(by))
+			s.Hear(0, s.time.Add(-time.Second))
+			s.Review(s.plan, s)
+		}
+		if s.Verdict() != want {
+			t.Errorf("%v off, like the only node that answers, it is %v", by, s.Verdict())
+		}
+	}
+}

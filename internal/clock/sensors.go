@@ -21,6 +21,8 @@ type poll struct {
 	// clock on arrival. Anyone can delay or replay a report, but not hasten it.
 	leads map[network.SensorID]time.Duration
 
+	// heardTimely is set once any report has been timely.
+	heardTimely bool
 	// verdict is that of the last round. If Slow, most of the roster reached lead.
 	verdict Verdict
 	lead    time.Duration
@@ -43,6 +45,7 @@ func (p *poll) drift(wall network.Time, storage time.Duration) {
 }
 
 func (p *poll) vote(id network.SensorID, lead time.Duration) {
+	p.heardTimely = p.heardTimely || -timelyWithin <= lead && lead <= earlyWithin
 	if earlier, voted := p.leads[id]; lead < -timelyWithin || voted && lead <= earlier {
 		return
 	}
