@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/load"
@@ -31,6 +32,12 @@ func (j *judge) recordsIn(o *load.Observation, known map[string]*record) map[str
 	for _, alarm := range o.Alarms {
 		if len(covered(&alarm)) == 0 {
 			places[alarm.ID], records[fmt.Sprintf("a %s alarm about a process", alarm.Kind)] = -1, -1
+		}
+		// A control process's outage may be one incident with a storage node's, and then keeps only its id.
+		for _, id := range append([]string{alarm.ID}, alarm.Includes...) {
+			if strings.HasPrefix(id, string(api.ControlDown)) {
+				records[fmt.Sprintf("a %s alarm about a process", api.ControlDown)] = -1
+			}
 		}
 		for _, s := range covered(&alarm) {
 			if !j.history.stretch.Contains(s) {
