@@ -36,7 +36,9 @@ var plants = []plant{
 	{"label/before-the-start-is-complete", "could meet", []edit{
 		{"availability/availability.go", "case w.To < plan.Start:", "case false:"},
 	}},
-	{"label/retiring-excuses-the-past", "gap", []edit{{"ledger/orders.go", "First: due + 1}", "First: max(0, due-10)}"}}},
+	{"label/retiring-excuses-the-past", "gap", []edit{
+		{"ledger/orders.go", "return Order{Sensor: id, Verb: verb,", "if last := dist.Tracks[member].last(); verb == Retire && last != nil {\ndue = last.Period\n}\nreturn Order{Sensor: id, Verb: verb,"},
+	}},
 
 	{"clock/own-clock-is-trusted", "window", []edit{{"control/clock.go", "at != 0 && wall.Sub(at).Abs() <= clock.Tolerance", "at != 0 || n.Ready()"}}},
 	{"clock/one-clock-deletes", "expires", []edit{

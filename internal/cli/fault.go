@@ -77,7 +77,10 @@ whose home it is (see --share):
 	flags.StringVar((*string)(&f.Direction), "direction", "", "the `way` to cut them: both (the default), in or out")
 	flags.Float64Var(&f.CPU, "cpu", 0, "the `share` of time that a slow process runs (0.1 unless --delay is given)")
 	flags.DurationVar(&f.Delay, "delay", 0, "what each sync of a slow process takes extra (200ms unless --cpu is given)")
-	flags.DurationVar(&f.Offset, "offset", 0, "how far ahead a skewed clock is; may be negative")
+	flags.Func("offset", "the `time` by which a skewed clock is ahead, such as 40d or -5h", func(text string) (err error) {
+		f.Offset, err = scenario.ParseDuration(text)
+		return err
+	})
 	flags.StringVar(&f.File, "file", "", "corrupt the newest file that matches this `pattern`, such as 'MANIFEST-*', '*.log' or '*.sst' (any by default)")
 	flags.StringVar((*string)(&f.Harm), "harm", "", "the `kind` of corruption: remove, empty, tear, truncate, flip or blank (any by default)")
 	flags.Float64Var(&f.Share, "share", 0, "the `part` of a subregion's sensors to strike, from 0 to 1 (all by default)")

@@ -84,7 +84,7 @@ func (s setting) decodeScalar(target reflect.Value) error {
 	if _, scalar := s.value.(ast.ScalarNode); scalar {
 		switch kind := target.Kind(); {
 		case t == reflect.TypeFor[time.Duration]():
-			value, err = parseDuration(text)
+			value, err = ParseDuration(text)
 		case kind == reflect.String:
 			value, err = text, nil
 		case kind == reflect.Bool:
@@ -129,16 +129,16 @@ func textOf(node ast.Node) string {
 	return strings.TrimSpace(node.String())
 }
 
-// parseDuration is time.ParseDuration with whole days as well: "35d". It
+// ParseDuration is time.ParseDuration with whole days as well: "35d". It
 // refuses more than ten years, so that sums of times cannot overflow.
-func parseDuration(text string) (time.Duration, error) {
+func ParseDuration(text string) (time.Duration, error) {
 	scale := time.Duration(1)
-	if days, ok := strings.CutSuffix(text, "d"); ok && strings.Trim(days, "0123456789") == "" {
+	if days, ok := strings.CutSuffix(text, "d"); ok && strings.Trim(strings.TrimPrefix(days, "-"), "0123456789") == "" {
 		text, scale = days+"h", 24
 	}
 	d, err := time.ParseDuration(text)
 	if d.Abs() > 10*366*24*time.Hour/scale {
-		return 0, errors.New("too long")
+		return 0, errors.New("it is more than ten years")
 	}
 	return d * scale, err
 }
