@@ -104,6 +104,16 @@ func (a *Archive) Contains(row Row) (found bool) {
 	return found
 }
 
+// FirstPeriod returns the earliest period of any report that the copy holds, or MaxPeriods.
+func (a *Archive) FirstPeriod() network.Period {
+	first := network.Period(network.MaxPeriods)
+	a.disk.Scan(a.indexKey(0), a.indexKey(first), func(key, _ []byte) bool {
+		first = network.Period(binary.BigEndian.Uint32(key[logEnd:]))
+		return false
+	})
+	return first
+}
+
 // chainsIn returns the chains that have a report from a period that overlaps the window.
 func (a *Archive) chainsIn(from, to network.Time) map[Incarnation]bool {
 	chains := map[Incarnation]bool{}

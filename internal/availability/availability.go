@@ -21,14 +21,13 @@ type Facts struct {
 	Expired network.Time
 	// Audited is the time up to which the primary has signed for its rows.
 	Audited network.Time
-	// History is Available once the primary has signed for the rows of the
-	// window that are older than the running audit.
-	History Reason
+	// The sealed history of the times from UnreadFrom up to UnreadUntil has not all been read.
+	UnreadFrom, UnreadUntil network.Time
 }
 
 // Sound returns the facts of a subregion against which nothing stands.
 func Sound() Facts {
-	return Facts{Storage: Available, InStep: true, Audited: network.Never, History: Available}
+	return Facts{Storage: Available, InStep: true, Audited: network.Never}
 }
 
 // Window is the times From < t <= To, accounted for up to Watermark.
@@ -47,8 +46,8 @@ func Of(plan *network.Plan, f Facts, w Window) Reason {
 		return Expired
 	case f.Audited < w.Watermark:
 		return AuditBehind
-	case f.History != Available:
-		return f.History
+	case w.From < f.UnreadUntil && f.UnreadFrom <= w.To:
+		return HistoryUnread
 	case max(w.From, plan.Start-1) >= w.Watermark:
 		return NoSlot
 	case min(w.To, w.Watermark) >= plan.PeriodStart(network.MaxPeriods):

@@ -15,20 +15,22 @@ func TestOf(t *testing.T) {
 		change func(*Facts, *Window)
 		want   Reason
 	}{
-		"sound":                    {func(*Facts, *Window) {}, Available},
-		"no facts":                 {func(f *Facts, _ *Window) { *f = Facts{} }, Unchecked},
-		"history never asked":      {func(f *Facts, _ *Window) { f.History = 0 }, Unchecked},
-		"history unsigned":         {func(f *Facts, _ *Window) { f.History = Unsigned }, Unsigned},
-		"node down":                {func(f *Facts, _ *Window) { f.Storage = NodeDown }, NodeDown},
-		"expired up to the window": {func(f *Facts, w *Window) { f.Expired = w.From }, Available},
-		"expired into the window":  {func(f *Facts, w *Window) { f.Expired = w.From + 1 }, Expired},
-		"audited to the watermark": {func(f *Facts, w *Window) { f.Audited = w.Watermark }, Available},
-		"audit behind":             {func(f *Facts, w *Window) { f.Audited = w.Watermark - 1 }, AuditBehind},
-		"clock unchecked":          {func(f *Facts, _ *Window) { f.InStep = false }, ClockWrong},
-		"before the start":         {func(_ *Facts, w *Window) { w.From, w.To = at(-5), plan.Start-1 }, BeforeStart},
-		"up to the first slot":     {func(_ *Facts, w *Window) { w.From, w.To = at(-5), plan.Start }, Available},
-		"after the last period":    {func(_ *Facts, w *Window) { w.To, w.Watermark = at(1e6), at(1e6) }, AfterEnd},
-		"after the watermark":      {func(_ *Facts, w *Window) { w.From = w.Watermark }, NoSlot},
+		"sound":                     {func(*Facts, *Window) {}, Available},
+		"no facts":                  {func(f *Facts, _ *Window) { *f = Facts{} }, Unchecked},
+		"unread before the window":  {func(f *Facts, w *Window) { f.UnreadUntil = w.From }, Available},
+		"unread into the window":    {func(f *Facts, w *Window) { f.UnreadUntil = w.From + 1 }, HistoryUnread},
+		"unread from its last slot": {func(f *Facts, w *Window) { f.UnreadFrom, f.UnreadUntil = w.To, network.Never }, HistoryUnread},
+		"unread after the window":   {func(f *Facts, w *Window) { f.UnreadFrom, f.UnreadUntil = w.To+1, network.Never }, Available},
+		"node down":                 {func(f *Facts, _ *Window) { f.Storage = NodeDown }, NodeDown},
+		"expired up to the window":  {func(f *Facts, w *Window) { f.Expired = w.From }, Available},
+		"expired into the window":   {func(f *Facts, w *Window) { f.Expired = w.From + 1 }, Expired},
+		"audited to the watermark":  {func(f *Facts, w *Window) { f.Audited = w.Watermark }, Available},
+		"audit behind":              {func(f *Facts, w *Window) { f.Audited = w.Watermark - 1 }, AuditBehind},
+		"clock unchecked":           {func(f *Facts, _ *Window) { f.InStep = false }, ClockWrong},
+		"before the start":          {func(_ *Facts, w *Window) { w.From, w.To = at(-5), plan.Start-1 }, BeforeStart},
+		"up to the first slot":      {func(_ *Facts, w *Window) { w.From, w.To = at(-5), plan.Start }, Available},
+		"after the last period":     {func(_ *Facts, w *Window) { w.To, w.Watermark = at(1e6), at(1e6) }, AfterEnd},
+		"after the watermark":       {func(_ *Facts, w *Window) { w.From = w.Watermark }, NoSlot},
 	} {
 		f, w := Sound(), Window{From: at(10), To: at(20), Watermark: at(19)}
 		c.change(&f, &w)

@@ -23,8 +23,7 @@ const (
 	ClockWrong
 	Expired
 	AuditBehind
-	TooBusy
-	Unsigned
+	HistoryUnread
 	NoSlot
 	BeforeStart
 	AfterEnd
@@ -48,22 +47,21 @@ var reasons = map[Reason]struct {
 	state    State
 	sentence string
 }{
-	Unchecked:   {Unknown, "nothing vouches for storage {n}"},
-	Available:   {Up, ""},
-	NodeDown:    {Down, "storage {n} is down or cut off"},
-	LogUnread:   {CatchingUp, "storage {n} has more in its log than the audit has read"},
-	Restarted:   {CatchingUp, "storage {n} is catching up after a restart"},
-	RadioCut:    {Impaired, "storage {n} reaches no sensor by radio"},
-	NoBackup:    {Impaired, "storage {n} can reach no backup, so it acknowledges nothing"},
-	DiskStalled: {Impaired, "storage {n} cannot write to its disk"},
-	ClockWrong:  {Unknown, "this control process's clock is out of step with the sensors: ask another"},
-	Expired:     {Up, "the window reaches into expired data: readings up to {expired} are no longer kept"},
-	AuditBehind: {CatchingUp, "the audit of storage {n} is behind"},
-	TooBusy:     {Up, "storage {n} is too busy to answer for this window"},
-	Unsigned:    {Up, "storage {n} did not sign for this window in time"},
-	NoSlot:      {Up, "the window has no slot at or before the watermark, so nothing in it is accounted for yet"},
-	BeforeStart: {Up, "the window ends before the network began: check its dates"},
-	AfterEnd:    {Up, "the window reaches past the last period that this network can number"},
+	Unchecked:     {Unknown, "nothing vouches for storage {n}"},
+	Available:     {Up, ""},
+	NodeDown:      {Down, "storage {n} is down or cut off"},
+	LogUnread:     {CatchingUp, "storage {n} has more in its log than the audit has read"},
+	Restarted:     {CatchingUp, "storage {n} is catching up after a restart"},
+	RadioCut:      {Impaired, "storage {n} reaches no sensor by radio"},
+	NoBackup:      {Impaired, "storage {n} can reach no backup, so it acknowledges nothing"},
+	DiskStalled:   {Impaired, "storage {n} cannot write to its disk"},
+	ClockWrong:    {Unknown, "this control process's clock is out of step with the sensors: ask another"},
+	Expired:       {Up, "the window reaches into expired data: readings up to {expired} are no longer kept"},
+	AuditBehind:   {CatchingUp, "the audit of storage {n} is behind"},
+	HistoryUnread: {Up, "this control process has not yet read all the sealed history that bears on the window"},
+	NoSlot:        {Up, "the window has no slot at or before the watermark, so nothing in it is accounted for yet"},
+	BeforeStart:   {Up, "the window ends before the network began: check its dates"},
+	AfterEnd:      {Up, "the window reaches past the last period that this network can number"},
 }
 
 // State returns the state of a storage node of which r is the worst that can be said.

@@ -13,21 +13,22 @@ import (
 	"example.com/levee/internal/network"
 )
 
-// The audit asks each primary for all its new rows, by the same inquiry that
-// a query would make. Its pace is its own, so neither audits nor challenges
-// multiply with queries.
+// The audit asks each primary for all its new rows, and goes round the older
+// ones. Its pace is its own: no query causes an audit or a challenge.
 const (
 	auditPatience = 10 * time.Second
-	// Every sampleEvery-th audit also asks for sampleSpan of history.
-	sampleEvery = 8
-	sampleSpan  = time.Minute
+	// Every reviewEvery-th audit also asks for about reviewRows older rows.
+	reviewEvery = 8
+	reviewRows  = 1024
 	// auditRows is about how many rows one inquiry asks for, so that a slow link can carry the reply.
 	auditRows = 8192
 
 	// challengeEvery gives a node, which holds up to four logs, at most two
 	// challenges a second from a shard's two replicas.
 	challengeEvery = 4 * time.Second
-	maxChallenged  = 256
+	// One challenge names at most maxChallenged slots, within challengePeriods.
+	maxChallenged    = 256
+	challengePeriods = 240
 )
 
 // tableDenial holds the replies to a challenge: subregion, period, id.
@@ -55,6 +56,8 @@ type auditState struct {
 	auditing, challenging bool
 	audits                int
 	auditAt, challengeAt  network.Time
+	// reviewed is how far the round of older rows has got, or 0 before it has begun.
+	reviewed network.Time
 }
 
 func (s *auditState) reaudit(taken network.Time) {
@@ -81,8 +84,8 @@ func (a *auditor) audit(sub *subregion) {
 		}
 		sub.audit.audited, sub.audit.auditAt = to, to.Add(a.auditEvery())
 		sub.audit.audits++
-		if sub.audit.audits%sampleEvery == 0 {
-			a.sampleHistory(sub)
+		if sub.audit.audits%reviewEvery == 0 {
+			a.review(sub)
 		}
 	})
 }
@@ -101,15 +104,25 @@ func (a *auditor) auditWindow(sub *subregion, from, to network.Time, done func(l
 	}})
 }
 
-// sampleHistory audits a minute that the node cannot foresee.
-func (a *auditor) sampleHistory(sub *subregion) {
-	oldest := max(a.plan.Start, a.clock.Now().Add(-a.plan.Retention))
-	if a.clock.Now() <= oldest {
+// review audits the next of the rows that the log still holds, and after the
+// newest begins again, so that tampering with any of them comes to light. It
+// starts anywhere, or a process that often restarts would see only the oldest.
+func (a *auditor) review(sub *subregion) {
+	oldest, now, state := a.plan.PeriodStart(sub.data.FirstPeriod())-1, a.clock.Now(), &sub.audit
+	switch {
+	case oldest >= now:
 		return
+	case state.reviewed == 0:
+		state.reviewed = oldest + network.Time(a.dice.Uint64()%uint64(now-oldest))
+	case state.reviewed >= now:
+		state.reviewed = oldest
 	}
-	draw := a.dice.Uint64()
-	from := oldest + network.Time(draw%uint64(a.clock.Now()-oldest))
-	a.auditWindow(sub, from, from.Add(sampleSpan), func([]archive.Scope) {})
+	from := max(state.reviewed, oldest)
+	state.reviewed = from.Add(a.plan.Period * reviewRows / time.Duration(a.plan.Sensors[sub.index]))
+	if state.reviewed >= now {
+		state.reviewed = network.Never
+	}
+	a.auditWindow(sub, from, min(state.reviewed, now), func([]archive.Scope) {})
 }
 
 // challenge asks every holder about the witnessed readings that are still
@@ -118,7 +131,7 @@ func (a *auditor) challenge(sub *subregion, watermark network.Time) {
 	if sub.audit.challenging || a.clock.Now() < sub.audit.challengeAt {
 		return
 	}
-	slots := a.ledger.Unexplained(sub.index, watermark.Add(challengeEvery+2*heartbeat), maxChallenged, historyPiece)
+	slots := a.ledger.Unexplained(sub.index, watermark.Add(challengeEvery+2*heartbeat), maxChallenged, challengePeriods)
 	if len(slots) == 0 {
 		return
 	}

@@ -77,6 +77,7 @@ func TestAHoleInItsOwnStoreStopsAControlBeforeItAccusesOrAnswers(t *testing.T) {
 				b.start(center(0), d)
 				b.run(10 * time.Second)
 				b.ask(2)
+				b.run(90 * time.Second) // the audit comes round to old batches
 			})
 			b.requireRebuild()
 		})

@@ -31,8 +31,6 @@ type inquiry struct {
 	// reply is called once: with the node's unchecked statement, or nil if there is none.
 	reply    func(codec.Signed)
 	deadline network.Time
-	// forQuery inquiries end when their node goes down; the audit's outlast a slow spell.
-	forQuery bool
 }
 
 // newInquiry asks for the rows in a scope, as of all that the ledger has read.
@@ -49,7 +47,6 @@ type series struct {
 	// left is what has not been signed for.
 	left     []archive.Scope
 	patience time.Duration
-	forQuery bool
 	// take is given each reply, which may have no statement, and says whether to go on.
 	take func(ask *archive.Inquiry, statement codec.Signed) bool
 	// done is called once. If a reply was not taken, left begins with its piece.
@@ -63,7 +60,7 @@ func (in *inquirer) askSeries(s *series) {
 	}
 	scope, primary := s.left[0], s.sub.holders[0].node
 	ask, rest := in.newInquiry(s.sub, scope)
-	in.inquire(&inquiry{node: primary, ask: ask, forQuery: s.forQuery, reply: func(statement codec.Signed) {
+	in.inquire(&inquiry{node: primary, ask: ask, reply: func(statement codec.Signed) {
 		refused := len(statement) == 0 && !primary.down
 		horizon, _ := s.sub.data.Horizon()
 		switch {
@@ -91,13 +88,11 @@ func (in *inquirer) inquire(q *inquiry, patience time.Duration) {
 	q.deadline = in.clock.Now().Add(patience)
 	in.open[q.ask.ID] = q
 	q.node.asked++
-	q.node.awaited++
 	in.out.Send(q.node.addr, &peer.Message{Inquiry: q.ask})
 }
 
 func (in *inquirer) finish(q *inquiry, statement codec.Signed) {
 	delete(in.open, q.ask.ID)
-	q.node.awaited--
 	q.reply(statement)
 }
 

@@ -42,9 +42,6 @@ func Provable(plan *network.Plan, q *Query, now network.Time) error {
 // returns the evidence from which they can be worked out again.
 func (t *Ticket) Prove(a *api.Answer) ledger.Section {
 	n, q := t.node, &t.query
-	for i := range t.parts {
-		t.AppendPart(i, new(api.Answer)) // settles each part's standing
-	}
 	section := ledger.Section{Subregions: q.Subregions}
 	asked := q.Terms()
 	c := cut{Node: n, logs: Sources(n.Plan, q.Subregions), asOf: map[int]archive.Snapshot{},
@@ -54,8 +51,8 @@ func (t *Ticket) Prove(a *api.Answer) ledger.Section {
 	// the logs say up to these positions.
 	n.mu.Lock()
 	for i, s := range q.Subregions {
-		section.Standings = append(section.Standings, t.parts[i].Standing)
-		n.ledger.AppendPart(a, asked, s, t.parts[i].Standing)
+		section.Standings = append(section.Standings, t.parts[i])
+		n.ledger.AppendPart(a, asked, s, t.parts[i])
 	}
 	for _, log := range c.logs {
 		c.asOf[log] = n.subregion(log).data.Snapshot()

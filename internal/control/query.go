@@ -4,9 +4,6 @@ import (
 	"slices"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/archive"
-	"example.com/levee/internal/availability"
-	"example.com/levee/internal/codec"
 	"example.com/levee/internal/ledger"
 	"example.com/levee/internal/network"
 	"example.com/levee/internal/query"
@@ -21,21 +18,9 @@ type Ticket struct {
 	query Query
 	// round is the first probe that can have been sent after the query arrived.
 	round    uint64
-	parts    []ticketPart
+	parts    []ledger.Standing
 	awaiting int
 	ready    func()
-}
-
-type ticketPart struct {
-	ledger.Standing
-	// history is the primary's answers about the part of the window that the
-	// running audit does not cover.
-	history []answered
-}
-
-type answered struct {
-	inquiry   *archive.Inquiry
-	statement codec.Signed
 }
 
 type waiter struct {
@@ -43,19 +28,10 @@ type waiter struct {
 	part   int
 }
 
-const (
-	// historyPiece is the window of one inquiry, in periods.
-	historyPiece = 240
-	// maxAwaited inquiries may wait on one node; past that it is too busy.
-	maxAwaited = 256
-	// historyDeadlines is how many deadlines a node gets to read old rows from its disk.
-	historyDeadlines = 5
-)
-
 // Begin admits a query. It calls ready, perhaps at once, when each subregion
 // has fresh replies or has passed its deadline.
 func (n *Node) Begin(now network.Time, q Query, ready func()) *Ticket {
-	t := &Ticket{node: n, query: q, parts: make([]ticketPart, len(q.Subregions)), awaiting: len(q.Subregions) + 1, ready: ready}
+	t := &Ticket{node: n, query: q, parts: make([]ledger.Standing, len(q.Subregions)), awaiting: len(q.Subregions) + 1, ready: ready}
 	n.lock(now)
 	defer n.mu.Unlock()
 	t.round = n.probes.nextRound()
@@ -100,60 +76,16 @@ func (n *Node) settle(sub *subregion) {
 			break
 		}
 		released++
-		part := &w.ticket.parts[w.part]
-		part.Standing = standing
-		if q := &w.ticket.query; availability.Of(n.Plan, part.Facts, availability.Window{From: q.From, To: q.To, Watermark: q.Watermark}) == availability.Available {
-			n.askHistory(sub, w.ticket, part)
-		}
+		w.ticket.parts[w.part] = standing
 		w.ticket.done()
 	}
 	sub.waiting = slices.Delete(sub.waiting, 0, released)
 }
 
-// askHistory has the primary sign for the rows that are older than the
-// running audit, so that tampering with old data shows in the answer.
-func (n *Node) askHistory(sub *subregion, t *Ticket, part *ticketPart) {
-	q, primary := &t.query, sub.holders[0].node
-	values := archive.Nothing
-	values[q.Kind] = q.Values
-	from, end := max(q.From, n.Plan.Start-1), min(q.To, n.now.Add(-ledger.Recent))
-	// However long the window is, an idle node has room for it.
-	piece := max(historyPiece*n.Plan.Period, end.Sub(from)/(maxAwaited/2))
-	for ; from < end; from = from.Add(piece) {
-		if primary.awaited >= maxAwaited {
-			part.Facts.History = availability.TooBusy
-			return
-		}
-		t.awaiting++
-		n.inquiries.askSeries(&series{sub: sub, left: []archive.Scope{{From: from, To: min(end, from.Add(piece)), Values: values}},
-			patience: historyDeadlines * n.Plan.Deadline, forQuery: true,
-			take: func(ask *archive.Inquiry, statement codec.Signed) bool {
-				part.history = append(part.history, answered{ask, statement})
-				return len(statement) > 0
-			},
-			done: func([]archive.Scope) { t.done() }})
-	}
-}
-
 // AppendPart adds the query's i-th subregion to an answer, once the ticket is
 // ready. Different parts may be appended at the same time, to different answers.
 func (t *Ticket) AppendPart(i int, a *api.Answer) {
-	n, q, part := t.node, &t.query, &t.parts[i]
-	sub := n.subregion(q.Subregions[i])
-	for _, h := range part.history {
-		// The comparison takes no lock, so that long windows cannot hold up the audit.
-		s := n.inquiries.openStatement(sub.holders[0].node, h.inquiry, h.statement)
-		if s == nil {
-			part.Facts.History = availability.Unsigned
-		} else if rows, _ := sub.data.Rows(h.inquiry); !slices.Equal(rows, s.Rows) {
-			n.mu.Lock()
-			n.auditor.judge(sub, s, h.statement)
-			part.Doubts = sub.alarms.Doubts()
-			n.mu.Unlock()
-		}
-	}
-	part.history = nil
-	n.ledger.AppendPart(a, q.Terms(), sub.index, part.Standing)
+	t.node.ledger.AppendPart(a, t.query.Terms(), t.query.Subregions[i], t.parts[i])
 }
 
 // Answer returns the whole answer, once the ticket is ready.

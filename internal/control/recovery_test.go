@@ -252,7 +252,7 @@ func slow(c *network.Config) {
 	c.Period, c.Sensors, c.Replicas = time.Minute, []int{perSubregion, perSubregion, perSubregion}, 1
 }
 
-func TestTamperingWithHistoryShowsInTheFirstAnswer(t *testing.T) {
+func TestTamperingWithHistoryIsFoundUnasked(t *testing.T) {
 	b := running(t, slow)
 	b.hear(2, b.skip(21))
 	b.run(ledger.Recent + 5*time.Minute)
@@ -260,6 +260,7 @@ func TestTamperingWithHistoryShowsInTheFirstAnswer(t *testing.T) {
 	old.To = b.plan.Start.Add(3 * time.Minute)
 	b.expect(b.askAt(0, old), api.Complete, 1, 0)
 	b.lie(2, hideAlarming)
+	b.run(time.Minute)
 	b.expect(b.askAt(0, old), api.Suspect, 1, 1)
 }
 

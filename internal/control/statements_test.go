@@ -2,14 +2,12 @@ package control_test
 
 import (
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/archive"
 	"example.com/levee/internal/codec"
-	"example.com/levee/internal/control"
 	"example.com/levee/internal/ledger"
 	"example.com/levee/internal/network"
 	"example.com/levee/internal/peer"
@@ -131,52 +129,34 @@ func TestALossIsExplainedOnlyByTrueDenialsOfPrimaryAndBackup(t *testing.T) {
 	}
 }
 
-func TestOldRowsNeedThePrimarysSignature(t *testing.T) {
+func TestQueriesAboutOldWindowsCauseNoInquiry(t *testing.T) {
 	b := running(t, slow)
 	b.hear(2, b.skip(21))
 	b.run(ledger.Recent + 5*time.Minute)
 	old := b.above80(2)
 	old.To = b.plan.Start.Add(3 * time.Minute)
-	forOld := func(m *peer.Message) bool { return b.statement(m).Inquiry.To == old.To }
-
-	b.onAnswers(2, func(m *peer.Message) *peer.Message {
-		if forOld(m) {
-			m.Answer.Statement = nil
+	b.tamper = func(_, _ peer.Addr, m *peer.Message) *peer.Message {
+		if m.Inquiry != nil && m.Inquiry.To <= old.To {
+			t.Errorf("a query caused the inquiry %+v", m.Inquiry)
 		}
 		return m
-	})
-	b.expect(b.askAt(0, old), api.Unavailable, 1, 0)
-
-	b.onAnswers(2, func(m *peer.Message) *peer.Message {
-		if forOld(m) {
-			return nil
-		}
-		return m
-	})
-	b.expect(b.askAt(0, old), api.Unavailable, 1, 0)
-
-	// A crowd is turned away rather than passed on to the node.
-	old.Watermark = b.control(0).Watermark(b.now)
-	var turnedAway *control.Ticket
-	for i := 0; i < 1000 && turnedAway == nil; i++ {
-		ready := false
-		ticket := b.control(0).Begin(b.now, old, func() { ready = true })
-		b.drain()
-		if ready {
-			turnedAway = ticket
-		}
 	}
-	if turnedAway == nil || !strings.Contains(b.expect(turnedAway.Answer(), api.Unavailable, 1, 0).Subregions[0].Reason, "too busy") {
-		t.Fatal("a thousand queries were all passed on")
+	for range 20 {
+		b.expect(b.askAt(0, old), api.Complete, 1, 0)
 	}
-	b.run(10 * time.Second)
+}
 
+func TestARowInventedInOldHistoryIsFoundUnasked(t *testing.T) {
+	b := running(t, slow)
+	b.run(ledger.Recent + 5*time.Minute)
+	invented := archive.Row{Slot: network.Slot{Sensor: 23, Period: 2}, Value: alarming}
 	b.lie(2, func(s *archive.Statement) {
-		if s.Inquiry.To == old.To {
-			s.Rows = append(s.Rows, archive.Row{Slot: network.Slot{Sensor: 23, Period: 2}, Value: alarming + 1})
+		if s.Inquiry.Wants(b.plan, invented) {
+			s.Rows = append(s.Rows, invented)
 		}
 	})
-	b.expect(b.askAt(0, old), api.Suspect, 1, 0)
+	b.run(time.Minute)
+	b.expect(b.ask(2), api.Suspect, 0, 0)
 }
 
 func TestTheAuditSamplesThePastUnasked(t *testing.T) {

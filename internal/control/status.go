@@ -31,8 +31,6 @@ type storageNode struct {
 	served replica.Ration
 
 	asked, challenged int
-	// awaited counts its unanswered inquiries.
-	awaited int
 }
 
 // source returns the node's claim to a log, if it is one of the log's holders.
@@ -112,7 +110,6 @@ func (n *Node) markDown(node *storageNode) {
 	for _, h := range node.holders {
 		n.settle(h.sub)
 	}
-	n.inquiries.fail(func(q *inquiry) bool { return q.node == node && q.forQuery })
 }
 
 // passDeadlines stops queries waiting for nodes that are late.

@@ -130,13 +130,6 @@ func (s *Server) merge(a *api.Answer, sh share[*api.Answer]) error {
 // deadlines, and the request has a core.
 func (s *Server) await(c *call, q control.Query) (*control.Ticket, error) {
 	ctx, ready := c.Context(), make(chan struct{})
-	if old := s.oldSlots(q); old > 0 {
-		turn, err := s.awaitHistoryTurn(c, old)
-		if err != nil {
-			return nil, err
-		}
-		defer turn.Leave()
-	}
 	ticket := s.Node.Begin(s.Now(), q, func() { close(ready) })
 	s.Wake()
 	select {

@@ -227,8 +227,7 @@ func TestAWindowOfCenturiesIsAnswered(t *testing.T) {
 	}
 }
 
-// Passed on all at once, these would hold up the node's audit.
-func TestABurstOfQueriesAboutOldDataTakesTurns(t *testing.T) {
+func TestABurstOfQueriesAboutOldDataIsNotPassedOnToStorage(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, ledger.Recent+settled)
 	q, c := alarming(0, 0), w.client(0)
@@ -246,7 +245,7 @@ func TestABurstOfQueriesAboutOldDataTakesTurns(t *testing.T) {
 		})
 	}
 	burst.Wait()
-	if most := w.mostInquiries.Load(); most < 1 || most > 10 {
+	if most := w.mostInquiries.Load(); most > 2 {
 		t.Errorf("storage 0 had %d inquiries from control 0 at once", most)
 	}
 }

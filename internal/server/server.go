@@ -65,7 +65,6 @@ type Server struct {
 	shard    int
 	peers    []*peerShard // by shard; nil for this one
 	gate     *admit.Gate
-	history  *admit.Gate
 	metrics  *metrics
 	health   health
 	mux      *http.ServeMux
@@ -83,7 +82,7 @@ func New(o Options) (*Server, error) {
 		return nil, fmt.Errorf("the plan has %d control processes, but %d addresses are given", o.Plan.Controls(), len(o.Controls))
 	}
 	o.setDefaults()
-	s := &Server{Options: o, shard: o.Index / o.Plan.Replicas, gate: admit.New(o.Limits), history: admit.New(historyLimits), peers: make([]*peerShard, o.Plan.Shards())}
+	s := &Server{Options: o, shard: o.Index / o.Plan.Replicas, gate: admit.New(o.Limits), peers: make([]*peerShard, o.Plan.Shards())}
 	for shard := range s.peers {
 		if shard == s.shard {
 			continue
