@@ -16,6 +16,7 @@ func confirms(replies []sent) bool {
 func TestABackupConfirmsOnlyWhatItHoldsAndWillKeep(t *testing.T) {
 	r := newRig(t)
 	push := func(b *archive.Batch) bool {
+		r.wait(10*time.Second, center) // so that no refusal is the ration's
 		r.tell(store(2), peer.Message{Push: b})
 		return confirms(r.sync())
 	}
