@@ -35,8 +35,13 @@ At 75 s apart none of 16 more runs failed either. Why the spacing matters was no
 | 22087 | `up` with two copies, for one look | At a heartbeat a copy was judged against batches newer than its last reply | It is judged as of that reply. No test but the seed |
 | 1409 | An acknowledgement was shown, and then gone | The power failed 2 ms after it was given, before the sync. It had not been confirmed, so an exception in the checker was tempting | An action takes effect once it is on the replica's disk. `TestAnActionIsShownOnlyOnceItIsOnDisk` |
 | 36 | `complete` 15 s after a misbehaviour alarm | A sensor's two versions came to light two minutes late, and put only that instant in doubt | The doubt runs until the lie was found. No test but the seed |
+| 100367 | An answer about a window four days old | One of two storage nodes was cut off, and the other had been set wrong with the control process | A timely report must agree too. `TestAFewNodesDoNotVouchForAJumpAlone` |
+| 100937 | Enrolled sensors were still excused | A replica with an empty disk and no storage node dated the order by a time that it knew to be late, so it sorted before the retirement. A retirement would have excused the past | No order without a clock in step. `TestAReplicaThatCannotTellTheTimeTakesNoOrder` |
 
-One check was wrong. In seed 4318 an acknowledgement was confirmed while its primary was dead. The only backup and the only control process were then
+Two checks were wrong. The rule that alarms are kept missed a control process's outage once it had joined a storage node's in one incident, in about
+one seed in 200. It now follows the ids that an alarm includes.
+
+In seed 4318 an acknowledgement was confirmed while its primary was dead. The only backup and the only control process were then
 wiped, with the primary still dead. That is outside the promises, but the rule's exception knew only a primary that had lost its disk. It now
 also covers a primary that was out when the action was given, if every backup was out too or lost its disk before the primary recovered.
 

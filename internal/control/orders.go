@@ -1,10 +1,12 @@
 package control
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/clock"
 	"example.com/levee/internal/ledger"
 	"example.com/levee/internal/network"
 )
@@ -24,6 +26,10 @@ func (n *Node) given(a api.Action) network.Time {
 
 var verbs = map[string]ledger.Verb{"retire": ledger.Retire, "enroll": ledger.Enroll}
 
+// ErrNoTime refuses an order while the clock is not known to be in step. The
+// process's time may then be late, and an order dated by it would change the past.
+var ErrNoTime = errors.New("this control process cannot tell the time, so it takes no order: ask again, or ask another")
+
 // ActOnSensor retires or enrolls a sensor. It calls confirmed once the action is on two disks.
 func (n *Node) ActOnSensor(now network.Time, id network.SensorID, a api.Action, confirmed func()) error {
 	verb, known := verbs[a.What]
@@ -39,6 +45,9 @@ func (n *Node) ActOnSensor(now network.Time, id network.SensorID, a api.Action, 
 	}
 	n.lock(now)
 	defer n.mu.Unlock()
+	if n.clock.Verdict() != clock.InStep {
+		return ErrNoTime
+	}
 	order := n.ledger.NewOrder(n.given(a), n.now, id, verb)
 	if n.ledger.Overtaken(order) {
 		return fmt.Errorf("sensor %d has had another order while this one waited, so this one is dropped", id)

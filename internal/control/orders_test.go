@@ -1,11 +1,13 @@
 package control_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/control"
+	"example.com/levee/internal/disk"
 	"example.com/levee/internal/network"
 )
 
@@ -70,5 +72,19 @@ func TestAClearThatWaitedLiftsNoLaterFlag(t *testing.T) {
 	b.run(b.plan.Lag)
 	if err := b.control(0).ActOnAlarm(b.now, b.control(0).Episodes()[0], waiting, func() {}); err == nil {
 		t.Error("the stale action was taken")
+	}
+}
+
+func TestAReplicaThatCannotTellTheTimeTakesNoOrder(t *testing.T) {
+	b := newBench(t)
+	b.run(time.Minute)
+	for s := range b.plan.Subregions() {
+		b.kill(store(s))
+	}
+	b.start(center(0), disk.NewMemory())
+	b.run(5 * time.Second)
+	err := b.control(0).ActOnSensor(b.now, 0, api.Action{At: b.now.Stamp(), What: "retire"}, func() {})
+	if !errors.Is(err, control.ErrNoTime) {
+		t.Errorf("got %v", err)
 	}
 }

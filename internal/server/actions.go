@@ -2,6 +2,7 @@ package server
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -9,6 +10,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/alarm"
+	"example.com/levee/internal/control"
 	"example.com/levee/internal/network"
 )
 
@@ -71,7 +73,9 @@ func (s *Server) confirm(c *call, a api.Action) error {
 // record starts an action and waits until it is on two disks.
 func (s *Server) record(c *call, act func(now network.Time, confirmed func()) error) (struct{}, error) {
 	done := make(chan struct{})
-	if err := act(s.Now(), func() { close(done) }); err != nil {
+	if err := act(s.Now(), func() { close(done) }); errors.Is(err, control.ErrNoTime) {
+		return struct{}{}, problem(http.StatusServiceUnavailable, "%v", err)
+	} else if err != nil {
 		return struct{}{}, problem(http.StatusConflict, "%v", err)
 	}
 	s.Wake()

@@ -1,11 +1,13 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/alarm"
+	"example.com/levee/internal/control"
 	"example.com/levee/internal/disk"
 	"example.com/levee/internal/load"
 	"example.com/levee/internal/network"
@@ -125,13 +127,15 @@ func (s *Simulation) act(subregion int, what, subject string, call func(*control
 		}
 		h.do(func() {
 			a := api.Action{At: h.time().Stamp(), What: what, Subject: subject, By: "simulated operator"}
-			s.checker.Action(a)
-			if err := call(h, a, func() {
+			err := call(h, a, func() {
 				settled = true
 				if s.options.Confirmed != nil {
 					s.options.Confirmed(subregion, a)
 				}
-			}); err != nil {
+			})
+			if err == nil {
+				s.checker.Action(a)
+			} else if !errors.Is(err, control.ErrNoTime) {
 				settled = true
 			}
 		})
