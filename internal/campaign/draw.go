@@ -112,6 +112,19 @@ func (d *dice) offset() time.Duration {
 	return d.scaled(time.Second, 10*365*24*time.Hour) * pick[time.Duration](d, -1, 1)
 }
 
+// radio draws from a stream of its own, so that a seed gives the same faults on either kind.
+func (d *dice) radio() {
+	luck := chance.From(d.Seed, "radio")
+	d.Protocol.MAC = network.LowPower
+	switch luck % 8 {
+	case 0, 1, 2:
+		d.Protocol.MAC = network.AlwaysOn
+	case 3:
+		d.Protocol.WakeInterval = time.Duration(luck.With(0).Between(50, 300)) * time.Millisecond
+		d.Radio.ClockError = time.Duration(luck.With(1).Between(0, 350)) * time.Microsecond
+	}
+}
+
 func (d *dice) network() {
 	l := &d.Layout
 	l.Subregions, l.Length = pick(d, 2, 3, 4, 4, 5, 5, 6, 8), pick(d, 150.0, 200, 300)
@@ -131,6 +144,7 @@ func (d *dice) network() {
 		d.Protocol.Encoding, d.Protocol.Routing = pick(d, network.Encodings...), pick(d, network.Routings...)
 		d.Protocol.Witnesses = pick(d, 0, 2, 4, 8, 12)
 	}
+	d.radio()
 	if d.oneIn(10) {
 		d.Protocol.Retention = shortRetention
 	}

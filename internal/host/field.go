@@ -81,7 +81,7 @@ func runSensors(ctx context.Context, p *cluster.Process) error {
 		debug.FreeOSMemory()
 	}
 	return p.Serve(ctx, cluster.Hooks{Strike: h.strike}, func(ctx context.Context) error {
-		radios.Run(ctx, h.sensors.Install)
+		radios.Run(ctx, h.sensors)
 		return nil
 	})
 }

@@ -116,6 +116,8 @@ func (m *Medium) aim(n *node, q *queued, from network.Time, when timing) network
 	q.channel, q.signal = s.Channel(q.To, slot), signal
 	switch {
 	case s.Signal == 0:
+	case q.To == air.Broadcast && n.exempt: // a captured sensor does not leave winning to chance
+		q.signal += air.BackoffUnit << broadcastContention
 	case q.To == air.Broadcast:
 		q.signal += m.draw(broadcastContention) * air.BackoffUnit
 	case q.retries+q.backoffs > 0:

@@ -23,8 +23,9 @@ type Options struct {
 	Config Config
 	// Trace is the file that Config.Trace names, from LoadTrace.
 	Trace *Trace
-	// Exempt is the captured sensors. They never sleep, ignore the transmit
-	// budget and their batteries, and are left out of the figures about sensors.
+	// Exempt is the captured sensors. They never sleep, win any shared slot that
+	// they want, ignore the transmit budget and their batteries, and are left out
+	// of the figures about sensors.
 	Exempt []air.Addr
 	// Identify recognises the frames of a report on its way to storage. Sending
 	// is the same on every hop and fragment, and differs between resends.
@@ -32,8 +33,8 @@ type Options struct {
 	// Tap, if set, sees each frame that a storage node's radio delivers, and
 	// once each that it puts on the air.
 	Tap func(now network.Time, at air.Addr, f air.Frame, sent bool)
-	// Flat, if set, is told when a sensor's battery runs out. The sensor is off
-	// the air from then on.
+	// Flat, if set, is told when a sensor's battery runs out, and again whenever
+	// the sensor is attached. It must not call back into the medium.
 	Flat func(now network.Time, id network.SensorID)
 }
 

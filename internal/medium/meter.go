@@ -112,14 +112,9 @@ func (t *meter) drain(m *Medium, n *node, drawn use, settled bool) {
 		n.usage.settled.add(drawn)
 		t.forecast.at(x).add(drawn)
 	}
-	if !m.Config.Battery.flat(n.usage.used) {
-		return
-	}
-	t.FlatBatteries++
-	n.flat = true
-	m.plug(n, nil)
-	if m.Flat != nil {
-		m.Flat(m.now, network.SensorID(n.addr))
+	if m.Config.Battery.flat(n.usage.used) {
+		t.FlatBatteries++
+		m.runOut(n)
 	}
 }
 

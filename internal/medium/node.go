@@ -122,13 +122,24 @@ func (m *Medium) own(addr air.Addr) *node {
 // Port returns a station's radio. It does nothing while no station is attached.
 func (m *Medium) Port(addr air.Addr) air.Port { return m.own(addr) }
 
-// Attach powers a station on, in place of any earlier one, and wakes it. It
-// does nothing for a sensor whose battery has run out.
+// Attach powers a station on, in place of any earlier one, and wakes it. A sensor
+// whose battery has run out stays off.
 func (m *Medium) Attach(now network.Time, addr air.Addr, s air.Station) {
 	m.Run(now)
-	if n := m.own(addr); !n.flat {
-		m.plug(n, s)
-		s.Wake(m.now)
+	n := m.own(addr)
+	if n.flat {
+		m.runOut(n)
+		return
+	}
+	m.plug(n, s)
+	s.Wake(m.now)
+}
+
+func (m *Medium) runOut(n *node) {
+	n.flat = true
+	m.plug(n, nil)
+	if m.Flat != nil {
+		m.Flat(m.now, network.SensorID(n.addr))
 	}
 }
 

@@ -1,6 +1,7 @@
 package medium
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -151,7 +152,7 @@ func TestABatteryRunsOutForGood(t *testing.T) {
 		o := clearSky(t, 2, field.Mobility{}, nil)
 		o.Config.Battery.Capacity, o.Config.Battery.Mains, o.Exempt = 18.8*9.5/3600, mains, []air.Addr{5}
 		flat := map[network.SensorID]time.Duration{}
-		o.Flat = func(now network.Time, id network.SensorID) { flat[id] = now.Sub(start) }
+		o.Flat = func(now network.Time, id network.SensorID) { flat[id] = cmp.Or(flat[id], now.Sub(start)) }
 		w := newWorld(t, o)
 		w.wait(20 * time.Second)
 		sensor := w.near(storage)[0]

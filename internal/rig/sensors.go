@@ -97,6 +97,13 @@ func (s *Sensors) Install(now network.Time, id network.SensorID) {
 	}
 }
 
+// RunOut kills a sensor whose battery is flat.
+func (s *Sensors) RunOut(now network.Time, id network.SensorID) {
+	if s.state[id] != nil {
+		s.take(now, step{id, scenario.Kill})
+	}
+}
+
 // Start switches on the sensors that the faults until now leave alive.
 func (s *Sensors) Start(now network.Time) {
 	struck := map[network.SensorID]bool{}

@@ -80,3 +80,12 @@ func (h *sensorsHost) SetCut(addr air.Addr, cut medium.Cut) {
 	h.cuts[addr] = cut
 	h.retuneRadio(addr)
 }
+
+// runOut tells a sensor's process that its battery is flat.
+func (s *Simulation) runOut(_ network.Time, id network.SensorID) {
+	s.after(0, func() {
+		for _, h := range s.sensors {
+			h.change(func() { h.sensors.RunOut(s.now, id) })
+		}
+	})
+}

@@ -132,6 +132,7 @@ func New(sc *scenario.Scenario, o Options) (*Simulation, error) {
 	if err != nil {
 		return nil, err
 	}
+	radio.Flat = s.runOut
 	if s.medium, err = medium.New(Start, radio); err != nil {
 		return nil, err
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"math"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -52,12 +53,17 @@ func (s *talker) Sent(now network.Time, f air.Frame, acknowledged bool) {
 	s.port.WakeAt(now.Add(200 * time.Millisecond))
 }
 
-// partnerOf prefers a sensor of the other stretch, if one is in range.
+// partnerOf prefers a sensor of the other stretch, if one is in range. A sleeper
+// takes at most one frame a cell, so where radios sleep the talkers spread out.
 func (l *levee) partnerOf(id network.SensorID) air.Addr {
 	here := l.medium.Field.Locate(id, 0)
-	home, _ := l.Plan.Home(id)
+	home, member := l.Plan.Home(id)
 	for _, stretch := range []int{1 - home, home} {
-		for _, other := range l.Plan.Members(stretch) {
+		others := l.Plan.Members(stretch)
+		if l.Plan.MAC != network.AlwaysOn {
+			others = slices.Concat(others[member:], others[:member])
+		}
+		for _, other := range others {
 			if fix := l.medium.Field.Locate(other, 0); other != id && math.Hypot(fix.X-here.X, fix.Y-here.Y) < l.Plan.Range-1 {
 				return air.OfSensor(other)
 			}
@@ -70,7 +76,12 @@ func (l *levee) partnerOf(id network.SensorID) air.Addr {
 // Every sensor sends five frames a second over lossy links, ten times the real
 // load, while the radios take turns to die.
 func TestNoFrameIsRepeatedOrLeftHangingUnderLoad(t *testing.T) {
-	l := newLevee(t)
+	for _, mac := range []network.MAC{network.AlwaysOn, network.LowPower} {
+		t.Run(string(mac), func(t *testing.T) { talkThroughRestarts(t, newLeveeWith(t, mac)) })
+	}
+}
+
+func talkThroughRestarts(t *testing.T, l *levee) {
 	l.medium.Config.Loss, l.medium.Config.Burst = 0.12, 300*time.Millisecond
 	talkers := map[air.Addr]*talker{}
 	for id := network.SensorID(0); l.Plan.Exists(id); id++ {

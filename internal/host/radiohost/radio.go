@@ -93,8 +93,15 @@ func newRadio(o RadioOptions) (*radio, error) {
 		r.neighbours[s] = &neighbour{stretch: s, earshot: o.earshot(s)}
 	}
 	var err error
+	o.Medium.Flat = r.runOut
 	r.medium, err = medium.NewStretch(clock(), o.Medium, o.Span(o.Stretch), r)
 	return r, err
+}
+
+func (r *radio) runOut(_ network.Time, id network.SensorID) {
+	if c := r.hosts[air.OfSensor(id)]; c != nil {
+		c.send(&record{kind: flat, station: air.OfSensor(id)})
+	}
 }
 
 func (r *radio) advance() {

@@ -40,9 +40,11 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-func newLevee(t *testing.T) *levee {
+func newLevee(t *testing.T) *levee { return newLeveeWith(t, network.LowPower) }
+
+func newLeveeWith(t *testing.T, mac network.MAC) *levee {
 	c := network.DefaultConfig(clock()/1e6*1e6, 2)
-	c.TransmitBudget = 0
+	c.TransmitBudget, c.MAC = 0, mac
 	plan := must(network.NewPlan(c))
 	l := &levee{Layout: Layout{plan, 1}, t: t, ca: must(link.NewCA())}
 	l.medium = medium.Options{Field: must(field.New(plan, 1, field.Mobility{}, nil)), Config: medium.DefaultConfig()}
@@ -126,7 +128,7 @@ func runSensors(ctx context.Context, o SensorsOptions, build func(network.Sensor
 		addr := air.OfSensor(id)
 		sensors.Attach(clock(), addr, build(id, sensors.Port(addr)))
 	}
-	sensors.Run(ctx, func(network.Time, network.SensorID) {})
+	sensors.Run(ctx, nil)
 	return nil
 }
 

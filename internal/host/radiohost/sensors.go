@@ -54,10 +54,17 @@ func NewSensors(o SensorsOptions) (*Sensors, error) {
 	return &Sensors{o, stretch, h}, nil
 }
 
-// Run keeps the sensors on the air until ctx ends. It calls install, as Do
-// would, for each spare that is off and has been enrolled.
-func (s *Sensors) Run(ctx context.Context, install func(now network.Time, spare network.SensorID)) {
-	s.host.install = func(now network.Time, spare air.Addr) { install(now, network.SensorID(spare)) }
+// Crew acts on what a radio process has to tell of the sensors themselves.
+type Crew interface {
+	// Install is called for each spare that is off and has been enrolled.
+	Install(now network.Time, spare network.SensorID)
+	// RunOut is called for each sensor that is on and whose battery is flat.
+	RunOut(now network.Time, id network.SensorID)
+}
+
+// Run keeps the sensors on the air until ctx ends. It calls the crew, if there is one, as Do would.
+func (s *Sensors) Run(ctx context.Context, crew Crew) {
+	s.host.crew = crew
 	s.host.run(ctx, s.options.Dial, s.stretch, s.options.Log, func() {})
 }
 

@@ -35,8 +35,8 @@ type stations struct {
 	// clock, so its time is never compared with the radio's.
 	lag   *lagTally
 	clock func() network.Time
-	// install, if set, is called for a port that is a spare, once that is enrolled.
-	install func(now network.Time, spare air.Addr)
+	// crew is nil for a gateway.
+	crew Crew
 
 	now      network.Time
 	alarms   *agenda.Alarms
@@ -239,8 +239,13 @@ func (h *stations) serve(conn net.Conn) error {
 }
 
 func (h *stations) obey(rec *record) error {
-	if rec.kind == enrolled && h.install != nil {
-		h.install(h.now, rec.station)
+	switch {
+	case h.crew == nil:
+	case rec.kind == enrolled:
+		h.crew.Install(h.now, network.SensorID(rec.station))
+		return nil
+	case rec.kind == flat:
+		h.crew.RunOut(h.now, network.SensorID(rec.station))
 		return nil
 	}
 	late := h.now.Sub(rec.at)

@@ -25,6 +25,7 @@ const (
 	// From a radio to a host of stations.
 	hear // hearers, frame, at
 	sent // station, frame, at; number is 1 if it was acknowledged
+	flat // station, whose battery has run out
 
 	// From a radio to its neighbour.
 	emission // station, frame, at; number holds the rest of a medium.Emission
