@@ -14,6 +14,8 @@ const (
 	StartUp = 300 * time.Microsecond
 	// Sample is one measurement of the energy on a channel.
 	Sample = 128 * time.Microsecond
+	// WakeUp is how long the radio is on when it wakes and hears nothing.
+	WakeUp = StartUp + Sample
 	// Turnaround is the change from receiving to sending.
 	Turnaround = 192 * time.Microsecond
 	// BackoffUnit is the step of a random wait for the channel.
@@ -55,8 +57,9 @@ const (
 //
 // Time is cut into slots. The first of each cycle is shared: all listen on one
 // channel, for broadcasts. The others are cells. A sensor wakes in one cell
-// of every few, on a channel of its own that changes each time. A storage node
-// has mains power, and listens through all the cells of a cycle.
+// of every few, on a channel of its own that changes each time. To wake is to
+// take one Sample, and stay on only if a sender's Signal is there. A storage
+// node has mains power, and listens through all the cells of a cycle.
 //
 // Radios that are always on have no slots, and the methods that take or
 // return one must not be called on their Schedule.
@@ -64,10 +67,6 @@ type Schedule struct {
 	slot, guard time.Duration
 	// cycle is in slots, and interval in cells.
 	cycle, interval int64
-	// Window is how long a waking receiver listens.
-	Window time.Duration
-	// Signal is how long a sender calls before a frame for a sleeping receiver.
-	Signal time.Duration
 }
 
 // Slot numbers the slots, and Cell those of them that are not shared.
@@ -81,10 +80,7 @@ func ScheduleOf(plan *network.Plan) Schedule {
 	if plan.MAC == network.AlwaysOn {
 		return Schedule{}
 	}
-	s := Schedule{slot: contention + plan.Guard + exchange, guard: plan.Guard, Window: Sample, Signal: plan.Guard}
-	if plan.MAC == network.Slotted {
-		s.Window, s.Signal = plan.Guard, 0
-	}
+	s := Schedule{slot: contention + plan.Guard + exchange, guard: plan.Guard}
 	cycle := beaconsPerSlot * float64(plan.Period) / plan.Neighbours(slices.Max(plan.Sensors))
 	s.cycle = int64(within(cycle, shortestCycle, longestCycle) / s.slot)
 	interval := cmp.Or(plan.WakeInterval, within(float64(waitAcross)*plan.Range/plan.Length, shortestInterval, longestInterval))
@@ -105,7 +101,7 @@ func (s *Schedule) SlotAt(t network.Time) Slot { return Slot(t / network.Time(s.
 // Start returns when a slot begins.
 func (s *Schedule) Start(n Slot) network.Time { return network.Time(n) * network.Time(s.slot) }
 
-// Meeting returns the middle of a slot's Window, and of the Signal that aims at it.
+// Meeting returns the middle of the Sample that receivers take in a slot.
 func (s *Schedule) Meeting(n Slot) network.Time { return s.Start(n).Add(contention + s.guard/2) }
 
 // NearestMeeting returns the slot whose Meeting is nearest to a time.
@@ -168,10 +164,14 @@ func (s *Schedule) Wait(a Addr, from Cell) time.Duration {
 	return time.Duration(s.NextWake(a, from)-from) * s.slot
 }
 
+// Signal returns how long a sender calls before a frame, to be sure of covering
+// a sleeping receiver's Sample: the guard, or 0 if radios never sleep.
+func (s *Schedule) Signal() time.Duration { return s.guard }
+
 // SignalAfter returns the Signal for a receiver whose clock the sender measured
 // so long ago. Within FixInterval, two clocks can drift apart by the guard.
 func (s *Schedule) SignalAfter(age time.Duration) time.Duration {
-	return min(s.Signal, shortestSignal+2*s.guard*min(age, FixInterval)/FixInterval)
+	return min(s.guard, shortestSignal+2*s.guard*min(age, FixInterval)/FixInterval)
 }
 
 // WakeTime returns the time between a sensor's wake-ups: 0 if it never sleeps.
@@ -190,8 +190,7 @@ func (s *Schedule) IdleShare() float64 {
 	if !s.Sleeps() {
 		return 1
 	}
-	wake := float64(StartUp + s.Window)
-	return wake/float64(s.WakeTime()) + wake/float64(s.CycleTime())
+	return float64(WakeUp)/float64(s.WakeTime()) + float64(WakeUp)/float64(s.CycleTime())
 }
 
 // scatter returns 32 bits that depend on all of n's.

@@ -110,12 +110,11 @@ func (m *Medium) aim(n *node, q *queued, from network.Time, when timing) network
 	}
 	meeting, known := s.Meeting(slot).Add(late), n.mac.phases.of(q.To)
 	signal := s.SignalAfter(meeting.Sub(known.measured))
-	if signal < s.Signal {
+	if signal < s.Signal() {
 		meeting = meeting.Add(time.Duration(known.behind))
 	}
 	q.channel, q.signal = s.Channel(q.To, slot), signal
 	switch {
-	case s.Signal == 0:
 	case q.To == air.Broadcast && n.exempt: // a captured sensor does not leave winning to chance
 		q.signal += air.BackoffUnit << broadcastContention
 	case q.To == air.Broadcast:

@@ -51,7 +51,7 @@ func (m *Medium) publish(n *node) {
 		return
 	}
 	c := n.cut
-	if !m.meter.affords(n, air.PHYHeader+air.MACHeader+air.MaxPayload+uint32(m.schedule.Signal/air.ByteTime)) {
+	if !m.meter.affords(n, air.PHYHeader+air.MACHeader+air.MaxPayload+uint32(m.schedule.Signal()/air.ByteTime)) {
 		c |= Mute
 	}
 	if c != n.published {

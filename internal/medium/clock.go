@@ -36,7 +36,7 @@ type phase struct {
 const phaseBytes = 2
 
 func (m *Medium) ackBytes() uint32 {
-	if m.schedule.Signal > 0 {
+	if m.schedule.Sleeps() {
 		return air.LinkAck + phaseBytes
 	}
 	return air.LinkAck
@@ -44,7 +44,7 @@ func (m *Medium) ackBytes() uint32 {
 
 // lock has n note the clock of a sensor whose frame or link ack it has just decoded.
 func (m *Medium) lock(n, peer *node) {
-	if m.schedule.Signal == 0 || !peer.sensor {
+	if !m.schedule.Sleeps() || !peer.sensor {
 		return
 	}
 	oldest := &n.mac.phases[0]

@@ -79,8 +79,8 @@ func (m *Medium) notices(s *spot, t *transmission, a *audience, addressed bool) 
 	case !a.shared && s.turn != a.turn && s.followUp < a.cell, t.channel != m.schedule.Channel(s.addr, a.slot):
 		return 0, false
 	}
-	opens := m.schedule.Meeting(a.slot).Add(m.clockError(s) - m.schedule.Window/2)
-	return opens, opens.Add(m.schedule.Window) >= t.start.Add(air.Sample) && opens.Add(air.Sample) <= t.end
+	opens := m.schedule.Meeting(a.slot).Add(m.clockError(s) - air.Sample/2)
+	return opens, opens >= t.start && opens.Add(air.Sample) <= t.end
 }
 
 // receives reports whether an addressee begins to decode a frame, and counts why not.
@@ -113,9 +113,9 @@ func (m *Medium) occupy(s *spot, t *transmission, a *audience, since network.Tim
 	if !s.dozes {
 		return true
 	}
-	s.stayOn(t.end.Sub(since) - m.schedule.Window)
+	s.stayOn(t.end.Sub(since) - air.Sample)
 	if last := a.cell + air.FollowUps; !a.shared && last > s.followUp {
-		s.stayOn(time.Duration(last-max(a.cell, s.followUp)) * (air.StartUp + m.schedule.Window))
+		s.stayOn(time.Duration(last-max(a.cell, s.followUp)) * air.WakeUp)
 		s.followUp = last
 	}
 	return true

@@ -148,7 +148,7 @@ func (m *Medium) begin(n *node, q *queued) {
 		m.deferTo(n, q, atNextWake)
 		return
 	}
-	s.stayOn(air.StartUp + air.Sample)
+	s.stayOn(air.WakeUp)
 	if !s.deaf && !m.channels.clear(m.now, s.place, t.channel) {
 		// Whatever is on the addressee's channel has woken it.
 		m.deferTo(n, q, atFollowUp)

@@ -94,7 +94,7 @@ func (r *Router) charge(now network.Time, f air.Frame, arrived bool) {
 	_, awake := f.To.Storage()
 	if !awake {
 		// Contention lengthens the signal, but a busy relay's is mostly a short one.
-		bytes += int(r.schedule.Signal * 3 / 4 / air.ByteTime)
+		bytes += int(r.schedule.Signal() * 3 / 4 / air.ByteTime)
 	}
 	switch {
 	case f.To == air.Broadcast:

@@ -48,14 +48,12 @@ const (
 	// LowPower receivers sample the channel for an instant, and a sender wakes
 	// one with a signal that covers the error of both their clocks.
 	LowPower MAC = "low-power"
-	// Slotted receivers listen for as long as the two clocks can differ.
-	Slotted MAC = "slotted"
 	// AlwaysOn receivers never sleep, and share one channel.
 	AlwaysOn MAC = "always-on"
 )
 
 // MACs lists them.
-var MACs = []MAC{LowPower, Slotted, AlwaysOn}
+var MACs = []MAC{LowPower, AlwaysOn}
 
 // Sleep is the settings of the radios' schedule. A zero field takes its default.
 type Sleep struct {
