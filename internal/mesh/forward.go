@@ -82,7 +82,7 @@ func (r *Router) willRelay(now network.Time, from air.Addr, h *report.Header, ho
 	switch {
 	case brought >= maxBrought || ofOrigin >= maxOfOrigin:
 		return false
-	case !urgent && h.Attempt > 0 && r.pressed(now) && r.paths.futile(now, r.destination(h, holder)):
+	case !urgent && h.Attempt > 0 && r.pressed(now) && r.paths.futile(now, r.Destination(h, holder)):
 		return false
 	case !urgent && holder != 0 && r.overspending(now):
 		// Failover that works is the costliest traffic. Unpaced, it leaves no
@@ -102,7 +102,8 @@ func (r *Router) willRelay(now network.Time, from air.Addr, h *report.Header, ho
 // urgent reports whether the report brings an alarming reading or hurries a digest.
 func (r *Router) urgent(h *report.Header) bool { return !h.HasReading || h.Alarming(r.plan) }
 
-func (r *Router) destination(h *report.Header, holder uint8) int {
+// Destination returns the storage node that a parcel with this Holder is bound for.
+func (r *Router) Destination(h *report.Header, holder uint8) int {
 	if holder == 0 {
 		return h.Subregion
 	}
@@ -111,7 +112,7 @@ func (r *Router) destination(h *report.Header, holder uint8) int {
 }
 
 func (r *Router) accept(now network.Time, j job) {
-	j.destination, j.urgent = r.destination(&j.header, j.parcel.Holder), r.urgent(&j.header)
+	j.destination, j.urgent = r.Destination(&j.header, j.parcel.Holder), r.urgent(&j.header)
 	r.paths.expire(now, func(p *path) {
 		switch {
 		case p.answers > 0 || p.to == air.Broadcast:
@@ -241,7 +242,7 @@ const (
 
 // RoundTrip returns the usual time on the radio of a report from here and its receipt.
 func (r *Router) RoundTrip(now network.Time, h *report.Header, holder uint8) time.Duration {
-	hops := r.here(now).distance(storagePoint(r.plan, r.destination(h, holder))) / (hopGain * r.plan.Range)
+	hops := r.here(now).distance(storagePoint(r.plan, r.Destination(h, holder))) / (hopGain * r.plan.Range)
 	// Each way waits half an interval and sometimes retries, except that an
 	// urgent report picks a relay that wakes soon.
 	intervals := 1.2

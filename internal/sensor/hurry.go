@@ -42,10 +42,9 @@ var (
 )
 
 const (
-	// floodShare is the share of neighbours' readings that are alarming in a
-	// flood. There couriers wait until the first sending has gone unanswered,
-	// and a plea names only floodCouriers.
-	floodShare, floodCouriers = 0.1, 1
+	// In a flood, couriers wait until the first sending has gone unanswered, and
+	// a plea asks only floodCouriers.
+	floodCouriers = 1
 	// maxErrands is how often a sensor serves as a courier in one period.
 	maxErrands = 6
 )
@@ -62,19 +61,6 @@ func (s *Sensor) firstCouriers() int {
 	}
 	return mesh.Lanes
 }
-
-// gauge counts the digests heard lately. Each period takes a third off the counts.
-type gauge struct{ heard, alarming float32 }
-
-func (g *gauge) note(alarming bool) {
-	g.heard++
-	if alarming {
-		g.alarming++
-	}
-}
-
-func (g *gauge) fade()       { g.heard, g.alarming = g.heard*2/3, g.alarming*2/3 }
-func (g *gauge) flood() bool { return g.alarming > floodShare*g.heard }
 
 // announce broadcasts a beacon, and asks up to so many neighbours to be couriers
 // of its digest: one a lane, beginning with the lanes that the entry's next

@@ -37,6 +37,8 @@ type entry struct {
 type sending struct {
 	id report.ID
 	to route
+	// node is the storage node that it was aimed at.
+	node int
 	// back is when the radio alone would usually have brought its receipt.
 	back network.Time
 }
@@ -48,6 +50,11 @@ type outbox struct {
 	// unanswered counts the latest readings in a row that the primary did not
 	// answer directly, and unheard those that no storage node answered.
 	unanswered, unheard int
+	// standIn is the backup that has answered last, if any has since a primary did.
+	standIn struct {
+		node  int
+		known bool
+	}
 	// The backlog shares one pace, so that its size does not set the load on
 	// the air. backlogMisses counts its sendings since the last answer.
 	backlogDue    network.Time
@@ -140,7 +147,7 @@ func (s *Sensor) send(now network.Time, e *entry, to route, lane uint8) {
 		e.sendings = slices.Delete(e.sendings, 0, 1)
 	}
 	holder := s.holder(&e.header, to)
-	e.sendings = append(e.sendings, sending{id, to, now.Add(s.router.RoundTrip(now, &e.header, holder))})
+	e.sendings = append(e.sendings, sending{id, to, s.router.Destination(&e.header, holder), now.Add(s.router.RoundTrip(now, &e.header, holder))})
 	s.router.Send(now, &r.Header, id, mesh.Parcel{Holder: holder, Lane: lane, Sealed: sealed})
 	if e.header.Attempt < 255 {
 		e.header.Attempt++
@@ -179,6 +186,7 @@ func (s *Sensor) settle(now network.Time, e *entry, sent sending, custody bool) 
 	}
 	s.unheard = 0
 	s.backhaul.note(now.Sub(sent.back))
+	s.standIn.node, s.standIn.known = sent.node, sent.to != primary
 	if sent.to == primary {
 		s.unanswered = 0
 	}

@@ -1,6 +1,7 @@
 package sensor
 
 import (
+	"slices"
 	"time"
 
 	"example.com/levee/internal/air"
@@ -90,7 +91,8 @@ func (s *Sensor) takeStep(now network.Time, e *entry) {
 		need = mesh.Own
 	}
 	if e.alarming || s.router.Affords(now, need) {
-		if next.plead {
+		// In an outage the witnesses' reports fare no better, and pleas only lengthen them.
+		if next.plead && (e.alarming || !s.gauge.outage()) {
 			s.plead(now, e, next.couriers)
 		}
 		// The way to a backup is too long for a second sending while one is on it.
@@ -138,18 +140,22 @@ func (s *Sensor) holder(h *report.Header, to route) uint8 {
 		return 0
 	}
 	// Backups come lower neighbour first; at an end of the levee, nearer first.
-	inner := h.Subregion > 0 && h.Subregion < s.plan.Subregions()-1
-	if (inner && h.X >= 128) == (to == nearBackup) {
+	// One that has answered counts as the nearer, since the other may be down too.
+	secondIsNear := h.Subregion > 0 && h.Subregion < s.plan.Subregions()-1 && h.X >= 128
+	if i := slices.Index(s.plan.Backups(h.Subregion), s.standIn.node); s.standIn.known && i >= 0 {
+		secondIsNear = i == 1
+	}
+	if secondIsNear == (to == nearBackup) {
 		return 2
 	}
 	return 1
 }
 
 // The backlog's pace. Readings that a backup holds are already in answers, so
-// they can wait; draining them must not double the load on the last hop.
+// they can wait a little longer.
 const (
 	backlogPace = 12 * time.Second
-	custodyPace = 45 * time.Second
+	custodyPace = 20 * time.Second
 	// An entry's own waits, and the pace while nothing is answered, double up
 	// to this many times.
 	maxDoublings = 3

@@ -80,9 +80,7 @@ func (s *Sensor) window(now network.Time, carriers int) time.Duration {
 // witness keeps a digest for the next report, if that falls within its window.
 func (s *Sensor) witness(now network.Time, b *mesh.Beacon) {
 	alarming := s.plan.Scale(b.Digest.Sensor).Alarming(b.Digest.Band)
-	if !b.Plea {
-		s.gauge.note(alarming)
-	}
+	s.gauge.note(b.Plea, alarming)
 	if s.nextAt.Sub(now) > b.Window || s.plan.Witnesses == 0 {
 		return
 	}

@@ -1,0 +1,31 @@
+package sensor
+
+// What is worth its airtime for one sensor in trouble jams the air if all do it.
+// A sensor tells the two apart by its neighbours' digests.
+const (
+	// floodShare of their readings, or more, are alarming in a flood.
+	floodShare = 0.1
+	// outageShare of them, or more, are pleaded for when storage is down.
+	outageShare = 0.25
+)
+
+// gauge counts the digests heard lately. Each period takes a third off the counts.
+type gauge struct{ heard, alarming, pleas float32 }
+
+func (g *gauge) note(plea, alarming bool) {
+	switch {
+	case plea && !alarming:
+		g.pleas++
+	case plea:
+	case alarming:
+		g.heard, g.alarming = g.heard+1, g.alarming+1
+	default:
+		g.heard++
+	}
+}
+
+func (g *gauge) fade() { *g = gauge{g.heard * 2 / 3, g.alarming * 2 / 3, g.pleas * 2 / 3} }
+
+func (g *gauge) flood() bool { return g.alarming > floodShare*g.heard }
+
+func (g *gauge) outage() bool { return g.pleas > outageShare*g.heard }
