@@ -46,3 +46,12 @@ wiped, with the primary still dead. That is outside the promises, but the rule's
 also covers a primary that was out when the action was given, if every backup was out too or lost its disk before the primary recovered.
 
 Seed numbers are those of the draws at the time.
+
+## Planted bugs that were not caught
+
+"Retiring excuses the last five minutes" passed 200 seeds, because an excuse is void if the sensor was heard during it: the plant undid itself. It now
+excuses the silence since the sensor was last heard, as the old code did.
+
+"A store with a hole is served" was expected to end in an honest node proven a cheat, as it had on real processes. No seed of 200 showed that. One
+showed a holder that lacked readings for good, and the test now expects that. One in 200 is thin: the campaign seldom makes a hole that
+Pebble does not notice by itself, so `pebbledisk`'s own tests are the stronger guard.
