@@ -84,6 +84,9 @@ func (s Snapshot) Holds(h Head) bool {
 	return h.Seq <= s.vector.Of(h.Incarnation).Seq
 }
 
+// Rivalled reports whether a rival batch has come since.
+func (s Snapshot) Rivalled() bool { return s.last.next.Load() != nil }
+
 // NoteRivalTips is the migration from format 1, in which the control center
 // kept rival batches without recording the tips of their branches.
 func NoteRivalTips(d disk.Disk) error {

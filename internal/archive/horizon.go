@@ -18,8 +18,10 @@ type Horizon struct {
 	Log Log
 	// Time is the newest reading that may be forgotten.
 	Time network.Time
-	// Floor is the batches that may be deleted: none has a newer authentic reading.
-	Floor Vector
+	// Floor is the batches that may be deleted: any newer authentic reading
+	// in them is in a segment, and none of those segments was made after Sealed.
+	Floor  Vector
+	Sealed network.Time `cbor:",omitzero"`
 }
 
 // Sign signs the horizon with the Authority's key.
@@ -39,7 +41,7 @@ func (h Horizon) Covers(o Horizon) bool { return h.Time >= o.Time && h.Floor.Cov
 
 // Merge returns the least horizon that covers both.
 func (h Horizon) Merge(o Horizon) Horizon {
-	h.Time = max(h.Time, o.Time)
+	h.Time, h.Sealed = max(h.Time, o.Time), max(h.Sealed, o.Sealed)
 	for _, head := range o.Floor {
 		if head.Seq > h.Floor.Of(head.Incarnation).Seq {
 			h.Floor = h.Floor.With(head)
@@ -96,7 +98,8 @@ func (a *Archive) Grant(time network.Time, moved Vector, turn int) (all []Horizo
 	}
 	for more := true; more; more = len(floors) > 0 {
 		count := min(len(floors), maxChains)
-		all, floors = append(all, Horizon{Log: a.Log, Time: max(time, a.horizon.Time), Floor: Ordered(floors[:count])}), floors[count:]
+		all = append(all, Horizon{Log: a.Log, Time: max(time, a.horizon.Time), Floor: Ordered(floors[:count]), Sealed: a.horizon.Sealed})
+		floors = floors[count:]
 	}
 	return all
 }
@@ -121,7 +124,11 @@ func (a *Archive) Expire(signed codec.Signed) bool {
 			changes = append(changes, a.forget(floor)...)
 		}
 	}
-	a.disk.Write(changes...)
+	rises := !a.horizon.Floor.Covers(h.Floor)
 	a.horizon = a.horizon.Merge(h)
+	if rises && h.Sealed != 0 {
+		changes = append(changes, a.pruneIndex()...)
+	}
+	a.disk.Write(changes...)
 	return true
 }

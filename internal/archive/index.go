@@ -104,6 +104,28 @@ func (a *Archive) Contains(row Row) (found bool) {
 	return found
 }
 
+// pruneIndex deletes the entries of batches that are below their floors. Those
+// are of the earliest periods, so it stops once it has passed many that stay.
+// An entry that it misses does no harm: inquiries span only what is above the floors.
+func (a *Archive) pruneIndex() (changes []disk.Change) {
+	const patience = 4096
+	staying := 1
+	a.disk.Scan(a.indexKey(0), a.indexKey(network.MaxPeriods), func(key, _ []byte) bool {
+		position := key[positionAt:]
+		if !a.Expired(Head{Incarnation: Incarnation(binary.BigEndian.Uint64(position)), Seq: binary.BigEndian.Uint64(position[8:])}) {
+			staying++
+			return staying < patience
+		}
+		if staying > 0 {
+			changes, staying = append(changes, disk.Change{Key: slices.Clone(key)}), 0
+		}
+		run := &changes[len(changes)-1]
+		run.End = append(append(run.End[:0], key...), 0)
+		return true
+	})
+	return changes
+}
+
 // FirstPeriod returns the earliest period of any report that the copy holds, or MaxPeriods.
 func (a *Archive) FirstPeriod() network.Period {
 	first := network.Period(network.MaxPeriods)

@@ -113,7 +113,11 @@ func (a *Archive) Since(then Vector) iter.Seq[*Batch] {
 // which any branch has a needed batch, and no further than limit. It stops
 // early, and says that there is more, once it has read maxBytes.
 func (a *Archive) Spent(limit Head, maxBytes int, needed func(*Batch) bool) (floor Head, more bool) {
-	floor = a.horizon.Floor.Of(limit.Incarnation)
+	return a.SpentFrom(a.horizon.Floor.Of(limit.Incarnation), limit, maxBytes, needed)
+}
+
+// SpentFrom goes on from a floor that Spent has returned and that is yet to be granted.
+func (a *Archive) SpentFrom(floor, limit Head, maxBytes int, needed func(*Batch) bool) (_ Head, more bool) {
 	// lowest is the first batch of the number being read, so that replicas choose alike.
 	lowest := floor
 	for b := range a.After(Head{Incarnation: floor.Incarnation, Seq: floor.Seq + 1}) {

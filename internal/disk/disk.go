@@ -26,3 +26,16 @@ type Disk interface {
 
 // Change sets Key to Value, or, if End is set, deletes the keys in [Key, End).
 type Change struct{ Key, Value, End []byte }
+
+// Clear deletes the keys in [from, to). It writes nothing if there are none,
+// since every deletion slows later reads until the store has compacted it.
+func Clear(d Disk, from, to []byte) {
+	found := false
+	d.Scan(from, to, func(_, _ []byte) bool {
+		found = true
+		return false
+	})
+	if found {
+		d.Write(Change{Key: from, End: to})
+	}
+}

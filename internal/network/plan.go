@@ -1,6 +1,7 @@
 package network
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -14,6 +15,9 @@ const (
 	MaxPeriods    = 1 << 24
 	MaxPeriod     = time.Minute
 )
+
+// DefaultSealAfter is as long as a sensor keeps a reading that has no receipt.
+const DefaultSealAfter = 4 * time.Hour
 
 // Config is the Authority's deployment: all that honest nodes are told.
 type Config struct {
@@ -51,6 +55,8 @@ type Config struct {
 	// Deadline is how long a query waits for one storage node.
 	Deadline  time.Duration `json:"deadline"`
 	Retention time.Duration `json:"retention"`
+	// SealAfter is the age at which readings are sealed into segments. 0 means DefaultSealAfter.
+	SealAfter time.Duration `json:"seal_after"`
 
 	// ShardSize is the subregions of one control shard, Replicas its processes.
 	ShardSize int `json:"shard_size"`
@@ -68,7 +74,7 @@ func DefaultConfig(start Time, subregions int) Config {
 			Moisture: evenScale(50, 950, 50, AllValues),
 		},
 		Witnesses: 8, Encoding: EncodingBitmap, Routing: RoutingSpread, TransmitBudget: 0.01, Sleep: Sleep{}.OrDefault(),
-		Lag: 18 * time.Second, Deadline: 400 * time.Millisecond, Retention: 35 * 24 * time.Hour,
+		Lag: 18 * time.Second, Deadline: 400 * time.Millisecond, Retention: 35 * 24 * time.Hour, SealAfter: DefaultSealAfter,
 		ShardSize: 200, Replicas: 2,
 	}
 }
@@ -82,7 +88,7 @@ type Plan struct {
 
 // NewPlan checks a Config.
 func NewPlan(c Config) (*Plan, error) {
-	c.Sleep = c.Sleep.OrDefault()
+	c.Sleep, c.SealAfter = c.Sleep.OrDefault(), cmp.Or(c.SealAfter, DefaultSealAfter)
 	if err := c.Sleep.check(); err != nil {
 		return nil, err
 	}
@@ -108,6 +114,8 @@ func NewPlan(c Config) (*Plan, error) {
 		return nil, errors.New("length, width and range must be positive, and speed and reach not negative")
 	case c.Lag <= 0 || c.Deadline <= 0 || c.Retention <= c.Lag:
 		return nil, errors.New("lag and deadline must be positive, and retention longer than the lag")
+	case c.SealAfter < time.Minute:
+		return nil, fmt.Errorf("seal_after %v: use a minute or more", c.SealAfter)
 	case c.Reach > MaxReach:
 		return nil, fmt.Errorf("sensors roam %d subregions from their first; at most %d fit in a beacon", c.Reach, MaxReach)
 	case c.Witnesses < 0 || c.Witnesses > MaxWitnesses:
@@ -124,6 +132,9 @@ func NewPlan(c Config) (*Plan, error) {
 
 // Subregions returns their number.
 func (p *Plan) Subregions() int { return len(p.Sensors) }
+
+// SpanPeriods returns how many periods one segment covers: an hour's, by default.
+func (p *Plan) SpanPeriods() Period { return Period(max(1, min(p.SealAfter/4/p.Period, 120))) }
 
 // Span is the subregions First to Last inclusive.
 type Span struct{ First, Last int }

@@ -12,6 +12,7 @@ import (
 	"example.com/levee/internal/keys"
 	"example.com/levee/internal/network"
 	"example.com/levee/internal/report"
+	"example.com/levee/internal/segment"
 )
 
 // Role is a kind of process.
@@ -60,6 +61,9 @@ type Message struct {
 	Pong network.Time `cbor:"21,keyasint,omitempty"`
 	// Vitals go from a storage node to its shard's control processes.
 	Vitals *api.Vitals `cbor:"22,keyasint,omitempty"`
+	// The control center moves and checks segments.
+	SegmentRequest *segment.Request `cbor:"30,keyasint,omitempty"`
+	SegmentReply   *segment.Reply   `cbor:"31,keyasint,omitempty"`
 }
 
 // Probe asks a storage node for its Status, now.

@@ -16,7 +16,7 @@ func (s *Scenario) Config(start network.Time) network.Config {
 	c.Sensors, c.Spares = s.sizes(), l.Spares
 	c.Length, c.Width, c.Range = l.Length, l.Width, l.Range
 	c.TopSpeed, c.Reach = s.Mobility.MaxSpeed, max(1, int(math.Ceil(s.Mobility.Roam/l.Length)))
-	c.Period, c.Lag, c.Deadline, c.Retention = p.Period, p.Lag, p.Deadline, p.Retention
+	c.Period, c.Lag, c.Deadline, c.Retention, c.SealAfter = p.Period, p.Lag, p.Deadline, p.Retention, p.SealAfter
 	c.Witnesses, c.Encoding, c.Routing, c.TransmitBudget = p.Witnesses, p.Encoding, p.Routing, p.TransmitBudget
 	c.Sleep = p.Sleep
 	c.Scales[network.Pressure], _ = p.Pressure.bands(network.Pressure) // Check has reported any error

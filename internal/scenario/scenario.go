@@ -74,6 +74,7 @@ type Protocol struct {
 	Lag            time.Duration `yaml:"lag"`
 	Deadline       time.Duration `yaml:"deadline"`
 	Retention      time.Duration `yaml:"retention"`
+	SealAfter      time.Duration `yaml:"seal_after"`
 }
 
 // Scale is one kind's alarm limits and band edges, in kPa or percent. A value
@@ -124,7 +125,7 @@ func Default() *Scenario {
 		Mobility: field.DefaultMobility(), Radio: medium.DefaultConfig(), Values: values.DefaultConfig(),
 		Protocol: Protocol{
 			Period: c.Period, Witnesses: c.Witnesses, Encoding: c.Encoding, Routing: c.Routing,
-			TransmitBudget: c.TransmitBudget, Sleep: c.Sleep, Lag: c.Lag, Deadline: c.Deadline, Retention: c.Retention,
+			TransmitBudget: c.TransmitBudget, Sleep: c.Sleep, Lag: c.Lag, Deadline: c.Deadline, Retention: c.Retention, SealAfter: c.SealAfter,
 			Pressure: scaleOf(c.Scales[network.Pressure]), Moisture: scaleOf(c.Scales[network.Moisture]),
 		},
 		Deployment: Deployment{ShardSize: c.ShardSize, Replicas: c.Replicas},

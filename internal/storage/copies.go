@@ -7,6 +7,7 @@ import (
 	"example.com/levee/internal/peer"
 	"example.com/levee/internal/replica"
 	"example.com/levee/internal/report"
+	"example.com/levee/internal/segment"
 )
 
 // logCopy is a log that the node holds, with the peers that have offered it.
@@ -150,6 +151,17 @@ func (n *Node) takePush(from peer.Addr, b *archive.Batch) {
 func (n *Node) expire(signed codec.Signed) {
 	h, err := archive.OpenHorizon(signed, n.Public)
 	if c := n.copyOf(h.Log); err == nil && c != nil && c.Expire(signed) {
+		n.segments.Expire(h.Log.Subregion, n.Plan.PeriodAt(h.Time))
 		n.changed()
+	}
+}
+
+// serveSegments shows a fingerprint only of what is on disk: the originals are deleted on its strength.
+func (n *Node) serveSegments(from peer.Addr, q *segment.Request) {
+	reply := &peer.Message{SegmentReply: n.segments.Serve(from.Index, q)}
+	if reply.SegmentReply.Fingerprint != nil {
+		n.sync(from, reply)
+	} else {
+		n.Out.Send(from, reply)
 	}
 }

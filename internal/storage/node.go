@@ -19,6 +19,7 @@ import (
 	"example.com/levee/internal/peer"
 	"example.com/levee/internal/replica"
 	"example.com/levee/internal/report"
+	"example.com/levee/internal/segment"
 )
 
 // Options is all that a node is given.
@@ -51,8 +52,9 @@ type Node struct {
 	// skew is the control center's time less now, or 0 until a probe has given that.
 	skew time.Duration
 
-	own    *archive.Archive
-	copies []*logCopy
+	own      *archive.Archive
+	copies   []*logCopy
+	segments *segment.Holder
 	// partners are the nodes that this one backs up or is backed up by.
 	partners map[peer.Addr]*share
 	// version changes with any copy; holdings is nil when out of date.
@@ -102,6 +104,7 @@ func Open(now network.Time, o Options) (*Node, error) {
 	}
 	n := &Node{Options: o, ring: o.Keys.Ring(), backups: o.Plan.Backups(o.Index),
 		now: now, hostNow: now, nextChore: now, version: 1, radio: newRadioContact(now, o.Plan, o.Index)}
+	n.segments = segment.NewHolder(segment.Store{Disk: o.Disk})
 	n.forget()
 	for _, s := range o.Plan.Held(o.Index) {
 		for _, office := range []bool{false, true} {
@@ -177,6 +180,8 @@ func (n *Node) Receive(now network.Time, from peer.Addr, m *peer.Message) {
 		n.answerInquiry(from, m.Inquiry)
 	case m.Horizon != nil && trusted:
 		n.expire(m.Horizon)
+	case m.SegmentRequest != nil && trusted:
+		n.serveSegments(from, m.SegmentRequest)
 	case m.Push != nil:
 		n.takePush(from, m.Push)
 	case m.Offer != nil:

@@ -1,0 +1,51 @@
+package segment
+
+// Holder is a storage node's side of keeping segments. It does as the control
+// center asks, and never reads what is in one.
+type Holder struct {
+	Store
+	// arriving is the segment that each control process is sending.
+	arriving map[int]*Piece
+}
+
+// NewHolder returns the holder of a store.
+func NewHolder(s Store) *Holder { return &Holder{s, map[int]*Piece{}} }
+
+// Serve answers a control process. The reply to a Check must wait for a sync.
+func (h *Holder) Serve(control int, q *Request) *Reply {
+	reply := &Reply{Serial: q.Serial}
+	for _, id := range q.List {
+		reply.Held = append(reply.Held, h.Has(id))
+	}
+	switch {
+	case q.Check != nil:
+		if signed := h.Get(q.Check.ID); signed != nil {
+			reply.Fingerprint = new(q.Check.Fingerprint(signed))
+		}
+	case q.Get != nil:
+		signed := h.Get(q.Get.ID)
+		rest := signed[min(max(0, q.Get.Offset), len(signed)):]
+		reply.Bytes = rest[:min(max(0, q.Get.Size), MaxPiece, len(rest))]
+	case q.Put != nil:
+		h.take(control, q.Put)
+	}
+	return reply
+}
+
+// take writes a segment once all of it has come. One that lost a piece is
+// dropped, and the check that follows finds that out.
+func (h *Holder) take(control int, p *Piece) {
+	whole := h.arriving[control]
+	if whole == nil || whole.ID != p.ID || len(whole.Bytes) != p.Offset {
+		whole = &Piece{ID: p.ID}
+		h.arriving[control] = whole
+	}
+	whole.Bytes = append(whole.Bytes, p.Bytes...)
+	if p.Offset+len(p.Bytes) < p.Size {
+		return
+	}
+	delete(h.arriving, control)
+	if p.ID.Names(whole.Bytes) {
+		h.Put(p.ID, whole.Bytes)
+	}
+}
