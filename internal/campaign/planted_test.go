@@ -25,7 +25,7 @@ type edit struct{ file, right, wrong string }
 
 var plants = []plant{
 	{"label/silence-is-no-gap", "label, reason and counts", []edit{{"ledger/label.go", "t.gaps > 0 || t.part.Silent > 0", "t.gaps > 0"}}},
-	{"label/straddling-band-is-out-of-range", "promise 3", []edit{{"ledger/part.go", "band.Overlaps(t.Values)", "t.Values.Contains(band.Min)"}}},
+	{"label/straddling-band-is-out-of-range", "promise 3", []edit{{"ledger/accounted.go", "l.plan.Scales[q.Kind].Range(n.Band).Overlaps(q.Values)", "q.Values.Contains(l.plan.Scales[q.Kind].Range(n.Band).Min)"}}},
 	{"label/silence-stays-where-last-heard", "every missing reading", []edit{
 		{"ledger/silence.go", "return r.within(q.run)", "if q.after == nil && q.before != nil && int(q.before.Subregion) != s {\nr.Last = -1\n}\nreturn r.within(q.run)"},
 	}},
@@ -33,6 +33,7 @@ var plants = []plant{
 	{"label/quiet-radio-seen-late", "down or cut off", []edit{{"storage/contact.go", "= 2500 * time.Millisecond", "= 6 * time.Second"}}},
 	{"label/tags-unchecked", "promise 2", []edit{{"ledger/enter.go", " || !report.Authentic(entry, l.ring.For(r.Sensor))", ""}}},
 	{"label/lost-shard-costs-nothing", "promise 1", []edit{{"query/shard.go", "whole.Label = api.Unavailable\n", ""}}},
+	{"watermark/passes-silent-slots", "only over accounted slots", []edit{{"ledger/accounted.go", "l.silences(nil, s, q.Kind, from, to)", "l.silences(nil, s, q.Kind, from, from)"}}},
 	{"label/before-the-start-is-complete", "could meet", []edit{
 		{"availability/availability.go", "case w.To < plan.Start:", "case false:"},
 	}},

@@ -122,6 +122,7 @@ func (j *judge) envelope(a *asked) bool {
 	if answer.Watermark <= 0 || answer.Watermark > now.to {
 		j.breach(watermarkIsSound, a.received, "the watermark is missing or in the future: %v", a)
 	}
+	j.keepsUp(a, now)
 	window := answer.From == q.From && answer.To == q.To
 	if q.Last != 0 {
 		window = answer.To-answer.From == millis(q.Last) && now.overlaps(interval{answer.To, answer.To})

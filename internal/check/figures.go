@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -17,6 +18,8 @@ const (
 	// surfaceTarget is how soon after a reading its node must fail for the
 	// reading to count as taken while the node was down.
 	surfaceTarget = 5 * second
+	// usualLag stands in for a scenario that is not at hand.
+	usualLag = 18 * time.Second
 	// Waits are also ranked in windows of waitWindow, of which openWindows
 	// still take late answers.
 	waitWindow  = 10 * time.Second
@@ -71,12 +74,22 @@ func (m *figures) exchange(x *load.Exchange) (measured bool) {
 	}
 	if own && measured {
 		m.result.Labels[x.Answer.Label]++
-		m.result.WatermarkLag.Add(between(x.Answer.Watermark, x.Received.Stamp()))
+		m.watermark(x)
 	}
 	if x.Answer.Label == api.Complete {
 		earliest(&m.result.FirstComplete, x.Received.Stamp())
 	}
 	return measured
+}
+
+// watermark measures an answer's. One part that is not healthy may rightly hold it back to lag.
+func (m *figures) watermark(x *load.Exchange) {
+	lag := between(x.Answer.Watermark, x.Received.Stamp())
+	m.result.WatermarkLag.Add(lag)
+	window := interval{x.Answer.From, x.Received.Stamp()}
+	if x.Query.Class == load.Example && !slices.ContainsFunc(x.Query.Subregions, func(s int) bool { return !m.history.healthy(s, window) }) {
+		m.result.HealthyWatermarkLag.Add(lag)
+	}
 }
 
 // part measures one that the judge has seen.
@@ -139,9 +152,8 @@ func (m *figures) observe(o *load.Observation) {
 
 // forget settles readings that the history is about to drop.
 func (m *figures) forget(readings []*reading) {
-	lag := m.result.WatermarkLag.Quantile(0.5)
 	for _, r := range readings {
-		m.settle(&m.result, r, lag)
+		m.settle(&m.result, r)
 	}
 }
 
@@ -149,10 +161,9 @@ func (m *figures) forget(readings []*reading) {
 func (m *figures) sum() *Result {
 	r := newResult(m.history.options.Calm)
 	r.merge(&m.result)
-	lag := r.WatermarkLag.Quantile(0.5)
 	for _, s := range m.history.sensors {
 		for _, reading := range s.slots {
-			m.settle(&r, reading, lag)
+			m.settle(&r, reading)
 		}
 	}
 	for _, waits := range m.windows {
@@ -217,14 +228,13 @@ func (m *figures) asksStarvedNode(x *load.Exchange) bool {
 	})
 }
 
-// settle adds a reading whose fate is known to the guards and to time to
-// surface. Lag is the watermark's.
-func (m *figures) settle(result *Result, r *reading, lag time.Duration) {
+// settle adds a reading whose fate is known to the guards and to time to surface.
+func (m *figures) settle(result *Result, r *reading) {
 	s := int(r.subregion)
 	if !r.produced || r.time < m.since || !m.history.stretch.Contains(s) || r.sensor.captured != 0 {
 		return
 	}
-	if due := r.time + millis(lag); lag > 0 && due < m.history.latest-second && m.history.healthy(s, interval{r.time, due}) {
+	if due := r.time + millis(cmp.Or(m.history.options.Lag, usualLag)); due < m.history.latest-second && m.history.healthy(s, interval{r.time, due}) {
 		result.Delivered.add(before(r.acknowledged, due+1) || before(r.returned, due+1))
 	}
 	if r.returned != 0 && r.time+minute < m.history.latest-second {

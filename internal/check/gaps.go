@@ -37,6 +37,7 @@ func (j *judge) gap(p *part, g *api.Gap) {
 	}
 	s := j.history.sensor(g.Sensor)
 	s.gap = j.stamp
+	j.notHasty(p, s, g)
 	if g.Band != nil {
 		j.banded(p, s, g.From, g.Band)
 	}

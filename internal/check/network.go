@@ -14,6 +14,8 @@ type Network struct {
 	Calm bool
 	// Crossing is how long a sensor at top speed takes to cross a subregion.
 	Crossing time.Duration
+	// Lag is how old a watermark may be.
+	Lag time.Duration
 	// Retention is how long readings are kept.
 	Retention time.Duration
 	// RoundTrip is the backhaul's longest.
@@ -27,7 +29,7 @@ type Network struct {
 // NetworkOf describes a scenario's network.
 func NetworkOf(sc *scenario.Scenario, plan *network.Plan) Network {
 	n := Network{
-		Calm: sc.Calm(), Crossing: plan.Crossing(), Retention: plan.Retention,
+		Calm: sc.Calm(), Crossing: plan.Crossing(), Lag: plan.Lag, Retention: plan.Retention,
 		RoundTrip: sc.Deployment.Backhaul.RoundTrip, Sharded: plan.Shards() > 1,
 	}
 	for s := range plan.Subregions() {

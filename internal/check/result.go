@@ -26,8 +26,10 @@ type Result struct {
 
 	Surface      Surface `json:"time_to_surface"`
 	WatermarkLag Spread  `json:"watermark_lag"`
-	Waits        Waits   `json:"query_wait"`
-	Recovery     Spread  `json:"recovery"`
+	// HealthyWatermarkLag is over the example queries whose parts are all healthy.
+	HealthyWatermarkLag Spread `json:"watermark_lag_healthy"`
+	Waits               Waits  `json:"query_wait"`
+	Recovery            Spread `json:"recovery"`
 
 	Calm bool `json:"calm"`
 	Shares
@@ -178,7 +180,7 @@ func addCounts[K comparable](to, from map[K]int) {
 
 func (r *Result) spreads() []*Spread {
 	return []*Spread{
-		&r.Surface.All, &r.Surface.Attacked, &r.Surface.NodeDown, &r.WatermarkLag,
+		&r.Surface.All, &r.Surface.Attacked, &r.Surface.NodeDown, &r.WatermarkLag, &r.HealthyWatermarkLag,
 		&r.Waits.All, &r.Waits.Starved, &r.Waits.Elsewhere, &r.Waits.Late, &r.Recovery,
 	}
 }

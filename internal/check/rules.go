@@ -27,6 +27,7 @@ const (
 	rowsBelong        Rule = "rows match the query, in order, once each"
 	bandsAreTrue      Rule = "a gap's or pending entry's band holds the true value"
 	gapsBelong        Rule = "gaps and pending entries match the query"
+	watermarkKeepsUp  Rule = "the watermark is never older than lag, and moves up only over accounted slots"
 	labelFits         Rule = "a part's label, reason and counts fit its gaps"
 	countsAreTrue     Rule = "a complete part counts the readings that were taken"
 	alarmIsSuspect    Rule = "a part that a misbehaviour alarm covers is suspect"

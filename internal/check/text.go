@@ -61,6 +61,7 @@ func (r *Result) Summary() string {
 	spread("  attacked", &r.Surface.Attacked)
 	spread("  node down", &r.Surface.NodeDown)
 	spread("watermark lag", &r.WatermarkLag)
+	spread("  healthy", &r.HealthyWatermarkLag)
 	b.WriteString(Line("query wait", "%v; worst 10 s p99 %v", &r.Waits.All, r.Waits.WorstWindow))
 	if r.Waits.Starved.Count() > 0 {
 		spread("  starved node", &r.Waits.Starved)

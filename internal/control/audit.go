@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"example.com/levee/internal/archive"
@@ -49,8 +50,8 @@ type auditor struct {
 
 // auditState is the auditor's record of one subregion.
 type auditState struct {
-	// audited is the time up to which the primary has signed for its rows.
-	audited network.Time
+	// signedTo is the time up to which the primary has signed for its rows. Queries read it without the lock.
+	signedTo atomic.Int64
 	// late is the oldest reading logged since the last audit was sent, or 0.
 	late                  network.Time
 	auditing, challenging bool
@@ -60,20 +61,23 @@ type auditState struct {
 	reviewed network.Time
 }
 
+func (s *auditState) audited() network.Time { return network.Time(s.signedTo.Load()) }
+
 func (s *auditState) reaudit(taken network.Time) {
 	if s.late == 0 || taken < s.late {
 		s.late = taken
 	}
 }
 
-// auditEvery leaves time for a few failed audits before the watermark overtakes the last.
-func (a *auditor) auditEvery() time.Duration { return a.plan.Lag / 4 }
+// auditEvery is short because the watermark passes no audit. It also leaves
+// time for several to fail before the last is older than lag.
+func (a *auditor) auditEvery() time.Duration { return a.plan.Lag / 7 }
 
 func (a *auditor) audit(sub *subregion) {
 	if sub.audit.auditing || a.clock.Now() < sub.audit.auditAt {
 		return
 	}
-	sub.audit.reaudit(sub.audit.audited + 1)
+	sub.audit.reaudit(sub.audit.audited() + 1)
 	from, to := max(sub.audit.late-1, a.clock.Now().Add(-ledger.Recent), a.plan.Start-1), a.clock.Now()
 	sub.audit.auditing, sub.audit.late = true, 0
 	a.auditWindow(sub, from, to, func(left []archive.Scope) {
@@ -82,7 +86,8 @@ func (a *auditor) audit(sub *subregion) {
 			sub.audit.reaudit(left[0].From + 1)
 			return
 		}
-		sub.audit.audited, sub.audit.auditAt = to, to.Add(a.auditEvery())
+		sub.audit.signedTo.Store(int64(to))
+		sub.audit.auditAt = to.Add(a.auditEvery())
 		sub.audit.audits++
 		if sub.audit.audits%reviewEvery == 0 {
 			a.review(sub)

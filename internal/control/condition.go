@@ -32,6 +32,6 @@ func (n *Node) condition(sub *subregion) availability.Reason {
 // facts returns all that bears on a subregion's availability.
 func (n *Node) facts(sub *subregion) availability.Facts {
 	horizon, _ := sub.data.Horizon()
-	return availability.Facts{Storage: n.condition(sub), InStep: n.clock.Verdict() == clock.InStep, Audited: sub.audit.audited,
+	return availability.Facts{Storage: n.condition(sub), InStep: n.clock.Verdict() == clock.InStep, Audited: sub.audit.audited(),
 		Expired: max(horizon.Time, n.now.Add(-n.Plan.Retention))}
 }

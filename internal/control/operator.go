@@ -53,7 +53,7 @@ func (n *Node) Nodes(now network.Time) (all []api.Node) {
 	for _, sub := range n.ownedSubregions() {
 		primary := sub.holders[0].node
 		node := api.Node{Subregion: sub.index, Incarnation: incarnationName(primary.incarnation),
-			Audited: sub.audit.audited.Stamp(), Challenges: primary.challenged, Inquiries: primary.asked}
+			Audited: sub.audit.audited().Stamp(), Challenges: primary.challenged, Inquiries: primary.asked}
 		facts := n.facts(sub)
 		reason := availability.Of(n.Plan, facts, availability.Window{From: now, To: now, Watermark: n.Watermark(now)})
 		node.State = string(reason.State())

@@ -77,6 +77,7 @@ func (n *Node) settle(sub *subregion) {
 		}
 		released++
 		w.ticket.parts[w.part] = standing
+		w.ticket.parts[w.part].Facts.Audited = n.auditedFor(&w.ticket.query, standing.Facts.Audited)
 		w.ticket.done()
 	}
 	sub.waiting = slices.Delete(sub.waiting, 0, released)

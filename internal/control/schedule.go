@@ -129,7 +129,7 @@ func (n *Node) settled() bool {
 func (n *Node) checkReady() {
 	behind := 0
 	for _, sub := range n.subregions {
-		if n.owned.Contains(sub.index) && n.condition(sub) == availability.Available && sub.audit.audited == 0 || slices.ContainsFunc(sub.holders, n.unread) {
+		if n.owned.Contains(sub.index) && n.condition(sub) == availability.Available && sub.audit.audited() == 0 || slices.ContainsFunc(sub.holders, n.unread) {
 			behind++
 		}
 	}

@@ -152,10 +152,7 @@ func (t *tally) covers(start network.Time, at place) (network.Time, bool) {
 
 func (t *tally) readNote(n *note, taken network.Time) {
 	band := t.plan.Scales[t.Kind].Range(n.Band)
-	inRange := band.Overlaps(t.Values)
-	if !n.missing() {
-		inRange = t.Values.Contains(n.Value)
-	}
+	inRange := t.inRange(&t.Query, n)
 	sensor, at := int(n.Place.sensor()), taken.Stamp()
 	if taken > t.Watermark {
 		if inRange && n.missing() {

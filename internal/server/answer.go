@@ -81,9 +81,9 @@ func (s *Server) answer(c *call, q control.Query) (*api.Answer, error) {
 	if err := s.checkSize(&q); err != nil {
 		return nil, err
 	}
+	q.Watermark = s.watermarkFor(c, &q)
 	a := emptyAnswer(&q)
-	first, last := s.Plan.ShardOf(q.Subregions[0]), s.Plan.ShardOf(q.Subregions[len(q.Subregions)-1])
-	if first == s.shard && last == s.shard {
+	if s.ownsAll(q.Subregions) {
 		return a, s.gather(c, q, maxEntries, a)
 	}
 	slots, _ := s.slots(&q)

@@ -69,6 +69,7 @@ func (s *Server) proof(c *call) error {
 	if err := s.reserveProof(c, &q.resolved); err != nil {
 		return err
 	}
+	q.resolved.Watermark = s.watermarkFor(c, &q.resolved)
 	statement := proof.Statement{
 		Query: q.Values().Encode(), Answer: *emptyAnswer(&q.resolved), Control: s.Index, Network: s.Plan.Config,
 		Storage: map[int]ed25519.PublicKey{},

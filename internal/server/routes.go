@@ -70,7 +70,7 @@ var routes = []route{
 
 // privateRoutes are for other control processes, the console and Levee's developers.
 var privateRoutes = []route{
-	shardAnswer.route(), shardNodes.route(), shardEpisodes.route(), shardSensors.route(), shardActions.route(),
+	shardAnswer.route(), shardWatermark.route(), shardNodes.route(), shardEpisodes.route(), shardSensors.route(), shardActions.route(),
 	shardEvidence.route(), shardProof.route(), shardAlarmAction.route(), shardSensorAction.route(),
 	shardHistory.route(), shardMaintenance.route(),
 	{"GET", "/simulator/map", viewer, true, (*Server).radioMap},

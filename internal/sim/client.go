@@ -9,6 +9,7 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/control"
 	"example.com/levee/internal/load"
+	"example.com/levee/internal/network"
 	"example.com/levee/internal/query"
 )
 
@@ -100,10 +101,30 @@ func (s *Simulation) ask(q load.Query, done func(*load.Exchange)) {
 	for _, share := range query.Split(s.Plan, x.whole.Subregions) {
 		x.requests = append(x.requests, &request{exchange: x, Share: share})
 	}
+	x.whole.Watermark = x.watermark(now)
 	x.unanswered = len(x.requests)
 	for _, r := range x.requests {
 		r.send()
 	}
+}
+
+// watermark returns the one that suits every shard, as the process that takes a query finds it.
+func (x *exchange) watermark(now network.Time) network.Time {
+	watermark := query.Instant(now.Stamp())
+	for _, r := range x.requests {
+		h := x.replica(r.Shard)
+		if h == nil {
+			return x.whole.Watermark
+		}
+		watermark = min(watermark, h.control.WatermarkFor(h.time(), new(r.query())))
+	}
+	return watermark
+}
+
+func (r *request) query() query.Query {
+	q := r.whole
+	q.Subregions = r.Subregions
+	return q
 }
 
 // entry returns the process whose turn it is to take a query, or nil. It is
@@ -124,8 +145,6 @@ func (r *request) send() {
 		r.answered()
 		return
 	}
-	q := r.whole
-	q.Subregions = r.Subregions
 	h.waiting = append(h.waiting, r)
 	h.do(func() {
 		var ticket *control.Ticket
@@ -135,7 +154,7 @@ func (r *request) send() {
 			r.answered()
 		}
 		// The callback runs under the node's lock, so the answer is read afterwards.
-		ticket = h.control.Begin(h.time(), q, func() { h.later(0, h.life, func() { h.do(read) }) })
+		ticket = h.control.Begin(h.time(), r.query(), func() { h.later(0, h.life, func() { h.do(read) }) })
 	})
 }
 

@@ -1,0 +1,61 @@
+package ledger
+
+import (
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/availability"
+	"example.com/levee/internal/disk"
+	"example.com/levee/internal/keys"
+	"example.com/levee/internal/network"
+	"example.com/levee/internal/report"
+)
+
+// Whatever has arrived, the watermark moves exactly as far as it can without another gap.
+func TestTheWatermarkStopsJustBeforeTheNextGap(t *testing.T) {
+	config := network.DefaultConfig(1e15, 3)
+	config.Sensors, config.Spares = []int{6, 6, 6}, 0
+	plan, err := network.NewPlan(config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	rapid.Check(t, func(t *rapid.T) {
+		now := plan.PeriodStart(2).Add(time.Duration(rapid.IntRange(0, 30_000).Draw(t, "now")) * time.Millisecond)
+		l, err := Open(now, plan, disk.NewMemory(), keys.Authority{}, network.Span{Last: 2})
+		if err != nil {
+			t.Fatal(err)
+		}
+		for home := range 3 {
+			for _, id := range plan.Members(home) {
+				for p := range plan.LastDue(id, now) + 1 {
+					h := report.Header{Slot: network.Slot{Sensor: id, Period: p}, Subregion: home, HasReading: true, X: 250}
+					h.Value = rapid.SampledFrom([]network.Value{300, 900}).Draw(t, "value")
+					switch rapid.SampledFrom([]string{"delivered", "delivered", "witnessed", "silent"}).Draw(t, "fate") {
+					case "delivered":
+						l.Enter(now, []Testimony{{Report: &report.Report{Header: h}}})
+					case "witnessed":
+						l.Enter(now, []Testimony{{Report: &report.Report{}, Witnessed: []report.Claim{h.Claim(plan)}}})
+					}
+				}
+			}
+		}
+		q := Query{Kind: network.Pressure, Values: network.Range{Min: 801, Max: network.MaxValue},
+			From: plan.Start, To: now, Watermark: now.Add(-plan.Lag), AllGaps: rapid.Bool().Draw(t, "all")}
+		missing := func(watermark network.Time) int {
+			a, at := new(api.Answer), q
+			at.Watermark = watermark
+			l.AppendPart(a, at, 1, Standing{Facts: availability.Sound()})
+			return len(a.Gaps) + a.Subregions[0].Silent
+		}
+		moved := l.AccountedFor(q, 1, now)
+		if moved < q.Watermark || moved > now || missing(moved) != missing(q.Watermark) {
+			t.Fatalf("moving from %v to %v adds a gap, or is out of bounds", q.Watermark, moved)
+		}
+		if moved < now && missing(moved+1) == missing(moved) {
+			t.Fatalf("it stops at %v for no gap", moved)
+		}
+	})
+}
