@@ -1,0 +1,62 @@
+package control_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/archive"
+	"example.com/levee/internal/peer"
+)
+
+func TestInquiriesKeepTheirPaceWhetherOrNotTheyAreAnswered(t *testing.T) {
+	for _, answered := range []bool{true, false} {
+		b := running(t)
+		b.run(2 * time.Minute)
+		b.witness(b.skip(21), 22, 23)
+		var audits, challenges int
+		var audited time.Duration
+		b.tamper = func(from, to peer.Addr, m *peer.Message) *peer.Message {
+			switch {
+			case m.Answer != nil && (!answered || from != store(2)):
+				return nil
+			case m.Inquiry == nil || from != center(0) || to != store(2) || m.Inquiry.Subregion != 2:
+			case len(m.Inquiry.Slots) > 0:
+				challenges++
+			default:
+				audits, audited = audits+1, audited+m.Inquiry.To.Sub(m.Inquiry.From)
+			}
+			return m
+		}
+		b.run(time.Minute)
+		if audits == 0 || audits > 20 || !answered && audits > 8 || challenges == 0 || challenges > 16 || answered && audited > 5*time.Minute {
+			t.Errorf("answered %v: %d audits of %v in all, and %d challenges", answered, audits, audited, challenges)
+		}
+	}
+}
+
+func TestAnUnavailablePartNamesItsPrimarysTrouble(t *testing.T) {
+	for reason, change := range map[string]func(*peer.Status){
+		"radio":  func(s *peer.Status) { s.Trouble = peer.RadioQuiet },
+		"backup": func(s *peer.Status) { s.Trouble = peer.NoBackup },
+		"disk":   func(s *peer.Status) { s.Trouble = peer.DiskStalled },
+		"its log": func(s *peer.Status) {
+			for i, h := range s.Holdings {
+				s.Holdings[i].Vector = h.Vector.With(archive.Head{Incarnation: 7, Seq: 99})
+			}
+		},
+	} {
+		b := running(t)
+		b.tamper = func(from, _ peer.Addr, m *peer.Message) *peer.Message {
+			if from == store(2) && m.Status != nil {
+				change(m.Status)
+			}
+			return m
+		}
+		b.run(10 * time.Second)
+		if p := b.expect(b.ask(2), api.Unavailable, 0, 0).Subregions[0]; !strings.Contains(p.Reason, reason) {
+			t.Errorf("want %q in %q", reason, p.Reason)
+		}
+	}
+}
