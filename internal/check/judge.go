@@ -19,6 +19,8 @@ type judge struct {
 
 	// views holds what has been shown to the observers of each stretch.
 	views map[network.Span]*view
+	// aboutProcess has the kind of each alarm that was shown with no subregion, by id.
+	aboutProcess map[string]api.AlarmKind
 	// alarmed holds the moment at which each subregion's first misbehaviour alarm appeared.
 	alarmed map[int]interval
 	// framed holds the honest nodes that have been called proven cheats.
@@ -26,7 +28,10 @@ type judge struct {
 }
 
 func newJudge(h *history) *judge {
-	return &judge{history: h, verdict: newVerdict(), views: map[network.Span]*view{}, alarmed: map[int]interval{}, framed: map[string]bool{}}
+	return &judge{
+		history: h, verdict: newVerdict(), views: map[network.Span]*view{},
+		aboutProcess: map[string]api.AlarmKind{}, alarmed: map[int]interval{}, framed: map[string]bool{},
+	}
 }
 
 // breach counts a broken rule and keeps its first few examples.

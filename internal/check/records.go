@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/load"
@@ -31,12 +30,12 @@ func (j *judge) recordsIn(o *load.Observation, known map[string]*record) map[str
 	records, places := map[string]int{}, map[string]int{}
 	for _, alarm := range o.Alarms {
 		if len(covered(&alarm)) == 0 {
-			places[alarm.ID], records[fmt.Sprintf("a %s alarm about a process", alarm.Kind)] = -1, -1
+			places[alarm.ID], j.aboutProcess[alarm.ID] = -1, alarm.Kind
 		}
-		// A control process's outage may be one incident with a storage node's, and then keeps only its id.
+		// One about a process may since have joined an incident that has subregions.
 		for _, id := range append([]string{alarm.ID}, alarm.Includes...) {
-			if strings.HasPrefix(id, string(api.ControlDown)) {
-				records[fmt.Sprintf("a %s alarm about a process", api.ControlDown)] = -1
+			if kind, was := j.aboutProcess[id]; was {
+				records[fmt.Sprintf("a %s alarm about a process", kind)] = -1
 			}
 		}
 		for _, s := range covered(&alarm) {
