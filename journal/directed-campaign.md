@@ -37,9 +37,10 @@ At 75 s apart none of 16 more runs failed either. Why the spacing matters was no
 | 36 | `complete` 15 s after a misbehaviour alarm | A sensor's two versions came to light two minutes late, and put only that instant in doubt | The doubt runs until the lie was found. No test but the seed |
 | 100367 | An answer about a window four days old | One of two storage nodes was cut off, and the other had been set wrong with the control process | A timely report must agree too. `TestAFewNodesDoNotVouchForAJumpAlone` |
 | 100937 | Enrolled sensors were still excused | A replica with an empty disk and no storage node dated the order by a time that it knew to be late, so it sorted before the retirement. A retirement would have excused the past | No order without a clock in step. `TestAReplicaThatCannotTellTheTimeTakesNoOrder` |
+| 200534 | `complete` 7 s after the radio died | The node was paused, and its clock was stepped back meanwhile, so it saw no time pass | A step back counts as a pause. `TestAStepBackMayHideAPause`. One that just cancels the pause would take a monotonic clock to see |
 
 Two checks were wrong. The rule that alarms are kept missed a control process's outage once it had joined a storage node's in one incident, in about
-one seed in 200. It now follows the ids that an alarm includes.
+one seed in 200. The drill of damaged stores showed the same for disk alarms. It now follows the ids that an alarm includes.
 
 In seed 4318 an acknowledgement was confirmed while its primary was dead. The only backup and the only control process were then
 wiped, with the primary still dead. That is outside the promises, but the rule's exception knew only a primary that had lost its disk. It now

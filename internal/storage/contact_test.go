@@ -61,3 +61,15 @@ func TestNoOneClockMakesANodeRefuseAReport(t *testing.T) {
 		t.Error("it refused a report on a slow control process's word")
 	}
 }
+
+func TestAStepBackMayHideAPause(t *testing.T) {
+	r := newRig(t)
+	r.confirm(r.log(r.reading(self, 0)))
+	if trouble := r.status().Trouble; trouble != peer.Well {
+		t.Fatalf("before the step its trouble is %v", trouble)
+	}
+	r.now = r.now.Add(-time.Hour)
+	if r.status().Trouble == peer.Well {
+		t.Error("it still trusts contacts of unknown age")
+	}
+}

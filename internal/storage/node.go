@@ -132,8 +132,11 @@ func Open(now network.Time, o Options) (*Node, error) {
 }
 
 func (n *Node) advance(hostNow network.Time) {
-	before := n.now
-	n.now = n.now.Add(min(max(0, hostNow.Sub(n.hostNow)), longestPause))
+	before, passed := n.now, hostNow.Sub(n.hostNow)
+	if passed < -queuedFor {
+		passed = longestPause // a step back may hide a pause of any length
+	}
+	n.now = n.now.Add(min(max(0, passed), longestPause))
 	if n.now.Sub(before) > queuedFor {
 		n.backlogDated, n.backlogUntil = before.Add(queuedFor), n.now.Add(drainTime)
 	}
