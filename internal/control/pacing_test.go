@@ -15,8 +15,7 @@ func TestInquiriesKeepTheirPaceWhetherOrNotTheyAreAnswered(t *testing.T) {
 		b := running(t)
 		b.run(2 * time.Minute)
 		b.witness(b.skip(21), 22, 23)
-		var audits, challenges int
-		var audited time.Duration
+		var audits, long, challenges int
 		b.tamper = func(from, to peer.Addr, m *peer.Message) *peer.Message {
 			switch {
 			case m.Answer != nil && (!answered || from != store(2)):
@@ -24,14 +23,17 @@ func TestInquiriesKeepTheirPaceWhetherOrNotTheyAreAnswered(t *testing.T) {
 			case m.Inquiry == nil || from != center(0) || to != store(2) || m.Inquiry.Subregion != 2:
 			case len(m.Inquiry.Slots) > 0:
 				challenges++
+			case m.Inquiry.To.Sub(m.Inquiry.From) > b.plan.Lag:
+				audits, long = audits+1, long+1
 			default:
-				audits, audited = audits+1, audited+m.Inquiry.To.Sub(m.Inquiry.From)
+				audits++
 			}
 			return m
 		}
 		b.run(time.Minute)
-		if audits == 0 || audits > 20 || !answered && audits > 8 || challenges == 0 || challenges > 16 || answered && audited > 5*time.Minute {
-			t.Errorf("answered %v: %d audits of %v in all, and %d challenges", answered, audits, audited, challenges)
+		// An audit comes at most every other second, and few go back over old rows.
+		if audits == 0 || audits > 30 || !answered && audits > 8 || answered && long > audits/4 || challenges == 0 || challenges > 16 {
+			t.Errorf("answered %v: %d audits, %d of them long, and %d challenges", answered, audits, long, challenges)
 		}
 	}
 }
