@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/levee/internal/attack"
+	"example.com/levee/internal/backhaul"
 	"example.com/levee/internal/chance"
 	"example.com/levee/internal/ledger"
 	"example.com/levee/internal/network"
@@ -138,7 +139,7 @@ func (d *dice) network() {
 		d.Deployment.ShardSize = 4
 	}
 	if d.oneIn(5) {
-		d.Deployment.Backhaul = scenario.Backhaul{RoundTrip: 40 * time.Millisecond, Mbits: pick(d, 0.0, 10)}
+		d.Deployment.Backhaul = scenario.Backhaul{Link: backhaul.Link{RoundTrip: 40 * time.Millisecond, Mbits: pick(d, 0.0, 10)}}
 	}
 	if d.oneIn(4) {
 		d.Protocol.Encoding, d.Protocol.Routing = pick(d, network.Encodings...), pick(d, network.Routings...)

@@ -30,7 +30,7 @@ type Network struct {
 func NetworkOf(sc *scenario.Scenario, plan *network.Plan) Network {
 	n := Network{
 		Calm: sc.Calm(), Crossing: plan.Crossing(), Lag: plan.Lag, Retention: plan.Retention,
-		RoundTrip: sc.Deployment.Backhaul.RoundTrip, Sharded: plan.Shards() > 1,
+		RoundTrip: sc.Deployment.Backhaul.Longest(plan.Subregions()), Sharded: plan.Shards() > 1,
 	}
 	for s := range plan.Subregions() {
 		n.RadioCutShows = append(n.RadioCutShows, radioCutShows(plan, s))

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"example.com/levee/internal/keys"
-	"example.com/levee/internal/link"
 	"example.com/levee/internal/peer"
 )
 
@@ -48,8 +47,7 @@ func (c *Cluster) launchOnce(ctx context.Context, m *member) (err error) {
 	}
 	switch m.who.Role {
 	case peer.Storage:
-		backhaul := c.scenario.Deployment.Backhaul
-		launch.Backhaul = link.Conditions{RoundTrip: backhaul.RoundTrip, BitsPerSecond: backhaul.Mbits * 1e6}
+		launch.Backhaul = c.scenario.Deployment.Backhaul.Links(c.scenario.Layout.Subregions)[m.who.Index]
 	case peer.Radio:
 		if launch.Record && c.options.Host == "" {
 			launch.Observer = new(keys.Authority)

@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"syscall"
 
+	"example.com/levee/internal/backhaul"
 	"example.com/levee/internal/disk/pebbledisk"
 	"example.com/levee/internal/fault"
 	"example.com/levee/internal/keys"
@@ -32,7 +33,7 @@ type Launch struct {
 	Record bool
 	// Observer lets a radio that records tell real readings from forged ones.
 	Observer *keys.Authority `json:",omitempty"`
-	Backhaul link.Conditions
+	Backhaul backhaul.Link
 	Troubles fault.Troubles
 
 	// Controls has every control process's URL. A control process finds its
@@ -154,7 +155,7 @@ func (p *Process) APIListener() (net.Listener, error) {
 
 // Links prepares the process's links, and listens if the handler takes calls.
 func (p *Process) Links(h link.Handler) (_ *link.Links, err error) {
-	o := link.Options{Handler: h, Identity: p.Keys.Identity, Resolve: p.Resolve, Log: p.Log}
+	o := link.Options{Handler: h, Identity: p.Keys.Identity, Resolve: p.Resolve, Backhaul: p.Launch.Backhaul, Log: p.Log}
 	if h.Accept != nil {
 		if o.Listener, err = p.listen(); err != nil {
 			return nil, err
@@ -193,9 +194,7 @@ func isLoopback(host string) bool { return host == "localhost" || net.ParseIP(ho
 func (p *Process) impair() {
 	byRole := map[peer.Role]link.Conditions{}
 	for _, role := range []peer.Role{peer.Control, peer.Storage} {
-		c := p.Launch.Backhaul
-		c.Mute, c.Deaf = p.Troubles().Cut(role, scenario.Outbound), p.Troubles().Cut(role, scenario.Inbound)
-		byRole[role] = c
+		byRole[role] = link.Conditions{Mute: p.Troubles().Cut(role, scenario.Outbound), Deaf: p.Troubles().Cut(role, scenario.Inbound)}
 	}
 	p.links.Impair(func(who peer.Addr) link.Conditions { return byRole[who.Role] })
 }

@@ -65,12 +65,14 @@ func (n *Node) takeStatus(node *storageNode, s *peer.Status) {
 		// Its disk may be another one, so what it signed for before proves nothing.
 		n.subregion(node.addr.Index).audit.reaudit(n.Plan.Start)
 	}
-	if restarted || s.Version != node.version {
+	// Probes can overtake each other, so the reply to a later one may be the older.
+	if restarted || s.Version > node.version {
+		node.version = s.Version
 		for _, h := range node.holders {
 			h.claim(s.Holdings)
 		}
 	}
-	node.incarnation, node.version, node.trouble, node.replied = s.Incarnation, s.Version, s.Trouble, s.Round
+	node.incarnation, node.trouble, node.replied = s.Incarnation, s.Trouble, s.Round
 	for _, h := range node.holders {
 		h.judged = h.owed
 		if h.behindSince == 0 {

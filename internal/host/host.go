@@ -62,7 +62,13 @@ func openDisk(p *cluster.Process, synced func(ticket uint64)) (*pebbledisk.Disk,
 // sender is a peer.Sender over links.
 type sender struct{ links *link.Links }
 
-func (s sender) Send(to peer.Addr, m *peer.Message) { s.links.Send(to, peer.Encode(m)) }
+func (s sender) Send(to peer.Addr, m *peer.Message) {
+	if m.Urgent(to) {
+		s.links.SendDatagram(to, peer.Encode(m))
+	} else {
+		s.links.Send(to, peer.Encode(m))
+	}
+}
 
 // decode returns nil for a frame that is no message.
 func decode(p *cluster.Process, from peer.Addr, frame []byte) *peer.Message {

@@ -8,6 +8,7 @@ import (
 	"io"
 	"sync"
 
+	"example.com/levee/internal/backhaul"
 	"example.com/levee/internal/peer"
 )
 
@@ -23,10 +24,16 @@ type conn struct {
 	peer    peer.Addr
 	wire    *wire
 	secured *tls.Conn
+	// datagrams is nil if no socket could be had for them.
+	datagrams *datagrams
 	// done is closed after the Handler's last call about this connection.
 	done chan struct{}
 	// in and out hold frames back while a backhaul is imitated.
 	in, out delayLine
+
+	// handling keeps the Handler's calls from overlapping, and guards ended.
+	handling sync.Mutex
+	ended    bool
 
 	mu      sync.Mutex
 	scratch []byte
@@ -40,11 +47,22 @@ func (c *conn) close() { _ = c.wire.Close() }
 
 func (c *conn) send(frame []byte) bool {
 	conditions := c.links.conditionsFor(c.peer)
-	if !conditions.Mute && !c.out.pass(frame, c.links.outgoing.arrival(conditions, len(frame)), c.write) {
+	if !conditions.Mute && !c.links.imitation.stream(&c.out, backhaul.Up, frame, c.write) {
 		c.close()
 		return false
 	}
 	return true
+}
+
+// sendDatagram uses the stream too, until datagrams are known to get through.
+func (c *conn) sendDatagram(frame []byte) bool {
+	if c.datagrams == nil || len(frame) > peer.MaxDatagram {
+		return c.send(frame)
+	}
+	if !c.links.conditionsFor(c.peer).Mute {
+		c.links.imitation.datagram(backhaul.Up, frame, c.datagrams.write)
+	}
+	return c.datagrams.working() || c.send(frame)
 }
 
 func (c *conn) write(frame []byte) {
@@ -59,15 +77,40 @@ func (c *conn) write(frame []byte) {
 	}
 }
 
+// read returns after its last call of the Handler.
 func (c *conn) read() error {
-	defer c.in.stop()
-	deliver := func(frame []byte) { c.links.options.Receive(c.peer, frame) }
+	defer c.end()
+	deliver := c.deliver
+	if c.datagrams != nil {
+		go c.datagrams.read(func(frame []byte) {
+			if !c.links.conditionsFor(c.peer).Deaf {
+				c.links.imitation.datagram(backhaul.Down, frame, deliver)
+			}
+		})
+	}
 	return ReadFrames(c.secured, func(frame []byte) {
-		conditions := c.links.conditionsFor(c.peer)
-		if !conditions.Deaf && !c.in.pass(frame, c.links.incoming.arrival(conditions, len(frame)), deliver) {
+		if !c.links.conditionsFor(c.peer).Deaf && !c.links.imitation.stream(&c.in, backhaul.Down, frame, deliver) {
 			c.close()
 		}
 	})
+}
+
+func (c *conn) deliver(frame []byte) {
+	c.handling.Lock()
+	defer c.handling.Unlock()
+	if !c.ended {
+		c.links.options.Receive(c.peer, frame)
+	}
+}
+
+func (c *conn) end() {
+	c.in.stop()
+	if c.datagrams != nil {
+		_ = c.datagrams.socket.Close()
+	}
+	c.handling.Lock()
+	defer c.handling.Unlock()
+	c.ended = true
 }
 
 // ReadFrames visits length-prefixed frames until the stream fails.

@@ -1,6 +1,7 @@
 // Package link carries frames between processes over mutual TLS. A peer is
 // whoever its certificate names. Within one connection frames arrive in order
 // and none is skipped: whatever loses a frame also ends the connection.
+// Datagrams go beside them, and may be lost, doubled or out of order.
 package link
 
 import (
@@ -13,6 +14,7 @@ import (
 	"sync"
 	"time"
 
+	"example.com/levee/internal/backhaul"
 	"example.com/levee/internal/peer"
 	"example.com/levee/internal/sockets"
 )
@@ -21,6 +23,9 @@ import (
 const MaxFrame = peer.MaxMessage
 
 const (
+	// A fresh attempt finds a healed network sooner than TCP's back-off, but one
+	// must have time to cross two satellite links and come back.
+	dialTimeout      = 2 * time.Second
 	handshakeTimeout = 5 * time.Second
 	// maxHandshakes bounds what callers who have proved nothing can hold. The oldest gives way.
 	maxHandshakes = 256
@@ -48,16 +53,19 @@ type Options struct {
 	Listener net.Listener
 	// Resolve finds a peer's host and port. It is asked before every dial.
 	Resolve func(peer.Addr) (string, error)
-	Log     *slog.Logger
+	// Backhaul is imitated on every connection but Streams.
+	Backhaul backhaul.Link
+	Log      *slog.Logger
 }
 
 // Links is all of one process's connections. It is safe for concurrent use.
 type Links struct {
-	options Options
-	tls     *tls.Config
-	ctx     context.Context
-	cancel  context.CancelFunc
-	running sync.WaitGroup
+	options   Options
+	tls       *tls.Config
+	ctx       context.Context
+	cancel    context.CancelFunc
+	running   sync.WaitGroup
+	imitation *imitation
 	impairments
 
 	mu    sync.RWMutex
@@ -70,7 +78,7 @@ func New(o Options) (*Links, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &Links{options: o, tls: config, conns: map[peer.Addr]*conn{}}
+	l := &Links{options: o, tls: config, imitation: imitate(o.Backhaul), conns: map[peer.Addr]*conn{}}
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	return l, nil
 }
@@ -79,7 +87,7 @@ func New(o Options) (*Links, error) {
 // Close. Of two processes, only one may dial the other.
 func (l *Links) Start(dial ...peer.Addr) {
 	if l.options.Listener != nil {
-		l.running.Go(func() { l.listen(l.serve) })
+		l.running.Go(func() { l.listen(func(c *conn) { l.serve(c, false) }) })
 	}
 	for _, to := range dial {
 		l.running.Go(func() { l.keepDialing(to) })
@@ -96,9 +104,7 @@ func (l *Links) Close() {
 // was a connection to take it. A peer that falls maxBacklog behind is dropped.
 // Each call costs a system call, so small items are best sent as one frame.
 func (l *Links) Send(to peer.Addr, frame []byte) bool {
-	l.mu.RLock()
-	c := l.conns[to]
-	l.mu.RUnlock()
+	c := l.connTo(to)
 	if c == nil {
 		return false
 	}
@@ -108,6 +114,19 @@ func (l *Links) Send(to peer.Addr, frame []byte) bool {
 		return false
 	}
 	return c.send(frame)
+}
+
+// SendDatagram is Send for a frame that should wait for no other, and whose
+// sender repeats it or can do without it.
+func (l *Links) SendDatagram(to peer.Addr, frame []byte) bool {
+	c := l.connTo(to)
+	return c != nil && c.sendDatagram(frame)
+}
+
+func (l *Links) connTo(who peer.Addr) *conn {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return l.conns[who]
 }
 
 func (l *Links) listen(serve func(*conn)) {
@@ -140,7 +159,7 @@ func (l *Links) keepDialing(to peer.Addr) {
 	for wait := firstRedial; l.ctx.Err() == nil; wait = min(2*wait, lastRedial) {
 		if c, err := l.dial(l.ctx, to); err == nil {
 			began := time.Now()
-			l.serve(c)
+			l.serve(c, true)
 			if time.Since(began) > lastRedial {
 				wait = firstRedial
 			}
@@ -156,8 +175,7 @@ func (l *Links) dial(ctx context.Context, to peer.Addr) (*conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	// A fresh attempt each second finds a healed network sooner than TCP's back-off.
-	socket, err := (&net.Dialer{Timeout: 1500 * time.Millisecond}).DialContext(ctx, "tcp", address)
+	socket, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}
@@ -191,9 +209,13 @@ func (l *Links) handshake(ctx context.Context, socket net.Conn, side func(net.Co
 
 // serve reads a connection until it ends. It replaces any earlier one with
 // the same peer, which may be left over from before that peer's restart.
-func (l *Links) serve(c *conn) {
+func (l *Links) serve(c *conn, caller bool) {
 	defer close(c.done)
 	defer context.AfterFunc(l.ctx, c.close)()
+	var err error
+	if c.datagrams, err = openDatagrams(c.secured, caller); err != nil {
+		l.options.Log.Warn("link has no datagrams, so a lost packet will hold up queries", "peer", c.peer.String(), "error", err)
+	}
 	l.mu.Lock()
 	earlier := l.conns[c.peer]
 	l.conns[c.peer] = c
@@ -205,7 +227,7 @@ func (l *Links) serve(c *conn) {
 	if l.options.Up != nil {
 		l.options.Up(c.peer)
 	}
-	err := c.read()
+	err = c.read()
 	c.close()
 	l.options.Log.Debug("link down", "peer", c.peer.String(), "error", err)
 	if l.options.Down != nil {

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/levee/internal/backhaul"
 	"example.com/levee/internal/peer"
 )
 
@@ -34,7 +35,7 @@ type end struct {
 	target atomic.Pointer[end]
 }
 
-func start(t *testing.T, ca CA, self peer.Addr) *end {
+func start(t *testing.T, ca CA, self peer.Addr, adjust ...func(*Options)) *end {
 	t.Helper()
 	e := &end{events: make(chan string, 1)}
 	note := func(text string) {
@@ -43,7 +44,7 @@ func start(t *testing.T, ca CA, self peer.Addr) *end {
 		case <-e.ctx.Done():
 		}
 	}
-	e.Links = must(New(Options{
+	o := Options{
 		Identity: must(ca.Issue(self)), Log: slog.New(slog.DiscardHandler), Listener: must(net.Listen("tcp", "127.0.0.1:0")),
 		Resolve: func(peer.Addr) (string, error) { return e.target.Load().options.Listener.Addr().String(), nil },
 		Handler: Handler{
@@ -52,7 +53,11 @@ func start(t *testing.T, ca CA, self peer.Addr) *end {
 			Up:      func(who peer.Addr) { note("up " + who.String()) },
 			Down:    func(who peer.Addr) { note("down " + who.String()) },
 		},
-	}))
+	}
+	for _, f := range adjust {
+		f(&o)
+	}
+	e.Links = must(New(o))
 	t.Cleanup(e.Close)
 	return e
 }
@@ -66,9 +71,9 @@ func (e *end) expect(t *testing.T, events ...string) {
 	}
 }
 
-func connect(t *testing.T, ca CA) (caller, callee *end) {
+func connect(t *testing.T, ca CA, adjust ...func(*Options)) (caller, callee *end) {
 	t.Helper()
-	caller, callee = start(t, ca, control0), start(t, ca, storage0)
+	caller, callee = start(t, ca, control0, adjust...), start(t, ca, storage0, adjust...)
 	caller.target.Store(callee)
 	callee.Start()
 	caller.Start(storage0)
@@ -78,17 +83,12 @@ func connect(t *testing.T, ca CA) (caller, callee *end) {
 }
 
 func TestFramesKeepTheirOrderPastAFullSocket(t *testing.T) {
-	for _, conditions := range []Conditions{{}, {RoundTrip: 10 * time.Millisecond, BitsPerSecond: 1e9}} {
-		caller, callee := connect(t, must(NewCA()))
-		callee.Impair(func(peer.Addr) Conditions { return conditions })
-		caller.Impair(func(peer.Addr) Conditions { return conditions })
+	for _, imitated := range []backhaul.Link{{}, {RoundTrip: 10 * time.Millisecond, Jitter: 10 * time.Millisecond, Loss: 0.001, Mbits: 1000}} {
+		caller, callee := connect(t, must(NewCA()), func(o *Options) { o.Backhaul = imitated })
 		var want []string
 		for i, size := range []int{8, MaxFrame, 9, MaxFrame, 70000, 8, MaxFrame, 8} {
 			caller.Send(storage0, append(fmt.Appendf(nil, "%08d", i), make([]byte, size-8)...))
 			want = append(want, fmt.Sprintf("control 0: %08d (%d)", i, size))
-			if i == 5 { // later frames must not overtake the held ones
-				caller.Impair(func(peer.Addr) Conditions { return Conditions{} })
-			}
 		}
 		callee.expect(t, want...)
 	}

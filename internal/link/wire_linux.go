@@ -1,21 +1,18 @@
 package link
 
 import (
-	"errors"
 	"syscall"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
+const sharingOption = syscall.SO_REUSEADDR
+
 // limitRetransmission ends a connection whose data stays unacknowledged.
 // Otherwise TCP's back-off keeps a link dead long after a partition heals.
 func limitRetransmission(raw syscall.RawConn) error {
-	var setErr error
-	err := raw.Control(func(fd uintptr) {
-		setErr = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(silenceLimit.Milliseconds()))
-	})
-	return errors.Join(err, setErr)
+	return setOption(raw, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(silenceLimit.Milliseconds()))
 }
 
 // readNow and writeNow skip the runtime's bookkeeping for calls that may

@@ -4,6 +4,8 @@ package link
 
 import "syscall"
 
+const sharingOption = syscall.SO_REUSEPORT
+
 func limitRetransmission(syscall.RawConn) error { return nil }
 
 func readNow(fd uintptr, b []byte) (int, error)  { return syscall.Read(int(fd), b) }

@@ -1,6 +1,7 @@
 // Package peer is the messages between storage nodes and control processes.
-// Links are authenticated and ordered, but may lose messages when they break;
-// nothing here relies on one arriving.
+// Links are authenticated. Those messages that go as datagrams may be lost,
+// doubled or overtaken. The others keep their order, and are lost only when a
+// link breaks. Nothing here relies on one arriving.
 package peer
 
 import (
@@ -43,6 +44,9 @@ type Sender interface {
 // MaxMessage bounds an encoded Message, in bytes.
 const MaxMessage = 4 << 20
 
+// MaxDatagram is the largest that can go as a datagram, which fits any path's packets.
+const MaxDatagram = 1200
+
 // Message has exactly one field set.
 type Message struct {
 	Probe    *Probe           `cbor:"1,keyasint,omitempty"`
@@ -64,6 +68,12 @@ type Message struct {
 	// The control center moves and checks segments.
 	SegmentRequest *segment.Request `cbor:"30,keyasint,omitempty"`
 	SegmentReply   *segment.Reply   `cbor:"31,keyasint,omitempty"`
+}
+
+// Urgent reports whether the message goes as a datagram, if it fits: whether a
+// query or a sign of life may be waiting for it, and its sender repeats it.
+func (m *Message) Urgent(to Addr) bool {
+	return m.Probe != nil || m.Status != nil || m.Ping != 0 || m.Pong != 0 || m.Push != nil && to.Role == Control
 }
 
 // Probe asks a storage node for its Status, now.

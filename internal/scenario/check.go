@@ -31,7 +31,7 @@ func (s *Scenario) Check() error {
 		return err
 	}
 	n := plan.Subregions()
-	err = cmp.Or(s.Values.Check(n), s.Queries.Validate(n))
+	err = cmp.Or(s.Values.Check(n), s.Queries.Validate(n), s.Deployment.Backhaul.check(n))
 	for _, q := range s.Radio.Squalls {
 		if q.Last >= n {
 			err = cmp.Or(err, fmt.Errorf("a squall reaches subregion %d, but the last is %d", q.Last, n-1))
@@ -136,8 +136,6 @@ func (d *Deployment) check() error {
 		return fmt.Errorf("shard_size %d: use 1 to %d", d.ShardSize, network.MaxSubregions)
 	case d.SensorsPerProcess != 0 && d.SensorsPerProcess != 1:
 		return fmt.Errorf("sensors_per_process %d: use 1 for a process each, or 0 to let them share", d.SensorsPerProcess)
-	case d.Backhaul.RoundTrip < 0 || !(d.Backhaul.Mbits >= 0):
-		return errors.New("the backhaul's round_trip and mbits cannot be negative")
 	case d.Webhook == "":
 		return nil
 	}

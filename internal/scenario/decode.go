@@ -37,6 +37,8 @@ func (s setting) decode(target reflect.Value) error {
 	list, isList := s.value.(*ast.SequenceNode)
 	reader, isText := target.Addr().Interface().(encoding.TextUnmarshaler)
 	switch {
+	case t == reflect.TypeFor[Backhaul]():
+		return s.decodeBackhaul(target.Addr().Interface().(*Backhaul))
 	case isMapping && isSection(t):
 		return s.decodeSection(target, mapping)
 	case isList && t.Kind() == reflect.Slice:

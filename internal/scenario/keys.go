@@ -4,6 +4,7 @@ import (
 	"encoding"
 	"fmt"
 	"maps"
+	"math"
 	"reflect"
 	"slices"
 	"strconv"
@@ -66,7 +67,7 @@ func unknownKey(section reflect.Type, key string) error {
 	return fmt.Errorf("unknown key %q: use one of %s", key, oneOf(keysOf(section)))
 }
 
-// endingIn returns the paths through nested sections that end in key.
+// endingIn returns the shortest paths through nested sections that end in key.
 func endingIn(section reflect.Type, key string) [][]string {
 	var paths [][]string
 	fields := keysOf(section)
@@ -80,7 +81,11 @@ func endingIn(section reflect.Type, key string) [][]string {
 			}
 		}
 	}
-	return paths
+	shortest := math.MaxInt
+	for _, path := range paths {
+		shortest = min(shortest, len(path))
+	}
+	return slices.DeleteFunc(paths, func(path []string) bool { return len(path) > shortest })
 }
 
 // expand completes a short path, such as "witnesses", from the top.

@@ -73,8 +73,8 @@ func TestSet(t *testing.T) {
 	}})
 	c := s.Config(0)
 	got := fmt.Sprint(s.Seed, c.Witnesses, c.Length, s.Radio.ReportLoss, c.Scales[0].Normal, c.Scales[1].Normal, c.Retention,
-		s.Attackers[0].Share, s.Faults, s.Deployment.Backhaul, s.Attackers[1].Subregions, s.Radio.FloodLoss)
-	want := "9223372036854775808 0 1000 0.12 {50 32767} {-32768 600} 48h0m0s 0.25 [pause storage 19] {40ms 0} 3,5-6 0.01"
+		s.Attackers[0].Share, s.Faults, s.Deployment.Backhaul.Link, s.Attackers[1].Subregions, s.Radio.FloodLoss)
+	want := "9223372036854775808 0 1000 0.12 {50 32767} {-32768 600} 48h0m0s 0.25 [pause storage 19] {40ms 0s 0 0} 3,5-6 0.01"
 	if got != want || s.Deployment.Webhook != "http://127.0.0.1:1/a#b" {
 		t.Errorf("got  %s, %s\nwant %s", got, s.Deployment.Webhook, want)
 	}

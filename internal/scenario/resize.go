@@ -87,6 +87,9 @@ func (s *Scenario) places() []*place.Set {
 	for i := range s.Hints {
 		places = append(places, &s.Hints[i].Subregions)
 	}
+	for i := range s.Deployment.Backhaul.List {
+		places = append(places, &s.Deployment.Backhaul.List[i].Subregions)
+	}
 	return places
 }
 

@@ -98,13 +98,6 @@ type Deployment struct {
 	Webhook string `yaml:"webhook"`
 }
 
-// Backhaul is a storage node's link to other nodes. Zero values slow nothing.
-type Backhaul struct {
-	RoundTrip time.Duration `yaml:"round_trip"`
-	// Mbits is the rate in Mbit/s, each way.
-	Mbits float64 `yaml:"mbits"`
-}
-
 // Attacker is one attack in each of some subregions. A For of 0 lasts to the end.
 type Attacker struct {
 	attack.Config `yaml:",inline"`

@@ -6,6 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/levee/internal/air"
+	"example.com/levee/internal/backhaul"
 	"example.com/levee/internal/disk"
 	"example.com/levee/internal/fault"
 	"example.com/levee/internal/medium"
@@ -38,8 +39,11 @@ func (s *Simulation) placeProcesses() {
 		radio, sensors := add(peer.Radio, span), &sensorsHost{process: add(peer.Sensors, span)}
 		radio.host, sensors.host, s.sensors = radioHost{radio}, sensors, append(s.sensors, sensors)
 	}
-	for n := range s.Plan.Subregions() {
+	for n, link := range s.scenario.Deployment.Backhaul.Links(s.Plan.Subregions()) {
 		h := &storageHost{process: add(peer.Storage, network.Span{First: n, Last: n})}
+		if link != (backhaul.Link{}) {
+			h.backhaul = &backhaul.Line{Link: link, Random: s.random}
+		}
 		h.host, s.storage = h, append(s.storage, h)
 	}
 	for c := range s.Plan.Controls() {

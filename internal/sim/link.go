@@ -6,13 +6,15 @@ import (
 	"time"
 
 	"example.com/levee/internal/attack"
+	"example.com/levee/internal/backhaul"
 	"example.com/levee/internal/network"
 	"example.com/levee/internal/peer"
 	"example.com/levee/internal/scenario"
 )
 
-// A message takes minDelay and up to delaySpread more. With Options.Stragglers,
-// one in stragglers takes up to stragglerDelay, and holds up those behind it.
+// A message crosses its sender's backhaul, the network between, and then its
+// receiver's backhaul. Between, it takes minDelay and up to delaySpread more.
+// With Options.Stragglers, one in stragglers takes up to stragglerDelay there.
 const (
 	minDelay       = 100 * time.Microsecond
 	delaySpread    = 400 * time.Microsecond
@@ -21,15 +23,14 @@ const (
 
 	// A connection outlives a cut of up to stallLimit, and then delivers what it held.
 	stallLimit = 3 * time.Second
-	// maxQueued is the bytes that may wait for a rate-limited backhaul, as on a real link. More are lost.
-	maxQueued = 4 * peer.MaxMessage
 )
 
-// link is one direction of a connection. It keeps messages in order.
+// link is one direction of a connection. It keeps messages in order, but for datagrams.
 type link struct {
 	from, to *process
-	// busy is when the last message sent arrives.
-	busy network.Time
+	// left is when the last message sent reaches the receiver's backhaul, and
+	// busy when it has crossed that too.
+	left, busy network.Time
 	// held is what a cut has stopped, since stalled.
 	held    []letter
 	stalled network.Time
@@ -39,6 +40,9 @@ type letter struct {
 	message *peer.Message
 	// life is the receiver's when the message was sent.
 	life int
+	// size is 0 where no backhaul needs it.
+	size     int
+	datagram bool
 }
 
 // Send implements peer.Sender.
@@ -53,45 +57,63 @@ func (p *process) Send(to peer.Addr, m *peer.Message) {
 		l = &link{from: p, to: peers[to.Index]}
 		p.links[to] = l
 	}
-	sent, life := letter{m, l.to.life}, p.life
-	at, carried := l.arrival(m)
+	sent := letter{message: m, life: l.to.life}
+	if p.backhaul != nil || l.to.backhaul != nil {
+		sent.size = len(peer.Encode(m))
+	}
+	sent.datagram = m.Urgent(to) && sent.size <= peer.MaxDatagram
+	l.leave(sent)
+}
+
+func (l *link) leave(sent letter) {
+	p, life := l.from, l.from.life
+	at, carried := p.cross(backhaul.Up, sent)
 	if !carried {
 		return
 	}
-	l.busy = max(l.busy, at)
-	p.at(l.busy, func() {
+	at = at.Add(minDelay + time.Duration(p.random.Int64N(int64(delaySpread))))
+	if p.options.Stragglers && p.random.IntN(stragglers) == 0 {
+		at = at.Add(time.Duration(p.random.Int64N(int64(stragglerDelay))))
+	}
+	p.at(sent.after(&l.left, at), func() {
 		if p.life == life || !p.unplugged {
-			l.arrive(sent)
+			l.enter(sent)
 		}
 	})
 }
 
-func (l *link) arrival(m *peer.Message) (_ network.Time, carried bool) {
-	s, backhaul := l.from.Simulation, l.from.scenario.Deployment.Backhaul
-	delay := backhaul.RoundTrip/2 + minDelay + time.Duration(s.random.Int64N(int64(delaySpread)))
-	if s.options.Stragglers && s.random.IntN(stragglers) == 0 {
-		delay += time.Duration(s.random.Int64N(int64(stragglerDelay)))
+func (l *link) enter(sent letter) {
+	if l.to.backhaul == nil {
+		l.arrive(sent)
+	} else if at, carried := l.to.cross(backhaul.Down, sent); carried {
+		l.to.at(sent.after(&l.busy, at), func() { l.arrive(sent) })
 	}
-	if backhaul.Mbits == 0 {
-		return s.now.Add(delay), true
+}
+
+// after holds the letter back until the last one is through, unless it is a datagram.
+func (sent letter) after(last *network.Time, at network.Time) network.Time {
+	if sent.datagram {
+		return at
 	}
-	free := &l.from.uplink
-	if l.from.addr.Role != peer.Storage {
-		free = &l.to.downlink
+	*last = max(*last, at)
+	return *last
+}
+
+// cross returns when a letter will have crossed the process's backhaul.
+func (p *process) cross(way backhaul.Direction, sent letter) (_ network.Time, carried bool) {
+	switch {
+	case p.backhaul == nil:
+		return p.now, true
+	case sent.datagram:
+		return p.backhaul.Datagram(p.now, way, sent.size)
 	}
-	sending := func(bytes int) time.Duration {
-		return time.Duration(float64(8*bytes) / backhaul.Mbits * float64(time.Microsecond))
-	}
-	if free.Sub(s.now) > sending(maxQueued) {
-		return 0, false
-	}
-	*free = max(*free, s.now).Add(sending(len(peer.Encode(m))))
-	return free.Add(delay), true
+	return p.backhaul.Stream(p.now, way, sent.size)
 }
 
 func (l *link) arrive(sent letter) {
 	from, to := l.from, l.to
 	switch {
+	case l.cut() && sent.datagram:
 	case l.cut():
 		if len(l.held) == 0 {
 			l.stalled = to.now
@@ -171,8 +193,8 @@ func (p *process) reconnect() {
 func (p *process) hangUp() {
 	for _, c := range p.controls {
 		if l := p.links[c.addr]; l != nil && !p.unplugged && !l.cut() {
-			l.busy = max(l.busy, p.now.Add(minDelay))
-			p.at(l.busy, func() { c.lose(p) })
+			at, _ := p.cross(backhaul.Up, letter{})
+			p.at(letter{}.after(&l.left, at.Add(minDelay)), func() { c.lose(p) })
 		}
 	}
 }

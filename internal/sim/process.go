@@ -6,6 +6,7 @@ import (
 
 	"example.com/levee/internal/air"
 	"example.com/levee/internal/archive"
+	"example.com/levee/internal/backhaul"
 	"example.com/levee/internal/disk"
 	"example.com/levee/internal/fault"
 	"example.com/levee/internal/network"
@@ -46,8 +47,8 @@ type process struct {
 
 	cpu   float64
 	links map[peer.Addr]*link
-	// uplink and downlink are when a rate-limited backhaul is next free.
-	uplink, downlink network.Time
+	// backhaul is nil where nothing slows the process's links.
+	backhaul *backhaul.Line
 }
 
 const (
