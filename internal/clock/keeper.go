@@ -162,6 +162,10 @@ func (k *Keeper) Review(plan *network.Plan, s Sensors) {
 	if k.wall.Sub(k.sensors.began) >= plan.Period+timelyWithin {
 		k.sensors.close(k.wall, s.Roster())
 	}
+	if k.verdict != InStep {
+		early, timely := k.sensors.count()
+		k.sensors.mostlyTimely = timely > timelyPerEarly*len(early)
+	}
 	lead, known := k.storageLead()
 	k.sensors.drift(k.wall, lead)
 	k.decide()
@@ -185,10 +189,10 @@ func (k *Keeper) decide() {
 		k.verdict = Slow
 	case 2*k.votes[Fast] > quorum:
 		k.verdict = Fast
-	case 2*k.votes[InStep] > k.voters, waited && k.votes[InStep] > 0 && !k.jumped:
+	case 2*k.votes[InStep] > k.voters, k.votes[InStep] > 0 && k.votes[InStep] == quorum && !k.jumped:
 		k.verdict = InStep
-	case 2*k.votes[InStep] > quorum && k.sensors.heardTimely:
-		// The few nodes that answer may have been set with this one, so a sensor must agree.
+	case waited && k.votes[InStep] > 0 && k.sensors.mostlyTimely:
+		// So few nodes may have been set wrong with this one, so the sensors heard so far must agree.
 		k.verdict = InStep
 	}
 	if k.verdict == InStep {

@@ -162,3 +162,20 @@ func TestAFewNodesDoNotVouchForAJumpAlone(t *testing.T) {
 		}
 	}
 }
+
+func TestSensorsBreakATieAtTheStart(t *testing.T) {
+	for own, want := range map[time.Duration]Verdict{-4 * time.Second: Unchecked, 0: InStep} {
+		s := newSite(t, own)
+		for range 5 {
+			s.time = s.time.Add(time.Second)
+			s.Read(s.time.Add(own))
+			s.Compare(0, s.Now(), s.time.Add(-5*time.Second))
+			s.Compare(1, s.Now(), s.time)
+			s.Hear(0, s.time.Add(-time.Second))
+			s.Review(s.plan, s)
+		}
+		if s.Verdict() != want {
+			t.Errorf("%v off, it is %v", own, s.Verdict())
+		}
+	}
+}

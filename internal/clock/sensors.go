@@ -12,6 +12,8 @@ import (
 const (
 	timelyWithin = 3 * time.Second
 	earlyWithin  = 500 * time.Millisecond
+	// To a slow clock older reports look timely too, so one early report outweighs several.
+	timelyPerEarly = 8
 )
 
 // poll gives each sensor one vote in a round that is long enough for all to report.
@@ -21,8 +23,8 @@ type poll struct {
 	// clock on arrival. Anyone can delay or replay a report, but not hasten it.
 	leads map[network.SensorID]time.Duration
 
-	// heardTimely is set once any report has been timely.
-	heardTimely bool
+	// mostlyTimely is set if, at the last review, hardly any of those were early.
+	mostlyTimely bool
 	// verdict is that of the last round. If Slow, most of the roster reached lead.
 	verdict Verdict
 	lead    time.Duration
@@ -45,7 +47,6 @@ func (p *poll) drift(wall network.Time, storage time.Duration) {
 }
 
 func (p *poll) vote(id network.SensorID, lead time.Duration) {
-	p.heardTimely = p.heardTimely || -timelyWithin <= lead && lead <= earlyWithin
 	if earlier, voted := p.leads[id]; lead < -timelyWithin || voted && lead <= earlier {
 		return
 	}
@@ -55,10 +56,8 @@ func (p *poll) vote(id network.SensorID, lead time.Duration) {
 	p.leads[id] = lead
 }
 
-// close ends a round and begins the next.
-func (p *poll) close(wall network.Time, roster int) {
-	var early []time.Duration
-	timely := 0
+// count returns the leads of the sensors that were early in this round so far, and how many were timely.
+func (p *poll) count() (early []time.Duration, timely int) {
 	for _, lead := range p.leads {
 		if lead > Tolerance {
 			early = append(early, lead)
@@ -66,6 +65,12 @@ func (p *poll) close(wall network.Time, roster int) {
 			timely++
 		}
 	}
+	return early, timely
+}
+
+// close ends a round and begins the next.
+func (p *poll) close(wall network.Time, roster int) {
+	early, timely := p.count()
 	clear(p.leads)
 	*p = poll{began: wall, leads: p.leads, storage: p.storage}
 	switch {
