@@ -102,7 +102,7 @@ type Heading struct {
 	Totals  Totals `json:"totals"`
 }
 
-// Question is the kind and the bounds of a Query, in the unit of the answer's values.
+// Question is the kind, bounds and filters of a Query, in the unit of the answer's values.
 type Question struct {
 	Kind  string   `json:"kind"`
 	Unit  string   `json:"unit"`
@@ -110,6 +110,9 @@ type Question struct {
 	Below *float64 `json:"below,omitempty"`
 	Min   *float64 `json:"min,omitempty"`
 	Max   *float64 `json:"max,omitempty"`
+	// Sensors and KM are the filters, as they are written in a URL.
+	Sensors string `json:"sensors,omitempty"`
+	KM      string `json:"km,omitempty"`
 }
 
 // Totals are the counts of all the parts together. A silent slot is in every
@@ -156,6 +159,8 @@ type Gap struct {
 	Cause     Cause  `json:"cause"`
 	Reason    string `json:"reason"`
 	Band      *Band  `json:"band,omitempty"`
+	// KM is where the sensor was last known to be, if anywhere. It may have moved since.
+	KM *float64 `json:"km,omitempty"`
 	// Witnesses counts the sensors that carried its digest, up to 32.
 	Witnesses int `json:"witnesses"`
 	// Recovered marks a withheld reading whose Value is known all the same.
@@ -172,6 +177,8 @@ type Pending struct {
 	Subregion int  `json:"subregion"`
 	Time      Time `json:"time"`
 	Band      Band `json:"band"`
+	// KM is as in a Gap.
+	KM *float64 `json:"km,omitempty"`
 }
 
 // Reading is an authentic measurement, in kPa (gauge) or percent.
@@ -180,4 +187,6 @@ type Reading struct {
 	Subregion int     `json:"subregion"`
 	Time      Time    `json:"time"`
 	Value     float64 `json:"value"`
+	// KM is where it was taken, along the levee. It is 0 in a proof of version 1.
+	KM float64 `json:"km,omitempty"`
 }

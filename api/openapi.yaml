@@ -22,6 +22,8 @@ paths:
         - $ref: "#/components/parameters/last"
         - $ref: "#/components/parameters/from"
         - $ref: "#/components/parameters/to"
+        - $ref: "#/components/parameters/sensors"
+        - $ref: "#/components/parameters/km"
         - $ref: "#/components/parameters/gaps"
         - $ref: "#/components/parameters/require"
         - {name: format, in: query, schema: {type: string, enum: [json, csv], default: json}}
@@ -43,6 +45,8 @@ paths:
         - $ref: "#/components/parameters/last"
         - $ref: "#/components/parameters/from"
         - $ref: "#/components/parameters/to"
+        - $ref: "#/components/parameters/sensors"
+        - $ref: "#/components/parameters/km"
         - $ref: "#/components/parameters/gaps"
         - $ref: "#/components/parameters/require"
       responses:
@@ -63,6 +67,8 @@ paths:
         - $ref: "#/components/parameters/last"
         - $ref: "#/components/parameters/from"
         - $ref: "#/components/parameters/to"
+        - $ref: "#/components/parameters/sensors"
+        - $ref: "#/components/parameters/km"
         - $ref: "#/components/parameters/gaps"
         - $ref: "#/components/parameters/require"
       responses:
@@ -222,7 +228,9 @@ components:
     subregions: {name: subregions, in: query, description: Numbers and inclusive ranges; by default all., example: "3,40-55", schema: {type: string}}
     last: {name: last, in: query, description: "A window that ends now. Give this, or `from` and `to`.", example: 10m, schema: {type: string}}
     from: {name: from, in: query, description: The window begins after this time., schema: {$ref: "#/components/schemas/Time"}}
-    to: {name: to, in: query, description: The window ends at this time., schema: {$ref: "#/components/schemas/Time"}}
+    to: {name: to, in: query, description: The window ends at this time. The default is now., schema: {$ref: "#/components/schemas/Time"}}
+    sensors: {name: sensors, in: query, description: Only these sensors., example: "8101,8200-8210", schema: {type: string}}
+    km: {name: km, in: query, description: Only readings taken in this range of distances along the levee. It rules out no gap in its subregions., example: 20.1-20.4, schema: {type: string}}
     gaps: {name: gaps, in: query, description: Also list missing readings that are proven out of range., schema: {type: string, enum: [all]}}
     require: {name: require, in: query, description: Give any other label status 409., schema: {type: string, enum: [complete]}}
     alarm: {name: id, in: path, required: true, schema: {type: string}}
@@ -340,6 +348,8 @@ components:
       properties:
         kind: {$ref: "#/components/schemas/Kind"}
         unit: {type: string, enum: [kPa, "%"]}
+        sensors: {type: string}
+        km: {type: string}
         above: {type: number}
         below: {type: number}
         min: {type: number}
@@ -383,6 +393,7 @@ components:
         witnesses: {type: integer}
         recovered: {type: boolean, description: "The withheld reading's value is known all the same. Unless it is out of range, it is among the readings too."}
         value: {type: number, description: Present if it is recovered.}
+        km: {type: number, description: Where the sensor was last known to be.}
         out_of_range: {type: boolean, description: Only `gaps=all` lists this entry.}
     Pending:
       description: An in-range digest newer than the watermark, whose reading has not arrived.
@@ -393,6 +404,7 @@ components:
         subregion: {type: integer}
         time: {$ref: "#/components/schemas/Time"}
         band: {$ref: "#/components/schemas/Band"}
+        km: {type: number, description: Where the sensor was last known to be.}
     Reading:
       type: object
       required: [sensor, subregion, time, value]
@@ -401,6 +413,7 @@ components:
         subregion: {type: integer}
         time: {$ref: "#/components/schemas/Time"}
         value: {type: number}
+        km: {type: number, description: Where it was taken along the levee.}
     Overview:
       type: object
       required: [label, watermark, from, to, started, query, network, totals, subregions]

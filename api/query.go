@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -8,6 +9,7 @@ import (
 	"net/url"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 )
 
@@ -19,8 +21,11 @@ type Query struct {
 	Above, Below, Min, Max *float64
 	// Subregions is empty for all of them.
 	Subregions Subregions
+	// Sensors, if any, and KM, if not nil, narrow the query further.
+	Sensors SensorSet
+	KM      *KMRange
 	// The window is the Last stretch of the server's clock, or if that is
-	// zero, From < time <= To.
+	// zero, From < time <= To. A To of zero means until now.
 	Last     time.Duration
 	From, To Time
 	// AllGaps also lists missing readings whose band proves them out of range.
@@ -56,10 +61,18 @@ func (q Query) Values() url.Values {
 	if len(q.Subregions) > 0 {
 		v.Set("subregions", q.Subregions.String())
 	}
+	if len(q.Sensors) > 0 {
+		v.Set("sensors", q.Sensors.String())
+	}
+	if q.KM != nil {
+		v.Set("km", q.KM.String())
+	}
 	if q.Last != 0 {
 		v.Set("last", q.Last.String())
 	} else {
 		v.Set("from", q.From.String())
+	}
+	if q.Last == 0 && q.To != 0 {
 		v.Set("to", q.To.String())
 	}
 	if q.AllGaps {
@@ -86,8 +99,10 @@ func ParseQuery(v url.Values) (Query, error) {
 	switch last, from, to := v.Has("last"), v.Has("from"), v.Has("to"); {
 	case last && (from || to):
 		return Query{}, errors.New("give last, or from and to, but not both")
-	case !last && (!from || !to):
-		return Query{}, errors.New("the window is missing: give last (such as last=10m), or both from and to")
+	case !last && !from:
+		return Query{}, errors.New("the window is missing: give last (such as last=10m), or from with or without to")
+	case to && q.From >= q.To:
+		return Query{}, q.backwards()
 	}
 	return q, q.Check()
 }
@@ -104,6 +119,10 @@ func (q *Query) set(name, text string) (err error) {
 		q.Kind = text
 	case "subregions":
 		q.Subregions, err = ParseSubregions(text)
+	case "sensors":
+		q.Sensors, err = ParseSensors(text)
+	case "km":
+		q.KM, err = ParseKMRange(text)
 	case "last":
 		q.Last, err = ParseLast(text)
 	case "from":
@@ -115,7 +134,7 @@ func (q *Query) set(name, text string) (err error) {
 	case "require":
 		q.RequireComplete, err = true, only("complete", text)
 	default:
-		err = errors.New("unknown parameter: use kind, above, below, min, max, subregions, last, from, to, gaps, require or format")
+		err = errors.New("unknown parameter: use kind, above, below, min, max, subregions, sensors, km, last, from, to, gaps, require or format")
 	}
 	return err
 }
@@ -149,11 +168,25 @@ func ParseTime(text string) (Time, error) {
 
 // ParseLast reads the length of a window.
 func ParseLast(text string) (time.Duration, error) {
-	d, err := time.ParseDuration(text)
+	d, err := ParseDuration(text)
 	if err != nil || d < time.Millisecond {
-		return 0, errors.New("use a positive duration such as 90s, 10m or 48h")
+		return 0, errors.New("use a positive duration such as 90s, 10m, 48h or 7d")
 	}
 	return d, nil
+}
+
+// ParseDuration is time.ParseDuration, which also reads a number of days such as 7d.
+func ParseDuration(text string) (time.Duration, error) {
+	days, inDays := strings.CutSuffix(text, "d")
+	if !inDays {
+		return time.ParseDuration(text)
+	}
+	hours, err := time.ParseDuration(days + "h")
+	if err != nil || strings.Trim(days, "-0123456789.") != "" {
+		return 0, fmt.Errorf("%q is not a number of days", text)
+	}
+	const longest = math.MaxInt64 / 24
+	return 24 * max(-longest, min(hours, longest)), nil
 }
 
 // Check reports what is wrong with the query, whatever the network.
@@ -169,10 +202,14 @@ func (q Query) Check() error {
 		return errors.New("give last, or from and to, but not both")
 	case q.Last == 0 && (q.From < earliest || q.To > latest):
 		return errors.New("from and to must lie between the years 1970 and 2200")
-	case q.Last == 0 && q.From >= q.To:
-		return fmt.Errorf("from (%v) must be before to (%v)", q.From, q.To)
+	case q.Last == 0 && q.From >= cmp.Or(q.To, latest), q.Last == 0 && q.From == 0 && q.To == 0:
+		return q.backwards()
 	}
-	return q.checkBounds()
+	return cmp.Or(q.checkBounds(), q.Sensors.check(), q.KM.check())
+}
+
+func (q Query) backwards() error {
+	return fmt.Errorf("from (%v) must be before to (%v)", q.From, q.To)
 }
 
 // checkBounds refuses bounds that contradict each other. Their answer would

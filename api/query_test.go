@@ -32,7 +32,7 @@ func TestBadQueriesNameTheCause(t *testing.T) {
 		"last=1m":            "kind is missing",
 		"kind=depth&last=1m": `"depth"`,
 		"kind=pressure":      "window is missing",
-		"kind=pressure&from=2027-01-04T10:00:00Z": "window is missing",
+		"kind=pressure&to=2027-01-04T10:00:00Z": "window is missing",
 		"kind=pressure&last=1m&abov=80":           "abov=80: unknown parameter",
 		"kind=pressure&last=1m&above=1&above=2":   "given 2 times",
 		"kind=pressure&last=1m&above=NaN":         "use a number",

@@ -1,13 +1,6 @@
 package api
 
-import (
-	"cmp"
-	"errors"
-	"fmt"
-	"slices"
-	"strconv"
-	"strings"
-)
+import "strconv"
 
 // Subregions is a list of subregion numbers. Its text is inclusive ranges and
 // single numbers, as in "3,40-55".
@@ -24,31 +17,12 @@ func Span(first, last int) Subregions {
 
 // ParseSubregions returns the subregions that the text names, ascending and once each.
 func ParseSubregions(text string) (Subregions, error) {
-	var spans [][2]int
-	for item := range strings.SplitSeq(text, ",") {
-		from, to, isRange := strings.Cut(item, "-")
-		if !isRange {
-			to = from
-		}
-		first, err1 := strconv.ParseUint(strings.TrimSpace(from), 10, 16)
-		last, err2 := strconv.ParseUint(strings.TrimSpace(to), 10, 16)
-		switch {
-		case errors.Join(err1, err2) != nil:
-			return nil, fmt.Errorf("%q is not a subregion or a range of them: use the form 3,40-55", item)
-		case first > last:
-			return nil, fmt.Errorf("the range %s runs backwards: write %d-%d", item, last, first)
-		}
-		spans = append(spans, [2]int{int(first), int(last)})
-	}
-	// Merging before expanding keeps the work bounded however the ranges overlap.
-	slices.SortFunc(spans, func(a, b [2]int) int { return cmp.Compare(a[0], b[0]) })
+	ranges, err := parseRanges(text, 16, "subregion", "3,40-55")
 	var all Subregions
-	next := 0
-	for _, span := range spans {
-		all = append(all, Span(max(next, span[0]), span[1])...)
-		next = max(next, span[1]+1)
+	for _, r := range ranges {
+		all = append(all, Span(r[0], r[1])...)
 	}
-	return all, nil
+	return all, err
 }
 
 func (s Subregions) String() string {

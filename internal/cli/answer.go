@@ -40,19 +40,19 @@ func printAnswer(out io.Writer, format, kind string, a *api.Answer) error {
 			t.row(p.Subregion, p.Label, p.Reason)
 		}
 	}
-	t = nextSection(w, t, count(len(a.Gaps), "gap"), "TIME", "SUBREGION", "SENSOR", "BAND", "WITNESSES", "CAUSE", "REASON")
+	t = nextSection(w, t, count(len(a.Gaps), "gap"), "TIME", "SUBREGION", "SENSOR", "LAST KM", "BAND", "WITNESSES", "CAUSE", "REASON")
 	for _, g := range a.Gaps {
-		t.row(gapTime(g), g.Subregion, g.Sensor, bandText(g.Band, kind), g.Witnesses, gapCause(g, kind), g.Reason)
+		t.row(gapTime(g), g.Subregion, g.Sensor, kmText(g.KM), bandText(g.Band, kind), g.Witnesses, gapCause(g, kind), g.Reason)
 	}
 	if len(a.Pending) > 0 {
-		t = nextSection(w, t, fmt.Sprint(len(a.Pending), " pending: witnessed after the watermark, not yet arrived"), "TIME", "SUBREGION", "SENSOR", "BAND")
+		t = nextSection(w, t, fmt.Sprint(len(a.Pending), " pending: witnessed after the watermark, not yet arrived"), "TIME", "SUBREGION", "SENSOR", "BAND", "LAST KM")
 	}
 	for _, p := range a.Pending {
-		t.row(p.Time, p.Subregion, p.Sensor, bandText(&p.Band, kind))
+		t.row(p.Time, p.Subregion, p.Sensor, bandText(&p.Band, kind), kmText(p.KM))
 	}
-	t = nextSection(w, t, count(len(a.Readings), "reading"), "TIME", "SUBREGION", "SENSOR", "VALUE")
+	t = nextSection(w, t, count(len(a.Readings), "reading"), "TIME", "SUBREGION", "SENSOR", "VALUE", "KM")
 	for _, r := range a.Readings {
-		t.row(r.Time, r.Subregion, r.Sensor, valueText(r.Value, kind))
+		t.row(r.Time, r.Subregion, r.Sensor, valueText(r.Value, kind), kmText(&r.KM))
 	}
 	_ = t.flush()
 	return w.Flush()
@@ -80,6 +80,13 @@ func nextSection(w *bufio.Writer, previous *table, title string, header ...any) 
 
 func valueText(value float64, kind string) string {
 	return fmt.Sprintf("%.1f %s", value, api.Units[kind])
+}
+
+func kmText(km *float64) string {
+	if km == nil || *km == 0 {
+		return "-"
+	}
+	return fmt.Sprintf("%.3f", *km)
 }
 
 func bandText(b *api.Band, kind string) string {

@@ -19,6 +19,7 @@ type queryFlags struct {
 	query                api.Query
 	subregions           api.Subregions
 	last, from, to, gaps string
+	sensors, km          string
 	format, proof        string
 	json, csv, watch     bool
 	every                time.Duration
@@ -44,9 +45,11 @@ Exit status: 0 complete, 3 gaps-explained, 4 suspect, 5 unavailable, 1 error, 2 
 	}
 	flags := cmd.Flags()
 	flags.Var(subregionsValue{&f.subregions}, "subregions", "numbers and inclusive ranges, such as 3,40-55 (default all)")
+	flags.StringVar(&f.sensors, "sensors", "", "only these sensors: `numbers` and inclusive ranges, such as 8101,8200-8210")
+	flags.StringVar(&f.km, "km", "", "only this `range` of distances along the levee, such as 20.1-20.4")
 	flags.StringVar(&f.last, "last", "", "a window of this `duration` that ends now (default 10m)")
 	flags.StringVar(&f.from, "from", "", "the window begins after this RFC 3339 `time`")
-	flags.StringVar(&f.to, "to", "", "the window ends at this RFC 3339 `time`")
+	flags.StringVar(&f.to, "to", "", "the window ends at this RFC 3339 `time` (default now)")
 	flags.StringVar(&f.gaps, "gaps", "", "`all` also lists missing readings that are proven out of range")
 	flags.StringVar(&f.format, "format", "text", "text, json or csv")
 	flags.BoolVar(&f.json, "json", false, "the same as --format json")
@@ -100,7 +103,8 @@ func (f *queryFlags) parse(args []string) error {
 	if f.last == "" && f.from == "" && f.to == "" {
 		f.last = "10m"
 	}
-	for name, value := range map[string]string{"last": f.last, "from": f.from, "to": f.to, "gaps": f.gaps, "subregions": f.subregions.String()} {
+	for name, value := range map[string]string{"last": f.last, "from": f.from, "to": f.to, "gaps": f.gaps,
+		"sensors": f.sensors, "km": f.km, "subregions": f.subregions.String()} {
 		if params.Del(name); value != "" {
 			params.Set(name, value)
 		}

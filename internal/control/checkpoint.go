@@ -6,6 +6,7 @@ import (
 	"example.com/levee/internal/archive"
 	"example.com/levee/internal/codec"
 	"example.com/levee/internal/disk"
+	"example.com/levee/internal/ledger"
 )
 
 // cursorsKey holds how far the ledger's checkpoint has read each followed log.
@@ -23,6 +24,12 @@ func (n *Node) checkpoint() {
 	}
 	n.ledger.Checkpoint(n.now, disk.Change{Key: cursorsKey, Value: codec.Encode(cursors)})
 	n.sync()
+}
+
+// discardLedger has replay build the ledger anew. Format 1's rows had no position.
+func discardLedger(d disk.Disk) error {
+	d.Write(append(ledger.Discard(), disk.Change{Key: cursorsKey, End: disk.End(cursorsKey)})...)
+	return nil
 }
 
 // replay brings the ledger from its checkpoint up to the archives.

@@ -112,7 +112,12 @@ func TestFormat1OpensWhole(t *testing.T) {
 // sameAnswer allows only the dead sensors' silences to have grown, since fewer are excused now.
 func sameAnswer(t *testing.T, was, got *api.Answer) {
 	t.Helper()
-	if len(was.Readings) == 0 || !slices.Equal(was.Readings, got.Readings) {
+	// Format 1's answers gave no position, though its reports hold one.
+	samePlaced := func(was, got api.Reading) bool {
+		was.KM = got.KM
+		return was == got && got.KM > 0
+	}
+	if len(was.Readings) == 0 || !slices.EqualFunc(was.Readings, got.Readings, samePlaced) {
 		t.Errorf("the rows were %v, and are %v", was.Readings, got.Readings)
 	}
 	covers := func(outer, inner api.Gap) bool {

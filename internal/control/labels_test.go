@@ -44,7 +44,7 @@ func TestCompleteIsEarnedByAccountingForEverySlot(t *testing.T) {
 	id := b.hear(2, r)
 	b.run(20 * time.Second)
 	a := b.expect(b.ask(2), api.Complete, 1, 0)
-	want := api.Reading{Sensor: 21, Subregion: 2, Time: b.plan.TimeOf(r.Slot).Stamp(), Value: 83.4}
+	want := api.Reading{Sensor: 21, Subregion: 2, Time: b.plan.TimeOf(r.Slot).Stamp(), Value: 83.4, KM: b.plan.KM(2, r.X)}
 	if p := a.Subregions[0]; a.Readings[0] != want || p.Expected != p.Delivered || p.Delivered < 15 || !b.acknowledged(id, r) {
 		t.Fatalf("got %+v", a)
 	}

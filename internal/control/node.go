@@ -106,7 +106,7 @@ func Open(now network.Time, o Options) (*Node, error) {
 		owned: plan.Owned(o.Index), followed: plan.Followed(o.Index),
 		vitals: map[peer.Addr]api.Vitals{}, controls: map[int]*health{}}
 	err := disk.Claim(o.Disk, fmt.Sprintf("the control center of subregions %d-%d of the network begun at %v", n.owned.First, n.owned.Last, plan.Start),
-		disk.Migration{From: disk.Format1, Run: archive.NoteRivalTips})
+		disk.Migration{From: disk.Format1, Run: archive.NoteRivalTips}, disk.Migration{From: disk.Format1, Run: discardLedger})
 	if err != nil {
 		return nil, err
 	}

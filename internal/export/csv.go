@@ -42,6 +42,9 @@ const (
 	colMax
 	colNetwork
 	colStarted
+	colKM
+	colAskedSensors
+	colAskedKM
 	columns
 )
 
@@ -49,7 +52,8 @@ type record [columns]string
 
 var header = record{"record", "label", "subregion", "sensor", "time", "value", "watermark", "from", "to",
 	"cause", "band_above", "band_max", "witnesses", "recovered", "expected", "delivered", "witnessed_only", "silent",
-	"out_of_range", "reason", "retired", "kind", "unit", "above", "below", "min", "max", "network", "started"}
+	"out_of_range", "reason", "retired", "kind", "unit", "above", "below", "min", "max", "network", "started",
+	"km", "asked_sensors", "asked_km"}
 
 // CSV is the Format of one table whose first column says what each line is.
 // Every line carries its subregion's label, which therefore survives sorting
@@ -90,11 +94,12 @@ func records(a *api.Answer) iter.Seq[record] {
 			each(a.Pending, yield, func(p api.Pending) record {
 				r := entry("pending", p.Subregion, p.Sensor)
 				r[colTime], r[colBandAbove], r[colBandMax] = p.Time.String(), number(p.Band[0]), number(p.Band[1])
+				r[colKM] = number(p.KM)
 				return r
 			}) &&
 			each(a.Readings, yield, func(v api.Reading) record {
 				r := entry("reading", v.Subregion, v.Sensor)
-				r[colTime], r[colValue] = v.Time.String(), number(&v.Value)
+				r[colTime], r[colValue], r[colKM] = v.Time.String(), number(&v.Value), number(&v.KM)
 				return r
 			}) &&
 			yield(record{colRecord: "end", colLabel: string(a.Label),
@@ -116,6 +121,7 @@ func answerRecord(a *api.Answer) record {
 	return record{
 		colRecord: "answer", colLabel: string(a.Label), colWatermark: a.Watermark.String(), colFrom: a.From.String(), colTo: a.To.String(),
 		colKind: q.Kind, colUnit: q.Unit, colAbove: number(q.Above), colBelow: number(q.Below), colMin: number(q.Min), colMax: number(q.Max),
+		colAskedSensors: q.Sensors, colAskedKM: q.KM,
 		colNetwork: a.Network, colStarted: a.Started.String(), colReason: a.Caveat(),
 		colExpected: strconv.Itoa(t.Expected), colDelivered: strconv.Itoa(t.Delivered),
 		colWitnessedOnly: strconv.Itoa(t.WitnessedOnly), colSilent: strconv.Itoa(t.Silent), colOutOfRange: strconv.Itoa(t.OutOfRange),
@@ -134,7 +140,7 @@ func partRecord(p api.Part) record {
 func gapRecord(r record, g api.Gap) record {
 	r[colFrom], r[colTo], r[colCause], r[colReason] = g.From.String(), g.To.String(), string(g.Cause), g.Reason
 	r[colWitnesses], r[colRecovered], r[colOutOfRange] = strconv.Itoa(g.Witnesses), strconv.FormatBool(g.Recovered), strconv.FormatBool(g.OutOfRange)
-	r[colValue] = number(g.Value)
+	r[colValue], r[colKM] = number(g.Value), number(g.KM)
 	if g.Band != nil {
 		r[colBandAbove], r[colBandMax] = number(g.Band[0]), number(g.Band[1])
 	}

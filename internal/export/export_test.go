@@ -29,7 +29,7 @@ func sample(readings int) *api.Answer {
 	}
 	for i := range readings {
 		a.Readings = append(a.Readings, api.Reading{
-			Sensor: i * 251, Subregion: 2 * i / readings, Time: noon + api.Time(i*1777%600_000), Value: network.Value(i).Float(),
+			Sensor: i * 251, Subregion: 2 * i / readings, Time: noon + api.Time(i*1777%600_000), Value: network.Value(i).Float(), KM: float64(i+1) / 1000,
 		})
 	}
 	return a
@@ -83,8 +83,8 @@ func TestCSV(t *testing.T) {
 		{"subregion", "suspect", "1", "0", "0", "0", "0", "0", "'=HYPERLINK(\"x\")\n<é>", "0"},
 		{"gap", "suspect", "1", "7", "-5.5", "2027-01-04T12:00:00.000Z", "2027-01-04T12:00:00.000Z", "withheld", "-5", "0", "true", "false", "' @SUM(1)"},
 		{"pending", "complete", "0", "9", "2027-01-04T12:00:00.009Z", "150"},
-		{"reading", "complete", "0", "0", "2027-01-04T12:00:00.000Z", "0"},
-		{"reading", "suspect", "1", "251", "2027-01-04T12:00:01.777Z", "0.1"},
+		{"reading", "complete", "0", "0", "2027-01-04T12:00:00.000Z", "0", "0.001"},
+		{"reading", "suspect", "1", "251", "2027-01-04T12:00:01.777Z", "0.1", "0.002"},
 		{"end", "suspect", "1 gaps, 1 pending, 2 readings"},
 	}
 	for i := range lines {

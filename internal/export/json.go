@@ -101,10 +101,14 @@ func (w *rowWriter) append(buf []byte, r *api.Reading) []byte {
 		buf = append(buf, '-')
 	}
 	tenths := uint64(int64(math.Abs(r.Value)*10 + 0.5))
-	if buf = appendWhole(buf, tenths/10); tenths%10 == 0 {
-		return append(buf, '}')
+	buf = appendWhole(buf, tenths/10)
+	if tenths%10 != 0 {
+		buf = append(buf, '.', '0'+byte(tenths%10))
 	}
-	return append(buf, '.', '0'+byte(tenths%10), '}')
+	if r.KM != 0 {
+		buf = strconv.AppendFloat(append(buf, `,"km":`...), r.KM, 'f', -1, 64)
+	}
+	return append(buf, '}')
 }
 
 // triples has the digits of 000 to 999.

@@ -196,7 +196,7 @@ func (r *run) hour(s int, after time.Duration) (api.Query, []api.Reading) {
 	var rows []api.Reading
 	for _, x := range r.truth.takenIn(s) {
 		if plan.Kind(x.Sensor) == network.Pressure && from < x.taken && x.taken <= to {
-			rows = append(rows, api.Reading{Sensor: int(x.Sensor), Subregion: s, Time: x.taken.Stamp(), Value: x.Value.Float()})
+			rows = append(rows, api.Reading{Sensor: int(x.Sensor), Subregion: s, Time: x.taken.Stamp(), Value: x.Value.Float(), KM: plan.KM(s, x.X)})
 		}
 	}
 	return api.Query{Kind: "pressure", Subregions: api.Span(s, s), From: from.Stamp(), To: to.Stamp()}, rows

@@ -18,13 +18,15 @@ func (l *Ledger) AccountedFor(q Query, s int, limit network.Time) network.Time {
 	defer l.mu.RUnlock()
 	first := network.Never
 	for _, silent := range l.silences(nil, s, q.Kind, from, to) {
-		first = min(first, l.plan.TimeOf(network.Slot{Sensor: silent.sensor, Period: silent.First}))
+		if q.Filter.wants(silent.sensor) {
+			first = min(first, l.plan.TimeOf(network.Slot{Sensor: silent.sensor, Period: silent.First}))
+		}
 	}
 	for period := max(l.floor, l.plan.PeriodAt(from)); period <= l.plan.PeriodAt(to); period++ {
 		notes := l.read(s, period).Notes
 		for i := range notes {
 			slot := network.Slot{Sensor: notes[i].Place.sensor(), Period: period}
-			if taken := l.plan.TimeOf(slot); from < taken && taken <= to && l.plan.Kind(slot.Sensor) == q.Kind && (q.AllGaps || l.inRange(&q, &notes[i])) {
+			if taken := l.plan.TimeOf(slot); from < taken && taken <= to && l.plan.Kind(slot.Sensor) == q.Kind && q.Filter.wants(slot.Sensor) && (q.AllGaps || l.inRange(&q, &notes[i])) {
 				first = min(first, taken)
 			}
 		}

@@ -94,12 +94,12 @@ func (w *writer) deliver(h *report.Header) {
 	}
 	kind, at := w.plan.Kind(h.Sensor), placeOf(w.plan, h.Sensor)
 	p := w.read(h.Subregion, h.Period)
-	i, known := slices.BinarySearch(p.Rows[kind], rowOf(at, h.Value))
+	i, known := slices.BinarySearch(p.Rows[kind], rowOf(at, h.X, h.Value))
 	if known || len(p.Rows[kind].at(at)) >= maxVersions {
 		return
 	}
 	p = w.edit(h.Subregion, h.Period)
-	p.Rows[kind] = slices.Insert(p.Rows[kind], i, rowOf(at, h.Value))
+	p.Rows[kind] = slices.Insert(p.Rows[kind], i, rowOf(at, h.X, h.Value))
 	claim := h.Claim(w.plan)
 	if n := p.missingAt(at, claim.Band); n >= 0 {
 		p.Notes = slices.Delete(p.Notes, n, n+1)

@@ -225,7 +225,7 @@ func (m *model) silence(q ledger.Query) (gaps []api.Gap, slots int) {
 	return gaps, slots
 }
 
-// text spells out an answer's entries in one order, without their reasons.
+// text spells out an answer's entries in one order, without their reasons and positions.
 func text(a *api.Answer) string {
 	edges := func(b *api.Band) (text string) {
 		for _, edge := range cmp.Or(b, &api.Band{}) {
@@ -236,7 +236,7 @@ func text(a *api.Answer) string {
 	var lines []string
 	for _, g := range a.Gaps {
 		band := edges(g.Band) + edges(&api.Band{g.Value})
-		g.Band, g.Value, g.Reason = nil, nil, ""
+		g.Band, g.Value, g.KM, g.Reason = nil, nil, nil, ""
 		lines = append(lines, fmt.Sprintf("gap %+v%s", g, band))
 	}
 	for _, p := range a.Pending {

@@ -32,19 +32,21 @@ func placeOf(plan *network.Plan, id network.SensorID) place {
 func (p place) sensor() network.SensorID { return network.SensorID(p & 0xffffff) }
 func (p place) millis() int64            { return int64(p >> 24) }
 
-// row is a place and a value in one word, so that a query scans little memory.
+// row is a place, a report's X and a value in one word, so that a query scans little memory.
 type row uint64
 
-func rowOf(p place, v network.Value) row { return row(p)<<16 | row(uint16(v)) }
-func (r row) place() place               { return place(r >> 16) }
-func (r row) value() network.Value       { return network.Value(r) }
+func rowOf(p place, x uint8, v network.Value) row { return row(p)<<24 | row(x)<<16 | row(uint16(v)) }
+
+func (r row) place() place         { return place(r >> 24) }
+func (r row) x() uint8             { return uint8(r >> 16) }
+func (r row) value() network.Value { return network.Value(r) }
 
 // rows are sorted and distinct.
 type rows []row
 
 // from returns the index of the first row at or after a place.
 func (rs rows) from(p place) int {
-	i, _ := slices.BinarySearch(rs, rowOf(p, 0))
+	i, _ := slices.BinarySearch(rs, rowOf(p, 0, 0))
 	return i
 }
 
@@ -58,14 +60,13 @@ func (rs rows) at(p place) rows {
 	return rs[:n]
 }
 
-const rowSize = 7
+const rowSize = 8
 
-// MarshalBinary packs the rows, whose top byte is always zero.
+// MarshalBinary packs the rows.
 func (rs rows) MarshalBinary() ([]byte, error) {
-	b := make([]byte, 0, len(rs)*rowSize+1)
+	b := make([]byte, 0, len(rs)*rowSize)
 	for _, r := range rs {
 		b = binary.LittleEndian.AppendUint64(b, uint64(r))
-		b = b[:len(b)-1]
 	}
 	return b, nil
 }
@@ -73,10 +74,8 @@ func (rs rows) MarshalBinary() ([]byte, error) {
 // UnmarshalBinary unpacks the rows.
 func (rs *rows) UnmarshalBinary(b []byte) error {
 	*rs = make(rows, len(b)/rowSize)
-	var word [8]byte
 	for i := range *rs {
-		copy(word[:rowSize], b[i*rowSize:])
-		(*rs)[i] = row(binary.LittleEndian.Uint64(word[:]))
+		(*rs)[i] = row(binary.LittleEndian.Uint64(b[i*rowSize:]))
 	}
 	return nil
 }

@@ -12,6 +12,7 @@ import (
 type Query struct {
 	Kind                network.Kind
 	Values              network.Range
+	Filter              Filter
 	From, To, Watermark network.Time
 	// AllGaps also lists missing readings whose band proves them out of range.
 	AllGaps bool
@@ -47,6 +48,7 @@ func (l *Ledger) AppendPart(a *api.Answer, q Query, s int, standing Standing) {
 		t.readChunk(run{first, min(last, first+chunkPeriods-1)})
 	}
 	t.listSilences()
+	t.excused = slices.DeleteFunc(t.excused, func(id network.SensorID) bool { return !q.Filter.wants(id) })
 	slices.Sort(t.excused)
 	t.part.Retired = len(slices.Compact(t.excused))
 	if gaps := a.Gaps[firstGap:]; len(gaps) > 1 {
@@ -93,15 +95,17 @@ func (t *tally) upTo(rs rows, start, limit network.Time) int {
 }
 
 func (t *tally) readPage(p *page, start network.Time) {
-	rs := p.Rows[t.Kind]
+	rs := t.Filter.narrow(t.plan, t.part.Subregion, p.Rows[t.Kind])
 	first, end := t.upTo(rs, start, t.From), t.upTo(rs, start, t.To)
 	if first < end {
 		t.part.Delivered += max(0, min(end, t.upTo(rs, start, t.Watermark))-first)
 		t.appendRows(rs[first:end], start.Millis())
 	}
 	for i := range p.Notes {
-		if taken, ok := t.covers(start, p.Notes[i].Place); ok {
-			t.readNote(&p.Notes[i], taken)
+		// A withheld reading has its row, and goes with it if the filter has ruled that out.
+		n := &p.Notes[i]
+		if taken, ok := t.covers(start, n.Place); ok && (n.missing() || len(rs.at(n.Place)) > 0) {
+			t.readNote(n, taken)
 		}
 	}
 	for _, id := range p.Conflicts {
@@ -117,7 +121,7 @@ func (t *tally) appendRows(rs rows, startMillis int64) {
 		some := rs[:min(len(rs), len(t.picked))]
 		for _, r := range t.picked.from(some, t.Values) {
 			readings = append(readings, api.Reading{Sensor: int(r.place().sensor()), Subregion: subregion,
-				Time: api.Time(startMillis + r.place().millis()), Value: r.value().Float()})
+				Time: api.Time(startMillis + r.place().millis()), Value: r.value().Float(), KM: t.plan.KM(subregion, r.x())})
 		}
 		rs = rs[len(some):]
 	}
@@ -144,19 +148,20 @@ func (p *picked) from(rs rows, values network.Range) rows {
 	return p[:n]
 }
 
-// covers reports whether a slot is of the query's kind and window, and when it was taken.
+// covers reports whether a slot is of the query's kind, sensors and window, and when it was taken.
 func (t *tally) covers(start network.Time, at place) (network.Time, bool) {
 	taken := start + network.Time(at.millis()*1e6)
-	return taken, t.plan.Kind(at.sensor()) == t.Kind && t.From < taken && taken <= t.To
+	return taken, t.plan.Kind(at.sensor()) == t.Kind && t.From < taken && taken <= t.To && t.Filter.wants(at.sensor())
 }
 
 func (t *tally) readNote(n *note, taken network.Time) {
 	band := t.plan.Scales[t.Kind].Range(n.Band)
 	inRange := t.inRange(&t.Query, n)
 	sensor, at := int(n.Place.sensor()), taken.Stamp()
+	slot := network.Slot{Sensor: n.Place.sensor(), Period: t.plan.PeriodAt(taken)}
 	if taken > t.Watermark {
 		if inRange && n.missing() {
-			t.answer.Pending = append(t.answer.Pending, api.Pending{Sensor: sensor, Subregion: t.part.Subregion, Time: at, Band: edges(band)})
+			t.answer.Pending = append(t.answer.Pending, api.Pending{Sensor: sensor, Subregion: t.part.Subregion, Time: at, Band: edges(band), KM: t.lastKnown(slot)})
 		}
 		return
 	}
@@ -172,7 +177,7 @@ func (t *tally) readNote(n *note, taken network.Time) {
 		t.gaps++
 	}
 	if inRange || t.AllGaps {
-		gap := api.Gap{Sensor: sensor, Subregion: t.part.Subregion, From: at, To: at, Band: new(edges(band)),
+		gap := api.Gap{Sensor: sensor, Subregion: t.part.Subregion, From: at, To: at, Band: new(edges(band)), KM: t.lastKnown(slot),
 			Witnesses: len(n.Witnesses), Recovered: !n.missing(), OutOfRange: !inRange}
 		if gap.Recovered {
 			gap.Value = new(n.Value.Float())
@@ -194,6 +199,12 @@ func edges(r network.Range) (band api.Band) {
 
 // listSilences makes one gap of each run, joining those that chunks cut in two.
 func (t *tally) listSilences() {
+	t.silent = slices.DeleteFunc(t.silent, func(s silence) bool { return !t.Filter.wants(s.sensor) })
+	if len(t.silent) == 0 {
+		return
+	}
+	t.mu.RLock()
+	defer t.mu.RUnlock()
 	slices.SortStableFunc(t.silent, func(a, b silence) int { return cmp.Compare(a.sensor, b.sensor) })
 	for i := 0; i < len(t.silent); {
 		s := t.silent[i]
@@ -205,6 +216,7 @@ func (t *tally) listSilences() {
 		}
 		t.part.Silent += int(s.Last-s.First) + 1
 		t.answer.Gaps = append(t.answer.Gaps, api.Gap{Sensor: int(s.sensor), Subregion: t.part.Subregion,
-			From: at(s.First), To: at(s.Last), Cause: api.Undetermined, Reason: reasonSilent})
+			From: at(s.First), To: at(s.Last), Cause: api.Undetermined, Reason: reasonSilent,
+			KM: t.lastKnown(network.Slot{Sensor: s.sensor, Period: s.First})})
 	}
 }

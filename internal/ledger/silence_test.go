@@ -76,7 +76,7 @@ func TestEveryReadingIsARowOrAGapWhereItWasTaken(t *testing.T) {
 		}
 		for _, h := range truth {
 			at := plan.TimeOf(h.Slot).Stamp()
-			row := slices.Contains(a.Readings, api.Reading{Sensor: sensor, Subregion: h.Subregion, Time: at, Value: 90})
+			row := slices.Contains(a.Readings, api.Reading{Sensor: sensor, Subregion: h.Subregion, Time: at, Value: 90, KM: plan.KM(h.Subregion, h.X)})
 			gap := slices.ContainsFunc(a.Gaps, func(g api.Gap) bool { return g.Subregion == h.Subregion && g.From <= at && at <= g.To })
 			if row == gap {
 				t.Fatalf("period %d in subregion %d: row %v, gap %v", h.Period, h.Subregion, row, gap)

@@ -96,7 +96,7 @@ func (rs rows) cut() network.Value {
 // readSkim does what readPage would, if the period's skim has every row in range.
 func (t *tally) readSkim(period network.Period, start network.Time) bool {
 	sk := t.skimOf(t.part.Subregion, t.Kind, period)
-	if !sk.valid || sk.period != period || t.Values.Min <= sk.cut {
+	if !sk.valid || sk.period != period || t.Values.Min <= sk.cut || !t.Filter.isZero() {
 		return false
 	}
 	top, accounted := rows(sk.top[:sk.kept]), min(t.To, t.Watermark)

@@ -100,18 +100,22 @@ func (v *verifier) rebuild(secret keys.Authority, section int, batches []*archiv
 }
 
 // essence leaves out what reports alone do not settle: wording, witnesses that
-// came late, and whether a challenge had been answered.
+// came late, positions from before the window, and whether a challenge had been answered.
 func essence(a *api.Answer) *api.Answer {
 	e := *a
-	e.Subregions, e.Gaps = slices.Clone(a.Subregions), slices.Clone(a.Gaps)
+	e.Subregions, e.Gaps, e.Pending = slices.Clone(a.Subregions), slices.Clone(a.Gaps), slices.Clone(a.Pending)
 	for i := range e.Subregions {
 		e.Subregions[i].Reason = ""
 	}
 	for i := range e.Gaps {
 		g := &e.Gaps[i]
-		if g.Reason, g.Witnesses = "", 0; g.Cause != api.Withheld {
+		g.Reason, g.Witnesses, g.KM = "", 0, nil
+		if g.Cause != api.Withheld {
 			g.Cause = ""
 		}
+	}
+	for i := range e.Pending {
+		e.Pending[i].KM = nil
 	}
 	return &e
 }

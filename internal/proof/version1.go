@@ -63,6 +63,9 @@ func (v *verifier) asVersion1(a *api.Answer) {
 		a.Label, a.Subregions = v.Answer.Label, v.Answer.Subregions
 	}
 	a.Started, a.Heading = 0, api.Heading{}
+	for i := range a.Readings {
+		a.Readings[i].KM = 0
+	}
 	for i := range a.Gaps {
 		a.Gaps[i].Value = nil
 	}

@@ -18,7 +18,8 @@ func Heading(plan *network.Plan, q api.Query, a *api.Answer) api.Heading {
 	}
 	totals.Expected = totals.Delivered + totals.WitnessedOnly + totals.Silent
 	return api.Heading{
-		Query:   api.Question{Kind: q.Kind, Unit: api.Units[q.Kind], Above: q.Above, Below: q.Below, Min: q.Min, Max: q.Max},
+		Query: api.Question{Kind: q.Kind, Unit: api.Units[q.Kind], Above: q.Above, Below: q.Below, Min: q.Min, Max: q.Max,
+			Sensors: q.Sensors.String(), KM: q.KM.String()},
 		Network: plan.ID(), Totals: totals,
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/ledger"
 	"example.com/levee/internal/network"
 )
 
@@ -19,6 +20,7 @@ type Query struct {
 	Kind                network.Kind
 	Values              network.Range
 	Subregions          []int
+	Filter              ledger.Filter
 	From, To, Watermark network.Time
 	AllGaps             bool
 	// Started is when the network began. A window may begin sooner, and the answer says so.
@@ -39,6 +41,10 @@ func Resolve(plan *network.Plan, q api.Query, now, watermark network.Time) (Quer
 	if err != nil {
 		return Query{}, err
 	}
+	subregions, err = narrow(plan, q, kind, subregions)
+	if err != nil {
+		return Query{}, err
+	}
 	values := values(q)
 	if values.Min > values.Max {
 		// The answer would be empty and complete, which reads as "all is well".
@@ -48,8 +54,15 @@ func Resolve(plan *network.Plan, q api.Query, now, watermark network.Time) (Quer
 		q.To = now.Stamp()
 		q.From = max(0, q.To-api.Time(q.Last/time.Millisecond))
 	}
+	if q.To == 0 {
+		q.To = now.Stamp()
+		if q.From >= q.To {
+			return Query{}, fmt.Errorf("from (%v) must be before now (%v)", q.From, q.To)
+		}
+	}
 	return Query{
-		Kind: kind, Values: values, Started: plan.Start, Subregions: subregions, AllGaps: q.AllGaps,
+		Filter: ledger.Filter{Sensors: q.Sensors, KM: q.KM},
+		Kind:   kind, Values: values, Started: plan.Start, Subregions: subregions, AllGaps: q.AllGaps,
 		From: Instant(q.From), To: Instant(q.To), Watermark: Instant(watermark.Stamp()),
 	}, nil
 }

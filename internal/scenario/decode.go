@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/goccy/go-yaml/ast"
+
+	"example.com/levee/api"
 )
 
 // decode sets the target to the value. Left to itself the YAML library would
@@ -131,16 +133,12 @@ func textOf(node ast.Node) string {
 	return strings.TrimSpace(node.String())
 }
 
-// ParseDuration is time.ParseDuration with whole days as well: "35d". It
-// refuses more than ten years, so that sums of times cannot overflow.
+// ParseDuration is api.ParseDuration, but refuses
+// more than ten years, so that sums of times cannot overflow.
 func ParseDuration(text string) (time.Duration, error) {
-	scale := time.Duration(1)
-	if days, ok := strings.CutSuffix(text, "d"); ok && strings.Trim(strings.TrimPrefix(days, "-"), "0123456789") == "" {
-		text, scale = days+"h", 24
-	}
-	d, err := time.ParseDuration(text)
-	if d.Abs() > 10*366*24*time.Hour/scale {
+	d, err := api.ParseDuration(text)
+	if d.Abs() > 10*366*24*time.Hour {
 		return 0, errors.New("it is more than ten years")
 	}
-	return d * scale, err
+	return d, err
 }

@@ -248,7 +248,7 @@ func (w *world) produced(q api.Query) []api.Reading {
 		for _, id := range w.plan.Members(s)[:w.plan.Sensors[s]] {
 			for period := range w.plan.LastDue(id, w.now()) + 1 {
 				slot := network.Slot{Sensor: id, Period: period}
-				r := api.Reading{Sensor: int(id), Subregion: s, Time: w.plan.TimeOf(slot).Stamp(), Value: valueOf(slot).Float()}
+				r := api.Reading{Sensor: int(id), Subregion: s, Time: w.plan.TimeOf(slot).Stamp(), Value: valueOf(slot).Float(), KM: w.plan.KM(s, 128)}
 				if delivered(slot) && w.plan.Kind(id).String() == q.Kind && q.Matches(r.Value) && q.From < r.Time && r.Time <= q.To {
 					rows = append(rows, r)
 				}
