@@ -3,6 +3,7 @@ package admit
 import (
 	"context"
 	"errors"
+	"strconv"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -13,18 +14,26 @@ var limits = Limits{Cores: func() int { return 2 }, Places: 1000, Bytes: 1000, B
 
 func mustBeIdle(t *testing.T, g *Gate) {
 	t.Helper()
-	if g.busy != 0 || g.places != limits.Places || g.bytes != limits.Bytes || len(g.clients)+len(g.queued) > 0 {
-		t.Errorf("left behind: %d cores busy, %d places, %d bytes free; %d clients, %d queued", g.busy, g.places, g.bytes, len(g.clients), len(g.queued))
+	if g.busy != 0 || g.memory.free != limits.Bytes || len(g.memory.holders) > 0 {
+		t.Errorf("left behind: %d cores busy, %d bytes free", g.busy, g.memory.free)
+	}
+	for _, l := range []*lane{&g.duty, &g.rest} {
+		if l.places != limits.Places || l.cost != 0 || len(l.accounts)+len(l.queue)+l.arrivals.Len() > 0 {
+			t.Errorf("left behind: %+v", l)
+		}
 	}
 }
 
 // serve is a request that computes for so long.
-func serve(ctx context.Context, g *Gate, name string, cost time.Duration) error {
-	p, err := g.Enter(name)
+func serve(ctx context.Context, g *Gate, who Client, cost time.Duration) error {
+	p, err := g.Enter(who)
 	if err != nil {
 		return err
 	}
 	defer p.Leave()
+	if err := p.Expect(cost); err != nil {
+		return err
+	}
 	err = p.Work(ctx)
 	for ; cost > 0 && err == nil; cost -= time.Millisecond {
 		time.Sleep(time.Millisecond)
@@ -44,7 +53,7 @@ func TestGreedyClientsDoNotDelayAModestOne(t *testing.T) {
 			for range 600 {
 				greedy.Go(func() {
 					for ctx.Err() == nil {
-						if err := serve(ctx, g, name, cost); err != nil {
+						if err := serve(ctx, g, Client{Name: name}, cost); err != nil {
 							refused.Store(err, true)
 							time.Sleep(50 * time.Millisecond)
 						}
@@ -55,7 +64,7 @@ func TestGreedyClientsDoNotDelayAModestOne(t *testing.T) {
 		for range 50 {
 			time.Sleep(20 * time.Millisecond)
 			began := time.Now()
-			if err := serve(ctx, g, "modest", time.Millisecond); err != nil || time.Since(began) > 8*time.Millisecond {
+			if err := serve(ctx, g, Client{Name: "modest"}, time.Millisecond); err != nil || time.Since(began) > 8*time.Millisecond {
 				t.Fatalf("the modest client waited %v: %v", time.Since(began), err)
 			}
 		}
@@ -72,9 +81,9 @@ func TestGreedyClientsDoNotDelayAModestOne(t *testing.T) {
 
 func TestOneClientCannotTakeAllMemory(t *testing.T) {
 	g := New(limits)
-	slow, _ := g.Enter("slow")
-	slower, _ := g.Enter("slow")
-	other, _ := g.Enter("other")
+	slow, _ := g.Enter(Client{Name: "slow"})
+	slower, _ := g.Enter(Client{Name: "slow"})
+	other, _ := g.Enter(Client{Name: "other"})
 	if err := slow.Hold(500); err != nil {
 		t.Fatal(err)
 	}
@@ -91,4 +100,120 @@ func TestOneClientCannotTakeAllMemory(t *testing.T) {
 	slower.Leave()
 	other.Leave()
 	mustBeIdle(t, g)
+}
+
+// crowd has so many clients ask one at a time, until it is stopped. It returns their refusals.
+func crowd(ctx context.Context, g *Gate, clients int, cost time.Duration) (stop func() *sync.Map) {
+	ctx, cancel := context.WithCancel(ctx)
+	var running sync.WaitGroup
+	var refused sync.Map
+	for i := range clients {
+		running.Go(func() {
+			for ctx.Err() == nil {
+				if refusal, ok := errors.AsType[*Refusal](serve(ctx, g, Client{Name: strconv.Itoa(i)}, cost)); ok {
+					refused.Store(refusal, true)
+					time.Sleep(50 * time.Millisecond)
+				}
+			}
+		})
+	}
+	return func() *sync.Map {
+		cancel()
+		running.Wait()
+		return &refused
+	}
+}
+
+func TestACrowdDoesNotDelay(t *testing.T) {
+	for name, c := range map[string]struct {
+		who          Client
+		crowd        int
+		theirs, wait time.Duration
+	}{
+		"a client on duty": {Client{"engineer", true}, 2000, time.Millisecond, time.Millisecond},
+		"a cheap query":    {Client{"modest", false}, 900, time.Second, 8 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				g := New(limits)
+				stop := crowd(t.Context(), g, c.crowd, c.theirs)
+				for range 50 {
+					time.Sleep(20 * time.Millisecond)
+					began := time.Now()
+					if err := serve(t.Context(), g, c.who, time.Millisecond); err != nil || time.Since(began) > c.wait {
+						t.Errorf("it waited %v: %v", time.Since(began), err)
+					}
+				}
+				for refusal := range stop().Range {
+					if refusal.(*Refusal).Greedy {
+						t.Errorf("a client with one request was told: %v", refusal)
+					}
+				}
+				mustBeIdle(t, g)
+			})
+		})
+	}
+}
+
+func TestCheapQueriesDoNotStarveADearOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := New(limits)
+		stop := crowd(t.Context(), g, 19, time.Millisecond)
+		began := time.Now()
+		// A twentieth of two cores would take 1 s.
+		if err := serve(t.Context(), g, Client{Name: "dear"}, 100*time.Millisecond); err != nil || time.Since(began) > 1500*time.Millisecond {
+			t.Errorf("it took %v: %v", time.Since(began), err)
+		}
+		stop()
+		mustBeIdle(t, g)
+	})
+}
+
+func TestTheSlowestDownloadGivesWay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := New(limits)
+		ended, done := make(chan int, 4), make(chan struct{})
+		for i := range 4 {
+			p, _ := g.Enter(Client{Name: strconv.Itoa(i)})
+			if err := p.Hold(200); err != nil {
+				t.Fatal(err)
+			}
+			go func() {
+				defer p.Leave()
+				broken := make(chan struct{})
+				_ = p.Send(func() error {
+					select {
+					case <-broken:
+						ended <- i
+					case <-done:
+					}
+					return nil
+				}, func() { close(broken) })
+			}()
+			time.Sleep(time.Millisecond)
+		}
+		newcomer, _ := g.Enter(Client{Name: "newcomer"})
+		if err := newcomer.Hold(200); !errors.Is(err, ErrFull) {
+			t.Errorf("before any download is slow: %v", err)
+		}
+		time.Sleep(time.Second)
+		if err := newcomer.Hold(200); err != nil {
+			t.Fatal(err)
+		}
+		if synctest.Wait(); len(ended) != 1 || <-ended != 0 {
+			t.Error("it was not just the oldest download that was cut off")
+		}
+		engineer, _ := g.Enter(Client{"engineer", true})
+		if err := engineer.Hold(900); err != nil {
+			t.Errorf("on duty: %v", err)
+		}
+		if err := newcomer.Work(t.Context()); !errors.Is(err, ErrFull) {
+			t.Errorf("a request that lost its memory went on: %v", err)
+		}
+		close(done)
+		newcomer.Leave()
+		engineer.Leave()
+		synctest.Wait()
+		mustBeIdle(t, g)
+	})
 }

@@ -1,0 +1,174 @@
+package admit
+
+import (
+	"container/heap"
+	"container/list"
+	"slices"
+	"time"
+)
+
+// lane is the clients of one rank, in a fair queue. The next turn goes to the
+// request that would finish first if all clients were served at once. So a cheap
+// query passes dear ones, and dear ones finish in turn, not all half done in memory.
+type lane struct {
+	// places are those still free.
+	places int
+	// accounts has the clients with a request in progress, and cost is what those are expected to take.
+	accounts map[string]*account
+	cost     time.Duration
+
+	queue byDue
+	// arrivals has the *Pass of each queued request, oldest first.
+	arrivals list.List
+	// fair is what a client that was always queued would have used by now.
+	// Idle time earns no credit below it.
+	fair time.Duration
+}
+
+// account is what one client has and has used.
+type account struct {
+	Client
+	places int
+	bytes  int64
+	cost   time.Duration
+	// used includes the expected cost of turns that have not ended.
+	used time.Duration
+
+	// line is its queued requests. Those that have begun go first, since finishing frees memory.
+	line []*Pass
+	// due and index place it in the lane's queue, while line is not empty.
+	due   time.Duration
+	index int
+}
+
+// A client with fewer requests than this in progress is never the one to blame.
+const few = 4
+
+func newLane(places int) lane { return lane{places: places, accounts: map[string]*account{}} }
+
+func (l *lane) enter(who Client) (*account, error) {
+	a := l.accounts[who.Name]
+	if a == nil {
+		a = &account{Client: who}
+	}
+	switch {
+	case a.places >= l.places && a.places >= few:
+		return nil, ErrPlaces
+	case a.places >= l.places:
+		return nil, ErrBusy
+	}
+	l.accounts[who.Name] = a
+	a.places++
+	l.places--
+	return a, nil
+}
+
+func (l *lane) leave(a *account, cost time.Duration) {
+	l.places++
+	a.places--
+	l.cost, a.cost = l.cost-cost, a.cost-cost
+	if a.places == 0 {
+		delete(l.accounts, a.Name)
+	}
+}
+
+// expect adds a request's cost. Once there is a backlog, only a client that
+// asks for under half as much as the average one may add to it.
+func (l *lane) expect(a *account, cost, backlog time.Duration) error {
+	oldest := l.arrivals.Front()
+	if oldest != nil && time.Since(oldest.Value.(*Pass).since) > backlog {
+		average := l.cost / time.Duration(len(l.accounts))
+		switch {
+		case a.places > few && (a.cost >= average || a.waited() > backlog):
+			return ErrBacklog
+		case 2*(a.cost+cost) > average:
+			return ErrBusy
+		}
+	}
+	l.cost, a.cost = l.cost+cost, a.cost+cost
+	return nil
+}
+
+// waited returns how long the client's oldest request that has yet to begin has been queued.
+func (a *account) waited() time.Duration {
+	for _, p := range a.line {
+		if !p.worked {
+			return time.Since(p.since)
+		}
+	}
+	return 0
+}
+
+func (l *lane) waiting() bool { return len(l.queue) > 0 }
+
+func (l *lane) push(p *Pass) {
+	a := p.account
+	p.arrival = l.arrivals.PushBack(p)
+	at := len(a.line)
+	if p.worked {
+		at = 0
+	}
+	a.line = slices.Insert(a.line, at, p)
+	if len(a.line) == 1 {
+		l.schedule(a)
+	}
+}
+
+func (l *lane) schedule(a *account) {
+	if !a.line[0].yielded {
+		a.used = max(a.used, l.fair)
+	}
+	a.due = a.used + a.line[0].left
+	heap.Push(&l.queue, a)
+}
+
+// next takes the request whose turn it is, and charges its client.
+func (l *lane) next() *Pass {
+	p := l.queue[0].line[0]
+	p.account.used += p.turnCost()
+	l.remove(p)
+	return p
+}
+
+func (l *lane) remove(p *Pass) {
+	a := p.account
+	l.arrivals.Remove(p.arrival)
+	p.arrival = nil
+	at := slices.Index(a.line, p)
+	a.line = slices.Delete(a.line, at, at+1)
+	heap.Remove(&l.queue, a.index)
+	if len(a.line) > 0 {
+		l.schedule(a)
+	}
+}
+
+// settle replaces the expected cost of a turn by what it took.
+func (l *lane) settle(p *Pass, took time.Duration) {
+	p.account.used += took - p.turnCost()
+	p.left = max(0, p.left-took)
+	l.fair += took / time.Duration(len(l.queue)+1)
+}
+
+// byDue is a heap.Interface.
+type byDue []*account
+
+func (q *byDue) Len() int           { return len(*q) }
+func (q *byDue) Less(i, j int) bool { return (*q)[i].due < (*q)[j].due }
+
+func (q *byDue) Swap(i, j int) {
+	s := *q
+	s[i], s[j] = s[j], s[i]
+	s[i].index, s[j].index = i, j
+}
+
+func (q *byDue) Push(a any) {
+	a.(*account).index = len(*q)
+	*q = append(*q, a.(*account))
+}
+
+func (q *byDue) Pop() any {
+	last := len(*q) - 1
+	a := (*q)[last]
+	*q = slices.Delete(*q, last, last+1)
+	return a
+}

@@ -1,0 +1,180 @@
+package admit
+
+import (
+	"container/list"
+	"context"
+	"time"
+)
+
+// turnLength is how long a request keeps a core before it lets others have it.
+const turnLength = 2 * time.Millisecond
+
+// Pass is one admitted request. It belongs to one goroutine.
+type Pass struct {
+	gate    *Gate
+	lane    *lane
+	account *account
+	// cost is how long it was expected to compute, and left how much of that it has yet to.
+	cost, left time.Duration
+	bytes      int64
+
+	hasCore, worked bool
+	// yielded is set while it waits for a core that it gave up only for others' sake.
+	yielded bool
+	// since is when it was queued, got its core, or began to send.
+	since time.Time
+	// arrival is set while it is queued, and turn is closed when it no longer is.
+	arrival *list.Element
+	turn    chan struct{}
+
+	// interrupt is set while it sends, and sending is how long it did so before.
+	interrupt func()
+	sending   time.Duration
+	// cut is set once its memory has gone to another. It can then only leave.
+	cut bool
+}
+
+// Expect says about how long the request will compute, and refuses it at once
+// if there is a backlog. Call it before anything is spent on the request.
+func (p *Pass) Expect(cost time.Duration) error {
+	p.gate.mu.Lock()
+	defer p.gate.mu.Unlock()
+	if err := p.lane.expect(p.account, cost, p.gate.limits.Backlog); err != nil {
+		return err
+	}
+	p.cost, p.left = p.cost+cost, p.left+cost
+	return nil
+}
+
+func (p *Pass) turnCost() time.Duration { return min(p.left, turnLength) }
+
+// Work waits for a core, unless the request has one.
+func (p *Pass) Work(ctx context.Context) error { return p.work(ctx, false) }
+
+func (p *Pass) work(ctx context.Context, yield bool) error {
+	g := p.gate
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if yield {
+		p.release()
+	}
+	if !p.hasCore && !p.cut {
+		p.since, p.turn, p.yielded = time.Now(), nil, yield
+		p.lane.push(p)
+	}
+	g.dispatch()
+	if p.arrival != nil {
+		turn := make(chan struct{})
+		p.turn = turn
+		g.mu.Unlock()
+		select {
+		case <-turn:
+		case <-ctx.Done():
+		}
+		g.mu.Lock()
+		p.since = time.Now()
+	}
+	if p.arrival != nil {
+		p.lane.remove(p)
+	}
+	if p.cut {
+		return ErrFull
+	}
+	return ctx.Err()
+}
+
+// start gives the request a core.
+func (p *Pass) start() {
+	p.hasCore = true
+	if p.turn != nil {
+		close(p.turn)
+	}
+}
+
+// Rest gives up the core, if the request has one.
+func (p *Pass) Rest() {
+	p.gate.mu.Lock()
+	defer p.gate.mu.Unlock()
+	p.rest()
+}
+
+func (p *Pass) rest() {
+	p.release()
+	p.gate.dispatch()
+}
+
+func (p *Pass) release() {
+	if p.hasCore {
+		p.hasCore, p.worked = false, true
+		p.lane.settle(p, time.Since(p.since))
+		p.gate.busy--
+	}
+}
+
+// Yield lets others have the core once the request has had its turn.
+func (p *Pass) Yield(ctx context.Context) error {
+	if time.Since(p.since) < turnLength {
+		return nil
+	}
+	return p.work(ctx, true)
+}
+
+// Hold sets the bytes that the request may keep in memory.
+func (p *Pass) Hold(bytes int64) error {
+	p.gate.mu.Lock()
+	defer p.gate.mu.Unlock()
+	if p.cut {
+		return ErrFull
+	}
+	return p.gate.memory.hold(p, bytes)
+}
+
+// Send gives up the core and calls write, which waits for the client to read.
+// If another request needs the memory meanwhile, interrupt must make write fail.
+func (p *Pass) Send(write func() error, interrupt func()) error {
+	g := p.gate
+	g.mu.Lock()
+	p.rest()
+	if p.cut {
+		g.mu.Unlock()
+		return ErrFull
+	}
+	p.since, p.interrupt = time.Now(), interrupt
+	g.mu.Unlock()
+
+	err := write()
+
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	p.sending, p.interrupt = p.unread(time.Now()), nil
+	return err
+}
+
+// unread returns how long the request has waited for its client to read.
+func (p *Pass) unread(now time.Time) time.Duration {
+	if p.interrupt == nil {
+		return p.sending
+	}
+	return p.sending + now.Sub(p.since)
+}
+
+// cutOff ends whatever the request is waiting for, so that it lets go of its memory.
+func (p *Pass) cutOff() {
+	p.cut = true
+	switch {
+	case p.interrupt != nil:
+		p.interrupt()
+	case p.arrival != nil:
+		p.lane.remove(p)
+		close(p.turn)
+	}
+}
+
+// Leave returns all that the request holds.
+func (p *Pass) Leave() {
+	p.gate.mu.Lock()
+	defer p.gate.mu.Unlock()
+	p.rest()
+	p.gate.memory.set(p, 0)
+	p.lane.leave(p.account, p.cost)
+}
