@@ -16,6 +16,10 @@ const (
 // The fault may be its own, so another replica may have a better answer.
 const DegradedHeader = "Levee-Degraded"
 
+// OverloadProblem is the Type of a Problem that only too many requests have caused:
+// this client's if the status is 429, or everyone's if it is 503.
+const OverloadProblem = "urn:levee:overload"
+
 // Problem is a refused request, as RFC 9457 describes it.
 type Problem struct {
 	Type   string `json:"type"`

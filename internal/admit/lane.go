@@ -63,18 +63,23 @@ func (l *lane) enter(who Client) (*account, error) {
 	return a, nil
 }
 
-func (l *lane) leave(a *account, cost time.Duration) {
+func (l *lane) leave(a *account) {
 	l.places++
 	a.places--
-	l.cost, a.cost = l.cost-cost, a.cost-cost
 	if a.places == 0 {
 		delete(l.accounts, a.Name)
 	}
 }
 
-// expect adds a request's cost. Once there is a backlog, only a client that
-// asks for under half as much as the average one may add to it.
-func (l *lane) expect(a *account, cost, backlog time.Duration) error {
+// charge sets a request's expected cost.
+func (l *lane) charge(p *Pass, cost time.Duration) {
+	l.cost += cost - p.cost
+	p.account.cost += cost - p.cost
+	p.cost, p.left = cost, cost
+}
+
+// checkBacklog lets a request add to a backlog only if its client asks for under half as much as the average one.
+func (l *lane) checkBacklog(a *account, cost, backlog time.Duration) error {
 	oldest := l.arrivals.Front()
 	if oldest != nil && time.Since(oldest.Value.(*Pass).since) > backlog {
 		average := l.cost / time.Duration(len(l.accounts))
@@ -85,7 +90,6 @@ func (l *lane) expect(a *account, cost, backlog time.Duration) error {
 			return ErrBusy
 		}
 	}
-	l.cost, a.cost = l.cost+cost, a.cost+cost
 	return nil
 }
 

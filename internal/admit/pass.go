@@ -34,15 +34,16 @@ type Pass struct {
 	cut bool
 }
 
-// Expect says about how long the request will compute, and refuses it at once
+// Expect says about how long the request will compute from here on, and refuses it at once
 // if there is a backlog. Call it before anything is spent on the request.
 func (p *Pass) Expect(cost time.Duration) error {
 	p.gate.mu.Lock()
 	defer p.gate.mu.Unlock()
-	if err := p.lane.expect(p.account, cost, p.gate.limits.Backlog); err != nil {
+	p.lane.charge(p, 0)
+	if err := p.lane.checkBacklog(p.account, cost, p.gate.limits.Backlog); err != nil {
 		return err
 	}
-	p.cost, p.left = p.cost+cost, p.left+cost
+	p.lane.charge(p, cost)
 	return nil
 }
 
@@ -176,5 +177,6 @@ func (p *Pass) Leave() {
 	defer p.gate.mu.Unlock()
 	p.rest()
 	p.gate.memory.set(p, 0)
-	p.lane.leave(p.account, p.cost)
+	p.lane.charge(p, 0)
+	p.lane.leave(p.account)
 }

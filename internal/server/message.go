@@ -95,6 +95,11 @@ func (c *call) writeJSON(status int, v any) error {
 	if err != nil {
 		return err
 	}
+	if c.pass != nil {
+		if err := c.pass.Hold(int64(cap(body)) * 2); err != nil { // v may be as large
+			return err
+		}
+	}
 	return c.writeWhole(status, "application/json", append(body, '\n'))
 }
 
@@ -112,10 +117,11 @@ func (c *call) writeWhole(status int, contentType string, body []byte) error {
 // refuse sends an error as an RFC 9457 problem.
 func (s *Server) refuse(c *call, err error) {
 	var p *api.Problem
+	var refusal *admit.Refusal
 	switch {
 	case errors.As(err, &p):
-	case errors.Is(err, admit.ErrPlaces), errors.Is(err, admit.ErrBacklog), errors.Is(err, admit.ErrMemory):
-		p = problem(http.StatusTooManyRequests, "%v: send fewer at once", err)
+	case errors.As(err, &refusal):
+		p = overloadProblem(refusal)
 	case errors.Is(err, context.Canceled):
 		p = problem(http.StatusRequestTimeout, "the client stopped waiting")
 	default:

@@ -5,9 +5,11 @@ import (
 	"errors"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/levee/client"
+	"example.com/levee/internal/admit"
 )
 
 var errSilent = errors.New("its replicas have stopped answering")
@@ -33,8 +35,18 @@ func (p *peerShard) post(ctx context.Context, path string, body []byte) (*client
 	if silent {
 		return nil, errSilent
 	}
+	// A request that is slow may have met replicas that hang, or only a crowd.
+	var alive atomic.Bool
+	ask := time.AfterFunc(p.patience/2, func() {
+		_, err := p.client.Do(ctx, http.MethodGet, "/readyz", nil)
+		alive.Store(err == nil)
+	})
+	defer ask.Stop()
 	reply, err := p.client.Do(ctx, http.MethodPost, path, body)
 	if errors.Is(err, context.DeadlineExceeded) {
+		if alive.Load() {
+			return nil, overloadProblem(admit.ErrBusy)
+		}
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		if !p.checking {

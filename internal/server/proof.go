@@ -18,8 +18,9 @@ import (
 const (
 	// maxProofReports bounds the sensors' reports that one proof carries.
 	maxProofReports = 300_000
-	// proofBytes is about the memory that each takes until the proof is sent.
+	// proofBytes is about the memory that each takes until the proof is signed, and proofCost the time.
 	proofBytes    = 400
+	proofCost     = 2 * time.Microsecond
 	proofPatience = 10 * time.Second
 )
 
@@ -51,12 +52,16 @@ func (s *Server) reserveProof(c *call, q *control.Query) error {
 	if err := control.Provable(s.Plan, q, s.Now()); err != nil {
 		return badRequest(err)
 	}
-	reports := 0
+	window, _ := s.window(q)
+	periods, reports := int((window+s.Plan.Period-1)/s.Plan.Period), 0
 	for _, log := range control.Sources(s.Plan, q.Subregions) {
-		reports += (s.periods(q) + 1) * s.Plan.Sensors[log]
+		reports += (periods + 1) * s.Plan.Sensors[log]
 	}
 	if reports > maxProofReports {
 		return problem(http.StatusBadRequest, "the proof would carry about %d reports, and the limit is %d: ask for fewer subregions or a shorter window", reports, maxProofReports)
+	}
+	if err := c.pass.Expect(time.Duration(reports) * proofCost); err != nil {
+		return err
 	}
 	return c.pass.Hold(int64(reports) * proofBytes)
 }
@@ -99,5 +104,9 @@ func (s *Server) proof(c *call) error {
 	} else if err != nil {
 		return err
 	}
-	return c.writeWhole(s.announce(c, &q, &statement.Answer), "application/json", text)
+	status := s.announce(c, &q, &statement.Answer)
+	if err := c.pass.Hold(int64(cap(text))); err != nil {
+		return err
+	}
+	return c.writeWhole(status, "application/json", text)
 }

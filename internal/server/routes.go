@@ -4,7 +4,6 @@ import (
 	"crypto/subtle"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"net/http/pprof"
 	"strings"
@@ -30,8 +29,10 @@ type call struct {
 	http.ResponseWriter
 	*http.Request
 	role role
+	// duty puts the request before all others when the server is overloaded.
+	duty bool
 	// client and pass are set on routes that read the ledger.
-	client string
+	client admit.Client
 	pass   *admit.Pass
 	// status is zero until the response has begun.
 	status int
@@ -105,6 +106,7 @@ func (s *Server) handler(r route) http.HandlerFunc {
 	return func(w http.ResponseWriter, req *http.Request) {
 		began := time.Now()
 		c := &call{ResponseWriter: w, Request: req, role: s.roleOf(req)}
+		c.duty = c.role == operator
 		// A cached answer would keep its label after a node has died.
 		w.Header()["Cache-Control"] = noStore
 		w.Header()["X-Content-Type-Options"] = noSniff
@@ -114,26 +116,12 @@ func (s *Server) handler(r route) http.HandlerFunc {
 			s.refuse(c, err)
 		}
 		observe(c.status, time.Since(began))
-		if c.status == http.StatusTooManyRequests {
-			c.restAfterRefusal()
-		}
 		if cutOff {
 			// The connection ends without the closing chunk, so the client knows.
 			panic(http.ErrAbortHandler)
 		}
-	}
-}
-
-// refusalRest is how long a connection goes unread after a 429.
-const refusalRest = 250 * time.Millisecond
-
-// restAfterRefusal sends the refusal now, and then keeps the connection idle.
-// Otherwise a client that ignores Retry-After would spend the server's cores on refusals.
-func (c *call) restAfterRefusal() {
-	if http.NewResponseController(c.ResponseWriter).Flush() == nil {
-		select {
-		case <-time.After(refusalRest):
-		case <-c.Context().Done():
+		if c.status == http.StatusTooManyRequests || c.status == http.StatusServiceUnavailable {
+			s.refusals.after(c)
 		}
 	}
 }
@@ -158,12 +146,18 @@ func (s *Server) dispatch(r route, c *call) (err error) {
 	if err := s.standAside(c, r.path); err != nil {
 		return err
 	}
-	c.client = c.clientName(r.path)
+	c.client = c.clientOf(r.path)
 	if c.pass, err = s.gate.Enter(c.client); err != nil {
 		return err
 	}
-	defer c.pass.Leave()
+	defer c.leave()
 	return r.serve(s, c)
+}
+
+// leave ends the pass, so that a refusal can be sent without it.
+func (c *call) leave() {
+	c.pass.Leave()
+	c.pass = nil
 }
 
 func (s *Server) roleOf(r *http.Request) role {
@@ -182,14 +176,6 @@ func (s *Server) roleOf(r *http.Request) role {
 	return anyone
 }
 
-// clientName says whose share a request counts against. Programs at one
-// address differ by their User-Agent. Each path has a share of its own, so
-// that a client's queries cannot keep it from seeing or acknowledging alarms.
-func (c *call) clientName(path string) string {
-	host, _, _ := net.SplitHostPort(c.RemoteAddr)
-	return host + " " + c.role.String() + " " + path + " " + c.UserAgent()
-}
-
 func (c *call) header() http.Header { return c.ResponseWriter.Header() }
 
 // begin sends the status line and headers.
@@ -201,13 +187,17 @@ func (c *call) begin(status int, contentType string) {
 
 // send writes a piece of the body, without holding a core or waiting for ever.
 func (c *call) send(piece []byte) error {
-	if c.pass != nil {
-		c.pass.Rest()
-	}
 	// A test's recorder has no deadline to set.
-	_ = http.NewResponseController(c.ResponseWriter).SetWriteDeadline(time.Now().Add(writePatience))
-	_, err := c.ResponseWriter.Write(piece)
-	return err
+	giveUpAt := func(t time.Time) { _ = http.NewResponseController(c.ResponseWriter).SetWriteDeadline(t) }
+	write := func() error {
+		_, err := c.ResponseWriter.Write(piece)
+		return err
+	}
+	giveUpAt(time.Now().Add(writePatience))
+	if c.pass == nil {
+		return write()
+	}
+	return c.pass.Send(write, func() { giveUpAt(time.Now()) })
 }
 
 func (c *call) text(contentType, body string) error {

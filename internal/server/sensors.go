@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"time"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/network"
@@ -15,6 +16,9 @@ import (
 // maxListed bounds a list of sensors that no rare state narrows.
 const maxListed = 100_000
 
+// homeCost is about what it takes to list one subregion's sensors.
+const homeCost = 200 * time.Microsecond
+
 type sensorFilter struct {
 	Homes []int
 	State string
@@ -22,6 +26,9 @@ type sensorFilter struct {
 
 var shardSensors = shardCall[sensorFilter, []api.Sensor]{"sensors", func(s *Server, c *call, f sensorFilter) ([]api.Sensor, error) {
 	if err := s.owns(f.Homes...); err != nil {
+		return nil, err
+	}
+	if err := c.pass.Expect(time.Duration(len(f.Homes)) * homeCost); err != nil {
 		return nil, err
 	}
 	defer c.pass.Rest()
@@ -67,10 +74,6 @@ func (s *Server) sensors(c *call) error {
 			list.Unreachable = append(list.Unreachable, sh.Subregions...)
 		}
 		list.Sensors = append(list.Sensors, sh.out...)
-	}
-	const textPerSensor = 150
-	if err := c.pass.Hold(int64(len(list.Sensors)) * textPerSensor); err != nil {
-		return err
 	}
 	return c.writeJSON(http.StatusOK, &list)
 }

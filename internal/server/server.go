@@ -11,7 +11,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"runtime"
 	"sync"
 	"time"
 
@@ -52,19 +51,13 @@ type Options struct {
 	Log    *slog.Logger
 }
 
-// DefaultLimits is what all clients together may use. Answers are computed on
-// three quarters of the cores. The rest is for the audit, and keeps requests
-// waiting at the gate, where the order is fair, not in Go's run queue.
-func DefaultLimits() admit.Limits {
-	return admit.Limits{Cores: func() int { return max(1, runtime.GOMAXPROCS(0)*3/4) }, Places: 4096, Bytes: 256 << 20, Backlog: 250 * time.Millisecond}
-}
-
 // Server is an http.Handler.
 type Server struct {
 	Options
 	shard    int
 	peers    []*peerShard // by shard; nil for this one
 	gate     *admit.Gate
+	refusals refusalPace
 	metrics  *metrics
 	health   health
 	mux      *http.ServeMux
@@ -82,7 +75,8 @@ func New(o Options) (*Server, error) {
 		return nil, fmt.Errorf("the plan has %d control processes, but %d addresses are given", o.Plan.Controls(), len(o.Controls))
 	}
 	o.setDefaults()
-	s := &Server{Options: o, shard: o.Index / o.Plan.Replicas, gate: admit.New(o.Limits), peers: make([]*peerShard, o.Plan.Shards())}
+	s := &Server{Options: o, shard: o.Index / o.Plan.Replicas, gate: admit.New(o.Limits), refusals: newRefusalPace(o.Limits),
+		peers: make([]*peerShard, o.Plan.Shards())}
 	for shard := range s.peers {
 		if shard == s.shard {
 			continue

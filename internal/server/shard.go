@@ -9,8 +9,11 @@ import (
 	"time"
 
 	"example.com/levee/client"
+	"example.com/levee/internal/admit"
 	"example.com/levee/internal/query"
 )
+
+const shardPrefix = "/shard/"
 
 // shardCall is something that only a shard's own control processes can do.
 // Another process reaches it at /shard/NAME with the operator's token.
@@ -20,7 +23,7 @@ type shardCall[In, Out any] struct {
 }
 
 func (op shardCall[In, Out]) route() route {
-	return route{http.MethodPost, "/shard/" + op.name, operator, true, func(s *Server, c *call) error {
+	return route{http.MethodPost, shardPrefix + op.name, operator, true, func(s *Server, c *call) error {
 		var in In
 		if err := c.readJSON(4<<20, &in); err != nil {
 			return err
@@ -40,14 +43,14 @@ func (s *Server) shardPatience() time.Duration {
 }
 
 // remote asks another shard's replicas.
-func (op shardCall[In, Out]) remote(ctx context.Context, s *Server, shard int, patience time.Duration, in In) (out Out, err error) {
+func (op shardCall[In, Out]) remote(ctx context.Context, s *Server, who admit.Client, shard int, patience time.Duration, in In) (out Out, err error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	body, err := json.Marshal(in)
 	if err != nil {
 		return out, err
 	}
-	reply, err := s.peers[shard].post(ctx, "/shard/"+op.name, body)
+	reply, err := s.peers[shard].post(ctx, shardPrefix+op.name+"?"+onBehalfOf(who), body)
 	if err != nil {
 		s.metrics.shardFailures.Inc()
 		s.Log.Debug("shard did not answer", "shard", shard, "call", op.name, "error", err)
@@ -61,7 +64,7 @@ func (op shardCall[In, Out]) on(s *Server, c *call, shard int, patience time.Dur
 	if shard == s.shard {
 		return op.run(s, c, in)
 	}
-	out, err := op.remote(c.Context(), s, shard, patience, in)
+	out, err := op.remote(c.Context(), s, c.client, shard, patience, in)
 	if p := asProblem(err); err != nil && (p == nil || p.Temporary()) {
 		err = problem(http.StatusServiceUnavailable, "no control process of shard %d could do this: %v", shard, err)
 	}
@@ -85,7 +88,7 @@ func (op shardCall[In, Out]) across(s *Server, c *call, subregions []int, patien
 	var others sync.WaitGroup
 	for i := range shares {
 		if sh := &shares[i]; sh.Shard != s.shard {
-			others.Go(func() { sh.out, sh.err = op.remote(c.Context(), s, sh.Shard, patience, in(sh.Subregions)) })
+			others.Go(func() { sh.out, sh.err = op.remote(c.Context(), s, c.client, sh.Shard, patience, in(sh.Subregions)) })
 		}
 	}
 	for i := range shares {

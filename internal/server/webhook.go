@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/admit"
 	"example.com/levee/internal/alarm"
 	"example.com/levee/internal/webhook"
 )
@@ -91,7 +92,7 @@ func (st *stories) refresh(ctx context.Context) (news bool) {
 		if shard != s.shard {
 			// A shard out of reach must not hold up this one's alarms.
 			others.Go(func() {
-				heard[shard], _ = shardHistory.remote(ctx, s, shard, s.shardPatience(), st.shards[shard].Events)
+				heard[shard], _ = shardHistory.remote(ctx, s, admit.Client{Name: "webhook", Duty: true}, shard, s.shardPatience(), st.shards[shard].Events)
 			})
 		}
 	}
