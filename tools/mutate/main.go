@@ -1,0 +1,168 @@
+// Command mutate finds the checks that no test guards. It forces each term of
+// each condition to true and to false, moves each comparison's boundary, and
+// removes each call and assignment, one at a time. A mutant that passes every
+// test is a survivor. From the repository's root:
+//
+//	go run ./tools/mutate internal/ledger internal/control/query.go
+//
+// All mutants are compiled once, through an overlay, and each runs only the
+// tests that reach it. The exit status is 1 if a survivor is not in harmless.txt.
+package main
+
+import (
+	"context"
+	_ "embed"
+	"flag"
+	"fmt"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"regexp"
+	"runtime"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/levee/tools/mutate/mutant"
+)
+
+//go:embed harmless.txt
+var harmless string
+
+// tested is the packages whose tests bear on labels, storage and proofs.
+const tested = "internal/archive internal/availability internal/control internal/keys internal/ledger " +
+	"internal/proof internal/replica internal/report internal/server internal/sim internal/storage"
+
+type options struct {
+	tests, only string
+	workers     int
+	slowest     time.Duration
+}
+
+func main() {
+	var o options
+	flag.StringVar(&o.tests, "tests", tested, "the `packages` whose tests run")
+	flag.StringVar(&o.only, "only", "", "try only the mutants in this `file`, the output of an earlier run")
+	flag.IntVar(&o.workers, "workers", runtime.GOMAXPROCS(0), "tests side by side")
+	flag.DurationVar(&o.slowest, "slowest", 3*time.Second, "leave out tests that take longer")
+	flag.Parse()
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
+	err := o.mutate(ctx, flag.Args())
+	stop()
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "mutate:", err)
+		os.Exit(1)
+	}
+}
+
+// sources returns the named Go files, and those in the named directories, but no tests.
+func sources(paths []string) ([]string, error) {
+	var files []string
+	for _, path := range paths {
+		if filepath.Ext(path) != ".go" {
+			path = filepath.Join(path, "*.go")
+		}
+		found, _ := filepath.Glob(path)
+		if len(found) == 0 {
+			return nil, fmt.Errorf("there is no %s", path)
+		}
+		files = append(files, found...)
+	}
+	return slices.DeleteFunc(files, func(f string) bool { return strings.HasSuffix(f, "_test.go") }), nil
+}
+
+var lineNumbers = regexp.MustCompile(`\.go:\d+`)
+
+// chosen returns the numbers of the mutants to try.
+func (o *options) chosen(changes []change) (ids []int, err error) {
+	var earlier []byte
+	if o.only != "" {
+		earlier, err = os.ReadFile(o.only)
+	}
+	listed := lineNumbers.ReplaceAllString(string(earlier), ".go")
+	for i, c := range changes {
+		if o.only == "" || strings.Contains(listed, c.name()) {
+			ids = append(ids, i+1)
+		}
+	}
+	return ids, err
+}
+
+func (o *options) mutate(ctx context.Context, paths []string) error {
+	files, err := sources(paths)
+	if err != nil {
+		return err
+	}
+	dir, err := os.MkdirTemp("", "mutate")
+	if err != nil {
+		return err
+	}
+	defer func() { _ = os.RemoveAll(dir) }()
+	path, changes, err := overlay(dir, files)
+	if err != nil {
+		return err
+	} else if len(changes) == 0 || len(changes) > mutant.Most {
+		return fmt.Errorf("%d mutants: name files or packages with 1 to %d", len(changes), mutant.Most)
+	}
+	ids, err := o.chosen(changes)
+	if err != nil {
+		return err
+	}
+	tests, err := o.suite(ctx, dir, path)
+	if err != nil {
+		return err
+	}
+	fmt.Fprintf(os.Stderr, "%d mutants, %d tests\n", len(ids), len(tests))
+
+	killed := make([]bool, len(changes)+1)
+	var group errgroup.Group
+	group.SetLimit(o.workers)
+	for _, id := range ids {
+		group.Go(func() error {
+			killed[id] = slices.ContainsFunc(tests, func(t *test) bool { return t.reaches[id] && t.kills(ctx, id) })
+			if c := changes[id-1]; !killed[id] && !strings.Contains(harmless, c.name()) {
+				fmt.Printf("%s:%d %s: %s\n", c.file, c.line, c.function, c.what)
+			}
+			return ctx.Err()
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return summarise(changes, ids, killed)
+}
+
+// summarise prints each package's counts, and fails if a survivor is not known to be harmless.
+func summarise(changes []change, ids []int, killed []bool) error {
+	type counts struct{ killed, harmless, left int }
+	var packages []string
+	byPackage, left := map[string]counts{}, 0
+	for _, id := range ids {
+		c := changes[id-1]
+		pkg := filepath.Dir(c.file)
+		n, known := byPackage[pkg]
+		if !known {
+			packages = append(packages, pkg)
+		}
+		switch {
+		case killed[id]:
+			n.killed++
+		case strings.Contains(harmless, c.name()):
+			n.harmless++
+		default:
+			n.left++
+			left++
+		}
+		byPackage[pkg] = n
+	}
+	for _, pkg := range packages {
+		n := byPackage[pkg]
+		fmt.Fprintf(os.Stderr, "%-20s %4d killed, %3d harmless, %3d others survive\n", pkg, n.killed, n.harmless, n.left)
+	}
+	if left > 0 {
+		return fmt.Errorf("%d survivors need a test, or a reason in tools/mutate/harmless.txt", left)
+	}
+	return nil
+}
