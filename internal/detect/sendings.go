@@ -99,7 +99,7 @@ func (d *Detector) note(now, taken network.Time, author *report.Header, n report
 		home, _ := d.plan.Home(id)
 		return nearby.Contains(home)
 	}
-	if n.Period < 0 || !near(n.Sensor) || !n.ToPrimary && !near(n.To) {
+	if n.Courier || n.Period < 0 || !near(n.Sensor) || !n.ToPrimary && !near(n.To) {
 		return
 	}
 	r := d.account(now, n.Slot)

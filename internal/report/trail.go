@@ -12,15 +12,17 @@ import (
 type Trail struct {
 	// Failed is the first hop of each earlier sending that earned no receipt.
 	Failed []network.SensorID
-	// Notes is the alarming readings, the sender's or others', that it handed
-	// on since its last report. They are chosen before their fate is known.
+	// Notes is the alarming readings and couriers' reports, the sender's or others',
+	// that it handed on since its last report. They are chosen before their fate is known.
 	Notes []Note
 }
 
-// Note says who took one sending of a reading that was bound for its primary.
+// Note says who took one sending of a report that was bound for its primary.
 type Note struct {
 	network.Slot
 	Attempt uint8
+	// Courier says that the report had no reading. Its slot is the courier's.
+	Courier bool
 	// To is the sensor whose radio acknowledged it, unless the primary's did.
 	To        network.SensorID
 	ToPrimary bool
@@ -33,8 +35,10 @@ const (
 	// MaxNotedAttempts bounds Note.Attempt.
 	MaxNotedAttempts = 1 << attemptBits
 
+	// A note's last byte holds, from the top: Courier, its age in periods, and Attempt.
+	courierBit  = 1 << 7
 	attemptBits = 3
-	maxNoteAge  = 1<<(8-attemptBits) - 1
+	maxNoteAge  = 1<<(7-attemptBits) - 1
 )
 
 // Fits reports whether a report of the given period can carry the note.
@@ -58,7 +62,7 @@ func (t *Trail) append(out []byte, sender *Header) []byte {
 			n.To = sender.Sensor
 		}
 		out = binary.AppendVarint(binary.AppendVarint(out, relative(n.Sensor)), relative(n.To))
-		out = append(out, byte(sender.Period-n.Period)<<attemptBits|n.Attempt)
+		out = append(out, flag(courierBit, n.Courier)|byte(sender.Period-n.Period)<<attemptBits|n.Attempt)
 	}
 	return out
 }
@@ -77,7 +81,8 @@ func (t *Trail) parse(in *reader, sender *Header) {
 			note.To, note.ToPrimary = 0, true
 		}
 		packed := in.byte()
-		note.Period, note.Attempt = sender.Period-network.Period(packed>>attemptBits), packed%MaxNotedAttempts
+		note.Period = sender.Period - network.Period(packed>>attemptBits&maxNoteAge)
+		note.Attempt, note.Courier = packed%MaxNotedAttempts, packed&courierBit != 0
 		t.Notes = append(t.Notes, note)
 	}
 }

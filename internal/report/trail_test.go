@@ -20,7 +20,7 @@ func TestTrail(t *testing.T) {
 	bare := len(r.Seal(plan, own))
 	r.Trail = Trail{Failed: []network.SensorID{299}, Notes: []Note{
 		{Slot: network.Slot{Sensor: 300, Period: 39}, To: 0},
-		{Slot: network.Slot{Sensor: 101, Period: 9}, Attempt: 7, ToPrimary: true},
+		{Slot: network.Slot{Sensor: 101, Period: 25}, Attempt: 7, Courier: true, ToPrimary: true},
 		{Slot: network.Slot{Sensor: 555, Period: 40}, Attempt: 1, To: 599},
 	}}
 	sealed := r.Seal(plan, own)
@@ -30,7 +30,7 @@ func TestTrail(t *testing.T) {
 	if cost := len(sealed) - bare; cost > 2+5*len(r.Trail.Notes) {
 		t.Errorf("the trail costs %d bytes; a note should take at most 5", cost)
 	}
-	for _, n := range []Note{{Slot: network.Slot{Period: 8}}, {Slot: network.Slot{Period: 41}}, {Slot: r.Slot, Attempt: MaxNotedAttempts}} {
+	for _, n := range []Note{{Slot: network.Slot{Period: 24}}, {Slot: network.Slot{Period: 41}}, {Slot: r.Slot, Attempt: MaxNotedAttempts}} {
 		if n.Fits(r.Period) {
 			t.Errorf("%+v fits, and would be read back as another sending", n)
 		}

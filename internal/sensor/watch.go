@@ -9,9 +9,9 @@ import (
 	"example.com/levee/internal/report"
 )
 
-// watch notes who took each alarming reading that this sensor handed on. The
-// control center knows which sendings arrived, so the notes tell it where the
-// others went missing.
+// watch notes who took each alarming reading, and each courier's first sending,
+// that this sensor handed on. The control center knows which sendings arrived,
+// so the notes tell it where the others went missing.
 //
 // A note rides in the next period's report whatever became of the reading.
 // Sending bad news sooner would make every relay look worse than it is.
@@ -23,24 +23,42 @@ const freshFor = 12 * time.Second
 
 // handed takes a sending, bound for its primary, that next has acknowledged.
 func (w *watch) handed(now network.Time, plan *network.Plan, self network.SensorID, h *report.Header, next air.Addr) {
-	if !h.Alarming(plan) || now.Sub(plan.TimeOf(h.Slot)).Abs() > freshFor {
+	if !worthNoting(now, plan, h) {
 		return
 	}
-	n := report.Note{Slot: h.Slot, Attempt: h.Attempt, ToPrimary: next == air.OfStorage(h.Subregion)}
+	n := report.Note{Slot: h.Slot, Attempt: h.Attempt, Courier: !h.HasReading, ToPrimary: next == air.OfStorage(h.Subregion)}
 	if !n.ToPrimary {
 		n.To, _ = next.Sensor()
 	}
+	// A relay cannot tell spoofed reports from real ones, so a flood of them
+	// can crowd out its other notes, but never those of its own reading.
+	rank := func(n report.Note) int {
+		switch {
+		case n.Courier:
+			return 0
+		case n.Sensor != self:
+			return 1
+		}
+		return 2
+	}
 	switch {
-	case n.Attempt >= report.MaxNotedAttempts || slices.Contains(w.notes, n):
+	case slices.Contains(w.notes, n):
 	case len(w.notes) < report.MaxNotes:
 		w.notes = append(w.notes, n)
-	case n.Sensor == self:
-		// A relay cannot tell spoofed reports from real ones, so a flood of them
-		// can crowd out its other notes, but never those of its own reading.
-		if i := slices.IndexFunc(w.notes, func(o report.Note) bool { return o.Sensor != self }); i >= 0 {
+	default:
+		if i := slices.IndexFunc(w.notes, func(o report.Note) bool { return rank(o) < rank(n) }); i >= 0 {
 			w.notes[i] = n
 		}
 	}
+}
+
+func worthNoting(now network.Time, plan *network.Plan, h *report.Header) bool {
+	age := now.Sub(plan.TimeOf(h.Slot))
+	if !h.HasReading {
+		// A courier's report bears the slot of its last reading.
+		return h.Attempt == 0 && age.Abs() <= plan.Period+freshFor
+	}
+	return h.Alarming(plan) && h.Attempt < report.MaxNotedAttempts && age.Abs() <= freshFor
 }
 
 // take empties the notes into the report of the given period.

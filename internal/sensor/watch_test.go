@@ -40,3 +40,27 @@ func TestWatchNotesFreshAlarmingReadingsAndKeepsRoomForItsOwn(t *testing.T) {
 		t.Errorf("noted twice: %+v", got)
 	}
 }
+
+func TestWatchNotesCouriersFirstSendingsWhileThereIsRoom(t *testing.T) {
+	plan, err := network.NewPlan(network.DefaultConfig(0, 2))
+	if err != nil {
+		t.Fatal(err)
+	}
+	const self, relay = 1, 8
+	var w watch
+	hand := func(h report.Header) { w.handed(plan.TimeOf(h.Slot).Add(time.Second), plan, self, &h, relay) }
+	slot := network.Slot{Sensor: 3, Period: 5}
+	hand(report.Header{Slot: slot})
+	hand(report.Header{Slot: slot, Attempt: 1})
+	if got := w.take(6); !slices.Equal(got, []report.Note{{Slot: slot, Courier: true, To: relay}}) {
+		t.Errorf("got %+v", got)
+	}
+
+	for id := network.SensorID(10); id < 99; id += 2 {
+		hand(report.Header{Slot: network.Slot{Sensor: id, Period: 5}})
+	}
+	hand(report.Header{Slot: slot, HasReading: true, Value: 900})
+	if got := w.take(6); !slices.Contains(got, report.Note{Slot: slot, To: relay}) {
+		t.Errorf("couriers crowded out an alarming reading: %+v", got)
+	}
+}
