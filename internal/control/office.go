@@ -89,6 +89,9 @@ func (n *Node) record(sub *subregion, r record, confirmed func()) {
 	} else {
 		n.office.unread = append(n.office.unread, f)
 	}
+	if r.Order != nil && r.Order.Verb == ledger.Enroll {
+		n.ledger.Obey(*r.Order) // it only ends an excuse, so it need not wait for the disk
+	}
 	n.office.file(n.Out, f)
 	if r.Event != nil && r.Event.Step == alarm.Raise {
 		n.Log.Warn("alarm", "kind", r.Event.Kind, "subregion", sub.index, "reason", r.Event.Reason)

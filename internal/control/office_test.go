@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/network"
 )
 
 func TestAnActionIsShownOnlyOnceItIsOnDisk(t *testing.T) {
@@ -19,5 +20,17 @@ func TestAnActionIsShownOnlyOnceItIsOnDisk(t *testing.T) {
 	b.drain()
 	if shown := b.control(0).Actions(); len(shown) != 1 {
 		t.Errorf("after the sync it shows %+v", shown)
+	}
+}
+
+func TestAnEnrolmentDoesNotWaitForTheDisk(t *testing.T) {
+	b := newBench(t, func(c *network.Config) { c.Spares = 1 })
+	b.run(5 * time.Second)
+	spare := network.SensorID(b.plan.Enrolled())
+	if err := b.control(0).ActOnSensor(b.now, spare, api.Action{At: b.now.Stamp(), What: "enroll"}, func() {}); err != nil {
+		t.Fatal(err)
+	}
+	if len(b.control(0).EnrolledSpares()) != 1 {
+		t.Error("the spare owes nothing until the sync")
 	}
 }
