@@ -72,7 +72,8 @@ const (
 type Answer struct {
 	Label Label `json:"label"`
 	// Watermark is the time up to which every slot is accounted for, in each
-	// subregion that is not Unavailable.
+	// subregion that is not Unavailable. It is as recent as this query's own
+	// slots allow, so it differs between queries and can step back.
 	Watermark Time `json:"watermark"`
 	From      Time `json:"from"`
 	To        Time `json:"to"`

@@ -31,6 +31,31 @@ paths:
         "200": {$ref: "#/components/responses/Answer"}
         "409": {$ref: "#/components/responses/Answer"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/readings/stream:
+    get:
+      operationId: streamReadings
+      summary: A standing query, as server-sent events
+      description: >-
+        `last` is required. The first event is `answer` (an Answer), then come `change` (a Change) as soon as anything is known,
+        and `label` (a Labeling) twice a second. The events up to a label add up to an answer that keeps every promise.
+        After 2 s without a label, show `unavailable`. A reader that falls behind is disconnected.
+      parameters:
+        - $ref: "#/components/parameters/kind"
+        - $ref: "#/components/parameters/above"
+        - $ref: "#/components/parameters/below"
+        - $ref: "#/components/parameters/min"
+        - $ref: "#/components/parameters/max"
+        - $ref: "#/components/parameters/subregions"
+        - $ref: "#/components/parameters/last"
+        - $ref: "#/components/parameters/sensors"
+        - $ref: "#/components/parameters/km"
+        - $ref: "#/components/parameters/gaps"
+        - {name: parts, in: query, description: "`all` has each label list every part, and the totals.", schema: {type: string, enum: [all]}}
+      responses:
+        "200":
+          description: The events, each with one line of JSON as its data.
+          content: {text/event-stream: {schema: {type: string}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/overview:
     get:
       operationId: overview
@@ -330,7 +355,7 @@ components:
       required: [label, watermark, from, to, started, query, network, totals, subregions, gaps, pending, readings]
       properties:
         label: {$ref: "#/components/schemas/Label"}
-        watermark: {$ref: "#/components/schemas/Time"}
+        watermark: {allOf: [{$ref: "#/components/schemas/Time"}], description: "As recent as this query's own slots allow, and never older than `lag`. It differs between queries, and can step back."}
         from: {$ref: "#/components/schemas/Time"}
         to: {$ref: "#/components/schemas/Time"}
         started: {allOf: [{$ref: "#/components/schemas/Time"}], description: When the network began. The label says nothing of earlier times.}
@@ -341,6 +366,34 @@ components:
         gaps: {type: array, items: {$ref: "#/components/schemas/Gap"}}
         pending: {type: array, items: {$ref: "#/components/schemas/Pending"}}
         readings: {type: array, items: {$ref: "#/components/schemas/Reading"}}
+    Entries:
+      type: object
+      required: [gaps, pending, readings]
+      properties:
+        gaps: {type: array, items: {$ref: "#/components/schemas/Gap"}}
+        pending: {type: array, items: {$ref: "#/components/schemas/Pending"}}
+        readings: {type: array, items: {$ref: "#/components/schemas/Reading"}}
+    Change:
+      description: A stream's new entries. Take away those under `gone` first, since an entry that has altered is in both.
+      allOf:
+        - $ref: "#/components/schemas/Entries"
+        - type: object
+          required: [gone]
+          properties:
+            gone: {$ref: "#/components/schemas/Entries"}
+    Labeling:
+      description: A stream's events so far add up to an answer that keeps every promise for a query sent at `asked`.
+      type: object
+      required: [label, watermark, from, to, asked, subregions]
+      properties:
+        label: {$ref: "#/components/schemas/Label"}
+        watermark: {$ref: "#/components/schemas/Time"}
+        from: {$ref: "#/components/schemas/Time"}
+        to: {allOf: [{$ref: "#/components/schemas/Time"}], description: "`asked`, or the time of a newer entry that has been sent already."}
+        asked: {$ref: "#/components/schemas/Time"}
+        subregions: {type: array, description: "The parts that are not complete, or with `parts=all` all of them.", items: {$ref: "#/components/schemas/Part"}}
+        totals: {$ref: "#/components/schemas/Totals"}
+        degraded: {type: boolean, description: "This control process has lost most of its storage nodes, so another may know better."}
     Question:
       description: The kind and the bounds that were asked for.
       type: object
@@ -487,7 +540,7 @@ components:
         damaged_stores: &damagedStores {type: integer, description: "Damaged stores that it has set aside, and nobody has removed."}
         role: {type: string, enum: [operator, viewer]}
         now: {$ref: "#/components/schemas/Time"}
-        watermark: {$ref: "#/components/schemas/Time"}
+        watermark: {allOf: [{$ref: "#/components/schemas/Time"}], description: "`now` less `lag`: the oldest watermark that an answer can have."}
         start: {$ref: "#/components/schemas/Time"}
         clock: {$ref: "#/components/schemas/ClockStatus"}
         subregions: {type: integer}

@@ -7,8 +7,9 @@ type Status struct {
 	// Vitals are that process's own.
 	Vitals
 	// Role is "operator" or "viewer": what the request's token may do.
-	Role      string      `json:"role"`
-	Now       Time        `json:"now"`
+	Role string `json:"role"`
+	Now  Time   `json:"now"`
+	// Watermark is Now less the lag: the oldest that an answer can have.
 	Watermark Time        `json:"watermark"`
 	Start     Time        `json:"start"`
 	Clock     ClockStatus `json:"clock"`

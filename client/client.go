@@ -55,7 +55,9 @@ type Client struct {
 	spread   bool
 	patience time.Duration
 	http     *http.Client
-	turn     atomic.Uint64
+	// streams has small buffers, since a program may hold thousands.
+	streams *http.Client
+	turn    atomic.Uint64
 }
 
 // ReadConfig reads the cluster.json that `levee up` keeps in dir.
@@ -100,9 +102,11 @@ func New(config Config) (*Client, error) {
 		}
 		transport.TLSClientConfig = &tls.Config{RootCAs: roots, MinVersion: tls.VersionTLS12}
 	}
+	small := transport.Clone()
+	small.ReadBufferSize, small.WriteBufferSize = 4<<10, 1<<10
 	c := &Client{
 		bearer: "Bearer " + config.Token, agent: fmt.Sprintf("levee-client/%08x", rand.Uint32()), spread: config.Spread,
-		patience: cmp.Or(config.Patience, defaultPatience), http: &http.Client{Transport: transport},
+		patience: cmp.Or(config.Patience, defaultPatience), http: &http.Client{Transport: transport}, streams: &http.Client{Transport: small},
 	}
 	c.shardSize, c.replicas = math.MaxInt, len(config.Servers)
 	if config.ShardSize > 0 && config.Replicas > 0 && len(config.Servers)%config.Replicas == 0 {
@@ -119,4 +123,7 @@ func New(config Config) (*Client, error) {
 }
 
 // Close drops idle connections.
-func (c *Client) Close() { c.http.CloseIdleConnections() }
+func (c *Client) Close() {
+	c.http.CloseIdleConnections()
+	c.streams.CloseIdleConnections()
+}

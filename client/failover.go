@@ -184,7 +184,7 @@ func final(err error) bool {
 	return errors.As(err, &p) && !p.Temporary()
 }
 
-func (c *Client) attempt(ctx context.Context, method, url string, body []byte, p *progress) (*Reply, error) {
+func (c *Client) send(ctx context.Context, via *http.Client, method, url string, body []byte) (*http.Response, error) {
 	req, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
@@ -199,9 +199,17 @@ func (c *Client) attempt(ctx context.Context, method, url string, body []byte, p
 		// after this client has moved on.
 		req.Header.Set("Expect", "100-continue")
 	}
-	resp, err := c.http.Do(req)
+	resp, err := via.Do(req)
 	if err != nil {
 		return nil, cmp.Or(errors.Unwrap(err), err) // the wrapper only repeats the URL
+	}
+	return resp, nil
+}
+
+func (c *Client) attempt(ctx context.Context, method, url string, body []byte, p *progress) (*Reply, error) {
+	resp, err := c.send(ctx, c.http, method, url, body)
+	if err != nil {
+		return nil, err
 	}
 	defer resp.Body.Close()
 
@@ -216,11 +224,15 @@ func (c *Client) attempt(ctx context.Context, method, url string, body []byte, p
 	if resp.StatusCode == http.StatusOK || resp.Header.Get(api.LabelHeader) != "" {
 		return &Reply{Status: resp.StatusCode, Header: resp.Header, Body: whole.Bytes()}, nil
 	}
-	// A proxy's error page is no problem document; its status line stands in.
-	problem := &api.Problem{Detail: http.StatusText(resp.StatusCode)}
-	_ = json.Unmarshal(whole.Bytes(), problem)
-	problem.Status = resp.StatusCode
-	return nil, problem
+	return nil, problemIn(resp.StatusCode, whole.Bytes())
+}
+
+// problemIn reads a refusal. A proxy's error page is no problem document; its status line stands in.
+func problemIn(status int, body []byte) *api.Problem {
+	problem := &api.Problem{Detail: http.StatusText(status)}
+	_ = json.Unmarshal(body, problem)
+	problem.Status = status
+	return problem
 }
 
 // progress is when a request last started an attempt or received a byte.

@@ -25,26 +25,32 @@ func JSON(buf []byte, a *api.Answer, flush Flush) (_ []byte, err error) {
 	if buf, err = appendEach(append(buf, `,"subregions":[`...), a.Subregions, flush); err != nil {
 		return buf, err
 	}
-	if buf, err = appendEach(append(buf, `],"gaps":[`...), a.Gaps, flush); err != nil {
+	buf, err = appendEntries(append(buf, "],"...), &api.Entries{Gaps: a.Gaps, Pending: a.Pending, Readings: a.Readings}, flush)
+	return append(buf, "}\n"...), err
+}
+
+// appendEntries adds the three lists to the object that is being written.
+func appendEntries(buf []byte, e *api.Entries, flush Flush) (_ []byte, err error) {
+	if buf, err = appendEach(append(buf, `"gaps":[`...), e.Gaps, flush); err != nil {
 		return buf, err
 	}
-	if buf, err = appendEach(append(buf, `],"pending":[`...), a.Pending, flush); err != nil {
+	if buf, err = appendEach(append(buf, `],"pending":[`...), e.Pending, flush); err != nil {
 		return buf, err
 	}
 	buf = append(buf, `],"readings":[`...)
 	var rows rowWriter
-	for i := range a.Readings {
+	for i := range e.Readings {
 		if i > 0 {
 			buf = append(buf, ',')
 		}
-		if buf = rows.append(buf, &a.Readings[i]); len(buf) >= Piece {
+		if buf = rows.append(buf, &e.Readings[i]); len(buf) >= Piece {
 			if err := flush(buf); err != nil {
 				return buf, err
 			}
 			buf = buf[:0]
 		}
 	}
-	return append(buf, "]}\n"...), nil
+	return append(buf, ']'), nil
 }
 
 // appendFields adds a struct's fields to the object that is being written.

@@ -71,6 +71,7 @@ func (l *Ledger) Enter(now network.Time, all []Testimony) (conflicts []report.Cl
 		dist.widenHeard()
 	}
 	l.narrowed = l.narrowed[:0]
+	l.listener.flush()
 	return w.conflicts
 }
 
@@ -142,6 +143,7 @@ func (n *note) addWitness(by network.SensorID) {
 // added follows up a version just put in its page: the slot is no longer
 // silent, and if it was heard before, the two may disagree.
 func (w *writer) added(c report.Claim, f fix) {
+	w.noteNews(c)
 	if !w.hear(c.Sensor, f) {
 		return
 	}

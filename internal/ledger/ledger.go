@@ -55,6 +55,7 @@ type Ledger struct {
 	unskimmed []pageID
 	// narrowed are the homes whose heard may be less than their watches allow.
 	narrowed []*district
+	listener listener
 	// version1 is nil unless the ledger checks a proof of that version.
 	version1 map[network.SensorID][]OrderV1
 }

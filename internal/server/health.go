@@ -41,8 +41,14 @@ type health struct {
 
 // markDegraded tells the client if another replica may have a better answer.
 func (s *Server) markDegraded(c *call, a *api.Answer) {
+	if s.degraded(a) {
+		c.header().Set(api.DegradedHeader, "true")
+	}
+}
+
+func (s *Server) degraded(a *api.Answer) bool {
 	if a.Label != api.Unavailable {
-		return
+		return false
 	}
 	h := &s.health
 	h.mu.Lock()
@@ -56,7 +62,5 @@ func (s *Server) markDegraded(c *call, a *api.Answer) {
 		}
 		h.checked, h.degraded = now, 2*up < len(nodes)
 	}
-	if h.degraded {
-		c.header().Set(api.DegradedHeader, "true")
-	}
+	return h.degraded
 }

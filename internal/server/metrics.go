@@ -41,6 +41,11 @@ func newMetrics(s *Server) *metrics {
 		shardFailures: counters("levee_shard_failures_total", "Requests to another shard that none of its replicas served.").WithLabelValues(),
 		deliveries:    counters("levee_webhook_deliveries_total", "Attempts to deliver an alarm to the webhook.", "outcome"),
 	}
+	gauge := func(name, help string, value func() int) {
+		add.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(value()) })
+	}
+	gauge("levee_streams", "Streams that are open.", s.feeds.streams)
+	gauge("levee_stream_queries", "Different queries among the open streams.", s.feeds.queries)
 	answers := counters("levee_answers_total", "Answers, by label.", "label")
 	for _, label := range []api.Label{api.Complete, api.GapsExplained, api.Suspect, api.Unavailable} {
 		m.answers[label] = answers.WithLabelValues(string(label))
@@ -67,7 +72,7 @@ type shardCollector struct{ s *Server }
 var (
 	readyDesc      = prometheus.NewDesc("levee_ready", "1 once this process has caught up and answers queries.", nil, nil)
 	clockDesc      = prometheus.NewDesc("levee_clock_offset_seconds", "How far this process's clock is ahead, or 0 unless it is out of step.", nil, nil)
-	watermarkDesc  = prometheus.NewDesc("levee_watermark_lag_seconds", "How far the watermark trails the clock.", nil, nil)
+	watermarkDesc  = prometheus.NewDesc("levee_watermark_lag_seconds", "How far an answer's watermark may trail the clock.", nil, nil)
 	upDesc         = prometheus.NewDesc("levee_storage_up", "1 if the subregion's storage node is up and well.", []string{"subregion"}, nil)
 	copiesDesc     = prometheus.NewDesc("levee_storage_copies", "Running storage nodes that hold the subregion's log.", []string{"subregion"}, nil)
 	challengesDesc = prometheus.NewDesc("levee_challenges_total", "Challenges that this process has sent the storage node.", []string{"subregion"}, nil)

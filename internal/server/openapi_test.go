@@ -81,6 +81,7 @@ func TestOpenAPIDescribesEveryRouteAndItsReplies(t *testing.T) {
 			t.Errorf("%s: %.600v", request, err)
 		}
 	}
+	delete(unseen, "GET /v1/readings/stream") // it has no end, so a test of its own validates its events
 	if len(unseen) > 0 {
 		t.Errorf("described but never served: %v", unseen)
 	}
@@ -90,7 +91,7 @@ func TestOpenAPIDescribesEveryRouteAndItsReplies(t *testing.T) {
 func TestOpenAPIHasEveryField(t *testing.T) {
 	schemas := specification(t).Components.Schemas
 	for _, value := range []any{
-		api.Answer{}, api.Question{}, api.Totals{},
+		api.Answer{}, api.Change{}, api.Labeling{}, api.Question{}, api.Totals{},
 		api.Part{}, api.Gap{}, api.Pending{}, api.Reading{}, api.Overview{}, api.Summary{}, api.Evidence{}, api.Reply{},
 		api.Status{}, api.Limits{}, api.Node{}, api.Alarms{}, api.Alarm{}, api.Sensors{}, api.Sensor{}, api.Actions{}, api.Action{}, api.Problem{},
 		api.Control{}, api.Webhook{}, api.WebhookSecret{}, api.Notice{},

@@ -22,17 +22,24 @@ type asked struct {
 }
 
 func (s *Server) parseQuery(params url.Values) (q asked, err error) {
-	now, err := s.checkedNow()
-	if err != nil {
-		return q, err
-	}
-	if q.Query, err = api.ParseQuery(params); err == nil {
-		q.resolved, err = query.Resolve(s.Plan, q.Query, now, s.Node.Watermark(now))
-	}
-	if err != nil {
+	if q.Query, err = api.ParseQuery(params); err != nil {
 		return q, badRequest(err)
 	}
-	return q, nil
+	q.resolved, err = s.resolve(q.Query)
+	return q, err
+}
+
+// resolve fixes a query's window by the clock.
+func (s *Server) resolve(q api.Query) (control.Query, error) {
+	now, err := s.checkedNow()
+	if err != nil {
+		return control.Query{}, err
+	}
+	resolved, err := query.Resolve(s.Plan, q, now, s.Node.Watermark(now))
+	if err != nil {
+		return resolved, badRequest(err)
+	}
+	return resolved, nil
 }
 
 // queryOf is parseQuery for a request with no other parameter.

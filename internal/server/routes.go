@@ -50,6 +50,7 @@ type route struct {
 // routes is the public API. A test holds it to api/openapi.yaml.
 var routes = []route{
 	{"GET", "/v1/readings", viewer, true, (*Server).readings},
+	{"GET", "/v1/readings/stream", viewer, true, (*Server).stream},
 	{"GET", "/v1/overview", viewer, true, (*Server).overview},
 	{"GET", "/v1/proof", viewer, true, (*Server).proof},
 	{"GET", "/v1/evidence", viewer, true, (*Server).evidence},

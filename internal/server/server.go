@@ -58,6 +58,8 @@ type Server struct {
 	peers    []*peerShard // by shard; nil for this one
 	gate     *admit.Gate
 	refusals refusalPace
+	sockets  *sockets.Table
+	feeds    *feeds
 	metrics  *metrics
 	health   health
 	mux      *http.ServeMux
@@ -92,6 +94,8 @@ func New(o Options) (*Server, error) {
 		}
 		s.peers[shard] = &peerShard{client: c, patience: s.shardPatience()}
 	}
+	connections := sockets.Share(o.Plan.Followed(o.Index).Len())
+	s.sockets, s.feeds = sockets.NewTable(connections), newFeeds(s, connections)
 	s.metrics = newMetrics(s)
 	s.mux = s.newMux()
 	var err error
@@ -130,7 +134,7 @@ func (s *Server) Serve(ctx context.Context, l net.Listener, certificate *tls.Cer
 	web := &http.Server{
 		// net/http reads a body that the handler ignores, and only ReadTimeout bounds that.
 		Handler: s, ReadTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 64 << 10,
-		ConnState: sockets.NewTable(sockets.Share(s.Plan.Followed(s.Index).Len())).Track,
+		ConnState: s.trackConnection,
 		ErrorLog:  slog.NewLogLogger(s.Log.Handler(), slog.LevelDebug),
 	}
 	var background sync.WaitGroup
@@ -145,6 +149,7 @@ func (s *Server) Serve(ctx context.Context, l net.Listener, certificate *tls.Cer
 	background.Go(func() { s.watchControls(ctx) })
 	background.Go(func() {
 		<-ctx.Done()
+		s.feeds.close()
 		grace, cancel := context.WithTimeout(context.WithoutCancel(ctx), s.Plan.Deadline)
 		defer cancel()
 		if web.Shutdown(grace) != nil {

@@ -1,0 +1,187 @@
+package api
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"reflect"
+	"slices"
+)
+
+// Apply adds a stream's next event to the answer that its earlier ones add up
+// to. The answer keeps the promises just after a label; between labels it only
+// gains news. A part that a label does not list is Complete, and has no counts.
+//
+// It fails if the event does not fit what went before, and the answer is then of no use.
+func (a *Answer) Apply(e Event) (err error) {
+	switch {
+	case e.Answer != nil:
+		*a = *e.Answer
+		a.Subregions, a.Gaps = slices.Clone(a.Subregions), slices.Clone(a.Gaps)
+		a.Pending, a.Readings = slices.Clone(a.Pending), slices.Clone(a.Readings)
+		a.sort()
+	case a.Subregions == nil:
+		return errors.New("the stream did not begin with an answer")
+	case e.Change != nil:
+		var errs [3]error
+		a.Gaps, errs[0] = edit(a.Gaps, e.Change.Gone.Gaps, e.Change.Gaps, compareGaps)
+		a.Pending, errs[1] = edit(a.Pending, e.Change.Gone.Pending, e.Change.Pending, comparePending)
+		a.Readings, errs[2] = edit(a.Readings, e.Change.Gone.Readings, e.Change.Readings, compareReadings)
+		return errors.Join(errs[:]...)
+	case e.Label != nil:
+		return a.relabel(e.Label)
+	}
+	return nil
+}
+
+func (a *Answer) relabel(l *Labeling) error {
+	a.Label, a.Watermark, a.From, a.To, a.Totals = l.Label, l.Watermark, l.From, l.To, Totals{}
+	if l.Totals != nil {
+		a.Totals = *l.Totals
+	}
+	listed := l.Subregions
+	for i := range a.Subregions {
+		p := &a.Subregions[i]
+		*p = Part{Subregion: p.Subregion, Label: Complete}
+		if len(listed) > 0 && listed[0].Subregion == p.Subregion {
+			*p, listed = listed[0], listed[1:]
+		}
+	}
+	if len(listed) > 0 {
+		return fmt.Errorf("the label's subregion %d is out of order, or not in the answer", listed[0].Subregion)
+	}
+	return nil
+}
+
+// ChangeTo returns the Change that turns the answer's entries into the next
+// one's. Both answers must have come from Apply, which puts entries in order.
+func (a *Answer) ChangeTo(next *Answer) (c Change) {
+	c.Gone.Gaps, c.Gaps = differ(a.Gaps, next.Gaps, compareGaps, sameEntry)
+	c.Gone.Pending, c.Pending = differ(a.Pending, next.Pending, comparePending, sameEntry)
+	// A reading never alters.
+	c.Gone.Readings, c.Readings = differ(a.Readings, next.Readings, compareReadings, func(_, _ *Reading) bool { return true })
+	return c
+}
+
+// ChangeFor returns the Change that adds the readings and pending entries that
+// the answer lacks. A reading takes the place of its pending entry.
+func (a *Answer) ChangeFor(news Entries) (c Change) {
+	for _, r := range slices.SortedFunc(slices.Values(news.Readings), compareReadings) {
+		if _, known := slices.BinarySearchFunc(a.Readings, r, compareReadings); !known {
+			c.Readings = append(c.Readings, r)
+		}
+	}
+	for _, p := range a.Pending {
+		if p.deliveredIn(c.Readings) {
+			c.Gone.Pending = append(c.Gone.Pending, p)
+		}
+	}
+	for _, p := range slices.SortedFunc(slices.Values(news.Pending), comparePending) {
+		_, known := slices.BinarySearchFunc(a.Pending, p, comparePending)
+		if !known && !p.deliveredIn(a.Readings) && !p.deliveredIn(c.Readings) {
+			c.Pending = append(c.Pending, p)
+		}
+	}
+	return c
+}
+
+// deliveredIn reports whether sorted readings have one for the entry's slot and band.
+func (p *Pending) deliveredIn(readings []Reading) bool {
+	lowest := Reading{Subregion: p.Subregion, Time: p.Time, Sensor: p.Sensor, Value: math.Nextafter(p.Band.low(), math.Inf(1))}
+	i, _ := slices.BinarySearchFunc(readings, lowest, compareReadings)
+	if i == len(readings) {
+		return false
+	}
+	r := &readings[i]
+	return r.Subregion == p.Subregion && r.Time == p.Time && r.Sensor == p.Sensor && (p.Band[1] == nil || r.Value <= *p.Band[1])
+}
+
+// Answers promise only the order of subregion and time. These orders refine
+// that until no two entries of one answer are equal.
+
+func (a *Answer) sort() {
+	slices.SortFunc(a.Gaps, compareGaps)
+	slices.SortFunc(a.Pending, comparePending)
+	slices.SortFunc(a.Readings, compareReadings)
+}
+
+func compareReadings(a, b Reading) int {
+	switch {
+	case a.Subregion != b.Subregion:
+		return a.Subregion - b.Subregion
+	case a.Time != b.Time:
+		return cmp.Compare(a.Time, b.Time)
+	}
+	return cmp.Or(a.Sensor-b.Sensor, cmp.Compare(a.Value, b.Value))
+}
+
+func comparePending(a, b Pending) int {
+	return cmp.Or(a.Subregion-b.Subregion, cmp.Compare(a.Time, b.Time), a.Sensor-b.Sensor, cmp.Compare(a.Band.low(), b.Band.low()))
+}
+
+func compareGaps(a, b Gap) int {
+	return cmp.Or(a.Subregion-b.Subregion, cmp.Compare(a.From, b.From), a.Sensor-b.Sensor,
+		cmp.Compare(a.Band.low(), b.Band.low()), cmp.Compare(orLowest(a.Value), orLowest(b.Value)))
+}
+
+func (b *Band) low() float64 {
+	if b == nil {
+		return math.NaN() // sorts before every number
+	}
+	return orLowest(b[0])
+}
+
+func orLowest(x *float64) float64 {
+	if x == nil {
+		return math.Inf(-1)
+	}
+	return *x
+}
+
+func sameEntry[T any](a, b *T) bool { return reflect.DeepEqual(a, b) }
+
+// differ returns the entries that only the first, and only the second, of two sorted lists has.
+func differ[T any](before, after []T, compare func(a, b T) int, same func(a, b *T) bool) (gone, added []T) {
+	for len(before) > 0 && len(after) > 0 {
+		order := compare(before[0], after[0])
+		switch {
+		case order < 0:
+			gone, before = append(gone, before[0]), before[1:]
+		case order > 0:
+			added, after = append(added, after[0]), after[1:]
+		case same(&before[0], &after[0]):
+			before, after = before[1:], after[1:]
+		default:
+			gone, added, before, after = append(gone, before[0]), append(added, after[0]), before[1:], after[1:]
+		}
+	}
+	return append(gone, before...), append(added, after...)
+}
+
+// edit removes and then inserts entries in place. All three lists are sorted,
+// so each entry that stays is moved at most twice.
+func edit[T any](list, gone, added []T, compare func(a, b T) int) ([]T, error) {
+	kept, next := 0, 0
+	for _, entry := range gone {
+		i, found := slices.BinarySearchFunc(list[next:], entry, compare)
+		if !found {
+			return list, fmt.Errorf("%+v is gone, but did not stand", entry)
+		}
+		kept += copy(list[kept:], list[next:next+i])
+		next += i + 1
+	}
+	list = slices.Delete(list, kept, next)
+
+	end := len(list)
+	list = append(list, added...)
+	for n, entry := range slices.Backward(added) {
+		i, found := slices.BinarySearchFunc(list[:end], entry, compare)
+		if found || n > 0 && compare(added[n-1], entry) >= 0 {
+			return list, fmt.Errorf("%+v is new, but stands already or is out of order", entry)
+		}
+		copy(list[i+n+1:], list[i:end])
+		list[i+n], end = entry, i
+	}
+	return list, nil
+}

@@ -1,0 +1,120 @@
+package client
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"net/http"
+	"time"
+
+	"example.com/levee/api"
+)
+
+const (
+	// streamQuiet is how long a stream's server may send nothing. One that is
+	// well sends something every half second, even while it waits for storage.
+	streamQuiet = 1250 * time.Millisecond
+	// mostLate is how much later than its promptest a label may come. Past that
+	// the events have queued up somewhere, and a new answer is the way to catch up.
+	mostLate = 4 * time.Second
+	// degradedStay is how long to stay with a degraded server after trying another.
+	degradedStay = 5 * time.Second
+)
+
+var (
+	errQuiet    = errors.New("it has stopped sending")
+	errBehind   = errors.New("its events have fallen behind")
+	errDegraded = errors.New("it has lost most of its storage nodes")
+)
+
+// follow hands on one connection's events, and returns why it ended.
+func (f *follower) follow(ctx context.Context, s *server) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	// A first answer may be slow by nature, so each failure gives the next longer.
+	quiet := time.AfterFunc(min(giveUpAfter, api.LabelPatience+time.Duration(f.failures-1)*time.Second), func() { cancel(errQuiet) })
+	defer quiet.Stop()
+	body, err := f.client.openStream(ctx, s.base+"/v1/readings/stream?"+f.query.Values().Encode())
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+
+	lines := bufio.NewReader(watchedReader{body, quiet})
+	// promptest has the difference between the two clocks in it.
+	promptest := time.Duration(math.MaxInt64)
+	for {
+		e, err := readEvent(lines)
+		if err != nil {
+			return fmt.Errorf("the stream broke: %w", err)
+		}
+		if e.Label != nil {
+			age := time.Since(e.Label.Asked.UTC())
+			promptest, f.failures = min(promptest, age), 0
+			if age-promptest > mostLate {
+				return errBehind
+			}
+		}
+		if !f.hand(ctx, arrival{event: e}) {
+			return ctx.Err()
+		}
+		if e.Label != nil && e.Label.Degraded && len(f.client.servers) > 1 && time.Since(f.leftDegraded) > degradedStay {
+			f.leftDegraded = time.Now()
+			return errDegraded
+		}
+	}
+}
+
+func (c *Client) openStream(ctx context.Context, url string) (io.ReadCloser, error) {
+	resp, err := c.send(ctx, c.streams, http.MethodGet, url, nil)
+	if err != nil {
+		return nil, err
+	}
+	if resp.StatusCode == http.StatusOK {
+		return resp.Body, nil
+	}
+	defer resp.Body.Close()
+	text, _ := io.ReadAll(io.LimitReader(resp.Body, 1<<20)) // the status alone will do
+	return nil, problemIn(resp.StatusCode, text)
+}
+
+// watchedReader runs a timer only while it waits for bytes.
+type watchedReader struct {
+	io.Reader
+	quiet *time.Timer
+}
+
+func (r watchedReader) Read(b []byte) (int, error) {
+	r.quiet.Reset(streamQuiet)
+	defer r.quiet.Stop()
+	return r.Reader.Read(b)
+}
+
+// readEvent returns the next server-sent event that it knows. One that is cut off is an error.
+func readEvent(lines *bufio.Reader) (e api.Event, err error) {
+	var name string
+	for {
+		line, err := lines.ReadBytes('\n')
+		if err != nil {
+			return e, err
+		}
+		field, value, _ := bytes.Cut(bytes.TrimSpace(line), []byte(":"))
+		switch string(field) {
+		case "event":
+			name = string(bytes.TrimSpace(value))
+		case "data": // Levee's is always one line
+			switch name {
+			case api.AnswerEvent:
+				return e, Decode(value, &e.Answer)
+			case api.ChangeEvent:
+				return e, Decode(value, &e.Change)
+			case api.LabelEvent:
+				return e, Decode(value, &e.Label)
+			}
+		}
+	}
+}

@@ -1,0 +1,150 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"math/rand/v2"
+	"time"
+
+	"example.com/levee/api"
+)
+
+// ErrNoLabel says that a stream has had no label for api.LabelPatience. The
+// stream goes on, and begins again with a whole answer once a server gives one.
+var ErrNoLabel = errors.New("the stream has had no label for " + api.LabelPatience.String())
+
+// Update is a step of a standing query.
+type Update struct {
+	// Answer is what the events so far add up to. The next Update changes it.
+	Answer *api.Answer
+	// Event is the one that was just added.
+	Event api.Event
+}
+
+// Stream follows a standing query until ctx ends, and yields the answer anew
+// after each event. An alarming reading comes the moment that the control
+// center has it; after each label, the answer keeps all five promises.
+//
+// With ErrNoLabel the answer and all its parts become unavailable, and the
+// stream goes on. Any other error is the last, and comes with an empty Update.
+func (c *Client) Stream(ctx context.Context, q api.StreamQuery) iter.Seq2[Update, error] {
+	return func(yield func(Update, error) bool) {
+		a := &api.Answer{Label: api.Unavailable}
+		for e, err := range c.Events(ctx, q) {
+			switch {
+			case errors.Is(err, ErrNoLabel):
+				a.Label = api.Unavailable
+				for i := range a.Subregions {
+					a.Subregions[i].Label, a.Subregions[i].Reason = api.Unavailable, ErrNoLabel.Error()
+				}
+			case err == nil:
+				err = a.Apply(e)
+			}
+			if err != nil && !errors.Is(err, ErrNoLabel) {
+				yield(Update{}, err)
+				return
+			}
+			if !yield(Update{a, e}, err) {
+				return
+			}
+		}
+	}
+}
+
+// Events is Stream for a caller that adds the events up for itself. When a
+// server dies, hangs or loses its storage nodes, it moves to the next.
+func (c *Client) Events(ctx context.Context, q api.StreamQuery) iter.Seq2[api.Event, error] {
+	return func(yield func(api.Event, error) bool) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		f := &follower{client: c, query: q, arrivals: make(chan arrival)}
+		go f.run(ctx)
+		expiry := time.NewTimer(api.LabelPatience)
+		defer expiry.Stop()
+		var trouble error // the latest since the last label
+		for more := true; more; {
+			select {
+			case <-ctx.Done():
+				return
+			case <-expiry.C:
+				more = yield(api.Event{}, noLabel(trouble))
+			case a := <-f.arrivals:
+				switch {
+				case a.err == nil:
+					more = yield(a.event, nil)
+				case final(a.err):
+					yield(api.Event{}, a.err)
+					return
+				default:
+					trouble = a.err
+				}
+				// Counting from here, the caller's own time is not taken for the server's.
+				if a.event.Label != nil {
+					trouble = nil
+					expiry.Reset(api.LabelPatience)
+				}
+			}
+		}
+	}
+}
+
+func noLabel(trouble error) error {
+	if trouble == nil {
+		return ErrNoLabel
+	}
+	return fmt.Errorf("%w: %v", ErrNoLabel, trouble) //nolint:errorlint // a refusal that has been outlasted must not match
+}
+
+// arrival is an event, or why a connection ended.
+type arrival struct {
+	event api.Event
+	err   error
+}
+
+// follower keeps one stream connected to some server.
+type follower struct {
+	client   *Client
+	query    api.StreamQuery
+	arrivals chan arrival
+	// failures counts the connections in a row that gave no label.
+	failures int
+	// leftDegraded is when it last moved on from a server that had lost its storage nodes.
+	leftDegraded time.Time
+}
+
+// retryPause, and up to as much again, passes once every server has failed in
+// turn. The spread keeps a crowd of streams from coming back all at once.
+const retryPause = 200 * time.Millisecond
+
+func (f *follower) run(ctx context.Context) {
+	for {
+		servers := f.client.order(f.query.Subregions)
+		for _, s := range servers {
+			f.failures++
+			err := f.follow(ctx, s)
+			if ctx.Err() != nil || !f.hand(ctx, arrival{err: fmt.Errorf("%s: %w", s.base, err)}) || final(err) {
+				return
+			}
+			if !errors.Is(err, errBehind) {
+				s.shun()
+			}
+		}
+		if f.failures > 0 {
+			select {
+			case <-ctx.Done():
+			case <-time.After(retryPause + rand.N(retryPause)):
+			}
+		}
+	}
+}
+
+func (f *follower) hand(ctx context.Context, a arrival) bool {
+	select {
+	case f.arrivals <- a:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

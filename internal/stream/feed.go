@@ -1,0 +1,126 @@
+// Package stream is the logic of a standing query. A Feed turns ordinary
+// answers, asked for again and again, and the ledger's news between them into
+// a stream's events. Every label is therefore that of a real answer, and a
+// stream needs no argument of its own for the five promises.
+//
+// It does no I/O and reads no clock, so the server and the simulator share it.
+package stream
+
+import (
+	"slices"
+	"time"
+
+	"example.com/levee/api"
+)
+
+const (
+	// AskEvery is how often a feed's query is asked. An answer that waits out a
+	// dead node's deadline still brings a label within the second.
+	AskEvery = 500 * time.Millisecond
+	// MostRounds may be under way at once. They overlap on a slow backhaul, so
+	// that labels come as often there.
+	MostRounds = 8
+)
+
+// Round numbers the times that a feed's query is asked.
+type Round uint64
+
+// Feed is what every reader of one standing query has been told. It is not
+// safe for concurrent use.
+type Feed struct {
+	// AllParts is as in api.StreamQuery.
+	AllParts bool
+
+	// standing is what the events so far add up to. It is empty before the first Confirm.
+	standing api.Answer
+	// begun is the latest round, and confirmed the latest whose answer was used.
+	begun, confirmed Round
+	// recent is the news that the answer of a round under way may lack.
+	recent []news
+}
+
+type news struct {
+	api.Entries
+	// after is the latest round that had begun.
+	after Round
+}
+
+// Begin must be called before the query is asked, and its Round given to Confirm.
+func (f *Feed) Begin() Round {
+	f.begun++
+	return f.begun
+}
+
+// Standing returns the answer that the events so far add up to. It is valid
+// until the next call.
+func (f *Feed) Standing() *api.Answer { return &f.standing }
+
+// Hear takes authentic readings and pending entries that match the query, and
+// returns the change for those that are new, or nil. It keeps e.
+func (f *Feed) Hear(e api.Entries) *api.Change {
+	f.recent = append(f.recent, news{e, f.begun})
+	if f.confirmed == 0 {
+		return nil
+	}
+	return add(&f.standing, e, f.standing.From)
+}
+
+// Confirm takes a round's answer, of which it keeps nothing. It returns the
+// change, if any, and the label that follows it. Both are nil if a later round
+// has overtaken this one.
+func (f *Feed) Confirm(r Round, a *api.Answer) (*api.Change, *api.Labeling) {
+	if r <= f.confirmed {
+		return nil, nil
+	}
+	f.confirmed = r
+	f.recent = slices.DeleteFunc(f.recent, func(n news) bool { return n.after < r })
+	var next api.Answer
+	_ = next.Apply(api.Event{Answer: a}) // an answer always fits
+	// News that has overtaken the answer stays if it is newer than the watermark,
+	// where the answer promises nothing. Older news would contradict a gap or a
+	// count, so it is taken back until the next round.
+	for _, n := range f.recent {
+		add(&next, n.Entries, max(next.From, next.Watermark))
+	}
+	change := f.standing.ChangeTo(&next)
+	f.standing = next
+	return unlessEmpty(change), f.label(a.To)
+}
+
+// add puts into an answer the entries newer than after that it lacks, and
+// stretches its window to hold them. It returns the change, or nil.
+func add(a *api.Answer, e api.Entries, after api.Time) *api.Change {
+	c := a.ChangeFor(e)
+	c.Readings = slices.DeleteFunc(c.Readings, func(r api.Reading) bool { return r.Time <= after })
+	// At or before the watermark a missing reading is a gap, which only an answer can explain.
+	c.Pending = slices.DeleteFunc(c.Pending, func(p api.Pending) bool { return p.Time <= max(after, a.Watermark) })
+	for _, r := range c.Readings {
+		a.To = max(a.To, r.Time)
+	}
+	for _, p := range c.Pending {
+		a.To = max(a.To, p.Time)
+	}
+	_ = a.Apply(api.Event{Change: &c}) // it was made to fit
+	return unlessEmpty(c)
+}
+
+func unlessEmpty(c api.Change) *api.Change {
+	if c.Len()+c.Gone.Len() == 0 {
+		return nil
+	}
+	return &c
+}
+
+func (f *Feed) label(asked api.Time) *api.Labeling {
+	a := &f.standing
+	l := &api.Labeling{Label: a.Label, Watermark: a.Watermark, From: a.From, To: a.To, Asked: asked, Subregions: []api.Part{}}
+	for _, p := range a.Subregions {
+		if f.AllParts || p.Label != api.Complete {
+			l.Subregions = append(l.Subregions, p)
+		}
+	}
+	if f.AllParts {
+		l.Totals = new(a.Totals)
+	}
+	return l
+}
