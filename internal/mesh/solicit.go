@@ -13,6 +13,20 @@ const answerJitter = 120 * time.Millisecond
 // sleep, since a shared slot carries only one beacon.
 const fewAnswers = 3
 
+// helloJitter spreads the first beacons of sensors that are switched on together.
+const helloJitter = 800 * time.Millisecond
+
+// Hello has a first beacon go out some time after the given one. Where radios
+// sleep, that is within a quarter of a period: at four times their routine rate
+// beacons nearly fill the shared slots, and any faster they would jam them.
+func (r *Router) Hello(from network.Time) {
+	spread := helloJitter
+	if r.schedule.Sleeps() {
+		spread = r.plan.Period / 4
+	}
+	r.Introduce(from.Add(time.Duration(r.random.Int64N(int64(spread)))))
+}
+
 // solicit asks for the beacons of neighbours on the way to a storage node.
 func (r *Router) solicit(now network.Time, destination int) {
 	if now.Sub(r.solicited) >= beaconGap && r.Affords(now, Routine) {

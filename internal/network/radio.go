@@ -68,7 +68,7 @@ type Sleep struct {
 
 // OrDefault fills in the MAC and the guard, if they are zero.
 func (s Sleep) OrDefault() Sleep {
-	return Sleep{cmp.Or(s.MAC, AlwaysOn), s.WakeInterval, cmp.Or(s.Guard, time.Millisecond)}
+	return Sleep{cmp.Or(s.MAC, LowPower), s.WakeInterval, cmp.Or(s.Guard, time.Millisecond)}
 }
 
 func (s Sleep) check() error {

@@ -44,12 +44,9 @@ type Sensor struct {
 	outbox
 }
 
-const (
-	// A sensor introduces itself within helloJitter of power-on, but no
-	// earlier than helloLead before the network starts.
-	helloJitter = 800 * time.Millisecond
-	helloLead   = 2 * time.Second
-)
+// A sensor introduces itself soon after power-on, but no earlier than helloLead
+// before the network starts.
+const helloLead = 2 * time.Second
 
 // New returns a sensor that starts work at its first Wake.
 func New(plan *network.Plan, id network.SensorID, k keys.Sensor, port air.Port, instruments air.Instruments, seed uint64) *Sensor {
@@ -65,7 +62,7 @@ func New(plan *network.Plan, id network.SensorID, k keys.Sensor, port air.Port, 
 func (s *Sensor) Wake(now network.Time) {
 	if s.nextAt == 0 {
 		s.await(s.plan.LastDue(s.id, now-1) + 1)
-		s.router.Introduce(max(now, s.plan.Start.Add(-helloLead)).Add(s.jitter(helloJitter)))
+		s.router.Hello(max(now, s.plan.Start.Add(-helloLead)))
 	}
 	s.readInbox()
 	if now >= s.nextAt {
