@@ -100,7 +100,9 @@ func (m *mole) announce(b *mesh.Beacon, to air.Addr) (changed bool) {
 	}
 	if p := m.doing(DigestOnly); p != nil && p.wants(b.Digest.Slot) {
 		if !alarmingClaim(m.Plan, b.Digest.Claim) {
+			// It tells this lie only once, so it asks every hearer to carry it.
 			b.Digest, _ = m.secondVersion(b.Digest.Claim)
+			b.Window = m.Plan.Period
 		}
 		m.attacked(b.Digest.Slot)
 		changed = true

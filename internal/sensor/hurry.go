@@ -42,25 +42,14 @@ var (
 )
 
 const (
+	// firstCouriers go with a reading's first sending, before anything has failed.
+	firstCouriers = 2
 	// In a flood, couriers wait until the first sending has gone unanswered, and
 	// a plea asks only floodCouriers.
 	floodCouriers = 1
 	// maxErrands is how often a sensor serves as a courier in one period.
 	maxErrands = 6
 )
-
-// firstCouriers returns how many go with an alarming reading's first sending,
-// before anything has failed. Where radios sleep a second round comes late, so
-// every lane gets one.
-func (s *Sensor) firstCouriers() int {
-	switch {
-	case s.gauge.flood():
-		return 0
-	case s.plan.MAC == network.AlwaysOn:
-		return mesh.Lanes - 1
-	}
-	return mesh.Lanes
-}
 
 // announce broadcasts a beacon, and asks up to so many neighbours to be couriers
 // of its digest: one a lane, beginning with the lanes that the entry's next

@@ -10,8 +10,6 @@ import (
 	"example.com/levee/internal/report"
 )
 
-func atOnce(s setup) time.Duration { return ifAsleep(s, 1500*time.Millisecond, time.Second) }
-
 // alarmingEvery makes one pressure reading in n alarming, and returns which.
 func alarmingEvery(s *setup, n int) func(network.Slot) bool {
 	is := func(slot network.Slot) bool {
@@ -52,7 +50,8 @@ func TestAlarmsSurfaceAtOnceThoughATenthOfRelaysDropThem(t *testing.T) {
 		l.run(11 * time.Minute)
 		wasDropped := func(slot network.Slot) bool { return dropped[slot] }
 		atLeast(t, "readings dropped", float64(len(dropped)), 100)
-		atLeast(t, "all, at once", l.share(0, 10*time.Minute, isAlarming, knownWithin(atOnce(s))), 0.98)
+		// Nearly half of all sendings are lost here, so the bound allows a second round.
+		atLeast(t, "all, at once", l.share(0, 10*time.Minute, isAlarming, knownWithin(ifAsleep(s, 3*time.Second, time.Second))), 0.98)
 		atLeast(t, "dropped, in 5 s", l.share(0, 10*time.Minute, wasDropped, knownWithin(5*time.Second)), 0.99)
 		atLeast(t, "dropped, as rows by the watermark", l.share(0, 10*time.Minute, wasDropped, arrivesWithin(lag)), 0.99)
 	})
@@ -73,7 +72,7 @@ func TestAFloodOfAlarmsDoesNotJamTheAir(t *testing.T) {
 		isAlarming := alarmingEvery(&s, 1)
 		l := newLevee(t, s)
 		l.run(7 * time.Minute)
-		atLeast(t, "alarming, at once", l.share(0, 6*time.Minute, isAlarming, knownWithin(atOnce(s))), 0.99)
+		atLeast(t, "alarming, at once", l.share(0, 6*time.Minute, isAlarming, knownWithin(ifAsleep(s, 1500*time.Millisecond, time.Second))), 0.99)
 		atLeast(t, "all, by the watermark", l.share(0, 6*time.Minute, nil, arrivesWithin(lag)), 0.999)
 		atMost(t, "transmit share", l.air.Figures().Busiest.TransmitShare, 0.007)
 	})

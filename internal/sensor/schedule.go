@@ -96,8 +96,12 @@ func (s *Sensor) takeStep(now network.Time, e *entry) {
 			s.plead(now, e, next.couriers)
 		}
 		// The way to a backup is too long for a second sending while one is on it.
-		if next.to == primary || now >= s.overdue(e, next.to) {
+		// A primary that answered for the last reading gets the turn instead.
+		switch {
+		case next.to == primary || now >= s.overdue(e, next.to):
 			s.send(now, e, next.to, s.lane(e))
+		case s.unanswered <= 1:
+			s.send(now, e, primary, s.lane(e))
 		}
 	}
 	e.steps, e.due = e.steps[1:], now.Add(next.wait)

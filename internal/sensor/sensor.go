@@ -134,9 +134,9 @@ func (s *Sensor) takeReading(now network.Time, period network.Period) {
 	e.header.Value, e.header.HasReading = s.instruments.Measure(period)
 	e.alarming = e.header.Alarming(s.plan)
 	switch b := s.announcement(now, e); {
-	case e.alarming:
-		s.announce(now, e, b, s.firstCouriers())
-	case s.router.Affords(now, mesh.Own):
+	case e.alarming && !s.gauge.flood():
+		s.announce(now, e, b, firstCouriers)
+	case e.alarming || s.router.Affords(now, mesh.Own):
 		s.announce(now, e, b, 0)
 	}
 	if e.header.HasReading || !e.block.Empty() {
