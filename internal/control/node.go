@@ -86,6 +86,8 @@ type subregion struct {
 	waiting    []waiter
 	fork       fork
 	catchingUp catchingUp
+	// clustered is when its silent sensors last called for an alarm.
+	clustered network.Time
 	// proofs rations the records of a primary that stands accused.
 	proofs  *replica.Ration
 	expiry  expiry

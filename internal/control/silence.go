@@ -17,9 +17,13 @@ func (n *Node) watchSilence(sub *subregion) {
 		return // their reports may be among the unread
 	}
 	if _, clustered := n.silentIn(n.now, sub.index); !clustered {
-		n.endAfter(sub, api.Silence, "", max(upAfter, alarm.SilenceHold(n.Plan, sub.alarms.Standing(api.Silence, ""))))
+		// While sensors come back one by one, a cluster can break up and form again.
+		if n.now.Sub(sub.clustered) >= upAfter {
+			n.endAfter(sub, api.Silence, "", max(upAfter, alarm.SilenceHold(n.Plan, sub.alarms.Standing(api.Silence, ""))))
+		}
 		return
 	}
+	sub.clustered = n.now
 	// Sensors report in turn, so of those lost at one moment most have missed only one slot yet.
 	lost := len(n.ledger.SilentIn(sub.index, n.Watermark(n.now)))
 	n.raise(sub, alarm.Finding{Kind: api.Silence, Extent: alarm.Extent{Size: lost},
