@@ -18,11 +18,9 @@ func (t Time) String() string { return string(t.Append(nil)) }
 
 // Append appends the time's text.
 func (t Time) Append(b []byte) []byte {
-	// The standard library has a fast path for this layout alone.
-	utc := t.UTC()
-	b = utc.AppendFormat(b, time.RFC3339)
-	ms := utc.Nanosecond() / 1e6
-	return append(b[:len(b)-1], '.', byte('0'+ms/100), byte('0'+ms/10%10), byte('0'+ms%10), 'Z')
+	// The standard library has a fast path for this layout, but drops trailing zeros from it.
+	b = t.UTC().Add(time.Nanosecond).AppendFormat(b, time.RFC3339Nano)
+	return append(b[:len(b)-len("000001Z")], 'Z')
 }
 
 // MarshalText implements encoding.TextMarshaler.

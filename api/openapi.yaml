@@ -26,7 +26,10 @@ paths:
         - $ref: "#/components/parameters/km"
         - $ref: "#/components/parameters/gaps"
         - $ref: "#/components/parameters/require"
-        - {name: format, in: query, schema: {type: string, enum: [json, csv], default: json}}
+        - name: format
+          in: query
+          description: Without it the answer is JSON, unless `Accept` begins with Arrow's media type.
+          schema: {type: string, enum: [json, csv, arrow]}
       responses:
         "200": {$ref: "#/components/responses/Answer"}
         "409": {$ref: "#/components/responses/Answer"}
@@ -302,6 +305,7 @@ components:
       content:
         application/json: {schema: {$ref: "#/components/schemas/Answer"}}
         text/csv: {schema: {type: string, description: "One table, whose last record is `end`."}}
+        application/vnd.apache.arrow.stream: {schema: {type: string, format: binary, description: "An Arrow IPC stream of one table, whose last record is `end`."}}
     Overview:
       description: The overview. The status is 409 if it is not complete and `require=complete` was given.
       headers:

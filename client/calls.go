@@ -2,15 +2,15 @@ package client
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
 	"strconv"
 
-	"github.com/segmentio/encoding/json"
-
 	"example.com/levee/api"
+	"example.com/levee/internal/export"
 )
 
 // ErrNotComplete comes with an answer that lacks the label its query required.
@@ -19,12 +19,14 @@ var ErrNotComplete = errors.New("the answer is not complete")
 // Query returns the answer to a range query. Its label says how far it can be
 // trusted; with q.RequireComplete, any label but the best also gives ErrNotComplete.
 func (c *Client) Query(ctx context.Context, q api.Query) (*api.Answer, error) {
-	reply, err := c.Export(ctx, q, "json")
+	// Arrow is read many times as fast as JSON.
+	reply, err := c.first(ctx, c.order(q.Subregions), c.patience,
+		request{method: http.MethodGet, path: "/v1/readings?" + q.Values().Encode(), accept: export.ContentTypes["arrow"] + ", application/json"})
 	if err != nil {
 		return nil, err
 	}
 	a := new(api.Answer)
-	if err := Decode(reply.Body, a); err != nil {
+	if err := reply.Answer(a); err != nil {
 		return nil, err
 	}
 	if reply.Status == http.StatusConflict {
@@ -33,13 +35,24 @@ func (c *Client) Query(ctx context.Context, q api.Query) (*api.Answer, error) {
 	return a, nil
 }
 
-// Export returns an answer as the server wrote it, in "json" or "csv".
+// Export returns an answer as the server wrote it, in "json", "csv" or "arrow".
 func (c *Client) Export(ctx context.Context, q api.Query, format string) (*Reply, error) {
 	params := q.Values()
 	if format != "json" {
 		params.Set("format", format)
 	}
 	return c.do(ctx, c.order(q.Subregions), c.patience, http.MethodGet, "/v1/readings?"+params.Encode(), nil)
+}
+
+// Answer reads a reply that holds an answer, in JSON or Arrow.
+func (r *Reply) Answer(a *api.Answer) error {
+	if r.Header.Get("Content-Type") != export.ContentTypes["arrow"] {
+		return Decode(r.Body, a)
+	}
+	if err := export.ReadArrow(r.Body, a); err != nil {
+		return fmt.Errorf("the server's reply is not Levee's Arrow: %w", err)
+	}
+	return nil
 }
 
 // Decode reads the JSON of a reply, such as an api.Answer.

@@ -44,7 +44,7 @@ func (c *Client) shunned(s *server) bool {
 		go func() {
 			ctx, cancel := context.WithTimeout(context.Background(), c.patience)
 			defer cancel()
-			if _, err := c.attempt(ctx, http.MethodGet, s.base+"/readyz", nil, newProgress()); err == nil {
+			if _, err := c.attempt(ctx, s, request{method: http.MethodGet, path: "/readyz"}, newProgress()); err == nil {
 				s.recheckAt.Store(0)
 			}
 		}()
@@ -97,10 +97,21 @@ func (c *Client) Do(ctx context.Context, method, path string, body []byte) (*Rep
 }
 
 func (c *Client) do(ctx context.Context, servers []*server, patience time.Duration, method, path string, body []byte) (*Reply, error) {
+	return c.first(ctx, servers, patience, request{method: method, path: path, body: body})
+}
+
+// request is the same for every server.
+type request struct {
+	method, path, accept string
+	body                 []byte
+}
+
+// first returns the first whole reply of any of the servers.
+func (c *Client) first(ctx context.Context, servers []*server, patience time.Duration, req request) (*Reply, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	r := race{waiting: servers, outcomes: make(chan outcome, len(servers)), progress: newProgress()}
-	r.ask = func(s *server) (*Reply, error) { return c.attempt(ctx, method, s.base+path, body, r.progress) }
+	r.ask = func(s *server) (*Reply, error) { return c.attempt(ctx, s, req, r.progress) }
 	timer := time.NewTimer(patience)
 	defer timer.Stop()
 	for r.askNext(); len(r.running) > 0; {
@@ -184,17 +195,20 @@ func final(err error) bool {
 	return errors.As(err, &p) && !p.Temporary()
 }
 
-func (c *Client) send(ctx context.Context, via *http.Client, method, url string, body []byte) (*http.Response, error) {
-	req, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
+func (c *Client) send(ctx context.Context, via *http.Client, base string, r request) (*http.Response, error) {
+	req, err := http.NewRequestWithContext(ctx, r.method, base+r.path, bytes.NewReader(r.body))
 	if err != nil {
 		return nil, err
 	}
 	req.Header.Set("Authorization", c.bearer)
 	req.Header.Set("User-Agent", c.agent)
-	if body != nil {
+	if r.accept != "" {
+		req.Header.Set("Accept", r.accept)
+	}
+	if r.body != nil {
 		req.Header.Set("Content-Type", "application/json")
 	}
-	if body != nil && strings.Contains(req.URL.Path, "/v1/") {
+	if r.body != nil && strings.Contains(req.URL.Path, "/v1/") {
 		// A server that has stalled gets no body, so it cannot carry out an action
 		// after this client has moved on.
 		req.Header.Set("Expect", "100-continue")
@@ -206,8 +220,8 @@ func (c *Client) send(ctx context.Context, via *http.Client, method, url string,
 	return resp, nil
 }
 
-func (c *Client) attempt(ctx context.Context, method, url string, body []byte, p *progress) (*Reply, error) {
-	resp, err := c.send(ctx, c.http, method, url, body)
+func (c *Client) attempt(ctx context.Context, s *server, r request, p *progress) (*Reply, error) {
+	resp, err := c.send(ctx, c.http, s.base, r)
 	if err != nil {
 		return nil, err
 	}

@@ -38,7 +38,7 @@ func (f *follower) follow(ctx context.Context, s *server) error {
 	// A first answer may be slow by nature, so each failure gives the next longer.
 	quiet := time.AfterFunc(min(giveUpAfter, api.LabelPatience+time.Duration(f.failures-1)*time.Second), func() { cancel(errQuiet) })
 	defer quiet.Stop()
-	body, err := f.client.openStream(ctx, s.base+"/v1/readings/stream?"+f.query.Values().Encode())
+	body, err := f.client.openStream(ctx, s.base, "/v1/readings/stream?"+f.query.Values().Encode())
 	if err != nil {
 		return err
 	}
@@ -69,8 +69,8 @@ func (f *follower) follow(ctx context.Context, s *server) error {
 	}
 }
 
-func (c *Client) openStream(ctx context.Context, url string) (io.ReadCloser, error) {
-	resp, err := c.send(ctx, c.streams, http.MethodGet, url, nil)
+func (c *Client) openStream(ctx context.Context, base, path string) (io.ReadCloser, error) {
+	resp, err := c.send(ctx, c.streams, base, request{method: http.MethodGet, path: path})
 	if err != nil {
 		return nil, err
 	}

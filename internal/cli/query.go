@@ -13,6 +13,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/client"
+	"example.com/levee/internal/export"
 )
 
 type queryFlags struct {
@@ -37,6 +38,7 @@ condition, or the shell will take > for a redirection.
 Exit status: 0 complete, 3 gaps-explained, 4 suspect, 5 unavailable, 1 error, 2 usage.`,
 		Example: `  levee query 'pressure > 80' --subregions 40-55 --last 10m
   levee query '20 <= moisture < 35' --from 2027-01-04T10:00:00Z --to 2027-01-04T11:00:00Z --csv
+  levee query pressure --last 1h --format arrow > hour.arrows
   levee query 'pressure > 80' --watch
   levee query 'pressure > 80' --subregions 2 --proof answer.json`,
 		ValidArgsFunction: cobra.FixedCompletions([]string{"pressure", "moisture"}, cobra.ShellCompDirectiveNoFileComp),
@@ -51,7 +53,7 @@ Exit status: 0 complete, 3 gaps-explained, 4 suspect, 5 unavailable, 1 error, 2 
 	flags.StringVar(&f.from, "from", "", "the window begins after this RFC 3339 `time`")
 	flags.StringVar(&f.to, "to", "", "the window ends at this RFC 3339 `time` (default now)")
 	flags.StringVar(&f.gaps, "gaps", "", "`all` also lists missing readings that are proven out of range")
-	flags.StringVar(&f.format, "format", "text", "text, json or csv")
+	flags.StringVar(&f.format, "format", "text", "text, json, csv or arrow")
 	flags.BoolVar(&f.json, "json", false, "the same as --format json")
 	flags.BoolVar(&f.csv, "csv", false, "the same as --format csv")
 	flags.StringVar(&f.proof, "proof", "", "also save the answer, signed and with its evidence, in this `file`")
@@ -59,7 +61,7 @@ Exit status: 0 complete, 3 gaps-explained, 4 suspect, 5 unavailable, 1 error, 2 
 	flags.DurationVar(&f.every, "every", time.Second, "how often --watch asks")
 	cmd.MarkFlagsMutuallyExclusive("format", "json", "csv")
 	cmd.MarkFlagsMutuallyExclusive("watch", "proof")
-	completeFlag(cmd, "format", "text", "json", "csv")
+	completeFlag(cmd, "format", "text", "json", "csv", "arrow")
 	completeFlag(cmd, "gaps", "all")
 	cmd.RunE = withClient(clusterFlags(cmd), func(cmd *cobra.Command, _ []string, c *client.Client) error {
 		if f.watch {
@@ -87,10 +89,10 @@ func (f *queryFlags) parse(args []string) error {
 		f.format = "csv"
 	}
 	switch {
-	case f.format != "text" && f.format != "json" && f.format != "csv":
-		return fmt.Errorf("--format %s: use text, json or csv", f.format)
-	case f.watch && f.format == "csv":
-		return errors.New("--watch prints text or JSON lines, not CSV")
+	case f.format != "text" && export.Formats[f.format] == nil:
+		return fmt.Errorf("--format %s: use text, json, csv or arrow", f.format)
+	case f.watch && f.format != "text" && f.format != "json":
+		return errors.New("--watch prints text or JSON lines, not CSV or Arrow")
 	case f.every < 100*time.Millisecond:
 		return fmt.Errorf("--every %v: use 100ms or more", f.every)
 	}

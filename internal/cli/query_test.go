@@ -77,7 +77,7 @@ func TestQueryMistakesAreUsageErrors(t *testing.T) {
 		"but not both":          {"pressure", "--last", "1m", "--to", "2027-01-04T10:00:00Z"},
 		"runs backwards":        {"pressure", "--subregions", "5-3"},
 		"no subregion 900":      {"pressure", "--subregions", "900"},
-		"use text, json or csv": {"pressure", "--format", "xml"},
+		"use text, json, csv or arrow": {"pressure", "--format", "xml"},
 	} {
 		if status, stdout, stderr := runAgainst(t, refuse, append([]string{"query"}, args...)...); status != 2 || stdout != "" || !strings.Contains(stderr, cause) {
 			t.Errorf("%q: exit status %d, %s", args, status, stderr)

@@ -1,10 +1,8 @@
 package export
 
 import (
-	"bytes"
 	"encoding/csv"
 	"fmt"
-	"iter"
 	"strconv"
 	"strings"
 
@@ -59,61 +57,52 @@ var header = record{"record", "label", "subregion", "sensor", "time", "value", "
 // Every line carries its subregion's label, which therefore survives sorting
 // and filtering. The last line is "end": a file without it was cut off.
 func CSV(buf []byte, a *api.Answer, flush Flush) ([]byte, error) {
-	text := bytes.NewBuffer(buf)
-	w := csv.NewWriter(text)
+	out := &pieces{buf: buf, flush: flush}
+	w := csv.NewWriter(out)
 	w.UseCRLF = true
-	for r := range records(a) {
+	write := func(r record) {
 		r[colReason] = inert(r[colReason])
-		if err := w.Write(r[:]); err != nil {
-			return buf, err
-		}
-		if text.Len() >= Piece {
-			if err := flush(text.Bytes()); err != nil {
-				return buf, err
-			}
-			text.Reset()
-		}
+		_ = w.Write(r[:]) // out keeps the error
+	}
+	labels := partLabels(a)
+	entry := func(kind string, subregion, sensor int) record {
+		return record{colRecord: kind, colLabel: string(labels[subregion]), colSubregion: strconv.Itoa(subregion), colSensor: strconv.Itoa(sensor)}
+	}
+	write(header)
+	write(answerRecord(a))
+	for _, p := range a.Subregions {
+		write(partRecord(p))
+	}
+	for _, g := range a.Gaps {
+		write(gapRecord(entry("gap", g.Subregion, g.Sensor), g))
+	}
+	for _, p := range a.Pending {
+		r := entry("pending", p.Subregion, p.Sensor)
+		r[colTime], r[colBandAbove], r[colBandMax], r[colKM] = p.Time.String(), number(p.Band[0]), number(p.Band[1]), number(p.KM)
+		write(r)
 	}
 	w.Flush()
-	return text.Bytes(), w.Error()
+	for i := 0; i < len(a.Readings) && out.pass(); i++ {
+		out.buf = appendLine(out.buf, &a.Readings[i], labels[a.Readings[i].Subregion])
+	}
+	write(record{colRecord: "end", colLabel: string(a.Label),
+		colReason: fmt.Sprintf("%d gaps, %d pending, %d readings", len(a.Gaps), len(a.Pending), len(a.Readings))})
+	w.Flush()
+	return out.buf, out.err
 }
 
-func records(a *api.Answer) iter.Seq[record] {
-	return func(yield func(record) bool) {
-		labels := map[int]string{}
-		for _, p := range a.Subregions {
-			labels[p.Subregion] = string(p.Label)
-		}
-		entry := func(kind string, subregion, sensor int) record {
-			return record{colRecord: kind, colLabel: labels[subregion], colSubregion: strconv.Itoa(subregion), colSensor: strconv.Itoa(sensor)}
-		}
-		_ = yield(header) &&
-			yield(answerRecord(a)) &&
-			each(a.Subregions, yield, partRecord) &&
-			each(a.Gaps, yield, func(g api.Gap) record { return gapRecord(entry("gap", g.Subregion, g.Sensor), g) }) &&
-			each(a.Pending, yield, func(p api.Pending) record {
-				r := entry("pending", p.Subregion, p.Sensor)
-				r[colTime], r[colBandAbove], r[colBandMax] = p.Time.String(), number(p.Band[0]), number(p.Band[1])
-				r[colKM] = number(p.KM)
-				return r
-			}) &&
-			each(a.Readings, yield, func(v api.Reading) record {
-				r := entry("reading", v.Subregion, v.Sensor)
-				r[colTime], r[colValue], r[colKM] = v.Time.String(), number(&v.Value), number(&v.KM)
-				return r
-			}) &&
-			yield(record{colRecord: "end", colLabel: string(a.Label),
-				colReason: fmt.Sprintf("%d gaps, %d pending, %d readings", len(a.Gaps), len(a.Pending), len(a.Readings))})
-	}
-}
+var commas = strings.Repeat(",", columns)
 
-func each[T any](items []T, yield func(record) bool, convert func(T) record) bool {
-	for _, item := range items {
-		if !yield(convert(item)) {
-			return false
-		}
-	}
-	return true
+// appendLine writes a reading. None of its cells needs quotes, and most are
+// empty, so this takes a fifth of the time that a csv.Writer does.
+func appendLine(buf []byte, r *api.Reading, label api.Label) []byte {
+	buf = append(append(buf, "reading,"...), label...)
+	buf = strconv.AppendInt(append(buf, ','), int64(r.Subregion), 10)
+	buf = strconv.AppendInt(append(buf, ','), int64(r.Sensor), 10)
+	buf = r.Time.Append(append(buf, ','))
+	buf = appendNumber(append(buf, ','), r.Value)
+	buf = appendNumber(append(buf, commas[colValue:colKM]...), r.KM)
+	return append(append(buf, commas[colKM:columns-1]...), "\r\n"...)
 }
 
 func answerRecord(a *api.Answer) record {
@@ -151,7 +140,7 @@ func number(x *float64) string {
 	if x == nil {
 		return ""
 	}
-	return strconv.FormatFloat(*x, 'f', -1, 64)
+	return string(appendNumber(nil, *x))
 }
 
 // inert keeps a spreadsheet from reading text as a formula.

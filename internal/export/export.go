@@ -1,5 +1,5 @@
-// Package export writes an answer as text, a piece at a time, so that the
-// text of a large one is never in memory at once.
+// Package export writes an answer as JSON, CSV or Arrow, a piece at a time, so
+// that the text of a large one is never in memory at once.
 package export
 
 import (
@@ -11,7 +11,7 @@ import (
 // Piece is about how many bytes are gathered between calls of a Flush.
 const Piece = 128 << 10
 
-// Flush sends on a piece of text. It must not keep the slice.
+// Flush sends on a piece of text. It must not keep the slice. With a nil Flush, all is one piece.
 type Flush func(piece []byte) error
 
 // A Format appends an answer's text to buf, flushing whenever a piece is
@@ -20,7 +20,10 @@ type Flush func(piece []byte) error
 type Format func(buf []byte, a *api.Answer, flush Flush) ([]byte, error)
 
 // Formats has each Format by name.
-var Formats = map[string]Format{"json": JSON, "csv": CSV}
+var Formats = map[string]Format{"json": JSON, "csv": CSV, "arrow": Arrow}
+
+// ContentTypes has the media type of each Format.
+var ContentTypes = map[string]string{"json": "application/json", "csv": "text/csv; charset=utf-8", "arrow": "application/vnd.apache.arrow.stream"}
 
 // To writes the whole answer.
 func (f Format) To(w io.Writer, a *api.Answer) error {
@@ -33,4 +36,36 @@ func (f Format) To(w io.Writer, a *api.Answer) error {
 		return err
 	}
 	return flush(last)
+}
+
+// pieces is a Format's output. It keeps the first error.
+type pieces struct {
+	buf []byte
+	// flush is nil if all is to stay in buf.
+	flush Flush
+	err   error
+}
+
+// pass flushes the piece if it is full, and reports whether to go on.
+func (p *pieces) pass() bool {
+	if p.err == nil && p.flush != nil && len(p.buf) >= Piece {
+		p.buf, p.err = p.buf[:0], p.flush(p.buf)
+	}
+	return p.err == nil
+}
+
+func (p *pieces) Write(text []byte) (int, error) {
+	for rest := text; len(rest) > 0 && p.pass(); {
+		fits := min(len(rest), Piece-len(p.buf))
+		p.buf, rest = append(p.buf, rest[:fits]...), rest[fits:]
+	}
+	return len(text), p.err
+}
+
+func partLabels(a *api.Answer) map[int]api.Label {
+	labels := make(map[int]api.Label, len(a.Subregions))
+	for _, p := range a.Subregions {
+		labels[p.Subregion] = p.Label
+	}
+	return labels
 }

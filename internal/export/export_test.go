@@ -5,6 +5,7 @@ import (
 	"encoding/csv"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"testing"
@@ -95,15 +96,33 @@ func TestCSV(t *testing.T) {
 	}
 }
 
-func BenchmarkJSON(b *testing.B) {
-	a := sample(9600)
-	for i := range a.Readings {
-		r := &a.Readings[i]
-		r.Sensor, r.Subregion, r.Time, r.Value = 8000+i*251%3200, 40+i/600, noon+api.Time(i%600*997), network.Value(801+i*31%300).Float()
+func TestRememberedTextIsNeverUsedForOtherRows(t *testing.T) {
+	a := sample(1000)
+	for round := range 50 {
+		var got, want bytes.Buffer
+		if err := errors.Join(Format(JSON).To(&got, a), json.NewEncoder(&want).Encode(a)); err != nil || !bytes.Equal(got.Bytes(), want.Bytes()) {
+			t.Fatalf("round %d: the text differs, %v", round, err)
+		}
+		a.Readings[round*17].Value++
+		a.Readings[round*13].KM++
 	}
-	var buf []byte
-	for b.Loop() {
-		buf, _ = JSON(buf[:0], a, func([]byte) error { return nil })
+}
+
+func BenchmarkFormats(b *testing.B) {
+	for _, rows := range []int{320, 9600, 800_000} {
+		a := sample(rows)
+		for i := range a.Readings {
+			r, each := &a.Readings[i], rows/16
+			r.Sensor, r.Subregion, r.Time, r.Value = 8000+i*251%3200, 40+i/each, noon+api.Time(i%each*600_000/each), network.Value(801+i*31%300).Float()
+		}
+		for name, format := range Formats {
+			b.Run(fmt.Sprint(name, "/", rows), func(b *testing.B) {
+				var buf []byte
+				for b.Loop() {
+					buf, _ = format(buf[:0], a, func([]byte) error { return nil })
+				}
+				b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*rows), "ns/row")
+			})
+		}
 	}
-	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*len(a.Readings)), "ns/row")
 }

@@ -1,140 +1,96 @@
 package export
 
 import (
-	"math"
+	"bytes"
+	"encoding/json"
+	"slices"
 	"strconv"
-
-	"github.com/segmentio/encoding/json"
 
 	"example.com/levee/api"
 )
 
-// JSON is the Format that gives the same bytes as encoding/json, and a
-// newline. Readings make up nearly all of an answer, so they alone are written by hand.
-func JSON(buf []byte, a *api.Answer, flush Flush) (_ []byte, err error) {
-	buf = append(append(buf, `{"label":"`...), a.Label...)
-	buf = a.Watermark.Append(append(buf, `","watermark":"`...))
-	buf = a.From.Append(append(buf, `","from":"`...))
-	buf = a.To.Append(append(buf, `","to":"`...))
-	if a.Started != 0 {
-		buf = a.Started.Append(append(buf, `","started":"`...))
-	}
-	if buf, err = appendFields(append(buf, '"'), &a.Heading); err != nil {
-		return buf, err
-	}
-	if buf, err = appendEach(append(buf, `,"subregions":[`...), a.Subregions, flush); err != nil {
-		return buf, err
-	}
-	buf, err = appendEntries(append(buf, "],"...), &api.Entries{Gaps: a.Gaps, Pending: a.Pending, Readings: a.Readings}, flush)
-	return append(buf, "}\n"...), err
+// head is an answer without its lists, which these fields hide.
+type head struct {
+	*api.Answer
+	Subregions *struct{} `json:"subregions,omitempty"`
+	Gaps       *struct{} `json:"gaps,omitempty"`
+	Pending    *struct{} `json:"pending,omitempty"`
+	Readings   *struct{} `json:"readings,omitempty"`
 }
 
-// appendEntries adds the three lists to the object that is being written.
-func appendEntries(buf []byte, e *api.Entries, flush Flush) (_ []byte, err error) {
-	if buf, err = appendEach(append(buf, `"gaps":[`...), e.Gaps, flush); err != nil {
-		return buf, err
-	}
-	if buf, err = appendEach(append(buf, `],"pending":[`...), e.Pending, flush); err != nil {
-		return buf, err
-	}
-	buf = append(buf, `],"readings":[`...)
-	var rows rowWriter
-	for i := range e.Readings {
-		if i > 0 {
-			buf = append(buf, ',')
-		}
-		if buf = rows.append(buf, &e.Readings[i]); len(buf) >= Piece {
-			if err := flush(buf); err != nil {
-				return buf, err
-			}
-			buf = buf[:0]
-		}
-	}
-	return append(buf, ']'), nil
+// JSON is the Format that gives the same bytes as encoding/json, and a newline.
+func JSON(buf []byte, a *api.Answer, flush Flush) ([]byte, error) {
+	p := &pieces{buf: buf, flush: flush}
+	p.answer(a)
+	return append(p.buf, '\n'), p.err
 }
 
-// appendFields adds a struct's fields to the object that is being written.
-func appendFields(buf []byte, fields any) ([]byte, error) {
-	opening := len(buf)
-	buf, err := json.Append(buf, fields, json.EscapeHTML)
+func (p *pieces) text(s string) { p.buf = append(p.buf, s...) }
+
+func (p *pieces) answer(a *api.Answer) {
+	p.text("{")
+	p.contents(head{Answer: a})
+	appendList(p, `,"subregions":[`, a.Subregions)
+	p.text("],")
+	p.entries(&api.Entries{Gaps: a.Gaps, Pending: a.Pending, Readings: a.Readings})
+	p.text("}")
+}
+
+// entries adds the three lists to the object that is being written.
+func (p *pieces) entries(e *api.Entries) {
+	appendList(p, `"gaps":[`, e.Gaps)
+	appendList(p, `],"pending":[`, e.Pending)
+	p.text(`],"readings":[`)
+	write := appendRows
+	if len(e.Readings) <= maxShared {
+		write = sharedMemo().appendRows
+	}
+	for rows := e.Readings; len(rows) > 0 && p.pass(); {
+		run := firstRun(rows)
+		p.buf, rows = write(p.buf, run), rows[len(run):]
+	}
+	p.endList()
+	p.text("]")
+}
+
+// contents adds what is between the brackets of an object or a list.
+func (p *pieces) contents(v any) {
+	text, err := json.Marshal(v)
 	if err != nil {
-		return buf, err
+		p.err = err
+		return
 	}
-	buf[opening] = ','
-	return buf[:len(buf)-1], nil
+	p.buf = append(p.buf, text[1:len(text)-1]...)
 }
 
-func appendEach[T any](buf []byte, items []T, flush Flush) (_ []byte, err error) {
-	for i := range items {
-		if i > 0 {
-			buf = append(buf, ',')
-		}
-		if buf, err = json.Append(buf, &items[i], json.EscapeHTML); err == nil && len(buf) >= Piece {
-			buf, err = buf[:0], flush(buf)
-		}
-		if err != nil {
-			break
+func appendList[T any](p *pieces, opening string, items []T) {
+	p.text(opening)
+	for some := range slices.Chunk(items, 16) {
+		if p.pass() {
+			p.contents(some)
+			p.text(",")
 		}
 	}
-	return buf, err
+	p.endList()
 }
 
-// rowWriter remembers the text between a row's sensor and its seconds, which
-// the rows of one subregion and minute share.
-type rowWriter struct {
-	subregion int
-	minute    api.Time
-	middle    []byte
+// endList drops the comma that follows the last item, if there was one.
+func (p *pieces) endList() { p.buf = bytes.TrimSuffix(p.buf, []byte(",")) }
+
+// appendRows writes each row and a comma, in a third of the time that reflection takes.
+func appendRows(buf []byte, rows []api.Reading) []byte {
+	for i := range rows {
+		r := &rows[i]
+		buf = strconv.AppendInt(append(buf, `{"sensor":`...), int64(r.Sensor), 10)
+		buf = strconv.AppendInt(append(buf, `,"subregion":`...), int64(r.Subregion), 10)
+		buf = r.Time.Append(append(buf, `,"time":"`...))
+		buf = appendNumber(append(buf, `","value":`...), r.Value)
+		if r.KM != 0 {
+			buf = appendNumber(append(buf, `,"km":`...), r.KM)
+		}
+		buf = append(buf, "},"...)
+	}
+	return buf
 }
 
-func (w *rowWriter) append(buf []byte, r *api.Reading) []byte {
-	const minute = 60_000
-	ms := uint64(r.Time - w.minute)
-	if ms >= minute || r.Subregion != w.subregion || w.middle == nil {
-		w.subregion, w.minute = r.Subregion, r.Time-r.Time%minute
-		w.middle = strconv.AppendInt(append(w.middle[:0], `,"subregion":`...), int64(r.Subregion), 10)
-		w.middle = w.minute.Append(append(w.middle, `,"time":"`...))
-		w.middle = w.middle[:len(w.middle)-len("00.000Z")]
-		ms = uint64(r.Time - w.minute)
-	}
-	buf = append(appendWhole(append(buf, `{"sensor":`...), uint64(r.Sensor)), w.middle...)
-	seconds, millis := &triples[ms/1000], &triples[ms%1000]
-	buf = append(buf, seconds[1], seconds[2], '.', millis[0], millis[1], millis[2])
-	buf = append(buf, `Z","value":`...)
-
-	// A measurement is a whole number of tenths.
-	if r.Value < 0 {
-		buf = append(buf, '-')
-	}
-	tenths := uint64(int64(math.Abs(r.Value)*10 + 0.5))
-	buf = appendWhole(buf, tenths/10)
-	if tenths%10 != 0 {
-		buf = append(buf, '.', '0'+byte(tenths%10))
-	}
-	if r.KM != 0 {
-		buf = strconv.AppendFloat(append(buf, `,"km":`...), r.KM, 'f', -1, 64)
-	}
-	return append(buf, '}')
-}
-
-// triples has the digits of 000 to 999.
-var triples = func() (t [1000][3]byte) {
-	for n := range t {
-		t[n] = [3]byte{byte('0' + n/100), byte('0' + n/10%10), byte('0' + n%10)}
-	}
-	return t
-}()
-
-// appendWhole is strconv.AppendUint for short numbers, in half the time.
-func appendWhole(buf []byte, n uint64) []byte {
-	d := &triples[n%1000]
-	switch {
-	case n >= 1000:
-		return append(appendWhole(buf, n/1000), d[0], d[1], d[2])
-	case n >= 100:
-		return append(buf, d[0], d[1], d[2])
-	case n >= 10:
-		return append(buf, d[1], d[2])
-	}
-	return append(buf, d[2])
-}
+func appendNumber(buf []byte, x float64) []byte { return strconv.AppendFloat(buf, x, 'f', -1, 64) }

@@ -2,6 +2,7 @@ package load
 
 import (
 	"encoding/gob"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -9,11 +10,9 @@ import (
 	"os"
 	"time"
 
-	"github.com/klauspost/compress/zstd"
-	"github.com/segmentio/encoding/json"
-
 	"example.com/levee/api"
 	"example.com/levee/internal/network"
+	"github.com/klauspost/compress/zstd"
 )
 
 // A recording is a zstd stream of gobs: a Header, then entries. Successive

@@ -3,6 +3,7 @@ package proof
 import (
 	"encoding/json"
 	"fmt"
+	"reflect"
 	"slices"
 
 	"example.com/levee/api"
@@ -45,6 +46,9 @@ func (c comparison) field(name string, claimed, known any) error {
 
 // differ compares two lists, in any order. name says what an item is about.
 func differ[T any](c comparison, noun string, claimed, known []T, name func(T) string) error {
+	if reflect.DeepEqual(claimed, known) {
+		return nil
+	}
 	added, removed := without(claimed, known), without(known, claimed)
 	if len(removed) > 0 {
 		gone := removed[0]

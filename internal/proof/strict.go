@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"strings"
 	"unicode/utf8"
 )
 
@@ -62,6 +63,9 @@ func checkFields(d *json.Decoder, depth int) error {
 		switch {
 		case err != nil:
 			return err
+		case strings.Trim(name, "abcdefghijklmnopqrstuvwxyz_") != "":
+			// The decoder would take "Label" for "label".
+			return fmt.Errorf("it has the unknown field %.40q", name)
 		case seen[name]:
 			// Readers disagree on which of the two counts.
 			return fmt.Errorf("it gives a field twice: %.40q", name)

@@ -3,7 +3,9 @@ package proof
 import (
 	"crypto/ed25519"
 	"fmt"
+	"runtime"
 	"slices"
+	"sync"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/archive"
@@ -78,13 +80,22 @@ func Verify(text []byte, authority ed25519.PublicKey, secret *keys.Authority) (*
 	return &v.verdict, nil
 }
 
-func (v *verifier) checkBatches(s *ledger.Section) (batches []*archive.Batch, err error) {
-	for i, signed := range s.Batches {
-		b, err := archive.ParseBatch(signed)
-		if err != nil || b.Log.Office || !b.Genuine(v.public) {
-			return nil, fmt.Errorf("batch %d of the evidence is not signed by its storage node", i)
-		}
-		batches = append(batches, b)
+func (v *verifier) checkBatches(s *ledger.Section) ([]*archive.Batch, error) {
+	// The signatures are most of the work, so each core takes a share.
+	batches, cores := make([]*archive.Batch, len(s.Batches)), runtime.GOMAXPROCS(0)
+	var checking sync.WaitGroup
+	for core := range cores {
+		checking.Go(func() {
+			for i := core; i < len(batches); i += cores {
+				if b, err := archive.ParseBatch(s.Batches[i]); err == nil && !b.Log.Office && b.Genuine(v.public) {
+					batches[i] = b
+				}
+			}
+		})
+	}
+	checking.Wait()
+	if i := slices.Index(batches, nil); i >= 0 {
+		return nil, fmt.Errorf("batch %d of the evidence is not signed by its storage node", i)
 	}
 	v.verdict.Batches += len(batches)
 	return batches, nil

@@ -13,8 +13,6 @@ import (
 	"strings"
 	"time"
 
-	fastjson "github.com/segmentio/encoding/json"
-
 	"example.com/levee/api"
 	"example.com/levee/internal/admit"
 	"example.com/levee/internal/export"
@@ -91,7 +89,7 @@ func (c *call) readJSON(limit int64, v any) error {
 }
 
 func (c *call) writeJSON(status int, v any) error {
-	body, err := fastjson.Marshal(v)
+	body, err := json.Marshal(v)
 	if err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@ package server
 import (
 	"net/http"
 	"net/url"
+	"strings"
 	"sync"
 
 	"example.com/levee/api"
@@ -11,9 +12,10 @@ import (
 	"example.com/levee/internal/query"
 )
 
-var contentTypes = map[string]string{"json": "application/json", "csv": "text/csv; charset=utf-8"}
+// pieces are as large as they get, so that none has to grow.
+var pieces = sync.Pool{New: func() any { return new(make([]byte, 0, pieceRoom)) }}
 
-var pieces = sync.Pool{New: func() any { return new([]byte) }}
+const pieceRoom = export.Piece + 16<<10
 
 // asked is a request's query, as it was put and as the control center takes it.
 type asked struct {
@@ -63,17 +65,29 @@ func (s *Server) announce(c *call, q *asked, a *api.Answer) (status int) {
 	return http.StatusOK
 }
 
+// takeFormat removes the parameter of that name. Without one, a client that accepts Arrow first gets it.
+func (c *call) takeFormat(params url.Values) (string, error) {
+	given := params["format"]
+	delete(params, "format")
+	switch {
+	case given == nil && strings.HasPrefix(c.Request.Header.Get("Accept"), export.ContentTypes["arrow"]):
+		return "arrow", nil
+	case given == nil:
+		return "json", nil
+	case len(given) > 1 || export.Formats[given[0]] == nil:
+		return "", problem(http.StatusBadRequest, "format=%s: use json, csv or arrow, once", given[0])
+	}
+	return given[0], nil
+}
+
 func (s *Server) readings(c *call) error {
 	params, err := c.params()
 	if err != nil {
 		return err
 	}
-	format := "json"
-	if given := params["format"]; given != nil {
-		if format = given[0]; len(given) > 1 || export.Formats[format] == nil {
-			return problem(http.StatusBadRequest, "format=%s: use json or csv, once", format)
-		}
-		delete(params, "format")
+	format, err := c.takeFormat(params)
+	if err != nil {
+		return err
 	}
 	q, err := s.parseQuery(params)
 	if err != nil {
@@ -92,19 +106,18 @@ func (s *Server) readings(c *call) error {
 	defer pieces.Put(buf)
 	last, err := export.Formats[format]((*buf)[:0], a, func(piece []byte) error {
 		if c.status == 0 {
-			c.begin(status, contentTypes[format])
+			c.begin(status, export.ContentTypes[format])
 		}
 		if err := c.send(piece); err != nil {
 			return err
 		}
 		return c.pass.Work(c.Context())
 	})
-	*buf = last
 	switch {
 	case err != nil:
 		return err
 	case c.status == 0:
-		return c.writeWhole(status, contentTypes[format], last)
+		return c.writeWhole(status, export.ContentTypes[format], last)
 	}
 	return c.send(last)
 }

@@ -1,0 +1,220 @@
+package export
+
+import (
+	"encoding/json"
+	"errors"
+	"slices"
+	"sync"
+
+	"github.com/apache/arrow-go/v18/arrow"
+	"github.com/apache/arrow-go/v18/arrow/array"
+	"github.com/apache/arrow-go/v18/arrow/bitutil"
+	"github.com/apache/arrow-go/v18/arrow/ipc"
+	"github.com/apache/arrow-go/v18/arrow/memory"
+
+	"example.com/levee/api"
+)
+
+// recordKind says what a row of the table is.
+type recordKind int8
+
+const (
+	answerRow recordKind = iota
+	watermarkRow
+	subregionRow
+	gapRow
+	pendingRow
+	readingRow
+	endRow
+)
+
+var (
+	labels = []api.Label{api.Complete, api.GapsExplained, api.Suspect, api.Unavailable}
+
+	recordNames = dictionary([]string{"answer", "watermark", "subregion", "gap", "pending", "reading", "end"})
+	labelNames  = dictionary(labels)
+	category    = &arrow.DictionaryType{IndexType: arrow.PrimitiveTypes.Int8, ValueType: arrow.BinaryTypes.String}
+)
+
+func dictionary[S ~string](names []S) *array.Data {
+	b := array.NewStringBuilder(memory.DefaultAllocator)
+	for _, name := range names {
+		b.Append(string(name))
+	}
+	return b.NewArray().Data().(*array.Data)
+}
+
+// The columns of the table.
+const (
+	recordField = iota
+	labelField
+	subregionField
+	sensorField
+	timeField
+	valueField
+	kmField
+	detailField
+)
+
+var fields = []arrow.Field{
+	{Name: "record", Type: category},
+	{Name: "label", Type: category},
+	{Name: "subregion", Type: arrow.PrimitiveTypes.Int32, Nullable: true},
+	{Name: "sensor", Type: arrow.PrimitiveTypes.Int32, Nullable: true},
+	{Name: "time", Type: arrow.FixedWidthTypes.Timestamp_ms, Nullable: true},
+	{Name: "value", Type: arrow.PrimitiveTypes.Float64, Nullable: true},
+	{Name: "km", Type: arrow.PrimitiveTypes.Float64, Nullable: true},
+	{Name: "detail", Type: arrow.BinaryTypes.String, Nullable: true},
+}
+
+// Arrow is the Format of an Arrow IPC stream. Data frames drop a schema's
+// metadata, so as in the CSV the label, watermark and gaps are rows of the one
+// table, and the last is "end". Only a reading has a value. The rest have
+// their JSON as their detail.
+func Arrow(buf []byte, a *api.Answer, flush Flush) ([]byte, error) {
+	out := &pieces{buf: buf, flush: flush}
+	metadata := arrow.NewMetadata([]string{"label", "watermark"}, []string{string(a.Label), a.Watermark.String()})
+	t := tables.Get().(*table)
+	defer tables.Put(t)
+	t.schema, t.err = arrow.NewSchema(fields, &metadata), nil
+	t.stream = ipc.NewWriter(out, ipc.WithSchema(t.schema))
+
+	partLabels := partLabels(a)
+	t.add(entry{kind: answerRow, label: a.Label, detail: head{Answer: a}})
+	t.add(entry{kind: watermarkRow, label: a.Label, time: &a.Watermark})
+	for i := range a.Subregions {
+		p := &a.Subregions[i]
+		t.add(entry{kind: subregionRow, label: p.Label, subregion: &p.Subregion, detail: p})
+	}
+	for i := range a.Gaps {
+		g := &a.Gaps[i]
+		t.add(entry{gapRow, partLabels[g.Subregion], &g.Subregion, &g.Sensor, &g.From, g.KM, g})
+	}
+	for i := range a.Pending {
+		p := &a.Pending[i]
+		t.add(entry{pendingRow, partLabels[p.Subregion], &p.Subregion, &p.Sensor, &p.Time, p.KM, p})
+	}
+	t.addReadings(a.Readings, partLabels)
+	t.add(entry{kind: endRow, label: a.Label})
+	t.writeBatch()
+	err := errors.Join(t.err, t.stream.Close())
+	t.stream = nil
+	return out.buf, err
+}
+
+// batchRows make about a Piece.
+const batchRows = 3072
+
+// table gathers rows, and writes them a batch at a time.
+type table struct {
+	schema *arrow.Schema
+	stream *ipc.Writer
+	err    error
+
+	rows              int
+	record, label     [batchRows]int8
+	subregion, sensor [batchRows]int32
+	time              [batchRows]int64
+	value, km         [batchRows]float64
+	// Row i's detail is detail[ends[i]:ends[i+1]].
+	ends   [batchRows + 1]int32
+	detail []byte
+	// present has a bit for each cell that is not null.
+	present [detailField + 1][batchRows / 8]byte
+}
+
+var tables = sync.Pool{New: func() any { return new(table) }}
+
+// entry is a row that is not a reading.
+type entry struct {
+	kind              recordKind
+	label             api.Label
+	subregion, sensor *int
+	time              *api.Time
+	km                *float64
+	detail            any
+}
+
+func (t *table) add(e entry) {
+	i := t.rows
+	t.record[i], t.label[i], t.value[i] = int8(e.kind), labelCode(e.label), 0
+	setCell(t, subregionField, &t.subregion[i], e.subregion)
+	setCell(t, sensorField, &t.sensor[i], e.sensor)
+	setCell(t, timeField, &t.time[i], e.time)
+	setCell(t, kmField, &t.km[i], e.km)
+	if e.detail != nil {
+		text, err := json.Marshal(e.detail)
+		t.detail, t.err = append(t.detail, text...), errors.Join(t.err, err)
+		bitutil.SetBit(t.present[detailField][:], i)
+	}
+	t.ends[i+1] = int32(len(t.detail))
+	t.advance(1)
+}
+
+func setCell[Cell int32 | int64 | float64, From int | api.Time | float64](t *table, field int, cell *Cell, from *From) {
+	*cell = 0
+	if from != nil {
+		*cell = Cell(*from)
+		bitutil.SetBit(t.present[field][:], t.rows)
+	}
+}
+
+// labelCode takes a label that it does not know for the worst.
+func labelCode(l api.Label) int8 {
+	if i := slices.Index(labels, l); i >= 0 {
+		return int8(i)
+	}
+	return labelCode(api.Unavailable)
+}
+
+func (t *table) addReadings(rows []api.Reading, partLabels map[int]api.Label) {
+	subregion, label := -1, int8(0)
+	for len(rows) > 0 && t.err == nil {
+		some := rows[:min(len(rows), batchRows-t.rows)]
+		for j := range some {
+			r, i := &some[j], t.rows+j
+			if r.Subregion != subregion {
+				subregion, label = r.Subregion, labelCode(partLabels[r.Subregion])
+			}
+			t.record[i], t.label[i], t.subregion[i], t.sensor[i] = int8(readingRow), label, int32(subregion), int32(r.Sensor)
+			t.time[i], t.value[i], t.km[i], t.ends[i+1] = int64(r.Time), r.Value, r.KM, int32(len(t.detail))
+		}
+		for field := subregionField; field <= kmField; field++ {
+			bitutil.SetBitsTo(t.present[field][:], int64(t.rows), int64(len(some)), true)
+		}
+		t.advance(len(some))
+		rows = rows[len(some):]
+	}
+}
+
+func (t *table) advance(rows int) {
+	t.rows += rows
+	if t.rows == batchRows || len(t.detail) > Piece/2 {
+		t.writeBatch()
+	}
+}
+
+func (t *table) writeBatch() {
+	n := t.rows
+	categories := func(codes []int8, names *array.Data) arrow.Array {
+		return array.MakeFromData(array.NewDataWithDictionary(category, n, []*memory.Buffer{nil, memory.NewBufferBytes(arrow.GetBytes(codes))}, 0, 0, names))
+	}
+	column := func(field int, contents ...[]byte) arrow.Array {
+		present := t.present[field][:]
+		buffers := []*memory.Buffer{memory.NewBufferBytes(present[:bitutil.BytesForBits(int64(n))])}
+		for _, content := range contents {
+			buffers = append(buffers, memory.NewBufferBytes(content))
+		}
+		return array.MakeFromData(array.NewData(fields[field].Type, n, buffers, nil, n-bitutil.CountSetBits(present, 0, n), 0))
+	}
+	if n > 0 && t.err == nil {
+		t.err = t.stream.Write(array.NewRecordBatch(t.schema, []arrow.Array{
+			categories(t.record[:n], recordNames), categories(t.label[:n], labelNames),
+			column(subregionField, arrow.GetBytes(t.subregion[:n])), column(sensorField, arrow.GetBytes(t.sensor[:n])),
+			column(timeField, arrow.GetBytes(t.time[:n])), column(valueField, arrow.GetBytes(t.value[:n])), column(kmField, arrow.GetBytes(t.km[:n])),
+			column(detailField, arrow.GetBytes(t.ends[:n+1]), t.detail),
+		}, int64(n)))
+	}
+	t.rows, t.detail = 0, t.detail[:0]
+	clear(t.present[:])
+}
