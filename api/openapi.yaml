@@ -581,6 +581,7 @@ components:
         incarnation: {type: string}
         audited: {$ref: "#/components/schemas/Time"}
         newest: {$ref: "#/components/schemas/Time"}
+        originals_from: {$ref: "#/components/schemas/Time"}
         copies: {type: integer}
         challenges: {type: integer}
         inquiries: {type: integer}

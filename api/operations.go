@@ -32,10 +32,13 @@ type Node struct {
 	Audited Time `json:"audited"`
 	// Newest is when the subregion's newest delivered reading was taken, if within about an hour.
 	Newest *Time `json:"newest,omitempty"`
-	// Copies is how many storage nodes that are up hold the subregion's log.
+	// OriginalsFrom is about when the oldest reading was taken whose original report
+	// is still kept. Older ones are sealed. It is nil until some have been.
+	OriginalsFrom *Time `json:"originals_from,omitempty"`
+	// Copies is how many storage nodes that are up hold the subregion's log and segments.
 	Copies int `json:"copies"`
 	// Challenges and Inquiries count what this control process has sent the
-	// node; inquiries include challenges, audits and range queries.
+	// node; inquiries include challenges and audits.
 	Challenges int `json:"challenges"`
 	Inquiries  int `json:"inquiries"`
 	Vitals

@@ -62,7 +62,7 @@ func (l *levee) start(ctx context.Context, o options, scratch string) error {
 		return err
 	}
 	log.Print("filling the storage nodes with a window of readings")
-	if _, err := history.Create(ctx, o.dir, sc, o.window*3/2, func(network.Time) {}); err != nil {
+	if _, err := history.Create(ctx, history.Options{Dir: o.dir, Scenario: sc, Age: o.window * 3 / 2}, func(network.Time) {}); err != nil {
 		return err
 	}
 	up := exec.CommandContext(context.WithoutCancel(ctx), o.levee, "up", "--dir", o.dir, "--listen", "127.0.0.1:0")

@@ -17,16 +17,18 @@ func benchHistoryCommand(asJSON *bool) *cobra.Command {
 		Use:   "history [SCENARIO]",
 		Short: "Fill a few subregions with weeks of reports, and measure what old data costs",
 		Long: `History fills the storage nodes of a new cluster (calm, with 2 subregions, by
-default) with real encoded reports, and starts it. It then restarts the control
-center, asks for old hours with an empty page cache, and changes one old value
-on a storage node's disk. A wrong or unflagged answer is an error.`,
+default) with a past, and starts it. It then times a control process with an
+empty disk and with its own, asks for old hours and for the whole history with
+an empty page cache, weighs the disks, and alters a segment on a storage node.
+A wrong answer, or an alteration that is not repaired and reported, is an error.`,
 		Example: "  levee bench history --days 30\n  levee bench history --days 1 --subregions 4 --dir ./old",
 		Args:    cobra.MaximumNArgs(1),
 	}
 	var o history.Options
 	scenarioFlags, flags := addScenarioFlags(cmd), cmd.Flags()
-	days := flags.Float64("days", 30, "how much history; each day and subregion takes about 200 MB of disk")
-	flags.IntVar(&o.Samples, "samples", 200, "how many old hours to ask for")
+	days := flags.Float64("days", 30, "how much history; each day and subregion takes about 10 MB of disk")
+	flags.BoolVar(&o.Unsealed, "unsealed", false, "fill in only original reports, 200 MB for each day and subregion, and have the cluster seal them")
+	flags.IntVar(&o.Samples, "samples", 50, "how many cold queries of each kind to make")
 	flags.StringVar(&o.Dir, "dir", "", "keep the cluster in this new `directory` (default: a temporary one)")
 
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {

@@ -108,13 +108,18 @@ func printProven(out io.Writer, v *proof.Verdict) {
 	fmt.Fprintf(out, "query       %s\n", plain(v.Query))
 	fmt.Fprintf(out, "answer      %s, watermark %v, %s, %s\n", plain(string(v.Label)), v.Watermark, count(v.Readings, "reading"), count(v.Gaps, "gap"))
 	fmt.Fprintf(out, "signatures  storage nodes signed all %d log batches and %s\n", v.Batches, count(v.Denials, "denial"))
+	if v.Segments > 0 {
+		fmt.Fprintf(out, "sealed      %s, in which the Authority vouches for reports that it checked and has since deleted\n", count(v.Segments, "segment"))
+	}
 	if v.Version == 1 {
 		fmt.Fprintln(out, "rules       version 1, which called some answers complete that today's rules do not")
 	}
 	if v.Withheld > 0 {
 		fmt.Fprintf(out, "withheld    %s proven against %s, by its own signatures\n", count(v.Withheld, "reading"), strings.Join(v.Proven, ", "))
 	}
-	if v.Recomputed {
+	if v.Recomputed && v.Segments > 0 {
+		fmt.Fprintf(out, "recomputed  those segments and %d authentic reports give the same rows, gaps and label\n", v.Reports)
+	} else if v.Recomputed {
 		fmt.Fprintf(out, "recomputed  %d authentic reports give the same rows, gaps and label\n", v.Reports)
 	} else {
 		fmt.Fprintln(out, "recomputed  no: checking the sensors' reports needs the Authority's keys (--key authority.json)")

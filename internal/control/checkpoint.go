@@ -6,7 +6,6 @@ import (
 	"example.com/levee/internal/archive"
 	"example.com/levee/internal/codec"
 	"example.com/levee/internal/disk"
-	"example.com/levee/internal/ledger"
 )
 
 // cursorsKey holds how far the ledger's checkpoint has read each followed log.
@@ -22,14 +21,12 @@ func (n *Node) checkpoint() {
 	for i, sub := range n.subregions {
 		cursors[i] = sub.data.Vector()
 	}
-	n.ledger.Checkpoint(n.now, disk.Change{Key: cursorsKey, Value: codec.Encode(cursors)})
+	n.saveLedger(cursors)
 	n.sync()
 }
 
-// discardLedger has replay build the ledger anew. Format 1's rows had no position.
-func discardLedger(d disk.Disk) error {
-	d.Write(append(ledger.Discard(), disk.Change{Key: cursorsKey, End: disk.End(cursorsKey)})...)
-	return nil
+func (n *Node) saveLedger(cursors []archive.Vector) {
+	n.ledger.Checkpoint(n.now, disk.Change{Key: cursorsKey, Value: codec.Encode(cursors)})
 }
 
 // replay brings the ledger from its checkpoint up to the archives.
@@ -48,6 +45,10 @@ func (n *Node) replay() error {
 	for i, sub := range n.subregions {
 		for b := range sub.data.Since(cursors[i]) {
 			n.enter(sub, b)
+			if n.ledger.Unsaved() > maxUnsaved {
+				cursors[i] = cursors[i].With(b.Head)
+				n.saveLedger(cursors)
+			}
 		}
 		// The last incarnation may have died before it put a fork on record.
 		for _, tip := range sub.data.Vector().Highest() {
@@ -56,5 +57,6 @@ func (n *Node) replay() error {
 			}
 		}
 	}
+	n.restoreDenials()
 	return nil
 }

@@ -32,6 +32,7 @@ func (n *Node) condition(sub *subregion) availability.Reason {
 // facts returns all that bears on a subregion's availability.
 func (n *Node) facts(sub *subregion) availability.Facts {
 	horizon, _ := sub.data.Horizon()
+	unreadFrom, unreadUntil := n.unreadHistory(sub)
 	return availability.Facts{Storage: n.condition(sub), InStep: n.clock.Verdict() == clock.InStep, Audited: sub.audit.audited(),
-		Expired: max(horizon.Time, n.now.Add(-n.Plan.Retention))}
+		Expired: max(horizon.Time, n.now.Add(-n.Plan.Retention)), UnreadFrom: unreadFrom, UnreadUntil: unreadUntil}
 }

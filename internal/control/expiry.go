@@ -44,8 +44,8 @@ const expiryCause = "expiry"
 // watchAgreement is due each heartbeat.
 func (n *Node) watchAgreement() {
 	a := &n.agreement
-	if n.now.Add(-n.Plan.Retention) <= n.Plan.Start || !n.Ready() {
-		return // nothing is due to expire
+	if n.now.Add(-min(n.Plan.Retention, n.Plan.SealAfter)) <= n.Plan.Start || !n.Ready() {
+		return // nothing is due to be deleted
 	}
 	if n.now.Sub(a.soughtAt) >= n.Plan.Period/3 {
 		a.reported, a.soughtAt = n.ledger.Reported(), n.now
@@ -56,7 +56,7 @@ func (n *Node) watchAgreement() {
 	case inStep && recent:
 		a.time = min(n.now, a.reported)
 		n.end(sub, api.Clock, expiryCause)
-	case inStep && n.settled() && n.now.Sub(n.started) > recentPeriods*n.Plan.Period:
+	case inStep && n.settled() && n.now.Sub(n.started) > recentPeriods*n.Plan.Period && n.now.Sub(n.Plan.Start) > n.Plan.Retention:
 		// A wrong clock has its own alarm, and after a start the sensors get time to report.
 		n.raise(sub, alarm.Finding{Kind: api.Clock, Cause: expiryCause, Reason: fmt.Sprintf(
 			"Old readings of subregions %d-%d are being kept, since most of their sensors have not lately confirmed the time. Disks will fill.",
@@ -117,7 +117,7 @@ func (n *Node) stillNeeded(b *archive.Batch, period network.Period) bool {
 }
 
 func (n *Node) grant(sub *subregion, signed codec.Signed) {
-	if sub.data.Expire(signed) {
+	if sub.data.Expire(signed) || sub.office.Expire(signed) {
 		for _, holder := range sub.holders {
 			n.Out.Send(holder.node.addr, &peer.Message{Horizon: signed})
 		}

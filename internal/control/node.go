@@ -19,6 +19,7 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/alarm"
 	"example.com/levee/internal/archive"
+	"example.com/levee/internal/catalog"
 	"example.com/levee/internal/detect"
 	"example.com/levee/internal/disk"
 	"example.com/levee/internal/keys"
@@ -69,6 +70,8 @@ type Node struct {
 	follower  follower
 	inquiries inquirer
 	auditor   auditor
+	catalog   *catalog.Catalog
+	sealer    sealer
 	// vitals are this process's and those of the storage nodes that it answers for.
 	vitals map[peer.Addr]api.Vitals
 	office office
@@ -91,6 +94,7 @@ type subregion struct {
 	// proofs rations the records of a primary that stands accused.
 	proofs  *replica.Ration
 	expiry  expiry
+	sealing sealState
 	audit   auditState
 	health  health
 	alarms  *alarm.Log
@@ -108,7 +112,7 @@ func Open(now network.Time, o Options) (*Node, error) {
 		owned: plan.Owned(o.Index), followed: plan.Followed(o.Index),
 		vitals: map[peer.Addr]api.Vitals{}, controls: map[int]*health{}}
 	err := disk.Claim(o.Disk, fmt.Sprintf("the control center of subregions %d-%d of the network begun at %v", n.owned.First, n.owned.Last, plan.Start),
-		disk.Migration{From: disk.Format1, Run: archive.NoteRivalTips}, disk.Migration{From: disk.Format1, Run: discardLedger})
+		n.migrations()...)
 	if err != nil {
 		return nil, err
 	}
@@ -122,6 +126,7 @@ func Open(now network.Time, o Options) (*Node, error) {
 		n.nodes = append(n.nodes, &storageNode{addr: peer.Addr{Role: peer.Storage, Index: index}, served: replica.ServeRation(servedPerSecond)})
 	}
 	n.assemble()
+	n.assembleHistory()
 	for s := range n.followed.All {
 		if err := n.follow(s); err != nil {
 			return nil, err
@@ -219,6 +224,8 @@ func (n *Node) Receive(now network.Time, from peer.Addr, m *peer.Message) {
 		}
 	case m.Answer != nil:
 		n.inquiries.takeAnswer(node, m.Answer)
+	case m.SegmentReply != nil:
+		n.catalog.Take(n.now, from.Index, m.SegmentReply)
 	case m.Stored != nil:
 		n.office.stored(node, m.Stored)
 		n.office.confirm(n.now, n.Plan.Deadline)

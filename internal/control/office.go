@@ -8,6 +8,7 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/alarm"
 	"example.com/levee/internal/archive"
+	"example.com/levee/internal/catalog"
 	"example.com/levee/internal/codec"
 	"example.com/levee/internal/ledger"
 	"example.com/levee/internal/network"
@@ -25,6 +26,7 @@ type record struct {
 	Action  *api.Action     `cbor:"3,keyasint,omitempty"`
 	Proof   *proof          `cbor:"4,keyasint,omitempty"`
 	Order   *ledger.Order   `cbor:"5,keyasint,omitempty"`
+	Segment *catalog.Entry  `cbor:"20,keyasint,omitempty"`
 }
 
 // proof is signed evidence against a primary: a statement with the batches
@@ -168,6 +170,9 @@ func (n *Node) readRecords(sub *subregion, b *archive.Batch) {
 		}
 		if r.Action != nil {
 			sub.actions = append(sub.actions, *r.Action)
+		}
+		if r.Segment != nil {
+			n.readEntry(*r.Segment)
 		}
 		if r.Proof != nil {
 			n.withhold(sub, r.Proof, b.Head)

@@ -60,10 +60,14 @@ func (n *Node) Nodes(now network.Time) (all []api.Node) {
 		if reason.State() != availability.Up {
 			node.Reason = facts.Explain(reason, sub.index)
 		}
-		for _, h := range sub.holders {
-			if h.isCopy() {
+		sealedBy := n.sealedBy(sub)
+		for place, h := range sub.holders {
+			if h.isCopy() && n.catalog.Holds(sub.index, place, sealedBy) {
 				node.Copies++
 			}
+		}
+		if from := sub.sealing.originalsFrom; from != 0 {
+			node.OriginalsFrom = new(from.Stamp())
 		}
 		if taken, found := n.ledger.Newest(sub.index, n.now); found {
 			node.Newest = new(taken.Stamp())

@@ -9,6 +9,7 @@ import (
 	"example.com/levee/internal/ledger"
 	"example.com/levee/internal/network"
 	"example.com/levee/internal/report"
+	"example.com/levee/internal/segment"
 )
 
 const (
@@ -59,9 +60,16 @@ func (t *Ticket) Prove(a *api.Answer) ledger.Section {
 	}
 	var leads []ledger.Lead
 	section.Orders, leads = n.ledger.Basis(asked, section.Span())
+	sealed := n.ledger.SegmentsFor(asked, section.Span(), leads)
 	latest := n.Plan.PeriodAt(n.now)
 	n.mu.Unlock()
 
+	for _, id := range sealed {
+		// A lead's segment may have expired since.
+		if signed := (segment.Store{Disk: n.Disk}).Get(id); signed != nil {
+			section.Segments = append(section.Segments, signed)
+		}
+	}
 	for _, log := range c.logs {
 		c.take(log, n.Plan.PeriodAt(q.From), n.Plan.PeriodAt(q.To)+witnessPeriods, func(*archive.Batch) bool { return true })
 	}

@@ -68,7 +68,9 @@ func (n *Node) Tick(now network.Time) {
 	if n.Isolated() {
 		n.schedule.blindAt = n.now
 	}
-	if !n.Ready() {
+	if n.Ready() {
+		n.sealer.work(n.ownedSubregions(), n.agreement.time)
+	} else {
 		n.checkReady()
 	}
 	if n.schedule.beat%beats == 0 {
@@ -97,11 +99,13 @@ func (n *Node) tendNode(node *storageNode) {
 		}
 	}
 	n.probes.beat(node)
+	n.tendSegments(node)
 }
 
 func (n *Node) tendSubregion(sub *subregion) {
 	n.watchNode(sub)
 	n.expire(sub)
+	n.tendHistory(sub)
 	for _, backup := range sub.holders[1:] {
 		n.follower.countStall(backup)
 	}

@@ -61,6 +61,9 @@ func (n *Node) takeStatus(node *storageNode, s *peer.Status) {
 	if revived || restarted {
 		n.forgetRequests(node)
 	}
+	if restarted {
+		n.catalog.Restarted(node.addr.Index)
+	}
 	if restarted && n.owned.Contains(node.addr.Index) {
 		// Its disk may be another one, so what it signed for before proves nothing.
 		n.subregion(node.addr.Index).audit.reaudit(n.Plan.Start)

@@ -27,6 +27,9 @@ type Disk interface {
 // Change sets Key to Value, or, if End is set, deletes the keys in [Key, End).
 type Change struct{ Key, Value, End []byte }
 
+// Delete returns the change that deletes one key.
+func Delete(key []byte) Change { return Change{Key: key, End: append(key[:len(key):len(key)], 0)} }
+
 // Clear deletes the keys in [from, to). It writes nothing if there are none,
 // since every deletion slows later reads until the store has compacted it.
 func Clear(d Disk, from, to []byte) {

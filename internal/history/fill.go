@@ -1,7 +1,8 @@
 // Package history gives a new cluster a past, so that old data can be tested
 // without waiting for it. The reports are the ones that the scenario's sensors
 // would have sealed, with their witness records, in batches signed by the
-// storage nodes. Only the radio is left out: every report arrives.
+// storage nodes; or, where those would be gone, the segments that stand in for
+// them. Only the radio is left out: every report arrives.
 package history
 
 import (
@@ -15,6 +16,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"example.com/levee/api"
 	"example.com/levee/internal/archive"
 	"example.com/levee/internal/cluster"
 	"example.com/levee/internal/disk/pebbledisk"
@@ -24,6 +26,7 @@ import (
 	"example.com/levee/internal/peer"
 	"example.com/levee/internal/report"
 	"example.com/levee/internal/scenario"
+	"example.com/levee/internal/segment"
 	"example.com/levee/internal/sensor"
 	"example.com/levee/internal/storage"
 )
@@ -40,16 +43,26 @@ const (
 	stepReadings = 50_000
 )
 
-// Create makes a cluster's directory for a network that began so long ago, and
-// fills its storage nodes' disks. Start the cluster at once. It returns the
-// number of readings, and tells progress how far it has come.
-func Create(ctx context.Context, path string, sc *scenario.Scenario, age time.Duration, progress func(reached network.Time)) (readings int, err error) {
+// High is the value above which Create lists the pressure readings, in kPa.
+const High = 100.0
+
+// Past is what a cluster has been given.
+type Past struct {
+	Readings int
+	// High are the pressure readings above High, in no order.
+	High []api.Reading
+}
+
+// Create makes a cluster's directory for a network that began Age ago, and fills
+// its storage nodes' disks. Start the cluster at once. It tells progress how far it has come.
+func Create(ctx context.Context, o Options, progress func(reached network.Time)) (_ *Past, err error) {
+	sc := o.Scenario
 	if len(sc.Faults) > 0 || len(sc.Attackers) > 0 {
-		return 0, errors.New("a scenario with faults or attackers cannot be given a history: their times count from the network's start")
+		return nil, errors.New("a scenario with faults or attackers cannot be given a history: their times count from the network's start")
 	}
-	dir, err := cluster.Create(path, sc, cluster.Deployment{Start: time.Now().Add(-age)})
+	dir, err := cluster.Create(o.Dir, sc, cluster.Deployment{Start: time.Now().Add(-o.Age)})
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	f := &filler{plan: dir.Plan}
 	defer func() {
@@ -59,25 +72,50 @@ func Create(ctx context.Context, path string, sc *scenario.Scenario, age time.Du
 		}
 	}()
 	if err := f.open(dir, sc); err != nil {
-		return 0, err
+		return nil, err
+	}
+	// The control center is left one span to seal, which is the most that it ever has.
+	sealed := segment.SpanAt(f.plan, 0, max(0, f.plan.PeriodAt(f.plan.Start.Add(o.Age-f.plan.SealAfter))-f.plan.SpanPeriods())).First
+	if o.Unsealed {
+		sealed = 0
+	}
+	if err := f.seal(ctx, sealed, progress); err != nil {
+		return nil, err
 	}
 	step := network.Period(max(1, stepReadings/f.plan.Enrolled()))
-	for first := network.Period(0); ctx.Err() == nil; first += step {
+	for first := sealed; ctx.Err() == nil; first += step {
 		last := min(first+step-1, f.plan.PeriodAt(network.TimeOf(time.Now().Add(overlap))))
 		f.inParallel(func(d *district) { d.measure(first, last) })
 		f.inParallel(f.log)
 		for _, d := range f.districts {
-			readings += len(d.measured)
+			for _, r := range d.measured {
+				f.note(r.Subregion, segment.Reading{Slot: r.Slot, Value: r.Value, X: r.X})
+			}
 		}
-		if progress(f.plan.PeriodStart(last)); last < first+step-1 {
+		progress(f.plan.PeriodStart(last))
+		if last < first+step-1 {
 			break
 		}
 	}
-	return readings, ctx.Err()
+	return &f.past, ctx.Err()
+}
+
+func (f *filler) note(s int, r segment.Reading) {
+	f.past.Readings++
+	if f.plan.Kind(r.Sensor) == network.Pressure && r.Value.Float() > High {
+		f.past.High = append(f.past.High, rowOf(f.plan, s, r))
+	}
+}
+
+func rowOf(plan *network.Plan, s int, r segment.Reading) api.Reading {
+	return api.Reading{Sensor: int(r.Sensor), Subregion: s, Time: plan.TimeOf(r.Slot).Stamp(), Value: r.Value.Float(), KM: plan.KM(s, r.X)}
 }
 
 type filler struct {
 	plan      *network.Plan
+	authority keys.Authority
+	land      *field.Field
+	past      Past
 	disks     []*pebbledisk.Disk
 	districts []*district
 }
@@ -91,8 +129,9 @@ type district struct {
 	// measured is its own sensors' readings in this step, wherever they took them.
 	measured []reading
 
-	keys   keys.Storage
-	copies []*archive.Archive
+	keys keys.Storage
+	// copies and offices are in the order of Plan.Holders.
+	copies, offices []*archive.Archive
 }
 
 type instruments struct {
@@ -121,6 +160,7 @@ func (f *filler) open(dir *cluster.Directory, sc *scenario.Scenario) error {
 	if err != nil {
 		return err
 	}
+	f.authority, f.land = authority, land
 	public := authority.Public(network.Span{Last: f.plan.Subregions() - 1})
 	for n := range f.plan.Subregions() {
 		disk, err := openDisk(dir, n)
@@ -140,7 +180,11 @@ func (f *filler) open(dir *cluster.Directory, sc *scenario.Scenario) error {
 			if err != nil {
 				return err
 			}
-			d.copies = append(d.copies, log)
+			office, err := archive.Open(f.plan, public, f.disks[n], archive.Log{Subregion: s, Office: true})
+			if err != nil {
+				return err
+			}
+			d.copies, d.offices = append(d.copies, log), append(d.offices, office)
 		}
 		f.districts = append(f.districts, d)
 	}

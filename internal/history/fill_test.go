@@ -25,7 +25,7 @@ func TestEveryCopyOfAHistoryAccountsForEverySlot(t *testing.T) {
 	for _, encoding := range []string{network.EncodingPlain, network.EncodingBitmap} {
 		path := t.TempDir()
 		sc := must(scenario.Load("calm", scenario.Overrides{Subregions: 3, Set: []string{"encoding=" + encoding}}))
-		must(Create(t.Context(), path, sc, 2*time.Minute, func(network.Time) {}))
+		must(Create(t.Context(), Options{Dir: path, Scenario: sc, Age: 2 * time.Minute}, func(network.Time) {}))
 		dir, now := must(cluster.Open(path)), network.TimeOf(time.Now())
 		plan, authority, all := dir.Plan, must(dir.Authority()), network.Span{Last: 2}
 		for n := range all.All { // with three subregions, each node holds every log

@@ -43,7 +43,7 @@ func Recover(ctx context.Context, o Options) (*Recovery, error) {
 func (r *run) recover(ctx context.Context, node int, result *Recovery) error {
 	ctx, cancel := context.WithTimeout(ctx, recoveryLimit)
 	defer cancel()
-	q, want := r.hour(node, 0)
+	q := r.window(node, 0, time.Hour)
 	who := scenario.Target{Role: scenario.Storage, Index: node}
 	if err := r.cluster.Apply(scenario.Fault{What: scenario.Wipe, Who: who}); err != nil {
 		return err
@@ -53,19 +53,10 @@ func (r *run) recover(ctx context.Context, node int, result *Recovery) error {
 	if err := r.cluster.Apply(scenario.Fault{What: scenario.Restart, Who: who}); err != nil {
 		return err
 	}
-	for ; ; time.Sleep(50 * time.Millisecond) {
-		a, err := r.client.Query(ctx, q)
-		if err != nil {
-			return err
-		} else if a.Label == api.Unavailable {
-			continue
-		}
-		result.Answering.Add(time.Since(began))
-		if a.Label != api.Complete || !slices.Equal(a.Readings, want) {
-			return fmt.Errorf("the first hour has %d rows for the %d taken, and %+v", len(a.Readings), len(want), a.Subregions)
-		}
-		break
+	if err := r.await(ctx, q); err != nil {
+		return err
 	}
+	result.Answering.Add(time.Since(began))
 	for ; ; time.Sleep(50 * time.Millisecond) {
 		status, err := r.client.Status(ctx)
 		if err != nil {

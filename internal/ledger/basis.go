@@ -6,6 +6,7 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/codec"
 	"example.com/levee/internal/network"
+	"example.com/levee/internal/segment"
 )
 
 // Section is the evidence for the parts that one control shard gave. It is a stored format.
@@ -17,6 +18,8 @@ type Section struct {
 	Orders    []Order
 	// Batches are the storage nodes' signed logs of the sensors' reports.
 	Batches []codec.Signed
+	// Segments stand in for the batches that have been deleted. The Authority signed them.
+	Segments []codec.Signed `cbor:",omitempty"`
 	// Evidence has the signed replies about each gap that has a band.
 	Evidence []api.Evidence
 }
@@ -65,6 +68,22 @@ func (l *Ledger) Basis(q Query, span network.Span) (orders []Order, leads []Lead
 		}
 	}
 	return orders, leads
+}
+
+// SegmentsFor returns the segments of the query's periods that bear on subregions in span, and those of the leads.
+func (l *Ledger) SegmentsFor(q Query, span network.Span, leads []Lead) (ids []segment.ID) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	for s := range l.plan.Widen(span, 2*l.plan.Reach).All {
+		for period := max(l.floor, l.plan.PeriodAt(q.From)); period <= l.lastPeriod(&q); period = l.spanAt(s, period).Last + 1 {
+			ids = append(ids, l.segmentsIn(l.spanAt(s, period))...)
+		}
+	}
+	for _, lead := range leads {
+		ids = append(ids, l.segmentsIn(l.spanAt(lead.Subregion, lead.Period))...)
+	}
+	slices.SortFunc(ids, segment.Compare)
+	return slices.Compact(ids)
 }
 
 // nearest returns the fixes outside a window that bound a silence reaching into it.

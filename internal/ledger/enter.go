@@ -66,12 +66,17 @@ func (l *Ledger) Enter(now network.Time, all []Testimony) (conflicts []report.Cl
 			w.witness(c, t.Sensor)
 		}
 	}
-	l.reskim(l.Ceiling(now))
-	for _, dist := range l.narrowed {
+	return w.finish(now)
+}
+
+// finish brings up to date what follows from the pages and tracks, and returns the conflicts found.
+func (w *writer) finish(now network.Time) []report.Claim {
+	w.reskim(w.Ceiling(now))
+	for _, dist := range w.narrowed {
 		dist.widenHeard()
 	}
-	l.narrowed = l.narrowed[:0]
-	l.listener.flush()
+	w.narrowed = w.narrowed[:0]
+	w.listener.flush()
 	return w.conflicts
 }
 
@@ -134,8 +139,13 @@ func (w *writer) witness(c report.Claim, by network.SensorID) {
 	p.Notes[i].addWitness(by)
 }
 
+// lacksWitness reports whether addWitness would add the sensor.
+func (n *note) lacksWitness(by network.SensorID) bool {
+	return by != n.Place.sensor() && len(n.Witnesses) < maxWitnesses && !slices.Contains(n.Witnesses, by)
+}
+
 func (n *note) addWitness(by network.SensorID) {
-	if by != n.Place.sensor() && len(n.Witnesses) < maxWitnesses && !slices.Contains(n.Witnesses, by) {
+	if n.lacksWitness(by) {
 		n.Witnesses = append(n.Witnesses, by)
 	}
 }
@@ -144,6 +154,11 @@ func (n *note) addWitness(by network.SensorID) {
 // silent, and if it was heard before, the two may disagree.
 func (w *writer) added(c report.Claim, f fix) {
 	w.noteNews(c)
+	w.account(c, f)
+}
+
+// account is added for a version that is no news to any listener.
+func (w *writer) account(c report.Claim, f fix) {
 	if !w.hear(c.Sensor, f) {
 		return
 	}

@@ -5,6 +5,7 @@
 // earn it one.
 //
 // All of it can be rebuilt from the logs, in any order, any number of times.
+// Where the logs have been sealed, segments stand in for them: see sealed.go.
 package ledger
 
 import (
@@ -20,6 +21,7 @@ import (
 	"example.com/levee/internal/disk"
 	"example.com/levee/internal/keys"
 	"example.com/levee/internal/network"
+	"example.com/levee/internal/segment"
 )
 
 // Recent is how much history stays in memory. Older pages are read from the
@@ -51,6 +53,9 @@ type Ledger struct {
 	// floor is the first period that has not expired.
 	floor      network.Period
 	dirtyPages int
+	// staged are changes that must reach the disk with the next checkpoint.
+	staged []disk.Change
+	spans  spanCache
 	// unskimmed are the pages changed since the last reskim.
 	unskimmed []pageID
 	// narrowed are the homes whose heard may be less than their watches allow.
@@ -64,7 +69,9 @@ type Ledger struct {
 type district struct {
 	// pages are the readings taken here: the recent ones and any unsaved.
 	pages map[network.Period]*page
-	skims [network.Kinds][skimPeriods]skim
+	// segments are those adopted, by their span's last period.
+	segments map[network.Period][]segment.ID
+	skims    [network.Kinds][skimPeriods]skim
 	saved
 	// watches index Tracks for queries, one list for each kind.
 	watches [network.Kinds][]watch
@@ -82,7 +89,7 @@ type saved struct {
 	Tracks []track
 	// Open lists the periods that may have a missing reading to challenge.
 	Open []network.Period
-	// Paged is the periods that have a page, but for those written in format 1.
+	// Paged is the periods that have a page.
 	Paged track
 }
 
@@ -102,6 +109,7 @@ func Open(now network.Time, plan *network.Plan, d disk.Disk, authority keys.Auth
 				return nil, fmt.Errorf("the ledger of subregion %d is damaged: %w", s, err)
 			}
 		}
+		l.loadSegments(s)
 		if l.homes.Contains(s) {
 			l.watchMembers(s)
 		}
@@ -131,12 +139,16 @@ func (l *Ledger) firstRecent(now network.Time) network.Period {
 	return max(0, l.plan.PeriodAt(now.Add(-Recent)))
 }
 
+// Floor returns the first period that has not expired. It may be called only where the ledger may be changed.
+func (l *Ledger) Floor() network.Period { return l.floor }
+
 // Unsaved returns how many pages the next Checkpoint will write.
 func (l *Ledger) Unsaved() int { return l.dirtyPages }
 
 // Checkpoint saves the ledger in one write with the caller's record of how
 // far it has read the logs, and drops all but recent pages from memory.
 func (l *Ledger) Checkpoint(now network.Time, changes ...disk.Change) {
+	changes, l.staged = append(l.staged, changes...), nil
 	// Only this goroutine writes, so encoding needs no lock.
 	for s := range l.places.All {
 		dist := l.district(s)
@@ -172,6 +184,7 @@ func (l *Ledger) Expire(horizon network.Time) {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	spanEnded := floor/l.plan.SpanPeriods() > l.floor/l.plan.SpanPeriods()
 	l.floor = floor
 	changes := []disk.Change{{Key: floorKey, Value: binary.BigEndian.AppendUint32(nil, uint32(floor))}}
 	for s := range l.places.All {
@@ -185,4 +198,7 @@ func (l *Ledger) Expire(horizon network.Time) {
 		}
 	}
 	l.disk.Write(changes...)
+	if spanEnded {
+		l.expireSegments()
+	}
 }

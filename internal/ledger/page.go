@@ -9,6 +9,7 @@ import (
 	"example.com/levee/internal/archive"
 	"example.com/levee/internal/codec"
 	"example.com/levee/internal/network"
+	"example.com/levee/internal/segment"
 )
 
 // page is the authentic readings taken in one subregion in one period.
@@ -19,6 +20,8 @@ type page struct {
 	// Conflicts are the sensors that gave more than one version of their slot.
 	Conflicts []network.SensorID `cbor:"3,keyasint,omitempty"`
 	dirty     bool
+	// shared is set if the page is not the ledger's own to change: it is empty, or from segments.
+	shared bool
 }
 
 // place is a slot's position in its page: phase in milliseconds, then sensor.
@@ -96,11 +99,7 @@ type note struct {
 }
 
 // Denial names a challenge that primary and backup answered without the reading.
-type Denial struct {
-	// Period is that of the challenge's newest slot, so that its replies expire last.
-	Period network.Period
-	ID     uint64
-}
+type Denial = segment.Denial
 
 func (n *note) missing() bool { return n.Proof == nil }
 
@@ -141,12 +140,17 @@ func decodePage(blob []byte) *page {
 	return p
 }
 
-var emptyPage page
+var emptyPage = page{shared: true}
 
 // read returns a page that the caller must not change. It holds a lock.
 func (l *Ledger) read(s int, period network.Period) *page {
 	if p := l.district(s).pages[period]; p != nil {
 		return p
+	}
+	if !l.district(s).hasPage(period) {
+		if all := l.sealed(l.spanAt(s, period)); all != nil {
+			return all.page(period)
+		}
 	}
 	if blob := l.disk.Get(pageKey(s, period)); blob != nil {
 		return decodePage(blob)
@@ -160,8 +164,8 @@ func (l *Ledger) edit(s int, period network.Period) *page {
 	l.unskim(pageID{s, period})
 	p := l.read(s, period)
 	if !p.dirty {
-		if p == &emptyPage {
-			p = new(page)
+		if p.shared {
+			p = p.clone()
 			l.district(s).notePage(period)
 		}
 		p.dirty = true

@@ -1,8 +1,10 @@
 package ledger
 
 import (
+	"bytes"
 	"fmt"
 
+	"example.com/levee/internal/disk"
 	"example.com/levee/internal/network"
 )
 
@@ -16,9 +18,28 @@ func (d *district) notePage(period network.Period) {
 	d.dirty = true
 }
 
+func (d *district) hasPage(period network.Period) bool { return d.Paged.heardIn(run{period, period}) }
+
+// dropPage forgets a page that says no more than the segments do. It goes from
+// the disk with the next checkpoint. The caller holds the write lock.
+func (l *Ledger) dropPage(s int, period network.Period) {
+	dist := l.district(s)
+	if p := dist.pages[period]; p != nil && p.dirty {
+		l.dirtyPages--
+	}
+	delete(dist.pages, period)
+	dist.Paged.forget(period)
+	dist.dirty = true
+	if last := len(l.staged) - 1; last >= 0 && bytes.Equal(l.staged[last].End, pageKey(s, period)) {
+		l.staged[last].End = pageKey(s, period+1)
+	} else {
+		l.staged = append(l.staged, disk.Change{Key: pageKey(s, period), End: pageKey(s, period+1)})
+	}
+}
+
 // requireNoPage stops the process as damaged if a page that was not found should exist.
 func (l *Ledger) requireNoPage(s int, period network.Period) {
-	if period >= l.floor && l.district(s).Paged.heardIn(run{period, period}) {
+	if period >= l.floor && l.district(s).hasPage(period) {
 		l.disk.Damaged(fmt.Errorf("the ledger of subregion %d lacks its page of period %d", s, period))
 	}
 }

@@ -44,8 +44,8 @@ func (l *Ledger) AppendPart(a *api.Answer, q Query, s int, standing Standing) {
 	t := tally{Ledger: l, Query: q, Standing: standing, answer: a, part: api.Part{Subregion: s}}
 	firstGap := len(a.Gaps)
 	last := l.lastPeriod(&q)
-	for first := max(0, l.plan.PeriodAt(q.From)); first <= last; first += chunkPeriods {
-		t.readChunk(run{first, min(last, first+chunkPeriods-1)})
+	for first := max(0, l.plan.PeriodAt(q.From)); first <= last; {
+		first = t.readChunk(run{first, last})
 	}
 	t.listSilences()
 	t.excused = slices.DeleteFunc(t.excused, func(id network.SensorID) bool { return !q.Filter.wants(id) })
@@ -66,21 +66,37 @@ func (l *Ledger) lastPeriod(q *Query) network.Period {
 	return min(l.plan.PeriodAt(q.To), l.Ceiling(q.Watermark.Add(l.plan.Lag))+1)
 }
 
-func (t *tally) readChunk(periods run) {
+// readChunk reads some of the periods from the first on, and returns the one after them.
+func (t *tally) readChunk(periods run) (next network.Period) {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
 	t.Facts.Expired = max(t.Facts.Expired, t.plan.PeriodStart(t.floor))
-	for period := max(periods.First, t.floor); period <= periods.Last; period++ {
-		if start := t.plan.PeriodStart(period); !t.readSkim(period, start) {
-			t.readPage(t.read(t.part.Subregion, period), start)
-		}
+	next = t.readSummaries(periods.First)
+	if next == periods.First {
+		next = t.readPeriods(periods)
 	}
+	periods.Last = next - 1
 	from := max(t.From, t.plan.PeriodStart(periods.First)-1)
 	to := min(t.To, t.Watermark, t.plan.PeriodStart(periods.Last+1)-1)
 	if from < to {
 		t.silent = t.silences(t.silent, t.part.Subregion, t.Kind, from, to)
 		t.excused = t.retired(t.excused, t.part.Subregion, t.Kind, from, to)
 	}
+	return next
+}
+
+// readPeriods stops at the end of a sealed span, since the next may have a summary that will do.
+func (t *tally) readPeriods(periods run) (next network.Period) {
+	last := min(periods.Last, periods.First+chunkPeriods-1)
+	if span := t.spanAt(t.part.Subregion, periods.First); len(t.segmentsIn(span)) > 0 {
+		last = min(last, span.Last)
+	}
+	for period := max(periods.First, t.floor); period <= last; period++ {
+		if start := t.plan.PeriodStart(period); !t.readSkim(period, start) {
+			t.readPage(t.read(t.part.Subregion, period), start)
+		}
+	}
+	return last + 1
 }
 
 // upTo returns how many of a page's rows were taken at or before limit.

@@ -81,16 +81,21 @@ func (rs rows) cut() network.Value {
 	for i := range highest {
 		highest[i] = network.MinValue
 	}
+	rs.rank(highest[:])
+	return highest[0]
+}
+
+// rank keeps the highest values so far, ascending, in highest.
+func (rs rows) rank(highest []network.Value) {
 	for _, r := range rs {
 		if v := r.value(); v > highest[0] {
 			i := 0
-			for ; i < skimRows && highest[i+1] < v; i++ {
+			for ; i+1 < len(highest) && highest[i+1] < v; i++ {
 				highest[i] = highest[i+1]
 			}
 			highest[i] = v
 		}
 	}
-	return highest[0]
 }
 
 // readSkim does what readPage would, if the period's skim has every row in range.

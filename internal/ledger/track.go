@@ -82,6 +82,16 @@ func (t *track) hear(f fix) (before bool) {
 	return false
 }
 
+// forget takes a period out of a track whose fixes have no positions.
+func (t *track) forget(p network.Period) {
+	i := t.from(p)
+	if i == len(*t) || (*t)[i].First.Period > p {
+		return
+	}
+	halves := []stretch{{(*t)[i].First, fix{Period: p - 1}}, {fix{Period: p + 1}, (*t)[i].Last}}
+	*t = slices.Replace(*t, i, i+1, slices.DeleteFunc(halves, func(s stretch) bool { return s.First.Period > s.Last.Period })...)
+}
+
 // expire drops what ended before floor, but for the last known position.
 func (t *track) expire(floor network.Period) {
 	for len(*t) > 1 && (*t)[1].First.Period <= floor {

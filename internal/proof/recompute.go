@@ -8,7 +8,6 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/archive"
-	"example.com/levee/internal/disk"
 	"example.com/levee/internal/keys"
 	"example.com/levee/internal/ledger"
 	"example.com/levee/internal/query"
@@ -17,7 +16,7 @@ import (
 // recompute enters the evidence in an empty ledger and asks it the same
 // question. A report that is left out becomes a silent slot, so leaving
 // evidence out cannot support a better label.
-func (v *verifier) recompute(secret keys.Authority, batches [][]*archive.Batch, withheld [][]byte) error {
+func (v *verifier) recompute(secret keys.Authority, checked []evidence, withheld [][]byte) error {
 	asked, q, err := v.question()
 	if err != nil {
 		return fmt.Errorf("the signed query cannot be read: %w", err)
@@ -28,7 +27,7 @@ func (v *verifier) recompute(secret keys.Authority, batches [][]*archive.Batch, 
 			slices.ContainsFunc(s.Subregions, func(n int) bool { return !slices.Contains(q.Subregions, n) }) {
 			return errors.New("the evidence is about other subregions than the query")
 		}
-		l, err := v.rebuild(secret, i, batches[i], withheld)
+		l, err := v.rebuild(secret, i, checked[i], withheld)
 		if err != nil {
 			return err
 		}
@@ -74,13 +73,16 @@ func (v *verifier) question() (asked api.Query, q query.Query, err error) {
 	return asked, q, err
 }
 
-func (v *verifier) rebuild(secret keys.Authority, section int, batches []*archive.Batch, withheld [][]byte) (*ledger.Ledger, error) {
+func (v *verifier) rebuild(secret keys.Authority, section int, e evidence, withheld [][]byte) (*ledger.Ledger, error) {
 	s := &v.Sections[section]
-	l, err := ledger.Open(v.Issued, v.plan, disk.NewMemory(), secret, s.Span())
+	l, err := ledger.Open(v.Issued, v.plan, e.store.Disk, secret, s.Span())
 	if err != nil {
 		return nil, err
 	}
-	for _, b := range batches {
+	for _, id := range e.segments {
+		l.Adopt(v.Issued, id)
+	}
+	for _, b := range e.batches {
 		testimony := l.Examine(b)
 		l.Enter(v.Issued, testimony)
 		v.verdict.Reports += len(testimony)

@@ -9,8 +9,8 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/archive"
+	"example.com/levee/internal/codec"
 	"example.com/levee/internal/keys"
-	"example.com/levee/internal/ledger"
 	"example.com/levee/internal/network"
 )
 
@@ -29,6 +29,9 @@ type Verdict struct {
 	// Batches and Denials count the storage nodes' signatures that were checked.
 	Batches int `json:"batches"`
 	Denials int `json:"denials"`
+	// Segments counts those of sealed history. Their readings rest on the
+	// Authority's signature, since the sensors' own reports are gone.
+	Segments int `json:"segments"`
 	// Withheld counts the gaps proven against the storage nodes in Proven.
 	Withheld int      `json:"withheld"`
 	Proven   []string `json:"proven"`
@@ -64,15 +67,15 @@ func Verify(text []byte, authority ed25519.PublicKey, secret *keys.Authority) (*
 	if v.plan, err = network.NewPlan(s.Network); err != nil {
 		return nil, fmt.Errorf("the signed roster is not valid: %w", err)
 	}
-	batches := make([][]*archive.Batch, len(s.Sections))
+	checked := make([]evidence, len(s.Sections))
 	for i := range s.Sections {
-		if batches[i], err = v.checkBatches(&s.Sections[i]); err != nil {
+		if checked[i], err = v.checkEvidence(&s.Sections[i]); err != nil {
 			return nil, err
 		}
 	}
 	withheld, err := v.checkGaps()
 	if err == nil && secret != nil {
-		err = v.recompute(*secret, batches, withheld)
+		err = v.recompute(*secret, checked, withheld)
 	}
 	if err != nil {
 		return nil, err
@@ -80,14 +83,14 @@ func Verify(text []byte, authority ed25519.PublicKey, secret *keys.Authority) (*
 	return &v.verdict, nil
 }
 
-func (v *verifier) checkBatches(s *ledger.Section) ([]*archive.Batch, error) {
+func (v *verifier) checkBatches(signed []codec.Signed) ([]*archive.Batch, error) {
 	// The signatures are most of the work, so each core takes a share.
-	batches, cores := make([]*archive.Batch, len(s.Batches)), runtime.GOMAXPROCS(0)
+	batches, cores := make([]*archive.Batch, len(signed)), runtime.GOMAXPROCS(0)
 	var checking sync.WaitGroup
 	for core := range cores {
 		checking.Go(func() {
 			for i := core; i < len(batches); i += cores {
-				if b, err := archive.ParseBatch(s.Batches[i]); err == nil && !b.Log.Office && b.Genuine(v.public) {
+				if b, err := archive.ParseBatch(signed[i]); err == nil && !b.Log.Office && b.Genuine(v.public) {
 					batches[i] = b
 				}
 			}

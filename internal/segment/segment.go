@@ -44,6 +44,9 @@ type ID struct {
 	Hash archive.Hash
 }
 
+// IDOf returns the id of one of the span's segments.
+func (s Span) IDOf(signed []byte) ID { return ID{s, sha256.Sum256(signed)} }
+
 // Compare orders ids by time, then subregion.
 func Compare(a, b ID) int {
 	return cmp.Or(cmp.Compare(a.Last, b.Last), cmp.Compare(a.Subregion, b.Subregion), bytes.Compare(a.Hash[:], b.Hash[:]))
@@ -93,7 +96,7 @@ type Replies struct {
 // Seal signs the segment.
 func (s *Segment) Seal(key ed25519.PrivateKey) (ID, codec.Signed) {
 	signed := codec.Sign(key, kind, s)
-	return ID{s.Span, sha256.Sum256(signed)}, signed
+	return s.IDOf(signed), signed
 }
 
 // Open decodes a segment and checks that the Authority signed it.

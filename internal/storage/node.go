@@ -99,7 +99,8 @@ const (
 
 // Open starts a new incarnation on whatever the disk holds.
 func Open(now network.Time, o Options) (*Node, error) {
-	if err := disk.Claim(o.Disk, fmt.Sprintf("storage %d of the network begun at %v", o.Index, o.Plan.Start)); err != nil {
+	if err := disk.Claim(o.Disk, fmt.Sprintf("storage %d of the network begun at %v", o.Index, o.Plan.Start),
+		archive.Recheck(o.Plan, slices.Values(o.Plan.Held(o.Index)))); err != nil {
 		return nil, err
 	}
 	n := &Node{Options: o, ring: o.Keys.Ring(), backups: o.Plan.Backups(o.Index),

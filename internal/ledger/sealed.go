@@ -1,0 +1,179 @@
+package ledger
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"example.com/levee/internal/archive"
+	"example.com/levee/internal/disk"
+	"example.com/levee/internal/network"
+	"example.com/levee/internal/segment"
+)
+
+// A period that has no page of its own is read from its span's segments. To
+// change it, the ledger first copies it into a page. So a page always says all
+// that the segments do, and it goes again once they say all that it does.
+
+// tableAdopted lists the segments that the saved tracks include: see segment.ID.Key.
+const tableAdopted = 'H'
+
+// cachedSpans has room for those that one log's batches can speak of.
+const cachedSpans = 16
+
+// sealedSpan is the union of a span's segments. It is immutable.
+type sealedSpan struct {
+	segment.Span
+	pages []page
+	// kept are the original batches in them.
+	kept []archive.Hash
+}
+
+func (s *sealedSpan) page(period network.Period) *page { return &s.pages[period-s.First] }
+
+// spanCache holds the spans that were decoded last, the latest first. Readers share it.
+type spanCache struct {
+	mu    sync.Mutex
+	spans []*sealedSpan
+}
+
+func (c *spanCache) get(span segment.Span) *sealedSpan {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if i := slices.IndexFunc(c.spans, func(s *sealedSpan) bool { return s.Span == span }); i >= 0 {
+		return c.spans[i]
+	}
+	return nil
+}
+
+func (c *spanCache) put(s *sealedSpan) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	others := slices.DeleteFunc(c.spans, func(other *sealedSpan) bool { return other.Span == s.Span })
+	c.spans = slices.Insert(others[:min(len(others), cachedSpans-1)], 0, s)
+}
+
+func (l *Ledger) store() segment.Store { return segment.Store{Disk: l.disk} }
+
+func (l *Ledger) spanAt(s int, period network.Period) segment.Span {
+	return segment.SpanAt(l.plan, s, period)
+}
+
+// segmentsIn returns the segments that the ledger has adopted for a span.
+func (l *Ledger) segmentsIn(span segment.Span) []segment.ID {
+	return l.district(span.Subregion).segments[span.Last]
+}
+
+// Adopted reports whether the ledger answers from a segment.
+func (l *Ledger) Adopted(id segment.ID) bool { return slices.Contains(l.segmentsIn(id.Span), id) }
+
+// sealed returns what a span's segments say, or nil if it has none. The caller holds a lock.
+func (l *Ledger) sealed(span segment.Span) *sealedSpan {
+	ids := l.segmentsIn(span)
+	if len(ids) == 0 {
+		return nil
+	}
+	all := l.spans.get(span)
+	if all != nil {
+		return all
+	}
+	for _, id := range ids {
+		all = l.joined(all, l.unpack(l.load(id)))
+	}
+	l.spans.put(all)
+	return all
+}
+
+// sealedPage returns what the segments say of a period. The caller holds a lock.
+func (l *Ledger) sealedPage(s int, period network.Period) *page {
+	if all := l.sealed(l.spanAt(s, period)); all != nil {
+		return all.page(period)
+	}
+	return &emptyPage
+}
+
+// load stops the process as damaged unless the disk has the very segment.
+func (l *Ledger) load(id segment.ID) *segment.Segment {
+	signed := l.store().Get(id)
+	seg, err := segment.Decode(signed)
+	if err != nil || !id.Names(signed) {
+		l.disk.Damaged(fmt.Errorf("the ledger of subregion %d lacks its segment of period %d", id.Subregion, id.First))
+	}
+	return seg
+}
+
+func (l *Ledger) unpack(seg *segment.Segment) *sealedSpan {
+	s := &sealedSpan{Span: seg.Span, pages: make([]page, seg.Last-seg.First+1)}
+	for i := range s.pages {
+		s.pages[i].shared = true
+		for kind := range s.pages[i].Rows {
+			s.pages[i].Rows[kind] = make(rows, 0, len(seg.Readings)/len(s.pages)*6/10)
+		}
+	}
+	at := placeOf(l.plan, 0)
+	for _, r := range seg.Readings {
+		if r.Sensor != at.sensor() {
+			at = placeOf(l.plan, r.Sensor)
+		}
+		rs := &s.page(r.Period).Rows[l.plan.Kind(r.Sensor)]
+		*rs = append(*rs, rowOf(at, r.X, r.Value))
+	}
+	for i := range s.pages {
+		for _, rs := range s.pages[i].Rows {
+			slices.Sort(rs) // quick, since Draft's are in order
+		}
+	}
+	for _, n := range seg.Notes {
+		p, at := s.page(n.Slot.Period), placeOf(l.plan, n.Slot.Sensor)
+		_, end := p.notesAt(at)
+		p.Notes = slices.Insert(p.Notes, end, note{at, n.Band, n.Witnesses, n.Denial, n.Proof, n.Value})
+	}
+	for _, slot := range seg.Conflicts {
+		s.page(slot.Period).Conflicts = append(s.page(slot.Period).Conflicts, slot.Sensor)
+	}
+	for _, signed := range seg.Batches {
+		s.kept = append(s.kept, sha256.Sum256(signed))
+	}
+	return s
+}
+
+// joined returns the union of a span so far, which may be nil, and one more segment.
+func (l *Ledger) joined(all, more *sealedSpan) *sealedSpan {
+	if all == nil {
+		return more
+	}
+	both := &sealedSpan{all.Span, slices.Clone(all.pages), slices.Concat(all.kept, more.kept)}
+	for i := range both.pages {
+		if !more.pages[i].empty() {
+			p := all.pages[i].clone()
+			p.add(l.plan, &more.pages[i])
+			both.pages[i], both.pages[i].shared = *p, true
+		}
+	}
+	return both
+}
+
+// loadSegments reads which segments the last checkpoint includes.
+func (l *Ledger) loadSegments(s int) {
+	dist := l.district(s)
+	dist.segments = map[network.Period][]segment.ID{}
+	l.disk.Scan(segment.SpanKey(tableAdopted, s, l.floor), disk.End(key(tableAdopted, s)), func(k, _ []byte) bool {
+		id := segment.ID{Span: l.spanAt(s, network.Period(binary.BigEndian.Uint32(k[3:]))), Hash: archive.Hash(k[7:])}
+		dist.segments[id.Last] = append(dist.segments[id.Last], id)
+		return true
+	})
+}
+
+// expireSegments forgets the spans that ended before the floor.
+func (l *Ledger) expireSegments() {
+	for s := range l.places.All {
+		maps.DeleteFunc(l.district(s).segments, func(last network.Period, _ []segment.ID) bool { return last < l.floor })
+		for _, table := range [...]byte{tableAdopted, tableSummary + byte(network.Pressure), tableSummary + byte(network.Moisture)} {
+			disk.Clear(l.disk, segment.SpanKey(table, s, 0), segment.SpanKey(table, s, l.floor))
+		}
+		l.store().Expire(s, l.floor)
+	}
+}

@@ -1,0 +1,37 @@
+package proof
+
+import (
+	"fmt"
+	"slices"
+
+	"example.com/levee/internal/archive"
+	"example.com/levee/internal/disk"
+	"example.com/levee/internal/ledger"
+	"example.com/levee/internal/segment"
+)
+
+// evidence is one section's, with every signature checked.
+type evidence struct {
+	batches []*archive.Batch
+	// segments names those in store.
+	segments []segment.ID
+	store    segment.Store
+}
+
+// checkEvidence counts the originals that the segments have kept among the batches.
+func (v *verifier) checkEvidence(s *ledger.Section) (e evidence, err error) {
+	e.store = segment.Store{Disk: disk.NewMemory()}
+	originals := slices.Clone(s.Batches)
+	for i, signed := range s.Segments {
+		seg, err := segment.Open(signed, v.public)
+		if err != nil {
+			return e, fmt.Errorf("segment %d of the evidence is not signed by the Authority", i)
+		}
+		id := seg.Span.IDOf(signed)
+		e.store.Put(id, signed)
+		e.segments, originals = append(e.segments, id), append(originals, seg.Batches...)
+	}
+	v.verdict.Segments += len(e.segments)
+	e.batches, err = v.checkBatches(originals)
+	return e, err
+}
