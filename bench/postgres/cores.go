@@ -3,13 +3,13 @@
 package main
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"os"
 	"strconv"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
 	"example.com/levee/api"
@@ -53,18 +53,51 @@ func pin(pids []int, cores unix.CPUSet) error {
 	return nil
 }
 
-// cpuTime returns the user and system time that each process has used.
-func cpuTime(pids []int) map[int]time.Duration {
-	const tick, utime, stime = 10 * time.Millisecond, 11, 12
-	used := map[int]time.Duration{}
+// stats returns what the kernel says of each process that has not ended.
+func stats(pids []int) (all []procfs.ProcStat) {
 	for _, pid := range pids {
-		stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
-		if fields := bytes.Fields(stat[bytes.LastIndexByte(stat, ')')+1:]); len(fields) > stime {
-			for _, field := range fields[utime : stime+1] {
-				ticks, _ := strconv.Atoi(string(field))
-				used[pid] += time.Duration(ticks) * tick
-			}
+		if process, err := procfs.NewProc(pid); err == nil {
+			stat, _ := process.Stat() // zero if it has just ended
+			all = append(all, stat)
 		}
 	}
+	return all
+}
+
+// cpuTime returns the user and system time that each process has used.
+func cpuTime(pids []int) map[int]time.Duration {
+	used := map[int]time.Duration{}
+	for _, stat := range stats(pids) {
+		used[stat.PID] = time.Duration(stat.CPUTime() * float64(time.Second))
+	}
 	return used
+}
+
+// watchMemory follows the processes until peak is called, which returns the most that one had resident.
+func watchMemory(pids []int) (peak func() int) {
+	stop, most := make(chan struct{}), make(chan int)
+	go func() {
+		for bytes := 0; ; {
+			for _, stat := range stats(pids) {
+				bytes = max(bytes, stat.ResidentMemory())
+			}
+			select {
+			case <-time.After(250 * time.Millisecond):
+			case <-stop:
+				most <- bytes
+				return
+			}
+		}
+	}()
+	return func() int {
+		close(stop)
+		return <-most
+	}
+}
+
+// sleepUntil is exact to some microseconds. time.Sleep may be a millisecond late, which would count as waiting.
+func sleepUntil(t time.Time) {
+	for time.Until(t) > 0 {
+		_ = unix.Nanosleep(new(unix.NsecToTimespec(int64(time.Until(t)))), nil) // a signal only ends it early
+	}
 }

@@ -23,6 +23,8 @@ import (
 	"example.com/levee/internal/scenario"
 )
 
+const leveeName = "Levee"
+
 type levee struct {
 	client     *client.Client
 	info       *cluster.Info
@@ -32,7 +34,7 @@ type levee struct {
 	stop         func()
 }
 
-func (l *levee) name() string     { return "Levee" }
+func (l *levee) name() string     { return leveeName }
 func (l *levee) processes() []int { return l.nodes }
 
 func openLevee(ctx context.Context, o options, scratch string) (l *levee, err error) {
@@ -131,7 +133,8 @@ func (l *levee) connect(ctx context.Context, o options) error {
 		}
 	}
 	l.info, l.subregions = info, info.Subregions
-	if l.client, err = client.Open(o.dir); err != nil {
+	// With only control 0 to ask, a refusal counts as one.
+	if l.client, err = client.New(client.Config{Servers: info.Control[:1], Token: info.Token}); err != nil {
 		return err
 	}
 	log.Print("waiting until every node is up and has a full window of readings")
@@ -160,14 +163,15 @@ func (l *levee) snapshot(ctx context.Context, window time.Duration) (*snapshot, 
 			s.rows[kind] = append(s.rows[kind], a.Readings)
 		}
 	}
+	s.floodAbove = s.above(0.3)
 	return s, nil
 }
 
 // ask sends the query as an engineer would, with a window that ends now.
-func (l *levee) ask(ctx context.Context, q api.Query, _ *snapshot, a *api.Answer) (finish func() error, err error) {
-	reply, err := l.client.Export(ctx, q, "json")
+func (l *levee) ask(ctx context.Context, q api.Query, format string, _ *snapshot, a *api.Answer) (finish func() error, err error) {
+	reply, err := l.client.Export(ctx, q, format)
 	return func() error {
-		if err := client.Decode(reply.Body, a); err != nil {
+		if err := reply.Answer(a); err != nil {
 			return err
 		}
 		if len(a.Subregions) != len(q.Subregions) {

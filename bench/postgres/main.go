@@ -1,7 +1,9 @@
 //go:build linux
 
 // Command postgres compares Levee's verified queries with PostgreSQL's plain
-// ones, on the same readings and the same cores, checking every answer.
+// ones, on the same readings and the same cores, checking every answer. It
+// tries three indexes, and compares with the best. It also times the duty
+// engineer's queries while a crowd overloads Levee.
 //
 //	go run ./bench/postgres -postgres /usr/lib/postgresql/18/bin
 //
@@ -11,6 +13,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"flag"
@@ -27,17 +30,16 @@ import (
 )
 
 type options struct {
-	dir, levee, postgres, index, cores, workloads string
-	subregions, rounds                            int
-	window, each                                  time.Duration
-	clients                                       []int
-	settings                                      []string
+	dir, levee, postgres, cores, workloads string
+	subregions, rounds                     int
+	window, each                           time.Duration
+	clients                                []int
+	settings                               []string
 }
 
 func main() {
 	var o options
 	flag.StringVar(&o.postgres, "postgres", "", "PostgreSQL's bin `directory`; without it only Levee is measured")
-	flag.StringVar(&o.index, "index", "kind, subregion, time, value", "the `columns` of PostgreSQL's index")
 	flag.StringVar(&o.dir, "dir", "", "use the running cluster in this `directory`")
 	flag.StringVar(&o.levee, "levee", "", "the levee `binary` to start (default: build this checkout's)")
 	flag.IntVar(&o.subregions, "subregions", 200, "the size of the network to start")
@@ -46,7 +48,7 @@ func main() {
 		return nil
 	})
 	flag.StringVar(&o.cores, "cores", "0-3", "the `cores` that each system gets in turn; clients and sensors get the rest")
-	flag.StringVar(&o.workloads, "workloads", "steady,example,varied,flood,besieged", "which to run")
+	flag.StringVar(&o.workloads, "workloads", workloadNames(), "which to run")
 	flag.Func("clients", "the `numbers` of clients to try, such as 8,64 (default: each workload's own)", func(s string) (err error) {
 		o.clients, err = api.ParseSubregions(s) // the same notation
 		return err
@@ -80,56 +82,76 @@ func run(ctx context.Context, o options) (err error) {
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(scratch)) }()
 
-	var systems []system
-	var database *postgres
+	b := bench{options: o, cores: cores}
 	if o.postgres != "" {
-		if database, err = startPostgres(ctx, o.postgres, o.index, scratch); err != nil {
+		if b.database, err = startPostgres(ctx, o.postgres, scratch); err != nil {
 			return err
 		}
-		defer database.stop()
-		systems = append(systems, database)
+		defer b.database.stop()
 	}
-	network, err := openLevee(ctx, o, scratch)
+	if b.network, err = openLevee(ctx, o, scratch); err != nil {
+		return err
+	}
+	defer b.network.stop()
+	defer func() { err = errors.Join(err, pin(b.everyone(), cores.all)) }()
+
+	for round := range o.rounds {
+		for _, w := range chosen {
+			if err := b.run(ctx, w, uint64(round)); err != nil {
+				return fmt.Errorf("%s: %w", w.name, err)
+			}
+		}
+	}
+	return b.results.print(os.Stdout)
+}
+
+type bench struct {
+	options options
+	cores   coreSets
+	network *levee
+	// database is nil if only Levee is measured.
+	database *postgres
+	results  report
+}
+
+// everyone returns the processes that never rest.
+func (b *bench) everyone() []int {
+	return slices.Concat(b.network.field, b.network.processes(), []int{os.Getpid()})
+}
+
+// run measures each system in turn, on a new copy of the readings.
+func (b *bench) run(ctx context.Context, w workload, seed uint64) error {
+	data, err := b.network.snapshot(ctx, b.options.window)
 	if err != nil {
 		return err
 	}
-	defer network.stop()
-	systems = append(systems, network)
-	everyone := slices.Concat(network.field, network.processes(), []int{os.Getpid()})
-	defer func() { err = errors.Join(err, pin(everyone, cores.all)) }()
-
-	var results report
-	for round := range o.rounds {
-		for _, w := range chosen {
-			if o.clients != nil {
-				w.clients = o.clients
+	systems := []system{b.network}
+	if b.database != nil && w.crowd == nil {
+		if err := b.database.load(ctx, data); err != nil {
+			return err
+		}
+		systems = append(systems, b.database.systems(w.shape, data)...)
+	}
+	counts := w.clients
+	if w.rate > 0 {
+		counts = []int{0}
+	} else if b.options.clients != nil {
+		counts = b.options.clients
+	}
+	for _, s := range systems {
+		if err := errors.Join(pin(b.everyone(), b.cores.rest), pin(s.processes(), b.cores.measured)); err != nil {
+			return err
+		}
+		time.Sleep(time.Second) // until Go's runtime has noticed its cores
+		for _, clients := range counts {
+			disperse := b.network.gather(ctx, w.crowd, data)
+			r := (&trial{system: s, workload: w, data: data, seed: seed, clients: clients}).measure(ctx, b.options.each)
+			if r.notes, err = disperse(); err != nil {
+				r.failures, r.firstFailure = r.failures+1, cmp.Or(r.firstFailure, err)
 			}
-			data, err := network.snapshot(ctx, o.window)
-			if err == nil && database != nil {
-				err = database.load(ctx, data)
-			}
-			if err != nil {
-				return err
-			}
-			for _, s := range systems {
-				if w.besieged && s != system(network) {
-					continue
-				}
-				if err := errors.Join(pin(everyone, cores.rest), pin(s.processes(), cores.measured)); err != nil {
-					return err
-				}
-				lift := func() {}
-				if w.besieged {
-					lift = network.besiege(ctx, data)
-				}
-				r, err := w.measure(ctx, s, data, o.each, uint64(round))
-				lift()
-				if err != nil {
-					return fmt.Errorf("%s, %s: %w", s.name(), w.name, err)
-				}
-				results = append(results, r)
-			}
+			log.Print(r)
+			b.results = append(b.results, r)
 		}
 	}
-	return results.print(os.Stdout)
+	return ctx.Err()
 }

@@ -8,6 +8,8 @@ import (
 	"errors"
 	"fmt"
 	"log"
+	"math"
+	mathrand "math/rand/v2"
 	"net"
 	"os"
 	"os/exec"
@@ -24,29 +26,74 @@ import (
 )
 
 // PostgreSQL gets its best case: a prepared statement, binary results, and an
-// index-only scan of a frozen table that fits in its buffers.
+// index-only scan of a frozen table that fits in its buffers. Each index has a
+// table to itself, so the planner has no worse choice.
 const (
-	createTable = `drop table if exists readings;
-		create table readings (kind smallint, subregion int, time timestamptz, value float8, sensor int)`
-	createIndex = `create index on readings (%s) include (sensor)`
-	selectRows  = `select sensor, subregion, time, value from readings
-		where kind = $1 and subregion = any($2) and time > $3 and time <= $4 and value > $5`
+	createTable = `drop table if exists %[1]s;
+		create table %[1]s (time timestamptz, value float8, sensor int, subregion int, kind smallint)`
+	createIndex = `create index on %s %s with (fillfactor = 100) where %s`
+	selectRows  = `select sensor, subregion, time, value from %s
+		where kind = $1 and subregion = any($2) and time > $3 and time <= $4 and value > $5 and %s`
 )
+
+type index struct {
+	// name is also its table's.
+	name, columns string
+	// It holds only the values above floor. A prepared query must repeat that, for the planner to use it.
+	floor float64
+}
+
+var indexes = []index{
+	{"by_time", "(kind, subregion, time, value) include (sensor)", math.Inf(-1)},
+	{"by_value", "(kind, subregion, value, time) include (sensor)", math.Inf(-1)},
+	{"over_70", "(kind, subregion, time, value) include (sensor)", 70},
+}
+
+func (i index) condition() string {
+	if math.IsInf(i.floor, -1) {
+		return "true"
+	}
+	return fmt.Sprint("value > ", i.floor)
+}
+
+// indexed is PostgreSQL with one of the indexes.
+type indexed struct {
+	*postgres
+	index index
+	sql   string
+}
+
+func (p indexed) name() string { return p.index.name }
+
+// systems returns those that can answer the queries of a shape.
+func (p *postgres) systems(shape shape, s *snapshot) (all []system) {
+	lowest := math.Inf(1)
+	for r, i := mathrand.New(mathrand.NewPCG(0, 0)), 0; i < 1000; i++ {
+		lowest = min(lowest, *shape(r, s).Above)
+	}
+	for _, index := range indexes {
+		if lowest >= index.floor {
+			all = append(all, indexed{p, index, fmt.Sprintf(selectRows, index.name, index.condition())})
+		}
+	}
+	return all
+}
 
 var (
 	kindNumbers = map[string]int16{"pressure": 0, "moisture": 1}
-	settings    = []string{"listen_addresses=127.0.0.1", "unix_socket_directories=", "shared_buffers=1GB", "max_connections=300",
-		"jit=off", "max_parallel_workers_per_gather=0", "plan_cache_mode=force_generic_plan", "autovacuum=off", "log_min_messages=panic"}
+	settings    = []string{"listen_addresses=127.0.0.1", "unix_socket_directories=", "shared_buffers=1GB", "max_connections=100",
+		"jit=off", "enable_seqscan=off", "enable_bitmapscan=off", "track_activities=off", "track_counts=off", "update_process_title=off",
+		"max_parallel_workers_per_gather=0", "plan_cache_mode=force_generic_plan", "autovacuum=off", "log_min_messages=panic"}
 )
 
-type postgres struct {
-	pool  *pgxpool.Pool
-	index string
-	pid   int
-	stop  func()
-}
+// connections is the size of the pool, as a pooler would have it. More processes than this only take turns at the cores.
+const connections = 32
 
-func (p *postgres) name() string { return "PostgreSQL" }
+type postgres struct {
+	pool *pgxpool.Pool
+	pid  int
+	stop func()
+}
 
 func (p *postgres) processes() []int {
 	pids := []int{p.pid}
@@ -58,7 +105,7 @@ func (p *postgres) processes() []int {
 	return pids
 }
 
-func startPostgres(ctx context.Context, bin, index, scratch string) (*postgres, error) {
+func startPostgres(ctx context.Context, bin, scratch string) (*postgres, error) {
 	home, password := filepath.Join(scratch, "postgres"), rand.Text()
 	passwordFile, data := filepath.Join(home, "password"), filepath.Join(home, "data")
 	err := errors.Join(os.Mkdir(home, 0o700), os.WriteFile(passwordFile, []byte(password), 0o600))
@@ -87,7 +134,7 @@ func startPostgres(ctx context.Context, bin, index, scratch string) (*postgres, 
 	for _, setting := range settings {
 		server.Args = append(server.Args, "-c", setting)
 	}
-	pool, err := pgxpool.New(ctx, fmt.Sprintf("postgres://bench:%s@127.0.0.1:%d/postgres?sslmode=disable&pool_max_conns=256", password, port))
+	pool, err := pgxpool.New(ctx, fmt.Sprintf("postgres://bench:%s@127.0.0.1:%d/postgres?sslmode=disable&pool_max_conns=%d", password, port, connections))
 	if err != nil {
 		return nil, err
 	}
@@ -95,7 +142,7 @@ func startPostgres(ctx context.Context, bin, index, scratch string) (*postgres, 
 	if err != nil {
 		return nil, err
 	}
-	p := &postgres{pool: pool, index: index, pid: server.Process.Pid, stop: func() { pool.Close(); stop() }}
+	p := &postgres{pool: pool, pid: server.Process.Pid, stop: func() { pool.Close(); stop() }}
 	var version string
 	if err := await(ctx, "postgres", ended, func() error { return pool.QueryRow(ctx, "show server_version").Scan(&version) }); err != nil {
 		p.stop()
@@ -122,24 +169,26 @@ func (p *postgres) load(ctx context.Context, s *snapshot) error {
 			}
 		}
 	}
-	if _, err := p.pool.Exec(ctx, createTable); err != nil {
-		return err
-	}
-	if _, err := p.pool.CopyFrom(ctx, pgx.Identifier{"readings"}, []string{"kind", "subregion", "time", "value", "sensor"}, pgx.CopyFromRows(rows)); err != nil {
-		return err
-	}
-	for _, statement := range []string{fmt.Sprintf(createIndex, p.index), "vacuum (freeze, analyze) readings", "checkpoint"} {
-		if _, err := p.pool.Exec(ctx, statement); err != nil {
+	for _, index := range indexes {
+		if _, err := p.pool.Exec(ctx, fmt.Sprintf(createTable, index.name)); err != nil {
 			return err
+		}
+		if _, err := p.pool.CopyFrom(ctx, pgx.Identifier{index.name}, []string{"kind", "subregion", "time", "value", "sensor"}, pgx.CopyFromRows(rows)); err != nil {
+			return err
+		}
+		for _, statement := range []string{fmt.Sprintf(createIndex, index.name, index.columns, index.condition()), "vacuum (freeze, analyze) " + index.name, "checkpoint"} {
+			if _, err := p.pool.Exec(ctx, statement); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
 }
 
 // ask ends the window where the copy ends.
-func (p *postgres) ask(ctx context.Context, q api.Query, s *snapshot, a *api.Answer) (finish func() error, err error) {
+func (p indexed) ask(ctx context.Context, q api.Query, _ string, s *snapshot, a *api.Answer) (finish func() error, err error) {
 	a.From, a.To = s.end-millis(q.Last), s.end
-	rows, err := p.pool.Query(ctx, selectRows, kindNumbers[q.Kind], []int(q.Subregions), a.From.UTC(), a.To.UTC(), *q.Above)
+	rows, err := p.pool.Query(ctx, p.sql, kindNumbers[q.Kind], []int(q.Subregions), a.From.UTC(), a.To.UTC(), *q.Above)
 	if err != nil {
 		return nil, err
 	}

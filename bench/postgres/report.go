@@ -10,22 +10,35 @@ import (
 	"slices"
 	"text/tabwriter"
 	"time"
+
+	"example.com/levee/internal/check"
 )
 
+// cell is what one line of the report is about.
+type cell struct {
+	workload string
+	clients  int
+}
+
 type result struct {
-	workload, system string
-	clients, rows    int
-	perSecond        float64
+	cell
+	system    string
+	rows      int
+	perSecond float64
 	// cpu is all that the system's processes used, for each query, and busiest one process's part.
 	p50, p99, cpu, busiest time.Duration
-	// failures counts errors and wrong answers at every number of clients.
+	// memory is the most that any one of its processes had resident.
+	memory int
+	// failures counts errors, refusals and wrong answers.
 	failures     int
 	firstFailure error
+	// notes say how a crowd fared meanwhile.
+	notes []string
 }
 
 func (r result) String() string {
-	text := fmt.Sprintf("%s, %s: %.0f/s, %d clients, %d rows, p50 %.2f, p99 %.2f ms, CPU %d µs (%d in one process)",
-		r.workload, r.system, r.perSecond, r.clients, r.rows, ms(r.p50), ms(r.p99), r.cpu.Microseconds(), r.busiest.Microseconds())
+	text := fmt.Sprintf("%s, %s: %.0f/s, %d clients, %d rows, p50 %.2f, p99 %.2f ms, CPU %d µs (%d in one process), %d MB",
+		r.workload, r.system, r.perSecond, r.clients, r.rows, ms(r.p50), ms(r.p99), r.cpu.Microseconds(), r.busiest.Microseconds(), r.memory>>20)
 	if r.failures > 0 {
 		text += fmt.Sprintf("; %d FAILED, first: %v", r.failures, r.firstFailure)
 	}
@@ -36,30 +49,70 @@ func ms(d time.Duration) float64 { return d.Seconds() * 1000 }
 
 type report []result
 
-// print gives each figure's median over the rounds, and fails if any query did.
+func perSecond(r result) float64 { return r.perSecond }
+func p99(r result) float64       { return ms(r.p99) }
+
+// print gives the medians over the rounds, beside those of PostgreSQL's best index. It fails if any query did.
 func (all report) print(out io.Writer) error {
-	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(w, "workload\tsystem\trows\tqueries/s\t(range)\tp50 ms\tp99 ms\t(worst)\tCPU µs\tfailed")
+	w := tabwriter.NewWriter(out, 0, 0, 1, ' ', 0)
+	fmt.Fprintln(w, "workload\tclients\t/s\tp99 ms\tCPU µs\tMB\tfailed\tbest index\t/s\tp99 ms\tratio")
 	var failure error
-	for len(all) > 0 {
-		var rounds, rest report
-		failures := 0
-		for _, r := range all {
-			if r.workload == all[0].workload && r.system == all[0].system {
-				rounds, failures, failure = append(rounds, r), failures+r.failures, cmp.Or(failure, r.firstFailure)
-			} else {
-				rest = append(rest, r)
-			}
+	var notes []string
+	var printed []cell
+	for _, r := range all {
+		failure = cmp.Or(failure, r.firstFailure)
+		if slices.Contains(printed, r.cell) {
+			continue
 		}
-		rates := rounds.sorted(func(r result) float64 { return r.perSecond })
-		p99s := rounds.sorted(func(r result) float64 { return ms(r.p99) })
-		mid, last := len(rounds)/2, len(rounds)-1
-		fmt.Fprintf(w, "%s\t%s\t%d\t%.0f\t(%.0f-%.0f)\t%.2f\t%.2f\t(%.2f)\t%.0f\t%d\n", all[0].workload, all[0].system, rounds[mid].rows,
-			rates[mid], rates[0], rates[last], rounds.sorted(func(r result) float64 { return ms(r.p50) })[mid], p99s[mid], p99s[last],
-			rounds.sorted(func(r result) float64 { return ms(r.cpu) * 1000 })[mid], failures)
-		all = rest
+		printed = append(printed, r.cell)
+		ours, failures := all.of(r.cell, leveeName), 0
+		for _, round := range ours {
+			failures, notes = failures+round.failures, append(notes, round.notes...)
+		}
+		fmt.Fprintf(w, "%s\t%d\t%s\t%s\t%.0f\t%.0f\t%d", r.workload, r.clients, ours.spread("%.0f", perSecond), ours.spread("%.1f", p99),
+			ours.median(func(r result) float64 { return ms(r.cpu) * 1000 }), slices.Max(ours.sorted(func(r result) float64 { return float64(r.memory >> 20) })), failures)
+		if best := all.bestIndex(r.cell); best != nil {
+			fmt.Fprintf(w, "\t%s\t%s\t%s\t%.2f", best[0].system, best.spread("%.0f", perSecond), best.spread("%.1f", p99), ours.median(perSecond)/best.median(perSecond))
+		}
+		fmt.Fprintln(w)
+	}
+	for _, note := range notes {
+		fmt.Fprintln(w, note)
 	}
 	return errors.Join(w.Flush(), failure)
+}
+
+func (all report) of(c cell, system string) report {
+	return slices.DeleteFunc(slices.Clone(all), func(r result) bool { return r.cell != c || r.system != system })
+}
+
+// bestIndex returns the rounds of the index that answered most, or at a fixed rate soonest.
+func (all report) bestIndex(c cell) (best report) {
+	merit := func(rounds report) float64 {
+		if c.clients == 0 {
+			return -rounds.median(p99)
+		}
+		return rounds.median(perSecond)
+	}
+	for _, index := range indexes {
+		if rounds := all.of(c, index.name); len(rounds) > 0 && (best == nil || merit(rounds) > merit(best)) {
+			best = rounds
+		}
+	}
+	return best
+}
+
+func (all report) median(figure func(result) float64) float64 {
+	return check.Quantile(all.sorted(figure), 0.5)
+}
+
+// spread gives a figure's median, and its range if there was more than one round.
+func (all report) spread(format string, figure func(result) float64) string {
+	if len(all) == 1 {
+		return fmt.Sprintf(format, all.median(figure))
+	}
+	sorted := all.sorted(figure)
+	return fmt.Sprintf(format+" ("+format+"-"+format+")", all.median(figure), sorted[0], sorted[len(sorted)-1])
 }
 
 func (all report) sorted(figure func(result) float64) (figures []float64) {

@@ -15,6 +15,8 @@ import (
 type snapshot struct {
 	window time.Duration
 	end    api.Time
+	// floodAbove is the pressure that three readings in ten exceed.
+	floodAbove float64
 	// rows is by kind, then subregion, in order of time.
 	rows map[string][][]api.Reading
 }
