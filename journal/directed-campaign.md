@@ -40,6 +40,7 @@ At 75 s apart none of 16 more runs failed either. Why the spacing matters was no
 | 201446 | A window 3.6 s early | A replica started with a wrong clock, and one of two storage nodes was wrong by about as much. A tie counted as in step | The sensors heard so far break it. A plain majority of them still failed the seed: to a slow clock, older reports look timely. `TestSensorsBreakATieAtTheStart` |
 | 200534 | `complete` 7 s after the radio died | The node was paused, and its clock was stepped back meanwhile, so it saw no time pass | A step back counts as a pause. `TestAStepBackMayHideAPause`. One that just cancels the pause would take a monotonic clock to see |
 | 300725 | `complete` without a reading of a sensor that had just been enrolled | The fix for 1409: the order waited for a disk that took 10 s to sync | An enrolment counts at once, and only its showing waits. `TestAnEnrolmentDoesNotWaitForTheDisk` |
+| 302897 | `complete` 3.2 s after a cut from the backups | A backup that had long been silent had once replied late, and that round trip still stretched the limit | Only backups that still reply count. No test but the seed |
 
 Two checks were wrong. The rule that alarms are kept missed a control process's outage once it had joined a storage node's in one incident, in about
 one seed in 200. The drill of damaged stores showed the same for disk alarms. It now follows the ids that an alarm includes.

@@ -78,18 +78,28 @@ type backupContact struct {
 	last, pinged network.Time
 	// trip is the shortest round trip to each backup, or 0.
 	trip [2]time.Duration
+	// each is last, for one backup alone.
+	each [2]network.Time
 	// unconfirmed is when the first batch was sealed since a backup last confirmed one, or 0.
 	unconfirmed network.Time
 }
 
 func (c *backupContact) replied(now network.Time, backup int, sent network.Time) {
-	c.last = max(c.last, sent)
+	c.last, c.each[backup] = max(c.last, sent), max(c.each[backup], sent)
 	if trip := now.Sub(sent) | 1; c.trip[backup] == 0 || trip < c.trip[backup] {
 		c.trip[backup] = trip
 	}
 }
 
-func (c *backupContact) roundTrip() time.Duration { return min(max(c.trip[0], c.trip[1]), longestTrip) }
+// roundTrip leaves out a backup that has fallen silent, whose few replies may all have been late.
+func (c *backupContact) roundTrip() (longest time.Duration) {
+	for backup, trip := range c.trip {
+		if c.last.Sub(c.each[backup]) < backupLimit {
+			longest = max(longest, trip)
+		}
+	}
+	return min(longest, longestTrip)
+}
 
 // lost also holds while backups reply to pings but store nothing.
 func (c *backupContact) lost(now network.Time) bool {
