@@ -12,12 +12,15 @@ import (
 )
 
 const (
-	// A batch costs a signature and three syncs, so reports wait for company;
-	// an alarming one waits less.
-	sealAfter       = time.Second
-	sealUrgentAfter = 50 * time.Millisecond
-	// sealSpacing bounds the batch rate when a flood makes every report urgent.
-	sealSpacing = 250 * time.Millisecond
+	// A batch costs a signature and three syncs, so reports wait for company. An
+	// alarming reading does not wait. Digests of one come from several witnesses
+	// together, so they wait a moment for each other.
+	sealAfter        = time.Second
+	sealDigestsAfter = 50 * time.Millisecond
+	// When a flood makes every report urgent, batches keep to sealsPerSecond, of
+	// which sealsSaved's worth may be saved up.
+	sealsPerSecond = 4
+	sealsSaved     = 5 * time.Second
 
 	// maxLead is how far ahead a report may be dated. It takes both this node's
 	// clock and the control center's to refuse one.
@@ -33,6 +36,7 @@ type intake struct {
 	openBytes int
 	sealAt    network.Time
 	lastSeal  network.Time
+	seals     replica.Ration
 	flights   []*flight
 	// ration keeps the node's own writes within what its backups will take.
 	ration *replica.Ration
@@ -118,15 +122,28 @@ func (n *Node) accept(h report.Header, sealed []byte, via int) {
 	n.recent[0].byID[e.id] = e
 
 	if len(n.open) == 0 {
-		n.sealAt = n.now.Add(sealAfter)
+		n.sealAt = network.Never
 	}
-	if h.Alarming(n.Plan) || !h.HasReading {
-		n.sealAt = min(n.sealAt, max(n.now.Add(sealUrgentAfter), n.lastSeal.Add(sealSpacing)))
-	}
+	n.sealAt = min(n.sealAt, n.sealBy(&h))
 	n.open, n.openBytes = append(n.open, e), n.openBytes+len(sealed)
 	if len(n.open) == archive.MaxEntries || n.openBytes >= sealBytes {
 		n.seal()
 	}
+}
+
+// sealBy returns when a report that has just come must be sealed.
+func (n *Node) sealBy(h *report.Header) network.Time {
+	soonest := n.now
+	if !n.seals.Left(n.now) {
+		soonest = max(n.now, n.lastSeal.Add(time.Second/sealsPerSecond))
+	}
+	switch {
+	case !h.HasReading:
+		return max(soonest, n.now.Add(sealDigestsAfter))
+	case h.Alarming(n.Plan):
+		return soonest
+	}
+	return n.now.Add(sealAfter)
 }
 
 func (n *Node) intakeDue() network.Time {
@@ -169,6 +186,7 @@ func (n *Node) seal() {
 	}
 	batch := n.own.Append(n.Keys.Signer, n.Incarnation, entries)
 	n.ration.Spend(n.now, replica.Cost(batch))
+	n.seals.Take(n.now, 1)
 	n.changed()
 	f := &flight{batch: batch, entries: n.open, sealed: n.now, ticket: n.sync(peer.Addr{}, nil)}
 	n.open, n.openBytes, n.lastSeal = nil, 0, n.now
