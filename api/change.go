@@ -11,7 +11,7 @@ import (
 
 // Apply adds a stream's next event to the answer that its earlier ones add up
 // to. The answer keeps the promises just after a label; between labels it only
-// gains news. A part that a label does not list is Complete, and has no counts.
+// gains news. A part that a label does not list is Complete, and counts only its retired sensors.
 //
 // It fails if the event does not fit what went before, and the answer is then of no use.
 func (a *Answer) Apply(e Event) (err error) {
@@ -43,7 +43,7 @@ func (a *Answer) relabel(l *Labeling) error {
 	listed := l.Subregions
 	for i := range a.Subregions {
 		p := &a.Subregions[i]
-		*p = Part{Subregion: p.Subregion, Label: Complete}
+		*p = Part{Subregion: p.Subregion, Label: Complete, Retired: l.Retired[p.Subregion]}
 		if len(listed) > 0 && listed[0].Subregion == p.Subregion {
 			*p, listed = listed[0], listed[1:]
 		}

@@ -396,6 +396,7 @@ components:
         to: {allOf: [{$ref: "#/components/schemas/Time"}], description: "`asked`, or the time of a newer entry that has been sent already."}
         asked: {$ref: "#/components/schemas/Time"}
         subregions: {type: array, description: "The parts that are not complete, or with `parts=all` all of them.", items: {$ref: "#/components/schemas/Part"}}
+        retired: {type: object, description: "By subregion, the `retired` count of each complete part that has one and is not listed.", additionalProperties: {type: integer}}
         totals: {$ref: "#/components/schemas/Totals"}
         degraded: {type: boolean, description: "This control process has lost most of its storage nodes, so another may know better."}
     Question:

@@ -101,6 +101,8 @@ type Labeling struct {
 	Asked Time `json:"asked"`
 	// Subregions are the parts that are not Complete, or with AllParts all of them.
 	Subregions []Part `json:"subregions"`
+	// Retired has, by subregion, the Retired count of each part that has one and is not listed.
+	Retired map[int]int `json:"retired,omitempty"`
 	// Totals is nil without AllParts.
 	Totals *Totals `json:"totals,omitempty"`
 	// Degraded says that this control process has lost most of its storage

@@ -50,7 +50,8 @@ func Run(ctx context.Context, o Options) (*Report, error) {
 	}
 	o.Notify(fmt.Sprintf("ready after %v; sending queries for %v", r.Ready, o.Warmup+o.For))
 	since := time.Now().Add(o.Warmup)
-	if err := errors.Join(r.load(ctx, c, o, since), c.Stop()); err != nil {
+	streams := check.NewStreams()
+	if err := errors.Join(r.load(ctx, c, o, since, &streams), c.Stop()); err != nil {
 		return nil, err
 	}
 
@@ -63,6 +64,7 @@ func Run(ctx context.Context, o Options) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
+	r.Streams = streams // the checker has seen only those that were recorded
 	r.UntilComplete = check.Took(check.Infinite)
 	if r.FirstComplete != 0 {
 		r.UntilComplete = check.Took(r.FirstComplete.UTC().Sub(launched))
@@ -70,7 +72,7 @@ func Run(ctx context.Context, o Options) (*Report, error) {
 	return r, nil
 }
 
-func (r *Report) load(ctx context.Context, c *cluster.Cluster, o Options, since time.Time) error {
+func (r *Report) load(ctx context.Context, c *cluster.Cluster, o Options, since time.Time, streams *check.Streams) error {
 	config, err := client.ReadConfig(o.Dir)
 	if err != nil {
 		return err
@@ -84,6 +86,11 @@ func (r *Report) load(ctx context.Context, c *cluster.Cluster, o Options, since 
 	}
 	err = load.Run(ctx, load.Options{
 		Config: config, Mix: o.Scenario.Queries, Seed: o.Scenario.Seed, For: o.Warmup + o.For, Owned: c.Plan().Owned, Dir: o.Dir,
+		EachStreamed: func(e *load.Streamed) {
+			if e.Received >= network.TimeOf(since) {
+				streams.Add(e)
+			}
+		},
 	})
 	r.Seconds = max(0, time.Since(since).Seconds())
 	stop()

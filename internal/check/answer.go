@@ -24,6 +24,8 @@ type asked struct {
 	// flight surely holds the moment at which the answer was made.
 	flight   interval
 	received api.Time
+	// label is set if the answer is what a stream adds up to.
+	label *api.Labeling
 }
 
 func (a *asked) wants(value float64) bool { return a.least <= value && value <= a.most }
@@ -84,7 +86,7 @@ func (j *judge) parts(x *load.Exchange) iter.Seq[*part] {
 // open returns the exchange in the checker's terms, or nil if its parts cannot be checked.
 func (j *judge) open(x *load.Exchange) *asked {
 	a := &asked{
-		query: &x.Query, answer: x.Answer, received: x.Received.Stamp(),
+		query: &x.Query, answer: x.Answer, received: x.Received.Stamp(), label: x.Label,
 		flight: interval{x.Sent.Stamp() - j.history.skew, x.Received.Stamp() + j.history.skew},
 	}
 	var err error
@@ -100,7 +102,9 @@ func (j *judge) open(x *load.Exchange) *asked {
 	if h := x.Headers; h != nil && (h.Label != string(x.Answer.Label) || h.Watermark != x.Answer.Watermark.String()) {
 		j.breach(oneLabel, a.received, "the headers say %+v, but the body is %s: %v", *h, x.Answer.Label, a)
 	}
-	j.verdict.Answers += count(j.history.owns(&x.Query))
+	own := j.history.owns(&x.Query)
+	j.verdict.Answers += count(own && x.Label == nil)
+	j.verdict.StreamLabels += count(own && x.Label != nil)
 	return a
 }
 
@@ -126,6 +130,9 @@ func (j *judge) envelope(a *asked) bool {
 	window := answer.From == q.From && answer.To == q.To
 	if q.Last != 0 {
 		window = answer.To-answer.From == millis(q.Last) && now.overlaps(interval{answer.To, answer.To})
+	}
+	if a.label != nil { // its window may reach on to an entry that came meanwhile
+		window = a.label.Asked-answer.From == millis(q.Last) && a.label.Asked <= answer.To && answer.To <= now.to
 	}
 	if !window {
 		j.breach(answersTheQuery, a.received, "sent at %v for the last %v, or %v to %v: %v", a.flight.from, q.Last, q.From, q.To, a)

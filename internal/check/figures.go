@@ -33,14 +33,30 @@ type figures struct {
 	// since is when the warm-up ends.
 	since api.Time
 
-	// watched holds the spells in which the watcher was asking.
-	watched []interval
+	// watched is when the watcher was asking, and streaming when it held its stream.
+	watched, streaming spells
 	// windows holds the query waits of the recent windows, by number.
 	windows map[int64]*Spread
 	// answering holds when a repaired storage node was next seen to answer.
 	answering  map[*fault]api.Time
 	detection  detection
 	challenges challenges
+}
+
+// spells are the times in which somebody was watching, oldest first.
+type spells []interval
+
+func (s *spells) note(t api.Time) {
+	if last := len(*s) - 1; last >= 0 && t <= (*s)[last].to+watchBreak {
+		(*s)[last].to = max((*s)[last].to, t)
+	} else {
+		*s = append(*s, interval{t, t})
+	}
+}
+
+// cover reports whether the watching went on for long enough after a reading for it to count.
+func (s *spells) cover(taken api.Time) bool {
+	return slices.ContainsFunc(*s, func(w interval) bool { return w.from <= taken && taken+patience <= w.to })
 }
 
 func newFigures(h *history) *figures {
@@ -182,11 +198,7 @@ func (m *figures) sum() *Result {
 func (m *figures) time(x *load.Exchange) {
 	due, wait := x.Due.Stamp(), x.Received.Sub(x.Due)
 	if x.Query.Class == load.Watch {
-		if last := len(m.watched) - 1; last >= 0 && due <= m.watched[last].to+watchBreak {
-			m.watched[last].to = max(m.watched[last].to, due)
-		} else {
-			m.watched = append(m.watched, interval{due, due})
-		}
+		m.watched.note(due)
 	}
 	r := &m.result
 	earliest(&r.From, due)
@@ -240,20 +252,27 @@ func (m *figures) settle(result *Result, r *reading) {
 	if r.returned != 0 && r.time+minute < m.history.latest-second {
 		result.TwoWitnesses.add(before(r.witnessed[1], r.time+minute+1))
 	}
-	if !r.alarming() || !slices.ContainsFunc(m.watched, func(w interval) bool { return w.from <= r.time && r.time+patience <= w.to }) {
-		return
+	if r.alarming() && m.watched.cover(r.time) {
+		m.surfaced(&result.Surface, r, r.shown)
 	}
+	if r.alarming() && m.streaming.cover(r.time) {
+		m.surfaced(&result.StreamSurface, r, r.streamed)
+	}
+}
+
+// surfaced adds an alarming reading, which was shown at the given time or never.
+func (m *figures) surfaced(surface *Surface, r *reading, shown api.Time) {
 	took, until := Infinite, r.time+surfaceTarget
-	if r.shown != 0 {
-		took, until = between(r.time, r.shown), min(until, r.shown)
+	if shown != 0 {
+		took, until = between(r.time, shown), min(until, shown)
 	}
-	if m.history.places[s].nodeFault(interval{r.time, until}, (*fault).down) {
-		result.Surface.NodeDown.Add(took)
+	if m.history.places[r.subregion].nodeFault(interval{r.time, until}, (*fault).down) {
+		surface.NodeDown.Add(took)
 		return
 	}
-	result.Surface.All.Add(took)
+	surface.All.Add(took)
 	if r.attacked != 0 {
-		result.Surface.Attacked.Add(took)
+		surface.Attacked.Add(took)
 	}
 }
 

@@ -90,18 +90,19 @@ func (j *judge) pendingEntry(p *part, e *api.Pending) {
 }
 
 // banded checks a band against the reading that it stands for, which has
-// thereby surfaced. A captured sensor may sign any band.
-func (j *judge) banded(p *part, s *sensor, t api.Time, b *api.Band) {
+// thereby surfaced, and returns that or nil. A captured sensor may sign any band.
+func (j *judge) banded(p *part, s *sensor, t api.Time, b *api.Band) *reading {
 	low, high := edges(b)
 	for r := s.at(t); r != nil; r = r.other {
 		if low < r.value && r.value <= high && int(r.subregion) == p.Subregion && s.kind == p.kind {
 			earliest(&r.shown, p.received)
-			return
+			return r
 		}
 	}
 	if s.captured == 0 {
 		j.broke(bandsAreTrue, p, "sensor %d produced no reading in (%v, %v] here at %v", s.id, low, high, t)
 	}
+	return nil
 }
 
 // label checks the part's label against its own gaps.
@@ -126,6 +127,9 @@ func (j *judge) label(p *part) {
 // counted checks that a complete part expected exactly the readings that were
 // taken, in range or not. Captured and retired sensors may take more than they owe.
 func (j *judge) counted(p *part) {
+	if p.label != nil && p.label.Totals == nil {
+		return // the stream did not ask for counts
+	}
 	if p.Label != api.Complete || j.history.options.Covers != nil || p.answer.From < j.history.forgotten || p.Retired > 0 {
 		return
 	}

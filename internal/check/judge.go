@@ -17,6 +17,8 @@ type judge struct {
 	// wanted is scratch space for that part.
 	wanted []*reading
 
+	// sums holds what each stream's events add up to.
+	sums map[string]*api.Answer
 	// views holds what has been shown to the observers of each stretch.
 	views map[network.Span]*view
 	// aboutProcess has the kind of each alarm that was shown with no subregion, by id.
@@ -29,7 +31,7 @@ type judge struct {
 
 func newJudge(h *history) *judge {
 	return &judge{
-		history: h, verdict: newVerdict(), views: map[network.Span]*view{},
+		history: h, verdict: newVerdict(), sums: map[string]*api.Answer{}, views: map[network.Span]*view{},
 		aboutProcess: map[string]api.AlarmKind{}, alarmed: map[int]interval{}, framed: map[string]bool{},
 	}
 }

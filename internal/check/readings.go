@@ -22,6 +22,8 @@ type reading struct {
 	// returned is when an answer first had it as a row, and shown when one
 	// first had it as a row or with its band.
 	returned, shown api.Time
+	// streamed is shown for the watcher's stream alone.
+	streamed api.Time
 	// hidden is when its primary first attacked it.
 	hidden api.Time
 	sensor *sensor

@@ -95,6 +95,8 @@ func Recorded(ctx context.Context, files Files, o Options) (*Result, error) {
 		switch {
 		case it.Exchange != nil:
 			c.Exchange(it.Exchange)
+		case it.Streamed != nil:
+			c.Streamed(it.Streamed)
 		case it.Observation != nil:
 			c.Observe(*it.Observation)
 		default:

@@ -24,8 +24,11 @@ type Result struct {
 	Errors  map[string]int `json:"errors"`
 	Reasons map[string]int `json:"reasons"`
 
-	Surface      Surface `json:"time_to_surface"`
-	WatermarkLag Spread  `json:"watermark_lag"`
+	// Surface is by any client, and StreamSurface by the watcher's stream alone.
+	Surface       Surface `json:"time_to_surface"`
+	StreamSurface Surface `json:"time_to_surface_stream"`
+	Streams       Streams `json:"streams"`
+	WatermarkLag  Spread  `json:"watermark_lag"`
 	// HealthyWatermarkLag is over the example queries whose parts are all healthy.
 	HealthyWatermarkLag Spread `json:"watermark_lag_healthy"`
 	Waits               Waits  `json:"query_wait"`
@@ -128,7 +131,7 @@ func (c *Challenges) merge(o Challenges) {
 
 func newResult(calm bool) Result {
 	return Result{
-		Calm: calm, Verdict: newVerdict(),
+		Calm: calm, Verdict: newVerdict(), Streams: NewStreams(),
 		Labels: map[api.Label]int{}, Parts: map[api.Label]int{}, Errors: map[string]int{}, Reasons: map[string]int{},
 		Alarms: map[api.AlarmKind]int{}, Liars: []Liar{}, Masking: []Masking{},
 	}
@@ -169,6 +172,7 @@ func (r *Result) merge(o *Result) {
 	r.Waits.WorstWindow = max(r.Waits.WorstWindow, o.Waits.WorstWindow)
 	r.Liars = append(r.Liars, o.Liars...)
 	r.Masking = append(r.Masking, o.Masking...)
+	r.Streams.merge(&o.Streams)
 	r.Challenges.merge(o.Challenges)
 }
 
@@ -181,6 +185,7 @@ func addCounts[K comparable](to, from map[K]int) {
 func (r *Result) spreads() []*Spread {
 	return []*Spread{
 		&r.Surface.All, &r.Surface.Attacked, &r.Surface.NodeDown, &r.WatermarkLag, &r.HealthyWatermarkLag,
+		&r.StreamSurface.All, &r.StreamSurface.Attacked, &r.StreamSurface.NodeDown,
 		&r.Waits.All, &r.Waits.Starved, &r.Waits.Elsewhere, &r.Waits.Late, &r.Recovery,
 	}
 }

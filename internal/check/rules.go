@@ -34,6 +34,8 @@ const (
 	noFalseWithheld   Rule = "an honest node withholds nothing"
 	noFalseProof      Rule = "no honest node is proven a cheat"
 	recordsAreKept    Rule = "alarms, proofs and operator actions are kept"
+	eventsAddUp       Rule = "a stream's events add up to an answer"
+	labelsAreFresh    Rule = "a stream's label is for a query asked just before"
 	truthIsSound      Rule = "the truth log fits the network"
 )
 
@@ -56,6 +58,7 @@ type Verdict struct {
 	// These count what was checked. Unchecked counts rows and gaps that were
 	// older than the truth that was kept.
 	Answers        int `json:"answers"`
+	StreamLabels   int `json:"stream_labels"`
 	Rows           int `json:"rows"`
 	Withheld       int `json:"withheld_gaps"`
 	PartsWhileDown int `json:"parts_while_down"`
@@ -69,6 +72,7 @@ func (v *Verdict) merge(o *Verdict) {
 	v.Violations = append(v.Violations, o.Violations...)
 	addCounts(v.Broken, o.Broken)
 	v.Answers += o.Answers
+	v.StreamLabels += o.StreamLabels
 	v.Rows += o.Rows
 	v.Withheld += o.Withheld
 	v.PartsWhileDown += o.PartsWhileDown

@@ -29,6 +29,9 @@ func (r *Result) Details() string {
 	for _, text := range commonest(r.Errors) {
 		fmt.Fprintf(&b, "%d queries failed: %s\n", r.Errors[text], text)
 	}
+	for _, text := range commonest(r.Streams.Errors) {
+		fmt.Fprintf(&b, "%d times in streams: %s\n", r.Streams.Errors[text], text)
+	}
 	for _, text := range commonest(r.Reasons) {
 		fmt.Fprintf(&b, "%d healthy parts were %s\n", r.Reasons[text], text)
 	}
@@ -53,13 +56,17 @@ func (r *Result) Summary() string {
 			b.WriteString(Line(name, "%v", s))
 		}
 	}
-	b.WriteString(Line("broken promises", "%d in %d answers, %d rows", r.BrokenPromises, r.Answers, r.Rows))
+	b.WriteString(Line("broken promises", "%d in %d answers, %d stream labels, %d rows", r.BrokenPromises, r.Answers, r.StreamLabels, r.Rows))
 	if r.Unchecked > 0 {
 		b.WriteString(Line("  unchecked", "%d rows and gaps older than the truth kept", r.Unchecked))
 	}
 	b.WriteString(Line("time to surface", "%v", &r.Surface.All))
 	spread("  attacked", &r.Surface.Attacked)
 	spread("  node down", &r.Surface.NodeDown)
+	spread("  by stream", &r.StreamSurface.All)
+	spread("    attacked", &r.StreamSurface.Attacked)
+	spread("    node down", &r.StreamSurface.NodeDown)
+	b.WriteString(r.Streams.String())
 	spread("watermark lag", &r.WatermarkLag)
 	spread("  healthy", &r.HealthyWatermarkLag)
 	b.WriteString(Line("query wait", "%v; worst 10 s p99 %v", &r.Waits.All, r.Waits.WorstWindow))

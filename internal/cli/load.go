@@ -24,10 +24,12 @@ func loadCommand() *cobra.Command {
 		Short: "Send a cluster open-loop query load, and record it for levee check",
 		Long: `Load sends the query mix of the cluster's scenario, each query at its own time
 whether or not earlier ones are answered. Waits count from that time, and an
-error counts as infinitely slow. Every query and answer is recorded in the
+error counts as infinitely slow. It holds the mix's streams meanwhile. Every
+query and answer, and the events of the first 16 streams, are recorded in the
 directory's load folder. Ctrl-C ends it early and keeps the recording.`,
 		Example: `  levee load --for 12m
   levee load --for 1m --rate 20000 --set example=1
+  levee load --set streams=10000
   levee load --set 'bursts=[{at: 10s, queries: 500, subregion: 48}]'`,
 		Args: cobra.NoArgs,
 	}
@@ -67,7 +69,7 @@ directory's load folder. Ctrl-C ends it early and keeps the recording.`,
 			o.Owned = plan.Owned
 		}
 		tally := newLoadTally(cmd.ErrOrStderr())
-		o.Each = tally.add
+		o.Each, o.EachStreamed = tally.add, tally.Streams.Add
 		if err := load.Run(cmd.Context(), o); err != nil {
 			return err
 		}
@@ -118,6 +120,7 @@ type loadTally struct {
 	Rows      int               `json:"rows"`
 	Wait      check.Spread      `json:"query_wait"`
 	Labels    map[api.Label]int `json:"labels"`
+	Streams   check.Streams     `json:"streams"`
 	LastError string            `json:"last_error,omitempty"`
 
 	progress    io.Writer
@@ -126,7 +129,7 @@ type loadTally struct {
 
 func newLoadTally(progress io.Writer) *loadTally {
 	now := network.TimeOf(time.Now())
-	return &loadTally{Labels: map[api.Label]int{}, progress: progress, began: now, told: now}
+	return &loadTally{Streams: check.NewStreams(), Labels: map[api.Label]int{}, progress: progress, began: now, told: now}
 }
 
 func (t *loadTally) add(x *load.Exchange) {
@@ -152,7 +155,7 @@ func (t *loadTally) add(x *load.Exchange) {
 
 func (t *loadTally) String() string {
 	text := check.Line("answered", "%.0f a second, %d rows each", t.PerSecond, t.Rows/max(1, t.Answers)) +
-		check.Line("query wait", "%v", &t.Wait) + check.Line("answers", "%s", check.LabelShares(t.Labels))
+		check.Line("query wait", "%v", &t.Wait) + check.Line("answers", "%s", check.LabelShares(t.Labels)) + t.Streams.String()
 	if t.LastError != "" {
 		text += check.Line("last error", "%s", t.LastError)
 	}

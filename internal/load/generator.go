@@ -34,11 +34,12 @@ type Planned struct {
 // Generator makes a Mix's queries in order. The same seed gives the same ones.
 type Generator struct {
 	mix     Mix
+	seed    uint64
 	random  *rand.Rand
 	stretch network.Span
 	// watched is the stretch as a query spells it.
 	watched []int
-	streams []stream
+	sources []source
 
 	// began is when the load starts, if Dated has told, and now how long after
 	// that the query being made is due.
@@ -48,9 +49,9 @@ type Generator struct {
 	dates *rand.Rand
 }
 
-// stream is one source of queries. Its draw makes the one that is due and
+// source makes queries of one sort. Its draw makes the one that is due and
 // returns the wait until the next.
-type stream struct {
+type source struct {
 	due  time.Duration
 	draw func() (Query, time.Duration)
 }
@@ -66,7 +67,7 @@ func NewGenerator(mix Mix, subregions int, seed uint64) *Generator {
 // of the levee, but for the share that ask about everywhere.
 func NewStretchGenerator(mix Mix, stretch network.Span, seed uint64) *Generator {
 	g := &Generator{
-		mix: mix, stretch: stretch, watched: slices.Collect(stretch.All),
+		mix: mix, seed: seed, stretch: stretch, watched: slices.Collect(stretch.All),
 		random: rand.New(rand.NewPCG(seed, uint64(stretch.First))), dates: rand.New(rand.NewPCG(^seed, uint64(stretch.First))),
 	}
 	g.mix.Hot = slices.DeleteFunc(slices.Clone(mix.Hot), func(s int) bool { return !stretch.Contains(s) })
@@ -96,10 +97,10 @@ func (g *Generator) Dated(began network.Time) *Generator {
 
 // Next returns the next query.
 func (g *Generator) Next() Planned {
-	first := &stream{due: Never}
-	for i := range g.streams {
-		if g.streams[i].due < first.due {
-			first = &g.streams[i]
+	first := &source{due: Never}
+	for i := range g.sources {
+		if g.sources[i].due < first.due {
+			first = &g.sources[i]
 		}
 	}
 	if first.due == Never {
@@ -116,14 +117,14 @@ func (g *Generator) steady(rate float64, query func() Query, spacing func() floa
 	if rate == 0 {
 		return
 	}
-	g.streams = append(g.streams, stream{draw: func() (Query, time.Duration) {
+	g.sources = append(g.sources, source{draw: func() (Query, time.Duration) {
 		return query(), time.Duration(min(spacing()/rate*float64(time.Second), float64(Never/2)))
 	}})
 }
 
 func (g *Generator) burst(b Burst) {
 	sent := 0
-	g.streams = append(g.streams, stream{due: b.At, draw: func() (Query, time.Duration) {
+	g.sources = append(g.sources, source{due: b.At, draw: func() (Query, time.Duration) {
 		query := g.engineer(b.Subregion)
 		switch sent++; {
 		case sent%b.Queries != 0:

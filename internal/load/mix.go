@@ -39,8 +39,10 @@ type Mix struct {
 	MaxWindow time.Duration `yaml:"max_window" json:"max_window"`
 
 	// Watch is how many times a second a watcher asks for alarming readings
-	// everywhere, on top of Rate. Time to surface is no finer than this.
+	// everywhere, on top of Rate. Unless it is 0, the watcher holds a stream of them too.
 	Watch float64 `yaml:"watch" json:"watch"`
+	// Streams is how many streams of the example query are held.
+	Streams int `yaml:"streams,omitempty" json:"streams,omitempty"`
 	// Census is how many times a second a query asks for every row and gap of
 	// one subregion, on top of Rate, so that ordinary readings are checked too.
 	Census float64 `yaml:"census" json:"census"`
@@ -77,6 +79,8 @@ func (m *Mix) Validate(subregions int) error {
 	switch {
 	case !within(MaxRate, m.Rate, m.Watch, m.Census, m.Odd):
 		return fmt.Errorf("rate, watch, census and odd must be 0 to %d a second", MaxRate)
+	case m.Streams < 0 || m.Streams > MaxStreams:
+		return fmt.Errorf("streams must be 0 to %d", MaxStreams)
 	case !within(1, m.HotShare, m.Example, m.Flood, m.Everywhere):
 		return errors.New("hot_share, example, flood and everywhere must be 0 to 1")
 	case !(m.MinAbove <= m.MaxAbove):

@@ -34,6 +34,8 @@ type Exchange struct {
 	Error               string
 	// Headers is nil if the answer did not come over HTTP.
 	Headers *Headers
+	// Label is set if the Answer is what a stream's events add up to.
+	Label *api.Labeling
 }
 
 // Headers are an answer's Levee-Label and Levee-Watermark.

@@ -40,16 +40,20 @@ type Header struct {
 	Stretch bool
 }
 
-// Entry is an Exchange or an Observation.
+// Entry is an Exchange, a stream's event or an Observation.
 type Entry struct {
 	Exchange    *Exchange
+	Streamed    *Streamed
 	Observation *Observation
 }
 
 // When returns the moment at which the client had it.
 func (e *Entry) When() network.Time {
-	if e.Exchange != nil {
+	switch {
+	case e.Exchange != nil:
 		return e.Exchange.Received
+	case e.Streamed != nil:
+		return e.Streamed.Received
 	}
 	return e.Observation.At
 }
@@ -65,6 +69,8 @@ type stored struct {
 	// Answer lacks the gaps and pending entries, which are in Banded as JSON.
 	Answer *api.Answer
 	Banded []byte
+	// Streamed is JSON.
+	Streamed []byte
 
 	Observation *Observation
 }
@@ -77,7 +83,11 @@ type banded struct {
 func (e *Entry) store() (s *stored, err error) {
 	x := e.Exchange
 	if x == nil {
-		return &stored{Observation: e.Observation}, nil
+		s = &stored{Observation: e.Observation}
+		if e.Streamed != nil {
+			s.Streamed, err = json.Marshal(e.Streamed)
+		}
+		return s, err
 	}
 	s = &stored{
 		Class: x.Query.Class, Query: x.Query.Values().Encode(),
@@ -96,6 +106,10 @@ func (e *Entry) store() (s *stored, err error) {
 func (s *stored) entry() (Entry, error) {
 	if s.Observation != nil {
 		return Entry{Observation: s.Observation}, nil
+	}
+	if s.Streamed != nil {
+		e := Entry{Streamed: new(Streamed)}
+		return e, json.Unmarshal(s.Streamed, e.Streamed)
 	}
 	x := &Exchange{
 		Query: Query{Class: s.Class}, Due: s.Due, Sent: s.Sent, Received: s.Received,

@@ -42,13 +42,15 @@ type Options struct {
 	Dir string
 	// Each, if set, is shown every exchange, one at a time.
 	Each func(*Exchange)
+	// EachStreamed is the same for the events of every stream.
+	EachStreamed func(*Streamed)
 }
 
 type runner struct {
 	Options
-	header Header
-	name   string
-	each   sync.Mutex
+	header             Header
+	name               string
+	each, eachStreamed sync.Mutex
 }
 
 // Run sends and records the queries, until the time is up or ctx ends. Either
@@ -102,7 +104,18 @@ func Run(ctx context.Context, o Options) error {
 		defer close(observations)
 		return r.observe(ctx, sent, observations)
 	})
+	// A stream's events must stay in order, so they have a recording to themselves.
+	events := make(chan Entry, 1024)
+	group.Go(func() error { return r.record("-streams"+ExchangesSuffix, events) })
+	streaming, endStreams := context.WithCancel(ctx)
+	streams := generator.Streams()
+	group.Go(func() error {
+		defer close(events)
+		r.hold(streaming, streams, pool, events)
+		return nil
+	})
 	r.send(ctx, generator, pool, exchanges)
+	endStreams()
 	close(sent)
 	close(exchanges)
 	return group.Wait()

@@ -32,6 +32,9 @@ func (s *Simulation) startLoad() {
 		}
 	}
 	schedule()
+	for _, wanted := range queries.Streams() {
+		s.openStream(wanted)
+	}
 }
 
 // replica returns a process that serves the shard, or nil.
@@ -42,6 +45,14 @@ func (s *Simulation) replica(shard int) *controlHost {
 		}
 	}
 	return nil
+}
+
+// replicaFor is replica for a query that the entry has taken, which answers for its own shard.
+func (s *Simulation) replicaFor(entry *controlHost, shard int) *controlHost {
+	if entry.shard() == shard && entry.serving() {
+		return entry
+	}
+	return s.replica(shard)
 }
 
 // Send adds one query to the load.
@@ -66,6 +77,7 @@ func (s *Simulation) Ask(ctx context.Context, q api.Query) (*api.Answer, error) 
 type exchange struct {
 	*Simulation
 	load.Exchange
+	entry    *controlHost
 	whole    query.Query
 	requests []*request
 	// unanswered counts the requests that are still out.
@@ -80,12 +92,23 @@ type request struct {
 	answer *api.Answer
 }
 
-// ask sends a query to the control processes in turn. The one that takes it
-// sets the window and the watermark by its own clock, and answers for its own shard.
+// ask sends a query to the control processes in turn, and has the answer checked.
 func (s *Simulation) ask(q load.Query, done func(*load.Exchange)) {
 	s.turn++
-	x := &exchange{Simulation: s, Exchange: load.Exchange{Query: q, Due: s.now, Sent: s.now}, done: done}
-	entry := s.entry()
+	s.askAt(s.entry(), q, func(x *load.Exchange) {
+		if s.options.Exchange != nil {
+			s.options.Exchange(x)
+		}
+		s.checker.Exchange(x)
+		if done != nil {
+			done(x)
+		}
+	})
+}
+
+// askAt gives a query to one process, which sets the window by its own clock.
+func (s *Simulation) askAt(entry *controlHost, q load.Query, done func(*load.Exchange)) {
+	x := &exchange{Simulation: s, Exchange: load.Exchange{Query: q, Due: s.now, Sent: s.now}, entry: entry, done: done}
 	if entry == nil {
 		x.Error = "no control process is ready"
 		x.finish()
@@ -112,7 +135,7 @@ func (s *Simulation) ask(q load.Query, done func(*load.Exchange)) {
 func (x *exchange) watermark(now network.Time) network.Time {
 	watermark := query.Instant(now.Stamp())
 	for _, r := range x.requests {
-		h := x.replica(r.Shard)
+		h := x.replicaFor(x.entry, r.Shard)
 		if h == nil {
 			return x.whole.Watermark
 		}
@@ -140,7 +163,7 @@ func (s *Simulation) entry() *controlHost {
 
 // send gives the request to a replica. If that one dies first, it is sent again.
 func (r *request) send() {
-	h := r.replica(r.Shard)
+	h := r.replicaFor(r.entry, r.Shard)
 	if h == nil || r.whole.Watermark > h.time() { // no process vouches for its own future
 		r.answered()
 		return
@@ -173,11 +196,5 @@ func (x *exchange) answered() {
 
 func (x *exchange) finish() {
 	x.Received = x.now
-	if x.options.Exchange != nil {
-		x.options.Exchange(&x.Exchange)
-	}
-	x.checker.Exchange(&x.Exchange)
-	if x.done != nil {
-		x.done(&x.Exchange)
-	}
+	x.done(&x.Exchange)
 }

@@ -6,6 +6,7 @@ import (
 
 	"example.com/levee/internal/clock"
 	"example.com/levee/internal/control"
+	"example.com/levee/internal/ledger"
 	"example.com/levee/internal/network"
 	"example.com/levee/internal/peer"
 )
@@ -31,8 +32,15 @@ func (h *controlHost) open() (_ peer.Node, err error) {
 	if err != nil {
 		return nil, err
 	}
+	h.control.Listen(func(news []ledger.News) {
+		for _, st := range h.streams {
+			st.hear(h, news)
+		}
+	})
 	return h, nil
 }
+
+func (h *controlHost) shard() int { return h.addr.Index / h.Plan.Replicas }
 
 func (h *controlHost) close() {
 	for _, r := range h.waiting {

@@ -50,6 +50,7 @@ func Record(ctx context.Context, sc *scenario.Scenario, o Options, dir string) (
 	var failure error
 	o.Truth = events
 	o.Exchange = func(x *load.Exchange) { failure = cmp.Or(failure, answers.Write(load.Entry{Exchange: x})) }
+	o.Streamed = func(e *load.Streamed) { failure = cmp.Or(failure, answers.Write(load.Entry{Streamed: e})) }
 	o.Observation = func(seen load.Observation) { failure = cmp.Or(failure, alarms.Write(load.Entry{Observation: &seen})) }
 	result, err = Run(ctx, sc, o)
 	return result, errors.Join(err, failure)

@@ -56,6 +56,7 @@ type Options struct {
 	// These see what the checker sees. They must not change or keep it.
 	Truth       truth.Sink
 	Exchange    func(*load.Exchange)
+	Streamed    func(*load.Streamed)
 	Observation func(load.Observation)
 	// Confirmed sees each operator action once the control center has confirmed it.
 	Confirmed func(subregion int, a api.Action)
@@ -102,6 +103,7 @@ type Simulation struct {
 	sensors   []*sensorsHost
 	storage   []*storageHost
 	controls  []*controlHost
+	streams   []*standing
 	// turn spreads queries over the replicas.
 	turn int
 	// errands counts the operator's actions on each subject.

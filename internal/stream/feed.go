@@ -113,10 +113,12 @@ func unlessEmpty(c api.Change) *api.Change {
 
 func (f *Feed) label(asked api.Time) *api.Labeling {
 	a := &f.standing
-	l := &api.Labeling{Label: a.Label, Watermark: a.Watermark, From: a.From, To: a.To, Asked: asked, Subregions: []api.Part{}}
+	l := &api.Labeling{Label: a.Label, Watermark: a.Watermark, From: a.From, To: a.To, Asked: asked, Subregions: []api.Part{}, Retired: map[int]int{}}
 	for _, p := range a.Subregions {
 		if f.AllParts || p.Label != api.Complete {
 			l.Subregions = append(l.Subregions, p)
+		} else if p.Retired > 0 {
+			l.Retired[p.Subregion] = p.Retired
 		}
 	}
 	if f.AllParts {
