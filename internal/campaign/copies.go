@@ -10,17 +10,19 @@ import (
 	"example.com/levee/internal/disk"
 	"example.com/levee/internal/keys"
 	"example.com/levee/internal/network"
+	"example.com/levee/internal/segment"
 	"example.com/levee/internal/truth"
 )
 
-// synced returns a log as storage node n would find it after a power cut.
-func (t *trial) synced(n int, log archive.Log) *archive.Archive {
-	a, err := archive.Open(t.Plan, new(keys.Public), t.Disk(n), log)
+// synced returns a subregion's readings as storage node n would find them after a power cut.
+func (t *trial) synced(n, s int) *holding {
+	d, log := t.Disk(n), archive.Log{Subregion: s}
+	a, err := archive.Open(t.Plan, new(keys.Public), d, log)
 	if err != nil {
 		t.breach(RunsOn, "storage %d: %v", n, err)
 		a, _ = archive.Open(t.Plan, new(keys.Public), disk.NewMemory(), log)
 	}
-	return a
+	return &holding{a, segment.Store{Disk: d}, map[segment.Span]map[network.Slot]bool{}}
 }
 
 func (t *trial) about(slot network.Slot, log *archive.Archive) *archive.Inquiry {
@@ -28,13 +30,17 @@ func (t *trial) about(slot network.Slot, log *archive.Archive) *archive.Inquiry 
 	return &archive.Inquiry{AsOf: log.Vector(), From: taken - 1, To: taken, Values: archive.Everything, Slots: []network.Slot{slot}}
 }
 
-// keeps reports whether the log has the slot's reading, or may have let it expire.
-func (t *trial) keeps(log *archive.Archive, slot network.Slot) bool {
-	return t.has(log, slot) || t.Plan.TimeOf(slot) <= t.Now().Add(-t.Plan.Retention)
+// keeps reports whether a node has the slot's reading, or may have let it expire.
+func (t *trial) keeps(h *holding, slot network.Slot) bool {
+	return t.has(h, slot) || t.Plan.TimeOf(slot) <= t.Now().Add(-t.Plan.Retention)
 }
 
-func (t *trial) has(log *archive.Archive, slot network.Slot) bool {
-	rows, _ := log.Rows(t.about(slot, log))
+func (t *trial) has(h *holding, slot network.Slot) bool {
+	return t.hasOriginal(h, slot) || t.hasSealed(h, slot)
+}
+
+func (t *trial) hasOriginal(h *holding, slot network.Slot) bool {
+	rows, _ := h.log.Rows(t.about(slot, h.log))
 	return len(rows) > 0
 }
 
@@ -48,7 +54,7 @@ func (t *trial) checkExpiry() {
 			continue
 		}
 		for _, n := range t.Plan.Holders(s) {
-			if t.has(t.synced(n, archive.Log{Subregion: s}), slot) {
+			if t.has(t.synced(n, s), slot) {
 				t.breach(ExpiryGoesOn, "storage %d still has sensor %d's reading at %v", n, slot.Sensor, taken)
 				return
 			}
@@ -62,7 +68,7 @@ func (t *trial) checkExpiry() {
 func (t *trial) checkReceipt(slot network.Slot) {
 	s := t.produced[slot]
 	holds := func(n int) bool {
-		return !t.Checker().Intact(n, t.Plan.TimeOf(slot).Stamp()) || t.keeps(t.synced(n, archive.Log{Subregion: s}), slot)
+		return !t.Checker().Intact(n, t.Plan.TimeOf(slot).Stamp()) || t.keeps(t.synced(n, s), slot)
 	}
 	if primary, backup := holds(s), slices.ContainsFunc(t.Plan.Backups(s), holds); !primary || !backup {
 		t.breach(SyncedFirst, "subregion %d: sensor %d's reading at %v; synced on the primary: %v, on a backup: %v",
@@ -73,14 +79,14 @@ func (t *trial) checkReceipt(slot network.Slot) {
 // checkAdopted looks for honest sensors' rows on their primaries, unless those
 // or their neighbours have since lost a disk or been captured.
 func (t *trial) checkAdopted(rows []api.Reading) {
-	logs := map[int]*archive.Archive{}
+	logs := map[int]*holding{}
 	for _, r := range rows {
 		lost := func(n int) bool { return !t.Checker().Intact(n, r.Time) }
 		if slices.ContainsFunc(t.Plan.Holders(r.Subregion), lost) || t.capturedSensors[fmt.Sprint("sensor ", r.Sensor)] {
 			continue
 		}
 		if logs[r.Subregion] == nil {
-			logs[r.Subregion] = t.synced(r.Subregion, archive.Log{Subregion: r.Subregion})
+			logs[r.Subregion] = t.synced(r.Subregion, r.Subregion)
 		}
 		if !t.keeps(logs[r.Subregion], t.slot(truth.Event{Sensor: r.Sensor, Time: r.Time})) {
 			t.breach(PrimaryAdopts, "storage %d lacks %+v", r.Subregion, r)
@@ -98,9 +104,9 @@ func (t *trial) checkCopies(ctx context.Context) error {
 	}
 	for s := range t.Plan.Subregions() {
 		holders := t.Plan.Holders(s)
-		logs := map[int]*archive.Archive{}
+		logs := map[int]*holding{}
 		for _, n := range holders {
-			logs[n] = t.synced(n, archive.Log{Subregion: s})
+			logs[n] = t.synced(n, s)
 		}
 		for _, slot := range stored {
 			if t.produced[slot] != s {

@@ -149,6 +149,7 @@ func (d *dice) network() {
 	if d.oneIn(10) {
 		d.Protocol.Retention = shortRetention
 	}
+	d.Protocol.SealAfter = sealAges[d.Seed%uint64(len(sealAges))]
 	d.Radio.Loss, d.Radio.ReportLoss = pick(d, 0.05, 0.12, 0.15), pick(d, 0, 0, 0.12)
 	// About 1%, 6% or 22% of the pressure readings are alarming.
 	d.Values.Pressure.Mean = pick(d, 50.0, 60, 60, 70)

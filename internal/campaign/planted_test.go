@@ -56,6 +56,15 @@ var plants = []plant{
 		{"storage/copies.go", "n.sync(from, &peer.Message{Stored: stored})", "n.Out.Send(from, &peer.Message{Stored: stored})\nn.sync(from, nil)"},
 	}},
 
+	{"sealing/deleted-unchecked", "recovery", []edit{{"control/sealing.go", "return need == ledger.Unsealed", "return need == ledger.Unsealed && len(b.Entries) > 1"}}},
+	{"sealing/missing-readings-dropped", "promise", []edit{
+		{"ledger/sealed.go", "for _, n := range seg.Notes {", "for _, n := range seg.Notes[:0] {"},
+		{"ledger/union.go", "return n.missing() && p.delivered(plan, n.Place, n.Band)\n", "return true\n"},
+	}},
+	{"sealing/unread-history-is-answered", "promise", []edit{{"availability/availability.go", "case w.From < f.UnreadUntil && f.UnreadFrom <= w.To:", "case false:"}}},
+	{"sealing/any-fingerprint-will-do", "altered segment", []edit{{"catalog/tasks.go", " && *reply.Fingerprint == t.question.Fingerprint(own)", ""}}},
+	{"sealing/nothing-is-deleted", "are sealed", []edit{{"control/sealing.go", "if len(moved) == 0 {", "if true {"}}},
+
 	{"recovery/incarnation-reused", "honest node", []edit{{"storage/node.go", "n := &Node{Options: o,", "o.Incarnation = 1\nn := &Node{Options: o,"}}},
 	// Storage and control each guard against this one, so both guards must go.
 	{"recovery/signs-before-catching-up", "honest node", []edit{

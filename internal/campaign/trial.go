@@ -25,6 +25,8 @@ const (
 	SensorsReturn  check.Rule = "recovery: readings arrive again"
 	CopiesReturn   check.Rule = "recovery: every acknowledged reading is on all its holders"
 	ExpiryGoesOn   check.Rule = "recovery: old readings expire"
+	SealingGoesOn  check.Rule = "recovery: settled readings are sealed"
+	RotIsReported  check.Rule = "recovery: an altered segment is reported"
 	PrimaryAdopts  check.Rule = "recovery: what a neighbour logged ends up at the primary"
 	ActionsSurvive check.Rule = "recovery: confirmed operator actions are kept"
 	ReplicasAgree  check.Rule = "recovery: replicas show the same rows and alarms"
@@ -54,6 +56,8 @@ type trial struct {
 	// confirmed has the operator's actions by subregion. controlLost is set once a control process has lost its disk.
 	confirmed   map[int][]api.Action
 	controlLost bool
+	// mustReport is set once a segment has been altered that the control center has to find.
+	mustReport bool
 }
 
 // Try runs a scenario that Draw made, and checks it.
@@ -79,6 +83,7 @@ func Try(ctx context.Context, sc *scenario.Scenario) (Outcome, error) {
 }
 
 func (t *trial) run(ctx context.Context, sc *scenario.Scenario) error {
+	t.alterSegment(sc)
 	// Promise 4 has no grace period, so a query follows each step at once.
 	for _, step := range scenario.Timeline(sc.Faults) {
 		// An operator acts just before it, so that it may strike a record on its way.
@@ -101,6 +106,7 @@ func (t *trial) run(ctx context.Context, sc *scenario.Scenario) error {
 	t.checkNodes()
 	t.checkActions()
 	t.checkExpiry()
+	t.checkSealing()
 	if err := cmp.Or(t.checkLabels(ctx), t.checkAgreement(ctx), t.checkCopies(ctx)); err != nil {
 		return err
 	}

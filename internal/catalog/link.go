@@ -10,10 +10,10 @@ import (
 const (
 	// patience ends the wait for a reply, and is the rest after a failure.
 	patience = 5 * time.Second
-	// A copy that a node has only listed is checked soon. After that each node
-	// is asked about one copy each reviewEvery, going round them all.
+	// A copy that a node has only listed is checked soon. After that each node is asked
+	// about one copy at a time, often enough to go round them all in twice the sealing age.
 	firstChecksPerSecond = 40
-	reviewEvery          = 10 * time.Second
+	slowestReview        = 10 * time.Second
 )
 
 // link is the work with one storage node. It has one request out at a time.
@@ -173,9 +173,10 @@ func (c *Catalog) review(now network.Time, l *link) task {
 	if now < l.reviewAt {
 		return nil
 	}
-	l.reviewAt = now.Add(reviewEvery)
 	var next held
+	count := time.Duration(1)
 	for h := range l.copies {
+		count++
 		switch {
 		case h.stage == unread && *h.state == lacking:
 			*h.state = unasked // another process may have repaired it
@@ -183,7 +184,7 @@ func (c *Catalog) review(now network.Time, l *link) task {
 			next = h
 		}
 	}
-	l.reviewed = next.item
+	l.reviewed, l.reviewAt = next.item, now.Add(min(2*c.Plan.SealAfter/count, slowestReview))
 	if next.item == nil {
 		return nil
 	}

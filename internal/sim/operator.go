@@ -153,3 +153,16 @@ func (s *Simulation) Disk(n int) disk.Disk {
 	d := s.storage[n].disk
 	return d.Copy(d.Unflushed())
 }
+
+// Meddle changes a storage node's store behind its back, after so long, if it is running then.
+func (s *Simulation) Meddle(after time.Duration, n int, change func(disk.Disk)) {
+	s.after(after, func() {
+		switch p := s.storage[n]; {
+		case !p.running:
+		case p.engine != nil:
+			p.guard(func() { change(mirrored{p.engine.store, p.disk}) })
+		default:
+			change(p.disk)
+		}
+	})
+}
