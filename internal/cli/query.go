@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"strings"
 	"time"
@@ -57,15 +56,15 @@ Exit status: 0 complete, 3 gaps-explained, 4 suspect, 5 unavailable, 1 error, 2 
 	flags.BoolVar(&f.json, "json", false, "the same as --format json")
 	flags.BoolVar(&f.csv, "csv", false, "the same as --format csv")
 	flags.StringVar(&f.proof, "proof", "", "also save the answer, signed and with its evidence, in this `file`")
-	flags.BoolVar(&f.watch, "watch", false, "keep asking, and print what changes")
-	flags.DurationVar(&f.every, "every", time.Second, "how often --watch asks")
+	flags.BoolVar(&f.watch, "watch", false, "stay connected, and print what changes as it comes")
+	flags.DurationVar(&f.every, "every", time.Second, "how often --watch prints a JSON answer, or asks about a window with --from")
 	cmd.MarkFlagsMutuallyExclusive("format", "json", "csv")
 	cmd.MarkFlagsMutuallyExclusive("watch", "proof")
 	completeFlag(cmd, "format", "text", "json", "csv", "arrow")
 	completeFlag(cmd, "gaps", "all")
 	cmd.RunE = withClient(clusterFlags(cmd), func(cmd *cobra.Command, _ []string, c *client.Client) error {
 		if f.watch {
-			return f.keepAsking(cmd, c)
+			return f.follow(cmd, c)
 		}
 		a, err := f.ask(cmd.Context(), c)
 		if err != nil {
@@ -143,41 +142,4 @@ func labelStatus(label api.Label) error {
 		return exitError{status: 5}
 	}
 	return fmt.Errorf("the answer has the unknown label %q", label)
-}
-
-// keepAsking outlasts a lost server, and says so at once. When interrupted,
-// it exits as the last query would have.
-func (f *queryFlags) keepAsking(cmd *cobra.Command, c *client.Client) error {
-	ctx, out := cmd.Context(), cmd.OutOrStdout()
-	watcher := watcher{out: out, kind: f.query.Kind}
-	status := errors.New("interrupted before the first answer")
-	for tick := time.Tick(f.every); ; {
-		a, err := c.Query(ctx, f.query)
-		switch p := refusal(err); {
-		case ctx.Err() != nil:
-			return status
-		case p != nil && !p.Temporary():
-			return err
-		case err != nil:
-			status = err
-			watcher.lost(cmd.ErrOrStderr(), err)
-		default:
-			status = labelStatus(a.Label)
-			if err := f.printUpdate(out, &watcher, a); err != nil {
-				return err
-			}
-		}
-		select {
-		case <-tick:
-		case <-ctx.Done():
-		}
-	}
-}
-
-func (f *queryFlags) printUpdate(out io.Writer, w *watcher, a *api.Answer) error {
-	if f.format == "text" {
-		return w.update(a)
-	}
-	w.failing = false
-	return printAnswer(out, f.format, f.query.Kind, a)
 }

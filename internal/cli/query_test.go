@@ -120,6 +120,13 @@ func TestWatchPrintsOnlyWhatChanged(t *testing.T) {
 	a.Readings = append(a.Readings, api.Reading{Sensor: 8123, Subregion: 40, Time: a.Gaps[0].From, Value: 81})
 	a.Label, a.Subregions[0].Label, a.Gaps = api.Complete, api.Complete, nil
 	expect("label part reading")
+	pushed := api.Reading{Sensor: 8124, Subregion: 40, Time: a.To, Value: 82}
+	out.Reset()
+	if err := w.add(&api.Change{Entries: api.Entries{Readings: []api.Reading{pushed}}}); err != nil || !strings.Contains(out.String(), "sensor 8124") {
+		t.Errorf("a pushed reading gives %q, %v", &out, err)
+	}
+	a.Readings = append(a.Readings, pushed)
+	expect("")
 	w.lost(&out, http.ErrServerClosed)
 	expect("label")
 	a.Watermark += heartbeat

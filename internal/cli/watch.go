@@ -31,13 +31,14 @@ func (w *watcher) update(a *api.Answer) error {
 		fmt.Fprintf(out, "label    %s, watermark %v\n", plain(string(a.Label)), a.Watermark)
 		w.failing, w.label, w.stamped = false, a.Label, a.Watermark
 	}
-	now := make(map[any]bool, len(w.shown))
+	before := w.shown
+	w.shown = make(map[any]bool, len(before))
 	isNew := func(key any) bool {
-		now[key] = true
-		return !w.shown[key]
+		w.shown[key] = true
+		return !before[key]
 	}
 	for _, p := range a.Subregions {
-		wasComplete := w.shown == nil && p.Label == api.Complete
+		wasComplete := before == nil && p.Label == api.Complete
 		if isNew(api.Part{Subregion: p.Subregion, Label: p.Label}) && !wasComplete {
 			fmt.Fprintf(out, "part     subregion %d is %s  %s\n", p.Subregion, plain(string(p.Label)), plain(p.Reason))
 		}
@@ -51,18 +52,32 @@ func (w *watcher) update(a *api.Answer) error {
 			fmt.Fprintf(out, "gap      %s  subregion %d  sensor %d  %s  %s: %s\n", gapTime(g), g.Subregion, g.Sensor, bandText(g.Band, w.kind), plain(gapCause(g, w.kind)), plain(g.Reason))
 		}
 	}
-	for _, p := range a.Pending {
+	w.printNew(out, a.Pending, a.Readings, isNew)
+	return out.Flush()
+}
+
+// add prints a change's readings and pending entries without waiting for the next label.
+func (w *watcher) add(c *api.Change) error {
+	out := bufio.NewWriter(w.out)
+	w.printNew(out, c.Pending, c.Readings, func(key any) bool {
+		shown := w.shown[key]
+		w.shown[key] = true
+		return !shown
+	})
+	return out.Flush()
+}
+
+func (w *watcher) printNew(out io.Writer, pending []api.Pending, readings []api.Reading, isNew func(key any) bool) {
+	for _, p := range pending {
 		if isNew(api.Pending{Sensor: p.Sensor, Subregion: p.Subregion, Time: p.Time}) {
 			fmt.Fprintf(out, "pending  %v  subregion %d  sensor %d  %s\n", p.Time, p.Subregion, p.Sensor, bandText(&p.Band, w.kind))
 		}
 	}
-	for _, r := range a.Readings {
+	for _, r := range readings {
 		if isNew(r) {
 			fmt.Fprintf(out, "reading  %v  subregion %d  sensor %d  %s\n", r.Time, r.Subregion, r.Sensor, valueText(r.Value, w.kind))
 		}
 	}
-	w.shown = now
-	return out.Flush()
 }
 
 func (w *watcher) lost(stderr io.Writer, err error) {

@@ -1,0 +1,64 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"example.com/levee/api"
+	"example.com/levee/client"
+)
+
+// follow is --watch. It outlasts a lost server, and says so. When interrupted,
+// it exits as the last query would have.
+func (f *queryFlags) follow(cmd *cobra.Command, c *client.Client) error {
+	out := cmd.OutOrStdout()
+	watcher := watcher{out: out, kind: f.query.Kind}
+	status := errors.New("interrupted before the first answer")
+	var printed time.Time
+	for u, err := range f.updates(cmd.Context(), c) {
+		switch p := refusal(err); {
+		case p != nil && !p.Temporary():
+			return err
+		case err != nil:
+			status = err
+			watcher.lost(cmd.ErrOrStderr(), err)
+			continue
+		case u.Event.Change != nil && f.format == "text":
+			err = watcher.add(u.Event.Change)
+		case u.Event.Label == nil:
+		case f.format == "text":
+			status, err = labelStatus(u.Answer.Label), watcher.update(u.Answer)
+		// Labels come twice a second, give or take, and --every must not miss one by a hair.
+		case time.Since(printed) >= f.every-f.every/8:
+			status, printed, watcher.failing = labelStatus(u.Answer.Label), time.Now(), false
+			err = printAnswer(out, f.format, f.query.Kind, u.Answer)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return status
+}
+
+// updates follows a window that moves as a stream, and asks again and again for one that does not.
+func (f *queryFlags) updates(ctx context.Context, c *client.Client) iter.Seq2[client.Update, error] {
+	if f.query.Last != 0 {
+		return c.Stream(ctx, api.StreamQuery{Query: f.query, AllParts: f.format != "text"})
+	}
+	return func(yield func(client.Update, error) bool) {
+		for tick := time.Tick(f.every); ; {
+			a, err := c.Query(ctx, f.query)
+			if ctx.Err() != nil || !yield(client.Update{Answer: a, Event: api.Event{Label: new(api.Labeling)}}, err) {
+				return
+			}
+			select {
+			case <-tick:
+			case <-ctx.Done():
+			}
+		}
+	}
+}
