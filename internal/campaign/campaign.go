@@ -41,6 +41,7 @@ type Report struct {
 	Drawn map[string]int `json:"drawn"`
 	// The rest counts what was checked.
 	Answers        int               `json:"answers"`
+	StreamLabels   int               `json:"stream_labels"`
 	Rows           int               `json:"rows"`
 	Parts          map[api.Label]int `json:"parts"`
 	PartsWhileDown int               `json:"parts_while_down"`
@@ -102,6 +103,7 @@ func (r *Report) add(sc *scenario.Scenario, o Outcome) {
 		return
 	}
 	r.Answers += v.Answers
+	r.StreamLabels += v.StreamLabels
 	r.Rows += v.Rows
 	r.PartsWhileDown += v.PartsWhileDown
 	r.Withheld += v.Withheld
@@ -131,8 +133,8 @@ func (r *Report) String() string {
 	}
 	b.WriteString(check.Line("seeds", "%d run, %d failed", r.Seeds, len(r.Failed)))
 	b.WriteString(check.Line("drawn", "%d faults and attackers of %d kinds", drawn, len(r.Drawn)))
-	b.WriteString(check.Line("checked", "%d answers, %d rows, %d receipts, %d parts of nodes that were down, %d withheld gaps",
-		r.Answers, r.Rows, r.Receipts, r.PartsWhileDown, r.Withheld))
+	b.WriteString(check.Line("checked", "%d answers, %d stream labels, %d rows, %d receipts, %d parts of nodes that were down, %d withheld gaps",
+		r.Answers, r.StreamLabels, r.Rows, r.Receipts, r.PartsWhileDown, r.Withheld))
 	b.WriteString(check.Line("parts", "%s", check.LabelShares(r.Parts)))
 	b.WriteString(check.Line("false alarms", "in %d seeds %v", len(r.FalseAlarms), firstFew(r.FalseAlarms)))
 	return b.String()

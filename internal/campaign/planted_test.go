@@ -41,6 +41,10 @@ var plants = []plant{
 		{"ledger/orders.go", "return Order{Sensor: id, Verb: verb,", "if last := dist.Tracks[member].last(); verb == Retire && last != nil {\ndue = last.Period\n}\nreturn Order{Sensor: id, Verb: verb,"},
 	}},
 
+	{"stream/pending-outlives-its-reading", "gaps and pending entries", []edit{{"stream/feed.go", "change := f.standing.ChangeTo(&next)", "change := f.standing.ChangeTo(&next)\nchange.Gone.Pending = nil"}}},
+	{"stream/only-news-brings-rows", "promise 1", []edit{{"stream/feed.go", "change := f.standing.ChangeTo(&next)", "if f.standing.Subregions != nil {\nnext.Readings = slices.DeleteFunc(slices.Clone(f.standing.Readings), func(r api.Reading) bool { return r.Time <= next.From })\n}\nchange := f.standing.ChangeTo(&next)"}}},
+	{"stream/label-without-a-probe", "down or cut off", []edit{{"stream/feed.go", "// News that has overtaken", "if r%2 == 0 && f.standing.Label == api.Complete && next.Label == api.Unavailable {\nnext.Label, next.Subregions, next.Gaps = api.Complete, f.standing.Subregions, nil\n}\n// News that has overtaken"}}},
+
 	{"clock/own-clock-is-trusted", "window", []edit{{"control/clock.go", "at != 0 && wall.Sub(at).Abs() <= clock.Tolerance", "at != 0 || n.Ready()"}}},
 	{"clock/one-clock-deletes", "expires", []edit{
 		{"clock/keeper.go", "k.now++ //", "k.now = max(k.now+1, wall) //"},

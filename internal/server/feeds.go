@@ -14,6 +14,8 @@ import (
 )
 
 const (
+	// mostFeeds bounds the different queries. One client may ask half of them.
+	mostFeeds = 8192
 	// feedBytes is what all feeds together may keep of their answers.
 	feedBytes = 128 << 20
 	// mostRoundCost keeps one feed to about a fifth of a core.
@@ -24,14 +26,14 @@ const (
 // of the same query share its probes, its answers and the text of its events.
 type feeds struct {
 	server *Server
-	// gate shares out a place for each stream, and memory for each feed.
+	// gate shares out the feeds' memory.
 	gate *admit.Gate
 
 	mu      sync.Mutex
 	byQuery map[feedName]*feed
 	// bySubregion lists the feeds that ask about each.
 	bySubregion map[int][]*feed
-	readers     int
+	places      streamPlaces
 	closed      bool
 }
 
@@ -41,11 +43,11 @@ type feedName struct {
 	duty  bool
 }
 
-// newFeeds returns room for streams on most of a listener's connections.
-func newFeeds(s *Server, connections int) *feeds {
+func newFeeds(s *Server, mostStreams int) *feeds {
 	limits := s.Limits
-	limits.Places, limits.Bytes = connections*3/4, feedBytes
-	fs := &feeds{server: s, gate: admit.New(limits), byQuery: map[feedName]*feed{}, bySubregion: map[int][]*feed{}}
+	limits.Places, limits.Bytes = mostFeeds, feedBytes
+	fs := &feeds{server: s, gate: admit.New(limits), byQuery: map[feedName]*feed{}, bySubregion: map[int][]*feed{},
+		places: streamPlaces{limit: mostStreams, byClient: map[admit.Client]int{}}}
 	s.Node.Listen(fs.hear)
 	return fs
 }
@@ -61,23 +63,21 @@ func (fs *feeds) join(c *call, q api.StreamQuery) (*reader, error) {
 	}
 	q.Subregions = resolved.Subregions
 	name := feedName{q.Values().Encode(), c.duty}
-	pass, err := fs.gate.Enter(c.client)
-	if err != nil {
-		return nil, err
-	}
 
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
+	if err := fs.places.take(c.client); err != nil {
+		return nil, err
+	}
 	f := fs.byQuery[name]
 	if f == nil {
 		if f, err = fs.start(c, name, q, resolved); err != nil {
-			pass.Leave()
+			fs.places.free(c.client)
 			return nil, err
 		}
 	}
-	r := &reader{feed: f, pass: pass, opening: make(chan opening, 1)}
+	r := &reader{feed: f, client: c.client, opening: make(chan opening, 1)}
 	f.readers++
-	fs.readers++
 	f.joining = append(f.joining, r)
 	f.wake()
 	return r, nil
@@ -104,12 +104,11 @@ var errShuttingDown = problem(http.StatusServiceUnavailable, "this control proce
 
 // leave gives up a reader's place. A feed ends with its last reader.
 func (r *reader) leave() {
-	r.pass.Leave()
 	f, fs := r.feed, r.feed.feeds
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
 	f.readers--
-	fs.readers--
+	fs.places.free(r.client)
 	if f.readers == 0 {
 		fs.end(f, context.Canceled)
 	}
@@ -155,7 +154,7 @@ func (fs *feeds) hear(news []ledger.News) {
 func (fs *feeds) streams() int {
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
-	return fs.readers
+	return fs.places.taken
 }
 
 func (fs *feeds) queries() int {

@@ -94,8 +94,8 @@ func New(o Options) (*Server, error) {
 		}
 		s.peers[shard] = &peerShard{client: c, patience: s.shardPatience()}
 	}
-	connections := sockets.Share(o.Plan.Followed(o.Index).Len())
-	s.sockets, s.feeds = sockets.NewTable(connections), newFeeds(s, connections)
+	s.sockets = sockets.NewTable(sockets.Share(o.Plan.Followed(o.Index).Len()))
+	s.feeds = newFeeds(s, s.sockets.MostStreams())
 	s.metrics = newMetrics(s)
 	s.mux = s.newMux()
 	var err error
@@ -134,7 +134,7 @@ func (s *Server) Serve(ctx context.Context, l net.Listener, certificate *tls.Cer
 	web := &http.Server{
 		// net/http reads a body that the handler ignores, and only ReadTimeout bounds that.
 		Handler: s, ReadTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 64 << 10,
-		ConnState: s.trackConnection,
+		ConnState: s.sockets.Track,
 		ErrorLog:  slog.NewLogLogger(s.Log.Handler(), slog.LevelDebug),
 	}
 	var background sync.WaitGroup

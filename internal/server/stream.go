@@ -42,18 +42,20 @@ func (s *Server) stream(c *call) error {
 		return err
 	}
 	allowed := s.stillAllowed(c)
+	s.sockets.AddStreams(1)
 	go func() {
-		defer s.hangUp(conn)
-		defer r.leave()
 		deliver(conn, next, allowed)
+		_ = plainConn(conn).Close() // TLS's farewell could block
+		s.sockets.AddStreams(-1)
+		r.leave()
 	}()
 	return nil
 }
 
 // reader is one stream's place at a feed.
 type reader struct {
-	feed *feed
-	pass *admit.Pass
+	feed   *feed
+	client admit.Client
 	// opening gets the first events.
 	opening chan opening
 }
@@ -124,19 +126,6 @@ func deliver(conn net.Conn, p *posting, allowed func() bool) {
 
 // stillAllowed returns a test of whether the call's token is still good. It keeps nothing else of the call.
 func (s *Server) stillAllowed(*call) func() bool { return func() bool { return true } }
-
-// trackConnection lets a stream's connection keep its place in the table until hangUp.
-func (s *Server) trackConnection(conn net.Conn, state http.ConnState) {
-	if state != http.StateHijacked {
-		s.sockets.Track(conn, state)
-	}
-}
-
-// hangUp closes a connection that was taken from net/http, without TLS's farewell, which can block.
-func (s *Server) hangUp(conn net.Conn) {
-	_ = plainConn(conn).Close()
-	s.sockets.Track(conn, http.StateClosed)
-}
 
 func plainConn(conn net.Conn) net.Conn {
 	if secured, ok := conn.(*tls.Conn); ok {

@@ -16,6 +16,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/client"
+	"example.com/levee/internal/admit"
 )
 
 func standing(first, last int) api.StreamQuery {
@@ -192,5 +193,23 @@ func TestShardsShareTheWatermarkOfTheLeastAdvanced(t *testing.T) {
 	w.eventually("the other shard's has moved on", func() bool { return must(w.client(0).Query(t.Context(), standing(0, 2).Query)).Watermark > died })
 	if a := must(w.client(0).Query(t.Context(), standing(0, 4).Query)); a.Watermark > died || len(a.Gaps) > 0 && a.Gaps[len(a.Gaps)-1].Subregion == 4 {
 		t.Errorf("storage 4 died at %v, but the watermark is %v, with the gaps %+v", died, a.Watermark, a.Gaps)
+	}
+}
+
+func TestOneClientCannotTakeEveryStreamsPlace(t *testing.T) {
+	places := streamPlaces{limit: 16, byClient: map[admit.Client]int{}}
+	fill := func(who admit.Client) (taken int) {
+		for places.take(who) == nil {
+			taken++
+		}
+		return taken
+	}
+	greedy := admit.Client{Name: "greedy"}
+	if got := []int{fill(greedy), fill(admit.Client{Name: "other"}), fill(admit.Client{Name: "duty", Duty: true})}; !slices.Equal(got, []int{12, 2, 2}) {
+		t.Errorf("they got %v places", got)
+	}
+	places.free(greedy)
+	if fill(admit.Client{Name: "duty", Duty: true}) != 1 {
+		t.Error("a place that was freed is not free")
 	}
 }

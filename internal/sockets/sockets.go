@@ -38,6 +38,8 @@ type Table struct {
 	// are oldest first. A connection that is at work is in neither.
 	unused, idle list.List
 	places       map[net.Conn]place
+	// streams counts the connections that have left the table to stay open.
+	streams int
 }
 
 type place struct {
@@ -71,6 +73,17 @@ func (t *Table) Track(c net.Conn, state http.ConnState) {
 	}
 }
 
+// MostStreams returns how many streams leave a quarter of the table for other callers.
+func (t *Table) MostStreams() int { return t.limit * 3 / 2 }
+
+// AddStreams counts hijacked connections that stay open, or with a negative n
+// their ends. They cause no call to another process, so two take one place.
+func (t *Table) AddStreams(n int) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.streams += n
+}
+
 func (t *Table) forget(c net.Conn) (known bool) {
 	p, known := t.places[c]
 	if p.list != nil {
@@ -83,7 +96,7 @@ func (t *Table) forget(c net.Conn) (known bool) {
 // makeRoom closes the oldest of the longer list, so that a flood of one sort
 // does not drive out the other. It fails if every connection is at work.
 func (t *Table) makeRoom() bool {
-	if len(t.places) < t.limit {
+	if len(t.places)+t.streams/2 < t.limit {
 		return true
 	}
 	oldest := t.unused.Front()
