@@ -21,8 +21,9 @@ const (
 	// Every reviewEvery-th audit also asks for about reviewRows older rows.
 	reviewEvery = 8
 	reviewRows  = 1024
-	// auditRows is about how many rows one inquiry asks for, so that a slow link can carry the reply.
+	// One inquiry asks for about auditRows rows, of rowBytes each, or fewer on a narrow link.
 	auditRows = 8192
+	rowBytes  = 8
 
 	// challengeEvery gives a node, which holds up to four logs, at most two
 	// challenges a second from a shard's two replicas.
@@ -97,13 +98,12 @@ func (a *auditor) audit(sub *subregion) {
 
 // auditWindow has the primary sign for every row in a window, oldest first.
 func (a *auditor) auditWindow(sub *subregion, from, to network.Time, done func(left []archive.Scope)) {
-	piece := a.plan.Period * auditRows / time.Duration(a.plan.Sensors[sub.index])
-	var pieces []archive.Scope
-	for more := true; more; from = from.Add(piece) {
-		more = to.Sub(from) > piece
-		pieces = append(pieces, archive.Scope{From: from, To: min(to, from.Add(piece)), Values: archive.Everything})
+	span := func() time.Duration {
+		rows := min(auditRows, sub.holders[0].node.answers.Bytes()/rowBytes)
+		return a.plan.Period * time.Duration(rows) / time.Duration(a.plan.Sensors[sub.index])
 	}
-	a.inquiries.askSeries(&series{sub: sub, left: pieces, patience: auditPatience, done: done, take: func(ask *archive.Inquiry, signed codec.Signed) bool {
+	whole := []archive.Scope{{From: from, To: to, Values: archive.Everything}}
+	a.inquiries.askSeries(&series{sub: sub, left: whole, span: span, patience: auditPatience, done: done, take: func(ask *archive.Inquiry, signed codec.Signed) bool {
 		s := a.inquiries.openStatement(sub.holders[0].node, ask, signed)
 		return s != nil && a.judge(sub, s, signed)
 	}})

@@ -4,14 +4,18 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"example.com/levee/internal/peer"
+	"example.com/levee/internal/replica"
 )
 
 // A process with an empty disk has hundreds of logs to read. Asked all at
 // once, the batches would queue for its lock ahead of the replies to its
 // probes, and every node would seem to be down. So long fetches take turns.
 const (
-	maxTurns = 4
-	// turnLength frees the turn of a holder that is slow, or stalls on purpose.
+	// maxFetching is the bytes that may be on their way.
+	maxFetching = 4 * replica.MaxPortion
+	// turnLength, with a round trip, frees the turn of a holder that is slow, or stalls on purpose.
 	turnLength = 200 * time.Millisecond
 	// progressWindow is how long after its last batch a holder counts as still delivering.
 	progressWindow = 2 * time.Second
@@ -19,6 +23,17 @@ const (
 
 type backlog struct {
 	queued, fetching []*holder
+}
+
+func (b *backlog) bytes() (sum int) {
+	for _, h := range b.fetching {
+		if peer.Trip(h.node.trip()).Far() {
+			sum += h.data.Portion()
+		} else {
+			sum += replica.MaxPortion // as its portion soon will be
+		}
+	}
+	return sum
 }
 
 func (f *follower) awaitTurn(h *holder) {
@@ -34,8 +49,8 @@ func (f *follower) endTurn(h *holder) {
 }
 
 func (f *follower) takeTurns() {
-	f.backlog.fetching = slices.DeleteFunc(f.backlog.fetching, func(h *holder) bool { return f.clock.Now().Sub(h.turnAt) >= turnLength })
-	for len(f.backlog.fetching) < maxTurns {
+	f.backlog.fetching = slices.DeleteFunc(f.backlog.fetching, func(h *holder) bool { return f.clock.Now().Sub(h.turnAt) >= turnLength+h.node.trip() })
+	for f.backlog.bytes() < maxFetching {
 		// Two holders of one log would send the same batches.
 		i := slices.IndexFunc(f.backlog.queued, func(h *holder) bool {
 			return !slices.ContainsFunc(f.backlog.fetching, func(other *holder) bool { return other.sub == h.sub })

@@ -92,13 +92,11 @@ func (n *Node) followClock() {
 		}
 	}
 	postpone(&n.started, &n.schedule.halfReady, &n.schedule.checkpointAt, &n.deadline.next)
+	n.probes.postpone(postpone)
 	for _, q := range n.inquiries.open {
-		postpone(&q.deadline)
+		postpone(&q.sent, &q.deadline)
 	}
 	for _, node := range n.nodes {
-		for i := range node.probing.unanswered {
-			postpone(&node.probing.unanswered[i].at)
-		}
 		for _, h := range node.holders {
 			postpone(&h.behindSince, &h.progressAt, &h.queuedAt, &h.turnAt)
 		}

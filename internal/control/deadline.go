@@ -8,6 +8,7 @@ import (
 
 // deadline is the one timer for all the probes and catch-ups that queries wait for.
 type deadline struct {
+	// length is how long a wait may last beyond the round trips that it needs.
 	length time.Duration
 	// next is no later than the first moment at which one of them is overdue.
 	next network.Time
@@ -15,8 +16,8 @@ type deadline struct {
 	excused bool
 }
 
-// watch has the timer cover a wait that began at the given time.
-func (d *deadline) watch(since network.Time) { d.next = min(d.next, since.Add(d.length)) }
+// watch has the timer cover a wait that could have ended at the given time.
+func (d *deadline) watch(expected network.Time) { d.next = min(d.next, expected.Add(d.length)) }
 
 // review reports whether it is time to ask of every wait whether it has passed.
 func (d *deadline) review(now network.Time) bool {
@@ -33,10 +34,10 @@ func (d *deadline) review(now network.Time) bool {
 }
 
 // passed reports whether a wait is overdue. If not, it is watched again.
-func (d *deadline) passed(now, since network.Time) bool {
-	if now.Sub(since) >= d.length {
+func (d *deadline) passed(now, expected network.Time) bool {
+	if now.Sub(expected) >= d.length {
 		return true
 	}
-	d.watch(since)
+	d.watch(expected)
 	return false
 }

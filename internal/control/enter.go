@@ -3,6 +3,7 @@ package control
 import (
 	"example.com/levee/internal/archive"
 	"example.com/levee/internal/peer"
+	"example.com/levee/internal/replica"
 )
 
 // catchUp has the follower fetch what a holder claims and the ledger lacks.
@@ -13,6 +14,7 @@ func (n *Node) catchUp(h *holder) {
 }
 
 func (n *Node) grown(sub *subregion) {
+	n.addOrphans(sub)
 	for _, h := range sub.holders {
 		n.catchUp(h)
 	}
@@ -23,22 +25,42 @@ func (n *Node) grown(sub *subregion) {
 	}
 }
 
+// takePush takes a batch that came unasked: a primary's own, or a copy that a holder passes on.
 func (n *Node) takePush(node *storageNode, b *archive.Batch) {
 	source, h := node.source(b.Log)
 	if source == nil {
 		return
 	}
-	// Only a primary pushes, and only its own reports.
-	if h != h.sub.holders[0] || source != &h.data {
-		return
+	outcome := n.add(h, source, b)
+	if outcome == archive.Orphan && !b.Log.Office {
+		h.orphans.keep(n.now, b)
 	}
+	if outcome.New() {
+		n.grown(h.sub)
+	}
+}
+
+func (n *Node) add(h *holder, source *replica.Source, b *archive.Batch) archive.Outcome {
 	outcome := source.Add(n.now, b)
 	if outcome == archive.Forked {
-		n.noteFork(h.sub, h.sub.data.Rivals(b), true)
+		n.noteFork(h.sub, source.Archive.Rivals(b), h == h.sub.holders[0])
 	}
 	if outcome.New() {
 		n.enter(h.sub, b)
-		n.grown(h.sub)
+	}
+	return outcome
+}
+
+// addOrphans adds those whose parents have come.
+func (n *Node) addOrphans(sub *subregion) {
+	for more := true; more; {
+		more = false
+		for _, h := range sub.holders {
+			if b := h.orphans.next(sub.data); b != nil {
+				n.add(h, &h.data, b)
+				more = true
+			}
+		}
 	}
 }
 
@@ -84,4 +106,11 @@ func (n *Node) enter(sub *subregion, b *archive.Batch) {
 	for _, c := range conflicts {
 		n.accuseSensor(c)
 	}
+}
+
+// holds reports whether a batch is at the end of a followed log already.
+func (n *Node) holds(b *archive.Batch) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.followed.Contains(b.Log.Subregion) && n.subregion(b.Log.Subregion).data.Vector().Contains(b.Head)
 }

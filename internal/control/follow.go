@@ -20,11 +20,12 @@ func (f *follower) catchUp(h *holder) (caughtUp bool) {
 		return false
 	}
 	if h.data.Matched() && h.office.Matched() {
+		h.orphans.outdate(h.node.probing.answeredAt)
 		h.fresh, h.behindSince, h.lagging = h.node.replied, 0, false
 		return true
 	}
 	if !h.lagging {
-		f.deadline.watch(h.behindSince)
+		f.deadline.watch(h.expected())
 	}
 	if f.clock.Checking() {
 		return false // what the batches bring to light could not be dated
@@ -40,7 +41,7 @@ func (f *follower) catchUp(h *holder) (caughtUp bool) {
 
 // beginsToLag marks a holder that has been behind for longer than the deadline.
 func (f *follower) beginsToLag(h *holder) bool {
-	if h.lagging || h.behindSince == 0 || !f.deadline.passed(f.clock.Now(), h.behindSince) {
+	if h.lagging || h.behindSince == 0 || !f.deadline.passed(f.clock.Now(), h.expected()) {
 		return false
 	}
 	h.lagging = true

@@ -16,6 +16,7 @@ type holder struct {
 	sub          *subregion
 	data, office replica.Source
 	horizon      network.Time
+	orphans      orphans
 
 	// fresh is the latest probe whose reply the ledger has caught up with.
 	fresh uint64
@@ -42,13 +43,24 @@ type holder struct {
 
 func (h *holder) sources() [2]*replica.Source { return [2]*replica.Source{&h.data, &h.office} }
 
-func (h *holder) claim(holdings []peer.Holding) {
+// expected returns when a holder that is behind could have been read: after a probe and a fetch.
+func (h *holder) expected() network.Time { return h.behindSince.Add(2 * h.node.trip()) }
+
+func (h *holder) claim(s *peer.Status) {
 	for _, source := range h.sources() {
 		var held peer.Holding
-		if i := slices.IndexFunc(holdings, func(held peer.Holding) bool { return held.Log == source.Archive.Log }); i >= 0 {
-			held = holdings[i]
+		i := slices.IndexFunc(s.Holdings, func(held peer.Holding) bool { return held.Log == source.Archive.Log })
+		if i >= 0 {
+			held = s.Holdings[i]
 		}
-		source.Claim(held)
+		switch {
+		case s.Since == 0:
+			source.Claim(held)
+		case i >= 0:
+			source.Move(held)
+		default:
+			continue
+		}
 		if source == &h.data {
 			h.horizon = held.Horizon
 		}
@@ -101,7 +113,12 @@ const (
 // holdsMore reports whether a holder that queries no longer wait for is believed
 // to have batches that the ledger has not read.
 func (f *follower) holdsMore(h *holder) bool {
-	if !h.lagging && !h.node.down || h.behindSince == 0 {
+	switch {
+	case !h.lagging && !h.node.down:
+		return false
+	case h.orphans.any():
+		return true
+	case h.behindSince == 0:
 		return false
 	}
 	return f.delivering(h) || h.stalled < stallPatience && (h.data.Credible() || h.office.Credible())

@@ -29,8 +29,8 @@ type inquiry struct {
 	node *storageNode
 	ask  *archive.Inquiry
 	// reply is called once: with the node's unchecked statement, or nil if there is none.
-	reply    func(codec.Signed)
-	deadline network.Time
+	reply          func(codec.Signed)
+	sent, deadline network.Time
 }
 
 // newInquiry asks for the rows in a scope, as of all that the ledger has read.
@@ -45,7 +45,9 @@ func (in *inquirer) newInquiry(sub *subregion, scope archive.Scope) (ask *archiv
 type series struct {
 	sub *subregion
 	// left is what has not been signed for.
-	left     []archive.Scope
+	left []archive.Scope
+	// span returns the longest window to ask about next.
+	span     func() time.Duration
 	patience time.Duration
 	// take is given each reply, which may have no statement, and says whether to go on.
 	take func(ask *archive.Inquiry, statement codec.Signed) bool
@@ -57,6 +59,11 @@ func (in *inquirer) askSeries(s *series) {
 	if len(s.left) == 0 {
 		s.done(nil)
 		return
+	}
+	if first, rest := s.left[0], s.left[0]; first.To.Sub(first.From) > s.span() {
+		first.To = first.From.Add(s.span())
+		rest.From = first.To
+		s.left = slices.Replace(s.left, 0, 1, first, rest)
 	}
 	scope, primary := s.left[0], s.sub.holders[0].node
 	ask, rest := in.newInquiry(s.sub, scope)
@@ -85,7 +92,7 @@ func fits(sub *subregion, ask *archive.Inquiry) bool {
 }
 
 func (in *inquirer) inquire(q *inquiry, patience time.Duration) {
-	q.deadline = in.clock.Now().Add(patience)
+	q.sent, q.deadline = in.clock.Now(), in.clock.Now().Add(patience)
 	in.open[q.ask.ID] = q
 	q.node.asked++
 	in.out.Send(q.node.addr, &peer.Message{Inquiry: q.ask})
@@ -98,6 +105,7 @@ func (in *inquirer) finish(q *inquiry, statement codec.Signed) {
 
 func (in *inquirer) takeAnswer(node *storageNode, a *peer.Answer) {
 	if q := in.open[a.ID]; q != nil && q.node == node {
+		node.answers.Took(in.clock.Now().Sub(q.sent), len(a.Statement))
 		in.finish(q, a.Statement)
 	}
 }

@@ -202,9 +202,13 @@ func (n *Node) Receive(now network.Time, from peer.Addr, m *peer.Message) {
 		return
 	}
 	node := n.node(from.Index)
+	pushed := cmp.Or(m.Push, m.Copy)
+	if pushed != nil && n.holds(pushed) {
+		return // a repeat
+	}
 	// Signatures are the costliest step, and need no lock. Each batch remembers its verdict.
 	forged := func(b *archive.Batch) bool { return b != nil && !b.Genuine(n.public) }
-	if forged(m.Push) || m.Batches != nil && slices.ContainsFunc(m.Batches.Batches, forged) {
+	if forged(pushed) || m.Batches != nil && slices.ContainsFunc(m.Batches.Batches, forged) {
 		return
 	}
 	n.lock(now)
@@ -212,13 +216,13 @@ func (n *Node) Receive(now network.Time, from peer.Addr, m *peer.Message) {
 	switch {
 	case m.Status != nil:
 		n.takeStatus(node, m.Status)
-	case m.Push != nil:
-		n.takePush(node, m.Push)
+	case pushed != nil:
+		n.takePush(node, pushed)
 	case m.Batches != nil:
 		n.takeBatches(node, m.Batches)
 	case m.Fetch != nil:
 		if source, _ := node.source(m.Fetch.Log); source != nil && node.served.Left(n.now) {
-			reply := replica.Serve(source.Archive, *m.Fetch)
+			reply := replica.Serve(source.Archive, *m.Fetch, replica.MaxPortion)
 			node.served.Spend(n.now, replica.ServeCost(reply.Batches))
 			n.Out.Send(from, reply)
 		}
@@ -228,7 +232,7 @@ func (n *Node) Receive(now network.Time, from peer.Addr, m *peer.Message) {
 		n.catalog.Take(n.now, from.Index, m.SegmentReply)
 	case m.Stored != nil:
 		n.office.stored(node, m.Stored)
-		n.office.confirm(n.now, n.Plan.Deadline)
+		n.office.confirm(n.now, n.patience())
 	case m.Horizon != nil:
 		n.takeHorizon(m.Horizon)
 	}

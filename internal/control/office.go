@@ -74,7 +74,7 @@ func (n *Node) Synced(now network.Time, ticket uint64) {
 		n.office.unread = n.office.unread[1:]
 		n.readRecords(f.sub, f.batch)
 	}
-	n.office.confirm(n.now, n.Plan.Deadline)
+	n.office.confirm(n.now, n.patience())
 }
 
 // record files a record, and calls confirmed, if not nil, once it is on this

@@ -45,7 +45,7 @@ func (n *Node) Due() network.Time {
 func (n *Node) Tick(now network.Time) {
 	n.lock(now)
 	defer n.mu.Unlock()
-	n.probes.sendWanted()
+	n.probes.tick()
 	n.passDeadlines()
 	if n.now < n.schedule.beatAt {
 		return
@@ -63,7 +63,7 @@ func (n *Node) Tick(now network.Time) {
 		n.tendSubregion(n.subregions[i])
 	}
 	n.inquiries.fail(func(q *inquiry) bool { return n.now >= q.deadline })
-	n.office.confirm(n.now, n.Plan.Deadline)
+	n.office.confirm(n.now, n.patience())
 	n.follower.takeTurns()
 	if n.Isolated() {
 		n.schedule.blindAt = n.now
@@ -79,6 +79,7 @@ func (n *Node) Tick(now network.Time) {
 }
 
 func (n *Node) everyHeartbeat() {
+	n.probes.survey()
 	n.watchClock()
 	n.watchAgreement()
 	n.office.pushAgain(n.Out)
@@ -150,7 +151,7 @@ func (n *Node) checkReady() {
 // not read since it started. Links take a moment to come up, so a node counts
 // as down only after a few heartbeats.
 func (n *Node) unread(h *holder) bool {
-	givenUp := h.node.down && n.now.Sub(n.started) > 3*heartbeat ||
+	givenUp := h.node.down && n.now.Sub(n.started) > 3*heartbeat+4*n.RoundTrip() ||
 		h.lagging && h.queuedAt == 0 && n.now.Sub(max(h.progressAt, h.behindSince.Add(h.waited))) > progressWindow
 	return h.fresh == 0 && !givenUp
 }

@@ -2,6 +2,7 @@ package control
 
 import (
 	"slices"
+	"time"
 
 	"example.com/levee/internal/archive"
 	"example.com/levee/internal/network"
@@ -30,8 +31,12 @@ type storageNode struct {
 	// served rations the bytes that it may fetch.
 	served replica.Ration
 
+	// answers sizes the pieces of an audit.
+	answers           replica.Portion
 	asked, challenged int
 }
+
+func (node *storageNode) trip() time.Duration { return time.Duration(node.probing.meter.trip()) }
 
 // source returns the node's claim to a log, if it is one of the log's holders.
 func (node *storageNode) source(log archive.Log) (*replica.Source, *holder) {
@@ -47,13 +52,13 @@ func (node *storageNode) source(log archive.Log) (*replica.Source, *holder) {
 
 func (n *Node) takeStatus(node *storageNode, s *peer.Status) {
 	sent, awaited := n.probes.sentAt(node, s.Round)
-	if !awaited {
+	restarted := s.Incarnation != node.incarnation
+	if !awaited || restarted && s.Since != 0 {
 		return
 	}
 	n.compareClock(node, sent, s.Now)
 	sent, _ = n.probes.sentAt(node, s.Round) // the clock may have leapt
 	revived := n.probes.answered(node, s.Round)
-	restarted := s.Incarnation != node.incarnation
 	node.faltered = node.faltered || restarted || s.Trouble != peer.Well
 	if revived {
 		node.probing.wanted = slices.ContainsFunc(node.holders, func(h *holder) bool { return len(h.sub.waiting) > 0 })
@@ -72,7 +77,7 @@ func (n *Node) takeStatus(node *storageNode, s *peer.Status) {
 	if restarted || s.Version > node.version {
 		node.version = s.Version
 		for _, h := range node.holders {
-			h.claim(s.Holdings)
+			h.claim(s)
 		}
 	}
 	node.incarnation, node.trouble, node.replied = s.Incarnation, s.Trouble, s.Round
@@ -132,4 +137,18 @@ func (n *Node) passDeadlines() {
 			}
 		}
 	}
+}
+
+// RoundTrip returns the longest of the round trips to the process's storage nodes.
+func (n *Node) RoundTrip() time.Duration { return time.Duration(n.probes.longest.Load()) }
+
+// patience returns how long the slowest storage node gets to reply.
+func (n *Node) patience() time.Duration { return n.Plan.Deadline + n.RoundTrip() }
+
+// read returns how much of the node's present chain, in its own log, the ledger has read.
+func (node *storageNode) read() uint64 {
+	if source, _ := node.source(archive.Log{Subregion: node.addr.Index}); source != nil {
+		return source.Archive.Vector().Of(node.incarnation).Seq
+	}
+	return 0
 }

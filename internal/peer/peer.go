@@ -6,6 +6,7 @@ package peer
 
 import (
 	"fmt"
+	"time"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/archive"
@@ -65,6 +66,8 @@ type Message struct {
 	Pong network.Time `cbor:"21,keyasint,omitempty"`
 	// Vitals go from a storage node to its shard's control processes.
 	Vitals *api.Vitals `cbor:"22,keyasint,omitempty"`
+	// Copy is a batch that a storage node holds for its writer, passed on to a control process.
+	Copy *archive.Batch `cbor:"23,keyasint,omitempty"`
 	// The control center moves and checks segments.
 	SegmentRequest *segment.Request `cbor:"30,keyasint,omitempty"`
 	SegmentReply   *segment.Reply   `cbor:"31,keyasint,omitempty"`
@@ -85,6 +88,12 @@ type Probe struct {
 	Version     uint64
 	// Now is the control center's clock, or 0 unless that is known to be right.
 	Now network.Time
+	// Trip is the link's. The rest is set only if that is far.
+	Trip Trip
+	// Late is how much longer than Trip replies are taking.
+	Late time.Duration
+	// Read is how many batches of that incarnation's own chain the sender holds.
+	Read uint64
 }
 
 // Status is the reply to a Probe.
@@ -92,11 +101,11 @@ type Status struct {
 	_           struct{} `cbor:",toarray"`
 	Round       uint64
 	Incarnation archive.Incarnation
-	// Version changes whenever Holdings does. Holdings is left out if the
-	// probe named this version.
-	Version  uint64
-	Holdings []Holding
-	Trouble  Trouble
+	// Version rises whenever the node's holdings change. Unless Since is 0,
+	// Holdings has only the chains that have moved since that version, which the probe named.
+	Version, Since uint64
+	Holdings       []Holding
+	Trouble        Trouble
 	// Now is the node's clock.
 	Now network.Time
 }
@@ -137,6 +146,9 @@ type Fetch struct {
 	Log   archive.Log
 	After archive.Head
 	Tips  bool
+	// Bytes is about how much the reply should bring. A batch that is much
+	// larger comes in parts, and Offset says how much of it has come.
+	Bytes, Offset int
 }
 
 // Batches is the reply to a Fetch: the next batches or tips, in order, if any.
@@ -146,6 +158,9 @@ type Batches struct {
 	Horizon codec.Signed
 	Batches []*archive.Batch
 	Tips    archive.Vector
+	// Part is the next bytes of a signed batch that has Whole in all.
+	Part  []byte `cbor:",omitempty"`
+	Whole int    `cbor:",omitempty"`
 }
 
 // Answer is the reply to an Inquiry. Statement is empty if the node does not

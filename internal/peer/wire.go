@@ -2,54 +2,82 @@ package peer
 
 import (
 	"encoding/binary"
+	"errors"
+	"time"
 
 	"example.com/levee/internal/archive"
 	"example.com/levee/internal/codec"
 	"example.com/levee/internal/network"
 )
 
-// Under load nearly every frame is a Probe or a Status without holdings, and
-// the storage node that wakes for one has cold caches. Those two skip CBOR's
-// reflection: they are a lead byte, which no CBOR map begins with, and a few words.
+// Under load nearly every frame is a Probe or a Status. The storage node that
+// wakes for one has cold caches, and its link may be narrow. So those two skip
+// CBOR: they are a lead byte, which no CBOR map begins with, and some varints.
+// Only a Status's holdings, if it has any, follow in CBOR.
 const (
-	leadProbe  = 1
-	leadStatus = 2
-	probeSize  = 1 + 4*8
-	statusSize = 1 + 5*8
+	leadProbe  = 3
+	leadStatus = 4
 )
+
+var errShort = errors.New("a probe or its reply is cut short")
 
 // Encode returns a message's frame.
 func Encode(m *Message) []byte {
 	if p := m.Probe; p != nil {
-		return short(leadProbe, p.Round, uint64(p.Incarnation), p.Version, uint64(p.Now))
+		return short(leadProbe, p.Round, uint64(p.Incarnation), p.Version, uint64(p.Now), uint64(p.Trip), uint64(p.Late), p.Read)
 	}
-	if s := m.Status; s != nil && s.Holdings == nil {
-		return short(leadStatus, s.Round, uint64(s.Incarnation), s.Version, uint64(s.Trouble), uint64(s.Now))
+	s := m.Status
+	if s == nil {
+		return codec.Encode(m)
 	}
-	return codec.Encode(m)
-}
-
-func short(lead byte, words ...uint64) []byte {
-	frame := append(make([]byte, 0, statusSize), lead)
-	for _, w := range words {
-		frame = binary.BigEndian.AppendUint64(frame, w)
+	frame := short(leadStatus, s.Round, uint64(s.Incarnation), s.Version, s.Since, uint64(s.Trouble), uint64(s.Now))
+	if s.Holdings != nil {
+		frame = append(frame, codec.Encode(s.Holdings)...)
 	}
 	return frame
 }
 
-// Decode reads an untrusted frame.
-func Decode(frame []byte) (*Message, error) {
-	m := new(Message)
-	word := func(i int) uint64 { return binary.BigEndian.Uint64(frame[1+8*i:]) }
-	switch {
-	case len(frame) == probeSize && frame[0] == leadProbe:
-		m.Probe = &Probe{Round: word(0), Incarnation: archive.Incarnation(word(1)), Version: word(2), Now: network.Time(word(3))}
-	case len(frame) == statusSize && frame[0] == leadStatus:
-		m.Status = &Status{Round: word(0), Incarnation: archive.Incarnation(word(1)), Version: word(2), Trouble: Trouble(word(3)), Now: network.Time(word(4))}
-	default:
-		if err := codec.Decode(frame, m); err != nil {
-			return nil, err
+func short(lead byte, words ...uint64) []byte {
+	frame := append(make([]byte, 0, 48), lead)
+	for _, w := range words {
+		frame = binary.AppendUvarint(frame, w)
+	}
+	return frame
+}
+
+// readWords fills words from the start of b, and returns the rest.
+func readWords(b []byte, words []uint64) ([]byte, error) {
+	for i := range words {
+		w, size := binary.Uvarint(b)
+		if size <= 0 {
+			return nil, errShort
 		}
+		words[i], b = w, b[size:]
+	}
+	return b, nil
+}
+
+// Decode reads an untrusted frame.
+func Decode(frame []byte) (m *Message, err error) {
+	m = new(Message)
+	switch {
+	case len(frame) > 0 && frame[0] == leadProbe:
+		var w [7]uint64
+		_, err = readWords(frame[1:], w[:])
+		m.Probe = &Probe{Round: w[0], Incarnation: archive.Incarnation(w[1]), Version: w[2], Now: network.Time(w[3]),
+			Trip: Trip(w[4]), Late: time.Duration(w[5]), Read: w[6]}
+	case len(frame) > 0 && frame[0] == leadStatus:
+		var w [6]uint64
+		frame, err = readWords(frame[1:], w[:])
+		m.Status = &Status{Round: w[0], Incarnation: archive.Incarnation(w[1]), Version: w[2], Since: w[3], Trouble: Trouble(w[4]), Now: network.Time(w[5])}
+		if len(frame) > 0 {
+			err = codec.Decode(frame, &m.Status.Holdings)
+		}
+	default:
+		err = codec.Decode(frame, m)
+	}
+	if err != nil {
+		return nil, err
 	}
 	return m, nil
 }

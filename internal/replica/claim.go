@@ -27,19 +27,27 @@ type claim struct {
 	changed bool
 }
 
-// update takes the peer's word. Its earlier word is kept only while it names
-// at most limit tips, so that lies cannot pile up.
+// update takes the peer's word about the whole log.
 func (c *claim) update(h peer.Holding, limit int) {
-	recent := archive.Ordered(h.Vector)
 	if h.Digest == nil {
-		*c = claim{tips: recent}
-		return
+		*c = claim{}
 	}
+	c.move(h, limit)
+}
+
+// move takes the peer's word about some chains. Its earlier word is kept only
+// while it names at most limit tips, so that lies cannot pile up.
+func (c *claim) move(h peer.Holding, limit int) {
 	if len(c.tips) > limit {
 		*c = claim{}
 	}
+	recent := archive.Ordered(h.Vector)
 	kept := slices.DeleteFunc(slices.Clone(c.tips), func(t archive.Head) bool { return len(recent.Tips(t.Incarnation)) > 0 })
-	c.tips, c.matched, c.digest = archive.Ordered(append(kept, recent...)), 0, *h.Digest
+	c.tips, c.matched = archive.Ordered(append(kept, recent...)), 0
+	if h.Digest == nil {
+		return
+	}
+	c.digest = *h.Digest
 	switch {
 	case c.tips.Digest() == c.digest:
 		c.listing = false

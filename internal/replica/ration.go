@@ -74,11 +74,15 @@ func WriteRation(plan *network.Plan, subregion int) *Ration {
 func ServeRation(perSecond int) Ration { return Ration{PerSecond: perSecond, Saved: 2 * fetchTimeout} }
 
 // ServeCost returns what a reply takes of a ServeRation, even if it brings nothing.
-func ServeCost(reply *peer.Batches) int {
-	const least, headSize = 2 << 10, 48
-	cost := least + len(reply.Horizon) + headSize*len(reply.Tips)
+func ServeCost(reply *peer.Batches) int { return 2<<10 + size(reply) }
+
+func size(reply *peer.Batches) int {
+	const headSize = 48
+	bytes := len(reply.Horizon) + headSize*len(reply.Tips) + len(reply.Part)
 	for _, b := range reply.Batches {
-		cost += len(b.Signed)
+		if b != nil {
+			bytes += len(b.Signed)
+		}
 	}
-	return cost
+	return bytes
 }

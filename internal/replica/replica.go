@@ -4,6 +4,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"example.com/levee/internal/archive"
@@ -12,8 +13,6 @@ import (
 )
 
 const (
-	// fetchBytes keeps one reply short enough not to delay a probe behind it.
-	fetchBytes = 96 << 10
 	// A fetch is asked again after fetchTimeout without a reply, or after
 	// fetchPause if the reply brought nothing.
 	fetchTimeout = 2 * time.Second
@@ -31,15 +30,49 @@ func Holding(a *archive.Archive) peer.Holding {
 	return h
 }
 
-// Serve answers a Fetch.
-func Serve(a *archive.Archive, f peer.Fetch) *peer.Message {
+// Moved returns what must be told of some holdings to a peer that knows earlier
+// ones: the chains that have moved. It reports false if that would not do.
+func Moved(earlier, later []peer.Holding) (moved []peer.Holding, ok bool) {
+	if len(earlier) != len(later) {
+		return nil, false
+	}
+	for i, h := range later {
+		old := earlier[i]
+		var tips archive.Vector
+		for _, tip := range h.Vector {
+			if !slices.Equal(h.Vector.Tips(tip.Incarnation), old.Vector.Tips(tip.Incarnation)) {
+				tips = append(tips, tip)
+			}
+		}
+		gone := func(tip archive.Head) bool { return len(h.Vector.Tips(tip.Incarnation)) == 0 }
+		switch {
+		case h.Log != old.Log, h.Digest == nil && (old.Digest != nil || slices.ContainsFunc(old.Vector, gone)):
+			return nil, false
+		case tips != nil, h.Horizon != old.Horizon, h.Digest != nil && (old.Digest == nil || *h.Digest != *old.Digest):
+			h.Vector = tips
+			moved = append(moved, h)
+		}
+	}
+	return moved, true
+}
+
+// Serve answers a Fetch, with about limit bytes at most.
+func Serve(a *archive.Archive, f peer.Fetch, limit int) *peer.Message {
+	limit = min(max(f.Bytes, leastPortion), limit)
 	reply := &peer.Batches{Fetch: f}
 	if f.Tips {
 		rest := a.Vector()[after(a.Vector(), f.After):]
 		reply.Tips = rest[:min(len(rest), pageSize)]
 		return &peer.Message{Batches: reply}
 	}
-	reply.Batches = a.Next(f.After, fetchBytes)
+	reply.Batches = a.Next(f.After, limit)
+	if last := len(reply.Batches) - 1; last >= 0 && len(reply.Batches[last].Signed) > 2*limit {
+		large := reply.Batches[last].Signed
+		reply.Batches = reply.Batches[:last]
+		if last == 0 && f.Offset >= 0 && f.Offset < len(large) {
+			reply.Part, reply.Whole = large[f.Offset:min(f.Offset+limit, len(large))], len(large)
+		}
+	}
 	if a.Expired(f.After) {
 		reply.Horizon = a.Leave(f.After.Incarnation)
 	}
@@ -59,6 +92,10 @@ type Source struct {
 
 	asked   *peer.Fetch
 	askFrom network.Time
+	portion Portion
+	// part is the start of a large batch, the first after partAfter.
+	part      []byte
+	partAfter archive.Head
 	// wanted is the tip being fetched towards, or the first to try next. It
 	// moves past one that brings nothing, so that the others are still copied.
 	wanted archive.Head
@@ -70,6 +107,12 @@ type Source struct {
 
 // Claim takes what the peer says it holds.
 func (s *Source) Claim(h peer.Holding) { s.claim.update(h, len(s.Archive.Vector())+2*pageSize) }
+
+// Move takes what the peer says has moved. See Moved.
+func (s *Source) Move(h peer.Holding) { s.claim.move(h, len(s.Archive.Vector())+2*pageSize) }
+
+// Portion returns the bytes that the next Fetch asks for.
+func (s *Source) Portion() int { return s.portion.Bytes() }
 
 // Claimed returns what the peer says it holds.
 func (s *Source) Claimed() archive.Vector { return s.claim.tips }
@@ -135,8 +178,12 @@ func (s *Source) Pull(now network.Time) *peer.Message {
 	f := peer.Fetch{Log: s.Archive.Log, Tips: true, After: s.claim.listed}
 	if want, found := s.choose(); found {
 		s.aimAt(want)
-		f.Tips, f.After = false, s.next
+		f.Tips, f.After, f.Bytes = false, s.next, s.portion.Bytes()
 	}
+	if f.After != s.partAfter {
+		s.part, s.partAfter = nil, f.After
+	}
+	f.Offset = len(s.part)
 	s.asked, s.askFrom = &f, now.Add(fetchTimeout)
 	return &peer.Message{Fetch: &f}
 }
@@ -182,12 +229,17 @@ func (s *Source) Take(now network.Time, reply *peer.Batches, kept func(*archive.
 	if s.asked == nil || *s.asked != reply.Fetch {
 		return false
 	}
+	s.portion.Took(now.Sub(s.askFrom)+fetchTimeout, size(reply))
 	s.asked, s.askFrom = nil, now
 	if reply.Fetch.Tips {
 		return s.claim.listing && s.claim.listed == reply.Fetch.After && s.claim.takePage(reply.Tips)
 	}
 	progress = reply.Horizon != nil && s.Archive.Expire(reply.Horizon)
-	progress = s.takeBatches(now, reply.Batches, kept) || progress
+	batches, more := s.assemble(reply)
+	if more {
+		return progress // a part bears no signature, so it shows nothing yet
+	}
+	progress = s.takeBatches(now, batches, kept) || progress
 	onTheWay := s.next != reply.Fetch.After && archive.CompareHeads(s.next, s.wanted) < 0
 	switch {
 	case s.Archive.Has(s.wanted):
@@ -200,6 +252,23 @@ func (s *Source) Take(now network.Time, reply *peer.Batches, kept func(*archive.
 		s.wanted.Seq++
 	}
 	return progress
+}
+
+// assemble returns the batches that a reply brings or completes, or says that more parts are to come.
+func (s *Source) assemble(reply *peer.Batches) (_ []*archive.Batch, more bool) {
+	signed := append(s.part, reply.Part...)
+	s.part = nil
+	switch {
+	case len(reply.Part) == 0 || reply.Whole > peer.MaxMessage:
+		return reply.Batches, false
+	case len(signed) < reply.Whole:
+		s.part = signed
+		return nil, true
+	}
+	if b, err := archive.ParseBatch(signed); err == nil {
+		return []*archive.Batch{b}, false
+	}
+	return nil, false
 }
 
 func (s *Source) takeBatches(now network.Time, batches []*archive.Batch, kept func(*archive.Batch, archive.Outcome)) (progress bool) {

@@ -42,7 +42,7 @@ func copyAll(t *testing.T, s *Source, from *archive.Archive) {
 		if fetches > 5000 || !s.Credible() {
 			t.Fatalf("stuck after %d fetches", fetches)
 		}
-		s.Take(plan.Start, Serve(from, *s.Pull(plan.Start).Fetch).Batches, func(*archive.Batch, archive.Outcome) {})
+		s.Take(plan.Start, Serve(from, *s.Pull(plan.Start).Fetch, MaxPortion).Batches, func(*archive.Batch, archive.Outcome) {})
 	}
 }
 
@@ -120,7 +120,7 @@ func TestFalseTipIsRefutedAndHoldsUpNoOther(t *testing.T) {
 	source.Claim(peer.Holding{Vector: theirs.Vector().With(archive.Head{Incarnation: 2, Seq: 9}).With(archive.Head{Incarnation: 4, Seq: 1})})
 	for range 10 {
 		now = now.Add(time.Second)
-		source.Take(now, Serve(theirs, *source.Pull(now).Fetch).Batches, func(*archive.Batch, archive.Outcome) {})
+		source.Take(now, Serve(theirs, *source.Pull(now).Fetch, MaxPortion).Batches, func(*archive.Batch, archive.Outcome) {})
 	}
 	if !slices.Equal(source.Archive.Vector(), theirs.Vector()) || source.Credible() {
 		t.Errorf("copied %v; credible: %v", source.Archive.Vector(), source.Credible())

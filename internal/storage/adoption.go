@@ -116,12 +116,13 @@ func (n *Node) takeStrays() {
 			n.readStrays(c)
 		}
 		for range straysPerSeal {
-			if len(c.strays)+len(c.latest) == 0 || !c.adopted.Left(n.now) || !n.accepting() {
+			if len(c.strays)+len(c.latest) == 0 || !c.adopted.Left(n.now) || !n.accepting() || !n.mayBurden(storageAddr(c.Log.Subregion)) {
 				break
 			}
 			s := c.nextStray()
 			if h, ok := n.admissible(s.sealed); ok && (s.live || !n.logged(h)) {
 				c.adopted.Spend(n.now, len(s.sealed))
+				n.charge(storageAddr(c.Log.Subregion), timesSent*len(s.sealed))
 				n.accept(h, s.sealed, s.via)
 			}
 		}

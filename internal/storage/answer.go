@@ -1,11 +1,8 @@
 package storage
 
 import (
-	"slices"
-
 	"example.com/levee/internal/archive"
 	"example.com/levee/internal/peer"
-	"example.com/levee/internal/replica"
 )
 
 // answerProbe touches no disk, so that a busy node still answers at once.
@@ -13,33 +10,21 @@ func (n *Node) answerProbe(from peer.Addr, p *peer.Probe) {
 	if p.Now != 0 {
 		n.skew = p.Now.Sub(n.now) | 1
 	}
-	if i := slices.IndexFunc(n.followers, func(f follower) bool { return f.addr == from }); i >= 0 {
-		n.followers[i].probed = n.now
-	} else {
-		n.followers = append(n.followers, follower{from, n.now})
+	n.uplink.hear(n.now, p)
+	follower := n.followers.probedBy(n.now, from, p)
+	if n.uplink.overfull(n.now) {
+		follower.tail = nil
 	}
-	status := &peer.Status{Round: p.Round, Incarnation: n.Incarnation, Version: n.version, Trouble: n.trouble(), Now: n.hostNow}
-	if p.Incarnation != n.Incarnation || p.Version != n.version {
-		status.Holdings = n.currentHoldings()
+	n.followers.repeat(n.now, follower)
+	status := &peer.Status{Round: p.Round, Incarnation: n.Incarnation, Version: n.holdings.version, Trouble: n.trouble(), Now: n.hostNow}
+	if p.Incarnation == n.Incarnation {
+		status.Since = p.Version
 	}
+	status.Holdings, status.Since = n.holdings.since(status.Since, n.copies)
 	n.Out.Send(from, &peer.Message{Status: status})
 }
 
-func (n *Node) changed() {
-	n.version++
-	n.holdings = nil
-}
-
-func (n *Node) currentHoldings() []peer.Holding {
-	if n.holdings == nil {
-		for _, c := range n.copies {
-			if h := replica.Holding(c.Archive); len(c.Vector()) > 0 || h.Horizon != 0 {
-				n.holdings = append(n.holdings, h)
-			}
-		}
-	}
-	return n.holdings
-}
+func (n *Node) changed() { n.holdings.version++ }
 
 func (n *Node) trouble() peer.Trouble {
 	switch {

@@ -14,14 +14,14 @@ import (
 // which shows a cut in either direction. Ordinary traffic makes enough of
 // them, and the node asks for one when it has had none for a while.
 const (
-	// backupLimit, with two round trips, is how long a node may be without a
+	// backupLimit, with a round trip over both nodes' backhauls, is how long a node may be without a
 	// backup's reply. The rest of the promised 3 s is for it to be held up.
 	backupLimit = 2800 * time.Millisecond
 	// pingAfter is a little longer than a busy node takes from one batch to the next.
 	pingAfter = 1300 * time.Millisecond
 	pingEvery = 400 * time.Millisecond
-	// longestTrip bounds what a backup can gain by being slow on purpose.
-	longestTrip = time.Second
+	// pingBy leaves time for a few pings, however long the round trip.
+	pingBy = backupLimit - 3*pingEvery
 
 	// denseLimit, with queuedFor, is within the promised 3 s. It holds where a
 	// node has denseNeighbours in range on average, and so always some.
@@ -91,23 +91,17 @@ func (c *backupContact) replied(now network.Time, backup int, sent network.Time)
 	}
 }
 
-// roundTrip leaves out a backup that has fallen silent, whose few replies may all have been late.
-func (c *backupContact) roundTrip() (longest time.Duration) {
-	for backup, trip := range c.trip {
-		if c.last.Sub(c.each[backup]) < backupLimit {
-			longest = max(longest, trip)
-		}
-	}
-	return min(longest, longestTrip)
+func (c *backupContact) roundTrip() peer.Trip {
+	return min(peer.Trip(max(c.trip[0], c.trip[1])), 2*peer.LongestTrip)
 }
 
 // lost also holds while backups reply to pings but store nothing.
 func (c *backupContact) lost(now network.Time) bool {
-	return c.last == 0 || now.Sub(c.last) >= backupLimit+2*c.roundTrip() || c.unconfirmed != 0 && now.Sub(c.unconfirmed) > stallLimit
+	return c.last == 0 || now.Sub(c.last) >= backupLimit+time.Duration(c.roundTrip()) || c.unconfirmed != 0 && now.Sub(c.unconfirmed) > stallLimit
 }
 
 func (c *backupContact) pingDue() network.Time {
-	return max(c.last.Add(pingAfter+c.roundTrip()), c.pinged.Add(pingEvery))
+	return max(c.last.Add(min(pingAfter+time.Duration(c.roundTrip()), pingBy)), c.pinged.Add(pingEvery))
 }
 
 // Reached tells the node that a sensor has acknowledged one of its frames.

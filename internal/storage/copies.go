@@ -62,7 +62,7 @@ func (n *Node) copyOf(log archive.Log) *logCopy {
 // offer tells each partner what this node holds. Whoever is short then
 // fetches, which is all that recovery and the repair of a backup take.
 func (n *Node) offer() {
-	if holdings := n.currentHoldings(); len(holdings) > 0 {
+	if holdings := n.holdings.current(n.copies); len(holdings) > 0 {
 		for index := n.Index - 2; index <= n.Index+2; index++ {
 			if n.partners[storageAddr(index)] != nil {
 				n.Out.Send(storageAddr(index), &peer.Message{Offer: holdings})
@@ -94,9 +94,14 @@ func (n *Node) serveFetch(from peer.Addr, f peer.Fetch) {
 	if c == nil {
 		return
 	}
-	reply := replica.Serve(c.Archive, f)
-	if s := n.partners[from]; s != nil {
-		s.served.Spend(n.now, replica.ServeCost(reply.Batches))
+	partner, limit := n.partners[from], replica.MaxPortion
+	if partner != nil && n.followers.far() {
+		limit = min(limit, n.uplink.allowance()/3)
+	}
+	reply := replica.Serve(c.Archive, f, limit)
+	if partner != nil {
+		partner.served.Spend(n.now, replica.ServeCost(reply.Batches))
+		n.charge(from, replica.ServeCost(reply.Batches))
 	}
 	n.Out.Send(from, reply)
 }
@@ -136,6 +141,9 @@ func (n *Node) takePush(from peer.Addr, b *archive.Batch) {
 	if !outcome.Held() || tips.Forked(b.Head.Incarnation) && b.Head.Seq < tips.Of(b.Head.Incarnation).Seq {
 		return
 	}
+	// Across a backhaul, a primary could swamp this node once it has the shares,
+	// and pass it off as failed. So the control center gets the batch first.
+	n.charge(from, n.followers.copy(n.now, from, b))
 	stored := &peer.Stored{Log: b.Log, Head: b.Head}
 	if !b.Log.Office {
 		stored.Shares = make([]keys.Tag, len(b.Entries))

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"example.com/levee/internal/archive"
@@ -97,7 +98,9 @@ func (n *Node) admissible(sealed []byte) (report.Header, bool) {
 
 // accepting reports whether the node can log more. A report that it cannot is
 // not acknowledged, so its sensor sends it again.
-func (n *Node) accepting() bool { return !n.stalled(peer.Addr{}) && n.ration.Left(n.now) }
+func (n *Node) accepting() bool {
+	return !n.stalled(peer.Addr{}) && n.ration.Left(n.now) && !n.uplink.overfull(n.now)
+}
 
 func (n *Node) accept(h report.Header, sealed []byte, via int) {
 	e := &entry{Header: h, id: report.IDOf(sealed), sealed: sealed, via: via, used: -1}
@@ -121,6 +124,10 @@ func (n *Node) accept(h report.Header, sealed []byte, via int) {
 	}
 	n.recent[0].byID[e.id] = e
 
+	// Where this node or a backup is on a backhaul, a batch must fit in a datagram.
+	if n.openBytes+len(sealed)+entryOverhead*(len(n.open)+1) > smallBatch && (n.followers.far() || n.backed.roundTrip().Far()) {
+		n.seal()
+	}
 	if len(n.open) == 0 {
 		n.sealAt = network.Never
 	}
@@ -192,8 +199,7 @@ func (n *Node) seal() {
 	n.open, n.openBytes, n.lastSeal = nil, 0, n.now
 	n.backed.unconfirmed = cmp.Or(n.backed.unconfirmed, n.now)
 	n.flights = append(n.flights, f)
-	push := n.replicate(f)
-	for _, follower := range n.followers {
-		n.Out.Send(follower.addr, push)
-	}
+	urgent := slices.ContainsFunc(f.entries, func(e *entry) bool { return e.Alarming(n.Plan) || !e.HasReading })
+	n.followers.push(n.now, &peer.Message{Push: batch}, urgent)
+	n.replicate(f)
 }

@@ -56,12 +56,10 @@ type Node struct {
 	copies   []*logCopy
 	segments *segment.Holder
 	// partners are the nodes that this one backs up or is backed up by.
-	partners map[peer.Addr]*share
-	// version changes with any copy; holdings is nil when out of date.
-	version  uint64
-	holdings []peer.Holding
-	// followers are the control processes that have probed, and when.
-	followers []follower
+	partners  map[peer.Addr]*share
+	holdings  holdings
+	followers followers
+	uplink    uplink
 	nextChore network.Time
 
 	// syncs counts Sync calls; synced is the last to finish.
@@ -73,11 +71,6 @@ type Node struct {
 	backed backupContact
 	// Input read before backlogUntil counts as having come at backlogDated.
 	backlogDated, backlogUntil network.Time
-}
-
-type follower struct {
-	addr   peer.Addr
-	probed network.Time
 }
 
 // pendingSync is a Sync in progress, and the message that must wait for it.
@@ -104,7 +97,7 @@ func Open(now network.Time, o Options) (*Node, error) {
 		return nil, err
 	}
 	n := &Node{Options: o, ring: o.Keys.Ring(), backups: o.Plan.Backups(o.Index),
-		now: now, hostNow: now, nextChore: now, version: 1, radio: newRadioContact(now, o.Plan, o.Index)}
+		now: now, hostNow: now, nextChore: now, holdings: holdings{version: 1}, followers: followers{out: o.Out}, radio: newRadioContact(now, o.Plan, o.Index)}
 	n.segments = segment.NewHolder(segment.Store{Disk: o.Disk})
 	n.forget()
 	for _, s := range o.Plan.Held(o.Index) {
@@ -156,7 +149,7 @@ func (n *Node) arrival() network.Time {
 
 // Due returns when Tick must next be called.
 func (n *Node) Due() network.Time {
-	return n.hostNow.Add(min(n.nextChore, n.intakeDue(), n.contactDue()).Sub(n.now))
+	return n.hostNow.Add(min(n.nextChore, n.intakeDue(), n.contactDue(), n.followers.due()).Sub(n.now))
 }
 
 // Tick does the work that has come due.
@@ -164,9 +157,9 @@ func (n *Node) Tick(now network.Time) {
 	n.advance(now)
 	n.tickIntake()
 	n.keepContact()
+	n.followers.tick(n.now)
 	if n.now >= n.nextChore {
 		n.nextChore = n.now.Add(choreEvery)
-		n.followers = slices.DeleteFunc(n.followers, func(f follower) bool { return n.now.Sub(f.probed) > stallLimit })
 		n.offer()
 	}
 }

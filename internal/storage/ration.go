@@ -32,10 +32,13 @@ const (
 // share is what one partner may still ask of the node.
 type share struct {
 	messages, receipts, served replica.Ration
+	// uplink counts only on a backhaul.
+	uplink replica.Ration
 }
 
 func newShare() *share {
 	return &share{
+		uplink:   replica.Ration{Saved: allowanceSaved},
 		messages: replica.Ration{PerSecond: messagesPerSecond, Saved: savedFor},
 		receipts: replica.Ration{PerSecond: receiptsPerSecond, Saved: savedFor},
 		served:   replica.ServeRation(servedPerSecond),
@@ -47,8 +50,15 @@ func newShare() *share {
 func (n *Node) admit(from peer.Addr, m *peer.Message) bool {
 	s := n.partners[from]
 	switch {
-	case s == nil, oversized(m.Push), m.Batches != nil && slices.ContainsFunc(m.Batches.Batches, oversized):
+	case s == nil, n.oversized(m):
 		return false
+	case m.Fetch != nil || m.Push != nil || m.Offer != nil || m.Ping != 0:
+		if !n.mayBurden(from) {
+			return false
+		}
+		n.charge(from, messageCost)
+	}
+	switch {
 	case m.Fetch != nil:
 		return s.served.Left(n.now)
 	case m.Push != nil || m.Offer != nil:
@@ -57,7 +67,29 @@ func (n *Node) admit(from peer.Addr, m *peer.Message) bool {
 	return len(m.Receipts) == 0 || s.receipts.Take(n.now, len(m.Receipts))
 }
 
-func oversized(b *archive.Batch) bool { return b != nil && len(b.Signed) > largestBatch }
+func (n *Node) oversized(m *peer.Message) bool {
+	large := func(b *archive.Batch) bool { return b != nil && len(b.Signed) > largestBatch }
+	if m.Batches != nil && (m.Batches.Whole > largestBatch || len(m.Batches.Part) > largestBatch || slices.ContainsFunc(m.Batches.Batches, large)) {
+		return true
+	}
+	return large(m.Push) || m.Push != nil && len(m.Push.Signed) > largestCopied && n.followers.far()
+}
+
+// mayBurden reports whether a peer may make the node send more over its backhaul.
+func (n *Node) mayBurden(from peer.Addr) bool {
+	s := n.partners[from]
+	left := s == nil || s.uplink.Left(n.now)
+	n.uplink.usedUp = n.uplink.usedUp || !left
+	return left
+}
+
+// charge counts bytes that a peer has made the node send.
+func (n *Node) charge(from peer.Addr, bytes int) {
+	if s := n.partners[from]; s != nil && n.followers.far() {
+		s.uplink.PerSecond = n.uplink.allowance()
+		s.uplink.Spend(n.now, bytes)
+	}
+}
 
 // stalled reports whether a peer, or the node's own intake (the zero Addr),
 // has too many syncs waiting to start another.

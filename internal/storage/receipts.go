@@ -75,13 +75,17 @@ func (p *preference) choose(e *entry) int {
 }
 
 // replicate sends the batch to both candidates, so that losing one costs no switch.
-func (n *Node) replicate(f *flight) *peer.Message {
+func (n *Node) replicate(f *flight) {
 	push := &peer.Message{Push: f.batch}
 	for _, backup := range n.backups {
 		n.Out.Send(storageAddr(backup), push)
 	}
-	f.due = n.now.Add(pushAgainAfter)
-	return push
+	// On a backhaul the last push may only be queued, so each wait is longer than the one before.
+	wait := pushAgainAfter
+	if trip := n.backed.roundTrip(); trip.Far() {
+		wait += 2*time.Duration(trip) + n.now.Sub(f.sealed)
+	}
+	f.due = n.now.Add(wait)
 }
 
 func (n *Node) takeShares(from int, stored *peer.Stored) {
