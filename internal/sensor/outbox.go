@@ -185,7 +185,7 @@ func (s *Sensor) settle(now network.Time, e *entry, sent sending, custody bool) 
 		return
 	}
 	s.unheard = 0
-	s.backhaul.note(now.Sub(sent.back))
+	s.timeReceipt(now, e, sent)
 	s.standIn.node, s.standIn.known = sent.node, sent.to != primary
 	if sent.to == primary {
 		s.unanswered = 0

@@ -16,34 +16,38 @@ import (
 // mostly storage's wait to seal and sync a batch.
 const ordinaryBatch, urgentBatch = 1300 * time.Millisecond, 450 * time.Millisecond
 
-const (
-	// usualDelay is as much as backhaul.delay makes of a fast backhaul.
-	usualDelay = 350 * time.Millisecond
-	// maxDelay bounds what a relay that holds receipts back can add to a wait.
-	maxDelay = time.Second
-)
+// Storage's usual wait for a batch. In a flood every batch is urgent.
+const usualOrdinary, usualUrgent = 550 * time.Millisecond, 100 * time.Millisecond
 
-// backhaul is how long the latest genuine receipts took beyond their time on the radio.
+// maxDelay bounds what a relay that holds receipts back can add to a wait.
+const maxDelay = 1500 * time.Millisecond
+
+// backhaul is how much later than usual the latest genuine receipts came.
 type backhaul struct {
-	took  [8]time.Duration
+	late  [7]time.Duration
 	count int
 }
 
-func (b *backhaul) note(took time.Duration) {
-	b.took[b.count%len(b.took)] = took
+// timeReceipt notes a genuine receipt that has just come.
+func (s *Sensor) timeReceipt(now network.Time, e *entry, sent sending) {
+	batch := usualOrdinary
+	if e.alarming || e.errand || s.gauge.flood() {
+		batch = usualUrgent
+	}
+	b := &s.backhaul
+	b.late[b.count%len(b.late)] = now.Sub(sent.back) - batch
 	b.count++
 }
 
-// delay estimates what the backhaul adds to every receipt. It goes by the
-// quickest few, which did not wait long for their batch.
+// delay estimates what the backhaul adds to every receipt.
 func (b *backhaul) delay() time.Duration {
-	took := b.took
-	known := took[:min(b.count, len(took))]
+	late := b.late
+	known := late[:min(b.count, len(late))]
 	if len(known) == 0 {
 		return 0
 	}
 	slices.Sort(known)
-	return max(0, min(maxDelay, known[len(known)/4]-usualDelay))
+	return max(0, min(maxDelay, known[(len(known)-1)/2]))
 }
 
 // trusted is how many of a report's sendings are so likely to arrive that
