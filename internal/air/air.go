@@ -49,6 +49,8 @@ type Frame struct {
 	// Brief tells the radio not to wait for a sleeping addressee's next wake-up
 	// if the first fails, since the sender has other next hops. It is not on the air.
 	Brief bool
+	// Airtime is set by the radio for Station.Sent: how long it transmitted, in all attempts.
+	Airtime time.Duration
 }
 
 // Port is a station's radio and timer. Neither method calls back into the station.

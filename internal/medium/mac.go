@@ -38,6 +38,7 @@ type queued struct {
 	air.Frame
 	serial            uint32
 	retries, backoffs uint8
+	airtime           time.Duration
 	// aired is set once the frame has been on the air.
 	aired bool
 	// delivered is set once the addressee has the frame. It drops repeats by
@@ -156,6 +157,7 @@ func (m *Medium) begin(n *node, q *queued) {
 	}
 	m.meter.Attempts++
 	n.usage.fresh += t.bytes()
+	q.airtime += airtime(t.bytes())
 	s.engaged = span{m.now, t.end}
 	if q.To != air.Broadcast {
 		s.engaged.until = t.end.Add(ackWait)
@@ -299,7 +301,7 @@ func (m *Medium) retry(n *node, q *queued, frameEnd network.Time) {
 
 // finish is done with a frame, and starts on the one behind it no sooner than the given time.
 func (m *Medium) finish(n *node, q *queued, acknowledged bool, free network.Time) {
-	f, serial := q.Frame, q.serial
+	f, serial, spent := q.Frame, q.serial, q.airtime
 	// Other brief frames would wait a whole interval for a link that has just failed.
 	hopeless := !acknowledged && f.Brief && m.asleep(f)
 	n.mac.queue = slices.DeleteFunc(n.mac.queue, func(o queued) bool {
@@ -322,6 +324,7 @@ func (m *Medium) finish(n *node, q *queued, acknowledged bool, free network.Time
 	if !acknowledged {
 		m.meter.Unacknowledged++
 	}
+	f.Airtime = spent
 	n.station.Sent(m.now, f, acknowledged)
 }
 

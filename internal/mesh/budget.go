@@ -86,27 +86,15 @@ func (m *meter) pace(now network.Time) float64 {
 	return float64(bytes) * float64(air.ByteTime) / float64((slices-1)*budgetSlice+time.Duration(now)%budgetSlice)
 }
 
-// charge estimates the airtime of a frame. The radio does not say how often it
-// tried, so a unicast counts as a little over one attempt if it arrived, and as
-// all that it had if it did not.
-func (r *Router) charge(now network.Time, f air.Frame, arrived bool) {
-	bytes, quarters := frameOverhead+len(f.Payload), 5
-	_, awake := f.To.Storage()
-	if !awake {
-		// Contention lengthens the signal, but a busy relay's is mostly a short one.
-		bytes += int(r.schedule.Signal() * 3 / 4 / air.ByteTime)
-	}
-	switch {
-	case f.To == air.Broadcast:
-		quarters = 4
-	case arrived:
-	case f.Brief && !awake && r.schedule.Sleeps():
-		quarters = 8
-	default:
-		quarters = 16
-	}
-	r.meter.charge(now, bytes*quarters/4)
+// The radio reports the airtime of each unicast. These estimate the rest.
+
+func (r *Router) chargeBroadcast(now network.Time, payload []byte) {
+	// Contention makes the wake-up signal about twice as long.
+	r.meter.charge(now, frameOverhead+len(payload)+int(2*r.schedule.Signal()/air.ByteTime))
 }
+
+// chargeLinkAck allows for the acks of repeats, which the sensor is not shown.
+func (r *Router) chargeLinkAck(now network.Time) { r.meter.charge(now, air.LinkAck*4/3) }
 
 // Affords reports whether the transmit budget has room for traffic of this need.
 func (r *Router) Affords(now network.Time, need Need) bool {

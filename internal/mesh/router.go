@@ -90,9 +90,8 @@ func (r *Router) Broadcast(now network.Time, b Beacon) {
 	b.Fix, b.Load = r.owner.Locate(now), r.load(now)
 	r.beaconDue, r.beaconed, r.toldLoad = network.Never, now, b.Load
 	payload := b.Encode(r.plan)
-	f := air.Frame{From: r.self, To: air.Broadcast, Payload: payload}
-	r.charge(now, f, true)
-	r.port.Transmit(f)
+	r.chargeBroadcast(now, payload)
+	r.port.Transmit(air.Frame{From: r.self, To: air.Broadcast, Payload: payload})
 }
 
 // Ask sends a beacon with a digest to one neighbour, which so becomes its courier.
@@ -127,7 +126,7 @@ func (r *Router) Hear(now network.Time, f air.Frame) {
 	if f.To != r.self || f.From == r.self || f.From == air.Broadcast {
 		return
 	}
-	r.meter.charge(now, air.LinkAck)
+	r.chargeLinkAck(now)
 	if KindOf(f.Payload) == KindReceipts {
 		r.hearReceipts(now, f)
 	} else if p, ok := r.parts.Add(now, f); ok {
@@ -137,7 +136,7 @@ func (r *Router) Hear(now network.Time, f air.Frame) {
 
 // Sent takes the outcome of a unicast.
 func (r *Router) Sent(now network.Time, f air.Frame, acknowledged bool) {
-	r.charge(now, f, acknowledged)
+	r.meter.charge(now, int(f.Airtime/air.ByteTime))
 	if KindOf(f.Payload) == KindReport {
 		r.sentReport(now, f, acknowledged)
 	} else if !acknowledged {

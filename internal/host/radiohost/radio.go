@@ -256,7 +256,7 @@ func (s remote) Hear(now network.Time, f air.Frame) {
 }
 
 func (s remote) Sent(now network.Time, f air.Frame, acknowledged bool) {
-	s.send(&record{kind: sent, station: s.addr, at: now, frame: f, number: bit(1, acknowledged)})
+	s.send(&record{kind: sent, station: s.addr, at: now, frame: f, number: bit(1, acknowledged) | uint32(f.Airtime.Microseconds())<<1})
 }
 
 func sameFrame(a, b air.Frame) bool {

@@ -260,7 +260,7 @@ func (h *stations) obey(rec *record) error {
 		}
 	case sent:
 		if p := h.port(rec.station); p != nil {
-			p.settled(rec.frame, rec.number != 0)
+			p.settled(rec.frame, rec.number&1 != 0, time.Duration(rec.number>>1)*time.Microsecond)
 		}
 	default:
 		return fmt.Errorf("the radio sent a record of kind %d", rec.kind)
@@ -276,9 +276,10 @@ func (h *stations) port(addr air.Addr) *port {
 }
 
 // settled gives the station back its own frame, not the radio's copy.
-func (p *port) settled(copied air.Frame, acknowledged bool) {
+func (p *port) settled(copied air.Frame, acknowledged bool, airtime time.Duration) {
 	if i := slices.IndexFunc(p.unsettled, func(f air.Frame) bool { return sameFrame(f, copied) }); i >= 0 {
 		f := p.unsettled[i]
+		f.Airtime = airtime
 		p.unsettled = slices.Delete(p.unsettled, i, i+1)
 		p.station.Sent(p.host.now, f, acknowledged)
 	}

@@ -24,7 +24,7 @@ const (
 
 	// From a radio to a host of stations.
 	hear // hearers, frame, at
-	sent // station, frame, at; number is 1 if it was acknowledged
+	sent // station, frame, at; number is its airtime in microseconds, then a bit for acknowledged
 	flat // station, whose battery has run out
 
 	// From a radio to its neighbour.
