@@ -16,7 +16,7 @@ type Need float64
 const (
 	// Spare is witness records beyond the first few, extra copies, the backlog,
 	// and relaying repeated resends or for a neighbour that sends too much.
-	Spare Need = 0.65
+	Spare Need = 0.72
 	// Routine is relaying ordinary readings, resending its own, and answering solicitations.
 	Routine Need = 0.8
 	// Urgent is relaying alarming readings and hurried digests, and receipts.

@@ -45,7 +45,7 @@ const (
 
 	// What one neighbour may bring in a third of a period: in all,
 	// of one origin's, and before its traffic counts as Spare.
-	maxBrought, maxOfOrigin, greedy = 64, 5, 8
+	maxBrought, maxOfOrigin, greedy = 64, 5, 24
 	// loadSurge is the rise in Beacon.Load that is worth a beacon of its own.
 	loadSurge = 8
 )

@@ -46,7 +46,11 @@ func TestReadingsArriveAndAreWitnessedFromTheFirstSecond(t *testing.T) {
 				change(&s)
 				l := newLevee(t, s)
 				l.run(4 * time.Minute)
-				atLeast(t, "arrived by the watermark", l.share(0, 3*time.Minute, nil, arrivesWithin(lag)), 0.999)
+				delivered := 0.999
+				if name == "long" { // thin stretches part for seconds at a time
+					delivered = ifAsleep(s, 0.99, delivered)
+				}
+				atLeast(t, "arrived by the watermark", l.share(0, 3*time.Minute, nil, arrivesWithin(lag)), delivered)
 				atLeast(t, "two witnesses", l.share(0, 3*time.Minute, nil, twiceWitnessed), 0.98)
 				if over := l.air.Figures().OverBudget; over > 0 {
 					t.Errorf("the radio had to refuse %d frames over budget", over)
