@@ -1,0 +1,95 @@
+package client_test
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"testing"
+
+	"example.com/levee/api"
+	"example.com/levee/client"
+)
+
+const (
+	answerEvent = "event: answer\ndata: {\"label\":\"complete\",\"subregions\":[{\"subregion\":0,\"label\":\"complete\"}]}\n\n"
+	labelEvent  = ":\n\nevent: later\ndata: 1\n\nevent: label\ndata: {\"label\":\"complete\",\"subregions\":[]}\n\n"
+	changeEvent = "event: change\ndata: {\"readings\":[{\"sensor\":7,\"value\":85}]}\n\n"
+)
+
+// streamer sends a text, and then hangs or ends.
+func streamer(t *testing.T, text string, hangs bool) string {
+	s := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		fmt.Fprint(w, text)
+		_ = http.NewResponseController(w).Flush()
+		if hangs {
+			<-r.Context().Done()
+		}
+	}))
+	t.Cleanup(s.Close)
+	return s.URL
+}
+
+// steps returns a word for each of a stream's updates, until it has had enough.
+func steps(t *testing.T, enough func(words []string) bool, servers ...string) (words []string) {
+	c, err := client.New(client.Config{Servers: servers})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	for u, err := range c.Stream(t.Context(), api.StreamQuery{}) {
+		switch {
+		case errors.Is(err, client.ErrNoLabel):
+			words = append(words, string(u.Answer.Label))
+		case err != nil:
+			words = append(words, "error")
+		case u.Event.Answer != nil:
+			words = append(words, "answer")
+		case u.Event.Change != nil:
+			words = append(words, fmt.Sprint(len(u.Answer.Readings), " rows"))
+		default:
+			words = append(words, string(u.Answer.Label))
+		}
+		if enough(words) {
+			break
+		}
+	}
+	return words
+}
+
+func never([]string) bool { return false }
+
+func TestAStreamMovesOnFromAServerThatEndsOrHangs(t *testing.T) {
+	for _, hangs := range []bool{false, true} {
+		cutOff := answerEvent + labelEvent + changeEvent + changeEvent[:30]
+		// A slow machine may take longer to move on than a label stands.
+		events := func(words []string) []string {
+			return slices.DeleteFunc(slices.Clone(words), func(word string) bool { return word == "unavailable" })
+		}
+		got := steps(t, func(words []string) bool { return len(events(words)) == 6 },
+			streamer(t, cutOff, hangs), streamer(t, answerEvent+labelEvent+changeEvent, true))
+		if want := []string{"answer", "complete", "1 rows", "answer", "complete", "1 rows"}; !slices.Equal(events(got), want) {
+			t.Errorf("hangs %v: got %v", hangs, got)
+		}
+	}
+}
+
+func TestAStreamWithoutLabelsIsUnavailable(t *testing.T) {
+	t.Parallel()
+	got := steps(t, func(words []string) bool { return len(words) == 3 }, streamer(t, answerEvent+labelEvent, true), streamer(t, "", true))
+	if !slices.Equal(got, []string{"answer", "complete", "unavailable"}) {
+		t.Errorf("got %v", got)
+	}
+}
+
+func TestAStreamEndsOnARefusalOrEventsThatDoNotAddUp(t *testing.T) {
+	refuses := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusUnauthorized) }))
+	defer refuses.Close()
+	if got := steps(t, never, refuses.URL); !slices.Equal(got, []string{"error"}) {
+		t.Errorf("refused: %v", got)
+	}
+	if got := steps(t, never, streamer(t, answerEvent+changeEvent+changeEvent, true)); !slices.Equal(got, []string{"answer", "1 rows", "error"}) {
+		t.Errorf("a row twice: %v", got)
+	}
+}
