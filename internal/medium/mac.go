@@ -150,7 +150,11 @@ func (m *Medium) begin(n *node, q *queued) {
 		return
 	}
 	s.stayOn(air.WakeUp)
-	if !s.deaf && !m.channels.clear(m.now, s.place, t.channel) {
+	sampled := m.now
+	if n.exempt { // captured sensors that aim at one slot agree on who goes first
+		sampled = t.start + 1
+	}
+	if !s.deaf && !m.channels.clear(sampled, s.place, t.channel) {
 		// Whatever is on the addressee's channel has woken it.
 		m.deferTo(n, q, atFollowUp)
 		return
