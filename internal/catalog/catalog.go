@@ -100,7 +100,7 @@ func New(o Options) *Catalog {
 	for s := range o.Subregions.All {
 		for place, node := range o.Plan.Holders(s) {
 			if c.links[node] == nil {
-				c.links[node] = &link{node: node, pace: newPace()}
+				c.links[node] = &link{node: node}
 			}
 			c.links[node].holds = append(c.links[node].holds, holding{c.list(s), place})
 		}
@@ -125,11 +125,15 @@ func (l *list) in(span segment.Span) []*item {
 }
 
 // place returns an entry's item, and adds it at the given stage if it is new.
-func (l *list) place(e Entry, at stage) *item {
+func (c *Catalog) place(e Entry, at stage) *item {
+	l := c.list(e.ID.Subregion)
 	i, found := l.search(e.ID)
 	if !found {
 		l.items = slices.Insert(l.items, i, &item{Entry: e, stage: at})
 		l.count[at]++
+		for _, node := range c.Plan.Holders(e.ID.Subregion) {
+			c.links[node].settled = false
+		}
 	}
 	return l.items[i]
 }
@@ -151,7 +155,7 @@ func (c *Catalog) Add(now network.Time, e Entry, adopted bool) {
 	if e.ID.Last < c.list(e.ID.Subregion).floor {
 		return
 	}
-	it := c.list(e.ID.Subregion).place(e, unread)
+	it := c.place(e, unread)
 	it.learnt = now
 	switch {
 	case it.stage == drafted:
@@ -167,7 +171,7 @@ func (c *Catalog) Add(now network.Time, e Entry, adopted bool) {
 // Offer stores a new segment, and begins to bring it to its holders.
 func (c *Catalog) Offer(now network.Time, e Entry, signed codec.Signed) {
 	c.Store.Put(e.ID, signed)
-	it := c.list(e.ID.Subregion).place(e, drafted)
+	it := c.place(e, drafted)
 	if it.stage == unread {
 		c.arrive(it)
 	}
@@ -250,7 +254,7 @@ func (it *item) provenBy(holders int) bool {
 // Holds reports whether a subregion's holder, by its place among them, is known
 // to have every segment of it that was made by a given time.
 func (c *Catalog) Holds(s, place int, madeBy network.Time) bool {
-	return !slices.ContainsFunc(c.list(s).items, func(it *item) bool {
+	return c.links[c.Plan.Holders(s)[place]].settled || !slices.ContainsFunc(c.list(s).items, func(it *item) bool {
 		return it.stage != drafted && it.Made <= madeBy && it.copies[place] < listed
 	})
 }

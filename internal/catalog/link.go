@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"example.com/levee/internal/network"
+	"example.com/levee/internal/replica"
 	"example.com/levee/internal/segment"
 )
 
@@ -13,6 +14,7 @@ const (
 	// A copy that a node has only listed is checked soon. After that each node is asked
 	// about one copy at a time, often enough to go round them all in twice the sealing age.
 	firstChecksPerSecond = 40
+	fastestReview        = 50 * time.Millisecond
 	slowestReview        = 10 * time.Second
 )
 
@@ -21,12 +23,19 @@ type link struct {
 	node  int
 	holds []holding
 	up    bool
-	pace  pace
+	// portion sizes the pieces, since they share the link with probes.
+	portion replica.Portion
+	// restUntil follows a failure.
+	restUntil network.Time
+	// settled is set while the node has proven all its copies, and the process has read them.
+	settled bool
 
 	// task is nil while the link is idle. Its request has the serial awaited, or waits to be sent if that is 0.
 	task    task
 	awaited uint64
 	sentAt  network.Time
+	// sent is about the bytes of the request.
+	sent int
 
 	// reviewed is the last segment of the round, or nil. The round goes on at reviewAt.
 	reviewed *item
@@ -36,6 +45,8 @@ type link struct {
 	// failedPuts counts those since the last that worked.
 	failedPuts int
 }
+
+func (l *link) rest(now network.Time) { l.portion, l.restUntil = replica.Portion{}, now.Add(patience) }
 
 // holding is a list of which the node is the holder with some place.
 type holding struct {
@@ -77,7 +88,7 @@ func (c *Catalog) Tend(now network.Time, node int, up bool) {
 	l.up = up
 	if l.awaited != 0 && now.Sub(l.sentAt) > patience {
 		l.task, l.awaited = nil, 0
-		l.pace.failed(now)
+		l.rest(now)
 	}
 	c.step(now, l)
 }
@@ -85,7 +96,7 @@ func (c *Catalog) Tend(now network.Time, node int, up bool) {
 // Restarted forgets what a node has shown, since its disk may be another one.
 func (c *Catalog) Restarted(node int) {
 	if l := c.links[node]; l != nil {
-		l.task, l.awaited, l.failedPuts = nil, 0, 0
+		l.task, l.awaited, l.failedPuts, l.settled = nil, 0, 0, false
 		for h := range l.copies {
 			*h.state = unasked
 		}
@@ -100,7 +111,7 @@ func (c *Catalog) Take(now network.Time, node int, reply *segment.Reply) {
 	}
 	_, synced := l.task.(*check) // its reply waits for the disk, and says little of the link
 	if !synced {
-		l.pace.answered(now, now.Sub(l.sentAt))
+		l.portion.Took(now.Sub(l.sentAt), l.sent+len(reply.Bytes))
 	}
 	l.awaited = 0
 	l.task = l.task.take(now, reply)
@@ -119,7 +130,7 @@ func (c *Catalog) FaultAt(node int) network.Time {
 }
 
 func (c *Catalog) step(now network.Time, l *link) {
-	if !l.up || l.awaited != 0 || now < l.pace.restUntil {
+	if !l.up || l.awaited != 0 || now < l.restUntil {
 		return
 	}
 	if l.task == nil {
@@ -127,8 +138,11 @@ func (c *Catalog) step(now network.Time, l *link) {
 	}
 	if l.task != nil {
 		l.awaited, l.sentAt = c.Dice.Uint64()|1, now
-		q := l.task.request(l.pace.piece)
-		q.Serial = l.awaited
+		q := l.task.request(l.portion.Bytes())
+		q.Serial, l.sent = l.awaited, len(q.List)*idSize
+		if q.Put != nil {
+			l.sent = len(q.Put.Bytes)
+		}
 		c.Send(l.node, q)
 	}
 }
@@ -145,6 +159,13 @@ func (l *link) newestOf(wanted func(held) bool) (best held, found bool) {
 
 // choose returns the link's most pressing task, or nil.
 func (c *Catalog) choose(now network.Time, l *link) task {
+	if !l.settled {
+		_, unsettled := l.newestOf(func(h held) bool { return h.stage == unread || *h.state != proven })
+		l.settled = !unsettled
+	}
+	if l.settled {
+		return c.review(now, l)
+	}
 	if listing := newListing(l); listing != nil {
 		return listing
 	}
@@ -184,7 +205,9 @@ func (c *Catalog) review(now network.Time, l *link) task {
 			next = h
 		}
 	}
-	l.reviewed, l.reviewAt = next.item, now.Add(min(2*c.Plan.SealAfter/count, slowestReview))
+	// Tend comes only so often, so what it has overslept is made up for.
+	l.reviewAt = max(l.reviewAt, now.Add(-time.Second)).Add(max(fastestReview, min(2*c.Plan.SealAfter/count, slowestReview)))
+	l.reviewed = next.item
 	if next.item == nil {
 		return nil
 	}

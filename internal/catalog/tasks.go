@@ -77,7 +77,7 @@ func (t *fetch) take(now network.Time, reply *segment.Reply) task {
 	default:
 		t.fault(now, t.link, t.held)
 		t.fetchedAt = 0
-		t.link.pace.failed(now)
+		t.link.rest(now)
 	}
 	t.turns.end(t.link)
 	return nil
@@ -113,7 +113,7 @@ func (t *check) take(now network.Time, reply *segment.Reply) task {
 		if !t.Expiring(t.ID) {
 			t.Store.Disk.Damaged(fmt.Errorf("its segment of subregion %d and period %d is lost or altered", t.ID.Subregion, t.ID.First))
 		}
-		t.link.pace.failed(now)
+		t.link.rest(now)
 	case reply.Fingerprint != nil && *reply.Fingerprint == t.question.Fingerprint(own):
 		*t.state, t.link.failedPuts = proven, 0
 		if t.stage == drafted && t.provenBy(len(t.Plan.Holders(t.ID.Subregion))) {
@@ -124,7 +124,7 @@ func (t *check) take(now network.Time, reply *segment.Reply) task {
 		if t.link.failedPuts >= maxFailedPuts {
 			t.fault(now, t.link, t.held)
 		}
-		t.link.pace.failed(now)
+		t.link.rest(now)
 	default:
 		if *t.state >= listed || reply.Fingerprint != nil {
 			t.fault(now, t.link, t.held)
@@ -136,7 +136,7 @@ func (t *check) take(now network.Time, reply *segment.Reply) task {
 
 // fault notes that a node has lost or altered its copy.
 func (c *Catalog) fault(now network.Time, l *link, h held) {
-	*h.state = lacking
+	*h.state, l.settled = lacking, false
 	if !c.Expiring(h.ID) {
 		l.faultAt = now
 	}

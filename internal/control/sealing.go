@@ -59,8 +59,9 @@ type sealState struct {
 	// deletion is nil between deletions. The next begins at deleteAt.
 	deletion *deletion
 	deleteAt network.Time
-	// originalsFrom is when the oldest original report left was taken, or 0 if none has been deleted.
-	originalsFrom network.Time
+	// originalsFrom is when the oldest original report left was taken, or 0 while the
+	// network is too young to seal. It last moved on at deletedAt.
+	originalsFrom, deletedAt network.Time
 	// entriesFrom is the period before which the entries of segments have been let go.
 	entriesFrom network.Period
 }

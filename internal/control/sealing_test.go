@@ -296,7 +296,7 @@ func TestSealedHistoryOutlivesEveryDiskAndThenExpires(t *testing.T) {
 	}
 }
 
-func TestOneWrongClockSealsNothing(t *testing.T) {
+func TestClocksAloneSealNothing(t *testing.T) {
 	t.Parallel()
 	b := running(t, sealsSoon)
 	for id := range network.SensorID(b.plan.Enrolled()) {
@@ -306,4 +306,19 @@ func TestOneWrongClockSealsNothing(t *testing.T) {
 	if !b.original(store(2), 2, 0) {
 		t.Error("the originals are gone")
 	}
+	b.run(2 * sealedWithin)
+	if !slices.ContainsFunc(b.alarms(0), func(a api.Alarm) bool { return strings.Contains(a.Reason, "not being sealed") }) {
+		t.Errorf("alarms: %+v", b.alarms(0))
+	}
+}
+
+// A control process that only follows a log never asks about it, and so is never told that it has shrunk.
+func TestEveryFollowerOfALogDeletesItsOriginals(t *testing.T) {
+	t.Parallel()
+	b := running(t, sealsSoon, func(c *network.Config) { c.ShardSize, c.Replicas = 3, 1 })
+	b.run(sealedWithin + time.Minute)
+	b.requireSealed(2, 0)
+	b.requireSealed(3, 0)
+	b.wipeControls()
+	b.expect(b.ask(2), api.Complete, 0, 0)
 }

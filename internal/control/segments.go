@@ -19,8 +19,13 @@ import (
 
 // This file joins the catalog and the sealer to the rest of the process.
 
-// reportFor is how long the alarm about a lost or altered copy stands after the last was found.
-const reportFor = time.Minute
+const (
+	// reportFor is how long the alarm about a lost or altered copy stands after the last was found.
+	reportFor = time.Minute
+	// Sealing has stalled once nothing has been deleted for stalledAges times the sealing age: a day, by default.
+	stalledAges  = 6
+	sealingCause = "sealing"
+)
 
 func (n *Node) assembleHistory() {
 	n.catalog = catalog.New(catalog.Options{
@@ -54,14 +59,33 @@ func (n *Node) tendHistory(sub *subregion) {
 	horizon, _ := sub.data.Horizon()
 	floor := max(n.ledger.Floor(), n.Plan.PeriodAt(horizon.Time))
 	n.catalog.Expire(sub.index, floor)
-	if horizon.Sealed == 0 || !n.owned.Contains(sub.index) {
+	if !n.owned.Contains(sub.index) || n.now.Sub(n.Plan.Start) < n.Plan.SealAfter {
 		return
 	}
-	sub.sealing.originalsFrom = min(n.now, n.Plan.PeriodStart(sub.data.FirstPeriod()))
+	n.watchSealing(sub)
 	// Only what the horizon has let go of: this process's own floor may be ahead of the others'.
 	if first := segment.SpanAt(n.Plan, sub.index, max(0, n.Plan.PeriodAt(horizon.Time))).First; first > sub.sealing.entriesFrom && n.Ready() {
 		sub.sealing.entriesFrom = first
 		n.expireEntries(sub, first)
+	}
+}
+
+// watchSealing raises an alarm while a subregion's originals pile up, whatever the cause.
+func (n *Node) watchSealing(sub *subregion) {
+	state, from := &sub.sealing, min(n.now, n.Plan.PeriodStart(sub.data.FirstPeriod()))
+	if from > state.originalsFrom {
+		state.deletedAt = n.now
+	}
+	state.originalsFrom = from
+	patience := stalledAges * n.Plan.SealAfter
+	switch {
+	case !n.settled() || patience >= n.Plan.Retention:
+	case n.now.Sub(from) < patience:
+		n.end(sub, api.Disk, sealingCause)
+	case n.now.Sub(state.deletedAt) >= patience:
+		n.raise(sub, alarm.Finding{Kind: api.Disk, Cause: sealingCause, Reason: fmt.Sprintf(
+			"Old readings of subregion %d are not being sealed, so its disks fill some thirty times as fast. That takes all the copies of it "+
+				"and of its neighbours, and most sensors reporting: see `levee status`.", sub.index)})
 	}
 }
 

@@ -65,8 +65,8 @@ type Report struct {
 	Worst   check.Took `json:"cold_worst_ms"`
 	// These are for the pressures above High in two subregions, over the whole history.
 	WholeRows   int        `json:"whole_rows"`
+	WholeFirst  check.Took `json:"whole_first_ms"`
 	WholeMedian check.Took `json:"whole_p50_ms"`
-	WholeWorst  check.Took `json:"whole_worst_ms"`
 	// Tampered is the alarm's reason once a segment was altered on a storage node's disk, and Found how long that took.
 	Tampered string     `json:"tampered"`
 	Found    check.Took `json:"tampered_found_ms"`
@@ -78,11 +78,11 @@ on disk     %.1f B a reading in all: %.1f B in each storage copy, %.1f B in each
 empty disk  control answers for a recent window after %v, and for all after %v
 restart     it answers after %v; %.0f MB resident
 cold hour   p50 %v, p99 %v, worst %v (%d queries of about %d rows, each checked)
-cold whole  p50 %v, worst %v (pressure > %v in two subregions: %d rows, each checked)
+cold whole  %v at first, then p50 %v (pressure > %v in two subregions: %d rows, each checked)
 tampering   repaired and reported after %v: %s
 `, time.Duration(r.Age).Hours()/24, r.Subregions, r.Readings, r.Sealing, r.Bytes, r.StorageBytes, r.ControlBytes,
 		r.RebuildRecent, r.Rebuild, r.Restart, r.ControlMegabytes, r.Median, r.P99, r.Worst, r.Samples, r.Rows,
-		r.WholeMedian, r.WholeWorst, High, r.WholeRows, r.Found, r.Tampered)
+		r.WholeFirst, r.WholeMedian, High, r.WholeRows, r.Found, r.Tampered)
 }
 
 type run struct {
@@ -100,7 +100,7 @@ type run struct {
 // Bench fills a cluster with history, starts it and measures. A wrong answer is an error.
 func Bench(ctx context.Context, o Options) (*Report, error) {
 	r := &run{Options: o, Report: Report{Age: check.Took(o.Age), Samples: o.Samples}}
-	if err := r.perform(ctx, r.awaitSealing, r.rebuild, r.restart, r.askCold, r.askWhole, r.prove, r.weigh, r.tamper); err != nil {
+	if err := r.perform(ctx, r.awaitSealing, r.rebuild, r.restart, r.askWhole, r.askCold, r.prove, r.weigh, r.tamper); err != nil {
 		return nil, err
 	}
 	return &r.Report, nil

@@ -45,6 +45,8 @@ func (r *run) window(s int, after, length time.Duration) *question {
 	return q
 }
 
+func (r *run) recent() *question { return r.window(0, r.Age-10*time.Minute, 10*time.Minute) }
+
 // whole asks for the high pressures of the first two subregions, in all that was filled in.
 func (r *run) whole() *question {
 	q := &question{Query: api.Query{Kind: "pressure", Above: new(High), Subregions: api.Span(0, 1),
@@ -71,7 +73,7 @@ func (r *run) await(ctx context.Context, q *question) error {
 	}
 }
 
-// timeCold returns the waits for some questions, shortest first. It empties the page cache before each.
+// timeCold returns the waits for some questions. It empties the page cache before each.
 func (r *run) timeCold(ctx context.Context, next func() *question) (waits []time.Duration, err error) {
 	for range r.Samples {
 		q := next()
@@ -88,7 +90,6 @@ func (r *run) timeCold(ctx context.Context, next func() *question) (waits []time
 			return nil, err
 		}
 	}
-	slices.Sort(waits)
 	return waits, nil
 }
 
@@ -105,17 +106,18 @@ func (r *run) askCold(ctx context.Context) error {
 	return err
 }
 
+// askWhole follows a restart, so that its first query finds nothing in the store's own cache either.
 func (r *run) askWhole(ctx context.Context) error {
 	q := r.whole()
 	waits, err := r.timeCold(ctx, func() *question { return q })
 	if err == nil {
-		r.Report.WholeRows, r.Report.WholeMedian, r.Report.WholeWorst = len(q.want), quantile(waits, 0.5), quantile(waits, 1)
+		r.Report.WholeRows, r.Report.WholeFirst, r.Report.WholeMedian = len(q.want), check.Took(waits[0]), quantile(waits, 0.5)
 	}
 	return err
 }
 
-func quantile(sorted []time.Duration, q float64) check.Took {
-	return check.Took(check.Quantile(sorted, q))
+func quantile(waits []time.Duration, q float64) check.Took {
+	return check.Took(check.Quantile(slices.Sorted(slices.Values(waits)), q))
 }
 
 // prove has the first ten minutes proven, and works the answer out again from the proof.

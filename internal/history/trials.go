@@ -40,7 +40,7 @@ func (r *run) awaitSealing(ctx context.Context) error {
 
 // rebuild starts control 0 with an empty disk, and with nothing of the storage nodes' cached.
 func (r *run) rebuild(ctx context.Context) error {
-	recent, whole := r.window(0, r.Age-10*time.Minute, 10*time.Minute), r.whole()
+	recent, whole := r.recent(), r.whole()
 	if err := errors.Join(r.do(scenario.Wipe, scenario.Control), evict(r.Dir)); err != nil {
 		return err
 	}
@@ -62,12 +62,12 @@ func (r *run) restart(ctx context.Context) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	whole := r.whole()
+	recent := r.recent()
 	if err := errors.Join(r.do(scenario.Kill, scenario.Control), evict(r.Dir)); err != nil {
 		return err
 	}
 	began := time.Now()
-	err := errors.Join(r.do(scenario.Restart, scenario.Control), r.await(ctx, whole))
+	err := errors.Join(r.do(scenario.Restart, scenario.Control), r.await(ctx, recent))
 	r.Report.Restart = check.Took(time.Since(began))
 	return err
 }

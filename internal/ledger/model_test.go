@@ -47,6 +47,8 @@ type model struct {
 	versions []*version
 	// floor is the first period that has not expired.
 	floor network.Period
+	// seals has it seal now and then, which must change no answer.
+	seals bool
 }
 
 func pick[T any](m *model, from ...T) T { return from[m.random.IntN(len(from))] }
@@ -144,6 +146,16 @@ func (m *model) step() {
 		m.ledger.Checkpoint(m.now())
 		if pick(m, true, false) {
 			m.open()
+		}
+	}
+}
+
+func (m *model) seal() {
+	for s := modelled - 1; s <= modelled+1; s++ {
+		for _, span := range m.ledger.Unsealed(s, modelPeriods) {
+			if seg := m.ledger.Draft(span); seg != nil && m.random.IntN(4) > 0 {
+				adopt(m.ledger, m.disk, m.now(), seg)
+			}
 		}
 	}
 }
@@ -334,13 +346,14 @@ func TestAnswersMatchAPlainModel(t *testing.T) {
 	config := network.DefaultConfig(1e15, 7)
 	// The sensors all but stand still, so that their silence is charged at home.
 	config.Sensors, config.Spares, config.TopSpeed = slices.Repeat([]int{4}, 7), 0, 0.01
+	config.SealAfter = 8 * config.Period // makes two spans
 	plan, err := network.NewPlan(config)
 	if err != nil {
 		t.Fatal(err)
 	}
 	labels := map[api.Label]int{}
-	for seed := range uint64(150) {
-		m := &model{T: t, random: rand.New(rand.NewPCG(seed, 0)), plan: plan, disk: disk.NewMemory()}
+	for seed := range uint64(300) {
+		m := &model{T: t, random: rand.New(rand.NewPCG(seed, 0)), plan: plan, disk: disk.NewMemory(), seals: seed >= 150}
 		m.open()
 		var neighbours []ledger.Testimony
 		for _, s := range []int{modelled - 1, modelled + 1} {
@@ -355,6 +368,9 @@ func TestAnswersMatchAPlainModel(t *testing.T) {
 		m.ledger.Enter(m.now(), neighbours)
 		for range 60 {
 			m.step()
+			if m.seals && m.random.IntN(4) == 0 {
+				m.seal()
+			}
 			labels[m.ask()]++
 			m.challenge()
 		}

@@ -147,7 +147,7 @@ func (l *Ledger) read(s int, period network.Period) *page {
 	if p := l.district(s).pages[period]; p != nil {
 		return p
 	}
-	if !l.district(s).hasPage(period) {
+	if period >= l.floor && !l.district(s).hasPage(period) {
 		if all := l.sealed(l.spanAt(s, period)); all != nil {
 			return all.page(period)
 		}

@@ -1,7 +1,7 @@
 package ledger
 
 import (
-	"cmp"
+	"maps"
 	"slices"
 
 	"example.com/levee/internal/disk"
@@ -41,10 +41,22 @@ func (l *Ledger) Draft(span segment.Span) *segment.Segment {
 	if len(seg.Readings)+len(seg.Notes)+len(seg.Conflicts) == 0 {
 		return nil
 	}
-	slices.SortStableFunc(seg.Readings, func(a, b segment.Reading) int {
-		return cmp.Compare(placeOf(l.plan, a.Sensor), placeOf(l.plan, b.Sensor))
-	})
+	seg.Readings = l.bySensor(seg.Readings)
 	return seg
+}
+
+// bySensor puts each sensor's readings together, and the sensors in order of place.
+func (l *Ledger) bySensor(all segment.Readings) segment.Readings {
+	of := map[place]segment.Readings{}
+	for _, r := range all {
+		at := placeOf(l.plan, r.Sensor)
+		of[at] = append(of[at], r)
+	}
+	all = all[:0]
+	for _, at := range slices.Sorted(maps.Keys(of)) {
+		all = append(all, of[at]...)
+	}
+	return all
 }
 
 func (p *page) appendTo(seg *segment.Segment, period network.Period) {

@@ -25,7 +25,7 @@ func (h *Holder) Serve(control int, q *Request) *Reply {
 	case q.Get != nil:
 		signed := h.Get(q.Get.ID)
 		rest := signed[min(max(0, q.Get.Offset), len(signed)):]
-		reply.Bytes = rest[:min(max(0, q.Get.Size), MaxPiece, len(rest))]
+		reply.Bytes = rest[:min(max(0, q.Get.Size), len(rest))]
 	case q.Put != nil:
 		h.take(control, q.Put)
 	}

@@ -6,11 +6,8 @@ import (
 	"example.com/levee/internal/archive"
 )
 
-// Bounds on one request.
-const (
-	MaxListed = 64
-	MaxPiece  = 256 << 10
-)
+// MaxListed bounds the ids in one request.
+const MaxListed = 64
 
 // Request is from a control process to a storage node. Serial and one other field are set.
 type Request struct {

@@ -59,7 +59,7 @@ func (id ID) Names(signed []byte) bool { return sha256.Sum256(signed) == id.Hash
 type Segment struct {
 	Span
 	// Readings pack best when each sensor's are together, in order of time.
-	Readings Readings `cbor:",omitempty"`
+	Readings Readings
 	Notes    []Note   `cbor:",omitempty"`
 	// Conflicts are the slots of which a sensor gave more than one version.
 	Conflicts []network.Slot `cbor:",omitempty"`

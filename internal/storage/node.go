@@ -61,6 +61,8 @@ type Node struct {
 	followers followers
 	uplink    uplink
 	nextChore network.Time
+	// remindAt is when the followers are next told of the horizons.
+	remindAt network.Time
 
 	// syncs counts Sync calls; synced is the last to finish.
 	syncs, synced uint64
@@ -161,6 +163,7 @@ func (n *Node) Tick(now network.Time) {
 	if n.now >= n.nextChore {
 		n.nextChore = n.now.Add(choreEvery)
 		n.offer()
+		n.remindOfHorizons()
 	}
 }
 

@@ -5,39 +5,7 @@ import (
 	"time"
 
 	"example.com/levee/internal/network"
-	"example.com/levee/internal/segment"
 )
-
-// Segments share each link with probes. A piece grows only while it adds little
-// to the link's shortest round trip, and the smallest takes 64 ms at 256 kbit/s.
-const (
-	minPiece = 2 << 10
-	// A reply within quick of the shortest round trip doubles the piece. One later than slow halves it.
-	quick = 20 * time.Millisecond
-	slow  = 60 * time.Millisecond
-)
-
-// pace sizes one link's pieces.
-type pace struct {
-	piece     int
-	shortest  time.Duration
-	restUntil network.Time
-}
-
-func newPace() pace { return pace{piece: minPiece, shortest: patience} }
-
-func (p *pace) answered(now network.Time, took time.Duration) {
-	p.shortest = min(p.shortest, took)
-	switch extra := took - p.shortest; {
-	case extra < quick:
-		p.piece = min(2*p.piece, segment.MaxPiece)
-	case extra > slow:
-		p.piece = max(p.piece/2, minPiece)
-		p.restUntil = now.Add(extra)
-	}
-}
-
-func (p *pace) failed(now network.Time) { p.piece, p.restUntil = minPiece, now.Add(patience) }
 
 // Reading a segment takes milliseconds under the process's lock. If every node
 // sent one at once, replies to probes would queue behind them. So fetches take turns.
