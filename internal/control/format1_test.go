@@ -53,8 +53,8 @@ func inMemory(t *testing.T, dir string) *disk.Memory {
 	return d
 }
 
-// resumeFormat1 starts every node on its stored disk, but for those that are wiped.
-func resumeFormat1(t *testing.T, wiped ...peer.Addr) *bench {
+// loadFormat1 returns a maker of benches that have the stored disks, and no node running yet.
+func loadFormat1(t *testing.T) func() *bench {
 	path := t.TempDir()
 	if out, err := exec.Command("tar", "-xjf", filepath.Join(format1, "data.tar.bz2"), "-C", path).CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
@@ -68,22 +68,31 @@ func resumeFormat1(t *testing.T, wiped ...peer.Addr) *bench {
 		t.Fatal(err)
 	}
 	lastAsked := readFormat1[struct{ To api.Time }](t, "proof-retired.json").To
-	b := &bench{t: t, plan: dir.Plan, authority: authority, ring: authority.Ring(), now: network.TimeOf(lastAsked.UTC().Add(time.Second)),
-		nodes: map[peer.Addr]machine{}, disks: map[peer.Addr]*disk.Memory{},
-		mute: map[network.SensorID]bool{}, receipts: map[report.ID]report.Receipt{}}
-	for _, id := range format1Dead {
-		b.mute[network.SensorID(id)] = true
+	order, stored := []peer.Addr{store(0), store(1), store(2), store(3), center(0), center(1)}, map[peer.Addr]*disk.Memory{}
+	for _, who := range order {
+		stored[who] = inMemory(t, dir.DataDir(who))
 	}
-	b.order = []peer.Addr{store(0), store(1), store(2), store(3), center(0), center(1)}
-	for _, who := range b.order {
-		if slices.Contains(wiped, who) {
-			b.start(who, disk.NewMemory())
-		} else {
-			b.start(who, inMemory(t, dir.DataDir(who)))
+	return func() *bench {
+		b := &bench{t: t, plan: dir.Plan, authority: authority, ring: authority.Ring(), now: network.TimeOf(lastAsked.UTC().Add(time.Second)),
+			order: order, nodes: map[peer.Addr]machine{}, disks: map[peer.Addr]*disk.Memory{},
+			mute: map[network.SensorID]bool{}, receipts: map[report.ID]report.Receipt{}}
+		for _, id := range format1Dead {
+			b.mute[network.SensorID(id)] = true
 		}
+		for who, d := range stored {
+			b.disks[who] = d.Copy(0)
+		}
+		return b
+	}
+}
+
+// resume starts every node on its disk.
+func (b *bench) resume() {
+	b.work = nil
+	for _, who := range b.order {
+		b.start(who, b.disks[who])
 	}
 	b.run(10 * time.Second)
-	return b
 }
 
 func TestFormat1OpensWhole(t *testing.T) {
@@ -93,7 +102,11 @@ func TestFormat1OpensWhole(t *testing.T) {
 		"without storage 1":  {store(1)},
 	} {
 		t.Run(name, func(t *testing.T) {
-			b := resumeFormat1(t, wiped...)
+			b := loadFormat1(t)()
+			for _, who := range wiped {
+				b.disks[who] = disk.NewMemory()
+			}
+			b.resume()
 			for c := range 2 {
 				for kind := range network.Kind(network.Kinds) {
 					was := readFormat1[api.Answer](t, kind.String()+".json")
