@@ -38,7 +38,7 @@ func (f *follower) follow(ctx context.Context, s *server) error {
 	// A first answer may be slow by nature, so each failure gives the next longer.
 	quiet := time.AfterFunc(min(giveUpAfter, api.LabelPatience+time.Duration(f.failures-1)*time.Second), func() { cancel(errQuiet) })
 	defer quiet.Stop()
-	body, err := f.client.openStream(ctx, s.base, "/v1/readings/stream?"+f.query.Values().Encode())
+	body, err := f.client.openStream(ctx, s.base, f.path)
 	if err != nil {
 		return err
 	}

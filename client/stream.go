@@ -56,10 +56,19 @@ func (c *Client) Stream(ctx context.Context, q api.StreamQuery) iter.Seq2[Update
 // Events is Stream for a caller that adds the events up for itself. When a
 // server dies, hangs or loses its storage nodes, it moves to the next.
 func (c *Client) Events(ctx context.Context, q api.StreamQuery) iter.Seq2[api.Event, error] {
+	return c.events(ctx, q.Subregions, "/v1/readings/stream?"+q.Values().Encode())
+}
+
+// EventsAt is to Events what Do is to Query: it takes a path with its parameters.
+func (c *Client) EventsAt(ctx context.Context, path string) iter.Seq2[api.Event, error] {
+	return c.events(ctx, nil, path)
+}
+
+func (c *Client) events(ctx context.Context, subregions []int, path string) iter.Seq2[api.Event, error] {
 	return func(yield func(api.Event, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		f := &follower{client: c, query: q, arrivals: make(chan arrival)}
+		f := &follower{client: c, subregions: subregions, path: path, arrivals: make(chan arrival)}
 		go f.run(ctx)
 		expiry := time.NewTimer(api.LabelPatience)
 		defer expiry.Stop()
@@ -105,9 +114,10 @@ type arrival struct {
 
 // follower keeps one stream connected to some server.
 type follower struct {
-	client   *Client
-	query    api.StreamQuery
-	arrivals chan arrival
+	client     *Client
+	subregions []int
+	path       string
+	arrivals   chan arrival
 	// failures counts the connections in a row that gave no label.
 	failures int
 	// leftDegraded is when it last moved on from a server that had lost its storage nodes.
@@ -120,7 +130,7 @@ const retryPause = 200 * time.Millisecond
 
 func (f *follower) run(ctx context.Context) {
 	for {
-		servers := f.client.order(f.query.Subregions)
+		servers := f.client.order(f.subregions)
 		for _, s := range servers {
 			f.failures++
 			err := f.follow(ctx, s)

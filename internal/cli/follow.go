@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"net/http"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -44,13 +45,19 @@ func (f *queryFlags) follow(cmd *cobra.Command, c *client.Client) error {
 	return status
 }
 
-// updates follows a window that moves as a stream, and asks again and again for one that does not.
+// updates follows the query as a stream. If it cannot be one, as when its window
+// does not move or is very large, it is asked again and again.
 func (f *queryFlags) updates(ctx context.Context, c *client.Client) iter.Seq2[client.Update, error] {
-	if f.query.Last != 0 {
-		return c.Stream(ctx, api.StreamQuery{Query: f.query, AllParts: f.format != "text"})
-	}
 	return func(yield func(client.Update, error) bool) {
-		for tick := time.Tick(f.every); ; {
+		for u, err := range c.Stream(ctx, api.StreamQuery{Query: f.query, AllParts: f.format != "text"}) {
+			if p := refusal(err); p != nil && p.Status == http.StatusBadRequest {
+				break
+			}
+			if !yield(u, err) {
+				return
+			}
+		}
+		for tick := time.Tick(f.every); ctx.Err() == nil; {
 			a, err := c.Query(ctx, f.query)
 			if ctx.Err() != nil || !yield(client.Update{Answer: a, Event: api.Event{Label: new(api.Labeling)}}, err) {
 				return

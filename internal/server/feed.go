@@ -36,6 +36,18 @@ type posting struct {
 
 func newPosting() *posting { return &posting{ready: make(chan struct{})} }
 
+func (p *posting) isReady() bool {
+	if p == nil {
+		return false
+	}
+	select {
+	case <-p.ready:
+		return true
+	default:
+		return false
+	}
+}
+
 // feed runs one standing query for all its readers.
 type feed struct {
 	feeds    *feeds
@@ -156,8 +168,9 @@ func (f *feed) followOtherShards(ctx context.Context) <-chan api.Entries {
 		}
 		q := api.StreamQuery{Query: f.query.Query}
 		q.Subregions = share.Subregions
+		path := shardStreamPath + "?" + q.Values().Encode() + "&" + onBehalfOf(f.founder.client)
 		go func() {
-			for e := range s.peers[share.Shard].client.Events(ctx, q) {
+			for e := range s.peers[share.Shard].client.EventsAt(ctx, path) {
 				if e.Change == nil {
 					continue
 				}

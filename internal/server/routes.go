@@ -75,6 +75,7 @@ var privateRoutes = []route{
 	shardAnswer.route(), shardWatermark.route(), shardNodes.route(), shardEpisodes.route(), shardSensors.route(), shardActions.route(),
 	shardEvidence.route(), shardProof.route(), shardAlarmAction.route(), shardSensorAction.route(),
 	shardHistory.route(), shardMaintenance.route(),
+	{"GET", shardStreamPath, operator, true, (*Server).stream},
 	{"GET", "/simulator/map", viewer, true, (*Server).radioMap},
 	{"GET", "/debug/pprof/", operator, false, func(_ *Server, c *call) error { return c.delegate(pprof.Index) }},
 	{"GET", "/debug/pprof/profile", operator, false, func(_ *Server, c *call) error { return c.delegate(pprof.Profile) }},

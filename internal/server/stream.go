@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"net"
 	"net/http"
+	"sync"
 	"time"
 
 	"example.com/levee/api"
@@ -17,6 +18,9 @@ const (
 	mostBehind = 10 * time.Second
 	// sendBuffer bounds what the kernel keeps for one.
 	sendBuffer = 64 << 10
+
+	// shardStreamPath is where another process streams on a client's behalf.
+	shardStreamPath = shardPrefix + "stream"
 )
 
 // stream serves GET /v1/readings/stream. Until the first answer it is an
@@ -27,6 +31,10 @@ func (s *Server) stream(c *call) error {
 	params, err := c.params()
 	if err != nil {
 		return err
+	}
+	if c.URL.Path == shardStreamPath { // these have named the call's client
+		params.Del("client")
+		params.Del("duty")
 	}
 	q, err := api.ParseStreamQuery(params)
 	if err != nil {
@@ -113,15 +121,37 @@ func (r *reader) begin(c *call) (net.Conn, *posting, error) {
 // deliver writes every posting in turn, until the feed ends, the token is
 // revoked, or the reader has gone or fallen behind. It never leaves one out.
 func deliver(conn net.Conn, p *posting, allowed func() bool) {
-	for ; p != nil; p = p.next {
+	for p != nil {
 		<-p.ready
 		if !allowed() || conn.SetWriteDeadline(p.made.Add(mostBehind)) != nil {
 			return
 		}
-		if _, err := conn.Write(p.text); err != nil {
+		var err error
+		if p, err = writeReady(conn, p); err != nil {
 			return
 		}
 	}
+}
+
+var gathered = sync.Pool{New: func() any { return new([16 << 10]byte) }}
+
+// writeReady writes a posting, and returns the next that it has not written.
+// Small ones that are waiting go in the same write, since that is nearly all
+// of the cost: the busier the server, the less it spends on each event.
+func writeReady(conn net.Conn, p *posting) (*posting, error) {
+	text, next := p.text, p.next
+	if next.isReady() {
+		room := gathered.Get().(*[16 << 10]byte)
+		defer gathered.Put(room)
+		if len(text) < len(room) {
+			text = append(room[:0], text...)
+		}
+		for ; next.isReady() && len(text)+len(next.text) <= len(room); next = next.next {
+			text = append(text, next.text...)
+		}
+	}
+	_, err := conn.Write(text)
+	return next, err
 }
 
 // stillAllowed returns a test of whether the call's token is still good. It keeps nothing else of the call.

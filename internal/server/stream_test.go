@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"io"
 	"iter"
 	"net"
 	"net/http"
@@ -163,20 +164,25 @@ func TestAStreamThatCannotBeIsRefused(t *testing.T) {
 	}
 }
 
-func TestAReaderThatFallsBehindIsDisconnectedAndNeverThinned(t *testing.T) {
+func TestAReaderGetsEveryEventUntilItFallsBehind(t *testing.T) {
 	first := newPosting()
 	f := &feed{tail: first}
-	for _, text := range []string{"a", "b", "c", "d"} {
+	var want string
+	for i, size := range []int{1, 1, 9000, 9000, 1, 40_000, 1, 1} {
+		text := strings.Repeat(string(rune('a'+i)), size)
 		f.publish([]byte(text))
+		want += text
 	}
-	first.next.next.made = time.Now().Add(-mostBehind)
+	late := f.tail
+	f.publish(make([]byte, 40_000))
+	late.made = time.Now().Add(-mostBehind)
 	near, far := net.Pipe()
 	go func() {
 		deliver(near, first, func() bool { return true })
 		near.Close()
 	}()
-	if got, _ := bufio.NewReader(far).ReadString(0); got != "ab" {
-		t.Errorf("it was sent %q", got)
+	if got := string(must(io.ReadAll(far))); got != want {
+		t.Errorf("it was sent %d bytes, not the %d before the late event", len(got), len(want))
 	}
 }
 
