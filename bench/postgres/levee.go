@@ -79,8 +79,15 @@ func (l *levee) start(ctx context.Context, o options, scratch string) error {
 	})
 	if err != nil {
 		l.stop()
+		return err
 	}
-	return err
+	// The made-up readings reach a little into the future, and until that has come they make the clocks seem slow.
+	log.Print("waiting for the sensors to take over")
+	select {
+	case <-time.After(75 * time.Second):
+	case <-ctx.Done():
+	}
+	return nil
 }
 
 // background starts a program, which gets the signal on stop or if this one dies.

@@ -203,6 +203,11 @@ func TestTheSlowestDownloadGivesWay(t *testing.T) {
 		if synctest.Wait(); len(ended) != 1 || <-ended != 0 {
 			t.Error("it was not just the oldest download that was cut off")
 		}
+		again, _ := g.Enter(Client{Name: "0"})
+		if err := again.Hold(200); !errors.Is(err, ErrFull) {
+			t.Errorf("a slow client cut off another: %v", err)
+		}
+		again.Leave()
 		engineer, _ := g.Enter(Client{"engineer", true})
 		if err := engineer.Hold(900); err != nil {
 			t.Errorf("on duty: %v", err)

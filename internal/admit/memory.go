@@ -2,6 +2,7 @@ package admit
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 )
@@ -15,10 +16,15 @@ type memory struct {
 	// patience is how long a download may wait for its client before it counts as slow.
 	patience time.Duration
 	holders  map[*Pass]struct{}
+	// slow has when each client's download was last cut off. For a while such
+	// clients give way to all others, or by asking again they would keep the memory full.
+	slow map[Client]time.Time
 }
 
+const slowFor = time.Minute
+
 func newMemory(l Limits) memory {
-	return memory{free: l.Bytes, reserve: l.Bytes / 8, patience: l.Backlog, holders: map[*Pass]struct{}{}}
+	return memory{free: l.Bytes, reserve: l.Bytes / 8, patience: l.Backlog, holders: map[*Pass]struct{}{}, slow: map[Client]time.Time{}}
 }
 
 // hold sets what a request keeps.
@@ -65,7 +71,11 @@ func (m *memory) makeRoom(p *Pass, needed int64) bool {
 		return false
 	}
 	slices.SortFunc(victims, func(a, b *Pass) int { return cmp.Compare(b.unread(now), a.unread(now)) })
+	maps.DeleteFunc(m.slow, func(_ Client, at time.Time) bool { return now.Sub(at) >= slowFor })
 	for i := 0; m.free < needed; i++ {
+		if victims[i].unread(now) > m.patience {
+			m.slow[victims[i].account.Client] = now
+		}
 		m.set(victims[i], 0)
 		victims[i].cutOff()
 	}
@@ -73,8 +83,15 @@ func (m *memory) makeRoom(p *Pass, needed int64) bool {
 }
 
 func (m *memory) givesWay(holder, to *Pass, now time.Time) bool {
-	if holder.account.Duty != to.account.Duty {
+	switch {
+	case holder.account.Duty != to.account.Duty:
 		return to.account.Duty
+	case holder.account == to.account || m.isSlow(to, now):
+		return false
 	}
-	return holder.account != to.account && holder.unread(now) > m.patience
+	return holder.unread(now) > m.patience || m.isSlow(holder, now)
+}
+
+func (m *memory) isSlow(p *Pass, now time.Time) bool {
+	return now.Sub(m.slow[p.account.Client]) < slowFor
 }

@@ -36,7 +36,7 @@ type child struct {
 }
 
 // spawn starts a process, passes its notices on, and calls onExit when it has gone.
-func spawn(cmd *exec.Cmd, logPath string, launch Launch, onNotice func(string), onExit func(*child)) (*child, error) {
+func spawn(cmd *exec.Cmd, logPath string, launch Launch, slack time.Duration, onNotice func(string), onExit func(*child)) (*child, error) {
 	log, err := os.OpenFile(logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return nil, err
@@ -54,7 +54,7 @@ func spawn(cmd *exec.Cmd, logPath string, launch Launch, onNotice func(string), 
 	if err != nil {
 		return nil, err
 	}
-	if err := startOnLastingThread(cmd); err != nil {
+	if err := startOnLastingThread(cmd, slack); err != nil {
 		return nil, err
 	}
 	go func() {
@@ -80,9 +80,12 @@ var launcher = sync.OnceValue(func() chan<- func() {
 	return jobs
 })
 
-func startOnLastingThread(cmd *exec.Cmd) error {
+func startOnLastingThread(cmd *exec.Cmd, slack time.Duration) error {
 	result := make(chan error)
-	launcher() <- func() { result <- cmd.Start() }
+	launcher() <- func() {
+		setTimerSlack(slack)
+		result <- cmd.Start()
+	}
 	return <-result
 }
 

@@ -36,14 +36,20 @@ func (c *Cluster) grantRebuild(m *member) bool {
 	return true
 }
 
+// lightSleeperSlack is how late the timers of a process that wakes often, and does little, may ring.
+// Go's monitor thread polls every 20 µs after each wake-up, which took a quarter of a storage node's CPU.
+const lightSleeperSlack = 500 * time.Microsecond
+
 func (c *Cluster) launchOnce(ctx context.Context, m *member) (err error) {
 	if err := cmp.Or(ctx.Err(), c.ctx.Err()); err != nil {
 		return err
 	}
 	cmd := exec.Command(c.options.Executable, "run", string(m.who.Role), strconv.Itoa(m.who.Index), "--dir", c.dir.Path)
 	launch := Launch{Record: c.options.Record, Troubles: m.faults.Troubles()}
+	var slack time.Duration
 	if m.who.Role != peer.Control { // the others work under one lock, and idle threads would only spin
 		cmd.Env = append(os.Environ(), "GOMAXPROCS=1")
+		slack = lightSleeperSlack
 	}
 	switch m.who.Role {
 	case peer.Storage:
@@ -63,7 +69,7 @@ func (c *Cluster) launchOnce(ctx context.Context, m *member) (err error) {
 		}
 	}
 	if err == nil {
-		m.child, err = spawn(cmd, c.dir.fileOf(m.who, logFile), launch,
+		m.child, err = spawn(cmd, c.dir.fileOf(m.who, logFile), launch, slack,
 			func(notice string) { c.notify("%s %s", m.who, notice) }, func(gone *child) { c.exited(m, gone) })
 	}
 	if err == nil {

@@ -42,6 +42,10 @@ func (n *Node) startClock(wall network.Time) {
 // lock takes the lock and moves the clock on. After a jump it asks every node for the time.
 func (n *Node) lock(wall network.Time) {
 	n.mu.Lock()
+	if n.Wall != nil && n.clock.WallAt(n.now).Sub(wall) > clock.Tolerance {
+		// Under load a caller may have waited that long since it read the clock, which is no jump.
+		wall = n.Wall()
+	}
 	jumped := n.clock.Read(wall)
 	n.now = n.clock.Now()
 	n.publishClock()

@@ -14,6 +14,9 @@ type deadline struct {
 	next network.Time
 	// excused is set once next has been put off, which happens only once.
 	excused bool
+	// behind is Options.Behind, and unread what it said at the last review.
+	behind func() time.Duration
+	unread time.Duration
 }
 
 // watch has the timer cover a wait that could have ended at the given time.
@@ -30,14 +33,22 @@ func (d *deadline) review(now network.Time) bool {
 		return false
 	}
 	d.next, d.excused = network.Never, false
+	if d.behind != nil {
+		d.unread = d.behind()
+	}
 	return true
 }
 
 // passed reports whether a wait is overdue. If not, it is watched again.
+// A reply that this process has had no time to read is not late.
 func (d *deadline) passed(now, expected network.Time) bool {
-	if now.Sub(expected) >= d.length {
+	switch waited := now.Sub(expected); {
+	case waited-d.unread >= d.length:
 		return true
+	case waited >= d.length:
+		d.next = min(d.next, now.Add(d.length/8))
+	default:
+		d.watch(expected)
 	}
-	d.watch(expected)
 	return false
 }

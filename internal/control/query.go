@@ -85,15 +85,16 @@ func (n *Node) settle(sub *subregion) {
 
 // AppendPart adds the query's i-th subregion to an answer, once the ticket is
 // ready. Different parts may be appended at the same time, to different answers.
-func (t *Ticket) AppendPart(i int, a *api.Answer) {
-	t.node.ledger.AppendPart(a, t.query.Terms(), t.query.Subregions[i], t.parts[i])
+// between is as for the ledger's AppendLongPart.
+func (t *Ticket) AppendPart(i int, a *api.Answer, between func() error) error {
+	return t.node.ledger.AppendLongPart(a, t.query.Terms(), t.query.Subregions[i], t.parts[i], between)
 }
 
 // Answer returns the whole answer, once the ticket is ready.
 func (t *Ticket) Answer() *api.Answer {
 	a := t.query.EmptyAnswer()
 	for i := range t.parts {
-		t.AppendPart(i, a)
+		t.node.ledger.AppendPart(a, t.query.Terms(), t.query.Subregions[i], t.parts[i])
 	}
 	return a
 }

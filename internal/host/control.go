@@ -38,9 +38,18 @@ func runControl(ctx context.Context, p *cluster.Process) error {
 	if err != nil {
 		return err
 	}
+	mark, err := newReadMark(ctx, func() {
+		<-h.opened
+		h.rearm()
+	})
+	if err != nil {
+		return err
+	}
+	go limitMemory(ctx)
 	h.node, err = control.Open(h.now(), control.Options{
 		Plan: p.Plan, Index: p.Self.Index, Authority: *p.Keys.Authority,
 		Incarnation: newIncarnation(), Disk: disk, Out: newOutbox(ctx, sender{links}), Log: p.Log,
+		Wall: h.now, Behind: mark.behind,
 	})
 	if err != nil {
 		return err

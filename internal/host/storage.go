@@ -3,6 +3,7 @@ package host
 import (
 	"context"
 	"runtime"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -42,6 +43,7 @@ type storageHost struct {
 }
 
 func runStorage(ctx context.Context, p *cluster.Process) error {
+	debug.SetGCPercent(50) // a machine may hold hundreds, and by default each heap would grow to 4 MB
 	h := &storageHost{Process: p, choreTurn: make(chan struct{}, 1)}
 	h.timer = newTimer(now, h.tick)
 	world, err := openWorld(p)

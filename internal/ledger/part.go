@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 	"slices"
+	"sync"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/network"
@@ -41,11 +42,27 @@ type tally struct {
 
 // AppendPart adds subregion s, which the ledger must own, to an answer.
 func (l *Ledger) AppendPart(a *api.Answer, q Query, s int, standing Standing) {
-	t := tally{Ledger: l, Query: q, Standing: standing, answer: a, part: api.Part{Subregion: s}}
+	_ = l.AppendLongPart(a, q, s, standing, func() error { return nil })
+}
+
+var tallies = sync.Pool{New: func() any { return new(tally) }}
+
+// AppendLongPart is AppendPart for a part that may be too much to do at once. It calls
+// between after each chunk, without the lock. If that fails, the answer is of no use.
+func (l *Ledger) AppendLongPart(a *api.Answer, q Query, s int, standing Standing, between func() error) error {
+	t := tallies.Get().(*tally)
+	defer func() {
+		*t = tally{}
+		tallies.Put(t)
+	}()
+	t.Ledger, t.Query, t.Standing, t.answer, t.part.Subregion = l, q, standing, a, s
 	firstGap := len(a.Gaps)
 	last := l.lastPeriod(&q)
 	for first := max(0, l.plan.PeriodAt(q.From)); first <= last; {
 		first = t.readChunk(run{first, last})
+		if err := between(); err != nil {
+			return err
+		}
 	}
 	t.listSilences()
 	t.excused = slices.DeleteFunc(t.excused, func(id network.SensorID) bool { return !q.Filter.wants(id) })
@@ -58,6 +75,7 @@ func (l *Ledger) AppendPart(a *api.Answer, q Query, s int, standing Standing) {
 	t.part.Label, t.part.Reason = t.label()
 	a.Subregions = append(a.Subregions, t.part)
 	a.Label = t.part.Label.Worse(a.Label)
+	return nil
 }
 
 // lastPeriod returns the last in the window that can hold a reading, so that a

@@ -19,7 +19,7 @@ import (
 // three quarters of the cores. The rest is for the audit, and keeps requests
 // waiting at the gate, where the order is fair, not in Go's run queue.
 func DefaultLimits() admit.Limits {
-	return admit.Limits{Cores: func() int { return max(1, runtime.GOMAXPROCS(0)*3/4) }, Places: 4096, Bytes: 192 << 20, Backlog: 250 * time.Millisecond}
+	return admit.Limits{Cores: func() int { return max(1, runtime.GOMAXPROCS(0)*3/4) }, Places: 4096, Bytes: 160 << 20, Backlog: 250 * time.Millisecond}
 }
 
 // clientOf says whose share a request counts against. Programs at one

@@ -132,12 +132,11 @@ func (s *Server) gather(c *call, q control.Query, limit int) (*api.Answer, error
 		return c.pass.Yield(c.Context())
 	}
 	for i := range q.Subregions {
-		ticket.AppendPart(i, a)
-		if err := check(); err != nil {
+		if err := ticket.AppendPart(i, a, check); err != nil {
 			return nil, err
 		}
 	}
-	return a, nil
+	return a, check()
 }
 
 var answers = sync.Pool{New: func() any { return new(api.Answer) }}
