@@ -170,8 +170,8 @@ func (f *feed) followOtherShards(ctx context.Context) <-chan api.Entries {
 		q.Subregions = share.Subregions
 		path := shardStreamPath + "?" + q.Values().Encode() + "&" + onBehalfOf(f.founder.client)
 		go func() {
-			for e := range s.peers[share.Shard].client.EventsAt(ctx, path) {
-				if e.Change == nil {
+			for e, err := range s.peers[share.Shard].client.EventsAt(ctx, path) {
+				if err != nil || e.Change == nil {
 					continue
 				}
 				select {
