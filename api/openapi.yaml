@@ -163,6 +163,17 @@ paths:
           description: The key, as Standard Webhooks libraries take it.
           content: {application/json: {schema: {$ref: "#/components/schemas/WebhookSecret"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/backup:
+    get:
+      operationId: backup
+      summary: A copy of this control process's store, which holds every log of its shard. It needs an operator's token.
+      responses:
+        "200":
+          description: The store's files. `levee backup` fetches one for each shard.
+          headers:
+            Levee-Unsure: {description: The subregions that were unavailable and whose copy may lack readings., schema: {type: string}}
+          content: {application/x-tar: {}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/maintenance:
     get:
       operationId: maintenance

@@ -11,6 +11,9 @@ const (
 	WatermarkHeader = "Levee-Watermark"
 )
 
+// UnsureHeader lists the subregions that were unavailable as a backup began.
+const UnsureHeader = "Levee-Unsure"
+
 // DegradedHeader marks an unavailable answer from a control process that cannot
 // vouch for most of its subregions, and any reply from one whose clock is wrong.
 // The fault may be its own, so another replica may have a better answer.

@@ -44,7 +44,7 @@ func (f *follower) follow(ctx context.Context, s *server) error {
 	}
 	defer body.Close()
 
-	lines := bufio.NewReader(watchedReader{body, quiet})
+	lines := bufio.NewReader(watchedReader{body, quiet, streamQuiet})
 	// promptest has the difference between the two clocks in it.
 	promptest := time.Duration(math.MaxInt64)
 	for {
@@ -86,10 +86,11 @@ func (c *Client) openStream(ctx context.Context, base, path string) (io.ReadClos
 type watchedReader struct {
 	io.Reader
 	quiet *time.Timer
+	limit time.Duration
 }
 
 func (r watchedReader) Read(b []byte) (int, error) {
-	r.quiet.Reset(streamQuiet)
+	r.quiet.Reset(r.limit)
 	defer r.quiet.Stop()
 	return r.Reader.Read(b)
 }

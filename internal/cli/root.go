@@ -29,6 +29,8 @@ func rootCommand() *cobra.Command {
 		// One line a command.
 		upCommand,
 		initCommand,
+		backupCommand,
+		restoreCommand,
 		faultCommand,
 		runCommand,
 		queryCommand,

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"os"
 	"slices"
 	"time"
 
@@ -57,7 +58,7 @@ func runControl(ctx context.Context, p *cluster.Process) error {
 	close(h.opened)
 	radios := radiohost.Client{Layout: p.Radios(), Dial: cluster.RadioDialer(links)}
 	go h.announceSpares(ctx, radios)
-	serve, err := h.api(radios)
+	serve, err := h.api(radios, disk.Snapshot)
 	if err != nil {
 		return err
 	}
@@ -81,7 +82,7 @@ func (h *controlHost) storageNodes() (nodes []peer.Addr) {
 	return nodes
 }
 
-func (h *controlHost) api(radios radiohost.Client) (serve func(context.Context) error, err error) {
+func (h *controlHost) api(radios radiohost.Client, snapshot func(dir string) error) (serve func(context.Context) error, err error) {
 	var certificate *tls.Certificate
 	if id := cmp.Or(h.Launch.API, h.Keys.API); id != nil {
 		if certificate, err = id.KeyPair(); err != nil {
@@ -92,6 +93,13 @@ func (h *controlHost) api(radios radiohost.Client) (serve func(context.Context) 
 		Plan: h.Plan, Index: h.Self.Index, Node: h.node, Authority: *h.Keys.Authority,
 		Controls: h.Launch.Controls, Token: h.Keys.Access.Token, ViewerToken: h.Keys.Access.ViewerToken,
 		CA: h.Launch.CA, Webhook: h.Launch.Webhook, Wake: h.rearm, Now: h.now, Log: h.Log,
+		CopyStore: func() (string, error) {
+			dir := h.BackupDir(h.Self)
+			if err := os.RemoveAll(dir); err != nil { // a crash may have left one
+				return "", err
+			}
+			return dir, snapshot(dir)
+		},
 		Console:  console.Handler(),
 		RadioMap: func(ctx context.Context, subregion int) (any, error) { return radios.Map(ctx, subregion) },
 	})

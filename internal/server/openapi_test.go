@@ -55,7 +55,7 @@ func TestOpenAPIDescribesEveryRouteAndItsReplies(t *testing.T) {
 		"200 POST /v1/alarms/" + cheatAlarm + "/ack", "200 POST /v1/alarms/" + cheatAlarm + "/clear",
 		"200 POST /v1/sensors/1/retire", "200 POST /v1/sensors/1/enroll", "404 POST /v1/sensors/9999/enroll",
 		"200 GET /v1/sensors?subregions=0&state=any", "200 GET /v1/actions", "200 GET /v1/alarms",
-		"200 GET /v1/maintenance?subregions=0-7", "200 GET /v1/webhook/secret",
+		"200 GET /v1/maintenance?subregions=0-7", "200 GET /v1/webhook/secret", "501 GET /v1/backup",
 		"200 GET /metrics", "200 GET /healthz", "200 GET /readyz", "200 GET /openapi.yaml",
 	} {
 		words := strings.Fields(request)

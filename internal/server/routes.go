@@ -59,6 +59,7 @@ var routes = []route{
 	{"POST", "/v1/alarms/{id}/ack", operator, true, actOnAlarm("ack")},
 	{"POST", "/v1/alarms/{id}/clear", operator, true, actOnAlarm("clear")},
 	{"GET", "/v1/webhook/secret", operator, false, (*Server).webhookSecret},
+	{"GET", "/v1/backup", operator, false, (*Server).backup},
 	{"GET", "/v1/maintenance", viewer, true, (*Server).maintenance},
 	{"GET", "/v1/sensors", viewer, true, (*Server).sensors},
 	{"POST", "/v1/sensors/{id}/retire", operator, true, actOnSensor("retire")},

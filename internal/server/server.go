@@ -40,6 +40,8 @@ type Options struct {
 	// RadioMap, if set, fetches the simulator's view of a subregion for the
 	// console. The server passes it on unread.
 	RadioMap func(ctx context.Context, subregion int) (any, error)
+	// CopyStore, if set, copies the node's store into a folder that the caller then removes.
+	CopyStore func() (dir string, err error)
 	// Webhook, if set, is the URL that is told about alarms.
 	Webhook string
 	// Wake is called after anything that may have moved Node.Due.
@@ -66,6 +68,8 @@ type Server struct {
 	controls *controlWatch
 	webhook  *webhook.Sender // nil if there is none
 	stalls   *stallWatch     // nil until Serve
+	// backingUp is held while a copy of the store exists.
+	backingUp sync.Mutex
 }
 
 // New checks the options. It opens no connection.

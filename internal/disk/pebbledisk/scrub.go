@@ -71,8 +71,8 @@ func (d *Disk) scrubTable(name string) {
 	}
 }
 
-func (d *Disk) readTable(name string) error {
-	file, err := d.fs.Open(d.fs.PathJoin(d.dir, name))
+func (s store) readTable(name string) error {
+	file, err := s.fs.Open(s.fs.PathJoin(s.dir, name))
 	if err != nil {
 		return err
 	}

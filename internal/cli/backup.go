@@ -1,0 +1,78 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"example.com/levee/client"
+	"example.com/levee/internal/backup"
+	"example.com/levee/internal/cluster"
+)
+
+func backupCommand() *cobra.Command {
+	var dir string
+	cmd := &cobra.Command{
+		Use:   "backup TO",
+		Short: "Save a running network in a new folder: readings, alarms, operator log and keys",
+		Long: `Save a running network in the new folder TO. On many machines, --dir is the
+directory that 'levee init' made. The folder holds every secret of the network.
+
+Exit status: 0 whole, 3 saved while some subregions were unavailable, 1 error, 2 usage.`,
+		Example: "  levee backup /mnt/backups/monday --dir authority",
+		Args:    cobra.ExactArgs(1),
+	}
+	dirFlag(cmd, &dir)
+	cmd.RunE = withClient(func() (client.Config, error) { return client.ReadConfig(dir) }, func(cmd *cobra.Command, args []string, c *client.Client) error {
+		d, err := cluster.Open(dir)
+		if err != nil {
+			return err
+		}
+		contents, err := backup.Make(cmd.Context(), d, c, args[0])
+		if err != nil {
+			return err
+		}
+		printBackup(cmd.OutOrStdout(), "Saved", contents, args[0])
+		if len(contents.Unsure) > 0 {
+			return exitError{status: 3}
+		}
+		return nil
+	})
+	return cmd
+}
+
+func restoreCommand() *cobra.Command {
+	var dir string
+	cmd := &cobra.Command{
+		Use:   "restore FROM",
+		Short: "Make a network again from a backup, in an empty directory",
+		Long: `Check the backup in FROM, and make its network in --dir, which must be empty.
+Stop what is left of the old network first. Slots since the backup become gaps.`,
+		Example: "  levee restore /mnt/backups/monday --dir restored\n  levee up --dir restored",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			contents, d, err := backup.Restore(cmd.Context(), args[0], dir)
+			if err != nil {
+				return err
+			}
+			out := cmd.OutOrStdout()
+			printBackup(out, "Restored", contents, dir)
+			if len(d.Hosts()) == 0 {
+				fmt.Fprintf(out, "Start it with:\n  levee up --dir %s\n", dir)
+			} else {
+				fmt.Fprintf(out, "Copy %s to an empty directory on each machine, and run there:\n  levee up --host NAME --dir SHARE\n", d.SharePath("NAME"))
+			}
+			return nil
+		},
+	}
+	dirFlag(cmd, &dir)
+	return cmd
+}
+
+func printBackup(out io.Writer, verb string, c *backup.Contents, where string) {
+	fmt.Fprintf(out, "%s network %s as of %v in %s (%.1f MB).\n", verb, plain(c.Network), c.Began, where, float64(c.Bytes)/1e6)
+	if len(c.Unsure) > 0 {
+		fmt.Fprintf(out, "Subregions %v were unavailable then, so some of their readings may be gaps.\n", c.Unsure)
+	}
+}
