@@ -147,14 +147,16 @@ func (c *Catalog) step(now network.Time, l *link) {
 	}
 }
 
-// newestOf returns the newest of the copies that are wanted, if any.
-func (l *link) newestOf(wanted func(held) bool) (best held, found bool) {
+func (l *link) newestOf(wanted func(held) bool) (held, bool) { return l.firstOf(false, wanted) }
+
+// firstOf returns the oldest, or else the newest, of the copies that are wanted, if any.
+func (l *link) firstOf(oldest bool, wanted func(held) bool) (first held, found bool) {
 	for h := range l.copies {
-		if wanted(h) && (!found || h.ID.Last > best.ID.Last) {
-			best, found = h, true
+		if wanted(h) && (!found || (h.ID.Last < first.ID.Last) == oldest) {
+			first, found = h, true
 		}
 	}
-	return best, found
+	return first, found
 }
 
 // choose returns the link's most pressing task, or nil.
@@ -178,7 +180,7 @@ func (c *Catalog) choose(now network.Time, l *link) task {
 		h.fetchedAt = now
 		return &fetch{Catalog: c, link: l, held: h}
 	}
-	if h, found := l.newestOf(func(h held) bool { return h.stage != unread && *h.state == lacking }); found {
+	if h, found := l.firstOf(c.OldestFirst, func(h held) bool { return h.stage != unread && *h.state == lacking }); found {
 		return c.newCheck(l, h) // the other replica may have repaired it
 	}
 	h, found := l.newestOf(func(h held) bool { return h.stage != unread && *h.state == listed })

@@ -56,9 +56,11 @@ type sealState struct {
 	spans []segment.Span
 	// backlog is set if the round began with more than the usual to do.
 	backlog bool
-	// deletion is nil between deletions. The next begins at deleteAt.
+	// deletion is nil between deletions. The next begins at deleteAt, and
+	// the pause after it grows, since it soon waits only for the next round.
 	deletion *deletion
 	deleteAt network.Time
+	pause    time.Duration
 	// originalsFrom is when the oldest original report left was taken, or 0 while the
 	// network is too young to seal. It last moved on at deletedAt.
 	originalsFrom, deletedAt network.Time
@@ -106,7 +108,7 @@ func (s *sealer) work(owned []*subregion, agreed network.Time) {
 
 func (s *sealer) beginRound(sub *subregion, due network.Period) {
 	state := &sub.sealing
-	state.due, state.spans, state.deleteAt = due, s.ledger.Unsealed(sub.index, due), 0
+	state.due, state.spans, state.deleteAt, state.pause = due, s.ledger.Unsealed(sub.index, due), 0, time.Second
 	state.backlog = sub.data.FirstPeriod() < due-8*s.plan.SpanPeriods()
 	if s.rank%2 == 1 {
 		slices.Reverse(state.spans) // two replicas with one backlog meet in the middle
@@ -135,7 +137,7 @@ func (s *sealer) advance(sub *subregion, budget int) (cost int) {
 	case s.delete(sub, d):
 		state.deletion = nil
 		if !d.full() {
-			state.deleteAt = now.Add(max(ripeAfter, s.plan.SealAfter/240))
+			state.deleteAt, state.pause = now.Add(state.pause), min(2*state.pause, s.plan.SealAfter/16)
 		}
 	}
 	return 0

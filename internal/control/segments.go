@@ -28,13 +28,14 @@ const (
 )
 
 func (n *Node) assembleHistory() {
+	rank := n.Index % n.Plan.Replicas
 	n.catalog = catalog.New(catalog.Options{
 		Plan: n.Plan, Subregions: n.Plan.Widen(n.owned, 2*n.Plan.Reach), Store: segment.Store{Disk: n.Disk}, Dice: n.auditor.dice,
 		Send:   func(node int, q *segment.Request) { n.Out.Send(n.node(node).addr, &peer.Message{SegmentRequest: q}) },
-		Stored: n.fileEntry, Arrived: n.adopt, Expiring: n.expiring,
+		Stored: n.fileEntry, Arrived: n.adopt, Expiring: n.expiring, OldestFirst: rank%2 == 1,
 	})
 	n.sealer = sealer{plan: n.Plan, clock: &n.clock, ledger: n.ledger, catalog: n.catalog, disk: n.Disk, signer: n.signer,
-		rank: n.Index % n.Plan.Replicas, subregion: n.subregion, doubted: n.doubted, grant: n.grant}
+		rank: rank, subregion: n.subregion, doubted: n.doubted, grant: n.grant}
 }
 
 // EntryRecord returns a segment's entry as an office log holds it.

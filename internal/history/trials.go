@@ -41,6 +41,10 @@ func (r *run) awaitSealing(ctx context.Context) error {
 // rebuild starts control 0 with an empty disk, and with nothing of the storage nodes' cached.
 func (r *run) rebuild(ctx context.Context) error {
 	recent, whole := r.recent(), r.whole()
+	// Until then the logs hold reports from the future, which make a control process doubt its clock.
+	if err := poll(ctx, func() (bool, error) { return time.Since(r.began) > overlap, nil }); err != nil {
+		return err
+	}
 	if err := errors.Join(r.do(scenario.Wipe, scenario.Control), evict(r.Dir)); err != nil {
 		return err
 	}
