@@ -16,15 +16,17 @@ type memory struct {
 	// patience is how long a download may wait for its client before it counts as slow.
 	patience time.Duration
 	holders  map[*Pass]struct{}
-	// slow has when each client's download was last cut off. For a while such
-	// clients give way to all others, or by asking again they would keep the memory full.
-	slow map[Client]time.Time
+	// yielding has until when a client gives way to all others, and may cut off none. Without
+	// that, slow readers that keep asking would take all the room that is made.
+	yielding map[Client]time.Time
+	swept    time.Time
 }
 
-const slowFor = time.Minute
+// How long a client yields after a download that was cut off, and after a refusal. The last is under Retry-After.
+const afterCutOff, afterRefusal = time.Minute, 500 * time.Millisecond
 
 func newMemory(l Limits) memory {
-	return memory{free: l.Bytes, reserve: l.Bytes / 8, patience: l.Backlog, holders: map[*Pass]struct{}{}, slow: map[Client]time.Time{}}
+	return memory{free: l.Bytes, reserve: l.Bytes / 8, patience: l.Backlog, holders: map[*Pass]struct{}{}, yielding: map[Client]time.Time{}}
 }
 
 // hold sets what a request keeps.
@@ -37,6 +39,7 @@ func (m *memory) hold(p *Pass, bytes int64) error {
 			needed += m.reserve
 		}
 		if needed > m.free && !m.makeRoom(p, needed) {
+			m.makeYield(p, afterRefusal)
 			if own > bytes {
 				return ErrMemory
 			}
@@ -71,10 +74,9 @@ func (m *memory) makeRoom(p *Pass, needed int64) bool {
 		return false
 	}
 	slices.SortFunc(victims, func(a, b *Pass) int { return cmp.Compare(b.unread(now), a.unread(now)) })
-	maps.DeleteFunc(m.slow, func(_ Client, at time.Time) bool { return now.Sub(at) >= slowFor })
 	for i := 0; m.free < needed; i++ {
 		if victims[i].unread(now) > m.patience {
-			m.slow[victims[i].account.Client] = now
+			m.makeYield(victims[i], afterCutOff)
 		}
 		m.set(victims[i], 0)
 		victims[i].cutOff()
@@ -86,12 +88,21 @@ func (m *memory) givesWay(holder, to *Pass, now time.Time) bool {
 	switch {
 	case holder.account.Duty != to.account.Duty:
 		return to.account.Duty
-	case holder.account == to.account || m.isSlow(to, now):
+	case holder.account == to.account || m.yields(to, now):
 		return false
 	}
-	return holder.unread(now) > m.patience || m.isSlow(holder, now)
+	return holder.unread(now) > m.patience || m.yields(holder, now)
 }
 
-func (m *memory) isSlow(p *Pass, now time.Time) bool {
-	return now.Sub(m.slow[p.account.Client]) < slowFor
+func (m *memory) yields(p *Pass, now time.Time) bool { return now.Before(m.yielding[p.account.Client]) }
+
+func (m *memory) makeYield(p *Pass, length time.Duration) {
+	now := time.Now()
+	if until := now.Add(length); !m.yields(p, until) {
+		m.yielding[p.account.Client] = until
+	}
+	if now.Sub(m.swept) > time.Second {
+		m.swept = now
+		maps.DeleteFunc(m.yielding, func(_ Client, until time.Time) bool { return until.Before(now) })
+	}
 }
