@@ -7,6 +7,7 @@ type AlarmKind string
 
 // The kinds of alarm.
 const (
+	Danger       AlarmKind = "danger"
 	Misbehaviour AlarmKind = "misbehaviour"
 	Silence      AlarmKind = "silence"
 	NodeDown     AlarmKind = "node-down"
@@ -16,7 +17,7 @@ const (
 )
 
 // AlarmKinds lists every kind.
-var AlarmKinds = []AlarmKind{Misbehaviour, Silence, NodeDown, ControlDown, Clock, Disk}
+var AlarmKinds = []AlarmKind{Danger, Misbehaviour, Silence, NodeDown, ControlDown, Clock, Disk}
 
 // Alarm is one incident. Suspects read "storage 2" or "sensor 8123"; Proven
 // lists those against whom there is signed evidence.
@@ -29,7 +30,10 @@ type Alarm struct {
 	Processes  []string `json:"processes"`
 	// Affected is every subregion that the alarm has covered, recovered or not.
 	Affected []int `json:"affected"`
-	Opened   Time  `json:"opened"`
+	// Stretches names those that hold its Subregions. KM is the length of levee, if more is known than the subregions.
+	Stretches []string `json:"stretches,omitempty"`
+	KM        *KMRange `json:"km,omitempty"`
+	Opened    Time     `json:"opened"`
 	// Raised is when the alarm last asked for attention: it opened, spread or grew.
 	Raised   Time     `json:"raised"`
 	Closed   *Time    `json:"closed"`
@@ -42,19 +46,28 @@ type Alarm struct {
 	Acknowledgements []Action `json:"acknowledgements"`
 	// Includes has the id of any alarm that has merged into this one.
 	Includes []string `json:"includes,omitempty"`
+	Severity
+}
+
+// Title is the alarm's kind, with its level if it has one.
+func (a *Alarm) Title() string {
+	if a.Level == "" {
+		return string(a.Kind)
+	}
+	return string(a.Kind) + " (" + string(a.Level) + ")"
 }
 
 // Place says where the alarm is, such as "subregions 3-5 and control 1".
 func (a *Alarm) Place() string {
 	var places []string
-	switch len(a.Subregions) {
-	case 0:
-	case 1:
-		places = append(places, "subregion "+Subregions(a.Subregions).String())
-	default:
-		places = append(places, "subregions "+Subregions(a.Subregions).String())
+	if len(a.Subregions) > 0 {
+		places = append(places, Subregions(a.Subregions).Named(a.Stretches))
 	}
-	return strings.Join(append(places, a.Processes...), " and ")
+	text := strings.Join(append(places, a.Processes...), " and ")
+	if a.KM != nil {
+		text += ", km " + a.KM.String()
+	}
+	return text
 }
 
 // Shown is the state of an alarm that an operator saw: its Raised and its
@@ -82,7 +95,7 @@ const (
 	Spread AlarmEvent = "spread"
 	Grew   AlarmEvent = "grew"
 	Proven AlarmEvent = "proven"
-	// Eased says that some of its subregions or processes have recovered.
+	// Eased says that some of its subregions or processes have recovered, or that its level has fallen.
 	Eased        AlarmEvent = "eased"
 	Acknowledged AlarmEvent = "acknowledged"
 	Closed       AlarmEvent = "closed"

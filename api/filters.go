@@ -78,7 +78,10 @@ func (s SensorSet) check() error {
 
 // KMRange is the levee from one distance to another, inclusive, in kilometres
 // from where subregion 0 begins. Its text is as in "20.1-20.4".
-type KMRange struct{ From, To float64 }
+type KMRange struct {
+	From float64 `json:"from"`
+	To   float64 `json:"to"`
+}
 
 var kmForm = regexp.MustCompile(`^\s*(\d+\.?\d*)\s*-\s*(\d+\.?\d*)\s*$`)
 
@@ -95,6 +98,14 @@ func ParseKMRange(text string) (*KMRange, error) {
 
 // Contains reports whether a distance is in the range.
 func (r *KMRange) Contains(km float64) bool { return r.From <= km && km <= r.To }
+
+// Join returns the least range that holds both. The zero range holds nothing.
+func (r KMRange) Join(o KMRange) KMRange {
+	if r == (KMRange{}) || o == (KMRange{}) {
+		return cmp.Or(r, o)
+	}
+	return KMRange{min(r.From, o.From), max(r.To, o.To)}
+}
 
 // String returns "" for nil.
 func (r *KMRange) String() string {

@@ -547,7 +547,7 @@ components:
         signed: {type: string, format: byte}
     Status:
       type: object
-      required: [control, version, disk_free_bytes, disk_size_bytes, damaged_stores, role, now, watermark, start, clock, subregions, sensors, period_seconds, length, width, limits, nodes, controls]
+      required: [control, version, disk_free_bytes, disk_size_bytes, damaged_stores, role, now, watermark, start, clock, subregions, sensors, period_seconds, length, width, limits, stretches, nodes, controls]
       properties:
         control: {type: integer}
         version: &version {type: string, description: "That of the process's levee binary. This and the next three are empty or 0 until it has been heard."}
@@ -565,6 +565,7 @@ components:
         length: {type: number}
         width: {type: number}
         limits: {type: object, additionalProperties: {$ref: "#/components/schemas/Limits"}}
+        stretches: {type: array, items: {$ref: "#/components/schemas/Stretch"}}
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
         controls: {type: array, items: {$ref: "#/components/schemas/Control"}}
         webhook: {$ref: "#/components/schemas/Webhook"}
@@ -622,7 +623,7 @@ components:
       required: [id, kind, subregions, processes, affected, opened, raised, closed, suspects, proven, reason, acknowledged, acknowledgements]
       properties:
         id: {type: string}
-        kind: {type: string, enum: [misbehaviour, silence, node-down, control-down, clock, disk]}
+        kind: {type: string, enum: [danger, misbehaviour, silence, node-down, control-down, clock, disk]}
         subregions: {type: array, items: {type: integer}, description: "Where the trouble is now; once closed, wherever it was."}
         processes: {type: array, items: {type: string, example: control 1}, description: "Control processes in trouble, likewise."}
         affected: {type: array, items: {type: integer}, description: Every subregion that the alarm has covered.}
@@ -643,6 +644,46 @@ components:
           description: The ids that parts of this incident had, or would have had, as alarms of their own.
           type: array
           items: {type: string}
+        stretches: {type: array, items: {type: string}, description: The named stretches that hold its `subregions`.}
+        km:
+          description: The length of levee, if more is known than the subregions.
+          type: object
+          required: [from, to]
+          properties: {from: {type: number}, to: {type: number}}
+        level: {allOf: [{$ref: "#/components/schemas/Level"}], description: "Only a danger has this and what follows. It is the level that stands; once closed, the gravest."}
+        rules: {type: array, items: {type: string}, description: "The names of the rules that stand; once closed, all that did."}
+        peak: {$ref: "#/components/schemas/Peak"}
+        rise: {type: number, description: "The most that a subregion's mean was seen to gain in a minute, in the peak's unit."}
+        history: {type: array, items: {$ref: "#/components/schemas/Stage"}, description: Oldest first. The webhook leaves it out.}
+    Level: {type: string, enum: [warning, action]}
+    Peak:
+      description: The furthest that a reading went during a danger alarm.
+      type: object
+      required: [kind, value, sensor, subregion, time]
+      properties:
+        kind: {$ref: "#/components/schemas/Kind"}
+        value: {type: number}
+        low: {type: boolean, description: "It is the lowest reading, under a rule with `below`."}
+        by_band: {type: boolean, description: "Only its band is known, and it lies beyond `value`."}
+        sensor: {type: integer}
+        subregion: {type: integer}
+        time: {$ref: "#/components/schemas/Time"}
+        km: {type: number}
+    Stage:
+      description: How a danger alarm stood from some time on. Once it has closed, `level` and `subregions` are empty.
+      type: object
+      required: [at, level, subregions, peak]
+      properties:
+        at: {$ref: "#/components/schemas/Time"}
+        level: {type: string, enum: ["", warning, action]}
+        subregions: {type: string, example: "3,40-55"}
+        peak: {type: number, description: The value of the alarm's peak so far.}
+    Stretch:
+      type: object
+      required: [name, subregions]
+      properties:
+        name: {type: string, example: Pump house}
+        subregions: {$ref: "#/components/schemas/Numbers"}
     Control:
       type: object
       required: [control, state]

@@ -22,6 +22,8 @@ type Status struct {
 	Width  float64 `json:"width"`
 	// Limits has the alarm limits of each kind.
 	Limits map[string]Limits `json:"limits"`
+	// Stretches are the named ones.
+	Stretches Stretches `json:"stretches"`
 
 	// Nodes has every subregion that was asked for. The state is "unknown"
 	// where no control process of its shard could be reached.

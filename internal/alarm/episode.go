@@ -29,7 +29,7 @@ type Episode struct {
 	// Closed is network.Never while the episode is open.
 	Opened, Closed network.Time
 	// Standing is what keeps it open, the latest last. Each has the least
-	// extent that its cause has had since it last asked.
+	// extent that its cause has had since it last asked; a danger has its latest.
 	Standing         []Finding
 	Asks             []Ask
 	Doubts           []Doubt
@@ -108,16 +108,17 @@ func (e *Episode) standing(cause string) int {
 
 // outgrownBy reports whether a finding would ask for attention again.
 func (e *Episode) outgrownBy(f Finding) bool {
+	if f.Kind == api.Danger {
+		return e.graverDanger(f)
+	}
 	i := e.standing(f.Cause)
 	return i < 0 || f.exceeds(e.Standing[i].Extent)
 }
 
 // lastSaid returns the latest finding of a cause.
 func (e *Episode) lastSaid(cause string) Finding {
-	for _, ev := range slices.Backward(e.Events) {
-		if ev.Step == Raise && ev.Cause == cause {
-			return ev.Finding
-		}
+	if ev := e.LastRaise(cause); ev != nil {
+		return ev.Finding
 	}
 	return Finding{}
 }
@@ -125,7 +126,7 @@ func (e *Episode) lastSaid(cause string) Finding {
 func (e *Episode) raise(ev *Event) {
 	finding, asks := ev.Finding, e.outgrownBy(ev.Finding)
 	if i := e.standing(ev.Cause); i >= 0 {
-		if !asks {
+		if !asks && ev.Kind != api.Danger {
 			finding.Extent = ev.least(e.Standing[i].Extent)
 		}
 		e.Standing = slices.Delete(e.Standing, i, i+1)
@@ -189,19 +190,23 @@ func (e *Episode) acknowledgements() (actions []api.Action, covered bool) {
 	return actions, len(unanswered) == 0
 }
 
+// findings returns those that stand, or all that were ever raised.
+func (e *Episode) findings(ever bool) (findings []Finding) {
+	if !ever {
+		return e.Standing
+	}
+	for i := range e.Events {
+		if e.Events[i].Step == Raise {
+			findings = append(findings, e.Events[i].Finding)
+		}
+	}
+	return findings
+}
+
 // places returns the subregion and the processes that the episode is about,
 // now or at any time.
 func (e *Episode) places(ever bool) (subregions []int, processes []string) {
-	findings := e.Standing
-	if ever {
-		findings = nil
-		for _, ev := range e.Events {
-			if ev.Step == Raise {
-				findings = append(findings, ev.Finding)
-			}
-		}
-	}
-	for _, f := range findings {
+	for _, f := range e.findings(ever) {
 		if f.Process == "" {
 			subregions = []int{e.Subregion}
 		} else {

@@ -27,6 +27,8 @@ type Finding struct {
 	// Process is set if the trouble is a control process's own, such as
 	// "control 1". The subregion then only keeps the record.
 	Process string `cbor:",omitempty"`
+	// KM is zero unless the trouble has a place within the subregion.
+	KM api.KMRange `cbor:",omitzero"`
 	Extent
 }
 
@@ -74,6 +76,10 @@ type Event struct {
 	// for as long as the cause lasts.
 	Since, Until     network.Time `cbor:",omitempty"`
 	Suspects, Proven []string     `cbor:",omitempty"`
+
+	// Stretches names those that hold the subregion. Measure goes with a danger.
+	Stretches []string `cbor:",omitempty"`
+	Measure   *Measure `cbor:",omitempty"`
 
 	// Of is when the episode that an operator acts on was opened, and Shown is
 	// what it had asked by then. Without Shown, the action covers every earlier ask.

@@ -27,12 +27,12 @@ func related(a, b *Episode) bool {
 		return true
 	}
 	// Sensors that fall silent together may have roamed to either side of one
-	// subregion, so silence reaches further than the other kinds.
+	// subregion, and a flood may have put one out of sight, so those reach further.
 	reach := 1
-	if a.Kind == api.Silence {
+	if a.Kind == api.Silence || a.Kind == api.Danger {
 		reach = Reach
 	}
-	return a.Kind == b.Kind && max(a.Subregion-b.Subregion, b.Subregion-a.Subregion) <= reach
+	return a.Kind == b.Kind && max(a.ground().First-b.ground().Last, b.ground().First-a.ground().Last) <= reach
 }
 
 // mishap returns the kind of trouble that would strike all of the episode's
@@ -60,7 +60,9 @@ func Incidents(episodes []Episode) []Incident {
 	inTurn, latest := map[int][]int{}, map[api.AlarmKind]int{}
 	for i := range episodes {
 		e := &episodes[i]
-		bySubregion[e.Subregion] = append(bySubregion[e.Subregion], i)
+		for s := range e.ground().All {
+			bySubregion[s] = append(bySubregion[s], i)
+		}
 		if before, found := latest[e.mishap()]; found && e.mishap() != "" {
 			inTurn[i], inTurn[before] = append(inTurn[i], before), append(inTurn[before], i)
 		}
@@ -77,7 +79,7 @@ func Incidents(episodes []Episode) []Incident {
 		for next := 0; next < len(members); next++ {
 			e := &episodes[members[next]]
 			candidates := slices.Clone(inTurn[members[next]])
-			for s := e.Subregion - Reach; s <= e.Subregion+Reach; s++ {
+			for s := e.ground().First - Reach; s <= e.ground().Last+Reach; s++ {
 				candidates = append(candidates, bySubregion[s]...)
 			}
 			for _, i := range candidates {
@@ -140,6 +142,7 @@ func (in Incident) Alarm() api.Alarm {
 	if closed := in.Closed(); closed != network.Never {
 		a.Closed = new(closed.Stamp())
 	}
+	var km api.KMRange
 	for i := range in {
 		e := &in[i]
 		if i > 0 {
@@ -152,11 +155,24 @@ func (in Incident) Alarm() api.Alarm {
 		affected, _ := e.places(true)
 		a.Subregions, a.Processes, a.Affected = append(a.Subregions, subregions...), append(a.Processes, processes...), append(a.Affected, affected...)
 		a.Suspects, a.Proven = union(a.Suspects, e.Suspects), union(a.Proven, e.Proven)
+		if len(subregions) > 0 {
+			a.Stretches = union(a.Stretches, e.Events[0].Stretches)
+		}
+		for _, f := range e.findings(a.Closed != nil) {
+			km = km.Join(f.KM)
+		}
 		a.Raised = max(a.Raised, e.lastAsk().At.Stamp())
 	}
 	a.Subregions, a.Processes, a.Affected = sortedSet(a.Subregions), sortedSet(a.Processes), sortedSet(a.Affected)
 	a.Acknowledgements, a.Acknowledged = in.acknowledgements()
-	a.Reason = in.reason()
+	if km != (api.KMRange{}) {
+		a.KM = &km
+	}
+	if a.Kind == api.Danger {
+		in.describeDanger(&a)
+	} else {
+		a.Reason = in.reason()
+	}
 	if len(a.Subregions) > 1 {
 		a.Reason += fmt.Sprintf(" In all, %d subregions are affected.", len(a.Subregions))
 	}

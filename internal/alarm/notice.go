@@ -45,7 +45,10 @@ func (in Incident) moments() (moments []network.Time) {
 	var times []network.Time
 	for i := range in {
 		for _, ev := range in[i].Events {
-			times = append(times, ev.At)
+			// A danger's figures are often renewed, which is no news unless it asks.
+			if ev.Measure == nil || slices.ContainsFunc(in[i].Asks, func(a Ask) bool { return a.At == ev.At }) {
+				times = append(times, ev.At)
+			}
 		}
 	}
 	slices.Sort(times)
@@ -75,7 +78,7 @@ func changes(before map[string]api.Alarm, a *api.Alarm) (all []change) {
 		all = append(all, change{api.Spread, "has spread"})
 	case a.Raised > was.Raised && len(proven) == 0:
 		all = append(all, change{api.Grew, "has grown"})
-	case lost && a.Closed == nil:
+	case (lost || was.Level == api.LevelAction && a.Level == api.LevelWarning) && a.Closed == nil:
 		all = append(all, change{api.Eased, "has eased"})
 	}
 	for _, id := range a.Includes {
@@ -103,7 +106,7 @@ func differences(was, a *api.Alarm) (gained, lost bool) {
 }
 
 func (c change) text(a *api.Alarm) string {
-	line := fmt.Sprintf("Levee alarm %s %s: %s in %s.", a.ID, c.words, a.Kind, a.Place())
+	line := fmt.Sprintf("Levee alarm %s %s: %s in %s.", a.ID, c.words, a.Title(), a.Place())
 	if c.event != api.Closed {
 		line += " " + a.Reason
 	}

@@ -74,6 +74,8 @@ type Node struct {
 	follower  follower
 	inquiries inquirer
 	auditor   auditor
+	rules     rulebook
+	lookout   lookout
 	catalog   *catalog.Catalog
 	sealer    sealer
 	// vitals are this process's and those of the storage nodes that it answers for.
@@ -129,6 +131,9 @@ func Open(now network.Time, o Options) (*Node, error) {
 	for index := range n.reached.All {
 		n.nodes = append(n.nodes, &storageNode{addr: peer.Addr{Role: peer.Storage, Index: index}, served: replica.ServeRation(servedPerSecond)})
 	}
+	if err := n.rules.open(plan); err != nil {
+		return nil, err
+	}
 	n.assemble()
 	n.assembleHistory()
 	for s := range n.followed.All {
@@ -153,6 +158,9 @@ func (n *Node) assemble() {
 	n.probes = prober{out: n.Out, log: n.Log, clock: &n.clock, deadline: &n.deadline, nodes: n.nodes, round: serial}
 	n.follower = follower{out: n.Out, clock: &n.clock, deadline: &n.deadline}
 	n.inquiries = inquirer{out: n.Out, clock: &n.clock, public: n.public, serial: serial, open: map[uint64]*inquiry{}}
+	n.lookout = lookout{plan: n.Plan, ledger: n.ledger, owned: n.owned, rules: &n.rules, calmSince: map[standingRule]network.Time{},
+		logOf:  func(s int) *alarm.Log { return n.subregion(s).alarms },
+		record: func(s int, e *alarm.Event) { n.record(n.subregion(s), record{Event: e}, nil) }}
 	n.auditor = auditor{plan: n.Plan, clock: &n.clock, inquiries: &n.inquiries, ledger: n.ledger, disk: n.Disk,
 		dice:   rand.NewChaCha8(sha256.Sum256(fmt.Append(n.Authority.Secret[:], n.Incarnation))),
 		record: func(sub *subregion, r record) { n.record(sub, r, nil) }}

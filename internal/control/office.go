@@ -27,6 +27,7 @@ type record struct {
 	Proof   *proof          `cbor:"4,keyasint,omitempty"`
 	Order   *ledger.Order   `cbor:"5,keyasint,omitempty"`
 	Segment *catalog.Entry  `cbor:"20,keyasint,omitempty"`
+	Rules   *RuleSet        `cbor:"40,keyasint,omitempty"`
 }
 
 // proof is signed evidence against a primary: a statement with the batches
@@ -83,6 +84,8 @@ func (n *Node) record(sub *subregion, r record, confirmed func()) {
 	// An operator's action keeps the time at which it was given.
 	if r.Event != nil && r.Action == nil {
 		sub.alarms.Order(r.Event)
+		r.Event.Stretches = n.Plan.Stretches.Holding(sub.index)
+		n.placeSuspects(sub.index, r.Event)
 	}
 	b := sub.office.Append(n.signer, n.Incarnation, [][]byte{codec.Encode(r)})
 	f := &filing{sub: sub, batch: b, ticket: n.sync(), filed: n.now, confirmed: confirmed}
@@ -173,6 +176,9 @@ func (n *Node) readRecords(sub *subregion, b *archive.Batch) {
 		}
 		if r.Segment != nil {
 			n.readEntry(*r.Segment)
+		}
+		if r.Rules != nil {
+			n.rules.read(n.Plan, sub.index, r.Rules)
 		}
 		if r.Proof != nil {
 			n.withhold(sub, r.Proof, b.Head)

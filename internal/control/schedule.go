@@ -85,6 +85,7 @@ func (n *Node) everyHeartbeat() {
 	n.office.pushAgain(n.Out)
 	if n.Ready() {
 		n.watchLosses()
+		n.keepRules()
 	}
 	if n.now >= n.schedule.checkpointAt {
 		n.schedule.checkpointAt = n.now.Add(checkpointEvery)
@@ -115,6 +116,7 @@ func (n *Node) tendSubregion(sub *subregion) {
 	}
 	n.watchIsolation(sub)
 	n.watchStuck(sub)
+	n.watchDanger(sub)
 	// An impaired node is audited too, so that it is fit the moment it recovers.
 	state := n.condition(sub).State()
 	if (state == availability.Up || state == availability.Impaired) && n.clock.Verdict() != clock.Unchecked {

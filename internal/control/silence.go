@@ -16,7 +16,8 @@ func (n *Node) watchSilence(sub *subregion) {
 	if n.condition(sub) == availability.LogUnread {
 		return // their reports may be among the unread
 	}
-	if _, clustered := n.silentIn(n.now, sub.index); !clustered {
+	silent, clustered := n.silentIn(n.now, sub.index)
+	if !clustered {
 		// While sensors come back one by one, a cluster can break up and form again.
 		if n.now.Sub(sub.clustered) >= upAfter {
 			n.endAfter(sub, api.Silence, "", max(upAfter, alarm.SilenceHold(n.Plan, sub.alarms.Standing(api.Silence, ""))))
@@ -26,7 +27,7 @@ func (n *Node) watchSilence(sub *subregion) {
 	sub.clustered = n.now
 	// Sensors report in turn, so of those lost at one moment most have missed only one slot yet.
 	lost := len(n.ledger.SilentIn(sub.index, n.Watermark(n.now)))
-	n.raise(sub, alarm.Finding{Kind: api.Silence, Extent: alarm.Extent{Size: lost},
+	n.raise(sub, alarm.Finding{Kind: api.Silence, Extent: alarm.Extent{Size: lost}, KM: lastHeardAt(silent),
 		Reason: fmt.Sprintf("At least %d of the sensors last heard in subregion %d stopped reporting. Drowned sensors can mean a breach.", lost, sub.index)})
 }
 

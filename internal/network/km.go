@@ -12,3 +12,8 @@ func (p *Plan) KM(s int, x uint8) float64 {
 	}
 	return math.Round((float64(s)+(float64(x)+0.5)/256)*p.Length*perMetre) / (1000 * perMetre)
 }
+
+// Cell returns the cell of subregion s that is nearest to a distance along the levee.
+func (p *Plan) Cell(s int, km float64) uint8 {
+	return uint8(max(0, min(255, (km*1000/p.Length-float64(s))*256)))
+}

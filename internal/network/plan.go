@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"example.com/levee/api"
 )
 
 // Limits that follow from the widths of fields on the air and on disk.
@@ -40,6 +42,9 @@ type Config struct {
 	Reach int `json:"reach"`
 
 	Scales [Kinds]Scale `json:"scales"`
+	// Danger is the rules that hold until an operator applies others. None means the default ones.
+	Danger    []api.Rule    `json:"danger,omitempty"`
+	Stretches api.Stretches `json:"stretches,omitempty"`
 
 	Witnesses int `json:"witnesses"`
 	// Encoding names how witness records are carried, Routing how the next

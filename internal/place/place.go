@@ -10,10 +10,12 @@ import (
 )
 
 // Set is a list of subregions ("3,40-55") or a pattern that suits a network
-// of any size ("all", "every 10 from 5"). The zero Set names none.
+// of any size ("all", "every 10 from 5"). The zero Set names none. A list may
+// name stretches ("3,Pump house"), and then has no members until it is resolved.
 type Set struct {
 	list         api.Subregions
 	every, first int
+	named        string
 }
 
 // Of returns the Set of those subregions.
@@ -25,7 +27,17 @@ func Of(subregions ...int) Set {
 func Every(n, first int) Set { return Set{every: n, first: first} }
 
 // IsZero reports whether the Set was left out.
-func (s Set) IsZero() bool { return s.every == 0 && len(s.list) == 0 }
+func (s Set) IsZero() bool { return s.every == 0 && len(s.list) == 0 && !s.Named() }
+
+// Named reports whether the Set has names that are yet to be resolved.
+func (s Set) Named() bool { return s.named != "" }
+
+// Resolve replaces names by their subregions, if the stretches have them all.
+func (s *Set) Resolve(stretches api.Stretches) {
+	if list, err := stretches.Parse(s.named); err == nil {
+		*s = Set{list: list}
+	}
+}
 
 // Listed returns the subregions that are named one by one: none for a pattern.
 func (s Set) Listed() []int { return s.list }
@@ -48,6 +60,8 @@ func (s Set) Check(n int) error {
 	switch {
 	case s.IsZero():
 		return fmt.Errorf(`subregions are missing: write them as "3,40-55", "every 10 from 5" or "all"`)
+	case s.Named():
+		return fmt.Errorf(`%q is not a subregion or a name in layout.stretches: use the form "3,40-55,Pump house"`, s.named)
 	case len(s.list) > 0 && s.list[len(s.list)-1] >= n:
 		return fmt.Errorf("there is no subregion %d: the last is %d", s.list[len(s.list)-1], n-1)
 	}
@@ -64,6 +78,8 @@ func (s Set) Move(to func(subregions []int) []int) Set {
 
 func (s Set) String() string {
 	switch {
+	case s.Named():
+		return s.named
 	case s.every == 0:
 		return s.list.String()
 	case s.every == 1 && s.first == 0:
@@ -78,7 +94,7 @@ func (s Set) MarshalText() ([]byte, error) { return []byte(s.String()), nil }
 // UnmarshalText is the inverse of String. It takes a list in brackets too.
 func (s *Set) UnmarshalText(text []byte) (err error) {
 	*s = Set{}
-	words := strings.Fields(string(text))
+	words, list := strings.Fields(string(text)), strings.Trim(string(text), "[] \n")
 	switch {
 	case len(words) == 0:
 	case len(words) == 1 && words[0] == "all":
@@ -92,8 +108,10 @@ func (s *Set) UnmarshalText(text []byte) (err error) {
 		if err != nil || s.every < 1 || s.first < 0 || pattern != fmt.Sprintf("every %d from %d", s.every, s.first) {
 			return fmt.Errorf(`%q is not a pattern of subregions: use the form "every 10 from 5"`, text)
 		}
+	case slices.ContainsFunc(strings.Split(list, ","), api.IsStretchName):
+		s.named = list
 	default:
-		s.list, err = api.ParseSubregions(strings.Trim(string(text), "[] \n"))
+		s.list, err = api.ParseSubregions(list)
 	}
 	return err
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/danger"
 	"example.com/levee/internal/medium"
 	"example.com/levee/internal/network"
 )
@@ -31,7 +32,10 @@ func (s *Scenario) Check() error {
 		return err
 	}
 	n := plan.Subregions()
-	err = cmp.Or(s.Values.Check(n), s.Queries.Validate(n), s.Deployment.Backhaul.check(n))
+	err = cmp.Or(s.Values.Check(n), s.Queries.Validate(n), s.Deployment.Backhaul.check(n), s.Values.CheckLocal(plan), s.checkRulePlaces())
+	if err == nil {
+		_, err = danger.NewBook(plan, plan.Danger)
+	}
 	for _, q := range s.Radio.Squalls {
 		if q.Last >= n {
 			err = cmp.Or(err, fmt.Errorf("a squall reaches subregion %d, but the last is %d", q.Last, n-1))
@@ -102,7 +106,7 @@ func (l *Layout) check() error {
 	if l.Spares < 0 || l.Spares > network.MaxSensors {
 		return fmt.Errorf("%d spares: use 0 to %d", l.Spares, network.MaxSensors)
 	}
-	err := checkSensors(l.Sensors)
+	err := cmp.Or(checkSensors(l.Sensors), l.checkStretches())
 	for _, size := range l.Sizes {
 		err = cmp.Or(err, size.Subregions.Check(l.Subregions), checkSensors(size.Sensors))
 	}

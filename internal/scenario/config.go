@@ -22,6 +22,7 @@ func (s *Scenario) Config(start network.Time) network.Config {
 	c.Scales[network.Pressure], _ = p.Pressure.bands(network.Pressure) // Check has reported any error
 	c.Scales[network.Moisture], _ = p.Moisture.bands(network.Moisture)
 	c.ShardSize, c.Replicas = s.Deployment.ShardSize, s.Deployment.Replicas
+	c.Stretches, c.Danger = l.stretches(), s.rules()
 	return c
 }
 

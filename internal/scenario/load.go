@@ -156,6 +156,7 @@ func apply(settings []setting) (*Scenario, error) {
 	s := Default()
 	for i, set := range settings {
 		if set.resizes() {
+			s.resolveNames()
 			// Events can be moved only if they make sense where they are.
 			if err := s.Check(); err != nil {
 				return nil, blame(settings[:i], (*Scenario).Check, err)
@@ -165,6 +166,7 @@ func apply(settings []setting) (*Scenario, error) {
 			return nil, err
 		}
 	}
+	s.resolveNames()
 	return s, nil
 }
 

@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"maps"
+	"math"
 	"slices"
 
 	"example.com/levee/internal/network"
@@ -45,6 +46,15 @@ func (s *Scenario) Resize(subregions int) error {
 	for i := range s.Faults {
 		s.Faults[i].Who = m.moveTarget(s.Faults[i].Who, before, after)
 	}
+	for i := range s.Values.Spikes {
+		spike := &s.Values.Spikes[i]
+		spike.Sensor = m.moveTarget(Target{Role: Sensor, Index: spike.Sensor}, before, after).Index
+	}
+	for i := range s.Values.Boils {
+		boil := &s.Values.Boils[i]
+		was := before.SubregionAt(boil.KM * 1000)
+		boil.KM = math.Round(boil.KM*1e6+float64(m.move(was)-was)*before.Length*1000) / 1e6
+	}
 	return nil
 }
 
@@ -81,6 +91,12 @@ func (s *Scenario) places() []*place.Set {
 	for i := range s.Layout.Sizes {
 		places = append(places, &s.Layout.Sizes[i].Subregions)
 	}
+	for i := range s.Layout.Stretches {
+		places = append(places, &s.Layout.Stretches[i].Subregions)
+	}
+	for i := range s.Danger {
+		places = append(places, &s.Danger[i].Subregions)
+	}
 	for i := range s.Attackers {
 		places = append(places, &s.Attackers[i].Subregions)
 	}
@@ -112,6 +128,13 @@ func (s *Scenario) landmarks(plan *network.Plan) []int {
 			marks[home] = true
 		default:
 		}
+	}
+	for _, boil := range s.Values.Boils {
+		marks[plan.SubregionAt(boil.KM*1000)] = true
+	}
+	for _, spike := range s.Values.Spikes {
+		home, _ := plan.Home(network.SensorID(spike.Sensor))
+		marks[home] = true
 	}
 	return slices.Sorted(maps.Keys(marks))
 }

@@ -32,6 +32,8 @@ type Scenario struct {
 
 	Protocol   Protocol   `yaml:"protocol"`
 	Deployment Deployment `yaml:"deployment"`
+	// Danger is the rules of danger alarms. None means the default ones.
+	Danger []Rule `yaml:"danger"`
 
 	Attackers []Attacker `yaml:"attackers"`
 	Faults    []Fault    `yaml:"faults"`
@@ -53,6 +55,8 @@ type Layout struct {
 	Length float64 `yaml:"length"`
 	Width  float64 `yaml:"width"`
 	Range  float64 `yaml:"range"`
+
+	Stretches []Stretch `yaml:"stretches"`
 }
 
 // Size is the number of sensors in some subregions.

@@ -141,6 +141,9 @@ func newWorld(t testing.TB, age time.Duration, adjust ...func(*Options)) *world 
 	t.Helper()
 	config := network.DefaultConfig(start, subregions)
 	config.Sensors, config.ShardSize, config.Deadline = slices.Repeat([]int{40}, subregions), subregions/2, 2*time.Second
+	// Half of the readings are above 80 kPa, which is usual here.
+	config.Danger = []api.Rule{{Name: "high", Threshold: api.Threshold{Above: new(100.0)}}}
+	config.Stretches = api.Stretches{{Name: "Pump house", Subregions: api.Span(3, 4)}}
 	w := &world{TB: t, plan: must(network.NewPlan(config)), ring: authority.Ring()}
 	w.clock.Store(int64(start))
 	public := authority.Public(network.Span{Last: subregions - 1})

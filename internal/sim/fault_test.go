@@ -74,15 +74,26 @@ func (s story) since(kind string, from time.Duration) *api.Answer {
 	return a
 }
 
-// alarms lists the kinds raised so far, and all who are proven cheats.
-func (s story) alarms() (kinds, proven string) {
+// troubles returns a replica's alarms but for the danger. A fifth of the small
+// network's readings are always alarming, so that is one alarm, which no fault may close.
+func (s story) troubles(replica int) []api.Alarm {
 	s.Helper()
-	o, ok := s.Observe(s.Plan.Replicas - 1)
+	o, ok := s.Observe(replica)
 	if !ok {
 		s.Fatal("the control center is not serving")
 	}
+	dangers := slices.DeleteFunc(slices.Clone(o.Alarms), func(a api.Alarm) bool { return a.Kind != api.Danger })
+	if len(dangers) != 1 || dangers[0].Closed != nil {
+		s.Errorf("want one open danger alarm, got %+v", dangers)
+	}
+	return slices.DeleteFunc(o.Alarms, func(a api.Alarm) bool { return a.Kind == api.Danger })
+}
+
+// alarms lists the kinds of trouble raised so far, and all who are proven cheats.
+func (s story) alarms() (kinds, proven string) {
+	s.Helper()
 	var names, cheats []string
-	for _, a := range o.Alarms {
+	for _, a := range s.troubles(s.Plan.Replicas - 1) {
 		names, cheats = append(names, string(a.Kind)), append(cheats, a.Proven...)
 	}
 	return strings.Join(names, " "), strings.Join(cheats, ", ")
@@ -146,12 +157,12 @@ func TestFault(t *testing.T) {
 			if kinds, _ := s.alarms(); kinds != tc.alarms {
 				t.Errorf("alarms %q; want %q", kinds, tc.alarms)
 			}
-			o, _ := s.Observe(0)
-			for _, a := range o.Alarms {
+			for _, a := range s.troubles(0) {
 				if a.Closed == nil {
 					t.Errorf("still open: %+v", a)
 				}
 			}
+			o, _ := s.Observe(0)
 			if n := o.Nodes[struck]; n.State != "up" || n.Copies != 3 {
 				t.Errorf("not recovered: %+v", n)
 			}
@@ -255,8 +266,8 @@ func TestRetiringDeadSensorsBringsCompleteBack(t *testing.T) {
 	if part := s.since("pressure", 141*time.Second).Subregions[struck]; part.Label != api.Complete || part.Retired == 0 {
 		t.Errorf("since the order: %+v", part)
 	}
-	if o, _ := s.Observe(1); len(o.Alarms) != 1 || o.Alarms[0].Kind != api.Silence || o.Alarms[0].Closed == nil {
-		t.Errorf("want one closed silence alarm, got %+v", o.Alarms)
+	if all := s.troubles(1); len(all) != 1 || all[0].Kind != api.Silence || all[0].Closed == nil {
+		t.Errorf("want one closed silence alarm, got %+v", all)
 	}
 }
 
@@ -274,8 +285,8 @@ func TestStrandedSensorsThatWereRetiredOweEveryReading(t *testing.T) {
 	if part := s.since("pressure", 131*time.Second).Subregions[struck]; part.Retired != 0 {
 		t.Errorf("after its return: %+v", part)
 	}
-	if o, _ := s.Observe(1); len(o.Alarms) != 0 {
-		t.Errorf("want no alarm for a lone sensor, got %+v", o.Alarms)
+	if all := s.troubles(1); len(all) != 0 {
+		t.Errorf("want no alarm for a lone sensor, got %+v", all)
 	}
 }
 

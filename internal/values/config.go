@@ -19,6 +19,8 @@ type Config struct {
 	// replace one list and inherit the other.
 	Seepage []Surge `yaml:"seepage"`
 	Floods  []Surge `yaml:"floods"`
+	Boils   []Boil  `yaml:"boils"`
+	Spikes  []Spike `yaml:"spikes"`
 	// Replays take the place of Pressure or Moisture. Surges add to them.
 	Replays []Replay `yaml:"replays"`
 }

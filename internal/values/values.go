@@ -20,6 +20,8 @@ type Source struct {
 	normal         [network.Kinds]Normal
 	noise, stagger chance.Draw
 	ground         []ground
+	boils          []Boil
+	spikes         []Spike
 }
 
 // ground is what sets the values in one subregion.
@@ -39,12 +41,13 @@ type swell struct {
 // New returns the values of one seed. It reads the files to replay.
 func New(c Config, seed uint64, plan *network.Plan) (*Source, error) {
 	n := plan.Subregions()
-	if err := c.Check(n); err != nil {
+	if err := cmp.Or(c.Check(n), c.CheckLocal(plan)); err != nil {
 		return nil, err
 	}
 	s := &Source{
 		plan: plan, normal: [...]Normal{network.Pressure: c.Pressure, network.Moisture: c.Moisture},
 		noise: chance.From(seed, "values"), stagger: chance.From(seed, "stagger"), ground: make([]ground, n),
+		boils: c.Boils, spikes: c.Spikes,
 	}
 	for _, r := range c.Replays {
 		t, err := r.open()
@@ -91,6 +94,14 @@ func (s *Source) Measure(id network.SensorID, x float64, t network.Time) (networ
 	for i := range g.swells {
 		lift = max(lift, g.swells[i].crest*g.swells[i].level(x, elapsed))
 	}
+	for i := range s.boils {
+		lift = max(lift, s.boils[i].lift(x, elapsed))
+	}
+	for i := range s.spikes {
+		if s.spikes[i].covers(id, elapsed, s.plan.Period) {
+			v, lift = s.spikes[i].Value, 0
+		}
+	}
 	switch {
 	case math.IsNaN(v):
 		return 0, false
@@ -106,19 +117,24 @@ func (w *swell) level(x float64, elapsed time.Duration) float64 {
 	if w.Speed > 0 {
 		t -= (x - w.origin) / w.Speed
 	}
+	return level(t, w.Rise, w.For)
+}
+
+// level returns how far water has risen t seconds after it began to.
+func level(t float64, rise, lasts time.Duration) float64 {
 	ramp := func(t float64) float64 {
 		switch {
 		case t < 0:
 			return 0
-		case t >= w.Rise.Seconds():
+		case t >= rise.Seconds():
 			return 1
 		}
-		return t / w.Rise.Seconds()
+		return t / rise.Seconds()
 	}
-	if w.For == 0 {
+	if lasts == 0 {
 		return ramp(t)
 	}
-	return ramp(t) - ramp(t-w.For.Seconds())
+	return ramp(t) - ramp(t-lasts.Seconds())
 }
 
 // quantile inverts the standard normal distribution.

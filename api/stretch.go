@@ -1,0 +1,74 @@
+package api
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+)
+
+// Stretch is a name for some subregions. Stretches may overlap.
+type Stretch struct {
+	Name       string     `json:"name"`
+	Subregions Subregions `json:"subregions"`
+}
+
+// Stretches are a network's named stretches, as /v1/status lists them.
+type Stretches []Stretch
+
+// IsStretchName reports whether an item in a list of subregions is a name, and not numbers.
+func IsStretchName(item string) bool {
+	first, _ := utf8.DecodeRuneInString(strings.TrimSpace(item))
+	return unicode.IsLetter(first)
+}
+
+// Parse is ParseSubregions for a text that may also name stretches, in any
+// case, as in "3,Pump house".
+func (all Stretches) Parse(text string) (Subregions, error) {
+	items := strings.Split(text, ",")
+	for i, item := range items {
+		if len(all) == 0 || !IsStretchName(item) {
+			continue
+		}
+		found := slices.IndexFunc(all, func(s Stretch) bool { return strings.EqualFold(s.Name, strings.TrimSpace(item)) })
+		if found < 0 {
+			return nil, fmt.Errorf("no stretch is named %q: use numbers such as 3,40-55, or one of %q", strings.TrimSpace(item), all.names())
+		}
+		items[i] = all[found].Subregions.String()
+	}
+	return ParseSubregions(strings.Join(items, ","))
+}
+
+func (all Stretches) names() (names []string) {
+	for _, s := range all {
+		names = append(names, s.Name)
+	}
+	return names
+}
+
+// Holding returns the names of the stretches that hold any of the subregions.
+func (all Stretches) Holding(subregions ...int) (names []string) {
+	for _, s := range all {
+		held := func(n int) bool {
+			_, found := slices.BinarySearch(s.Subregions, n)
+			return found
+		}
+		if slices.ContainsFunc(subregions, held) {
+			names = append(names, s.Name)
+		}
+	}
+	return names
+}
+
+// Named says which subregions these are, as in "subregions 12-13 (Pump house)".
+func (s Subregions) Named(stretches []string) string {
+	text := "subregions " + s.String()
+	if len(s) == 1 {
+		text = "subregion " + s.String()
+	}
+	if len(stretches) > 0 {
+		text += " (" + strings.Join(stretches, ", ") + ")"
+	}
+	return text
+}
