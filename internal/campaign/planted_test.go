@@ -10,6 +10,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"example.com/levee/internal/report"
 )
 
 // A plant is a bug that is compiled in through an overlay, so the product has no switch for it.
@@ -57,7 +59,7 @@ var plants = []plant{
 	}},
 	{"replication/receipt-before-own-sync", "follows syncs", []edit{{"storage/receipts.go", "f.ticket <= n.synced && ", ""}}},
 	{"replication/backup-replies-before-sync", "follows syncs", []edit{
-		{"storage/copies.go", "n.sync(from, &peer.Message{Stored: stored})", "n.Out.Send(from, &peer.Message{Stored: stored})\nn.sync(from, nil)"},
+		{"storage/copies.go", "n.sync(from, confirm)", "confirm()\nn.sync(from, nil)"},
 	}},
 
 	{"sealing/deleted-unchecked", "recovery", []edit{{"control/sealing.go", "return need == ledger.Unsealed", "return need == ledger.Unsealed && len(b.Entries) > 1"}}},

@@ -12,6 +12,7 @@ import (
 	"example.com/levee/internal/disk"
 	"example.com/levee/internal/ledger"
 	"example.com/levee/internal/network"
+	"example.com/levee/internal/peer"
 )
 
 // The audit asks each primary for all its new rows, and goes round the older
@@ -21,6 +22,8 @@ const (
 	// Every reviewEvery-th audit also asks for about reviewRows older rows.
 	reviewEvery = 8
 	reviewRows  = 1024
+	// On a backhaul it asks for packetRows of them at a time, so that no reply to a probe waits long behind them.
+	packetRows = 64
 	// One inquiry asks for about auditRows rows, of rowBytes each, or fewer on a narrow link.
 	auditRows = 8192
 	rowBytes  = 8
@@ -81,7 +84,7 @@ func (a *auditor) audit(sub *subregion) {
 	sub.audit.reaudit(sub.audit.audited() + 1)
 	from, to := max(sub.audit.late-1, a.clock.Now().Add(-ledger.Recent), a.plan.Start-1), a.clock.Now()
 	sub.audit.auditing, sub.audit.late = true, 0
-	a.auditWindow(sub, from, to, func(left []archive.Scope) {
+	a.auditWindow(sub, from, to, auditRows, func(left []archive.Scope) {
 		sub.audit.auditing = false
 		if len(left) > 0 {
 			sub.audit.reaudit(left[0].From + 1)
@@ -97,9 +100,9 @@ func (a *auditor) audit(sub *subregion) {
 }
 
 // auditWindow has the primary sign for every row in a window, oldest first.
-func (a *auditor) auditWindow(sub *subregion, from, to network.Time, done func(left []archive.Scope)) {
+func (a *auditor) auditWindow(sub *subregion, from, to network.Time, maxRows int, done func(left []archive.Scope)) {
 	span := func() time.Duration {
-		rows := min(auditRows, sub.holders[0].node.answers.Bytes()/rowBytes)
+		rows := min(maxRows, sub.holders[0].node.answers.Bytes()/rowBytes)
 		return a.plan.Period * time.Duration(rows) / time.Duration(a.plan.Sensors[sub.index])
 	}
 	whole := []archive.Scope{{From: from, To: to, Values: archive.Everything}}
@@ -127,7 +130,11 @@ func (a *auditor) review(sub *subregion) {
 	if state.reviewed >= now {
 		state.reviewed = network.Never
 	}
-	a.auditWindow(sub, from, min(state.reviewed, now), func([]archive.Scope) {})
+	rows := reviewRows
+	if peer.Trip(sub.holders[0].node.trip()).Far() {
+		rows = packetRows
+	}
+	a.auditWindow(sub, from, min(state.reviewed, now), rows, func([]archive.Scope) {})
 }
 
 // challenge asks every holder about the witnessed readings that are still

@@ -47,6 +47,9 @@ func (n *Node) add(h *holder, source *replica.Source, b *archive.Batch) archive.
 	}
 	if outcome.New() {
 		n.enter(h.sub, b)
+		for _, other := range h.sub.holders {
+			other.node.probing.noteRead(b)
+		}
 	}
 	return outcome
 }

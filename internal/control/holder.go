@@ -43,8 +43,17 @@ type holder struct {
 
 func (h *holder) sources() [2]*replica.Source { return [2]*replica.Source{&h.data, &h.office} }
 
-// expected returns when a holder that is behind could have been read: after a probe and a fetch.
-func (h *holder) expected() network.Time { return h.behindSince.Add(2 * h.node.trip()) }
+// expected returns when a holder that is behind could have been read: after a
+// probe and a fetch, which on a backhaul may have to be sent again.
+func (h *holder) expected() network.Time {
+	if trip := h.node.trip(); peer.Trip(trip).Far() {
+		return h.behindSince.Add(3*trip + resendAfter)
+	}
+	return h.behindSince
+}
+
+// resendAfter is TCP's shortest wait, beyond a round trip, before it sends a lost packet again.
+const resendAfter = 200 * time.Millisecond
 
 func (h *holder) claim(s *peer.Status) {
 	for _, source := range h.sources() {

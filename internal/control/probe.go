@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/levee/internal/archive"
 	"example.com/levee/internal/clock"
 	"example.com/levee/internal/network"
 	"example.com/levee/internal/peer"
@@ -25,6 +26,11 @@ const (
 	nearProbes = 8
 	// maxProbes are remembered.
 	maxProbes = 32
+	// Every wholeEvery a probe asks for all the holdings, or a lie about a chain
+	// that never moves again would outlast the liar's capture.
+	wholeEvery = 8 * time.Second
+	// maxRead is how many new batches one probe names.
+	maxRead = 6
 	// repeatGrain lets the repeats that are due at about one time share a pass over the nodes.
 	repeatGrain = 2 * time.Millisecond
 )
@@ -59,6 +65,10 @@ type probing struct {
 	unanswered []sentProbe
 	// sentAt is when the last probe was sent, and answeredAt the last that was answered.
 	sentAt, answeredAt network.Time
+	// read is the batches to name in the next probe, and told those named in the last.
+	read, told []peer.BatchID
+	// wholeAt is when to ask for all the holdings again.
+	wholeAt network.Time
 	// wanted is set while a query needs a probe that has not been sent. Once it
 	// has been, needed is its round, until that or a later one is answered.
 	wanted, queued bool
@@ -75,6 +85,23 @@ type sentProbe struct {
 
 func (p *probing) find(round uint64) int {
 	return slices.IndexFunc(p.unanswered, func(sent sentProbe) bool { return sent.round == round })
+}
+
+// expected returns when a reply could have come to the probes that a query needs.
+func (p *probing) expected() network.Time { return p.since.Add(p.meter.usual()) }
+
+// noteRead has a far node told that a batch has been read, which saves it sending the batch.
+func (p *probing) noteRead(b *archive.Batch) {
+	if p.meter.trip().Far() {
+		p.read = append(p.read[max(0, len(p.read)+1-maxRead):], peer.IDOf(b))
+	}
+}
+
+// tellRead names each batch in two probes, since one may be lost.
+func (p *probing) tellRead() []peer.BatchID {
+	ids := slices.Concat(p.told, p.read)
+	p.told, p.read = p.read, nil
+	return ids
 }
 
 // repeatAt returns when the next probe must go, whatever the pacer says.
@@ -177,13 +204,16 @@ func (p *prober) probe(node *storageNode) {
 	if p.clock.Verdict() == clock.InStep {
 		probe.Now = now
 	}
+	if now >= probing.wholeAt {
+		probe.Version, probing.wholeAt = 0, now.Add(wholeEvery)
+	}
 	if probe.Trip.Far() {
-		probe.Late, probe.Read = node.late(now), node.read()
+		probe.Late, probe.Read = node.late(now), probing.tellRead()
 	}
 	if probing.wanted {
 		probing.wanted, probing.needed = false, p.round
 		probing.since = cmp.Or(probing.since, now)
-		p.deadline.watch(probing.since.Add(node.trip()))
+		p.deadline.watch(probing.expected())
 	}
 	if len(probing.unanswered) == maxProbes {
 		probing.unanswered = slices.Delete(probing.unanswered, 0, 1)
@@ -218,6 +248,7 @@ func (p *prober) answered(node *storageNode, round uint64) (revived bool) {
 		probing.needed, probing.since = 0, 0
 	} else if probing.since != 0 {
 		probing.since = max(probing.since, probing.unanswered[0].at)
+		p.deadline.watch(probing.expected())
 	}
 	p.pace.answered(now, round)
 	revived = node.down && probing.meter.latest < node.trip()+p.deadline.length
@@ -242,7 +273,7 @@ func (p *prober) followUp(node *storageNode) {
 }
 
 func (p *prober) overdue(node *storageNode) bool {
-	return node.probing.since != 0 && p.deadline.passed(p.clock.Now(), node.probing.since.Add(node.trip()))
+	return node.probing.since != 0 && p.deadline.passed(p.clock.Now(), node.probing.expected())
 }
 
 func (p *prober) giveUp(node *storageNode) {

@@ -74,7 +74,7 @@ func (n *Node) takeStatus(node *storageNode, s *peer.Status) {
 		n.subregion(node.addr.Index).audit.reaudit(n.Plan.Start)
 	}
 	// Probes can overtake each other, so the reply to a later one may be the older.
-	if restarted || s.Version > node.version {
+	if restarted || s.Version > node.version || s.Version == node.version && s.Since == 0 {
 		node.version = s.Version
 		for _, h := range node.holders {
 			h.claim(s)
@@ -144,11 +144,3 @@ func (n *Node) RoundTrip() time.Duration { return time.Duration(n.probes.longest
 
 // patience returns how long the slowest storage node gets to reply.
 func (n *Node) patience() time.Duration { return n.Plan.Deadline + n.RoundTrip() }
-
-// read returns how much of the node's present chain, in its own log, the ledger has read.
-func (node *storageNode) read() uint64 {
-	if source, _ := node.source(archive.Log{Subregion: node.addr.Index}); source != nil {
-		return source.Archive.Vector().Of(node.incarnation).Seq
-	}
-	return 0
-}

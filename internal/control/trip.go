@@ -41,10 +41,24 @@ func (m *tripMeter) trip() peer.Trip {
 	return min(peer.Trip(min(m.quickest[0], m.quickest[1])), peer.LongestTrip)
 }
 
-// spacing takes a link for a slow one until it has shown otherwise.
+// spacing takes a link for a slow one until it has shown otherwise, and eases off one that is overfull.
 func (m *tripMeter) spacing() time.Duration {
 	if !m.known() {
 		return peer.LongestTrip.Spacing()
 	}
-	return m.trip().Spacing()
+	trip := m.trip()
+	if trip.Far() && m.latest > time.Duration(trip)+trip.Slack() {
+		return min(2*trip.Spacing(), peer.LongestTrip.Spacing())
+	}
+	return trip.Spacing()
+}
+
+// usual returns how long a reply takes just now. On a backhaul that includes
+// some of its queue, since a link that is merely full has not failed.
+func (m *tripMeter) usual() time.Duration {
+	trip := m.trip()
+	if !trip.Far() {
+		return time.Duration(trip)
+	}
+	return min(m.latest, time.Duration(trip)+2*trip.Slack(), time.Duration(peer.LongestTrip))
 }

@@ -92,9 +92,15 @@ type Probe struct {
 	Trip Trip
 	// Late is how much longer than Trip replies are taking.
 	Late time.Duration
-	// Read is how many batches of that incarnation's own chain the sender holds.
-	Read uint64
+	// Read names batches of the node's logs that the sender has lately read.
+	Read []BatchID
 }
+
+// BatchID is the start of a batch's hash.
+type BatchID [16]byte
+
+// IDOf returns a batch's BatchID.
+func IDOf(b *archive.Batch) BatchID { return BatchID(b.Head.Hash[:]) }
 
 // Status is the reply to a Probe.
 type Status struct {

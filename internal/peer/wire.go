@@ -13,7 +13,7 @@ import (
 // Under load nearly every frame is a Probe or a Status. The storage node that
 // wakes for one has cold caches, and its link may be narrow. So those two skip
 // CBOR: they are a lead byte, which no CBOR map begins with, and some varints.
-// Only a Status's holdings, if it has any, follow in CBOR.
+// A Probe's batch ids follow as they are, and a Status's holdings in CBOR.
 const (
 	leadProbe  = 3
 	leadStatus = 4
@@ -24,7 +24,11 @@ var errShort = errors.New("a probe or its reply is cut short")
 // Encode returns a message's frame.
 func Encode(m *Message) []byte {
 	if p := m.Probe; p != nil {
-		return short(leadProbe, p.Round, uint64(p.Incarnation), p.Version, uint64(p.Now), uint64(p.Trip), uint64(p.Late), p.Read)
+		frame := short(leadProbe, p.Round, uint64(p.Incarnation), p.Version, uint64(p.Now), uint64(p.Trip), uint64(p.Late))
+		for _, id := range p.Read {
+			frame = append(frame, id[:]...)
+		}
+		return frame
 	}
 	s := m.Status
 	if s == nil {
@@ -62,10 +66,13 @@ func Decode(frame []byte) (m *Message, err error) {
 	m = new(Message)
 	switch {
 	case len(frame) > 0 && frame[0] == leadProbe:
-		var w [7]uint64
-		_, err = readWords(frame[1:], w[:])
+		var w [6]uint64
+		frame, err = readWords(frame[1:], w[:])
 		m.Probe = &Probe{Round: w[0], Incarnation: archive.Incarnation(w[1]), Version: w[2], Now: network.Time(w[3]),
-			Trip: Trip(w[4]), Late: time.Duration(w[5]), Read: w[6]}
+			Trip: Trip(w[4]), Late: time.Duration(w[5])}
+		for ; len(frame) >= len(BatchID{}); frame = frame[len(BatchID{}):] {
+			m.Probe.Read = append(m.Probe.Read, BatchID(frame))
+		}
 	case len(frame) > 0 && frame[0] == leadStatus:
 		var w [6]uint64
 		frame, err = readWords(frame[1:], w[:])

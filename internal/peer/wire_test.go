@@ -10,7 +10,7 @@ import (
 
 // Every field gets a value, so one that is added and left out of the short form fails here.
 func TestShortFormsKeepEveryField(t *testing.T) {
-	for _, m := range []*Message{{Probe: new(Probe)}, {Status: new(Status)}, {Status: &Status{Holdings: []Holding{{Horizon: 7}}}}} {
+	for _, m := range []*Message{{Probe: new(Probe)}, {Probe: &Probe{Read: []BatchID{{1}, {2}}}}, {Status: new(Status)}, {Status: &Status{Holdings: []Holding{{Horizon: 7}}}}} {
 		body := reflect.ValueOf(m.Probe)
 		if m.Probe == nil {
 			body = reflect.ValueOf(m.Status)
@@ -21,7 +21,7 @@ func TestShortFormsKeepEveryField(t *testing.T) {
 				value.SetUint(rand.Uint64() | 1)
 			case value.CanInt():
 				value.SetInt(-rand.Int64() | 1)
-			case field.IsExported() && field.Name != "Holdings":
+			case field.IsExported() && field.Name != "Holdings" && field.Name != "Read":
 				t.Errorf("%s is not covered", field.Name)
 			}
 		}

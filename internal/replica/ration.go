@@ -74,9 +74,10 @@ func WriteRation(plan *network.Plan, subregion int) *Ration {
 func ServeRation(perSecond int) Ration { return Ration{PerSecond: perSecond, Saved: 2 * fetchTimeout} }
 
 // ServeCost returns what a reply takes of a ServeRation, even if it brings nothing.
-func ServeCost(reply *peer.Batches) int { return 2<<10 + size(reply) }
+func ServeCost(reply *peer.Batches) int { return 2<<10 + Size(reply) }
 
-func size(reply *peer.Batches) int {
+// Size returns about how many bytes a reply has.
+func Size(reply *peer.Batches) int {
 	const headSize = 48
 	bytes := len(reply.Horizon) + headSize*len(reply.Tips) + len(reply.Part)
 	for _, b := range reply.Batches {

@@ -229,7 +229,7 @@ func (s *Source) Take(now network.Time, reply *peer.Batches, kept func(*archive.
 	if s.asked == nil || *s.asked != reply.Fetch {
 		return false
 	}
-	s.portion.Took(now.Sub(s.askFrom)+fetchTimeout, size(reply))
+	s.portion.Took(now.Sub(s.askFrom)+fetchTimeout, Size(reply))
 	s.asked, s.askFrom = nil, now
 	if reply.Fetch.Tips {
 		return s.claim.listing && s.claim.listed == reply.Fetch.After && s.claim.takePage(reply.Tips)

@@ -12,16 +12,15 @@ func (n *Node) answerProbe(from peer.Addr, p *peer.Probe) {
 	}
 	n.uplink.hear(n.now, p)
 	follower := n.followers.probedBy(n.now, from, p)
-	if n.uplink.overfull(n.now) {
-		follower.tail = nil
-	}
-	n.followers.repeat(n.now, follower)
+	n.uplink.paced = n.followers.far()
 	status := &peer.Status{Round: p.Round, Incarnation: n.Incarnation, Version: n.holdings.version, Trouble: n.trouble(), Now: n.hostNow}
 	if p.Incarnation == n.Incarnation {
 		status.Since = p.Version
 	}
 	status.Holdings, status.Since = n.holdings.since(status.Since, n.copies)
 	n.Out.Send(from, &peer.Message{Status: status})
+	n.followers.repeat(n.now, follower)
+	n.followers.release(n.now)
 }
 
 func (n *Node) changed() { n.holdings.version++ }

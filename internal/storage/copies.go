@@ -65,7 +65,7 @@ func (n *Node) offer() {
 	if holdings := n.holdings.current(n.copies); len(holdings) > 0 {
 		for index := n.Index - 2; index <= n.Index+2; index++ {
 			if n.partners[storageAddr(index)] != nil {
-				n.Out.Send(storageAddr(index), &peer.Message{Offer: holdings})
+				n.uplink.send(n.now, storageAddr(index), &peer.Message{Offer: holdings}, headSize*len(holdings))
 			}
 		}
 	}
@@ -94,16 +94,19 @@ func (n *Node) serveFetch(from peer.Addr, f peer.Fetch) {
 	if c == nil {
 		return
 	}
-	partner, limit := n.partners[from], replica.MaxPortion
-	if partner != nil && n.followers.far() {
-		limit = min(limit, n.uplink.allowance()/3)
+	partner := n.partners[from]
+	if partner == nil { // the control center sizes its fetches to the link
+		n.Out.Send(from, replica.Serve(c.Archive, f, replica.MaxPortion))
+		return
 	}
-	reply := replica.Serve(c.Archive, f, limit)
-	if partner != nil {
-		partner.served.Spend(n.now, replica.ServeCost(reply.Batches))
-		n.charge(from, replica.ServeCost(reply.Batches))
+	limit := replica.MaxPortion
+	if n.uplink.paced {
+		limit = n.uplink.pace / portionsPerSecond
 	}
-	n.Out.Send(from, reply)
+	reply := replica.Serve(c.Archive, f, min(limit, replica.MaxPortion))
+	partner.served.Spend(n.now, replica.ServeCost(reply.Batches))
+	n.charge(from, replica.Size(reply.Batches))
+	n.uplink.send(n.now, from, reply, replica.Size(reply.Batches))
 }
 
 func (n *Node) takeBatches(from peer.Addr, reply *peer.Batches) {
@@ -141,9 +144,10 @@ func (n *Node) takePush(from peer.Addr, b *archive.Batch) {
 	if !outcome.Held() || tips.Forked(b.Head.Incarnation) && b.Head.Seq < tips.Of(b.Head.Incarnation).Seq {
 		return
 	}
-	// Across a backhaul, a primary could swamp this node once it has the shares,
-	// and pass it off as failed. So the control center gets the batch first.
-	n.charge(from, n.followers.copy(n.now, from, b))
+	n.charge(from, n.Plan.Replicas*(len(b.Signed)+messageCost))
+	if b.Log.Office { // the other replicas have no other way to get it in time
+		n.followers.copy(n.now, from, b)
+	}
 	stored := &peer.Stored{Log: b.Log, Head: b.Head}
 	if !b.Log.Office {
 		stored.Shares = make([]keys.Tag, len(b.Entries))
@@ -153,7 +157,8 @@ func (n *Node) takePush(from peer.Addr, b *archive.Batch) {
 			}
 		}
 	}
-	n.sync(from, &peer.Message{Stored: stored})
+	confirm := func() { n.followers.confirm(n.now, confirmation{to: from, batch: b, reply: stored}) }
+	n.sync(from, confirm)
 }
 
 func (n *Node) expire(signed codec.Signed) {
@@ -168,7 +173,7 @@ func (n *Node) expire(signed codec.Signed) {
 func (n *Node) serveSegments(from peer.Addr, q *segment.Request) {
 	reply := &peer.Message{SegmentReply: n.segments.Serve(from.Index, q)}
 	if reply.SegmentReply.Fingerprint != nil {
-		n.sync(from, reply)
+		n.sync(from, func() { n.Out.Send(from, reply) })
 	} else {
 		n.Out.Send(from, reply)
 	}

@@ -4,14 +4,13 @@ import (
 	"slices"
 	"time"
 
-	"example.com/levee/internal/archive"
 	"example.com/levee/internal/network"
 	"example.com/levee/internal/peer"
 )
 
 // A reply to a probe is of no use until the control center has the batches
 // that it names, and on a backhaul fetching a lost one would double a query's
-// wait. So there a new batch goes again before the next replies, unless the
+// wait. So there a new batch goes again with the next replies, unless the
 // probe says that it has arrived. An alarming one goes again in any case.
 const (
 	repeats = 2
@@ -21,16 +20,17 @@ const (
 	smallBatch    = peer.MaxDatagram - 140
 	entryOverhead = 3
 
-	// A follower gets no more new batches once it has not probed for pushFor. But
-	// the cause may be a partner's flood, so it gets the partners' for copyFor.
-	pushFor = 8 * time.Second
-	copyFor = time.Minute
+	// A follower gets no more new batches once it has not probed for pushFor.
+	pushFor  = 8 * time.Second
+	maxNoted = 64
 )
 
 // followers are the control processes that have probed.
 type followers struct {
-	out peer.Sender
-	all []*follower
+	uplink *uplink
+	all    []*follower
+	// held are the confirmations that wait to learn what the followers have read.
+	held []confirmation
 }
 
 type follower struct {
@@ -39,6 +39,8 @@ type follower struct {
 	trip   peer.Trip
 	// tail is the node's newest batches that may go to it again, oldest first.
 	tail []repeat
+	// has is the latest batches that it has read, or been sent on the stream.
+	has []peer.BatchID
 }
 
 type repeat struct {
@@ -46,6 +48,12 @@ type repeat struct {
 	left int
 	// due is when it goes without a probe, which is Never unless it is urgent.
 	due network.Time
+}
+
+func (f *follower) note(id peer.BatchID) {
+	if !slices.Contains(f.has, id) {
+		f.has = append(f.has[max(0, len(f.has)+1-maxNoted):], id)
+	}
 }
 
 // probedBy notes a probe, and returns its sender.
@@ -56,10 +64,10 @@ func (fs *followers) probedBy(now network.Time, from peer.Addr, p *peer.Probe) *
 	}
 	f := fs.all[i]
 	f.probed, f.trip = now, p.Trip
-	f.tail = slices.DeleteFunc(f.tail, func(r repeat) bool {
-		head := r.push.Push.Head
-		return head.Incarnation == p.Incarnation && head.Seq <= p.Read
-	})
+	for _, id := range p.Read {
+		f.note(id)
+	}
+	f.tail = slices.DeleteFunc(f.tail, func(r repeat) bool { return slices.Contains(p.Read, peer.IDOf(r.push.Push)) })
 	return f
 }
 
@@ -74,7 +82,7 @@ func (fs *followers) push(now network.Time, push *peer.Message, urgent bool) {
 		if now.Sub(f.probed) > pushFor {
 			continue
 		}
-		fs.out.Send(f.addr, push)
+		fs.uplink.sendNow(now, f.addr, push, len(push.Push.Signed))
 		if f.trip.Far() && len(push.Push.Signed) < peer.MaxDatagram {
 			r := repeat{push: push, left: repeats, due: network.Never}
 			if urgent {
@@ -87,9 +95,12 @@ func (fs *followers) push(now network.Time, push *peer.Message, urgent bool) {
 
 // repeat sends a follower's tail again, in order.
 func (fs *followers) repeat(now network.Time, f *follower) {
+	if fs.uplink.busy() {
+		f.tail = nil
+	}
 	for i := range f.tail {
 		r := &f.tail[i]
-		fs.out.Send(f.addr, r.push)
+		fs.uplink.hurry(now, f.addr, r.push, len(r.push.Push.Signed))
 		r.left--
 		if r.due != network.Never {
 			r.due = now.Add(f.trip.Spacing())
@@ -111,25 +122,17 @@ func (fs *followers) due() network.Time {
 	for _, f := range fs.all {
 		due = min(due, f.due())
 	}
+	for _, c := range fs.held {
+		due = min(due, c.until)
+	}
 	return due
 }
 
 func (fs *followers) tick(now network.Time) {
+	fs.release(now)
 	for _, f := range fs.all {
 		if now >= f.due() {
 			fs.repeat(now, f)
 		}
 	}
-}
-
-// copy passes another writer's batch on to the followers that are far, and
-// returns the bytes sent.
-func (fs *followers) copy(now network.Time, from peer.Addr, b *archive.Batch) (sent int) {
-	for _, f := range fs.all {
-		if f.trip.Far() && f.addr != from && now.Sub(f.probed) <= copyFor {
-			fs.out.Send(f.addr, &peer.Message{Copy: b})
-			sent += len(b.Signed)
-		}
-	}
-	return sent
 }

@@ -99,7 +99,7 @@ func (n *Node) admissible(sealed []byte) (report.Header, bool) {
 // accepting reports whether the node can log more. A report that it cannot is
 // not acknowledged, so its sensor sends it again.
 func (n *Node) accepting() bool {
-	return !n.stalled(peer.Addr{}) && n.ration.Left(n.now) && !n.uplink.overfull(n.now)
+	return !n.stalled(peer.Addr{}) && n.ration.Left(n.now) && !n.uplink.overfull()
 }
 
 func (n *Node) accept(h report.Header, sealed []byte, via int) {
@@ -125,7 +125,7 @@ func (n *Node) accept(h report.Header, sealed []byte, via int) {
 	n.recent[0].byID[e.id] = e
 
 	// Where this node or a backup is on a backhaul, a batch must fit in a datagram.
-	if n.openBytes+len(sealed)+entryOverhead*(len(n.open)+1) > smallBatch && (n.followers.far() || n.backed.roundTrip().Far()) {
+	if n.openBytes+len(sealed)+entryOverhead*(len(n.open)+1) > smallBatch && (n.uplink.paced || n.backed.roundTrip().Far()) {
 		n.seal()
 	}
 	if len(n.open) == 0 {
@@ -144,6 +144,8 @@ func (n *Node) sealBy(h *report.Header) network.Time {
 	if !n.seals.Left(n.now) {
 		soonest = max(n.now, n.lastSeal.Add(time.Second/sealsPerSecond))
 	}
+	// While a backhaul is busy with the last batch, reports may as well gather for the next.
+	soonest = max(soonest, min(n.uplink.emptyAt(n.now), n.now.Add(sealAfter)))
 	switch {
 	case !h.HasReading:
 		return max(soonest, n.now.Add(sealDigestsAfter))

@@ -59,7 +59,7 @@ type Node struct {
 	partners  map[peer.Addr]*share
 	holdings  holdings
 	followers followers
-	uplink    uplink
+	uplink    *uplink
 	nextChore network.Time
 	// remindAt is when the followers are next told of the horizons.
 	remindAt network.Time
@@ -75,11 +75,11 @@ type Node struct {
 	backlogDated, backlogUntil network.Time
 }
 
-// pendingSync is a Sync in progress, and the message that must wait for it.
+// pendingSync is a Sync in progress, and the reply that must wait for it.
 type pendingSync struct {
 	began network.Time
 	to    peer.Addr
-	reply *peer.Message
+	reply func()
 }
 
 const (
@@ -90,6 +90,8 @@ const (
 	// longestPause outlasts every timer. Steps of decades could otherwise add up to an overflow.
 	longestPause = time.Hour
 	stallLimit   = 8 * time.Second
+	// headSize is about the bytes of an archive.Head in a message.
+	headSize = 50
 )
 
 // Open starts a new incarnation on whatever the disk holds.
@@ -99,8 +101,9 @@ func Open(now network.Time, o Options) (*Node, error) {
 		return nil, err
 	}
 	n := &Node{Options: o, ring: o.Keys.Ring(), backups: o.Plan.Backups(o.Index),
-		now: now, hostNow: now, nextChore: now, holdings: holdings{version: 1}, followers: followers{out: o.Out}, radio: newRadioContact(now, o.Plan, o.Index)}
+		now: now, hostNow: now, nextChore: now, holdings: holdings{version: 1}, uplink: newUplink(o.Out), radio: newRadioContact(now, o.Plan, o.Index)}
 	n.segments = segment.NewHolder(segment.Store{Disk: o.Disk})
+	n.followers.uplink = n.uplink
 	n.forget()
 	for _, s := range o.Plan.Held(o.Index) {
 		for _, office := range []bool{false, true} {
@@ -151,7 +154,7 @@ func (n *Node) arrival() network.Time {
 
 // Due returns when Tick must next be called.
 func (n *Node) Due() network.Time {
-	return n.hostNow.Add(min(n.nextChore, n.intakeDue(), n.contactDue(), n.followers.due()).Sub(n.now))
+	return n.hostNow.Add(min(n.nextChore, n.intakeDue(), n.contactDue(), n.followers.due(), n.uplink.due()).Sub(n.now))
 }
 
 // Tick does the work that has come due.
@@ -160,6 +163,7 @@ func (n *Node) Tick(now network.Time) {
 	n.tickIntake()
 	n.keepContact()
 	n.followers.tick(n.now)
+	n.uplink.tick(n.now)
 	if n.now >= n.nextChore {
 		n.nextChore = n.now.Add(choreEvery)
 		n.offer()
@@ -202,8 +206,8 @@ func (n *Node) Receive(now network.Time, from peer.Addr, m *peer.Message) {
 	}
 }
 
-// sync starts a Sync and sends reply, if any, once it is done.
-func (n *Node) sync(to peer.Addr, reply *peer.Message) (ticket uint64) {
+// sync starts a Sync and calls reply, if any, once it is done.
+func (n *Node) sync(to peer.Addr, reply func()) (ticket uint64) {
 	n.syncs++
 	n.unsynced = append(n.unsynced, pendingSync{n.now, to, reply})
 	n.Disk.Sync(n.syncs)
@@ -215,7 +219,7 @@ func (n *Node) Synced(now network.Time, ticket uint64) {
 	n.advance(now)
 	for ; n.synced < min(ticket, n.syncs); n.synced++ {
 		if p := n.unsynced[0]; p.reply != nil {
-			n.Out.Send(p.to, p.reply)
+			p.reply()
 		}
 		n.unsynced = n.unsynced[1:]
 	}

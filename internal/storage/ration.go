@@ -25,6 +25,18 @@ const (
 	sealBytes    = 24 << 10
 	largestBatch = 32 << 10
 
+	// On a backhaul, a partner may cause one part in uplinkShare of what the
+	// node sends, and no one reply takes more than a moment.
+	uplinkShare       = 3
+	uplinkSaved       = 4 * time.Second
+	portionsPerSecond = 16
+	// timesSent is how often a report that the node logs goes up the link: to two
+	// backups, and with its repeats to two control processes.
+	timesSent = 2 + 2*(1+repeats)
+	// largestCopied is the largest batch that is passed on there, and so the
+	// largest that gets this node's shares. Partners make theirs smaller still.
+	largestCopied = 2 << 10
+
 	// maxUnsynced bounds the syncs that one partner, or the node's own intake, may have waiting.
 	maxUnsynced = 64
 )
@@ -38,7 +50,7 @@ type share struct {
 
 func newShare() *share {
 	return &share{
-		uplink:   replica.Ration{Saved: allowanceSaved},
+		uplink:   replica.Ration{Saved: uplinkSaved},
 		messages: replica.Ration{PerSecond: messagesPerSecond, Saved: savedFor},
 		receipts: replica.Ration{PerSecond: receiptsPerSecond, Saved: savedFor},
 		served:   replica.ServeRation(servedPerSecond),
@@ -72,21 +84,19 @@ func (n *Node) oversized(m *peer.Message) bool {
 	if m.Batches != nil && (m.Batches.Whole > largestBatch || len(m.Batches.Part) > largestBatch || slices.ContainsFunc(m.Batches.Batches, large)) {
 		return true
 	}
-	return large(m.Push) || m.Push != nil && len(m.Push.Signed) > largestCopied && n.followers.far()
+	return large(m.Push) || m.Push != nil && len(m.Push.Signed) > largestCopied && n.uplink.paced
 }
 
 // mayBurden reports whether a peer may make the node send more over its backhaul.
 func (n *Node) mayBurden(from peer.Addr) bool {
 	s := n.partners[from]
-	left := s == nil || s.uplink.Left(n.now)
-	n.uplink.usedUp = n.uplink.usedUp || !left
-	return left
+	return s == nil || s.uplink.Left(n.now) && !n.uplink.overfull()
 }
 
 // charge counts bytes that a peer has made the node send.
 func (n *Node) charge(from peer.Addr, bytes int) {
-	if s := n.partners[from]; s != nil && n.followers.far() {
-		s.uplink.PerSecond = n.uplink.allowance()
+	if s := n.partners[from]; s != nil && n.uplink.paced {
+		s.uplink.PerSecond = n.uplink.pace / uplinkShare
 		s.uplink.Spend(n.now, bytes)
 	}
 }

@@ -78,14 +78,14 @@ func (p *preference) choose(e *entry) int {
 func (n *Node) replicate(f *flight) {
 	push := &peer.Message{Push: f.batch}
 	for _, backup := range n.backups {
-		n.Out.Send(storageAddr(backup), push)
+		n.uplink.send(n.now, storageAddr(backup), push, len(f.batch.Signed))
 	}
-	// On a backhaul the last push may only be queued, so each wait is longer than the one before.
+	// On a backhaul the last push or its reply may only be queued, and another would queue behind it.
 	wait := pushAgainAfter
 	if trip := n.backed.roundTrip(); trip.Far() {
-		wait += 2*time.Duration(trip) + n.now.Sub(f.sealed)
+		wait += overfullAt + 2*time.Duration(trip) + n.now.Sub(f.sealed)
 	}
-	f.due = n.now.Add(wait)
+	f.due = n.uplink.emptyAt(n.now).Add(wait)
 }
 
 func (n *Node) takeShares(from int, stored *peer.Stored) {

@@ -1,0 +1,69 @@
+package storage
+
+import (
+	"slices"
+	"time"
+
+	"example.com/levee/internal/archive"
+	"example.com/levee/internal/keys"
+	"example.com/levee/internal/network"
+	"example.com/levee/internal/peer"
+)
+
+// A backup's shares make readings stored, and from then on only its replies
+// keep the primary from hiding them. On a backhaul a captured primary could take
+// the shares, swamp the link, and so pass the backup off as failed. So there a
+// backup gives no shares until each control process has read the batch, or has
+// been sent a copy ahead of them.
+
+// copyFor is how long a follower that has stopped probing still gets copies,
+// since the cause may be just such a flood.
+const copyFor = time.Minute
+
+// confirmation is a backup's reply to a push.
+type confirmation struct {
+	to    peer.Addr
+	batch *archive.Batch
+	reply *peer.Stored
+	// until is when it stops waiting.
+	until network.Time
+}
+
+// lacks reports whether the follower must be sent a copy of a batch.
+func (f *follower) lacks(now network.Time, from peer.Addr, b *archive.Batch) bool {
+	return f.trip.Far() && f.addr != from && now.Sub(f.probed) <= copyFor && !slices.Contains(f.has, peer.IDOf(b))
+}
+
+// confirm sends a confirmation, or holds it for a moment while queries keep the
+// probes coming: the link is then at its fullest, and the next is likely to
+// say that no copy is needed.
+func (fs *followers) confirm(now network.Time, c confirmation) {
+	for _, f := range fs.all {
+		if wait := 2 * f.trip.Spacing(); f.lacks(now, c.to, c.batch) && now.Sub(f.probed) <= wait {
+			c.until = max(c.until, now.Add(wait))
+		}
+	}
+	fs.held = append(fs.held, c)
+	fs.release(now)
+}
+
+func (fs *followers) release(now network.Time) {
+	fs.held = slices.DeleteFunc(fs.held, func(c confirmation) bool {
+		if now < c.until && slices.ContainsFunc(fs.all, func(f *follower) bool { return f.lacks(now, c.to, c.batch) }) {
+			return false
+		}
+		fs.copy(now, c.to, c.batch)
+		fs.uplink.send(now, c.to, &peer.Message{Stored: c.reply}, headSize+keys.TagSize*len(c.reply.Shares))
+		return true
+	})
+}
+
+// copy passes a batch from its writer on to the followers that lack it.
+func (fs *followers) copy(now network.Time, from peer.Addr, b *archive.Batch) {
+	for _, f := range fs.all {
+		if f.lacks(now, from, b) {
+			f.note(peer.IDOf(b))
+			fs.uplink.send(now, f.addr, &peer.Message{Copy: b}, len(b.Signed))
+		}
+	}
+}
