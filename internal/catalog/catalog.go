@@ -51,6 +51,8 @@ type Catalog struct {
 	lists []list
 	links map[int]*link
 	turns turns
+	// fetched counts the segments that have arrived later than their entries.
+	fetched Mark
 	// firstChecks rations the checks of copies that are only listed so far.
 	firstChecks replica.Ration
 }
@@ -63,6 +65,8 @@ type list struct {
 	floor network.Period
 	// count has the number of items at each stage.
 	count [stages]int
+	// fetched is the catalog's count as of the last such segment in this list.
+	fetched Mark
 }
 
 type item struct {
@@ -148,6 +152,10 @@ func (c *Catalog) move(it *item, to stage) {
 }
 
 func (c *Catalog) arrive(it *item) {
+	if it.stage == unread {
+		c.fetched++
+		c.list(it.ID.Subregion).fetched = c.fetched
+	}
 	c.move(it, read)
 	c.Arrived(it.ID)
 }
@@ -206,6 +214,17 @@ func (c *Catalog) AllRead(subregions network.Span) bool {
 		}
 	}
 	return true
+}
+
+// Mark is a moment in the life of a Catalog.
+type Mark uint64
+
+// Mark returns the present.
+func (c *Catalog) Mark() Mark { return c.fetched }
+
+// WholeSince reports whether the store has had the segment of each of a subregion's entries at all times since a mark.
+func (c *Catalog) WholeSince(s int, mark Mark) bool {
+	return c.list(s).count[unread] == 0 && c.list(s).fetched <= mark
 }
 
 // SpanRead reports whether every segment of a span has arrived.

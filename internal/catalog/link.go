@@ -168,7 +168,7 @@ func (c *Catalog) choose(now network.Time, l *link) task {
 	if l.settled {
 		return c.review(now, l)
 	}
-	if listing := newListing(l); listing != nil {
+	if listing := c.newListing(l); listing != nil {
 		return listing
 	}
 	// A node that is slow on purpose holds a segment up only for so long.

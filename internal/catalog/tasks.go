@@ -10,13 +10,16 @@ import (
 )
 
 // listing asks which of some segments a node holds.
-type listing struct{ copies []held }
+type listing struct {
+	*Catalog
+	copies []held
+}
 
 // idSize is about the bytes of an id on the wire.
 const idSize = 64
 
 // newListing takes the newest copies that the node has not been asked about.
-func newListing(l *link) task {
+func (c *Catalog) newListing(l *link) task {
 	var all []held
 	for h := range l.copies {
 		if *h.state == unasked {
@@ -27,7 +30,7 @@ func newListing(l *link) task {
 		return nil
 	}
 	slices.SortFunc(all, func(a, b held) int { return segment.Compare(b.ID, a.ID) })
-	return &listing{all}
+	return &listing{c, all}
 }
 
 func (t *listing) request(bytes int) *segment.Request {
@@ -44,6 +47,9 @@ func (t *listing) take(_ network.Time, reply *segment.Reply) task {
 		*h.state = lacking
 		if i < len(reply.Held) && reply.Held[i] {
 			*h.state = listed
+		} else if h.stage == unread && t.Store.Has(h.ID) {
+			// It came just before a crash or a backup, and this may be the only copy.
+			t.arrive(h.item)
 		}
 	}
 	return nil

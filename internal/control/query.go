@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/catalog"
 	"example.com/levee/internal/ledger"
 	"example.com/levee/internal/network"
 	"example.com/levee/internal/query"
@@ -17,8 +18,10 @@ type Ticket struct {
 	node  *Node
 	query Query
 	// round is the first probe that can have been sent after the query arrived.
-	round    uint64
-	parts    []ledger.Standing
+	round uint64
+	parts []ledger.Standing
+	// began is for Unsure.
+	began    catalog.Mark
 	awaiting int
 	ready    func()
 }
@@ -35,6 +38,7 @@ func (n *Node) Begin(now network.Time, q Query, ready func()) *Ticket {
 	n.lock(now)
 	defer n.mu.Unlock()
 	t.round = n.probes.nextRound()
+	t.began = n.catalog.Mark()
 	for i, s := range q.Subregions {
 		sub := n.subregion(s)
 		sub.waiting = append(sub.waiting, waiter{t, i})

@@ -322,3 +322,46 @@ func TestEveryFollowerOfALogDeletesItsOriginals(t *testing.T) {
 	b.wipeControls()
 	b.expect(b.ask(2), api.Complete, 0, 0)
 }
+
+// A backup is one control process's store, which may be copied between a segment's arrival and the next checkpoint.
+func TestSealedHistoryComesBackFromOneControlDisk(t *testing.T) {
+	t.Parallel()
+	b := running(t, sealsSoon)
+	r := b.skip(21)
+	b.hear(2, r)
+	for len(b.segments(store(3), 2, r.Period)) == 0 {
+		b.run(step)
+	}
+	b.run(time.Second)
+	saved := b.disks[center(0)].Copy(0)
+	b.work = nil
+	for _, who := range b.order {
+		b.start(who, disk.NewMemory())
+	}
+	b.start(center(0), saved)
+	b.run(sealedWithin)
+	b.requireSealed(2, r.Period)
+	b.wipeControls()
+	b.expect(b.ask(2), api.Complete, 1, 0)
+}
+
+func TestABackupOfAProcessThatLacksASegmentIsUnsure(t *testing.T) {
+	t.Parallel()
+	b := running(t, sealsSoon)
+	b.tamper = func(from, _ peer.Addr, m *peer.Message) *peer.Message {
+		if m.SegmentRequest != nil && from == center(1) {
+			return nil
+		}
+		return m
+	}
+	for len(b.segments(store(3), 2, 0)) == 0 {
+		b.run(step)
+	}
+	b.run(3 * time.Second)
+	ticket := b.control(1).Begin(b.now, b.above80(2), func() {})
+	b.tamper = nil
+	b.run(12 * time.Second) // it gets the segment, but perhaps only after its store was copied
+	if len(b.segments(center(1), 2, 0)) == 0 || !slices.Equal(ticket.Unsure(), []int{2}) {
+		t.Errorf("it has %v, and is unsure of %v", b.segments(center(1), 2, 0), ticket.Unsure())
+	}
+}
