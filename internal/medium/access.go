@@ -108,7 +108,7 @@ func (m *Medium) aim(n *node, q *queued, from network.Time, when timing) network
 	default:
 		slot = s.SlotOf(cell + air.Cell(m.draw(8))%air.FollowUps)
 	}
-	meeting, known := s.Meeting(slot).Add(late), n.mac.phases.of(q.To)
+	meeting, known := s.Meeting(slot).Add(late), n.phases.of(q.To)
 	signal := s.SignalAfter(meeting.Sub(known.measured))
 	if signal < s.Signal() {
 		meeting = meeting.Add(time.Duration(known.behind))

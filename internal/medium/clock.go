@@ -47,9 +47,9 @@ func (m *Medium) lock(n, peer *node) {
 	if !m.schedule.Sleeps() || !peer.sensor {
 		return
 	}
-	oldest := &n.mac.phases[0]
-	for i := range n.mac.phases {
-		p := &n.mac.phases[i]
+	oldest := &n.phases[0]
+	for i := range n.phases {
+		p := &n.phases[i]
 		if p.of == peer.addr {
 			oldest = p
 			break

@@ -19,6 +19,8 @@ const maxSharedSlots = 8
 // addressees each wait for their own wake-up. Otherwise they leave in order.
 type mac struct {
 	queue []queued
+	// first holds a queue of one, which most are, and saves it a cache miss.
+	first [1]queued
 	// serial is that of the last frame queued. It outlasts a reboot, which so
 	// voids the steps of the frames that it loses.
 	serial uint32
@@ -29,8 +31,6 @@ type mac struct {
 	hearers []int32
 	// abroad is set if a station of another stretch is in range of the frame.
 	abroad bool
-
-	phases phases
 }
 
 // queued is a frame and the radio's progress with it.
@@ -94,6 +94,9 @@ func (n *node) Transmit(f air.Frame) {
 	default:
 		first := m.nextInLine(n, f.To) == nil
 		n.mac.serial++
+		if held == 0 {
+			n.mac.queue = n.mac.first[:0]
+		}
 		n.mac.queue = append(n.mac.queue, queued{Frame: f, serial: n.mac.serial})
 		if first {
 			m.attempt(n, &n.mac.queue[held], m.now, atNextWake)
@@ -269,6 +272,11 @@ func (m *Medium) acknowledge(peer *node, frame *transmission) (ack transmission,
 	peer.usage.fresh += m.ackBytes()
 	s.engaged.until = max(s.engaged.until, ack.end)
 	s.stayOn(ack.end.Sub(frame.end))
+	if m.schedule.Sleeps() {
+		// It is too short, and too late in the slot, for another's wake-up to find.
+		m.channels.add(m.now, &ack)
+		return ack, false
+	}
 	_, abroad = m.radiate(s, &ack, m.ackBytes(), peer.addr, nil)
 	return ack, abroad
 }

@@ -35,8 +35,9 @@ type node struct {
 	flat bool
 	// cut is imposed, or Severed while there is no station.
 	cut, imposed, published Cut
-	usage                   usage
 	mac                     mac
+	usage                   usage
+	phases                  phases
 
 	// alarming is about the last reading before period nextGauging, for flood loss.
 	alarming    bool
@@ -148,6 +149,7 @@ func (m *Medium) Detach(addr air.Addr) { m.plug(m.own(addr), nil) }
 
 func (m *Medium) plug(n *node, s air.Station) {
 	n.station, n.mac = s, mac{serial: n.mac.serial}
+	n.phases = phases{}
 	n.boot++
 	m.alarms.Set(int(n.index), network.Never)
 	m.recut(n)
