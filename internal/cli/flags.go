@@ -61,5 +61,8 @@ func (f *scenarioFlags) load(args []string) (*scenario.Scenario, error) {
 	if err != nil {
 		return nil, usageError(err)
 	}
+	if warning := s.DensityWarning(); warning != "" {
+		f.cmd.PrintErrln("warning:", warning)
+	}
 	return s, nil
 }

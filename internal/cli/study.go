@@ -16,6 +16,7 @@ func studyCommand() *cobra.Command {
 	cmd.AddCommand(
 		studyMaskingCommand(),
 		studyRadioCommand(),
+		studySleepCommand(),
 	)
 	return cmd
 }

@@ -2,6 +2,7 @@
 package study
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -46,8 +47,11 @@ func RadioVariants(witnesses []int) []Variant {
 type RadioRow struct {
 	Variant
 	Busiest medium.Busiest `json:"busiest_sensor"`
-	// Ratio is the busiest sensor's bytes over those with the same routing and no witnesses.
+	// Ratio is the busiest sensor's bytes over those with the same routing and no
+	// witnesses, and EnergyRatio the same for its steady current.
 	Ratio          float64          `json:"ratio"`
+	EnergyRatio    float64          `json:"energy_ratio"`
+	RadioOn        medium.RadioOn   `json:"radio_on"`
 	FirstDeathDays float64          `json:"first_death_days"`
 	ByHop          []medium.HopLoad `json:"by_hop"`
 
@@ -63,53 +67,62 @@ type RadioCost []RadioRow
 // Radio runs each of RadioVariants on the same seeds, so many runs at a time:
 // one a core if workers is 0.
 func Radio(ctx context.Context, sc *scenario.Scenario, o sim.Options, witnesses []int, seeds, workers int) (RadioCost, error) {
-	if workers == 0 {
-		workers = runtime.GOMAXPROCS(0)
-	}
 	variants := RadioVariants(witnesses)
-	rows := make(RadioCost, len(variants))
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(workers)
+	scenarios := make([]scenario.Scenario, len(variants))
 	for i, v := range variants {
-		varied := *sc
-		if varied.Protocol.Routing, varied.Protocol.Witnesses = v.Routing, v.Witnesses; v.Encoding != "" {
-			varied.Protocol.Encoding = v.Encoding
-		}
-		group.Go(func() error {
-			results, err := sim.Seeds(ctx, &varied, o, seeds, 1)
-			if err != nil {
-				return err
-			}
-			r := sim.Merged(results)
-			rows[i] = RadioRow{
-				Variant: v, Busiest: r.Busiest, FirstDeathDays: r.FirstDeathDays, ByHop: r.ByHop, Delivered: r.Delivered,
-				TwoWitnesses: r.TwoWitnesses, Surface: check.Took(r.Surface.All.Quantile(0.99)), BrokenPromises: r.BrokenPromises,
-			}
-			return nil
-		})
+		scenarios[i] = *sc
+		p := &scenarios[i].Protocol
+		p.Routing, p.Witnesses, p.Encoding = v.Routing, v.Witnesses, cmp.Or(v.Encoding, p.Encoding)
 	}
-	if err := group.Wait(); err != nil {
+	results, err := runEach(ctx, scenarios, o, seeds, workers)
+	if err != nil {
 		return nil, err
 	}
-	var none float64
-	for i := range rows {
-		bytes := float64(rows[i].Busiest.Bytes)
-		if rows[i].Witnesses == 0 {
-			none = max(1, bytes)
+	rows := make(RadioCost, len(variants))
+	var none *sim.Result
+	for i, r := range results {
+		if variants[i].Witnesses == 0 {
+			none = r
 		}
-		rows[i].Ratio = bytes / none
+		rows[i] = RadioRow{
+			Variant: variants[i], Busiest: r.Busiest, RadioOn: r.RadioOn, FirstDeathDays: r.FirstDeathDays, ByHop: r.ByHop,
+			Ratio: float64(r.Busiest.Bytes) / float64(max(1, none.Busiest.Bytes)), Delivered: r.Delivered, TwoWitnesses: r.TwoWitnesses,
+			Surface: check.Took(r.Surface.All.Quantile(0.99)), BrokenPromises: r.BrokenPromises,
+		}
+		if r.FirstDeathDays > 0 {
+			rows[i].EnergyRatio = none.FirstDeathDays / r.FirstDeathDays
+		}
 	}
 	return rows, nil
+}
+
+// runEach returns the merged figures of each scenario's seeds. It runs so many
+// scenarios at a time: one a core if workers is 0.
+func runEach(ctx context.Context, scenarios []scenario.Scenario, o sim.Options, seeds, workers int) ([]*sim.Result, error) {
+	merged := make([]*sim.Result, len(scenarios))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(cmp.Or(workers, runtime.GOMAXPROCS(0)))
+	for i := range scenarios {
+		group.Go(func() error {
+			results, err := sim.Seeds(ctx, &scenarios[i], o, seeds, 1)
+			if err == nil {
+				merged[i] = sim.Merged(results)
+			}
+			return err
+		})
+	}
+	return merged, group.Wait()
 }
 
 // String returns a Markdown table.
 func (c RadioCost) String() string {
 	var b strings.Builder
-	b.WriteString("| Routing | Encoding | Witnesses | Busiest sensor, kB | Against none | Transmit time | First death, days " +
-		"| Delivered | Two witnesses | Time to surface, p99 |\n|---|---|--:|--:|--:|--:|--:|--:|--:|--:|\n")
+	b.WriteString("| Routing | Encoding | Witnesses | Busiest radio on | First battery, days | Energy against none | Bytes against none | Transmit time " +
+		"| Delivered | Two witnesses | Time to surface, p99 |\n|---|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|\n")
 	for _, r := range c {
-		fmt.Fprintf(&b, "| %s | %s | %d | %d | %.2f | %.3f%% | %.0f | %.3f%% | %.2f%% | %v |\n", r.Routing, r.encoding(), r.Witnesses,
-			r.Busiest.Bytes/1000, r.Ratio, 100*r.Busiest.TransmitShare, r.FirstDeathDays, 100*r.Delivered.Value(), 100*r.TwoWitnesses.Value(), r.Surface)
+		fmt.Fprintf(&b, "| %s | %s | %d | %.2f%% | %.0f | %.2f | %.2f | %.3f%% | %.3f%% | %.2f%% | %v |\n", r.Routing, r.encoding(), r.Witnesses,
+			100*r.RadioOn.Busiest, r.FirstDeathDays, r.EnergyRatio, r.Ratio, 100*r.Busiest.TransmitShare,
+			100*r.Delivered.Value(), 100*r.TwoWitnesses.Value(), r.Surface)
 	}
 	return b.String()
 }

@@ -1,0 +1,27 @@
+package scenario
+
+import (
+	"fmt"
+	"slices"
+)
+
+// The readings a second that one storage node's radio can take: in any weather,
+// and while there is no flood and no neighbour is down. Beyond them, senders
+// hidden from each other collide there, and their resends keep it jammed.
+// docs/radio.md has the measurements.
+const safeReadings, mostReadings = 10, 20
+
+// DensityWarning says that the fullest subregion is too dense for its radio, or returns "".
+func (s *Scenario) DensityWarning() string {
+	sizes, period := s.sizes(), s.Protocol.Period.Seconds()
+	most := slices.Max(sizes)
+	limit, when := int(safeReadings*period), "in a flood or an outage"
+	if most <= limit {
+		return ""
+	}
+	if float64(most) > mostReadings*period {
+		when = "even in ordinary weather"
+	}
+	return fmt.Sprintf("subregion %d has %d sensors, and one storage node's radio serves %d at a period of %v: it can jam %s, and readings then become gaps. "+
+		"Use more, shorter subregions or a longer period", slices.Index(sizes, most), most, limit, s.Protocol.Period, when)
+}
