@@ -21,8 +21,11 @@ func (f *follower) catchUp(h *holder) (caughtUp bool) {
 	}
 	if h.data.Matched() && h.office.Matched() {
 		h.orphans.outdate(h.node.probing.answeredAt)
-		h.fresh, h.behindSince, h.lagging = h.node.replied, 0, false
+		h.fresh, h.behindSince, h.lagging, h.unread = h.node.replied, 0, false, h.unread[:0]
 		return true
+	}
+	if h.passReplies() && h.lagging {
+		h.lagging = f.deadline.passed(f.clock.Now(), h.expected())
 	}
 	if !h.lagging {
 		f.deadline.watch(h.expected())

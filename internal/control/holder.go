@@ -24,6 +24,8 @@ type holder struct {
 	// with, or 0. Past the deadline the holder is lagging.
 	behindSince network.Time
 	lagging     bool
+	// unread is its replies since fresh, oldest first.
+	unread []reply
 	// progressAt is when a fetch from the holder last brought something new.
 	progressAt network.Time
 	// queuedAt is when it began to wait for a turn in the backlog, or 0, and

@@ -86,6 +86,7 @@ func (n *Node) takeStatus(node *storageNode, s *peer.Status) {
 		if h.behindSince == 0 {
 			h.behindSince = sent
 		}
+		h.noteReply()
 		n.catchUp(h)
 		n.settle(h.sub)
 	}

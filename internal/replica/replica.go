@@ -117,6 +117,9 @@ func (s *Source) Portion() int { return s.portion.Bytes() }
 // Claimed returns what the peer says it holds.
 func (s *Source) Claimed() archive.Vector { return s.claim.tips }
 
+// Listing reports whether Claimed is only part of what the peer holds.
+func (s *Source) Listing() bool { return s.claim.listing }
+
 // Matched reports whether the archive holds all that the peer claims.
 func (s *Source) Matched() bool {
 	matched := len(s.claim.unmatched(s.Archive)) == 0 && !s.claim.listing
