@@ -612,6 +612,7 @@ components:
         subject: {type: string}
         by: {type: string}
         comment: {type: string}
+        revision: {type: integer, description: "Its number, if it changed the network's keys, tokens or machines."}
     Alarms:
       type: object
       required: [alarms]

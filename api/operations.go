@@ -9,6 +9,8 @@ type Action struct {
 	Subject string `json:"subject"`
 	By      string `json:"by"`
 	Comment string `json:"comment"`
+	// Revision is its number, if it changed the network's keys, tokens or machines.
+	Revision uint64 `json:"revision,omitempty"`
 }
 
 // The states of a storage node.

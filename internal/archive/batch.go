@@ -8,6 +8,7 @@ package archive
 import (
 	"crypto/ed25519"
 	"crypto/sha256"
+	"slices"
 
 	"example.com/levee/internal/codec"
 	"example.com/levee/internal/keys"
@@ -29,12 +30,12 @@ type Log struct {
 	Office bool
 }
 
-// Writer returns the key that signs the log, or nil if it is not known.
-func (l Log) Writer(public *keys.Public) ed25519.PublicKey {
+// writerKeys returns the keys that have signed the log, the present one last. One that is not known is nil.
+func (l Log) writerKeys(public *keys.Public) []ed25519.PublicKey {
 	if l.Office {
-		return public.Authority
+		return []ed25519.PublicKey{public.Authority}
 	}
-	return public.Storage[l.Subregion]
+	return public.Of(l.Subregion)
 }
 
 // Incarnation is the random id of one start of a node.
@@ -84,14 +85,26 @@ func ParseBatch(signed codec.Signed) (*Batch, error) {
 	return newBatch(c, signed), nil
 }
 
-// Genuine reports whether the log's writer signed the batch.
+// Genuine reports whether the log's writer signed the batch, with any key that it has had.
 func (b *Batch) Genuine(public *keys.Public) bool {
-	key := b.Log.Writer(public)
-	if key == nil || !key.Equal(b.signer) && !b.Signed.By(key) {
-		return false
+	all := b.Log.writerKeys(public)
+	if b.signer != nil && slices.ContainsFunc(all, func(key ed25519.PublicKey) bool { return key.Equal(b.signer) }) {
+		return true
 	}
-	b.signer = key
-	return true
+	for _, key := range slices.Backward(all) {
+		if b.Signed.By(key) {
+			b.signer = key
+			return true
+		}
+	}
+	return false
+}
+
+// Superseded reports whether the batch is signed with a key that its writer no
+// longer has. Whoever stole that key can sign more, with any number and date.
+func (b *Batch) Superseded(public *keys.Public) bool {
+	all := b.Log.writerKeys(public)
+	return len(all) > 1 && b.Genuine(public) && !b.signer.Equal(all[len(all)-1])
 }
 
 // MarshalBinary returns the signed bytes, which are a batch's form on the wire.

@@ -116,7 +116,7 @@ func OpenStatement(signed codec.Signed, public *keys.Public) (*Statement, error)
 	if err := signed.Peek(kindStatement, s); err != nil {
 		return nil, err
 	}
-	if !signed.By(public.Storage[s.Node]) {
+	if !slices.ContainsFunc(public.Of(s.Node), signed.By) {
 		return nil, codec.ErrSignature
 	}
 	slices.SortFunc(s.Rows, CompareRows)

@@ -20,6 +20,7 @@ import (
 	"example.com/levee/internal/keys"
 	"example.com/levee/internal/link"
 	"example.com/levee/internal/peer"
+	"example.com/levee/internal/revision"
 	"example.com/levee/internal/scenario"
 	"example.com/levee/internal/truth"
 )
@@ -75,10 +76,12 @@ type lastWords struct {
 // Process is a supervised process as it sees itself.
 type Process struct {
 	*Directory
-	Self   peer.Addr
-	Keys   Keys
-	Launch Launch
-	Log    *slog.Logger
+	Self peer.Addr
+	Keys Keys
+	// Revisions is nil for radio and sensors processes.
+	Revisions *revision.Book
+	Launch    Launch
+	Log       *slog.Logger
 
 	orders   *json.Decoder
 	troubles atomic.Pointer[fault.Troubles]
@@ -100,6 +103,9 @@ func Be(dir string, self peer.Addr, orders io.Reader, signs io.Writer, log *slog
 	var err error
 	if p.Directory, err = Open(dir); err == nil {
 		p.Keys, err = p.readKeys(self)
+	}
+	if err == nil {
+		err = p.openRevisions()
 	}
 	if err == nil {
 		err = run(p)
@@ -165,6 +171,7 @@ func (p *Process) Links(h link.Handler) (_ *link.Links, err error) {
 		return nil, err
 	}
 	p.impair()
+	p.refuseOldCertificates()
 	return p.links, nil
 }
 

@@ -15,12 +15,16 @@ import (
 	"example.com/levee/internal/link"
 	"example.com/levee/internal/network"
 	"example.com/levee/internal/peer"
+	"example.com/levee/internal/revision"
 	"example.com/levee/internal/scenario"
 )
 
 // Keys is a process's keys.json. Only its own role's fields are set.
 type Keys struct {
 	Identity link.Identity `json:"identity"`
+	// Generation counts its rekeys. Revisions are those known when the keys were made.
+	Generation int               `json:"generation,omitempty"`
+	Revisions  []revision.Signed `json:"revisions,omitempty"`
 
 	Storage *keys.Storage `json:"storage,omitempty"`
 	// Public has the keys of a storage node's neighbours.

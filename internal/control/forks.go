@@ -19,7 +19,9 @@ type fork struct {
 // noteFork notes two batches with one number. A batch bears no date, so unless
 // the primary has only now sent it, its readings say when the deed was done.
 func (n *Node) noteFork(sub *subregion, pair []*archive.Batch, justSent bool) {
-	if pair == nil || !n.owned.Contains(sub.index) {
+	// What a stolen key can have signed is no evidence against the node that has replaced it.
+	stolen := func(b *archive.Batch) bool { return b.Superseded(n.public) }
+	if pair == nil || !n.owned.Contains(sub.index) || slices.ContainsFunc(pair, stolen) {
 		return
 	}
 	f := &sub.fork

@@ -22,11 +22,13 @@ import (
 	"example.com/levee/internal/catalog"
 	"example.com/levee/internal/detect"
 	"example.com/levee/internal/disk"
+	"example.com/levee/internal/gossip"
 	"example.com/levee/internal/keys"
 	"example.com/levee/internal/ledger"
 	"example.com/levee/internal/network"
 	"example.com/levee/internal/peer"
 	"example.com/levee/internal/replica"
+	"example.com/levee/internal/revision"
 )
 
 // Options is all that a control process is given.
@@ -34,6 +36,10 @@ type Options struct {
 	Plan      *network.Plan
 	Index     int
 	Authority keys.Authority
+	// Public has every storage node's first key. It is nil if those follow from the Authority's.
+	Public *keys.Public
+	// Revisions may be nil if the process has no peer that keeps any.
+	Revisions *revision.Book
 	// Incarnation must be fresh and random at every start.
 	Incarnation archive.Incarnation
 	Disk        disk.Disk
@@ -74,6 +80,8 @@ type Node struct {
 	follower  follower
 	inquiries inquirer
 	auditor   auditor
+	gossip    *gossip.Gossip
+	pinner    pinner
 	rules     rulebook
 	lookout   lookout
 	catalog   *catalog.Catalog
@@ -101,6 +109,7 @@ type subregion struct {
 	proofs  *replica.Ration
 	expiry  expiry
 	sealing sealState
+	pinning pinning
 	audit   auditState
 	health  health
 	alarms  *alarm.Log
@@ -123,7 +132,7 @@ func Open(now network.Time, o Options) (*Node, error) {
 		return nil, err
 	}
 	n.reached = plan.Widen(n.followed, 1)
-	n.public = o.Authority.Public(n.reached)
+	n.public = o.firstKeys(n.reached)
 	n.detector = detect.New(plan, n.owned)
 	if n.ledger, err = ledger.Open(now, plan, o.Disk, o.Authority, n.owned); err != nil {
 		return nil, err
@@ -141,6 +150,7 @@ func Open(now network.Time, o Options) (*Node, error) {
 			return nil, err
 		}
 	}
+	n.followRevisions()
 	n.startClock(now)
 	if err := n.replay(); err != nil {
 		return nil, err
@@ -226,6 +236,7 @@ func (n *Node) Receive(now network.Time, from peer.Addr, m *peer.Message) {
 	n.lock(now)
 	defer n.mu.Unlock()
 	switch {
+	case !n.screen(from, m):
 	case m.Status != nil:
 		n.takeStatus(node, m.Status)
 	case pushed != nil:

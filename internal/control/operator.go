@@ -42,6 +42,7 @@ func (n *Node) Actions() (all []api.Action) {
 	for _, sub := range n.ownedSubregions() {
 		all = append(all, sub.actions...)
 	}
+	all = append(all, n.Revisions.State().Actions...)
 	slices.SortStableFunc(all, func(a, b api.Action) int { return cmp.Or(cmp.Compare(a.At, b.At), cmp.Compare(a.Subject, b.Subject)) })
 	return slices.Compact(all)
 }

@@ -38,13 +38,14 @@ type schedule struct {
 func (n *Node) Due() network.Time {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return n.clock.WallAt(max(n.now, min(n.schedule.beatAt, n.probes.due(), n.deadline.next)))
+	return n.clock.WallAt(max(n.now, min(n.schedule.beatAt, n.probes.due(), n.gossip.Due(), n.deadline.next)))
 }
 
 // Tick does the work that has come due.
 func (n *Node) Tick(now network.Time) {
 	n.lock(now)
 	defer n.mu.Unlock()
+	n.gossip.Tick(n.now)
 	n.probes.tick()
 	n.passDeadlines()
 	if n.now < n.schedule.beatAt {
@@ -108,6 +109,7 @@ func (n *Node) tendSubregion(sub *subregion) {
 	n.watchNode(sub)
 	n.expire(sub)
 	n.tendHistory(sub)
+	n.pinner.tend(n.now, sub)
 	for _, backup := range sub.holders[1:] {
 		n.follower.countStall(backup)
 	}

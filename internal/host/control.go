@@ -48,7 +48,7 @@ func runControl(ctx context.Context, p *cluster.Process) error {
 	}
 	go limitMemory(ctx)
 	h.node, err = control.Open(h.now(), control.Options{
-		Plan: p.Plan, Index: p.Self.Index, Authority: *p.Keys.Authority,
+		Plan: p.Plan, Index: p.Self.Index, Authority: *p.Keys.Authority, Public: p.Keys.Public, Revisions: p.Revisions,
 		Incarnation: newIncarnation(), Disk: disk, Out: newOutbox(ctx, sender{links}), Log: p.Log,
 		Wall: h.now, Behind: mark.behind,
 	})

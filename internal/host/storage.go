@@ -63,7 +63,7 @@ func runStorage(ctx context.Context, p *cluster.Process) error {
 	})
 	h.Lock()
 	h.site, err = world.Site(now(), storage.Options{
-		Plan: p.Plan, Index: p.Self.Index, Keys: *p.Keys.Storage, Public: p.Keys.Public,
+		Plan: p.Plan, Index: p.Self.Index, Keys: *p.Keys.Storage, Public: p.Keys.Public, Revisions: p.Revisions,
 		Incarnation: newIncarnation(), Disk: disk, Out: sender{links},
 	}, h.gateway.Port())
 	if err != nil {

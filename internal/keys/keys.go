@@ -1,6 +1,6 @@
-// Package keys derives every node's keys from the Authority's secret. Only
-// the control center holds that secret; a captured node has its own keys and
-// can derive no others.
+// Package keys derives every node's keys from two secrets: the Authority's,
+// which the control center holds, and the Root, which no process does. A captured
+// sensor or storage node has its own keys and can derive no others.
 package keys
 
 import (
@@ -39,21 +39,37 @@ type Sensor struct {
 // Storage is one storage node's keys.
 type Storage struct {
 	Signer ed25519.PrivateKey `json:"signer"`
-	// Receipt yields the key that the node shares with each sensor.
-	Receipt Secret `json:"receipt"`
+	// Receipt yields the key that the node shares with each sensor. After a rekey Pairs has those.
+	Receipt Secret                      `json:"receipt"`
+	Pairs   map[network.SensorID]Secret `json:"pairs,omitempty"`
 }
 
 // Public is the keys that check signatures. Storage may list only the nodes
 // that its holder deals with.
 type Public struct {
-	Authority ed25519.PublicKey         `json:"authority"`
-	Storage   map[int]ed25519.PublicKey `json:"storage"`
+	Authority ed25519.PublicKey `json:"authority"`
+	// Storage has each node's first key. Later, if set, gives those that it has had since, oldest first.
+	Storage map[int]ed25519.PublicKey          `json:"storage"`
+	Later   func(node int) []ed25519.PublicKey `json:"-"`
 }
+
+// Of returns every key that a storage node has had, the present one last.
+func (p *Public) Of(node int) []ed25519.PublicKey {
+	all := []ed25519.PublicKey{p.Storage[node]}
+	if p.Later != nil {
+		all = append(all, p.Later(node)...)
+	}
+	return all
+}
+
+// Key returns the public half of Signer.
+func (a Authority) Key() ed25519.PublicKey { return publicOf(a.Signer()) }
 
 // Signer returns the key that signs the control center's records and answers.
 func (a Authority) Signer() ed25519.PrivateKey { return a.Secret.derive("authority", 0).signer() }
 
-// Storage returns the keys of storage node n.
+// Storage returns the first keys of storage node n in a network of format 1,
+// whose signing keys did not come from the Root.
 func (a Authority) Storage(n int) Storage {
 	return Storage{Signer: a.Secret.derive("storage", n).signer(), Receipt: a.receipts(n)}
 }
@@ -78,11 +94,15 @@ func (a Authority) Sensor(plan *network.Plan, id network.SensorID) Sensor {
 	return k
 }
 
-// Public returns the Authority's public key and those of the given storage nodes.
+// Public returns the Authority's public key and those that Storage gives the nodes.
 func (a Authority) Public(nodes network.Span) *Public {
-	p := &Public{Authority: publicOf(a.Signer()), Storage: map[int]ed25519.PublicKey{}}
+	return a.publicWith(nodes, func(n int) ed25519.PrivateKey { return a.Storage(n).Signer })
+}
+
+func (a Authority) publicWith(nodes network.Span, signer func(n int) ed25519.PrivateKey) *Public {
+	p := &Public{Authority: a.Key(), Storage: map[int]ed25519.PublicKey{}}
 	for n := range nodes.All {
-		p.Storage[n] = publicOf(a.Storage(n).Signer)
+		p.Storage[n] = publicOf(signer(n))
 	}
 	return p
 }
@@ -96,5 +116,8 @@ func (a Authority) Ring() *Ring { return newRing(a.own) }
 
 // Ring returns the keys that the node shares with sensors, for receipts.
 func (s Storage) Ring() *Ring {
+	if s.Pairs != nil {
+		return newRing(func(id network.SensorID) Secret { return s.Pairs[id] })
+	}
 	return newRing(func(id network.SensorID) Secret { return pair(s.Receipt, id) })
 }

@@ -20,10 +20,11 @@ const (
 
 // conn is one authenticated connection.
 type conn struct {
-	links   *Links
-	peer    peer.Addr
-	wire    *wire
-	secured *tls.Conn
+	links      *Links
+	peer       peer.Addr
+	generation int
+	wire       *wire
+	secured    *tls.Conn
 	// datagrams is nil if no socket could be had for them.
 	datagrams *datagrams
 	// done is closed after the Handler's last call about this connection.
@@ -98,7 +99,7 @@ func (c *conn) read() error {
 func (c *conn) deliver(frame []byte) {
 	c.handling.Lock()
 	defer c.handling.Unlock()
-	if !c.ended {
+	if !c.ended && c.admitted() {
 		c.links.options.Receive(c.peer, frame)
 	}
 }

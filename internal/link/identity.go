@@ -8,6 +8,7 @@ import (
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/pem"
+	"errors"
 	"fmt"
 	"net"
 	"strconv"
@@ -38,18 +39,24 @@ func NewCA() (CA, error) {
 	return CA(id), err
 }
 
-// Issue makes the identity of one process.
-func (ca CA) Issue(who peer.Addr) (Identity, error) {
+// Issue makes the first identity of one process.
+func (ca CA) Issue(who peer.Addr) (Identity, error) { return ca.Reissue(who, 0) }
+
+// Reissue makes the identity of a process that has been rekeyed so many times.
+func (ca CA) Reissue(who peer.Addr, generation int) (Identity, error) {
 	return ca.sign(&x509.Certificate{
-		Subject: pkix.Name{CommonName: who.String()}, DNSNames: []string{serverName(who)},
+		Subject: pkix.Name{CommonName: who.String(), SerialNumber: serialOf(generation)}, DNSNames: []string{serverName(who)},
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
 	})
 }
 
 // IssueServer makes the identity of a web server with these host names or
 // addresses. It names no process, so it opens no link.
-func (ca CA) IssueServer(hosts ...string) (Identity, error) {
-	template := &x509.Certificate{Subject: pkix.Name{CommonName: "Levee API"}, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth}}
+func (ca CA) IssueServer(hosts ...string) (Identity, error) { return ca.ReissueServer(0, hosts...) }
+
+// ReissueServer is IssueServer for a control process that has been rekeyed so many times.
+func (ca CA) ReissueServer(generation int, hosts ...string) (Identity, error) {
+	template := &x509.Certificate{Subject: pkix.Name{CommonName: "Levee API", SerialNumber: serialOf(generation)}, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth}}
 	for _, host := range hosts {
 		if ip := net.ParseIP(host); ip != nil {
 			template.IPAddresses = append(template.IPAddresses, ip)
@@ -97,6 +104,23 @@ func certify(template *x509.Certificate, signer *tls.Certificate) (Identity, err
 func (id Identity) KeyPair() (*tls.Certificate, error) {
 	pair, err := tls.X509KeyPair([]byte(id.Certificate), []byte(id.Key))
 	return &pair, err
+}
+
+// CAKey returns the public key of the CA.
+func (id Identity) CAKey() (*ecdsa.PublicKey, error) {
+	block, _ := pem.Decode([]byte(id.CA))
+	if block == nil {
+		return nil, errors.New("the CA's certificate is not PEM")
+	}
+	cert, err := x509.ParseCertificate(block.Bytes)
+	if err != nil {
+		return nil, err
+	}
+	key, ok := cert.PublicKey.(*ecdsa.PublicKey)
+	if !ok {
+		return nil, errors.New("the CA's key is not ECDSA")
+	}
+	return key, nil
 }
 
 // Names returns the process that the certificate is for, if it fits the key.

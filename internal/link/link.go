@@ -60,12 +60,13 @@ type Options struct {
 
 // Links is all of one process's connections. It is safe for concurrent use.
 type Links struct {
-	options   Options
-	tls       *tls.Config
-	ctx       context.Context
-	cancel    context.CancelFunc
-	running   sync.WaitGroup
-	imitation *imitation
+	options     Options
+	tls         *tls.Config
+	ctx         context.Context
+	cancel      context.CancelFunc
+	running     sync.WaitGroup
+	imitation   *imitation
+	generations generations
 	impairments
 
 	mu    sync.RWMutex
@@ -211,11 +212,18 @@ func (l *Links) handshake(ctx context.Context, socket net.Conn, side func(net.Co
 	if err := secured.HandshakeContext(ctx); err != nil {
 		return nil, fmt.Errorf("handshake: %w", err)
 	}
-	who, err := named(secured.ConnectionState().PeerCertificates[0])
+	cert := secured.ConnectionState().PeerCertificates[0]
+	who, err := named(cert)
 	if err != nil {
 		return nil, err
 	}
-	return newConn(l, who, w, secured), nil
+	c = newConn(l, who, w, secured)
+	c.generation = generationOf(cert)
+	if !c.admitted() {
+		return nil, fmt.Errorf("%s has been rekeyed since it got this certificate", who)
+	}
+	l.Require(who, c.generation)
+	return c, nil
 }
 
 // serve reads a connection until it ends. It replaces any earlier one with
@@ -234,6 +242,9 @@ func (l *Links) serve(c *conn, caller bool) {
 	if earlier != nil {
 		earlier.close()
 		<-earlier.done
+	}
+	if !c.admitted() {
+		c.close() // it was refused while it was not yet listed
 	}
 	if l.options.Up != nil {
 		l.options.Up(c.peer)

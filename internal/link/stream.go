@@ -14,13 +14,22 @@ type Stream struct {
 	net.Conn
 	// Peer is whom the other end's certificate names.
 	Peer peer.Addr
-	wire *wire
+	conn *conn
 }
 
 // Close ends the connection at once.
-func (s *Stream) Close() error { return s.wire.Close() }
+func (s *Stream) Close() error { return s.conn.wire.Close() }
 
-func (c *conn) stream() *Stream { return &Stream{c.secured, c.peer, c.wire} }
+// Read fails once the peer's certificate is refused.
+func (s *Stream) Read(b []byte) (int, error) {
+	n, err := s.Conn.Read(b)
+	if !s.conn.admitted() {
+		return 0, net.ErrClosed
+	}
+	return n, err
+}
+
+func (c *conn) stream() *Stream { return &Stream{c.secured, c.peer, c} }
 
 // DialStream opens a *Stream to a peer.
 func (l *Links) DialStream(ctx context.Context, to peer.Addr) (net.Conn, error) {

@@ -1,6 +1,14 @@
 package peer
 
-import "example.com/levee/internal/network"
+import (
+	"example.com/levee/internal/network"
+	"example.com/levee/internal/revision"
+)
+
+// Process returns the name by which revisions know the process.
+func (a Addr) Process() revision.Process {
+	return revision.Process{Role: string(a.Role), Index: a.Index}
+}
 
 // Node is a storage or control state machine, as its host drives it. The host
 // reads Due again after each call, and calls Tick once that time has come.

@@ -14,6 +14,7 @@ import (
 	"example.com/levee/internal/keys"
 	"example.com/levee/internal/network"
 	"example.com/levee/internal/report"
+	"example.com/levee/internal/revision"
 	"example.com/levee/internal/segment"
 )
 
@@ -67,7 +68,8 @@ type Message struct {
 	// Vitals go from a storage node to its shard's control processes.
 	Vitals *api.Vitals `cbor:"22,keyasint,omitempty"`
 	// Copy is a batch that a storage node holds for its writer, passed on to a control process.
-	Copy *archive.Batch `cbor:"23,keyasint,omitempty"`
+	Copy      *archive.Batch `cbor:"23,keyasint,omitempty"`
+	Revisions *revision.Note `cbor:"40,keyasint,omitempty"`
 	// The control center moves and checks segments.
 	SegmentRequest *segment.Request `cbor:"30,keyasint,omitempty"`
 	SegmentReply   *segment.Reply   `cbor:"31,keyasint,omitempty"`

@@ -85,6 +85,8 @@ type Source struct {
 	Archive *archive.Archive
 	// Ration, if not nil, limits what the peer can have written. Sources may share one.
 	Ration *Ration
+	// Admit, if not nil, says whether the peer may be the first to bring a batch.
+	Admit func(*archive.Batch) bool
 
 	claim claim
 	// refuted is set by a reply that leads no nearer to the claim, until one does.
@@ -208,7 +210,7 @@ func (s *Source) aimAt(want archive.Head) {
 
 // Add writes a batch from the peer, within its ration.
 func (s *Source) Add(now network.Time, b *archive.Batch) archive.Outcome {
-	if !s.Ration.Left(now) && !s.Archive.Has(b.Head) {
+	if (!s.Ration.Left(now) || s.Admit != nil && !s.Admit(b)) && !s.Archive.Has(b.Head) {
 		return archive.Refused
 	}
 	tips := len(s.Archive.Vector())

@@ -28,13 +28,13 @@ type tap struct {
 	authority keys.Authority
 	own       *keys.Ring
 	antennas  map[int]*antenna
+	pairs     network.Table[*keys.Pairs]
 	slots     network.Table[[tapSlots]progress]
 }
 
 // antenna is what the tap knows of one storage node.
 type antenna struct {
 	parts mesh.Assembler
-	pairs *keys.Ring
 	// heard has the authentic readings that may yet get a receipt from here.
 	heard fading[mesh.Ref, []heardReport]
 }
@@ -60,7 +60,7 @@ func newTap(plan *network.Plan, authority keys.Authority, sink truth.Sink) *tap 
 func (t *tap) antenna(n int) *antenna {
 	a := t.antennas[n]
 	if a == nil {
-		a = &antenna{pairs: t.authority.Storage(n).Ring()}
+		a = new(antenna)
 		t.antennas[n] = a
 	}
 	return a
@@ -135,9 +135,11 @@ func (t *tap) sent(now network.Time, a *antenna, stub mesh.Stub) {
 
 // genuine reports whether the tag is one that the sensor would take as its receipt.
 func (t *tap) genuine(h heardReport, tag keys.Tag) bool {
-	share := func(n int) keys.Tag { return h.id.Share(t.antenna(n).pairs.For(h.slot.Sensor)) }
-	rest := tag ^ share(h.subregion)
-	return slices.ContainsFunc(t.plan.Backups(h.subregion), func(n int) bool { return share(n) == rest })
+	pairs := t.pairs.At(h.slot.Sensor)
+	if *pairs == nil {
+		*pairs = new(keys.NewPairs(t.authority.Sensor(t.plan, h.slot.Sensor)))
+	}
+	return (*pairs).Joint(tag, h.subregion, t.plan.Backups(h.subregion), h.id.Share)
 }
 
 func (t *tap) record(e truth.Event, now network.Time, slot network.Slot) {

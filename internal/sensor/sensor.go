@@ -36,7 +36,7 @@ type Sensor struct {
 	instruments air.Instruments
 	random      *rand.Rand
 	own         *keys.MAC
-	receipts    receiptKeys
+	receipts    keys.Pairs
 	armed       network.Time
 
 	watch    watch
@@ -52,7 +52,7 @@ const helloLead = 2 * time.Second
 func New(plan *network.Plan, id network.SensorID, k keys.Sensor, port air.Port, instruments air.Instruments, seed uint64) *Sensor {
 	s := &Sensor{
 		plan: plan, id: id, port: port, instruments: instruments, random: rand.New(rand.NewPCG(seed, uint64(id))),
-		own: keys.NewMAC(k.Own), receipts: receiptKeys{secrets: k.Receipt},
+		own: keys.NewMAC(k.Own), receipts: keys.NewPairs(k),
 	}
 	s.router = *mesh.NewRouter(plan, id, port, (*routed)(s), s.random)
 	return s

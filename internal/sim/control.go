@@ -26,7 +26,7 @@ func (h *controlHost) open() (_ peer.Node, err error) {
 		log = h.options.Log.With("control", h.addr.Index)
 	}
 	h.control, err = control.Open(h.time(), control.Options{
-		Plan: h.Plan, Index: h.addr.Index, Authority: h.authority,
+		Plan: h.Plan, Index: h.addr.Index, Authority: h.authority, Public: h.public, Revisions: h.openBook(),
 		Incarnation: h.incarnation(), Disk: h.mount(), Out: h.process, Log: log,
 	})
 	if err != nil {

@@ -84,7 +84,7 @@ func (m machine) Settle(context.Context) error {
 
 func (m machine) Snapshot(context.Context) (err error) {
 	p := m.process
-	p.snapshot = p.disk.Copy(0)
+	p.snapshot, p.credentials.snapshot = p.disk.Copy(0), p.credentials.kept
 	if p.engine != nil {
 		p.guard(func() { err = p.engine.snapshot() })
 	}
@@ -95,7 +95,7 @@ func (m machine) HasSnapshot() bool { return m.process.snapshot != nil }
 
 func (m machine) Wipe() error {
 	p := m.process
-	p.disk = disk.NewMemory()
+	p.disk, p.credentials.kept = disk.NewMemory(), nil
 	if p.engine != nil {
 		return p.engine.wipe()
 	}
@@ -104,7 +104,7 @@ func (m machine) Wipe() error {
 
 func (m machine) Rollback() error {
 	p := m.process
-	p.disk = p.snapshot.Copy(0)
+	p.disk, p.credentials.kept = p.snapshot.Copy(0), p.credentials.snapshot
 	if p.engine != nil {
 		return p.engine.rollback()
 	}

@@ -84,7 +84,7 @@ type storageHost struct {
 func (h *storageHost) open() (_ peer.Node, err error) {
 	n := h.addr.Index
 	h.site, err = h.world.Site(h.now, storage.Options{
-		Plan: h.Plan, Index: n, Keys: h.authority.Storage(n), Public: h.public,
+		Plan: h.Plan, Index: n, Keys: h.root.Storage(h.authority, h.Plan, n, h.credentials.generation), Public: h.public, Revisions: h.openBook(),
 		Incarnation: h.incarnation(), Disk: h.mount(), Out: h.process,
 	}, h.medium.Port(air.OfStorage(n)))
 	if err != nil {

@@ -40,6 +40,8 @@ type letter struct {
 	message *peer.Message
 	// life is the receiver's when the message was sent.
 	life int
+	// generation is that of the sender's certificate.
+	generation int
 	// size is 0 where no backhaul needs it.
 	size     int
 	datagram bool
@@ -57,7 +59,7 @@ func (p *process) Send(to peer.Addr, m *peer.Message) {
 		l = &link{from: p, to: peers[to.Index]}
 		p.links[to] = l
 	}
-	sent := letter{message: m, life: l.to.life}
+	sent := letter{message: m, life: l.to.life, generation: p.credentials.running}
 	if p.backhaul != nil || l.to.backhaul != nil {
 		sent.size = len(peer.Encode(m))
 	}
@@ -125,7 +127,11 @@ func (l *link) arrive(sent letter) {
 		from.lose(to)
 	case to.running && to.life == sent.life:
 		if m, ok := to.decode(from, sent.message); ok {
-			to.offer(func() { to.receive(from.addr, m) })
+			to.offer(func() {
+				if to.admits(from.addr, sent.generation) {
+					to.receive(from.addr, m)
+				}
+			})
 		}
 	}
 }

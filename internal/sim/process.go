@@ -40,6 +40,7 @@ type process struct {
 	tickAt    network.Time
 	spins     int
 
+	credentials    credentials
 	disk, snapshot *disk.Memory
 	lastSync       network.Time
 	// engine is set if the node runs on the real storage engine. disk then mirrors that.

@@ -89,6 +89,7 @@ type Simulation struct {
 	options   Options
 	world     *rig.World
 	authority keys.Authority
+	root      root
 	public    *keys.Public
 	medium    *medium.Medium
 	checker   *check.Checker
@@ -126,7 +127,10 @@ func New(sc *scenario.Scenario, o Options) (*Simulation, error) {
 			Network: check.NetworkOf(sc, plan), Since: Start.Add(cmp.Or(o.WarmUp, DefaultWarmUp)),
 		}),
 	}
-	s.public = s.authority.Public(network.Span{Last: plan.Subregions() - 1})
+	if s.root, err = newRoot(s.authority); err != nil {
+		return nil, err
+	}
+	s.public = s.root.Public(s.authority, network.Span{Last: plan.Subregions() - 1})
 	if s.world, err = rig.New(sc, plan, recorder{s}); err != nil {
 		return nil, err
 	}

@@ -14,6 +14,8 @@ import (
 type logCopy struct {
 	*archive.Archive
 	sources map[peer.Addr]*replica.Source
+	// admit judges what partners send.
+	admit func(*archive.Batch) bool
 	// ration is for what partners send. It is nil where none of them can have
 	// signed the batches.
 	ration *replica.Ration
@@ -30,7 +32,7 @@ type logCopy struct {
 }
 
 func (n *Node) newCopy(a *archive.Archive) *logCopy {
-	c := &logCopy{Archive: a, sources: map[peer.Addr]*replica.Source{}}
+	c := &logCopy{Archive: a, admit: n.current, sources: map[peer.Addr]*replica.Source{}}
 	if n.adopts(c) {
 		c.ration, c.adopted = replica.WriteRation(n.Plan, a.Log.Subregion), replica.WriteRation(n.Plan, n.Index)
 		c.adopted.PerSecond /= adoptedShare
@@ -44,7 +46,7 @@ func (c *logCopy) source(from peer.Addr) *replica.Source {
 	if c.sources[from] == nil {
 		c.sources[from] = &replica.Source{Archive: c.Archive}
 		if from.Role != peer.Control {
-			c.sources[from].Ration = c.ration
+			c.sources[from].Ration, c.sources[from].Admit = c.ration, c.admit
 		}
 	}
 	return c.sources[from]

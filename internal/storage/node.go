@@ -14,11 +14,13 @@ import (
 
 	"example.com/levee/internal/archive"
 	"example.com/levee/internal/disk"
+	"example.com/levee/internal/gossip"
 	"example.com/levee/internal/keys"
 	"example.com/levee/internal/network"
 	"example.com/levee/internal/peer"
 	"example.com/levee/internal/replica"
 	"example.com/levee/internal/report"
+	"example.com/levee/internal/revision"
 	"example.com/levee/internal/segment"
 )
 
@@ -28,6 +30,8 @@ type Options struct {
 	Index  int
 	Keys   keys.Storage
 	Public *keys.Public
+	// Revisions may be nil in a network that never changes.
+	Revisions *revision.Book
 	// Incarnation must be fresh and random at every start.
 	Incarnation archive.Incarnation
 	Disk        disk.Disk
@@ -44,6 +48,7 @@ type Node struct {
 	Options
 	ring    *keys.Ring
 	backups []int
+	gossip  *gossip.Gossip
 
 	// now only moves forward, by as much as the host's clock does, so a wrong
 	// clock disturbs nothing and a step ahead counts as a pause. hostNow is the
@@ -100,7 +105,8 @@ func Open(now network.Time, o Options) (*Node, error) {
 		archive.Recheck(o.Plan, slices.Values(o.Plan.Held(o.Index)))); err != nil {
 		return nil, err
 	}
-	n := &Node{Options: o, ring: o.Keys.Ring(), backups: o.Plan.Backups(o.Index),
+	news := o.followRevisions()
+	n := &Node{Options: o, gossip: news, ring: o.Keys.Ring(), backups: o.Plan.Backups(o.Index),
 		now: now, hostNow: now, nextChore: now, holdings: holdings{version: 1}, uplink: newUplink(o.Out), radio: newRadioContact(now, o.Plan, o.Index)}
 	n.segments = segment.NewHolder(segment.Store{Disk: o.Disk})
 	n.followers.uplink = n.uplink
@@ -154,12 +160,13 @@ func (n *Node) arrival() network.Time {
 
 // Due returns when Tick must next be called.
 func (n *Node) Due() network.Time {
-	return n.hostNow.Add(min(n.nextChore, n.intakeDue(), n.contactDue(), n.followers.due(), n.uplink.due()).Sub(n.now))
+	return n.hostNow.Add(min(n.nextChore, max(n.now, n.gossip.Due()), n.intakeDue(), n.contactDue(), n.followers.due(), n.uplink.due()).Sub(n.now))
 }
 
 // Tick does the work that has come due.
 func (n *Node) Tick(now network.Time) {
 	n.advance(now)
+	n.gossip.Tick(n.now)
 	n.tickIntake()
 	n.keepContact()
 	n.followers.tick(n.now)
@@ -175,7 +182,7 @@ func (n *Node) Tick(now network.Time) {
 func (n *Node) Receive(now network.Time, from peer.Addr, m *peer.Message) {
 	n.advance(now)
 	trusted := from.Role == peer.Control
-	if !trusted && !n.admit(from, m) {
+	if !trusted && !n.admit(from, m) || !n.screen(from, m) {
 		return
 	}
 	switch {

@@ -73,7 +73,7 @@ func (n *Node) admit(from peer.Addr, m *peer.Message) bool {
 	switch {
 	case m.Fetch != nil:
 		return s.served.Left(n.now)
-	case m.Push != nil || m.Offer != nil:
+	case m.Push != nil || m.Offer != nil || m.Revisions != nil:
 		return len(m.Offer) <= 2*len(n.copies) && s.messages.Take(n.now, 1)
 	}
 	return len(m.Receipts) == 0 || s.receipts.Take(n.now, len(m.Receipts))

@@ -1,0 +1,58 @@
+package revision
+
+import "slices"
+
+// Note is one step in bringing two books level.
+type Note struct {
+	// Digest is that of the sender's book.
+	Digest ID `cbor:"1,keyasint"`
+	// Ask wants any Note back. List wants the revisions that are not in Have, which is all the sender's.
+	Ask  bool `cbor:"2,keyasint,omitempty"`
+	List bool `cbor:"3,keyasint,omitempty"`
+	Have []ID `cbor:"4,keyasint,omitempty"`
+	// Revisions are some that the receiver lacks, and All says that it lacks no others.
+	Revisions []Signed `cbor:"5,keyasint,omitempty"`
+	All       bool     `cbor:"6,keyasint,omitempty"`
+}
+
+// Size returns about how many bytes the note takes.
+func (n *Note) Size() int {
+	size := 64 + len(n.Have)*len(ID{})
+	for _, s := range n.Revisions {
+		size += len(s.Body) + len(s.Signature)
+	}
+	return size
+}
+
+// Lacks reports whether any of these revisions is not in the set.
+func (s *State) Lacks(ids []ID) bool {
+	return slices.ContainsFunc(ids, func(id ID) bool { return !s.known[id] })
+}
+
+// IDs names the revisions, in order.
+func (s *State) IDs() []ID {
+	ids := make([]ID, len(s.entries))
+	for i, e := range s.entries {
+		ids[i] = e.id
+	}
+	return ids
+}
+
+// Beyond returns the first revisions that are not among those named, until they
+// pass so many bytes, and whether that is all of them.
+func (s *State) Beyond(have []ID, limit int) (revisions []Signed, all bool) {
+	known, size := make(map[ID]bool, len(have)), 0
+	for _, id := range have {
+		known[id] = true
+	}
+	for _, e := range s.entries {
+		switch {
+		case known[e.id]:
+		case size > limit:
+			return revisions, false
+		default:
+			revisions, size = append(revisions, e.signed), size+len(e.signed.Body)+len(e.signed.Signature)
+		}
+	}
+	return revisions, true
+}
