@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -58,4 +59,18 @@ func TestTheWatermarkStopsJustBeforeTheNextGap(t *testing.T) {
 			t.Fatalf("it stops at %v for no gap", moved)
 		}
 	})
+}
+
+// BenchmarkWatermark is BenchmarkAnswer's example query, with every slot of the last second still unheard.
+func BenchmarkWatermark(b *testing.B) {
+	r := rand.New(rand.NewPCG(1, 2))
+	l := filled(b, r, 200, 200, 30, 0)
+	now := l.plan.PeriodStart(30).Add(time.Second)
+	q := Query{Values: network.Range{Min: 801, Max: network.MaxValue}, From: now.Add(-10 * time.Minute), To: now, Watermark: now.Add(-l.plan.Lag)}
+	for b.Loop() {
+		limit := now
+		for first, i := r.IntN(184), 0; i < 16; i++ {
+			limit = l.AccountedFor(q, first+i, limit)
+		}
+	}
 }

@@ -1,0 +1,46 @@
+# Standing queries
+
+## The problem
+
+With radios always on, an alarming reading reached the ledger in about a tenth of a second, then waited 50 to 250 ms for its batch and up to 250 ms for the
+next poll. Engineers ask the same few questions all night, and each poll repeats ten minutes of rows.
+
+## Labels come from ordinary answers
+
+- **Keep each stream's answer up to date from the ledger's changes.** Least work for each label, but a second implementation of gaps, silence and labels, in
+  the one place where a mistake is worst. Silence is also not an event: it grows with the clock. Not built.
+- **Ask the query twice a second and send the difference.** Chosen. Every label is that of a real answer with its own probes, across shards, and filters came
+  with no further code. Only readings and pending entries are pushed in between, and those need nothing but their tags.
+
+Twice a second, because an answer may wait 400 ms for a dead node and a label is due every second. Rounds overlap, or a satellite link would space labels by its round trip.
+
+The hard part is news that overtakes a round: the round's answer lacks a row that has been pushed. Taking it back makes alarms flicker. Keeping it is harmless beyond
+the watermark, where an answer promises nothing, so it stays there, and the label's `to` stretches to hold it. At or before the watermark it would contradict a gap, so it goes
+until the next round. A property test runs rounds and news in any order.
+
+Rows that leave the window are listed in `gone`. That doubles the bytes of a row, and spares every client a rule about clocks.
+A label lists only parts that are not complete, which hid the retired sensors of the others; hence its `retired`.
+
+## Sharing
+
+Readers of one query follow one linked list of encoded events, each at its own pace, so a slow one holds only that list, and for at most 10 s.
+The connection is taken from `net/http` after the first answer, which leaves one small goroutine for each stream.
+
+10,000 streams and 300 queries a second at one process on 4 cores, `storm` on 40 subregions: 0.64 cores and 143 MB, against 56 MB idle.
+Writes to sockets were 47% of the profile, and the feeds 2%. So the one further saving was to write less often: events that are waiting now share a write.
+
+## What went wrong
+
+- The first version gave streams the ordinary rule that a client takes no more than it leaves free, and a whole place in the table of connections. With the common limit of
+  20,000 open files, that allowed one client 3,675 streams. A stream causes no call to another process, so it now takes half a place, and has a rule of its own.
+- A stream relayed from another shard used the operator's token, so a viewer's query counted as on duty there. It now names its client, as other shard calls do.
+- Sealing at once, with a ration of four batches a second, was right on a LAN and ruinous on `storm-cellular`, where each batch goes out several times.
+  Simulated `peak` on 20 subregions, time to surface through the stream:
+
+  | Batches a second in a flood | `storm-cellular`, p99 | `cellular`, p50 and p99 |
+  |---|---|---|
+  | 4 | 33 s over 4 minutes, and 6% of healthy parts `unavailable` | 0.28 s, 0.85 s |
+  | 2, chosen | 2.7 s over 6 minutes | 0.36 s, 1.0 s |
+  | 1.3 | 3.1 s over 6 minutes | 0.59 s, 1.4 s |
+
+  The first row's second figure is from a commit a few minutes older.
