@@ -2,6 +2,7 @@ package control
 
 import (
 	"slices"
+	"time"
 
 	"example.com/levee/internal/availability"
 	"example.com/levee/internal/clock"
@@ -34,5 +35,11 @@ func (n *Node) facts(sub *subregion) availability.Facts {
 	horizon, _ := sub.data.Horizon()
 	unreadFrom, unreadUntil := n.unreadHistory(sub)
 	return availability.Facts{Storage: n.condition(sub), InStep: n.clock.Verdict() == clock.InStep, Audited: sub.audit.audited(),
-		Expired: max(horizon.Time, n.now.Add(-n.Plan.Retention)), UnreadFrom: unreadFrom, UnreadUntil: unreadUntil}
+		Expired: max(horizon.Time, n.now.Add(-n.keptFor())), UnreadFrom: unreadFrom, UnreadUntil: unreadUntil}
+}
+
+// keptFor is how long readings are sure to be kept. A horizon spares a period
+// more than the retention, so a query about the whole retention has a moment to be answered.
+func (n *Node) keptFor() time.Duration {
+	return n.Plan.Retention + max(0, n.Plan.Period/2-clock.Tolerance)
 }

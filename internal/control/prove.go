@@ -60,7 +60,7 @@ func (t *Ticket) Prove(a *api.Answer) ledger.Section {
 	}
 	var leads []ledger.Lead
 	section.Orders, leads = n.ledger.Basis(asked, section.Span())
-	sealed := n.ledger.SegmentsFor(asked, section.Span(), leads)
+	sealed, kept := n.ledger.SegmentsFor(asked, section.Span(), leads, witnessPeriods)
 	latest := n.Plan.PeriodAt(n.now)
 	n.mu.Unlock()
 
@@ -73,6 +73,7 @@ func (t *Ticket) Prove(a *api.Answer) ledger.Section {
 	for _, log := range c.logs {
 		c.take(log, n.Plan.PeriodAt(q.From), n.Plan.PeriodAt(q.To)+witnessPeriods, func(*archive.Batch) bool { return true })
 	}
+	c.takeKept(kept, n.Plan.PeriodAt(q.From), n.Plan.PeriodAt(q.To))
 	c.follow(leads, latest)
 	told := map[network.Slot]bool{}
 	for _, g := range a.Gaps {
@@ -96,9 +97,31 @@ type cut struct {
 // take adds the wanted batches among those with a report from the periods first to last.
 func (c *cut) take(log int, first, last network.Period, wanted func(*archive.Batch) bool) {
 	for b := range c.subregion(log).data.Touching(c.Plan.PeriodStart(first), c.Plan.PeriodStart(last+1)-1) {
-		if c.asOf[log].Holds(b.Head) && wanted(b) && !c.taken[b.Head.Hash] {
-			c.taken[b.Head.Hash] = true
-			c.section.Batches = append(c.section.Batches, b.Signed)
+		if c.asOf[log].Holds(b.Head) && wanted(b) {
+			c.add(b)
+		}
+	}
+}
+
+func (c *cut) add(b *archive.Batch) {
+	if !c.taken[b.Head.Hash] {
+		c.taken[b.Head.Hash] = true
+		c.section.Batches = append(c.section.Batches, b.Signed)
+	}
+}
+
+// takeKept adds the originals, from segments of evidence, that tell of the periods first to last.
+func (c *cut) takeKept(evidence []segment.ID, first, last network.Period) {
+	within := func(slot network.Slot) bool { return first <= slot.Period && slot.Period <= last }
+	for _, id := range evidence {
+		seg, err := segment.Decode(segment.Store{Disk: c.Disk}.Get(id))
+		if err != nil {
+			continue // it has expired since
+		}
+		for _, signed := range seg.Batches {
+			if b, err := archive.ParseBatch(signed); err == nil && slices.ContainsFunc(c.slotsIn(b), within) {
+				c.add(b)
+			}
 		}
 	}
 }

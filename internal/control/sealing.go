@@ -41,9 +41,9 @@ type sealer struct {
 	signer  ed25519.PrivateKey
 	// rank is the process's place among its shard's replicas.
 	rank int
-	// subregion finds a followed one; doubted is for ledger.Scales; grant has a horizon obeyed.
+	// subregion finds a followed one; alarmed is for ledger.Scales; grant has a horizon obeyed.
 	subregion func(s int) *subregion
-	doubted   func(s int) func(network.Time) bool
+	alarmed   func(s int) func(network.Time) bool
 	grant     func(*subregion, codec.Signed)
 	// turn is the place, among the owned subregions, of the one to work on first.
 	turn int
@@ -126,7 +126,7 @@ func (s *sealer) advance(sub *subregion, budget int) (cost int) {
 		return s.seal(span)
 	case d == nil && now >= state.deleteAt:
 		state.deletion = &deletion{began: sub.data.Snapshot(), chains: sub.expiry.ripe.Highest(), evidence: map[segment.Span][]codec.Signed{},
-			scales: ledger.Scales{Due: state.due, Ceiling: s.ceiling(), Doubted: s.doubted(sub.index), Relied: map[segment.Span]bool{}}}
+			scales: ledger.Scales{Due: state.due, Ceiling: s.ceiling(), Alarmed: s.alarmed(sub.index), Relied: map[segment.Span]bool{}}}
 	case d == nil:
 	case len(d.chains) > 0 && !d.full():
 		return s.check(sub, d, budget)

@@ -1,6 +1,7 @@
 package control_test
 
 import (
+	"bytes"
 	"reflect"
 	"slices"
 	"strings"
@@ -9,10 +10,12 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/archive"
+	"example.com/levee/internal/codec"
 	"example.com/levee/internal/control"
 	"example.com/levee/internal/disk"
 	"example.com/levee/internal/network"
 	"example.com/levee/internal/peer"
+	"example.com/levee/internal/report"
 	"example.com/levee/internal/segment"
 )
 
@@ -363,5 +366,49 @@ func TestABackupOfAProcessThatLacksASegmentIsUnsure(t *testing.T) {
 	b.run(12 * time.Second) // it gets the segment, but perhaps only after its store was copied
 	if len(b.segments(center(1), 2, 0)) == 0 || !slices.Equal(ticket.Unsure(), []int{2}) {
 		t.Errorf("it has %v, and is unsure of %v", b.segments(center(1), 2, 0), ticket.Unsure())
+	}
+}
+
+func TestOneQueryCoversTheWholeRetention(t *testing.T) {
+	t.Parallel()
+	b := running(t, sealsSoon, func(c *network.Config) { c.Retention = 5 * time.Minute })
+	b.run(6 * time.Minute)
+	for range 12 {
+		b.run(time.Second)
+		q := b.everything()
+		q.From, q.Subregions = b.now.Add(-b.plan.Retention), []int{2}
+		b.run(step)
+		if a := b.askAt(0, q); a.Label != api.Complete || len(a.Readings) < perSubregion/2*28 {
+			t.Fatalf("%d rows, and %+v", len(a.Readings), a.Subregions)
+		}
+	}
+}
+
+func TestTheReportsBehindADangerAlarmAreKept(t *testing.T) {
+	t.Parallel()
+	b := running(t, sealsSoon)
+	var flood []*report.Report
+	for id := network.SensorID(21); id < 30; id += 2 {
+		b.mute[id] = true
+	}
+	for range 12 {
+		b.run(b.plan.Period)
+		for id := network.SensorID(21); id < 30; id += 2 {
+			flood = append(flood, b.reading(id, b.plan.LastDue(id, b.now), 1400))
+			b.hear(2, flood[len(flood)-1])
+		}
+	}
+	clear(b.mute)
+	b.run(sealedWithin)
+	b.requireSealed(2, flood[0].Period)
+	b.wipeControls()
+
+	q := b.above80(2)
+	q.To, q.Watermark = b.plan.PeriodStart(flood[0].Period+2), b.control(0).Watermark(b.now)
+	ticket := b.control(0).Begin(b.now, q, func() {})
+	b.run(time.Second)
+	section := ticket.Prove(q.EmptyAnswer())
+	if !slices.ContainsFunc(section.Batches, func(signed codec.Signed) bool { return bytes.Contains(signed, b.seal(flood[0])) }) {
+		t.Errorf("a proof has %d batches, and none with the first high reading; alarms: %+v", len(section.Batches), b.alarms(0))
 	}
 }

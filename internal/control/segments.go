@@ -22,6 +22,8 @@ import (
 const (
 	// reportFor is how long the alarm about a lost or altered copy stands after the last was found.
 	reportFor = time.Minute
+	// dangerLead is how much of the time before a danger alarm counts as its evidence.
+	dangerLead = 15 * time.Minute
 	// Sealing has stalled once nothing has been deleted for stalledAges times the sealing age: a day, by default.
 	stalledAges  = 6
 	sealingCause = "sealing"
@@ -35,7 +37,7 @@ func (n *Node) assembleHistory() {
 		Stored: n.fileEntry, Arrived: n.adopt, Expiring: n.expiring, OldestFirst: rank%2 == 1,
 	})
 	n.sealer = sealer{plan: n.Plan, clock: &n.clock, ledger: n.ledger, catalog: n.catalog, disk: n.Disk, signer: n.signer,
-		rank: rank, subregion: n.subregion, doubted: n.doubted, grant: n.grant}
+		rank: rank, subregion: n.subregion, alarmed: n.alarmed, grant: n.grant}
 }
 
 // EntryRecord returns a segment's entry as an office log holds it.
@@ -141,21 +143,25 @@ func (n *Node) expiring(id segment.ID) bool {
 	return n.clock.Verdict() != clock.InStep || until <= n.now.Add(clock.Tolerance-n.Plan.Retention)
 }
 
-// doubted returns the times in which the statistics of losses raised an alarm in or
-// next to a subregion. A proof needs no more: the office log holds its batches.
-func (n *Node) doubted(s int) func(network.Time) bool {
-	var doubts []alarm.Doubt
+// alarmed returns the times whose reports an alarm rests on: one of danger in the
+// subregion, or one that the losses in or next to it raised. A proven cheat needs
+// no more, since the office log holds the proof, and other alarms rest on absence.
+func (n *Node) alarmed(s int) func(network.Time) bool {
+	var times []alarm.Doubt
 	for near := range n.Plan.Widen(network.Span{First: s, Last: s}, 1).All {
 		for _, e := range n.subregion(near).alarms.Episodes() {
+			if e.Kind == api.Danger && near == s {
+				times = append(times, alarm.Doubt{Since: e.Opened.Add(-dangerLead), Until: e.Closed})
+			}
 			for _, event := range e.Events {
 				if event.Step == alarm.Raise && event.Cause == detectorCause {
-					doubts = append(doubts, alarm.Doubt{Since: event.Since, Until: e.Closed})
+					times = append(times, alarm.Doubt{Since: event.Since, Until: e.Closed})
 				}
 			}
 		}
 	}
 	return func(t network.Time) bool {
-		return slices.ContainsFunc(doubts, func(d alarm.Doubt) bool { return d.Since <= t && t <= d.Until })
+		return slices.ContainsFunc(times, func(d alarm.Doubt) bool { return d.Since <= t && t <= d.Until })
 	}
 }
 

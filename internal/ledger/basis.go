@@ -70,20 +70,25 @@ func (l *Ledger) Basis(q Query, span network.Span) (orders []Order, leads []Lead
 	return orders, leads
 }
 
-// SegmentsFor returns the segments of the query's periods that bear on subregions in span, and those of the leads.
-func (l *Ledger) SegmentsFor(q Query, span network.Span, leads []Lead) (ids []segment.ID) {
+// SegmentsFor returns the segments of the query's periods that bear on subregions in
+// span, with those of the leads; and the evidence of those periods and of so many more.
+func (l *Ledger) SegmentsFor(q Query, span network.Span, leads []Lead, more network.Period) (ids, evidence []segment.ID) {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
+	last := l.lastPeriod(&q)
 	for s := range l.plan.Widen(span, 2*l.plan.Reach).All {
-		for period := max(l.floor, l.plan.PeriodAt(q.From)); period <= l.lastPeriod(&q); period = l.spanAt(s, period).Last + 1 {
-			ids = append(ids, l.segmentsIn(l.spanAt(s, period))...)
+		for in := l.spanAt(s, max(l.floor, l.plan.PeriodAt(q.From))); in.First <= last+more; in = l.spanAt(s, in.Last+1) {
+			evidence = append(evidence, l.evidenceIn(in)...)
+			if in.First <= last {
+				ids = append(ids, l.segmentsIn(in)...)
+			}
 		}
 	}
 	for _, lead := range leads {
 		ids = append(ids, l.segmentsIn(l.spanAt(lead.Subregion, lead.Period))...)
 	}
 	slices.SortFunc(ids, segment.Compare)
-	return slices.Compact(ids)
+	return slices.Compact(ids), evidence
 }
 
 // nearest returns the fixes outside a window that bound a silence reaching into it.

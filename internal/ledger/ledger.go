@@ -21,7 +21,6 @@ import (
 	"example.com/levee/internal/disk"
 	"example.com/levee/internal/keys"
 	"example.com/levee/internal/network"
-	"example.com/levee/internal/segment"
 )
 
 // Recent is how much history stays in memory. Older pages are read from the
@@ -69,9 +68,9 @@ type Ledger struct {
 type district struct {
 	// pages are the readings taken here: the recent ones and any unsaved.
 	pages map[network.Period]*page
-	// segments are those adopted, by their span's last period.
-	segments map[network.Period][]segment.ID
-	skims    [network.Kinds][skimPeriods]skim
+	// segments have been adopted for their readings, and evidence for its batches.
+	segments, evidence spanSegments
+	skims              [network.Kinds][skimPeriods]skim
 	saved
 	// watches index Tracks for queries, one list for each kind.
 	watches [network.Kinds][]watch

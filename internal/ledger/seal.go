@@ -98,20 +98,25 @@ func (l *Ledger) Adopt(now network.Time, id segment.ID) (_ *segment.Segment, con
 		return nil, nil
 	}
 	seg := l.load(id)
+	if len(seg.Batches) > 0 {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.district(s).evidence.add(id)
+		l.staged = append(l.staged, disk.Change{Key: id.Key(tableAdopted), Value: []byte{1}})
+		return seg, nil
+	}
 	brought := l.unpack(seg)
 	all := l.joined(l.sealed(id.Span), brought)
 	summaries := l.summarise(all)
 
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	first, dist := max(l.floor, id.First), l.district(s)
+	first := max(l.floor, id.First)
 	var news []*page
 	for period := first; period <= id.Last; period++ {
 		news = append(news, l.adoptPage(s, period, brought.page(period), all.page(period)))
 	}
-	// In order of hash, so that a restart joins them alike.
-	at, _ := slices.BinarySearchFunc(dist.segments[id.Last], id, segment.Compare)
-	dist.segments[id.Last] = slices.Insert(dist.segments[id.Last], at, id)
+	l.district(s).segments.add(id)
 	l.spans.put(all)
 	l.disk.Write(summaries...)
 	l.staged = append(l.staged, disk.Change{Key: id.Key(tableAdopted), Value: []byte{}})

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 	"maps"
@@ -19,17 +18,29 @@ import (
 // that the segments do, and it goes again once they say all that it does.
 
 // tableAdopted lists the segments that the saved tracks include: see segment.ID.Key.
+// The value is empty, or one byte for a segment of evidence, which queries need not read.
 const tableAdopted = 'H'
 
 // cachedSpans has room for those that one log's batches can speak of.
 const cachedSpans = 16
 
+// spanSegments has a subregion's segments by their span's last period.
+type spanSegments map[network.Period][]segment.ID
+
+// add keeps a span's segments in order of hash, so that a restart joins them alike.
+func (m spanSegments) add(id segment.ID) {
+	at, _ := slices.BinarySearchFunc(m[id.Last], id, segment.Compare)
+	m[id.Last] = slices.Insert(m[id.Last], at, id)
+}
+
+func (m spanSegments) expire(floor network.Period) {
+	maps.DeleteFunc(m, func(last network.Period, _ []segment.ID) bool { return last < floor })
+}
+
 // sealedSpan is the union of a span's segments. It is immutable.
 type sealedSpan struct {
 	segment.Span
 	pages []page
-	// kept are the original batches in them.
-	kept []archive.Hash
 }
 
 func (s *sealedSpan) page(period network.Period) *page { return &s.pages[period-s.First] }
@@ -62,13 +73,20 @@ func (l *Ledger) spanAt(s int, period network.Period) segment.Span {
 	return segment.SpanAt(l.plan, s, period)
 }
 
-// segmentsIn returns the segments that the ledger has adopted for a span.
+// segmentsIn returns the segments of readings that the ledger has adopted for a span.
 func (l *Ledger) segmentsIn(span segment.Span) []segment.ID {
 	return l.district(span.Subregion).segments[span.Last]
 }
 
-// Adopted reports whether the ledger answers from a segment.
-func (l *Ledger) Adopted(id segment.ID) bool { return slices.Contains(l.segmentsIn(id.Span), id) }
+// evidenceIn returns the segments of original batches that the ledger has adopted for a span.
+func (l *Ledger) evidenceIn(span segment.Span) []segment.ID {
+	return l.district(span.Subregion).evidence[span.Last]
+}
+
+// Adopted reports whether the ledger has taken a segment in.
+func (l *Ledger) Adopted(id segment.ID) bool {
+	return slices.Contains(l.segmentsIn(id.Span), id) || slices.Contains(l.evidenceIn(id.Span), id)
+}
 
 // sealed returns what a span's segments say, or nil if it has none. The caller holds a lock.
 func (l *Ledger) sealed(span segment.Span) *sealedSpan {
@@ -134,9 +152,6 @@ func (l *Ledger) unpack(seg *segment.Segment) *sealedSpan {
 	for _, slot := range seg.Conflicts {
 		s.page(slot.Period).Conflicts = append(s.page(slot.Period).Conflicts, slot.Sensor)
 	}
-	for _, signed := range seg.Batches {
-		s.kept = append(s.kept, sha256.Sum256(signed))
-	}
 	return s
 }
 
@@ -145,7 +160,7 @@ func (l *Ledger) joined(all, more *sealedSpan) *sealedSpan {
 	if all == nil {
 		return more
 	}
-	both := &sealedSpan{all.Span, slices.Clone(all.pages), slices.Concat(all.kept, more.kept)}
+	both := &sealedSpan{all.Span, slices.Clone(all.pages)}
 	for i := range both.pages {
 		if !more.pages[i].empty() {
 			p := all.pages[i].clone()
@@ -159,10 +174,14 @@ func (l *Ledger) joined(all, more *sealedSpan) *sealedSpan {
 // loadSegments reads which segments the last checkpoint includes.
 func (l *Ledger) loadSegments(s int) {
 	dist := l.district(s)
-	dist.segments = map[network.Period][]segment.ID{}
-	l.disk.Scan(segment.SpanKey(tableAdopted, s, l.floor), disk.End(key(tableAdopted, s)), func(k, _ []byte) bool {
+	dist.segments, dist.evidence = spanSegments{}, spanSegments{}
+	l.disk.Scan(segment.SpanKey(tableAdopted, s, l.floor), disk.End(key(tableAdopted, s)), func(k, value []byte) bool {
 		id := segment.ID{Span: l.spanAt(s, network.Period(binary.BigEndian.Uint32(k[3:]))), Hash: archive.Hash(k[7:])}
-		dist.segments[id.Last] = append(dist.segments[id.Last], id)
+		if len(value) == 0 {
+			dist.segments.add(id)
+		} else {
+			dist.evidence.add(id)
+		}
 		return true
 	})
 }
@@ -170,7 +189,8 @@ func (l *Ledger) loadSegments(s int) {
 // expireSegments forgets the spans that ended before the floor.
 func (l *Ledger) expireSegments() {
 	for s := range l.places.All {
-		maps.DeleteFunc(l.district(s).segments, func(last network.Period, _ []segment.ID) bool { return last < l.floor })
+		l.district(s).segments.expire(l.floor)
+		l.district(s).evidence.expire(l.floor)
 		for _, table := range [...]byte{tableAdopted, tableSummary + byte(network.Pressure), tableSummary + byte(network.Moisture)} {
 			disk.Clear(l.disk, segment.SpanKey(table, s, 0), segment.SpanKey(table, s, l.floor))
 		}

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"crypto/sha256"
 	"slices"
 
 	"example.com/levee/internal/archive"
@@ -27,10 +28,14 @@ type Scales struct {
 	// Reports from period Due on stay, whatever they say. What is dated after
 	// Ceiling holds nothing up.
 	Due, Ceiling network.Period
-	// Doubted reports whether an alarm rests on the reports of some time.
-	Doubted func(network.Time) bool
+	// Alarmed reports whether an alarm rests on the reports of some time.
+	Alarmed func(network.Time) bool
 	// Relied collects the spans whose segments stand in for a batch.
 	Relied map[segment.Span]bool
+
+	// kept is the batches in one span's segments of evidence.
+	kept     map[archive.Hash]bool
+	keptSpan segment.Span
 }
 
 // Weigh checks a batch against the segments, as decoded from the disk. Evidence
@@ -51,10 +56,23 @@ func (l *Ledger) Weigh(b *archive.Batch, on *Scales) (Need, segment.Span) {
 		return need, segment.Span{}
 	}
 	span := l.spanAt(b.Log.Subregion, newest)
-	if all := l.sealed(span); all != nil && slices.Contains(all.kept, b.Head.Hash) {
+	if on.kept == nil || on.keptSpan != span {
+		on.kept, on.keptSpan = l.keptIn(span), span
+	}
+	if on.kept[b.Head.Hash] {
 		on.Relied[span], need = true, Spent
 	}
 	return need, span
+}
+
+func (l *Ledger) keptIn(span segment.Span) map[archive.Hash]bool {
+	kept := map[archive.Hash]bool{}
+	for _, id := range l.evidenceIn(span) {
+		for _, signed := range l.load(id).Batches {
+			kept[sha256.Sum256(signed)] = true
+		}
+	}
+	return kept
 }
 
 // weigh also returns the newest period that the testimony speaks of.
@@ -109,7 +127,7 @@ func (l *Ledger) weigh(all []Testimony, on *Scales) (need Need, newest network.P
 		case t.Period < l.floor || t.Period > on.Ceiling:
 		case t.Period >= on.Due:
 			need = Unsealed
-		case on.Doubted(l.plan.TimeOf(t.Slot)):
+		case on.Alarmed(l.plan.TimeOf(t.Slot)):
 			need, newest = max(need, Evidence), max(newest, t.Period)
 		}
 	}

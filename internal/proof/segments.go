@@ -2,7 +2,6 @@ package proof
 
 import (
 	"fmt"
-	"slices"
 
 	"example.com/levee/internal/archive"
 	"example.com/levee/internal/disk"
@@ -18,10 +17,8 @@ type evidence struct {
 	store    segment.Store
 }
 
-// checkEvidence counts the originals that the segments have kept among the batches.
 func (v *verifier) checkEvidence(s *ledger.Section) (e evidence, err error) {
 	e.store = segment.Store{Disk: disk.NewMemory()}
-	originals := slices.Clone(s.Batches)
 	for i, signed := range s.Segments {
 		seg, err := segment.Open(signed, v.public)
 		if err != nil {
@@ -29,9 +26,9 @@ func (v *verifier) checkEvidence(s *ledger.Section) (e evidence, err error) {
 		}
 		id := seg.Span.IDOf(signed)
 		e.store.Put(id, signed)
-		e.segments, originals = append(e.segments, id), append(originals, seg.Batches...)
+		e.segments = append(e.segments, id)
 	}
 	v.verdict.Segments += len(e.segments)
-	e.batches, err = v.checkBatches(originals)
+	e.batches, err = v.checkBatches(s.Batches)
 	return e, err
 }

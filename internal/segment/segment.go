@@ -60,12 +60,13 @@ type Segment struct {
 	Span
 	// Readings pack best when each sensor's are together, in order of time.
 	Readings Readings
-	Notes    []Note   `cbor:",omitempty"`
+	Notes    []Note `cbor:",omitempty"`
 	// Conflicts are the slots of which a sensor gave more than one version.
 	Conflicts []network.Slot `cbor:",omitempty"`
 	// Replies has what storage nodes signed for each Denial in the notes.
 	Replies []Replies `cbor:",omitempty"`
 	// Batches are originals that a gap or an alarm rests on, from the subregion's log.
+	// A segment that has any has nothing else.
 	Batches []codec.Signed `cbor:",omitempty"`
 }
 
