@@ -43,8 +43,8 @@ func (r *Report) String() string {
 			verdict = "guard MISSED"
 		}
 		text += check.Line(verdict, "simulator lag p99: %d ms", radio.LagP99Ms)
-		text += check.Line("radio", "busiest sensor %d B in %.0f s, transmits %.3f%%; all sent %.1f MB",
-			radio.Busiest.Bytes, radio.Seconds, 100*radio.Busiest.TransmitShare, float64(radio.SentBytes)/1e6)
+		text += check.Line("radio", "on %.2f%%, busiest %.2f%%, first battery %.0f days; busiest transmits %.3f%%; all sent %.1f MB in %.0f s",
+			100*radio.RadioOn.Mean, 100*radio.RadioOn.Busiest, radio.FirstDeathDays, 100*radio.Busiest.TransmitShare, float64(radio.SentBytes)/1e6, radio.Seconds)
 	}
 	text += r.usageLine("CPU cores", "%.2f", func(u Usage) float64 { return u.Cores })
 	text += r.usageLine("memory MB", "%.0f", func(u Usage) float64 { return u.Megabytes })
