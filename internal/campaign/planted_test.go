@@ -10,8 +10,6 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-
-	"example.com/levee/internal/report"
 )
 
 // A plant is a bug that is compiled in through an overlay, so the product has no switch for it.
