@@ -13,7 +13,7 @@ linters:
         # The simulator's truth never reaches the system under test.
         nodes-know-no-truth:
           files:
-            - "**/internal/{admit,air,alarm,archive,availability,catalog,clock,codec,console,control,danger,detect,disk,disk/pebbledisk,export,gossip,keys,ledger,mesh,network,peer,proof,query,replica,report,revision,segment,sensor,server,sockets,storage,stream,webhook}/*.go"
+            - "**/internal/{admit,air,alarm,archive,availability,catalog,clock,codec,console,control,danger,detect,disk,disk/pebbledisk,export,gossip,handover,keys,ledger,mesh,network,peer,proof,query,replica,report,revision,segment,sensor,server,sockets,storage,stream,webhook}/*.go"
             - "!$test"
           deny:
             - {pkg: example.com/levee/internal/agenda, desc: nodes must not know of the simulator}

@@ -81,6 +81,30 @@ paths:
         "200": {$ref: "#/components/responses/Overview"}
         "409": {$ref: "#/components/responses/Overview"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/series:
+    get:
+      operationId: series
+      summary: Each subregion's readings summed up step by step, with a label for each step
+      parameters:
+        - {$ref: "#/components/parameters/kind"}
+        - {$ref: "#/components/parameters/subregions"}
+        - {$ref: "#/components/parameters/last"}
+        - {$ref: "#/components/parameters/from"}
+        - {$ref: "#/components/parameters/to"}
+        - {name: step, in: query, description: "Rounded up to whole reporting periods. By default, a round step that gives at most 360.", example: 1m, schema: {type: string}}
+        - {name: above, in: query, description: "Count readings above this as `over`, instead of those beyond the alarm limits.", schema: {type: number}}
+        - {name: below, in: query, description: Count readings below this as `over`., schema: {type: number}}
+        - {$ref: "#/components/parameters/sensors"}
+        - {$ref: "#/components/parameters/km"}
+      responses:
+        "200":
+          description: The series.
+          headers:
+            Levee-Label: {$ref: "#/components/headers/Label"}
+            Levee-Watermark: {$ref: "#/components/headers/Watermark"}
+            Levee-Degraded: {$ref: "#/components/headers/Degraded"}
+          content: {application/json: {schema: {$ref: "#/components/schemas/Series"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/proof:
     get:
       operationId: proof
@@ -129,8 +153,12 @@ paths:
   /v1/alarms:
     get:
       operationId: alarms
-      summary: The alarms, open or closed, that touch the subregions
-      parameters: [{$ref: "#/components/parameters/subregions"}]
+      summary: The alarms, open or closed, that touch the subregions and were open at some time in the window, if one is given
+      parameters:
+        - {$ref: "#/components/parameters/subregions"}
+        - {$ref: "#/components/parameters/last"}
+        - {$ref: "#/components/parameters/from"}
+        - {$ref: "#/components/parameters/to"}
       responses:
         "200":
           description: One alarm for each incident.
@@ -153,6 +181,36 @@ paths:
       requestBody: {$ref: "#/components/requestBodies/AlarmNote"}
       responses:
         "200": {$ref: "#/components/responses/Action"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/rules:
+    get:
+      operationId: rules
+      summary: The danger rules in force
+      responses:
+        "200":
+          description: The rules, with their defaults filled in.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Rules"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/rules/apply:
+    post:
+      operationId: applyRules
+      summary: Replace the danger rules. An empty list brings back the default ones.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [rules]
+              properties:
+                by: {type: string, maxLength: 100}
+                comment: {type: string, maxLength: 1000}
+                rules: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/Rule"}}
+      responses:
+        "200":
+          description: The rules are on two disks. Subregions that are `unreachable` get them when they are back.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Rules"}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/webhook/secret:
     get:
@@ -217,12 +275,49 @@ paths:
   /v1/actions:
     get:
       operationId: actions
-      summary: The operator log of the shards that own the subregions
-      parameters: [{$ref: "#/components/parameters/subregions"}]
+      summary: The operator log of the shards that own the subregions, within the window if one is given
+      parameters:
+        - {$ref: "#/components/parameters/subregions"}
+        - {$ref: "#/components/parameters/last"}
+        - {$ref: "#/components/parameters/from"}
+        - {$ref: "#/components/parameters/to"}
       responses:
         "200":
           description: The actions, oldest first.
           content: {application/json: {schema: {$ref: "#/components/schemas/Actions"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/notes:
+    post:
+      operationId: note
+      summary: Add a note to the operator log
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [comment]
+              properties:
+                by: {type: string, maxLength: 100}
+                comment: {type: string, maxLength: 1000}
+                subregions: {type: string, description: What it is about; by default the whole levee., example: "3,Pump house"}
+      responses:
+        "200": {$ref: "#/components/responses/Action"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/report:
+    get:
+      operationId: report
+      summary: One HTML page with a window's timeline, peaks, labels and actions. The default window is the last 12 hours.
+      parameters:
+        - {$ref: "#/components/parameters/subregions"}
+        - {$ref: "#/components/parameters/last"}
+        - {$ref: "#/components/parameters/from"}
+        - {$ref: "#/components/parameters/to"}
+      responses:
+        "200":
+          description: The page. It loads nothing else, and has no script.
+          content: {text/html: {schema: {type: string}}}
         default: {$ref: "#/components/responses/Problem"}
   /metrics:
     get:
@@ -264,7 +359,7 @@ components:
     below: {name: below, in: query, description: Strict upper bound., schema: {type: number}}
     min: {name: min, in: query, description: Inclusive lower bound., schema: {type: number}}
     max: {name: max, in: query, description: Inclusive upper bound., schema: {type: number}}
-    subregions: {name: subregions, in: query, description: Numbers and inclusive ranges; by default all., example: "3,40-55", schema: {type: string}}
+    subregions: {name: subregions, in: query, description: "Numbers, inclusive ranges and names of stretches; by default all.", example: "3,40-55", schema: {type: string}}
     last: {name: last, in: query, description: "A window that ends now. Give this, or `from` and `to`.", example: 10m, schema: {type: string}}
     from: {name: from, in: query, description: The window begins after this time., schema: {$ref: "#/components/schemas/Time"}}
     to: {name: to, in: query, description: The window ends at this time. The default is now., schema: {$ref: "#/components/schemas/Time"}}
@@ -608,7 +703,7 @@ components:
       required: &actionRequired [at, what, subject, by, comment]
       properties: &actionProperties
         at: {$ref: "#/components/schemas/Time"}
-        what: {type: string, enum: [ack, clear, retire, enroll]}
+        what: {type: string, enum: [ack, clear, retire, enroll, rules, note]}
         subject: {type: string}
         by: {type: string}
         comment: {type: string}
@@ -679,6 +774,71 @@ components:
         level: {type: string, enum: ["", warning, action]}
         subregions: {type: string, example: "3,40-55"}
         peak: {type: number, description: The value of the alarm's peak so far.}
+    Rule:
+      description: When a subregion is in danger. It has one of `above`, `below` and `rise`.
+      type: object
+      properties:
+        name: {type: string, maxLength: 100, description: "In its subregions, a rule takes the place of earlier ones of its name."}
+        subregions: {type: string, description: By default all., example: "3,Pump house"}
+        kind: {allOf: [{$ref: "#/components/schemas/Kind"}], default: pressure}
+        level: {allOf: [{$ref: "#/components/schemas/Level"}], default: warning}
+        above: {type: number}
+        below: {type: number}
+        rise: {type: number, description: How much the readings' mean gains in a minute.}
+        share: {type: number, minimum: 0, maximum: 1, description: The least share of the readings heard that must be beyond the limit.}
+        count: {type: integer, minimum: 0, description: "The fewest readings that must be beyond the limit; for a rise, the fewest to judge by."}
+        over: {type: string, default: 2m, description: "How far back readings count, up to 1h."}
+        within: {type: number, description: Judge each length of so many metres on its own.}
+    Rules:
+      type: object
+      required: [rules, applied]
+      properties:
+        rules: {type: array, items: {$ref: "#/components/schemas/Rule"}}
+        applied:
+          description: The action that put them in force, or null for the scenario's.
+          type: object
+          nullable: true
+          required: *actionRequired
+          properties: *actionProperties
+        unreachable: {$ref: "#/components/schemas/Unreachable"}
+    Series:
+      description: Its steps cover as much of the window as lies between the network's start and the watermark.
+      type: object
+      required: [label, watermark, from, to, started, step_seconds, query, network, subregions]
+      properties:
+        label: {$ref: "#/components/schemas/Label"}
+        watermark: {$ref: "#/components/schemas/Time"}
+        from: {$ref: "#/components/schemas/Time"}
+        to: {$ref: "#/components/schemas/Time"}
+        started: {$ref: "#/components/schemas/Time"}
+        step_seconds: {type: number}
+        query: {$ref: "#/components/schemas/Question"}
+        network: {type: string}
+        subregions: {type: array, items: {$ref: "#/components/schemas/Trend"}}
+    Trend:
+      type: object
+      required: [subregion, label, retired, steps]
+      properties:
+        subregion: {type: integer}
+        label: {$ref: "#/components/schemas/Label"}
+        retired: {type: integer, description: Sensors with slots that are excused.}
+        steps: {type: array, items: {$ref: "#/components/schemas/Step"}}
+    Step:
+      description: The readings after `from`, up to and including `to`. Its label is that of a query for all of them.
+      type: object
+      required: [from, to, label, count, lowest, mean, highest, over, missing, over_by_band]
+      properties:
+        from: {$ref: "#/components/schemas/Time"}
+        to: {$ref: "#/components/schemas/Time"}
+        label: {$ref: "#/components/schemas/Label"}
+        reason: {type: string}
+        count: {type: integer, description: Readings that have arrived.}
+        lowest: {type: number, nullable: true}
+        mean: {type: number, nullable: true}
+        highest: {type: number, nullable: true}
+        over: {type: integer, description: Those that are beyond the limit.}
+        missing: {type: integer, description: Slots that have no reading.}
+        over_by_band: {type: integer, description: Missing readings whose band is beyond the limit.}
     Stretch:
       type: object
       required: [name, subregions]

@@ -3,9 +3,9 @@ package api
 // Action is something that an operator did.
 type Action struct {
 	At Time `json:"at"`
-	// What is "ack", "clear", "retire" or "enroll".
+	// What is "ack", "clear", "retire", "enroll", "rules" or "note".
 	What string `json:"what"`
-	// Subject is an alarm's id, or "sensor 8123".
+	// Subject is an alarm's id, "sensor 8123", or what a note is about.
 	Subject string `json:"subject"`
 	By      string `json:"by"`
 	Comment string `json:"comment"`

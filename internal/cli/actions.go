@@ -13,13 +13,19 @@ import (
 func actionsCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "actions",
-		Short:   "Show the operator log: who acknowledged, cleared, retired or enrolled what",
-		Example: "  levee actions",
+		Short:   "Show the operator log: notes, and who acknowledged, cleared, retired, enrolled or changed what",
+		Example: "  levee actions\n  levee actions --last 12h",
 		Args:    cobra.NoArgs,
 	}
 	asJSON := addJSONFlag(cmd)
+	var flags windowFlags
+	flags.add(cmd, "all")
 	cmd.RunE = withClient(clusterFlags(cmd), func(cmd *cobra.Command, _ []string, c *client.Client) error {
-		log, err := c.Actions(cmd.Context())
+		window, err := flags.window()
+		if err != nil {
+			return err
+		}
+		log, err := c.ActionsIn(cmd.Context(), window)
 		if err != nil {
 			return err
 		}
@@ -31,9 +37,13 @@ func actionsCommand() *cobra.Command {
 // noteFlags adds what the operator log records about an action.
 func noteFlags(cmd *cobra.Command) *api.Note {
 	note := new(api.Note)
-	cmd.Flags().StringVar(&note.By, "by", os.Getenv("USER"), "your `name`, for the operator log")
+	byFlag(cmd, &note.By)
 	cmd.Flags().StringVarP(&note.Comment, "comment", "m", "", "why, for the operator log")
 	return note
+}
+
+func byFlag(cmd *cobra.Command, by *string) {
+	cmd.Flags().StringVar(by, "by", os.Getenv("USER"), "your `name`, for the operator log")
 }
 
 func printActions(cmd *cobra.Command, asJSON bool, actions []api.Action) error {

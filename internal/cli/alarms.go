@@ -17,13 +17,19 @@ func alarmsCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "alarms",
 		Short:   "List alarms; acknowledge or clear one",
-		Example: "  levee alarms\n  levee alarms --open\n  levee alarms ack ID --comment 'patrol sent'",
+		Example: "  levee alarms\n  levee alarms --open\n  levee alarms --last 12h --subregions 'Pump house' --history\n  levee alarms ack ID --comment 'patrol sent'",
 		Args:    cobra.NoArgs,
 	}
 	find, asJSON := clusterFlags(cmd), addJSONFlag(cmd)
 	open := cmd.Flags().Bool("open", false, "leave out closed alarms")
+	history := cmd.Flags().Bool("history", false, "show how each danger alarm has gone")
+	scope := addScopeFlags(cmd, "all", "only alarms that have covered one of these")
 	cmd.RunE = withClient(find, func(cmd *cobra.Command, _ []string, c *client.Client) error {
-		list, err := c.Alarms(cmd.Context())
+		window, subregions, err := scope.resolve(cmd.Context(), c)
+		if err != nil {
+			return err
+		}
+		list, err := c.AlarmsIn(cmd.Context(), window, subregions...)
 		if err != nil {
 			return err
 		}
@@ -31,7 +37,7 @@ func alarmsCommand() *cobra.Command {
 		if *asJSON {
 			return errors.Join(printJSON(cmd, list), partial(list.Coverage))
 		}
-		printAlarms(cmd.OutOrStdout(), list.Alarms)
+		printAlarms(cmd.OutOrStdout(), list.Alarms, *history)
 		return partial(list.Coverage)
 	})
 	cmd.AddCommand(
@@ -85,11 +91,24 @@ func webhookSecretCommand(find func() (client.Config, error), asJSON *bool) *cob
 	}
 }
 
-func printAlarms(out io.Writer, alarms []api.Alarm) {
+func printAlarms(out io.Writer, alarms []api.Alarm, history bool) {
 	fmt.Fprintln(out, count(len(alarms), "alarm"))
 	for i := range alarms {
 		fmt.Fprintln(out)
 		printAlarm(out, &alarms[i])
+		if history {
+			printStages(out, alarms[i].History)
+		}
+	}
+}
+
+func printStages(out io.Writer, stages []api.Stage) {
+	for _, s := range stages {
+		if s.Level == "" {
+			fmt.Fprintf(out, "  %v  over\n", s.At)
+		} else {
+			fmt.Fprintf(out, "  %v  %-7s  peak %5.1f  in %s\n", s.At, plain(string(s.Level)), s.Peak, plain(s.Subregions))
+		}
 	}
 }
 
@@ -98,7 +117,16 @@ func printAlarm(out io.Writer, a *api.Alarm) {
 	if a.Closed != nil {
 		state = "closed " + a.Closed.String()
 	}
-	fmt.Fprintf(out, "%s  %s in %s, opened %v, %s\n  %s\n", a.ID, a.Kind, a.Place(), a.Opened, state, plain(a.Reason))
+	fmt.Fprintf(out, "%s  %s in %s, opened %v, %s\n  %s\n", a.ID, a.Title(), plain(a.Place()), a.Opened, state, plain(a.Reason))
+	if p := a.Peak; p != nil {
+		fmt.Fprintf(out, "  peak: %v, from sensor %d at %v\n", p, p.Sensor, p.Time)
+		if a.Rise > 0 {
+			fmt.Fprintf(out, "  steepest rise: %v %s a minute\n", a.Rise, api.Units[p.Kind])
+		}
+	}
+	if len(a.Rules) > 0 {
+		fmt.Fprintln(out, "  rules:", plain(strings.Join(a.Rules, ", ")))
+	}
 	if recovered := slices.DeleteFunc(slices.Clone(a.Affected), func(s int) bool { return slices.Contains(a.Subregions, s) }); len(recovered) > 0 {
 		fmt.Fprintln(out, "  recovered:", api.Subregions(recovered))
 	}

@@ -3,7 +3,6 @@ package cli
 import (
 	"github.com/spf13/cobra"
 
-	"example.com/levee/api"
 	"example.com/levee/client"
 )
 
@@ -15,9 +14,13 @@ func maintenanceCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 	}
 	asJSON := addJSONFlag(cmd)
-	var subregions api.Subregions
-	cmd.Flags().Var(subregionsValue{&subregions}, "subregions", "only sensors last heard in one of these, such as 3,40-55")
+	var places placesValue
+	places.add(cmd, "only sensors last heard in one of these")
 	cmd.RunE = withClient(clusterFlags(cmd), func(cmd *cobra.Command, _ []string, c *client.Client) error {
+		subregions, err := places.resolve(cmd.Context(), c)
+		if err != nil {
+			return err
+		}
 		list, err := c.Maintenance(cmd.Context(), subregions...)
 		if err != nil {
 			return err

@@ -16,13 +16,13 @@ import (
 )
 
 type queryFlags struct {
-	query                api.Query
-	subregions           api.Subregions
-	last, from, to, gaps string
-	sensors, km          string
-	format, proof        string
-	json, csv, watch     bool
-	every                time.Duration
+	query             api.Query
+	subregions        placesValue
+	window            windowFlags
+	sensors, km, gaps string
+	format, proof     string
+	json, csv, watch  bool
+	every             time.Duration
 }
 
 func queryCommand() *cobra.Command {
@@ -45,12 +45,10 @@ Exit status: 0 complete, 3 gaps-explained, 4 suspect, 5 unavailable, 1 error, 2 
 		Args: func(_ *cobra.Command, args []string) error { return f.parse(args) },
 	}
 	flags := cmd.Flags()
-	flags.Var(subregionsValue{&f.subregions}, "subregions", "numbers and inclusive ranges, such as 3,40-55 (default all)")
+	f.subregions.add(cmd, "where")
+	f.window.add(cmd, "10m")
 	flags.StringVar(&f.sensors, "sensors", "", "only these sensors: `numbers` and inclusive ranges, such as 8101,8200-8210")
 	flags.StringVar(&f.km, "km", "", "only this `range` of distances along the levee, such as 20.1-20.4")
-	flags.StringVar(&f.last, "last", "", "a window of this `duration` that ends now (default 10m)")
-	flags.StringVar(&f.from, "from", "", "the window begins after this RFC 3339 `time`")
-	flags.StringVar(&f.to, "to", "", "the window ends at this RFC 3339 `time` (default now)")
 	flags.StringVar(&f.gaps, "gaps", "", "`all` also lists missing readings that are proven out of range")
 	flags.StringVar(&f.format, "format", "text", "text, json, csv or arrow")
 	flags.BoolVar(&f.json, "json", false, "the same as --format json")
@@ -62,7 +60,10 @@ Exit status: 0 complete, 3 gaps-explained, 4 suspect, 5 unavailable, 1 error, 2 
 	cmd.MarkFlagsMutuallyExclusive("watch", "proof")
 	completeFlag(cmd, "format", "text", "json", "csv", "arrow")
 	completeFlag(cmd, "gaps", "all")
-	cmd.RunE = withClient(clusterFlags(cmd), func(cmd *cobra.Command, _ []string, c *client.Client) error {
+	cmd.RunE = withClient(clusterFlags(cmd), func(cmd *cobra.Command, _ []string, c *client.Client) (err error) {
+		if f.query.Subregions, err = f.subregions.resolve(cmd.Context(), c); err != nil {
+			return err
+		}
 		if f.watch {
 			return f.follow(cmd, c)
 		}
@@ -99,18 +100,7 @@ func (f *queryFlags) parse(args []string) error {
 	if err != nil {
 		return err
 	}
-	// The flags are the API's parameters, so its parser reads them.
-	params := q.Values()
-	if f.last == "" && f.from == "" && f.to == "" {
-		f.last = "10m"
-	}
-	for name, value := range map[string]string{"last": f.last, "from": f.from, "to": f.to, "gaps": f.gaps,
-		"sensors": f.sensors, "km": f.km, "subregions": f.subregions.String()} {
-		if params.Del(name); value != "" {
-			params.Set(name, value)
-		}
-	}
-	f.query, err = api.ParseQuery(params)
+	f.query, err = api.ParseQuery(setGiven(f.window.narrow(q), map[string]string{"gaps": f.gaps, "sensors": f.sensors, "km": f.km}))
 	return err
 }
 

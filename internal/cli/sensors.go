@@ -19,11 +19,15 @@ func sensorsCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 	}
 	find, asJSON := clusterFlags(cmd), addJSONFlag(cmd)
-	var homes api.Subregions
-	cmd.Flags().Var(subregionsValue{&homes}, "subregions", "only sensors whose home is one of these, such as 3,40-55")
+	var places placesValue
+	places.add(cmd, "only sensors whose home is one of these")
 	state := cmd.Flags().String("state", "silent", "silent, reporting, retired, spare or any")
 	completeFlag(cmd, "state", "silent", "reporting", "retired", "spare", "any")
 	cmd.RunE = withClient(find, func(cmd *cobra.Command, _ []string, c *client.Client) error {
+		homes, err := places.resolve(cmd.Context(), c)
+		if err != nil {
+			return err
+		}
 		list, err := c.Sensors(cmd.Context(), homes, *state)
 		if err != nil {
 			return err

@@ -36,6 +36,10 @@ func statusCommand() *cobra.Command {
 			fmt.Fprintf(out, "clock      %s\n", status.Clock.Reason)
 		}
 		fmt.Fprintf(out, "network    %s, %s, reporting since %v\n", count(status.Subregions, "subregion"), count(status.Sensors, "sensor"), status.Start)
+		for _, s := range status.Stretches {
+			fmt.Fprintf(out, "stretch    %s: %s, km %v-%v\n", plain(s.Name), s.Subregions.Named(nil),
+				float64(slices.Min(s.Subregions))*status.Length/1000, float64(slices.Max(s.Subregions)+1)*status.Length/1000)
+		}
 		printControls(out, status)
 		fmt.Fprintf(out, "           control %d runs %s, with %s free\n", status.Control, plain(status.Version), diskFree(status.Vitals))
 		fmt.Fprintf(out, "storage    %s\n", nodeStates(status.Nodes))

@@ -65,9 +65,7 @@ func (l *Ledger) AppendLongPart(a *api.Answer, q Query, s int, standing Standing
 		}
 	}
 	t.listSilences()
-	t.excused = slices.DeleteFunc(t.excused, func(id network.SensorID) bool { return !q.Filter.wants(id) })
-	slices.Sort(t.excused)
-	t.part.Retired = len(slices.Compact(t.excused))
+	t.part.Retired = t.countExcused()
 	if gaps := a.Gaps[firstGap:]; len(gaps) > 1 {
 		slices.SortStableFunc(gaps, func(a, b api.Gap) int { return cmp.Compare(a.From, b.From) })
 	}
@@ -76,6 +74,12 @@ func (l *Ledger) AppendLongPart(a *api.Answer, q Query, s int, standing Standing
 	a.Subregions = append(a.Subregions, t.part)
 	a.Label = t.part.Label.Worse(a.Label)
 	return nil
+}
+
+func (t *tally) countExcused() int {
+	t.excused = slices.DeleteFunc(t.excused, func(id network.SensorID) bool { return !t.Filter.wants(id) })
+	slices.Sort(t.excused)
+	return len(slices.Compact(t.excused))
 }
 
 // lastPeriod returns the last in the window that can hold a reading, so that a
@@ -184,7 +188,7 @@ func (p *picked) from(rs rows, values network.Range) rows {
 
 // covers reports whether a slot is of the query's kind, sensors and window, and when it was taken.
 func (t *tally) covers(start network.Time, at place) (network.Time, bool) {
-	taken := start + network.Time(at.millis()*1e6)
+	taken := at.taken(start)
 	return taken, t.plan.Kind(at.sensor()) == t.Kind && t.From < taken && taken <= t.To && t.Filter.wants(at.sensor())
 }
 

@@ -191,7 +191,8 @@ func (l *Ledger) expireSegments() {
 	for s := range l.places.All {
 		l.district(s).segments.expire(l.floor)
 		l.district(s).evidence.expire(l.floor)
-		for _, table := range [...]byte{tableAdopted, tableSummary + byte(network.Pressure), tableSummary + byte(network.Moisture)} {
+		for _, table := range [...]byte{tableAdopted, tableSummary + byte(network.Pressure), tableSummary + byte(network.Moisture),
+			tableTotals + byte(network.Pressure), tableTotals + byte(network.Moisture)} {
 			disk.Clear(l.disk, segment.SpanKey(table, s, 0), segment.SpanKey(table, s, l.floor))
 		}
 		l.store().Expire(s, l.floor)

@@ -46,7 +46,7 @@ func summaryKey(kind network.Kind, span segment.Span) []byte {
 	return segment.SpanKey(tableSummary+byte(kind), span.Subregion, span.Last)
 }
 
-// summarise returns the writes that store a span's summaries.
+// summarise returns the writes that store a span's summaries and totals.
 func (l *Ledger) summarise(all *sealedSpan) (changes []disk.Change) {
 	for kind := range network.Kind(network.Kinds) {
 		s, cut := summary{RestRange: network.Range{Min: network.MaxValue, Max: network.MinValue}}, all.cut(kind)
@@ -67,7 +67,7 @@ func (l *Ledger) summarise(all *sealedSpan) (changes []disk.Change) {
 				s.Noted = append(s.Noted, notedPage{Period: all.First + network.Period(i), Page: page{Notes: notes, Conflicts: p.Conflicts}})
 			}
 		}
-		changes = append(changes, disk.Change{Key: summaryKey(kind, all.Span), Value: codec.Encode(&s)})
+		changes = append(changes, disk.Change{Key: summaryKey(kind, all.Span), Value: codec.Encode(&s)}, l.total(all, kind, s.Noted))
 	}
 	return changes
 }

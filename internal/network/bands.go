@@ -3,6 +3,8 @@ package network
 import (
 	"fmt"
 	"slices"
+
+	"example.com/levee/api"
 )
 
 // Band numbers the stretch of values between two edges.
@@ -71,4 +73,15 @@ func evenScale(from, to, step Value, normal Range) Scale {
 		edges = append(edges, e)
 	}
 	return Scale{Edges: edges, Normal: normal}
+}
+
+// Limits returns the ends of a range of normal values, as users know them.
+func (r Range) Limits() (limits api.Limits) {
+	if r.Min > MinValue {
+		limits.Low = new(r.Min.Float())
+	}
+	if r.Max < MaxValue {
+		limits.High = new(r.Max.Float())
+	}
+	return limits
 }

@@ -37,11 +37,15 @@ func (s Share) Merge(whole, reply *api.Answer, detail string) {
 		return
 	}
 	whole.Label = api.Unavailable
+	for _, n := range s.Subregions {
+		whole.Subregions = append(whole.Subregions, api.Part{Subregion: n, Label: api.Unavailable, Reason: s.unanswered(detail)})
+	}
+}
+
+func (s Share) unanswered(detail string) string {
 	reason := fmt.Sprintf("no control process of shard %d answered", s.Shard)
 	if detail != "" {
 		reason += ": " + detail
 	}
-	for _, n := range s.Subregions {
-		whole.Subregions = append(whole.Subregions, api.Part{Subregion: n, Label: api.Unavailable, Reason: reason})
-	}
+	return reason
 }

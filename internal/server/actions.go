@@ -31,18 +31,23 @@ var shardActions = shardCall[[]int, []api.Action]{"actions", func(s *Server, _ *
 }}
 
 func (s *Server) actions(c *call) error {
-	subregions, err := s.onlySubregions(c)
+	subregions, window, err := s.subregionsAndWindow(c)
 	if err != nil {
 		return err
 	}
-	var log api.Actions
+	return c.writeJSON(http.StatusOK, s.actionsIn(c, subregions, window))
+}
+
+func (s *Server) actionsIn(c *call, subregions []int, window api.Window) *api.Actions {
+	log := new(api.Actions)
 	log.Actions, log.Unreachable = collect(s, c, shardActions, subregions)
+	log.Actions = slices.DeleteFunc(log.Actions, func(a api.Action) bool { return !window.Contains(a.At) })
 	slices.SortFunc(log.Actions, func(a, b api.Action) int {
 		return cmp.Or(cmp.Compare(a.At, b.At), cmp.Compare(a.Subject, b.Subject), cmp.Compare(a.What, b.What), cmp.Compare(a.By, b.By))
 	})
 	// An action on an alarm is recorded in each of the alarm's subregions.
 	log.Actions = slices.Compact(log.Actions)
-	return c.writeJSON(http.StatusOK, &log)
+	return log
 }
 
 // readNote dates an operator's request, and then reads its body.
@@ -65,8 +70,12 @@ func newAction(taken network.Time, note api.Note, what, subject string) (api.Act
 	return api.Action{At: taken.Stamp(), What: what, Subject: subject, By: cmp.Or(note.By, "operator"), Comment: note.Comment}, nil
 }
 
-func (s *Server) confirm(c *call, a api.Action) error {
+func (s *Server) logAction(c *call, a api.Action) {
 	s.Log.Info("operator action", "what", a.What, "subject", a.Subject, "by", a.By, "from", c.RemoteAddr, "comment", a.Comment)
+}
+
+func (s *Server) confirm(c *call, a api.Action) error {
+	s.logAction(c, a)
 	return c.writeJSON(http.StatusOK, &a)
 }
 

@@ -75,25 +75,36 @@ func (s *Server) answer(c *call, q control.Query) (*api.Answer, error) {
 	return a, nil
 }
 
-// merge appends a shard's parts. A shard that is out of reach costs only its
-// own subregions; one that refuses the query refuses it for all, so that load never changes a label.
+// merge appends a shard's parts.
 func (s *Server) merge(a *api.Answer, sh share[*api.Answer]) error {
-	switch p := asProblem(sh.err); {
-	case sh.err == nil && sh.out != nil:
+	if sh.err == nil && sh.out != nil {
 		sh.Merge(a, sh.out, "")
 		recycle(sh.out)
-	case sh.err != nil && sh.Shard == s.shard:
-		return sh.err
-	case overloadIn(sh.err) != nil:
-		return overloadIn(sh.err)
-	case p == nil:
-		sh.Merge(a, nil, "")
-	case p.Status == http.StatusBadRequest:
-		return p
-	default:
-		sh.Merge(a, nil, p.Detail)
+		return nil
 	}
-	return nil
+	detail, err := s.excuse(sh.Shard, sh.err)
+	if err == nil {
+		sh.Merge(a, nil, detail)
+	}
+	return err
+}
+
+// excuse returns what is known of why a shard failed, or an error if that fails
+// the request. A shard that is out of reach costs only its own subregions; one
+// that refuses the query refuses it for all, so that load never changes a label.
+func (s *Server) excuse(shard int, failure error) (detail string, err error) {
+	switch p := asProblem(failure); {
+	case shard == s.shard:
+		return "", failure
+	case overloadIn(failure) != nil:
+		return "", overloadIn(failure)
+	case p == nil:
+		return "", nil
+	case p.Status == http.StatusBadRequest:
+		return "", p
+	default:
+		return p.Detail, nil
+	}
 }
 
 // await returns once the query's storage nodes have replied or missed their

@@ -16,7 +16,6 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/admit"
 	"example.com/levee/internal/export"
-	"example.com/levee/internal/query"
 )
 
 func badRequest(err error) error { return problem(http.StatusBadRequest, "%v", err) }
@@ -44,20 +43,6 @@ func (c *call) only(names ...string) (url.Values, error) {
 		}
 	}
 	return params, err
-}
-
-// subregions reads the optional parameter of that name.
-func (s *Server) subregions(params url.Values) (subregions []int, err error) {
-	if params.Has("subregions") {
-		subregions, err = api.ParseSubregions(params.Get("subregions"))
-	}
-	if err == nil {
-		subregions, err = query.Subregions(s.Plan, subregions)
-	}
-	if err != nil {
-		return nil, badRequest(err)
-	}
-	return subregions, nil
 }
 
 // onlySubregions is subregions for a path that takes nothing else.

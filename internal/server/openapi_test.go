@@ -2,6 +2,7 @@ package server
 
 import (
 	"fmt"
+	"io"
 	"maps"
 	"net/http"
 	"net/http/httptest"
@@ -56,11 +57,19 @@ func TestOpenAPIDescribesEveryRouteAndItsReplies(t *testing.T) {
 		"200 POST /v1/sensors/1/retire", "200 POST /v1/sensors/1/enroll", "404 POST /v1/sensors/9999/enroll",
 		"200 GET /v1/sensors?subregions=0&state=any", "200 GET /v1/actions", "200 GET /v1/alarms",
 		"200 GET /v1/maintenance?subregions=0-7", "200 GET /v1/webhook/secret", "501 GET /v1/backup",
+		"200 GET /v1/series?kind=pressure&subregions=0,pump+house&last=1h&step=1m&above=85", "400 GET /v1/series?kind=pressure&last=1h&step=soon",
+		"200 GET /v1/rules", `200 POST /v1/rules/apply {"rules":[{"above":85,"subregions":"1"}]}`, "200 GET /v1/rules",
+		`200 POST /v1/notes {"comment":"boil"}`, "200 GET /v1/actions?last=1h", "200 GET /v1/alarms?last=1h", "200 GET /v1/report?last=1h",
 		"200 GET /metrics", "200 GET /healthz", "200 GET /readyz", "200 GET /openapi.yaml",
 	} {
 		words := strings.Fields(request)
-		resp, body := w.request(words[1], words[2], operatorToken, "")
+		sent := strings.Join(words[3:], " ")
+		resp, body := w.request(words[1], words[2], operatorToken, sent)
 		req := httptest.NewRequestWithContext(t.Context(), words[1], words[2], http.NoBody)
+		if sent != "" {
+			req.Body = io.NopCloser(strings.NewReader(sent))
+			req.Header.Set("Content-Type", "application/json")
+		}
 		route, pathParams, err := router.FindRoute(req)
 		if err != nil || fmt.Sprint(resp.StatusCode) != words[0] {
 			t.Fatalf("%s: %s %.300s %v", request, resp.Status, body, err)
@@ -95,6 +104,7 @@ func TestOpenAPIHasEveryField(t *testing.T) {
 		api.Part{}, api.Gap{}, api.Pending{}, api.Reading{}, api.Overview{}, api.Summary{}, api.Evidence{}, api.Reply{},
 		api.Status{}, api.Limits{}, api.Node{}, api.Alarms{}, api.Alarm{}, api.Sensors{}, api.Sensor{}, api.Actions{}, api.Action{}, api.Problem{},
 		api.Control{}, api.Webhook{}, api.WebhookSecret{}, api.Notice{},
+		api.Peak{}, api.Stage{}, api.Stretch{}, api.Rule{}, api.Rules{}, api.Series{}, api.Trend{}, api.Step{},
 	} {
 		typ := reflect.TypeOf(value)
 		var fields, described []string
@@ -139,3 +149,5 @@ func TestOpenAPIGivesEveryNullableAType(t *testing.T) {
 	}
 	walk("#", spec)
 }
+
+func init() { openapi3filter.RegisterBodyDecoder("text/html", openapi3filter.PlainBodyDecoder) }

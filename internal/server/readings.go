@@ -24,6 +24,9 @@ type asked struct {
 }
 
 func (s *Server) parseQuery(params url.Values) (q asked, err error) {
+	if err := s.resolveStretches(params); err != nil {
+		return q, err
+	}
 	if q.Query, err = api.ParseQuery(params); err != nil {
 		return q, badRequest(err)
 	}

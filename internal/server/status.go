@@ -44,15 +44,7 @@ func (s *Server) status(c *call) error {
 		status.Webhook = new(s.webhook.State())
 	}
 	for kind := range network.Kind(network.Kinds) {
-		var limits api.Limits
-		normal := plan.Scales[kind].Normal
-		if normal.Min > network.MinValue {
-			limits.Low = new(normal.Min.Float())
-		}
-		if normal.Max < network.MaxValue {
-			limits.High = new(normal.Max.Float())
-		}
-		status.Limits[kind.String()] = limits
+		status.Limits[kind.String()] = plan.Scales[kind].Normal.Limits()
 	}
 	return c.writeJSON(http.StatusOK, &status)
 }

@@ -1,0 +1,109 @@
+package api
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+)
+
+// SeriesQuery asks how one kind's readings have gone, step by step.
+type SeriesQuery struct {
+	// All values count. Above or Below, if given, is the limit by which readings
+	// are Over; otherwise that is the network's alarm limits.
+	Query
+	// Step is rounded up to whole reporting periods. If it is 0, the server chooses.
+	Step time.Duration
+}
+
+// SeriesParameters are those that /v1/series takes.
+var SeriesParameters = []string{"kind", "subregions", "last", "from", "to", "step", "above", "below", "sensors", "km"}
+
+// Values returns the query as URL parameters.
+func (q SeriesQuery) Values() url.Values {
+	v := q.Query.Values()
+	if q.Step != 0 {
+		v.Set("step", q.Step.String())
+	}
+	return v
+}
+
+// ParseSeriesQuery is the inverse of SeriesQuery.Values.
+func ParseSeriesQuery(v url.Values) (q SeriesQuery, err error) {
+	for _, name := range slices.Sorted(maps.Keys(v)) {
+		if !slices.Contains(SeriesParameters, name) {
+			return q, fmt.Errorf("a series takes no %s: use %v", name, SeriesParameters)
+		}
+	}
+	if v.Has("above") && v.Has("below") {
+		return q, errors.New("a series has one limit: give above or below, not both")
+	}
+	if v.Has("step") {
+		if q.Step, err = ParseLast(v.Get("step")); err != nil {
+			return q, fmt.Errorf("step=%s: %w", v.Get("step"), err)
+		}
+	}
+	v = maps.Clone(v)
+	v.Del("step")
+	q.Query, err = ParseQuery(v)
+	return q, err
+}
+
+// Series is the reply of /v1/series. Its steps cover From < time <= To, which is
+// as much of the window as lies between the network's start and the watermark.
+type Series struct {
+	// Label is the worst of any step.
+	Label       Label   `json:"label"`
+	Watermark   Time    `json:"watermark"`
+	From        Time    `json:"from"`
+	To          Time    `json:"to"`
+	Started     Time    `json:"started"`
+	StepSeconds float64 `json:"step_seconds"`
+	// Query has the limit in its Above and Below.
+	Query      Question `json:"query"`
+	Network    string   `json:"network"`
+	Subregions []Trend  `json:"subregions"`
+}
+
+// Trend is one subregion's share of a Series. All have the same steps.
+type Trend struct {
+	Subregion int `json:"subregion"`
+	// Label is the worst of its steps. Retired is as in a Part.
+	Label   Label  `json:"label"`
+	Retired int    `json:"retired"`
+	Steps   []Step `json:"steps"`
+}
+
+// Step sums up the readings in From < time <= To.
+type Step struct {
+	From Time `json:"from"`
+	To   Time `json:"to"`
+	// Label is that of a query for all of them, whatever their values.
+	Label  Label  `json:"label"`
+	Reason string `json:"reason,omitempty"`
+	// Count is the readings that have arrived. If there are none, the next three are nil.
+	Count   int      `json:"count"`
+	Lowest  *float64 `json:"lowest"`
+	Mean    *float64 `json:"mean"`
+	Highest *float64 `json:"highest"`
+	// Over is those of them that are beyond the limit.
+	Over int `json:"over"`
+	// Missing counts the slots that have no reading, and OverByBand those of them whose band is beyond the limit.
+	Missing    int `json:"missing"`
+	OverByBand int `json:"over_by_band"`
+}
+
+// Limits puts a series' limits into words, as in "above 80 kPa".
+func (q Question) Limits() string {
+	var sides []string
+	for _, t := range []Threshold{{Kind: q.Kind, Above: q.Above}, {Kind: q.Kind, Below: q.Below}} {
+		if t.Limit() != "" {
+			sides = append(sides, t.Limit())
+		}
+	}
+	return cmp.Or(strings.Join(sides, " or "), "beyond a limit (none is set)")
+}

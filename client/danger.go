@@ -1,0 +1,44 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+
+	"example.com/levee/api"
+)
+
+// Series returns each subregion's readings summed up step by step, with a label for each step.
+func (c *Client) Series(ctx context.Context, q api.SeriesQuery) (*api.Series, error) {
+	return decoded[api.Series](c.do(ctx, c.order(q.Subregions), slowPatience, http.MethodGet, "/v1/series?"+q.Values().Encode(), nil))
+}
+
+// Rules returns the danger rules in force.
+func (c *Client) Rules(ctx context.Context) (*api.Rules, error) {
+	return get[api.Rules](ctx, c, "/v1/rules", nil, nil)
+}
+
+// ApplyRules replaces the danger rules, and returns once that is on two disks. None brings back the default ones.
+func (c *Client) ApplyRules(ctx context.Context, rules []api.Rule, note api.Note) (*api.Rules, error) {
+	body, err := json.Marshal(api.RulesChange{Note: note, Rules: append([]api.Rule{}, rules...)})
+	if err != nil {
+		return nil, err
+	}
+	return decoded[api.Rules](c.do(ctx, c.order(nil), slowPatience, http.MethodPost, "/v1/rules/apply", body))
+}
+
+// Subregions returns those that a text such as "3,Pump house" names. It asks the server only about names.
+func (c *Client) Subregions(ctx context.Context, text string) (api.Subregions, error) {
+	subregions, err := api.ParseSubregions(text)
+	if err == nil {
+		return subregions, nil
+	}
+	status, err := c.Status(ctx, 0)
+	if err != nil {
+		return nil, err
+	}
+	if subregions, err = status.Stretches.Parse(text); err != nil {
+		return nil, &api.Problem{Type: "about:blank", Title: http.StatusText(http.StatusBadRequest), Status: http.StatusBadRequest, Detail: err.Error()}
+	}
+	return subregions, nil
+}

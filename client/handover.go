@@ -1,0 +1,32 @@
+package client
+
+import (
+	"context"
+	"net/http"
+
+	"example.com/levee/api"
+)
+
+// AlarmsIn is Alarms for those that were open at some time in a window.
+func (c *Client) AlarmsIn(ctx context.Context, w api.Window, subregions ...int) (*api.Alarms, error) {
+	return get[api.Alarms](ctx, c, "/v1/alarms", subregions, w.AddTo(about(subregions)))
+}
+
+// ActionsIn is Actions for those of a window.
+func (c *Client) ActionsIn(ctx context.Context, w api.Window, subregions ...int) (*api.Actions, error) {
+	return get[api.Actions](ctx, c, "/v1/actions", subregions, w.AddTo(about(subregions)))
+}
+
+// Note adds to the operator log, and returns once that is on two disks.
+func (c *Client) Note(ctx context.Context, note api.PlacedNote) (*api.Action, error) {
+	return post(ctx, c, "/v1/notes", note)
+}
+
+// Report returns one HTML page about a window, which needs nothing else to be read.
+func (c *Client) Report(ctx context.Context, w api.Window, subregions ...int) ([]byte, error) {
+	reply, err := c.do(ctx, c.order(subregions), slowPatience, http.MethodGet, "/v1/report?"+w.AddTo(about(subregions)).Encode(), nil)
+	if err != nil {
+		return nil, err
+	}
+	return reply.Body, nil
+}

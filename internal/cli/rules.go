@@ -1,0 +1,102 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"example.com/levee/api"
+	"example.com/levee/client"
+	"example.com/levee/internal/scenario"
+)
+
+func rulesCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "rules",
+		Short:   "Show the rules of danger alarms, or change them",
+		Example: "  levee rules\n  levee rules --yaml > rules.yaml\n  levee rules apply rules.yaml --comment 'spring tide'",
+		Args:    cobra.NoArgs,
+	}
+	find, asJSON := clusterFlags(cmd), addJSONFlag(cmd)
+	asYAML := cmd.Flags().Bool("yaml", false, "print a file that apply reads")
+	cmd.MarkFlagsMutuallyExclusive("json", "yaml")
+	cmd.RunE = withClient(find, func(cmd *cobra.Command, _ []string, c *client.Client) error {
+		rules, err := c.Rules(cmd.Context())
+		if err != nil {
+			return err
+		}
+		if !*asYAML {
+			return errors.Join(printRules(cmd, c, *asJSON, rules), partial(rules.Coverage))
+		}
+		text, err := scenario.RulesYAML(rules.Rules)
+		if err == nil {
+			_, err = cmd.OutOrStdout().Write(text)
+		}
+		return errors.Join(err, partial(rules.Coverage))
+	})
+	cmd.AddCommand(applyRulesCommand(find, asJSON))
+	return cmd
+}
+
+func applyRulesCommand(find func() (client.Config, error), asJSON *bool) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "apply FILE",
+		Short: "Replace the rules of a running network by a file's danger list",
+		Long: `Replace all the rules of a running network by the danger list of a YAML file, which
+may be a scenario. 'danger: []' brings back the default rules.`,
+		Example: "  levee rules apply rules.yaml --comment 'spring tide'",
+		Args:    cobra.ExactArgs(1),
+	}
+	note := noteFlags(cmd)
+	cmd.RunE = withClient(find, func(cmd *cobra.Command, args []string, c *client.Client) error {
+		text, err := os.ReadFile(args[0])
+		if err != nil {
+			return usageError(err)
+		}
+		status, err := c.Status(cmd.Context(), 0)
+		if err != nil {
+			return err
+		}
+		rules, err := scenario.ParseRules(args[0], text, status)
+		if err != nil {
+			return usageError(err)
+		}
+		applied, err := c.ApplyRules(cmd.Context(), rules, *note)
+		if err != nil {
+			return err
+		}
+		err = printRules(cmd, c, *asJSON, applied)
+		if len(applied.Unreachable) > 0 {
+			return fmt.Errorf("the rules are applied, but subregions %v did not confirm them; they get them when their control processes are back", api.Subregions(applied.Unreachable))
+		}
+		return err
+	})
+	return cmd
+}
+
+func printRules(cmd *cobra.Command, c *client.Client, asJSON bool, rules *api.Rules) error {
+	if asJSON {
+		return printJSON(cmd, rules)
+	}
+	status, err := c.Status(cmd.Context(), 0)
+	if err != nil {
+		return err
+	}
+	origin := "from the scenario"
+	if a := rules.Applied; a != nil {
+		origin = fmt.Sprintf("applied by %s at %v", plain(a.By), a.At)
+	}
+	fmt.Fprintf(cmd.OutOrStdout(), "%s, %s\n\n", count(len(rules.Rules), "rule"), origin)
+	t := newTable(cmd.OutOrStdout(), "RULE", "LEVEL", "WHERE", "MET BY")
+	for _, r := range rules.Rules {
+		where := cmp.Or(r.Subregions, "everywhere")
+		if subregions, err := status.Stretches.Parse(r.Subregions); err == nil {
+			where = subregions.Named(status.Stretches.Holding(subregions...))
+		}
+		t.row(r.Name, r.Level, where, r.Threshold)
+	}
+	return t.flush()
+}
