@@ -21,8 +21,11 @@ type Trail struct {
 type Note struct {
 	network.Slot
 	Attempt uint8
-	// Courier says that the report had no reading. Its slot is the courier's.
+	// Courier says that the report had no reading. Its slot is the courier's last.
+	// Only its first sending is noted, with the Eighth of a period after that slot
+	// in which it was handed on.
 	Courier bool
+	Eighth  uint8
 	// To is the sensor whose radio acknowledged it, unless the primary's did.
 	To        network.SensorID
 	ToPrimary bool
@@ -35,7 +38,7 @@ const (
 	// MaxNotedAttempts bounds Note.Attempt.
 	MaxNotedAttempts = 1 << attemptBits
 
-	// A note's last byte holds, from the top: Courier, its age in periods, and Attempt.
+	// A note's last byte holds, from the top: Courier, its age in periods, and Attempt or Eighth.
 	courierBit  = 1 << 7
 	attemptBits = 3
 	maxNoteAge  = 1<<(7-attemptBits) - 1
@@ -43,7 +46,7 @@ const (
 
 // Fits reports whether a report of the given period can carry the note.
 func (n Note) Fits(carrier network.Period) bool {
-	return n.Attempt < MaxNotedAttempts && n.Period <= carrier && carrier-n.Period <= maxNoteAge
+	return n.Attempt|n.Eighth < MaxNotedAttempts && n.Period <= carrier && carrier-n.Period <= maxNoteAge
 }
 
 // Empty reports whether there is nothing to tell.
@@ -62,7 +65,7 @@ func (t *Trail) append(out []byte, sender *Header) []byte {
 			n.To = sender.Sensor
 		}
 		out = binary.AppendVarint(binary.AppendVarint(out, relative(n.Sensor)), relative(n.To))
-		out = append(out, flag(courierBit, n.Courier)|byte(sender.Period-n.Period)<<attemptBits|n.Attempt)
+		out = append(out, flag(courierBit, n.Courier)|byte(sender.Period-n.Period)<<attemptBits|n.Attempt|n.Eighth)
 	}
 	return out
 }
@@ -82,7 +85,11 @@ func (t *Trail) parse(in *reader, sender *Header) {
 		}
 		packed := in.byte()
 		note.Period = sender.Period - network.Period(packed>>attemptBits&maxNoteAge)
-		note.Attempt, note.Courier = packed%MaxNotedAttempts, packed&courierBit != 0
+		if packed&courierBit != 0 {
+			note.Courier, note.Eighth = true, packed%MaxNotedAttempts
+		} else {
+			note.Attempt = packed % MaxNotedAttempts
+		}
 		t.Notes = append(t.Notes, note)
 	}
 }

@@ -20,7 +20,7 @@ func TestTrail(t *testing.T) {
 	bare := len(r.Seal(plan, own))
 	r.Trail = Trail{Failed: []network.SensorID{299}, Notes: []Note{
 		{Slot: network.Slot{Sensor: 300, Period: 39}, To: 0},
-		{Slot: network.Slot{Sensor: 101, Period: 25}, Attempt: 7, Courier: true, ToPrimary: true},
+		{Slot: network.Slot{Sensor: 101, Period: 25}, Eighth: 7, Courier: true, ToPrimary: true},
 		{Slot: network.Slot{Sensor: 555, Period: 40}, Attempt: 1, To: 599},
 	}}
 	sealed := r.Seal(plan, own)

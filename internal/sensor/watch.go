@@ -30,6 +30,9 @@ func (w *watch) handed(now network.Time, plan *network.Plan, self network.Sensor
 	if !n.ToPrimary {
 		n.To, _ = next.Sensor()
 	}
+	if n.Courier {
+		n.Eighth = uint8(max(0, min(7, 8*now.Sub(plan.TimeOf(h.Slot))/plan.Period)))
+	}
 	// A relay cannot tell spoofed reports from real ones, so a flood of them
 	// can crowd out its other notes, but never those of its own reading.
 	rank := func(n report.Note) int {

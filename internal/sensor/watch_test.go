@@ -48,11 +48,11 @@ func TestWatchNotesCouriersFirstSendingsWhileThereIsRoom(t *testing.T) {
 	}
 	const self, relay = 1, 8
 	var w watch
-	hand := func(h report.Header) { w.handed(plan.TimeOf(h.Slot).Add(time.Second), plan, self, &h, relay) }
+	hand := func(h report.Header) { w.handed(plan.TimeOf(h.Slot).Add(10*time.Second), plan, self, &h, relay) }
 	slot := network.Slot{Sensor: 3, Period: 5}
 	hand(report.Header{Slot: slot})
 	hand(report.Header{Slot: slot, Attempt: 1})
-	if got := w.take(6); !slices.Equal(got, []report.Note{{Slot: slot, Courier: true, To: relay}}) {
+	if got := w.take(6); !slices.Equal(got, []report.Note{{Slot: slot, Courier: true, Eighth: 2, To: relay}}) {
 		t.Errorf("got %+v", got)
 	}
 
