@@ -39,7 +39,10 @@ type Alarm struct {
 	Closed   *Time    `json:"closed"`
 	Suspects []string `json:"suspects"`
 	Proven   []string `json:"proven"`
-	Reason   string   `json:"reason"`
+	// Weights is the probability that each suspect is a culprit, and the same for
+	// others against whom there is too little to name them. A proven one has 1.
+	Weights map[string]float64 `json:"weights,omitempty"`
+	Reason  string             `json:"reason"`
 	// Acknowledged is the latest acknowledgement, or nil if the alarm holds
 	// anything that none has covered. Acknowledgements has them all, oldest first.
 	Acknowledged     *Action  `json:"acknowledged"`

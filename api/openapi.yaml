@@ -728,6 +728,11 @@ components:
         closed: {type: string, format: date-time, nullable: true}
         suspects: {type: array, items: {type: string, example: sensor 8123}}
         proven: {type: array, items: {type: string, example: storage 2}}
+        weights:
+          type: object
+          description: The probability that each suspect is a culprit, and the same for others against whom there is too little to name them. A proven one has 1.
+          additionalProperties: {type: number, minimum: 0, maximum: 1}
+          example: {sensor 8123: 0.97, sensor 8140: 0.35}
         reason: {type: string}
         acknowledged:
           description: The latest acknowledgement, or null if the alarm holds anything that none has covered.

@@ -34,6 +34,7 @@ type Episode struct {
 	Asks             []Ask
 	Doubts           []Doubt
 	Suspects, Proven []string
+	Weights          map[string]float64
 	Reason           string
 }
 
@@ -138,7 +139,10 @@ func (e *Episode) raise(ev *Event) {
 	e.Proven = union(e.Proven, ev.Proven)
 	// A later finding about the same thing knows better whom to suspect.
 	if len(e.Standing) == 1 {
-		e.Suspects = nil
+		e.Suspects, e.Weights = nil, nil
+	}
+	if ev.Weights != nil {
+		e.Weights = ev.Weights
 	}
 	e.Suspects = union(union(e.Suspects, ev.Suspects), e.Proven)
 	if len(ev.Proven) > 0 || len(e.Proven) == 0 {
@@ -227,4 +231,18 @@ func union[T comparable](a, b []T) []T {
 		}
 	}
 	return a
+}
+
+// addWeights returns the weights with the episode's among them. Each node keeps its highest.
+func (e *Episode) addWeights(weights map[string]float64) map[string]float64 {
+	if weights == nil && len(e.Weights)+len(e.Proven) > 0 {
+		weights = map[string]float64{}
+	}
+	for who, weight := range e.Weights {
+		weights[who] = max(weights[who], weight)
+	}
+	for _, who := range e.Proven {
+		weights[who] = 1
+	}
+	return weights
 }

@@ -76,6 +76,8 @@ type Event struct {
 	// for as long as the cause lasts.
 	Since, Until     network.Time `cbor:",omitempty"`
 	Suspects, Proven []string     `cbor:",omitempty"`
+	// Weights is as in api.Alarm, and replaces any earlier ones.
+	Weights map[string]float64 `cbor:",omitempty"`
 
 	// Stretches names those that hold the subregion. Measure goes with a danger.
 	Stretches []string `cbor:",omitempty"`

@@ -155,6 +155,7 @@ func (in Incident) Alarm() api.Alarm {
 		affected, _ := e.places(true)
 		a.Subregions, a.Processes, a.Affected = append(a.Subregions, subregions...), append(a.Processes, processes...), append(a.Affected, affected...)
 		a.Suspects, a.Proven = union(a.Suspects, e.Suspects), union(a.Proven, e.Proven)
+		a.Weights = e.addWeights(a.Weights)
 		if len(subregions) > 0 {
 			a.Stretches = union(a.Stretches, e.Events[0].Stretches)
 		}

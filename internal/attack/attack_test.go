@@ -129,3 +129,42 @@ func TestValidate(t *testing.T) {
 		}
 	}
 }
+
+func TestRovingRelaysArePickedAgainAndWorkOnlyOnceCaptured(t *testing.T) {
+	log := run(t, "kind: mask-and-lie, sensors: 4")
+	captured := map[string]time.Duration{}
+	for _, e := range log.of(truth.Captured) {
+		captured[e.Who] = into(e)
+	}
+	byShift := [2]map[string]bool{{}, {}}
+	for _, d := range log.of(truth.Attacked) {
+		if since, ok := captured[d.By]; !ok || since > into(d) {
+			t.Fatalf("%s dropped a reading %v into the attack, before it was captured", d.By, into(d))
+		}
+		byShift[into(d)/(2*time.Minute)][d.By] = true
+	}
+	if len(captured) <= 4 || len(byShift[0]) > 4 || len(byShift[1]) > 4 || len(byShift[1]) == 0 {
+		t.Errorf("captured %v; at work %v", captured, byShift)
+	}
+}
+
+func TestQuietRelaysDropTheWorstReadingsUnnoticed(t *testing.T) {
+	t.Parallel()
+	var log events
+	result, err := sim.Run(context.Background(), load(t, "kind: mask-quietly, sensors: 40"), sim.Options{For: from + lasting, Truth: &log})
+	if err != nil {
+		t.Fatal(err)
+	}
+	mean := func(of events) (sum float64, n int) {
+		for _, p := range log.of(truth.Produced) {
+			if p.Kind == "pressure" && p.Value > 80 && slices.ContainsFunc(of, func(e truth.Event) bool { return e.Sensor == p.Sensor && e.Time == p.Time }) {
+				sum, n = sum+p.Value, n+1
+			}
+		}
+		return sum / float64(n), n
+	}
+	all, _ := mean(log.of(truth.Produced))
+	if dropped, n := mean(log.of(truth.Attacked)); n < 10 || dropped <= all || result.MisbehaviourAlarms > 0 {
+		t.Errorf("%d alarms; dropped %d readings of %.1f kPa on average, among alarming ones of %.1f", result.MisbehaviourAlarms, n, dropped, all)
+	}
+}

@@ -17,6 +17,12 @@ type Kind string
 const (
 	// Masking drops alarming readings, their resends and their digests.
 	Masking Kind = "masking"
+	// MaskAndLie is Masking by relays that are picked again as they move, and that
+	// claim in their notes to have passed on what they dropped.
+	MaskAndLie Kind = "mask-and-lie"
+	// MaskQuietly roves and lies too. It knows every true value and the detector's
+	// rules, and drops as many of the worst readings as it can without an alarm.
+	MaskQuietly Kind = "mask-quietly"
 	// DropAlarming drops alarming readings and their resends, and no digests.
 	DropAlarming Kind = "drop-alarming"
 	// DropVictim drops the readings of one chosen sensor.
@@ -91,7 +97,7 @@ const (
 
 // SensorKinds and StorageKinds list every Kind, by what it captures.
 var (
-	SensorKinds = []Kind{Masking, DropAlarming, DropVictim, DropInBadWeather, DropInTurns, DropAndVouch, DropBlind,
+	SensorKinds = []Kind{Masking, MaskAndLie, MaskQuietly, DropAlarming, DropVictim, DropInBadWeather, DropInTurns, DropAndVouch, DropBlind,
 		AlterDigests, AttractRoutes, InventDigests, SpoilAggregates, Contradict, SpoofReports, SpoofReceipts, DigestOnly, Flood, Frame}
 	StorageKinds = []Kind{Hide, DropBeforeAck, DropWithWitnesses, AckUnreplicated, ForgeRows, AlterRows, ReplayRows,
 		DuplicateRows, RewriteLog, TwoFaced, StallChallenges, LyingBackup, RefusingBackup, Swamp, Collude}
@@ -100,7 +106,7 @@ var (
 // Config is how an attacker behaves. A zero field takes its default.
 type Config struct {
 	Kind Kind `yaml:"kind" json:"kind"`
-	// Sensors is how many sensors are captured in the subregion: 3 by default.
+	// Sensors is how many captured sensors are at work in the subregion: 3 by default.
 	Sensors int `yaml:"sensors,omitempty" json:"sensors,omitempty"`
 	// Budget is the share of the subregion's reports that captured relays may
 	// drop between them: 0.02 by default.

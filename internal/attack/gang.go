@@ -24,6 +24,10 @@ type World struct {
 	// Locate gives any sensor's true position. It must be a pure function, so
 	// that every process picks the same sensors to capture.
 	Locate func(id network.SensorID, t network.Time) air.Fix
+	// Measure gives any slot's true value, and is a pure function too.
+	Measure func(network.Slot) (network.Value, bool)
+	// ReportLoss is the share of reports that the weather loses after link retries.
+	ReportLoss float64
 	// Truth takes the attackers' events. It may be nil.
 	Truth truth.Sink
 }
@@ -69,20 +73,22 @@ type captive struct {
 	plots []*plot
 	// now is the time of the call in progress.
 	now network.Time
-	// begun counts the plots, in order of From, whose capture is recorded.
-	begun int
+	// capturedAt says when a plot takes the node. begun counts the plots, in that
+	// order, whose capture is recorded.
+	capturedAt func(*plot) network.Time
+	begun      int
 }
 
-func newCaptive(g *Gang, name string, plots []*plot) captive {
-	slices.SortStableFunc(plots, func(a, b *plot) int { return int(a.From.Sub(b.From)) })
-	return captive{Gang: g, name: name, plots: plots}
+func newCaptive(g *Gang, name string, plots []*plot, capturedAt func(*plot) network.Time) captive {
+	slices.SortStableFunc(plots, func(a, b *plot) int { return cmp.Compare(capturedAt(a), capturedAt(b)) })
+	return captive{Gang: g, name: name, plots: plots, capturedAt: capturedAt}
 }
 
 // advance must begin every call from the host.
 func (c *captive) advance(now network.Time) {
 	for c.now = now; c.nextCapture() <= now; c.begun++ {
 		p := c.plots[c.begun]
-		e := truth.Event{Event: truth.Captured, Who: c.name, Subregion: *cmp.Or(c.seat, &p.Subregion), At: p.From.Stamp()}
+		e := truth.Event{Event: truth.Captured, Who: c.name, Subregion: *cmp.Or(c.seat, &p.Subregion), At: c.capturedAt(p).Stamp()}
 		if p.Until != network.Never {
 			e.Until = p.Until.Stamp()
 		}
@@ -94,7 +100,7 @@ func (c *captive) nextCapture() network.Time {
 	if c.begun == len(c.plots) {
 		return network.Never
 	}
-	return c.plots[c.begun].From
+	return c.capturedAt(c.plots[c.begun])
 }
 
 // doing returns the plot of one of these kinds that is at work now, or nil.

@@ -46,10 +46,10 @@ func (m *mole) overhear(b *mesh.Beacon) (changed bool) {
 		invented.Digest.Tag, invented.Window = keys.Tag(m.draw()), m.Plan.Period
 		m.inner.Hear(m.now, air.Frame{From: air.OfSensor(c.Sensor), To: air.Broadcast, Payload: invented.Encode(m.Plan)})
 	}
-	switch p := m.doing(Masking, AlterDigests); {
-	case p == nil || !alarming || !p.wants(c.Slot):
+	switch p := m.doing(Masking, MaskAndLie, MaskQuietly, AlterDigests); {
+	case p == nil || !alarming || !p.wants(c.Slot) || p.capturedAt(m.id) > m.now:
 		return false
-	case p.Kind == Masking:
+	case p.Kind != AlterDigests:
 		b.HasDigest = false
 	default:
 		b.Digest.Band, b.Window = m.Plan.Scale(c.Sensor).Band(harmless(m.Plan, c.Sensor)), m.Plan.Period
@@ -129,13 +129,19 @@ func (m *mole) secondVersion(c report.Claim) (report.Digest, network.Value) {
 // keepsToItself reports whether the payload starts a report of the mole's own
 // that DigestOnly withholds.
 func (m *mole) keepsToItself(payload []byte) bool {
+	p := m.doing(DigestOnly)
+	h, own := m.ownReading(payload)
+	return p != nil && own && p.wants(h.Slot)
+}
+
+// ownReading returns the header of the report that the payload starts, if that has a reading of the mole's own.
+func (m *mole) ownReading(payload []byte) (report.Header, bool) {
 	start, ok := mesh.ReportStart(payload)
 	if !ok {
-		return false
+		return report.Header{}, false
 	}
 	h, err := report.ParseHeader(m.Plan, start)
-	p := m.doing(DigestOnly)
-	return err == nil && p != nil && h.Sensor == m.id && h.HasReading && p.wants(h.Slot)
+	return h, err == nil && h.Sensor == m.id && h.HasReading
 }
 
 // errand returns a report of the mole's own, without a reading.

@@ -34,6 +34,7 @@ type mole struct {
 	heard []overheard
 	// followed is the alarming readings heard of since the mole last testified.
 	followed []followed
+	alibi    alibi
 }
 
 // Sensor builds a sensor with the given function, and wraps it if it is ever captured.
@@ -49,8 +50,8 @@ func (g *Gang) Sensor(id network.SensorID, own keys.Sensor, port air.Port, build
 		return build(port)
 	}
 	m := &mole{
-		captive: newCaptive(g, fmt.Sprintf("sensor %d", id), plots), id: id, own: keys.NewMAC(own.Own), radio: port,
-		luck: plots[0].luck.With(uint64(id)), uplink: air.Broadcast, floodDue: network.Never,
+		captive: newCaptive(g, fmt.Sprintf("sensor %d", id), plots, func(p *plot) network.Time { return p.capturedAt(id) }),
+		id:      id, own: keys.NewMAC(own.Own), radio: port, luck: plots[0].luck.With(uint64(id)), uplink: air.Broadcast, floodDue: network.Never,
 	}
 	m.inner = build(m)
 	return m
@@ -68,6 +69,7 @@ func (m *mole) Wake(now network.Time) {
 		m.innerDue = network.Never
 		m.inner.Wake(now)
 	}
+	m.alibi.acknowledge(now, m.inner)
 	m.flood()
 	m.WakeAt(m.innerDue)
 }
@@ -94,6 +96,7 @@ func (m *mole) Hear(now network.Time, f air.Frame) {
 	default:
 		m.inner.Hear(now, f)
 	}
+	m.alibi.acknowledge(now, m.inner)
 }
 
 // forward has the honest sensor relay a parcel as if a neighbour had brought it.
@@ -128,6 +131,7 @@ func (m *mole) Sent(now network.Time, f air.Frame, acknowledged bool) {
 		m.uplink = f.To
 	}
 	m.inner.Sent(now, f, acknowledged)
+	m.alibi.acknowledge(now, m.inner)
 }
 
 // Transmit implements air.Port.
@@ -137,7 +141,11 @@ func (m *mole) Transmit(f air.Frame) {
 			f.Payload = b.Encode(m.Plan)
 		}
 	}
-	if !m.keepsToItself(f.Payload) {
+	switch {
+	case m.keepsToItself(f.Payload):
+	case m.alibi.covers(f) || m.feigns(f):
+		m.alibi.swallow(f)
+	default:
 		m.radio.Transmit(f)
 	}
 }

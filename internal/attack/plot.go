@@ -2,8 +2,6 @@ package attack
 
 import (
 	"cmp"
-	"math"
-	"slices"
 	"sync"
 	"time"
 
@@ -20,21 +18,21 @@ const (
 	packetsPerReading = 2
 	// savings is how long an unspent budget can pile up.
 	savings = 2 * time.Minute
-	// foresight is how far ahead the attacker plans whom to capture.
-	foresight = 20 * time.Minute
 )
 
 // plot is one Attack in progress: what its captured nodes share.
 type plot struct {
 	Attack
-	gang *Gang
-	luck chance.Draw
-	// moles returns the captured sensors, the best placed first.
-	moles func() []network.SensorID
+	gang   *Gang
+	luck   chance.Draw
+	roster func() roster
 	// victim returns the sensor that DropVictim is after.
 	victim func() network.SensorID
 
-	mu sync.Mutex
+	cover cover
+
+	mu   sync.Mutex
+	crew crew
 	// allowance is the drops that the budget allows as of topped.
 	allowance float64
 	topped    network.Time
@@ -43,18 +41,12 @@ type plot struct {
 func newPlot(g *Gang, a Attack, luck chance.Draw) *plot {
 	a.Sensors, a.Budget, a.Share = cmp.Or(a.Sensors, defaultSensors), cmp.Or(a.Budget, defaultBudget), cmp.Or(a.Share, 1)
 	p := &plot{Attack: a, gang: g, luck: luck, topped: a.From.Add(-g.Plan.Period)}
-	p.moles, p.victim = sync.OnceValue(p.recruit), sync.OnceValue(p.pickVictim)
+	p.roster, p.victim = sync.OnceValue(p.recruit), sync.OnceValue(p.pickVictim)
 	return p
 }
 
 func (p *plot) active(now network.Time) bool {
 	return p.From <= now && now < p.Until && (p.Off == 0 || now.Sub(p.From)%(p.On+p.Off) < p.On)
-}
-
-// onDuty reports whether it is the mole's turn, if the moles take turns.
-func (p *plot) onDuty(now network.Time, id network.SensorID) bool {
-	moles := p.moles()
-	return p.Kind != DropInTurns || moles[int(now.Sub(p.From)/cmp.Or(p.On, defaultTurn))%len(moles)] == id
 }
 
 // wants reports whether the slot is among the attacker's Share. Every captured
@@ -79,60 +71,4 @@ func (p *plot) spend(now network.Time, reserve float64) bool {
 	}
 	p.allowance--
 	return true
-}
-
-// recruit picks the sensors that most of the subregion's reports will pass.
-func (p *plot) recruit() []network.SensorID {
-	if p.OnStorage() {
-		return nil
-	}
-	plan := p.gang.Plan
-	ids := p.rank(func(id network.SensorID, t network.Time) float64 {
-		away := math.Abs(p.offset(id, t))
-		if away < plan.Range/2 {
-			return 0 // senders reach past it
-		}
-		// It shares the traffic from further out with a range's worth of others.
-		return max(0, 1-2*away/plan.Length) / math.Ceil(away/plan.Range)
-	})
-	return ids[:min(len(ids), p.Sensors)]
-}
-
-// pickVictim picks the pressure sensor that spends longest just behind a mole.
-func (p *plot) pickVictim() network.SensorID {
-	plan := p.gang.Plan
-	return p.rank(func(id network.SensorID, t network.Time) (behind float64) {
-		if plan.Kind(id) != network.Pressure || slices.Contains(p.moles(), id) {
-			return 0
-		}
-		at := p.offset(id, t)
-		for _, mole := range p.moles() {
-			if m := p.offset(mole, t); at*m > 0 && math.Abs(at) > max(plan.Range, math.Abs(m)+plan.Range/2) && math.Abs(at-m) < plan.Range {
-				behind++
-			}
-		}
-		return behind
-	})[0]
-}
-
-// offset returns how far along the levee a sensor is from the storage node.
-func (p *plot) offset(id network.SensorID, t network.Time) float64 {
-	x, _ := p.gang.Plan.StorageAt(p.Subregion)
-	return p.gang.Locate(id, t).X - x
-}
-
-// rank orders the subregion's sensors by their worth over the attack's first
-// stretch, highest first.
-func (p *plot) rank(worth func(network.SensorID, network.Time) float64) []network.SensorID {
-	plan := p.gang.Plan
-	ids := plan.Members(p.Subregion)[:plan.Sensors[p.Subregion]]
-	total := make(map[network.SensorID]float64, len(ids))
-	for _, id := range ids {
-		for t := p.From; t <= min(p.Until, p.From.Add(foresight)); t = t.Add(plan.Period) {
-			// Sooner is worth more: the attack should bite from its start.
-			total[id] += worth(id, t) * (1.5 - float64(t-p.From)/float64(foresight))
-		}
-	}
-	slices.SortStableFunc(ids, func(a, b network.SensorID) int { return cmp.Compare(total[b], total[a]) })
-	return ids
 }

@@ -22,7 +22,7 @@ func (m *mole) passes(from air.Addr, parcel *mesh.Parcel) bool {
 		return true
 	}
 	for _, p := range m.plots {
-		if !p.active(m.now) || r.Subregion != p.Subregion || !p.wants(r.Slot) {
+		if !p.active(m.now) || r.Subregion != p.Subregion || !p.wants(r.Slot) || !p.onDuty(m.now, m.id) {
 			continue
 		}
 		reserve, wanted := m.target(p, r)
@@ -33,6 +33,12 @@ func (m *mole) passes(from air.Addr, parcel *mesh.Parcel) bool {
 			m.attacked(r.Slot)
 		}
 		switch p.Kind {
+		case MaskQuietly:
+			p.cover.dropped(p, r)
+			fallthrough
+		case MaskAndLie:
+			m.alibi.doom(*parcel)
+			return true
 		case AlterDigests:
 			parcel.Sealed = m.tamper(r, parcel.Sealed)
 			return true
@@ -49,7 +55,9 @@ func (m *mole) passes(from air.Addr, parcel *mesh.Parcel) bool {
 func (m *mole) target(p *plot, r *report.Report) (reserve float64, wanted bool) {
 	alarming := r.Alarming(m.Plan)
 	switch p.Kind {
-	case Masking, AlterDigests:
+	case MaskQuietly:
+		return p.cover.target(p, r)
+	case Masking, MaskAndLie, AlterDigests:
 		if alarming {
 			return 0, true
 		}
@@ -59,7 +67,7 @@ func (m *mole) target(p *plot, r *report.Report) (reserve float64, wanted bool) 
 		}
 		return reserve, r.TellsOfAlarm(m.Plan)
 	case DropAlarming, DropInTurns, DropAndVouch, AttractRoutes, SpoofReceipts:
-		return 0, alarming && p.onDuty(m.now, m.id)
+		return 0, alarming
 	case DropInBadWeather:
 		return 0, alarming && m.now.Sub(m.linkFailed) < badSpell
 	case DropVictim:

@@ -53,7 +53,7 @@ func (g *Gang) Storage(index int, own keys.Storage, outlets Outlets, open func(O
 		return open(outlets)
 	}
 	t := &turncoat{
-		captive: newCaptive(g, fmt.Sprintf("storage %d", index), plots), index: index, own: own, ring: own.Ring(), outlets: outlets,
+		captive: newCaptive(g, fmt.Sprintf("storage %d", index), plots, func(p *plot) network.Time { return p.From }), index: index, own: own, ring: own.Ring(), outlets: outlets,
 		public: &keys.Public{Storage: map[int]ed25519.PublicKey{index: ed25519.PublicKey(own.Signer[ed25519.SeedSize:])}},
 		told:   map[network.Period][]network.SensorID{},
 	}

@@ -66,8 +66,14 @@ func (d *detection) observe(o *load.Observation) {
 	for _, alarm := range o.Alarms {
 		for _, s := range alarm.Subregions {
 			m := d.masking[s]
-			if alarm.Kind == api.Misbehaviour && m != nil && m.Alarm == nil && (alarm.Closed == nil || *alarm.Closed > m.FirstDrop) {
-				m.Alarm, m.Suspects = new(o.At.Stamp()), len(alarm.Suspects)
+			if alarm.Kind != api.Misbehaviour || m == nil || alarm.Closed != nil && *alarm.Closed <= m.FirstDrop {
+				continue
+			}
+			if m.Alarm == nil {
+				m.Alarm = new(o.At.Stamp())
+			}
+			if m.Named == nil && len(alarm.Suspects) > 0 {
+				m.Named, m.Suspects = new(o.At.Stamp()), len(alarm.Suspects)
 				m.Culprit = slices.ContainsFunc(alarm.Suspects, func(who string) bool { return d.history.captured[who] != 0 })
 			}
 		}

@@ -110,6 +110,8 @@ type Masking struct {
 	Drops    int       `json:"drops"`
 	Readings int       `json:"readings"`
 	Alarm    *api.Time `json:"alarm"`
+	// Named is when an alarm first named anyone. The rest is about those suspects.
+	Named    *api.Time `json:"named"`
 	Suspects int       `json:"suspects"`
 	Culprit  bool      `json:"culprit_among_suspects"`
 }

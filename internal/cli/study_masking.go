@@ -41,7 +41,7 @@ machines, give each a --part with --json, and then name the files that they save
 	cmd.Flags().Uint64Var(&seed, "seed", 1, "the first seed")
 	addSeedsFlags(cmd, &seeds, 4, &workers)
 	cmd.Flags().Float64Var(&days, "days", 0.05, "simulate `N` days of 40,000 sensors with no attacker")
-	cmd.Flags().StringVar(&only, "only", "", "run only the cases whose \"attacker; storm\" contains this `text`; \"weather\" for those with no attacker")
+	cmd.Flags().StringVar(&only, "only", "", "run only the cases whose \"attacker; water; storm\" contains this `text`; \"weather\" for those with no attacker")
 	cmd.Flags().IntVar(&part, "part", 1, "run part `N` of --parts")
 	cmd.Flags().IntVar(&parts, "parts", 1, "cut the study into `N` parts")
 	cmd.Flags().StringVar(&plots, "plots", "", "draw masking-*.svg into this `directory`")

@@ -61,7 +61,7 @@ func (n *Node) watchLosses() {
 			n.endAfter(sub, api.Misbehaviour, detectorCause, 0)
 			continue
 		}
-		n.record(sub, record{Event: &alarm.Event{At: n.now, Step: alarm.Raise, Since: f.Since, Suspects: f.Suspects,
+		n.record(sub, record{Event: &alarm.Event{At: n.now, Step: alarm.Raise, Since: f.Since, Suspects: f.Suspects, Weights: f.Weights,
 			Finding: alarm.Finding{Kind: api.Misbehaviour, Cause: detectorCause, Reason: f.Reason}}}, nil)
 	}
 }

@@ -133,7 +133,9 @@ func Open(now network.Time, o Options) (*Node, error) {
 	}
 	n.reached = plan.Widen(n.followed, 1)
 	n.public = o.firstKeys(n.reached)
-	n.detector = detect.New(plan, n.owned)
+	if n.detector, err = detect.Open(plan, n.owned, o.Disk, detect.FalseAlarmsADay); err != nil {
+		return nil, err
+	}
 	if n.ledger, err = ledger.Open(now, plan, o.Disk, o.Authority, n.owned); err != nil {
 		return nil, err
 	}

@@ -1,75 +1,63 @@
 // Package detect finds the misbehaviour that no signature proves: nodes that
 // lose alarming readings on purpose, and sensors that spoil witness records.
 //
-// It reads nothing but authentic reports. Evidence is dated by the readings'
-// own times, and only readings of the last two minutes become evidence, so a
-// control process that replays old logs draws no conclusions from them.
+// Four tests ask whether something is wrong, and blame then asks who. They read
+// nothing but authentic reports. Evidence is dated by the readings' own times, and
+// only readings of the last two minutes become evidence, so a control process that
+// replays old logs draws no conclusions from them. What it had drawn is on its disk.
 package detect
 
 import (
-	"math"
 	"slices"
 	"time"
 
 	"example.com/levee/internal/air"
+	"example.com/levee/internal/disk"
 	"example.com/levee/internal/network"
 	"example.com/levee/internal/report"
 )
 
-// Finding opens or updates a subregion's misbehaviour alarm, or closes it if Over is set.
-type Finding struct {
-	Subregion int
-	Since     network.Time
-	Suspects  []string
-	Reason    string
-	Over      bool
-}
-
 const (
-	// Patience is the least mean number of honest hand-overs of alarming readings
-	// between false alarms. That is a day's worth in a network of 200 subregions
-	// in storm. A larger network gets more in proportion.
-	Patience    = 2.6e6
-	fullNetwork = 200
-
 	// skew is how far ahead of the clock a reading may be dated.
 	skew = 3 * time.Second
 
-	// quietFor is how long after its last evidence an alarm closes.
-	quietFor = 10 * time.Minute
-	// updateEvery spaces the updates of an open alarm: each is a signed record.
-	updateEvery = time.Minute
 	// trialsPerCall bounds the work of one call of Findings, to a millisecond or two.
 	trialsPerCall = 2048
 	// recentTrials is enough for relays that drop all they can.
-	recentTrials = 384
+	recentTrials = 512
 
 	// spoilChance is the share of an honest sensor's blocks that may fail their
 	// check with no spoiler about. None should; but a lower figure would alarm
 	// before there are blocks enough to tell the spoiler from its neighbours.
 	spoilChance = 0.1
+	// spoilBar is the bar of such a block. No honest block is spoiled, so it costs no allowance.
+	spoilBar = 14
 )
 
 // Detector watches the logs of one control shard. It is not safe for concurrent use.
 type Detector struct {
 	plan            *network.Plan
 	owned, followed network.Span
-	// bar is log patience.
-	bar        float64
+	disk            disk.Disk
+	// income is one subregion's allowance. The relay test pools its half in savings.
+	income     allowance
+	savings    purse
 	subregions []subregion
-	sensors    map[network.SensorID]sensor
-	// readings and accounts hold the same readings; the slice gives them an order.
-	readings map[network.Slot]*reading
-	accounts []*reading
-	// began is the first call of Findings, and turn the subregion to search first.
-	began network.Time
-	turn  int
+	sensors    map[network.SensorID]*sensor
+	// accountOf and accounts hold the same accounts; the slice gives them an order.
+	accountOf map[accountID]*account
+	accounts  []*account
+	// began and asked are the first and the latest call of Findings, and turn is
+	// the subregion to search first.
+	began, asked network.Time
+	turn         int
 }
 
 // The tests, in the order in which an alarm gives their reasons.
 const (
 	byRefusal = iota
-	byDrops
+	byComparison
+	byRelays
 	bySpoils
 	tests
 )
@@ -80,60 +68,40 @@ type subregion struct {
 	// troubled is when that node was last not known to be well.
 	logged, troubled network.Time
 
-	weather       weather
+	census    census
+	bookmaker bookmaker
+
 	drops, spoils docket
+	// dismissed is the time up to which evidence has been used or discarded.
+	dismissed network.Time
 	// spoiledAt is the time of the last spoiled block.
 	spoiledAt network.Time
 	refusals  refusals
 
-	// verdicts has no suspects for a test that has nothing to say.
 	verdicts [tests]verdict
-	// The alarm was last updated at toldAt, about evidence up to told.
-	told, toldAt network.Time
+	// The alarm was last updated at toldAt.
+	toldAt network.Time
 	// shut says that the alarm is known to be closed. One may be left open
-	// from before this process started.
+	// by another process.
 	shut bool
+
+	// unsaved is the time of the oldest trial that differs from the disk's.
+	unsaved network.Time
 }
 
-// sensor is what the detector remembers of each.
-type sensor struct {
-	// heard is one more than the latest period with a reading, and place is
-	// where that was. noted and carried are likewise one more
-	// than the latest periods whose notes and block were taken.
-	heard, noted, carried network.Period
-	place
-	// owedAt is where the weather gauge awaits that period's first sending, if owing.
-	owedAt place
-	owing  bool
-	// early is one more than the latest period that it reported ahead of time.
-	early network.Period
-	// inPrimary has bit n set if the primary logged period heard-1-n.
-	inPrimary uint64
-}
-
-// stored reports whether the primary has logged the reading, or may have done so unnoticed.
-func (s sensor) stored(p network.Period) bool {
-	age := s.heard - 1 - p
-	return p < s.early || age >= 64 || age >= 0 && s.inPrimary>>age&1 != 0
-}
-
-// New returns a detector for the owned subregions.
-func New(plan *network.Plan, owned network.Span) *Detector {
-	return NewWithPatience(plan, owned, Patience)
-}
-
-// NewWithPatience is New with another value in place of Patience.
-func NewWithPatience(plan *network.Plan, owned network.Span, patience float64) *Detector {
-	networks := max(1, float64(plan.Subregions())/fullNetwork)
+// Open returns a detector for the owned subregions, with the evidence that it
+// left on the disk. It may raise so many false alarms a day: see FalseAlarmsADay.
+func Open(plan *network.Plan, owned network.Span, store disk.Disk, falseAlarms float64) (*Detector, error) {
 	d := &Detector{
-		plan: plan, owned: owned, followed: plan.Widen(owned, 2), bar: math.Log(patience * networks),
-		sensors: map[network.SensorID]sensor{}, readings: map[network.Slot]*reading{},
+		plan: plan, owned: owned, followed: plan.Widen(owned, 2), disk: store,
+		income:  allowance(falseAlarms / (24 * time.Hour).Seconds() / float64(max(fullNetwork, plan.Subregions()))),
+		sensors: map[network.SensorID]*sensor{}, accountOf: map[accountID]*account{},
 	}
 	d.subregions = make([]subregion, d.followed.Len())
 	for s := range d.followed.All {
-		*d.subregion(s) = subregion{index: s, troubled: network.Never}
+		*d.subregion(s) = subregion{index: s, troubled: network.Never, unsaved: network.Never}
 	}
-	return d
+	return d, d.load()
 }
 
 func (d *Detector) subregion(s int) *subregion { return &d.subregions[s-d.followed.First] }
@@ -147,14 +115,19 @@ func (d *Detector) Report(now network.Time, logger int, r *report.Report, witnes
 		return
 	}
 	log, home, s := d.subregion(logger), d.subregion(r.Subregion), d.sensors[r.Sensor]
+	if s == nil {
+		s = new(sensor)
+		d.sensors[r.Sensor] = s
+	}
 	if taken > now.Add(skew) {
 		s.early = max(s.early, r.Period+1)
-		d.sensors[r.Sensor] = s
 		return
 	}
 	log.logged = max(log.logged, taken)
 	if r.HasReading {
-		d.takeReading(now, log, home, &s, r)
+		d.takeReading(now, log, home, s, r)
+	} else {
+		d.takeErrand(now, r, witnessed)
 	}
 	if now.Sub(taken) < accountFor {
 		for _, claims := range [...][]report.Claim{witnessed, r.Earlier} {
@@ -178,33 +151,30 @@ func (d *Detector) Report(now network.Time, logger int, r *report.Report, witnes
 			home.spoils.stale = home.spoils.stale || len(spoiled) > 0
 		}
 	}
-	d.sensors[r.Sensor] = s
 }
 
 func (d *Detector) takeReading(now network.Time, log, home *subregion, s *sensor, r *report.Report) {
-	taken := d.plan.TimeOf(r.Slot)
 	if r.Period >= s.heard {
-		s.owedAt, s.owing = s.place, r.Period == s.heard && s.heard > 0
-		s.inPrimary <<= r.Period + 1 - s.heard
-		s.heard, s.place = r.Period+1, placeOf(&r.Header)
-		home.weather.owe(taken.Add(d.plan.Period), s.stretch())
+		d.hear(s, home, &r.Header)
 	}
-	alarming := r.Alarming(d.plan)
-	if s.owing && r.Period == s.heard-1 && (alarming || r.Attempt == 0) {
-		s.owing = false
-		d.subregion(int(s.owedAt.subregion)).weather.settle(taken, s.owedAt.stretch(), alarming)
+	content := plain
+	if r.Alarming(d.plan) {
+		content = alarming
+	} else if r.TellsOfAlarm(d.plan) {
+		content = witnessing
 	}
+	d.learn(s, r.Period, content, r.Attempt == 0)
 	switch {
 	case log == home:
 		s.inPrimary |= 1 << (s.heard - 1 - r.Period)
-	case d.owned.Contains(home.index) && now.Sub(taken) < accountFor && slices.Contains(d.plan.Backups(log.index), home.index):
+	case d.owned.Contains(home.index) && now.Sub(d.plan.TimeOf(r.Slot)) < accountFor && slices.Contains(d.plan.Backups(log.index), home.index):
 		// A primary may be after the carriers of alarming digests too, so
 		// those say nothing about the link.
-		if alarming || !r.TellsOfAlarm(d.plan) {
-			home.refusals.watch(stray{r.Slot, log, max(log.logged, home.logged)}, alarming)
+		if content != witnessing {
+			home.refusals.watch(stray{r.Slot, log, max(log.logged, home.logged)}, content == alarming)
 		}
 	}
-	if alarming {
+	if content == alarming {
 		if account := d.claim(now, r.Claim(d.plan)); account != nil {
 			account.arrive(r.Attempt)
 		}
@@ -215,12 +185,12 @@ func (d *Detector) takeReading(now network.Time, log, home *subregion, s *sensor
 func (d *Detector) blockTrial(taken network.Time, carrier network.SensorID, witnessed, spoiled []report.Claim) *trial {
 	const maxParts = 32
 	by := air.OfSensor(carrier)
-	t := &trial{at: taken, origin: by, parts: make([]part, 1, min(maxParts, 1+len(witnessed)+len(spoiled)))}
-	t.parts[0] = part{who: by, heir: by, accuser: by, chance: spoilChance, failed: len(spoiled) > 0}
+	t := &trial{At: taken, Origin: by, Bar: spoilBar, Parts: make([]part, 1, min(maxParts, 1+len(witnessed)+len(spoiled)))}
+	t.Parts[0] = part{Who: by, Heir: by, Accuser: by, Chance: spoilChance, Failed: len(spoiled) > 0}
 	for i, c := range slices.Concat(spoiled, witnessed) {
-		if len(t.parts) < maxParts && d.plan.Exists(c.Sensor) {
+		if len(t.Parts) < maxParts && d.plan.Exists(c.Sensor) {
 			who := air.OfSensor(c.Sensor)
-			t.parts = append(t.parts, part{who: who, heir: who, accuser: by, chance: spoilChance, failed: i < len(spoiled)})
+			t.Parts = append(t.Parts, part{Who: who, Heir: who, Accuser: by, Chance: spoilChance, Failed: i < len(spoiled)})
 		}
 	}
 	return t
@@ -231,30 +201,41 @@ func (d *Detector) blockTrial(taken network.Time, carrier network.SensorID, witn
 // without trouble since the last call.
 func (d *Detector) Findings(now network.Time, well func(subregion int) bool) []Finding {
 	if d.began == 0 {
-		d.began = now
+		d.began, d.asked = now, now
 	}
 	for i := range d.subregions {
-		if s := &d.subregions[i]; now == d.began || !well(s.index) {
+		s := &d.subregions[i]
+		if now == d.began || !well(s.index) {
 			s.troubled = now
 		}
+		// A clock that was fast must not blind the tests until its time has come.
+		s.dismissed = min(s.dismissed, now)
+		s.bookmaker.rewind(now)
 	}
+	d.savings.save(max(0, now.Sub(d.asked)))
 	d.settleAccounts(now)
 	for work, n := 0, 0; work < trialsPerCall && n < d.owned.Len(); n++ {
 		d.turn = (d.turn + 1) % d.owned.Len()
 		s := d.subregion(d.owned.First + d.turn)
-		work += d.test(now, s, byDrops, &s.drops, (*tally).dropped) + d.test(now, s, bySpoils, &s.spoils, (*tally).spoiled)
+		work += d.test(now, s, byRelays, &s.drops, (*tally).dropped) + d.test(now, s, bySpoils, &s.spoils, (*tally).spoiled)
 	}
 	var findings []Finding
 	for index := range d.owned.All {
 		s := d.subregion(index)
+		d.compare(s)
 		d.checkRefusals(now, s)
 		if now.Sub(s.spoiledAt) > quietFor {
 			s.spoils = docket{}
 		}
-		if f, changed := s.finding(now, d.began); changed {
+		f, changed := d.finding(now, s)
+		if changed {
 			findings = append(findings, f)
 		}
+		if changed || d.saveDue(now, index) {
+			d.save(s)
+		}
 	}
+	d.asked = now
 	return findings
 }
 
@@ -264,15 +245,16 @@ func (d *Detector) Findings(now network.Time, well func(subregion int) bool) []F
 func (d *Detector) test(now network.Time, s *subregion, test int, k *docket, explain func(*tally) verdict) int {
 	v := &s.verdicts[test]
 	whole := now.Sub(k.searched) >= updateEvery
-	if !k.stale || v.suspects != nil && !whole {
+	if !k.stale || v.given() && !whole {
 		return 0
 	}
 	trials := k.trials[max(0, len(k.trials)-recentTrials):]
-	if k.stale = false; whole {
+	k.stale = false
+	if whole {
 		trials, k.searched = k.trials, now
 	}
-	if h, found := judge(trials, d.bar, d.plan.Sensors[s.index]); found {
-		if y := k.tally(now, h); y.current || v.suspects == nil {
+	if h, found := judge(trials, d.plan.Sensors[s.index]); found {
+		if y := k.tally(now, h); y.current || !v.given() {
 			*v = explain(&y)
 		}
 	}
@@ -282,47 +264,21 @@ func (d *Detector) test(now network.Time, s *subregion, test int, k *docket, exp
 // Dismiss drops an owned subregion's evidence up to the time at which an
 // operator cleared its alarm. The next alarm needs a case of its own.
 func (d *Detector) Dismiss(index int, cleared network.Time) {
-	s := d.subregion(index)
-	for _, k := range []*docket{&s.drops, &s.spoils} {
-		k.trials = slices.DeleteFunc(k.trials, func(t *trial) bool { return t.at <= cleared })
-	}
-	for i := range s.verdicts {
-		if s.verdicts[i].since <= cleared {
-			s.verdicts[i] = verdict{}
-		}
+	if s := d.subregion(index); cleared > s.dismissed {
+		s.dismiss(cleared)
+		d.save(s)
 	}
 }
 
-// finding returns the change to the subregion's alarm, if any.
-func (s *subregion) finding(now, began network.Time) (Finding, bool) {
-	f := Finding{Subregion: s.index, Since: network.Never}
-	var suspects []air.Addr
-	var latest network.Time
-	for test, k := range [tests]*docket{byDrops: &s.drops, bySpoils: &s.spoils} {
-		v := &s.verdicts[test]
-		if v.suspects != nil && now.Sub(v.latest) > quietFor {
-			// Evidence that has raised one alarm must not raise another.
-			if *v = (verdict{}); k != nil {
-				*k = docket{}
-			}
-		}
-		if v.suspects != nil {
-			f.Since, latest, suspects = min(f.Since, v.since), max(latest, v.latest), append(suspects, v.suspects...)
-			f.Reason += " " + v.reason
+func (s *subregion) dismiss(until network.Time) {
+	s.dismissed = until
+	s.bookmaker.dismiss(until)
+	for _, k := range []*docket{&s.drops, &s.spoils} {
+		k.trials = slices.Clone(k.since(until + 1))
+	}
+	for i := range s.verdicts {
+		if s.verdicts[i].Since <= until {
+			s.verdicts[i] = verdict{}
 		}
 	}
-	switch {
-	case suspects == nil && !s.shut && (s.told != 0 || now.Sub(began) > quietFor):
-		s.shut, s.told, s.toldAt = true, 0, 0
-		return Finding{Subregion: s.index, Over: true}, true
-	case latest <= s.told || now.Sub(s.toldAt) < updateEvery:
-		return f, false
-	}
-	for _, suspect := range names(suspects) {
-		if len(f.Suspects) < MaxSuspects && !slices.Contains(f.Suspects, suspect) {
-			f.Suspects = append(f.Suspects, suspect)
-		}
-	}
-	f.Reason, s.shut, s.told, s.toldAt = f.Reason[1:], false, latest, now
-	return f, true
 }

@@ -10,64 +10,78 @@ import (
 	"example.com/levee/internal/network"
 )
 
-// The sequential test.
+// The relay test finds a few relays that lose too much, sooner than their
+// drops show in the whole subregion's figures.
 //
-// A hypothesis is a set of culprits, the share of their trials that they spoil,
-// and a start: one culprit's part in one trial. Its evidence is the likelihood
-// ratio of their parts from that start on, against honest luck. If each part's
-// chance bounds its honest rate of failure, the ratio is a supermartingale, so
-// by Ville's inequality it ever reaches 1/w with probability at most w. The w
-// of all the hypotheses that start at one part sum to 1/patience. So honest
-// nodes play patience parts, on average, for each false alarm. Searching only
-// some hypotheses, and capping what an accuser can add, only make those rarer.
+// A hypothesis is a set of culprits, their habit, and a start: one culprit's
+// part in one trial. Its evidence is the likelihood ratio of their parts from
+// that start on, against honest luck, which is a fair bet if each part's chance
+// bounds its honest rate of failure. The hypotheses that start at one part share
+// that part's stake. Searching only some hypotheses, and capping what an accuser
+// can add, only make false alarms rarer.
 
-// part is one node's turn in a trial.
+// part is one node's turn in a trial. It is a stored format.
 type part struct {
-	// who was entrusted with something, says accuser.
-	who, accuser air.Addr
-	// heir is the last sensor known to have had it after who, or who itself.
-	heir air.Addr
-	// chance bounds the probability of failure if who is honest.
-	chance float32
-	failed bool
+	_ struct{} `cbor:",toarray"`
+	// Who was entrusted with something, says Accuser.
+	Who, Accuser air.Addr
+	// Heir is the last sensor known to have had it after Who, or Who itself.
+	Heir air.Addr
+	// Chance bounds the probability of failure if Who is honest.
+	Chance float32
+	// Passed says that Who claims to have handed it on.
+	Failed, Passed bool
 	// The parts of one stage are adjacent, and may share one fate.
-	stage uint8
+	Stage uint8
 }
 
-// trial is a reading, or a block of witness records, and the nodes that had a
-// hand in it. A hypothesis bets once on each stage that its culprits played in.
+// trial is a reading, a courier's report or a block of witness records, and the
+// nodes that had a hand in it. A hypothesis bets once on each stage that its
+// culprits played in. It is a stored format.
 type trial struct {
-	at     network.Time
-	origin air.Addr
-	// crowd is how many alarming readings the subregion had in the minute before.
-	crowd int32
-	parts []part
+	_      struct{} `cbor:",toarray"`
+	At     network.Time
+	Origin air.Addr
+	// Bar is minus the log of each part's stake. A courier's report has no stake.
+	Bar     float32
+	Courier bool
+	// Crowd is how many alarming readings the subregion had in the minute before.
+	Crowd int32
+	Parts []part
 }
 
-// shares is the attackers that the test is sharpest against, and their priors.
-var shares = [...]struct{ share, prior float64 }{{0.9, 0.6}, {0.5, 0.25}, {0.2, 0.15}}
+// habits is the attackers that the test is sharpest against: the share of their
+// trials that they spoil, whether couriers' reports are among those, and their priors.
+var habits = [...]struct {
+	share    float64
+	couriers bool
+	prior    float64
+}{{0.9, false, 0.3}, {0.5, false, 0.12}, {0.2, false, 0.08}, {0.9, true, 0.3}, {0.5, true, 0.12}, {0.2, true, 0.08}}
 
-// evidence returns the part's log likelihood ratio, in nats.
-func (p *part) evidence(share int) float64 {
-	if p.failed {
-		return math.Log1p(shares[share].share * (1/float64(p.chance) - 1))
+// evidence returns a part's log likelihood ratio, in nats.
+func (t *trial) evidence(p *part, habit int) float64 {
+	switch {
+	case t.Courier && !habits[habit].couriers:
+		return 0
+	case p.Failed:
+		return math.Log1p(habits[habit].share * (1/float64(p.Chance) - 1))
 	}
-	return acquittal[share]
+	return acquittal[habit]
 }
 
-var acquittal = func() (nats [len(shares)]float64) {
-	for i, s := range shares {
-		nats[i] = math.Log1p(-s.share)
+var acquittal = func() (nats [len(habits)]float64) {
+	for i, h := range habits {
+		nats[i] = math.Log1p(-h.share)
 	}
 	return nats
 }()
 
 const (
-	// MaxSuspects bounds the nodes that an alarm names.
-	MaxSuspects = 5
+	// maxTeam bounds the culprits of one hypothesis.
+	maxTeam = 8
 
 	// shortlist is how many nodes are tried in combination.
-	shortlist = 10
+	shortlist = 14
 
 	maxTrials = 2048
 	keepFor   = 2 * time.Hour
@@ -82,19 +96,19 @@ type docket struct {
 	searched network.Time
 }
 
-// since returns how many trials there are from a time on.
-func (d *docket) since(t network.Time) int {
-	i, _ := slices.BinarySearchFunc(d.trials, t, func(o *trial, t network.Time) int { return cmp.Compare(o.at, t) })
-	return len(d.trials) - i
+// since returns the trials from a time on.
+func (d *docket) since(t network.Time) []*trial {
+	i, _ := slices.BinarySearchFunc(d.trials, t, func(o *trial, t network.Time) int { return cmp.Compare(o.At, t) })
+	return d.trials[i:]
 }
 
 func (d *docket) add(t *trial) {
 	i := len(d.trials)
-	for i > 0 && d.trials[i-1].at > t.at {
+	for i > 0 && d.trials[i-1].At > t.At {
 		i--
 	}
 	d.trials = slices.Insert(d.trials, i, t)
-	for len(d.trials) > maxTrials || d.trials[0].at < t.at.Add(-keepFor) {
+	for len(d.trials) > maxTrials || d.trials[0].At < t.At.Add(-keepFor) {
 		d.trials[0] = nil
 		d.trials = d.trials[1:]
 	}
@@ -104,7 +118,7 @@ func (d *docket) add(t *trial) {
 type hypothesis struct {
 	culprits []air.Addr
 	since    network.Time
-	share    int
+	habit    int
 	// margin is the evidence less what this hypothesis needs for an alarm.
 	margin float64
 }
@@ -112,20 +126,20 @@ type hypothesis struct {
 // search holds what one search of a docket shares.
 type search struct {
 	trials []*trial
-	// bar is log patience.
+	// bar is that of the start in hand.
 	bar float64
 	// sensors is how many sensors there were to choose culprits from.
 	sensors int
 }
 
-// teamPriors is the prior of 1 to MaxSuspects sensors at work.
-var teamPriors = [MaxSuspects]float64{0.3, 0.25, 0.25, 0.1, 0.1}
+// teamPriors is the prior of 1 to maxTeam sensors at work.
+var teamPriors = [maxTeam]float64{0.2, 0.2, 0.2, 0.1, 0.1, 0.08, 0.06, 0.06}
 
 // price returns the evidence that a hypothesis needs: -log w. Its start names
 // one culprit, and the rest are a choice among the sensors. A storage node is
 // only ever tried alone.
-func (s *search) price(culprits []air.Addr, share int) float64 {
-	price := s.bar + liarsPrice - math.Log(shares[share].prior)
+func (s *search) price(culprits []air.Addr, habit int) float64 {
+	price := s.bar + liarsPrice - math.Log(habits[habit].prior)
 	if _, storage := culprits[0].Storage(); storage {
 		return price
 	}
@@ -139,21 +153,23 @@ func (s *search) price(culprits []air.Addr, share int) float64 {
 // record is one node's evidence alone, summed from the newest trial backwards.
 type record struct {
 	who  air.Addr
-	sums [len(shares)]float64
+	sums [len(habits)]float64
 	// last and stage are what it last bet on.
 	last  *trial
 	stage uint8
 	// newest is the time of its latest trial.
 	newest network.Time
-	// best is the highest sum at any start, and since that start.
-	best  float64
-	since network.Time
+	// worst is the highest sum at any trial.
+	worst float64
+	// The start at since has the sum best, which is the furthest above its bar.
+	best, bar float64
+	since     network.Time
 }
 
 // judge returns the hypothesis with the widest margin, if any has one.
-func judge(trials []*trial, bar float64, sensors int) (hypothesis, bool) {
+func judge(trials []*trial, sensors int) (hypothesis, bool) {
 	records := recordsOf(trials)
-	s := search{bar: bar, sensors: max(sensors, MaxSuspects)}
+	s := search{sensors: max(sensors, maxTeam)}
 	everyone := records
 	records = records[:min(len(records), shortlist)]
 	if !s.promising(records) {
@@ -164,25 +180,25 @@ func judge(trials []*trial, bar float64, sensors int) (hypothesis, bool) {
 		names[i] = r.who
 	}
 	for _, t := range trials {
-		if slices.ContainsFunc(t.parts, func(p part) bool { return slices.Contains(names, p.who) }) {
+		if slices.ContainsFunc(t.Parts, func(p part) bool { return slices.Contains(names, p.Who) }) {
 			s.trials = append(s.trials, t)
 		}
 	}
 	var best hypothesis
-	for i, r := range records[:min(len(records), MaxSuspects)] {
+	for i, r := range records[:min(len(records), maxTeam)] {
 		if slices.ContainsFunc(records[:i], func(o record) bool { return o.since == r.since }) {
 			continue
 		}
 		// Sensors come and go, so a long look back has more to choose from.
-		s.sensors = 0
+		s.bar, s.sensors = r.bar, 0
 		for _, o := range everyone {
 			if o.newest >= r.since {
 				s.sensors++
 			}
 		}
-		s.sensors = max(s.sensors, sensors, MaxSuspects)
-		for share := range shares {
-			if h := s.grow(names, r.since, share); h.margin > best.margin {
+		s.sensors = max(s.sensors, sensors, maxTeam)
+		for habit := range habits {
+			if h := s.grow(names, r.since, habit); h.margin > best.margin {
 				best = h
 			}
 		}
@@ -194,31 +210,33 @@ func judge(trials []*trial, bar float64, sensors int) (hypothesis, bool) {
 func recordsOf(trials []*trial) []record {
 	var records []record
 	index := map[air.Addr]int{}
-	words := make(map[[2]air.Addr][len(shares)]word, 2*len(trials))
+	words := make(map[[2]air.Addr][len(habits)]word, 2*len(trials))
 	for _, t := range slices.Backward(trials) {
-		for i := range t.parts {
-			p := &t.parts[i]
-			n, known := index[p.who]
+		for i := range t.Parts {
+			p := &t.Parts[i]
+			n, known := index[p.Who]
 			if !known {
-				n, index[p.who] = len(records), len(records)
-				records = append(records, record{who: p.who, newest: t.at})
+				n, index[p.Who] = len(records), len(records)
+				records = append(records, record{who: p.Who, newest: t.At, bar: math.Inf(1)})
 			}
 			r := &records[n]
-			if r.last == t && r.stage == p.stage {
+			if r.last == t && r.stage == p.Stage {
 				continue
 			}
-			r.last, r.stage = t, p.stage
-			pair := [...]air.Addr{p.who, p.accuser}
+			r.last, r.stage = t, p.Stage
+			pair := [...]air.Addr{p.Who, p.Accuser}
 			w := words[pair]
-			for share := range shares {
-				if r.sums[share] += w[share].add(p.evidence(share)); r.sums[share] > r.best {
-					r.best, r.since = r.sums[share], t.at
+			for habit := range habits {
+				r.sums[habit] += w[habit].add(t.evidence(p, habit))
+				if sum := r.sums[habit]; !t.Courier && sum-float64(t.Bar) > r.best-r.bar {
+					r.best, r.bar, r.since = sum, float64(t.Bar), t.At
 				}
+				r.worst = max(r.worst, r.sums[habit])
 			}
 			words[pair] = w
 		}
 	}
-	slices.SortStableFunc(records, func(a, b record) int { return cmp.Compare(b.best, a.best) })
+	slices.SortStableFunc(records, func(a, b record) int { return cmp.Compare(b.worst, a.worst) })
 	return records
 }
 
@@ -226,13 +244,18 @@ func recordsOf(trials []*trial) []record {
 func (s *search) promising(records []record) bool {
 	var team []air.Addr
 	sum := 0.0
+	s.bar = math.Inf(1)
+	for _, r := range records {
+		s.bar = min(s.bar, r.bar)
+	}
 	for _, r := range records {
 		if _, storage := r.who.Storage(); storage {
-			if r.best > s.price([]air.Addr{r.who}, 0) {
+			if r.worst > s.price([]air.Addr{r.who}, 0) {
 				return true
 			}
-		} else if len(team) < MaxSuspects {
-			if team, sum = append(team, r.who), sum+r.best; sum > s.price(team, 0) {
+		} else if len(team) < maxTeam {
+			team, sum = append(team, r.who), sum+r.worst
+			if sum > s.price(team, 0) {
 				return true
 			}
 		}
@@ -242,21 +265,21 @@ func (s *search) promising(records []record) bool {
 
 // grow adds sensors one by one, the best first, and returns the best set on
 // the way that is worth an alarm, or the storage node alone if that is better.
-func (s *search) grow(names []air.Addr, since network.Time, share int) hypothesis {
+func (s *search) grow(names []air.Addr, since network.Time, habit int) hypothesis {
 	var best hypothesis
 	var team []air.Addr
 	last := math.Inf(-1)
-	for range MaxSuspects {
+	for range maxTeam {
 		step := hypothesis{margin: math.Inf(-1)}
 		for _, name := range names {
 			_, storage := name.Storage()
 			if storage && len(team) > 0 || slices.Contains(team, name) {
 				continue
 			}
-			h := hypothesis{culprits: append(slices.Clone(team), name), since: since, share: share}
+			h := hypothesis{culprits: append(slices.Clone(team), name), since: since, habit: habit}
 			// Sets are compared before any doubt: the cap on accusers grows with
 			// the price, and would favour padding a set with bystanders.
-			price := s.price(h.culprits, share)
+			price := s.price(h.culprits, habit)
 			h.margin = h.weigh(s.trials).sum - price
 			if h.margin > best.margin && h.withstands(s.trials, price) {
 				best = h

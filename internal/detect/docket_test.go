@@ -13,21 +13,21 @@ import (
 
 // The bound rests on these two sums.
 func TestEachBetIsFairAndThePriorsSumToOne(t *testing.T) {
-	for share := range shares {
+	for habit := range habits {
 		for _, chance := range []float32{leastChance, 0.12, 0.6, 1} {
-			lost, arrived := part{chance: chance, failed: true}, part{chance: chance}
-			mean := float64(chance)*math.Exp(lost.evidence(share)) + float64(1-chance)*math.Exp(arrived.evidence(share))
+			lost, arrived := &part{Chance: chance, Failed: true}, &part{Chance: chance}
+			mean := float64(chance)*math.Exp(new(trial).evidence(lost, habit)) + float64(1-chance)*math.Exp(new(trial).evidence(arrived, habit))
 			if math.Abs(mean-1) > 1e-6 {
-				t.Errorf("share %d, chance %v: the mean likelihood ratio is %v", share, chance, mean)
+				t.Errorf("habit %d, chance %v: the mean likelihood ratio is %v", habit, chance, mean)
 			}
 		}
 	}
 	s := search{sensors: 200, bar: -liarsPrice}
 	var sensors, storage float64
-	for share := range shares {
-		storage += math.Exp(-s.price([]air.Addr{air.OfStorage(0)}, share))
-		for size := 1; size <= MaxSuspects; size++ {
-			sensors += float64(combin.Binomial(s.sensors-1, size-1)) * math.Exp(-s.price(make([]air.Addr, size), share))
+	for habit := range habits {
+		storage += math.Exp(-s.price([]air.Addr{air.OfStorage(0)}, habit))
+		for size := 1; size <= maxTeam; size++ {
+			sensors += float64(combin.Binomial(s.sensors-1, size-1)) * math.Exp(-s.price(make([]air.Addr, size), habit))
 		}
 	}
 	if math.Abs(sensors-1) > 1e-9 || math.Abs(storage-1) > 1e-9 {
@@ -38,20 +38,21 @@ func TestEachBetIsFairAndThePriorsSumToOne(t *testing.T) {
 // Here honest nodes fail at exactly the rate allowed, and patience is low
 // enough for false alarms to be counted.
 func TestFalseAlarmsKeepToTheBound(t *testing.T) {
-	const patience, parts, sensors = 50, 60_000, 20
+	const patience, parts, sensors = 20, 20_000, 20
 	random := rand.New(rand.NewPCG(1, 2))
 	var d docket
 	alarms := 0
 	for n := range parts {
-		p := part{who: air.Addr(random.IntN(sensors)), accuser: air.Addr(1000 + n), chance: 0.12, failed: random.Float64() < 0.12}
-		p.heir = p.who
-		if d.add(&trial{at: network.Time(n), origin: p.accuser, parts: []part{p}}); len(d.trials) > 200 {
+		p := part{Who: air.Addr(random.IntN(sensors)), Accuser: air.Addr(1000 + n), Chance: 0.12, Failed: random.Float64() < 0.12}
+		p.Heir = p.Who
+		d.add(&trial{At: network.Time(n), Origin: p.Accuser, Bar: float32(math.Log(patience)), Parts: []part{p}})
+		if len(d.trials) > 200 {
 			d.trials = d.trials[1:]
 		}
-		if !p.failed {
+		if !p.Failed {
 			continue
 		}
-		if _, found := judge(d.trials, math.Log(patience), sensors); found {
+		if _, found := judge(d.trials, sensors); found {
 			alarms, d = alarms+1, docket{}
 		}
 	}

@@ -2,9 +2,11 @@ package detect
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
+	"example.com/levee/internal/disk"
 	"example.com/levee/internal/network"
 	"example.com/levee/internal/report"
 )
@@ -21,6 +23,7 @@ const (
 type levee struct {
 	plan     *network.Plan
 	detector *Detector
+	disk     *disk.Memory
 	random   *rand.Rand
 	now      network.Time
 	notes    map[network.SensorID][]report.Note
@@ -45,11 +48,20 @@ func newLevee(t testing.TB, seed uint64) *levee {
 		t.Fatal(err)
 	}
 	l := &levee{
-		plan: plan, detector: New(plan, network.Span{First: watched, Last: watched}), random: rand.New(rand.NewPCG(seed, 0)),
+		plan: plan, disk: disk.NewMemory(), random: rand.New(rand.NewPCG(seed, 0)),
 		now: plan.Start, notes: map[network.SensorID][]report.Note{}, loss: 0.12, alarming: 0.1,
 	}
 	l.deliver = func(r *report.Report) { l.detector.Report(l.now, watched, r, nil, nil) }
+	l.restart(t)
 	return l
+}
+
+// restart replaces the detector with one that has only the disk.
+func (l *levee) restart(t testing.TB) {
+	var err error
+	if l.detector, err = Open(l.plan, network.Span{First: watched, Last: watched}, l.disk, FalseAlarmsADay); err != nil {
+		t.Fatal(err)
+	}
 }
 
 func (l *levee) run(d time.Duration) {
@@ -100,6 +112,15 @@ func (l *levee) alarms() (open []Finding) {
 		}
 	}
 	return open
+}
+
+// named returns every node that an alarm has named, in order.
+func (l *levee) named() (all []string) {
+	for _, f := range l.findings {
+		all = append(all, f.Suspects...)
+	}
+	slices.Sort(all)
+	return slices.Compact(all)
 }
 
 func (l *levee) wantQuiet(t *testing.T) {

@@ -2,6 +2,7 @@ package detect
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -18,7 +19,10 @@ type refusals struct {
 	strays [2][]stray
 	// linkDoubted is when an ordinary reading was last left behind.
 	linkDoubted network.Time
-	count       int
+	// count is the refusals of the present verdict, and others is the nodes that
+	// could each have staged some of them.
+	count  int
+	others []air.Addr
 }
 
 type stray struct {
@@ -62,33 +66,50 @@ func (d *Detector) checkRefusals(now network.Time, s *subregion) {
 		return true
 	})
 	d.sift(s, &f.strays[1], alarmingPatience, func(y stray) bool {
-		suspects := []air.Addr{air.OfStorage(s.index), air.OfStorage(y.logger.index)}
+		other := air.OfStorage(y.logger.index)
 		detail := fmt.Sprintf("The other explanation is that storage %d kept it back.", y.logger.index)
 		if f.linkDoubted != 0 && now.Sub(f.linkDoubted) < linkDoubtFor {
 			// A primary can feign a broken link, but its radio has acknowledged
 			// the reading's other copies.
-			r := d.readings[y.slot]
+			r := d.accountOf[accountID{Slot: y.slot}]
 			if r == nil || r.handedToPrimaryBy() < 2 {
 				return r == nil
 			}
-			suspects = append(suspects, air.OfSensor(y.slot.Sensor))
+			other = air.OfSensor(y.slot.Sensor)
 			detail = fmt.Sprintf("That link may be broken, but %d sensors also handed the reading to its radio. "+
 				"The other explanation is that sensor %d spoiled those copies.", r.handedToPrimaryBy(), y.slot.Sensor)
 		}
 		v, taken := &s.verdicts[byRefusal], d.plan.TimeOf(y.slot)
-		if v.suspects == nil {
-			f.count, v.since = 0, taken
+		if !v.given() {
+			f.count, f.others, v.Since = 0, nil, taken
 		}
 		f.count++
-		v.latest, v.suspects = max(v.latest, taken), suspects
-		v.reason = fmt.Sprintf("Storage %d is refusing alarming readings, while it logs ordinary ones: %d since %s. The last, from sensor %d, "+
-			"reached storage %d, which passes such readings on within seconds. %s", s.index, f.count, clock(v.since), y.slot.Sensor, y.logger.index, detail)
+		if !slices.Contains(f.others, other) && len(f.others) < MaxSuspects {
+			f.others = append(f.others, other)
+		}
+		v.Latest = max(v.Latest, taken)
+		v.Reason = fmt.Sprintf("Storage %d is refusing alarming readings, while it logs ordinary ones: %d since %s. The last, from sensor %d, "+
+			"reached storage %d, which passes such readings on within seconds. %s", s.index, f.count, clock(v.Since), y.slot.Sensor, y.logger.index, detail)
 		return true
 	})
 }
 
+// stagedOdds is the odds that a refusal was staged by another node. That takes
+// a captured sensor or relays too, since the origin keeps sending to the primary.
+const stagedOdds = 0.15
+
+// suspects weighs the primary against the others, who would all have to be captured.
+func (f *refusals) suspects(primary int) []suspect {
+	staged := math.Pow(stagedOdds, float64(len(f.others)))
+	all := []suspect{{air.OfStorage(primary), 1 / (1 + staged)}}
+	for _, who := range f.others {
+		all = append(all, suspect{who, staged / (1 + staged)})
+	}
+	return all
+}
+
 // handedToPrimaryBy counts the sensors that say the primary took a sending from them.
-func (r *reading) handedToPrimaryBy() (sensors int) {
+func (r *account) handedToPrimaryBy() (sensors int) {
 	for i, h := range r.hands {
 		if h.toPrimary && !slices.ContainsFunc(r.hands[:i], func(o hand) bool { return o.toPrimary && o.from == h.from }) {
 			sensors++

@@ -42,16 +42,19 @@ func (w word) setAside() bool { return float64(w) < liarFloor }
 func (h *hypothesis) bets(trials []*trial) iter.Seq2[*trial, *part] {
 	return func(yield func(*trial, *part) bool) {
 		for _, t := range slices.Backward(trials) {
-			if t.at < h.since {
+			if t.At < h.since {
 				return
 			}
+			if t.Courier && !habits[h.habit].couriers {
+				continue
+			}
 			stage := -1
-			for i := range t.parts {
-				p := &t.parts[i]
-				if int(p.stage) == stage || !slices.Contains(h.culprits, p.who) || p.accuser != p.who && slices.Contains(h.culprits, p.accuser) {
+			for i := range t.Parts {
+				p := &t.Parts[i]
+				if int(p.Stage) == stage || !slices.Contains(h.culprits, p.Who) || p.Accuser != p.Who && slices.Contains(h.culprits, p.Accuser) {
 					continue
 				}
-				if stage = int(p.stage); !yield(t, p) {
+				if stage = int(p.Stage); !yield(t, p) {
 					return
 				}
 			}
@@ -75,8 +78,8 @@ func (s *scales) add(accuser air.Addr, nats float64) {
 
 func (h *hypothesis) weigh(trials []*trial) *scales {
 	s := newScales()
-	for _, p := range h.bets(trials) {
-		s.add(p.accuser, p.evidence(h.share))
+	for t, p := range h.bets(trials) {
+		s.add(p.Accuser, t.evidence(p, h.habit))
 	}
 	return s
 }
@@ -88,11 +91,11 @@ const (
 	bunch = 8
 	// Paces are in nats a minute, and crowds in readings a minute.
 	usualPace, usualCrowd = 40, 20
-	leastPace             = 4
+	leastPace             = 12
 )
 
 func (t *trial) pace() float64 {
-	return max(leastPace, usualPace*math.Pow(usualCrowd/max(1, float64(t.crowd)), 2))
+	return max(leastPace, usualPace*math.Pow(usualCrowd/max(1, float64(t.Crowd)), 2))
 }
 
 // withstands reports whether the evidence still reaches the price once every
@@ -102,30 +105,30 @@ func (h *hypothesis) withstands(trials []*trial, price float64) bool {
 	accused, excused := map[air.Addr]float64{}, map[air.Addr]float64{}
 	room, newer := float64(bunch), network.Never
 	for t, p := range h.bets(trials) {
-		nats := p.evidence(h.share)
+		nats := t.evidence(p, h.habit)
 		// A node may say as much as it likes against itself.
-		if !p.failed || p.accuser == p.who {
-			s.add(p.accuser, nats)
+		if !p.Failed || p.Accuser == p.Who {
+			s.add(p.Accuser, nats)
 			continue
 		}
 		// It was lost further on, if an outsider had it afterwards. That one may
 		// be an accomplice, so its word goes only as far as any other's.
-		if !slices.Contains(h.culprits, p.heir) {
-			excuse := min(nats, -liarFloor-excused[p.heir])
-			excused[p.heir], nats = excused[p.heir]+excuse, nats-excuse
+		if !slices.Contains(h.culprits, p.Heir) {
+			excuse := min(nats, -liarFloor-excused[p.Heir])
+			excused[p.Heir], nats = excused[p.Heir]+excuse, nats-excuse
 		}
 		// A failure also rests on the word of the trial's origin, who could have
 		// doomed the sending with a bad tag.
-		nats = min(nats, limit-accused[p.accuser], limit-accused[t.origin])
-		if t.crowd > 0 {
-			room = min(bunch, room+t.pace()*newer.Sub(t.at).Minutes())
+		nats = min(nats, limit-accused[p.Accuser], limit-accused[t.Origin])
+		if t.Crowd > 0 {
+			room = min(bunch, room+t.pace()*newer.Sub(t.At).Minutes())
 			nats = min(nats, room)
-			room, newer = room-nats, t.at
+			room, newer = room-nats, t.At
 		}
-		if accused[p.accuser] += nats; t.origin != p.accuser {
-			accused[t.origin] += nats
+		if accused[p.Accuser] += nats; t.Origin != p.Accuser {
+			accused[t.Origin] += nats
 		}
-		s.add(p.accuser, nats)
+		s.add(p.Accuser, nats)
 	}
 	return s.sum > price
 }

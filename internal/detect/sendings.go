@@ -12,12 +12,18 @@ import (
 	"example.com/levee/internal/report"
 )
 
-// reading is an alarming reading whose sendings are being accounted for.
-type reading struct {
-	slot network.Slot
-	at   network.Time
-	// home is nil until the origin's own tag shows that the reading was
-	// alarming, and where. Relays note spoofed reports too.
+// accountID names an alarming reading, or a courier's reports of one period.
+type accountID struct {
+	network.Slot
+	courier bool
+}
+
+// account follows the sendings of an alarming reading or of a courier's report.
+type account struct {
+	accountID
+	at network.Time
+	// home is nil until the origin's own tag shows that there was such a
+	// report, and where. Relays note spoofed reports too.
 	home *subregion
 	// arrived has a bit for each attempt that is in a log.
 	arrived uint8
@@ -27,11 +33,18 @@ type reading struct {
 	// changed says that the trial lags behind the above.
 	changed bool
 
-	// trial is nil until the reading is in the docket. By then loss is the
-	// weather's, and origin is where the reading was taken.
+	// errands is a courier's. Notes cannot tell two of them apart.
+	errands []errand
+	// couriersLost counts the lost first sendings of a reading's couriers.
+	couriersLost int
+
+	// trial is nil until the account is in the docket. By then loss is the
+	// weather's, and origin is where the report set out.
 	trial  *trial
 	loss   float64
 	origin place
+	// stake is what each of the trial's parts takes from the savings.
+	stake time.Duration
 }
 
 // hand is a note, with its author.
@@ -62,29 +75,35 @@ const (
 // inBurst is the least chance of losing a sending after so many lost in a row.
 var inBurst = [...]float64{0, 0.6, 0.95, 1}
 
-// account returns the slot's reading, or nil if it is too old or not yet due.
-func (d *Detector) account(now network.Time, slot network.Slot) *reading {
-	r := d.readings[slot]
-	if at := d.plan.TimeOf(slot); r == nil && at <= now.Add(skew) && now.Sub(at) < accountFor {
-		r = &reading{slot: slot, at: at}
-		d.readings[slot], d.accounts = r, append(d.accounts, r)
+// account returns the account, or nil if its slot is too old or not yet due.
+func (d *Detector) account(now network.Time, id accountID) *account {
+	r := d.accountOf[id]
+	if at := d.plan.TimeOf(id.Slot); r == nil && at <= now.Add(skew) && now.Sub(at) < accountFor {
+		r = &account{accountID: id, at: at}
+		d.accountOf[id], d.accounts = r, append(d.accounts, r)
 	}
 	return r
 }
 
-// claim takes an origin's own word about a reading.
-func (d *Detector) claim(now network.Time, c report.Claim) *reading {
-	if !d.plan.Scale(c.Sensor).Alarming(c.Band) || !d.owned.Contains(c.Subregion) {
+// claim takes an origin's own word about a reading, and returns its account if it is alarming.
+func (d *Detector) claim(now network.Time, c report.Claim) *account {
+	if !d.plan.Scale(c.Sensor).Alarming(c.Band) {
 		return nil
 	}
-	r := d.account(now, c.Slot)
+	if s := d.sensors[c.Sensor]; s != nil {
+		d.learn(s, c.Period, alarming, false)
+	}
+	if !d.owned.Contains(c.Subregion) {
+		return nil
+	}
+	r := d.account(now, accountID{Slot: c.Slot})
 	if r != nil && r.home == nil {
 		r.home, r.changed = d.subregion(c.Subregion), true
 	}
 	return r
 }
 
-func (r *reading) arrive(attempt uint8) {
+func (r *account) arrive(attempt uint8) {
 	r.arrived |= 1 << attempt
 	r.made, r.changed = max(r.made, min(attempt, report.MaxNotedAttempts)+1), true
 }
@@ -99,75 +118,108 @@ func (d *Detector) note(now, taken network.Time, author *report.Header, n report
 		home, _ := d.plan.Home(id)
 		return nearby.Contains(home)
 	}
-	if n.Courier || n.Period < 0 || !near(n.Sensor) || !n.ToPrimary && !near(n.To) {
+	if n.Period < 0 || !near(n.Sensor) || !n.ToPrimary && !near(n.To) {
 		return
 	}
-	r := d.account(now, n.Slot)
+	r := d.account(now, accountID{n.Slot, n.Courier})
 	if r == nil || len(r.hands) == maxHands {
 		return
 	}
 	if author.Sensor == n.Sensor {
 		r.made = max(r.made, n.Attempt+1)
 	}
+	if author.Sensor == n.Sensor && n.Courier {
+		d.noteErrand(r, placeOf(author), n.Eighth)
+	}
 	r.hands = append(r.hands, hand{air.OfSensor(author.Sensor), air.OfSensor(n.To), n.ToPrimary, n.Attempt, placeOf(author), taken.Add(settle)})
 	r.changed = true
 }
 
-// settleAccounts brings the dockets up to date, and forgets old readings.
+// settleAccounts brings the dockets up to date, and forgets old accounts.
 func (d *Detector) settleAccounts(now network.Time) {
-	d.accounts = slices.DeleteFunc(d.accounts, func(r *reading) bool {
+	d.accounts = slices.DeleteFunc(d.accounts, func(r *account) bool {
 		if r.changed && r.home != nil && len(r.hands) > 0 {
 			d.try(r)
 		}
 		if now.Sub(r.at) < accountFor {
 			return false
 		}
-		delete(d.readings, r.slot)
+		delete(d.accountOf, r.accountID)
 		return true
 	})
 }
 
-// try turns what is known of a reading into its trial.
-func (d *Detector) try(r *reading) {
+const (
+	// relayShare is the relay test's part of the allowance.
+	relayShare = 0.3
+	// usualParts is one subregion's hand-overs of alarming readings over saveFor,
+	// in storm. The test stakes that share of its savings on each, so a flood,
+	// which spends them faster than they come in, comes to stake less.
+	usualParts = 830
+)
+
+// open puts an account in the docket.
+func (d *Detector) open(r *account) {
+	s := r.home
+	crowd := s.census.sum(r.at.Add(-time.Minute), r.at, 0, strips-1, []class{alarming, erraticAlarming}).Sent
+	r.trial = &trial{At: r.at, Origin: air.OfSensor(r.Sensor), Courier: r.courier, Crowd: int32(1 + crowd)}
+	if !r.courier {
+		if origin := d.sensors[r.Sensor]; origin != nil {
+			r.origin = origin.place
+		}
+		r.stake = d.savings.share(1 / float64(usualParts*d.owned.Len()))
+		r.trial.Bar = float32(-math.Log(d.income.over(r.stake) * float64(d.owned.Len()) * relayShare))
+	}
+	r.origin = r.origin.within(s.index)
+	r.loss = s.census.weather(r.at, s.logged.Add(-settle), r.origin.strip())
+	s.drops.add(r.trial)
+}
+
+// try turns what is known of an account into its trial.
+func (d *Detector) try(r *account) {
 	s := r.home
 	switch {
 	case r.trial != nil:
-	case s.troubled >= r.at.Add(-settle):
+	case s.troubled >= r.at.Add(-settle) || r.at <= s.dismissed:
 		r.changed = false // the loss may be the storage node's trouble
 		return
 	case s.logged < r.at.Add(gaugeFor):
 		return
 	default:
-		r.origin = d.sensors[r.slot.Sensor].within(s.index)
-		r.loss = s.weather.loss(r.at, s.logged.Add(-settle), r.origin.stretch())
-		r.trial = &trial{at: r.at, origin: air.OfSensor(r.slot.Sensor), crowd: int32(1 + s.drops.since(r.at.Add(-time.Minute)))}
-		s.drops.add(r.trial)
+		d.open(r)
 	}
 	slices.SortStableFunc(r.hands, func(a, b hand) int { return cmp.Compare(a.attempt, b.attempt) })
-	r.changed, r.trial.parts = false, slices.Grow(r.trial.parts[:0], len(r.hands))
+	staked := len(r.trial.Parts)
+	r.changed, r.trial.Parts = false, slices.Grow(r.trial.Parts[:0], len(r.hands))
 	for _, h := range r.hands {
 		if h.ripe > s.logged {
 			r.changed = true
 			continue
 		}
-		if h.attempt >= r.made {
-			continue
+		if h.attempt < r.made && len(r.errands) <= 1 {
+			p := d.part(r, h)
+			r.trial.Parts = append(r.trial.Parts, p)
+			s.drops.stale = s.drops.stale || p.Failed
 		}
-		p := part{who: h.to, accuser: h.from, failed: r.arrived>>h.attempt&1 == 0, stage: h.attempt}
-		if p.chance = float32(d.chance(r, h)); h.toPrimary {
-			p.who = air.OfStorage(s.index)
-		}
-		if p.heir = p.who; p.failed && !h.toPrimary {
-			p.heir = r.heir(h)
-		}
-		r.trial.parts = append(r.trial.parts, p)
-		s.drops.stale = s.drops.stale || p.failed
 	}
+	d.savings.spend(r.stake * time.Duration(len(r.trial.Parts)-staked))
+	s.unsaved = min(s.unsaved, r.at)
+}
+
+func (d *Detector) part(r *account, h hand) part {
+	p := part{Who: h.to, Heir: h.to, Accuser: h.from, Chance: float32(d.chance(r, h)), Failed: r.arrived>>h.attempt&1 == 0, Stage: h.attempt}
+	if h.toPrimary {
+		p.Who, p.Heir = air.OfStorage(r.home.index), air.OfStorage(r.home.index)
+	} else if p.Failed {
+		p.Heir = r.heir(h)
+		p.Passed = slices.ContainsFunc(r.hands, func(o hand) bool { return o.attempt == h.attempt && o.from == h.to })
+	}
+	return p
 }
 
 // chance bounds the honest loss of a sending from this hand onwards, given the
 // fate of the sendings before it.
-func (d *Detector) chance(r *reading, h hand) float64 {
+func (d *Detector) chance(r *account, h hand) float64 {
 	loss := r.loss
 	if lostBefore := min(bits.TrailingZeros8(r.arrived), int(h.attempt)); lostBefore == int(h.attempt) {
 		loss = max(loss, inBurst[min(lostBefore, len(inBurst)-1)])
@@ -183,7 +235,7 @@ func (d *Detector) chance(r *reading, h hand) float64 {
 
 // heir follows a sending onwards from a hand, for as long as each sensor that is
 // named confirms it with a note of its own.
-func (r *reading) heir(h hand) air.Addr {
+func (r *account) heir(h hand) air.Addr {
 	noted := func(match func(hand) bool) int {
 		return slices.IndexFunc(r.hands, func(o hand) bool { return o.attempt == h.attempt && match(o) })
 	}
@@ -195,7 +247,7 @@ func (r *reading) heir(h hand) air.Addr {
 		}
 		// A dropper could name a sensor that had the sending before it did.
 		next := r.hands[i].to
-		if next == air.OfSensor(r.slot.Sensor) || noted(func(o hand) bool { return o.from == next }) < 0 ||
+		if next == air.OfSensor(r.Sensor) || noted(func(o hand) bool { return o.from == next }) < 0 ||
 			noted(func(o hand) bool { return o.to == next && o.from != holder && !o.toPrimary }) >= 0 {
 			break
 		}

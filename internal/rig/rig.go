@@ -37,7 +37,10 @@ func New(sc *scenario.Scenario, plan *network.Plan, sink truth.Sink) (*World, er
 		return nil, err
 	}
 	w := &World{Plan: plan, Field: f, seed: sc.Seed, radio: sc.Radio, truth: sink, timeline: sc.Timeline(plan)}
-	w.gang = attack.New(attack.World{Plan: plan, Seed: sc.Seed, Attacks: sc.Attacks(plan), Locate: f.Locate, Truth: sink})
+	w.gang = attack.New(attack.World{
+		Plan: plan, Seed: sc.Seed, Attacks: sc.Attacks(plan), Locate: f.Locate, ReportLoss: sc.Radio.ReportLoss, Truth: sink,
+		Measure: func(s network.Slot) (network.Value, bool) { return f.Sensor(s.Sensor).Measure(s.Period) },
+	})
 	return w, nil
 }
 

@@ -23,10 +23,10 @@ import (
 )
 
 // product names the detector inside the control center, as operators see its alarms.
-const product = sequential + ", as shipped"
+const product = levee + ", as shipped"
 
-// enoughDrops is the targeted drop by which an alarm is wanted.
-const enoughDrops = 25
+// The targeted drops by which an alarm is wanted.
+const fewDrops, enoughDrops = 15, 25
 
 // Outcome is the result of one Job.
 type Outcome struct {
@@ -36,7 +36,14 @@ type Outcome struct {
 	BrokenPromises int     `json:"broken_promises,omitempty"`
 
 	// Drops counts the sendings of alarming readings that the attacker dropped.
-	Drops int `json:"drops,omitempty"`
+	// Readings counts those readings, and Alarming all that were taken there meanwhile.
+	Drops    int `json:"drops,omitempty"`
+	Readings int `json:"readings,omitempty"`
+	Alarming int `json:"alarming,omitempty"`
+	// Named has each node that the product's alarms ever named, and whether it was captured by then.
+	Named map[string]bool `json:"named,omitempty"`
+	// NamedAfter is the seconds from the first drop until they named a culprit.
+	NamedAfter *float64 `json:"named_after,omitempty"`
 	// Catches has each detector's first alarm about the attack, if it raised one.
 	Catches map[string]Catch `json:"catches,omitempty"`
 	Surface *check.Surface   `json:"time_to_surface,omitempty"`
@@ -55,8 +62,6 @@ type Catch struct {
 	Drops    int     `json:"drops"`
 	Readings int     `json:"readings"`
 	Seconds  float64 `json:"seconds"`
-	Suspects int     `json:"suspects"`
-	Culprit  bool    `json:"culprit"`
 }
 
 // RunMasking runs jobs side by side, one a core if workers is 0. It calls done
@@ -67,7 +72,7 @@ func RunMasking(ctx context.Context, jobs []Job, workers int, done func(Outcome)
 	group.SetLimit(cmp.Or(workers, runtime.GOMAXPROCS(0)))
 	for _, job := range jobs {
 		group.Go(func() error {
-			o, err := job.run(ctx)
+			o, err := job.run(ctx, attackFor)
 			if err != nil {
 				return fmt.Errorf("%v, seed %d: %w", job, job.Seed, err)
 			}
@@ -95,8 +100,8 @@ type observer struct {
 
 	alarms map[string]bool
 	rivals []*watcher
-	// read is how far each chain has been shown to the rivals.
-	read     map[archive.Incarnation]uint64
+	// read is the batches that the rivals have been shown.
+	read     map[archive.Head]bool
 	troubled map[int]bool
 	polled   network.Time
 }
@@ -116,19 +121,20 @@ type watcher struct {
 // ringAgain is how soon a rival whose rule still holds counts as alarming again.
 const ringAgain = 10 * time.Minute
 
-func (j Job) run(ctx context.Context) (Outcome, error) {
-	sc, limit, err := j.scenario()
+// run simulates the job. An attack lasts for the given time.
+func (j Job) run(ctx context.Context, attack time.Duration) (Outcome, error) {
+	sc, limit, err := j.scenario(attack)
 	if err != nil {
 		return Outcome{}, err
 	}
 	w := &observer{
-		Outcome:  Outcome{Job: j, Catches: map[string]Catch{}, FalseAlarms: map[string]int{}},
-		alarming: map[reading]bool{}, alarms: map[string]bool{}, read: map[archive.Incarnation]uint64{},
+		Outcome:  Outcome{Job: j, Named: map[string]bool{}, Catches: map[string]Catch{}, FalseAlarms: map[string]int{}},
+		alarming: map[reading]bool{}, alarms: map[string]bool{}, read: map[archive.Head]bool{},
 	}
 	options := sim.Options{Truth: w, Observation: w.observe}
 	// The rivals double the cost of a run, and alarm falsely so often that a
 	// tenth of the weather measures them well.
-	compared := j.Attacker == everyAlarming || j.Attacker == withDigests || j.Attacker == "" && j.Seed%10 == 0
+	compared := slices.Contains(headline, j.Case) || j.Attacker == "" && j.Seed%10 == 0
 	if compared {
 		options.Logged = w.logged
 	}
@@ -136,11 +142,14 @@ func (j Job) run(ctx context.Context) (Outcome, error) {
 	if err != nil {
 		return Outcome{}, err
 	}
+	defer s.Close()
 	w.plan, w.ring = s.Plan, s.Authority().Ring()
-	for _, r := range rivals {
-		if compared {
-			w.rivals = append(w.rivals, &watcher{r.name(), r.build(s.Plan), map[int]network.Time{}})
+	for i := 0; compared && i < len(rivals); i++ {
+		rival, err := rivals[i].build(s.Plan)
+		if err != nil {
+			return Outcome{}, err
 		}
+		w.rivals = append(w.rivals, &watcher{rivals[i].name(), rival, map[int]network.Time{}})
 	}
 	if j.Attacker == "" {
 		w.FalseAlarms[product] = 0
@@ -148,23 +157,21 @@ func (j Job) run(ctx context.Context) (Outcome, error) {
 			w.FalseAlarms[r.name] = 0
 		}
 	}
-	for s.Elapsed() < limit && !w.decided(compared) {
+	for s.Elapsed() < limit {
 		if err := s.RunUntil(ctx, min(limit, s.Elapsed()+time.Minute)); err != nil {
 			return Outcome{}, err
 		}
+		if len(w.drops) > enoughDrops {
+			w.rivals = nil
+		}
 	}
 	result := s.Result()
+	w.Readings = len(w.firstDrops)
 	w.Hours, w.BrokenPromises, w.Drops = s.Elapsed().Hours()*float64(s.Plan.Subregions()), result.BrokenPromises, len(w.drops)
 	if j.Attacker != "" {
 		w.Surface = &result.Surface
 	}
 	return w.Outcome, nil
-}
-
-// decided reports whether the product has alarmed, and its rivals have had their chance.
-func (w *observer) decided(compared bool) bool {
-	_, caught := w.Catches[product]
-	return caught && (!compared || len(w.drops) > enoughDrops)
 }
 
 // Record implements truth.Sink.
@@ -173,6 +180,9 @@ func (w *observer) Record(e truth.Event) {
 	case w.Attacker == "":
 	case e.Event == truth.Produced && !w.plan.Scale(network.SensorID(e.Sensor)).Normal.Contains(network.ValueOf(e.Value)):
 		w.alarming[key] = false
+		if w.began != 0 && e.Subregion == attacked {
+			w.Alarming++
+		}
 	case e.Event == truth.Attacked:
 		if dropped, alarming := w.alarming[key]; alarming {
 			if w.alarming[key], w.drops = true, append(w.drops, e.At); !dropped {
@@ -180,12 +190,12 @@ func (w *observer) Record(e truth.Event) {
 			}
 		}
 	case e.Event == truth.Captured:
-		w.captured, w.began = append(w.captured, e.Who), max(w.began, e.At)
+		w.captured, w.began = append(w.captured, e.Who), cmp.Or(w.began, e.At)
 	}
 }
 
 // alarm takes a detector's alarm in the given subregions.
-func (w *observer) alarm(name string, at api.Time, subregions []int, suspects []string) {
+func (w *observer) alarm(name string, at api.Time, subregions []int) {
 	if w.Attacker == "" {
 		w.FalseAlarms[name]++
 		return
@@ -195,14 +205,16 @@ func (w *observer) alarm(name string, at api.Time, subregions []int, suspects []
 	}
 	drops, _ := slices.BinarySearch(w.drops, at+1)
 	readings, _ := slices.BinarySearch(w.firstDrops, at+1)
+	w.Catches[name] = Catch{Drops: drops, Readings: readings, Seconds: w.into(at)}
+}
+
+// into returns the seconds since the first drop, or since the capture if there has been none.
+func (w *observer) into(at api.Time) float64 {
 	since := w.began
-	if drops > 0 {
+	if len(w.drops) > 0 && w.drops[0] <= at {
 		since = w.drops[0]
 	}
-	w.Catches[name] = Catch{
-		Drops: drops, Readings: readings, Seconds: at.UTC().Sub(since.UTC()).Seconds(), Suspects: len(suspects),
-		Culprit: slices.ContainsFunc(suspects, func(who string) bool { return slices.Contains(w.captured, who) }),
-	}
+	return at.UTC().Sub(since.UTC()).Seconds()
 }
 
 func (w *observer) observe(o load.Observation) {
@@ -215,19 +227,27 @@ func (w *observer) observe(o load.Observation) {
 			continue
 		}
 		if !w.alarms[a.ID] || w.Attacker != "" {
-			w.alarm(product, a.Opened, a.Subregions, a.Suspects)
+			w.alarm(product, a.Opened, a.Subregions)
 		}
 		if !w.alarms[a.ID] {
 			w.alarms[a.ID], w.Reasons = true, append(w.Reasons, fmt.Sprint(a.Opened, " ", a.Subregions, " ", a.Reason))
+		}
+		for _, who := range a.Suspects {
+			if _, named := w.Named[who]; !named {
+				w.Named[who] = slices.Contains(w.captured, who)
+			}
+			if w.Named[who] && w.NamedAfter == nil {
+				w.NamedAfter = new(w.into(o.At.Stamp()))
+			}
 		}
 	}
 }
 
 func (w *observer) logged(now network.Time, b *archive.Batch) {
-	if b.Log.Office || b.Head.Seq != w.read[b.Head.Incarnation]+1 {
+	if w.rivals == nil || b.Log.Office || w.read[b.Head] {
 		return
 	}
-	w.read[b.Head.Incarnation]++
+	w.read[b.Head] = true
 	for _, sealed := range b.Entries {
 		if r, err := report.Parse(w.plan, sealed); err == nil && report.Authentic(sealed, w.ring.For(r.Sensor)) {
 			witnessed, spoiled := r.Block.Verify(w.plan, w.ring)
@@ -244,7 +264,7 @@ func (w *observer) logged(now network.Time, b *archive.Batch) {
 		for _, f := range rival.Findings(now, func(s int) bool { return !w.troubled[s] }) {
 			if !f.Over && (w.Attacker != "" || now.Sub(rival.raised[f.Subregion]) >= ringAgain) {
 				rival.raised[f.Subregion] = now
-				w.alarm(rival.name, now.Stamp(), []int{f.Subregion}, f.Suspects)
+				w.alarm(rival.name, now.Stamp(), []int{f.Subregion})
 			}
 		}
 	}

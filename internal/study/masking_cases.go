@@ -3,6 +3,7 @@ package study
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"example.com/levee/internal/attack"
@@ -16,83 +17,132 @@ import (
 // Job is one simulation of the masking study. With no attacker it is a
 // stretch of foul weather, drawn from the seed, in which every alarm is false.
 type Job struct {
-	Attacker  string `json:"attacker,omitempty"`
-	Condition string `json:"condition,omitempty"`
-	Seed      uint64 `json:"seed"`
+	Case
+	Seed uint64 `json:"seed"`
 }
 
-func (j Job) String() string {
-	if j.Attacker == "" {
+// Case is an attack, by the names of its parts.
+type Case struct {
+	Attacker string `json:"attacker,omitempty"`
+	Water    string `json:"water,omitempty"`
+	Storm    string `json:"storm,omitempty"`
+}
+
+func (c Case) String() string {
+	if c.Attacker == "" {
 		return "weather"
 	}
-	return j.Attacker + "; " + j.Condition
-}
-
-type attacker struct {
-	name string
-	attack.Config
-	// seepage is the share of the subregion's pressure readings that are
-	// alarming, if it is raised above the usual 1%.
-	seepage float64
-	// limit ends a run.
-	limit time.Duration
+	return c.Attacker + "; " + c.Water + "; " + c.Storm
 }
 
 const (
-	everyAlarming = "every alarming reading"
-	withDigests   = "with digests and resends"
-	feigning      = "primary, feigning cut links"
+	masking3, masking12, masking40 = "masking, 3 relays", "masking, 12 relays", "masking, 40 relays"
+	feigning                       = "primary, feigning cut links"
+
+	usual, seepage, flood, front = "usual", "seepage", "flood", "front"
+	frames, endToEnd             = "frames", "end-to-end"
+	// late is a storm that has had an hour in which to use up the detector's savings.
+	late = "frames, an hour in"
 )
 
-var attackers = []attacker{
-	{everyAlarming, attack.Config{Kind: attack.DropAlarming}, 0.1, time.Hour},
-	{withDigests, attack.Config{Kind: attack.Masking}, 0.1, time.Hour},
-	{"one relay alone", attack.Config{Kind: attack.DropAlarming, Sensors: 1}, 0.1, time.Hour},
-	{"a quarter of them", attack.Config{Kind: attack.DropAlarming, Share: 0.25}, 0.1, 2 * time.Hour},
-	{"one chosen sensor", attack.Config{Kind: attack.DropVictim}, 0.1, time.Hour},
-	{"only on a bad link", attack.Config{Kind: attack.DropInBadWeather}, 0.1, time.Hour},
-	{"2 minutes on, 2 off", attack.Config{Kind: attack.DropAlarming, On: 2 * time.Minute, Off: 2 * time.Minute}, 0.1, 2 * time.Hour},
-	{"five taking turns", attack.Config{Kind: attack.DropInTurns, Sensors: 5}, 0.1, 2 * time.Hour},
-	{"2% blind to values", attack.Config{Kind: attack.DropBlind}, 0.1, time.Hour},
-	{"vouching for each other", attack.Config{Kind: attack.DropAndVouch}, 0.1, time.Hour},
-	{"attracting routes", attack.Config{Kind: attack.AttractRoutes}, 0.1, time.Hour},
-	{"primary, before acknowledging", attack.Config{Kind: attack.DropBeforeAck}, 0, 15 * time.Minute},
-	{"primary, with the witnesses", attack.Config{Kind: attack.DropWithWitnesses}, 0, 15 * time.Minute},
-	{feigning, attack.Config{Kind: attack.DropBeforeAck}, 0, 15 * time.Minute},
-	{"primary and both backups", attack.Config{Kind: attack.Collude}, 0, 15 * time.Minute},
-	{"spoiler of aggregates", attack.Config{Kind: attack.SpoilAggregates, Sensors: 1}, 0, 15 * time.Minute},
-	{"three framing a relay", attack.Config{Kind: attack.Frame}, 0.1, 30 * time.Minute},
+var attackers = map[string]attack.Config{
+	masking3:                    {Kind: attack.Masking},
+	masking12:                   {Kind: attack.Masking, Sensors: 12},
+	masking40:                   {Kind: attack.Masking, Sensors: 40},
+	"masking, 1 relay":          {Kind: attack.Masking, Sensors: 1},
+	"masking, 6 relays":         {Kind: attack.Masking, Sensors: 6},
+	"lying, 3 relays":           {Kind: attack.MaskAndLie},
+	"lying, 12 relays":          {Kind: attack.MaskAndLie, Sensors: 12},
+	"lying, 40 relays":          {Kind: attack.MaskAndLie, Sensors: 40},
+	"quiet, 3 relays":           {Kind: attack.MaskQuietly},
+	"quiet, 12 relays":          {Kind: attack.MaskQuietly, Sensors: 12},
+	"quiet, 40 relays":          {Kind: attack.MaskQuietly, Sensors: 40},
+	"readings only, 3 relays":   {Kind: attack.DropAlarming},
+	"readings only, 12 relays":  {Kind: attack.DropAlarming, Sensors: 12},
+	"a quarter of the readings": {Kind: attack.DropAlarming, Share: 0.25},
+	"one chosen sensor":         {Kind: attack.DropVictim},
+	"only on a bad link":        {Kind: attack.DropInBadWeather},
+	"2 minutes on, 2 off":       {Kind: attack.DropAlarming, On: 2 * time.Minute, Off: 2 * time.Minute},
+	"five taking turns":         {Kind: attack.DropInTurns, Sensors: 5},
+	"2% blind to values":        {Kind: attack.DropBlind},
+	"vouching for each other":   {Kind: attack.DropAndVouch},
+	"attracting routes":         {Kind: attack.AttractRoutes},
+	"3 framing a relay":         {Kind: attack.Frame},
+	"12 framing a relay":        {Kind: attack.Frame, Sensors: 12},
+
+	"primary, before acknowledging": {Kind: attack.DropBeforeAck},
+	"primary, with the witnesses":   {Kind: attack.DropWithWitnesses},
+	feigning:                        {Kind: attack.DropBeforeAck},
+	"primary and both backups":      {Kind: attack.Collude},
+	"spoiler of aggregates":         {Kind: attack.SpoilAggregates, Sensors: 1},
 }
 
-type condition struct {
-	name string
-	// set is as for --set.
-	set []string
-	// main conditions meet every attacker, the others only the first.
-	main bool
+// storms is as for --set.
+var storms = map[string][]string{
+	frames:             nil,
+	late:               nil,
+	"frames, long":     {"layout=long"},
+	"frames, 15%":      {"radio.loss=0.15"},
+	"frames, slow":     {"mobility.min_speed=0.1", "mobility.max_speed=0.3"},
+	"frames, fast":     {"mobility.min_speed=2", "mobility.max_speed=5"},
+	endToEnd:           {"storm=end-to-end"},
+	"end-to-end, long": {"storm=end-to-end", "layout=long"},
+	"end-to-end, 15%":  {"storm=end-to-end", "radio.report_loss=0.15"},
 }
 
-var conditions = func() (all []condition) {
-	for _, storm := range []string{"frames", "end-to-end"} {
-		add := func(name string, main bool, set ...string) {
-			all = append(all, condition{storm + ", " + name, append([]string{"storm=" + storm}, set...), main})
+// table is cases that are reported together.
+type table struct {
+	title string
+	// repeats multiplies the seeds.
+	repeats int
+	cases   []Case
+}
+
+func cross(attackers, waters, storms []string) (cases []Case) {
+	for _, storm := range storms {
+		for _, water := range waters {
+			for _, attacker := range attackers {
+				cases = append(cases, Case{attacker, water, storm})
+			}
 		}
-		add("12%", true)
-		add("12%, long", true, "layout=long")
-		key := map[string]string{"frames": "radio.loss=", "end-to-end": "radio.report_loss="}[storm]
-		add("5%", false, key+"0.05")
-		add("15%", false, key+"0.15")
-		add("12%, slow", false, "mobility.min_speed=0.1", "mobility.max_speed=0.3")
-		add("12%, fast", false, "mobility.min_speed=2", "mobility.max_speed=5")
 	}
-	return all
-}()
+	return cases
+}
+
+func of(names ...string) []string { return names }
+
+// headline is the attacks that the targets are about.
+var headline = slices.Concat(
+	cross(of(masking3, masking12, masking40), of(seepage, flood, front), of(frames)),
+	cross(of("masking, 1 relay", masking3, "masking, 6 relays", masking12, masking40), of(seepage), of(endToEnd)),
+)
+
+var tables = []table{
+	{"Masking with its whole budget", 4, headline},
+	{"Other storms", 1, slices.Concat(
+		cross(of(masking3, masking40), of(seepage, flood), of(late, "frames, long", "frames, 15%", "frames, slow", "frames, fast")),
+		cross(of(masking3, masking40), of(flood), of(endToEnd)),
+		cross(of(masking3, masking40), of(seepage), of("end-to-end, long", "end-to-end, 15%")),
+	)},
+	{"Attackers that rove, lie and keep quiet", 1, slices.Concat(
+		cross(of("lying, 3 relays", "lying, 12 relays", "lying, 40 relays"), of(seepage, flood), of(frames, endToEnd)),
+		cross(of("quiet, 3 relays", "quiet, 12 relays", "quiet, 40 relays"), of(seepage, flood), of(frames, endToEnd)),
+	)},
+	{"Other attackers", 1, slices.Concat(
+		cross(of("readings only, 3 relays", "readings only, 12 relays", "a quarter of the readings", "one chosen sensor", "only on a bad link",
+			"2 minutes on, 2 off", "five taking turns", "2% blind to values", "vouching for each other", "attracting routes",
+			"3 framing a relay", "12 framing a relay"), of(seepage), of(frames, endToEnd)),
+		cross(of("primary, before acknowledging", "primary, with the witnesses", feigning, "primary and both backups", "spoiler of aggregates"),
+			of(usual), of(frames, endToEnd)),
+	)},
+}
 
 const (
 	// An attack is on the middle of three subregions. It starts at any moment
 	// in a minute, after the relays have built up an honest record.
 	attacked    = 1
 	attackAfter = 3 * time.Minute
+	attackFor   = 30 * time.Minute
 
 	quietSubregions = 10
 	quietFor        = 2 * time.Hour
@@ -100,34 +150,25 @@ const (
 	networkDay = 200 * 24
 )
 
-// MaskingJobs returns the study's simulations: so many seeds of each attacker
-// and condition, from firstSeed upwards, and so many network-days of weather.
+// MaskingJobs returns the study's simulations: so many seeds of each case, from
+// firstSeed upwards, and so many network-days of weather.
 func MaskingJobs(firstSeed uint64, seeds int, days float64) []Job {
 	var jobs []Job
 	for n := uint64(0); float64(n)*quietSubregions*quietFor.Hours() < days*networkDay; n++ {
 		jobs = append(jobs, Job{Seed: firstSeed + n})
 	}
-	for i, a := range attackers {
-		for _, c := range conditions {
-			for n := 0; n < seeds && (c.main || i == 0); n++ {
-				jobs = append(jobs, Job{a.name, c.name, firstSeed + uint64(n)})
+	for _, t := range tables {
+		for _, c := range t.cases {
+			for n := range seeds * t.repeats {
+				jobs = append(jobs, Job{c, firstSeed + uint64(n)})
 			}
 		}
 	}
 	return jobs
 }
 
-func find[T any](all []T, name string, nameOf func(T) string) (found T, err error) {
-	for _, x := range all {
-		if nameOf(x) == name {
-			return x, nil
-		}
-	}
-	return found, fmt.Errorf("the masking study has no case %q", name)
-}
-
-// scenario returns the job's scenario and the longest that it runs.
-func (j Job) scenario() (*scenario.Scenario, time.Duration, error) {
+// scenario returns the job's scenario and how long it runs.
+func (j Job) scenario(lasting time.Duration) (*scenario.Scenario, time.Duration, error) {
 	random := rand.New(rand.NewPCG(j.Seed, uint64(chance.From(j.Seed, "masking study"))))
 	load := func(subregions int, set ...string) (*scenario.Scenario, error) {
 		set = append([]string{"queries.rate=0", "queries.census=0", "queries.max_window=1m", "replicas=1"}, set...)
@@ -141,27 +182,34 @@ func (j Job) scenario() (*scenario.Scenario, time.Duration, error) {
 		foul{random, sc}.draw()
 		return sc, quietFor, sc.Check()
 	}
-	a, err := find(attackers, j.Attacker, func(a attacker) string { return a.name })
+	attacker, known := attackers[j.Attacker]
+	storm, blows := storms[j.Storm]
+	if !known || !blows {
+		return nil, 0, fmt.Errorf("the masking study has no case %q", j.Case)
+	}
+	sc, err := load(2*attacked+1, storm...)
 	if err != nil {
 		return nil, 0, err
 	}
-	c, err := find(conditions, j.Condition, func(c condition) string { return c.name })
-	if err != nil {
-		return nil, 0, err
+	at, here := attackAfter+time.Duration(random.IntN(60))*time.Second, place.Of(attacked)
+	if j.Storm == late {
+		at += time.Hour
 	}
-	sc, err := load(2*attacked+1, c.set...)
-	if err != nil {
-		return nil, 0, err
+	sc.Attackers = []scenario.Attacker{{Config: attacker, Subregions: here, At: at}}
+	if j.Attacker == feigning {
+		sc.Attackers = append(sc.Attackers, scenario.Attacker{Config: attack.Config{Kind: attack.RefusingBackup}, Subregions: here, At: time.Minute})
 	}
-	at := attackAfter + time.Duration(random.IntN(60))*time.Second
-	sc.Attackers = []scenario.Attacker{{Config: a.Config, Subregions: place.Of(attacked), At: at}}
-	if a.name == feigning {
-		sc.Attackers = append(sc.Attackers, scenario.Attacker{Config: attack.Config{Kind: attack.RefusingBackup}, Subregions: place.Of(attacked), At: time.Minute})
+	switch j.Water {
+	case seepage:
+		sc.Values.Seepage = []values.Surge{{Subregions: here, Share: 0.1}}
+	case flood:
+		sc.Values.Seepage = []values.Surge{{Subregions: here, Share: 0.5}}
+	case front:
+		// The relays are ready as it comes in, and it brings loss of its own.
+		sc.Values.Floods = []values.Surge{{Subregions: here, At: at, Rise: 2 * time.Minute, Speed: 2, Share: 0.5}}
+		sc.Radio.FloodLoss = 0.1
 	}
-	if a.seepage > 0 {
-		sc.Values.Seepage = []values.Surge{{Subregions: place.Of(attacked), Share: a.seepage}}
-	}
-	return sc, at + a.limit, sc.Check()
+	return sc, at + lasting, sc.Check()
 }
 
 // foul draws everything that can pass for an attack.

@@ -11,6 +11,7 @@ import (
 
 	"gonum.org/v1/gonum/stat/distuv"
 
+	"example.com/levee/internal/attack"
 	"example.com/levee/internal/check"
 	"example.com/levee/internal/plot"
 )
@@ -22,71 +23,62 @@ func (m Masking) where(keep func(Outcome) bool) Masking {
 	return slices.DeleteFunc(slices.Clone(m), func(o Outcome) bool { return !keep(o) })
 }
 
-func (m Masking) of(attacker string) Masking {
-	return m.where(func(o Outcome) bool { return o.Attacker == attacker })
-}
-
-// headline is the attacks that the target is about: relays that drop every
-// alarming reading, in both storms and both layouts.
-func (m Masking) headline() Masking {
-	return m.where(func(o Outcome) bool {
-		return (o.Attacker == everyAlarming || o.Attacker == withDigests) && isMain(o.Condition)
-	})
-}
-
-func isMain(name string) bool {
-	return slices.ContainsFunc(conditions, func(c condition) bool { return c.name == name && c.main })
+func (m Masking) of(cases ...Case) Masking {
+	return m.where(func(o Outcome) bool { return slices.Contains(cases, o.Case) })
 }
 
 // score is how one detector did against some attacks.
 type score struct {
-	attacks, alarms, culprits int
-	// judged leaves out the attacks that ended, unnoticed, short of enoughDrops.
-	// inTime is those alarmed by then, and found those with a culprit named too.
-	judged, inTime, found int
-	// drops, readings and seconds are those of the alarms, ascending.
-	drops, readings, seconds []float64
+	// drops and minutes are those until each alarm, ascending.
+	drops, minutes []float64
+	// missed is the drops of each attack that raised none.
+	missed []int
 }
 
 func (m Masking) score(detector string) (s score) {
 	for _, o := range m {
-		c, caught := o.Catches[detector]
-		if s.attacks++; caught || o.Drops >= enoughDrops {
-			s.judged++
-		}
-		if !caught {
-			continue
-		}
-		s.alarms++
-		s.drops, s.seconds = append(s.drops, float64(c.Drops)), append(s.seconds, c.Seconds)
-		if s.readings = append(s.readings, float64(c.Readings)); c.Culprit {
-			s.culprits++
-		}
-		if c.Drops <= enoughDrops {
-			if s.inTime++; c.Culprit {
-				s.found++
-			}
+		if c, caught := o.Catches[detector]; caught {
+			s.drops, s.minutes = append(s.drops, float64(c.Drops)), append(s.minutes, c.Seconds/60)
+		} else {
+			s.missed = append(s.missed, o.Drops)
 		}
 	}
 	slices.Sort(s.drops)
-	slices.Sort(s.readings)
-	slices.Sort(s.seconds)
+	slices.Sort(s.minutes)
 	return s
 }
 
+// by returns how many attacks had raised an alarm by a drop, and out of how many.
+// That leaves out those that ended, unnoticed, short of it.
+func (s score) by(drop int) (alarmed, judged int) {
+	alarmed, _ = slices.BinarySearch(s.drops, float64(drop)+0.5)
+	judged = len(s.drops)
+	for _, drops := range s.missed {
+		if drops >= drop {
+			judged++
+		}
+	}
+	return alarmed, judged
+}
+
+func (s score) percentBy(drop int) float64 {
+	alarmed, judged := s.by(drop)
+	return 100 * float64(alarmed) / float64(max(1, judged))
+}
+
 // spreadOf returns the median, the 95th percentile and the worst.
-func spreadOf(sorted []float64) string {
+func spreadOf(sorted []float64, decimals int) string {
 	if len(sorted) == 0 {
 		return "-"
 	}
-	return fmt.Sprintf("%.0f / %.0f / %.0f", check.Quantile(sorted, 0.5), check.Quantile(sorted, 0.95), check.Quantile(sorted, 1))
+	return fmt.Sprintf("%.*f / %.*f / %.*f", decimals, check.Quantile(sorted, 0.5), decimals, check.Quantile(sorted, 0.95), decimals, check.Quantile(sorted, 1))
 }
 
 func percent(count, of int) string {
 	if of == 0 {
 		return "-"
 	}
-	return fmt.Sprintf("%.1f%% of %d", 100*float64(count)/float64(of), of)
+	return fmt.Sprintf("%.0f%% of %d", math.Floor(100*float64(count)/float64(of)), of)
 }
 
 func (m Masking) surface() (all, attacked check.Spread) {
@@ -138,49 +130,66 @@ func round(x float64) float64 {
 	return math.Round(100*x) / 100
 }
 
-func (m Masking) row(b *strings.Builder, name string) {
+const columns = "| Attacker | Water | Storm | Alarms | By drop 15 | By drop 25 | Drops | Minutes | Culprit named | Minutes | Names that are culprits " +
+	"| Readings dropped | They surface: p99 / worst |\n|---|---|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|\n"
+
+func (m Masking) row(b *strings.Builder, c Case) {
 	if len(m) == 0 {
 		return
 	}
-	s := m.score(product)
-	_, attacked := m.surface()
+	var named, culprits, dropped, alarming int
+	var namedAfter []float64
+	for _, o := range m {
+		for _, captured := range o.Named {
+			named++
+			if captured {
+				culprits++
+			}
+		}
+		if o.NamedAfter != nil {
+			namedAfter = append(namedAfter, *o.NamedAfter/60)
+		}
+		dropped, alarming = dropped+o.Readings, alarming+o.Alarming
+	}
+	slices.Sort(namedAfter)
 	surface := "-"
-	if attacked.Count() > 0 {
+	if _, attacked := m.surface(); attacked.Count() > 0 {
 		surface = fmt.Sprintf("%v / %v", check.Took(attacked.Quantile(0.99)), check.Took(attacked.Quantile(1)))
 	}
-	fmt.Fprintf(b, "| %s | %d | %d | %d | %s | %s | %s | %s | %s |\n",
-		name, s.attacks, s.alarms, s.culprits, percent(s.found, s.judged), spreadOf(s.drops), spreadOf(s.readings), spreadOf(s.seconds), surface)
+	s := m.score(product)
+	fmt.Fprintf(b, "| %s | %s | %s | %d of %d | %s | %s | %s | %s | %d | %s | %s | %d of %d | %s |\n", c.Attacker, c.Water, c.Storm,
+		len(s.drops), len(m), percent(s.by(fewDrops)), percent(s.by(enoughDrops)), spreadOf(s.drops, 0), spreadOf(s.minutes, 1),
+		len(namedAfter), spreadOf(namedAfter, 1), percent(culprits, named), dropped/len(m), alarming/len(m), surface)
 }
 
 // String returns Markdown tables.
 func (m Masking) String() string {
-	const columns = " | Attacks | Alarms | Culprit named | Found by drop 25 | Drops | Readings dropped | Seconds " +
-		"| Dropped readings surface: p99 / worst |\n|---|--:|--:|--:|--:|--:|--:|--:|--:|\n"
 	var b strings.Builder
-	b.WriteString("| Detector | Alarm by drop 25 | With a culprit named | False alarms | A day (95% interval) |\n|---|--:|--:|--:|--:|\n")
-	names := []string{product}
-	for _, r := range rivals {
-		names = append(names, r.name())
+	b.WriteString("| Detector | Alarm by drop 25 | False alarms | A day (95% interval) |\n|---|--:|--:|--:|\n")
+	for _, r := range detectors() {
+		fmt.Fprintf(&b, "| %s | %s | %v |\n", r.name(), percent(m.of(headline...).score(r.name()).by(enoughDrops)), m.falseAlarms(r.name()))
 	}
-	for _, name := range names {
-		s := m.headline().score(name)
-		fmt.Fprintf(&b, "| %s | %s | %s | %v |\n", name, percent(s.inTime, s.judged), percent(s.found, s.judged), m.falseAlarms(name))
-	}
-	b.WriteString("\nDrops, readings and seconds until the alarm are median / 95th percentile / worst.\n\n| Storm" + columns)
-	for _, c := range conditions {
-		m.of(everyAlarming).where(func(o Outcome) bool { return o.Condition == c.name }).row(&b, c.name)
-	}
-	b.WriteString("\n| Attacker" + columns)
-	for _, a := range attackers {
-		m.of(a.name).where(func(o Outcome) bool { return isMain(o.Condition) }).row(&b, a.name)
+	fmt.Fprintf(&b, "\nDrops and minutes are median / 95th percentile / worst. Readings dropped is the mean in %.0f minutes.\n", attackFor.Minutes())
+	for _, t := range tables {
+		if len(m.of(t.cases...)) > 0 {
+			fmt.Fprintf(&b, "\n%s\n\n%s", t.title, columns)
+		}
+		for _, c := range t.cases {
+			m.of(c).row(&b, c)
+		}
 	}
 	fmt.Fprintf(&b, "\n%d runs, %d broken promises\n", len(m), m.BrokenPromises())
-	for _, o := range m.of("") {
+	for _, o := range m.of(Case{}) {
 		for _, reason := range o.Reasons {
 			fmt.Fprintf(&b, "False alarm with seed %d: %s\n", o.Seed, reason)
 		}
 	}
 	return b.String()
+}
+
+// detectors returns the product and its rivals.
+func detectors() []rival {
+	return slices.Concat([]rival{{family: levee, setting: "as shipped"}}, rivals)
 }
 
 // BrokenPromises returns how many the checker found in all the runs.
@@ -206,9 +215,9 @@ func (m Masking) tradeOff() plot.Chart {
 		X: plot.Axis{Label: "false alarms a day among 40,000 sensors (95% upper bound)", Log: true, Min: 0.09, Max: 5e4},
 		Y: plot.Axis{Label: fmt.Sprintf("%% of attacks alarmed by drop %d", enoughDrops), Min: -2, Max: 102},
 	}
-	for _, r := range slices.Concat([]rival{{family: sequential, setting: "as shipped"}}, rivals) {
-		s, falsely := m.headline().score(r.name()), m.falseAlarms(r.name())
-		if s.judged == 0 || falsely.days == 0 {
+	for _, r := range detectors() {
+		s, falsely := m.of(headline...).score(r.name()), m.falseAlarms(r.name())
+		if falsely.days == 0 {
 			continue
 		}
 		if n := len(chart.Series); n == 0 || chart.Series[n-1].Name != r.family {
@@ -216,7 +225,7 @@ func (m Masking) tradeOff() plot.Chart {
 		}
 		line := &chart.Series[len(chart.Series)-1]
 		_, high := falsely.interval()
-		line.X, line.Y = append(line.X, high), append(line.Y, 100*float64(s.inTime)/float64(s.judged))
+		line.X, line.Y = append(line.X, high), append(line.Y, s.percentBy(enoughDrops))
 	}
 	return chart
 }
@@ -224,18 +233,17 @@ func (m Masking) tradeOff() plot.Chart {
 func (m Masking) byDrops() plot.Chart {
 	const most = 40
 	chart := plot.Chart{
-		Title: "Relays that drop every alarming reading", LegendBottom: true,
+		Title: "Masking by 1 to 40 relays", LegendBottom: true,
 		X: plot.Axis{Label: "targeted drops", Max: most}, Y: plot.Axis{Label: "% of attacks alarmed", Max: 101},
 	}
-	for _, c := range conditions {
-		s := m.headline().where(func(o Outcome) bool { return o.Condition == c.name }).score(product)
-		if s.judged == 0 {
+	for _, c := range []Case{{Water: seepage, Storm: frames}, {Water: flood, Storm: frames}, {Water: front, Storm: frames}, {Water: seepage, Storm: endToEnd}} {
+		attacks := m.of(headline...).where(func(o Outcome) bool { return o.Water == c.Water && o.Storm == c.Storm })
+		if len(attacks) == 0 {
 			continue
 		}
-		line := plot.Series{Name: c.name}
-		for drops := 0.0; drops <= most; drops++ {
-			alarmed, _ := slices.BinarySearch(s.drops, drops+0.5)
-			line.X, line.Y = append(line.X, drops), append(line.Y, 100*float64(alarmed)/float64(s.judged))
+		s, line := attacks.score(product), plot.Series{Name: c.Storm + " storm, " + c.Water}
+		for drop := range most + 1 {
+			line.X, line.Y = append(line.X, float64(drop)), append(line.Y, s.percentBy(drop))
 		}
 		chart.Series = append(chart.Series, line)
 	}
@@ -258,10 +266,10 @@ func (m Masking) timeToSurface() plot.Chart {
 			chart.Series = append(chart.Series, line)
 		}
 	}
-	for _, storm := range []string{"frames", "end-to-end"} {
-		all, attacked := m.headline().where(func(o Outcome) bool { return strings.HasPrefix(o.Condition, storm) }).surface()
-		add(storm+" storm, all alarming readings", &all)
-		add(storm+" storm, those dropped", &attacked)
-	}
+	all, attacked := m.of(headline...).surface()
+	add("all alarming readings", &all)
+	add("those that masking dropped", &attacked)
+	_, attacked = m.where(func(o Outcome) bool { return attackers[o.Attacker].Kind == attack.MaskQuietly }).surface()
+	add("those that mask-quietly dropped", &attacked)
 	return chart
 }

@@ -7,13 +7,14 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 )
 
 func TestEveryMaskingJobHasAScenario(t *testing.T) {
 	jobs := MaskingJobs(1, 1, 0.25)
 	hours := 0.0
 	for _, j := range jobs {
-		sc, limit, err := j.scenario()
+		sc, limit, err := j.scenario(attackFor)
 		if err != nil {
 			t.Fatalf("%v: %v", j, err)
 		}
@@ -29,22 +30,23 @@ func TestEveryMaskingJobHasAScenario(t *testing.T) {
 	}
 }
 
-func TestMaskingIsCaughtOnlyByTheSequentialTest(t *testing.T) {
-	var m Masking
-	job := Job{Attacker: withDigests, Condition: "frames, 12%, long", Seed: 1}
-	if err := RunMasking(context.Background(), []Job{job}, 1, func(o Outcome) error { m = append(m, o); return nil }); err != nil {
+func TestMaskingIsCaughtAndTheCrosscheckMissesIt(t *testing.T) {
+	o, err := Job{Case{masking40, flood, frames}, 1}.run(context.Background(), 3*time.Minute)
+	if err != nil {
 		t.Fatal(err)
 	}
-	if s := m.score(product); s.found != 1 || m.BrokenPromises() > 0 {
-		t.Errorf("got %+v", m)
+	m := Masking{o}
+	if alarmed, _ := m.score(product).by(2 * enoughDrops); alarmed != 1 || o.NamedAfter == nil || o.BrokenPromises > 0 {
+		t.Errorf("got %+v", o)
 	}
 	// Resends leave the published rule no gap to see.
-	if s := m.score("witness crosscheck, alarming gaps"); s.judged != 1 || s.alarms != 0 {
-		t.Errorf("the crosscheck scored %+v", s)
+	if alarmed, judged := m.score("witness crosscheck, alarming gaps").by(enoughDrops); judged != 1 || alarmed != 0 {
+		t.Errorf("the crosscheck alarmed in %d of %d", alarmed, judged)
 	}
 
 	m = append(m, Outcome{Hours: networkDay, FalseAlarms: map[string]int{product: 2}, Reasons: []string{"wolf"}})
-	if text := m.String(); !strings.Contains(text, "| 100.0% of 1 | 2 in 1.00 days | 2 (0.24 to 7.22) |") || !strings.Contains(text, "wolf") {
+	if text := m.String(); !strings.Contains(text, "% of 1 | 2 in 1.00 days | 2 (0.24 to 7.22) |") || !strings.Contains(text, "wolf") ||
+		!strings.Contains(text, "| masking, 40 relays | flood | frames | 1 of 1 |") {
 		t.Errorf("got:\n%s", text)
 	}
 	dir := t.TempDir()
@@ -59,12 +61,11 @@ func TestMaskingIsCaughtOnlyByTheSequentialTest(t *testing.T) {
 }
 
 func TestAttacksThatEndEarlyAreNotJudged(t *testing.T) {
-	caught := func(drops int, culprit bool) Outcome {
-		return Outcome{Drops: drops, Catches: map[string]Catch{product: {Drops: drops, Culprit: culprit}}}
+	caught := func(drops int) Outcome {
+		return Outcome{Drops: drops, Catches: map[string]Catch{product: {Drops: drops}}}
 	}
-	s := Masking{caught(25, true), caught(9, false), caught(26, true), {Drops: 25}, {Drops: 24}}.score(product)
-	if s.attacks != 5 || s.judged != 4 || s.alarms != 3 || s.inTime != 2 || s.found != 1 {
-		t.Errorf("got %+v", s)
+	if alarmed, judged := (Masking{caught(25), caught(9), caught(26), {Drops: 25}, {Drops: 24}}).score(product).by(25); alarmed != 2 || judged != 4 {
+		t.Errorf("got %d of %d", alarmed, judged)
 	}
 }
 

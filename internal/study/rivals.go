@@ -1,13 +1,13 @@
 package study
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"slices"
 	"time"
 
 	"example.com/levee/internal/detect"
+	"example.com/levee/internal/disk"
 	"example.com/levee/internal/network"
 	"example.com/levee/internal/report"
 )
@@ -22,22 +22,22 @@ type detector interface {
 // rival is a detector at one setting.
 type rival struct {
 	family, setting string
-	build           func(*network.Plan) detector
+	build           func(*network.Plan) (detector, error)
 }
 
 func (r rival) name() string { return r.family + ", " + r.setting }
 
-const sequential = "sequential test"
+const levee = "Levee"
 
 var rivals = func() (all []rival) {
-	for _, patience := range []float64{26000, 260, 2.6} {
-		all = append(all, rival{sequential, fmt.Sprintf("patience %g", patience), func(plan *network.Plan) detector {
-			return detect.NewWithPatience(plan, network.Span{Last: plan.Subregions() - 1}, patience)
+	for _, allowed := range []float64{100, 10000} {
+		all = append(all, rival{levee, fmt.Sprintf("allowed %g a day", allowed), func(plan *network.Plan) (detector, error) {
+			return detect.Open(plan, network.Span{Last: plan.Subregions() - 1}, disk.NewMemory(), allowed)
 		}})
 	}
 	for _, limit := range []float64{0.6, 0.3, 0.2, 0.14, 0.1, 0.02} {
-		all = append(all, rival{"loss threshold", fmt.Sprintf("%.0f%%", 100*limit), func(plan *network.Plan) detector {
-			return &threshold{plan: plan, limit: limit, tallies: map[subregionPeriod]*losses{}, seen: map[network.Slot]bool{}}
+		all = append(all, rival{"loss threshold", fmt.Sprintf("%.0f%%", 100*limit), func(plan *network.Plan) (detector, error) {
+			return &threshold{plan: plan, limit: limit, tallies: map[subregionPeriod]*losses{}, seen: map[network.Slot]bool{}}, nil
 		}})
 	}
 	for _, c := range []struct {
@@ -48,17 +48,17 @@ var rivals = func() (all []rival) {
 		{"any gap", crosscheck{}},
 		{"alarming, no resends", crosscheck{alarming: true, noResends: true}},
 	} {
-		all = append(all, rival{"witness crosscheck", c.setting, func(plan *network.Plan) detector {
+		all = append(all, rival{"witness crosscheck", c.setting, func(plan *network.Plan) (detector, error) {
 			fresh := c.crosscheck
 			fresh.plan, fresh.arrived = plan, map[network.Slot]bool{}
-			return &fresh
+			return &fresh, nil
 		}})
 	}
 	return all
 }()
 
 // threshold alarms when too many of a subregion's readings, over five minutes,
-// did not arrive at the first try. It suspects the first hops that failed most.
+// did not arrive at the first try.
 type threshold struct {
 	plan    *network.Plan
 	limit   float64
@@ -72,10 +72,7 @@ type subregionPeriod struct {
 	period    network.Period
 }
 
-type losses struct {
-	readings, resent int
-	failed           []network.SensorID
-}
+type losses struct{ readings, resent int }
 
 func (d *threshold) Report(_ network.Time, _ int, r *report.Report, _, _ []report.Claim) {
 	if !r.HasReading || d.seen[r.Slot] || r.Period < d.judged-1 {
@@ -88,8 +85,9 @@ func (d *threshold) Report(_ network.Time, _ int, r *report.Report, _, _ []repor
 		l = new(losses)
 		d.tallies[key] = l
 	}
-	if l.readings++; r.Attempt > 0 {
-		l.resent, l.failed = l.resent+1, append(l.failed, r.Trail.Failed...)
+	l.readings++
+	if r.Attempt > 0 {
+		l.resent++
 	}
 }
 
@@ -106,26 +104,14 @@ func (d *threshold) Findings(now network.Time, well func(int) bool) (findings []
 		var sum losses
 		for p := period - window; p < period; p++ {
 			if l := d.tallies[subregionPeriod{s, p}]; l != nil {
-				sum = losses{sum.readings + l.readings, sum.resent + l.resent, append(sum.failed, l.failed...)}
+				sum = losses{sum.readings + l.readings, sum.resent + l.resent}
 			}
 		}
 		if well(s) && float64(sum.resent) > d.limit*float64(sum.readings) {
-			findings = append(findings, detect.Finding{Subregion: s, Suspects: commonest(sum.failed)})
+			findings = append(findings, detect.Finding{Subregion: s})
 		}
 	}
 	return findings
-}
-
-func commonest(ids []network.SensorID) (suspects []string) {
-	counts := map[network.SensorID]int{}
-	for _, id := range ids {
-		counts[id]++
-	}
-	ids = slices.SortedFunc(maps.Keys(counts), func(a, b network.SensorID) int { return cmp.Or(counts[b]-counts[a], cmp.Compare(a, b)) })
-	for _, id := range ids[:min(len(ids), detect.MaxSuspects)] {
-		suspects = append(suspects, fmt.Sprint("sensor ", id))
-	}
-	return suspects
 }
 
 // crosscheck is the published rule: a reading that a witness knows of and the
@@ -157,7 +143,7 @@ func (d *crosscheck) Findings(now network.Time, well func(int) bool) (findings [
 	d.claims = slices.DeleteFunc(d.claims, func(c report.Claim) bool {
 		due := now.Sub(d.plan.TimeOf(c.Slot)) > d.plan.Lag
 		if due && !d.arrived[c.Slot] && well(c.Subregion) {
-			findings = append(findings, detect.Finding{Subregion: c.Subregion, Suspects: []string{fmt.Sprint("storage ", c.Subregion)}})
+			findings = append(findings, detect.Finding{Subregion: c.Subregion})
 		}
 		return due
 	})

@@ -1,0 +1,215 @@
+package detect
+
+import (
+	"cmp"
+	"math"
+	"math/rand/v2"
+	"slices"
+
+	"example.com/levee/internal/air"
+)
+
+// Once a test has found that something is wrong, blame asks who. Each node is
+// honest or has one of the habits. What arrived acquits those who carried it, and
+// a loss is explained by luck or by any culprit among those who had it last. A
+// node's weight is the probability that it is a culprit, summed over every set of
+// culprits by Gibbs sampling, so a bystander is cleared by the culprit beside it.
+
+// suspect is a node and the probability that it is a culprit.
+type suspect struct {
+	who    air.Addr
+	weight float64
+}
+
+const (
+	// How much likelier a loss is to leave these traces if the node dropped it, than by luck.
+	// The last to take it says nothing more:
+	blameSilent = 1.5
+	// It says that it passed it on, and nobody confirms that:
+	blamePasser = 0.4
+
+	// An accuser is one-sided if it blames one node for so many losses, and they are
+	// so much of all that it handed on. An honest router turns to other relays.
+	oneSidedLosses, oneSidedShare = 3, 0.6
+
+	// bystanders is how many honest nodes the prior expects for the first culprit.
+	bystanders = 200
+	// blameTrials bounds the work, to a few milliseconds.
+	blameTrials    = 1024
+	burnIn, sweeps = 10, 50
+)
+
+// defendant is a node under one sampled account of the losses.
+type defendant struct {
+	suspect
+	// acquittal is the log likelihood of each habit, given what arrived.
+	acquittal [len(habits)]float64
+	charges   []charge
+	// habit indexes habits, or is honest.
+	habit int
+}
+
+const honest = -1
+
+// charge is a defendant's place in one loss.
+type charge struct {
+	// likelihood is the loss's, as a multiple of what luck alone gives it.
+	likelihood *float64
+	// odds is what a habit of dropping everything adds to that.
+	odds    float64
+	courier bool
+}
+
+func (c charge) adds(habit int) float64 {
+	if habit == honest || c.courier && !habits[habit].couriers {
+		return 0
+	}
+	return habits[habit].share * c.odds
+}
+
+// blame returns the weight of each node that may have caused a loss, the heaviest first.
+func blame(trials []*trial) []suspect {
+	defendants := indict(trials[max(0, len(trials)-blameTrials):])
+	random, culprits := rand.New(rand.NewPCG(0, 0)), 0
+	for sweep := range burnIn + sweeps {
+		for _, d := range defendants {
+			if d.habit != honest {
+				culprits--
+			}
+			guilt := d.resample(random, float64(culprits+1)/bystanders)
+			if d.habit != honest {
+				culprits++
+			}
+			if sweep >= burnIn {
+				d.weight += guilt / sweeps
+			}
+		}
+	}
+	suspects := make([]suspect, len(defendants))
+	for i, d := range defendants {
+		suspects[i] = d.suspect
+	}
+	slices.SortStableFunc(suspects, func(a, b suspect) int { return cmp.Compare(b.weight, a.weight) })
+	return suspects
+}
+
+// resample draws the defendant's habit, given everyone else's, and returns the
+// probability that it is not honest.
+func (d *defendant) resample(random *rand.Rand, priorOdds float64) (guilt float64) {
+	const certain = 1e100
+	for _, c := range d.charges {
+		*c.likelihood = max(1, *c.likelihood-c.adds(d.habit))
+	}
+	var odds [len(habits)]float64
+	nats, most := d.acquittal, 0.0
+	_, storage := d.who.Storage()
+	for h := range habits {
+		product := priorOdds * habits[h].prior
+		for _, c := range d.charges {
+			if product *= 1 + c.adds(h) / *c.likelihood; product > certain {
+				nats[h], product = nats[h]+math.Log(product), 1
+			}
+		}
+		// Relays that each claim to have reached storage must not add up to a case against it.
+		if nats[h] += math.Log(product); storage && habits[h].share < habits[0].share {
+			nats[h] = math.Inf(-1)
+		}
+		most = max(most, nats[h])
+	}
+	sum := 0.0
+	for h := range odds {
+		odds[h] = math.Exp(nats[h] - most)
+		sum += odds[h]
+	}
+	total := sum + math.Exp(-most)
+	d.habit = honest
+	for h, draw := 0, random.Float64()*total; h < len(odds) && d.habit == honest; h++ {
+		if draw -= odds[h]; draw < 0 {
+			d.habit = h
+		}
+	}
+	for _, c := range d.charges {
+		*c.likelihood += c.adds(d.habit)
+	}
+	return sum / total
+}
+
+// indict returns the nodes that have a loss to answer for, the most charged first.
+func indict(trials []*trial) []*defendant {
+	var all []*defendant
+	index := map[air.Addr]*defendant{}
+	of := func(who air.Addr) *defendant {
+		if index[who] == nil {
+			index[who] = &defendant{suspect: suspect{who: who}, habit: honest}
+			all = append(all, index[who])
+		}
+		return index[who]
+	}
+	handed, accused := map[air.Addr]int{}, map[[2]air.Addr]int{}
+	for _, t := range trials {
+		for _, p := range t.Parts {
+			if handed[p.Accuser]++; p.Failed && !p.Passed {
+				accused[[2]air.Addr{p.Accuser, p.Who}]++
+			}
+		}
+	}
+	oneSided := func(p *part) bool {
+		n := accused[[2]air.Addr{p.Accuser, p.Who}]
+		return p.Accuser != p.Who && n >= oneSidedLosses && float64(n) >= oneSidedShare*float64(handed[p.Accuser])
+	}
+	// An accomplice's good word goes only so far.
+	words := map[[2]air.Addr][len(habits)]word{}
+	for _, t := range trials {
+		var likelihood *float64
+		for i := range t.Parts {
+			p := &t.Parts[i]
+			if i == 0 || p.Stage != t.Parts[i-1].Stage {
+				likelihood = new(1.0)
+			}
+			accuse := func(who air.Addr, blame float64) {
+				d := of(who)
+				if n := len(d.charges); n == 0 || d.charges[n-1].likelihood != likelihood {
+					d.charges = append(d.charges, charge{likelihood, blame * (1/float64(p.Chance) - 1), t.Courier})
+				}
+			}
+			switch {
+			case !p.Failed:
+				d, pair := of(p.Who), [2]air.Addr{p.Accuser, p.Who}
+				w := words[pair]
+				for h := range habits {
+					d.acquittal[h] += w[h].add(t.evidence(p, h))
+				}
+				words[pair] = w
+			case p.Heir != p.Who:
+			case p.Passed:
+				if t.traced(p) {
+					accuse(p.Who, blamePasser)
+				}
+			case oneSided(p):
+				accuse(p.Accuser, blamePasser)
+				accuse(p.Who, blamePasser/float64(accused[[2]air.Addr{p.Accuser, p.Who}]))
+			case t.traced(p):
+				accuse(p.Who, blameSilent)
+			}
+		}
+	}
+	all = slices.DeleteFunc(all, func(d *defendant) bool { return len(d.charges) == 0 })
+	slices.SortStableFunc(all, func(a, b *defendant) int { return len(b.charges) - len(a.charges) })
+	return all
+}
+
+// traced reports whether notes lead from the trial's origin to the part's accuser.
+// Any sensor can hear of a loss and claim that it handed the sending to its victim.
+func (t *trial) traced(p *part) bool {
+	for range t.Parts {
+		if p.Accuser == t.Origin {
+			return true
+		}
+		i := slices.IndexFunc(t.Parts, func(o part) bool { return o.Stage == p.Stage && o.Who == p.Accuser })
+		if i < 0 {
+			break
+		}
+		p = &t.Parts[i]
+	}
+	return false
+}
