@@ -107,7 +107,11 @@ func (m *Medium) occupy(s *spot, t *transmission, a *audience, since network.Tim
 	if s.engaged.until > since && s.engaged.from < t.end {
 		return false
 	}
-	if t.end > s.engaged.until { // not so for one that another stretch tells of late
+	switch {
+	case t.end <= s.engaged.until: // another stretch has told of it late
+	case s.engaged.until > m.now: // the radio has something to finish first
+		s.engaged.until = t.end
+	default:
 		s.engaged = span{since, t.end}
 	}
 	if !s.dozes {

@@ -164,3 +164,35 @@ func TestABatteryRunsOutForGood(t *testing.T) {
 		}
 	}
 }
+
+// A radio has many frames waiting for different sleepers, and is woken for others' meanwhile.
+func TestBusySleepersGetOnlyTheirOwnFramesOnceAndInOrder(t *testing.T) {
+	o := asleep(t, field.Mobility{})
+	o.Config.Loss = 0.12
+	w := newWorld(t, o)
+	crowd, sent := append(w.near(storage), storage), 0
+	for round := range 200 {
+		for i, from := range crowd {
+			for k := range 3 {
+				w.send(from, crowd[(i+1+(round+7*k)%(len(crowd)-1))%len(crowd)], append(make([]byte, (31*round+i)%100), byte(round)))
+				sent++
+			}
+		}
+		w.wait(300 * time.Millisecond)
+	}
+	w.wait(time.Minute)
+	for _, addr := range crowd {
+		next := map[air.Addr]int{}
+		for _, f := range w.at[addr].heard {
+			round := int(f.Payload[len(f.Payload)-1])
+			if f.To != addr || round < next[f.From] {
+				t.Fatalf("%d heard round %d's frame from %d to %d, after round %d's", addr, round, f.From, f.To, next[f.From]-1)
+			}
+			next[f.From] = round + 1
+		}
+		sent -= w.at[addr].acked + w.at[addr].failed
+	}
+	if sent != 0 {
+		t.Errorf("%d frames have no outcome", sent)
+	}
+}

@@ -78,7 +78,7 @@ func DefaultConfig(start Time, subregions int) Config {
 			Pressure: evenScale(0, 1500, 50, Range{MinValue, 800}),
 			Moisture: evenScale(50, 950, 50, AllValues),
 		},
-		Witnesses: 8, Encoding: EncodingBitmap, Routing: RoutingSpread, TransmitBudget: 0.01, Sleep: Sleep{}.OrDefault(),
+		Witnesses: 8, Encoding: EncodingBitmap, Routing: RoutingSpread, TransmitBudget: 0.01, Sleep: withDefaults(Sleep{}),
 		Lag: 18 * time.Second, Deadline: 400 * time.Millisecond, Retention: 35 * 24 * time.Hour, SealAfter: DefaultSealAfter,
 		ShardSize: 200, Replicas: 2,
 	}
@@ -93,8 +93,8 @@ type Plan struct {
 
 // NewPlan checks a Config.
 func NewPlan(c Config) (*Plan, error) {
-	c.Sleep, c.SealAfter = c.Sleep.OrDefault(), cmp.Or(c.SealAfter, DefaultSealAfter)
-	if err := c.Sleep.check(); err != nil {
+	c.Sleep, c.SealAfter = withDefaults(c.Sleep), cmp.Or(c.SealAfter, DefaultSealAfter)
+	if err := checkSleep(c.Sleep); err != nil {
 		return nil, err
 	}
 	p := &Plan{Config: c, first: make([]SensorID, len(c.Sensors)+1)}

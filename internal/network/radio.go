@@ -66,12 +66,12 @@ type Sleep struct {
 	Guard time.Duration `json:"guard" yaml:"guard"`
 }
 
-// OrDefault fills in the MAC and the guard, if they are zero.
-func (s Sleep) OrDefault() Sleep {
+// withDefaults fills in the MAC and the guard, if they are zero.
+func withDefaults(s Sleep) Sleep {
 	return Sleep{cmp.Or(s.MAC, LowPower), s.WakeInterval, cmp.Or(s.Guard, time.Millisecond)}
 }
 
-func (s Sleep) check() error {
+func checkSleep(s Sleep) error {
 	switch {
 	case !slices.Contains(MACs, s.MAC):
 		return fmt.Errorf("unknown mac %q: use one of %q", s.MAC, MACs)
