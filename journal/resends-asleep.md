@@ -3,7 +3,7 @@
 ## When to resend
 
 Asleep, a report and its receipt take about 0.2 s a hop (median 0.32 s at 25 m from storage, 1.4 s at 225 m). The fixed timers of 0.5 and 2 s then resent readings that had arrived:
-13.4 unicasts a reading in `storm`, where 8.5 are needed.
+11.4 unicasts a reading in `storm`, where 8.5 are needed.
 
 1. **Wait out every sending.** The load fell, but a wait for a far backup took up to 10 s, and the resends no longer fitted before the watermark. With a tenth of relays dropping alarms, 93% of dropped readings were rows in time, where 99% must be.
 2. **Wait only for the same route.** Better, but the steps behind a delayed one were still late.

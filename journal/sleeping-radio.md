@@ -10,7 +10,7 @@ An earlier small model, without attackers, backups or a transmit budget, favoure
 In that model most of the time on is idle listening: 0.3 ms to start up and a 1 ms guard for the two clocks' error, at every wake-up. Low-power listening wakes for a third of that.
 It lost there because it had one channel, and because a broadcast had to be repeated for a whole interval. Neither is essential. Sensors have GNSS time, so samplers can hop channels
 and share a broadcast slot just as slotted radios do. The two designs then differ in one thing: whether the receiver listens through the guard, or the sender calls through it.
-A sensor wakes 350 times a period and sends about 14 times, so the sender should pay.
+A sensor wakes 380 times a period and sends about 14 times, so the sender should pay.
 
 Both were built behind one schedule, with the same routing, witnesses and hurrying. `a74c483` has both (`protocol.mac: slotted`). Seed 11, 10 minutes, 8 subregions, `peak` on 40.
 Times to surface are by polling four times a second.
@@ -25,7 +25,7 @@ Times to surface are by polling four times a second.
 Slotted listening cannot buy its way back by waking less often, because busy relays then run out of cells. It did transmit less (0.19% against 0.27% in the storm), and more of its readings had two witnesses (99.65% against 99.29%).
 
 The comparison is not quite fair to the model's best slotted design, which hears digests by appointment at each neighbour's sampling phase and so needs fewer shared slots. That was not built.
-By the model's own figures it would still be on longer (1.12 / 1.29%) and slower. Cheap wake-ups made appointments needless: a shared slot every 190 ms costs 0.23%, and keeps a broadcast what it was, so pleas and solicitations needed no redesign.
+By the model's own figures it would still be on longer (1.12 / 1.29%) and slower. Cheap wake-ups made appointments needless: a shared slot every 170 ms costs 0.25%, and keeps a broadcast what it was, so pleas and solicitations needed no redesign.
 
 ## The wrong guess
 
@@ -35,7 +35,7 @@ relays shed, origins resent, and 88% of readings arrived in a storm and 41% in a
 | Long layout in a flood, step by step | Delivered | Unicasts a reading |
 |---|---|---|
 | First version, waking every 150 ms | 41% | 44 |
-| Waking every 50 ms | 82% | 34 |
+| Waking every 50 ms; a flood recognised at 10% of readings alarming, not 20% | 82% | 34 |
 | … every 30 ms (not kept) | 88% | 33 |
 | 70 ms; phase lock; a copy of a receipt goes no further; three follow-up cells | 97.9% | 28 |
 | Four follow-up cells; only urgent reports give up after one wake-up; 75 ms; shorter waits for receipts | 97.2% | 28 |
@@ -47,7 +47,10 @@ Giving up on a sleeping relay after one wake-up, to try another, seemed sure to 
 ## Starting
 
 With 700 sensors a subregion, or 400 in a flood, the network jammed and stayed so. It looked like a capacity limit, and doubling the resend waits under strain hardly helped (89% to 93%).
-It was the start: every sensor sent its first beacon within 0.8 s, into four shared slots. Spread over a quarter of a period, both cases delivered 100%.
+It was the start: every sensor sent its first beacon within 0.8 s, into five shared slots. Spread over a quarter of a period, both cases delivered 100%.
+
+Neighbours whose sampling phases are close meet in the same shared slot period after period, so I tried delaying each beacon by a random slot. Two witnesses fell from 99.3% to 98.9%:
+the roster's phases are spread more evenly than chance is. It was not committed.
 
 ## The default interval
 

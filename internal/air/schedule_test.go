@@ -13,10 +13,10 @@ func TestScheduleFollowsTheLayout(t *testing.T) {
 		change      func(*network.Config)
 		wake, cycle time.Duration
 	}{
-		"default":   {func(*network.Config) {}, 150 * ms, 190 * ms},
+		"default":   {func(*network.Config) {}, 150 * ms, 170 * ms},
 		"long":      {func(c *network.Config) { c.Length = 1000 }, 75 * ms, 200 * ms},
 		"dense":     {func(c *network.Config) { c.Sensors[1] = 600 }, 150 * ms, 60 * ms},
-		"told":      {func(c *network.Config) { c.WakeInterval = 400 * ms }, 400 * ms, 190 * ms},
+		"told":      {func(c *network.Config) { c.WakeInterval = 400 * ms }, 400 * ms, 170 * ms},
 		"always on": {func(c *network.Config) { c.MAC = network.AlwaysOn }, 0, 0},
 	} {
 		config := network.DefaultConfig(0, 2)

@@ -196,3 +196,12 @@ func TestBusySleepersGetOnlyTheirOwnFramesOnceAndInOrder(t *testing.T) {
 		t.Errorf("%d frames have no outcome", sent)
 	}
 }
+
+func TestARadioStaysBusyWhenItIsWokenForALaterFrame(t *testing.T) {
+	w := newWorld(t, asleep(t, field.Mobility{}))
+	s, after := &w.line.spots[w.node(10).spot], func(ms time.Duration) network.Time { return w.now.Add(ms * time.Millisecond) }
+	s.engaged = span{w.now, after(1)}
+	if !w.occupy(s, &transmission{end: after(4)}, &audience{}, after(2)) || s.engaged != (span{w.now, after(4)}) {
+		t.Errorf("engaged from %v to %v", s.engaged.from.Sub(w.now), s.engaged.until.Sub(w.now))
+	}
+}
