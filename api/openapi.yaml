@@ -326,6 +326,58 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Text"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/tokens:
+    get:
+      operationId: tokens
+      summary: The tokens that are good; needs an operator's
+      responses:
+        "200":
+          description: The built-in tokens, then the named ones. No secret is kept.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Tokens"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/tokens/add:
+    post:
+      operationId: addToken
+      summary: Make a token for one person or program. The operator log takes `by` from it
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/TokenRequest"}}}
+      responses:
+        "200":
+          description: The token, which is on two disks.
+          content: {application/json: {schema: {$ref: "#/components/schemas/NewToken"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/tokens/{name}/revoke:
+    post:
+      operationId: revokeToken
+      summary: End a named token and its streams
+      parameters: [{name: name, in: path, required: true, schema: {type: string}}]
+      requestBody: {$ref: "#/components/requestBodies/Note"}
+      responses:
+        "200":
+          description: The change is on two disks.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Revised"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/revisions:
+    get:
+      operationId: revisions
+      summary: Every change to the network, as it is signed; needs an operator's token
+      responses:
+        "200":
+          description: The revisions, in order.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Revisions"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/revisions/add:
+    post:
+      operationId: addRevisions
+      summary: Publish revisions that the root key has signed, as `levee rekey` does. Any other gets 403
+      security: []
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/Revisions"}}}
+      responses:
+        "200":
+          description: They are on two disks.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Reach"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /healthz:
     get:
       operationId: health
@@ -703,11 +755,59 @@ components:
       required: &actionRequired [at, what, subject, by, comment]
       properties: &actionProperties
         at: {$ref: "#/components/schemas/Time"}
-        what: {type: string, enum: [ack, clear, retire, enroll, rules, note]}
+        what: {type: string, enum: [ack, clear, retire, enroll, revoke, rules, note, add-token, revoke-token, rotate-token, rekey]}
         subject: {type: string}
         by: {type: string}
         comment: {type: string}
         revision: {type: integer, description: "Its number, if it changed the network's keys, tokens or machines."}
+    Reach:
+      type: object
+      properties:
+        unreached_controls:
+          description: The control processes that do not have the change yet.
+          type: array
+          items: {type: integer}
+    Revised:
+      allOf: [{$ref: "#/components/schemas/Action"}, {$ref: "#/components/schemas/Reach"}]
+    Revisions:
+      type: object
+      required: [revisions]
+      properties:
+        revisions:
+          type: array
+          items:
+            type: object
+            required: [body, signature]
+            properties: {body: {type: string, format: byte}, signature: {type: string, format: byte}}
+    Token:
+      type: object
+      required: [name, role, duty]
+      properties:
+        name: {type: string}
+        role: {type: string, enum: [viewer, operator]}
+        duty: {type: boolean, description: Its queries go first under overload.}
+        built_in: {type: boolean}
+        added: {$ref: "#/components/schemas/Time"}
+        by: {type: string}
+    Tokens:
+      type: object
+      required: [tokens]
+      properties:
+        tokens: {type: array, items: {$ref: "#/components/schemas/Token"}}
+    TokenRequest:
+      type: object
+      required: [name, role]
+      properties:
+        name: {type: string, maxLength: 64}
+        role: {type: string, enum: [viewer, operator]}
+        duty: {type: boolean}
+        sha256: {type: string, description: "The hash, in hexadecimal, of a random token that the caller has made. The request is then safe to repeat."}
+        by: {type: string, maxLength: 100}
+        comment: {type: string, maxLength: 1000}
+    NewToken:
+      allOf: [{$ref: "#/components/schemas/Token"}, {$ref: "#/components/schemas/Reach"}]
+      properties:
+        token: {type: string, description: "The secret, unless `sha256` was given. It is never shown again."}
     Alarms:
       type: object
       required: [alarms]

@@ -102,7 +102,7 @@ type Coverage struct {
 
 // Note is the body of an operator's request.
 type Note struct {
-	// By is the operator's name, as they give it.
+	// By is the operator's name, as they give it. A named token's name takes its place.
 	By      string `json:"by"`
 	Comment string `json:"comment"`
 }

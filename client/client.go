@@ -16,6 +16,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -29,6 +30,8 @@ type Config struct {
 	// CA is the PEM certificate that the servers' certificates must chain to.
 	// If empty, the system's roots are used.
 	CA string `json:"ca,omitempty"`
+	// Generations, if set, says how often each server has been rekeyed. Its earlier certificates are refused.
+	Generations []int `json:"generations,omitempty"`
 	// ShardSize and Replicas, if set, say that server i answers for ShardSize
 	// subregions from i/Replicas*ShardSize. A request then goes to the shard of
 	// its first subregion, which saves a hop.
@@ -101,6 +104,9 @@ func New(config Config) (*Client, error) {
 			return nil, errors.New("the CA is not a PEM certificate")
 		}
 		transport.TLSClientConfig = &tls.Config{RootCAs: roots, MinVersion: tls.VersionTLS12}
+		if slices.ContainsFunc(config.Generations, func(g int) bool { return g > 0 }) {
+			transport.DialTLSContext = refuseOldCertificates(config, transport.TLSClientConfig)
+		}
 	}
 	small := transport.Clone()
 	small.ReadBufferSize, small.WriteBufferSize = 4<<10, 1<<10

@@ -12,12 +12,28 @@ import (
 )
 
 // A wrong digit in the roster or in a key still parses, and would make a node
-// miscount what is owed or look like a cheat. So the files that never change
+// miscount what is owed or look like a cheat. So the files that rarely change
 // have a checksum beside them, in the form that sha256sum checks.
 const checksumSuffix = ".sha256"
 
 func checksum(path string, data []byte) []byte {
 	return fmt.Appendf(nil, "%x  %s\n", sha256.Sum256(data), filepath.Base(path))
+}
+
+// rewriteChecked replaces a file that is in use. At no step does it have a checksum that is not its own.
+func rewriteChecked(path string, v any) error {
+	data, err := json.Marshal(v)
+	if err != nil {
+		return err
+	}
+	data, dir := append(data, '\n'), filepath.Dir(path)
+	if err := errors.Join(os.MkdirAll(dir, 0o700), os.RemoveAll(path+checksumSuffix), syncFile(dir)); err != nil {
+		return err
+	}
+	if err := errors.Join(writeDurably(path, data), syncFile(dir)); err != nil {
+		return err
+	}
+	return writeDurably(path+checksumSuffix, checksum(path, data))
 }
 
 func writeChecked(path string, v any) error {

@@ -27,6 +27,8 @@ type manifest struct {
 	RadioSize        int            `json:"radio_size"`
 	ProcessPerSensor bool           `json:"process_per_sensor,omitempty"`
 	Hosts            []Host         `json:"hosts,omitempty"`
+	// RootKeys says that storage nodes' first signing keys follow from the root, which no process has.
+	RootKeys bool `json:"root_keys,omitempty"`
 	// Record keeps a truth log on every machine.
 	Record bool `json:"record,omitempty"`
 	// Share names the machine whose keys the directory holds, if only one's.
@@ -87,7 +89,7 @@ type Deployment struct {
 const maxRadioSize = 50
 
 func (dep Deployment) manifest(sc *scenario.Scenario) manifest {
-	m := manifest{Format: format, Network: sc.Config(0), RadioSize: maxRadioSize, ProcessPerSensor: sc.Deployment.SensorsPerProcess == 1, Hosts: dep.Hosts}
+	m := manifest{Format: format, RootKeys: true, Network: sc.Config(0), RadioSize: maxRadioSize, ProcessPerSensor: sc.Deployment.SensorsPerProcess == 1, Hosts: dep.Hosts}
 	m.Record = dep.Record && len(dep.Hosts) > 0
 	subregions := len(m.Network.Sensors)
 	if m.ProcessPerSensor {

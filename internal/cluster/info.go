@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"reflect"
 
 	"example.com/levee/internal/peer"
 )
@@ -36,7 +37,11 @@ type Access struct {
 	ViewerToken string `json:"viewer_token"`
 	// CA is the PEM certificate that signed the API's, if that uses TLS.
 	CA string `json:"ca,omitempty"`
+	// Generations says how often each control process has been rekeyed, among several machines.
+	Generations []int `json:"generations,omitempty"`
 }
+
+func (a Access) equal(b Access) bool { return reflect.DeepEqual(a, b) }
 
 // ProcessInfo is one process. PID is 0 while it is not running, and Dir is
 // relative to the cluster's directory.

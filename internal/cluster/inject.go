@@ -10,9 +10,12 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
+	"syscall"
 	"time"
 
+	"example.com/levee/internal/peer"
 	"example.com/levee/internal/scenario"
 	"example.com/levee/internal/sockets"
 )
@@ -47,6 +50,24 @@ func (c *Cluster) serveFaults() (url string, err error) {
 	c.background.Go(func() { _ = server.Serve(listener) }) // ends with the next line
 	context.AfterFunc(c.ctx, func() { _ = server.Close() })
 	return "http://" + listener.Addr().String(), nil
+}
+
+// RestartIfHere restarts a process if it runs from dir, or from a share that is kept in dir.
+func RestartIfHere(ctx context.Context, dir string, who peer.Addr) (restarted bool, err error) {
+	d, err := Open(dir)
+	if err != nil {
+		return false, err
+	}
+	info, err := ReadInfo(d.homeOf(who))
+	runs := func(p ProcessInfo) bool { return p.Role == who.Role && p.Index == who.Index && p.PID != 0 }
+	if err != nil || !slices.ContainsFunc(info.Processes, runs) {
+		return false, nil //nolint:nilerr // no supervisor runs here
+	}
+	err = Inject(ctx, d.homeOf(who), scenario.Fault{What: scenario.Restart, Who: scenario.Target{Role: who.Role, Index: who.Index}})
+	if errors.Is(err, syscall.ECONNREFUSED) {
+		return false, nil // its cluster.json was left by a crash
+	}
+	return err == nil, err
 }
 
 // Inject has the supervisor of the cluster in dir apply a fault.

@@ -27,7 +27,7 @@ type Keys struct {
 	Revisions  []revision.Signed `json:"revisions,omitempty"`
 
 	Storage *keys.Storage `json:"storage,omitempty"`
-	// Public has the keys of a storage node's neighbours.
+	// Public has the first keys of a storage node's neighbours or, for a control process, of all.
 	Public *keys.Public `json:"public,omitempty"`
 
 	Sensors map[network.SensorID]keys.Sensor `json:"sensors,omitempty"`
@@ -85,10 +85,14 @@ func Create(path string, sc *scenario.Scenario, dep Deployment) (*Directory, err
 	if len(dep.Hosts) > 0 {
 		o.Access.CA = o.CA.Certificate
 	}
+	from, err := d.newIssuer(authority, o, func(error) {})
+	if err != nil {
+		return nil, err
+	}
 	err = errors.Join(
 		writeChecked(d.file(authorityFile), authority),
 		writeChecked(d.file(operatorFile), o),
-		writeJSON(d.file(publicFile), authority.Public(network.Span{Last: d.Plan.Subregions() - 1})),
+		writeJSON(d.file(publicFile), from.public),
 		writeFile(d.file(scenarioFile), text),
 	)
 	if err != nil {
@@ -99,7 +103,7 @@ func Create(path string, sc *scenario.Scenario, dep Deployment) (*Directory, err
 		info.Control, info.Access = d.controlURLs(), o.Access
 		err = writeJSON(d.file(infoFile), info)
 	} else {
-		err = d.writeKeys(issuer{authority, o}, d.On(""))
+		err = d.writeKeys(from, d.On(""))
 	}
 	if err != nil {
 		return nil, err
@@ -119,7 +123,7 @@ func requireUnused(path string) error {
 	}
 	// An attempt that was given up leaves its keys beside the scenario.
 	keyFiles, _ := filepath.Glob(filepath.Join(path, "*", "*", keysFile))
-	for _, name := range []string{scenarioFile, infoFile, publicFile, authorityFile, operatorFile, truthDir} {
+	for _, name := range []string{scenarioFile, infoFile, publicFile, authorityFile, operatorFile, revisionsFile, truthDir} {
 		if _, err := os.Stat(filepath.Join(path, name)); err == nil && len(keyFiles) == 0 {
 			return fmt.Errorf("%s already has a %s, which a new network would replace: use another directory", path, name)
 		}
@@ -147,23 +151,9 @@ func (d *Directory) commit() error {
 func (d *Directory) discard() error {
 	err := errors.Join(os.Remove(d.file(manifestFile)), os.RemoveAll(d.TruthDir()))
 	for _, who := range d.On("") {
-		err = errors.Join(err, os.RemoveAll(d.fileOf(who, dataDir)))
+		err = errors.Join(err, os.RemoveAll(d.fileOf(who, dataDir)), os.RemoveAll(d.fileOf(who, revisionsFile)))
 	}
 	return err
-}
-
-// issuer is the secrets that every process's keys are made from.
-type issuer struct {
-	authority keys.Authority
-	operator  operator
-}
-
-func (d *Directory) issuer() (i issuer, err error) {
-	if i.operator, err = d.operator(); err != nil {
-		return i, err
-	}
-	i.authority, err = d.Authority()
-	return i, err
 }
 
 // readKeys refuses a file that was made for another process.
@@ -189,7 +179,7 @@ func (d *Directory) writeKeys(from issuer, processes []peer.Addr) error {
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for _, who := range processes {
 		group.Go(func() error {
-			k, err := d.keysOf(who, from.authority, from.operator)
+			k, err := d.keysOf(who, from)
 			if err != nil {
 				return err
 			}
@@ -197,32 +187,4 @@ func (d *Directory) writeKeys(from issuer, processes []peer.Addr) error {
 		})
 	}
 	return group.Wait()
-}
-
-func (d *Directory) keysOf(who peer.Addr, authority keys.Authority, o operator) (k Keys, err error) {
-	if k.Identity, err = o.CA.Issue(who); err != nil {
-		return k, err
-	}
-	switch who.Role {
-	case peer.Storage:
-		k.Storage = new(authority.Storage(who.Index))
-		k.Public = authority.Public(d.Plan.Widen(d.Stretch(who), 2*StorageReach))
-	case peer.Sensors:
-		k.Sensors = map[network.SensorID]keys.Sensor{}
-		for _, id := range d.SensorsOf(who.Index) {
-			k.Sensors[id] = authority.Sensor(d.Plan, id)
-		}
-	case peer.Radio:
-		if d.manifest.Record {
-			k.Observer = &authority
-		}
-	case peer.Control:
-		k.Authority, k.Access = &authority, &o.Access
-		if len(d.Hosts()) > 0 {
-			h, _ := d.locate(who)
-			k.API = new(link.Identity)
-			*k.API, err = o.CA.IssueServer(h.Address, h.Name, "localhost", "127.0.0.1")
-		}
-	}
-	return k, err
 }

@@ -6,16 +6,36 @@ import (
 	"os"
 	"reflect"
 	"time"
+
+	"example.com/levee/internal/peer"
 )
 
 // Info returns what cluster.json says.
 func (c *Cluster) Info() Info {
 	info := c.info
+	if access := c.readAccess(); access != nil {
+		info.Token, info.ViewerToken, info.Generations = access.Token, access.ViewerToken, access.Generations
+	}
 	info.Processes = make([]ProcessInfo, len(c.members))
 	for i, m := range c.members {
 		info.Processes[i] = ProcessInfo{m.who.Role, m.who.Index, int(m.pid.Load()), processDir(m.who)}
 	}
 	return info
+}
+
+// readAccess returns the tokens as they are on disk now, since a rotation rewrites them.
+func (c *Cluster) readAccess() *Access {
+	if o, err := c.dir.operator(); err == nil {
+		return &o.Access
+	}
+	for _, m := range c.members {
+		if m.who.Role == peer.Control {
+			if k, err := c.dir.readKeys(m.who); err == nil {
+				return k.Access
+			}
+		}
+	}
+	return nil
 }
 
 func (c *Cluster) isPublished() bool {

@@ -158,9 +158,13 @@ func (r *run) connect() error {
 	if err != nil {
 		return err
 	}
+	first, _, err := r.cluster.Directory().FirstKeys()
+	if err != nil {
+		return err
+	}
 	r.truth.plan, r.truth.authority, r.Report.Subregions = plan, authority, plan.Subregions()
 	for s := range plan.Subregions() {
-		r.truth.districts = append(r.truth.districts, newDistrict(land, authority, s))
+		r.truth.districts = append(r.truth.districts, newDistrict(land, authority, first[s], s))
 	}
 	return nil
 }

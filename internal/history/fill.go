@@ -161,7 +161,10 @@ func (f *filler) open(dir *cluster.Directory, sc *scenario.Scenario) error {
 		return err
 	}
 	f.authority, f.land = authority, land
-	public := authority.Public(network.Span{Last: f.plan.Subregions() - 1})
+	first, public, err := dir.FirstKeys()
+	if err != nil {
+		return err
+	}
 	for n := range f.plan.Subregions() {
 		disk, err := openDisk(dir, n)
 		if err != nil {
@@ -174,7 +177,7 @@ func (f *filler) open(dir *cluster.Directory, sc *scenario.Scenario) error {
 		}
 	}
 	for s := range f.plan.Subregions() {
-		d := newDistrict(land, authority, s)
+		d := newDistrict(land, authority, first[s], s)
 		for _, n := range f.plan.Holders(s) {
 			log, err := archive.Open(f.plan, public, f.disks[n], archive.Log{Subregion: s})
 			if err != nil {
@@ -191,9 +194,9 @@ func (f *filler) open(dir *cluster.Directory, sc *scenario.Scenario) error {
 	return nil
 }
 
-func newDistrict(land *field.Field, authority keys.Authority, s int) *district {
+func newDistrict(land *field.Field, authority keys.Authority, own keys.Storage, s int) *district {
 	plan := land.Plan()
-	d := &district{plan: plan, index: s, ring: authority.Ring(), keys: authority.Storage(s)}
+	d := &district{plan: plan, index: s, ring: authority.Ring(), keys: own}
 	for _, id := range plan.Members(s)[:plan.Sensors[s]] {
 		d.sensors = append(d.sensors, instruments{id, land.Sensor(id)})
 	}

@@ -28,14 +28,15 @@ func TestEveryCopyOfAHistoryAccountsForEverySlot(t *testing.T) {
 		must(Create(t.Context(), Options{Dir: path, Scenario: sc, Age: 2 * time.Minute}, func(network.Time) {}))
 		dir, now := must(cluster.Open(path)), network.TimeOf(time.Now())
 		plan, authority, all := dir.Plan, must(dir.Authority()), network.Span{Last: 2}
+		_, public, _ := dir.FirstKeys()
 		for n := range all.All { // with three subregions, each node holds every log
 			d := must(openDisk(dir, n))
 			l := must(ledger.Open(now, plan, disk.NewMemory(), authority, all))
 			reports, witnessed := 0, 0
 			for s := range all.All {
-				for b := range must(archive.Open(plan, authority.Public(all), d, archive.Log{Subregion: s})).Since(nil) {
+				for b := range must(archive.Open(plan, public, d, archive.Log{Subregion: s})).Since(nil) {
 					testimony := l.Examine(b)
-					if len(testimony) != len(b.Entries) || !b.Genuine(authority.Public(all)) || len(l.Enter(now, testimony)) > 0 {
+					if len(testimony) != len(b.Entries) || !b.Genuine(public) || len(l.Enter(now, testimony)) > 0 {
 						t.Fatalf("%s: batch %d of log %d is not sound", encoding, b.Head.Seq, s)
 					}
 					for _, r := range testimony {

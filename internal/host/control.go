@@ -92,6 +92,7 @@ func (h *controlHost) api(radios radiohost.Client, snapshot func(dir string) err
 	s, err := server.New(server.Options{
 		Plan: h.Plan, Index: h.Self.Index, Node: h.node, Authority: *h.Keys.Authority,
 		Controls: h.Launch.Controls, Token: h.Keys.Access.Token, ViewerToken: h.Keys.Access.ViewerToken,
+		Identity: &h.Keys.Identity, OwnCertificates: h.Keys.API != nil,
 		CA: h.Launch.CA, Webhook: h.Launch.Webhook, Wake: h.rearm, Now: h.now, Log: h.Log,
 		CopyStore: func() (string, error) {
 			dir := h.BackupDir(h.Self)

@@ -138,13 +138,18 @@ func (id Identity) config() (*tls.Config, error) {
 	if err != nil {
 		return nil, err
 	}
-	pool := x509.NewCertPool()
-	pool.AppendCertsFromPEM([]byte(id.CA))
+	pool := id.pool()
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{*pair},
 		RootCAs: pool, ClientCAs: pool, ClientAuth: tls.RequireAndVerifyClientCert,
 		SessionTicketsDisabled: true, DynamicRecordSizingDisabled: true,
 	}, nil
+}
+
+func (id Identity) pool() *x509.CertPool {
+	pool := x509.NewCertPool()
+	pool.AppendCertsFromPEM([]byte(id.CA))
+	return pool
 }
 
 // serverName is in a top-level domain that no real host can have.

@@ -35,8 +35,10 @@ type Statement struct {
 	Issued  network.Time
 	Control int
 	Network network.Config
-	// Storage has the public keys of the nodes whose signatures are in evidence.
+	// Storage has the first keys of the nodes whose signatures are in evidence, and Rekeyed
+	// any later ones. Under a key that was replaced, only batches that count are in evidence.
 	Storage map[int]ed25519.PublicKey
+	Rekeyed map[int][]ed25519.PublicKey `cbor:",omitempty"`
 	// Sections has one entry for each shard that answered.
 	Sections []ledger.Section
 

@@ -53,7 +53,7 @@ func (b *Book) Add(revisions ...Signed) error {
 func (b *Book) add(revisions []Signed) (err error) {
 	held, added := b.State(), map[ID]entry{}
 	for _, s := range revisions {
-		if _, twice := added[s.ID()]; twice || held.known[s.ID()] {
+		if _, twice := added[idOf(s)]; twice || held.known[idOf(s)] {
 			continue
 		}
 		var e entry
@@ -77,7 +77,7 @@ func (b *Book) add(revisions []Signed) (err error) {
 func (b *Book) Revise(key crypto.Signer, action *api.Action, change Change) error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	r := Revision{Number: b.State().Number + 1, Action: action, Change: change}
+	r := Revision{Number: min(b.State().Number+1, maxNumber), Action: action, Change: change}
 	if action != nil {
 		action.Revision = r.Number
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"example.com/levee/internal/archive"
+	"example.com/levee/internal/keys"
 	"example.com/levee/internal/network"
 )
 
@@ -39,6 +40,15 @@ type Rekey struct {
 	Generation int
 	// Key checks a storage node's signatures.
 	Key ed25519.PublicKey `cbor:",omitempty"`
+}
+
+// NewRekey returns the change that takes a process to a generation.
+func NewRekey(root keys.Root, who Process, generation int) Change {
+	k := &Rekey{Who: who, Generation: generation}
+	if who.Role == "storage" {
+		k.Key = root.Signer(who.Index, generation).Public().(ed25519.PublicKey)
+	}
+	return Change{Rekey: k}
 }
 
 // Pin is batches under a storage node's former keys that the control center

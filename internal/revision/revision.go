@@ -28,18 +28,16 @@ type Revision struct {
 	Change Change      `cbor:"3,keyasint"`
 }
 
+// maxNumber is never reached, unless by a captured control process. Later revisions then share it.
+const maxNumber = 1 << 52
+
 // Signed is a Revision as it is kept and sent.
-type Signed struct {
-	_         struct{} `cbor:",toarray"`
-	Body      []byte   `json:"body"`
-	Signature []byte   `json:"signature"`
-}
+type Signed = api.SignedRevision
 
 // ID names a revision by its contents.
 type ID [16]byte
 
-// ID returns the revision's name.
-func (s Signed) ID() ID {
+func idOf(s Signed) ID {
 	sum := sha256.Sum256(s.Body)
 	return ID(sum[:len(ID{})])
 }
@@ -83,11 +81,11 @@ func (k Signers) open(s Signed) (e entry, err error) {
 	if !byAuthority && !k.ByRoot(s) {
 		return e, ErrSignature
 	}
-	e = entry{signed: s, id: s.ID()}
+	e = entry{signed: s, id: idOf(s)}
 	if err := codec.Decode(s.Body, &e.Revision); err != nil {
 		return e, err
 	}
-	if byAuthority && e.Change.needsRoot() {
+	if byAuthority && e.Change.needsRoot() || e.Number > maxNumber {
 		return e, ErrSignature
 	}
 	return e, nil

@@ -106,6 +106,17 @@ func (s *State) Generation(who Process) int { return s.generations[who] }
 // Generations yields each process that has been rekeyed.
 func (s *State) Generations() iter.Seq2[Process, int] { return maps.All(s.generations) }
 
+// GenerationsOf returns those of one role by index, up to the last that has been rekeyed.
+func (s *State) GenerationsOf(role string) (byIndex []int) {
+	for who, generation := range s.generations {
+		if who.Role == role {
+			byIndex = append(byIndex, make([]int, max(0, who.Index+1-len(byIndex)))...)
+			byIndex[who.Index] = generation
+		}
+	}
+	return byIndex
+}
+
 // LaterKeys returns the keys that a storage node has had since its first, oldest first.
 func (s *State) LaterKeys(node int) []ed25519.PublicKey { return s.keys[node] }
 

@@ -16,9 +16,7 @@ import (
 
 // Limits on an operator's note, in bytes.
 const (
-	maxName    = 100
-	maxComment = 1000
-	maxNote    = 16 << 10
+	maxNote = 16 << 10
 	// maxAlarmNote has room to list every subregion as shown.
 	maxAlarmNote = 512 << 10
 )
@@ -63,11 +61,12 @@ func (s *Server) readNote(c *call, limit int64, note any) (taken network.Time, e
 }
 
 // newAction returns the entry for the operator log.
-func newAction(taken network.Time, note api.Note, what, subject string) (api.Action, error) {
-	if len(note.By) > maxName || len(note.Comment) > maxComment {
-		return api.Action{}, problem(http.StatusBadRequest, "the note is too long: by may have %d bytes and comment %d", maxName, maxComment)
+func (c *call) newAction(taken network.Time, note api.Note, what, subject string) (api.Action, error) {
+	note.By = cmp.Or(c.name, note.By)
+	if err := note.Check(); err != nil {
+		return api.Action{}, badRequest(err)
 	}
-	return api.Action{At: taken.Stamp(), What: what, Subject: subject, By: cmp.Or(note.By, "operator"), Comment: note.Comment}, nil
+	return note.Action(taken.Stamp(), what, subject), nil
 }
 
 func (s *Server) logAction(c *call, a api.Action) {
@@ -121,7 +120,7 @@ func actOnAlarm(what string) func(*Server, *call) error {
 			return err
 		}
 		id := c.PathValue("id")
-		action, err := newAction(taken, note.Note, what, id)
+		action, err := c.newAction(taken, note.Note, what, id)
 		if err != nil {
 			return err
 		}
@@ -190,7 +189,7 @@ func actOnSensor(what string) func(*Server, *call) error {
 		if err != nil {
 			return err
 		}
-		action, err := newAction(taken, note, what, fmt.Sprint("sensor ", id))
+		action, err := c.newAction(taken, note, what, fmt.Sprint("sensor ", id))
 		if err != nil {
 			return err
 		}

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"net"
 	"net/http"
 	"net/url"
@@ -31,7 +32,7 @@ func (c *call) clientOf(path string) admit.Client {
 		return admit.Client{Name: path + " " + params.Get("client"), Duty: params.Get("duty") == "true"}
 	}
 	host, _, _ := net.SplitHostPort(c.RemoteAddr)
-	return admit.Client{Name: host + " " + c.role.String() + " " + path + " " + c.UserAgent(), Duty: c.duty}
+	return admit.Client{Name: host + " " + cmp.Or(c.name, c.role.String()) + " " + path + " " + c.UserAgent(), Duty: c.duty}
 }
 
 // onBehalfOf returns the parameters by which another shard knows a call's client.

@@ -9,6 +9,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/client"
+	"example.com/levee/internal/revision"
 )
 
 const (
@@ -19,26 +20,16 @@ const (
 
 // controlWatch is the state of every control process, as this one last saw it.
 type controlWatch struct {
-	// clients has one for each process whose address is known, by index.
-	clients []*client.Client
-
 	mu     sync.Mutex
 	states []api.Control
 }
 
-func newControlWatch(o *Options) (*controlWatch, error) {
+func newControlWatch(controls int) *controlWatch {
 	w := new(controlWatch)
-	for i := range o.Plan.Controls() {
+	for i := range controls {
 		w.states = append(w.states, api.Control{Control: i, State: api.ControlUnknown, Reason: "it has not been asked yet"})
 	}
-	for _, address := range o.Controls {
-		c, err := client.New(client.Config{Servers: []string{address}, CA: o.CA})
-		if err != nil {
-			return nil, err
-		}
-		w.clients = append(w.clients, c)
-	}
-	return w, nil
+	return w
 }
 
 func (w *controlWatch) all() []api.Control {
@@ -48,11 +39,11 @@ func (w *controlWatch) all() []api.Control {
 }
 
 // ask finds out one process's state, and reports whether it answered at all.
-func (w *controlWatch) ask(ctx context.Context, index int, patience time.Duration) bool {
+func (w *controlWatch) ask(ctx context.Context, c *client.Client, index int, patience time.Duration) bool {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	state := api.Control{Control: index, State: api.ControlUp}
-	_, err := w.clients[index].Do(ctx, http.MethodGet, "/readyz", nil)
+	_, err := c.Do(ctx, http.MethodGet, "/readyz", nil)
 	if p := asProblem(err); p != nil {
 		state.State, state.Reason = api.ControlNotReady, p.Detail
 	} else if err != nil {
@@ -67,25 +58,29 @@ func (w *controlWatch) ask(ctx context.Context, index int, patience time.Duratio
 // watchControls keeps asking the other control processes, until ctx ends.
 func (s *Server) watchControls(ctx context.Context) {
 	var watchers sync.WaitGroup
-	for index := range s.controls.clients {
+	for index := range s.clients().byIndex {
 		if index != s.Index {
 			watchers.Go(func() { s.watchControl(ctx, index) })
 		}
 	}
 	watchers.Wait()
+	s.clients().close()
 }
 
 // watchControl has the node raise an alarm for a dead replica of its own shard.
 // The next shard's are its business only once none of them is left to raise it.
 func (s *Server) watchControl(ctx context.Context, index int) {
-	defer s.controls.clients[index].Close()
 	replicas, shard, every := s.Plan.Replicas, index/s.Plan.Replicas, askOtherEvery
 	if shard == s.shard {
 		every = askReplicaEvery
 	}
 	alive := func(c api.Control) bool { return c.State != api.ControlIsDown }
+	var shared *revision.State
 	for {
-		answers := s.controls.ask(ctx, index, s.shardPatience())
+		answers := s.controls.ask(ctx, s.clients().byIndex[index], index, s.shardPatience())
+		if answers && shared != s.Node.Revisions.State() {
+			shared, _ = s.levelWith(ctx, index) // or at the next turn
+		}
 		switch {
 		case ctx.Err() != nil:
 			return

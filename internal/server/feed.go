@@ -170,7 +170,7 @@ func (f *feed) followOtherShards(ctx context.Context) <-chan api.Entries {
 		q.Subregions = share.Subregions
 		path := shardStreamPath + "?" + q.Values().Encode() + "&" + onBehalfOf(f.founder.client)
 		go func() {
-			for e, err := range s.peers[share.Shard].client.EventsAt(ctx, path) {
+			for e, err := range s.clients().byShard[share.Shard].client.EventsAt(ctx, path) {
 				if err != nil || e.Change == nil {
 					continue
 				}

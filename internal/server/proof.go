@@ -3,14 +3,12 @@ package server
 import (
 	"crypto/ed25519"
 	"errors"
-	"maps"
 	"net/http"
 	"time"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/control"
 	"example.com/levee/internal/ledger"
-	"example.com/levee/internal/network"
 	"example.com/levee/internal/proof"
 	"example.com/levee/internal/query"
 )
@@ -77,7 +75,7 @@ func (s *Server) proof(c *call) error {
 	q.resolved.Watermark = s.watermarkFor(c, &q.resolved)
 	statement := proof.Statement{
 		Query: q.Values().Encode(), Answer: *emptyAnswer(&q.resolved), Control: s.Index, Network: s.Plan.Config,
-		Storage: map[int]ed25519.PublicKey{},
+		Storage: map[int]ed25519.PublicKey{}, Rekeyed: map[int][]ed25519.PublicKey{},
 	}
 	for _, sh := range shardProof.across(s, c, q.resolved.Subregions, proofPatience, func(subregions []int) control.Query {
 		part := q.resolved
@@ -95,7 +93,11 @@ func (s *Server) proof(c *call) error {
 		return err
 	}
 	for _, n := range control.Sources(s.Plan, q.resolved.Subregions) {
-		maps.Copy(statement.Storage, s.Authority.Public(network.Span{First: n, Last: n}).Storage)
+		all := s.Node.StorageKeys(n)
+		statement.Storage[n] = all[0]
+		if len(all) > 1 {
+			statement.Rekeyed[n] = all[1:]
+		}
 	}
 	statement.Issued, statement.Answer.Heading = s.Now(), query.Heading(s.Plan, q.Query, &statement.Answer)
 	text, err := proof.Sign(&statement, s.Authority)

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"crypto/subtle"
 	"fmt"
 	"io"
 	"net/http"
@@ -28,9 +27,7 @@ func (r role) String() string { return [...]string{"anyone", "viewer", "operator
 type call struct {
 	http.ResponseWriter
 	*http.Request
-	role role
-	// duty puts the request before all others when the server is overloaded.
-	duty bool
+	bearer
 	// client and pass are set on routes that read the ledger.
 	client admit.Client
 	pass   *admit.Pass
@@ -70,6 +67,11 @@ var routes = []route{
 	{"GET", "/v1/actions", viewer, true, (*Server).actions},
 	{"POST", "/v1/notes", operator, true, (*Server).note},
 	{"GET", "/v1/report", viewer, true, (*Server).report},
+	{"GET", "/v1/tokens", operator, true, (*Server).tokens},
+	{"POST", "/v1/tokens/add", operator, true, (*Server).addToken},
+	{"POST", "/v1/tokens/{name}/revoke", operator, true, (*Server).revokeToken},
+	{"GET", "/v1/revisions", operator, false, (*Server).revisions},
+	{"POST", "/v1/revisions/add", anyone, false, (*Server).takeRevisions},
 	{"GET", "/metrics", viewer, false, func(s *Server, c *call) error { return c.delegate(s.metrics.handler.ServeHTTP) }},
 	{"GET", "/healthz", anyone, false, func(_ *Server, c *call) error { return c.text("text/plain", "ok\n") }},
 	{"GET", "/readyz", anyone, false, (*Server).readiness},
@@ -82,6 +84,7 @@ var privateRoutes = []route{
 	shardEvidence.route(), shardProof.route(), shardAlarmAction.route(), shardSensorAction.route(),
 	shardHistory.route(), shardMaintenance.route(), shardTrends.route(), shardRules.route(), shardApplyRules.route(), shardNote.route(),
 	{"GET", shardStreamPath, operator, true, (*Server).stream},
+	{"POST", exchangePath, operator, false, (*Server).exchange},
 	{"GET", "/simulator/map", viewer, true, (*Server).radioMap},
 	{"GET", "/debug/pprof/", operator, false, func(_ *Server, c *call) error { return c.delegate(pprof.Index) }},
 	{"GET", "/debug/pprof/profile", operator, false, func(_ *Server, c *call) error { return c.delegate(pprof.Profile) }},
@@ -113,8 +116,7 @@ func (s *Server) handler(r route) http.HandlerFunc {
 	observe := s.metrics.route(r.path)
 	return func(w http.ResponseWriter, req *http.Request) {
 		began := time.Now()
-		c := &call{ResponseWriter: w, Request: req, role: s.roleOf(req)}
-		c.duty = c.role == operator
+		c := &call{ResponseWriter: w, Request: req, bearer: s.bearerOf(s.Node.Revisions.State(), tokenOf(req))}
 		// A cached answer would keep its label after a node has died.
 		w.Header()["Cache-Control"] = noStore
 		w.Header()["X-Content-Type-Options"] = noSniff
@@ -143,9 +145,13 @@ func (s *Server) dispatch(r route, c *call) (err error) {
 		return problem(http.StatusMethodNotAllowed, "%s takes %s, not %s", c.URL.Path, r.method, c.Method)
 	case c.role == anyone && r.needs > anyone:
 		c.header().Set("WWW-Authenticate", "Bearer")
-		return problem(http.StatusUnauthorized, "the token is missing or wrong: send 'Authorization: Bearer TOKEN' with the token in cluster.json")
+		return problem(http.StatusUnauthorized, "the token is missing or wrong, or has been revoked: send 'Authorization: Bearer TOKEN' with the token in cluster.json")
 	case c.role < r.needs:
 		return problem(http.StatusForbidden, "this needs the operator token; the viewer token may only read")
+	case c.name != "" && strings.HasPrefix(r.path, shardPrefix):
+		return problem(http.StatusForbidden, "this is for control processes")
+	case r.needs == operator && strings.HasPrefix(r.path, "/v1/") && !s.Node.Ready():
+		return s.notReady() // it may not know yet that the token is revoked
 	case !r.ledger:
 		return r.serve(s, c)
 	case !s.Node.Ready():
@@ -166,22 +172,6 @@ func (s *Server) dispatch(r route, c *call) (err error) {
 func (c *call) leave() {
 	c.pass.Leave()
 	c.pass = nil
-}
-
-func (s *Server) roleOf(r *http.Request) role {
-	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
-	is := func(want string) bool {
-		return want != "" && subtle.ConstantTimeCompare([]byte(token), []byte(want)) == 1
-	}
-	switch {
-	case !strings.EqualFold(scheme, "Bearer"):
-		return anyone
-	case is(s.Token):
-		return operator
-	case is(s.ViewerToken):
-		return viewer
-	}
-	return anyone
 }
 
 func (c *call) header() http.Header { return c.ResponseWriter.Header() }

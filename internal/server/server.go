@@ -14,11 +14,12 @@ import (
 	"sync"
 	"time"
 
-	"example.com/levee/client"
 	"example.com/levee/internal/admit"
 	"example.com/levee/internal/control"
 	"example.com/levee/internal/keys"
+	"example.com/levee/internal/link"
 	"example.com/levee/internal/network"
+	"example.com/levee/internal/revision"
 	"example.com/levee/internal/sockets"
 	"example.com/levee/internal/webhook"
 )
@@ -33,7 +34,11 @@ type Options struct {
 	// shard needs none. CA is the PEM certificate that theirs chain to.
 	Controls []string
 	CA       string
-	// Token may do everything. ViewerToken, if set, may only read.
+	// OwnCertificates says that each has a certificate of its own, which a rekey replaces.
+	OwnCertificates bool
+	// Identity is what the process shows the others. Without one it uses Token.
+	Identity *link.Identity
+	// Token may do everything. ViewerToken, if set, may only read. Both count until they are rotated.
 	Token, ViewerToken string
 	// Console, if set, serves every path that is not the API's.
 	Console http.Handler
@@ -56,18 +61,21 @@ type Options struct {
 // Server is an http.Handler.
 type Server struct {
 	Options
-	shard    int
-	peers    []*peerShard // by shard; nil for this one
-	gate     *admit.Gate
-	refusals refusalPace
-	sockets  *sockets.Table
-	feeds    *feeds
-	metrics  *metrics
-	health   health
-	mux      *http.ServeMux
-	controls *controlWatch
-	webhook  *webhook.Sender // nil if there is none
-	stalls   *stallWatch     // nil until Serve
+	shard      int
+	colleagues colleagues
+	passes     passes
+	gate       *admit.Gate
+	refusals   refusalPace
+	sockets    *sockets.Table
+	feeds      *feeds
+	metrics    *metrics
+	health     health
+	mux        *http.ServeMux
+	controls   *controlWatch
+	webhook    *webhook.Sender // nil if there is none
+	stalls     *stallWatch     // nil until Serve
+	// granting is held while a token is added.
+	granting sync.Mutex
 	// backingUp is held while a copy of the store exists.
 	backingUp sync.Mutex
 }
@@ -81,30 +89,22 @@ func New(o Options) (*Server, error) {
 		return nil, fmt.Errorf("the plan has %d control processes, but %d addresses are given", o.Plan.Controls(), len(o.Controls))
 	}
 	o.setDefaults()
-	s := &Server{Options: o, shard: o.Index / o.Plan.Replicas, gate: admit.New(o.Limits), refusals: newRefusalPace(o.Limits),
-		peers: make([]*peerShard, o.Plan.Shards())}
-	for shard := range s.peers {
-		if shard == s.shard {
-			continue
+	s := &Server{Options: o, shard: o.Index / o.Plan.Replicas, gate: admit.New(o.Limits), refusals: newRefusalPace(o.Limits), passes: passes{identity: o.Identity}}
+	o.Node.Revisions.Watch(func(state *revision.State) {
+		if err := s.redial(state); err != nil {
+			s.Log.Error("cannot call the other control processes as the revisions say", "error", err)
 		}
-		// Each replica prefers its opposite number, which spreads the load.
-		var replicas []string
-		for r := range o.Plan.Replicas {
-			replicas = append(replicas, o.Controls[shard*o.Plan.Replicas+(o.Index+r)%o.Plan.Replicas])
-		}
-		c, err := client.New(client.Config{Servers: replicas, Token: o.Token, CA: o.CA, Patience: o.Plan.Deadline + 25*time.Millisecond})
-		if err != nil {
-			return nil, err
-		}
-		s.peers[shard] = &peerShard{client: c, patience: s.shardPatience()}
+	})
+	err := s.redial(o.Node.Revisions.State())
+	if err != nil {
+		return nil, err
 	}
 	s.sockets = sockets.NewTable(sockets.Share(o.Plan.Followed(o.Index).Len()))
 	s.feeds = newFeeds(s, s.sockets.MostStreams())
 	s.metrics = newMetrics(s)
 	s.mux = s.newMux()
-	var err error
-	s.controls, err = newControlWatch(&o)
-	if err == nil && o.Webhook != "" {
+	s.controls = newControlWatch(o.Plan.Controls())
+	if o.Webhook != "" {
 		s.webhook, err = s.newWebhook()
 	}
 	return s, err

@@ -16,7 +16,7 @@ import (
 const shardPrefix = "/shard/"
 
 // shardCall is something that only a shard's own control processes can do.
-// Another process reaches it at /shard/NAME with the operator's token.
+// Another process reaches it at /shard/NAME with its pass.
 type shardCall[In, Out any] struct {
 	name string
 	run  func(s *Server, c *call, in In) (Out, error)
@@ -50,7 +50,7 @@ func (op shardCall[In, Out]) remote(ctx context.Context, s *Server, who admit.Cl
 	if err != nil {
 		return out, err
 	}
-	reply, err := s.peers[shard].post(ctx, shardPrefix+op.name+"?"+onBehalfOf(who), body)
+	reply, err := s.clients().byShard[shard].post(ctx, shardPrefix+op.name+"?"+onBehalfOf(who), body)
 	if err != nil {
 		s.metrics.shardFailures.Inc()
 		s.Log.Debug("shard did not answer", "shard", shard, "call", op.name, "error", err)

@@ -154,9 +154,6 @@ func writeReady(conn net.Conn, p *posting) (*posting, error) {
 	return next, err
 }
 
-// stillAllowed returns a test of whether the call's token is still good. It keeps nothing else of the call.
-func (s *Server) stillAllowed(*call) func() bool { return func() bool { return true } }
-
 func plainConn(conn net.Conn) net.Conn {
 	if secured, ok := conn.(*tls.Conn); ok {
 		return secured.NetConn()

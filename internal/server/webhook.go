@@ -14,7 +14,7 @@ import (
 )
 
 func (s *Server) newWebhook() (*webhook.Sender, error) {
-	stories := &stories{server: s, shards: make([]history, len(s.peers))}
+	stories := &stories{server: s, shards: make([]history, s.Plan.Shards())}
 	return webhook.New(webhook.Options{
 		URL: s.Webhook, Secret: s.Authority.Webhook(), Stories: stories.current, Record: s.Node.Deliveries(), Log: s.Log,
 		// A record reaches the other replica by way of a storage node.

@@ -1,0 +1,66 @@
+package api
+
+// SignedRevision is one change to a network, in the form that its nodes keep.
+type SignedRevision struct {
+	Body      []byte `json:"body"`
+	Signature []byte `json:"signature"`
+}
+
+// Revisions is all the changes that a control process knows, in order.
+type Revisions struct {
+	Revisions []SignedRevision `json:"revisions"`
+}
+
+// Reach says how far a change had spread when it was confirmed. It is then on two disks.
+type Reach struct {
+	// Unreached are the control processes that do not have it yet. Each learns it
+	// from the first storage node or control process that it can reach.
+	Unreached []int `json:"unreached_controls,omitempty"`
+}
+
+// The roles of a token.
+const (
+	RoleViewer   = "viewer"
+	RoleOperator = "operator"
+)
+
+// Token describes a token that is good.
+type Token struct {
+	Name string `json:"name"`
+	Role string `json:"role"`
+	// Duty puts its queries first under overload.
+	Duty    bool `json:"duty"`
+	BuiltIn bool `json:"built_in,omitempty"`
+	// Added and By are from the operator log. A built-in token has neither.
+	Added *Time  `json:"added,omitempty"`
+	By    string `json:"by,omitempty"`
+}
+
+// Tokens lists the tokens by name.
+type Tokens struct {
+	Tokens []Token `json:"tokens"`
+}
+
+// TokenRequest asks for a named token.
+type TokenRequest struct {
+	Name string `json:"name"`
+	Role string `json:"role"`
+	Duty bool   `json:"duty,omitempty"`
+	// SHA256, if set, is the hash in hexadecimal of a random token that the caller
+	// has made. The request is then safe to repeat. Otherwise the server makes one.
+	SHA256 string `json:"sha256,omitempty"`
+	Note
+}
+
+// NewToken is a token that has just been added. Only its hash is kept.
+type NewToken struct {
+	Token
+	Secret string `json:"token,omitempty"`
+	Reach
+}
+
+// Revised is the log entry of a change.
+type Revised struct {
+	Action
+	Reach
+}

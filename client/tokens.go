@@ -1,0 +1,52 @@
+package client
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/url"
+
+	"example.com/levee/api"
+)
+
+// Tokens lists the tokens that are good. Their secrets are not kept.
+func (c *Client) Tokens(ctx context.Context) (*api.Tokens, error) {
+	return get[api.Tokens](ctx, c, "/v1/tokens", nil, nil)
+}
+
+// AddToken makes a token for one person or program. Only its hash is sent.
+func (c *Client) AddToken(ctx context.Context, r api.TokenRequest) (*api.NewToken, error) {
+	secret := rand.Text()
+	r.SHA256 = fmt.Sprintf("%x", sha256.Sum256([]byte(secret)))
+	added, err := revise[api.NewToken](ctx, c, "/v1/tokens/add", r)
+	if err == nil {
+		added.Secret = secret
+	}
+	return added, err
+}
+
+// RevokeToken ends a named token, and its streams.
+func (c *Client) RevokeToken(ctx context.Context, name string, note api.Note) (*api.Revised, error) {
+	return revise[api.Revised](ctx, c, "/v1/tokens/"+url.PathEscape(name)+"/revoke", note)
+}
+
+// Revisions returns every change that has been made to the network.
+func (c *Client) Revisions(ctx context.Context) (*api.Revisions, error) {
+	return get[api.Revisions](ctx, c, "/v1/revisions", nil, nil)
+}
+
+// AddRevisions publishes changes that were signed with the network's root key, as `levee rekey` makes.
+func (c *Client) AddRevisions(ctx context.Context, r api.Revisions) (*api.Reach, error) {
+	return revise[api.Reach](ctx, c, "/v1/revisions/add", r)
+}
+
+func revise[T any](ctx context.Context, c *Client, path string, request any) (*T, error) {
+	body, err := json.Marshal(request)
+	if err != nil {
+		return nil, err
+	}
+	return decoded[T](c.do(ctx, c.order(nil), slowPatience, http.MethodPost, path, body))
+}

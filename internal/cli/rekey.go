@@ -1,0 +1,93 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/cluster"
+	"example.com/levee/internal/peer"
+)
+
+func rekeyCommand() *cobra.Command {
+	var dir string
+	cmd := &cobra.Command{
+		Use:   "rekey storage|control N...",
+		Short: "Lock out a captured node: give it new keys, and have the old ones refused",
+		Long: `Rekey needs the directory that has operator.json. It has every node refuse the
+process's present keys and certificate, and writes new ones in its folder. What the
+control center had already seen under the old keys still counts and verifies.
+
+A process that runs from this directory is restarted. For one on another machine,
+copy the folder's keys there and restart it.
+
+Rekeying a control process also replaces both built-in tokens.`,
+		Example: "  levee rekey storage 43 --comment 'cabinet forced open'\n  levee rekey control 1",
+		Args:    cobra.MinimumNArgs(2),
+	}
+	dirFlag(cmd, &dir)
+	note, asJSON := noteFlags(cmd), addJSONFlag(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		var processes []peer.Addr
+		for _, arg := range args[1:] {
+			index, err := strconv.Atoi(arg)
+			if err != nil {
+				return usagef("%q is not a process's number", arg)
+			}
+			processes = append(processes, peer.Addr{Role: peer.Role(args[0]), Index: index})
+		}
+		r := rekeying{cmd: cmd, note: note, folders: map[peer.Addr]string{}}
+		err := reviseAtRoot(cmd, dir, func(root *cluster.Root) error { return r.rekey(root, processes) })
+		if len(r.done) == 0 {
+			return err
+		}
+		// A process with new keys carries the revision in by itself, so they are put to use in any case.
+		return errors.Join(printActions(cmd, *asJSON, r.done), err, r.restart(dir, processes[:len(r.done)]))
+	}
+	return cmd
+}
+
+// rekeying is one command's progress.
+type rekeying struct {
+	cmd     *cobra.Command
+	note    *api.Note
+	done    []api.Action
+	folders map[peer.Addr]string
+}
+
+func (r *rekeying) rekey(root *cluster.Root, processes []peer.Addr) error {
+	for _, who := range processes {
+		if err := root.CheckRekey(who); err != nil {
+			return usageError(err)
+		}
+	}
+	for _, who := range processes {
+		action, err := rootAction(r.note, "rekey", who.String())
+		if err != nil {
+			return err
+		}
+		if r.folders[who], err = root.Rekey(action, who); err != nil {
+			return err
+		}
+		r.done = append(r.done, *action)
+	}
+	return nil
+}
+
+func (r *rekeying) restart(dir string, processes []peer.Addr) error {
+	for _, who := range processes {
+		restarted, err := cluster.RestartIfHere(r.cmd.Context(), dir, who)
+		switch {
+		case err != nil:
+			return fmt.Errorf("%s has new keys, and must be restarted to use them: %w", who, err)
+		case restarted:
+			fmt.Fprintf(r.cmd.ErrOrStderr(), "%s now runs with its new keys.\n", who)
+		default:
+			fmt.Fprintf(r.cmd.ErrOrStderr(), "The new keys of %s are in %s. It uses them once it is started with them.\n", who, r.folders[who])
+		}
+	}
+	return nil
+}

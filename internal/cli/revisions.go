@@ -1,0 +1,145 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"example.com/levee/api"
+	"example.com/levee/client"
+	"example.com/levee/internal/cluster"
+	"example.com/levee/internal/network"
+)
+
+// reviseAtRoot makes changes that only the root key may sign. It first learns what
+// the network knows, and afterwards publishes all that the root has ever signed, so
+// it also finishes a change that was interrupted. A network that is stopped is told later.
+func reviseAtRoot(cmd *cobra.Command, dir string, change func(*cluster.Root) error) (err error) {
+	d, err := cluster.Open(dir)
+	if err != nil {
+		return err
+	}
+	root, err := d.OpenRoot()
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, root.Close()) }()
+	ctx := cmd.Context()
+	_, stopped := client.ReadConfig(dir)
+	if stopped == nil {
+		if err := learnRevisions(ctx, root); err != nil {
+			fmt.Fprintf(cmd.ErrOrStderr(), "The network's revisions could not be read, so this builds on those in %s: %v\n", dir, plainLines(err.Error()))
+		}
+	}
+	if err := change(root); err != nil {
+		return err
+	}
+	if stopped != nil {
+		fmt.Fprintln(cmd.ErrOrStderr(), "The network is not running. The change takes effect when it starts.")
+		return nil
+	}
+	reach, err := publishRevisions(ctx, root)
+	if err != nil {
+		return fmt.Errorf("the change is signed and kept in %s, but no control process has confirmed it: publish it with 'levee revisions publish'\n%w", dir, err)
+	}
+	warnUnreached(cmd, *reach)
+	return nil
+}
+
+// learnRevisions publishes the root's own first if its token is refused: one of them may be that token's rotation.
+func learnRevisions(ctx context.Context, root *cluster.Root) error {
+	c, err := client.Open(root.Path)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	known, err := c.Revisions(ctx)
+	if p := refusal(err); p != nil && p.Status == http.StatusUnauthorized && len(root.Own()) > 0 {
+		if _, err = publishRevisions(ctx, root); err == nil {
+			known, err = c.Revisions(ctx)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return root.Learn(known.Revisions)
+}
+
+// publishRevisions tries each control process, and not only those of one shard.
+func publishRevisions(ctx context.Context, root *cluster.Root) (reach *api.Reach, err error) {
+	config, err := client.ReadConfig(root.Path)
+	if err != nil {
+		return nil, err
+	}
+	config.ShardSize = 0
+	c, err := client.New(config)
+	if err != nil {
+		return nil, err
+	}
+	defer c.Close()
+	return c.AddRevisions(ctx, api.Revisions{Revisions: root.Own()})
+}
+
+func warnUnreached(cmd *cobra.Command, reach api.Reach) {
+	if len(reach.Unreached) > 0 {
+		fmt.Fprintf(cmd.ErrOrStderr(), "Control %v did not confirm it. Each learns of it from the first node that it reaches.\n", api.Subregions(reach.Unreached))
+	}
+}
+
+// rootAction returns the entry for the operator log of a change that the root signs.
+func rootAction(note *api.Note, what, subject string) (*api.Action, error) {
+	if err := note.Check(); err != nil {
+		return nil, usageError(err)
+	}
+	return new(note.Action(network.TimeOf(time.Now()).Stamp(), what, subject)), nil
+}
+
+func revisionsCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "revisions",
+		Short:   "List the changes to the network's keys, tokens and machines",
+		Example: "  levee revisions\n  levee revisions publish",
+		Args:    cobra.NoArgs,
+	}
+	asJSON := addJSONFlag(cmd)
+	cmd.RunE = withClient(clusterFlags(cmd), func(cmd *cobra.Command, _ []string, c *client.Client) error {
+		log, err := c.Actions(cmd.Context())
+		if err != nil {
+			return err
+		}
+		changes := slices.DeleteFunc(log.Actions, func(a api.Action) bool { return a.Revision == 0 })
+		slices.SortStableFunc(changes, func(a, b api.Action) int { return cmp.Compare(a.Revision, b.Revision) })
+		if *asJSON {
+			return printJSON(cmd, api.Actions{Actions: changes})
+		}
+		t := newTable(cmd.OutOrStdout(), "REVISION", "AT", "ACTION", "SUBJECT", "BY", "COMMENT")
+		for _, a := range changes {
+			t.row(a.Revision, a.At, a.What, a.Subject, a.By, a.Comment)
+		}
+		return t.flush()
+	})
+	cmd.AddCommand(&cobra.Command{
+		Use:     "publish",
+		Example: "  levee revisions publish --dir authority",
+		Short:   "Send the network the changes that were signed in --dir and may not have reached it",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			return reviseAtRoot(cmd, dirOf(cmd), func(root *cluster.Root) error {
+				if len(root.Own()) == 0 {
+					return errors.New("no change has been signed here")
+				}
+				return nil
+			})
+		},
+	})
+	return cmd
+}
+
+// dirOf returns the --dir that clusterFlags has added.
+func dirOf(cmd *cobra.Command) string { return cmd.Flag("dir").Value.String() }
