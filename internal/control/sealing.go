@@ -119,15 +119,15 @@ func (s *sealer) beginRound(sub *subregion, due network.Period) {
 func (s *sealer) advance(sub *subregion, budget int) (cost int) {
 	state, now := &sub.sealing, s.clock.Now()
 	switch d := state.deletion; {
-	case state.due == 0 || s.catalog.Drafting(sub.index) || !allCopies(sub):
+	case state.due == 0, len(state.spans) == 0 && d == nil && now < state.deleteAt: // nothing to do
+	case s.catalog.Drafting(sub.index) || !allCopies(sub): // it must wait
 	case len(state.spans) > 0:
 		span := state.spans[0]
 		state.spans = state.spans[1:]
 		return s.seal(span)
-	case d == nil && now >= state.deleteAt:
+	case d == nil:
 		state.deletion = &deletion{began: sub.data.Snapshot(), chains: sub.expiry.ripe.Highest(), evidence: map[segment.Span][]codec.Signed{},
 			scales: ledger.Scales{Due: state.due, Ceiling: s.ceiling(), Alarmed: s.alarmed(sub.index), Relied: map[segment.Span]bool{}}}
-	case d == nil:
 	case len(d.chains) > 0 && !d.full():
 		return s.check(sub, d, budget)
 	case len(d.evidence) > 0:

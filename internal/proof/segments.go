@@ -24,7 +24,7 @@ func (v *verifier) checkEvidence(s *ledger.Section) (e evidence, err error) {
 		if err != nil {
 			return e, fmt.Errorf("segment %d of the evidence is not signed by the Authority", i)
 		}
-		id := seg.Span.IDOf(signed)
+		id := seg.IDOf(signed)
 		e.store.Put(id, signed)
 		e.segments = append(e.segments, id)
 	}
