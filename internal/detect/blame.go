@@ -5,8 +5,10 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"example.com/levee/internal/air"
+	"example.com/levee/internal/network"
 )
 
 // Once a test has found that something is wrong, blame asks who. Each node is
@@ -31,6 +33,13 @@ const (
 	// An accuser is one-sided if it blames one node for so many losses, and they are
 	// so much of all that it handed on. An honest router turns to other relays.
 	oneSidedLosses, oneSidedShare = 3, 0.6
+
+	// A captured origin can invent sendings at no risk. So what origins alone say
+	// against one node counts for hearsayNats at most, and originNats for each of them.
+	hearsayNats, originNats = 5, 0.75
+
+	// oneMishap is how long one piece of bad luck lasts.
+	oneMishap = 2 * time.Second
 
 	// bystanders is how many honest nodes the prior expects for the first culprit.
 	bystanders = 200
@@ -57,6 +66,7 @@ type charge struct {
 	likelihood *float64
 	// odds is what a habit of dropping everything adds to that.
 	odds    float64
+	at      network.Time
 	courier bool
 }
 
@@ -134,6 +144,57 @@ func (d *defendant) resample(random *rand.Rand, priorOdds float64) (guilt float6
 	return sum / total
 }
 
+// accusations counts who blames whom for the losses that ended with them.
+type accusations struct {
+	// handed is each accuser's hand-overs, and byPair its accusations of each node.
+	handed map[air.Addr]int
+	byPair map[[2]air.Addr]int
+	// hearsay is the origin of each accusation of a node that rests on that origin's word alone.
+	hearsay map[air.Addr][]air.Addr
+}
+
+func countAccusations(trials []*trial) accusations {
+	a := accusations{map[air.Addr]int{}, map[[2]air.Addr]int{}, map[air.Addr][]air.Addr{}}
+	for _, t := range trials {
+		for i := range t.Parts {
+			p := &t.Parts[i]
+			a.handed[p.Accuser]++
+			if p.Failed && !p.Passed {
+				a.byPair[[2]air.Addr{p.Accuser, p.Who}]++
+			}
+			if p.Failed && !p.Passed && t.hearsay(p) {
+				a.hearsay[p.Who] = append(a.hearsay[p.Who], p.Accuser)
+			}
+		}
+	}
+	return a
+}
+
+// odds returns the odds of a failed part's charges against its node and its accuser.
+func (a *accusations) odds(t *trial, p *part) (node, accuser float64) {
+	luck, repeats := 1/float64(p.Chance)-1, a.byPair[[2]air.Addr{p.Accuser, p.Who}]
+	oneSided := p.Accuser != p.Who && repeats >= oneSidedLosses && float64(repeats) >= oneSidedShare*float64(a.handed[p.Accuser])
+	switch {
+	case p.Heir != p.Who:
+		return 0, 0
+	case p.Passed:
+		node = blamePasser * luck
+	case oneSided:
+		node, accuser = blamePasser*luck/float64(repeats), blamePasser*luck
+	default:
+		node = blameSilent * luck
+	}
+	switch {
+	case !t.traced(p):
+		node = 0
+	case !p.Passed && t.hearsay(p):
+		all := a.hearsay[p.Who]
+		origins := len(slices.Compact(slices.Sorted(slices.Values(all))))
+		node = min(node, math.Expm1((hearsayNats+originNats*float64(origins))/float64(len(all))))
+	}
+	return node, accuser
+}
+
 // indict returns the nodes that have a loss to answer for, the most charged first.
 func indict(trials []*trial) []*defendant {
 	var all []*defendant
@@ -145,18 +206,7 @@ func indict(trials []*trial) []*defendant {
 		}
 		return index[who]
 	}
-	handed, accused := map[air.Addr]int{}, map[[2]air.Addr]int{}
-	for _, t := range trials {
-		for _, p := range t.Parts {
-			if handed[p.Accuser]++; p.Failed && !p.Passed {
-				accused[[2]air.Addr{p.Accuser, p.Who}]++
-			}
-		}
-	}
-	oneSided := func(p *part) bool {
-		n := accused[[2]air.Addr{p.Accuser, p.Who}]
-		return p.Accuser != p.Who && n >= oneSidedLosses && float64(n) >= oneSidedShare*float64(handed[p.Accuser])
-	}
+	accusations := countAccusations(trials)
 	// An accomplice's good word goes only so far.
 	words := map[[2]air.Addr][len(habits)]word{}
 	for _, t := range trials {
@@ -166,37 +216,35 @@ func indict(trials []*trial) []*defendant {
 			if i == 0 || p.Stage != t.Parts[i-1].Stage {
 				likelihood = new(1.0)
 			}
-			accuse := func(who air.Addr, blame float64) {
-				d := of(who)
-				if n := len(d.charges); n == 0 || d.charges[n-1].likelihood != likelihood {
-					d.charges = append(d.charges, charge{likelihood, blame * (1/float64(p.Chance) - 1), t.Courier})
-				}
+			if p.Failed {
+				node, accuser := accusations.odds(t, p)
+				of(p.Who).charge(charge{likelihood, node, t.At, t.Courier})
+				of(p.Accuser).charge(charge{likelihood, accuser, t.At, t.Courier})
+				continue
 			}
-			switch {
-			case !p.Failed:
-				d, pair := of(p.Who), [2]air.Addr{p.Accuser, p.Who}
-				w := words[pair]
-				for h := range habits {
-					d.acquittal[h] += w[h].add(t.evidence(p, h))
-				}
-				words[pair] = w
-			case p.Heir != p.Who:
-			case p.Passed:
-				if t.traced(p) {
-					accuse(p.Who, blamePasser)
-				}
-			case oneSided(p):
-				accuse(p.Accuser, blamePasser)
-				accuse(p.Who, blamePasser/float64(accused[[2]air.Addr{p.Accuser, p.Who}]))
-			case t.traced(p):
-				accuse(p.Who, blameSilent)
+			d, pair := of(p.Who), [2]air.Addr{p.Accuser, p.Who}
+			w := words[pair]
+			for h := range habits {
+				d.acquittal[h] += w[h].add(t.evidence(p, h))
 			}
+			words[pair] = w
 		}
 	}
 	all = slices.DeleteFunc(all, func(d *defendant) bool { return len(d.charges) == 0 })
 	slices.SortStableFunc(all, func(a, b *defendant) int { return len(b.charges) - len(a.charges) })
 	return all
 }
+
+// charge adds a charge, unless it is empty or the defendant has one for that moment.
+// An honest relay in a fade or at a dead end loses all that it holds.
+func (d *defendant) charge(c charge) {
+	if n := len(d.charges); c.odds > 0 && (n == 0 || c.at.Sub(d.charges[n-1].at) >= oneMishap) {
+		d.charges = append(d.charges, c)
+	}
+}
+
+// hearsay reports whether only the origin says that a sending ever left it.
+func (t *trial) hearsay(p *part) bool { return !t.Block && p.Accuser == t.Origin }
 
 // traced reports whether notes lead from the trial's origin to the part's accuser.
 // Any sensor can hear of a loss and claim that it handed the sending to its victim.

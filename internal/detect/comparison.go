@@ -47,35 +47,44 @@ func (c *comparison) play(r round, income allowance) {
 	copy(c.recent[:], c.recent[1:])
 	c.recent[recentRounds-1] = r
 	for i := range c.Bets {
-		c.Bets[i] = c.Bets[i].after(&r, i)
+		c.Bets[i].settle(&r, i)
 	}
-	c.stake(steadyShare*income.over(cellTime), 1)
+	c.stake(steadyShare*income.over(cellTime), r)
 	c.Savings.save(cellTime)
 	for rounds := recentRounds / 8; rounds <= recentRounds; rounds *= 2 {
-		sum := c.Savings.share(min(surgeStake, surgeChance/c.chanceOfLosses(rounds)))
+		latest := c.latest(rounds)
+		sum := c.Savings.share(min(surgeStake, surgeChance/latest.all().chance(c.usualLoss(rounds))))
 		c.Savings.spend(sum)
-		c.stake((1-steadyShare)*income.over(sum), rounds)
+		c.stake((1-steadyShare)*income.over(sum), latest)
 	}
 }
 
-func (b bet) after(r *round, greed int) bet {
-	const most = 1e30
-	return bet{min(most, b.Wealth*math.Exp(min(math.Log(most), r.nats[greed]))), b.Facts.plus(r.facts)}
+func (b *bet) settle(r *round, greed int) {
+	const mostNats = 100
+	b.Wealth, b.Facts = math.Exp(min(mostNats, math.Log(b.Wealth)+r.nats[greed])), b.Facts.plus(r.facts)
 }
 
-// stake adds a sum that was bet on so many of the latest rounds.
-func (c *comparison) stake(sum float64, rounds int) {
+// stake adds a sum that was bet on a round.
+func (c *comparison) stake(sum float64, r round) {
 	for i, g := range greeds {
-		fresh := bet{Wealth: sum * g.prior}
-		for n := recentRounds - rounds; n < recentRounds; n++ {
-			fresh = fresh.after(&c.recent[n], i)
-		}
-		b := &c.Bets[i]
+		fresh, b := bet{Wealth: sum * g.prior}, &c.Bets[i]
+		fresh.settle(&r, i)
 		if fresh.Wealth > b.Wealth || b.Facts.First == 0 {
 			b.Facts = fresh.Facts
 		}
 		b.Wealth += fresh.Wealth
 	}
+}
+
+// latest returns so many of the latest rounds as one.
+func (c *comparison) latest(rounds int) (sum round) {
+	for n := recentRounds - rounds; n < recentRounds; n++ {
+		sum.facts = sum.plus(c.recent[n].facts)
+		for i, nats := range c.recent[n].nats {
+			sum.nats[i] += nats
+		}
+	}
+	return sum
 }
 
 // usualLoss returns the share that was lost before so many of the latest rounds.
@@ -88,16 +97,12 @@ func (c *comparison) usualLoss(rounds int) float64 {
 	return lost / sent
 }
 
-// chanceOfLosses returns the chance of as many losses as the latest rounds had, at the usual rate.
-func (c *comparison) chanceOfLosses(rounds int) float64 {
-	var all sample
-	for n := recentRounds - rounds; n < recentRounds; n++ {
-		all = all.plus(c.recent[n].all())
-	}
-	if all.Lost == 0 {
+// chance returns the chance of at least so many losses at the given rate.
+func (s sample) chance(loss float64) float64 {
+	if s.Lost == 0 {
 		return 1
 	}
-	return mathext.GammaIncReg(float64(all.Lost), float64(all.Sent)*c.usualLoss(rounds))
+	return mathext.GammaIncReg(float64(s.Lost), float64(s.Sent)*loss)
 }
 
 // comparisons is all of a subregion's.
@@ -196,7 +201,7 @@ func (d *Detector) compare(s *subregion) {
 	b.settled.scale(math.Exp(-stillGoing) / wealth)
 	b.ahead.scale(math.Exp(-stillGoing) / wealth)
 	f := best.Facts
-	s.verdicts[byComparison] = verdict{Since: f.First, Latest: f.Latest, Reason: fmt.Sprintf(
+	s.verdicts[byComparison].renew(verdict{Since: f.First, Latest: f.Latest, Reason: fmt.Sprintf(
 		"Something is dropping alarming readings. Since %s, %d of %d %s were lost at the first try, against %d of %d %s.",
-		clock(f.First), f.Targets.Lost, f.Targets.Sent, by.targetsName, f.Controls.Lost, f.Controls.Sent, by.controlsName)}
+		clock(f.First), f.Targets.Lost, f.Targets.Sent, by.targetsName, f.Controls.Lost, f.Controls.Sent, by.controlsName)})
 }

@@ -199,3 +199,16 @@ func TestFramersAreNamedAndTheirVictimIsNot(t *testing.T) {
 		}
 	}
 }
+
+func TestManyFramersWhoEachLieSeldomDoNotGetAWorkingRelayNamed(t *testing.T) {
+	l := newLevee(t, 27)
+	l.loss, l.edit = 0.005, func(r *report.Report) {
+		if framer := int(r.Sensor - first); framer%2 == 1 && framer < 32 && r.Period == network.Period(20+framer/4) {
+			r.Value, r.Attempt = 900, 1
+			l.notes[r.Sensor] = append(l.notes[r.Sensor], report.Note{Slot: r.Slot, To: relay0})
+		}
+	}
+	if l.run(25 * time.Minute); len(l.alarms()) == 0 || slices.Contains(l.named(), "sensor 380") {
+		t.Errorf("%d alarms named %v", len(l.alarms()), l.named())
+	}
+}

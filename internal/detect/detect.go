@@ -22,7 +22,7 @@ const (
 	skew = 3 * time.Second
 
 	// trialsPerCall bounds the work of one call of Findings, to a millisecond or two.
-	trialsPerCall = 2048
+	trialsPerCall = 1024
 	// recentTrials is enough for relays that drop all they can.
 	recentTrials = 512
 
@@ -185,7 +185,7 @@ func (d *Detector) takeReading(now network.Time, log, home *subregion, s *sensor
 func (d *Detector) blockTrial(taken network.Time, carrier network.SensorID, witnessed, spoiled []report.Claim) *trial {
 	const maxParts = 32
 	by := air.OfSensor(carrier)
-	t := &trial{At: taken, Origin: by, Bar: spoilBar, Parts: make([]part, 1, min(maxParts, 1+len(witnessed)+len(spoiled)))}
+	t := &trial{At: taken, Origin: by, Bar: spoilBar, Block: true, Parts: make([]part, 1, min(maxParts, 1+len(witnessed)+len(spoiled)))}
 	t.Parts[0] = part{Who: by, Heir: by, Accuser: by, Chance: spoilChance, Failed: len(spoiled) > 0}
 	for i, c := range slices.Concat(spoiled, witnessed) {
 		if len(t.Parts) < maxParts && d.plan.Exists(c.Sensor) {
@@ -217,7 +217,11 @@ func (d *Detector) Findings(now network.Time, well func(subregion int) bool) []F
 	for work, n := 0, 0; work < trialsPerCall && n < d.owned.Len(); n++ {
 		d.turn = (d.turn + 1) % d.owned.Len()
 		s := d.subregion(d.owned.First + d.turn)
-		work += d.test(now, s, byRelays, &s.drops, (*tally).dropped) + d.test(now, s, bySpoils, &s.spoils, (*tally).spoiled)
+		// While the comparison keeps the alarm open, the relay test could add nothing.
+		if now.Sub(s.verdicts[byComparison].Latest) > quietFor/2 {
+			work += d.test(now, s, byRelays, &s.drops, (*tally).dropped)
+		}
+		work += d.test(now, s, bySpoils, &s.spoils, (*tally).spoiled)
 	}
 	var findings []Finding
 	for index := range d.owned.All {
@@ -241,7 +245,8 @@ func (d *Detector) Findings(now network.Time, well func(subregion int) bool) []F
 
 // test searches a docket that has new failures, and returns the work done.
 // It searches the whole docket once in each update, and in between only the
-// recent trials, and those only while there is no verdict.
+// recent trials, and those only while there is no verdict. A search is costly
+// where there are culprits, so none is made while the last one's keep failing.
 func (d *Detector) test(now network.Time, s *subregion, test int, k *docket, explain func(*tally) verdict) int {
 	v := &s.verdicts[test]
 	whole := now.Sub(k.searched) >= updateEvery
@@ -253,9 +258,16 @@ func (d *Detector) test(now network.Time, s *subregion, test int, k *docket, exp
 	if whole {
 		trials, k.searched = k.trials, now
 	}
+	if v.given() && k.found.culprits != nil {
+		if y := k.tally(now, k.found); y.current && now.Sub(y.latest) < quietFor/2 {
+			v.renew(explain(&y))
+			return len(trials)
+		}
+	}
 	if h, found := judge(trials, d.plan.Sensors[s.index]); found {
 		if y := k.tally(now, h); y.current || !v.given() {
-			*v = explain(&y)
+			v.renew(explain(&y))
+			k.found = h
 		}
 	}
 	return len(trials)

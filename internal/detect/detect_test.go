@@ -84,6 +84,7 @@ func TestRelaysThatShareTheWorkAreFoundTogether(t *testing.T) {
 func TestAnAccompliceCannotClearADropper(t *testing.T) {
 	const accomplice = first + 2
 	l := newLevee(t, 14)
+	l.twoHops = true
 	var arrived []report.Note
 	deliver := l.deliver
 	l.deliver = func(r *report.Report) {

@@ -43,8 +43,8 @@ type trial struct {
 	At     network.Time
 	Origin air.Addr
 	// Bar is minus the log of each part's stake. A courier's report has no stake.
-	Bar     float32
-	Courier bool
+	Bar            float32
+	Courier, Block bool
 	// Crowd is how many alarming readings the subregion had in the minute before.
 	Crowd int32
 	Parts []part
@@ -80,8 +80,9 @@ const (
 	// maxTeam bounds the culprits of one hypothesis.
 	maxTeam = 8
 
-	// shortlist is how many nodes are tried in combination.
-	shortlist = 14
+	// shortlist is how many nodes are tried in combination, with the starts and
+	// habits of the worst maxLeaders.
+	shortlist, maxLeaders = 14, 4
 
 	maxTrials = 2048
 	keepFor   = 2 * time.Hour
@@ -94,6 +95,8 @@ type docket struct {
 	stale bool
 	// searched is when all of it last was.
 	searched network.Time
+	// found is the hypothesis behind the verdict, if this process found it.
+	found hypothesis
 }
 
 // since returns the trials from a time on.
@@ -159,8 +162,9 @@ type record struct {
 	stage uint8
 	// newest is the time of its latest trial.
 	newest network.Time
-	// worst is the highest sum at any trial.
+	// worst is the highest sum at any trial, and habit the one that gave it.
 	worst float64
+	habit int
 	// The start at since has the sum best, which is the furthest above its bar.
 	best, bar float64
 	since     network.Time
@@ -185,7 +189,8 @@ func judge(trials []*trial, sensors int) (hypothesis, bool) {
 		}
 	}
 	var best hypothesis
-	for i, r := range records[:min(len(records), maxTeam)] {
+	leaders := records[:min(len(records), maxLeaders)]
+	for i, r := range leaders {
 		if slices.ContainsFunc(records[:i], func(o record) bool { return o.since == r.since }) {
 			continue
 		}
@@ -198,6 +203,9 @@ func judge(trials []*trial, sensors int) (hypothesis, bool) {
 		}
 		s.sensors = max(s.sensors, sensors, maxTeam)
 		for habit := range habits {
+			if !slices.ContainsFunc(leaders, func(o record) bool { return o.habit == habit }) {
+				continue
+			}
 			if h := s.grow(names, r.since, habit); h.margin > best.margin {
 				best = h
 			}
@@ -231,7 +239,9 @@ func recordsOf(trials []*trial) []record {
 				if sum := r.sums[habit]; !t.Courier && sum-float64(t.Bar) > r.best-r.bar {
 					r.best, r.bar, r.since = sum, float64(t.Bar), t.At
 				}
-				r.worst = max(r.worst, r.sums[habit])
+				if r.sums[habit] > r.worst {
+					r.worst, r.habit = r.sums[habit], habit
+				}
 			}
 			words[pair] = w
 		}

@@ -28,7 +28,7 @@ const (
 	MaxSuspects, maxWeights = 5, 20
 	// A node is named from suspectWeight, and weighed from leastWeight. No weight
 	// says more than mostWeight, since the model behind it is not that good.
-	suspectWeight, leastWeight, mostWeight = 0.8, 0.1, 0.99
+	suspectWeight, leastWeight, mostWeight = 0.9, 0.1, 0.99
 
 	// quietFor is how long after its last evidence an alarm closes.
 	quietFor = 10 * time.Minute

@@ -30,6 +30,8 @@ type levee struct {
 
 	loss, alarming float64
 	unwell         bool
+	// twoHops puts one of 40 other sensors between each origin and its relay.
+	twoHops bool
 	// drops says whether a relay drops a sending, edit changes a report before it
 	// is sent, and deliver takes each sending that arrives.
 	drops   func(relay network.SensorID, r *report.Report) bool
@@ -93,7 +95,12 @@ func (l *levee) measure(slot network.Slot) {
 	for ; r.Attempt < 20; r.Attempt++ {
 		relay := relay0 + network.SensorID(l.random.IntN(20))
 		if r.Alarming(l.plan) && relay != r.Sensor && r.Attempt < report.MaxNotes {
-			l.notes[r.Sensor] = append(l.notes[r.Sensor], report.Note{Slot: slot, Attempt: r.Attempt, To: relay})
+			from := r.Sensor
+			if l.twoHops {
+				from = first + 100 + 2*network.SensorID(l.random.IntN(40))
+				l.notes[r.Sensor] = append(l.notes[r.Sensor], report.Note{Slot: slot, Attempt: r.Attempt, To: from})
+			}
+			l.notes[from] = append(l.notes[from], report.Note{Slot: slot, Attempt: r.Attempt, To: relay})
 		}
 		if l.drops != nil && l.drops(relay, &r) {
 			l.dropped++

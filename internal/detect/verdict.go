@@ -20,6 +20,14 @@ type verdict struct {
 
 func (v *verdict) given() bool { return v.Reason != "" }
 
+// renew replaces the verdict with a later one, which covers what it covered.
+func (v *verdict) renew(later verdict) {
+	if v.given() {
+		later.Since = min(later.Since, v.Since)
+	}
+	*v = later
+}
+
 // tally is the facts behind a hypothesis, in the terms that an engineer checks.
 type tally struct {
 	hypothesis
