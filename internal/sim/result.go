@@ -21,6 +21,8 @@ type Result struct {
 	Subregions int      `json:"subregions"`
 	*check.Result
 	medium.Figures
+	// Backhaul is left out if no storage node has one.
+	Backhaul Traffic `json:"backhaul_bytes_a_day,omitzero"`
 }
 
 // Result returns the figures so far.
@@ -28,7 +30,7 @@ func (s *Simulation) Result() *Result {
 	s.look()
 	return &Result{
 		Scenario: s.scenario.Name, Seeds: []uint64{s.scenario.Seed}, Subregions: s.Plan.Subregions(),
-		Result: s.checker.Result(), Figures: s.medium.Figures(),
+		Result: s.checker.Result(), Figures: s.medium.Figures(), Backhaul: s.traffic(),
 	}
 }
 
@@ -45,6 +47,9 @@ func (r *Result) String() string {
 		name, rest, _ := strings.Cut(strings.TrimSpace(line), ": ")
 		b.WriteString(check.Line(name, "%s", rest))
 	}
+	if r.Backhaul != (Traffic{}) {
+		b.WriteString(check.Line("backhaul", "%v", r.Backhaul))
+	}
 	return b.String()
 }
 
@@ -57,6 +62,7 @@ func Merged(results []*Result) *Result {
 		verdicts[i] = r.Result
 		all.Seeds = append(all.Seeds, r.Seeds...)
 		all.Merge(r.Figures)
+		all.Backhaul.add(r.Backhaul, len(results))
 	}
 	all.Result = check.Merged(verdicts...)
 	return all
