@@ -18,11 +18,9 @@ const (
 	// together, so they wait a moment for each other.
 	sealAfter        = time.Second
 	sealDigestsAfter = 50 * time.Millisecond
-	// When a flood makes every report urgent, batches keep a spacing on average,
-	// and may save up for sealsSaved. Over a backhaul each goes out several
-	// times, and the closer spacing would fill a link of 256 kbit/s.
-	sealSpacing    = 250 * time.Millisecond
-	farSealSpacing = 500 * time.Millisecond
+	// When a flood makes every report urgent, batches keep to sealsPerSecond, of
+	// which sealsSaved's worth may be saved up.
+	sealsPerSecond = 4
 	sealsSaved     = 5 * time.Second
 
 	// maxLead is how far ahead a report may be dated. It takes both this node's
@@ -39,9 +37,8 @@ type intake struct {
 	openBytes int
 	sealAt    network.Time
 	lastSeal  network.Time
-	// seals is in milliseconds of spacing.
-	seals   replica.Ration
-	flights []*flight
+	seals     replica.Ration
+	flights   []*flight
 	// ration keeps the node's own writes within what its backups will take.
 	ration *replica.Ration
 	// markAt is when to note again how far adoption has got.
@@ -145,7 +142,7 @@ func (n *Node) accept(h report.Header, sealed []byte, via int) {
 func (n *Node) sealBy(h *report.Header) network.Time {
 	soonest := n.now
 	if !n.seals.Left(n.now) {
-		soonest = max(n.now, n.lastSeal.Add(n.sealSpacing()))
+		soonest = max(n.now, n.lastSeal.Add(time.Second/sealsPerSecond))
 	}
 	// While a backhaul is busy with the last batch, reports may as well gather for the next.
 	soonest = max(soonest, min(n.uplink.emptyAt(n.now), n.now.Add(sealAfter)))
@@ -156,13 +153,6 @@ func (n *Node) sealBy(h *report.Header) network.Time {
 		return soonest
 	}
 	return n.now.Add(sealAfter)
-}
-
-func (n *Node) sealSpacing() time.Duration {
-	if n.followers.far() {
-		return farSealSpacing
-	}
-	return sealSpacing
 }
 
 func (n *Node) intakeDue() network.Time {
@@ -205,7 +195,7 @@ func (n *Node) seal() {
 	}
 	batch := n.own.Append(n.Keys.Signer, n.Incarnation, entries)
 	n.ration.Spend(n.now, replica.Cost(batch))
-	n.seals.Take(n.now, int(n.sealSpacing().Milliseconds()))
+	n.seals.Take(n.now, 1)
 	n.changed()
 	f := &flight{batch: batch, entries: n.open, sealed: n.now, ticket: n.sync(peer.Addr{}, nil)}
 	n.open, n.openBytes, n.lastSeal = nil, 0, n.now

@@ -129,7 +129,7 @@ func Open(now network.Time, o Options) (*Node, error) {
 	// Saving up less than its backups do, an honest node is never refused by them.
 	n.ration = replica.WriteRation(o.Plan, o.Index)
 	n.ration.Saved -= n.ration.Saved / 4
-	n.seals = replica.Ration{PerSecond: 1000, Saved: sealsSaved}
+	n.seals = replica.Ration{PerSecond: sealsPerSecond, Saved: sealsSaved}
 	n.own = n.copyOf(archive.Log{Subregion: o.Index}).Archive
 	if err := n.resumeAdoption(); err != nil {
 		return nil, err
