@@ -12,7 +12,6 @@ import (
 	"example.com/levee/internal/disk"
 	"example.com/levee/internal/ledger"
 	"example.com/levee/internal/network"
-	"example.com/levee/internal/peer"
 )
 
 // The audit asks each primary for all its new rows, and goes round the older
@@ -131,7 +130,7 @@ func (a *auditor) review(sub *subregion) {
 		state.reviewed = network.Never
 	}
 	rows := reviewRows
-	if peer.Trip(sub.holders[0].node.trip()).Far() {
+	if sub.holders[0].node.far() {
 		rows = packetRows
 	}
 	a.auditWindow(sub, from, min(state.reviewed, now), rows, func([]archive.Scope) {})

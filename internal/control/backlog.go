@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"example.com/levee/internal/peer"
 	"example.com/levee/internal/replica"
 )
 
@@ -27,7 +26,7 @@ type backlog struct {
 
 func (b *backlog) bytes() (sum int) {
 	for _, h := range b.fetching {
-		if peer.Trip(h.node.trip()).Far() {
+		if h.node.far() {
 			sum += h.data.Portion()
 		} else {
 			sum += replica.MaxPortion // as its portion soon will be

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"example.com/levee/internal/network"
 	"example.com/levee/internal/peer"
 	"example.com/levee/internal/replica"
 )
@@ -33,6 +34,9 @@ func (f *follower) catchUp(h *holder) (caughtUp bool) {
 	if f.clock.Checking() {
 		return false // what the batches bring to light could not be dated
 	}
+	if h.repeatsDue(f.clock.Now()) {
+		return false
+	}
 	f.pull(h, &h.office)
 	if h.data.FarAhead() {
 		f.awaitTurn(h)
@@ -59,4 +63,11 @@ func (f *follower) pull(h *holder, source *replica.Source) {
 	if fetch := source.Pull(f.clock.Now()); fetch != nil {
 		f.out.Send(h.node.addr, fetch)
 	}
+}
+
+// repeatsDue reports whether what a far holder has just named is likely to come
+// unasked, with the replies that are on their way.
+func (h *holder) repeatsDue(now network.Time) bool {
+	p := &h.node.probing
+	return h.node.far() && len(p.unanswered) > 0 && now.Sub(h.behindSince) < p.meter.usual()+2*p.meter.spacing()
 }

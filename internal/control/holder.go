@@ -48,8 +48,8 @@ func (h *holder) sources() [2]*replica.Source { return [2]*replica.Source{&h.dat
 // expected returns when a holder that is behind could have been read: after a
 // probe and a fetch, which on a backhaul may have to be sent again.
 func (h *holder) expected() network.Time {
-	if trip := h.node.trip(); peer.Trip(trip).Far() {
-		return h.behindSince.Add(3*trip + resendAfter)
+	if h.node.far() {
+		return h.behindSince.Add(3*h.node.trip() + resendAfter)
 	}
 	return h.behindSince
 }

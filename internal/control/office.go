@@ -118,7 +118,8 @@ func (o *office) pushAgain(out peer.Sender) {
 
 func (f *filing) push(out peer.Sender) {
 	for _, h := range f.sub.holders {
-		if !slices.Contains(f.storedBy, h.node) {
+		fetched := f.confirmed == nil && h.node.far() && len(f.batch.Signed) > peer.LargestUnasked
+		if !fetched && !slices.Contains(f.storedBy, h.node) {
 			out.Send(h.node.addr, &peer.Message{Push: f.batch})
 		}
 	}

@@ -38,6 +38,8 @@ type storageNode struct {
 
 func (node *storageNode) trip() time.Duration { return time.Duration(node.probing.meter.trip()) }
 
+func (node *storageNode) far() bool { return node.probing.meter.trip().Far() }
+
 // source returns the node's claim to a log, if it is one of the log's holders.
 func (node *storageNode) source(log archive.Log) (*replica.Source, *holder) {
 	for _, h := range node.holders {

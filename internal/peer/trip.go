@@ -10,6 +10,10 @@ type Trip time.Duration
 // a captured node can gain by being slow on purpose.
 const LongestTrip = Trip(time.Second)
 
+// LargestUnasked is the largest batch that is sent over a backhaul without a
+// Fetch. Storage nodes keep theirs smaller, and a larger record goes in portions.
+const LargestUnasked = 2 << 10
+
 // Far reports whether the link is a backhaul: one that may be narrow, and on
 // which a query cannot wait to learn that a packet was lost.
 func (t Trip) Far() bool { return time.Duration(t) >= 20*time.Millisecond }

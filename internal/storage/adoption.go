@@ -115,14 +115,15 @@ func (n *Node) takeStrays() {
 		if c.unread {
 			n.readStrays(c)
 		}
+		cause := burden{storageAddr(c.Log.Subregion), adopting}
 		for range straysPerSeal {
-			if len(c.strays)+len(c.latest) == 0 || !c.adopted.Left(n.now) || !n.accepting() || !n.mayBurden(storageAddr(c.Log.Subregion)) {
+			if len(c.strays)+len(c.latest) == 0 || !c.adopted.Left(n.now) || !n.accepting() || !n.uplink.allows(n.now, cause) {
 				break
 			}
 			s := c.nextStray()
 			if h, ok := n.admissible(s.sealed); ok && (s.live || !n.logged(h)) {
 				c.adopted.Spend(n.now, len(s.sealed))
-				n.charge(storageAddr(c.Log.Subregion), timesSent*len(s.sealed))
+				n.uplink.charge(n.now, cause, timesSent*len(s.sealed))
 				n.accept(h, s.sealed, s.via)
 			}
 		}

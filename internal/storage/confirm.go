@@ -29,9 +29,11 @@ type confirmation struct {
 	until network.Time
 }
 
-// lacks reports whether the follower must be sent a copy of a batch.
+// lacks reports whether the follower must be sent a copy of a batch. A large
+// one is a record of the control center's, since no partner's is taken.
 func (f *follower) lacks(now network.Time, from peer.Addr, b *archive.Batch) bool {
-	return f.trip.Far() && f.addr != from && now.Sub(f.probed) <= copyFor && !slices.Contains(f.has, peer.IDOf(b))
+	return f.trip.Far() && f.addr != from && len(b.Signed) <= peer.LargestUnasked &&
+		now.Sub(f.probed) <= copyFor && !slices.Contains(f.has, peer.IDOf(b))
 }
 
 // confirm sends a confirmation, or holds it for a moment while queries keep the
@@ -53,7 +55,9 @@ func (fs *followers) release(now network.Time) {
 			return false
 		}
 		fs.copy(now, c.to, c.batch)
-		fs.uplink.send(now, c.to, &peer.Message{Stored: c.reply}, headSize+keys.TagSize*len(c.reply.Shares))
+		bulk := headSize + keys.TagSize*len(c.reply.Shares)
+		fs.uplink.charge(now, burden{c.to, confirming}, bulk)
+		fs.uplink.send(now, c.to, &peer.Message{Stored: c.reply}, bulk)
 		return true
 	})
 }
@@ -63,6 +67,7 @@ func (fs *followers) copy(now network.Time, from peer.Addr, b *archive.Batch) {
 	for _, f := range fs.all {
 		if f.lacks(now, from, b) {
 			f.note(peer.IDOf(b))
+			fs.uplink.charge(now, burden{from, confirming}, len(b.Signed))
 			fs.uplink.send(now, f.addr, &peer.Message{Copy: b}, len(b.Signed))
 		}
 	}

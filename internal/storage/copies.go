@@ -107,7 +107,7 @@ func (n *Node) serveFetch(from peer.Addr, f peer.Fetch) {
 	}
 	reply := replica.Serve(c.Archive, f, min(limit, replica.MaxPortion))
 	partner.served.Spend(n.now, replica.ServeCost(reply.Batches))
-	n.charge(from, replica.Size(reply.Batches))
+	n.uplink.charge(n.now, burden{from, serving}, replica.Size(reply.Batches))
 	n.uplink.send(n.now, from, reply, replica.Size(reply.Batches))
 }
 
@@ -146,7 +146,6 @@ func (n *Node) takePush(from peer.Addr, b *archive.Batch) {
 	if !outcome.Held() || tips.Forked(b.Head.Incarnation) && b.Head.Seq < tips.Of(b.Head.Incarnation).Seq {
 		return
 	}
-	n.charge(from, n.Plan.Replicas*(len(b.Signed)+messageCost))
 	if b.Log.Office { // the other replicas have no other way to get it in time
 		n.followers.copy(n.now, from, b)
 	}

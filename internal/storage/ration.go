@@ -25,17 +25,11 @@ const (
 	sealBytes    = 24 << 10
 	largestBatch = 32 << 10
 
-	// On a backhaul, a partner may cause one part in uplinkShare of what the
-	// node sends, and no one reply takes more than a moment.
-	uplinkShare       = 3
-	uplinkSaved       = 4 * time.Second
+	// On a backhaul, no reply to a partner takes more than one of portionsPerSecond.
 	portionsPerSecond = 16
 	// timesSent is how often a report that the node logs goes up the link: to two
 	// backups, and with its repeats to two control processes.
 	timesSent = 2 + 2*(1+repeats)
-	// largestCopied is the largest batch that is passed on there, and so the
-	// largest that gets this node's shares. Partners make theirs smaller still.
-	largestCopied = 2 << 10
 
 	// maxUnsynced bounds the syncs that one partner, or the node's own intake, may have waiting.
 	maxUnsynced = 64
@@ -44,13 +38,10 @@ const (
 // share is what one partner may still ask of the node.
 type share struct {
 	messages, receipts, served replica.Ration
-	// uplink counts only on a backhaul.
-	uplink replica.Ration
 }
 
 func newShare() *share {
 	return &share{
-		uplink:   replica.Ration{Saved: uplinkSaved},
 		messages: replica.Ration{PerSecond: messagesPerSecond, Saved: savedFor},
 		receipts: replica.Ration{PerSecond: receiptsPerSecond, Saved: savedFor},
 		served:   replica.ServeRation(servedPerSecond),
@@ -64,13 +55,12 @@ func (n *Node) admit(from peer.Addr, m *peer.Message) bool {
 	switch {
 	case s == nil, n.oversized(m):
 		return false
-	case m.Fetch != nil || m.Push != nil || m.Offer != nil || m.Ping != 0:
-		if !n.mayBurden(from) {
-			return false
-		}
-		n.charge(from, messageCost)
-	}
-	switch {
+	case m.Fetch != nil && !n.uplink.allows(n.now, burden{from, serving}):
+		return false
+	case (m.Push != nil || m.Ping != 0) && !n.uplink.allows(n.now, burden{from, confirming}):
+		return false
+	case m.Ping != 0:
+		n.uplink.charge(n.now, burden{from, confirming}, 0)
 	case m.Fetch != nil:
 		return s.served.Left(n.now)
 	case m.Push != nil || m.Offer != nil || m.Revisions != nil:
@@ -84,21 +74,7 @@ func (n *Node) oversized(m *peer.Message) bool {
 	if m.Batches != nil && (m.Batches.Whole > largestBatch || len(m.Batches.Part) > largestBatch || slices.ContainsFunc(m.Batches.Batches, large)) {
 		return true
 	}
-	return large(m.Push) || m.Push != nil && len(m.Push.Signed) > largestCopied && n.uplink.paced
-}
-
-// mayBurden reports whether a peer may make the node send more over its backhaul.
-func (n *Node) mayBurden(from peer.Addr) bool {
-	s := n.partners[from]
-	return s == nil || s.uplink.Left(n.now) && !n.uplink.overfull()
-}
-
-// charge counts bytes that a peer has made the node send.
-func (n *Node) charge(from peer.Addr, bytes int) {
-	if s := n.partners[from]; s != nil && n.uplink.paced {
-		s.uplink.PerSecond = n.uplink.pace / uplinkShare
-		s.uplink.Spend(n.now, bytes)
-	}
+	return large(m.Push) || m.Push != nil && len(m.Push.Signed) > peer.LargestUnasked && n.uplink.paced
 }
 
 // stalled reports whether a peer, or the node's own intake (the zero Addr),

@@ -6,6 +6,7 @@ import (
 
 	"example.com/levee/internal/network"
 	"example.com/levee/internal/peer"
+	"example.com/levee/internal/replica"
 )
 
 // On a backhaul, a reply to a probe waits behind whatever the node has just
@@ -33,8 +34,9 @@ const (
 type uplink struct {
 	out peer.Sender
 	// paced is set while the node is on a backhaul.
-	paced bool
-	pace  int
+	paced   bool
+	pace    int
+	burdens map[burden]*replica.Ration
 
 	// The first hurried of the queue go ahead of the rest, which keep their order.
 	queue   []outgoing
@@ -52,7 +54,9 @@ type outgoing struct {
 	size    int
 }
 
-func newUplink(out peer.Sender) *uplink { return &uplink{out: out, pace: usualPace} }
+func newUplink(out peer.Sender) *uplink {
+	return &uplink{out: out, pace: usualPace, burdens: map[burden]*replica.Ration{}}
+}
 
 // send queues a message whose bulk has so many bytes.
 func (u *uplink) send(now network.Time, to peer.Addr, m *peer.Message, bulk int) {

@@ -1,0 +1,48 @@
+package storage
+
+import (
+	"time"
+
+	"example.com/levee/internal/network"
+	"example.com/levee/internal/peer"
+	"example.com/levee/internal/replica"
+)
+
+// A partner can make the node send in three ways. On a backhaul each gets a
+// part of the pace, so that a captured partner cannot fill the queue, and an
+// honest one that is catching up still has its new batches confirmed.
+const (
+	burdenShare = 4
+	burdenSaved = 4 * time.Second
+)
+
+type work uint8
+
+const (
+	confirming work = iota
+	serving
+	adopting
+)
+
+// burden is one kind of work for one partner.
+type burden struct {
+	partner peer.Addr
+	work    work
+}
+
+// allows reports whether more of the work may begin.
+func (u *uplink) allows(now network.Time, b burden) bool {
+	return !u.paced || !u.overfull() && u.burdens[b].Left(now)
+}
+
+// charge counts a message, with so many bytes of bulk, that the work has caused.
+func (u *uplink) charge(now network.Time, b burden, bulk int) {
+	if !u.paced {
+		return
+	}
+	if u.burdens[b] == nil {
+		u.burdens[b] = &replica.Ration{Saved: burdenSaved}
+	}
+	u.burdens[b].PerSecond = u.pace / burdenShare
+	u.burdens[b].Spend(now, bulk+messageCost)
+}
