@@ -92,7 +92,7 @@ func (a *auditor) audit(sub *subregion) {
 		sub.audit.signedTo.Store(int64(to))
 		sub.audit.auditAt = to.Add(a.auditEvery())
 		sub.audit.audits++
-		if sub.audit.audits%reviewEvery == 0 {
+		if sub.audit.audits%reviewEvery == 0 && !sub.holders[0].node.crowded() {
 			a.review(sub)
 		}
 	})

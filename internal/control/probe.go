@@ -28,7 +28,7 @@ const (
 	maxProbes = 32
 	// Every wholeEvery a probe asks for all the holdings, or a lie about a chain
 	// that never moves again would outlast the liar's capture.
-	wholeEvery = 8 * time.Second
+	wholeEvery = 30 * time.Second
 	// maxRead is how many new batches one probe names.
 	maxRead = 6
 	// repeatGrain lets the repeats that are due at about one time share a pass over the nodes.

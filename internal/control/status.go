@@ -40,6 +40,12 @@ func (node *storageNode) trip() time.Duration { return time.Duration(node.probin
 
 func (node *storageNode) far() bool { return node.probing.meter.trip().Far() }
 
+// crowded reports whether a backhaul's queue has grown so that long transfers should pause.
+func (node *storageNode) crowded() bool {
+	m := &node.probing.meter
+	return node.far() && m.latest > node.trip()+2*m.trip().Slack()
+}
+
 // source returns the node's claim to a log, if it is one of the log's holders.
 func (node *storageNode) source(log archive.Log) (*replica.Source, *holder) {
 	for _, h := range node.holders {

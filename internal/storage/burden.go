@@ -11,10 +11,10 @@ import (
 // A partner can make the node send in three ways. On a backhaul each gets a
 // part of the pace, so that a captured partner cannot fill the queue, and an
 // honest one that is catching up still has its new batches confirmed.
-const (
-	burdenShare = 4
-	burdenSaved = 4 * time.Second
-)
+const burdenSaved = 4 * time.Second
+
+// percentOfPace is by work.
+var percentOfPace = [...]int{confirming: 40, serving: 15, adopting: 20}
 
 type work uint8
 
@@ -43,6 +43,6 @@ func (u *uplink) charge(now network.Time, b burden, bulk int) {
 	if u.burdens[b] == nil {
 		u.burdens[b] = &replica.Ration{Saved: burdenSaved}
 	}
-	u.burdens[b].PerSecond = u.pace / burdenShare
+	u.burdens[b].PerSecond = u.pace * percentOfPace[b.work] / 100
 	u.burdens[b].Spend(now, bulk+messageCost)
 }

@@ -1,9 +1,13 @@
 package storage
 
 import (
+	"slices"
+	"time"
+
 	"example.com/levee/internal/archive"
 	"example.com/levee/internal/codec"
 	"example.com/levee/internal/keys"
+	"example.com/levee/internal/network"
 	"example.com/levee/internal/peer"
 	"example.com/levee/internal/replica"
 	"example.com/levee/internal/report"
@@ -52,6 +56,18 @@ func (c *logCopy) source(from peer.Addr) *replica.Source {
 	return c.sources[from]
 }
 
+// fetchingFromControl reports whether a control process other than this peer
+// has been asked for the log. A second reply would bring the same batches.
+func (c *logCopy) fetchingFromControl(now network.Time, but peer.Addr) bool {
+	const patience = 2 * time.Second
+	for who, source := range c.sources {
+		if who != but && who.Role == peer.Control && source.Awaited(now, patience) {
+			return true
+		}
+	}
+	return false
+}
+
 func (n *Node) copyOf(log archive.Log) *logCopy {
 	for _, c := range n.copies {
 		if c.Log == log {
@@ -64,11 +80,19 @@ func (n *Node) copyOf(log archive.Log) *logCopy {
 // offer tells each partner what this node holds. Whoever is short then
 // fetches, which is all that recovery and the repair of a backup take.
 func (n *Node) offer() {
-	if holdings := n.holdings.current(n.copies); len(holdings) > 0 {
-		for index := n.Index - 2; index <= n.Index+2; index++ {
-			if n.partners[storageAddr(index)] != nil {
-				n.uplink.send(n.now, storageAddr(index), &peer.Message{Offer: holdings}, headSize*len(holdings))
-			}
+	holdings := n.holdings.current(n.copies)
+	if n.uplink.paced && n.now < n.offerAllAt {
+		holdings = slices.DeleteFunc(slices.Clone(holdings), func(h peer.Holding) bool { return h.Log != n.own.Log })
+	} else {
+		n.offerAllAt = n.now.Add(offerAllEvery)
+	}
+	tips := 0
+	for _, h := range holdings {
+		tips += len(h.Vector)
+	}
+	for index := n.Index - 2; index <= n.Index+2; index++ {
+		if len(holdings) > 0 && n.partners[storageAddr(index)] != nil {
+			n.uplink.send(n.now, storageAddr(index), &peer.Message{Offer: holdings}, headSize*tips)
 		}
 	}
 }
@@ -85,6 +109,9 @@ func (n *Node) takeOffer(from peer.Addr, offer []peer.Holding) {
 func (n *Node) pull(from peer.Addr, c *logCopy) {
 	if n.stalled(from) {
 		return
+	}
+	if n.uplink.paced && (n.uplink.late || c.fetchingFromControl(n.now, from)) {
+		return // the next offer asks again
 	}
 	if fetch := c.source(from).Pull(n.now); fetch != nil {
 		n.Out.Send(from, fetch)

@@ -61,11 +61,11 @@ type Node struct {
 	copies   []*logCopy
 	segments *segment.Holder
 	// partners are the nodes that this one backs up or is backed up by.
-	partners  map[peer.Addr]*share
-	holdings  holdings
-	followers followers
-	uplink    *uplink
-	nextChore network.Time
+	partners              map[peer.Addr]*share
+	holdings              holdings
+	followers             followers
+	uplink                *uplink
+	nextChore, offerAllAt network.Time
 	// remindAt is when the followers are next told of the horizons.
 	remindAt network.Time
 
@@ -89,6 +89,8 @@ type pendingSync struct {
 
 const (
 	choreEvery = 2 * time.Second
+	// On a backhaul most offers are of the node's own log alone.
+	offerAllEvery = 8 * choreEvery
 	// queuedFor is how long input may wait, while the node is held up, and still count as fresh.
 	queuedFor = 400 * time.Millisecond
 	drainTime = 200 * time.Millisecond

@@ -34,7 +34,9 @@ const (
 type uplink struct {
 	out peer.Sender
 	// paced is set while the node is on a backhaul.
-	paced   bool
+	paced bool
+	// late is set while the probes say that replies are.
+	late    bool
 	pace    int
 	burdens map[burden]*replica.Ration
 
@@ -120,7 +122,9 @@ func (u *uplink) overfull() bool { return u.timeFor(u.bytes) >= overfullAt }
 
 // hear takes what a probe says of the link.
 func (u *uplink) hear(now network.Time, p *peer.Probe) {
-	switch slack := p.Trip.Slack(); {
+	slack := p.Trip.Slack()
+	u.late = p.Late > 2*slack
+	switch {
 	case !p.Trip.Far() || now < u.steadyUntil:
 		return
 	case p.Late > slack:
