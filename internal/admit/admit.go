@@ -33,7 +33,8 @@ var (
 // bytes than it leaves free: half if it is alone, a third each if two are greedy.
 type Limits struct {
 	// Cores is read as needed, since the process may be moved to fewer.
-	// Clients on duty may use one more, so that they need not wait for a turn to end.
+	// Clients on duty may use that many whatever the rest are doing, and while
+	// they have a query in progress the rest get half.
 	Cores func() int
 	// Places is for the clients on duty, and as many again for the rest.
 	Places int
@@ -54,16 +55,17 @@ type Client struct {
 type Gate struct {
 	limits Limits
 
-	mu sync.Mutex
-	// busy is the cores in use, and not zero while any request is queued.
-	busy       int
+	mu         sync.Mutex
 	duty, rest lane
 	memory     memory
 }
 
+// dutyPatience is how many times Backlog the clients on duty may queue, if there are too many even of them.
+const dutyPatience = 8
+
 // New returns a gate with everything free.
 func New(l Limits) *Gate {
-	return &Gate{limits: l, duty: newLane(l.Places), rest: newLane(l.Places), memory: newMemory(l)}
+	return &Gate{limits: l, duty: newLane(l.Places, dutyPatience*l.Backlog), rest: newLane(l.Places, l.Backlog), memory: newMemory(l)}
 }
 
 // Enter admits a request or refuses it at once. Call Leave when it is done.
@@ -87,10 +89,14 @@ func (g *Gate) dispatch() {
 		return
 	}
 	cores := g.limits.Cores()
-	for ; g.duty.waiting() && g.busy <= cores; g.busy++ {
+	for g.duty.waiting() && g.duty.busy < cores {
 		g.duty.next().start()
 	}
-	for ; g.rest.waiting() && g.busy < cores; g.busy++ {
+	if g.duty.cost > 0 {
+		// A query is woken several times, and with every core busy each time is a long wait.
+		cores = max(1, cores/2)
+	}
+	for g.rest.waiting() && !g.duty.waiting() && g.rest.busy < cores {
 		g.rest.next().start()
 	}
 }

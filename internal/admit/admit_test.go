@@ -14,11 +14,11 @@ var limits = Limits{Cores: func() int { return 2 }, Places: 1000, Bytes: 1000, B
 
 func mustBeIdle(t *testing.T, g *Gate) {
 	t.Helper()
-	if g.busy != 0 || g.memory.free != limits.Bytes || len(g.memory.holders) > 0 {
-		t.Errorf("left behind: %d cores busy, %d bytes free", g.busy, g.memory.free)
+	if g.memory.free != limits.Bytes || len(g.memory.holders) > 0 {
+		t.Errorf("left behind: %d bytes free", g.memory.free)
 	}
 	for _, l := range []*lane{&g.duty, &g.rest} {
-		if l.places != limits.Places || l.cost != 0 || len(l.accounts)+len(l.queue)+l.arrivals.Len() > 0 {
+		if l.busy != 0 || l.places != limits.Places || l.cost != 0 || len(l.accounts)+len(l.queue)+l.arrivals.Len() > 0 {
 			t.Errorf("left behind: %+v", l)
 		}
 	}

@@ -13,6 +13,10 @@ import (
 type lane struct {
 	// places are those still free.
 	places int
+	// busy is the cores in use.
+	busy int
+	// backlog is how long a request may have been queued before new ones are refused.
+	backlog time.Duration
 	// accounts has the clients with a request in progress, and cost is what those are expected to take.
 	accounts map[string]*account
 	cost     time.Duration
@@ -44,7 +48,9 @@ type account struct {
 // A client with fewer requests than this in progress is never the one to blame.
 const few = 4
 
-func newLane(places int) lane { return lane{places: places, accounts: map[string]*account{}} }
+func newLane(places int, backlog time.Duration) lane {
+	return lane{places: places, backlog: backlog, accounts: map[string]*account{}}
+}
 
 func (l *lane) enter(who Client) (*account, error) {
 	a := l.accounts[who.Name]
@@ -79,12 +85,12 @@ func (l *lane) charge(p *Pass, cost time.Duration) {
 }
 
 // checkBacklog lets a request add to a backlog only if its client asks for under half as much as the average one.
-func (l *lane) checkBacklog(a *account, cost, backlog time.Duration) error {
+func (l *lane) checkBacklog(a *account, cost time.Duration) error {
 	oldest := l.arrivals.Front()
-	if oldest != nil && time.Since(oldest.Value.(*Pass).since) > backlog {
+	if oldest != nil && time.Since(oldest.Value.(*Pass).since) > l.backlog {
 		average := l.cost / time.Duration(len(l.accounts))
 		switch {
-		case a.places > few && (a.cost >= average || a.waited() > backlog):
+		case a.places > few && (a.cost >= average || a.waited() > l.backlog):
 			return ErrBacklog
 		case 2*(a.cost+cost) > average:
 			return ErrBusy
@@ -131,6 +137,7 @@ func (l *lane) next() *Pass {
 	p := l.queue[0].line[0]
 	p.account.used += p.turnCost()
 	l.remove(p)
+	l.busy++
 	return p
 }
 
@@ -146,9 +153,10 @@ func (l *lane) remove(p *Pass) {
 	}
 }
 
-// settle replaces the expected cost of a turn by what it took.
+// settle ends a turn, and replaces its expected cost by what it took.
 func (l *lane) settle(p *Pass, took time.Duration) {
 	p.account.used += took - p.turnCost()
+	l.busy--
 	p.left = max(0, p.left-took)
 	l.fair += took / time.Duration(len(l.queue)+1)
 }

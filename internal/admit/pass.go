@@ -40,7 +40,7 @@ func (p *Pass) Expect(cost time.Duration) error {
 	p.gate.mu.Lock()
 	defer p.gate.mu.Unlock()
 	p.lane.charge(p, 0)
-	if err := p.lane.checkBacklog(p.account, cost, p.gate.limits.Backlog); err != nil {
+	if err := p.lane.checkBacklog(p.account, cost); err != nil {
 		return err
 	}
 	p.lane.charge(p, cost)
@@ -108,7 +108,6 @@ func (p *Pass) release() {
 	if p.hasCore {
 		p.hasCore, p.worked = false, true
 		p.lane.settle(p, time.Since(p.since))
-		p.gate.busy--
 	}
 }
 
@@ -175,8 +174,9 @@ func (p *Pass) cutOff() {
 func (p *Pass) Leave() {
 	p.gate.mu.Lock()
 	defer p.gate.mu.Unlock()
-	p.rest()
+	p.release()
 	p.gate.memory.set(p, 0)
 	p.lane.charge(p, 0)
+	p.gate.dispatch()
 	p.lane.leave(p.account)
 }

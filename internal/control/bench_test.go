@@ -38,9 +38,9 @@ type bench struct {
 	mute           map[network.SensorID]bool
 	receipts       map[report.ID]report.Receipt
 	unacknowledged []*sending
-	// wall and behind are given to the control processes that start.
-	wall   func() network.Time
-	behind func() time.Duration
+	// wall and grace are given to the control processes that start.
+	wall  func() network.Time
+	grace func() time.Duration
 }
 
 type machine interface {
@@ -126,7 +126,7 @@ func (b *bench) start(who peer.Addr, d *disk.Memory) {
 	}
 	if who.Role == peer.Control {
 		node, err = control.Open(b.now, control.Options{Plan: b.plan, Index: who.Index, Authority: b.authority,
-			Incarnation: b.starts, Disk: d, Out: outlet{b, who}, Wall: b.wall, Behind: b.behind})
+			Incarnation: b.starts, Disk: d, Out: outlet{b, who}, Wall: b.wall, Grace: b.grace})
 	} else {
 		node, err = storage.Open(b.now, storage.Options{Plan: b.plan, Index: who.Index, Keys: b.authority.Storage(who.Index),
 			Public: b.public(), Incarnation: b.starts, Disk: d, Out: outlet{b, who},

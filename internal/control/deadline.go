@@ -14,9 +14,9 @@ type deadline struct {
 	next network.Time
 	// excused is set once next has been put off, which happens only once.
 	excused bool
-	// behind is Options.Behind, and unread what it said at the last review.
-	behind func() time.Duration
-	unread time.Duration
+	// grace is Options.Grace, and granted what it said at the last review.
+	grace   func() time.Duration
+	granted time.Duration
 }
 
 // watch has the timer cover a wait that could have ended at the given time.
@@ -28,13 +28,13 @@ func (d *deadline) review(now network.Time) bool {
 		return false
 	}
 	// If this process was itself held up, the replies may be waiting to be read.
-	if grace := d.length / 8; now.Sub(d.next) > grace && !d.excused && d.next != 0 {
-		d.next, d.excused = now.Add(grace), true
+	if moment := d.length / 8; now.Sub(d.next) > moment && !d.excused && d.next != 0 {
+		d.next, d.excused = now.Add(moment), true
 		return false
 	}
 	d.next, d.excused = network.Never, false
-	if d.behind != nil {
-		d.unread = d.behind()
+	if d.grace != nil {
+		d.granted = d.grace()
 	}
 	return true
 }
@@ -43,7 +43,7 @@ func (d *deadline) review(now network.Time) bool {
 // A reply that this process has had no time to read is not late.
 func (d *deadline) passed(now, expected network.Time) bool {
 	switch waited := now.Sub(expected); {
-	case waited-d.unread >= d.length:
+	case waited-d.granted >= d.length:
 		return true
 	case waited >= d.length:
 		d.next = min(d.next, now.Add(d.length/8))

@@ -44,10 +44,10 @@ type Options struct {
 	Incarnation archive.Incarnation
 	Disk        disk.Disk
 	Out         peer.Sender
-	// Wall and Behind are for a process that can be overloaded, and may be nil. Wall reads
-	// the clock, and Behind says how long a message may have lain in a socket unread.
-	Wall   func() network.Time
-	Behind func() time.Duration
+	// Wall and Grace are for a process that can be overloaded, and may be nil. Wall reads the
+	// clock, and Grace says how much of a reply's lateness may be this process's own doing.
+	Wall  func() network.Time
+	Grace func() time.Duration
 	// Log may be nil.
 	Log *slog.Logger
 }
@@ -166,7 +166,7 @@ func Open(now network.Time, o Options) (*Node, error) {
 // assemble gives each part what it needs. They all run under the process's lock.
 func (n *Node) assemble() {
 	serial := uint64(n.Incarnation) >> 2
-	n.deadline = deadline{length: n.Plan.Deadline, behind: n.Behind}
+	n.deadline = deadline{length: n.Plan.Deadline, grace: n.Grace}
 	n.probes = prober{out: n.Out, log: n.Log, clock: &n.clock, deadline: &n.deadline, nodes: n.nodes, round: serial}
 	n.follower = follower{out: n.Out, clock: &n.clock, deadline: &n.deadline}
 	n.inquiries = inquirer{out: n.Out, clock: &n.clock, public: n.public, serial: serial, open: map[uint64]*inquiry{}}

@@ -14,7 +14,7 @@ import (
 func TestAProcessThatIsBehindInItsReadingCallsNoNodeDown(t *testing.T) {
 	b := newBench(t)
 	var stuckSince network.Time
-	b.behind = func() time.Duration {
+	b.grace = func() time.Duration {
 		if stuckSince == 0 {
 			return 0
 		}

@@ -26,6 +26,7 @@ type controlHost struct {
 	opened chan struct{}
 	node   *control.Node
 	timer  *timer
+	lag    *lagMeter
 }
 
 func runControl(ctx context.Context, p *cluster.Process) error {
@@ -39,7 +40,7 @@ func runControl(ctx context.Context, p *cluster.Process) error {
 	if err != nil {
 		return err
 	}
-	mark, err := newReadMark(ctx, func() {
+	h.lag, err = newLagMeter(ctx, func() {
 		<-h.opened
 		h.rearm()
 	})
@@ -50,7 +51,7 @@ func runControl(ctx context.Context, p *cluster.Process) error {
 	h.node, err = control.Open(h.now(), control.Options{
 		Plan: p.Plan, Index: p.Self.Index, Authority: *p.Keys.Authority, Public: p.Keys.Public, Revisions: p.Revisions,
 		Incarnation: newIncarnation(), Disk: disk, Out: newOutbox(ctx, sender{links}), Log: p.Log,
-		Wall: h.now, Behind: mark.behind,
+		Wall: h.now, Grace: h.lag.grace,
 	})
 	if err != nil {
 		return err
@@ -93,7 +94,7 @@ func (h *controlHost) api(radios radiohost.Client, snapshot func(dir string) err
 		Plan: h.Plan, Index: h.Self.Index, Node: h.node, Authority: *h.Keys.Authority,
 		Controls: h.Launch.Controls, Token: h.Keys.Access.Token, ViewerToken: h.Keys.Access.ViewerToken,
 		Identity: &h.Keys.Identity, OwnCertificates: h.Keys.API != nil,
-		CA: h.Launch.CA, Webhook: h.Launch.Webhook, Wake: h.rearm, Now: h.now, Log: h.Log,
+		CA: h.Launch.CA, Webhook: h.Launch.Webhook, Wake: h.rearm, Overload: h.lag.overload, Now: h.now, Log: h.Log,
 		CopyStore: func() (string, error) {
 			dir := h.BackupDir(h.Self)
 			if err := os.RemoveAll(dir); err != nil { // a crash may have left one

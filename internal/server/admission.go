@@ -65,19 +65,26 @@ func overloadIn(err error) *api.Problem {
 	return nil
 }
 
-// refusalsPerCore a second take about a sixth of it.
-const refusalsPerCore = 5000
+const (
+	// refusalsPerCore a second take about a sixth of a core that is not shared.
+	refusalsPerCore = 5000
+	// A process that lags all the same refuses more slowly, by up to mostSlowing times.
+	mostSlowing = 8
+)
 
 // refusalPace keeps clients that ignore Retry-After from spending the server's cores on refusals.
-type refusalPace struct{ limiter *rate.Limiter }
+type refusalPace struct {
+	limiter  *rate.Limiter
+	overload func() float64
+}
 
-func newRefusalPace(l admit.Limits) refusalPace {
-	return refusalPace{rate.NewLimiter(refusalsPerCore, l.Places)}
+func newRefusalPace(o *Options) refusalPace {
+	return refusalPace{rate.NewLimiter(refusalsPerCore, o.Limits.Places/4), o.Overload}
 }
 
 // after sends the refusal now. If there have been too many, the connection is then left unread until there is time for another.
 func (p refusalPace) after(c *call) {
-	p.limiter.SetLimit(rate.Limit(refusalsPerCore * runtime.GOMAXPROCS(0)))
+	p.limiter.SetLimit(rate.Limit(float64(refusalsPerCore*runtime.GOMAXPROCS(0)) / min(p.overload(), mostSlowing)))
 	if http.NewResponseController(c.ResponseWriter).Flush() == nil {
 		_ = p.limiter.Wait(c.Context()) // fails only if the client has gone
 	}

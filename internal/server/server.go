@@ -53,6 +53,8 @@ type Options struct {
 	Wake func()
 	// Now is the clock, by default the system's.
 	Now func() network.Time
+	// Overload, if set, says how many times too long the process takes to read what reaches it, and at least 1.
+	Overload func() float64
 	// Limits defaults to DefaultLimits.
 	Limits admit.Limits
 	Log    *slog.Logger
@@ -89,7 +91,7 @@ func New(o Options) (*Server, error) {
 		return nil, fmt.Errorf("the plan has %d control processes, but %d addresses are given", o.Plan.Controls(), len(o.Controls))
 	}
 	o.setDefaults()
-	s := &Server{Options: o, shard: o.Index / o.Plan.Replicas, gate: admit.New(o.Limits), refusals: newRefusalPace(o.Limits), passes: passes{identity: o.Identity}}
+	s := &Server{Options: o, shard: o.Index / o.Plan.Replicas, gate: admit.New(o.Limits), refusals: newRefusalPace(&o), passes: passes{identity: o.Identity}}
 	o.Node.Revisions.Watch(func(state *revision.State) {
 		if err := s.redial(state); err != nil {
 			s.Log.Error("cannot call the other control processes as the revisions say", "error", err)
@@ -113,6 +115,9 @@ func New(o Options) (*Server, error) {
 func (o *Options) setDefaults() {
 	if o.Wake == nil {
 		o.Wake = func() {}
+	}
+	if o.Overload == nil {
+		o.Overload = func() float64 { return 1 }
 	}
 	if o.Now == nil {
 		o.Now = func() network.Time { return network.TimeOf(time.Now()) }
