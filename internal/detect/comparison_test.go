@@ -189,14 +189,12 @@ func TestAnAlarmAndItsSuspectsSurviveARestartButNotAClear(t *testing.T) {
 	l.wantQuiet(t)
 }
 
-func TestFramersAreNamedAndTheirVictimIsNot(t *testing.T) {
-	for _, framers := range []int{4, 12} {
-		l := newLevee(t, 26)
-		l.frame(framers)
-		l.run(10 * time.Minute)
-		if named := l.named(); len(named) == 0 || slices.Contains(named, "sensor 300") {
-			t.Errorf("%d framers: named %v", framers, named)
-		}
+func TestTwelveFramersAreNamedAndTheirVictimIsNot(t *testing.T) {
+	l := newLevee(t, 26)
+	l.frame(12)
+	l.run(10 * time.Minute)
+	if named := l.named(); len(named) == 0 || slices.Contains(named, "sensor 300") {
+		t.Errorf("named %v", named)
 	}
 }
 

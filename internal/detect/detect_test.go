@@ -68,7 +68,7 @@ func TestAClearedAlarmNeedsNewEvidence(t *testing.T) {
 
 func TestRelaysThatShareTheWorkAreFoundTogether(t *testing.T) {
 	l := newLevee(t, 2)
-	l.loss = 0.01
+	l.loss, l.twoHops = 0.01, true
 	l.run(2 * time.Minute)
 	l.capture(relay0, relay0+1, relay0+2)
 	l.run(15 * time.Minute)
@@ -208,13 +208,12 @@ func TestThreeSensorsCannotFrameAnother(t *testing.T) {
 	l.wantQuiet(t)
 }
 
-func TestFourSensorsWhoFrameAnotherAreNamedWithIt(t *testing.T) {
+func TestFourSensorsWhoFrameAnotherAreNamedInsteadOfIt(t *testing.T) {
 	l := newLevee(t, 5)
 	l.frame(4)
 	l.run(5 * time.Minute)
-	alarms := l.alarms()
-	if len(alarms) == 0 || !slices.Contains(alarms[0].Suspects, "sensor 201") {
-		t.Errorf("got %+v", alarms)
+	if named := l.named(); !slices.Contains(named, "sensor 201") || slices.Contains(named, "sensor 300") {
+		t.Errorf("named %v", named)
 	}
 }
 

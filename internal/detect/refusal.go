@@ -96,7 +96,7 @@ func (d *Detector) checkRefusals(now network.Time, s *subregion) {
 
 // stagedOdds is the odds that a refusal was staged by another node. That takes
 // a captured sensor or relays too, since the origin keeps sending to the primary.
-const stagedOdds = 0.1
+const stagedOdds = 0.11
 
 // suspects weighs the primary against the others, who would all have to be captured.
 func (f *refusals) suspects(primary int) []suspect {
