@@ -144,7 +144,9 @@ const (
 
 // Control is a control process as another sees it. Reason explains any state but up.
 type Control struct {
-	Control int          `json:"control"`
-	State   ControlState `json:"state"`
-	Reason  string       `json:"reason,omitempty"`
+	Control int `json:"control"`
+	// URL is where its API is, if that is known.
+	URL    string       `json:"url,omitempty"`
+	State  ControlState `json:"state"`
+	Reason string       `json:"reason,omitempty"`
 }

@@ -955,6 +955,7 @@ components:
       required: [control, state]
       properties:
         control: {type: integer}
+        url: {type: string, description: Where its API is.}
         state: {type: string, enum: [up, not-ready, down, unknown]}
         reason: {type: string}
     Webhook:

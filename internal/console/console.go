@@ -7,28 +7,30 @@ import (
 	"io/fs"
 	"net/http"
 	"path"
+	"strings"
 )
 
 //go:embed web/*.html web/*.css web/*.js web/*.svg
 var files embed.FS
 
-// policy lets the page load and reach nothing but its own server, and makes
-// the browser refuse any attempt to turn a string into markup.
-const policy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; " +
-	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types 'none'"
+// policy lets the page load and reach nothing but its own server and the
+// addresses that follow it, and makes the browser refuse any attempt to turn a string into markup.
+const policy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; base-uri 'none'; form-action 'none'; " +
+	"frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types 'none'; connect-src 'self' "
 
 // types is explicit because the system's table can be wrong, and a browser
 // runs no module of the wrong type.
 var types = map[string]string{".js": "text/javascript; charset=utf-8", ".css": "text/css; charset=utf-8", ".svg": "image/svg+xml"}
 
-// Handler serves the console at the root of a server that also has the API.
-func Handler() http.Handler {
+// Handler serves the console at the root of a server that also has the API. The
+// page may move to any of the control processes at the given addresses.
+func Handler(controls ...string) http.Handler {
 	web, _ := fs.Sub(files, "web") // fails only for a malformed name
 	static := http.FileServerFS(web)
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /", func(w http.ResponseWriter, r *http.Request) {
 		h := w.Header()
-		h.Set("Content-Security-Policy", policy)
+		h.Set("Content-Security-Policy", policy+strings.Join(controls, " "))
 		h.Set("X-Content-Type-Options", "nosniff")
 		h.Set("Referrer-Policy", "no-referrer")
 		h.Set("Cache-Control", "no-cache")

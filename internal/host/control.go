@@ -102,7 +102,7 @@ func (h *controlHost) api(radios radiohost.Client, snapshot func(dir string) err
 			}
 			return dir, snapshot(dir)
 		},
-		Console:  console.Handler(),
+		Console:  console.Handler(h.Launch.Controls...),
 		RadioMap: func(ctx context.Context, subregion int) (any, error) { return radios.Map(ctx, subregion) },
 	})
 	if err != nil {

@@ -120,6 +120,9 @@ func (s *Server) handler(r route) http.HandlerFunc {
 		// A cached answer would keep its label after a node has died.
 		w.Header()["Cache-Control"] = noStore
 		w.Header()["X-Content-Type-Options"] = noSniff
+		if allowOtherOrigins(w, req) {
+			return
+		}
 		err := s.dispatch(r, c)
 		cutOff := err != nil && c.status != 0
 		if err != nil && !cutOff {
