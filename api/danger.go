@@ -20,7 +20,7 @@ const (
 type Rule struct {
 	// Name tells rules apart. In its subregions, a rule takes the place of earlier ones of that name.
 	Name string `json:"name"`
-	// Subregions is numbers, ranges and names of stretches, or empty for all.
+	// Subregions is numbers, ranges and names of stretches, or empty for all. The server gives only numbers.
 	Subregions string `json:"subregions,omitempty"`
 	Threshold
 }

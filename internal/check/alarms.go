@@ -27,6 +27,7 @@ func (j *judge) observe(o *load.Observation) {
 	for i := range o.Alarms {
 		j.alarm(interval{v.looked, at}, &o.Alarms[i])
 	}
+	j.danger(o, stretch)
 	j.kept(v.records, at, o)
 	v.looked = at
 }

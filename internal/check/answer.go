@@ -138,20 +138,20 @@ func (j *judge) envelope(a *asked) bool {
 		j.breach(answersTheQuery, a.received, "sent at %v for the last %v, or %v to %v: %v", a.flight.from, q.Last, q.From, q.To, a)
 	}
 
-	want := len(q.Subregions)
-	if len(q.Subregions) == 0 {
-		want = len(j.history.places)
+	want := []int(q.Subregions)
+	if len(want) == 0 {
+		want = api.Span(0, len(j.history.places)-1)
 	}
-	if len(answer.Subregions) != want {
-		j.breach(answersTheQuery, a.received, "%d parts for %d subregions: %v", len(answer.Subregions), want, a)
+	if a.filtered() {
+		want = j.leftOut(a, want)
+	}
+	if len(answer.Subregions) != len(want) || len(want) == 0 {
+		j.breach(answersTheQuery, a.received, "%d parts for %d subregions: %v", len(answer.Subregions), len(want), a)
 		return false
 	}
 	worst := 0
 	for i := range answer.Subregions {
-		p, s := &answer.Subregions[i], i
-		if len(q.Subregions) > 0 {
-			s = q.Subregions[i]
-		}
+		p, s := &answer.Subregions[i], want[i]
 		if p.Subregion != s || s < 0 || s >= len(j.history.places) {
 			j.breach(answersTheQuery, a.received, "a part for subregion %d in place of %d: %v", p.Subregion, s, a)
 			return false

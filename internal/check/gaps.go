@@ -130,11 +130,17 @@ func (j *judge) counted(p *part) {
 	if p.label != nil && p.label.Totals == nil {
 		return // the stream did not ask for counts
 	}
-	if p.Label != api.Complete || j.history.options.Covers != nil || p.answer.From < j.history.forgotten || p.Retired > 0 {
+	if p.Label != api.Complete || j.history.options.Covers != nil || p.answer.From < j.history.forgotten || p.Retired > 0 || p.query.KM != nil {
 		return
 	}
 	s := &j.history.places[p.Subregion].series[p.kind]
-	taken := max(0, s.after(min(p.answer.To, p.answer.Watermark))-s.after(p.answer.From))
+	first := s.after(p.answer.From)
+	taken := max(0, s.after(min(p.answer.To, p.answer.Watermark))-first)
+	if len(p.query.Sensors) > 0 {
+		for _, r := range s.readings[first:][:taken] {
+			taken -= count(!p.wantsSensor(r.sensor.id))
+		}
+	}
 	if taken != p.Expected && p.healthy && !j.history.attackerNear(p.Subregion) {
 		j.broke(countsAreTrue, p, "it expected %d readings, but %d were taken", p.Expected, taken)
 	}

@@ -90,7 +90,7 @@ func (j *judge) excused(s *sensor, t api.Time, p *part) bool {
 func (j *judge) silence(p *part) {
 	for _, f := range j.history.places[p.Subregion].dead {
 		s := f.sensor
-		if s.began == 0 || s.kind != p.kind || s.gap == j.stamp || s.captured != 0 {
+		if s.began == 0 || s.kind != p.kind || s.gap == j.stamp || s.captured != 0 || !p.wantsSensor(s.id) {
 			continue
 		}
 		after := max(f.from, p.answer.From, s.began)

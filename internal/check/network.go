@@ -14,6 +14,8 @@ type Network struct {
 	Calm bool
 	// Crossing is how long a sensor at top speed takes to cross a subregion.
 	Crossing time.Duration
+	// Length is a subregion's, in metres.
+	Length float64
 	// Lag is how old a watermark may be.
 	Lag time.Duration
 	// Retention is how long readings are kept.
@@ -29,7 +31,7 @@ type Network struct {
 // NetworkOf describes a scenario's network.
 func NetworkOf(sc *scenario.Scenario, plan *network.Plan) Network {
 	n := Network{
-		Calm: sc.Calm(), Crossing: plan.Crossing(), Lag: plan.Lag, Retention: plan.Retention,
+		Calm: sc.Calm(), Crossing: plan.Crossing(), Length: plan.Length, Lag: plan.Lag, Retention: plan.Retention,
 		RoundTrip: sc.Deployment.Backhaul.Longest(plan.Subregions()), Sharded: plan.Shards() > 1,
 	}
 	for s := range plan.Subregions() {

@@ -25,9 +25,11 @@ func (j *judge) part(p *part) {
 	j.rows(p)
 	for i := range p.gaps {
 		j.gap(p, &p.gaps[i])
+		j.entryPlace(p, p.gaps[i].Sensor, p.gaps[i].From, p.gaps[i].KM)
 	}
 	for i := range p.pending {
 		j.pendingEntry(p, &p.pending[i])
+		j.entryPlace(p, p.pending[i].Sensor, p.pending[i].Time, p.pending[i].KM)
 	}
 	if p.Label == api.Unavailable {
 		j.retained(p)
@@ -48,10 +50,10 @@ func (j *judge) part(p *part) {
 func (j *judge) want(p *part) {
 	s := &j.history.places[p.Subregion].series[p.kind]
 	first := s.after(p.answer.From)
-	least, most := p.least, p.most
+	least, most, filtered := p.least, p.most, p.filtered()
 	j.wanted = j.wanted[:0]
 	for i, value := range s.values[first:max(first, s.after(p.answer.To))] {
-		if value >= least && value <= most {
+		if value >= least && value <= most && (!filtered || j.passes(p.asked, s.readings[first+i])) {
 			j.wanted = append(j.wanted, s.readings[first+i])
 		}
 	}
@@ -72,9 +74,7 @@ next:
 				break
 			}
 			if r.sensor.id == row.Sensor && r.value == row.Value && r.row != j.stamp {
-				r.row = j.stamp
-				earliest(&r.returned, p.received)
-				earliest(&r.shown, p.received)
+				j.isRow(p, row, r)
 				continue next
 			}
 		}
@@ -82,8 +82,16 @@ next:
 	}
 }
 
+// isRow notes that a row shows a reading.
+func (j *judge) isRow(p *part, row *api.Reading, r *reading) {
+	r.row = j.stamp
+	earliest(&r.returned, p.received)
+	earliest(&r.shown, p.received)
+	j.rowPlace(p, row, r)
+}
+
 func (j *judge) strayRow(p *part, row *api.Reading) {
-	if !p.wants(row.Value) || !p.inWindow(row.Time) {
+	if !p.wants(row.Value) || !p.inWindow(row.Time) || !p.wantsSensor(row.Sensor) {
 		j.broke(rowsBelong, p, "row %+v was not asked for", *row)
 		return
 	}
@@ -92,6 +100,10 @@ func (j *judge) strayRow(p *part, row *api.Reading) {
 	}
 	for r := j.history.sensor(row.Sensor).at(row.Time); r != nil; r = r.other {
 		if r.value == row.Value && int(r.subregion) == row.Subregion {
+			if p.query.KM != nil && r.row != j.stamp && r.sensor.kind == p.kind && !j.passes(p.asked, r) {
+				j.isRow(p, row, r) // it may lie at the edge of the range
+				return
+			}
 			r.row = j.stamp
 			j.broke(rowsBelong, p, "row %+v is repeated, out of order or of the other kind", *row)
 			return

@@ -16,6 +16,8 @@ import (
 type reading struct {
 	time  api.Time
 	value float64
+	// km is where it was taken, or 0 if the truth does not say.
+	km float64
 	// row and gap hold the judge's stamp if the part being checked has the
 	// reading as a row, or as a gap.
 	row, gap uint64
@@ -141,6 +143,7 @@ func (h *history) produced(e *truth.Event) error {
 		}
 	}
 	r.produced, r.value, r.subregion, r.sensor.kind = true, e.Value, int32(e.Subregion), kind
+	r.km = e.KM
 	earliest(&r.sensor.began, e.Time)
 
 	s := &h.places[e.Subregion].series[kind]

@@ -26,6 +26,9 @@ const (
 	answersTheQuery   Rule = "the answer covers the query's subregions and window"
 	rowsBelong        Rule = "rows match the query, in order, once each"
 	bandsAreTrue      Rule = "a gap's or pending entry's band holds the true value"
+	placesAreTrue     Rule = "a km is where the sensor was"
+	dangerIsReal      Rule = "a danger alarm's readings met a rule, and its peak was read"
+	dangerIsShown     Rule = "readings that meet a rule raise a danger alarm, and missing ones neither close nor lower it"
 	gapsBelong        Rule = "gaps and pending entries match the query"
 	watermarkKeepsUp  Rule = "the watermark is never older than lag, and moves up only over accounted slots"
 	labelFits         Rule = "a part's label, reason and counts fit its gaps"
@@ -62,6 +65,7 @@ type Verdict struct {
 	Rows           int `json:"rows"`
 	Withheld       int `json:"withheld_gaps"`
 	PartsWhileDown int `json:"parts_while_down"`
+	DangerChecks   int `json:"danger_checks"`
 	Unchecked      int `json:"unchecked"`
 }
 
@@ -76,5 +80,6 @@ func (v *Verdict) merge(o *Verdict) {
 	v.Rows += o.Rows
 	v.Withheld += o.Withheld
 	v.PartsWhileDown += o.PartsWhileDown
+	v.DangerChecks += o.DangerChecks
 	v.Unchecked += o.Unchecked
 }

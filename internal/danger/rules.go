@@ -86,6 +86,7 @@ func (b *Book) add(plan *network.Plan, given api.Rule) error {
 		if subregions, err = plan.Stretches.Parse(r.Subregions); err != nil {
 			return err
 		}
+		r.Subregions = subregions.String()
 	}
 	for _, s := range subregions {
 		if s >= len(b.in) {

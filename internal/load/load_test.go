@@ -172,7 +172,7 @@ func FuzzPlayback(f *testing.F) {
 func TestTheLoadIsOpenLoopAndRecordsEverything(t *testing.T) {
 	mix := DefaultMix()
 	const length = 200 * time.Millisecond
-	want := len(plan(NewGenerator(mix, 4, 7), length))
+	want := len(plan(NewGenerator(mix, 4, 7).Narrowing(Levee{Subregions: 4, Sensors: 800, Length: 500}), length))
 	var arrived atomic.Int64
 	all := make(chan struct{})
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -191,7 +191,7 @@ func TestTheLoadIsOpenLoopAndRecordsEverything(t *testing.T) {
 			_ = json.NewEncoder(w).Encode(api.Answer{Label: api.Complete})
 			return
 		}
-		_ = json.NewEncoder(w).Encode(api.Status{Subregions: 4, PeriodSeconds: 30})
+		_ = json.NewEncoder(w).Encode(api.Status{Subregions: 4, Sensors: 800, Length: 500, PeriodSeconds: 30})
 	}))
 	defer server.Close()
 	dir := t.TempDir()

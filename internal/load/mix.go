@@ -45,6 +45,7 @@ type Mix struct {
 	Streams int `yaml:"streams,omitempty" json:"streams,omitempty"`
 	// Census is how many times a second a query asks for every row and gap of
 	// one subregion, on top of Rate, so that ordinary readings are checked too.
+	// Half as many again have a km or sensors filter.
 	Census float64 `yaml:"census" json:"census"`
 	// Odd is how many times a second a query names a window or bounds that make
 	// little sense, on top of Rate. Some of these are rightly refused.

@@ -69,8 +69,12 @@ func look(ctx context.Context, c *client.Client, subregions []int, span network.
 	if err != nil || len(alarms.Unreachable) > 0 {
 		return nil
 	}
+	rules, err := c.Rules(ctx)
+	if err != nil {
+		return nil
+	}
 	return &Observation{
-		At: now(), Control: status.Control, Alarms: alarms.Alarms, Actions: actions.Actions,
+		At: now(), Control: status.Control, Alarms: alarms.Alarms, Actions: actions.Actions, Rules: rules.Rules,
 		Nodes: slices.DeleteFunc(status.Nodes, func(n api.Node) bool { return !span.Contains(n.Subregion) }),
 	}
 }

@@ -16,6 +16,7 @@ const (
 	Everywhere Class = "everywhere"
 	Watch      Class = "watch"
 	Census     Class = "census"
+	Narrow     Class = "narrow"
 	Odd        Class = "odd"
 )
 
@@ -49,6 +50,7 @@ type Observation struct {
 	Alarms  []api.Alarm
 	Actions []api.Action
 	Nodes   []api.Node
+	Rules   []api.Rule
 	// Stretch is the subregions that were asked about, or nil for all.
 	Stretch *network.Span
 }

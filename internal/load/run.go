@@ -82,6 +82,7 @@ func Run(ctx context.Context, o Options) error {
 	} else {
 		o.Stretch = &network.Span{Last: status.Subregions - 1}
 	}
+	generator.Narrowing(Levee{Subregions: status.Subregions, Sensors: status.Sensors, Length: status.Length})
 	if err := os.MkdirAll(filepath.Join(o.Dir, Folder), 0o700); err != nil {
 		return err
 	}

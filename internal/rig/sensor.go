@@ -1,6 +1,8 @@
 package rig
 
 import (
+	"math"
+
 	"example.com/levee/internal/air"
 	"example.com/levee/internal/chance"
 	"example.com/levee/internal/field"
@@ -32,9 +34,10 @@ func (in *instruments) Measure(p network.Period) (network.Value, bool) {
 	if w := in.world; ok && w.truth != nil && p != in.recorded {
 		in.recorded = p
 		taken := w.Plan.TimeOf(network.Slot{Sensor: in.id, Period: p})
+		x := in.Locate(taken).X
 		w.truth.Record(truth.Event{
 			Event: truth.Produced, Sensor: int(in.id), Time: taken.Stamp(), Kind: w.Plan.Kind(in.id).String(),
-			Value: v.Float(), Subregion: w.Plan.SubregionAt(in.Locate(taken).X),
+			Value: v.Float(), Subregion: w.Plan.SubregionAt(x), KM: math.Round(x*10) / 1e4,
 		})
 	}
 	return v, ok

@@ -22,6 +22,7 @@ func (s *Simulation) startLoad() {
 		}
 	}
 	queries, began := load.NewGenerator(s.scenario.Queries, s.Plan.Subregions(), s.scenario.Seed).Dated(s.now), s.now
+	queries.Narrowing(load.Levee{Subregions: s.Plan.Subregions(), Sensors: s.Plan.Enrolled(), Length: s.Plan.Length})
 	var schedule func()
 	schedule = func() {
 		if next := queries.Next(); next.After != load.Never {

@@ -79,6 +79,7 @@ func (s *Simulation) Observe(replica int) (load.Observation, bool) {
 		}
 		episodes = append(episodes, h.control.Episodes()...)
 		o.Actions = append(o.Actions, h.control.Actions()...)
+		o.Rules = h.control.Rules().Rules
 		o.Nodes = append(o.Nodes, h.control.Nodes(h.time())...)
 	}
 	o.Alarms = alarm.Group(episodes)

@@ -18,7 +18,7 @@ const (
 // Event is one line of the truth log. Sensor and Time identify a reading.
 // Each kind sets only its own fields:
 //
-//	produced      Sensor Time Kind Value Subregion
+//	produced      Sensor Time Kind Value Subregion, and KM unless the sensor made it up
 //	acknowledged  Sensor Time At
 //	witnessed     Sensor Time At Carrier
 //	attacked      Sensor Time At By
@@ -32,6 +32,7 @@ type Event struct {
 	Kind      string
 	Value     float64
 	Subregion int
+	KM        float64
 	At, Until api.Time
 	// Carrier and By are both "by" in the log.
 	Carrier int

@@ -18,6 +18,7 @@ type line struct {
 	Kind      string   `json:"kind,omitempty"`
 	Value     *float64 `json:"value,omitempty"`
 	Subregion *int     `json:"subregion,omitempty"`
+	KM        float64  `json:"km,omitempty"`
 	At        api.Time `json:"at,omitempty"`
 	Until     api.Time `json:"until,omitempty"`
 	By        any      `json:"by,omitempty"`
@@ -28,6 +29,7 @@ func (e *Event) line() *line {
 	switch e.Event {
 	case Produced:
 		l.Sensor, l.Time, l.Kind, l.Value, l.Subregion = &e.Sensor, e.Time, e.Kind, &e.Value, &e.Subregion
+		l.KM = e.KM
 	case Acknowledged:
 		l.Sensor, l.Time, l.At = &e.Sensor, e.Time, e.At
 	case Witnessed:
@@ -47,6 +49,7 @@ func parse(text []byte) (Event, error) {
 		return e, err
 	}
 	e.Event, e.What, e.Who, e.Time, e.Kind, e.At, e.Until = l.Event, l.What, l.Who, l.Time, l.Kind, l.At, l.Until
+	e.KM = l.KM
 	switch by := l.By.(type) {
 	case float64:
 		e.Carrier = int(by)

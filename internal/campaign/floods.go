@@ -1,0 +1,34 @@
+package campaign
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/chance"
+	"example.com/levee/internal/place"
+	"example.com/levee/internal/scenario"
+	"example.com/levee/internal/values"
+)
+
+// water adds floods, boils and rules where the faults are. It has dice of its
+// own, so that a seed gives the same faults with and without.
+func (d dice) water() {
+	d.Rand = rand.New(rand.NewPCG(d.Seed, uint64(chance.From(d.Seed, "water"))))
+	if d.oneIn(2) {
+		first := d.subregion()
+		flood := values.Surge{Subregions: place.Of(api.Span(first, min(first+d.IntN(3), d.Layout.Subregions-1))...), Share: pick(&d, 0.25, 0.33, 0.5),
+			At: max(0, d.focusAt-d.between(0, time.Minute)), For: d.between(30*time.Second, 3*time.Minute), Rise: pick(&d, 0, 0, time.Minute)}
+		d.Values.Floods = append(d.Values.Floods, flood)
+	}
+	if d.oneIn(6) {
+		d.Values.Boils = append(d.Values.Boils, values.Boil{KM: (float64(d.subregion()) + 0.5) * d.Layout.Length / 1000, At: d.moment(), For: time.Minute})
+	}
+	if d.oneIn(4) {
+		d.Danger = []scenario.Rule{
+			{Name: "high", Threshold: api.Threshold{Above: new(pick(&d, 80.0, 82.5, 90)), Share: pick(&d, 0.1, 0.3), Count: 5, Over: api.Duration(time.Minute)}},
+			{Name: "high", Subregions: place.Of(d.subregion()), Threshold: api.Threshold{Level: api.LevelAction, Above: new(100.0), Count: pick(&d, 1, 3)}},
+			{Name: "wet", Threshold: api.Threshold{Kind: "moisture", Above: new(55.0), Share: 0.2, Count: 5}},
+		}
+	}
+}

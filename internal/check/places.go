@@ -1,0 +1,81 @@
+package check
+
+import (
+	"math"
+	"slices"
+
+	"example.com/levee/api"
+)
+
+// kmError is how far a report's position may be from the truth: half of one of a
+// subregion's 256 cells, and a metre for rounding.
+func (h *history) kmError() float64 {
+	if h.options.Length == 0 {
+		return math.Inf(1)
+	}
+	return (h.options.Length/512 + 1) / 1000
+}
+
+// placed reports whether a reading's report must give its true position. A captured sensor may say any.
+func (r *reading) placed() bool { return r.km != 0 && r.sensor.captured == 0 }
+
+func (a *asked) filtered() bool { return len(a.query.Sensors) > 0 || a.query.KM != nil }
+
+func (a *asked) wantsSensor(id int) bool {
+	return len(a.query.Sensors) == 0 || a.query.Sensors.Contains(id)
+}
+
+// passes reports whether a reading surely passes the query's filters. One at the edge of a km range may or may not.
+func (j *judge) passes(a *asked, r *reading) bool {
+	km, slack := a.query.KM, j.history.kmError()
+	return a.wantsSensor(r.sensor.id) && (km == nil || r.placed() && km.From+slack <= r.km && r.km <= km.To-slack)
+}
+
+// rowPlace checks a row's km against the filter, and against the reading that it shows.
+func (j *judge) rowPlace(p *part, row *api.Reading, r *reading) {
+	if km := p.query.KM; km != nil && !km.Contains(row.KM) {
+		j.broke(rowsBelong, p, "row %+v is outside km %v", *row, km)
+	}
+	if r.placed() && math.Abs(row.KM-r.km) > j.history.kmError() {
+		j.broke(placesAreTrue, p, "row %+v was taken at km %.4f", *row, r.km)
+	}
+}
+
+// entryPlace checks a gap or pending entry against the filter, and that its km
+// is one at which its sensor has taken a reading by then.
+func (j *judge) entryPlace(p *part, sensor int, t api.Time, km *float64) {
+	h := j.history
+	if !p.wantsSensor(sensor) {
+		j.broke(gapsBelong, p, "it lists sensor %d, which was not asked for", sensor)
+	}
+	if km == nil || !h.covers(sensor) || h.forgotten >= h.first {
+		return
+	}
+	s := h.sensor(sensor)
+	for _, r := range slices.Backward(s.slots[:len(s.slots)-len(s.from(t+1))]) {
+		if !r.placed() || math.Abs(*km-r.km) <= h.kmError() {
+			return
+		}
+	}
+	j.broke(placesAreTrue, p, "sensor %d had taken no reading at km %v by %v", sensor, *km, t)
+}
+
+// leftOut returns the subregions that a filtered answer has parts for, and
+// checks that the others hold no reading that it should have.
+func (j *judge) leftOut(a *asked, asked []int) (answered []int) {
+	for _, s := range asked {
+		if slices.ContainsFunc(a.answer.Subregions, func(p api.Part) bool { return p.Subregion == s }) {
+			answered = append(answered, s)
+			continue
+		}
+		if s >= len(j.history.places) {
+			continue
+		}
+		p := part{asked: a, Part: &api.Part{Subregion: s}}
+		j.want(&p)
+		if len(p.wanted) > 0 {
+			j.breach(answersTheQuery, a.received, "subregion %d has no part, but has %v: %v", s, lazy(p.wanted[0].describe), a)
+		}
+	}
+	return answered
+}
