@@ -34,12 +34,14 @@ func DangerExtent(level api.Level, peak *api.Peak) Extent {
 }
 
 // graverDanger reports whether a finding asks again. One flood meets one rule
-// after another, and that alone is no news.
+// after another, and that alone is no news. Nor is a peak that is a quarter
+// higher: the highest of ever more readings creeps up that far by chance.
 func (e *Episode) graverDanger(f Finding) bool {
 	if len(e.Standing) == 0 {
 		return true
 	}
-	return f.exceeds(Extent{Level: slices.MaxFunc(e.Standing, byGravity).Level, Size: e.lastAsk().Size})
+	asked := e.lastAsk().Size
+	return f.Level > e.DangerLevel() || f.Size >= asked+max(3, asked/2)
 }
 
 func byGravity(a, b Finding) int {
@@ -66,8 +68,7 @@ func (e *Episode) LastRaise(cause string) *Event {
 	return nil
 }
 
-// ground returns the subregions from which the episode's neighbours are
-// counted. A sudden flood meets a rule in one subregion here and one there, and
+// ground returns the subregions that the episode touches. A sudden flood meets a rule in one subregion here and one there, and
 // those are one alarm from the start if all between them were stirring.
 func (e *Episode) ground() network.Span {
 	if len(e.Events) > 0 && e.Events[0].Measure != nil {

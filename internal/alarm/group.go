@@ -32,7 +32,8 @@ func related(a, b *Episode) bool {
 	if a.Kind == api.Silence || a.Kind == api.Danger {
 		reach = Reach
 	}
-	return a.Kind == b.Kind && max(a.ground().First-b.ground().Last, b.ground().First-a.ground().Last) <= reach
+	touching := max(a.ground().First-b.ground().Last, b.ground().First-a.ground().Last) <= 1
+	return a.Kind == b.Kind && (touching || max(a.Subregion-b.Subregion, b.Subregion-a.Subregion) <= reach)
 }
 
 // mishap returns the kind of trouble that would strike all of the episode's

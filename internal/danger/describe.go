@@ -3,6 +3,7 @@ package danger
 import (
 	"fmt"
 	"math"
+	"time"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/network"
@@ -48,13 +49,20 @@ func Rise(readings []Reading) float64 {
 	return math.Round(10*t.slope) / 10
 }
 
-// Stirring reports whether a window is a third of the way to meeting the rule.
-// Next to a subregion that meets it, that is a sign of the same flood.
+const shortWindow = 30 * time.Second
+
+// Stirring reports whether a window is half way to meeting the rule. Next to a
+// subregion that meets it, that is a sign of the same flood. For a short window
+// a third is enough, since the first subregion to meet it is well ahead by luck.
 func (r *Rule) Stirring(readings []Reading) bool {
-	if r.Rise != nil {
-		return trendOf(readings).slope >= *r.Rise/3
+	parts := int32(2)
+	if r.Window() <= shortWindow {
+		parts = 3
 	}
-	return r.anywhere(readings, func(here, _ tally) bool { return r.enough(3*here.beyond, here.heard) })
+	if r.Rise != nil {
+		return trendOf(readings).slope >= *r.Rise/float64(parts)
+	}
+	return r.anywhere(readings, func(here, _ tally) bool { return r.enough(parts*here.beyond, here.heard) })
 }
 
 // clustered is the log of the likelihood ratio above which one length of levee

@@ -305,6 +305,8 @@ func (m *model) ask() api.Label {
 	if !reflect.DeepEqual(got.Subregions[0], part) || text(got) != text(&want) || !slices.IsSortedFunc(got.Gaps, func(a, b api.Gap) int { return int(a.From - b.From) }) {
 		m.Fatalf("%+v under %+v:\ngot %+v\n%s\nwant %+v\n%s", q, doubt, got.Subregions[0], text(got), part, text(&want))
 	}
+	stepping := ledger.Stepping{Periods: pick[network.Period](m, 1, 2, 3), Normal: pick(m, m.plan.Scales[q.Kind].Normal, q.Values)}
+	checkSeries(m.T, m.ledger, m.plan, q, stepping, modelled, standing)
 	return part.Label
 }
 
