@@ -75,6 +75,7 @@ func Draw(seed uint64) (*scenario.Scenario, error) {
 	if d.replacesDisks {
 		d.replaceEveryDisk()
 	}
+	d.water()
 	if l := d.Layout; l.Subregions*l.Sensors < 200 && d.oneIn(12) {
 		d.age()
 	}
@@ -87,6 +88,12 @@ func (d *dice) age() {
 	}
 	for i := range d.Attackers {
 		d.Attackers[i].At += oldAge
+	}
+	for i := range d.Values.Floods {
+		d.Values.Floods[i].At += oldAge
+	}
+	for i := range d.Values.Boils {
+		d.Values.Boils[i].At += oldAge
 	}
 	d.Queries.MaxWindow += oldAge
 	d.Protocol.Retention = pick(d, d.Protocol.Retention+oldAge, oldAge+shortRetention)
