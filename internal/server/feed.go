@@ -24,30 +24,6 @@ const (
 // keepAlive is a comment. It lets a reader tell a process that waits for storage from one that hangs.
 var keepAlive = []byte(":\n\n")
 
-// posting is some events, in a list that every reader of a feed follows at its
-// own pace. What the slowest has passed is garbage.
-type posting struct {
-	// ready is closed once the rest is set. next is nil if the feed has ended.
-	ready chan struct{}
-	text  []byte
-	made  time.Time
-	next  *posting
-}
-
-func newPosting() *posting { return &posting{ready: make(chan struct{})} }
-
-func (p *posting) isReady() bool {
-	if p == nil {
-		return false
-	}
-	select {
-	case <-p.ready:
-		return true
-	default:
-		return false
-	}
-}
-
 // feed runs one standing query for all its readers.
 type feed struct {
 	feeds    *feeds
@@ -55,8 +31,9 @@ type feed struct {
 	query    api.StreamQuery
 	resolved query.Query
 	// founder is the call that started it. Its work counts against that client's share.
-	founder *call
-	woken   chan struct{}
+	founder  *call
+	postings *postings
+	woken    chan struct{}
 	// ended is closed once err is set.
 	ended chan struct{}
 	err   error
@@ -69,7 +46,6 @@ type feed struct {
 	// The rest belongs to run.
 	events stream.Feed
 	memory *admit.Pass
-	tail   *posting
 	posted time.Time
 	// rounds are those under way, and answers takes them as they end.
 	rounds           int
@@ -97,7 +73,7 @@ type joined struct {
 func newFeed(fs *feeds, name feedName, q api.StreamQuery, resolved query.Query, founder *call, memory *admit.Pass) *feed {
 	return &feed{
 		feeds: fs, name: name, query: q, resolved: resolved, founder: founder, woken: make(chan struct{}, 1), ended: make(chan struct{}),
-		events: stream.Feed{AllParts: q.AllParts}, memory: memory, tail: newPosting(), answers: make(chan round), confirmed: time.Now(),
+		events: stream.Feed{AllParts: q.AllParts}, memory: memory, postings: newPostings(), answers: make(chan round), confirmed: time.Now(),
 	}
 }
 
@@ -116,7 +92,7 @@ func (f *feed) run() {
 	f.feeds.mu.Lock()
 	f.feeds.end(f, err)
 	f.feeds.mu.Unlock()
-	close(f.tail.ready)
+	f.postings.end()
 }
 
 func (f *feed) serve(ctx context.Context) (err error) {
@@ -271,7 +247,7 @@ func (f *feed) open(confirmed stream.Round, label *api.Labeling) error {
 	text, err := encode(api.Event{Answer: f.events.Standing()}, api.Event{Label: label})
 	for ; err == nil && len(f.waiting) > 0 && f.waiting[0].first <= confirmed; f.waiting = f.waiting[1:] {
 		for _, r := range f.waiting[0].readers {
-			r.opening <- opening{text, f.tail}
+			r.opening <- opening{text, f.postings.tail}
 		}
 	}
 	return err
@@ -288,10 +264,7 @@ func (f *feed) post(change *api.Change, label *api.Labeling) error {
 
 func (f *feed) publish(text []byte) {
 	f.posted = time.Now()
-	p := f.tail
-	f.tail = newPosting()
-	p.text, p.made, p.next = text, f.posted, f.tail
-	close(p.ready)
+	f.postings.add(text, f.posted)
 }
 
 // encode returns the text of the events that are not empty.

@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"net"
 	"net/http"
-	"sync"
 	"time"
 
 	"example.com/levee/api"
@@ -13,10 +12,7 @@ import (
 )
 
 const (
-	// mostBehind is how long after an event was made a reader must have taken it.
-	// It bounds the events that a slow reader keeps in memory.
-	mostBehind = 10 * time.Second
-	// sendBuffer bounds what the kernel keeps for one.
+	// sendBuffer bounds what the kernel keeps for a slow reader.
 	sendBuffer = 64 << 10
 
 	// shardStreamPath is where another process streams on a client's behalf.
@@ -52,7 +48,7 @@ func (s *Server) stream(c *call) error {
 	allowed := s.stillAllowed(c)
 	s.sockets.AddStreams(1)
 	go func() {
-		deliver(conn, next, allowed)
+		r.feed.postings.deliver(conn, next, allowed)
 		_ = plainConn(conn).Close() // TLS's farewell could block
 		s.sockets.AddStreams(-1)
 		r.leave()
@@ -116,42 +112,6 @@ func (r *reader) begin(c *call) (net.Conn, *posting, error) {
 		o.next = nil // the reader has gone, and there is nobody to tell
 	}
 	return conn, o.next, nil
-}
-
-// deliver writes every posting in turn, until the feed ends, the token is
-// revoked, or the reader has gone or fallen behind. It never leaves one out.
-func deliver(conn net.Conn, p *posting, allowed func() bool) {
-	for p != nil {
-		<-p.ready
-		if !allowed() || conn.SetWriteDeadline(p.made.Add(mostBehind)) != nil {
-			return
-		}
-		var err error
-		if p, err = writeReady(conn, p); err != nil {
-			return
-		}
-	}
-}
-
-var gathered = sync.Pool{New: func() any { return new([16 << 10]byte) }}
-
-// writeReady writes a posting, and returns the next that it has not written.
-// Small ones that are waiting go in the same write, since that is nearly all
-// of the cost: the busier the server, the less it spends on each event.
-func writeReady(conn net.Conn, p *posting) (*posting, error) {
-	text, next := p.text, p.next
-	if next.isReady() {
-		room := gathered.Get().(*[16 << 10]byte)
-		defer gathered.Put(room)
-		if len(text) < len(room) {
-			text = append(room[:0], text...)
-		}
-		for ; next.isReady() && len(text)+len(next.text) <= len(room); next = next.next {
-			text = append(text, next.text...)
-		}
-	}
-	_, err := conn.Write(text)
-	return next, err
 }
 
 func plainConn(conn net.Conn) net.Conn {

@@ -5,9 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"io"
 	"iter"
-	"net"
 	"net/http"
 	"reflect"
 	"slices"
@@ -161,28 +159,6 @@ func TestAStreamThatCannotBeIsRefused(t *testing.T) {
 		if resp, body := w.request(http.MethodGet, "/v1/readings/stream?"+params, viewerToken, ""); resp.StatusCode != http.StatusBadRequest || !strings.Contains(body, says) {
 			t.Errorf("%s: %s %s", params, resp.Status, body)
 		}
-	}
-}
-
-func TestAReaderGetsEveryEventUntilItFallsBehind(t *testing.T) {
-	first := newPosting()
-	f := &feed{tail: first}
-	var want string
-	for i, size := range []int{1, 1, 9000, 9000, 1, 40_000, 1, 1} {
-		text := strings.Repeat(string(rune('a'+i)), size)
-		f.publish([]byte(text))
-		want += text
-	}
-	late := f.tail
-	f.publish(make([]byte, 40_000))
-	late.made = time.Now().Add(-mostBehind)
-	near, far := net.Pipe()
-	go func() {
-		deliver(near, first, func() bool { return true })
-		near.Close()
-	}()
-	if got := string(must(io.ReadAll(far))); got != want {
-		t.Errorf("it was sent %d bytes, not the %d before the late event", len(got), len(want))
 	}
 }
 
