@@ -31,6 +31,16 @@ Writes to sockets were 47% of the profile, and the feeds 2%. So the one further 
 
 ## What went wrong
 
+- Each event first woke all its readers at once, by closing a channel. In a flood that put thousands of goroutines in the run queue, ahead of the replies to probes.
+  Readers now wake each other in turn. Both ran side by side, 10,000 streams each, on a machine with three times more work than cores (all at once is `6ea58f7`):
+
+  | Readers woken | Query wait p50 | Queries refused | Healthy parts `unavailable` | Streams 2 s without a label | Labels over 2 s old |
+  |---|---|---|---|---|---|
+  | All at once | 161 ms | 26 | 2.5% | 1,747 | 7 |
+  | In turn | 60 ms | 0 | 0.06% | 0 | 0 |
+
+  The checker found those seven. A feed now also drops an answer that was held up for so long.
+
 - The first version gave streams the ordinary rule that a client takes no more than it leaves free, and a whole place in the table of connections. With the common limit of
   20,000 open files, that allowed one client 3,675 streams. A stream causes no call to another process, so it now takes half a place, and has a rule of its own.
 - A stream relayed from another shard used the operator's token, so a viewer's query counted as on duty there. It now names its client, as other shard calls do.

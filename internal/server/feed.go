@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -15,8 +16,9 @@ import (
 const (
 	// joinSpacing is the least time between the rounds that new readers ask for.
 	joinSpacing = 50 * time.Millisecond
-	// mostOverload is how long a feed goes on while its rounds are turned away.
-	mostOverload = api.LabelPatience
+	// mostOverload is how long a feed goes on while its rounds are turned away or
+	// held up. Its readers show unavailable meanwhile; ending it sooner would have them all ask again.
+	mostOverload = 5 * time.Second
 	// leastFeedBytes is about what a feed takes with an empty answer.
 	leastFeedBytes = 8 << 10
 )
@@ -134,32 +136,6 @@ func (f *feed) readNews() (joining bool, err error) {
 	return joining, f.post(f.events.Hear(s.Node.Known(q)), nil)
 }
 
-// followOtherShards returns the news of the subregions that this process does
-// not own. It is only news: each round asks those shards for itself.
-func (f *feed) followOtherShards(ctx context.Context) <-chan api.Entries {
-	s, relayed := f.feeds.server, make(chan api.Entries)
-	for _, share := range query.Split(s.Plan, f.resolved.Subregions) {
-		if share.Shard == s.shard {
-			continue
-		}
-		q := api.StreamQuery{Query: f.query.Query}
-		q.Subregions = share.Subregions
-		path := shardStreamPath + "?" + q.Values().Encode() + "&" + onBehalfOf(f.founder.client)
-		go func() {
-			for e, err := range s.clients().byShard[share.Shard].client.EventsAt(ctx, path) {
-				if err != nil || e.Change == nil {
-					continue
-				}
-				select {
-				case relayed <- api.Entries{Pending: e.Change.Pending, Readings: e.Change.Readings}:
-				case <-ctx.Done():
-				}
-			}
-		}()
-	}
-	return relayed
-}
-
 // begin starts a round, unless too many are under way.
 func (f *feed) begin(ctx context.Context) {
 	f.begun = time.Now()
@@ -218,12 +194,12 @@ func (r *round) release() {
 func (f *feed) finish(r round) error {
 	defer r.release()
 	f.rounds--
-	if r.err != nil {
-		_, refused := errors.AsType[*admit.Refusal](r.err)
-		if (refused || overloadIn(r.err) != nil) && time.Since(f.confirmed) < mostOverload {
+	if err := cmp.Or(r.err, f.checkFresh(r.answer)); err != nil {
+		_, refused := errors.AsType[*admit.Refusal](err)
+		if (refused || overloadIn(err) != nil) && time.Since(f.confirmed) < mostOverload {
 			return nil
 		}
-		return r.err
+		return err
 	}
 	f.confirmed = time.Now()
 	change, label := f.events.Confirm(r.Round, r.answer)
@@ -238,6 +214,15 @@ func (f *feed) finish(r round) error {
 		return err
 	}
 	return f.open(r.Round, label)
+}
+
+// checkFresh refuses an answer that was held up for so long that its label would have lapsed already.
+func (f *feed) checkFresh(a *api.Answer) error {
+	s := f.feeds.server
+	if a != nil && s.Now().Sub(query.Instant(a.To)) > api.LabelPatience+2*s.Node.RoundTrip() {
+		return admit.ErrBusy
+	}
+	return nil
 }
 
 func (f *feed) open(confirmed stream.Round, label *api.Labeling) error {

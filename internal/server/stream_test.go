@@ -10,6 +10,7 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -159,6 +160,38 @@ func TestAStreamThatCannotBeIsRefused(t *testing.T) {
 		if resp, body := w.request(http.MethodGet, "/v1/readings/stream?"+params, viewerToken, ""); resp.StatusCode != http.StatusBadRequest || !strings.Contains(body, says) {
 			t.Errorf("%s: %s %s", params, resp.Status, body)
 		}
+	}
+}
+
+func TestAnAnswerThatWasHeldUpGivesNoLabel(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, settled)
+	f := &feed{feeds: w.servers[0].feeds, postings: newPostings(), confirmed: time.Now()}
+	first := f.postings.tail
+	old := &api.Answer{Label: api.Complete, To: w.now().Add(-time.Minute).Stamp(), Subregions: []api.Part{{Label: api.Complete}}}
+	if err := f.finish(round{Round: f.events.Begin(), answer: old}); first.isReady() {
+		t.Errorf("it posted %s, %v", first.text, err)
+	}
+}
+
+func TestRevokingATokenEndsItsStreams(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, settled)
+	made := must(w.client(0).AddToken(t.Context(), api.TokenRequest{Name: "ana", Role: "viewer"}))
+	ana := must(client.New(client.Config{Servers: []string{w.web[0].URL}, Token: made.Secret}))
+	defer ana.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	revoke := sync.OnceFunc(func() { must(w.client(0).RevokeToken(ctx, "ana", api.Note{})) })
+	var last error
+	for u, err := range ana.Stream(ctx, standing(0, 1)) {
+		last = err
+		if labelled(u) {
+			revoke()
+		}
+	}
+	if p := asProblem(last); p == nil || p.Status != http.StatusUnauthorized {
+		t.Errorf("the stream ended with %v", last)
 	}
 }
 
