@@ -248,7 +248,7 @@ paths:
       summary: Sensors, by home subregion and state
       parameters:
         - $ref: "#/components/parameters/subregions"
-        - {name: state, in: query, schema: {type: string, enum: [any, reporting, silent, retired, spare], default: any}}
+        - {name: state, in: query, schema: {type: string, enum: [any, reporting, silent, retired, revoked, spare], default: any}}
       responses:
         "200":
           description: The sensors.
@@ -271,6 +271,17 @@ paths:
       requestBody: {$ref: "#/components/requestBodies/Note"}
       responses:
         "200": {$ref: "#/components/responses/Action"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/sensors/{id}/revoke:
+    post:
+      operationId: revokeSensor
+      summary: Lock out a captured sensor for good. Its later slots are excused, and what it claims from now on is ignored
+      parameters: [{$ref: "#/components/parameters/sensor"}]
+      requestBody: {$ref: "#/components/requestBodies/Note"}
+      responses:
+        "200":
+          description: The change is on two disks.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Revised"}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/actions:
     get:
@@ -993,7 +1004,7 @@ components:
       properties:
         sensor: {type: integer}
         kind: {$ref: "#/components/schemas/Kind"}
-        state: {type: string, enum: [reporting, silent, retired, spare]}
+        state: {type: string, enum: [reporting, silent, retired, revoked, spare]}
         home: {type: integer}
         subregion: {type: integer}
         last_heard: {type: string, format: date-time, nullable: true}

@@ -111,7 +111,7 @@ func (c *Client) ActOnAlarm(ctx context.Context, id, what string, note api.Note)
 	return post(ctx, c, "/v1/alarms/"+url.PathEscape(id)+"/"+what, note)
 }
 
-// ActOnSensor does "retire" or "enroll", and returns once that is on two disks.
+// ActOnSensor does "retire", "enroll" or "revoke", and returns once that is on two disks.
 func (c *Client) ActOnSensor(ctx context.Context, sensor int, what string, note api.Note) (*api.Action, error) {
 	return post(ctx, c, "/v1/sensors/"+strconv.Itoa(sensor)+"/"+what, note)
 }

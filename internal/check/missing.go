@@ -19,6 +19,10 @@ func (j *judge) missing(p *part) {
 		}
 		what := r.describe
 		switch stored := r.stored(sent); {
+		case r.ignored(p.flight):
+			if r.gap != j.stamp && !j.mayGoUnnoticed(r, p) {
+				j.broke(slotsAccounted, p, "%v is neither a row nor a gap", lazy(what))
+			}
 		case stored && p.Label == api.Complete:
 			j.broke(completeIsWhole, p, "%v is missing", lazy(what))
 		case before(r.acknowledged, sent) && !j.history.beyondTolerance(p.Subregion, interval{r.time, p.flight.to}):
@@ -50,7 +54,7 @@ func (j *judge) retained(p *part) {
 		return
 	}
 	for _, r := range p.wanted {
-		if r.row != j.stamp && r.time > expired && before(r.acknowledged, p.flight.from-recovery) &&
+		if r.row != j.stamp && !r.ignored(p.flight) && r.time > expired && before(r.acknowledged, p.flight.from-recovery) &&
 			j.owed(r, p.flight.from) && !h.beyondTolerance(p.Subregion, interval{r.time, p.flight.to}) {
 			j.broke(nothingExpires, p, "%v is missing", lazy(r.describe))
 		}

@@ -6,13 +6,18 @@ import (
 	"example.com/levee/api"
 )
 
-// orders holds the times at which operators retired and enrolled one sensor.
-type orders struct{ retired, enrolled []api.Time }
+// orders holds the times at which operators retired and enrolled one sensor, and first revoked it.
+type orders struct {
+	retired, enrolled []api.Time
+	revoked           api.Time
+}
 
 func (h *history) act(a api.Action) {
 	switch role, id := named(a.Subject); {
 	case a.What == "clear":
 		earliest(&h.cleared, a.At)
+	case role == "sensor" && a.What == "revoke":
+		earliest(&h.sensor(id).orders.revoked, a.At)
 	case role == "sensor":
 		o := &h.sensor(id).orders
 		times := &o.enrolled
@@ -27,8 +32,11 @@ func (h *history) act(a api.Action) {
 
 // excused reports whether, for a query in flight, an order may excuse a sensor's
 // silence at t. Retiring excuses the slots after it, until the next enrolment.
-// If the sensor is heard for any of them, it excuses none.
+// If the sensor is heard for any of them, it excuses none. Nothing ends a revocation.
 func (h *history) excused(s *sensor, t api.Time, flight interval) bool {
+	if s.revokedBy(min(t, flight.to)) {
+		return true
+	}
 	return slices.ContainsFunc(s.orders.retired, func(retired api.Time) bool {
 		excuse := interval{retired - clockError, forever}
 		for _, enrolled := range s.orders.enrolled {
@@ -40,4 +48,14 @@ func (h *history) excused(s *sensor, t api.Time, flight interval) bool {
 			return r.time < excuse.to-clockError && before(r.returned, flight.from)
 		})
 	})
+}
+
+func (s *sensor) revokedBy(t api.Time) bool {
+	return s.orders.revoked != 0 && s.orders.revoked-clockError <= t
+}
+
+// ignored reports whether a reading may have been logged only after its sensor was revoked.
+// Its receipt then does not make it stored, though its slot must still be accounted for.
+func (r *reading) ignored(flight interval) bool {
+	return r.sensor.revokedBy(flight.to) && !before(r.acknowledged, r.sensor.orders.revoked-clockError)
 }

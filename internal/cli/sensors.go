@@ -14,15 +14,15 @@ import (
 func sensorsCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "sensors",
-		Short:   "List silent sensors; retire or enroll some",
+		Short:   "List silent sensors; retire, enroll or revoke some",
 		Example: "  levee sensors\n  levee sensors --state spare --subregions 40\n  levee sensors retire 8123 --comment 'washed away'",
 		Args:    cobra.NoArgs,
 	}
 	find, asJSON := clusterFlags(cmd), addJSONFlag(cmd)
 	var places placesValue
 	places.add(cmd, "only sensors whose home is one of these")
-	state := cmd.Flags().String("state", "silent", "silent, reporting, retired, spare or any")
-	completeFlag(cmd, "state", "silent", "reporting", "retired", "spare", "any")
+	state := cmd.Flags().String("state", "silent", "silent, reporting, retired, revoked, spare or any")
+	completeFlag(cmd, "state", "silent", "reporting", "retired", "revoked", "spare", "any")
 	cmd.RunE = withClient(find, func(cmd *cobra.Command, _ []string, c *client.Client) error {
 		homes, err := places.resolve(cmd.Context(), c)
 		if err != nil {
@@ -40,7 +40,8 @@ func sensorsCommand() *cobra.Command {
 	})
 	cmd.AddCommand(
 		rosterCommand(find, asJSON, "retire", "Excuse sensors' readings from now on; any sign of life makes the excuse void", "washed away"),
-		rosterCommand(find, asJSON, "enroll", "Start expecting readings from spare or retired sensors", "deployed at the sluice"))
+		rosterCommand(find, asJSON, "enroll", "Start expecting readings from spare or retired sensors", "deployed at the sluice"),
+		rosterCommand(find, asJSON, "revoke", "Lock out captured sensors for good: excuse their later readings, and ignore what they claim from now on", "gave two versions"))
 	return cmd
 }
 

@@ -2,6 +2,7 @@ package control
 
 import (
 	"example.com/levee/internal/archive"
+	"example.com/levee/internal/ledger"
 	"example.com/levee/internal/peer"
 	"example.com/levee/internal/replica"
 )
@@ -95,9 +96,18 @@ func (n *Node) enter(sub *subregion, b *archive.Batch) {
 		return
 	}
 	testimony := n.ledger.Examine(b)
+	for _, t := range testimony {
+		if !t.Revoked {
+			n.detector.Report(n.now, sub.index, t.Report, t.Witnessed, t.Spoiled)
+		}
+	}
+	n.enterTestimony(sub, testimony)
+}
+
+// enterTestimony may be given the same again.
+func (n *Node) enterTestimony(sub *subregion, testimony []ledger.Testimony) {
 	conflicts := n.ledger.Enter(n.now, testimony)
 	for _, t := range testimony {
-		n.detector.Report(n.now, sub.index, t.Report, t.Witnessed, t.Spoiled)
 		if home, _ := n.Plan.Home(t.Sensor); t.HasReading && n.owned.Contains(home) {
 			n.clock.Hear(t.Sensor, n.Plan.TimeOf(t.Slot))
 		}

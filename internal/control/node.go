@@ -82,6 +82,7 @@ type Node struct {
 	auditor   auditor
 	gossip    *gossip.Gossip
 	pinner    pinner
+	revoker   revoker
 	rules     rulebook
 	lookout   lookout
 	catalog   *catalog.Catalog

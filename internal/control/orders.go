@@ -45,6 +45,9 @@ func (n *Node) ActOnSensor(now network.Time, id network.SensorID, a api.Action, 
 	}
 	n.lock(now)
 	defer n.mu.Unlock()
+	if n.ledger.Revoked(id) {
+		return fmt.Errorf("sensor %d has been revoked, and nothing brings it back: enroll a spare in its place", id)
+	}
 	if n.clock.Verdict() != clock.InStep {
 		return ErrNoTime
 	}

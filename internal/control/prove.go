@@ -60,6 +60,7 @@ func (t *Ticket) Prove(a *api.Answer) ledger.Section {
 	}
 	var leads []ledger.Lead
 	section.Orders, leads = n.ledger.Basis(asked, section.Span())
+	section.Revocations = n.ledger.RevocationsNear(section.Span())
 	sealed, kept := n.ledger.SegmentsFor(asked, section.Span(), leads, witnessPeriods)
 	latest := n.Plan.PeriodAt(n.now)
 	n.mu.Unlock()

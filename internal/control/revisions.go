@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/archive"
 	"example.com/levee/internal/gossip"
 	"example.com/levee/internal/keys"
 	"example.com/levee/internal/network"
@@ -28,6 +29,9 @@ func (n *Node) followRevisions() {
 	n.gossip = gossip.New(n.Revisions, n.Out, peers, revisionsPerSecond)
 	n.public.Later = func(node int) []ed25519.PublicKey { return n.Revisions.State().LaterKeys(node) }
 	n.pinner = pinner{gossip: n.gossip, signer: n.signer, public: n.public, probes: &n.probes, log: n.Log}
+	n.revoker = revoker{book: n.Revisions, signer: n.signer, ledger: n.ledger, disk: n.Disk, log: n.Log, followed: n.followed, subregion: n.subregion,
+		obeyed: map[revision.ID]bool{}, first: map[network.SensorID]revision.Revocation{}}
+	n.revoker.follow()
 	for _, sub := range n.subregions {
 		for _, h := range sub.holders {
 			n.pinner.guard(h)
@@ -58,7 +62,15 @@ func (n *Node) screen(from peer.Addr, m *peer.Message) bool {
 		return false
 	}
 	n.gossip.Met(n.now, from)
+	n.revoker.follow()
 	return n.gossip.Current()
+}
+
+// tickRevisions passes on new revisions, and has the ledger obey them.
+func (n *Node) tickRevisions() {
+	n.revoker.follow()
+	n.revoker.enterWidenings(func(sub *subregion, b *archive.Batch) { n.enterTestimony(sub, n.ledger.Examine(b)) })
+	n.gossip.Tick(n.now)
 }
 
 // Revise makes a change in the control center's name. It is on this disk on return.

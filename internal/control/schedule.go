@@ -45,7 +45,7 @@ func (n *Node) Due() network.Time {
 func (n *Node) Tick(now network.Time) {
 	n.lock(now)
 	defer n.mu.Unlock()
-	n.gossip.Tick(n.now)
+	n.tickRevisions()
 	n.probes.tick()
 	n.passDeadlines()
 	if n.now < n.schedule.beatAt {

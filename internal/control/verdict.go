@@ -91,7 +91,7 @@ func (a *auditor) accuseOfWithholding(sub *subregion, s *archive.Statement, sign
 // hidden returns the authentic reports that a statement withholds from a batch.
 func (a *auditor) hidden(b *archive.Batch, s *archive.Statement) (reports []*report.Report) {
 	for _, entry := range archive.Withheld(a.plan, b, s) {
-		if r := a.ledger.Authentic(entry); r != nil {
+		if r := a.ledger.Authentic(entry); r != nil && !a.ledger.Ignores(b, r.Sensor) {
 			reports = append(reports, r)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/codec"
 	"example.com/levee/internal/network"
+	"example.com/levee/internal/revision"
 	"example.com/levee/internal/segment"
 )
 
@@ -16,6 +17,8 @@ type Section struct {
 	// answered, which alarms stood, and which sensors were retired or enrolled.
 	Standings []Standing
 	Orders    []Order
+	// Revocations say which of the batches came after a sensor was revoked.
+	Revocations []revision.Revocation `cbor:",omitempty"`
 	// Batches are the storage nodes' signed logs of the sensors' reports.
 	Batches []codec.Signed
 	// Segments stand in for the batches that have been deleted. The Authority signed them.

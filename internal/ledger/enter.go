@@ -23,6 +23,8 @@ type Testimony struct {
 	*report.Report
 	// Witnessed are the records in it that their origins vouch for; Spoiled are the rest.
 	Witnessed, Spoiled []report.Claim
+	// Revoked is set if the sender had been revoked. Only the records of other sensors are then left.
+	Revoked bool
 }
 
 // Authentic returns the report in a log entry, or nil if no sensor made it.
@@ -42,6 +44,7 @@ func (l *Ledger) Examine(b *archive.Batch) []Testimony {
 		if r := l.Authentic(entry); r != nil {
 			t := Testimony{Report: r}
 			t.Witnessed, t.Spoiled = r.Block.Verify(l.plan, l.ring)
+			l.strike(b, &t)
 			all = append(all, t)
 		}
 	}

@@ -21,6 +21,7 @@ import (
 	"example.com/levee/internal/disk"
 	"example.com/levee/internal/keys"
 	"example.com/levee/internal/network"
+	"example.com/levee/internal/revision"
 )
 
 // Recent is how much history stays in memory. Older pages are read from the
@@ -40,9 +41,10 @@ var floorKey = []byte("Floor")
 // Ledger is one control process's account. Calls that change it must not
 // overlap each other; reads may overlap anything.
 type Ledger struct {
-	plan *network.Plan
-	disk disk.Disk
-	ring *keys.Ring
+	plan    *network.Plan
+	disk    disk.Disk
+	ring    *keys.Ring
+	revoked map[network.SensorID][]revision.Revocation
 	// owned is answered for. That takes the tracks of homes, whose sensors can
 	// come there, and pages wherever those sensors can go.
 	owned, homes, places network.Span

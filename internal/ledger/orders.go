@@ -23,6 +23,8 @@ const (
 	// been ordered. The control center gives it when it hears the sensor, so that
 	// the excuse stays void once that report has expired.
 	Void
+	// Revoke excuses every slot from its first, whatever is ordered or heard.
+	Revoke
 )
 
 // Order changes which slots a sensor owes. It is a stored format.
@@ -41,6 +43,8 @@ type orderBook struct {
 	orders []Order
 	// enrolled is the first slot of the first enrolment, or MaxPeriods.
 	enrolled network.Period
+	// revoked is the first slot of a revocation, or MaxPeriods.
+	revoked network.Period
 	// retirements are those that no order has made void, earliest first.
 	retirements []retirement
 	// excused has the slots of those in which the sensor has not been heard.
@@ -63,7 +67,16 @@ func (b *orderBook) add(o Order) {
 	// Going backwards, each retirement meets what became of it before itself.
 	b.retirements, b.enrolled = nil, network.MaxPeriods
 	first, void := network.Period(network.MaxPeriods), false
+	b.revoked = network.MaxPeriods
+	for _, o := range b.orders {
+		if o.Verb == Revoke {
+			b.revoked = min(b.revoked, o.First)
+		}
+	}
 	for _, o := range slices.Backward(b.orders) {
+		if o.Verb == Revoke {
+			continue
+		}
 		if o.Verb == Void {
 			void = true
 			continue
@@ -75,8 +88,8 @@ func (b *orderBook) add(o Order) {
 			continue
 		}
 		r := retirement{run{first, network.MaxPeriods}, o.At}
-		if b.enrolled < network.MaxPeriods {
-			r.Last = b.enrolled - 1
+		if end := min(b.enrolled, b.revoked); end < network.MaxPeriods {
+			r.Last = end - 1
 		}
 		if !void && !r.empty() {
 			b.retirements = append(b.retirements, r)
@@ -92,6 +105,9 @@ func (b *orderBook) review(t track) {
 		if !t.heardIn(r.run) {
 			b.excused = append(b.excused, r.run)
 		}
+	}
+	if b.revoked < network.MaxPeriods {
+		b.excused = append(b.excused, run{b.revoked, network.MaxPeriods})
 	}
 }
 
@@ -153,7 +169,7 @@ func (l *Ledger) Voids(all []Testimony) (orders []Order) {
 	for _, t := range all {
 		if t.HasReading {
 			check(t.Slot, t.Period)
-		} else {
+		} else if !t.Revoked {
 			// It was made between this slot and the next, so perhaps after an enrolment.
 			check(t.Slot, t.Period+1)
 		}

@@ -33,6 +33,8 @@ func (l *Ledger) describe(dist *district, id network.SensorID, watermark network
 	}
 	s.X, s.Y = (seen.west+seen.east)/2, across*l.plan.Width
 	switch due := dist.watches[kind][dist.watchOf[member]].nextDue; {
+	case l.Revoked(id):
+		s.State = "revoked"
 	case due == network.Never && last == nil && dist.orders[id] == nil:
 		s.State = "spare"
 	case due == network.Never:

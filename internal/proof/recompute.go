@@ -82,6 +82,9 @@ func (v *verifier) rebuild(secret keys.Authority, section int, e evidence, withh
 	for _, id := range e.segments {
 		l.Adopt(v.Issued, id)
 	}
+	for _, r := range s.Revocations {
+		l.Revoke(r)
+	}
 	for _, b := range e.batches {
 		testimony := l.Examine(b)
 		l.Enter(v.Issued, testimony)

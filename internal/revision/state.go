@@ -22,8 +22,7 @@ type State struct {
 	// Tokens are the named ones that are good.
 	Tokens map[TokenHash]Grant
 	// Rotated has the built-in tokens that have been replaced, by name.
-	Rotated     map[string]Rotate
-	Revocations []Revocation
+	Rotated map[string]Rotate
 
 	entries     []entry
 	known       map[ID]bool
@@ -86,9 +85,27 @@ func (s *State) apply(r Revision) {
 	if c.AddToken != nil {
 		s.Tokens[c.AddToken.Hash] = Grant{*c.AddToken, action}
 	}
-	if c.RevokeSensor != nil {
-		s.Revocations = append(s.Revocations, *c.RevokeSensor)
+}
+
+// Revocations yields those of sensors, in order.
+func (s *State) Revocations() iter.Seq2[ID, Revocation] {
+	return func(yield func(ID, Revocation) bool) {
+		for _, e := range s.entries {
+			if r := e.Change.RevokeSensor; r != nil && !yield(e.id, *r) {
+				return
+			}
+		}
 	}
+}
+
+// IssuedAt returns when a rekey gave a storage node this key, or 0 if none did.
+func (s *State) IssuedAt(key ed25519.PublicKey) api.Time {
+	for _, e := range s.entries {
+		if k := e.Change.Rekey; k != nil && k.Key.Equal(key) && e.Action != nil {
+			return e.Action.At
+		}
+	}
+	return 0
 }
 
 // Signed returns the revisions, in order.

@@ -3,7 +3,6 @@ package server
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"net/http"
 	"slices"
 	"time"
@@ -180,23 +179,14 @@ var shardSensorAction = shardCall[sensorAction, struct{}]{"sensor-action", func(
 
 func actOnSensor(what string) func(*Server, *call) error {
 	return func(s *Server, c *call) error {
-		id, err := s.sensor(c.PathValue("id"))
+		in, err := s.readSensorAction(c, what)
 		if err != nil {
 			return err
 		}
-		var note api.Note
-		taken, err := s.readNote(c, maxNote, &note)
-		if err != nil {
+		home, _ := s.Plan.Home(in.Sensor)
+		if _, err := shardSensorAction.on(s, c, s.Plan.ShardOf(home), s.shardPatience()+confirmPatience, in); err != nil {
 			return err
 		}
-		action, err := c.newAction(taken, note, what, fmt.Sprint("sensor ", id))
-		if err != nil {
-			return err
-		}
-		home, _ := s.Plan.Home(id)
-		if _, err := shardSensorAction.on(s, c, s.Plan.ShardOf(home), s.shardPatience()+confirmPatience, sensorAction{id, action}); err != nil {
-			return err
-		}
-		return s.confirm(c, action)
+		return s.confirm(c, in.Action)
 	}
 }

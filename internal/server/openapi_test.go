@@ -54,7 +54,7 @@ func TestOpenAPIDescribesEveryRouteAndItsReplies(t *testing.T) {
 		fmt.Sprintf("200 GET /v1/evidence?sensor=%d&subregion=3&time=%v", hiddenSensor, w.plan.TimeOf(network.Slot{Sensor: hiddenSensor})),
 		"200 GET /v1/status?subregions=1-5", "200 GET /v1/actions", "200 GET /v1/alarms",
 		"200 POST /v1/alarms/" + cheatAlarm + "/ack", "200 POST /v1/alarms/" + cheatAlarm + "/clear",
-		"200 POST /v1/sensors/1/retire", "200 POST /v1/sensors/1/enroll", "404 POST /v1/sensors/9999/enroll",
+		"200 POST /v1/sensors/1/retire", "200 POST /v1/sensors/1/enroll", "404 POST /v1/sensors/9999/enroll", "200 POST /v1/sensors/3/revoke",
 		"200 GET /v1/sensors?subregions=0&state=any", "200 GET /v1/actions", "200 GET /v1/alarms",
 		"200 GET /v1/maintenance?subregions=0-7", "200 GET /v1/webhook/secret", "501 GET /v1/backup",
 		"200 GET /v1/series?kind=pressure&subregions=0,pump+house&last=1h&step=1m&above=85", "400 GET /v1/series?kind=pressure&last=1h&step=soon",

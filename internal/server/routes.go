@@ -64,6 +64,7 @@ var routes = []route{
 	{"GET", "/v1/sensors", viewer, true, (*Server).sensors},
 	{"POST", "/v1/sensors/{id}/retire", operator, true, actOnSensor("retire")},
 	{"POST", "/v1/sensors/{id}/enroll", operator, true, actOnSensor("enroll")},
+	{"POST", "/v1/sensors/{id}/revoke", operator, true, (*Server).revokeSensor},
 	{"GET", "/v1/actions", viewer, true, (*Server).actions},
 	{"POST", "/v1/notes", operator, true, (*Server).note},
 	{"GET", "/v1/report", viewer, true, (*Server).report},
@@ -81,7 +82,7 @@ var routes = []route{
 // privateRoutes are for other control processes, the console and Levee's developers.
 var privateRoutes = []route{
 	shardAnswer.route(), shardWatermark.route(), shardNodes.route(), shardEpisodes.route(), shardSensors.route(), shardActions.route(),
-	shardEvidence.route(), shardProof.route(), shardAlarmAction.route(), shardSensorAction.route(),
+	shardEvidence.route(), shardProof.route(), shardAlarmAction.route(), shardSensorAction.route(), shardRevoke.route(),
 	shardHistory.route(), shardMaintenance.route(), shardTrends.route(), shardRules.route(), shardApplyRules.route(), shardNote.route(),
 	{"GET", shardStreamPath, operator, true, (*Server).stream},
 	{"POST", exchangePath, operator, false, (*Server).exchange},

@@ -63,8 +63,8 @@ func (s *Server) sensors(c *call) error {
 		total += s.Plan.Sensors[home]
 	}
 	switch {
-	case !slices.Contains([]string{"any", "reporting", "silent", "retired", "spare"}, state):
-		return problem(http.StatusBadRequest, "state=%s: use reporting, silent, retired, spare or any", state)
+	case !slices.Contains([]string{"any", "reporting", "silent", "retired", "revoked", "spare"}, state):
+		return problem(http.StatusBadRequest, "state=%s: use reporting, silent, retired, revoked, spare or any", state)
 	case total > maxListed && (state == "any" || state == "reporting"):
 		return problem(http.StatusBadRequest, "that is %d sensors, and the limit is %d: ask for fewer subregions", total, maxListed)
 	}
