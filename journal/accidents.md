@@ -33,7 +33,7 @@ the four that have something to clean up get longer.
 
 The scheduler meant for tests had been chosen because the default wakes ten times a second. With the default and the slow-disk checks, an idle
 store uses 1.3 ms of CPU a second, so a quarter of a core for 200. One of our own would have to follow the locking rules of an experimental
-interface, and was not written.
+interface, and was not written then. It has been since: see [query speed](query-speed.md#ingest).
 
 ## The token in the console's address
 

@@ -25,7 +25,7 @@ The monitor fell to 9% of samples; timers and the disk still wake it. Query wait
 
 ## Smaller choices
 
-- Pebble's default compaction scheduler has a 100 ms ticker, which is 2,000 wake-ups a second over 200 processes. The store uses the variant without one.
+- Pebble's default compaction scheduler has a 100 ms ticker, which is 2,000 wake-ups a second over 200 processes. The store has a scheduler of its own, without one.
 - A Sync is an empty synced record in Pebble's log. Pebble's option comments do not promise that this covers earlier writes, so I read `rotateWAL`, which syncs a log before it opens the next. A test on Pebble's crashable file system checks it across several rotations.
 - The first certificates were Ed25519. Browsers do not accept those, and the same CA signs the console's, so they are P-256.
 - On one machine each process takes any free port and leaves a note of it. Fixed ports would stop two clusters, or two tests, from running at once.

@@ -124,7 +124,7 @@ func (s store) options() *pebble.Options {
 			DiskSlow:       func(info pebble.DiskSlowInfo) { s.log.Warn("the disk is slow", "detail", info.String()) },
 		},
 	}
-	options.Experimental.FileCacheShards = 1
+	options.Experimental.FileCacheShards, options.Experimental.CompactionScheduler = 1, new(oneAtATime)
 	return options
 }
 
