@@ -19,7 +19,7 @@ const (
 	demandCost  = 100 * time.Microsecond
 	demandBurst = 600
 
-	volleySize = 24
+	volleySize = 16
 	// slowestProbe makes a sweep of 200 nodes take 32 ms at the most.
 	slowestProbe = 160 * time.Microsecond
 	// A volley may follow sooner, once most of the last is answered and the
@@ -27,6 +27,8 @@ const (
 	// cores that answers leave, and a slower machine gets fewer of them.
 	answerCost   = 40 * time.Microsecond
 	fastestProbe = 30 * time.Microsecond
+	// No timer of an idle process rings sooner than shortestPause, so a shorter one is left out.
+	shortestPause = time.Millisecond
 )
 
 type pacer struct {
@@ -78,7 +80,13 @@ func (p *pacer) answered(now network.Time, round uint64) {
 	if round < v.first || round > v.last {
 		return
 	}
-	if v.awaited--; v.awaited == 0 {
-		v.followAt = min(v.followAt, max(v.after(fastestProbe), now.Add(time.Duration(v.queries)*answerCost)))
+	v.awaited--
+	if v.awaited != 0 {
+		return
 	}
+	pause := time.Duration(v.queries) * answerCost
+	if pause < shortestPause {
+		pause = 0
+	}
+	v.followAt = min(v.followAt, max(v.after(fastestProbe), now.Add(pause)))
 }

@@ -28,9 +28,10 @@ func TestVolleysFollowAsFastAsTheyAreAnswered(t *testing.T) {
 		queries, replies int
 		took, want       time.Duration
 	}{
-		"a few clients":         {8, volleySize, ms, ms + 8*answerCost},
-		"one node is slow":      {8, volleySize - 1, ms, ms + 8*answerCost},
+		"a few clients":         {8, volleySize, ms, ms},
+		"one node is slow":      {8, volleySize - 1, ms, ms},
 		"instant replies":       {1, volleySize, 0, volleySize * fastestProbe},
+		"many clients":          {30, volleySize, ms, ms + 30*answerCost},
 		"a crowd":               {200, volleySize, ms, volleySize * slowestProbe},
 		"a slow backhaul":       {8, volleySize, 40 * ms, volleySize * slowestProbe},
 		"half the nodes silent": {8, volleySize / 2, ms, volleySize * slowestProbe},

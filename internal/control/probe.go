@@ -260,15 +260,15 @@ func (p *prober) answered(node *storageNode, round uint64) (revived bool) {
 	return revived
 }
 
-// followUp sends the probe that a reply has made room for.
+// followUp sends the probes that a reply has made room for.
 func (p *prober) followUp(node *storageNode) {
 	switch {
 	case node.down && len(node.probing.unanswered) == 0:
 		p.probe(node) // it is alive, so see at once whether it is still slow
 	case node.probing.wanted:
 		p.want(node)
-		p.sendWanted()
 	}
+	p.sendWanted()
 	p.repeatAt = min(p.repeatAt, node.repeatAt())
 }
 
