@@ -5,10 +5,8 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
-	"time"
 
 	"example.com/levee/internal/air"
-	"example.com/levee/internal/network"
 )
 
 // Once a test has found that something is wrong, blame asks who. Each node is
@@ -38,14 +36,11 @@ const (
 	// against one node counts for hearsayNats at most, and originNats for each of them.
 	hearsayNats, originNats = 5, 0.75
 
-	// oneMishap is how long one piece of bad luck lasts.
-	oneMishap = 2 * time.Second
-
 	// bystanders is how many honest nodes the prior expects for the first culprit.
 	bystanders = 200
 	// blameTrials bounds the work, to a few milliseconds.
-	blameTrials    = 1024
-	burnIn, sweeps = 10, 50
+	blameTrials            = 1024
+	chains, burnIn, sweeps = 12, 3, 2
 )
 
 // defendant is a node under one sampled account of the losses.
@@ -60,13 +55,18 @@ type defendant struct {
 
 const honest = -1
 
+// loss is one failure under a sampled account. Its likelihood, as a multiple of
+// what luck alone gives it, is 1 plus what the culprits add, up to the most that
+// one of them could: a report is lost only once.
+type loss struct{ added, most float64 }
+
+func (l *loss) likelihood(more float64) float64 { return 1 + min(l.most, l.added+more) }
+
 // charge is a defendant's place in one loss.
 type charge struct {
-	// likelihood is the loss's, as a multiple of what luck alone gives it.
-	likelihood *float64
+	*loss
 	// odds is what a habit of dropping everything adds to that.
 	odds    float64
-	at      network.Time
 	courier bool
 }
 
@@ -80,7 +80,34 @@ func (c charge) adds(habit int) float64 {
 // blame returns the weight of each node that may have caused a loss, the heaviest first.
 func blame(trials []*trial) []suspect {
 	defendants := indict(trials[max(0, len(trials)-blameTrials):])
-	random, culprits := rand.New(rand.NewPCG(0, 0)), 0
+	random := rand.New(rand.NewPCG(0, 0))
+	for range chains {
+		sampleChain(random, defendants)
+	}
+	suspects := make([]suspect, len(defendants))
+	for i, d := range defendants {
+		suspects[i] = d.suspect
+	}
+	slices.SortFunc(suspects, heavierFirst)
+	return suspects
+}
+
+func heavierFirst(a, b suspect) int {
+	return cmp.Or(cmp.Compare(b.weight, a.weight), cmp.Compare(a.who, b.who))
+}
+
+// sampleChain adds one chain's share to the weights. Of two nodes that explain
+// the same losses, a chain keeps the first that it meets, so each begins afresh
+// in another order.
+func sampleChain(random *rand.Rand, defendants []*defendant) {
+	random.Shuffle(len(defendants), func(i, j int) { defendants[i], defendants[j] = defendants[j], defendants[i] })
+	for _, d := range defendants {
+		d.habit = honest
+		for _, c := range d.charges {
+			c.added = 0
+		}
+	}
+	culprits := 0
 	for sweep := range burnIn + sweeps {
 		for _, d := range defendants {
 			if d.habit != honest {
@@ -91,16 +118,10 @@ func blame(trials []*trial) []suspect {
 				culprits++
 			}
 			if sweep >= burnIn {
-				d.weight += guilt / sweeps
+				d.weight += guilt / (chains * sweeps)
 			}
 		}
 	}
-	suspects := make([]suspect, len(defendants))
-	for i, d := range defendants {
-		suspects[i] = d.suspect
-	}
-	slices.SortStableFunc(suspects, func(a, b suspect) int { return cmp.Compare(b.weight, a.weight) })
-	return suspects
 }
 
 // resample draws the defendant's habit, given everyone else's, and returns the
@@ -108,7 +129,7 @@ func blame(trials []*trial) []suspect {
 func (d *defendant) resample(random *rand.Rand, priorOdds float64) (guilt float64) {
 	const certain = 1e100
 	for _, c := range d.charges {
-		*c.likelihood = max(1, *c.likelihood-c.adds(d.habit))
+		c.added = max(0, c.added-c.adds(d.habit))
 	}
 	var odds [len(habits)]float64
 	nats, most := d.acquittal, 0.0
@@ -116,12 +137,14 @@ func (d *defendant) resample(random *rand.Rand, priorOdds float64) (guilt float6
 	for h := range habits {
 		product := priorOdds * habits[h].prior
 		for _, c := range d.charges {
-			if product *= 1 + c.adds(h) / *c.likelihood; product > certain {
+			product *= c.likelihood(c.adds(h)) / c.likelihood(0)
+			if product > certain {
 				nats[h], product = nats[h]+math.Log(product), 1
 			}
 		}
 		// Relays that each claim to have reached storage must not add up to a case against it.
-		if nats[h] += math.Log(product); storage && habits[h].share < habits[0].share {
+		nats[h] += math.Log(product)
+		if storage && habits[h].share < habits[0].share {
 			nats[h] = math.Inf(-1)
 		}
 		most = max(most, nats[h])
@@ -134,12 +157,13 @@ func (d *defendant) resample(random *rand.Rand, priorOdds float64) (guilt float6
 	total := sum + math.Exp(-most)
 	d.habit = honest
 	for h, draw := 0, random.Float64()*total; h < len(odds) && d.habit == honest; h++ {
-		if draw -= odds[h]; draw < 0 {
+		draw -= odds[h]
+		if draw < 0 {
 			d.habit = h
 		}
 	}
 	for _, c := range d.charges {
-		*c.likelihood += c.adds(d.habit)
+		c.added += c.adds(d.habit)
 	}
 	return sum / total
 }
@@ -195,7 +219,7 @@ func (a *accusations) odds(t *trial, p *part) (node, accuser float64) {
 	return node, accuser
 }
 
-// indict returns the nodes that have a loss to answer for, the most charged first.
+// indict returns the nodes that have a loss to answer for.
 func indict(trials []*trial) []*defendant {
 	var all []*defendant
 	index := map[air.Addr]*defendant{}
@@ -210,16 +234,16 @@ func indict(trials []*trial) []*defendant {
 	// An accomplice's good word goes only so far.
 	words := map[[2]air.Addr][len(habits)]word{}
 	for _, t := range trials {
-		var likelihood *float64
+		var l *loss
 		for i := range t.Parts {
 			p := &t.Parts[i]
 			if i == 0 || p.Stage != t.Parts[i-1].Stage {
-				likelihood = new(1.0)
+				l = new(loss)
 			}
 			if p.Failed {
 				node, accuser := accusations.odds(t, p)
-				of(p.Who).charge(charge{likelihood, node, t.At, t.Courier})
-				of(p.Accuser).charge(charge{likelihood, accuser, t.At, t.Courier})
+				of(p.Who).charge(charge{l, node, t.Courier})
+				of(p.Accuser).charge(charge{l, accuser, t.Courier})
 				continue
 			}
 			d, pair := of(p.Who), [2]air.Addr{p.Accuser, p.Who}
@@ -230,16 +254,13 @@ func indict(trials []*trial) []*defendant {
 			words[pair] = w
 		}
 	}
-	all = slices.DeleteFunc(all, func(d *defendant) bool { return len(d.charges) == 0 })
-	slices.SortStableFunc(all, func(a, b *defendant) int { return len(b.charges) - len(a.charges) })
-	return all
+	return slices.DeleteFunc(all, func(d *defendant) bool { return len(d.charges) == 0 })
 }
 
-// charge adds a charge, unless it is empty or the defendant has one for that moment.
-// An honest relay in a fade or at a dead end loses all that it holds.
+// charge adds a charge, unless it is empty or the defendant has one for that loss.
 func (d *defendant) charge(c charge) {
-	if n := len(d.charges); c.odds > 0 && (n == 0 || c.at.Sub(d.charges[n-1].at) >= oneMishap) {
-		d.charges = append(d.charges, c)
+	if n := len(d.charges); c.odds > 0 && (n == 0 || d.charges[n-1].loss != c.loss) {
+		d.charges, c.most = append(d.charges, c), max(c.most, habits[0].share*c.odds)
 	}
 }
 

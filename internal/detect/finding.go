@@ -1,7 +1,6 @@
 package detect
 
 import (
-	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -66,14 +65,15 @@ func (d *Detector) finding(now network.Time, s *subregion) (Finding, bool) {
 
 // suspects returns whom the evidence of each test with a verdict points at.
 func (d *Detector) suspects(s *subregion, since network.Time) (all []suspect) {
-	if s.verdicts[byRefusal].given() {
-		all = append(all, s.refusals.suspects(s.index)...)
-	}
-	if s.verdicts[byComparison].given() || s.verdicts[byRelays].given() {
+	switch {
+	case s.verdicts[byRefusal].given():
+		// That explains the losses, and the resends that it causes jam honest relays.
+		all = s.refusals.suspects(s.index)
+	case s.verdicts[byComparison].given() || s.verdicts[byRelays].given():
 		// Until each relay has had its turn to report, an honest one looks silent.
 		trials := s.drops.since(since)
 		early := len(s.drops.since(s.logged.Add(-d.plan.Period - 2*settle)))
-		all = append(all, blame(trials[:max(0, len(trials)-early)])...)
+		all = blame(trials[:max(0, len(trials)-early)])
 	}
 	if s.verdicts[bySpoils].given() {
 		all = append(all, blame(s.spoils.since(since))...)
@@ -83,7 +83,7 @@ func (d *Detector) suspects(s *subregion, since network.Time) (all []suspect) {
 
 // name fills in the suspects and their weights, and returns a sentence about them.
 func (f *Finding) name(suspects []suspect) string {
-	slices.SortStableFunc(suspects, func(a, b suspect) int { return cmp.Compare(b.weight, a.weight) })
+	slices.SortFunc(suspects, heavierFirst)
 	f.Weights = map[string]float64{}
 	var named []string
 	for _, s := range suspects {
