@@ -16,14 +16,16 @@ const fewAnswers = 3
 // helloJitter spreads the first beacons of sensors that are switched on together.
 const helloJitter = 800 * time.Millisecond
 
-// Hello has a first beacon go out some time after the given one. Where radios
-// sleep, that is within a quarter of a period: at four times their routine rate
-// beacons nearly fill the shared slots, and any faster they would jam them.
-func (r *Router) Hello(from network.Time) {
+// Hello has a first beacon go out soon after power-on. Where radios sleep, that
+// is within a quarter of a period: at four times their routine rate beacons
+// nearly fill the shared slots, and any faster they would jam them. Before the
+// network's start it waits, so that all have been heard just in time.
+func (r *Router) Hello(now network.Time) {
 	spread := helloJitter
 	if r.schedule.Sleeps() {
 		spread = r.plan.Period / 4
 	}
+	from := max(now, r.plan.Start.Add(-spread-time.Second))
 	r.Introduce(from.Add(time.Duration(r.random.Int64N(int64(spread)))))
 }
 

@@ -44,10 +44,6 @@ type Sensor struct {
 	outbox
 }
 
-// A sensor introduces itself soon after power-on, but no earlier than helloLead
-// before the network starts.
-const helloLead = 2 * time.Second
-
 // New returns a sensor that starts work at its first Wake.
 func New(plan *network.Plan, id network.SensorID, k keys.Sensor, port air.Port, instruments air.Instruments, seed uint64) *Sensor {
 	s := &Sensor{
@@ -62,7 +58,7 @@ func New(plan *network.Plan, id network.SensorID, k keys.Sensor, port air.Port, 
 func (s *Sensor) Wake(now network.Time) {
 	if s.nextAt == 0 {
 		s.await(s.plan.LastDue(s.id, now-1) + 1)
-		s.router.Hello(max(now, s.plan.Start.Add(-helloLead)))
+		s.router.Hello(now)
 	}
 	s.readInbox()
 	if now >= s.nextAt {
@@ -104,7 +100,9 @@ func (s *Sensor) Sent(now network.Time, f air.Frame, acknowledged bool) {
 		s.readInbox()
 	}
 	s.router.Sent(now, f, acknowledged)
-	s.arm()
+	if mesh.KindOf(f.Payload) == mesh.KindReport { // no other frame has a timer
+		s.arm()
+	}
 }
 
 func (s *Sensor) await(period network.Period) {
