@@ -80,6 +80,9 @@ func (a *auditor) audit(sub *subregion) {
 	if sub.audit.auditing || a.clock.Now() < sub.audit.auditAt {
 		return
 	}
+	if sub.holders[0].node.crowded() && a.clock.Now().Sub(sub.audit.audited()) < a.plan.Lag/2 {
+		return // it can wait
+	}
 	sub.audit.reaudit(sub.audit.audited() + 1)
 	from, to := max(sub.audit.late-1, a.clock.Now().Add(-ledger.Recent), a.plan.Start-1), a.clock.Now()
 	sub.audit.auditing, sub.audit.late = true, 0

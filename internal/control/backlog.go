@@ -36,7 +36,7 @@ func (b *backlog) bytes() (sum int) {
 }
 
 func (f *follower) awaitTurn(h *holder) {
-	if h.queuedAt == 0 && h.data.Idle(f.clock.Now()) {
+	if h.queuedAt == 0 && !h.node.crowded() && h.data.Idle(f.clock.Now()) {
 		h.queuedAt, f.backlog.queued = f.clock.Now(), append(f.backlog.queued, h)
 		f.takeTurns()
 	}

@@ -34,7 +34,7 @@ func (f *follower) catchUp(h *holder) (caughtUp bool) {
 	if f.clock.Checking() {
 		return false // what the batches bring to light could not be dated
 	}
-	if h.repeatsDue(f.clock.Now()) || h.node.crowded() && h.data.FarAhead() {
+	if h.repeatsDue(f.clock.Now()) {
 		return false
 	}
 	f.pull(h, &h.office)

@@ -38,6 +38,7 @@ type holder struct {
 	// and owed what it held at the one before. judged is owed as of the holder's
 	// latest reply, so that its claim is never held against anything newer.
 	owedNext, owed, judged [2]archive.Vector
+	owedAt                 network.Time
 	// stalled is how long, since stalledAt, its word alone has kept the subregion unavailable.
 	stalled   time.Duration
 	stalledAt network.Time
@@ -49,13 +50,17 @@ func (h *holder) sources() [2]*replica.Source { return [2]*replica.Source{&h.dat
 // probe and a fetch, which on a backhaul may have to be sent again.
 func (h *holder) expected() network.Time {
 	if h.node.far() {
-		return h.behindSince.Add(3*h.node.trip() + resendAfter)
+		return h.behindSince.Add(min(3*h.node.trip()+resendAfter, longestRead))
 	}
 	return h.behindSince
 }
 
-// resendAfter is TCP's shortest wait, beyond a round trip, before it sends a lost packet again.
-const resendAfter = 200 * time.Millisecond
+const (
+	// resendAfter is TCP's shortest wait, beyond a round trip, before it sends a lost packet again.
+	resendAfter = 200 * time.Millisecond
+	// longestRead, with the deadline, is less than a stream's label stands for.
+	longestRead = 1300 * time.Millisecond
+)
 
 func (h *holder) claim(s *peer.Status) {
 	for _, source := range h.sources() {
@@ -92,11 +97,18 @@ func (h *holder) lacksEarlierStarts() bool {
 	})
 }
 
+// farOwed stands in for the heartbeat where a batch crosses a backhaul to reach a
+// backup, and may have to be sent again.
+const farOwed = 4 * time.Second
+
 // offer invites a holder to fetch what it has lacked for a whole heartbeat.
 // That is how a node gets what only the audit saw, such as a rival branch, and
 // how records reach a node that was down when they were written.
 func (f *follower) offer(h *holder) {
-	h.owed, h.owedNext = h.owedNext, [2]archive.Vector{h.sub.data.Vector(), h.sub.office.Vector()}
+	far := slices.ContainsFunc(h.sub.holders, func(h *holder) bool { return h.node.far() })
+	if now := f.clock.Now(); !far || now.Sub(h.owedAt) >= farOwed {
+		h.owed, h.owedNext, h.owedAt = h.owedNext, [2]archive.Vector{h.sub.data.Vector(), h.sub.office.Vector()}, now
+	}
 	var lacking []peer.Holding
 	for i, source := range h.sources() {
 		if source.Lacks(h.owed[i]) {

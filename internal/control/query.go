@@ -66,7 +66,8 @@ func (n *Node) settle(sub *subregion) {
 	}
 	fresh := ^uint64(0)
 	for _, h := range sub.holders {
-		if !h.node.down && !h.lagging {
+		// While the primary lags the part is unavailable, and its backups may be as slow to read.
+		if !h.node.down && !h.lagging && (!sub.holders[0].lagging || sub.holders[0].node.down) {
 			fresh = min(fresh, h.fresh)
 		}
 	}

@@ -188,7 +188,7 @@ func (n *Node) unreadHistory(sub *subregion) (from, until network.Time) {
 // tendSegments is due each heartbeat. Segments wait until recent windows can be answered.
 func (n *Node) tendSegments(node *storageNode) {
 	index := node.addr.Index
-	n.catalog.Tend(n.now, index, n.Ready() && !node.down && node.replied != 0 && !n.clock.Checking())
+	n.catalog.Tend(n.now, index, n.Ready() && !node.down && !node.crowded() && node.replied != 0 && !n.clock.Checking())
 	if !n.settled() {
 		return
 	}

@@ -11,7 +11,7 @@ import (
 // A partner can make the node send in three ways. On a backhaul each gets a
 // part of the pace, so that a captured partner cannot fill the queue, and an
 // honest one that is catching up still has its new batches confirmed.
-const burdenSaved = 4 * time.Second
+const burdenSaved = 2 * time.Second
 
 // percentOfPace is by work.
 var percentOfPace = [...]int{confirming: 40, serving: 15, adopting: 20}
@@ -32,7 +32,7 @@ type burden struct {
 
 // allows reports whether more of the work may begin.
 func (u *uplink) allows(now network.Time, b burden) bool {
-	return !u.paced || !u.overfull() && u.burdens[b].Left(now)
+	return !u.paced || !u.overfull(now) && u.burdens[b].Left(now)
 }
 
 // charge counts a message, with so many bytes of bulk, that the work has caused.

@@ -20,9 +20,6 @@ import (
 // since the cause may be just such a flood.
 const copyFor = time.Minute
 
-// slowestProbes is a little more than the time between probes when no query asks for them.
-const slowestProbes = 1200 * time.Millisecond
-
 // confirmation is a backup's reply to a push.
 type confirmation struct {
 	to    peer.Addr
@@ -39,16 +36,12 @@ func (f *follower) lacks(now network.Time, from peer.Addr, b *archive.Batch) boo
 		now.Sub(f.probed) <= copyFor && !slices.Contains(f.has, peer.IDOf(b))
 }
 
-// confirm sends a confirmation, or holds it until the next probe, which is
-// likely to say that no copy is needed. That is worth a moment while queries keep
-// the probes coming, and a longer wait if the copy would only join a queue.
+// confirm sends a confirmation, or holds it for a moment while queries keep the
+// probes coming: the link is then at its fullest, and the next is likely to
+// say that no copy is needed.
 func (fs *followers) confirm(now network.Time, c confirmation) {
 	for _, f := range fs.all {
-		wait := 2 * f.trip.Spacing()
-		if fs.uplink.busy() {
-			wait = slowestProbes
-		}
-		if f.lacks(now, c.to, c.batch) && now.Sub(f.probed) <= wait {
+		if wait := 2 * f.trip.Spacing(); f.lacks(now, c.to, c.batch) && now.Sub(f.probed) <= wait {
 			c.until = max(c.until, now.Add(wait))
 		}
 	}

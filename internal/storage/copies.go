@@ -110,7 +110,7 @@ func (n *Node) pull(from peer.Addr, c *logCopy) {
 	if n.stalled(from) {
 		return
 	}
-	if n.uplink.paced && (n.uplink.late || c.fetchingFromControl(n.now, from)) {
+	if n.uplink.paced && (n.uplink.late && c.source(from).FarAhead() || c.fetchingFromControl(n.now, from)) {
 		return // the next offer asks again
 	}
 	if fetch := c.source(from).Pull(n.now); fetch != nil {

@@ -95,7 +95,7 @@ func (fs *followers) push(now network.Time, push *peer.Message, urgent bool) {
 
 // repeat sends a follower's tail again, in order.
 func (fs *followers) repeat(now network.Time, f *follower) {
-	if fs.uplink.busy() {
+	if fs.uplink.busy(now) {
 		f.tail = nil
 	}
 	for i := range f.tail {

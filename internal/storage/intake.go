@@ -99,7 +99,7 @@ func (n *Node) admissible(sealed []byte) (report.Header, bool) {
 // accepting reports whether the node can log more. A report that it cannot is
 // not acknowledged, so its sensor sends it again.
 func (n *Node) accepting() bool {
-	return !n.stalled(peer.Addr{}) && n.ration.Left(n.now) && !n.uplink.overfull()
+	return !n.stalled(peer.Addr{}) && n.ration.Left(n.now) && !n.uplink.overfull(n.now)
 }
 
 func (n *Node) accept(h report.Header, sealed []byte, via int) {
@@ -145,7 +145,7 @@ func (n *Node) sealBy(h *report.Header) network.Time {
 		soonest = max(n.now, n.lastSeal.Add(time.Second/sealsPerSecond))
 	}
 	// While a backhaul is busy with the last batch, reports may as well gather for the next.
-	soonest = max(soonest, min(n.uplink.emptyAt(n.now), n.now.Add(sealAfter)))
+	soonest = max(soonest, n.now.Add(min(n.uplink.behind(n.now), longestWait)))
 	switch {
 	case !h.HasReading:
 		return max(soonest, n.now.Add(sealDigestsAfter))

@@ -83,9 +83,9 @@ func (n *Node) replicate(f *flight) {
 	// On a backhaul the last push or its reply may only be queued, and another would queue behind it.
 	wait := pushAgainAfter
 	if trip := n.backed.roundTrip(); trip.Far() {
-		wait += overfullAt + 2*time.Duration(trip) + n.now.Sub(f.sealed)
+		wait += pushAgainAfter + 2*time.Duration(trip) + n.now.Sub(f.sealed)
 	}
-	f.due = n.uplink.emptyAt(n.now).Add(wait)
+	f.due = n.now.Add(wait)
 }
 
 func (n *Node) takeShares(from int, stored *peer.Stored) {
@@ -117,7 +117,7 @@ func (n *Node) release() {
 				e.abandoned = true
 			}
 			return true
-		case overdue && confirmed == 0:
+		case overdue && confirmed == 0 && !n.uplink.late && !n.uplink.busy(n.now):
 			n.replicate(f)
 		case overdue:
 			f.due = n.now.Add(secondShareWait)

@@ -17,14 +17,17 @@ import (
 const (
 	// usualPace, in bytes a second, leaves two fifths of 256 kbit/s for replies and audits.
 	usualPace = 19 << 10
-	leastPace = 12 << 10
+	leastPace = 16 << 10
 	mostPace  = 8 << 20
 	// A queue that has not been empty for heldBackAfter holds the node back.
 	heldBackAfter = time.Second
-	// With a queue of busyAt, the node sends nothing twice.
-	busyAt = 300 * time.Millisecond
-	// With one of overfullAt, it takes on no more work.
-	overfullAt = 2 * time.Second
+	// Nothing waits for longer than longestWait, whatever the pace: receipts
+	// would be late, and sensors would send their reports again.
+	longestWait = 250 * time.Millisecond
+	// Once the node is busyAt behind its pace, it sends nothing twice. If replies
+	// are late too, it takes on no more work. More than mostBehind is forgiven.
+	busyAt     = 300 * time.Millisecond
+	mostBehind = time.Second
 
 	// messageCost stands for a message's headers and its small fields.
 	messageCost = 90
@@ -54,6 +57,7 @@ type outgoing struct {
 	to      peer.Addr
 	message *peer.Message
 	size    int
+	queued  network.Time
 }
 
 func newUplink(out peer.Sender) *uplink {
@@ -62,21 +66,27 @@ func newUplink(out peer.Sender) *uplink {
 
 // send queues a message whose bulk has so many bytes.
 func (u *uplink) send(now network.Time, to peer.Addr, m *peer.Message, bulk int) {
-	u.insert(now, len(u.queue), outgoing{to, m, bulk + messageCost})
+	u.insert(now, len(u.queue), outgoing{to, m, bulk + messageCost, now})
 }
 
 // hurry is send, ahead of what that has queued.
 func (u *uplink) hurry(now network.Time, to peer.Addr, m *peer.Message, bulk int) {
 	u.hurried++
-	u.insert(now, u.hurried-1, outgoing{to, m, bulk + messageCost})
+	u.insert(now, u.hurried-1, outgoing{to, m, bulk + messageCost, now})
 }
 
 // sendNow does not wait, but makes the others wait for it.
 func (u *uplink) sendNow(now network.Time, to peer.Addr, m *peer.Message, bulk int) {
+	u.transmit(now, outgoing{to, m, bulk + messageCost, now})
+}
+
+// transmit goes by when the message was due, since a timer may ring late.
+func (u *uplink) transmit(now network.Time, o outgoing) {
+	const timerError = 2 * time.Millisecond
 	if u.paced {
-		u.freeAt = max(u.freeAt, now).Add(u.timeFor(bulk + messageCost))
+		u.freeAt = min(max(u.freeAt, now.Add(-timerError)).Add(u.timeFor(o.size)), now.Add(mostBehind))
 	}
-	u.out.Send(to, m)
+	u.out.Send(o.to, o.message)
 }
 
 func (u *uplink) insert(now network.Time, at int, o outgoing) {
@@ -91,19 +101,15 @@ func (u *uplink) due() network.Time {
 	if len(u.queue) == 0 {
 		return network.Never
 	}
-	return u.freeAt
+	oldest := u.queue[min(u.hurried, len(u.queue)-1)]
+	return min(u.freeAt, oldest.queued.Add(longestWait))
 }
 
-// tick goes by when each message was due, since a timer may ring late.
 func (u *uplink) tick(now network.Time) {
-	const timerError = 2 * time.Millisecond
-	for len(u.queue) > 0 && (u.freeAt <= now || !u.paced) {
+	for len(u.queue) > 0 && (u.due() <= now || !u.paced) {
 		o := u.queue[0]
 		u.queue, u.bytes, u.hurried = slices.Delete(u.queue, 0, 1), u.bytes-o.size, max(u.hurried-1, 0)
-		if u.paced {
-			u.freeAt = max(u.freeAt, now.Add(-timerError)).Add(u.timeFor(o.size))
-		}
-		u.out.Send(o.to, o.message)
+		u.transmit(now, o)
 	}
 }
 
@@ -111,19 +117,19 @@ func (u *uplink) timeFor(bytes int) time.Duration {
 	return time.Duration(bytes) * time.Second / time.Duration(u.pace)
 }
 
-// emptyAt returns when all that is queued will have gone.
-func (u *uplink) emptyAt(now network.Time) network.Time {
-	return max(now, u.freeAt).Add(u.timeFor(u.bytes))
+// behind returns how long the pace needs for all that has been sent or queued.
+func (u *uplink) behind(now network.Time) time.Duration {
+	return max(0, u.freeAt.Sub(now)) + u.timeFor(u.bytes)
 }
 
-func (u *uplink) busy() bool { return u.timeFor(u.bytes) >= busyAt }
+func (u *uplink) busy(now network.Time) bool { return u.behind(now) >= busyAt }
 
-func (u *uplink) overfull() bool { return u.timeFor(u.bytes) >= overfullAt }
+func (u *uplink) overfull(now network.Time) bool { return u.late && u.busy(now) }
 
 // hear takes what a probe says of the link.
 func (u *uplink) hear(now network.Time, p *peer.Probe) {
 	slack := p.Trip.Slack()
-	u.late = p.Late > 2*slack
+	u.late = p.Trip.Far() && p.Late > 2*slack
 	switch {
 	case !p.Trip.Far() || now < u.steadyUntil:
 		return
