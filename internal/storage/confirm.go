@@ -13,8 +13,8 @@ import (
 // A backup's shares make readings stored, and from then on only its replies
 // keep the primary from hiding them. On a backhaul a captured primary could take
 // the shares, swamp the link, and so pass the backup off as failed. So there a
-// backup gives no shares until each control process has read the batch, or has
-// been sent a copy ahead of them.
+// backup gives no shares until each control process that answers for the
+// subregion has read the batch, or has been sent a copy ahead of them.
 
 // copyFor is how long a follower that has stopped probing still gets copies,
 // since the cause may be just such a flood.
@@ -32,7 +32,7 @@ type confirmation struct {
 // lacks reports whether the follower must be sent a copy of a batch. A large
 // one is a record of the control center's, since no partner's is taken.
 func (f *follower) lacks(now network.Time, from peer.Addr, b *archive.Batch) bool {
-	return f.trip.Far() && f.addr != from && len(b.Signed) <= peer.LargestUnasked &&
+	return f.trip.Far() && f.owned.Contains(b.Log.Subregion) && f.addr != from && len(b.Signed) <= peer.LargestUnasked &&
 		now.Sub(f.probed) <= copyFor && !slices.Contains(f.has, peer.IDOf(b))
 }
 

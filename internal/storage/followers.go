@@ -27,6 +27,7 @@ const (
 
 // followers are the control processes that have probed.
 type followers struct {
+	plan   *network.Plan
 	uplink *uplink
 	all    []*follower
 	// held are the confirmations that wait to learn what the followers have read.
@@ -34,7 +35,9 @@ type followers struct {
 }
 
 type follower struct {
-	addr   peer.Addr
+	addr peer.Addr
+	// owned is the subregions that it answers for. No query waits for it to read another's log.
+	owned  network.Span
 	probed network.Time
 	trip   peer.Trip
 	// tail is the node's newest batches that may go to it again, oldest first.
@@ -60,7 +63,7 @@ func (f *follower) note(id peer.BatchID) {
 func (fs *followers) probedBy(now network.Time, from peer.Addr, p *peer.Probe) *follower {
 	i := slices.IndexFunc(fs.all, func(f *follower) bool { return f.addr == from })
 	if i < 0 {
-		i, fs.all = len(fs.all), append(fs.all, &follower{addr: from})
+		i, fs.all = len(fs.all), append(fs.all, &follower{addr: from, owned: fs.plan.Owned(from.Index)})
 	}
 	f := fs.all[i]
 	f.probed, f.trip = now, p.Trip
@@ -83,7 +86,7 @@ func (fs *followers) push(now network.Time, push *peer.Message, urgent bool) {
 			continue
 		}
 		fs.uplink.sendNow(now, f.addr, push, len(push.Push.Signed))
-		if f.trip.Far() && len(push.Push.Signed) < peer.MaxDatagram {
+		if f.trip.Far() && f.owned.Contains(push.Push.Log.Subregion) && len(push.Push.Signed) < peer.MaxDatagram {
 			r := repeat{push: push, left: repeats, due: network.Never}
 			if urgent {
 				r.due = now.Add(f.trip.Spacing())

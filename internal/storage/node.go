@@ -111,7 +111,7 @@ func Open(now network.Time, o Options) (*Node, error) {
 	n := &Node{Options: o, gossip: news, ring: o.Keys.Ring(), backups: o.Plan.Backups(o.Index),
 		now: now, hostNow: now, nextChore: now, holdings: holdings{version: 1}, uplink: newUplink(o.Out), radio: newRadioContact(now, o.Plan, o.Index)}
 	n.segments = segment.NewHolder(segment.Store{Disk: o.Disk})
-	n.followers.uplink = n.uplink
+	n.followers = followers{plan: o.Plan, uplink: n.uplink}
 	n.forget()
 	for _, s := range o.Plan.Held(o.Index) {
 		for _, office := range []bool{false, true} {
