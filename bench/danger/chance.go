@@ -1,0 +1,78 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"example.com/levee/internal/danger"
+	"example.com/levee/internal/field"
+	"example.com/levee/internal/network"
+	"example.com/levee/internal/scenario"
+)
+
+// byChance leaves out the radio, so that weeks take minutes. Every reading
+// counts at once, and the rules are tried at each one that is over the limit.
+func byChance(ctx context.Context, o options) error {
+	alarms := map[string]int{}
+	for day := range uint64(o.days) {
+		sc, err := scenario.Load("storm", scenario.Overrides{Subregions: o.subregions, Seed: new(o.seed + day)})
+		if err != nil {
+			return err
+		}
+		if err := cmp.Or(oneDay(sc, alarms), ctx.Err()); err != nil {
+			return err
+		}
+	}
+	fmt.Printf("%d days of %d subregions; alarms, by the rule that opened them: %v\n", o.days, o.subregions, alarms)
+	return nil
+}
+
+func oneDay(sc *scenario.Scenario, alarms map[string]int) error {
+	plan, err := sc.Plan(0)
+	if err != nil {
+		return err
+	}
+	ground, err := sc.Field(plan)
+	if err != nil {
+		return err
+	}
+	book, err := danger.NewBook(plan, nil)
+	if err != nil {
+		return err
+	}
+	var ids []network.SensorID
+	sensors := make([]*field.Sensor, plan.Enrolled())
+	for id := range network.SensorID(plan.Enrolled()) {
+		if plan.Kind(id) == network.Pressure {
+			ids, sensors[id] = append(ids, id), ground.Sensor(id)
+		}
+	}
+	slices.SortFunc(ids, func(a, b network.SensorID) int { return cmp.Compare(plan.Phase(a), plan.Phase(b)) })
+	recent, alarmedUntil := make([][]danger.Reading, plan.Subregions()), make([]network.Time, plan.Subregions())
+	for period := range network.Period(24 * time.Hour / plan.Period) {
+		for _, id := range ids {
+			now := plan.TimeOf(network.Slot{Sensor: id, Period: period})
+			v, _ := sensors[id].Measure(period)
+			x := sensors[id].Locate(now).X
+			s := plan.SubregionAt(x)
+			recent[s] = append(recent[s], danger.Reading{Taken: now, Value: network.Range{Min: v, Max: v}, X: plan.Cell(s, x/1000), Placed: true})
+			if plan.Scales[network.Pressure].Normal.Contains(v) || now < alarmedUntil[s] {
+				continue
+			}
+			recent[s] = after(recent[s], now.Add(-danger.TrendWindow))
+			if i := slices.IndexFunc(book.In(s), func(r *danger.Rule) bool { return r.Met(after(recent[s], now.Add(-r.Window()))) }); i >= 0 {
+				alarms[book.In(s)[i].Name]++
+				alarmedUntil[s] = now.Add(danger.TrendWindow)
+			}
+		}
+	}
+	return nil
+}
+
+func after(readings []danger.Reading, t network.Time) []danger.Reading {
+	i, _ := slices.BinarySearchFunc(readings, t+1, func(r danger.Reading, t network.Time) int { return cmp.Compare(r.Taken, t) })
+	return readings[i:]
+}
