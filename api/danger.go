@@ -103,8 +103,8 @@ type Rules struct {
 	Rules []Rule `json:"rules"`
 	// Applied is the action that put them in force, or nil for the scenario's.
 	Applied *Action `json:"applied"`
-	// Unreachable subregions may still have older rules. They get these when they are back.
-	Coverage
+	// Reach is set only in the reply to a change.
+	Reach
 }
 
 // RulesChange is the body of a request that replaces the rules. An empty list brings back the default ones.

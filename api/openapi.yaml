@@ -209,7 +209,7 @@ paths:
                 rules: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/Rule"}}
       responses:
         "200":
-          description: The rules are on two disks. Subregions that are `unreachable` get them when they are back.
+          description: The rules are on two disks. Control processes that were not reached get them when they are back.
           content: {application/json: {schema: {$ref: "#/components/schemas/Rules"}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/webhook/secret:
@@ -916,7 +916,7 @@ components:
           nullable: true
           required: *actionRequired
           properties: *actionProperties
-        unreachable: {$ref: "#/components/schemas/Unreachable"}
+        unreached_controls: {$ref: "#/components/schemas/Numbers"}
     Series:
       description: Its steps cover as much of the window as lies between the network's start and the watermark.
       type: object

@@ -17,8 +17,8 @@ type Measure struct {
 	Rise float64   `cbor:",omitempty"`
 	// Stirring is the subregions, this one among them, that showed signs of the same flood.
 	Stirring network.Span
-	// Rules is when those that it was judged by were applied, or 0 for the scenario's.
-	Rules api.Time `cbor:",omitempty"`
+	// Rules is the revision of those that it was judged by, or 0 for the scenario's.
+	Rules uint64 `cbor:",omitempty"`
 }
 
 // levels gives each api.Level its Extent.Level.

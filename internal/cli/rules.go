@@ -2,7 +2,6 @@ package cli
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"os"
 
@@ -29,13 +28,13 @@ func rulesCommand() *cobra.Command {
 			return err
 		}
 		if !*asYAML {
-			return errors.Join(printRules(cmd, c, *asJSON, rules), partial(rules.Coverage))
+			return printRules(cmd, c, *asJSON, rules)
 		}
 		text, err := scenario.RulesYAML(rules.Rules)
 		if err == nil {
 			_, err = cmd.OutOrStdout().Write(text)
 		}
-		return errors.Join(err, partial(rules.Coverage))
+		return err
 	})
 	cmd.AddCommand(applyRulesCommand(find, asJSON))
 	return cmd
@@ -68,11 +67,8 @@ may be a scenario. 'danger: []' brings back the default rules.`,
 		if err != nil {
 			return err
 		}
-		err = printRules(cmd, c, *asJSON, applied)
-		if len(applied.Unreachable) > 0 {
-			return fmt.Errorf("the rules are applied, but subregions %v did not confirm them; they get them when their control processes are back", api.Subregions(applied.Unreachable))
-		}
-		return err
+		warnUnreached(cmd, applied.Reach)
+		return printRules(cmd, c, *asJSON, applied)
 	})
 	return cmd
 }

@@ -56,6 +56,7 @@ type look struct {
 
 func (n *Node) watchDanger(sub *subregion) {
 	if n.Ready() {
+		n.rules.follow(n.Plan, n.Revisions.State())
 		n.lookout.watch(look{subregion: sub.index, now: n.now, watermark: n.Watermark(n.now),
 			clear: n.condition(sub) == availability.Available && n.clock.Verdict() == clock.InStep}, n.schedule.beat/beats)
 	}
@@ -142,7 +143,7 @@ func (o *lookout) end(l look, open *alarm.Episode, name string) {
 	switch {
 	case !calm || since < last.At:
 		o.calmSince[key] = l.now
-	case l.now.Sub(since) >= calmFor && last.Measure.Rules <= o.rules.set.applied():
+	case l.now.Sub(since) >= calmFor && last.Measure.Rules <= o.rules.applied.Revision:
 		delete(o.calmSince, key)
 		o.record(l.subregion, &alarm.Event{At: l.now, Step: alarm.End, Finding: alarm.Finding{Kind: api.Danger, Cause: name}})
 	}
@@ -152,7 +153,7 @@ func (o *lookout) end(l look, open *alarm.Episode, name string) {
 func (o *lookout) renewalDue(l look, r *danger.Rule, open *alarm.Episode) bool {
 	last, level := open.LastRaise(r.Name), alarm.DangerExtent(r.Level, nil).Level
 	if last.Level != level {
-		return last.Measure.Rules < o.rules.set.applied() // the rule itself has changed
+		return last.Measure.Rules < o.rules.applied.Revision // the rule itself has changed
 	}
 	since := l.now.Sub(open.LastRaise(open.Standing[len(open.Standing)-1].Cause).At)
 	if since < peakEvery {
@@ -173,7 +174,7 @@ func (o *lookout) finding(l look, r *danger.Rule) alarm.Finding {
 }
 
 func (o *lookout) raise(l look, r *danger.Rule, f alarm.Finding) {
-	m := &alarm.Measure{Peak: o.peak(l, r), Rules: o.rules.set.applied(), Stirring: network.Span{First: l.subregion, Last: l.subregion}}
+	m := &alarm.Measure{Peak: o.peak(l, r), Rules: o.rules.applied.Revision, Stirring: network.Span{First: l.subregion, Last: l.subregion}}
 	m.Rise = danger.Rise(o.read(l.subregion, r, max(r.Window(), danger.TrendWindow), l.now))
 	if m.Rise > 0 && r.Rise == nil {
 		f.Reason += fmt.Sprintf(" Their mean rose by %v %s a minute.", m.Rise, api.Units[r.Kind])

@@ -20,6 +20,7 @@ import (
 	"example.com/levee/internal/alarm"
 	"example.com/levee/internal/archive"
 	"example.com/levee/internal/catalog"
+	"example.com/levee/internal/danger"
 	"example.com/levee/internal/detect"
 	"example.com/levee/internal/disk"
 	"example.com/levee/internal/gossip"
@@ -143,7 +144,8 @@ func Open(now network.Time, o Options) (*Node, error) {
 	for index := range n.reached.All {
 		n.nodes = append(n.nodes, &storageNode{addr: peer.Addr{Role: peer.Storage, Index: index}, served: replica.ServeRation(servedPerSecond)})
 	}
-	if err := n.rules.open(plan); err != nil {
+	n.rules.book, err = danger.NewBook(plan, plan.Danger)
+	if err != nil {
 		return nil, err
 	}
 	n.assemble()

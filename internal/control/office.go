@@ -27,7 +27,6 @@ type record struct {
 	Proof   *proof          `cbor:"4,keyasint,omitempty"`
 	Order   *ledger.Order   `cbor:"5,keyasint,omitempty"`
 	Segment *catalog.Entry  `cbor:"20,keyasint,omitempty"`
-	Rules   *RuleSet        `cbor:"40,keyasint,omitempty"`
 }
 
 // proof is signed evidence against a primary: a statement with the batches
@@ -177,9 +176,6 @@ func (n *Node) readRecords(sub *subregion, b *archive.Batch) {
 		}
 		if r.Segment != nil {
 			n.readEntry(*r.Segment)
-		}
-		if r.Rules != nil {
-			n.rules.read(n.Plan, sub.index, r.Rules)
 		}
 		if r.Proof != nil {
 			n.withhold(sub, r.Proof, b.Head)

@@ -86,7 +86,6 @@ func (n *Node) everyHeartbeat() {
 	n.office.pushAgain(n.Out)
 	if n.Ready() {
 		n.watchLosses()
-		n.keepRules()
 	}
 	if n.now >= n.schedule.checkpointAt {
 		n.schedule.checkpointAt = n.now.Add(checkpointEvery)

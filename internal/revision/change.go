@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 
+	"example.com/levee/api"
 	"example.com/levee/internal/archive"
 	"example.com/levee/internal/keys"
 	"example.com/levee/internal/network"
@@ -20,6 +21,7 @@ type Change struct {
 	// RevokeToken ends the tokens of that name that have no higher number than this revision.
 	RevokeToken  string      `cbor:"12,keyasint,omitempty"`
 	RevokeSensor *Revocation `cbor:"13,keyasint,omitempty"`
+	Rules        *Rules      `cbor:"20,keyasint,omitempty"`
 }
 
 func (c *Change) needsRoot() bool { return c.Rekey != nil || c.Rotate != nil }
@@ -97,3 +99,6 @@ type Revocation struct {
 	// claims in later batches is ignored.
 	Logged map[int]archive.Vector
 }
+
+// Rules replaces all the danger rules. The last in the revisions' order counts.
+type Rules struct{ List []api.Rule }

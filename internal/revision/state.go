@@ -23,6 +23,9 @@ type State struct {
 	Tokens map[TokenHash]Grant
 	// Rotated has the built-in tokens that have been replaced, by name.
 	Rotated map[string]Rotate
+	// Rules is the danger rules, or nil while the scenario's hold. RulesApplied is how they came.
+	Rules        *Rules
+	RulesApplied api.Action
 
 	entries     []entry
 	known       map[ID]bool
@@ -81,6 +84,9 @@ func (s *State) apply(r Revision) {
 	}
 	if c.Pin != nil {
 		s.pins[c.Pin.Subregion] = append(s.pins[c.Pin.Subregion], *c.Pin)
+	}
+	if c.Rules != nil {
+		s.Rules, s.RulesApplied = c.Rules, action
 	}
 	if c.AddToken != nil {
 		s.Tokens[c.AddToken.Hash] = Grant{*c.AddToken, action}

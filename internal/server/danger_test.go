@@ -54,18 +54,18 @@ func TestASeriesOfNoKnownTimeIsUnavailable(t *testing.T) {
 	}
 }
 
-func TestRulesReachEveryReplicaAndAShardThatWasAway(t *testing.T) {
+func TestRulesAreOnEveryReplicaAndShardOnceApplied(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, settled)
-	w.web[2].Close()
-	w.web[3].Close()
 	rules := []api.Rule{{Name: "low limit", Subregions: "Pump house", Threshold: api.Threshold{Above: new(85.0), Level: api.LevelAction}}}
 	applied := must(w.client(0).ApplyRules(t.Context(), rules, api.Note{By: "ana", Comment: "spring tide"}))
 	if applied.Rules[0].Subregions != "3-4" || applied.Applied.By != "ana" {
 		t.Errorf("%+v", applied)
 	}
-	for _, node := range w.controls {
-		w.eventually("it has the rules", func() bool { return reflect.DeepEqual(node.Rules().Rules, applied.Rules) })
+	for i, node := range w.controls {
+		if got := node.Rules(); !reflect.DeepEqual(got, applied) {
+			t.Errorf("control %d has %+v", i, got)
+		}
 	}
 	var found api.Alarm
 	w.eventually("the rule is met", func() bool {

@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -124,5 +125,27 @@ values: {floods: [{subregions: 1, at: 40s, share: 0.4}]}
 attackers: [{kind: drop-before-ack, subregions: 1, at: 30s}]`)
 	if a := s.danger(2 * time.Minute); !a.Peak.ByBand && len(s.ask(s.Elapsed(), 1).Readings) > 5 {
 		t.Errorf("the readings arrived after all: %+v", a)
+	}
+}
+
+func TestAppliedRulesReachAShardThatWasAwayAndOutlastEmptyDisks(t *testing.T) {
+	s := calmUntil(t, `
+faults:
+  - {what: kill, who: control 2, at: 30s, for: 30s}
+  - {what: kill, who: control 3, at: 30s, for: 30s}
+  - {what: wipe, who: control 0, at: 50s, for: 5s}
+  - {what: wipe, who: control 1, at: 50s, for: 5s}`)
+	apply := func(at time.Duration, rules ...api.Rule) {
+		if err := errors.Join(s.RunUntil(t.Context(), at), s.ApplyRules(rules)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	apply(40*time.Second, api.Rule{Name: "damp", Subregions: "1-4", Threshold: api.Threshold{Above: new(50.0), Count: 5}})
+	if a := s.danger(100 * time.Second); !slices.Equal(a.Subregions, []int{1, 2, 3, 4}) {
+		t.Fatalf("under the new rule: %+v", a)
+	}
+	apply(100 * time.Second)
+	if a := s.danger(150 * time.Second); a.Closed == nil {
+		t.Errorf("once it is taken away: %+v", a)
 	}
 }
