@@ -39,7 +39,8 @@ Writes to sockets were 47% of the profile, and the feeds 2%. So the one further 
   | All at once | 161 ms | 26 | 2.5% | 1,747 | 7 |
   | In turn | 60 ms | 0 | 0.06% | 0 | 0 |
 
-  The checker found those seven. A feed now also drops an answer that was held up for so long.
+  The checker found those seven. A feed now also drops an answer that was held up. I first put that at 2 s, a label's whole life, and the checker found one of 2.004 s
+  while 10,000 streams were opening; each new reader could then start a round every 50 ms. Now it is 1 s, and 250 ms.
 
 - The first version gave streams the ordinary rule that a client takes no more than it leaves free, and a whole place in the table of connections. With the common limit of
   20,000 open files, that allowed one client 3,675 streams. A stream causes no call to another process, so it now takes half a place, and has a rule of its own.

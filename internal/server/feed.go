@@ -14,8 +14,11 @@ import (
 )
 
 const (
-	// joinSpacing is the least time between the rounds that new readers ask for.
-	joinSpacing = 50 * time.Millisecond
+	// joinSpacing is the least time between the rounds that new readers ask for. When
+	// a replica dies they come in thousands, and must not multiply the rounds.
+	joinSpacing = stream.AskEvery / 2
+	// mostHeldUp is how long a round may take beyond its wait for storage.
+	mostHeldUp = 600 * time.Millisecond
 	// mostOverload is how long a feed goes on while its rounds are turned away or
 	// held up. Its readers show unavailable meanwhile; ending it sooner would have them all ask again.
 	mostOverload = 5 * time.Second
@@ -216,10 +219,10 @@ func (f *feed) finish(r round) error {
 	return f.open(r.Round, label)
 }
 
-// checkFresh refuses an answer that was held up for so long that its label would have lapsed already.
+// checkFresh refuses an answer that was held up, so that a label has most of its life left when it is sent.
 func (f *feed) checkFresh(a *api.Answer) error {
 	s := f.feeds.server
-	if a != nil && s.Now().Sub(query.Instant(a.To)) > api.LabelPatience+2*s.Node.RoundTrip() {
+	if a != nil && s.Now().Sub(query.Instant(a.To)) > s.Plan.Deadline+2*s.Node.RoundTrip()+mostHeldUp {
 		return admit.ErrBusy
 	}
 	return nil
