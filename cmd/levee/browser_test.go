@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/chromedp/cdproto/browser"
 	"github.com/chromedp/chromedp"
 )
 
@@ -96,8 +98,32 @@ func (p page) see(selector string, phrases ...string) {
 func (p page) click(selector string) {
 	p.Helper()
 	eventually(p.T, "a visible "+selector, func() bool {
-		return p.eval(fmt.Sprintf(`(e => !!e?.checkVisibility() && !e.click())(document.querySelector(%q))`, selector)) == "true"
+		return p.eval(fmt.Sprintf(`(e => !!e?.checkVisibility() && !e.focus() && !e.click())(document.querySelector(%q))`, selector)) == "true"
 	})
+}
+
+// require fails the test unless an expression comes to be true.
+func (p page) require(expression string) {
+	p.Helper()
+	eventually(p.T, expression, func() bool { return p.eval(expression) == "true" })
+}
+
+// download clicks, and returns the file that the browser then saves.
+func (p page) download(selector, pattern string) string {
+	p.Helper()
+	dir := p.TempDir()
+	if _, err := chromedp.CallBrowser(p.ctx, browser.SetDownloadBehavior, browser.SetDownloadBehaviorParams{Behavior: "allow", DownloadPath: dir}); err != nil {
+		p.Fatal(err)
+	}
+	p.click(selector)
+	var saved []byte
+	eventually(p.T, "the download", func() bool {
+		if files, _ := filepath.Glob(filepath.Join(dir, pattern)); len(files) == 1 {
+			saved, _ = os.ReadFile(files[0])
+		}
+		return len(saved) > 0
+	})
+	return string(saved)
 }
 
 // enter replaces a field's text by typing.

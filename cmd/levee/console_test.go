@@ -1,12 +1,9 @@
 package main
 
 import (
-	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 
-	"github.com/chromedp/cdproto/browser"
 	"github.com/chromedp/chromedp"
 )
 
@@ -27,7 +24,8 @@ func TestConsole(t *testing.T) {
 	if got := p.eval("location.href"); got != address {
 		t.Errorf("the address to share is %s", got)
 	}
-	for _, step := range []func(page){dangerAndTrustAreApart, answerExplainsItself, formFollowsTheAddress, missingReadingHasWitnesses, mapShowsTheField, cancelledActionStaysCancelled, operatorActs} {
+	for _, step := range []func(page){dangerAndTrustAreApart, answerExplainsItself, plotFollowsASensor, rowsSortAndFilter, renewalsLeaveTheReaderAlone, formTakesWhatThePagePrints,
+		formFollowsTheAddress, missingReadingHasWitnesses, mapShowsTheField, smallScreens, cancelledActionStaysCancelled, operatorActs, handover} {
 		step(p)
 	}
 	if other := p.eval(`performance.getEntriesByType('resource').filter(e => !e.name.startsWith(location.origin)).map(e => e.name)`); other != "" {
@@ -37,30 +35,18 @@ func TestConsole(t *testing.T) {
 	r.fault("kill storage 7")
 	p.see(`.cell[data-subregion="7"]:has(.blind)`, "✕")
 	p.see("#alarms", "Node down in subregion 7")
-	for _, step := range [][2]string{{"pause", "resume"}, {"kill", "restart"}} {
-		r.fault(step[0] + " control 0")
-		p.see("#lost", "No contact with the control center")
-		p.see("#danger", "Unknown")
-		p.see("#trust", "Unknown")
-		p.see("#alarms", "Not up to date", "Misbehaviour in subregion 1")
-		r.fault(step[1] + " control 0")
-		p.see("#link", "Live")
-		p.see("#danger", "Widespread")
-	}
+	serversFail(p, r)
 
 	r.fault("kill radio 0")
 	p.see("#freshness", "without a reading from subregions 0–11")
-	missingDataLowersNoDanger(p)
+	p.see("#danger", "Danger (", "More could be hidden")
 
 	p.do(chromedp.Navigate(info.Control[0] + "/?kind=pressure&abov=80&last=5m"))
 	p.see("#query-error", "abov")
-}
-
-// missingDataLowersNoDanger does not wait the two minutes in which the flood's
-// readings leave the window: it has the page ask about the last second instead.
-func missingDataLowersNoDanger(p page) {
-	p.eval(`(real => fetch = (url, init) => real(url.replace('last=2m', 'last=1s'), init))(fetch)`)
-	p.see("#danger", "0 readings", "Widespread alarming readings in subregion")
+	p.do(chromedp.Navigate(info.Control[0] + "/#token=" + info.Token + "%E2%80%A6"))
+	p.see("#sign-in-error", "damaged")
+	p.enter("#token", info.Token+"\r")
+	p.see("#role", "Operator")
 }
 
 // cancelledActionStaysCancelled holds a bulk retire at its first request,
@@ -74,6 +60,7 @@ func cancelledActionStaysCancelled(p page) {
 	p.enter("#act-comment", "all of them")
 	p.click("#act-confirm")
 	eventually(p.T, "the first request", func() bool { return p.eval("posts") == "1" })
+	p.see("#act-progress", "0 of ")
 	p.click("#act-cancel")
 	p.click("#silent-4 td button")
 	p.eval("release(), setTimeout(() => window.released = true, 200)")
@@ -100,7 +87,8 @@ func dangerAndTrustAreApart(p page) {
 	p.see(`.cell[data-subregion="1"]`, "▲", "!")
 	p.see(`.cell[data-subregion="4"] .sign`, "≈")
 	p.see(`.cell[data-subregion="8"] .sign`, "✓")
-	p.see("#danger", "Widespread", "pressure above 80 kPa", "More could be hidden")
+	p.see("#danger", "Danger (", "Toe drain", "km 0.", "Peak ", "More could be hidden")
+	p.see("[data-kind=danger]", "Toe drain", "Peak ")
 	p.see("#trust", "suspect", "gaps-explained")
 	p.see("#freshness", "s to the watermark")
 }
@@ -112,25 +100,17 @@ func answerExplainsItself(p page) {
 		p.see("#plot > svg "+mark, "drawn")
 	}
 	p.see("#rows", "kPa")
-	p.click("#gaps td button")
+	if measured := p.text("#gaps td[data-column=Measured]"); strings.Contains(measured, " to ") || !strings.Contains(measured, "kPa") {
+		p.Errorf("the withheld readings measured %q", measured)
+	}
+	p.click("#gaps .evidence")
 	p.see("#evidence", "withheld", "was recovered: ", "It is among the rows", "proof of withholding", "to storage 1", "without this reading")
 	p.click("#evidence button")
 
-	dir := p.TempDir()
-	if _, err := chromedp.CallBrowser(p.ctx, browser.SetDownloadBehavior, browser.SetDownloadBehaviorParams{Behavior: "allow", DownloadPath: dir}); err != nil {
-		p.Fatal(err)
-	}
-	p.click("#export")
-	var saved []byte
-	eventually(p.T, "the download", func() bool {
-		if files, _ := filepath.Glob(filepath.Join(dir, "levee-pressure-*.csv")); len(files) == 1 {
-			saved, _ = os.ReadFile(files[0])
-		}
-		return len(saved) > 0
-	})
-	if text := string(saved); !strings.Contains(text, "suspect") || !strings.Contains(text, "withheld") {
+	if text := p.download("#export", "levee-pressure-*.csv"); !strings.Contains(text, "suspect") || !strings.Contains(text, "withheld") {
 		p.Errorf("the export lacks its label or gaps:\n%s", text)
 	}
+	p.see("#export-progress", "Saved levee-pressure-")
 }
 
 func formFollowsTheAddress(p page) {
@@ -158,7 +138,7 @@ func missingReadingHasWitnesses(p page) {
 	p.see("#verdict", "in subregion 11", "never arrived")
 	p.see("#plot > svg .mark.missing", "drawn")
 	eventually(p.T, "a challenge in the evidence", func() bool {
-		p.click("#gaps td button")
+		p.click("#gaps .evidence")
 		p.see("#evidence", "Challenges and replies")
 		defer p.click("#evidence button")
 		text := p.text("#evidence")
@@ -168,19 +148,26 @@ func missingReadingHasWitnesses(p page) {
 
 func mapShowsTheField(p page) {
 	p.click(`.cell[data-subregion="4"]`)
-	p.see("#subregion", "Subregion 4", "silent", "Busiest: sensor")
+	p.see("#subregion", "Subregion 4", "silent", "Highest now: sensor", "Busiest: sensor", "Trend of all pressure readings in subregion 4")
 	for _, shape := range []string{".station", ".hushed", `.route[d^="M"]`} {
-		p.see("#map > svg "+shape, "drawn")
+		p.see("#map svg "+shape, "drawn")
 	}
 }
 
 func operatorActs(p page) {
-	p.click(`[aria-label="Acknowledge the alarm in subregion 1"]`)
+	p.click(`[data-kind=misbehaviour] [aria-label^=Acknowledge]`)
+	p.enter("#act-by", "  ")
+	if p.eval("document.querySelector('#act-by').checkValidity()") != "false" {
+		p.Error("a blank name is accepted")
+	}
 	p.enter("#act-by", "<i>Anna</i>")
 	p.enter("#act-comment", markup)
 	p.click("#act-confirm")
 	p.see("[data-kind=misbehaviour]", "Acknowledged by <i>Anna</i>", markup)
 	p.see("#log", "acknowledged alarm", markup)
+	if p.eval("!!document.activeElement.closest('[data-kind=misbehaviour]')") != "true" {
+		p.Errorf("after an action the focus is on %s", p.eval("document.activeElement.nodeName"))
+	}
 
 	p.click("#silent-4 summary")
 	p.click("#silent-4 td button")
@@ -189,4 +176,22 @@ func operatorActs(p page) {
 	p.click("#act-confirm")
 	p.see("#log", "retired "+subject+" washed away")
 	p.see("#subregion", "1 retired")
+
+	p.click(`#silent-4 .buttons [aria-label^="Retire"]`)
+	subject = strings.TrimPrefix(p.text("#act-title"), "Retire ")
+	p.enter("#act-comment", "the rest")
+	p.click("#act-confirm")
+	p.see("#log", "retired "+subject+" the rest")
+	p.click("#resting summary")
+	p.see("#resting td[data-column=State]", "retired", "spare")
+}
+
+func handover(p page) {
+	p.click(`#handover [aria-label^=Note]`)
+	p.enter("#act-comment", "patrol sent to the toe drain")
+	p.click("#act-confirm")
+	p.see("#log", "patrol sent to the toe drain")
+	if report := p.download("#report", "levee-report-*.html"); !strings.Contains(report, "patrol sent to the toe drain") {
+		p.Errorf("the report lacks the note:\n%s", report)
+	}
 }

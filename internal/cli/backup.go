@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"io"
 
@@ -27,6 +28,14 @@ Exit status: 0 whole, 3 saved while some subregions were unavailable, 1 error, 2
 	cmd.RunE = withClient(func() (client.Config, error) { return client.ReadConfig(dir) }, func(cmd *cobra.Command, args []string, c *client.Client) error {
 		d, err := cluster.Open(dir)
 		if err != nil {
+			return err
+		}
+		// Revisions made through the API, such as new tokens, are not in the directory until it learns them.
+		root, err := d.OpenRoot()
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(learnRevisions(cmd.Context(), root), root.Close()); err != nil {
 			return err
 		}
 		contents, err := backup.Make(cmd.Context(), d, c, args[0])

@@ -32,6 +32,9 @@ func (s *Server) stream(c *call) error {
 		params.Del("client")
 		params.Del("duty")
 	}
+	if err := s.resolveStretches(params); err != nil {
+		return err
+	}
 	q, err := api.ParseStreamQuery(params)
 	if err != nil {
 		return badRequest(err)

@@ -1,6 +1,6 @@
 # Something of everything that the console shows.
 extends: small.yaml
-layout: {subregions: 12}
+layout: {subregions: 12, stretches: [{name: Toe drain, subregions: 1}]}
 values:
   seepage:
     - {subregions: 1, share: 0.5}

@@ -1,16 +1,18 @@
 // @ts-check
 // Alarms, those that need someone first.
+import { go } from './address.js';
 import { get, poll } from './api.js';
 import { byId, html, update } from './dom.js';
-import { count, coverage, dated, places } from './format.js';
+import { clock, count, coverage, dated, measure, places, signed, unitOf, whereText } from './format.js';
 import { age } from './link.js';
 import { actionButton, showFailure } from './operator.js';
 import { askAbout } from './query.js';
 
-/** @import {Action, Alarm} from './types.js' */
+/** @import {Action, Alarm, Peak} from './types.js' */
 
 /** @type {Record<string, [string, string]>} */
 const kinds = {
+  danger: ['danger', '▲ Danger'],
   misbehaviour: ['suspect', '! Misbehaviour'],
   'node-down': ['unavailable', '✕ Node down'],
   'control-down': ['unavailable', '✕ Replica down'],
@@ -24,6 +26,33 @@ const closedShown = 20;
 /** @param {Alarm} alarm */
 const placeOf = (alarm) => [...(alarm.subregions.length ? [places(alarm.subregions)] : []), ...alarm.processes].join(' and ');
 
+/** Where to send a patrol, if more is known than the subregions. @param {Alarm} alarm */
+export const stretchOf = ({ stretches = [], km }) => [...stretches, ...(km ? [`km ${km.from} to ${km.to}`] : [])].join(', ');
+
+/** @param {Peak} peak @param {number} [rise] */
+export const peakText = (peak, rise) =>
+  `Peak ${measure(peak.value, unitOf(peak.kind))}${peak.by_band ? ' or beyond' : ''} at ${clock(peak.time)}, sensor ${peak.sensor}, ${whereText(peak)}.` +
+  (rise ? ` Fastest rise ${signed(rise)} ${unitOf(peak.kind)} a minute.` : '');
+
+/** The query that shows what raised an alarm. @param {Alarm} alarm @returns {Record<string, string>} */
+function readingsOf({ peak, closed, opened }) {
+  const other = peak && (peak.kind !== 'pressure' || peak.low) ? { kind: peak.kind, above: '' } : null;
+  return { ...other, ...(closed ? { last: '', from: new Date(Date.parse(opened) - 300000).toISOString(), to: closed } : null) };
+}
+
+/** @param {Alarm} alarm */
+const historyOf = ({ id, history = [], peak }) => history.length > 1 && html('details', { id: `history-${id}` }, html('summary', {}, 'History'),
+  history.map((s) => html('p', {}, html('small', {}, clock(s.at)), s.level ? ` ${s.level} in ${s.subregions}, peak ${measure(s.peak, unitOf(peak?.kind ?? null))}` : ' over')));
+
+/** The open danger alarms, gravest first, or null while they are not known. @type {Alarm[] | null} */
+export let dangers = null;
+
+/** @param {Alarm[] | null} open */
+function setDangers(open) {
+  dangers = open?.filter((a) => a.kind === 'danger').sort((a, b) => Number(b.level === 'action') - Number(a.level === 'action')) ?? null;
+  dispatchEvent(new Event('dangers'));
+}
+
 /** @param {Action} ack */
 const acknowledgement = (ack) => html('p', { class: 'note', title: `${dated(ack.at)} UTC` },
   'Acknowledged by ', html('bdi', {}, ack.by), ' ', html('q', {}, html('bdi', {}, ack.comment)));
@@ -36,20 +65,26 @@ function card(alarm) {
   const suspects = (alarm.suspects ?? []).filter((s) => !proven.includes(s));
   const recovered = affected.filter((s) => !alarm.subregions.includes(s));
   const path = `v1/alarms/${encodeURIComponent(alarm.id)}`;
-  const subject = `the alarm in ${placeOf(alarm)}`;
+  const subject = `the ${alarm.kind} alarm in ${placeOf(alarm)}`;
   const shown = { shown: { raised, affected } }; // the alarm may grow while the dialog is open
-  return html('article', { class: `alarm ${tone}${seen ? ' seen' : ''}`, 'data-kind': alarm.kind },
+  return html('article', { class: `alarm ${tone}${seen ? ' seen' : ''}`, 'data-kind': alarm.kind, 'data-key': alarm.id },
     html('div', { class: 'line' },
-      html('h3', {}, `${title} in ${placeOf(alarm)}`),
+      html('h3', {}, `${title}${alarm.level ? ` (${alarm.level})` : ''} in ${placeOf(alarm)}`),
       html('small', { title: `Alarm ${alarm.id}, opened ${dated(alarm.opened)} UTC` }, closed ? 'closed ' : '', age(closed ?? alarm.opened), ' ago')),
+    stretchOf(alarm) !== '' && html('p', {}, html('b', {}, stretchOf(alarm))),
     html('p', {}, alarm.reason),
+    alarm.peak && html('p', {}, peakText(alarm.peak, alarm.rise)),
+    historyOf(alarm),
     recovered.length > 0 && html('p', { class: 'quiet' }, `Recovered: ${places(recovered)}.`),
     proven.length > 0 && html('p', {}, html('b', {}, 'Proven by signatures: '), proven.join(', ')),
-    suspects.length > 0 && html('p', {}, html('b', {}, 'Suspects: '), suspects.join(', ')),
+    suspects.length > 0 && html('p', {}, html('b', {}, 'Suspects: '), suspects.map((s) => (alarm.weights?.[s] ? `${s} (${Math.round(100 * alarm.weights[s])}%)` : s)).join(', ')),
     alarm.acknowledgements.map(acknowledgement),
     html('div', { class: 'buttons' },
       !seen && html('b', { class: 'new' }, alarm.acknowledgements.length ? ['Worse since then, ', age(raised), ' ago'] : 'New'),
-      alarm.subregions.length > 0 && html('button', { onclick: () => askAbout(alarm.subregions) }, 'Readings'),
+      alarm.subregions.length > 0 && [
+        html('button', { 'data-key': 'map', onclick: () => go({ map: String(alarm.peak?.subregion ?? alarm.subregions[0]), follow: String(alarm.peak?.sensor ?? '') }) }, 'Map'),
+        html('button', { 'data-key': 'readings', onclick: () => askAbout(alarm.subregions, readingsOf(alarm)) }, 'Readings'),
+      ],
       !seen && actionButton('Acknowledge', subject, 'This records that you have seen it. It stays open, and asks again if it spreads or grows.', [`${path}/ack`], shown),
       seen && !closed && alarm.kind === 'misbehaviour' &&
         actionButton('Clear', subject, 'Clear it once the node has been dealt with. The evidence is kept.', [`${path}/clear`], shown)));
@@ -57,11 +92,13 @@ function card(alarm) {
 
 export function watchAlarms() {
   byId('unseen').addEventListener('click', () => byId('alarms').scrollIntoView());
-  poll(2000, async () => {
+  poll(1000, async () => {
     /** @type {{alarms: Alarm[], unreachable?: number[]}} */
     const list = await get('v1/alarms');
-    const alarms = list.alarms.toSorted((a, b) => Number(!!a.acknowledged) - Number(!!b.acknowledged) || b.raised.localeCompare(a.raised));
+    const alarms = list.alarms.toSorted((a, b) => Number(!!a.acknowledged) - Number(!!b.acknowledged) ||
+      Number(b.kind === 'danger') - Number(a.kind === 'danger') || b.raised.localeCompare(a.raised));
     const [open, closed] = [alarms.filter((a) => !a.closed), alarms.filter((a) => a.closed)];
+    setDangers(open);
     const unseen = closed.filter((a) => !a.acknowledged).length;
     const waiting = open.filter((a) => !a.acknowledged).length;
     byId('unseen').hidden = waiting === 0;
@@ -74,5 +111,8 @@ export function watchAlarms() {
         closed.slice(0, closedShown).map(card),
         closed.length > closedShown && html('p', { class: 'quiet' }, 'For the rest, see ', html('code', {}, 'levee alarms'))),
     ]);
-  }, showFailure('alarms'));
+  }, (error) => {
+    setDangers(null);
+    showFailure('alarms')(error);
+  });
 }

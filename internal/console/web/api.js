@@ -1,5 +1,5 @@
 // @ts-check
-// Talks to the server that served the page.
+// Talks to a control process: the one that served the page, until that fails.
 
 /** A refusal by the server, in its own words. Status 0 means that it did not answer. */
 export class Problem extends Error {
@@ -7,6 +7,8 @@ export class Problem extends Error {
   constructor(status, detail) {
     super(detail);
     this.status = status;
+    /** Whether asking again would be of no use. */
+    this.final = status >= 400 && status < 500 && status !== 408 && status !== 429;
   }
 }
 
@@ -24,38 +26,48 @@ export function token() {
 export const setToken = (value) => sessionStorage.setItem('token', value.trim());
 
 /** The most JSON that the page takes on: some 400,000 rows. More would freeze it, alarms and all. */
-const maxJSON = 32e6;
+export const maxJSON = 32e6;
+
+export const tooLarge = () => new Problem(413, `It is over ${maxJSON / 1e6} MB, too much for this page. Narrow the query, or use levee query.`);
+
+/** The address of the control process in use, or empty for the page's own. */
+export let server = '';
+
+/** @param {string} address */
+export const useServer = (address) => (server = address);
+
+/** Returns a response that is not a refusal, with its body unread. @param {string} path @param {RequestInit} init */
+export async function send(path, init, from = server) {
+  const headers = { Authorization: `Bearer ${token()}`, ...init.headers };
+  const response = await fetch(from ? `${from}/${path}` : path, { ...init, cache: 'no-store', headers }).catch(() => null);
+  if (!response) throw new Problem(0, 'The server did not answer.');
+  if (response.ok) return response;
+  throw new Problem(response.status, (await response.json().catch(() => null))?.detail ?? `The server said ${response.status}.`);
+}
 
 /**
  * Reads the whole body before it returns: a download that is cut off is an error.
  * @param {string} path @param {number} timeout in milliseconds @param {RequestInit} [init]
+ * @param {(bytes: number) => unknown} [received] may throw, to give up
  */
-export async function request(path, timeout, init = {}, maxBytes = Infinity) {
+export async function request(path, timeout, init = {}, received = () => {}, from = server) {
+  const response = await send(path, { ...init, signal: AbortSignal.timeout(timeout) }, from);
+  const reader = response.body?.getReader();
   const pieces = [];
-  let size = 0;
-  let response;
   try {
-    response = await fetch(path, {
-      ...init,
-      cache: 'no-store',
-      headers: { Authorization: `Bearer ${token()}`, ...init.headers },
-      signal: AbortSignal.timeout(timeout),
-    });
-    const reader = response.body?.getReader();
-    for (let piece; size <= maxBytes && (piece = (await reader?.read())?.value); size += piece.length) pieces.push(piece);
-    await reader?.cancel();
-  } catch {
-    throw new Problem(0, response ? 'The reply was cut off.' : 'The server did not answer.');
+    for (let piece, size = 0; (piece = (await reader?.read())?.value); received((size += piece.length))) pieces.push(piece);
+  } catch (error) {
+    await reader?.cancel().catch(() => {});
+    throw error instanceof Problem ? error : new Problem(0, 'The reply was cut off.');
   }
-  if (size > maxBytes) throw new Problem(413, `It is over ${maxBytes / 1e6} MB, too much for this page. Narrow the query, or use levee query.`);
-  const body = new Blob(pieces, { type: response.headers.get('Content-Type') ?? '' });
-  if (response.ok) return body;
-  throw new Problem(response.status, body.type.includes('json') ? JSON.parse(await body.text()).detail : `The server said ${response.status}.`);
+  return new Blob(pieces, { type: response.headers.get('Content-Type') ?? '' });
 }
 
 /** @param {string} path @param {URLSearchParams | Record<string, string>} [params] @returns {Promise<any>} */
-export async function get(path, params = {}, timeout = 5000) {
-  const body = await request(`${path}?${new URLSearchParams(params)}`, timeout, {}, maxJSON);
+export async function get(path, params = {}, timeout = 5000, from = server) {
+  const body = await request(`${path}?${new URLSearchParams(params)}`, timeout, {}, (size) => {
+    if (size > maxJSON) throw tooLarge();
+  }, from);
   return JSON.parse(await body.text());
 }
 

@@ -35,6 +35,15 @@ export function duration(ms) {
   return s < 172800 ? `${Math.floor(s / 3600)} h` : `${Math.floor(s / 86400)} days`;
 }
 
+/** @param {number} value @param {string} unit */
+export const measure = (value, unit) => `${value.toFixed(1)} ${unit}`;
+
+/** @param {number} change */
+export const signed = (change) => change.toLocaleString('en', { signDisplay: 'exceptZero', minimumFractionDigits: 1, maximumFractionDigits: 1 });
+
+/** @param {{subregion: number, km?: number}} entry */
+export const whereText = ({ subregion, km }) => `${km === undefined ? '' : `km ${km.toFixed(3)} in `}subregion ${subregion}`;
+
 /** @param {Band} band @param {string} unit */
 export function bandText([low, high], unit) {
   if (low === null) return `up to ${high} ${unit}`;

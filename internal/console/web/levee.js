@@ -1,8 +1,9 @@
 // @ts-check
-// The whole levee's two signals. Danger comes from the values and trust from
+// The whole levee's two signals. Danger comes from the danger alarms and the values, and trust from
 // the labels; neither ever stands in for the other.
+import { dangers, peakText, stretchOf } from './alarms.js';
 import { get, messageOf, poll } from './api.js';
-import { byId, fill, html, update } from './dom.js';
+import { byId, html, patch, update } from './dom.js';
 import { badge, clock, count, labels, number, places, unitOf } from './format.js';
 import { age, lost, status } from './link.js';
 import { drawStrip } from './strip.js';
@@ -14,11 +15,8 @@ import { drawStrip } from './strip.js';
  * limit, those known only by their band included. Blind means that more could be,
  * and dark that too little is heard to tell.
  * @typedef {{subregion: number, label: Label, reason: string, alarming: number, share: number,
- *   highest: number | null, widespread: boolean, blind: boolean, dark: boolean}} Stretch
+ *   highest: number | null, blind: boolean, dark: boolean}} Cell
  */
-
-/** The share of readings from which a subregion's alarming ones count as widespread. */
-const widespreadShare = 0.05;
 
 /** One query for each alarm limit that is set. */
 function alarmLimits() {
@@ -33,76 +31,71 @@ function alarmLimits() {
   }));
 }
 
-/** @param {Overview} overview @param {boolean} isHighPressure @returns {Stretch[]} */
-function stretchesOf(overview, isHighPressure) {
+/** @param {Overview} overview @param {boolean} isHighPressure @returns {Cell[]} */
+function cellsOf(overview, isHighPressure) {
   // Slots are counted up to the watermark, and readings up to now.
   const from = Math.max(Date.parse(overview.from), Date.parse(status.start));
-  const stretch = (Date.parse(overview.to) - from) / Math.max(1, Date.parse(overview.watermark) - from);
+  const scale = (Date.parse(overview.to) - from) / Math.max(1, Date.parse(overview.watermark) - from);
   return overview.subregions.map((s) => {
     const alarming = s.readings + s.pending + s.banded_gaps - s.recovered;
     // A silent slot is no calm one, so it does not thin the share.
     const heard = s.expected - s.silent;
-    const share = heard ? Math.min(1, alarming / (heard * stretch)) : 0;
+    const share = heard ? Math.min(1, alarming / (heard * scale)) : 0;
     return {
       subregion: s.subregion, label: s.label, reason: s.reason ?? '', alarming, share,
       highest: isHighPressure ? s.highest : null,
-      widespread: share >= widespreadShare,
       blind: s.label === 'unavailable' || s.silent > 0,
       dark: s.label === 'unavailable' || s.silent > heard,
     };
   });
 }
 
-/** @param {Stretch} a @param {Stretch} b @returns {Stretch} */
+/** @param {Cell} a @param {Cell} b @returns {Cell} */
 const merge = (a, b) => ({
   ...(labels.indexOf(a.label) <= labels.indexOf(b.label) ? a : b),
   alarming: a.alarming + b.alarming, share: Math.max(a.share, b.share), highest: a.highest ?? b.highest,
-  widespread: a.widespread || b.widespread, blind: a.blind || b.blind, dark: a.dark || b.dark,
+  blind: a.blind || b.blind, dark: a.dark || b.dark,
 });
 
-/** Where alarming readings were widespread when last seen. Only a clear view takes a subregion off. @type {Set<number>} */
-const flooded = new Set();
-
-/** @param {Stretch} s @returns {Stretch} */
-function remember(s) {
-  if (s.widespread) flooded.add(s.subregion);
-  else if (!s.dark) flooded.delete(s.subregion);
-  return { ...s, widespread: flooded.has(s.subregion) };
-}
-
-/** @param {Stretch[]} stretches @param {(s: Stretch) => unknown} test */
-const where = (stretches, test) => stretches.filter(test).map((s) => s.subregion);
+/** @param {Cell[]} cells @param {(s: Cell) => unknown} test */
+const where = (cells, test) => cells.filter(test).map((s) => s.subregion);
 
 /** @param {string} id @param {string} tone @param {string} headline @param {string} detail */
 const signal = (id, tone, headline, detail) =>
   update(byId(id), [headline, detail], () => [html('p', { class: `headline ${tone}` }, headline), html('p', {}, detail)]);
 
-/** @param {Stretch[]} stretches @param {string} limits */
-function showDanger(stretches, limits) {
-  const widespread = where(stretches, (s) => s.widespread);
-  const blind = where(stretches, (s) => s.blind);
-  const dark = where(stretches, (s) => s.dark);
-  const total = stretches.reduce((sum, s) => sum + s.alarming, 0);
-  const peak = stretches.reduce((a, b) => ((b.highest ?? -Infinity) > (a.highest ?? -Infinity) ? b : a));
+/** @param {Cell[]} cells @param {string} limits */
+function showDanger(cells, limits) {
+  const blind = where(cells, (s) => s.blind);
+  const dark = where(cells, (s) => s.dark);
+  const total = cells.reduce((sum, s) => sum + s.alarming, 0);
+  const peak = cells.reduce((a, b) => ((b.highest ?? -Infinity) > (a.highest ?? -Infinity) ? b : a));
+  const hidden = blind.length ? `More could be hidden in ${places(blind)}.` : '';
   const detail = [
     `${count(total, 'reading')} of ${limits} in the last 2 min.`,
     peak.highest === null ? '' : `Highest ${peak.highest.toFixed(1)} kPa, in subregion ${peak.subregion}.`,
-    blind.length ? `More could be hidden in ${places(blind)}.` : '',
+    hidden,
   ].join(' ');
-  if (widespread.length) signal('danger', 'danger', `▲ Widespread alarming readings in ${places(widespread, 3)}`, detail);
+  const [gravest, ...more] = dangers ?? [];
+  if (gravest) {
+    const headline = `▲ Danger (${gravest.level}): ${[stretchOf(gravest), places(gravest.subregions, 3)].filter(Boolean).join(', ')}`;
+    signal('danger', 'danger', more.length ? `${headline}, and ${count(more.length, 'more place')}` : headline,
+      [gravest.peak && peakText(gravest.peak, gravest.rise), hidden].filter(Boolean).join(' '));
+  } else if (!dangers) signal('danger', 'unknown', '? The alarms cannot be read', detail);
+  else if (!limits) signal('danger', 'unknown', '? No danger alarm', 'No alarm limit is set.');
   else if (dark.length) signal('danger', 'unknown', `? Out of sight: ${places(dark, 3)}`, detail);
-  else if (total) signal('danger', '', `△ Isolated alarming readings in ${count(where(stretches, (s) => s.alarming).length, 'subregion')}`, detail);
+  else if (total) signal('danger', '', `△ Isolated alarming readings in ${count(where(cells, (s) => s.alarming).length, 'subregion')}`, detail);
   else if (blind.length) signal('danger', '', '? None seen, but part of the levee is out of sight', detail);
   else signal('danger', '', 'No alarming reading', detail);
 }
 
-/** @param {Stretch[]} stretches */
-function showTrust(stretches) {
-  const groups = labels.map((label) => ({ label, members: where(stretches, (s) => s.label === label) }));
+/** @param {Cell[]} cells */
+function showTrust(cells) {
+  const groups = labels.map((label) => ({ label, members: where(cells, (s) => s.label === label) }));
   const complete = groups[groups.length - 1].members.length;
   const rest = groups.filter((g) => g.label !== 'complete' && g.members.length);
   update(byId('trust'), groups, () => [
-    html('p', { class: 'headline' }, `${number(complete)} of ${number(stretches.length)} subregions are complete`),
+    html('p', { class: 'headline' }, `${number(complete)} of ${number(cells.length)} subregions are complete`),
     html('p', { class: 'labels' }, rest.length
       ? rest.map((g) => html('span', {}, badge(g.label), ` ${places(g.members, 4)}`))
       : [badge('complete'), ' No reading that could be alarming is missing.']),
@@ -118,7 +111,7 @@ function showAge({ watermark, to }, nodes) {
   const stale = nodes.filter((n) => !n.newest || Date.parse(n.newest) < overdue);
   const stalest = stale.map((n) => n.newest ?? '').sort()[0];
   const where = places(stale.map((n) => n.subregion), 3);
-  fill(byId('freshness'),
+  patch(byId('freshness'),
     stale.length
       ? html('p', { class: 'headline unknown' }, stalest ? ['? Up to ', age(stalest), ` without a reading from ${where}`] : `? No recent reading from ${where}`)
       : html('p', { class: 'headline' }, age(watermark), ' to the watermark'),
@@ -126,9 +119,13 @@ function showAge({ watermark, to }, nodes) {
     html('p', {}, 'Asked ', age(to), ' ago.'));
 }
 
+/** Draws what rests on both the latest overview and the alarms. */
+let showLatest = () => {};
+
 /** @param {string} why */
 function showUnknown(why) {
-  fill(byId('freshness'), html('p', { class: 'headline unknown' }, '? Unknown'));
+  showLatest = () => {};
+  patch(byId('freshness'), html('p', { class: 'headline unknown' }, '? Unknown'));
   for (const id of ['danger', 'trust']) signal(id, 'unknown', '? Unknown', why);
   byId('strip').classList.add('stale');
 }
@@ -139,19 +136,21 @@ async function look() {
   /** @type {Overview[]} */
   const overviews = await Promise.all(asked.map((limit) => get('v1/overview', limit.params)));
   if (lost) return;
-  const stretches = overviews
-    .map((overview, i) => stretchesOf(overview, asked[i].isHighPressure))
+  const cells = overviews
+    .map((overview, i) => cellsOf(overview, asked[i].isHighPressure))
     .reduce((all, more) => all.map((s, i) => merge(s, more[i])))
-    .map((s) => (limits.length ? s : { ...s, alarming: 0, share: 0, widespread: false }))
-    .map(remember);
-  if (limits.length) showDanger(stretches, limits.map((limit) => limit.text).join(' or '));
-  else signal('danger', 'unknown', '? Unknown', 'No alarm limit is set.');
-  showTrust(stretches);
-  drawStrip(stretches);
+    .map((s) => (limits.length ? s : { ...s, alarming: 0, share: 0 }));
+  showLatest = () => {
+    showDanger(cells, limits.map((limit) => limit.text).join(' or '));
+    drawStrip(cells, new Set(dangers?.flatMap((alarm) => alarm.subregions)));
+  };
+  showLatest();
+  showTrust(cells);
   showAge(overviews[0], (await get('v1/status')).nodes);
 }
 
 export function watchLevee() {
+  addEventListener('dangers', () => showLatest());
   addEventListener('link', () => lost && showUnknown('No contact with the control center.'));
   poll(2000, look, (error) => showUnknown(messageOf(error)));
 }

@@ -1,6 +1,6 @@
 // @ts-check
-// Watches the connection to the server, and keeps the server's time.
-import { get, messageOf, poll, Problem, refresh } from './api.js';
+// Watches the connection to the control center, and keeps the server's time.
+import { get, messageOf, poll, Problem, refresh, server, useServer } from './api.js';
 import { byId, html } from './dom.js';
 import { clock, count, dated, duration } from './format.js';
 
@@ -19,7 +19,7 @@ export let lost = '';
 let heard = 0;
 
 /** The server's time, carried forward on a clock that the user cannot set. */
-const now = () => Date.parse(status.now) + performance.now() - heard;
+export const now = () => Date.parse(status.now) + performance.now() - heard;
 
 /** An element that keeps showing how long ago a time was. @param {string} time */
 export const age = (time) => html('span', { 'data-since': time }, duration(now() - Date.parse(time)));
@@ -30,7 +30,7 @@ function setLost(why) {
   lost = why;
   document.body.classList.toggle('lost', why !== '');
   document.title = why ? 'NO SERVER · Levee' : 'Levee';
-  byId('link').textContent = why ? '✕ No server' : '● Live';
+  byId('link').textContent = why ? '✕ No server' : `● Live${server ? `, from control ${status.control}` : ''}`;
   byId('lost').hidden = !why;
   if (!changed) return;
   const since = status ? ` Nothing on this page is newer than ${clock(status.now)} UTC.` : '';
@@ -47,12 +47,39 @@ function tick() {
   }
 }
 
+/** @param {string} from @returns {Promise<Status>} */
+async function statusOf(from) {
+  /** @type {Status} */
+  const found = await get('v1/status', { subregions: '0' }, patience, from);
+  // A process that is cut off or has a wrong clock says so of itself.
+  const { state, reason } = found.controls[found.control];
+  return state === 'up' ? found : Promise.reject(Object.assign(new Problem(503, reason ?? state), { found }));
+}
+
+/** Moves to another control process if the one in use fails or is unfit, and another is well. */
+async function statusOfAny() {
+  try {
+    return await statusOf(server);
+  } catch (error) {
+    const unfit = /** @type {{found?: Status}} */ (error).found;
+    if (error instanceof Problem && error.final) throw error;
+    const others = ((unfit ?? status)?.controls ?? []).flatMap((c) => (c.url && c.control !== (unfit ?? status).control ? [c.url] : []));
+    const [address, found] = await Promise.any(others.map(async (url) => /** @type {const} */ ([url, await statusOf(url)])))
+      .catch(() => (unfit ? /** @type {const} */ ([server, unfit]) : Promise.reject(error)));
+    if (address !== server) {
+      useServer(address);
+      refresh();
+    }
+    return found;
+  }
+}
+
 /** Resolves once the server has answered, and watches it from then on. @param {() => void} refused @returns {Promise<void>} */
 export function connect(refused) {
   setInterval(() => status && tick(), 250);
   return new Promise((resolve) => {
     const beat = async () => {
-      status = await get('v1/status', { subregions: '0' }, patience);
+      status = await statusOfAny();
       heard = performance.now();
       byId('role').textContent = status.role === 'operator' ? 'Operator' : 'Viewer (read only)';
       byId('network').textContent = `${count(status.subregions, 'subregion')} · ${count(status.sensors, 'sensor')}`;

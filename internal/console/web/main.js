@@ -4,7 +4,7 @@ import { setToken, token } from './api.js';
 import { byId } from './dom.js';
 import { watchLevee } from './levee.js';
 import { connect } from './link.js';
-import { watchLog } from './operator.js';
+import { watchLog } from './log.js';
 import { startQueries } from './query.js';
 import { watchMaintenance, watchSilent } from './sensors.js';
 import { watchSubregion } from './subregion.js';
@@ -32,11 +32,14 @@ byId('sign-in').addEventListener('submit', (event) => {
 byId('sign-out').addEventListener('click', () => switchTo(''));
 addEventListener('hashchange', () => switchTo(token()));
 
-if (token()) {
+// A browser refuses to send any other characters, which would look like a server that is down.
+if (/[^!-~]/.test(token())) {
+  askForToken('That token is damaged. Paste it again.');
+} else if (token()) {
+  byId('sign-out').hidden = false;
   await connect(() => askForToken('The server does not accept that token.'));
   byId('sign-in').hidden = true;
   byId('console').hidden = false;
-  byId('sign-out').hidden = false;
   for (const start of [watchLevee, watchSubregion, startQueries, watchAlarms, watchSilent, watchMaintenance, watchLog]) start();
 } else {
   askForToken('');

@@ -1,35 +1,44 @@
 // @ts-check
-// A subregion from above. Silence comes from the control center; routes and
-// radio load come from the radio simulator, since no real node knows them all.
-import { fill, html, svg } from './dom.js';
-import { clock } from './format.js';
+// A subregion from above. Pressure and silence come from the control center;
+// routes come from the radio simulator, since no real node knows them all.
+import { go, params } from './address.js';
+import { keySymbol } from './axes.js';
+import { html, patch, svg } from './dom.js';
+import { highestOf } from './follow.js';
+import { clock, measure, whereText } from './format.js';
 import { status } from './link.js';
 
-/** @import {RadioMap, Sensor, Station} from './types.js' */
+/** @import {RadioMap, Reading, Sensor, Station} from './types.js' */
 
 const [width, margin] = [1400, 14];
 
 /** @param {number} share */
 const percent = (share) => `${(100 * share).toFixed(3)}%`;
 
-/** A dot's area grows with its share of time on the air. @param {number} share */
-const radius = (share) => Math.min(14, 2.5 + 120 * Math.sqrt(share));
-
 /** @param {number} x @param {number} y */
 const cross = (x, y) => `M${x - 5} ${y - 5}l10 10m0 -10l-10 10`;
 
-/** @param {HTMLElement} element @param {number} subregion @param {Sensor[]} known @param {RadioMap | null} radio */
-export function drawMap(element, subregion, known, radio) {
+/** A dot grows with the pressure, and beyond the limit it is a red triangle. @param {[number, number]} at @param {Reading | undefined} reading */
+function dot([x, y], reading) {
+  const limit = status.limits.pressure.high ?? 80;
+  const r = reading ? Math.max(2.5, Math.min(15, 7 * (reading.value / limit) ** 2)) : 2.5;
+  if (reading && reading.value > limit) return { class: 'station alarming', d: `M${x} ${y - r}l${r} ${1.8 * r}h${-2 * r}z` };
+  return { class: reading ? 'station' : 'station other', d: `M${x - r} ${y}a${r} ${r} 0 1 0 ${2 * r} 0a${r} ${r} 0 1 0 ${-2 * r} 0` };
+}
+
+/** @param {HTMLElement} element @param {number} subregion @param {Sensor[]} known @param {Reading[]} pressure oldest first @param {RadioMap | null} radio */
+export function drawMap(element, subregion, known, pressure, radio) {
   const scale = (width - 2 * margin) / status.length;
   const depth = Math.min(400, status.width * scale);
   const start = subregion * status.length;
   /** @param {{x: number, y: number}} at in metres from the subregion's corner @returns {[number, number]} */
   const point = (at) => [margin + at.x * scale, margin + (at.y / status.width) * depth];
   const heard = known.filter((s) => s.last_heard).map((s) => ({ ...s, x: s.x - start }));
-  const silent = heard.filter((s) => s.state === 'silent');
-  const absent = new Set(known.filter((s) => s.state !== 'reporting').map((s) => s.sensor));
+  const latest = new Map(pressure.map((r) => [r.sensor, r]));
+  const simulated = new Map(radio?.sensors.map((s) => [s.sensor, s]));
+  // A value is drawn where it was taken, wherever its sensor has walked since.
   /** @type {Station[]} */
-  const stations = (radio?.sensors ?? heard.map((s) => ({ ...s, transmit_share: 0 }))).filter((s) => !absent.has(s.sensor));
+  const stations = heard.filter((s) => s.state === 'reporting').map((s) => ({ transmit_share: 0, ...simulated.get(s.sensor), ...s }));
   const byNumber = new Map(stations.map((s) => [s.sensor, s]));
   const storage = { x: status.length / 2, y: status.width / 2 };
   const [sx, sy] = point(storage);
@@ -38,28 +47,40 @@ export function drawMap(element, subregion, known, radio) {
     const next = s.storage === subregion ? storage : byNumber.get(s.via ?? -1);
     return next ? `M${point(s)}L${point(next)}` : '';
   });
-  /** @param {Station} s */
-  const describe = (s) => `Sensor ${s.sensor}${radio ? `, on the air ${percent(s.transmit_share)} of the time` : ''}` +
-    (s.via !== undefined ? `, via sensor ${s.via}` : s.storage !== undefined ? `, straight to storage ${s.storage}` : '');
-  const busiest = stations.toSorted((a, b) => b.transmit_share - a.transmit_share)[0];
+  /** @param {Station} s @param {Reading | undefined} r */
+  const describe = (s, r) => `Sensor ${s.sensor}${r ? `: ${measure(r.value, 'kPa')} at ${clock(r.time)}, ${whereText(r)}` : ''}` +
+    (radio ? `; on the air ${percent(s.transmit_share)} of the time` : '');
+  const busiest = radio?.sensors.toSorted((a, b) => b.transmit_share - a.transmit_share)[0];
+  const highest = highestOf([...latest.values()]);
+  const followed = heard.find((s) => String(s.sensor) === params().get('follow'));
 
   /** @param {SVGElement} symbol @param {string} meaning */
-  const entry = (symbol, meaning) => html('span', {}, svg('svg', { width: 14, height: 14 }, symbol), meaning);
-  fill(element,
-    svg('svg', { viewBox: `0 0 ${width} ${depth + 2 * margin + 10}`, role: 'img', 'aria-label': `Map of subregion ${subregion}` },
-      svg('rect', { class: 'ground', x: margin, y: margin, width: width - 2 * margin, height: depth }),
-      [0, 1, 2, 3, 4].map((i) => svg('text', { x: margin + (i * (width - 2 * margin)) / 4, y: depth + margin + 18, 'text-anchor': ['start', 'middle', 'end'][Math.ceil(i / 3)] },
-        `${Math.round((i * status.length) / 4)} m`)),
-      svg('path', { class: 'route', d: routes.join('') }),
-      stations.map((s) => svg('circle', { class: 'station', cx: point(s)[0], cy: point(s)[1], r: radius(s.transmit_share) }, svg('title', {}, describe(s)))),
-      svg('rect', { class: 'storage', x: sx - 8, y: sy - 8, width: 16, height: 16 }, svg('title', {}, `Storage ${subregion}`)),
-      silent.map((s) => svg('path', { class: 'hushed', d: cross(...point(s)) }, svg('title', {}, `Sensor ${s.sensor}, silent since ${clock(s.last_heard ?? 0)}`)))),
+  const entry = (symbol, meaning) => html('span', {}, keySymbol(symbol), meaning);
+  const wasFollowing = element.querySelector('.ring')?.id;
+  patch(element,
+    highest && html('p', {}, html('b', {}, `Highest now: sensor ${highest.sensor}, `), `${measure(highest.value, 'kPa')}, ${whereText(highest)}.`),
+    html('div', { class: 'scroll', 'data-key': 'ground' },
+      svg('svg', { viewBox: `0 0 ${width} ${depth + 2 * margin + 10}`, role: 'img', 'aria-label': `Map of subregion ${subregion}` },
+        svg('rect', { class: 'ground', x: margin, y: margin, width: width - 2 * margin, height: depth }),
+        [0, 1, 2, 3, 4, 5].map((i) => svg('text', { x: margin + (i * (width - 2 * margin)) / 5, y: depth + margin + 18, 'text-anchor': ['start', 'middle', 'end'][Math.ceil(i / 4)] },
+          `km ${((start + (i * status.length) / 5) / 1000).toFixed(2)}`)),
+        svg('path', { class: 'route', d: routes.join('') }),
+        stations.map((s) => svg('path', { ...dot(point(s), latest.get(s.sensor)), 'data-key': s.sensor, onclick: () => go({ follow: String(s.sensor) }) },
+          svg('title', {}, describe(s, latest.get(s.sensor))))),
+        svg('rect', { class: 'storage', x: sx - 8, y: sy - 8, width: 16, height: 16 }, svg('title', {}, `Storage ${subregion}`)),
+        heard.filter((s) => s.state === 'silent').map((s) =>
+          svg('path', { class: 'hushed', d: cross(...point(s)) }, svg('title', {}, `Sensor ${s.sensor}, silent since ${clock(s.last_heard ?? 0)}`))),
+        followed && svg('circle', { class: 'ring', id: `ring-${followed.sensor}`, cx: point(followed)[0], cy: point(followed)[1], r: 18 }))),
     html('div', { class: 'key' },
-      entry(svg('rect', { class: 'storage', x: 2, y: 2, width: 10, height: 10 }), 'storage'),
-      entry(svg('circle', { class: 'station', cx: 7, cy: 7, r: 5 }), radio ? 'sensor, sized by radio load' : 'sensor, where last heard'),
-      radio && entry(svg('path', { class: 'route', d: 'M0 12L14 2' }), 'last route'),
+      entry(svg('path', { class: 'station', d: 'M2 7a5 5 0 1 0 10 0a5 5 0 1 0 -10 0' }), 'latest pressure, by size'),
+      entry(svg('path', { class: 'station alarming', d: 'M7 1l6 12h-12z' }), 'beyond the limit'),
       entry(svg('path', { class: 'hushed', d: cross(7, 7) }), 'silent, where last heard'),
+      entry(svg('rect', { class: 'storage', x: 2, y: 2, width: 10, height: 10 }), 'storage'),
+      followed && entry(svg('circle', { class: 'ring', cx: 7, cy: 7, r: 5 }), `sensor ${followed.sensor}`),
+      radio && entry(svg('path', { class: 'route', d: 'M0 12L14 2' }), 'last route'),
       html('span', { class: 'readout' }, radio
         ? `${busiest ? `Busiest: sensor ${busiest.sensor}, on the air ${percent(busiest.transmit_share)} of the last 5 min. ` : ''}Routes and load are the radio simulator's.`
         : 'The radio simulator did not answer, so routes and load are not shown.')));
+  const ring = element.querySelector('.ring');
+  if (ring && ring.id !== wasFollowing) ring.scrollIntoView({ block: 'nearest', inline: 'center' });
 }

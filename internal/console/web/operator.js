@@ -1,11 +1,8 @@
 // @ts-check
-// Operators' actions, and the log that keeps them.
-import { get, messageOf, poll, post, refresh } from './api.js';
-import { byId, html, update } from './dom.js';
-import { coverage, dated, number } from './format.js';
+// Operators' actions.
+import { messageOf, post, refresh } from './api.js';
+import { byId, focusOn, html, update } from './dom.js';
 import { status } from './link.js';
-
-/** @import {Action} from './types.js' */
 
 let opened = 0;
 
@@ -17,6 +14,10 @@ function confirmAction(verb, subject, effect, paths, more) {
   byId('act-effect').textContent = effect;
   byId('act-error').textContent = '';
   confirm.textContent = verb;
+  const progress = byId('act-progress');
+  progress.textContent = '';
+  const card = document.activeElement?.closest('.card');
+  dialog.onclose = () => card && document.activeElement === document.body && focusOn(card); // the button may be gone
   by.value = sessionStorage.getItem('name') ?? '';
   comment.value = '';
   let done = 0; // a second try goes on from the one that failed
@@ -28,11 +29,14 @@ function confirmAction(verb, subject, effect, paths, more) {
   byId('act-form').onsubmit = async (event) => {
     event.preventDefault();
     sessionStorage.setItem('name', by.value);
-    const note = { ...more, by: by.value, comment: comment.value };
+    const note = { ...more, by: by.value.trim(), comment: comment.value };
     confirm.disabled = true;
     let failure = '';
     try {
-      for (; done < paths.length && wanted(); done++) await post(paths[done], note);
+      for (; done < paths.length && wanted(); done++) {
+        if (paths.length > 1) progress.textContent = `${done} of ${paths.length} done…`;
+        await post(paths[done], note);
+      }
     } catch (error) {
       failure = `${done ? `${done} of ${paths.length} done. ` : ''}Not confirmed: ${messageOf(error)}`;
     }
@@ -47,30 +51,11 @@ function confirmAction(verb, subject, effect, paths, more) {
 
 /** A button for an action. A viewer gets none; the server would refuse it anyway. @param {Parameters<typeof confirmAction>} action */
 export const actionButton = (...action) =>
-  status.role === 'operator' && html('button', { 'aria-label': `${action[0]} ${action[1]}`, onclick: () => confirmAction(...action) }, action[0]);
+  status.role === 'operator' && html('button', { 'aria-label': `${action[0]} ${action[1]}`, 'data-key': action[0], onclick: () => confirmAction(...action) }, action[0]);
 
 /** Says why a list could not be renewed. The list stays: losing the server must not look like an alarm clearing. @param {string} id */
 export const showFailure = (id) => (/** @type {unknown} */ error) => {
   const list = byId(id);
   const kept = [...list.children].filter((child) => !child.matches('.failure, .quiet'));
-  update(list, messageOf(error), () => [html('p', { class: 'error failure' }, `Not up to date. ${messageOf(error)}`), kept]);
+  update(list, messageOf(error), () => [html('p', { class: 'error failure', 'data-key': 'failure' }, `Not up to date. ${messageOf(error)}`), kept]);
 };
-
-/** @type {Record<string, string>} */
-const verbs = { ack: 'acknowledged alarm', clear: 'cleared alarm', retire: 'retired', enroll: 'enrolled' };
-
-const shown = 8;
-
-export function watchLog() {
-  poll(10000, async () => {
-    /** @type {{actions: Action[], unreachable?: number[]}} */
-    const log = await get('v1/actions');
-    update(byId('log'), log, () => [
-      coverage(log),
-      log.actions.length === 0 && html('p', { class: 'quiet' }, 'No operator has acted.'),
-      log.actions.slice(-shown).reverse().map((a) => html('p', { class: 'entry' },
-        html('small', {}, dated(a.at)), ' ', html('bdi', {}, a.by), ` ${verbs[a.what] ?? a.what} ${a.subject} `, html('q', {}, html('bdi', {}, a.comment)))),
-      log.actions.length > shown && html('p', { class: 'quiet' }, `${number(log.actions.length - shown)} earlier: see `, html('code', {}, 'levee actions')),
-    ]);
-  }, showFailure('log'));
-}

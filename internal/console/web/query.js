@@ -1,20 +1,19 @@
 // @ts-check
-// The query form. The address holds the API's own parameters, and is what gets asked.
+// Asks the query in the address, which holds the API's own parameters.
 import { follow, go, params } from './address.js';
 import { showAnswer } from './answer.js';
-import { get, messageOf, poll } from './api.js';
-import { byId } from './dom.js';
+import { get, messageOf } from './api.js';
+import { byId, fill, html } from './dom.js';
+import { field, fillForm, form, readForm, startForm } from './form.js';
 import { status } from './link.js';
+import { stream } from './stream.js';
+
+/** @import {Answer} from './types.js' */
 
 /** These say what the page shows. Every other parameter goes to the server, which refuses one that is misspelt. */
-const viewNames = ['live', 'map'];
+const viewNames = ['live', 'map', 'follow'];
 
 const given = () => [...params()].filter(([name]) => !viewNames.includes(name));
-
-const form = byId('query', HTMLFormElement);
-
-/** @param {string} name */
-const field = (name) => /** @type {HTMLInputElement} */ (form.elements.namedItem(name));
 
 /** The query for alarming pressure over the last ten minutes. @param {string} subregions @returns {Record<string, string>} */
 const alarming = (subregions) => ({ kind: 'pressure', above: String(status.limits.pressure.high ?? ''), subregions, last: '10m' });
@@ -24,86 +23,99 @@ function current() {
   return new URLSearchParams(given().length ? given() : first);
 }
 
-function showWindow() {
-  const between = field('window').value === 'between';
-  field('last').hidden = between;
-  field('from').hidden = field('to').hidden = !between;
-}
+/** The query and whether it is live, as last asked. */
+let asked = '';
+const wanted = () => `${current()} ${params().has('live')}`;
 
-/** @param {URLSearchParams} query */
-function fillForm(query) {
-  for (const name of ['kind', 'subregions', 'last', 'from', 'to']) field(name).value = query.get(name) ?? '';
-  for (const [side, strict, inclusive] of [['lower', 'above', 'min'], ['upper', 'below', 'max']]) {
-    const name = query.has(inclusive) ? inclusive : strict;
-    field(`${side}Name`).value = name;
-    field(side).value = query.get(name) ?? '';
-  }
-  field('window').value = query.has('from') ? 'between' : 'last';
-  field('gaps').checked = query.has('gaps');
-  showWindow();
-}
+/** Ends the latest request, which alone may touch the page. */
+let request = new AbortController();
 
-/** @returns {Record<string, string>} */
-function readForm() {
-  /** @param {string} name */
-  const text = (name) => (field(name).hidden ? '' : field(name).value.trim());
-  return {
-    kind: text('kind'), [text('lowerName')]: text('lower'), [text('upperName')]: text('upper'),
-    subregions: text('subregions').replaceAll('–', '-'), last: text('last'), from: text('from'), to: text('to'),
-    gaps: field('gaps').checked ? 'all' : '',
+/** Draws the newest of a stream's answers, resting four times as long as drawing takes. @param {(answer: Answer) => void} draw @param {AbortSignal} signal */
+function paced(draw, signal) {
+  /** @type {(() => Answer) | null} */
+  let newest = null;
+  let restUntil = 0;
+  /** @param {() => Answer} answer */
+  return (answer) => {
+    if (!newest) {
+      setTimeout(() => {
+        const began = performance.now();
+        if (!signal.aborted && newest) draw(newest());
+        [newest, restUntil] = [null, performance.now() + 4 * (performance.now() - began)];
+      }, restUntil - performance.now());
+    }
+    newest = answer;
   };
 }
 
-let shown = '';
-let latest = 0;
-
-/** Only the latest request may touch the page, and no answer stays under a form that asks something else. */
 async function ask() {
+  request.abort();
+  const { signal } = (request = new AbortController());
   const query = current();
-  const mine = ++latest;
-  const isNew = shown !== String(query);
-  shown = String(query);
-  if (isNew) byId('answer').hidden = true;
+  let isNew = asked.split(' ')[0] !== String(query);
+  asked = wanted();
+  byId('answer').hidden ||= isNew;
+  byId('query-error').textContent = '';
+  setEdited(false);
   form.ariaBusy = 'true';
-  try {
-    const answer = await get('v1/readings', query, 60000);
-    if (mine !== latest) return;
-    byId('query-error').textContent = '';
+  /** @param {Answer} answer */
+  const draw = (answer) => {
+    form.ariaBusy = 'false';
     byId('answer').hidden = false;
     showAnswer(query, answer, isNew);
+    isNew = false;
+  };
+  try {
+    if (params().has('live') && query.has('last')) return await stream(query, signal, paced(draw, signal));
+    const answer = await get('v1/readings', query, 60000);
+    if (!signal.aborted) draw(answer);
   } catch (error) {
-    if (mine !== latest) return;
+    if (signal.aborted) return;
+    form.ariaBusy = 'false';
     byId('answer').hidden = true;
     byId('query-error').textContent = `No answer: ${messageOf(error)}`;
   }
+}
+
+/** No answer stands at full strength, or is renewed, under a form that asks something else. @param {boolean} edited */
+function setEdited(edited) {
+  byId('answer').classList.toggle('stale', edited);
+  byId('edited').hidden = !edited;
+  if (!edited) return;
+  request.abort();
   form.ariaBusy = 'false';
+  byId('query-error').textContent = '';
 }
 
-/** @param {Record<string, string>} query */
-function submit(query) {
-  const before = latest;
-  go({ ...Object.fromEntries(given().map(([name]) => [name, ''])), ...query });
-  if (latest === before) ask(); // the same query again
+/** @param {Record<string, string>} changes */
+function submit(changes) {
+  const before = request;
+  go({ ...Object.fromEntries(given().map(([name]) => [name, ''])), ...changes });
+  if (request !== before) return;
+  fillForm(current()); // the same query again
+  ask();
 }
 
-/** Asks for the alarming readings of some subregions. @param {number[]} subregions */
-export function askAbout(subregions) {
-  submit(alarming(subregions.join(',')));
-  form.scrollIntoView({ block: 'center' });
+/** Asks for the alarming readings of some subregions, unless the changes say otherwise. @param {number[]} subregions @param {Record<string, string>} [changes] */
+export function askAbout(subregions, changes) {
+  submit({ ...alarming(subregions.join(',')), follow: '', ...changes });
+  form.scrollIntoView({ block: 'start' });
+  field('kind').focus({ preventScroll: true });
 }
 
 export function startQueries() {
-  field('window').addEventListener('change', showWindow);
-  field('live').addEventListener('change', () => go({ live: field('live').checked ? 'on' : '' }));
+  startForm();
+  fill(byId('stretches'), status.stretches.map((stretch) => html('option', { value: stretch.name })));
+  form.addEventListener('input', (event) => event.target !== field('live') && setEdited(true));
+  field('live').addEventListener('change', () => submit({ ...readForm(), live: field('live').checked ? 'on' : '' }));
   form.addEventListener('submit', (event) => {
     event.preventDefault();
     submit(readForm());
   });
   follow(() => {
     field('live').checked = params().has('live');
-    if (shown === String(current())) return;
+    if (asked === wanted()) return;
     fillForm(current());
     ask();
   });
-  poll(5000, async () => (params().has('live') && form.ariaBusy !== 'true' ? ask() : undefined), () => {});
 }

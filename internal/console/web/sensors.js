@@ -33,7 +33,7 @@ const columns = {
 };
 
 /** @param {Sensor[]} sensors */
-export const sensorTable = (sensors) => table(sensors, columns);
+export const sensorTable = (sensors) => table(sensors, { Sensor: columns.Sensor, State: (s) => html('span', { class: `state ${s.state}` }, s.state), ...columns });
 
 /** @param {[number, Sensor[]]} group */
 const groupOf = ([subregion, sensors]) => html('details', { id: `silent-${subregion}` },
@@ -41,7 +41,7 @@ const groupOf = ([subregion, sensors]) => html('details', { id: `silent-${subreg
   html('div', { class: 'buttons' },
     html('button', { onclick: () => go({ map: String(subregion) }) }, 'Map'),
     sensors.length > 1 && [html('span', { class: 'quiet' }, `All ${sensors.length}:`), retire(sensors)]),
-  sensorTable(sensors));
+  table(sensors, columns));
 
 export function watchSilent() {
   poll(10000, async () => {

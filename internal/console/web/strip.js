@@ -4,7 +4,7 @@ import { follow, go, params } from './address.js';
 import { byId, fill, html } from './dom.js';
 import { count, labels, signs } from './format.js';
 
-/** @import {Stretch} from './levee.js' */
+/** @import {Cell} from './levee.js' */
 
 /** @type {{button: HTMLElement, gauge: HTMLElement, sign: HTMLElement}[]} */
 let cells = [];
@@ -38,18 +38,18 @@ function layOut(subregions) {
   const entry = (style, sign, meaning) => html('span', {}, html('span', { class: style }, sign), meaning);
   fill(byId('strip-key'),
     html('b', {}, 'Bar: share of readings beyond a limit'),
-    entry('gauge', '', 'isolated'), entry('gauge widespread', '▲', '1 in 20 or more'), entry('gauge blind', '?', 'more could be hidden'),
+    entry('gauge', '', 'isolated'), entry('gauge in-danger', '▲', 'danger alarm'), entry('gauge blind', '?', 'more could be hidden'),
     html('b', {}, 'Sign: label'), labels.toReversed().map((label) => entry(`sign ${label}`, signs[label], label)));
 }
 
-/** @param {Stretch[]} stretches */
-export function drawStrip(stretches) {
-  if (cells.length !== stretches.length) layOut(stretches.length);
+/** @param {Cell[]} subregions @param {Set<number>} inDanger */
+export function drawStrip(subregions, inDanger) {
+  if (cells.length !== subregions.length) layOut(subregions.length);
   byId('strip').classList.remove('stale');
-  stretches.forEach((s, i) => {
+  subregions.forEach((s, i) => {
     const { button, gauge, sign } = cells[i];
-    gauge.className = `gauge${s.widespread ? ' widespread' : ''}${s.blind ? ' blind' : ''}`;
-    gauge.textContent = s.widespread ? '▲' : s.blind ? '?' : '';
+    gauge.className = `gauge${inDanger.has(i) ? ' in-danger' : ''}${s.blind ? ' blind' : ''}`;
+    gauge.textContent = inDanger.has(i) ? '▲' : s.blind ? '?' : '';
     // The root keeps one reading in a thousand visible. The bar is full at a half.
     gauge.style.setProperty('--level', `${s.alarming ? Math.max(4, 100 * Math.sqrt(2 * s.share)) : 0}%`);
     sign.className = `sign ${s.label}`;

@@ -1,20 +1,21 @@
 // @ts-check
-// One subregion: its storage node, and the map of its sensors.
+// One subregion: its storage node, the map of its sensors, and its trend.
 import { follow, go, params } from './address.js';
 import { get, messageOf, poll, refresh } from './api.js';
-import { byId, fill, html, update } from './dom.js';
+import { byId, fill, html, patch, update } from './dom.js';
 import { count, coverage } from './format.js';
-import { status } from './link.js';
+import { now, status } from './link.js';
 import { drawMap } from './map.js';
 import { askAbout } from './query.js';
 import { sensorTable } from './sensors.js';
+import { showTrend, stepFor } from './trend.js';
 
-/** @import {RadioMap, Sensor, Status} from './types.js' */
+/** @import {Answer, RadioMap, Sensor, Status} from './types.js' */
 
 /** Sensors are listed by their first subregion, and roam. This many on each side are searched. */
 const reach = 2;
 
-const [heading, facts, map, idle] = [html('div', { class: 'line' }), html('div'), html('div', { id: 'map' }), html('div')];
+const [heading, facts, map, trend, idle] = [html('div', { class: 'line' }), html('div'), html('div', { id: 'map' }), html('div', { id: 'local-trend' }), html('div')];
 
 /** @type {string | null} */
 let opened = null;
@@ -24,8 +25,9 @@ function drawHeading(subregion) {
   /** @param {number} to @param {string} text */
   const neighbour = (to, text) => to >= 0 && to < status.subregions && html('button', { onclick: () => go({ map: String(to) }) }, text);
   const km = [subregion, subregion + 1].map((s) => ((s * status.length) / 1000).toFixed(1));
-  fill(heading,
-    html('h3', {}, `Subregion ${subregion}, km ${km[0]} to ${km[1]}`),
+  const names = status.stretches.filter((s) => s.subregions.includes(subregion)).map((s) => `, ${s.name}`);
+  patch(heading,
+    html('h3', {}, `Subregion ${subregion}${names.join('')}, km ${km[0]} to ${km[1]}`),
     neighbour(subregion - 1, `‹ ${subregion - 1}`), neighbour(subregion + 1, `${subregion + 1} ›`),
     html('button', { onclick: () => askAbout([subregion]) }, 'Readings'),
     html('button', { onclick: () => go({ map: '' }) }, 'Close'));
@@ -37,35 +39,39 @@ async function look() {
   const subregion = Number(asked);
   /** @type {Status} */
   const { nodes: [node] } = await get('v1/status', { subregions: asked });
-  /** @type {[{sensors: Sensor[], unreachable?: number[]}, RadioMap | null]} */
-  const [list, radio] = await Promise.all([
+  /** @type {[{sensors: Sensor[], unreachable?: number[]}, Answer, RadioMap | null]} */
+  const [list, pressure, radio] = await Promise.all([
     get('v1/sensors', { subregions: `${Math.max(0, subregion - reach)}-${Math.min(status.subregions - 1, subregion + reach)}` }),
+    get('v1/readings', { kind: 'pressure', subregions: asked, last: `${2 * status.period_seconds}s` }),
     get('simulator/map', { subregion: asked }).catch(() => null), // the map is drawn without it, and says so
   ]);
   if (asked !== opened) return;
   const here = list.sensors.filter((s) => s.subregion === subregion);
   const states = Map.groupBy(here, (s) => s.state);
   const resting = here.filter((s) => s.state === 'retired' || s.state === 'spare');
-  fill(facts, coverage(list), html('p', {},
+  patch(facts, coverage(list), html('p', {},
     'Storage node ', html('b', {}, node.state), node.reason ? ` (${node.reason})` : '', `, its log on ${count(node.copies, 'node')}. Sensors: `,
     [...states].sort().map(([state, members]) => `${members.length} ${state}`).join(', '), '.'));
-  drawMap(map, subregion, here, radio);
+  drawMap(map, subregion, here, pressure.readings, radio);
+  showTrend(trend, { kind: 'pressure', subregions: asked, last: '30m', step: stepFor(now() - 1800000, now()) });
   update(idle, resting, () => resting.length > 0 &&
-    html('details', { id: 'resting' }, html('summary', {}, count(resting.length, 'retired or spare sensor')), sensorTable(resting)));
+    html('details', { id: 'resting' }, html('summary', {}, ['retired', 'spare'].filter((state) => states.has(state)).map((state) => count(states.get(state)?.length ?? 0, `${state} sensor`)).join(' and ')), sensorTable(resting)));
 }
 
 /** @param {string} text */
 function showInstead(text) {
   fill(facts, html('p', { class: 'quiet' }, text));
   fill(map);
+  fill(trend);
   update(idle, null, () => null);
 }
 
 export function watchSubregion() {
   const panel = byId('subregion');
-  fill(panel, heading, facts, map, idle);
+  fill(panel, heading, facts, map, trend, idle);
   follow(() => {
     const wanted = params().get('map')?.match(/^\d{1,5}$/)?.[0] ?? null;
+    if (wanted !== null) refresh(); // another sensor may be followed
     if (opened === wanted) return;
     opened = wanted;
     panel.hidden = opened === null;
@@ -73,7 +79,6 @@ export function watchSubregion() {
     drawHeading(Number(opened));
     showInstead('Fetching…');
     panel.scrollIntoView({ block: 'nearest' });
-    refresh();
   });
   poll(3000, look, (error) => showInstead(`Unknown. ${messageOf(error)}`));
 }

@@ -6,7 +6,8 @@
 /** @typedef {{low: number | null, high: number | null}} Limits */
 /** @typedef {{subregion: number, state: string, reason?: string, audited: string, newest?: string, copies: number, challenges: number}} StorageNode */
 /**
- * @typedef {{role: string, now: string, watermark: string, start: string, subregions: number, sensors: number,
+ * @typedef {{control: number, controls: {control: number, state: string, reason?: string, url?: string}[],
+ *   stretches: {name: string, subregions: number[]}[], role: string, now: string, watermark: string, start: string, subregions: number, sensors: number,
  *   period_seconds: number, length: number, width: number, limits: Record<string, Limits>, nodes: StorageNode[]}} Status
  */
 /**
@@ -17,19 +18,25 @@
 /** @typedef {{label: Label, watermark: string, from: string, to: string, subregions: Summary[]}} Overview */
 /**
  * @typedef {{sensor: number, subregion: number, from: string, to: string, cause: string, reason: string,
- *   band?: Band, witnesses: number, recovered?: boolean, value?: number, out_of_range?: boolean}} Gap
+ *   band?: Band, km?: number, witnesses: number, recovered?: boolean, value?: number, out_of_range?: boolean}} Gap
  */
-/** @typedef {{sensor: number, subregion: number, time: string, band: Band}} Pending */
-/** @typedef {{sensor: number, subregion: number, time: string, value: number}} Reading */
+/** @typedef {{sensor: number, subregion: number, time: string, band: Band, km?: number}} Pending */
+/** @typedef {{sensor: number, subregion: number, time: string, value: number, km?: number}} Reading */
+/** @typedef {{kind: string, unit: string, km?: string, sensors?: string}} Question */
+/** @typedef {{from: string, to: string, label: Label, reason?: string, count: number, lowest: number | null, mean: number | null, highest: number | null}} Step */
+/** @typedef {{label: Label, from: string, to: string, query: Question, subregions: {subregion: number, steps: Step[]}[]}} Series */
+/** @typedef {{kind: string, value: number, low?: boolean, by_band?: boolean, sensor: number, subregion: number, time: string, km?: number}} Peak */
 /**
- * @typedef {{label: Label, watermark: string, from: string, to: string, started: string, totals: {silent: number}, subregions: Part[],
+ * @typedef {{label: Label, watermark: string, from: string, to: string, started: string, query: Question, totals: {silent: number}, subregions: Part[],
  *   gaps: Gap[], pending: Pending[], readings: Reading[]}} Answer
  */
 /** @typedef {{at: string, what: string, subject: string, by: string, comment: string}} Action */
 /**
  * @typedef {{id: string, kind: string, subregions: number[], processes: string[], affected: number[],
  *   opened: string, raised: string, closed: string | null, suspects: string[] | null, proven: string[] | null, reason: string,
- *   acknowledged: Action | null, acknowledgements: Action[]}} Alarm
+ *   acknowledged: Action | null, acknowledgements: Action[], weights?: Record<string, number>,
+ *   stretches?: string[], km?: {from: number, to: number}, level?: string, peak?: Peak, rise?: number,
+ *   history?: {at: string, level: string, subregions: string, peak: number}[]}} Alarm
  */
 /** @typedef {{sensor: number, kind: string, state: string, subregion: number, last_heard: string | null, x: number, y: number}} Sensor */
 /** @typedef {{node: number, incarnation: string, challenge: boolean, from: string, to: string, rows: number, signed: string}} Reply */

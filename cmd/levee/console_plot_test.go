@@ -1,0 +1,69 @@
+package main
+
+import (
+	"strings"
+
+	"github.com/chromedp/chromedp"
+	"github.com/chromedp/chromedp/kb"
+)
+
+func plotFollowsASensor(p page) {
+	eventually(p.T, "a trend of two steps", func() bool {
+		p.click("#query button")
+		p.see("#trend", "Trend of all pressure readings in subregion 1")
+		return strings.Contains(p.text("#trend"), "kPa a minute")
+	})
+	p.see("#followed", "Highest: sensor", "km 0.1")
+	highest, _, _ := strings.Cut(strings.TrimPrefix(p.eval("document.querySelector('#plot text.highest').textContent"), "sensor "), ":")
+	p.see("#followed", "sensor "+highest+",")
+
+	// A finger is less exact than a mouse: this one lands 15 px beside the reading.
+	p.eval(`(label => {
+		const plot = label.ownerSVGElement, corner = plot.getBoundingClientRect(), side = label.hasAttribute('text-anchor') ? 8 : -8;
+		plot.dispatchEvent(new PointerEvent('click', {pointerType: 'touch',
+			clientX: corner.left + Number(label.getAttribute('x')) + side, clientY: corner.top + Number(label.getAttribute('y')) - 4 - 15}));
+	})(document.querySelector('#plot text.highest'))`)
+	p.require("location.search.includes('follow=') || document.querySelector('#evidence').open")
+	p.eval("document.querySelector('#evidence').close()")
+	p.do(chromedp.SendKeys(chromedp.CSS("#plot > svg"), kb.Escape))
+	p.see("#followed", "Highest: sensor")
+
+	p.click("#follow")
+	p.see("#followed", "Sensor "+highest+", latest")
+	p.see("#plot .followed circle", "drawn")
+	p.click("#to-map")
+	p.see("#map", "sensor "+highest)
+	p.see("#map .station.alarming", "drawn")
+	p.click("#own-readings")
+	p.see("#verdict", "from sensors "+highest)
+
+	// Subregion 8 has no gap, so whatever the keys reach is a reading.
+	p.enter("[name=sensors]", "all")
+	p.enter("[name=subregions]", "8\r")
+	p.see("#verdict", "in subregion 8.")
+	p.do(chromedp.SendKeys(chromedp.CSS("#plot > svg"), kb.ArrowUp+kb.ArrowDown+kb.Enter))
+	p.see("#plot .readout", "subregion 8", "kPa")
+	p.see("#followed", "latest")
+	p.do(chromedp.SendKeys(chromedp.CSS("#plot > svg"), kb.Escape))
+	p.click("#subregion .line button:last-child")
+}
+
+func rowsSortAndFilter(p page) {
+	const values = "[...document.querySelectorAll('#rows td[data-column=Value]')].map(cell => parseFloat(cell.textContent))"
+	p.click("#rows th[data-column=Value] button")
+	p.require(values + ".every((v, i, all) => !i || v <= all[i - 1])")
+	p.click("#rows th[data-column=Value] button")
+	p.require(values + ".every((v, i, all) => !i || v >= all[i - 1])")
+	p.enter("#rows input", "no-such-row")
+	p.see("#rows", "none, filtered from")
+	p.enter("#rows input", " ")
+	p.see("#rows", "kPa")
+}
+
+func smallScreens(p page) {
+	p.do(chromedp.EmulateViewport(390, 800))
+	p.require("document.querySelector('#map svg').getBoundingClientRect().height > 120")
+	p.require("document.documentElement.scrollWidth <= 390")
+	p.require("document.querySelector('#gaps .evidence').getBoundingClientRect().right <= 390")
+	p.do(chromedp.EmulateViewport(1600, 1200))
+}

@@ -1,0 +1,67 @@
+// @ts-check
+// The query form's fields, to and from the API's parameters. They take whatever the page itself prints.
+import { byId } from './dom.js';
+import { dated } from './format.js';
+import { now } from './link.js';
+
+export const form = byId('query', HTMLFormElement);
+
+/** @param {string} name */
+export const field = (name) => /** @type {HTMLInputElement} */ (form.elements.namedItem(name));
+
+const day = 86400000;
+
+/** Makes RFC 3339 of a UTC time. A time of day alone is the latest such. Anything else is the server's to refuse. @param {string} text */
+function instant(text) {
+  const [, date, minutes, seconds = ':00'] = text.match(/^(?:(\d{4}-\d\d-\d\d)[ T]+)?(\d\d:\d\d)(:\d\d(?:\.\d+)?)? *(?:UTC|Z)?$/i) ?? [];
+  if (!minutes) return text === 'now' ? '' : text.replace(' ', 'T');
+  /** @param {number} time */
+  const on = (time) => `${date ?? dated(time).slice(0, 10)}T${minutes}${seconds}Z`;
+  return Date.parse(on(now())) > now() ? on(now() - day) : on(now());
+}
+
+function showWindow() {
+  const between = field('window').value === 'between';
+  field('last').hidden = between;
+  byId('between').hidden = !between;
+  field('live').disabled = between; // only a window that ends now can be followed
+  field('from').placeholder = dated(now() - 600000);
+}
+
+/** @param {URLSearchParams} query */
+export function fillForm(query) {
+  for (const name of ['kind', 'subregions', 'km', 'sensors', 'last']) field(name).value = query.get(name) ?? '';
+  for (const name of ['from', 'to']) field(name).value = query.get(name)?.replace(/T(.*)Z$/, ' $1') ?? '';
+  for (const [side, strict, inclusive] of [['lower', 'above', 'min'], ['upper', 'below', 'max']]) {
+    const name = query.has(inclusive) ? inclusive : strict;
+    field(`${side}Name`).value = name;
+    field(side).value = query.get(name) ?? '';
+  }
+  field('window').value = query.has('from') ? 'between' : 'last';
+  field('gaps').checked = query.has('gaps');
+  showWindow();
+}
+
+/** @returns {Record<string, string>} */
+export function readForm() {
+  /** A field left empty means what its placeholder says. @param {string} name */
+  const text = (name) => (field(name).value.trim() || field(name).placeholder).replace(/^(all|any)$/i, '');
+  /** @param {string} name */
+  const ranges = (name) => text(name).replace(/(\d) *(?:–|to) *(?=\d)/g, '$1-');
+  const window = field('window').value === 'between'
+    ? { from: instant(text('from')), to: instant(text('to')) }
+    : { last: text('last').replaceAll(' ', '').replace(/min$/, 'm').replace(/days?$/, 'd') };
+  return Object.assign({
+    kind: text('kind'), [text('lowerName')]: text('lower'), [text('upperName')]: text('upper'),
+    subregions: ranges('subregions'), km: ranges('km'), sensors: ranges('sensors'),
+  }, window, { gaps: field('gaps').checked ? 'all' : '' });
+}
+
+export function startForm() {
+  field('window').addEventListener('change', showWindow);
+  for (const name of ['from', 'to']) {
+    const picker = field(`${name}Picker`);
+    picker.addEventListener('focus', () => (picker.value = (instant(field(name).value) || dated(now()).replace(' ', 'T')).slice(0, 16)));
+    picker.addEventListener('input', () => (field(name).value = picker.value.replace('T', ' ')));
+  }
+}

@@ -1,0 +1,104 @@
+// @ts-check
+// A standing query: its events, added up to an answer.
+import { maxJSON, messageOf, Problem, send, tooLarge } from './api.js';
+
+/** @import {Answer, Gap, Label, Pending, Reading} from './types.js' */
+
+/** A label stands for this many milliseconds. After that, nobody vouches for the answer. */
+const labelPatience = 2000;
+
+/** What tells the entries of each list apart. */
+const keys = {
+  /** @param {Gap} g */
+  gaps: (g) => [g.subregion, g.from, g.sensor, g.band, g.value].join(),
+  /** @param {Pending} p */
+  pending: (p) => [p.subregion, p.time, p.sensor, p.band].join(),
+  /** @param {Reading} r */
+  readings: (r) => [r.subregion, r.time, r.sensor, r.value].join(),
+};
+
+const lists = /** @type {(keyof typeof keys)[]} */ (Object.keys(keys));
+
+/** Yields each server-sent event's name and data. @param {Response} response @returns {AsyncGenerator<[string, any]>} */
+async function* eventsOf(response) {
+  const reader = response.body?.pipeThrough(new TextDecoderStream()).getReader();
+  let [partial, name] = ['', ''];
+  for (let piece; (piece = (await reader?.read())?.value);) {
+    const lines = piece.split('\n');
+    lines[0] = partial + lines[0];
+    partial = lines.pop() ?? '';
+    if (partial.length > maxJSON) throw tooLarge();
+    for (const line of lines) {
+      if (line.startsWith('event:')) name = line.slice(6).trim();
+      else if (line.startsWith('data:')) yield [name, JSON.parse(line.slice(5))];
+    }
+  }
+}
+
+/** The events so far. */
+class Sum {
+  /** @param {Answer} first */
+  constructor(first) {
+    this.heading = first;
+    /** @type {Record<string, Map<string, any>>} */
+    this.entries = Object.fromEntries(lists.map((list) => [list, new Map()]));
+    this.add(first);
+  }
+
+  /** @param {any} change */
+  add(change) {
+    for (const list of lists) {
+      for (const entry of change.gone?.[list] ?? []) this.entries[list].delete(keys[list](entry));
+      for (const entry of change[list] ?? []) this.entries[list].set(keys[list](entry), entry);
+    }
+  }
+
+  /** @returns {Answer} */
+  answer() {
+    return { ...this.heading, ...Object.fromEntries(lists.map((list) => [list, [...this.entries[list].values()]])) };
+  }
+
+  /** @param {string} reason */
+  lapse(reason) {
+    /** @type {Label} */
+    const label = 'unavailable';
+    this.heading = { ...this.heading, label, subregions: this.heading.subregions.map((p) => ({ ...p, label, reason })) };
+  }
+}
+
+/**
+ * Follows a query until the signal ends it, across breaks and replicas. It throws only if the query is refused.
+ * @param {URLSearchParams} query @param {AbortSignal} signal @param {(answer: () => Answer) => void} changed
+ */
+export async function stream(query, signal, changed) {
+  /** @type {Sum | undefined} */
+  let sum;
+  const tell = () => sum && !signal.aborted && changed(() => /** @type {Sum} */ (sum).answer());
+  while (!signal.aborted) {
+    const attempt = new AbortController();
+    const lapse = () => attempt.abort(new Problem(0, 'No label has come for 2 s.'));
+    let timer = setTimeout(lapse, 60000); // the first answer may be large
+    try {
+      const response = await send(`v1/readings/stream?${query}&parts=all`, { signal: AbortSignal.any([signal, attempt.signal]) });
+      for await (const [name, data] of eventsOf(response)) {
+        if (name === 'answer') sum = new Sum(data);
+        else if (name === 'change') sum?.add(data);
+        else if (name === 'label' && sum) sum.heading = { ...sum.heading, ...data };
+        if (name !== 'change') {
+          clearTimeout(timer);
+          timer = setTimeout(lapse, labelPatience);
+        }
+        tell();
+      }
+      sum?.lapse('The stream has ended.');
+    } catch (error) {
+      if (!signal.aborted && (!sum || (error instanceof Problem && error.final))) throw error;
+      sum?.lapse(messageOf(attempt.signal.reason ?? error));
+    } finally {
+      clearTimeout(timer);
+      attempt.abort();
+    }
+    tell();
+    await new Promise((resolve) => setTimeout(resolve, 500));
+  }
+}

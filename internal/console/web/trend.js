@@ -1,0 +1,66 @@
+// @ts-check
+// How all of one subregion's readings have gone, step by step, each step with its label.
+import { get, messageOf } from './api.js';
+import { axes, keySymbol } from './axes.js';
+import { html, patch, svg } from './dom.js';
+import { clock, duration, signed } from './format.js';
+import { status } from './link.js';
+
+/** @import {Series, Step} from './types.js' */
+
+const height = 170;
+
+/** The mean's gain in a minute over the newest steps, by least squares. @param {Step[]} steps */
+function rise(steps) {
+  const points = steps.slice(-6).flatMap((s) => (s.mean === null ? [] : [{ minute: (Date.parse(s.from) + Date.parse(s.to)) / 120000, mean: s.mean, weight: s.count }]));
+  /** @param {(p: typeof points[0]) => number} term */
+  const sum = (term) => points.reduce((total, p) => total + p.weight * term(p), 0);
+  const middle = sum((p) => p.minute) / sum(() => 1);
+  return points.length < 2 ? null : sum((p) => (p.minute - middle) * p.mean) / sum((p) => (p.minute - middle) ** 2);
+}
+
+/** @param {HTMLElement} element @param {Series} series */
+function draw(element, series) {
+  const [{ subregion, steps }, { unit, kind, km }] = [series.subregions[0], series.query];
+  const width = Math.max(300, element.clientWidth);
+  const values = steps.flatMap((s) => (s.lowest === null || s.highest === null ? [] : [s.lowest, s.highest]));
+  const { x, y, lane, grid, limitLines } = axes({ width, height, unit, values, from: series.from, to: series.to, limits: status.limits[kind] });
+  // A step without readings is left blank: no line is carried across it.
+  const spread = steps.map((s) => (s.lowest === null || s.highest === null ? '' : `M${x(s.from)} ${y(s.lowest)}V${y(s.highest)}H${x(s.to)}V${y(s.lowest)}z`));
+  const mean = steps.map((s, i) => (s.mean === null ? '' : `${(steps[i - 1]?.mean ?? null) === null ? 'M' : 'L'}${x(s.from)} ${y(s.mean)}H${x(s.to)}`));
+  const gain = rise(steps);
+  const since = Date.parse(series.to) - Date.parse(steps.slice(-6)[0]?.from ?? series.to);
+  patch(element,
+    html('h3', {}, `Trend of all ${kind} readings in subregion ${subregion}${km ? `, at km ${km}` : ''}`, gain !== null && `: ${signed(gain)} ${unit} a minute over the last ${duration(since)}`),
+    svg('svg', { width, height, role: 'img', 'aria-label': `The lowest, mean and highest ${kind} in subregion ${subregion}` },
+      grid, svg('path', { class: 'spread', d: spread.join('') }), svg('path', { class: 'mean', d: mean.join('') }), limitLines,
+      steps.map((s) => svg('rect', { class: `step ${s.label}`, x: x(s.from), y: lane - 4, width: x(s.to) - x(s.from), height: 8 },
+        svg('title', {}, `${clock(s.from)} to ${clock(s.to)}: ${s.label}${s.reason ? `, ${s.reason}` : ''}`)))),
+    html('div', { class: 'key' },
+      html('span', {}, keySymbol(svg('path', { class: 'mean', d: 'M0 7H14' })), 'mean'),
+      html('span', {}, keySymbol(svg('path', { class: 'spread', d: 'M0 1H14V13H0z' })), 'lowest to highest'),
+      html('span', {}, keySymbol(svg('rect', { class: `step ${series.label}`, y: 3, width: 14, height: 8 })), `each step's label; the worst is ${series.label}`)));
+}
+
+/** A step of whole periods that cuts the network's part of a window into 60 at most. @param {string | number} from @param {string | number} to */
+export function stepFor(from, to) {
+  const seconds = (new Date(to).getTime() - Math.max(new Date(from).getTime(), Date.parse(status.start))) / 1000;
+  return `${Math.max(1, Math.ceil(seconds / 60 / status.period_seconds)) * status.period_seconds}s`;
+}
+
+/** @type {WeakMap<HTMLElement, {asked: string, at: number}>} */
+const latest = new WeakMap();
+
+/** Fetches and draws a trend, unless the same was asked a moment ago. @param {HTMLElement} element @param {Record<string, string>} params */
+export async function showTrend(element, params) {
+  const [before, mine] = [latest.get(element), { asked: JSON.stringify(params), at: performance.now() }];
+  if (before?.asked === mine.asked && mine.at - before.at < 2500) return;
+  if (before?.asked !== mine.asked) patch(element);
+  latest.set(element, mine);
+  try {
+    const series = await get('v1/series', params, 30000);
+    if (latest.get(element)?.asked === mine.asked) draw(element, series);
+  } catch (error) {
+    if (latest.get(element) === mine) patch(element, html('p', { class: 'quiet' }, `No trend: ${messageOf(error)}`));
+  }
+}
