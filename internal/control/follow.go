@@ -12,6 +12,8 @@ type follower struct {
 	clock    *timekeeping
 	deadline *deadline
 	backlog  backlog
+	// owned is the subregions whose logs queries wait for. The others give way on a full link.
+	owned network.Span
 }
 
 // catchUp fetches what the holder claims and the ledger lacks. Once nothing
@@ -38,9 +40,10 @@ func (f *follower) catchUp(h *holder) (caughtUp bool) {
 		return false
 	}
 	f.pull(h, &h.office)
-	if h.data.FarAhead() {
+	switch {
+	case h.data.FarAhead():
 		f.awaitTurn(h)
-	} else {
+	case f.owned.Contains(h.sub.index) || !h.node.crowded():
 		f.pull(h, &h.data)
 	}
 	return false
@@ -57,7 +60,7 @@ func (f *follower) beginsToLag(h *holder) bool {
 
 func (f *follower) pull(h *holder, source *replica.Source) {
 	// A long reply on a slow link makes a node seem down. Asking again would queue another behind it.
-	if h.node.down && source.Awaited(f.clock.Now(), stallPatience) {
+	if (h.node.down || h.node.crowded()) && source.Awaited(f.clock.Now(), stallPatience) {
 		return
 	}
 	if fetch := source.Pull(f.clock.Now()); fetch != nil {

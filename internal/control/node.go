@@ -171,7 +171,7 @@ func (n *Node) assemble() {
 	serial := uint64(n.Incarnation) >> 2
 	n.deadline = deadline{length: n.Plan.Deadline, grace: n.Grace}
 	n.probes = prober{out: n.Out, log: n.Log, clock: &n.clock, deadline: &n.deadline, nodes: n.nodes, round: serial}
-	n.follower = follower{out: n.Out, clock: &n.clock, deadline: &n.deadline}
+	n.follower = follower{owned: n.owned, out: n.Out, clock: &n.clock, deadline: &n.deadline}
 	n.inquiries = inquirer{out: n.Out, clock: &n.clock, public: n.public, serial: serial, open: map[uint64]*inquiry{}}
 	n.lookout = lookout{plan: n.Plan, ledger: n.ledger, owned: n.owned, rules: &n.rules, calmSince: map[standingRule]network.Time{},
 		logOf:  func(s int) *alarm.Log { return n.subregion(s).alarms },

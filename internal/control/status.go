@@ -25,6 +25,8 @@ type storageNode struct {
 	// down is set by the prober once a reply is overdue, until one comes in
 	// time. No query waits for a node that is down.
 	down bool
+	// disconnected is set if its link has broken since it was last up.
+	disconnected bool
 	// faltered is set if it has been down, restarted or in trouble since the detector last asked.
 	faltered bool
 
@@ -71,7 +73,9 @@ func (n *Node) takeStatus(node *storageNode, s *peer.Status) {
 	if revived {
 		node.probing.wanted = slices.ContainsFunc(node.holders, func(h *holder) bool { return len(h.sub.waiting) > 0 })
 	}
-	if revived || restarted {
+	// A far node that was only late still has the requests, and their replies are in its queue.
+	if restarted || revived && (!node.far() || node.disconnected) {
+		node.disconnected = false
 		n.forgetRequests(node)
 	}
 	if restarted {
@@ -116,6 +120,7 @@ func (n *Node) Disconnected(now network.Time, index int) {
 	n.lock(now)
 	defer n.mu.Unlock()
 	if n.reached.Contains(index) {
+		n.node(index).disconnected = true
 		n.markDown(n.node(index))
 	}
 }

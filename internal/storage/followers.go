@@ -79,14 +79,16 @@ func (fs *followers) far() bool {
 	return slices.ContainsFunc(fs.all, func(f *follower) bool { return f.trip.Far() })
 }
 
-// push sends a batch that the node has just sealed.
+// push sends a batch that the node has just sealed. While the link is full,
+// followers that no query waits on are left to fetch it later.
 func (fs *followers) push(now network.Time, push *peer.Message, urgent bool) {
 	for _, f := range fs.all {
-		if now.Sub(f.probed) > pushFor {
+		owner := f.owned.Contains(push.Push.Log.Subregion)
+		if now.Sub(f.probed) > pushFor || !owner && fs.uplink.late {
 			continue
 		}
 		fs.uplink.sendNow(now, f.addr, push, len(push.Push.Signed))
-		if f.trip.Far() && f.owned.Contains(push.Push.Log.Subregion) && len(push.Push.Signed) < peer.MaxDatagram {
+		if f.trip.Far() && owner && len(push.Push.Signed) < peer.MaxDatagram {
 			r := repeat{push: push, left: repeats, due: network.Never}
 			if urgent {
 				r.due = now.Add(f.trip.Spacing())
@@ -98,7 +100,7 @@ func (fs *followers) push(now network.Time, push *peer.Message, urgent bool) {
 
 // repeat sends a follower's tail again, in order.
 func (fs *followers) repeat(now network.Time, f *follower) {
-	if fs.uplink.busy(now) {
+	if fs.uplink.busy(now) || fs.uplink.late {
 		f.tail = nil
 	}
 	for i := range f.tail {

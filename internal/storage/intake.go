@@ -111,7 +111,7 @@ func (n *Node) accept(h report.Header, sealed []byte, via int) {
 			return
 		}
 	}
-	if !n.accepting() {
+	if !n.accepting() || (n.uplink.late || n.uplink.busy(n.now)) && n.awaitsReceipt(&h) {
 		return
 	}
 	if h.HasReading {
@@ -136,6 +136,15 @@ func (n *Node) accept(h report.Header, sealed []byte, via int) {
 	if len(n.open) == archive.MaxEntries || n.openBytes >= sealBytes {
 		n.seal()
 	}
+}
+
+// awaitsReceipt reports whether the same reading has been taken and its receipt
+// is still to come. Logging it again would only load a full backhaul further.
+func (n *Node) awaitsReceipt(h *report.Header) bool {
+	return h.HasReading && slices.ContainsFunc(n.recent[:], func(m memory) bool {
+		e := m.bySlot[h.Slot]
+		return e != nil && e.Value == h.Value && e.Subregion == h.Subregion && !e.abandoned && !e.receipts[0].ready && !e.receipts[1].ready
+	})
 }
 
 // sealBy returns when a report that has just come must be sealed.
