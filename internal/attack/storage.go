@@ -42,10 +42,11 @@ type turncoat struct {
 }
 
 // Storage opens a storage node with the given function, and wraps it if it is ever captured.
-func (g *Gang) Storage(index int, own keys.Storage, outlets Outlets, open func(Outlets) (Node, error)) (Node, error) {
+// Whoever captured it before its keys were issued does not have them.
+func (g *Gang) Storage(index int, own keys.Storage, issued network.Time, outlets Outlets, open func(Outlets) (Node, error)) (Node, error) {
 	var plots []*plot
 	for _, p := range g.plots {
-		if p.OnStorage() && (p.Subregion == index || p.Kind == Collude && slices.Contains(g.Plan.Backups(p.Subregion), index)) {
+		if p.OnStorage() && p.From >= issued && (p.Subregion == index || p.Kind == Collude && slices.Contains(g.Plan.Backups(p.Subregion), index)) {
 			plots = append(plots, p)
 		}
 	}

@@ -91,6 +91,9 @@ func (t *trial) run(ctx context.Context, sc *scenario.Scenario) error {
 			return err
 		}
 		t.answerAlarms(false)
+		if step.What == scenario.Revoke { // a receipt no longer binds the system to keep its reading
+			t.capturedSensors[step.Who.String()] = true
+		}
 		if err := t.RunUntil(ctx, step.At+time.Millisecond); err != nil {
 			return err
 		}

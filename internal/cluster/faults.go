@@ -29,6 +29,9 @@ func (c *Cluster) newMember(who peer.Addr) *member {
 
 // CheckFault reports why a fault makes no sense in this cluster.
 func (d *Directory) CheckFault(f scenario.Fault) error {
+	if f.What == scenario.Rekey {
+		return errors.New("only the simulator takes rekey as a fault: on real processes, use 'levee rekey'")
+	}
 	return f.CheckAmong(d.Plan, d.Count(f.Who.Role))
 }
 

@@ -52,9 +52,10 @@ func (c *Cluster) doer(f scenario.Fault) func(scenario.Fault) error {
 	return nil
 }
 
-// operate does the operator's part in retiring or enrolling sensors.
+// operate does the operator's part in retiring, enrolling or revoking sensors.
 func (c *Cluster) operate(f scenario.Fault) error {
-	control, err := client.New(client.Config{Servers: c.info.Control, Token: c.info.Token, CA: c.info.CA})
+	info := c.Info()
+	control, err := client.New(client.Config{Servers: info.Control, Token: info.Token, CA: info.CA, Generations: info.Generations})
 	if err != nil {
 		return err
 	}

@@ -95,6 +95,9 @@ func (p *Process) Suffer(ctx context.Context, f scenario.Fault) error {
 			return fmt.Errorf("%s %w: it is not running; restart it first", f, ErrRefused)
 		}
 		return p.pause(ctx, f)
+	case scenario.Rekey: // its peers cut it off, each as it hears of that
+		p.recordFault(f)
+		return nil
 	case scenario.Heal:
 		return p.heal(ctx)
 	default:

@@ -46,6 +46,17 @@ type Statement struct {
 	ordersV1 [][]ledger.OrderV1
 }
 
+// AddKeys takes every key that a storage node has had, oldest first.
+func (s *Statement) AddKeys(node int, all []ed25519.PublicKey) {
+	if s.Storage == nil {
+		s.Storage, s.Rekeyed = map[int]ed25519.PublicKey{}, map[int][]ed25519.PublicKey{}
+	}
+	s.Storage[node] = all[0]
+	if len(all) > 1 {
+		s.Rekeyed[node] = all[1:]
+	}
+}
+
 // file is an ordinary answer with one more field, so that any tool can read it.
 // The signed statement holds a second copy of the answer. The two are compared
 // by value, so reformatting the file does no harm and a change can be named.

@@ -83,7 +83,7 @@ func (w *World) Sensors(ids []network.SensorID, own func(network.SensorID) keys.
 // Schedule adds a fault or a repair, for the sensors here that it strikes.
 func (s *Sensors) Schedule(f scenario.Fault) {
 	for _, id := range f.Victims(s.world.Plan) {
-		if s.state[id] != nil && !f.OrderOnly {
+		if s.state[id] != nil && !f.OrderOnly && f.What != scenario.Revoke {
 			s.steps.Add(s.world.Plan.Start.Add(f.At), step{id, f.What})
 		}
 	}

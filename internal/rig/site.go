@@ -1,6 +1,7 @@
 package rig
 
 import (
+	"crypto/ed25519"
 	"time"
 
 	"example.com/levee/internal/air"
@@ -28,8 +29,12 @@ func (w *World) Site(now network.Time, o storage.Options, port air.Port) (Site, 
 	gateway := mesh.NewGateway(w.Plan, o.Index, port, func(now network.Time, sealed []byte) { s.node.Hear(now, sealed) })
 	s.Hailer = mesh.NewHailer(gateway, func(now network.Time) { s.honest.node.Reached(now.Add(s.honest.offset)) })
 	o.Hail = s.Hail
+	var issued network.Time
+	if o.Revisions != nil {
+		issued = network.TimeOf(o.Revisions.State().IssuedAt(o.Keys.Signer.Public().(ed25519.PublicKey)).UTC())
+	}
 	var err error
-	s.node, err = w.gang.Storage(o.Index, o.Keys, attack.Outlets{Out: o.Out, Air: s.Acknowledge}, func(out attack.Outlets) (attack.Node, error) {
+	s.node, err = w.gang.Storage(o.Index, o.Keys, issued, attack.Outlets{Out: o.Out, Air: s.Acknowledge}, func(out attack.Outlets) (attack.Node, error) {
 		o.Out = out.Out
 		o.Air = func(now network.Time, receipts []report.Receipt) { out.Air(now.Add(-s.honest.offset), receipts) }
 		s.honest.node, err = storage.Open(now, o)

@@ -110,22 +110,27 @@ const (
 	// switches it off and has an operator retire it.
 	Enroll Action = "enroll"
 	Retire Action = "retire"
+	// Revoke has an operator revoke a sensor, which stays on.
+	Revoke Action = "revoke"
+	// Rekey has an operator rekey a process, which keeps its old keys until it is
+	// next started. A thief goes on using a storage node's. It is for the simulator.
+	Rekey Action = "rekey"
 )
 
 // actions lists what can be done to each role.
 var actions = map[Role][]Action{
-	Storage:   {Kill, Restart, Pause, Resume, Wipe, PowerLoss, Snapshot, Rollback, Corrupt, Cut, Slow, FillDisk, SkewClock, Heal},
-	Control:   {Kill, Restart, Pause, Resume, Wipe, PowerLoss, Snapshot, Rollback, Corrupt, Cut, Slow, FillDisk, SkewClock, Heal},
+	Storage:   {Kill, Restart, Pause, Resume, Wipe, PowerLoss, Snapshot, Rollback, Corrupt, Cut, Slow, FillDisk, SkewClock, Heal, Rekey},
+	Control:   {Kill, Restart, Pause, Resume, Wipe, PowerLoss, Snapshot, Rollback, Corrupt, Cut, Slow, FillDisk, SkewClock, Heal, Rekey},
 	Radio:     {Kill, Restart, Pause, Resume},
 	Sensors:   {Kill, Restart, Pause, Resume},
 	Cluster:   {Kill, Restart, PowerLoss},
-	Sensor:    {Kill, Restart, Strand, Heal, Enroll, Retire},
+	Sensor:    {Kill, Restart, Strand, Heal, Enroll, Retire, Revoke},
 	Subregion: {Kill, Restart, Strand, Heal, Retire, Enroll},
 }
 
 // repairs gives the action that ends each lasting one.
 var repairs = map[Action]Action{
-	Kill: Restart, Wipe: Restart, PowerLoss: Restart, Rollback: Restart, Corrupt: Restart, Pause: Resume,
+	Kill: Restart, Wipe: Restart, PowerLoss: Restart, Rollback: Restart, Corrupt: Restart, Rekey: Restart, Pause: Resume,
 	Cut: Heal, Slow: Heal, FillDisk: Heal, SkewClock: Heal, Strand: Heal, Retire: Enroll,
 }
 
@@ -199,7 +204,7 @@ func (f Fault) Starvation() (cpu float64, delay time.Duration) {
 }
 
 // IsOrder reports whether an operator has a part in the action.
-func (f Fault) IsOrder() bool { return f.What == Retire || f.What == Enroll }
+func (f Fault) IsOrder() bool { return f.What == Retire || f.What == Enroll || f.What == Revoke }
 
 // IsRepair reports whether the action ends a fault.
 func (f Fault) IsRepair() bool {
@@ -280,7 +285,7 @@ func (f Fault) checkOptions() error {
 		return fmt.Errorf("file %q: %w", f.File, badPattern)
 	case f.Harm != "" && !slices.Contains(damage.Kinds, f.Harm):
 		return fmt.Errorf("unknown harm %q: use one of %v", f.Harm, damage.Kinds)
-	case f.OrderOnly && !f.IsOrder():
+	case f.OrderOnly && f.What != Retire && f.What != Enroll:
 		return errors.New("only retire and enroll take order_only")
 	case f.Share != 0 && f.Who.Role != Subregion:
 		return errors.New("only a subregion takes a share")

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"crypto/ed25519"
 	"errors"
 	"net/http"
 	"time"
@@ -75,7 +74,6 @@ func (s *Server) proof(c *call) error {
 	q.resolved.Watermark = s.watermarkFor(c, &q.resolved)
 	statement := proof.Statement{
 		Query: q.Values().Encode(), Answer: *emptyAnswer(&q.resolved), Control: s.Index, Network: s.Plan.Config,
-		Storage: map[int]ed25519.PublicKey{}, Rekeyed: map[int][]ed25519.PublicKey{},
 	}
 	for _, sh := range shardProof.across(s, c, q.resolved.Subregions, proofPatience, func(subregions []int) control.Query {
 		part := q.resolved
@@ -93,11 +91,7 @@ func (s *Server) proof(c *call) error {
 		return err
 	}
 	for _, n := range control.Sources(s.Plan, q.resolved.Subregions) {
-		all := s.Node.StorageKeys(n)
-		statement.Storage[n] = all[0]
-		if len(all) > 1 {
-			statement.Rekeyed[n] = all[1:]
-		}
+		statement.AddKeys(n, s.Node.StorageKeys(n))
 	}
 	statement.Issued, statement.Answer.Heading = s.Now(), query.Heading(s.Plan, q.Query, &statement.Answer)
 	text, err := proof.Sign(&statement, s.Authority)

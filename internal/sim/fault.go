@@ -7,6 +7,7 @@ import (
 
 	"example.com/levee/internal/disk"
 	"example.com/levee/internal/fault"
+	"example.com/levee/internal/network"
 	"example.com/levee/internal/peer"
 	"example.com/levee/internal/scenario"
 )
@@ -26,6 +27,9 @@ func (s *Simulation) apply(f scenario.Fault) {
 		return
 	}
 	for _, p := range s.targets(f.Who) {
+		if f.What == scenario.Rekey {
+			p.rekey()
+		}
 		s.mustSuffer(p.faults.Suffer(context.Background(), f))
 	}
 }
@@ -43,7 +47,9 @@ func (s *Simulation) applyInField(f scenario.Fault) {
 	for _, h := range s.sensors {
 		h.change(func() { h.sensors.Tick(s.now) })
 	}
-	if f.IsOrder() {
+	if f.What == scenario.Revoke {
+		s.RevokeSensor(network.SensorID(f.Who.Index))
+	} else if f.IsOrder() {
 		for _, id := range f.Victims(s.Plan) {
 			s.ActOnSensor(id, string(f.What))
 		}

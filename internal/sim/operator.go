@@ -18,6 +18,8 @@ const (
 	observeEvery = 2 * time.Second
 	// actAgainAfter is how long the operator waits for an action to be confirmed.
 	actAgainAfter = 5 * time.Second
+
+	operatorName = "simulated operator"
 )
 
 func (s *Simulation) observe() {
@@ -127,7 +129,7 @@ func (s *Simulation) act(subregion int, what, subject string, call func(*control
 			return
 		}
 		h.do(func() {
-			a := api.Action{At: h.time().Stamp(), What: what, Subject: subject, By: "simulated operator"}
+			a := api.Action{At: h.time().Stamp(), What: what, Subject: subject, By: operatorName}
 			err := call(h, a, func() {
 				settled = true
 				if s.options.Confirmed != nil {

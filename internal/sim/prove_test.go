@@ -27,8 +27,10 @@ func (s *Simulation) ProveAndVerify(ctx context.Context, asked api.Query) (*proo
 	if err := s.RunUntil(ctx, s.Elapsed()+3*time.Second); err != nil || !ready || h.control != node {
 		return nil, err
 	}
-	statement := proof.Statement{Query: asked.Values().Encode(), Issued: s.now, Network: s.Plan.Config, Storage: s.public.Storage,
-		Answer: *q.EmptyAnswer()}
+	statement := proof.Statement{Query: asked.Values().Encode(), Issued: s.now, Network: s.Plan.Config, Answer: *q.EmptyAnswer()}
+	for _, n := range control.Sources(s.Plan, q.Subregions) {
+		statement.AddKeys(n, node.StorageKeys(n))
+	}
 	statement.Sections = append(statement.Sections, ticket.Prove(&statement.Answer))
 	statement.Answer.Heading = query.Heading(s.Plan, asked, &statement.Answer)
 	text, err := proof.Sign(&statement, s.authority)

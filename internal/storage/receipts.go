@@ -51,6 +51,8 @@ type receiptTag struct {
 type preference struct {
 	preferred     int
 	first, resent int
+	// generations are the backups' when they were last looked at.
+	generations [2]int
 }
 
 func (p *preference) choose(e *entry) int {
@@ -127,6 +129,7 @@ func (n *Node) release() {
 }
 
 func (n *Node) acknowledge(f *flight) {
+	n.preferRekeyed()
 	for i, e := range f.entries {
 		pair := n.ring.For(e.Sensor)
 		if e.Subregion != n.Index {

@@ -49,3 +49,12 @@ func (n *Node) screen(from peer.Addr, m *peer.Message) bool {
 // current reports whether a partner may send the batch. One under a key that has
 // been replaced is taken only from the control center, which knows what is pinned.
 func (n *Node) current(b *archive.Batch) bool { return !b.Superseded(n.Public) }
+
+// preferRekeyed turns to the shares of a backup that has new keys. That is how sensors learn to refuse its old ones.
+func (n *Node) preferRekeyed() {
+	for i, backup := range n.backups {
+		if generation := n.Revisions.State().Generation(storageAddr(backup).Process()); generation > n.generations[i] {
+			n.generations[i], n.preferred = generation, i
+		}
+	}
+}
