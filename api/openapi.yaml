@@ -103,6 +103,7 @@ paths:
             Levee-Label: {$ref: "#/components/headers/Label"}
             Levee-Watermark: {$ref: "#/components/headers/Watermark"}
             Levee-Degraded: {$ref: "#/components/headers/Degraded"}
+            Levee-Round-Trip: {$ref: "#/components/headers/RoundTrip"}
           content: {application/json: {schema: {$ref: "#/components/schemas/Series"}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/proof:
@@ -435,6 +436,9 @@ components:
   headers:
     Label: {required: true, schema: {$ref: "#/components/schemas/Label"}}
     Watermark: {required: true, schema: {$ref: "#/components/schemas/Time"}}
+    RoundTrip:
+      description: The longest round trip to a storage node in milliseconds, if that is across a backhaul. Every answer takes about so long.
+      schema: {type: integer}
     Degraded:
       description: The answer is unavailable, and this process cannot vouch for most of its subregions. Another replica may do better.
       schema: {type: boolean}
@@ -471,6 +475,7 @@ components:
         Levee-Label: {$ref: "#/components/headers/Label"}
         Levee-Watermark: {$ref: "#/components/headers/Watermark"}
         Levee-Degraded: {$ref: "#/components/headers/Degraded"}
+        Levee-Round-Trip: {$ref: "#/components/headers/RoundTrip"}
       content:
         application/json: {schema: {$ref: "#/components/schemas/Answer"}}
         text/csv: {schema: {type: string, description: "One table, whose last record is `end`."}}
@@ -481,6 +486,7 @@ components:
         Levee-Label: {$ref: "#/components/headers/Label"}
         Levee-Watermark: {$ref: "#/components/headers/Watermark"}
         Levee-Degraded: {$ref: "#/components/headers/Degraded"}
+        Levee-Round-Trip: {$ref: "#/components/headers/RoundTrip"}
       content: {application/json: {schema: {$ref: "#/components/schemas/Overview"}}}
     Proof:
       description: The proof. The status is 409 if the answer is not complete and `require=complete` was given.
@@ -488,6 +494,7 @@ components:
         Levee-Label: {$ref: "#/components/headers/Label"}
         Levee-Watermark: {$ref: "#/components/headers/Watermark"}
         Levee-Degraded: {$ref: "#/components/headers/Degraded"}
+        Levee-Round-Trip: {$ref: "#/components/headers/RoundTrip"}
       content: {application/json: {schema: {$ref: "#/components/schemas/Proof"}}}
     Action:
       description: The action is on two disks.

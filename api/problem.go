@@ -19,6 +19,11 @@ const UnsureHeader = "Levee-Unsure"
 // The fault may be its own, so another replica may have a better answer.
 const DegradedHeader = "Levee-Degraded"
 
+// RoundTripHeader is the longest round trip, in milliseconds, from the control
+// center to a storage node. An answer has it if that is across a backhaul, since
+// every answer takes so long and a client should not give up on the server sooner.
+const RoundTripHeader = "Levee-Round-Trip"
+
 // OverloadProblem is the Type of a Problem that only too many requests have caused:
 // this client's if the status is 429, or everyone's if it is 503.
 const OverloadProblem = "urn:levee:overload"

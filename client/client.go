@@ -41,6 +41,7 @@ type Config struct {
 	Spread bool `json:"-"`
 	// Patience is how long a server may send nothing before the next is asked
 	// as well. The default is just over the servers' 400 ms wait for a storage node.
+	// Across a backhaul, one and a half times RoundTrip is added.
 	Patience time.Duration `json:"-"`
 }
 
@@ -54,10 +55,11 @@ type Client struct {
 	home   int
 	bearer string
 	// agent tells this client from others at its address, for the server's fair shares.
-	agent    string
-	spread   bool
-	patience time.Duration
-	http     *http.Client
+	agent     string
+	spread    bool
+	patience  time.Duration
+	roundTrip atomic.Int64
+	http      *http.Client
 	// streams has small buffers, since a program may hold thousands.
 	streams *http.Client
 	turn    atomic.Uint64

@@ -108,6 +108,7 @@ type request struct {
 
 // first returns the first whole reply of any of the servers.
 func (c *Client) first(ctx context.Context, servers []*server, patience time.Duration, req request) (*Reply, error) {
+	patience += c.RoundTrip() * 3 / 2
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	r := race{waiting: servers, outcomes: make(chan outcome, len(servers)), progress: newProgress()}
@@ -226,6 +227,7 @@ func (c *Client) attempt(ctx context.Context, s *server, r request, p *progress)
 		return nil, err
 	}
 	defer resp.Body.Close()
+	c.noteRoundTrip(resp.Header)
 
 	size := min(resp.ContentLength, 64<<20)
 	if size < 0 { // only large answers come without a length

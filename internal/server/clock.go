@@ -34,7 +34,7 @@ func (s *Server) checkedNow() (network.Time, error) {
 			return now, nil
 		}
 		verdict, by := s.Node.Clock(now)
-		if verdict.Wrong() || verdict == clock.Unchecked && waited >= s.Plan.Deadline {
+		if verdict.Wrong() || verdict == clock.Unchecked && waited >= s.Plan.Deadline+s.Node.RoundTrip() {
 			return now, problem(http.StatusServiceUnavailable, "%s: ask another control process", s.Node.ClockTrouble(verdict, by))
 		}
 		s.Wake()

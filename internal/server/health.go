@@ -39,8 +39,9 @@ type health struct {
 	degraded bool
 }
 
-// markDegraded tells the client if another replica may have a better answer.
+// markDegraded tells the client if another replica may have a better answer, and how long to wait for one.
 func (s *Server) markDegraded(c *call, a *api.Answer) {
+	markRoundTrip(c, s.Node.RoundTrip())
 	if s.degraded(a) {
 		c.header().Set(api.DegradedHeader, "true")
 	}

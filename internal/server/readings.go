@@ -62,6 +62,7 @@ func (s *Server) announce(c *call, q *asked, a *api.Answer) (status int) {
 	c.header().Set(api.WatermarkHeader, a.Watermark.String())
 	s.metrics.answers[a.Label].Inc()
 	s.markDegraded(c, a)
+	markRoundTrip(c, s.roundTrip())
 	if q.RequireComplete && a.Label != api.Complete {
 		return http.StatusConflict
 	}

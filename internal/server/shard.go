@@ -44,13 +44,17 @@ func (s *Server) shardPatience() time.Duration {
 
 // remote asks another shard's replicas.
 func (op shardCall[In, Out]) remote(ctx context.Context, s *Server, who admit.Client, shard int, patience time.Duration, in In) (out Out, err error) {
+	other := s.clients().byShard[shard]
+	if patience >= s.shardPatience() { // the call may wait for that shard's storage nodes
+		patience += 3 * other.client.RoundTrip()
+	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	body, err := json.Marshal(in)
 	if err != nil {
 		return out, err
 	}
-	reply, err := s.clients().byShard[shard].post(ctx, shardPrefix+op.name+"?"+onBehalfOf(who), body)
+	reply, err := other.post(ctx, shardPrefix+op.name+"?"+onBehalfOf(who), body)
 	if err != nil {
 		s.metrics.shardFailures.Inc()
 		s.Log.Debug("shard did not answer", "shard", shard, "call", op.name, "error", err)
