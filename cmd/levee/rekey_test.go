@@ -1,0 +1,122 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"example.com/levee/api"
+	"example.com/levee/client"
+)
+
+// with returns a client of one control process that shows another token.
+func (r running) with(control int, token string) *client.Client {
+	r.Helper()
+	info := r.info()
+	c, err := client.New(client.Config{Servers: info.Control[control:][:1], Token: token, CA: info.CA})
+	if err != nil {
+		r.Fatal(err)
+	}
+	r.Cleanup(c.Close)
+	return c
+}
+
+func (r running) requireRefused(control int, token string) {
+	r.Helper()
+	_, err := r.with(control, token).Status(r.Context())
+	if p, _ := errors.AsType[*api.Problem](err); p == nil || p.Status != http.StatusUnauthorized {
+		r.Fatalf("control %d answered a token that has been ended with %v", control, err)
+	}
+}
+
+func TestTokensSayWhoActedAndEndEverywhere(t *testing.T) {
+	t.Parallel()
+	_, r := up(t, t.TempDir(), small, "--set", "deployment.shard_size=2")
+	r.awaitComplete()
+	lines := strings.Fields(levee(t, 0, "tokens", "add", "dana", "--role", "operator", "--dir", r.dir))
+	token := lines[len(lines)-1]
+	levee(t, 1, "tokens", "add", "dana", "--dir", r.dir)
+	if action, err := r.with(3, token).ActOnSensor(t.Context(), 1, "retire", api.Note{By: "someone else"}); err != nil || action.By != "dana" {
+		t.Fatalf("the log has %+v: %v", action, err)
+	}
+
+	r.fault("kill control 1")
+	revoked := false
+	for _, err := range r.with(2, token).Events(t.Context(), api.StreamQuery{Query: recent()}) {
+		if p, _ := errors.AsType[*api.Problem](err); revoked && p != nil && p.Status == http.StatusUnauthorized {
+			break
+		}
+		if !revoked {
+			revoked = strings.Contains(levee(t, 0, "tokens", "revoke", "dana", "--dir", r.dir), "revoke-token")
+		}
+	}
+	r.fault("restart control 1")
+	for control := range 4 {
+		eventually(t, "a control process that is ready", func() bool {
+			_, err := r.with(control, r.info().Token).Status(t.Context())
+			return err == nil
+		})
+		r.requireRefused(control, token)
+	}
+
+	first := r.info().Access
+	levee(t, 0, "rekey", "control", "2", "--dir", r.dir)
+	for control := range 4 {
+		r.requireRefused(control, first.Token)
+		r.requireRefused(control, first.ViewerToken)
+	}
+	r = open(t, r.dir)
+	r.awaitComplete()
+	if said := levee(t, 0, "revisions", "--dir", r.dir); strings.Count(said, "token dana") != 2 || !strings.Contains(said, "control 2") {
+		t.Errorf("the revisions are:\n%s", said)
+	}
+}
+
+func TestAStolenMachineIsLockedOut(t *testing.T) {
+	t.Parallel()
+	dir, port, hosts := t.TempDir(), freePorts(t, 40), filepath.Join(t.TempDir(), "hosts")
+	list := fmt.Appendf(nil, "hq 127.0.0.1:%d control,radio,sensors\na 127.0.0.1:%d storage,control\nb 127.0.0.1:%d storage\nc 127.0.0.1:%d storage\n", port, port+10, port+20, port+30)
+	if err := os.WriteFile(hosts, list, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	levee(t, 0, "init", small, "--hosts", hosts, "--dir", dir, "--record", "--start-in", "5s")
+	truths, ups := []string{dir}, map[string]*command{}
+	start := func(host string) {
+		share := filepath.Join(t.TempDir(), host)
+		levee(t, 0, "init", "--host", host, "--dir", dir, "--out", share)
+		truths, ups[host] = append(truths, share), begin(t, "up", "--host", host, "--dir", share)
+	}
+	for _, host := range []string{"hq", "a", "c", "b"} {
+		start(host)
+	}
+	r := open(t, dir)
+	before := r.awaitComplete()
+	load := begin(t, "load", "--dir", dir, "--for", "1h")
+
+	levee(t, 0, "rekey", "storage", "1", "--dir", dir)
+	r.requireUnavailable(1)
+	stolen := truths[len(truths)-1]
+	awaitReady(t, ups["b"], stolen)
+	levee(t, 0, "fault", "restart", "storage", "1", "--dir", stolen)
+	r.awaitComplete(3)
+	r.requireUnavailable(1)
+
+	ups["b"].end(syscall.SIGTERM)
+	start("b")
+	r.requireRows(before)
+	r.awaitComplete()
+	eventually(t, "three copies", func() bool {
+		status, err := r.client.Status(t.Context())
+		return err == nil && !slices.ContainsFunc(status.Nodes, func(n api.Node) bool { return n.Copies < 3 })
+	})
+	proof := filepath.Join(t.TempDir(), "proof.json")
+	<-begin(t, "query", "pressure > 0", "--subregions", "1", "--last", "10m", "--proof", proof, "--dir", dir).exited
+	levee(t, 0, "verify", proof, "--dir", dir)
+	requirePromisesKept(t, load, truths...)
+}
