@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"math/rand/v2"
 	"net/http"
 	"time"
 
@@ -18,17 +19,24 @@ const (
 	// streamQuiet is how long a stream's server may send nothing. One that is
 	// well sends something every half second, even while it waits for storage.
 	streamQuiet = 1250 * time.Millisecond
-	// mostLate is how much later than its promptest a label may come. Past that
-	// the events have queued up somewhere, and a new answer is the way to catch up.
-	mostLate = 4 * time.Second
+	// longestQuiet is for a stream that has nowhere else to go, or has only just
+	// moved. Servers that are all busy are not helped by streams changing places.
+	longestQuiet = 8 * time.Second
+	// A label that comes lateLabel later than the promptest is not believed. Past
+	// mostLate the events have queued up somewhere, and a new answer is the way to catch up.
+	lateLabel = 1500 * time.Millisecond
+	mostLate  = 8 * time.Second
+	// A server that sends no labels is left after unlabelledStay, and up to twice as much again.
+	unlabelledStay = 5 * time.Second
 	// degradedStay is how long to stay with a degraded server after trying another.
 	degradedStay = 5 * time.Second
 )
 
 var (
-	errQuiet    = errors.New("it has stopped sending")
-	errBehind   = errors.New("its events have fallen behind")
-	errDegraded = errors.New("it has lost most of its storage nodes")
+	errQuiet      = errors.New("it has stopped sending")
+	errBehind     = errors.New("its events have fallen behind")
+	errUnlabelled = errors.New("it has no time for the query")
+	errDegraded   = errors.New("it has lost most of its storage nodes")
 )
 
 // follow hands on one connection's events, and returns why it ended.
@@ -44,12 +52,26 @@ func (f *follower) follow(ctx context.Context, s *server) error {
 	}
 	defer body.Close()
 
-	lines := bufio.NewReader(watchedReader{body, quiet, streamQuiet})
+	alone, patience := len(f.client.servers) == 1, streamQuiet
+	if alone || time.Since(f.leftQuiet) < longestQuiet {
+		patience = longestQuiet
+	}
+	stay := unlabelledStay + rand.N(2*unlabelledStay)
+	unlabelled := time.AfterFunc(giveUpAfter, func() {
+		if !alone {
+			cancel(errUnlabelled)
+		}
+	})
+	defer unlabelled.Stop()
+	lines := bufio.NewReader(watchedReader{body, quiet, patience})
 	// promptest has the difference between the two clocks in it.
 	promptest := time.Duration(math.MaxInt64)
 	for {
 		e, err := readEvent(lines)
 		if err != nil {
+			if errors.Is(context.Cause(ctx), errQuiet) {
+				f.leftQuiet = time.Now()
+			}
 			return fmt.Errorf("the stream broke: %w", err)
 		}
 		if e.Label != nil {
@@ -58,11 +80,15 @@ func (f *follower) follow(ctx context.Context, s *server) error {
 			if age-promptest > mostLate {
 				return errBehind
 			}
+			if age-promptest > lateLabel {
+				continue
+			}
+			unlabelled.Reset(stay)
 		}
 		if !f.hand(ctx, arrival{event: e}) {
 			return ctx.Err()
 		}
-		if e.Label != nil && e.Label.Degraded && len(f.client.servers) > 1 && time.Since(f.leftDegraded) > degradedStay {
+		if e.Label != nil && e.Label.Degraded && !alone && time.Since(f.leftDegraded) > degradedStay {
 			f.leftDegraded = time.Now()
 			return errDegraded
 		}

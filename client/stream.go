@@ -120,22 +120,29 @@ type follower struct {
 	arrivals   chan arrival
 	// failures counts the connections in a row that gave no label.
 	failures int
-	// leftDegraded is when it last moved on from a server that had lost its storage nodes.
-	leftDegraded time.Time
+	// These are when it last moved on from a server that had lost its storage nodes, or gone quiet.
+	leftDegraded, leftQuiet time.Time
 }
 
 // retryPause, and up to as much again, passes once every server has failed in
 // turn. The spread keeps a crowd of streams from coming back all at once.
-const retryPause = 200 * time.Millisecond
+// overloadPause takes its place if one was overloaded.
+const (
+	retryPause    = 200 * time.Millisecond
+	overloadPause = 2 * time.Second
+)
 
 func (f *follower) run(ctx context.Context) {
 	for {
-		servers := f.client.order(f.subregions)
-		for _, s := range servers {
+		pause := retryPause
+		for _, s := range f.client.order(f.subregions) {
 			f.failures++
 			err := f.follow(ctx, s)
 			if ctx.Err() != nil || !f.hand(ctx, arrival{err: fmt.Errorf("%s: %w", s.base, err)}) || final(err) {
 				return
+			}
+			if p, refused := errors.AsType[*api.Problem](err); refused && p.Type == api.OverloadProblem {
+				pause = overloadPause
 			}
 			if !errors.Is(err, errBehind) {
 				s.shun()
@@ -144,7 +151,7 @@ func (f *follower) run(ctx context.Context) {
 		if f.failures > 0 {
 			select {
 			case <-ctx.Done():
-			case <-time.After(retryPause + rand.N(retryPause)):
+			case <-time.After(pause + rand.N(pause)):
 			}
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"slices"
 	"testing"
+	"time"
 
 	"example.com/levee/api"
 	"example.com/levee/client"
@@ -79,6 +80,17 @@ func TestAStreamWithoutLabelsIsUnavailable(t *testing.T) {
 	t.Parallel()
 	got := steps(t, func(words []string) bool { return len(words) == 3 }, streamer(t, answerEvent+labelEvent, true), streamer(t, "", true))
 	if !slices.Equal(got, []string{"answer", "complete", "unavailable"}) {
+		t.Errorf("got %v", got)
+	}
+}
+
+func TestALabelThatComesLateIsNotBelieved(t *testing.T) {
+	label := func(label api.Label, age time.Duration) string {
+		return fmt.Sprintf("event: label\ndata: {\"label\":%q,\"asked\":%q}\n\n", label, api.TimeOf(time.Now().Add(-age)))
+	}
+	text := answerEvent + label(api.Suspect, 0) + label(api.Complete, 3*time.Second) + changeEvent
+	got := steps(t, func(words []string) bool { return slices.Contains(words, "1 rows") }, streamer(t, text, true))
+	if slices.Contains(got, "complete") || !slices.Contains(got, "suspect") {
 		t.Errorf("got %v", got)
 	}
 }

@@ -55,3 +55,6 @@ Writes to sockets were 47% of the profile, and the feeds 2%. So the one further 
   | 1.3 | 3.1 s over 6 minutes | 0.59 s, 1.4 s |
 
   The first row's second figure is from a commit a few minutes older.
+- A feed that had no time for its rounds for 5 s used to end, to send its readers to the other replica. With the process starved to about one core, that fed on itself:
+  20,491 reconnections, each for a whole answer, and 13% of queries failed. Overload now costs only labels. The client decides when to leave, after a random 5 to 15 s,
+  waits longer after a refusal, and does not believe a label that comes late.

@@ -19,9 +19,6 @@ const (
 	joinSpacing = stream.AskEvery / 2
 	// mostHeldUp is how long a round may take beyond its wait for storage.
 	mostHeldUp = 600 * time.Millisecond
-	// mostOverload is how long a feed goes on while its rounds are turned away or
-	// held up. Its readers show unavailable meanwhile; ending it sooner would have them all ask again.
-	mostOverload = 5 * time.Second
 	// leastFeedBytes is about what a feed takes with an empty answer.
 	leastFeedBytes = 8 << 10
 )
@@ -53,9 +50,11 @@ type feed struct {
 	memory *admit.Pass
 	posted time.Time
 	// rounds are those under way, and answers takes them as they end.
-	rounds           int
-	answers          chan round
-	begun, confirmed time.Time
+	rounds  int
+	answers chan round
+	begun   time.Time
+	// labelled is set once a round has been used.
+	labelled bool
 	// waiting joined before a round that has begun, and has had no answer yet.
 	waiting []joined
 }
@@ -78,7 +77,7 @@ type joined struct {
 func newFeed(fs *feeds, name feedName, q api.StreamQuery, resolved query.Query, founder *call, memory *admit.Pass) *feed {
 	return &feed{
 		feeds: fs, name: name, query: q, resolved: resolved, founder: founder, woken: make(chan struct{}, 1), ended: make(chan struct{}),
-		events: stream.Feed{AllParts: q.AllParts}, memory: memory, postings: newPostings(), answers: make(chan round), confirmed: time.Now(),
+		events: stream.Feed{AllParts: q.AllParts}, memory: memory, postings: newPostings(), answers: make(chan round),
 	}
 }
 
@@ -142,7 +141,7 @@ func (f *feed) readNews() (joining bool, err error) {
 // begin starts a round, unless too many are under way.
 func (f *feed) begin(ctx context.Context) {
 	f.begun = time.Now()
-	if f.rounds > 0 && f.begun.Sub(f.posted) >= stream.AskEvery/2 {
+	if f.begun.Sub(f.posted) >= stream.AskEvery || f.rounds > 0 && f.begun.Sub(f.posted) >= stream.AskEvery/2 {
 		f.publish(keepAlive)
 	}
 	if f.rounds == stream.MostRounds {
@@ -199,12 +198,13 @@ func (f *feed) finish(r round) error {
 	f.rounds--
 	if err := cmp.Or(r.err, f.checkFresh(r.answer)); err != nil {
 		_, refused := errors.AsType[*admit.Refusal](err)
-		if (refused || overloadIn(err) != nil) && time.Since(f.confirmed) < mostOverload {
+		// Overload only costs labels. Ending the feed would have all its readers ask for whole answers.
+		if (refused || overloadIn(err) != nil) && f.labelled {
 			return nil
 		}
 		return err
 	}
-	f.confirmed = time.Now()
+	f.labelled = true
 	change, label := f.events.Confirm(r.Round, r.answer)
 	if label == nil {
 		return nil
