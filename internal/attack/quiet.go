@@ -52,7 +52,10 @@ func (c *cover) survey(p *plot, period network.Period) {
 	}
 	natural, ordinary := max(leastLoss, p.gang.ReportLoss), float64(max(1, len(members)-len(alarming)))
 	feigned := float64(len(p.capturedBy(plan.PeriodStart(period)))) / feignEvery / ordinary
-	tolerated := detect.Tolerated(natural + feigned + packetsPerReading*p.Budget)
+	perPuddle := detect.Puddle / plan.Length
+	tolerated := detect.Luck{
+		Loss: natural + feigned + packetsPerReading*p.Budget, Alarming: perPuddle * float64(len(alarming)), Ordinary: perPuddle * ordinary,
+	}.Tolerated()
 	c.period, c.worth, c.worst = period+1, tolerated*float64(len(alarming))/ordinary, 0
 	c.earn((tolerated - 1) * natural * float64(len(alarming)))
 	// Not every reading passes a mole, so it marks twice what it can afford.

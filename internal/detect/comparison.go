@@ -184,7 +184,7 @@ func (d *Detector) compare(s *subregion) {
 	play := func(cs *comparisons, next *network.Time, wait time.Duration) {
 		for ; next.Add(cellTime+wait) <= s.logged; *next = next.Add(cellTime) {
 			for i := range contrasts {
-				cs[i].play(contrasts[i].round(&s.census, *next), d.income*contrasts[i].share)
+				cs[i].play(contrasts[i].round(d.plan, &s.census, *next), d.income*contrasts[i].share)
 			}
 		}
 	}

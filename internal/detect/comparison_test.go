@@ -39,6 +39,7 @@ func TestComparisonsKeepToTheirAllowanceInAnyWeather(t *testing.T) {
 	const rounds, allowed = 20_000, 100
 	income := allowance(allowed / (rounds*cellTime + saveFor).Seconds())
 	random := rand.New(rand.NewPCG(1, 2))
+	plan := newLevee(t, 0).plan
 	var c census
 	var cs comparisons
 	alarms := 0
@@ -52,7 +53,7 @@ func TestComparisonsKeepToTheirAllowanceInAnyWeather(t *testing.T) {
 			}
 			c.add(s, 1)
 		}
-		cs[0].play(contrasts[0].round(&c, from), income)
+		cs[0].play(contrasts[0].round(plan, &c, from), income)
 		if wealth, _, _ := cs.best(); wealth >= 1 {
 			alarms++
 			cs.dismiss(network.Never)
@@ -112,8 +113,12 @@ func TestASensorThatLosesAllItsAlarmingReadingsRaisesNoAlarm(t *testing.T) {
 
 // sendCouriers adds three couriers to each alarming reading. The lost ones are
 // known only by their own notes.
-func (l *levee) sendCouriers(lost func() bool) {
+func (l *levee) sendCouriers(lost func(reading *report.Report) bool) {
+	edit := l.edit
 	l.edit = func(r *report.Report) {
+		if edit != nil {
+			edit(r)
+		}
 		for n := 0; n < 3 && r.Alarming(l.plan); n++ {
 			id := first + network.SensorID(l.random.IntN(180))
 			for uint8(id*37)/16 != r.X/16 {
@@ -124,7 +129,7 @@ func (l *levee) sendCouriers(lost func() bool) {
 			if len(l.notes[id]) < report.MaxNotes {
 				l.notes[id] = append(l.notes[id], report.Note{Slot: slot, Courier: true, Eighth: eighth, To: relay0 + network.SensorID(l.random.IntN(20))})
 			}
-			if !lost() {
+			if !lost(r) {
 				errand := report.Report{Header: report.Header{Slot: slot, Subregion: watched, X: r.X}}
 				l.detector.Report(l.now, watched, &errand, []report.Claim{r.Claim(l.plan)}, nil)
 			}
@@ -135,10 +140,11 @@ func (l *levee) sendCouriers(lost func() bool) {
 func TestDroppedCouriersAreEvidence(t *testing.T) {
 	l := newLevee(t, 23)
 	l.loss = 0.01
-	l.sendCouriers(func() bool { return l.random.Float64() < l.loss })
+	share := l.loss
+	l.sendCouriers(func(*report.Report) bool { return l.random.Float64() < share })
 	l.run(10 * time.Minute)
 	l.wantQuiet(t)
-	l.sendCouriers(func() bool { return l.random.Float64() < 0.2 })
+	share = 0.2
 	l.run(5 * time.Minute)
 	if alarms := l.alarms(); len(alarms) == 0 || !strings.Contains(alarms[0].Reason, "couriers") {
 		t.Errorf("got %+v", alarms)
@@ -209,4 +215,26 @@ func TestManyFramersWhoEachLieSeldomDoNotGetAWorkingRelayNamed(t *testing.T) {
 	if l.run(25 * time.Minute); len(l.alarms()) == 0 || slices.Contains(l.named(), "sensor 380") {
 		t.Errorf("%d alarms named %v", len(l.alarms()), l.named())
 	}
+}
+
+// Each alarming reading brings loss to its own 100 m, as flood_report_loss does.
+func TestWaterThatRaisesPressureAndLossTogetherRaisesNoAlarm(t *testing.T) {
+	l := newLevee(t, 28)
+	l.loss, l.alarming = 0, 0.02
+	wet := map[network.SensorID]bool{}
+	var puddles [5]int
+	l.edit = func(r *report.Report) {
+		if puddle := &puddles[int(r.X)*len(puddles)/256]; r.Alarming(l.plan) && !wet[r.Sensor] {
+			*puddle++
+		} else if !r.Alarming(l.plan) && wet[r.Sensor] {
+			*puddle--
+		}
+		wet[r.Sensor] = r.Alarming(l.plan)
+	}
+	l.drops = func(_ network.SensorID, r *report.Report) bool {
+		return l.random.Float64() < underWater*float64(puddles[int(r.X)*len(puddles)/256])/20
+	}
+	l.sendCouriers(func(r *report.Report) bool { return l.drops(0, r) })
+	l.run(8 * time.Hour)
+	l.wantQuiet(t)
 }

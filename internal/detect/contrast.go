@@ -24,11 +24,8 @@ const (
 	// cellSettle is how long after a cell its resends have shown what was in the lost sendings.
 	cellSettle = 3 * time.Second
 
-	// Urgent reports pick other relays than ordinary ones and retry less. So honest
-	// luck may lose leeway more of them, or excess of them more if that is less.
-	leeway, excess = 0.1, 0.003
-	// leastLoss keeps the odds finite in a calm.
-	leastLoss = 0.005
+	// lookBack is how much of the past sets the odds.
+	lookBack = 16 * cellTime
 )
 
 // contrast is what a comparison holds against what.
@@ -72,36 +69,29 @@ type round struct {
 }
 
 // round compares the cells that begin at the given time.
-func (k *contrast) round(c *census, from network.Time) (r round) {
-	loss, _ := c.sum(from.Add(-2*time.Minute), from, 0, strips-1, k.controls).share()
-	loss = max(leastLoss, loss)
+func (k *contrast) round(plan *network.Plan, c *census, from network.Time) (r round) {
+	loss, _ := c.sum(from.Add(-lookBack), from, 0, strips-1, k.controls).share()
+	// perPuddle counts the sensors that made some sendings, other than the one in hand.
+	perPuddle := func(of []class, back time.Duration, first, width int) float64 {
+		sent := c.sum(from.Add(cellTime-back), from.Add(cellTime), first, first+width-1, of).Sent
+		return float64(max(0, sent-1)) * plan.Period.Seconds() / back.Seconds() * Puddle / (plan.Length * float64(width) / strips)
+	}
+	readings := []class{alarming, erraticAlarming}
+	usual, ordinary := perPuddle(readings, lookBack, 0, strips), perPuddle(gauged, lookBack, 0, strips)
 	for first := 0; first < strips; first += cellStrips {
+		luck := Luck{Loss: loss, Alarming: max(usual, perPuddle(readings, lookBack/4, first, cellStrips)), Ordinary: ordinary}
 		cell := func(of []class) sample { return c.sum(from, from.Add(cellTime), first, first+cellStrips-1, of) }
 		targets, controls := cell(k.targets), cell(k.controls)
 		r.Targets, r.Controls = r.Targets.plus(targets), r.Controls.plus(controls)
-		honest := surprise(targets, controls, oddsOf(0, loss))
+		honest := surprise(targets, controls, luck.odds(0))
 		for i, g := range greeds {
-			r.nats[i] += honest - surprise(targets, controls, oddsOf(g.share, loss))
+			r.nats[i] += honest - surprise(targets, controls, luck.odds(g.share))
 		}
 	}
 	if r.Targets.Lost > 0 {
 		r.First, r.Latest = from, from.Add(cellTime)
 	}
 	return r
-}
-
-// oddsOf returns the odds ratio of dropping a share of the targets on top of
-// honest luck, where controls are lost at the given rate.
-func oddsOf(share, loss float64) float64 {
-	honest := 1 + min(leeway, excess/loss)
-	return honest + share/(loss*(1-share))
-}
-
-// Tolerated returns how many times as often as ordinary readings, which are lost
-// at the given rate, alarming ones can be lost without any bet gaining in the long run.
-func Tolerated(loss float64) float64 {
-	honest, odds := oddsOf(0, loss), oddsOf(greeds[0].share, loss)
-	return (odds - honest) / math.Log(odds/honest)
 }
 
 // surprise returns minus the log of the chance that a cell's losses split as they

@@ -396,3 +396,21 @@ func BenchmarkFlood(b *testing.B) {
 		l.run(time.Minute)
 	}
 }
+
+func TestOneReadingsResendsIntoADeadEndRaiseNoAlarm(t *testing.T) {
+	var trials []*trial
+	for n := range 3 {
+		lost := &trial{At: network.Time(0).Add(time.Duration(n) * time.Minute), Origin: air.Addr(100 + n), Bar: 14, Crowd: 1}
+		for attempt := range uint8(4) {
+			lost.Parts = append(lost.Parts, part{Who: 1, Heir: 1, Accuser: air.Addr(10*n) + air.Addr(attempt) + 2, Chance: 0.05, Failed: true, Stage: attempt})
+		}
+		// Its couriers are other origins.
+		for courier := range air.Addr(3) {
+			trials = append(trials, &trial{At: lost.At, Origin: 200 + 10*air.Addr(n) + courier, Courier: true, Crowd: 1, Parts: lost.Parts[courier : courier+1]})
+		}
+		trials = slices.Insert(trials, 4*n, lost)
+	}
+	if h, found := judge(trials, 200); found {
+		t.Errorf("three mishaps convict %+v", h)
+	}
+}

@@ -89,6 +89,8 @@ func (h *hypothesis) weigh(trials []*trial) *scales {
 // bunch nats at once, and after that at a pace that slows in a flood.
 const (
 	bunch = 8
+	// One reading, its resends and its couriers meet the same trouble, and count for this much.
+	oneReading = 4.5
 	// Paces are in nats a minute, and crowds in readings a minute.
 	usualPace, usualCrowd = 40, 20
 	leastPace             = 12
@@ -103,7 +105,7 @@ func (t *trial) pace() float64 {
 func (h *hypothesis) withstands(trials []*trial, price float64) bool {
 	s, limit := newScales(), accuserCap*price
 	accused, excused := map[air.Addr]float64{}, map[air.Addr]float64{}
-	room, newer := float64(bunch), network.Never
+	room, forReading, newer := float64(bunch), 0.0, network.Never
 	for t, p := range h.bets(trials) {
 		nats := t.evidence(p, h.habit)
 		// A node may say as much as it likes against itself.
@@ -122,8 +124,11 @@ func (h *hypothesis) withstands(trials []*trial, price float64) bool {
 		nats = min(nats, limit-accused[p.Accuser], limit-accused[t.Origin])
 		if t.Crowd > 0 {
 			room = min(bunch, room+t.pace()*newer.Sub(t.At).Minutes())
-			nats = min(nats, room)
-			room, newer = room-nats, t.At
+			if t.At != newer {
+				forReading = oneReading
+			}
+			nats = min(nats, room, forReading)
+			room, forReading, newer = room-nats, forReading-nats, t.At
 		}
 		if accused[p.Accuser] += nats; t.Origin != p.Accuser {
 			accused[t.Origin] += nats

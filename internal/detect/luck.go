@@ -1,0 +1,45 @@
+package detect
+
+import "math"
+
+// Luck is what decides how much more often than ordinary readings alarming ones
+// may be lost, with nobody dropping them.
+//
+// Water raises pressure and loss together, and does so in patches smaller than a
+// cell. An alarming reading is itself a sign of water where it was taken. If all
+// loss came from water, and a puddle held m alarming sensors on average, then an
+// alarming reading's would hold m+1. So the excess is at most 1/m of the loss:
+// much in a quiet subregion, and little in a flood.
+type Luck struct {
+	// Loss is the share of the controls that are lost.
+	Loss float64
+	// Alarming and Ordinary are how many sensors have such readings in one Puddle.
+	Alarming, Ordinary float64
+}
+
+const (
+	// Puddle is the length of levee, in metres, that shares its water.
+	Puddle = 100
+	// underWater is the most loss that water adds. It is reached when half of all
+	// readings, which is every pressure reading, are alarming.
+	underWater = 0.3
+	// leeway is the least excess allowed, since urgent reports pick other relays
+	// than ordinary ones and retry less.
+	leeway = 0.1
+	// leastLoss keeps the odds finite in a calm.
+	leastLoss = 0.005
+)
+
+// odds returns the odds ratio of dropping a share of the targets on top of honest luck.
+func (l Luck) odds(share float64) float64 {
+	loss := max(leastLoss, l.Loss)
+	ownWater := underWater * 2 / max(2, l.Alarming+l.Ordinary)
+	return 1 + max(leeway, min(1/l.Alarming, ownWater/loss)) + share/(loss*(1-share))
+}
+
+// Tolerated returns how many times as often as ordinary readings alarming ones
+// can be lost without any bet gaining in the long run.
+func (l Luck) Tolerated() float64 {
+	honest, mildest := l.odds(0), l.odds(greeds[0].share)
+	return (mildest - honest) / math.Log(mildest/honest)
+}
