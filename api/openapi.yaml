@@ -382,7 +382,6 @@ paths:
     post:
       operationId: addRevisions
       summary: Publish revisions that the root key has signed, as `levee rekey` does. Any other gets 403
-      security: []
       requestBody:
         content: {application/json: {schema: {$ref: "#/components/schemas/Revisions"}}}
       responses:

@@ -37,7 +37,7 @@ func (r running) requireRefused(control int, token string) {
 
 func TestTokensSayWhoActedAndEndEverywhere(t *testing.T) {
 	t.Parallel()
-	_, r := up(t, t.TempDir(), small, "--set", "deployment.shard_size=2")
+	supervisor, r := up(t, t.TempDir(), small, "--set", "deployment.shard_size=2")
 	r.awaitComplete()
 	lines := strings.Fields(levee(t, 0, "tokens", "add", "dana", "--role", "operator", "--dir", r.dir))
 	token := lines[len(lines)-1]
@@ -76,6 +76,13 @@ func TestTokensSayWhoActedAndEndEverywhere(t *testing.T) {
 	if said := levee(t, 0, "revisions", "--dir", r.dir); strings.Count(said, "token dana") != 2 || !strings.Contains(said, "control 2") {
 		t.Errorf("the revisions are:\n%s", said)
 	}
+
+	second := r.info().Token
+	supervisor.end(syscall.SIGTERM)
+	levee(t, 0, "tokens", "rotate", "operator", "--dir", r.dir)
+	_, r = up(t, r.dir)
+	r.awaitComplete()
+	r.requireRefused(0, second)
 }
 
 func TestAStolenMachineIsLockedOut(t *testing.T) {

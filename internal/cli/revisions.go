@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"slices"
 	"time"
 
@@ -52,33 +51,34 @@ func reviseAtRoot(cmd *cobra.Command, dir string, change func(*cluster.Root) err
 	return nil
 }
 
-// learnRevisions publishes the root's own first if its token is refused: one of them may be that token's rotation.
+// rootClient shows the root's pass, and tries each control process, not only those of one shard.
+func rootClient(root *cluster.Root) (*client.Client, error) {
+	config, err := client.ReadConfig(root.Path)
+	if err != nil {
+		return nil, err
+	}
+	config.ShardSize = 0
+	if config.Token, err = root.Pass(); err != nil {
+		return nil, err
+	}
+	return client.New(config)
+}
+
 func learnRevisions(ctx context.Context, root *cluster.Root) error {
-	c, err := client.Open(root.Path)
+	c, err := rootClient(root)
 	if err != nil {
 		return err
 	}
 	defer c.Close()
 	known, err := c.Revisions(ctx)
-	if p := refusal(err); p != nil && p.Status == http.StatusUnauthorized && len(root.Own()) > 0 {
-		if _, err = publishRevisions(ctx, root); err == nil {
-			known, err = c.Revisions(ctx)
-		}
-	}
 	if err != nil {
 		return err
 	}
 	return root.Learn(known.Revisions)
 }
 
-// publishRevisions tries each control process, and not only those of one shard.
-func publishRevisions(ctx context.Context, root *cluster.Root) (reach *api.Reach, err error) {
-	config, err := client.ReadConfig(root.Path)
-	if err != nil {
-		return nil, err
-	}
-	config.ShardSize = 0
-	c, err := client.New(config)
+func publishRevisions(ctx context.Context, root *cluster.Root) (*api.Reach, error) {
+	c, err := rootClient(root)
 	if err != nil {
 		return nil, err
 	}

@@ -46,9 +46,6 @@ type operator struct {
 	Access Access  `json:"access"`
 }
 
-// Operator is the role in which a person's tools read the radios' meters.
-const Operator peer.Role = "operator"
-
 func (d *Directory) operator() (o operator, err error) {
 	err = readChecked(d.file(operatorFile), &o)
 	if d.manifest.Share != "" && errors.Is(err, fs.ErrNotExist) {

@@ -28,7 +28,7 @@ func (d *Directory) RadioClient() (radiohost.Client, error) {
 	if err != nil {
 		return radiohost.Client{}, err
 	}
-	id, err := o.CA.Issue(peer.Addr{Role: Operator})
+	id, err := o.CA.Issue(peer.Addr{Role: peer.Operator})
 	if err != nil {
 		return radiohost.Client{}, err
 	}

@@ -41,7 +41,16 @@ func openBook(path string, id link.Identity, authority ed25519.PublicKey, troubl
 	return book, nil
 }
 
-// openRevisions gives a storage or control process those that it has kept, and those that came with its keys.
+// addKept takes what it can from another's file. If that is damaged, it is its owner's to mend.
+func addKept(book *revision.Book, path string) {
+	var kept []revision.Signed
+	if readJSON(path, &kept) == nil {
+		_ = book.Add(kept...)
+	}
+}
+
+// openRevisions gives a storage or control process those that it has kept, those that came
+// with its keys, and any that the root in the same directory has signed while it was stopped.
 func (p *Process) openRevisions() (err error) {
 	var authority ed25519.PublicKey
 	switch p.Self.Role {
@@ -58,6 +67,7 @@ func (p *Process) openRevisions() (err error) {
 	if err != nil {
 		return err
 	}
+	addKept(p.Revisions, p.file(revisionsFile))
 	return p.Revisions.Add(p.Keys.Revisions...)
 }
 

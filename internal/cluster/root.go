@@ -58,10 +58,7 @@ func (r *Root) Close() error { return r.lock.Close() }
 // files here, which is all that there is to ask while the network is stopped.
 func (r *Root) learnFromControls() error {
 	for i := range r.Count(peer.Control) {
-		var kept []revision.Signed
-		if readJSON(r.fileOf(peer.Addr{Role: peer.Control, Index: i}, revisionsFile), &kept) == nil {
-			_ = r.issuer.book.Add(kept...) // a damaged file is that process's to mend
-		}
+		addKept(r.issuer.book, r.fileOf(peer.Addr{Role: peer.Control, Index: i}, revisionsFile))
 	}
 	return r.Learn(nil)
 }
@@ -72,6 +69,16 @@ func (r *Root) State() *revision.State { return r.issuer.book.State() }
 // Own returns the revisions that the root has signed, for the control center.
 func (r *Root) Own() []revision.Signed {
 	return slices.DeleteFunc(r.State().Signed(), func(s revision.Signed) bool { return !r.issuer.book.Signers.ByRoot(s) })
+}
+
+// Pass returns a token that shows the control center that the caller has the root,
+// whatever has become of the built-in tokens. It opens only the revisions.
+func (r *Root) Pass() (string, error) {
+	id, err := r.issuer.operator.CA.Issue(peer.Addr{Role: peer.Operator})
+	if err != nil {
+		return "", err
+	}
+	return id.Pass(0)
 }
 
 // Learn takes the revisions that the network knows.

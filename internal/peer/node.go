@@ -5,6 +5,9 @@ import (
 	"example.com/levee/internal/revision"
 )
 
+// Operator is the role in the certificates of a person's tools, which only the root can make.
+const Operator Role = "operator"
+
 // Process returns the name by which revisions know the process.
 func (a Addr) Process() revision.Process {
 	return revision.Process{Role: string(a.Role), Index: a.Index}

@@ -17,6 +17,8 @@ type bearer struct {
 	duty bool
 	// name is set for a named token.
 	name string
+	// root is set for the pass of whoever has the CA's key. It has no role, since a captured process may have been shown it.
+	root bool
 }
 
 func tokenOf(r *http.Request) string {
@@ -38,15 +40,16 @@ func (s *Server) bearerOf(state *revision.State, token string) bearer {
 	switch grant, named := state.Tokens[hash]; {
 	case token == "":
 	case named && grant.Operator:
-		return bearer{operator, grant.Duty, grant.Name}
+		return bearer{role: operator, duty: grant.Duty, name: grant.Name}
 	case named:
-		return bearer{viewer, grant.Duty, grant.Name}
+		return bearer{role: viewer, duty: grant.Duty, name: grant.Name}
 	case builtIn(revision.OperatorToken, s.Token), s.passes.good(state, token):
 		return bearer{role: operator, duty: true}
 	case builtIn(revision.ViewerToken, s.ViewerToken):
 		return bearer{role: viewer}
 	}
-	return bearer{}
+	pass, genuine := s.passes.open(token)
+	return bearer{root: genuine && pass.Who.Role == peer.Operator}
 }
 
 // stillAllowed returns a test of whether the call's token is still good. It keeps nothing else of the call.

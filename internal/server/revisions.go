@@ -123,8 +123,7 @@ func (s *Server) revisions(c *call) error {
 	return c.writeJSON(http.StatusOK, &api.Revisions{Revisions: s.Node.Revisions.State().Signed()})
 }
 
-// takeRevisions needs no token, since it takes only what the root has signed.
-// So the holder of the root can always replace a token that is lost or stolen.
+// takeRevisions takes only what the root has signed: a thief may have the Authority's key.
 func (s *Server) takeRevisions(c *call) error {
 	var given api.Revisions
 	if err := c.readJSON(maxRevisions, &given); err != nil {

@@ -72,7 +72,7 @@ var routes = []route{
 	{"POST", "/v1/tokens/add", operator, true, (*Server).addToken},
 	{"POST", "/v1/tokens/{name}/revoke", operator, true, (*Server).revokeToken},
 	{"GET", "/v1/revisions", operator, false, (*Server).revisions},
-	{"POST", "/v1/revisions/add", anyone, false, (*Server).takeRevisions},
+	{"POST", "/v1/revisions/add", operator, false, (*Server).takeRevisions},
 	{"GET", "/metrics", viewer, false, func(s *Server, c *call) error { return c.delegate(s.metrics.handler.ServeHTTP) }},
 	{"GET", "/healthz", anyone, false, func(_ *Server, c *call) error { return c.text("text/plain", "ok\n") }},
 	{"GET", "/readyz", anyone, false, (*Server).readiness},
@@ -147,6 +147,8 @@ func (s *Server) dispatch(r route, c *call) (err error) {
 	case r.method != "" && c.Method != r.method && (c.Method != http.MethodHead || r.method != http.MethodGet):
 		c.header().Set("Allow", r.method)
 		return problem(http.StatusMethodNotAllowed, "%s takes %s, not %s", c.URL.Path, r.method, c.Method)
+	case c.root && strings.HasPrefix(r.path, "/v1/revisions"):
+		return r.serve(s, c) // so the root can always replace a token that is lost or stolen
 	case c.role == anyone && r.needs > anyone:
 		c.header().Set("WWW-Authenticate", "Bearer")
 		return problem(http.StatusUnauthorized, "the token is missing or wrong, or has been revoked: send 'Authorization: Bearer TOKEN' with the token in cluster.json")
