@@ -16,7 +16,6 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -43,6 +42,8 @@ type Config struct {
 	// as well. The default is just over the servers' 400 ms wait for a storage node.
 	// Across a backhaul, one and a half times RoundTrip is added.
 	Patience time.Duration `json:"-"`
+
+	source source
 }
 
 const defaultPatience = 450 * time.Millisecond
@@ -52,8 +53,8 @@ type Client struct {
 	servers             []*server
 	shardSize, replicas int
 	// home is the shard that takes requests about no subregion in particular.
-	home   int
-	bearer string
+	home        int
+	credentials *credentials
 	// agent tells this client from others at its address, for the server's fair shares.
 	agent     string
 	spread    bool
@@ -65,7 +66,8 @@ type Client struct {
 	turn    atomic.Uint64
 }
 
-// ReadConfig reads the cluster.json that `levee up` keeps in dir.
+// ReadConfig reads the cluster.json that `levee up` keeps in dir. A client
+// that uses its Token reads the file again if that is rotated.
 func ReadConfig(dir string) (Config, error) {
 	path := filepath.Join(dir, "cluster.json")
 	text, err := os.ReadFile(path)
@@ -78,6 +80,7 @@ func ReadConfig(dir string) (Config, error) {
 	if err := json.Unmarshal(text, &c); err != nil {
 		return Config{}, fmt.Errorf("%s: %w", path, err)
 	}
+	c.source = source{dir, c.Token}
 	return c, nil
 }
 
@@ -95,6 +98,7 @@ func New(config Config) (*Client, error) {
 	if len(config.Servers) == 0 {
 		return nil, errors.New("no control process is named")
 	}
+	shown := newCredentials(config)
 	transport := &http.Transport{
 		MaxIdleConnsPerHost: 1024, IdleConnTimeout: 30 * time.Second,
 		DisableCompression: true, ReadBufferSize: 64 << 10,
@@ -106,14 +110,12 @@ func New(config Config) (*Client, error) {
 			return nil, errors.New("the CA is not a PEM certificate")
 		}
 		transport.TLSClientConfig = &tls.Config{RootCAs: roots, MinVersion: tls.VersionTLS12}
-		if slices.ContainsFunc(config.Generations, func(g int) bool { return g > 0 }) {
-			transport.DialTLSContext = refuseOldCertificates(config, transport.TLSClientConfig)
-		}
+		transport.DialTLSContext = shown.dialer(transport.TLSClientConfig)
 	}
 	small := transport.Clone()
 	small.ReadBufferSize, small.WriteBufferSize = 4<<10, 1<<10
 	c := &Client{
-		bearer: "Bearer " + config.Token, agent: fmt.Sprintf("levee-client/%08x", rand.Uint32()), spread: config.Spread,
+		credentials: shown, agent: fmt.Sprintf("levee-client/%08x", rand.Uint32()), spread: config.Spread,
 		patience: cmp.Or(config.Patience, defaultPatience), http: &http.Client{Transport: transport}, streams: &http.Client{Transport: small},
 	}
 	c.shardSize, c.replicas = math.MaxInt, len(config.Servers)

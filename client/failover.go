@@ -201,7 +201,8 @@ func (c *Client) send(ctx context.Context, via *http.Client, base string, r requ
 	if err != nil {
 		return nil, err
 	}
-	req.Header.Set("Authorization", c.bearer)
+	bearer := c.credentials.current.Load().bearer
+	req.Header.Set("Authorization", bearer)
 	req.Header.Set("User-Agent", c.agent)
 	if r.accept != "" {
 		req.Header.Set("Accept", r.accept)
@@ -217,6 +218,11 @@ func (c *Client) send(ctx context.Context, via *http.Client, base string, r requ
 	resp, err := via.Do(req)
 	if err != nil {
 		return nil, cmp.Or(errors.Unwrap(err), err) // the wrapper only repeats the URL
+	}
+	if resp.StatusCode == http.StatusUnauthorized && c.credentials.renew(bearer) {
+		_ = resp.Body.Close()
+		c.Close() // a connection may be to a process that has been locked out
+		return c.send(ctx, via, base, r)
 	}
 	return resp, nil
 }
