@@ -24,9 +24,10 @@ func (d dice) water() {
 	if d.oneIn(6) {
 		d.Values.Boils = append(d.Values.Boils, values.Boil{KM: (float64(d.subregion()) + 0.5) * d.Layout.Length / 1000, At: d.moment(), For: time.Minute})
 	}
+	// A short window can drain within one fault.
 	if d.oneIn(4) {
 		d.Danger = []scenario.Rule{
-			{Name: "high", Threshold: api.Threshold{Above: new(pick(&d, 80.0, 82.5, 90)), Share: pick(&d, 0.1, 0.3), Count: 5, Over: api.Duration(time.Minute)}},
+			{Name: "high", Threshold: api.Threshold{Above: new(pick(&d, 80.0, 82.5, 90)), Share: pick(&d, 0.1, 0.3), Count: pick(&d, 1, 5), Over: api.Duration(pick(&d, 15*time.Second, time.Minute))}},
 			{Name: "high", Subregions: place.Of(d.subregion()), Threshold: api.Threshold{Level: api.LevelAction, Above: new(100.0), Count: pick(&d, 1, 3)}},
 			{Name: "wet", Threshold: api.Threshold{Kind: "moisture", Above: new(55.0), Share: 0.2, Count: 5}},
 		}

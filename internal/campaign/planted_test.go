@@ -41,6 +41,16 @@ var plants = []plant{
 		{"ledger/orders.go", "return Order{Sensor: id, Verb: verb,", "if last := dist.Tracks[member].last(); verb == Retire && last != nil {\ndue = last.Period\n}\nreturn Order{Sensor: id, Verb: verb,"},
 	}},
 
+	{"danger/silence-is-calm", "neither close nor lower", []edit{
+		{"control/danger.go", "!met && l.clear && o.ceased(l, r, last.KM, silent)", "!met && silent >= 0"},
+	}},
+	{"danger/share-is-ignored", "readings met a rule", []edit{{"danger/judge.go", ">= r.Share*float64(of)", ">= 0"}}},
+	{"danger/only-the-last-period-counts", "raise a danger alarm", []edit{
+		{"ledger/heard.go", "max(l.floor, l.plan.PeriodAt(from))", "max(l.floor, l.plan.PeriodAt(to))"},
+	}},
+	{"place/km-is-off", "where the sensor was", []edit{{"network/km.go", "float64(x)+0.5", "float64(x)+4.5"}}},
+	{"place/filter-drops-silence", "gap", []edit{{"ledger/part.go", "return !t.Filter.wants(s.sensor) }", "return !t.Filter.isZero() }"}}},
+
 	{"stream/pending-outlives-its-reading", "gaps and pending entries", []edit{{"stream/feed.go", "change := f.standing.ChangeTo(&next)", "change := f.standing.ChangeTo(&next)\nchange.Gone.Pending = nil"}}},
 	{"stream/only-news-brings-rows", "promise 1", []edit{{"stream/feed.go", "change := f.standing.ChangeTo(&next)", "if f.standing.Subregions != nil {\nnext.Readings = slices.DeleteFunc(slices.Clone(f.standing.Readings), func(r api.Reading) bool { return r.Time <= next.From })\n}\nchange := f.standing.ChangeTo(&next)"}}},
 	{"stream/label-without-a-probe", "down or cut off", []edit{{"stream/feed.go", "// News that has overtaken", "if r%2 == 0 && f.standing.Label == api.Complete && next.Label == api.Unavailable {\nnext.Label, next.Subregions, next.Gaps = api.Complete, f.standing.Subregions, nil\n}\n// News that has overtaken"}}},

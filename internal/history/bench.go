@@ -67,6 +67,8 @@ type Report struct {
 	WholeRows   int        `json:"whole_rows"`
 	WholeFirst  check.Took `json:"whole_first_ms"`
 	WholeMedian check.Took `json:"whole_p50_ms"`
+	// Series is the first wait for the same history in hourly steps.
+	Series check.Took `json:"series_first_ms"`
 	// Tampered is the alarm's reason once a segment was altered on a storage node's disk, and Found how long that took.
 	Tampered string     `json:"tampered"`
 	Found    check.Took `json:"tampered_found_ms"`
@@ -100,7 +102,7 @@ type run struct {
 // Bench fills a cluster with history, starts it and measures. A wrong answer is an error.
 func Bench(ctx context.Context, o Options) (*Report, error) {
 	r := &run{Options: o, Report: Report{Age: check.Took(o.Age), Samples: o.Samples}}
-	if err := r.perform(ctx, r.awaitSealing, r.rebuild, r.restart, r.askWhole, r.askCold, r.prove, r.weigh, r.tamper); err != nil {
+	if err := r.perform(ctx, r.awaitSealing, r.rebuild, r.restart, r.askWhole, r.askSeries, r.askCold, r.prove, r.weigh, r.tamper); err != nil {
 		return nil, err
 	}
 	return &r.Report, nil

@@ -116,6 +116,36 @@ func (r *run) askWhole(ctx context.Context) error {
 	return err
 }
 
+// askSeries asks for the whole history in hourly steps, whose highest values must be the high pressures.
+func (r *run) askSeries(ctx context.Context) error {
+	whole := r.whole()
+	q := api.SeriesQuery{Query: whole.Query, Step: time.Hour}
+	q.Above = nil
+	if err := evict(r.Dir); err != nil {
+		return err
+	}
+	began := time.Now()
+	series, err := r.client.Series(ctx, q)
+	if err != nil {
+		return err
+	}
+	r.Report.Series = check.Took(time.Since(began))
+	for _, trend := range series.Subregions {
+		for _, step := range trend.Steps {
+			highest := High
+			for _, row := range whole.want {
+				if row.Subregion == trend.Subregion && step.From < row.Time && row.Time <= step.To {
+					highest = max(highest, row.Value)
+				}
+			}
+			if step.Label != api.Complete || step.Count > 0 && max(High, *step.Highest) != highest {
+				return fmt.Errorf("the series of subregion %d has the step %+v, whose highest is %v", trend.Subregion, step, highest)
+			}
+		}
+	}
+	return nil
+}
+
 func quantile(waits []time.Duration, q float64) check.Took {
 	return check.Took(check.Quantile(slices.Sorted(slices.Values(waits)), q))
 }
