@@ -119,17 +119,24 @@ func (in Incident) History() (stages []api.Stage) {
 		for j := range in[i].Events {
 			steps = append(steps, step{&in[i].Events[j], i})
 		}
-		replayed[i].Subregion = in[i].Subregion
+		replayed[i].Kind, replayed[i].Subregion = in[i].Kind, in[i].Subregion
 	}
 	slices.SortStableFunc(steps, func(a, b step) int { return cmp.Compare(a.At, b.At) })
 	var peak *api.Peak
 	for len(steps) > 0 {
-		began := steps[0].At
+		began, changed := steps[0].At, false
 		for ; len(steps) > 0 && steps[0].At <= began.Add(Gather); steps = steps[1:] {
-			replayed[steps[0].episode].apply(steps[0].Event)
+			e := &replayed[steps[0].episode]
+			was := e.DangerLevel()
+			e.apply(steps[0].Event)
+			e.Events = e.Events[:0] // only what stands is wanted
+			changed = changed || e.DangerLevel() != was
 			if m := steps[0].Measure; m != nil && m.Peak.Beats(peak) {
-				peak = m.Peak
+				peak, changed = m.Peak, true
 			}
+		}
+		if !changed {
+			continue
 		}
 		stage := stageOf(replayed, peak)
 		if n := len(stages); n == 0 || stage != (api.Stage{Level: stages[n-1].Level, Subregions: stages[n-1].Subregions, Peak: stages[n-1].Peak}) {

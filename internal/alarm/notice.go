@@ -40,6 +40,24 @@ func (in Incident) Notices(networkID string) (notices []api.Notice) {
 	return notices
 }
 
+// Edition changes whenever the Notices do, and costs far less. A long flood
+// has many events that only renew its figures.
+type Edition struct {
+	first  string
+	events int
+}
+
+// Edition counts the events up to the last notice. Events are only ever added.
+func (in Incident) Edition() Edition {
+	edition, last := Edition{first: in[0].ID()}, slices.Max(in.moments())
+	for i := range in {
+		for j := 0; j < len(in[i].Events) && in[i].Events[j].At <= last; j++ {
+			edition.events++
+		}
+	}
+	return edition
+}
+
 // moments returns the end of each gathering of events.
 func (in Incident) moments() (moments []network.Time) {
 	var times []network.Time

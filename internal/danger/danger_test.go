@@ -163,7 +163,7 @@ func TestALaterRuleOfOneNameTakesOverInItsStretch(t *testing.T) {
 			t.Errorf("subregion %d: %+v", s, rules)
 		}
 	}
-	if got := book.Rules()[1]; got.Subregions != "2-3,5" || got.Level != api.LevelWarning || got.Threshold.String() != "1 or more of the pressure readings above 95 kPa over 2m" {
+	if got := book.Rules()[1]; got.Subregions != "2-3,5" || got.Level != api.LevelWarning || got.String() != "1 or more of the pressure readings above 95 kPa over 2m" {
 		t.Errorf("filled in: %+v", got)
 	}
 }

@@ -81,10 +81,11 @@ empty disk  control answers for a recent window after %v, and for all after %v
 restart     it answers after %v; %.0f MB resident
 cold hour   p50 %v, p99 %v, worst %v (%d queries of about %d rows, each checked)
 cold whole  %v at first, then p50 %v (pressure > %v in two subregions: %d rows, each checked)
+cold series %v (the same two subregions in hourly steps)
 tampering   repaired and reported after %v: %s
 `, time.Duration(r.Age).Hours()/24, r.Subregions, r.Readings, r.Sealing, r.Bytes, r.StorageBytes, r.ControlBytes,
 		r.RebuildRecent, r.Rebuild, r.Restart, r.ControlMegabytes, r.Median, r.P99, r.Worst, r.Samples, r.Rows,
-		r.WholeFirst, r.WholeMedian, High, r.WholeRows, r.Found, r.Tampered)
+		r.WholeFirst, r.WholeMedian, High, r.WholeRows, r.Series, r.Found, r.Tampered)
 }
 
 type run struct {

@@ -58,7 +58,7 @@ func TestABoilIsLocalAndASpikeIsOneReading(t *testing.T) {
 				spikes++
 			case inBoil && period >= 4 && v == 1100:
 				lifted++
-			case v != 500 && !(inBoil && period >= 2 && period < 4):
+			case v != 500 && (!inBoil || period < 2 || period >= 4):
 				t.Errorf("sensor %d at %.0f m read %v in period %d", id, x, v.Float(), period)
 			}
 		}

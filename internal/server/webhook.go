@@ -55,6 +55,8 @@ type stories struct {
 	// shards has the newest history heard from each, so one out of reach changes no story.
 	shards  []history
 	notices [][]api.Notice
+	// written has the same notices, so that only a story with news is written again.
+	written map[alarm.Edition][]api.Notice
 }
 
 func (st *stories) current(ctx context.Context) [][]api.Notice {
@@ -71,10 +73,16 @@ func (st *stories) current(ctx context.Context) [][]api.Notice {
 		episodes = append(episodes, h.Episodes...)
 	}
 	own := func(e alarm.Episode) bool { return s.Plan.ShardOf(e.Subregion) == s.shard }
-	st.notices = nil
+	before := st.written
+	st.notices, st.written = nil, map[alarm.Edition][]api.Notice{}
 	for _, incident := range alarm.Incidents(episodes) {
 		if incident.Closed() >= since && slices.ContainsFunc(incident, own) {
-			st.notices = append(st.notices, incident.Notices(s.Plan.ID()))
+			edition := incident.Edition()
+			story := before[edition]
+			if story == nil {
+				story = incident.Notices(s.Plan.ID())
+			}
+			st.notices, st.written[edition] = append(st.notices, story), story
 		}
 	}
 	return st.notices

@@ -1,0 +1,50 @@
+package cli
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/levee/api"
+)
+
+func TestSeriesArguments(t *testing.T) {
+	f := seriesFlags{step: "5m", km: "1-2"}
+	if err := f.parse([]string{"pressure > 100"}); err != nil || f.query.Step != 5*time.Minute || f.query.Last != 10*time.Minute || *f.query.Above != 100 || f.query.KM.To != 2 {
+		t.Errorf("%+v, %v", f.query, err)
+	}
+	for condition, cause := range map[string]string{"pressure >= 80": "takes no min", "20 < pressure < 80": "one limit", "wind": "wind"} {
+		if err := new(seriesFlags).parse([]string{condition}); err == nil || !strings.Contains(err.Error(), cause) {
+			t.Errorf("%s: %v", condition, err)
+		}
+	}
+	var places placesValue
+	if places.Set("3,Pump house") != nil || places.Set("9-4") == nil || places.String() != "3,Pump house" {
+		t.Errorf("subregions: %q", places)
+	}
+}
+
+func TestAStepWithNoReadingHasNoFiguresAndNoRise(t *testing.T) {
+	step := func(minute int, mean *float64, label api.Label) api.Step {
+		s := api.Step{From: api.Time(minute * 60_000), To: api.Time((minute + 1) * 60_000), Lowest: mean, Mean: mean, Highest: mean, Label: label}
+		if mean != nil {
+			s.Count = 1
+		}
+		return s
+	}
+	series := &api.Series{Label: api.Unavailable, StepSeconds: 60, Query: api.Question{Kind: "pressure", Unit: "kPa", Above: new(80.0)}, Subregions: []api.Trend{{Steps: []api.Step{
+		step(0, new(50.0), api.Complete), step(1, new(62.5), api.Complete), step(2, nil, api.Unavailable), step(3, new(70.0), api.Complete)}}}}
+	var text, csv strings.Builder
+	if printSeries(&text, series) != nil || printSeriesCSV(&csv, series) != nil {
+		t.Fatal("cannot print")
+	}
+	words := strings.Join(strings.Fields(text.String()), " ")
+	for _, want := range []string{"UNAVAILABLE: pressure in kPa, in steps of 1m", "62.5 +12.5 0 0 complete", "0 - - - - 0 0 unavailable", "70.0 - 0 0 complete"} {
+		if !strings.Contains(words, want) {
+			t.Errorf("no %q in\n%s", want, &text)
+		}
+	}
+	if !strings.Contains(csv.String(), ",pressure,kPa,0,,,,0,0,0,unavailable,") {
+		t.Errorf("%s", &csv)
+	}
+}
