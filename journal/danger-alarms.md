@@ -62,4 +62,5 @@ A series stops at the watermark. Otherwise its last step would often lie wholly 
 ## The checker
 
 A planted bug that ends an alarm when its readings go missing was not caught in 200 s of campaign, though a directed scenario broke the rule 81 times. The campaign's faults last
-150 s at most, and a 2-minute window with its 30 s of calm does not drain in that. The campaign now draws rules over 15 s too.
+150 s at most, and a 2-minute window with its 30 s of calm does not drain in that. One short rule was not enough either, with or without a dead radio, beside others
+that still looked back 2 minutes. One seed in eight now has only short rules, and kills the radio during a flood.

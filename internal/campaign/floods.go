@@ -12,7 +12,7 @@ import (
 )
 
 // water adds floods, boils and rules where the faults are. It has dice of its
-// own, so that a seed gives the same faults with and without.
+// own, so that it takes nothing from what a seed gives otherwise.
 func (d dice) water() {
 	d.Rand = rand.New(rand.NewPCG(d.Seed, uint64(chance.From(d.Seed, "water"))))
 	if d.oneIn(2) {
@@ -26,10 +26,17 @@ func (d dice) water() {
 	}
 	// A short window can drain within one fault.
 	if d.oneIn(4) {
+		over := api.Duration(pick(&d, 30*time.Second, time.Minute))
 		d.Danger = []scenario.Rule{
-			{Name: "high", Threshold: api.Threshold{Above: new(pick(&d, 80.0, 82.5, 90)), Share: pick(&d, 0.1, 0.3), Count: pick(&d, 1, 5), Over: api.Duration(pick(&d, 15*time.Second, time.Minute))}},
-			{Name: "high", Subregions: place.Of(d.subregion()), Threshold: api.Threshold{Level: api.LevelAction, Above: new(100.0), Count: pick(&d, 1, 3)}},
-			{Name: "wet", Threshold: api.Threshold{Kind: "moisture", Above: new(55.0), Share: 0.2, Count: 5}},
+			{Name: "high", Threshold: api.Threshold{Above: new(pick(&d, 80.0, 82.5, 90)), Share: pick(&d, 0.1, 0.3), Count: pick(&d, 1, 5), Over: over}},
+			{Name: "high", Subregions: place.Of(d.subregion()), Threshold: api.Threshold{Level: api.LevelAction, Above: new(100.0), Count: pick(&d, 1, 3), Over: over}},
+			{Name: "wet", Threshold: api.Threshold{Kind: "moisture", Above: new(55.0), Share: 0.2, Count: 5, Over: over}},
+		}
+		// Neighbours stand in for a storage node, so only a dead radio hides a flood altogether.
+		if len(d.Values.Floods) > 0 {
+			flood := &d.Values.Floods[0]
+			flood.At, flood.For = min(flood.At, stormUntil-3*time.Minute), 3*time.Minute
+			d.Faults = append(d.Faults, scenario.Fault{What: scenario.Kill, Who: scenario.Target{Role: scenario.Radio}, At: flood.At + time.Minute, For: 2 * time.Minute})
 		}
 	}
 }
