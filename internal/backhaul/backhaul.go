@@ -53,6 +53,9 @@ const (
 	recordOverhead   = 4 + 22
 	segmentSize      = 1500 - segmentOverhead
 
+	// SegmentFrame is the largest frame that takes one segment.
+	SegmentFrame = segmentSize - recordOverhead
+
 	// TCP sends a lost segment again after a round trip and leastTimeout. It
 	// waits twice as long each further time, up to maxResends.
 	leastTimeout = 200 * time.Millisecond

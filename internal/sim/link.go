@@ -37,6 +37,7 @@ type link struct {
 }
 
 type letter struct {
+	// message is nil in all but the last segment of a long one.
 	message *peer.Message
 	// life is the receiver's when the message was sent.
 	life int
@@ -64,6 +65,10 @@ func (p *process) Send(to peer.Addr, m *peer.Message) {
 		sent.size = len(peer.Encode(m))
 	}
 	sent.datagram = m.Urgent(to) && sent.size <= peer.MaxDatagram
+	// A long message reaches a second backhaul bit by bit, as it leaves the first.
+	for ; p.backhaul != nil && l.to.backhaul != nil && sent.size > backhaul.SegmentFrame; sent.size -= backhaul.SegmentFrame {
+		l.leave(letter{size: backhaul.SegmentFrame})
+	}
 	l.leave(sent)
 }
 
@@ -88,7 +93,10 @@ func (l *link) enter(sent letter) {
 	if l.to.backhaul == nil {
 		l.arrive(sent)
 	} else if at, carried := l.to.cross(backhaul.Down, sent); carried {
-		l.to.at(sent.after(&l.busy, at), func() { l.arrive(sent) })
+		at = sent.after(&l.busy, at)
+		if sent.message != nil {
+			l.to.at(at, func() { l.arrive(sent) })
+		}
 	}
 }
 
