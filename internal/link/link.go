@@ -71,7 +71,6 @@ type Links struct {
 
 	mu    sync.RWMutex
 	conns map[peer.Addr]*conn
-	quic  sync.Map // peer.Addr → *quicConn
 }
 
 // New prepares a process's links. Nothing reaches the Handler before Start.
@@ -88,10 +87,6 @@ func New(o Options) (*Links, error) {
 // Start takes calls, and keeps a connection to each of the given peers until
 // Close. Of two processes, only one may dial the other.
 func (l *Links) Start(dial ...peer.Addr) {
-	if overQUIC {
-		l.startQUIC(dial)
-		return
-	}
 	if l.options.Listener != nil {
 		l.running.Go(func() { l.listen(func(c *conn) { l.serve(c, false) }) })
 	}
@@ -110,9 +105,6 @@ func (l *Links) Close() {
 // was a connection to take it. A peer that falls maxBacklog behind is dropped.
 // Each call costs a system call, so small items are best sent as one frame.
 func (l *Links) Send(to peer.Addr, frame []byte) bool {
-	if overQUIC {
-		return l.sendQUIC(to, frame, false)
-	}
 	c := l.connTo(to)
 	if c == nil {
 		return false
@@ -128,9 +120,6 @@ func (l *Links) Send(to peer.Addr, frame []byte) bool {
 // SendDatagram is Send for a frame that should wait for no other, and whose
 // sender repeats it or can do without it.
 func (l *Links) SendDatagram(to peer.Addr, frame []byte) bool {
-	if overQUIC {
-		return l.sendQUIC(to, frame, true)
-	}
 	c := l.connTo(to)
 	return c != nil && c.sendDatagram(frame)
 }
