@@ -54,11 +54,11 @@ func (m *tripMeter) spacing() time.Duration {
 }
 
 // usual returns how long a reply takes just now. On a backhaul that includes
-// some of its queue, since a link that is merely full has not failed.
+// its queue, since a link that is merely full has not failed.
 func (m *tripMeter) usual() time.Duration {
 	trip := m.trip()
 	if !trip.Far() {
 		return time.Duration(trip)
 	}
-	return min(m.latest, time.Duration(trip)+2*trip.Slack(), time.Duration(peer.LongestTrip))
+	return min(m.latest, time.Duration(peer.LongestTrip))
 }

@@ -100,12 +100,16 @@ func (l *link) enter(sent letter) {
 	}
 }
 
-// after holds the letter back until the last one is through, unless it is a datagram.
+// after holds the letter back until the last one is through, unless it is a
+// datagram. Segments too pass one that is lost: only their message waits for it.
 func (sent letter) after(last *network.Time, at network.Time) network.Time {
 	if sent.datagram {
 		return at
 	}
 	*last = max(*last, at)
+	if sent.message == nil && sent.size > 0 {
+		return at
+	}
 	return *last
 }
 
