@@ -22,7 +22,7 @@ import (
 // what lies between. So every ledger comes to hold the same, and none loses a row.
 
 // tableRevoked marks each sensor whose revocation this store has obeyed.
-const tableRevoked = 'V'
+const tableRevoked = 'K'
 
 // revoker has the ledger obey the revisions that revoke sensors.
 type revoker struct {
@@ -102,17 +102,24 @@ func (r *revoker) enterWidenings(enter func(*subregion, *archive.Batch)) {
 }
 
 // ErrUnread refuses a revocation that would drop what has been logged and this process cannot read.
-var ErrUnread = errors.New("this control process reaches none of the sensor's storage nodes, so it cannot tell what has been logged: ask again, or ask another")
+var ErrUnread = errors.New("this control process cannot read the log of every subregion where the sensor can be, so it cannot tell what has been logged: ask again, or ask another")
 
 // RevokeSensor revokes a sensor of an owned home, once all that has been logged
 // is read. It calls done with the entry in the operator log, when that is on this disk.
 func (n *Node) RevokeSensor(now network.Time, id network.SensorID, a api.Action, done func(api.Action, error)) {
 	home, _ := n.Plan.Home(id)
 	near := slices.DeleteFunc(slices.Collect(n.Plan.Around(home).All), func(s int) bool { return !n.followed.Contains(s) })
-	n.Begin(now, Query{Subregions: near}, func() { done(n.revoke(id, a)) })
+	n.Begin(now, Query{Subregions: near}, func() { done(n.revoke(id, near, a)) })
 }
 
-func (n *Node) revoke(id network.SensorID, a api.Action) (api.Action, error) {
+// mayHideReceipts reports whether a subregion may have acknowledged readings that
+// have not been read. Each is on the primary, and on either backup.
+func mayHideReceipts(sub *subregion) bool {
+	unread := func(h *holder) bool { return h.node.down || h.lagging }
+	return unread(sub.holders[0]) && slices.ContainsFunc(sub.holders[1:], unread)
+}
+
+func (n *Node) revoke(id network.SensorID, near []int, a api.Action) (api.Action, error) {
 	home, _ := n.Plan.Home(id)
 	for _, earlier := range n.Revisions.State().Actions {
 		if earlier.What == a.What && earlier.Subject == a.Subject {
@@ -122,7 +129,7 @@ func (n *Node) revoke(id network.SensorID, a api.Action) (api.Action, error) {
 	switch {
 	case n.clock.Verdict() != clock.InStep:
 		return a, ErrNoTime
-	case !slices.ContainsFunc(n.subregion(home).holders, func(h *holder) bool { return !h.node.down && !h.lagging }):
+	case slices.ContainsFunc(near, func(s int) bool { return mayHideReceipts(n.subregion(s)) }):
 		return a, ErrUnread
 	}
 	r := revision.Revocation{Sensor: id, First: n.ledger.NewOrder(n.now, n.now, id, ledger.Revoke).First, Logged: map[int]archive.Vector{}}
