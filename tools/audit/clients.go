@@ -1,0 +1,172 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"net/url"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	queryEvery = 25 * time.Millisecond
+	listEvery  = time.Second
+	patience   = 10 * time.Second
+	streams    = 6
+	// streamLife is the longest that a stream is held, so that many first answers are seen too.
+	streamLife = time.Minute
+)
+
+// access is cluster.json. It is read for each request, since a rekey or a restore changes it.
+type access struct {
+	Control []string
+	Token   string
+}
+
+func readAccess(dir string) (*access, error) {
+	a := new(access)
+	return a, readJSON(filepath.Join(dir, "cluster.json"), a)
+}
+
+// clients ask every control process, and never fail over: each must be right on its own.
+type clients struct {
+	dir         string
+	plan        *plan
+	record      *recorder
+	connections atomic.Int64
+}
+
+// run sends requests on time, whether or not earlier ones have been answered.
+func (c *clients) run(ctx context.Context) {
+	var all sync.WaitGroup
+	defer all.Wait()
+	for range streams {
+		all.Go(func() {
+			for sleep(ctx, 300*time.Millisecond) {
+				c.follow(ctx, "/v1/readings/stream?"+c.draw(false).Encode())
+			}
+		})
+	}
+	all.Go(func() {
+		for sleep(ctx, listEvery) {
+			all.Go(func() { c.ask(ctx, "/v1/alarms") })
+			all.Go(func() { c.ask(ctx, "/v1/actions") })
+		}
+	})
+	for sleep(ctx, queryEvery) {
+		path, q := "/v1/readings?", c.draw(true)
+		if !q.Has("gaps") && rand.N(6) == 0 {
+			path = "/v1/series?"
+			q.Set("step", oneOf("30s", "1m"))
+		}
+		all.Go(func() { c.ask(ctx, path+q.Encode()) })
+	}
+}
+
+func oneOf(choices ...string) string { return choices[rand.N(len(choices))] }
+
+// draw returns a random query. If fixed is set, it may have a window that does not move.
+func (c *clients) draw(fixed bool) url.Values {
+	subregions := len(c.plan.Sensors)
+	q := url.Values{"kind": {"pressure"}, "last": {oneOf("20s", "45s", "2m", "10m")}}
+	switch rand.N(6) {
+	case 0:
+		q.Set("kind", "moisture")
+		q.Set("below", oneOf("25", "28.05"))
+	case 1: // every value
+		q.Set("last", oneOf("20s", "45s"))
+	default:
+		q.Set("above", oneOf("80", "80", "72.3", "95"))
+	}
+	if fixed && rand.N(3) == 0 {
+		from := c.plan.started().Add(rand.N(time.Since(c.plan.started())))
+		q.Del("last")
+		q.Set("from", from.UTC().Format(milliseconds))
+		q.Set("to", from.Add(time.Second+rand.N(time.Minute)).UTC().Format(milliseconds))
+	}
+	switch first := rand.N(subregions); rand.N(8) {
+	case 0:
+		from := rand.N(c.plan.Sensors[0] * (subregions - 1))
+		q.Set("sensors", fmt.Sprintf("%d-%d", from, from+20))
+	case 1:
+		from := (float64(first) + rand.Float64()) * c.plan.Length / 1000
+		q.Set("km", fmt.Sprintf("%.3f-%.3f", from, from+0.1))
+	case 2, 3, 4:
+		q.Set("subregions", fmt.Sprintf("%d-%d", first, min(subregions-1, first+rand.N(2))))
+	}
+	if rand.N(8) == 0 {
+		q.Set("gaps", "all")
+	}
+	return q
+}
+
+const milliseconds = "2006-01-02T15:04:05.000Z"
+
+// open sends e's request to any control process, and notes which and when.
+func (c *clients) open(ctx context.Context, e *entry) (io.ReadCloser, error) {
+	e.Sent = time.Now()
+	a, err := readAccess(c.dir)
+	if err != nil {
+		return nil, err
+	}
+	e.Control = rand.N(len(a.Control))
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, a.Control[e.Control]+e.Path, nil)
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Authorization", "Bearer "+a.Token)
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	if response.StatusCode != http.StatusOK {
+		return nil, errors.Join(errors.New(response.Status), response.Body.Close())
+	}
+	return response.Body, nil
+}
+
+func (c *clients) ask(ctx context.Context, path string) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	e := entry{Path: path}
+	body, err := c.open(ctx, &e)
+	if err == nil {
+		defer body.Close()
+		e.Body, err = io.ReadAll(body)
+	}
+	c.record.add(e, err)
+}
+
+// follow records the events of one connection.
+func (c *clients) follow(ctx context.Context, path string) {
+	ctx, cancel := context.WithTimeout(ctx, patience+rand.N(streamLife-patience))
+	defer cancel()
+	e := entry{Path: path, Stream: c.connections.Add(1)}
+	body, err := c.open(ctx, &e)
+	if err != nil {
+		c.record.add(e, err)
+		return
+	}
+	defer body.Close()
+	for in := bufio.NewReader(body); ; {
+		line, err := in.ReadString('\n')
+		if err != nil {
+			return
+		}
+		switch field, value, _ := strings.Cut(strings.TrimSpace(line), ": "); field {
+		case "event":
+			e.Event = value
+		case "data":
+			e.Body = []byte(value)
+			c.record.add(e, nil)
+		}
+	}
+}

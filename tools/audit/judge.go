@@ -1,0 +1,138 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+)
+
+// A rule is one promise, or one side of it.
+type rule string
+
+const (
+	oneLabel      rule = "1: the label is the worst of the parts"
+	noneMissing   rule = "1: complete lacks no reading"
+	noneForged    rule = "2: every row was produced"
+	gapsListed    rule = "3: what is missing is a gap"
+	gapsTrue      rule = "3: causes and bands are true"
+	survives      rule = "4: acknowledged readings survive"
+	downShows     rule = "4: a node that is down is unavailable"
+	watermarkTrue rule = "5: the watermark is stated and recent"
+	fitsQuery     rule = "the answer fits the query"
+	silenceListed rule = "a slot that was not taken is a gap"
+	revokedStay   rule = "a revoked sensor stays out"
+	seriesTrue    rule = "a series counts what was taken"
+	streamsAddUp  rule = "streams add up, from a new probe"
+	noneFramed    rule = "nobody is framed"
+	notesKept     rule = "the operator log is kept"
+	recovers      rule = "every subregion ends available"
+)
+
+// spreadsIn is how long a confirmed action may take to reach every control process.
+const spreadsIn = 15 * time.Second
+
+// A verdict counts how often each rule applied, and has each breach.
+type verdict struct {
+	seen    map[string]int
+	applied map[rule]int
+	broken  map[rule][]string
+}
+
+func newVerdict() *verdict {
+	return &verdict{seen: map[string]int{}, applied: map[rule]int{}, broken: map[rule][]string{}}
+}
+
+// hold applies a rule to something about an entry.
+func (v *verdict) hold(r rule, kept bool, e *entry, about any) {
+	v.applied[r]++
+	if !kept {
+		v.broken[r] = append(v.broken[r], fmt.Sprintf("%+v in %s, control %d, got %s", about, e.Path, e.Control, e.Got.UTC().Format(milliseconds)))
+	}
+}
+
+func (v *verdict) String() string {
+	var b strings.Builder
+	for _, what := range slices.Sorted(maps.Keys(v.seen)) {
+		fmt.Fprintf(&b, "  %9d %s\n", v.seen[what], what)
+	}
+	for _, r := range slices.Sorted(maps.Keys(v.applied)) {
+		fmt.Fprintf(&b, "  %9d checks, %d broken: %s\n", v.applied[r], len(v.broken[r]), r)
+		for _, breach := range v.broken[r][:min(3, len(v.broken[r]))] {
+			fmt.Fprintf(&b, "            %s\n", breach)
+		}
+	}
+	return b.String()
+}
+
+// judge holds a record against every rule, and returns the replies in it too.
+func judge(w *world, entries []entry) (v *verdict, replies []reply) {
+	v = newVerdict()
+	streams := map[int64]*answer{}
+	for _, e := range entries {
+		var data answer
+		switch {
+		case e.Command != nil:
+			v.seen["commands"]++
+		case e.Failure != "":
+			v.seen["requests that failed"]++
+		case !strings.Contains(e.Path, "?"):
+			v.judgeList(w, &e)
+		case json.Unmarshal(e.Body, &data) != nil:
+			v.hold(fitsQuery, false, &e, "a body that is no answer")
+		case e.Stream == 0:
+			v.seen["answers"]++
+			replies = append(replies, reply{data, parseQuery(e.Path), e, interval{e.Sent, e.Got}})
+		default:
+			if streams[e.Stream] == nil {
+				streams[e.Stream] = new(answer)
+			}
+			sum := streams[e.Stream]
+			v.hold(streamsAddUp, sum.apply(e.Event, data), &e, "an entry that did not stand is gone")
+			if e.Event == "label" {
+				v.seen["labels of streams"]++
+				replies = append(replies, reply{sum.clone(), parseQuery(e.Path), e, interval{sum.Asked.Add(1 - w.slack()), e.Got}})
+			}
+		}
+	}
+	for i := range replies {
+		v.judgeReply(w, &replies[i])
+	}
+	v.judgeEnd(w, replies)
+	return v, replies
+}
+
+// judgeList judges the alarms or the operator log.
+func (v *verdict) judgeList(w *world, e *entry) {
+	var list struct {
+		Alarms      []struct{ Proven []string }
+		Actions     []struct{ Comment string }
+		Unreachable []int
+	}
+	v.hold(fitsQuery, json.Unmarshal(e.Body, &list) == nil, e, "a body that is no list")
+	for _, alarm := range list.Alarms {
+		for _, who := range alarm.Proven {
+			v.hold(noneFramed, w.captured[who], e, who)
+		}
+	}
+	if e.Path != "/v1/actions" || len(list.Unreachable) > 0 {
+		return
+	}
+	for note, at := range w.notes {
+		if e.Sent.Sub(at) > spreadsIn && !w.unsavedAt(at, interval{e.Sent, e.Got}) {
+			v.hold(notesKept, slices.Contains(list.Actions, struct{ Comment string }{note}), e, note)
+		}
+	}
+}
+
+// judgeEnd keeps a system from passing by answering nothing. Every drill ends with all repaired.
+func (v *verdict) judgeEnd(w *world, replies []reply) {
+	for s := range w.Sensors {
+		v.hold(recovers, slices.ContainsFunc(replies, func(r reply) bool {
+			p := r.part(s)
+			return w.end.Sub(r.during.from) < spreadsIn && r.last >= 10*time.Minute && p != nil && p.Label != unavailable
+		}), &entry{Got: w.end}, s)
+	}
+}

@@ -1,0 +1,202 @@
+package main
+
+import (
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// A plan is what network.json says of the network.
+type plan struct {
+	Start       int64
+	Period, Lag time.Duration
+	Sensors     []int
+	Length      float64
+}
+
+func (p *plan) started() time.Time { return time.Unix(0, p.Start) }
+
+func readPlan(dir string) (*plan, error) {
+	var manifest struct{ Network plan }
+	return &manifest.Network, readJSON(filepath.Join(dir, "network.json"), &manifest)
+}
+
+// A slot is a sensor and a time, in milliseconds.
+type slot struct {
+	sensor int
+	time   int64
+}
+
+// A truthEvent is a line of D/truth.
+type truthEvent struct {
+	reading
+	Event, Kind, Who string
+	At               time.Time
+}
+
+// An interval includes its ends.
+type interval struct{ from, to time.Time }
+
+func (i interval) holds(t time.Time) bool { return !t.Before(i.from) && !t.After(i.to) }
+
+var never = time.Date(9999, 1, 1, 0, 0, 0, 0, time.UTC)
+
+// A world is what really happened: the simulator's truth, and the operator's commands.
+type world struct {
+	*plan
+	// produced is in order of time, and versions has the same by slot.
+	produced []truthEvent
+	versions map[slot][]truthEvent
+	// untaken is the slots in which a sensor that had measured before did not. They have no value or place.
+	untaken      []truthEvent
+	acknowledged map[slot]time.Time
+	captured     map[string]bool
+
+	// down is, for each storage node, from when a fault must show until its repair began.
+	down map[int][]interval
+	// excused is from a sensor's retirement or revocation until its enrolment.
+	excused map[int]interval
+	// revoking is when the command began and ended.
+	revoking map[int]interval
+	// unsaved is from the start of a backup until the cluster was restored from it, which began at restoring.
+	unsaved   interval
+	restoring time.Time
+	notes     map[string]time.Time
+	// skewed is set if a control clock is ever wrong.
+	skewed bool
+	end    time.Time
+}
+
+func readWorld(home string, entries []entry) (*world, error) {
+	p, err := readPlan(filepath.Join(home, "cluster"))
+	if err != nil {
+		return nil, err
+	}
+	files, _ := filepath.Glob(filepath.Join(home, "*", "truth", "*.jsonl")) // a pattern with a bad home matches nothing
+	var events []truthEvent
+	for _, file := range files {
+		some, err := readLines[truthEvent](file)
+		if err != nil {
+			return nil, err
+		}
+		events = append(events, some...)
+	}
+	return newWorld(p, events, entries), nil
+}
+
+func newWorld(p *plan, events []truthEvent, entries []entry) *world {
+	w := &world{plan: p, versions: map[slot][]truthEvent{}, acknowledged: map[slot]time.Time{}, captured: map[string]bool{},
+		down: map[int][]interval{}, excused: map[int]interval{}, revoking: map[int]interval{}, notes: map[string]time.Time{}, restoring: never}
+	for _, e := range events {
+		switch at, known := w.acknowledged[e.slot()]; e.Event {
+		case "produced":
+			w.produced, w.versions[e.slot()] = append(w.produced, e), append(w.versions[e.slot()], e)
+		case "acknowledged":
+			if !known || e.At.Before(at) {
+				w.acknowledged[e.slot()] = e.At
+			}
+		case "captured":
+			w.captured[e.Who] = true
+		}
+	}
+	for _, e := range entries {
+		if e.Command != nil && e.Failure == "" {
+			w.obey(e)
+		}
+		w.end = e.Got
+	}
+	slices.SortFunc(w.produced, func(a, b truthEvent) int { return a.Time.Compare(b.Time) })
+	for _, e := range w.produced {
+		for e.Time = e.Time.Add(p.Period); w.versions[e.slot()] == nil && e.Time.Before(w.end); e.Time = e.Time.Add(p.Period) {
+			w.untaken = append(w.untaken, e)
+		}
+	}
+	return w
+}
+
+func (w *world) capturedSensor(id int) bool { return w.captured[fmt.Sprint("sensor ", id)] }
+
+// cutShows is the time in which a cut from only the radio or the backups must
+// show: 3 s, and two round trips of the slowest backhaul on which a drill makes one.
+const cutShows = 3*time.Second + 2*100*time.Millisecond
+
+// obey notes what a command that succeeded means for later answers.
+func (w *world) obey(e entry) {
+	words := slices.Concat(e.Command, make([]string, 4))
+	switch words[0] {
+	case "backup":
+		w.unsaved.from = e.Sent
+	case "restore":
+		w.restoring, w.unsaved.to = e.Sent, e.Got
+	case "note":
+		w.notes[words[1]] = e.Got
+	case "sensors":
+		w.order(e, words[1], e.Command[2:])
+	case "fault":
+		w.skewed = w.skewed || words[1] == "skew-clock" && words[2] == "control"
+		if node, _ := strconv.Atoi(words[3]); words[2] == "storage" {
+			w.strike(e, words[1], node)
+		}
+	}
+}
+
+func (w *world) order(e entry, verb string, sensors []string) {
+	for _, word := range sensors {
+		id, _ := strconv.Atoi(word) // the command has accepted it
+		switch verb {
+		case "enroll":
+			w.excused[id] = interval{w.excused[id].from, e.Got}
+		case "revoke":
+			w.revoking[id] = interval{e.Sent, e.Got}
+			fallthrough
+		case "retire":
+			w.excused[id] = interval{e.Sent, never}
+		}
+	}
+}
+
+func (w *world) strike(e entry, what string, node int) {
+	switch line := strings.Join(e.Command, " "); what {
+	case "restart", "resume", "heal":
+		for i := range w.down[node] {
+			if fault := &w.down[node][i]; fault.to.Equal(never) {
+				fault.to = e.Sent
+			}
+		}
+	case "kill", "pause", "wipe", "power-loss", "rollback", "corrupt", "cut":
+		shows := e.Got
+		if strings.Contains(line, "--from radio") || strings.Contains(line, "--from backup") {
+			shows = shows.Add(cutShows)
+		}
+		w.down[node] = append(w.down[node], interval{shows, never})
+	}
+}
+
+// wasDown reports whether a storage node was down for the whole of an exchange.
+func (w *world) wasDown(node int, during interval) bool {
+	return slices.ContainsFunc(w.down[node], func(fault interval) bool { return fault.holds(during.from) && fault.holds(during.to) })
+}
+
+// kept reports whether a reading was acknowledged before an exchange, and no
+// revocation or restore has since given the system leave to drop it.
+func (w *world) kept(s slot, during interval) bool {
+	at, acknowledged := w.acknowledged[s]
+	revoking, revoked := w.revoking[s.sensor]
+	return acknowledged && at.Before(during.from) && !w.unsavedAt(at, during) && (!revoked || at.Before(revoking.from))
+}
+
+// unsavedAt reports whether an exchange may have been with a cluster restored from before a time.
+func (w *world) unsavedAt(t time.Time, during interval) bool {
+	return w.unsaved.holds(t) && during.to.After(w.restoring)
+}
+
+// slack is how far a control process's time may be off.
+func (w *world) slack() time.Duration {
+	if w.skewed {
+		return 2*time.Second + 100*time.Millisecond
+	}
+	return time.Millisecond
+}
