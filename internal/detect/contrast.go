@@ -12,10 +12,10 @@ import (
 //
 // The radio does not know what a reading says. So among the first sendings of
 // one cell, a few seconds of a quarter of a subregion, which ones are lost has
-// nothing to do with which ones are alarming. Given how many were lost, the
-// alarming ones among them follow the hypergeometric law, whatever the weather
-// was and however it came in bursts. The test bets that there are more, at the
-// odds of Fisher's noncentral law, and so estimates nothing that the bound rests on.
+// little to do with which ones are alarming: Luck says how little. Given how many
+// were lost, the alarming ones among them follow Fisher's noncentral
+// hypergeometric law, however bad the weather was and however it came in bursts.
+// The test bets that the odds are higher than luck's.
 
 const (
 	// cellTime and cellStrips are the size of a cell.
@@ -47,6 +47,7 @@ var contrasts = [...]contrast{
 // greeds is the shares of the targets that the bets are sharpest against, and their priors.
 var greeds = [...]struct{ share, prior float64 }{{0.04, 0.2}, {0.15, 0.55}, {0.5, 0.25}}
 
+// facts is what an alarm says of some rounds. It is a stored format.
 type facts struct {
 	Targets, Controls sample
 	// First and Latest are the rounds in which targets were lost.

@@ -43,7 +43,8 @@ type trial struct {
 	At     network.Time
 	Origin air.Addr
 	// Bar is minus the log of each part's stake. A courier's report has no stake.
-	Bar            float32
+	Bar float32
+	// A trial that is neither of these is a reading.
 	Courier, Block bool
 	// Crowd is how many alarming readings the subregion had in the minute before.
 	Crowd int32
