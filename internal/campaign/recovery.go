@@ -32,7 +32,7 @@ func (t *trial) checkNodes() {
 }
 
 // mostMissing is the share of recent slots that a recovered network may
-// lack. Networks this sparse do leave a sensor out of reach now and then.
+// lack. Networks this sparse do hang by one fading link now and then.
 const mostMissing = 0.05
 
 // checkLabels asks each replica in turn about recent readings and about all that are kept.
@@ -53,23 +53,34 @@ func (t *trial) checkLabels(ctx context.Context) error {
 					t.breach(LabelsReturn, "subregion %d is %s over the last %v: %s", p.Subregion, p.Label, last, p.Reason)
 				}
 			}
-			if missing := t.missing(answer); last == recent && float64(missing) > mostMissing*float64(expected) {
-				t.breach(SensorsReturn, "%d of the last %d %s slots are missing", missing, expected, q.Kind)
+			if last != recent {
+				continue
+			}
+			if missing, cutOff := t.missing(answer); float64(missing) > mostMissing*float64(expected-cutOff) {
+				t.breach(SensorsReturn, "%d of the last %d %s slots are missing", missing, expected-cutOff, q.Kind)
 			}
 		}
 	}
 	return nil
 }
 
-// missing counts the slots that honest sensors lack. One that was captured may
+// missing counts the slots that honest sensors lack, and apart from them those
+// whose sensors had no way to storage. One that was captured may
 // have spent its own radio budget for minutes to come.
-func (t *trial) missing(a *api.Answer) (slots int) {
+func (t *trial) missing(a *api.Answer) (slots, cutOff int) {
 	for _, g := range a.Gaps {
-		if !t.capturedSensors[fmt.Sprint("sensor ", g.Sensor)] {
-			slots += 1 + int(g.To.UTC().Sub(g.From.UTC())/t.Plan.Period)
+		if t.capturedSensors[fmt.Sprint("sensor ", g.Sensor)] {
+			continue
+		}
+		for at := g.From.UTC(); !at.After(g.To.UTC()); at = at.Add(t.Plan.Period) {
+			if apart(t.field, network.SensorID(g.Sensor), network.TimeOf(at)) {
+				cutOff++
+			} else {
+				slots++
+			}
 		}
 	}
-	return slots
+	return slots, cutOff
 }
 
 // checkActions excuses only a control disk that was lost on top of faults beyond the promises.

@@ -10,6 +10,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/check"
+	"example.com/levee/internal/field"
 	"example.com/levee/internal/network"
 	"example.com/levee/internal/query"
 	"example.com/levee/internal/scenario"
@@ -47,6 +48,7 @@ type Outcome struct {
 type trial struct {
 	*sim.Simulation
 	Outcome
+	field *field.Field
 	// produced has every reading's subregion; stored is those with a receipt.
 	produced map[network.Slot]int
 	stored   []network.Slot
@@ -74,6 +76,9 @@ func Try(ctx context.Context, sc *scenario.Scenario) (Outcome, error) {
 	})
 	if err == nil {
 		defer t.Close()
+		t.field, err = sc.Field(t.Plan)
+	}
+	if err == nil {
 		err = t.run(ctx, sc)
 	}
 	if err != nil && ctx.Err() == nil {
