@@ -19,6 +19,8 @@ In a flood every batch is sealed early, so it came out 300 ms short. Each sample
 | Lower quartile | 9.5 | 13.9 | 18.7 |
 | Median, by kind of batch | 9.4 | 10.8 | 12.9 |
 
+A slow link is also uneven. In `peak` over the 150 ms link, waiting 1.5 times the median cut the unicasts from 15.5 to 12.5, but took dropped alarms from 2.8 to 3.2 s at the 99th percentile. It was not committed.
+
 Having the gateway write the delay into receipts was dropped on paper: relays could change it, and it would need a field in every frame.
 
 ## Couriers
