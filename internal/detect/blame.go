@@ -153,4 +153,3 @@ func (d *defendant) resample(random *rand.Rand, priorOdds float64) (guilt float6
 	}
 	return sum / total
 }
-
