@@ -30,3 +30,23 @@ The hardest case for detection, the end-to-end storm in the long layout, went fr
 
 The first plan ran the large study once, at the end. An early look took three tenths of its computing and left time for this fix.
 It also left the final run short of the ten days planned. Four more, from seed 50000 at 7405c78, took 60 core-hours and gave no false alarm.
+
+## The comparison assumed too much
+
+The [comparison](whether-before-who.md) is exact if loss ignores values within a cell. It passed 139 subregion-hours of floods on one machine. The first large run, at f8a0a76, was stopped after
+209 runs: 29 false alarms in 0.87 days.
+
+| Cases | Test | What happened |
+|--:|---|---|
+| 27 | Comparison | Mostly quiet subregions, over half an hour or more. Loss rises with the share of alarming readings in each 100 m. With 20 pressure sensors there, one alarming reading adds 1.5% to the loss at its own place, where the usual is 0.5%. A cell is larger than that and begins at another time |
+| 2 | Relays | The long layout, with bursts of 30 s. In the one that was replayed in full, each reading sent its resends and couriers into one dead end, and all counted |
+
+The giveaway was that ordinary reports which carried an alarming digest were also lost 1.2 to 1.5 times as often as the others in their cells.
+
+- **Smaller cells** would not line up with the water, and would leave few controls. Not built.
+- **A fixed leeway** of 1.5% would make a flood's drop worth 0.6 nats in place of 1.1. Not built.
+- **A leeway that follows from how rare alarming readings are.** If all loss came from water, the excess would be one part in the number of alarming sensors within 100 m. That is large
+  where a drop is worth much anyway, and a tenth in a flood. Built. Counting them over two minutes lagged behind a front (82% by drop 25, from 100%), so the nearest 32 s count too (91%).
+- **One reading counts for 4.5 nats** against a relay, with its resends and couriers. Built.
+
+Of 14 of those runs that were recorded and replayed, one alarms again, with 30 times the allowance.
