@@ -58,3 +58,9 @@ Writes to sockets were 47% of the profile, and the feeds 2%. So the one further 
 - A feed that had no time for its rounds for 5 s used to end, to send its readers to the other replica. With the process starved to about one core, that fed on itself:
   20,491 reconnections, each for a whole answer, and 13% of queries failed. Overload now costs only labels. The client decides when to leave, after a random 5 to 15 s,
   waits longer after a refusal, and does not believe a label that comes late.
+
+## Where it ended
+
+At `4137756`, the full `peak` with 10,000 streams and 300 queries a second at one process on 4 cores of a busy machine: 1.1 cores, 379 MB, no break and no broken promise.
+Time to surface through the watcher's stream was 0.78 s at p99, against 0.79 s with no other stream. That run was less starved than the one that collapsed, and a
+flood on one core did not overload a feed either, so the cure for that collapse has been seen only in a unit test.
