@@ -23,6 +23,7 @@ a cheat never had to fork to sign junk. Sealing can later absorb every branch in
   That replaced two special cases which excused a wiped cheat for the branch that it lacked, and it ended the `withheld` gaps that such a node used to get.
 - The old reason for refusing forks was that a backup would sign for batches that its position hid. Its position now shows them. But a new danger came with
   that: a rival pushed just above the floor could expire before anyone read it. A backup therefore gives no shares for a rival with an old number.
+  That first let a rival of the newest batch through, which a horizon deletes too if the chain has ended. Now a batch must be higher than every other branch.
 - A wiped replica meets an old fork again, and used to accuse at once, even after the alarm was cleared. It now reads the office log first. Batches bear
   no date, so the deed is dated by its readings, or is "now" if the primary has just pushed it.
 

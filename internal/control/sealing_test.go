@@ -412,3 +412,28 @@ func TestTheReportsBehindADangerAlarmAreKept(t *testing.T) {
 		t.Errorf("a proof has %d batches, and none with the first high reading; alarms: %+v", len(section.Batches), b.alarms(0))
 	}
 }
+
+// A captured primary lets a chain end, and waits for the horizon that deletes it.
+// It then has a backup confirm a rival of the last batch, which would be deleted unread.
+func TestNoReceiptRestsOnARivalThatAHorizonIsAboutToDelete(t *testing.T) {
+	t.Parallel()
+	b := running(t, sealsSoon)
+	start := archive.Head{Incarnation: 7}
+	last := b.signedBy2(start, []byte("junk"))
+	b.push(last, store(1), store(2), store(3), center(0), center(1))
+	var rival *archive.Batch
+	b.tamper = func(from, to peer.Addr, m *peer.Message) *peer.Message {
+		if h, err := archive.OpenHorizon(m.Horizon, b.public()); err == nil && to == store(1) && rival == nil && h.Floor.Contains(last.Head) {
+			rival = b.signedBy2(start, b.seal(b.reading(21, b.plan.LastDue(21, b.now), alarming)))
+			b.nodes[to].Receive(b.now, store(2), &peer.Message{Push: rival})
+		}
+		if m.Stored != nil && rival != nil && m.Stored.Head == rival.Head {
+			t.Errorf("%v gave its share of a receipt", from)
+		}
+		return m
+	}
+	b.run(sealedWithin)
+	if rival == nil {
+		t.Fatal("the chain was never deleted")
+	}
+}

@@ -167,10 +167,7 @@ func (n *Node) takePush(from peer.Addr, b *archive.Batch) {
 		source.Expect(b.Head)
 		n.pull(from, c)
 	}
-	// A rival with an old number could expire with the batches around it before
-	// the control center has read it, so no receipt may rest on one.
-	tips := c.Vector()
-	if !outcome.Held() || tips.Forked(b.Head.Incarnation) && b.Head.Seq < tips.Of(b.Head.Incarnation).Seq {
+	if !outcome.Held() || contested(c.Vector(), b.Head) {
 		return
 	}
 	if b.Log.Office { // the other replicas have no other way to get it in time
@@ -187,6 +184,13 @@ func (n *Node) takePush(from peer.Addr, b *archive.Batch) {
 	}
 	confirm := func() { n.followers.confirm(n.now, confirmation{to: from, batch: b, reply: stored}) }
 	n.sync(from, confirm)
+}
+
+// contested reports whether a forked chain has another branch that reaches a
+// batch's number. A horizon for that branch would delete the batch too, perhaps
+// before the control center has read it, so no receipt may rest on it.
+func contested(tips archive.Vector, h archive.Head) bool {
+	return tips.Forked(h.Incarnation) && slices.ContainsFunc(tips.Tips(h.Incarnation), func(tip archive.Head) bool { return tip != h && tip.Seq >= h.Seq })
 }
 
 func (n *Node) expire(signed codec.Signed) {

@@ -36,7 +36,8 @@ func TestABackupConfirmsOnlyWhatItHoldsAndWillKeep(t *testing.T) {
 		{first, true}, {second, true}, {third, true},
 		{first, true},          // its writer may have missed the first reply
 		{rival(second), false}, // it could expire before the control center has read it
-		{rival(third), true},
+		{rival(third), false},  // so could this, if the chain ends here
+		{archive.Seal(authority.Storage(2).Signer, archive.Contents{Log: third.Log, Parent: rival(third).Head}), true},
 	} {
 		if push(step.batch) != step.confirmed {
 			t.Errorf("step %d: confirmed is not %v", i, step.confirmed)
