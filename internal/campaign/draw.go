@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"example.com/levee/internal/attack"
-	"example.com/levee/internal/backhaul"
 	"example.com/levee/internal/chance"
 	"example.com/levee/internal/ledger"
 	"example.com/levee/internal/network"
@@ -146,9 +145,7 @@ func (d *dice) network() {
 	if d.Deployment.ShardSize == 1 && l.Subregions > 4 {
 		d.Deployment.ShardSize = 4
 	}
-	if d.oneIn(5) {
-		d.Deployment.Backhaul = scenario.Backhaul{Link: backhaul.Link{RoundTrip: 40 * time.Millisecond, Mbits: pick(d, 0.0, 10)}}
-	}
+	d.backhaul()
 	if d.oneIn(4) {
 		d.Protocol.Encoding, d.Protocol.Routing = pick(d, network.Encodings...), pick(d, network.Routings...)
 		d.Protocol.Witnesses = pick(d, 0, 2, 4, 8, 12)
