@@ -16,7 +16,7 @@ import (
 )
 
 // format numbers the layout of a cluster's directory. Format 1 differs only in
-// having no checksums, and in that each share lists every machine.
+// having no checksums and no RootKeys, and in that each share lists every machine.
 const format = 2
 
 // manifest is network.json: what every process may know. It is written last,

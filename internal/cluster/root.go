@@ -188,7 +188,7 @@ func (r *Root) updateShare(who peer.Addr, access Access) error {
 	var k Keys
 	path := filepath.Join(r.homeOf(who), processDir(who), keysFile)
 	if readChecked(path, &k) != nil || k.Generation < r.State().Generation(who.Process()) {
-		return nil
+		return nil //nolint:nilerr // a share that is made again has the new tokens
 	}
 	k.Access, k.Revisions = &access, r.State().Signed()
 	return errors.Join(rewriteChecked(path, k), updateInfo(r.homeOf(who), access))
@@ -198,7 +198,7 @@ func (r *Root) updateShare(who peer.Addr, access Access) error {
 func updateInfo(dir string, access Access) error {
 	info := new(Info)
 	if readJSON(filepath.Join(dir, infoFile), info) != nil {
-		return nil
+		return nil //nolint:nilerr // its supervisor writes a new one
 	}
 	info.Token, info.ViewerToken, info.Generations = access.Token, access.ViewerToken, access.Generations
 	// Under a name of its own, since the supervisor may be writing too.
