@@ -18,6 +18,7 @@ linters:
           deny:
             - {pkg: example.com/levee/internal/agenda, desc: nodes must not know of the simulator}
             - {pkg: example.com/levee/internal/attack, desc: nodes must not know of attackers}
+            - {pkg: example.com/levee/internal/backhaul, desc: nodes must not know their true links}
             - {pkg: example.com/levee/internal/bench, desc: nodes must not know of the checker}
             - {pkg: example.com/levee/internal/campaign, desc: nodes must not know of the checker}
             - {pkg: example.com/levee/internal/chance, desc: nodes must not know of the simulator}

@@ -20,13 +20,13 @@ const (
 )
 
 // Share returns how many connections one listener may hold, in a process that
-// also keeps so many links. It is half of the files that are left, since each
+// also keeps so many links, of two sockets each. It is half of the files that are left, since each
 // caller may cause a call to another process.
 func Share(links int) int {
 	limit := syscall.Rlimit{Cur: 1024}
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // fails only for a bad argument
 	files := int(min(limit.Cur, 1<<30))
-	return min(max((files-reserved-links)/2, minShare), maxShare)
+	return min(max((files-reserved-2*links)/2, minShare), maxShare)
 }
 
 // Table holds a listener's connections, and closes one for each past its limit.
