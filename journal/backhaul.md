@@ -35,7 +35,7 @@ The first version (`591e754`) met the bound on cellular and satellite at once. T
 
 I had reckoned in mean bytes, and the link was never full on average. What hurt was the burst after each seal, and then a loop that I had not seen: late receipts make sensors send again, which
 makes receipts later. My pace made that worse at first, since it held back the very pushes that receipts wait for. One allowance for all of a partner's work did too: its fetches used up what its
-confirmations needed. The last row costs 20 ms, and lets a subregion of 360 sensors in a flood keep up where it had lost a third of its readings.
+confirmations needed. The last row costs 20 ms. In a flooded subregion of 360 sensors it stopped the resends, which had doubled the log.
 
 ## A backup that is swamped
 
