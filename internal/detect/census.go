@@ -102,13 +102,6 @@ func (c *census) add(s sending, times int) {
 	}
 }
 
-// amend replaces a sending that has been counted.
-func (c *census) amend(s *sending, class class, lost bool) {
-	c.add(*s, -1)
-	s.class, s.lost = class, lost
-	c.add(*s, 1)
-}
-
 // sample is so many sendings, and how many of them were lost.
 type sample struct{ Sent, Lost int }
 

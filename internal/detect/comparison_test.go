@@ -238,3 +238,19 @@ func TestWaterThatRaisesPressureAndLossTogetherRaisesNoAlarm(t *testing.T) {
 	l.run(8 * time.Hour)
 	l.wantQuiet(t)
 }
+
+func TestSensorsThatWalkIntoAFloodNextDoorRaiseNoAlarm(t *testing.T) {
+	l := newLevee(t, 29)
+	l.loss, l.alarming = 0.005, 0.01
+	l.edit = func(r *report.Report) {
+		if r.X > 224 && r.Sensor%2 == 1 && l.random.IntN(4) == 0 {
+			r.Subregion, r.X, r.Value = watched+1, 0, 900
+		}
+	}
+	l.drops = func(_ network.SensorID, r *report.Report) bool {
+		return r.Subregion != watched && l.random.IntN(3) == 0
+	}
+	l.deliver = func(r *report.Report) { l.detector.Report(l.now, r.Subregion, r, nil, nil) }
+	l.run(time.Hour)
+	l.wantQuiet(t)
+}

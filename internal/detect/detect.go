@@ -163,7 +163,9 @@ func (d *Detector) takeReading(now network.Time, log, home *subregion, s *sensor
 	} else if r.TellsOfAlarm(d.plan) {
 		content = witnessing
 	}
-	d.learn(s, r.Period, content, r.Attempt == 0)
+	if first := s.owed(r.Period); first != nil {
+		d.learn(first, content, placeOf(&r.Header), r.Attempt == 0)
+	}
 	switch {
 	case log == home:
 		s.inPrimary |= 1 << (s.heard - 1 - r.Period)

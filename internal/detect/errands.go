@@ -47,7 +47,7 @@ func (d *Detector) takeErrand(now network.Time, r *report.Report, witnessed []re
 	switch {
 	case i >= 0 && r.Attempt == 0:
 		first := &own.errands[i].first
-		d.subregion(int(first.from.subregion)).census.amend(first, first.class, false)
+		d.learn(first, courier, first.from, true)
 	case i < 0 && reading != nil:
 		d.addErrand(own, reading, placeOf(&r.Header), r.Attempt > 0)
 	}

@@ -61,22 +61,27 @@ func (d *Detector) hear(s *sensor, home *subregion, h *report.Header) {
 	home.census.add(s.next, 1)
 }
 
-// learn tells the census what one of the sensor's readings held, and whether its
-// first sending has now arrived.
-func (d *Detector) learn(s *sensor, period network.Period, content class, arrived bool) {
-	var first *sending
-	switch period {
-	case s.heard - 1:
-		first = &s.latest
-	case s.heard:
-		first = &s.next
+// owed returns the sensor's first sending of a period, if the census has it.
+func (s *sensor) owed(period network.Period) *sending {
+	switch {
+	case period == s.heard-1 && s.latest.at != 0:
+		return &s.latest
+	case period == s.heard && s.next.at != 0:
+		return &s.next
 	}
-	if first == nil || first.at == 0 {
-		return
+	return nil
+}
+
+// learn tells the census what a first sending held, where it set out, and whether
+// it has now arrived. The place matters as much as the content: a sensor that has
+// walked into a flood has alarming readings and bad weather, and neither belongs
+// to where it came from.
+func (d *Detector) learn(first *sending, content class, from place, arrived bool) {
+	known := sending{at: first.at, from: from, class: max(first.class, content), lost: first.lost && !arrived}
+	if known.class == erraticOrdinary && content == alarming {
+		known.class = erraticAlarming
 	}
-	class := max(first.class, content)
-	if class == erraticOrdinary && content == alarming {
-		class = erraticAlarming
-	}
-	d.subregion(int(first.from.subregion)).census.amend(first, class, first.lost && !arrived)
+	d.subregion(int(first.from.subregion)).census.add(*first, -1)
+	d.subregion(int(known.from.subregion)).census.add(known, 1)
+	*first = known
 }

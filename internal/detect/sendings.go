@@ -90,8 +90,10 @@ func (d *Detector) claim(now network.Time, c report.Claim) *account {
 	if !d.plan.Scale(c.Sensor).Alarming(c.Band) {
 		return nil
 	}
-	if s := d.sensors[c.Sensor]; s != nil {
-		d.learn(s, c.Period, alarming, false)
+	if s := d.sensors[c.Sensor]; s != nil && d.followed.Contains(c.Subregion) {
+		if first := s.owed(c.Period); first != nil {
+			d.learn(first, alarming, first.from.within(c.Subregion), false)
+		}
 	}
 	if !d.owned.Contains(c.Subregion) {
 		return nil

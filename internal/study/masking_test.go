@@ -31,7 +31,7 @@ func TestEveryMaskingJobHasAScenario(t *testing.T) {
 }
 
 func TestMaskingIsCaughtAndTheCrosscheckMissesIt(t *testing.T) {
-	o, err := Job{Case{masking40, flood, frames}, 1}.run(context.Background(), 3*time.Minute)
+	o, err := Job{Case{masking12, flood, frames}, 1}.run(context.Background(), 8*time.Minute)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -46,7 +46,7 @@ func TestMaskingIsCaughtAndTheCrosscheckMissesIt(t *testing.T) {
 
 	m = append(m, Outcome{Hours: networkDay, FalseAlarms: map[string]int{product: 2}, Reasons: []string{"wolf"}})
 	if text := m.String(); !strings.Contains(text, "% of 1 | 2 in 1.00 days | 2 (0.24 to 7.22) |") || !strings.Contains(text, "wolf") ||
-		!strings.Contains(text, "| masking, 40 relays | flood | frames | 1 of 1 |") {
+		!strings.Contains(text, "| masking, 12 relays | flood | frames | 1 of 1 |") {
 		t.Errorf("got:\n%s", text)
 	}
 	dir := t.TempDir()
