@@ -200,10 +200,18 @@ func noProcessOutlivesUpAndTheNextResumes(t *testing.T) {
 	}
 }
 
+// portsGiven is the end of the last range that freePorts returned. Its test may not be listening there yet.
+var portsGiven struct {
+	sync.Mutex
+	end int
+}
+
 // freePorts finds consecutive ports below the range that the kernel hands out.
 func freePorts(t *testing.T, n int) (first int) {
 	t.Helper()
-	first = 10000 + os.Getpid()%200*100
+	portsGiven.Lock()
+	defer portsGiven.Unlock()
+	first = max(10000+os.Getpid()%200*100, portsGiven.end)
 	for port := first; port < first+n; port++ {
 		if listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port)); err != nil {
 			first = port + 1
@@ -211,6 +219,7 @@ func freePorts(t *testing.T, n int) (first int) {
 			t.Fatal(err)
 		}
 	}
+	portsGiven.end = first + n
 	return first
 }
 
