@@ -126,9 +126,14 @@ func isBeyond(r *api.Rule, value float64) bool {
 // beyond counts honest readings past the limit that had a receipt by a deadline, or all of them if that is forever.
 func beyond(r *api.Rule, readings []*reading, deadline api.Time) (n int) {
 	for _, x := range readings {
-		n += count(isBeyond(r, x.value) && x.sensor.captured == 0 && (deadline == forever || before(x.acknowledged, deadline)))
+		n += count(isBeyond(r, x.value) && x.sensor.captured == 0 && (deadline == forever || x.counts(deadline)))
 	}
 	return n
+}
+
+// counts reports whether a reading had, by a deadline, a receipt that binds the control center to count it.
+func (r *reading) counts(deadline api.Time) bool {
+	return before(r.acknowledged, deadline) && !r.ignored(interval{deadline, deadline})
 }
 
 func meets(r *api.Rule, beyond, of int) bool {
@@ -170,7 +175,7 @@ func (h *history) mayHaveMet(s int, r *api.Rule, during interval) bool {
 		heard := 0
 		if r.Within == 0 && h.recovered(s, interval{t - over, t}) {
 			for _, x := range h.taken(s, r, interval{t - over + second, t}) {
-				heard += count(before(x.acknowledged, t-spreadTime))
+				heard += count(x.counts(t - spreadTime))
 			}
 		}
 		if meets(r, beyond(r, h.taken(s, r, interval{t - over, t + second}), forever), heard) {
