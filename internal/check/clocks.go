@@ -26,3 +26,13 @@ func (h *history) controlClock(a *asked) interval {
 	}
 	return reads
 }
+
+// earliestStart returns the earliest time at which an order with a given date may take effect.
+func (h *history) earliestStart(dated api.Time) api.Time {
+	if slices.ContainsFunc(h.controls, func(f *fault) bool {
+		return f.what == truth.SkewClock && f.overlaps(interval{dated - clockError, dated + clockError})
+	}) {
+		return dated - clockError
+	}
+	return dated - h.skew
+}

@@ -94,13 +94,13 @@ func (j *judge) dueDanger(due dangerDue, r *api.Rule, at, acted api.Time, up boo
 	since, owed := j.dangers.owed[due]
 	if owed {
 		during := interval{since - spreadTime, at}
-		owed = acted < since-spreadTime && meets(r, beyond(r, h.taken(s, r, interval{at - over, at}), forever), len(all)) &&
+		owed = acted < since-spreadTime && meets(r, h.beyond(r, h.taken(s, r, interval{at - over, at}), forever), len(all)) &&
 			!h.restarted(due.control, during) &&
 			!(h.options.Sharded && slices.ContainsFunc(h.controls, func(f *fault) bool { return f.overlaps(during) }))
 	}
 	if !owed {
 		delete(j.dangers.owed, due)
-		if !up || acted >= at-spreadTime || !meets(r, beyond(r, h.taken(s, r, lasting), lasting.to), len(all)) || !h.recovered(s, interval{lasting.from, at}) {
+		if !up || acted >= at-spreadTime || !meets(r, h.beyond(r, h.taken(s, r, lasting), lasting.to), len(all)) || !h.recovered(s, interval{lasting.from, at}) {
 			return
 		}
 		since, j.dangers.owed[due] = at, at
@@ -124,16 +124,16 @@ func isBeyond(r *api.Rule, value float64) bool {
 }
 
 // beyond counts honest readings past the limit that had a receipt by a deadline, or all of them if that is forever.
-func beyond(r *api.Rule, readings []*reading, deadline api.Time) (n int) {
+func (h *history) beyond(r *api.Rule, readings []*reading, deadline api.Time) (n int) {
 	for _, x := range readings {
-		n += count(isBeyond(r, x.value) && x.sensor.captured == 0 && (deadline == forever || x.counts(deadline)))
+		n += count(isBeyond(r, x.value) && x.sensor.captured == 0 && (deadline == forever || h.counts(x, deadline)))
 	}
 	return n
 }
 
 // counts reports whether a reading had, by a deadline, a receipt that binds the control center to count it.
-func (r *reading) counts(deadline api.Time) bool {
-	return before(r.acknowledged, deadline) && !r.ignored(interval{deadline, deadline})
+func (h *history) counts(r *reading, deadline api.Time) bool {
+	return before(r.acknowledged, deadline) && !h.ignored(r, interval{deadline, deadline})
 }
 
 func meets(r *api.Rule, beyond, of int) bool {
@@ -175,10 +175,10 @@ func (h *history) mayHaveMet(s int, r *api.Rule, during interval) bool {
 		heard := 0
 		if r.Within == 0 && h.recovered(s, interval{t - over, t}) {
 			for _, x := range h.taken(s, r, interval{t - over + second, t}) {
-				heard += count(x.counts(t - spreadTime))
+				heard += count(h.counts(x, t - spreadTime))
 			}
 		}
-		if meets(r, beyond(r, h.taken(s, r, interval{t - over, t + second}), forever), heard) {
+		if meets(r, h.beyond(r, h.taken(s, r, interval{t - over, t + second}), forever), heard) {
 			return true
 		}
 	}

@@ -19,7 +19,7 @@ func (j *judge) missing(p *part) {
 		}
 		what := r.describe
 		switch stored := r.stored(sent); {
-		case r.ignored(p.flight):
+		case j.history.ignored(r, p.flight):
 			if r.gap != j.stamp && !j.mayGoUnnoticed(r, p) {
 				j.broke(slotsAccounted, p, "%v is neither a row nor a gap", lazy(what))
 			}
@@ -54,7 +54,7 @@ func (j *judge) retained(p *part) {
 		return
 	}
 	for _, r := range p.wanted {
-		if r.row != j.stamp && !r.ignored(p.flight) && r.time > expired && before(r.acknowledged, p.flight.from-recovery) &&
+		if r.row != j.stamp && !j.history.ignored(r, p.flight) && r.time > expired && before(r.acknowledged, p.flight.from-recovery) &&
 			j.owed(r, p.flight.from) && !h.beyondTolerance(p.Subregion, interval{r.time, p.flight.to}) {
 			j.broke(nothingExpires, p, "%v is missing", lazy(r.describe))
 		}

@@ -34,11 +34,11 @@ func (h *history) act(a api.Action) {
 // silence at t. Retiring excuses the slots after it, until the next enrolment.
 // If the sensor is heard for any of them, it excuses none. Nothing ends a revocation.
 func (h *history) excused(s *sensor, t api.Time, flight interval) bool {
-	if s.revokedBy(min(t, flight.to)) {
+	if h.revokedBy(s, min(t, flight.to)) {
 		return true
 	}
 	return slices.ContainsFunc(s.orders.retired, func(retired api.Time) bool {
-		excuse := interval{retired - clockError, forever}
+		excuse := interval{h.earliestStart(retired), forever}
 		for _, enrolled := range s.orders.enrolled {
 			if enrolled > retired {
 				excuse.to = min(excuse.to, enrolled)
@@ -50,12 +50,12 @@ func (h *history) excused(s *sensor, t api.Time, flight interval) bool {
 	})
 }
 
-func (s *sensor) revokedBy(t api.Time) bool {
-	return s.orders.revoked != 0 && s.orders.revoked-clockError <= t
+func (h *history) revokedBy(s *sensor, t api.Time) bool {
+	return s.orders.revoked != 0 && h.earliestStart(s.orders.revoked) <= t
 }
 
 // ignored reports whether a reading may have been logged only after its sensor was revoked.
 // Its receipt then does not make it stored, though its slot must still be accounted for.
-func (r *reading) ignored(flight interval) bool {
-	return r.sensor.revokedBy(flight.to) && !before(r.acknowledged, r.sensor.orders.revoked-clockError)
+func (h *history) ignored(r *reading, flight interval) bool {
+	return h.revokedBy(r.sensor, flight.to) && !before(r.acknowledged, h.earliestStart(r.sensor.orders.revoked))
 }

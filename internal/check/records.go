@@ -24,6 +24,16 @@ type record struct {
 	owed api.Time
 }
 
+// shownElsewhere reports whether another control process has just shown the record, which is then not lost.
+func (r *record) shownElsewhere(control int, at api.Time) bool {
+	for other, last := range r.shown {
+		if other != control && last >= at-second {
+			return true
+		}
+	}
+	return false
+}
+
 // recordsIn describes an Observation's records, and gives each one's subregion.
 // An alarm is described by kind and place, since its id may change as it is grouped.
 func (j *judge) recordsIn(o *load.Observation, known map[string]*record) map[string]int {
@@ -100,7 +110,8 @@ func (j *judge) kept(records map[string]*record, at api.Time, o *load.Observatio
 			continue
 		case last != 0 && !j.history.restarted(o.Control, interval{last - spreadTime, at}):
 			j.breach(recordsAreKept, at, "control %d has forgotten %s, which it showed at %v", o.Control, text, last)
-		case before(r.owed, at-spreadTime) && j.history.spreads(r.subregion, at, true) && !j.history.lostEverywhere(r.subregion, interval{r.owed, at}):
+		case before(r.owed, at-spreadTime) && j.history.spreads(r.subregion, at, true) &&
+			(r.shownElsewhere(o.Control, at) || !j.history.lostEverywhere(r.subregion, interval{r.owed, at})):
 			j.breach(recordsAreKept, at, "control %d lacks %s, shown since %v", o.Control, text, r.owed)
 		default:
 			continue

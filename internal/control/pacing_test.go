@@ -31,8 +31,8 @@ func TestInquiriesKeepTheirPaceWhetherOrNotTheyAreAnswered(t *testing.T) {
 			return m
 		}
 		b.run(time.Minute)
-		// An audit comes at most every other second, and few go back over old rows.
-		if audits == 0 || audits > 30 || !answered && audits > 8 || answered && long > audits/4 || challenges == 0 || challenges > 16 {
+		// An audit comes at most seven times in the lag, and few go back over old rows.
+		if audits == 0 || audits > 24 || !answered && audits > 8 || answered && long > audits/4 || challenges == 0 || challenges > 16 {
 			t.Errorf("answered %v: %d audits, %d of them long, and %d challenges", answered, audits, long, challenges)
 		}
 	}
