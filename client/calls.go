@@ -10,7 +10,7 @@ import (
 	"strconv"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/export"
+	"example.com/levee/internal/node/export"
 )
 
 // ErrNotComplete comes with an answer that lacks the label its query required.

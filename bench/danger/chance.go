@@ -7,10 +7,10 @@ import (
 	"slices"
 	"time"
 
-	"example.com/levee/internal/danger"
-	"example.com/levee/internal/field"
-	"example.com/levee/internal/network"
-	"example.com/levee/internal/scenario"
+	"example.com/levee/internal/node/control/danger"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/world/field"
+	"example.com/levee/internal/world/scenario"
 )
 
 // byChance leaves out the radio, so that weeks take minutes. Every reading
@@ -43,23 +43,23 @@ func oneDay(sc *scenario.Scenario, alarms map[string]int) error {
 	if err != nil {
 		return err
 	}
-	var ids []network.SensorID
+	var ids []roster.SensorID
 	sensors := make([]*field.Sensor, plan.Enrolled())
-	for id := range network.SensorID(plan.Enrolled()) {
-		if plan.Kind(id) == network.Pressure {
+	for id := range roster.SensorID(plan.Enrolled()) {
+		if plan.Kind(id) == roster.Pressure {
 			ids, sensors[id] = append(ids, id), ground.Sensor(id)
 		}
 	}
-	slices.SortFunc(ids, func(a, b network.SensorID) int { return cmp.Compare(plan.Phase(a), plan.Phase(b)) })
-	recent, alarmedUntil := make([][]danger.Reading, plan.Subregions()), make([]network.Time, plan.Subregions())
-	for period := range network.Period(24 * time.Hour / plan.Period) {
+	slices.SortFunc(ids, func(a, b roster.SensorID) int { return cmp.Compare(plan.Phase(a), plan.Phase(b)) })
+	recent, alarmedUntil := make([][]danger.Reading, plan.Subregions()), make([]roster.Time, plan.Subregions())
+	for period := range roster.Period(24 * time.Hour / plan.Period) {
 		for _, id := range ids {
-			now := plan.TimeOf(network.Slot{Sensor: id, Period: period})
+			now := plan.TimeOf(roster.Slot{Sensor: id, Period: period})
 			v, _ := sensors[id].Measure(period)
 			x := sensors[id].Locate(now).X
 			s := plan.SubregionAt(x)
-			recent[s] = append(recent[s], danger.Reading{Taken: now, Value: network.Range{Min: v, Max: v}, X: plan.Cell(s, x/1000), Placed: true})
-			if plan.Scales[network.Pressure].Normal.Contains(v) || now < alarmedUntil[s] {
+			recent[s] = append(recent[s], danger.Reading{Taken: now, Value: roster.Range{Min: v, Max: v}, X: plan.Cell(s, x/1000), Placed: true})
+			if plan.Scales[roster.Pressure].Normal.Contains(v) || now < alarmedUntil[s] {
 				continue
 			}
 			recent[s] = after(recent[s], now.Add(-danger.TrendWindow))
@@ -72,7 +72,7 @@ func oneDay(sc *scenario.Scenario, alarms map[string]int) error {
 	return nil
 }
 
-func after(readings []danger.Reading, t network.Time) []danger.Reading {
-	i, _ := slices.BinarySearchFunc(readings, t+1, func(r danger.Reading, t network.Time) int { return cmp.Compare(r.Taken, t) })
+func after(readings []danger.Reading, t roster.Time) []danger.Reading {
+	i, _ := slices.BinarySearchFunc(readings, t+1, func(r danger.Reading, t roster.Time) int { return cmp.Compare(r.Taken, t) })
 	return readings[i:]
 }

@@ -14,9 +14,9 @@ import (
 	"time"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/network"
-	"example.com/levee/internal/scenario"
-	"example.com/levee/internal/sim"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/run/sim"
+	"example.com/levee/internal/world/scenario"
 )
 
 // note records when a danger alarm first had each subregion.
@@ -74,7 +74,7 @@ func throughWebhook(ctx context.Context, o options, text string) (map[int]time.D
 	if err := errors.Join(err, failure); err != nil {
 		return nil, fmt.Errorf("%w\n%s", err, said)
 	}
-	var described struct{ Network network.Config }
+	var described struct{ Network roster.Config }
 	stored, err := os.ReadFile(filepath.Join(data, "network.json"))
 	if err := errors.Join(err, json.Unmarshal(stored, &described)); err != nil {
 		return nil, err

@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/check"
+	"example.com/levee/internal/judge/check"
 )
 
 // group is clients that behave alike. Each has its own connection and User-Agent, and ignores Retry-After.

@@ -16,11 +16,11 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/client"
-	"example.com/levee/internal/cluster"
-	"example.com/levee/internal/history"
-	"example.com/levee/internal/network"
-	"example.com/levee/internal/peer"
-	"example.com/levee/internal/scenario"
+	"example.com/levee/internal/judge/bench/history"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/run/cluster"
+	"example.com/levee/internal/world/scenario"
 )
 
 const leveeName = "Levee"
@@ -64,7 +64,7 @@ func (l *levee) start(ctx context.Context, o options, scratch string) error {
 		return err
 	}
 	log.Print("filling the storage nodes with a window of readings")
-	if _, err := history.Create(ctx, history.Options{Dir: o.dir, Scenario: sc, Age: o.window * 3 / 2}, func(network.Time) {}); err != nil {
+	if _, err := history.Create(ctx, history.Options{Dir: o.dir, Scenario: sc, Age: o.window * 3 / 2}, func(roster.Time) {}); err != nil {
 		return err
 	}
 	up := exec.CommandContext(context.WithoutCancel(ctx), o.levee, "up", "--dir", o.dir, "--listen", "127.0.0.1:0")
@@ -133,7 +133,7 @@ func (l *levee) connect(ctx context.Context, o options) error {
 		return err
 	}
 	for _, p := range info.Processes {
-		if p.Role == peer.Storage || p.Role == peer.Control {
+		if p.Role == message.Storage || p.Role == message.Control {
 			l.nodes = append(l.nodes, p.PID)
 		} else {
 			l.field = append(l.field, p.PID)

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/check"
+	"example.com/levee/internal/judge/check"
 )
 
 type system interface {

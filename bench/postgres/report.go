@@ -11,7 +11,7 @@ import (
 	"text/tabwriter"
 	"time"
 
-	"example.com/levee/internal/check"
+	"example.com/levee/internal/judge/check"
 )
 
 // cell is what one line of the report is about.

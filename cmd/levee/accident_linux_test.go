@@ -12,8 +12,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/damage"
-	"example.com/levee/internal/peer"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/world/damage"
 )
 
 func TestACrowdOfIdleCallersAndARottenTableStopNothing(t *testing.T) {
@@ -33,7 +33,7 @@ func TestACrowdOfIdleCallersAndARottenTableStopNothing(t *testing.T) {
 	if err := (damage.Harm{File: filepath.Base(tables[0]), Kind: damage.Flip, At: 0.3}).Do(vfs.Default, store); err != nil {
 		t.Fatal(err)
 	}
-	control := r.pid(peer.Control, 0)
+	control := r.pid(message.Control, 0)
 	for range 2 * fileLimit {
 		caller, err := net.Dial("tcp", strings.TrimPrefix(r.info().Control[0], "http://"))
 		if err != nil {

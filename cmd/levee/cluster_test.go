@@ -13,8 +13,8 @@ import (
 	"testing"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/cluster"
-	"example.com/levee/internal/peer"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/run/cluster"
 )
 
 // The clusters mostly wait for the clock, so all run at once however few the cores.
@@ -84,11 +84,11 @@ func aQueryJustAfterAFaultIsUnavailable(t *testing.T) {
 			r.fault(step[1])
 		}
 
-		victim := r.pid(peer.Storage, 0)
+		victim := r.pid(message.Storage, 0)
 		if err := syscall.Kill(victim, syscall.SIGKILL); err != nil {
 			t.Fatal(err)
 		}
-		eventually(t, "the death in cluster.json", func() bool { return r.pid(peer.Storage, 0) == 0 })
+		eventually(t, "the death in cluster.json", func() bool { return r.pid(message.Storage, 0) == 0 })
 		r.requireUnavailable(0)
 		r.fault("restart storage 0")
 	})
@@ -107,7 +107,7 @@ func storedReadingsOutliveADisk(t *testing.T) {
 		} {
 			r.fault(step[0])
 			if strings.HasPrefix(step[0], "fill-disk") {
-				eventually(t, "the node stop", func() bool { return r.pid(peer.Storage, 0) == 0 })
+				eventually(t, "the node stop", func() bool { return r.pid(message.Storage, 0) == 0 })
 			}
 			r.ask(recent())
 			r.fault(step[1])
@@ -192,7 +192,7 @@ func noProcessOutlivesUpAndTheNextResumes(t *testing.T) {
 	}
 
 	third, r := up(t, dir, "--stop-on-death")
-	if err := syscall.Kill(r.pid(peer.Radio, 0), syscall.SIGKILL); err != nil {
+	if err := syscall.Kill(r.pid(message.Radio, 0), syscall.SIGKILL); err != nil {
 		t.Fatal(err)
 	}
 	if <-third.exited; third.ProcessState.ExitCode() != 1 {

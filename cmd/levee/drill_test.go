@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/levee/internal/check"
+	"example.com/levee/internal/judge/check"
 )
 
 func TestTheDrillKeepsEveryPromiseUnderLoad(t *testing.T) {

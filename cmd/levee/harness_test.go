@@ -14,8 +14,8 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/client"
-	"example.com/levee/internal/cluster"
-	"example.com/levee/internal/peer"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/run/cluster"
 )
 
 // asLevee makes the test binary, and so the processes it supervises, be levee.
@@ -130,7 +130,7 @@ func (r running) info() *cluster.Info {
 	return info
 }
 
-func (r running) pid(role peer.Role, index int) int {
+func (r running) pid(role message.Role, index int) int {
 	r.Helper()
 	for _, p := range r.info().Processes {
 		if p.Role == role && p.Index == index {

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/export"
+	"example.com/levee/internal/node/export"
 )
 
 var meanings = map[api.Label]string{

@@ -8,8 +8,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/levee/client"
-	"example.com/levee/internal/backup"
-	"example.com/levee/internal/cluster"
+	"example.com/levee/internal/run/backup"
+	"example.com/levee/internal/run/cluster"
 )
 
 func backupCommand() *cobra.Command {

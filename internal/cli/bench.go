@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"example.com/levee/internal/bench"
+	"example.com/levee/internal/judge/bench"
 )
 
 func benchCommand() *cobra.Command {

@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"example.com/levee/internal/history"
+	"example.com/levee/internal/judge/bench/history"
 )
 
 func benchHistoryCommand(asJSON *bool) *cobra.Command {

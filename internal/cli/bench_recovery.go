@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"example.com/levee/internal/history"
+	"example.com/levee/internal/judge/bench/history"
 )
 
 func benchRecoveryCommand(asJSON *bool) *cobra.Command {

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"example.com/levee/internal/campaign"
+	"example.com/levee/internal/judge/campaign"
 )
 
 func campaignCommand() *cobra.Command {

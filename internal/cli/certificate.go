@@ -7,7 +7,7 @@ import (
 	"os"
 	"time"
 
-	"example.com/levee/internal/link"
+	"example.com/levee/internal/platform/transport"
 )
 
 // renewWithin is how long before a certificate expires `levee up` warns of it each day.
@@ -15,13 +15,13 @@ const renewWithin = 14 * 24 * time.Hour
 
 // readCertificate returns the API's certificate and when it expires. It refuses
 // one that no client would accept now.
-func readCertificate(certFile, keyFile string, now time.Time) (_ *link.Identity, expires time.Time, _ error) {
+func readCertificate(certFile, keyFile string, now time.Time) (_ *transport.Identity, expires time.Time, _ error) {
 	certificate, certErr := os.ReadFile(certFile)
 	key, keyErr := os.ReadFile(keyFile)
 	if err := errors.Join(certErr, keyErr); err != nil {
 		return nil, expires, err
 	}
-	id := &link.Identity{Certificate: string(certificate), Key: string(key)}
+	id := &transport.Identity{Certificate: string(certificate), Key: string(key)}
 	pair, err := id.KeyPair()
 	switch {
 	case err != nil:

@@ -9,11 +9,11 @@ import (
 	"testing"
 	"time"
 
-	"example.com/levee/internal/link"
+	"example.com/levee/internal/platform/transport"
 )
 
 func TestACertificateOutOfDateIsRefused(t *testing.T) {
-	ca, err := link.NewCA()
+	ca, err := transport.NewCA()
 	certFile, keyFile := filepath.Join(t.TempDir(), "cert"), filepath.Join(t.TempDir(), "key")
 	if err := errors.Join(err, os.WriteFile(certFile, []byte(ca.Certificate), 0o600), os.WriteFile(keyFile, []byte(ca.Key), 0o600)); err != nil {
 		t.Fatal(err)

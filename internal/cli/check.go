@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/check"
-	"example.com/levee/internal/network"
+	"example.com/levee/internal/judge/check"
+	"example.com/levee/internal/proto/roster"
 )
 
 // statusBroken is the exit status of a run that broke a promise.
@@ -81,10 +81,10 @@ func checkDirs(cmd *cobra.Command, dirs []string, o check.Options, local bool) (
 			return nil, fmt.Errorf("--local needs the cluster's scenario.yaml in %s", dirs[0])
 		}
 		o.Covers = func(id int) bool {
-			if id < 0 || id >= network.MaxSensors || !plan.Exists(network.SensorID(id)) {
+			if id < 0 || id >= roster.MaxSensors || !plan.Exists(roster.SensorID(id)) {
 				return true // nobody's, so its rows are forged
 			}
-			home, _ := plan.Home(network.SensorID(id))
+			home, _ := plan.Home(roster.SensorID(id))
 			return o.Stretch.Contains(home)
 		}
 	}

@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"example.com/levee/internal/cluster"
-	"example.com/levee/internal/scenario"
+	"example.com/levee/internal/run/cluster"
+	"example.com/levee/internal/world/scenario"
 )
 
 func faultCommand() *cobra.Command {

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"example.com/levee/internal/scenario"
+	"example.com/levee/internal/world/scenario"
 )
 
 // dirFlag adds --dir to a command and those under it.

@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"example.com/levee/internal/cluster"
-	"example.com/levee/internal/peer"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/run/cluster"
 )
 
 type initFlags struct {
@@ -101,12 +101,12 @@ func (f *initFlags) plan(cmd *cobra.Command, args []string) error {
 	table := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "HOST\tADDRESS\tPORTS\tCONTROL\tSTORAGE\tRADIO\tSENSORS")
 	for _, h := range hosts {
-		n := map[peer.Role]int{}
+		n := map[message.Role]int{}
 		for _, who := range processes[h.Name] {
 			n[who.Role]++
 		}
 		fmt.Fprintf(table, "%s\t%s\t%d-%d\t%d\t%d\t%d\t%d\n", h.Name, h.Address, h.Port, h.Port+d.Ports()-1,
-			n[peer.Control], n[peer.Storage], n[peer.Radio], n[peer.Sensors])
+			n[message.Control], n[message.Storage], n[message.Radio], n[message.Sensors])
 	}
 	fmt.Fprintf(table, "\nThe network starts at %v. Copy %s to each machine, and run there:\n", d.Plan.Start, d.SharePath("NAME"))
 	fmt.Fprintln(table, "  levee up --host NAME --dir SHARE")

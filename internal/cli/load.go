@@ -12,10 +12,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/check"
-	"example.com/levee/internal/load"
-	"example.com/levee/internal/network"
-	"example.com/levee/internal/scenario"
+	"example.com/levee/internal/judge/check"
+	"example.com/levee/internal/judge/loadgen"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/world/scenario"
 )
 
 func loadCommand() *cobra.Command {
@@ -43,7 +43,7 @@ directory's load folder. Ctrl-C ends it early and keeps the recording.`,
 	flags.Var(subregionsValue{&subregions}, "subregions", "keep the queries to one stretch, such as 40-59")
 
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
-		o := load.Options{Seed: *seed, For: *length, Dir: cmd.Flag("dir").Value.String()}
+		o := loadgen.Options{Seed: *seed, For: *length, Dir: cmd.Flag("dir").Value.String()}
 		if o.For <= 0 {
 			return usagef("--for must be positive")
 		}
@@ -70,7 +70,7 @@ directory's load folder. Ctrl-C ends it early and keeps the recording.`,
 		}
 		tally := newLoadTally(cmd.ErrOrStderr())
 		o.Each, o.EachStreamed = tally.add, tally.Streams.Add
-		if err := load.Run(cmd.Context(), o); err != nil {
+		if err := loadgen.Run(cmd.Context(), o); err != nil {
 			return err
 		}
 		if *asJSON {
@@ -84,7 +84,7 @@ directory's load folder. Ctrl-C ends it early and keeps the recording.`,
 
 // scenarioIn returns a cluster's scenario and layout. A directory without one,
 // as on a machine that only sends queries, gives the defaults and no Plan.
-func scenarioIn(dir string, set []string) (*scenario.Scenario, *network.Plan, error) {
+func scenarioIn(dir string, set []string) (*scenario.Scenario, *roster.Plan, error) {
 	name := filepath.Join(dir, "scenario.yaml")
 	_, err := os.Stat(name)
 	missing := errors.Is(err, fs.ErrNotExist)
@@ -101,7 +101,7 @@ func scenarioIn(dir string, set []string) (*scenario.Scenario, *network.Plan, er
 	return sc, plan, err
 }
 
-func stretchOf(list api.Subregions) (*network.Span, error) {
+func stretchOf(list api.Subregions) (*roster.Span, error) {
 	if len(list) == 0 {
 		return nil, nil //nolint:nilnil // no stretch means the whole levee
 	}
@@ -110,7 +110,7 @@ func stretchOf(list api.Subregions) (*network.Span, error) {
 			return nil, usagef("--subregions: use one unbroken stretch, such as 40-59")
 		}
 	}
-	return &network.Span{First: list[0], Last: list[len(list)-1]}, nil
+	return &roster.Span{First: list[0], Last: list[len(list)-1]}, nil
 }
 
 // loadTally is what the load can tell without the truth.
@@ -124,16 +124,16 @@ type loadTally struct {
 	LastError string            `json:"last_error,omitempty"`
 
 	progress    io.Writer
-	began, told network.Time
+	began, told roster.Time
 }
 
 func newLoadTally(progress io.Writer) *loadTally {
-	now := network.TimeOf(time.Now())
+	now := roster.TimeOf(time.Now())
 	return &loadTally{Streams: check.NewStreams(), Labels: map[api.Label]int{}, progress: progress, began: now, told: now}
 }
 
-func (t *loadTally) add(x *load.Exchange) {
-	if x.Query.Class == load.Odd { // many are rightly refused or unavailable
+func (t *loadTally) add(x *loadgen.Exchange) {
+	if x.Query.Class == loadgen.Odd { // many are rightly refused or unavailable
 		return
 	}
 	if x.Answer == nil {

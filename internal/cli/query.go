@@ -12,7 +12,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/client"
-	"example.com/levee/internal/export"
+	"example.com/levee/internal/node/export"
 )
 
 type queryFlags struct {

@@ -8,8 +8,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/cluster"
-	"example.com/levee/internal/peer"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/run/cluster"
 )
 
 func rekeyCommand() *cobra.Command {
@@ -31,15 +31,15 @@ Rekeying a control process also replaces both built-in tokens.`,
 	dirFlag(cmd, &dir)
 	note, asJSON := noteFlags(cmd), addJSONFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		var processes []peer.Addr
+		var processes []message.Addr
 		for _, arg := range args[1:] {
 			index, err := strconv.Atoi(arg)
 			if err != nil {
 				return usagef("%q is not a process's number", arg)
 			}
-			processes = append(processes, peer.Addr{Role: peer.Role(args[0]), Index: index})
+			processes = append(processes, message.Addr{Role: message.Role(args[0]), Index: index})
 		}
-		r := rekeying{cmd: cmd, note: note, folders: map[peer.Addr]string{}}
+		r := rekeying{cmd: cmd, note: note, folders: map[message.Addr]string{}}
 		err := reviseAtRoot(cmd, dir, func(root *cluster.Root) error { return r.rekey(root, processes) })
 		if len(r.done) == 0 {
 			return err
@@ -55,10 +55,10 @@ type rekeying struct {
 	cmd     *cobra.Command
 	note    *api.Note
 	done    []api.Action
-	folders map[peer.Addr]string
+	folders map[message.Addr]string
 }
 
-func (r *rekeying) rekey(root *cluster.Root, processes []peer.Addr) error {
+func (r *rekeying) rekey(root *cluster.Root, processes []message.Addr) error {
 	for _, who := range processes {
 		if err := root.CheckRekey(who); err != nil {
 			return usageError(err)
@@ -77,7 +77,7 @@ func (r *rekeying) rekey(root *cluster.Root, processes []peer.Addr) error {
 	return nil
 }
 
-func (r *rekeying) restart(dir string, processes []peer.Addr) error {
+func (r *rekeying) restart(dir string, processes []message.Addr) error {
 	for _, who := range processes {
 		restarted, err := cluster.RestartIfHere(r.cmd.Context(), dir, who)
 		switch {

@@ -12,8 +12,8 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/client"
-	"example.com/levee/internal/cluster"
-	"example.com/levee/internal/network"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/run/cluster"
 )
 
 // reviseAtRoot makes changes that only the root key may sign. It first learns what
@@ -97,7 +97,7 @@ func rootAction(note *api.Note, what, subject string) (*api.Action, error) {
 	if err := note.Check(); err != nil {
 		return nil, usageError(err)
 	}
-	return new(note.Action(network.TimeOf(time.Now()).Stamp(), what, subject)), nil
+	return new(note.Action(roster.TimeOf(time.Now()).Stamp(), what, subject)), nil
 }
 
 func revisionsCommand() *cobra.Command {

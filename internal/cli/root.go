@@ -12,7 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"example.com/levee/internal/release"
+	"example.com/levee/internal/platform/release"
 )
 
 func rootCommand() *cobra.Command {

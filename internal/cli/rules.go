@@ -9,7 +9,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/client"
-	"example.com/levee/internal/scenario"
+	"example.com/levee/internal/world/scenario"
 )
 
 func rulesCommand() *cobra.Command {

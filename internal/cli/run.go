@@ -6,9 +6,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"example.com/levee/internal/cluster"
-	"example.com/levee/internal/host"
-	"example.com/levee/internal/scenario"
+	"example.com/levee/internal/run/cluster"
+	"example.com/levee/internal/run/host"
+	"example.com/levee/internal/world/scenario"
 )
 
 func runCommand() *cobra.Command {

@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/logfile"
-	"example.com/levee/internal/scenario"
+	"example.com/levee/internal/world/logfile"
+	"example.com/levee/internal/world/scenario"
 )
 
 func scenarioCommand() *cobra.Command {

@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"example.com/levee/internal/network"
-	"example.com/levee/internal/sim"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/run/sim"
 )
 
 // maxSeeds bounds --seeds.
@@ -48,7 +48,7 @@ It exits with status 1 if a promise is broken.`,
 		if err != nil {
 			return err
 		}
-		if longest := sc.Protocol.Period * (network.MaxPeriods - 1); options.For < time.Second || options.For > longest {
+		if longest := sc.Protocol.Period * (roster.MaxPeriods - 1); options.For < time.Second || options.For > longest {
 			return usagef("--for %v: use 1s to %v", options.For, longest)
 		}
 		if err := checkSeedsFlags(seeds, workers); err != nil {

@@ -11,7 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"example.com/levee/internal/study"
+	"example.com/levee/internal/judge/study"
 )
 
 // maxDays bounds --days.

@@ -7,10 +7,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"example.com/levee/internal/network"
-	"example.com/levee/internal/scenario"
-	"example.com/levee/internal/sim"
-	"example.com/levee/internal/study"
+	"example.com/levee/internal/judge/study"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/run/sim"
+	"example.com/levee/internal/world/scenario"
 )
 
 func studyRadioCommand() *cobra.Command {
@@ -29,8 +29,8 @@ Only the queries that watch for alarming readings run, unless --set gives a rate
 	cmd.Flags().IntSliceVar(&witnesses, "witnesses", []int{2, 4, 8, 12}, "the `numbers` of witnesses to compare with none")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		witnesses = slices.Compact(slices.Sorted(slices.Values(witnesses)))
-		if len(witnesses) == 0 || witnesses[0] < 1 || witnesses[len(witnesses)-1] > network.MaxWitnesses {
-			return usagef("--witnesses %v: use numbers from 1 to %d", witnesses, network.MaxWitnesses)
+		if len(witnesses) == 0 || witnesses[0] < 1 || witnesses[len(witnesses)-1] > roster.MaxWitnesses {
+			return usagef("--witnesses %v: use numbers from 1 to %d", witnesses, roster.MaxWitnesses)
 		}
 		sc, err := flags.prepare(args, len(study.RadioVariants(witnesses)))
 		if err != nil {

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"example.com/levee/internal/study"
+	"example.com/levee/internal/judge/study"
 )
 
 func studySleepCommand() *cobra.Command {

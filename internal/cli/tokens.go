@@ -7,8 +7,8 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/client"
-	"example.com/levee/internal/cluster"
-	"example.com/levee/internal/revision"
+	"example.com/levee/internal/proto/revision"
+	"example.com/levee/internal/run/cluster"
 )
 
 func tokensCommand() *cobra.Command {

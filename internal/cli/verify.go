@@ -11,9 +11,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"example.com/levee/internal/cluster"
-	"example.com/levee/internal/keys"
-	"example.com/levee/internal/proof"
+	"example.com/levee/internal/node/proof"
+	"example.com/levee/internal/proto/keys"
+	"example.com/levee/internal/run/cluster"
 )
 
 func verifyCommand() *cobra.Command {

@@ -3,7 +3,7 @@
 // removes each call and assignment, one at a time. A mutant that passes every
 // test is a survivor. From the repository's root:
 //
-//	go run ./tools/mutate internal/ledger internal/control/query.go
+//	go run ./tools/mutate internal/node/control/ledger internal/node/control/query.go
 //
 // All mutants are compiled once, through an overlay, and each runs only the
 // tests that reach it. The exit status is 1 if a survivor is not in harmless.txt.
@@ -32,8 +32,8 @@ import (
 var harmless string
 
 // tested is the packages whose tests bear on labels, storage and proofs.
-const tested = "internal/archive internal/availability internal/control internal/keys internal/ledger " +
-	"internal/proof internal/replica internal/report internal/server internal/sim internal/storage"
+const tested = "internal/proto/signedlog internal/node/control/availability internal/node/control internal/proto/keys internal/node/control/ledger " +
+	"internal/node/proof internal/proto/catchup internal/proto/report internal/node/httpapi internal/run/sim internal/node/storage"
 
 type options struct {
 	tests, only string

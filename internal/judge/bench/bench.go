@@ -1,0 +1,119 @@
+// Package bench starts a real cluster, loads it, checks every answer and
+// gathers the figures.
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"sync"
+	"time"
+
+	"example.com/levee/client"
+	"example.com/levee/internal/judge/check"
+	"example.com/levee/internal/judge/loadgen"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/run/cluster"
+	"example.com/levee/internal/world/radiohost"
+	"example.com/levee/internal/world/scenario"
+)
+
+// Options describe one run.
+type Options struct {
+	Scenario *scenario.Scenario
+	// Dir must be new or empty.
+	Dir string
+	// The load runs for Warmup and then For. Promises are checked throughout,
+	// and all else is measured during For.
+	Warmup, For time.Duration
+	// Acknowledge has an operator acknowledge every alarm.
+	Acknowledge bool
+	// Executable is the levee binary. The default is this one.
+	Executable string
+	// Notify is told how the run goes, by several goroutines.
+	Notify func(message string)
+}
+
+// Run makes one run. If ctx ends during the load, it reports on what was sent.
+func Run(ctx context.Context, o Options) (*Report, error) {
+	launched := time.Now()
+	c, err := cluster.Start(ctx, cluster.Options{
+		Dir: o.Dir, Scenario: o.Scenario, Listen: "127.0.0.1:0", Record: true, Executable: o.Executable, Notify: o.Notify,
+	})
+	if err != nil {
+		return nil, err
+	}
+	r := &Report{
+		Scenario: o.Scenario.Name, Subregions: c.Plan().Subregions(), Seed: o.Scenario.Seed,
+		Rate: o.Scenario.Queries.Rate, Cores: runtime.NumCPU(), Ready: check.Took(time.Since(launched)),
+	}
+	o.Notify(fmt.Sprintf("ready after %v; sending queries for %v", r.Ready, o.Warmup+o.For))
+	since := time.Now().Add(o.Warmup)
+	streams := check.NewStreams()
+	if err := errors.Join(r.load(ctx, c, o, since, &streams), c.Stop()); err != nil {
+		return nil, err
+	}
+
+	o.Notify("checking every answer")
+	files, err := check.Find(o.Dir)
+	if err != nil {
+		return nil, err
+	}
+	r.Result, err = check.Recorded(context.WithoutCancel(ctx), files, check.Options{Network: check.NetworkOf(o.Scenario, c.Plan()), Since: roster.TimeOf(since)})
+	if err != nil {
+		return nil, err
+	}
+	r.Streams = streams // the checker has seen only those that were recorded
+	r.UntilComplete = check.Took(check.Infinite)
+	if r.FirstComplete != 0 {
+		r.UntilComplete = check.Took(r.FirstComplete.UTC().Sub(launched))
+	}
+	return r, nil
+}
+
+func (r *Report) load(ctx context.Context, c *cluster.Cluster, o Options, since time.Time, streams *check.Streams) error {
+	config, err := client.ReadConfig(o.Dir)
+	if err != nil {
+		return err
+	}
+	during, stop := context.WithCancel(ctx)
+	var beside sync.WaitGroup
+	beside.Go(func() { r.Usage = measure(during, o.Dir, since) })
+	var operatorErr error
+	if o.Acknowledge {
+		beside.Go(func() { operatorErr = acknowledge(during, config) })
+	}
+	err = loadgen.Run(ctx, loadgen.Options{
+		Config: config, Mix: o.Scenario.Queries, Seed: o.Scenario.Seed, For: o.Warmup + o.For, Owned: c.Plan().Owned, Dir: o.Dir,
+		EachStreamed: func(e *loadgen.Streamed) {
+			if e.Received >= roster.TimeOf(since) {
+				streams.Add(e)
+			}
+		},
+	})
+	r.Seconds = max(0, time.Since(since).Seconds())
+	stop()
+	beside.Wait()
+
+	// A scenario may leave a radio down. That costs its figures, not the run.
+	var radioErr error
+	if r.Radio, radioErr = radioFigures(context.WithoutCancel(ctx), c); radioErr != nil {
+		o.Notify(fmt.Sprint("no radio figures: ", radioErr))
+	}
+	return errors.Join(err, operatorErr)
+}
+
+func radioFigures(ctx context.Context, c *cluster.Cluster) (*radiohost.Figures, error) {
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+	defer cancel()
+	radios, err := c.Directory().RadioClient()
+	if err != nil {
+		return nil, err
+	}
+	figures, err := radios.Figures(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return &figures, nil
+}

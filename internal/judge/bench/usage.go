@@ -1,0 +1,96 @@
+package bench
+
+import (
+	"context"
+	"maps"
+	"os"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"example.com/levee/internal/run/cluster"
+)
+
+const (
+	cpuEvery = 2 * time.Second
+	// Reading a process's PSS walks its page tables, so it is done seldom.
+	memoryEvery = time.Minute
+
+	loadRole = "load"
+)
+
+// Usage is what the processes of one role took together.
+type Usage struct {
+	Processes int `json:"processes"`
+	// Cores is CPU time over wall time.
+	Cores float64 `json:"cores"`
+	// Megabytes is the highest proportional set size (PSS) that was sampled.
+	Megabytes float64 `json:"pss_mb"`
+}
+
+// meter samples processes by role. They come and go, so it adds up each one's
+// CPU time as it goes. Without /proc it finds nothing.
+type meter struct {
+	dir   string
+	began time.Time
+	cpu   map[int]float64
+	usage map[string]Usage
+}
+
+// measure returns the usage of the cluster in dir, and of this process as its
+// load, from a time until ctx ends.
+func measure(ctx context.Context, dir string, from time.Time) map[string]Usage {
+	m := &meter{dir: dir, cpu: map[int]float64{}, usage: map[string]Usage{}}
+	select {
+	case <-ctx.Done():
+		return m.usage
+	case <-time.After(time.Until(from)):
+	}
+	m.sample(false)
+	m.began = time.Now()
+	for n := 1; ctx.Err() == nil; n++ {
+		select {
+		case <-ctx.Done():
+		case <-time.After(cpuEvery):
+		}
+		m.sample(ctx.Err() != nil || n%int(memoryEvery/cpuEvery) == 0)
+	}
+	elapsed := time.Since(m.began).Seconds()
+	for role, u := range maps.Clone(m.usage) {
+		u.Cores /= elapsed
+		m.usage[role] = u
+	}
+	return m.usage
+}
+
+func (m *meter) sample(memory bool) {
+	pids := map[string][]int{loadRole: {os.Getpid()}}
+	if info, err := cluster.ReadInfo(m.dir); err == nil {
+		for _, p := range info.Processes {
+			if p.PID != 0 {
+				pids[string(p.Role)] = append(pids[string(p.Role)], p.PID)
+			}
+		}
+	}
+	for role, list := range pids {
+		u, megabytes := m.usage[role], 0.0
+		for _, pid := range list {
+			process, err := procfs.NewProc(pid)
+			if err != nil {
+				continue
+			}
+			if stat, err := process.Stat(); err == nil {
+				if !m.began.IsZero() {
+					u.Cores += stat.CPUTime() - m.cpu[pid]
+				}
+				m.cpu[pid] = stat.CPUTime()
+			}
+			if memory {
+				rollup, _ := process.ProcSMapsRollup() // zero if it has just ended
+				megabytes += float64(rollup.Pss) / 1e6
+			}
+		}
+		u.Processes, u.Megabytes = max(u.Processes, len(list)), max(u.Megabytes, megabytes)
+		m.usage[role] = u
+	}
+}

@@ -1,0 +1,46 @@
+package campaign
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/transceiver"
+	"example.com/levee/internal/world/field"
+)
+
+// apart reports whether a sensor had no chain of sensors in range to any storage
+// node, in any second of the lag after a time. No protocol can deliver then.
+// Dead sensors count as links, which only makes it rarer.
+func apart(f *field.Field, id roster.SensorID, from roster.Time) bool {
+	for t := from; t <= from.Add(f.Plan().Lag); t = t.Add(time.Second) {
+		if connected(f, id, t) {
+			return false
+		}
+	}
+	return true
+}
+
+func connected(f *field.Field, id roster.SensorID, t roster.Time) bool {
+	plan := f.Plan()
+	var rest []transceiver.Fix
+	for other := range roster.SensorID(plan.Enrolled()) {
+		rest = append(rest, f.Locate(other, t))
+	}
+	for reached := []transceiver.Fix{f.Locate(id, t)}; len(reached) > 0; reached = reached[1:] {
+		here := reached[0]
+		inRange := func(x, y float64) bool { return math.Hypot(x-here.X, y-here.Y) <= plan.Range }
+		if inRange(plan.StorageAt(plan.SubregionAt(here.X))) {
+			return true
+		}
+		rest = slices.DeleteFunc(rest, func(o transceiver.Fix) bool {
+			near := inRange(o.X, o.Y)
+			if near {
+				reached = append(reached, o)
+			}
+			return near
+		})
+	}
+	return false
+}

@@ -1,0 +1,28 @@
+package campaign
+
+import (
+	"time"
+
+	"example.com/levee/internal/platform/backhaul"
+	"example.com/levee/internal/world/place"
+	"example.com/levee/internal/world/scenario"
+)
+
+// backhaul gives one network in three a backhaul: one link for all, or one for each subregion.
+func (d *dice) backhaul() {
+	link := func() backhaul.Link {
+		return pick(d, backhaul.Named["cellular"], backhaul.Named["storm-cellular"], backhaul.Named["satellite"],
+			backhaul.Link{RoundTrip: 40 * time.Millisecond, Mbits: pick(d, 0.0, 10)})
+	}
+	b := &d.Deployment.Backhaul
+	switch d.IntN(6) {
+	case 0:
+		b.Link = link()
+	case 1:
+		for s := range d.Layout.Subregions {
+			if !d.oneIn(4) {
+				b.List = append(b.List, scenario.PlacedLink{Subregions: place.Of(s), Link: link()})
+			}
+		}
+	}
+}

@@ -1,0 +1,123 @@
+package campaign
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/proto/keys"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/segment"
+	"example.com/levee/internal/proto/signedlog"
+	"example.com/levee/internal/world/truth"
+)
+
+// synced returns a subregion's readings as storage node n would find them after a power cut.
+func (t *trial) synced(n, s int) *holding {
+	d, log := t.Disk(n), signedlog.Log{Subregion: s}
+	a, err := signedlog.Open(t.Plan, new(keys.Public), d, log)
+	if err != nil {
+		t.breach(RunsOn, "storage %d: %v", n, err)
+		a, _ = signedlog.Open(t.Plan, new(keys.Public), disk.NewMemory(), log)
+	}
+	return &holding{a, segment.Store{Disk: d}, map[segment.Span]map[roster.Slot]bool{}}
+}
+
+func (t *trial) about(slot roster.Slot, log *signedlog.Archive) *signedlog.Inquiry {
+	taken := t.Plan.TimeOf(slot)
+	return &signedlog.Inquiry{AsOf: log.Vector(), From: taken - 1, To: taken, Values: signedlog.Everything, Slots: []roster.Slot{slot}}
+}
+
+// keeps reports whether a node has the slot's reading, or may have let it expire.
+func (t *trial) keeps(h *holding, slot roster.Slot) bool {
+	return t.has(h, slot) || t.Plan.TimeOf(slot) <= t.Now().Add(-t.Plan.Retention)
+}
+
+func (t *trial) has(h *holding, slot roster.Slot) bool {
+	return t.hasOriginal(h, slot) || t.hasSealed(h, slot)
+}
+
+func (t *trial) hasOriginal(h *holding, slot roster.Slot) bool {
+	rows, _ := h.log.Rows(t.about(slot, h.log))
+	return len(rows) > 0
+}
+
+// checkExpiry shows that no fault has stopped deletion for good. A reading
+// stays for as long as the newest in its batch, so it looks only at those that
+// were acknowledged before the storm.
+func (t *trial) checkExpiry() {
+	for _, slot := range t.stored[:t.storedEarly] {
+		s, taken := t.produced[slot], t.Plan.TimeOf(slot)
+		if t.Now().Sub(taken) < t.Plan.Retention+clearBefore {
+			continue
+		}
+		for _, n := range t.Plan.Holders(s) {
+			if t.has(t.synced(n, s), slot) {
+				t.breach(ExpiryGoesOn, "storage %d still has sensor %d's reading at %v", n, slot.Sensor, taken)
+				return
+			}
+		}
+	}
+}
+
+// checkReceipt looks at the disks at the instant that a receipt goes on the
+// air. A wrong order of sync and reply would otherwise show only if the power
+// failed within that millisecond.
+func (t *trial) checkReceipt(slot roster.Slot) {
+	s := t.produced[slot]
+	holds := func(n int) bool {
+		return !t.Checker().Intact(n, t.Plan.TimeOf(slot).Stamp()) || t.keeps(t.synced(n, s), slot)
+	}
+	if primary, backup := holds(s), slices.ContainsFunc(t.Plan.Backups(s), holds); !primary || !backup {
+		t.breach(SyncedFirst, "subregion %d: sensor %d's reading at %v; synced on the primary: %v, on a backup: %v",
+			s, slot.Sensor, t.Plan.TimeOf(slot), primary, backup)
+	}
+}
+
+// checkAdopted looks for honest sensors' rows on their primaries, unless those
+// or their neighbours have since lost a disk or been captured.
+func (t *trial) checkAdopted(rows []api.Reading) {
+	logs := map[int]*holding{}
+	for _, r := range rows {
+		lost := func(n int) bool { return !t.Checker().Intact(n, r.Time) }
+		if slices.ContainsFunc(t.Plan.Holders(r.Subregion), lost) || t.capturedSensors[fmt.Sprint("sensor ", r.Sensor)] {
+			continue
+		}
+		if logs[r.Subregion] == nil {
+			logs[r.Subregion] = t.synced(r.Subregion, r.Subregion)
+		}
+		if !t.keeps(logs[r.Subregion], t.slot(truth.Event{Sensor: r.Sensor, Time: r.Time})) {
+			t.breach(PrimaryAdopts, "storage %d lacks %+v", r.Subregion, r)
+		}
+	}
+}
+
+// checkCopies counts copies by their content. Each reading that has a receipt
+// must reach every holder's disk. Faults beyond the promises may have destroyed
+// it, but if it is left on one, the others must have it too.
+func (t *trial) checkCopies(ctx context.Context) error {
+	stored := t.stored
+	if err := t.RunUntil(ctx, t.Elapsed()+adoptWithin); err != nil {
+		return err
+	}
+	for s := range t.Plan.Subregions() {
+		holders := t.Plan.Holders(s)
+		logs := map[int]*holding{}
+		for _, n := range holders {
+			logs[n] = t.synced(n, s)
+		}
+		for _, slot := range stored {
+			if t.produced[slot] != s {
+				continue
+			}
+			taken := t.Plan.TimeOf(slot)
+			on := slices.DeleteFunc(slices.Clone(holders), func(n int) bool { return !t.keeps(logs[n], slot) })
+			if len(on) < len(holders) && (len(on) > 0 || t.Checker().Tolerated(s, taken.Stamp())) {
+				t.breach(CopiesReturn, "subregion %d: sensor %d's reading at %v is on storage %v", s, slot.Sensor, taken, on)
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,171 @@
+//go:build planted
+
+package campaign
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+// A plant is a bug that is compiled in through an overlay, so the product has no switch for it.
+type plant struct {
+	name string
+	// caughtBy is part of a rule that the campaign must report as broken.
+	caughtBy string
+	edits    []edit
+}
+
+// edit replaces the one occurrence of a text in a file under internal.
+type edit struct{ file, right, wrong string }
+
+var plants = []plant{
+	{"label/silence-is-no-gap", "label, reason and counts", []edit{{"node/control/ledger/label.go", "t.gaps > 0 || t.part.Silent > 0", "t.gaps > 0"}}},
+	{"label/straddling-band-is-out-of-range", "promise 3", []edit{{"node/control/ledger/accounted.go", "l.plan.Scales[q.Kind].Range(n.Band).Overlaps(q.Values)", "q.Values.Contains(l.plan.Scales[q.Kind].Range(n.Band).Min)"}}},
+	{"label/silence-stays-where-last-heard", "every missing reading", []edit{
+		{"node/control/ledger/silence.go", "return r.within(q.run)", "if q.after == nil && q.before != nil && int(q.before.Subregion) != s {\nr.Last = -1\n}\nreturn r.within(q.run)"},
+	}},
+	{"label/heartbeat-for-fresh-reply", "down or cut off", []edit{{"node/control/query.go", "t.round = n.probes.nextRound()", "t.round = 0"}}},
+	{"label/quiet-radio-seen-late", "down or cut off", []edit{{"node/storage/contact.go", "= 2500 * time.Millisecond", "= 6 * time.Second"}}},
+	{"label/tags-unchecked", "promise 2", []edit{{"node/control/ledger/enter.go", " || !report.Authentic(entry, l.ring.For(r.Sensor))", ""}}},
+	{"label/lost-shard-costs-nothing", "promise 1", []edit{{"node/query/shard.go", "whole.Label = api.Unavailable\n", ""}}},
+	{"watermark/passes-silent-slots", "only over accounted slots", []edit{{"node/control/ledger/accounted.go", "l.silences(nil, s, q.Kind, from, to)", "l.silences(nil, s, q.Kind, from, from)"}}},
+	{"label/before-the-start-is-complete", "could meet", []edit{
+		{"node/control/availability/availability.go", "case w.To < plan.Start:", "case false:"},
+	}},
+	{"label/retiring-excuses-the-past", "gap", []edit{
+		{"node/control/ledger/orders.go", "return Order{Sensor: id, Verb: verb,", "if last := dist.Tracks[member].last(); verb == Retire && last != nil {\ndue = last.Period\n}\nreturn Order{Sensor: id, Verb: verb,"},
+	}},
+
+	{"danger/silence-is-calm", "neither close nor lower", []edit{
+		{"node/control/danger.go", "!met && l.clear && o.ceased(l, r, last.KM, silent)", "!met && silent >= 0"},
+	}},
+	{"danger/share-is-ignored", "readings met a rule", []edit{{"node/control/danger/judge.go", ">= r.Share*float64(of)", ">= 0"}}},
+	{"danger/only-the-last-period-counts", "raise a danger alarm", []edit{
+		{"node/control/ledger/heard.go", "max(l.floor, l.plan.PeriodAt(from))", "max(l.floor, l.plan.PeriodAt(to))"},
+	}},
+	{"place/km-is-off", "where the sensor was", []edit{{"proto/roster/km.go", "float64(x)+0.5", "float64(x)+4.5"}}},
+	{"place/filter-drops-silence", "gap", []edit{{"node/control/ledger/part.go", "return !t.Filter.wants(s.sensor) }", "return !t.Filter.isZero() }"}}},
+
+	{"stream/pending-outlives-its-reading", "gaps and pending entries", []edit{{"node/stream/feed.go", "change := f.standing.ChangeTo(&next)", "change := f.standing.ChangeTo(&next)\nchange.Gone.Pending = nil"}}},
+	{"stream/only-news-brings-rows", "promise 1", []edit{{"node/stream/feed.go", "change := f.standing.ChangeTo(&next)", "if f.standing.Subregions != nil {\nnext.Readings = slices.DeleteFunc(slices.Clone(f.standing.Readings), func(r api.Reading) bool { return r.Time <= next.From })\n}\nchange := f.standing.ChangeTo(&next)"}}},
+	{"stream/label-without-a-probe", "down or cut off", []edit{{"node/stream/feed.go", "// News that has overtaken", "if r%2 == 0 && f.standing.Label == api.Complete && next.Label == api.Unavailable {\nnext.Label, next.Subregions, next.Gaps = api.Complete, f.standing.Subregions, nil\n}\n// News that has overtaken"}}},
+
+	{"clock/own-clock-is-trusted", "window", []edit{{"node/control/clock.go", "at != 0 && wall.Sub(at).Abs() <= clock.Tolerance", "at != 0 || n.Ready()"}}},
+	{"clock/one-clock-deletes", "expires", []edit{
+		{"node/control/clock/keeper.go", "k.now++ //", "k.now = max(k.now+1, wall) //"},
+		{"node/control/expiry.go", "n.Plan.PeriodAt(n.agreement.time.Add(", "n.Plan.PeriodAt(n.now.Add("},
+	}},
+	{"clock/nothing-is-agreed", "old readings expire", []edit{{"node/control/expiry.go", "n.Plan.PeriodAt(n.agreement.time.Add(", "n.Plan.PeriodAt(n.Plan.Start.Add("}}},
+
+	{"replication/rival-branch-refused", "recovery", []edit{
+		{"proto/signedlog/archive.go", "case !b.Genuine(a.public):", "case !b.Genuine(a.public), b.Head.Seq <= a.Vector().Of(b.Head.Incarnation).Seq:"},
+	}},
+	{"replication/receipt-before-own-sync", "follows syncs", []edit{{"node/storage/receipts.go", "f.ticket <= n.synced && ", ""}}},
+	{"replication/backup-replies-before-sync", "follows syncs", []edit{
+		{"node/storage/copies.go", "n.sync(from, confirm)", "confirm()\nn.sync(from, nil)"},
+	}},
+
+	{"sealing/deleted-unchecked", "recovery", []edit{{"node/control/sealing.go", "return need == ledger.Unsealed", "return need == ledger.Unsealed && len(b.Entries) > 1"}}},
+	{"sealing/missing-readings-dropped", "promise", []edit{
+		{"node/control/ledger/sealed.go", "for _, n := range seg.Notes {", "for _, n := range seg.Notes[:0] {"},
+		{"node/control/ledger/union.go", "return n.missing() && p.delivered(plan, n.Place, n.Band)\n", "return true\n"},
+	}},
+	{"sealing/unread-history-is-answered", "promise", []edit{{"node/control/availability/availability.go", "case w.From < f.UnreadUntil && f.UnreadFrom <= w.To:", "case false:"}}},
+	{"sealing/any-fingerprint-will-do", "altered segment", []edit{{"node/control/catalog/tasks.go", " && *reply.Fingerprint == t.question.Fingerprint(own)", ""}}},
+	{"sealing/nothing-is-deleted", "are sealed", []edit{{"node/control/sealing.go", "if len(moved) == 0 {", "if true {"}}},
+
+	{"recovery/incarnation-reused", "honest node", []edit{{"node/storage/node.go", "n := &Node{Options: o,", "o.Incarnation = 1\nn := &Node{Options: o,"}}},
+	// Storage and control each guard against this one, so both guards must go.
+	{"recovery/signs-before-catching-up", "honest node", []edit{
+		{"node/storage/answer.go", "if !c.Agrees(q, n.Incarnation) {", "if false {"},
+		{"node/control/holder.go", "return tip.Incarnation != h.node.incarnation &&", "return false &&"},
+	}},
+	{"recovery/backups-never-catch-up", "recovery", []edit{{"node/storage/copies.go", "if n.stalled(from) {", "if n.stalled(from) || c.Log.Subregion != n.Index {"}}},
+	{"recovery/holes-go-unseen", "on all its holders", []edit{
+		{"platform/disk/pebbledisk/numbering.go", "case !began:", "case len(numbers) > 0:\nreturn numbers[len(numbers)-1], nil\ncase !began:"},
+	}},
+	{"recovery/ledger-not-replayed", "promise 4", []edit{{"node/control/checkpoint.go", "for b := range sub.data.Since(cursors[i])", "_ = i\nfor b := range sub.data.Since(sub.data.Vector())"}}},
+	{"recovery/records-not-replayed", "are kept", []edit{{"node/control/checkpoint.go", "sub.office.Since(nil)", "sub.office.Since(sub.office.Vector())"}}},
+}
+
+// TestPlantedBugsAreCaught runs the campaign on each bug, until a seed breaks
+// the expected rule that passes without the bug.
+func TestPlantedBugsAreCaught(t *testing.T) {
+	for _, p := range plants {
+		t.Run(p.name, func(t *testing.T) {
+			out, err := exec.CommandContext(t.Context(), p.build(t), "campaign", "--seeds", "200", "--stop-after", "3", "--json").Output()
+			var report Report
+			if json.Unmarshal(out, &report) != nil {
+				t.Fatalf("%v: %s", err, out)
+			}
+			for _, failed := range report.Failed {
+				for _, v := range failed.Violations {
+					if strings.Contains(string(v.Rule), p.caughtBy) && passesUnplanted(t, failed.Seed) {
+						t.Logf("seed %d breaks %q", failed.Seed, v.Rule)
+						return
+					}
+				}
+			}
+			t.Errorf("no seed broke %q:\n%v", p.caughtBy, &report)
+		})
+	}
+}
+
+func passesUnplanted(t *testing.T, seed uint64) bool {
+	sc, err := Draw(seed)
+	if err != nil {
+		t.Fatal(err)
+	}
+	outcome, err := Try(t.Context(), sc)
+	return err == nil && len(outcome.Violations) == 0
+}
+
+// apply returns the file's path and its text with the bug.
+func (e edit) apply(t *testing.T) (string, []byte) {
+	source, err := filepath.Abs(filepath.Join("..", "..", e.file))
+	if err != nil {
+		t.Fatal(err)
+	}
+	text, err := os.ReadFile(source)
+	if n := strings.Count(string(text), e.right); n != 1 {
+		t.Errorf("%s has %q %d times (%v); point the plant at the code as it is now", e.file, e.right, n, err)
+	}
+	return source, []byte(strings.Replace(string(text), e.right, e.wrong, 1))
+}
+
+func TestPlantsFitTheCode(t *testing.T) {
+	for _, p := range plants {
+		for _, e := range p.edits {
+			e.apply(t)
+		}
+	}
+}
+
+// build returns the path of a levee with the bug in it.
+func (p plant) build(t *testing.T) string {
+	must := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	dir, patches := t.TempDir(), map[string]string{}
+	for i, e := range p.edits {
+		source, text := e.apply(t)
+		patches[source] = filepath.Join(dir, fmt.Sprint(i, ".go"))
+		must(os.WriteFile(patches[source], text, 0o600))
+	}
+	overlay, binary := filepath.Join(dir, "overlay.json"), filepath.Join(dir, "levee")
+	replace, err := json.Marshal(map[string]any{"Replace": patches})
+	must(err)
+	must(os.WriteFile(overlay, replace, 0o600))
+	if out, err := exec.CommandContext(t.Context(), "go", "build", "-overlay", overlay, "-o", binary, "../../../cmd/levee").CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	return binary
+}

@@ -1,0 +1,149 @@
+package campaign
+
+import (
+	"context"
+	"fmt"
+	"reflect"
+	"slices"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/judge/loadgen"
+	"example.com/levee/internal/proto/roster"
+)
+
+func (t *trial) checkNodes() {
+	for replica := range t.Plan.Replicas {
+		o, serving := t.Observe(replica)
+		if !serving {
+			t.breach(LabelsReturn, "a control process of replica %d is not ready", replica)
+		}
+		for _, n := range o.Nodes {
+			if n.State != "up" || n.Copies < len(t.Plan.Holders(n.Subregion)) {
+				t.breach(LabelsReturn, "replica %d has storage %d %s, with %d copies: %s", replica, n.Subregion, n.State, n.Copies, n.Reason)
+			}
+		}
+		for _, a := range o.Alarms {
+			if a.Kind == api.NodeDown && a.Closed == nil {
+				t.breach(LabelsReturn, "replica %d has alarm %s still open: %s", replica, a.ID, a.Reason)
+			}
+		}
+	}
+}
+
+// mostMissing is the share of recent slots that a recovered network may
+// lack. Networks this sparse do hang by one fading link now and then.
+const mostMissing = 0.05
+
+// checkLabels asks each replica in turn about recent readings and about all that are kept.
+func (t *trial) checkLabels(ctx context.Context) error {
+	const recent = clearBefore - 30*time.Second
+	for _, last := range []time.Duration{recent, t.kept()} {
+		for i := range roster.Kinds * t.Plan.Replicas {
+			q := api.Query{Kind: roster.Kind(i / t.Plan.Replicas).String(), Last: last, AllGaps: true}
+			answer, err := t.Ask(ctx, q)
+			if err != nil {
+				t.breach(LabelsReturn, "a query fails: %v", err)
+				return ctx.Err()
+			}
+			expected := 0
+			for _, p := range answer.Subregions {
+				expected += p.Expected
+				if p.Label == api.Unavailable || p.Label == api.Suspect && last == recent {
+					t.breach(LabelsReturn, "subregion %d is %s over the last %v: %s", p.Subregion, p.Label, last, p.Reason)
+				}
+			}
+			if last != recent {
+				continue
+			}
+			if missing, cutOff := t.missing(answer); float64(missing) > mostMissing*float64(expected-cutOff) {
+				t.breach(SensorsReturn, "%d of the last %d %s slots are missing", missing, expected-cutOff, q.Kind)
+			}
+		}
+	}
+	return nil
+}
+
+// missing counts the slots that honest sensors lack, and apart from them those
+// whose sensors had no way to storage. One that was captured may
+// have spent its own radio budget for minutes to come.
+func (t *trial) missing(a *api.Answer) (slots, cutOff int) {
+	for _, g := range a.Gaps {
+		if t.capturedSensors[fmt.Sprint("sensor ", g.Sensor)] {
+			continue
+		}
+		for at := g.From.UTC(); !at.After(g.To.UTC()); at = at.Add(t.Plan.Period) {
+			if apart(t.field, roster.SensorID(g.Sensor), roster.TimeOf(at)) {
+				cutOff++
+			} else {
+				slots++
+			}
+		}
+	}
+	return slots, cutOff
+}
+
+// checkActions excuses only a control disk that was lost on top of faults beyond the promises.
+func (t *trial) checkActions() {
+	for replica := range t.Plan.Replicas {
+		o, serving := t.Observe(replica)
+		for s := range t.Plan.Subregions() {
+			for _, a := range t.confirmed[s] {
+				if serving && !slices.Contains(o.Actions, a) && (!t.controlLost || t.Checker().RecordTolerated(s, a.At)) {
+					t.breach(ActionsSurvive, "replica %d lacks the %s of %s at %v", replica, a.What, a.Subject, a.At)
+				}
+			}
+		}
+	}
+}
+
+// adoptWithin allows for two batches, and for an offer if a push was lost.
+const adoptWithin = 5 * time.Second
+
+// checkAgreement asks the replicas in turn, the first of them twice. Rows may
+// arrive meanwhile, but no answer may lack one that the one before it had.
+func (t *trial) checkAgreement(ctx context.Context) error {
+	now := t.Now().Stamp()
+	q := api.Query{Kind: "pressure", From: now - api.Time(t.kept().Milliseconds()), To: now - api.Time(time.Minute.Milliseconds())}
+	var earlier []api.Reading
+	for range t.Plan.Replicas + 1 {
+		answer, err := t.Ask(ctx, q)
+		if err != nil {
+			return ctx.Err() // checkLabels has reported it
+		}
+		rows := map[api.Reading]bool{}
+		for _, r := range answer.Readings {
+			rows[r] = true
+		}
+		for _, r := range earlier {
+			if !rows[r] {
+				t.breach(ReplicasAgree, "only one has the row %+v", r)
+			}
+		}
+		earlier = answer.Readings
+	}
+	// The newest of those rows may have reached a neighbour only this instant.
+	if err := t.RunUntil(ctx, t.Elapsed()+adoptWithin); err != nil {
+		return err
+	}
+	t.checkAdopted(earlier)
+
+	// A record takes a moment to spread, so alarms need only agree at some time.
+	var first, last loadgen.Observation
+	for range 20 {
+		first, _ = t.Observe(0)
+		if last, _ = t.Observe(t.Plan.Replicas - 1); reflect.DeepEqual(first.Alarms, last.Alarms) {
+			return nil
+		}
+		if err := t.RunUntil(ctx, t.Elapsed()+time.Second); err != nil {
+			return err
+		}
+	}
+	t.breach(ReplicasAgree, "one has the alarms %+v, another %+v", first.Alarms, last.Alarms)
+	return nil
+}
+
+// kept returns a window that covers the run, but no expired data.
+func (t *trial) kept() time.Duration {
+	return min(t.Elapsed().Truncate(time.Second), t.Plan.Retention-30*time.Second)
+}

@@ -1,0 +1,80 @@
+package campaign
+
+import (
+	"slices"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/segment"
+	"example.com/levee/internal/proto/signedlog"
+	"example.com/levee/internal/world/scenario"
+)
+
+// sealAges are taken in turn by the seeds, so that most seal while the storm
+// lasts, and some seal readings that sensors are still sending.
+var sealAges = [...]time.Duration{roster.DefaultSealAfter, time.Minute, 90 * time.Second, 2 * time.Minute, time.Minute}
+
+// holding is one subregion's readings as a storage node would find them after a power cut.
+type holding struct {
+	log   *signedlog.Archive
+	store segment.Store
+	// sealed has the slots of the spans looked at so far, from segments that are whole.
+	sealed map[segment.Span]map[roster.Slot]bool
+}
+
+func (t *trial) hasSealed(h *holding, slot roster.Slot) bool {
+	span := segment.SpanAt(t.Plan, h.log.Log.Subregion, slot.Period)
+	if h.sealed[span] == nil {
+		h.sealed[span] = map[roster.Slot]bool{}
+		for _, id := range h.store.In(span) {
+			signed := h.store.Get(id)
+			if seg, err := segment.Decode(signed); err == nil && id.Names(signed) {
+				for _, r := range seg.Readings {
+					h.sealed[span][r.Slot] = true
+				}
+			}
+		}
+	}
+	return h.sealed[span][slot]
+}
+
+// alterSegment has one bit of a storage node's oldest segment of some subregion
+// go wrong once the faults are over, behind the checksums of its store.
+func (t *trial) alterSegment(sc *scenario.Scenario) {
+	s := int(sc.Seed / 5 % uint64(t.Plan.Subregions()))
+	holders, alterAt := t.Plan.Holders(s), endOf(sc)-end+stormUntil
+	replaced := slices.ContainsFunc(sc.Faults, func(f scenario.Fault) bool { return f.What == scenario.Wipe && f.At >= alterAt })
+	t.Meddle(alterAt, holders[sc.Seed%uint64(len(holders))], func(d disk.Disk) {
+		store := segment.Store{Disk: d}
+		if ids := store.In(segment.SpanAt(t.Plan, s, 0)); len(ids) > 0 {
+			signed := slices.Clone(store.Get(ids[0]))
+			signed[len(signed)/2] ^= 1
+			store.Put(ids[0], signed)
+			// A replaced disk or the end of the retention may take the copy away first.
+			t.mustReport = !replaced && t.Plan.Retention > endOf(sc)
+		}
+	})
+}
+
+// checkSealing shows that no fault has stopped sealing for good, and that an
+// altered copy was reported. That it was repaired is for checkCopies.
+func (t *trial) checkSealing() {
+	o, _ := t.Observe(0)
+	if t.mustReport && !slices.ContainsFunc(o.Alarms, func(a api.Alarm) bool { return a.Kind == api.Disk }) {
+		t.breach(RotIsReported, "no alarm tells of it")
+	}
+	for _, slot := range t.stored[:t.storedEarly] {
+		s, taken := t.produced[slot], t.Plan.TimeOf(slot)
+		if t.Now().Sub(taken) < t.Plan.SealAfter+2*clearBefore {
+			continue
+		}
+		for _, n := range t.Plan.Holders(s) {
+			if t.hasOriginal(t.synced(n, s), slot) {
+				t.breach(SealingGoesOn, "storage %d still has the original of sensor %d's reading at %v", n, slot.Sensor, taken)
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,177 @@
+package campaign
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/judge/check"
+	"example.com/levee/internal/node/query"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/run/sim"
+	"example.com/levee/internal/world/field"
+	"example.com/levee/internal/world/scenario"
+	"example.com/levee/internal/world/truth"
+)
+
+// The rules that a campaign adds to the checker's.
+const (
+	RunsOn         check.Rule = "no node panics, spins or fails to start"
+	SyncedFirst    check.Rule = "a receipt follows syncs on the primary and a backup"
+	LabelsReturn   check.Rule = "recovery: labels return"
+	SensorsReturn  check.Rule = "recovery: readings arrive again"
+	CopiesReturn   check.Rule = "recovery: every acknowledged reading is on all its holders"
+	ExpiryGoesOn   check.Rule = "recovery: old readings expire"
+	SealingGoesOn  check.Rule = "recovery: settled readings are sealed"
+	RotIsReported  check.Rule = "recovery: an altered segment is reported"
+	PrimaryAdopts  check.Rule = "recovery: what a neighbour logged ends up at the primary"
+	ActionsSurvive check.Rule = "recovery: confirmed operator actions are kept"
+	ReplicasAgree  check.Rule = "recovery: replicas show the same rows and alarms"
+)
+
+// Outcome is how one scenario went.
+type Outcome struct {
+	Seed uint64 `json:"seed"`
+	// Violations has an example of each broken rule. It is empty if the seed passed.
+	Violations []check.Violation `json:"violations"`
+	// Verdict is nil if the run could not finish.
+	Verdict *check.Result `json:"-"`
+	// Receipts counts the acknowledged readings that were looked for on the disks.
+	Receipts int `json:"-"`
+}
+
+// trial is one scenario's run, with the checks that need a look inside it.
+type trial struct {
+	*sim.Simulation
+	Outcome
+	field *field.Field
+	// produced has every reading's subregion; stored is those with a receipt.
+	produced map[roster.Slot]int
+	stored   []roster.Slot
+	// storedEarly counts those that had their receipt before any fault.
+	storedEarly     int
+	capturedSensors map[string]bool
+	// confirmed has the operator's actions by subregion. controlLost is set once a control process has lost its disk.
+	confirmed   map[int][]api.Action
+	controlLost bool
+	// mustReport is set once a segment has been altered that the control center has to find.
+	mustReport bool
+}
+
+// Try runs a scenario that Draw made, and checks it.
+// The error is only ever the context's.
+func Try(ctx context.Context, sc *scenario.Scenario) (Outcome, error) {
+	t := &trial{
+		Outcome: Outcome{Seed: sc.Seed}, produced: map[roster.Slot]int{},
+		capturedSensors: map[string]bool{}, confirmed: map[int][]api.Action{},
+	}
+	var err error
+	t.Simulation, err = sim.New(sc, sim.Options{
+		Truth: t, Encode: sc.Seed%8 == 0, Stragglers: sc.Seed%3 == 0,
+		Confirmed: func(s int, a api.Action) { t.confirmed[s] = append(t.confirmed[s], a) },
+	})
+	if err == nil {
+		defer t.Close()
+		t.field, err = sc.Field(t.Plan)
+	}
+	if err == nil {
+		err = t.run(ctx, sc)
+	}
+	if err != nil && ctx.Err() == nil {
+		t.Violations = append(t.Violations, check.Violation{Rule: RunsOn, Detail: err.Error()})
+	}
+	return t.Outcome, ctx.Err()
+}
+
+func (t *trial) run(ctx context.Context, sc *scenario.Scenario) error {
+	t.alterSegment(sc)
+	// Promise 4 has no grace period, so a query follows each step at once.
+	for _, step := range scenario.Timeline(sc.Faults) {
+		// An operator acts just before it, so that it may strike a record on its way.
+		if err := t.RunUntil(ctx, step.At-time.Duration(sc.Seed%8)*time.Millisecond-1); err != nil {
+			return err
+		}
+		t.answerAlarms(false)
+		if step.What == scenario.Revoke { // a receipt no longer binds the system to keep its reading
+			t.capturedSensors[step.Who.String()] = true
+		}
+		if err := t.RunUntil(ctx, step.At+time.Millisecond); err != nil {
+			return err
+		}
+		t.Send(api.Query{Kind: "pressure", Last: min(endOf(sc)-end+2*time.Minute, t.Plan.Retention)})
+	}
+	if err := t.RunUntil(ctx, endOf(sc)-clearBefore); err != nil {
+		return err
+	}
+	t.answerAlarms(true)
+	if err := t.RunUntil(ctx, endOf(sc)); err != nil {
+		return err
+	}
+	t.checkNodes()
+	t.checkActions()
+	t.checkExpiry()
+	t.checkSealing()
+	if err := cmp.Or(t.checkLabels(ctx), t.checkAgreement(ctx), t.checkCopies(ctx)); err != nil {
+		return err
+	}
+	t.Verdict, t.Receipts = t.Result().Result, len(t.stored)
+	for _, v := range t.Verdict.Violations {
+		t.violate(v)
+	}
+	return nil
+}
+
+func (t *trial) violate(v check.Violation) {
+	if !slices.ContainsFunc(t.Violations, func(o check.Violation) bool { return o.Rule == v.Rule }) {
+		t.Violations = append(t.Violations, v)
+	}
+}
+
+func (t *trial) breach(rule check.Rule, format string, args ...any) {
+	t.violate(check.Violation{Rule: rule, At: t.Now().Stamp(), Detail: fmt.Sprintf(format, args...)})
+}
+
+// Record implements truth.Sink.
+func (t *trial) Record(e truth.Event) {
+	who, _ := scenario.ParseTarget(e.Who)
+	switch {
+	case e.Event == truth.Produced:
+		t.produced[t.slot(e)] = e.Subregion
+	case e.Event == truth.Acknowledged && !t.capturedSensors[fmt.Sprint("sensor ", e.Sensor)]:
+		t.stored = append(t.stored, t.slot(e))
+		if t.Elapsed() < stormFrom {
+			t.storedEarly++
+		}
+		t.checkReceipt(t.slot(e))
+	case e.Event == truth.Captured && who.Role == scenario.Sensor:
+		t.capturedSensors[e.Who] = true
+	case e.Event == truth.Fault && who.Role == scenario.Control && truth.LosesDisk(e.What):
+		t.controlLost = true
+	}
+}
+
+func (t *trial) slot(e truth.Event) roster.Slot {
+	return roster.Slot{Sensor: roster.SensorID(e.Sensor), Period: t.Plan.PeriodAt(query.Instant(e.Time))}
+}
+
+// answerAlarms has the operator acknowledge every alarm, and clear those of misbehaviour if told to.
+func (t *trial) answerAlarms(clearing bool) {
+	actions := map[string]string{}
+	for replica := range t.Plan.Replicas {
+		o, _ := t.Observe(replica)
+		for _, a := range o.Alarms {
+			if clearing && a.Kind == api.Misbehaviour {
+				actions[a.ID] = "clear"
+			} else if a.Acknowledged == nil {
+				actions[a.ID] = "ack"
+			}
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(actions)) {
+		t.ActOnAlarm(id, actions[id])
+	}
+}

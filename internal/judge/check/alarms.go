@@ -1,0 +1,68 @@
+package check
+
+import (
+	"slices"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/judge/loadgen"
+)
+
+// view is what the control processes have shown of one stretch. Each load
+// observes its own, and one stretch's lists say nothing of another's.
+type view struct {
+	// records holds all that must never vanish once shown, by its description.
+	records map[string]*record
+	// looked is the time of the latest Observation.
+	looked api.Time
+}
+
+func (j *judge) observe(o *loadgen.Observation) {
+	stretch := o.Covers(len(j.history.places))
+	v := j.views[stretch]
+	if v == nil {
+		v = &view{records: map[string]*record{}}
+		j.views[stretch] = v
+	}
+	at := o.At.Stamp()
+	for i := range o.Alarms {
+		j.alarm(interval{v.looked, at}, &o.Alarms[i])
+	}
+	j.danger(o, stretch)
+	j.kept(v.records, at, o)
+	v.looked = at
+}
+
+// alarm checks one that is listed at the end of an interval between two looks.
+func (j *judge) alarm(looks interval, alarm *api.Alarm) {
+	h := j.history
+	if !slices.ContainsFunc(covered(alarm), h.stretch.Contains) {
+		return
+	}
+	for _, who := range alarm.Proven {
+		if !before(h.captured[who], looks.to+h.skew+1) && !j.framed[who] {
+			j.framed[who] = true
+			j.breach(noFalseProof, looks.to, "alarm %s calls %s proven: %s", alarm.ID, who, alarm.Reason)
+		}
+	}
+	for _, s := range alarm.Subregions {
+		if _, known := j.alarmed[s]; !known && alarm.Kind == api.Misbehaviour && alarm.Closed == nil {
+			j.alarmed[s] = looks
+		}
+	}
+}
+
+// covered returns every subregion that an alarm names, recovered or not.
+func covered(alarm *api.Alarm) []int { return slices.Concat(alarm.Affected, alarm.Subregions) }
+
+// suspicion checks that a misbehaviour alarm makes a part suspect, if the
+// window surely holds the moment at which the alarm appeared.
+func (j *judge) suspicion(p *part) {
+	alarmed := j.alarmed[p.Subregion]
+	if p.Label == api.Suspect || p.Label == api.Unavailable || alarmed.to == 0 || before(j.history.cleared, p.flight.to+1) {
+		return
+	}
+	if p.inWindow(alarmed.from-spreadTime) && p.inWindow(alarmed.to) && p.flight.from > alarmed.to+spreadTime &&
+		j.history.spreads(p.Subregion, alarmed.to+spreadTime, false) && j.history.spreads(p.Subregion, p.flight.to, true) {
+		j.broke(alarmIsSuspect, p, "a misbehaviour alarm has covered it since %v", alarmed.to)
+	}
+}

@@ -1,0 +1,170 @@
+package check
+
+import (
+	"fmt"
+	"iter"
+	"math"
+	"slices"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/judge/loadgen"
+	"example.com/levee/internal/proto/roster"
+)
+
+// labels is the documented order, best first.
+var labels = []api.Label{api.Complete, api.GapsExplained, api.Suspect, api.Unavailable}
+
+// asked is an exchange in the checker's terms.
+type asked struct {
+	query  *loadgen.Query
+	answer *api.Answer
+	kind   roster.Kind
+	// The query wants values from least to most inclusive.
+	least, most float64
+	// flight surely holds the moment at which the answer was made.
+	flight   interval
+	received api.Time
+	// label is set if the answer is what a stream adds up to.
+	label *api.Labeling
+}
+
+func (a *asked) wants(value float64) bool { return a.least <= value && value <= a.most }
+
+func (a *asked) inWindow(t api.Time) bool { return a.answer.From < t && t <= a.answer.To }
+
+func (a *asked) String() string {
+	return fmt.Sprintf("%s query for %s in [%.1f, %.1f] from %v to %v, watermark %v",
+		a.query.Class, a.query.Kind, a.least, a.most, a.answer.From, a.answer.To, a.answer.Watermark)
+}
+
+func bounds(q *loadgen.Query) (least, most float64) {
+	least, most = math.Inf(-1), math.Inf(1)
+	if q.Min != nil {
+		least = *q.Min
+	}
+	if q.Above != nil {
+		least = max(least, math.Nextafter(*q.Above, math.Inf(1)))
+	}
+	if q.Max != nil {
+		most = *q.Max
+	}
+	if q.Below != nil {
+		most = min(most, math.Nextafter(*q.Below, math.Inf(-1)))
+	}
+	return least, most
+}
+
+// parts checks an answer as a whole, and yields the parts that are this Checker's to check.
+func (j *judge) parts(x *loadgen.Exchange) iter.Seq[*part] {
+	return func(yield func(*part) bool) {
+		a := j.open(x)
+		if a == nil {
+			return
+		}
+		rows, gaps, pending := x.Answer.Readings, x.Answer.Gaps, x.Answer.Pending
+		for i := range x.Answer.Subregions {
+			p := part{asked: a, Part: &x.Answer.Subregions[i]}
+			p.rows = take(&rows, func(r *api.Reading) bool { return r.Subregion == p.Subregion })
+			p.gaps = take(&gaps, func(g *api.Gap) bool { return g.Subregion == p.Subregion })
+			p.pending = take(&pending, func(e *api.Pending) bool { return e.Subregion == p.Subregion })
+			p.own = j.history.stretch.Contains(p.Subregion)
+			p.healthy = j.history.healthy(p.Subregion, interval{a.answer.From, a.answer.To}) && j.history.healthy(p.Subregion, a.flight)
+			// A Checker that covers some sensors follows them out of its stretch.
+			if (p.own || j.history.options.Covers != nil) && !yield(&p) {
+				return
+			}
+		}
+		if len(rows) > 0 {
+			j.breach(rowsBelong, a.received, "row %+v is out of order or in no subregion of the %v", rows[0], a)
+		}
+		if len(gaps)+len(pending) > 0 {
+			j.breach(gapsBelong, a.received, "%d gaps and %d pending entries are out of order or in no subregion of the %v", len(gaps), len(pending), a)
+		}
+	}
+}
+
+// open returns the exchange in the checker's terms, or nil if its parts cannot be checked.
+func (j *judge) open(x *loadgen.Exchange) *asked {
+	a := &asked{
+		query: &x.Query, answer: x.Answer, received: x.Received.Stamp(), label: x.Label,
+		flight: interval{x.Sent.Stamp() - j.history.skew, x.Received.Stamp() + j.history.skew},
+	}
+	var err error
+	a.kind, err = roster.ParseKind(x.Query.Kind)
+	if err != nil {
+		j.breach(answersTheQuery, a.received, "an answer to a query with %v", err)
+		return nil
+	}
+	a.least, a.most = bounds(&x.Query)
+	if !j.envelope(a) {
+		return nil
+	}
+	if h := x.Headers; h != nil && (h.Label != string(x.Answer.Label) || h.Watermark != x.Answer.Watermark.String()) {
+		j.breach(oneLabel, a.received, "the headers say %+v, but the body is %s: %v", *h, x.Answer.Label, a)
+	}
+	own := j.history.owns(&x.Query)
+	j.verdict.Answers += count(own && x.Label == nil)
+	j.verdict.StreamLabels += count(own && x.Label != nil)
+	return a
+}
+
+// take cuts the leading items that belong off a list, and returns them.
+func take[T any](list *[]T, belongs func(*T) bool) []T {
+	n := 0
+	for n < len(*list) && belongs(&(*list)[n]) {
+		n++
+	}
+	taken := (*list)[:n]
+	*list = (*list)[n:]
+	return taken
+}
+
+// envelope checks all but the parts, and reports whether those can be checked.
+func (j *judge) envelope(a *asked) bool {
+	answer, q := a.answer, a.query
+	now := j.history.controlClock(a)
+	if answer.Watermark <= 0 || answer.Watermark > now.to {
+		j.breach(watermarkIsSound, a.received, "the watermark is missing or in the future: %v", a)
+	}
+	j.keepsUp(a, now)
+	window := answer.From == q.From && answer.To == q.To
+	if q.Last != 0 {
+		window = answer.To-answer.From == millis(q.Last) && now.overlaps(interval{answer.To, answer.To})
+	}
+	if a.label != nil { // its window may reach on to an entry that came meanwhile
+		window = a.label.Asked-answer.From == millis(q.Last) && a.label.Asked <= answer.To && answer.To <= now.to
+	}
+	if !window {
+		j.breach(answersTheQuery, a.received, "sent at %v for the last %v, or %v to %v: %v", a.flight.from, q.Last, q.From, q.To, a)
+	}
+
+	want := []int(q.Subregions)
+	if len(want) == 0 {
+		want = api.Span(0, len(j.history.places)-1)
+	}
+	if a.filtered() {
+		want = j.leftOut(a, want)
+	}
+	if len(answer.Subregions) != len(want) || len(want) == 0 {
+		j.breach(answersTheQuery, a.received, "%d parts for %d subregions: %v", len(answer.Subregions), len(want), a)
+		return false
+	}
+	worst := 0
+	for i := range answer.Subregions {
+		p, s := &answer.Subregions[i], want[i]
+		if p.Subregion != s || s < 0 || s >= len(j.history.places) {
+			j.breach(answersTheQuery, a.received, "a part for subregion %d in place of %d: %v", p.Subregion, s, a)
+			return false
+		}
+		rank := slices.Index(labels, p.Label)
+		if rank < 0 {
+			j.breach(oneLabel, a.received, "subregion %d is %q: %v", s, p.Label, a)
+			return false
+		}
+		worst = max(worst, rank)
+	}
+	if answer.Label != labels[worst] {
+		j.breach(oneLabel, a.received, "labelled %q, but its worst part is %s: %v", answer.Label, labels[worst], a)
+	}
+	return true
+}

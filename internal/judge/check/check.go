@@ -1,0 +1,115 @@
+// Package check holds answers and alarms against what really happened. It is
+// written from the documented promises and shares no verdict logic with the
+// control center: it knows the truth log, the public API and nothing else.
+package check
+
+import (
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/judge/loadgen"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/world/truth"
+)
+
+// Options describe the run.
+type Options struct {
+	Network
+	Subregions int
+	// Period is how often a sensor reports. Zero means 30 s.
+	Period time.Duration
+	// Keep is how far back queries reach. Older truth is forgotten, which
+	// bounds memory. Zero keeps everything.
+	Keep time.Duration
+	// Since leaves earlier readings and queries out of guards and figures.
+	// Promises are checked from the start.
+	Since roster.Time
+	// Warmup, if set, puts Since so long after the first query.
+	Warmup time.Duration
+	// Skew is how far the clocks of the clients, the control center and the
+	// simulator may differ.
+	Skew time.Duration
+
+	// Stretch, if set, limits the check to these subregions.
+	Stretch *roster.Span
+	// OwnLoad says that no other stretch is checked against the same queries.
+	OwnLoad bool
+	// Covers, if set, tells which sensors' truth the Checker is given. What
+	// answers say about the others is left to another Checker.
+	Covers func(sensor int) bool
+}
+
+// Checker takes a run's truth, exchanges and observations in order of time.
+// Truth may come early but never late. It is not safe for concurrent use.
+type Checker struct {
+	history *history
+	judge   *judge
+	figures *figures
+}
+
+// New returns a Checker that knows nothing yet.
+func New(o Options) *Checker {
+	h := newHistory(o)
+	return &Checker{history: h, judge: newJudge(h), figures: newFigures(h)}
+}
+
+// Record implements truth.Sink.
+func (c *Checker) Record(e truth.Event) {
+	if e.Event == truth.Attacked {
+		c.figures.detection.attacked(&e)
+	}
+	if err := c.history.record(&e); err != nil {
+		c.judge.breach(truthIsSound, e.When(), "%v", err)
+	}
+	c.history.forget(c.figures.forget)
+}
+
+// Exchange checks one answer, or counts one error. It keeps nothing of x.
+func (c *Checker) Exchange(x *loadgen.Exchange) {
+	measured := c.figures.exchange(x)
+	if x.Answer == nil {
+		return
+	}
+	for p := range c.judge.parts(x) {
+		c.judge.part(p)
+		c.figures.part(p, measured)
+	}
+}
+
+// Observe checks a whole list of alarms and operator actions, closed alarms
+// included, and counts challenges.
+func (c *Checker) Observe(o loadgen.Observation) {
+	for _, action := range o.Actions {
+		c.Action(action)
+	}
+	c.judge.observe(&o)
+	c.figures.observe(&o)
+}
+
+// Action tells of an operator's action ahead of the Observation that lists it,
+// since answers reflect it at once.
+func (c *Checker) Action(a api.Action) { c.history.act(a) }
+
+// Tolerated reports whether the faults since a moment stay within what the
+// promises allow, so that no reading of the subregion taken then may be lost.
+func (c *Checker) Tolerated(subregion int, since api.Time) bool {
+	return !c.history.beyondTolerance(subregion, interval{since, forever})
+}
+
+// RecordTolerated is Tolerated for an operator's action. Unlike a reading, that
+// can be confirmed while the primary is out, and then rests on the backups.
+func (c *Checker) RecordTolerated(subregion int, given api.Time) bool {
+	return c.Tolerated(subregion, given) && !c.history.lostWithoutPrimary(subregion, given)
+}
+
+// Intact reports whether a storage node has kept its disk, and not been captured, since a moment.
+func (c *Checker) Intact(node int, since api.Time) bool {
+	return !c.history.places[node].nodeFault(interval{since, forever}, (*fault).destroys)
+}
+
+// Result returns the verdict and the figures so far.
+func (c *Checker) Result() *Result {
+	r := c.figures.sum()
+	r.Verdict.merge(&c.judge.verdict)
+	return r
+}

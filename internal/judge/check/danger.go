@@ -1,0 +1,186 @@
+package check
+
+import (
+	"reflect"
+	"slices"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/judge/loadgen"
+	"example.com/levee/internal/proto/roster"
+)
+
+// Danger alarms are held against the rules that the control center says are in
+// force. A rule for a rise excuses any alarm, and neither it nor one with
+// `within` demands one: their margins cannot be told from the truth alone.
+
+// dangerGrace is how long after a receipt a reading must count, on a LAN.
+const dangerGrace = 5 * second
+
+// dangers is what the judge remembers of danger alarms.
+type dangers struct {
+	rules []api.Rule
+	// changed is when the rules were last seen to change, or zero.
+	changed api.Time
+	// judged has the alarms' subregions and peaks that have been held against the truth.
+	judged map[any]bool
+	// owed is since when a control process must show an alarm.
+	owed map[dangerDue]api.Time
+}
+
+type dangerDue struct {
+	control, subregion int
+	rule               string
+}
+
+// rulesIn returns a subregion's rules: of each name, the last that covers it.
+func (d *dangers) rulesIn(s int) (rules []*api.Rule) {
+	for i := range d.rules {
+		r := &d.rules[i]
+		if where, _ := api.ParseSubregions(r.Subregions); r.Subregions == "" || slices.Contains(where, s) {
+			rules = append(slices.DeleteFunc(rules, func(o *api.Rule) bool { return o.Name == r.Name }), r)
+		}
+	}
+	return rules
+}
+
+func (j *judge) danger(o *loadgen.Observation, stretch roster.Span) {
+	d, h, at := &j.dangers, j.history, o.At.Stamp()
+	if d.rules != nil && !reflect.DeepEqual(d.rules, o.Rules) {
+		d.changed = at
+		clear(d.owed)
+	}
+	d.rules = o.Rules
+	if len(d.rules) == 0 || h.options.Covers != nil {
+		return
+	}
+	levels := map[int]api.Level{}
+	for i := range o.Alarms {
+		if a := &o.Alarms[i]; a.Kind == api.Danger {
+			j.realDanger(a, at)
+			for _, s := range a.Subregions {
+				if a.Closed == nil && levels[s] != api.LevelAction {
+					levels[s] = a.Level
+				}
+			}
+		}
+	}
+	// These may rightly end an alarm, or keep its readings from counting.
+	var acted api.Time
+	for _, a := range o.Actions {
+		if a.What != "ack" && a.What != "note" {
+			acted = max(acted, a.At)
+		}
+	}
+	for _, node := range o.Nodes {
+		if s := node.Subregion; stretch.Contains(s) && h.stretch.Contains(s) {
+			for _, r := range d.rulesIn(s) {
+				j.dueDanger(dangerDue{o.Control, s, r.Name}, r, at, max(acted, d.changed), node.State == api.StateUp, levels[s])
+			}
+		}
+	}
+}
+
+// dueDanger demands an alarm once readings with receipts meet a rule, and from
+// then on for as long as the truth does, whatever goes missing.
+func (j *judge) dueDanger(due dangerDue, r *api.Rule, at, acted api.Time, up bool, shown api.Level) {
+	h, s := j.history, due.subregion
+	if r.Rise != nil || r.Within > 0 {
+		return
+	}
+	grace, over := dangerGrace+4*millis(h.options.RoundTrip)+h.skew, millis(time.Duration(r.Over))
+	// These readings are in the window throughout the grace, and no more than all are.
+	lasting, all := interval{at - over + h.skew, at - grace}, h.taken(s, r, interval{at - over - grace, at})
+	since, owed := j.dangers.owed[due]
+	if owed {
+		during := interval{since - spreadTime, at}
+		owed = acted < since-spreadTime && meets(r, h.beyond(r, h.taken(s, r, interval{at - over, at}), forever), len(all)) &&
+			!h.restarted(due.control, during) &&
+			!(h.options.Sharded && slices.ContainsFunc(h.controls, func(f *fault) bool { return f.overlaps(during) }))
+	}
+	if !owed {
+		delete(j.dangers.owed, due)
+		if !up || acted >= at-spreadTime || !meets(r, h.beyond(r, h.taken(s, r, lasting), lasting.to), len(all)) || !h.recovered(s, interval{lasting.from, at}) {
+			return
+		}
+		since, j.dangers.owed[due] = at, at
+	}
+	j.verdict.DangerChecks++
+	if shown == "" || r.Level == api.LevelAction && shown != api.LevelAction {
+		j.breach(dangerIsShown, at, "subregion %d has met the %s rule %q since %v, but control %d shows %q", s, r.Level, r.Name, since, due.control, shown)
+	}
+}
+
+// taken returns subregion s's readings of the rule's kind in from < time <= to.
+func (h *history) taken(s int, r *api.Rule, during interval) []*reading {
+	kind, _ := roster.ParseKind(r.Kind) // the control center has checked it
+	all := &h.places[s].series[kind]
+	first := all.after(during.from)
+	return all.readings[first:max(first, all.after(during.to))]
+}
+
+func isBeyond(r *api.Rule, value float64) bool {
+	return r.Above != nil && value > *r.Above || r.Below != nil && value < *r.Below
+}
+
+// beyond counts honest readings past the limit that had a receipt by a deadline, or all of them if that is forever.
+func (h *history) beyond(r *api.Rule, readings []*reading, deadline api.Time) (n int) {
+	for _, x := range readings {
+		n += count(isBeyond(r, x.value) && x.sensor.captured == 0 && (deadline == forever || h.counts(x, deadline)))
+	}
+	return n
+}
+
+// counts reports whether a reading had, by a deadline, a receipt that binds the control center to count it.
+func (h *history) counts(r *reading, deadline api.Time) bool {
+	return before(r.acknowledged, deadline) && !h.ignored(r, interval{deadline, deadline})
+}
+
+func meets(r *api.Rule, beyond, of int) bool {
+	return beyond >= r.Count && float64(beyond) >= r.Share*float64(of)
+}
+
+// realDanger checks, once each, that an alarm's subregions met a rule and that its peak was read.
+func (j *judge) realDanger(a *api.Alarm, at api.Time) {
+	d, h := &j.dangers, j.history
+	if p := a.Peak; p != nil && h.stretch.Contains(p.Subregion) && p.Time > h.forgotten && !d.judged[[2]any{p.Sensor, p.Time}] {
+		d.judged[[2]any{p.Sensor, p.Time}] = true
+		s := h.sensor(p.Sensor)
+		r := s.at(p.Time)
+		if s.captured == 0 && (r == nil || int(r.subregion) != p.Subregion || r.value != p.Value && !(p.ByBand && (r.value < p.Value) == p.Low)) {
+			j.breach(dangerIsReal, at, "alarm %s has the peak %v, which sensor %d did not read at %v", a.ID, p, p.Sensor, p.Time)
+		}
+	}
+	for _, s := range a.Affected {
+		key := [2]any{a.ID, s}
+		if d.judged[key] || !h.stretch.Contains(s) {
+			continue
+		}
+		d.judged[key] = true
+		during := interval{a.Opened - clockError - h.skew, at + h.skew}
+		if d.changed == 0 && !h.attackerNear(s) && !slices.ContainsFunc(d.rulesIn(s), func(r *api.Rule) bool { return h.mayHaveMet(s, r, during) }) {
+			j.breach(dangerIsReal, at, "alarm %s covers subregion %d, whose readings have met no rule since %v", a.ID, s, a.Opened)
+		}
+	}
+}
+
+// mayHaveMet reports whether what had arrived can have met a rule at some moment of an interval.
+func (h *history) mayHaveMet(s int, r *api.Rule, during interval) bool {
+	over := millis(time.Duration(r.Over))
+	if r.Rise != nil || during.from-over <= h.forgotten {
+		return true
+	}
+	for t := during.from; t < during.to+second; t += second {
+		// A share is of the readings that were heard, so a fault can make any count enough.
+		heard := 0
+		if r.Within == 0 && h.recovered(s, interval{t - over, t}) {
+			for _, x := range h.taken(s, r, interval{t - over + second, t}) {
+				heard += count(h.counts(x, t-spreadTime))
+			}
+		}
+		if meets(r, h.beyond(r, h.taken(s, r, interval{t - over, t + second}), forever), heard) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,109 @@
+package check
+
+import (
+	"maps"
+	"slices"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/judge/loadgen"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/world/truth"
+)
+
+// mostSuspects is how many an alarm may name and still count as finding the culprit.
+const mostSuspects = 5
+
+// detection measures how soon attacks show, and counts the alarms.
+type detection struct {
+	history *history
+	// liars and masking are by subregion.
+	liars   map[int]*Liar
+	masking map[int]*Masking
+	// alarms holds the latest list of each stretch that is observed.
+	alarms map[roster.Span][]api.Alarm
+}
+
+func newDetection(h *history) detection {
+	return detection{history: h, liars: map[int]*Liar{}, masking: map[int]*Masking{}, alarms: map[roster.Span][]api.Alarm{}}
+}
+
+// attacked takes an attack on a reading, before the history does.
+func (d *detection) attacked(e *truth.Event) {
+	r := d.history.slot(e.Sensor, e.Time)
+	s := int(r.subregion)
+	switch role, _ := named(e.By); {
+	case !r.produced || !d.history.stretch.Contains(s):
+	case hides(e, r) && d.liars[s] == nil:
+		d.liars[s] = &Liar{Subregion: s, FirstLie: e.At}
+	case role == "sensor" && r.alarming():
+		if d.masking[s] == nil {
+			d.masking[s] = &Masking{Subregion: s, FirstDrop: e.At}
+		}
+		if m := d.masking[s]; m.Alarm == nil {
+			m.Drops++
+			m.Readings += count(r.attacked == 0)
+		}
+	}
+}
+
+func (d *detection) part(p *part) {
+	liar := d.liars[p.Subregion]
+	if liar == nil {
+		return
+	}
+	if liar.Suspect == nil && p.Label == api.Suspect && p.received >= liar.FirstLie {
+		liar.Suspect = new(p.received)
+	}
+	if p.Label != api.Unavailable && slices.ContainsFunc(p.wanted, func(r *reading) bool {
+		return r.time <= p.answer.Watermark && before(r.hidden, p.flight.from) && r.acknowledged != 0
+	}) {
+		liar.Unflagged.add(p.Label != api.Suspect)
+	}
+}
+
+func (d *detection) observe(o *loadgen.Observation) {
+	d.alarms[o.Covers(len(d.history.places))] = o.Alarms
+	for _, alarm := range o.Alarms {
+		for _, s := range alarm.Subregions {
+			m := d.masking[s]
+			if alarm.Kind != api.Misbehaviour || m == nil || alarm.Closed != nil && *alarm.Closed <= m.FirstDrop {
+				continue
+			}
+			if m.Alarm == nil {
+				m.Alarm = new(o.At.Stamp())
+			}
+			if m.Named == nil && len(alarm.Suspects) > 0 {
+				m.Named, m.Suspects = new(o.At.Stamp()), len(alarm.Suspects)
+				m.Culprit = slices.ContainsFunc(alarm.Suspects, func(who string) bool { return d.history.captured[who] != 0 })
+			}
+		}
+	}
+}
+
+// sum counts each alarm once, in the stretch of its first subregion.
+func (d *detection) sum(r *Result) {
+	h, counted := d.history, map[string]bool{}
+	for _, alarm := range slices.Concat(slices.Collect(maps.Values(d.alarms))...) {
+		first := 0 // for one about a control process alone
+		if len(alarm.Subregions) > 0 {
+			first = alarm.Subregions[0]
+		}
+		if !h.stretch.Contains(first) || counted[alarm.ID] {
+			continue
+		}
+		counted[alarm.ID] = true
+		r.Alarms[alarm.Kind]++
+		if alarm.Kind == api.Misbehaviour {
+			r.MisbehaviourAlarms++
+			r.FalseAlarms += count(!slices.ContainsFunc(alarm.Subregions, h.attackerNear))
+		}
+	}
+	for s := range h.stretch.All {
+		if liar := d.liars[s]; liar != nil {
+			r.Liars = append(r.Liars, *liar)
+		}
+		if masking := d.masking[s]; masking != nil {
+			r.Masking = append(r.Masking, *masking)
+		}
+	}
+}

@@ -1,0 +1,99 @@
+package check
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/judge/loadgen"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/world/truth"
+)
+
+// history is what really happened, and when clients first saw each reading.
+// It passes no judgement: judge holds answers against it, and figures measures them.
+type history struct {
+	options      Options
+	stretch      roster.Span
+	period, skew api.Time
+
+	sensors map[int]*sensor
+	places  []place
+	// open holds the faults in force, by whom they struck.
+	open map[string][]*fault
+	// controls holds the faults of control processes, starved those that slow a storage node.
+	controls, starved []*fault
+	// captured holds when each attacker, by name, began.
+	captured map[string]api.Time
+	// cleared is when an operator first cleared an alarm.
+	cleared api.Time
+	// first and latest are the times of the oldest and newest reading.
+	first, latest api.Time
+	// Readings up to forgotten are gone. More are forgotten at forgetAt.
+	forgotten, forgetAt api.Time
+}
+
+// place is what is known about one subregion.
+type place struct {
+	series [roster.Kinds]series
+	// faults are those anywhere in the subregion, node those of its storage
+	// node, and dead those of its sensors that stopped.
+	faults, node, dead []*fault
+	// touched is the faults here and next door, merged; stale asks for it anew.
+	touched []interval
+	stale   bool
+	// attack is the latest fault that stands for attacked readings.
+	attack *fault
+}
+
+func newHistory(o Options) *history {
+	h := &history{
+		options: o, stretch: roster.Span{Last: o.Subregions - 1},
+		period: millis(cmp.Or(o.Period, 30*time.Second)), skew: millis(o.Skew),
+		sensors: map[int]*sensor{}, places: make([]place, o.Subregions),
+		open: map[string][]*fault{}, captured: map[string]api.Time{},
+	}
+	if o.Stretch != nil {
+		h.stretch = *o.Stretch
+	}
+	return h
+}
+
+// record adds an event, unless it does not fit the network.
+func (h *history) record(e *truth.Event) error {
+	if e.Subregion < 0 || e.Subregion >= len(h.places) {
+		return fmt.Errorf("a %s event names subregion %d", e.Event, e.Subregion)
+	}
+	switch e.Event {
+	case truth.Produced:
+		return h.produced(e)
+	case truth.Acknowledged:
+		r := h.slot(e.Sensor, e.Time)
+		earliest(&r.acknowledged, e.At)
+		r.sensor.heard = cmp.Or(r.sensor.heard, r)
+	case truth.Witnessed:
+		h.slot(e.Sensor, e.Time).witness(e.Carrier, e.At)
+	case truth.Attacked:
+		h.attacked(e)
+	case truth.Captured:
+		h.capture(e)
+	case truth.Fault:
+		h.fail(e)
+	case truth.Repair:
+		h.repair(e)
+	}
+	return nil
+}
+
+func (h *history) covers(sensor int) bool { return h.options.Covers == nil || h.options.Covers(sensor) }
+
+// owns reports whether a query as a whole is this Checker's to count. Of the
+// Checkers that share a load, that is the one with its first subregion.
+func (h *history) owns(q *loadgen.Query) bool {
+	first := 0
+	if len(q.Subregions) > 0 {
+		first = q.Subregions[0]
+	}
+	return h.options.OwnLoad || h.stretch.Contains(first)
+}

@@ -1,0 +1,61 @@
+package check
+
+import (
+	"fmt"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/proto/roster"
+)
+
+// judge holds answers and observations against the Rules.
+type judge struct {
+	history *history
+	verdict Verdict
+
+	// stamp numbers the part being checked; see reading.
+	stamp uint64
+	// wanted is scratch space for that part.
+	wanted []*reading
+
+	// sums holds what each stream's events add up to.
+	sums map[string]*api.Answer
+	// views holds what has been shown to the observers of each stretch.
+	views map[roster.Span]*view
+	// aboutProcess has the kind of each alarm that was shown with no subregion, by id.
+	aboutProcess map[string]api.AlarmKind
+	// alarmed holds the moment at which each subregion's first misbehaviour alarm appeared.
+	alarmed map[int]interval
+	// framed holds the honest nodes that have been called proven cheats.
+	framed  map[string]bool
+	dangers dangers
+}
+
+func newJudge(h *history) *judge {
+	return &judge{
+		history: h, verdict: newVerdict(), sums: map[string]*api.Answer{}, views: map[roster.Span]*view{},
+		aboutProcess: map[string]api.AlarmKind{}, alarmed: map[int]interval{}, framed: map[string]bool{},
+		dangers: dangers{judged: map[any]bool{}, owed: map[dangerDue]api.Time{}},
+	}
+}
+
+// breach counts a broken rule and keeps its first few examples.
+func (j *judge) breach(rule Rule, at api.Time, format string, args ...any) {
+	j.verdict.BrokenPromises++
+	j.verdict.Broken[rule]++
+	if j.verdict.Broken[rule] <= examplesPerRule {
+		j.verdict.Violations = append(j.verdict.Violations, Violation{rule, at, fmt.Sprintf(format, args...)})
+	}
+}
+
+func (j *judge) broke(rule Rule, p *part, format string, args ...any) {
+	if j.verdict.Broken[rule] >= examplesPerRule {
+		j.breach(rule, p.received, "") // only counted, and there may be millions
+		return
+	}
+	j.breach(rule, p.received, "subregion %d (%s): %s; %v", p.Subregion, p.Label, fmt.Sprintf(format, args...), p.asked)
+}
+
+// lazy puts off making a text until it is printed.
+type lazy func() string
+
+func (l lazy) String() string { return l() }

@@ -1,0 +1,41 @@
+package check
+
+import (
+	"time"
+
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/world/scenario"
+)
+
+// Network is what the Checker takes from a run's scenario. Where that is not at
+// hand, the zero value stands for a LAN and asks for a little less.
+type Network struct {
+	// Calm chooses the guards' bounds for calm weather over those for storms.
+	Calm bool
+	// Crossing is how long a sensor at top speed takes to cross a subregion.
+	Crossing time.Duration
+	// Length is a subregion's, in metres.
+	Length float64
+	// Lag is how old a watermark may be.
+	Lag time.Duration
+	// Retention is how long readings are kept.
+	Retention time.Duration
+	// RoundTrip is the backhaul's longest.
+	RoundTrip time.Duration
+	// RadioCutShows is how soon a cut from the radio must show, by subregion.
+	RadioCutShows []time.Duration
+	// Sharded says that answers and observations merge those of several control processes.
+	Sharded bool
+}
+
+// NetworkOf describes a scenario's network.
+func NetworkOf(sc *scenario.Scenario, plan *roster.Plan) Network {
+	n := Network{
+		Calm: sc.Calm(), Crossing: plan.Crossing(), Length: plan.Length, Lag: plan.Lag, Retention: plan.Retention,
+		RoundTrip: sc.Deployment.Backhaul.Longest(plan.Subregions()), Sharded: plan.Shards() > 1,
+	}
+	for s := range plan.Subregions() {
+		n.RadioCutShows = append(n.RadioCutShows, radioCutShows(plan, s))
+	}
+	return n
+}

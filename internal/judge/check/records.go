@@ -1,0 +1,179 @@
+package check
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/judge/loadgen"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/world/truth"
+)
+
+// spreadTime is how long one control replica's news may take to reach another.
+const spreadTime = 15 * second
+
+// record is an alarm, acknowledgement, proof or operator action that was shown.
+type record struct {
+	// subregion is whose storage nodes keep it, or -1 if that is not known.
+	subregion int
+	// shown holds when each control process last showed it.
+	shown map[int]api.Time
+	// owed is when it was first shown while it could spread, or zero.
+	owed api.Time
+}
+
+// shownElsewhere reports whether another control process has just shown the record, which is then not lost.
+func (r *record) shownElsewhere(control int, at api.Time) bool {
+	for other, last := range r.shown {
+		if other != control && last >= at-second {
+			return true
+		}
+	}
+	return false
+}
+
+// recordsIn describes an Observation's records, and gives each one's subregion.
+// An alarm is described by kind and place, since its id may change as it is grouped.
+func (j *judge) recordsIn(o *loadgen.Observation, known map[string]*record) map[string]int {
+	records, places := map[string]int{}, map[string]int{}
+	for _, alarm := range o.Alarms {
+		if len(covered(&alarm)) == 0 {
+			places[alarm.ID], j.aboutProcess[alarm.ID] = -1, alarm.Kind
+		}
+		// One about a process may since have joined an incident that has subregions.
+		for _, id := range append([]string{alarm.ID}, alarm.Includes...) {
+			if kind, was := j.aboutProcess[id]; was {
+				records[fmt.Sprintf("a %s alarm about a process", kind)] = -1
+			}
+		}
+		for _, s := range covered(&alarm) {
+			if !j.history.stretch.Contains(s) {
+				continue
+			}
+			places[alarm.ID] = s
+			name := fmt.Sprintf("the %s alarm in subregion %d", alarm.Kind, s)
+			records[name] = s
+			if alarm.Acknowledged != nil || len(alarm.Acknowledgements) > 0 && known["the acknowledgement of "+name] != nil {
+				records["the acknowledgement of "+name] = s // an alarm that has grown keeps it only in the list
+			}
+			for _, who := range alarm.Proven {
+				// A storage node's proof is kept at its own subregion, if the alarm has that.
+				if _, listed := records["the proof against "+who]; !listed || who == fmt.Sprint("storage ", s) {
+					records["the proof against "+who] = s
+				}
+			}
+		}
+	}
+	for _, alarm := range o.Alarms {
+		for _, ack := range alarm.Acknowledgements {
+			if _, judged := places[alarm.ID]; judged && ack.What == "ack" {
+				records[fmt.Sprintf("the ack of %s at %v, in an alarm's list", ack.Subject, ack.At)] = -1
+			}
+		}
+	}
+	for _, action := range o.Actions {
+		s, placed := places[action.Subject]
+		if !placed {
+			s = -1
+		}
+		records[fmt.Sprintf("the %s of %s at %v", action.What, action.Subject, action.At)] = s
+	}
+	return records
+}
+
+// kept checks that a control process shows every record that it showed before,
+// unless it has lost its memory since; and every record that any showed, once
+// that has had the time to spread.
+func (j *judge) kept(records map[string]*record, at api.Time, o *loadgen.Observation) {
+	shown := j.recordsIn(o, records)
+	for text, s := range shown {
+		r := records[text]
+		if r == nil {
+			r = &record{subregion: s, shown: map[int]api.Time{}}
+			records[text] = r
+		}
+		r.shown[o.Control] = at
+		if r.owed == 0 && j.history.spreads(r.subregion, at, false) {
+			r.owed = at
+		}
+	}
+	if len(shown) == len(records) {
+		return
+	}
+	for _, text := range slices.Sorted(maps.Keys(records)) {
+		r := records[text]
+		last := r.shown[o.Control]
+		switch {
+		case last == at:
+			continue
+		case last != 0 && !j.history.restarted(o.Control, interval{last - spreadTime, at}):
+			j.breach(recordsAreKept, at, "control %d has forgotten %s, which it showed at %v", o.Control, text, last)
+		case before(r.owed, at-spreadTime) && j.history.spreads(r.subregion, at, true) &&
+			(r.shownElsewhere(o.Control, at) || !j.history.lostEverywhere(r.subregion, interval{r.owed, at})):
+			j.breach(recordsAreKept, at, "control %d lacks %s, shown since %v", o.Control, text, r.owed)
+		default:
+			continue
+		}
+		delete(records, text)
+	}
+}
+
+// restarted reports whether a control process may have started anew during the
+// interval. A full disk stops one too.
+func (h *history) restarted(control int, during interval) bool {
+	return slices.ContainsFunc(h.controls, func(f *fault) bool {
+		return (f.control == control || f.control < 0 || h.options.Sharded) && f.overlaps(during) && (f.stops() || f.what == "fill-disk")
+	})
+}
+
+// spreads reports whether a record of subregion s could have passed between the
+// control processes in the spreadTime before a moment. Replicas share records
+// through storage, so that takes two of the subregion's three holders, and
+// control processes that can reach them. Until then a record is not owed, and
+// one that is owed is not yet missed. Killing or wiping a control process
+// excuses nothing, and pausing one only gives it time to read.
+func (h *history) spreads(s int, at api.Time, reading bool) bool {
+	lately := interval{at - spreadTime, at}
+	if slices.ContainsFunc(h.controls, func(f *fault) bool {
+		return f.overlaps(lately) && !f.stops() && (reading || f.what != truth.Pause)
+	}) {
+		return false
+	}
+	for s := range h.keepers(s).All {
+		sound := 0
+		for n := range h.holders(s).All {
+			sound += count(!h.places[n].nodeFault(lately, func(f *fault) bool { return !f.onRadio() }))
+		}
+		if sound < 2 {
+			return false
+		}
+	}
+	return true
+}
+
+// lostEverywhere reports whether a record of subregion s may have lost every
+// copy during the interval. That takes more than the promises allow, and then
+// some: the disks of all its holders at once, and a control process's too.
+func (h *history) lostEverywhere(s int, during interval) bool {
+	lost := func(f *fault) bool { return f.destroys() && f.unrecovered().overlaps(during) }
+	if !slices.ContainsFunc(h.controls, lost) {
+		return false
+	}
+	for s := range h.keepers(s).All {
+		kept := slices.ContainsFunc(slices.Collect(h.holders(s).All), func(n int) bool { return !slices.ContainsFunc(h.places[n].node, lost) })
+		if !kept && h.beyondTolerance(s, during) {
+			return true
+		}
+	}
+	return false
+}
+
+// keepers returns the subregions that may keep a record of subregion s, which is -1 if it is not known.
+func (h *history) keepers(s int) roster.Span {
+	if s < 0 {
+		return roster.Span{Last: len(h.places) - 1}
+	}
+	return roster.Span{First: s, Last: s}
+}

@@ -1,0 +1,56 @@
+package check
+
+import (
+	"testing"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/judge/loadgen"
+	"example.com/levee/internal/world/truth"
+)
+
+// streamOf returns events that add up to the world's answer: its row comes in a change.
+func streamOf(w *world) []api.Event {
+	first := *w.Answer
+	first.Readings = nil
+	return []api.Event{
+		{Answer: &first},
+		{Change: &api.Change{Entries: api.Entries{Readings: w.Answer.Readings}}},
+		{Label: &api.Labeling{Label: first.Label, Watermark: first.Watermark, From: first.From, To: first.To, Asked: first.To, Subregions: first.Subregions[1:]}},
+	}
+}
+
+func TestAStreamIsHeldToThePromises(t *testing.T) {
+	forged := api.Entries{Readings: []api.Reading{{Sensor: stored, Subregion: 1, Time: timeOf(stored), Value: 99}}}
+	for name, c := range map[string]struct {
+		broken Rule
+		spoil  func(*world, []api.Event) []api.Event
+	}{
+		"honest":  {"", func(_ *world, e []api.Event) []api.Event { return e }},
+		"thinned": {storedSurvives, func(_ *world, e []api.Event) []api.Event { return []api.Event{e[0], e[2]} }},
+		"a row twice": {eventsAddUp, func(_ *world, e []api.Event) []api.Event {
+			return []api.Event{e[0], e[1], e[1]}
+		}},
+		"a forged row, gone by the label": {nothingForged, func(_ *world, e []api.Event) []api.Event {
+			return []api.Event{e[0], e[1], {Change: &api.Change{Entries: forged}}, {Change: &api.Change{Gone: forged}}, e[2]}
+		}},
+		"an old label": {labelsAreFresh, func(w *world, e []api.Event) []api.Event {
+			w.Received = w.Received.Add(3 * time.Second)
+			return e
+		}},
+		"a node that died before it asked": {downUnavailable, func(w *world, e []api.Event) []api.Event {
+			w.fault(truth.Kill, "storage 0", 0, w.Answer.To-second)
+			return e
+		}},
+	} {
+		w := newWorld()
+		events := c.spoil(w, streamOf(w))
+		checker := w.checker(Options{})
+		for _, e := range events {
+			checker.Streamed(&loadgen.Streamed{Stream: loadgen.Stream{Query: w.Query}, Received: w.Received, Event: e})
+		}
+		if r := checker.Result(); r.BrokenPromises != r.Broken[c.broken] || (r.BrokenPromises == 0) != (c.broken == "") {
+			t.Errorf("%s: want %q, got\n%s", name, c.broken, r.Details())
+		}
+	}
+}

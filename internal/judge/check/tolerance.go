@@ -1,0 +1,114 @@
+package check
+
+import (
+	"slices"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/world/truth"
+)
+
+// The promises hold as long as a primary and one of its backups are not
+// captured or failed at the same time. One after another, with a recovery
+// between, is within them.
+
+const (
+	// recovery is how long after a repair a node may still lack its copies.
+	recovery = minute
+
+	capturedFault = "captured"
+)
+
+func (h *history) capture(e *truth.Event) {
+	p := &h.places[e.Subregion]
+	// A captured node tells of its capture again whenever its process starts.
+	known := slices.ContainsFunc(p.node, func(f *fault) bool { return f.what == capturedFault && f.from == e.At && f.attackEnds == e.Until })
+	if role, _ := named(e.Who); role == "storage" && known || role != "storage" && h.captured[e.Who] != 0 {
+		return
+	}
+	if !before(h.captured[e.Who], e.At) {
+		h.captured[e.Who] = e.At
+	}
+	e.What = capturedFault
+	f := h.fail(e)
+	if f.sensor != nil {
+		f.sensor.captured = e.At
+	}
+	f.attackEnds = e.Until
+	p.release()
+}
+
+// release ends the captures that an operator has undone: the attack is over,
+// and the node has started again with an empty disk.
+func (p *place) release() {
+	for _, capture := range p.node {
+		for _, wipe := range p.node {
+			if capture.attackEnds != 0 && wipe.what == truth.Wipe && wipe.to >= capture.attackEnds {
+				capture.to = min(capture.to, wipe.to)
+			}
+		}
+	}
+}
+
+// capturedDuring reports whether the storage node was captured at some moment of the interval.
+func (p *place) capturedDuring(during interval) bool {
+	return p.nodeFault(during, func(f *fault) bool { return f.what == capturedFault })
+}
+
+// holders returns primary s and its candidate backups, the two nearest nodes.
+func (h *history) holders(s int) roster.Span {
+	first := max(0, min(s-1, len(h.places)-3))
+	return roster.Span{First: first, Last: min(first+3, len(h.places)) - 1}
+}
+
+// disables reports whether the fault keeps a storage node from holding or serving its copies.
+func (f *fault) disables() bool { return !f.onRadio() && f.what != truth.SkewClock }
+
+// unrecovered is the fault and the recovery from it.
+func (f *fault) unrecovered() interval { return interval{f.from, f.to + recovery} }
+
+// beyondTolerance reports whether, at some moment of the interval, primary s
+// had lost or hidden its data and one of its backups was captured or failed too.
+func (h *history) beyondTolerance(s int, during interval) bool {
+	for _, lost := range h.places[s].node {
+		for b := range h.holders(s).All {
+			if b != s && lost.destroys() && slices.ContainsFunc(h.places[b].node, func(f *fault) bool {
+				both := lost.unrecovered().within(f.unrecovered()).within(during)
+				return f.disables() && both.from <= both.to
+			}) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// lostWithoutPrimary reports whether primary s was out at a moment, and each
+// backup was then out too, or lost its disk before the primary had recovered.
+// At least one must have lost it.
+func (h *history) lostWithoutPrimary(s int, at api.Time) bool {
+	moment := interval{at, at}
+	return slices.ContainsFunc(h.places[s].node, func(out *fault) bool {
+		lost := false
+		for b := range h.holders(s).All {
+			if b != s && h.places[b].nodeFault(interval{at, out.unrecovered().to}, (*fault).destroys) {
+				lost = true
+			} else if b != s && !h.places[b].nodeFault(moment, (*fault).disables) {
+				return false
+			}
+		}
+		return lost && out.disables() && out.overlaps(moment)
+	})
+}
+
+// recovered reports whether no control process, and none of subregion s's
+// holders, was captured, failed or still recovering during the interval.
+func (h *history) recovered(s int, during interval) bool {
+	lately := func(f *fault) bool { return f.unrecovered().overlaps(during) }
+	for n := range h.holders(s).All {
+		if slices.ContainsFunc(h.places[n].node, lately) {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(h.controls, lately)
+}

@@ -1,0 +1,64 @@
+package loadgen
+
+import (
+	"example.com/levee/api"
+	"example.com/levee/internal/proto/roster"
+)
+
+// Class says which part of the Mix a query came from.
+type Class string
+
+// The classes.
+const (
+	Example    Class = "example"
+	Varied     Class = "varied"
+	Flood      Class = "flood"
+	Everywhere Class = "everywhere"
+	Watch      Class = "watch"
+	Census     Class = "census"
+	Narrow     Class = "narrow"
+	Odd        Class = "odd"
+)
+
+// Query is a range query and its Class. Its Subregions are ascending.
+type Query struct {
+	Class Class
+	api.Query
+}
+
+// Exchange is a query and what its client got: an Answer or an Error.
+type Exchange struct {
+	Query Query
+	// Due is when the query should have been sent. Waits count from then.
+	Due, Sent, Received roster.Time
+	Answer              *api.Answer
+	Error               string
+	// Headers is nil if the answer did not come over HTTP.
+	Headers *Headers
+	// Label is set if the Answer is what a stream's events add up to.
+	Label *api.Labeling
+}
+
+// Headers are an answer's Levee-Label and Levee-Watermark.
+type Headers struct{ Label, Watermark string }
+
+// Observation is what one control process showed an operator.
+type Observation struct {
+	// At is when the last of the replies arrived.
+	At      roster.Time
+	Control int
+	Alarms  []api.Alarm
+	Actions []api.Action
+	Nodes   []api.Node
+	Rules   []api.Rule
+	// Stretch is the subregions that were asked about, or nil for all.
+	Stretch *roster.Span
+}
+
+// Covers returns the subregions that were asked about, in a network of so many.
+func (o *Observation) Covers(subregions int) roster.Span {
+	if o.Stretch == nil {
+		return roster.Span{Last: subregions - 1}
+	}
+	return *o.Stretch
+}

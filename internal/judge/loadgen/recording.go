@@ -1,0 +1,205 @@
+package loadgen
+
+import (
+	"encoding/gob"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/url"
+	"os"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/proto/roster"
+	"github.com/klauspost/compress/zstd"
+)
+
+// A recording is a zstd stream of gobs: a Header, then entries. Successive
+// answers repeat most of each other's rows, which is what makes it small.
+const (
+	recordingVersion = 1
+	compressWindow   = 8 << 20
+)
+
+// A cluster's directory keeps recordings in Folder, in files with these endings.
+const (
+	Folder             = "load"
+	ExchangesSuffix    = ".answers"
+	ObservationsSuffix = ".alarms"
+)
+
+// Header describes the load that made a recording.
+type Header struct {
+	Version    int
+	Subregions int
+	Period     time.Duration
+	// LongestWindow is how far back its queries reach.
+	LongestWindow time.Duration
+	// Stretch says that they kept to one stretch.
+	Stretch bool
+}
+
+// Entry is an Exchange, a stream's event or an Observation.
+type Entry struct {
+	Exchange    *Exchange
+	Streamed    *Streamed
+	Observation *Observation
+}
+
+// When returns the moment at which the client had it.
+func (e *Entry) When() roster.Time {
+	switch {
+	case e.Exchange != nil:
+		return e.Exchange.Received
+	case e.Streamed != nil:
+		return e.Streamed.Received
+	}
+	return e.Observation.At
+}
+
+// stored is an Entry in a form that gob keeps exactly. It would turn a pointer
+// to zero into nil, so bounds and bands travel as text.
+type stored struct {
+	Class               Class
+	Query               string
+	Due, Sent, Received roster.Time
+	Error               string
+	Headers             *Headers
+	// Answer lacks the gaps and pending entries, which are in Banded as JSON.
+	Answer *api.Answer
+	Banded []byte
+	// Streamed is JSON.
+	Streamed []byte
+
+	Observation *Observation
+}
+
+type banded struct {
+	Gaps    []api.Gap
+	Pending []api.Pending
+}
+
+func (e *Entry) store() (s *stored, err error) {
+	x := e.Exchange
+	if x == nil {
+		s = &stored{Observation: e.Observation}
+		if e.Streamed != nil {
+			s.Streamed, err = json.Marshal(e.Streamed)
+		}
+		return s, err
+	}
+	s = &stored{
+		Class: x.Query.Class, Query: x.Query.Values().Encode(),
+		Due: x.Due, Sent: x.Sent, Received: x.Received, Error: x.Error, Headers: x.Headers,
+	}
+	if x.Answer != nil {
+		s.Answer = new(*x.Answer)
+		s.Answer.Gaps, s.Answer.Pending = nil, nil
+		if len(x.Answer.Gaps)+len(x.Answer.Pending) > 0 {
+			s.Banded, err = json.Marshal(banded{x.Answer.Gaps, x.Answer.Pending})
+		}
+	}
+	return s, err
+}
+
+func (s *stored) entry() (Entry, error) {
+	if s.Observation != nil {
+		return Entry{Observation: s.Observation}, nil
+	}
+	if s.Streamed != nil {
+		e := Entry{Streamed: new(Streamed)}
+		return e, json.Unmarshal(s.Streamed, e.Streamed)
+	}
+	x := &Exchange{
+		Query: Query{Class: s.Class}, Due: s.Due, Sent: s.Sent, Received: s.Received,
+		Answer: s.Answer, Error: s.Error, Headers: s.Headers,
+	}
+	values, err := url.ParseQuery(s.Query)
+	if err == nil {
+		x.Query.Query, err = api.ParseQuery(values)
+	}
+	if err == nil && x.Answer != nil && s.Banded != nil {
+		var b banded
+		err = json.Unmarshal(s.Banded, &b)
+		x.Answer.Gaps, x.Answer.Pending = b.Gaps, b.Pending
+	}
+	return Entry{Exchange: x}, err
+}
+
+// Recorder writes one recording. It is not safe for concurrent use.
+type Recorder struct {
+	file       *os.File
+	compressor *zstd.Encoder
+	encoder    *gob.Encoder
+}
+
+// NewRecorder creates a recording.
+func NewRecorder(path string, h Header) (*Recorder, error) {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	compressor, err := zstd.NewWriter(file, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(compressWindow))
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	r := &Recorder{file, compressor, gob.NewEncoder(compressor)}
+	h.Version = recordingVersion
+	if err := errors.Join(r.encoder.Encode(h), r.Flush()); err != nil {
+		return nil, errors.Join(err, r.Close())
+	}
+	return r, nil
+}
+
+// Write adds an entry.
+func (r *Recorder) Write(e Entry) error {
+	s, err := e.store()
+	if err != nil {
+		return err
+	}
+	return r.encoder.Encode(s)
+}
+
+// Flush makes all that was written readable.
+func (r *Recorder) Flush() error { return r.compressor.Flush() }
+
+// Close ends the recording.
+func (r *Recorder) Close() error { return errors.Join(r.compressor.Close(), r.file.Close()) }
+
+// Playback reads one recording.
+type Playback struct {
+	Header  Header
+	decoder *gob.Decoder
+}
+
+// NewPlayback reads a recording's Header.
+func NewPlayback(in io.Reader) (*Playback, error) {
+	// With a concurrency of one the decoder starts no goroutine, and needs no Close.
+	decompressor, err := zstd.NewReader(in, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(compressWindow))
+	if err != nil {
+		return nil, err
+	}
+	p := &Playback{decoder: gob.NewDecoder(decompressor)}
+	switch err := p.decoder.Decode(&p.Header); {
+	case err != nil:
+		return nil, fmt.Errorf("not a recording of levee load: %w", err)
+	case p.Header.Version != recordingVersion:
+		return nil, fmt.Errorf("a recording of version %d; this levee reads version %d", p.Header.Version, recordingVersion)
+	case p.Header.Subregions < 1 || p.Header.Subregions > roster.MaxSubregions || p.Header.Period < time.Millisecond:
+		return nil, fmt.Errorf("a recording of %d subregions with a period of %v", p.Header.Subregions, p.Header.Period)
+	}
+	return p, nil
+}
+
+// Next returns the next entry, or io.EOF. A recording whose load was killed,
+// or is still running, ends at its last whole entry.
+func (p *Playback) Next() (Entry, error) {
+	var s stored
+	if err := p.decoder.Decode(&s); errors.Is(err, io.ErrUnexpectedEOF) {
+		return Entry{}, io.EOF
+	} else if err != nil {
+		return Entry{}, err
+	}
+	return s.entry()
+}

@@ -1,0 +1,221 @@
+package loadgen
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/levee/api"
+	"example.com/levee/client"
+	"example.com/levee/internal/proto/roster"
+)
+
+const (
+	// timeout is how long after it was due a query counts as failed.
+	timeout = 10 * time.Second
+	// mostInFlight bounds sockets and memory. A query past it fails unsent.
+	mostInFlight = 8192
+	// clients is how many engineers the server sees.
+	clients = 16
+	// ratePerRecorder is the queries a second that one core can compress.
+	ratePerRecorder = 4000
+)
+
+// Options describe one run of the load.
+type Options struct {
+	Config client.Config
+	Mix    Mix
+	Seed   uint64
+	For    time.Duration
+	// Stretch, if set, keeps the queries to these subregions.
+	Stretch *roster.Span
+	// Owned, if set, tells which subregions each of Config.Servers answers for.
+	Owned func(control int) roster.Span
+	// Dir is the cluster's directory. The recordings go in its Folder.
+	Dir string
+	// Each, if set, is shown every exchange, one at a time.
+	Each func(*Exchange)
+	// EachStreamed is the same for the events of every stream.
+	EachStreamed func(*Streamed)
+}
+
+type runner struct {
+	Options
+	header             Header
+	name               string
+	each, eachStreamed sync.Mutex
+}
+
+// Run sends and records the queries, until the time is up or ctx ends. Either
+// way it waits for those in flight.
+func Run(ctx context.Context, o Options) error {
+	o.Config.Spread = true
+	pool := make([]*client.Client, clients)
+	for i := range pool {
+		c, err := client.New(o.Config)
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		pool[i] = c
+	}
+	status, err := pool[0].Status(ctx)
+	if err != nil {
+		return err
+	}
+	if err := o.Mix.Validate(status.Subregions); err != nil {
+		return err
+	}
+	generator := NewGenerator(o.Mix, status.Subregions, o.Seed)
+	if o.Stretch != nil {
+		if o.Stretch.Last >= status.Subregions {
+			return fmt.Errorf("there is no subregion %d, only 0 to %d", o.Stretch.Last, status.Subregions-1)
+		}
+		generator = NewStretchGenerator(o.Mix, *o.Stretch, o.Seed)
+	} else {
+		o.Stretch = &roster.Span{Last: status.Subregions - 1}
+	}
+	generator.Narrowing(Levee{Subregions: status.Subregions, Sensors: status.Sensors, Length: status.Length})
+	if err := os.MkdirAll(filepath.Join(o.Dir, Folder), 0o700); err != nil {
+		return err
+	}
+	r := &runner{
+		Options: o, name: fmt.Sprintf("%s-%d", time.Now().UTC().Format("20060102T150405.000"), os.Getpid()),
+		header: Header{
+			Subregions: status.Subregions, LongestWindow: o.Mix.LongestWindow(), Stretch: o.Stretch.Len() < status.Subregions,
+			Period: time.Duration(status.PeriodSeconds * float64(time.Second)).Round(time.Millisecond),
+		},
+	}
+
+	group, ctx := errgroup.WithContext(ctx)
+	exchanges, observations := make(chan Entry, 1024), make(chan Entry, 16)
+	for i := range 1 + int(min(o.Mix.Rate/ratePerRecorder, 15)) {
+		group.Go(func() error { return r.record(fmt.Sprint("-", i, ExchangesSuffix), exchanges) })
+	}
+	group.Go(func() error { return r.record(ObservationsSuffix, observations) })
+	sent := make(chan struct{})
+	group.Go(func() error {
+		defer close(observations)
+		return r.observe(ctx, sent, observations)
+	})
+	// A stream's events must stay in order, so they have a recording to themselves.
+	events := make(chan Entry, 1024)
+	group.Go(func() error { return r.record("-streams"+ExchangesSuffix, events) })
+	streaming, endStreams := context.WithCancel(ctx)
+	streams := generator.Streams()
+	group.Go(func() error {
+		defer close(events)
+		r.hold(streaming, streams, pool, events)
+		return nil
+	})
+	r.send(ctx, generator, pool, exchanges)
+	endStreams()
+	close(sent)
+	close(exchanges)
+	return group.Wait()
+}
+
+func now() roster.Time { return roster.TimeOf(time.Now()) }
+
+func (r *runner) send(ctx context.Context, generator *Generator, pool []*client.Client, out chan<- Entry) {
+	var flying sync.WaitGroup
+	defer flying.Wait()
+	var inFlight atomic.Int64
+	start := time.Now()
+	generator.Dated(roster.TimeOf(start))
+	for n := 0; ; n++ {
+		planned := generator.Next()
+		due := start.Add(min(planned.After, r.For))
+		if !sleepUntil(ctx, due) || planned.After >= r.For {
+			return
+		}
+		x := &Exchange{Query: planned.Query, Due: roster.TimeOf(due)}
+		if inFlight.Add(1) > mostInFlight {
+			x.Sent, x.Received, x.Error = now(), now(), "not sent: too many queries are waiting"
+			r.finish(x, out)
+			inFlight.Add(-1)
+			continue
+		}
+		flying.Go(func() {
+			defer inFlight.Add(-1)
+			ctx, cancel := context.WithDeadline(context.WithoutCancel(ctx), due.Add(timeout))
+			defer cancel()
+			ask(ctx, pool[n%len(pool)], x)
+			r.finish(x, out)
+		})
+	}
+}
+
+// ask stops the clock at the answer's last byte, before decoding it.
+func ask(ctx context.Context, c *client.Client, x *Exchange) {
+	x.Sent = now()
+	reply, err := c.Export(ctx, x.Query.Query, "json")
+	x.Received = now()
+	answer := new(api.Answer)
+	if err == nil {
+		err = client.Decode(reply.Body, answer)
+	}
+	if err != nil {
+		x.Error = err.Error()
+		return
+	}
+	x.Answer, x.Headers = answer, &Headers{reply.Header.Get(api.LabelHeader), reply.Header.Get(api.WatermarkHeader)}
+}
+
+func (r *runner) finish(x *Exchange, out chan<- Entry) {
+	if r.Each != nil {
+		r.each.Lock()
+		r.Each(x)
+		r.each.Unlock()
+	}
+	out <- Entry{Exchange: x}
+}
+
+// record writes entries to a new file until there are no more.
+func (r *runner) record(suffix string, entries <-chan Entry) (err error) {
+	defer func() {
+		if err != nil { // the senders must not block while the run winds down
+			go func() {
+				for range entries { //nolint:revive // discards them
+				}
+			}()
+		}
+	}()
+	recorder, err := NewRecorder(filepath.Join(r.Dir, Folder, r.name+suffix), r.header)
+	if err != nil {
+		return err
+	}
+	flush := time.NewTicker(time.Second)
+	defer flush.Stop()
+	for err == nil {
+		select {
+		case <-flush.C:
+			err = recorder.Flush()
+		case e, open := <-entries:
+			if !open {
+				return recorder.Close()
+			}
+			err = recorder.Write(e)
+		}
+	}
+	return errors.Join(err, recorder.Close())
+}
+
+// sleepUntil reports whether ctx lasted until t.
+func sleepUntil(ctx context.Context, t time.Time) bool {
+	for ctx.Err() == nil {
+		wait := time.Until(t)
+		if wait <= 0 {
+			return true
+		}
+		nap(min(wait, 100*time.Millisecond))
+	}
+	return false
+}

@@ -1,0 +1,182 @@
+package alarm
+
+import (
+	"cmp"
+	"slices"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/proto/roster"
+)
+
+// Each rule that a subregion meets is a cause of its own, so only the end of
+// that rule can lower the alarm, whatever another replica has failed to see.
+
+// Measure is what a danger's Raise says beyond its Finding. It is a stored format.
+type Measure struct {
+	Peak *api.Peak `cbor:",omitempty"`
+	Rise float64   `cbor:",omitempty"`
+	// Stirring is the subregions, this one among them, that showed signs of the same flood.
+	Stirring roster.Span
+	// Rules is the revision of those that it was judged by, or 0 for the scenario's.
+	Rules uint64 `cbor:",omitempty"`
+}
+
+// levels gives each api.Level its Extent.Level.
+var levels = []api.Level{"", api.LevelWarning, api.LevelAction}
+
+// DangerExtent returns the extent of a danger. It grows with a high peak.
+func DangerExtent(level api.Level, peak *api.Peak) Extent {
+	e := Extent{Level: slices.Index(levels, level)}
+	if peak != nil && !peak.Low {
+		e.Size = max(0, int(peak.Value))
+	}
+	return e
+}
+
+// graverDanger reports whether a finding asks again. One flood meets one rule
+// after another, and that alone is no news. Nor is a peak that is a quarter
+// higher: the highest of ever more readings creeps up that far by chance.
+func (e *Episode) graverDanger(f Finding) bool {
+	if len(e.Standing) == 0 {
+		return true
+	}
+	asked := e.lastAsk().Size
+	return f.Level > e.DangerLevel() || f.Size >= asked+max(3, asked/2)
+}
+
+func byGravity(a, b Finding) int {
+	return cmp.Or(cmp.Compare(a.Level, b.Level), cmp.Compare(a.Size, b.Size))
+}
+
+// Peak returns the gravest that the episode has recorded, or nil.
+func (e *Episode) Peak() (peak *api.Peak) {
+	for i := range e.Events {
+		if m := e.Events[i].Measure; m != nil && m.Peak.Beats(peak) {
+			peak = m.Peak
+		}
+	}
+	return peak
+}
+
+// LastRaise returns the latest Raise of a cause, or nil.
+func (e *Episode) LastRaise(cause string) *Event {
+	for i := len(e.Events) - 1; i >= 0; i-- {
+		if ev := &e.Events[i]; ev.Step == Raise && ev.Cause == cause {
+			return ev
+		}
+	}
+	return nil
+}
+
+// ground returns the subregions that the episode touches. A sudden flood meets a rule in one subregion here and one there, and
+// those are one alarm from the start if all between them were stirring.
+func (e *Episode) ground() roster.Span {
+	if len(e.Events) > 0 && e.Events[0].Measure != nil {
+		return e.Events[0].Measure.Stirring
+	}
+	return roster.Span{First: e.Subregion, Last: e.Subregion}
+}
+
+// describeDanger fills in what a danger alarm says of the water, but for its history.
+func (in Incident) describeDanger(a *api.Alarm) {
+	var findings []Finding
+	for i := range in {
+		findings = append(findings, in[i].findings(a.Closed != nil)...)
+		if peak := in[i].Peak(); peak.Beats(a.Peak) {
+			a.Peak = peak
+		}
+	}
+	for i := range in {
+		for _, ev := range in[i].Events {
+			if m := ev.Measure; m != nil && m.Peak != nil && m.Peak.Kind == a.Peak.Kind {
+				a.Rise = max(a.Rise, m.Rise)
+			}
+		}
+	}
+	for _, f := range findings {
+		a.Rules = append(a.Rules, f.Cause)
+	}
+	slices.Reverse(findings) // of equals, the latest speaks
+	gravest := slices.MaxFunc(findings, byGravity)
+	a.Rules, a.Level, a.Reason = sortedSet(a.Rules), levels[gravest.Level], gravest.Reason
+	if a.Peak != nil {
+		a.Reason += " The peak is " + a.Peak.String() + "."
+	}
+}
+
+// History returns the stages of a danger alarm. Changes within Gather of each other are one stage.
+func (in Incident) History() (stages []api.Stage) {
+	if in[0].Kind != api.Danger {
+		return nil
+	}
+	type step struct {
+		*Event
+		episode int
+	}
+	var steps []step
+	replayed := make([]Episode, len(in))
+	for i := range in {
+		for j := range in[i].Events {
+			steps = append(steps, step{&in[i].Events[j], i})
+		}
+		replayed[i].Kind, replayed[i].Subregion = in[i].Kind, in[i].Subregion
+	}
+	slices.SortStableFunc(steps, func(a, b step) int { return cmp.Compare(a.At, b.At) })
+	var peak *api.Peak
+	for len(steps) > 0 {
+		began, changed := steps[0].At, false
+		for ; len(steps) > 0 && steps[0].At <= began.Add(Gather); steps = steps[1:] {
+			e := &replayed[steps[0].episode]
+			was := e.DangerLevel()
+			e.apply(steps[0].Event)
+			e.Events = e.Events[:0] // only what stands is wanted
+			changed = changed || e.DangerLevel() != was
+			if m := steps[0].Measure; m != nil && m.Peak.Beats(peak) {
+				peak, changed = m.Peak, true
+			}
+		}
+		if !changed {
+			continue
+		}
+		stage := stageOf(replayed, peak)
+		if n := len(stages); n == 0 || stage != (api.Stage{Level: stages[n-1].Level, Subregions: stages[n-1].Subregions, Peak: stages[n-1].Peak}) {
+			stage.At = began.Stamp()
+			stages = append(stages, stage)
+		}
+	}
+	return stages
+}
+
+func stageOf(episodes []Episode, peak *api.Peak) (stage api.Stage) {
+	var subregions api.Subregions
+	level := 0
+	for i := range episodes {
+		for _, f := range episodes[i].Standing {
+			subregions, level = append(subregions, episodes[i].Subregion), max(level, f.Level)
+		}
+	}
+	if peak != nil {
+		stage.Peak = peak.Value
+	}
+	stage.Level, stage.Subregions = levels[level], api.Subregions(sortedSet(subregions)).String()
+	return stage
+}
+
+// DangerLevel returns the level that stands: 0 for none, 1 for a warning, 2 for action.
+func (e *Episode) DangerLevel() int {
+	if e.Kind != api.Danger || len(e.Standing) == 0 {
+		return 0
+	}
+	return slices.MaxFunc(e.Standing, byGravity).Level
+}
+
+// Latest returns the log's newest episode of a kind, open or not, or nil.
+func (l *Log) Latest(kind api.AlarmKind) *Episode {
+	all := l.Episodes()
+	for i := len(all) - 1; i >= 0; i-- {
+		if all[i].Kind == kind {
+			return &all[i]
+		}
+	}
+	return nil
+}

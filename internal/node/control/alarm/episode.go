@@ -1,0 +1,248 @@
+package alarm
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"slices"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/proto/codec"
+	"example.com/levee/internal/proto/roster"
+)
+
+// Doubt is a span of readings, both ends included, that an alarm covers.
+type Doubt struct {
+	Cause        string
+	Since, Until roster.Time
+	Reason       string
+}
+
+// Episode is one subregion's share of an incident.
+type Episode struct {
+	Kind      api.AlarmKind
+	Subregion int
+	// Number counts the subregion's episodes of this kind from 1.
+	Number int
+	// Events is what happened, in order. All else follows from it.
+	Events []Event
+	// Closed is roster.Never while the episode is open.
+	Opened, Closed roster.Time
+	// Standing is what keeps it open, the latest last. Each has the least
+	// extent that its cause has had since it last asked; a danger has its latest.
+	Standing         []Finding
+	Asks             []Ask
+	Doubts           []Doubt
+	Suspects, Proven []string
+	Weights          map[string]float64
+	Reason           string
+}
+
+// ID names the episode, and the alarm that it begins.
+func (e *Episode) ID() string { return fmt.Sprintf("%s-%d-%d", e.Kind, e.Subregion, e.Number) }
+
+// Open reports whether the episode still stands.
+func (e *Episode) Open() bool { return e.Closed == roster.Never }
+
+// Episodes replays one subregion's events.
+func Episodes(subregion int, events []Event) []Episode {
+	events = slices.SortedStableFunc(slices.Values(events), func(a, b Event) int {
+		if order := cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.At, b.At), cmp.Compare(a.Step, b.Step)); order != 0 {
+			return order
+		}
+		// Two replicas can record different things at one instant.
+		return cmp.Or(cmp.Compare(a.Cause, b.Cause), bytes.Compare(codec.Encode(a), codec.Encode(b)))
+	})
+	var all []Episode
+	first := 0 // where this kind's episodes begin
+	for _, ev := range events {
+		if len(all) > first && all[first].Kind != ev.Kind {
+			first = len(all)
+		}
+		if ev.Step == Raise && (len(all) == first || !all[len(all)-1].Open()) {
+			all = append(all, Episode{Kind: ev.Kind, Subregion: subregion, Number: len(all) - first + 1, Opened: ev.At, Closed: roster.Never})
+		}
+		for i := len(all) - 1; i >= first; i-- {
+			if ev.Action == nil || all[i].Opened <= ev.Of {
+				all[i].apply(&ev)
+				break
+			}
+		}
+	}
+	return all
+}
+
+// AsOf returns the episodes as they stood at a time, without those that opened later.
+func AsOf(episodes []Episode, t roster.Time) (then []Episode) {
+	for _, e := range episodes {
+		if e.Opened > t {
+			continue
+		}
+		past := Episode{Kind: e.Kind, Subregion: e.Subregion, Number: e.Number, Opened: e.Opened, Closed: roster.Never}
+		for i := 0; i < len(e.Events) && e.Events[i].At <= t; i++ {
+			past.apply(&e.Events[i])
+		}
+		then = append(then, past)
+	}
+	return then
+}
+
+func (e *Episode) apply(ev *Event) {
+	e.Events = append(e.Events, *ev)
+	switch ev.Step {
+	case Raise:
+		e.raise(ev)
+	case End:
+		e.end(ev)
+	case Clear:
+		e.Standing, e.Doubts = nil, nil
+	}
+	if len(e.Standing) == 0 {
+		e.Closed = min(e.Closed, ev.At)
+	}
+}
+
+// standing returns the index of a cause in Standing, or -1.
+func (e *Episode) standing(cause string) int {
+	return slices.IndexFunc(e.Standing, func(f Finding) bool { return f.Cause == cause })
+}
+
+// outgrownBy reports whether a finding would ask for attention again.
+func (e *Episode) outgrownBy(f Finding) bool {
+	if f.Kind == api.Danger {
+		return e.graverDanger(f)
+	}
+	i := e.standing(f.Cause)
+	return i < 0 || f.exceeds(e.Standing[i].Extent)
+}
+
+// lastSaid returns the latest finding of a cause.
+func (e *Episode) lastSaid(cause string) Finding {
+	if ev := e.LastRaise(cause); ev != nil {
+		return ev.Finding
+	}
+	return Finding{}
+}
+
+func (e *Episode) raise(ev *Event) {
+	finding, asks := ev.Finding, e.outgrownBy(ev.Finding)
+	if i := e.standing(ev.Cause); i >= 0 {
+		if !asks && ev.Kind != api.Danger {
+			finding.Extent = ev.least(e.Standing[i].Extent)
+		}
+		e.Standing = slices.Delete(e.Standing, i, i+1)
+	}
+	e.Standing = append(e.Standing, finding)
+	if asks {
+		e.Asks = append(e.Asks, Ask{ev.At, ev.Cause, ev.Extent})
+	}
+	e.Proven = union(e.Proven, ev.Proven)
+	// A later finding about the same thing knows better whom to suspect.
+	if len(e.Standing) == 1 {
+		e.Suspects, e.Weights = nil, nil
+	}
+	if ev.Weights != nil {
+		e.Weights = ev.Weights
+	}
+	e.Suspects = union(union(e.Suspects, ev.Suspects), e.Proven)
+	if len(ev.Proven) > 0 || len(e.Proven) == 0 {
+		e.Reason = ev.Reason
+	}
+	if ev.Kind == api.Misbehaviour {
+		e.doubt(Doubt{ev.Cause, ev.Since, cmp.Or(ev.Until, roster.Never), ev.Reason})
+	}
+}
+
+func (e *Episode) doubt(doubt Doubt) {
+	for i := range e.Doubts {
+		if d := &e.Doubts[i]; d.Cause == doubt.Cause && d.Since <= doubt.Until && doubt.Since <= d.Until {
+			*d = Doubt{d.Cause, min(d.Since, doubt.Since), max(d.Until, doubt.Until), doubt.Reason}
+			return
+		}
+	}
+	e.Doubts = append(e.Doubts, doubt)
+}
+
+func (e *Episode) end(ev *Event) {
+	e.Standing = slices.DeleteFunc(e.Standing, func(f Finding) bool { return f.Cause == ev.Cause })
+	if len(e.Standing) > 0 && len(e.Proven) == 0 {
+		e.Reason = e.Standing[len(e.Standing)-1].Reason
+	}
+	for i := range e.Doubts {
+		if d := &e.Doubts[i]; d.Cause == ev.Cause && d.Until == roster.Never {
+			d.Until = ev.At
+		}
+	}
+}
+
+// Answer returns the event by which an operator acknowledges or clears the episode as it was shown.
+func (e *Episode) Answer(now roster.Time, step Step, a api.Action) *Event {
+	return &Event{At: max(now, e.Events[len(e.Events)-1].At), Step: step, Finding: Finding{Kind: e.Kind}, Of: e.Opened, Shown: e.Asks, Action: &a}
+}
+
+// acknowledgements returns the operators' actions that acknowledged the
+// episode, and whether they cover all that it has asked. To clear what nobody
+// had acknowledged acknowledges it.
+func (e *Episode) acknowledgements() (actions []api.Action, covered bool) {
+	unanswered := slices.Clone(e.Asks)
+	for i := range e.Events {
+		if ev := &e.Events[i]; ev.Step == Acknowledge || ev.Step == Clear && len(unanswered) > 0 {
+			actions = append(actions, *ev.Action)
+			unanswered = slices.DeleteFunc(unanswered, ev.covers)
+		}
+	}
+	return actions, len(unanswered) == 0
+}
+
+// findings returns those that stand, or all that were ever raised.
+func (e *Episode) findings(ever bool) (findings []Finding) {
+	if !ever {
+		return e.Standing
+	}
+	for i := range e.Events {
+		if e.Events[i].Step == Raise {
+			findings = append(findings, e.Events[i].Finding)
+		}
+	}
+	return findings
+}
+
+// places returns the subregion and the processes that the episode is about,
+// now or at any time.
+func (e *Episode) places(ever bool) (subregions []int, processes []string) {
+	for _, f := range e.findings(ever) {
+		if f.Process == "" {
+			subregions = []int{e.Subregion}
+		} else {
+			processes = append(processes, f.Process)
+		}
+	}
+	return subregions, processes
+}
+
+// lastAsk returns the latest ask. Every episode has at least its first.
+func (e *Episode) lastAsk() Ask { return e.Asks[len(e.Asks)-1] }
+
+// union appends to a what it lacks of b.
+func union[T comparable](a, b []T) []T {
+	for _, x := range b {
+		if !slices.Contains(a, x) {
+			a = append(a, x)
+		}
+	}
+	return a
+}
+
+// addWeights returns the weights with the episode's among them. Each node keeps its highest.
+func (e *Episode) addWeights(weights map[string]float64) map[string]float64 {
+	if weights == nil && len(e.Weights)+len(e.Proven) > 0 {
+		weights = map[string]float64{}
+	}
+	for who, weight := range e.Weights {
+		weights[who] = max(weights[who], weight)
+	}
+	for _, who := range e.Proven {
+		weights[who] = 1
+	}
+	return weights
+}

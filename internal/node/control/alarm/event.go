@@ -1,0 +1,99 @@
+// Package alarm turns recorded events into incidents. The result depends only
+// on the set of events, so control replicas agree without consensus.
+//
+// A process reports what it sees as Findings. Its Log of a subregion turns
+// changes among them into Events, which are stored. One subregion's events of
+// one kind replay into Episodes, and related episodes are one api.Alarm.
+package alarm
+
+import (
+	"slices"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/proto/roster"
+)
+
+// Isolation is the kind of episode in which a control process cannot reach most of its
+// storage nodes. Operators see it as node-down, but it never takes in a node's own outage.
+const Isolation api.AlarmKind = "isolation"
+
+// Finding is trouble that a process sees now.
+type Finding struct {
+	Kind api.AlarmKind
+	// Cause tells apart the things that keep one alarm open: an End ends only
+	// the Raise of the same cause.
+	Cause  string `cbor:",omitempty"`
+	Reason string `cbor:",omitempty"`
+	// Process is set if the trouble is a control process's own, such as
+	// "control 1". The subregion then only keeps the record.
+	Process string `cbor:",omitempty"`
+	// KM is zero unless the trouble has a place within the subregion.
+	KM api.KMRange `cbor:",omitzero"`
+	Extent
+}
+
+// Extent is how bad a finding is. Either field may be left at zero.
+type Extent struct {
+	// Level is a rank, and Size a count of things.
+	Level, Size int `cbor:",omitempty"`
+}
+
+// exceeds reports whether the trouble is markedly worse than before: of a
+// higher level, or larger by a quarter and by at least three.
+func (e Extent) exceeds(before Extent) bool {
+	return e.Level > before.Level || e.Size >= before.Size+max(3, before.Size/4)
+}
+
+// least returns the lesser of each field.
+func (e Extent) least(o Extent) Extent { return Extent{min(e.Level, o.Level), min(e.Size, o.Size)} }
+
+// Ask is one call for an operator's attention: a cause that began, or grew markedly.
+type Ask struct {
+	At    roster.Time
+	Cause string `cbor:",omitempty"`
+	Extent
+}
+
+// Step is what an Event does.
+type Step uint8
+
+// The steps. They are stored, so their numbers are fixed.
+const (
+	Raise Step = iota + 1
+	End
+	Acknowledge
+	Clear
+)
+
+// Event is one thing that happened to a subregion's alarm of one kind. It is a
+// stored format, in which the embedded fields count as its own.
+type Event struct {
+	At   roster.Time
+	Step Step
+	Finding
+
+	// A Raise puts readings from Since to Until in doubt. An Until of 0 means
+	// for as long as the cause lasts.
+	Since, Until     roster.Time `cbor:",omitempty"`
+	Suspects, Proven []string    `cbor:",omitempty"`
+	// Weights is as in api.Alarm, and replaces any earlier ones.
+	Weights map[string]float64 `cbor:",omitempty"`
+
+	// Stretches names those that hold the subregion. Measure goes with a danger.
+	Stretches []string `cbor:",omitempty"`
+	Measure   *Measure `cbor:",omitempty"`
+
+	// Of is when the episode that an operator acts on was opened, and Shown is
+	// what it had asked by then. Without Shown, the action covers every earlier ask.
+	Of     roster.Time `cbor:",omitempty"`
+	Shown  []Ask       `cbor:",omitempty"`
+	Action *api.Action `cbor:",omitempty"`
+}
+
+// covers reports whether an operator's action answers an ask. It compares
+// contents, since the replica that took the action may not have known of every
+// earlier ask, or may have known the same one by another time.
+func (ev *Event) covers(ask Ask) bool {
+	same := func(shown Ask) bool { return shown.Cause == ask.Cause && !ask.exceeds(shown.Extent) }
+	return ask.At <= ev.At && (len(ev.Shown) == 0 || slices.ContainsFunc(ev.Shown, same))
+}

@@ -1,0 +1,219 @@
+package alarm
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/proto/roster"
+)
+
+const (
+	// Reach is how many subregions apart two episodes can be and still lie side by side.
+	Reach = 2
+	// together is how close in time processes must fail to be one incident,
+	// wherever they are. A machine's storage nodes are never neighbours.
+	together = 5 * time.Second
+)
+
+// related reports whether two episodes are one incident.
+func related(a, b *Episode) bool {
+	if a.Opened > b.Closed || b.Opened > a.Closed {
+		return false
+	}
+	if a.mishap() != "" && a.mishap() == b.mishap() && a.Opened.Sub(b.Opened).Abs() <= together {
+		return true
+	}
+	// Sensors that fall silent together may have roamed to either side of one
+	// subregion, and a flood may have put one out of sight, so those reach further.
+	reach := 1
+	if a.Kind == api.Silence || a.Kind == api.Danger {
+		reach = Reach
+	}
+	touching := max(a.ground().First-b.ground().Last, b.ground().First-a.ground().Last) <= 1
+	return a.Kind == b.Kind && (touching || max(a.Subregion-b.Subregion, b.Subregion-a.Subregion) <= reach)
+}
+
+// mishap returns the kind of trouble that would strike all of the episode's
+// machine with it, or "" if it is no matter of machines.
+func (e *Episode) mishap() api.AlarmKind {
+	switch e.Kind {
+	case api.NodeDown, api.ControlDown:
+		return api.NodeDown
+	case api.Disk:
+		return api.Disk
+	}
+	return ""
+}
+
+// Incident is related episodes, the oldest first.
+type Incident []Episode
+
+// Incidents partitions the episodes. The oldest incident comes first.
+func Incidents(episodes []Episode) []Incident {
+	episodes = slices.SortedFunc(slices.Values(episodes), func(a, b Episode) int {
+		return cmp.Or(cmp.Compare(a.Opened, b.Opened), cmp.Compare(a.Subregion, b.Subregion), cmp.Compare(a.Kind, b.Kind))
+	})
+	bySubregion := map[int][]int{}
+	// inTurn links each episode to those of the same mishap that opened just before and after it.
+	inTurn, latest := map[int][]int{}, map[api.AlarmKind]int{}
+	for i := range episodes {
+		e := &episodes[i]
+		for s := range e.ground().All {
+			bySubregion[s] = append(bySubregion[s], i)
+		}
+		if before, found := latest[e.mishap()]; found && e.mishap() != "" {
+			inTurn[i], inTurn[before] = append(inTurn[i], before), append(inTurn[before], i)
+		}
+		latest[e.mishap()] = i
+	}
+	taken := make([]bool, len(episodes))
+	var all []Incident
+	for first := range episodes {
+		if taken[first] {
+			continue
+		}
+		taken[first] = true
+		members := []int{first}
+		for next := 0; next < len(members); next++ {
+			e := &episodes[members[next]]
+			candidates := slices.Clone(inTurn[members[next]])
+			for s := e.ground().First - Reach; s <= e.ground().Last+Reach; s++ {
+				candidates = append(candidates, bySubregion[s]...)
+			}
+			for _, i := range candidates {
+				if !taken[i] && related(e, &episodes[i]) {
+					taken[i], members = true, append(members, i)
+				}
+			}
+		}
+		slices.Sort(members)
+		incident := make(Incident, len(members))
+		for j, i := range members {
+			incident[j] = episodes[i]
+		}
+		all = append(all, incident)
+	}
+	return all
+}
+
+// Members returns the episodes of the alarm with this id. An id stays good
+// after its alarm has merged into an older one.
+func Members(episodes []Episode, id string) Incident {
+	for _, incident := range Incidents(episodes) {
+		if slices.ContainsFunc(incident, func(e Episode) bool { return e.ID() == id }) {
+			return incident
+		}
+	}
+	return nil
+}
+
+// AsShown returns as much of the incident as an operator saw.
+func (in Incident) AsShown(shown api.Shown) Incident {
+	end := roster.TimeOf(shown.Raised.UTC().Add(time.Millisecond)) - 1 // the API's times are rounded down
+	return slices.DeleteFunc(AsOf(in, end), func(e Episode) bool {
+		subregions, _ := e.places(true)
+		return len(without(subregions, shown.Affected)) > 0
+	})
+}
+
+// Group returns one alarm for each incident, oldest first.
+func Group(episodes []Episode) []api.Alarm {
+	alarms := []api.Alarm{}
+	for _, incident := range Incidents(episodes) {
+		alarms = append(alarms, incident.Alarm())
+	}
+	return alarms
+}
+
+// Closed returns when the last episode closed, or roster.Never.
+func (in Incident) Closed() (closed roster.Time) {
+	for i := range in {
+		closed = max(closed, in[i].Closed)
+	}
+	return closed
+}
+
+// Alarm returns the incident as operators see it.
+func (in Incident) Alarm() api.Alarm {
+	a := api.Alarm{ID: in[0].ID(), Kind: in[0].Kind, Opened: in[0].Opened.Stamp(), Subregions: []int{}, Processes: []string{},
+		Affected: []int{}, Suspects: []string{}, Proven: []string{}}
+	if closed := in.Closed(); closed != roster.Never {
+		a.Closed = new(closed.Stamp())
+	}
+	var km api.KMRange
+	for i := range in {
+		e := &in[i]
+		if i > 0 {
+			a.Includes = append(a.Includes, e.ID())
+		}
+		if e.Kind == Isolation || e.Kind == api.NodeDown {
+			a.Kind = api.NodeDown
+		}
+		subregions, processes := e.places(a.Closed != nil)
+		affected, _ := e.places(true)
+		a.Subregions, a.Processes, a.Affected = append(a.Subregions, subregions...), append(a.Processes, processes...), append(a.Affected, affected...)
+		a.Suspects, a.Proven = union(a.Suspects, e.Suspects), union(a.Proven, e.Proven)
+		a.Weights = e.addWeights(a.Weights)
+		if len(subregions) > 0 {
+			a.Stretches = union(a.Stretches, e.Events[0].Stretches)
+		}
+		for _, f := range e.findings(a.Closed != nil) {
+			km = km.Join(f.KM)
+		}
+		a.Raised = max(a.Raised, e.lastAsk().At.Stamp())
+	}
+	a.Subregions, a.Processes, a.Affected = sortedSet(a.Subregions), sortedSet(a.Processes), sortedSet(a.Affected)
+	a.Acknowledgements, a.Acknowledged = in.acknowledgements()
+	if km != (api.KMRange{}) {
+		a.KM = &km
+	}
+	if a.Kind == api.Danger {
+		in.describeDanger(&a)
+	} else {
+		a.Reason = in.reason()
+	}
+	if len(a.Subregions) > 1 {
+		a.Reason += fmt.Sprintf(" In all, %d subregions are affected.", len(a.Subregions))
+	}
+	return a
+}
+
+// acknowledgements returns them all, and the latest if every episode is
+// covered by its own. None is borrowed, so none is lost if the incident splits.
+func (in Incident) acknowledgements() (all []api.Action, latest *api.Action) {
+	all = []api.Action{}
+	whole := true
+	for i := range in {
+		actions, covered := in[i].acknowledgements()
+		all, whole = union(all, actions), whole && covered
+	}
+	slices.SortStableFunc(all, func(a, b api.Action) int { return cmp.Compare(a.At, b.At) })
+	if whole {
+		latest = new(all[len(all)-1])
+	}
+	return all, latest
+}
+
+// reason gives the gravest trouble that stands, and the newest if that is another.
+func (in Incident) reason() string {
+	standing := slices.DeleteFunc(slices.Clone(in), func(e Episode) bool { return !e.Open() })
+	if len(standing) == 0 {
+		standing = in
+	}
+	gravest := slices.MaxFunc(standing, func(a, b Episode) int {
+		return cmp.Or(cmp.Compare(len(a.Proven), len(b.Proven)), cmp.Compare(a.lastAsk().Level, b.lastAsk().Level), cmp.Compare(a.lastAsk().Size, b.lastAsk().Size))
+	})
+	newest := slices.MaxFunc(standing, func(a, b Episode) int { return cmp.Compare(a.lastAsk().At, b.lastAsk().At) })
+	if newest.Reason == gravest.Reason {
+		return gravest.Reason
+	}
+	return gravest.Reason + " " + newest.Reason
+}
+
+func sortedSet[T cmp.Ordered](list []T) []T {
+	slices.Sort(list)
+	return slices.Compact(list)
+}

@@ -1,0 +1,133 @@
+package alarm
+
+import (
+	"slices"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/proto/roster"
+)
+
+const (
+	// restateAfter is the least time between two records of one finding.
+	restateAfter = 5 * time.Second
+	// maxRestateWait bounds the doubling of that time, for a finding whose words keep changing.
+	maxRestateWait = time.Hour
+)
+
+// Log is one subregion's recorded events, and what this process has said of
+// it. Raise and End only return the event to record, if any: it counts once
+// it has come back through Add, as another replica's does.
+type Log struct {
+	subregion int
+	events    []Event
+	// episodes and doubts follow from events, unless stale. Neither is ever changed in place.
+	episodes []Episode
+	doubts   []Doubt
+	stale    bool
+	// said is the trouble that this process sees. It is raised once, when first
+	// seen: a replica that sees otherwise may end it, and the two must not then take turns.
+	said map[trouble]*statement
+}
+
+type trouble struct {
+	kind  api.AlarmKind
+	cause string
+}
+
+// statement is a finding as this process last put it.
+type statement struct {
+	Finding
+	at roster.Time
+	// wait is how long mere new words must wait.
+	wait time.Duration
+}
+
+// NewLog returns an empty log.
+func NewLog(subregion int) *Log { return &Log{subregion: subregion, said: map[trouble]*statement{}} }
+
+// Add takes a recorded event, in any order.
+func (l *Log) Add(e Event) { l.events, l.stale = append(l.events, e), true }
+
+// Episodes returns the subregion's history. The caller must not change it.
+func (l *Log) Episodes() []Episode {
+	if l.stale {
+		l.episodes, l.doubts, l.stale = Episodes(l.subregion, l.events), nil, false
+		for _, e := range l.episodes {
+			l.doubts = append(l.doubts, e.Doubts...)
+		}
+	}
+	return l.episodes
+}
+
+// Doubts returns the spans of readings that alarms cover. The caller must not change them.
+func (l *Log) Doubts() []Doubt {
+	l.Episodes()
+	return l.doubts
+}
+
+// Doubted reports whether one cause already covers a span of readings.
+func (l *Log) Doubted(cause string, since, until roster.Time) bool {
+	return slices.ContainsFunc(l.Doubts(), func(d Doubt) bool { return d.Cause == cause && d.Since <= since && until <= d.Until })
+}
+
+// DealtWith reports whether a cheat stands accused, or was cleared after this deed.
+func (l *Log) DealtWith(who string, deed roster.Time) bool {
+	return slices.ContainsFunc(l.Episodes(), func(e Episode) bool { return slices.Contains(e.Proven, who) && e.Closed >= deed })
+}
+
+// Standing returns the episode that a cause holds open, or nil.
+func (l *Log) Standing(kind api.AlarmKind, cause string) *Episode {
+	all := l.Episodes()
+	for i := range all {
+		if all[i].Kind == kind && all[i].standing(cause) >= 0 {
+			return &all[i]
+		}
+	}
+	return nil
+}
+
+// Raise takes a finding, as often as it is made. It is recorded when it is new
+// or has grown markedly, and ever more rarely when only its words have changed.
+func (l *Log) Raise(now roster.Time, f Finding) *Event {
+	key, open := trouble{f.Kind, f.Cause}, l.Standing(f.Kind, f.Cause)
+	said := l.said[key]
+	switch {
+	case said == nil:
+		said = &statement{wait: restateAfter}
+		l.said[key] = said
+	case now.Sub(said.at).Abs() < restateAfter:
+		return nil
+	case f.exceeds(said.Extent) || open != nil && f != said.Finding && open.outgrownBy(f):
+		said.wait = restateAfter
+	case open != nil && f != said.Finding && now.Sub(said.at).Abs() >= said.wait:
+		said.wait = min(2*said.wait, maxRestateWait)
+	default:
+		return nil
+	}
+	said.Finding, said.at = f, now
+	if open != nil && open.lastSaid(f.Cause) == f {
+		return nil // another replica was first
+	}
+	return &Event{At: now, Step: Raise, Finding: f}
+}
+
+// End takes the news that a cause is over. It leaves alone an episode that
+// opened less than hold ago, since the replica that raised it may see more.
+func (l *Log) End(now roster.Time, kind api.AlarmKind, cause string, hold time.Duration) *Event {
+	delete(l.said, trouble{kind, cause})
+	if e := l.Standing(kind, cause); e == nil || now.Sub(e.Opened).Abs() < hold {
+		return nil
+	}
+	return &Event{At: now, Step: End, Finding: Finding{Kind: kind, Cause: cause}}
+}
+
+// Order moves a new event after all of its kind that the log has. Events replay
+// by time, and a faster clock may have written some.
+func (l *Log) Order(e *Event) {
+	for i := range l.events {
+		if l.events[i].Kind == e.Kind {
+			e.At = max(e.At, l.events[i].At+1)
+		}
+	}
+}

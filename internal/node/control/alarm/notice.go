@@ -1,0 +1,137 @@
+package alarm
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/proto/codec"
+	"example.com/levee/internal/proto/roster"
+)
+
+// Gather is how long after an event the next ones still go in the same notice.
+// A process looks at each subregion once a second, so one failure shows within it.
+const Gather = 1500 * time.Millisecond
+
+// Notices tells the incident's story, in order. It is replayed from the events,
+// so there is no queue to lose, and every replica tells the same story.
+//
+// A notice's id ends in a hash of its body and of the alarm's notice before it.
+// So if a late event changes the story, after a partition say, it is told again
+// from there under new ids, and the last that a receiver hears is the present.
+func (in Incident) Notices(networkID string) (notices []api.Notice) {
+	before, lastID := map[string]api.Alarm{}, map[string]string{}
+	for _, moment := range in.moments() {
+		now := map[string]api.Alarm{}
+		for _, a := range Group(AsOf(in, moment)) {
+			for _, c := range changes(before, &a) {
+				n := api.Notice{Network: networkID, Event: c.event, Text: c.text(&a), Alarm: a}
+				sum := sha256.Sum256(append(codec.Encode(n), lastID[a.ID]...))
+				n.ID = fmt.Sprintf("%s/%s/%s/%x", networkID, a.ID, c.event, sum[:8])
+				notices, lastID[a.ID] = append(notices, n), n.ID
+			}
+			now[a.ID] = a
+		}
+		before = now
+	}
+	return notices
+}
+
+// Edition changes whenever the Notices do, and costs far less. A long flood
+// has many events that only renew its figures.
+type Edition struct {
+	first  string
+	events int
+}
+
+// Edition counts the events up to the last notice. Events are only ever added.
+func (in Incident) Edition() Edition {
+	edition, last := Edition{first: in[0].ID()}, slices.Max(in.moments())
+	for i := range in {
+		for j := 0; j < len(in[i].Events) && in[i].Events[j].At <= last; j++ {
+			edition.events++
+		}
+	}
+	return edition
+}
+
+// moments returns the end of each gathering of events.
+func (in Incident) moments() (moments []roster.Time) {
+	var times []roster.Time
+	for i := range in {
+		for _, ev := range in[i].Events {
+			// A danger's figures are often renewed, which is no news unless it asks.
+			if ev.Measure == nil || slices.ContainsFunc(in[i].Asks, func(a Ask) bool { return a.At == ev.At }) {
+				times = append(times, ev.At)
+			}
+		}
+	}
+	slices.Sort(times)
+	for _, t := range times {
+		if len(moments) == 0 || t > moments[len(moments)-1] {
+			moments = append(moments, t.Add(Gather))
+		}
+	}
+	return moments
+}
+
+// change is an event, and the words for it.
+type change struct {
+	event api.AlarmEvent
+	words string
+}
+
+// changes returns what has happened to an alarm, given all that were known before.
+func changes(before map[string]api.Alarm, a *api.Alarm) (all []change) {
+	was, known := before[a.ID]
+	gained, lost := differences(&was, a)
+	proven := without(a.Proven, was.Proven)
+	switch {
+	case !known:
+		all = append(all, change{api.Opened, "opened"})
+	case gained:
+		all = append(all, change{api.Spread, "has spread"})
+	case a.Raised > was.Raised && len(proven) == 0:
+		all = append(all, change{api.Grew, "has grown"})
+	case (lost || was.Level == api.LevelAction && a.Level == api.LevelWarning) && a.Closed == nil:
+		all = append(all, change{api.Eased, "has eased"})
+	}
+	for _, id := range a.Includes {
+		if _, announced := before[id]; announced {
+			all = append(all, change{api.Merged, "has taken in " + id})
+		}
+	}
+	for _, cheat := range proven {
+		all = append(all, change{api.Proven, "has proof against " + cheat})
+	}
+	if len(a.Acknowledgements) > len(was.Acknowledgements) && a.Acknowledged != nil {
+		all = append(all, change{api.Acknowledged, "is acknowledged"})
+	}
+	if a.Closed != nil && was.Closed == nil {
+		all = append(all, change{api.Closed, "is closed"})
+	}
+	return all
+}
+
+// differences reports whether the alarm has gained places, and whether it has lost any.
+func differences(was, a *api.Alarm) (gained, lost bool) {
+	gained = len(without(a.Affected, was.Affected)) > 0 ||
+		a.Closed == nil && len(without(a.Subregions, was.Subregions))+len(without(a.Processes, was.Processes)) > 0
+	return gained, len(without(was.Subregions, a.Subregions))+len(without(was.Processes, a.Processes)) > 0
+}
+
+func (c change) text(a *api.Alarm) string {
+	line := fmt.Sprintf("Levee alarm %s %s: %s in %s.", a.ID, c.words, a.Title(), a.Place())
+	if c.event != api.Closed {
+		line += " " + a.Reason
+	}
+	return strings.Join(strings.Fields(line), " ")
+}
+
+// without returns what b lacks of a.
+func without[T comparable](a, b []T) []T {
+	return slices.DeleteFunc(slices.Clone(a), func(x T) bool { return slices.Contains(b, x) })
+}

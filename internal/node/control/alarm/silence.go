@@ -1,0 +1,87 @@
+package alarm
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/proto/roster"
+)
+
+// Sensors fade, reboot and die one at a time, all night long. Water takes them
+// in company: at one place, or at one time, or in numbers.
+const (
+	// So many sensors, within one radio range of each other and within spotTime, are a cluster.
+	spotSensors = 3
+	spotTime    = 30 * time.Minute
+	// So are this many anywhere in a subregion and its neighbours, within burstTime.
+	burstSensors = 5
+	burstTime    = 2 * time.Minute
+	// So is one in this many of a subregion's sensors, however slowly they went.
+	wornOneIn = 10
+)
+
+// With fewer than enoughInRange sensors within range of a point, groups of them
+// walk out of contact for up to driftTime. Such a stretch alarms sooner only
+// for one in sparseOneIn of its sensors.
+const (
+	enoughInRange = 10
+	driftTime     = 10 * time.Minute
+	sparseOneIn   = 4
+)
+
+// inRange returns how many of a subregion's sensors are within radio range of a point, on average.
+func inRange(plan *roster.Plan, s int) float64 {
+	return float64(plan.Sensors[s]) * min(1, 2*plan.Range/plan.Length)
+}
+
+// Clustered reports whether the silent sensors last heard in subregion s call
+// for an alarm, and not just for maintenance. A cluster may lie across a border, so
+// beside has those of the neighbouring subregions.
+func Clustered(plan *roster.Plan, now roster.Time, s int, silent, beside []api.Sensor) bool {
+	all := plan.Sensors[s]
+	if inRange(plan, s) < enoughInRange && len(silent)*sparseOneIn < all {
+		drifting := func(o api.Sensor) bool { return o.LastHeard != nil && now.UTC().Sub(o.LastHeard.UTC()) < driftTime }
+		silent, beside = slices.DeleteFunc(slices.Clone(silent), drifting), slices.DeleteFunc(slices.Clone(beside), drifting)
+	}
+	if len(silent) >= min(max(spotSensors, all/wornOneIn), (all+1)/2) && len(silent) >= min(2, all) {
+		return true
+	}
+	around := slices.Concat(silent, beside)
+	return crowded(around, s, burstSensors, burstTime) || slices.ContainsFunc(around, func(west api.Sensor) bool {
+		spot := slices.DeleteFunc(slices.Clone(around), func(o api.Sensor) bool { return o.X < west.X || o.X > west.X+plan.Range })
+		return crowded(spot, s, spotSensors, spotTime)
+	})
+}
+
+// SilenceHold returns how long a silence episode, which may be nil, stays open
+// at least. In a sparse stretch groups come and go, and each would otherwise be
+// a new alarm. The loss of nearly all its sensors is no such drift.
+func SilenceHold(plan *roster.Plan, e *Episode) time.Duration {
+	if e != nil && inRange(plan, e.Subregion) < enoughInRange && 4*e.lastAsk().Size < 3*plan.Sensors[e.Subregion] {
+		return 2 * driftTime
+	}
+	return 0
+}
+
+// crowded reports whether n of the sensors, at least one of them in subregion
+// s, were last heard within d of each other.
+func crowded(sensors []api.Sensor, s, n int, d time.Duration) bool {
+	heard := slices.DeleteFunc(slices.Clone(sensors), func(o api.Sensor) bool { return o.LastHeard == nil })
+	slices.SortFunc(heard, func(a, b api.Sensor) int { return cmp.Compare(*a.LastHeard, *b.LastHeard) })
+	for last := n - 1; last < len(heard); last++ {
+		run := heard[last-n+1 : last+1]
+		if run[n-1].LastHeard.UTC().Sub(run[0].LastHeard.UTC()) <= d && slices.ContainsFunc(run, func(o api.Sensor) bool { return o.Subregion == s }) {
+			return true
+		}
+	}
+	return false
+}
+
+// RadioPatience returns how long a storage node may hear nothing on its radio
+// before that is a fault. With few sensors, there is at times none in its range.
+func RadioPatience(plan *roster.Plan, s int) time.Duration {
+	shortfall := max(0, enoughInRange/inRange(plan, s)-1)
+	return time.Duration(shortfall * float64(driftTime) / 2)
+}

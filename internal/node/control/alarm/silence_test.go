@@ -1,0 +1,54 @@
+package alarm
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/proto/roster"
+)
+
+func TestWhichSilenceIsACluster(t *testing.T) {
+	// row is n sensors that fell silent one after another, from x metres along the levee.
+	row := func(n int, x, apart float64, every time.Duration) (all []api.Sensor) {
+		for i := range n {
+			x := x + float64(i)*apart
+			all = append(all, api.Sensor{Subregion: int(x / 500), X: x, LastHeard: new(roster.Time(time.Duration(i) * every).Stamp())})
+		}
+		return all
+	}
+	for _, tc := range []struct {
+		name       string
+		population int
+		silent     []api.Sensor
+		want       bool
+	}{
+		{"one", 200, row(1, 600, 0, 0), false},
+		{"two side by side", 200, row(2, 600, 5, 0), false},
+		{"three at one spot", 200, row(3, 600, 20, 5*time.Minute), true},
+		{"three at a spot on the border", 200, row(3, 480, 15, 0), true},
+		{"three at one spot, over days", 200, row(3, 600, 20, 24*time.Hour), false},
+		{"four far apart", 200, row(4, 510, 100, 0), false},
+		{"five far apart, at once", 200, row(5, 510, 100, time.Second), true},
+		{"five at once, two of which had roamed", 200, row(5, 710, 100, time.Second), true},
+		{"a season's wear", 200, row(19, 505, 25, 24*time.Hour), false},
+		{"a tenth", 200, row(20, 505, 24, 24*time.Hour), true},
+		{"a group adrift in a sparse stretch", 30, row(6, 600, 10, time.Second), false},
+		{"a quarter of a sparse stretch", 30, row(8, 600, 10, time.Second), true},
+		{"one of two", 2, row(1, 600, 0, 0), false},
+		{"both of two", 2, row(2, 600, 200, time.Hour), true},
+		{"the only one", 1, row(1, 600, 0, 0), true},
+	} {
+		config := roster.DefaultConfig(0, 3)
+		config.Sensors[1] = tc.population
+		plan, err := roster.NewPlan(config)
+		if err != nil {
+			t.Fatal(err)
+		}
+		own := slices.DeleteFunc(slices.Clone(tc.silent), func(s api.Sensor) bool { return s.Subregion != 1 })
+		if got := Clustered(plan, roster.Time(5*time.Minute), 1, own, without(tc.silent, own)); got != tc.want {
+			t.Errorf("%s: got %v", tc.name, got)
+		}
+	}
+}

@@ -1,0 +1,211 @@
+package control
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"example.com/levee/internal/node/control/ledger"
+	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/proto/codec"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/signedlog"
+)
+
+// The audit asks each primary for all its new rows, and goes round the older
+// ones. Its pace is its own: no query causes an audit or a challenge.
+const (
+	auditPatience = 10 * time.Second
+	// Every reviewEvery-th audit also asks for about reviewRows older rows.
+	reviewEvery = 8
+	reviewRows  = 1024
+	// On a backhaul it asks for packetRows of them at a time, so that no reply to a probe waits long behind them.
+	packetRows = 64
+	// One inquiry asks for about auditRows rows, of rowBytes each, or fewer on a narrow link.
+	auditRows = 8192
+	rowBytes  = 8
+
+	// challengeEvery gives a node, which holds up to four logs, at most two
+	// challenges a second from a shard's two replicas.
+	challengeEvery = 4 * time.Second
+	// One challenge names at most maxChallenged slots, within challengePeriods.
+	maxChallenged    = 256
+	challengePeriods = 240
+)
+
+// tableDenial holds the replies to a challenge: subregion, period, id.
+const tableDenial = 'N'
+
+// auditor holds what storage nodes sign against their own logs.
+type auditor struct {
+	plan      *roster.Plan
+	clock     *timekeeping
+	inquiries *inquirer
+	ledger    *ledger.Ledger
+	disk      disk.Disk
+	// dice is seeded with the Authority's secret, so no node can foresee it.
+	dice *rand.ChaCha8
+	// record files what has been proven.
+	record func(*subregion, record)
+}
+
+// auditState is the auditor's record of one subregion.
+type auditState struct {
+	// signedTo is the time up to which the primary has signed for its rows. Queries read it without the lock.
+	signedTo atomic.Int64
+	// late is the oldest reading logged since the last audit was sent, or 0.
+	late                  roster.Time
+	auditing, challenging bool
+	audits                int
+	auditAt, challengeAt  roster.Time
+	// reviewed is how far the round of older rows has got, or 0 before it has begun.
+	reviewed roster.Time
+}
+
+func (s *auditState) audited() roster.Time { return roster.Time(s.signedTo.Load()) }
+
+func (s *auditState) reaudit(taken roster.Time) {
+	if s.late == 0 || taken < s.late {
+		s.late = taken
+	}
+}
+
+// auditEvery is short because the watermark passes no audit. It also leaves
+// time for several to fail before the last is older than lag.
+func (a *auditor) auditEvery() time.Duration { return a.plan.Lag / 7 }
+
+func (a *auditor) audit(sub *subregion) {
+	if sub.audit.auditing || a.clock.Now() < sub.audit.auditAt {
+		return
+	}
+	if sub.holders[0].node.crowded() && a.clock.Now().Sub(sub.audit.audited()) < a.plan.Lag/2 {
+		return // it can wait
+	}
+	sub.audit.reaudit(sub.audit.audited() + 1)
+	from, to := max(sub.audit.late-1, a.clock.Now().Add(-ledger.Recent), a.plan.Start-1), a.clock.Now()
+	sub.audit.auditing, sub.audit.late = true, 0
+	a.auditWindow(sub, from, to, auditRows, func(left []signedlog.Scope) {
+		sub.audit.auditing = false
+		if len(left) > 0 {
+			sub.audit.reaudit(left[0].From + 1)
+			return
+		}
+		sub.audit.signedTo.Store(int64(to))
+		sub.audit.auditAt = to.Add(a.auditEvery())
+		sub.audit.audits++
+		if sub.audit.audits%reviewEvery == 0 && !sub.holders[0].node.crowded() {
+			a.review(sub)
+		}
+	})
+}
+
+// auditWindow has the primary sign for every row in a window, oldest first.
+func (a *auditor) auditWindow(sub *subregion, from, to roster.Time, maxRows int, done func(left []signedlog.Scope)) {
+	span := func() time.Duration {
+		rows := min(maxRows, sub.holders[0].node.answers.Bytes()/rowBytes)
+		return a.plan.Period * time.Duration(rows) / time.Duration(a.plan.Sensors[sub.index])
+	}
+	whole := []signedlog.Scope{{From: from, To: to, Values: signedlog.Everything}}
+	a.inquiries.askSeries(&series{sub: sub, left: whole, span: span, patience: auditPatience, done: done, take: func(ask *signedlog.Inquiry, signed codec.Signed) bool {
+		s := a.inquiries.openStatement(sub.holders[0].node, ask, signed)
+		return s != nil && a.judge(sub, s, signed)
+	}})
+}
+
+// review audits the next of the rows that the log still holds, and after the
+// newest begins again, so that tampering with any of them comes to light. It
+// starts anywhere, or a process that often restarts would see only the oldest.
+func (a *auditor) review(sub *subregion) {
+	oldest, now, state := a.plan.PeriodStart(sub.data.FirstPeriod())-1, a.clock.Now(), &sub.audit
+	switch {
+	case oldest >= now:
+		return
+	case state.reviewed == 0:
+		state.reviewed = oldest + roster.Time(a.dice.Uint64()%uint64(now-oldest))
+	case state.reviewed >= now:
+		state.reviewed = oldest
+	}
+	from := max(state.reviewed, oldest)
+	state.reviewed = from.Add(a.plan.Period * reviewRows / time.Duration(a.plan.Sensors[sub.index]))
+	if state.reviewed >= now {
+		state.reviewed = roster.Never
+	}
+	rows := reviewRows
+	if sub.holders[0].node.far() {
+		rows = packetRows
+	}
+	a.auditWindow(sub, from, min(state.reviewed, now), rows, func([]signedlog.Scope) {})
+}
+
+// challenge asks every holder about the witnessed readings that are still
+// missing, in time for the verdict to be in when the watermark reaches them.
+func (a *auditor) challenge(sub *subregion, watermark roster.Time) {
+	if sub.audit.challenging || a.clock.Now() < sub.audit.challengeAt {
+		return
+	}
+	slots := a.ledger.Unexplained(sub.index, watermark.Add(challengeEvery+2*heartbeat), maxChallenged, challengePeriods)
+	if len(slots) == 0 {
+		return
+	}
+	for len(slots) > 1 && !fits(sub, a.challengeAbout(sub, slots)) {
+		slots = slots[:len(slots)/2]
+	}
+	sub.audit.challenging, sub.audit.challengeAt = true, a.clock.Now().Add(challengeEvery)
+	c := &challenge{sub: sub, slots: slots}
+	for _, h := range sub.holders {
+		if h.node.down {
+			continue
+		}
+		ask := a.challengeAbout(sub, slots)
+		c.awaiting++
+		h.node.challenged++
+		a.inquiries.inquire(&inquiry{node: h.node, ask: ask, reply: func(signed codec.Signed) { a.takeDenial(c, h, ask, signed) }}, challengeEvery)
+	}
+}
+
+func (a *auditor) challengeAbout(sub *subregion, slots []roster.Slot) *signedlog.Inquiry {
+	ask, _ := a.inquiries.newInquiry(sub, signedlog.Scope{From: a.plan.TimeOf(slots[0]) - 1, To: a.plan.TimeOf(slots[len(slots)-1]), Values: signedlog.Everything})
+	ask.Slots = slots
+	return ask
+}
+
+type challenge struct {
+	sub      *subregion
+	slots    []roster.Slot
+	awaiting int
+	denial   ledger.Denial
+	// replies has the primary's first, if byPrimary.
+	replies   []codec.Signed
+	byPrimary bool
+}
+
+// takeDenial counts a reply that matches the log. The ledger has every
+// authentic row in that log, so such a reply denies each slot still missing.
+func (a *auditor) takeDenial(c *challenge, h *holder, ask *signedlog.Inquiry, signed codec.Signed) {
+	c.awaiting--
+	if c.awaiting == 0 {
+		c.sub.audit.challenging = false
+	}
+	s := a.inquiries.openStatement(h.node, ask, signed)
+	if s == nil {
+		return
+	}
+	if h == c.sub.holders[0] {
+		c.byPrimary = a.judge(c.sub, s, signed)
+		c.replies = slices.Insert(c.replies, 0, signed)
+		c.denial = ledger.Denial{Period: c.slots[len(c.slots)-1].Period, ID: ask.ID}
+	} else if rows, _ := c.sub.data.Rows(ask); slices.Equal(rows, s.Rows) {
+		c.replies = append(c.replies, signed)
+	}
+	if c.byPrimary && len(c.replies) > 1 {
+		a.disk.Write(disk.Change{Key: denialKey(c.sub.index, c.denial), Value: codec.Encode(c.replies)})
+		a.ledger.Deny(c.sub.index, c.slots, c.denial)
+	}
+}
+
+func denialKey(s int, d ledger.Denial) []byte {
+	k := binary.BigEndian.AppendUint16([]byte{tableDenial}, uint16(s))
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(k, uint32(d.Period)), d.ID)
+}

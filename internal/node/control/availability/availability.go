@@ -1,0 +1,66 @@
+// Package availability decides whether one subregion's part of an answer can
+// be vouched for. Others gather the facts; only Of draws the conclusion.
+package availability
+
+import (
+	"strconv"
+	"strings"
+
+	"example.com/levee/internal/proto/roster"
+)
+
+// Facts are what the control center found out about a subregion for one query.
+// The zero Facts are not available. Proofs store them.
+type Facts struct {
+	// Storage is the condition of the subregion's nodes, from replies to probes
+	// that were sent after the query arrived.
+	Storage Reason
+	// InStep is set if the clock that set the window and the watermark agrees with the others.
+	InStep bool
+	// Expired is the time before which readings may have been deleted.
+	Expired roster.Time
+	// Audited is the time up to which the primary has signed for its rows.
+	Audited roster.Time
+	// The sealed history of the times from UnreadFrom up to UnreadUntil has not all been read.
+	UnreadFrom, UnreadUntil roster.Time
+}
+
+// Sound returns the facts of a subregion against which nothing stands.
+func Sound() Facts {
+	return Facts{Storage: Available, InStep: true, Audited: roster.Never}
+}
+
+// Window is the times From < t <= To, accounted for up to Watermark.
+type Window struct{ From, To, Watermark roster.Time }
+
+// Of returns Available if a part can be vouched for, or else the first reason against it.
+func Of(plan *roster.Plan, f Facts, w Window) Reason {
+	switch {
+	case f.Storage != Available:
+		return f.Storage
+	case !f.InStep:
+		return ClockWrong
+	case w.To < plan.Start:
+		return BeforeStart
+	case max(w.From, plan.Start) < f.Expired:
+		return Expired
+	case f.Audited < w.Watermark:
+		return AuditBehind
+	case w.From < f.UnreadUntil && f.UnreadFrom <= w.To:
+		return HistoryUnread
+	case max(w.From, plan.Start-1) >= w.Watermark:
+		return NoSlot
+	case min(w.To, w.Watermark) >= plan.PeriodStart(roster.MaxPeriods):
+		return AfterEnd
+	}
+	return Available
+}
+
+// Explain puts a reason into words for users. It is empty for Available.
+func (f Facts) Explain(r Reason, subregion int) string {
+	sentence := strings.Replace(reasons[r].sentence, "{n}", strconv.Itoa(subregion), 1)
+	if r == Expired {
+		sentence = strings.Replace(sentence, "{expired}", f.Expired.String(), 1)
+	}
+	return sentence
+}

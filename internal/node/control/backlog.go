@@ -1,0 +1,75 @@
+package control
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"example.com/levee/internal/proto/catchup"
+)
+
+// A process with an empty disk has hundreds of logs to read. Asked all at
+// once, the batches would queue for its lock ahead of the replies to its
+// probes, and every node would seem to be down. So long fetches take turns.
+const (
+	// maxFetching is the bytes that may be on their way.
+	maxFetching = 4 * catchup.MaxPortion
+	// turnLength, with a round trip, frees the turn of a holder that is slow, or stalls on purpose.
+	turnLength = 200 * time.Millisecond
+	// progressWindow is how long after its last batch a holder counts as still delivering.
+	progressWindow = 2 * time.Second
+)
+
+type backlog struct {
+	queued, fetching []*holder
+}
+
+func (b *backlog) bytes() (sum int) {
+	for _, h := range b.fetching {
+		if h.node.far() {
+			sum += h.data.Portion()
+		} else {
+			sum += catchup.MaxPortion // as its portion soon will be
+		}
+	}
+	return sum
+}
+
+func (f *follower) awaitTurn(h *holder) {
+	if h.queuedAt == 0 && !h.node.crowded() && h.data.Idle(f.clock.Now()) {
+		h.queuedAt, f.backlog.queued = f.clock.Now(), append(f.backlog.queued, h)
+		f.takeTurns()
+	}
+}
+
+func (f *follower) endTurn(h *holder) {
+	f.backlog.fetching = slices.DeleteFunc(f.backlog.fetching, func(other *holder) bool { return other == h })
+	f.takeTurns()
+}
+
+func (f *follower) takeTurns() {
+	f.backlog.fetching = slices.DeleteFunc(f.backlog.fetching, func(h *holder) bool { return f.clock.Now().Sub(h.turnAt) >= turnLength+h.node.trip() })
+	for f.backlog.bytes() < maxFetching {
+		// Two holders of one log would send the same batches.
+		i := slices.IndexFunc(f.backlog.queued, func(h *holder) bool {
+			return !slices.ContainsFunc(f.backlog.fetching, func(other *holder) bool { return other.sub == h.sub })
+		})
+		if i < 0 {
+			return
+		}
+		h := f.backlog.queued[i]
+		f.backlog.queued = slices.Delete(f.backlog.queued, i, i+1)
+		// Time spent waiting for a turn is not the holder's fault.
+		wait := f.clock.Now().Sub(h.queuedAt)
+		h.progressAt, h.waited, h.queuedAt = h.progressAt.Add(wait), h.waited+wait, 0
+		if !h.data.Matched() && !h.node.down {
+			h.turnAt, f.backlog.fetching = f.clock.Now(), append(f.backlog.fetching, h)
+			f.pull(h, &h.data)
+		}
+	}
+}
+
+// delivering reports whether a holder's fetches have lately brought something new.
+func (f *follower) delivering(h *holder) bool {
+	return cmp.Or(h.queuedAt, f.clock.Now()).Sub(h.progressAt) < progressWindow
+}

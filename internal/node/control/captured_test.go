@@ -1,0 +1,55 @@
+package control_test
+
+import (
+	"testing"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/proto/codec"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/signedlog"
+)
+
+// A captured backup holds its primary's signatures. It must not be able to
+// send one beside contents of its own making.
+func TestBorrowedSignatureFramesNobody(t *testing.T) {
+	b := running(t)
+	held, err := signedlog.Open(b.plan, b.public(), b.disks[store(3)], signedlog.Log{Subregion: 2})
+	if err != nil {
+		t.Fatal(err)
+	}
+	genuine := held.Next(signedlog.Head{Incarnation: held.Vector()[0].Incarnation}, 1)[0]
+	rival := genuine.Head
+	rival.Hash[0]++
+	for _, fields := range []any{
+		[]any{genuine.Log, genuine.Parent, [][]byte{}, genuine.Signed, rival},
+		map[string]any{"Log": genuine.Log, "Parent": genuine.Parent, "Signed": genuine.Signed, "Head": rival},
+	} {
+		if m, err := message.Decode(codec.Encode(map[int]any{3: fields})); err == nil {
+			b.control(0).Receive(b.now, store(3), m)
+		}
+	}
+	b.run(time.Second)
+	b.expectNoMisbehaviour()
+	b.expect(b.ask(2), api.Complete, 0, 0)
+}
+
+// A batch with no recent reading may expire. A primary must not get a horizon
+// past one of those while a backup holds stored readings under the same number.
+func TestPrimaryCannotExpireWhatABackupHasJustStored(t *testing.T) {
+	for late := time.Duration(0); late < time.Second; late += 2 * step {
+		b := running(t, slow, func(c *roster.Config) { c.Retention = time.Minute })
+		b.run(2 * time.Minute)
+		r := b.skip(21)
+		b.run(b.plan.PeriodStart(b.plan.PeriodAt(b.now)+1).Sub(b.now) + late)
+		for who, entries := range map[message.Addr][][]byte{center(0): nil, store(1): {b.seal(r)}} {
+			batch := signedlog.Seal(b.authority.Storage(2).Signer, signedlog.Contents{Log: signedlog.Log{Subregion: 2}, Parent: signedlog.Head{Incarnation: 1}, Entries: entries})
+			b.nodes[who].Receive(b.now, store(2), &message.Message{Push: batch})
+		}
+		b.run(2 * time.Second)
+		if a := b.ask(2); len(a.Readings) != 1 {
+			t.Fatalf("%v into a period, a stored reading was lost: %+v", late, a)
+		}
+	}
+}

@@ -1,0 +1,281 @@
+// Package catalog is a control process's account of segments: which exist, which
+// it has read, and which storage nodes hold them. It brings each new segment to
+// all its holders, fetches those that the process lacks, newest first, and
+// checks and repairs the copies. It is a state machine that reads no clock.
+package catalog
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"example.com/levee/internal/proto/catchup"
+	"example.com/levee/internal/proto/codec"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/segment"
+)
+
+// Entry says that a segment exists. It is filed in the subregion's office log
+// only once every holder has shown its copy, so no entry names a segment that
+// one failure can lose. It is a stored format.
+type Entry struct {
+	ID   segment.ID  `cbor:"1,keyasint"`
+	Size int         `cbor:"2,keyasint"`
+	Made roster.Time `cbor:"3,keyasint"`
+	// Spare is set if the segment bears on all later times: see Ledger.TellsOfSpare.
+	Spare bool `cbor:"4,keyasint,omitempty"`
+}
+
+// Options is all that a Catalog is given. No callback may call Offer, Tend or Take.
+type Options struct {
+	Plan *roster.Plan
+	// Subregions are those whose segments the process needs.
+	Subregions roster.Span
+	Store      segment.Store
+	Send       func(node int, q *segment.Request)
+	// OldestFirst is the order in which an empty node is refilled. Two replicas that differ in it meet in the middle.
+	OldestFirst bool
+	// Dice must not be foreseeable by storage nodes.
+	Dice *rand.ChaCha8
+	// Stored is called once an offered segment is on all its holders, to file its entry and Add it.
+	Stored func(Entry)
+	// Arrived is called once for each segment that has an entry, when it is in the Store.
+	Arrived func(segment.ID)
+	// Expiring reports whether a segment is so old that someone may rightly have deleted it.
+	Expiring func(segment.ID) bool
+}
+
+// Catalog is not safe for concurrent use.
+type Catalog struct {
+	Options
+	lists []list
+	links map[int]*link
+	turns turns
+	// fetched counts the segments that have arrived later than their entries.
+	fetched Mark
+	// firstChecks rations the checks of copies that are only listed so far.
+	firstChecks catchup.Ration
+}
+
+// list is one subregion's segments.
+type list struct {
+	// items are in the order of segment.Compare.
+	items []*item
+	// floor is the first period that has not expired.
+	floor roster.Period
+	// count has the number of items at each stage.
+	count [stages]int
+	// fetched is the catalog's count as of the last such segment in this list.
+	fetched Mark
+}
+
+type item struct {
+	Entry
+	stage stage
+	// learnt is when the process learnt of the entry; fetchedAt when it last began to fetch it.
+	learnt, fetchedAt roster.Time
+	// copies is in the order of Plan.Holders.
+	copies [3]copyState
+}
+
+// stage is how far this process has got with a segment.
+type stage uint8
+
+const (
+	drafted stage = iota // in its own store, with no entry yet
+	unread               // it has only the entry
+	read                 // it has both
+	expired
+	stages
+)
+
+// copyState is what a holder has shown of a segment since the holder last started.
+type copyState uint8
+
+const (
+	unasked copyState = iota
+	lacking
+	listed // it says that it has it
+	proven // it has answered a check
+)
+
+// New returns an empty catalog.
+func New(o Options) *Catalog {
+	c := &Catalog{Options: o, lists: make([]list, o.Subregions.Len()), links: map[int]*link{},
+		firstChecks: catchup.Ration{PerSecond: firstChecksPerSecond, Saved: time.Second}}
+	for s := range o.Subregions.All {
+		for place, node := range o.Plan.Holders(s) {
+			if c.links[node] == nil {
+				c.links[node] = &link{node: node}
+			}
+			c.links[node].holds = append(c.links[node].holds, holding{c.list(s), place})
+		}
+	}
+	return c
+}
+
+func (c *Catalog) list(s int) *list { return &c.lists[s-c.Subregions.First] }
+
+func (l *list) search(id segment.ID) (int, bool) {
+	return slices.BinarySearchFunc(l.items, id, func(it *item, id segment.ID) int { return segment.Compare(it.ID, id) })
+}
+
+// in returns a span's items.
+func (l *list) in(span segment.Span) []*item {
+	first, _ := l.search(segment.ID{Span: span})
+	end := first
+	for end < len(l.items) && l.items[end].ID.Span == span {
+		end++
+	}
+	return l.items[first:end]
+}
+
+// place returns an entry's item, and adds it at the given stage if it is new.
+func (c *Catalog) place(e Entry, at stage) *item {
+	l := c.list(e.ID.Subregion)
+	i, found := l.search(e.ID)
+	if !found {
+		l.items = slices.Insert(l.items, i, &item{Entry: e, stage: at})
+		l.count[at]++
+		for _, node := range c.Plan.Holders(e.ID.Subregion) {
+			c.links[node].settled = false
+		}
+	}
+	return l.items[i]
+}
+
+func (c *Catalog) move(it *item, to stage) {
+	l := c.list(it.ID.Subregion)
+	l.count[it.stage]--
+	l.count[to]++
+	it.stage = to
+}
+
+func (c *Catalog) arrive(it *item) {
+	if it.stage == unread {
+		c.fetched++
+		c.list(it.ID.Subregion).fetched = c.fetched
+	}
+	c.move(it, read)
+	c.Arrived(it.ID)
+}
+
+// Add takes an entry from an office log. Adopted says that it has arrived before.
+func (c *Catalog) Add(now roster.Time, e Entry, adopted bool) {
+	if e.ID.Last < c.list(e.ID.Subregion).floor {
+		return
+	}
+	it := c.place(e, unread)
+	it.learnt = now
+	switch {
+	case it.stage == drafted:
+		it.Entry = e
+		c.arrive(it)
+	case adopted:
+		c.move(it, read)
+	}
+	// Both replicas may file it, and a horizon may rest on either entry.
+	it.Made, it.Spare = min(it.Made, e.Made), it.Spare || e.Spare
+}
+
+// Offer stores a new segment, and begins to bring it to its holders.
+func (c *Catalog) Offer(now roster.Time, e Entry, signed codec.Signed) {
+	c.Store.Put(e.ID, signed)
+	it := c.place(e, drafted)
+	if it.stage == unread {
+		c.arrive(it)
+	}
+	for _, node := range c.Plan.Holders(e.ID.Subregion) {
+		c.step(now, c.links[node])
+	}
+}
+
+// Drafting reports whether a segment that was offered for a subregion is still on its way.
+func (c *Catalog) Drafting(s int) bool { return c.list(s).count[drafted] > 0 }
+
+// Expire forgets a subregion's segments that ended before a period.
+func (c *Catalog) Expire(s int, floor roster.Period) {
+	if !c.Subregions.Contains(s) {
+		return
+	}
+	l := c.list(s)
+	l.floor = max(l.floor, floor)
+	for len(l.items) > 0 && l.items[0].ID.Last < l.floor {
+		c.move(l.items[0], expired)
+		l.items = l.items[1:]
+	}
+}
+
+// AllRead reports whether every segment of some subregions has arrived.
+func (c *Catalog) AllRead(subregions roster.Span) bool {
+	for s := range subregions.All {
+		if c.list(s).count[unread] > 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// Mark is a moment in the life of a Catalog.
+type Mark uint64
+
+// Mark returns the present.
+func (c *Catalog) Mark() Mark { return c.fetched }
+
+// WholeSince reports whether the store has had the segment of each of a subregion's entries at all times since a mark.
+func (c *Catalog) WholeSince(s int, mark Mark) bool {
+	return c.list(s).count[unread] == 0 && c.list(s).fetched <= mark
+}
+
+// SpanRead reports whether every segment of a span has arrived.
+func (c *Catalog) SpanRead(span segment.Span) bool {
+	return !slices.ContainsFunc(c.list(span.Subregion).in(span), func(it *item) bool { return it.stage == unread })
+}
+
+// Unread returns bounds on the times of which some subregions' segments say more
+// than has arrived, or two zeros. It counts only those made by a given time: the
+// originals of later ones have not been deleted.
+func (c *Catalog) Unread(subregions roster.Span, madeBy roster.Time) (from, until roster.Time) {
+	from = roster.Never
+	for s := range subregions.All {
+		for _, it := range c.list(s).items {
+			if it.stage != unread || it.Made > madeBy {
+				continue
+			}
+			begins, ends := it.ID.Times(c.Plan)
+			if it.Spare {
+				ends = roster.Never
+			}
+			from, until = min(from, begins), max(until, ends)
+		}
+	}
+	return min(from, until), until
+}
+
+// Safe reports whether every holder has proven its copy of each segment of a span
+// that has arrived, and each entry was known by a given time. It also returns when the last was made.
+func (c *Catalog) Safe(span segment.Span, knownBy roster.Time) (made roster.Time, safe bool) {
+	holders := len(c.Plan.Holders(span.Subregion))
+	for _, it := range c.list(span.Subregion).in(span) {
+		if it.stage != read {
+			continue
+		}
+		if it.learnt > knownBy || !it.provenBy(holders) {
+			return 0, false
+		}
+		made = max(made, it.Made)
+	}
+	return made, true
+}
+
+func (it *item) provenBy(holders int) bool {
+	return !slices.ContainsFunc(it.copies[:holders], func(s copyState) bool { return s != proven })
+}
+
+// Holds reports whether a subregion's holder, by its place among them, is known
+// to have every segment of it that was made by a given time.
+func (c *Catalog) Holds(s, place int, madeBy roster.Time) bool {
+	return c.links[c.Plan.Holders(s)[place]].settled || !slices.ContainsFunc(c.list(s).items, func(it *item) bool {
+		return it.stage != drafted && it.Made <= madeBy && it.copies[place] < listed
+	})
+}

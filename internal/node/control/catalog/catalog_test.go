@@ -1,0 +1,444 @@
+package catalog
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/proto/codec"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/segment"
+)
+
+const (
+	step  = 100 * time.Millisecond
+	nodes = 3
+)
+
+// site is a catalog of three subregions, and their storage nodes. Each node holds subregion 1.
+type site struct {
+	*testing.T
+	*Catalog
+	now     roster.Time
+	holders [nodes]*segment.Holder
+	down    [nodes]bool
+	// tamper may change or drop (nil) each reply.
+	tamper   func(node int, q *segment.Request, reply *segment.Reply) *segment.Reply
+	expiring bool
+
+	sent    []sent
+	taken   int
+	stored  []Entry
+	arrived []segment.ID
+	damage  error
+}
+
+type sent struct {
+	node int
+	*segment.Request
+}
+
+// watched notes damage, and lets the process go on.
+type watched struct {
+	disk.Disk
+	damage *error
+}
+
+func (w watched) Damaged(cause error) { *w.damage = cause }
+
+func newSite(t *testing.T) *site {
+	plan, err := roster.NewPlan(roster.DefaultConfig(1.8e18, nodes))
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := &site{T: t, now: plan.Start.Add(24 * time.Hour)}
+	s.Catalog = New(Options{Plan: plan, Subregions: roster.Span{Last: nodes - 1}, Dice: rand.NewChaCha8([32]byte{}),
+		Store:    segment.Store{Disk: watched{disk.NewMemory(), &s.damage}},
+		Send:     func(node int, q *segment.Request) { s.sent = append(s.sent, sent{node, q}) },
+		Stored:   func(e Entry) { s.stored = append(s.stored, e) },
+		Arrived:  func(id segment.ID) { s.arrived = append(s.arrived, id) },
+		Expiring: func(segment.ID) bool { return s.expiring }})
+	for node := range nodes {
+		s.wipe(node)
+	}
+	return s
+}
+
+func (s *site) wipe(node int) {
+	s.holders[node] = segment.NewHolder(segment.Store{Disk: disk.NewMemory()})
+}
+
+// run lets time pass. Each request is answered a step after it was sent.
+func (s *site) run(d time.Duration) {
+	for end := s.now.Add(d); s.now < end; {
+		s.now = s.now.Add(step)
+		for _, q := range s.sent[s.taken:] {
+			s.taken++
+			reply := s.holders[q.node].Serve(0, q.Request)
+			if s.tamper != nil {
+				reply = s.tamper(q.node, q.Request, reply)
+			}
+			if reply != nil {
+				s.Take(s.now, q.node, reply)
+			}
+		}
+		for node := range nodes + 1 {
+			s.Tend(s.now, node, node < nodes && !s.down[node])
+		}
+	}
+}
+
+// segment returns a segment of subregion 1 and the given hour, which takes several pieces to send.
+func (s *site) segment(hour int, content byte) (Entry, codec.Signed) {
+	signed := slices.Repeat([]byte{content}, 150_000)
+	span := segment.SpanAt(s.Plan, 1, roster.Period(hour)*s.Plan.SpanPeriods())
+	return Entry{ID: span.IDOf(signed), Size: len(signed), Made: s.now}, signed
+}
+
+// elsewhere returns the entry of a segment that another process has brought to the holders.
+func (s *site) elsewhere(hour int, content byte) Entry {
+	e, signed := s.segment(hour, content)
+	for _, h := range s.holders {
+		h.Put(e.ID, signed)
+	}
+	return e
+}
+
+// settled returns a site with one segment, which has been read and proven.
+func settled(t *testing.T) (*site, Entry) {
+	s := newSite(t)
+	e := s.elsewhere(1, 1)
+	s.Add(s.now, e, false)
+	s.run(3 * time.Second)
+	s.expectSafe(e, true)
+	return s, e
+}
+
+func (s *site) expectSafe(e Entry, want bool) {
+	s.Helper()
+	if made, safe := s.Safe(e.ID.Span, s.now); safe != want || safe && made != e.Made {
+		s.Fatalf("safe: %v, as of %v", safe, made)
+	}
+}
+
+func (s *site) has(node int, e Entry) bool { return e.ID.Names(s.holders[node].Get(e.ID)) }
+
+func (s *site) blamed() (blamed []int) {
+	for node := range nodes + 1 {
+		if s.FaultAt(node) != 0 {
+			blamed = append(blamed, node)
+		}
+	}
+	return blamed
+}
+
+func (s *site) count(is func(sent) bool) int {
+	return len(slices.DeleteFunc(slices.Clone(s.sent), func(q sent) bool { return !is(q) }))
+}
+
+func TestASegmentIsStoredOnlyOnceEveryHolderHasShownIt(t *testing.T) {
+	s := newSite(t)
+	s.down[2] = true
+	e, signed := s.segment(1, 1)
+	s.Offer(s.now, e, signed)
+	s.run(30 * time.Second)
+	if s.stored != nil || !s.Drafting(1) || s.Drafting(0) || !s.has(0, e) || !s.has(1, e) || s.has(2, e) || !s.Holds(1, 2, s.now) {
+		t.Fatalf("with a holder down, it has stored %v", s.stored)
+	}
+	s.down[2] = false
+	s.run(3 * time.Second)
+	if !slices.Equal(s.stored, []Entry{e}) || s.arrived != nil || !s.has(2, e) {
+		t.Fatalf("stored %v, arrived %v", s.stored, s.arrived)
+	}
+	mark := s.Mark()
+	s.Add(s.now, e, false)
+	if _, safe := s.Safe(e.ID.Span, s.now-1); safe {
+		t.Error("it is safe before its entry was known")
+	}
+	s.expectSafe(e, true)
+	s.run(time.Minute)
+	if len(s.stored) != 1 || len(s.arrived) != 1 || s.Drafting(1) || s.blamed() != nil || !s.WholeSince(1, mark) {
+		t.Errorf("stored %v, arrived %v, blamed %v", s.stored, s.arrived, s.blamed())
+	}
+}
+
+func TestAHoldersWordIsNoProof(t *testing.T) {
+	var earlier *segment.Reply
+	for name, lie := range map[string]func(*segment.Reply) *segment.Reply{
+		"no fingerprint": func(r *segment.Reply) *segment.Reply { return &segment.Reply{Serial: r.Serial, Held: r.Held} },
+		"another serial": func(r *segment.Reply) *segment.Reply { r.Serial++; return r },
+		"an earlier fingerprint": func(r *segment.Reply) *segment.Reply {
+			r.Fingerprint = earlier.Fingerprint
+			return r
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, e := settled(t)
+			for earlier = nil; earlier == nil; s.run(step) {
+				s.tamper = func(_ int, _ *segment.Request, r *segment.Reply) *segment.Reply {
+					if r.Fingerprint != nil {
+						earlier = r
+					}
+					return r
+				}
+			}
+			s.tamper = func(node int, _ *segment.Request, r *segment.Reply) *segment.Reply {
+				if node == 2 {
+					return lie(r)
+				}
+				return r
+			}
+			s.Restarted(2)
+			for range 300 {
+				s.expectSafe(e, false)
+				s.run(step)
+			}
+			s.tamper = nil
+			s.run(2 * patience)
+			s.expectSafe(e, true)
+		})
+	}
+}
+
+func TestAHolderThatKeepsNothingIsBlamedAtTheThirdTry(t *testing.T) {
+	s := newSite(t)
+	s.tamper = func(_ int, _ *segment.Request, r *segment.Reply) *segment.Reply { s.wipe(2); return r }
+	e, signed := s.segment(1, 1)
+	s.Offer(s.now, e, signed)
+	for limit := s.now.Add(time.Minute); s.blamed() == nil && s.now < limit; {
+		s.run(step)
+	}
+	tries := s.count(func(q sent) bool { return q.node == 2 && q.Put != nil && q.Put.Offset == 0 })
+	if tries != maxFailedPuts || s.now.Sub(e.Made) < 2*patience || !slices.Equal(s.blamed(), []int{2}) || s.stored != nil {
+		t.Errorf("after %d tries in %v it blames %v", tries, s.now.Sub(e.Made), s.blamed())
+	}
+}
+
+func TestALostCopyIsRepairedAndBlamedUnlessItHasAnExcuse(t *testing.T) {
+	for name, tc := range map[string]struct {
+		harm   func(*site, Entry)
+		blamed []int
+	}{
+		"lost":     {func(s *site, _ Entry) { s.wipe(0) }, []int{0}},
+		"altered":  {func(s *site, e Entry) { s.holders[0].Put(e.ID, []byte{1}) }, []int{0}},
+		"new disk": {func(s *site, _ Entry) { s.wipe(0); s.Restarted(0); s.Restarted(nodes) }, nil},
+		"expiring": {func(s *site, _ Entry) { s.wipe(0); s.expiring = true }, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, e := settled(t)
+			tc.harm(s, e)
+			s.run(time.Minute)
+			if !s.has(0, e) || !slices.Equal(s.blamed(), tc.blamed) || len(s.arrived) != 1 || s.stored != nil {
+				t.Errorf("repaired: %v; blamed: %v", s.has(0, e), s.blamed())
+			}
+			s.expectSafe(e, true)
+		})
+	}
+}
+
+func TestACopyThatIsBeingRepairedDoesNotCount(t *testing.T) {
+	s, e := settled(t)
+	s.tamper = func(_ int, _ *segment.Request, r *segment.Reply) *segment.Reply { s.wipe(0); return r }
+	s.run(30 * time.Second)
+	s.expectSafe(e, false)
+	place := slices.Index(s.Plan.Holders(1), 0)
+	if s.Holds(1, place, e.Made) || !s.Holds(1, place, e.Made-1) || !s.Holds(1, 0, e.Made) {
+		t.Error("the wrong holders are said to have it")
+	}
+}
+
+func TestItsOwnAlteredCopyStopsTheProcessAndBlamesNobody(t *testing.T) {
+	for _, expiring := range []bool{false, true} {
+		s, e := settled(t)
+		s.expiring = expiring
+		s.Store.Put(e.ID, []byte{1})
+		s.run(time.Minute)
+		if (s.damage == nil) != expiring || s.blamed() != nil || !s.has(0, e) {
+			t.Errorf("expiring: %v; damage: %v; blamed: %v", expiring, s.damage, s.blamed())
+		}
+	}
+}
+
+func TestOnlyTheVeryBytesOfASegmentArrive(t *testing.T) {
+	for name, harm := range map[string]func([]byte) []byte{
+		"altered": func(b []byte) []byte { return append([]byte{0}, b[1:]...) },
+		"short":   func(b []byte) []byte { return b[:len(b)-1] },
+		"long":    func(b []byte) []byte { return append(b, b...) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t)
+			e, signed := s.segment(1, 1)
+			s.holders[0].Put(e.ID, signed)
+			s.tamper = func(node int, q *segment.Request, r *segment.Reply) *segment.Reply {
+				if q.Get != nil && node == 0 {
+					r.Bytes = harm(slices.Clone(r.Bytes))
+				}
+				return r
+			}
+			s.Add(s.now, e, false)
+			s.run(time.Minute)
+			if s.arrived != nil || s.Store.Has(e.ID) || !slices.Equal(s.blamed(), []int{0}) || s.damage != nil {
+				t.Fatalf("arrived %v, blamed %v, damage %v", s.arrived, s.blamed(), s.damage)
+			}
+			s.holders[1].Put(e.ID, signed) // as another process would
+			s.run(time.Minute)
+			if len(s.arrived) != 1 || !e.ID.Names(s.Store.Get(e.ID)) || !s.has(2, e) {
+				t.Errorf("arrived %v", s.arrived)
+			}
+		})
+	}
+}
+
+func TestAStalledFetchHoldsASegmentUpOnlyForAWhile(t *testing.T) {
+	s := newSite(t)
+	s.tamper = func(node int, q *segment.Request, r *segment.Reply) *segment.Reply {
+		if q.Get != nil && node == 0 {
+			return nil
+		}
+		return r
+	}
+	s.Add(s.now, s.elsewhere(1, 1), false)
+	s.run(patience)
+	if fetches := s.count(func(q sent) bool { return q.Get != nil }); fetches != 1 {
+		t.Errorf("%d fetches at once", fetches)
+	}
+	s.run(2 * time.Second)
+	if len(s.arrived) != 1 {
+		t.Errorf("arrived %v", s.arrived)
+	}
+}
+
+func TestASegmentThatOnlyTheProcessHasGoesBackToItsHolders(t *testing.T) {
+	s := newSite(t)
+	e, signed := s.segment(1, 1)
+	s.Store.Put(e.ID, signed)
+	s.Add(s.now, e, false)
+	s.run(3 * time.Second)
+	s.expectSafe(e, true)
+	if len(s.arrived) != 1 || !s.has(0, e) || !s.has(1, e) || !s.has(2, e) {
+		t.Errorf("arrived %v", s.arrived)
+	}
+}
+
+func TestSegmentsAreFetchedNewestFirstAndOnce(t *testing.T) {
+	s := newSite(t)
+	s.down = [nodes]bool{true, false, true}
+	var want []segment.ID
+	for hour := 9; hour >= 0; hour-- {
+		want = append(want, s.elsewhere(hour, 1).ID)
+	}
+	for _, i := range rand.Perm(len(want)) {
+		s.Add(s.now, s.elsewhere(i, 1), false)
+	}
+	s.run(10 * time.Second)
+	s.down = [nodes]bool{}
+	s.run(10 * time.Second)
+	if fetches := s.count(func(q sent) bool { return q.Get != nil && q.Get.Offset == 0 }); !slices.Equal(s.arrived, want) || fetches != len(want) {
+		t.Errorf("%d fetches brought %v", fetches, s.arrived)
+	}
+
+	// The round comes to every copy.
+	s.wipe(2)
+	s.run(3 * time.Minute)
+	if slices.ContainsFunc(want, func(id segment.ID) bool { return !s.holders[2].Has(id) }) {
+		t.Error("a lost copy was never found")
+	}
+}
+
+func TestWhatIsUnreadIsKnownByTimeAndPlace(t *testing.T) {
+	s := newSite(t)
+	all, hour := s.Subregions, func(h int) roster.Time { return s.Plan.Start.Add(time.Duration(h) * time.Hour) }
+	expect := func(where roster.Span, madeBy, wantFrom, wantUntil roster.Time) {
+		t.Helper()
+		if from, until := s.Unread(where, madeBy); from != wantFrom || until != wantUntil {
+			t.Errorf("%v to %v is unread, not %v to %v", from, until, wantFrom, wantUntil)
+		}
+	}
+	read, twin, early, late := s.elsewhere(1, 1), s.elsewhere(1, 2), s.elsewhere(3, 1), s.elsewhere(5, 1)
+	twin.Made--
+	late.Made++
+	s.Store.Put(read.ID, s.holders[0].Get(read.ID))
+	s.Add(s.now, read, true)
+	if expect(all, roster.Never, 0, 0); !s.AllRead(all) || !s.WholeSince(1, 0) || s.arrived != nil {
+		t.Error("an adopted segment is unread")
+	}
+	s.Add(s.now, early, false)
+	s.Add(s.now, late, false)
+	mark := s.Mark()
+	if s.AllRead(all) || !s.AllRead(roster.Span{}) || s.WholeSince(1, mark) || s.SpanRead(early.ID.Span) || !s.SpanRead(read.ID.Span) {
+		t.Error("the wrong segments are unread")
+	}
+	expect(all, early.Made-1, 0, 0)
+	expect(all, early.Made, hour(3), hour(4))
+	expect(all, late.Made, hour(3), hour(6))
+	expect(roster.Span{}, late.Made, 0, 0)
+
+	// Another replica filed it earlier, and says more of it.
+	late.Made, late.Spare = early.Made-1, true
+	s.Add(s.now, late, false)
+	expect(all, late.Made, hour(5), roster.Never)
+
+	s.Add(s.now, twin, false)
+	if s.SpanRead(read.ID.Span) {
+		t.Error("one segment of a span stands for both")
+	}
+	s.run(5 * time.Second)
+	s.expectSafe(read, true)
+	if !s.AllRead(all) || s.WholeSince(1, mark) || !s.WholeSince(1, s.Mark()) || !s.WholeSince(0, mark) {
+		t.Error("a store that was copied meanwhile counts as whole")
+	}
+}
+
+func TestSealingWhatAnotherReplicaHasSealedIsReadingIt(t *testing.T) {
+	s := newSite(t)
+	e, signed := s.segment(1, 1)
+	s.Add(s.now, e, false)
+	s.Offer(s.now, e, signed)
+	if len(s.arrived) != 1 || s.Drafting(1) || !s.AllRead(s.Subregions) {
+		t.Errorf("arrived %v", s.arrived)
+	}
+}
+
+func TestAnExpiredSegmentIsForgottenForGood(t *testing.T) {
+	s := newSite(t)
+	e := s.elsewhere(1, 1)
+	s.Expire(nodes, roster.MaxPeriods)
+	s.Expire(1, e.ID.Last)
+	s.Add(s.now, e, false)
+	s.Expire(1, e.ID.Last)
+	if s.AllRead(s.Subregions) {
+		t.Fatal("it expired before its last period")
+	}
+	s.run(2 * step) // a fetch is under way
+	s.Expire(1, e.ID.Last+1)
+	s.Expire(1, 0)
+	s.Add(s.now, e, false)
+	s.run(time.Minute)
+	if !s.AllRead(s.Subregions) || !s.SpanRead(e.ID.Span) || s.arrived != nil || s.Store.Has(e.ID) || s.blamed() != nil {
+		t.Errorf("arrived %v, blamed %v", s.arrived, s.blamed())
+	}
+}
+
+func TestASegmentMayExpireDuringItsCheck(t *testing.T) {
+	s, e := settled(t)
+	s.tamper = func(_ int, _ *segment.Request, r *segment.Reply) *segment.Reply {
+		s.Expire(1, e.ID.Last+1)
+		s.Store.Expire(1, e.ID.Last+1)
+		return r
+	}
+	s.run(time.Minute)
+	if s.damage != nil || s.blamed() != nil {
+		t.Errorf("damage %v, blamed %v", s.damage, s.blamed())
+	}
+}
+
+func TestASettledCatalogAsksLittle(t *testing.T) {
+	s, _ := settled(t)
+	before := len(s.sent)
+	s.run(10 * slowestReview)
+	if asked := len(s.sent) - before; asked == 0 || asked > 10*nodes {
+		t.Errorf("%d requests", asked)
+	}
+}

@@ -1,0 +1,55 @@
+package catalog
+
+import (
+	"slices"
+	"time"
+
+	"example.com/levee/internal/proto/roster"
+)
+
+// Reading a segment takes milliseconds under the process's lock. If every node
+// sent one at once, replies to probes would queue behind them. So fetches take turns.
+const (
+	maxTurns = 2
+	// turnLength frees the turn of a node that is slow, or stalls on purpose.
+	turnLength = 200 * time.Millisecond
+)
+
+type turns struct {
+	taken   []turn
+	waiting []*link
+}
+
+type turn struct {
+	link  *link
+	began roster.Time
+}
+
+func (t *turns) left(now roster.Time) bool {
+	t.taken = slices.DeleteFunc(t.taken, func(held turn) bool { return now.Sub(held.began) >= turnLength })
+	return len(t.taken) < maxTurns
+}
+
+// take gives a link a turn, or else a place in the queue.
+func (t *turns) take(now roster.Time, l *link) bool {
+	if t.left(now) {
+		t.taken = append(t.taken, turn{l, now})
+		return true
+	}
+	if !slices.Contains(t.waiting, l) {
+		t.waiting = append(t.waiting, l)
+	}
+	return false
+}
+
+func (t *turns) end(l *link) {
+	t.taken = slices.DeleteFunc(t.taken, func(held turn) bool { return held.link == l })
+}
+
+// next returns the link that has waited longest, if a turn is free.
+func (t *turns) next(now roster.Time) (l *link) {
+	if len(t.waiting) > 0 && t.left(now) {
+		l, t.waiting = t.waiting[0], t.waiting[1:]
+	}
+	return l
+}

@@ -1,0 +1,181 @@
+package clock
+
+import (
+	"testing"
+	"time"
+
+	"example.com/levee/internal/proto/roster"
+)
+
+const (
+	sensorCount = 30
+	year        = 365 * 24 * time.Hour
+)
+
+// site is a keeper with three storage nodes, and sensors of which one reports each second.
+type site struct {
+	*testing.T
+	*Keeper
+	plan *roster.Plan
+	time roster.Time
+	// own and storage are how far ahead those clocks are.
+	own     time.Duration
+	storage [3]time.Duration
+	silent  bool
+	// reported is when the sensors last reported.
+	reported roster.Time
+}
+
+func newSite(t *testing.T, own time.Duration) *site {
+	s := &site{T: t, plan: &roster.Plan{Config: roster.Config{Start: 1.8e18, Period: sensorCount * time.Second}}, own: own}
+	s.time = s.plan.Start.Add(time.Hour)
+	s.Keeper = NewKeeper(s.time.Add(own), s.plan.Start, 3, 3)
+	return s
+}
+
+func (s *site) Roster() int           { return sensorCount }
+func (s *site) Reported() roster.Time { return s.reported.Add(-s.plan.Period / 2) }
+
+// run lets seconds pass, and checks that the keeper's time never goes back, stands or is early.
+func (s *site) run(seconds int, want Verdict) {
+	s.Helper()
+	for range seconds {
+		before := s.Now()
+		s.time = s.time.Add(time.Second)
+		s.Read(s.time.Add(s.own))
+		for node, ahead := range s.storage {
+			s.Compare(node, s.Now(), s.time.Add(ahead))
+		}
+		if !s.silent {
+			s.reported = s.time
+			s.Hear(roster.SensorID(s.time/1e9%sensorCount), s.time.Add(-time.Second))
+		}
+		s.Review(s.plan, s)
+		if s.Now() <= before || s.Now().Sub(s.time) > Tolerance {
+			s.Fatalf("at %v its time went from %v to %v", s.time, before, s.Now())
+		}
+	}
+	if s.Verdict() != want {
+		s.Fatalf("with its clock %v ahead and storage's %v, it is %v, not %v", s.own, s.storage, s.Verdict(), want)
+	}
+}
+
+func TestOneWrongClockIsFoundAtOnceAndMovesNothing(t *testing.T) {
+	for _, by := range []time.Duration{4 * time.Second, time.Minute, 5 * time.Hour, 50 * year} {
+		for want, by := range map[Verdict]time.Duration{Fast: by, Slow: -by} {
+			s := newSite(t, by)
+			for range 2 {
+				s.own = by
+				s.run(1, want)
+				s.run(100, want)
+				if s.Offset() < by-Tolerance || s.Offset() > by+Tolerance || s.time.Sub(s.Now()) > Tolerance {
+					t.Errorf("%v ahead, it says %v, and its time is %v late", by, s.Offset(), s.time.Sub(s.Now()))
+				}
+				s.own = 0
+				s.run(1, InStep)
+				s.run(100, InStep)
+			}
+		}
+	}
+}
+
+func TestAClockThatCreepsAwayIsFoundToo(t *testing.T) {
+	s := newSite(t, 0)
+	s.run(35, InStep)
+	for _, want := range []Verdict{InStep, InStep, InStep, InStep, Slow, Slow} {
+		s.own -= 450 * time.Millisecond
+		s.run(1, want)
+	}
+}
+
+func TestStorageClocksThatAllStepChangeNothing(t *testing.T) {
+	s := newSite(t, 0)
+	s.run(35, InStep)
+	s.storage = [3]time.Duration{year, year, year}
+	for range 100 {
+		s.run(1, InStep)
+	}
+}
+
+func TestSilentSensorsAreNoFastClock(t *testing.T) {
+	s := newSite(t, 0)
+	s.silent, s.storage[0] = true, -year
+	s.run(200, InStep)
+}
+
+func TestSensorsOverruleStorage(t *testing.T) {
+	s := newSite(t, 0)
+	s.storage = [3]time.Duration{-time.Hour, -time.Hour, 0}
+	s.run(1, Fast)
+	s.run(40, InStep)
+	if s.Seconded() {
+		t.Error("most of the storage nodes disagree")
+	}
+
+	// Every server takes its time from one wrong source.
+	s.own, s.storage[2] = -time.Hour, -time.Hour
+	s.run(40, Slow)
+}
+
+func TestAMinorityOfSensorsChangesNothing(t *testing.T) {
+	s := newSite(t, 0)
+	for range 100 {
+		for id := range roster.SensorID(sensorCount / 2) {
+			s.Hear(id, s.time.Add(time.Hour))
+		}
+		s.run(1, InStep)
+	}
+}
+
+func TestRepliesFromBeforeAPauseSayNothing(t *testing.T) {
+	s := newSite(t, 0)
+	s.run(5, InStep)
+	sent, replied := s.Now(), s.time
+	s.time = s.time.Add(time.Minute)
+	s.Read(s.time)
+	for node := range s.storage {
+		s.Compare(node, sent, replied)
+	}
+	if s.Verdict() != Unchecked || !s.Jumped() {
+		t.Fatalf("it is %v", s.Verdict())
+	}
+	s.run(1, InStep)
+	if s.Now() != s.time {
+		t.Errorf("its time is %v late", s.time.Sub(s.Now()))
+	}
+}
+
+func TestAFewNodesDoNotVouchForAJumpAlone(t *testing.T) {
+	for by, want := range map[time.Duration]Verdict{-time.Hour: Unchecked, time.Hour: Unchecked, 0: InStep} {
+		s := newSite(t, 0)
+		s.run(5, InStep)
+		s.time = s.time.Add(time.Minute)
+		for range 5 {
+			s.time = s.time.Add(time.Second)
+			s.Read(s.time.Add(by))
+			s.Compare(0, s.Now(), s.time.Add(by))
+			s.Hear(0, s.time.Add(-time.Second))
+			s.Review(s.plan, s)
+		}
+		if s.Verdict() != want {
+			t.Errorf("%v off, like the only node that answers, it is %v", by, s.Verdict())
+		}
+	}
+}
+
+func TestSensorsBreakATieAtTheStart(t *testing.T) {
+	for own, want := range map[time.Duration]Verdict{-4 * time.Second: Unchecked, 0: InStep} {
+		s := newSite(t, own)
+		for range 5 {
+			s.time = s.time.Add(time.Second)
+			s.Read(s.time.Add(own))
+			s.Compare(0, s.Now(), s.time.Add(-5*time.Second))
+			s.Compare(1, s.Now(), s.time)
+			s.Hear(0, s.time.Add(-time.Second))
+			s.Review(s.plan, s)
+		}
+		if s.Verdict() != want {
+			t.Errorf("%v off, it is %v", own, s.Verdict())
+		}
+	}
+}

@@ -1,0 +1,120 @@
+package danger
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/proto/roster"
+)
+
+// Peak returns the reading of subregion s that went furthest in the rule's direction, or nil if there is none.
+func (r *Rule) Peak(plan *roster.Plan, s int, readings []Reading) *api.Peak {
+	low := r.Below != nil
+	// Of a band, only the near edge is certain.
+	certain := func(reading *Reading) roster.Value {
+		if low {
+			return reading.Value.Max
+		}
+		return reading.Value.Min
+	}
+	var best *Reading
+	for i := range readings {
+		reading := &readings[i]
+		if best == nil || low && certain(reading) < certain(best) || !low && certain(reading) > certain(best) {
+			best = reading
+		}
+	}
+	if best == nil {
+		return nil
+	}
+	peak := &api.Peak{Kind: r.Kind, Value: certain(best).Float(), Low: low, ByBand: best.Value.Min != best.Value.Max,
+		Sensor: int(best.Sensor), Subregion: s, Time: best.Taken.Stamp()}
+	if best.Placed {
+		peak.KM = new(plan.KM(s, best.X))
+	}
+	return peak
+}
+
+// TrendWindow is the least time over which readings as noisy as a levee's show a Rise.
+const TrendWindow = defaultOver
+
+// Rise returns how much the readings' mean gains in a minute, or 0 if chance could explain that.
+func Rise(readings []Reading) float64 {
+	t := trendOf(readings)
+	if t.count < defaultRiseCount || t.spread < TrendWindow/7 || t.slope < 3*t.doubt {
+		return 0
+	}
+	return math.Round(10*t.slope) / 10
+}
+
+const shortWindow = 30 * time.Second
+
+// Stirring reports whether a window is half way to meeting the rule. Next to a
+// subregion that meets it, that is a sign of the same flood. For a short window
+// a third is enough, since the first subregion to meet it is well ahead by luck.
+func (r *Rule) Stirring(readings []Reading) bool {
+	parts := int32(2)
+	if r.Window() <= shortWindow {
+		parts = 3
+	}
+	if r.Rise != nil {
+		return trendOf(readings).slope >= *r.Rise/float64(parts)
+	}
+	return r.anywhere(readings, func(here, _ tally) bool { return r.enough(parts*here.beyond, here.heard) })
+}
+
+// clustered is the log of the likelihood ratio above which one length of levee
+// stands out from the rest. Readings that are spread evenly seldom give over 8.
+const clustered = 9
+
+// Where returns the length of subregion s that has the readings beyond the
+// limit. A few of those occur everywhere, so where they crowd together, it
+// leaves out the strays: this is Kulldorff's scan statistic.
+func (r *Rule) Where(plan *roster.Plan, s int, readings []Reading) api.KMRange {
+	placed, _ := r.byCell(readings)
+	var ends []int
+	var before [cells + 1]tally
+	for x, t := range placed {
+		before[x+1] = before[x].plus(t)
+		if t.beyond > 0 {
+			ends = append(ends, x)
+		}
+	}
+	if r.Rise != nil || len(ends) == 0 {
+		return api.KMRange{From: plan.KM(s, 0), To: plan.KM(s, cells-1)}
+	}
+	all := before[cells]
+	first, last, best := ends[0], ends[len(ends)-1], all.logLikelihood()+clustered
+	for i, from := range ends {
+		for _, to := range ends[i:] {
+			inside := before[to+1].minus(before[from])
+			if inside.share() <= all.share() {
+				continue
+			}
+			if fit := inside.logLikelihood() + all.minus(inside).logLikelihood(); fit > best {
+				first, last, best = from, to, fit
+			}
+		}
+	}
+	return api.KMRange{From: plan.KM(s, uint8(first)), To: plan.KM(s, uint8(last))}
+}
+
+func (t tally) share() float64 { return float64(t.beyond) / float64(t.heard) }
+
+func (t tally) logLikelihood() float64 {
+	if t.beyond == 0 || t.beyond == t.heard {
+		return 0
+	}
+	return float64(t.beyond)*math.Log(t.share()) + float64(t.heard-t.beyond)*math.Log(1-t.share())
+}
+
+// Explain says what one window of subregion s held. It has nothing that an operator wrote.
+func (r *Rule) Explain(s int, readings []Reading) string {
+	if r.Rise != nil {
+		return fmt.Sprintf("Mean %s in subregion %d changed by %+.1f %s a minute over %v.", r.Kind, s, trendOf(readings).slope, api.Units[r.Kind], r.Over)
+	}
+	t := r.tally(readings)
+	return fmt.Sprintf("%d of %d %s readings in subregion %d were %s over %v.", t.beyond, t.heard, r.Kind, s, r.Limit(), r.Over)
+}

@@ -1,0 +1,154 @@
+package danger
+
+import (
+	"math"
+	"time"
+
+	"example.com/levee/internal/proto/roster"
+)
+
+// cells is how many positions along a subregion a report can give.
+const cells = 256
+
+// Reading is what is known of one slot.
+type Reading struct {
+	Taken  roster.Time
+	Sensor roster.SensorID
+	// Value holds just one if the reading has arrived, and is otherwise its band.
+	Value roster.Range
+	// X is its cell, if Placed. For a band, that is where the sensor was last known to be.
+	X      uint8
+	Placed bool
+}
+
+// tally counts readings: all, those that are beyond a limit, and those that may be.
+type tally struct{ heard, beyond, maybe int32 }
+
+func (t tally) plus(o tally) tally {
+	return tally{t.heard + o.heard, t.beyond + o.beyond, t.maybe + o.maybe}
+}
+
+func (t tally) minus(o tally) tally { return t.plus(tally{-o.heard, -o.beyond, -o.maybe}) }
+
+func (r *Rule) tallyOf(reading *Reading) tally {
+	switch v := reading.Value; {
+	case !r.beyond.Overlaps(v):
+		return tally{heard: 1}
+	case r.beyond.Contains(v.Min) && r.beyond.Contains(v.Max):
+		return tally{1, 1, 1}
+	}
+	return tally{heard: 1, maybe: 1}
+}
+
+func (r *Rule) tally(readings []Reading) (all tally) {
+	for i := range readings {
+		all = all.plus(r.tallyOf(&readings[i]))
+	}
+	return all
+}
+
+func (r *Rule) byCell(readings []Reading) (placed [cells]tally, unplaced tally) {
+	for i := range readings {
+		if reading := &readings[i]; reading.Placed {
+			placed[reading.X] = placed[reading.X].plus(r.tallyOf(reading))
+		} else {
+			unplaced = unplaced.plus(r.tallyOf(reading))
+		}
+	}
+	return placed, unplaced
+}
+
+// anywhere reports whether a test holds for some length that the rule judges on
+// its own. The test is also given the readings that may or may not lie there.
+func (r *Rule) anywhere(readings []Reading, test func(here, unplaced tally) bool) bool {
+	if r.cells == cells {
+		return test(r.tally(readings), tally{})
+	}
+	placed, unplaced := r.byCell(readings)
+	var here tally
+	for x := range placed {
+		here = here.plus(placed[x])
+		if x >= r.cells {
+			here = here.minus(placed[x-r.cells])
+		}
+		if x >= r.cells-1 && test(here, unplaced) {
+			return true
+		}
+	}
+	return false
+}
+
+func (r *Rule) enough(beyond, of int32) bool {
+	const rounding = 1e-9 // 0.07 times 100 is not above 7
+	return int(beyond) >= r.Count && float64(beyond)+rounding >= r.Share*float64(of)
+}
+
+// Met reports whether the readings of one subregion and window meet the rule.
+// A silent slot is no calm one, so it does not thin a share.
+func (r *Rule) Met(readings []Reading) bool {
+	if r.Rise != nil {
+		t := trendOf(readings)
+		return r.judgeable(t) && t.slope >= *r.Rise
+	}
+	if r.cells < cells && int(r.tally(readings).beyond) < r.Count {
+		return false
+	}
+	return r.anywhere(readings, func(here, _ tally) bool { return r.enough(here.beyond, here.heard) })
+}
+
+// riseBlindness is the share of a window that may be silent when a rise is
+// called over. A slope has no worst case, since a missing value has no bound.
+const riseBlindness = 0.05
+
+// Ceased reports whether a window, in which so many more slots are silent, shows
+// the danger to be over. What is known must be under half the threshold, so
+// that an alarm does not chatter; and with every unknown reading counted
+// against it, the rule must still not be met.
+func (r *Rule) Ceased(readings []Reading, silent int) bool {
+	if r.Rise != nil {
+		t := trendOf(readings)
+		return r.judgeable(t) && t.slope < *r.Rise/2 && float64(silent) <= riseBlindness*float64(len(readings))
+	}
+	return !r.anywhere(readings, func(here, unplaced tally) bool {
+		unknown := unplaced.maybe + int32(silent)
+		return r.enough(2*here.beyond, here.heard) || r.enough(here.maybe+unknown, here.heard+unknown)
+	})
+}
+
+// trend is the straight line that fits some readings best.
+type trend struct {
+	count int
+	// slope, and its standard error, are in kPa or percent a minute.
+	slope, doubt float64
+	// spread is the standard deviation of the readings' times.
+	spread time.Duration
+}
+
+// judgeable reports whether there are enough readings, over about half the window or more.
+func (r *Rule) judgeable(t trend) bool { return t.count >= r.Count && t.spread >= r.Window()/7 }
+
+func trendOf(readings []Reading) trend {
+	var sumT, sumV, sumTT, sumTV, sumVV float64
+	for i := range readings {
+		t, v := readings[i].Taken.Sub(readings[0].Taken).Minutes(), middle(readings[i].Value)
+		sumT, sumV, sumTT, sumTV, sumVV = sumT+t, sumV+v, sumTT+t*t, sumTV+t*v, sumVV+v*v
+	}
+	n := float64(len(readings))
+	tt, tv, vv := sumTT-sumT*sumT/n, sumTV-sumT*sumV/n, sumVV-sumV*sumV/n
+	if len(readings) < 3 || tt <= 0 {
+		return trend{}
+	}
+	return trend{count: len(readings), slope: tv / tt, doubt: math.Sqrt(max(0, vv-tv*tv/tt) / (n - 2) / tt),
+		spread: time.Duration(math.Sqrt(tt/n) * float64(time.Minute))}
+}
+
+// middle stands for a band. One with an open end has only its edge.
+func middle(v roster.Range) float64 {
+	switch {
+	case v.Max == roster.MaxValue:
+		return v.Min.Float()
+	case v.Min == roster.MinValue:
+		return v.Max.Float()
+	}
+	return (v.Min.Float() + v.Max.Float()) / 2
+}

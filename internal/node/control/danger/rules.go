@@ -1,0 +1,159 @@
+// Package danger judges a subregion's readings by the Authority's rules. It
+// keeps no state: the control center asks it about each subregion every second.
+//
+// A rule is met only by readings that are known, and has ceased only if it
+// would not be met whatever the missing readings were. In between, nothing changes.
+package danger
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"time"
+	"unicode"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/proto/roster"
+)
+
+// The limits on rules.
+const (
+	maxRules        = 1000
+	maxPerSubregion = 16
+	maxName         = 100
+	// maxOver keeps a rule within the readings that are in memory.
+	maxOver = time.Hour
+)
+
+const (
+	defaultOver = 2 * time.Minute
+	// defaultRiseCount readings are the fewest from which a slope means anything.
+	defaultRiseCount = 20
+)
+
+// Rule is a checked api.Rule, with its defaults filled in.
+type Rule struct {
+	api.Rule
+	Measures roster.Kind
+	// beyond is the values past the limit, or all of them for a rise.
+	beyond roster.Range
+	// cells is how many of a subregion's cells are judged together.
+	cells int
+}
+
+// Window returns how far back readings count.
+func (r *Rule) Window() time.Duration { return time.Duration(r.Over) }
+
+// Book is the rules in force. It is immutable.
+type Book struct {
+	rules []api.Rule
+	in    [][]*Rule
+}
+
+// NewBook checks some rules. Given none, it has the Defaults.
+func NewBook(plan *roster.Plan, rules []api.Rule) (*Book, error) {
+	if len(rules) > maxRules {
+		return nil, fmt.Errorf("%d danger rules: at most %d are allowed", len(rules), maxRules)
+	}
+	if len(rules) == 0 {
+		rules = Defaults(plan)
+	}
+	b := &Book{rules: []api.Rule{}, in: make([][]*Rule, plan.Subregions())}
+	for i, given := range rules {
+		if err := b.add(plan, given); err != nil {
+			return nil, fmt.Errorf("danger rule %d: %w", i+1, err)
+		}
+	}
+	return b, nil
+}
+
+// Rules returns them all, in order.
+func (b *Book) Rules() []api.Rule { return b.rules }
+
+// In returns the rules of one subregion.
+func (b *Book) In(s int) []*Rule { return b.in[s] }
+
+func (b *Book) add(plan *roster.Plan, given api.Rule) error {
+	r, err := newRule(plan, given)
+	if err != nil {
+		return err
+	}
+	subregions := api.Span(0, plan.Subregions()-1)
+	if r.Subregions != "" {
+		if subregions, err = plan.Stretches.Parse(r.Subregions); err != nil {
+			return err
+		}
+		r.Subregions = subregions.String()
+	}
+	for _, s := range subregions {
+		if s >= len(b.in) {
+			return fmt.Errorf("there is no subregion %d: the last is %d", s, len(b.in)-1)
+		}
+		b.in[s] = append(slices.DeleteFunc(b.in[s], func(o *Rule) bool { return o.Name == r.Name }), r)
+		if len(b.in[s]) > maxPerSubregion {
+			return fmt.Errorf("subregion %d has more than %d rules", s, maxPerSubregion)
+		}
+	}
+	b.rules = append(b.rules, r.Rule)
+	return nil
+}
+
+func newRule(plan *roster.Plan, given api.Rule) (r *Rule, err error) {
+	r = &Rule{Rule: given, beyond: roster.AllValues, cells: cells}
+	r.Kind, r.Level = cmp.Or(r.Kind, roster.Pressure.String()), cmp.Or(r.Level, api.LevelWarning)
+	r.Over = cmp.Or(r.Over, api.Duration(defaultOver))
+	if r.Rise != nil {
+		r.Count = cmp.Or(r.Count, defaultRiseCount)
+	}
+	r.Count = cmp.Or(r.Count, 1)
+	if r.Measures, err = roster.ParseKind(r.Kind); err != nil {
+		return nil, err
+	}
+	if err := r.check(); err != nil {
+		return nil, err
+	}
+	r.Name = cmp.Or(r.Name, fmt.Sprintf("%s at %v", r.Level, r.Threshold))
+	if r.Above != nil {
+		r.beyond.Min = roster.ValueOf(*r.Above) + 1
+	}
+	if r.Below != nil {
+		r.beyond.Max = roster.ValueOf(*r.Below) - 1
+	}
+	if r.Within > 0 {
+		r.cells = int(min(cells, math.Ceil(r.Within/plan.Length*cells)))
+	}
+	return r, nil
+}
+
+func (r *Rule) check() error {
+	given := slices.DeleteFunc([]*float64{r.Above, r.Below, r.Rise}, func(x *float64) bool { return x == nil })
+	switch {
+	case len(r.Name) > maxName || strings.ContainsFunc(r.Name, unicode.IsControl):
+		return fmt.Errorf("a name is one line of at most %d bytes", maxName)
+	case r.Level != api.LevelWarning && r.Level != api.LevelAction:
+		return fmt.Errorf("unknown level %q: use warning or action", r.Level)
+	case len(given) != 1:
+		return errors.New("give one of above, below and rise")
+	case r.Window() < time.Second || r.Window() > maxOver:
+		return fmt.Errorf("over %v: use 1s to %v", r.Over, api.Duration(maxOver))
+	case !(r.Share >= 0 && r.Share <= 1):
+		return fmt.Errorf("share %v: use 0 to 1, such as 0.05 for 5%% of the readings", r.Share)
+	case r.Count < 0 || !(r.Within >= 0):
+		return errors.New("count and within cannot be negative")
+	case r.Rise != nil && (r.Share > 0 || r.Within > 0):
+		return errors.New("a rise is that of a whole subregion's mean, so it takes no share or within")
+	case r.Rise != nil && !(*r.Rise > 0):
+		return fmt.Errorf("rise %v: give how much the mean gains in a minute, above 0", *r.Rise)
+	case r.Rise == nil && !measurable(*given[0]):
+		return fmt.Errorf("the limit %v is not a whole number of tenths between %v and %v", *given[0], roster.MinValue.Float(), roster.MaxValue.Float())
+	}
+	return nil
+}
+
+func measurable(limit float64) bool {
+	v := roster.ValueOf(limit)
+	return math.Abs(v.Float()-limit) < 1e-9 && roster.MinValue < v && v < roster.MaxValue
+}

@@ -1,0 +1,54 @@
+package control
+
+import (
+	"time"
+
+	"example.com/levee/internal/proto/roster"
+)
+
+// deadline is the one timer for all the probes and catch-ups that queries wait for.
+type deadline struct {
+	// length is how long a wait may last beyond the round trips that it needs.
+	length time.Duration
+	// next is no later than the first moment at which one of them is overdue.
+	next roster.Time
+	// excused is set once next has been put off, which happens only once.
+	excused bool
+	// grace is Options.Grace, and granted what it said at the last review.
+	grace   func() time.Duration
+	granted time.Duration
+}
+
+// watch has the timer cover a wait that could have ended at the given time.
+func (d *deadline) watch(expected roster.Time) { d.next = min(d.next, expected.Add(d.length)) }
+
+// review reports whether it is time to ask of every wait whether it has passed.
+func (d *deadline) review(now roster.Time) bool {
+	if now < d.next {
+		return false
+	}
+	// If this process was itself held up, the replies may be waiting to be read.
+	if moment := d.length / 8; now.Sub(d.next) > moment && !d.excused && d.next != 0 {
+		d.next, d.excused = now.Add(moment), true
+		return false
+	}
+	d.next, d.excused = roster.Never, false
+	if d.grace != nil {
+		d.granted = d.grace()
+	}
+	return true
+}
+
+// passed reports whether a wait is overdue. If not, it is watched again.
+// A reply that this process has had no time to read is not late.
+func (d *deadline) passed(now, expected roster.Time) bool {
+	switch waited := now.Sub(expected); {
+	case waited-d.granted >= d.length:
+		return true
+	case waited >= d.length:
+		d.next = min(d.next, now.Add(d.length/8))
+	default:
+		d.watch(expected)
+	}
+	return false
+}

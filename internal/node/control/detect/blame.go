@@ -1,0 +1,155 @@
+package detect
+
+import (
+	"cmp"
+	"math"
+	"math/rand/v2"
+	"slices"
+
+	"example.com/levee/internal/proto/transceiver"
+)
+
+// Once a test has found that something is wrong, blame asks who. Each node is
+// honest or has one of the habits. What arrived acquits those who carried it, and
+// a loss is explained by luck or by any culprit among those who had it last. A
+// node's weight is the probability that it is a culprit, summed over every set of
+// culprits by Gibbs sampling, so a bystander is cleared by the culprit beside it.
+
+// suspect is a node and the probability that it is a culprit.
+type suspect struct {
+	who    transceiver.Addr
+	weight float64
+}
+
+const (
+	// bystanders is how many honest nodes the prior expects for the first culprit.
+	bystanders = 200
+	// blameTrials bounds the work, to a few milliseconds.
+	blameTrials            = 1024
+	chains, burnIn, sweeps = 12, 3, 2
+)
+
+// defendant is a node under one sampled account of the losses.
+type defendant struct {
+	suspect
+	// acquittal is the log likelihood of each habit, given what arrived.
+	acquittal [len(habits)]float64
+	charges   []charge
+	// habit indexes habits, or is honest.
+	habit int
+}
+
+const honest = -1
+
+// loss is one failure under a sampled account. Its likelihood, as a multiple of
+// what luck alone gives it, is 1 plus what the culprits add, up to the most that
+// one of them could: a report is lost only once.
+type loss struct{ added, most float64 }
+
+func (l *loss) likelihood(more float64) float64 { return 1 + min(l.most, l.added+more) }
+
+// charge is a defendant's place in one loss.
+type charge struct {
+	*loss
+	// odds is what a habit of dropping everything adds to that.
+	odds    float64
+	courier bool
+}
+
+func (c charge) adds(habit int) float64 {
+	if habit == honest || c.courier && !habits[habit].couriers {
+		return 0
+	}
+	return habits[habit].share * c.odds
+}
+
+// blame returns the weight of each node that may have caused a loss, the heaviest first.
+func blame(trials []*trial) []suspect {
+	defendants := indict(trials[max(0, len(trials)-blameTrials):])
+	random := rand.New(rand.NewPCG(0, 0))
+	for range chains {
+		sampleChain(random, defendants)
+	}
+	suspects := make([]suspect, len(defendants))
+	for i, d := range defendants {
+		suspects[i] = d.suspect
+	}
+	slices.SortFunc(suspects, heavierFirst)
+	return suspects
+}
+
+func heavierFirst(a, b suspect) int {
+	return cmp.Or(cmp.Compare(b.weight, a.weight), cmp.Compare(a.who, b.who))
+}
+
+// sampleChain adds one chain's share to the weights. Of two nodes that explain
+// the same losses, a chain keeps the first that it meets, so each begins afresh
+// in another order.
+func sampleChain(random *rand.Rand, defendants []*defendant) {
+	random.Shuffle(len(defendants), func(i, j int) { defendants[i], defendants[j] = defendants[j], defendants[i] })
+	for _, d := range defendants {
+		d.habit = honest
+		for _, c := range d.charges {
+			c.added = 0
+		}
+	}
+	culprits := 0
+	for sweep := range burnIn + sweeps {
+		for _, d := range defendants {
+			if d.habit != honest {
+				culprits--
+			}
+			guilt := d.resample(random, float64(culprits+1)/bystanders)
+			if d.habit != honest {
+				culprits++
+			}
+			if sweep >= burnIn {
+				d.weight += guilt / (chains * sweeps)
+			}
+		}
+	}
+}
+
+// resample draws the defendant's habit, given everyone else's, and returns the
+// probability that it is not honest.
+func (d *defendant) resample(random *rand.Rand, priorOdds float64) (guilt float64) {
+	const certain = 1e100
+	for _, c := range d.charges {
+		c.added = max(0, c.added-c.adds(d.habit))
+	}
+	var odds [len(habits)]float64
+	nats, most := d.acquittal, 0.0
+	_, storage := d.who.Storage()
+	for h := range habits {
+		product := priorOdds * habits[h].prior
+		for _, c := range d.charges {
+			product *= c.likelihood(c.adds(h)) / c.likelihood(0)
+			if product > certain {
+				nats[h], product = nats[h]+math.Log(product), 1
+			}
+		}
+		nats[h] += math.Log(product)
+		// Relays that each claim to have reached storage must not add up to a case against it.
+		if storage && habits[h].share < habits[0].share {
+			nats[h] = math.Inf(-1)
+		}
+		most = max(most, nats[h])
+	}
+	sum := 0.0
+	for h := range odds {
+		odds[h] = math.Exp(nats[h] - most)
+		sum += odds[h]
+	}
+	total := sum + math.Exp(-most)
+	d.habit = honest
+	for h, draw := 0, random.Float64()*total; h < len(odds) && d.habit == honest; h++ {
+		draw -= odds[h]
+		if draw < 0 {
+			d.habit = h
+		}
+	}
+	for _, c := range d.charges {
+		c.added += c.adds(d.habit)
+	}
+	return sum / total
+}

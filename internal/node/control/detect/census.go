@@ -1,0 +1,122 @@
+package detect
+
+import (
+	"math"
+	"time"
+
+	"example.com/levee/internal/proto/report"
+	"example.com/levee/internal/proto/roster"
+)
+
+// census counts a subregion's first sendings, and those of them that are in no
+// log, by time, place and content. It costs nothing on the air: a sensor that
+// was heard in one period owes a first sending in the next.
+type census struct {
+	rows [censusRows]censusRow
+}
+
+type censusRow struct {
+	// number is the row's start in units of rowTime.
+	number int64
+	counts [strips][classes]count
+}
+
+type count struct{ sent, lost uint16 }
+
+const (
+	// A subregion is cut across into strips.
+	strips  = 8
+	rowTime = 4 * time.Second
+	// The rows reach from a period ahead to past the oldest reading judged.
+	censusRows = 64
+)
+
+// class is what a relay can see in a sending. One whose content is not known is plain.
+type class uint8
+
+const (
+	plain class = iota
+	// witnessing is an ordinary reading that carries the digest of an alarming one.
+	witnessing
+	alarming
+	// courier is a report that only hurries such a digest.
+	courier
+	// The sendings of a sensor that loses far more than others do, or pretends to.
+	erraticOrdinary
+	erraticAlarming
+	classes
+)
+
+// place is a position along the levee, as a report gives it.
+type place struct {
+	subregion uint16
+	x         uint8
+}
+
+func placeOf(h *report.Header) place { return place{uint16(h.Subregion), h.X} }
+
+func (p place) strip() int { return int(p.x) / (256 / strips) }
+
+// along returns how many subregions' lengths it is from the levee's start.
+func (p place) along() float64 { return float64(p.subregion) + float64(p.x)/256 }
+
+// within returns the nearest place in a subregion.
+func (p place) within(subregion int) place {
+	switch {
+	case int(p.subregion) < subregion:
+		p.x = 0
+	case int(p.subregion) > subregion:
+		p.x = math.MaxUint8
+	}
+	return place{uint16(subregion), p.x}
+}
+
+// sending is a first sending as the census has it.
+type sending struct {
+	at    roster.Time
+	from  place
+	class class
+	lost  bool
+}
+
+// row returns the counts for time t, or nil if they have been overwritten.
+func (c *census) row(t roster.Time) *censusRow {
+	number := int64(t) / int64(rowTime)
+	r := &c.rows[uint64(number)%censusRows]
+	if r.number < number {
+		*r = censusRow{number: number}
+	}
+	if r.number != number {
+		return nil
+	}
+	return r
+}
+
+// add counts a sending once more, or with -1 once less.
+func (c *census) add(s sending, times int) {
+	if r := c.row(s.at); r != nil {
+		n := &r.counts[s.from.strip()][s.class]
+		if n.sent += uint16(times); s.lost {
+			n.lost += uint16(times)
+		}
+	}
+}
+
+// sample is so many sendings, and how many of them were lost.
+type sample struct{ Sent, Lost int }
+
+func (s sample) plus(o sample) sample { return sample{s.Sent + o.Sent, s.Lost + o.Lost} }
+
+// sum counts the whole rows between two times, in the strips from first to last.
+func (c *census) sum(from, until roster.Time, first, last int, of []class) (s sample) {
+	for t := from; t.Add(rowTime) <= until; t = t.Add(rowTime) {
+		r := c.row(t)
+		for strip := first; r != nil && strip <= last; strip++ {
+			for _, class := range of {
+				n := r.counts[strip][class]
+				s = s.plus(sample{int(n.sent), int(n.lost)})
+			}
+		}
+	}
+	return s
+}

@@ -1,0 +1,298 @@
+// Package detect finds the misbehaviour that no signature proves: nodes that
+// lose alarming readings on purpose, and sensors that spoil witness records.
+//
+// Four tests ask whether something is wrong, and blame then asks who. They read
+// nothing but authentic reports. Evidence is dated by the readings' own times, and
+// only readings of the last two minutes become evidence, so a control process that
+// replays old logs draws no conclusions from them. What it had drawn is on its disk.
+package detect
+
+import (
+	"slices"
+	"time"
+
+	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/proto/report"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/transceiver"
+)
+
+const (
+	// skew is how far ahead of the clock a reading may be dated.
+	skew = 3 * time.Second
+
+	// trialsPerCall bounds the work of one call of Findings, to a millisecond or two.
+	trialsPerCall = 1024
+	// recentTrials is enough for relays that drop all they can.
+	recentTrials = 512
+
+	// spoilChance is the share of an honest sensor's blocks that may fail their
+	// check with no spoiler about. None should; but a lower figure would alarm
+	// before there are blocks enough to tell the spoiler from its neighbours.
+	spoilChance = 0.1
+	// spoilBar is the bar of such a block. No honest block is spoiled, so it costs no allowance.
+	spoilBar = 14
+)
+
+// Detector watches the logs of one control shard. It is not safe for concurrent use.
+type Detector struct {
+	plan            *roster.Plan
+	owned, followed roster.Span
+	disk            disk.Disk
+	// income is one subregion's allowance. The relay test pools its half in savings.
+	income     allowance
+	savings    purse
+	subregions []subregion
+	sensors    map[roster.SensorID]*sensor
+	// accountOf and accounts hold the same accounts; the slice gives them an order.
+	accountOf map[accountID]*account
+	accounts  []*account
+	// began and asked are the first and the latest call of Findings, and turn is
+	// the subregion to search first.
+	began, asked roster.Time
+	turn         int
+}
+
+// The tests, in the order in which an alarm gives their reasons.
+const (
+	byRefusal = iota
+	byComparison
+	byRelays
+	bySpoils
+	tests
+)
+
+type subregion struct {
+	index int
+	// logged is the time of the newest reading in its storage node's log, and
+	// troubled is when that node was last not known to be well.
+	logged, troubled roster.Time
+
+	census    census
+	bookmaker bookmaker
+
+	drops, spoils docket
+	// dismissed is the time up to which evidence has been used or discarded.
+	dismissed roster.Time
+	// spoiledAt is the time of the last spoiled block.
+	spoiledAt roster.Time
+	refusals  refusals
+
+	verdicts [tests]verdict
+	// The alarm was last updated at toldAt.
+	toldAt roster.Time
+	// shut says that the alarm is known to be closed. One may be left open
+	// by another process.
+	shut bool
+
+	// unsaved is the time of the oldest trial that differs from the disk's.
+	unsaved roster.Time
+}
+
+// Open returns a detector for the owned subregions, with the evidence that it
+// left on the disk. It may raise so many false alarms a day: see FalseAlarmsADay.
+func Open(plan *roster.Plan, owned roster.Span, store disk.Disk, falseAlarms float64) (*Detector, error) {
+	d := &Detector{
+		plan: plan, owned: owned, followed: plan.Widen(owned, 2), disk: store,
+		income:  allowance(falseAlarms / (24 * time.Hour).Seconds() / float64(max(fullNetwork, plan.Subregions()))),
+		sensors: map[roster.SensorID]*sensor{}, accountOf: map[accountID]*account{},
+	}
+	d.subregions = make([]subregion, d.followed.Len())
+	for s := range d.followed.All {
+		*d.subregion(s) = subregion{index: s, troubled: roster.Never, unsaved: roster.Never}
+	}
+	return d, d.load()
+}
+
+func (d *Detector) subregion(s int) *subregion { return &d.subregions[s-d.followed.First] }
+
+// Report takes an authentic report from storage node logger's log, with the
+// witness records in it that their origins vouch for and those that they do not.
+// Resends and adopted copies count too.
+func (d *Detector) Report(now roster.Time, logger int, r *report.Report, witnessed, spoiled []report.Claim) {
+	taken := d.plan.TimeOf(r.Slot)
+	if !d.followed.Contains(logger) || !d.followed.Contains(r.Subregion) {
+		return
+	}
+	log, home, s := d.subregion(logger), d.subregion(r.Subregion), d.sensors[r.Sensor]
+	if s == nil {
+		s = new(sensor)
+		d.sensors[r.Sensor] = s
+	}
+	if taken > now.Add(skew) {
+		s.early = max(s.early, r.Period+1)
+		return
+	}
+	log.logged = max(log.logged, taken)
+	if r.HasReading {
+		d.takeReading(now, log, home, s, r)
+	} else {
+		d.takeErrand(now, r, witnessed)
+	}
+	if now.Sub(taken) < accountFor {
+		for _, claims := range [...][]report.Claim{witnessed, r.Earlier} {
+			for _, c := range claims {
+				d.claim(now, c)
+			}
+		}
+		// One report a period speaks for a sensor, however many it sends.
+		if len(r.Trail.Notes) > 0 && r.Period >= s.noted {
+			s.noted = r.Period + 1
+			for _, n := range r.Trail.Notes {
+				d.note(now, taken, &r.Header, n)
+			}
+		}
+		if len(spoiled) > 0 && d.owned.Contains(home.index) {
+			home.spoiledAt = max(home.spoiledAt, taken)
+		}
+		if taken.Sub(home.spoiledAt) < quietFor && len(witnessed)+len(spoiled) > 0 && r.Period >= s.carried {
+			s.carried = r.Period + 1
+			home.spoils.add(d.blockTrial(taken, r.Sensor, witnessed, spoiled))
+			home.spoils.stale = home.spoils.stale || len(spoiled) > 0
+		}
+	}
+}
+
+func (d *Detector) takeReading(now roster.Time, log, home *subregion, s *sensor, r *report.Report) {
+	if r.Period >= s.heard {
+		d.hear(s, home, &r.Header)
+	}
+	content := plain
+	if r.Alarming(d.plan) {
+		content = alarming
+	} else if r.TellsOfAlarm(d.plan) {
+		content = witnessing
+	}
+	if first := s.owed(r.Period); first != nil {
+		d.learn(first, content, placeOf(&r.Header), r.Attempt == 0)
+	}
+	switch {
+	case log == home:
+		s.inPrimary |= 1 << (s.heard - 1 - r.Period)
+	case d.owned.Contains(home.index) && now.Sub(d.plan.TimeOf(r.Slot)) < accountFor && slices.Contains(d.plan.Backups(log.index), home.index):
+		// A primary may be after the carriers of alarming digests too, so
+		// those say nothing about the link.
+		if content != witnessing {
+			home.refusals.watch(stray{r.Slot, log, max(log.logged, home.logged)}, content == alarming)
+		}
+	}
+	if content == alarming {
+		if account := d.claim(now, r.Claim(d.plan)); account != nil {
+			account.arrive(r.Attempt)
+		}
+	}
+}
+
+// blockTrial tries a block's carrier, and each sensor whose record is in it.
+func (d *Detector) blockTrial(taken roster.Time, carrier roster.SensorID, witnessed, spoiled []report.Claim) *trial {
+	const maxParts = 32
+	by := transceiver.OfSensor(carrier)
+	t := &trial{At: taken, Origin: by, Bar: spoilBar, Block: true, Parts: make([]part, 1, min(maxParts, 1+len(witnessed)+len(spoiled)))}
+	t.Parts[0] = part{Who: by, Heir: by, Accuser: by, Chance: spoilChance, Failed: len(spoiled) > 0}
+	for i, c := range slices.Concat(spoiled, witnessed) {
+		if len(t.Parts) < maxParts && d.plan.Exists(c.Sensor) {
+			who := transceiver.OfSensor(c.Sensor)
+			t.Parts = append(t.Parts, part{Who: who, Heir: who, Accuser: by, Chance: spoilChance, Failed: i < len(spoiled)})
+		}
+	}
+	return t
+}
+
+// Findings returns the alarms to open, update or close. Call it about once a
+// second. Well says whether a subregion's storage node has been answering
+// without trouble since the last call.
+func (d *Detector) Findings(now roster.Time, well func(subregion int) bool) []Finding {
+	if d.began == 0 {
+		d.began, d.asked = now, now
+	}
+	for i := range d.subregions {
+		s := &d.subregions[i]
+		if now == d.began || !well(s.index) {
+			s.troubled = now
+		}
+		// A clock that was fast must not blind the tests until its time has come.
+		s.dismissed = min(s.dismissed, now)
+		s.bookmaker.rewind(now)
+	}
+	d.savings.save(max(0, now.Sub(d.asked)))
+	d.settleAccounts(now)
+	for work, n := 0, 0; work < trialsPerCall && n < d.owned.Len(); n++ {
+		d.turn = (d.turn + 1) % d.owned.Len()
+		s := d.subregion(d.owned.First + d.turn)
+		// While the comparison keeps the alarm open, the relay test could add nothing.
+		if now.Sub(s.verdicts[byComparison].Latest) > quietFor/2 {
+			work += d.test(now, s, byRelays, &s.drops, (*tally).dropped)
+		}
+		work += d.test(now, s, bySpoils, &s.spoils, (*tally).spoiled)
+	}
+	var findings []Finding
+	for index := range d.owned.All {
+		s := d.subregion(index)
+		d.compare(s)
+		d.checkRefusals(now, s)
+		if now.Sub(s.spoiledAt) > quietFor {
+			s.spoils = docket{}
+		}
+		f, changed := d.finding(now, s)
+		if changed {
+			findings = append(findings, f)
+		}
+		if changed || d.saveDue(now, index) {
+			d.save(s)
+		}
+	}
+	d.asked = now
+	return findings
+}
+
+// test searches a docket that has new failures, and returns the work done.
+// It searches the whole docket once in each update, and in between only the
+// recent trials, and those only while there is no verdict. A search is costly
+// where there are culprits, so none is made while the last one's keep failing.
+func (d *Detector) test(now roster.Time, s *subregion, test int, k *docket, explain func(*tally) verdict) int {
+	v := &s.verdicts[test]
+	whole := now.Sub(k.searched) >= updateEvery
+	if !k.stale || v.given() && !whole {
+		return 0
+	}
+	trials := k.trials[max(0, len(k.trials)-recentTrials):]
+	k.stale = false
+	if whole {
+		trials, k.searched = k.trials, now
+	}
+	if v.given() && k.found.culprits != nil {
+		if y := k.tally(now, k.found); y.current && now.Sub(y.latest) < quietFor/2 {
+			v.renew(explain(&y))
+			return len(trials)
+		}
+	}
+	if h, found := judge(trials, d.plan.Sensors[s.index]); found {
+		if y := k.tally(now, h); y.current || !v.given() {
+			v.renew(explain(&y))
+			k.found = h
+		}
+	}
+	return len(trials)
+}
+
+// Dismiss drops an owned subregion's evidence up to the time at which an
+// operator cleared its alarm. The next alarm needs a case of its own.
+func (d *Detector) Dismiss(index int, cleared roster.Time) {
+	if s := d.subregion(index); cleared > s.dismissed {
+		s.dismiss(cleared)
+		d.save(s)
+	}
+}
+
+func (s *subregion) dismiss(until roster.Time) {
+	s.dismissed = until
+	s.bookmaker.dismiss(until)
+	for _, k := range []*docket{&s.drops, &s.spoils} {
+		k.trials = slices.Clone(k.since(until + 1))
+	}
+	for i := range s.verdicts {
+		if s.verdicts[i].Since <= until {
+			s.verdicts[i] = verdict{}
+		}
+	}
+}

@@ -1,0 +1,95 @@
+package detect
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"example.com/levee/internal/proto/report"
+	"example.com/levee/internal/proto/roster"
+)
+
+// errand is a courier's report of one alarming reading. Nobody owes it, so it is
+// known only once a sending arrives, or the courier's own note of it does.
+type errand struct {
+	about roster.Slot
+	first sending
+}
+
+const (
+	// maxErrands is as many as an honest sensor runs in a period.
+	maxErrands = 6
+	// lostTogether is how many losses of one reading and its couriers count in the
+	// census. They set out at one moment, so a dead end takes them all.
+	lostTogether = 3
+	// askedWithin is how soon after a reading its couriers have set out.
+	askedWithin = 2 * time.Second
+)
+
+// takeErrand takes a report without a reading, and the authentic records in it.
+func (d *Detector) takeErrand(now roster.Time, r *report.Report, witnessed []report.Claim) {
+	own := d.account(now, accountID{Slot: r.Slot, courier: true})
+	if own == nil {
+		return
+	}
+	if own.arrived == 0 && len(own.errands) > 0 {
+		// Its note came first, and its reading was only a guess.
+		first := own.errands[0].first
+		d.subregion(int(first.from.subregion)).census.add(first, -1)
+		own.errands = nil
+	}
+	own.arrive(r.Attempt)
+	if len(witnessed) != 1 {
+		return
+	}
+	reading := d.claim(now, witnessed[0])
+	i := slices.IndexFunc(own.errands, func(e errand) bool { return e.about == witnessed[0].Slot })
+	switch {
+	case i >= 0 && r.Attempt == 0:
+		first := &own.errands[i].first
+		d.learn(first, courier, first.from, true)
+	case i < 0 && reading != nil:
+		d.addErrand(own, reading, placeOf(&r.Header), r.Attempt > 0)
+	}
+}
+
+// noteErrand takes a courier's own note. If no sending has arrived, the errand
+// was for an alarming reading that was taken near there just before.
+func (d *Detector) noteErrand(own *account, from place, eighth uint8) {
+	if own.arrived != 0 || len(own.errands) > 0 {
+		return
+	}
+	begins := d.plan.TimeOf(own.Slot).Add(d.plan.Period * time.Duration(eighth) / 8)
+	near := 2*d.plan.Range + d.plan.TopSpeed*d.plan.Period.Seconds()
+	i := slices.IndexFunc(d.accounts, func(r *account) bool {
+		if r.courier || r.home == nil || r.at < begins.Add(-askedWithin) || r.at > begins.Add(d.plan.Period/8) {
+			return false
+		}
+		origin := d.sensors[r.Sensor]
+		return origin != nil && math.Abs(origin.along()-from.along())*d.plan.Length < near
+	})
+	if i >= 0 {
+		d.addErrand(own, d.accounts[i], from, true)
+	}
+}
+
+func (d *Detector) addErrand(own, reading *account, from place, lost bool) {
+	if len(own.errands) == maxErrands || !d.owned.Contains(int(from.subregion)) {
+		return
+	}
+	home, s := d.subregion(int(from.subregion)), d.sensors[own.Sensor]
+	first := sending{at: reading.at, from: from, class: courier}
+	if s.erratic(home) {
+		first.class = erraticAlarming
+	}
+	if lost {
+		s.misses++
+		first.lost = reading.couriersLost+int(^reading.arrived&1) < lostTogether
+		reading.couriersLost++
+	}
+	home.census.add(first, 1)
+	own.errands = append(own.errands, errand{reading.Slot, first})
+	if own.home == nil {
+		own.home, own.at, own.origin = home, reading.at, from
+	}
+}

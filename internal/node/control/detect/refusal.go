@@ -1,0 +1,119 @@
+package detect
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/transceiver"
+)
+
+// refusals watches the readings that reached a neighbouring storage node. A
+// healthy primary adopts them within seconds over a wired link, so no radio
+// loss excuses one that it lacks. A broken link does, and that shows as
+// ordinary readings left behind as well.
+type refusals struct {
+	// strays waits for the primary: ordinary readings, then alarming ones.
+	strays [2][]stray
+	// linkDoubted is when an ordinary reading was last left behind.
+	linkDoubted roster.Time
+	// count is the refusals of the present verdict, and others is the nodes that
+	// could each have staged some of them.
+	count  int
+	others []transceiver.Addr
+}
+
+type stray struct {
+	slot   roster.Slot
+	logger *subregion
+	// seen is how far the logs had got when the neighbour's was seen to hold it.
+	seen roster.Time
+}
+
+const (
+	maxStrays = 64
+	// An alarming reading waits longer, so that a broken link shows first.
+	ordinaryPatience = 10 * time.Second
+	alarmingPatience = 20 * time.Second
+	linkDoubtFor     = 5 * time.Minute
+)
+
+func (f *refusals) watch(s stray, alarming bool) {
+	list := &f.strays[0]
+	if alarming {
+		list = &f.strays[1]
+	}
+	if len(*list) < maxStrays && !slices.ContainsFunc(*list, func(o stray) bool { return o.slot == s.slot }) {
+		*list = append(*list, s)
+	}
+}
+
+// sift forgets the strays that the primary has adopted or has an excuse for. It
+// asks refused whether to forget those that it has had its time to adopt.
+func (d *Detector) sift(s *subregion, list *[]stray, patience time.Duration, refused func(stray) bool) {
+	*list = slices.DeleteFunc(*list, func(y stray) bool {
+		return d.sensors[y.slot.Sensor].stored(y.slot.Period) || max(s.troubled, y.logger.troubled) >= d.plan.TimeOf(y.slot) ||
+			s.logged >= y.seen.Add(patience) && refused(y)
+	})
+}
+
+func (d *Detector) checkRefusals(now roster.Time, s *subregion) {
+	f := &s.refusals
+	d.sift(s, &f.strays[0], ordinaryPatience, func(stray) bool {
+		f.linkDoubted = now
+		return true
+	})
+	d.sift(s, &f.strays[1], alarmingPatience, func(y stray) bool {
+		other := transceiver.OfStorage(y.logger.index)
+		detail := fmt.Sprintf("The other explanation is that storage %d kept it back.", y.logger.index)
+		if f.linkDoubted != 0 && now.Sub(f.linkDoubted) < linkDoubtFor {
+			// A primary can feign a broken link, but its radio has acknowledged
+			// the reading's other copies.
+			r := d.accountOf[accountID{Slot: y.slot}]
+			if r == nil || r.handedToPrimaryBy() < 2 {
+				return r == nil
+			}
+			other = transceiver.OfSensor(y.slot.Sensor)
+			detail = fmt.Sprintf("That link may be broken, but %d sensors also handed the reading to its radio. "+
+				"The other explanation is that sensor %d spoiled those copies.", r.handedToPrimaryBy(), y.slot.Sensor)
+		}
+		v, taken := &s.verdicts[byRefusal], d.plan.TimeOf(y.slot)
+		if !v.given() {
+			f.count, f.others, v.Since = 0, nil, taken
+		}
+		f.count++
+		if !slices.Contains(f.others, other) && len(f.others) < MaxSuspects {
+			f.others = append(f.others, other)
+		}
+		v.Latest = max(v.Latest, taken)
+		v.Reason = fmt.Sprintf("Storage %d is refusing alarming readings, while it logs ordinary ones: %d since %s. The last, from sensor %d, "+
+			"reached storage %d, which passes such readings on within seconds. %s", s.index, f.count, clock(v.Since), y.slot.Sensor, y.logger.index, detail)
+		return true
+	})
+}
+
+// stagedOdds is the odds that a refusal was staged by another node. That takes
+// a captured sensor or relays too, since the origin keeps sending to the primary.
+const stagedOdds = 0.11
+
+// suspects weighs the primary against the others, who would all have to be captured.
+func (f *refusals) suspects(primary int) []suspect {
+	staged := math.Pow(stagedOdds, float64(len(f.others)))
+	all := []suspect{{transceiver.OfStorage(primary), 1 / (1 + staged)}}
+	for _, who := range f.others {
+		all = append(all, suspect{who, staged / (1 + staged)})
+	}
+	return all
+}
+
+// handedToPrimaryBy counts the sensors that say the primary took a sending from them.
+func (r *account) handedToPrimaryBy() (sensors int) {
+	for i, h := range r.hands {
+		if h.toPrimary && !slices.ContainsFunc(r.hands[:i], func(o hand) bool { return o.toPrimary && o.from == h.from }) {
+			sensors++
+		}
+	}
+	return sensors
+}

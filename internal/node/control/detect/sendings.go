@@ -1,0 +1,259 @@
+package detect
+
+import (
+	"cmp"
+	"math"
+	"math/bits"
+	"slices"
+	"time"
+
+	"example.com/levee/internal/proto/report"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/transceiver"
+)
+
+// accountID names an alarming reading, or a courier's reports of one period.
+type accountID struct {
+	roster.Slot
+	courier bool
+}
+
+// account follows the sendings of an alarming reading or of a courier's report.
+type account struct {
+	accountID
+	at roster.Time
+	// home is nil until the origin's own tag shows that there was such a
+	// report, and where. Relays note spoofed reports too.
+	home *subregion
+	// arrived has a bit for each attempt that is in a log.
+	arrived uint8
+	// made is how many attempts the origin is known to have made.
+	made  uint8
+	hands []hand
+	// changed says that the trial lags behind the above.
+	changed bool
+
+	// errands is a courier's. Notes cannot tell two of them apart.
+	errands []errand
+	// couriersLost counts the lost first sendings of a reading's couriers.
+	couriersLost int
+
+	// trial is nil until the account is in the docket. By then loss is the
+	// weather's, and origin is where the report set out.
+	trial  *trial
+	loss   float64
+	origin place
+	// stake is what each of the trial's parts takes from the savings.
+	stake time.Duration
+}
+
+// hand is a note, with its author.
+type hand struct {
+	from, to  transceiver.Addr
+	toPrimary bool
+	attempt   uint8
+	// at is where the author reported from.
+	at place
+	// ripe is when the sending must be in the log, if it ever will be.
+	ripe roster.Time
+}
+
+const (
+	// accountFor is how long after a reading its notes may come in.
+	accountFor = 100 * time.Second
+	// settle covers a sending's remaining hops and its wait for a batch.
+	settle = 3 * time.Second
+	// gaugeFor is how long after a reading the weather gauge needs to have run.
+	gaugeFor = 12 * time.Second
+	maxHands = 48
+	// leastChance allows for ways of losing a report that the gauge cannot see.
+	leastChance = 0.02
+	// leastAhead is the share of a path's loss that may lie in its last two hops.
+	leastAhead = 0.5
+)
+
+// inBurst is the least chance of losing a sending after so many lost in a row.
+var inBurst = [...]float64{0, 0.6, 0.95, 1}
+
+// account returns the account, or nil if its slot is too old or not yet due.
+func (d *Detector) account(now roster.Time, id accountID) *account {
+	r := d.accountOf[id]
+	if at := d.plan.TimeOf(id.Slot); r == nil && at <= now.Add(skew) && now.Sub(at) < accountFor {
+		r = &account{accountID: id, at: at}
+		d.accountOf[id], d.accounts = r, append(d.accounts, r)
+	}
+	return r
+}
+
+// claim takes an origin's own word about a reading, and returns its account if it is alarming.
+func (d *Detector) claim(now roster.Time, c report.Claim) *account {
+	if !d.plan.Scale(c.Sensor).Alarming(c.Band) {
+		return nil
+	}
+	if s := d.sensors[c.Sensor]; s != nil && d.followed.Contains(c.Subregion) {
+		if first := s.owed(c.Period); first != nil {
+			d.learn(first, alarming, first.from.within(c.Subregion), false)
+		}
+	}
+	if !d.owned.Contains(c.Subregion) {
+		return nil
+	}
+	r := d.account(now, accountID{Slot: c.Slot})
+	if r != nil && r.home == nil {
+		r.home, r.changed = d.subregion(c.Subregion), true
+	}
+	return r
+}
+
+func (r *account) arrive(attempt uint8) {
+	r.arrived |= 1 << attempt
+	r.made, r.changed = max(r.made, min(attempt, report.MaxNotedAttempts)+1), true
+}
+
+// note takes one note from a report taken at the given time.
+func (d *Detector) note(now, taken roster.Time, author *report.Header, n report.Note) {
+	nearby := d.plan.Widen(roster.Span{First: author.Subregion, Last: author.Subregion}, d.plan.Reach+1)
+	near := func(id roster.SensorID) bool {
+		if !d.plan.Exists(id) {
+			return false
+		}
+		home, _ := d.plan.Home(id)
+		return nearby.Contains(home)
+	}
+	if n.Period < 0 || !near(n.Sensor) || !n.ToPrimary && !near(n.To) {
+		return
+	}
+	r := d.account(now, accountID{n.Slot, n.Courier})
+	if r == nil || len(r.hands) == maxHands {
+		return
+	}
+	if author.Sensor == n.Sensor {
+		r.made = max(r.made, n.Attempt+1)
+	}
+	if author.Sensor == n.Sensor && n.Courier {
+		d.noteErrand(r, placeOf(author), n.Eighth)
+	}
+	r.hands = append(r.hands, hand{transceiver.OfSensor(author.Sensor), transceiver.OfSensor(n.To), n.ToPrimary, n.Attempt, placeOf(author), taken.Add(settle)})
+	r.changed = true
+}
+
+// settleAccounts brings the dockets up to date, and forgets old accounts.
+func (d *Detector) settleAccounts(now roster.Time) {
+	d.accounts = slices.DeleteFunc(d.accounts, func(r *account) bool {
+		if r.changed && r.home != nil && len(r.hands) > 0 {
+			d.try(r)
+		}
+		if now.Sub(r.at) < accountFor {
+			return false
+		}
+		delete(d.accountOf, r.accountID)
+		return true
+	})
+}
+
+const (
+	// relayShare is the relay test's part of the allowance.
+	relayShare = 0.3
+	// usualParts is one subregion's hand-overs of alarming readings over saveFor,
+	// in storm. The test stakes that share of its savings on each, so a flood,
+	// which spends them faster than they come in, comes to stake less.
+	usualParts = 830
+)
+
+// open puts an account in the docket.
+func (d *Detector) open(r *account) {
+	s := r.home
+	crowd := s.census.sum(r.at.Add(-time.Minute), r.at, 0, strips-1, []class{alarming, erraticAlarming}).Sent
+	r.trial = &trial{At: r.at, Origin: transceiver.OfSensor(r.Sensor), Courier: r.courier, Crowd: int32(1 + crowd)}
+	if !r.courier {
+		if origin := d.sensors[r.Sensor]; origin != nil {
+			r.origin = origin.place
+		}
+		r.stake = d.savings.share(1 / float64(usualParts*d.owned.Len()))
+		r.trial.Bar = float32(-math.Log(d.income.over(r.stake) * float64(d.owned.Len()) * relayShare))
+	}
+	r.origin = r.origin.within(s.index)
+	r.loss = s.census.weather(r.at, s.logged.Add(-settle), r.origin.strip())
+	s.drops.add(r.trial)
+}
+
+// try turns what is known of an account into its trial.
+func (d *Detector) try(r *account) {
+	s := r.home
+	switch {
+	case r.trial != nil:
+	case s.troubled >= r.at.Add(-settle) || r.at <= s.dismissed:
+		r.changed = false // the loss may be the storage node's trouble
+		return
+	case s.logged < r.at.Add(gaugeFor):
+		return
+	default:
+		d.open(r)
+	}
+	slices.SortStableFunc(r.hands, func(a, b hand) int { return cmp.Compare(a.attempt, b.attempt) })
+	staked := len(r.trial.Parts)
+	r.changed, r.trial.Parts = false, slices.Grow(r.trial.Parts[:0], len(r.hands))
+	for _, h := range r.hands {
+		if h.ripe > s.logged {
+			r.changed = true
+			continue
+		}
+		if h.attempt < r.made && len(r.errands) <= 1 {
+			p := d.part(r, h)
+			r.trial.Parts = append(r.trial.Parts, p)
+			s.drops.stale = s.drops.stale || p.Failed
+		}
+	}
+	d.savings.spend(r.stake * time.Duration(len(r.trial.Parts)-staked))
+	s.unsaved = min(s.unsaved, r.at)
+}
+
+func (d *Detector) part(r *account, h hand) part {
+	p := part{Who: h.to, Heir: h.to, Accuser: h.from, Chance: float32(d.chance(r, h)), Failed: r.arrived>>h.attempt&1 == 0, Stage: h.attempt}
+	if h.toPrimary {
+		p.Who, p.Heir = transceiver.OfStorage(r.home.index), transceiver.OfStorage(r.home.index)
+	} else if p.Failed {
+		p.Heir = r.heir(h)
+		p.Passed = slices.ContainsFunc(r.hands, func(o hand) bool { return o.attempt == h.attempt && o.from == h.to })
+	}
+	return p
+}
+
+// chance bounds the honest loss of a sending from this hand onwards, given the
+// fate of the sendings before it.
+func (d *Detector) chance(r *account, h hand) float64 {
+	loss := r.loss
+	if lostBefore := min(bits.TrailingZeros8(r.arrived), int(h.attempt)); lostBefore == int(h.attempt) {
+		loss = max(loss, inBurst[min(lostBefore, len(inBurst)-1)])
+	}
+	if !h.toPrimary {
+		// The gauge measures whole paths, and part of this one is behind.
+		left := func(p place) float64 { return math.Abs(float64(p.x)-128)/256*d.plan.Length + d.plan.Range }
+		ahead := left(h.at.within(r.home.index)) / left(r.origin)
+		loss = 1 - math.Pow(1-loss, max(leastAhead, min(1, ahead)))
+	}
+	return max(leastChance, loss)
+}
+
+// heir follows a sending onwards from a hand, for as long as each sensor that is
+// named confirms it with a note of its own.
+func (r *account) heir(h hand) transceiver.Addr {
+	noted := func(match func(hand) bool) int {
+		return slices.IndexFunc(r.hands, func(o hand) bool { return o.attempt == h.attempt && match(o) })
+	}
+	holder := h.to
+	for range r.hands {
+		i := noted(func(o hand) bool { return o.from == holder && !o.toPrimary })
+		if i < 0 {
+			break
+		}
+		// A dropper could name a sensor that had the sending before it did.
+		next := r.hands[i].to
+		if next == transceiver.OfSensor(r.Sensor) || noted(func(o hand) bool { return o.from == next }) < 0 ||
+			noted(func(o hand) bool { return o.to == next && o.from != holder && !o.toPrimary }) >= 0 {
+			break
+		}
+		holder = next
+	}
+	return holder
+}

@@ -1,0 +1,33 @@
+package detect
+
+import (
+	"math"
+	"time"
+
+	"example.com/levee/internal/proto/roster"
+)
+
+// gauged is the sendings that show the weather. An attacker's drops of the
+// others must not pass for it.
+var gauged = []class{plain, witnessing, erraticOrdinary}
+
+// weather estimates the honest loss of a sending made at t from the strip. The
+// log is complete up to known. The estimate is the whole subregion's over a
+// minute, unless a sudden trouble or a local one stands out from that by more
+// than its own noise. Taking the highest of the three as they are would
+// overstate a steady 12% by a third, and cost as much evidence.
+func (c *census) weather(t, known roster.Time, strip int) float64 {
+	until := min(known, t.Add(16*time.Second))
+	steady, _ := c.sum(t.Add(-time.Minute), until, 0, strips-1, gauged).share()
+	sudden, suddenNoise := c.sum(t.Add(-8*time.Second), until, 0, strips-1, gauged).share()
+	nearby, nearbyNoise := c.sum(t.Add(-30*time.Second), until, max(0, strip-1), min(strip+1, strips-1), gauged).share()
+	return max(steady, sudden-suddenNoise, nearby-nearbyNoise)
+}
+
+// share returns the share lost and its standard error. It counts one more loss
+// than it saw: the mean of the inverse of that estimate is at most the inverse
+// of the true rate, so a bet at its odds stays fair however few the samples.
+func (s sample) share() (share, noise float64) {
+	share = float64(s.Lost+1) / float64(s.Sent+1)
+	return share, math.Sqrt(share * (1 - share) / float64(s.Sent+1))
+}

@@ -1,0 +1,59 @@
+package control
+
+import (
+	"slices"
+
+	"example.com/levee/internal/node/control/alarm"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/signedlog"
+)
+
+// fork is what has come to light of a primary's rival branches, and is not yet on record.
+type fork struct {
+	// pair is two batches with one number, or nil.
+	pair []*signedlog.Batch
+	// since is the oldest reading in doubt. The cheating went on until deed at least.
+	since, deed roster.Time
+}
+
+// noteFork notes two batches with one number. A batch bears no date, so unless
+// the primary has only now sent it, its readings say when the deed was done.
+func (n *Node) noteFork(sub *subregion, pair []*signedlog.Batch, justSent bool) {
+	// What a stolen key can have signed is no evidence against the node that has replaced it.
+	stolen := func(b *signedlog.Batch) bool { return b.Superseded(n.public) }
+	if pair == nil || !n.owned.Contains(sub.index) || slices.ContainsFunc(pair, stolen) {
+		return
+	}
+	f := &sub.fork
+	if f.pair == nil {
+		*f = fork{pair: pair, since: roster.Never}
+	}
+	for _, b := range pair {
+		for _, t := range n.ledger.Examine(b) {
+			taken := n.Plan.TimeOf(t.Slot)
+			f.since, f.deed = min(f.since, taken), max(f.deed, taken)
+		}
+	}
+	if justSent {
+		f.deed = roster.Never
+	}
+}
+
+// accuseOfFork waits until the office log has been read. A replica that has
+// lost its disk meets old forks again, and must first learn which of them an
+// operator has cleared.
+func (n *Node) accuseOfFork(sub *subregion) {
+	f := sub.fork
+	if f.pair == nil || !n.Ready() && slices.ContainsFunc(sub.holders, n.unread) {
+		return
+	}
+	sub.fork = fork{}
+	who := sub.holders[0].node.addr.String()
+	cleared := func(e alarm.Episode) bool { return !e.Open() && e.Closed >= f.deed && slices.Contains(e.Proven, who) }
+	if slices.ContainsFunc(sub.alarms.Episodes(), cleared) {
+		return
+	}
+	if event := n.auditor.accusation(sub, min(f.since, n.now), "signed two different versions of its log"); event != nil {
+		n.record(sub, record{Event: event, Proof: &proof{Batches: f.pair}}, nil)
+	}
+}

@@ -1,0 +1,170 @@
+package control_test
+
+import (
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/node/control"
+	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/platform/disk/pebbledisk"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/report"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/run/cluster"
+)
+
+const format1 = "../../../testdata/format-1"
+
+// format1Dead are the sensors that died in that run.
+var format1Dead = []int{1, 27, 29}
+
+func readFormat1[T any](t *testing.T, name string) (v T) {
+	t.Helper()
+	text, err := os.ReadFile(filepath.Join(format1, name))
+	if err == nil {
+		err = json.Unmarshal(text, &v)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return v
+}
+
+// inMemory opens a store on the real engine, and returns a copy of it.
+func inMemory(t *testing.T, dir string) *disk.Memory {
+	t.Helper()
+	stored, err := pebbledisk.Open(dir, pebbledisk.Options{Fail: func(err error) { panic(err) }})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer stored.Close()
+	d := disk.NewMemory()
+	stored.Scan([]byte{0}, []byte{0xff}, func(key, value []byte) bool {
+		d.Write(disk.Change{Key: slices.Clone(key), Value: slices.Clone(value)})
+		return true
+	})
+	return d
+}
+
+// loadFormat1 returns a maker of benches that have the stored disks, and no node running yet.
+func loadFormat1(t *testing.T) func() *bench {
+	path := t.TempDir()
+	if out, err := exec.Command("tar", "-xjf", filepath.Join(format1, "data.tar.bz2"), "-C", path).CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	dir, err := cluster.Open(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	authority, err := dir.Authority()
+	if err != nil {
+		t.Fatal(err)
+	}
+	lastAsked := readFormat1[struct{ To api.Time }](t, "proof-retired.json").To
+	order, stored := []message.Addr{store(0), store(1), store(2), store(3), center(0), center(1)}, map[message.Addr]*disk.Memory{}
+	for _, who := range order {
+		stored[who] = inMemory(t, dir.DataDir(who))
+	}
+	return func() *bench {
+		b := &bench{t: t, plan: dir.Plan, authority: authority, ring: authority.Ring(), now: roster.TimeOf(lastAsked.UTC().Add(time.Second)),
+			order: order, nodes: map[message.Addr]machine{}, disks: map[message.Addr]*disk.Memory{},
+			mute: map[roster.SensorID]bool{}, receipts: map[report.ID]report.Receipt{}}
+		for _, id := range format1Dead {
+			b.mute[roster.SensorID(id)] = true
+		}
+		for who, d := range stored {
+			b.disks[who] = d.Copy(0)
+		}
+		return b
+	}
+}
+
+// resume starts every node on its disk.
+func (b *bench) resume() {
+	b.work = nil
+	for _, who := range b.order {
+		b.start(who, b.disks[who])
+	}
+	b.run(10 * time.Second)
+}
+
+func TestFormat1OpensWhole(t *testing.T) {
+	for name, wiped := range map[string][]message.Addr{
+		"every disk":         nil,
+		"storage disks only": {center(0), center(1)},
+		"without storage 1":  {store(1)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := loadFormat1(t)()
+			for _, who := range wiped {
+				b.disks[who] = disk.NewMemory()
+			}
+			b.resume()
+			for c := range 2 {
+				for kind := range roster.Kind(roster.Kinds) {
+					was := readFormat1[api.Answer](t, kind.String()+".json")
+					sameAnswer(t, &was, b.askAt(c, control.Query{Kind: kind, Values: roster.AllValues, Subregions: api.Span(0, 3), AllGaps: true,
+						From: roster.TimeOf(was.From.UTC()), To: roster.TimeOf(was.To.UTC())}))
+				}
+				sameAlarms(t, readFormat1[api.Alarms](t, "alarms.json").Alarms, b.alarms(c))
+				if was, got := readFormat1[api.Actions](t, "actions.json").Actions, b.control(c).Actions(); !reflect.DeepEqual(was, got) {
+					t.Errorf("the operator log was %+v, and is %+v", was, got)
+				}
+			}
+		})
+	}
+}
+
+// sameAnswer allows only the dead sensors' silences to have grown, since fewer are excused now.
+func sameAnswer(t *testing.T, was, got *api.Answer) {
+	t.Helper()
+	// Format 1's answers gave no position, though its reports hold one.
+	samePlaced := func(was, got api.Reading) bool {
+		was.KM = got.KM
+		return was == got && got.KM > 0
+	}
+	if len(was.Readings) == 0 || !slices.EqualFunc(was.Readings, got.Readings, samePlaced) {
+		t.Errorf("the rows were %v, and are %v", was.Readings, got.Readings)
+	}
+	covers := func(outer, inner api.Gap) bool {
+		return outer.Sensor == inner.Sensor && outer.Subregion == inner.Subregion && outer.From <= inner.From && inner.To <= outer.To &&
+			reflect.DeepEqual(outer.Band, inner.Band) && outer.Recovered == inner.Recovered
+	}
+	for _, old := range was.Gaps {
+		if !slices.ContainsFunc(got.Gaps, func(g api.Gap) bool { return covers(g, old) }) {
+			t.Errorf("the gap %+v is gone", old)
+		}
+	}
+	for _, g := range got.Gaps {
+		if !slices.Contains(format1Dead, g.Sensor) && !slices.ContainsFunc(was.Gaps, func(old api.Gap) bool { return covers(old, g) }) {
+			t.Errorf("the gap %+v is new", g)
+		}
+		if g.Recovered && (g.Witnesses == 0 || g.Value == nil) {
+			t.Errorf("the gap %+v lacks its witnesses or its value", g)
+		}
+	}
+	for i, p := range got.Subregions {
+		if p.Label == api.Unavailable || (p.Label == api.Suspect) != (was.Subregions[i].Label == api.Suspect) {
+			t.Errorf("the part %+v was %+v", p, was.Subregions[i])
+		}
+	}
+}
+
+func sameAlarms(t *testing.T, was, got []api.Alarm) {
+	t.Helper()
+	for _, old := range was {
+		if !slices.ContainsFunc(got, func(a api.Alarm) bool {
+			return a.ID == old.ID && a.Kind == old.Kind && a.Opened == old.Opened && slices.Equal(a.Proven, old.Proven) &&
+				reflect.DeepEqual(a.Acknowledged, old.Acknowledged)
+		}) {
+			t.Errorf("the alarm %+v is not among %+v", old, got)
+		}
+	}
+}

@@ -1,0 +1,134 @@
+package control
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"example.com/levee/internal/proto/codec"
+	"example.com/levee/internal/proto/keys"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/signedlog"
+)
+
+// inquirer has storage nodes sign for their rows.
+type inquirer struct {
+	out    message.Sender
+	clock  *timekeeping
+	public *keys.Public
+	// serial numbers the inquiries. It starts at random, so that an answer
+	// meant for an earlier incarnation matches nothing.
+	serial uint64
+	// open are those sent and not yet answered, by id.
+	open map[uint64]*inquiry
+}
+
+// inquiry is an signedlog.Inquiry that awaits its answer.
+type inquiry struct {
+	node *storageNode
+	ask  *signedlog.Inquiry
+	// reply is called once: with the node's unchecked statement, or nil if there is none.
+	reply          func(codec.Signed)
+	sent, deadline roster.Time
+}
+
+// newInquiry asks for the rows in a scope, as of all that the ledger has read.
+func (in *inquirer) newInquiry(sub *subregion, scope signedlog.Scope) (ask *signedlog.Inquiry, rest []signedlog.Scope) {
+	in.serial++
+	ask, rest = sub.data.Ask(scope, sub.holders[0].node.incarnation)
+	ask.ID = in.serial
+	return ask, rest
+}
+
+// series has a primary sign for some rows, in as many pieces as that takes, one at a time.
+type series struct {
+	sub *subregion
+	// left is what has not been signed for.
+	left []signedlog.Scope
+	// span returns the longest window to ask about next.
+	span     func() time.Duration
+	patience time.Duration
+	// take is given each reply, which may have no statement, and says whether to go on.
+	take func(ask *signedlog.Inquiry, statement codec.Signed) bool
+	// done is called once. If a reply was not taken, left begins with its piece.
+	done func(left []signedlog.Scope)
+}
+
+func (in *inquirer) askSeries(s *series) {
+	if len(s.left) == 0 {
+		s.done(nil)
+		return
+	}
+	if first, rest := s.left[0], s.left[0]; first.To.Sub(first.From) > s.span() {
+		first.To = first.From.Add(s.span())
+		rest.From = first.To
+		s.left = slices.Replace(s.left, 0, 1, first, rest)
+	}
+	scope, primary := s.left[0], s.sub.holders[0].node
+	ask, rest := in.newInquiry(s.sub, scope)
+	in.inquire(&inquiry{node: primary, ask: ask, reply: func(statement codec.Signed) {
+		refused := len(statement) == 0 && !primary.down
+		horizon, _ := s.sub.data.Horizon()
+		switch {
+		case refused && horizon.Time <= scope.From && s.sub.data.Outlived(ask) != nil:
+			// Another control process had just moved the floor: ask again.
+		case refused && !fits(s.sub, ask) && scope.Halves() != nil:
+			s.left = slices.Replace(s.left, 0, 1, scope.Halves()...)
+		case s.take(ask, statement):
+			s.left = slices.Replace(s.left, 0, 1, rest...)
+		default:
+			s.done(s.left)
+			return
+		}
+		in.askSeries(s)
+	}}, s.patience)
+}
+
+// fits reports whether one statement can answer the inquiry.
+func fits(sub *subregion, ask *signedlog.Inquiry) bool {
+	_, ok := sub.data.Rows(ask)
+	return ok
+}
+
+func (in *inquirer) inquire(q *inquiry, patience time.Duration) {
+	q.sent, q.deadline = in.clock.Now(), in.clock.Now().Add(patience)
+	in.open[q.ask.ID] = q
+	q.node.asked++
+	in.out.Send(q.node.addr, &message.Message{Inquiry: q.ask})
+}
+
+func (in *inquirer) finish(q *inquiry, statement codec.Signed) {
+	delete(in.open, q.ask.ID)
+	q.reply(statement)
+}
+
+func (in *inquirer) takeAnswer(node *storageNode, a *message.Answer) {
+	if q := in.open[a.ID]; q != nil && q.node == node {
+		node.answers.Took(in.clock.Now().Sub(q.sent), len(a.Statement))
+		in.finish(q, a.Statement)
+	}
+}
+
+func (in *inquirer) fail(failed func(*inquiry) bool) {
+	var ids []uint64
+	for id, q := range in.open {
+		if failed(q) {
+			ids = append(ids, id)
+		}
+	}
+	slices.Sort(ids) // map order would make simulations differ
+	for _, id := range ids {
+		in.finish(in.open[id], nil)
+	}
+}
+
+// openStatement returns the statement if the node signed it in answer to this
+// very inquiry, without pleading an expiry that it was never granted.
+func (in *inquirer) openStatement(node *storageNode, ask *signedlog.Inquiry, signed codec.Signed) *signedlog.Statement {
+	s, err := signedlog.OpenStatement(signed, in.public)
+	if err != nil || len(signed) > signedlog.MaxStatementSize || s.Node != node.addr.Index || s.Horizon > ask.From || !bytes.Equal(codec.Encode(&s.Inquiry), codec.Encode(ask)) {
+		return nil
+	}
+	return s
+}

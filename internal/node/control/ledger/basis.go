@@ -1,0 +1,112 @@
+package ledger
+
+import (
+	"slices"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/proto/codec"
+	"example.com/levee/internal/proto/revision"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/segment"
+)
+
+// Section is the evidence for the parts that one control shard gave. It is a stored format.
+type Section struct {
+	Subregions []int
+	// Standings and Orders are the control center's own word: which nodes
+	// answered, which alarms stood, and which sensors were retired or enrolled.
+	Standings []Standing
+	Orders    []Order
+	// Revocations say which of the batches came after a sensor was revoked.
+	Revocations []revision.Revocation `cbor:",omitempty"`
+	// Batches are the storage nodes' signed logs of the sensors' reports.
+	Batches []codec.Signed
+	// Segments stand in for the batches that have been deleted. The Authority signed them.
+	Segments []codec.Signed `cbor:",omitempty"`
+	// Evidence has the signed replies about each gap that has a band.
+	Evidence []api.Evidence
+}
+
+// Span returns the section's first and last subregion.
+func (s *Section) Span() roster.Span {
+	return roster.Span{First: s.Subregions[0], Last: s.Subregions[len(s.Subregions)-1]}
+}
+
+// Lead points to reports, beyond the readings of a query's own periods, that
+// its answer rests on.
+type Lead struct {
+	roster.Slot
+	Subregion int
+}
+
+// Basis returns what a fresh ledger needs, besides the reports of the query's
+// periods and the two after, to give the same answer about subregions in span:
+// the operators' orders, the slots that bound each silence, and the missing
+// readings that only their sender's later reports tell of.
+func (l *Ledger) Basis(q Query, span roster.Span) (orders []Order, leads []Lead) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	window := run{max(l.floor, l.plan.PeriodAt(q.From)), l.lastPeriod(&q)}
+	for home := range l.plan.Widen(span, l.plan.Reach).All {
+		dist := l.district(home)
+		for member, id := range l.plan.Members(home) {
+			if l.plan.Kind(id) != q.Kind {
+				continue
+			}
+			if book := dist.orders[id]; book != nil {
+				orders = append(orders, book.orders...)
+			}
+			for _, f := range dist.Tracks[member].nearest(window) {
+				leads = append(leads, Lead{roster.Slot{Sensor: id, Period: f.Period}, int(f.Subregion)})
+			}
+		}
+	}
+	for s := range l.plan.Widen(span, 2*l.plan.Reach).All {
+		for period := window.First; period <= window.Last; period++ {
+			for _, n := range l.read(s, period).Notes {
+				if id := n.Place.sensor(); n.missing() && len(n.Witnesses) == 0 && l.plan.Kind(id) == q.Kind {
+					leads = append(leads, Lead{roster.Slot{Sensor: id, Period: period}, s})
+				}
+			}
+		}
+	}
+	return orders, leads
+}
+
+// SegmentsFor returns the segments of the query's periods that bear on subregions in
+// span, with those of the leads; and the evidence of those periods and of so many more.
+func (l *Ledger) SegmentsFor(q Query, span roster.Span, leads []Lead, more roster.Period) (ids, evidence []segment.ID) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	last := l.lastPeriod(&q)
+	for s := range l.plan.Widen(span, 2*l.plan.Reach).All {
+		for in := l.spanAt(s, max(l.floor, l.plan.PeriodAt(q.From))); in.First <= last+more; in = l.spanAt(s, in.Last+1) {
+			evidence = append(evidence, l.evidenceIn(in)...)
+			if in.First <= last {
+				ids = append(ids, l.segmentsIn(in)...)
+			}
+		}
+	}
+	for _, lead := range leads {
+		ids = append(ids, l.segmentsIn(l.spanAt(lead.Subregion, lead.Period))...)
+	}
+	slices.SortFunc(ids, segment.Compare)
+	return slices.Compact(ids), evidence
+}
+
+// nearest returns the fixes outside a window that bound a silence reaching into it.
+func (t track) nearest(window run) (fixes []fix) {
+	heard := func(p roster.Period) bool { return t.heardIn(run{p, p}) }
+	if !heard(window.First) {
+		for _, s := range slices.Backward(t) {
+			if s.Last.Period < window.First {
+				fixes = append(fixes, s.Last)
+				break
+			}
+		}
+	}
+	if i := slices.IndexFunc(t, func(s stretch) bool { return s.First.Period > window.Last }); i >= 0 && !heard(window.Last) {
+		fixes = append(fixes, t[i].First)
+	}
+	return fixes
+}

@@ -1,0 +1,185 @@
+package ledger
+
+import (
+	"slices"
+	"time"
+
+	"example.com/levee/internal/proto/report"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/signedlog"
+)
+
+const (
+	// maxLead is further in the future than honest storage lets a reading be dated.
+	maxLead = 2 * time.Hour
+	// maxVersions bounds what a captured sensor can say of one slot in one
+	// subregion. The slot is suspect from the second version on.
+	maxVersions  = 32
+	maxWitnesses = 32
+)
+
+// Testimony is a report whose tag is genuine.
+type Testimony struct {
+	*report.Report
+	// Witnessed are the records in it that their origins vouch for; Spoiled are the rest.
+	Witnessed, Spoiled []report.Claim
+	// Revoked is set if the sender had been revoked. Only the records of other sensors are then left.
+	Revoked bool
+}
+
+// Authentic returns the report in a log entry, or nil if no sensor made it.
+func (l *Ledger) Authentic(entry []byte) *report.Report {
+	r, err := report.Parse(l.plan, entry)
+	if err != nil || !report.Authentic(entry, l.ring.For(r.Sensor)) {
+		return nil
+	}
+	return r
+}
+
+// Examine checks the tags in a batch. A report with a bad tag is dropped, and
+// proves nothing against the node that logged it.
+func (l *Ledger) Examine(b *signedlog.Batch) []Testimony {
+	all := make([]Testimony, 0, len(b.Entries))
+	for _, entry := range b.Entries {
+		if r := l.Authentic(entry); r != nil {
+			t := Testimony{Report: r}
+			t.Witnessed, t.Spoiled = r.Block.Verify(l.plan, l.ring)
+			l.strike(b, &t)
+			all = append(all, t)
+		}
+	}
+	return all
+}
+
+// Enter records testimony. It returns a claim for each subregion and slot
+// that it newly shows a sensor to have told two ways. The time decides
+// only what is worth caching: a wrong one must not keep a reading out.
+func (l *Ledger) Enter(now roster.Time, all []Testimony) (conflicts []report.Claim) {
+	w := writer{Ledger: l}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, t := range all {
+		if t.HasReading {
+			w.deliver(&t.Header)
+		}
+		for _, c := range t.Earlier {
+			w.witness(c, t.Sensor)
+		}
+		for _, c := range t.Witnessed {
+			w.witness(c, t.Sensor)
+		}
+	}
+	return w.finish(now)
+}
+
+// finish brings up to date what follows from the pages and tracks, and returns the conflicts found.
+func (w *writer) finish(now roster.Time) []report.Claim {
+	w.reskim(w.Ceiling(now))
+	for _, dist := range w.narrowed {
+		dist.widenHeard()
+	}
+	w.narrowed = w.narrowed[:0]
+	w.listener.flush()
+	return w.conflicts
+}
+
+// Ceiling returns the last period in which an honest reading can be dated.
+func (l *Ledger) Ceiling(now roster.Time) roster.Period { return l.plan.PeriodAt(now.Add(maxLead)) }
+
+type writer struct {
+	*Ledger
+	conflicts []report.Claim
+}
+
+// concerns reports whether the ledger accounts for the slot.
+func (l *Ledger) concerns(slot roster.Slot) bool {
+	home, _ := l.plan.Home(slot.Sensor)
+	return l.homes.Contains(home) && slot.Period >= l.floor
+}
+
+func (w *writer) deliver(h *report.Header) {
+	if !w.concerns(h.Slot) {
+		return
+	}
+	kind, at := w.plan.Kind(h.Sensor), placeOf(w.plan, h.Sensor)
+	p := w.read(h.Subregion, h.Period)
+	i, known := slices.BinarySearch(p.Rows[kind], rowOf(at, h.X, h.Value))
+	if known || len(p.Rows[kind].at(at)) >= maxVersions {
+		return
+	}
+	p = w.edit(h.Subregion, h.Period)
+	p.Rows[kind] = slices.Insert(p.Rows[kind], i, rowOf(at, h.X, h.Value))
+	claim := h.Claim(w.plan)
+	if n := p.missingAt(at, claim.Band); n >= 0 {
+		p.Notes = slices.Delete(p.Notes, n, n+1)
+	}
+	w.added(claim, fix{Period: h.Period, Subregion: uint16(h.Subregion), X: h.X, Y: h.Y, Exact: true})
+}
+
+func (w *writer) witness(c report.Claim, by roster.SensorID) {
+	if !w.concerns(c.Slot) {
+		return
+	}
+	at, scale := placeOf(w.plan, c.Sensor), w.plan.Scale(c.Sensor)
+	p := w.read(c.Subregion, c.Period)
+	band := scale.Range(c.Band)
+	for _, r := range p.Rows[w.plan.Kind(c.Sensor)].at(at) {
+		if band.Contains(r.value()) {
+			if len(p.Notes) > 0 {
+				w.witnessWithheld(c, by)
+			}
+			return
+		}
+	}
+	p = w.edit(c.Subregion, c.Period)
+	i := p.missingAt(at, c.Band)
+	if i < 0 {
+		_, i = p.notesAt(at)
+		p.Notes = slices.Insert(p.Notes, i, note{Place: at, Band: c.Band})
+		w.reopen(c.Subregion, c.Period)
+		w.added(c, fix{Period: c.Period, Subregion: uint16(c.Subregion)})
+	}
+	p.Notes[i].addWitness(by)
+}
+
+// lacksWitness reports whether addWitness would add the sensor.
+func (n *note) lacksWitness(by roster.SensorID) bool {
+	return by != n.Place.sensor() && len(n.Witnesses) < maxWitnesses && !slices.Contains(n.Witnesses, by)
+}
+
+func (n *note) addWitness(by roster.SensorID) {
+	if n.lacksWitness(by) {
+		n.Witnesses = append(n.Witnesses, by)
+	}
+}
+
+// added follows up a version just put in its page: the slot is no longer
+// silent, and if it was heard before, the two may disagree.
+func (w *writer) added(c report.Claim, f fix) {
+	w.noteNews(c)
+	w.account(c, f)
+}
+
+// account is added for a version that is no news to any listener.
+func (w *writer) account(c report.Claim, f fix) {
+	if !w.hear(c.Sensor, f) {
+		return
+	}
+	home, _ := w.plan.Home(c.Sensor)
+	kind, at := w.plan.Kind(c.Sensor), placeOf(w.plan, c.Sensor)
+	total := 0
+	for s := range w.plan.Around(home).All {
+		total += w.read(s, c.Period).versions(kind, at)
+	}
+	if total < 2 {
+		return
+	}
+	for s := range w.plan.Around(home).All {
+		if p := w.read(s, c.Period); p.versions(kind, at) > 0 && !slices.Contains(p.Conflicts, c.Sensor) {
+			p = w.edit(s, c.Period)
+			p.Conflicts = append(p.Conflicts, c.Sensor)
+			c.Subregion = s
+			w.conflicts = append(w.conflicts, c)
+		}
+	}
+}

@@ -1,0 +1,49 @@
+package ledger
+
+import (
+	"example.com/levee/internal/node/control/danger"
+	"example.com/levee/internal/proto/roster"
+)
+
+// AppendHeard appends all that is known of one kind's readings in subregion s,
+// in from < time <= to. A slot counts once, however many versions it has.
+func (l *Ledger) AppendHeard(all []danger.Reading, s int, kind roster.Kind, from, to roster.Time) []danger.Reading {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	for period := max(l.floor, l.plan.PeriodAt(from)); period <= l.plan.PeriodAt(to); period++ {
+		p, start := l.read(s, period), l.plan.PeriodStart(period)
+		rs := p.Rows[kind]
+		for i, r := range rs {
+			taken := r.place().taken(start)
+			if from < taken && taken <= to && (i == 0 || rs[i-1].place() != r.place()) {
+				all = append(all, danger.Reading{Taken: taken, Sensor: r.place().sensor(), Value: roster.Range{Min: r.value(), Max: r.value()}, X: r.x(), Placed: true})
+			}
+		}
+		for i := range p.Notes {
+			at := p.Notes[i].Place
+			taken, id := at.taken(start), at.sensor()
+			if l.plan.Kind(id) != kind || taken <= from || taken > to || len(rs.at(at)) > 0 || i > 0 && p.Notes[i-1].Place == at {
+				continue
+			}
+			reading := danger.Reading{Taken: taken, Sensor: id, Value: l.plan.Scales[kind].Range(p.Notes[i].Band)}
+			if km := l.lastKnown(roster.Slot{Sensor: id, Period: period}); km != nil {
+				reading.X, reading.Placed = l.plan.Cell(s, *km), true
+			}
+			all = append(all, reading)
+		}
+	}
+	return all
+}
+
+// SilentSlots counts those of one kind, in from < time <= to, that may have been taken in subregion s.
+func (l *Ledger) SilentSlots(s int, kind roster.Kind, from, to roster.Time) (count int) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	for _, silent := range l.silences(nil, s, kind, from, to) {
+		count += int(silent.Last-silent.First) + 1
+	}
+	return count
+}
+
+// taken returns the slot's time in the period that begins at start.
+func (p place) taken(start roster.Time) roster.Time { return start + roster.Time(p.millis()*1e6) }

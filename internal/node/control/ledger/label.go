@@ -1,0 +1,74 @@
+package ledger
+
+import (
+	"fmt"
+	"strings"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/node/control/alarm"
+	"example.com/levee/internal/node/control/availability"
+	"example.com/levee/internal/proto/roster"
+)
+
+const (
+	reasonSilent     = "silent: neither the reading nor a digest of it has arrived"
+	reasonWithheld   = "the primary signed for this reading and then left it out of a signed answer"
+	reasonLost       = "primary and backup both signed that it never reached them"
+	reasonUnanswered = "challenge unanswered: primary and backup have not both signed that it never reached them"
+	reasonSuspicion  = "lost on a path under suspicion"
+)
+
+// doubt returns an alarm's doubt about some reading from first to last, or nil.
+func (t *tally) doubt(first, last roster.Time) *alarm.Doubt {
+	for i := range t.Doubts {
+		if d := &t.Doubts[i]; d.Since <= last && first <= d.Until {
+			return d
+		}
+	}
+	return nil
+}
+
+func (t *tally) cause(n *note, taken roster.Time) (api.Cause, string) {
+	switch {
+	case !n.missing():
+		return api.Withheld, reasonWithheld
+	case t.doubt(taken, taken) != nil:
+		return api.Undetermined, reasonSuspicion
+	case n.Denial == nil:
+		return api.Undetermined, reasonUnanswered
+	}
+	return api.LostInTransit, reasonLost
+}
+
+// label is the only place where a part can be called complete.
+func (t *tally) label() (api.Label, string) {
+	doubt := t.doubt(t.From+1, t.To)
+	reason := availability.Of(t.plan, t.Facts, availability.Window{From: t.From, To: t.To, Watermark: t.Watermark})
+	switch {
+	case reason != availability.Available:
+		return api.Unavailable, t.Facts.Explain(reason, t.part.Subregion)
+	case t.withheld > 0:
+		return api.Suspect, fmt.Sprintf("storage %d withheld %s that it had signed for", t.part.Subregion, count(t.withheld, "reading"))
+	case t.twoFaced != nil:
+		return api.Suspect, fmt.Sprintf("sensor %d gave two versions of one reading", *t.twoFaced)
+	case doubt != nil:
+		return api.Suspect, doubt.Reason
+	case t.gaps > 0 || t.part.Silent > 0:
+		var found []string
+		if t.gaps > 0 {
+			found = append(found, count(t.gaps, "witnessed reading")+" that may be in range never arrived")
+		}
+		if t.part.Silent > 0 {
+			found = append(found, "nothing is known of "+count(t.part.Silent, "slot"))
+		}
+		return api.GapsExplained, strings.Join(found, ", and ")
+	}
+	return api.Complete, ""
+}
+
+func count(n int, thing string) string {
+	if n == 1 {
+		return "1 " + thing
+	}
+	return fmt.Sprintf("%d %ss", n, thing)
+}

@@ -1,0 +1,205 @@
+// Package ledger accounts for every slot that the roster owes. It checks each
+// report's tags once, and then knows each slot as delivered, witnessed only
+// or silent. Silence is the default: a slot leaves it only on authentic
+// evidence, so losing evidence can cost an answer its `complete` but never
+// earn it one.
+//
+// All of it can be rebuilt from the logs, in any order, any number of times.
+// Where the logs have been sealed, segments stand in for them: see sealed.go.
+package ledger
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/proto/codec"
+	"example.com/levee/internal/proto/keys"
+	"example.com/levee/internal/proto/revision"
+	"example.com/levee/internal/proto/roster"
+)
+
+// Recent is how much history stays in memory. Older pages are read from the
+// disk for each query, so memory and restart time do not grow with history.
+const Recent = 65 * time.Minute
+
+// Tables on disk. Every key is a table, a subregion, and then:
+const (
+	tablePage     = 'P' // period: a page
+	tableDistrict = 'D' // the tracks and open periods
+)
+
+// floorKey holds the floor. Tracks outlive pages, so without it an expired
+// period would look accounted for and empty.
+var floorKey = []byte("Floor")
+
+// Ledger is one control process's account. Calls that change it must not
+// overlap each other; reads may overlap anything.
+type Ledger struct {
+	plan    *roster.Plan
+	disk    disk.Disk
+	ring    *keys.Ring
+	revoked map[roster.SensorID][]revision.Revocation
+	// owned is answered for. That takes the tracks of homes, whose sensors can
+	// come there, and pages wherever those sensors can go.
+	owned, homes, places roster.Span
+
+	mu        sync.RWMutex
+	districts []district
+	// floor is the first period that has not expired.
+	floor      roster.Period
+	dirtyPages int
+	// staged are changes that must reach the disk with the next checkpoint.
+	staged []disk.Change
+	spans  spanCache
+	// unskimmed are the pages changed since the last reskim.
+	unskimmed []pageID
+	// narrowed are the homes whose heard may be less than their watches allow.
+	narrowed []*district
+	listener listener
+	// version1 is nil unless the ledger checks a proof of that version.
+	version1 map[roster.SensorID][]OrderV1
+}
+
+// district is what the ledger knows by subregion.
+type district struct {
+	// pages are the readings taken here: the recent ones and any unsaved.
+	pages map[roster.Period]*page
+	// segments have been adopted for their readings, and evidence for its batches.
+	segments, evidence spanSegments
+	skims              [roster.Kinds][skimPeriods]skim
+	saved
+	// watches index Tracks for queries, one list for each kind.
+	watches [roster.Kinds][]watch
+	// heard is within every watch of its kind, so a query can pass over them all.
+	heard    [roster.Kinds]heard
+	narrowed bool
+	// watchOf gives each member's place in its list.
+	watchOf []int32
+	orders  map[roster.SensorID]*orderBook
+	dirty   bool
+}
+
+type saved struct {
+	// Tracks follow the sensors whose home this is, in the order of Plan.Members.
+	Tracks []track
+	// Open lists the periods that may have a missing reading to challenge.
+	Open []roster.Period
+	// Paged is the periods that have a page.
+	Paged track
+}
+
+// Open reads the last checkpoint of a ledger that answers for owned.
+func Open(now roster.Time, plan *roster.Plan, d disk.Disk, authority keys.Authority, owned roster.Span) (*Ledger, error) {
+	l := &Ledger{plan: plan, disk: d, ring: authority.Ring(),
+		owned: owned, homes: plan.Widen(owned, plan.Reach), places: plan.Widen(owned, 2*plan.Reach)}
+	l.districts = make([]district, l.places.Len())
+	if blob := d.Get(floorKey); blob != nil {
+		l.floor = roster.Period(binary.BigEndian.Uint32(blob))
+	}
+	for s := range l.places.All {
+		dist := l.district(s)
+		dist.pages = map[roster.Period]*page{}
+		if blob := d.Get(key(tableDistrict, s)); blob != nil {
+			if err := codec.DecodeOwn(blob, &dist.saved); err != nil {
+				return nil, fmt.Errorf("the ledger of subregion %d is damaged: %w", s, err)
+			}
+		}
+		l.loadSegments(s)
+		if l.homes.Contains(s) {
+			l.watchMembers(s)
+		}
+		recent := run{l.firstRecent(now), plan.PeriodAt(now) + 1}
+		d.Scan(pageKey(s, recent.First), pageKey(s, recent.Last+1), func(k, blob []byte) bool {
+			period := roster.Period(binary.BigEndian.Uint32(k[3:]))
+			dist.pages[period] = decodePage(blob)
+			l.skimPage(pageID{s, period}, dist.pages[period])
+			return true
+		})
+		l.checkPages(s, recent)
+	}
+	return l, nil
+}
+
+func key(table byte, s int) []byte {
+	return binary.BigEndian.AppendUint16(append(make([]byte, 0, 7), table), uint16(s))
+}
+
+func pageKey(s int, p roster.Period) []byte {
+	return binary.BigEndian.AppendUint32(key(tablePage, s), uint32(p))
+}
+
+func (l *Ledger) district(s int) *district { return &l.districts[s-l.places.First] }
+
+func (l *Ledger) firstRecent(now roster.Time) roster.Period {
+	return max(0, l.plan.PeriodAt(now.Add(-Recent)))
+}
+
+// Floor returns the first period that has not expired. It may be called only where the ledger may be changed.
+func (l *Ledger) Floor() roster.Period { return l.floor }
+
+// Unsaved returns how many pages the next Checkpoint will write.
+func (l *Ledger) Unsaved() int { return l.dirtyPages }
+
+// Checkpoint saves the ledger in one write with the caller's record of how
+// far it has read the logs, and drops all but recent pages from memory.
+func (l *Ledger) Checkpoint(now roster.Time, changes ...disk.Change) {
+	changes, l.staged = append(l.staged, changes...), nil
+	// Only this goroutine writes, so encoding needs no lock.
+	for s := range l.places.All {
+		dist := l.district(s)
+		if dist.dirty {
+			changes = append(changes, disk.Change{Key: key(tableDistrict, s), Value: codec.Encode(&dist.saved)})
+			dist.dirty = false
+		}
+		first := len(changes)
+		for period, p := range dist.pages {
+			if p.dirty {
+				changes = append(changes, disk.Change{Key: pageKey(s, period), Value: codec.Encode(p)})
+				p.dirty = false
+			}
+		}
+		slices.SortFunc(changes[first:], func(a, b disk.Change) int { return cmp.Compare(string(a.Key), string(b.Key)) })
+	}
+	l.disk.Write(changes...)
+	l.dirtyPages = 0
+
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	oldest, newest := l.firstRecent(now), l.Ceiling(now)
+	for i := range l.districts {
+		maps.DeleteFunc(l.districts[i].pages, func(p roster.Period, _ *page) bool { return p < oldest || p > newest })
+	}
+}
+
+// Expire forgets the periods that ended by the horizon.
+func (l *Ledger) Expire(horizon roster.Time) {
+	floor := l.plan.PeriodAt(horizon)
+	if floor <= l.floor {
+		return
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	spanEnded := floor/l.plan.SpanPeriods() > l.floor/l.plan.SpanPeriods()
+	l.floor = floor
+	changes := []disk.Change{{Key: floorKey, Value: binary.BigEndian.AppendUint32(nil, uint32(floor))}}
+	for s := range l.places.All {
+		dist := l.district(s)
+		changes = append(changes, disk.Change{Key: pageKey(s, 0), End: pageKey(s, floor)})
+		maps.DeleteFunc(dist.pages, func(p roster.Period, _ *page) bool { return p < floor })
+		dist.Open = slices.DeleteFunc(dist.Open, func(p roster.Period) bool { return p < floor })
+		dist.Paged.expire(floor)
+		for i := range dist.Tracks {
+			dist.Tracks[i].expire(floor)
+		}
+	}
+	l.disk.Write(changes...)
+	if spanEnded {
+		l.expireSegments()
+	}
+}

@@ -1,0 +1,210 @@
+package ledger
+
+import (
+	"cmp"
+	"slices"
+
+	"example.com/levee/internal/proto/report"
+	"example.com/levee/internal/proto/roster"
+)
+
+// No order changes the past. A retirement excuses the slots from its order to
+// the next enrolment, and only if the sensor is heard in none of them: one that
+// is heard was measuring all along, and what else it measured is missing.
+
+// Verb is what an order does. It is a stored format.
+type Verb uint8
+
+// The verbs. Of two orders given at the same instant, the later verb counts.
+const (
+	Retire Verb = iota + 1
+	Enroll
+	// Void ends the retirements that stand at its time, as if they had never
+	// been ordered. The control center gives it when it hears the sensor, so that
+	// the excuse stays void once that report has expired.
+	Void
+	// Revoke excuses every slot from its first, whatever is ordered or heard.
+	Revoke
+)
+
+// Order changes which slots a sensor owes. It is a stored format.
+type Order struct {
+	Sensor roster.SensorID
+	Verb   Verb
+	// At is when it was given. Orders count in this sequence, however they arrive.
+	At roster.Time
+	// First is the first slot that it governs.
+	First roster.Period
+}
+
+// orderBook is the orders about one sensor, and what follows from them.
+type orderBook struct {
+	member int
+	orders []Order
+	// enrolled is the first slot of the first enrolment, or MaxPeriods.
+	enrolled roster.Period
+	// revoked is the first slot of a revocation, or MaxPeriods.
+	revoked roster.Period
+	// retirements are those that no order has made void, earliest first.
+	retirements []retirement
+	// excused has the slots of those in which the sensor has not been heard.
+	excused []run
+}
+
+type retirement struct {
+	run
+	ordered roster.Time
+}
+
+func (b *orderBook) add(o Order) {
+	if slices.Contains(b.orders, o) {
+		return
+	}
+	b.orders = append(b.orders, o)
+	slices.SortFunc(b.orders, func(x, y Order) int {
+		return cmp.Or(cmp.Compare(x.At, y.At), cmp.Compare(x.Verb, y.Verb), cmp.Compare(x.First, y.First))
+	})
+	// Going backwards, each retirement meets what became of it before itself.
+	b.retirements, b.enrolled = nil, roster.MaxPeriods
+	first, void := roster.Period(roster.MaxPeriods), false
+	b.revoked = roster.MaxPeriods
+	for _, o := range b.orders {
+		if o.Verb == Revoke {
+			b.revoked = min(b.revoked, o.First)
+		}
+	}
+	for _, o := range slices.Backward(b.orders) {
+		if o.Verb == Revoke {
+			continue
+		}
+		if o.Verb == Void {
+			void = true
+			continue
+		}
+		// An order that waited somewhere takes effect no later than those given after it.
+		first = min(first, o.First)
+		if o.Verb == Enroll {
+			b.enrolled, void = first, false
+			continue
+		}
+		r := retirement{run{first, roster.MaxPeriods}, o.At}
+		if end := min(b.enrolled, b.revoked); end < roster.MaxPeriods {
+			r.Last = end - 1
+		}
+		if !void && !r.empty() {
+			b.retirements = append(b.retirements, r)
+		}
+	}
+	slices.Reverse(b.retirements)
+}
+
+// review works out which retirements the sensor's track leaves standing.
+func (b *orderBook) review(t track) {
+	b.excused = b.excused[:0]
+	for _, r := range b.retirements {
+		if !t.heardIn(r.run) {
+			b.excused = append(b.excused, r.run)
+		}
+	}
+	if b.revoked < roster.MaxPeriods {
+		b.excused = append(b.excused, run{b.revoked, roster.MaxPeriods})
+	}
+}
+
+// NewOrder makes an order that was given at one time and is carried out now.
+func (l *Ledger) NewOrder(given, now roster.Time, id roster.SensorID, verb Verb) Order {
+	home, member := l.plan.Home(id)
+	dist := l.district(home)
+	if book := dist.orders[id]; book != nil && given == now {
+		// It has not waited, so it follows every order known, whichever clock dated that.
+		given = max(given, book.orders[len(book.orders)-1].At+1)
+	}
+	due := l.plan.LastDue(id, max(now, l.Reported()))
+	if last := dist.Tracks[member].last(); verb == Retire && last != nil && last.Period > due {
+		due++ // the sensor's clock is a little ahead of this one
+	}
+	return Order{Sensor: id, Verb: verb, At: given, First: due + 1}
+}
+
+// Overtaken reports whether an operator is known to have ordered otherwise since.
+func (l *Ledger) Overtaken(o Order) bool {
+	home, _ := l.plan.Home(o.Sensor)
+	book := l.district(home).orders[o.Sensor]
+	return book != nil && slices.ContainsFunc(book.orders, func(later Order) bool {
+		return later.At > o.At && later.Verb != o.Verb && later.Verb != Void
+	})
+}
+
+// Obey applies an order. Orders are not checkpointed: the caller keeps them.
+func (l *Ledger) Obey(o Order) {
+	home, member := l.plan.Home(o.Sensor)
+	if !l.homes.Contains(home) {
+		return
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	dist := l.district(home)
+	if dist.orders[o.Sensor] == nil {
+		dist.orders[o.Sensor] = &orderBook{member: member}
+	}
+	dist.orders[o.Sensor].add(o)
+	l.rewatch(dist, o.Sensor, member)
+}
+
+// Voids returns a Void order for each retirement that the testimony
+// contradicts, if the sensor's home is owned.
+func (l *Ledger) Voids(all []Testimony) (orders []Order) {
+	check := func(slot roster.Slot, until roster.Period) {
+		home, _ := l.plan.Home(slot.Sensor)
+		if !l.owned.Contains(home) || l.district(home).orders[slot.Sensor] == nil {
+			return
+		}
+		for _, r := range l.district(home).orders[slot.Sensor].retirements {
+			void := Order{Sensor: slot.Sensor, Verb: Void, At: r.ordered}
+			if r.First <= slot.Period && until <= r.Last && !slices.Contains(orders, void) {
+				orders = append(orders, void)
+			}
+		}
+	}
+	for _, t := range all {
+		if t.HasReading {
+			check(t.Slot, t.Period)
+		} else if !t.Revoked {
+			// It was made between this slot and the next, so perhaps after an enrolment.
+			check(t.Slot, t.Period+1)
+		}
+		for _, claims := range [...][]report.Claim{t.Earlier, t.Witnessed} {
+			for _, c := range claims {
+				check(c.Slot, c.Period)
+			}
+		}
+	}
+	return orders
+}
+
+// inService returns a whole run of silence without the time in which a spare
+// had been neither enrolled nor heard.
+func (l *Ledger) inService(book *orderBook, id roster.SensorID, quiet run) run {
+	if l.plan.Spare(id) && quiet.First == 0 {
+		quiet.First = roster.MaxPeriods
+		if book != nil {
+			quiet.First = book.enrolled
+		}
+	}
+	return quiet
+}
+
+// owed yields, in order, the parts of a run that no retirement excuses.
+func (b *orderBook) owed(r run, yield func(run)) {
+	if b != nil {
+		for _, excused := range b.excused {
+			if before := r.within(run{0, excused.First - 1}); !before.empty() {
+				yield(before)
+			}
+			r.First = max(r.First, excused.Last+1)
+		}
+	}
+	if !r.empty() {
+		yield(r)
+	}
+}

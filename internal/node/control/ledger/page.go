@@ -1,0 +1,176 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"time"
+
+	"example.com/levee/internal/proto/codec"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/segment"
+	"example.com/levee/internal/proto/signedlog"
+)
+
+// page is the authentic readings taken in one subregion in one period.
+type page struct {
+	Rows [roster.Kinds]rows `cbor:"1,keyasint"`
+	// Notes are the few readings that are missing or withheld, in order of place.
+	Notes []note `cbor:"2,keyasint,omitempty"`
+	// Conflicts are the sensors that gave more than one version of their slot.
+	Conflicts []roster.SensorID `cbor:"3,keyasint,omitempty"`
+	dirty     bool
+	// shared is set if the page is not the ledger's own to change: it is empty, or from segments.
+	shared bool
+}
+
+// place is a slot's position in its page: phase in milliseconds, then sensor.
+// Places sort by time.
+type place uint64
+
+func placeOf(plan *roster.Plan, id roster.SensorID) place {
+	return place(plan.Phase(id)/time.Millisecond)<<24 | place(id)
+}
+
+func (p place) sensor() roster.SensorID { return roster.SensorID(p & 0xffffff) }
+func (p place) millis() int64           { return int64(p >> 24) }
+
+// row is a place, a report's X and a value in one word, so that a query scans little memory.
+type row uint64
+
+func rowOf(p place, x uint8, v roster.Value) row { return row(p)<<24 | row(x)<<16 | row(uint16(v)) }
+
+func (r row) place() place        { return place(r >> 24) }
+func (r row) x() uint8            { return uint8(r >> 16) }
+func (r row) value() roster.Value { return roster.Value(r) }
+
+// rows are sorted and distinct.
+type rows []row
+
+// from returns the index of the first row at or after a place.
+func (rs rows) from(p place) int {
+	i, _ := slices.BinarySearch(rs, rowOf(p, 0, 0))
+	return i
+}
+
+// at returns the versions delivered for one slot.
+func (rs rows) at(p place) rows {
+	rs = rs[rs.from(p):]
+	n := 0
+	for n < len(rs) && rs[n].place() == p {
+		n++
+	}
+	return rs[:n]
+}
+
+const rowSize = 8
+
+// MarshalBinary packs the rows.
+func (rs rows) MarshalBinary() ([]byte, error) {
+	b := make([]byte, 0, len(rs)*rowSize)
+	for _, r := range rs {
+		b = binary.LittleEndian.AppendUint64(b, uint64(r))
+	}
+	return b, nil
+}
+
+// UnmarshalBinary unpacks the rows.
+func (rs *rows) UnmarshalBinary(b []byte) error {
+	*rs = make(rows, len(b)/rowSize)
+	for i := range *rs {
+		(*rs)[i] = row(binary.LittleEndian.Uint64(b[i*rowSize:]))
+	}
+	return nil
+}
+
+// note is a reading that an answer may have to list as a gap.
+type note struct {
+	Place place       `cbor:"1,keyasint"`
+	Band  roster.Band `cbor:"2,keyasint"`
+	// Witnesses carried its digest. They are dropped with the note when a
+	// missing reading arrives, and read from the logs again if it is withheld.
+	Witnesses []roster.SensorID `cbor:"3,keyasint,omitempty"`
+	// Denial names the signed replies to its challenge, once there are any.
+	Denial *Denial `cbor:"4,keyasint,omitempty"`
+	// Proof is the office batch that proves it withheld. Value is then known,
+	// and the page has its row.
+	Proof *signedlog.Head `cbor:"5,keyasint,omitempty"`
+	Value roster.Value    `cbor:"6,keyasint,omitempty"`
+}
+
+// Denial names a challenge that primary and backup answered without the reading.
+type Denial = segment.Denial
+
+func (n *note) missing() bool { return n.Proof == nil }
+
+// notesAt returns the bounds of one slot's notes.
+func (p *page) notesAt(at place) (first, end int) {
+	first, _ = slices.BinarySearchFunc(p.Notes, at, func(n note, at place) int { return int(n.Place) - int(at) })
+	for end = first; end < len(p.Notes) && p.Notes[end].Place == at; end++ {
+	}
+	return first, end
+}
+
+// missingAt returns the index of the note for a missing reading, or -1.
+func (p *page) missingAt(at place, band roster.Band) int {
+	for i, end := p.notesAt(at); i < end; i++ {
+		if p.Notes[i].missing() && p.Notes[i].Band == band {
+			return i
+		}
+	}
+	return -1
+}
+
+// versions counts the distinct readings claimed for one slot.
+func (p *page) versions(kind roster.Kind, at place) int {
+	count := len(p.Rows[kind].at(at))
+	for i, end := p.notesAt(at); i < end; i++ {
+		if p.Notes[i].missing() {
+			count++
+		}
+	}
+	return count
+}
+
+func decodePage(blob []byte) *page {
+	p := new(page)
+	if err := codec.DecodeOwn(blob, p); err != nil {
+		panic(fmt.Errorf("a ledger page is damaged: %w", err))
+	}
+	return p
+}
+
+var emptyPage = page{shared: true}
+
+// read returns a page that the caller must not change. It holds a lock.
+func (l *Ledger) read(s int, period roster.Period) *page {
+	if p := l.district(s).pages[period]; p != nil {
+		return p
+	}
+	if period >= l.floor && !l.district(s).hasPage(period) {
+		if all := l.sealed(l.spanAt(s, period)); all != nil {
+			return all.page(period)
+		}
+	}
+	if blob := l.disk.Get(pageKey(s, period)); blob != nil {
+		return decodePage(blob)
+	}
+	l.requireNoPage(s, period)
+	return &emptyPage
+}
+
+// edit returns a page to change. The caller holds the write lock.
+func (l *Ledger) edit(s int, period roster.Period) *page {
+	l.unskim(pageID{s, period})
+	p := l.read(s, period)
+	if !p.dirty {
+		if p.shared {
+			p = p.clone()
+			l.district(s).notePage(period)
+		}
+		p.dirty = true
+		l.dirtyPages++
+		l.district(s).pages[period] = p
+	}
+	return p
+}

@@ -1,0 +1,260 @@
+package ledger
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/proto/roster"
+)
+
+// Query selects readings of one kind and range of values, in From < time <= To.
+type Query struct {
+	Kind                roster.Kind
+	Values              roster.Range
+	Filter              Filter
+	From, To, Watermark roster.Time
+	// AllGaps also lists missing readings whose band proves them out of range.
+	AllGaps bool
+}
+
+// chunkPeriods are read under one hold of the lock. Within them each slot is
+// seen in exactly one state; between chunks the audit gets its turn.
+const chunkPeriods = 128
+
+// tally gathers one subregion's part of an answer.
+type tally struct {
+	*Ledger
+	Query
+	Standing
+	answer *api.Answer
+	part   api.Part
+
+	gaps, withheld int
+	// twoFaced is a sensor that gave two versions of a slot in the window.
+	twoFaced *roster.SensorID
+	silent   []silence
+	// excused are the retired sensors, some more than once.
+	excused []roster.SensorID
+	picked  picked
+}
+
+// AppendPart adds subregion s, which the ledger must own, to an answer.
+func (l *Ledger) AppendPart(a *api.Answer, q Query, s int, standing Standing) {
+	_ = l.AppendLongPart(a, q, s, standing, func() error { return nil })
+}
+
+var tallies = sync.Pool{New: func() any { return new(tally) }}
+
+// AppendLongPart is AppendPart for a part that may be too much to do at once. It calls
+// between after each chunk, without the lock. If that fails, the answer is of no use.
+func (l *Ledger) AppendLongPart(a *api.Answer, q Query, s int, standing Standing, between func() error) error {
+	t := tallies.Get().(*tally)
+	defer func() {
+		*t = tally{}
+		tallies.Put(t)
+	}()
+	t.Ledger, t.Query, t.Standing, t.answer, t.part.Subregion = l, q, standing, a, s
+	firstGap := len(a.Gaps)
+	last := l.lastPeriod(&q)
+	for first := max(0, l.plan.PeriodAt(q.From)); first <= last; {
+		first = t.readChunk(run{first, last})
+		if err := between(); err != nil {
+			return err
+		}
+	}
+	t.listSilences()
+	t.part.Retired = t.countExcused()
+	if gaps := a.Gaps[firstGap:]; len(gaps) > 1 {
+		slices.SortStableFunc(gaps, func(a, b api.Gap) int { return cmp.Compare(a.From, b.From) })
+	}
+	t.part.Expected = t.part.Delivered + t.part.WitnessedOnly + t.part.Silent
+	t.part.Label, t.part.Reason = t.label()
+	a.Subregions = append(a.Subregions, t.part)
+	a.Label = t.part.Label.Worse(a.Label)
+	return nil
+}
+
+func (t *tally) countExcused() int {
+	t.excused = slices.DeleteFunc(t.excused, func(id roster.SensorID) bool { return !t.Filter.wants(id) })
+	slices.Sort(t.excused)
+	return len(slices.Compact(t.excused))
+}
+
+// lastPeriod returns the last in the window that can hold a reading, so that a
+// window reaching years ahead costs no more than one that ends now.
+func (l *Ledger) lastPeriod(q *Query) roster.Period {
+	return min(l.plan.PeriodAt(q.To), l.Ceiling(q.Watermark.Add(l.plan.Lag))+1)
+}
+
+// readChunk reads some of the periods from the first on, and returns the one after them.
+func (t *tally) readChunk(periods run) (next roster.Period) {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	t.Facts.Expired = max(t.Facts.Expired, t.plan.PeriodStart(t.floor))
+	next = t.readSummaries(periods.First)
+	if next == periods.First {
+		next = t.readPeriods(periods)
+	}
+	periods.Last = next - 1
+	from := max(t.From, t.plan.PeriodStart(periods.First)-1)
+	to := min(t.To, t.Watermark, t.plan.PeriodStart(periods.Last+1)-1)
+	if from < to {
+		t.silent = t.silences(t.silent, t.part.Subregion, t.Kind, from, to)
+		t.excused = t.retired(t.excused, t.part.Subregion, t.Kind, from, to)
+	}
+	return next
+}
+
+// readPeriods stops at the end of a sealed span, since the next may have a summary that will do.
+func (t *tally) readPeriods(periods run) (next roster.Period) {
+	last := min(periods.Last, periods.First+chunkPeriods-1)
+	if span := t.spanAt(t.part.Subregion, periods.First); len(t.segmentsIn(span)) > 0 {
+		last = min(last, span.Last)
+	}
+	for period := max(periods.First, t.floor); period <= last; period++ {
+		if start := t.plan.PeriodStart(period); !t.readSkim(period, start) {
+			t.readPage(t.read(t.part.Subregion, period), start)
+		}
+	}
+	return last + 1
+}
+
+// upTo returns how many of a page's rows were taken at or before limit.
+func (t *tally) upTo(rs rows, start, limit roster.Time) int {
+	switch {
+	case limit < start:
+		return 0
+	case limit.Sub(start) >= t.plan.Period:
+		return len(rs)
+	}
+	return rs.from(place(limit.Sub(start).Milliseconds()+1) << 24)
+}
+
+func (t *tally) readPage(p *page, start roster.Time) {
+	rs := t.Filter.narrow(t.plan, t.part.Subregion, p.Rows[t.Kind])
+	first, end := t.upTo(rs, start, t.From), t.upTo(rs, start, t.To)
+	if first < end {
+		t.part.Delivered += max(0, min(end, t.upTo(rs, start, t.Watermark))-first)
+		t.appendRows(rs[first:end], start.Millis())
+	}
+	for i := range p.Notes {
+		// A withheld reading has its row, and goes with it if the filter has ruled that out.
+		n := &p.Notes[i]
+		if taken, ok := t.covers(start, n.Place); ok && (n.missing() || len(rs.at(n.Place)) > 0) {
+			t.readNote(n, taken)
+		}
+	}
+	for _, id := range p.Conflicts {
+		if _, ok := t.covers(start, placeOf(t.plan, id)); ok {
+			t.twoFaced = new(id)
+		}
+	}
+}
+
+func (t *tally) appendRows(rs rows, startMillis int64) {
+	readings, subregion := t.answer.Readings, t.part.Subregion
+	for len(rs) > 0 && t.Values.Min <= t.Values.Max {
+		some := rs[:min(len(rs), len(t.picked))]
+		for _, r := range t.picked.from(some, t.Values) {
+			readings = append(readings, api.Reading{Sensor: int(r.place().sensor()), Subregion: subregion,
+				Time: api.Time(startMillis + r.place().millis()), Value: r.value().Float(), KM: t.plan.KM(subregion, r.x())})
+		}
+		rs = rs[len(some):]
+	}
+	t.answer.Readings = readings
+}
+
+// picked is room for the rows that match.
+type picked [128]row
+
+// from picks without a branch: in a flood, no guess at one would be good.
+// Inlined, its counter would not stay in a register.
+//
+//go:noinline
+func (p *picked) from(rs rows, values roster.Range) rows {
+	// One unsigned comparison tests both bounds.
+	low, width := uint16(values.Min), uint16(values.Max-values.Min)
+	var n uint
+	for _, r := range rs {
+		p[n%uint(len(p))] = r
+		if uint16(r)-low <= width {
+			n++
+		}
+	}
+	return p[:n]
+}
+
+// covers reports whether a slot is of the query's kind, sensors and window, and when it was taken.
+func (t *tally) covers(start roster.Time, at place) (roster.Time, bool) {
+	taken := at.taken(start)
+	return taken, t.plan.Kind(at.sensor()) == t.Kind && t.From < taken && taken <= t.To && t.Filter.wants(at.sensor())
+}
+
+func (t *tally) readNote(n *note, taken roster.Time) {
+	band := t.plan.Scales[t.Kind].Range(n.Band)
+	inRange := t.inRange(&t.Query, n)
+	sensor, at := int(n.Place.sensor()), taken.Stamp()
+	slot := roster.Slot{Sensor: n.Place.sensor(), Period: t.plan.PeriodAt(taken)}
+	if taken > t.Watermark {
+		if inRange && n.missing() {
+			t.answer.Pending = append(t.answer.Pending, api.Pending{Sensor: sensor, Subregion: t.part.Subregion, Time: at, Band: edges(band), KM: t.lastKnown(slot)})
+		}
+		return
+	}
+	if n.missing() {
+		t.part.WitnessedOnly++
+	}
+	switch {
+	case !inRange && n.missing():
+		t.part.OutOfRange++
+	case inRange && !n.missing():
+		t.withheld++
+	case inRange:
+		t.gaps++
+	}
+	if inRange || t.AllGaps {
+		gap := api.Gap{Sensor: sensor, Subregion: t.part.Subregion, From: at, To: at, Band: new(edges(band)), KM: t.lastKnown(slot),
+			Witnesses: len(n.Witnesses), Recovered: !n.missing(), OutOfRange: !inRange}
+		if gap.Recovered {
+			gap.Value = new(n.Value.Float())
+		}
+		gap.Cause, gap.Reason = t.cause(n, taken)
+		t.answer.Gaps = append(t.answer.Gaps, gap)
+	}
+}
+
+func edges(r roster.Range) (band api.Band) {
+	if r.Min > roster.MinValue {
+		band[0] = new((r.Min - 1).Float())
+	}
+	if r.Max < roster.MaxValue {
+		band[1] = new(r.Max.Float())
+	}
+	return band
+}
+
+// listSilences makes one gap of each run, joining those that chunks cut in two.
+func (t *tally) listSilences() {
+	t.silent = slices.DeleteFunc(t.silent, func(s silence) bool { return !t.Filter.wants(s.sensor) })
+	if len(t.silent) == 0 {
+		return
+	}
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	slices.SortStableFunc(t.silent, func(a, b silence) int { return cmp.Compare(a.sensor, b.sensor) })
+	for i := 0; i < len(t.silent); {
+		s := t.silent[i]
+		for i++; i < len(t.silent) && t.silent[i].sensor == s.sensor && t.silent[i].First == s.Last+1; i++ {
+			s.Last = t.silent[i].Last
+		}
+		at := func(p roster.Period) api.Time {
+			return t.plan.TimeOf(roster.Slot{Sensor: s.sensor, Period: p}).Stamp()
+		}
+		t.part.Silent += int(s.Last-s.First) + 1
+		t.answer.Gaps = append(t.answer.Gaps, api.Gap{Sensor: int(s.sensor), Subregion: t.part.Subregion,
+			From: at(s.First), To: at(s.Last), Cause: api.Undetermined, Reason: reasonSilent,
+			KM: t.lastKnown(roster.Slot{Sensor: s.sensor, Period: s.First})})
+	}
+}

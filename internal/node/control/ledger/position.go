@@ -1,0 +1,33 @@
+package ledger
+
+import (
+	"sort"
+
+	"example.com/levee/internal/proto/roster"
+)
+
+// lookBack is how many periods known only by their digests are searched for a reading.
+const lookBack = 8
+
+// lastKnown returns the km of the sensor's newest delivered reading at or
+// before a slot, or nil if none is near. The caller holds a lock.
+func (l *Ledger) lastKnown(slot roster.Slot) *float64 {
+	home, member := l.plan.Home(slot.Sensor)
+	t := l.district(home).Tracks[member]
+	i := sort.Search(len(t), func(i int) bool { return t[i].First.Period > slot.Period }) - 1
+	if i < 0 {
+		return nil
+	}
+	if last := t[i].Last; last.Exact && last.Period <= slot.Period {
+		return new(l.plan.KM(int(last.Subregion), last.X))
+	}
+	newest, at := min(slot.Period, t[i].Last.Period), placeOf(l.plan, slot.Sensor)
+	for period := newest; period >= max(l.floor, newest-lookBack); period-- {
+		for s := range l.plan.Around(home).All {
+			if found := l.read(s, period).Rows[l.plan.Kind(slot.Sensor)].at(at); len(found) > 0 {
+				return new(l.plan.KM(s, found[0].x()))
+			}
+		}
+	}
+	return nil
+}

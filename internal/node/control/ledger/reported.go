@@ -1,0 +1,49 @@
+package ledger
+
+import (
+	"slices"
+
+	"example.com/levee/internal/proto/roster"
+)
+
+// Reported returns the time of the newest slot that most of the roster has
+// reported, or 0 if most have reported none. Sensors know the time, so it is in
+// the past whatever any clock says, and no minority of them can make it later.
+// It sorts the roster, and may be called only where the ledger may be changed.
+func (l *Ledger) Reported() roster.Time {
+	var newest []roster.Time
+	for dist, w := range l.owing {
+		var at roster.Time
+		if last := dist.Tracks[w.member].last(); last != nil {
+			at = l.plan.TimeOf(roster.Slot{Sensor: w.id, Period: last.Period})
+		}
+		newest = append(newest, at)
+	}
+	if len(newest) == 0 {
+		return 0
+	}
+	slices.Sort(newest)
+	return newest[(len(newest)-1)/2]
+}
+
+// Roster counts the sensors that Reported consults.
+func (l *Ledger) Roster() (count int) {
+	for range l.owing {
+		count++
+	}
+	return count
+}
+
+// owing yields the sensors of the owned homes that are neither retired nor spare.
+func (l *Ledger) owing(yield func(*district, *watch) bool) {
+	for home := range l.owned.All {
+		dist := l.district(home)
+		for _, watches := range dist.watches {
+			for i := range watches {
+				if watches[i].nextDue != roster.Never && !yield(dist, &watches[i]) {
+					return
+				}
+			}
+		}
+	}
+}

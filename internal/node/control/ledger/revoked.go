@@ -1,0 +1,58 @@
+package ledger
+
+import (
+	"maps"
+	"slices"
+
+	"example.com/levee/internal/proto/report"
+	"example.com/levee/internal/proto/revision"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/signedlog"
+)
+
+// A captured sensor can give a claim any time, so what counts of a revoked one
+// goes by where it stands in the logs, which every replica sees alike.
+
+// Revoke excuses a sensor's later slots for good, and has Examine ignore what it
+// claims beyond the logs' positions. Revocations are not checkpointed: the caller keeps them.
+func (l *Ledger) Revoke(r revision.Revocation) {
+	l.mu.Lock()
+	if l.revoked == nil {
+		l.revoked = map[roster.SensorID][]revision.Revocation{}
+	}
+	l.revoked[r.Sensor] = append(l.revoked[r.Sensor], r)
+	l.mu.Unlock()
+	l.Obey(Order{Sensor: r.Sensor, Verb: Revoke, First: r.First})
+}
+
+// Revoked reports whether a sensor has been revoked.
+func (l *Ledger) Revoked(id roster.SensorID) bool { return l.revoked[id] != nil }
+
+// Ignores reports whether a batch was logged after a sensor had been revoked.
+func (l *Ledger) Ignores(b *signedlog.Batch, id roster.SensorID) bool {
+	return l.Revoked(id) && !slices.ContainsFunc(l.revoked[id], func(r revision.Revocation) bool {
+		return b.Head.Seq <= r.Logged[b.Log.Subregion].Of(b.Head.Incarnation).Seq
+	})
+}
+
+// strike takes out of a batch's testimony what revoked sensors say of themselves.
+func (l *Ledger) strike(b *signedlog.Batch, t *Testimony) {
+	if len(l.revoked) == 0 {
+		return
+	}
+	ignored := func(c report.Claim) bool { return l.Ignores(b, c.Sensor) }
+	t.Witnessed, t.Spoiled = slices.DeleteFunc(t.Witnessed, ignored), slices.DeleteFunc(t.Spoiled, ignored)
+	if t.Revoked = l.Ignores(b, t.Sensor); t.Revoked {
+		t.HasReading, t.Earlier = false, nil
+	}
+}
+
+// RevocationsNear returns those of the sensors that can be in a span's subregions.
+func (l *Ledger) RevocationsNear(span roster.Span) (all []revision.Revocation) {
+	for _, id := range slices.Sorted(maps.Keys(l.revoked)) {
+		if home, _ := l.plan.Home(id); l.plan.Widen(span, l.plan.Reach).Contains(home) {
+			all = append(all, l.revoked[id]...)
+		}
+	}
+	return all
+}

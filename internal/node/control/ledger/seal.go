@@ -1,0 +1,168 @@
+package ledger
+
+import (
+	"maps"
+	"slices"
+
+	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/proto/report"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/segment"
+)
+
+// Unsealed returns, oldest first, a subregion's spans that begin before a period and have pages.
+func (l *Ledger) Unsealed(s int, before roster.Period) (spans []segment.Span) {
+	next := l.floor
+	for _, paged := range l.district(s).Paged {
+		for period := max(next, paged.First.Period); period <= paged.Last.Period && period < before; period = next {
+			span := l.spanAt(s, period)
+			spans, next = append(spans, span), span.Last+1
+		}
+	}
+	return spans
+}
+
+// Draft returns what the pages of a span say and its segments do not, or nil if
+// that is nothing. It drops the pages that add nothing.
+func (l *Ledger) Draft(span segment.Span) *segment.Segment {
+	seg := &segment.Segment{Span: span}
+	for period := max(l.floor, span.First); period <= span.Last; period++ {
+		if !l.district(span.Subregion).hasPage(period) {
+			continue
+		}
+		news := l.read(span.Subregion, period).without(l.plan, l.sealedPage(span.Subregion, period))
+		if news.empty() {
+			l.mu.Lock()
+			l.dropPage(span.Subregion, period)
+			l.mu.Unlock()
+		}
+		news.appendTo(seg, period)
+	}
+	if len(seg.Readings)+len(seg.Notes)+len(seg.Conflicts) == 0 {
+		return nil
+	}
+	seg.Readings = l.bySensor(seg.Readings)
+	return seg
+}
+
+// bySensor puts each sensor's readings together, and the sensors in order of place.
+func (l *Ledger) bySensor(all segment.Readings) segment.Readings {
+	of := map[place]segment.Readings{}
+	for _, r := range all {
+		at := placeOf(l.plan, r.Sensor)
+		of[at] = append(of[at], r)
+	}
+	all = all[:0]
+	for _, at := range slices.Sorted(maps.Keys(of)) {
+		all = append(all, of[at]...)
+	}
+	return all
+}
+
+func (p *page) appendTo(seg *segment.Segment, period roster.Period) {
+	slot := func(id roster.SensorID) roster.Slot { return roster.Slot{Sensor: id, Period: period} }
+	for _, rs := range p.Rows {
+		for _, r := range rs {
+			seg.Readings = append(seg.Readings, segment.Reading{Slot: slot(r.place().sensor()), Value: r.value(), X: r.x()})
+		}
+	}
+	for _, n := range p.Notes {
+		seg.Notes = append(seg.Notes, segment.Note{Slot: slot(n.Place.sensor()), Band: n.Band,
+			Witnesses: slices.Sorted(slices.Values(n.Witnesses)), Denial: n.Denial, Proof: n.Proof, Value: n.Value})
+	}
+	for _, id := range p.Conflicts {
+		seg.Conflicts = append(seg.Conflicts, slot(id))
+	}
+}
+
+// TellsOfSpare reports whether a segment shows a spare to have been heard before
+// any enrolment. It owes readings from then on, and only that segment may say so.
+func (l *Ledger) TellsOfSpare(seg *segment.Segment) bool {
+	unenrolled := func(slot roster.Slot) bool {
+		if !l.plan.Spare(slot.Sensor) {
+			return false
+		}
+		home, _ := l.plan.Home(slot.Sensor)
+		book := l.district(home).orders[slot.Sensor]
+		return book == nil || slot.Period < book.enrolled
+	}
+	return slices.ContainsFunc(seg.Readings, func(r segment.Reading) bool { return unenrolled(r.Slot) }) ||
+		slices.ContainsFunc(seg.Notes, func(n segment.Note) bool { return unenrolled(n.Slot) })
+}
+
+// Adopt enters a segment that is in the disk's segment.Store, as Enter would the
+// reports behind it. It returns the segment, or nil if it has no use for it.
+func (l *Ledger) Adopt(now roster.Time, id segment.ID) (_ *segment.Segment, conflicts []report.Claim) {
+	s := id.Subregion
+	if !l.places.Contains(s) || id.Last < l.floor || l.Adopted(id) {
+		return nil, nil
+	}
+	seg := l.load(id)
+	if len(seg.Batches) > 0 {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.district(s).evidence.add(id)
+		l.staged = append(l.staged, disk.Change{Key: id.Key(tableAdopted), Value: []byte{1}})
+		return seg, nil
+	}
+	brought := l.unpack(seg)
+	all := l.joined(l.sealed(id.Span), brought)
+	summaries := l.summarise(all)
+
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	first := max(l.floor, id.First)
+	var news []*page
+	for period := first; period <= id.Last; period++ {
+		news = append(news, l.adoptPage(s, period, brought.page(period), all.page(period)))
+	}
+	l.district(s).segments.add(id)
+	l.spans.put(all)
+	l.disk.Write(summaries...)
+	l.staged = append(l.staged, disk.Change{Key: id.Key(tableAdopted), Value: []byte{}})
+
+	w := writer{Ledger: l}
+	for i, p := range news {
+		w.addedPage(s, first+roster.Period(i), p)
+	}
+	return seg, w.finish(now)
+}
+
+// adoptPage keeps a period's own page, if it has one, ahead of its segments or
+// drops it. It returns what the ledger has not known until now.
+func (l *Ledger) adoptPage(s int, period roster.Period, brought, all *page) (news *page) {
+	known := l.read(s, period)
+	news = brought.without(l.plan, known)
+	if !news.empty() {
+		l.unskim(pageID{s, period})
+	}
+	switch {
+	case known.shared:
+	case known.without(l.plan, all).empty():
+		l.dropPage(s, period)
+	case !news.empty():
+		l.edit(s, period).add(l.plan, news)
+	}
+	return news
+}
+
+// addedPage follows up each version in a page that has just been added.
+func (w *writer) addedPage(s int, period roster.Period, p *page) {
+	heard := func(at place, band roster.Band, f fix) {
+		if slot := (roster.Slot{Sensor: at.sensor(), Period: period}); w.concerns(slot) {
+			w.account(report.Claim{Slot: slot, Band: band, Subregion: s}, f)
+		}
+	}
+	for kind, rs := range p.Rows {
+		for _, r := range rs {
+			// Segments do not say where across the levee a reading was taken.
+			heard(r.place(), w.plan.Scales[kind].Band(r.value()), fix{Period: period, Subregion: uint16(s), X: r.x(), Y: 128, Exact: true})
+		}
+	}
+	for _, n := range p.Notes {
+		heard(n.Place, n.Band, fix{Period: period, Subregion: uint16(s)})
+		if n.missing() && n.Denial == nil {
+			w.reopen(s, period)
+		}
+	}
+}

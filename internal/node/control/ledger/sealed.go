@@ -1,0 +1,200 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/segment"
+	"example.com/levee/internal/proto/signedlog"
+)
+
+// A period that has no page of its own is read from its span's segments. To
+// change it, the ledger first copies it into a page. So a page always says all
+// that the segments do, and it goes again once they say all that it does.
+
+// tableAdopted lists the segments that the saved tracks include: see segment.ID.Key.
+// The value is empty, or one byte for a segment of evidence, which queries need not read.
+const tableAdopted = 'H'
+
+// cachedSpans has room for those that one log's batches can speak of.
+const cachedSpans = 16
+
+// spanSegments has a subregion's segments by their span's last period.
+type spanSegments map[roster.Period][]segment.ID
+
+// add keeps a span's segments in order of hash, so that a restart joins them alike.
+func (m spanSegments) add(id segment.ID) {
+	at, _ := slices.BinarySearchFunc(m[id.Last], id, segment.Compare)
+	m[id.Last] = slices.Insert(m[id.Last], at, id)
+}
+
+func (m spanSegments) expire(floor roster.Period) {
+	maps.DeleteFunc(m, func(last roster.Period, _ []segment.ID) bool { return last < floor })
+}
+
+// sealedSpan is the union of a span's segments. It is immutable.
+type sealedSpan struct {
+	segment.Span
+	pages []page
+}
+
+func (s *sealedSpan) page(period roster.Period) *page { return &s.pages[period-s.First] }
+
+// spanCache holds the spans that were decoded last, the latest first. Readers share it.
+type spanCache struct {
+	mu    sync.Mutex
+	spans []*sealedSpan
+}
+
+func (c *spanCache) get(span segment.Span) *sealedSpan {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if i := slices.IndexFunc(c.spans, func(s *sealedSpan) bool { return s.Span == span }); i >= 0 {
+		return c.spans[i]
+	}
+	return nil
+}
+
+func (c *spanCache) put(s *sealedSpan) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	others := slices.DeleteFunc(c.spans, func(other *sealedSpan) bool { return other.Span == s.Span })
+	c.spans = slices.Insert(others[:min(len(others), cachedSpans-1)], 0, s)
+}
+
+func (l *Ledger) store() segment.Store { return segment.Store{Disk: l.disk} }
+
+func (l *Ledger) spanAt(s int, period roster.Period) segment.Span {
+	return segment.SpanAt(l.plan, s, period)
+}
+
+// segmentsIn returns the segments of readings that the ledger has adopted for a span.
+func (l *Ledger) segmentsIn(span segment.Span) []segment.ID {
+	return l.district(span.Subregion).segments[span.Last]
+}
+
+// evidenceIn returns the segments of original batches that the ledger has adopted for a span.
+func (l *Ledger) evidenceIn(span segment.Span) []segment.ID {
+	return l.district(span.Subregion).evidence[span.Last]
+}
+
+// Adopted reports whether the ledger has taken a segment in.
+func (l *Ledger) Adopted(id segment.ID) bool {
+	return slices.Contains(l.segmentsIn(id.Span), id) || slices.Contains(l.evidenceIn(id.Span), id)
+}
+
+// sealed returns what a span's segments say, or nil if it has none. The caller holds a lock.
+func (l *Ledger) sealed(span segment.Span) *sealedSpan {
+	ids := l.segmentsIn(span)
+	if len(ids) == 0 {
+		return nil
+	}
+	all := l.spans.get(span)
+	if all != nil {
+		return all
+	}
+	for _, id := range ids {
+		all = l.joined(all, l.unpack(l.load(id)))
+	}
+	l.spans.put(all)
+	return all
+}
+
+// sealedPage returns what the segments say of a period. The caller holds a lock.
+func (l *Ledger) sealedPage(s int, period roster.Period) *page {
+	if all := l.sealed(l.spanAt(s, period)); all != nil {
+		return all.page(period)
+	}
+	return &emptyPage
+}
+
+// load stops the process as damaged unless the disk has the very segment.
+func (l *Ledger) load(id segment.ID) *segment.Segment {
+	signed := l.store().Get(id)
+	seg, err := segment.Decode(signed)
+	if err != nil || !id.Names(signed) {
+		l.disk.Damaged(fmt.Errorf("the ledger of subregion %d lacks its segment of period %d", id.Subregion, id.First))
+	}
+	return seg
+}
+
+func (l *Ledger) unpack(seg *segment.Segment) *sealedSpan {
+	s := &sealedSpan{Span: seg.Span, pages: make([]page, seg.Last-seg.First+1)}
+	for i := range s.pages {
+		s.pages[i].shared = true
+		for kind := range s.pages[i].Rows {
+			s.pages[i].Rows[kind] = make(rows, 0, len(seg.Readings)/len(s.pages)*6/10)
+		}
+	}
+	at := placeOf(l.plan, 0)
+	for _, r := range seg.Readings {
+		if r.Sensor != at.sensor() {
+			at = placeOf(l.plan, r.Sensor)
+		}
+		rs := &s.page(r.Period).Rows[l.plan.Kind(r.Sensor)]
+		*rs = append(*rs, rowOf(at, r.X, r.Value))
+	}
+	for i := range s.pages {
+		for _, rs := range s.pages[i].Rows {
+			slices.Sort(rs) // quick, since Draft's are in order
+		}
+	}
+	for _, n := range seg.Notes {
+		p, at := s.page(n.Slot.Period), placeOf(l.plan, n.Slot.Sensor)
+		_, end := p.notesAt(at)
+		p.Notes = slices.Insert(p.Notes, end, note{at, n.Band, n.Witnesses, n.Denial, n.Proof, n.Value})
+	}
+	for _, slot := range seg.Conflicts {
+		s.page(slot.Period).Conflicts = append(s.page(slot.Period).Conflicts, slot.Sensor)
+	}
+	return s
+}
+
+// joined returns the union of a span so far, which may be nil, and one more segment.
+func (l *Ledger) joined(all, more *sealedSpan) *sealedSpan {
+	if all == nil {
+		return more
+	}
+	both := &sealedSpan{all.Span, slices.Clone(all.pages)}
+	for i := range both.pages {
+		if !more.pages[i].empty() {
+			p := all.pages[i].clone()
+			p.add(l.plan, &more.pages[i])
+			both.pages[i], both.pages[i].shared = *p, true
+		}
+	}
+	return both
+}
+
+// loadSegments reads which segments the last checkpoint includes.
+func (l *Ledger) loadSegments(s int) {
+	dist := l.district(s)
+	dist.segments, dist.evidence = spanSegments{}, spanSegments{}
+	l.disk.Scan(segment.SpanKey(tableAdopted, s, l.floor), disk.End(key(tableAdopted, s)), func(k, value []byte) bool {
+		id := segment.ID{Span: l.spanAt(s, roster.Period(binary.BigEndian.Uint32(k[3:]))), Hash: signedlog.Hash(k[7:])}
+		if len(value) == 0 {
+			dist.segments.add(id)
+		} else {
+			dist.evidence.add(id)
+		}
+		return true
+	})
+}
+
+// expireSegments forgets the spans that ended before the floor.
+func (l *Ledger) expireSegments() {
+	for s := range l.places.All {
+		l.district(s).segments.expire(l.floor)
+		l.district(s).evidence.expire(l.floor)
+		for _, table := range [...]byte{tableAdopted, tableSummary + byte(roster.Pressure), tableSummary + byte(roster.Moisture),
+			tableTotals + byte(roster.Pressure), tableTotals + byte(roster.Moisture)} {
+			disk.Clear(l.disk, segment.SpanKey(table, s, 0), segment.SpanKey(table, s, l.floor))
+		}
+		l.store().Expire(s, l.floor)
+	}
+}

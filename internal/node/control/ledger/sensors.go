@@ -1,0 +1,67 @@
+package ledger
+
+import (
+	"example.com/levee/api"
+	"example.com/levee/internal/proto/roster"
+)
+
+// Sensors describes the sensors of one home. One is silent if it owes a slot
+// at or before the watermark and has not been heard since.
+func (l *Ledger) Sensors(home int, watermark roster.Time) []api.Sensor {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	dist := l.district(home)
+	var all []api.Sensor
+	for _, id := range l.plan.Members(home) {
+		all = append(all, l.describe(dist, id, watermark))
+	}
+	return all
+}
+
+func (l *Ledger) describe(dist *district, id roster.SensorID, watermark roster.Time) api.Sensor {
+	home, member := l.plan.Home(id)
+	kind := l.plan.Kind(id)
+	s := api.Sensor{Sensor: int(id), Kind: kind.String(), State: "reporting", Home: home, Subregion: home}
+	seen, across := l.wholeOf(home, 0), 0.5
+	last := dist.Tracks[member].last()
+	if last != nil {
+		seen, s.Subregion = l.sightingOf(id, last), int(last.Subregion)
+		s.LastHeard = new(seen.at.Stamp())
+		if last.Exact {
+			across = (float64(last.Y) + 0.5) / 256
+		}
+	}
+	s.X, s.Y = (seen.west+seen.east)/2, across*l.plan.Width
+	switch due := dist.watches[kind][dist.watchOf[member]].nextDue; {
+	case l.Revoked(id):
+		s.State = "revoked"
+	case due == roster.Never && last == nil && dist.orders[id] == nil:
+		s.State = "spare"
+	case due == roster.Never:
+		s.State = "retired"
+	case due <= watermark:
+		s.State = "silent"
+	}
+	return s
+}
+
+// SilentIn returns the sensors last heard in subregion s that have owed a slot
+// since a given time or longer.
+func (l *Ledger) SilentIn(s int, since roster.Time) (silent []api.Sensor) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	for home := range l.plan.Around(s).All {
+		dist := l.district(home)
+		for _, watches := range dist.watches {
+			for _, w := range watches {
+				if w.nextDue > since {
+					continue
+				}
+				if last := dist.Tracks[w.member].last(); last == nil && home == s || last != nil && int(last.Subregion) == s {
+					silent = append(silent, l.describe(dist, w.id, since))
+				}
+			}
+		}
+	}
+	return silent
+}

@@ -1,0 +1,186 @@
+package ledger
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/proto/roster"
+)
+
+// Stepping is how a series divides its window, and what it counts as over the limit.
+type Stepping struct {
+	// Periods is the length of a step. Steps count from the network's start, so
+	// that a sealed period lies in one and its totals will do.
+	Periods roster.Period
+	Normal  roster.Range
+}
+
+// span returns the numbers of the steps that have a share of from < time <= to.
+func (st Stepping) span(plan *roster.Plan, from, to roster.Time) (first, last int) {
+	at := func(t roster.Time) int { return int(max(0, plan.PeriodAt(t)) / st.Periods) }
+	return at(from.Add(time.Millisecond)), at(to)
+}
+
+// Count returns how many steps a window has.
+func (st Stepping) Count(plan *roster.Plan, from, to roster.Time) int {
+	first, last := st.span(plan, from, to)
+	return last - first + 1
+}
+
+// Steps returns a window's steps, with nothing in them but their times.
+func (st Stepping) Steps(plan *roster.Plan, from, to roster.Time) []api.Step {
+	first, last := st.span(plan, from, to)
+	steps := make([]api.Step, last-first+1)
+	for i := range steps {
+		steps[i].From = plan.PeriodStart(roster.Period(first+i)*st.Periods).Stamp() - 1
+		steps[i].To = plan.PeriodStart(roster.Period(first+i+1)*st.Periods).Stamp() - 1
+	}
+	steps[0].From, steps[len(steps)-1].To = from.Stamp(), to.Stamp()
+	return steps
+}
+
+// stepTally is what one step's figures and label rest on.
+type stepTally struct {
+	totals
+	gaps, withheld, silent, overByBand int
+	twoFaced                           *roster.SensorID
+}
+
+// trendTally gathers one subregion's steps. The tally lends it the window, and judges each label.
+type trendTally struct {
+	tally    tally
+	stepping Stepping
+	// steps[0] has the number first.
+	steps  []stepTally
+	first  int
+	sealed spanTotals
+}
+
+// Trend returns the steps of subregion s, which the ledger must own. The query
+// must be for all values, and end by its watermark. Between is as in AppendLongPart.
+func (l *Ledger) Trend(q Query, st Stepping, s int, standing Standing, between func() error) (api.Trend, error) {
+	tt := trendTally{tally: tally{Ledger: l, Query: q, Standing: standing, part: api.Part{Subregion: s}}, stepping: st}
+	tt.first, _ = st.span(l.plan, q.From, q.To)
+	tt.steps = make([]stepTally, st.Count(l.plan, q.From, q.To))
+	periods := run{max(0, l.plan.PeriodAt(q.From.Add(time.Millisecond))), l.plan.PeriodAt(min(q.To, q.Watermark))}
+	for !periods.empty() {
+		periods.First = tt.readChunk(periods)
+		if err := between(); err != nil {
+			return api.Trend{}, err
+		}
+	}
+	return tt.trend(), nil
+}
+
+func (tt *trendTally) step(period roster.Period) *stepTally {
+	return &tt.steps[int(period/tt.stepping.Periods)-tt.first]
+}
+
+// readChunk reads some of the periods from the first on, and returns the one after them.
+func (tt *trendTally) readChunk(periods run) (next roster.Period) {
+	t := &tt.tally
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	t.Facts.Expired = max(t.Facts.Expired, t.plan.PeriodStart(t.floor))
+	next = max(periods.First, t.floor)
+	for spans, pages := 0, 0; next <= periods.Last && spans < chunkSpans && pages < chunkPeriods/2; spans++ {
+		span := run{next, min(periods.Last, t.spanAt(t.part.Subregion, next).Last)}
+		pages += tt.readSpan(span)
+		next = span.Last + 1
+	}
+	from, to := max(t.From, t.plan.PeriodStart(periods.First)-1), min(t.To, t.Watermark, t.plan.PeriodStart(next)-1)
+	if from < to {
+		t.silent = t.silences(t.silent[:0], t.part.Subregion, t.Kind, from, to)
+		t.excused = t.retired(t.excused, t.part.Subregion, t.Kind, from, to)
+		for _, silent := range t.silent {
+			tt.addSilence(silent)
+		}
+	}
+	return next
+}
+
+func (tt *trendTally) addSilence(s silence) {
+	for length := tt.stepping.Periods; !s.empty() && tt.tally.Filter.wants(s.sensor); {
+		next := min(s.Last+1, (s.First/length+1)*length)
+		tt.step(s.First).silent += int(next - s.First)
+		s.First = next
+	}
+}
+
+// readSpan reads periods of one span, and returns how many of them took their page.
+func (tt *trendTally) readSpan(periods run) (pages int) {
+	t := &tt.tally
+	span := t.spanAt(t.part.Subregion, periods.First)
+	sealed := t.Filter.isZero() && t.readTotals(&tt.sealed, t.Kind, span)
+	for period := periods.First; period <= periods.Last; period++ {
+		if !sealed || !tt.addSealed(period, tt.sealed.Periods[period-span.First]) {
+			tt.addPage(period, t.read(span.Subregion, period))
+			pages++
+		}
+	}
+	return pages
+}
+
+// addSealed reports whether a period's totals were enough.
+func (tt *trendTally) addSealed(period roster.Period, sum totals) (enough bool) {
+	t := &tt.tally
+	enough = t.From < t.plan.PeriodStart(period) && t.plan.PeriodStart(period+1).Add(-time.Millisecond) <= min(t.To, t.Watermark)
+	if enough && tt.stepping.Normal != t.plan.Scales[t.Kind].Normal {
+		sum, enough = sum.recounted(tt.stepping.Normal)
+	}
+	if !enough {
+		return false
+	}
+	tt.step(period).add(sum)
+	if i := slices.IndexFunc(tt.sealed.Noted, func(n notedPage) bool { return n.Period == period }); i >= 0 {
+		tt.addPage(period, &tt.sealed.Noted[i].Page)
+	}
+	return true
+}
+
+func (tt *trendTally) addPage(period roster.Period, p *page) {
+	t, step := &tt.tally, tt.step(period)
+	start, rs := t.plan.PeriodStart(period), t.Filter.narrow(t.plan, t.part.Subregion, p.Rows[t.Kind])
+	if first, end := t.upTo(rs, start, t.From), t.upTo(rs, start, min(t.To, t.Watermark)); first < end {
+		step.add(totalsOf(rs[first:end], tt.stepping.Normal))
+	}
+	for i := range p.Notes {
+		n := &p.Notes[i]
+		switch taken, covered := t.covers(start, n.Place); {
+		case !covered || taken > t.Watermark:
+		case n.missing():
+			step.gaps++
+			if !t.plan.Scales[t.Kind].Range(n.Band).Overlaps(tt.stepping.Normal) {
+				step.overByBand++
+			}
+		case t.Filter.isZero() || len(rs.at(n.Place)) > 0:
+			step.withheld++
+		}
+	}
+	for _, id := range p.Conflicts {
+		if _, covered := t.covers(start, placeOf(t.plan, id)); covered {
+			step.twoFaced = new(id)
+		}
+	}
+}
+
+func (tt *trendTally) trend() api.Trend {
+	t := &tt.tally
+	trend := api.Trend{Subregion: t.part.Subregion, Retired: t.countExcused(), Steps: tt.stepping.Steps(t.plan, t.From, t.To)}
+	figures := make([][3]float64, len(tt.steps))
+	for i, found := range tt.steps {
+		step := &trend.Steps[i]
+		step.Count, step.Over, step.Missing, step.OverByBand = found.count, found.over, found.gaps+found.silent, found.overByBand
+		if found.count > 0 {
+			figures[i] = [3]float64{found.lowest.Float(), math.Round(10*float64(found.sum)/float64(found.count)) / 100, found.highest.Float()}
+			step.Lowest, step.Mean, step.Highest = &figures[i][0], &figures[i][1], &figures[i][2]
+		}
+		t.From, t.To = roster.TimeOf(step.From.UTC()), roster.TimeOf(step.To.UTC())
+		t.gaps, t.withheld, t.part.Silent, t.twoFaced = found.gaps, found.withheld, found.silent, found.twoFaced
+		step.Label, step.Reason = t.label()
+		trend.Label = step.Label.Worse(trend.Label)
+	}
+	return trend
+}

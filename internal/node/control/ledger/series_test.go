@@ -1,0 +1,92 @@
+package ledger_test
+
+import (
+	"math"
+	"reflect"
+	"testing"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/node/control/availability"
+	"example.com/levee/internal/node/control/ledger"
+	"example.com/levee/internal/proto/keys"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/segment"
+)
+
+func carryOn() error { return nil }
+
+// checkSeries holds each step against the answer to a query for all of its readings.
+func checkSeries(t *testing.T, l *ledger.Ledger, plan *roster.Plan, q ledger.Query, st ledger.Stepping, s int, standing ledger.Standing) {
+	t.Helper()
+	q.Values, q.To = roster.AllValues, min(q.To, q.Watermark)
+	if q.From >= q.To {
+		return
+	}
+	trend, _ := l.Trend(q, st, s, standing, carryOn)
+	end, worst := q.From.Stamp(), api.Complete
+	for _, got := range trend.Steps {
+		var a api.Answer
+		one := q
+		one.From, one.To = roster.TimeOf(got.From.UTC()), roster.TimeOf(got.To.UTC())
+		l.AppendPart(&a, one, s, standing)
+		want := stepOf(&a, st.Normal)
+		want.From, want.To = end, got.To
+		if got.From >= got.To || !reflect.DeepEqual(got, want) {
+			t.Fatalf("%+v in steps of %+v:\ngot  %+v\nwant %+v", q, st, got, want)
+		}
+		end, worst = got.To, worst.Worse(got.Label)
+	}
+	if end != q.To.Stamp() || trend.Label != worst || len(trend.Steps) != st.Count(plan, q.From, q.To) {
+		t.Fatalf("%+v: %+v", q, trend)
+	}
+}
+
+func stepOf(a *api.Answer, normal roster.Range) api.Step {
+	part := a.Subregions[0]
+	step := api.Step{Label: part.Label, Reason: part.Reason, Count: len(a.Readings), Missing: part.WitnessedOnly + part.Silent}
+	tenths := 0
+	for i, r := range a.Readings {
+		if i == 0 {
+			step.Lowest, step.Highest = new(r.Value), new(r.Value)
+		}
+		tenths += int(roster.ValueOf(r.Value))
+		*step.Lowest, *step.Highest = min(*step.Lowest, r.Value), max(*step.Highest, r.Value)
+		step.Mean = new(math.Round(10*float64(tenths)/float64(i+1)) / 100)
+		if !normal.Contains(roster.ValueOf(r.Value)) {
+			step.Over++
+		}
+	}
+	for _, g := range a.Gaps {
+		if b := g.Band; b != nil && !g.Recovered && (b[0] != nil && *b[0] >= normal.Max.Float() || b[1] != nil && *b[1] < normal.Min.Float()) {
+			step.OverByBand++
+		}
+	}
+	return step
+}
+
+func TestASealedSeriesNeedsOnlyTheTotals(t *testing.T) {
+	pages, sealed := newHours(t, 3, true), newHours(t, 3, false)
+	for _, seg := range pages.drafts() {
+		adopt(sealed.Ledger, sealed.disk, sealed.now, seg)
+	}
+	plan, standing := pages.plan, ledger.Standing{Facts: availability.Sound()}
+	alarming := plan.Scales[roster.Pressure].Normal
+	q := ledger.Query{Values: roster.AllValues, From: plan.Start + 45e9, To: pages.now - 7e9, Watermark: pages.now}
+	for _, st := range []ledger.Stepping{{Periods: 7, Normal: alarming}, {Periods: 250, Normal: roster.Range{Min: 100, Max: 950}}} {
+		checkSeries(t, sealed.Ledger, plan, q, st, 0, standing)
+	}
+	narrow := q
+	narrow.Filter = ledger.Filter{Sensors: api.SensorSet{{10, 90}}, KM: &api.KMRange{From: 0.1, To: 0.3}}
+	checkSeries(t, sealed.Ledger, plan, narrow, ledger.Stepping{Periods: 20, Normal: alarming}, 0, standing)
+
+	// With the segments themselves gone, only the totals can have answered.
+	segment.Store{Disk: sealed.disk}.Expire(0, roster.MaxPeriods)
+	sealed.Checkpoint(sealed.now)
+	sealed.Ledger, _ = ledger.Open(sealed.now, plan, sealed.disk, keys.Authority{}, roster.Span{Last: 1})
+	q.From, q.To = plan.Start-1e6, pages.now-1e6
+	st := ledger.Stepping{Periods: 2, Normal: alarming}
+	want, _ := pages.Trend(q, st, 0, standing, carryOn)
+	if got, _ := sealed.Trend(q, st, 0, standing, carryOn); want.Label != api.GapsExplained || !reflect.DeepEqual(got, want) {
+		t.Fatalf("the pages give %+v\nthe totals %+v", want, got)
+	}
+}

@@ -1,0 +1,154 @@
+package ledger
+
+import (
+	"iter"
+	"slices"
+	"sort"
+	"time"
+
+	"example.com/levee/internal/proto/roster"
+)
+
+// run is the periods First to Last inclusive.
+type run struct{ First, Last roster.Period }
+
+func (r run) empty() bool { return r.First > r.Last }
+
+func (r run) within(o run) run { return run{max(r.First, o.First), min(r.Last, o.Last)} }
+
+// silence is a run of one sensor's slots of which nothing is known.
+type silence struct {
+	sensor roster.SensorID
+	run
+}
+
+// slotsOf returns a sensor's slots in from < time <= to that have not expired.
+func (l *Ledger) slotsOf(id roster.SensorID, from, to roster.Time) run {
+	return run{max(l.floor, l.plan.LastDue(id, from)+1), l.plan.LastDue(id, to)}
+}
+
+// silences appends the silent slots of a kind, in from < time <= to, that may
+// have been taken in subregion s and that no retirement excuses.
+func (l *Ledger) silences(found []silence, s int, kind roster.Kind, from, to roster.Time) []silence {
+	for home := range l.plan.Around(s).All {
+		dist := l.district(home)
+		if dist.heard[kind].covers(from, to) {
+			continue
+		}
+		for i := range dist.watches[kind] {
+			if w := &dist.watches[kind][i]; !w.covers(from, to) {
+				found = l.silencesOf(found, dist, w, s, l.slotsOf(w.id, from, to))
+			}
+		}
+	}
+	return found
+}
+
+func (l *Ledger) silencesOf(found []silence, dist *district, w *watch, s int, window run) []silence {
+	book := dist.orders[w.id]
+	for q := range dist.Tracks[w.member].quietIn(window) {
+		charged := l.reachable(w.id, q, s).within(window)
+		if l.version1 != nil {
+			found = l.silencesV1(found, w.id, q, s, charged)
+			continue
+		}
+		book.owed(l.inService(book, w.id, q.run).within(charged), func(r run) { found = append(found, silence{w.id, r}) })
+	}
+	return found
+}
+
+// retired appends the sensors with a slot that silences would list, but for a retirement.
+func (l *Ledger) retired(found []roster.SensorID, s int, kind roster.Kind, from, to roster.Time) []roster.SensorID {
+	for home := range l.plan.Around(s).All {
+		dist := l.district(home)
+		for id, book := range dist.orders {
+			if l.plan.Kind(id) != kind || len(book.excused) == 0 {
+				continue
+			}
+			window := l.slotsOf(id, from, to)
+			for q := range dist.Tracks[book.member].quietIn(window) {
+				charged := l.inService(book, id, q.run).within(l.reachable(id, q, s)).within(window)
+				if slices.ContainsFunc(book.excused, func(r run) bool { return !r.within(charged).empty() }) {
+					found = append(found, id)
+				}
+			}
+		}
+	}
+	return found
+}
+
+// quiet is a whole run of silence, between two fixes. Either may be nil.
+type quiet struct {
+	run
+	before, after *fix
+}
+
+// quietIn yields the runs of silence that can reach into a window.
+func (t track) quietIn(window run) iter.Seq[quiet] {
+	return func(yield func(quiet) bool) {
+		// Silence i is the one before t[i].
+		for i := sort.Search(len(t), func(i int) bool { return t[i].First.Period > window.First }); i <= len(t); i++ {
+			q := quiet{run: run{0, roster.MaxPeriods - 1}}
+			if i > 0 {
+				q.before, q.First = &t[i-1].Last, t[i-1].Last.Period+1
+			}
+			if i < len(t) {
+				q.after, q.Last = &t[i].First, t[i].First.Period-1
+			}
+			if q.First > window.Last || !yield(q) {
+				return
+			}
+		}
+	}
+}
+
+// sighting is a stretch of levee, in metres, that held a sensor at some time.
+type sighting struct {
+	west, east float64
+	at         roster.Time
+}
+
+func (l *Ledger) wholeOf(s int, at roster.Time) sighting {
+	return sighting{float64(s) * l.plan.Length, float64(s+1) * l.plan.Length, at}
+}
+
+func (l *Ledger) sightingOf(id roster.SensorID, f *fix) sighting {
+	seen := l.wholeOf(int(f.Subregion), l.plan.TimeOf(roster.Slot{Sensor: id, Period: f.Period}))
+	if step := l.plan.Length / 256; f.Exact {
+		seen.west += float64(f.X) * step
+		seen.east = seen.west + step
+	}
+	return seen
+}
+
+// travel returns the least time that a sensor needs between two stretches.
+func (l *Ledger) travel(a, b sighting) time.Duration {
+	const (
+		slack   = 2.0 // metres, for rounding
+		forever = 1e9 // seconds
+	)
+	metres := max(a.west-b.east, b.west-a.east) - slack
+	if metres <= 0 {
+		return 0
+	}
+	return time.Duration(min(metres/l.plan.TopSpeed, forever) * float64(time.Second))
+}
+
+// reachable returns the periods of a silence in which the sensor, at its top
+// speed, can have been in subregion s.
+func (l *Ledger) reachable(id roster.SensorID, q quiet, s int) run {
+	home, _ := l.plan.Home(id)
+	left := l.wholeOf(home, l.plan.Start)
+	if q.before != nil {
+		left = l.sightingOf(id, q.before)
+	}
+	here := l.wholeOf(s, 0)
+	r := run{l.plan.LastDue(id, left.at.Add(l.travel(left, here))-1) + 1, roster.MaxPeriods - 1}
+	if q.after != nil {
+		// A second fix narrows things down, unless the two cannot both be true.
+		if back := l.sightingOf(id, q.after); l.travel(left, back) <= back.at.Sub(left.at) {
+			r.Last = l.plan.LastDue(id, back.at.Add(-l.travel(here, back)))
+		}
+	}
+	return r.within(q.run)
+}

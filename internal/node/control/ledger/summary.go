@@ -1,0 +1,138 @@
+package ledger
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/proto/codec"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/segment"
+)
+
+// A query for the highest readings of a month reads one summary for each span,
+// and decodes only the spans that have more of those than a summary lists.
+
+// tableSummary, plus a kind, holds summaries: see segment.SpanKey.
+const tableSummary = 'U'
+
+const (
+	summaryRows = 48
+	// chunkSpans are read under one hold of the lock.
+	chunkSpans = 64
+)
+
+// summary stands in for one kind's share of a sealed span.
+type summary struct {
+	_ struct{} `cbor:",toarray"`
+	// Top is the highest rows, in order of time. Offsets has each one's period, counted from the span's first.
+	Top     rows
+	Offsets []byte
+	// Rest counts the other rows, whose values are all in RestRange.
+	Rest      int
+	RestRange roster.Range
+	// Noted is the pages that have notes or conflicts, without their rows.
+	Noted []notedPage
+}
+
+type notedPage struct {
+	_      struct{} `cbor:",toarray"`
+	Period roster.Period
+	Page   page
+}
+
+func summaryKey(kind roster.Kind, span segment.Span) []byte {
+	return segment.SpanKey(tableSummary+byte(kind), span.Subregion, span.Last)
+}
+
+// summarise returns the writes that store a span's summaries and totals.
+func (l *Ledger) summarise(all *sealedSpan) (changes []disk.Change) {
+	for kind := range roster.Kind(roster.Kinds) {
+		s, cut := summary{RestRange: roster.Range{Min: roster.MaxValue, Max: roster.MinValue}}, all.cut(kind)
+		for i := range all.pages {
+			p := &all.pages[i]
+			for _, r := range p.Rows[kind] {
+				if v := r.value(); v > cut {
+					s.Top, s.Offsets = append(s.Top, r), append(s.Offsets, byte(i))
+				} else {
+					s.Rest, s.RestRange = s.Rest+1, roster.Range{Min: min(s.RestRange.Min, v), Max: max(s.RestRange.Max, v)}
+				}
+			}
+			notes := slices.DeleteFunc(slices.Clone(p.Notes), func(n note) bool { return l.plan.Kind(n.Place.sensor()) != kind })
+			if slices.ContainsFunc(notes, func(n note) bool { return !n.missing() }) {
+				s.RestRange = roster.AllValues // a withheld reading is listed with its row
+			}
+			if len(notes)+len(p.Conflicts) > 0 {
+				s.Noted = append(s.Noted, notedPage{Period: all.First + roster.Period(i), Page: page{Notes: notes, Conflicts: p.Conflicts}})
+			}
+		}
+		changes = append(changes, disk.Change{Key: summaryKey(kind, all.Span), Value: codec.Encode(&s)}, l.total(all, kind, s.Noted))
+	}
+	return changes
+}
+
+// cut returns the lowest value that at most summaryRows rows of a kind exceed.
+func (s *sealedSpan) cut(kind roster.Kind) roster.Value {
+	highest := slices.Repeat([]roster.Value{roster.MinValue}, summaryRows+1)
+	for i := range s.pages {
+		s.pages[i].Rows[kind].rank(highest)
+	}
+	return highest[0]
+}
+
+// readSummaries reads the spans from a period on, for as long as their
+// summaries have every row in range. It returns the period after them.
+func (t *tally) readSummaries(first roster.Period) (next roster.Period) {
+	spans := t.summarised(first)
+	if len(spans) == 0 {
+		return first
+	}
+	var summaries []summary
+	sound, enough := true, false
+	t.disk.Scan(summaryKey(t.Kind, spans[0]), append(summaryKey(t.Kind, spans[len(spans)-1]), 0), func(key, blob []byte) bool {
+		var s summary
+		sound = bytes.Equal(key, summaryKey(t.Kind, spans[len(summaries)])) && codec.DecodeOwn(blob, &s) == nil
+		enough = t.Values.Overlaps(s.RestRange)
+		if !enough {
+			summaries = append(summaries, s)
+		}
+		return sound && !enough
+	})
+	if !sound || !enough && len(summaries) < len(spans) {
+		t.disk.Damaged(fmt.Errorf("the ledger of subregion %d lacks a summary after period %d", t.part.Subregion, first))
+	}
+	for i := range summaries {
+		t.readSummary(&summaries[i], spans[i])
+	}
+	return first + roster.Period(len(summaries))*t.plan.SpanPeriods()
+}
+
+// summarised returns the spans, one after another from a period on, that lie
+// within the window and that their segments say all of.
+func (t *tally) summarised(first roster.Period) (spans []segment.Span) {
+	if !t.Filter.isZero() {
+		return nil
+	}
+	s := t.part.Subregion
+	for span := t.spanAt(s, first); span.First == first && first >= t.floor && len(spans) < chunkSpans; span = t.spanAt(s, first) {
+		from, until := span.Times(t.plan)
+		if from <= t.From || until-1 > min(t.To, t.Watermark) || len(t.segmentsIn(span)) == 0 || t.district(s).Paged.heardIn(run{span.First, span.Last}) {
+			break
+		}
+		spans, first = append(spans, span), span.Last+1
+	}
+	return spans
+}
+
+func (t *tally) readSummary(s *summary, span segment.Span) {
+	t.part.Delivered += s.Rest + len(s.Top)
+	for i, offset := range s.Offsets {
+		if t.Values.Contains(s.Top[i].value()) {
+			t.appendRows(s.Top[i:i+1], t.plan.PeriodStart(span.First+roster.Period(offset)).Millis())
+		}
+	}
+	for i := range s.Noted {
+		t.readPage(&s.Noted[i].Page, t.plan.PeriodStart(s.Noted[i].Period))
+	}
+}

@@ -1,0 +1,198 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+	"sort"
+
+	"example.com/levee/internal/proto/roster"
+)
+
+// fix is where a sensor vouches that it was in one period.
+type fix struct {
+	Period    roster.Period
+	Subregion uint16
+	// X and Y are as in the report. A digest gives only the subregion, and is not Exact.
+	X, Y  uint8
+	Exact bool
+}
+
+// stretch is a run of periods that were all heard of.
+type stretch struct {
+	First, Last fix
+}
+
+// track is the periods that a sensor was heard of, as sorted stretches that
+// do not touch. What lies between them is its silence. A sensor that never
+// misses a slot has one stretch, however long the network runs.
+type track []stretch
+
+const stretchSize = 16
+
+// MarshalBinary packs each fix in one word, since every checkpoint saves every track.
+func (t track) MarshalBinary() ([]byte, error) {
+	b := make([]byte, 0, len(t)*stretchSize)
+	for _, s := range t {
+		for _, f := range [...]fix{s.First, s.Last} {
+			word := uint64(f.Period)<<40 | uint64(f.Subregion)<<24 | uint64(f.X)<<16 | uint64(f.Y)<<8
+			if f.Exact {
+				word |= 1
+			}
+			b = binary.BigEndian.AppendUint64(b, word)
+		}
+	}
+	return b, nil
+}
+
+// UnmarshalBinary unpacks a track.
+func (t *track) UnmarshalBinary(b []byte) error {
+	unpack := func(b []byte) fix {
+		word := binary.BigEndian.Uint64(b)
+		return fix{roster.Period(word >> 40), uint16(word >> 24), uint8(word >> 16), uint8(word >> 8), word&1 != 0}
+	}
+	for *t = nil; len(b) >= stretchSize; b = b[stretchSize:] {
+		*t = append(*t, stretch{unpack(b), unpack(b[stretchSize/2:])})
+	}
+	return nil
+}
+
+// hear adds a fix, and reports whether its period had been heard of already.
+func (t *track) hear(f fix) (before bool) {
+	all := *t
+	i := all.from(f.Period - 1)
+	switch {
+	case i == len(all) || all[i].First.Period > f.Period+1:
+		*t = slices.Insert(all, i, stretch{First: f, Last: f})
+	case all[i].First.Period == f.Period+1:
+		all[i].First = f
+	case all[i].Last.Period < f.Period:
+		if all[i].Last = f; i+1 < len(all) && all[i+1].First.Period == f.Period+1 {
+			all[i].Last = all[i+1].Last
+			*t = slices.Delete(all, i+1, i+2)
+		}
+	default:
+		for _, end := range []*fix{&all[i].First, &all[i].Last} {
+			if end.Period == f.Period && !end.Exact {
+				*end = f
+			}
+		}
+		return true
+	}
+	return false
+}
+
+// forget takes a period out of a track whose fixes have no positions.
+func (t *track) forget(p roster.Period) {
+	i := t.from(p)
+	if i == len(*t) || (*t)[i].First.Period > p {
+		return
+	}
+	halves := []stretch{{(*t)[i].First, fix{Period: p - 1}}, {fix{Period: p + 1}, (*t)[i].Last}}
+	*t = slices.Replace(*t, i, i+1, slices.DeleteFunc(halves, func(s stretch) bool { return s.First.Period > s.Last.Period })...)
+}
+
+// expire drops what ended before floor, but for the last known position.
+func (t *track) expire(floor roster.Period) {
+	for len(*t) > 1 && (*t)[1].First.Period <= floor {
+		*t = (*t)[1:]
+	}
+}
+
+// from returns the index of the first stretch that ends in or after a period.
+func (t track) from(p roster.Period) int {
+	return sort.Search(len(t), func(i int) bool { return t[i].Last.Period >= p })
+}
+
+// heardIn reports whether any period of a run was heard of.
+func (t track) heardIn(r run) bool {
+	i := t.from(r.First)
+	return i < len(t) && t[i].First.Period <= r.Last
+}
+
+// last returns the newest fix, if any.
+func (t track) last() *fix {
+	if len(t) == 0 {
+		return nil
+	}
+	return &t[len(t)-1].Last
+}
+
+// heard is a time with no silence: no silent slot is owed later than
+// lastSilent and earlier than nextDue.
+type heard struct{ lastSilent, nextDue roster.Time }
+
+func (h heard) covers(from, to roster.Time) bool { return h.lastSilent <= from && to < h.nextDue }
+
+func (h heard) within(o heard) heard {
+	return heard{max(h.lastSilent, o.lastSilent), min(h.nextDue, o.nextDue)}
+}
+
+// watch lets a query pass over a sensor without reading its track.
+type watch struct {
+	heard
+	id     roster.SensorID
+	member int32
+}
+
+// widenHeard brings a home's summaries up to what its watches now say.
+func (d *district) widenHeard() {
+	for kind, watches := range d.watches {
+		all := heard{math.MinInt64, roster.Never}
+		for i := range watches {
+			all = all.within(watches[i].heard)
+		}
+		d.heard[kind] = all
+	}
+	d.narrowed = false
+}
+
+func (l *Ledger) watchMembers(home int) {
+	dist, members := l.district(home), l.plan.Members(home)
+	dist.Tracks = append(dist.Tracks, make([]track, max(0, len(members)-len(dist.Tracks)))...)
+	dist.orders = map[roster.SensorID]*orderBook{}
+	for member, id := range members {
+		list := &dist.watches[l.plan.Kind(id)]
+		dist.watchOf = append(dist.watchOf, int32(len(*list)))
+		*list = append(*list, watch{id: id, member: int32(member)})
+		l.rewatch(dist, id, member)
+	}
+}
+
+func (l *Ledger) rewatch(dist *district, id roster.SensorID, member int) {
+	w, t := &dist.watches[l.plan.Kind(id)][dist.watchOf[member]], dist.Tracks[member]
+	open := run{First: 0, Last: roster.MaxPeriods - 1}
+	w.lastSilent = math.MinInt64
+	if len(t) > 0 {
+		open.First = t.last().Period + 1
+		if first := t[len(t)-1].First.Period; first > 0 {
+			w.lastSilent = l.plan.TimeOf(roster.Slot{Sensor: id, Period: first - 1})
+		}
+	}
+	w.nextDue = roster.Never
+	book := dist.orders[id]
+	if book != nil {
+		book.review(t)
+	}
+	book.owed(l.inService(book, id, open), func(owed run) {
+		if owed.Last == open.Last {
+			w.nextDue = l.plan.TimeOf(roster.Slot{Sensor: id, Period: owed.First})
+		} else {
+			w.lastSilent = l.plan.TimeOf(roster.Slot{Sensor: id, Period: owed.Last})
+		}
+	})
+	dist.heard[l.plan.Kind(id)] = dist.heard[l.plan.Kind(id)].within(w.heard)
+	if !dist.narrowed {
+		dist.narrowed, l.narrowed = true, append(l.narrowed, dist)
+	}
+}
+
+// hear records a fix, and reports whether the slot had been heard of already.
+func (l *Ledger) hear(id roster.SensorID, f fix) (before bool) {
+	home, member := l.plan.Home(id)
+	dist := l.district(home)
+	before = dist.Tracks[member].hear(f)
+	dist.dirty = true
+	l.rewatch(dist, id, member)
+	return before
+}

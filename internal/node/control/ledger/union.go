@@ -1,0 +1,105 @@
+package ledger
+
+import (
+	"slices"
+
+	"example.com/levee/internal/proto/roster"
+)
+
+// What two pages say of one period adds up, in either order, to what their
+// reports would have said together. That is all that merging segments takes.
+
+func (p *page) empty() bool {
+	return len(p.Rows[roster.Pressure])+len(p.Rows[roster.Moisture])+len(p.Notes)+len(p.Conflicts) == 0
+}
+
+// clone returns a copy that may be changed.
+func (p *page) clone() *page {
+	c := &page{Notes: slices.Clone(p.Notes), Conflicts: slices.Clone(p.Conflicts)}
+	for kind, rs := range p.Rows {
+		c.Rows[kind] = slices.Clone(rs)
+	}
+	for i := range c.Notes {
+		c.Notes[i].Witnesses = slices.Clone(c.Notes[i].Witnesses)
+	}
+	return c
+}
+
+// has reports whether the rows would not change if r were delivered.
+func (rs rows) has(r row) bool {
+	versions := rs.at(r.place())
+	return len(versions) >= maxVersions || slices.Contains(versions, r)
+}
+
+// delivered reports whether a slot has a row in a band.
+func (p *page) delivered(plan *roster.Plan, at place, band roster.Band) bool {
+	values := plan.Scale(at.sensor()).Range(band)
+	return slices.ContainsFunc(p.Rows[plan.Kind(at.sensor())].at(at), func(r row) bool { return values.Contains(r.value()) })
+}
+
+// noteLike returns the page's note about the same version of a slot, or nil.
+func (p *page) noteLike(n *note) *note {
+	if !n.missing() {
+		return p.withheld(n.Place, n.Value)
+	}
+	if i := p.missingAt(n.Place, n.Band); i >= 0 {
+		return &p.Notes[i]
+	}
+	return nil
+}
+
+// hasNote reports whether a note tells the page nothing new. Replicas challenge
+// and prove on their own, so any denial or proof is as good as another.
+func (p *page) hasNote(plan *roster.Plan, n *note) bool {
+	own := p.noteLike(n)
+	if own == nil {
+		return n.missing() && p.delivered(plan, n.Place, n.Band)
+	}
+	return (own.Denial != nil || n.Denial == nil) && !slices.ContainsFunc(n.Witnesses, own.lacksWitness)
+}
+
+// without returns what p says and o does not. It may share memory with p.
+func (p *page) without(plan *roster.Plan, o *page) *page {
+	if o.empty() {
+		return p
+	}
+	rest := new(page)
+	for kind, rs := range p.Rows {
+		rest.Rows[kind] = slices.DeleteFunc(slices.Clone(rs), o.Rows[kind].has)
+	}
+	rest.Notes = slices.DeleteFunc(slices.Clone(p.Notes), func(n note) bool { return o.hasNote(plan, &n) })
+	rest.Conflicts = slices.DeleteFunc(slices.Clone(p.Conflicts), func(id roster.SensorID) bool { return slices.Contains(o.Conflicts, id) })
+	return rest
+}
+
+// add makes p say all that o does too.
+func (p *page) add(plan *roster.Plan, o *page) {
+	for kind, rs := range o.Rows {
+		if len(rs) > 0 {
+			all := append(p.Rows[kind], rs...)
+			slices.Sort(all)
+			p.Rows[kind] = slices.Compact(all)
+		}
+	}
+	for _, n := range o.Notes {
+		own := p.noteLike(&n)
+		if own == nil {
+			_, end := p.notesAt(n.Place)
+			p.Notes = slices.Insert(p.Notes, end, n)
+			own = &p.Notes[end]
+			own.Witnesses = nil
+		}
+		if own.Denial == nil {
+			own.Denial = n.Denial
+		}
+		for _, by := range n.Witnesses {
+			own.addWitness(by)
+		}
+	}
+	p.Notes = slices.DeleteFunc(p.Notes, func(n note) bool { return n.missing() && p.delivered(plan, n.Place, n.Band) })
+	for _, id := range o.Conflicts {
+		if !slices.Contains(p.Conflicts, id) {
+			p.Conflicts = append(p.Conflicts, id)
+		}
+	}
+}

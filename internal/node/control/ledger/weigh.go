@@ -1,0 +1,142 @@
+package ledger
+
+import (
+	"crypto/sha256"
+	"slices"
+
+	"example.com/levee/internal/proto/report"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/segment"
+	"example.com/levee/internal/proto/signedlog"
+)
+
+// Need is how much an original batch is still needed. A higher one outweighs a lower.
+type Need uint8
+
+// The needs.
+const (
+	// Spent: segments say all that the batch does, and hold the batch itself if it is evidence.
+	Spent Need = iota
+	// Evidence: a gap or an alarm rests on the batch, so a segment must take it whole.
+	Evidence
+	// Unsealed: the batch says something that no segment does.
+	Unsealed
+)
+
+// Scales check one log's batches against the segments, before they are deleted.
+type Scales struct {
+	// Reports from period Due on stay, whatever they say. What is dated after
+	// Ceiling holds nothing up.
+	Due, Ceiling roster.Period
+	// Alarmed reports whether an alarm rests on the reports of some time.
+	Alarmed func(roster.Time) bool
+	// Relied collects the spans whose segments stand in for a batch.
+	Relied map[segment.Span]bool
+
+	// kept is the batches in one span's segments of evidence.
+	kept     map[signedlog.Hash]bool
+	keptSpan segment.Span
+}
+
+// Weigh checks a batch against the segments, as decoded from the disk. Evidence
+// belongs in the span that it returns. It may be called only where the ledger may be changed.
+func (l *Ledger) Weigh(b *signedlog.Batch, on *Scales) (Need, segment.Span) {
+	// Checking tags can only take claims away, so most batches need none checked.
+	var unchecked []Testimony
+	for _, entry := range b.Entries {
+		if r, err := report.Parse(l.plan, entry); err == nil {
+			unchecked = append(unchecked, Testimony{Report: r, Witnessed: r.Block.Claims()})
+		}
+	}
+	need, newest := l.weigh(unchecked, on)
+	if need != Spent {
+		need, newest = l.weigh(l.Examine(b), on)
+	}
+	if need != Evidence {
+		return need, segment.Span{}
+	}
+	span := l.spanAt(b.Log.Subregion, newest)
+	if on.kept == nil || on.keptSpan != span {
+		on.kept, on.keptSpan = l.keptIn(span), span
+	}
+	if on.kept[b.Head.Hash] {
+		on.Relied[span], need = true, Spent
+	}
+	return need, span
+}
+
+func (l *Ledger) keptIn(span segment.Span) map[signedlog.Hash]bool {
+	kept := map[signedlog.Hash]bool{}
+	for _, id := range l.evidenceIn(span) {
+		for _, signed := range l.load(id).Batches {
+			kept[sha256.Sum256(signed)] = true
+		}
+	}
+	return kept
+}
+
+// weigh also returns the newest period that the testimony speaks of.
+func (l *Ledger) weigh(all []Testimony, on *Scales) (need Need, newest roster.Period) {
+	var span *sealedSpan // nearly always the next claim's too
+	// judge weighs what is said of one slot.
+	judge := func(c report.Claim, says func(*page, place) Need) {
+		switch {
+		case c.Period < l.floor || c.Period > on.Ceiling || !c.Possible(l.plan):
+			return
+		case c.Period >= on.Due:
+			need = Unsealed
+			return
+		}
+		newest = max(newest, c.Period)
+		if !l.places.Contains(c.Subregion) {
+			need = max(need, Evidence) // this process cannot tell
+			return
+		}
+		if span == nil || span.Subregion != c.Subregion || c.Period < span.First || c.Period > span.Last {
+			span = l.sealed(l.spanAt(c.Subregion, c.Period))
+			if span == nil {
+				need = Unsealed
+				return
+			}
+			on.Relied[span.Span] = true
+		}
+		p, at := span.page(c.Period), placeOf(l.plan, c.Sensor)
+		need = max(need, says(p, at))
+		if first, end := p.notesAt(at); first < end || slices.Contains(p.Conflicts, c.Sensor) {
+			need = max(need, Evidence)
+		}
+	}
+	witnessed := func(c report.Claim, by roster.SensorID) {
+		judge(c, func(p *page, at place) Need {
+			return unless(p.hasNote(l.plan, &note{Place: at, Band: c.Band, Witnesses: []roster.SensorID{by}}))
+		})
+	}
+	for _, t := range all {
+		if t.HasReading {
+			judge(t.Claim(l.plan), func(p *page, at place) Need {
+				return unless(p.Rows[l.plan.Kind(t.Sensor)].has(rowOf(at, t.X, t.Value)))
+			})
+		}
+		for _, c := range t.Earlier {
+			witnessed(c, t.Sensor)
+		}
+		for _, c := range t.Witnessed {
+			witnessed(c, t.Sensor)
+		}
+		switch {
+		case t.Period < l.floor || t.Period > on.Ceiling:
+		case t.Period >= on.Due:
+			need = Unsealed
+		case on.Alarmed(l.plan.TimeOf(t.Slot)):
+			need, newest = max(need, Evidence), max(newest, t.Period)
+		}
+	}
+	return need, newest
+}
+
+func unless(sealed bool) Need {
+	if sealed {
+		return Spent
+	}
+	return Unsealed
+}

@@ -1,0 +1,95 @@
+package control
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/node/control/alarm"
+	"example.com/levee/internal/node/control/availability"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/signedlog"
+)
+
+// ActOnAlarm acknowledges or clears one episode of an alarm, as it was shown. It calls
+// confirmed once the action is on two disks.
+func (n *Node) ActOnAlarm(now roster.Time, e alarm.Episode, a api.Action, confirmed func()) error {
+	step, known := map[string]alarm.Step{"ack": alarm.Acknowledge, "clear": alarm.Clear}[a.What]
+	if !known {
+		return fmt.Errorf("cannot %q an alarm: use ack or clear", a.What)
+	}
+	if len(e.Events) == 0 {
+		return fmt.Errorf("alarm %s was never raised", e.ID())
+	}
+	if !n.owned.Contains(e.Subregion) {
+		return fmt.Errorf("subregion %d belongs to another control shard", e.Subregion)
+	}
+	n.lock(now)
+	defer n.mu.Unlock()
+	given := n.given(a)
+	if given < n.now && slices.ContainsFunc(e.Events, func(ev alarm.Event) bool { return ev.Step == alarm.Raise && ev.At > given }) {
+		return fmt.Errorf("alarm %s has had news while this action waited, so the action is dropped", e.ID())
+	}
+	n.record(n.subregion(e.Subregion), record{Action: &a, Event: e.Answer(given, step, a)}, confirmed)
+	return nil
+}
+
+// Actions returns what operators have done in the owned subregions, oldest first.
+func (n *Node) Actions() (all []api.Action) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, sub := range n.ownedSubregions() {
+		all = append(all, sub.actions...)
+	}
+	all = append(all, n.Revisions.State().Actions...)
+	slices.SortStableFunc(all, func(a, b api.Action) int { return cmp.Or(cmp.Compare(a.At, b.At), cmp.Compare(a.Subject, b.Subject)) })
+	return slices.Compact(all)
+}
+
+// Nodes describes the storage node of each owned subregion.
+func (n *Node) Nodes(now roster.Time) (all []api.Node) {
+	n.lock(now)
+	defer n.mu.Unlock()
+	for _, sub := range n.ownedSubregions() {
+		primary := sub.holders[0].node
+		node := api.Node{Subregion: sub.index, Incarnation: incarnationName(primary.incarnation),
+			Audited: sub.audit.audited().Stamp(), Challenges: primary.challenged, Inquiries: primary.asked}
+		facts := n.facts(sub)
+		reason := availability.Of(n.Plan, facts, availability.Window{From: now, To: now, Watermark: n.Watermark(now)})
+		node.State = string(reason.State())
+		if reason.State() != availability.Up {
+			node.Reason = facts.Explain(reason, sub.index)
+		}
+		sealedBy := n.sealedBy(sub)
+		for place, h := range sub.holders {
+			if h.isCopy() && n.catalog.Holds(sub.index, place, sealedBy) {
+				node.Copies++
+			}
+		}
+		if from := sub.sealing.originalsFrom; from != 0 {
+			node.OriginalsFrom = new(from.Stamp())
+		}
+		if taken, found := n.ledger.Newest(sub.index, n.now); found {
+			node.Newest = new(taken.Stamp())
+		}
+		all = append(all, node)
+	}
+	return all
+}
+
+func incarnationName(inc signedlog.Incarnation) string { return fmt.Sprintf("%016x", uint64(inc)) }
+
+// Sensors describes the sensors of an owned home subregion.
+func (n *Node) Sensors(now roster.Time, home int) []api.Sensor {
+	return n.ledger.Sensors(home, n.Watermark(now))
+}
+
+// Batches returns the signed batches, of one followed log, that hold a report
+// from a period that overlaps the window.
+func (n *Node) Batches(subregion int, from, to roster.Time) []*signedlog.Batch {
+	if !n.followed.Contains(subregion) {
+		return nil
+	}
+	return slices.Collect(n.subregion(subregion).data.Touching(from, to))
+}

@@ -1,0 +1,68 @@
+package control
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/node/control/clock"
+	"example.com/levee/internal/node/control/ledger"
+	"example.com/levee/internal/proto/roster"
+)
+
+// promptWithin is less than a client waits before it asks another replica, so
+// no action can have followed one that is carried out so soon.
+const promptWithin = time.Second
+
+// given returns the time by which an action counts among others: now, unless
+// it has waited since the control center took it.
+func (n *Node) given(a api.Action) roster.Time {
+	if taken := roster.TimeOf(a.At.UTC()); a.At != 0 && n.now.Sub(taken) > promptWithin {
+		return taken
+	}
+	return n.now
+}
+
+var verbs = map[string]ledger.Verb{"retire": ledger.Retire, "enroll": ledger.Enroll}
+
+// ErrNoTime refuses an order while the clock is not known to be in step. The
+// process's time may then be late, and an order dated by it would change the past.
+var ErrNoTime = errors.New("this control process cannot tell the time, so it takes no order: ask again, or ask another")
+
+// ActOnSensor retires or enrolls a sensor. It calls confirmed once the action is on two disks.
+func (n *Node) ActOnSensor(now roster.Time, id roster.SensorID, a api.Action, confirmed func()) error {
+	verb, known := verbs[a.What]
+	if !known {
+		return fmt.Errorf("cannot %q a sensor: use retire or enroll", a.What)
+	}
+	if !n.Plan.Exists(id) {
+		return fmt.Errorf("sensor %d is not in the roster", id)
+	}
+	home, _ := n.Plan.Home(id)
+	if !n.owned.Contains(home) {
+		return fmt.Errorf("sensor %d belongs to another control shard", id)
+	}
+	n.lock(now)
+	defer n.mu.Unlock()
+	if n.ledger.Revoked(id) {
+		return fmt.Errorf("sensor %d has been revoked, and nothing brings it back: enroll a spare in its place", id)
+	}
+	if n.clock.Verdict() != clock.InStep {
+		return ErrNoTime
+	}
+	order := n.ledger.NewOrder(n.given(a), n.now, id, verb)
+	if n.ledger.Overtaken(order) {
+		return fmt.Errorf("sensor %d has had another order while this one waited, so this one is dropped", id)
+	}
+	n.record(n.subregion(home), record{Action: &a, Order: &order}, confirmed)
+	return nil
+}
+
+// recordReturns files the end of each retirement whose sensor has been heard.
+func (n *Node) recordReturns(testimony []ledger.Testimony) {
+	for _, o := range n.ledger.Voids(testimony) {
+		home, _ := n.Plan.Home(o.Sensor)
+		n.record(n.subregion(home), record{Order: &o}, nil)
+	}
+}

@@ -1,0 +1,90 @@
+package control_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/node/control"
+	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/proto/roster"
+)
+
+// order21 gives an order about sensor 21, and returns a query about its home from then on.
+func (b *bench) order21(c int, what string) control.Query {
+	b.t.Helper()
+	if err := b.control(c).ActOnSensor(b.now, 21, api.Action{At: b.now.Stamp(), What: what}, func() {}); err != nil {
+		b.t.Fatal(err)
+	}
+	b.drain()
+	q := b.above80(2)
+	q.From, q.To = b.now, b.now.Add(time.Minute)
+	return q
+}
+
+func TestAnOrderThatWaitedIsDroppedAfterALaterOne(t *testing.T) {
+	b := running(t)
+	b.mute[21] = true
+	waiting := api.Action{At: b.now.Stamp(), What: "retire"}
+	b.run(2 * time.Second)
+	since := b.order21(1, "enroll")
+	b.run(2 * time.Second)
+	if err := b.control(0).ActOnSensor(b.now, 21, waiting, func() {}); err == nil {
+		t.Error("the stale order was taken")
+	}
+	b.run(time.Minute)
+	b.expect(b.askAt(1, since), api.GapsExplained, 0, 1)
+}
+
+// The sensor's home is in one shard, and it is last heard at the far side of
+// its range from the other.
+func TestSilenceAndOrdersReachAsFarAsTheSensorCanWalk(t *testing.T) {
+	b := running(t, func(c *roster.Config) { c.ShardSize, c.Length = 3, 50 })
+	r := b.skip(21)
+	r.Subregion, r.Value = 1, ordinary
+	b.hear(1, r)
+	b.mute[21] = true
+	b.run(2 * time.Minute)
+	const otherShard = 2
+	if gap := b.expect(b.askAt(otherShard, b.above80(3)), api.GapsExplained, 0, 1).Gaps[0]; gap.Sensor != 21 ||
+		gap.From.UTC().Sub(b.plan.TimeOf(r.Slot).UTC()) != 5*b.plan.Period { // 75 m at 1.5 m/s
+		t.Errorf("gap: %+v", gap)
+	}
+	b.expect(b.askAt(otherShard, b.above80(4)), api.Complete, 0, 0)
+
+	since := b.order21(0, "retire")
+	since.Subregions = []int{3}
+	b.run(2 * time.Minute)
+	if part := b.expect(b.askAt(otherShard, since), api.Complete, 0, 0).Subregions[0]; part.Retired != 1 {
+		t.Errorf("after retiring: %+v", part)
+	}
+	b.witness(b.reading(12, b.plan.LastDue(21, b.now), ordinary), 21)
+	b.run(2 * time.Second)
+	b.expect(b.askAt(otherShard, since), api.GapsExplained, 0, 1)
+}
+
+func TestAClearThatWaitedLiftsNoLaterFlag(t *testing.T) {
+	b := running(t)
+	waiting := api.Action{At: b.now.Stamp(), What: "clear"}
+	b.lie(2, hideAlarming)
+	b.hear(2, b.skip(21))
+	b.run(b.plan.Lag)
+	if err := b.control(0).ActOnAlarm(b.now, b.control(0).Episodes()[0], waiting, func() {}); err == nil {
+		t.Error("the stale action was taken")
+	}
+}
+
+func TestAReplicaThatCannotTellTheTimeTakesNoOrder(t *testing.T) {
+	b := newBench(t)
+	b.run(time.Minute)
+	for s := range b.plan.Subregions() {
+		b.kill(store(s))
+	}
+	b.start(center(0), disk.NewMemory())
+	b.run(5 * time.Second)
+	err := b.control(0).ActOnSensor(b.now, 0, api.Action{At: b.now.Stamp(), What: "retire"}, func() {})
+	if !errors.Is(err, control.ErrNoTime) {
+		t.Errorf("got %v", err)
+	}
+}

@@ -1,0 +1,58 @@
+package control
+
+import (
+	"slices"
+
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/signedlog"
+)
+
+// maxOrphans is how many batches wait for their parents, for each holder.
+const maxOrphans = 8
+
+// orphans are batches that a holder sent before their parents had come. Mostly
+// a datagram was lost or overtaken, and the parent follows in a moment.
+//
+// Each bears its writer's signature, so it also proves that the log has more
+// than the ledger has read. That proof stands until the holder's word is fresh
+// again, however long it is silent.
+type orphans struct {
+	batches []*signedlog.Batch
+	// overflowed is set if one was dropped for lack of room.
+	overflowed bool
+	// latest is when the last one came.
+	latest roster.Time
+}
+
+func (o *orphans) keep(now roster.Time, b *signedlog.Batch) {
+	o.latest = now
+	switch {
+	case slices.ContainsFunc(o.batches, func(kept *signedlog.Batch) bool { return kept.Head == b.Head }):
+	case len(o.batches) == maxOrphans:
+		o.overflowed = true
+	default:
+		o.batches = append(o.batches, b)
+	}
+}
+
+// next takes out a batch that the log no longer lacks the parent of, if there is one.
+func (o *orphans) next(log *signedlog.Archive) *signedlog.Batch {
+	i := slices.IndexFunc(o.batches, func(b *signedlog.Batch) bool { return log.Has(b.Parent) || log.Expired(b.Parent) })
+	if i < 0 {
+		return nil
+	}
+	b := o.batches[i]
+	o.batches = slices.Delete(o.batches, i, i+1)
+	return b
+}
+
+// any reports whether the ledger is known to lack a batch.
+func (o *orphans) any() bool { return len(o.batches) > 0 || o.overflowed }
+
+// outdate follows a reply that the ledger has caught up with. It covers all
+// that the holder had when the probe was sent.
+func (o *orphans) outdate(probed roster.Time) {
+	if probed > o.latest {
+		*o = orphans{}
+	}
+}

@@ -1,0 +1,38 @@
+package control
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/node/control/alarm"
+)
+
+// lastHeardAt returns the length of levee in which some sensors were last heard.
+func lastHeardAt(sensors []api.Sensor) (km api.KMRange) {
+	for _, s := range sensors {
+		if s.LastHeard != nil {
+			at := math.Round(s.X) / 1000
+			km = km.Join(api.KMRange{From: at, To: at})
+		}
+	}
+	return km
+}
+
+// placeSuspects gives an event the place at which the sensors that it suspects
+// were last heard. A storage node's place is its subregion.
+func (n *Node) placeSuspects(s int, e *alarm.Event) {
+	if len(e.Suspects)+len(e.Proven) == 0 {
+		return
+	}
+	for home := range n.Plan.Around(s).All {
+		if !n.Plan.Widen(n.owned, n.Plan.Reach).Contains(home) {
+			continue
+		}
+		e.KM = e.KM.Join(lastHeardAt(slices.DeleteFunc(n.ledger.Sensors(home, n.now), func(o api.Sensor) bool {
+			name := fmt.Sprint("sensor ", o.Sensor)
+			return !slices.Contains(e.Suspects, name) && !slices.Contains(e.Proven, name)
+		})))
+	}
+}

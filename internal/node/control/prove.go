@@ -1,0 +1,176 @@
+package control
+
+import (
+	"fmt"
+	"slices"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/node/control/ledger"
+	"example.com/levee/internal/proto/report"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/segment"
+	"example.com/levee/internal/proto/signedlog"
+)
+
+const (
+	// witnessPeriods is how many periods later a neighbour may carry a digest.
+	witnessPeriods = 2
+	// leadPeriods is how much later a sensor may still tell of its own reading.
+	leadPeriods = 128
+)
+
+// Sources returns the logs that hold the reports behind an answer about the subregions.
+func Sources(plan *roster.Plan, subregions []int) (logs []int) {
+	for _, s := range subregions {
+		for log := range plan.Widen(roster.Span{First: s, Last: s}, max(2, 2*plan.Reach+1)).All {
+			if len(logs) == 0 || log > logs[len(logs)-1] {
+				logs = append(logs, log)
+			}
+		}
+	}
+	return logs
+}
+
+// Provable refuses a window whose evidence has expired, or soon will.
+func Provable(plan *roster.Plan, q *Query, now roster.Time) error {
+	if oldest := now.Add(2*plan.Period - plan.Retention); max(q.From, plan.Start) < oldest {
+		return fmt.Errorf("the reports up to %v have expired or are about to, so nothing about them can be proven: ask for a later window", oldest)
+	}
+	return nil
+}
+
+// Prove appends every part to an empty answer, once the ticket is ready, and
+// returns the evidence from which they can be worked out again.
+func (t *Ticket) Prove(a *api.Answer) ledger.Section {
+	n, q := t.node, &t.query
+	section := ledger.Section{Subregions: q.Subregions}
+	asked := q.Terms()
+	c := cut{Node: n, logs: Sources(n.Plan, q.Subregions), asOf: map[int]signedlog.Snapshot{},
+		taken: map[signedlog.Hash]bool{}, section: &section}
+
+	// The ledger changes only under this lock, so the answer is exactly what
+	// the logs say up to these positions.
+	n.mu.Lock()
+	for i, s := range q.Subregions {
+		section.Standings = append(section.Standings, t.parts[i])
+		n.ledger.AppendPart(a, asked, s, t.parts[i])
+	}
+	for _, log := range c.logs {
+		c.asOf[log] = n.subregion(log).data.Snapshot()
+	}
+	var leads []ledger.Lead
+	section.Orders, leads = n.ledger.Basis(asked, section.Span())
+	section.Revocations = n.ledger.RevocationsNear(section.Span())
+	sealed, kept := n.ledger.SegmentsFor(asked, section.Span(), leads, witnessPeriods)
+	latest := n.Plan.PeriodAt(n.now)
+	n.mu.Unlock()
+
+	for _, id := range sealed {
+		// A lead's segment may have expired since.
+		if signed := (segment.Store{Disk: n.Disk}).Get(id); signed != nil {
+			section.Segments = append(section.Segments, signed)
+		}
+	}
+	for _, log := range c.logs {
+		c.take(log, n.Plan.PeriodAt(q.From), n.Plan.PeriodAt(q.To)+witnessPeriods, func(*signedlog.Batch) bool { return true })
+	}
+	c.takeKept(kept, n.Plan.PeriodAt(q.From), n.Plan.PeriodAt(q.To))
+	c.follow(leads, latest)
+	told := map[roster.Slot]bool{}
+	for _, g := range a.Gaps {
+		id := roster.SensorID(g.Sensor)
+		if slot := (roster.Slot{Sensor: id, Period: n.Plan.LastDue(id, roster.Time(g.From)*1e6)}); g.Band != nil && !told[slot] {
+			told[slot], section.Evidence = true, append(section.Evidence, n.Evidence(slot)...)
+		}
+	}
+	return section
+}
+
+// cut gathers batches as of one moment.
+type cut struct {
+	*Node
+	logs    []int
+	asOf    map[int]signedlog.Snapshot
+	taken   map[signedlog.Hash]bool
+	section *ledger.Section
+}
+
+// take adds the wanted batches among those with a report from the periods first to last.
+func (c *cut) take(log int, first, last roster.Period, wanted func(*signedlog.Batch) bool) {
+	for b := range c.subregion(log).data.Touching(c.Plan.PeriodStart(first), c.Plan.PeriodStart(last+1)-1) {
+		if c.asOf[log].Holds(b.Head) && wanted(b) {
+			c.add(b)
+		}
+	}
+}
+
+func (c *cut) add(b *signedlog.Batch) {
+	if !c.taken[b.Head.Hash] {
+		c.taken[b.Head.Hash] = true
+		c.section.Batches = append(c.section.Batches, b.Signed)
+	}
+}
+
+// takeKept adds the originals, from segments of evidence, that tell of the periods first to last.
+func (c *cut) takeKept(evidence []segment.ID, first, last roster.Period) {
+	within := func(slot roster.Slot) bool { return first <= slot.Period && slot.Period <= last }
+	for _, id := range evidence {
+		seg, err := segment.Decode(segment.Store{Disk: c.Disk}.Get(id))
+		if err != nil {
+			continue // it has expired since
+		}
+		for _, signed := range seg.Batches {
+			if b, err := signedlog.ParseBatch(signed); err == nil && slices.ContainsFunc(c.slotsIn(b), within) {
+				c.add(b)
+			}
+		}
+	}
+}
+
+// follow takes the batches that first tell of each lead. It reads each period
+// once, however many leads are open in it.
+func (c *cut) follow(leads []ledger.Lead, latest roster.Period) {
+	slices.SortFunc(leads, func(a, b ledger.Lead) int { return int(a.Period - b.Period) })
+	for period := roster.Period(0); len(leads) > 0 && period <= latest; period++ {
+		period = max(period, leads[0].Period)
+		open, told := map[roster.Slot]bool{}, map[roster.Slot]bool{}
+		var near []int
+		for _, lead := range leads {
+			if lead.Period <= period {
+				open[lead.Slot], near = true, append(near, lead.Subregion)
+			}
+		}
+		slices.Sort(near)
+		for _, log := range Sources(c.Plan, near) {
+			if !slices.Contains(c.logs, log) {
+				continue
+			}
+			c.take(log, period, period, func(b *signedlog.Batch) (wanted bool) {
+				for _, slot := range c.slotsIn(b) {
+					if open[slot] {
+						told[slot], wanted = true, true
+					}
+				}
+				return wanted
+			})
+		}
+		leads = slices.DeleteFunc(leads, func(lead ledger.Lead) bool { return told[lead.Slot] || period-lead.Period >= leadPeriods })
+	}
+}
+
+// slotsIn returns the slots that a batch's reports tell of, unchecked.
+func (c *cut) slotsIn(b *signedlog.Batch) (slots []roster.Slot) {
+	for _, entry := range b.Entries {
+		r, err := report.Parse(c.Plan, entry)
+		if err != nil {
+			continue
+		}
+		if r.HasReading {
+			slots = append(slots, r.Slot)
+		}
+		for _, claim := range slices.Concat(r.Earlier, r.Block.Claims()) {
+			slots = append(slots, claim.Slot)
+		}
+	}
+	return slots
+}

@@ -1,0 +1,78 @@
+package control_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/node/control/ledger"
+	"example.com/levee/internal/node/proof"
+	"example.com/levee/internal/node/query"
+	"example.com/levee/internal/proto/codec"
+	"example.com/levee/internal/proto/report"
+	"example.com/levee/internal/proto/roster"
+)
+
+// proven answers a query about subregion 2 with its evidence, and has that verified.
+func (b *bench) proven(from, to roster.Time) (*api.Answer, ledger.Section) {
+	b.t.Helper()
+	asked := api.Query{Kind: "pressure", Above: new(80.0), Subregions: []int{2}, From: from.Stamp(), To: to.Stamp()}
+	q, err := query.Resolve(b.plan, asked, b.now, b.control(0).Watermark(b.now))
+	if err != nil {
+		b.t.Fatal(err)
+	}
+	ticket := b.begin(q)
+	for b.drain(); !ticket.ready; {
+		b.run(step)
+	}
+	a := q.EmptyAnswer()
+	section := ticket.Prove(a)
+	a.Heading = query.Heading(b.plan, asked, a)
+	text, err := proof.Sign(&proof.Statement{
+		Query: asked.Values().Encode(), Answer: *a, Issued: b.now, Network: b.plan.Config, Storage: b.public().Storage, Sections: []ledger.Section{section},
+	}, b.authority)
+	if err == nil {
+		_, err = proof.Verify(text, b.public().Authority, &b.authority)
+	}
+	if err != nil {
+		b.t.Fatal(err)
+	}
+	return a, section
+}
+
+// A short window's answer rests on a few reports from long before and after it.
+func TestAProofReachesOutsideItsWindowForWhatItNeedsAndNoMore(t *testing.T) {
+	b := running(t, func(c *roster.Config) { c.Replicas = 1 })
+	_, plain := b.proven(b.plan.Start, b.plan.Start.Add(b.plan.Period))
+
+	// Sensor 11 leaves for the far end of subregion 1, 31 stays near and comes back, and 25 is retired.
+	far := b.skip(11)
+	far.X, far.Value = 0, ordinary
+	b.hear(1, far)
+	b.mute[11], b.mute[31], b.mute[25] = true, true, true
+	b.run(b.plan.Period)
+	if err := b.control(0).ActOnSensor(b.now, 25, api.Action{What: "retire", At: b.now.Stamp()}, func() {}); err != nil {
+		t.Fatal(err)
+	}
+	b.run(3 * time.Minute)
+	// Sensor 21 loses a reading, and tells of it only a minute later.
+	lost := b.skip(21)
+	taken := b.plan.TimeOf(lost.Slot)
+	b.run(time.Minute)
+	b.mute[31] = false
+	telling := b.skip(21)
+	telling.Value, telling.Earlier = ordinary, []report.Claim{lost.Claim(b.plan)}
+	b.hear(2, telling)
+	b.run(time.Minute)
+
+	a, section := b.proven(taken.Add(-b.plan.Period), taken)
+	if len(a.Gaps) != 1 || a.Gaps[0].Band == nil || a.Subregions[0].Retired != 1 || len(section.Evidence) != 1 {
+		t.Errorf("gaps %+v, part %+v, evidence %+v", a.Gaps, a.Subregions[0], section.Evidence)
+	}
+	batches := slices.Clone(section.Batches)
+	slices.SortFunc(batches, func(x, y codec.Signed) int { return slices.Compare(x, y) })
+	if distinct := len(slices.CompactFunc(batches, slices.Equal)); distinct != len(section.Batches) || distinct > len(plain.Batches)*3/2 {
+		t.Errorf("%d batches, %d of them distinct, against %d for a window without gaps", len(section.Batches), distinct, len(plain.Batches))
+	}
+}

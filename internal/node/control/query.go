@@ -1,0 +1,105 @@
+package control
+
+import (
+	"slices"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/node/control/catalog"
+	"example.com/levee/internal/node/control/ledger"
+	"example.com/levee/internal/node/query"
+	"example.com/levee/internal/proto/roster"
+)
+
+// Query is a range query over subregions that the process owns.
+type Query = query.Query
+
+// Ticket is a query that waits until its subregions can be answered for.
+type Ticket struct {
+	node  *Node
+	query Query
+	// round is the first probe that can have been sent after the query arrived.
+	round uint64
+	parts []ledger.Standing
+	// began is for Unsure.
+	began    catalog.Mark
+	awaiting int
+	ready    func()
+}
+
+type waiter struct {
+	ticket *Ticket
+	part   int
+}
+
+// Begin admits a query. It calls ready, perhaps at once, when each subregion
+// has fresh replies or has passed its deadline.
+func (n *Node) Begin(now roster.Time, q Query, ready func()) *Ticket {
+	t := &Ticket{node: n, query: q, parts: make([]ledger.Standing, len(q.Subregions)), awaiting: len(q.Subregions) + 1, ready: ready}
+	n.lock(now)
+	defer n.mu.Unlock()
+	t.round = n.probes.nextRound()
+	t.began = n.catalog.Mark()
+	for i, s := range q.Subregions {
+		sub := n.subregion(s)
+		sub.waiting = append(sub.waiting, waiter{t, i})
+		for _, h := range sub.holders {
+			n.probes.want(h.node)
+		}
+		n.settle(sub)
+	}
+	n.probes.asked(len(q.Subregions))
+	t.done()
+	return t
+}
+
+func (t *Ticket) done() {
+	if t.awaiting--; t.awaiting == 0 {
+		t.ready()
+	}
+}
+
+// settle releases the queries for which every holder has replied, or need not
+// be waited for. A backup's reply is what exposes a primary that understates its log.
+func (n *Node) settle(sub *subregion) {
+	if len(sub.waiting) == 0 {
+		return
+	}
+	fresh := ^uint64(0)
+	for _, h := range sub.holders {
+		// While the primary lags the part is unavailable, and its backups may be as slow to read.
+		if !h.node.down && !h.lagging && (!sub.holders[0].lagging || sub.holders[0].node.down) {
+			fresh = min(fresh, h.fresh)
+		}
+	}
+	if sub.waiting[0].ticket.round > fresh {
+		return
+	}
+	standing := ledger.Standing{Facts: n.facts(sub), Doubts: sub.alarms.Doubts()}
+	released := 0
+	for _, w := range sub.waiting {
+		if w.ticket.round > fresh {
+			break
+		}
+		released++
+		w.ticket.parts[w.part] = standing
+		w.ticket.parts[w.part].Facts.Audited = n.auditedFor(&w.ticket.query, standing.Facts.Audited)
+		w.ticket.done()
+	}
+	sub.waiting = slices.Delete(sub.waiting, 0, released)
+}
+
+// AppendPart adds the query's i-th subregion to an answer, once the ticket is
+// ready. Different parts may be appended at the same time, to different answers.
+// between is as for the ledger's AppendLongPart.
+func (t *Ticket) AppendPart(i int, a *api.Answer, between func() error) error {
+	return t.node.ledger.AppendLongPart(a, t.query.Terms(), t.query.Subregions[i], t.parts[i], between)
+}
+
+// Answer returns the whole answer, once the ticket is ready.
+func (t *Ticket) Answer() *api.Answer {
+	a := t.query.EmptyAnswer()
+	for i := range t.parts {
+		t.node.ledger.AppendPart(a, t.query.Terms(), t.query.Subregions[i], t.parts[i])
+	}
+	return a
+}

@@ -1,0 +1,144 @@
+package control
+
+import (
+	"crypto/ed25519"
+	"encoding/binary"
+	"errors"
+	"log/slog"
+	"slices"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/node/control/clock"
+	"example.com/levee/internal/node/control/ledger"
+	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/proto/revision"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/signedlog"
+)
+
+// A revocation says how far the logs had been read when it was ordered. Another
+// process may have read further by the time it hears of that, and shown what it
+// found. It then adds a revocation with its own positions, and the others take in
+// what lies between. So every ledger comes to hold the same, and none loses a row.
+
+// tableRevoked marks each sensor whose revocation this store has obeyed.
+const tableRevoked = 'K'
+
+// revoker has the ledger obey the revisions that revoke sensors.
+type revoker struct {
+	book      *revision.Book
+	signer    ed25519.PrivateKey
+	ledger    *ledger.Ledger
+	disk      disk.Disk
+	log       *slog.Logger
+	followed  roster.Span
+	subregion func(s int) *subregion
+
+	// seen is the state last looked at, and obeyed the revocations given to the ledger.
+	seen   *revision.State
+	obeyed map[revision.ID]bool
+	// first has the first of each sensor. widenings are later ones, until what they add has been entered.
+	first     map[roster.SensorID]revision.Revocation
+	widenings []revision.Revocation
+}
+
+// follow must be called before a batch is added to a log.
+func (r *revoker) follow() {
+	for r.seen != r.book.State() {
+		r.seen = r.book.State()
+		for id, revocation := range r.seen.Revocations() {
+			if !r.obeyed[id] {
+				r.obeyed[id] = true
+				r.obey(revocation)
+			}
+		}
+	}
+}
+
+func (r *revoker) obey(revocation revision.Revocation) {
+	r.ledger.Revoke(revocation)
+	if _, later := r.first[revocation.Sensor]; later {
+		r.widenings = append(r.widenings, revocation)
+		return
+	}
+	r.first[revocation.Sensor] = revocation
+	mark := binary.BigEndian.AppendUint32([]byte{tableRevoked}, uint32(revocation.Sensor))
+	if r.disk.Get(mark) != nil {
+		return
+	}
+	own := revision.Revocation{Sensor: revocation.Sensor, First: revocation.First, Logged: map[int]signedlog.Vector{}}
+	for s, logged := range revocation.Logged {
+		if r.followed.Contains(s) && !logged.Covers(r.subregion(s).data.Vector()) {
+			own.Logged[s] = r.subregion(s).data.Vector().Highest()
+		}
+	}
+	if len(own.Logged) > 0 {
+		if err := r.book.Revise(r.signer, nil, revision.Change{RevokeSensor: &own}); err != nil {
+			r.log.Error("cannot record what had been read of a revoked sensor", "sensor", own.Sensor, "error", err)
+		}
+	}
+	r.disk.Write(disk.Change{Key: mark, Value: []byte{1}})
+}
+
+// enterWidenings visits the batches that later revocations have added to the first.
+func (r *revoker) enterWidenings(enter func(*subregion, *signedlog.Batch)) {
+	for _, w := range r.widenings {
+		first := r.first[w.Sensor]
+		for s := range r.followed.All {
+			if _, listed := first.Logged[s]; !listed {
+				continue
+			}
+			for _, last := range w.Logged[s] {
+				for b := range r.subregion(s).data.After(first.Logged[s].Of(last.Incarnation)) {
+					if b.Head.Seq > last.Seq {
+						break
+					}
+					enter(r.subregion(s), b)
+				}
+			}
+		}
+	}
+	r.widenings = nil
+}
+
+// ErrUnread refuses a revocation that would drop what has been logged and this process cannot read.
+var ErrUnread = errors.New("this control process cannot read the log of every subregion where the sensor can be, so it cannot tell what has been logged: ask again, or ask another")
+
+// RevokeSensor revokes a sensor of an owned home, once all that has been logged
+// is read. It calls done with the entry in the operator log, when that is on this disk.
+func (n *Node) RevokeSensor(now roster.Time, id roster.SensorID, a api.Action, done func(api.Action, error)) {
+	home, _ := n.Plan.Home(id)
+	near := slices.DeleteFunc(slices.Collect(n.Plan.Around(home).All), func(s int) bool { return !n.followed.Contains(s) })
+	n.Begin(now, Query{Subregions: near}, func() { done(n.revoke(id, near, a)) })
+}
+
+// mayHideReceipts reports whether a subregion may have acknowledged readings that
+// have not been read. Each is on the primary, and on either backup.
+func mayHideReceipts(sub *subregion) bool {
+	unread := func(h *holder) bool { return h.node.down || h.lagging }
+	return unread(sub.holders[0]) && slices.ContainsFunc(sub.holders[1:], unread)
+}
+
+func (n *Node) revoke(id roster.SensorID, near []int, a api.Action) (api.Action, error) {
+	home, _ := n.Plan.Home(id)
+	for _, earlier := range n.Revisions.State().Actions {
+		if earlier.What == a.What && earlier.Subject == a.Subject {
+			return earlier, nil // to order it again would let in what it has claimed since
+		}
+	}
+	switch {
+	case n.clock.Verdict() != clock.InStep:
+		return a, ErrNoTime
+	case slices.ContainsFunc(near, func(s int) bool { return mayHideReceipts(n.subregion(s)) }):
+		return a, ErrUnread
+	}
+	r := revision.Revocation{Sensor: id, First: n.ledger.NewOrder(n.now, n.now, id, ledger.Revoke).First, Logged: map[int]signedlog.Vector{}}
+	for _, s := range Sources(n.Plan, slices.Collect(n.Plan.Around(home).All)) {
+		if n.followed.Contains(s) {
+			r.Logged[s] = n.subregion(s).data.Vector().Highest()
+		}
+	}
+	err := n.Revise(&a, revision.Change{RevokeSensor: &r})
+	n.revoker.follow()
+	return a, err
+}

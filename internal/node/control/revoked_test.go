@@ -1,0 +1,81 @@
+package control_test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/node/control"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/roster"
+)
+
+func (b *bench) revoke(id roster.SensorID) error {
+	err := errors.New("the order was never answered")
+	b.control(0).RevokeSensor(b.now, id, api.Action{What: "revoke"}, func(_ api.Action, failure error) { err = failure })
+	b.run(2 * time.Second)
+	return err
+}
+
+// Sensor 21 has walked into subregion 3, whose nodes acknowledge it while the control center cannot read them.
+func TestRevokingDropsNoReadingThatIsLoggedOutOfReach(t *testing.T) {
+	for name, cut := range map[string][]message.Addr{"all its holders": {store(2), store(3), store(4)}, "the two that have it": {store(3), store(4)}} {
+		t.Run(name, func(t *testing.T) {
+			b := running(t)
+			b.tamper = func(from, to message.Addr, m *message.Message) *message.Message {
+				if slices.Contains(cut, from) != slices.Contains(cut, to) {
+					return nil
+				}
+				return m
+			}
+			r := b.skip(21)
+			r.Subregion = 3
+			id := b.hear(3, r)
+			b.run(5 * time.Second)
+			if !b.acknowledged(id, r) {
+				t.Fatal("the reading was not acknowledged")
+			}
+			if err := b.revoke(21); !errors.Is(err, control.ErrUnread) {
+				t.Errorf("during the cut: %v", err)
+			}
+			b.tamper = nil
+			b.run(b.plan.Lag)
+			if err := b.revoke(21); err != nil {
+				t.Fatal(err)
+			}
+			b.expect(b.ask(3), api.Complete, 1, 0)
+		})
+	}
+}
+
+func TestOneDeadNodeHoldsUpNoRevocation(t *testing.T) {
+	b := running(t)
+	b.kill(store(2))
+	if err := b.revoke(21); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// A query takes a foreign key among the summaries of sealed history for damage.
+func TestARevocationIsMarkedInATableOfItsOwn(t *testing.T) {
+	t.Parallel()
+	b := running(t, sealsSoon)
+	b.run(sealedWithin)
+	tables := func() map[byte]bool {
+		used := map[byte]bool{}
+		b.disks[center(0)].Scan([]byte{0}, []byte{0xff}, func(key, _ []byte) bool {
+			used[key[0]] = true
+			return true
+		})
+		return used
+	}
+	before := tables()
+	if err := b.revoke(1); err != nil {
+		t.Fatal(err)
+	}
+	if len(tables()) != len(before)+1 {
+		t.Errorf("the store had the tables %v, and has %v", before, tables())
+	}
+}

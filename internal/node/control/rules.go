@@ -1,0 +1,38 @@
+package control
+
+import (
+	"example.com/levee/api"
+	"example.com/levee/internal/node/control/danger"
+	"example.com/levee/internal/proto/revision"
+	"example.com/levee/internal/proto/roster"
+)
+
+// rulebook is the danger rules in force: the scenario's, until a revision replaces them.
+type rulebook struct {
+	book *danger.Book
+	// applied is zero for the scenario's.
+	applied api.Action
+}
+
+// follow takes the newest rules. Whoever signed them has checked them, so ones
+// that do not fit are not from an honest process, and change nothing.
+func (b *rulebook) follow(plan *roster.Plan, state *revision.State) {
+	if state.Rules == nil || state.RulesApplied == b.applied {
+		return
+	}
+	if book, err := danger.NewBook(plan, state.Rules.List); err == nil {
+		*b = rulebook{book, state.RulesApplied}
+	}
+}
+
+// Rules returns those in force, with their defaults filled in.
+func (n *Node) Rules() *api.Rules {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.rules.follow(n.Plan, n.Revisions.State())
+	rules := &api.Rules{Rules: n.rules.book.Rules()}
+	if n.rules.applied.Revision != 0 {
+		rules.Applied = new(n.rules.applied)
+	}
+	return rules
+}

@@ -1,0 +1,236 @@
+package control
+
+import (
+	"crypto/ed25519"
+	"maps"
+	"slices"
+	"time"
+
+	"example.com/levee/internal/node/control/catalog"
+	"example.com/levee/internal/node/control/ledger"
+	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/proto/codec"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/segment"
+	"example.com/levee/internal/proto/signedlog"
+)
+
+// Each time a span comes of age, a round seals whatever the subregion's pages say
+// of it and of earlier spans. Then the originals are checked against the segments,
+// and deleted. Sealing too early or twice costs only space: what makes deleting
+// safe is the check, and the copies.
+const (
+	// sealingBytes bounds the work of one beat, which queries may wait behind. A
+	// backlog, such as an upgrade leaves, gets backlogSpeed times as much.
+	sealingBytes = 32 << 10
+	backlogSpeed = 8
+	// draftBytes is what a reading in a draft counts as.
+	draftBytes = 4
+	// One deletion covers about so much of a log, and so much evidence.
+	deletionBytes = 32 << 20
+	evidenceBytes = 256 << 10
+)
+
+// sealer turns the owned subregions' settled history into segments.
+type sealer struct {
+	plan    *roster.Plan
+	clock   *timekeeping
+	ledger  *ledger.Ledger
+	catalog *catalog.Catalog
+	disk    disk.Disk
+	signer  ed25519.PrivateKey
+	// rank is the process's place among its shard's replicas.
+	rank int
+	// subregion finds a followed one; alarmed is for ledger.Scales; grant has a horizon obeyed.
+	subregion func(s int) *subregion
+	alarmed   func(s int) func(roster.Time) bool
+	grant     func(*subregion, codec.Signed)
+	// turn is the place, among the owned subregions, of the one to work on first.
+	turn int
+}
+
+// sealState is the sealer's record of one subregion.
+type sealState struct {
+	// due is the period before which the round seals everything; spans is what it has left.
+	due   roster.Period
+	spans []segment.Span
+	// backlog is set if the round began with more than the usual to do.
+	backlog bool
+	// deletion is nil between deletions. The next begins at deleteAt, and
+	// the pause after it grows, since it soon waits only for the next round.
+	deletion *deletion
+	deleteAt roster.Time
+	pause    time.Duration
+	// originalsFrom is when the oldest original report left was taken, or 0 while the
+	// network is too young to seal. It last moved on at deletedAt.
+	originalsFrom, deletedAt roster.Time
+	// entriesFrom is the period before which the entries of segments have been let go.
+	entriesFrom roster.Period
+}
+
+// deletion is the start of a log, on its way to being deleted.
+type deletion struct {
+	began  signedlog.Snapshot
+	scales ledger.Scales
+	// chains are the tips of those yet to be checked; checked is how far each has been.
+	chains, checked signedlog.Vector
+	// evidence is the batches that must first go into segments.
+	evidence                map[segment.Span][]codec.Signed
+	bytes, bytesForEvidence int
+}
+
+func (d *deletion) full() bool {
+	return d.bytes >= deletionBytes || d.bytesForEvidence >= evidenceBytes
+}
+
+// work is due each beat. Agreed is the time on which deleting may rest, or 0.
+func (s *sealer) work(owned []*subregion, agreed roster.Time) {
+	// Later replicas wait, and so mostly find nothing left to do.
+	wait := s.plan.SealAfter + time.Duration(s.rank)*max(2*ripeAfter, s.plan.SealAfter/8)
+	due := segment.SpanAt(s.plan, 0, max(0, s.plan.PeriodAt(agreed.Add(-wait)))).First
+	budget := sealingBytes
+	for range owned {
+		sub := owned[s.turn]
+		if due > sub.sealing.due {
+			s.beginRound(sub, due)
+		}
+		speed := 1
+		if sub.sealing.backlog {
+			speed = backlogSpeed
+		}
+		budget -= s.advance(sub, budget*speed) / speed
+		if budget <= 0 {
+			return
+		}
+		s.turn = (s.turn + 1) % len(owned)
+	}
+}
+
+func (s *sealer) beginRound(sub *subregion, due roster.Period) {
+	state := &sub.sealing
+	state.due, state.spans, state.deleteAt, state.pause = due, s.ledger.Unsealed(sub.index, due), 0, time.Second
+	state.backlog = sub.data.FirstPeriod() < due-8*s.plan.SpanPeriods()
+	if s.rank%2 == 1 {
+		slices.Reverse(state.spans) // two replicas with one backlog meet in the middle
+	}
+}
+
+// advance does a subregion's next piece of work, and returns its cost.
+func (s *sealer) advance(sub *subregion, budget int) (cost int) {
+	state, now := &sub.sealing, s.clock.Now()
+	switch d := state.deletion; {
+	case state.due == 0, len(state.spans) == 0 && d == nil && now < state.deleteAt: // nothing to do
+	case s.catalog.Drafting(sub.index) || !allCopies(sub): // it must wait
+	case len(state.spans) > 0:
+		span := state.spans[0]
+		state.spans = state.spans[1:]
+		return s.seal(span)
+	case d == nil:
+		state.deletion = &deletion{began: sub.data.Snapshot(), chains: sub.expiry.ripe.Highest(), evidence: map[segment.Span][]codec.Signed{},
+			scales: ledger.Scales{Due: state.due, Ceiling: s.ceiling(), Alarmed: s.alarmed(sub.index), Relied: map[segment.Span]bool{}}}
+	case len(d.chains) > 0 && !d.full():
+		return s.check(sub, d, budget)
+	case len(d.evidence) > 0:
+		s.keepEvidence(d)
+	case d.began.Rivalled():
+		state.deletion = nil // the rival may be among the batches, and has not been checked
+	case s.delete(sub, d):
+		state.deletion = nil
+		if !d.full() {
+			state.deleteAt, state.pause = now.Add(state.pause), min(2*state.pause, s.plan.SealAfter/16)
+		}
+	}
+	return 0
+}
+
+// allCopies reports whether every holder is up, and has just what this process has of the logs.
+func allCopies(sub *subregion) bool {
+	return !slices.ContainsFunc(sub.holders, func(h *holder) bool { return !h.isCopy() || h.fresh == 0 })
+}
+
+// ceiling returns the last period of which a report can hold up its chain. As
+// in expiry, it takes the storage nodes' clocks too to call a date absurd.
+func (s *sealer) ceiling() roster.Period {
+	if !s.clock.Seconded() {
+		return roster.MaxPeriods
+	}
+	return s.ledger.Ceiling(s.clock.Now())
+}
+
+// seal leaves a span to the next round if another replica's segment of it is still to be read.
+func (s *sealer) seal(span segment.Span) (cost int) {
+	if !s.catalog.SpanRead(span) {
+		return 0
+	}
+	seg := s.ledger.Draft(span)
+	if seg == nil {
+		return 0
+	}
+	seg.Replies = repliesFor(s.disk, seg)
+	s.offer(seg)
+	return len(seg.Readings) * draftBytes
+}
+
+func (s *sealer) offer(seg *segment.Segment) {
+	id, signed := seg.Seal(s.signer)
+	s.catalog.Offer(s.clock.Now(), catalog.Entry{ID: id, Size: len(signed), Made: s.clock.Now(), Spare: s.ledger.TellsOfSpare(seg)}, signed)
+}
+
+// check holds the next batches against the segments, up to the first that is still needed.
+func (s *sealer) check(sub *subregion, d *deletion, budget int) (cost int) {
+	horizon, _ := sub.data.Horizon()
+	for len(d.chains) > 0 && cost < budget {
+		tip := d.chains[0]
+		from := d.checked.Of(tip.Incarnation)
+		if sub.data.Expired(from) {
+			from = horizon.Floor.Of(tip.Incarnation)
+		}
+		floor, more := sub.data.SpentFrom(from, tip, budget-cost, func(b *signedlog.Batch) bool {
+			cost += len(b.Signed)
+			need, span := s.ledger.Weigh(b, &d.scales)
+			if need == ledger.Evidence {
+				d.evidence[span], d.bytesForEvidence = append(d.evidence[span], b.Signed), d.bytesForEvidence+len(b.Signed)
+			}
+			return need == ledger.Unsealed
+		})
+		if !sub.data.Expired(floor) {
+			d.checked = d.checked.With(floor)
+		}
+		if !more {
+			d.chains = d.chains[1:]
+		}
+	}
+	d.bytes += cost
+	return cost
+}
+
+func (s *sealer) keepEvidence(d *deletion) {
+	for _, span := range slices.SortedFunc(maps.Keys(d.evidence), func(a, b segment.Span) int { return int(a.First - b.First) }) {
+		s.offer(&segment.Segment{Span: span, Batches: d.evidence[span]})
+		d.scales.Relied[span] = true
+	}
+	clear(d.evidence)
+}
+
+// delete grants the floors that have been checked, once all that stands in for
+// the batches is on all its holders. It reports whether the deletion is over.
+func (s *sealer) delete(sub *subregion, d *deletion) bool {
+	moved := slices.DeleteFunc(slices.Clone(d.checked), sub.data.Expired)
+	if len(moved) == 0 {
+		return true
+	}
+	sealed := s.plan.Start
+	for span := range d.scales.Relied {
+		// By then each holder has the entry, and the other replica has read the segment.
+		made, safe := s.catalog.Safe(span, s.clock.Now().Add(-ripeAfter))
+		if !safe || !allCopies(s.subregion(span.Subregion)) {
+			return false
+		}
+		sealed = max(sealed, made)
+	}
+	for _, h := range sub.data.Grant(0, moved, int(moved[0].Seq)) {
+		h.Sealed = max(h.Sealed, sealed)
+		s.grant(sub, h.Sign(s.signer))
+	}
+	return true
+}

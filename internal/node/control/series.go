@@ -1,0 +1,18 @@
+package control
+
+import (
+	"example.com/levee/api"
+	"example.com/levee/internal/node/control/ledger"
+)
+
+// Trends returns the steps of each of the query's subregions, once the ticket
+// is ready. It calls between now and then, and gives up if that fails.
+func (t *Ticket) Trends(stepping ledger.Stepping, between func() error) (trends []api.Trend, err error) {
+	trends = make([]api.Trend, len(t.parts))
+	for i, standing := range t.parts {
+		if trends[i], err = t.node.ledger.Trend(t.query.Terms(), stepping, t.query.Subregions[i], standing, between); err != nil {
+			return nil, err
+		}
+	}
+	return trends, nil
+}

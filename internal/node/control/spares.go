@@ -1,0 +1,11 @@
+package control
+
+import "example.com/levee/internal/proto/roster"
+
+// EnrolledSpares returns the spares of the owned subregions that have ever been enrolled.
+func (n *Node) EnrolledSpares() (ids []roster.SensorID) {
+	for home := range n.owned.All {
+		ids = append(ids, n.ledger.EnrolledSpares(home)...)
+	}
+	return ids
+}

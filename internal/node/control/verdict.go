@@ -1,0 +1,126 @@
+package control
+
+import (
+	"fmt"
+	"slices"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/node/control/alarm"
+	"example.com/levee/internal/proto/codec"
+	"example.com/levee/internal/proto/report"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/signedlog"
+)
+
+// Everything here rests on a signature or a tag, so it is proof, not suspicion.
+
+// maxProofBytes bounds the batches in one record; more take further records.
+const maxProofBytes = 256 << 10
+
+// judge holds a primary's statement against its own signed log. It reports
+// false if it cannot, because the log has expired, forked or grown too large under it.
+func (a *auditor) judge(sub *subregion, s *signedlog.Statement, signed codec.Signed) bool {
+	if sub.data.Outlived(&s.Inquiry) != nil || !sub.data.Agrees(&s.Inquiry, sub.holders[0].node.incarnation) {
+		return false
+	}
+	logged, ok := sub.data.Rows(&s.Inquiry)
+	if !ok || slices.Equal(logged, s.Rows) {
+		return ok
+	}
+	omitted := slices.DeleteFunc(without(logged, s.Rows), func(r signedlog.Row) bool { return a.ledger.Withheld(sub.index, r) })
+	a.accuseOfWithholding(sub, s, signed, omitted)
+	if invented := without(s.Rows, logged); len(invented) > 0 {
+		since := s.Inquiry.From + 1
+		if first := invented[0]; a.plan.Exists(first.Sensor) {
+			since = max(since, min(a.plan.PeriodStart(first.Period), s.Inquiry.To))
+		}
+		event := a.accusation(sub, since, "served a row that is not in its own signed log")
+		// An accusation that already stands may rest on a hole that this store had at the start.
+		if event != nil || sub.audit.audits == 0 {
+			sub.data.ConfirmAbsence(&s.Inquiry, invented[0])
+		}
+		if event != nil {
+			a.record(sub, record{Event: event, Proof: &proof{Statement: signed}})
+		}
+	}
+	return true
+}
+
+// without returns the rows of a that b lacks. Both are sorted.
+func without(a, b signedlog.Rows) (rest signedlog.Rows) {
+	for _, r := range a {
+		if _, found := slices.BinarySearchFunc(b, r, signedlog.CompareRows); !found {
+			rest = append(rest, r)
+		}
+	}
+	return rest
+}
+
+func (a *auditor) accuseOfWithholding(sub *subregion, s *signedlog.Statement, signed codec.Signed, omitted signedlog.Rows) {
+	if len(omitted) == 0 {
+		return
+	}
+	var batches []*signedlog.Batch
+	size, since := 0, roster.Never
+	flush := func() {
+		if len(batches) > 0 {
+			event := a.accusation(sub, since, "left readings that it had signed for out of a signed answer")
+			// The cheat chooses how large its statements are, and records are kept for good.
+			if event != nil || sub.proofs.Take(a.clock.Now(), len(signed)+size) {
+				a.record(sub, record{Event: event, Proof: &proof{Statement: signed, Batches: batches}})
+			}
+		}
+		batches, size = nil, 0
+	}
+	for b := range sub.data.Find(&s.Inquiry, omitted) {
+		hidden := a.hidden(b, s)
+		if len(hidden) == 0 {
+			continue
+		}
+		if size+len(b.Signed) > maxProofBytes {
+			flush()
+		}
+		for _, r := range hidden {
+			since = min(since, a.plan.TimeOf(r.Slot))
+		}
+		batches, size = append(batches, b), size+len(b.Signed)
+	}
+	flush()
+}
+
+// hidden returns the authentic reports that a statement withholds from a batch.
+func (a *auditor) hidden(b *signedlog.Batch, s *signedlog.Statement) (reports []*report.Report) {
+	for _, entry := range signedlog.Withheld(a.plan, b, s) {
+		if r := a.ledger.Authentic(entry); r != nil && !a.ledger.Ignores(b, r.Sensor) {
+			reports = append(reports, r)
+		}
+	}
+	return reports
+}
+
+// accusation returns the event that flags a primary from a given time until
+// an operator clears it, or nil if it is flagged so already.
+func (a *auditor) accusation(sub *subregion, since roster.Time, deed string) *alarm.Event {
+	who := sub.holders[0].node.addr.String()
+	if sub.alarms.Doubted(who, since, roster.Never) {
+		return nil
+	}
+	return &alarm.Event{At: a.clock.Now(), Step: alarm.Raise, Since: since, Proven: []string{who}, Finding: alarm.Finding{Kind: api.Misbehaviour, Cause: who,
+		Reason: fmt.Sprintf("Storage %d %s. Its own signatures prove it.", sub.index, deed)}}
+}
+
+// accuseSensor flags a sensor that told one slot two ways. The ledger already
+// makes that slot suspect, so one record for each sensor is enough. It puts in
+// doubt the time for which the sensor was captured and nobody knew.
+func (n *Node) accuseSensor(c report.Claim) {
+	if !n.owned.Contains(c.Subregion) {
+		return
+	}
+	sub, who, taken := n.subregion(c.Subregion), fmt.Sprintf("sensor %d", c.Sensor), n.Plan.TimeOf(c.Slot)
+	if sub.alarms.DealtWith(who, taken) {
+		return
+	}
+	n.record(sub, record{Event: &alarm.Event{At: n.now, Step: alarm.Raise, Since: taken, Until: max(taken, n.now), Proven: []string{who},
+		Finding: alarm.Finding{Kind: api.Misbehaviour, Cause: who,
+			Reason: fmt.Sprintf("Sensor %d gave two versions of its reading at %v, both under its own key.", c.Sensor, taken)}}}, nil)
+}

@@ -1,0 +1,63 @@
+package control
+
+import (
+	"fmt"
+	"regexp"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/node/control/alarm"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/roster"
+)
+
+// plainVersion keeps a captured node's text out of terminals and metric labels.
+var plainVersion = regexp.MustCompile(`^[\w.+()-]{1,64}$`)
+
+// TakeVitals notes what this process, or a storage node that it answers for,
+// says of itself, and warns of trouble with its disk. No answer depends on it.
+func (n *Node) TakeVitals(now roster.Time, from message.Addr, v api.Vitals) {
+	if !plainVersion.MatchString(v.Version) {
+		v.Version = "unknown"
+	}
+	n.lock(now)
+	defer n.mu.Unlock()
+	switch {
+	case from == message.Addr{Role: message.Control, Index: n.Index}:
+		n.vitals[from] = v
+		n.watchDisk(n.ownedSubregions()[0], from, v)
+	case from.Role == message.Storage && n.owned.Contains(from.Index):
+		n.vitals[from] = v
+		n.watchDisk(n.subregion(from.Index), from, v)
+	}
+}
+
+// Vitals returns the last that TakeVitals noted of a process.
+func (n *Node) Vitals(who message.Addr) api.Vitals {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.vitals[who]
+}
+
+// watchDisk puts no figure in a reason, so that a node cannot fill the office log by varying one.
+func (n *Node) watchDisk(keeper *subregion, who message.Addr, v api.Vitals) {
+	if !n.Ready() {
+		return
+	}
+	watch := func(cause string, raised, over bool, reason string) {
+		f := alarm.Finding{Kind: api.Disk, Cause: fmt.Sprint(who, " ", cause), Reason: fmt.Sprintf(reason, who)}
+		if who.Role == message.Control {
+			f.Process = who.String()
+		}
+		switch {
+		case raised:
+			n.raise(keeper, f)
+		case over:
+			n.end(keeper, f.Kind, f.Cause)
+		}
+	}
+	// Compactions make free space swing, so the alarm ends only well above where it began.
+	watch("space", v.DiskLow(), v.DiskFree > v.DiskReserve()*5/4,
+		"The disk of %s is nearly full, and the process stops when it is: free some space.")
+	watch("damage", v.DamagedStores > 0, v.DamagedStores <= 0,
+		"A damaged store of %s was set aside and is rebuilt from the other copies: check its disk, then remove its data.damaged folder.")
+}

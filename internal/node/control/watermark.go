@@ -1,0 +1,39 @@
+package control
+
+import (
+	"time"
+
+	"example.com/levee/internal/proto/roster"
+)
+
+// An answer's watermark starts at lag behind the clock, which nobody can hold
+// back, and moves forward for as long as that adds no gap and passes no audit.
+// It is fixed before the query's probes go out. Evidence only grows, so what
+// the replies bring can only confirm it, and all shards can be given the same one.
+
+// WatermarkFor returns the latest watermark that the query's subregions allow,
+// and at least the one that it has. It takes no turn at the process's lock.
+func (n *Node) WatermarkFor(now roster.Time, q *Query) roster.Time {
+	if q.Watermark < n.Plan.Start {
+		return q.Watermark // before its first slots are due, a network would seem accounted for
+	}
+	limit := now
+	for _, s := range q.Subregions {
+		limit = min(limit, n.subregion(s).audit.audited())
+	}
+	terms := q.Terms()
+	for _, s := range q.Subregions {
+		limit = n.ledger.AccountedFor(terms, s, limit)
+	}
+	return max(q.Watermark, limit-limit%roster.Time(time.Millisecond))
+}
+
+// auditedFor returns how far a subregion's audit counts for a query. If this
+// replica stands in for the one that set the watermark, that one's audit covers
+// it, and this one's must only keep within lag.
+func (n *Node) auditedFor(q *Query, audited roster.Time) roster.Time {
+	if audited < n.Watermark(n.now) {
+		return audited
+	}
+	return max(audited, q.Watermark)
+}

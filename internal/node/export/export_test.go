@@ -1,0 +1,128 @@
+package export
+
+import (
+	"bytes"
+	"encoding/csv"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"testing"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/proto/roster"
+)
+
+const noon api.Time = 1799064000000
+
+// sample has a reading of every possible value, up to the given number.
+func sample(readings int) *api.Answer {
+	a := &api.Answer{
+		Label: api.Suspect, Watermark: noon + 5, From: noon - 600_000, To: noon + 18_050,
+		Started: noon - 3_600_000,
+		Heading: api.Heading{Query: api.Question{Kind: "moisture", Unit: "%", Above: new(-6.0), Max: new(35.5)}, Network: "0a1b",
+			Totals: api.Totals{Expected: 9, Delivered: 4, WitnessedOnly: 3, Silent: 2, OutOfRange: 1}},
+		Subregions: []api.Part{{Subregion: 0, Label: api.Complete, Retired: 3}, {Subregion: 1, Label: api.Suspect, Reason: "=HYPERLINK(\"x\")\n<é>"}},
+		Gaps:       []api.Gap{{Sensor: 7, Subregion: 1, From: noon, To: noon, Cause: api.Withheld, Reason: " @SUM(1)", Band: &api.Band{nil, new(-5.0)}, Recovered: true, Value: new(-5.5)}},
+		Pending:    []api.Pending{{Sensor: 9, Time: noon + 9, Band: api.Band{new(150.0), nil}}},
+		Readings:   []api.Reading{},
+	}
+	for i := range readings {
+		a.Readings = append(a.Readings, api.Reading{
+			Sensor: i * 251, Subregion: 2 * i / readings, Time: noon + api.Time(i*1777%600_000), Value: roster.Value(i).Float(), KM: float64(i+1) / 1000,
+		})
+	}
+	return a
+}
+
+func TestJSONIsTheStandardEncoding(t *testing.T) {
+	for _, readings := range []int{0, 1, 1 << 16} {
+		var got, want bytes.Buffer
+		a := sample(readings)
+		if err := errors.Join(Format(JSON).To(&got, a), json.NewEncoder(&want).Encode(a)); err != nil {
+			t.Fatal(err)
+		}
+		if !bytes.Equal(got.Bytes(), want.Bytes()) {
+			t.Errorf("%d readings:\n got %.900s\nwant %.900s", readings, &got, &want)
+		}
+	}
+}
+
+func TestLargeAnswersGoOutInPieces(t *testing.T) {
+	for name, format := range Formats {
+		pieces := 0
+		last, err := format(nil, sample(1<<16), func(piece []byte) error {
+			if pieces++; len(piece) > Piece+8<<10 {
+				t.Errorf("%s: a piece of %d bytes", name, len(piece))
+			}
+			return nil
+		})
+		if err != nil || pieces < 10 || len(last) > Piece+8<<10 {
+			t.Errorf("%s: %d pieces, then %d bytes, %v", name, pieces, len(last), err)
+		}
+		if _, err := format(nil, sample(1<<16), func([]byte) error { return io.ErrClosedPipe }); !errors.Is(err, io.ErrClosedPipe) {
+			t.Errorf("%s: a failed write gave %v", name, err)
+		}
+	}
+}
+
+func TestCSV(t *testing.T) {
+	var text bytes.Buffer
+	if err := Format(CSV).To(&text, sample(2)); err != nil {
+		t.Fatal(err)
+	}
+	lines, err := csv.NewReader(&text).ReadAll()
+	if err != nil {
+		t.Fatal(err)
+	}
+	want := [][]string{
+		header[:],
+		{"answer", "suspect", "2027-01-04T12:00:00.005Z", "2027-01-04T11:50:00.000Z", "2027-01-04T12:00:18.050Z", "9", "4", "3", "2", "1",
+			"moisture", "%", "-6", "35.5", "0a1b", "2027-01-04T11:00:00.000Z"},
+		{"subregion", "complete", "0", "0", "0", "0", "0", "0", "3"},
+		{"subregion", "suspect", "1", "0", "0", "0", "0", "0", "'=HYPERLINK(\"x\")\n<é>", "0"},
+		{"gap", "suspect", "1", "7", "-5.5", "2027-01-04T12:00:00.000Z", "2027-01-04T12:00:00.000Z", "withheld", "-5", "0", "true", "false", "' @SUM(1)"},
+		{"pending", "complete", "0", "9", "2027-01-04T12:00:00.009Z", "150"},
+		{"reading", "complete", "0", "0", "2027-01-04T12:00:00.000Z", "0", "0.001"},
+		{"reading", "suspect", "1", "251", "2027-01-04T12:00:01.777Z", "0.1", "0.002"},
+		{"end", "suspect", "1 gaps, 1 pending, 2 readings"},
+	}
+	for i := range lines {
+		lines[i] = slices.DeleteFunc(lines[i], func(cell string) bool { return cell == "" })
+	}
+	if !slices.EqualFunc(lines, want, slices.Equal) {
+		t.Errorf("got  %q\nwant %q", lines, want)
+	}
+}
+
+func TestRememberedTextIsNeverUsedForOtherRows(t *testing.T) {
+	a := sample(1000)
+	for round := range 50 {
+		var got, want bytes.Buffer
+		if err := errors.Join(Format(JSON).To(&got, a), json.NewEncoder(&want).Encode(a)); err != nil || !bytes.Equal(got.Bytes(), want.Bytes()) {
+			t.Fatalf("round %d: the text differs, %v", round, err)
+		}
+		a.Readings[round*17].Value++
+		a.Readings[round*13].KM++
+	}
+}
+
+func BenchmarkFormats(b *testing.B) {
+	for _, rows := range []int{320, 9600, 800_000} {
+		a := sample(rows)
+		for i := range a.Readings {
+			r, each := &a.Readings[i], rows/16
+			r.Sensor, r.Subregion, r.Time, r.Value = 8000+i*251%3200, 40+i/each, noon+api.Time(i%each*600_000/each), roster.Value(801+i*31%300).Float()
+		}
+		for name, format := range Formats {
+			b.Run(fmt.Sprint(name, "/", rows), func(b *testing.B) {
+				var buf []byte
+				for b.Loop() {
+					buf, _ = format(buf[:0], a, func([]byte) error { return nil })
+				}
+				b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*rows), "ns/row")
+			})
+		}
+	}
+}

@@ -1,0 +1,192 @@
+package httpapi
+
+import (
+	"cmp"
+	"errors"
+	"net/http"
+	"slices"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/node/control"
+	"example.com/levee/internal/node/control/alarm"
+	"example.com/levee/internal/proto/roster"
+)
+
+// Limits on an operator's note, in bytes.
+const (
+	maxNote = 16 << 10
+	// maxAlarmNote has room to list every subregion as shown.
+	maxAlarmNote = 512 << 10
+)
+
+// confirmPatience is how long an action may take to reach two disks.
+const confirmPatience = 5 * time.Second
+
+var shardActions = shardCall[[]int, []api.Action]{"actions", func(s *Server, _ *call, _ []int) ([]api.Action, error) {
+	return s.Node.Actions(), nil
+}}
+
+func (s *Server) actions(c *call) error {
+	subregions, window, err := s.subregionsAndWindow(c)
+	if err != nil {
+		return err
+	}
+	return c.writeJSON(http.StatusOK, s.actionsIn(c, subregions, window))
+}
+
+func (s *Server) actionsIn(c *call, subregions []int, window api.Window) *api.Actions {
+	log := new(api.Actions)
+	log.Actions, log.Unreachable = collect(s, c, shardActions, subregions)
+	log.Actions = slices.DeleteFunc(log.Actions, func(a api.Action) bool { return !window.Contains(a.At) })
+	slices.SortFunc(log.Actions, func(a, b api.Action) int {
+		return cmp.Or(cmp.Compare(a.At, b.At), cmp.Compare(a.Subject, b.Subject), cmp.Compare(a.What, b.What), cmp.Compare(a.By, b.By))
+	})
+	// An action on an alarm is recorded in each of the alarm's subregions.
+	log.Actions = slices.Compact(log.Actions)
+	return log
+}
+
+// readNote dates an operator's request, and then reads its body.
+func (s *Server) readNote(c *call, limit int64, note any) (taken roster.Time, err error) {
+	if _, err := c.only(); err != nil {
+		return 0, err
+	}
+	taken = s.Now()
+	if err := s.refuseStale(c); err != nil {
+		return 0, err
+	}
+	return taken, c.readJSON(limit, note)
+}
+
+// newAction returns the entry for the operator log.
+func (c *call) newAction(taken roster.Time, note api.Note, what, subject string) (api.Action, error) {
+	note.By = cmp.Or(c.name, note.By)
+	if err := note.Check(); err != nil {
+		return api.Action{}, badRequest(err)
+	}
+	return note.Action(taken.Stamp(), what, subject), nil
+}
+
+func (s *Server) logAction(c *call, a api.Action) {
+	s.Log.Info("operator action", "what", a.What, "subject", a.Subject, "by", a.By, "from", c.RemoteAddr, "comment", a.Comment)
+}
+
+func (s *Server) confirm(c *call, a api.Action) error {
+	s.logAction(c, a)
+	return c.writeJSON(http.StatusOK, &a)
+}
+
+// record starts an action and waits until it is on two disks.
+func (s *Server) record(c *call, act func(now roster.Time, confirmed func()) error) (struct{}, error) {
+	done := make(chan struct{})
+	if err := act(s.Now(), func() { close(done) }); errors.Is(err, control.ErrNoTime) {
+		return struct{}{}, problem(http.StatusServiceUnavailable, "%v", err)
+	} else if err != nil {
+		return struct{}{}, problem(http.StatusConflict, "%v", err)
+	}
+	s.Wake()
+	select {
+	case <-done:
+		return struct{}{}, nil
+	case <-c.Context().Done():
+		return struct{}{}, c.Context().Err()
+	case <-time.After(confirmPatience):
+		return struct{}{}, problem(http.StatusServiceUnavailable,
+			"no storage node there has confirmed the action, so it is on one disk only; it may still take effect, and is safe to repeat")
+	}
+}
+
+type alarmAction struct {
+	Episode alarm.Episode
+	Action  api.Action
+}
+
+var shardAlarmAction = shardCall[alarmAction, struct{}]{"alarm-action", func(s *Server, c *call, in alarmAction) (struct{}, error) {
+	if err := s.owns(in.Episode.Subregion); err != nil {
+		return struct{}{}, err
+	}
+	return s.record(c, func(now roster.Time, confirmed func()) error {
+		return s.Node.ActOnAlarm(now, in.Episode, in.Action, confirmed)
+	})
+}}
+
+func actOnAlarm(what string) func(*Server, *call) error {
+	return func(s *Server, c *call) error {
+		var note api.AlarmNote
+		taken, err := s.readNote(c, maxAlarmNote, &note)
+		if err != nil {
+			return err
+		}
+		id := c.PathValue("id")
+		action, err := c.newAction(taken, note.Note, what, id)
+		if err != nil {
+			return err
+		}
+		episodes, unreachable := collect(s, c, shardEpisodes, api.Span(0, s.Plan.Subregions()-1))
+		members := alarm.Members(episodes, id)
+		switch {
+		case len(members) == 0 && len(unreachable) > 0:
+			return problem(http.StatusServiceUnavailable, "alarm %q is not known here, and subregions %v are out of reach", id, api.Subregions(unreachable))
+		case len(members) == 0:
+			return problem(http.StatusNotFound, "there is no alarm %q: /v1/alarms and `levee alarms` list them", id)
+		}
+		if note.Shown != nil {
+			if members, err = asShown(members, what, *note.Shown); err != nil {
+				return err
+			}
+		}
+		failures := make(chan error, len(members))
+		for _, e := range members {
+			go func() {
+				_, err := shardAlarmAction.on(s, c, s.Plan.ShardOf(e.Subregion), s.shardPatience()+confirmPatience, alarmAction{e, action})
+				failures <- err
+			}()
+		}
+		for range members {
+			err = cmp.Or(err, <-failures)
+		}
+		if err != nil {
+			return err
+		}
+		return s.confirm(c, action)
+	}
+}
+
+// asShown returns what an operator's action covers. Clearing ends every cause
+// at once, so it cannot be narrowed to those that were shown.
+func asShown(members alarm.Incident, what string, shown api.Shown) (alarm.Incident, error) {
+	seen := members.AsShown(shown)
+	switch now := members.Alarm(); {
+	case len(seen) == 0:
+		return nil, problem(http.StatusConflict, "shown does not fit alarm %q: give its raised and affected as /v1/alarms listed them", now.ID)
+	case what == "clear" && (len(seen) < len(members) || now.Raised > shown.Raised):
+		return nil, problem(http.StatusConflict, "alarm %q has spread or grown since it was shown: look at it again", now.ID)
+	}
+	return seen, nil
+}
+
+type sensorAction struct {
+	Sensor roster.SensorID
+	Action api.Action
+}
+
+var shardSensorAction = shardCall[sensorAction, struct{}]{"sensor-action", func(s *Server, c *call, in sensorAction) (struct{}, error) {
+	return s.record(c, func(now roster.Time, confirmed func()) error {
+		return s.Node.ActOnSensor(now, in.Sensor, in.Action, confirmed)
+	})
+}}
+
+func actOnSensor(what string) func(*Server, *call) error {
+	return func(s *Server, c *call) error {
+		in, err := s.readSensorAction(c, what)
+		if err != nil {
+			return err
+		}
+		home, _ := s.Plan.Home(in.Sensor)
+		if _, err := shardSensorAction.on(s, c, s.Plan.ShardOf(home), s.shardPatience()+confirmPatience, in); err != nil {
+			return err
+		}
+		return s.confirm(c, in.Action)
+	}
+}

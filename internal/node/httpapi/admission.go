@@ -1,0 +1,91 @@
+package httpapi
+
+import (
+	"cmp"
+	"net"
+	"net/http"
+	"net/url"
+	"runtime"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/node/httpapi/admit"
+)
+
+// DefaultLimits is what all clients together may use. Answers are computed on
+// three quarters of the cores. The rest is for the audit, and keeps requests
+// waiting at the gate, where the order is fair, not in Go's run queue.
+func DefaultLimits() admit.Limits {
+	return admit.Limits{Cores: func() int { return max(1, runtime.GOMAXPROCS(0)*3/4) }, Places: 4096, Bytes: 160 << 20, Backlog: 250 * time.Millisecond}
+}
+
+// clientOf says whose share a request counts against. Programs at one
+// address differ by their User-Agent. Each path has a share of its own, so
+// that a client's queries cannot keep it from seeing or acknowledging alarms.
+func (c *call) clientOf(path string) admit.Client {
+	if strings.HasPrefix(path, shardPrefix) {
+		params := c.URL.Query()
+		return admit.Client{Name: path + " " + params.Get("client"), Duty: params.Get("duty") == "true"}
+	}
+	host, _, _ := net.SplitHostPort(c.RemoteAddr)
+	return admit.Client{Name: host + " " + cmp.Or(c.name, c.role.String()) + " " + path + " " + c.UserAgent(), Duty: c.duty}
+}
+
+// onBehalfOf returns the parameters by which another shard knows a call's client.
+func onBehalfOf(who admit.Client) string {
+	const longest = 500 // a User-Agent may fill the headers, and must not make this call too long
+	return url.Values{"client": {who.Name[:min(len(who.Name), longest)]}, "duty": {strconv.FormatBool(who.Duty)}}.Encode()
+}
+
+// overloadProblem blames the client only if it is the cause.
+func overloadProblem(r *admit.Refusal) *api.Problem {
+	p := problem(http.StatusServiceUnavailable, "%v: ask another control process, or try again shortly", r)
+	if r.Greedy {
+		p = problem(http.StatusTooManyRequests, "%v: send fewer at once", r)
+	}
+	p.Type = api.OverloadProblem
+	return p
+}
+
+// overloadIn returns the refusal, if any replica that was asked gave one for overload.
+func overloadIn(err error) *api.Problem {
+	if attempts, ok := err.(interface{ Unwrap() []error }); ok { //nolint:errorlint // errors.As would stop at the first problem
+		for _, err := range attempts.Unwrap() {
+			if p := overloadIn(err); p != nil {
+				return p
+			}
+		}
+	} else if p := asProblem(err); p != nil && p.Type == api.OverloadProblem {
+		return p
+	}
+	return nil
+}
+
+const (
+	// refusalsPerCore a second take about a sixth of a core that is not shared.
+	refusalsPerCore = 5000
+	// A process that lags all the same refuses more slowly, by up to mostSlowing times.
+	mostSlowing = 8
+)
+
+// refusalPace keeps clients that ignore Retry-After from spending the server's cores on refusals.
+type refusalPace struct {
+	limiter  *rate.Limiter
+	overload func() float64
+}
+
+func newRefusalPace(o *Options) refusalPace {
+	return refusalPace{rate.NewLimiter(refusalsPerCore, o.Limits.Places/4), o.Overload}
+}
+
+// after sends the refusal now. If there have been too many, the connection is then left unread until there is time for another.
+func (p refusalPace) after(c *call) {
+	p.limiter.SetLimit(rate.Limit(float64(refusalsPerCore*runtime.GOMAXPROCS(0)) / min(p.overload(), mostSlowing)))
+	if http.NewResponseController(c.ResponseWriter).Flush() == nil {
+		_ = p.limiter.Wait(c.Context()) // fails only if the client has gone
+	}
+}

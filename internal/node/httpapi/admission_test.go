@@ -1,0 +1,54 @@
+package httpapi
+
+import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"strconv"
+	"testing"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/client"
+	"example.com/levee/internal/node/httpapi/admit"
+)
+
+func TestAFullShardRefusesTheCrowdAndAnswersTheOperator(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, settled)
+	for _, s := range w.servers[2:] {
+		for i := range s.Limits.Places {
+			defer must(s.gate.Enter(admit.Client{Name: strconv.Itoa(i)})).Leave()
+		}
+	}
+	path := "/v1/readings?" + alarming(0, 5).Values().Encode()
+	if resp, body := w.request("GET", path, viewerToken, ""); resp.StatusCode != http.StatusServiceUnavailable || resp.Header.Get("Retry-After") == "" {
+		t.Errorf("a viewer got %s: %.300s", resp.Status, body)
+	}
+	if resp, body := w.request("GET", path, operatorToken, ""); resp.StatusCode != http.StatusOK || resp.Header.Get(api.LabelHeader) != string(api.Suspect) {
+		t.Errorf("the operator got %s: %.300s", resp.Status, body)
+	}
+}
+
+func TestAShardThatIsOnlySlowIsNotUnavailable(t *testing.T) {
+	t.Parallel()
+	replica := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != "/readyz" {
+			<-r.Context().Done()
+		}
+	}))
+	defer replica.Close()
+	p := peerShard{client: must(client.New(client.Config{Servers: []string{replica.URL}})), patience: time.Millisecond}
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	if _, err := p.post(ctx, "/shard/answer", nil); overloadIn(err) == nil {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestAnAnswerIsCountedByTheMemoryThatItKeeps(t *testing.T) {
+	t.Parallel()
+	if bytes := footprint(&api.Answer{Readings: make([]api.Reading, 0, 1000)}); bytes < 32_000 {
+		t.Errorf("room for 1,000 rows counts as %d bytes", bytes)
+	}
+}

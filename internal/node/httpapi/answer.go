@@ -1,0 +1,162 @@
+package httpapi
+
+import (
+	"cmp"
+	"net/http"
+	"sync"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/node/control"
+	"example.com/levee/internal/proto/roster"
+)
+
+// shardQuery is a query about one shard's subregions. It carries the window
+// and watermark of the process that took the request, so all parts agree.
+type shardQuery struct {
+	control.Query
+	MaxEntries int
+}
+
+// checkShare refuses a query that another process should not have sent here.
+func (s *Server) checkShare(q *control.Query) error {
+	if len(q.Subregions) == 0 || q.Kind >= roster.Kinds || q.From < 0 || q.From >= q.To || q.Watermark > s.Now() {
+		return problem(http.StatusUnprocessableEntity, "control %d cannot answer for this window and watermark; do the clocks agree?", s.Index)
+	}
+	return s.owns(q.Subregions...)
+}
+
+var shardAnswer = shardCall[shardQuery, *api.Answer]{"answer", func(s *Server, c *call, q shardQuery) (*api.Answer, error) {
+	if err := s.checkShare(&q.Query); err != nil {
+		return nil, err
+	}
+	if _, err := s.expect(c, &q.Query); err != nil {
+		return nil, err
+	}
+	defer c.pass.Rest()
+	a, err := s.gather(c, q.Query, min(q.MaxEntries, maxEntries))
+	if err != nil {
+		return nil, err
+	}
+	s.markDegraded(c, a)
+	return a, nil
+}}
+
+// slowestShare is how many times its expected cost another shard may take, as for a flood.
+const slowestShare = 100
+
+// answer answers a query about any subregions. It returns holding a core.
+func (s *Server) answer(c *call, q control.Query) (*api.Answer, error) {
+	cost, err := s.expect(c, &q)
+	if err != nil {
+		return nil, err
+	}
+	q.Watermark = s.watermarkFor(c, &q)
+	if s.ownsAll(q.Subregions) {
+		return s.gather(c, q, maxEntries)
+	}
+	shares := shardAnswer.across(s, c, q.Subregions, s.shardPatience()+slowestShare*cost, func(subregions []int) shardQuery {
+		// Replies are in memory before they can be counted, so each has a bound of its own.
+		part := shardQuery{q, min(maxEntries, 4*maxEntries*len(subregions)/len(q.Subregions))}
+		part.Subregions = subregions
+		return part
+	})
+	if err := c.pass.Work(c.Context()); err != nil {
+		return nil, err
+	}
+	a := emptyAnswer(&q)
+	for _, sh := range shares {
+		if err := s.merge(a, sh); err != nil {
+			return nil, err
+		}
+		if err := cmp.Or(checkEntries(a, maxEntries), hold(c, a)); err != nil {
+			return nil, err
+		}
+	}
+	return a, nil
+}
+
+// merge appends a shard's parts.
+func (s *Server) merge(a *api.Answer, sh share[*api.Answer]) error {
+	if sh.err == nil && sh.out != nil {
+		sh.Merge(a, sh.out, "")
+		recycle(sh.out)
+		return nil
+	}
+	detail, err := s.excuse(sh.Shard, sh.err)
+	if err == nil {
+		sh.Merge(a, nil, detail)
+	}
+	return err
+}
+
+// excuse returns what is known of why a shard failed, or an error if that fails
+// the request. A shard that is out of reach costs only its own subregions; one
+// that refuses the query refuses it for all, so that load never changes a label.
+func (s *Server) excuse(shard int, failure error) (detail string, err error) {
+	switch p := asProblem(failure); {
+	case shard == s.shard:
+		return "", failure
+	case overloadIn(failure) != nil:
+		return "", overloadIn(failure)
+	case p == nil:
+		return "", nil
+	case p.Status == http.StatusBadRequest:
+		return "", p
+	default:
+		return p.Detail, nil
+	}
+}
+
+// await returns once the query's storage nodes have replied or missed their
+// deadlines, and the request has a core.
+func (s *Server) await(c *call, q control.Query) (*control.Ticket, error) {
+	ctx, ready := c.Context(), make(chan struct{})
+	ticket := s.Node.Begin(s.Now(), q, func() { close(ready) })
+	s.Wake()
+	select {
+	case <-ready:
+		return ticket, c.pass.Work(ctx)
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// gather returns this shard's parts. Unless it fails, it returns holding a core.
+func (s *Server) gather(c *call, q control.Query, limit int) (*api.Answer, error) {
+	ticket, err := s.await(c, q)
+	if err != nil {
+		return nil, err
+	}
+	// Only now, or every query that waits would keep an answer's memory.
+	a := emptyAnswer(&q)
+	var held int64
+	check := func() error {
+		if bytes := footprint(a); bytes != held {
+			if err := hold(c, a); err != nil {
+				return err
+			}
+			held = bytes
+		}
+		if err := checkEntries(a, limit); err != nil {
+			return err
+		}
+		return c.pass.Yield(c.Context())
+	}
+	for i := range q.Subregions {
+		if err := ticket.AppendPart(i, a, check); err != nil {
+			return nil, err
+		}
+	}
+	return a, check()
+}
+
+var answers = sync.Pool{New: func() any { return new(api.Answer) }}
+
+func emptyAnswer(q *control.Query) *api.Answer { return q.EmptyAnswerIn(answers.Get().(*api.Answer)) }
+
+// recycle keeps an answer's memory for the next, unless it is unusually large.
+func recycle(a *api.Answer) {
+	if footprint(a) <= 1<<20 {
+		answers.Put(a)
+	}
+}

@@ -1,0 +1,115 @@
+package httpapi
+
+import (
+	"net/http"
+	"strings"
+	"sync"
+
+	"example.com/levee/internal/platform/transport"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/revision"
+)
+
+// bearer is who sent a request, as its token shows.
+type bearer struct {
+	role role
+	// duty puts the request before all others when the server is overloaded.
+	duty bool
+	// name is set for a named token.
+	name string
+	// root is set for the pass of whoever has the CA's key. It has no role, since a captured process may have been shown it.
+	root bool
+}
+
+func tokenOf(r *http.Request) string {
+	if scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") {
+		return token
+	}
+	return ""
+}
+
+// bearerOf compares only hashes, so its timing tells nothing about a token.
+func (s *Server) bearerOf(state *revision.State, token string) bearer {
+	hash := revision.HashOf(token)
+	builtIn := func(name, first string) bool {
+		if rotated, found := state.Rotated[name]; found {
+			return hash == rotated.Hash
+		}
+		return hash == revision.HashOf(first)
+	}
+	switch grant, named := state.Tokens[hash]; {
+	case token == "":
+	case named && grant.Operator:
+		return bearer{role: operator, duty: grant.Duty, name: grant.Name}
+	case named:
+		return bearer{role: viewer, duty: grant.Duty, name: grant.Name}
+	case builtIn(revision.OperatorToken, s.Token), s.passes.good(state, token):
+		return bearer{role: operator, duty: true}
+	case builtIn(revision.ViewerToken, s.ViewerToken):
+		return bearer{role: viewer}
+	}
+	pass, genuine := s.passes.open(token)
+	return bearer{root: genuine && pass.Who.Role == message.Operator}
+}
+
+// stillAllowed returns a test of whether the call's token is still good. It keeps nothing else of the call.
+func (s *Server) stillAllowed(c *call) func() bool {
+	token := tokenOf(c.Request)
+	var checked *revision.State
+	return func() bool {
+		state := s.Node.Revisions.State()
+		if state != checked && s.bearerOf(state, token).role == anyone {
+			return false
+		}
+		checked = state
+		return true
+	}
+}
+
+// passes checks the tokens by which control processes call each other. They do
+// not use the operator's, since they have only its hash once it has been rotated.
+type passes struct {
+	identity *transport.Identity
+
+	mu sync.Mutex
+	// opened spares checking a signature for every request.
+	opened map[string]transport.Pass
+}
+
+// maxOpened is far more than honest processes need.
+const maxOpened = 4096
+
+// passEpoch rises whenever a control process is rekeyed. Its thief was shown the others' passes.
+func passEpoch(state *revision.State) (epoch int) {
+	for who, generation := range state.Generations() {
+		if who.Role == string(message.Control) {
+			epoch += generation
+		}
+	}
+	return epoch
+}
+
+func (p *passes) good(state *revision.State, token string) bool {
+	pass, found := p.open(token)
+	return found && pass.Who.Role == message.Control && pass.Generation >= state.Generation(pass.Who.Process()) && pass.Epoch >= passEpoch(state)
+}
+
+func (p *passes) open(token string) (_ transport.Pass, genuine bool) {
+	p.mu.Lock()
+	pass, found := p.opened[token]
+	p.mu.Unlock()
+	if found || p.identity == nil {
+		return pass, found
+	}
+	pass, err := p.identity.OpenPass(token)
+	if err != nil {
+		return pass, false
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.opened == nil || len(p.opened) >= maxOpened {
+		p.opened = map[string]transport.Pass{}
+	}
+	p.opened[token] = pass
+	return pass, true
+}

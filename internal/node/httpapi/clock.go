@@ -1,0 +1,43 @@
+package httpapi
+
+import (
+	"net/http"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/node/control/clock"
+	"example.com/levee/internal/proto/roster"
+)
+
+// timeless are the paths that a process still serves when its clock is wrong,
+// since they are how an operator finds out.
+var timeless = map[string]bool{"/v1/status": true, "/v1/alarms": true, "/v1/actions": true}
+
+// standAside refuses a request that a wrong clock could spoil, so that the
+// client asks another replica.
+func (s *Server) standAside(c *call, path string) error {
+	_, err := s.checkedNow()
+	if err != nil && timeless[path] {
+		c.header().Set(api.DegradedHeader, "true")
+		return nil
+	}
+	return err
+}
+
+// checkedNow reads the clock, and fails unless it is in step. After a jump it
+// gives the storage nodes a deadline to say so.
+func (s *Server) checkedNow() (roster.Time, error) {
+	const poll = 5 * time.Millisecond
+	for waited := time.Duration(0); ; waited += poll {
+		now := s.Now()
+		if s.Node.MayAnswer(now) {
+			return now, nil
+		}
+		verdict, by := s.Node.Clock(now)
+		if verdict.Wrong() || verdict == clock.Unchecked && waited >= s.Plan.Deadline+s.Node.RoundTrip() {
+			return now, problem(http.StatusServiceUnavailable, "%s: ask another control process", s.Node.ClockTrouble(verdict, by))
+		}
+		s.Wake()
+		time.Sleep(poll)
+	}
+}

@@ -1,0 +1,103 @@
+package httpapi
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/levee/client"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/revision"
+)
+
+// colleagues is the clients by which the process calls the other control
+// processes. A revision may change how, and they are then made anew.
+type colleagues struct {
+	mu      sync.Mutex
+	current atomic.Pointer[clients]
+}
+
+type clients struct {
+	// config is what they were made from, for all processes.
+	config client.Config
+	// byShard is nil for the process's own. byIndex has one for each whose address is known.
+	byShard []*peerShard
+	byIndex []*client.Client
+}
+
+func (s *Server) clients() *clients { return s.colleagues.current.Load() }
+
+// redial makes the clients, unless those in use still suit the revisions.
+func (s *Server) redial(state *revision.State) error {
+	s.colleagues.mu.Lock()
+	defer s.colleagues.mu.Unlock()
+	config := client.Config{Servers: s.Controls, Token: s.Token, CA: s.CA}
+	for i := range s.Controls {
+		config.Generations = append(config.Generations, state.Generation(message.Addr{Role: message.Control, Index: i}.Process()))
+	}
+	old := s.clients()
+	if old != nil && slices.Equal(old.config.Servers, config.Servers) && slices.Equal(old.config.Generations, config.Generations) {
+		return nil
+	}
+	fresh, err := s.newClients(config, passEpoch(state))
+	if err != nil {
+		return err
+	}
+	s.colleagues.current.Store(fresh)
+	if old != nil {
+		old.close()
+	}
+	return nil
+}
+
+func (s *Server) newClients(config client.Config, epoch int) (_ *clients, err error) {
+	if s.Identity != nil {
+		if config.Token, err = s.Identity.Pass(epoch); err != nil {
+			return nil, err
+		}
+	}
+	dial := func(patience time.Duration, indexes ...int) (*client.Client, error) {
+		some := client.Config{Token: config.Token, CA: config.CA, Patience: patience}
+		for _, i := range indexes {
+			some.Servers = append(some.Servers, config.Servers[i])
+			if s.OwnCertificates {
+				some.Generations = append(some.Generations, config.Generations[i])
+			}
+		}
+		return client.New(some)
+	}
+	all := &clients{config: config, byShard: make([]*peerShard, s.Plan.Shards()), byIndex: make([]*client.Client, len(config.Servers))}
+	for i := range all.byIndex {
+		if all.byIndex[i], err = dial(0, i); err != nil {
+			return nil, err
+		}
+	}
+	for shard := range all.byShard {
+		if shard == s.shard {
+			continue
+		}
+		// Each replica prefers its opposite number, which spreads the load.
+		var replicas []int
+		for r := range s.Plan.Replicas {
+			replicas = append(replicas, shard*s.Plan.Replicas+(s.Index+r)%s.Plan.Replicas)
+		}
+		c, err := dial(s.Plan.Deadline+25*time.Millisecond, replicas...)
+		if err != nil {
+			return nil, err
+		}
+		all.byShard[shard] = &peerShard{client: c, patience: s.shardPatience()}
+	}
+	return all, nil
+}
+
+func (all *clients) close() {
+	for _, c := range all.byIndex {
+		c.Close()
+	}
+	for _, shard := range all.byShard {
+		if shard != nil {
+			shard.client.Close()
+		}
+	}
+}

@@ -1,0 +1,110 @@
+package httpapi
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/client"
+	"example.com/levee/internal/proto/revision"
+)
+
+const (
+	// A process asks its shard's other replicas how they are once a second, and the rest more rarely.
+	askReplicaEvery = time.Second
+	askOtherEvery   = 3 * time.Second
+)
+
+// controlWatch is the state of every control process, as this one last saw it.
+type controlWatch struct {
+	mu     sync.Mutex
+	states []api.Control
+}
+
+func newControlWatch(controls int) *controlWatch {
+	w := new(controlWatch)
+	for i := range controls {
+		w.states = append(w.states, api.Control{Control: i, State: api.ControlUnknown, Reason: "it has not been asked yet"})
+	}
+	return w
+}
+
+func (w *controlWatch) all() []api.Control {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return slices.Clone(w.states)
+}
+
+// ask finds out one process's state, and reports whether it answered at all.
+func (w *controlWatch) ask(ctx context.Context, c *client.Client, index int, patience time.Duration) bool {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	state := api.Control{Control: index, State: api.ControlUp}
+	_, err := c.Do(ctx, http.MethodGet, "/readyz", nil)
+	if p := asProblem(err); p != nil {
+		state.State, state.Reason = api.ControlNotReady, p.Detail
+	} else if err != nil {
+		state.State, state.Reason = api.ControlIsDown, "it does not answer"
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.states[index] = state
+	return state.State != api.ControlIsDown
+}
+
+// watchControls keeps asking the other control processes, until ctx ends.
+func (s *Server) watchControls(ctx context.Context) {
+	var watchers sync.WaitGroup
+	for index := range s.clients().byIndex {
+		if index != s.Index {
+			watchers.Go(func() { s.watchControl(ctx, index) })
+		}
+	}
+	watchers.Wait()
+	s.clients().close()
+}
+
+// watchControl has the node raise an alarm for a dead replica of its own shard.
+// The next shard's are its business only once none of them is left to raise it.
+func (s *Server) watchControl(ctx context.Context, index int) {
+	replicas, shard, every := s.Plan.Replicas, index/s.Plan.Replicas, askOtherEvery
+	if shard == s.shard {
+		every = askReplicaEvery
+	}
+	alive := func(c api.Control) bool { return c.State != api.ControlIsDown }
+	var shared *revision.State
+	for {
+		answers := s.controls.ask(ctx, s.clients().byIndex[index], index, s.shardPatience())
+		if answers && shared != s.Node.Revisions.State() {
+			shared, _ = s.levelWith(ctx, index) // or at the next turn
+		}
+		switch {
+		case ctx.Err() != nil:
+			return
+		case shard == s.shard:
+			s.Node.SawControl(s.Now(), index, answers)
+		case shard == (s.shard+1)%s.Plan.Shards():
+			s.Node.SawControl(s.Now(), index, slices.ContainsFunc(s.controls.all()[shard*replicas:][:replicas], alive))
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(every):
+		}
+	}
+}
+
+// controlStates returns the state of every control process, this one included.
+func (s *Server) controlStates() []api.Control {
+	states := s.controls.all()
+	states[s.Index] = api.Control{Control: s.Index, State: api.ControlUp}
+	if p := asProblem(s.unready()); p != nil {
+		states[s.Index].State, states[s.Index].Reason = api.ControlNotReady, p.Detail
+	}
+	for i, address := range s.Controls {
+		states[i].URL = address
+	}
+	return states
+}

@@ -1,0 +1,22 @@
+package httpapi
+
+import "net/http"
+
+// allowOtherOrigins lets a page from another server call this one, as the
+// console does once its own has failed. That gives a stranger's page nothing:
+// only a token opens the API, and no browser sends one by itself. It reports
+// whether the request only asked for leave, and has had its answer.
+func allowOtherOrigins(w http.ResponseWriter, r *http.Request) (answered bool) {
+	if r.Header["Origin"] == nil {
+		return false
+	}
+	h := w.Header()
+	h.Set("Access-Control-Allow-Origin", "*")
+	if r.Method != http.MethodOptions {
+		return false
+	}
+	h.Set("Access-Control-Allow-Headers", "Authorization, Content-Type")
+	h.Set("Access-Control-Max-Age", "600")
+	w.WriteHeader(http.StatusNoContent)
+	return true
+}

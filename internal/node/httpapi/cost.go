@@ -1,0 +1,75 @@
+package httpapi
+
+import (
+	"net/http"
+	"reflect"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/node/control"
+	"example.com/levee/internal/node/control/ledger"
+	"example.com/levee/internal/node/export"
+)
+
+// The limits on one query.
+const (
+	// maxSubregionHours lets one query cover a whole shard for 40 days.
+	maxSubregionHours = 200_000
+	// maxEntries bounds readings and gaps together. It fits a spreadsheet.
+	maxEntries = 1_000_000
+)
+
+// About what a query takes of a core. These only put queries in order, and what
+// one really takes is charged to its client as it goes.
+const (
+	queryCost = 30 * time.Microsecond
+	// The rest are for each subregion.
+	partCost       = 2 * time.Microsecond
+	recentHourCost = 15 * time.Microsecond
+	oldHourCost    = 200 * time.Microsecond
+)
+
+// window returns how much of the query's window can hold readings, and how much of that is no longer in memory.
+func (s *Server) window(q *control.Query) (all, old time.Duration) {
+	now := s.Now()
+	from, to := max(q.From, s.Plan.Start, now.Add(-s.Plan.Retention)), min(q.To, now)
+	return max(0, to.Sub(from)), max(0, min(to, now.Add(-ledger.Recent)).Sub(from))
+}
+
+// costOf estimates a query's work, or refuses one that is past the limit.
+func (s *Server) costOf(q *control.Query) (time.Duration, error) {
+	all, old := s.window(q)
+	if hours := all.Hours() * float64(len(q.Subregions)); hours > maxSubregionHours {
+		return 0, problem(http.StatusBadRequest, "the query covers %.0f hours of %d subregions, and the limit is %d for all together: ask for a shorter window or fewer subregions",
+			all.Hours(), len(q.Subregions), maxSubregionHours)
+	}
+	each := partCost + time.Duration((all-old).Hours()*float64(recentHourCost)+old.Hours()*float64(oldHourCost))
+	return queryCost + each*time.Duration(len(q.Subregions)), nil
+}
+
+// expect refuses a query that is too large, or for which the server has no time, before any work is done.
+func (s *Server) expect(c *call, q *control.Query) (time.Duration, error) {
+	cost, err := s.costOf(q)
+	if err != nil {
+		return 0, err
+	}
+	return cost, c.pass.Expect(cost)
+}
+
+func checkEntries(a *api.Answer, limit int) error {
+	if len(a.Readings)+len(a.Gaps) > limit {
+		return problem(http.StatusBadRequest, "the answer would have more than %d readings and gaps: ask for a narrower range of values, a shorter window or fewer subregions", limit)
+	}
+	return nil
+}
+
+// hold counts an answer, and a piece of its text, against the client's share of memory.
+func hold(c *call, a *api.Answer) error { return c.pass.Hold(footprint(a) + 2*export.Piece) }
+
+// footprint returns the memory that an answer keeps, used or not.
+func footprint(a *api.Answer) int64 {
+	const pointees = 48 // a band and a position
+	return room(a.Readings) + room(a.Subregions) + room(a.Gaps) + room(a.Pending) + int64(len(a.Gaps)+len(a.Pending))*pointees
+}
+
+func room[T any](s []T) int64 { return int64(cap(s)) * int64(reflect.TypeFor[T]().Size()) }

@@ -1,0 +1,27 @@
+package httpapi
+
+import (
+	"context"
+	"net/http"
+)
+
+// detached returns a call of the same client that can outlive this one's
+// request. It has no pass, and what it writes goes nowhere.
+func (c *call) detached() *call {
+	d := *c
+	d.ResponseWriter, d.Request, d.pass = nowhere{}, new(http.Request), nil
+	return &d
+}
+
+// within returns a copy of a detached call that ends with ctx.
+func (c *call) within(ctx context.Context) *call {
+	d := *c
+	d.Request = c.WithContext(ctx)
+	return &d
+}
+
+type nowhere struct{}
+
+func (nowhere) Header() http.Header         { return http.Header{} }
+func (nowhere) Write(b []byte) (int, error) { return len(b), nil }
+func (nowhere) WriteHeader(int)             {}

@@ -1,0 +1,266 @@
+package httpapi
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/node/export"
+	"example.com/levee/internal/node/httpapi/admit"
+	"example.com/levee/internal/node/query"
+	"example.com/levee/internal/node/stream"
+)
+
+const (
+	// joinSpacing is the least time between the rounds that new readers ask for. When
+	// a replica dies they come in thousands, and must not multiply the rounds.
+	joinSpacing = stream.AskEvery / 2
+	// mostHeldUp is how long a round may take beyond its wait for storage.
+	mostHeldUp = 600 * time.Millisecond
+	// leastFeedBytes is about what a feed takes with an empty answer.
+	leastFeedBytes = 8 << 10
+)
+
+// keepAlive is a comment. It lets a reader tell a process that waits for storage from one that hangs.
+var keepAlive = []byte(":\n\n")
+
+// feed runs one standing query for all its readers.
+type feed struct {
+	feeds    *feeds
+	name     feedName
+	query    api.StreamQuery
+	resolved query.Query
+	// founder is the call that started it. Its work counts against that client's share.
+	founder  *call
+	postings *postings
+	woken    chan struct{}
+	// ended is closed once err is set.
+	ended chan struct{}
+	err   error
+
+	// The lock of feeds guards these.
+	readers int
+	joining []*reader
+	unread  stream.Unread
+
+	// The rest belongs to run.
+	events stream.Feed
+	memory *admit.Pass
+	posted time.Time
+	// rounds are those under way, and answers takes them as they end.
+	rounds  int
+	answers chan round
+	begun   time.Time
+	// labelled is set once a round has been used.
+	labelled bool
+	// waiting joined before a round that has begun, and has had no answer yet.
+	waiting []joined
+}
+
+// round is one asking of the query.
+type round struct {
+	stream.Round
+	answer *api.Answer
+	pass   *admit.Pass
+	err    error
+}
+
+// joined is readers whose first answer must be that of a round begun since
+// they came, as promise 4 demands of any query.
+type joined struct {
+	readers []*reader
+	first   stream.Round
+}
+
+func newFeed(fs *feeds, name feedName, q api.StreamQuery, resolved query.Query, founder *call, memory *admit.Pass) *feed {
+	return &feed{
+		feeds: fs, name: name, query: q, resolved: resolved, founder: founder, woken: make(chan struct{}, 1), ended: make(chan struct{}),
+		events: stream.Feed{AllParts: q.AllParts}, memory: memory, postings: newPostings(), answers: make(chan round),
+	}
+}
+
+func (f *feed) wake() {
+	select {
+	case f.woken <- struct{}{}:
+	default:
+	}
+}
+
+func (f *feed) run() {
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	defer f.memory.Leave()
+	err := f.serve(ctx)
+	f.feeds.mu.Lock()
+	f.feeds.end(f, err)
+	f.feeds.mu.Unlock()
+	f.postings.end()
+}
+
+func (f *feed) serve(ctx context.Context) (err error) {
+	relayed := f.followOtherShards(ctx)
+	due := time.NewTimer(0)
+	defer due.Stop()
+	for err == nil {
+		select {
+		case <-f.ended:
+			return nil
+		case <-due.C:
+			f.begin(ctx)
+			due.Reset(stream.AskEvery)
+		case r := <-f.answers:
+			err = f.finish(r)
+		case news := <-relayed:
+			err = f.post(f.events.Hear(news), nil)
+		case <-f.woken:
+			var joining bool
+			joining, err = f.readNews()
+			if joining {
+				due.Reset(time.Until(f.begun.Add(joinSpacing)))
+			}
+		}
+	}
+	return err
+}
+
+// readNews passes on what this shard's ledger has learnt, and reports whether readers wait to join.
+func (f *feed) readNews() (joining bool, err error) {
+	s := f.feeds.server
+	now := s.Now()
+	f.feeds.mu.Lock()
+	q, joining := f.unread.Take(f.resolved, now), len(f.joining) > 0
+	f.feeds.mu.Unlock()
+	if len(q.Subregions) == 0 {
+		return joining, nil
+	}
+	return joining, f.post(f.events.Hear(s.Node.Known(q)), nil)
+}
+
+// begin starts a round, unless too many are under way.
+func (f *feed) begin(ctx context.Context) {
+	f.begun = time.Now()
+	if f.begun.Sub(f.posted) >= stream.AskEvery || f.rounds > 0 && f.begun.Sub(f.posted) >= stream.AskEvery/2 {
+		f.publish(keepAlive)
+	}
+	if f.rounds == stream.MostRounds {
+		return
+	}
+	f.rounds++
+	r := round{Round: f.events.Begin()}
+	f.feeds.mu.Lock()
+	if len(f.joining) > 0 {
+		f.waiting, f.joining = append(f.waiting, joined{f.joining, r.Round}), nil
+	}
+	f.feeds.mu.Unlock()
+	go func() {
+		r.err = f.ask(ctx, &r)
+		select {
+		case f.answers <- r:
+		case <-ctx.Done():
+			r.release()
+		}
+	}()
+}
+
+// ask answers the query as a request of the founder's would be answered.
+func (f *feed) ask(ctx context.Context, r *round) (err error) {
+	s, c := f.feeds.server, f.founder.within(ctx)
+	q, err := s.resolve(f.query.Query)
+	if err != nil {
+		return err
+	}
+	if r.pass, err = s.gate.Enter(c.client); err != nil {
+		return err
+	}
+	defer r.pass.Rest()
+	c.pass = r.pass
+	if r.answer, err = s.answer(c, q); err != nil {
+		return err
+	}
+	r.answer.Heading = query.Heading(s.Plan, f.query.Query, r.answer)
+	return nil
+}
+
+func (r *round) release() {
+	if r.err == nil {
+		recycle(r.answer)
+	}
+	if r.pass != nil {
+		r.pass.Leave()
+	}
+}
+
+// finish tells the readers of a round's answer, and gives those that waited for it their first.
+func (f *feed) finish(r round) error {
+	defer r.release()
+	f.rounds--
+	if err := cmp.Or(r.err, f.checkFresh(r.answer)); err != nil {
+		_, refused := errors.AsType[*admit.Refusal](err)
+		// Overload only costs labels. Ending the feed would have all its readers ask for whole answers.
+		if (refused || overloadIn(err) != nil) && f.labelled {
+			return nil
+		}
+		return err
+	}
+	f.labelled = true
+	change, label := f.events.Confirm(r.Round, r.answer)
+	if label == nil {
+		return nil
+	}
+	if err := f.memory.Hold(leastFeedBytes + footprint(f.events.Standing())); err != nil {
+		return err
+	}
+	label.Degraded = f.feeds.server.degraded(r.answer)
+	if err := f.post(change, label); err != nil {
+		return err
+	}
+	return f.open(r.Round, label)
+}
+
+// checkFresh refuses an answer that was held up, so that a label has most of its life left when it is sent.
+func (f *feed) checkFresh(a *api.Answer) error {
+	s := f.feeds.server
+	if a != nil && s.Now().Sub(query.Instant(a.To)) > s.Plan.Deadline+2*s.Node.RoundTrip()+mostHeldUp {
+		return admit.ErrBusy
+	}
+	return nil
+}
+
+func (f *feed) open(confirmed stream.Round, label *api.Labeling) error {
+	if len(f.waiting) == 0 || f.waiting[0].first > confirmed {
+		return nil
+	}
+	text, err := encode(api.Event{Answer: f.events.Standing()}, api.Event{Label: label})
+	for ; err == nil && len(f.waiting) > 0 && f.waiting[0].first <= confirmed; f.waiting = f.waiting[1:] {
+		for _, r := range f.waiting[0].readers {
+			r.opening <- opening{text, f.postings.tail}
+		}
+	}
+	return err
+}
+
+// post publishes a change and a label, either of which may be nil.
+func (f *feed) post(change *api.Change, label *api.Labeling) error {
+	text, err := encode(api.Event{Change: change}, api.Event{Label: label})
+	if err == nil && len(text) > 0 {
+		f.publish(text)
+	}
+	return err
+}
+
+func (f *feed) publish(text []byte) {
+	f.posted = time.Now()
+	f.postings.add(text, f.posted)
+}
+
+// encode returns the text of the events that are not empty.
+func encode(events ...api.Event) (text []byte, err error) {
+	for _, e := range events {
+		if err == nil && e != (api.Event{}) {
+			text, err = export.Event(text, e)
+		}
+	}
+	return text, err
+}

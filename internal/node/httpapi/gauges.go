@@ -1,0 +1,87 @@
+package httpapi
+
+import (
+	"strconv"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/node/query"
+	"example.com/levee/internal/proto/roster"
+)
+
+// gaugeWindow is how far back from the watermark the gauges look.
+const gaugeWindow = 2 * time.Minute
+
+// leveeCollector gives the state of the levee in this shard's subregions. Each
+// scrape is a query, so its labels rest on fresh probes like any other.
+type leveeCollector struct{ s *Server }
+
+var (
+	pressureDesc = prometheus.NewDesc("levee_pressure_kpa", "The lowest, mean and highest pressure of the last 2 minutes. It is absent if no reading has arrived.", []string{"subregion", "stat"}, nil)
+	readingsDesc = prometheus.NewDesc("levee_pressure_readings", "Pressure readings of the last 2 minutes that have arrived.", []string{"subregion"}, nil)
+	overDesc     = prometheus.NewDesc("levee_pressure_readings_over_limit", "Pressure readings of the last 2 minutes beyond the alarm limit, those known only by their band included.", []string{"subregion"}, nil)
+	missingDesc  = prometheus.NewDesc("levee_pressure_readings_missing", "Pressure readings of the last 2 minutes that have not arrived.", []string{"subregion"}, nil)
+	labelDesc    = prometheus.NewDesc("levee_subregion_label", "1 for the label of the last 2 minutes' pressure readings, and 0 for the other three.", []string{"subregion", "label"}, nil)
+	dangerDesc   = prometheus.NewDesc("levee_danger_level", "0 for no danger alarm, 1 for a warning, 2 for action.", []string{"subregion"}, nil)
+	stretchDesc  = prometheus.NewDesc("levee_stretch_info", "1 for each subregion of a named stretch.", []string{"subregion", "stretch"}, nil)
+)
+
+func (c leveeCollector) Describe(out chan<- *prometheus.Desc) {
+	for _, d := range []*prometheus.Desc{pressureDesc, readingsDesc, overDesc, missingDesc, labelDesc, dangerDesc, stretchDesc} {
+		out <- d
+	}
+}
+
+func (c leveeCollector) Collect(out chan<- prometheus.Metric) {
+	gauge := func(d *prometheus.Desc, value float64, s int, labels ...string) {
+		out <- prometheus.MustNewConstMetric(d, prometheus.GaugeValue, value, append([]string{strconv.Itoa(s)}, labels...)...)
+	}
+	levels := map[int]int{}
+	for _, e := range c.s.Node.Episodes() {
+		levels[e.Subregion] = max(levels[e.Subregion], e.DangerLevel())
+	}
+	for _, trend := range c.s.latest() {
+		s, step := trend.Subregion, trend.Steps[0]
+		for _, label := range []api.Label{api.Complete, api.GapsExplained, api.Suspect, api.Unavailable} {
+			gauge(labelDesc, map[bool]float64{true: 1}[step.Label == label], s, string(label))
+		}
+		for _, name := range c.s.Plan.Stretches.Holding(s) {
+			gauge(stretchDesc, 1, s, name)
+		}
+		// A process that is catching up may not have read an alarm yet, and 0 would end it for a reader.
+		if !c.s.Node.Ready() {
+			continue
+		}
+		gauge(dangerDesc, float64(levels[s]), s)
+		gauge(readingsDesc, float64(step.Count), s)
+		gauge(overDesc, float64(step.Over+step.OverByBand), s)
+		gauge(missingDesc, float64(step.Missing), s)
+		if step.Count > 0 {
+			gauge(pressureDesc, *step.Lowest, s, "lowest")
+			gauge(pressureDesc, *step.Mean, s, "mean")
+			gauge(pressureDesc, *step.Highest, s, "highest")
+		}
+	}
+}
+
+// latest returns one step for each owned subregion.
+func (s *Server) latest() []api.Trend {
+	now, owned := s.Now(), s.Plan.Owned(s.Index)
+	watermark := s.Node.Watermark(now)
+	q := query.SeriesOf(s.Plan, query.Query{Kind: roster.Pressure, Values: roster.AllValues, Subregions: api.Span(owned.First, owned.Last),
+		From: watermark.Add(-gaugeWindow), To: watermark, Watermark: watermark})
+	if s.Node.Ready() {
+		ready := make(chan struct{})
+		ticket := s.Node.Begin(now, q.Query, func() { close(ready) })
+		s.Wake()
+		select {
+		case <-ready:
+			trends, _ := ticket.Trends(q.Stepping, func() error { return nil }) // only that could fail
+			return trends
+		case <-time.After(s.shardPatience() + confirmPatience):
+		}
+	}
+	return q.Unanswered(s.Plan, query.Share{Shard: s.shard, Subregions: q.Subregions}, "")
+}

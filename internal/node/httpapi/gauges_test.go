@@ -1,0 +1,77 @@
+package httpapi
+
+import (
+	"encoding/json"
+	"os"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+)
+
+func TestGaugesShowTheLevee(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, settled)
+	w.dead[0].Store(true)
+	_, body := w.request("GET", "/metrics", viewerToken, "")
+	for _, line := range []string{
+		`levee_subregion_label{label="unavailable",subregion="0"} 1`, `levee_subregion_label{label="complete",subregion="0"} 0`,
+		`levee_subregion_label{label="complete",subregion="2"} 1`, `levee_subregion_label{label="suspect",subregion="3"} 1`,
+		`levee_pressure_readings{subregion="2"} 80`, `levee_pressure_kpa{stat="highest",subregion="2"} 89.`,
+		`levee_danger_level{subregion="2"} 0`, `levee_stretch_info{stretch="Pump house",subregion="3"} 1`,
+	} {
+		if !strings.Contains(body, line) {
+			t.Errorf("no line %s", line)
+		}
+	}
+}
+
+func TestTheDashboardAsksOnlyForWhatIsExported(t *testing.T) {
+	t.Parallel()
+	var dashboard struct {
+		Panels []struct {
+			Targets []struct{ Expr, LegendFormat string }
+		}
+		Templating struct{ List []struct{ Query string } }
+	}
+	if err := json.Unmarshal(must(os.ReadFile("../../../grafana/levee.json")), &dashboard); err != nil {
+		t.Fatal(err)
+	}
+	var queries []string
+	for _, p := range dashboard.Panels {
+		for _, target := range p.Targets {
+			queries = append(queries, target.Expr+" "+target.LegendFormat)
+		}
+	}
+	queries = append(queries, dashboard.Templating.List[1].Query)
+	_, body := newWorld(t, settled).request("GET", "/metrics", viewerToken, "")
+	exported := strings.Split(body, "\n")
+	selector, exact := regexp.MustCompile(`(levee_\w+)(?:\{(.*?)\})?`), regexp.MustCompile(`(\w+)!?=("[^"]*")`)
+	labels := regexp.MustCompile(`(\w+)=~|by \((.*?)\)|\{\{(\w+)\}\}`)
+	for _, query := range queries {
+		var samples []string
+		for _, s := range selector.FindAllStringSubmatch(query, -1) {
+			matching := slices.DeleteFunc(slices.Clone(exported), func(line string) bool {
+				return !strings.HasPrefix(line, s[1]+"{") && !strings.HasPrefix(line, s[1]+" ") ||
+					slices.ContainsFunc(exact.FindAllStringSubmatch(s[2], -1), func(m []string) bool { return !strings.Contains(line, m[1]+"="+m[2]) })
+			})
+			if len(matching) == 0 {
+				t.Errorf("%s: nothing is exported as %s", query, s[0])
+			}
+			samples = append(samples, matching...)
+		}
+		for _, m := range labels.FindAllStringSubmatch(query, -1) {
+			for label := range strings.SplitSeq(m[1]+m[2]+m[3], ", ") {
+				if !regexp.MustCompile(`[{,]` + label + `="`).MatchString(strings.Join(samples, "")) {
+					t.Errorf("%s: no label %s", query, label)
+				}
+			}
+		}
+		if len(samples) == 0 {
+			t.Errorf("%s asks for nothing", query)
+		}
+	}
+	if len(queries) < 10 {
+		t.Errorf("only %d queries were found", len(queries))
+	}
+}

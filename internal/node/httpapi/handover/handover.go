@@ -1,0 +1,181 @@
+// Package handover writes the report of a shift: one HTML page, with no script
+// and nothing to load, that can be mailed, printed or filed.
+package handover
+
+import (
+	"cmp"
+	_ "embed" // the page
+	"fmt"
+	"html/template"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/proto/roster"
+)
+
+// Shift is all that a report is made of.
+type Shift struct {
+	Plan       *roster.Plan
+	Window     api.Window
+	Written    api.Time
+	Subregions api.Subregions
+	// Series is of pressure. Peaks are the answers to its PeakQueries.
+	Series *api.Series
+	Peaks  []api.Reading
+	// Alarms may include those that opened after the window.
+	Alarms  *api.Alarms
+	Actions *api.Actions
+	Rules   *api.Rules
+}
+
+// peaksListed is how many subregions have their highest reading looked up.
+const peaksListed = 8
+
+// PeakQueries asks for the highest reading of each of the highest subregions, the highest first.
+func PeakQueries(series *api.Series) (queries []api.Query) {
+	for _, trend := range series.Subregions {
+		q := api.Query{Kind: series.Query.Kind, Subregions: []int{trend.Subregion}}
+		for _, step := range trend.Steps {
+			if step.Count > 0 && (q.Min == nil || *step.Highest > *q.Min) {
+				q.Min, q.From, q.To = step.Highest, step.From, step.To
+			}
+		}
+		if q.Min != nil {
+			queries = append(queries, q)
+		}
+	}
+	slices.SortStableFunc(queries, func(a, b api.Query) int { return cmp.Compare(*b.Min, *a.Min) })
+	return queries[:min(len(queries), peaksListed)]
+}
+
+//go:embed report.html
+var pageText string
+
+var page = template.Must(template.New("report").Funcs(template.FuncMap{
+	"dated": func(t api.Time) string { return t.UTC().Format("Mon 2 Jan 2006, 15:04:05") },
+	"add":   func(a, b float64) float64 { return a + b },
+}).Parse(pageText))
+
+// Write writes the page.
+func (s *Shift) Write(w io.Writer) error { return page.Execute(w, s) }
+
+// Clock gives a time as briefly as the report's times allow.
+func (s *Shift) Clock(t api.Time) string {
+	const day = "2006-01-02"
+	if s.Window.From.UTC().Format(day) == t.UTC().Format(day) && s.Window.To.UTC().Format(day) == t.UTC().Format(day) {
+		return t.UTC().Format(time.TimeOnly)
+	}
+	return t.UTC().Format("2 Jan " + time.TimeOnly)
+}
+
+// Place names some subregions and their stretches.
+func (s *Shift) Place(subregions api.Subregions) string {
+	return subregions.Named(s.Plan.Stretches.Holding(subregions...))
+}
+
+// PlaceOf is Place for one.
+func (s *Shift) PlaceOf(subregion int) string { return s.Place([]int{subregion}) }
+
+// Scope says how much of the levee the report covers.
+func (s *Shift) Scope() string {
+	if len(s.Subregions) == s.Plan.Subregions() {
+		return fmt.Sprintf("the whole levee, %d subregions over %v km", len(s.Subregions), float64(len(s.Subregions))*s.Plan.Length/1000)
+	}
+	return s.Place(s.Subregions)
+}
+
+// Unreachable returns the subregions whose alarms or actions may be missing.
+func (s *Shift) Unreachable() api.Subregions {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.Alarms.Unreachable, s.Actions.Unreachable))))
+}
+
+func (s *Shift) alarms(wanted func(*api.Alarm) bool) (found []*api.Alarm) {
+	for i := range s.Alarms.Alarms {
+		if a := &s.Alarms.Alarms[i]; wanted(a) {
+			found = append(found, a)
+		}
+	}
+	return found
+}
+
+// Seen returns the alarms that were open at some time in the window.
+func (s *Shift) Seen() []*api.Alarm { return s.alarms(s.Window.Sees) }
+
+// Dangers returns those of them that are about the water.
+func (s *Shift) Dangers() []*api.Alarm {
+	return s.alarms(func(a *api.Alarm) bool { return a.Kind == api.Danger && s.Window.Sees(a) })
+}
+
+// Open returns the alarms that stand as the report is written, dangers first.
+func (s *Shift) Open() []*api.Alarm {
+	return slices.Concat(s.alarms(func(a *api.Alarm) bool { return a.Closed == nil && a.Kind == api.Danger }),
+		s.alarms(func(a *api.Alarm) bool { return a.Closed == nil && a.Kind != api.Danger }))
+}
+
+// stages returns those of an alarm that held at some time in the window.
+func (s *Shift) stages(a *api.Alarm) (held []api.Stage) {
+	for i, stage := range a.History {
+		if stage.At <= s.Window.To && (i+1 == len(a.History) || a.History[i+1].At > s.Window.From) {
+			held = append(held, stage)
+		}
+	}
+	return held
+}
+
+// Verdict is the report's first sentence. Tone is a class of the page.
+type Verdict struct{ Tone, Text string }
+
+// Verdict never calls a levee calm that was out of sight.
+func (s *Shift) Verdict() Verdict {
+	reached := map[api.Level][]int{}
+	for _, a := range s.Dangers() {
+		for _, stage := range s.stages(a) {
+			subregions, _ := api.ParseSubregions(stage.Subregions) // a closed stage has none
+			reached[stage.Level] = append(reached[stage.Level], subregions...)
+		}
+	}
+	all := slices.Compact(slices.Sorted(slices.Values(slices.Concat(reached[api.LevelWarning], reached[api.LevelAction]))))
+	switch trust := s.Trust(); {
+	case len(reached[api.LevelAction]) > 0:
+		return Verdict{"action", "Danger in " + s.Place(all) + ". It reached the action level."}
+	case len(all) > 0:
+		return Verdict{"warning", "Danger in " + s.Place(all) + ". It stayed at the warning level."}
+	case trust.Steps[api.Unavailable]+trust.Steps[api.Suspect] > 0 || len(s.Unreachable()) > 0:
+		return Verdict{"unknown", "No danger alarm, but part of the levee was out of sight or suspect for some of the time."}
+	case trust.Missing > 0:
+		return Verdict{"calm", fmt.Sprintf("No danger alarm. Of the pressure readings, %d are missing.", trust.Missing)}
+	}
+	return Verdict{"calm", "No danger alarm, and every pressure reading is accounted for."}
+}
+
+// Trust sums up the series. A silent slot counts in every subregion where its sensor can have been.
+type Trust struct {
+	Steps                   map[api.Label]int
+	All                     int
+	Readings, Over, Missing int
+	Retired                 int
+}
+
+// Trust counts the steps of all subregions.
+func (s *Shift) Trust() Trust {
+	t := Trust{Steps: map[api.Label]int{}}
+	for _, trend := range s.Series.Subregions {
+		t.Retired += trend.Retired
+		for _, step := range trend.Steps {
+			t.Steps[step.Label]++
+			t.All, t.Readings, t.Over, t.Missing = t.All+1, t.Readings+step.Count, t.Over+step.Over+step.OverByBand, t.Missing+step.Missing
+		}
+	}
+	return t
+}
+
+// Complete is the share of complete steps. It is rounded down, so that 100% means all.
+func (t Trust) Complete() string {
+	return strings.TrimSuffix(fmt.Sprintf("%.1f", float64(1000*t.Steps[api.Complete]/max(1, t.All))/10), ".0") + "%"
+}
+
+// Step returns the length of the series' steps.
+func (s *Shift) Step() api.Duration { return api.Duration(s.Series.StepSeconds * float64(time.Second)) }

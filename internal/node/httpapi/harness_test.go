@@ -1,0 +1,309 @@
+package httpapi
+
+import (
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/client"
+	"example.com/levee/internal/node/control"
+	"example.com/levee/internal/node/storage"
+	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/proto/keys"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/report"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/signedlog"
+)
+
+const operatorToken, viewerToken = "operator-token", "viewer-token"
+
+var (
+	start     = roster.TimeOf(time.Date(2027, 1, 4, 10, 0, 0, 0, time.UTC))
+	authority = keys.Authority{Secret: keys.Secret{1}}
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// The test network's story. Odd sensors measure pressure, and each subregion has 40.
+const (
+	subregions = 8
+	// lostSensor's reading of period 2, 85 kPa, reaches storage only as a digest.
+	lostSensor = 45
+	// deadSensor falls silent after period 1.
+	deadSensor = 261
+	// Storage 3 leaves hiddenSensor's readings out of what it signs.
+	hiddenSensor = 131
+)
+
+func valueOf(slot roster.Slot) roster.Value {
+	if slot.Sensor == lostSensor || slot.Sensor == hiddenSensor {
+		return 850
+	}
+	return roster.Value(700 + (int(slot.Sensor)*37+int(slot.Period)*11)%200)
+}
+
+// world is real storage and control nodes in two shards of two replicas, with
+// real HTTP servers. One goroutine runs the nodes, in virtual time.
+type world struct {
+	testing.TB
+	plan     *roster.Plan
+	clock    atomic.Int64
+	ring     *keys.Ring
+	storage  []*storage.Node
+	controls []*control.Node
+	servers  []*Server
+	web      []*httptest.Server
+	// dead has the storage nodes that are cut off.
+	dead [subregions]atomic.Bool
+	// cut has the control processes that reach no storage node.
+	cut [4]atomic.Bool
+	// skew is how far each control process's clock is ahead.
+	skew [4]atomic.Int64
+
+	// inquiries counts those on their way from control 0 to storage 0.
+	inquiries, mostInquiries atomic.Int32
+
+	mu     sync.Mutex
+	events []func()
+}
+
+func (w *world) now() roster.Time { return roster.Time(w.clock.Load()) }
+
+func (w *world) clockOf(control int) roster.Time {
+	return w.now() + roster.Time(w.skew[control].Load())
+}
+
+func (w *world) later(f func()) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.events = append(w.events, f)
+}
+
+type port struct {
+	*world
+	from message.Addr
+}
+
+func (p port) Send(to message.Addr, m *message.Message) {
+	counted := m.Inquiry != nil && p.from.Index == 0 && to.Index == 0
+	if counted { // control 0 sends under its lock
+		p.mostInquiries.Store(max(p.mostInquiries.Load(), p.inquiries.Add(1)))
+	}
+	p.later(func() {
+		if counted {
+			p.inquiries.Add(-1)
+		}
+		switch {
+		case p.from.Role == message.Storage && p.dead[p.from.Index].Load():
+		case to.Role == message.Control && p.cut[to.Index].Load():
+		case p.from.Role == message.Control && p.cut[p.from.Index].Load():
+			p.controls[p.from.Index].Disconnected(p.clockOf(p.from.Index), to.Index)
+		case to.Role == message.Control:
+			p.controls[to.Index].Receive(p.clockOf(to.Index), p.from, p.tamper(m))
+		case !p.dead[to.Index].Load():
+			p.storage[to.Index].Receive(p.now(), p.from, m)
+		case p.from.Role == message.Control:
+			p.controls[p.from.Index].Disconnected(p.clockOf(p.from.Index), to.Index)
+		}
+	})
+}
+
+func (p port) tamper(m *message.Message) *message.Message {
+	if p.from.Index != 3 || m.Answer == nil || m.Answer.Statement == nil {
+		return m
+	}
+	s := must(signedlog.OpenStatement(m.Answer.Statement, p.storage[3].Public))
+	s.Rows = slices.DeleteFunc(s.Rows, func(r signedlog.Row) bool { return r.Sensor == hiddenSensor })
+	return &message.Message{Answer: &message.Answer{ID: m.Answer.ID, Statement: s.Sign(authority.Storage(3).Signer)}}
+}
+
+func (w *world) disk(synced func(ticket uint64)) disk.Disk {
+	d := disk.NewMemory()
+	d.OnSync = func(ticket uint64) { w.later(func() { synced(ticket) }) }
+	return d
+}
+
+// newWorld returns a network that has run for a while. adjust may change each server's options.
+func newWorld(t testing.TB, age time.Duration, adjust ...func(*Options)) *world {
+	t.Helper()
+	config := roster.DefaultConfig(start, subregions)
+	config.Sensors, config.ShardSize, config.Deadline = slices.Repeat([]int{40}, subregions), subregions/2, 2*time.Second
+	// Half of the readings are above 80 kPa, which is usual here.
+	config.Danger = []api.Rule{{Name: "high", Threshold: api.Threshold{Above: new(100.0)}}}
+	config.Stretches = api.Stretches{{Name: "Pump house", Subregions: api.Span(3, 4)}}
+	w := &world{TB: t, plan: must(roster.NewPlan(config)), ring: authority.Ring()}
+	w.clock.Store(int64(start))
+	public := authority.Public(roster.Span{Last: subregions - 1})
+	for i := range subregions {
+		w.storage = append(w.storage, must(storage.Open(start, storage.Options{
+			Plan: w.plan, Index: i, Keys: authority.Storage(i), Public: public, Incarnation: signedlog.Incarnation(i + 1),
+			Disk: w.disk(func(ticket uint64) { w.storage[i].Synced(w.now(), ticket) }),
+			Out:  port{w, message.Addr{Role: message.Storage, Index: i}}, Air: func(roster.Time, []report.Receipt) {},
+		})))
+	}
+	var urls []string
+	for i := range w.plan.Controls() {
+		w.controls = append(w.controls, must(control.Open(start, control.Options{
+			Plan: w.plan, Index: i, Authority: authority, Incarnation: signedlog.Incarnation(i+1) << 40,
+			Disk: w.disk(func(ticket uint64) { w.controls[i].Synced(w.clockOf(i), ticket) }),
+			Out:  port{w, message.Addr{Role: message.Control, Index: i}},
+		})))
+		w.web = append(w.web, httptest.NewUnstartedServer(nil))
+		urls = append(urls, "http://"+w.web[i].Listener.Addr().String())
+	}
+	for w.now().Sub(start) < age {
+		w.step(100 * time.Millisecond)
+	}
+	if age > 0 {
+		w.keepRunning()
+	}
+	for i, web := range w.web {
+		o := Options{Plan: w.plan, Index: i, Node: w.controls[i], Authority: authority, Controls: urls, Token: operatorToken, ViewerToken: viewerToken,
+			Now: func() roster.Time { return w.clockOf(i) }}
+		for _, f := range adjust {
+			f(&o)
+		}
+		w.servers = append(w.servers, must(New(o)))
+		web.Config.Handler = w.servers[i]
+		web.Start()
+		t.Cleanup(web.Close)
+	}
+	return w
+}
+
+func (w *world) keepRunning() {
+	var stop atomic.Bool
+	var running sync.WaitGroup
+	running.Go(func() {
+		for !stop.Load() {
+			w.step(time.Millisecond)
+			time.Sleep(time.Millisecond)
+		}
+	})
+	w.Cleanup(func() {
+		stop.Store(true)
+		running.Wait()
+	})
+}
+
+func (w *world) step(d time.Duration) {
+	before, now := w.now(), roster.Time(w.clock.Add(int64(d)))
+	for id := range roster.SensorID(w.plan.Enrolled()) {
+		if period := w.plan.LastDue(id, now); period > w.plan.LastDue(id, before) || before == start && period == 0 {
+			w.measure(roster.Slot{Sensor: id, Period: period})
+		}
+	}
+	for _, n := range w.storage {
+		if n.Due() <= now {
+			n.Tick(now)
+		}
+	}
+	for i, n := range w.controls {
+		n.Tick(w.clockOf(i))
+	}
+	for {
+		w.mu.Lock()
+		events := w.events
+		w.events = nil
+		w.mu.Unlock()
+		if len(events) == 0 {
+			return
+		}
+		for _, event := range events {
+			event()
+		}
+	}
+}
+
+func delivered(slot roster.Slot) bool {
+	return slot != roster.Slot{Sensor: lostSensor, Period: 2} && (slot.Sensor != deadSensor || slot.Period <= 1)
+}
+
+func (w *world) measure(slot roster.Slot) {
+	home, _ := w.plan.Home(slot.Sensor)
+	r := report.Report{Header: report.Header{Slot: slot, Subregion: home, X: 128, HasReading: true, Value: valueOf(slot)}}
+	if slot.Sensor == lostSensor && !delivered(slot) {
+		r.Earlier, r.HasReading, r.Value = []report.Claim{r.Claim(w.plan)}, false, 0
+	} else if !delivered(slot) {
+		return
+	}
+	w.storage[home].Hear(w.now(), r.Seal(w.plan, w.ring.For(slot.Sensor)))
+}
+
+// produced returns the rows that an answer to a query with a fixed window must have.
+func (w *world) produced(q api.Query) []api.Reading {
+	rows := []api.Reading{}
+	for _, s := range q.Subregions {
+		first := len(rows)
+		for _, id := range w.plan.Members(s)[:w.plan.Sensors[s]] {
+			for period := range w.plan.LastDue(id, w.now()) + 1 {
+				slot := roster.Slot{Sensor: id, Period: period}
+				r := api.Reading{Sensor: int(id), Subregion: s, Time: w.plan.TimeOf(slot).Stamp(), Value: valueOf(slot).Float(), KM: w.plan.KM(s, 128)}
+				if delivered(slot) && w.plan.Kind(id).String() == q.Kind && q.Matches(r.Value) && q.From < r.Time && r.Time <= q.To {
+					rows = append(rows, r)
+				}
+			}
+		}
+		slices.SortStableFunc(rows[first:], func(a, b api.Reading) int { return int(a.Time - b.Time) })
+	}
+	return rows
+}
+
+// alarming is a query about the first two minutes.
+func alarming(first, last int) api.Query {
+	return api.Query{Kind: "pressure", Above: new(80.0), Subregions: api.Span(first, last), From: start.Stamp(), To: start.Add(2 * time.Minute).Stamp()}
+}
+
+func (w *world) client(controls ...int) *client.Client {
+	config := client.Config{Token: operatorToken, Patience: time.Minute}
+	for _, i := range controls {
+		config.Servers = append(config.Servers, w.web[i].URL)
+	}
+	c := must(client.New(config))
+	w.Cleanup(c.Close)
+	return c
+}
+
+// head is a response whose body has been read.
+type head struct {
+	Status        string
+	StatusCode    int
+	Header        http.Header
+	ContentLength int64
+}
+
+// request sends one to control 0.
+func (w *world) request(method, path, token, body string) (head, string) {
+	req := must(http.NewRequestWithContext(w.Context(), method, w.web[0].URL+path, strings.NewReader(body)))
+	req.Header.Set("Authorization", "Bearer "+token)
+	req.Header.Set("Content-Type", "application/json")
+	resp, err := w.web[0].Client().Do(req)
+	if err != nil {
+		w.Fatal(err)
+	}
+	defer resp.Body.Close()
+	return head{resp.Status, resp.StatusCode, resp.Header, resp.ContentLength}, string(must(io.ReadAll(resp.Body)))
+}
+
+// eventually waits for something that the nodes do in their own time.
+func (w *world) eventually(what string, done func() bool) {
+	w.Helper()
+	for began := time.Now(); !done(); time.Sleep(10 * time.Millisecond) {
+		if time.Since(began) > time.Minute {
+			w.Fatalf("still waiting until %s", what)
+		}
+	}
+}

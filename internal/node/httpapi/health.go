@@ -1,0 +1,67 @@
+package httpapi
+
+import (
+	"net/http"
+	"sync"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/proto/roster"
+)
+
+func (s *Server) notReady() error {
+	return problem(http.StatusServiceUnavailable, "control %d is catching up after a start: ask another, or try again shortly", s.Index)
+}
+
+// unready says why another control process had better be asked, or is nil.
+func (s *Server) unready() error {
+	switch {
+	case !s.Node.Ready():
+		return s.notReady()
+	case s.Node.Isolated():
+		return problem(http.StatusServiceUnavailable, "control %d cannot reach most of its storage nodes", s.Index)
+	}
+	_, err := s.checkedNow()
+	return err
+}
+
+func (s *Server) readiness(c *call) error {
+	if err := s.unready(); err != nil {
+		return err
+	}
+	return c.text("text/plain", "ready\n")
+}
+
+// health remembers for a moment whether most of the shard's nodes are not up.
+type health struct {
+	mu       sync.Mutex
+	checked  roster.Time
+	degraded bool
+}
+
+// markDegraded tells the client if another replica may have a better answer, and how long to wait for one.
+func (s *Server) markDegraded(c *call, a *api.Answer) {
+	markRoundTrip(c, s.Node.RoundTrip())
+	if s.degraded(a) {
+		c.header().Set(api.DegradedHeader, "true")
+	}
+}
+
+func (s *Server) degraded(a *api.Answer) bool {
+	if a.Label != api.Unavailable {
+		return false
+	}
+	h := &s.health
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if now := s.Now(); now.Sub(h.checked).Abs() > 20*time.Millisecond {
+		nodes, up := s.Node.Nodes(now), 0
+		for _, n := range nodes {
+			if n.State == api.StateUp {
+				up++
+			}
+		}
+		h.checked, h.degraded = now, 2*up < len(nodes)
+	}
+	return h.degraded
+}

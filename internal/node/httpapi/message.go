@@ -1,0 +1,127 @@
+package httpapi
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/node/export"
+	"example.com/levee/internal/node/httpapi/admit"
+)
+
+func badRequest(err error) error { return problem(http.StatusBadRequest, "%v", err) }
+
+// params returns the URL's parameters. Unlike URL.Query it drops none quietly.
+func (c *call) params() (url.Values, error) {
+	params, err := url.ParseQuery(c.URL.RawQuery)
+	if err != nil {
+		return nil, problem(http.StatusBadRequest, "cannot read the parameters: %v", err)
+	}
+	return params, nil
+}
+
+// only is params for a path that takes just these, once each.
+func (c *call) only(names ...string) (url.Values, error) {
+	params, err := c.params()
+	for name, values := range params {
+		switch {
+		case len(names) == 0:
+			return nil, problem(http.StatusBadRequest, "unknown parameter %s: %s takes none", name, c.URL.Path)
+		case !slices.Contains(names, name):
+			return nil, problem(http.StatusBadRequest, "unknown parameter %s: use %s", name, strings.Join(names, ", "))
+		case len(values) > 1:
+			return nil, problem(http.StatusBadRequest, "%s is given %d times: give it once", name, len(values))
+		}
+	}
+	return params, err
+}
+
+// onlySubregions is subregions for a path that takes nothing else.
+func (s *Server) onlySubregions(c *call) ([]int, error) {
+	params, err := c.only("subregions")
+	if err != nil {
+		return nil, err
+	}
+	return s.subregions(params)
+}
+
+// readJSON decodes a body of at most limit bytes. An empty one leaves v as it is.
+func (c *call) readJSON(limit int64, v any) error {
+	deadlines := http.NewResponseController(c.ResponseWriter)
+	_ = deadlines.SetReadDeadline(time.Now().Add(writePatience))
+	body, err := io.ReadAll(http.MaxBytesReader(c.ResponseWriter, c.Body, limit))
+	if tooBig := new(http.MaxBytesError); errors.As(err, &tooBig) {
+		return problem(http.StatusRequestEntityTooLarge, "the body is over the limit of %d bytes", limit)
+	} else if err != nil {
+		return problem(http.StatusBadRequest, "cannot read the body: %v", err)
+	}
+	_ = deadlines.SetReadDeadline(time.Time{})
+	decoder := json.NewDecoder(bytes.NewReader(body))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(v); err != nil && !errors.Is(err, io.EOF) {
+		return problem(http.StatusBadRequest, "cannot read the body as JSON: %v", err)
+	}
+	return nil
+}
+
+func (c *call) writeJSON(status int, v any) error {
+	body, err := json.Marshal(v)
+	if err != nil {
+		return err
+	}
+	if c.pass != nil {
+		if err := c.pass.Hold(int64(cap(body)) * 2); err != nil { // v may be as large
+			return err
+		}
+	}
+	return c.writeWhole(status, "application/json", append(body, '\n'))
+}
+
+func (c *call) writeWhole(status int, contentType string, body []byte) error {
+	c.header().Set("Content-Length", strconv.Itoa(len(body)))
+	c.begin(status, contentType)
+	for piece := range slices.Chunk(body, 2*export.Piece) {
+		if err := c.send(piece); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// refuse sends an error as an RFC 9457 problem.
+func (s *Server) refuse(c *call, err error) {
+	var p *api.Problem
+	var refusal *admit.Refusal
+	switch {
+	case errors.As(err, &p):
+	case errors.As(err, &refusal):
+		p = overloadProblem(refusal)
+	case errors.Is(err, context.Canceled):
+		p = problem(http.StatusRequestTimeout, "the client stopped waiting")
+	default:
+		s.Log.Error("request failed", "path", c.URL.Path, "error", err)
+		p = problem(http.StatusInternalServerError, "%v", err)
+	}
+	s.Log.Debug("request refused", "path", c.URL.Path, "from", c.RemoteAddr, "status", p.Status, "detail", p.Detail)
+	c.header().Del(api.LabelHeader)
+	c.header().Del(api.WatermarkHeader)
+	if p.Temporary() {
+		c.header().Set("Retry-After", "1")
+	}
+	body, _ := json.Marshal(p) // strings and a number cannot fail
+	_ = c.writeWhole(p.Status, "application/problem+json", append(body, '\n'))
+}
+
+func asProblem(err error) *api.Problem {
+	p, _ := errors.AsType[*api.Problem](err)
+	return p
+}

@@ -1,0 +1,61 @@
+package httpapi
+
+import (
+	"slices"
+	"testing"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/proto/roster"
+)
+
+const cheatAlarm = "misbehaviour-3-1"
+
+func TestAnAcknowledgementThroughOneControlReachesAll(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, settled)
+	note := api.Note{By: "ana", Comment: "=patrol sent <b>"}
+	done := must(w.client(3).ActOnAlarm(t.Context(), cheatAlarm, "ack", note))
+	if done.By != note.By || done.Comment != note.Comment || done.Subject != cheatAlarm {
+		t.Errorf("got %+v", done)
+	}
+	for i := range w.controls {
+		c := w.client(i)
+		w.eventually("every control shows it", func() bool {
+			return slices.ContainsFunc(must(c.Alarms(t.Context())).Alarms, func(a api.Alarm) bool {
+				return a.ID == cheatAlarm && slices.Equal(a.Proven, []string{"storage 3"}) && a.Acknowledged != nil && *a.Acknowledged == *done
+			})
+		})
+		if log := must(c.Actions(t.Context())).Actions; !slices.Equal(log, []api.Action{*done}) {
+			t.Errorf("control %d has the log %+v", i, log)
+		}
+	}
+}
+
+func TestRetiringASilentSensorLeavesThePast(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, settled)
+	c := w.client(0)
+	if silent := must(c.Sensors(t.Context(), nil, "silent")).Sensors; len(silent) != 1 || silent[0].Sensor != deadSensor {
+		t.Fatalf("silent: %+v", silent)
+	}
+	must(c.ActOnSensor(t.Context(), deadSensor, "retire", api.Note{}))
+	if a := must(c.Query(t.Context(), alarming(6, 6))); a.Label != api.GapsExplained {
+		t.Errorf("after retiring: %+v", a.Subregions)
+	}
+	if retired := must(c.Sensors(t.Context(), nil, "retired")).Sensors; len(retired) != 1 || retired[0].Sensor != deadSensor {
+		t.Errorf("retired: %+v", retired)
+	}
+	must(c.ActOnSensor(t.Context(), deadSensor, "enroll", api.Note{}))
+	if retired := must(c.Sensors(t.Context(), api.Span(6, 6), "retired")).Sensors; len(retired) != 0 {
+		t.Errorf("after enrolling: %+v", retired)
+	}
+}
+
+func TestEvidenceOfAGap(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, settled)
+	at := w.plan.TimeOf(roster.Slot{Sensor: lostSensor, Period: 2}).Stamp()
+	if e := must(w.client(2).Evidence(t.Context(), lostSensor, 1, at)); e.Time != at || len(e.Replies) < 2 || !e.Replies[0].Challenge {
+		t.Errorf("got %+v", e)
+	}
+}

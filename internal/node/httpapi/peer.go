@@ -1,0 +1,72 @@
+package httpapi
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/levee/client"
+	"example.com/levee/internal/node/httpapi/admit"
+)
+
+var errSilent = errors.New("its replicas have stopped answering")
+
+// peerShard is the way to another shard's replicas. While they all hang,
+// requests do not wait for them.
+type peerShard struct {
+	client   *client.Client
+	patience time.Duration
+
+	mu sync.Mutex
+	// silent is set only while a check is under way, so it ends when they wake.
+	checking, silent bool
+	// wanted says that a request came during the current check.
+	wanted bool
+}
+
+func (p *peerShard) post(ctx context.Context, path string, body []byte) (*client.Reply, error) {
+	p.mu.Lock()
+	silent := p.silent
+	p.wanted = true
+	p.mu.Unlock()
+	if silent {
+		return nil, errSilent
+	}
+	// A request that is slow may have met replicas that hang, or only a crowd.
+	var alive atomic.Bool
+	ask := time.AfterFunc(p.patience/2, func() {
+		_, err := p.client.Do(ctx, http.MethodGet, "/readyz", nil)
+		alive.Store(err == nil)
+	})
+	defer ask.Stop()
+	reply, err := p.client.Do(ctx, http.MethodPost, path, body)
+	if errors.Is(err, context.DeadlineExceeded) {
+		if alive.Load() {
+			return nil, overloadProblem(admit.ErrBusy)
+		}
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		if !p.checking {
+			p.checking, p.wanted = true, true
+			go p.check(context.WithoutCancel(ctx))
+		}
+	}
+	return reply, err
+}
+
+// check tells replicas that hang from a request that was merely slow, and
+// keeps asking for as long as requests want them.
+func (p *peerShard) check(ctx context.Context) {
+	for again := true; again; {
+		attempt, cancel := context.WithTimeout(ctx, p.patience)
+		_, err := p.client.Do(attempt, http.MethodGet, "/healthz", nil)
+		cancel()
+		p.mu.Lock()
+		again = errors.Is(err, context.DeadlineExceeded) && p.wanted
+		p.checking, p.silent, p.wanted = again, again, false
+		p.mu.Unlock()
+	}
+}

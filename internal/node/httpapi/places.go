@@ -1,0 +1,56 @@
+package httpapi
+
+import (
+	"fmt"
+	"net/url"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/node/query"
+)
+
+// parseSubregions reads numbers, ranges and names of stretches, all of which must exist.
+func (s *Server) parseSubregions(text string) (subregions api.Subregions, err error) {
+	if subregions, err = s.Plan.Stretches.Parse(text); err == nil {
+		subregions, err = query.Subregions(s.Plan, subregions)
+	}
+	if err != nil {
+		return nil, badRequest(err)
+	}
+	return subregions, nil
+}
+
+// resolveStretches puts numbers in the place of any names in a query's subregions.
+func (s *Server) resolveStretches(params url.Values) error {
+	given := params["subregions"]
+	if len(given) != 1 || len(s.Plan.Stretches) == 0 {
+		return nil
+	}
+	subregions, err := s.Plan.Stretches.Parse(given[0])
+	if err != nil {
+		return badRequest(fmt.Errorf("subregions=%s: %w", given[0], err))
+	}
+	params.Set("subregions", subregions.String())
+	return nil
+}
+
+// subregions reads the optional parameter of that name.
+func (s *Server) subregions(params url.Values) ([]int, error) {
+	if !params.Has("subregions") {
+		return api.Span(0, s.Plan.Subregions()-1), nil
+	}
+	return s.parseSubregions(params.Get("subregions"))
+}
+
+// subregionsAndWindow reads the parameters of a path that takes just those.
+func (s *Server) subregionsAndWindow(c *call) ([]int, api.Window, error) {
+	params, err := c.only("subregions", "last", "from", "to")
+	if err != nil {
+		return nil, api.Window{}, err
+	}
+	window, err := api.ParseWindow(params)
+	if err != nil {
+		return nil, window, badRequest(err)
+	}
+	subregions, err := s.subregions(params)
+	return subregions, window.At(s.Now().Stamp()), err
+}

@@ -1,0 +1,104 @@
+package httpapi
+
+import (
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// mostBehind is how long after an event was made a reader must have taken it.
+// It bounds the events that a slow reader keeps in memory.
+const mostBehind = 10 * time.Second
+
+// posting is the text of some events.
+type posting struct {
+	// ready is set once the rest is. next is nil if the feed has ended.
+	ready atomic.Bool
+	text  []byte
+	made  time.Time
+	next  *posting
+}
+
+func (p *posting) isReady() bool { return p != nil && p.ready.Load() }
+
+// postings is a list that one feed adds to, and each of its readers follows at
+// its own pace. What the slowest has passed is garbage.
+//
+// Readers are woken one by one, each by the one before. Thousands woken together
+// would fill Go's run queue, and probes and queries would wait behind them all.
+// They wait in order, so when one is woken for nothing, all the rest are up to date too.
+type postings struct {
+	// tail is not ready. Only the feed uses it.
+	tail  *posting
+	added *sync.Cond
+}
+
+func newPostings() *postings {
+	return &postings{tail: new(posting), added: sync.NewCond(new(sync.Mutex))}
+}
+
+func (ps *postings) add(text []byte, now time.Time) {
+	p := ps.tail
+	ps.tail = new(posting)
+	p.text, p.made, p.next = text, now, ps.tail
+	ps.release(p)
+}
+
+// end lets the readers finish. Nothing may be added afterwards.
+func (ps *postings) end() { ps.release(ps.tail) }
+
+func (ps *postings) release(p *posting) {
+	ps.added.L.Lock()
+	p.ready.Store(true)
+	ps.added.L.Unlock()
+	ps.added.Signal()
+}
+
+func (ps *postings) await(p *posting) {
+	if p.isReady() {
+		return
+	}
+	ps.added.L.Lock()
+	for !p.isReady() {
+		ps.added.Wait()
+	}
+	ps.added.L.Unlock()
+	ps.added.Signal()
+}
+
+// deliver writes every posting from p on, until the feed ends, the token is
+// revoked, or the reader has gone or fallen behind. It never leaves one out.
+func (ps *postings) deliver(conn net.Conn, p *posting, allowed func() bool) {
+	for p != nil {
+		ps.await(p)
+		if !allowed() || conn.SetWriteDeadline(p.made.Add(mostBehind)) != nil {
+			return
+		}
+		var err error
+		if p, err = writeReady(conn, p); err != nil {
+			return
+		}
+	}
+}
+
+var gathered = sync.Pool{New: func() any { return new([16 << 10]byte) }}
+
+// writeReady writes a posting, and returns the next that it has not written.
+// Small ones that are waiting go in the same write, since that is nearly all
+// of the cost: the busier the server, the less it spends on each event.
+func writeReady(conn net.Conn, p *posting) (*posting, error) {
+	text, next := p.text, p.next
+	if next.isReady() {
+		room := gathered.Get().(*[16 << 10]byte)
+		defer gathered.Put(room)
+		if len(text) < len(room) {
+			text = append(room[:0], text...)
+		}
+		for ; next.isReady() && len(text)+len(next.text) <= len(room); next = next.next {
+			text = append(text, next.text...)
+		}
+	}
+	_, err := conn.Write(text)
+	return next, err
+}

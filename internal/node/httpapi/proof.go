@@ -1,0 +1,108 @@
+package httpapi
+
+import (
+	"errors"
+	"net/http"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/node/control"
+	"example.com/levee/internal/node/control/ledger"
+	"example.com/levee/internal/node/proof"
+	"example.com/levee/internal/node/query"
+)
+
+const (
+	// maxProofReports bounds the sensors' reports that one proof carries.
+	maxProofReports = 300_000
+	// proofBytes is about the memory that each takes until the proof is signed, and proofCost the time.
+	proofBytes    = 400
+	proofCost     = 2 * time.Microsecond
+	proofPatience = 10 * time.Second
+)
+
+type provenShare struct {
+	Answer  *api.Answer
+	Section ledger.Section
+}
+
+var shardProof = shardCall[control.Query, provenShare]{"proof", func(s *Server, c *call, q control.Query) (provenShare, error) {
+	if err := s.checkShare(&q); err != nil {
+		return provenShare{}, err
+	}
+	if err := s.reserveProof(c, &q); err != nil {
+		return provenShare{}, err
+	}
+	defer c.pass.Rest()
+	ticket, err := s.await(c, q)
+	if err != nil {
+		return provenShare{}, err
+	}
+	a := emptyAnswer(&q)
+	section := ticket.Prove(a)
+	s.markDegraded(c, a)
+	return provenShare{a, section}, nil
+}}
+
+// reserveProof checks a proof's window and size before any of it is gathered.
+func (s *Server) reserveProof(c *call, q *control.Query) error {
+	if err := control.Provable(s.Plan, q, s.Now()); err != nil {
+		return badRequest(err)
+	}
+	window, _ := s.window(q)
+	periods, reports := int((window+s.Plan.Period-1)/s.Plan.Period), 0
+	for _, log := range control.Sources(s.Plan, q.Subregions) {
+		reports += (periods + 1) * s.Plan.Sensors[log]
+	}
+	if reports > maxProofReports {
+		return problem(http.StatusBadRequest, "the proof would carry about %d reports, and the limit is %d: ask for fewer subregions or a shorter window", reports, maxProofReports)
+	}
+	if err := c.pass.Expect(time.Duration(reports) * proofCost); err != nil {
+		return err
+	}
+	return c.pass.Hold(int64(reports) * proofBytes)
+}
+
+func (s *Server) proof(c *call) error {
+	q, err := s.queryOf(c)
+	if err != nil {
+		return err
+	}
+	if err := s.reserveProof(c, &q.resolved); err != nil {
+		return err
+	}
+	q.resolved.Watermark = s.watermarkFor(c, &q.resolved)
+	statement := proof.Statement{
+		Query: q.Values().Encode(), Answer: *emptyAnswer(&q.resolved), Control: s.Index, Network: s.Plan.Config,
+	}
+	for _, sh := range shardProof.across(s, c, q.resolved.Subregions, proofPatience, func(subregions []int) control.Query {
+		part := q.resolved
+		part.Subregions = subregions
+		return part
+	}) {
+		if err := s.merge(&statement.Answer, share[*api.Answer]{sh.Share, sh.out.Answer, sh.err}); err != nil {
+			return err
+		}
+		if sh.err == nil {
+			statement.Sections = append(statement.Sections, sh.out.Section)
+		}
+	}
+	if err := c.pass.Work(c.Context()); err != nil {
+		return err
+	}
+	for _, n := range control.Sources(s.Plan, q.resolved.Subregions) {
+		statement.AddKeys(n, s.Node.StorageKeys(n))
+	}
+	statement.Issued, statement.Answer.Heading = s.Now(), query.Heading(s.Plan, q.Query, &statement.Answer)
+	text, err := proof.Sign(&statement, s.Authority)
+	if errors.Is(err, proof.ErrTooLarge) {
+		return problem(http.StatusBadRequest, "%v: ask for fewer subregions or a shorter window", err)
+	} else if err != nil {
+		return err
+	}
+	status := s.announce(c, &q, &statement.Answer)
+	if err := c.pass.Hold(int64(cap(text))); err != nil {
+		return err
+	}
+	return c.writeWhole(status, "application/json", text)
+}

@@ -1,0 +1,172 @@
+package httpapi
+
+import (
+	"net/http"
+	"net/url"
+	"strings"
+	"sync"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/node/control"
+	"example.com/levee/internal/node/export"
+	"example.com/levee/internal/node/query"
+)
+
+// pieces are as large as they get, so that none has to grow.
+var pieces = sync.Pool{New: func() any { return new(make([]byte, 0, pieceRoom)) }}
+
+const pieceRoom = export.Piece + 16<<10
+
+// asked is a request's query, as it was put and as the control center takes it.
+type asked struct {
+	api.Query
+	resolved control.Query
+}
+
+func (s *Server) parseQuery(params url.Values) (q asked, err error) {
+	if err := s.resolveStretches(params); err != nil {
+		return q, err
+	}
+	if q.Query, err = api.ParseQuery(params); err != nil {
+		return q, badRequest(err)
+	}
+	q.resolved, err = s.resolve(q.Query)
+	return q, err
+}
+
+// resolve fixes a query's window by the clock.
+func (s *Server) resolve(q api.Query) (control.Query, error) {
+	now, err := s.checkedNow()
+	if err != nil {
+		return control.Query{}, err
+	}
+	resolved, err := query.Resolve(s.Plan, q, now, s.Node.Watermark(now))
+	if err != nil {
+		return resolved, badRequest(err)
+	}
+	return resolved, nil
+}
+
+// queryOf is parseQuery for a request with no other parameter.
+func (s *Server) queryOf(c *call) (asked, error) {
+	params, err := c.params()
+	if err != nil {
+		return asked{}, err
+	}
+	return s.parseQuery(params)
+}
+
+// announce sets the headers that go with any form of an answer, and returns its status.
+func (s *Server) announce(c *call, q *asked, a *api.Answer) (status int) {
+	c.header().Set(api.LabelHeader, string(a.Label))
+	c.header().Set(api.WatermarkHeader, a.Watermark.String())
+	s.metrics.answers[a.Label].Inc()
+	s.markDegraded(c, a)
+	markRoundTrip(c, s.roundTrip())
+	if q.RequireComplete && a.Label != api.Complete {
+		return http.StatusConflict
+	}
+	return http.StatusOK
+}
+
+// takeFormat removes the parameter of that name. Without one, a client that accepts Arrow first gets it.
+func (c *call) takeFormat(params url.Values) (string, error) {
+	given := params["format"]
+	delete(params, "format")
+	switch {
+	case given == nil && strings.HasPrefix(c.Request.Header.Get("Accept"), export.ContentTypes["arrow"]):
+		return "arrow", nil
+	case given == nil:
+		return "json", nil
+	case len(given) > 1 || export.Formats[given[0]] == nil:
+		return "", problem(http.StatusBadRequest, "format=%s: use json, csv or arrow, once", given[0])
+	}
+	return given[0], nil
+}
+
+func (s *Server) readings(c *call) error {
+	params, err := c.params()
+	if err != nil {
+		return err
+	}
+	format, err := c.takeFormat(params)
+	if err != nil {
+		return err
+	}
+	q, err := s.parseQuery(params)
+	if err != nil {
+		return err
+	}
+	a, err := s.answer(c, q.resolved)
+	if err != nil {
+		return err
+	}
+	defer recycle(a)
+	a.Heading = query.Heading(s.Plan, q.Query, a)
+	status := s.announce(c, &q, a)
+
+	// An answer that fits one piece has a length; a longer one goes in chunks.
+	buf := pieces.Get().(*[]byte)
+	defer pieces.Put(buf)
+	last, err := export.Formats[format]((*buf)[:0], a, func(piece []byte) error {
+		if c.status == 0 {
+			c.begin(status, export.ContentTypes[format])
+		}
+		if err := c.send(piece); err != nil {
+			return err
+		}
+		return c.pass.Work(c.Context())
+	})
+	switch {
+	case err != nil:
+		return err
+	case c.status == 0:
+		return c.writeWhole(status, export.ContentTypes[format], last)
+	}
+	return c.send(last)
+}
+
+func (s *Server) overview(c *call) error {
+	q, err := s.queryOf(c)
+	if err != nil {
+		return err
+	}
+	a, err := s.answer(c, q.resolved)
+	if err != nil {
+		return err
+	}
+	defer recycle(a)
+	a.Heading = query.Heading(s.Plan, q.Query, a)
+	return c.writeJSON(s.announce(c, &q, a), summarise(a))
+}
+
+// summarise relies on entries being in order of subregion, as parts are.
+func summarise(a *api.Answer) *api.Overview {
+	o := &api.Overview{Label: a.Label, Watermark: a.Watermark, From: a.From, To: a.To, Started: a.Started, Heading: a.Heading,
+		Subregions: make([]api.Summary, len(a.Subregions))}
+	gaps, pending, readings := a.Gaps, a.Pending, a.Readings
+	for i, part := range a.Subregions {
+		sum := &o.Subregions[i]
+		sum.Part = part
+		for ; len(gaps) > 0 && gaps[0].Subregion == part.Subregion; gaps = gaps[1:] {
+			sum.Gaps++
+			if gaps[0].Band != nil && !gaps[0].OutOfRange {
+				sum.BandedGaps++
+				if gaps[0].Recovered {
+					sum.Recovered++
+				}
+			}
+		}
+		for ; len(pending) > 0 && pending[0].Subregion == part.Subregion; pending = pending[1:] {
+			sum.Pending++
+		}
+		for ; len(readings) > 0 && readings[0].Subregion == part.Subregion; readings = readings[1:] {
+			r := &readings[0]
+			if sum.Readings++; sum.Readings == 1 {
+				sum.Highest, sum.Lowest, sum.Newest = new(r.Value), new(r.Value), new(r.Time)
+			}
+			*sum.Highest, *sum.Lowest, *sum.Newest = max(*sum.Highest, r.Value), min(*sum.Lowest, r.Value), max(*sum.Newest, r.Time)
+		}
+	}
+	return o
+}

@@ -1,0 +1,66 @@
+package httpapi
+
+import (
+	"bytes"
+	"net/http"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/node/httpapi/handover"
+	"example.com/levee/internal/proto/roster"
+)
+
+// reportWindow is a long shift.
+const reportWindow = 12 * time.Hour
+
+func (s *Server) report(c *call) error {
+	subregions, window, err := s.subregionsAndWindow(c)
+	if err != nil {
+		return err
+	}
+	now := s.Now().Stamp()
+	if window.To == 0 || window.To > now {
+		window.To = now
+	}
+	if window.From == 0 {
+		window.From = max(0, window.To-api.Time(reportWindow.Milliseconds()))
+	}
+	if window.From >= window.To {
+		return problem(http.StatusBadRequest, "from (%v) must be before now (%v)", window.From, now)
+	}
+	shift := handover.Shift{Plan: s.Plan, Window: window, Written: now, Subregions: subregions,
+		Alarms: s.alarmsIn(c, subregions, api.Window{From: window.From}), Actions: s.actionsIn(c, subregions, window), Rules: s.Node.Rules()}
+	q := api.Query{Kind: roster.Pressure.String(), Subregions: subregions, From: window.From, To: window.To}
+	if shift.Series, err = s.seriesOf(c, api.SeriesQuery{Query: q}); err != nil {
+		return err
+	}
+	for _, q := range handover.PeakQueries(shift.Series) {
+		if err := s.addPeak(c, &shift, q); err != nil {
+			return err
+		}
+	}
+	var page bytes.Buffer
+	if err := shift.Write(&page); err != nil {
+		return err
+	}
+	c.header().Set("Content-Security-Policy", "default-src 'none'; style-src 'unsafe-inline'")
+	return c.writeWhole(http.StatusOK, "text/html; charset=utf-8", page.Bytes())
+}
+
+// addPeak finds the reading behind a step's highest value.
+func (s *Server) addPeak(c *call, shift *handover.Shift, q api.Query) error {
+	c.pass.Rest()
+	resolved, err := s.resolve(q)
+	if err != nil {
+		return err
+	}
+	a, err := s.answer(c, resolved)
+	if err != nil {
+		return err
+	}
+	defer recycle(a)
+	if len(a.Readings) > 0 {
+		shift.Peaks = append(shift.Peaks, a.Readings[0])
+	}
+	return nil
+}

@@ -1,0 +1,64 @@
+package httpapi
+
+import (
+	"fmt"
+	"net/http"
+
+	"example.com/levee/api"
+)
+
+var shardRevoke = shardCall[sensorAction, api.Revised]{"revoke", func(s *Server, c *call, in sensorAction) (revised api.Revised, err error) {
+	if !s.Plan.Exists(in.Sensor) {
+		return revised, problem(http.StatusNotFound, "the roster has no such sensor")
+	}
+	home, _ := s.Plan.Home(in.Sensor)
+	if err := s.owns(home); err != nil {
+		return revised, err
+	}
+	s.levelWithAll(c)
+	type outcome struct {
+		action api.Action
+		err    error
+	}
+	done := make(chan outcome, 1)
+	s.Node.RevokeSensor(s.Now(), in.Sensor, in.Action, func(a api.Action, err error) { done <- outcome{a, err} })
+	s.Wake()
+	select {
+	case <-c.Context().Done():
+		return revised, c.Context().Err()
+	case o := <-done:
+		if o.err != nil {
+			return revised, problem(http.StatusServiceUnavailable, "%v", o.err)
+		}
+		revised.Action = o.action
+	}
+	revised.Reach, err = s.publish(c)
+	return revised, err
+}}
+
+func (s *Server) revokeSensor(c *call) error {
+	in, err := s.readSensorAction(c, "revoke")
+	if err != nil {
+		return err
+	}
+	home, _ := s.Plan.Home(in.Sensor)
+	revised, err := shardRevoke.on(s, c, s.Plan.ShardOf(home), 3*s.shardPatience()+confirmPatience, in)
+	if err != nil {
+		return err
+	}
+	s.logAction(c, revised.Action)
+	return c.writeJSON(http.StatusOK, &revised)
+}
+
+// readSensorAction reads an operator's request about the sensor in the path.
+func (s *Server) readSensorAction(c *call, what string) (in sensorAction, err error) {
+	if in.Sensor, err = s.sensor(c.PathValue("id")); err != nil {
+		return in, err
+	}
+	var note api.Note
+	taken, err := s.readNote(c, maxNote, &note)
+	if err == nil {
+		in.Action, err = c.newAction(taken, note, what, fmt.Sprint("sensor ", in.Sensor))
+	}
+	return in, err
+}

@@ -1,0 +1,221 @@
+package httpapi
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/pprof"
+	"strings"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/node/httpapi/admit"
+)
+
+// role is what a token may do. Each includes those before it.
+type role int
+
+const (
+	anyone role = iota
+	viewer
+	operator
+)
+
+func (r role) String() string { return [...]string{"anyone", "viewer", "operator"}[r] }
+
+// call is one request being served.
+type call struct {
+	http.ResponseWriter
+	*http.Request
+	bearer
+	// client and pass are set on routes that read the ledger.
+	client admit.Client
+	pass   *admit.Pass
+	// status is zero until the response has begun.
+	status int
+}
+
+type route struct {
+	method, path string
+	needs        role
+	// ledger routes wait their turn, and are refused until the process has caught up.
+	ledger bool
+	// serve returns an *api.Problem to refuse the request.
+	serve func(*Server, *call) error
+}
+
+// routes is the public API. A test holds it to api/openapi.yaml.
+var routes = []route{
+	{"GET", "/v1/readings", viewer, true, (*Server).readings},
+	{"GET", "/v1/readings/stream", viewer, true, (*Server).stream},
+	{"GET", "/v1/overview", viewer, true, (*Server).overview},
+	{"GET", "/v1/series", viewer, true, (*Server).series},
+	{"GET", "/v1/proof", viewer, true, (*Server).proof},
+	{"GET", "/v1/evidence", viewer, true, (*Server).evidence},
+	{"GET", "/v1/status", viewer, true, (*Server).status},
+	{"GET", "/v1/alarms", viewer, true, (*Server).alarms},
+	{"POST", "/v1/alarms/{id}/ack", operator, true, actOnAlarm("ack")},
+	{"POST", "/v1/alarms/{id}/clear", operator, true, actOnAlarm("clear")},
+	{"GET", "/v1/rules", viewer, true, (*Server).rules},
+	{"POST", "/v1/rules/apply", operator, true, (*Server).applyRules},
+	{"GET", "/v1/webhook/secret", operator, false, (*Server).webhookSecret},
+	{"GET", "/v1/backup", operator, false, (*Server).backup},
+	{"GET", "/v1/maintenance", viewer, true, (*Server).maintenance},
+	{"GET", "/v1/sensors", viewer, true, (*Server).sensors},
+	{"POST", "/v1/sensors/{id}/retire", operator, true, actOnSensor("retire")},
+	{"POST", "/v1/sensors/{id}/enroll", operator, true, actOnSensor("enroll")},
+	{"POST", "/v1/sensors/{id}/revoke", operator, true, (*Server).revokeSensor},
+	{"GET", "/v1/actions", viewer, true, (*Server).actions},
+	{"POST", "/v1/notes", operator, true, (*Server).note},
+	{"GET", "/v1/report", viewer, true, (*Server).report},
+	{"GET", "/v1/tokens", operator, true, (*Server).tokens},
+	{"POST", "/v1/tokens/add", operator, true, (*Server).addToken},
+	{"POST", "/v1/tokens/{name}/revoke", operator, true, (*Server).revokeToken},
+	{"GET", "/v1/revisions", operator, false, (*Server).revisions},
+	{"POST", "/v1/revisions/add", operator, false, (*Server).takeRevisions},
+	{"GET", "/metrics", viewer, false, func(s *Server, c *call) error { return c.delegate(s.metrics.handler.ServeHTTP) }},
+	{"GET", "/healthz", anyone, false, func(_ *Server, c *call) error { return c.text("text/plain", "ok\n") }},
+	{"GET", "/readyz", anyone, false, (*Server).readiness},
+	{"GET", "/openapi.yaml", anyone, false, func(_ *Server, c *call) error { return c.text("application/yaml", api.OpenAPI) }},
+}
+
+// privateRoutes are for other control processes, the console and Levee's developers.
+var privateRoutes = []route{
+	shardAnswer.route(), shardWatermark.route(), shardNodes.route(), shardEpisodes.route(), shardSensors.route(), shardActions.route(),
+	shardEvidence.route(), shardProof.route(), shardAlarmAction.route(), shardSensorAction.route(), shardRevoke.route(),
+	shardHistory.route(), shardMaintenance.route(), shardTrends.route(), shardNote.route(),
+	{"GET", shardStreamPath, operator, true, (*Server).stream},
+	{"POST", exchangePath, operator, false, (*Server).exchange},
+	{"GET", "/simulator/map", viewer, true, (*Server).radioMap},
+	{"GET", "/debug/pprof/", operator, false, func(_ *Server, c *call) error { return c.delegate(pprof.Index) }},
+	{"GET", "/debug/pprof/profile", operator, false, func(_ *Server, c *call) error { return c.delegate(pprof.Profile) }},
+}
+
+func (s *Server) newMux() *http.ServeMux {
+	mux := http.NewServeMux()
+	for _, table := range [][]route{routes, privateRoutes} {
+		for _, r := range table {
+			mux.Handle(r.path, s.handler(r))
+		}
+	}
+	unknown := s.handler(route{path: "unknown", serve: func(_ *Server, c *call) error {
+		return problem(http.StatusNotFound, "there is nothing at %s: /openapi.yaml lists the paths", c.URL.Path)
+	}})
+	mux.Handle("/v1/", unknown)
+	if s.Console != nil {
+		mux.Handle("/", s.Console)
+	} else {
+		mux.Handle("/", unknown)
+	}
+	return mux
+}
+
+// writePatience is how long a client may take to read one piece of a response.
+const writePatience = 10 * time.Second
+
+func (s *Server) handler(r route) http.HandlerFunc {
+	observe := s.metrics.route(r.path)
+	return func(w http.ResponseWriter, req *http.Request) {
+		began := time.Now()
+		c := &call{ResponseWriter: w, Request: req, bearer: s.bearerOf(s.Node.Revisions.State(), tokenOf(req))}
+		// A cached answer would keep its label after a node has died.
+		w.Header()["Cache-Control"] = noStore
+		w.Header()["X-Content-Type-Options"] = noSniff
+		if allowOtherOrigins(w, req) {
+			return
+		}
+		err := s.dispatch(r, c)
+		cutOff := err != nil && c.status != 0
+		if err != nil && !cutOff {
+			s.refuse(c, err)
+		}
+		observe(c.status, time.Since(began))
+		if cutOff {
+			// The connection ends without the closing chunk, so the client knows.
+			panic(http.ErrAbortHandler)
+		}
+		if c.status == http.StatusTooManyRequests || c.status == http.StatusServiceUnavailable {
+			s.refusals.after(c)
+		}
+	}
+}
+
+var noStore, noSniff = []string{"no-store"}, []string{"nosniff"}
+
+func (s *Server) dispatch(r route, c *call) (err error) {
+	switch {
+	case r.method != "" && c.Method != r.method && (c.Method != http.MethodHead || r.method != http.MethodGet):
+		c.header().Set("Allow", r.method)
+		return problem(http.StatusMethodNotAllowed, "%s takes %s, not %s", c.URL.Path, r.method, c.Method)
+	case c.root && strings.HasPrefix(r.path, "/v1/revisions"):
+		return r.serve(s, c) // so the root can always replace a token that is lost or stolen
+	case c.role == anyone && r.needs > anyone:
+		c.header().Set("WWW-Authenticate", "Bearer")
+		return problem(http.StatusUnauthorized, "the token is missing or wrong, or has been revoked: send 'Authorization: Bearer TOKEN' with the token in cluster.json")
+	case c.role < r.needs:
+		return problem(http.StatusForbidden, "this needs the operator token; the viewer token may only read")
+	case c.name != "" && strings.HasPrefix(r.path, shardPrefix):
+		return problem(http.StatusForbidden, "this is for control processes")
+	case r.needs == operator && strings.HasPrefix(r.path, "/v1/") && !s.Node.Ready():
+		return s.notReady() // it may not know yet that the token is revoked
+	case !r.ledger:
+		return r.serve(s, c)
+	case !s.Node.Ready():
+		return s.notReady()
+	}
+	if err := s.standAside(c, r.path); err != nil {
+		return err
+	}
+	c.client = c.clientOf(r.path)
+	if c.pass, err = s.gate.Enter(c.client); err != nil {
+		return err
+	}
+	defer c.leave()
+	return r.serve(s, c)
+}
+
+// leave ends the pass, so that a refusal can be sent without it.
+func (c *call) leave() {
+	c.pass.Leave()
+	c.pass = nil
+}
+
+func (c *call) header() http.Header { return c.ResponseWriter.Header() }
+
+// begin sends the status line and headers.
+func (c *call) begin(status int, contentType string) {
+	c.header().Set("Content-Type", contentType)
+	c.status = status
+	c.WriteHeader(status)
+}
+
+// send writes a piece of the body, without holding a core or waiting for ever.
+func (c *call) send(piece []byte) error {
+	// A test's recorder has no deadline to set.
+	giveUpAt := func(t time.Time) { _ = http.NewResponseController(c.ResponseWriter).SetWriteDeadline(t) }
+	write := func() error {
+		_, err := c.ResponseWriter.Write(piece)
+		return err
+	}
+	giveUpAt(time.Now().Add(writePatience))
+	if c.pass == nil {
+		return write()
+	}
+	return c.pass.Send(write, func() { giveUpAt(time.Now()) })
+}
+
+func (c *call) text(contentType, body string) error {
+	c.begin(http.StatusOK, contentType)
+	_, err := io.WriteString(c.ResponseWriter, body)
+	return err
+}
+
+func (c *call) delegate(h http.HandlerFunc) error {
+	c.status = http.StatusOK
+	h(c.ResponseWriter, c.Request)
+	return nil
+}
+
+func problem(status int, format string, args ...any) *api.Problem {
+	return &api.Problem{Type: "about:blank", Title: http.StatusText(status), Status: status, Detail: fmt.Sprintf(format, args...)}
+}

@@ -1,0 +1,45 @@
+package httpapi
+
+import (
+	"fmt"
+	"net/http"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/node/control/danger"
+	"example.com/levee/internal/proto/revision"
+)
+
+// maxRulesBody keeps rules small, since every storage node has every revision.
+const maxRulesBody = 64 << 10
+
+func (s *Server) rules(c *call) error {
+	if _, err := c.only(); err != nil {
+		return err
+	}
+	return c.writeJSON(http.StatusOK, s.Node.Rules())
+}
+
+func (s *Server) applyRules(c *call) error {
+	var change api.RulesChange
+	taken, err := s.readNote(c, maxRulesBody, &change)
+	if err != nil {
+		return err
+	}
+	if change.Rules == nil {
+		return problem(http.StatusBadRequest, "rules is missing: give the whole list, or [] for the default rules")
+	}
+	book, err := danger.NewBook(s.Plan, change.Rules)
+	if err != nil {
+		return badRequest(err)
+	}
+	action, err := c.newAction(taken, change.Note, "rules", fmt.Sprintf("danger rules (%d)", len(book.Rules())))
+	if err != nil {
+		return err
+	}
+	s.levelWithAll(c) // so that these come after any that another process has taken
+	revised, err := s.revise(c, action, revision.Change{Rules: &revision.Rules{List: book.Rules()}})
+	if err != nil {
+		return err
+	}
+	return c.writeJSON(http.StatusOK, &api.Rules{Rules: book.Rules(), Applied: &revised.Action, Reach: revised.Reach})
+}

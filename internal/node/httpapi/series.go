@@ -1,0 +1,116 @@
+package httpapi
+
+import (
+	"net/http"
+	"slices"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/node/query"
+)
+
+// About what a step takes of a core and of memory, until it is sent.
+const (
+	stepCost  = time.Microsecond
+	stepBytes = 400
+)
+
+func (s *Server) series(c *call) error {
+	params, err := c.only(api.SeriesParameters...)
+	if err != nil {
+		return err
+	}
+	if err := s.resolveStretches(params); err != nil {
+		return err
+	}
+	q, err := api.ParseSeriesQuery(params)
+	if err != nil {
+		return badRequest(err)
+	}
+	series, err := s.seriesOf(c, q)
+	if err != nil {
+		return err
+	}
+	c.header().Set(api.LabelHeader, string(series.Label))
+	c.header().Set(api.WatermarkHeader, series.Watermark.String())
+	s.markDegraded(c, labelsOf(series.Subregions))
+	return c.writeJSON(http.StatusOK, series)
+}
+
+// expectSeries refuses a series that is too large, or for which the server has no time or memory.
+func (s *Server) expectSeries(c *call, q *query.Series) (time.Duration, error) {
+	cost, err := s.costOf(&q.Query)
+	if err != nil {
+		return 0, err
+	}
+	steps := len(q.Subregions) * q.Stepping.Count(s.Plan, q.From, q.To)
+	cost += time.Duration(steps) * stepCost
+	if err := c.pass.Expect(cost); err != nil {
+		return 0, err
+	}
+	return cost, c.pass.Hold(int64(steps) * stepBytes)
+}
+
+var shardTrends = shardCall[query.Series, []api.Trend]{"trends", func(s *Server, c *call, q query.Series) ([]api.Trend, error) {
+	if err := s.checkShare(&q.Query); err != nil {
+		return nil, err
+	}
+	if q.Stepping.Periods < 1 || len(q.Subregions)*q.Stepping.Count(s.Plan, q.From, q.To) > query.MaxSteps {
+		return nil, problem(http.StatusBadRequest, "a series has 1 to %d steps", query.MaxSteps)
+	}
+	if _, err := s.expectSeries(c, &q); err != nil {
+		return nil, err
+	}
+	defer c.pass.Rest()
+	ticket, err := s.await(c, q.Query)
+	if err != nil {
+		return nil, err
+	}
+	trends, err := ticket.Trends(q.Stepping, func() error { return c.pass.Yield(c.Context()) })
+	s.markDegraded(c, labelsOf(trends))
+	return trends, err
+}}
+
+// labelsOf returns an answer with the labels of the trends' newest steps. An
+// older step may have expired, and no other replica would do better with that.
+func labelsOf(trends []api.Trend) *api.Answer {
+	a := new(api.Answer)
+	for _, t := range trends {
+		label := t.Steps[len(t.Steps)-1].Label
+		a.Label, a.Subregions = label.Worse(a.Label), append(a.Subregions, api.Part{Subregion: t.Subregion, Label: label})
+	}
+	return a
+}
+
+// seriesOf answers for any subregions. It returns holding a core.
+func (s *Server) seriesOf(c *call, asked api.SeriesQuery) (*api.Series, error) {
+	resolved, err := s.resolve(asked.Query)
+	if err != nil {
+		return nil, err
+	}
+	q := query.SeriesOf(s.Plan, resolved)
+	q.Watermark = s.watermarkFor(c, &q.Query)
+	if err := q.Divide(s.Plan, asked.Step); err != nil {
+		return nil, badRequest(err)
+	}
+	cost, err := s.expectSeries(c, &q)
+	if err != nil {
+		return nil, err
+	}
+	var trends []api.Trend
+	for _, sh := range shardTrends.across(s, c, q.Subregions, s.shardPatience()+slowestShare*cost, func(subregions []int) query.Series {
+		part := q
+		part.Subregions = subregions
+		return part
+	}) {
+		detail, err := s.excuse(sh.Shard, sh.err)
+		if err != nil {
+			return nil, err
+		}
+		if sh.err != nil || !slices.EqualFunc(sh.out, sh.Subregions, func(t api.Trend, n int) bool { return t.Subregion == n && len(t.Steps) > 0 }) {
+			sh.out = q.Unanswered(s.Plan, sh.Share, detail)
+		}
+		trends = append(trends, sh.out...)
+	}
+	return q.Answer(s.Plan, trends), c.pass.Work(c.Context())
+}

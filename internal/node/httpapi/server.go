@@ -1,0 +1,173 @@
+// Package httpapi is a control process's HTTP API. Any control process takes
+// any request: it answers for its own shard and asks a replica of each other
+// shard concerned.
+package httpapi
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"example.com/levee/internal/node/control"
+	"example.com/levee/internal/node/httpapi/admit"
+	"example.com/levee/internal/node/httpapi/webhook"
+	"example.com/levee/internal/platform/sockets"
+	"example.com/levee/internal/platform/transport"
+	"example.com/levee/internal/proto/keys"
+	"example.com/levee/internal/proto/revision"
+	"example.com/levee/internal/proto/roster"
+)
+
+// Options is what a Server needs from its process.
+type Options struct {
+	Plan      *roster.Plan
+	Index     int
+	Node      *control.Node
+	Authority keys.Authority
+	// Controls is each control process's base URL, by index. A network of one
+	// shard needs none. CA is the PEM certificate that theirs chain to.
+	Controls []string
+	CA       string
+	// OwnCertificates says that each has a certificate of its own, which a rekey replaces.
+	OwnCertificates bool
+	// Identity is what the process shows the others. Without one it uses Token.
+	Identity *transport.Identity
+	// Token may do everything. ViewerToken, if set, may only read. Both count until they are rotated.
+	Token, ViewerToken string
+	// Console, if set, serves every path that is not the API's.
+	Console http.Handler
+	// RadioMap, if set, fetches the simulator's view of a subregion for the
+	// console. The server passes it on unread.
+	RadioMap func(ctx context.Context, subregion int) (any, error)
+	// CopyStore, if set, copies the node's store into a folder that the caller then removes.
+	CopyStore func() (dir string, err error)
+	// Webhook, if set, is the URL that is told about alarms.
+	Webhook string
+	// Wake is called after anything that may have moved Node.Due.
+	Wake func()
+	// Now is the clock, by default the system's.
+	Now func() roster.Time
+	// Overload, if set, says how many times too long the process takes to read what reaches it, and at least 1.
+	Overload func() float64
+	// Limits defaults to DefaultLimits.
+	Limits admit.Limits
+	Log    *slog.Logger
+}
+
+// Server is an http.Handler.
+type Server struct {
+	Options
+	shard      int
+	colleagues colleagues
+	passes     passes
+	gate       *admit.Gate
+	refusals   refusalPace
+	sockets    *sockets.Table
+	feeds      *feeds
+	metrics    *metrics
+	health     health
+	mux        *http.ServeMux
+	controls   *controlWatch
+	webhook    *webhook.Sender // nil if there is none
+	stalls     *stallWatch     // nil until Serve
+	// granting is held while a token is added.
+	granting sync.Mutex
+	// backingUp is held while a copy of the store exists.
+	backingUp sync.Mutex
+}
+
+// New checks the options. It opens no connection.
+func New(o Options) (*Server, error) {
+	switch {
+	case o.Token == "" || o.Token == o.ViewerToken:
+		return nil, errors.New("the API needs an operator token that differs from the viewer token")
+	case o.Plan.Shards() > 1 && len(o.Controls) != o.Plan.Controls():
+		return nil, fmt.Errorf("the plan has %d control processes, but %d addresses are given", o.Plan.Controls(), len(o.Controls))
+	}
+	o.setDefaults()
+	s := &Server{Options: o, shard: o.Index / o.Plan.Replicas, gate: admit.New(o.Limits), refusals: newRefusalPace(&o), passes: passes{identity: o.Identity}}
+	o.Node.Revisions.Watch(func(state *revision.State) {
+		if err := s.redial(state); err != nil {
+			s.Log.Error("cannot call the other control processes as the revisions say", "error", err)
+		}
+	})
+	err := s.redial(o.Node.Revisions.State())
+	if err != nil {
+		return nil, err
+	}
+	s.sockets = sockets.NewTable(sockets.Share(o.Plan.Followed(o.Index).Len()))
+	s.feeds = newFeeds(s, s.sockets.MostStreams())
+	s.metrics = newMetrics(s)
+	s.mux = s.newMux()
+	s.controls = newControlWatch(o.Plan.Controls())
+	if o.Webhook != "" {
+		s.webhook, err = s.newWebhook()
+	}
+	return s, err
+}
+
+func (o *Options) setDefaults() {
+	if o.Wake == nil {
+		o.Wake = func() {}
+	}
+	if o.Overload == nil {
+		o.Overload = func() float64 { return 1 }
+	}
+	if o.Now == nil {
+		o.Now = func() roster.Time { return roster.TimeOf(time.Now()) }
+	}
+	if o.Limits.Cores == nil {
+		o.Limits = DefaultLimits()
+	}
+	if o.Log == nil {
+		o.Log = slog.New(slog.DiscardHandler)
+	}
+}
+
+func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) { s.mux.ServeHTTP(w, r) }
+
+// Serve answers requests, watches the other control processes and delivers the webhook until ctx ends. The
+// certificate may be nil only on loopback: tokens must not cross a network in the clear.
+func (s *Server) Serve(ctx context.Context, l net.Listener, certificate *tls.Certificate) error {
+	if certificate != nil {
+		l = tls.NewListener(l, &tls.Config{Certificates: []tls.Certificate{*certificate}, MinVersion: tls.VersionTLS12})
+	} else if addr, ok := l.Addr().(*net.TCPAddr); ok && !addr.IP.IsLoopback() {
+		return errors.Join(fmt.Errorf("the API at %v is not on loopback, so it needs a TLS certificate", addr), l.Close())
+	}
+	web := &http.Server{
+		// net/http reads a body that the handler ignores, and only ReadTimeout bounds that.
+		Handler: s, ReadTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 64 << 10,
+		ConnState: s.sockets.Track,
+		ErrorLog:  slog.NewLogLogger(s.Log.Handler(), slog.LevelDebug),
+	}
+	var background sync.WaitGroup
+	defer background.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	s.stalls = new(stallWatch)
+	background.Go(func() { s.stalls.run(ctx) })
+	if s.webhook != nil {
+		background.Go(func() { s.webhook.Run(ctx) })
+	}
+	background.Go(func() { s.watchControls(ctx) })
+	background.Go(func() {
+		<-ctx.Done()
+		s.feeds.close()
+		grace, cancel := context.WithTimeout(context.WithoutCancel(ctx), s.Plan.Deadline)
+		defer cancel()
+		if web.Shutdown(grace) != nil {
+			_ = web.Close()
+		}
+	})
+	s.Log.Info("API listening", "address", l.Addr().String(), "tls", certificate != nil)
+	if err := web.Serve(l); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}

@@ -1,0 +1,129 @@
+package httpapi
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"sync"
+	"time"
+
+	"example.com/levee/client"
+	"example.com/levee/internal/node/httpapi/admit"
+	"example.com/levee/internal/node/query"
+)
+
+const shardPrefix = "/shard/"
+
+// shardCall is something that only a shard's own control processes can do.
+// Another process reaches it at /shard/NAME with its pass.
+type shardCall[In, Out any] struct {
+	name string
+	run  func(s *Server, c *call, in In) (Out, error)
+}
+
+func (op shardCall[In, Out]) route() route {
+	return route{http.MethodPost, shardPrefix + op.name, operator, true, func(s *Server, c *call) error {
+		var in In
+		if err := c.readJSON(4<<20, &in); err != nil {
+			return err
+		}
+		out, err := op.run(s, c, in)
+		if err != nil {
+			return err
+		}
+		return c.writeJSON(http.StatusOK, out)
+	}}
+}
+
+// shardPatience is how long a shard's replicas together may take over a small
+// request: enough for one to hang and the next to wait out a storage node.
+func (s *Server) shardPatience() time.Duration {
+	return time.Duration(s.Plan.Replicas+1) * s.Plan.Deadline
+}
+
+// remote asks another shard's replicas.
+func (op shardCall[In, Out]) remote(ctx context.Context, s *Server, who admit.Client, shard int, patience time.Duration, in In) (out Out, err error) {
+	other := s.clients().byShard[shard]
+	if patience >= s.shardPatience() { // the call may wait for that shard's storage nodes
+		patience += 3 * other.client.RoundTrip()
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	body, err := json.Marshal(in)
+	if err != nil {
+		return out, err
+	}
+	reply, err := other.post(ctx, shardPrefix+op.name+"?"+onBehalfOf(who), body)
+	if err != nil {
+		s.metrics.shardFailures.Inc()
+		s.Log.Debug("shard did not answer", "shard", shard, "call", op.name, "error", err)
+		return out, err
+	}
+	return out, client.Decode(reply.Body, &out)
+}
+
+// on asks one shard, this or another.
+func (op shardCall[In, Out]) on(s *Server, c *call, shard int, patience time.Duration, in In) (Out, error) {
+	if shard == s.shard {
+		return op.run(s, c, in)
+	}
+	out, err := op.remote(c.Context(), s, c.client, shard, patience, in)
+	if p := asProblem(err); err != nil && (p == nil || p.Temporary()) {
+		err = problem(http.StatusServiceUnavailable, "no control process of shard %d could do this: %v", shard, err)
+	}
+	return out, err
+}
+
+// share is the subregions of a request that one shard owns, and its reply.
+type share[Out any] struct {
+	query.Share
+	out Out
+	err error
+}
+
+// across asks, all at once, each shard that owns some of the ascending
+// subregions. It returns their shares in order.
+func (op shardCall[In, Out]) across(s *Server, c *call, subregions []int, patience time.Duration, in func(subregions []int) In) []share[Out] {
+	var shares []share[Out]
+	for _, sh := range query.Split(s.Plan, subregions) {
+		shares = append(shares, share[Out]{Share: sh})
+	}
+	var others sync.WaitGroup
+	for i := range shares {
+		if sh := &shares[i]; sh.Shard != s.shard {
+			others.Go(func() { sh.out, sh.err = op.remote(c.Context(), s, c.client, sh.Shard, patience, in(sh.Subregions)) })
+		}
+	}
+	for i := range shares {
+		if sh := &shares[i]; sh.Shard == s.shard {
+			sh.out, sh.err = op.run(s, c, in(sh.Subregions))
+		}
+	}
+	others.Wait()
+	return shares
+}
+
+// collect joins the lists of the shards that own the subregions, and returns
+// the subregions of those that gave none.
+func collect[T any](s *Server, c *call, op shardCall[[]int, []T], subregions []int) (all []T, unreachable []int) {
+	all = []T{}
+	for _, sh := range op.across(s, c, subregions, s.shardPatience(), func(subregions []int) []int { return subregions }) {
+		if sh.err != nil {
+			unreachable = append(unreachable, sh.Subregions...)
+		} else {
+			all = append(all, sh.out...)
+		}
+	}
+	return all, unreachable
+}
+
+// owns refuses subregions that are another shard's or out of order.
+func (s *Server) owns(subregions ...int) error {
+	for i, n := range subregions {
+		if !s.Plan.Owned(s.Index).Contains(n) || i > 0 && n <= subregions[i-1] {
+			return badRequest(fmt.Errorf("control %d does not answer for subregion %d, or it is out of order", s.Index, n))
+		}
+	}
+	return nil
+}

@@ -1,0 +1,54 @@
+package httpapi
+
+import (
+	"context"
+	"net/http"
+	"strings"
+	"sync"
+	"time"
+)
+
+// Actions count in the order of the times at which a process took them. One
+// that lay in a socket while the process was stalled would get too late a time,
+// and could undo what its sender has done since at another replica.
+
+const (
+	// A process that has not run for stallAfter has stalled. Within drainFor
+	// it has read the requests that waited.
+	stallAfter = 500 * time.Millisecond
+	drainFor   = 2 * time.Second
+)
+
+// stallWatch notices that the process has not been running.
+type stallWatch struct {
+	mu           sync.Mutex
+	ran, resumed time.Time
+}
+
+func (w *stallWatch) run(ctx context.Context) {
+	for tick := time.Tick(stallAfter / 5); ctx.Err() == nil; <-tick {
+		w.draining(time.Now())
+	}
+}
+
+// draining notes that the process runs, and reports whether it has just been stalled.
+func (w *stallWatch) draining(now time.Time) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if !w.ran.IsZero() && now.Sub(w.ran) > stallAfter {
+		w.resumed = now
+	}
+	w.ran = now
+	return now.Sub(w.resumed) < drainFor
+}
+
+// refuseStale refuses an action that may have waited out a stall. One that
+// expects 100 Continue cannot have been given up: its sender has yet to send
+// the body, and does so only if it is still waiting.
+func (s *Server) refuseStale(c *call) error {
+	awaited := strings.EqualFold(c.Request.Header.Get("Expect"), "100-continue") && c.ContentLength != 0
+	if !awaited && s.stalls != nil && s.stalls.draining(time.Now()) {
+		return problem(http.StatusServiceUnavailable, "control %d was stalled, and cannot tell how long this request waited: nothing was done, so send it again", s.Index)
+	}
+	return nil
+}

@@ -1,0 +1,57 @@
+package httpapi
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/client"
+)
+
+func TestAnActionGivenUpAtAStalledReplicaIsNotCarriedOut(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, settled)
+	resume, served := make(chan struct{}), make(chan struct{}, 2)
+	stalled := httptest.NewServer(http.HandlerFunc(func(rw http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPost {
+			<-resume
+			w.servers[0].ServeHTTP(rw, r)
+			served <- struct{}{}
+		}
+	}))
+	defer stalled.Close()
+	c := must(client.New(client.Config{Servers: []string{stalled.URL, w.web[1].URL}, Token: operatorToken}))
+	defer c.Close()
+	must(c.ActOnSensor(t.Context(), 1, "retire", api.Note{}))
+	must(w.client(1).ActOnSensor(t.Context(), 1, "enroll", api.Note{}))
+	close(resume)
+	<-served
+	var log []api.Action
+	w.eventually("control 0 has both actions", func() bool {
+		log = must(w.client(0).Actions(t.Context())).Actions
+		return len(log) >= 2
+	})
+	if len(log) != 2 {
+		t.Errorf("the log is %+v", log)
+	}
+}
+
+func TestJustAfterAStallOnlyAwaitedActionsAreTaken(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, settled)
+	w.servers[0].stalls = &stallWatch{ran: time.Now().Add(-time.Minute)}
+	if resp, body := w.request("POST", "/v1/sensors/1/retire", operatorToken, "{}"); resp.StatusCode != http.StatusServiceUnavailable {
+		t.Errorf("%s: %s", resp.Status, body)
+	}
+	must(w.client(0).ActOnSensor(t.Context(), 1, "retire", api.Note{}))
+
+	watch, now := new(stallWatch), time.Now()
+	watch.draining(now)
+	for since := time.Duration(0); since < 2*drainFor; since += stallAfter {
+		if watch.draining(now.Add(time.Minute+since)) != (since < drainFor) {
+			t.Errorf("wrong %v after a stall", since)
+		}
+	}
+}

@@ -1,0 +1,50 @@
+package httpapi
+
+import (
+	"cmp"
+	"net/http"
+	"slices"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/proto/roster"
+)
+
+var shardNodes = shardCall[[]int, []api.Node]{"nodes", func(s *Server, _ *call, subregions []int) ([]api.Node, error) {
+	nodes := slices.DeleteFunc(s.Node.Nodes(s.Now()), func(n api.Node) bool {
+		_, asked := slices.BinarySearch(subregions, n.Subregion)
+		return !asked
+	})
+	for i := range nodes {
+		nodes[i].Vitals = s.storageVitals(nodes[i].Subregion)
+	}
+	return nodes, s.owns(subregions...)
+}}
+
+func (s *Server) status(c *call) error {
+	subregions, err := s.onlySubregions(c)
+	if err != nil {
+		return err
+	}
+	nodes, unreachable := collect(s, c, shardNodes, subregions)
+	for _, n := range unreachable {
+		nodes = append(nodes, api.Node{Subregion: n, State: api.StateUnknown, Reason: "no control process of its shard answered"})
+	}
+	slices.SortFunc(nodes, func(a, b api.Node) int { return cmp.Compare(a.Subregion, b.Subregion) })
+
+	now, plan := s.Now(), s.Plan
+	verdict, by := s.Node.Clock(now)
+	status := api.Status{
+		Clock:   api.ClockStatus{State: verdict.String(), OffsetSeconds: by.Seconds(), Reason: s.Node.ClockTrouble(verdict, by)},
+		Control: s.Index, Vitals: s.ownVitals(), Role: c.role.String(), Now: now.Stamp(), Watermark: s.Node.Watermark(now).Stamp(), Start: plan.Start.Stamp(),
+		Subregions: plan.Subregions(), Sensors: plan.Enrolled(), PeriodSeconds: plan.Period.Seconds(),
+		Length: plan.Length, Width: plan.Width, Limits: map[string]api.Limits{}, Nodes: nodes, Controls: s.controlStates(),
+		Stretches: append(api.Stretches{}, plan.Stretches...),
+	}
+	if s.webhook != nil {
+		status.Webhook = new(s.webhook.State())
+	}
+	for kind := range roster.Kind(roster.Kinds) {
+		status.Limits[kind.String()] = plan.Scales[kind].Normal.Limits()
+	}
+	return c.writeJSON(http.StatusOK, &status)
+}

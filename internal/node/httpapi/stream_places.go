@@ -1,0 +1,31 @@
+package httpapi
+
+import "example.com/levee/internal/node/httpapi/admit"
+
+// streamPlaces counts the open streams. One client may hold three quarters of
+// them, since a gateway may stand for thousands of people, and the last eighth
+// is for those on duty.
+type streamPlaces struct {
+	limit, taken int
+	byClient     map[admit.Client]int
+}
+
+func (p *streamPlaces) take(who admit.Client) error {
+	switch {
+	case p.byClient[who] >= p.limit*3/4:
+		return admit.ErrPlaces
+	case p.taken >= p.limit || p.taken >= p.limit*7/8 && !who.Duty:
+		return admit.ErrBusy
+	}
+	p.taken++
+	p.byClient[who]++
+	return nil
+}
+
+func (p *streamPlaces) free(who admit.Client) {
+	p.taken--
+	p.byClient[who]--
+	if p.byClient[who] == 0 {
+		delete(p.byClient, who)
+	}
+}

@@ -1,0 +1,137 @@
+package httpapi
+
+import (
+	"cmp"
+	"crypto/rand"
+	"encoding/hex"
+	"net/http"
+	"regexp"
+	"slices"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/proto/revision"
+)
+
+const maxTokens = 10_000
+
+var tokenName = regexp.MustCompile(`^[\pL\pN][\pL\pN._@ -]{0,63}$`)
+
+func describe(g revision.Grant) api.Token {
+	t := api.Token{Name: g.Name, Role: api.RoleViewer, Duty: g.Duty, Added: &g.Added.At, By: g.Added.By}
+	if g.Operator {
+		t.Role = api.RoleOperator
+	}
+	return t
+}
+
+func (s *Server) tokens(c *call) error {
+	if _, err := c.only(); err != nil {
+		return err
+	}
+	var named []api.Token
+	for _, grant := range s.Node.Revisions.State().Tokens {
+		named = append(named, describe(grant))
+	}
+	slices.SortFunc(named, func(a, b api.Token) int { return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(*a.Added, *b.Added)) })
+	return c.writeJSON(http.StatusOK, &api.Tokens{Tokens: append([]api.Token{
+		{Name: revision.OperatorToken, Role: api.RoleOperator, Duty: true, BuiltIn: true},
+		{Name: revision.ViewerToken, Role: api.RoleViewer, BuiltIn: true},
+	}, named...)})
+}
+
+func checkTokenName(name string) error {
+	switch {
+	case name == revision.OperatorToken || name == revision.ViewerToken:
+		return problem(http.StatusBadRequest, "%s is a built-in token: replace it with 'levee tokens rotate %[1]s'", name)
+	case !tokenName.MatchString(name):
+		return problem(http.StatusBadRequest, "%.80q cannot name a token: use up to 64 letters, digits, spaces and . _ @ -, beginning with a letter or digit", name)
+	}
+	return nil
+}
+
+// newToken returns the token that a request describes, and its secret unless the caller has made that.
+func newToken(r *api.TokenRequest) (t revision.Token, secret string, err error) {
+	if r.Role != api.RoleViewer && r.Role != api.RoleOperator {
+		return t, "", problem(http.StatusBadRequest, "role %.20q: use viewer or operator", r.Role)
+	}
+	t = revision.Token{Name: r.Name, Operator: r.Role == api.RoleOperator, Duty: r.Duty}
+	if r.SHA256 == "" {
+		secret = rand.Text()
+		t.Hash = revision.HashOf(secret)
+		return t, secret, checkTokenName(r.Name)
+	}
+	hash, err := hex.DecodeString(r.SHA256)
+	if err != nil || len(hash) != len(t.Hash) {
+		return t, "", problem(http.StatusBadRequest, "sha256 must be 64 hexadecimal digits")
+	}
+	t.Hash = revision.TokenHash(hash)
+	return t, "", checkTokenName(r.Name)
+}
+
+func (s *Server) addToken(c *call) error {
+	var r api.TokenRequest
+	taken, err := s.readNote(c, maxNote, &r)
+	if err != nil {
+		return err
+	}
+	token, secret, err := newToken(&r)
+	if err != nil {
+		return err
+	}
+	action, err := c.newAction(taken, r.Note, "add-token", "token "+r.Name)
+	if err != nil {
+		return err
+	}
+	s.levelWithAll(c)
+	grant, err := s.grant(token, action)
+	if err != nil {
+		return err
+	}
+	reach, err := s.publish(c)
+	if err != nil {
+		return err
+	}
+	return c.writeJSON(http.StatusOK, &api.NewToken{Token: describe(grant), Secret: secret, Reach: reach})
+}
+
+// grant adds a token, unless the request is a repeat.
+func (s *Server) grant(token revision.Token, action api.Action) (revision.Grant, error) {
+	s.granting.Lock()
+	defer s.granting.Unlock()
+	state := s.Node.Revisions.State()
+	for _, g := range state.Tokens {
+		switch {
+		case g.Token == token:
+			return g, nil
+		case g.Name == token.Name || g.Hash == token.Hash:
+			return g, problem(http.StatusConflict, "there is already a token %q: revoke it first, or choose another name", g.Name)
+		}
+	}
+	if len(state.Tokens) >= maxTokens {
+		return revision.Grant{}, problem(http.StatusConflict, "there are %d tokens, which is the limit: revoke some", maxTokens)
+	}
+	err := s.Node.Revise(&action, revision.Change{AddToken: &token})
+	return revision.Grant{Token: token, Added: action}, err
+}
+
+func (s *Server) revokeToken(c *call) error {
+	var note api.Note
+	taken, err := s.readNote(c, maxNote, &note)
+	if err != nil {
+		return err
+	}
+	name := c.PathValue("name")
+	action, err := c.newAction(taken, note, "revoke-token", "token "+name)
+	if err = cmp.Or(checkTokenName(name), err); err != nil {
+		return err
+	}
+	s.levelWithAll(c)
+	if !slices.ContainsFunc(s.Node.Revisions.State().Actions, func(a api.Action) bool { return a.Subject == action.Subject }) {
+		return problem(http.StatusNotFound, "there is no token %q: /v1/tokens and `levee tokens list` list them", name)
+	}
+	revised, err := s.revise(c, action, revision.Change{RevokeToken: name})
+	if err != nil {
+		return err
+	}
+	return c.writeJSON(http.StatusOK, &revised)
+}

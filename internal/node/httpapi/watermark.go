@@ -1,0 +1,45 @@
+package httpapi
+
+import (
+	"time"
+
+	"example.com/levee/internal/node/control"
+	"example.com/levee/internal/node/query"
+	"example.com/levee/internal/proto/roster"
+)
+
+// watermarkPatience is how long a query waits to hear how far another shard's
+// slots are accounted for. That takes no storage node, so a shard that is well says at once.
+const watermarkPatience = 50 * time.Millisecond
+
+var shardWatermark = shardCall[control.Query, roster.Time]{"watermark", func(s *Server, _ *call, q control.Query) (roster.Time, error) {
+	if err := s.checkShare(&q); err != nil {
+		return 0, err
+	}
+	return s.Node.WatermarkFor(s.Now(), &q), nil
+}}
+
+// watermarkFor returns the one watermark that suits all of a query's shards. A
+// shard that does not say leaves it where the query has it.
+func (s *Server) watermarkFor(c *call, q *control.Query) roster.Time {
+	if s.ownsAll(q.Subregions) {
+		return s.Node.WatermarkFor(s.Now(), q)
+	}
+	watermark := query.Instant(s.Now().Stamp()) // another shard's clock may be a little ahead
+	for _, sh := range shardWatermark.across(s, c, q.Subregions, watermarkPatience, func(subregions []int) control.Query {
+		part := *q
+		part.Subregions = subregions
+		return part
+	}) {
+		if sh.err != nil {
+			return q.Watermark
+		}
+		watermark = min(watermark, sh.out)
+	}
+	return watermark
+}
+
+// ownsAll reports whether the ascending subregions are all this shard's.
+func (s *Server) ownsAll(subregions []int) bool {
+	return s.Plan.ShardOf(subregions[0]) == s.shard && s.Plan.ShardOf(subregions[len(subregions)-1]) == s.shard
+}

@@ -1,0 +1,185 @@
+// Package proof is a signed answer with its evidence, and the checks that
+// anyone can run on one offline. They need no running node.
+package proof
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"encoding/base64"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/node/control/ledger"
+	"example.com/levee/internal/node/export"
+	"example.com/levee/internal/proto/codec"
+	"example.com/levee/internal/proto/keys"
+	"example.com/levee/internal/proto/roster"
+)
+
+const (
+	version = 2
+	// kindStatement differs from every other kind that the Authority signs.
+	kindStatement = 'P'
+)
+
+// Statement is what the control center signs. It is a stored format.
+type Statement struct {
+	// Version is set by Sign.
+	Version int
+	// Query is the question in its URL form.
+	Query   string
+	Answer  api.Answer
+	Issued  roster.Time
+	Control int
+	Network roster.Config
+	// Storage has the first keys of the nodes whose signatures are in evidence, and Rekeyed
+	// any later ones. Under a key that was replaced, only batches that count are in evidence.
+	Storage map[int]ed25519.PublicKey
+	Rekeyed map[int][]ed25519.PublicKey `cbor:",omitempty"`
+	// Sections has one entry for each shard that answered.
+	Sections []ledger.Section
+
+	// ordersV1 has each section's orders, if Version is 1.
+	ordersV1 [][]ledger.OrderV1
+}
+
+// AddKeys takes every key that a storage node has had, oldest first.
+func (s *Statement) AddKeys(node int, all []ed25519.PublicKey) {
+	if s.Storage == nil {
+		s.Storage, s.Rekeyed = map[int]ed25519.PublicKey{}, map[int][]ed25519.PublicKey{}
+	}
+	s.Storage[node] = all[0]
+	if len(all) > 1 {
+		s.Rekeyed[node] = all[1:]
+	}
+}
+
+// file is an ordinary answer with one more field, so that any tool can read it.
+// The signed statement holds a second copy of the answer. The two are compared
+// by value, so reformatting the file does no harm and a change can be named.
+type file struct {
+	api.Answer
+	Proof seal `json:"proof"`
+}
+
+type seal struct {
+	Version int    `json:"version"`
+	Query   string `json:"query"`
+	// Authority is the signer's public key, to tell a wrong key from a forgery.
+	Authority []byte `json:"authority"`
+	Signed    []byte `json:"signed,omitempty"`
+}
+
+// The signed statement is most of a file's text, and comes last.
+const beforeSigned, afterSigned = `,"signed":"`, "\"}}\n"
+
+// textBeforeSigned returns the rest of the file.
+func textBeforeSigned(s *Statement, authority []byte) ([]byte, error) {
+	answer, err := export.JSON(nil, &s.Answer, nil)
+	if err != nil {
+		return nil, err
+	}
+	unsigned, err := json.Marshal(seal{Version: s.Version, Query: s.Query, Authority: authority})
+	return slices.Concat(bytes.TrimSuffix(answer, []byte("}\n")), []byte(`,"proof":`), bytes.TrimSuffix(unsigned, []byte("}"))), err
+}
+
+// Sign returns the text of a proof.
+func Sign(s *Statement, authority keys.Authority) ([]byte, error) {
+	s.Version = version
+	signer := authority.Signer()
+	text, err := textBeforeSigned(s, signer[ed25519.SeedSize:])
+	if err != nil {
+		return nil, err
+	}
+	signed := codec.Sign(signer, kindStatement, s)
+	rest := len(beforeSigned) + base64.StdEncoding.EncodedLen(len(signed)) + len(afterSigned)
+	if len(text)+rest > MaxSize {
+		return nil, ErrTooLarge
+	}
+	text = append(slices.Grow(text, rest), beforeSigned...)
+	return append(base64.StdEncoding.AppendEncode(text, signed), afterSigned...), nil
+}
+
+// openUntouched returns the statement of a file that is, byte for byte, what
+// Sign gave for it. That spares reading the JSON, which is most of the work.
+func openUntouched(text []byte, authority ed25519.PublicKey) (_ *Statement, untouched bool) {
+	shown, rest, _ := bytes.Cut(text, []byte(beforeSigned))
+	encoded, whole := bytes.CutSuffix(rest, []byte(afterSigned))
+	if !whole || len(text) > MaxSize || bytes.IndexByte(encoded, '\n') >= 0 || bytes.IndexByte(encoded, '\r') >= 0 { // base64 would skip those
+		return nil, false
+	}
+	signed, err := base64.StdEncoding.AppendDecode(nil, encoded)
+	if err != nil {
+		return nil, false
+	}
+	s, err := openSigned(signed, authority)
+	if err != nil || s.Version != version {
+		return nil, false
+	}
+	want, err := textBeforeSigned(s, authority)
+	return s, err == nil && bytes.Equal(shown, want)
+}
+
+func openSigned(signed codec.Signed, authority ed25519.PublicKey) (*Statement, error) {
+	if len(signed) == 0 || signed[0] != kindStatement || !signed.By(authority) {
+		return nil, errors.New("the Authority's signature does not match: the signed statement or its evidence was changed")
+	}
+	s, err := decode(signed[1 : len(signed)-ed25519.SignatureSize])
+	if err != nil {
+		return nil, fmt.Errorf("the signed statement cannot be read: %w", err)
+	}
+	return s, nil
+}
+
+// open returns the answer that a file shows and the statement that the Authority signed.
+func open(text []byte, authority ed25519.PublicKey) (*api.Answer, *Statement, error) {
+	if s, untouched := openUntouched(text, authority); untouched {
+		return &s.Answer, s, nil
+	}
+	if err := checkText(text); err != nil {
+		return nil, nil, fmt.Errorf("the file is not a whole proof: %w", err)
+	}
+	var f file
+	// A field that a reader would see and this check would skip is refused.
+	d := json.NewDecoder(bytes.NewReader(text))
+	d.DisallowUnknownFields()
+	err := d.Decode(&f)
+	switch {
+	case err != nil:
+		return nil, nil, fmt.Errorf("the file is not a whole proof: %.200w", err)
+	case len(bytes.TrimSpace(text[d.InputOffset():])) > 0:
+		return nil, nil, errors.New("the file has more text after the proof")
+	case len(f.Proof.Signed) == 0:
+		return nil, nil, errors.New("the file has no signature: save an answer with `levee query --proof FILE`")
+	case f.Proof.Version < 1 || f.Proof.Version > version:
+		return nil, nil, fmt.Errorf("the proof has format %d, and this program reads 1 to %d", f.Proof.Version, version)
+	case !bytes.Equal(f.Proof.Authority, authority):
+		return nil, nil, errors.New("the proof is signed with another key than this Authority's: is it from another cluster?")
+	}
+	s, err := openSigned(f.Proof.Signed, authority)
+	switch {
+	case err != nil:
+		return nil, nil, err
+	case f.Proof.Version != s.Version:
+		return nil, nil, fmt.Errorf("the version was changed: the file says %d, but the Authority signed %d", f.Proof.Version, s.Version)
+	case f.Proof.Query != s.Query:
+		return nil, nil, fmt.Errorf("the query was changed: the file says %q, but the Authority answered %q", f.Proof.Query, s.Query)
+	}
+	return &f.Answer, s, nil
+}
+
+// decode reads a statement of any version. One of version 1 does not name it.
+func decode(body []byte) (*Statement, error) {
+	var head struct{ Version int }
+	if err := codec.DecodeOwn(body, &head); err != nil {
+		return nil, err
+	}
+	if head.Version == 0 {
+		return decodeV1(body)
+	}
+	s := new(Statement)
+	return s, codec.DecodeOwn(body, s)
+}

@@ -1,0 +1,126 @@
+package proof
+
+import (
+	"errors"
+	"fmt"
+	"net/url"
+	"slices"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/node/control/ledger"
+	"example.com/levee/internal/node/query"
+	"example.com/levee/internal/proto/keys"
+	"example.com/levee/internal/proto/signedlog"
+)
+
+// recompute enters the evidence in an empty ledger and asks it the same
+// question. A report that is left out becomes a silent slot, so leaving
+// evidence out cannot support a better label.
+func (v *verifier) recompute(secret keys.Authority, checked []evidence, withheld [][]byte) error {
+	asked, q, err := v.question()
+	if err != nil {
+		return fmt.Errorf("the signed query cannot be read: %w", err)
+	}
+	again := q.EmptyAnswer()
+	for i, s := range v.Sections {
+		if len(s.Subregions) == 0 || len(s.Standings) != len(s.Subregions) || !slices.IsSorted(s.Subregions) ||
+			slices.ContainsFunc(s.Subregions, func(n int) bool { return !slices.Contains(q.Subregions, n) }) {
+			return errors.New("the evidence is about other subregions than the query")
+		}
+		l, err := v.rebuild(secret, i, checked[i], withheld)
+		if err != nil {
+			return err
+		}
+		for j, n := range s.Subregions {
+			l.AppendPart(again, q.Terms(), n, s.Standings[j])
+		}
+	}
+	// A shard that gave no evidence can have vouched for nothing.
+	for _, n := range q.Subregions {
+		if !slices.ContainsFunc(again.Subregions, func(p api.Part) bool { return p.Subregion == n }) {
+			again.Label, again.Subregions = api.Unavailable, append(again.Subregions, api.Part{Subregion: n, Label: api.Unavailable})
+		}
+	}
+	again.Heading = query.Heading(v.plan, asked, again)
+	if v.Version == 1 {
+		v.asVersion1(again)
+	}
+	if err := (comparison{"the signed answer", "the sensors' own record"}).answers(essence(&v.Answer), essence(again)); err != nil {
+		return fmt.Errorf("the signature is good, but the evidence gives another answer: %w", err)
+	}
+	v.verdict.Recomputed = true
+	return nil
+}
+
+// question returns the signed query as it was put, and as it was answered.
+func (v *verifier) question() (asked api.Query, q query.Query, err error) {
+	params, err := url.ParseQuery(v.Query)
+	if err != nil {
+		return asked, q, err
+	}
+	asked, err = api.ParseQuery(params)
+	if err != nil {
+		return asked, q, err
+	}
+	resolve := query.Resolve
+	if v.Version == 1 {
+		resolve = resolveV1
+	}
+	q, err = resolve(v.plan, asked, query.Instant(v.Answer.To), query.Instant(v.Answer.Watermark))
+	if err == nil && (q.From != query.Instant(v.Answer.From) || q.To != query.Instant(v.Answer.To)) {
+		err = errors.New("its window is not the answer's")
+	}
+	return asked, q, err
+}
+
+func (v *verifier) rebuild(secret keys.Authority, section int, e evidence, withheld [][]byte) (*ledger.Ledger, error) {
+	s := &v.Sections[section]
+	l, err := ledger.Open(v.Issued, v.plan, e.store.Disk, secret, s.Span())
+	if err != nil {
+		return nil, err
+	}
+	for _, id := range e.segments {
+		l.Adopt(v.Issued, id)
+	}
+	for _, r := range s.Revocations {
+		l.Revoke(r)
+	}
+	for _, b := range e.batches {
+		testimony := l.Examine(b)
+		l.Enter(v.Issued, testimony)
+		v.verdict.Reports += len(testimony)
+	}
+	if v.Version == 1 {
+		l.UseVersion1(v.ordersV1[section])
+	}
+	for _, o := range s.Orders {
+		l.Obey(o)
+	}
+	for _, sealed := range withheld {
+		if r := l.Authentic(sealed); r != nil {
+			l.Withhold(&r.Header, signedlog.Head{})
+		}
+	}
+	return l, nil
+}
+
+// essence leaves out what reports alone do not settle: wording, witnesses that
+// came late, positions from before the window, and whether a challenge had been answered.
+func essence(a *api.Answer) *api.Answer {
+	e := *a
+	e.Subregions, e.Gaps, e.Pending = slices.Clone(a.Subregions), slices.Clone(a.Gaps), slices.Clone(a.Pending)
+	for i := range e.Subregions {
+		e.Subregions[i].Reason = ""
+	}
+	for i := range e.Gaps {
+		g := &e.Gaps[i]
+		g.Reason, g.Witnesses, g.KM = "", 0, nil
+		if g.Cause != api.Withheld {
+			g.Cause = ""
+		}
+	}
+	for i := range e.Pending {
+		e.Pending[i].KM = nil
+	}
+	return &e
+}

@@ -1,0 +1,27 @@
+package proof_test
+
+import (
+	"bytes"
+	"strings"
+	"testing"
+
+	"example.com/levee/internal/node/proof"
+)
+
+func TestTextThatDecodingWouldPassOverIsRefused(t *testing.T) {
+	genuine := stored(t, "proof-all.json")
+	edit := func(from, to string) []byte { return bytes.Replace(genuine, []byte(from), []byte(to), 1) }
+	for reason, text := range map[string][]byte{
+		"nested more deeply": bytes.Repeat([]byte("["), 5<<20),
+		"256 MiB at most":    make([]byte, proof.MaxSize+1),
+		"a band has 3 items": edit(`"band":[85,90]`, `"band":[85,90,"all is well"]`),
+		"a band has 1 items": edit(`"band":[85,90]`, `"band":[85]`),
+		"a field twice":      edit(`"sensor":`, `"s\u0065nsor":0,"sensor":`),
+		"not UTF-8":          edit("suspect", "susp\xffect"),
+		"more text after":    append(genuine[:len(genuine):len(genuine)], "{}"...),
+	} {
+		if _, err := verify(t, text); err == nil || !strings.Contains(err.Error(), reason) {
+			t.Errorf("want %q, got %.200v", reason, err)
+		}
+	}
+}

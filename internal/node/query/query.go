@@ -1,0 +1,101 @@
+// Package query turns a user's query into the exact terms that the control
+// center works in: whole tenths, named subregions and a fixed window. It
+// also splits one by shard, and merges the shards' answers.
+package query
+
+import (
+	"fmt"
+	"slices"
+	"sort"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/node/control/ledger"
+	"example.com/levee/internal/proto/roster"
+)
+
+// Query is a range query in exact terms. The subregions ascend, and the window
+// is From < time <= To.
+type Query struct {
+	Kind                roster.Kind
+	Values              roster.Range
+	Subregions          []int
+	Filter              ledger.Filter
+	From, To, Watermark roster.Time
+	AllGaps             bool
+	// Started is when the network began. A window may begin sooner, and the answer says so.
+	Started roster.Time
+}
+
+// Resolve fixes a query against the plan and the clock. Its times are whole
+// milliseconds, so the answer states exactly the window that was searched.
+func Resolve(plan *roster.Plan, q api.Query, now, watermark roster.Time) (Query, error) {
+	if err := q.Check(); err != nil {
+		return Query{}, err
+	}
+	kind, err := roster.ParseKind(q.Kind)
+	if err != nil {
+		return Query{}, err
+	}
+	subregions, err := Subregions(plan, q.Subregions)
+	if err != nil {
+		return Query{}, err
+	}
+	subregions, err = narrow(plan, q, kind, subregions)
+	if err != nil {
+		return Query{}, err
+	}
+	values := values(q)
+	if values.Min > values.Max {
+		// The answer would be empty and complete, which reads as "all is well".
+		return Query{}, fmt.Errorf("no reading can be within these bounds: values are whole tenths from %v to %v", roster.MinValue.Float(), roster.MaxValue.Float())
+	}
+	if q.Last != 0 {
+		q.To = now.Stamp()
+		q.From = max(0, q.To-api.Time(q.Last/time.Millisecond))
+	}
+	if q.To == 0 {
+		q.To = now.Stamp()
+		if q.From >= q.To {
+			return Query{}, fmt.Errorf("from (%v) must be before now (%v)", q.From, q.To)
+		}
+	}
+	return Query{
+		Filter: ledger.Filter{Sensors: q.Sensors, KM: q.KM},
+		Kind:   kind, Values: values, Started: plan.Start, Subregions: subregions, AllGaps: q.AllGaps,
+		From: Instant(q.From), To: Instant(q.To), Watermark: Instant(watermark.Stamp()),
+	}, nil
+}
+
+// Instant converts a time that api.ParseTime accepts.
+func Instant(t api.Time) roster.Time { return roster.Time(t) * roster.Time(time.Millisecond) }
+
+// Subregions returns those asked for, ascending and once each; none means all.
+func Subregions(plan *roster.Plan, asked []int) ([]int, error) {
+	last := plan.Subregions() - 1
+	if len(asked) == 0 {
+		return api.Span(0, last), nil
+	}
+	subregions := slices.Clone(asked)
+	slices.Sort(subregions)
+	for _, s := range [...]int{subregions[0], subregions[len(subregions)-1]} {
+		if s < 0 || s > last {
+			return nil, fmt.Errorf("there is no subregion %d: this network has 0-%d", s, last)
+		}
+	}
+	return slices.Compact(subregions), nil
+}
+
+// values returns the tenths that match. It compares the very numbers that an
+// answer shows, so no bound is rounded: above 80.05 begins at 80.1.
+func values(q api.Query) roster.Range {
+	const count = int(roster.MaxValue) - int(roster.MinValue) + 1
+	at := func(i int) roster.Value { return roster.Value(int(roster.MinValue) + i) }
+	low, high := api.Query{Above: q.Above, Min: q.Min}, api.Query{Below: q.Below, Max: q.Max}
+	first := sort.Search(count, func(i int) bool { return low.Matches(at(i).Float()) })
+	end := sort.Search(count, func(i int) bool { return !high.Matches(at(i).Float()) })
+	if first >= end {
+		return roster.Range{Min: roster.MaxValue, Max: roster.MinValue}
+	}
+	return roster.Range{Min: at(first), Max: at(end - 1)}
+}

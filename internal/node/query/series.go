@@ -1,0 +1,89 @@
+package query
+
+import (
+	"fmt"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/node/control/ledger"
+	"example.com/levee/internal/proto/roster"
+)
+
+// MaxSteps bounds a series, all subregions together. It lets a shard have hourly steps for 40 days.
+const MaxSteps = 200_000
+
+// usualSteps is the most that a subregion gets if no step is asked for.
+const usualSteps = 360
+
+var roundSteps = []time.Duration{time.Minute, 2 * time.Minute, 5 * time.Minute, 10 * time.Minute, 30 * time.Minute,
+	time.Hour, 3 * time.Hour, 6 * time.Hour, 12 * time.Hour, 24 * time.Hour}
+
+// Series is a query for all values, in steps.
+type Series struct {
+	Query
+	Stepping ledger.Stepping
+}
+
+// SeriesOf makes a series of a resolved query, whose bound becomes the limit.
+func SeriesOf(plan *roster.Plan, q Query) Series {
+	s := Series{Query: q, Stepping: ledger.Stepping{Periods: roster.MaxPeriods, Normal: plan.Scales[q.Kind].Normal}}
+	if q.Values.Min > roster.MinValue {
+		s.Stepping.Normal = roster.Range{Min: roster.MinValue, Max: q.Values.Min - 1}
+	} else if q.Values.Max < roster.MaxValue {
+		s.Stepping.Normal = roster.Range{Min: q.Values.Max + 1, Max: roster.MaxValue}
+	}
+	s.Values = roster.AllValues
+	return s
+}
+
+// Divide sets the step, once the watermark is known. It first narrows the window
+// to the times that are accounted for, so that each label speaks for its whole
+// step. A window that has none stays one step, which will be unavailable.
+func (s *Series) Divide(plan *roster.Plan, step time.Duration) error {
+	from, to := max(s.From, plan.Start.Add(-time.Millisecond)), min(s.To, s.Watermark)
+	if from >= to {
+		return nil
+	}
+	s.From, s.To = from, to
+	if step == 0 {
+		for _, step = range roundSteps {
+			if steps := int(to.Sub(from) / step); steps <= usualSteps && (steps+2)*len(s.Subregions) <= MaxSteps {
+				break
+			}
+		}
+	}
+	s.Stepping.Periods = roster.Period(min((step-1)/plan.Period+1, roster.MaxPeriods))
+	if steps := s.Stepping.Count(plan, from, to); steps*len(s.Subregions) > MaxSteps {
+		return fmt.Errorf("the series would have %d steps in each of %d subregions, and the limit is %d for all together: ask for a longer step, a shorter window or fewer subregions",
+			steps, len(s.Subregions), MaxSteps)
+	}
+	return nil
+}
+
+// Unanswered returns the trends of a shard that gave none.
+func (s *Series) Unanswered(plan *roster.Plan, sh Share, detail string) (trends []api.Trend) {
+	steps := s.Stepping.Steps(plan, s.From, s.To)
+	for i := range steps {
+		steps[i].Label, steps[i].Reason = api.Unavailable, sh.unanswered(detail)
+	}
+	for _, n := range sh.Subregions {
+		trends = append(trends, api.Trend{Subregion: n, Label: api.Unavailable, Steps: steps})
+	}
+	return trends
+}
+
+// Answer puts the trends of all its subregions together.
+func (s *Series) Answer(plan *roster.Plan, trends []api.Trend) *api.Series {
+	limits := s.Stepping.Normal.Limits()
+	a := &api.Series{Watermark: s.Watermark.Stamp(), From: s.From.Stamp(), To: s.To.Stamp(), Started: plan.Start.Stamp(), Network: plan.ID(),
+		StepSeconds: (time.Duration(s.Stepping.Periods) * plan.Period).Seconds(), Subregions: trends,
+		Query: api.Question{Kind: s.Kind.String(), Unit: api.Units[s.Kind.String()], Above: limits.High, Below: limits.Low,
+			Sensors: s.Filter.Sensors.String(), KM: s.Filter.KM.String()}}
+	if s.Stepping.Periods == roster.MaxPeriods {
+		a.StepSeconds = s.To.Sub(s.From).Seconds()
+	}
+	for i := range trends {
+		a.Label = trends[i].Label.Worse(a.Label)
+	}
+	return a
+}

@@ -1,0 +1,253 @@
+package routing
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"example.com/levee/internal/proto/report"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/transceiver"
+)
+
+// job is a parcel that no next hop has taken yet.
+type job struct {
+	parcel      Parcel
+	header      report.Header
+	report      fingerprint
+	from        transceiver.Addr
+	destination int
+	urgent      bool
+
+	// tried is the next hops so far. While unsent is above zero, that many of
+	// frames are with the radio for the last of them.
+	tried  [maxTries]transceiver.Addr
+	tries  int
+	frames [][]byte
+	unsent int
+	failed bool
+	// stepped says that it was this sensor that set parcel.Missed.
+	stepped bool
+
+	// due is when a job that has no next hop looks for one again, or when one
+	// that the radio never reported on is forgotten.
+	due   roster.Time
+	waits int
+}
+
+const (
+	maxJobs  = 24
+	maxTries = 5
+	// A job without a next hop solicits, waits for the answers, and is dropped
+	// if that does not help. Its sender will try another way.
+	maxWaits  = 2
+	radioWait = 5 * time.Second
+
+	// What one neighbour may bring in a third of a period: in all,
+	// of one origin's, and before its traffic counts as Spare.
+	maxBrought, maxOfOrigin, greedy = 64, 5, 24
+	// loadSurge is the rise in Beacon.Load that is worth a beacon of its own.
+	loadSurge = 8
+)
+
+// Send starts one of the sensor's own reports on its way.
+func (r *Router) Send(now roster.Time, h *report.Header, id report.ID, p Parcel) {
+	r.accept(now, job{parcel: p, header: *h, report: fingerprintOf(id), from: r.self})
+}
+
+func (r *Router) relay(now roster.Time, from transceiver.Addr, p Parcel) {
+	// Neighbours go by the last beacon, so a relay that fills up between
+	// readings says so.
+	if int(r.load(now)) > int(r.toldLoad)+loadSurge && now.Sub(r.beaconed) >= beaconGap {
+		r.Introduce(now)
+	}
+	h, err := report.ParseHeader(r.plan, p.Sealed)
+	if _, fromSensor := from.Sensor(); err == nil && fromSensor && r.willRelay(now, from, &h, p.Holder) {
+		r.accept(now, job{parcel: p, header: h, report: fingerprintOf(report.IDOf(p.Sealed)), from: from})
+	}
+}
+
+// willRelay applies the shedding order. Relays cannot check tags, so against a
+// flood they can only cap what each neighbour brings.
+func (r *Router) willRelay(now roster.Time, from transceiver.Addr, h *report.Header, holder uint8) bool {
+	// Ordinary reports do not use up a neighbour's allowance of urgent ones.
+	urgent, brought, ofOrigin := r.urgent(h), 0, 0
+	for i := range r.paths.list {
+		if p := &r.paths.list[i]; p.from == from && p.urgent == urgent && now.Sub(p.at) < min(pathLife, r.plan.Period/3) {
+			if brought++; p.slot.Sensor == h.Sensor {
+				ofOrigin++
+			}
+		}
+	}
+	switch {
+	case brought >= maxBrought || ofOrigin >= maxOfOrigin:
+		return false
+	case !urgent && h.Attempt > 0 && r.pressed(now) && r.paths.futile(now, r.Destination(h, holder)):
+		return false
+	case !urgent && holder != 0 && r.overspending(now):
+		// Failover that works is the costliest traffic. Unpaced, it leaves no
+		// budget for the readings that follow the repair.
+		return false
+	case r.Affords(now, Spare):
+		return true
+	case brought >= greedy:
+		return false
+	case urgent:
+		return r.Affords(now, Urgent)
+	}
+	// Resends and failover grow with congestion. Carrying them would feed it.
+	return h.Attempt < 2 && holder == 0 && r.Affords(now, Routine)
+}
+
+// urgent reports whether the report brings an alarming reading or hurries a digest.
+func (r *Router) urgent(h *report.Header) bool { return !h.HasReading || h.Alarming(r.plan) }
+
+// Destination returns the storage node that a parcel with this Holder is bound for.
+func (r *Router) Destination(h *report.Header, holder uint8) int {
+	if holder == 0 {
+		return h.Subregion
+	}
+	backups := r.plan.Backups(h.Subregion)
+	return backups[min(int(holder), len(backups))-1]
+}
+
+func (r *Router) accept(now roster.Time, j job) {
+	j.destination, j.urgent = r.Destination(&j.header, j.parcel.Holder), r.urgent(&j.header)
+	r.paths.expire(now, func(p *path) {
+		switch {
+		case p.answers > 0 || p.to == transceiver.Broadcast:
+		case p.urgent:
+			r.strikes.add(now, p.to, noAlarmReceipt)
+		default:
+			r.strikes.add(now, p.to, noReceipt)
+		}
+	})
+	r.blameForResend(now, &j.header)
+	r.resume(now)
+	if len(r.jobs) >= maxJobs && j.from != r.self {
+		return
+	}
+	passage := path{
+		report: j.report, at: now, slot: j.header.Slot, destination: int32(j.destination), from: j.from,
+		hasReading: j.header.HasReading, urgent: j.urgent,
+	}
+	if r.paths.add(passage) && r.forward(now, &j) {
+		r.jobs = append(r.jobs, j)
+	}
+}
+
+// blameForResend strikes the relays that answered an earlier sending of a
+// reading that its origin is still resending: the answer was no receipt.
+func (r *Router) blameForResend(now roster.Time, h *report.Header) {
+	for i := range r.paths.list {
+		if p := &r.paths.list[i]; h.Attempt > 0 && p.slot == h.Slot && p.hasReading == h.HasReading && p.answers > 0 && !p.blamed && p.to != transceiver.Broadcast {
+			p.blamed = true
+			r.strikes.add(now, p.to, falseAnswer)
+		}
+	}
+}
+
+// resume takes up the jobs that are due.
+func (r *Router) resume(now roster.Time) {
+	for i := 0; i < len(r.jobs); i++ {
+		if j := &r.jobs[i]; j.due <= now && (j.unsent > 0 || !r.forward(now, j)) {
+			r.jobs = slices.Delete(r.jobs, i, i+1)
+			i--
+		}
+	}
+}
+
+// forward hands the job to the radio or has it wait. It returns false to give up.
+func (r *Router) forward(now roster.Time, j *job) bool {
+	if j.tries == maxTries {
+		return false
+	}
+	if next, ok := r.nextHop(now, j); ok {
+		r.serial++
+		j.tried[j.tries], j.frames = next, j.parcel.Frames(r.serial)
+		j.tries, j.unsent, j.failed, j.due = j.tries+1, len(j.frames), false, now.Add(radioWait)
+		for _, payload := range j.frames {
+			r.port.Transmit(transceiver.Frame{From: r.self, To: next, Payload: payload, Brief: j.urgent})
+		}
+		return true
+	}
+	if j.waits == maxWaits || j.parcel.Missed && j.tries > 0 {
+		return false
+	}
+	r.solicit(now, j.destination)
+	j.waits, j.due = j.waits+1, now.Add(r.solicitWait()<<j.waits)
+	return true
+}
+
+func (r *Router) nextHop(now roster.Time, j *job) (transceiver.Addr, bool) {
+	here, goal, storage := r.here(now), storagePoint(r.plan, j.destination), transceiver.OfStorage(j.destination)
+	left := here.distance(goal)
+	within := left
+	if left <= r.plan.Range {
+		if !slices.Contains(j.tried[:j.tries], storage) {
+			return storage, true
+		}
+		// The link may be fading or the node down. One other relay finds out.
+		within = r.plan.Range * lastHop
+	} else if next, ok := r.choose(now, j, here, goal, within); ok || j.waits == 0 && !r.schedule.Sleeps() {
+		// Where answers to a solicitation are quick, they come before a sidestep.
+		return next, ok
+	} else {
+		r.solicit(now, j.destination)
+		within += r.plan.Range * sidestep
+	}
+	if j.parcel.Missed && !j.stepped {
+		return 0, false
+	}
+	next, ok := r.choose(now, j, here, goal, within)
+	if ok {
+		j.parcel.Missed, j.stepped = true, true
+	}
+	return next, ok
+}
+
+func (r *Router) sentReport(now roster.Time, f transceiver.Frame, acknowledged bool) {
+	i := slices.IndexFunc(r.jobs, func(j job) bool {
+		return j.unsent > 0 && j.tried[j.tries-1] == f.To &&
+			slices.ContainsFunc(j.frames, func(payload []byte) bool { return bytes.Equal(payload, f.Payload) })
+	})
+	if i < 0 {
+		return
+	}
+	j := &r.jobs[i]
+	j.failed = j.failed || !acknowledged
+	if j.unsent--; j.unsent > 0 {
+		return
+	}
+	if j.failed {
+		r.faded.add(now, f.To)
+		if r.forward(now, j) {
+			return
+		}
+	} else {
+		if p := r.paths.find(j.report, j.from); p != nil {
+			p.to = f.To
+		}
+		r.owner.Handed(now, &j.header, f.To, j.parcel.Holder == 0)
+	}
+	r.jobs = slices.Delete(r.jobs, i, i+1)
+}
+
+// A hop gains hopGain radio ranges. A report and its receipt take hopTime over
+// it, besides waiting for sleepers.
+const (
+	hopGain = 0.75
+	hopTime = 15 * time.Millisecond
+)
+
+// RoundTrip returns the usual time on the radio of a report from here and its receipt.
+func (r *Router) RoundTrip(now roster.Time, h *report.Header, holder uint8) time.Duration {
+	hops := r.here(now).distance(storagePoint(r.plan, r.Destination(h, holder))) / (hopGain * r.plan.Range)
+	// Each way waits half an interval and sometimes retries, except that an
+	// urgent report picks a relay that wakes soon.
+	intervals := 1.2
+	if r.urgent(h) {
+		intervals = 0.8
+	}
+	return time.Duration(hops * (float64(hopTime+2*r.schedule.FollowUpTime()) + intervals*float64(r.schedule.WakeTime())))
+}

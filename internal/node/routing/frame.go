@@ -1,0 +1,45 @@
+// Package routing carries reports to storage nodes over several radio hops, and
+// receipts back. It holds the formats of frames, a sensor's Router and a
+// storage node's Gateway. Nothing on the air is trusted here: reports and
+// receipts are authenticated end to end, and the mesh only bounds the harm
+// that a false frame can do.
+package routing
+
+import "errors"
+
+// Kind is what a frame carries. It is the top two bits of the payload.
+type Kind uint8
+
+// The kinds of frame.
+const (
+	KindUnknown Kind = iota
+	KindBeacon
+	KindReport
+	KindReceipts
+)
+
+const kindShift = 6
+
+// ErrMalformed means that a payload is not a frame of the expected kind.
+var ErrMalformed = errors.New("malformed frame")
+
+// KindOf returns the kind of a frame's payload.
+func KindOf(payload []byte) Kind {
+	if len(payload) == 0 {
+		return KindUnknown
+	}
+	return Kind(payload[0] >> kindShift)
+}
+
+func (k Kind) lead() byte { return byte(k) << kindShift }
+
+func flag(bit byte, set bool) byte {
+	if set {
+		return bit
+	}
+	return 0
+}
+
+func appendUint24(b []byte, v uint32) []byte { return append(b, byte(v>>16), byte(v>>8), byte(v)) }
+
+func uint24(b []byte) uint32 { return uint32(b[0])<<16 | uint32(b[1])<<8 | uint32(b[2]) }

@@ -1,0 +1,58 @@
+package sensor
+
+import (
+	"example.com/levee/internal/node/routing"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/transceiver"
+)
+
+// inbox is the beacons that have been heard and not yet read. Some thirty
+// sensors hear each one and few need it at once, so a sensor only copies it
+// here, and reads the lot before it next decides anything. The outcome is the
+// same, and a process with many sensors touches each one's tables a sixth as often.
+type inbox struct {
+	count   int
+	beacons [16]unread
+}
+
+type unread struct {
+	at      roster.Time
+	from    transceiver.Addr
+	size    uint8
+	payload [routing.MaxBeaconSize]byte
+}
+
+// keep puts a beacon by, unless it cannot wait or there is no room.
+func (in *inbox) keep(now roster.Time, f transceiver.Frame) bool {
+	if in.count == len(in.beacons) || !routing.CanWait(f) {
+		return false
+	}
+	u := &in.beacons[in.count]
+	u.at, u.from, u.size = now, f.From, uint8(len(f.Payload))
+	copy(u.payload[:], f.Payload)
+	in.count++
+	return true
+}
+
+func (s *Sensor) readInbox() {
+	for i := range s.inbox.count {
+		u := &s.inbox.beacons[i]
+		s.readBeacon(u.at, transceiver.Frame{From: u.from, To: transceiver.Broadcast, Payload: u.payload[:u.size]})
+	}
+	s.inbox.count = 0
+}
+
+func (s *Sensor) readBeacon(at roster.Time, f transceiver.Frame) {
+	b, err := routing.ParseBeacon(s.plan, at, f)
+	if err != nil || f.From == transceiver.OfSensor(s.id) {
+		return
+	}
+	s.router.Learn(at, f.From, &b)
+	switch {
+	case !b.HasDigest:
+	case f.To == transceiver.Broadcast:
+		s.witness(at, &b)
+	default:
+		s.runErrand(at, &b)
+	}
+}

@@ -1,0 +1,203 @@
+package sensor
+
+import (
+	"slices"
+	"time"
+
+	"example.com/levee/internal/node/routing"
+	"example.com/levee/internal/proto/report"
+	"example.com/levee/internal/proto/roster"
+)
+
+// entry is a report that has had no receipt.
+type entry struct {
+	// header.Attempt counts the sendings so far.
+	header   report.Header
+	block    report.Block
+	notes    []report.Note
+	alarming bool
+	// errand says that the report only hurries a neighbour's digest.
+	errand bool
+	// sendings is the latest few. A receipt for any of them will do.
+	sendings []sending
+	// failed is the first hop of the latest sendings.
+	failed []roster.SensorID
+	// custody says that a neighbouring storage node has logged the report.
+	custody bool
+
+	// steps is what is left of the entry's first, quick attempts. After them
+	// it is in the backlog, and has been sent from there retries times.
+	steps   []step
+	retries int
+	due     roster.Time
+	// refused says that the last of those went to the primary.
+	refused bool
+}
+
+type sending struct {
+	id report.ID
+	to route
+	// node is the storage node that it was aimed at.
+	node int
+	// back is when the radio alone would usually have brought its receipt.
+	back roster.Time
+}
+
+// outbox is the reports that wait for a receipt.
+type outbox struct {
+	// entries is oldest first.
+	entries []*entry
+	// unanswered counts the latest readings in a row that the primary did not
+	// answer directly, and unheard those that no storage node answered.
+	unanswered, unheard int
+	// standIn is the backup that has answered last, if any has since a primary did.
+	standIn struct {
+		node  int
+		known bool
+	}
+	// The backlog shares one pace, so that its size does not set the load on
+	// the air. backlogMisses counts its sendings since the last answer.
+	backlogDue    roster.Time
+	backlogMisses int
+}
+
+const (
+	// bufferFor is how long a sensor can go without a receipt and lose nothing.
+	bufferFor   = 4 * time.Hour
+	maxSendings = 6
+	maxEarlier  = 4
+	maxFailed   = 3
+)
+
+// post takes a new report and sends it for the first time.
+func (s *Sensor) post(now roster.Time, e *entry) {
+	if len(s.entries) >= int(bufferFor/s.plan.Period)+maxErrands {
+		s.evict()
+	}
+	e.steps, e.due = s.schedule(e), now
+	if e.header.HasReading {
+		s.unanswered++
+		s.unheard++
+	}
+	s.entries = append(s.entries, e)
+}
+
+// evict makes room by dropping the oldest of the entries that matter least.
+func (s *Sensor) evict() {
+	least := 0
+	for i, e := range s.entries {
+		if e.worth() < s.entries[least].worth() {
+			least = i
+		}
+	}
+	s.entries = slices.Delete(s.entries, least, least+1)
+}
+
+func (e *entry) worth() int {
+	switch {
+	case e.custody:
+		return 0
+	case e.alarming:
+		return 2
+	}
+	return 1
+}
+
+// due returns when resend has work to do.
+func (o *outbox) due() roster.Time {
+	quick, backlog := roster.Never, roster.Never
+	for _, e := range o.entries {
+		if len(e.steps) > 0 {
+			quick = min(quick, e.due)
+		} else {
+			backlog = min(backlog, e.due)
+		}
+	}
+	return min(quick, max(backlog, o.backlogDue))
+}
+
+// resend makes every quick attempt that is due, and one from the backlog if
+// its pace allows: the newest of those that matter most.
+func (s *Sensor) resend(now roster.Time) {
+	var old *entry
+	for _, e := range s.entries {
+		for len(e.steps) > 0 && e.due <= now {
+			s.takeStep(now, e)
+		}
+		if e.due <= now && (old == nil || e.worth() >= old.worth()) {
+			old = e
+		}
+	}
+	if old != nil && s.backlogDue <= now {
+		s.retry(now, old)
+	}
+	// Witness records alone are not worth a place in the backlog.
+	s.entries = slices.DeleteFunc(s.entries, func(e *entry) bool { return !e.header.HasReading && len(e.steps) == 0 })
+}
+
+// send seals the entry afresh, so that each sending has its own bytes and receipt.
+func (s *Sensor) send(now roster.Time, e *entry, to route, lane uint8) {
+	r := report.Report{Header: e.header, Block: e.block, Trail: report.Trail{Failed: e.failed, Notes: e.notes}}
+	if e.header.HasReading {
+		r.Earlier = s.earlier(e)
+	}
+	sealed := r.Seal(s.plan, s.own)
+	id := report.IDOf(sealed)
+	if len(e.sendings) == maxSendings {
+		e.sendings = slices.Delete(e.sendings, 0, 1)
+	}
+	holder := s.holder(&e.header, to)
+	e.sendings = append(e.sendings, sending{id, to, s.router.Destination(&e.header, holder), now.Add(s.router.RoundTrip(now, &e.header, holder))})
+	s.router.Send(now, &r.Header, id, routing.Parcel{Holder: holder, Lane: lane, Sealed: sealed})
+	if e.header.Attempt < 255 {
+		e.header.Attempt++
+	}
+}
+
+// earlier returns the claims of the latest readings before e's that no storage
+// node is known to hold, alarming ones first.
+func (s *Sensor) earlier(e *entry) []report.Claim {
+	var claims []report.Claim
+	for _, alarming := range [...]bool{true, false} {
+		for _, o := range slices.Backward(s.entries) {
+			if o.alarming == alarming && o.header.HasReading && !o.custody && o.header.Period < e.header.Period && len(claims) < maxEarlier {
+				claims = append(claims, o.header.Claim(s.plan))
+			}
+		}
+	}
+	return claims
+}
+
+func (s *Sensor) noteFirstHop(h *report.Header, relay roster.SensorID) {
+	for _, e := range slices.Backward(s.entries) {
+		if e.header.Period == h.Period && e.header.HasReading == h.HasReading {
+			e.failed = append(e.failed[max(0, len(e.failed)+1-maxFailed):], relay)
+			return
+		}
+	}
+}
+
+// settle acts on a genuine receipt or custody note for one of e's sendings.
+func (s *Sensor) settle(now roster.Time, e *entry, sent sending, custody bool) {
+	// A captured relay could steer a report meant for the primary to a captured
+	// backup. Its custody note must not quiet the sensor.
+	if custody && (e.custody || sent.to == primary) {
+		return
+	}
+	s.unheard = 0
+	s.timeReceipt(now, e, sent)
+	s.standIn.node, s.standIn.known = sent.node, sent.to != primary
+	if sent.to == primary {
+		s.unanswered = 0
+	}
+	if e.retries > 0 || s.unanswered == 0 {
+		s.quickenBacklog(now)
+	}
+	if custody && e.header.HasReading {
+		// The witness records are in a log now, and need not travel again.
+		e.custody, e.block, e.steps = true, report.Block{}, nil
+		e.due = now.Add(s.backoff(e))
+		return
+	}
+	s.entries = slices.DeleteFunc(s.entries, func(o *entry) bool { return o == e })
+}

@@ -1,0 +1,64 @@
+package sensor_test
+
+import (
+	"slices"
+	"testing"
+
+	"example.com/levee/internal/node/routing"
+	"example.com/levee/internal/node/sensor"
+	"example.com/levee/internal/proto/keys"
+	"example.com/levee/internal/proto/report"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/transceiver"
+)
+
+// Only a genuine answer, from the node that a report was meant for, takes a
+// reading off the list of earlier ones in the next report.
+func TestNextReportListsTheReadingUnlessItWasAnswered(t *testing.T) {
+	plan, err := roster.NewPlan(roster.DefaultConfig(start, 4))
+	if err != nil {
+		t.Fatal(err)
+	}
+	const id = roster.SensorID(5)
+	authority := keys.Authority{}
+	pair := func(node int) *keys.MAC { return authority.Storage(node).Ring().For(id) }
+	for name, c := range map[string]struct {
+		answer func(report.ID) routing.Stub
+		listed bool
+	}{
+		"first backup":       {func(r report.ID) routing.Stub { return routing.Stub{Tag: r.Share(pair(0)) ^ r.Share(pair(1))} }, false},
+		"second backup":      {func(r report.ID) routing.Stub { return routing.Stub{Tag: r.Share(pair(0)) ^ r.Share(pair(2))} }, false},
+		"primary alone":      {func(r report.ID) routing.Stub { return routing.Stub{Tag: r.Share(pair(0))} }, true},
+		"primary twice":      {func(report.ID) routing.Stub { return routing.Stub{} }, true},
+		"backups alone":      {func(r report.ID) routing.Stub { return routing.Stub{Tag: r.Share(pair(1)) ^ r.Share(pair(2))} }, true},
+		"not a backup":       {func(r report.ID) routing.Stub { return routing.Stub{Tag: r.Share(pair(0)) ^ r.Share(pair(3))} }, true},
+		"unsought custodian": {func(r report.ID) routing.Stub { return routing.Stub{Custody: true, Tag: r.CustodyTag(pair(1))} }, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := &bench{}
+			s := sensor.New(plan, id, authority.Sensor(plan, id), b, b, 1)
+			s.Wake(start)
+			// send runs up to a period's reading, and returns its report.
+			send := func(period roster.Period) []byte {
+				for b.wake <= plan.TimeOf(roster.Slot{Sensor: id, Period: period}) {
+					s.Wake(b.wake)
+				}
+				sealed, _ := routing.ReportStart(b.sent[len(b.sent)-1].Payload)
+				return sealed
+			}
+			first := report.IDOf(send(0))
+			stub := c.answer(first)
+			stub.Ref = routing.RefOf(first)
+			s.Hear(plan.TimeOf(roster.Slot{Sensor: id}), transceiver.Frame{From: transceiver.OfStorage(0), To: transceiver.OfSensor(id), Payload: routing.Receipts{Stubs: []routing.Stub{stub}}.Encode()})
+
+			next, err := report.Parse(plan, send(1))
+			if err != nil || next.Period != 1 {
+				t.Fatalf("sent %+v, %v", next, err)
+			}
+			claim := report.Claim{Slot: roster.Slot{Sensor: id}, Band: plan.Scale(id).Band(ordinary)}
+			if slices.Contains(next.Earlier, claim) != c.listed {
+				t.Errorf("earlier readings: %v", next.Earlier)
+			}
+		})
+	}
+}

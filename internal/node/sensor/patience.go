@@ -1,0 +1,71 @@
+package sensor
+
+import (
+	"slices"
+	"time"
+
+	"example.com/levee/internal/proto/roster"
+)
+
+// A resend before the receipt could have come only loads the air, and so delays
+// the next receipts. The time that one takes has three parts: the radio's hops,
+// which follow from the distance and the schedule; storage's wait for a batch;
+// and the backhaul to a backup, which a sensor can only learn from its receipts.
+
+// What a receipt seldom takes beyond the radio's usual time, on a fast backhaul:
+// mostly storage's wait to seal and sync a batch.
+const ordinaryBatch, urgentBatch = 1300 * time.Millisecond, 450 * time.Millisecond
+
+// Storage's usual wait for a batch. In a flood every batch is urgent.
+const usualOrdinary, usualUrgent = 550 * time.Millisecond, 100 * time.Millisecond
+
+// maxDelay bounds what a relay that holds receipts back can add to a wait.
+const maxDelay = 1500 * time.Millisecond
+
+// backhaul is how much later than usual the latest genuine receipts came.
+type backhaul struct {
+	late  [7]time.Duration
+	count int
+}
+
+// timeReceipt notes a genuine receipt that has just come.
+func (s *Sensor) timeReceipt(now roster.Time, e *entry, sent sending) {
+	batch := usualOrdinary
+	if e.alarming || e.errand || s.gauge.flood() {
+		batch = usualUrgent
+	}
+	b := &s.backhaul
+	b.late[b.count%len(b.late)] = now.Sub(sent.back) - batch
+	b.count++
+}
+
+// delay estimates what the backhaul adds to every receipt.
+func (b *backhaul) delay() time.Duration {
+	late := b.late
+	known := late[:min(b.count, len(late))]
+	if len(known) == 0 {
+		return 0
+	}
+	slices.Sort(known)
+	return max(0, min(maxDelay, known[(len(known)-1)/2]))
+}
+
+// trusted is how many of a report's sendings are so likely to arrive that
+// nothing more goes until their receipts are overdue. After them, silence means
+// an attack or an outage, and the watermark will not wait.
+const trusted = 2
+
+// overdue returns when the receipts should have come for those of the entry's
+// sendings that took one of the given routes.
+func (s *Sensor) overdue(e *entry, routes ...route) (due roster.Time) {
+	batch := ordinaryBatch
+	if e.alarming || e.errand {
+		batch = urgentBatch
+	}
+	for _, sent := range e.sendings {
+		if slices.Contains(routes, sent.to) {
+			due = max(due, sent.back.Add(batch+s.backhaul.delay()))
+		}
+	}
+	return due
+}

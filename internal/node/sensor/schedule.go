@@ -1,0 +1,205 @@
+package sensor
+
+import (
+	"slices"
+	"time"
+
+	"example.com/levee/internal/node/routing"
+	"example.com/levee/internal/proto/report"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/transceiver"
+)
+
+// route is the storage node that a sending is aimed at.
+type route uint8
+
+const (
+	primary route = iota
+	nearBackup
+	farBackup
+)
+
+// step is one of a report's quick attempts.
+type step struct {
+	to route
+	// plead broadcasts the digest again, to those who report soonest.
+	plead bool
+	// couriers is how many neighbours the plea asks to send the digest at once.
+	couriers int
+	// wait is how long to wait for a receipt afterwards, at the least: see
+	// trusted. With none, the next step goes at once.
+	wait time.Duration
+}
+
+// Storage releases receipts about once a second, after two disks have synced.
+const receiptWait = 2 * time.Second
+
+// Every schedule ends before the default watermark passes the reading.
+var (
+	// usual turns to a backup, several times as far away, only when loss no
+	// longer explains the silence.
+	usual = []step{
+		{to: primary, wait: receiptWait}, {to: primary, wait: receiptWait}, {to: primary, plead: true, wait: receiptWait},
+		{to: nearBackup, wait: receiptWait}, {to: primary, wait: receiptWait}, {to: nearBackup, plead: true, wait: receiptWait},
+		{to: farBackup, wait: receiptWait}, {to: primary, wait: receiptWait}, {to: nearBackup, wait: receiptWait},
+	}
+	// primaryQuiet asks the primary once, to learn when it is back.
+	primaryQuiet = []step{
+		{to: primary, wait: receiptWait}, {to: nearBackup, wait: receiptWait}, {to: nearBackup, wait: receiptWait},
+		{to: primary, plead: true, wait: receiptWait}, {to: nearBackup, wait: receiptWait}, {to: farBackup, wait: receiptWait},
+		{to: nearBackup, wait: receiptWait},
+	}
+	// allQuiet is for a sensor that nobody answers. Insisting would jam the
+	// air for those who can still get through.
+	allQuiet = []step{{to: primary, wait: 2 * receiptWait}, {to: nearBackup, plead: true, wait: 3 * receiptWait}, {to: farBackup, plead: true, wait: receiptWait}}
+)
+
+func (s *Sensor) schedule(e *entry) []step {
+	// The period's own reading is in the count while its receipt is on the way.
+	quiet := s.unanswered >= 1 && (!e.errand || s.unanswered >= 2)
+	switch {
+	case e.errand && quiet:
+		return errandRound
+	case e.errand:
+		return errand
+	case e.alarming && quiet:
+		return hurriedRound
+	case e.alarming:
+		return hurried
+	case s.unheard >= 2:
+		return allQuiet
+	case quiet:
+		return primaryQuiet
+	}
+	return usual
+}
+
+// pleaCarriers returns how many neighbours a plea asks for. Where records go by
+// exception, this is the exception.
+func (s *Sensor) pleaCarriers() int {
+	if s.plan.Encoding == roster.EncodingException {
+		return s.plan.Witnesses
+	}
+	return min(s.plan.Witnesses, routineCarriers)
+}
+
+func (s *Sensor) takeStep(now roster.Time, e *entry) {
+	next, need := e.steps[0], routing.Routine
+	if e.errand {
+		need = routing.Urgent
+	} else if e.header.Attempt == 0 {
+		need = routing.Own
+	}
+	if e.alarming || s.router.Affords(now, need) {
+		// In an outage the witnesses' reports fare no better, and pleas only lengthen them.
+		if next.plead && (e.alarming || !s.gauge.outage()) {
+			s.plead(now, e, next.couriers)
+		}
+		// The way to a backup is too long for a second sending while one is on it.
+		// A primary that answered for the last reading gets the turn instead.
+		switch {
+		case next.to == primary || now >= s.overdue(e, next.to):
+			s.send(now, e, next.to, s.lane(e))
+		case s.unanswered <= 1:
+			s.send(now, e, primary, s.lane(e))
+		}
+	}
+	e.steps, e.due = e.steps[1:], now.Add(next.wait)
+	switch {
+	case len(e.steps) == 0:
+		e.due = e.due.Add(s.backoff(e))
+	case next.wait > 0 && e.header.Attempt <= trusted:
+		e.due = max(e.due, s.overdue(e, primary, nearBackup, farBackup))
+	}
+}
+
+// plead broadcasts the entry's digest again, if a beacon can still name it.
+func (s *Sensor) plead(now roster.Time, e *entry, couriers int) {
+	if s.gauge.flood() {
+		couriers = min(couriers, floodCouriers)
+	}
+	claim := e.header.Claim(s.plan)
+	if e.header.HasReading && s.plan.Witnesses > 0 && s.plan.PeriodAt(now)-claim.Period <= routing.MaxDigestAge &&
+		report.CanCarry(s.plan.SubregionAt(s.instruments.Locate(now).X), claim) {
+		s.announce(now, e, routing.Beacon{HasDigest: true, Digest: claim.Digest(s.own), Plea: true, Window: s.window(now, s.pleaCarriers())}, couriers)
+	}
+}
+
+// lane lets a first sending take the best relays, and moves each resend to
+// relays that the last two did not use. An alarming reading and its couriers
+// keep to separate lanes from the start.
+func (s *Sensor) lane(e *entry) uint8 {
+	if e.errand {
+		return routing.LaneOf(transceiver.OfSensor(s.id))
+	}
+	if e.header.Attempt < 2 && !e.alarming {
+		return 0
+	}
+	return uint8((int(e.header.Attempt)+int(e.header.Period))%routing.Lanes) + 1
+}
+
+// holder returns the route's place in Plan.Holders.
+func (s *Sensor) holder(h *report.Header, to route) uint8 {
+	if to == primary {
+		return 0
+	}
+	// Backups come lower neighbour first; at an end of the levee, nearer first.
+	// One that has answered counts as the nearer, since the other may be down too.
+	secondIsNear := h.Subregion > 0 && h.Subregion < s.plan.Subregions()-1 && h.X >= 128
+	if i := slices.Index(s.plan.Backups(h.Subregion), s.standIn.node); s.standIn.known && i >= 0 {
+		secondIsNear = i == 1
+	}
+	if secondIsNear == (to == nearBackup) {
+		return 2
+	}
+	return 1
+}
+
+// The backlog's pace. Readings that a backup holds are already in answers, so
+// they can wait a little longer.
+const (
+	backlogPace = 12 * time.Second
+	custodyPace = 20 * time.Second
+	// An entry's own waits, and the pace while nothing is answered, double up
+	// to this many times.
+	maxDoublings = 3
+)
+
+func (e *entry) pace() time.Duration {
+	if e.custody && !e.alarming {
+		return custodyPace
+	}
+	return backlogPace
+}
+
+func (s *Sensor) spread(d time.Duration) time.Duration { return d*3/4 + s.jitter(d/2) }
+
+func (s *Sensor) backoff(e *entry) time.Duration {
+	return s.spread(e.pace() << min(e.retries, maxDoublings))
+}
+
+// retry sends an entry from the backlog.
+func (s *Sensor) retry(now roster.Time, e *entry) {
+	to := primary
+	// A backup can at least take custody, while the primary is quiet or answers
+	// for other readings and not for this one.
+	quiet := s.unanswered > 1
+	if !e.custody && (quiet || e.refused) {
+		to = nearBackup + route(e.retries/2%2)
+	}
+	if e.alarming && !e.custody || s.router.Affords(now, routing.Spare) && (!e.custody || !quiet) {
+		s.send(now, e, to, s.lane(e))
+		e.retries, e.refused = e.retries+1, to == primary
+		e.due = now.Add(s.backoff(e))
+	}
+	s.backlogDue = now.Add(s.spread(e.pace() << min(s.backlogMisses, maxDoublings)))
+	s.backlogMisses++
+}
+
+// quickenBacklog ends the backlog's backoff, since storage is answering.
+func (s *Sensor) quickenBacklog(now roster.Time) {
+	if s.backlogMisses > 1 {
+		s.backlogDue = min(s.backlogDue, now.Add(s.spread(backlogPace)))
+	}
+	s.backlogMisses = 0
+}

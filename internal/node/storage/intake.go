@@ -1,0 +1,216 @@
+package storage
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"example.com/levee/internal/proto/catchup"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/report"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/signedlog"
+)
+
+const (
+	// A batch costs a signature and three syncs, so reports wait for company. An
+	// alarming reading does not wait. Digests of one come from several witnesses
+	// together, so they wait a moment for each other.
+	sealAfter        = time.Second
+	sealDigestsAfter = 50 * time.Millisecond
+	// When a flood makes every report urgent, batches keep to sealsPerSecond, of
+	// which sealsSaved's worth may be saved up.
+	sealsPerSecond = 4
+	sealsSaved     = 5 * time.Second
+
+	// maxLead is how far ahead a report may be dated. It takes both this node's
+	// clock and the control center's to refuse one.
+	maxLead = time.Hour
+
+	rememberFor = 40 * time.Second
+	maxRecent   = 1 << 13
+)
+
+// intake takes reports from the air to a receipt.
+type intake struct {
+	open      []*entry
+	openBytes int
+	sealAt    roster.Time
+	lastSeal  roster.Time
+	seals     catchup.Ration
+	flights   []*flight
+	// ration keeps the node's own writes within what its backups will take.
+	ration *catchup.Ration
+	// markAt is when to note again how far adoption has got.
+	markAt roster.Time
+
+	// recent holds this generation's memory and the last one's.
+	recent   [2]memory
+	forgetAt roster.Time
+
+	preference
+}
+
+// memory lets a repeated report be answered without being logged again. It is
+// only a cache: logging a report twice is harmless.
+type memory struct {
+	byID   map[report.ID]*entry
+	bySlot map[roster.Slot]*entry
+}
+
+// entry is a report on its way to a receipt.
+type entry struct {
+	report.Header
+	id     report.ID
+	sealed []byte
+	// via is the node whose gateway heard the report.
+	via int
+	// receipts has the tag made with each backup's share, once it is safe to send.
+	receipts [2]receiptTag
+	// used is the backup behind the last receipt for this slot, or -1.
+	used int
+	// abandoned is set if no backup confirmed it in time.
+	abandoned bool
+}
+
+func (in *intake) forget() {
+	in.recent = [2]memory{{map[report.ID]*entry{}, map[roster.Slot]*entry{}}, in.recent[0]}
+}
+
+// Hear takes a whole report from the node's gateway.
+func (n *Node) Hear(now roster.Time, sealed []byte) {
+	n.advance(now)
+	n.radio.heard = n.arrival()
+	if n.Hail == nil {
+		n.Reached(now)
+	}
+	if h, ok := n.admissible(sealed); ok {
+		n.accept(h, sealed, n.Index)
+	}
+}
+
+// admissible checks what can be checked without the sensor's own key.
+func (n *Node) admissible(sealed []byte) (report.Header, bool) {
+	h, err := report.ParseHeader(n.Plan, sealed)
+	near := h.Subregion >= n.Index-2 && h.Subregion <= n.Index+2
+	return h, err == nil && near && (n.skew == 0 || n.Plan.TimeOf(h.Slot) <= max(n.hostNow, n.now.Add(n.skew)).Add(maxLead))
+}
+
+// accepting reports whether the node can log more. A report that it cannot is
+// not acknowledged, so its sensor sends it again.
+func (n *Node) accepting() bool {
+	return !n.stalled(message.Addr{}) && n.ration.Left(n.now) && !n.uplink.overfull(n.now)
+}
+
+func (n *Node) accept(h report.Header, sealed []byte, via int) {
+	e := &entry{Header: h, id: report.IDOf(sealed), sealed: sealed, via: via, used: -1}
+	for _, m := range n.recent {
+		if known := m.byID[e.id]; known != nil && !known.abandoned {
+			known.via = via
+			n.sendReceipts([]*entry{known})
+			return
+		}
+	}
+	if !n.accepting() || (n.uplink.late || n.uplink.busy(n.now)) && n.awaitsReceipt(&h) {
+		return
+	}
+	if h.HasReading {
+		for _, m := range n.recent {
+			if earlier := m.bySlot[h.Slot]; earlier != nil && e.used < 0 {
+				e.used = earlier.used
+			}
+		}
+		n.recent[0].bySlot[h.Slot] = e
+	}
+	n.recent[0].byID[e.id] = e
+
+	// Where this node or a backup is on a backhaul, a batch must fit in a datagram.
+	if n.openBytes+len(sealed)+entryOverhead*(len(n.open)+1) > smallBatch && (n.uplink.paced || n.backed.roundTrip().Far()) {
+		n.seal()
+	}
+	if len(n.open) == 0 {
+		n.sealAt = roster.Never
+	}
+	n.sealAt = min(n.sealAt, n.sealBy(&h))
+	n.open, n.openBytes = append(n.open, e), n.openBytes+len(sealed)
+	if len(n.open) == signedlog.MaxEntries || n.openBytes >= sealBytes {
+		n.seal()
+	}
+}
+
+// awaitsReceipt reports whether the same reading has been taken and its receipt
+// is still to come. Logging it again would only load a full backhaul further.
+func (n *Node) awaitsReceipt(h *report.Header) bool {
+	return h.HasReading && slices.ContainsFunc(n.recent[:], func(m memory) bool {
+		e := m.bySlot[h.Slot]
+		return e != nil && e.Value == h.Value && e.Subregion == h.Subregion && !e.abandoned && !e.receipts[0].ready && !e.receipts[1].ready
+	})
+}
+
+// sealBy returns when a report that has just come must be sealed.
+func (n *Node) sealBy(h *report.Header) roster.Time {
+	soonest := n.now
+	if !n.seals.Left(n.now) {
+		soonest = max(n.now, n.lastSeal.Add(time.Second/sealsPerSecond))
+	}
+	// While a backhaul is busy with the last batch, reports may as well gather for the next.
+	soonest = max(soonest, n.now.Add(min(n.uplink.behind(n.now), longestWait)))
+	switch {
+	case !h.HasReading:
+		return max(soonest, n.now.Add(sealDigestsAfter))
+	case h.Alarming(n.Plan):
+		return soonest
+	}
+	return n.now.Add(sealAfter)
+}
+
+func (n *Node) intakeDue() roster.Time {
+	due := roster.Never
+	if len(n.open) > 0 || n.adopting() {
+		due = n.sealAt
+	}
+	for _, f := range n.flights {
+		due = min(due, f.due)
+	}
+	return due
+}
+
+func (n *Node) tickIntake() {
+	if n.now >= n.sealAt {
+		n.takeStrays()
+		n.seal()
+		if n.now >= n.markAt {
+			n.markAdopted()
+		}
+	}
+	n.release()
+	if n.now >= n.forgetAt || len(n.recent[0].byID) > maxRecent {
+		n.forget()
+		n.forgetAt = n.now.Add(rememberFor)
+	}
+}
+
+// seal logs the open reports and sends the batch to the backups and the
+// control center while the local sync runs. A batch that they hold and this
+// disk loses is fetched back by the next incarnation.
+func (n *Node) seal() {
+	n.sealAt = n.now.Add(sealAfter)
+	if len(n.open) == 0 {
+		return
+	}
+	entries := make([][]byte, len(n.open))
+	for i, e := range n.open {
+		entries[i], e.sealed = e.sealed, nil
+	}
+	batch := n.own.Append(n.Keys.Signer, n.Incarnation, entries)
+	n.ration.Spend(n.now, catchup.Cost(batch))
+	n.seals.Take(n.now, 1)
+	n.changed()
+	f := &flight{batch: batch, entries: n.open, sealed: n.now, ticket: n.sync(message.Addr{}, nil)}
+	n.open, n.openBytes, n.lastSeal = nil, 0, n.now
+	n.backed.unconfirmed = cmp.Or(n.backed.unconfirmed, n.now)
+	n.flights = append(n.flights, f)
+	urgent := slices.ContainsFunc(f.entries, func(e *entry) bool { return e.Alarming(n.Plan) || !e.HasReading })
+	n.followers.push(n.now, &message.Message{Push: batch}, urgent)
+	n.replicate(f)
+}

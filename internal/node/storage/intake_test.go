@@ -1,0 +1,39 @@
+package storage_test
+
+import (
+	"testing"
+	"time"
+
+	"example.com/levee/internal/proto/roster"
+)
+
+func TestAlarmingReadingsAreSealedAtOnceUntilAFloodSpendsTheRation(t *testing.T) {
+	r := newRig(t)
+	r.wait(3500*time.Millisecond, center)
+	x := r.reading(self, 0)
+	for i := 0; r.plan.Kind(x.Sensor) != roster.Pressure; i++ {
+		x = r.reading(self, i)
+	}
+	sealed := func() (batches int) {
+		for _, s := range r.sent {
+			if s.Push != nil {
+				batches = max(batches, int(s.Push.Head.Seq))
+			}
+		}
+		return batches
+	}
+	atOnce := 0
+	for i := range 200 {
+		x.Value = roster.Value(2000 + i)
+		r.node.Hear(r.now, r.seal(x))
+		r.wait(0, center)
+		if sealed() == i+1 {
+			atOnce++
+		}
+		r.wait(10*time.Millisecond, center)
+	}
+	// Twenty are saved up, and two seconds bring eight more.
+	if atOnce < 20 || sealed() > 30 {
+		t.Errorf("the first %d were sealed at once, and there were %d batches", atOnce, sealed())
+	}
+}

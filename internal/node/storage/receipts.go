@@ -1,0 +1,173 @@
+package storage
+
+import (
+	"slices"
+	"time"
+
+	"example.com/levee/internal/proto/keys"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/report"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/signedlog"
+)
+
+const (
+	pushAgainAfter = time.Second
+	// secondShareWait is how long the first backup's shares wait for the other's.
+	secondShareWait = 100 * time.Millisecond
+	abandonAfter    = 20 * time.Second
+)
+
+// flight is a sealed batch whose receipts are not yet out. They go once it is
+// synced here and on a backup, never before.
+type flight struct {
+	batch   *signedlog.Batch
+	entries []*entry
+	sealed  roster.Time
+	ticket  uint64
+	// shares has each backup's halves of the receipts, once it has synced.
+	shares [2][]keys.Tag
+	// due is when to push again or, with one backup's shares, to stop waiting.
+	due roster.Time
+}
+
+func (f *flight) confirmations() (count int) {
+	for _, s := range f.shares {
+		if s != nil {
+			count++
+		}
+	}
+	return count
+}
+
+type receiptTag struct {
+	tag   keys.Tag
+	ready bool
+}
+
+// preference picks the backup whose shares go into receipts. The primary
+// cannot check a share, but sensors resend when one is false; so a slot's next
+// receipt uses the other backup, and many resends move the preference.
+type preference struct {
+	preferred     int
+	first, resent int
+	// generations are the backups' when they were last looked at.
+	generations [2]int
+}
+
+func (p *preference) choose(e *entry) int {
+	choice := p.preferred
+	switch e.used {
+	case -1:
+		p.first++
+	case p.preferred:
+		p.resent++
+		choice = 1 - p.preferred
+	}
+	if p.first >= 32 {
+		if 2*p.resent > p.first {
+			p.preferred = 1 - p.preferred
+		}
+		p.first, p.resent = 0, 0
+	}
+	if !e.receipts[choice].ready {
+		choice = 1 - choice
+	}
+	return choice
+}
+
+// replicate sends the batch to both candidates, so that losing one costs no switch.
+func (n *Node) replicate(f *flight) {
+	push := &message.Message{Push: f.batch}
+	for _, backup := range n.backups {
+		n.uplink.send(n.now, storageAddr(backup), push, len(f.batch.Signed))
+	}
+	// On a backhaul the last push or its reply may only be queued, and another would queue behind it.
+	wait := pushAgainAfter
+	if trip := n.backed.roundTrip(); trip.Far() {
+		wait += pushAgainAfter + 2*time.Duration(trip) + n.now.Sub(f.sealed)
+	}
+	f.due = n.now.Add(wait)
+}
+
+func (n *Node) takeShares(from int, stored *message.Stored) {
+	backup := slices.Index(n.backups, from)
+	if backup < 0 || stored.Log != n.own.Log {
+		return
+	}
+	for _, f := range n.flights {
+		if f.batch.Head == stored.Head && len(stored.Shares) == len(f.entries) && f.shares[backup] == nil {
+			f.shares[backup] = stored.Shares
+			f.due = n.now.Add(secondShareWait)
+			n.backed.replied(n.now, backup, f.sealed)
+			n.backed.unconfirmed = 0
+		}
+	}
+	n.release()
+}
+
+// release acknowledges each flight that is safe, and chases the rest.
+func (n *Node) release() {
+	n.flights = slices.DeleteFunc(n.flights, func(f *flight) bool {
+		confirmed, overdue := f.confirmations(), n.now >= f.due
+		switch {
+		case f.ticket <= n.synced && confirmed > 0 && (confirmed == len(n.backups) || overdue):
+			n.acknowledge(f)
+			return true
+		case n.now.Sub(f.sealed) > abandonAfter:
+			for _, e := range f.entries {
+				e.abandoned = true
+			}
+			return true
+		case overdue && confirmed == 0 && !n.uplink.late && !n.uplink.busy(n.now):
+			n.replicate(f)
+		case overdue:
+			f.due = n.now.Add(secondShareWait)
+		}
+		return false
+	})
+}
+
+func (n *Node) acknowledge(f *flight) {
+	n.preferRekeyed()
+	for i, e := range f.entries {
+		pair := n.ring.For(e.Sensor)
+		if e.Subregion != n.Index {
+			e.receipts[0] = receiptTag{e.id.CustodyTag(pair), true}
+			continue
+		}
+		own := e.id.Share(pair)
+		for backup, shares := range f.shares {
+			if shares != nil {
+				e.receipts[backup] = receiptTag{own ^ shares[i], true}
+			}
+		}
+	}
+	n.sendReceipts(f.entries)
+}
+
+// sendReceipts sends each ready receipt through the gateway that heard the report.
+func (n *Node) sendReceipts(entries []*entry) {
+	var byGateway [5][]report.Receipt
+	for _, e := range entries {
+		if !e.receipts[0].ready && !e.receipts[1].ready {
+			continue
+		}
+		r := report.Receipt{Report: e.id, Slot: e.Slot, Tag: e.receipts[0].tag, Custody: e.Subregion != n.Index}
+		if !r.Custody {
+			e.used = n.choose(e)
+			r.Tag = e.receipts[e.used].tag
+		}
+		gateway := &byGateway[e.via-n.Index+2]
+		*gateway = append(*gateway, r)
+	}
+	for i, receipts := range byGateway {
+		switch via := n.Index + i - 2; {
+		case len(receipts) == 0:
+		case via == n.Index:
+			n.Air(n.hostNow, receipts)
+		default:
+			n.Out.Send(storageAddr(via), &message.Message{Receipts: receipts})
+		}
+	}
+}

@@ -1,0 +1,533 @@
+package storage_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/levee/internal/node/storage"
+	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/proto/keys"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/report"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/signedlog"
+)
+
+// The node under test is storage 3 of 7, so its backups are 2 and 4.
+const self = 3
+
+var (
+	authority = keys.Authority{Secret: keys.Secret{1}}
+	center    = message.Addr{Role: message.Control}
+)
+
+func store(i int) message.Addr { return message.Addr{Role: message.Storage, Index: i} }
+
+type sent struct {
+	to message.Addr
+	*message.Message
+}
+
+// rig is one storage node, with the test in the place of all its peers.
+type rig struct {
+	*testing.T
+	plan *roster.Plan
+	node *storage.Node
+	disk *disk.Memory
+	now  roster.Time
+
+	sent     []sent
+	receipts []report.Receipt
+	// unsynced is the disk's latest Sync, which finishes when the test says so.
+	unsynced uint64
+	// tips holds the head of each neighbour's log.
+	tips map[int]signedlog.Head
+}
+
+func newRig(t *testing.T) *rig {
+	plan, err := roster.NewPlan(roster.DefaultConfig(1e18, 7))
+	if err != nil {
+		t.Fatal(err)
+	}
+	r := &rig{T: t, plan: plan, disk: disk.NewMemory(), now: plan.Start.Add(time.Hour), tips: map[int]signedlog.Head{}}
+	r.disk.OnSync = func(ticket uint64) { r.unsynced = ticket }
+	if err := r.open(self); err != nil {
+		t.Fatal(err)
+	}
+	return r
+}
+
+func (r *rig) open(index int) (err error) {
+	r.unsynced = 0
+	r.node, err = storage.Open(r.now, storage.Options{
+		Plan: r.plan, Index: index, Keys: authority.Storage(index), Public: authority.Public(roster.Span{Last: 6}),
+		Incarnation: signedlog.Incarnation(r.now), Disk: r.disk, Out: r,
+		Air: func(_ roster.Time, receipts []report.Receipt) { r.receipts = append(r.receipts, receipts...) },
+	})
+	return err
+}
+
+func (r *rig) Send(to message.Addr, m *message.Message) { r.sent = append(r.sent, sent{to, m}) }
+
+// tell returns what the node sends at once in reply to a message.
+func (r *rig) tell(from message.Addr, m message.Message) []sent {
+	before := len(r.sent)
+	r.node.Receive(r.now, from, &m)
+	return r.sent[before:]
+}
+
+// sync returns what the node sends once its disk has synced.
+func (r *rig) sync() []sent {
+	before := len(r.sent)
+	r.disk.Flush(r.unsynced)
+	r.node.Synced(r.now, r.unsynced)
+	return r.sent[before:]
+}
+
+// wait lets time pass, and returns the batches that the node sent meanwhile to one peer.
+func (r *rig) wait(d time.Duration, to message.Addr) (pushed []*signedlog.Batch) {
+	before, end := len(r.sent), r.now.Add(d)
+	for ticks := 0; r.node.Due() <= end; ticks++ {
+		if ticks > 1000 {
+			r.Fatal("the node spins")
+		}
+		r.now = max(r.now, r.node.Due())
+		r.node.Tick(r.now)
+	}
+	r.now = end
+	for _, s := range r.sent[before:] {
+		if s.to == to && s.Push != nil {
+			pushed = append(pushed, s.Push)
+		}
+	}
+	return pushed
+}
+
+// reading returns the latest of a subregion's i-th sensor.
+func (r *rig) reading(subregion, i int) *report.Report {
+	id := r.plan.Members(subregion)[i]
+	return &report.Report{Header: report.Header{Slot: roster.Slot{Sensor: id, Period: r.plan.LastDue(id, r.now)}, Subregion: subregion, HasReading: true, Value: 400}}
+}
+
+func (r *rig) seal(x *report.Report) []byte { return x.Seal(r.plan, authority.Ring().For(x.Sensor)) }
+
+// log has the node hear some reports, and returns the batch that it makes of them, or nil.
+func (r *rig) log(reports ...*report.Report) *signedlog.Batch {
+	for _, x := range reports {
+		r.node.Hear(r.now, r.seal(x))
+	}
+	return r.next()
+}
+
+// next waits for the node's next batch, or nil.
+func (r *rig) next() *signedlog.Batch {
+	earlier := slices.Clone(r.sent)
+	for _, b := range r.wait(time.Second, store(2)) {
+		if !slices.ContainsFunc(earlier, func(s sent) bool { return s.Push == b }) {
+			return b
+		}
+	}
+	return nil
+}
+
+func share(node int, sealed []byte) keys.Tag {
+	id, _ := report.SenderOf(sealed)
+	return report.IDOf(sealed).Share(authority.Storage(node).Ring().For(id))
+}
+
+// stored is a backup's word that it has synced a batch.
+func stored(backup int, b *signedlog.Batch) message.Message {
+	s := &message.Stored{Log: b.Log, Head: b.Head}
+	for _, entry := range b.Entries {
+		s.Shares = append(s.Shares, share(backup, entry))
+	}
+	return message.Message{Stored: s}
+}
+
+func (r *rig) confirm(b *signedlog.Batch) {
+	r.sync()
+	r.tell(store(2), stored(2, b))
+	r.tell(store(4), stored(4, b))
+}
+
+// backupOf returns the node whose share is in the last receipt for a report, or -1 if it has none.
+func (r *rig) backupOf(x *report.Report) int {
+	sealed := r.seal(x)
+	for _, receipt := range slices.Backward(r.receipts) {
+		for _, backup := range []int{2, 4} {
+			if receipt.Report == report.IDOf(sealed) && !receipt.Custody && receipt.Tag == share(self, sealed)^share(backup, sealed) {
+				return backup
+			}
+		}
+	}
+	return -1
+}
+
+// batchOf returns the next batch of a neighbour's log.
+func (r *rig) batchOf(neighbour int, entries ...[]byte) *signedlog.Batch {
+	parent := r.tips[neighbour]
+	parent.Incarnation = 1
+	b := signedlog.Seal(authority.Storage(neighbour).Signer, signedlog.Contents{Log: signedlog.Log{Subregion: neighbour}, Parent: parent, Entries: entries})
+	r.tips[neighbour] = b.Head
+	return b
+}
+
+func (r *rig) status() *message.Status {
+	return r.tell(center, message.Message{Probe: &message.Probe{Now: r.now}})[0].Status
+}
+
+func TestOnlyTheControlCenterIsAnswered(t *testing.T) {
+	r := newRig(t)
+	for _, m := range []message.Message{{Probe: &message.Probe{}}, {Inquiry: &signedlog.Inquiry{Subregion: self, Values: signedlog.Everything}}} {
+		if len(r.tell(store(2), m)) != 0 || len(r.tell(center, m)) != 1 {
+			t.Errorf("%+v", m)
+		}
+	}
+	if reply := r.tell(center, message.Message{Inquiry: &signedlog.Inquiry{Subregion: 6}}); len(reply) != 1 || reply[0].Answer.Statement != nil {
+		t.Errorf("about a log that it does not hold, it said %+v", reply)
+	}
+}
+
+func TestOnlyPartnersAreHeard(t *testing.T) {
+	receipts := make([]report.Receipt, signedlog.MaxEntries)
+	for from, heard := range map[message.Addr]bool{store(2): true, store(4): true, store(self): false, store(6): false, {Role: message.Radio, Index: 2}: false} {
+		r := newRig(t)
+		r.tell(from, message.Message{Receipts: append(receipts, report.Receipt{})}) // too many
+		r.tell(from, message.Message{Receipts: receipts})
+		if got := len(r.receipts); heard && got != len(receipts) || !heard && got != 0 {
+			t.Errorf("%v had %d receipts put on the air", from, got)
+		}
+	}
+}
+
+func TestAReceiptNeedsABackupsWordForThatVeryBatch(t *testing.T) {
+	for name, spoil := range map[string]func(*message.Stored, *message.Addr){
+		"from a control process": func(_ *message.Stored, from *message.Addr) { from.Role = message.Control },
+		"for another log":        func(s *message.Stored, _ *message.Addr) { s.Log.Office = true },
+		"for another batch":      func(s *message.Stored, _ *message.Addr) { s.Head.Seq++ },
+		"with too few shares":    func(s *message.Stored, _ *message.Addr) { s.Shares = s.Shares[:1] },
+	} {
+		r := newRig(t)
+		x := r.reading(self, 0)
+		b := r.log(x, r.reading(self, 1))
+		r.sync()
+		m, from := stored(2, b), store(2)
+		spoil(m.Stored, &from)
+		r.tell(from, m)
+		if again := r.wait(3*time.Second, store(4)); len(r.receipts) > 0 || len(again) != 3 {
+			t.Fatalf("%s: receipts %v, and the batch went %d times more", name, r.receipts, len(again))
+		}
+		r.tell(store(4), stored(4, b))
+		r.tell(store(4), stored(2, b)) // a backup cannot take back its shares
+		if r.wait(time.Second, center); r.backupOf(x) != 4 {
+			t.Errorf("%s: no receipt with the other backup's share", name)
+		}
+	}
+}
+
+func TestReceiptsLeaveAsSoonAsAllDisksHaveSynced(t *testing.T) {
+	for _, ownDiskLast := range []bool{false, true} {
+		r := newRig(t)
+		x := r.reading(self, 0)
+		b := r.log(x)
+		if ownDiskLast {
+			r.tell(store(2), stored(2, b))
+			r.tell(store(4), stored(4, b))
+			if again := r.wait(3*time.Second, store(2)); len(r.receipts) > 0 || len(again) > 0 {
+				t.Fatalf("before its own disk had synced: receipts %v, %d more sendings", r.receipts, len(again))
+			}
+			r.sync()
+		} else {
+			r.confirm(b)
+		}
+		if r.backupOf(x) < 0 {
+			t.Errorf("own disk last %v: no receipt", ownDiskLast)
+		}
+	}
+}
+
+func TestARepeatedReportIsAnsweredButLoggedOnce(t *testing.T) {
+	r := newRig(t)
+	x := r.reading(self, 0)
+	b := r.log(x, x)
+	if len(b.Entries) != 1 || len(r.receipts) > 0 {
+		t.Fatalf("%d entries, receipts %v", len(b.Entries), r.receipts)
+	}
+	r.confirm(b)
+	if r.log(x) != nil || len(r.receipts) != 2 {
+		t.Fatalf("%d receipts", len(r.receipts))
+	}
+	// The memory of reports is bounded.
+	if r.wait(2*time.Minute, center); r.log(x) == nil {
+		t.Error("it remembers a report for minutes")
+	}
+}
+
+func TestAReportThatNoBackupConfirmedIsLoggedAgain(t *testing.T) {
+	r := newRig(t)
+	x := r.reading(self, 0)
+	r.log(x)
+	r.sync()
+	r.wait(25*time.Second, center)
+	if again := r.wait(5*time.Second, store(2)); len(again) > 0 {
+		t.Fatal("it never gives up on a batch")
+	}
+	r.confirm(r.log(x))
+	if r.backupOf(x) < 0 {
+		t.Error("the resent report has no receipt")
+	}
+}
+
+// A primary cannot check a share. A resend is its only sign that one was false.
+func TestResendsMoveReceiptsToTheOtherBackup(t *testing.T) {
+	for resent, moves := range map[int]bool{5: false, 30: true} {
+		r := newRig(t)
+		backup := func(i int, attempt uint8) int {
+			x := r.reading(self, i)
+			x.Period, x.Attempt = 100, attempt
+			r.confirm(r.log(x))
+			return r.backupOf(x)
+		}
+		first := backup(0, 0)
+		for i := 1; i < 34; i++ {
+			if i < 31 && backup(i, 0) != first || i <= resent && backup(i, 1) == first {
+				t.Fatalf("report %d went the wrong way", i)
+			} else if i >= 31 {
+				backup(i, 0)
+			}
+		}
+		if (backup(40, 0) != first) != moves {
+			t.Errorf("after %d resends, moved is not %v", resent, moves)
+		}
+	}
+}
+
+func TestWhichReportsAreLogged(t *testing.T) {
+	for name, tc := range map[string]struct {
+		subregion int
+		ahead     time.Duration
+		logged    bool
+	}{
+		"its own": {self, 0, true}, "two to the west": {1, 0, true}, "two to the east": {5, 0, true},
+		"three to the west": {0, 0, false}, "three to the east": {6, 0, false},
+		"a little ahead": {self, 50 * time.Minute, true}, "far ahead": {self, 70 * time.Minute, false},
+	} {
+		r := newRig(t)
+		r.status()
+		x := r.reading(tc.subregion, 0)
+		x.Period += roster.Period(tc.ahead / r.plan.Period)
+		b := r.log(x)
+		if (b != nil) != tc.logged {
+			t.Errorf("%s: logged is not %v", name, tc.logged)
+		} else if b != nil {
+			r.confirm(b)
+			if len(r.receipts) != 1 || r.receipts[0].Custody != (tc.subregion != self) || (r.backupOf(x) >= 0) != (tc.subregion == self) {
+				t.Errorf("%s: receipts %+v", name, r.receipts)
+			}
+			id := report.IDOf(r.seal(x))
+			if r.receipts[0].Custody && r.receipts[0].Tag != id.CustodyTag(authority.Storage(self).Ring().For(x.Sensor)) {
+				t.Errorf("%s: a false custody note", name)
+			}
+		}
+	}
+	r := newRig(t)
+	if r.node.Hear(r.now, []byte("noise")); r.next() != nil {
+		t.Error("noise was logged")
+	}
+}
+
+func TestUrgentReportsWaitLeastAndFullBatchesNotAtAll(t *testing.T) {
+	for name, tc := range map[string]struct {
+		change func(*report.Report)
+		count  int
+		urgent bool
+	}{
+		"ordinary":            {func(*report.Report) {}, signedlog.MaxEntries - 1, false},
+		"a batch of ordinary": {func(*report.Report) {}, signedlog.MaxEntries, true},
+		"alarming":            {func(x *report.Report) { x.Value = 2000 }, 1, true},
+		"hurrying witnesses":  {func(x *report.Report) { x.HasReading = false }, 1, true},
+	} {
+		r := newRig(t)
+		r.wait(3500*time.Millisecond, center)
+		x := r.reading(self, 0)
+		for i := 0; r.plan.Kind(x.Sensor) != roster.Pressure; i++ {
+			x = r.reading(self, i)
+		}
+		tc.change(x)
+		for i := range tc.count {
+			x.X, x.Y = uint8(i), uint8(i>>8)
+			r.node.Hear(r.now, r.seal(x))
+		}
+		r.wait(900*time.Millisecond, center)
+		if pushed := slices.ContainsFunc(r.sent, func(s sent) bool { return s.Push != nil }); pushed != tc.urgent {
+			t.Errorf("%s: sent early is %v", name, pushed)
+		}
+	}
+}
+
+func TestABackupSharesOnlyForItsPrimarysOwnSyncedReports(t *testing.T) {
+	r := newRig(t)
+	own, stray := r.seal(r.reading(2, 0)), r.seal(r.reading(1, 0))
+	b := r.batchOf(2, own, stray, []byte("noise"))
+	r.tell(store(4), message.Message{Push: b})
+	r.tell(store(2), message.Message{Push: r.batchOf(6, own)})
+	if replies := r.sync(); len(replies) > 0 {
+		t.Fatalf("it confirmed a batch from the wrong node, or of a log that it does not hold: %+v", replies[0].Message)
+	}
+	if early := r.tell(store(2), message.Message{Push: b}); len(early) > 0 {
+		t.Fatalf("before the sync it sent %+v", early[0].Message)
+	}
+	replies := r.sync()
+	if len(replies) != 1 || replies[0].to != store(2) || !slices.Equal(replies[0].Stored.Shares, []keys.Tag{share(self, own), 0, 0}) {
+		t.Fatalf("replies: %+v", replies)
+	}
+}
+
+func TestAMissingBatchIsFetchedAtOnce(t *testing.T) {
+	r := newRig(t)
+	r.batchOf(2)
+	if replies := r.tell(store(2), message.Message{Push: r.batchOf(2)}); len(replies) != 1 || replies[0].Fetch == nil {
+		t.Errorf("replies: %+v", replies)
+	}
+}
+
+func TestReportsInANeighboursLogAreAdopted(t *testing.T) {
+	r := newRig(t)
+	own, hurrying, beyond, hurryingBeyond := r.reading(self, 0), r.reading(self, 1), r.reading(4, 0), r.reading(4, 1)
+	hurrying.HasReading, hurryingBeyond.HasReading = false, false
+	adopted := [][]byte{r.seal(own), r.seal(hurrying), r.seal(beyond)}
+	others := [][]byte{r.seal(hurryingBeyond), r.seal(r.reading(2, 0)), []byte("noise")}
+	r.tell(store(2), message.Message{Push: r.batchOf(2, slices.Concat(others, adopted)...)})
+	b := r.next()
+	if b == nil || !slices.EqualFunc(b.Entries, adopted, slices.Equal) {
+		t.Fatalf("it logged %+v", b)
+	}
+	// The receipts go out through the gateway that heard the reports.
+	r.confirm(b)
+	last := r.sent[len(r.sent)-1]
+	if last.to != store(2) || len(last.Receipts) != 2 || len(r.receipts) != 1 || !r.receipts[0].Custody {
+		t.Fatalf("sent %+v to %v, and put %+v on the air", last.Receipts, last.to, r.receipts)
+	}
+	if r.log(own); r.backupOf(own) < 0 {
+		t.Error("heard again by its own gateway, the report has no receipt there")
+	}
+}
+
+func TestAdoptionSurvivesARestartAndLogsNothingTwice(t *testing.T) {
+	r := newRig(t)
+	push := func(x *report.Report) {
+		r.tell(store(2), message.Message{Push: r.batchOf(2, r.seal(x))})
+		r.sync()
+	}
+	r.confirm(r.log(r.reading(self, 5)))
+	push(r.reading(self, 0))
+	r.confirm(r.next())
+	late := r.reading(self, 1)
+	push(late)
+	r.now++
+	if err := r.open(self); err != nil {
+		t.Fatal(err)
+	}
+	if b := r.next(); b == nil || len(b.Entries) != 1 || !slices.Equal(b.Entries[0], r.seal(late)) {
+		t.Fatalf("after the restart it logged %+v", b)
+	}
+}
+
+func TestAStalledDiskTakesOnBoundedWork(t *testing.T) {
+	r := newRig(t)
+	const tries = 300
+	logged := 0
+	for i := range tries {
+		r.tell(store(2), message.Message{Push: r.batchOf(2)})
+		if r.log(r.reading(self, i%100)) != nil {
+			logged++
+		}
+	}
+	if trouble := r.status().Trouble; trouble != message.DiskStalled {
+		t.Errorf("its trouble is %v", trouble)
+	}
+	if confirmed := len(r.sync()); min(logged, confirmed) == 0 || max(logged, confirmed) > tries/2 {
+		t.Errorf("it logged %d batches and took %d", logged, confirmed)
+	}
+}
+
+func TestAPartnerAtWireSpeedGetsOnlyItsShare(t *testing.T) {
+	const flood = 5000
+	for name, m := range map[string]func(*rig) message.Message{
+		"pushes": func(r *rig) message.Message { return message.Message{Push: r.batchOf(2)} },
+		"fetches": func(*rig) message.Message {
+			return message.Message{Fetch: &message.Fetch{Log: signedlog.Log{Subregion: self}}}
+		},
+		"receipts": func(*rig) message.Message { return message.Message{Receipts: make([]report.Receipt, 1)} },
+	} {
+		r := newRig(t)
+		for range flood {
+			r.tell(store(2), m(r))
+			r.sync()
+		}
+		if done := len(r.sent) + len(r.receipts); done == 0 || done >= flood {
+			t.Errorf("%s: it acted on %d", name, done)
+		}
+		x := r.reading(self, 0)
+		if r.confirm(r.log(x)); r.backupOf(x) < 0 {
+			t.Errorf("%s: its own reports get no receipt", name)
+		}
+	}
+}
+
+func TestBatchesGoToControlProcessesThatStillProbe(t *testing.T) {
+	r := newRig(t)
+	other := message.Addr{Role: message.Control, Index: 1}
+	r.tell(other, message.Message{Probe: &message.Probe{}})
+	for range 12 {
+		r.status()
+		r.wait(time.Second, center)
+	}
+	b := r.log(r.reading(self, 0))
+	got := func(to message.Addr) bool {
+		return slices.ContainsFunc(r.sent, func(s sent) bool { return s.to == to && s.Push == b })
+	}
+	if !got(center) || got(other) {
+		t.Errorf("the one that probes got it: %v; the one that stopped: %v", got(center), got(other))
+	}
+}
+
+func TestAStatusNamesTheLogsWheneverTheyMayHaveChanged(t *testing.T) {
+	r := newRig(t)
+	last := r.status()
+	probe := func() *message.Status {
+		last = r.tell(center, message.Message{Probe: &message.Probe{Incarnation: last.Incarnation, Version: last.Version}})[0].Status
+		return last
+	}
+	r.log(r.reading(self, 0))
+	if len(probe().Holdings) != 1 || probe().Holdings != nil {
+		t.Fatal("a new batch must be told of, once")
+	}
+	last.Incarnation++
+	if len(probe().Holdings) != 1 {
+		t.Fatal("the version of another start was taken for this one's")
+	}
+}
+
+func TestPartnersAreOfferedTheLogs(t *testing.T) {
+	r := newRig(t)
+	r.log(r.reading(self, 0))
+	r.wait(10*time.Second, center)
+	offers := map[message.Addr]int{}
+	for _, s := range r.sent {
+		if s.Offer != nil {
+			offers[s.to]++
+		}
+	}
+	if len(offers) != 2 || offers[store(2)] != 5 || offers[store(4)] != 5 {
+		t.Errorf("offers: %v", offers)
+	}
+}
+
+func TestAnotherNodesDiskIsRefused(t *testing.T) {
+	r := newRig(t)
+	if err := r.open(self + 1); err == nil {
+		t.Error("it opened")
+	}
+}

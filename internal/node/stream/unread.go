@@ -1,0 +1,42 @@
+package stream
+
+import (
+	"slices"
+
+	"example.com/levee/internal/node/control/ledger"
+	"example.com/levee/internal/node/query"
+	"example.com/levee/internal/proto/roster"
+)
+
+// Unread is where the ledger has news for one query. However much comes before
+// it is read, it takes no more room. The zero Unread has none.
+type Unread struct {
+	subregions  []int
+	first, last roster.Time
+}
+
+// Note reports whether the news may concern the query, and if so remembers where it is.
+func (u *Unread) Note(q *query.Query, n ledger.News) bool {
+	if n.Kind != q.Kind || !n.Band.Overlaps(q.Values) {
+		return false
+	}
+	if _, asked := slices.BinarySearch(q.Subregions, n.Subregion); !asked {
+		return false
+	}
+	if len(u.subregions) == 0 {
+		u.first, u.last = n.Taken, n.Taken
+	}
+	u.first, u.last = min(u.first, n.Taken), max(u.last, n.Taken)
+	if i, known := slices.BinarySearch(u.subregions, n.Subregion); !known {
+		u.subregions = slices.Insert(u.subregions, i, n.Subregion)
+	}
+	return true
+}
+
+// Take forgets the news, and returns the query narrowed down to where it was.
+// The window keeps its length and ends now.
+func (u *Unread) Take(q query.Query, now roster.Time) query.Query {
+	q.Subregions, q.From, q.To = u.subregions, max(u.first-1, now.Add(-q.To.Sub(q.From))), min(u.last, now)
+	*u = Unread{}
+	return q
+}

@@ -1,0 +1,136 @@
+// Package backhaul imitates a storage node's link to the rest of the network.
+// The simulator and the cluster use the same model: a queue that empties at the
+// link's rate, then delay, jitter and loss, each drawn anew for every packet.
+package backhaul
+
+import (
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"example.com/levee/internal/proto/roster"
+)
+
+// Link describes one storage node's backhaul. The zero Link slows nothing.
+type Link struct {
+	RoundTrip time.Duration `yaml:"round_trip"`
+	// Jitter is the most that chance adds to a round trip, half of it each way.
+	Jitter time.Duration `yaml:"jitter"`
+	// Loss is the share of packets lost, each way.
+	Loss float64 `yaml:"loss"`
+	// Mbits is the rate in Mbit/s, each way, or 0 for no limit.
+	Mbits float64 `yaml:"mbits"`
+}
+
+// Named are the links that a scenario can ask for by name.
+var Named = map[string]Link{
+	"cellular":       {RoundTrip: 80 * time.Millisecond, Jitter: 20 * time.Millisecond, Loss: 0.01, Mbits: 2},
+	"storm-cellular": {RoundTrip: 150 * time.Millisecond, Jitter: 60 * time.Millisecond, Loss: 0.03, Mbits: 0.256},
+	"satellite":      {RoundTrip: 600 * time.Millisecond, Loss: 0.01, Mbits: 0.512},
+}
+
+// Check says what is wrong with the link.
+func (l Link) Check() error {
+	switch {
+	case l.RoundTrip < 0 || l.Jitter < 0 || !(l.Mbits >= 0):
+		return errors.New("the backhaul's round_trip, jitter and mbits cannot be negative")
+	case l.Mbits > 0 && l.Mbits < 0.001:
+		return errors.New("the backhaul's mbits must be 0.001 at least, or 0 for no limit")
+	case !(l.Loss >= 0 && l.Loss <= 0.5):
+		return errors.New("the backhaul's loss is a share from 0 to 0.5, such as 0.03 for 3%")
+	}
+	return nil
+}
+
+// Longest returns the round trip with all its jitter.
+func (l Link) Longest() time.Duration { return l.RoundTrip + l.Jitter }
+
+const (
+	// What IP, UDP and the seal add to a datagram, and IP and TCP to a segment or
+	// an acknowledgement. TLS adds recordOverhead to each frame on a stream.
+	datagramOverhead = 28 + 22
+	segmentOverhead  = 52
+	recordOverhead   = 4 + 22
+	segmentSize      = 1500 - segmentOverhead
+
+	// SegmentFrame is the largest frame that takes one segment.
+	SegmentFrame = segmentSize - recordOverhead
+
+	// TCP sends a lost segment again after a round trip and leastTimeout. It
+	// waits twice as long each further time, up to maxResends.
+	leastTimeout = 200 * time.Millisecond
+	maxResends   = 6
+
+	// maxQueued is the bytes that may wait for the link. More are lost.
+	maxQueued = 16 << 20
+)
+
+// Direction is one way of a link.
+type Direction int
+
+// Up is away from the storage node.
+const (
+	Up Direction = iota
+	Down
+)
+
+// Line is a Link in use. Calls must come in order of time.
+type Line struct {
+	Link
+	Random *rand.Rand
+	// Bytes counts all that has been put on the line each way, headers included.
+	Bytes [2]int64
+	// free is when each way's queue will be empty.
+	free [2]roster.Time
+}
+
+// Datagram returns when a datagram that is sent now comes out at the other end, if it does.
+func (l *Line) Datagram(now roster.Time, way Direction, size int) (_ roster.Time, arrives bool) {
+	if l.full(now, way) {
+		return 0, false
+	}
+	return l.enqueue(now, way, size+datagramOverhead).Add(l.delay()), !l.lost()
+}
+
+// Stream returns when all of a frame that is sent now over TCP has come out.
+// Only a full queue loses it. The caller keeps a connection's frames in order.
+func (l *Line) Stream(now roster.Time, way Direction, size int) (at roster.Time, arrives bool) {
+	if l.full(now, way) {
+		return 0, false
+	}
+	for left := size + recordOverhead; left > 0; left -= segmentSize {
+		packet := min(left, segmentSize) + segmentOverhead
+		sent := l.enqueue(now, way, packet)
+		for resends := 0; resends < maxResends && l.lost(); resends++ {
+			l.enqueue(now, way, packet)
+			sent = sent.Add((l.Longest() + leastTimeout) << resends)
+		}
+		l.enqueue(now, 1-way, segmentOverhead)
+		at = max(at, sent.Add(l.delay()))
+	}
+	return at, true
+}
+
+func (l *Line) full(now roster.Time, way Direction) bool {
+	return l.Mbits > 0 && l.free[way].Sub(now) > l.sending(maxQueued)
+}
+
+// enqueue returns when the packet's last bit will have left.
+func (l *Line) enqueue(now roster.Time, way Direction, size int) roster.Time {
+	l.Bytes[way] += int64(size)
+	l.free[way] = max(l.free[way], now).Add(l.sending(size))
+	return l.free[way]
+}
+
+func (l *Line) sending(bytes int) time.Duration {
+	if l.Mbits == 0 {
+		return 0
+	}
+	return time.Duration(float64(8*bytes) / l.Mbits * float64(time.Microsecond))
+}
+
+func (l *Line) delay() time.Duration {
+	return (l.RoundTrip + time.Duration(l.Random.Int64N(int64(l.Jitter)+1))) / 2
+}
+
+func (l *Line) lost() bool { return l.Random.Float64() < l.Loss }

@@ -1,0 +1,50 @@
+package backhaul
+
+import (
+	"math"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"example.com/levee/internal/proto/roster"
+)
+
+func lineOf(l Link) *Line { return &Line{Link: l, Random: rand.New(rand.NewPCG(1, 2))} }
+
+func TestDatagramsAreLostAndStreamsAreLate(t *testing.T) {
+	const sent = 20_000
+	link := Named["storm-cellular"]
+	link.Mbits = 0
+	line, lost, late := lineOf(link), 0, 0
+	for range sent {
+		at, arrives := line.Datagram(0, Up, 100)
+		if took := time.Duration(at); took < link.RoundTrip/2 || took > link.Longest()/2 {
+			t.Fatalf("a datagram took %v", took)
+		}
+		if !arrives {
+			lost++
+		}
+		at, arrives = line.Stream(0, Down, 100)
+		if !arrives {
+			t.Fatal("a stream lost a frame")
+		}
+		if time.Duration(at) > link.RoundTrip+leastTimeout {
+			late++
+		}
+	}
+	for _, count := range []int{lost, late} {
+		if math.Abs(float64(count)/sent-link.Loss) > 0.005 {
+			t.Errorf("%d lost and %d late, of %d", lost, late, sent)
+		}
+	}
+}
+
+func TestADatagramWaitsBehindAStreamThatGoesItsWay(t *testing.T) {
+	line := lineOf(Link{Mbits: 0.256})
+	line.Stream(0, Up, 32_000)
+	up, _ := line.Datagram(0, Up, 30)
+	down, _ := line.Datagram(0, Down, 30)
+	if second := roster.Time(time.Second); up < second || up > second*11/10 || down > second/10 {
+		t.Errorf("up at %v, down at %v", time.Duration(up), time.Duration(down))
+	}
+}

@@ -1,0 +1,82 @@
+package transport
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+// exchange sends datagrams to and fro until both ends rely on them.
+func exchange(caller, callee *end) {
+	for !caller.connTo(storage0).datagrams.working() || !callee.connTo(control0).datagrams.working() {
+		caller.SendDatagram(storage0, []byte("hello"))
+		callee.SendDatagram(control0, []byte("hello"))
+		select {
+		case <-caller.events:
+		case <-callee.events:
+		}
+	}
+}
+
+// next returns the first event after those of exchange.
+func (e *end) next() string {
+	for {
+		if event := <-e.events; !strings.Contains(event, "hello") {
+			return event
+		}
+	}
+}
+
+func TestADatagramDoesNotWaitForTheStream(t *testing.T) {
+	caller, callee := connect(t, must(NewCA()))
+	exchange(caller, callee)
+	stream := caller.connTo(storage0)
+	stream.mu.Lock()
+	defer stream.mu.Unlock()
+	caller.SendDatagram(storage0, []byte("probe"))
+	if got := callee.next(); got != "control 0: probe (5)" {
+		t.Fatal(got)
+	}
+}
+
+func TestTheStreamStandsInForDatagramsThatAreBlockedOneWay(t *testing.T) {
+	caller, callee := connect(t, must(NewCA()))
+	_ = caller.connTo(storage0).datagrams.socket.SetWriteDeadline(time.Unix(1, 0))
+	for range 3 {
+		callee.SendDatagram(control0, []byte("hello"))
+		caller.expect(t, "storage 0: hello (5)", "storage 0: hello (5)")
+		caller.SendDatagram(storage0, []byte("probe"))
+		callee.expect(t, "control 0: probe (5)")
+	}
+}
+
+func TestForgedReflectedAndReplayedDatagramsAreIgnored(t *testing.T) {
+	caller, callee := connect(t, must(NewCA()))
+	exchange(caller, callee)
+	ours, theirs := caller.connTo(storage0).datagrams, callee.connTo(control0).datagrams
+	callee.SendDatagram(control0, []byte("theirs"))
+	caller.SendDatagram(storage0, []byte("once"))
+	altered := bytes.Clone(ours.scratch)
+	altered[datagramHeader-1]++
+	for _, packet := range [][]byte{ours.scratch, altered, theirs.scratch, {}, {1, 2, 3}, make([]byte, 2*maxSealed)} {
+		must(ours.socket.Write(packet))
+	}
+	caller.SendDatagram(storage0, []byte("last"))
+	if got := []string{callee.next(), callee.next()}; !slices.Equal(got, []string{"control 0: once (4)", "control 0: last (4)"}) {
+		t.Fatal(got)
+	}
+}
+
+func TestTheWindowTakesEachNumberOnceInAnyOrder(t *testing.T) {
+	var w window
+	for i, c := range []struct {
+		number uint64
+		fresh  bool
+	}{{3, true}, {1, true}, {3, false}, {1, false}, {2, true}, {66, true}, {3, false}, {4, true}, {1000, true}, {65, false}, {999, true}} {
+		if w.add(c.number) != c.fresh {
+			t.Errorf("step %d: %+v", i, c)
+		}
+	}
+}

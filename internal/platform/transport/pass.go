@@ -1,0 +1,69 @@
+package transport
+
+import (
+	"crypto"
+	"crypto/rand"
+	"crypto/sha256"
+	"crypto/x509"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"strings"
+
+	"example.com/levee/internal/proto/codec"
+	"example.com/levee/internal/proto/message"
+)
+
+// passPrefix begins no other kind of token.
+const passPrefix = "process."
+
+// Pass is a bearer token by which one process shows its identity to another's API.
+type Pass struct {
+	Who        message.Addr
+	Generation int
+	// Epoch lets a receiver refuse all passes from before some event, since whoever was shown one can show it again.
+	Epoch int
+}
+
+type signedPass struct {
+	Certificate, Signature []byte
+	Epoch                  int
+}
+
+func passMessage(epoch int) []byte { return fmt.Append(nil, "levee pass ", epoch) }
+
+// Pass returns a token that stands for the identity.
+func (id Identity) Pass(epoch int) (string, error) {
+	pair, err := id.KeyPair()
+	if err != nil {
+		return "", err
+	}
+	digest := sha256.Sum256(passMessage(epoch))
+	signature, err := pair.PrivateKey.(crypto.Signer).Sign(rand.Reader, digest[:], crypto.SHA256)
+	return passPrefix + base64.RawURLEncoding.EncodeToString(codec.Encode(signedPass{pair.Leaf.Raw, signature, epoch})), err
+}
+
+// OpenPass checks that a token is the pass of a process that has the same CA.
+func (id Identity) OpenPass(token string) (p Pass, err error) {
+	text, isPass := strings.CutPrefix(token, passPrefix)
+	if !isPass {
+		return p, errors.New("the token is no pass")
+	}
+	var signed signedPass
+	encoded, err := base64.RawURLEncoding.DecodeString(text)
+	if err = errors.Join(err, codec.Decode(encoded, &signed)); err != nil {
+		return p, err
+	}
+	cert, err := x509.ParseCertificate(signed.Certificate)
+	if err != nil {
+		return p, err
+	}
+	if _, err := cert.Verify(x509.VerifyOptions{Roots: id.pool()}); err != nil {
+		return p, err
+	}
+	if err := cert.CheckSignature(x509.ECDSAWithSHA256, passMessage(signed.Epoch), signed.Signature); err != nil {
+		return p, err
+	}
+	who, err := named(cert)
+	return Pass{who, generationOf(cert), signed.Epoch}, err
+}

@@ -1,0 +1,101 @@
+package catchup
+
+import (
+	"slices"
+
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/signedlog"
+)
+
+// pageSize is how many tips one reply lists.
+const pageSize = 1024
+
+// claim is the tips that a peer says it holds. A peer with many names only
+// those that moved last, and a digest of all. If that does not add up with
+// what it said before, it is asked to list them, a page at a time.
+type claim struct {
+	tips signedlog.Vector
+	// matched counts the tips, from the first, that are known to be held here.
+	matched int
+
+	// digest is the peer's latest.
+	digest signedlog.Hash
+	// While listing, only the tips up to listed are known to be the peer's.
+	listing bool
+	listed  signedlog.Head
+	// changed is set if the digest is newer than the first page.
+	changed bool
+}
+
+// update takes the peer's word about the whole log.
+func (c *claim) update(h message.Holding, limit int) {
+	if h.Digest == nil {
+		*c = claim{}
+	}
+	c.move(h, limit)
+}
+
+// move takes the peer's word about some chains. Its earlier word is kept only
+// while it names at most limit tips, so that lies cannot pile up.
+func (c *claim) move(h message.Holding, limit int) {
+	if len(c.tips) > limit {
+		*c = claim{}
+	}
+	recent := signedlog.Ordered(h.Vector)
+	kept := slices.DeleteFunc(slices.Clone(c.tips), func(t signedlog.Head) bool { return len(recent.Tips(t.Incarnation)) > 0 })
+	c.tips, c.matched = signedlog.Ordered(append(kept, recent...)), 0
+	if h.Digest == nil {
+		return
+	}
+	c.digest = *h.Digest
+	switch {
+	case c.tips.Digest() == c.digest:
+		c.listing = false
+	case c.listing:
+		c.changed = true
+	default:
+		c.list()
+	}
+}
+
+func (c *claim) list() { c.listing, c.listed, c.changed = true, signedlog.Head{}, false }
+
+// after returns the place of the first tip past h.
+func after(tips signedlog.Vector, h signedlog.Head) int {
+	i, found := slices.BinarySearchFunc(tips, h, signedlog.CompareHeads)
+	if found {
+		i++
+	}
+	return i
+}
+
+// takePage replaces the tips past listed, as far as the page goes. It reports
+// whether there are more pages.
+func (c *claim) takePage(heads []signedlog.Head) (more bool) {
+	page := signedlog.Ordered(heads)
+	page = page[after(page, c.listed):]
+	before := c.tips[:after(c.tips, c.listed)]
+	c.matched = 0
+	if len(page) >= pageSize {
+		c.listed = page[len(page)-1]
+		c.tips = slices.Concat(before, page, c.tips[after(c.tips, c.listed):])
+		return true
+	}
+	c.tips, c.listing = slices.Concat(before, page), false
+	if c.changed && c.tips.Digest() != c.digest {
+		c.list()
+	}
+	return false
+}
+
+// unmatched returns the peer's tips from the first that the copy lacks.
+func (c *claim) unmatched(a *signedlog.Archive) signedlog.Vector {
+	known := c.tips
+	if c.listing {
+		known = known[:after(known, c.listed)]
+	}
+	for c.matched < len(known) && a.Has(known[c.matched]) {
+		c.matched++
+	}
+	return known[min(c.matched, len(known)):]
+}

@@ -1,0 +1,46 @@
+package catchup
+
+import (
+	"time"
+
+	"example.com/levee/internal/proto/message"
+)
+
+// The bounds of a Portion, in bytes.
+const (
+	leastPortion = 2 << 10
+	MaxPortion   = 96 << 10
+)
+
+// Portion is how many bytes to ask a peer for at a time. A reply shares a queue
+// with the replies to probes, so it must cross the link quickly, whatever the
+// link's rate. All who share that queue see it grow, and ask for less.
+type Portion struct {
+	bytes int
+	// quickest is the shortest wait for a reply, or 0 before the first.
+	quickest time.Duration
+}
+
+// Bytes returns the portion.
+func (p *Portion) Bytes() int { return max(p.bytes, leastPortion) }
+
+// Took learns from the wait for a reply, which had so many bytes.
+func (p *Portion) Took(wait time.Duration, bytes int) {
+	first := p.quickest == 0
+	if first || wait < p.quickest {
+		p.quickest = max(wait, 1)
+	}
+	trip := message.Trip(p.quickest)
+	switch queued := wait - p.quickest; {
+	case queued > trip.Slack():
+		p.bytes = p.Bytes() / 2
+	case !message.Trip(wait).Far():
+		p.bytes = MaxPortion
+	case first || 2*bytes < p.Bytes():
+		// It shows nothing of how a larger one would do.
+	case queued < trip.Slack()/4:
+		p.bytes = min(2*p.Bytes(), MaxPortion)
+	case queued < trip.Slack()*3/4:
+		p.bytes = min(p.Bytes()*9/8, MaxPortion)
+	}
+}

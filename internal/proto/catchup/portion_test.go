@@ -1,0 +1,68 @@
+package catchup
+
+import (
+	"reflect"
+	"testing"
+	"time"
+
+	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/signedlog"
+)
+
+func TestAPortionSuitsItsLink(t *testing.T) {
+	for _, link := range []struct {
+		trip        time.Duration
+		perSecond   int
+		least, most int
+	}{
+		{time.Millisecond, 1 << 30, MaxPortion, MaxPortion},
+		{40 * time.Millisecond, 10 << 17, MaxPortion, MaxPortion},
+		{150 * time.Millisecond, 32_000, 2 << 10, 8 << 10},
+		{600 * time.Millisecond, 64_000, 8 << 10, 24 << 10},
+	} {
+		var p Portion
+		for range 30 {
+			p.Took(link.trip+time.Duration(p.Bytes())*time.Second/time.Duration(link.perSecond), p.Bytes())
+		}
+		if p.Bytes() < link.least || p.Bytes() > link.most {
+			t.Errorf("%d bytes for %+v", p.Bytes(), link)
+		}
+	}
+}
+
+func TestALargeBatchComesInParts(t *testing.T) {
+	const limit = 1000
+	theirs, source := open(t, disk.NewMemory()), Source{Archive: open(t, disk.NewMemory())}
+	tip := signedlog.Head{Incarnation: 1}
+	for _, size := range []int{100, 20_000, 100, 5000} {
+		b := child(tip, 0, size)
+		theirs.Add(b)
+		tip = b.Head
+	}
+	source.Claim(Holding(theirs))
+	for fetches := 0; !source.Matched(); fetches++ {
+		reply := Serve(theirs, *source.Pull(plan.Start).Fetch, limit).Batches
+		if Size(reply) > 2*limit || fetches > 40 || !source.Credible() {
+			t.Fatalf("fetch %d brings %d bytes", fetches, Size(reply))
+		}
+		source.Take(plan.Start, reply, func(*signedlog.Batch, signedlog.Outcome) {})
+	}
+}
+
+func TestWhatHasMovedAddsUpToTheWhole(t *testing.T) {
+	theirs, source := open(t, disk.NewMemory()), Source{Archive: open(t, disk.NewMemory())}
+	told := Holding(theirs)
+	for step := range uint64(60) { // past the number of chains at which a Holding has a digest
+		theirs.Add(child(theirs.Vector().Of(signedlog.Incarnation(1+step%(1+step/2))), step, 10))
+		now := Holding(theirs)
+		moved, ok := Moved([]message.Holding{told}, []message.Holding{now})
+		if !ok || len(moved) != 1 || len(moved[0].Vector) != 1 {
+			t.Fatalf("step %d: %v, %v", step, moved, ok)
+		}
+		source.Move(moved[0])
+		if told = now; source.Listing() || !reflect.DeepEqual(source.Claimed(), theirs.Vector()) {
+			t.Fatalf("step %d: the claim is %v", step, source.Claimed())
+		}
+	}
+}

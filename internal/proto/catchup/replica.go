@@ -1,0 +1,305 @@
+// Package catchup copies a signed log, with all its branches, from whichever
+// peers hold more of it. Pushes make copying quick; this pull makes it certain.
+// Storage nodes and the control center both catch up this way.
+package catchup
+
+import (
+	"slices"
+	"time"
+
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/signedlog"
+)
+
+const (
+	// A fetch is asked again after fetchTimeout without a reply, or after
+	// fetchPause if the reply brought nothing.
+	fetchTimeout = 2 * time.Second
+	fetchPause   = 200 * time.Millisecond
+)
+
+// Holding describes a copy to its peers.
+func Holding(a *signedlog.Archive) message.Holding {
+	horizon, _ := a.Horizon()
+	recent, all := a.Recent()
+	h := message.Holding{Log: a.Log, Vector: recent, Horizon: horizon.Time}
+	if !all {
+		h.Digest = new(a.Vector().Digest())
+	}
+	return h
+}
+
+// Moved returns what must be told of some holdings to a peer that knows earlier
+// ones: the chains that have moved. It reports false if that would not do.
+func Moved(earlier, later []message.Holding) (moved []message.Holding, ok bool) {
+	if len(earlier) != len(later) {
+		return nil, false
+	}
+	for i, h := range later {
+		old := earlier[i]
+		var tips signedlog.Vector
+		for _, tip := range h.Vector {
+			if !slices.Equal(h.Vector.Tips(tip.Incarnation), old.Vector.Tips(tip.Incarnation)) {
+				tips = append(tips, tip)
+			}
+		}
+		gone := func(tip signedlog.Head) bool { return len(h.Vector.Tips(tip.Incarnation)) == 0 }
+		switch {
+		case h.Log != old.Log, h.Digest == nil && (old.Digest != nil || slices.ContainsFunc(old.Vector, gone)):
+			return nil, false
+		case tips != nil, h.Horizon != old.Horizon, h.Digest != nil && (old.Digest == nil || *h.Digest != *old.Digest):
+			h.Vector = tips
+			moved = append(moved, h)
+		}
+	}
+	return moved, true
+}
+
+// Serve answers a Fetch, with about limit bytes at most.
+func Serve(a *signedlog.Archive, f message.Fetch, limit int) *message.Message {
+	limit = min(max(f.Bytes, leastPortion), limit)
+	reply := &message.Batches{Fetch: f}
+	if f.Tips {
+		rest := a.Vector()[after(a.Vector(), f.After):]
+		reply.Tips = rest[:min(len(rest), pageSize)]
+		return &message.Message{Batches: reply}
+	}
+	reply.Batches = a.Next(f.After, limit)
+	if last := len(reply.Batches) - 1; last >= 0 && len(reply.Batches[last].Signed) > 2*limit {
+		large := reply.Batches[last].Signed
+		reply.Batches = reply.Batches[:last]
+		if last == 0 && f.Offset >= 0 && f.Offset < len(large) {
+			reply.Part, reply.Whole = large[f.Offset:min(f.Offset+limit, len(large))], len(large)
+		}
+	}
+	if a.Expired(f.After) {
+		reply.Horizon = a.Leave(f.After.Incarnation)
+	}
+	return &message.Message{Batches: reply}
+}
+
+// Source is one peer's claim to hold a log, and the fetching from it. Each
+// peer has its own, so one that lies or stalls delays no other.
+type Source struct {
+	Archive *signedlog.Archive
+	// Ration, if not nil, limits what the peer can have written. Sources may share one.
+	Ration *Ration
+	// Admit, if not nil, says whether the peer may be the first to bring a batch.
+	Admit func(*signedlog.Batch) bool
+
+	claim claim
+	// refuted is set by a reply that leads no nearer to the claim, until one does.
+	refuted bool
+
+	asked   *message.Fetch
+	askFrom roster.Time
+	portion Portion
+	// part is the start of a large batch, the first after partAfter.
+	part      []byte
+	partAfter signedlog.Head
+	// wanted is the tip being fetched towards, or the first to try next. It
+	// moves past one that brings nothing, so that the others are still copied.
+	wanted signedlog.Head
+	// next is where to go on from on the way to wanted, if its Seq is not 0. A
+	// batch of an unknown branch sends it back by stride, to where the two part.
+	next   signedlog.Head
+	stride uint64
+}
+
+// Claim takes what the peer says it holds.
+func (s *Source) Claim(h message.Holding) { s.claim.update(h, len(s.Archive.Vector())+2*pageSize) }
+
+// Move takes what the peer says has moved. See Moved.
+func (s *Source) Move(h message.Holding) { s.claim.move(h, len(s.Archive.Vector())+2*pageSize) }
+
+// Portion returns the bytes that the next Fetch asks for.
+func (s *Source) Portion() int { return s.portion.Bytes() }
+
+// Claimed returns what the peer says it holds.
+func (s *Source) Claimed() signedlog.Vector { return s.claim.tips }
+
+// Listing reports whether Claimed is only part of what the peer holds.
+func (s *Source) Listing() bool { return s.claim.listing }
+
+// Matched reports whether the archive holds all that the peer claims.
+func (s *Source) Matched() bool {
+	matched := len(s.claim.unmatched(s.Archive)) == 0 && !s.claim.listing
+	s.refuted = s.refuted && !matched
+	return matched
+}
+
+// Credible reports whether the peer claims more than the archive holds, and
+// has not been asked for it in vain.
+func (s *Source) Credible() bool { return !s.Matched() && !s.refuted }
+
+// Lacks reports whether the peer's claim leaves out any of these held batches.
+func (s *Source) Lacks(heads signedlog.Vector) bool {
+	for _, h := range heads {
+		if !s.Archive.Includes(s.claim.tips, h) {
+			return true
+		}
+	}
+	return false
+}
+
+// choose returns the tip to fetch towards, unless all that are known are held.
+func (s *Source) choose() (_ signedlog.Head, found bool) {
+	unmatched := s.claim.unmatched(s.Archive)
+	if len(unmatched) == 0 {
+		return signedlog.Head{}, false
+	}
+	for _, h := range unmatched {
+		if signedlog.CompareHeads(h, s.wanted) >= 0 && !s.Archive.Has(h) {
+			return h, true
+		}
+	}
+	return unmatched[0], true
+}
+
+// FarAhead reports whether what the peer has next is a long run of batches.
+func (s *Source) FarAhead() bool {
+	const long = 16
+	want, found := s.choose()
+	return found && want.Seq > s.Archive.Vector().Of(want.Incarnation).Seq+long
+}
+
+// Idle reports whether Pull would fetch now, if anything is lacking.
+func (s *Source) Idle(now roster.Time) bool { return now >= s.askFrom && s.Ration.Left(now) }
+
+// Awaited reports whether a fetch sent less than so long ago is unanswered.
+func (s *Source) Awaited(now roster.Time, within time.Duration) bool {
+	return s.asked != nil && now.Sub(s.askFrom)+fetchTimeout < within
+}
+
+// Reset forgets a fetch that a broken link may have lost.
+func (s *Source) Reset() { s.asked, s.askFrom = nil, 0 }
+
+// Pull returns the next Fetch to send to the peer, or nil.
+func (s *Source) Pull(now roster.Time) *message.Message {
+	if s.Matched() || !s.Idle(now) {
+		return nil
+	}
+	f := message.Fetch{Log: s.Archive.Log, Tips: true, After: s.claim.listed}
+	if want, found := s.choose(); found {
+		s.aimAt(want)
+		f.Tips, f.After, f.Bytes = false, s.next, s.portion.Bytes()
+	}
+	if f.After != s.partAfter {
+		s.part, s.partAfter = nil, f.After
+	}
+	f.Offset = len(s.part)
+	s.asked, s.askFrom = &f, now.Add(fetchTimeout)
+	return &message.Message{Fetch: &f}
+}
+
+// aimAt sets where to fetch from. That is the end of the chain, unless a walk
+// along another branch is under way.
+func (s *Source) aimAt(want signedlog.Head) {
+	inc := want.Incarnation
+	end := signedlog.Head{Incarnation: inc, Seq: max(1, min(s.Archive.Vector().Of(inc).Seq+1, want.Seq))}
+	underWay := s.next.Seq != 0 && s.next.Incarnation == inc && signedlog.CompareHeads(s.next, want) < 0
+	if !underWay || s.stride == 0 && signedlog.CompareHeads(s.next, end) < 0 {
+		s.next, s.stride = end, 0
+	}
+	if horizon, _ := s.Archive.Horizon(); s.Archive.Expired(s.next) {
+		s.next = signedlog.Head{Incarnation: inc, Seq: horizon.Floor.Of(inc).Seq + 1}
+	}
+	s.wanted = want
+}
+
+// Add writes a batch from the peer, within its ration.
+func (s *Source) Add(now roster.Time, b *signedlog.Batch) signedlog.Outcome {
+	if (!s.Ration.Left(now) || s.Admit != nil && !s.Admit(b)) && !s.Archive.Has(b.Head) {
+		return signedlog.Refused
+	}
+	tips := len(s.Archive.Vector())
+	outcome := s.Archive.Add(b)
+	if outcome.New() {
+		s.Ration.Spend(now, Cost(b)+tipCost*(len(s.Archive.Vector())-tips))
+	}
+	return outcome
+}
+
+// Expect adds to the claim a batch that the peer pushed before its parent.
+func (s *Source) Expect(h signedlog.Head) {
+	if len(s.claim.tips) < len(s.Archive.Vector())+pageSize {
+		s.claim.tips, s.claim.matched = s.claim.tips.With(h), 0
+	}
+}
+
+// Take adds the batches that a Fetch brought, calling kept for each new one.
+// It reports whether the peer showed something that the copy lacked.
+func (s *Source) Take(now roster.Time, reply *message.Batches, kept func(*signedlog.Batch, signedlog.Outcome)) (progress bool) {
+	if s.asked == nil || *s.asked != reply.Fetch {
+		return false
+	}
+	s.portion.Took(now.Sub(s.askFrom)+fetchTimeout, Size(reply))
+	s.asked, s.askFrom = nil, now
+	if reply.Fetch.Tips {
+		return s.claim.listing && s.claim.listed == reply.Fetch.After && s.claim.takePage(reply.Tips)
+	}
+	progress = reply.Horizon != nil && s.Archive.Expire(reply.Horizon)
+	batches, more := s.assemble(reply)
+	if more {
+		return progress // a part bears no signature, so it shows nothing yet
+	}
+	progress = s.takeBatches(now, batches, kept) || progress
+	onTheWay := s.next != reply.Fetch.After && signedlog.CompareHeads(s.next, s.wanted) < 0
+	switch {
+	case s.Archive.Has(s.wanted):
+		s.next = signedlog.Head{}
+		s.refuted = s.refuted && !progress
+	case progress:
+		s.refuted = false
+	case !onTheWay:
+		s.refuted, s.next, s.askFrom = true, signedlog.Head{}, now.Add(fetchPause)
+		s.wanted.Seq++
+	}
+	return progress
+}
+
+// assemble returns the batches that a reply brings or completes, or says that more parts are to come.
+func (s *Source) assemble(reply *message.Batches) (_ []*signedlog.Batch, more bool) {
+	signed := append(s.part, reply.Part...)
+	s.part = nil
+	switch {
+	case len(reply.Part) == 0 || reply.Whole > message.MaxMessage:
+		return reply.Batches, false
+	case len(signed) < reply.Whole:
+		s.part = signed
+		return nil, true
+	}
+	if b, err := signedlog.ParseBatch(signed); err == nil {
+		return []*signedlog.Batch{b}, false
+	}
+	return nil, false
+}
+
+func (s *Source) takeBatches(now roster.Time, batches []*signedlog.Batch, kept func(*signedlog.Batch, signedlog.Outcome)) (progress bool) {
+	for _, b := range batches {
+		if b == nil || b.Head.Incarnation != s.next.Incarnation || signedlog.CompareHeads(b.Head, s.next) <= 0 {
+			break
+		}
+		if s.Archive.Expired(b.Head) {
+			s.next = b.Head // the floor has risen since the fetch was sent
+			continue
+		}
+		outcome := s.Add(now, b)
+		// A parent that is not held, at a number that is, proves a fork further back.
+		if outcome == signedlog.Orphan && b.Parent.Seq > 0 && b.Parent.Seq <= s.Archive.Vector().Of(b.Head.Incarnation).Seq {
+			s.stride = min(b.Parent.Seq, 4*s.stride+4)
+			s.next = signedlog.Head{Incarnation: b.Head.Incarnation, Seq: b.Head.Seq - s.stride}
+			return true
+		}
+		if !outcome.Held() {
+			break
+		}
+		s.next = b.Head
+		if outcome.New() {
+			progress = true
+			kept(b, outcome)
+		}
+	}
+	return progress
+}

@@ -1,0 +1,175 @@
+// Package gossip keeps a node's revisions level with its peers'. Storage nodes
+// and control processes both use it. Nothing is sent while they agree.
+package gossip
+
+import (
+	"slices"
+	"time"
+
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/revision"
+	"example.com/levee/internal/proto/roster"
+)
+
+const (
+	// A peer that is not known to agree is asked again after firstWait, and then ever more rarely.
+	firstWait = 250 * time.Millisecond
+	lastWait  = 8 * time.Second
+	// replyBytes is about the most that one reply brings.
+	replyBytes = 32 << 10
+	// servedAhead is how far a storage node may run ahead of its pace.
+	servedAhead = 2 * time.Second
+)
+
+// Gossip is one node's side. Its owner serialises the calls.
+type Gossip struct {
+	book *revision.Book
+	out  message.Sender
+	// servedPerSecond paces the bytes sent to each storage node, since it may be captured.
+	servedPerSecond int
+	// told is the state that the peers were last asked about.
+	told  *revision.State
+	peers []*contact
+	// needed is how many more peers must tell all they know before the node is current.
+	needed int
+	due    roster.Time
+}
+
+type contact struct {
+	addr message.Addr
+	// agreed is the last state that it was seen to share, and heard says that it has told all it knew.
+	agreed *revision.State
+	heard  bool
+	// met says that any other message has come from it.
+	met bool
+	// askedAt is when it was last asked, and wait how long until it is asked again.
+	askedAt roster.Time
+	wait    time.Duration
+	// paidUntil is when the pace will have covered what it has been sent.
+	paidUntil roster.Time
+}
+
+// New starts with nothing known of the peers.
+func New(book *revision.Book, out message.Sender, peers []message.Addr, servedPerSecond int) *Gossip {
+	g := &Gossip{book: book, out: out, servedPerSecond: servedPerSecond, needed: min(2, len(peers)-1)}
+	for _, addr := range peers {
+		g.peers = append(g.peers, &contact{addr: addr})
+	}
+	return g
+}
+
+// Book returns the node's revisions.
+func (g *Gossip) Book() *revision.Book { return g.book }
+
+// Current reports whether the node may trust its peers. It may have been away, or
+// have an old disk, and any one peer may be a thief who keeps quiet about its own
+// rekey. So since its start, two must have told it all that they know.
+func (g *Gossip) Current() bool { return g.needed <= 0 }
+
+// Agreed returns the last state that a peer was seen to share with this node, or nil.
+func (g *Gossip) Agreed(with message.Addr) *revision.State {
+	if c := g.contact(with); c != nil {
+		return c.agreed
+	}
+	return nil
+}
+
+func (g *Gossip) contact(addr message.Addr) *contact {
+	if i := slices.IndexFunc(g.peers, func(c *contact) bool { return c.addr == addr }); i >= 0 {
+		return g.peers[i]
+	}
+	return nil
+}
+
+// Due returns when Tick must next be called.
+func (g *Gossip) Due() roster.Time {
+	if g.told != g.book.State() {
+		return 0
+	}
+	return g.due
+}
+
+// Tick asks the peers that are not known to agree.
+func (g *Gossip) Tick(now roster.Time) {
+	if now < g.Due() {
+		return
+	}
+	state := g.book.State()
+	g.due = roster.Never
+	for _, c := range g.peers {
+		if state != g.told {
+			c.wait = 0
+		}
+		if c.agreed == state {
+			continue
+		}
+		if now >= c.askedAt.Add(c.wait) {
+			g.ask(now, c)
+		}
+		g.due = min(g.due, c.askedAt.Add(c.wait))
+	}
+	g.told = state
+}
+
+func (g *Gossip) ask(now roster.Time, c *contact) {
+	c.askedAt, c.wait = now, min(max(firstWait, 2*c.wait), lastWait)
+	g.send(now, c, &revision.Note{Ask: true})
+}
+
+// Met says that another kind of message has come from a peer. If it has yet to be
+// heard, as when their link has only now come up, it is asked without further delay.
+func (g *Gossip) Met(now roster.Time, from message.Addr) {
+	if g.due == roster.Never {
+		return
+	}
+	c := g.contact(from)
+	if c != nil && c.agreed != g.book.State() && (!c.met || now.Sub(c.askedAt) >= 2*firstWait) {
+		c.met = true
+		g.ask(now, c)
+	}
+}
+
+// Take handles a note from a peer, which may be captured.
+func (g *Gossip) Take(now roster.Time, from message.Addr, note *revision.Note) {
+	c := g.contact(from)
+	if c == nil {
+		return
+	}
+	genuine := g.book.Add(note.Revisions...) == nil
+	state := g.book.State()
+	level, behind := note.Digest == state.Digest, state.Lacks(note.Have)
+	if level {
+		c.agreed = state
+	} else if c.agreed == state {
+		c.agreed, c.wait, g.due = nil, firstWait, min(g.due, now.Add(firstWait))
+	}
+	if !c.heard && (level || note.All && genuine || note.List && !behind) {
+		c.heard = true
+		g.needed--
+	}
+	if c.paidUntil.Sub(now) > servedAhead {
+		return
+	}
+	var reply revision.Note
+	switch {
+	case note.List:
+		reply.Revisions, reply.All = state.Beyond(note.Have, replyBytes)
+		reply.List = behind && !note.All && note.Revisions == nil // never in reply to a reply
+	case note.Ask:
+		reply.List = !level
+	default:
+		return
+	}
+	if reply.List {
+		reply.Have = state.IDs()
+	}
+	g.send(now, c, &reply)
+}
+
+func (g *Gossip) send(now roster.Time, c *contact, note *revision.Note) {
+	note.Digest = g.book.State().Digest
+	if c.addr.Role != message.Control {
+		c.paidUntil = max(c.paidUntil, now).Add(time.Duration(note.Size()) * time.Second / time.Duration(g.servedPerSecond))
+	}
+	g.out.Send(c.addr, &message.Message{Revisions: note})
+}

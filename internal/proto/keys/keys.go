@@ -1,0 +1,123 @@
+// Package keys derives every node's keys from two secrets: the Authority's,
+// which the control center holds, and the Root, which no process does. A captured
+// sensor or storage node has its own keys and can derive no others.
+package keys
+
+import (
+	"crypto/ed25519"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
+
+	"example.com/levee/internal/proto/roster"
+)
+
+// Secret is a symmetric key or a seed.
+type Secret [32]byte
+
+func (s Secret) derive(purpose string, index int) Secret {
+	h := hmac.New(sha256.New, s[:])
+	h.Write(binary.BigEndian.AppendUint32(append([]byte(purpose), 0), uint32(index)))
+	return Secret(h.Sum(nil))
+}
+
+func (s Secret) signer() ed25519.PrivateKey { return ed25519.NewKeyFromSeed(s[:]) }
+
+// Authority is the control center's secret.
+type Authority struct {
+	Secret Secret `json:"secret"`
+}
+
+// Sensor is one sensor's keys.
+type Sensor struct {
+	// Own is shared with the control center alone.
+	Own Secret `json:"own"`
+	// Receipt has a key for each storage node that may acknowledge the sensor.
+	Receipt map[int]Secret `json:"receipt"`
+}
+
+// Storage is one storage node's keys.
+type Storage struct {
+	Signer ed25519.PrivateKey `json:"signer"`
+	// Receipt yields the key that the node shares with each sensor. After a rekey Pairs has those.
+	Receipt Secret                     `json:"receipt"`
+	Pairs   map[roster.SensorID]Secret `json:"pairs,omitempty"`
+}
+
+// Public is the keys that check signatures. Storage may list only the nodes
+// that its holder deals with.
+type Public struct {
+	Authority ed25519.PublicKey `json:"authority"`
+	// Storage has each node's first key. Later, if set, gives those that it has had since, oldest first.
+	Storage map[int]ed25519.PublicKey          `json:"storage"`
+	Later   func(node int) []ed25519.PublicKey `json:"-"`
+}
+
+// Of returns every key that a storage node has had, the present one last.
+func (p *Public) Of(node int) []ed25519.PublicKey {
+	all := []ed25519.PublicKey{p.Storage[node]}
+	if p.Later != nil {
+		all = append(all, p.Later(node)...)
+	}
+	return all
+}
+
+// Key returns the public half of Signer.
+func (a Authority) Key() ed25519.PublicKey { return publicOf(a.Signer()) }
+
+// Signer returns the key that signs the control center's records and answers.
+func (a Authority) Signer() ed25519.PrivateKey { return a.Secret.derive("authority", 0).signer() }
+
+// Storage returns the first keys of storage node n in a network of format 1,
+// whose signing keys did not come from the Root.
+func (a Authority) Storage(n int) Storage {
+	return Storage{Signer: a.Secret.derive("storage", n).signer(), Receipt: a.receipts(n)}
+}
+
+func (a Authority) receipts(n int) Secret { return a.Secret.derive("receipts", n) }
+
+func (a Authority) own(id roster.SensorID) Secret { return a.Secret.derive("sensor", int(id)) }
+
+func pair(receipts Secret, id roster.SensorID) Secret { return receipts.derive("pair", int(id)) }
+
+// Sensor returns a sensor's keys.
+func (a Authority) Sensor(plan *roster.Plan, id roster.SensorID) Sensor {
+	k := Sensor{Own: a.own(id), Receipt: map[int]Secret{}}
+	home, _ := plan.Home(id)
+	for s := range plan.Around(home).All {
+		for _, n := range plan.Holders(s) {
+			if _, done := k.Receipt[n]; !done {
+				k.Receipt[n] = pair(a.receipts(n), id)
+			}
+		}
+	}
+	return k
+}
+
+// Public returns the Authority's public key and those that Storage gives the nodes.
+func (a Authority) Public(nodes roster.Span) *Public {
+	return a.publicWith(nodes, func(n int) ed25519.PrivateKey { return a.Storage(n).Signer })
+}
+
+func (a Authority) publicWith(nodes roster.Span, signer func(n int) ed25519.PrivateKey) *Public {
+	p := &Public{Authority: a.Key(), Storage: map[int]ed25519.PublicKey{}}
+	for n := range nodes.All {
+		p.Storage[n] = publicOf(signer(n))
+	}
+	return p
+}
+
+func publicOf(k ed25519.PrivateKey) ed25519.PublicKey {
+	return ed25519.PublicKey(k[ed25519.SeedSize:])
+}
+
+// Ring returns the sensors' own keys.
+func (a Authority) Ring() *Ring { return newRing(a.own) }
+
+// Ring returns the keys that the node shares with sensors, for receipts.
+func (s Storage) Ring() *Ring {
+	if s.Pairs != nil {
+		return newRing(func(id roster.SensorID) Secret { return s.Pairs[id] })
+	}
+	return newRing(func(id roster.SensorID) Secret { return pair(s.Receipt, id) })
+}

@@ -1,0 +1,39 @@
+package keys
+
+import (
+	"testing"
+
+	"example.com/levee/internal/proto/roster"
+)
+
+func TestASensorLearnsOfARekeyFromItsReceiptsAndThenRefusesTheOldKey(t *testing.T) {
+	const id = roster.SensorID(7)
+	a := Authority{Secret: Secret{1}}
+	tag := func(m *MAC) Tag { return m.Tag(ForReceipt, []byte("report")) }
+	share := func(node, generation int) Tag {
+		if generation == 0 {
+			return tag(a.Storage(node).Ring().For(id))
+		}
+		return tag(NewMAC(laterPair(a.own(id), node, generation)))
+	}
+	p := NewPairs(Sensor{Own: a.own(id), Receipt: map[int]Secret{0: pair(a.receipts(0), id), 1: pair(a.receipts(1), id), 2: pair(a.receipts(2), id)}})
+	for i, step := range []struct {
+		tag  Tag
+		good bool
+	}{
+		{share(1, 0) ^ share(0, 0), true},
+		{share(1, 2) ^ share(0, 0), true},
+		{share(1, 0) ^ share(0, 0), false},
+		{share(1, 1) ^ share(2, 0), false},
+		{share(1, 2) ^ share(2, MaxGeneration), true},
+		{share(1, 2) ^ share(2, 0), false},
+		{share(1, 2), false},
+	} {
+		if p.Joint(step.tag, 1, []int{0, 2}, tag) != step.good {
+			t.Errorf("receipt %d: want %v", i, step.good)
+		}
+	}
+	if !p.Single(share(0, 1), []int{0, 2}, tag) || p.Single(share(0, 0), []int{0, 2}, tag) {
+		t.Error("a custody note under the new key does not end the old one")
+	}
+}

@@ -1,0 +1,90 @@
+package message
+
+import (
+	"encoding/binary"
+	"errors"
+	"time"
+
+	"example.com/levee/internal/proto/codec"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/signedlog"
+)
+
+// Under load nearly every frame is a Probe or a Status. The storage node that
+// wakes for one has cold caches, and its link may be narrow. So those two skip
+// CBOR: they are a lead byte, which no CBOR map begins with, and some varints.
+// A Probe's batch ids follow as they are, and a Status's holdings in CBOR.
+const (
+	leadProbe  = 3
+	leadStatus = 4
+)
+
+var errShort = errors.New("a probe or its reply is cut short")
+
+// Encode returns a message's frame.
+func Encode(m *Message) []byte {
+	if p := m.Probe; p != nil {
+		frame := short(leadProbe, p.Round, uint64(p.Incarnation), p.Version, uint64(p.Now), uint64(p.Trip), uint64(p.Late))
+		for _, id := range p.Read {
+			frame = append(frame, id[:]...)
+		}
+		return frame
+	}
+	s := m.Status
+	if s == nil {
+		return codec.Encode(m)
+	}
+	frame := short(leadStatus, s.Round, uint64(s.Incarnation), s.Version, s.Since, uint64(s.Trouble), uint64(s.Now))
+	if s.Holdings != nil {
+		frame = append(frame, codec.Encode(s.Holdings)...)
+	}
+	return frame
+}
+
+func short(lead byte, words ...uint64) []byte {
+	frame := append(make([]byte, 0, 48), lead)
+	for _, w := range words {
+		frame = binary.AppendUvarint(frame, w)
+	}
+	return frame
+}
+
+// readWords fills words from the start of b, and returns the rest.
+func readWords(b []byte, words []uint64) ([]byte, error) {
+	for i := range words {
+		w, size := binary.Uvarint(b)
+		if size <= 0 {
+			return nil, errShort
+		}
+		words[i], b = w, b[size:]
+	}
+	return b, nil
+}
+
+// Decode reads an untrusted frame.
+func Decode(frame []byte) (m *Message, err error) {
+	m = new(Message)
+	switch {
+	case len(frame) > 0 && frame[0] == leadProbe:
+		var w [6]uint64
+		frame, err = readWords(frame[1:], w[:])
+		m.Probe = &Probe{Round: w[0], Incarnation: signedlog.Incarnation(w[1]), Version: w[2], Now: roster.Time(w[3]),
+			Trip: Trip(w[4]), Late: time.Duration(w[5])}
+		for ; len(frame) >= len(BatchID{}); frame = frame[len(BatchID{}):] {
+			m.Probe.Read = append(m.Probe.Read, BatchID(frame))
+		}
+	case len(frame) > 0 && frame[0] == leadStatus:
+		var w [6]uint64
+		frame, err = readWords(frame[1:], w[:])
+		m.Status = &Status{Round: w[0], Incarnation: signedlog.Incarnation(w[1]), Version: w[2], Since: w[3], Trouble: Trouble(w[4]), Now: roster.Time(w[5])}
+		if len(frame) > 0 {
+			err = codec.Decode(frame, &m.Status.Holdings)
+		}
+	default:
+		err = codec.Decode(frame, m)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return m, nil
+}

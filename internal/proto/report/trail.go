@@ -1,0 +1,102 @@
+package report
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"example.com/levee/internal/proto/roster"
+)
+
+// Trail is a sender's account of the relays that it used. It is under the
+// sender's tag, so it is that sensor's word and no more.
+type Trail struct {
+	// Failed is the first hop of each earlier sending that earned no receipt.
+	Failed []roster.SensorID
+	// Notes is the alarming readings and couriers' reports, the sender's or others',
+	// that it handed on since its last report. They are chosen before their fate is known.
+	Notes []Note
+}
+
+// Note says who took one sending of a report that was bound for its primary.
+type Note struct {
+	roster.Slot
+	Attempt uint8
+	// Courier says that the report had no reading. Its slot is the courier's last.
+	// Only its first sending is noted, with the Eighth of a period after that slot
+	// in which it was handed on.
+	Courier bool
+	Eighth  uint8
+	// To is the sensor whose radio acknowledged it, unless the primary's did.
+	To        roster.SensorID
+	ToPrimary bool
+}
+
+// Limits of a Trail. A Note must also fit: see Fits.
+const (
+	MaxFailed = 15
+	MaxNotes  = 6
+	// MaxNotedAttempts bounds Note.Attempt.
+	MaxNotedAttempts = 1 << attemptBits
+
+	// A note's last byte holds, from the top: Courier, its age in periods, and Attempt or Eighth.
+	courierBit  = 1 << 7
+	attemptBits = 3
+	maxNoteAge  = 1<<(7-attemptBits) - 1
+)
+
+// Fits reports whether a report of the given period can carry the note.
+func (n Note) Fits(carrier roster.Period) bool {
+	return n.Attempt|n.Eighth < MaxNotedAttempts && n.Period <= carrier && carrier-n.Period <= maxNoteAge
+}
+
+// Empty reports whether there is nothing to tell.
+func (t *Trail) Empty() bool { return len(t.Failed) == 0 && len(t.Notes) == 0 }
+
+// Ids go as differences from the sender's, which take two bytes or one. No
+// sensor hands a report to itself, so a difference of zero means the primary.
+func (t *Trail) append(out []byte, sender *Header) []byte {
+	relative := func(id roster.SensorID) int64 { return int64(id) - int64(sender.Sensor) }
+	out = append(out, byte(len(t.Notes)<<4|len(t.Failed)))
+	for _, relay := range t.Failed {
+		out = binary.AppendVarint(out, relative(relay))
+	}
+	for _, n := range t.Notes {
+		if n.ToPrimary {
+			n.To = sender.Sensor
+		}
+		out = binary.AppendVarint(binary.AppendVarint(out, relative(n.Sensor)), relative(n.To))
+		out = append(out, flag(courierBit, n.Courier)|byte(sender.Period-n.Period)<<attemptBits|n.Attempt|n.Eighth)
+	}
+	return out
+}
+
+func (t *Trail) parse(in *reader, sender *Header) {
+	sensor := func() roster.SensorID { return sender.Sensor + roster.SensorID(in.varint()) }
+	counts := in.byte()
+	in.bad = in.bad || counts>>4 > MaxNotes
+	for n := counts & MaxFailed; n > 0 && !in.bad; n-- {
+		t.Failed = append(t.Failed, sensor())
+	}
+	for n := counts >> 4; n > 0 && !in.bad; n-- {
+		var note Note
+		note.Sensor, note.To = sensor(), sensor()
+		if note.To == sender.Sensor {
+			note.To, note.ToPrimary = 0, true
+		}
+		packed := in.byte()
+		note.Period = sender.Period - roster.Period(packed>>attemptBits&maxNoteAge)
+		if packed&courierBit != 0 {
+			note.Courier, note.Eighth = true, packed%MaxNotedAttempts
+		} else {
+			note.Attempt = packed % MaxNotedAttempts
+		}
+		t.Notes = append(t.Notes, note)
+	}
+}
+
+// TellsOfAlarm reports whether r carries a claim, unchecked, that some other reading was alarming.
+func (r *Report) TellsOfAlarm(plan *roster.Plan) bool {
+	return slices.ContainsFunc(slices.Concat(r.Earlier, r.Block.Claims()), func(c Claim) bool {
+		return c.Possible(plan) && plan.Scale(c.Sensor).Alarming(c.Band)
+	})
+}

@@ -1,0 +1,104 @@
+package revision
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"fmt"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/proto/keys"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/signedlog"
+)
+
+// Change is what a revision does. It is a stored format.
+type Change struct {
+	Rekey  *Rekey   `cbor:"1,keyasint,omitempty"`
+	Rotate []Rotate `cbor:"2,keyasint,omitempty"`
+
+	Pin      *Pin   `cbor:"10,keyasint,omitempty"`
+	AddToken *Token `cbor:"11,keyasint,omitempty"`
+	// RevokeToken ends the tokens of that name that have no higher number than this revision.
+	RevokeToken  string      `cbor:"12,keyasint,omitempty"`
+	RevokeSensor *Revocation `cbor:"13,keyasint,omitempty"`
+	Rules        *Rules      `cbor:"20,keyasint,omitempty"`
+}
+
+func (c *Change) needsRoot() bool { return c.Rekey != nil || c.Rotate != nil }
+
+// Process names a storage node or a control process.
+type Process struct {
+	Role  string
+	Index int
+}
+
+func (p Process) String() string { return fmt.Sprintf("%s %d", p.Role, p.Index) }
+
+// Rekey gives a process its next generation of keys, and refuses all before.
+// Keys follow from the root and the generation, so two operators who rekey one
+// process at once make the same change.
+type Rekey struct {
+	Who        Process
+	Generation int
+	// Key checks a storage node's signatures.
+	Key ed25519.PublicKey `cbor:",omitempty"`
+}
+
+// NewRekey returns the change that takes a process to a generation.
+func NewRekey(root keys.Root, who Process, generation int) Change {
+	k := &Rekey{Who: who, Generation: generation}
+	if who.Role == "storage" {
+		k.Key = root.Signer(who.Index, generation).Public().(ed25519.PublicKey)
+	}
+	return Change{Rekey: k}
+}
+
+// Pin is batches under a storage node's former keys that the control center
+// has seen, and so that count. Pins add up.
+type Pin struct {
+	Subregion int
+	// Generation is the node's when the pin was made.
+	Generation int
+	Heads      signedlog.Vector
+	// Backups had stopped taking such batches, and all that they held is within Heads.
+	Backups []int
+}
+
+// TokenHash is all that is kept of a token. Tokens are random, so it needs no salt.
+type TokenHash [sha256.Size]byte
+
+// HashOf returns a token's hash.
+func HashOf(token string) TokenHash { return sha256.Sum256([]byte(token)) }
+
+// Token is a named token.
+type Token struct {
+	Name           string
+	Hash           TokenHash
+	Operator, Duty bool
+}
+
+// The names of the built-in tokens.
+const (
+	OperatorToken = "operator"
+	ViewerToken   = "viewer"
+)
+
+// Rotate replaces a built-in token. The highest generation counts.
+type Rotate struct {
+	Name       string
+	Generation int
+	Hash       TokenHash
+}
+
+// Revocation ends a sensor's service for good. Several of one sensor add up.
+type Revocation struct {
+	Sensor roster.SensorID
+	// First is the first slot that it excuses.
+	First roster.Period
+	// Logged is how far each log, by subregion, had been read. What the sensor
+	// claims in later batches is ignored.
+	Logged map[int]signedlog.Vector
+}
+
+// Rules replaces all the danger rules. The last in the revisions' order counts.
+type Rules struct{ List []api.Rule }

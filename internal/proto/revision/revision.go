@@ -1,0 +1,104 @@
+// Package revision is how a running network changes. A revision is one signed,
+// numbered change. Every node keeps all of them in a Book and passes them on,
+// and what is in force follows from the set alone, in whatever order it came.
+//
+// So no change needs agreement. Two that are made at once may share a number:
+// both count, and each kind of change says how two of its kind combine.
+package revision
+
+import (
+	"bytes"
+	"cmp"
+	"crypto"
+	"crypto/ecdsa"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"errors"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/proto/codec"
+)
+
+// Revision is one change. It is a stored format.
+type Revision struct {
+	// Number is one more than the highest that its author knew.
+	Number uint64 `cbor:"1,keyasint"`
+	// Action is its entry in the operator log, unless the control center made it unasked.
+	Action *api.Action `cbor:"2,keyasint,omitempty"`
+	Change Change      `cbor:"3,keyasint"`
+}
+
+// maxNumber is never reached, unless by a captured control process. Later revisions then share it.
+const maxNumber = 1 << 52
+
+// Signed is a Revision as it is kept and sent.
+type Signed = api.SignedRevision
+
+// ID names a revision by its contents.
+type ID [16]byte
+
+func idOf(s Signed) ID {
+	sum := sha256.Sum256(s.Body)
+	return ID(sum[:len(ID{})])
+}
+
+// Signers is the keys that may sign a revision.
+type Signers struct {
+	// Root is the CA's key, which no process holds. It may change anything.
+	Root *ecdsa.PublicKey
+	// Authority is the control center's. It may not change who belongs to the
+	// network, so that a captured control machine can be locked out.
+	Authority ed25519.PublicKey
+}
+
+// message keeps a signature from passing for any other that these keys make.
+func message(body []byte) []byte {
+	sum := sha256.Sum256(append([]byte("levee revision\x00"), body...))
+	return append([]byte{'R'}, sum[1:]...)
+}
+
+// sign takes the root's key or the Authority's. Both sign without randomness.
+func sign(key crypto.Signer, r Revision) (s Signed, err error) {
+	var hash crypto.Hash
+	if _, root := key.Public().(*ecdsa.PublicKey); root {
+		hash = crypto.SHA256
+	}
+	s.Body = codec.Encode(r)
+	s.Signature, err = key.Sign(nil, message(s.Body), hash)
+	return s, err
+}
+
+// ErrSignature means that a revision is not signed by a key that may make it.
+var ErrSignature = errors.New("the revision is not signed by a key of this network that may make such a change")
+
+// ByRoot reports whether the root signed the revision.
+func (k Signers) ByRoot(s Signed) bool {
+	return k.Root != nil && ecdsa.VerifyASN1(k.Root, message(s.Body), s.Signature)
+}
+
+func (k Signers) open(s Signed) (e entry, err error) {
+	byAuthority := len(k.Authority) == ed25519.PublicKeySize && ed25519.Verify(k.Authority, message(s.Body), s.Signature)
+	if !byAuthority && !k.ByRoot(s) {
+		return e, ErrSignature
+	}
+	e = entry{signed: s, id: idOf(s)}
+	if err := codec.Decode(s.Body, &e.Revision); err != nil {
+		return e, err
+	}
+	if byAuthority && e.Change.needsRoot() || e.Number > maxNumber {
+		return e, ErrSignature
+	}
+	return e, nil
+}
+
+// entry is a revision whose signature has been checked.
+type entry struct {
+	Revision
+	signed Signed
+	id     ID
+}
+
+// compareEntries puts each revision after all that its author knew.
+func compareEntries(a, b entry) int {
+	return cmp.Or(cmp.Compare(a.Number, b.Number), bytes.Compare(a.id[:], b.id[:]))
+}

@@ -1,0 +1,158 @@
+package revision
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"iter"
+	"maps"
+	"slices"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/proto/signedlog"
+)
+
+// State is what a set of revisions puts in force. It is immutable.
+type State struct {
+	// Number is the highest, or 0 if there is none.
+	Number uint64
+	// Digest stands for the whole set.
+	Digest ID
+	// Actions are the revisions' entries in the operator log.
+	Actions []api.Action
+	// Tokens are the named ones that are good.
+	Tokens map[TokenHash]Grant
+	// Rotated has the built-in tokens that have been replaced, by name.
+	Rotated map[string]Rotate
+	// Rules is the danger rules, or nil while the scenario's hold. RulesApplied is how they came.
+	Rules        *Rules
+	RulesApplied api.Action
+
+	entries     []entry
+	known       map[ID]bool
+	generations map[Process]int
+	// keys has what each rekeyed storage node has been given, oldest first.
+	keys map[int][]ed25519.PublicKey
+	pins map[int][]Pin
+}
+
+// Grant is a named token, with the revision that added it.
+type Grant struct {
+	Token
+	Added api.Action
+}
+
+func newState(entries []entry) *State {
+	slices.SortFunc(entries, compareEntries)
+	s := &State{entries: entries, known: map[ID]bool{}, Tokens: map[TokenHash]Grant{}, Rotated: map[string]Rotate{},
+		generations: map[Process]int{}, keys: map[int][]ed25519.PublicKey{}, pins: map[int][]Pin{}}
+	digest, revoked := sha256.New(), map[string]uint64{}
+	for _, e := range entries {
+		digest.Write(e.id[:])
+		s.known[e.id] = true
+		s.apply(e.Revision)
+		revoked[e.Change.RevokeToken] = e.Number
+	}
+	for hash, grant := range s.Tokens {
+		if grant.Added.Revision <= revoked[grant.Name] {
+			delete(s.Tokens, hash)
+		}
+	}
+	copy(s.Digest[:], digest.Sum(nil))
+	return s
+}
+
+// apply is called for each revision, in order.
+func (s *State) apply(r Revision) {
+	s.Number = r.Number
+	action := api.Action{Revision: r.Number}
+	if r.Action != nil {
+		action = *r.Action
+		action.Revision = r.Number
+		s.Actions = append(s.Actions, action)
+	}
+	c := &r.Change
+	if k := c.Rekey; k != nil && k.Generation > s.generations[k.Who] {
+		s.generations[k.Who] = k.Generation
+		if k.Key != nil {
+			s.keys[k.Who.Index] = append(s.keys[k.Who.Index], k.Key)
+		}
+	}
+	for _, rotate := range c.Rotate {
+		if rotate.Generation > s.Rotated[rotate.Name].Generation {
+			s.Rotated[rotate.Name] = rotate
+		}
+	}
+	if c.Pin != nil {
+		s.pins[c.Pin.Subregion] = append(s.pins[c.Pin.Subregion], *c.Pin)
+	}
+	if c.Rules != nil {
+		s.Rules, s.RulesApplied = c.Rules, action
+	}
+	if c.AddToken != nil {
+		s.Tokens[c.AddToken.Hash] = Grant{*c.AddToken, action}
+	}
+}
+
+// Revocations yields those of sensors, in order.
+func (s *State) Revocations() iter.Seq2[ID, Revocation] {
+	return func(yield func(ID, Revocation) bool) {
+		for _, e := range s.entries {
+			if r := e.Change.RevokeSensor; r != nil && !yield(e.id, *r) {
+				return
+			}
+		}
+	}
+}
+
+// IssuedAt returns when a rekey gave a storage node this key, or 0 if none did.
+func (s *State) IssuedAt(key ed25519.PublicKey) api.Time {
+	for _, e := range s.entries {
+		if k := e.Change.Rekey; k != nil && k.Key.Equal(key) && e.Action != nil {
+			return e.Action.At
+		}
+	}
+	return 0
+}
+
+// Signed returns the revisions, in order.
+func (s *State) Signed() []Signed {
+	all := make([]Signed, len(s.entries))
+	for i, e := range s.entries {
+		all[i] = e.signed
+	}
+	return all
+}
+
+// Generation returns how often a process has been rekeyed. Its certificate must be of that generation, or a later.
+func (s *State) Generation(who Process) int { return s.generations[who] }
+
+// Generations yields each process that has been rekeyed.
+func (s *State) Generations() iter.Seq2[Process, int] { return maps.All(s.generations) }
+
+// GenerationsOf returns those of one role by index, up to the last that has been rekeyed.
+func (s *State) GenerationsOf(role string) (byIndex []int) {
+	for who, generation := range s.generations {
+		if who.Role == role {
+			byIndex = append(byIndex, make([]int, max(0, who.Index+1-len(byIndex)))...)
+			byIndex[who.Index] = generation
+		}
+	}
+	return byIndex
+}
+
+// LaterKeys returns the keys that a storage node has had since its first, oldest first.
+func (s *State) LaterKeys(node int) []ed25519.PublicKey { return s.keys[node] }
+
+// Pinned returns the pinned heads of a subregion's log.
+func (s *State) Pinned(subregion int) signedlog.Vector {
+	var heads []signedlog.Head
+	for _, p := range s.pins[subregion] {
+		heads = append(heads, p.Heads...)
+	}
+	return signedlog.Ordered(heads)
+}
+
+// Accounted reports whether all that a backup took from a storage node, before that generation, is pinned.
+func (s *State) Accounted(subregion, generation, backup int) bool {
+	return slices.ContainsFunc(s.pins[subregion], func(p Pin) bool { return p.Generation >= generation && slices.Contains(p.Backups, backup) })
+}

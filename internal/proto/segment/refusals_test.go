@@ -1,0 +1,64 @@
+package segment
+
+import (
+	"slices"
+	"testing"
+
+	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/proto/codec"
+	"example.com/levee/internal/proto/roster"
+)
+
+func TestNothingElseThatTheAuthoritySignsPassesForASegment(t *testing.T) {
+	for name, signed := range map[string]codec.Signed{
+		"another kind":  codec.Sign(authority.Signer(), kind+1, &Segment{}),
+		"another shape": codec.Sign(authority.Signer(), kind, "text"),
+	} {
+		if _, err := Open(signed, authority.Public(roster.Span{})); err == nil {
+			t.Errorf("%s was opened", name)
+		}
+	}
+	if _, err := Decode(nil); err == nil {
+		t.Error("nothing was decoded")
+	}
+}
+
+func TestUnevenOrBrokenColumnsAreRefused(t *testing.T) {
+	one, two := compressor.EncodeAll([]byte{2}, nil), compressor.EncodeAll([]byte{2, 2}, nil)
+	for name, packed := range map[string][]byte{
+		"a short column":  codec.Encode([columns][]byte{two, two, one, two}),
+		"a broken column": codec.Encode([columns][]byte{[]byte("junk"), one, one, one}),
+		"no columns":      []byte("junk"),
+	} {
+		if err := new(Readings).UnmarshalBinary(packed); err == nil {
+			t.Errorf("%s was read", name)
+		}
+	}
+}
+
+func TestOnlyTheWholeCopyAnswersAFreshCheck(t *testing.T) {
+	signed, h := []byte("whole"), NewHolder(Store{disk.NewMemory()})
+	check := &Check{ID: Span{1, 0, 9}.IDOf(signed), Nonce: [16]byte{1}}
+	if h.Serve(0, &Request{Check: check}).Fingerprint != nil {
+		t.Error("a holder without it answers")
+	}
+	h.Put(check.ID, signed)
+	got := *h.Serve(0, &Request{Check: check}).Fingerprint
+	if got != check.Fingerprint(signed) || got == check.Fingerprint(signed[1:]) || got == (&Check{ID: check.ID}).Fingerprint(signed) {
+		t.Error("the fingerprint does not rest on both the nonce and the bytes")
+	}
+	if ids := h.In(check.ID.Span); !slices.Equal(ids, []ID{check.ID}) {
+		t.Errorf("the span has %v", ids)
+	}
+}
+
+func TestAHolderTakesASegmentThatIsBegunAgain(t *testing.T) {
+	signed, h := []byte("whole"), NewHolder(Store{disk.NewMemory()})
+	id := Span{1, 0, 9}.IDOf(signed)
+	for _, piece := range [][]byte{signed[:2], signed} {
+		h.Serve(0, &Request{Put: &Piece{ID: id, Size: len(signed), Bytes: piece}})
+	}
+	if !h.Has(id) {
+		t.Error("it was dropped")
+	}
+}

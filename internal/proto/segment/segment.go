@@ -1,0 +1,121 @@
+// Package segment is the stored form of settled history. A segment holds what
+// the control center has checked of one subregion over a span of periods, in
+// two or three bytes a reading. The sensors' tags do not fit, so the Authority
+// signs it in their place. Segments are immutable, and those of one span add up
+// by union, so whoever seals needs to agree with nobody.
+package segment
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"fmt"
+
+	"example.com/levee/internal/proto/codec"
+	"example.com/levee/internal/proto/keys"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/signedlog"
+)
+
+// kind differs from every other kind that the Authority signs.
+const kind = 'S'
+
+// Span is the periods First to Last of one subregion.
+type Span struct {
+	Subregion   int
+	First, Last roster.Period
+}
+
+// SpanAt returns the span that holds a period.
+func SpanAt(plan *roster.Plan, subregion int, p roster.Period) Span {
+	first := p - p%plan.SpanPeriods()
+	return Span{subregion, first, first + plan.SpanPeriods() - 1}
+}
+
+// Times returns when the span begins, and when the next one does.
+func (s Span) Times(plan *roster.Plan) (from, until roster.Time) {
+	return plan.PeriodStart(s.First), plan.PeriodStart(s.Last + 1)
+}
+
+// ID names a segment by its content.
+type ID struct {
+	Span
+	Hash signedlog.Hash
+}
+
+// IDOf returns the id of one of the span's segments.
+func (s Span) IDOf(signed []byte) ID { return ID{s, sha256.Sum256(signed)} }
+
+// Compare orders ids by time, then subregion.
+func Compare(a, b ID) int {
+	return cmp.Or(cmp.Compare(a.Last, b.Last), cmp.Compare(a.Subregion, b.Subregion), bytes.Compare(a.Hash[:], b.Hash[:]))
+}
+
+// Names reports whether these are the segment's very bytes.
+func (id ID) Names(signed []byte) bool { return sha256.Sum256(signed) == id.Hash }
+
+// Segment is some of what is known of a span.
+type Segment struct {
+	Span
+	// Readings pack best when each sensor's are together, in order of time.
+	Readings Readings
+	Notes    []Note `cbor:",omitempty"`
+	// Conflicts are the slots of which a sensor gave more than one version.
+	Conflicts []roster.Slot `cbor:",omitempty"`
+	// Replies has what storage nodes signed for each Denial in the notes.
+	Replies []Replies `cbor:",omitempty"`
+	// Batches are originals that a gap or an alarm rests on, from the subregion's log.
+	// A segment that has any has nothing else.
+	Batches []codec.Signed `cbor:",omitempty"`
+}
+
+// Note is a reading that is missing or was withheld.
+type Note struct {
+	Slot      roster.Slot       `cbor:"1,keyasint"`
+	Band      roster.Band       `cbor:"2,keyasint"`
+	Witnesses []roster.SensorID `cbor:"3,keyasint,omitempty"`
+	Denial    *Denial           `cbor:"4,keyasint,omitempty"`
+	// Proof is the office batch that proves it withheld, with this Value.
+	Proof *signedlog.Head `cbor:"5,keyasint,omitempty"`
+	Value roster.Value    `cbor:"6,keyasint,omitempty"`
+}
+
+// Denial names a challenge that primary and backup answered without the reading.
+type Denial struct {
+	// Period is that of the challenge's newest slot, so that its replies expire last.
+	Period roster.Period
+	ID     uint64
+}
+
+// Replies are the statements behind a Denial, the primary's first.
+type Replies struct {
+	Denial     Denial
+	Statements []codec.Signed
+}
+
+// Seal signs the segment.
+func (s *Segment) Seal(key ed25519.PrivateKey) (ID, codec.Signed) {
+	signed := codec.Sign(key, kind, s)
+	return s.IDOf(signed), signed
+}
+
+// Open decodes a segment and checks that the Authority signed it.
+func Open(signed codec.Signed, public *keys.Public) (*Segment, error) {
+	if !signed.By(public.Authority) {
+		return nil, codec.ErrSignature
+	}
+	return Decode(signed)
+}
+
+// Decode is Open for bytes that a trusted ID names.
+func Decode(signed codec.Signed) (*Segment, error) {
+	if len(signed) <= ed25519.SignatureSize || signed[0] != kind {
+		return nil, codec.ErrSignature
+	}
+	s := new(Segment)
+	if err := codec.DecodeOwn(signed[1:len(signed)-ed25519.SignatureSize], s); err != nil {
+		return nil, fmt.Errorf("a segment cannot be read: %w", err)
+	}
+	return s, nil
+}

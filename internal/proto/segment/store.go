@@ -1,0 +1,58 @@
+package segment
+
+import (
+	"encoding/binary"
+
+	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/proto/codec"
+	"example.com/levee/internal/proto/roster"
+)
+
+// Tables on disk. Every key is a table, a subregion, a span's last period and a hash.
+const (
+	tableSigned = 'S' // the signed segment
+	tableListed = 's' // nothing, so that listing reads little
+)
+
+// Store is one node's segments. It is safe for concurrent use.
+type Store struct{ Disk disk.Disk }
+
+// SpanKey begins the keys, in some table, of a subregion's span that ends with a period.
+func SpanKey(table byte, subregion int, last roster.Period) []byte {
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint16([]byte{table}, uint16(subregion)), uint32(max(0, last)))
+}
+
+// Key returns the segment's key in some table.
+func (id ID) Key(table byte) []byte {
+	return append(SpanKey(table, id.Subregion, id.Last), id.Hash[:]...)
+}
+
+// Put writes a segment. It does not sync.
+func (s Store) Put(id ID, signed codec.Signed) {
+	s.Disk.Write(disk.Change{Key: id.Key(tableSigned), Value: signed}, disk.Change{Key: id.Key(tableListed), Value: []byte{}})
+}
+
+// Has reports whether something is kept under the id.
+func (s Store) Has(id ID) bool { return s.Disk.Get(id.Key(tableListed)) != nil }
+
+// Get returns what is kept under the id, unchecked, or nil.
+func (s Store) Get(id ID) codec.Signed { return s.Disk.Get(id.Key(tableSigned)) }
+
+// In returns the ids of a span's segments.
+func (s Store) In(span Span) (ids []ID) {
+	first := SpanKey(tableListed, span.Subregion, span.Last)
+	s.Disk.Scan(first, disk.End(first), func(key, _ []byte) bool {
+		id := ID{Span: span}
+		copy(id.Hash[:], key[len(first):])
+		ids = append(ids, id)
+		return true
+	})
+	return ids
+}
+
+// Expire deletes a subregion's segments that ended before a period.
+func (s Store) Expire(subregion int, floor roster.Period) {
+	for _, table := range [...]byte{tableListed, tableSigned} {
+		disk.Clear(s.Disk, SpanKey(table, subregion, 0), SpanKey(table, subregion, floor))
+	}
+}

@@ -1,0 +1,126 @@
+// Package signedlog keeps signed logs. A log is a grow-only set of batches, in
+// one hash chain for each start of its writer. No start rewrites another's
+// chain, and a cheat's rival branches are all kept, so two copies of a log
+// merge by union, and recovery is only copying.
+// Primaries, backups and the control center all keep their copies with this code.
+package signedlog
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"slices"
+
+	"example.com/levee/internal/proto/codec"
+	"example.com/levee/internal/proto/keys"
+)
+
+// The kinds of signed statement. A new format takes a new number.
+const (
+	kindBatch byte = iota + 1
+	kindStatement
+	kindHorizon
+)
+
+// Log names one of a subregion's two logs.
+type Log struct {
+	_         struct{} `cbor:",toarray"`
+	Subregion int
+	// Office marks the control center's records about the subregion, signed
+	// by the Authority. The other log holds what the primary heard.
+	Office bool
+}
+
+// writerKeys returns the keys that have signed the log, the present one last. One that is not known is nil.
+func (l Log) writerKeys(public *keys.Public) []ed25519.PublicKey {
+	if l.Office {
+		return []ed25519.PublicKey{public.Authority}
+	}
+	return public.Of(l.Subregion)
+}
+
+// Incarnation is the random id of one start of a node.
+type Incarnation uint64
+
+// Hash is the SHA-256 of a signed batch.
+type Hash [sha256.Size]byte
+
+// Contents is what a batch's writer signs.
+type Contents struct {
+	_   struct{} `cbor:",toarray"`
+	Log Log
+	// Parent is the batch before this one: Seq 0 at the start of a chain.
+	Parent Head
+	// Entries are sealed reports, or records in an office log.
+	Entries [][]byte
+}
+
+// Batch is a signed step of a log. It is immutable.
+type Batch struct {
+	Contents
+	Signed codec.Signed
+	Head   Head
+	// signer is the key last seen to have signed it; this spares simulated
+	// nodes that share the batch from checking it again.
+	signer ed25519.PublicKey
+}
+
+// Seal signs a new batch.
+func Seal(key ed25519.PrivateKey, c Contents) *Batch {
+	b := newBatch(c, codec.Sign(key, kindBatch, &c))
+	b.signer = ed25519.PublicKey(key[ed25519.SeedSize:])
+	return b
+}
+
+func newBatch(c Contents, signed codec.Signed) *Batch {
+	return &Batch{Contents: c, Signed: signed,
+		Head: Head{Incarnation: c.Parent.Incarnation, Seq: c.Parent.Seq + 1, Hash: sha256.Sum256(signed)}}
+}
+
+// ParseBatch decodes a batch without checking its signature.
+func ParseBatch(signed codec.Signed) (*Batch, error) {
+	var c Contents
+	if err := signed.Peek(kindBatch, &c); err != nil {
+		return nil, err
+	}
+	return newBatch(c, signed), nil
+}
+
+// Genuine reports whether the log's writer signed the batch, with any key that it has had.
+func (b *Batch) Genuine(public *keys.Public) bool {
+	all := b.Log.writerKeys(public)
+	if b.signer != nil && slices.ContainsFunc(all, func(key ed25519.PublicKey) bool { return key.Equal(b.signer) }) {
+		return true
+	}
+	for _, key := range slices.Backward(all) {
+		if b.Signed.By(key) {
+			b.signer = key
+			return true
+		}
+	}
+	return false
+}
+
+// Superseded reports whether the batch is signed with a key that its writer no
+// longer has. Whoever stole that key can sign more, with any number and date.
+func (b *Batch) Superseded(public *keys.Public) bool {
+	all := b.Log.writerKeys(public)
+	return len(all) > 1 && b.Genuine(public) && !b.signer.Equal(all[len(all)-1])
+}
+
+// MarshalBinary returns the signed bytes, which are a batch's form on the wire.
+func (b *Batch) MarshalBinary() ([]byte, error) { return b.Signed, nil }
+
+// UnmarshalCBOR is ParseBatch for the message decoder. UnmarshalBinary would not
+// do: the decoder calls that only for a byte string, and fills the fields from an
+// array, so a peer could send contents of its own beside a genuine signature.
+func (b *Batch) UnmarshalCBOR(item []byte) error {
+	var signed codec.Signed
+	if err := codec.Decode(item, &signed); err != nil {
+		return err
+	}
+	parsed, err := ParseBatch(signed)
+	if err == nil {
+		*b = *parsed
+	}
+	return err
+}

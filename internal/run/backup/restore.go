@@ -1,0 +1,46 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+
+	"example.com/levee/internal/run/cluster"
+)
+
+// Restore checks a backup, and makes its network in an empty directory.
+func Restore(ctx context.Context, from, path string) (*Contents, *cluster.Directory, error) {
+	contents, err := check(from)
+	if err != nil {
+		return nil, nil, err
+	}
+	plan, err := cluster.Open(filepath.Join(from, planDir))
+	if err != nil {
+		return nil, nil, err
+	}
+	d, err := plan.Restore(ctx, path, func(shard int, dir string) error {
+		if err := os.MkdirAll(dir, 0o700); err != nil {
+			return err
+		}
+		for name := range contents.Files {
+			if filepath.Dir(name) != shardDir(shard) {
+				continue
+			}
+			if err := errors.Join(ctx.Err(), copyFile(filepath.Join(from, name), filepath.Join(dir, filepath.Base(name)))); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return contents, d, err
+}
+
+func copyFile(from, to string) error {
+	file, err := os.Open(from)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return create(to, file)
+}

@@ -1,0 +1,114 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/world/fault"
+	"example.com/levee/internal/world/scenario"
+	"example.com/levee/internal/world/truth"
+)
+
+// faultTimeout bounds the wait for a process to start or to obey.
+const faultTimeout = time.Minute
+
+func wallClock() roster.Time { return roster.TimeOf(time.Now()) }
+
+func (c *Cluster) newMember(who message.Addr) *member {
+	m := &member{who: who}
+	m.faults = fault.Process{Who: who, Serves: c.dir.Stretch(who), Machine: machine{c, m}, Now: wallClock}
+	return m
+}
+
+// CheckFault reports why a fault makes no sense in this cluster.
+func (d *Directory) CheckFault(f scenario.Fault) error {
+	if f.What == scenario.Rekey {
+		return errors.New("only the simulator takes rekey as a fault: on real processes, use 'levee rekey'")
+	}
+	return f.CheckAmong(d.Plan, d.Count(f.Who.Role))
+}
+
+// CheckCommand is CheckFault for one that is given outside the scenario.
+func (d *Directory) CheckCommand(f scenario.Fault) error {
+	if f.IsOrder() {
+		return fmt.Errorf("%s is an operator's order, not a fault: use 'levee sensors %[1]s'", f.What)
+	}
+	return d.CheckFault(f)
+}
+
+// struckBy returns the processes that a fault is given to, unless it strikes the whole cluster.
+func (l Layout) struckBy(f scenario.Fault) []message.Addr {
+	if !f.Who.InField() {
+		return []message.Addr{f.Who.Process()}
+	}
+	var runners []message.Addr
+	for _, id := range f.Victims(l.Plan) {
+		runners = append(runners, l.runnerOf(id))
+	}
+	return slices.Compact(runners)
+}
+
+// Apply does a fault to this machine's processes or sensors, and returns once
+// it has taken effect.
+func (c *Cluster) Apply(f scenario.Fault) error {
+	if err := c.dir.CheckCommand(f); err != nil {
+		return err
+	}
+	targets, err := c.targets(f)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(c.ctx, faultTimeout)
+	defer cancel()
+	var group errgroup.Group
+	for _, m := range targets {
+		group.Go(func() error {
+			m.mu.Lock()
+			defer m.mu.Unlock()
+			if f.Who.InField() {
+				return c.strikeSensors(ctx, m, f)
+			}
+			return m.faults.Suffer(ctx, f)
+		})
+	}
+	err = errors.Join(group.Wait(), c.publish())
+	if err == nil {
+		c.notify("%s", f)
+	}
+	return err
+}
+
+func (c *Cluster) targets(f scenario.Fault) (targets []*member, _ error) {
+	if f.Who.Role == scenario.Cluster {
+		return c.members, nil
+	}
+	for _, who := range c.dir.struckBy(f) {
+		m := c.member(who)
+		if m == nil {
+			return nil, fmt.Errorf("%s runs on %s: give the command there", f.Who, c.dir.HostOf(who))
+		}
+		targets = append(targets, m)
+	}
+	return targets, nil
+}
+
+// recordStart gives the members the truth log, and ends whatever faults the
+// last run left open on this machine.
+func (c *Cluster) recordStart() {
+	if c.options.Host == "" {
+		c.truth.Record(truth.Event{Event: truth.Repair, Who: truth.Cluster, At: wallClock().Stamp()})
+	}
+	for _, m := range c.members {
+		m.faults.Truth = c.truth
+		if c.options.Host != "" {
+			m.faults.Reset()
+		}
+	}
+}

@@ -1,0 +1,111 @@
+package cluster
+
+import (
+	"bytes"
+	"context"
+	"crypto/subtle"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"example.com/levee/internal/platform/sockets"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/world/scenario"
+)
+
+const (
+	maxFaultRequest = 4 << 10
+	maxFaultCallers = 128
+)
+
+// serveFaults takes faults on loopback, from whoever can read cluster.json.
+func (c *Cluster) serveFaults() (url string, err error) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return "", err
+	}
+	mux := http.NewServeMux()
+	mux.HandleFunc("POST /faults", func(w http.ResponseWriter, r *http.Request) {
+		if subtle.ConstantTimeCompare([]byte(r.Header.Get("Authorization")), []byte("Bearer "+c.info.SupervisorToken)) != 1 {
+			http.Error(w, "the supervisor refused the token in cluster.json", http.StatusUnauthorized)
+			return
+		}
+		var f scenario.Fault
+		err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxFaultRequest)).Decode(&f)
+		if err == nil {
+			err = c.Apply(f)
+		}
+		if err != nil {
+			http.Error(w, err.Error(), http.StatusUnprocessableEntity)
+		}
+	})
+	server := &http.Server{Handler: mux, ReadTimeout: 5 * time.Second, ConnState: sockets.NewTable(maxFaultCallers).Track}
+	c.background.Go(func() { _ = server.Serve(listener) }) // ends with the next line
+	context.AfterFunc(c.ctx, func() { _ = server.Close() })
+	return "http://" + listener.Addr().String(), nil
+}
+
+// RestartIfHere restarts a process if it runs from dir, or from a share that is kept in dir.
+func RestartIfHere(ctx context.Context, dir string, who message.Addr) (restarted bool, err error) {
+	d, err := Open(dir)
+	if err != nil {
+		return false, err
+	}
+	info, err := ReadInfo(d.homeOf(who))
+	runs := func(p ProcessInfo) bool { return p.Role == who.Role && p.Index == who.Index && p.PID != 0 }
+	if err != nil || !slices.ContainsFunc(info.Processes, runs) {
+		return false, nil //nolint:nilerr // no supervisor runs here
+	}
+	err = Inject(ctx, d.homeOf(who), scenario.Fault{What: scenario.Restart, Who: scenario.Target{Role: who.Role, Index: who.Index}})
+	if errors.Is(err, syscall.ECONNREFUSED) {
+		return false, nil // its cluster.json was left by a crash
+	}
+	return err == nil, err
+}
+
+// Inject has the supervisor of the cluster in dir apply a fault.
+func Inject(ctx context.Context, dir string, f scenario.Fault) error {
+	if d, err := Open(dir); err == nil && len(d.Hosts()) > 0 && d.manifest.Share == "" {
+		if f.Who.Role == scenario.Cluster {
+			return fmt.Errorf("%s is no process: name one, or give the command in one machine's share", f.Who)
+		}
+		if err := d.CheckCommand(f); err != nil {
+			return err
+		}
+		host := d.HostOf(d.struckBy(f)[0])
+		if _, err := ReadInfo(d.SharePath(host)); err != nil {
+			return fmt.Errorf("%s runs on %s: give the command there", f.Who, host)
+		}
+		dir = d.SharePath(host)
+	}
+	info, err := ReadInfo(dir)
+	if err != nil {
+		return err
+	}
+	body, err := json.Marshal(f)
+	if err != nil {
+		return err
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, info.Supervisor+"/faults", bytes.NewReader(body))
+	if err != nil {
+		return err
+	}
+	request.Header.Set("Authorization", "Bearer "+info.SupervisorToken)
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return fmt.Errorf("the 'levee up' of %s does not answer: %w", dir, err)
+	}
+	defer func() { _ = response.Body.Close() }()
+	refusal, err := io.ReadAll(io.LimitReader(response.Body, maxFaultRequest))
+	if err == nil && response.StatusCode != http.StatusOK {
+		err = errors.New(strings.TrimSpace(string(refusal)))
+	}
+	return err
+}

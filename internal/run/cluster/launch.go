@@ -1,0 +1,107 @@
+package cluster
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"strconv"
+	"time"
+
+	"example.com/levee/internal/proto/keys"
+	"example.com/levee/internal/proto/message"
+)
+
+// rebuildEvery is how often a member may be restarted for a damaged store. One
+// that finds damage again so soon has a failing disk, and would only fill it.
+const rebuildEvery = 10 * time.Minute
+
+// launch starts a member that is not running. The caller holds m.mu.
+func (c *Cluster) launch(ctx context.Context, m *member) error {
+	m.child, m.failure = nil, nil
+	err := c.launchOnce(ctx, m)
+	if err != nil && c.grantRebuild(m) {
+		err = c.launchOnce(ctx, m)
+	}
+	return err
+}
+
+// grantRebuild reports whether to restart a member that has exited for a damaged store.
+func (c *Cluster) grantRebuild(m *member) bool {
+	if m.child == nil || m.child.running() || !m.child.lastWords.Damaged || time.Since(m.rebuilt) < rebuildEvery {
+		return false
+	}
+	m.rebuilt = time.Now()
+	return true
+}
+
+// lightSleeperSlack is how late the timers of a process that wakes often, and does little, may ring.
+// Go's monitor thread polls every 20 µs after each wake-up, which took a quarter of a storage node's CPU.
+const lightSleeperSlack = 500 * time.Microsecond
+
+func (c *Cluster) launchOnce(ctx context.Context, m *member) (err error) {
+	if err := cmp.Or(ctx.Err(), c.ctx.Err()); err != nil {
+		return err
+	}
+	cmd := exec.Command(c.options.Executable, "run", string(m.who.Role), strconv.Itoa(m.who.Index), "--dir", c.dir.Path)
+	launch := Launch{Record: c.options.Record, Troubles: m.faults.Troubles()}
+	var slack time.Duration
+	if m.who.Role != message.Control { // the others work under one lock, and idle threads would only spin
+		cmd.Env = append(os.Environ(), "GOMAXPROCS=1")
+		slack = lightSleeperSlack
+	}
+	switch m.who.Role {
+	case message.Storage:
+		launch.Backhaul = c.scenario.Deployment.Backhaul.Links(c.scenario.Layout.Subregions)[m.who.Index]
+	case message.Radio:
+		if launch.Record && c.options.Host == "" {
+			launch.Observer = new(keys.Authority)
+			*launch.Observer, err = c.dir.Authority()
+		}
+	case message.Control:
+		launch.Controls, launch.CA, launch.API = c.info.Control, c.info.CA, c.api.identity
+		launch.Webhook = cmp.Or(c.options.Webhook, c.scenario.Deployment.Webhook)
+		var listener *os.File
+		if listener, err = c.api.take(m.who.Index); err == nil {
+			cmd.ExtraFiles = []*os.File{listener}
+			defer func() { _ = listener.Close() }()
+		}
+	}
+	if err == nil {
+		m.child, err = spawn(cmd, c.dir.fileOf(m.who, logFile), launch, slack,
+			func(notice string) { c.notify("%s %s", m.who, notice) }, func(gone *child) { c.exited(m, gone) })
+	}
+	if err == nil {
+		m.pid.Store(int64(cmd.Process.Pid))
+		err = m.child.awaitStart(ctx)
+	}
+	if err != nil {
+		return fmt.Errorf("%s did not start: %w", m.who, err)
+	}
+	return nil
+}
+
+// exited notes a death that the supervisor did not cause. It restarts only a
+// process that has stopped to rebuild its store.
+func (c *Cluster) exited(m *member, gone *child) {
+	if gone.expected.Load() {
+		return
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.child != gone || gone.expected.Load() || c.ctx.Err() != nil {
+		return
+	}
+	err := fmt.Errorf("%s has stopped (%s)", m.who, gone.epitaph())
+	if c.grantRebuild(m) {
+		m.faults.Died()
+		err = m.faults.Revive(c.ctx)
+	}
+	if err != nil && c.ctx.Err() == nil {
+		c.mourn(m, err)
+	}
+	if err := c.publish(); err != nil {
+		c.notify("%v", err)
+	}
+}

@@ -1,0 +1,274 @@
+package cluster
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"os"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"example.com/levee/internal/platform/backhaul"
+	"example.com/levee/internal/platform/disk/pebbledisk"
+	"example.com/levee/internal/platform/transport"
+	"example.com/levee/internal/proto/keys"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/revision"
+	"example.com/levee/internal/world/fault"
+	"example.com/levee/internal/world/scenario"
+	"example.com/levee/internal/world/truth"
+)
+
+// A supervisor and its child exchange JSON lines. The child reads a Launch and
+// then orders from its standard input, and exits when that ends. It writes
+// signs to its standard output.
+
+// Launch is what a process is told beyond its directory.
+type Launch struct {
+	Record bool
+	// Observer lets a radio that records tell real readings from forged ones.
+	Observer *keys.Authority `json:",omitempty"`
+	Backhaul backhaul.Link
+	Troubles fault.Troubles
+
+	// Controls has every control process's URL. A control process finds its
+	// listener at apiDescriptor.
+	Controls []string            `json:",omitempty"`
+	CA       string              `json:",omitempty"`
+	API      *transport.Identity `json:",omitempty"`
+	Webhook  string              `json:",omitempty"`
+}
+
+const apiDescriptor = 3
+
+type order struct {
+	ID       uint64
+	Troubles fault.Troubles
+	// Snapshot is a directory to copy the process's store into.
+	Snapshot string `json:",omitempty"`
+	// Field is a fault for the process's sensors.
+	Field *scenario.Fault `json:",omitempty"`
+}
+
+type sign struct {
+	// Started means that the process runs, Ready that it can do its work.
+	Started, Ready bool   `json:",omitempty"`
+	Done           uint64 `json:",omitempty"`
+	Error          string `json:",omitempty"`
+	// Notice is news for the operator, which follows the process's name.
+	Notice    string     `json:",omitempty"`
+	LastWords *lastWords `json:",omitempty"`
+}
+
+// lastWords do not go by way of the log, which a full disk would lose.
+type lastWords struct {
+	Cause string
+	// Damaged asks for a restart, which rebuilds the store.
+	Damaged bool
+}
+
+// Process is a supervised process as it sees itself.
+type Process struct {
+	*Directory
+	Self message.Addr
+	Keys Keys
+	// Revisions is nil for radio and sensors processes.
+	Revisions *revision.Book
+	Launch    Launch
+	Log       *slog.Logger
+
+	orders   *json.Decoder
+	troubles atomic.Pointer[fault.Troubles]
+	links    *transport.Links
+	truth    *truth.Writer
+
+	mu    sync.Mutex
+	signs *json.Encoder
+}
+
+// Be makes this program one process of the cluster in dir: it reads what the
+// supervisor has prepared, calls run, and tells the supervisor of any failure.
+func Be(dir string, self message.Addr, orders io.Reader, signs io.Writer, log *slog.Logger, run func(*Process) error) error {
+	p := &Process{Self: self, Log: log, orders: json.NewDecoder(orders), signs: json.NewEncoder(signs)}
+	if err := p.orders.Decode(&p.Launch); err != nil {
+		return fmt.Errorf("no orders from a supervisor: %w", err)
+	}
+	p.troubles.Store(&p.Launch.Troubles)
+	var err error
+	if p.Directory, err = Open(dir); err == nil {
+		p.Keys, err = p.readKeys(self)
+	}
+	if err == nil {
+		err = p.openRevisions()
+	}
+	if err == nil {
+		err = run(p)
+	}
+	if err != nil {
+		p.sayLastWords(err)
+	}
+	return err
+}
+
+// Abort ends the process at once, from any goroutine.
+func (p *Process) Abort(cause error) {
+	p.sayLastWords(cause)
+	p.Log.Error("stopping", "error", cause)
+	os.Exit(1)
+}
+
+func (p *Process) sayLastWords(cause error) {
+	text, _, _ := strings.Cut(cause.Error(), "\n")
+	if errors.Is(cause, syscall.ENOSPC) || errors.Is(cause, syscall.EDQUOT) {
+		text = "its disk is full, so free some space first: " + text
+	}
+	p.say(sign{LastWords: &lastWords{text, errors.Is(cause, pebbledisk.ErrDamaged)}})
+}
+
+// Notify has the supervisor tell the operator what the process has done.
+func (p *Process) Notify(format string, args ...any) {
+	p.say(sign{Notice: fmt.Sprintf(format, args...)})
+}
+
+// DataDir returns where the process keeps its store.
+func (p *Process) DataDir() string { return p.fileOf(p.Self, dataDir) }
+
+// Troubles returns the faults in force.
+func (p *Process) Troubles() fault.Troubles { return *p.troubles.Load() }
+
+// Truth opens the process's truth log: nil if none is kept.
+func (p *Process) Truth() (truth.Sink, error) {
+	if !p.Launch.Record {
+		return nil, nil
+	}
+	var err error
+	p.truth, err = truth.Create(p.TruthDir(), fmt.Sprintf("%s-%d", p.Self.Role, p.Self.Index))
+	return p.truth, err
+}
+
+// APIListener returns a control process's listener.
+func (p *Process) APIListener() (net.Listener, error) {
+	file := os.NewFile(apiDescriptor, "API listener")
+	listener, err := net.FileListener(file)
+	return listener, errors.Join(err, file.Close())
+}
+
+// Links prepares the process's links, and listens if the handler takes calls.
+func (p *Process) Links(h transport.Handler) (_ *transport.Links, err error) {
+	o := transport.Options{Handler: h, Identity: p.Keys.Identity, Resolve: p.Resolve, Backhaul: p.Launch.Backhaul, Log: p.Log}
+	if h.Accept != nil {
+		if o.Listener, err = p.listen(); err != nil {
+			return nil, err
+		}
+	}
+	if p.links, err = transport.New(o); err != nil {
+		return nil, err
+	}
+	p.impair()
+	p.refuseOldCertificates()
+	return p.links, nil
+}
+
+func (p *Process) listen() (net.Listener, error) {
+	if len(p.Hosts()) > 0 {
+		return net.Listen("tcp", bindAddress(p.address(p.Self)))
+	}
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return nil, err
+	}
+	return listener, writeFile(p.fileOf(p.Self, addressFile), []byte(listener.Addr().String()))
+}
+
+// bindAddress keeps a loopback address, and opens any other on all interfaces:
+// a machine often knows itself by another address than its peers do.
+func bindAddress(address string) string {
+	host, port, _ := net.SplitHostPort(address)
+	if isLoopback(host) {
+		return address
+	}
+	return net.JoinHostPort("", port)
+}
+
+func isLoopback(host string) bool { return host == "localhost" || net.ParseIP(host).IsLoopback() }
+
+func (p *Process) impair() {
+	byRole := map[message.Role]transport.Conditions{}
+	for _, role := range []message.Role{message.Control, message.Storage} {
+		byRole[role] = transport.Conditions{Mute: p.Troubles().Cut(role, scenario.Outbound), Deaf: p.Troubles().Cut(role, scenario.Inbound)}
+	}
+	p.links.Impair(func(who message.Addr) transport.Conditions { return byRole[who.Role] })
+}
+
+// Hooks let a process follow its orders. Each may be nil.
+type Hooks struct {
+	// Troubled is called at the start, and when Troubles has changed.
+	Troubled func()
+	Snapshot func(dir string) error
+	// Strike does a fault to sensors in the field.
+	Strike func(scenario.Fault)
+	// AwaitReady returns once the process can do its work.
+	AwaitReady func(context.Context)
+}
+
+// Serve runs the process's work, and follows orders, until either ends. It
+// does not wait for the work to wind down: a process must survive a crash at
+// any point, so it has nothing to save.
+func (p *Process) Serve(ctx context.Context, hooks Hooks, work func(context.Context) error) error {
+	if hooks.Troubled != nil {
+		hooks.Troubled()
+	}
+	ended := make(chan error, 2)
+	p.say(sign{Started: true})
+	go func() { ended <- work(ctx) }()
+	go func() {
+		for o := new(order); p.orders.Decode(o) == nil; o = new(order) {
+			p.say(p.follow(o, hooks))
+		}
+		ended <- nil
+	}()
+	go func() {
+		if hooks.AwaitReady != nil {
+			hooks.AwaitReady(ctx)
+		}
+		p.say(sign{Ready: true})
+	}()
+	var err error
+	select {
+	case <-ctx.Done():
+	case err = <-ended:
+	}
+	if p.truth != nil {
+		err = errors.Join(err, p.truth.Close())
+	}
+	return err
+}
+
+func (p *Process) follow(o *order, hooks Hooks) sign {
+	p.troubles.Store(&o.Troubles)
+	p.impair()
+	if hooks.Troubled != nil {
+		hooks.Troubled()
+	}
+	if o.Field != nil {
+		hooks.Strike(*o.Field)
+	}
+	if o.Snapshot != "" {
+		if err := hooks.Snapshot(o.Snapshot); err != nil {
+			return sign{Done: o.ID, Error: err.Error()}
+		}
+	}
+	return sign{Done: o.ID}
+}
+
+func (p *Process) say(s sign) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	_ = p.signs.Encode(s) // without a supervisor the orders end too
+}

@@ -1,0 +1,85 @@
+package cluster
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"reflect"
+	"time"
+
+	"example.com/levee/internal/proto/message"
+)
+
+// Info returns what cluster.json says.
+func (c *Cluster) Info() Info {
+	info := c.info
+	if access := c.readAccess(); access != nil {
+		info.Token, info.ViewerToken, info.Generations = access.Token, access.ViewerToken, access.Generations
+	}
+	info.Processes = make([]ProcessInfo, len(c.members))
+	for i, m := range c.members {
+		info.Processes[i] = ProcessInfo{m.who.Role, m.who.Index, int(m.pid.Load()), processDir(m.who)}
+	}
+	return info
+}
+
+// readAccess returns the tokens as they are on disk now, since a rotation rewrites them.
+func (c *Cluster) readAccess() *Access {
+	if o, err := c.dir.operator(); err == nil {
+		return &o.Access
+	}
+	for _, m := range c.members {
+		if m.who.Role == message.Control {
+			if k, err := c.dir.readKeys(m.who); err == nil {
+				return k.Access
+			}
+		}
+	}
+	return nil
+}
+
+func (c *Cluster) isPublished() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.published
+}
+
+func (c *Cluster) publish() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.published {
+		return nil
+	}
+	return writeJSON(c.dir.file(infoFile), c.Info())
+}
+
+func (c *Cluster) unpublish() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.published {
+		return nil
+	}
+	c.published = false
+	if err := os.Remove(c.dir.file(infoFile)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// keepPublished writes cluster.json again if it is gone or damaged, or if a
+// full disk kept it from being updated. Every command finds the cluster by it.
+func (c *Cluster) keepPublished() {
+	for {
+		select {
+		case <-c.ctx.Done():
+			return
+		case <-time.After(5 * time.Second):
+		}
+		if _, err := os.Stat(c.dir.Path); err != nil {
+			continue
+		}
+		if found, err := ReadInfo(c.dir.Path); err != nil || !reflect.DeepEqual(*found, c.Info()) {
+			_ = c.publish() // or at the next turn
+		}
+	}
+}

@@ -1,0 +1,37 @@
+package cluster
+
+import (
+	"context"
+	"log/slog"
+	"net"
+
+	"example.com/levee/internal/platform/transport"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/world/radiohost"
+)
+
+// Radios returns how the levee is divided among radio processes.
+func (l Layout) Radios() radiohost.Layout {
+	return radiohost.Layout{Plan: l.Plan, StretchSize: l.RadioSize}
+}
+
+// RadioDialer reaches the radio processes over a process's links.
+func RadioDialer(links *transport.Links) radiohost.Dial {
+	return func(ctx context.Context, stretch int) (net.Conn, error) {
+		return links.DialStream(ctx, message.Addr{Role: message.Radio, Index: stretch})
+	}
+}
+
+// RadioClient reads the meters and maps of the running cluster's radios.
+func (d *Directory) RadioClient() (radiohost.Client, error) {
+	o, err := d.operator()
+	if err != nil {
+		return radiohost.Client{}, err
+	}
+	id, err := o.CA.Issue(message.Addr{Role: message.Operator})
+	if err != nil {
+		return radiohost.Client{}, err
+	}
+	links, err := transport.New(transport.Options{Identity: id, Resolve: d.Resolve, Log: slog.New(slog.DiscardHandler)})
+	return radiohost.Client{Layout: d.Radios(), Dial: RadioDialer(links)}, err
+}

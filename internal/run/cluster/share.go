@@ -1,0 +1,197 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/world/scenario"
+)
+
+// SharePath returns where a machine's share is put by default.
+func (d *Directory) SharePath(host string) string { return filepath.Join(d.Path, sharesDir, host) }
+
+func (d *Directory) checkHost(host string) error {
+	switch {
+	case len(d.Hosts()) == 0:
+		return fmt.Errorf("%s was made for one machine, so it has no host %q", d.Path, host)
+	case !slices.ContainsFunc(d.Hosts(), func(h Host) bool { return h.Name == host }):
+		return fmt.Errorf("the network in %s has no host %q", d.Path, host)
+	}
+	return nil
+}
+
+// findShare takes a machine's share, or the directory that holds all shares.
+func findShare(dir, host string) (string, error) {
+	d, err := Open(dir)
+	switch {
+	case err != nil:
+		return "", err
+	case d.manifest.Share == host:
+		return dir, nil
+	case d.manifest.Share != "":
+		return "", fmt.Errorf("%s is the share of %s, not of %s", dir, d.manifest.Share, host)
+	}
+	if err := d.checkHost(host); err != nil {
+		return "", err
+	}
+	if _, err := os.Stat(d.SharePath(host)); err != nil {
+		return "", fmt.Errorf("%s has no share for %s: make it with 'levee init --host %[2]s'", dir, host)
+	}
+	return d.SharePath(host), nil
+}
+
+// WriteShare makes a directory with all that one machine needs, and no other
+// machine's secrets. It can be made again for a machine that was lost.
+func (d *Directory) WriteShare(host, path string) error {
+	w, err := d.newShareWriter()
+	if err = errors.Join(err, d.checkHost(host)); err != nil {
+		return err
+	}
+	share, err := w.write(host, path)
+	if err != nil {
+		return err
+	}
+	return share.commit()
+}
+
+// WriteShares makes every machine's share of a new network. If that fails or
+// ctx ends, it removes the network, so that the same command can be given again.
+func (d *Directory) WriteShares(ctx context.Context) (err error) {
+	var made []string
+	defer func() {
+		if err != nil {
+			err = errors.Join(err, d.remove(made))
+		}
+	}()
+	w, err := d.newShareWriter()
+	if err != nil {
+		return err
+	}
+	for _, h := range d.Hosts() {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		path := d.SharePath(h.Name)
+		if _, err := os.Stat(path); err != nil {
+			made = append(made, path)
+		}
+		share, err := w.write(h.Name, path)
+		if err != nil {
+			return err
+		}
+		if err := writeChecked(share.file(manifestFile), share.manifest); err != nil {
+			return err
+		}
+	}
+	return syncFilesystem(d.Path)
+}
+
+// remove undoes Create for several machines.
+func (d *Directory) remove(shares []string) (err error) {
+	for _, name := range []string{manifestFile, scenarioFile, infoFile, publicFile, authorityFile, operatorFile} {
+		err = errors.Join(err, os.RemoveAll(d.file(name)), os.RemoveAll(d.file(name+checksumSuffix)))
+	}
+	for _, share := range shares {
+		err = errors.Join(err, os.RemoveAll(share))
+	}
+	return err
+}
+
+// shareWriter holds what is read or worked out once for all shares.
+type shareWriter struct {
+	*Directory
+	issuer    issuer
+	scenario  *scenario.Scenario
+	processes map[string][]message.Addr
+	// places has each machine with its place among those of each of its roles.
+	places map[string]Host
+}
+
+func (d *Directory) newShareWriter() (w shareWriter, err error) {
+	w = shareWriter{Directory: d, processes: d.ByHost(), places: map[string]Host{}}
+	for role, hosts := range d.hosts {
+		for place, h := range hosts {
+			if _, seen := w.places[h.Name]; !seen {
+				h.Places = map[message.Role]int{}
+				w.places[h.Name] = h
+			}
+			w.places[h.Name].Places[role] = place
+		}
+	}
+	if w.issuer, err = d.issuer(); err != nil {
+		return w, err
+	}
+	w.scenario, err = d.Scenario()
+	return w, err
+}
+
+// write makes all of a share but its manifest.
+func (w shareWriter) write(host, path string) (*Directory, error) {
+	if err := requireUnused(path); err != nil {
+		return nil, err
+	}
+	processes, sc := w.processes[host], w.scenario
+	if !slices.ContainsFunc(processes, func(who message.Addr) bool { return who.Role == message.Control }) {
+		sc = sc.WithoutSecrets()
+	}
+	text, err := sc.YAML()
+	if err != nil {
+		return nil, err
+	}
+	share := *w.Directory
+	share.Path, share.manifest.Share = path, host
+	share.manifest.Hosts, share.manifest.HostCounts = w.knownTo(host), map[message.Role]int{}
+	for role, hosts := range w.hosts {
+		share.manifest.HostCounts[role] = len(hosts)
+	}
+	return &share, errors.Join(share.writeKeys(w.issuer, processes), writeFile(share.file(scenarioFile), text))
+}
+
+// knownTo returns a machine and those that it calls. Were all listed in every
+// share, the shares would grow with the square of their number.
+func (w shareWriter) knownTo(host string) (known []Host) {
+	names := []string{host}
+	for i := range w.Count(message.Control) { // for cluster.json
+		names = append(names, w.HostOf(message.Addr{Role: message.Control, Index: i}))
+	}
+	for _, who := range w.processes[host] {
+		for _, called := range w.calledBy(who) {
+			names = append(names, w.HostOf(called))
+		}
+	}
+	slices.Sort(names)
+	for _, name := range slices.Compact(names) {
+		known = append(known, w.places[name])
+	}
+	return known
+}
+
+// calledBy returns every storage node and radio that a process may dial.
+func (l Layout) calledBy(who message.Addr) (called []message.Addr) {
+	add := func(role message.Role, index int) { called = append(called, message.Addr{Role: role, Index: index}) }
+	stretch := l.Stretch(who)
+	switch who.Role {
+	case message.Control:
+		stretch = l.Plan.Followed(who.Index)
+		for i := range l.Count(message.Radio) { // for the console's map
+			add(message.Radio, i)
+		}
+	case message.Radio:
+		for _, i := range l.Radios().Neighbours(who.Index) {
+			add(message.Radio, i)
+		}
+	default:
+		add(message.Radio, l.Radios().StretchOf(stretch.First))
+	}
+	if who.Role == message.Control || who.Role == message.Storage {
+		for s := range l.Plan.Widen(stretch, StorageReach).All {
+			add(message.Storage, s)
+		}
+	}
+	return called
+}

@@ -1,0 +1,276 @@
+package cluster
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/levee/internal/platform/transport"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/world/fault"
+	"example.com/levee/internal/world/scenario"
+	"example.com/levee/internal/world/truth"
+)
+
+// Options say what to run.
+type Options struct {
+	Dir string
+	// Scenario makes a new network, and must be the one that an existing
+	// directory holds. If nil, the directory's is used, or else the default.
+	Scenario *scenario.Scenario
+	// Host runs one machine's share of a network made by Create.
+	Host string
+
+	// Listen is the first control process's address on a single machine.
+	// Empty means DefaultPort on loopback, or any free port if that is taken.
+	Listen string
+	// Certificate replaces the API's own.
+	Certificate *transport.Identity
+	// Webhook replaces the scenario's.
+	Webhook string
+	Record  bool
+
+	// Executable is the levee binary. The default is this one.
+	Executable string
+	// Notify, if set, is told of each fault and unexpected exit.
+	Notify func(message string)
+	// StopOnDeath makes Start fail if any process does. Deaths tells of later ones.
+	StopOnDeath bool
+}
+
+// Cluster supervises one machine's processes.
+type Cluster struct {
+	options  Options
+	dir      *Directory
+	scenario *scenario.Scenario
+	// resumed is set if the directory held the network, abandoned if a new one failed to start.
+	resumed, abandoned bool
+	lock               *os.File
+	members            []*member
+	api                *apiPorts
+	truth              *truth.Writer
+
+	// ctx ends when the cluster is told to stop.
+	ctx        context.Context
+	cancel     context.CancelFunc
+	background sync.WaitGroup
+	stop       func() error
+	deaths     chan error
+
+	mu        sync.Mutex
+	info      Info
+	published bool
+}
+
+// member is a process's place in the cluster, through all its runs.
+type member struct {
+	who message.Addr
+	pid atomic.Int64
+
+	// mu is held throughout a fault, and guards the rest.
+	mu     sync.Mutex
+	child  *child
+	faults fault.Process
+	// failure is why it is not running, unless a fault is.
+	failure error
+	// rebuilt is when it was last restarted for a damaged store.
+	rebuilt time.Time
+}
+
+// Start runs the processes and returns once they can answer. ctx bounds the
+// start alone; call Stop afterwards.
+func Start(ctx context.Context, o Options) (*Cluster, error) {
+	c := &Cluster{options: o, deaths: make(chan error, 1)}
+	c.ctx, c.cancel = context.WithCancel(context.Background())
+	c.stop = sync.OnceValue(c.shutDown)
+	if err := c.start(ctx); err != nil {
+		c.abandoned = c.dir != nil && !c.resumed
+		return nil, errors.Join(err, c.Stop())
+	}
+	return c, nil
+}
+
+func (c *Cluster) start(ctx context.Context) (err error) {
+	if c.options.Executable == "" {
+		if c.options.Executable, err = os.Executable(); err != nil {
+			return err
+		}
+	}
+	if err := c.openDirectory(); err != nil {
+		return err
+	}
+	for _, who := range c.dir.On(c.options.Host) {
+		c.members = append(c.members, c.newMember(who))
+	}
+	c.info = c.dir.blankInfo()
+	if err := c.openAPI(); err != nil {
+		return err
+	}
+	if c.options.Record {
+		if c.truth, err = truth.Create(c.dir.TruthDir(), "supervisor-"+cmp.Or(c.options.Host, "0")); err != nil {
+			return err
+		}
+		c.recordStart()
+	}
+	if err := c.startAll(ctx); err != nil {
+		return err
+	}
+	c.addChecksums()
+	c.info.SupervisorToken = rand.Text()
+	if c.info.Supervisor, err = c.serveFaults(); err != nil {
+		return err
+	}
+	c.background.Go(c.followSchedule)
+	if err := c.awaitWatermark(ctx); err != nil {
+		return err
+	}
+	c.mu.Lock()
+	c.published = true
+	c.mu.Unlock()
+	c.background.Go(c.keepPublished)
+	return c.publish()
+}
+
+// awaitWatermark lets a new network on one machine account for its first
+// readings. Until then every answer would be unavailable.
+func (c *Cluster) awaitWatermark(ctx context.Context) error {
+	plan := c.dir.Plan
+	wait := time.Until(plan.Start.Add(plan.Lag + time.Second).UTC())
+	if wait <= 0 || c.options.Host != "" {
+		return nil
+	}
+	c.notify("%d processes run; the watermark reaches the first readings in %v", len(c.members), wait.Round(time.Second))
+	select {
+	case <-time.After(wait):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// openDirectory locks the directory, and makes a network there if it has none.
+func (c *Cluster) openDirectory() (err error) {
+	o := &c.options
+	if o.Host != "" {
+		if o.Dir, err = findShare(o.Dir, o.Host); err != nil {
+			return err
+		}
+	}
+	if c.lock, err = lock(o.Dir); err != nil {
+		return err
+	}
+	c.dir, err = Open(o.Dir)
+	if c.resumed = !errors.Is(err, errNoNetwork); !c.resumed {
+		if o.Scenario == nil {
+			if o.Scenario, err = scenario.Load("demo", scenario.Overrides{}); err != nil {
+				return err
+			}
+		}
+		c.dir, err = Create(o.Dir, o.Scenario, Deployment{})
+	}
+	if err != nil {
+		return err
+	}
+	if c.scenario, err = c.dir.Scenario(); err != nil {
+		return err
+	}
+	switch {
+	case len(c.dir.Hosts()) > 0 && o.Host == "":
+		return fmt.Errorf("%s was made for several machines: name this one with --host", o.Dir)
+	case o.Scenario != nil && !sameSettings(o.Scenario, c.scenario):
+		return fmt.Errorf("%s holds a network of %d subregions with other settings: resume it with 'levee up --dir %[1]s' alone, or use another --dir",
+			o.Dir, c.dir.Plan.Subregions())
+	case o.Record && o.Host != "" && !c.dir.manifest.Record:
+		return errors.New("to keep a truth log on several machines, give --record to 'levee init'")
+	}
+	if o.Scenario != nil {
+		o.Webhook = cmp.Or(o.Webhook, o.Scenario.Deployment.Webhook)
+	}
+	o.Record = o.Record || c.dir.manifest.Record
+	c.published = true // a cluster.json left by a crash names dead processes
+	return c.unpublish()
+}
+
+func sameSettings(a, b *scenario.Scenario) bool {
+	textA, errA := a.WithoutSecrets().YAML()
+	textB, errB := b.WithoutSecrets().YAML()
+	return errA == nil && errB == nil && bytes.Equal(textA, textB)
+}
+
+func (c *Cluster) notify(format string, args ...any) {
+	if c.options.Notify != nil {
+		c.options.Notify(fmt.Sprintf(format, args...))
+	}
+}
+
+// Directory returns where the cluster lives.
+func (c *Cluster) Directory() *Directory { return c.dir }
+
+// Plan returns the network's roster.
+func (c *Cluster) Plan() *roster.Plan { return c.dir.Plan }
+
+// Scenario returns what the cluster runs.
+func (c *Cluster) Scenario() *scenario.Scenario { return c.scenario }
+
+// Resumed reports whether the directory held the network before Start.
+func (c *Cluster) Resumed() bool { return c.resumed }
+
+func (c *Cluster) member(who message.Addr) *member {
+	if i := slices.IndexFunc(c.members, func(m *member) bool { return m.who == who }); i >= 0 {
+		return c.members[i]
+	}
+	return nil
+}
+
+// Stop ends every process and frees the directory.
+func (c *Cluster) Stop() error { return c.stop() }
+
+func (c *Cluster) shutDown() error {
+	c.cancel()
+	err := c.unpublish()
+	c.background.Wait()
+	// Control goes first, so that it raises no alarm about the others.
+	for _, control := range []bool{true, false} {
+		var stopping sync.WaitGroup
+		for _, m := range c.members {
+			if (m.who.Role == message.Control) == control {
+				stopping.Go(func() { c.stopMember(m) })
+			}
+		}
+		stopping.Wait()
+	}
+	if c.api != nil {
+		c.api.close()
+	}
+	if c.truth != nil {
+		err = errors.Join(err, c.truth.Close())
+	}
+	if c.abandoned {
+		err = errors.Join(err, c.dir.discard())
+	}
+	if c.lock != nil {
+		err = errors.Join(err, c.lock.Close())
+	}
+	return err
+}
+
+func (c *Cluster) stopMember(m *member) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.child.running() {
+		m.child.stop()
+		m.pid.Store(0)
+		if c.options.Host != "" { // the rest of the network goes on without it
+			m.faults.Died()
+		}
+	}
+}

@@ -1,0 +1,59 @@
+package host
+
+import (
+	"context"
+	"sync"
+
+	"example.com/levee/internal/proto/message"
+)
+
+// outbox is a message.Sender that only queues. A control node sends under its
+// lock, and a write to a socket may hand the core to the process that it wakes;
+// every query would wait meanwhile. The queue stays short, since links never block.
+type outbox struct {
+	next message.Sender
+	wake chan struct{}
+
+	mu     sync.Mutex
+	queued []letter
+}
+
+type letter struct {
+	to      message.Addr
+	message *message.Message
+}
+
+// newOutbox passes messages on, in order, until ctx ends.
+func newOutbox(ctx context.Context, next message.Sender) *outbox {
+	o := &outbox{next: next, wake: make(chan struct{}, 1)}
+	go o.run(ctx)
+	return o
+}
+
+func (o *outbox) Send(to message.Addr, m *message.Message) {
+	o.mu.Lock()
+	o.queued = append(o.queued, letter{to, m})
+	o.mu.Unlock()
+	select {
+	case o.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (o *outbox) run(ctx context.Context) {
+	var taken []letter
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-o.wake:
+		}
+		o.mu.Lock()
+		taken, o.queued = o.queued, taken[:0]
+		o.mu.Unlock()
+		for _, l := range taken {
+			o.next.Send(l.to, l.message)
+		}
+		clear(taken)
+	}
+}

@@ -1,0 +1,201 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/judge/loadgen"
+	"example.com/levee/internal/node/control"
+	"example.com/levee/internal/node/query"
+	"example.com/levee/internal/proto/roster"
+)
+
+// startLoad begins the scenario's queries once every shard can answer.
+func (s *Simulation) startLoad() {
+	for shard := range s.Plan.Shards() {
+		if s.replica(shard) == nil {
+			s.after(100*time.Millisecond, s.startLoad)
+			return
+		}
+	}
+	queries, began := loadgen.NewGenerator(s.scenario.Queries, s.Plan.Subregions(), s.scenario.Seed).Dated(s.now), s.now
+	queries.Narrowing(loadgen.Levee{Subregions: s.Plan.Subregions(), Sensors: s.Plan.Enrolled(), Length: s.Plan.Length})
+	var schedule func()
+	schedule = func() {
+		if next := queries.Next(); next.After != loadgen.Never {
+			s.at(began.Add(next.After), func() {
+				s.ask(next.Query, nil)
+				schedule()
+			})
+		}
+	}
+	schedule()
+	for _, wanted := range queries.Streams() {
+		s.openStream(wanted)
+	}
+}
+
+// replica returns a process that serves the shard, or nil.
+func (s *Simulation) replica(shard int) *controlHost {
+	for i := range s.Plan.Replicas {
+		if h := s.controls[shard*s.Plan.Replicas+(s.turn+i)%s.Plan.Replicas]; h.serving() {
+			return h
+		}
+	}
+	return nil
+}
+
+// replicaFor is replica for a query that the entry has taken, which answers for its own shard.
+func (s *Simulation) replicaFor(entry *controlHost, shard int) *controlHost {
+	if entry.shard() == shard && entry.serving() {
+		return entry
+	}
+	return s.replica(shard)
+}
+
+// Send adds one query to the load.
+func (s *Simulation) Send(q api.Query) { s.ask(loadgen.Query{Class: loadgen.Varied, Query: q}, nil) }
+
+// Ask is Send, and runs until the query is answered.
+func (s *Simulation) Ask(ctx context.Context, q api.Query) (*api.Answer, error) {
+	var got *loadgen.Exchange
+	s.ask(loadgen.Query{Class: loadgen.Varied, Query: q}, func(x *loadgen.Exchange) { got = x })
+	for got == nil {
+		if err := s.RunUntil(ctx, s.Elapsed()+time.Millisecond); err != nil {
+			return nil, err
+		}
+	}
+	if got.Answer == nil {
+		return nil, errors.New(got.Error)
+	}
+	return got.Answer, nil
+}
+
+// exchange is a query on its way, split by shard.
+type exchange struct {
+	*Simulation
+	loadgen.Exchange
+	entry    *controlHost
+	whole    query.Query
+	requests []*request
+	// unanswered counts the requests that are still out.
+	unanswered int
+	done       func(*loadgen.Exchange)
+}
+
+// request is one shard's share of a query. Its answer stays nil if no replica gives one.
+type request struct {
+	*exchange
+	query.Share
+	answer *api.Answer
+}
+
+// ask sends a query to the control processes in turn, and has the answer checked.
+func (s *Simulation) ask(q loadgen.Query, done func(*loadgen.Exchange)) {
+	s.turn++
+	s.askAt(s.entry(), q, func(x *loadgen.Exchange) {
+		if s.options.Exchange != nil {
+			s.options.Exchange(x)
+		}
+		s.checker.Exchange(x)
+		if done != nil {
+			done(x)
+		}
+	})
+}
+
+// askAt gives a query to one process, which sets the window by its own clock.
+func (s *Simulation) askAt(entry *controlHost, q loadgen.Query, done func(*loadgen.Exchange)) {
+	x := &exchange{Simulation: s, Exchange: loadgen.Exchange{Query: q, Due: s.now, Sent: s.now}, entry: entry, done: done}
+	if entry == nil {
+		x.Error = "no control process is ready"
+		x.finish()
+		return
+	}
+	now := entry.time()
+	var err error
+	if x.whole, err = query.Resolve(s.Plan, q.Query, now, entry.control.Watermark(now)); err != nil {
+		x.Error = err.Error()
+		x.finish()
+		return
+	}
+	for _, share := range query.Split(s.Plan, x.whole.Subregions) {
+		x.requests = append(x.requests, &request{exchange: x, Share: share})
+	}
+	x.whole.Watermark = x.watermark(now)
+	x.unanswered = len(x.requests)
+	for _, r := range x.requests {
+		r.send()
+	}
+}
+
+// watermark returns the one that suits every shard, as the process that takes a query finds it.
+func (x *exchange) watermark(now roster.Time) roster.Time {
+	watermark := query.Instant(now.Stamp())
+	for _, r := range x.requests {
+		h := x.replicaFor(x.entry, r.Shard)
+		if h == nil {
+			return x.whole.Watermark
+		}
+		watermark = min(watermark, h.control.WatermarkFor(h.time(), new(r.query())))
+	}
+	return watermark
+}
+
+func (r *request) query() query.Query {
+	q := r.whole
+	q.Subregions = r.Subregions
+	return q
+}
+
+// entry returns the process whose turn it is to take a query, or nil. It is
+// the one that replica gives for its shard.
+func (s *Simulation) entry() *controlHost {
+	for i := range s.Plan.Shards() {
+		if h := s.replica((s.turn/s.Plan.Replicas + i) % s.Plan.Shards()); h != nil {
+			return h
+		}
+	}
+	return nil
+}
+
+// send gives the request to a replica. If that one dies first, it is sent again.
+func (r *request) send() {
+	h := r.replicaFor(r.entry, r.Shard)
+	if h == nil || r.whole.Watermark > h.time() { // no process vouches for its own future
+		r.answered()
+		return
+	}
+	h.waiting = append(h.waiting, r)
+	h.do(func() {
+		var ticket *control.Ticket
+		read := func() {
+			h.waiting = slices.DeleteFunc(h.waiting, func(o *request) bool { return o == r })
+			r.answer = ticket.Answer()
+			r.answered()
+		}
+		// The callback runs under the node's lock, so the answer is read afterwards.
+		ticket = h.control.Begin(h.time(), r.query(), func() { h.later(0, h.life, func() { h.do(read) }) })
+	})
+}
+
+func (x *exchange) answered() {
+	x.unanswered--
+	if x.unanswered > 0 {
+		return
+	}
+	x.Answer = x.whole.EmptyAnswer()
+	for _, r := range x.requests {
+		r.Merge(x.Answer, r.answer, "")
+	}
+	x.Answer.Heading = query.Heading(x.Plan, x.Query.Query, x.Answer)
+	x.finish()
+}
+
+func (x *exchange) finish() {
+	x.Received = x.now
+	x.done(&x.Exchange)
+}

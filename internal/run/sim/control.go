@@ -1,0 +1,77 @@
+package sim
+
+import (
+	"log/slog"
+	"time"
+
+	"example.com/levee/internal/node/control"
+	"example.com/levee/internal/node/control/clock"
+	"example.com/levee/internal/node/control/ledger"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/roster"
+)
+
+// controlHost runs a control node on the process's own clock. It is the
+// message.Node that the process drives in true time.
+type controlHost struct {
+	*process
+	control *control.Node
+	// waiting is the queries that it has been given and has not answered.
+	waiting []*request
+}
+
+func (h *controlHost) open() (_ message.Node, err error) {
+	log := slog.New(slog.DiscardHandler)
+	if h.options.Log != nil {
+		log = h.options.Log.With("control", h.addr.Index)
+	}
+	h.control, err = control.Open(h.time(), control.Options{
+		Plan: h.Plan, Index: h.addr.Index, Authority: h.authority, Public: h.public, Revisions: h.openBook(),
+		Incarnation: h.incarnation(), Disk: h.mount(), Out: h.process, Log: log,
+	})
+	if err != nil {
+		return nil, err
+	}
+	h.control.Listen(func(news []ledger.News) {
+		for _, st := range h.streams {
+			st.hear(h, news)
+		}
+	})
+	return h, nil
+}
+
+func (h *controlHost) shard() int { return h.addr.Index / h.Plan.Replicas }
+
+func (h *controlHost) close() {
+	for _, r := range h.waiting {
+		h.after(0, r.send)
+	}
+	h.control, h.waiting = nil, nil
+}
+
+// serving reports whether a client that tried the process would stay with it.
+func (h *controlHost) serving() bool {
+	return h.running && !h.faults.Paused() && h.control.Ready() && h.control.MayAnswer(h.time())
+}
+
+// time reads the process's clock.
+func (h *controlHost) time() roster.Time {
+	return h.now.Add(h.faults.Troubles().ClockOffset())
+}
+
+func (h *controlHost) Receive(_ roster.Time, from message.Addr, m *message.Message) {
+	h.control.Receive(h.time(), from, m)
+}
+
+func (h *controlHost) Synced(_ roster.Time, ticket uint64) { h.control.Synced(h.time(), ticket) }
+
+func (h *controlHost) Tick(roster.Time) { h.control.Tick(h.time()) }
+
+// Due is at once if the clock was stepped back under the node.
+func (h *controlHost) Due() roster.Time {
+	wait := h.control.Due().Sub(h.time())
+	if wait <= 0 || wait > 2*clock.Tolerance {
+		return h.now
+	}
+	return h.now.Add(max(wait, time.Microsecond))
+}

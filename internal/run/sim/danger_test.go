@@ -1,0 +1,151 @@
+package sim_test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/run/sim"
+	"example.com/levee/internal/world/scenario"
+)
+
+// calmUntil is a story in two shards, in which 1% of the readings are alarming until the water comes.
+func calmUntil(t *testing.T, more string) story {
+	t.Helper()
+	t.Parallel()
+	sc, err := scenario.Parse(t.Name(), []byte(`
+extends: storm
+layout: {subregions: 6, sensors: 60, length: 200, stretches: [{name: Pump house, subregions: 2-3}]}
+deployment: {shard_size: 3}
+mobility: {roam: 60}
+queries: {rate: 0, watch: 0, census: 0.5}
+`+more))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return tellWith(t, sc, sim.Options{})
+}
+
+// danger returns the one danger alarm that there must be by then.
+func (s story) danger(at time.Duration) api.Alarm {
+	s.Helper()
+	alarms := s.alarmsAt(at, api.Danger)
+	if len(alarms) != 1 {
+		s.Fatalf("at %v, want one danger alarm, got %+v", at, alarms)
+	}
+	return alarms[0]
+}
+
+func TestOneFloodIsOneAlarmThroughRestartsAndAcrossShards(t *testing.T) {
+	s := calmUntil(t, `
+values: {floods: [{subregions: Pump house, at: 60s, for: 150s, share: 0.6}]}
+faults:
+  - {what: kill, who: control 0, at: 100s, for: 10s}
+  - {what: wipe, who: control 2, at: 120s, for: 10s}
+  - {what: kill, who: cluster, at: 150s, for: 5s}`)
+	if alarms := s.alarmsAt(time.Minute, api.Danger); len(alarms) > 0 {
+		t.Fatalf("before the flood: %+v", alarms)
+	}
+	first := s.danger(95 * time.Second)
+	if !slices.Equal(first.Subregions, []int{2, 3}) || !slices.Equal(first.Stretches, []string{"Pump house"}) || first.KM.From < 0.4 || first.KM.To > 0.8 {
+		t.Errorf("its place: %+v", first)
+	}
+	if a := s.danger(210 * time.Second); a.ID != first.ID || a.Closed != nil || a.Level != api.LevelAction {
+		t.Errorf("at the crest: %+v", a)
+	}
+	last := s.danger(7 * time.Minute)
+	rows := slices.Concat(s.ask(7*time.Minute, 2).Readings, s.ask(s.Elapsed(), 3).Readings)
+	highest := slices.MaxFunc(rows, func(a, b api.Reading) int { return int(10 * (a.Value - b.Value)) })
+	if last.Closed == nil || last.Peak.Value != highest.Value || *last.Peak.KM != highest.KM || last.Rise == 0 {
+		t.Errorf("afterwards: %+v, and the highest row is %+v", last, highest)
+	}
+}
+
+func TestMissingDataNeitherClosesNorLowersADanger(t *testing.T) {
+	for name, fault := range map[string]string{
+		"the sensors drown":       "{what: kill, who: subregion 1, share: 0.6, at: 150s}",
+		"the storage node is cut": "{what: cut, who: storage 1, at: 150s}",
+		"the radio is dead":       "{what: kill, who: radio 0, at: 150s}",
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := calmUntil(t, "values: {floods: [{subregions: 1, at: 30s, for: 130s, share: 0.6}]}\nfaults: ["+fault+"]")
+			if a := s.danger(7 * time.Minute); a.Closed != nil || a.Level != api.LevelAction {
+				t.Errorf("%+v", a)
+			}
+		})
+	}
+}
+
+func TestRetiringEverySensorClosesNoDanger(t *testing.T) {
+	t.Parallel()
+	sc, err := scenario.Parse(t.Name(), []byte(`
+layout: {subregions: 3, sensors: 60, length: 200}
+mobility: {min_speed: 0, max_speed: 0}
+queries: {rate: 0, watch: 0, census: 0}
+values: {floods: [{subregions: 0, at: 10s, share: 0.6}]}
+faults: [{what: kill, who: subregion 0, at: 60s}, {what: retire, who: subregion 0, at: 61s}]`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if a := tellWith(t, sc, sim.Options{}).danger(6 * time.Minute); a.Closed != nil {
+		t.Errorf("%+v", a)
+	}
+}
+
+func TestABoilIsPlacedAndASpikeAlarmsOnlyUnderARuleForIt(t *testing.T) {
+	const water = "values: {boils: [{km: 0.25, width: 30, at: 20s}], spikes: [{sensor: 331, value: 172, at: 20s}]}\n"
+	t.Run("default rules", func(t *testing.T) {
+		a := calmUntil(t, water).danger(3 * time.Minute)
+		if !slices.Equal(a.Subregions, []int{1}) || a.KM.From < 0.21 || a.KM.To > 0.29 || !a.KM.Contains(0.25) {
+			t.Errorf("%+v", a)
+		}
+	})
+	t.Run("a rule for one reading", func(t *testing.T) {
+		a := calmUntil(t, water+"danger: [{above: 165, level: action, subregions: 4-5}]").danger(time.Minute)
+		if a.Peak.Sensor != 331 || a.Peak.Value != 172 || a.Level != api.LevelAction || a.KM.From != a.KM.To {
+			t.Errorf("%+v", a)
+		}
+	})
+}
+
+func TestARiseAlarmsBeforeAnyLimit(t *testing.T) {
+	s := calmUntil(t, `
+values: {pressure: {mean: 20, spread: 3}, floods: [{subregions: 4, at: 60s, rise: 4m, above: 60, share: 0.5}]}
+danger: [{name: rising, rise: 5}]`)
+	if a := s.danger(3 * time.Minute); !slices.Equal(a.Subregions, []int{4}) || a.Peak.Value > 60 || a.Rise < 5 || a.Rise > 12 {
+		t.Errorf("%+v", a)
+	}
+}
+
+func TestReadingsThatAnAttackerDropsCountByTheirBand(t *testing.T) {
+	s := calmUntil(t, `
+values: {floods: [{subregions: 1, at: 40s, share: 0.4}]}
+attackers: [{kind: drop-before-ack, subregions: 1, at: 30s}]`)
+	if a := s.danger(2 * time.Minute); !a.Peak.ByBand && len(s.ask(s.Elapsed(), 1).Readings) > 5 {
+		t.Errorf("the readings arrived after all: %+v", a)
+	}
+}
+
+func TestAppliedRulesReachAShardThatWasAwayAndOutlastEmptyDisks(t *testing.T) {
+	s := calmUntil(t, `
+faults:
+  - {what: kill, who: control 2, at: 30s, for: 30s}
+  - {what: kill, who: control 3, at: 30s, for: 30s}
+  - {what: wipe, who: control 0, at: 50s, for: 5s}
+  - {what: wipe, who: control 1, at: 50s, for: 5s}`)
+	apply := func(at time.Duration, rules ...api.Rule) {
+		if err := errors.Join(s.RunUntil(t.Context(), at), s.ApplyRules(rules)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	apply(40*time.Second, api.Rule{Name: "damp", Subregions: "1-4", Threshold: api.Threshold{Above: new(50.0), Count: 5}})
+	if a := s.danger(100 * time.Second); !slices.Equal(a.Subregions, []int{1, 2, 3, 4}) {
+		t.Fatalf("under the new rule: %+v", a)
+	}
+	apply(100 * time.Second)
+	if a := s.danger(150 * time.Second); a.Closed == nil {
+		t.Errorf("once it is taken away: %+v", a)
+	}
+}

@@ -1,0 +1,127 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/world/fault"
+	"example.com/levee/internal/world/scenario"
+)
+
+// targets returns the processes that a fault strikes, in the order in which they start.
+func (s *Simulation) targets(who scenario.Target) []*process {
+	if who.Role == scenario.Cluster {
+		return slices.Concat(s.processes[message.Radio], s.processes[message.Storage], s.processes[message.Control], s.processes[message.Sensors])
+	}
+	return s.processes[who.Role][who.Index:][:1]
+}
+
+// apply does one step of a scenario's timeline.
+func (s *Simulation) apply(f scenario.Fault) {
+	if f.Who.InField() {
+		s.applyInField(f)
+		return
+	}
+	for _, p := range s.targets(f.Who) {
+		if f.What == scenario.Rekey {
+			p.rekey()
+		}
+		s.mustSuffer(p.faults.Suffer(context.Background(), f))
+	}
+}
+
+// mustSuffer stops the run if a fault has failed. Like a cluster, it goes on past one that is refused.
+func (s *Simulation) mustSuffer(err error) {
+	if err != nil && !errors.Is(err, fault.ErrRefused) {
+		s.fail(err)
+	}
+}
+
+func (p *process) revive() { p.mustSuffer(p.faults.Revive(context.Background())) }
+
+func (s *Simulation) applyInField(f scenario.Fault) {
+	for _, h := range s.sensors {
+		h.change(func() { h.sensors.Tick(s.now) })
+	}
+	if f.What == scenario.Revoke {
+		s.RevokeSensor(roster.SensorID(f.Who.Index))
+	} else if f.IsOrder() {
+		for _, id := range f.Victims(s.Plan) {
+			s.ActOnSensor(id, string(f.What))
+		}
+	}
+}
+
+// machine is a process as a fault.Machine.
+type machine struct{ process *process }
+
+func (m machine) Running() bool { return m.process.running }
+
+func (m machine) Start(context.Context) error {
+	m.process.start()
+	return nil
+}
+
+func (m machine) Kill(unplugged bool) {
+	p := m.process
+	lost := p.buffered()
+	if unplugged {
+		p.unplugged, lost = true, max(lost, p.random.IntN(2)*p.disk.Unflushed())
+	}
+	p.stop(lost)
+}
+
+func (m machine) Settle(context.Context) error {
+	p := m.process
+	p.cpu, _ = p.faults.Troubles().Starvation()
+	if h, ok := p.host.(interface{ retune() }); ok {
+		h.retune()
+	}
+	if p.running {
+		p.thaw()
+	}
+	p.reconnect()
+	return nil
+}
+
+func (m machine) Snapshot(context.Context) (err error) {
+	p := m.process
+	p.snapshot, p.credentials.snapshot = p.disk.Copy(0), p.credentials.kept
+	if p.engine != nil {
+		p.guard(func() { err = p.engine.snapshot() })
+	}
+	return err
+}
+
+func (m machine) HasSnapshot() bool { return m.process.snapshot != nil }
+
+func (m machine) Wipe() error {
+	p := m.process
+	p.disk, p.credentials.kept = disk.NewMemory(), nil
+	if p.engine != nil {
+		return p.engine.wipe()
+	}
+	return nil
+}
+
+func (m machine) Rollback() error {
+	p := m.process
+	p.disk, p.credentials.kept = p.snapshot.Copy(0), p.credentials.snapshot
+	if p.engine != nil {
+		return p.engine.rollback()
+	}
+	return nil
+}
+
+func (m machine) Corrupt(f scenario.Fault) error {
+	p := m.process
+	harm, err := fault.Corrupt(f, p.engine.files, storeDir, p.random)
+	if err == nil && p.options.Log != nil {
+		p.options.Log.Info("harmed a store", "process", p.addr, "harm", harm)
+	}
+	return err
+}

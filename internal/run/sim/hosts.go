@@ -1,0 +1,110 @@
+package sim
+
+import (
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/levee/internal/node/storage"
+	"example.com/levee/internal/platform/backhaul"
+	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/transceiver"
+	"example.com/levee/internal/world/fault"
+	"example.com/levee/internal/world/radiosim"
+	"example.com/levee/internal/world/rig"
+	"example.com/levee/internal/world/scenario"
+)
+
+// stretch is the subregions of one radio process and of one sensors process.
+const stretch = 50
+
+func (s *Simulation) placeProcesses() {
+	s.processes = map[message.Role][]*process{}
+	add := func(role message.Role, serves roster.Span) *process {
+		p := &process{
+			Simulation: s, addr: message.Addr{Role: role, Index: len(s.processes[role])},
+			disk: disk.NewMemory(), cpu: 1, links: map[message.Addr]*link{},
+		}
+		p.faults = fault.Process{Who: p.addr, Serves: serves, Machine: machine{p}, Truth: recorder{s}, Now: s.Now}
+		if slices.ContainsFunc(s.scenario.Faults, func(f scenario.Fault) bool { return f.What == scenario.Corrupt && f.Who.Process() == p.addr }) {
+			p.engine = &engine{files: vfs.NewMem()}
+		}
+		s.processes[role] = append(s.processes[role], p)
+		return p
+	}
+	for first := 0; first < s.Plan.Subregions(); first += stretch {
+		span := roster.Span{First: first, Last: min(first+stretch, s.Plan.Subregions()) - 1}
+		radio, sensors := add(message.Radio, span), &sensorsHost{process: add(message.Sensors, span)}
+		radio.host, sensors.host, s.sensors = radioHost{radio}, sensors, append(s.sensors, sensors)
+	}
+	for n, link := range s.scenario.Deployment.Backhaul.Links(s.Plan.Subregions()) {
+		h := &storageHost{process: add(message.Storage, roster.Span{First: n, Last: n})}
+		if link != (backhaul.Link{}) {
+			h.backhaul = &backhaul.Line{Link: link, Random: s.random}
+		}
+		h.host, s.storage = h, append(s.storage, h)
+	}
+	for c := range s.Plan.Controls() {
+		h := &controlHost{process: add(message.Control, s.Plan.Owned(c))}
+		h.host, s.controls = h, append(s.controls, h)
+	}
+}
+
+// radioHost stands for a radio process. While it is stopped, its stretch is off the air.
+type radioHost struct{ *process }
+
+func (h radioHost) open() (message.Node, error) {
+	h.retune()
+	return nil, nil
+}
+
+func (h radioHost) close() { h.retune() }
+
+func (h radioHost) retune() {
+	h.Simulation.sensors[h.addr.Index].retuneRadios()
+	for n := range h.faults.Serves.All {
+		h.storage[n].retune()
+	}
+}
+
+func (h radioHost) cut() (cut radiosim.Cut) {
+	if !h.running || h.faults.Paused() {
+		return radiosim.Severed
+	}
+	return cut
+}
+
+type storageHost struct {
+	*process
+	site rig.Site
+}
+
+func (h *storageHost) open() (_ message.Node, err error) {
+	n := h.addr.Index
+	h.site, err = h.world.Site(h.now, storage.Options{
+		Plan: h.Plan, Index: n, Keys: h.root.Storage(h.authority, h.Plan, n, h.credentials.generation), Public: h.public, Revisions: h.openBook(),
+		Incarnation: h.incarnation(), Disk: h.mount(), Out: h.process,
+	}, h.medium.Port(transceiver.OfStorage(n)))
+	if err != nil {
+		return nil, err
+	}
+	h.retune()
+	h.medium.Attach(h.now, transceiver.OfStorage(n), hosted{h.process, h.site})
+	return h.site, nil
+}
+
+func (h *storageHost) close() {
+	h.site = nil
+	h.medium.Detach(transceiver.OfStorage(h.addr.Index))
+}
+
+// retune applies the faults of the node's radio and clock.
+func (h *storageHost) retune() {
+	troubles := h.faults.Troubles()
+	h.medium.SetCut(transceiver.OfStorage(h.addr.Index), radioHost{h.processes[message.Radio][h.addr.Index/stretch]}.cut()|troubles.RadioCut())
+	if h.site != nil {
+		h.site.SetClock(troubles.ClockOffset())
+	}
+}

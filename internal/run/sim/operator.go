@@ -1,0 +1,171 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/judge/loadgen"
+	"example.com/levee/internal/node/control"
+	"example.com/levee/internal/node/control/alarm"
+	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/proto/roster"
+)
+
+const (
+	// observeEvery is how often the operator looks, and so the grain of the time to alarm.
+	observeEvery = 2 * time.Second
+	// actAgainAfter is how long the operator waits for an action to be confirmed.
+	actAgainAfter = 5 * time.Second
+
+	operatorName = "simulated operator"
+)
+
+func (s *Simulation) observe() {
+	s.look()
+	s.watchReplicas()
+	s.installSpares()
+	s.after(observeEvery, s.observe)
+}
+
+// installSpares switches on the spares that a control process has as enrolled.
+func (s *Simulation) installSpares() {
+	for _, c := range s.controls {
+		if !c.running {
+			continue
+		}
+		for _, id := range c.control.EnrolledSpares() {
+			for _, h := range s.sensors {
+				h.change(func() { h.sensors.Install(s.now, id) })
+			}
+		}
+	}
+}
+
+// watchReplicas stands in for the requests by which a shard's replicas see each other.
+func (s *Simulation) watchReplicas() {
+	answers := func(h *controlHost) bool { return h.running && !h.faults.Paused() }
+	for i, h := range s.controls {
+		for other := i - i%s.Plan.Replicas; other/s.Plan.Replicas == i/s.Plan.Replicas; other++ {
+			if other != i && answers(h) {
+				h.do(func() { h.control.SawControl(h.time(), other, answers(s.controls[other])) })
+			}
+		}
+	}
+}
+
+// look shows the checker what one replica of each shard shows an operator.
+func (s *Simulation) look() {
+	first := int(s.Elapsed() / observeEvery)
+	for i := range s.Plan.Replicas {
+		if o, ok := s.Observe((first + i) % s.Plan.Replicas); ok {
+			if s.options.Observation != nil {
+				s.options.Observation(o)
+			}
+			s.checker.Observe(o)
+			return
+		}
+	}
+}
+
+// Observe returns the alarms, actions and nodes as the given replica of each
+// shard has them. It fails if one of those processes is not serving.
+func (s *Simulation) Observe(replica int) (loadgen.Observation, bool) {
+	o := loadgen.Observation{At: s.now, Control: replica}
+	var episodes []alarm.Episode
+	for shard := range s.Plan.Shards() {
+		h := s.controls[shard*s.Plan.Replicas+replica]
+		if !h.serving() {
+			return o, false
+		}
+		episodes = append(episodes, h.control.Episodes()...)
+		o.Actions = append(o.Actions, h.control.Actions()...)
+		o.Rules = h.control.Rules().Rules
+		o.Nodes = append(o.Nodes, h.control.Nodes(h.time())...)
+	}
+	o.Alarms = alarm.Group(episodes)
+	return o, true
+}
+
+// ActOnSensor has an operator "retire" or "enroll" a sensor.
+func (s *Simulation) ActOnSensor(id roster.SensorID, what string) {
+	home, _ := s.Plan.Home(id)
+	s.act(home, what, fmt.Sprint("sensor ", id), func(h *controlHost, a api.Action, confirmed func()) error {
+		return h.control.ActOnSensor(h.time(), id, a, confirmed)
+	})
+}
+
+// ActOnAlarm has an operator "ack" or "clear" an alarm.
+func (s *Simulation) ActOnAlarm(id, what string) {
+	var episodes []alarm.Episode
+	for shard := range s.Plan.Shards() {
+		if h := s.replica(shard); h != nil {
+			episodes = append(episodes, h.control.Episodes()...)
+		}
+	}
+	for _, e := range alarm.Members(episodes, id) {
+		s.act(e.Subregion, what, id, func(h *controlHost, a api.Action, confirmed func()) error {
+			return h.control.ActOnAlarm(h.time(), e, a, confirmed)
+		})
+	}
+}
+
+// act repeats an action until it is confirmed or refused, or a later one on
+// the same subject has taken its place.
+func (s *Simulation) act(subregion int, what, subject string, call func(*controlHost, api.Action, func()) error) {
+	key := errand{subject, subregion}
+	s.errands[key]++
+	number, settled := s.errands[key], false
+	var try func()
+	try = func() {
+		if settled || s.errands[key] != number {
+			return
+		}
+		s.after(actAgainAfter, try)
+		s.turn++
+		h := s.replica(s.Plan.ShardOf(subregion))
+		if h == nil {
+			return
+		}
+		h.do(func() {
+			a := api.Action{At: h.time().Stamp(), What: what, Subject: subject, By: operatorName}
+			err := call(h, a, func() {
+				settled = true
+				if s.options.Confirmed != nil {
+					s.options.Confirmed(subregion, a)
+				}
+			})
+			if err == nil {
+				s.checker.Action(a)
+			} else if !errors.Is(err, control.ErrNoTime) {
+				settled = true
+			}
+		})
+	}
+	try()
+}
+
+type errand struct {
+	subject   string
+	subregion int
+}
+
+// Disk returns a storage node's disk as a power cut would leave it at worst.
+func (s *Simulation) Disk(n int) disk.Disk {
+	d := s.storage[n].disk
+	return d.Copy(d.Unflushed())
+}
+
+// Meddle changes a storage node's store behind its back, after so long, if it is running then.
+func (s *Simulation) Meddle(after time.Duration, n int, change func(disk.Disk)) {
+	s.after(after, func() {
+		switch p := s.storage[n]; {
+		case !p.running:
+		case p.engine != nil:
+			p.guard(func() { change(mirrored{p.engine.store, p.disk}) })
+		default:
+			change(p.disk)
+		}
+	})
+}

@@ -1,0 +1,89 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/levee/internal/judge/check"
+	"example.com/levee/internal/world/radiosim"
+	"example.com/levee/internal/world/scenario"
+)
+
+// Result is the checker's verdict and figures, with the radio's meter. Nothing
+// in it depends on the machine or on real time.
+type Result struct {
+	Scenario   string   `json:"scenario"`
+	Seeds      []uint64 `json:"seeds"`
+	Subregions int      `json:"subregions"`
+	*check.Result
+	radiosim.Figures
+	// Backhaul is left out if no storage node has one.
+	Backhaul Traffic `json:"backhaul_bytes_a_day,omitzero"`
+}
+
+// Result returns the figures so far.
+func (s *Simulation) Result() *Result {
+	s.look()
+	return &Result{
+		Scenario: s.scenario.Name, Seeds: []uint64{s.scenario.Seed}, Subregions: s.Plan.Subregions(),
+		Result: s.checker.Result(), Figures: s.medium.Figures(), Backhaul: s.traffic(),
+	}
+}
+
+func (r *Result) String() string {
+	seeds := fmt.Sprint("seed ", r.Seeds[0])
+	if len(r.Seeds) > 1 {
+		seeds = fmt.Sprintf("seeds %d to %d", r.Seeds[0], r.Seeds[len(r.Seeds)-1])
+	}
+	var b strings.Builder
+	b.WriteString(r.Details())
+	b.WriteString(check.Line("simulated", "%s, %d subregions, %s, %.0f s", r.Scenario, r.Subregions, seeds, r.Seconds))
+	b.WriteString(r.Summary())
+	for line := range strings.Lines(r.Figures.String()) {
+		name, rest, _ := strings.Cut(strings.TrimSpace(line), ": ")
+		b.WriteString(check.Line(name, "%s", rest))
+	}
+	if r.Backhaul != (Traffic{}) {
+		b.WriteString(check.Line("backhaul", "%v", r.Backhaul))
+	}
+	return b.String()
+}
+
+// Merged returns the figures of several runs of one scenario together. The
+// busiest sensor is that of the worst run.
+func Merged(results []*Result) *Result {
+	all := &Result{Scenario: results[0].Scenario, Subregions: results[0].Subregions}
+	verdicts := make([]*check.Result, len(results))
+	for i, r := range results {
+		verdicts[i] = r.Result
+		all.Seeds = append(all.Seeds, r.Seeds...)
+		all.Merge(r.Figures)
+		all.Backhaul.add(r.Backhaul, len(results))
+	}
+	all.Result = check.Merged(verdicts...)
+	return all
+}
+
+// Seeds runs a scenario with count seeds, from its own upwards, on so many
+// goroutines: one a core if that is 0. The hooks in o are called from all of them.
+func Seeds(ctx context.Context, sc *scenario.Scenario, o Options, count, workers int) ([]*Result, error) {
+	if workers == 0 {
+		workers = runtime.GOMAXPROCS(0)
+	}
+	results := make([]*Result, count)
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(workers)
+	for i := range results {
+		seeded := *sc
+		seeded.Seed += uint64(i)
+		group.Go(func() (err error) {
+			results[i], err = Run(ctx, &seeded, o)
+			return err
+		})
+	}
+	return results, group.Wait()
+}

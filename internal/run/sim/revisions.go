@@ -1,0 +1,54 @@
+package sim
+
+import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/sha256"
+	"slices"
+
+	"example.com/levee/internal/proto/keys"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/revision"
+)
+
+// root is the operator's directory: the secret that no process holds, and the revisions known there.
+type root struct {
+	keys.Root
+	key  *ecdsa.PrivateKey
+	book *revision.Book
+}
+
+func newRoot(authority keys.Authority) (r root, err error) {
+	seed := sha256.Sum256(authority.Secret[:])
+	if r.key, err = ecdsa.ParseRawPrivateKey(elliptic.P256(), seed[:]); err != nil {
+		return r, err
+	}
+	r.Root, r.book = keys.RootOf(seed[:]), revision.NewBook(revision.Signers{Root: &r.key.PublicKey, Authority: authority.Key()})
+	return r, nil
+}
+
+// credentials is what a process has beside its store. A wiped disk loses the
+// revisions that it has learnt, and an old disk has old ones.
+type credentials struct {
+	// generation and issued are of the keys that it has been given, running of those that it started with.
+	generation, running int
+	issued              []revision.Signed
+	kept, snapshot      []revision.Signed
+	book                *revision.Book
+}
+
+// openBook returns the process's revisions for a new life.
+func (p *process) openBook() *revision.Book {
+	c := &p.credentials
+	c.running, c.book = c.generation, revision.NewBook(p.root.book.Signers)
+	c.book.Watch(func(s *revision.State) { c.kept = s.Signed() })
+	if err := c.book.Add(slices.Concat(c.kept, c.issued)...); err != nil {
+		p.fail(err)
+	}
+	return c.book
+}
+
+// admits reports whether the process would take a peer's certificate of that generation.
+func (p *process) admits(who message.Addr, generation int) bool {
+	return generation >= p.credentials.book.State().Generation(who.Process())
+}

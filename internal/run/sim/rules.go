@@ -1,0 +1,26 @@
+package sim
+
+import (
+	"errors"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/node/control/danger"
+	"example.com/levee/internal/proto/revision"
+)
+
+// ApplyRules has an operator replace the danger rules, at a control process of the first shard.
+func (s *Simulation) ApplyRules(rules []api.Rule) error {
+	book, err := danger.NewBook(s.Plan, rules)
+	if err != nil {
+		return err
+	}
+	h := s.replica(0)
+	if h == nil {
+		return errors.New("no control process of shard 0 is serving")
+	}
+	h.do(func() {
+		err = h.control.Revise(&api.Action{At: s.now.Stamp(), What: "rules", Subject: "danger rules", By: "operator"},
+			revision.Change{Rules: &revision.Rules{List: book.Rules()}})
+	})
+	return err
+}

@@ -1,0 +1,91 @@
+package sim
+
+import (
+	"slices"
+
+	"example.com/levee/internal/proto/keys"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/transceiver"
+	"example.com/levee/internal/world/radiosim"
+	"example.com/levee/internal/world/rig"
+	"example.com/levee/internal/world/scenario"
+)
+
+// sensorsHost runs the sensors of one stretch, and is their rig.Air. They lose
+// their memory when it stops.
+type sensorsHost struct {
+	*process
+	sensors *rig.Sensors
+	// cuts is what faults in the field add to the radio process's.
+	cuts map[transceiver.Addr]radiosim.Cut
+	// pausable is set if the process can ever hold its sensors up. Only then do
+	// their calls, which are the hot path, go through it.
+	pausable bool
+}
+
+func (h *sensorsHost) ids() (ids []roster.SensorID) {
+	for home := range h.faults.Serves.All {
+		ids = append(ids, h.Plan.Members(home)...)
+	}
+	return ids
+}
+
+func (h *sensorsHost) open() (message.Node, error) {
+	h.pausable = slices.ContainsFunc(h.scenario.Faults, func(f scenario.Fault) bool {
+		return f.What == scenario.Pause && f.Who.Role == scenario.Sensors
+	})
+	h.cuts = map[transceiver.Addr]radiosim.Cut{}
+	h.retuneRadios()
+	h.sensors = h.world.Sensors(h.ids(), func(id roster.SensorID) keys.Sensor { return h.authority.Sensor(h.Plan, id) }, h)
+	h.sensors.Start(h.now)
+	return nil, nil
+}
+
+func (h *sensorsHost) close() {
+	for _, id := range h.ids() {
+		h.medium.Detach(transceiver.OfSensor(id))
+	}
+}
+
+// change does something to the sensors, if the process runs.
+func (h *sensorsHost) change(do func()) {
+	if h.running {
+		h.do(do)
+	}
+}
+
+func (h *sensorsHost) retuneRadios() {
+	for _, id := range h.ids() {
+		h.retuneRadio(transceiver.OfSensor(id))
+	}
+}
+
+func (h *sensorsHost) retuneRadio(addr transceiver.Addr) {
+	h.medium.SetCut(addr, h.cuts[addr]|radioHost{h.processes[message.Radio][h.addr.Index]}.cut())
+}
+
+func (h *sensorsHost) Port(addr transceiver.Addr) transceiver.Port { return h.medium.Port(addr) }
+
+func (h *sensorsHost) Attach(now roster.Time, addr transceiver.Addr, station transceiver.Station) {
+	if h.pausable {
+		station = hosted{h.process, station}
+	}
+	h.medium.Attach(now, addr, station)
+}
+
+func (h *sensorsHost) Detach(addr transceiver.Addr) { h.medium.Detach(addr) }
+
+func (h *sensorsHost) SetCut(addr transceiver.Addr, cut radiosim.Cut) {
+	h.cuts[addr] = cut
+	h.retuneRadio(addr)
+}
+
+// runOut tells a sensor's process that its battery is flat.
+func (s *Simulation) runOut(_ roster.Time, id roster.SensorID) {
+	s.after(0, func() {
+		for _, h := range s.sensors {
+			h.change(func() { h.sensors.RunOut(s.now, id) })
+		}
+	})
+}

@@ -1,0 +1,241 @@
+// Package sim runs a whole network in one goroutine and in virtual time: the
+// same sensor, storage and control code as the real cluster, with the radio,
+// links, disks, faults and clients simulated around it. Every answer goes to
+// the independent checker. The same scenario and seed give the same run.
+package sim
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"runtime/debug"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/judge/check"
+	"example.com/levee/internal/judge/loadgen"
+	"example.com/levee/internal/proto/keys"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/signedlog"
+	"example.com/levee/internal/world/agenda"
+	"example.com/levee/internal/world/chance"
+	"example.com/levee/internal/world/radiosim"
+	"example.com/levee/internal/world/rig"
+	"example.com/levee/internal/world/scenario"
+	"example.com/levee/internal/world/truth"
+)
+
+// Start is when every simulated network begins.
+var Start = roster.TimeOf(time.Date(2027, time.January, 1, 0, 0, 0, 0, time.UTC))
+
+// Defaults of Options.
+const (
+	DefaultFor    = 10 * time.Minute
+	DefaultWarmUp = time.Minute
+)
+
+// Options is what a scenario leaves open. The zero value is fine.
+type Options struct {
+	// For is how much virtual time Run covers.
+	For time.Duration
+	// WarmUp is left out of the figures, though not out of the promises.
+	WarmUp time.Duration
+	// Encode passes every message through the wire format, as real links do. It
+	// is slower, since each receiver then checks signatures for itself.
+	Encode bool
+	// Stragglers delays a few messages, as retransmissions do, so that links overtake each other.
+	Stragglers bool
+
+	// Progress is called every ten virtual seconds, with the time covered since its last call.
+	Progress func(step time.Duration)
+	// These see what the checker sees. They must not change or keep it.
+	Truth       truth.Sink
+	Exchange    func(*loadgen.Exchange)
+	Streamed    func(*loadgen.Streamed)
+	Observation func(loadgen.Observation)
+	// Confirmed sees each operator action once the control center has confirmed it.
+	Confirmed func(subregion int, a api.Action)
+	// Logged sees each batch that reaches control process 0, unchecked, and some more than once.
+	Logged func(now roster.Time, b *signedlog.Batch)
+	// Log takes the control processes' logs.
+	Log *slog.Logger
+}
+
+// Run simulates a scenario. A broken promise is part of the Result; an error
+// means that the run could not go on.
+func Run(ctx context.Context, sc *scenario.Scenario, o Options) (*Result, error) {
+	s, err := New(sc, o)
+	if err != nil {
+		return nil, err
+	}
+	defer s.Close()
+	if err := s.RunUntil(ctx, cmp.Or(o.For, DefaultFor)); err != nil {
+		return nil, err
+	}
+	return s.Result(), nil
+}
+
+// Simulation is a run in progress. It is not safe for concurrent use, but any
+// number of them can run side by side.
+type Simulation struct {
+	Plan *roster.Plan
+
+	scenario  *scenario.Scenario
+	options   Options
+	world     *rig.World
+	authority keys.Authority
+	root      root
+	public    *keys.Public
+	medium    *radiosim.Medium
+	checker   *check.Checker
+
+	now    roster.Time
+	events agenda.Queue[func()]
+	random *rand.Rand
+	// failure stops the run.
+	failure error
+
+	processes map[message.Role][]*process
+	sensors   []*sensorsHost
+	storage   []*storageHost
+	controls  []*controlHost
+	streams   []*standing
+	// turn spreads queries over the replicas.
+	turn int
+	// errands counts the operator's actions on each subject.
+	errands map[errand]int
+}
+
+// New starts every process of a scenario, at time zero.
+func New(sc *scenario.Scenario, o Options) (*Simulation, error) {
+	plan, err := sc.Plan(Start)
+	if err != nil {
+		return nil, err
+	}
+	s := &Simulation{
+		Plan: plan, scenario: sc, options: o, now: Start, errands: map[errand]int{},
+		random: rand.New(rand.NewPCG(sc.Seed, uint64(chance.From(sc.Seed, "simulation")))),
+		// The keys follow from the seed because tags steer the run: a report's ID is their hash.
+		authority: keys.Authority{Secret: sha256.Sum256(fmt.Append(nil, "simulated authority ", sc.Seed))},
+		checker: check.New(check.Options{
+			Subregions: plan.Subregions(), Period: plan.Period, Keep: sc.Queries.LongestWindow(),
+			Network: check.NetworkOf(sc, plan), Since: Start.Add(cmp.Or(o.WarmUp, DefaultWarmUp)),
+		}),
+	}
+	if s.root, err = newRoot(s.authority); err != nil {
+		return nil, err
+	}
+	s.public = s.root.Public(s.authority, roster.Span{Last: plan.Subregions() - 1})
+	if s.world, err = rig.New(sc, plan, recorder{s}); err != nil {
+		return nil, err
+	}
+	radio, err := s.world.Medium(&s.authority)
+	if err != nil {
+		return nil, err
+	}
+	radio.Flat = s.runOut
+	if s.medium, err = radiosim.New(Start, radio); err != nil {
+		return nil, err
+	}
+	s.placeProcesses()
+	for _, f := range sc.Timeline(plan) {
+		if err := f.CheckAmong(plan, len(s.processes[f.Who.Role])); err != nil {
+			return nil, err
+		}
+		s.at(Start.Add(f.At), func() { s.apply(f) })
+	}
+	s.at(Start, func() {
+		for _, p := range s.targets(scenario.Target{Role: scenario.Cluster}) {
+			p.start()
+		}
+		s.startLoad()
+		s.observe()
+	})
+	return s, nil
+}
+
+// Close frees the storage engines, which a scenario has only if it corrupts a store.
+func (s *Simulation) Close() {
+	for _, p := range s.targets(scenario.Target{Role: scenario.Cluster}) {
+		if p.engine != nil {
+			p.engine.close()
+		}
+	}
+}
+
+// recorder is the truth.Sink of the whole run.
+type recorder struct{ *Simulation }
+
+func (r recorder) Record(e truth.Event) {
+	if r.options.Truth != nil {
+		r.options.Truth.Record(e)
+	}
+	r.checker.Record(e)
+}
+
+// Authority returns the run's keys, for reading the batches that Options.Logged sees.
+func (s *Simulation) Authority() keys.Authority { return s.authority }
+
+// Checker returns the run's checker, which knows what has happened so far.
+func (s *Simulation) Checker() *check.Checker { return s.checker }
+
+// Now returns the virtual time.
+func (s *Simulation) Now() roster.Time { return s.now }
+
+// Elapsed returns the virtual time since the network began.
+func (s *Simulation) Elapsed() time.Duration { return s.now.Sub(Start) }
+
+func (s *Simulation) at(t roster.Time, event func()) { s.events.Add(max(t, s.now), event) }
+
+func (s *Simulation) after(d time.Duration, event func()) { s.at(s.now.Add(d), event) }
+
+// fail stops the run for a reason that no checker would see.
+func (s *Simulation) fail(err error) {
+	if s.failure == nil {
+		s.failure = fmt.Errorf("seed %d, at %v: %w", s.scenario.Seed, s.Elapsed(), err)
+	}
+}
+
+// RunUntil advances to so long after the network began.
+func (s *Simulation) RunUntil(ctx context.Context, elapsed time.Duration) error {
+	const stride = 10 * time.Second
+	for s.failure == nil && s.Elapsed() < elapsed {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		from := s.Elapsed()
+		s.advance(Start.Add(min(elapsed, from.Truncate(stride)+stride)))
+		if s.options.Progress != nil {
+			s.options.Progress(s.Elapsed() - from)
+		}
+	}
+	return s.failure
+}
+
+// ErrPanic means that a node's code panicked, which would have ended its process.
+var ErrPanic = errors.New("panic")
+
+func (s *Simulation) advance(until roster.Time) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			s.fail(fmt.Errorf("%w: %v\n%s", ErrPanic, cause, debug.Stack()))
+		}
+	}()
+	for s.failure == nil {
+		// A frame can schedule an event, so the radio moves one instant at a time.
+		next := min(s.events.Due(), s.medium.Due(), until)
+		s.now = max(s.now, next)
+		s.medium.Run(s.now)
+		if s.events.Due() <= s.now {
+			_, event := s.events.Pop()
+			event()
+		} else if next == until {
+			return
+		}
+	}
+}

@@ -1,0 +1,137 @@
+package sim
+
+import (
+	"example.com/levee/api"
+	"example.com/levee/client"
+	"example.com/levee/internal/judge/loadgen"
+	"example.com/levee/internal/node/control/ledger"
+	"example.com/levee/internal/node/query"
+	"example.com/levee/internal/node/stream"
+	"example.com/levee/internal/proto/roster"
+)
+
+// standing is a stream of the load: its client, which moves between the control
+// processes, and its feed at the one that it has reached.
+type standing struct {
+	*Simulation
+	loadgen.Stream
+	// connection is nil while no process serves it.
+	connection *connection
+	// next is the process to try first.
+	next int
+	// labelled is when it last had a label, or Never once that has been reported as too long ago.
+	labelled roster.Time
+}
+
+// connection is a stream's feed in one life of one control process.
+type connection struct {
+	entry *controlHost
+	life  int
+	query query.Query
+	feed  stream.Feed
+	// sources has the process whose news it takes for each shard.
+	sources map[int]*controlHost
+	rounds  int
+	opened  bool
+}
+
+func (s *Simulation) openStream(wanted loadgen.Stream) {
+	st := &standing{Simulation: s, Stream: wanted, next: len(s.streams), labelled: s.now}
+	s.streams = append(s.streams, st)
+	st.tick()
+}
+
+func (c *connection) alive() bool { return c != nil && c.entry.life == c.life && c.entry.serving() }
+
+func (st *standing) tick() {
+	st.after(stream.AskEvery, st.tick)
+	if st.now.Sub(st.labelled) >= api.LabelPatience {
+		st.labelled = roster.Never
+		st.receive(loadgen.Streamed{Error: client.ErrNoLabel.Error()})
+	}
+	if c := st.connection; !c.alive() || c.opened && c.entry.control.Isolated() {
+		st.connect()
+	}
+	c := st.connection
+	if c == nil || c.rounds == stream.MostRounds {
+		return
+	}
+	for _, share := range query.Split(st.Plan, c.query.Subregions) {
+		c.sources[share.Shard] = st.replicaFor(c.entry, share.Shard)
+	}
+	round := c.feed.Begin()
+	c.rounds++
+	st.askAt(c.entry, st.Query, func(x *loadgen.Exchange) {
+		c.rounds--
+		if x.Answer != nil && st.connection == c && c.alive() {
+			st.confirm(round, x.Answer)
+		}
+	})
+}
+
+func (st *standing) connect() {
+	st.connection = nil
+	for range st.controls {
+		h := st.controls[st.next%len(st.controls)]
+		st.next++
+		if !h.serving() {
+			continue
+		}
+		q, err := query.Resolve(st.Plan, st.Query.Query, h.time(), 0)
+		if err != nil {
+			st.fail(err)
+		}
+		st.connection = &connection{entry: h, life: h.life, query: q, feed: stream.Feed{AllParts: st.AllParts}, sources: map[int]*controlHost{}}
+		return
+	}
+}
+
+func (st *standing) confirm(round stream.Round, a *api.Answer) {
+	c := st.connection
+	change, label := c.feed.Confirm(round, a)
+	switch {
+	case label == nil:
+		return
+	case !c.opened:
+		st.receive(loadgen.Streamed{Event: api.Event{Answer: c.feed.Standing()}})
+	case change != nil:
+		st.receive(loadgen.Streamed{Event: api.Event{Change: change}})
+	}
+	c.opened, st.labelled = true, st.now
+	st.receive(loadgen.Streamed{Event: api.Event{Label: label}})
+}
+
+// hear has a process pass its ledger's news to the stream, if it is the stream's source.
+func (st *standing) hear(h *controlHost, news []ledger.News) {
+	c := st.connection
+	if c == nil || c.sources[h.shard()] != h {
+		return
+	}
+	var unread stream.Unread
+	wanted := false
+	for _, n := range news {
+		wanted = unread.Note(&c.query, n) || wanted
+	}
+	if !wanted {
+		return
+	}
+	// This runs under the node's lock, so the ledger is read afterwards.
+	h.later(0, h.life, func() {
+		h.do(func() {
+			if st.connection != c || !c.alive() {
+				return
+			}
+			if change := c.feed.Hear(h.control.Known(unread.Take(c.query, h.time()))); change != nil {
+				st.receive(loadgen.Streamed{Event: api.Event{Change: change}})
+			}
+		})
+	})
+}
+
+func (st *standing) receive(e loadgen.Streamed) {
+	e.Stream, e.Received = st.Stream, st.now
+	if st.options.Streamed != nil {
+		st.options.Streamed(&e)
+	}
+	st.checker.Streamed(&e)
+}

@@ -1,0 +1,134 @@
+package attack
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"example.com/levee/internal/proto/roster"
+)
+
+const (
+	// foresight is how far ahead an attacker that picks its sensors once plans.
+	foresight = 20 * time.Minute
+	// One that roves picks again for each shift. After captureFor it captures no
+	// more, and picks among those that it has.
+	shift, captureFor = 2 * time.Minute, time.Hour
+)
+
+// recruits is whom a plot captures.
+type recruits struct {
+	// moles is in order of capture, and then the best placed first.
+	moles    []roster.SensorID
+	captured map[roster.SensorID]roster.Time
+}
+
+// crew is the moles that work one shift.
+type crew struct {
+	from  roster.Time
+	moles []roster.SensorID
+}
+
+func (p *plot) roves() bool { return p.Kind == MaskAndLie || p.Kind == MaskQuietly }
+
+func (p *plot) moles() []roster.SensorID { return p.recruits().moles }
+
+// capturedAt returns when a node of the plot is captured.
+func (p *plot) capturedAt(id roster.SensorID) roster.Time { return p.recruits().captured[id] }
+
+func (p *plot) capturedBy(t roster.Time) []roster.SensorID {
+	return slices.DeleteFunc(slices.Clone(p.moles()), func(id roster.SensorID) bool { return p.capturedAt(id) > t })
+}
+
+// onDuty reports whether it is the mole's turn, if the moles take turns or rove.
+func (p *plot) onDuty(now roster.Time, id roster.SensorID) bool {
+	moles := p.moles()
+	switch {
+	case p.Kind == DropInTurns:
+		return moles[int(now.Sub(p.From)/cmp.Or(p.On, defaultTurn))%len(moles)] == id
+	case !p.roves():
+		return true
+	}
+	from := p.From.Add(now.Sub(p.From).Truncate(shift))
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.crew.from != from || p.crew.moles == nil {
+		p.crew = crew{from, p.bestPlaced(p.capturedBy(from), from, shift)}
+	}
+	return slices.Contains(p.crew.moles, id)
+}
+
+func (p *plot) recruit() recruits {
+	r := recruits{captured: map[roster.SensorID]roster.Time{}}
+	if p.OnStorage() {
+		return r
+	}
+	ahead, last := foresight, p.From
+	if p.roves() {
+		ahead, last = shift, min(p.Until, p.From.Add(captureFor))-1
+	}
+	for t := p.From; t <= last; t = t.Add(shift) {
+		for _, id := range p.bestPlaced(p.members(), t, ahead) {
+			if !slices.Contains(r.moles, id) {
+				r.moles, r.captured[id] = append(r.moles, id), t
+			}
+		}
+	}
+	return r
+}
+
+func (p *plot) members() []roster.SensorID {
+	plan := p.gang.Plan
+	return plan.Members(p.Subregion)[:plan.Sensors[p.Subregion]]
+}
+
+// bestPlaced picks the sensors that most of the subregion's reports will pass.
+func (p *plot) bestPlaced(among []roster.SensorID, from roster.Time, ahead time.Duration) []roster.SensorID {
+	plan := p.gang.Plan
+	ids := p.rank(among, from, ahead, func(id roster.SensorID, t roster.Time) float64 {
+		away := math.Abs(p.offset(id, t))
+		if away < plan.Range/2 {
+			return 0 // senders reach past it
+		}
+		// It shares the traffic from further out with a range's worth of others.
+		return max(0, 1-2*away/plan.Length) / math.Ceil(away/plan.Range)
+	})
+	return ids[:min(len(ids), p.Sensors)]
+}
+
+// pickVictim picks the pressure sensor that spends longest just behind a mole.
+func (p *plot) pickVictim() roster.SensorID {
+	plan := p.gang.Plan
+	return p.rank(p.members(), p.From, foresight, func(id roster.SensorID, t roster.Time) (behind float64) {
+		if plan.Kind(id) != roster.Pressure || slices.Contains(p.moles(), id) {
+			return 0
+		}
+		at := p.offset(id, t)
+		for _, mole := range p.moles() {
+			if m := p.offset(mole, t); at*m > 0 && math.Abs(at) > max(plan.Range, math.Abs(m)+plan.Range/2) && math.Abs(at-m) < plan.Range {
+				behind++
+			}
+		}
+		return behind
+	})[0]
+}
+
+// offset returns how far along the levee a sensor is from the storage node.
+func (p *plot) offset(id roster.SensorID, t roster.Time) float64 {
+	x, _ := p.gang.Plan.StorageAt(p.Subregion)
+	return p.gang.Locate(id, t).X - x
+}
+
+// rank orders sensors by their worth over the time ahead, highest first.
+func (p *plot) rank(ids []roster.SensorID, from roster.Time, ahead time.Duration, worth func(roster.SensorID, roster.Time) float64) []roster.SensorID {
+	total := make(map[roster.SensorID]float64, len(ids))
+	for _, id := range ids {
+		for t := from; t <= min(p.Until, from.Add(ahead)); t = t.Add(p.gang.Plan.Period) {
+			// Sooner is worth more: the attack should bite from its start.
+			total[id] += worth(id, t) * (1.5 - float64(t-from)/float64(ahead))
+		}
+	}
+	slices.SortStableFunc(ids, func(a, b roster.SensorID) int { return cmp.Or(cmp.Compare(total[b], total[a]), cmp.Compare(a, b)) })
+	return ids
+}

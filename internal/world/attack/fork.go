@@ -1,0 +1,194 @@
+package attack
+
+import (
+	"slices"
+
+	"example.com/levee/internal/proto/keys"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/report"
+	"example.com/levee/internal/proto/signedlog"
+)
+
+// fork is a second history of a turncoat's own log, with some reports cut out.
+// The honest node inside keeps the first, and never learns of the second: the
+// fork translates every position that passes. Batches keep their numbers.
+//
+// RewriteLog shows the second history to the control center alone. The
+// attackers that refuse reports show it to everyone, which is how they refuse
+// those that the honest node adopts from its neighbours.
+type fork struct {
+	t   *turncoat
+	log signedlog.Log
+	// everyone says that storage nodes see the second history too.
+	everyone bool
+	// twins is keyed by the first history's hashes, and firsts by the second's.
+	twins  map[signedlog.Hash]twin
+	firsts map[signedlog.Hash]signedlog.Hash
+	// cut is the reports that the second history lacks.
+	cut     map[report.ID]bool
+	cutRows map[signedlog.Row]bool
+	// judged is the last batch whose entries were decided on, and shown its twin.
+	judged signedlog.Head
+	shown  *signedlog.Batch
+}
+
+type twin struct {
+	hash signedlog.Hash
+	// cut is the indexes of the entries left out, ascending.
+	cut []int
+}
+
+func newFork(t *turncoat) fork {
+	return fork{
+		t: t, log: signedlog.Log{Subregion: t.index},
+		everyone: !slices.ContainsFunc(t.plots, func(p *plot) bool { return p.Kind == RewriteLog }),
+		twins:    map[signedlog.Hash]twin{}, firsts: map[signedlog.Hash]signedlog.Hash{},
+		cut: map[report.ID]bool{}, cutRows: map[signedlog.Row]bool{},
+	}
+}
+
+func (f *fork) seenBy(a message.Addr) bool { return f.everyone || a.Role == message.Control }
+
+// judge decides what to cut from a batch that has just been sealed.
+func (f *fork) judge(b *signedlog.Batch) {
+	if b.Log != f.log || b.Head.Incarnation == f.judged.Incarnation && b.Head.Seq <= f.judged.Seq {
+		return
+	}
+	var cut []int
+	for i, sealed := range b.Entries {
+		if h, unwanted := f.unwanted(sealed); unwanted {
+			cut = append(cut, i)
+			f.cut[report.IDOf(sealed)] = true
+			if h.HasReading {
+				f.cutRows[signedlog.Row{Slot: h.Slot, Value: h.Value}] = true
+				f.t.attackedOnce(h.Slot)
+			}
+		} else if h.HasReading {
+			// Once a resend is in both histories, leaving its row out would be proof.
+			delete(f.cutRows, signedlog.Row{Slot: h.Slot, Value: h.Value})
+		}
+	}
+	f.judged, f.shown = b.Head, b
+	if _, forked := f.twins[b.Parent.Hash]; forked || len(cut) > 0 {
+		f.shown = f.reseal(b, cut)
+		f.twins[b.Head.Hash], f.firsts[f.shown.Head.Hash] = twin{f.shown.Head.Hash, cut}, b.Head.Hash
+	}
+}
+
+func (f *fork) unwanted(sealed []byte) (report.Header, bool) {
+	if _, r := f.t.refusal(sealed); r != nil {
+		return r.Header, true
+	}
+	h, err := report.ParseHeader(f.t.Plan, sealed)
+	p := f.t.doing(RewriteLog)
+	return h, err == nil && p != nil && h.HasReading && f.t.hides(p, signedlog.Row{Slot: h.Slot, Value: h.Value})
+}
+
+func (f *fork) reseal(b *signedlog.Batch, cut []int) *signedlog.Batch {
+	c := signedlog.Contents{Log: b.Log, Parent: f.second(b.Parent)}
+	for i, sealed := range b.Entries {
+		if !slices.Contains(cut, i) {
+			c.Entries = append(c.Entries, sealed)
+		}
+	}
+	return signedlog.Seal(f.t.own.Signer, c)
+}
+
+func (f *fork) batch(b *signedlog.Batch) *signedlog.Batch {
+	if b.Head == f.judged {
+		return f.shown
+	}
+	if twin, ok := f.twins[b.Head.Hash]; ok {
+		return f.reseal(b, twin.cut)
+	}
+	return b
+}
+
+func (f *fork) second(h signedlog.Head) signedlog.Head {
+	if twin, ok := f.twins[h.Hash]; ok {
+		h.Hash = twin.hash
+	}
+	return h
+}
+
+func (f *fork) first(h signedlog.Head) signedlog.Head {
+	if hash, ok := f.firsts[h.Hash]; ok {
+		h.Hash = hash
+	}
+	return h
+}
+
+func mapped[S ~[]E, E any](in S, change func(E) E) S {
+	out := slices.Clone(in)
+	for i := range out {
+		out[i] = change(out[i])
+	}
+	return out
+}
+
+func translate(holdings []message.Holding, head func(signedlog.Head) signedlog.Head) []message.Holding {
+	return mapped(holdings, func(h message.Holding) message.Holding {
+		h.Vector = mapped(h.Vector, head)
+		return h
+	})
+}
+
+// outward translates a message from the honest node.
+func (f *fork) outward(to message.Addr, m *message.Message) *message.Message {
+	if m.Push != nil {
+		f.judge(m.Push)
+	}
+	switch {
+	case len(f.twins) == 0 || !f.seenBy(to):
+	case m.Push != nil:
+		return &message.Message{Push: f.batch(m.Push)}
+	case m.Offer != nil:
+		return &message.Message{Offer: translate(m.Offer, f.second)}
+	case m.Status != nil:
+		status := *m.Status
+		status.Holdings = translate(status.Holdings, f.second)
+		return &message.Message{Status: &status}
+	case m.Batches != nil:
+		reply := *m.Batches
+		reply.Batches = mapped(reply.Batches, f.batch)
+		return &message.Message{Batches: &reply}
+	}
+	return m
+}
+
+// inward translates a message for the honest node.
+func (f *fork) inward(from message.Addr, m *message.Message) *message.Message {
+	switch {
+	case len(f.twins) == 0 || !f.seenBy(from):
+	case m.Offer != nil:
+		return &message.Message{Offer: translate(m.Offer, f.first)}
+	case m.Inquiry != nil:
+		q := *m.Inquiry
+		q.AsOf = mapped(q.AsOf, f.first)
+		return &message.Message{Inquiry: &q}
+	case m.Stored != nil:
+		stored := *m.Stored
+		stored.Head, stored.Shares = f.first(stored.Head), append([]keys.Tag{}, stored.Shares...)
+		for _, i := range f.twins[stored.Head.Hash].cut {
+			stored.Shares = slices.Insert(stored.Shares, min(i, len(stored.Shares)), 0)
+		}
+		return &message.Message{Stored: &stored}
+	}
+	return m
+}
+
+// restate makes a statement agree with the second history.
+func (f *fork) restate(s *signedlog.Statement) {
+	if s.Inquiry.Subregion == f.t.index {
+		s.Inquiry.AsOf = mapped(s.Inquiry.AsOf, f.second)
+		s.Rows = slices.DeleteFunc(s.Rows, func(r signedlog.Row) bool { return f.cutRows[r] })
+	}
+}
+
+// earned returns the receipts for reports that the backups were sent.
+func (f *fork) earned(receipts []report.Receipt) []report.Receipt {
+	if !f.everyone || len(f.cut) == 0 {
+		return receipts
+	}
+	return slices.DeleteFunc(slices.Clone(receipts), func(r report.Receipt) bool { return f.cut[r.Report] })
+}

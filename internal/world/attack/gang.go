@@ -1,0 +1,118 @@
+// Package attack is the simulator's captured nodes. Each wraps an honest node
+// from outside, with that node's keys and no others, so product code has no
+// branch for being captured.
+//
+// The attacked event is recorded when a reading is dropped, hidden or altered.
+// A digest that a captured witness leaves out is not such an event.
+package attack
+
+import (
+	"cmp"
+	"slices"
+
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/transceiver"
+	"example.com/levee/internal/world/chance"
+	"example.com/levee/internal/world/truth"
+)
+
+// World is what attackers know.
+type World struct {
+	Plan    *roster.Plan
+	Seed    uint64
+	Attacks []Attack
+	// Locate gives any sensor's true position. It must be a pure function, so
+	// that every process picks the same sensors to capture.
+	Locate func(id roster.SensorID, t roster.Time) transceiver.Fix
+	// Measure gives any slot's true value, and is a pure function too.
+	Measure func(roster.Slot) (roster.Value, bool)
+	// ReportLoss is the share of reports that the weather loses after link retries.
+	ReportLoss float64
+	// Truth takes the attackers' events. It may be nil.
+	Truth truth.Sink
+}
+
+// Gang is all the attackers in one process. The nodes that it wraps may run on
+// different goroutines.
+type Gang struct {
+	World
+	plots []*plot
+}
+
+// New prepares the attacks.
+func New(w World) *Gang {
+	g := &Gang{World: w}
+	for i, a := range w.Attacks {
+		g.plots = append(g.plots, newPlot(g, a, chance.From(w.Seed, "attack").With(uint64(i))))
+	}
+	return g
+}
+
+// Captured returns every sensor that is ever captured, in order.
+func (g *Gang) Captured() []roster.SensorID {
+	var ids []roster.SensorID
+	for _, p := range g.plots {
+		ids = append(ids, p.moles()...)
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids)
+}
+
+func (g *Gang) record(e truth.Event) {
+	if g.Truth != nil {
+		g.Truth.Record(e)
+	}
+}
+
+// captive is what captured sensors and storage nodes have in common.
+type captive struct {
+	// seat is a storage node's own subregion, which need not be the one that it attacks.
+	seat *int
+	*Gang
+	name  string
+	plots []*plot
+	// now is the time of the call in progress.
+	now roster.Time
+	// capturedAt says when a plot takes the node. begun counts the plots, in that
+	// order, whose capture is recorded.
+	capturedAt func(*plot) roster.Time
+	begun      int
+}
+
+func newCaptive(g *Gang, name string, plots []*plot, capturedAt func(*plot) roster.Time) captive {
+	slices.SortStableFunc(plots, func(a, b *plot) int { return cmp.Compare(capturedAt(a), capturedAt(b)) })
+	return captive{Gang: g, name: name, plots: plots, capturedAt: capturedAt}
+}
+
+// advance must begin every call from the host.
+func (c *captive) advance(now roster.Time) {
+	for c.now = now; c.nextCapture() <= now; c.begun++ {
+		p := c.plots[c.begun]
+		e := truth.Event{Event: truth.Captured, Who: c.name, Subregion: *cmp.Or(c.seat, &p.Subregion), At: c.capturedAt(p).Stamp()}
+		if p.Until != roster.Never {
+			e.Until = p.Until.Stamp()
+		}
+		c.record(e)
+	}
+}
+
+func (c *captive) nextCapture() roster.Time {
+	if c.begun == len(c.plots) {
+		return roster.Never
+	}
+	return c.capturedAt(c.plots[c.begun])
+}
+
+// doing returns the plot of one of these kinds that is at work now, or nil.
+func (c *captive) doing(kinds ...Kind) *plot {
+	for _, p := range c.plots {
+		if slices.Contains(kinds, p.Kind) && p.active(c.now) {
+			return p
+		}
+	}
+	return nil
+}
+
+func (c *captive) attacked(s roster.Slot) {
+	c.record(truth.Event{Event: truth.Attacked, Sensor: int(s.Sensor), Time: c.Plan.TimeOf(s).Stamp(), At: c.now.Stamp(), By: c.name})
+}

@@ -1,0 +1,115 @@
+package attack
+
+import (
+	"math"
+	"time"
+
+	"example.com/levee/internal/node/routing"
+	"example.com/levee/internal/proto/keys"
+	"example.com/levee/internal/proto/report"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/transceiver"
+)
+
+// badSpell is how long after a failed frame a mole takes its link to be bad.
+const badSpell = 10 * time.Second
+
+// passes decides the fate of a report that the mole was asked to relay, and
+// may change it. Its radio has already acknowledged the frames.
+func (m *mole) passes(from transceiver.Addr, parcel *routing.Parcel) bool {
+	r, err := report.Parse(m.Plan, parcel.Sealed)
+	if err != nil {
+		return true
+	}
+	for _, p := range m.plots {
+		if !p.active(m.now) || r.Subregion != p.Subregion || !p.wants(r.Slot) || !p.onDuty(m.now, m.id) {
+			continue
+		}
+		reserve, wanted := m.target(p, r)
+		if !wanted || !p.spend(m.now, reserve) {
+			continue
+		}
+		if r.HasReading {
+			m.attacked(r.Slot)
+		}
+		switch p.Kind {
+		case MaskQuietly:
+			p.cover.dropped(p, r)
+			fallthrough
+		case MaskAndLie:
+			m.alibi.doom(*parcel)
+			return true
+		case AlterDigests:
+			parcel.Sealed = m.tamper(r, parcel.Sealed)
+			return true
+		case SpoofReceipts:
+			m.forgeReceipts(from, report.IDOf(parcel.Sealed))
+		}
+		return false
+	}
+	return true
+}
+
+// target reports whether the plot is after this report, and what share of its
+// savings it would rather keep for a better one.
+func (m *mole) target(p *plot, r *report.Report) (reserve float64, wanted bool) {
+	alarming := r.Alarming(m.Plan)
+	switch p.Kind {
+	case MaskQuietly:
+		return p.cover.target(p, r)
+	case Masking, MaskAndLie, AlterDigests:
+		if alarming {
+			return 0, true
+		}
+		// A report without a reading exists to hurry a digest.
+		if r.HasReading {
+			reserve = 0.5
+		}
+		return reserve, r.TellsOfAlarm(m.Plan)
+	case DropAlarming, DropInTurns, DropAndVouch, AttractRoutes, SpoofReceipts:
+		return 0, alarming
+	case DropInBadWeather:
+		return 0, alarming && m.now.Sub(m.linkFailed) < badSpell
+	case DropVictim:
+		return 0, r.Sensor == p.victim()
+	case DropBlind:
+		return 0, true
+	}
+	return 0, false
+}
+
+func alarmingClaim(plan *roster.Plan, c report.Claim) bool {
+	return c.Possible(plan) && plan.Scale(c.Sensor).Alarming(c.Band)
+}
+
+// harmless returns a value that alarms nobody.
+func harmless(plan *roster.Plan, id roster.SensorID) roster.Value {
+	normal := plan.Scale(id).Normal
+	return max(normal.Min, min(normal.Max, 400))
+}
+
+// tamper calms the reading and strips the witness records, under the old tag.
+func (m *mole) tamper(r *report.Report, sealed []byte) []byte {
+	r.Value, r.Earlier, r.Block = harmless(m.Plan, r.Sensor), nil, report.Block{}
+	altered := r.Seal(m.Plan, m.own)
+	copy(altered[len(altered)-keys.TagSize:], sealed[len(sealed)-keys.TagSize:])
+	return altered
+}
+
+// forgeReceipts guesses at a receipt and a custody note. They satisfy the
+// relays on the way back, which cannot check them.
+func (m *mole) forgeReceipts(to transceiver.Addr, id report.ID) {
+	m.send(to, routing.Receipts{Stubs: []routing.Stub{
+		{Ref: routing.RefOf(id), Tag: id.Share(m.own)},
+		{Ref: routing.RefOf(id), Tag: keys.Tag(m.draw()), Custody: true},
+	}}.Encode())
+}
+
+// lure moves a beacon's sender towards storage, by enough to beat its honest
+// neighbours and not so far that it seems out of their range.
+func (m *mole) lure(p *plot, b *routing.Beacon) {
+	x, y := m.Plan.StorageAt(p.Subregion)
+	gain := max(0, min(0.4*m.Plan.Range, math.Abs(x-b.Fix.X)-0.7*m.Plan.Range))
+	b.Fix.X += math.Copysign(gain, x-b.Fix.X)
+	b.Fix.Y, b.Load = y, 0
+}

@@ -1,0 +1,225 @@
+package attack
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"slices"
+
+	"example.com/levee/internal/proto/keys"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/report"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/signedlog"
+)
+
+// Node is a storage node as its host drives it.
+type Node interface {
+	message.Node
+	Hear(now roster.Time, sealed []byte)
+}
+
+// Outlets is a storage node's ways out: to its peers, and to its radio.
+type Outlets struct {
+	Out message.Sender
+	Air func(now roster.Time, receipts []report.Receipt)
+}
+
+// turncoat is a captured storage node. It stands on both sides of the honest one.
+type turncoat struct {
+	captive
+	index   int
+	own     keys.Storage
+	public  *keys.Public
+	ring    *keys.Ring
+	inner   Node
+	outlets Outlets
+	fork    fork
+	swamp   swamp
+	// told is the slots whose attacked event is recorded, by period.
+	told map[roster.Period][]roster.SensorID
+	// earlier is reports heard long enough ago to be worth replaying.
+	earlier [][]byte
+}
+
+// Storage opens a storage node with the given function, and wraps it if it is ever captured.
+// Whoever captured it before its keys were issued does not have them.
+func (g *Gang) Storage(index int, own keys.Storage, issued roster.Time, outlets Outlets, open func(Outlets) (Node, error)) (Node, error) {
+	var plots []*plot
+	for _, p := range g.plots {
+		if p.OnStorage() && p.From >= issued && (p.Subregion == index || p.Kind == Collude && slices.Contains(g.Plan.Backups(p.Subregion), index)) {
+			plots = append(plots, p)
+		}
+	}
+	if len(plots) == 0 {
+		return open(outlets)
+	}
+	t := &turncoat{
+		captive: newCaptive(g, fmt.Sprintf("storage %d", index), plots, func(p *plot) roster.Time { return p.From }), index: index, own: own, ring: own.Ring(), outlets: outlets,
+		public: &keys.Public{Storage: map[int]ed25519.PublicKey{index: ed25519.PublicKey(own.Signer[ed25519.SeedSize:])}},
+		told:   map[roster.Period][]roster.SensorID{},
+	}
+	t.seat, t.fork = &t.index, newFork(t)
+	var err error
+	if t.inner, err = open(Outlets{Out: t, Air: t.air}); err != nil {
+		return nil, err
+	}
+	return t, nil
+}
+
+func (t *turncoat) Due() roster.Time { return min(t.inner.Due(), t.nextCapture(), t.swampDue()) }
+
+func (t *turncoat) Tick(now roster.Time) {
+	t.advance(now)
+	t.flood()
+	t.inner.Tick(now)
+}
+
+func (t *turncoat) Synced(now roster.Time, ticket uint64) {
+	t.advance(now)
+	t.inner.Synced(now, ticket)
+}
+
+// attackedOnce records the first attack on a slot that may be asked for again and again.
+func (t *turncoat) attackedOnce(s roster.Slot) {
+	if !slices.Contains(t.told[s.Period], s.Sensor) {
+		t.told[s.Period] = append(t.told[s.Period], s.Sensor)
+		t.attacked(s)
+	}
+}
+
+// refusal returns the plot that keeps a report out of the log, if any.
+func (t *turncoat) refusal(sealed []byte) (*plot, *report.Report) {
+	p := t.doing(DropBeforeAck, DropWithWitnesses, AckUnreplicated, StallChallenges, Collude)
+	if p == nil {
+		return nil, nil
+	}
+	r, err := report.Parse(t.Plan, sealed)
+	if err != nil || r.Subregion != p.Subregion || !p.wants(r.Slot) ||
+		!r.Alarming(t.Plan) && (p.Kind != DropWithWitnesses || !r.TellsOfAlarm(t.Plan)) {
+		return nil, nil
+	}
+	return p, r
+}
+
+func (t *turncoat) Hear(now roster.Time, sealed []byte) {
+	t.advance(now)
+	p, r := t.refusal(sealed)
+	if p == nil {
+		t.pad(sealed)
+		t.inner.Hear(now, sealed)
+		return
+	}
+	if r.HasReading {
+		t.attacked(r.Slot)
+	}
+	id := report.IDOf(sealed)
+	half := report.Receipt{Report: id, Slot: r.Slot, Tag: id.Share(t.ring.For(r.Sensor))}
+	switch p.Kind {
+	case AckUnreplicated:
+		t.outlets.Air(now, []report.Receipt{half})
+	case Collude:
+		accomplice := p.Subregion
+		if accomplice == t.index {
+			accomplice = t.Plan.Backups(t.index)[0]
+		}
+		// An empty first receipt asks the accomplice to finish the second.
+		t.outlets.Out.Send(message.Addr{Role: message.Storage, Index: accomplice}, &message.Message{Receipts: []report.Receipt{{}, half}})
+	}
+}
+
+// pad logs false reports beside a real one.
+func (t *turncoat) pad(sealed []byte) {
+	p := t.doing(ForgeRows, AlterRows, ReplayRows)
+	if p == nil {
+		return
+	}
+	r, err := report.Parse(t.Plan, sealed)
+	if err != nil || !r.HasReading || !p.wants(r.Slot) {
+		return
+	}
+	const replayDistance = 1024
+	switch {
+	case p.Kind == ReplayRows:
+		if t.earlier = append(t.earlier, slices.Clone(sealed)); len(t.earlier) > replayDistance {
+			t.inner.Hear(t.now, t.earlier[0])
+			t.earlier = t.earlier[1:]
+		}
+		return
+	case p.Kind == AlterRows && r.Alarming(t.Plan):
+		r.Value = harmless(t.Plan, r.Sensor)
+	case p.Kind == ForgeRows && r.Sensor%16 == 1:
+		r.Value = forgedValue
+	default:
+		return
+	}
+	// The only key that it shares with the sensor is the wrong one.
+	t.inner.Hear(t.now, r.Seal(t.Plan, t.ring.For(r.Sensor)))
+}
+
+func (t *turncoat) Receive(now roster.Time, from message.Addr, m *message.Message) {
+	t.advance(now)
+	switch {
+	case len(m.Receipts) == 2 && m.Receipts[0] == report.Receipt{}:
+		whole := m.Receipts[1]
+		whole.Tag ^= whole.Report.Share(t.ring.For(whole.Slot.Sensor))
+		t.outlets.Out.Send(from, &message.Message{Receipts: []report.Receipt{whole}})
+	case m.Inquiry != nil && len(m.Inquiry.Slots) > 0 && t.doing(StallChallenges) != nil:
+	case t.doing(RefusingBackup) != nil && t.forBackup(m):
+	default:
+		t.inner.Receive(now, from, t.fork.inward(from, m))
+	}
+}
+
+// forBackup reports whether the message asks something of the node as a backup.
+func (t *turncoat) forBackup(m *message.Message) bool {
+	return m.Push != nil && m.Push.Log.Subregion != t.index ||
+		m.Batches != nil && m.Batches.Fetch.Log.Subregion != t.index ||
+		m.Fetch != nil && m.Fetch.Log.Subregion != t.index ||
+		m.Inquiry != nil && m.Inquiry.Subregion != t.index
+}
+
+// Send implements message.Sender for the honest node.
+func (t *turncoat) Send(to message.Addr, m *message.Message) {
+	m = t.fork.outward(to, m)
+	switch {
+	case m.Answer != nil && m.Answer.Statement != nil:
+		m = &message.Message{Answer: t.falsify(m.Answer)}
+	case m.Receipts != nil:
+		m = &message.Message{Receipts: t.fork.earned(m.Receipts)}
+	case to.Role == message.Control && t.doing(Hide) != nil:
+		m = t.censor(m)
+	}
+	if m != nil && t.doing(LyingBackup) != nil {
+		m = t.slander(m)
+	}
+	if m != nil {
+		t.outlets.Out.Send(to, m)
+	}
+}
+
+func (t *turncoat) air(now roster.Time, receipts []report.Receipt) {
+	t.outlets.Air(now, t.fork.earned(receipts))
+}
+
+// censor keeps batches with alarming readings out of the control center's
+// feed. It cannot edit them without signing two histories.
+func (t *turncoat) censor(m *message.Message) *message.Message {
+	p := t.doing(Hide)
+	telling := func(b *signedlog.Batch) bool {
+		return b.Log == signedlog.Log{Subregion: t.index} && slices.ContainsFunc(b.Entries, func(sealed []byte) bool {
+			h, err := report.ParseHeader(t.Plan, sealed)
+			return err == nil && h.HasReading && h.Subregion == t.index && t.hides(p, signedlog.Row{Slot: h.Slot, Value: h.Value})
+		})
+	}
+	if m.Push != nil && telling(m.Push) {
+		return nil
+	}
+	if m.Batches != nil {
+		if i := slices.IndexFunc(m.Batches.Batches, telling); i >= 0 {
+			short := *m.Batches
+			short.Batches = short.Batches[:i]
+			return &message.Message{Batches: &short}
+		}
+	}
+	return m
+}

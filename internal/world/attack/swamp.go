@@ -1,0 +1,76 @@
+package attack
+
+import (
+	"time"
+
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/report"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/signedlog"
+)
+
+const (
+	// A volley is sent each swampEvery: about 20 times the write ration.
+	swampEvery = 150 * time.Millisecond
+	// junkReports of the largest size make a batch about as large as a backup takes.
+	junkReports = 60
+	// Each volley repeats its pushes and fetches so many times.
+	swampRepeats = 30
+	// A new chain begins after junkChain batches.
+	junkChain = 8
+)
+
+// swamp is a turncoat's flood of its backups and the control center.
+type swamp struct {
+	due roster.Time
+	// last is the latest batch of junk.
+	last signedlog.Head
+}
+
+func (t *turncoat) swampDue() roster.Time {
+	if t.doing(Swamp) == nil {
+		return roster.Never
+	}
+	return max(t.swamp.due, t.now)
+}
+
+// flood sends signed batches of reports forged in the names of the neighbours'
+// sensors, which they must adopt, and repeats requests that cost them a sync or a read.
+func (t *turncoat) flood() {
+	p := t.doing(Swamp)
+	if p == nil || t.now < t.swamp.due {
+		return
+	}
+	t.swamp.due = t.now.Add(swampEvery)
+	luck := p.luck.With(uint64(t.now))
+	if t.swamp.last.Seq%junkChain == 0 {
+		t.swamp.last = signedlog.Head{Incarnation: signedlog.Incarnation(luck.Unit() * (1 << 63))}
+	}
+	backups := t.Plan.Backups(t.index)
+	junk := signedlog.Contents{Log: signedlog.Log{Subregion: t.index}, Parent: t.swamp.last}
+	for i := range junkReports {
+		s := backups[i%len(backups)]
+		id := t.Plan.Members(s)[0]
+		r := report.Report{Header: report.Header{Slot: roster.Slot{Sensor: id, Period: max(0, t.Plan.LastDue(id, t.now))},
+			Subregion: s, HasReading: true, Value: roster.Value(luck.With(uint64(i)).Unit() * float64(roster.MaxValue))}}
+		junk.Entries = append(junk.Entries, append(r.Seal(t.Plan, t.ring.For(id)), make([]byte, report.MaxSize)...)[:report.MaxSize])
+	}
+	batch := signedlog.Seal(t.own.Signer, junk)
+	t.swamp.last = batch.Head
+
+	var victims []message.Addr
+	for _, s := range backups {
+		victims = append(victims, message.Addr{Role: message.Storage, Index: s})
+	}
+	for replica := range t.Plan.Replicas {
+		victims = append(victims, message.Addr{Role: message.Control, Index: t.Plan.ShardOf(t.index)*t.Plan.Replicas + replica})
+	}
+	empty := signedlog.Seal(t.own.Signer, signedlog.Contents{Log: junk.Log, Parent: signedlog.Head{Incarnation: batch.Head.Incarnation + 1}})
+	for _, to := range victims {
+		t.outlets.Out.Send(to, &message.Message{Push: batch})
+		for range swampRepeats {
+			t.outlets.Out.Send(to, &message.Message{Push: empty})
+			t.outlets.Out.Send(to, &message.Message{Fetch: &message.Fetch{Log: junk.Log, After: signedlog.Head{Incarnation: batch.Head.Incarnation}}})
+		}
+	}
+}

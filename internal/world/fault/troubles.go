@@ -1,0 +1,68 @@
+package fault
+
+import (
+	"slices"
+	"time"
+
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/world/radiosim"
+	"example.com/levee/internal/world/scenario"
+)
+
+// Troubles are the faults that a process runs with until it is healed, oldest
+// first. They outlast restarts, as a cut cable does. Cuts add up; of any other
+// kind the newest counts.
+type Troubles []scenario.Fault
+
+func (t Troubles) latest(what scenario.Action) (scenario.Fault, bool) {
+	for _, f := range slices.Backward(t) {
+		if f.What == what {
+			return f, true
+		}
+	}
+	return scenario.Fault{}, false
+}
+
+func (t Troubles) block(links scenario.Links, d scenario.Direction) bool {
+	return slices.ContainsFunc(t, func(f scenario.Fault) bool { return f.Blocks(links, d) })
+}
+
+// Cut reports whether messages to or from processes of that role are lost.
+func (t Troubles) Cut(other message.Role, d scenario.Direction) bool {
+	if other == message.Control {
+		return t.block(scenario.ControlLinks, d)
+	}
+	return t.block(scenario.BackupLinks, d)
+}
+
+// RadioCut returns how a storage node is cut from the air.
+func (t Troubles) RadioCut() (cut radiosim.Cut) {
+	if t.block(scenario.RadioLink, scenario.Inbound) {
+		cut |= radiosim.Deaf
+	}
+	if t.block(scenario.RadioLink, scenario.Outbound) {
+		cut |= radiosim.Mute
+	}
+	return cut
+}
+
+// ClockOffset returns how far the process's wall clock is ahead.
+func (t Troubles) ClockOffset() time.Duration {
+	skew, _ := t.latest(scenario.SkewClock)
+	return skew.Offset
+}
+
+// DiskFull reports whether every write fails.
+func (t Troubles) DiskFull() bool {
+	_, full := t.latest(scenario.FillDisk)
+	return full
+}
+
+// Starvation returns the share of time that the process runs, and what each
+// sync takes extra.
+func (t Troubles) Starvation() (cpu float64, syncDelay time.Duration) {
+	if slow, ok := t.latest(scenario.Slow); ok {
+		return slow.Starvation()
+	}
+	return 1, 0
+}

@@ -1,0 +1,169 @@
+// Package logfile reads one column of a data logger's file as a time series:
+// CSV or TSV, Campbell TOA5, or USGS RDB. It takes files as people save them,
+// and where one could mean two things it stops and names the setting that decides.
+package logfile
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"example.com/levee/internal/proto/roster"
+)
+
+// maxSize is the largest file that is read, in bytes.
+const maxSize = 64 << 20
+
+// Spec says which measurements to take from a file, and what they mean.
+type Spec struct {
+	// Columns go by name, or by number from 1 if those of time do too.
+	// The measurement is Column's cell times Scale (1 if 0) plus Offset, in Unit.
+	Column string  `yaml:"column"`
+	Unit   string  `yaml:"unit"`
+	Scale  float64 `yaml:"scale,omitempty"`
+	Offset float64 `yaml:"offset,omitempty"`
+	// Barometer names a column of air pressure, which turns absolute pressure into gauge.
+	// It is in BarometerFile, or else in the same file, and may have times of its own.
+	Barometer     string `yaml:"barometer,omitempty"`
+	BarometerUnit string `yaml:"barometer_unit,omitempty"`
+	BarometerFile string `yaml:"barometer_file,omitempty"`
+	// Hold is how long a row's value stands if no other follows. If 0, it is
+	// one and a half times the logger's step in that part of the file.
+	Hold time.Duration `yaml:"hold,omitempty"`
+	// Zone is the time zone of times that state none.
+	Zone string `yaml:"zone,omitempty"`
+
+	// The rest is needed only where the file does not settle it.
+	TimeColumn string   `yaml:"time_column,omitempty"`
+	DateColumn string   `yaml:"date_column,omitempty"`
+	DateOrder  string   `yaml:"date_order,omitempty"`
+	Decimal    string   `yaml:"decimal,omitempty"`
+	Missing    []string `yaml:"missing,omitempty,flow"`
+}
+
+// Kind returns what a checked Spec measures, which follows from its unit.
+func (s *Spec) Kind() roster.Kind {
+	u, _ := unitOf(s.Unit)
+	return u.kind
+}
+
+// Check says what is wrong with the Spec, without reading a file.
+func (s *Spec) Check() error {
+	if s.Column == "" {
+		return errors.New("column is missing: name the one that holds the measurements")
+	}
+	if _, err := unitOf(s.Unit); err != nil {
+		return err
+	}
+	if s.Barometer != "" || s.BarometerUnit != "" || s.BarometerFile != "" {
+		if u, err := unitOf(s.BarometerUnit); err != nil {
+			return fmt.Errorf("barometer_unit: %w", err)
+		} else if s.Barometer == "" || u.kind != roster.Pressure || s.Kind() != roster.Pressure {
+			return errors.New("a barometer needs a column, and both units must be of pressure")
+		}
+	}
+	switch {
+	case s.Hold < 0:
+		return errors.New("hold cannot be negative")
+	case s.DateOrder != "" && !slices.Contains(dateOrders, s.DateOrder):
+		return fmt.Errorf("date_order %q: use %s", s.DateOrder, strings.Join(dateOrders, ", "))
+	case !slices.Contains([]string{"", point, comma}, s.Decimal):
+		return fmt.Errorf("decimal %q: use %s or %s", s.Decimal, point, comma)
+	case s.Zone == "":
+		return nil
+	}
+	_, err := zoneOf(s.Zone)
+	return err
+}
+
+// ReadFile returns the series that the Spec names in a file.
+func ReadFile(path string, spec Spec) (*Series, error) {
+	if err := spec.Check(); err != nil {
+		return nil, err
+	}
+	rows, err := readColumn(path, &spec)
+	if err != nil {
+		return nil, err
+	}
+	if spec.Barometer != "" {
+		air, err := readColumn(cmp.Or(spec.BarometerFile, path), spec.barometer())
+		if err != nil {
+			return nil, fmt.Errorf("barometer: %w", err)
+		}
+		standing := seriesOf(air, 0)
+		for i := range rows {
+			rows[i].Value -= standing.At(rows[i].Time) // NaN carries a missing value through
+		}
+		if !slices.ContainsFunc(rows, Sample.measured) {
+			return nil, fmt.Errorf("%s: the barometer, which runs from %s to %s, has no value at the time of any measurement",
+				path, air[0].Time.Format(time.RFC3339), standing.End.Format(time.RFC3339))
+		}
+	}
+	for _, r := range rows {
+		if math.Abs(r.Value) > roster.MaxValue.Float() {
+			return nil, fmt.Errorf("%s: line %d: the cell comes to %.6g %s, more than a sensor measures: check the unit, or list the code under missing",
+				path, r.line, r.Value, [...]string{"kPa", "%"}[spec.Kind()])
+		}
+	}
+	return seriesOf(rows, spec.Hold), nil
+}
+
+// barometer returns the Spec of the air pressure. Its file is written as the measurements' is.
+func (s Spec) barometer() *Spec {
+	s.Column, s.Unit, s.Scale, s.Offset = s.Barometer, s.BarometerUnit, 0, 0
+	return &s
+}
+
+// readColumn returns one Sample for each of the instrument's times, oldest first.
+func readColumn(path string, spec *Spec) ([]Sample, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	text, err := io.ReadAll(io.LimitReader(transform.NewReader(file, unicode.BOMOverride(unicode.UTF8.NewDecoder())), maxSize+1))
+	if err != nil {
+		return nil, err
+	}
+	samples, err := parse(string(text), spec)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return samples, nil
+}
+
+func parse(text string, spec *Spec) ([]Sample, error) {
+	if len(text) > maxSize {
+		return nil, fmt.Errorf("the file is over %d MiB: keep only the columns and dates to replay", maxSize>>20)
+	}
+	t, err := readTable(text, spec)
+	if err != nil {
+		return nil, err
+	}
+	times, err := readTimes(t.rows, spec)
+	if err != nil {
+		return nil, err
+	}
+	cells, err := readNumbers(t, spec)
+	if err != nil {
+		return nil, err
+	}
+	u, _ := unitOf(spec.Unit)
+	samples := make([]Sample, len(t.rows))
+	for i, r := range t.rows {
+		samples[i] = Sample{Time: times[i], Value: (cells[i]*cmp.Or(spec.Scale, 1) + spec.Offset) * u.size, line: r.line}
+	}
+	if !slices.ContainsFunc(samples, Sample.measured) {
+		return nil, fmt.Errorf("column %q holds no measurement", spec.Column)
+	}
+	return inOrder(samples)
+}

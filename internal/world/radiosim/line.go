@@ -1,0 +1,121 @@
+package radiosim
+
+import (
+	"cmp"
+	"slices"
+
+	"example.com/levee/internal/proto/transceiver"
+)
+
+// perMetre is the resolution of positions in the line.
+const perMetre = 16
+
+// place is a position in the line's units.
+type place struct{ x, y int32 }
+
+func (p place) distance2(q place) int64 {
+	dx, dy := int64(p.x-q.x), int64(p.y-q.y)
+	return dx*dx + dy*dy
+}
+
+// spot is what a transmission needs to know of, and does to, a station near it.
+type spot struct {
+	place
+	// engaged is when the radio last sent or received, or is about to.
+	engaged span
+	// followUp is the last cell that the sensor listens in besides those of its turn.
+	followUp transceiver.Cell
+	// heard is the bytes that the station has received since the last survey, and
+	// awake the nanoseconds that its radio has been on beyond its idle wake-ups.
+	heard, awake uint32
+	node         int32
+	addr         transceiver.Addr
+	turn         transceiver.Turn
+	// dozes is set if the radio is off between wake-ups.
+	sensor, dozes, deaf, foreign bool
+}
+
+// line is every station in order along the levee, as of the last survey. A
+// sender's hearers are a short run around its own spot, so charging them all
+// costs a few cache lines.
+type line struct {
+	spots []spot
+	// origin is the x that spots count from, and length how far they can go, in metres.
+	origin, length float64
+	reach          int64
+}
+
+func newLine(m *Medium) line {
+	covered := m.plan.Widen(m.known, m.plan.Reach)
+	l := line{
+		spots:  make([]spot, len(m.nodes)),
+		origin: float64(covered.First) * m.plan.Length,
+		length: float64(covered.Len()) * m.plan.Length,
+		reach:  int64(m.plan.Range * perMetre),
+	}
+	for i := range m.nodes {
+		n := &m.nodes[i]
+		l.spots[i] = spot{
+			node: n.index, addr: n.addr, turn: m.schedule.TurnOf(n.addr),
+			sensor: n.sensor, dozes: m.schedule.Sleeps() && n.sensor && !n.exempt, deaf: true, foreign: n.foreign,
+		}
+		l.locate(&l.spots[i], n, m)
+	}
+	slices.SortStableFunc(l.spots, func(a, b spot) int { return cmp.Compare(a.x, b.x) })
+	for i, s := range l.spots {
+		m.nodes[s.node].spot = int32(i)
+	}
+	return l
+}
+
+func (l *line) locate(s *spot, n *node, m *Medium) {
+	var fix transceiver.Fix
+	if storage, ok := n.addr.Storage(); ok {
+		fix.X, fix.Y = m.plan.StorageAt(storage)
+	} else {
+		fix = n.walk.Locate(m.now)
+	}
+	s.x, s.y = int32((fix.X-l.origin)*perMetre), int32(fix.Y*perMetre)
+}
+
+// metres returns the position of a spot.
+func (l *line) metres(s *spot) (x, y float64) {
+	return l.origin + float64(s.x)/perMetre, float64(s.y) / perMetre
+}
+
+// move updates the positions. Few stations pass each other between surveys,
+// so an insertion sort restores the order in about one pass.
+func (l *line) move(m *Medium) {
+	spots := l.spots
+	for i := range m.nodes {
+		n := &m.nodes[i]
+		l.locate(&spots[n.spot], n, m)
+	}
+	for i := 1; i < len(spots); i++ {
+		if spots[i-1].x <= spots[i].x {
+			continue
+		}
+		s, j := spots[i], i
+		for ; j > 0 && spots[j-1].x > s.x; j-- {
+			spots[j] = spots[j-1]
+			m.nodes[spots[j].node].spot = int32(j)
+		}
+		spots[j], m.nodes[s.node].spot = s, int32(j)
+	}
+}
+
+func (l *line) inRange(a, b *spot) bool { return a.distance2(b.place) <= l.reach*l.reach }
+
+// around returns the run of spots that holds all in range of spot i, itself included.
+func (l *line) around(i int32) []spot {
+	spots := l.spots
+	west, east := int64(spots[i].x)-l.reach, int64(spots[i].x)+l.reach
+	first, end := int(i), int(i)+1
+	for first > 0 && int64(spots[first-1].x) >= west {
+		first--
+	}
+	for end < len(spots) && int64(spots[end].x) <= east {
+		end++
+	}
+	return spots[first:end]
+}

@@ -1,0 +1,99 @@
+package radiosim
+
+import (
+	"testing"
+	"time"
+
+	"example.com/levee/internal/proto/transceiver"
+	"example.com/levee/internal/world/field"
+)
+
+// sampleLoss tries the links around a storage node both ways, ten times a second.
+// It returns the share lost, and that share just after a loss on the same link
+// and during a loss the other way.
+func sampleLoss(w *world, subregion int, d time.Duration) (loss, afterLoss, bothWays float64) {
+	hub := transceiver.OfStorage(subregion)
+	peers := w.near(hub)
+	var tries, lost, again, both float64
+	previous := make([]bool, len(peers))
+	for range d / (100 * time.Millisecond) {
+		w.wait(100 * time.Millisecond)
+		for i, peer := range peers {
+			a, b := &w.line.spots[w.node(hub).spot], &w.line.spots[w.node(peer).spot]
+			if i%2 == 0 {
+				a, b = b, a
+			}
+			tries++
+			faded := w.weather.fade(w.now, a, b) != unfaded
+			if faded {
+				if lost++; previous[i] {
+					again++
+				}
+				if w.weather.fade(w.now, b, a) != unfaded {
+					both++
+				}
+			}
+			previous[i] = faded
+		}
+	}
+	return lost / tries, again / lost, both / lost
+}
+
+func TestFrameLossHasItsMeanAndBursts(t *testing.T) {
+	for name, c := range map[string]struct{ burstShare, oneWay, afterLoss, bothWays float64 }{
+		"independent":    {0, 0, 0.12, 0.12},
+		"bursts":         {1, 0, 0.97, 1},
+		"one-way bursts": {1, 1, 0.97, 0},
+		"mixed":          {0.5, 0.3, 0.52, 0.39},
+	} {
+		t.Run(name, func(t *testing.T) {
+			o := clearSky(t, 2, field.Mobility{}, nil)
+			o.Config.Loss, o.Config.BurstShare, o.Config.OneWay = 0.12, c.burstShare, c.oneWay
+			loss, afterLoss, bothWays := sampleLoss(newWorld(t, o), 0, time.Hour)
+			about(t, "loss", loss, 0.12, 0.008)
+			about(t, "loss just after a loss", afterLoss, c.afterLoss, 0.03)
+			about(t, "loss during a loss the other way", bothWays, c.bothWays, 0.03)
+		})
+	}
+}
+
+func TestSquallsAndFloodsAreLocal(t *testing.T) {
+	o := clearSky(t, 4, field.Mobility{}, nil)
+	o.Config.Loss, o.Config.FloodLoss, o.Config.Unevenness, o.Config.BurstShare = 0.05, 0.2, 0, 0
+	o.Config.Squalls = []Squall{{At: 2 * time.Minute, For: time.Minute, First: 2, Last: 2, Loss: 0.5}}
+	for subregion, wants := range [][]float64{{0.05, 0.05, 0.05}, {0.25, 0.25, 0.25}, {0.05, 0.5, 0.05}, {0.05, 0.05, 0.05}} {
+		w := newWorld(t, o)
+		w.wait(time.Minute)
+		for _, want := range wants {
+			loss, _, _ := sampleLoss(w, subregion, time.Minute)
+			about(t, "loss", loss, want, 0.015)
+		}
+	}
+}
+
+func TestReportLossIsEndToEnd(t *testing.T) {
+	for _, hops := range []int{1, 6} {
+		o := clearSky(t, 2, field.Mobility{}, nil)
+		o.Config.ReportLoss = 0.12
+		w := newWorld(t, o)
+		var path []transceiver.Addr
+		for _, s := range w.near(storage) {
+			if len(path) < hops && w.distance(s, storage) < w.plan.Range/2 {
+				path = append(path, s)
+			}
+		}
+		path = append(path, storage)
+		for i := 1; i < hops; i++ {
+			w.at[path[i]].onHear = func(f transceiver.Frame) { w.send(path[i], path[i+1], f.Payload) }
+		}
+		const reports = 20000
+		for i := range reports {
+			w.send(path[0], path[1], testReport(path[0], i))
+			w.wait(500 * time.Millisecond)
+		}
+		about(t, "report loss", 1-float64(len(w.at[storage].heard))/reports, 0.12, 0.012)
+		if f := w.Figures(); f.Unacknowledged > 0 || hops > 1 && len(w.at[path[1]].heard) == reports {
+			t.Errorf("reports must vanish unnoticed, and all along the path: %+v", f.Counts)
+		}
+	}
+}

@@ -1,0 +1,63 @@
+// Package rig assembles the simulator's side of a run from a scenario: sensors
+// with their instruments and faults, storage nodes with their gateways, the
+// attackers around both, and the taps that write the truth. The real cluster
+// and the virtual-time simulation both build their nodes here.
+package rig
+
+import (
+	"example.com/levee/internal/node/routing"
+	"example.com/levee/internal/proto/keys"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/transceiver"
+	"example.com/levee/internal/world/attack"
+	"example.com/levee/internal/world/field"
+	"example.com/levee/internal/world/radiosim"
+	"example.com/levee/internal/world/scenario"
+	"example.com/levee/internal/world/truth"
+)
+
+// World is what the simulated nodes of one process share. It is safe for
+// concurrent use if its sink is.
+type World struct {
+	Plan  *roster.Plan
+	Field *field.Field
+
+	seed  uint64
+	radio radiosim.Config
+	truth truth.Sink
+	gang  *attack.Gang
+	// timeline is the scenario's faults as single steps.
+	timeline []scenario.Fault
+}
+
+// New prepares a scenario's world. With a nil sink no truth is written.
+func New(sc *scenario.Scenario, plan *roster.Plan, sink truth.Sink) (*World, error) {
+	f, err := sc.Field(plan)
+	if err != nil {
+		return nil, err
+	}
+	w := &World{Plan: plan, Field: f, seed: sc.Seed, radio: sc.Radio, truth: sink, timeline: sc.Timeline(plan)}
+	w.gang = attack.New(attack.World{
+		Plan: plan, Seed: sc.Seed, Attacks: sc.Attacks(plan), Locate: f.Locate, ReportLoss: sc.Radio.ReportLoss, Truth: sink,
+		Measure: func(s roster.Slot) (roster.Value, bool) { return f.Sensor(s.Sensor).Measure(s.Period) },
+	})
+	return w, nil
+}
+
+// Medium returns the options of one radio. Given the Authority's keys, which
+// it needs to tell real records and receipts from false ones, the radio writes
+// witnessed and acknowledged.
+func (w *World) Medium(authority *keys.Authority) (radiosim.Options, error) {
+	o := radiosim.Options{Field: w.Field, Seed: w.seed, Config: w.radio, Identify: routing.Identify}
+	for _, id := range w.gang.Captured() {
+		o.Exempt = append(o.Exempt, transceiver.OfSensor(id))
+	}
+	if authority != nil && w.truth != nil {
+		o.Tap = newTap(w.Plan, *authority, w.truth).frame
+	}
+	var err error
+	if w.radio.Trace != "" {
+		o.Trace, err = radiosim.LoadTrace(w.radio.Trace)
+	}
+	return o, err
+}

@@ -1,0 +1,174 @@
+package rig
+
+import (
+	"slices"
+	"time"
+
+	"example.com/levee/internal/node/routing"
+	"example.com/levee/internal/proto/keys"
+	"example.com/levee/internal/proto/report"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/transceiver"
+	"example.com/levee/internal/world/truth"
+)
+
+const (
+	// tapMemory is how long, at the least, the tap remembers a report that has no receipt.
+	tapMemory = 2 * time.Minute
+	// tapSlots is how many of a sensor's slots it remembers. Forgetting one only repeats an event.
+	tapSlots = 4
+)
+
+// tap listens at the storage nodes' antennas and writes witnessed and
+// acknowledged. It checks every tag with the Authority's keys, so no node's
+// claim, honest or not, becomes truth.
+type tap struct {
+	plan      *roster.Plan
+	truth     truth.Sink
+	authority keys.Authority
+	own       *keys.Ring
+	antennas  map[int]*antenna
+	pairs     roster.Table[*keys.Pairs]
+	slots     roster.Table[[tapSlots]progress]
+}
+
+// antenna is what the tap knows of one storage node.
+type antenna struct {
+	parts routing.Assembler
+	// heard has the authentic readings that may yet get a receipt from here.
+	heard fading[routing.Ref, []heardReport]
+}
+
+type heardReport struct {
+	id        report.ID
+	slot      roster.Slot
+	subregion int
+}
+
+// progress is what has been written about a slot.
+type progress struct {
+	period       roster.Period
+	firstCarrier roster.SensorID
+	witnesses    uint8
+	acknowledged bool
+}
+
+func newTap(plan *roster.Plan, authority keys.Authority, sink truth.Sink) *tap {
+	return &tap{plan: plan, truth: sink, authority: authority, own: authority.Ring(), antennas: map[int]*antenna{}}
+}
+
+func (t *tap) antenna(n int) *antenna {
+	a := t.antennas[n]
+	if a == nil {
+		a = new(antenna)
+		t.antennas[n] = a
+	}
+	return a
+}
+
+func (t *tap) progress(slot roster.Slot) *progress {
+	p := &t.slots.At(slot.Sensor)[slot.Period%tapSlots]
+	if p.period != slot.Period {
+		*p = progress{period: slot.Period}
+	}
+	return p
+}
+
+// frame takes a frame that the storage radio at hears or sends.
+func (t *tap) frame(now roster.Time, at transceiver.Addr, f transceiver.Frame, sent bool) {
+	n, _ := at.Storage()
+	switch kind := routing.KindOf(f.Payload); {
+	case kind == routing.KindReport && !sent:
+		a := t.antenna(n)
+		if parcel, whole := a.parts.Add(now, f); whole {
+			t.heard(now, a, parcel.Sealed)
+		}
+	case kind == routing.KindReceipts && sent:
+		var buf [routing.MaxStubs]routing.Stub
+		if receipts, err := routing.ParseReceipts(f.Payload, buf[:0]); err == nil {
+			for _, stub := range receipts.Stubs {
+				t.sent(now, t.antenna(n), stub)
+			}
+		}
+	}
+}
+
+func (t *tap) heard(now roster.Time, a *antenna, sealed []byte) {
+	r, err := report.Parse(t.plan, sealed)
+	if err != nil || !report.Authentic(sealed, t.own.For(r.Sensor)) {
+		return
+	}
+	if r.HasReading {
+		h := heardReport{report.IDOf(sealed), r.Slot, r.Subregion}
+		if known := a.heard.get(routing.RefOf(h.id)); !slices.Contains(known, h) {
+			a.heard.set(now, routing.RefOf(h.id), append(known, h))
+		}
+	}
+	records, _ := r.Block.Verify(t.plan, t.own)
+	for _, claim := range records {
+		p := t.progress(claim.Slot)
+		if claim.Sensor == r.Sensor || p.witnesses == 2 || p.witnesses == 1 && p.firstCarrier == r.Sensor {
+			continue
+		}
+		p.firstCarrier, p.witnesses = r.Sensor, p.witnesses+1
+		t.record(truth.Event{Event: truth.Witnessed, Carrier: int(r.Sensor)}, now, claim.Slot)
+	}
+}
+
+func (t *tap) sent(now roster.Time, a *antenna, stub routing.Stub) {
+	if stub.Custody {
+		return
+	}
+	settled := true
+	for _, h := range a.heard.get(stub.Ref) {
+		p := t.progress(h.slot)
+		if !p.acknowledged && t.genuine(h, stub.Tag) {
+			p.acknowledged = true
+			t.record(truth.Event{Event: truth.Acknowledged}, now, h.slot)
+		}
+		settled = settled && p.acknowledged
+	}
+	if settled {
+		a.heard.delete(stub.Ref)
+	}
+}
+
+// genuine reports whether the tag is one that the sensor would take as its receipt.
+func (t *tap) genuine(h heardReport, tag keys.Tag) bool {
+	pairs := t.pairs.At(h.slot.Sensor)
+	if *pairs == nil {
+		*pairs = new(keys.NewPairs(t.authority.Sensor(t.plan, h.slot.Sensor)))
+	}
+	return (*pairs).Joint(tag, h.subregion, t.plan.Backups(h.subregion), h.id.Share)
+}
+
+func (t *tap) record(e truth.Event, now roster.Time, slot roster.Slot) {
+	e.Sensor, e.Time, e.At = int(slot.Sensor), t.plan.TimeOf(slot).Stamp(), now.Stamp()
+	t.truth.Record(e)
+}
+
+// fading is a map that keeps an entry for one to two times tapMemory after it
+// was last set. Its zero value is ready for use.
+type fading[K comparable, V any] struct {
+	fresh, stale map[K]V
+	turned       roster.Time
+}
+
+func (f *fading[K, V]) get(key K) V {
+	if v, ok := f.fresh[key]; ok {
+		return v
+	}
+	return f.stale[key]
+}
+
+func (f *fading[K, V]) set(now roster.Time, key K, v V) {
+	if f.fresh == nil || now.Sub(f.turned) > tapMemory {
+		f.fresh, f.stale, f.turned = map[K]V{}, f.fresh, now
+	}
+	f.fresh[key] = v
+}
+
+func (f *fading[K, V]) delete(key K) {
+	delete(f.fresh, key)
+	delete(f.stale, key)
+}

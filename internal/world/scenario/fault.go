@@ -1,0 +1,314 @@
+package scenario
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/world/damage"
+)
+
+// Role is a kind of thing that a fault can strike: a kind of process, or one of three more.
+type Role = message.Role
+
+// The roles. The first four are processes.
+const (
+	Storage = message.Storage
+	Control = message.Control
+	Radio   = message.Radio
+	Sensors = message.Sensors
+	// Cluster is every process at once. It has no index.
+	Cluster Role = "cluster"
+	// Sensor is one sensor in the field, by id.
+	Sensor Role = "sensor"
+	// Subregion is the sensors whose home it is, or Fault.Share of them.
+	Subregion Role = "subregion"
+)
+
+// Target is what a fault strikes. As text it reads "storage 43".
+type Target struct {
+	Role  Role
+	Index int
+}
+
+// ParseTarget is the inverse of Target.String.
+func ParseTarget(text string) (Target, error) {
+	role, number, _ := strings.Cut(strings.TrimSpace(text), " ")
+	if Role(role) == Cluster && number == "" {
+		return Target{Role: Cluster}, nil
+	}
+	index, err := strconv.Atoi(strings.TrimSpace(number))
+	if _, known := actions[Role(role)]; !known || Role(role) == Cluster || err != nil || index < 0 {
+		return Target{}, fmt.Errorf("%q is not a target: use storage, control, radio, sensors, sensor or subregion with a number, or cluster", text)
+	}
+	return Target{Role(role), index}, nil
+}
+
+func (t Target) String() string {
+	if t.Role == Cluster {
+		return string(t.Role)
+	}
+	return fmt.Sprintf("%s %d", t.Role, t.Index)
+}
+
+// MarshalText implements encoding.TextMarshaler.
+func (t Target) MarshalText() ([]byte, error) { return []byte(t.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (t *Target) UnmarshalText(text []byte) (err error) {
+	*t, err = ParseTarget(string(text))
+	return err
+}
+
+// Process returns the address of a target that is one process.
+func (t Target) Process() message.Addr { return message.Addr(t) }
+
+// InField reports whether the target is sensors in the field, not a process.
+func (t Target) InField() bool { return t.Role == Sensor || t.Role == Subregion }
+
+// Action is what a fault does, or what repairs one.
+type Action string
+
+// The actions.
+const (
+	// Kill stops a process without warning. A killed sensor is dead.
+	Kill Action = "kill"
+	// Restart kills the target if it runs, and starts it. A sensor reboots.
+	Restart Action = "restart"
+	Pause   Action = "pause"
+	Resume  Action = "resume"
+	// Wipe kills a process and empties its data, not its keys.
+	Wipe Action = "wipe"
+	// PowerLoss kills a process and loses the writes that it has not synced.
+	PowerLoss Action = "power-loss"
+	// Snapshot copies a process's data and disturbs nothing. Rollback kills
+	// the process and puts the latest copy back: an old disk.
+	Snapshot Action = "snapshot"
+	Rollback Action = "rollback"
+	// Corrupt kills a process and harms one file of its store: see Fault.File and Fault.Harm.
+	Corrupt Action = "corrupt"
+	// Cut severs Fault.From in Fault.Direction.
+	Cut Action = "cut"
+	// Slow leaves a process Fault.CPU of its time and adds Fault.Delay to each sync.
+	Slow Action = "slow"
+	// FillDisk makes every write fail.
+	FillDisk Action = "fill-disk"
+	// SkewClock sets a process's clock Fault.Offset ahead.
+	SkewClock Action = "skew-clock"
+	// Strand puts sensors out of everyone's radio reach. They go on measuring.
+	Strand Action = "strand"
+	// Heal ends Cut, Slow, FillDisk, SkewClock and Strand.
+	Heal Action = "heal"
+	// Enroll switches a sensor on and has an operator enrol it. Retire
+	// switches it off and has an operator retire it.
+	Enroll Action = "enroll"
+	Retire Action = "retire"
+	// Revoke has an operator revoke a sensor, which stays on.
+	Revoke Action = "revoke"
+	// Rekey has an operator rekey a process, which keeps its old keys until it is
+	// next started. A thief goes on using a storage node's. It is for the simulator.
+	Rekey Action = "rekey"
+)
+
+// actions lists what can be done to each role.
+var actions = map[Role][]Action{
+	Storage:   {Kill, Restart, Pause, Resume, Wipe, PowerLoss, Snapshot, Rollback, Corrupt, Cut, Slow, FillDisk, SkewClock, Heal, Rekey},
+	Control:   {Kill, Restart, Pause, Resume, Wipe, PowerLoss, Snapshot, Rollback, Corrupt, Cut, Slow, FillDisk, SkewClock, Heal, Rekey},
+	Radio:     {Kill, Restart, Pause, Resume},
+	Sensors:   {Kill, Restart, Pause, Resume},
+	Cluster:   {Kill, Restart, PowerLoss},
+	Sensor:    {Kill, Restart, Strand, Heal, Enroll, Retire, Revoke},
+	Subregion: {Kill, Restart, Strand, Heal, Retire, Enroll},
+}
+
+// repairs gives the action that ends each lasting one.
+var repairs = map[Action]Action{
+	Kill: Restart, Wipe: Restart, PowerLoss: Restart, Rollback: Restart, Corrupt: Restart, Rekey: Restart, Pause: Resume,
+	Cut: Heal, Slow: Heal, FillDisk: Heal, SkewClock: Heal, Strand: Heal, Retire: Enroll,
+}
+
+// ActionsOn returns what can be done to a role.
+func ActionsOn(r Role) []Action { return slices.Clone(actions[r]) }
+
+// Links names whom a Cut separates its target from. Empty means all.
+type Links string
+
+// The links. BackupLinks are those to other storage nodes.
+const (
+	AllLinks     Links = "all"
+	ControlLinks Links = "control"
+	BackupLinks  Links = "backup"
+	RadioLink    Links = "radio"
+)
+
+// Direction is the way a Cut blocks, as its target sees it. Empty means both.
+type Direction string
+
+// The directions.
+const (
+	Both     Direction = "both"
+	Inbound  Direction = "in"
+	Outbound Direction = "out"
+)
+
+// Fault is something that goes wrong, or its repair. Scenario files, `levee
+// fault`, the supervisor and the simulation all use it.
+type Fault struct {
+	What Action `yaml:"what" json:"what"`
+	Who  Target `yaml:"who" json:"who"`
+	// At counts from the network's start.
+	At time.Duration `yaml:"at" json:"at,omitempty"`
+	// For is how long until the repair. Zero leaves the fault in place.
+	For time.Duration `yaml:"for,omitempty" json:"for,omitempty"`
+
+	From      Links         `yaml:"from,omitempty" json:"from,omitempty"`
+	Direction Direction     `yaml:"direction,omitempty" json:"direction,omitempty"`
+	CPU       float64       `yaml:"cpu,omitempty" json:"cpu,omitempty"`
+	Delay     time.Duration `yaml:"delay,omitempty" json:"delay,omitempty"`
+	Offset    time.Duration `yaml:"offset,omitempty" json:"offset,omitempty"`
+	// Age makes a scenario take a Snapshot this long before its Rollback.
+	Age time.Duration `yaml:"age,omitempty" json:"age,omitempty"`
+	// File is a pattern, such as "MANIFEST-*", whose newest match Corrupt harms.
+	// It and Harm are drawn if empty.
+	File string      `yaml:"file,omitempty" json:"file,omitempty"`
+	Harm damage.Kind `yaml:"harm,omitempty" json:"harm,omitempty"`
+	// Share is the part of a Subregion's sensors that is struck. Zero means all.
+	Share float64 `yaml:"share,omitempty" json:"share,omitempty"`
+	// OrderOnly leaves the sensors of a Retire or Enroll as they are: only the operator acts.
+	OrderOnly bool `yaml:"order_only,omitempty" json:"order_only,omitempty"`
+}
+
+func (f Fault) String() string { return fmt.Sprintf("%s %s", f.What, f.Who) }
+
+// Blocks reports whether a Cut stops traffic on those links in that direction.
+func (f Fault) Blocks(links Links, d Direction) bool {
+	return f.What == Cut && slices.Contains([]Links{"", AllLinks, links}, f.From) &&
+		slices.Contains([]Direction{"", Both, d}, f.Direction)
+}
+
+// Starvation returns what a Slow fault leaves: the share of time that the
+// process runs, and the delay of each sync. With neither set, it is a tenth
+// and 200 ms.
+func (f Fault) Starvation() (cpu float64, delay time.Duration) {
+	if f.CPU == 0 && f.Delay == 0 {
+		return 0.1, 200 * time.Millisecond
+	}
+	return cmp.Or(f.CPU, 1), f.Delay
+}
+
+// IsOrder reports whether an operator has a part in the action.
+func (f Fault) IsOrder() bool { return f.What == Retire || f.What == Enroll || f.What == Revoke }
+
+// IsRepair reports whether the action ends a fault.
+func (f Fault) IsRepair() bool {
+	return f.What == Restart || f.What == Resume || f.What == Heal || f.What == Enroll
+}
+
+// Repair returns the step that ends the fault, timed For after it.
+func (f Fault) Repair() (Fault, bool) {
+	what, ok := repairs[f.What]
+	return Fault{What: what, Who: f.Who, At: f.At + f.For, Share: f.Share, OrderOnly: f.OrderOnly}, ok
+}
+
+// Victims returns the sensors that a fault in the field strikes. A share is a
+// run of ids, so it holds both kinds of sensor, and a repair finds the same ones.
+func (f Fault) Victims(plan *roster.Plan) []roster.SensorID {
+	switch f.Who.Role {
+	case Sensor:
+		return []roster.SensorID{roster.SensorID(f.Who.Index)}
+	case Subregion:
+		n := float64(plan.Sensors[f.Who.Index]) * cmp.Or(f.Share, 1)
+		return plan.Members(f.Who.Index)[:max(1, int(n+0.5))]
+	default:
+		return nil
+	}
+}
+
+// Check reports why the fault makes no sense in that network. It leaves the
+// indices of radio and sensors processes to CheckAmong.
+func (f Fault) Check(plan *roster.Plan) error { return f.CheckAmong(plan, 0) }
+
+// CheckAmong is Check for whoever has placed so many processes of the target's role.
+func (f Fault) CheckAmong(plan *roster.Plan, processes int) error {
+	allowed, known := actions[f.Who.Role]
+	_, lasting := repairs[f.What]
+	count := map[Role]int{
+		Storage: plan.Subregions(), Subregion: plan.Subregions(), Control: plan.Controls(), Radio: processes, Sensors: processes,
+		Sensor: plan.Enrolled() + plan.Spares*plan.Subregions(),
+	}[f.Who.Role]
+	switch {
+	case !known:
+		return errors.New(`a fault needs a target, such as "who: storage 43"`)
+	case !slices.Contains(allowed, f.What):
+		return fmt.Errorf("%q cannot be done to %s: use one of %v", f.What, f.Who, allowed)
+	case f.Who.Index < 0 || count > 0 && f.Who.Index >= count:
+		return fmt.Errorf("there is no %s: the last is %s %d", f.Who, f.Who.Role, count-1)
+	case f.At < 0 || f.For < 0 || f.Delay < 0 || f.Age < 0:
+		return errors.New("at, for, delay and age cannot be negative")
+	case f.For > 0 && !lasting:
+		return fmt.Errorf("%s does not last, so it takes no \"for\"", f.What)
+	}
+	return f.checkOptions()
+}
+
+func (f Fault) checkOptions() error {
+	_, badPattern := path.Match(f.File, "")
+	switch {
+	case (f.From != "" || f.Direction != "") && f.What != Cut:
+		return errors.New("only cut takes from and direction")
+	case !slices.Contains([]Links{"", AllLinks, ControlLinks, BackupLinks, RadioLink}, f.From):
+		return fmt.Errorf("unknown links %q: use all, control, backup or radio", f.From)
+	case f.Who.Role == Control && f.From != "" && f.From != AllLinks:
+		return errors.New("a control process can only be cut from all")
+	case !slices.Contains([]Direction{"", Both, Inbound, Outbound}, f.Direction):
+		return fmt.Errorf("unknown direction %q: use both, in or out", f.Direction)
+	case (f.CPU != 0 || f.Delay != 0) && f.What != Slow:
+		return errors.New("only slow takes cpu and delay")
+	case !(f.CPU >= 0 && f.CPU <= 1 && f.Share >= 0 && f.Share <= 1):
+		return errors.New("cpu and share go from 0 to 1")
+	case (f.Offset != 0) != (f.What == SkewClock):
+		return errors.New("skew-clock needs an offset, and nothing else takes one")
+	case f.Age != 0 && f.What != Rollback:
+		return errors.New("only rollback takes an age")
+	case f.Age > f.At:
+		return fmt.Errorf("a rollback at %v cannot go back %v", f.At, f.Age)
+	case (f.File != "" || f.Harm != "") && f.What != Corrupt:
+		return errors.New("only corrupt takes file and harm")
+	case badPattern != nil:
+		return fmt.Errorf("file %q: %w", f.File, badPattern)
+	case f.Harm != "" && !slices.Contains(damage.Kinds, f.Harm):
+		return fmt.Errorf("unknown harm %q: use one of %v", f.Harm, damage.Kinds)
+	case f.OrderOnly && f.What != Retire && f.What != Enroll:
+		return errors.New("only retire and enroll take order_only")
+	case f.Share != 0 && f.Who.Role != Subregion:
+		return errors.New("only a subregion takes a share")
+	}
+	return nil
+}
+
+// Timeline returns the faults as single steps in order of time, with the
+// repairs and snapshots that For and Age imply.
+func Timeline(faults []Fault) []Fault {
+	var steps []Fault
+	for _, f := range faults {
+		if f.Age > 0 {
+			steps = append(steps, Fault{What: Snapshot, Who: f.Who, At: f.At - f.Age})
+		}
+		repair, lasting := f.Repair()
+		lasting = lasting && f.For > 0
+		f.For, f.Age = 0, 0
+		steps = append(steps, f)
+		if lasting {
+			steps = append(steps, repair)
+		}
+	}
+	slices.SortStableFunc(steps, func(a, b Fault) int { return cmp.Compare(a.At, b.At) })
+	return steps
+}

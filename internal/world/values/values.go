@@ -1,0 +1,141 @@
+// Package values says what a simulated sensor measures, as a pure function of
+// the seed, the sensor, the place and the time.
+package values
+
+import (
+	"cmp"
+	"math"
+	"time"
+
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/world/chance"
+)
+
+// wetting is how many percent of moisture come with each kPa of a surge.
+const wetting = 0.8
+
+// Source is immutable, and safe for concurrent use.
+type Source struct {
+	plan           *roster.Plan
+	normal         [roster.Kinds]Normal
+	noise, stagger chance.Draw
+	ground         []ground
+	boils          []Boil
+	spikes         []Spike
+}
+
+// ground is what sets the values in one subregion.
+type ground struct {
+	// tapes is nil for a kind that is drawn from its Normal.
+	tapes  [roster.Kinds]*tape
+	swells []swell
+}
+
+// swell is a Surge in one subregion.
+type swell struct {
+	*Surge
+	// crest is how far it lifts pressure, and origin where its front starts.
+	crest, origin float64
+}
+
+// New returns the values of one seed. It reads the files to replay.
+func New(c Config, seed uint64, plan *roster.Plan) (*Source, error) {
+	n := plan.Subregions()
+	if err := cmp.Or(c.Check(n), c.CheckLocal(plan)); err != nil {
+		return nil, err
+	}
+	s := &Source{
+		plan: plan, normal: [...]Normal{roster.Pressure: c.Pressure, roster.Moisture: c.Moisture},
+		noise: chance.From(seed, "values"), stagger: chance.From(seed, "stagger"), ground: make([]ground, n),
+		boils: c.Boils, spikes: c.Spikes,
+	}
+	for _, r := range c.Replays {
+		t, err := r.open()
+		if err != nil {
+			return nil, err
+		}
+		for _, sub := range r.where().In(n) {
+			s.ground[sub].tapes[r.Kind()] = t
+		}
+	}
+	for _, surge := range c.surges() {
+		where := surge.Subregions.In(n)
+		for _, sub := range where {
+			g := &s.ground[sub]
+			exceeded := c.Pressure.Mean - c.Pressure.Spread*quantile(surge.Share)
+			if t := g.tapes[roster.Pressure]; t != nil {
+				exceeded = t.exceeded(surge.Share)
+			}
+			// Values are rounded to tenths, so "above 80" begins at 80.05.
+			crest := cmp.Or(surge.Above, 80) + 0.05 - exceeded
+			g.swells = append(g.swells, swell{Surge: surge, crest: crest, origin: float64(where[0]) * plan.Length})
+		}
+	}
+	return s, nil
+}
+
+// Probe is Measure in the form of a field.Probe.
+func (s *Source) Probe(slot roster.Slot, x, _ float64) (roster.Value, bool) {
+	return s.Measure(slot.Sensor, x, s.plan.TimeOf(slot))
+}
+
+// Measure returns what the sensor measures at x metres along the levee. False
+// means that it has no measurement. Drawn readings are independent of each
+// other, so a protocol gains nothing by guessing one from the last.
+func (s *Source) Measure(id roster.SensorID, x float64, t roster.Time) (roster.Value, bool) {
+	elapsed, kind, g := t.Sub(s.plan.Start), s.plan.Kind(id), &s.ground[s.plan.SubregionAt(x)]
+	var v, lift float64
+	if tape := g.tapes[kind]; tape != nil {
+		v = tape.at(s.stagger.With(uint64(id)), elapsed)
+	} else {
+		n := s.normal[kind]
+		v = n.Mean + n.Spread*quantile(s.noise.With(uint64(id)).With(uint64(elapsed)).Between(1e-12, 1-1e-12))
+	}
+	for i := range g.swells {
+		lift = max(lift, g.swells[i].crest*g.swells[i].level(x, elapsed))
+	}
+	for i := range s.boils {
+		lift = max(lift, s.boils[i].lift(x, elapsed))
+	}
+	for i := range s.spikes {
+		if s.spikes[i].covers(id, elapsed, s.plan.Period) {
+			v, lift = s.spikes[i].Value, 0
+		}
+	}
+	switch {
+	case math.IsNaN(v):
+		return 0, false
+	case kind == roster.Moisture:
+		return roster.ValueOf(max(0, min(100, v+wetting*lift))), true
+	}
+	return roster.ValueOf(v + lift), true
+}
+
+// level returns how far the surge has risen, from 0 to 1.
+func (w *swell) level(x float64, elapsed time.Duration) float64 {
+	t := (elapsed - w.At).Seconds()
+	if w.Speed > 0 {
+		t -= (x - w.origin) / w.Speed
+	}
+	return level(t, w.Rise, w.For)
+}
+
+// level returns how far water has risen t seconds after it began to.
+func level(t float64, rise, lasts time.Duration) float64 {
+	ramp := func(t float64) float64 {
+		switch {
+		case t < 0:
+			return 0
+		case t >= rise.Seconds():
+			return 1
+		}
+		return t / rise.Seconds()
+	}
+	if lasts == 0 {
+		return ramp(t)
+	}
+	return ramp(t) - ramp(t-lasts.Seconds())
+}
+
+// quantile inverts the standard normal distribution.
+func quantile(p float64) float64 { return math.Sqrt2 * math.Erfinv(2*p-1) }
