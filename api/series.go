@@ -43,7 +43,8 @@ func ParseSeriesQuery(v url.Values) (q SeriesQuery, err error) {
 		return q, errors.New("a series has one limit: give above or below, not both")
 	}
 	if v.Has("step") {
-		if q.Step, err = ParseLast(v.Get("step")); err != nil {
+		q.Step, err = ParseLast(v.Get("step"))
+		if err != nil {
 			return q, fmt.Errorf("step=%s: %w", v.Get("step"), err)
 		}
 	}

@@ -70,7 +70,8 @@ func (l *levee) start(ctx context.Context, o options, scratch string) error {
 	up := exec.CommandContext(context.WithoutCancel(ctx), o.levee, "up", "--dir", o.dir, "--listen", "127.0.0.1:0")
 	up.Stderr = os.Stderr
 	var ended <-chan struct{}
-	if l.stop, ended, err = background(up, syscall.SIGTERM); err != nil {
+	l.stop, ended, err = background(up, syscall.SIGTERM)
+	if err != nil {
 		return err
 	}
 	err = await(ctx, "levee up", ended, func() error {
@@ -141,7 +142,8 @@ func (l *levee) connect(ctx context.Context, o options) error {
 	}
 	l.info, l.subregions = info, info.Subregions
 	// With only control 0 to ask, a refusal counts as one.
-	if l.client, err = client.New(client.Config{Servers: info.Control[:1], Token: info.Token}); err != nil {
+	l.client, err = client.New(client.Config{Servers: info.Control[:1], Token: info.Token})
+	if err != nil {
 		return err
 	}
 	log.Print("waiting until every node is up and has a full window of readings")

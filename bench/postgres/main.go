@@ -84,12 +84,14 @@ func run(ctx context.Context, o options) (err error) {
 
 	b := bench{options: o, cores: cores}
 	if o.postgres != "" {
-		if b.database, err = startPostgres(ctx, o.postgres, scratch); err != nil {
+		b.database, err = startPostgres(ctx, o.postgres, scratch)
+		if err != nil {
 			return err
 		}
 		defer b.database.stop()
 	}
-	if b.network, err = openLevee(ctx, o, scratch); err != nil {
+	b.network, err = openLevee(ctx, o, scratch)
+	if err != nil {
 		return err
 	}
 	defer b.network.stop()
@@ -146,7 +148,8 @@ func (b *bench) run(ctx context.Context, w workload, seed uint64) error {
 		for _, clients := range counts {
 			disperse := b.network.gather(ctx, w.crowd, data)
 			r := (&trial{system: s, workload: w, data: data, seed: seed, clients: clients}).measure(ctx, b.options.each)
-			if r.notes, err = disperse(); err != nil {
+			r.notes, err = disperse()
+			if err != nil {
 				r.failures, r.firstFailure = r.failures+1, cmp.Or(r.firstFailure, err)
 			}
 			log.Print(r)

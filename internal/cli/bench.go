@@ -38,7 +38,8 @@ figures are measured after the warm-up. A broken promise gives exit status 3.`,
 		if flags.Changed("rate") {
 			scenarioFlags.set = append(scenarioFlags.set, fmt.Sprint("queries.rate=", *rate))
 		}
-		if o.Scenario, err = scenarioFlags.load(append(args, "peak")); err != nil {
+		o.Scenario, err = scenarioFlags.load(append(args, "peak"))
+		if err != nil {
 			return err
 		}
 		o.Notify = timedNotices(cmd)
@@ -47,7 +48,8 @@ figures are measured after the warm-up. A broken promise gives exit status 3.`,
 		}
 		temporary := o.Dir == ""
 		if temporary {
-			if o.Dir, err = os.MkdirTemp("", "levee-bench-"); err != nil {
+			o.Dir, err = os.MkdirTemp("", "levee-bench-")
+			if err != nil {
 				return err
 			}
 		}

@@ -35,7 +35,8 @@ A wrong answer, or an alteration that is not repaired and reported, is an error.
 		if err := flags.Set("subregions", fmt.Sprint(cmp.Or(scenarioFlags.subregions, 2))); err != nil {
 			return err
 		}
-		if o.Scenario, err = scenarioFlags.load(append(args, "calm")); err != nil {
+		o.Scenario, err = scenarioFlags.load(append(args, "calm"))
+		if err != nil {
 			return err
 		}
 		const day = 24 * time.Hour
@@ -51,7 +52,8 @@ A wrong answer, or an alteration that is not repaired and reported, is an error.
 
 func benchWithHistory[R fmt.Stringer](cmd *cobra.Command, asJSON bool, o history.Options, bench func(context.Context, history.Options) (R, error)) (err error) {
 	if o.Dir == "" {
-		if o.Dir, err = os.MkdirTemp("", "levee-history-"); err != nil {
+		o.Dir, err = os.MkdirTemp("", "levee-history-")
+		if err != nil {
 			return err
 		}
 		defer func() { err = cmp.Or(err, os.RemoveAll(o.Dir)) }()

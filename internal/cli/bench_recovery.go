@@ -30,7 +30,8 @@ the first answer about that subregion's first hour, which must hold every row.`,
 		if err := cmd.Flags().Set("subregions", fmt.Sprint(cmp.Or(scenarioFlags.subregions, 6))); err != nil {
 			return err
 		}
-		if o.Scenario, err = scenarioFlags.load(append(args, "storm")); err != nil {
+		o.Scenario, err = scenarioFlags.load(append(args, "storm"))
+		if err != nil {
 			return err
 		}
 		if o.Age < least || o.Age >= o.Scenario.Protocol.Retention {

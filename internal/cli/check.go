@@ -44,7 +44,8 @@ On many machines, check each stretch where its truth is, with --json, and
 	cmd.MarkFlagsMutuallyExclusive("merge", "subregions")
 
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
-		if o.Stretch, err = stretchOf(subregions); err != nil {
+		o.Stretch, err = stretchOf(subregions)
+		if err != nil {
 			return err
 		}
 		if *local && o.Stretch == nil || min(o.Skew, o.Warmup) < 0 || o.Skew > time.Minute {

@@ -54,7 +54,8 @@ whose home it is (see --share):
 		Args: cobra.RangeArgs(2, 3),
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
 			f.What = scenario.Action(args[0])
-			if f.Who, err = scenario.ParseTarget(strings.Join(args[1:], " ")); err != nil {
+			f.Who, err = scenario.ParseTarget(strings.Join(args[1:], " "))
+			if err != nil {
 				return usageError(err)
 			}
 			d, err := cluster.Open(dir)

@@ -46,7 +46,8 @@ func addScenarioFlags(cmd *cobra.Command) *scenarioFlags {
 func (f *scenarioFlags) load(args []string) (*scenario.Scenario, error) {
 	o := scenario.Overrides{Set: f.set}
 	if f.cmd.Flags().Changed("subregions") {
-		if o.Subregions = f.subregions; o.Subregions == 0 {
+		o.Subregions = f.subregions
+		if o.Subregions == 0 {
 			return nil, usagef("--subregions: use 2 or more")
 		}
 	}

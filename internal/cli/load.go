@@ -47,10 +47,12 @@ directory's load folder. Ctrl-C ends it early and keeps the recording.`,
 		if o.For <= 0 {
 			return usagef("--for must be positive")
 		}
-		if o.Stretch, err = stretchOf(subregions); err != nil {
+		o.Stretch, err = stretchOf(subregions)
+		if err != nil {
 			return err
 		}
-		if o.Config, err = find(); err != nil {
+		o.Config, err = find()
+		if err != nil {
 			return err
 		}
 		var settings []string

@@ -61,7 +61,8 @@ Exit status: 0 complete, 3 gaps-explained, 4 suspect, 5 unavailable, 1 error, 2 
 	completeFlag(cmd, "format", "text", "json", "csv", "arrow")
 	completeFlag(cmd, "gaps", "all")
 	cmd.RunE = withClient(clusterFlags(cmd), func(cmd *cobra.Command, _ []string, c *client.Client) (err error) {
-		if f.query.Subregions, err = f.subregions.resolve(cmd.Context(), c); err != nil {
+		f.query.Subregions, err = f.subregions.resolve(cmd.Context(), c)
+		if err != nil {
 			return err
 		}
 		if f.watch {

@@ -69,7 +69,8 @@ func (r *rekeying) rekey(root *cluster.Root, processes []message.Addr) error {
 		if err != nil {
 			return err
 		}
-		if r.folders[who], err = root.Rekey(action, who); err != nil {
+		r.folders[who], err = root.Rekey(action, who)
+		if err != nil {
 			return err
 		}
 		r.done = append(r.done, *action)

@@ -58,7 +58,8 @@ func rootClient(root *cluster.Root) (*client.Client, error) {
 		return nil, err
 	}
 	config.ShardSize = 0
-	if config.Token, err = root.Pass(); err != nil {
+	config.Token, err = root.Pass()
+	if err != nil {
 		return nil, err
 	}
 	return client.New(config)

@@ -48,7 +48,8 @@ Exit status, by the worst label: 0 complete, 3 gaps-explained, 4 suspect, 5 unav
 	asJSON := addJSONFlag(cmd)
 	cmd.MarkFlagsMutuallyExclusive("json", "csv")
 	cmd.RunE = withClient(clusterFlags(cmd), func(cmd *cobra.Command, _ []string, c *client.Client) (err error) {
-		if f.query.Subregions, err = f.subregions.resolve(cmd.Context(), c); err != nil {
+		f.query.Subregions, err = f.subregions.resolve(cmd.Context(), c)
+		if err != nil {
 			return err
 		}
 		series, err := c.Series(cmd.Context(), f.query)

@@ -140,7 +140,8 @@ func newMeter(out io.Writer, total float64) *meter {
 func (m *meter) add(amount float64) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.done += amount; time.Since(m.told) < 10*time.Second {
+	m.done += amount
+	if time.Since(m.told) < 10*time.Second {
 		return
 	}
 	m.told = time.Now()

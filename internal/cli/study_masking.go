@@ -64,7 +64,8 @@ machines, give each a --part with --json, and then name the files that they save
 		var outcomes study.Masking
 		out := json.NewEncoder(cmd.OutOrStdout())
 		take := func(o study.Outcome) error {
-			if outcomes = append(outcomes, o); *asJSON {
+			outcomes = append(outcomes, o)
+			if *asJSON {
 				return out.Encode(o)
 			}
 			return nil

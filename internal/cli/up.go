@@ -65,7 +65,8 @@ func (f *upFlags) run(cmd *cobra.Command, args []string) (err error) {
 		return usagef("--for cannot be negative")
 	}
 	if len(args) > 0 || slices.ContainsFunc([]string{"subregions", "seed", "set"}, cmd.Flags().Changed) {
-		if f.options.Scenario, err = f.scenario.load(args); err != nil {
+		f.options.Scenario, err = f.scenario.load(args)
+		if err != nil {
 			return err
 		}
 	}
@@ -78,7 +79,8 @@ func (f *upFlags) run(cmd *cobra.Command, args []string) (err error) {
 	}
 	if f.certFile != "" {
 		var expires time.Time
-		if f.options.Certificate, expires, err = readCertificate(f.certFile, f.keyFile, time.Now()); err != nil {
+		f.options.Certificate, expires, err = readCertificate(f.certFile, f.keyFile, time.Now())
+		if err != nil {
 			return err
 		}
 		go warnOfExpiry(ctx, f.certFile, expires, f.options.Notify)

@@ -98,7 +98,8 @@ func (r *Report) load(ctx context.Context, c *cluster.Cluster, o Options, since 
 
 	// A scenario may leave a radio down. That costs its figures, not the run.
 	var radioErr error
-	if r.Radio, radioErr = radioFigures(context.WithoutCancel(ctx), c); radioErr != nil {
+	r.Radio, radioErr = radioFigures(context.WithoutCancel(ctx), c)
+	if radioErr != nil {
 		o.Notify(fmt.Sprint("no radio figures: ", radioErr))
 	}
 	return errors.Join(err, operatorErr)

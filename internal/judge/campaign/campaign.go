@@ -75,7 +75,8 @@ func Run(ctx context.Context, o Options) (*Report, error) {
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			if r.add(sc, outcome); o.Done != nil {
+			r.add(sc, outcome)
+			if o.Done != nil {
 				o.Done(outcome)
 			}
 			return nil
@@ -174,7 +175,8 @@ func Shrink(ctx context.Context, sc *scenario.Scenario) (Outcome, error) {
 func thin[T any](list *[]T, stillFails func() bool) {
 	for i := len(*list) - 1; i >= 0; i-- {
 		whole := *list
-		if *list = slices.Concat(whole[:i], whole[i+1:]); !stillFails() {
+		*list = slices.Concat(whole[:i], whole[i+1:])
+		if !stillFails() {
 			*list = whole
 		}
 	}

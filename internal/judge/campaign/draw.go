@@ -54,7 +54,8 @@ func Draw(seed uint64) (*scenario.Scenario, error) {
 	d.Name, d.Seed = fmt.Sprint("campaign-", seed), seed
 	d.network()
 	var err error
-	if d.plan, err = d.Plan(0); err != nil {
+	d.plan, err = d.Plan(0)
+	if err != nil {
 		return nil, err
 	}
 	d.focus, d.focusAt = d.IntN(d.Layout.Subregions), d.between(stormFrom, stormUntil-time.Minute)
@@ -211,7 +212,8 @@ func (d *dice) fault() {
 	who := d.target()
 	for at := d.moment(); at < stormUntil-time.Second; {
 		f := d.strike(who, at)
-		if d.Faults = append(d.Faults, f); !d.oneIn(3) {
+		d.Faults = append(d.Faults, f)
+		if !d.oneIn(3) {
 			return
 		}
 		at += f.For + d.scaled(time.Millisecond, 5*time.Second)

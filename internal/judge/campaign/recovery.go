@@ -132,7 +132,8 @@ func (t *trial) checkAgreement(ctx context.Context) error {
 	var first, last loadgen.Observation
 	for range 20 {
 		first, _ = t.Observe(0)
-		if last, _ = t.Observe(t.Plan.Replicas - 1); reflect.DeepEqual(first.Alarms, last.Alarms) {
+		last, _ = t.Observe(t.Plan.Replicas - 1)
+		if reflect.DeepEqual(first.Alarms, last.Alarms) {
 			return nil
 		}
 		if err := t.RunUntil(ctx, t.Elapsed()+time.Second); err != nil {

@@ -185,7 +185,8 @@ func (w *observer) Record(e truth.Event) {
 		}
 	case e.Event == truth.Attacked:
 		if dropped, alarming := w.alarming[key]; alarming {
-			if w.alarming[key], w.drops = true, append(w.drops, e.At); !dropped {
+			w.alarming[key], w.drops = true, append(w.drops, e.At)
+			if !dropped {
 				w.firstDrops = append(w.firstDrops, e.At)
 			}
 		}

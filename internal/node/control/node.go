@@ -135,10 +135,12 @@ func Open(now roster.Time, o Options) (*Node, error) {
 	}
 	n.reached = plan.Widen(n.followed, 1)
 	n.public = o.firstKeys(n.reached)
-	if n.detector, err = detect.Open(plan, n.owned, o.Disk, detect.FalseAlarmsADay); err != nil {
+	n.detector, err = detect.Open(plan, n.owned, o.Disk, detect.FalseAlarmsADay)
+	if err != nil {
 		return nil, err
 	}
-	if n.ledger, err = ledger.Open(now, plan, o.Disk, o.Authority, n.owned); err != nil {
+	n.ledger, err = ledger.Open(now, plan, o.Disk, o.Authority, n.owned)
+	if err != nil {
 		return nil, err
 	}
 	for index := range n.reached.All {
@@ -183,10 +185,12 @@ func (n *Node) assemble() {
 
 func (n *Node) follow(s int) (err error) {
 	sub := &subregion{index: s, alarms: alarm.NewLog(s)}
-	if sub.data, err = signedlog.Open(n.Plan, n.public, n.Disk, signedlog.Log{Subregion: s}); err != nil {
+	sub.data, err = signedlog.Open(n.Plan, n.public, n.Disk, signedlog.Log{Subregion: s})
+	if err != nil {
 		return err
 	}
-	if sub.office, err = signedlog.Open(n.Plan, n.public, n.Disk, signedlog.Log{Subregion: s, Office: true}); err != nil {
+	sub.office, err = signedlog.Open(n.Plan, n.public, n.Disk, signedlog.Log{Subregion: s, Office: true})
+	if err != nil {
 		return err
 	}
 	for _, index := range n.Plan.Holders(s) {

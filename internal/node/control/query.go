@@ -53,7 +53,8 @@ func (n *Node) Begin(now roster.Time, q Query, ready func()) *Ticket {
 }
 
 func (t *Ticket) done() {
-	if t.awaiting--; t.awaiting == 0 {
+	t.awaiting--
+	if t.awaiting == 0 {
 		t.ready()
 	}
 }

@@ -10,7 +10,8 @@ import (
 func (t *Ticket) Trends(stepping ledger.Stepping, between func() error) (trends []api.Trend, err error) {
 	trends = make([]api.Trend, len(t.parts))
 	for i, standing := range t.parts {
-		if trends[i], err = t.node.ledger.Trend(t.query.Terms(), stepping, t.query.Subregions[i], standing, between); err != nil {
+		trends[i], err = t.node.ledger.Trend(t.query.Terms(), stepping, t.query.Subregions[i], standing, between)
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -53,7 +53,8 @@ func (s *Server) redial(state *revision.State) error {
 
 func (s *Server) newClients(config client.Config, epoch int) (_ *clients, err error) {
 	if s.Identity != nil {
-		if config.Token, err = s.Identity.Pass(epoch); err != nil {
+		config.Token, err = s.Identity.Pass(epoch)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -69,7 +70,8 @@ func (s *Server) newClients(config client.Config, epoch int) (_ *clients, err er
 	}
 	all := &clients{config: config, byShard: make([]*peerShard, s.Plan.Shards()), byIndex: make([]*client.Client, len(config.Servers))}
 	for i := range all.byIndex {
-		if all.byIndex[i], err = dial(0, i); err != nil {
+		all.byIndex[i], err = dial(0, i)
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -171,12 +171,14 @@ func (f *feed) ask(ctx context.Context, r *round) (err error) {
 	if err != nil {
 		return err
 	}
-	if r.pass, err = s.gate.Enter(c.client); err != nil {
+	r.pass, err = s.gate.Enter(c.client)
+	if err != nil {
 		return err
 	}
 	defer r.pass.Rest()
 	c.pass = r.pass
-	if r.answer, err = s.answer(c, q); err != nil {
+	r.answer, err = s.answer(c, q)
+	if err != nil {
 		return err
 	}
 	r.answer.Heading = query.Heading(s.Plan, f.query.Query, r.answer)

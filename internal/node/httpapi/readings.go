@@ -27,7 +27,8 @@ func (s *Server) parseQuery(params url.Values) (q asked, err error) {
 	if err := s.resolveStretches(params); err != nil {
 		return q, err
 	}
-	if q.Query, err = api.ParseQuery(params); err != nil {
+	q.Query, err = api.ParseQuery(params)
+	if err != nil {
 		return q, badRequest(err)
 	}
 	q.resolved, err = s.resolve(q.Query)
@@ -162,7 +163,8 @@ func summarise(a *api.Answer) *api.Overview {
 		}
 		for ; len(readings) > 0 && readings[0].Subregion == part.Subregion; readings = readings[1:] {
 			r := &readings[0]
-			if sum.Readings++; sum.Readings == 1 {
+			sum.Readings++
+			if sum.Readings == 1 {
 				sum.Highest, sum.Lowest, sum.Newest = new(r.Value), new(r.Value), new(r.Time)
 			}
 			*sum.Highest, *sum.Lowest, *sum.Newest = max(*sum.Highest, r.Value), min(*sum.Lowest, r.Value), max(*sum.Newest, r.Time)

@@ -31,7 +31,8 @@ func (s *Server) report(c *call) error {
 	shift := handover.Shift{Plan: s.Plan, Window: window, Written: now, Subregions: subregions,
 		Alarms: s.alarmsIn(c, subregions, api.Window{From: window.From}), Actions: s.actionsIn(c, subregions, window), Rules: s.Node.Rules()}
 	q := api.Query{Kind: roster.Pressure.String(), Subregions: subregions, From: window.From, To: window.To}
-	if shift.Series, err = s.seriesOf(c, api.SeriesQuery{Query: q}); err != nil {
+	shift.Series, err = s.seriesOf(c, api.SeriesQuery{Query: q})
+	if err != nil {
 		return err
 	}
 	for _, q := range handover.PeakQueries(shift.Series) {

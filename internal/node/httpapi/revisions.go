@@ -63,7 +63,8 @@ func (s *Server) levelWith(ctx context.Context, index int) (*revision.State, err
 			return nil, err
 		}
 		state := s.Node.Revisions.State()
-		if note.Revisions, _ = state.Beyond(theirs.Have, maxRevisions/4); note.Revisions == nil && !state.Lacks(theirs.Have) {
+		note.Revisions, _ = state.Beyond(theirs.Have, maxRevisions/4)
+		if note.Revisions == nil && !state.Lacks(theirs.Have) {
 			return state, nil
 		}
 	}

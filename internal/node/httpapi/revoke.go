@@ -52,7 +52,8 @@ func (s *Server) revokeSensor(c *call) error {
 
 // readSensorAction reads an operator's request about the sensor in the path.
 func (s *Server) readSensorAction(c *call, what string) (in sensorAction, err error) {
-	if in.Sensor, err = s.sensor(c.PathValue("id")); err != nil {
+	in.Sensor, err = s.sensor(c.PathValue("id"))
+	if err != nil {
 		return in, err
 	}
 	var note api.Note

@@ -167,7 +167,8 @@ func (s *Server) dispatch(r route, c *call) (err error) {
 		return err
 	}
 	c.client = c.clientOf(r.path)
-	if c.pass, err = s.gate.Enter(c.client); err != nil {
+	c.pass, err = s.gate.Enter(c.client)
+	if err != nil {
 		return err
 	}
 	defer c.leave()

@@ -65,12 +65,14 @@ func Verify(text []byte, authority ed25519.PublicKey, secret *keys.Authority) (*
 		Version: s.Version, Query: s.Query, Label: a.Label, Watermark: a.Watermark, From: a.From, To: a.To, Issued: s.Issued.Stamp(),
 		Readings: len(a.Readings), Gaps: len(a.Gaps), Proven: []string{},
 	}}
-	if v.plan, err = roster.NewPlan(s.Network); err != nil {
+	v.plan, err = roster.NewPlan(s.Network)
+	if err != nil {
 		return nil, fmt.Errorf("the signed roster is not valid: %w", err)
 	}
 	checked := make([]evidence, len(s.Sections))
 	for i := range s.Sections {
-		if checked[i], err = v.checkEvidence(&s.Sections[i]); err != nil {
+		checked[i], err = v.checkEvidence(&s.Sections[i])
+		if err != nil {
 			return nil, err
 		}
 	}

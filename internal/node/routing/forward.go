@@ -74,7 +74,8 @@ func (r *Router) willRelay(now roster.Time, from transceiver.Addr, h *report.Hea
 	urgent, brought, ofOrigin := r.urgent(h), 0, 0
 	for i := range r.paths.list {
 		if p := &r.paths.list[i]; p.from == from && p.urgent == urgent && now.Sub(p.at) < min(pathLife, r.plan.Period/3) {
-			if brought++; p.slot.Sensor == h.Sensor {
+			brought++
+			if p.slot.Sensor == h.Sensor {
 				ofOrigin++
 			}
 		}
@@ -216,7 +217,8 @@ func (r *Router) sentReport(now roster.Time, f transceiver.Frame, acknowledged b
 	}
 	j := &r.jobs[i]
 	j.failed = j.failed || !acknowledged
-	if j.unsent--; j.unsent > 0 {
+	j.unsent--
+	if j.unsent > 0 {
 		return
 	}
 	if j.failed {

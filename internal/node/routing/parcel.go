@@ -127,7 +127,8 @@ func (a *Assembler) join(now roster.Time, from transceiver.Addr, in []byte) []by
 	}
 	p := &a.partials[i]
 	p.sealed = append(p.sealed, part...)
-	if p.next++; p.next != count {
+	p.next++
+	if p.next != count {
 		return nil
 	}
 	sealed := p.sealed

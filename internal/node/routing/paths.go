@@ -132,7 +132,8 @@ func (t *paths) answer(sender transceiver.Addr, stubs []Stub, send func(to trans
 		bundle := t.bundle[:0]
 		for i := first; i < len(hops); i++ {
 			if hops[i] == to {
-				if hops[i] = transceiver.Broadcast; !slices.Contains(bundle, bound[i]) {
+				hops[i] = transceiver.Broadcast
+				if !slices.Contains(bundle, bound[i]) {
 					bundle = append(bundle, bound[i])
 				}
 			}

@@ -99,7 +99,8 @@ func (r *Router) choose(now roster.Time, j *job, here, goal point, within float6
 		if price >= cheapest || addr == j.from || slices.Contains(j.tried[:j.tries], addr) {
 			continue
 		}
-		if price += r.distaste(now, j, addr); price < cheapest {
+		price += r.distaste(now, j, addr)
+		if price < cheapest {
 			best, cheapest = addr, price
 		}
 	}
@@ -126,7 +127,8 @@ func (r *Router) price(now roster.Time, j *job, c candidate, usualLoad float64) 
 	price := c.left
 	if r.spread {
 		// Every relay in range of storage is one hop from it.
-		if price = lastHop; c.left > lastHop {
+		price = lastHop
+		if c.left > lastHop {
 			price = c.left + extraHopPrice
 		}
 		load := (lightLoad + float64(n.load)) / usualLoad
@@ -173,7 +175,8 @@ func (r *Router) Nearby(now roster.Time, lane uint8) (roster.SensorID, bool) {
 		n := &r.neighbours.last[i]
 		if away := n.at(now).distance(here) / r.plan.Range; away < 1 && n.load != overloaded {
 			price := 4*max(0, away-0.75) + r.distaste(now, &j, addr) + r.random.Float64()/2
-			if price += wait(addr); price < cheapest {
+			price += wait(addr)
+			if price < cheapest {
 				best, cheapest = addr, price
 			}
 		}

@@ -127,7 +127,8 @@ func (s *Sensor) takeBlock(now roster.Time, carrier *report.Header) report.Block
 	var block report.Block
 	for _, r := range slices.Backward(s.held) {
 		if !r.wanted {
-			if spare--; spare < 0 {
+			spare--
+			if spare < 0 {
 				continue
 			}
 		}

@@ -221,7 +221,8 @@ func (l *Links) serve(c *conn, caller bool) {
 	defer close(c.done)
 	defer context.AfterFunc(l.ctx, c.close)()
 	var err error
-	if c.datagrams, err = openDatagrams(c.secured, caller); err != nil {
+	c.datagrams, err = openDatagrams(c.secured, caller)
+	if err != nil {
 		l.options.Log.Warn("link has no datagrams, so a lost packet will hold up queries", "peer", c.peer.String(), "error", err)
 	}
 	l.mu.Lock()

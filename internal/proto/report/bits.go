@@ -48,7 +48,8 @@ func (r *bitReader) read(width int) (v uint64) {
 func (r *bitReader) golomb(order int) uint64 {
 	width := order
 	for r.read(1) == 0 {
-		if width++; width > 32 {
+		width++
+		if width > 32 {
 			r.in.bad = true
 			return 0
 		}

@@ -116,7 +116,8 @@ func parseHeader(plan *roster.Plan, sealed []byte) (h Header, flags byte, in rea
 	flags = in.byte()
 	h.Slot = in.slot()
 	h.Subregion, h.X, h.Y = int(in.uint(2)), in.byte(), in.byte()
-	if h.HasReading = flags&hasReading != 0; h.HasReading {
+	h.HasReading = flags&hasReading != 0
+	if h.HasReading {
 		h.Value = roster.Value(in.uint(2))
 	}
 	if flags&isResend != 0 {

@@ -47,7 +47,8 @@ func spawn(cmd *exec.Cmd, logPath string, launch Launch, slack time.Duration, on
 		started: make(chan struct{}), ready: make(chan struct{}), exited: make(chan struct{}),
 	}
 	cmd.Stderr, cmd.SysProcAttr = log, childAttributes()
-	if c.orders, err = cmd.StdinPipe(); err != nil {
+	c.orders, err = cmd.StdinPipe()
+	if err != nil {
 		return nil, err
 	}
 	signs, err := cmd.StdoutPipe()

@@ -72,7 +72,8 @@ func (d *Directory) storageKeys(from issuer, n, generation int) keys.Storage {
 func (d *Directory) keysOf(who message.Addr, from issuer) (k Keys, err error) {
 	state, ca := from.book.State(), from.operator.CA
 	k.Generation = state.Generation(who.Process())
-	if k.Identity, err = ca.Reissue(who, k.Generation); err != nil {
+	k.Identity, err = ca.Reissue(who, k.Generation)
+	if err != nil {
 		return k, err
 	}
 	switch who.Role {

@@ -101,7 +101,8 @@ func Be(dir string, self message.Addr, orders io.Reader, signs io.Writer, log *s
 	}
 	p.troubles.Store(&p.Launch.Troubles)
 	var err error
-	if p.Directory, err = Open(dir); err == nil {
+	p.Directory, err = Open(dir)
+	if err == nil {
 		p.Keys, err = p.readKeys(self)
 	}
 	if err == nil {
@@ -163,11 +164,13 @@ func (p *Process) APIListener() (net.Listener, error) {
 func (p *Process) Links(h transport.Handler) (_ *transport.Links, err error) {
 	o := transport.Options{Handler: h, Identity: p.Keys.Identity, Resolve: p.Resolve, Backhaul: p.Launch.Backhaul, Log: p.Log}
 	if h.Accept != nil {
-		if o.Listener, err = p.listen(); err != nil {
+		o.Listener, err = p.listen()
+		if err != nil {
 			return nil, err
 		}
 	}
-	if p.links, err = transport.New(o); err != nil {
+	p.links, err = transport.New(o)
+	if err != nil {
 		return nil, err
 	}
 	p.impair()

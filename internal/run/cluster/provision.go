@@ -76,7 +76,8 @@ func Create(path string, sc *scenario.Scenario, dep Deployment) (*Directory, err
 	var authority keys.Authority
 	_, _ = rand.Read(authority.Secret[:]) // never fails
 	o := operator{Access: Access{Token: rand.Text(), ViewerToken: rand.Text()}}
-	if o.CA, err = transport.NewCA(); err != nil {
+	o.CA, err = transport.NewCA()
+	if err != nil {
 		return nil, err
 	}
 	if len(dep.Hosts) > 0 {

@@ -36,7 +36,8 @@ func (d *Directory) OpenRoot() (r *Root, err error) {
 	if _, err := d.operator(); err != nil {
 		return nil, err
 	}
-	if r.lock, err = os.OpenFile(d.file(rootLockFile), os.O_RDWR|os.O_CREATE, 0o600); err != nil {
+	r.lock, err = os.OpenFile(d.file(rootLockFile), os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
 		return nil, err
 	}
 	if err = syscall.Flock(int(r.lock.Fd()), syscall.LOCK_EX); err == nil {
@@ -177,7 +178,8 @@ func (r *Root) updateAccess() error {
 	for i := 0; len(r.Hosts()) > 0 && i < r.Count(message.Control); i++ {
 		err = errors.Join(err, r.updateShare(message.Addr{Role: message.Control, Index: i}, access))
 	}
-	if o.Access = access; err != nil {
+	o.Access = access
+	if err != nil {
 		return err
 	}
 	return rewriteChecked(r.file(operatorFile), o)

@@ -123,7 +123,8 @@ func (d *Directory) newShareWriter() (w shareWriter, err error) {
 			w.places[h.Name].Places[role] = place
 		}
 	}
-	if w.issuer, err = d.issuer(); err != nil {
+	w.issuer, err = d.issuer()
+	if err != nil {
 		return w, err
 	}
 	w.scenario, err = d.Scenario()

@@ -101,7 +101,8 @@ func Start(ctx context.Context, o Options) (*Cluster, error) {
 
 func (c *Cluster) start(ctx context.Context) (err error) {
 	if c.options.Executable == "" {
-		if c.options.Executable, err = os.Executable(); err != nil {
+		c.options.Executable, err = os.Executable()
+		if err != nil {
 			return err
 		}
 	}
@@ -116,7 +117,8 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 		return err
 	}
 	if c.options.Record {
-		if c.truth, err = truth.Create(c.dir.TruthDir(), "supervisor-"+cmp.Or(c.options.Host, "0")); err != nil {
+		c.truth, err = truth.Create(c.dir.TruthDir(), "supervisor-"+cmp.Or(c.options.Host, "0"))
+		if err != nil {
 			return err
 		}
 		c.recordStart()
@@ -126,7 +128,8 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 	}
 	c.addChecksums()
 	c.info.SupervisorToken = rand.Text()
-	if c.info.Supervisor, err = c.serveFaults(); err != nil {
+	c.info.Supervisor, err = c.serveFaults()
+	if err != nil {
 		return err
 	}
 	c.background.Go(c.followSchedule)
@@ -161,17 +164,21 @@ func (c *Cluster) awaitWatermark(ctx context.Context) error {
 func (c *Cluster) openDirectory() (err error) {
 	o := &c.options
 	if o.Host != "" {
-		if o.Dir, err = findShare(o.Dir, o.Host); err != nil {
+		o.Dir, err = findShare(o.Dir, o.Host)
+		if err != nil {
 			return err
 		}
 	}
-	if c.lock, err = lock(o.Dir); err != nil {
+	c.lock, err = lock(o.Dir)
+	if err != nil {
 		return err
 	}
 	c.dir, err = Open(o.Dir)
-	if c.resumed = !errors.Is(err, errNoNetwork); !c.resumed {
+	c.resumed = !errors.Is(err, errNoNetwork)
+	if !c.resumed {
 		if o.Scenario == nil {
-			if o.Scenario, err = scenario.Load("demo", scenario.Overrides{}); err != nil {
+			o.Scenario, err = scenario.Load("demo", scenario.Overrides{})
+			if err != nil {
 				return err
 			}
 		}
@@ -180,7 +187,8 @@ func (c *Cluster) openDirectory() (err error) {
 	if err != nil {
 		return err
 	}
-	if c.scenario, err = c.dir.Scenario(); err != nil {
+	c.scenario, err = c.dir.Scenario()
+	if err != nil {
 		return err
 	}
 	switch {

@@ -117,7 +117,8 @@ func (s *Simulation) askAt(entry *controlHost, q loadgen.Query, done func(*loadg
 	}
 	now := entry.time()
 	var err error
-	if x.whole, err = query.Resolve(s.Plan, q.Query, now, entry.control.Watermark(now)); err != nil {
+	x.whole, err = query.Resolve(s.Plan, q.Query, now, entry.control.Watermark(now))
+	if err != nil {
 		x.Error = err.Error()
 		x.finish()
 		return

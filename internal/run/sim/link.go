@@ -196,7 +196,8 @@ func (p *process) reconnect() {
 				continue
 			}
 			held := l.held
-			if l.held = nil; p.now.Sub(l.stalled) > stallLimit {
+			l.held = nil
+			if p.now.Sub(l.stalled) > stallLimit {
 				continue
 			}
 			for _, sent := range held {

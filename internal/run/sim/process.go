@@ -223,7 +223,8 @@ func (p *process) tick() {
 	if p.node.Due() <= p.now {
 		p.node.Tick(p.now)
 	}
-	if p.spins++; p.node.Due() > p.now {
+	p.spins++
+	if p.node.Due() > p.now {
 		p.spins = 0
 	} else if p.spins > maxSpins {
 		p.fail(fmt.Errorf("%s spins: it is due again at once after every Tick", p.addr))

@@ -20,7 +20,8 @@ type root struct {
 
 func newRoot(authority keys.Authority) (r root, err error) {
 	seed := sha256.Sum256(authority.Secret[:])
-	if r.key, err = ecdsa.ParseRawPrivateKey(elliptic.P256(), seed[:]); err != nil {
+	r.key, err = ecdsa.ParseRawPrivateKey(elliptic.P256(), seed[:])
+	if err != nil {
 		return r, err
 	}
 	r.Root, r.book = keys.RootOf(seed[:]), revision.NewBook(revision.Signers{Root: &r.key.PublicKey, Authority: authority.Key()})

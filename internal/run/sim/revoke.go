@@ -32,7 +32,8 @@ func (s *Simulation) RevokeSensor(id roster.SensorID) {
 				s.checker.Action(a)
 				state := h.control.Revisions.State()
 				h.later(time.Second, h.life, func() {
-					if settled = h.control.Spread(state); settled && s.options.Confirmed != nil {
+					settled = h.control.Spread(state)
+					if settled && s.options.Confirmed != nil {
 						s.options.Confirmed(home, a)
 					}
 				})

@@ -127,11 +127,13 @@ func New(sc *scenario.Scenario, o Options) (*Simulation, error) {
 			Network: check.NetworkOf(sc, plan), Since: Start.Add(cmp.Or(o.WarmUp, DefaultWarmUp)),
 		}),
 	}
-	if s.root, err = newRoot(s.authority); err != nil {
+	s.root, err = newRoot(s.authority)
+	if err != nil {
 		return nil, err
 	}
 	s.public = s.root.Public(s.authority, roster.Span{Last: plan.Subregions() - 1})
-	if s.world, err = rig.New(sc, plan, recorder{s}); err != nil {
+	s.world, err = rig.New(sc, plan, recorder{s})
+	if err != nil {
 		return nil, err
 	}
 	radio, err := s.world.Medium(&s.authority)
@@ -139,7 +141,8 @@ func New(sc *scenario.Scenario, o Options) (*Simulation, error) {
 		return nil, err
 	}
 	radio.Flat = s.runOut
-	if s.medium, err = radiosim.New(Start, radio); err != nil {
+	s.medium, err = radiosim.New(Start, radio)
+	if err != nil {
 		return nil, err
 	}
 	s.placeProcesses()

@@ -25,7 +25,8 @@ func NewAlarms(n int) *Alarms {
 // Set sets clock i. roster.Never turns it off.
 func (a *Alarms) Set(i int, at roster.Time) {
 	c := &a.clocks[i]
-	if c.wanted = at; at < c.queued {
+	c.wanted = at
+	if at < c.queued {
 		c.queued = at
 		a.queue.Add(at, int32(i))
 	}

@@ -162,7 +162,8 @@ func (m *mole) flood() {
 	if m.floodDue != roster.Never && m.now < m.floodDue {
 		return
 	}
-	if m.floodDue = m.now.Add(floodEvery); !p.active(m.now) {
+	m.floodDue = m.now.Add(floodEvery)
+	if !p.active(m.now) {
 		return
 	}
 	switch pick := m.draw() % 4; {

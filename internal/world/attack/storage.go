@@ -60,7 +60,8 @@ func (g *Gang) Storage(index int, own keys.Storage, issued roster.Time, outlets 
 	}
 	t.seat, t.fork = &t.index, newFork(t)
 	var err error
-	if t.inner, err = open(Outlets{Out: t, Air: t.air}); err != nil {
+	t.inner, err = open(Outlets{Out: t, Air: t.air})
+	if err != nil {
 		return nil, err
 	}
 	return t, nil
@@ -140,7 +141,8 @@ func (t *turncoat) pad(sealed []byte) {
 	const replayDistance = 1024
 	switch {
 	case p.Kind == ReplayRows:
-		if t.earlier = append(t.earlier, slices.Clone(sealed)); len(t.earlier) > replayDistance {
+		t.earlier = append(t.earlier, slices.Clone(sealed))
+		if len(t.earlier) > replayDistance {
 			t.inner.Hear(t.now, t.earlier[0])
 			t.earlier = t.earlier[1:]
 		}

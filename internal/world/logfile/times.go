@@ -190,7 +190,8 @@ func readTimes(rows []row, spec *Spec) ([]time.Time, error) {
 	var err error
 	stamps := make([]stamp, len(rows))
 	for i, r := range rows {
-		if stamps[i], err = stampOf(r.stamp()); err != nil {
+		stamps[i], err = stampOf(r.stamp())
+		if err != nil {
 			return nil, fmt.Errorf("line %d: %w", r.line, err)
 		}
 		stamps[i].zone = cmp.Or(stamps[i].zone, r.cells[zoneCell])
@@ -203,7 +204,8 @@ func readTimes(rows []row, spec *Spec) ([]time.Time, error) {
 	}
 	choices, zones := make([][]time.Time, len(rows)), map[string]*time.Location{}
 	for i, s := range stamps {
-		if choices[i], err = s.inZone(rows[i].header.zone, spec.Zone, order, zones); err != nil {
+		choices[i], err = s.inZone(rows[i].header.zone, spec.Zone, order, zones)
+		if err != nil {
 			return nil, fmt.Errorf("line %d: %w", rows[i].line, err)
 		}
 	}
@@ -219,7 +221,8 @@ func choose(choices [][]time.Time, rows []row) ([]time.Time, error) {
 		var last time.Time
 		ordered := true
 		for i, c := range each {
-			if times[i] = c[0]; !c[0].After(last) {
+			times[i] = c[0]
+			if !c[0].After(last) {
 				times[i] = c[len(c)-1]
 			}
 			last, ordered = times[i], ordered && !times[i].Before(last)

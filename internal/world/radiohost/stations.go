@@ -107,7 +107,8 @@ func (h *stations) time() roster.Time {
 		return h.now
 	}
 	before := h.now
-	if h.now = h.clock(); h.now < before {
+	h.now = h.clock()
+	if h.now < before {
 		h.armed = roster.Never
 		for i := range h.ports {
 			if h.ports[i].station != nil {
@@ -189,7 +190,8 @@ func (h *stations) run(ctx context.Context, dial Dial, stretch int, log *slog.Lo
 			if err == nil {
 				h.connect(conn)
 			}
-			if powerOn(); err == nil {
+			powerOn()
+			if err == nil {
 				connected()
 			}
 			return err

@@ -163,7 +163,8 @@ func receive(conn net.Conn, handle func(packet []byte) error) error {
 	var refused error
 	err := transport.ReadFrames(conn, func(packet []byte) {
 		if refused == nil {
-			if refused = handle(packet); refused != nil {
+			refused = handle(packet)
+			if refused != nil {
 				_ = conn.Close()
 			}
 		}

@@ -89,7 +89,8 @@ func (m *Medium) Figures() Figures {
 	t := &m.meter
 	f := Figures{Seconds: t.lastRead.Sub(t.began).Seconds(), Counts: t.Counts}
 	for i, h := range t.byHop {
-		if h.Hops = i + 1; h.SensorSeconds > 0 {
+		h.Hops = i + 1
+		if h.SensorSeconds > 0 {
 			f.ByHop = append(f.ByHop, h)
 		}
 	}

@@ -370,7 +370,8 @@ func (m *Medium) deliver(f transceiver.Frame, hearers ...int32) {
 	stations := m.listeners[:0]
 	for _, i := range hearers {
 		if n := &m.nodes[i]; n.station != nil {
-			if stations = append(stations, n.station); !n.sensor && m.Tap != nil {
+			stations = append(stations, n.station)
+			if !n.sensor && m.Tap != nil {
 				m.Tap(m.now, n.addr, f, false)
 			}
 		}

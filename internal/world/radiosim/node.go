@@ -70,7 +70,8 @@ func (m *Medium) enrol() {
 				n.sensor, n.walk = true, *m.Field.Sensor(id)
 			}
 			home, _ := Home(plan, addr)
-			if n.foreign = !m.owned.Contains(home); n.foreign {
+			n.foreign = !m.owned.Contains(home)
+			if n.foreign {
 				n.imposed = Severed
 			}
 			m.nodes = append(m.nodes, n)

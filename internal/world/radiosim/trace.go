@@ -125,7 +125,8 @@ func readMeasurements(in *bufio.Reader) ([]measurement, error) {
 	}
 	var column [5]int
 	for i, name := range [...]string{"datetime", "src", "dst", "channel", "pdr"} {
-		if column[i] = slices.Index(header, name); column[i] < 0 {
+		column[i] = slices.Index(header, name)
+		if column[i] < 0 {
 			return nil, fmt.Errorf("line 2 has no column %q", name)
 		}
 	}

@@ -100,7 +100,8 @@ func (w *weather) fade(now roster.Time, from, to *spot) fading {
 	back := from.addr > to.addr
 	level, attempt := b.level(link, t), link.With(^uint64(t)^uint64(from.addr)<<38)
 	if back { // shift this direction's bursts, so that the two overlap only in part
-		if level -= b.share * w.oneWay; level < 0 {
+		level -= b.share * w.oneWay
+		if level < 0 {
 			level++
 		}
 	}
@@ -186,7 +187,8 @@ func (w *weather) gaugeFlood(m *Medium) {
 			n.nextGauging, n.alarming = due+1, measured && !m.plan.Scale(id).Normal.Contains(v)
 		}
 		p := w.at(m.line.spots[n.spot].x)
-		if p.gauges++; n.alarming {
+		p.gauges++
+		if n.alarming {
 			p.alarming++
 		}
 	}

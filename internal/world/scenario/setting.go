@@ -53,7 +53,8 @@ func parsePair(flag, pair string) (setting, error) {
 		return s, s.fail(err)
 	}
 	s.path = path
-	if s.value, err = parseYAML([]byte(text)); err != nil {
+	s.value, err = parseYAML([]byte(text))
+	if err != nil {
 		s.value = ast.String(token.String(text, text, &token.Position{})) // not YAML, but it may do as text
 	}
 	return s, nil
@@ -113,7 +114,8 @@ func (s setting) apply(sc *Scenario) error {
 	// A path means the same wherever the scenario is used from now on.
 	for _, path := range sc.files() {
 		if *path != "" {
-			if *path, err = filepath.Abs(relativeTo(filepath.Dir(s.file), *path)); err != nil {
+			*path, err = filepath.Abs(relativeTo(filepath.Dir(s.file), *path))
+			if err != nil {
 				return s.fail(err)
 			}
 		}

@@ -124,7 +124,8 @@ func (r *run) perform(ctx context.Context, steps ...func(context.Context) error)
 	}
 	o.Notify("starting")
 	r.Report.Readings, r.began = r.past.Readings, time.Now()
-	if r.cluster, err = cluster.Start(ctx, cluster.Options{Dir: o.Dir, Listen: "127.0.0.1:0", Executable: o.Executable, Notify: o.Notify}); err != nil {
+	r.cluster, err = cluster.Start(ctx, cluster.Options{Dir: o.Dir, Listen: "127.0.0.1:0", Executable: o.Executable, Notify: o.Notify})
+	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, r.cluster.Stop()) }()
@@ -149,7 +150,8 @@ func (r *run) connect() error {
 		return err
 	}
 	config.Servers = config.Servers[:1] // control 0 is the one measured
-	if r.client, err = client.New(config); err != nil {
+	r.client, err = client.New(config)
+	if err != nil {
 		return err
 	}
 	plan := r.cluster.Plan()

@@ -222,7 +222,8 @@ func (d *district) measure(first, last roster.Period) {
 			slot := roster.Slot{Sensor: s.id, Period: period}
 			r := reading{taken: d.plan.TimeOf(slot)}
 			r.Header = sensor.HeaderAt(d.plan, slot, s.Locate(r.taken))
-			if r.Value, r.HasReading = s.Measure(period); r.HasReading {
+			r.Value, r.HasReading = s.Measure(period)
+			if r.HasReading {
 				r.digest = r.Claim(d.plan).Digest(d.ring.For(s.id))
 				d.measured = append(d.measured, r)
 			}

@@ -109,7 +109,8 @@ func newRule(plan *roster.Plan, given api.Rule) (r *Rule, err error) {
 		r.Count = cmp.Or(r.Count, defaultRiseCount)
 	}
 	r.Count = cmp.Or(r.Count, 1)
-	if r.Measures, err = roster.ParseKind(r.Kind); err != nil {
+	r.Measures, err = roster.ParseKind(r.Kind)
+	if err != nil {
 		return nil, err
 	}
 	if err := r.check(); err != nil {

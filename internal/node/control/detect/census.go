@@ -96,7 +96,8 @@ func (c *census) row(t roster.Time) *censusRow {
 func (c *census) add(s sending, times int) {
 	if r := c.row(s.at); r != nil {
 		n := &r.counts[s.from.strip()][s.class]
-		if n.sent += uint16(times); s.lost {
+		n.sent += uint16(times)
+		if s.lost {
 			n.lost += uint16(times)
 		}
 	}

@@ -47,7 +47,8 @@ func (d *Detector) hear(s *sensor, home *subregion, h *report.Header) {
 	if s.latest.lost {
 		s.misses++
 	}
-	if s.latest = s.next; periods > 1 && s.next.lost {
+	s.latest = s.next
+	if periods > 1 && s.next.lost {
 		s.latest = sending{}
 		s.misses++
 	}

@@ -54,7 +54,8 @@ func (h *hypothesis) bets(trials []*trial) iter.Seq2[*trial, *part] {
 				if int(p.Stage) == stage || !slices.Contains(h.culprits, p.Who) || p.Accuser != p.Who && slices.Contains(h.culprits, p.Accuser) {
 					continue
 				}
-				if stage = int(p.Stage); !yield(t, p) {
+				stage = int(p.Stage)
+				if !yield(t, p) {
 					return
 				}
 			}
@@ -130,7 +131,8 @@ func (h *hypothesis) withstands(trials []*trial, price float64) bool {
 			nats = min(nats, room, forReading)
 			room, forReading, newer = room-nats, forReading-nats, t.At
 		}
-		if accused[p.Accuser] += nats; t.Origin != p.Accuser {
+		accused[p.Accuser] += nats
+		if t.Origin != p.Accuser {
 			accused[t.Origin] += nats
 		}
 		s.add(p.Accuser, nats)

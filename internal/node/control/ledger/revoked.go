@@ -42,7 +42,8 @@ func (l *Ledger) strike(b *signedlog.Batch, t *Testimony) {
 	}
 	ignored := func(c report.Claim) bool { return l.Ignores(b, c.Sensor) }
 	t.Witnessed, t.Spoiled = slices.DeleteFunc(t.Witnessed, ignored), slices.DeleteFunc(t.Spoiled, ignored)
-	if t.Revoked = l.Ignores(b, t.Sensor); t.Revoked {
+	t.Revoked = l.Ignores(b, t.Sensor)
+	if t.Revoked {
 		t.HasReading, t.Earlier = false, nil
 	}
 }

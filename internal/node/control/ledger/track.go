@@ -67,7 +67,8 @@ func (t *track) hear(f fix) (before bool) {
 	case all[i].First.Period == f.Period+1:
 		all[i].First = f
 	case all[i].Last.Period < f.Period:
-		if all[i].Last = f; i+1 < len(all) && all[i+1].First.Period == f.Period+1 {
+		all[i].Last = f
+		if i+1 < len(all) && all[i+1].First.Period == f.Period+1 {
 			all[i].Last = all[i+1].Last
 			*t = slices.Delete(all, i+1, i+2)
 		}
