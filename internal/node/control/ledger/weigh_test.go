@@ -1,0 +1,117 @@
+package ledger_test
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+
+	"example.com/levee/internal/node/control/ledger"
+	"example.com/levee/internal/proto/codec"
+	"example.com/levee/internal/proto/keys"
+	"example.com/levee/internal/proto/report"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/segment"
+	"example.com/levee/internal/proto/signedlog"
+)
+
+var authority = keys.Authority{}
+
+func (a *account) sealed(t ledger.Testimony) []byte {
+	return t.Seal(a.plan, authority.Ring().For(t.Sensor))
+}
+
+// carrying returns a report without a reading, which carries the digest of another.
+func (a *account) carrying(by roster.SensorID, p roster.Period, of ledger.Testimony) []byte {
+	t := reading(by, p, of.Subregion, 0)
+	t.HasReading, t.Block.Plain = false, []report.Digest{of.Claim(a.plan).Digest(authority.Ring().For(of.Sensor))}
+	return a.sealed(t)
+}
+
+// recalling returns a report without a reading, which tells of its sender's earlier one.
+func (a *account) recalling(p roster.Period, of ledger.Testimony) []byte {
+	t := reading(of.Sensor, p, of.Subregion, 0)
+	t.HasReading, t.Earlier = false, []report.Claim{of.Claim(a.plan)}
+	return a.sealed(t)
+}
+
+func batchOf(entries ...[]byte) *signedlog.Batch {
+	b := &signedlog.Batch{Contents: signedlog.Contents{Log: signedlog.Log{Subregion: 2}, Entries: entries}, Signed: slices.Concat(entries...)}
+	b.Head.Hash = sha256.Sum256(b.Signed)
+	return b
+}
+
+func TestABatchIsSpentOnlyIfSegmentsSayAllThatItDoes(t *testing.T) {
+	a := accountOf(t, sealingPlan(t))
+	row := func(p roster.Period) ledger.Testimony { return reading(a.id, p, 2, 400) }
+	other, missing, twice := a.id+1, reading(a.id+2, 2, 2, 900), reading(a.id+3, 3, 2, 900)
+	next := reading(a.plan.Members(3)[0], 2, 3, 400)
+	a.enter(row(1), row(2), row(3), row(4), row(5), row(6), next, a.digest(missing, other), twice, reading(twice.Sensor, 3, 2, 901))
+	a.adopt(a.drafts()...)
+	a.Expire(a.plan.PeriodStart(1))
+	unsealed := reading(other, 2, 2, 400)
+	a.enter(unsealed)
+	forged := unsealed.Seal(a.plan, authority.Ring().For(a.id))
+	const due, ceiling = 6, 9
+
+	for name, tc := range map[string]struct {
+		entries [][]byte
+		alarmed bool
+		need    ledger.Need
+		// in is the first period of the span for evidence. relied has each span's subregion and first period.
+		in     roster.Period
+		relied string
+	}{
+		"sealed rows":             {entries: [][]byte{a.sealed(row(3)), a.sealed(next), a.sealed(row(2)), a.sealed(row(1)), a.sealed(row(4))}, relied: "[2/0 2/2 2/4 3/2]"},
+		"the digest of a row":     {entries: [][]byte{a.carrying(other, 2, row(2)), a.recalling(3, row(2))}, relied: "[2/2]"},
+		"junk and a forgery":      {entries: [][]byte{[]byte("junk"), forged}},
+		"expired":                 {entries: [][]byte{a.sealed(row(0))}, alarmed: true},
+		"absurdly far ahead":      {entries: [][]byte{a.sealed(row(ceiling + 1))}},
+		"a row in no segment":     {entries: [][]byte{a.sealed(unsealed), a.sealed(twice)}, need: ledger.Unsealed},
+		"a row at the floor":      {entries: [][]byte{a.sealed(reading(other, 1, 2, 400))}, need: ledger.Unsealed},
+		"another value":           {entries: [][]byte{a.sealed(reading(a.id, 2, 2, 401))}, need: ledger.Unsealed},
+		"a span with no segment":  {entries: [][]byte{a.sealed(reading(next.Sensor, 4, 3, 400))}, need: ledger.Unsealed},
+		"a digest in no segment":  {entries: [][]byte{a.carrying(a.id, 2, unsealed)}, need: ledger.Unsealed},
+		"a trail in no segment":   {entries: [][]byte{a.recalling(3, unsealed)}, need: ledger.Unsealed},
+		"another witness":         {entries: [][]byte{a.carrying(a.id, 2, missing)}, need: ledger.Unsealed},
+		"not yet due":             {entries: [][]byte{a.sealed(row(due))}, need: ledger.Unsealed},
+		"a carrier not yet due":   {entries: [][]byte{a.carrying(other, due, row(5))}, need: ledger.Unsealed},
+		"a digest not yet due":    {entries: [][]byte{a.carrying(other, due-1, row(due))}, need: ledger.Unsealed},
+		"at the ceiling":          {entries: [][]byte{a.sealed(row(ceiling))}, need: ledger.Unsealed},
+		"a digest at the ceiling": {entries: [][]byte{a.recalling(ceiling+1, row(ceiling))}, need: ledger.Unsealed},
+		"a gap's witness":         {entries: [][]byte{a.carrying(other, 2, missing), a.sealed(row(4))}, need: ledger.Evidence, in: 4},
+		"one of two versions":     {entries: [][]byte{a.sealed(twice)}, need: ledger.Evidence, in: 2},
+		"behind an alarm":         {entries: [][]byte{a.sealed(row(1))}, alarmed: true, need: ledger.Evidence},
+		"out of its sight":        {entries: [][]byte{a.sealed(reading(a.plan.Members(7)[0], 4, 7, 400))}, need: ledger.Evidence, in: 4},
+	} {
+		scales := &ledger.Scales{Due: due, Ceiling: ceiling, Alarmed: func(roster.Time) bool { return tc.alarmed }, Relied: map[segment.Span]bool{}}
+		need, span := a.Weigh(batchOf(tc.entries...), scales)
+		var relied []string
+		for span := range maps.Keys(scales.Relied) {
+			relied = append(relied, fmt.Sprint(span.Subregion, "/", span.First))
+		}
+		slices.Sort(relied)
+		if need != tc.need || span.First != tc.in || tc.relied != "" && fmt.Sprint(relied) != tc.relied {
+			t.Errorf("%s: the need is %d, in %v, relying on %v", name, need, span, relied)
+		}
+	}
+}
+
+func TestEvidenceIsSpentOnceASegmentHasTheBatchItself(t *testing.T) {
+	a := accountOf(t, sealingPlan(t))
+	var batches []*signedlog.Batch
+	for _, p := range []roster.Period{0, 2, 3} {
+		batches = append(batches, batchOf(a.sealed(reading(a.plan.Members(7)[0], p, 7, 400))))
+	}
+	for _, b := range batches[:2] {
+		a.adopt(&segment.Segment{Span: segment.SpanAt(a.plan, 2, a.Examine(b)[0].Period), Batches: []codec.Signed{b.Signed}})
+	}
+	a.restart()
+	scales := &ledger.Scales{Due: 9, Ceiling: 9, Alarmed: func(roster.Time) bool { return false }, Relied: map[segment.Span]bool{}}
+	for i, want := range []ledger.Need{ledger.Spent, ledger.Spent, ledger.Evidence} {
+		if need, span := a.Weigh(batches[i], scales); need != want || !scales.Relied[span] {
+			t.Errorf("batch %d: the need is %d, relying on %v", i, need, scales.Relied)
+		}
+	}
+}

@@ -1,0 +1,104 @@
+package proof_test
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"fmt"
+	"strings"
+	"testing"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/node/control/ledger"
+	"example.com/levee/internal/node/proof"
+	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/proto/codec"
+	"example.com/levee/internal/proto/keys"
+	"example.com/levee/internal/proto/revision"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/segment"
+	"example.com/levee/internal/proto/signedlog"
+)
+
+// expect verifies the story in full. An empty reason wants it to hold.
+func (s *story) expect(t *testing.T, reason string) *proof.Verdict {
+	t.Helper()
+	v, err := proof.Verify(s.text(), authorityKey(), &signer)
+	if (err == nil) != (reason == "") || err != nil && !strings.Contains(err.Error(), reason) {
+		t.Fatalf("want %q, got %v", reason, err)
+	}
+	return v
+}
+
+func TestOnlyTheAuthoritysSegmentStandsInForABatch(t *testing.T) {
+	s := newStory()
+	l := must(ledger.Open(s.Issued, s.plan, disk.NewMemory(), signer, roster.Span{}))
+	l.Enter(s.Issued, l.Examine(s.batch))
+	seal := func(key ed25519.PrivateKey) {
+		_, signed := l.Draft(segment.SpanAt(s.plan, 0, 0)).Seal(key)
+		s.Sections[0].Batches, s.Sections[0].Segments = nil, []codec.Signed{signed}
+	}
+	seal(signer.Signer())
+	if v := s.expect(t, ""); v.Segments != 1 || v.Batches != 0 {
+		t.Errorf("the verdict is %+v", v)
+	}
+	seal(signer.Storage(0).Signer)
+	s.expect(t, "segment 0")
+}
+
+func TestABatchLoggedAfterARevocationSupportsNoRow(t *testing.T) {
+	s := newStory()
+	s.Sections[0].Revocations = []revision.Revocation{{Sensor: roster.SensorID(s.Answer.Readings[0].Sensor), First: 1}}
+	s.expect(t, "another answer")
+	s.Sections[0].Revocations[0].Logged = map[int]signedlog.Vector{0: {s.batch.Head}}
+	s.expect(t, "")
+}
+
+func TestEvidenceMayBearAnyKeyThatTheStatementGivesItsNode(t *testing.T) {
+	s := newStory()
+	own, other := s.Storage[0], s.Storage[1]
+	s.Storage = nil
+	s.AddKeys(0, []ed25519.PublicKey{other})
+	s.expect(t, "not signed by its storage node")
+	s.AddKeys(0, []ed25519.PublicKey{other, own})
+	s.AddKeys(1, []ed25519.PublicKey{other})
+	s.expect(t, "")
+	s.AddKeys(0, []ed25519.PublicKey{own, other})
+	s.Sections[0].Evidence, s.Answer.Gaps = nil, nil
+	s.expect(t, "another answer") // the batch under its first key has passed
+}
+
+func TestAWithheldGapCannotBeGivenAnotherValue(t *testing.T) {
+	s := newStory()
+	s.Answer.Gaps[withheldGap].Value, s.evidence(withheldGap).Value = new(99.0), new(99.0)
+	s.expect(t, "other readings")
+}
+
+func TestWordingAndChallengesAreNotHeldAgainstAnAnswer(t *testing.T) {
+	s := newStory()
+	s.Answer.Subregions[0].Reason, s.Answer.Gaps[lostGap].Cause = "in other words", api.LostInTransit
+	s.expect(t, "")
+}
+
+func TestOnlyThisAuthoritysSignatureOverTheseBytesWillDo(t *testing.T) {
+	s := newStory()
+	text, stranger := s.text(), keys.Authority{Secret: keys.Secret{8}}
+	foreign := must(proof.Sign(&s.Statement, stranger))
+	signedAt := func(text []byte) int { return bytes.Index(text, []byte(`"signed"`)) }
+	var fields strings.Builder
+	for i := range 65 {
+		fmt.Fprintf(&fields, `"%s":0,`, strings.Repeat("a", i+1))
+	}
+	for reason, edited := range map[string][]byte{
+		"another key":       foreign,
+		"does not match":    append(text[:signedAt(text):signedAt(text)], foreign[signedAt(foreign):]...),
+		"not a whole proof": text[:len(text)-len("\"}}\n")],
+		"invalid character": bytes.Replace(text, []byte(`"signed":"`), []byte("\"signed\":\"\n"), 1),
+		"in string":         bytes.Replace(text, []byte(`"signed":"`), []byte("\"signed\":\"\r"), 1),
+		"unknown field":     bytes.Replace(text, []byte(`"label"`), []byte(`"Label":"complete","label"`), 1),
+		"more fields":       bytes.Replace(text, []byte(`"label"`), []byte(fields.String()+`"label"`), 1),
+	} {
+		if _, err := proof.Verify(edited, authorityKey(), nil); err == nil || !strings.Contains(err.Error(), reason) {
+			t.Errorf("want %q, got %v", reason, err)
+		}
+	}
+}
