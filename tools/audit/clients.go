@@ -57,8 +57,9 @@ func (c *clients) run(ctx context.Context) {
 	}
 	all.Go(func() {
 		for sleep(ctx, listEvery) {
-			all.Go(func() { c.ask(ctx, "/v1/alarms") })
-			all.Go(func() { c.ask(ctx, "/v1/actions") })
+			for _, path := range []string{"/v1/alarms", "/v1/actions", "/v1/status"} {
+				all.Go(func() { c.ask(ctx, path) })
+			}
 		}
 	})
 	for sleep(ctx, queryEvery) {

@@ -104,14 +104,23 @@ func judge(w *world, entries []entry) (v *verdict, replies []reply) {
 	return v, replies
 }
 
-// judgeList judges the alarms or the operator log.
+// nodeStatus shows whether a drill has got as far as deleting originals.
+type nodeStatus struct {
+	OriginalsFrom time.Time `json:"originals_from"`
+}
+
+// judgeList judges the alarms, the operator log or the status.
 func (v *verdict) judgeList(w *world, e *entry) {
 	var list struct {
 		Alarms      []struct{ Proven []string }
 		Actions     []struct{ Comment string }
 		Unreachable []int
+		Nodes       []nodeStatus
 	}
 	v.hold(fitsQuery, json.Unmarshal(e.Body, &list) == nil, e, "a body that is no list")
+	if slices.ContainsFunc(list.Nodes, func(n nodeStatus) bool { return n.OriginalsFrom.After(w.started().Add(w.Period)) }) {
+		v.seen["seconds with sealed history"]++
+	}
 	for _, alarm := range list.Alarms {
 		for _, who := range alarm.Proven {
 			v.hold(noneFramed, w.captured[who], e, who)

@@ -1,0 +1,105 @@
+package main
+
+import (
+	"encoding/json"
+	"slices"
+	"testing"
+	"time"
+)
+
+var start = time.Date(2027, 1, 4, 10, 0, 0, 0, time.UTC)
+
+func at(seconds int) time.Time { return start.Add(time.Duration(seconds) * time.Second) }
+
+// story has one acknowledged reading in each of four subregions, whose sensors then
+// fall silent. Storage 3 is dead from second 50 to 70. The record has a true answer of each kind.
+func story(t *testing.T) (*world, []entry) {
+	var events []truthEvent
+	var rows []reading
+	var silence []gap
+	for s := range 4 {
+		row := reading{Sensor: s, Subregion: s, Time: at(10), Value: 83.4}
+		rows, silence = append(rows, row), append(silence, gap{Sensor: s, Subregion: s, From: at(40), To: at(40), Cause: "undetermined"})
+		events = append(events, truthEvent{reading: row, Event: "produced", Kind: "pressure"}, truthEvent{reading: row, Event: "acknowledged", At: at(11)})
+	}
+	exchange := func(path string, now int, gaps []gap, labels ...string) entry {
+		a := answer{Label: labels[3], Watermark: at(now - 5), From: at(now - 600), To: at(now), Asked: at(now), Readings: rows, Gaps: gaps}
+		for s, label := range labels {
+			a.Subregions = append(a.Subregions, part{Subregion: s, Label: label, Steps: []seriesStep{{From: start, To: at(15), Label: label, Count: 1, Highest: 83.4}}})
+		}
+		if path == "/v1/series" {
+			a.Readings = nil
+		}
+		body, err := json.Marshal(a)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return entry{Sent: at(now), Got: at(now), Path: path + "?kind=pressure&last=10m", Body: body}
+	}
+	streamed := func(event string, e entry) entry {
+		e.Stream, e.Event = 1, event
+		return e
+	}
+	calm := exchange("/v1/readings", 20, nil, complete, complete, complete, complete)
+	entries := []entry{
+		calm, streamed("answer", calm), streamed("label", calm),
+		exchange("/v1/series", 20, nil, complete, complete, complete, complete),
+		{Sent: at(50), Got: at(50), Command: []string{"fault", "kill", "storage", "3"}},
+		exchange("/v1/readings", 60, silence, gapsExplained, gapsExplained, gapsExplained, unavailable),
+		{Sent: at(70), Got: at(70), Command: []string{"fault", "restart", "storage", "3"}},
+		exchange("/v1/readings", 72, silence, gapsExplained, gapsExplained, gapsExplained, suspect),
+	}
+	p := &plan{Start: start.UnixNano(), Period: 30 * time.Second, Lag: 18 * time.Second, Sensors: []int{1, 1, 1, 1}, Length: 500}
+	return newWorld(p, events, entries), entries
+}
+
+func TestATrueRecordPassesAndEachDoctoringIsCaught(t *testing.T) {
+	w, entries := story(t)
+	v, replies := judge(w, entries)
+	if len(v.broken) > 0 {
+		t.Fatalf("the true record:\n%s", v)
+	}
+	if all := doctor(w, replies); all.missed() || slices.Contains(all, tally{}) {
+		t.Errorf("the doctored records:\n%s", all)
+	}
+}
+
+func TestRulesAboutTheWholeRecord(t *testing.T) {
+	list := func(path, body string) entry { return entry{Sent: at(72), Got: at(72), Path: path, Body: []byte(body)} }
+	for broken, falsify := range map[rule]func(*world, []entry) []entry{
+		recovers: func(_ *world, all []entry) []entry { return all[:len(all)-1] },
+		noneFramed: func(_ *world, all []entry) []entry {
+			return append(all, list("/v1/alarms", `{"alarms": [{"proven": ["storage 1"]}]}`))
+		},
+		notesKept: func(w *world, all []entry) []entry {
+			w.notes["sandbags"] = at(20)
+			return append(all, list("/v1/actions", `{"actions": []}`))
+		},
+		streamsAddUp: func(_ *world, all []entry) []entry {
+			return append(all, entry{Path: "?", Stream: 1, Event: "change", Body: []byte(`{"gone": {"readings": [{"sensor": 9}]}}`)})
+		},
+		revokedStay: func(w *world, all []entry) []entry {
+			w.revoking[1] = interval{at(-20), at(-20)}
+			return all
+		},
+	} {
+		t.Run(string(broken), func(t *testing.T) {
+			w, entries := story(t)
+			if v, _ := judge(w, falsify(w, entries)); len(v.broken) != 1 || v.broken[broken] == nil {
+				t.Errorf("got\n%s", v)
+			}
+		})
+	}
+}
+
+func TestTheDrillsCanBeRead(t *testing.T) {
+	drills, err := readDrills(nil)
+	if err != nil || len(drills) == 0 {
+		t.Fatal(drills, err)
+	}
+	for _, d := range drills {
+		if len(d.steps) == 0 || d.steps[len(d.steps)-1].command[0] != "end" {
+			t.Errorf("%s does not end: %v", d.name, d.steps)
+		}
+	}
+}
