@@ -38,7 +38,7 @@ var plants = []plant{
 		{"node/control/availability/availability.go", "case w.To < plan.Start:", "case false:"},
 	}},
 	{"label/retiring-excuses-the-past", "gap", []edit{
-		{"node/control/ledger/orders.go", "return Order{Sensor: id, Verb: verb,", "if last := dist.Tracks[member].last(); verb == Retire && last != nil {\ndue = last.Period\n}\nreturn Order{Sensor: id, Verb: verb,"},
+		{"node/control/ledger/orders.go", "return Order{Sensor: id, Verb: verb,", "if last := sub.Tracks[member].last(); verb == Retire && last != nil {\ndue = last.Period\n}\nreturn Order{Sensor: id, Verb: verb,"},
 	}},
 
 	{"danger/silence-is-calm", "neither close nor lower", []edit{

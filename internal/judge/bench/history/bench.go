@@ -169,7 +169,7 @@ func (r *run) connect() error {
 	}
 	r.truth.plan, r.truth.authority, r.Report.Subregions = plan, authority, plan.Subregions()
 	for s := range plan.Subregions() {
-		r.truth.districts = append(r.truth.districts, newDistrict(land, authority, first[s], s))
+		r.truth.logs = append(r.truth.logs, newSubregionLog(land, authority, first[s], s))
 	}
 	return nil
 }

@@ -85,9 +85,9 @@ func Create(ctx context.Context, o Options, progress func(reached roster.Time)) 
 	step := roster.Period(max(1, stepReadings/f.plan.Enrolled()))
 	for first := sealed; ctx.Err() == nil; first += step {
 		last := min(first+step-1, f.plan.PeriodAt(roster.TimeOf(time.Now().Add(overlap))))
-		f.inParallel(func(d *district) { d.measure(first, last) })
+		f.inParallel(func(d *subregionLog) { d.measure(first, last) })
 		f.inParallel(f.log)
-		for _, d := range f.districts {
+		for _, d := range f.logs {
 			for _, r := range d.measured {
 				f.note(r.Subregion, segment.Reading{Slot: r.Slot, Value: r.Value, X: r.X})
 			}
@@ -117,11 +117,11 @@ type filler struct {
 	land      *field.Field
 	past      Past
 	disks     []*pebbledisk.Disk
-	districts []*district
+	logs      []*subregionLog
 }
 
-// district is one subregion: the sensors whose home it is, and its log.
-type district struct {
+// subregionLog is one subregion: the sensors whose home it is, and its log.
+type subregionLog struct {
 	plan    *roster.Plan
 	index   int
 	sensors []instruments
@@ -177,7 +177,7 @@ func (f *filler) open(dir *cluster.Directory, sc *scenario.Scenario) error {
 		}
 	}
 	for s := range f.plan.Subregions() {
-		d := newDistrict(land, authority, first[s], s)
+		d := newSubregionLog(land, authority, first[s], s)
 		for _, n := range f.plan.Holders(s) {
 			log, err := signedlog.Open(f.plan, public, f.disks[n], signedlog.Log{Subregion: s})
 			if err != nil {
@@ -189,24 +189,24 @@ func (f *filler) open(dir *cluster.Directory, sc *scenario.Scenario) error {
 			}
 			d.copies, d.offices = append(d.copies, log), append(d.offices, office)
 		}
-		f.districts = append(f.districts, d)
+		f.logs = append(f.logs, d)
 	}
 	return nil
 }
 
-func newDistrict(land *field.Field, authority keys.Authority, own keys.Storage, s int) *district {
+func newSubregionLog(land *field.Field, authority keys.Authority, own keys.Storage, s int) *subregionLog {
 	plan := land.Plan()
-	d := &district{plan: plan, index: s, ring: authority.Ring(), keys: own}
+	d := &subregionLog{plan: plan, index: s, ring: authority.Ring(), keys: own}
 	for _, id := range plan.Members(s)[:plan.Sensors[s]] {
 		d.sensors = append(d.sensors, instruments{id, land.Sensor(id)})
 	}
 	return d
 }
 
-func (f *filler) inParallel(work func(*district)) {
+func (f *filler) inParallel(work func(*subregionLog)) {
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
-	for _, d := range f.districts {
+	for _, d := range f.logs {
 		group.Go(func() error {
 			work(d)
 			return nil
@@ -215,7 +215,7 @@ func (f *filler) inParallel(work func(*district)) {
 	_ = group.Wait()
 }
 
-func (d *district) measure(first, last roster.Period) {
+func (d *subregionLog) measure(first, last roster.Period) {
 	d.measured = d.measured[:0]
 	for _, s := range d.sensors {
 		for period := first; period <= last; period++ {
@@ -234,8 +234,8 @@ func (d *district) measure(first, last roster.Period) {
 // takenIn returns the measured readings of subregion s, in order of time.
 func (f *filler) takenIn(s int) (here []*reading) {
 	for home := range f.plan.Around(s).All {
-		for i := range f.districts[home].measured {
-			if r := &f.districts[home].measured[i]; r.Subregion == s {
+		for i := range f.logs[home].measured {
+			if r := &f.logs[home].measured[i]; r.Subregion == s {
 				here = append(here, r)
 			}
 		}
@@ -246,7 +246,7 @@ func (f *filler) takenIn(s int) (here []*reading) {
 
 // log appends the step's reports to each copy of a subregion's log. Each
 // report witnesses those just before it.
-func (f *filler) log(d *district) {
+func (f *filler) log(d *subregionLog) {
 	here := f.takenIn(d.index)
 	var entries [][]byte
 	var opened roster.Time

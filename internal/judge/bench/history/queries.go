@@ -34,7 +34,7 @@ func (r *run) window(s int, after, length time.Duration) *question {
 	from := plan.Start.Add(after.Truncate(time.Millisecond))
 	to := from.Add(length)
 	for home := range plan.Around(s).All {
-		r.truth.districts[home].measure(plan.PeriodAt(from), plan.PeriodAt(to))
+		r.truth.logs[home].measure(plan.PeriodAt(from), plan.PeriodAt(to))
 	}
 	q := &question{Query: api.Query{Kind: "pressure", Subregions: api.Span(s, s), From: from.Stamp(), To: to.Stamp()}}
 	for _, x := range r.truth.takenIn(s) {

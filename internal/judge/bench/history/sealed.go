@@ -62,7 +62,7 @@ func (f *filler) seal(ctx context.Context, end roster.Period, progress func(rost
 			entry := control.EntryRecord(catalog.Entry{ID: id, Size: len(signed), Made: f.plan.PeriodStart(seg.Last + 1)})
 			for i, n := range f.plan.Holders(seg.Subregion) {
 				segment.Store{Disk: f.disks[n]}.Put(id, signed)
-				f.districts[seg.Subregion].offices[i].Append(signer, past, [][]byte{entry})
+				f.logs[seg.Subregion].offices[i].Append(signer, past, [][]byte{entry})
 			}
 			for _, r := range seg.Readings {
 				f.note(seg.Subregion, r)
@@ -74,7 +74,7 @@ func (f *filler) seal(ctx context.Context, end roster.Period, progress func(rost
 		return nil
 	}
 	// One empty batch stands for all those that were deleted.
-	for _, d := range f.districts {
+	for _, d := range f.logs {
 		for _, log := range d.copies {
 			deleted := log.Append(d.keys.Signer, past, nil)
 			log.Expire(signedlog.Horizon{Log: log.Log, Floor: signedlog.Vector{deleted.Head}, Sealed: f.plan.PeriodStart(end)}.Sign(signer))

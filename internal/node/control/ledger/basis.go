@@ -48,15 +48,15 @@ func (l *Ledger) Basis(q Query, span roster.Span) (orders []Order, leads []Lead)
 	defer l.mu.RUnlock()
 	window := run{max(l.floor, l.plan.PeriodAt(q.From)), l.lastPeriod(&q)}
 	for home := range l.plan.Widen(span, l.plan.Reach).All {
-		dist := l.district(home)
+		sub := l.subregion(home)
 		for member, id := range l.plan.Members(home) {
 			if l.plan.Kind(id) != q.Kind {
 				continue
 			}
-			if book := dist.orders[id]; book != nil {
+			if book := sub.orders[id]; book != nil {
 				orders = append(orders, book.orders...)
 			}
-			for _, f := range dist.Tracks[member].nearest(window) {
+			for _, f := range sub.Tracks[member].nearest(window) {
 				leads = append(leads, Lead{roster.Slot{Sensor: id, Period: f.Period}, int(f.Subregion)})
 			}
 		}

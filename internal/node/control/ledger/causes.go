@@ -11,17 +11,17 @@ import (
 
 // reopen notes that a period has a missing reading to challenge.
 func (l *Ledger) reopen(s int, period roster.Period) {
-	dist := l.district(s)
-	if i, found := slices.BinarySearch(dist.Open, period); !found && l.owned.Contains(s) {
-		dist.Open, dist.dirty = slices.Insert(dist.Open, i, period), true
+	sub := l.subregion(s)
+	if i, found := slices.BinarySearch(sub.Open, period); !found && l.owned.Contains(s) {
+		sub.Open, sub.dirty = slices.Insert(sub.Open, i, period), true
 	}
 }
 
 // Unexplained returns the oldest missing readings of a subregion, taken by a
 // given time, that no challenge has settled: at most limit, within so many periods.
 func (l *Ledger) Unexplained(s int, by roster.Time, limit int, within roster.Period) (slots []roster.Slot) {
-	dist := l.district(s)
-	dist.Open = slices.DeleteFunc(dist.Open, func(period roster.Period) bool {
+	sub := l.subregion(s)
+	sub.Open = slices.DeleteFunc(sub.Open, func(period roster.Period) bool {
 		if len(slots) > 0 && (len(slots) >= limit || period-slots[0].Period > within) {
 			return false
 		}

@@ -75,8 +75,8 @@ func (l *Ledger) Enter(now roster.Time, all []Testimony) (conflicts []report.Cla
 // finish brings up to date what follows from the pages and tracks, and returns the conflicts found.
 func (w *writer) finish(now roster.Time) []report.Claim {
 	w.reskim(w.Ceiling(now))
-	for _, dist := range w.narrowed {
-		dist.widenHeard()
+	for _, sub := range w.narrowed {
+		sub.widenHeard()
 	}
 	w.narrowed = w.narrowed[:0]
 	w.listener.flush()

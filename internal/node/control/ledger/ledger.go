@@ -30,8 +30,8 @@ const Recent = 65 * time.Minute
 
 // Tables on disk. Every key is a table, a subregion, and then:
 const (
-	tablePage     = 'P' // period: a page
-	tableDistrict = 'D' // the tracks and open periods
+	tablePage      = 'P' // period: a page
+	tableSubregion = 'D' // the tracks and open periods
 )
 
 // floorKey holds the floor. Tracks outlive pages, so without it an expired
@@ -49,8 +49,8 @@ type Ledger struct {
 	// come there, and pages wherever those sensors can go.
 	owned, homes, places roster.Span
 
-	mu        sync.RWMutex
-	districts []district
+	mu         sync.RWMutex
+	subregions []subregionState
 	// floor is the first period that has not expired.
 	floor      roster.Period
 	dirtyPages int
@@ -60,14 +60,14 @@ type Ledger struct {
 	// unskimmed are the pages changed since the last reskim.
 	unskimmed []pageID
 	// narrowed are the homes whose heard may be less than their watches allow.
-	narrowed []*district
+	narrowed []*subregionState
 	listener listener
 	// version1 is nil unless the ledger checks a proof of that version.
 	version1 map[roster.SensorID][]OrderV1
 }
 
-// district is what the ledger knows by subregion.
-type district struct {
+// subregionState is what the ledger knows by subregion.
+type subregionState struct {
 	// pages are the readings taken here: the recent ones and any unsaved.
 	pages map[roster.Period]*page
 	// segments have been adopted for their readings, and evidence for its batches.
@@ -98,15 +98,15 @@ type saved struct {
 func Open(now roster.Time, plan *roster.Plan, d disk.Disk, authority keys.Authority, owned roster.Span) (*Ledger, error) {
 	l := &Ledger{plan: plan, disk: d, ring: authority.Ring(),
 		owned: owned, homes: plan.Widen(owned, plan.Reach), places: plan.Widen(owned, 2*plan.Reach)}
-	l.districts = make([]district, l.places.Len())
+	l.subregions = make([]subregionState, l.places.Len())
 	if blob := d.Get(floorKey); blob != nil {
 		l.floor = roster.Period(binary.BigEndian.Uint32(blob))
 	}
 	for s := range l.places.All {
-		dist := l.district(s)
-		dist.pages = map[roster.Period]*page{}
-		if blob := d.Get(key(tableDistrict, s)); blob != nil {
-			if err := codec.DecodeOwn(blob, &dist.saved); err != nil {
+		sub := l.subregion(s)
+		sub.pages = map[roster.Period]*page{}
+		if blob := d.Get(key(tableSubregion, s)); blob != nil {
+			if err := codec.DecodeOwn(blob, &sub.saved); err != nil {
 				return nil, fmt.Errorf("the ledger of subregion %d is damaged: %w", s, err)
 			}
 		}
@@ -117,8 +117,8 @@ func Open(now roster.Time, plan *roster.Plan, d disk.Disk, authority keys.Author
 		recent := run{l.firstRecent(now), plan.PeriodAt(now) + 1}
 		d.Scan(pageKey(s, recent.First), pageKey(s, recent.Last+1), func(k, blob []byte) bool {
 			period := roster.Period(binary.BigEndian.Uint32(k[3:]))
-			dist.pages[period] = decodePage(blob)
-			l.skimPage(pageID{s, period}, dist.pages[period])
+			sub.pages[period] = decodePage(blob)
+			l.skimPage(pageID{s, period}, sub.pages[period])
 			return true
 		})
 		l.checkPages(s, recent)
@@ -134,7 +134,7 @@ func pageKey(s int, p roster.Period) []byte {
 	return binary.BigEndian.AppendUint32(key(tablePage, s), uint32(p))
 }
 
-func (l *Ledger) district(s int) *district { return &l.districts[s-l.places.First] }
+func (l *Ledger) subregion(s int) *subregionState { return &l.subregions[s-l.places.First] }
 
 func (l *Ledger) firstRecent(now roster.Time) roster.Period {
 	return max(0, l.plan.PeriodAt(now.Add(-Recent)))
@@ -152,13 +152,13 @@ func (l *Ledger) Checkpoint(now roster.Time, changes ...disk.Change) {
 	changes, l.staged = append(l.staged, changes...), nil
 	// Only this goroutine writes, so encoding needs no lock.
 	for s := range l.places.All {
-		dist := l.district(s)
-		if dist.dirty {
-			changes = append(changes, disk.Change{Key: key(tableDistrict, s), Value: codec.Encode(&dist.saved)})
-			dist.dirty = false
+		sub := l.subregion(s)
+		if sub.dirty {
+			changes = append(changes, disk.Change{Key: key(tableSubregion, s), Value: codec.Encode(&sub.saved)})
+			sub.dirty = false
 		}
 		first := len(changes)
-		for period, p := range dist.pages {
+		for period, p := range sub.pages {
 			if p.dirty {
 				changes = append(changes, disk.Change{Key: pageKey(s, period), Value: codec.Encode(p)})
 				p.dirty = false
@@ -172,8 +172,8 @@ func (l *Ledger) Checkpoint(now roster.Time, changes ...disk.Change) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	oldest, newest := l.firstRecent(now), l.Ceiling(now)
-	for i := range l.districts {
-		maps.DeleteFunc(l.districts[i].pages, func(p roster.Period, _ *page) bool { return p < oldest || p > newest })
+	for i := range l.subregions {
+		maps.DeleteFunc(l.subregions[i].pages, func(p roster.Period, _ *page) bool { return p < oldest || p > newest })
 	}
 }
 
@@ -189,13 +189,13 @@ func (l *Ledger) Expire(horizon roster.Time) {
 	l.floor = floor
 	changes := []disk.Change{{Key: floorKey, Value: binary.BigEndian.AppendUint32(nil, uint32(floor))}}
 	for s := range l.places.All {
-		dist := l.district(s)
+		sub := l.subregion(s)
 		changes = append(changes, disk.Change{Key: pageKey(s, 0), End: pageKey(s, floor)})
-		maps.DeleteFunc(dist.pages, func(p roster.Period, _ *page) bool { return p < floor })
-		dist.Open = slices.DeleteFunc(dist.Open, func(p roster.Period) bool { return p < floor })
-		dist.Paged.expire(floor)
-		for i := range dist.Tracks {
-			dist.Tracks[i].expire(floor)
+		maps.DeleteFunc(sub.pages, func(p roster.Period, _ *page) bool { return p < floor })
+		sub.Open = slices.DeleteFunc(sub.Open, func(p roster.Period) bool { return p < floor })
+		sub.Paged.expire(floor)
+		for i := range sub.Tracks {
+			sub.Tracks[i].expire(floor)
 		}
 	}
 	l.disk.Write(changes...)

@@ -8,7 +8,7 @@ func (l *Ledger) Newest(s int, now roster.Time) (taken roster.Time, found bool) 
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	for period := l.plan.PeriodAt(now); period >= l.firstRecent(now) && !found; period-- {
-		p := l.district(s).pages[period]
+		p := l.subregion(s).pages[period]
 		if p == nil {
 			continue
 		}

@@ -114,13 +114,13 @@ func (b *orderBook) review(t track) {
 // NewOrder makes an order that was given at one time and is carried out now.
 func (l *Ledger) NewOrder(given, now roster.Time, id roster.SensorID, verb Verb) Order {
 	home, member := l.plan.Home(id)
-	dist := l.district(home)
-	if book := dist.orders[id]; book != nil && given == now {
+	sub := l.subregion(home)
+	if book := sub.orders[id]; book != nil && given == now {
 		// It has not waited, so it follows every order known, whichever clock dated that.
 		given = max(given, book.orders[len(book.orders)-1].At+1)
 	}
 	due := l.plan.LastDue(id, max(now, l.Reported()))
-	if last := dist.Tracks[member].last(); verb == Retire && last != nil && last.Period > due {
+	if last := sub.Tracks[member].last(); verb == Retire && last != nil && last.Period > due {
 		due++ // the sensor's clock is a little ahead of this one
 	}
 	return Order{Sensor: id, Verb: verb, At: given, First: due + 1}
@@ -129,7 +129,7 @@ func (l *Ledger) NewOrder(given, now roster.Time, id roster.SensorID, verb Verb)
 // Overtaken reports whether an operator is known to have ordered otherwise since.
 func (l *Ledger) Overtaken(o Order) bool {
 	home, _ := l.plan.Home(o.Sensor)
-	book := l.district(home).orders[o.Sensor]
+	book := l.subregion(home).orders[o.Sensor]
 	return book != nil && slices.ContainsFunc(book.orders, func(later Order) bool {
 		return later.At > o.At && later.Verb != o.Verb && later.Verb != Void
 	})
@@ -143,12 +143,12 @@ func (l *Ledger) Obey(o Order) {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	dist := l.district(home)
-	if dist.orders[o.Sensor] == nil {
-		dist.orders[o.Sensor] = &orderBook{member: member}
+	sub := l.subregion(home)
+	if sub.orders[o.Sensor] == nil {
+		sub.orders[o.Sensor] = &orderBook{member: member}
 	}
-	dist.orders[o.Sensor].add(o)
-	l.rewatch(dist, o.Sensor, member)
+	sub.orders[o.Sensor].add(o)
+	l.rewatch(sub, o.Sensor, member)
 }
 
 // Voids returns a Void order for each retirement that the testimony
@@ -156,10 +156,10 @@ func (l *Ledger) Obey(o Order) {
 func (l *Ledger) Voids(all []Testimony) (orders []Order) {
 	check := func(slot roster.Slot, until roster.Period) {
 		home, _ := l.plan.Home(slot.Sensor)
-		if !l.owned.Contains(home) || l.district(home).orders[slot.Sensor] == nil {
+		if !l.owned.Contains(home) || l.subregion(home).orders[slot.Sensor] == nil {
 			return
 		}
-		for _, r := range l.district(home).orders[slot.Sensor].retirements {
+		for _, r := range l.subregion(home).orders[slot.Sensor].retirements {
 			void := Order{Sensor: slot.Sensor, Verb: Void, At: r.ordered}
 			if r.First <= slot.Period && until <= r.Last && !slices.Contains(orders, void) {
 				orders = append(orders, void)

@@ -144,10 +144,10 @@ var emptyPage = page{shared: true}
 
 // read returns a page that the caller must not change. It holds a lock.
 func (l *Ledger) read(s int, period roster.Period) *page {
-	if p := l.district(s).pages[period]; p != nil {
+	if p := l.subregion(s).pages[period]; p != nil {
 		return p
 	}
-	if period >= l.floor && !l.district(s).hasPage(period) {
+	if period >= l.floor && !l.subregion(s).hasPage(period) {
 		if all := l.sealed(l.spanAt(s, period)); all != nil {
 			return all.page(period)
 		}
@@ -166,11 +166,11 @@ func (l *Ledger) edit(s int, period roster.Period) *page {
 	if !p.dirty {
 		if p.shared {
 			p = p.clone()
-			l.district(s).notePage(period)
+			l.subregion(s).notePage(period)
 		}
 		p.dirty = true
 		l.dirtyPages++
-		l.district(s).pages[period] = p
+		l.subregion(s).pages[period] = p
 	}
 	return p
 }

@@ -9,27 +9,29 @@ import (
 )
 
 // Tracks say that a slot was heard, and its page says what. With the page
-// gone, the slot would be neither a row nor a gap. So each district keeps the
+// gone, the slot would be neither a row nor a gap. So each subregion keeps the
 // periods that have a page, and is saved with them in one write.
 
 // notePage records a new page. The caller holds the write lock.
-func (d *district) notePage(period roster.Period) {
+func (d *subregionState) notePage(period roster.Period) {
 	d.Paged.hear(fix{Period: period})
 	d.dirty = true
 }
 
-func (d *district) hasPage(period roster.Period) bool { return d.Paged.heardIn(run{period, period}) }
+func (d *subregionState) hasPage(period roster.Period) bool {
+	return d.Paged.heardIn(run{period, period})
+}
 
 // dropPage forgets a page that says no more than the segments do. It goes from
 // the disk with the next checkpoint. The caller holds the write lock.
 func (l *Ledger) dropPage(s int, period roster.Period) {
-	dist := l.district(s)
-	if p := dist.pages[period]; p != nil && p.dirty {
+	sub := l.subregion(s)
+	if p := sub.pages[period]; p != nil && p.dirty {
 		l.dirtyPages--
 	}
-	delete(dist.pages, period)
-	dist.Paged.forget(period)
-	dist.dirty = true
+	delete(sub.pages, period)
+	sub.Paged.forget(period)
+	sub.dirty = true
 	if last := len(l.staged) - 1; last >= 0 && bytes.Equal(l.staged[last].End, pageKey(s, period)) {
 		l.staged[last].End = pageKey(s, period+1)
 	} else {
@@ -39,18 +41,18 @@ func (l *Ledger) dropPage(s int, period roster.Period) {
 
 // requireNoPage stops the process as damaged if a page that was not found should exist.
 func (l *Ledger) requireNoPage(s int, period roster.Period) {
-	if period >= l.floor && l.district(s).hasPage(period) {
+	if period >= l.floor && l.subregion(s).hasPage(period) {
 		l.disk.Damaged(fmt.Errorf("the ledger of subregion %d lacks its page of period %d", s, period))
 	}
 }
 
 // checkPages finds a loss among the pages just loaded before any query does.
 func (l *Ledger) checkPages(s int, loaded run) {
-	dist := l.district(s)
-	for _, stretch := range dist.Paged {
+	sub := l.subregion(s)
+	for _, stretch := range sub.Paged {
 		due := loaded.within(run{stretch.First.Period, stretch.Last.Period})
 		for period := due.First; period <= due.Last; period++ {
-			if dist.pages[period] == nil {
+			if sub.pages[period] == nil {
 				l.requireNoPage(s, period)
 			}
 		}

@@ -13,7 +13,7 @@ const lookBack = 8
 // before a slot, or nil if none is near. The caller holds a lock.
 func (l *Ledger) lastKnown(slot roster.Slot) *float64 {
 	home, member := l.plan.Home(slot.Sensor)
-	t := l.district(home).Tracks[member]
+	t := l.subregion(home).Tracks[member]
 	i := sort.Search(len(t), func(i int) bool { return t[i].First.Period > slot.Period }) - 1
 	if i < 0 {
 		return nil

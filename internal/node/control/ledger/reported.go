@@ -12,9 +12,9 @@ import (
 // It sorts the roster, and may be called only where the ledger may be changed.
 func (l *Ledger) Reported() roster.Time {
 	var newest []roster.Time
-	for dist, w := range l.owing {
+	for sub, w := range l.owing {
 		var at roster.Time
-		if last := dist.Tracks[w.member].last(); last != nil {
+		if last := sub.Tracks[w.member].last(); last != nil {
 			at = l.plan.TimeOf(roster.Slot{Sensor: w.id, Period: last.Period})
 		}
 		newest = append(newest, at)
@@ -35,12 +35,12 @@ func (l *Ledger) Roster() (count int) {
 }
 
 // owing yields the sensors of the owned homes that are neither retired nor spare.
-func (l *Ledger) owing(yield func(*district, *watch) bool) {
+func (l *Ledger) owing(yield func(*subregionState, *watch) bool) {
 	for home := range l.owned.All {
-		dist := l.district(home)
-		for _, watches := range dist.watches {
+		sub := l.subregion(home)
+		for _, watches := range sub.watches {
 			for i := range watches {
-				if watches[i].nextDue != roster.Never && !yield(dist, &watches[i]) {
+				if watches[i].nextDue != roster.Never && !yield(sub, &watches[i]) {
 					return
 				}
 			}

@@ -13,7 +13,7 @@ import (
 // Unsealed returns, oldest first, a subregion's spans that begin before a period and have pages.
 func (l *Ledger) Unsealed(s int, before roster.Period) (spans []segment.Span) {
 	next := l.floor
-	for _, paged := range l.district(s).Paged {
+	for _, paged := range l.subregion(s).Paged {
 		for period := max(next, paged.First.Period); period <= paged.Last.Period && period < before; period = next {
 			span := l.spanAt(s, period)
 			spans, next = append(spans, span), span.Last+1
@@ -27,7 +27,7 @@ func (l *Ledger) Unsealed(s int, before roster.Period) (spans []segment.Span) {
 func (l *Ledger) Draft(span segment.Span) *segment.Segment {
 	seg := &segment.Segment{Span: span}
 	for period := max(l.floor, span.First); period <= span.Last; period++ {
-		if !l.district(span.Subregion).hasPage(period) {
+		if !l.subregion(span.Subregion).hasPage(period) {
 			continue
 		}
 		news := l.read(span.Subregion, period).without(l.plan, l.sealedPage(span.Subregion, period))
@@ -83,7 +83,7 @@ func (l *Ledger) TellsOfSpare(seg *segment.Segment) bool {
 			return false
 		}
 		home, _ := l.plan.Home(slot.Sensor)
-		book := l.district(home).orders[slot.Sensor]
+		book := l.subregion(home).orders[slot.Sensor]
 		return book == nil || slot.Period < book.enrolled
 	}
 	return slices.ContainsFunc(seg.Readings, func(r segment.Reading) bool { return unenrolled(r.Slot) }) ||
@@ -101,7 +101,7 @@ func (l *Ledger) Adopt(now roster.Time, id segment.ID) (_ *segment.Segment, conf
 	if len(seg.Batches) > 0 {
 		l.mu.Lock()
 		defer l.mu.Unlock()
-		l.district(s).evidence.add(id)
+		l.subregion(s).evidence.add(id)
 		l.staged = append(l.staged, disk.Change{Key: id.Key(tableAdopted), Value: []byte{1}})
 		return seg, nil
 	}
@@ -116,7 +116,7 @@ func (l *Ledger) Adopt(now roster.Time, id segment.ID) (_ *segment.Segment, conf
 	for period := first; period <= id.Last; period++ {
 		news = append(news, l.adoptPage(s, period, brought.page(period), all.page(period)))
 	}
-	l.district(s).segments.add(id)
+	l.subregion(s).segments.add(id)
 	l.spans.put(all)
 	l.disk.Write(summaries...)
 	l.staged = append(l.staged, disk.Change{Key: id.Key(tableAdopted), Value: []byte{}})

@@ -75,12 +75,12 @@ func (l *Ledger) spanAt(s int, period roster.Period) segment.Span {
 
 // segmentsIn returns the segments of readings that the ledger has adopted for a span.
 func (l *Ledger) segmentsIn(span segment.Span) []segment.ID {
-	return l.district(span.Subregion).segments[span.Last]
+	return l.subregion(span.Subregion).segments[span.Last]
 }
 
 // evidenceIn returns the segments of original batches that the ledger has adopted for a span.
 func (l *Ledger) evidenceIn(span segment.Span) []segment.ID {
-	return l.district(span.Subregion).evidence[span.Last]
+	return l.subregion(span.Subregion).evidence[span.Last]
 }
 
 // Adopted reports whether the ledger has taken a segment in.
@@ -173,14 +173,14 @@ func (l *Ledger) joined(all, more *sealedSpan) *sealedSpan {
 
 // loadSegments reads which segments the last checkpoint includes.
 func (l *Ledger) loadSegments(s int) {
-	dist := l.district(s)
-	dist.segments, dist.evidence = spanSegments{}, spanSegments{}
+	sub := l.subregion(s)
+	sub.segments, sub.evidence = spanSegments{}, spanSegments{}
 	l.disk.Scan(segment.SpanKey(tableAdopted, s, l.floor), disk.End(key(tableAdopted, s)), func(k, value []byte) bool {
 		id := segment.ID{Span: l.spanAt(s, roster.Period(binary.BigEndian.Uint32(k[3:]))), Hash: signedlog.Hash(k[7:])}
 		if len(value) == 0 {
-			dist.segments.add(id)
+			sub.segments.add(id)
 		} else {
-			dist.evidence.add(id)
+			sub.evidence.add(id)
 		}
 		return true
 	})
@@ -189,8 +189,8 @@ func (l *Ledger) loadSegments(s int) {
 // expireSegments forgets the spans that ended before the floor.
 func (l *Ledger) expireSegments() {
 	for s := range l.places.All {
-		l.district(s).segments.expire(l.floor)
-		l.district(s).evidence.expire(l.floor)
+		l.subregion(s).segments.expire(l.floor)
+		l.subregion(s).evidence.expire(l.floor)
 		for _, table := range [...]byte{tableAdopted, tableSummary + byte(roster.Pressure), tableSummary + byte(roster.Moisture),
 			tableTotals + byte(roster.Pressure), tableTotals + byte(roster.Moisture)} {
 			disk.Clear(l.disk, segment.SpanKey(table, s, 0), segment.SpanKey(table, s, l.floor))

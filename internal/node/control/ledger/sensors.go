@@ -10,20 +10,20 @@ import (
 func (l *Ledger) Sensors(home int, watermark roster.Time) []api.Sensor {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
-	dist := l.district(home)
+	sub := l.subregion(home)
 	var all []api.Sensor
 	for _, id := range l.plan.Members(home) {
-		all = append(all, l.describe(dist, id, watermark))
+		all = append(all, l.describe(sub, id, watermark))
 	}
 	return all
 }
 
-func (l *Ledger) describe(dist *district, id roster.SensorID, watermark roster.Time) api.Sensor {
+func (l *Ledger) describe(sub *subregionState, id roster.SensorID, watermark roster.Time) api.Sensor {
 	home, member := l.plan.Home(id)
 	kind := l.plan.Kind(id)
 	s := api.Sensor{Sensor: int(id), Kind: kind.String(), State: "reporting", Home: home, Subregion: home}
 	seen, across := l.wholeOf(home, 0), 0.5
-	last := dist.Tracks[member].last()
+	last := sub.Tracks[member].last()
 	if last != nil {
 		seen, s.Subregion = l.sightingOf(id, last), int(last.Subregion)
 		s.LastHeard = new(seen.at.Stamp())
@@ -32,10 +32,10 @@ func (l *Ledger) describe(dist *district, id roster.SensorID, watermark roster.T
 		}
 	}
 	s.X, s.Y = (seen.west+seen.east)/2, across*l.plan.Width
-	switch due := dist.watches[kind][dist.watchOf[member]].nextDue; {
+	switch due := sub.watches[kind][sub.watchOf[member]].nextDue; {
 	case l.Revoked(id):
 		s.State = "revoked"
-	case due == roster.Never && last == nil && dist.orders[id] == nil:
+	case due == roster.Never && last == nil && sub.orders[id] == nil:
 		s.State = "spare"
 	case due == roster.Never:
 		s.State = "retired"
@@ -51,14 +51,14 @@ func (l *Ledger) SilentIn(s int, since roster.Time) (silent []api.Sensor) {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	for home := range l.plan.Around(s).All {
-		dist := l.district(home)
-		for _, watches := range dist.watches {
+		sub := l.subregion(home)
+		for _, watches := range sub.watches {
 			for _, w := range watches {
 				if w.nextDue > since {
 					continue
 				}
-				if last := dist.Tracks[w.member].last(); last == nil && home == s || last != nil && int(last.Subregion) == s {
-					silent = append(silent, l.describe(dist, w.id, since))
+				if last := sub.Tracks[w.member].last(); last == nil && home == s || last != nil && int(last.Subregion) == s {
+					silent = append(silent, l.describe(sub, w.id, since))
 				}
 			}
 		}

@@ -31,22 +31,22 @@ func (l *Ledger) slotsOf(id roster.SensorID, from, to roster.Time) run {
 // have been taken in subregion s and that no retirement excuses.
 func (l *Ledger) silences(found []silence, s int, kind roster.Kind, from, to roster.Time) []silence {
 	for home := range l.plan.Around(s).All {
-		dist := l.district(home)
-		if dist.heard[kind].covers(from, to) {
+		sub := l.subregion(home)
+		if sub.heard[kind].covers(from, to) {
 			continue
 		}
-		for i := range dist.watches[kind] {
-			if w := &dist.watches[kind][i]; !w.covers(from, to) {
-				found = l.silencesOf(found, dist, w, s, l.slotsOf(w.id, from, to))
+		for i := range sub.watches[kind] {
+			if w := &sub.watches[kind][i]; !w.covers(from, to) {
+				found = l.silencesOf(found, sub, w, s, l.slotsOf(w.id, from, to))
 			}
 		}
 	}
 	return found
 }
 
-func (l *Ledger) silencesOf(found []silence, dist *district, w *watch, s int, window run) []silence {
-	book := dist.orders[w.id]
-	for q := range dist.Tracks[w.member].quietIn(window) {
+func (l *Ledger) silencesOf(found []silence, sub *subregionState, w *watch, s int, window run) []silence {
+	book := sub.orders[w.id]
+	for q := range sub.Tracks[w.member].quietIn(window) {
 		charged := l.reachable(w.id, q, s).within(window)
 		if l.version1 != nil {
 			found = l.silencesV1(found, w.id, q, s, charged)
@@ -60,13 +60,13 @@ func (l *Ledger) silencesOf(found []silence, dist *district, w *watch, s int, wi
 // retired appends the sensors with a slot that silences would list, but for a retirement.
 func (l *Ledger) retired(found []roster.SensorID, s int, kind roster.Kind, from, to roster.Time) []roster.SensorID {
 	for home := range l.plan.Around(s).All {
-		dist := l.district(home)
-		for id, book := range dist.orders {
+		sub := l.subregion(home)
+		for id, book := range sub.orders {
 			if l.plan.Kind(id) != kind || len(book.excused) == 0 {
 				continue
 			}
 			window := l.slotsOf(id, from, to)
-			for q := range dist.Tracks[book.member].quietIn(window) {
+			for q := range sub.Tracks[book.member].quietIn(window) {
 				charged := l.inService(book, id, q.run).within(l.reachable(id, q, s)).within(window)
 				if slices.ContainsFunc(book.excused, func(r run) bool { return !r.within(charged).empty() }) {
 					found = append(found, id)

@@ -33,7 +33,7 @@ type pageID struct {
 }
 
 func (l *Ledger) skimOf(s int, kind roster.Kind, period roster.Period) *skim {
-	return &l.district(s).skims[kind][period%skimPeriods]
+	return &l.subregion(s).skims[kind][period%skimPeriods]
 }
 
 // unskim withdraws the skims of a page that is about to change.
@@ -51,7 +51,7 @@ func (l *Ledger) unskim(id pageID) {
 // reskim skims the pages that have changed, up to a period. The caller holds the write lock.
 func (l *Ledger) reskim(last roster.Period) {
 	for _, id := range l.unskimmed {
-		if p := l.district(id.subregion).pages[id.period]; p != nil && id.period <= last {
+		if p := l.subregion(id.subregion).pages[id.period]; p != nil && id.period <= last {
 			l.skimPage(id, p)
 		}
 	}

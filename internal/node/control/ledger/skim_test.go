@@ -76,10 +76,10 @@ func TestSkimsChangeNoAnswer(t *testing.T) {
 		}
 		var with, without api.Answer
 		l.AppendPart(&with, q, s, Standing{Facts: availability.Sound()})
-		skims := l.district(s).skims
-		clear(l.district(s).skims[:])
+		skims := l.subregion(s).skims
+		clear(l.subregion(s).skims[:])
 		l.AppendPart(&without, q, s, Standing{Facts: availability.Sound()})
-		l.district(s).skims = skims
+		l.subregion(s).skims = skims
 		if !reflect.DeepEqual(with, without) {
 			t.Fatalf("%+v: %d rows and %+v with skims, %d and %+v without", q, len(with.Readings), with.Subregions, len(without.Readings), without.Subregions)
 		}

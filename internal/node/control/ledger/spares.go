@@ -10,7 +10,7 @@ import (
 func (l *Ledger) EnrolledSpares(home int) (ids []roster.SensorID) {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
-	for id, book := range l.district(home).orders {
+	for id, book := range l.subregion(home).orders {
 		if l.plan.Spare(id) && book.enrolled < roster.MaxPeriods {
 			ids = append(ids, id)
 		}

@@ -117,7 +117,7 @@ func (t *tally) summarised(first roster.Period) (spans []segment.Span) {
 	s := t.part.Subregion
 	for span := t.spanAt(s, first); span.First == first && first >= t.floor && len(spans) < chunkSpans; span = t.spanAt(s, first) {
 		from, until := span.Times(t.plan)
-		if from <= t.From || until-1 > min(t.To, t.Watermark) || len(t.segmentsIn(span)) == 0 || t.district(s).Paged.heardIn(run{span.First, span.Last}) {
+		if from <= t.From || until-1 > min(t.To, t.Watermark) || len(t.segmentsIn(span)) == 0 || t.subregion(s).Paged.heardIn(run{span.First, span.Last}) {
 			break
 		}
 		spans, first = append(spans, span), span.Last+1

@@ -107,7 +107,7 @@ func (l *Ledger) total(all *sealedSpan, kind roster.Kind, noted []notedPage) dis
 // readTotals fills in a span's totals, if it is sealed and its segments say all
 // of it. Otherwise its pages must be read. The caller holds a lock.
 func (l *Ledger) readTotals(t *spanTotals, kind roster.Kind, span segment.Span) bool {
-	if len(l.segmentsIn(span)) == 0 || l.district(span.Subregion).Paged.heardIn(run{span.First, span.Last}) {
+	if len(l.segmentsIn(span)) == 0 || l.subregion(span.Subregion).Paged.heardIn(run{span.First, span.Last}) {
 		return false
 	}
 	t.Noted = nil

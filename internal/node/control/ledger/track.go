@@ -137,7 +137,7 @@ type watch struct {
 }
 
 // widenHeard brings a home's summaries up to what its watches now say.
-func (d *district) widenHeard() {
+func (d *subregionState) widenHeard() {
 	for kind, watches := range d.watches {
 		all := heard{math.MinInt64, roster.Never}
 		for i := range watches {
@@ -149,19 +149,19 @@ func (d *district) widenHeard() {
 }
 
 func (l *Ledger) watchMembers(home int) {
-	dist, members := l.district(home), l.plan.Members(home)
-	dist.Tracks = append(dist.Tracks, make([]track, max(0, len(members)-len(dist.Tracks)))...)
-	dist.orders = map[roster.SensorID]*orderBook{}
+	sub, members := l.subregion(home), l.plan.Members(home)
+	sub.Tracks = append(sub.Tracks, make([]track, max(0, len(members)-len(sub.Tracks)))...)
+	sub.orders = map[roster.SensorID]*orderBook{}
 	for member, id := range members {
-		list := &dist.watches[l.plan.Kind(id)]
-		dist.watchOf = append(dist.watchOf, int32(len(*list)))
+		list := &sub.watches[l.plan.Kind(id)]
+		sub.watchOf = append(sub.watchOf, int32(len(*list)))
 		*list = append(*list, watch{id: id, member: int32(member)})
-		l.rewatch(dist, id, member)
+		l.rewatch(sub, id, member)
 	}
 }
 
-func (l *Ledger) rewatch(dist *district, id roster.SensorID, member int) {
-	w, t := &dist.watches[l.plan.Kind(id)][dist.watchOf[member]], dist.Tracks[member]
+func (l *Ledger) rewatch(sub *subregionState, id roster.SensorID, member int) {
+	w, t := &sub.watches[l.plan.Kind(id)][sub.watchOf[member]], sub.Tracks[member]
 	open := run{First: 0, Last: roster.MaxPeriods - 1}
 	w.lastSilent = math.MinInt64
 	if len(t) > 0 {
@@ -171,7 +171,7 @@ func (l *Ledger) rewatch(dist *district, id roster.SensorID, member int) {
 		}
 	}
 	w.nextDue = roster.Never
-	book := dist.orders[id]
+	book := sub.orders[id]
 	if book != nil {
 		book.review(t)
 	}
@@ -182,18 +182,18 @@ func (l *Ledger) rewatch(dist *district, id roster.SensorID, member int) {
 			w.lastSilent = l.plan.TimeOf(roster.Slot{Sensor: id, Period: owed.Last})
 		}
 	})
-	dist.heard[l.plan.Kind(id)] = dist.heard[l.plan.Kind(id)].within(w.heard)
-	if !dist.narrowed {
-		dist.narrowed, l.narrowed = true, append(l.narrowed, dist)
+	sub.heard[l.plan.Kind(id)] = sub.heard[l.plan.Kind(id)].within(w.heard)
+	if !sub.narrowed {
+		sub.narrowed, l.narrowed = true, append(l.narrowed, sub)
 	}
 }
 
 // hear records a fix, and reports whether the slot had been heard of already.
 func (l *Ledger) hear(id roster.SensorID, f fix) (before bool) {
 	home, member := l.plan.Home(id)
-	dist := l.district(home)
-	before = dist.Tracks[member].hear(f)
-	dist.dirty = true
-	l.rewatch(dist, id, member)
+	sub := l.subregion(home)
+	before = sub.Tracks[member].hear(f)
+	sub.dirty = true
+	l.rewatch(sub, id, member)
 	return before
 }
