@@ -74,7 +74,7 @@ func (l *Ledger) Enter(now roster.Time, all []Testimony) (conflicts []report.Cla
 
 // finish brings up to date what follows from the pages and tracks, and returns the conflicts found.
 func (w *writer) finish(now roster.Time) []report.Claim {
-	w.reskim(w.Ceiling(now))
+	w.refreshSummaries(w.Ceiling(now))
 	for _, sub := range w.narrowed {
 		sub.widenHeard()
 	}

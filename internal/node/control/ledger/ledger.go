@@ -57,8 +57,8 @@ type Ledger struct {
 	// staged are changes that must reach the disk with the next checkpoint.
 	staged []disk.Change
 	spans  spanCache
-	// unskimmed are the pages changed since the last reskim.
-	unskimmed []pageID
+	// staleSummaries are the pages changed since the last refreshSummaries.
+	staleSummaries []pageID
 	// narrowed are the homes whose heard may be less than their watches allow.
 	narrowed []*subregionState
 	listener listener
@@ -72,7 +72,7 @@ type subregionState struct {
 	pages map[roster.Period]*page
 	// segments have been adopted for their readings, and evidence for its batches.
 	segments, evidence spanSegments
-	skims              [roster.Kinds][skimPeriods]skim
+	pageSummaries      [roster.Kinds][pageSummaryPeriods]pageSummary
 	saved
 	// watches index Tracks for queries, one list for each kind.
 	watches [roster.Kinds][]watch
@@ -118,7 +118,7 @@ func Open(now roster.Time, plan *roster.Plan, d disk.Disk, authority keys.Author
 		d.Scan(pageKey(s, recent.First), pageKey(s, recent.Last+1), func(k, blob []byte) bool {
 			period := roster.Period(binary.BigEndian.Uint32(k[3:]))
 			sub.pages[period] = decodePage(blob)
-			l.skimPage(pageID{s, period}, sub.pages[period])
+			l.summarisePage(pageID{s, period}, sub.pages[period])
 			return true
 		})
 		l.checkPages(s, recent)

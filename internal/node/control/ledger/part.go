@@ -114,7 +114,7 @@ func (t *tally) readPeriods(periods run) (next roster.Period) {
 		last = min(last, span.Last)
 	}
 	for period := max(periods.First, t.floor); period <= last; period++ {
-		if start := t.plan.PeriodStart(period); !t.readSkim(period, start) {
+		if start := t.plan.PeriodStart(period); !t.readPageSummary(period, start) {
 			t.readPage(t.read(t.part.Subregion, period), start)
 		}
 	}

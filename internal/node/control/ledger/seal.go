@@ -134,7 +134,7 @@ func (l *Ledger) adoptPage(s int, period roster.Period, brought, all *page) (new
 	known := l.read(s, period)
 	news = brought.without(l.plan, known)
 	if !news.empty() {
-		l.unskim(pageID{s, period})
+		l.invalidateSummaries(pageID{s, period})
 	}
 	switch {
 	case known.shared:

@@ -52,7 +52,7 @@ func testimony(plan *roster.Plan, r *rand.Rand, slot roster.Slot) Testimony {
 }
 
 func TestSkimsChangeNoAnswer(t *testing.T) {
-	const periods = skimPeriods + 20
+	const periods = pageSummaryPeriods + 20
 	r := rand.New(rand.NewPCG(1, 2))
 	l := filled(t, r, 2, 80, periods, 0.002)
 	end, skimmed := l.plan.PeriodStart(periods), 0
@@ -71,15 +71,15 @@ func TestSkimsChangeNoAnswer(t *testing.T) {
 		q := Query{Kind: roster.Kind(r.IntN(2)), Values: roster.Range{Min: roster.Value(400 + r.IntN(420)), Max: roster.Value(700 + r.IntN(200))},
 			From: instant(), To: instant(), Watermark: instant()}
 		s := r.IntN(2)
-		if sk := l.skimOf(s, q.Kind, l.plan.PeriodAt(max(0, q.From))+1); sk.valid && q.Values.Min > sk.cut {
+		if sum := l.pageSummaryOf(s, q.Kind, l.plan.PeriodAt(max(0, q.From))+1); sum.valid && q.Values.Min > sum.cut {
 			skimmed++
 		}
 		var with, without api.Answer
 		l.AppendPart(&with, q, s, Standing{Facts: availability.Sound()})
-		skims := l.subregion(s).skims
-		clear(l.subregion(s).skims[:])
+		pageSummaries := l.subregion(s).pageSummaries
+		clear(l.subregion(s).pageSummaries[:])
 		l.AppendPart(&without, q, s, Standing{Facts: availability.Sound()})
-		l.subregion(s).skims = skims
+		l.subregion(s).pageSummaries = pageSummaries
 		if !reflect.DeepEqual(with, without) {
 			t.Fatalf("%+v: %d rows and %+v with skims, %d and %+v without", q, len(with.Readings), with.Subregions, len(without.Readings), without.Subregions)
 		}
