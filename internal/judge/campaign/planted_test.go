@@ -73,7 +73,7 @@ var plants = []plant{
 	{"sealing/deleted-unchecked", "recovery", []edit{{"node/control/sealing.go", "return need == ledger.Unsealed", "return need == ledger.Unsealed && len(b.Entries) > 1"}}},
 	{"sealing/missing-readings-dropped", "promise", []edit{
 		{"node/control/ledger/sealed.go", "for _, n := range seg.Notes {", "for _, n := range seg.Notes[:0] {"},
-		{"node/control/ledger/union.go", "return n.missing() && p.delivered(plan, n.Place, n.Band)\n", "return true\n"},
+		{"node/control/ledger/union.go", "return n.missing() && p.delivered(plan, n.Key, n.Band)\n", "return true\n"},
 	}},
 	{"sealing/unread-history-is-answered", "promise", []edit{{"node/control/availability/availability.go", "case w.From < f.UnreadUntil && f.UnreadFrom <= w.To:", "case false:"}}},
 	{"sealing/any-fingerprint-will-do", "altered segment", []edit{{"node/control/catalog/tasks.go", " && *reply.Fingerprint == t.question.Fingerprint(own)", ""}}},

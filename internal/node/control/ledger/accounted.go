@@ -25,7 +25,7 @@ func (l *Ledger) AccountedFor(q Query, s int, limit roster.Time) roster.Time {
 	for period := max(l.floor, l.plan.PeriodAt(from)); period <= l.plan.PeriodAt(to); period++ {
 		notes := l.read(s, period).Notes
 		for i := range notes {
-			slot := roster.Slot{Sensor: notes[i].Place.sensor(), Period: period}
+			slot := roster.Slot{Sensor: notes[i].Key.sensor(), Period: period}
 			if taken := l.plan.TimeOf(slot); from < taken && taken <= to && l.plan.Kind(slot.Sensor) == q.Kind && q.Filter.wants(slot.Sensor) && (q.AllGaps || l.inRange(&q, &notes[i])) {
 				first = min(first, taken)
 			}

@@ -64,7 +64,7 @@ func (l *Ledger) Basis(q Query, span roster.Span) (orders []Order, leads []Lead)
 	for s := range l.plan.Widen(span, 2*l.plan.Reach).All {
 		for period := window.First; period <= window.Last; period++ {
 			for _, n := range l.read(s, period).Notes {
-				if id := n.Place.sensor(); n.missing() && len(n.Witnesses) == 0 && l.plan.Kind(id) == q.Kind {
+				if id := n.Key.sensor(); n.missing() && len(n.Witnesses) == 0 && l.plan.Kind(id) == q.Kind {
 					leads = append(leads, Lead{roster.Slot{Sensor: id, Period: period}, s})
 				}
 			}

@@ -31,7 +31,7 @@ func (l *Ledger) Unexplained(s int, by roster.Time, limit int, within roster.Per
 				continue
 			}
 			settled = false
-			if slot := (roster.Slot{Sensor: n.Place.sensor(), Period: period}); len(slots) < limit && l.plan.TimeOf(slot) <= by {
+			if slot := (roster.Slot{Sensor: n.Key.sensor(), Period: period}); len(slots) < limit && l.plan.TimeOf(slot) <= by {
 				slots = append(slots, slot)
 			}
 		}
@@ -49,14 +49,14 @@ func (l *Ledger) Deny(s int, slots []roster.Slot, denial Denial) {
 			continue
 		}
 		p := l.edit(s, slot.Period)
-		for i, end := p.notesAt(placeOf(l.plan, slot.Sensor)); i < end; i++ {
+		for i, end := p.notesAt(slotKeyOf(l.plan, slot.Sensor)); i < end; i++ {
 			p.Notes[i].Denial = &denial
 		}
 	}
 }
 
 // withheld returns the note of a withheld reading, or nil.
-func (p *page) withheld(at place, v roster.Value) *note {
+func (p *page) withheld(at slotKey, v roster.Value) *note {
 	for i, end := p.notesAt(at); i < end; i++ {
 		if n := &p.Notes[i]; !n.missing() && n.Value == v {
 			return n
@@ -67,7 +67,7 @@ func (p *page) withheld(at place, v roster.Value) *note {
 
 // Withheld reports whether the row is already known to be withheld.
 func (l *Ledger) Withheld(s int, r signedlog.Row) bool {
-	return l.read(s, r.Period).withheld(placeOf(l.plan, r.Sensor), r.Value) != nil
+	return l.read(s, r.Period).withheld(slotKeyOf(l.plan, r.Sensor), r.Value) != nil
 }
 
 // Withhold records an authentic reading that the office batch proof shows its
@@ -79,14 +79,14 @@ func (l *Ledger) Withhold(h *report.Header, proof signedlog.Head) (unwitnessed b
 	if !l.concerns(h.Slot) {
 		return false
 	}
-	at := placeOf(l.plan, h.Sensor)
+	at := slotKeyOf(l.plan, h.Sensor)
 	if known := l.read(h.Subregion, h.Period).withheld(at, h.Value); known != nil {
 		return len(known.Witnesses) == 0
 	}
 	(&writer{Ledger: l}).deliver(h)
 	p := l.edit(h.Subregion, h.Period)
 	_, end := p.notesAt(at)
-	p.Notes = slices.Insert(p.Notes, end, note{Place: at, Band: h.Claim(l.plan).Band, Value: h.Value, Proof: &proof})
+	p.Notes = slices.Insert(p.Notes, end, note{Key: at, Band: h.Claim(l.plan).Band, Value: h.Value, Proof: &proof})
 	return true
 }
 
@@ -106,7 +106,7 @@ func (l *Ledger) Rewitness(all []Testimony) {
 
 func (l *Ledger) witnessWithheld(c report.Claim, by roster.SensorID) {
 	p := l.read(c.Subregion, c.Period)
-	for i, end := p.notesAt(placeOf(l.plan, c.Sensor)); i < end; i++ {
+	for i, end := p.notesAt(slotKeyOf(l.plan, c.Sensor)); i < end; i++ {
 		if n := &p.Notes[i]; !n.missing() && n.Band == c.Band {
 			l.edit(c.Subregion, c.Period).Notes[i].addWitness(by)
 		}
@@ -134,7 +134,7 @@ func (l *Ledger) Dossiers(slot roster.Slot) (all []Dossier) {
 	home, _ := l.plan.Home(slot.Sensor)
 	for s := range l.plan.Around(home).All {
 		p := l.read(s, slot.Period)
-		first, end := p.notesAt(placeOf(l.plan, slot.Sensor))
+		first, end := p.notesAt(slotKeyOf(l.plan, slot.Sensor))
 		for _, n := range p.Notes[first:end] {
 			if l.owned.Contains(s) {
 				all = append(all, Dossier{s, edges(l.plan.Scale(slot.Sensor).Range(n.Band)), n.Value, slices.Clone(n.Witnesses), n.Denial, n.Proof})

@@ -101,7 +101,7 @@ func (w *writer) deliver(h *report.Header) {
 	if !w.concerns(h.Slot) {
 		return
 	}
-	kind, at := w.plan.Kind(h.Sensor), placeOf(w.plan, h.Sensor)
+	kind, at := w.plan.Kind(h.Sensor), slotKeyOf(w.plan, h.Sensor)
 	p := w.read(h.Subregion, h.Period)
 	i, known := slices.BinarySearch(p.Rows[kind], rowOf(at, h.X, h.Value))
 	if known || len(p.Rows[kind].at(at)) >= maxVersions {
@@ -120,7 +120,7 @@ func (w *writer) witness(c report.Claim, by roster.SensorID) {
 	if !w.concerns(c.Slot) {
 		return
 	}
-	at, scale := placeOf(w.plan, c.Sensor), w.plan.Scale(c.Sensor)
+	at, scale := slotKeyOf(w.plan, c.Sensor), w.plan.Scale(c.Sensor)
 	p := w.read(c.Subregion, c.Period)
 	band := scale.Range(c.Band)
 	for _, r := range p.Rows[w.plan.Kind(c.Sensor)].at(at) {
@@ -135,7 +135,7 @@ func (w *writer) witness(c report.Claim, by roster.SensorID) {
 	i := p.missingAt(at, c.Band)
 	if i < 0 {
 		_, i = p.notesAt(at)
-		p.Notes = slices.Insert(p.Notes, i, note{Place: at, Band: c.Band})
+		p.Notes = slices.Insert(p.Notes, i, note{Key: at, Band: c.Band})
 		w.reopen(c.Subregion, c.Period)
 		w.added(c, fix{Period: c.Period, Subregion: uint16(c.Subregion)})
 	}
@@ -144,7 +144,7 @@ func (w *writer) witness(c report.Claim, by roster.SensorID) {
 
 // lacksWitness reports whether addWitness would add the sensor.
 func (n *note) lacksWitness(by roster.SensorID) bool {
-	return by != n.Place.sensor() && len(n.Witnesses) < maxWitnesses && !slices.Contains(n.Witnesses, by)
+	return by != n.Key.sensor() && len(n.Witnesses) < maxWitnesses && !slices.Contains(n.Witnesses, by)
 }
 
 func (n *note) addWitness(by roster.SensorID) {
@@ -166,7 +166,7 @@ func (w *writer) account(c report.Claim, f fix) {
 		return
 	}
 	home, _ := w.plan.Home(c.Sensor)
-	kind, at := w.plan.Kind(c.Sensor), placeOf(w.plan, c.Sensor)
+	kind, at := w.plan.Kind(c.Sensor), slotKeyOf(w.plan, c.Sensor)
 	total := 0
 	for s := range w.plan.Around(home).All {
 		total += w.read(s, c.Period).versions(kind, at)

@@ -27,7 +27,7 @@ func (f *Filter) narrow(plan *roster.Plan, s int, rs rows) (passed rows) {
 		return rs
 	}
 	for _, r := range rs {
-		if f.wants(r.place().sensor()) && (f.KM == nil || f.KM.Contains(plan.KM(s, r.x()))) {
+		if f.wants(r.key().sensor()) && (f.KM == nil || f.KM.Contains(plan.KM(s, r.x()))) {
 			passed = append(passed, r)
 		}
 	}

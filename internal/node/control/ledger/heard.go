@@ -14,15 +14,15 @@ func (l *Ledger) AppendHeard(all []danger.Reading, s int, kind roster.Kind, from
 		p, start := l.read(s, period), l.plan.PeriodStart(period)
 		rs := p.Rows[kind]
 		for i, r := range rs {
-			taken := r.place().taken(start)
-			if from < taken && taken <= to && (i == 0 || rs[i-1].place() != r.place()) {
-				all = append(all, danger.Reading{Taken: taken, Sensor: r.place().sensor(), Value: roster.Range{Min: r.value(), Max: r.value()}, X: r.x(), Placed: true})
+			taken := r.key().taken(start)
+			if from < taken && taken <= to && (i == 0 || rs[i-1].key() != r.key()) {
+				all = append(all, danger.Reading{Taken: taken, Sensor: r.key().sensor(), Value: roster.Range{Min: r.value(), Max: r.value()}, X: r.x(), Placed: true})
 			}
 		}
 		for i := range p.Notes {
-			at := p.Notes[i].Place
+			at := p.Notes[i].Key
 			taken, id := at.taken(start), at.sensor()
-			if l.plan.Kind(id) != kind || taken <= from || taken > to || len(rs.at(at)) > 0 || i > 0 && p.Notes[i-1].Place == at {
+			if l.plan.Kind(id) != kind || taken <= from || taken > to || len(rs.at(at)) > 0 || i > 0 && p.Notes[i-1].Key == at {
 				continue
 			}
 			reading := danger.Reading{Taken: taken, Sensor: id, Value: l.plan.Scales[kind].Range(p.Notes[i].Band)}
@@ -46,4 +46,4 @@ func (l *Ledger) SilentSlots(s int, kind roster.Kind, from, to roster.Time) (cou
 }
 
 // taken returns the slot's time in the period that begins at start.
-func (p place) taken(start roster.Time) roster.Time { return start + roster.Time(p.millis()*1e6) }
+func (p slotKey) taken(start roster.Time) roster.Time { return start + roster.Time(p.millis()*1e6) }

@@ -47,7 +47,7 @@ type Ledger struct {
 	revoked map[roster.SensorID][]revision.Revocation
 	// owned is answered for. That takes the tracks of homes, whose sensors can
 	// come there, and pages wherever those sensors can go.
-	owned, homes, places roster.Span
+	owned, homes, paged roster.Span
 
 	mu         sync.RWMutex
 	subregions []subregionState
@@ -97,12 +97,12 @@ type saved struct {
 // Open reads the last checkpoint of a ledger that answers for owned.
 func Open(now roster.Time, plan *roster.Plan, d disk.Disk, authority keys.Authority, owned roster.Span) (*Ledger, error) {
 	l := &Ledger{plan: plan, disk: d, ring: authority.Ring(),
-		owned: owned, homes: plan.Widen(owned, plan.Reach), places: plan.Widen(owned, 2*plan.Reach)}
-	l.subregions = make([]subregionState, l.places.Len())
+		owned: owned, homes: plan.Widen(owned, plan.Reach), paged: plan.Widen(owned, 2*plan.Reach)}
+	l.subregions = make([]subregionState, l.paged.Len())
 	if blob := d.Get(floorKey); blob != nil {
 		l.floor = roster.Period(binary.BigEndian.Uint32(blob))
 	}
-	for s := range l.places.All {
+	for s := range l.paged.All {
 		sub := l.subregion(s)
 		sub.pages = map[roster.Period]*page{}
 		if blob := d.Get(key(tableSubregion, s)); blob != nil {
@@ -134,7 +134,7 @@ func pageKey(s int, p roster.Period) []byte {
 	return binary.BigEndian.AppendUint32(key(tablePage, s), uint32(p))
 }
 
-func (l *Ledger) subregion(s int) *subregionState { return &l.subregions[s-l.places.First] }
+func (l *Ledger) subregion(s int) *subregionState { return &l.subregions[s-l.paged.First] }
 
 func (l *Ledger) firstRecent(now roster.Time) roster.Period {
 	return max(0, l.plan.PeriodAt(now.Add(-Recent)))
@@ -151,7 +151,7 @@ func (l *Ledger) Unsaved() int { return l.dirtyPages }
 func (l *Ledger) Checkpoint(now roster.Time, changes ...disk.Change) {
 	changes, l.staged = append(l.staged, changes...), nil
 	// Only this goroutine writes, so encoding needs no lock.
-	for s := range l.places.All {
+	for s := range l.paged.All {
 		sub := l.subregion(s)
 		if sub.dirty {
 			changes = append(changes, disk.Change{Key: key(tableSubregion, s), Value: codec.Encode(&sub.saved)})
@@ -188,7 +188,7 @@ func (l *Ledger) Expire(horizon roster.Time) {
 	spanEnded := floor/l.plan.SpanPeriods() > l.floor/l.plan.SpanPeriods()
 	l.floor = floor
 	changes := []disk.Change{{Key: floorKey, Value: binary.BigEndian.AppendUint32(nil, uint32(floor))}}
-	for s := range l.places.All {
+	for s := range l.paged.All {
 		sub := l.subregion(s)
 		changes = append(changes, disk.Change{Key: pageKey(s, 0), End: pageKey(s, floor)})
 		maps.DeleteFunc(sub.pages, func(p roster.Period, _ *page) bool { return p < floor })

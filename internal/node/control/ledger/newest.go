@@ -14,7 +14,7 @@ func (l *Ledger) Newest(s int, now roster.Time) (taken roster.Time, found bool) 
 		}
 		for _, rs := range p.Rows {
 			for i := len(rs) - 1; i >= 0; i-- {
-				if t := l.plan.TimeOf(roster.Slot{Sensor: rs[i].place().sensor(), Period: period}); t <= now {
+				if t := l.plan.TimeOf(roster.Slot{Sensor: rs[i].key().sensor(), Period: period}); t <= now {
 					taken, found = max(taken, t), true
 					break
 				}

@@ -15,7 +15,7 @@ import (
 // page is the authentic readings taken in one subregion in one period.
 type page struct {
 	Rows [roster.Kinds]rows `cbor:"1,keyasint"`
-	// Notes are the few readings that are missing or withheld, in order of place.
+	// Notes are the few readings that are missing or withheld, in order of key.
 	Notes []note `cbor:"2,keyasint,omitempty"`
 	// Conflicts are the sensors that gave more than one version of their slot.
 	Conflicts []roster.SensorID `cbor:"3,keyasint,omitempty"`
@@ -24,40 +24,40 @@ type page struct {
 	shared bool
 }
 
-// place is a slot's position in its page: phase in milliseconds, then sensor.
-// Places sort by time.
-type place uint64
+// slotKey is a slot's position in its page: phase in milliseconds, then sensor.
+// Keys sort by time.
+type slotKey uint64
 
-func placeOf(plan *roster.Plan, id roster.SensorID) place {
-	return place(plan.Phase(id)/time.Millisecond)<<24 | place(id)
+func slotKeyOf(plan *roster.Plan, id roster.SensorID) slotKey {
+	return slotKey(plan.Phase(id)/time.Millisecond)<<24 | slotKey(id)
 }
 
-func (p place) sensor() roster.SensorID { return roster.SensorID(p & 0xffffff) }
-func (p place) millis() int64           { return int64(p >> 24) }
+func (p slotKey) sensor() roster.SensorID { return roster.SensorID(p & 0xffffff) }
+func (p slotKey) millis() int64           { return int64(p >> 24) }
 
 // row is a place, a report's X and a value in one word, so that a query scans little memory.
 type row uint64
 
-func rowOf(p place, x uint8, v roster.Value) row { return row(p)<<24 | row(x)<<16 | row(uint16(v)) }
+func rowOf(p slotKey, x uint8, v roster.Value) row { return row(p)<<24 | row(x)<<16 | row(uint16(v)) }
 
-func (r row) place() place        { return place(r >> 24) }
+func (r row) key() slotKey        { return slotKey(r >> 24) }
 func (r row) x() uint8            { return uint8(r >> 16) }
 func (r row) value() roster.Value { return roster.Value(r) }
 
 // rows are sorted and distinct.
 type rows []row
 
-// from returns the index of the first row at or after a place.
-func (rs rows) from(p place) int {
+// from returns the index of the first row at or after a key.
+func (rs rows) from(p slotKey) int {
 	i, _ := slices.BinarySearch(rs, rowOf(p, 0, 0))
 	return i
 }
 
 // at returns the versions delivered for one slot.
-func (rs rows) at(p place) rows {
+func (rs rows) at(p slotKey) rows {
 	rs = rs[rs.from(p):]
 	n := 0
-	for n < len(rs) && rs[n].place() == p {
+	for n < len(rs) && rs[n].key() == p {
 		n++
 	}
 	return rs[:n]
@@ -85,8 +85,8 @@ func (rs *rows) UnmarshalBinary(b []byte) error {
 
 // note is a reading that an answer may have to list as a gap.
 type note struct {
-	Place place       `cbor:"1,keyasint"`
-	Band  roster.Band `cbor:"2,keyasint"`
+	Key  slotKey     `cbor:"1,keyasint"`
+	Band roster.Band `cbor:"2,keyasint"`
 	// Witnesses carried its digest. They are dropped with the note when a
 	// missing reading arrives, and read from the logs again if it is withheld.
 	Witnesses []roster.SensorID `cbor:"3,keyasint,omitempty"`
@@ -104,15 +104,15 @@ type Denial = segment.Denial
 func (n *note) missing() bool { return n.Proof == nil }
 
 // notesAt returns the bounds of one slot's notes.
-func (p *page) notesAt(at place) (first, end int) {
-	first, _ = slices.BinarySearchFunc(p.Notes, at, func(n note, at place) int { return int(n.Place) - int(at) })
-	for end = first; end < len(p.Notes) && p.Notes[end].Place == at; end++ {
+func (p *page) notesAt(at slotKey) (first, end int) {
+	first, _ = slices.BinarySearchFunc(p.Notes, at, func(n note, at slotKey) int { return int(n.Key) - int(at) })
+	for end = first; end < len(p.Notes) && p.Notes[end].Key == at; end++ {
 	}
 	return first, end
 }
 
 // missingAt returns the index of the note for a missing reading, or -1.
-func (p *page) missingAt(at place, band roster.Band) int {
+func (p *page) missingAt(at slotKey, band roster.Band) int {
 	for i, end := p.notesAt(at); i < end; i++ {
 		if p.Notes[i].missing() && p.Notes[i].Band == band {
 			return i
@@ -122,7 +122,7 @@ func (p *page) missingAt(at place, band roster.Band) int {
 }
 
 // versions counts the distinct readings claimed for one slot.
-func (p *page) versions(kind roster.Kind, at place) int {
+func (p *page) versions(kind roster.Kind, at slotKey) int {
 	count := len(p.Rows[kind].at(at))
 	for i, end := p.notesAt(at); i < end; i++ {
 		if p.Notes[i].missing() {

@@ -20,7 +20,7 @@ type pageSummary struct {
 	period roster.Period
 	// delivered counts all the page's rows.
 	delivered int32
-	// top[:kept] is, in order of place, every row whose value is above cut.
+	// top[:kept] is, in order of key, every row whose value is above cut.
 	cut   roster.Value
 	kept  uint8
 	valid bool
@@ -61,7 +61,7 @@ func (l *Ledger) refreshSummaries(last roster.Period) {
 func (l *Ledger) summarisePage(id pageID, p *page) {
 	for kind := range roster.Kind(roster.Kinds) {
 		sum := l.pageSummaryOf(id.subregion, kind, id.period)
-		noted := slices.ContainsFunc(p.Notes, func(n note) bool { return l.plan.Kind(n.Place.sensor()) == kind })
+		noted := slices.ContainsFunc(p.Notes, func(n note) bool { return l.plan.Kind(n.Key.sensor()) == kind })
 		if noted || len(p.Conflicts) > 0 || sum.period > id.period {
 			continue
 		}

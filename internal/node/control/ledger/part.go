@@ -129,7 +129,7 @@ func (t *tally) upTo(rs rows, start, limit roster.Time) int {
 	case limit.Sub(start) >= t.plan.Period:
 		return len(rs)
 	}
-	return rs.from(place(limit.Sub(start).Milliseconds()+1) << 24)
+	return rs.from(slotKey(limit.Sub(start).Milliseconds()+1) << 24)
 }
 
 func (t *tally) readPage(p *page, start roster.Time) {
@@ -142,12 +142,12 @@ func (t *tally) readPage(p *page, start roster.Time) {
 	for i := range p.Notes {
 		// A withheld reading has its row, and goes with it if the filter has ruled that out.
 		n := &p.Notes[i]
-		if taken, ok := t.covers(start, n.Place); ok && (n.missing() || len(rs.at(n.Place)) > 0) {
+		if taken, ok := t.covers(start, n.Key); ok && (n.missing() || len(rs.at(n.Key)) > 0) {
 			t.readNote(n, taken)
 		}
 	}
 	for _, id := range p.Conflicts {
-		if _, ok := t.covers(start, placeOf(t.plan, id)); ok {
+		if _, ok := t.covers(start, slotKeyOf(t.plan, id)); ok {
 			t.twoFaced = new(id)
 		}
 	}
@@ -158,8 +158,8 @@ func (t *tally) appendRows(rs rows, startMillis int64) {
 	for len(rs) > 0 && t.Values.Min <= t.Values.Max {
 		some := rs[:min(len(rs), len(t.picked))]
 		for _, r := range t.picked.from(some, t.Values) {
-			readings = append(readings, api.Reading{Sensor: int(r.place().sensor()), Subregion: subregion,
-				Time: api.Time(startMillis + r.place().millis()), Value: r.value().Float(), KM: t.plan.KM(subregion, r.x())})
+			readings = append(readings, api.Reading{Sensor: int(r.key().sensor()), Subregion: subregion,
+				Time: api.Time(startMillis + r.key().millis()), Value: r.value().Float(), KM: t.plan.KM(subregion, r.x())})
 		}
 		rs = rs[len(some):]
 	}
@@ -187,7 +187,7 @@ func (p *picked) from(rs rows, values roster.Range) rows {
 }
 
 // covers reports whether a slot is of the query's kind, sensors and window, and when it was taken.
-func (t *tally) covers(start roster.Time, at place) (roster.Time, bool) {
+func (t *tally) covers(start roster.Time, at slotKey) (roster.Time, bool) {
 	taken := at.taken(start)
 	return taken, t.plan.Kind(at.sensor()) == t.Kind && t.From < taken && taken <= t.To && t.Filter.wants(at.sensor())
 }
@@ -195,8 +195,8 @@ func (t *tally) covers(start roster.Time, at place) (roster.Time, bool) {
 func (t *tally) readNote(n *note, taken roster.Time) {
 	band := t.plan.Scales[t.Kind].Range(n.Band)
 	inRange := t.inRange(&t.Query, n)
-	sensor, at := int(n.Place.sensor()), taken.Stamp()
-	slot := roster.Slot{Sensor: n.Place.sensor(), Period: t.plan.PeriodAt(taken)}
+	sensor, at := int(n.Key.sensor()), taken.Stamp()
+	slot := roster.Slot{Sensor: n.Key.sensor(), Period: t.plan.PeriodAt(taken)}
 	if taken > t.Watermark {
 		if inRange && n.missing() {
 			t.answer.Pending = append(t.answer.Pending, api.Pending{Sensor: sensor, Subregion: t.part.Subregion, Time: at, Band: edges(band), KM: t.lastKnown(slot)})

@@ -21,7 +21,7 @@ func (l *Ledger) lastKnown(slot roster.Slot) *float64 {
 	if last := t[i].Last; last.Exact && last.Period <= slot.Period {
 		return new(l.plan.KM(int(last.Subregion), last.X))
 	}
-	newest, at := min(slot.Period, t[i].Last.Period), placeOf(l.plan, slot.Sensor)
+	newest, at := min(slot.Period, t[i].Last.Period), slotKeyOf(l.plan, slot.Sensor)
 	for period := newest; period >= max(l.floor, newest-lookBack); period-- {
 		for s := range l.plan.Around(home).All {
 			if found := l.read(s, period).Rows[l.plan.Kind(slot.Sensor)].at(at); len(found) > 0 {

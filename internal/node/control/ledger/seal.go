@@ -45,11 +45,11 @@ func (l *Ledger) Draft(span segment.Span) *segment.Segment {
 	return seg
 }
 
-// bySensor puts each sensor's readings together, and the sensors in order of place.
+// bySensor puts each sensor's readings together, and the sensors in order of key.
 func (l *Ledger) bySensor(all segment.Readings) segment.Readings {
-	of := map[place]segment.Readings{}
+	of := map[slotKey]segment.Readings{}
 	for _, r := range all {
-		at := placeOf(l.plan, r.Sensor)
+		at := slotKeyOf(l.plan, r.Sensor)
 		of[at] = append(of[at], r)
 	}
 	all = all[:0]
@@ -63,11 +63,11 @@ func (p *page) appendTo(seg *segment.Segment, period roster.Period) {
 	slot := func(id roster.SensorID) roster.Slot { return roster.Slot{Sensor: id, Period: period} }
 	for _, rs := range p.Rows {
 		for _, r := range rs {
-			seg.Readings = append(seg.Readings, segment.Reading{Slot: slot(r.place().sensor()), Value: r.value(), X: r.x()})
+			seg.Readings = append(seg.Readings, segment.Reading{Slot: slot(r.key().sensor()), Value: r.value(), X: r.x()})
 		}
 	}
 	for _, n := range p.Notes {
-		seg.Notes = append(seg.Notes, segment.Note{Slot: slot(n.Place.sensor()), Band: n.Band,
+		seg.Notes = append(seg.Notes, segment.Note{Slot: slot(n.Key.sensor()), Band: n.Band,
 			Witnesses: slices.Sorted(slices.Values(n.Witnesses)), Denial: n.Denial, Proof: n.Proof, Value: n.Value})
 	}
 	for _, id := range p.Conflicts {
@@ -94,7 +94,7 @@ func (l *Ledger) TellsOfSpare(seg *segment.Segment) bool {
 // reports behind it. It returns the segment, or nil if it has no use for it.
 func (l *Ledger) Adopt(now roster.Time, id segment.ID) (_ *segment.Segment, conflicts []report.Claim) {
 	s := id.Subregion
-	if !l.places.Contains(s) || id.Last < l.floor || l.Adopted(id) {
+	if !l.paged.Contains(s) || id.Last < l.floor || l.Adopted(id) {
 		return nil, nil
 	}
 	seg := l.load(id)
@@ -148,7 +148,7 @@ func (l *Ledger) adoptPage(s int, period roster.Period, brought, all *page) (new
 
 // addedPage follows up each version in a page that has just been added.
 func (w *writer) addedPage(s int, period roster.Period, p *page) {
-	heard := func(at place, band roster.Band, f fix) {
+	heard := func(at slotKey, band roster.Band, f fix) {
 		if slot := (roster.Slot{Sensor: at.sensor(), Period: period}); w.concerns(slot) {
 			w.account(report.Claim{Slot: slot, Band: band, Subregion: s}, f)
 		}
@@ -156,11 +156,11 @@ func (w *writer) addedPage(s int, period roster.Period, p *page) {
 	for kind, rs := range p.Rows {
 		for _, r := range rs {
 			// Segments do not say where across the levee a reading was taken.
-			heard(r.place(), w.plan.Scales[kind].Band(r.value()), fix{Period: period, Subregion: uint16(s), X: r.x(), Y: 128, Exact: true})
+			heard(r.key(), w.plan.Scales[kind].Band(r.value()), fix{Period: period, Subregion: uint16(s), X: r.x(), Y: 128, Exact: true})
 		}
 	}
 	for _, n := range p.Notes {
-		heard(n.Place, n.Band, fix{Period: period, Subregion: uint16(s)})
+		heard(n.Key, n.Band, fix{Period: period, Subregion: uint16(s)})
 		if n.missing() && n.Denial == nil {
 			w.reopen(s, period)
 		}

@@ -131,10 +131,10 @@ func (l *Ledger) unpack(seg *segment.Segment) *sealedSpan {
 			s.pages[i].Rows[kind] = make(rows, 0, len(seg.Readings)/len(s.pages)*6/10)
 		}
 	}
-	at := placeOf(l.plan, 0)
+	at := slotKeyOf(l.plan, 0)
 	for _, r := range seg.Readings {
 		if r.Sensor != at.sensor() {
-			at = placeOf(l.plan, r.Sensor)
+			at = slotKeyOf(l.plan, r.Sensor)
 		}
 		rs := &s.page(r.Period).Rows[l.plan.Kind(r.Sensor)]
 		*rs = append(*rs, rowOf(at, r.X, r.Value))
@@ -145,7 +145,7 @@ func (l *Ledger) unpack(seg *segment.Segment) *sealedSpan {
 		}
 	}
 	for _, n := range seg.Notes {
-		p, at := s.page(n.Slot.Period), placeOf(l.plan, n.Slot.Sensor)
+		p, at := s.page(n.Slot.Period), slotKeyOf(l.plan, n.Slot.Sensor)
 		_, end := p.notesAt(at)
 		p.Notes = slices.Insert(p.Notes, end, note{at, n.Band, n.Witnesses, n.Denial, n.Proof, n.Value})
 	}
@@ -188,7 +188,7 @@ func (l *Ledger) loadSegments(s int) {
 
 // expireSegments forgets the spans that ended before the floor.
 func (l *Ledger) expireSegments() {
-	for s := range l.places.All {
+	for s := range l.paged.All {
 		l.subregion(s).segments.expire(l.floor)
 		l.subregion(s).evidence.expire(l.floor)
 		for _, table := range [...]byte{tableAdopted, tableSummary + byte(roster.Pressure), tableSummary + byte(roster.Moisture),

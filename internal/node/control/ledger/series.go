@@ -148,19 +148,19 @@ func (tt *trendTally) addPage(period roster.Period, p *page) {
 	}
 	for i := range p.Notes {
 		n := &p.Notes[i]
-		switch taken, covered := t.covers(start, n.Place); {
+		switch taken, covered := t.covers(start, n.Key); {
 		case !covered || taken > t.Watermark:
 		case n.missing():
 			step.gaps++
 			if !t.plan.Scales[t.Kind].Range(n.Band).Overlaps(tt.stepping.Normal) {
 				step.overByBand++
 			}
-		case t.Filter.isZero() || len(rs.at(n.Place)) > 0:
+		case t.Filter.isZero() || len(rs.at(n.Key)) > 0:
 			step.withheld++
 		}
 	}
 	for _, id := range p.Conflicts {
-		if _, covered := t.covers(start, placeOf(t.plan, id)); covered {
+		if _, covered := t.covers(start, slotKeyOf(t.plan, id)); covered {
 			step.twoFaced = new(id)
 		}
 	}

@@ -59,7 +59,7 @@ func (l *Ledger) summarise(all *sealedSpan) (changes []disk.Change) {
 					s.Rest, s.RestRange = s.Rest+1, roster.Range{Min: min(s.RestRange.Min, v), Max: max(s.RestRange.Max, v)}
 				}
 			}
-			notes := slices.DeleteFunc(slices.Clone(p.Notes), func(n note) bool { return l.plan.Kind(n.Place.sensor()) != kind })
+			notes := slices.DeleteFunc(slices.Clone(p.Notes), func(n note) bool { return l.plan.Kind(n.Key.sensor()) != kind })
 			if slices.ContainsFunc(notes, func(n note) bool { return !n.missing() }) {
 				s.RestRange = roster.AllValues // a withheld reading is listed with its row
 			}

@@ -27,12 +27,12 @@ func (p *page) clone() *page {
 
 // has reports whether the rows would not change if r were delivered.
 func (rs rows) has(r row) bool {
-	versions := rs.at(r.place())
+	versions := rs.at(r.key())
 	return len(versions) >= maxVersions || slices.Contains(versions, r)
 }
 
 // delivered reports whether a slot has a row in a band.
-func (p *page) delivered(plan *roster.Plan, at place, band roster.Band) bool {
+func (p *page) delivered(plan *roster.Plan, at slotKey, band roster.Band) bool {
 	values := plan.Scale(at.sensor()).Range(band)
 	return slices.ContainsFunc(p.Rows[plan.Kind(at.sensor())].at(at), func(r row) bool { return values.Contains(r.value()) })
 }
@@ -40,9 +40,9 @@ func (p *page) delivered(plan *roster.Plan, at place, band roster.Band) bool {
 // noteLike returns the page's note about the same version of a slot, or nil.
 func (p *page) noteLike(n *note) *note {
 	if !n.missing() {
-		return p.withheld(n.Place, n.Value)
+		return p.withheld(n.Key, n.Value)
 	}
-	if i := p.missingAt(n.Place, n.Band); i >= 0 {
+	if i := p.missingAt(n.Key, n.Band); i >= 0 {
 		return &p.Notes[i]
 	}
 	return nil
@@ -53,7 +53,7 @@ func (p *page) noteLike(n *note) *note {
 func (p *page) hasNote(plan *roster.Plan, n *note) bool {
 	own := p.noteLike(n)
 	if own == nil {
-		return n.missing() && p.delivered(plan, n.Place, n.Band)
+		return n.missing() && p.delivered(plan, n.Key, n.Band)
 	}
 	return (own.Denial != nil || n.Denial == nil) && !slices.ContainsFunc(n.Witnesses, own.lacksWitness)
 }
@@ -84,7 +84,7 @@ func (p *page) add(plan *roster.Plan, o *page) {
 	for _, n := range o.Notes {
 		own := p.noteLike(&n)
 		if own == nil {
-			_, end := p.notesAt(n.Place)
+			_, end := p.notesAt(n.Key)
 			p.Notes = slices.Insert(p.Notes, end, n)
 			own = &p.Notes[end]
 			own.Witnesses = nil
@@ -96,7 +96,7 @@ func (p *page) add(plan *roster.Plan, o *page) {
 			own.addWitness(by)
 		}
 	}
-	p.Notes = slices.DeleteFunc(p.Notes, func(n note) bool { return n.missing() && p.delivered(plan, n.Place, n.Band) })
+	p.Notes = slices.DeleteFunc(p.Notes, func(n note) bool { return n.missing() && p.delivered(plan, n.Key, n.Band) })
 	for _, id := range o.Conflicts {
 		if !slices.Contains(p.Conflicts, id) {
 			p.Conflicts = append(p.Conflicts, id)

@@ -79,7 +79,7 @@ func (l *Ledger) keptIn(span segment.Span) map[signedlog.Hash]bool {
 func (l *Ledger) weigh(all []Testimony, on *Scales) (need Need, newest roster.Period) {
 	var span *sealedSpan // nearly always the next claim's too
 	// judge weighs what is said of one slot.
-	judge := func(c report.Claim, says func(*page, place) Need) {
+	judge := func(c report.Claim, says func(*page, slotKey) Need) {
 		switch {
 		case c.Period < l.floor || c.Period > on.Ceiling || !c.Possible(l.plan):
 			return
@@ -88,7 +88,7 @@ func (l *Ledger) weigh(all []Testimony, on *Scales) (need Need, newest roster.Pe
 			return
 		}
 		newest = max(newest, c.Period)
-		if !l.places.Contains(c.Subregion) {
+		if !l.paged.Contains(c.Subregion) {
 			need = max(need, Evidence) // this process cannot tell
 			return
 		}
@@ -100,20 +100,20 @@ func (l *Ledger) weigh(all []Testimony, on *Scales) (need Need, newest roster.Pe
 			}
 			on.Relied[span.Span] = true
 		}
-		p, at := span.page(c.Period), placeOf(l.plan, c.Sensor)
+		p, at := span.page(c.Period), slotKeyOf(l.plan, c.Sensor)
 		need = max(need, says(p, at))
 		if first, end := p.notesAt(at); first < end || slices.Contains(p.Conflicts, c.Sensor) {
 			need = max(need, Evidence)
 		}
 	}
 	witnessed := func(c report.Claim, by roster.SensorID) {
-		judge(c, func(p *page, at place) Need {
-			return unless(p.hasNote(l.plan, &note{Place: at, Band: c.Band, Witnesses: []roster.SensorID{by}}))
+		judge(c, func(p *page, at slotKey) Need {
+			return unless(p.hasNote(l.plan, &note{Key: at, Band: c.Band, Witnesses: []roster.SensorID{by}}))
 		})
 	}
 	for _, t := range all {
 		if t.HasReading {
-			judge(t.Claim(l.plan), func(p *page, at place) Need {
+			judge(t.Claim(l.plan), func(p *page, at slotKey) Need {
 				return unless(p.Rows[l.plan.Kind(t.Sensor)].has(rowOf(at, t.X, t.Value)))
 			})
 		}
