@@ -105,7 +105,7 @@ func (t track) nearest(window run) (fixes []fix) {
 			}
 		}
 	}
-	if i := slices.IndexFunc(t, func(s stretch) bool { return s.First.Period > window.Last }); i >= 0 && !heard(window.Last) {
+	if i := slices.IndexFunc(t, func(s heardRun) bool { return s.First.Period > window.Last }); i >= 0 && !heard(window.Last) {
 		fixes = append(fixes, t[i].First)
 	}
 	return fixes

@@ -74,13 +74,13 @@ type subregionState struct {
 	segments, evidence spanSegments
 	pageSummaries      [roster.Kinds][pageSummaryPeriods]pageSummary
 	saved
-	// watches index Tracks for queries, one list for each kind.
-	watches [roster.Kinds][]watch
+	// index index Tracks for queries, one list for each kind.
+	index [roster.Kinds][]sensorIndex
 	// heard is within every watch of its kind, so a query can pass over them all.
 	heard    [roster.Kinds]heard
 	narrowed bool
-	// watchOf gives each member's place in its list.
-	watchOf []int32
+	// indexOf gives each member's place in its list.
+	indexOf []int32
 	orders  map[roster.SensorID]*orderBook
 	dirty   bool
 }
@@ -112,7 +112,7 @@ func Open(now roster.Time, plan *roster.Plan, d disk.Disk, authority keys.Author
 		}
 		l.loadSegments(s)
 		if l.homes.Contains(s) {
-			l.watchMembers(s)
+			l.indexMembers(s)
 		}
 		recent := run{l.firstRecent(now), plan.PeriodAt(now) + 1}
 		d.Scan(pageKey(s, recent.First), pageKey(s, recent.Last+1), func(k, blob []byte) bool {

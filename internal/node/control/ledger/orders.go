@@ -148,7 +148,7 @@ func (l *Ledger) Obey(o Order) {
 		sub.orders[o.Sensor] = &orderBook{member: member}
 	}
 	sub.orders[o.Sensor].add(o)
-	l.rewatch(sub, o.Sensor, member)
+	l.reindex(sub, o.Sensor, member)
 }
 
 // Voids returns a Void order for each retirement that the testimony

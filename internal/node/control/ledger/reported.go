@@ -35,10 +35,10 @@ func (l *Ledger) Roster() (count int) {
 }
 
 // owing yields the sensors of the owned homes that are neither retired nor spare.
-func (l *Ledger) owing(yield func(*subregionState, *watch) bool) {
+func (l *Ledger) owing(yield func(*subregionState, *sensorIndex) bool) {
 	for home := range l.owned.All {
 		sub := l.subregion(home)
-		for _, watches := range sub.watches {
+		for _, watches := range sub.index {
 			for i := range watches {
 				if watches[i].nextDue != roster.Never && !yield(sub, &watches[i]) {
 					return

@@ -32,7 +32,7 @@ func (l *Ledger) describe(sub *subregionState, id roster.SensorID, watermark ros
 		}
 	}
 	s.X, s.Y = (seen.west+seen.east)/2, across*l.plan.Width
-	switch due := sub.watches[kind][sub.watchOf[member]].nextDue; {
+	switch due := sub.index[kind][sub.indexOf[member]].nextDue; {
 	case l.Revoked(id):
 		s.State = "revoked"
 	case due == roster.Never && last == nil && sub.orders[id] == nil:
@@ -52,7 +52,7 @@ func (l *Ledger) SilentIn(s int, since roster.Time) (silent []api.Sensor) {
 	defer l.mu.RUnlock()
 	for home := range l.plan.Around(s).All {
 		sub := l.subregion(home)
-		for _, watches := range sub.watches {
+		for _, watches := range sub.index {
 			for _, w := range watches {
 				if w.nextDue > since {
 					continue

@@ -35,8 +35,8 @@ func (l *Ledger) silences(found []silence, s int, kind roster.Kind, from, to ros
 		if sub.heard[kind].covers(from, to) {
 			continue
 		}
-		for i := range sub.watches[kind] {
-			if w := &sub.watches[kind][i]; !w.covers(from, to) {
+		for i := range sub.index[kind] {
+			if w := &sub.index[kind][i]; !w.covers(from, to) {
 				found = l.silencesOf(found, sub, w, s, l.slotsOf(w.id, from, to))
 			}
 		}
@@ -44,7 +44,7 @@ func (l *Ledger) silences(found []silence, s int, kind roster.Kind, from, to ros
 	return found
 }
 
-func (l *Ledger) silencesOf(found []silence, sub *subregionState, w *watch, s int, window run) []silence {
+func (l *Ledger) silencesOf(found []silence, sub *subregionState, w *sensorIndex, s int, window run) []silence {
 	book := sub.orders[w.id]
 	for q := range sub.Tracks[w.member].quietIn(window) {
 		charged := l.reachable(w.id, q, s).within(window)

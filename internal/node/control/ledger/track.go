@@ -18,21 +18,21 @@ type fix struct {
 	Exact bool
 }
 
-// stretch is a run of periods that were all heard of.
-type stretch struct {
+// heardRun is a run of periods that were all heard of.
+type heardRun struct {
 	First, Last fix
 }
 
-// track is the periods that a sensor was heard of, as sorted stretches that
+// track is the periods that a sensor was heard of, as sorted runs that
 // do not touch. What lies between them is its silence. A sensor that never
-// misses a slot has one stretch, however long the network runs.
-type track []stretch
+// misses a slot has one run, however long the network runs.
+type track []heardRun
 
-const stretchSize = 16
+const heardRunSize = 16
 
 // MarshalBinary packs each fix in one word, since every checkpoint saves every track.
 func (t track) MarshalBinary() ([]byte, error) {
-	b := make([]byte, 0, len(t)*stretchSize)
+	b := make([]byte, 0, len(t)*heardRunSize)
 	for _, s := range t {
 		for _, f := range [...]fix{s.First, s.Last} {
 			word := uint64(f.Period)<<40 | uint64(f.Subregion)<<24 | uint64(f.X)<<16 | uint64(f.Y)<<8
@@ -51,8 +51,8 @@ func (t *track) UnmarshalBinary(b []byte) error {
 		word := binary.BigEndian.Uint64(b)
 		return fix{roster.Period(word >> 40), uint16(word >> 24), uint8(word >> 16), uint8(word >> 8), word&1 != 0}
 	}
-	for *t = nil; len(b) >= stretchSize; b = b[stretchSize:] {
-		*t = append(*t, stretch{unpack(b), unpack(b[stretchSize/2:])})
+	for *t = nil; len(b) >= heardRunSize; b = b[heardRunSize:] {
+		*t = append(*t, heardRun{unpack(b), unpack(b[heardRunSize/2:])})
 	}
 	return nil
 }
@@ -63,7 +63,7 @@ func (t *track) hear(f fix) (before bool) {
 	i := all.from(f.Period - 1)
 	switch {
 	case i == len(all) || all[i].First.Period > f.Period+1:
-		*t = slices.Insert(all, i, stretch{First: f, Last: f})
+		*t = slices.Insert(all, i, heardRun{First: f, Last: f})
 	case all[i].First.Period == f.Period+1:
 		all[i].First = f
 	case all[i].Last.Period < f.Period:
@@ -89,8 +89,8 @@ func (t *track) forget(p roster.Period) {
 	if i == len(*t) || (*t)[i].First.Period > p {
 		return
 	}
-	halves := []stretch{{(*t)[i].First, fix{Period: p - 1}}, {fix{Period: p + 1}, (*t)[i].Last}}
-	*t = slices.Replace(*t, i, i+1, slices.DeleteFunc(halves, func(s stretch) bool { return s.First.Period > s.Last.Period })...)
+	halves := []heardRun{{(*t)[i].First, fix{Period: p - 1}}, {fix{Period: p + 1}, (*t)[i].Last}}
+	*t = slices.Replace(*t, i, i+1, slices.DeleteFunc(halves, func(s heardRun) bool { return s.First.Period > s.Last.Period })...)
 }
 
 // expire drops what ended before floor, but for the last known position.
@@ -100,7 +100,7 @@ func (t *track) expire(floor roster.Period) {
 	}
 }
 
-// from returns the index of the first stretch that ends in or after a period.
+// from returns the index of the first run that ends in or after a period.
 func (t track) from(p roster.Period) int {
 	return sort.Search(len(t), func(i int) bool { return t[i].Last.Period >= p })
 }
@@ -129,8 +129,8 @@ func (h heard) within(o heard) heard {
 	return heard{max(h.lastSilent, o.lastSilent), min(h.nextDue, o.nextDue)}
 }
 
-// watch lets a query pass over a sensor without reading its track.
-type watch struct {
+// sensorIndex lets a query pass over a sensor without reading its track.
+type sensorIndex struct {
 	heard
 	id     roster.SensorID
 	member int32
@@ -138,30 +138,30 @@ type watch struct {
 
 // widenHeard brings a home's summaries up to what its watches now say.
 func (d *subregionState) widenHeard() {
-	for kind, watches := range d.watches {
+	for kind, entries := range d.index {
 		all := heard{math.MinInt64, roster.Never}
-		for i := range watches {
-			all = all.within(watches[i].heard)
+		for i := range entries {
+			all = all.within(entries[i].heard)
 		}
 		d.heard[kind] = all
 	}
 	d.narrowed = false
 }
 
-func (l *Ledger) watchMembers(home int) {
+func (l *Ledger) indexMembers(home int) {
 	sub, members := l.subregion(home), l.plan.Members(home)
 	sub.Tracks = append(sub.Tracks, make([]track, max(0, len(members)-len(sub.Tracks)))...)
 	sub.orders = map[roster.SensorID]*orderBook{}
 	for member, id := range members {
-		list := &sub.watches[l.plan.Kind(id)]
-		sub.watchOf = append(sub.watchOf, int32(len(*list)))
-		*list = append(*list, watch{id: id, member: int32(member)})
-		l.rewatch(sub, id, member)
+		list := &sub.index[l.plan.Kind(id)]
+		sub.indexOf = append(sub.indexOf, int32(len(*list)))
+		*list = append(*list, sensorIndex{id: id, member: int32(member)})
+		l.reindex(sub, id, member)
 	}
 }
 
-func (l *Ledger) rewatch(sub *subregionState, id roster.SensorID, member int) {
-	w, t := &sub.watches[l.plan.Kind(id)][sub.watchOf[member]], sub.Tracks[member]
+func (l *Ledger) reindex(sub *subregionState, id roster.SensorID, member int) {
+	w, t := &sub.index[l.plan.Kind(id)][sub.indexOf[member]], sub.Tracks[member]
 	open := run{First: 0, Last: roster.MaxPeriods - 1}
 	w.lastSilent = math.MinInt64
 	if len(t) > 0 {
@@ -194,6 +194,6 @@ func (l *Ledger) hear(id roster.SensorID, f fix) (before bool) {
 	sub := l.subregion(home)
 	before = sub.Tracks[member].hear(f)
 	sub.dirty = true
-	l.rewatch(sub, id, member)
+	l.reindex(sub, id, member)
 	return before
 }
