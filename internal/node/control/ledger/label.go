@@ -49,8 +49,8 @@ func (t *tally) label() (api.Label, string) {
 		return api.Unavailable, t.Facts.Explain(reason, t.part.Subregion)
 	case t.withheld > 0:
 		return api.Suspect, fmt.Sprintf("storage %d withheld %s that it had signed for", t.part.Subregion, count(t.withheld, "reading"))
-	case t.twoFaced != nil:
-		return api.Suspect, fmt.Sprintf("sensor %d gave two versions of one reading", *t.twoFaced)
+	case t.equivocator != nil:
+		return api.Suspect, fmt.Sprintf("sensor %d gave two versions of one reading", *t.equivocator)
 	case doubt != nil:
 		return api.Suspect, doubt.Reason
 	case t.gaps > 0 || t.part.Silent > 0:

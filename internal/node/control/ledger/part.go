@@ -32,9 +32,9 @@ type tally struct {
 	part   api.Part
 
 	gaps, withheld int
-	// twoFaced is a sensor that gave two versions of a slot in the window.
-	twoFaced *roster.SensorID
-	silent   []silence
+	// equivocator is a sensor that gave two versions of a slot in the window.
+	equivocator *roster.SensorID
+	silent      []silence
 	// excused are the retired sensors, some more than once.
 	excused []roster.SensorID
 	picked  picked
@@ -148,7 +148,7 @@ func (t *tally) readPage(p *page, start roster.Time) {
 	}
 	for _, id := range p.Conflicts {
 		if _, ok := t.covers(start, slotKeyOf(t.plan, id)); ok {
-			t.twoFaced = new(id)
+			t.equivocator = new(id)
 		}
 	}
 }

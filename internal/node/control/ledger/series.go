@@ -45,7 +45,7 @@ func (st Stepping) Steps(plan *roster.Plan, from, to roster.Time) []api.Step {
 type stepTally struct {
 	totals
 	gaps, withheld, silent, overByBand int
-	twoFaced                           *roster.SensorID
+	equivocator                        *roster.SensorID
 }
 
 // trendTally gathers one subregion's steps. The tally lends it the window, and judges each label.
@@ -161,7 +161,7 @@ func (tt *trendTally) addPage(period roster.Period, p *page) {
 	}
 	for _, id := range p.Conflicts {
 		if _, covered := t.covers(start, slotKeyOf(t.plan, id)); covered {
-			step.twoFaced = new(id)
+			step.equivocator = new(id)
 		}
 	}
 }
@@ -178,7 +178,7 @@ func (tt *trendTally) trend() api.Trend {
 			step.Lowest, step.Mean, step.Highest = &figures[i][0], &figures[i][1], &figures[i][2]
 		}
 		t.From, t.To = roster.TimeOf(step.From.UTC()), roster.TimeOf(step.To.UTC())
-		t.gaps, t.withheld, t.part.Silent, t.twoFaced = found.gaps, found.withheld, found.silent, found.twoFaced
+		t.gaps, t.withheld, t.part.Silent, t.equivocator = found.gaps, found.withheld, found.silent, found.equivocator
 		step.Label, step.Reason = t.label()
 		trend.Label = step.Label.Worse(trend.Label)
 	}
