@@ -71,7 +71,7 @@ type sealState struct {
 // deletion is the start of a log, on its way to being deleted.
 type deletion struct {
 	began  signedlog.Snapshot
-	scales ledger.Scales
+	scales ledger.DeletionCheck
 	// chains are the tips of those yet to be checked; checked is how far each has been.
 	chains, checked signedlog.Vector
 	// evidence is the batches that must first go into segments.
@@ -127,7 +127,7 @@ func (s *sealer) advance(sub *subregion, budget int) (cost int) {
 		return s.seal(span)
 	case d == nil:
 		state.deletion = &deletion{began: sub.data.Snapshot(), chains: sub.expiry.ripe.Highest(), evidence: map[segment.Span][]codec.Signed{},
-			scales: ledger.Scales{Due: state.due, Ceiling: s.ceiling(), Alarmed: s.alarmed(sub.index), Relied: map[segment.Span]bool{}}}
+			scales: ledger.DeletionCheck{Due: state.due, Ceiling: s.ceiling(), Alarmed: s.alarmed(sub.index), Relied: map[segment.Span]bool{}}}
 	case len(d.chains) > 0 && !d.full():
 		return s.check(sub, d, budget)
 	case len(d.evidence) > 0:
@@ -187,7 +187,7 @@ func (s *sealer) check(sub *subregion, d *deletion, budget int) (cost int) {
 		}
 		floor, more := sub.data.SpentFrom(from, tip, budget-cost, func(b *signedlog.Batch) bool {
 			cost += len(b.Signed)
-			need, span := s.ledger.Weigh(b, &d.scales)
+			need, span := s.ledger.NeedOf(b, &d.scales)
 			if need == ledger.Evidence {
 				d.evidence[span], d.bytesForEvidence = append(d.evidence[span], b.Signed), d.bytesForEvidence+len(b.Signed)
 			}

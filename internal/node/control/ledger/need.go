@@ -23,8 +23,8 @@ const (
 	Unsealed
 )
 
-// Scales check one log's batches against the segments, before they are deleted.
-type Scales struct {
+// DeletionCheck check one log's batches against the segments, before they are deleted.
+type DeletionCheck struct {
 	// Reports from period Due on stay, whatever they say. What is dated after
 	// Ceiling holds nothing up.
 	Due, Ceiling roster.Period
@@ -38,9 +38,9 @@ type Scales struct {
 	keptSpan segment.Span
 }
 
-// Weigh checks a batch against the segments, as decoded from the disk. Evidence
+// NeedOf checks a batch against the segments, as decoded from the disk. Evidence
 // belongs in the span that it returns. It may be called only where the ledger may be changed.
-func (l *Ledger) Weigh(b *signedlog.Batch, on *Scales) (Need, segment.Span) {
+func (l *Ledger) NeedOf(b *signedlog.Batch, on *DeletionCheck) (Need, segment.Span) {
 	// Checking tags can only take claims away, so most batches need none checked.
 	var unchecked []Testimony
 	for _, entry := range b.Entries {
@@ -48,9 +48,9 @@ func (l *Ledger) Weigh(b *signedlog.Batch, on *Scales) (Need, segment.Span) {
 			unchecked = append(unchecked, Testimony{Report: r, Witnessed: r.Block.Claims()})
 		}
 	}
-	need, newest := l.weigh(unchecked, on)
+	need, newest := l.needOfReports(unchecked, on)
 	if need != Spent {
-		need, newest = l.weigh(l.Examine(b), on)
+		need, newest = l.needOfReports(l.Examine(b), on)
 	}
 	if need != Evidence {
 		return need, segment.Span{}
@@ -75,10 +75,10 @@ func (l *Ledger) keptIn(span segment.Span) map[signedlog.Hash]bool {
 	return kept
 }
 
-// weigh also returns the newest period that the testimony speaks of.
-func (l *Ledger) weigh(all []Testimony, on *Scales) (need Need, newest roster.Period) {
+// needOfReports also returns the newest period that the testimony speaks of.
+func (l *Ledger) needOfReports(all []Testimony, on *DeletionCheck) (need Need, newest roster.Period) {
 	var span *sealedSpan // nearly always the next claim's too
-	// judge weighs what is said of one slot.
+	// judge assesses what is said of one slot.
 	judge := func(c report.Claim, says func(*page, slotKey) Need) {
 		switch {
 		case c.Period < l.floor || c.Period > on.Ceiling || !c.Possible(l.plan):

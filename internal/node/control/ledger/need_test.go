@@ -85,8 +85,8 @@ func TestABatchIsSpentOnlyIfSegmentsSayAllThatItDoes(t *testing.T) {
 		"behind an alarm":         {entries: [][]byte{a.sealed(row(1))}, alarmed: true, need: ledger.Evidence},
 		"out of its sight":        {entries: [][]byte{a.sealed(reading(a.plan.Members(7)[0], 4, 7, 400))}, need: ledger.Evidence, in: 4},
 	} {
-		scales := &ledger.Scales{Due: due, Ceiling: ceiling, Alarmed: func(roster.Time) bool { return tc.alarmed }, Relied: map[segment.Span]bool{}}
-		need, span := a.Weigh(batchOf(tc.entries...), scales)
+		scales := &ledger.DeletionCheck{Due: due, Ceiling: ceiling, Alarmed: func(roster.Time) bool { return tc.alarmed }, Relied: map[segment.Span]bool{}}
+		need, span := a.NeedOf(batchOf(tc.entries...), scales)
 		var relied []string
 		for span := range maps.Keys(scales.Relied) {
 			relied = append(relied, fmt.Sprint(span.Subregion, "/", span.First))
@@ -108,9 +108,9 @@ func TestEvidenceIsSpentOnceASegmentHasTheBatchItself(t *testing.T) {
 		a.adopt(&segment.Segment{Span: segment.SpanAt(a.plan, 2, a.Examine(b)[0].Period), Batches: []codec.Signed{b.Signed}})
 	}
 	a.restart()
-	scales := &ledger.Scales{Due: 9, Ceiling: 9, Alarmed: func(roster.Time) bool { return false }, Relied: map[segment.Span]bool{}}
+	scales := &ledger.DeletionCheck{Due: 9, Ceiling: 9, Alarmed: func(roster.Time) bool { return false }, Relied: map[segment.Span]bool{}}
 	for i, want := range []ledger.Need{ledger.Spent, ledger.Spent, ledger.Evidence} {
-		if need, span := a.Weigh(batches[i], scales); need != want || !scales.Relied[span] {
+		if need, span := a.NeedOf(batches[i], scales); need != want || !scales.Relied[span] {
 			t.Errorf("batch %d: the need is %d, relying on %v", i, need, scales.Relied)
 		}
 	}
