@@ -61,13 +61,13 @@ func (n *Node) recallWitnesses(s int, slots []roster.Slot) {
 func (n *Node) Evidence(slot roster.Slot) (versions []api.Evidence) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	for _, d := range n.ledger.Dossiers(slot) {
+	for _, d := range n.ledger.EvidenceFor(slot) {
 		versions = append(versions, n.evidenceIn(d, slot))
 	}
 	return versions
 }
 
-func (n *Node) evidenceIn(d ledger.Dossier, slot roster.Slot) api.Evidence {
+func (n *Node) evidenceIn(d ledger.GapEvidence, slot roster.Slot) api.Evidence {
 	e := api.Evidence{Sensor: int(slot.Sensor), Subregion: d.Subregion, Time: n.Plan.TimeOf(slot).Stamp(), Band: &d.Band,
 		Witnesses: []int{}, Replies: []api.Reply{}}
 	for _, id := range d.Witnesses {
@@ -91,7 +91,7 @@ func (n *Node) evidenceIn(d ledger.Dossier, slot roster.Slot) api.Evidence {
 }
 
 // proofOf returns the statement and the batch that prove a reading withheld.
-func (n *Node) proofOf(d ledger.Dossier, slot roster.Slot) (statement []codec.Signed, batch []byte) {
+func (n *Node) proofOf(d ledger.GapEvidence, slot roster.Slot) (statement []codec.Signed, batch []byte) {
 	for _, office := range n.subregion(d.Subregion).office.Next(signedlog.Head{Incarnation: d.Proof.Incarnation, Seq: d.Proof.Seq}, 1) {
 		for _, r := range recordsOf(office) {
 			for _, b := range r.Proof.Batches {

@@ -113,8 +113,8 @@ func (l *Ledger) witnessWithheld(c report.Claim, by roster.SensorID) {
 	}
 }
 
-// Dossier is where to find the evidence about one missing or withheld reading.
-type Dossier struct {
+// GapEvidence is where to find the evidence about one missing or withheld reading.
+type GapEvidence struct {
 	Subregion int
 	Band      api.Band
 	// Value is known if there is a Proof.
@@ -124,8 +124,8 @@ type Dossier struct {
 	Proof     *signedlog.Head
 }
 
-// Dossiers returns one for each version of the slot that an answer could list as a gap.
-func (l *Ledger) Dossiers(slot roster.Slot) (all []Dossier) {
+// EvidenceFor returns one for each version of the slot that an answer could list as a gap.
+func (l *Ledger) EvidenceFor(slot roster.Slot) (all []GapEvidence) {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	if !l.plan.Exists(slot.Sensor) || !l.concerns(slot) {
@@ -137,7 +137,7 @@ func (l *Ledger) Dossiers(slot roster.Slot) (all []Dossier) {
 		first, end := p.notesAt(slotKeyOf(l.plan, slot.Sensor))
 		for _, n := range p.Notes[first:end] {
 			if l.owned.Contains(s) {
-				all = append(all, Dossier{s, edges(l.plan.Scale(slot.Sensor).Range(n.Band)), n.Value, slices.Clone(n.Witnesses), n.Denial, n.Proof})
+				all = append(all, GapEvidence{s, edges(l.plan.Scale(slot.Sensor).Range(n.Band)), n.Value, slices.Clone(n.Witnesses), n.Denial, n.Proof})
 			}
 		}
 	}

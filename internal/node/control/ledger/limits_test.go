@@ -95,7 +95,7 @@ func TestOthersSensorsAreLeftAlone(t *testing.T) {
 	a.enter(reading(far, 0, 8, 1), a.digest(reading(next, 0, 1, 1), a.id))
 	a.Rewitness([]ledger.Testimony{a.digest(reading(far, 0, 8, 1), a.id)})
 	for _, id := range []roster.SensorID{far, next, roster.MaxSensors - 1} {
-		if d := a.Dossiers(roster.Slot{Sensor: id}); d != nil {
+		if d := a.EvidenceFor(roster.Slot{Sensor: id}); d != nil {
 			t.Errorf("sensor %d: %+v", id, d)
 		}
 	}

@@ -334,7 +334,7 @@ func (m *model) challenge() {
 			evidence = append(evidence, fmt.Sprint(v.Subregion, slices.Sorted(maps.Keys(v.witnesses)), false))
 		}
 	}
-	for _, d := range m.ledger.Dossiers(h.Slot) {
+	for _, d := range m.ledger.EvidenceFor(h.Slot) {
 		listed = append(listed, fmt.Sprint(d.Subregion, slices.Sorted(slices.Values(d.Witnesses)), d.Proof != nil))
 	}
 	slices.Sort(evidence)
