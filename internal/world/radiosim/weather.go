@@ -155,14 +155,14 @@ func (w *weather) forecast(m *Medium) {
 			}
 		}
 		flood, drift := float64(p.alarming)/float64(max(1, p.gauges)), c.Unevenness*w.drift(number, since)
-		p.frames = newBursts(stray(frames, drift)+flood*c.FloodLoss, c.BurstShare, burst)
-		p.reports = newBursts(stray(reports, drift)+flood*c.FloodReportLoss, c.BurstShare, burst)
+		p.frames = newBursts(drifted(frames, drift)+flood*c.FloodLoss, c.BurstShare, burst)
+		p.reports = newBursts(drifted(reports, drift)+flood*c.FloodReportLoss, c.BurstShare, burst)
 	}
 }
 
-// stray moves a loss by a share of its distance from the nearer of 0 and 1,
+// drifted moves a loss by a share of its distance from the nearer of 0 and 1,
 // which keeps both its bounds and its mean.
-func stray(loss, drift float64) float64 { return loss + drift*min(loss, 1-loss) }
+func drifted(loss, drift float64) float64 { return loss + drift*min(loss, 1-loss) }
 
 // drift wanders between -1 and 1, with mean 0.
 func (w *weather) drift(patch int, since time.Duration) float64 {

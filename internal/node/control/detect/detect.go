@@ -173,7 +173,7 @@ func (d *Detector) takeReading(now roster.Time, log, home *subregion, s *sensor,
 		// A primary may be after the carriers of alarming digests too, so
 		// those say nothing about the link.
 		if content != witnessing {
-			home.refusals.watch(stray{r.Slot, log, max(log.logged, home.logged)}, content == alarming)
+			home.refusals.watch(overheardReport{r.Slot, log, max(log.logged, home.logged)}, content == alarming)
 		}
 	}
 	if content == alarming {

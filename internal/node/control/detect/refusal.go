@@ -15,8 +15,8 @@ import (
 // loss excuses one that it lacks. A broken link does, and that shows as
 // ordinary readings left behind as well.
 type refusals struct {
-	// strays waits for the primary: ordinary readings, then alarming ones.
-	strays [2][]stray
+	// overheard waits for the primary: ordinary readings, then alarming ones.
+	overheard [2][]overheardReport
 	// linkDoubted is when an ordinary reading was last left behind.
 	linkDoubted roster.Time
 	// count is the refusals of the present verdict, and others is the nodes that
@@ -25,7 +25,7 @@ type refusals struct {
 	others []transceiver.Addr
 }
 
-type stray struct {
+type overheardReport struct {
 	slot   roster.Slot
 	logger *subregion
 	// seen is how far the logs had got when the neighbour's was seen to hold it.
@@ -33,27 +33,27 @@ type stray struct {
 }
 
 const (
-	maxStrays = 64
+	maxOverheard = 64
 	// An alarming reading waits longer, so that a broken link shows first.
 	ordinaryPatience = 10 * time.Second
 	alarmingPatience = 20 * time.Second
 	linkDoubtFor     = 5 * time.Minute
 )
 
-func (f *refusals) watch(s stray, alarming bool) {
-	list := &f.strays[0]
+func (f *refusals) watch(s overheardReport, alarming bool) {
+	list := &f.overheard[0]
 	if alarming {
-		list = &f.strays[1]
+		list = &f.overheard[1]
 	}
-	if len(*list) < maxStrays && !slices.ContainsFunc(*list, func(o stray) bool { return o.slot == s.slot }) {
+	if len(*list) < maxOverheard && !slices.ContainsFunc(*list, func(o overheardReport) bool { return o.slot == s.slot }) {
 		*list = append(*list, s)
 	}
 }
 
-// sift forgets the strays that the primary has adopted or has an excuse for. It
+// sift forgets the overheard reports that the primary has adopted or has an excuse for. It
 // asks refused whether to forget those that it has had its time to adopt.
-func (d *Detector) sift(s *subregion, list *[]stray, patience time.Duration, refused func(stray) bool) {
-	*list = slices.DeleteFunc(*list, func(y stray) bool {
+func (d *Detector) sift(s *subregion, list *[]overheardReport, patience time.Duration, refused func(overheardReport) bool) {
+	*list = slices.DeleteFunc(*list, func(y overheardReport) bool {
 		return d.sensors[y.slot.Sensor].stored(y.slot.Period) || max(s.troubled, y.logger.troubled) >= d.plan.TimeOf(y.slot) ||
 			s.logged >= y.seen.Add(patience) && refused(y)
 	})
@@ -61,11 +61,11 @@ func (d *Detector) sift(s *subregion, list *[]stray, patience time.Duration, ref
 
 func (d *Detector) checkRefusals(now roster.Time, s *subregion) {
 	f := &s.refusals
-	d.sift(s, &f.strays[0], ordinaryPatience, func(stray) bool {
+	d.sift(s, &f.overheard[0], ordinaryPatience, func(overheardReport) bool {
 		f.linkDoubted = now
 		return true
 	})
-	d.sift(s, &f.strays[1], alarmingPatience, func(y stray) bool {
+	d.sift(s, &f.overheard[1], alarmingPatience, func(y overheardReport) bool {
 		other := transceiver.OfStorage(y.logger.index)
 		detail := fmt.Sprintf("The other explanation is that storage %d kept it back.", y.logger.index)
 		if f.linkDoubted != 0 && now.Sub(f.linkDoubted) < linkDoubtFor {
