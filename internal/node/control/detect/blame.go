@@ -29,12 +29,12 @@ const (
 	chains, burnIn, sweeps = 12, 3, 2
 )
 
-// defendant is a node under one sampled account of the losses.
-type defendant struct {
+// candidate is a node under one sampled account of the losses.
+type candidate struct {
 	suspect
-	// acquittal is the log likelihood of each habit, given what arrived.
-	acquittal [len(habits)]float64
-	charges   []charge
+	// deliveredNats is the log likelihood of each habit, given what arrived.
+	deliveredNats [len(habits)]float64
+	charges       []charge
 	// habit indexes habits, or is honest.
 	habit int
 }
@@ -48,7 +48,7 @@ type loss struct{ added, most float64 }
 
 func (l *loss) likelihood(more float64) float64 { return 1 + min(l.most, l.added+more) }
 
-// charge is a defendant's place in one loss.
+// charge is a candidate's place in one loss.
 type charge struct {
 	*loss
 	// odds is what a habit of dropping everything adds to that.
@@ -65,13 +65,13 @@ func (c charge) adds(habit int) float64 {
 
 // blame returns the weight of each node that may have caused a loss, the heaviest first.
 func blame(trials []*trial) []suspect {
-	defendants := indict(trials[max(0, len(trials)-blameTrials):])
+	candidates := candidatesIn(trials[max(0, len(trials)-blameTrials):])
 	random := rand.New(rand.NewPCG(0, 0))
 	for range chains {
-		sampleChain(random, defendants)
+		sampleChain(random, candidates)
 	}
-	suspects := make([]suspect, len(defendants))
-	for i, d := range defendants {
+	suspects := make([]suspect, len(candidates))
+	for i, d := range candidates {
 		suspects[i] = d.suspect
 	}
 	slices.SortFunc(suspects, heavierFirst)
@@ -85,9 +85,9 @@ func heavierFirst(a, b suspect) int {
 // sampleChain adds one chain's share to the weights. Of two nodes that explain
 // the same losses, a chain keeps the first that it meets, so each begins afresh
 // in another order.
-func sampleChain(random *rand.Rand, defendants []*defendant) {
-	random.Shuffle(len(defendants), func(i, j int) { defendants[i], defendants[j] = defendants[j], defendants[i] })
-	for _, d := range defendants {
+func sampleChain(random *rand.Rand, candidates []*candidate) {
+	random.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
+	for _, d := range candidates {
 		d.habit = honest
 		for _, c := range d.charges {
 			c.added = 0
@@ -95,7 +95,7 @@ func sampleChain(random *rand.Rand, defendants []*defendant) {
 	}
 	culprits := 0
 	for sweep := range burnIn + sweeps {
-		for _, d := range defendants {
+		for _, d := range candidates {
 			if d.habit != honest {
 				culprits--
 			}
@@ -110,15 +110,15 @@ func sampleChain(random *rand.Rand, defendants []*defendant) {
 	}
 }
 
-// resample draws the defendant's habit, given everyone else's, and returns the
+// resample draws the candidate's habit, given everyone else's, and returns the
 // probability that it is not honest.
-func (d *defendant) resample(random *rand.Rand, priorOdds float64) (guilt float64) {
+func (d *candidate) resample(random *rand.Rand, priorOdds float64) (guilt float64) {
 	const certain = 1e100
 	for _, c := range d.charges {
 		c.added = max(0, c.added-c.adds(d.habit))
 	}
 	var odds [len(habits)]float64
-	nats, most := d.acquittal, 0.0
+	nats, most := d.deliveredNats, 0.0
 	_, storage := d.who.Storage()
 	for h := range habits {
 		product := priorOdds * habits[h].prior

@@ -47,34 +47,34 @@ const (
 	classes
 )
 
-// place is a position along the levee, as a report gives it.
-type place struct {
+// position is a position along the levee, as a report gives it.
+type position struct {
 	subregion uint16
 	x         uint8
 }
 
-func placeOf(h *report.Header) place { return place{uint16(h.Subregion), h.X} }
+func positionOf(h *report.Header) position { return position{uint16(h.Subregion), h.X} }
 
-func (p place) strip() int { return int(p.x) / (256 / strips) }
+func (p position) strip() int { return int(p.x) / (256 / strips) }
 
 // along returns how many subregions' lengths it is from the levee's start.
-func (p place) along() float64 { return float64(p.subregion) + float64(p.x)/256 }
+func (p position) along() float64 { return float64(p.subregion) + float64(p.x)/256 }
 
 // within returns the nearest place in a subregion.
-func (p place) within(subregion int) place {
+func (p position) within(subregion int) position {
 	switch {
 	case int(p.subregion) < subregion:
 		p.x = 0
 	case int(p.subregion) > subregion:
 		p.x = math.MaxUint8
 	}
-	return place{uint16(subregion), p.x}
+	return position{uint16(subregion), p.x}
 }
 
 // sending is a first sending as the census has it.
 type sending struct {
 	at    roster.Time
-	from  place
+	from  position
 	class class
 	lost  bool
 }

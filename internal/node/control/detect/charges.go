@@ -76,20 +76,20 @@ func (a *accusations) odds(t *trial, p *part) (node, accuser float64) {
 	return node, accuser
 }
 
-// indict returns the nodes that have a loss to answer for.
-func indict(trials []*trial) []*defendant {
-	var all []*defendant
-	index := map[transceiver.Addr]*defendant{}
-	of := func(who transceiver.Addr) *defendant {
+// candidatesIn returns the nodes that have a loss to answer for.
+func candidatesIn(trials []*trial) []*candidate {
+	var all []*candidate
+	index := map[transceiver.Addr]*candidate{}
+	of := func(who transceiver.Addr) *candidate {
 		if index[who] == nil {
-			index[who] = &defendant{suspect: suspect{who: who}, habit: honest}
+			index[who] = &candidate{suspect: suspect{who: who}, habit: honest}
 			all = append(all, index[who])
 		}
 		return index[who]
 	}
 	accusations := countAccusations(trials)
 	// An accomplice's good word goes only so far.
-	words := map[[2]transceiver.Addr][len(habits)]word{}
+	words := map[[2]transceiver.Addr][len(habits)]accuserEvidence{}
 	for _, t := range trials {
 		var l *loss
 		for i := range t.Parts {
@@ -106,16 +106,16 @@ func indict(trials []*trial) []*defendant {
 			d, pair := of(p.Who), [2]transceiver.Addr{p.Accuser, p.Who}
 			w := words[pair]
 			for h := range habits {
-				d.acquittal[h] += w[h].add(t.evidence(p, h))
+				d.deliveredNats[h] += w[h].add(t.evidence(p, h))
 			}
 			words[pair] = w
 		}
 	}
-	return slices.DeleteFunc(all, func(d *defendant) bool { return len(d.charges) == 0 })
+	return slices.DeleteFunc(all, func(d *candidate) bool { return len(d.charges) == 0 })
 }
 
-// charge adds a charge, unless it is empty or the defendant has one for that loss.
-func (d *defendant) charge(c charge) {
+// charge adds a charge, unless it is empty or the candidate has one for that loss.
+func (d *candidate) charge(c charge) {
 	if n := len(d.charges); c.odds > 0 && (n == 0 || d.charges[n-1].loss != c.loss) {
 		d.charges, c.most = append(d.charges, c), max(c.most, habits[0].share*c.odds)
 	}

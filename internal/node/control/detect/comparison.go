@@ -12,8 +12,8 @@ import (
 
 // comparison is one contrast's bets in one subregion. It is a stored format.
 type comparison struct {
-	Bets    [len(greeds)]bet
-	Savings purse
+	Bets    [len(dropRates)]bet
+	Savings budget
 	// UsualSent and UsualLost count the targets and controls of the rounds before
 	// the recent ones, and fade over usualFor.
 	UsualSent, UsualLost float64
@@ -21,7 +21,7 @@ type comparison struct {
 	recent [recentRounds]round
 }
 
-// bet is what the stakes on one greed have come to, and the facts since the
+// bet is what the stakes on one drop rate have come to, and the facts since the
 // stake that makes up most of it.
 type bet struct {
 	Wealth float64
@@ -66,7 +66,7 @@ func (b *bet) settle(r *round, greed int) {
 
 // stake adds a sum that was bet on a round.
 func (c *comparison) stake(sum float64, r round) {
-	for i, g := range greeds {
+	for i, g := range dropRates {
 		fresh, b := bet{Wealth: sum * g.prior}, &c.Bets[i]
 		fresh.settle(&r, i)
 		if fresh.Wealth > b.Wealth || b.Facts.First == 0 {
@@ -141,11 +141,11 @@ func (cs *comparisons) dismiss(until roster.Time) {
 	}
 }
 
-// bookmaker runs a subregion's comparisons. A courier whose every sending was lost
+// comparator runs a subregion's comparisons. A courier whose every sending was lost
 // is known only from its next report, so a round is settled a period late. Later
 // news can only add to the targets lost, so the rounds since are played on a copy
 // meanwhile, and a win there is a win.
-type bookmaker struct {
+type comparator struct {
 	settled, ahead comparisons
 	// These are the starts of the next rounds.
 	settledTo, aheadTo roster.Time
@@ -154,21 +154,21 @@ type bookmaker struct {
 func cellAfter(t roster.Time) roster.Time { return (t - t%roster.Time(cellTime)).Add(cellTime) }
 
 // skipTo leaves out the rounds that begin by the given time.
-func (b *bookmaker) skipTo(t roster.Time) {
+func (b *comparator) skipTo(t roster.Time) {
 	if b.settledTo <= t {
 		b.settled, b.settledTo = b.ahead, max(b.aheadTo, cellAfter(t))
 		b.aheadTo = b.settledTo
 	}
 }
 
-func (b *bookmaker) dismiss(until roster.Time) {
+func (b *comparator) dismiss(until roster.Time) {
 	b.skipTo(until)
 	b.settled.dismiss(until)
 	b.ahead.dismiss(until)
 }
 
 // rewind undoes a skip into the future.
-func (b *bookmaker) rewind(now roster.Time) {
+func (b *comparator) rewind(now roster.Time) {
 	if next := cellAfter(now.Add(settle)); b.aheadTo > next {
 		b.settledTo, b.aheadTo = min(b.settledTo, next), next
 	}

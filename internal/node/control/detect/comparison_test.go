@@ -47,7 +47,7 @@ func TestComparisonsKeepToTheirAllowanceInAnyWeather(t *testing.T) {
 		from := roster.Time(0).Add(time.Hour + time.Duration(n)*cellTime)
 		loss, flood := math.Pow(random.Float64(), 30), 0.05+0.4*float64(n/500%2)
 		for range 50 {
-			s := sending{at: from, from: place{x: uint8(random.Uint32())}, lost: random.Float64() < loss}
+			s := sending{at: from, from: position{x: uint8(random.Uint32())}, lost: random.Float64() < loss}
 			if random.Float64() < flood {
 				s.class = alarming
 			}

@@ -44,8 +44,8 @@ var contrasts = [...]contrast{
 	{[]class{alarming, courier}, []class{plain}, 0.3, "alarming readings and their couriers' reports", "reports with nothing alarming in them"},
 }
 
-// greeds is the shares of the targets that the bets are sharpest against, and their priors.
-var greeds = [...]struct{ share, prior float64 }{{0.04, 0.2}, {0.15, 0.55}, {0.5, 0.25}}
+// dropRates is the shares of the targets that the bets are sharpest against, and their priors.
+var dropRates = [...]struct{ share, prior float64 }{{0.04, 0.2}, {0.15, 0.55}, {0.5, 0.25}}
 
 // facts is what an alarm says of some rounds. It is a stored format.
 type facts struct {
@@ -63,10 +63,10 @@ func (f facts) plus(later facts) facts {
 
 func (f *facts) all() sample { return f.Targets.plus(f.Controls) }
 
-// round is the cells of one time, and the log likelihood ratio of each greed over them.
+// round is the cells of one time, and the log likelihood ratio of each drop rate over them.
 type round struct {
 	facts
-	nats [len(greeds)]float64
+	nats [len(dropRates)]float64
 }
 
 // round compares the cells that begin at the given time.
@@ -85,7 +85,7 @@ func (k *contrast) round(plan *roster.Plan, c *census, from roster.Time) (r roun
 		targets, controls := cell(k.targets), cell(k.controls)
 		r.Targets, r.Controls = r.Targets.plus(targets), r.Controls.plus(controls)
 		honest := surprise(targets, controls, luck.odds(0))
-		for i, g := range greeds {
+		for i, g := range dropRates {
 			r.nats[i] += honest - surprise(targets, controls, luck.odds(g.share))
 		}
 	}

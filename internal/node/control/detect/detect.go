@@ -41,7 +41,7 @@ type Detector struct {
 	disk            disk.Disk
 	// income is one subregion's allowance. The relay test pools its half in savings.
 	income     allowance
-	savings    purse
+	savings    budget
 	subregions []subregion
 	sensors    map[roster.SensorID]*sensor
 	// accountOf and accounts hold the same accounts; the slice gives them an order.
@@ -69,9 +69,9 @@ type subregion struct {
 	logged, troubled roster.Time
 
 	census    census
-	bookmaker bookmaker
+	bookmaker comparator
 
-	drops, spoils docket
+	drops, spoils trialWindow
 	// dismissed is the time up to which evidence has been used or discarded.
 	dismissed roster.Time
 	// spoiledAt is the time of the last spoiled block.
@@ -164,7 +164,7 @@ func (d *Detector) takeReading(now roster.Time, log, home *subregion, s *sensor,
 		content = witnessing
 	}
 	if first := s.owed(r.Period); first != nil {
-		d.learn(first, content, placeOf(&r.Header), r.Attempt == 0)
+		d.learn(first, content, positionOf(&r.Header), r.Attempt == 0)
 	}
 	switch {
 	case log == home:
@@ -231,7 +231,7 @@ func (d *Detector) Findings(now roster.Time, well func(subregion int) bool) []Fi
 		d.compare(s)
 		d.checkRefusals(now, s)
 		if now.Sub(s.spoiledAt) > quietFor {
-			s.spoils = docket{}
+			s.spoils = trialWindow{}
 		}
 		f, changed := d.finding(now, s)
 		if changed {
@@ -245,11 +245,11 @@ func (d *Detector) Findings(now roster.Time, well func(subregion int) bool) []Fi
 	return findings
 }
 
-// test searches a docket that has new failures, and returns the work done.
-// It searches the whole docket once in each update, and in between only the
+// test searches a trial window that has new failures, and returns the work done.
+// It searches the whole trial window once in each update, and in between only the
 // recent trials, and those only while there is no verdict. A search is costly
 // where there are culprits, so none is made while the last one's keep failing.
-func (d *Detector) test(now roster.Time, s *subregion, test int, k *docket, explain func(*tally) verdict) int {
+func (d *Detector) test(now roster.Time, s *subregion, test int, k *trialWindow, explain func(*tally) verdict) int {
 	v := &s.verdicts[test]
 	whole := now.Sub(k.searched) >= updateEvery
 	if !k.stale || v.given() && !whole {
@@ -287,7 +287,7 @@ func (d *Detector) Dismiss(index int, cleared roster.Time) {
 func (s *subregion) dismiss(until roster.Time) {
 	s.dismissed = until
 	s.bookmaker.dismiss(until)
-	for _, k := range []*docket{&s.drops, &s.spoils} {
+	for _, k := range []*trialWindow{&s.drops, &s.spoils} {
 		k.trials = slices.Clone(k.since(until + 1))
 	}
 	for i := range s.verdicts {

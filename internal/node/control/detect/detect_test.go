@@ -139,22 +139,22 @@ func TestAJamInAFloodRaisesNoAlarm(t *testing.T) {
 
 func TestHeir(t *testing.T) {
 	const origin, before, relay, next, last = 1, 2, 3, 4, 5
-	path := []hand{{from: origin, to: before}, {from: before, to: relay}}
+	path := []handoff{{from: origin, to: before}, {from: before, to: relay}}
 	for name, c := range map[string]struct {
-		more []hand
+		more []handoff
 		want transceiver.Addr
 	}{
 		"silent":              {nil, relay},
-		"unconfirmed":         {[]hand{{from: relay, to: next}}, relay},
-		"confirmed":           {[]hand{{from: relay, to: next}, {from: next, toPrimary: true}}, next},
-		"confirmed twice":     {[]hand{{from: relay, to: next}, {from: next, to: last}, {from: last, to: 9}}, last},
-		"of another sending":  {[]hand{{from: relay, to: next}, {from: next, to: last, attempt: 1}}, relay},
-		"names its sender":    {[]hand{{from: relay, to: before}}, relay},
-		"names the origin":    {[]hand{{from: relay, to: origin}}, relay},
-		"accomplices' circle": {[]hand{{from: relay, to: next}, {from: next, to: relay}}, next},
+		"unconfirmed":         {[]handoff{{from: relay, to: next}}, relay},
+		"confirmed":           {[]handoff{{from: relay, to: next}, {from: next, toPrimary: true}}, next},
+		"confirmed twice":     {[]handoff{{from: relay, to: next}, {from: next, to: last}, {from: last, to: 9}}, last},
+		"of another sending":  {[]handoff{{from: relay, to: next}, {from: next, to: last, attempt: 1}}, relay},
+		"names its sender":    {[]handoff{{from: relay, to: before}}, relay},
+		"names the origin":    {[]handoff{{from: relay, to: origin}}, relay},
+		"accomplices' circle": {[]handoff{{from: relay, to: next}, {from: next, to: relay}}, next},
 	} {
-		r := account{accountID: accountID{Slot: roster.Slot{Sensor: origin}}, hands: slices.Concat(path, c.more)}
-		if got := r.heir(path[1]); got != c.want {
+		r := account{accountID: accountID{Slot: roster.Slot{Sensor: origin}}, handoffs: slices.Concat(path, c.more)}
+		if got := r.lastHolder(path[1]); got != c.want {
 			t.Errorf("%s: got %d, want %d", name, got, c.want)
 		}
 	}
@@ -387,7 +387,7 @@ func FuzzReport(f *testing.F) {
 	})
 }
 
-// BenchmarkFlood measures a minute of one subregion whose docket is full.
+// BenchmarkFlood measures a minute of one subregion whose trial window is full.
 func BenchmarkFlood(b *testing.B) {
 	l := newLevee(b, 13)
 	l.alarming = 0.66

@@ -49,13 +49,13 @@ func (d *Detector) takeErrand(now roster.Time, r *report.Report, witnessed []rep
 		first := &own.errands[i].first
 		d.learn(first, courier, first.from, true)
 	case i < 0 && reading != nil:
-		d.addErrand(own, reading, placeOf(&r.Header), r.Attempt > 0)
+		d.addErrand(own, reading, positionOf(&r.Header), r.Attempt > 0)
 	}
 }
 
 // noteErrand takes a courier's own note. If no sending has arrived, the errand
 // was for an alarming reading that was taken near there just before.
-func (d *Detector) noteErrand(own *account, from place, eighth uint8) {
+func (d *Detector) noteErrand(own *account, from position, eighth uint8) {
 	if own.arrived != 0 || len(own.errands) > 0 {
 		return
 	}
@@ -73,7 +73,7 @@ func (d *Detector) noteErrand(own *account, from place, eighth uint8) {
 	}
 }
 
-func (d *Detector) addErrand(own, reading *account, from place, lost bool) {
+func (d *Detector) addErrand(own, reading *account, from position, lost bool) {
 	if len(own.errands) == maxErrands || !d.owned.Contains(int(from.subregion)) {
 		return
 	}

@@ -40,6 +40,6 @@ func (l Luck) odds(share float64) float64 {
 // Tolerated returns how many times as often as ordinary readings alarming ones
 // can be lost without any bet gaining in the long run.
 func (l Luck) Tolerated() float64 {
-	honest, mildest := l.odds(0), l.odds(greeds[0].share)
+	honest, mildest := l.odds(0), l.odds(dropRates[0].share)
 	return (mildest - honest) / math.Log(mildest/honest)
 }

@@ -110,8 +110,8 @@ func (f *refusals) suspects(primary int) []suspect {
 
 // handedToPrimaryBy counts the sensors that say the primary took a sending from them.
 func (r *account) handedToPrimaryBy() (sensors int) {
-	for i, h := range r.hands {
-		if h.toPrimary && !slices.ContainsFunc(r.hands[:i], func(o hand) bool { return o.toPrimary && o.from == h.from }) {
+	for i, h := range r.handoffs {
+		if h.toPrimary && !slices.ContainsFunc(r.handoffs[:i], func(o handoff) bool { return o.toPrimary && o.from == h.from }) {
 			sensors++
 		}
 	}

@@ -16,7 +16,7 @@ import (
 // The spoils test keeps only its verdict: it finds a spoiler again in a minute.
 
 const (
-	// A key is the table, a subregion, and a page. Page 0 holds a savedCase. The
+	// A key is the table, a subregion, and a page. Page 0 holds a savedEvidence. The
 	// others each hold the trials of one pageTime, and are reused after keepFor.
 	tableEvidence = 'E'
 	pageTime      = time.Minute
@@ -25,13 +25,13 @@ const (
 	saveEvery = 20 * time.Second
 )
 
-// savedCase is a subregion's evidence other than its trials. It is a stored format.
-type savedCase struct {
+// savedEvidence is a subregion's evidence other than its trials. It is a stored format.
+type savedEvidence struct {
 	Comparisons comparisons    `cbor:"1,keyasint"`
 	Verdicts    [tests]verdict `cbor:"2,keyasint"`
 	Dismissed   roster.Time    `cbor:"3,keyasint"`
 	// Savings is the whole shard's.
-	Savings  purse              `cbor:"4,keyasint"`
+	Savings  budget             `cbor:"4,keyasint"`
 	Refusals int                `cbor:"5,keyasint"`
 	Stagers  []transceiver.Addr `cbor:"6,keyasint"`
 }
@@ -49,7 +49,7 @@ func (d *Detector) saveDue(now roster.Time, subregion int) bool {
 }
 
 func (d *Detector) save(s *subregion) {
-	changes := []disk.Change{{Key: pageKey(s.index, 0), Value: codec.Encode(savedCase{
+	changes := []disk.Change{{Key: pageKey(s.index, 0), Value: codec.Encode(savedEvidence{
 		s.bookmaker.ahead, s.verdicts, s.dismissed, d.savings, s.refusals.count, s.refusals.others,
 	})}}
 	for trials := s.drops.since(s.unsaved - s.unsaved%roster.Time(pageTime)); len(trials) > 0; {
@@ -81,7 +81,7 @@ func (d *Detector) load() (err error) {
 }
 
 func (d *Detector) loadCase(s *subregion, value []byte) error {
-	var c savedCase
+	var c savedEvidence
 	err := codec.DecodeOwn(value, &c)
 	s.bookmaker.ahead, s.verdicts, s.dismissed = c.Comparisons, c.Verdicts, c.Dismissed
 	s.refusals.count, s.refusals.others = c.Refusals, c.Stagers

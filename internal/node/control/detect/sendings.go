@@ -28,8 +28,8 @@ type account struct {
 	// arrived has a bit for each attempt that is in a log.
 	arrived uint8
 	// made is how many attempts the origin is known to have made.
-	made  uint8
-	hands []hand
+	made     uint8
+	handoffs []handoff
 	// changed says that the trial lags behind the above.
 	changed bool
 
@@ -38,22 +38,22 @@ type account struct {
 	// couriersLost counts the lost first sendings of a reading's couriers.
 	couriersLost int
 
-	// trial is nil until the account is in the docket. By then loss is the
+	// trial is nil until the account is in the trial window. By then loss is the
 	// weather's, and origin is where the report set out.
 	trial  *trial
 	loss   float64
-	origin place
+	origin position
 	// stake is what each of the trial's parts takes from the savings.
 	stake time.Duration
 }
 
-// hand is a note, with its author.
-type hand struct {
+// handoff is a note, with its author.
+type handoff struct {
 	from, to  transceiver.Addr
 	toPrimary bool
 	attempt   uint8
 	// at is where the author reported from.
-	at place
+	at position
 	// ripe is when the sending must be in the log, if it ever will be.
 	ripe roster.Time
 }
@@ -124,23 +124,23 @@ func (d *Detector) note(now, taken roster.Time, author *report.Header, n report.
 		return
 	}
 	r := d.account(now, accountID{n.Slot, n.Courier})
-	if r == nil || len(r.hands) == maxHands {
+	if r == nil || len(r.handoffs) == maxHands {
 		return
 	}
 	if author.Sensor == n.Sensor {
 		r.made = max(r.made, n.Attempt+1)
 	}
 	if author.Sensor == n.Sensor && n.Courier {
-		d.noteErrand(r, placeOf(author), n.Eighth)
+		d.noteErrand(r, positionOf(author), n.Eighth)
 	}
-	r.hands = append(r.hands, hand{transceiver.OfSensor(author.Sensor), transceiver.OfSensor(n.To), n.ToPrimary, n.Attempt, placeOf(author), taken.Add(settle)})
+	r.handoffs = append(r.handoffs, handoff{transceiver.OfSensor(author.Sensor), transceiver.OfSensor(n.To), n.ToPrimary, n.Attempt, positionOf(author), taken.Add(settle)})
 	r.changed = true
 }
 
-// settleAccounts brings the dockets up to date, and forgets old accounts.
+// settleAccounts brings the trial windows up to date, and forgets old accounts.
 func (d *Detector) settleAccounts(now roster.Time) {
 	d.accounts = slices.DeleteFunc(d.accounts, func(r *account) bool {
-		if r.changed && r.home != nil && len(r.hands) > 0 {
+		if r.changed && r.home != nil && len(r.handoffs) > 0 {
 			d.try(r)
 		}
 		if now.Sub(r.at) < accountFor {
@@ -160,14 +160,14 @@ const (
 	usualParts = 830
 )
 
-// open puts an account in the docket.
+// open puts an account in the trial window.
 func (d *Detector) open(r *account) {
 	s := r.home
 	crowd := s.census.sum(r.at.Add(-time.Minute), r.at, 0, strips-1, []class{alarming, erraticAlarming}).Sent
 	r.trial = &trial{At: r.at, Origin: transceiver.OfSensor(r.Sensor), Courier: r.courier, Crowd: int32(1 + crowd)}
 	if !r.courier {
 		if origin := d.sensors[r.Sensor]; origin != nil {
-			r.origin = origin.place
+			r.origin = origin.position
 		}
 		r.stake = d.savings.share(1 / float64(usualParts*d.owned.Len()))
 		r.trial.Bar = float32(-math.Log(d.income.over(r.stake) * float64(d.owned.Len()) * relayShare))
@@ -190,10 +190,10 @@ func (d *Detector) try(r *account) {
 	default:
 		d.open(r)
 	}
-	slices.SortStableFunc(r.hands, func(a, b hand) int { return cmp.Compare(a.attempt, b.attempt) })
+	slices.SortStableFunc(r.handoffs, func(a, b handoff) int { return cmp.Compare(a.attempt, b.attempt) })
 	staked := len(r.trial.Parts)
-	r.changed, r.trial.Parts = false, slices.Grow(r.trial.Parts[:0], len(r.hands))
-	for _, h := range r.hands {
+	r.changed, r.trial.Parts = false, slices.Grow(r.trial.Parts[:0], len(r.handoffs))
+	for _, h := range r.handoffs {
 		if h.ripe > s.logged {
 			r.changed = true
 			continue
@@ -208,49 +208,49 @@ func (d *Detector) try(r *account) {
 	s.unsaved = min(s.unsaved, r.at)
 }
 
-func (d *Detector) part(r *account, h hand) part {
+func (d *Detector) part(r *account, h handoff) part {
 	p := part{Who: h.to, Heir: h.to, Accuser: h.from, Chance: float32(d.chance(r, h)), Failed: r.arrived>>h.attempt&1 == 0, Stage: h.attempt}
 	if h.toPrimary {
 		p.Who, p.Heir = transceiver.OfStorage(r.home.index), transceiver.OfStorage(r.home.index)
 	} else if p.Failed {
-		p.Heir = r.heir(h)
-		p.Passed = slices.ContainsFunc(r.hands, func(o hand) bool { return o.attempt == h.attempt && o.from == h.to })
+		p.Heir = r.lastHolder(h)
+		p.Passed = slices.ContainsFunc(r.handoffs, func(o handoff) bool { return o.attempt == h.attempt && o.from == h.to })
 	}
 	return p
 }
 
-// chance bounds the honest loss of a sending from this hand onwards, given the
+// chance bounds the honest loss of a sending from this hand-off onwards, given the
 // fate of the sendings before it.
-func (d *Detector) chance(r *account, h hand) float64 {
+func (d *Detector) chance(r *account, h handoff) float64 {
 	loss := r.loss
 	if lostBefore := min(bits.TrailingZeros8(r.arrived), int(h.attempt)); lostBefore == int(h.attempt) {
 		loss = max(loss, inBurst[min(lostBefore, len(inBurst)-1)])
 	}
 	if !h.toPrimary {
 		// The gauge measures whole paths, and part of this one is behind.
-		left := func(p place) float64 { return math.Abs(float64(p.x)-128)/256*d.plan.Length + d.plan.Range }
+		left := func(p position) float64 { return math.Abs(float64(p.x)-128)/256*d.plan.Length + d.plan.Range }
 		ahead := left(h.at.within(r.home.index)) / left(r.origin)
 		loss = 1 - math.Pow(1-loss, max(leastAhead, min(1, ahead)))
 	}
 	return max(leastChance, loss)
 }
 
-// heir follows a sending onwards from a hand, for as long as each sensor that is
+// lastHolder follows a sending onwards from a hand, for as long as each sensor that is
 // named confirms it with a note of its own.
-func (r *account) heir(h hand) transceiver.Addr {
-	noted := func(match func(hand) bool) int {
-		return slices.IndexFunc(r.hands, func(o hand) bool { return o.attempt == h.attempt && match(o) })
+func (r *account) lastHolder(h handoff) transceiver.Addr {
+	noted := func(match func(handoff) bool) int {
+		return slices.IndexFunc(r.handoffs, func(o handoff) bool { return o.attempt == h.attempt && match(o) })
 	}
 	holder := h.to
-	for range r.hands {
-		i := noted(func(o hand) bool { return o.from == holder && !o.toPrimary })
+	for range r.handoffs {
+		i := noted(func(o handoff) bool { return o.from == holder && !o.toPrimary })
 		if i < 0 {
 			break
 		}
 		// A dropper could name a sensor that had the sending before it did.
-		next := r.hands[i].to
-		if next == transceiver.OfSensor(r.Sensor) || noted(func(o hand) bool { return o.from == next }) < 0 ||
-			noted(func(o hand) bool { return o.to == next && o.from != holder && !o.toPrimary }) >= 0 {
+		next := r.handoffs[i].to
+		if next == transceiver.OfSensor(r.Sensor) || noted(func(o handoff) bool { return o.from == next }) < 0 ||
+			noted(func(o handoff) bool { return o.to == next && o.from != holder && !o.toPrimary }) >= 0 {
 			break
 		}
 		holder = next

@@ -45,7 +45,7 @@ type tally struct {
 // alone seldom reach it.
 const stillGoing = 6
 
-func (d *docket) tally(now roster.Time, h hypothesis) tally {
+func (d *trialWindow) tally(now roster.Time, h hypothesis) tally {
 	y := tally{hypothesis: h}
 	accusers := map[transceiver.Addr]bool{}
 	all, recent := h.weigh(d.trials), newScales()

@@ -40,7 +40,7 @@ func TestEachBetIsFairAndThePriorsSumToOne(t *testing.T) {
 func TestFalseAlarmsKeepToTheBound(t *testing.T) {
 	const patience, parts, sensors = 20, 20_000, 20
 	random := rand.New(rand.NewPCG(1, 2))
-	var d docket
+	var d trialWindow
 	alarms := 0
 	for n := range parts {
 		p := part{Who: transceiver.Addr(random.IntN(sensors)), Accuser: transceiver.Addr(1000 + n), Chance: 0.12, Failed: random.Float64() < 0.12}
@@ -53,7 +53,7 @@ func TestFalseAlarmsKeepToTheBound(t *testing.T) {
 			continue
 		}
 		if _, found := judge(d.trials, sensors); found {
-			alarms, d = alarms+1, docket{}
+			alarms, d = alarms+1, trialWindow{}
 		}
 	}
 	if alarms == 0 || alarms > parts/patience {

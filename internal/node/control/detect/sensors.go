@@ -13,7 +13,7 @@ type sensor struct {
 	// where that was. noted and carried are likewise one more
 	// than the latest periods whose notes and block were taken.
 	heard, noted, carried roster.Period
-	place
+	position
 	// misses counts its lost first sendings, and fades over missesFor periods.
 	misses float32
 	// early is one more than the latest period that it reported ahead of time.
@@ -54,8 +54,8 @@ func (d *Detector) hear(s *sensor, home *subregion, h *report.Header) {
 	}
 	s.misses *= float32(math.Pow(1-1.0/missesFor, float64(periods)))
 	s.inPrimary <<= periods
-	s.heard, s.place = h.Period+1, placeOf(h)
-	s.next = sending{at: d.plan.TimeOf(h.Slot).Add(d.plan.Period), from: s.place, lost: true}
+	s.heard, s.position = h.Period+1, positionOf(h)
+	s.next = sending{at: d.plan.TimeOf(h.Slot).Add(d.plan.Period), from: s.position, lost: true}
 	if s.erratic(home) {
 		s.next.class = erraticOrdinary
 	}
@@ -77,7 +77,7 @@ func (s *sensor) owed(period roster.Period) *sending {
 // it has now arrived. The place matters as much as the content: a sensor that has
 // walked into a flood has alarming readings and bad weather, and neither belongs
 // to where it came from.
-func (d *Detector) learn(first *sending, content class, from place, arrived bool) {
+func (d *Detector) learn(first *sending, content class, from position, arrived bool) {
 	known := sending{at: first.at, from: from, class: max(first.class, content), lost: first.lost && !arrived}
 	if known.class == erraticOrdinary && content == alarming {
 		known.class = erraticAlarming

@@ -24,19 +24,19 @@ type allowance float64
 
 func (a allowance) over(d time.Duration) float64 { return float64(a) * d.Seconds() }
 
-// saveFor is how much of its allowance a purse can hold.
+// saveFor is how much of its allowance a budget can hold.
 const saveFor = 2 * time.Hour
 
-// purse is allowance that has been saved, and not yet staked. It begins full.
-type purse struct {
+// budget is allowance that has been saved, and not yet staked. It begins full.
+type budget struct {
 	// Spent is what it lacks, as time in which to save that again.
 	Spent time.Duration
 }
 
-func (p *purse) save(d time.Duration)  { p.Spent = max(0, p.Spent-d) }
-func (p *purse) spend(d time.Duration) { p.Spent += d }
+func (p *budget) save(d time.Duration)  { p.Spent = max(0, p.Spent-d) }
+func (p *budget) spend(d time.Duration) { p.Spent += d }
 
-// share returns so much of what the purse holds, as time.
-func (p *purse) share(of float64) time.Duration {
+// share returns so much of what the budget holds, as time.
+func (p *budget) share(of float64) time.Duration {
 	return time.Duration(of * float64(max(0, saveFor-p.Spent)))
 }

@@ -25,17 +25,17 @@ const (
 
 var liarFloor = math.Log(liarOdds)
 
-// word is the net evidence from one accuser.
-type word float64
+// accuserEvidence is the net evidence from one accuser.
+type accuserEvidence float64
 
 // add returns how much the nats change what the word counts for.
-func (w *word) add(nats float64) float64 {
+func (w *accuserEvidence) add(nats float64) float64 {
 	before := max(float64(*w), liarFloor)
-	*w += word(nats)
+	*w += accuserEvidence(nats)
 	return max(float64(*w), liarFloor) - before
 }
 
-func (w word) setAside() bool { return float64(w) < liarFloor }
+func (w accuserEvidence) setAside() bool { return float64(w) < liarFloor }
 
 // bets yields the parts that the hypothesis bets on, from the newest trial
 // back. What its culprits say of each other is not among them.
@@ -63,21 +63,21 @@ func (h *hypothesis) bets(trials []*trial) iter.Seq2[*trial, *part] {
 	}
 }
 
-// scales sums evidence, accuser by accuser.
-type scales struct {
+// evidenceSum sums evidence, accuser by accuser.
+type evidenceSum struct {
 	sum   float64
-	words map[transceiver.Addr]word
+	words map[transceiver.Addr]accuserEvidence
 }
 
-func newScales() *scales { return &scales{words: map[transceiver.Addr]word{}} }
+func newScales() *evidenceSum { return &evidenceSum{words: map[transceiver.Addr]accuserEvidence{}} }
 
-func (s *scales) add(accuser transceiver.Addr, nats float64) {
+func (s *evidenceSum) add(accuser transceiver.Addr, nats float64) {
 	w := s.words[accuser]
 	s.sum += w.add(nats)
 	s.words[accuser] = w
 }
 
-func (h *hypothesis) weigh(trials []*trial) *scales {
+func (h *hypothesis) weigh(trials []*trial) *evidenceSum {
 	s := newScales()
 	for t, p := range h.bets(trials) {
 		s.add(p.Accuser, t.evidence(p, h.habit))

@@ -67,10 +67,10 @@ func (t *trial) evidence(p *part, habit int) float64 {
 	case p.Failed:
 		return math.Log1p(habits[habit].share * (1/float64(p.Chance) - 1))
 	}
-	return acquittal[habit]
+	return deliveredNats[habit]
 }
 
-var acquittal = func() (nats [len(habits)]float64) {
+var deliveredNats = func() (nats [len(habits)]float64) {
 	for i, h := range habits {
 		nats[i] = math.Log1p(-h.share)
 	}
@@ -89,8 +89,8 @@ const (
 	keepFor   = 2 * time.Hour
 )
 
-// docket is one subregion's recent trials of one kind, oldest first.
-type docket struct {
+// trialWindow is one subregion's recent trials of one kind, oldest first.
+type trialWindow struct {
 	trials []*trial
 	// stale says that a failure has come in since the last search.
 	stale bool
@@ -101,12 +101,12 @@ type docket struct {
 }
 
 // since returns the trials from a time on.
-func (d *docket) since(t roster.Time) []*trial {
+func (d *trialWindow) since(t roster.Time) []*trial {
 	i, _ := slices.BinarySearchFunc(d.trials, t, func(o *trial, t roster.Time) int { return cmp.Compare(o.At, t) })
 	return d.trials[i:]
 }
 
-func (d *docket) add(t *trial) {
+func (d *trialWindow) add(t *trial) {
 	i := len(d.trials)
 	for i > 0 && d.trials[i-1].At > t.At {
 		i--
@@ -118,7 +118,7 @@ func (d *docket) add(t *trial) {
 	}
 }
 
-// hypothesis is one account of a docket's failures.
+// hypothesis is one account of a trial window's failures.
 type hypothesis struct {
 	culprits []transceiver.Addr
 	since    roster.Time
@@ -127,7 +127,7 @@ type hypothesis struct {
 	margin float64
 }
 
-// search holds what one search of a docket shares.
+// search holds what one search of a trial window shares.
 type search struct {
 	trials []*trial
 	// bar is that of the start in hand.
@@ -219,7 +219,7 @@ func judge(trials []*trial, sensors int) (hypothesis, bool) {
 func recordsOf(trials []*trial) []record {
 	var records []record
 	index := map[transceiver.Addr]int{}
-	words := make(map[[2]transceiver.Addr][len(habits)]word, 2*len(trials))
+	words := make(map[[2]transceiver.Addr][len(habits)]accuserEvidence, 2*len(trials))
 	for _, t := range slices.Backward(trials) {
 		for i := range t.Parts {
 			p := &t.Parts[i]
