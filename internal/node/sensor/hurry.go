@@ -37,8 +37,8 @@ var (
 	}, primaryQuiet[2:])
 
 	// A courier gives up early. The origin names others for as long as it needs them.
-	errand      = []step{{to: primary, wait: 2 * alarmWait}, {to: nearBackup, wait: receiptWait}}
-	errandRound = []step{{to: nearBackup, wait: 2 * alarmWait}, {to: primary, wait: receiptWait}}
+	asCourier    = []step{{to: primary, wait: 2 * alarmWait}, {to: nearBackup, wait: receiptWait}}
+	courierRound = []step{{to: nearBackup, wait: 2 * alarmWait}, {to: primary, wait: receiptWait}}
 )
 
 const (
@@ -47,8 +47,8 @@ const (
 	// In a flood, couriers wait until the first sending has gone unanswered, and
 	// a plea asks only floodCouriers.
 	floodCouriers = 1
-	// maxErrands is how often a sensor serves as a courier in one period.
-	maxErrands = 6
+	// maxCourierTurns is how often a sensor serves as a courier in one period.
+	maxCourierTurns = 6
 )
 
 // announce broadcasts a beacon, and asks up to so many neighbours to be couriers
@@ -67,15 +67,15 @@ func (s *Sensor) announce(now roster.Time, e *entry, b routing.Beacon, couriers 
 	}
 }
 
-// runErrand sends at once the digest that a neighbour has asked this sensor to take.
-func (s *Sensor) runErrand(now roster.Time, b *routing.Beacon) {
+// sendAsCourier sends at once the digest that a neighbour has asked this sensor to take.
+func (s *Sensor) sendAsCourier(now roster.Time, b *routing.Beacon) {
 	if !s.plan.Scale(b.Digest.Sensor).Alarming(b.Digest.Band) ||
-		s.errands >= maxErrands || !s.router.Affords(now, routing.Urgent) {
+		s.courierTurns >= maxCourierTurns || !s.router.Affords(now, routing.Urgent) {
 		return
 	}
-	e := &entry{header: s.header(now, max(0, s.next-1)), block: report.Block{Plain: []report.Digest{b.Digest}}, errand: true}
+	e := &entry{header: s.header(now, max(0, s.next-1)), block: report.Block{Plain: []report.Digest{b.Digest}}, asCourier: true}
 	if report.CanCarry(e.header.Subregion, b.Digest.Claim) {
-		s.errands++
+		s.courierTurns++
 		s.post(now, e)
 	}
 }

@@ -53,6 +53,6 @@ func (s *Sensor) readBeacon(at roster.Time, f transceiver.Frame) {
 	case f.To == transceiver.Broadcast:
 		s.witness(at, &b)
 	default:
-		s.runErrand(at, &b)
+		s.sendAsCourier(at, &b)
 	}
 }

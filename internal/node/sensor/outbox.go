@@ -16,8 +16,8 @@ type entry struct {
 	block    report.Block
 	notes    []report.Note
 	alarming bool
-	// errand says that the report only hurries a neighbour's digest.
-	errand bool
+	// asCourier says that the report only hurries a neighbour's digest.
+	asCourier bool
 	// sendings is the latest few. A receipt for any of them will do.
 	sendings []sending
 	// failed is the first hop of the latest sendings.
@@ -71,7 +71,7 @@ const (
 
 // post takes a new report and sends it for the first time.
 func (s *Sensor) post(now roster.Time, e *entry) {
-	if len(s.entries) >= int(bufferFor/s.plan.Period)+maxErrands {
+	if len(s.entries) >= int(bufferFor/s.plan.Period)+maxCourierTurns {
 		s.evict()
 	}
 	e.steps, e.due = s.schedule(e), now

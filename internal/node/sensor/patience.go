@@ -31,7 +31,7 @@ type backhaul struct {
 // timeReceipt notes a genuine receipt that has just come.
 func (s *Sensor) timeReceipt(now roster.Time, e *entry, sent sending) {
 	batch := usualOrdinary
-	if e.alarming || e.errand || s.gauge.flood() {
+	if e.alarming || e.asCourier || s.gauge.flood() {
 		batch = usualUrgent
 	}
 	b := &s.backhaul
@@ -59,7 +59,7 @@ const trusted = 2
 // sendings that took one of the given routes.
 func (s *Sensor) overdue(e *entry, routes ...route) (due roster.Time) {
 	batch := ordinaryBatch
-	if e.alarming || e.errand {
+	if e.alarming || e.asCourier {
 		batch = urgentBatch
 	}
 	for _, sent := range e.sendings {

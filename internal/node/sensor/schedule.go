@@ -56,12 +56,12 @@ var (
 
 func (s *Sensor) schedule(e *entry) []step {
 	// The period's own reading is in the count while its receipt is on the way.
-	quiet := s.unanswered >= 1 && (!e.errand || s.unanswered >= 2)
+	quiet := s.unanswered >= 1 && (!e.asCourier || s.unanswered >= 2)
 	switch {
-	case e.errand && quiet:
-		return errandRound
-	case e.errand:
-		return errand
+	case e.asCourier && quiet:
+		return courierRound
+	case e.asCourier:
+		return asCourier
 	case e.alarming && quiet:
 		return hurriedRound
 	case e.alarming:
@@ -85,7 +85,7 @@ func (s *Sensor) pleaCarriers() int {
 
 func (s *Sensor) takeStep(now roster.Time, e *entry) {
 	next, need := e.steps[0], routing.Routine
-	if e.errand {
+	if e.asCourier {
 		need = routing.Urgent
 	} else if e.header.Attempt == 0 {
 		need = routing.Own
@@ -129,7 +129,7 @@ func (s *Sensor) plead(now roster.Time, e *entry, couriers int) {
 // relays that the last two did not use. An alarming reading and its couriers
 // keep to separate lanes from the start.
 func (s *Sensor) lane(e *entry) uint8 {
-	if e.errand {
+	if e.asCourier {
 		return routing.LaneOf(transceiver.OfSensor(s.id))
 	}
 	if e.header.Attempt < 2 && !e.alarming {

@@ -27,8 +27,8 @@ type Sensor struct {
 	router routing.Router
 	held   []record
 	gauge  gauge
-	// errands counts this period's turns as a courier.
-	errands int
+	// courierTurns counts this period's turns as a courier.
+	courierTurns int
 	// ownWindow is the window of the sensor's last digest.
 	ownWindow time.Duration
 
@@ -67,7 +67,7 @@ func (s *Sensor) Wake(now roster.Time) {
 		period := s.plan.LastDue(s.id, now)
 		s.await(period + 1)
 		s.takeReading(now, period)
-		s.errands = 0
+		s.courierTurns = 0
 		s.gauge.fade()
 	}
 	s.resend(now)

@@ -144,8 +144,8 @@ func (m *mole) ownReading(payload []byte) (report.Header, bool) {
 	return h, err == nil && h.Sensor == m.id && h.HasReading
 }
 
-// errand returns a report of the mole's own, without a reading.
-func (m *mole) errand(subregion int) report.Report {
+// courierReport returns a report of the mole's own, without a reading.
+func (m *mole) courierReport(subregion int) report.Report {
 	slot := roster.Slot{Sensor: m.id, Period: max(0, m.Plan.LastDue(m.id, m.now))}
 	return report.Report{Header: report.Header{Slot: slot, Subregion: subregion, X: uint8(m.draw()), Y: uint8(m.draw()), Attempt: uint8(m.draw())}}
 }
@@ -168,7 +168,7 @@ func (m *mole) flood() {
 	}
 	switch pick := m.draw() % 4; {
 	case pick == 0:
-		r := m.errand(p.Subregion)
+		r := m.courierReport(p.Subregion)
 		m.inject(r.Seal(m.Plan, m.own))
 	case pick == 1 && len(m.heard) > 0:
 		c := m.heard[int(m.draw()>>1)%len(m.heard)]

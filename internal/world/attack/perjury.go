@@ -40,7 +40,7 @@ func (m *mole) vouch(p *plot, own report.Claim) {
 			}
 		}
 	}
-	r := m.errand(own.Subregion)
+	r := m.courierReport(own.Subregion)
 	m.testify(&r, notes)
 }
 
@@ -65,7 +65,7 @@ func (m *mole) accuse(p *plot, own report.Claim) {
 			blame(f.Slot, 0)
 		}
 	}
-	r := m.errand(own.Subregion)
+	r := m.courierReport(own.Subregion)
 	r.Trail.Failed = slices.Repeat([]roster.SensorID{p.victim()}, 3)
 	m.testify(&r, notes)
 }

@@ -127,7 +127,7 @@ func (d *Detector) Report(now roster.Time, logger int, r *report.Report, witness
 	if r.HasReading {
 		d.takeReading(now, log, home, s, r)
 	} else {
-		d.takeErrand(now, r, witnessed)
+		d.takeCourierReport(now, r, witnessed)
 	}
 	if now.Sub(taken) < accountFor {
 		for _, claims := range [...][]report.Claim{witnessed, r.Earlier} {

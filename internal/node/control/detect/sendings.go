@@ -33,8 +33,8 @@ type account struct {
 	// changed says that the trial lags behind the above.
 	changed bool
 
-	// errands is a courier's. Notes cannot tell two of them apart.
-	errands []errand
+	// courierReports is a courier's. Notes cannot tell two of them apart.
+	courierReports []courierReport
 	// couriersLost counts the lost first sendings of a reading's couriers.
 	couriersLost int
 
@@ -131,7 +131,7 @@ func (d *Detector) note(now, taken roster.Time, author *report.Header, n report.
 		r.made = max(r.made, n.Attempt+1)
 	}
 	if author.Sensor == n.Sensor && n.Courier {
-		d.noteErrand(r, positionOf(author), n.Eighth)
+		d.noteCourierReport(r, positionOf(author), n.Eighth)
 	}
 	r.handoffs = append(r.handoffs, handoff{transceiver.OfSensor(author.Sensor), transceiver.OfSensor(n.To), n.ToPrimary, n.Attempt, positionOf(author), taken.Add(settle)})
 	r.changed = true
@@ -198,7 +198,7 @@ func (d *Detector) try(r *account) {
 			r.changed = true
 			continue
 		}
-		if h.attempt < r.made && len(r.errands) <= 1 {
+		if h.attempt < r.made && len(r.courierReports) <= 1 {
 			p := d.part(r, h)
 			r.trial.Parts = append(r.trial.Parts, p)
 			s.drops.stale = s.drops.stale || p.Failed

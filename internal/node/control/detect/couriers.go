@@ -9,16 +9,16 @@ import (
 	"example.com/levee/internal/proto/roster"
 )
 
-// errand is a courier's report of one alarming reading. Nobody owes it, so it is
+// courierReport is a courier's report of one alarming reading. Nobody owes it, so it is
 // known only once a sending arrives, or the courier's own note of it does.
-type errand struct {
+type courierReport struct {
 	about roster.Slot
 	first sending
 }
 
 const (
-	// maxErrands is as many as an honest sensor runs in a period.
-	maxErrands = 6
+	// maxCourierReports is as many as an honest sensor runs in a period.
+	maxCourierReports = 6
 	// lostTogether is how many losses of one reading and its couriers count in the
 	// census. They set out at one moment, so a dead end takes them all.
 	lostTogether = 3
@@ -26,37 +26,37 @@ const (
 	askedWithin = 2 * time.Second
 )
 
-// takeErrand takes a report without a reading, and the authentic records in it.
-func (d *Detector) takeErrand(now roster.Time, r *report.Report, witnessed []report.Claim) {
+// takeCourierReport takes a report without a reading, and the authentic records in it.
+func (d *Detector) takeCourierReport(now roster.Time, r *report.Report, witnessed []report.Claim) {
 	own := d.account(now, accountID{Slot: r.Slot, courier: true})
 	if own == nil {
 		return
 	}
-	if own.arrived == 0 && len(own.errands) > 0 {
+	if own.arrived == 0 && len(own.courierReports) > 0 {
 		// Its note came first, and its reading was only a guess.
-		first := own.errands[0].first
+		first := own.courierReports[0].first
 		d.subregion(int(first.from.subregion)).census.add(first, -1)
-		own.errands = nil
+		own.courierReports = nil
 	}
 	own.arrive(r.Attempt)
 	if len(witnessed) != 1 {
 		return
 	}
 	reading := d.claim(now, witnessed[0])
-	i := slices.IndexFunc(own.errands, func(e errand) bool { return e.about == witnessed[0].Slot })
+	i := slices.IndexFunc(own.courierReports, func(e courierReport) bool { return e.about == witnessed[0].Slot })
 	switch {
 	case i >= 0 && r.Attempt == 0:
-		first := &own.errands[i].first
+		first := &own.courierReports[i].first
 		d.learn(first, courier, first.from, true)
 	case i < 0 && reading != nil:
-		d.addErrand(own, reading, positionOf(&r.Header), r.Attempt > 0)
+		d.addCourierReport(own, reading, positionOf(&r.Header), r.Attempt > 0)
 	}
 }
 
-// noteErrand takes a courier's own note. If no sending has arrived, the errand
+// noteCourierReport takes a courier's own note. If no sending has arrived, the courier report
 // was for an alarming reading that was taken near there just before.
-func (d *Detector) noteErrand(own *account, from position, eighth uint8) {
-	if own.arrived != 0 || len(own.errands) > 0 {
+func (d *Detector) noteCourierReport(own *account, from position, eighth uint8) {
+	if own.arrived != 0 || len(own.courierReports) > 0 {
 		return
 	}
 	begins := d.plan.TimeOf(own.Slot).Add(d.plan.Period * time.Duration(eighth) / 8)
@@ -69,12 +69,12 @@ func (d *Detector) noteErrand(own *account, from position, eighth uint8) {
 		return origin != nil && math.Abs(origin.along()-from.along())*d.plan.Length < near
 	})
 	if i >= 0 {
-		d.addErrand(own, d.accounts[i], from, true)
+		d.addCourierReport(own, d.accounts[i], from, true)
 	}
 }
 
-func (d *Detector) addErrand(own, reading *account, from position, lost bool) {
-	if len(own.errands) == maxErrands || !d.owned.Contains(int(from.subregion)) {
+func (d *Detector) addCourierReport(own, reading *account, from position, lost bool) {
+	if len(own.courierReports) == maxCourierReports || !d.owned.Contains(int(from.subregion)) {
 		return
 	}
 	home, s := d.subregion(int(from.subregion)), d.sensors[own.Sensor]
@@ -88,7 +88,7 @@ func (d *Detector) addErrand(own, reading *account, from position, lost bool) {
 		reading.couriersLost++
 	}
 	home.census.add(first, 1)
-	own.errands = append(own.errands, errand{reading.Slot, first})
+	own.courierReports = append(own.courierReports, courierReport{reading.Slot, first})
 	if own.home == nil {
 		own.home, own.at, own.origin = home, reading.at, from
 	}
