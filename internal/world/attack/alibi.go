@@ -9,7 +9,7 @@ import (
 )
 
 // alibi drops a report behind the honest sensor's back. That sensor picks a next
-// hop as usual and is told that the hop took it, so the mole's notes are just
+// hop as usual and is told that the hop took it, so the captured sensor's notes are just
 // what an honest relay's would be, and point at an innocent neighbour.
 type alibi struct {
 	// doomed is the latest reports to drop, by routing.Identify.

@@ -17,49 +17,49 @@ const (
 	shift, captureFor = 2 * time.Minute, time.Hour
 )
 
-// recruits is whom a plot captures.
+// recruits is whom an attack captures.
 type recruits struct {
-	// moles is in order of capture, and then the best placed first.
-	moles    []roster.SensorID
-	captured map[roster.SensorID]roster.Time
+	// capturedSensors is in order of capture, and then the best placed first.
+	capturedSensors []roster.SensorID
+	captured        map[roster.SensorID]roster.Time
 }
 
-// crew is the moles that work one shift.
+// crew is the captured sensors that work one shift.
 type crew struct {
-	from  roster.Time
-	moles []roster.SensorID
+	from            roster.Time
+	capturedSensors []roster.SensorID
 }
 
-func (p *plot) roves() bool { return p.Kind == MaskAndLie || p.Kind == MaskQuietly }
+func (p *activeAttack) roves() bool { return p.Kind == MaskAndLie || p.Kind == MaskQuietly }
 
-func (p *plot) moles() []roster.SensorID { return p.recruits().moles }
+func (p *activeAttack) capturedSensors() []roster.SensorID { return p.recruits().capturedSensors }
 
-// capturedAt returns when a node of the plot is captured.
-func (p *plot) capturedAt(id roster.SensorID) roster.Time { return p.recruits().captured[id] }
+// capturedAt returns when a node of the attack is captured.
+func (p *activeAttack) capturedAt(id roster.SensorID) roster.Time { return p.recruits().captured[id] }
 
-func (p *plot) capturedBy(t roster.Time) []roster.SensorID {
-	return slices.DeleteFunc(slices.Clone(p.moles()), func(id roster.SensorID) bool { return p.capturedAt(id) > t })
+func (p *activeAttack) capturedBy(t roster.Time) []roster.SensorID {
+	return slices.DeleteFunc(slices.Clone(p.capturedSensors()), func(id roster.SensorID) bool { return p.capturedAt(id) > t })
 }
 
-// onDuty reports whether it is the mole's turn, if the moles take turns or rove.
-func (p *plot) onDuty(now roster.Time, id roster.SensorID) bool {
-	moles := p.moles()
+// onDuty reports whether it is the captured sensor's turn, if the captured sensors take turns or rove.
+func (p *activeAttack) onDuty(now roster.Time, id roster.SensorID) bool {
+	capturedSensors := p.capturedSensors()
 	switch {
 	case p.Kind == DropInTurns:
-		return moles[int(now.Sub(p.From)/cmp.Or(p.On, defaultTurn))%len(moles)] == id
+		return capturedSensors[int(now.Sub(p.From)/cmp.Or(p.On, defaultTurn))%len(capturedSensors)] == id
 	case !p.roves():
 		return true
 	}
 	from := p.From.Add(now.Sub(p.From).Truncate(shift))
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.crew.from != from || p.crew.moles == nil {
+	if p.crew.from != from || p.crew.capturedSensors == nil {
 		p.crew = crew{from, p.bestPlaced(p.capturedBy(from), from, shift)}
 	}
-	return slices.Contains(p.crew.moles, id)
+	return slices.Contains(p.crew.capturedSensors, id)
 }
 
-func (p *plot) recruit() recruits {
+func (p *activeAttack) recruit() recruits {
 	r := recruits{captured: map[roster.SensorID]roster.Time{}}
 	if p.OnStorage() {
 		return r
@@ -70,21 +70,21 @@ func (p *plot) recruit() recruits {
 	}
 	for t := p.From; t <= last; t = t.Add(shift) {
 		for _, id := range p.bestPlaced(p.members(), t, ahead) {
-			if !slices.Contains(r.moles, id) {
-				r.moles, r.captured[id] = append(r.moles, id), t
+			if !slices.Contains(r.capturedSensors, id) {
+				r.capturedSensors, r.captured[id] = append(r.capturedSensors, id), t
 			}
 		}
 	}
 	return r
 }
 
-func (p *plot) members() []roster.SensorID {
+func (p *activeAttack) members() []roster.SensorID {
 	plan := p.gang.Plan
 	return plan.Members(p.Subregion)[:plan.Sensors[p.Subregion]]
 }
 
 // bestPlaced picks the sensors that most of the subregion's reports will pass.
-func (p *plot) bestPlaced(among []roster.SensorID, from roster.Time, ahead time.Duration) []roster.SensorID {
+func (p *activeAttack) bestPlaced(among []roster.SensorID, from roster.Time, ahead time.Duration) []roster.SensorID {
 	plan := p.gang.Plan
 	ids := p.rank(among, from, ahead, func(id roster.SensorID, t roster.Time) float64 {
 		away := math.Abs(p.offset(id, t))
@@ -97,15 +97,15 @@ func (p *plot) bestPlaced(among []roster.SensorID, from roster.Time, ahead time.
 	return ids[:min(len(ids), p.Sensors)]
 }
 
-// pickVictim picks the pressure sensor that spends longest just behind a mole.
-func (p *plot) pickVictim() roster.SensorID {
+// pickVictim picks the pressure sensor that spends longest just behind a captured sensor.
+func (p *activeAttack) pickVictim() roster.SensorID {
 	plan := p.gang.Plan
 	return p.rank(p.members(), p.From, foresight, func(id roster.SensorID, t roster.Time) (behind float64) {
-		if plan.Kind(id) != roster.Pressure || slices.Contains(p.moles(), id) {
+		if plan.Kind(id) != roster.Pressure || slices.Contains(p.capturedSensors(), id) {
 			return 0
 		}
 		at := p.offset(id, t)
-		for _, mole := range p.moles() {
+		for _, mole := range p.capturedSensors() {
 			if m := p.offset(mole, t); at*m > 0 && math.Abs(at) > max(plan.Range, math.Abs(m)+plan.Range/2) && math.Abs(at-m) < plan.Range {
 				behind++
 			}
@@ -115,13 +115,13 @@ func (p *plot) pickVictim() roster.SensorID {
 }
 
 // offset returns how far along the levee a sensor is from the storage node.
-func (p *plot) offset(id roster.SensorID, t roster.Time) float64 {
+func (p *activeAttack) offset(id roster.SensorID, t roster.Time) float64 {
 	x, _ := p.gang.Plan.StorageAt(p.Subregion)
 	return p.gang.Locate(id, t).X - x
 }
 
 // rank orders sensors by their worth over the time ahead, highest first.
-func (p *plot) rank(ids []roster.SensorID, from roster.Time, ahead time.Duration, worth func(roster.SensorID, roster.Time) float64) []roster.SensorID {
+func (p *activeAttack) rank(ids []roster.SensorID, from roster.Time, ahead time.Duration, worth func(roster.SensorID, roster.Time) float64) []roster.SensorID {
 	total := make(map[roster.SensorID]float64, len(ids))
 	for _, id := range ids {
 		for t := from; t <= min(p.Until, from.Add(ahead)); t = t.Add(p.gang.Plan.Period) {

@@ -9,7 +9,7 @@ import (
 	"example.com/levee/internal/proto/signedlog"
 )
 
-// fork is a second history of a turncoat's own log, with some reports cut out.
+// fork is a second history of a captured storage node's own log, with some reports cut out.
 // The honest node inside keeps the first, and never learns of the second: the
 // fork translates every position that passes. Batches keep their numbers.
 //
@@ -17,7 +17,7 @@ import (
 // attackers that refuse reports show it to everyone, which is how they refuse
 // those that the honest node adopts from its neighbours.
 type fork struct {
-	t   *turncoat
+	t   *capturedStorage
 	log signedlog.Log
 	// everyone says that storage nodes see the second history too.
 	everyone bool
@@ -38,10 +38,10 @@ type twin struct {
 	cut []int
 }
 
-func newFork(t *turncoat) fork {
+func newFork(t *capturedStorage) fork {
 	return fork{
 		t: t, log: signedlog.Log{Subregion: t.index},
-		everyone: !slices.ContainsFunc(t.plots, func(p *plot) bool { return p.Kind == RewriteLog }),
+		everyone: !slices.ContainsFunc(t.attacks, func(p *activeAttack) bool { return p.Kind == RewriteLog }),
 		twins:    map[signedlog.Hash]twin{}, firsts: map[signedlog.Hash]signedlog.Hash{},
 		cut: map[report.ID]bool{}, cutRows: map[signedlog.Row]bool{},
 	}

@@ -36,14 +36,14 @@ type World struct {
 // different goroutines.
 type Gang struct {
 	World
-	plots []*plot
+	attacks []*activeAttack
 }
 
 // New prepares the attacks.
 func New(w World) *Gang {
 	g := &Gang{World: w}
 	for i, a := range w.Attacks {
-		g.plots = append(g.plots, newPlot(g, a, chance.From(w.Seed, "attack").With(uint64(i))))
+		g.attacks = append(g.attacks, newActiveAttack(g, a, chance.From(w.Seed, "attack").With(uint64(i))))
 	}
 	return g
 }
@@ -51,8 +51,8 @@ func New(w World) *Gang {
 // Captured returns every sensor that is ever captured, in order.
 func (g *Gang) Captured() []roster.SensorID {
 	var ids []roster.SensorID
-	for _, p := range g.plots {
-		ids = append(ids, p.moles()...)
+	for _, p := range g.attacks {
+		ids = append(ids, p.capturedSensors()...)
 	}
 	slices.Sort(ids)
 	return slices.Compact(ids)
@@ -64,30 +64,30 @@ func (g *Gang) record(e truth.Event) {
 	}
 }
 
-// captive is what captured sensors and storage nodes have in common.
-type captive struct {
+// capturedNode is what captured sensors and storage nodes have in common.
+type capturedNode struct {
 	// seat is a storage node's own subregion, which need not be the one that it attacks.
 	seat *int
 	*Gang
-	name  string
-	plots []*plot
+	name    string
+	attacks []*activeAttack
 	// now is the time of the call in progress.
 	now roster.Time
-	// capturedAt says when a plot takes the node. begun counts the plots, in that
+	// capturedAt says when an attack takes the node. begun counts the attacks, in that
 	// order, whose capture is recorded.
-	capturedAt func(*plot) roster.Time
+	capturedAt func(*activeAttack) roster.Time
 	begun      int
 }
 
-func newCaptive(g *Gang, name string, plots []*plot, capturedAt func(*plot) roster.Time) captive {
-	slices.SortStableFunc(plots, func(a, b *plot) int { return cmp.Compare(capturedAt(a), capturedAt(b)) })
-	return captive{Gang: g, name: name, plots: plots, capturedAt: capturedAt}
+func newCapturedNode(g *Gang, name string, attacks []*activeAttack, capturedAt func(*activeAttack) roster.Time) capturedNode {
+	slices.SortStableFunc(attacks, func(a, b *activeAttack) int { return cmp.Compare(capturedAt(a), capturedAt(b)) })
+	return capturedNode{Gang: g, name: name, attacks: attacks, capturedAt: capturedAt}
 }
 
 // advance must begin every call from the host.
-func (c *captive) advance(now roster.Time) {
+func (c *capturedNode) advance(now roster.Time) {
 	for c.now = now; c.nextCapture() <= now; c.begun++ {
-		p := c.plots[c.begun]
+		p := c.attacks[c.begun]
 		e := truth.Event{Event: truth.Captured, Who: c.name, Subregion: *cmp.Or(c.seat, &p.Subregion), At: c.capturedAt(p).Stamp()}
 		if p.Until != roster.Never {
 			e.Until = p.Until.Stamp()
@@ -96,16 +96,16 @@ func (c *captive) advance(now roster.Time) {
 	}
 }
 
-func (c *captive) nextCapture() roster.Time {
-	if c.begun == len(c.plots) {
+func (c *capturedNode) nextCapture() roster.Time {
+	if c.begun == len(c.attacks) {
 		return roster.Never
 	}
-	return c.capturedAt(c.plots[c.begun])
+	return c.capturedAt(c.attacks[c.begun])
 }
 
-// doing returns the plot of one of these kinds that is at work now, or nil.
-func (c *captive) doing(kinds ...Kind) *plot {
-	for _, p := range c.plots {
+// doing returns the attack of one of these kinds that is at work now, or nil.
+func (c *capturedNode) doing(kinds ...Kind) *activeAttack {
+	for _, p := range c.attacks {
 		if slices.Contains(kinds, p.Kind) && p.active(c.now) {
 			return p
 		}
@@ -113,6 +113,6 @@ func (c *captive) doing(kinds ...Kind) *plot {
 	return nil
 }
 
-func (c *captive) attacked(s roster.Slot) {
+func (c *capturedNode) attacked(s roster.Slot) {
 	c.record(truth.Event{Event: truth.Attacked, Sensor: int(s.Sensor), Time: c.Plan.TimeOf(s).Stamp(), At: c.now.Stamp(), By: c.name})
 }

@@ -26,7 +26,7 @@ const (
 
 // overhear takes a neighbour's digest before the honest sensor does, and
 // reports whether it changed the beacon.
-func (m *mole) overhear(b *routing.Beacon) (changed bool) {
+func (m *capturedSensor) overhear(b *routing.Beacon) (changed bool) {
 	c := b.Digest.Claim
 	m.heard = append(m.heard[max(0, len(m.heard)+1-maxHeard):], overheard{c, b.Fix.X})
 	alarming := alarmingClaim(m.Plan, c)
@@ -59,22 +59,22 @@ func (m *mole) overhear(b *routing.Beacon) (changed bool) {
 
 // opposite returns a harmless value for an alarming claim, and an alarming one
 // for any other if the sensor's kind has a high limit.
-func (m *mole) opposite(c report.Claim) roster.Value {
+func (m *capturedSensor) opposite(c report.Claim) roster.Value {
 	if alarmingClaim(m.Plan, c) {
 		return harmless(m.Plan, c.Sensor)
 	}
 	return min(m.Plan.Scale(c.Sensor).Normal.Max, roster.ValueOf(89)) + roster.ValueOf(10)
 }
 
-// seal makes a report under the mole's own key, whoever it claims to be from.
-func (m *mole) seal(slot roster.Slot, subregion int, v roster.Value) []byte {
+// seal makes a report under the captured sensor's own key, whoever it claims to be from.
+func (m *capturedSensor) seal(slot roster.Slot, subregion int, v roster.Value) []byte {
 	r := report.Report{Header: report.Header{Slot: slot, Subregion: subregion, X: 128, Y: 128, HasReading: true, Value: v}}
 	return r.Seal(m.Plan, m.own)
 }
 
 // announce takes a beacon from the honest sensor before it goes out, and
 // reports whether it changed it. Lies that are told once a period start here.
-func (m *mole) announce(b *routing.Beacon, to transceiver.Addr) (changed bool) {
+func (m *capturedSensor) announce(b *routing.Beacon, to transceiver.Addr) (changed bool) {
 	if p := m.doing(AttractRoutes); p != nil {
 		m.lure(p, b)
 		changed = true
@@ -115,8 +115,8 @@ func (m *mole) announce(b *routing.Beacon, to transceiver.Addr) (changed bool) {
 	return changed
 }
 
-// secondVersion vouches for another value of one of the mole's own readings.
-func (m *mole) secondVersion(c report.Claim) (report.Digest, roster.Value) {
+// secondVersion vouches for another value of one of the captured sensor's own readings.
+func (m *capturedSensor) secondVersion(c report.Claim) (report.Digest, roster.Value) {
 	v := m.opposite(c)
 	c.Band = m.Plan.Scale(m.id).Band(v)
 	m.record(truth.Event{
@@ -126,16 +126,16 @@ func (m *mole) secondVersion(c report.Claim) (report.Digest, roster.Value) {
 	return c.Digest(m.own), v
 }
 
-// keepsToItself reports whether the payload starts a report of the mole's own
+// keepsToItself reports whether the payload starts a report of the captured sensor's own
 // that DigestOnly withholds.
-func (m *mole) keepsToItself(payload []byte) bool {
+func (m *capturedSensor) keepsToItself(payload []byte) bool {
 	p := m.doing(DigestOnly)
 	h, own := m.ownReading(payload)
 	return p != nil && own && p.wants(h.Slot)
 }
 
-// ownReading returns the header of the report that the payload starts, if that has a reading of the mole's own.
-func (m *mole) ownReading(payload []byte) (report.Header, bool) {
+// ownReading returns the header of the report that the payload starts, if that has a reading of the captured sensor's own.
+func (m *capturedSensor) ownReading(payload []byte) (report.Header, bool) {
 	start, ok := routing.ReportStart(payload)
 	if !ok {
 		return report.Header{}, false
@@ -144,21 +144,21 @@ func (m *mole) ownReading(payload []byte) (report.Header, bool) {
 	return h, err == nil && h.Sensor == m.id && h.HasReading
 }
 
-// courierReport returns a report of the mole's own, without a reading.
-func (m *mole) courierReport(subregion int) report.Report {
+// courierReport returns a report of the captured sensor's own, without a reading.
+func (m *capturedSensor) courierReport(subregion int) report.Report {
 	slot := roster.Slot{Sensor: m.id, Period: max(0, m.Plan.LastDue(m.id, m.now))}
 	return report.Report{Header: report.Header{Slot: slot, Subregion: subregion, X: uint8(m.draw()), Y: uint8(m.draw()), Attempt: uint8(m.draw())}}
 }
 
 // flood sends the next burst if one is due: an authentic report, a spoofed
 // one, a solicitation or noise.
-func (m *mole) flood() {
-	i := slices.IndexFunc(m.plots, func(p *plot) bool { return p.Kind == Flood && p.From <= m.now && m.now < p.Until })
+func (m *capturedSensor) flood() {
+	i := slices.IndexFunc(m.attacks, func(p *activeAttack) bool { return p.Kind == Flood && p.From <= m.now && m.now < p.Until })
 	if i < 0 {
 		m.floodDue = roster.Never
 		return
 	}
-	p := m.plots[i]
+	p := m.attacks[i]
 	if m.floodDue != roster.Never && m.now < m.floodDue {
 		return
 	}

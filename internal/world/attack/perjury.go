@@ -16,7 +16,7 @@ type followed struct {
 	lost bool
 }
 
-func (m *mole) follow(slot roster.Slot, plea bool) {
+func (m *capturedSensor) follow(slot roster.Slot, plea bool) {
 	if i := slices.IndexFunc(m.followed, func(f followed) bool { return f.Slot == slot }); i >= 0 {
 		m.followed[i].lost = m.followed[i].lost || plea
 	} else if len(m.followed) < maxHeard {
@@ -24,17 +24,17 @@ func (m *mole) follow(slot roster.Slot, plea bool) {
 	}
 }
 
-func (m *mole) testify(r *report.Report, notes []report.Note) {
+func (m *capturedSensor) testify(r *report.Report, notes []report.Note) {
 	notes = slices.DeleteFunc(notes, func(n report.Note) bool { return !n.Fits(r.Period) })
 	r.Trail.Notes, m.followed = notes[:min(len(notes), report.MaxNotes)], nil
 	m.inject(r.Seal(m.Plan, m.own))
 }
 
-// vouch credits the other moles with readings that arrived.
-func (m *mole) vouch(p *plot, own report.Claim) {
+// vouch credits the other captured sensors with readings that arrived.
+func (m *capturedSensor) vouch(p *activeAttack, own report.Claim) {
 	var notes []report.Note
 	for _, f := range m.followed {
-		for _, accomplice := range p.moles() {
+		for _, accomplice := range p.capturedSensors() {
 			if !f.lost && accomplice != m.id {
 				notes = append(notes, report.Note{Slot: f.Slot, To: accomplice})
 			}
@@ -44,11 +44,11 @@ func (m *mole) vouch(p *plot, own report.Claim) {
 	m.testify(&r, notes)
 }
 
-// accuse blames the honest sensor that all the moles have agreed on, or every
+// accuse blames the honest sensor that all the captured sensors have agreed on, or every
 // fourth period the storage node. It names sendings that are sure to be in no
 // log: copies of its own alarming reading with bad tags, which honest relays
 // note as well, and neighbours' sendings that were lost.
-func (m *mole) accuse(p *plot, own report.Claim) {
+func (m *capturedSensor) accuse(p *activeAttack, own report.Claim) {
 	var notes []report.Note
 	blame := func(slot roster.Slot, attempt uint8) {
 		notes = append(notes, report.Note{Slot: slot, Attempt: attempt, To: p.victim(), ToPrimary: own.Period%4 == 0})

@@ -39,7 +39,7 @@ const (
 )
 
 // survey looks at the true values of a period that has begun.
-func (c *cover) survey(p *plot, period roster.Period) {
+func (c *cover) survey(p *activeAttack, period roster.Period) {
 	if period < c.period {
 		return
 	}
@@ -58,7 +58,7 @@ func (c *cover) survey(p *plot, period roster.Period) {
 	}.Tolerated()
 	c.period, c.worth, c.worst = period+1, tolerated*float64(len(alarming))/ordinary, 0
 	c.earn((tolerated - 1) * natural * float64(len(alarming)))
-	// Not every reading passes a mole, so it marks twice what it can afford.
+	// Not every reading passes a captured sensor, so it marks twice what it can afford.
 	slices.Sort(alarming)
 	if afford := 2 + int(2*(c.credit+c.worth*(feigned+packetsPerReading*p.Budget)*ordinary)); afford < len(alarming) {
 		c.worst = alarming[len(alarming)-afford]
@@ -69,7 +69,7 @@ func (c *cover) survey(p *plot, period roster.Period) {
 func (c *cover) earn(credit float64) { c.credit = min(maxCredit, c.credit+credit) }
 
 // marks reports whether an alarming reading is a victim, or is about to be.
-func (c *cover) marks(p *plot, s roster.Slot) bool {
+func (c *cover) marks(p *activeAttack, s roster.Slot) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.survey(p, s.Period)
@@ -77,8 +77,8 @@ func (c *cover) marks(p *plot, s roster.Slot) bool {
 	return slices.Contains(c.victims, s) || c.credit >= 1 && v >= c.worst
 }
 
-// target is mole.target for MaskQuietly.
-func (c *cover) target(p *plot, r *report.Report) (reserve float64, wanted bool) {
+// target is captured sensor.target for MaskQuietly.
+func (c *cover) target(p *activeAttack, r *report.Report) (reserve float64, wanted bool) {
 	plan := p.gang.Plan
 	switch {
 	case r.Alarming(plan):
@@ -95,7 +95,7 @@ func (c *cover) target(p *plot, r *report.Report) (reserve float64, wanted bool)
 }
 
 // dropped keeps the account.
-func (c *cover) dropped(p *plot, r *report.Report) {
+func (c *cover) dropped(p *activeAttack, r *report.Report) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.survey(p, r.Period)
@@ -110,12 +110,12 @@ func (c *cover) dropped(p *plot, r *report.Report) {
 	}
 }
 
-// feignEvery is how often a mole can skip a first sending of its own before the
+// feignEvery is how often a captured sensor can skip a first sending of its own before the
 // detector stops counting it, in periods.
 const feignEvery = 8
 
-// feigns reports whether the frame is one that the mole is to lose, for cover that costs no budget.
-func (m *mole) feigns(f transceiver.Frame) bool {
+// feigns reports whether the frame is one that the captured sensor is to lose, for cover that costs no budget.
+func (m *capturedSensor) feigns(f transceiver.Frame) bool {
 	p := m.doing(MaskQuietly)
 	h, own := m.ownReading(f.Payload)
 	if p == nil || !own || p.capturedAt(m.id) > m.now || h.Attempt > 0 || h.Alarming(m.Plan) || (int(h.Period)+int(m.id))%feignEvery != 0 {

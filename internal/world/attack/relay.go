@@ -11,17 +11,17 @@ import (
 	"example.com/levee/internal/proto/transceiver"
 )
 
-// badSpell is how long after a failed frame a mole takes its link to be bad.
+// badSpell is how long after a failed frame a captured sensor takes its link to be bad.
 const badSpell = 10 * time.Second
 
-// passes decides the fate of a report that the mole was asked to relay, and
+// passes decides the fate of a report that the captured sensor was asked to relay, and
 // may change it. Its radio has already acknowledged the frames.
-func (m *mole) passes(from transceiver.Addr, parcel *routing.Parcel) bool {
+func (m *capturedSensor) passes(from transceiver.Addr, parcel *routing.Parcel) bool {
 	r, err := report.Parse(m.Plan, parcel.Sealed)
 	if err != nil {
 		return true
 	}
-	for _, p := range m.plots {
+	for _, p := range m.attacks {
 		if !p.active(m.now) || r.Subregion != p.Subregion || !p.wants(r.Slot) || !p.onDuty(m.now, m.id) {
 			continue
 		}
@@ -50,9 +50,9 @@ func (m *mole) passes(from transceiver.Addr, parcel *routing.Parcel) bool {
 	return true
 }
 
-// target reports whether the plot is after this report, and what share of its
+// target reports whether the attack is after this report, and what share of its
 // savings it would rather keep for a better one.
-func (m *mole) target(p *plot, r *report.Report) (reserve float64, wanted bool) {
+func (m *capturedSensor) target(p *activeAttack, r *report.Report) (reserve float64, wanted bool) {
 	alarming := r.Alarming(m.Plan)
 	switch p.Kind {
 	case MaskQuietly:
@@ -89,7 +89,7 @@ func harmless(plan *roster.Plan, id roster.SensorID) roster.Value {
 }
 
 // tamper calms the reading and strips the witness records, under the old tag.
-func (m *mole) tamper(r *report.Report, sealed []byte) []byte {
+func (m *capturedSensor) tamper(r *report.Report, sealed []byte) []byte {
 	r.Value, r.Earlier, r.Block = harmless(m.Plan, r.Sensor), nil, report.Block{}
 	altered := r.Seal(m.Plan, m.own)
 	copy(altered[len(altered)-keys.TagSize:], sealed[len(sealed)-keys.TagSize:])
@@ -98,7 +98,7 @@ func (m *mole) tamper(r *report.Report, sealed []byte) []byte {
 
 // forgeReceipts guesses at a receipt and a custody note. They satisfy the
 // relays on the way back, which cannot check them.
-func (m *mole) forgeReceipts(to transceiver.Addr, id report.ID) {
+func (m *capturedSensor) forgeReceipts(to transceiver.Addr, id report.ID) {
 	m.send(to, routing.Receipts{Stubs: []routing.Stub{
 		{Ref: routing.RefOf(id), Tag: id.Share(m.own)},
 		{Ref: routing.RefOf(id), Tag: keys.Tag(m.draw()), Custody: true},
@@ -107,7 +107,7 @@ func (m *mole) forgeReceipts(to transceiver.Addr, id report.ID) {
 
 // lure moves a beacon's sender towards storage, by enough to beat its honest
 // neighbours and not so far that it seems out of their range.
-func (m *mole) lure(p *plot, b *routing.Beacon) {
+func (m *capturedSensor) lure(p *activeAttack, b *routing.Beacon) {
 	x, y := m.Plan.StorageAt(p.Subregion)
 	gain := max(0, min(0.4*m.Plan.Range, math.Abs(x-b.Fix.X)-0.7*m.Plan.Range))
 	b.Fix.X += math.Copysign(gain, x-b.Fix.X)

@@ -12,13 +12,13 @@ import (
 // forgedValue is 123.4: alarming enough to start an evacuation.
 const forgedValue roster.Value = 1234
 
-// hides reports whether the row is one that the plot wants nobody to see.
-func (t *turncoat) hides(p *plot, r signedlog.Row) bool {
+// hides reports whether the row is one that the attack wants nobody to see.
+func (t *capturedStorage) hides(p *activeAttack, r signedlog.Row) bool {
 	return !t.Plan.Scale(r.Sensor).Normal.Contains(r.Value) && t.Plan.TimeOf(r.Slot) >= p.From && p.wants(r.Slot)
 }
 
 // falsify rewrites the honest node's statement and signs it again.
-func (t *turncoat) falsify(a *message.Answer) *message.Answer {
+func (t *capturedStorage) falsify(a *message.Answer) *message.Answer {
 	s, err := signedlog.OpenStatement(a.Statement, t.public)
 	if err != nil {
 		return a
@@ -35,7 +35,7 @@ func (t *turncoat) falsify(a *message.Answer) *message.Answer {
 	return &message.Answer{ID: a.ID, Statement: s.Sign(t.own.Signer)}
 }
 
-func (t *turncoat) falseRows(p *plot, rows signedlog.Rows, q *signedlog.Inquiry) signedlog.Rows {
+func (t *capturedStorage) falseRows(p *activeAttack, rows signedlog.Rows, q *signedlog.Inquiry) signedlog.Rows {
 	if p.Kind == ForgeRows {
 		return t.forge(rows, q)
 	}
@@ -71,7 +71,7 @@ func (t *turncoat) falseRows(p *plot, rows signedlog.Rows, q *signedlog.Inquiry)
 }
 
 // forge adds a row that the inquiry wants and that is in no log.
-func (t *turncoat) forge(rows signedlog.Rows, q *signedlog.Inquiry) signedlog.Rows {
+func (t *capturedStorage) forge(rows signedlog.Rows, q *signedlog.Inquiry) signedlog.Rows {
 	slots := slices.Clone(q.Slots)
 	for _, id := range t.Plan.Members(q.Subregion) {
 		if period := t.Plan.LastDue(id, min(q.To, t.now)); period >= 0 {
@@ -90,7 +90,7 @@ func (t *turncoat) forge(rows signedlog.Rows, q *signedlog.Inquiry) signedlog.Ro
 // slander falsifies what the node says about its neighbours' logs: receipt
 // shares that are noise, batches that it signed itself, and positions that
 // their writers never reached.
-func (t *turncoat) slander(m *message.Message) *message.Message {
+func (t *capturedStorage) slander(m *message.Message) *message.Message {
 	overstate := func(holdings []message.Holding) []message.Holding {
 		holdings = slices.Clone(holdings)
 		for i := range holdings {

@@ -24,9 +24,9 @@ type Outlets struct {
 	Air func(now roster.Time, receipts []report.Receipt)
 }
 
-// turncoat is a captured storage node. It stands on both sides of the honest one.
-type turncoat struct {
-	captive
+// capturedStorage is a captured storage node. It stands on both sides of the honest one.
+type capturedStorage struct {
+	capturedNode
 	index   int
 	own     keys.Storage
 	public  *keys.Public
@@ -44,17 +44,17 @@ type turncoat struct {
 // Storage opens a storage node with the given function, and wraps it if it is ever captured.
 // Whoever captured it before its keys were issued does not have them.
 func (g *Gang) Storage(index int, own keys.Storage, issued roster.Time, outlets Outlets, open func(Outlets) (Node, error)) (Node, error) {
-	var plots []*plot
-	for _, p := range g.plots {
+	var attacks []*activeAttack
+	for _, p := range g.attacks {
 		if p.OnStorage() && p.From >= issued && (p.Subregion == index || p.Kind == Collude && slices.Contains(g.Plan.Backups(p.Subregion), index)) {
-			plots = append(plots, p)
+			attacks = append(attacks, p)
 		}
 	}
-	if len(plots) == 0 {
+	if len(attacks) == 0 {
 		return open(outlets)
 	}
-	t := &turncoat{
-		captive: newCaptive(g, fmt.Sprintf("storage %d", index), plots, func(p *plot) roster.Time { return p.From }), index: index, own: own, ring: own.Ring(), outlets: outlets,
+	t := &capturedStorage{
+		capturedNode: newCapturedNode(g, fmt.Sprintf("storage %d", index), attacks, func(p *activeAttack) roster.Time { return p.From }), index: index, own: own, ring: own.Ring(), outlets: outlets,
 		public: &keys.Public{Storage: map[int]ed25519.PublicKey{index: ed25519.PublicKey(own.Signer[ed25519.SeedSize:])}},
 		told:   map[roster.Period][]roster.SensorID{},
 	}
@@ -67,29 +67,29 @@ func (g *Gang) Storage(index int, own keys.Storage, issued roster.Time, outlets 
 	return t, nil
 }
 
-func (t *turncoat) Due() roster.Time { return min(t.inner.Due(), t.nextCapture(), t.swampDue()) }
+func (t *capturedStorage) Due() roster.Time { return min(t.inner.Due(), t.nextCapture(), t.swampDue()) }
 
-func (t *turncoat) Tick(now roster.Time) {
+func (t *capturedStorage) Tick(now roster.Time) {
 	t.advance(now)
 	t.flood()
 	t.inner.Tick(now)
 }
 
-func (t *turncoat) Synced(now roster.Time, ticket uint64) {
+func (t *capturedStorage) Synced(now roster.Time, ticket uint64) {
 	t.advance(now)
 	t.inner.Synced(now, ticket)
 }
 
 // attackedOnce records the first attack on a slot that may be asked for again and again.
-func (t *turncoat) attackedOnce(s roster.Slot) {
+func (t *capturedStorage) attackedOnce(s roster.Slot) {
 	if !slices.Contains(t.told[s.Period], s.Sensor) {
 		t.told[s.Period] = append(t.told[s.Period], s.Sensor)
 		t.attacked(s)
 	}
 }
 
-// refusal returns the plot that keeps a report out of the log, if any.
-func (t *turncoat) refusal(sealed []byte) (*plot, *report.Report) {
+// refusal returns the attack that keeps a report out of the log, if any.
+func (t *capturedStorage) refusal(sealed []byte) (*activeAttack, *report.Report) {
 	p := t.doing(DropBeforeAck, DropWithWitnesses, AckUnreplicated, StallChallenges, Collude)
 	if p == nil {
 		return nil, nil
@@ -102,7 +102,7 @@ func (t *turncoat) refusal(sealed []byte) (*plot, *report.Report) {
 	return p, r
 }
 
-func (t *turncoat) Hear(now roster.Time, sealed []byte) {
+func (t *capturedStorage) Hear(now roster.Time, sealed []byte) {
 	t.advance(now)
 	p, r := t.refusal(sealed)
 	if p == nil {
@@ -129,7 +129,7 @@ func (t *turncoat) Hear(now roster.Time, sealed []byte) {
 }
 
 // pad logs false reports beside a real one.
-func (t *turncoat) pad(sealed []byte) {
+func (t *capturedStorage) pad(sealed []byte) {
 	p := t.doing(ForgeRows, AlterRows, ReplayRows)
 	if p == nil {
 		return
@@ -158,7 +158,7 @@ func (t *turncoat) pad(sealed []byte) {
 	t.inner.Hear(t.now, r.Seal(t.Plan, t.ring.For(r.Sensor)))
 }
 
-func (t *turncoat) Receive(now roster.Time, from message.Addr, m *message.Message) {
+func (t *capturedStorage) Receive(now roster.Time, from message.Addr, m *message.Message) {
 	t.advance(now)
 	switch {
 	case len(m.Receipts) == 2 && m.Receipts[0] == report.Receipt{}:
@@ -173,7 +173,7 @@ func (t *turncoat) Receive(now roster.Time, from message.Addr, m *message.Messag
 }
 
 // forBackup reports whether the message asks something of the node as a backup.
-func (t *turncoat) forBackup(m *message.Message) bool {
+func (t *capturedStorage) forBackup(m *message.Message) bool {
 	return m.Push != nil && m.Push.Log.Subregion != t.index ||
 		m.Batches != nil && m.Batches.Fetch.Log.Subregion != t.index ||
 		m.Fetch != nil && m.Fetch.Log.Subregion != t.index ||
@@ -181,7 +181,7 @@ func (t *turncoat) forBackup(m *message.Message) bool {
 }
 
 // Send implements message.Sender for the honest node.
-func (t *turncoat) Send(to message.Addr, m *message.Message) {
+func (t *capturedStorage) Send(to message.Addr, m *message.Message) {
 	m = t.fork.outward(to, m)
 	switch {
 	case m.Answer != nil && m.Answer.Statement != nil:
@@ -199,13 +199,13 @@ func (t *turncoat) Send(to message.Addr, m *message.Message) {
 	}
 }
 
-func (t *turncoat) air(now roster.Time, receipts []report.Receipt) {
+func (t *capturedStorage) air(now roster.Time, receipts []report.Receipt) {
 	t.outlets.Air(now, t.fork.earned(receipts))
 }
 
 // censor keeps batches with alarming readings out of the control center's
 // feed. It cannot edit them without signing two histories.
-func (t *turncoat) censor(m *message.Message) *message.Message {
+func (t *capturedStorage) censor(m *message.Message) *message.Message {
 	p := t.doing(Hide)
 	telling := func(b *signedlog.Batch) bool {
 		return b.Log == signedlog.Log{Subregion: t.index} && slices.ContainsFunc(b.Entries, func(sealed []byte) bool {

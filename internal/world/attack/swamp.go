@@ -20,14 +20,14 @@ const (
 	junkChain = 8
 )
 
-// swamp is a turncoat's flood of its backups and the control center.
+// swamp is a captured storage node's flood of its backups and the control center.
 type swamp struct {
 	due roster.Time
 	// last is the latest batch of junk.
 	last signedlog.Head
 }
 
-func (t *turncoat) swampDue() roster.Time {
+func (t *capturedStorage) swampDue() roster.Time {
 	if t.doing(Swamp) == nil {
 		return roster.Never
 	}
@@ -36,7 +36,7 @@ func (t *turncoat) swampDue() roster.Time {
 
 // flood sends signed batches of reports forged in the names of the neighbours'
 // sensors, which they must adopt, and repeats requests that cost them a sync or a read.
-func (t *turncoat) flood() {
+func (t *capturedStorage) flood() {
 	p := t.doing(Swamp)
 	if p == nil || t.now < t.swamp.due {
 		return

@@ -20,8 +20,8 @@ const (
 	savings = 2 * time.Minute
 )
 
-// plot is one Attack in progress: what its captured nodes share.
-type plot struct {
+// activeAttack is one Attack in progress: what its captured nodes share.
+type activeAttack struct {
 	Attack
 	gang     *Gang
 	luck     chance.Draw
@@ -38,26 +38,26 @@ type plot struct {
 	topped    roster.Time
 }
 
-func newPlot(g *Gang, a Attack, luck chance.Draw) *plot {
+func newActiveAttack(g *Gang, a Attack, luck chance.Draw) *activeAttack {
 	a.Sensors, a.Budget, a.Share = cmp.Or(a.Sensors, defaultSensors), cmp.Or(a.Budget, defaultBudget), cmp.Or(a.Share, 1)
-	p := &plot{Attack: a, gang: g, luck: luck, topped: a.From.Add(-g.Plan.Period)}
+	p := &activeAttack{Attack: a, gang: g, luck: luck, topped: a.From.Add(-g.Plan.Period)}
 	p.recruits, p.victim = sync.OnceValue(p.recruit), sync.OnceValue(p.pickVictim)
 	return p
 }
 
-func (p *plot) active(now roster.Time) bool {
+func (p *activeAttack) active(now roster.Time) bool {
 	return p.From <= now && now < p.Until && (p.Off == 0 || now.Sub(p.From)%(p.On+p.Off) < p.On)
 }
 
 // wants reports whether the slot is among the attacker's Share. Every captured
 // node gives the same answer, for every copy.
-func (p *plot) wants(s roster.Slot) bool {
+func (p *activeAttack) wants(s roster.Slot) bool {
 	return p.luck.With(uint64(s.Sensor)).With(uint64(s.Period)).Unit() < p.Share
 }
 
 // spend takes one drop from the budget, provided that this leaves the given
 // share of full savings for drops that matter more.
-func (p *plot) spend(now roster.Time, reserve float64) bool {
+func (p *activeAttack) spend(now roster.Time, reserve float64) bool {
 	plan := p.gang.Plan
 	perSecond := p.Budget * packetsPerReading * float64(plan.Sensors[p.Subregion]) / plan.Period.Seconds()
 	full := max(1, perSecond*savings.Seconds())

@@ -11,10 +11,10 @@ import (
 	"example.com/levee/internal/world/chance"
 )
 
-// mole is a captured sensor. It stands on both sides of the honest one: as its
+// capturedSensor is a captured sensor. It stands on both sides of the honest one: as its
 // transceiver.Port, and as the transceiver.Station that the radio sees.
-type mole struct {
-	captive
+type capturedSensor struct {
+	capturedNode
 	id    roster.SensorID
 	own   *keys.MAC
 	inner transceiver.Station
@@ -26,13 +26,13 @@ type mole struct {
 	// innerDue is when the honest sensor asked to be woken, and floodDue when
 	// the next burst of a flood is.
 	innerDue, floodDue roster.Time
-	// linkFailed is when the mole's radio last gave up on a frame.
+	// linkFailed is when the captured sensor's radio last gave up on a frame.
 	linkFailed roster.Time
 	// uplink is where the honest sensor last sent a report.
 	uplink transceiver.Addr
 	// heard is the latest digests of neighbours, oldest first.
 	heard []overheard
-	// followed is the alarming readings heard of since the mole last testified.
+	// followed is the alarming readings heard of since the captured sensor last testified.
 	followed []followed
 	alibi    alibi
 }
@@ -40,30 +40,30 @@ type mole struct {
 // Sensor builds a sensor with the given function, and wraps it if it is ever captured.
 func (g *Gang) Sensor(id roster.SensorID, own keys.Sensor, port transceiver.Port, build func(transceiver.Port) transceiver.Station) transceiver.Station {
 	home, _ := g.Plan.Home(id)
-	var plots []*plot
-	for _, p := range g.plots {
-		if p.Subregion == home && slices.Contains(p.moles(), id) {
-			plots = append(plots, p)
+	var attacks []*activeAttack
+	for _, p := range g.attacks {
+		if p.Subregion == home && slices.Contains(p.capturedSensors(), id) {
+			attacks = append(attacks, p)
 		}
 	}
-	if len(plots) == 0 {
+	if len(attacks) == 0 {
 		return build(port)
 	}
-	m := &mole{
-		captive: newCaptive(g, fmt.Sprintf("sensor %d", id), plots, func(p *plot) roster.Time { return p.capturedAt(id) }),
-		id:      id, own: keys.NewMAC(own.Own), radio: port, luck: plots[0].luck.With(uint64(id)), uplink: transceiver.Broadcast, floodDue: roster.Never,
+	m := &capturedSensor{
+		capturedNode: newCapturedNode(g, fmt.Sprintf("sensor %d", id), attacks, func(p *activeAttack) roster.Time { return p.capturedAt(id) }),
+		id:           id, own: keys.NewMAC(own.Own), radio: port, luck: attacks[0].luck.With(uint64(id)), uplink: transceiver.Broadcast, floodDue: roster.Never,
 	}
 	m.inner = build(m)
 	return m
 }
 
-func (m *mole) draw() chance.Draw {
+func (m *capturedSensor) draw() chance.Draw {
 	m.luck = m.luck.With(0)
 	return m.luck
 }
 
 // Wake implements transceiver.Station.
-func (m *mole) Wake(now roster.Time) {
+func (m *capturedSensor) Wake(now roster.Time) {
 	m.advance(now)
 	if now >= m.innerDue {
 		m.innerDue = roster.Never
@@ -75,13 +75,13 @@ func (m *mole) Wake(now roster.Time) {
 }
 
 // WakeAt implements transceiver.Port.
-func (m *mole) WakeAt(t roster.Time) {
+func (m *capturedSensor) WakeAt(t roster.Time) {
 	m.innerDue = t
 	m.radio.WakeAt(min(t, m.floodDue, m.nextCapture()))
 }
 
 // Hear implements transceiver.Station.
-func (m *mole) Hear(now roster.Time, f transceiver.Frame) {
+func (m *capturedSensor) Hear(now roster.Time, f transceiver.Frame) {
 	m.advance(now)
 	switch routing.KindOf(f.Payload) {
 	case routing.KindReport:
@@ -100,15 +100,15 @@ func (m *mole) Hear(now roster.Time, f transceiver.Frame) {
 }
 
 // forward has the honest sensor relay a parcel as if a neighbour had brought it.
-func (m *mole) forward(from transceiver.Addr, p routing.Parcel) {
+func (m *capturedSensor) forward(from transceiver.Addr, p routing.Parcel) {
 	m.serial++
 	for _, payload := range p.Frames(m.serial) {
 		m.inner.Hear(m.now, transceiver.Frame{From: from, To: transceiver.OfSensor(m.id), Payload: payload})
 	}
 }
 
-// inject sends a report of the mole's own making towards storage.
-func (m *mole) inject(sealed []byte) {
+// inject sends a report of the captured sensor's own making towards storage.
+func (m *capturedSensor) inject(sealed []byte) {
 	if m.uplink == transceiver.Broadcast {
 		return
 	}
@@ -118,12 +118,12 @@ func (m *mole) inject(sealed []byte) {
 	}
 }
 
-func (m *mole) send(to transceiver.Addr, payload []byte) {
+func (m *capturedSensor) send(to transceiver.Addr, payload []byte) {
 	m.radio.Transmit(transceiver.Frame{From: transceiver.OfSensor(m.id), To: to, Payload: payload})
 }
 
 // Sent implements transceiver.Station.
-func (m *mole) Sent(now roster.Time, f transceiver.Frame, acknowledged bool) {
+func (m *capturedSensor) Sent(now roster.Time, f transceiver.Frame, acknowledged bool) {
 	m.advance(now)
 	if !acknowledged {
 		m.linkFailed = now
@@ -135,7 +135,7 @@ func (m *mole) Sent(now roster.Time, f transceiver.Frame, acknowledged bool) {
 }
 
 // Transmit implements transceiver.Port.
-func (m *mole) Transmit(f transceiver.Frame) {
+func (m *capturedSensor) Transmit(f transceiver.Frame) {
 	if routing.KindOf(f.Payload) == routing.KindBeacon {
 		if b, err := routing.ParseBeacon(m.Plan, m.now, f); err == nil && m.announce(&b, f.To) {
 			f.Payload = b.Encode(m.Plan)
