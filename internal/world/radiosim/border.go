@@ -81,11 +81,11 @@ func (m *Medium) Import(end roster.Time, e Emission) {
 	t.start = t.data.Add(-e.Signal)
 	if sender != nil {
 		// The sender's medium has decided a unicast, so here it is only overheard.
-		from, to := &m.line.spots[sender.spot], sender.addr
+		from, to := &m.line.receivers[sender.spot], sender.addr
 		if e.Frame.To == transceiver.Broadcast {
 			to = transceiver.Broadcast
 		}
-		t.place, t.node = from.place, sender.index
+		t.position, t.node = from.position, sender.index
 		hearers, _ := m.radiate(from, &t, t.bytes(), to, m.list())
 		m.deliver(e.Frame, m.decoders(&t, hearers)...)
 		m.recycle(hearers)

@@ -26,7 +26,7 @@ const remembered = 30 * time.Millisecond
 // hearers sleep, and then a frame from data to end.
 type transmission struct {
 	start, data, end roster.Time
-	place
+	position
 	node    int32
 	channel uint8
 }
@@ -43,18 +43,18 @@ type channels struct {
 func newChannels(l *line) channels {
 	length := int64(l.length * perMetre)
 	width := int64(float64(l.reach)*(1+interference)) + 1
-	width = max(width, length/int64(len(l.spots)))
+	width = max(width, length/int64(len(l.receivers)))
 	return channels{bins: make([][]transmission, length/width+3), width: width, reach: l.reach}
 }
 
 // near returns the bins that hold all that matters to a sender or its hearers.
-func (c *channels) near(p place) [][]transmission {
+func (c *channels) near(p position) [][]transmission {
 	bin := int64(p.x) / c.width
 	return c.bins[bin : bin+3]
 }
 
 func (c *channels) add(now roster.Time, t *transmission) {
-	bin := &c.near(t.place)[1]
+	bin := &c.near(t.position)[1]
 	kept := (*bin)[:0]
 	for i := range *bin {
 		if old := &(*bin)[i]; now.Sub(old.end) < remembered {
@@ -65,7 +65,7 @@ func (c *channels) add(now roster.Time, t *transmission) {
 }
 
 // clear reports whether a sample that ends now finds no energy on a channel.
-func (c *channels) clear(now roster.Time, at place, channel uint8) bool {
+func (c *channels) clear(now roster.Time, at position, channel uint8) bool {
 	for _, bin := range c.near(at) {
 		for i := range bin {
 			if t := &bin[i]; t.channel == channel && t.start < now && t.end > now.Add(-transceiver.Sample) && t.distance2(at) <= c.reach*c.reach {
@@ -80,7 +80,7 @@ func (c *channels) clear(now roster.Time, at place, channel uint8) bool {
 // during its frame. The list is good until the next call.
 func (c *channels) overlapping(t *transmission) []transmission {
 	c.rivals = c.rivals[:0]
-	for _, bin := range c.near(t.place) {
+	for _, bin := range c.near(t.position) {
 		for i := range bin {
 			if o := &bin[i]; o.start < t.end && o.end > t.data && o.node != t.node {
 				c.rivals = append(c.rivals, *o)
@@ -92,20 +92,20 @@ func (c *channels) overlapping(t *transmission) []transmission {
 
 // captures reports whether a hearer decodes t in spite of its rivals. It cannot
 // while it is sending one of them.
-func (c *channels) captures(hearer *spot, t *transmission, rivals []transmission) bool {
+func (c *channels) captures(hearer *receiver, t *transmission, rivals []transmission) bool {
 	noise := 0.0
 	for i := range rivals {
 		switch r := &rivals[i]; {
 		case r.node == hearer.node:
 			return false
-		case r.channel == t.channel && float64(r.distance2(hearer.place)) < interference*interference*float64(c.reach*c.reach):
-			noise += r.strength(hearer.place)
+		case r.channel == t.channel && float64(r.distance2(hearer.position)) < interference*interference*float64(c.reach*c.reach):
+			noise += r.strength(hearer.position)
 		}
 	}
-	return noise == 0 || t.strength(hearer.place) >= captureRatio*noise
+	return noise == 0 || t.strength(hearer.position) >= captureRatio*noise
 }
 
-func (t *transmission) strength(at place) float64 {
+func (t *transmission) strength(at position) float64 {
 	d2 := float64(max(perMetre*perMetre, t.distance2(at)))
 	return 1 / (d2 * math.Sqrt(d2))
 }

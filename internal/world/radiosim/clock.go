@@ -10,7 +10,7 @@ import (
 // clockError returns how far a sensor's radio is behind true time. It drifts
 // from one random value to the next between GNSS fixes. A storage node's GNSS
 // is always on, and it has none.
-func (m *Medium) clockError(s *spot) time.Duration {
+func (m *Medium) clockError(s *receiver) time.Duration {
 	if !s.sensor {
 		return 0
 	}
@@ -58,7 +58,7 @@ func (m *Medium) lock(n, peer *node) {
 			oldest = p
 		}
 	}
-	behind := m.clockError(&m.line.spots[peer.spot]) - m.clockError(&m.line.spots[n.spot])
+	behind := m.clockError(&m.line.receivers[peer.spot]) - m.clockError(&m.line.receivers[n.spot])
 	*oldest = phase{m.now, peer.addr, int32(behind)}
 }
 

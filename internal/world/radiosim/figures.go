@@ -204,8 +204,8 @@ type MapSensor struct {
 func (m *Medium) Map(subregion int) Map {
 	p := m.plan
 	view := Map{Subregion: subregion, Length: p.Length, Width: p.Width, Range: p.Range, Sensors: []MapSensor{}}
-	for i := range m.line.spots {
-		s := &m.line.spots[i]
+	for i := range m.line.receivers {
+		s := &m.line.receivers[i]
 		x, y := m.line.metres(s)
 		id, sensor := s.addr.Sensor()
 		if !sensor || s.foreign || p.SubregionAt(x) != subregion {

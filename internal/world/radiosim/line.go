@@ -10,19 +10,19 @@ import (
 // perMetre is the resolution of positions in the line.
 const perMetre = 16
 
-// place is a position in the line's units.
-type place struct{ x, y int32 }
+// position is a position in the line's units.
+type position struct{ x, y int32 }
 
-func (p place) distance2(q place) int64 {
+func (p position) distance2(q position) int64 {
 	dx, dy := int64(p.x-q.x), int64(p.y-q.y)
 	return dx*dx + dy*dy
 }
 
-// spot is what a transmission needs to know of, and does to, a station near it.
-type spot struct {
-	place
+// receiver is what a transmission needs to know of, and does to, a station near it.
+type receiver struct {
+	position
 	// engaged is when the radio last sent or received, or is about to.
-	engaged span
+	engaged timeRange
 	// followUp is the last cell that the sensor listens in besides those of its turn.
 	followUp transceiver.Cell
 	// heard is the bytes that the station has received since the last survey, and
@@ -36,11 +36,11 @@ type spot struct {
 }
 
 // line is every station in order along the levee, as of the last survey. A
-// sender's hearers are a short run around its own spot, so charging them all
+// sender's hearers are a short run around its own receiver, so charging them all
 // costs a few cache lines.
 type line struct {
-	spots []spot
-	// origin is the x that spots count from, and length how far they can go, in metres.
+	receivers []receiver
+	// origin is the x that receivers count from, and length how far they can go, in metres.
 	origin, length float64
 	reach          int64
 }
@@ -48,27 +48,27 @@ type line struct {
 func newLine(m *Medium) line {
 	covered := m.plan.Widen(m.known, m.plan.Reach)
 	l := line{
-		spots:  make([]spot, len(m.nodes)),
-		origin: float64(covered.First) * m.plan.Length,
-		length: float64(covered.Len()) * m.plan.Length,
-		reach:  int64(m.plan.Range * perMetre),
+		receivers: make([]receiver, len(m.nodes)),
+		origin:    float64(covered.First) * m.plan.Length,
+		length:    float64(covered.Len()) * m.plan.Length,
+		reach:     int64(m.plan.Range * perMetre),
 	}
 	for i := range m.nodes {
 		n := &m.nodes[i]
-		l.spots[i] = spot{
+		l.receivers[i] = receiver{
 			node: n.index, addr: n.addr, turn: m.schedule.TurnOf(n.addr),
 			sensor: n.sensor, dozes: m.schedule.Sleeps() && n.sensor && !n.exempt, deaf: true, foreign: n.foreign,
 		}
-		l.locate(&l.spots[i], n, m)
+		l.locate(&l.receivers[i], n, m)
 	}
-	slices.SortStableFunc(l.spots, func(a, b spot) int { return cmp.Compare(a.x, b.x) })
-	for i, s := range l.spots {
+	slices.SortStableFunc(l.receivers, func(a, b receiver) int { return cmp.Compare(a.x, b.x) })
+	for i, s := range l.receivers {
 		m.nodes[s.node].spot = int32(i)
 	}
 	return l
 }
 
-func (l *line) locate(s *spot, n *node, m *Medium) {
+func (l *line) locate(s *receiver, n *node, m *Medium) {
 	var fix transceiver.Fix
 	if storage, ok := n.addr.Storage(); ok {
 		fix.X, fix.Y = m.plan.StorageAt(storage)
@@ -78,44 +78,44 @@ func (l *line) locate(s *spot, n *node, m *Medium) {
 	s.x, s.y = int32((fix.X-l.origin)*perMetre), int32(fix.Y*perMetre)
 }
 
-// metres returns the position of a spot.
-func (l *line) metres(s *spot) (x, y float64) {
+// metres returns the position of a receiver.
+func (l *line) metres(s *receiver) (x, y float64) {
 	return l.origin + float64(s.x)/perMetre, float64(s.y) / perMetre
 }
 
 // move updates the positions. Few stations pass each other between surveys,
 // so an insertion sort restores the order in about one pass.
 func (l *line) move(m *Medium) {
-	spots := l.spots
+	receivers := l.receivers
 	for i := range m.nodes {
 		n := &m.nodes[i]
-		l.locate(&spots[n.spot], n, m)
+		l.locate(&receivers[n.spot], n, m)
 	}
-	for i := 1; i < len(spots); i++ {
-		if spots[i-1].x <= spots[i].x {
+	for i := 1; i < len(receivers); i++ {
+		if receivers[i-1].x <= receivers[i].x {
 			continue
 		}
-		s, j := spots[i], i
-		for ; j > 0 && spots[j-1].x > s.x; j-- {
-			spots[j] = spots[j-1]
-			m.nodes[spots[j].node].spot = int32(j)
+		s, j := receivers[i], i
+		for ; j > 0 && receivers[j-1].x > s.x; j-- {
+			receivers[j] = receivers[j-1]
+			m.nodes[receivers[j].node].spot = int32(j)
 		}
-		spots[j], m.nodes[s.node].spot = s, int32(j)
+		receivers[j], m.nodes[s.node].spot = s, int32(j)
 	}
 }
 
-func (l *line) inRange(a, b *spot) bool { return a.distance2(b.place) <= l.reach*l.reach }
+func (l *line) inRange(a, b *receiver) bool { return a.distance2(b.position) <= l.reach*l.reach }
 
-// around returns the run of spots that holds all in range of spot i, itself included.
-func (l *line) around(i int32) []spot {
-	spots := l.spots
-	west, east := int64(spots[i].x)-l.reach, int64(spots[i].x)+l.reach
+// around returns the run of receivers that holds all in range of receiver i, itself included.
+func (l *line) around(i int32) []receiver {
+	receivers := l.receivers
+	west, east := int64(receivers[i].x)-l.reach, int64(receivers[i].x)+l.reach
 	first, end := int(i), int(i)+1
-	for first > 0 && int64(spots[first-1].x) >= west {
+	for first > 0 && int64(receivers[first-1].x) >= west {
 		first--
 	}
-	for end < len(spots) && int64(spots[end].x) <= east {
+	for end < len(receivers) && int64(receivers[end].x) <= east {
 		end++
 	}
-	return spots[first:end]
+	return receivers[first:end]
 }

@@ -10,8 +10,8 @@ import (
 // No event marks a wake-up that hears nothing. A transmission works out from
 // the schedule who is listening, and the meter adds the idle wake-ups by the second.
 
-// span is the time from one instant up to another.
-type span struct{ from, until roster.Time }
+// timeRange is the time from one instant up to another.
+type timeRange struct{ from, until roster.Time }
 
 // audience is what the schedule says of the time of one transmission.
 type audience struct {
@@ -35,7 +35,7 @@ func (m *Medium) audienceOf(t *transmission) (a audience) {
 // is addressed to, and that its link reaches, are appended to hearers: they
 // decode it unless it collides. It also reports whether a station of another
 // stretch is in range. A broadcast's hearers there are left to their own medium.
-func (m *Medium) radiate(from *spot, t *transmission, bytes uint32, to transceiver.Addr, hearers []int32) (_ []int32, abroad bool) {
+func (m *Medium) radiate(from *receiver, t *transmission, bytes uint32, to transceiver.Addr, hearers []int32) (_ []int32, abroad bool) {
 	m.channels.add(m.now, t)
 	a, sleeps := m.audienceOf(t), m.schedule.Sleeps()
 	near := m.line.around(m.nodes[from.node].spot)
@@ -70,7 +70,7 @@ func (m *Medium) radiate(from *spot, t *transmission, bytes uint32, to transceiv
 
 // notices reports whether a station is listening on a transmission's channel at
 // some time during it, and from when.
-func (m *Medium) notices(s *spot, t *transmission, a *audience, addressed bool) (since roster.Time, ok bool) {
+func (m *Medium) notices(s *receiver, t *transmission, a *audience, addressed bool) (since roster.Time, ok bool) {
 	switch {
 	case !s.sensor:
 		return t.data, t.channel == m.schedule.Channel(s.addr, m.schedule.SlotAt(t.data))
@@ -84,7 +84,7 @@ func (m *Medium) notices(s *spot, t *transmission, a *audience, addressed bool) 
 }
 
 // receives reports whether an addressee begins to decode a frame, and counts why not.
-func (m *Medium) receives(from, s *spot, t *transmission, a *audience, since roster.Time, notices bool) bool {
+func (m *Medium) receives(from, s *receiver, t *transmission, a *audience, since roster.Time, notices bool) bool {
 	m.meter.Receptions++
 	fade := m.weather.fade(m.now, from, s)
 	free := notices && fade != blocked && m.occupy(s, t, a, since)
@@ -103,7 +103,7 @@ func (m *Medium) receives(from, s *spot, t *transmission, a *audience, since ros
 
 // occupy keeps a station's receiver on a transmission until it ends, unless the
 // radio is taken by then. A sensor that was woken in a cell listens in the next ones too.
-func (m *Medium) occupy(s *spot, t *transmission, a *audience, since roster.Time) bool {
+func (m *Medium) occupy(s *receiver, t *transmission, a *audience, since roster.Time) bool {
 	if s.engaged.until > since && s.engaged.from < t.end {
 		return false
 	}
@@ -112,7 +112,7 @@ func (m *Medium) occupy(s *spot, t *transmission, a *audience, since roster.Time
 	case s.engaged.until > m.now: // the radio has something to finish first
 		s.engaged.until = t.end
 	default:
-		s.engaged = span{since, t.end}
+		s.engaged = timeRange{since, t.end}
 	}
 	if !s.dozes {
 		return true
@@ -126,4 +126,4 @@ func (m *Medium) occupy(s *spot, t *transmission, a *audience, since roster.Time
 }
 
 // stayOn charges a radio for time that it is on, beyond its idle wake-ups.
-func (s *spot) stayOn(d time.Duration) { s.awake += uint32(max(0, d)) }
+func (s *receiver) stayOn(d time.Duration) { s.awake += uint32(max(0, d)) }

@@ -141,8 +141,8 @@ func (m *Medium) take(s step) {
 
 // begin sends a frame, if the sample that has just ended found the channel clear.
 func (m *Medium) begin(n *node, q *queued) {
-	s := &m.line.spots[n.spot]
-	t := transmission{start: m.now.Add(transceiver.Turnaround), place: s.place, node: n.index, channel: q.channel}
+	s := &m.line.receivers[n.spot]
+	t := transmission{start: m.now.Add(transceiver.Turnaround), position: s.position, node: n.index, channel: q.channel}
 	t.data = t.start.Add(q.signal)
 	t.end = t.data.Add(airtime(frameBytes(q.Frame)))
 	if !m.meter.affords(n, t.bytes()) {
@@ -159,7 +159,7 @@ func (m *Medium) begin(n *node, q *queued) {
 	if n.exempt { // captured sensors that aim at one slot agree on who goes first
 		sampled = t.start + 1
 	}
-	if !s.deaf && !m.channels.clear(sampled, s.place, t.channel) {
+	if !s.deaf && !m.channels.clear(sampled, s.position, t.channel) {
 		// Whatever is on the addressee's channel has woken it.
 		m.deferTo(n, q, atFollowUp)
 		return
@@ -167,7 +167,7 @@ func (m *Medium) begin(n *node, q *queued) {
 	m.meter.Attempts++
 	n.usage.fresh += t.bytes()
 	q.airtime += airtime(t.bytes())
-	s.engaged = span{m.now, t.end}
+	s.engaged = timeRange{m.now, t.end}
 	if q.To != transceiver.Broadcast {
 		s.engaged.until = t.end.Add(ackWait)
 	}
@@ -213,7 +213,7 @@ func (m *Medium) decoders(t *transmission, hearers []int32) []int32 {
 	if len(rivals) == 0 {
 		return hearers
 	}
-	kept := slices.DeleteFunc(hearers, func(i int32) bool { return !m.channels.captures(&m.line.spots[m.nodes[i].spot], t, rivals) })
+	kept := slices.DeleteFunc(hearers, func(i int32) bool { return !m.channels.captures(&m.line.receivers[m.nodes[i].spot], t, rivals) })
 	m.meter.Collided += uint64(len(hearers) - len(kept))
 	return kept
 }
@@ -254,7 +254,7 @@ func (m *Medium) endFrame(n *node, q *queued) {
 func (m *Medium) answer(n, peer *node, frame *transmission) bool {
 	ack, abroad := m.acknowledge(peer, frame)
 	n.mac.onAir, n.mac.abroad = ack, n.mac.abroad || abroad
-	from, to := &m.line.spots[peer.spot], &m.line.spots[n.spot]
+	from, to := &m.line.receivers[peer.spot], &m.line.receivers[n.spot]
 	if to.deaf {
 		return false
 	}
@@ -268,8 +268,8 @@ func (m *Medium) answer(n, peer *node, frame *transmission) bool {
 
 // acknowledge puts peer's link ack of a frame on the air.
 func (m *Medium) acknowledge(peer *node, frame *transmission) (ack transmission, abroad bool) {
-	s := &m.line.spots[peer.spot]
-	ack = transmission{start: frame.end.Add(transceiver.Turnaround), place: s.place, node: peer.index, channel: frame.channel}
+	s := &m.line.receivers[peer.spot]
+	ack = transmission{start: frame.end.Add(transceiver.Turnaround), position: s.position, node: peer.index, channel: frame.channel}
 	ack.data, ack.end = ack.start, ack.start.Add(airtime(m.ackBytes()))
 	peer.usage.fresh += m.ackBytes()
 	s.engaged.until = max(s.engaged.until, ack.end)
@@ -284,7 +284,7 @@ func (m *Medium) acknowledge(peer *node, frame *transmission) (ack transmission,
 }
 
 func (m *Medium) endAck(n *node, q *queued) {
-	ack, s := &n.mac.onAir, &m.line.spots[n.spot]
+	ack, s := &n.mac.onAir, &m.line.receivers[n.spot]
 	frameEnd := ack.start.Add(-transceiver.Turnaround)
 	if !m.channels.captures(s, ack, m.channels.overlapping(ack)) {
 		m.meter.Collided++
@@ -300,7 +300,7 @@ func (m *Medium) endAck(n *node, q *queued) {
 // retry follows a frame that got no link ack. A sleeping addressee may have
 // been woken all the same, so every other attempt goes in its follow-up cells.
 func (m *Medium) retry(n *node, q *queued, frameEnd roster.Time) {
-	m.line.spots[n.spot].stayOn(ackWait)
+	m.line.receivers[n.spot].stayOn(ackWait)
 	free, when := frameEnd.Add(ackWait), atFollowUp
 	if q.retries%2 == 1 {
 		when = atNextWake
@@ -358,7 +358,7 @@ func (m *Medium) survives(from, to *node, f transceiver.Frame) bool {
 	if source == nil {
 		source = from
 	}
-	if m.weather.swallows(m.now, &m.line.spots[source.spot], sending, from.addr, !to.sensor) {
+	if m.weather.swallows(m.now, &m.line.receivers[source.spot], sending, from.addr, !to.sensor) {
 		m.meter.Swallowed++
 		return false
 	}

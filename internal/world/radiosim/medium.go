@@ -49,7 +49,7 @@ type Medium struct {
 	border       Border
 
 	now, nextSurvey  roster.Time
-	roll             roll
+	roll             nodeIndex
 	nodes            []node
 	line             line
 	channels         channels

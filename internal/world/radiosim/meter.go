@@ -73,7 +73,7 @@ func (t *meter) read(m *Medium) {
 	t.lastRead = m.now
 	for i := range m.nodes {
 		n := &m.nodes[i]
-		u, s := &n.usage, &m.line.spots[n.spot]
+		u, s := &n.usage, &m.line.receivers[n.spot]
 		sent, heard := uint64(u.fresh), uint64(s.heard)
 		on := min(elapsed, idle+time.Duration(s.awake).Seconds())
 		u.current += u.fresh
@@ -108,7 +108,7 @@ func (t *meter) read(m *Medium) {
 func (t *meter) drain(m *Medium, n *node, drawn use, settled bool) {
 	n.usage.used.add(drawn)
 	if settled {
-		x, _ := m.line.metres(&m.line.spots[n.spot])
+		x, _ := m.line.metres(&m.line.receivers[n.spot])
 		n.usage.settled.add(drawn)
 		t.forecast.at(x).add(drawn)
 	}
@@ -138,8 +138,8 @@ func (t *meter) share(bytes uint32) float64 {
 	return float64(airtime(bytes)) / float64(time.Duration(min(t.closed, buckets))*bucket)
 }
 
-// hops returns the fewest hops that could join a spot to a storage node.
-func (m *Medium) hops(s *spot) int {
+// hops returns the fewest hops that could join a receiver to a storage node.
+func (m *Medium) hops(s *receiver) int {
 	x, y := m.line.metres(s)
 	sx, sy := m.plan.StorageAt(m.plan.SubregionAt(x))
 	return 1 + int(math.Sqrt((x-sx)*(x-sx)+(y-sy)*(y-sy))/m.plan.Range)

@@ -23,7 +23,7 @@ type node struct {
 	// What every frame touches comes first.
 	station transceiver.Station
 	medium  *Medium
-	// spot is the node's place in the line.
+	// receiver is the node's place in the line.
 	spot  int32
 	index int32
 	addr  transceiver.Addr
@@ -45,9 +45,9 @@ type node struct {
 	walk        field.Sensor
 }
 
-// roll finds a node by its address. Nodes are enrolled sensors, then spares,
+// nodeIndex finds a node by its address. Nodes are enrolled sensors, then spares,
 // then storage nodes, each a run of addresses.
-type roll [3]struct {
+type nodeIndex [3]struct {
 	first         transceiver.Addr
 	count, offset uint32
 }
@@ -173,6 +173,6 @@ func (m *Medium) recut(n *node) {
 	if n.station == nil && !n.foreign {
 		n.cut = Severed
 	}
-	m.line.spots[n.spot].deaf = n.cut&Deaf != 0
+	m.line.receivers[n.spot].deaf = n.cut&Deaf != 0
 	m.publish(n)
 }

@@ -99,7 +99,7 @@ func TestAMeasuredClockShortensTheSignal(t *testing.T) {
 func TestCaptureRule(t *testing.T) {
 	c := channels{reach: 50 * perMetre}
 	at := func(metres int32, node int32, channel uint8) transmission {
-		return transmission{place: place{x: metres * perMetre}, node: node, channel: channel}
+		return transmission{position: position{x: metres * perMetre}, node: node, channel: channel}
 	}
 	for name, k := range map[string]struct {
 		wanted  transmission
@@ -113,7 +113,7 @@ func TestCaptureRule(t *testing.T) {
 		"on another channel": {at(30, 1, 0), []transmission{at(-10, 2, 1)}, true},
 		"the hearer is busy": {at(30, 1, 0), []transmission{at(0, 0, 1)}, false},
 	} {
-		if got := c.captures(&spot{}, &k.wanted, k.rivals); got != k.decodes {
+		if got := c.captures(&receiver{}, &k.wanted, k.rivals); got != k.decodes {
 			t.Errorf("%s: decodes is %v", name, got)
 		}
 	}
@@ -139,7 +139,7 @@ func TestHiddenSendersDestroyEachOthersFrames(t *testing.T) {
 func TestAUnicastThatFindsNoClearChannelIsLost(t *testing.T) {
 	w := newWorld(t, clearSky(t, 3, field.Mobility{}, nil))
 	sender := w.near(storage)[0]
-	w.channels.add(w.now, &transmission{start: w.now, end: w.now.Add(time.Minute), place: w.line.spots[w.node(sender).spot].place})
+	w.channels.add(w.now, &transmission{start: w.now, end: w.now.Add(time.Minute), position: w.line.receivers[w.node(sender).spot].position})
 	w.send(sender, storage, nil)
 	w.wait(time.Second)
 	if f := w.Figures(); f.ChannelBusy != 1 || f.Attempts != 0 || w.at[sender].failed != 1 {
@@ -199,9 +199,9 @@ func TestBusySleepersGetOnlyTheirOwnFramesOnceAndInOrder(t *testing.T) {
 
 func TestARadioStaysBusyWhenItIsWokenForALaterFrame(t *testing.T) {
 	w := newWorld(t, asleep(t, field.Mobility{}))
-	s, after := &w.line.spots[w.node(10).spot], func(ms time.Duration) roster.Time { return w.now.Add(ms * time.Millisecond) }
-	s.engaged = span{w.now, after(1)}
-	if !w.occupy(s, &transmission{end: after(4)}, &audience{}, after(2)) || s.engaged != (span{w.now, after(4)}) {
+	s, after := &w.line.receivers[w.node(10).spot], func(ms time.Duration) roster.Time { return w.now.Add(ms * time.Millisecond) }
+	s.engaged = timeRange{w.now, after(1)}
+	if !w.occupy(s, &transmission{end: after(4)}, &audience{}, after(2)) || s.engaged != (timeRange{w.now, after(4)}) {
 		t.Errorf("engaged from %v to %v", s.engaged.from.Sub(w.now), s.engaged.until.Sub(w.now))
 	}
 }

@@ -93,7 +93,7 @@ const (
 
 // fade decides an attempt on a link. Bursts and a trace's losses block it, and
 // the independent losses between bursts garble it.
-func (w *weather) fade(now roster.Time, from, to *spot) fading {
+func (w *weather) fade(now roster.Time, from, to *receiver) fading {
 	t := now - w.start
 	b := &w.at(from.x + (to.x-from.x)/2).frames
 	link := w.links.With(uint64(min(from.addr, to.addr))<<32 | uint64(max(from.addr, to.addr)))
@@ -118,7 +118,7 @@ func (w *weather) fade(now roster.Time, from, to *spot) fading {
 // it is doomed depends only on its origin, its sending and the time. A doomed
 // one vanishes at any hop with probability 1/3, and at the last for certain,
 // so the rate end to end does not depend on the path's length.
-func (w *weather) swallows(now roster.Time, origin *spot, sending uint32, sender transceiver.Addr, lastHop bool) bool {
+func (w *weather) swallows(now roster.Time, origin *receiver, sending uint32, sender transceiver.Addr, lastHop bool) bool {
 	b := &w.at(origin.x).reports
 	if b.share == 0 && b.between == 0 {
 		return false
@@ -186,7 +186,7 @@ func (w *weather) gaugeFlood(m *Medium) {
 			v, measured := n.walk.Measure(due)
 			n.nextGauging, n.alarming = due+1, measured && !m.plan.Scale(id).Normal.Contains(v)
 		}
-		p := w.at(m.line.spots[n.spot].x)
+		p := w.at(m.line.receivers[n.spot].x)
 		p.gauges++
 		if n.alarming {
 			p.alarming++
