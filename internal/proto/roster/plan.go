@@ -177,6 +177,9 @@ func (p *Plan) SubregionAt(x float64) int {
 // StorageAt returns where subregion s has its storage node, in metres.
 func (p *Plan) StorageAt(s int) (x, y float64) { return (float64(s) + 0.5) * p.Length, p.Width / 2 }
 
+// StorageReach is how many subregions apart a primary and its backup can be.
+const StorageReach = 2
+
 // Backups returns the candidate backups of primary s: its nearest neighbours.
 func (p *Plan) Backups(s int) []int {
 	last := p.Subregions() - 1
@@ -197,7 +200,7 @@ func (p *Plan) Holders(s int) []int { return append([]int{s}, p.Backups(s)...) }
 // Held returns the subregions that storage node n keeps, its own included.
 func (p *Plan) Held(n int) []int {
 	var held []int
-	for s := range p.Widen(Span{n, n}, 2).All {
+	for s := range p.Widen(Span{n, n}, StorageReach).All {
 		if slices.Contains(p.Holders(s), n) {
 			held = append(held, s)
 		}

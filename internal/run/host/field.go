@@ -5,6 +5,7 @@ import (
 	"context"
 	"runtime/debug"
 
+	"example.com/levee/internal/node/daemon"
 	"example.com/levee/internal/platform/transport"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/message"
@@ -68,7 +69,7 @@ func runSensors(ctx context.Context, p *cluster.Process) error {
 		return err
 	}
 	h := &sensorsHost{radios: radios, sensors: world.Sensors(ids, func(id roster.SensorID) keys.Sensor { return p.Keys.Sensors[id] }, radios)}
-	h.timer = newTimer(now, func() { h.change(func(roster.Time) {}) })
+	h.timer = daemon.NewTimer(daemon.Now, func() { h.change(func(roster.Time) {}) })
 	h.change(func(now roster.Time) {
 		for _, f := range given {
 			h.sensors.Schedule(f)
@@ -90,7 +91,7 @@ func runSensors(ctx context.Context, p *cluster.Process) error {
 type sensorsHost struct {
 	radios  *radiohost.Sensors
 	sensors *rig.Sensors
-	timer   *timer
+	timer   *daemon.Timer
 }
 
 // change calls do while no sensor runs, and then does the faults that are due.
@@ -98,7 +99,7 @@ func (h *sensorsHost) change(do func(now roster.Time)) {
 	h.radios.Do(func(now roster.Time) {
 		do(now)
 		h.sensors.Tick(now)
-		h.timer.set(h.sensors.Due())
+		h.timer.Set(h.sensors.Due())
 	})
 }
 

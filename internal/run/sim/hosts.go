@@ -78,25 +78,28 @@ func (h radioHost) cut() (cut radiosim.Cut) {
 
 type storageHost struct {
 	*process
-	site rig.Site
+	// opened is nil while the process is down.
+	opened *rig.Storage
 }
 
-func (h *storageHost) open() (_ message.Node, err error) {
+func (h *storageHost) open() (message.Node, error) {
 	n := h.addr.Index
-	h.site, err = h.world.Site(h.now, storage.Options{
+	node := h.world.Storage()
+	site, err := storage.OpenSite(h.now, storage.Options{
 		Plan: h.Plan, Index: n, Keys: h.root.Storage(h.authority, h.Plan, n, h.credentials.generation), Public: h.public, Revisions: h.openBook(),
 		Incarnation: h.incarnation(), Disk: h.mount(), Out: h.process,
-	}, h.medium.Port(transceiver.OfStorage(n)))
+	}, h.medium.Port(transceiver.OfStorage(n)), node.Open)
 	if err != nil {
 		return nil, err
 	}
+	h.opened = node
 	h.retune()
-	h.medium.Attach(h.now, transceiver.OfStorage(n), hosted{h.process, h.site})
-	return h.site, nil
+	h.medium.Attach(h.now, transceiver.OfStorage(n), hosted{h.process, site})
+	return site, nil
 }
 
 func (h *storageHost) close() {
-	h.site = nil
+	h.opened = nil
 	h.medium.Detach(transceiver.OfStorage(h.addr.Index))
 }
 
@@ -104,7 +107,7 @@ func (h *storageHost) close() {
 func (h *storageHost) retune() {
 	troubles := h.faults.Troubles()
 	h.medium.SetCut(transceiver.OfStorage(h.addr.Index), radioHost{h.processes[message.Radio][h.addr.Index/stretch]}.cut()|troubles.RadioCut())
-	if h.site != nil {
-		h.site.SetClock(troubles.ClockOffset())
+	if h.opened != nil {
+		h.opened.SetClock(troubles.ClockOffset())
 	}
 }

@@ -1,4 +1,4 @@
-package host
+package daemon
 
 import (
 	"context"
@@ -31,9 +31,9 @@ func watchVitals(ctx context.Context, disk *pebbledisk.Disk, report func(api.Vit
 }
 
 // sendVitals tells the replicas of the node's own shard.
-func (h *storageHost) sendVitals(out message.Sender, v api.Vitals) {
-	first := h.Self.Index / h.Plan.ShardSize * h.Plan.Replicas
-	for replica := range h.Plan.Replicas {
+func (d *Storage) sendVitals(out message.Sender, v api.Vitals) {
+	first := d.process.Index / d.process.Plan.ShardSize * d.process.Plan.Replicas
+	for replica := range d.process.Plan.Replicas {
 		out.Send(message.Addr{Role: message.Control, Index: first + replica}, &message.Message{Vitals: &v})
 	}
 }

@@ -1,0 +1,156 @@
+package daemon
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/node/control"
+	"example.com/levee/internal/node/httpapi"
+	"example.com/levee/internal/node/httpapi/console"
+	"example.com/levee/internal/platform/disk/pebbledisk"
+	"example.com/levee/internal/platform/transport"
+	"example.com/levee/internal/proto/keys"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/roster"
+)
+
+// ControlOptions is what a control daemon needs.
+type ControlOptions struct {
+	Process
+	Authority keys.Authority
+	// Now reads the wall clock. The node finds out whether it is right.
+	Now func() roster.Time
+}
+
+// Control feeds a control node, which does its own locking.
+type Control struct {
+	process   Process
+	authority keys.Authority
+	now       func() roster.Time
+	// opened is closed once node is set.
+	opened chan struct{}
+	node   *control.Node
+	links  *transport.Links
+	disk   *pebbledisk.Disk
+	timer  *Timer
+	lag    *lagMeter
+}
+
+// OpenControl opens the store and reads it. The caller then calls API and Start.
+func OpenControl(ctx context.Context, o ControlOptions) (_ *Control, err error) {
+	d := &Control{process: o.Process, authority: o.Authority, now: o.Now, opened: make(chan struct{})}
+	d.timer = NewTimer(d.now, d.tick)
+	d.links, err = o.Links(transport.Handler{Receive: d.receive, Down: d.down})
+	if err != nil {
+		return nil, err
+	}
+	d.disk, err = o.OpenDisk(d.synced)
+	if err != nil {
+		return nil, err
+	}
+	d.lag, err = newLagMeter(ctx, func() {
+		<-d.opened
+		d.rearm()
+	})
+	if err != nil {
+		return nil, err
+	}
+	go limitMemory(ctx)
+	d.node, err = control.Open(d.now(), control.Options{
+		Plan: o.Plan, Index: o.Index, Authority: o.Authority, Public: o.Public, Revisions: o.Revisions,
+		Incarnation: newIncarnation(), Disk: d.disk, Out: newOutbox(ctx, sender{d.links}), Log: o.Log,
+		Wall: d.now, Grace: d.lag.grace,
+	})
+	if err != nil {
+		return nil, err
+	}
+	close(d.opened)
+	return d, nil
+}
+
+// API returns the node's HTTP server. The options say who may call and where the
+// other control processes are; API fills in what concerns the node.
+func (d *Control) API(o httpapi.Options) (*httpapi.Server, error) {
+	o.Plan, o.Index, o.Log = d.process.Plan, d.process.Index, d.process.Log
+	o.Node, o.Authority = d.node, d.authority
+	o.Wake, o.Overload, o.Now = d.rearm, d.lag.overload, d.now
+	o.Console = console.Handler(o.Controls...)
+	return httpapi.New(o)
+}
+
+// Start calls the storage nodes and sets the node going.
+func (d *Control) Start(ctx context.Context) {
+	d.links.Start(d.storageNodes()...)
+	self := message.Addr{Role: message.Control, Index: d.process.Index}
+	go watchVitals(ctx, d.disk, func(v api.Vitals) {
+		d.node.TakeVitals(d.now(), self, v)
+		d.rearm()
+	})
+	d.rearm()
+}
+
+// Links returns the process's links, for calls of the caller's own.
+func (d *Control) Links() *transport.Links { return d.links }
+
+// EnrolledSpares returns the spare sensors that an operator has put to work.
+func (d *Control) EnrolledSpares() []roster.SensorID { return d.node.EnrolledSpares() }
+
+// Snapshot copies the store into a new folder.
+func (d *Control) Snapshot(dir string) error { return d.disk.Snapshot(dir) }
+
+// storageNodes returns those that the node follows, and their backups.
+func (d *Control) storageNodes() (nodes []message.Addr) {
+	followed := d.process.Plan.Followed(d.process.Index)
+	for s := range d.process.Plan.Widen(followed, roster.StorageReach).All {
+		if slices.ContainsFunc(d.process.Plan.Held(s), followed.Contains) {
+			nodes = append(nodes, message.Addr{Role: message.Storage, Index: s})
+		}
+	}
+	return nodes
+}
+
+// AwaitReady returns once the node can answer. It also gives the storage nodes
+// a while to come up, so that the first answers are not needlessly unavailable.
+func (d *Control) AwaitReady(ctx context.Context) {
+	const downPatience, patience = 2 * time.Second, 15 * time.Second
+	for began := time.Now(); ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
+		awaited := func(n api.Node) bool {
+			return n.State != api.StateUp && time.Since(began) < patience && (n.State != api.StateDown || time.Since(began) < downPatience)
+		}
+		if d.node.Ready() && !slices.ContainsFunc(d.node.Nodes(d.now()), awaited) {
+			return
+		}
+	}
+}
+
+func (d *Control) rearm() { d.timer.Set(d.node.Due()) }
+
+func (d *Control) tick() {
+	d.node.Tick(d.now())
+	d.rearm()
+}
+
+func (d *Control) synced(ticket uint64) {
+	<-d.opened
+	d.node.Synced(d.now(), ticket)
+	d.rearm()
+}
+
+func (d *Control) receive(from message.Addr, frame []byte) {
+	switch m := d.process.decode(from, frame); {
+	case m == nil:
+		return
+	case m.Vitals != nil:
+		d.node.TakeVitals(d.now(), from, *m.Vitals)
+	default:
+		d.node.Receive(d.now(), from, m)
+	}
+	d.rearm()
+}
+
+func (d *Control) down(who message.Addr) {
+	d.node.Disconnected(d.now(), who.Index)
+	d.rearm()
+}

@@ -1,0 +1,54 @@
+// Package daemon runs a storage node or a control node in real time. It joins
+// the state machine to its timer, links and disk, and decides what waits for what.
+package daemon
+
+import (
+	"log/slog"
+	"math/rand/v2"
+
+	"example.com/levee/internal/platform/disk/pebbledisk"
+	"example.com/levee/internal/platform/transport"
+	"example.com/levee/internal/proto/keys"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/revision"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/signedlog"
+)
+
+// Process is what a daemon needs of the program that runs it.
+type Process struct {
+	Plan *roster.Plan
+	// Index is the node's number within its role.
+	Index     int
+	Public    *keys.Public
+	Revisions *revision.Book
+	Log       *slog.Logger
+	// Links prepares the links to other processes. The daemon starts them.
+	Links func(transport.Handler) (*transport.Links, error)
+	// OpenDisk opens the store, which calls synced as pebbledisk.Options.Synced.
+	OpenDisk func(synced func(ticket uint64)) (*pebbledisk.Disk, error)
+}
+
+// newIncarnation draws from a generator that the kernel seeds at each start.
+func newIncarnation() signedlog.Incarnation { return signedlog.Incarnation(rand.Uint64()) }
+
+// sender is a message.Sender over links.
+type sender struct{ links *transport.Links }
+
+func (s sender) Send(to message.Addr, m *message.Message) {
+	if m.Urgent(to) {
+		s.links.SendDatagram(to, message.Encode(m))
+	} else {
+		s.links.Send(to, message.Encode(m))
+	}
+}
+
+// decode returns nil for a frame that is no message.
+func (p Process) decode(from message.Addr, frame []byte) *message.Message {
+	m, err := message.Decode(frame)
+	if err != nil {
+		p.Log.Debug("bad message", "from", from.String(), "error", err)
+		return nil
+	}
+	return m
+}

@@ -1,0 +1,98 @@
+package daemon
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"net/http/httptest"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/levee/api"
+	"example.com/levee/client"
+	"example.com/levee/internal/node/httpapi"
+	"example.com/levee/internal/platform/disk/pebbledisk"
+	"example.com/levee/internal/platform/transport"
+	"example.com/levee/internal/proto/keys"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/transceiver"
+)
+
+// quietRadio has no sensor in range.
+type quietRadio struct{}
+
+func (r quietRadio) Port() transceiver.Port                       { return r }
+func (quietRadio) Transmit(transceiver.Frame)                     {}
+func (quietRadio) WakeAt(roster.Time)                             {}
+func (quietRadio) Run(ctx context.Context, _ transceiver.Station) { <-ctx.Done() }
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// This is all that a program needs to run the nodes on a real levee, but for a radio.
+func TestDaemonsRunWithoutTheSimulator(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	const subregions = 3
+	plan := must(roster.NewPlan(roster.DefaultConfig(roster.TimeOf(time.Now().Truncate(time.Second)), subregions)))
+	authority, ca, log := keys.Authority{}, must(transport.NewCA()), slog.New(slog.DiscardHandler)
+	listeners := map[message.Addr]net.Listener{}
+	for s := range subregions {
+		listeners[message.Addr{Role: message.Storage, Index: s}] = must(net.Listen("tcp", "127.0.0.1:0"))
+	}
+	process := func(who message.Addr) Process {
+		return Process{
+			Plan: plan, Index: who.Index, Public: authority.Public(roster.Span{Last: subregions - 1}), Log: log,
+			Links: func(h transport.Handler) (*transport.Links, error) {
+				links := must(transport.New(transport.Options{
+					Handler: h, Identity: must(ca.Issue(who)), Listener: listeners[who], Log: log,
+					Resolve: func(to message.Addr) (string, error) { return listeners[to].Addr().String(), nil },
+				}))
+				t.Cleanup(links.Close)
+				return links, nil
+			},
+			OpenDisk: func(synced func(uint64)) (*pebbledisk.Disk, error) {
+				return pebbledisk.Open("data", pebbledisk.Options{FS: vfs.NewMem(), Synced: synced, Fail: func(err error) { panic(err) }})
+			},
+		}
+	}
+
+	for who := range listeners {
+		d := must(StartStorage(ctx, StorageOptions{
+			Process: process(who), Keys: authority.Storage(who.Index),
+			Radio: func(*transport.Links, sync.Locker) Radio { return quietRadio{} },
+		}))
+		go func() { _ = d.Run(ctx) }()
+	}
+	d := must(OpenControl(ctx, ControlOptions{Process: process(message.Addr{Role: message.Control}), Authority: authority, Now: Now}))
+	server := httptest.NewServer(must(d.API(httpapi.Options{Token: "token"})))
+	defer server.Close()
+	d.Start(ctx)
+
+	c := must(client.New(client.Config{Servers: []string{server.URL}, Token: "token"}))
+	defer c.Close()
+	for linked := 0; linked < subregions; time.Sleep(50 * time.Millisecond) {
+		status, err := c.Status(ctx)
+		if ctx.Err() != nil {
+			t.Fatalf("%d of %d storage nodes are linked: %v", linked, subregions, err)
+		}
+		if err != nil {
+			continue
+		}
+		linked = 0
+		for _, n := range status.Nodes {
+			// A node that reaches no sensor is impaired, but it replicates and is audited.
+			if n.State == api.StateImpaired && n.Copies == 3 && n.Inquiries > 0 {
+				linked++
+			}
+		}
+	}
+}

@@ -1,0 +1,42 @@
+package storage
+
+import (
+	"example.com/levee/internal/node/routing"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/transceiver"
+)
+
+// Machine is a storage node as its host and its gateway drive it.
+type Machine interface {
+	message.Node
+	Hear(now roster.Time, sealed []byte)
+	Reached(now roster.Time)
+}
+
+// Opener stands in for Open. It is how the simulator puts an attacker or a wrong clock around a node.
+type Opener func(now roster.Time, o Options) (Machine, error)
+
+// Site is a storage node with its gateway: a transceiver.Station to the radio, and a
+// message.Node to its peers. Its host serialises the calls, and reads Due again after each.
+type Site struct {
+	transceiver.Station
+	message.Node
+}
+
+// OpenSite opens a node behind a gateway on that port. It sets o.Air and o.Hail.
+// A nil open means Open.
+func OpenSite(now roster.Time, o Options, port transceiver.Port, open Opener) (*Site, error) {
+	if open == nil {
+		open = func(now roster.Time, o Options) (Machine, error) { return Open(now, o) }
+	}
+	var node Machine
+	gateway := routing.NewGateway(o.Plan, o.Index, port, func(now roster.Time, sealed []byte) { node.Hear(now, sealed) })
+	hailer := routing.NewHailer(gateway, func(now roster.Time) { node.Reached(now) })
+	o.Air, o.Hail = hailer.Acknowledge, hailer.Hail
+	node, err := open(now, o)
+	if err != nil {
+		return nil, err
+	}
+	return &Site{Station: hailer, Node: node}, nil
+}
