@@ -10,8 +10,8 @@ import (
 func studyCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "study",
-		Short:   "Rerun a comparison from the docs and redraw its plots",
-		Example: "  levee study radio --plots docs",
+		Short:   "Rerun a comparison from the docs and save the data of its charts",
+		Example: "  levee study radio --plots charts",
 	}
 	cmd.AddCommand(
 		studyMaskingCommand(),

@@ -35,7 +35,7 @@ A network-day of weather takes several core-hours. To spread the work over
 machines, give each a --part with --json, and then name the files that they saved.`,
 		Example: `  levee study masking --seeds 4 --days 0.05
   levee study masking --seeds 50 --days 10 --part 3 --parts 16 --json > part3.jsonl
-  levee study masking part*.jsonl --plots docs`,
+  levee study masking part*.jsonl --plots charts`,
 	}
 	asJSON := addJSONFlag(cmd)
 	cmd.Flags().Uint64Var(&seed, "seed", 1, "the first seed")
@@ -44,7 +44,7 @@ machines, give each a --part with --json, and then name the files that they save
 	cmd.Flags().StringVar(&only, "only", "", "run only the cases whose \"attacker; water; storm\" contains this `text`; \"weather\" for those with no attacker")
 	cmd.Flags().IntVar(&part, "part", 1, "run part `N` of --parts")
 	cmd.Flags().IntVar(&parts, "parts", 1, "cut the study into `N` parts")
-	cmd.Flags().StringVar(&plots, "plots", "", "draw masking-*.svg into this `directory`")
+	cmd.Flags().StringVar(&plots, "plots", "", "save the charts as masking-*.json in this `directory`, for tools/plot to draw")
 	cmd.RunE = func(cmd *cobra.Command, saved []string) error {
 		switch err := checkSeedsFlags(seeds, workers); {
 		case err != nil:
@@ -81,7 +81,7 @@ machines, give each a --part with --json, and then name the files that they save
 			_, err = fmt.Fprint(cmd.OutOrStdout(), outcomes)
 		}
 		if err == nil && plots != "" {
-			err = outcomes.Plot(plots)
+			err = outcomes.SaveCharts(plots)
 		}
 		if n := outcomes.BrokenPromises(); err == nil && n > 0 {
 			err = fmt.Errorf("%d broken promises", n)

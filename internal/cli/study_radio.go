@@ -20,7 +20,7 @@ func studyRadioCommand() *cobra.Command {
 		Long: `Radio simulates a scenario, by default storm on 10 subregions, with every
 routing, encoding and number of witnesses, on the same seeds. It prints a table.
 Only the queries that watch for alarming readings run, unless --set gives a rate.`,
-		Example: `  levee study radio --plots docs
+		Example: `  levee study radio --plots charts
   levee study radio --witnesses 8 --set layout=long`,
 		Args: cobra.MaximumNArgs(1),
 	}
@@ -44,7 +44,7 @@ Only the queries that watch for alarming readings run, unless --set gives a rate
 		if !slices.Contains(witnesses, shown) {
 			shown = witnesses[len(witnesses)-1]
 		}
-		return flags.show(rows, func(dir string) error { return rows.Plot(dir, sc.Protocol.Routing, shown) })
+		return flags.show(rows, func(dir string) error { return rows.SaveCharts(dir, sc.Protocol.Routing, shown) })
 	}
 	return cmd
 }
@@ -63,7 +63,7 @@ type radioStudyFlags struct {
 func addRadioStudyFlags(cmd *cobra.Command, fallback string) *radioStudyFlags {
 	f := &radioStudyFlags{scenario: addScenarioFlags(cmd), fallback: fallback, asJSON: addJSONFlag(cmd)}
 	cmd.Flags().DurationVar(&f.options.For, "for", 15*time.Minute, "how much virtual time each run covers")
-	cmd.Flags().StringVar(&f.plots, "plots", "", "draw radio-*.svg into this `directory`")
+	cmd.Flags().StringVar(&f.plots, "plots", "", "save the charts as radio-*.json in this `directory`, for tools/plot to draw")
 	addSeedsFlags(cmd, &f.seeds, 2, &f.workers)
 	return f
 }
@@ -95,8 +95,8 @@ func (f *radioStudyFlags) prepare(args []string, variants int) (*scenario.Scenar
 	return sc, makePlotsDir(f.plots)
 }
 
-// show prints a study's table, and draws its plots if they were asked for.
-func (f *radioStudyFlags) show(rows fmt.Stringer, plot func(dir string) error) (err error) {
+// show prints a study's table, and saves its charts if they were asked for.
+func (f *radioStudyFlags) show(rows fmt.Stringer, saveCharts func(dir string) error) (err error) {
 	if *f.asJSON {
 		err = printJSON(f.scenario.cmd, rows)
 	} else {
@@ -105,5 +105,5 @@ func (f *radioStudyFlags) show(rows fmt.Stringer, plot func(dir string) error) (
 	if err != nil || f.plots == "" {
 		return err
 	}
-	return plot(f.plots)
+	return saveCharts(f.plots)
 }

@@ -16,7 +16,7 @@ func studySleepCommand() *cobra.Command {
 		Long: `Sleep simulates a scenario, by default masking on 10 subregions, with radios
 always on and with each wake interval, on the same seeds. It prints a table.
 Only the queries that watch for alarming readings run, unless --set gives a rate.`,
-		Example: `  levee study sleep --plots docs
+		Example: `  levee study sleep --plots charts
   levee study sleep my-levee.yaml --wake 100ms,200ms`,
 		Args: cobra.MaximumNArgs(1),
 	}
@@ -37,7 +37,7 @@ Only the queries that watch for alarming readings run, unless --set gives a rate
 		if err != nil {
 			return err
 		}
-		return flags.show(rows, rows.Plot)
+		return flags.show(rows, rows.SaveCharts)
 	}
 	return cmd
 }

@@ -12,7 +12,6 @@ import (
 	"gonum.org/v1/gonum/stat/distuv"
 
 	"example.com/levee/internal/judge/check"
-	"example.com/levee/internal/judge/plot"
 	"example.com/levee/internal/world/attack"
 )
 
@@ -200,20 +199,20 @@ func (m Masking) BrokenPromises() (n int) {
 	return n
 }
 
-// Plot draws the study's charts into a directory.
-func (m Masking) Plot(dir string) error {
+// SaveCharts writes the study's charts into a directory.
+func (m Masking) SaveCharts(dir string) error {
 	return errors.Join(
-		m.tradeOff().Save(filepath.Join(dir, "masking-detection.svg")),
-		m.byDrops().Save(filepath.Join(dir, "masking-drops.svg")),
-		m.timeToSurface().Save(filepath.Join(dir, "masking-surface.svg")),
+		m.tradeOff().Save(filepath.Join(dir, "masking-detection.json")),
+		m.byDrops().Save(filepath.Join(dir, "masking-drops.json")),
+		m.timeToSurface().Save(filepath.Join(dir, "masking-surface.json")),
 	)
 }
 
-func (m Masking) tradeOff() plot.Chart {
-	chart := plot.Chart{
+func (m Masking) tradeOff() Chart {
+	chart := Chart{
 		Title: "Detection against false alarms", Markers: true, LegendBottom: true, LegendLeft: true,
-		X: plot.Axis{Label: "false alarms a day among 40,000 sensors (95% upper bound)", Log: true, Min: 0.09, Max: 5e4},
-		Y: plot.Axis{Label: fmt.Sprintf("%% of attacks alarmed by drop %d", enoughDrops), Min: -2, Max: 102},
+		X: Axis{Label: "false alarms a day among 40,000 sensors (95% upper bound)", Log: true, Min: 0.09, Max: 5e4},
+		Y: Axis{Label: fmt.Sprintf("%% of attacks alarmed by drop %d", enoughDrops), Min: -2, Max: 102},
 	}
 	for _, r := range detectors() {
 		s, falsely := m.of(headline...).score(r.name()), m.falseAlarms(r.name())
@@ -221,7 +220,7 @@ func (m Masking) tradeOff() plot.Chart {
 			continue
 		}
 		if n := len(chart.Series); n == 0 || chart.Series[n-1].Name != r.family {
-			chart.Series = append(chart.Series, plot.Series{Name: r.family})
+			chart.Series = append(chart.Series, Series{Name: r.family})
 		}
 		line := &chart.Series[len(chart.Series)-1]
 		_, high := falsely.interval()
@@ -230,18 +229,18 @@ func (m Masking) tradeOff() plot.Chart {
 	return chart
 }
 
-func (m Masking) byDrops() plot.Chart {
+func (m Masking) byDrops() Chart {
 	const most = 40
-	chart := plot.Chart{
+	chart := Chart{
 		Title: "Masking by 1 to 40 relays", LegendBottom: true,
-		X: plot.Axis{Label: "targeted drops", Max: most}, Y: plot.Axis{Label: "% of attacks alarmed", Max: 101},
+		X: Axis{Label: "targeted drops", Max: most}, Y: Axis{Label: "% of attacks alarmed", Max: 101},
 	}
 	for _, c := range []Case{{Water: seepage, Storm: frames}, {Water: flood, Storm: frames}, {Water: front, Storm: frames}, {Water: seepage, Storm: endToEnd}} {
 		attacks := m.of(headline...).where(func(o Outcome) bool { return o.Water == c.Water && o.Storm == c.Storm })
 		if len(attacks) == 0 {
 			continue
 		}
-		s, line := attacks.score(product), plot.Series{Name: c.Storm + " storm, " + c.Water}
+		s, line := attacks.score(product), Series{Name: c.Storm + " storm, " + c.Water}
 		for drop := range most + 1 {
 			line.X, line.Y = append(line.X, float64(drop)), append(line.Y, s.percentBy(drop))
 		}
@@ -250,14 +249,14 @@ func (m Masking) byDrops() plot.Chart {
 	return chart
 }
 
-func (m Masking) timeToSurface() plot.Chart {
-	chart := plot.Chart{
+func (m Masking) timeToSurface() Chart {
+	chart := Chart{
 		Title: "Time to surface under masking",
-		X:     plot.Axis{Label: "seconds from the reading until a query shows it", Log: true, Min: 0.1, Max: 100},
-		Y:     plot.Axis{Label: "share not yet shown", Log: true, Min: 9e-5, Max: 1},
+		X:     Axis{Label: "seconds from the reading until a query shows it", Log: true, Min: 0.1, Max: 100},
+		Y:     Axis{Label: "share not yet shown", Log: true, Min: 9e-5, Max: 1},
 	}
 	add := func(name string, s *check.Spread) {
-		line := plot.Series{Name: name}
+		line := Series{Name: name}
 		for left := 1.0; left*float64(s.Count()) >= 1 && left >= chart.Y.Min; left *= 0.9 {
 			took := min(s.Quantile(1-0.99*left), time.Duration(chart.X.Max)*time.Second)
 			line.X, line.Y = append(line.X, max(chart.X.Min, took.Seconds())), append(line.Y, left)

@@ -50,11 +50,11 @@ func TestMaskingIsCaughtAndTheCrosscheckMissesIt(t *testing.T) {
 		t.Errorf("got:\n%s", text)
 	}
 	dir := t.TempDir()
-	if err := m.Plot(dir); err != nil {
+	if err := m.SaveCharts(dir); err != nil {
 		t.Fatal(err)
 	}
 	for _, name := range []string{"detection", "drops", "surface"} {
-		if svg, err := os.ReadFile(filepath.Join(dir, "masking-"+name+".svg")); err != nil || !strings.Contains(string(svg), "<path") {
+		if chart, err := os.ReadFile(filepath.Join(dir, "masking-"+name+".json")); err != nil || !strings.Contains(string(chart), `"series":[{`) {
 			t.Errorf("%s: %v", name, err)
 		}
 	}

@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/levee/internal/judge/check"
-	"example.com/levee/internal/judge/plot"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/run/sim"
 	"example.com/levee/internal/world/radiosim"
@@ -134,31 +133,31 @@ func (v Variant) encoding() string {
 	return v.Encoding
 }
 
-// Plot draws the study's charts into a directory. The one by hop count is for
+// SaveCharts writes the study's charts into a directory. The one by hop count is for
 // the given routing and number of witnesses.
-func (c RadioCost) Plot(dir string, routing string, witnesses int) error {
+func (c RadioCost) SaveCharts(dir string, routing string, witnesses int) error {
 	return errors.Join(
 		c.byWitnesses("Busiest sensor's bytes", "times those with no witnesses", func(r RadioRow) float64 { return r.Ratio }).
-			Save(filepath.Join(dir, "radio-bytes.svg")),
+			Save(filepath.Join(dir, "radio-bytes.json")),
 		c.byWitnesses("Busiest sensor's transmit time", "% of its worst five minutes", func(r RadioRow) float64 { return 100 * r.Busiest.TransmitShare }).
-			Save(filepath.Join(dir, "radio-transmit.svg")),
-		c.battery().Save(filepath.Join(dir, "radio-battery.svg")),
-		c.byHop(routing, witnesses).Save(filepath.Join(dir, "radio-hops.svg")),
+			Save(filepath.Join(dir, "radio-transmit.json")),
+		c.battery().Save(filepath.Join(dir, "radio-battery.json")),
+		c.byHop(routing, witnesses).Save(filepath.Join(dir, "radio-hops.json")),
 	)
 }
 
-func (c RadioCost) battery() plot.Chart {
+func (c RadioCost) battery() Chart {
 	chart := c.byWitnesses("Until the first battery is flat", "days", func(r RadioRow) float64 { return r.FirstDeathDays })
 	chart.LegendBottom = true
 	return chart
 }
 
 // byWitnesses draws a line for each routing and encoding, from that routing's run with no witnesses.
-func (c RadioCost) byWitnesses(title, label string, y func(RadioRow) float64) plot.Chart {
-	chart := plot.Chart{Title: title, X: plot.Axis{Label: "witnesses"}, Y: plot.Axis{Label: label}, Markers: true, LegendLeft: true}
+func (c RadioCost) byWitnesses(title, label string, y func(RadioRow) float64) Chart {
+	chart := Chart{Title: title, X: Axis{Label: "witnesses"}, Y: Axis{Label: label}, Markers: true, LegendLeft: true}
 	for _, routing := range roster.Routings {
 		for _, encoding := range roster.Encodings {
-			s := plot.Series{Name: encoding + ", " + routing}
+			s := Series{Name: encoding + ", " + routing}
 			for _, r := range c {
 				if r.Routing == routing && (r.Encoding == encoding || r.Witnesses == 0) {
 					s.X, s.Y = append(s.X, float64(r.Witnesses)), append(s.Y, y(r))
@@ -170,16 +169,16 @@ func (c RadioCost) byWitnesses(title, label string, y func(RadioRow) float64) pl
 	return chart
 }
 
-func (c RadioCost) byHop(routing string, witnesses int) plot.Chart {
-	chart := plot.Chart{
+func (c RadioCost) byHop(routing string, witnesses int) Chart {
+	chart := Chart{
 		Title: fmt.Sprintf("Mean load by distance from storage, %d witnesses", witnesses), Markers: true,
-		X: plot.Axis{Label: "hops (radio ranges)"}, Y: plot.Axis{Label: "bytes sent and received a second"},
+		X: Axis{Label: "hops (radio ranges)"}, Y: Axis{Label: "bytes sent and received a second"},
 	}
 	for _, r := range c {
 		if r.Routing != routing || r.Witnesses != witnesses && r.Witnesses != 0 {
 			continue
 		}
-		s := plot.Series{Name: r.encoding()}
+		s := Series{Name: r.encoding()}
 		for _, h := range r.ByHop {
 			s.X, s.Y = append(s.X, float64(h.Hops)), append(s.Y, float64(h.SentBytes+h.ReceivedBytes)/h.SensorSeconds)
 		}

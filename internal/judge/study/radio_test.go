@@ -30,10 +30,10 @@ func TestRadioStudyRanksTheEncodingsAndDrawsThem(t *testing.T) {
 		}
 	}
 	dir := t.TempDir()
-	if err := rows.Plot(dir, roster.RoutingSpread, 8); err != nil {
+	if err := rows.SaveCharts(dir, roster.RoutingSpread, 8); err != nil {
 		t.Fatal(err)
 	}
-	if charts, _ := filepath.Glob(filepath.Join(dir, "radio-*.svg")); len(charts) != 4 {
-		t.Errorf("drew %v", charts)
+	if charts, _ := filepath.Glob(filepath.Join(dir, "radio-*.json")); len(charts) != 4 {
+		t.Errorf("saved %v", charts)
 	}
 }

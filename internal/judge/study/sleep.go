@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"example.com/levee/internal/judge/check"
-	"example.com/levee/internal/judge/plot"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/run/sim"
 	"example.com/levee/internal/world/radiosim"
@@ -82,13 +81,13 @@ func (c SleepCost) String() string {
 	return b.String()
 }
 
-// Plot draws time to surface against battery life into a directory. It leaves
+// SaveCharts writes time to surface against battery life into a directory. It leaves
 // out a time that is infinite, because readings never surfaced.
-func (c SleepCost) Plot(dir string) error {
-	chart := plot.Chart{
+func (c SleepCost) SaveCharts(dir string) error {
+	chart := Chart{
 		Title: "Time to surface against battery life, from always on to the longest wake interval", Markers: true, LegendLeft: true,
-		X: plot.Axis{Label: "days until the first battery is flat"}, Y: plot.Axis{Label: "seconds"},
-		Series: []plot.Series{{Name: "99th percentile"}, {Name: "median"}},
+		X: Axis{Label: "days until the first battery is flat"}, Y: Axis{Label: "seconds"},
+		Series: []Series{{Name: "99th percentile"}, {Name: "median"}},
 	}
 	for _, r := range c {
 		for i, took := range []check.Took{r.SurfaceP99, r.SurfaceP50} {
@@ -97,5 +96,5 @@ func (c SleepCost) Plot(dir string) error {
 			}
 		}
 	}
-	return chart.Save(filepath.Join(dir, "radio-sleep.svg"))
+	return chart.Save(filepath.Join(dir, "radio-sleep.json"))
 }

@@ -25,10 +25,10 @@ func TestSleepStudyTradesTimeToSurfaceForBattery(t *testing.T) {
 		}
 	}
 	dir := t.TempDir()
-	if err := rows.Plot(dir); err != nil {
+	if err := rows.SaveCharts(dir); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := os.Stat(filepath.Join(dir, "radio-sleep.svg")); err != nil {
+	if _, err := os.Stat(filepath.Join(dir, "radio-sleep.json")); err != nil {
 		t.Error(err)
 	}
 }

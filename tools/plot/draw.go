@@ -1,5 +1,4 @@
-// Package plot draws the studies' charts as SVG, in one style.
-package plot
+package main
 
 import (
 	"fmt"
@@ -10,32 +9,9 @@ import (
 	"gonum.org/v1/plot/plotter"
 	"gonum.org/v1/plot/plotutil"
 	"gonum.org/v1/plot/vg"
+
+	"example.com/levee/internal/judge/study"
 )
-
-// Axis is one axis of a Chart. If Min equals Max, it fits the data.
-type Axis struct {
-	Label    string
-	Min, Max float64
-	// Log needs every value to be positive.
-	Log bool
-}
-
-// Series is one named line. X and Y are of one length.
-type Series struct {
-	Name string
-	X, Y []float64
-}
-
-// Chart is lines on two axes. They differ in dashes and markers as well as colour.
-type Chart struct {
-	Title  string
-	X, Y   Axis
-	Series []Series
-	// Markers marks each point: for a few measurements, not for a distribution.
-	Markers bool
-	// The legend is at the top right unless these move it.
-	LegendBottom, LegendLeft bool
-}
 
 // palette is Okabe and Ito's, which colour-blind readers can tell apart.
 var palette = []color.RGBA{
@@ -43,8 +19,8 @@ var palette = []color.RGBA{
 	{230, 159, 0, 255}, {86, 180, 233, 255}, {0, 0, 0, 255},
 }
 
-// Save draws the chart into a file, whose extension names the format.
-func (c Chart) Save(path string) error {
+// draw writes the chart as SVG. Its lines differ in dashes and markers as well as colour.
+func draw(c study.Chart, path string) error {
 	p := plot.New()
 	p.Title.Text = c.Title
 	p.Legend.Top, p.Legend.Left = !c.LegendBottom, c.LegendLeft
@@ -57,16 +33,17 @@ func (c Chart) Save(path string) error {
 	grid.Vertical.Color, grid.Horizontal.Color = color.Gray{Y: 225}, color.Gray{Y: 225}
 	p.Add(grid)
 	for i, s := range c.Series {
-		if err := c.add(p, i, s); err != nil {
+		if err := addSeries(p, c, i); err != nil {
 			return fmt.Errorf("series %q: %w", s.Name, err)
 		}
 	}
-	c.X.apply(&p.X)
-	c.Y.apply(&p.Y)
+	setAxis(&p.X, c.X)
+	setAxis(&p.Y, c.Y)
 	return p.Save(20*vg.Centimeter, 12*vg.Centimeter, path)
 }
 
-func (c Chart) add(p *plot.Plot, i int, s Series) error {
+func addSeries(p *plot.Plot, c study.Chart, i int) error {
+	s := c.Series[i]
 	if len(s.X) != len(s.Y) {
 		return fmt.Errorf("%d x values and %d y values", len(s.X), len(s.Y))
 	}
@@ -93,7 +70,7 @@ func (c Chart) add(p *plot.Plot, i int, s Series) error {
 	return nil
 }
 
-func (a Axis) apply(to *plot.Axis) {
+func setAxis(to *plot.Axis, a study.Axis) {
 	to.Label.Text = a.Label
 	if a.Min != a.Max {
 		to.Min, to.Max = a.Min, a.Max
