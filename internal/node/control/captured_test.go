@@ -44,7 +44,7 @@ func TestPrimaryCannotExpireWhatABackupHasJustStored(t *testing.T) {
 		r := b.skip(21)
 		b.run(b.plan.PeriodStart(b.plan.PeriodAt(b.now)+1).Sub(b.now) + late)
 		for who, entries := range map[message.Addr][][]byte{center(0): nil, store(1): {b.seal(r)}} {
-			batch := signedlog.Seal(b.authority.Storage(2).Signer, signedlog.Contents{Log: signedlog.Log{Subregion: 2}, Parent: signedlog.Head{Incarnation: 1}, Entries: entries})
+			batch := signedlog.Sign(b.authority.Storage(2).Signer, signedlog.Contents{Log: signedlog.Log{Subregion: 2}, Parent: signedlog.Head{Incarnation: 1}, Entries: entries})
 			b.nodes[who].Receive(b.now, store(2), &message.Message{Push: batch})
 		}
 		b.run(2 * time.Second)

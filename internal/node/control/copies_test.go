@@ -16,7 +16,7 @@ import (
 
 // signedBy2 returns a batch that storage 2 signs beside its honest work.
 func (b *bench) signedBy2(parent signedlog.Head, entries ...[]byte) *signedlog.Batch {
-	return signedlog.Seal(b.authority.Storage(2).Signer, signedlog.Contents{Log: signedlog.Log{Subregion: 2}, Parent: parent, Entries: entries})
+	return signedlog.Sign(b.authority.Storage(2).Signer, signedlog.Contents{Log: signedlog.Log{Subregion: 2}, Parent: parent, Entries: entries})
 }
 
 // push delivers a batch as from storage 2.

@@ -31,7 +31,7 @@ func FuzzCapturedStorage(f *testing.F) {
 	f.Fuzz(func(t *testing.T, wire, entry []byte, parent uint64) {
 		b := newBench(t)
 		b.run(2 * time.Second)
-		messages := []*message.Message{{Push: signedlog.Seal(b.authority.Storage(3).Signer, signedlog.Contents{
+		messages := []*message.Message{{Push: signedlog.Sign(b.authority.Storage(3).Signer, signedlog.Contents{
 			Log: signedlog.Log{Subregion: 3}, Parent: signedlog.Head{Incarnation: 9, Seq: parent}, Entries: [][]byte{entry}})}}
 		if m := new(message.Message); codec.Decode(wire, m) == nil {
 			messages = append(messages, m)

@@ -251,7 +251,7 @@ func forked(t *testing.T) *bench {
 				c.Parent = shown
 			}
 			c.Entries = slices.DeleteFunc(c.Entries, func(e []byte) bool { return slices.Equal(e, b.seal(r)) })
-			m.Push = signedlog.Seal(signer, c)
+			m.Push = signedlog.Sign(signer, c)
 			shown = m.Push.Head
 		case m.Status != nil:
 			m.Status.Holdings = nil

@@ -172,7 +172,7 @@ func (s *sealer) seal(span segment.Span) (cost int) {
 }
 
 func (s *sealer) offer(seg *segment.Segment) {
-	id, signed := seg.Seal(s.signer)
+	id, signed := seg.Sign(s.signer)
 	s.catalog.Offer(s.clock.Now(), catalog.Entry{ID: id, Size: len(signed), Made: s.clock.Now(), Spare: s.ledger.TellsOfSpare(seg)}, signed)
 }
 

@@ -119,7 +119,7 @@ func TestAFalseAnswerFailsThoughSigned(t *testing.T) {
 					r, _ := b.RowOf(plan, entry)
 					return int(r.Sensor) == row.Sensor && plan.TimeOf(r.Slot).Stamp() == row.Time
 				})
-				s.Sections[0].Batches[i] = signedlog.Seal(authority.Storage(b.Log.Subregion).Signer, b.Contents).Signed
+				s.Sections[0].Batches[i] = signedlog.Sign(authority.Storage(b.Log.Subregion).Signer, b.Contents).Signed
 			}
 		},
 	} {

@@ -62,10 +62,10 @@ func (s *Statement) AddKeys(node int, all []ed25519.PublicKey) {
 // by value, so reformatting the file does no harm and a change can be named.
 type file struct {
 	api.Answer
-	Proof seal `json:"proof"`
+	Proof envelope `json:"proof"`
 }
 
-type seal struct {
+type envelope struct {
 	Version int    `json:"version"`
 	Query   string `json:"query"`
 	// Authority is the signer's public key, to tell a wrong key from a forgery.
@@ -82,7 +82,7 @@ func textBeforeSigned(s *Statement, authority []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	unsigned, err := json.Marshal(seal{Version: s.Version, Query: s.Query, Authority: authority})
+	unsigned, err := json.Marshal(envelope{Version: s.Version, Query: s.Query, Authority: authority})
 	return slices.Concat(bytes.TrimSuffix(answer, []byte("}\n")), []byte(`,"proof":`), bytes.TrimSuffix(unsigned, []byte("}"))), err
 }
 

@@ -34,7 +34,7 @@ func TestOnlyTheAuthoritysSegmentStandsInForABatch(t *testing.T) {
 	l := must(ledger.Open(s.Issued, s.plan, disk.NewMemory(), signer, roster.Span{}))
 	l.Enter(s.Issued, l.Examine(s.batch))
 	seal := func(key ed25519.PrivateKey) {
-		_, signed := l.Draft(segment.SpanAt(s.plan, 0, 0)).Seal(key)
+		_, signed := l.Draft(segment.SpanAt(s.plan, 0, 0)).Sign(key)
 		s.Sections[0].Batches, s.Sections[0].Segments = nil, []codec.Signed{signed}
 	}
 	seal(signer.Signer())

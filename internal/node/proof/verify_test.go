@@ -70,7 +70,7 @@ func newStory() *story {
 	for _, r := range reports[:3] {
 		contents.Entries = append(contents.Entries, r.Seal(plan, signer.Ring().For(r.Sensor)))
 	}
-	s := &story{plan: plan, batch: signedlog.Seal(signer.Storage(0).Signer, contents)}
+	s := &story{plan: plan, batch: signedlog.Sign(signer.Storage(0).Signer, contents)}
 	s.inquiry = signedlog.Inquiry{AsOf: signedlog.Vector{s.batch.Head}, To: plan.PeriodStart(1), Values: signedlog.Everything}
 
 	now := plan.PeriodStart(2)
@@ -134,7 +134,7 @@ func TestEvidenceMustBearItsOwnSignatures(t *testing.T) {
 		if log.Office {
 			key = signer.Signer()
 		}
-		return signedlog.Seal(key, c).Signed
+		return signedlog.Sign(key, c).Signed
 	}
 	for name, tc := range map[string]struct {
 		reason string

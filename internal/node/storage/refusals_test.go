@@ -24,20 +24,20 @@ func TestABackupConfirmsOnlyWhatItHoldsAndWillKeep(t *testing.T) {
 	rival := func(of *signedlog.Batch) *signedlog.Batch {
 		c := of.Contents
 		c.Entries = [][]byte{[]byte("another story")}
-		return signedlog.Seal(authority.Storage(2).Signer, c)
+		return signedlog.Sign(authority.Storage(2).Signer, c)
 	}
 	for i, step := range []struct {
 		batch     *signedlog.Batch
 		confirmed bool
 	}{
 		{second, false}, // its parent is missing
-		{signedlog.Seal(authority.Storage(4).Signer, first.Contents), false},
-		{signedlog.Seal(authority.Storage(2).Signer, signedlog.Contents{Log: signedlog.Log{Subregion: 6}}), false},
+		{signedlog.Sign(authority.Storage(4).Signer, first.Contents), false},
+		{signedlog.Sign(authority.Storage(2).Signer, signedlog.Contents{Log: signedlog.Log{Subregion: 6}}), false},
 		{first, true}, {second, true}, {third, true},
 		{first, true},          // its writer may have missed the first reply
 		{rival(second), false}, // it could expire before the control center has read it
 		{rival(third), false},  // so could this, if the chain ends here
-		{signedlog.Seal(authority.Storage(2).Signer, signedlog.Contents{Log: third.Log, Parent: rival(third).Head}), true},
+		{signedlog.Sign(authority.Storage(2).Signer, signedlog.Contents{Log: third.Log, Parent: rival(third).Head}), true},
 	} {
 		if push(step.batch) != step.confirmed {
 			t.Errorf("step %d: confirmed is not %v", i, step.confirmed)

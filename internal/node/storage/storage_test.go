@@ -168,7 +168,7 @@ func (r *rig) backupOf(x *report.Report) int {
 func (r *rig) batchOf(neighbour int, entries ...[]byte) *signedlog.Batch {
 	parent := r.tips[neighbour]
 	parent.Incarnation = 1
-	b := signedlog.Seal(authority.Storage(neighbour).Signer, signedlog.Contents{Log: signedlog.Log{Subregion: neighbour}, Parent: parent, Entries: entries})
+	b := signedlog.Sign(authority.Storage(neighbour).Signer, signedlog.Contents{Log: signedlog.Log{Subregion: neighbour}, Parent: parent, Entries: entries})
 	r.tips[neighbour] = b.Head
 	return b
 }

@@ -31,7 +31,7 @@ func open(t *testing.T, d disk.Disk) *signedlog.Archive {
 
 // child signs a batch of about size bytes, which differs from its siblings by id.
 func child(parent signedlog.Head, id uint64, size int) *signedlog.Batch {
-	return signedlog.Seal(writer, signedlog.Contents{Parent: parent, Entries: [][]byte{binary.BigEndian.AppendUint64(make([]byte, size), id)}})
+	return signedlog.Sign(writer, signedlog.Contents{Parent: parent, Entries: [][]byte{binary.BigEndian.AppendUint64(make([]byte, size), id)}})
 }
 
 // copyAll fetches until the source is matched. An honest peer must stay credible all the way.

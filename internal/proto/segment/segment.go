@@ -94,8 +94,8 @@ type Replies struct {
 	Statements []codec.Signed
 }
 
-// Seal signs the segment.
-func (s *Segment) Seal(key ed25519.PrivateKey) (ID, codec.Signed) {
+// Sign signs the segment.
+func (s *Segment) Sign(key ed25519.PrivateKey) (ID, codec.Signed) {
 	signed := codec.Sign(key, kind, s)
 	return s.IDOf(signed), signed
 }

@@ -26,7 +26,7 @@ func TestAnyReadingsSurviveSealing(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		s := &Segment{Span: Span{3, 120, 239}, Readings: rapid.SliceOf(reading).Draw(t, "readings"),
 			Notes: []Note{{Band: 7, Witnesses: []roster.SensorID{4, 9}, Denial: &Denial{130, 5}}}}
-		id, signed := s.Seal(authority.Signer())
+		id, signed := s.Sign(authority.Signer())
 		got, err := Open(signed, public)
 		if err != nil || !id.Names(signed) || got.Span != s.Span || !slices.Equal(got.Readings, s.Readings) || !reflect.DeepEqual(got.Notes, s.Notes) {
 			t.Fatalf("%+v came back as %+v: %v", s, got, err)
@@ -35,14 +35,14 @@ func TestAnyReadingsSurviveSealing(t *testing.T) {
 }
 
 func TestOnlyTheAuthorityCanSeal(t *testing.T) {
-	_, signed := (&Segment{Readings: Readings{{Value: 900}}}).Seal(authority.Storage(0).Signer)
+	_, signed := (&Segment{Readings: Readings{{Value: 900}}}).Sign(authority.Storage(0).Signer)
 	if _, err := Open(signed, authority.Public(roster.Span{})); err == nil {
 		t.Error("a storage node's segment was opened")
 	}
 }
 
 func TestAHolderKeepsOnlyWholeSegments(t *testing.T) {
-	id, signed := (&Segment{Span: Span{1, 0, 9}, Readings: Readings{{Value: 900}}}).Seal(authority.Signer())
+	id, signed := (&Segment{Span: Span{1, 0, 9}, Readings: Readings{{Value: 900}}}).Sign(authority.Signer())
 	h := NewHolder(Store{disk.NewMemory()})
 	put := func(from, to int) bool {
 		h.Serve(0, &Request{Put: &Piece{ID: id, Offset: from, Size: len(signed), Bytes: signed[from:to]}})

@@ -139,7 +139,7 @@ func (a *Archive) Append(key ed25519.PrivateKey, inc Incarnation, entries [][]by
 	if a.appended.Incarnation != inc {
 		a.appended = a.Vector().Of(inc)
 	}
-	b := Seal(key, Contents{Log: a.Log, Parent: a.appended, Entries: entries})
+	b := Sign(key, Contents{Log: a.Log, Parent: a.appended, Entries: entries})
 	a.write(b)
 	a.appended = b.Head
 	return b

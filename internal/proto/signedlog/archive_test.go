@@ -40,8 +40,8 @@ func everything(asOf Vector) Inquiry {
 func TestCopyTakesOnlyWhatExtendsASignedChain(t *testing.T) {
 	writer, d := open(t, disk.NewMemory()), disk.NewMemory()
 	first, second, restarted := writer.Append(primary, 9, entries(0)), writer.Append(primary, 9, entries(1)), writer.Append(primary, 2, entries(2))
-	rival := Seal(primary, Contents{Log: log, Parent: first.Head, Entries: entries(3)})
-	forged := Seal(authority.Storage(2).Signer, second.Contents)
+	rival := Sign(primary, Contents{Log: log, Parent: first.Head, Entries: entries(3)})
+	forged := Sign(authority.Storage(2).Signer, second.Contents)
 
 	backup := open(t, d)
 	for i, step := range []struct {
@@ -115,7 +115,7 @@ func FuzzSignedStatements(f *testing.F) {
 		var said Statement
 		if codec.Signed(b).Peek(kindBatch, &contents) == nil && codec.Signed(s).Peek(kindStatement, &said) == nil {
 			a := open(t, disk.NewMemory())
-			sealed := Seal(primary, contents)
+			sealed := Sign(primary, contents)
 			a.Add(sealed)
 			a.Rows(&said.Inquiry)
 			Withheld(plan, sealed, &said)

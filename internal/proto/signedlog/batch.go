@@ -50,7 +50,7 @@ type Contents struct {
 	Log Log
 	// Parent is the batch before this one: Seq 0 at the start of a chain.
 	Parent Head
-	// Entries are sealed reports, or records in an office log.
+	// Entries are encoded reports, or records in an office log.
 	Entries [][]byte
 }
 
@@ -64,8 +64,8 @@ type Batch struct {
 	signer ed25519.PublicKey
 }
 
-// Seal signs a new batch.
-func Seal(key ed25519.PrivateKey, c Contents) *Batch {
+// Sign signs a new batch.
+func Sign(key ed25519.PrivateKey, c Contents) *Batch {
 	b := newBatch(c, codec.Sign(key, kindBatch, &c))
 	b.signer = ed25519.PublicKey(key[ed25519.SeedSize:])
 	return b

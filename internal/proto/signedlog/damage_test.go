@@ -65,7 +65,7 @@ func TestARowIsAbsentOnlyIfTheBatchesSaySo(t *testing.T) {
 
 func TestAStoreOfFormat1GetsItsIndexAgainOrIsRefused(t *testing.T) {
 	a, d := filled(t, 1100)
-	a.Add(Seal(primary, Contents{Log: log, Parent: a.held(9, 4).Head, Entries: entries(2000)}))
+	a.Add(Sign(primary, Contents{Log: log, Parent: a.held(9, 4).Head, Entries: entries(2000)}))
 	a.Expire(Horizon{Log: log, Floor: Vector{a.held(9, 2).Head}}.Sign(authority.Signer()))
 	want, _ := a.Rows(a.whole())
 	recheck := func(harm disk.Change) *Archive {
@@ -126,7 +126,7 @@ func TestASnapshotKnowsWhetherARivalHasComeSince(t *testing.T) {
 	before := a.Snapshot()
 	a.Append(primary, 9, entries(2))
 	grown := before.Rivalled()
-	if a.Add(Seal(primary, Contents{Log: log, Parent: Head{Incarnation: 9}})); grown || !before.Rivalled() || a.Snapshot().Rivalled() {
+	if a.Add(Sign(primary, Contents{Log: log, Parent: Head{Incarnation: 9}})); grown || !before.Rivalled() || a.Snapshot().Rivalled() {
 		t.Error("it does not")
 	}
 }
@@ -138,7 +138,7 @@ func TestOnlyAKeyThatItsWriterHasLostIsSuperseded(t *testing.T) {
 		key  ed25519.PrivateKey
 		want bool
 	}{"the former": {primary, true}, "the present": {later, false}, "a stranger's": {authority.Storage(2).Signer, false}} {
-		b, _ := ParseBatch(Seal(tc.key, Contents{Log: log}).Signed)
+		b, _ := ParseBatch(Sign(tc.key, Contents{Log: log}).Signed)
 		if b.Superseded(&rekeyed) != tc.want || b.Superseded(public) {
 			t.Errorf("%s key: want %v", name, tc.want)
 		}
@@ -175,7 +175,7 @@ func TestHalvesLeaveNothingOutUntilOneValueIsLeft(t *testing.T) {
 }
 
 func TestAReportOfAnotherSubregionCannotBeWithheld(t *testing.T) {
-	b := Seal(authority.Storage(2).Signer, Contents{Log: Log{Subregion: 2}, Parent: Head{Incarnation: 9}, Entries: entries(0)})
+	b := Sign(authority.Storage(2).Signer, Contents{Log: Log{Subregion: 2}, Parent: Head{Incarnation: 9}, Entries: entries(0)})
 	s := &Statement{Node: 2, Inquiry: everything(Vector{b.Head})}
 	if s.Inquiry.Subregion = 2; Withheld(plan, b, s) != nil {
 		t.Error("its keeper is accused")

@@ -10,7 +10,7 @@ import (
 )
 
 func after(parent Head, period roster.Period) *Batch {
-	return Seal(primary, Contents{Log: log, Parent: parent, Entries: entries(period)})
+	return Sign(primary, Contents{Log: log, Parent: parent, Entries: entries(period)})
 }
 
 // twoBranches returns a root, and two branches of two batches each. Batch i has a reading of period i.

@@ -76,7 +76,7 @@ func (m *model) sign() {
 			rows = append(rows, row)
 		}
 	}
-	b := signedlog.Seal(authority.Storage(1).Signer, c)
+	b := signedlog.Sign(authority.Storage(1).Signer, c)
 	m.signed, m.rows[b], m.mentions[b] = append(m.signed, b), rows, mentions
 }
 

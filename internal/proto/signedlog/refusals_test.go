@@ -46,25 +46,25 @@ func TestACopyRefusesWhatIsForeignOrTooLarge(t *testing.T) {
 		batch *signedlog.Batch
 		want  signedlog.Outcome
 	}{
-		"another log's":         {log, signedlog.Seal(other, signedlog.Contents{Log: signedlog.Log{Subregion: 2}}), signedlog.Refused},
-		"an unknown writer's":   {signedlog.Log{Subregion: 9}, signedlog.Seal(other, signedlog.Contents{Log: signedlog.Log{Subregion: 9}}), signedlog.Refused},
-		"the most entries":      {log, signedlog.Seal(primary, signedlog.Contents{Log: log, Entries: make([][]byte, signedlog.MaxEntries)}), signedlog.Added},
-		"one entry more":        {log, signedlog.Seal(primary, signedlog.Contents{Log: log, Entries: make([][]byte, signedlog.MaxEntries+1)}), signedlog.Refused},
-		"too many bytes":        {log, signedlog.Seal(primary, signedlog.Contents{Log: log, Entries: large}), signedlog.Refused},
-		"a large proof":         {office, signedlog.Seal(authority.Signer(), signedlog.Contents{Log: office, Entries: large}), signedlog.Added},
-		"a record by a primary": {office, signedlog.Seal(primary, signedlog.Contents{Log: office}), signedlog.Refused},
+		"another log's":         {log, signedlog.Sign(other, signedlog.Contents{Log: signedlog.Log{Subregion: 2}}), signedlog.Refused},
+		"an unknown writer's":   {signedlog.Log{Subregion: 9}, signedlog.Sign(other, signedlog.Contents{Log: signedlog.Log{Subregion: 9}}), signedlog.Refused},
+		"the most entries":      {log, signedlog.Sign(primary, signedlog.Contents{Log: log, Entries: make([][]byte, signedlog.MaxEntries)}), signedlog.Added},
+		"one entry more":        {log, signedlog.Sign(primary, signedlog.Contents{Log: log, Entries: make([][]byte, signedlog.MaxEntries+1)}), signedlog.Refused},
+		"too many bytes":        {log, signedlog.Sign(primary, signedlog.Contents{Log: log, Entries: large}), signedlog.Refused},
+		"a large proof":         {office, signedlog.Sign(authority.Signer(), signedlog.Contents{Log: office, Entries: large}), signedlog.Added},
+		"a record by a primary": {office, signedlog.Sign(primary, signedlog.Contents{Log: office}), signedlog.Refused},
 	} {
 		if got := copyOf(t, tc.into).Add(tc.batch); got != tc.want {
 			t.Errorf("%s: outcome %d, want %d", name, got, tc.want)
 		}
 	}
-	if got := copyOf(t, log).Add(signedlog.Seal(primary, contents(signedlog.Head{Hash: signedlog.Hash{1}}, 0))); got.Held() {
+	if got := copyOf(t, log).Add(signedlog.Sign(primary, contents(signedlog.Head{Hash: signedlog.Hash{1}}, 0))); got.Held() {
 		t.Error("a chain may begin with any hash")
 	}
 }
 
 func TestBytesOfAnotherKindAreNoBatchAndNoStatement(t *testing.T) {
-	batch, statement := signedlog.Seal(primary, contents(chainStart, 0)).Signed, (&signedlog.Statement{Node: 1}).Sign(primary)
+	batch, statement := signedlog.Sign(primary, contents(chainStart, 0)).Signed, (&signedlog.Statement{Node: 1}).Sign(primary)
 	if _, err := signedlog.ParseBatch(statement); err == nil {
 		t.Error("a statement passed as a batch")
 	}
@@ -92,7 +92,7 @@ func TestAStatementIsItsNodesOwnAndItsRowsAreASet(t *testing.T) {
 }
 
 func TestNoNodeIsFramedWithAnothersSignatureOrLog(t *testing.T) {
-	batch := signedlog.Seal(primary, contents(chainStart, 3))
+	batch := signedlog.Sign(primary, contents(chainStart, 3))
 	empty := func(node, subregion int, horizon roster.Time) *signedlog.Statement {
 		return &signedlog.Statement{Node: node, Horizon: horizon,
 			Inquiry: signedlog.Inquiry{Subregion: subregion, AsOf: signedlog.Vector{batch.Head}, To: roster.Never - 1, Values: signedlog.Everything}}
@@ -104,7 +104,7 @@ func TestNoNodeIsFramedWithAnothersSignatureOrLog(t *testing.T) {
 	}{
 		"its own batch and statement":    {batch.Signed, empty(1, 1, taken-1).Sign(primary), true},
 		"a row that has just expired":    {batch.Signed, empty(1, 1, taken).Sign(primary), false},
-		"a forged batch":                 {signedlog.Seal(other, batch.Contents).Signed, empty(1, 1, 0).Sign(primary), false},
+		"a forged batch":                 {signedlog.Sign(other, batch.Contents).Signed, empty(1, 1, 0).Sign(primary), false},
 		"no batch":                       {nil, empty(1, 1, 0).Sign(primary), false},
 		"a forged statement":             {batch.Signed, empty(1, 1, 0).Sign(other), false},
 		"its statement as a backup":      {batch.Signed, empty(1, 2, 0).Sign(primary), false},
@@ -119,10 +119,10 @@ func TestNoNodeIsFramedWithAnothersSignatureOrLog(t *testing.T) {
 
 // A node that signed without holding just what the inquiry's maker holds could be made to look a cheat.
 func TestACopyAgreesOnlyToAnInquiryAboutItsOwnBatches(t *testing.T) {
-	first := signedlog.Seal(primary, contents(chainStart, 0))
-	second, rival := signedlog.Seal(primary, contents(first.Head, 1)), signedlog.Seal(primary, contents(first.Head, 2))
-	third := signedlog.Seal(primary, contents(second.Head, 3))
-	otherRival := signedlog.Seal(primary, contents(first.Head, 4))
+	first := signedlog.Sign(primary, contents(chainStart, 0))
+	second, rival := signedlog.Sign(primary, contents(first.Head, 1)), signedlog.Sign(primary, contents(first.Head, 2))
+	third := signedlog.Sign(primary, contents(second.Head, 3))
+	otherRival := signedlog.Sign(primary, contents(first.Head, 4))
 	type batches = []*signedlog.Batch
 	for name, tc := range map[string]struct {
 		asker, node batches

@@ -91,7 +91,7 @@ func (f *fork) reseal(b *signedlog.Batch, cut []int) *signedlog.Batch {
 			c.Entries = append(c.Entries, sealed)
 		}
 	}
-	return signedlog.Seal(f.t.own.Signer, c)
+	return signedlog.Sign(f.t.own.Signer, c)
 }
 
 func (f *fork) batch(b *signedlog.Batch) *signedlog.Batch {

@@ -118,7 +118,7 @@ func (t *capturedStorage) slander(m *message.Message) *message.Message {
 		for _, b := range m.Batches.Batches {
 			c := b.Contents
 			c.Entries = c.Entries[:len(c.Entries)/2]
-			reply.Batches = append(reply.Batches, signedlog.Seal(t.own.Signer, c))
+			reply.Batches = append(reply.Batches, signedlog.Sign(t.own.Signer, c))
 		}
 		return &message.Message{Batches: &reply}
 	}

@@ -55,7 +55,7 @@ func (t *capturedStorage) flood() {
 			Subregion: s, HasReading: true, Value: roster.Value(luck.With(uint64(i)).Unit() * float64(roster.MaxValue))}}
 		junk.Entries = append(junk.Entries, append(r.Seal(t.Plan, t.ring.For(id)), make([]byte, report.MaxSize)...)[:report.MaxSize])
 	}
-	batch := signedlog.Seal(t.own.Signer, junk)
+	batch := signedlog.Sign(t.own.Signer, junk)
 	t.swamp.last = batch.Head
 
 	var victims []message.Addr
@@ -65,7 +65,7 @@ func (t *capturedStorage) flood() {
 	for replica := range t.Plan.Replicas {
 		victims = append(victims, message.Addr{Role: message.Control, Index: t.Plan.ShardOf(t.index)*t.Plan.Replicas + replica})
 	}
-	empty := signedlog.Seal(t.own.Signer, signedlog.Contents{Log: junk.Log, Parent: signedlog.Head{Incarnation: batch.Head.Incarnation + 1}})
+	empty := signedlog.Sign(t.own.Signer, signedlog.Contents{Log: junk.Log, Parent: signedlog.Head{Incarnation: batch.Head.Incarnation + 1}})
 	for _, to := range victims {
 		t.outlets.Out.Send(to, &message.Message{Push: batch})
 		for range swampRepeats {

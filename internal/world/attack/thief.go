@@ -26,8 +26,8 @@ func NewThief(signer ed25519.PrivateKey, last *signedlog.Batch) *Thief {
 // in a rival of a batch that is on record, at the end of the old chain, and in a new chain.
 func (t *Thief) Next() []*message.Message {
 	log, entries := t.taken.Log, t.taken.Entries
-	rival := signedlog.Seal(t.signer, signedlog.Contents{Log: log, Parent: t.taken.Parent, Entries: slices.Concat(entries, entries[:1])})
-	t.forged = signedlog.Seal(t.signer, signedlog.Contents{Log: log, Parent: t.forged.Head, Entries: entries})
-	fresh := signedlog.Seal(t.signer, signedlog.Contents{Log: log, Parent: signedlog.Head{Incarnation: t.taken.Head.Incarnation + 1}, Entries: entries})
+	rival := signedlog.Sign(t.signer, signedlog.Contents{Log: log, Parent: t.taken.Parent, Entries: slices.Concat(entries, entries[:1])})
+	t.forged = signedlog.Sign(t.signer, signedlog.Contents{Log: log, Parent: t.forged.Head, Entries: entries})
+	fresh := signedlog.Sign(t.signer, signedlog.Contents{Log: log, Parent: signedlog.Head{Incarnation: t.taken.Head.Incarnation + 1}, Entries: entries})
 	return []*message.Message{{Revisions: &revision.Note{All: true}}, {Push: rival}, {Push: t.forged}, {Push: fresh}}
 }

@@ -58,7 +58,7 @@ func (f *filler) seal(ctx context.Context, end roster.Period, progress func(rost
 		_ = group.Wait()
 		first += roster.Period(len(spans)) * length
 		for _, seg := range slices.Concat(spans...) {
-			id, signed := seg.Seal(signer)
+			id, signed := seg.Sign(signer)
 			entry := control.EntryRecord(catalog.Entry{ID: id, Size: len(signed), Made: f.plan.PeriodStart(seg.Last + 1)})
 			for i, n := range f.plan.Holders(seg.Subregion) {
 				segment.Store{Disk: f.disks[n]}.Put(id, signed)

@@ -104,7 +104,7 @@ func (r *run) tamper(ctx context.Context) error {
 			for i := range seg.Readings {
 				seg.Readings[i].Value = min(seg.Readings[i].Value, roster.ValueOf(60))
 			}
-			_, forged := seg.Seal(r.truth.logs[0].keys.Signer)
+			_, forged := seg.Sign(r.truth.logs[0].keys.Signer)
 			store.Put(id, forged)
 		}
 	})

@@ -83,7 +83,7 @@ func TestAProofIsGivenTheSegmentsOfItsWindowAndOfItsLeads(t *testing.T) {
 		a.enter(reading(a.id, p, 2, 1))
 		for _, seg := range append(a.drafts(), &segment.Segment{Span: segment.SpanAt(a.plan, 2, p), Batches: []codec.Signed{{1}}}) {
 			a.adopt(seg)
-			if id, _ := seg.Seal(authority.Signer()); seg.Batches == nil {
+			if id, _ := seg.Sign(authority.Signer()); seg.Batches == nil {
 				readings = append(readings, id)
 			} else {
 				evidence = append(evidence, id)

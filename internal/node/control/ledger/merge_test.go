@@ -226,9 +226,9 @@ func TestASegmentIsReadOnlyFromItsVeryBytes(t *testing.T) {
 	a := accountOf(t, sealingPlan(t))
 	a.enter(reading(a.id, 0, 2, 1))
 	seg := a.drafts()[0]
-	id, _ := seg.Seal(authority.Signer())
+	id, _ := seg.Sign(authority.Signer())
 	seg.Readings = nil
-	_, other := seg.Seal(authority.Signer())
+	_, other := seg.Sign(authority.Signer())
 	segment.Store{Disk: a.disk}.Put(id, other)
 	if !stops(func() { a.Adopt(a.now, id) }) {
 		t.Error("another segment was adopted in its place")
@@ -246,8 +246,8 @@ func TestSealedHistoryExpiresBySpansAndLeavesNothing(t *testing.T) {
 	all := append(a.drafts(), &segment.Segment{Span: segment.SpanAt(a.plan, 2, 0), Batches: []codec.Signed{{1}}})
 	a.adopt(all...)
 	a.restart()
-	old, _ := all[0].Seal(authority.Signer())
-	evidence, _ := all[2].Seal(authority.Signer())
+	old, _ := all[0].Sign(authority.Signer())
+	evidence, _ := all[2].Sign(authority.Signer())
 	for floor, rows := range []int{4, 3, 2, 1, 0} {
 		a.Expire(a.plan.PeriodStart(roster.Period(floor)))
 		a.adopt(all[0])

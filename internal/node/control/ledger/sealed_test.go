@@ -18,7 +18,7 @@ import (
 
 // adopt seals a draft, and has the ledger on the disk adopt it.
 func adopt(l *ledger.Ledger, d disk.Disk, now roster.Time, seg *segment.Segment) {
-	id, signed := seg.Seal(keys.Authority{}.Signer())
+	id, signed := seg.Sign(keys.Authority{}.Signer())
 	segment.Store{Disk: d}.Put(id, signed)
 	l.Adopt(now, id)
 }
@@ -102,7 +102,7 @@ func TestSummariesGiveTheAnswersThatThePagesDid(t *testing.T) {
 
 func BenchmarkAdoptAnHour(b *testing.B) {
 	seg := newHours(b, 1, true).drafts()[0]
-	id, signed := seg.Seal(keys.Authority{}.Signer())
+	id, signed := seg.Sign(keys.Authority{}.Signer())
 	for b.Loop() {
 		b.StopTimer()
 		h := newHours(b, 1, false)
@@ -115,6 +115,6 @@ func BenchmarkAdoptAnHour(b *testing.B) {
 func BenchmarkDraftAnHour(b *testing.B) {
 	h := newHours(b, 1, true)
 	for b.Loop() {
-		h.Draft(segment.SpanAt(h.plan, 0, 0)).Seal(keys.Authority{}.Signer())
+		h.Draft(segment.SpanAt(h.plan, 0, 0)).Sign(keys.Authority{}.Signer())
 	}
 }
