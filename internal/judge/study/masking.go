@@ -249,8 +249,8 @@ func (w *observer) logged(now roster.Time, b *signedlog.Batch) {
 		return
 	}
 	w.read[b.Head] = true
-	for _, sealed := range b.Entries {
-		if r, err := report.Parse(w.plan, sealed); err == nil && report.Authentic(sealed, w.ring.For(r.Sensor)) {
+	for _, encoded := range b.Entries {
+		if r, err := report.Parse(w.plan, encoded); err == nil && report.Authentic(encoded, w.ring.For(r.Sensor)) {
 			witnessed, spoiled := r.Block.Verify(w.plan, w.ring)
 			for _, rival := range w.rivals {
 				rival.Report(now, b.Log.Subregion, r, witnessed, spoiled)

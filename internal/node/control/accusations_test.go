@@ -14,7 +14,7 @@ func TestLeavingOutASpoofedRowIsNoCheating(t *testing.T) {
 	b := running(t)
 	b.lie(2, hideAlarming)
 	r := b.skip(21)
-	b.hearBytes(2, r.Seal(b.plan, b.ring.For(22)))
+	b.hearBytes(2, r.Encode(b.plan, b.ring.For(22)))
 	b.run(2 * b.plan.Lag)
 	b.expect(b.ask(2), api.GapsExplained, 0, 1)
 	b.expectNoMisbehaviour()

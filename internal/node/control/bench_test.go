@@ -217,7 +217,7 @@ func (b *bench) skip(id roster.SensorID) *report.Report {
 	return r
 }
 
-func (b *bench) seal(r *report.Report) []byte { return r.Seal(b.plan, b.ring.For(r.Sensor)) }
+func (b *bench) seal(r *report.Report) []byte { return r.Encode(b.plan, b.ring.For(r.Sensor)) }
 
 func (b *bench) hear(s int, r *report.Report) report.ID { return b.hearBytes(s, b.seal(r)) }
 

@@ -191,7 +191,7 @@ func TestSpoofedReportTakesNoSlotAndFramesNobody(t *testing.T) {
 	r := b.skip(21)
 	spoof := *r
 	spoof.Value = 900
-	b.hearBytes(2, spoof.Seal(b.plan, b.ring.For(22)))
+	b.hearBytes(2, spoof.Encode(b.plan, b.ring.For(22)))
 	b.run(20 * time.Second)
 	b.expect(b.ask(2), api.GapsExplained, 0, 1)
 	b.hear(2, r)

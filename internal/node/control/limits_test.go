@@ -65,7 +65,7 @@ func (b *bench) forgedRows(period roster.Period, sensors ...roster.SensorID) (ba
 		for first := 0; first < 1<<16; first += signedlog.MaxEntries {
 			entries := make([][]byte, signedlog.MaxEntries)
 			for i := range entries {
-				entries[i] = b.reading(id, period, roster.Value(first+i)).Seal(b.plan, b.ring.For(0))
+				entries[i] = b.reading(id, period, roster.Value(first+i)).Encode(b.plan, b.ring.For(0))
 			}
 			batches = append(batches, b.signedBy2(head, entries...))
 			head = batches[len(batches)-1].Head
@@ -146,7 +146,7 @@ func TestACapturedNodeCannotFillOrStopItsNeighbour(t *testing.T) {
 	b := running(t, slow)
 	// Reports forged for storage 1 to adopt, of the largest size.
 	forged := func(i int) []byte {
-		sealed := b.reading(11, 0, roster.Value(i)).Seal(b.plan, b.ring.For(0))
+		sealed := b.reading(11, 0, roster.Value(i)).Encode(b.plan, b.ring.For(0))
 		return append(sealed, make([]byte, report.MaxSize-len(sealed))...)
 	}
 	var entries [][]byte

@@ -161,7 +161,7 @@ func TestAForgedReportIsNotSealed(t *testing.T) {
 	t.Parallel()
 	b := running(t, sealsSoon)
 	r := b.skip(21)
-	b.hearBytes(2, r.Seal(b.plan, b.ring.For(22)))
+	b.hearBytes(2, r.Encode(b.plan, b.ring.For(22)))
 	b.run(sealedWithin)
 	b.requireSealed(2, r.Period)
 	b.wipeControls()

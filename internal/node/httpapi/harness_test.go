@@ -240,7 +240,7 @@ func (w *world) measure(slot roster.Slot) {
 	} else if !delivered(slot) {
 		return
 	}
-	w.storage[home].Hear(w.now(), r.Seal(w.plan, w.ring.For(slot.Sensor)))
+	w.storage[home].Hear(w.now(), r.Encode(w.plan, w.ring.For(slot.Sensor)))
 }
 
 // produced returns the rows that an answer to a query with a fixed window must have.

@@ -68,7 +68,7 @@ func newStory() *story {
 	reports[0].Block.Plain = []report.Digest{reports[3].Claim(plan).Digest(signer.Ring().For(ids[3]))}
 	contents := signedlog.Contents{Parent: signedlog.Head{Incarnation: 1}}
 	for _, r := range reports[:3] {
-		contents.Entries = append(contents.Entries, r.Seal(plan, signer.Ring().For(r.Sensor)))
+		contents.Entries = append(contents.Entries, r.Encode(plan, signer.Ring().For(r.Sensor)))
 	}
 	s := &story{plan: plan, batch: signedlog.Sign(signer.Storage(0).Signer, contents)}
 	s.inquiry = signedlog.Inquiry{AsOf: signedlog.Vector{s.batch.Head}, To: plan.PeriodStart(1), Values: signedlog.Everything}

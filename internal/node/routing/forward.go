@@ -61,9 +61,9 @@ func (r *Router) relay(now roster.Time, from transceiver.Addr, p Parcel) {
 	if int(r.load(now)) > int(r.toldLoad)+loadSurge && now.Sub(r.beaconed) >= beaconGap {
 		r.Introduce(now)
 	}
-	h, err := report.ParseHeader(r.plan, p.Sealed)
+	h, err := report.ParseHeader(r.plan, p.Encoded)
 	if _, fromSensor := from.Sensor(); err == nil && fromSensor && r.willRelay(now, from, &h, p.Holder) {
-		r.accept(now, job{parcel: p, header: h, report: fingerprintOf(report.IDOf(p.Sealed)), from: from})
+		r.accept(now, job{parcel: p, header: h, report: fingerprintOf(report.IDOf(p.Encoded)), from: from})
 	}
 }
 

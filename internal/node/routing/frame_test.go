@@ -57,8 +57,8 @@ func TestDigestKeepsItsPeriodAtBothEndsOfItsAge(t *testing.T) {
 func TestParcelsOfEverySizeReassembleBetweenAnothersFragments(t *testing.T) {
 	var a Assembler
 	for size := 1; size <= report.MaxSize; size++ {
-		sent := Parcel{Holder: 2, Lane: 3, Missed: true, Sealed: bytes.Repeat([]byte{byte(size), 1, 2}, size)[:size]}
-		noise := Parcel{Sealed: make([]byte, report.MaxSize)}.Frames(byte(size))
+		sent := Parcel{Holder: 2, Lane: 3, Missed: true, Encoded: bytes.Repeat([]byte{byte(size), 1, 2}, size)[:size]}
+		noise := Parcel{Encoded: make([]byte, report.MaxSize)}.Frames(byte(size))
 		frames := sent.Frames(byte(size))
 		for i, payload := range frames {
 			a.Add(0, transceiver.Frame{From: 2, Payload: noise[i]})
@@ -71,7 +71,7 @@ func TestParcelsOfEverySizeReassembleBetweenAnothersFragments(t *testing.T) {
 }
 
 func TestAParcelWithAFragmentMissingIsNeverWhole(t *testing.T) {
-	frames := Parcel{Sealed: make([]byte, 300)}.Frames(1)
+	frames := Parcel{Encoded: make([]byte, 300)}.Frames(1)
 	for lost := range frames {
 		var a Assembler
 		for _, payload := range slices.Delete(slices.Clone(frames), lost, lost+1) {
@@ -94,7 +94,7 @@ func FuzzParseBeacon(f *testing.F) {
 }
 
 func FuzzAssembler(f *testing.F) {
-	frames := Parcel{Sealed: make([]byte, 200)}.Frames(1)
+	frames := Parcel{Encoded: make([]byte, 200)}.Frames(1)
 	f.Add(frames[0], frames[1])
 	f.Fuzz(func(t *testing.T, first, second []byte) {
 		var a Assembler
@@ -102,8 +102,8 @@ func FuzzAssembler(f *testing.F) {
 			for _, payload := range [][]byte{first, second} {
 				payload = payload[:min(len(payload), transceiver.MaxPayload)]
 				Identify(payload)
-				if p, _ := a.Add(0, transceiver.Frame{From: from, Payload: payload}); len(p.Sealed) > report.MaxSize || len(a.partials) > maxPartials {
-					t.Fatalf("%d bytes assembled, %d partials held", len(p.Sealed), len(a.partials))
+				if p, _ := a.Add(0, transceiver.Frame{From: from, Payload: payload}); len(p.Encoded) > report.MaxSize || len(a.partials) > maxPartials {
+					t.Fatalf("%d bytes assembled, %d partials held", len(p.Encoded), len(a.partials))
 				}
 			}
 		}

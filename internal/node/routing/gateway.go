@@ -13,7 +13,7 @@ type Gateway struct {
 	self    transceiver.Addr
 	here    point
 	port    transceiver.Port
-	deliver func(now roster.Time, sealed []byte)
+	deliver func(now roster.Time, encoded []byte)
 
 	parts      Assembler
 	paths      paths
@@ -27,7 +27,7 @@ const maxGatewayPaths = 2048
 
 // NewGateway returns the gateway of a subregion's storage node. It calls
 // deliver with each whole report that it hears.
-func NewGateway(plan *roster.Plan, subregion int, port transceiver.Port, deliver func(now roster.Time, sealed []byte)) *Gateway {
+func NewGateway(plan *roster.Plan, subregion int, port transceiver.Port, deliver func(now roster.Time, encoded []byte)) *Gateway {
 	return &Gateway{
 		plan: plan, self: transceiver.OfStorage(subregion), here: storagePoint(plan, subregion), port: port, deliver: deliver,
 		paths: paths{limit: maxGatewayPaths},
@@ -66,8 +66,8 @@ func (g *Gateway) Hear(now roster.Time, f transceiver.Frame) {
 	}
 	// A repeat is delivered too: the first one's receipt may have left already.
 	g.paths.expire(now, func(*path) {})
-	g.paths.add(path{report: fingerprintOf(report.IDOf(p.Sealed)), at: now, from: f.From})
-	g.deliver(now, p.Sealed)
+	g.paths.add(path{report: fingerprintOf(report.IDOf(p.Encoded)), at: now, from: f.From})
+	g.deliver(now, p.Encoded)
 }
 
 func (g *Gateway) hearBeacon(now roster.Time, f transceiver.Frame) {

@@ -21,9 +21,9 @@ func TestGatewayBundlesReceiptsByHopAndDetoursAFewTimes(t *testing.T) {
 	g := NewGateway(plan, 1, &port, func(roster.Time, []byte) {})
 	var receipts []report.Receipt
 	for i, from := range []transceiver.Addr{201, 202, 201} {
-		sealed := []byte{byte(i)}
-		g.Hear(now, transceiver.Frame{From: from, To: self, Payload: Parcel{Sealed: sealed}.Frames(0)[0]})
-		receipts = append(receipts, report.Receipt{Report: report.IDOf(sealed)})
+		encoded := []byte{byte(i)}
+		g.Hear(now, transceiver.Frame{From: from, To: self, Payload: Parcel{Encoded: encoded}.Frames(0)[0]})
+		receipts = append(receipts, report.Receipt{Report: report.IDOf(encoded)})
 	}
 	for from, x := range map[transceiver.Addr]float64{202: 790, 203: 770, 204: 760} {
 		g.Hear(now, transceiver.Frame{From: from, To: transceiver.Broadcast, Payload: (&Beacon{Fix: transceiver.Fix{X: x, Y: 30}}).Encode(plan)})

@@ -10,7 +10,7 @@ import (
 	"example.com/levee/internal/proto/transceiver"
 )
 
-// Parcel is a sealed report on its way, with what relays need to route it.
+// Parcel is an encoded report on its way, with what relays need to route it.
 type Parcel struct {
 	// Holder picks the destination from Plan.Holders of the report's
 	// subregion: 0 is the primary.
@@ -20,8 +20,8 @@ type Parcel struct {
 	Lane uint8
 	// Missed says that the parcel has had its one step that gains no ground,
 	// round a void or a failed link to the destination.
-	Missed bool
-	Sealed []byte
+	Missed  bool
+	Encoded []byte
 }
 
 // Lanes is the number of classes that relays fall into.
@@ -40,18 +40,18 @@ const (
 // gives each parcel a new serial number, which keeps their fragments apart.
 func (p Parcel) Frames(serial uint8) [][]byte {
 	lead := KindReport.lead() | flag(parcelMissed, p.Missed) | p.Lane&3<<2 | p.Holder&3
-	if len(p.Sealed) <= transceiver.MaxPayload-wholeHeader {
-		return [][]byte{slices.Concat([]byte{lead}, p.Sealed)}
+	if len(p.Encoded) <= transceiver.MaxPayload-wholeHeader {
+		return [][]byte{slices.Concat([]byte{lead}, p.Encoded)}
 	}
-	count := (len(p.Sealed) + fragmentSize - 1) / fragmentSize
+	count := (len(p.Encoded) + fragmentSize - 1) / fragmentSize
 	frames := make([][]byte, 0, count)
-	for part := range slices.Chunk(p.Sealed, fragmentSize) {
+	for part := range slices.Chunk(p.Encoded, fragmentSize) {
 		frames = append(frames, slices.Concat([]byte{lead | parcelSplit, serial, byte(len(frames)<<4 | count)}, part))
 	}
 	return frames
 }
 
-// ReportStart returns the start of the sealed report, enough for
+// ReportStart returns the start of the encoded report, enough for
 // report.ParseHeader, if the payload is a whole parcel or its first fragment.
 func ReportStart(payload []byte) ([]byte, bool) {
 	switch {
@@ -82,11 +82,11 @@ type Assembler struct{ partials []partial }
 
 // partial is the fragments so far from one sender, which sends them in order.
 type partial struct {
-	from   transceiver.Addr
-	serial uint8
-	next   uint8
-	began  roster.Time
-	sealed []byte
+	from    transceiver.Addr
+	serial  uint8
+	next    uint8
+	began   roster.Time
+	encoded []byte
 }
 
 const (
@@ -95,7 +95,7 @@ const (
 )
 
 // Add takes a frame, and returns the parcel that it completes, if any.
-// Sealed may share the frame's memory.
+// Encoded may share the frame's memory.
 func (a *Assembler) Add(now roster.Time, f transceiver.Frame) (Parcel, bool) {
 	in := f.Payload
 	if KindOf(in) != KindReport {
@@ -103,11 +103,11 @@ func (a *Assembler) Add(now roster.Time, f transceiver.Frame) (Parcel, bool) {
 	}
 	p := Parcel{Holder: in[0] & 3, Lane: in[0] >> 2 & 3, Missed: in[0]&parcelMissed != 0}
 	if in[0]&parcelSplit == 0 {
-		p.Sealed = in[wholeHeader:]
+		p.Encoded = in[wholeHeader:]
 	} else if len(in) > fragmentHeader {
-		p.Sealed = a.join(now, f.From, in)
+		p.Encoded = a.join(now, f.From, in)
 	}
-	return p, len(p.Sealed) > 0
+	return p, len(p.Encoded) > 0
 }
 
 func (a *Assembler) join(now roster.Time, from transceiver.Addr, in []byte) []byte {
@@ -119,19 +119,19 @@ func (a *Assembler) join(now roster.Time, from transceiver.Addr, in []byte) []by
 		if len(a.partials) == maxPartials {
 			a.partials = slices.Delete(a.partials, 0, 1)
 		}
-		a.partials = append(a.partials, partial{from: from, serial: serial, began: now, sealed: make([]byte, 0, 2*fragmentSize)})
+		a.partials = append(a.partials, partial{from: from, serial: serial, began: now, encoded: make([]byte, 0, 2*fragmentSize)})
 	}
 	i := slices.IndexFunc(a.partials, func(p partial) bool { return p.from == from && p.serial == serial && p.next == index })
-	if i < 0 || len(a.partials[i].sealed)+len(part) > report.MaxSize {
+	if i < 0 || len(a.partials[i].encoded)+len(part) > report.MaxSize {
 		return nil
 	}
 	p := &a.partials[i]
-	p.sealed = append(p.sealed, part...)
+	p.encoded = append(p.encoded, part...)
 	p.next++
 	if p.next != count {
 		return nil
 	}
-	sealed := p.sealed
+	encoded := p.encoded
 	a.partials = slices.Delete(a.partials, i, i+1)
-	return sealed
+	return encoded
 }

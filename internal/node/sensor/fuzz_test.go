@@ -38,7 +38,7 @@ func FuzzHear(f *testing.F) {
 	digest := report.Digest{Claim: report.Claim{Slot: roster.Slot{Sensor: 9}}}
 	beacon := routing.Beacon{Fix: transceiver.Fix{X: 250}, Solicit: true, HasDigest: true, Digest: digest, Window: plan.Period}
 	other := report.Report{Header: report.Header{Slot: digest.Slot, HasReading: true}}
-	f.Add(uint32(9), beacon.Encode(plan), routing.Parcel{Holder: 3, Sealed: other.Seal(plan, keys.NewMAC(k.Own))}.Frames(0)[0])
+	f.Add(uint32(9), beacon.Encode(plan), routing.Parcel{Holder: 3, Encoded: other.Encode(plan, keys.NewMAC(k.Own))}.Frames(0)[0])
 	f.Add(uint32(9), routing.Receipts{Detour: true, Stubs: []routing.Stub{{}}}.Encode(), routing.Receipts{Stubs: []routing.Stub{{}}}.Encode())
 
 	f.Fuzz(func(t *testing.T, from uint32, first, second []byte) {
@@ -58,7 +58,7 @@ func FuzzHear(f *testing.F) {
 				t.Fatalf("sent %d bytes in one frame", len(frame.Payload))
 			}
 			if p, ok := parts.Add(start, frame); ok {
-				if r, err := report.Parse(plan, p.Sealed); err == nil && r.Sensor == id && r.HasReading && report.Authentic(p.Sealed, keys.NewMAC(k.Own)) {
+				if r, err := report.Parse(plan, p.Encoded); err == nil && r.Sensor == id && r.HasReading && report.Authentic(p.Encoded, keys.NewMAC(k.Own)) {
 					return
 				}
 			}

@@ -15,7 +15,7 @@ import (
 // in a report of their own. To hide the reading for even a second, an attacker
 // must sit on several paths that share no relay.
 
-// Storage seals an alarming reading within a quarter of a second.
+// Storage logs an alarming reading within a quarter of a second.
 const alarmWait = 500 * time.Millisecond
 
 var (

@@ -38,8 +38,8 @@ func TestAlarmsSurfaceAtOnceThoughATenthOfRelaysDropThem(t *testing.T) {
 				if b, err := routing.ParseBeacon(l.plan, now, f); err == nil {
 					return !isAlarming(b.Digest.Slot)
 				}
-				sealed, _ := routing.ReportStart(f.Payload)
-				h, err := report.ParseHeader(l.plan, sealed)
+				encoded, _ := routing.ReportStart(f.Payload)
+				h, err := report.ParseHeader(l.plan, encoded)
 				if err == nil && h.Alarming(l.plan) {
 					dropped[h.Slot] = true
 				}

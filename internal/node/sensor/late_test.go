@@ -38,8 +38,8 @@ func TestLateWakeKeepsTheSlotsSubregion(t *testing.T) {
 		s.Wake(c.wake)
 	}
 	for _, f := range c.sent {
-		if sealed, ok := routing.ReportStart(f.Payload); ok {
-			if h, err := report.ParseHeader(plan, sealed); err != nil || h.Slot != slot || h.Subregion != 0 {
+		if encoded, ok := routing.ReportStart(f.Payload); ok {
+			if h, err := report.ParseHeader(plan, encoded); err != nil || h.Slot != slot || h.Subregion != 0 {
 				t.Fatalf("sent %+v, %v; the reading was due in subregion 0", h, err)
 			}
 			return

@@ -118,7 +118,7 @@ func newLevee(t testing.TB, s setup) *levee {
 	}
 	for n := range plan.Subregions() {
 		addr := transceiver.OfStorage(n)
-		gateway := routing.NewGateway(plan, n, l.air.Port(addr), func(now roster.Time, sealed []byte) { l.hear(now, n, sealed) })
+		gateway := routing.NewGateway(plan, n, l.air.Port(addr), func(now roster.Time, encoded []byte) { l.hear(now, n, encoded) })
 		l.stores = append(l.stores, &store{gateway: gateway, pairs: authority.Storage(n).Ring(), due: roster.Never})
 		l.air.Attach(l.now, addr, gateway)
 	}
@@ -140,10 +140,10 @@ func (l *levee) fate(slot roster.Slot) *fate {
 	return l.fates[slot]
 }
 
-func (l *levee) hear(now roster.Time, node int, sealed []byte) {
+func (l *levee) hear(now roster.Time, node int, encoded []byte) {
 	s := l.stores[node]
-	r, err := report.Parse(l.plan, sealed)
-	if s.mute || err != nil || !report.Authentic(sealed, l.own.For(r.Sensor)) {
+	r, err := report.Parse(l.plan, encoded)
+	if s.mute || err != nil || !report.Authentic(encoded, l.own.For(r.Sensor)) {
 		return
 	}
 	witnessed, _ := r.Block.Verify(l.plan, l.own)
@@ -159,7 +159,7 @@ func (l *levee) hear(now roster.Time, node int, sealed []byte) {
 			f.stored = min(f.stored, now)
 		}
 	}
-	receipt := report.Receipt{Report: report.IDOf(sealed), Slot: r.Slot, Custody: node != r.Subregion}
+	receipt := report.Receipt{Report: report.IDOf(encoded), Slot: r.Slot, Custody: node != r.Subregion}
 	if receipt.Custody {
 		receipt.Tag = receipt.Report.CustodyTag(s.pairs.For(r.Sensor))
 	} else if receipt.Tag = receipt.Report.Share(s.pairs.For(r.Sensor)); !s.cheat {

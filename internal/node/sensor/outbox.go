@@ -135,20 +135,20 @@ func (s *Sensor) resend(now roster.Time) {
 	s.entries = slices.DeleteFunc(s.entries, func(e *entry) bool { return !e.header.HasReading && len(e.steps) == 0 })
 }
 
-// send seals the entry afresh, so that each sending has its own bytes and receipt.
+// send encodes the entry afresh, so that each sending has its own bytes and receipt.
 func (s *Sensor) send(now roster.Time, e *entry, to route, lane uint8) {
 	r := report.Report{Header: e.header, Block: e.block, Trail: report.Trail{Failed: e.failed, Notes: e.notes}}
 	if e.header.HasReading {
 		r.Earlier = s.earlier(e)
 	}
-	sealed := r.Seal(s.plan, s.own)
-	id := report.IDOf(sealed)
+	encoded := r.Encode(s.plan, s.own)
+	id := report.IDOf(encoded)
 	if len(e.sendings) == maxSendings {
 		e.sendings = slices.Delete(e.sendings, 0, 1)
 	}
 	holder := s.holder(&e.header, to)
 	e.sendings = append(e.sendings, sending{id, to, s.router.Destination(&e.header, holder), now.Add(s.router.RoundTrip(now, &e.header, holder))})
-	s.router.Send(now, &r.Header, id, routing.Parcel{Holder: holder, Lane: lane, Sealed: sealed})
+	s.router.Send(now, &r.Header, id, routing.Parcel{Holder: holder, Lane: lane, Encoded: encoded})
 	if e.header.Attempt < 255 {
 		e.header.Attempt++
 	}

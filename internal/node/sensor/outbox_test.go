@@ -43,8 +43,8 @@ func TestNextReportListsTheReadingUnlessItWasAnswered(t *testing.T) {
 				for b.wake <= plan.TimeOf(roster.Slot{Sensor: id, Period: period}) {
 					s.Wake(b.wake)
 				}
-				sealed, _ := routing.ReportStart(b.sent[len(b.sent)-1].Payload)
-				return sealed
+				encoded, _ := routing.ReportStart(b.sent[len(b.sent)-1].Payload)
+				return encoded
 			}
 			first := report.IDOf(send(0))
 			stub := c.answer(first)

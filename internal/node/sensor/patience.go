@@ -13,7 +13,7 @@ import (
 // and the backhaul to a backup, which a sensor can only learn from its receipts.
 
 // What a receipt seldom takes beyond the radio's usual time, on a fast backhaul:
-// mostly storage's wait to seal and sync a batch.
+// mostly storage's wait to sign and sync a batch.
 const ordinaryBatch, urgentBatch = 1300 * time.Millisecond, 450 * time.Millisecond
 
 // Storage's usual wait for a batch. In a flood every batch is urgent.

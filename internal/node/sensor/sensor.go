@@ -1,5 +1,5 @@
 // Package sensor is the protocol that every sensor runs. Each period it takes
-// a reading, broadcasts its digest, and sends it to storage sealed together
+// a reading, broadcasts its digest, and sends it to storage together
 // with the digests that it has witnessed. It keeps the reading, and sends it
 // again by other ways, until a receipt comes back.
 package sensor

@@ -154,10 +154,10 @@ func TestForgedReceiptsStopNoResend(t *testing.T) {
 				return honest
 			}
 			return tampered{honest, func(_ roster.Time, f transceiver.Frame) bool {
-				sealed, ok := routing.ReportStart(f.Payload)
+				encoded, ok := routing.ReportStart(f.Payload)
 				if ok {
 					forged++
-					stub := routing.Stub{Ref: routing.RefOf(report.IDOf(sealed)), Custody: forged%2 == 0, Tag: keys.Tag(forged)}
+					stub := routing.Stub{Ref: routing.RefOf(report.IDOf(encoded)), Custody: forged%2 == 0, Tag: keys.Tag(forged)}
 					l.air.Port(transceiver.OfSensor(id)).Transmit(transceiver.Frame{From: f.To, To: f.From, Payload: routing.Receipts{Stubs: []routing.Stub{stub}}.Encode()})
 				}
 				return !ok

@@ -110,7 +110,7 @@ func (r *rig) reading(subregion, i int) *report.Report {
 	return &report.Report{Header: report.Header{Slot: roster.Slot{Sensor: id, Period: r.plan.LastDue(id, r.now)}, Subregion: subregion, HasReading: true, Value: 400}}
 }
 
-func (r *rig) seal(x *report.Report) []byte { return x.Seal(r.plan, authority.Ring().For(x.Sensor)) }
+func (r *rig) seal(x *report.Report) []byte { return x.Encode(r.plan, authority.Ring().For(x.Sensor)) }
 
 // log has the node hear some reports, and returns the batch that it makes of them, or nil.
 func (r *rig) log(reports ...*report.Report) *signedlog.Batch {

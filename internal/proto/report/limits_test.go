@@ -50,7 +50,7 @@ func TestOnlyClaimsThatTheRosterAllowsArePossibleOrAuthentic(t *testing.T) {
 		}
 		own := *carrier
 		own.Sensor, own.Earlier = id, []Claim{c}
-		if _, err := Parse(plan, own.Seal(plan, ring.For(id))); (err == nil) != tc.possible {
+		if _, err := Parse(plan, own.Encode(plan, ring.For(id))); (err == nil) != tc.possible {
 			t.Errorf("%s, as the sender's own earlier reading: %v", name, err)
 		}
 	}
@@ -96,19 +96,19 @@ func TestOnlyWholeReportsParse(t *testing.T) {
 	onlyFailed := reading(plan)
 	onlyFailed.Trail.Failed = []roster.SensorID{3}
 	for _, r := range []*Report{r, onlyFailed, reading(plan)} {
-		sealed := r.Seal(plan, ring.For(r.Sensor))
-		if parsed, err := Parse(plan, sealed); err != nil || len(parsed.Trail.Failed) != len(r.Trail.Failed) {
+		encoded := r.Encode(plan, ring.For(r.Sensor))
+		if parsed, err := Parse(plan, encoded); err != nil || len(parsed.Trail.Failed) != len(r.Trail.Failed) {
 			t.Fatalf("%+v: %v", parsed, err)
 		}
-		if id, ok := SenderOf(sealed); !ok || id != r.Sensor {
+		if id, ok := SenderOf(encoded); !ok || id != r.Sensor {
 			t.Errorf("the sender is %d, not %d", r.Sensor, id)
 		}
-		for size := range len(sealed) {
-			if _, err := Parse(plan, sealed[:size]); err == nil {
-				t.Errorf("the first %d bytes of %d parse", size, len(sealed))
+		for size := range len(encoded) {
+			if _, err := Parse(plan, encoded[:size]); err == nil {
+				t.Errorf("the first %d bytes of %d parse", size, len(encoded))
 			}
 		}
-		if _, err := Parse(plan, append(sealed, 0)); err == nil {
+		if _, err := Parse(plan, append(encoded, 0)); err == nil {
 			t.Error("a byte too many parses")
 		}
 	}
@@ -116,17 +116,17 @@ func TestOnlyWholeReportsParse(t *testing.T) {
 
 func TestAHeaderMustFitTheFormatAndTheRoster(t *testing.T) {
 	plan, own := testPlan(t, 10), keys.NewMAC(keys.Secret{})
-	sealed, far := reading(plan).Seal(plan, own), reading(plan)
+	encoded, far := reading(plan).Encode(plan, own), reading(plan)
 	far.Subregion = 4
-	padded := func(size int) []byte { return append(slices.Clone(sealed), make([]byte, size-len(sealed))...) }
+	padded := func(size int) []byte { return append(slices.Clone(encoded), make([]byte, size-len(encoded))...) }
 	if _, err := ParseHeader(plan, padded(MaxSize)); err != nil {
 		t.Errorf("the largest report: %v", err)
 	}
 	for name, bad := range map[string][]byte{
 		"too large":       padded(MaxSize + 1),
-		"cut short":       sealed[:len(sealed)-1],
-		"another version": append([]byte{sealed[0] ^ versionMask}, sealed[1:]...),
-		"out of reach":    far.Seal(plan, own),
+		"cut short":       encoded[:len(encoded)-1],
+		"another version": append([]byte{encoded[0] ^ versionMask}, encoded[1:]...),
+		"out of reach":    far.Encode(plan, own),
 	} {
 		if _, err := ParseHeader(plan, bad); err == nil {
 			t.Errorf("%s parses", name)
@@ -150,7 +150,7 @@ func TestANoteFitsOnlyWhatItsByteCanSay(t *testing.T) {
 	for notes, parses := range map[int]bool{MaxNotes: true, MaxNotes + 1: false} {
 		r := reading(plan)
 		r.Trail.Notes = slices.Repeat([]Note{{Slot: r.Slot, To: 1}}, notes)
-		if parsed, err := Parse(plan, r.Seal(plan, keys.NewMAC(keys.Secret{}))); (err == nil) != parses || parses && len(parsed.Trail.Notes) != notes {
+		if parsed, err := Parse(plan, r.Encode(plan, keys.NewMAC(keys.Secret{}))); (err == nil) != parses || parses && len(parsed.Trail.Notes) != notes {
 			t.Errorf("%d notes: %v", notes, err)
 		}
 	}

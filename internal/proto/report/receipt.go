@@ -11,9 +11,9 @@ import (
 // take a real one's place nor earn its receipt.
 type ID [16]byte
 
-// IDOf returns the ID of a sealed report.
-func IDOf(sealed []byte) ID {
-	sum := sha256.Sum256(sealed)
+// IDOf returns the ID of an encoded report.
+func IDOf(encoded []byte) ID {
+	sum := sha256.Sum256(encoded)
 	return ID(sum[:len(ID{})])
 }
 

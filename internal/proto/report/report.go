@@ -11,7 +11,7 @@ import (
 	"example.com/levee/internal/proto/roster"
 )
 
-// MaxSize bounds a sealed report, in bytes.
+// MaxSize bounds an encoded report, in bytes.
 const MaxSize = 512
 
 // ErrMalformed means the bytes are no report that the roster allows.
@@ -32,7 +32,7 @@ type Header struct {
 	Attempt uint8
 }
 
-// Report is one sealed message from a sensor. Parsing proves nothing: see Authentic.
+// Report is one tagged message from a sensor. Parsing proves nothing: see Authentic.
 type Report struct {
 	Header
 	// Earlier is the sender's own readings that still lack a receipt.
@@ -62,8 +62,8 @@ func flag(bit byte, set bool) byte {
 	return 0
 }
 
-// Seal encodes the report under the sender's tag, which covers every byte.
-func (r *Report) Seal(_ *roster.Plan, own *keys.MAC) []byte {
+// Encode encodes the report under the sender's tag, which covers every byte.
+func (r *Report) Encode(_ *roster.Plan, own *keys.MAC) []byte {
 	flags := version | flag(hasReading, r.HasReading) | flag(isResend, r.Attempt > 0) |
 		flag(hasEarlier, len(r.Earlier) > 0) | flag(hasTrail, !r.Trail.Empty()) |
 		flag(hasPlain, len(r.Block.Plain) > 0) | flag(hasAggregate, len(r.Block.aggregate.members) > 0)
@@ -95,24 +95,24 @@ func (r *Report) Seal(_ *roster.Plan, own *keys.MAC) []byte {
 }
 
 // ParseHeader reads only the header. The sensor exists and can be where it says.
-func ParseHeader(plan *roster.Plan, sealed []byte) (Header, error) {
-	h, _, _, err := parseHeader(plan, sealed)
+func ParseHeader(plan *roster.Plan, encoded []byte) (Header, error) {
+	h, _, _, err := parseHeader(plan, encoded)
 	return h, err
 }
 
-// SenderOf returns the id in a sealed report, which may be in no roster.
-func SenderOf(sealed []byte) (roster.SensorID, bool) {
-	in := reader{rest: sealed}
+// SenderOf returns the id in an encoded report, which may be in no roster.
+func SenderOf(encoded []byte) (roster.SensorID, bool) {
+	in := reader{rest: encoded}
 	in.byte()
 	id := in.slot().Sensor
 	return id, !in.bad
 }
 
-func parseHeader(plan *roster.Plan, sealed []byte) (h Header, flags byte, in reader, err error) {
-	if len(sealed) <= keys.TagSize || len(sealed) > MaxSize {
+func parseHeader(plan *roster.Plan, encoded []byte) (h Header, flags byte, in reader, err error) {
+	if len(encoded) <= keys.TagSize || len(encoded) > MaxSize {
 		return h, 0, in, ErrMalformed
 	}
-	in.rest = sealed[:len(sealed)-keys.TagSize]
+	in.rest = encoded[:len(encoded)-keys.TagSize]
 	flags = in.byte()
 	h.Slot = in.slot()
 	h.Subregion, h.X, h.Y = int(in.uint(2)), in.byte(), in.byte()
@@ -130,8 +130,8 @@ func parseHeader(plan *roster.Plan, sealed []byte) (h Header, flags byte, in rea
 }
 
 // Parse reads a whole report. Every claim in Earlier is one that the roster allows.
-func Parse(plan *roster.Plan, sealed []byte) (*Report, error) {
-	h, flags, in, err := parseHeader(plan, sealed)
+func Parse(plan *roster.Plan, encoded []byte) (*Report, error) {
+	h, flags, in, err := parseHeader(plan, encoded)
 	if err != nil {
 		return nil, err
 	}
@@ -161,10 +161,10 @@ func Parse(plan *roster.Plan, sealed []byte) (*Report, error) {
 	return r, nil
 }
 
-// Authentic reports whether sealed, which has a valid header, bears the sender's tag.
-func Authentic(sealed []byte, own *keys.MAC) bool {
-	body := len(sealed) - keys.TagSize
-	return own.Tag(keys.ForReport, sealed[:body]) == keys.Tag(binary.BigEndian.Uint64(sealed[body:]))
+// Authentic reports whether encoded, which has a valid header, bears the sender's tag.
+func Authentic(encoded []byte, own *keys.MAC) bool {
+	body := len(encoded) - keys.TagSize
+	return own.Tag(keys.ForReport, encoded[:body]) == keys.Tag(binary.BigEndian.Uint64(encoded[body:]))
 }
 
 // Claim returns what a digest of the header's reading says.

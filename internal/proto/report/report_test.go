@@ -44,9 +44,9 @@ func TestSealedReportsParseAndVerify(t *testing.T) {
 			r := witnessing(plan, ring, random, records)
 			earlier := Claim{Slot: roster.Slot{Sensor: r.Sensor, Period: 3}, Band: 4, Subregion: 1}
 			r.Attempt, r.Earlier, r.Block.Plain = 2, []Claim{earlier}, []Digest{earlier.Digest(ring.For(r.Sensor))}
-			sealed := r.Seal(plan, ring.For(r.Sensor))
-			got, err := Parse(plan, sealed)
-			if err != nil || !reflect.DeepEqual(got, r) || !Authentic(sealed, ring.For(r.Sensor)) {
+			encoded := r.Encode(plan, ring.For(r.Sensor))
+			got, err := Parse(plan, encoded)
+			if err != nil || !reflect.DeepEqual(got, r) || !Authentic(encoded, ring.For(r.Sensor)) {
 				t.Fatalf("%+v came out as %+v, %v", r, got, err)
 			}
 			if authentic, spoiled := got.Block.Verify(plan, ring); len(authentic) != records+1 || len(spoiled) > 0 {
@@ -60,10 +60,10 @@ func TestSealedReportsParseAndVerify(t *testing.T) {
 func TestNoChangeToABlockYieldsANewAuthenticClaim(t *testing.T) {
 	plan, ring := testPlan(t, 200), keys.Authority{}.Ring()
 	r := witnessing(plan, ring, rand.New(rand.NewPCG(3, 4)), 8)
-	sealed := r.Seal(plan, ring.For(r.Sensor))
-	for a := range 8 * len(sealed) {
-		for b := a; b < min(a+12, 8*len(sealed)); b++ {
-			changed := slices.Clone(sealed)
+	encoded := r.Encode(plan, ring.For(r.Sensor))
+	for a := range 8 * len(encoded) {
+		for b := a; b < min(a+12, 8*len(encoded)); b++ {
+			changed := slices.Clone(encoded)
 			if changed[a/8] ^= 1 << (a % 8); b != a {
 				changed[b/8] ^= 1 << (b % 8)
 			}
@@ -105,14 +105,14 @@ func FuzzParse(f *testing.F) {
 	plan, ring := testPlan(f, 200), keys.Authority{}.Ring()
 	r := witnessing(plan, ring, rand.New(rand.NewPCG(7, 8)), 8)
 	r.Earlier, r.Block.Plain = []Claim{r.Claim(plan)}, []Digest{{Claim: r.Claim(plan)}}
-	f.Add(r.Seal(plan, ring.For(r.Sensor)))
+	f.Add(r.Encode(plan, ring.For(r.Sensor)))
 	known := r.Block.Claims()
-	f.Fuzz(func(t *testing.T, sealed []byte) {
-		got, err := Parse(plan, sealed)
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		got, err := Parse(plan, encoded)
 		if err != nil {
 			return
 		}
-		if h, err := ParseHeader(plan, sealed); err != nil || h != got.Header {
+		if h, err := ParseHeader(plan, encoded); err != nil || h != got.Header {
 			t.Errorf("header %+v, %v; want %+v", h, err, got.Header)
 		}
 		authentic, _ := got.Block.Verify(plan, ring)

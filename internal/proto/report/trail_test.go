@@ -17,17 +17,17 @@ func TestTrail(t *testing.T) {
 	}
 	own := keys.NewMAC(keys.Secret{})
 	r := Report{Header: Header{Slot: roster.Slot{Sensor: 300, Period: 40}, Subregion: 1, HasReading: true}}
-	bare := len(r.Seal(plan, own))
+	bare := len(r.Encode(plan, own))
 	r.Trail = Trail{Failed: []roster.SensorID{299}, Notes: []Note{
 		{Slot: roster.Slot{Sensor: 300, Period: 39}, To: 0},
 		{Slot: roster.Slot{Sensor: 101, Period: 25}, Eighth: 7, Courier: true, ToPrimary: true},
 		{Slot: roster.Slot{Sensor: 555, Period: 40}, Attempt: 1, To: 599},
 	}}
-	sealed := r.Seal(plan, own)
-	if got, err := Parse(plan, sealed); err != nil || !reflect.DeepEqual(got.Trail, r.Trail) {
+	encoded := r.Encode(plan, own)
+	if got, err := Parse(plan, encoded); err != nil || !reflect.DeepEqual(got.Trail, r.Trail) {
 		t.Errorf("parsed %+v, %v; want %+v", got, err, r.Trail)
 	}
-	if cost := len(sealed) - bare; cost > 2+5*len(r.Trail.Notes) {
+	if cost := len(encoded) - bare; cost > 2+5*len(r.Trail.Notes) {
 		t.Errorf("the trail costs %d bytes; a note should take at most 5", cost)
 	}
 	for _, n := range []Note{{Slot: roster.Slot{Period: 24}}, {Slot: roster.Slot{Period: 41}}, {Slot: r.Slot, Attempt: MaxNotedAttempts}} {
@@ -36,7 +36,7 @@ func TestTrail(t *testing.T) {
 		}
 	}
 	r.Trail.Notes = slices.Repeat(r.Trail.Notes[:1], MaxNotes+1)
-	if _, err := Parse(plan, r.Seal(plan, own)); !errors.Is(err, ErrMalformed) {
+	if _, err := Parse(plan, r.Encode(plan, own)); !errors.Is(err, ErrMalformed) {
 		t.Errorf("too many notes: got %v", err)
 	}
 }

@@ -30,7 +30,7 @@ func open(t testing.TB, d disk.Disk) *Archive {
 
 func entries(period roster.Period) [][]byte {
 	r := report.Report{Header: report.Header{Slot: roster.Slot{Sensor: 201, Period: period}, Subregion: 1, HasReading: true, Value: -900}}
-	return [][]byte{r.Seal(plan, authority.Ring().For(201))}
+	return [][]byte{r.Encode(plan, authority.Ring().For(201))}
 }
 
 func everything(asOf Vector) Inquiry {

@@ -116,7 +116,7 @@ func TestAnyScopeCanBeAnsweredInPieces(t *testing.T) {
 	key := authority.Ring().For(201)
 	for i := range 2 << 16 {
 		r := report.Report{Header: report.Header{Slot: roster.Slot{Sensor: 201, Period: roster.Period(i % 2)}, Subregion: 1, HasReading: true, Value: roster.Value(i / 2)}}
-		batch = append(batch, r.Seal(plan, key))
+		batch = append(batch, r.Encode(plan, key))
 		if len(batch) == MaxEntries {
 			a.Append(primary, chain, batch[1:])
 			a.Append(primary, chain+1, batch[:1])

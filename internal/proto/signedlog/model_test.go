@@ -71,7 +71,7 @@ func (m *model) sign() {
 		r := report.Report{Header: report.Header{
 			Slot: row.Slot, Value: row.Value, X: uint8(len(m.signed)), Subregion: pick(m, 1, 1, 1, 2), HasReading: pick(m, true, true, true, false),
 		}}
-		c.Entries, mentions = append(c.Entries, r.Seal(plan, authority.Ring().For(r.Sensor))), append(mentions, r.Period)
+		c.Entries, mentions = append(c.Entries, r.Encode(plan, authority.Ring().For(r.Sensor))), append(mentions, r.Period)
 		if r.HasReading && r.Subregion == 1 {
 			rows = append(rows, row)
 		}

@@ -34,7 +34,7 @@ func rowOf(period roster.Period) signedlog.Row {
 // contents follows a parent with the reading of one period.
 func contents(parent signedlog.Head, period roster.Period) signedlog.Contents {
 	r := report.Report{Header: report.Header{Slot: rowOf(period).Slot, Subregion: 1, HasReading: true, Value: 900}}
-	return signedlog.Contents{Log: log, Parent: parent, Entries: [][]byte{r.Seal(plan, authority.Ring().For(r.Sensor))}}
+	return signedlog.Contents{Log: log, Parent: parent, Entries: [][]byte{r.Encode(plan, authority.Ring().For(r.Sensor))}}
 }
 
 var chainStart = signedlog.Head{Incarnation: 1}

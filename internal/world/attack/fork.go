@@ -49,16 +49,16 @@ func newFork(t *capturedStorage) fork {
 
 func (f *fork) seenBy(a message.Addr) bool { return f.everyone || a.Role == message.Control }
 
-// judge decides what to cut from a batch that has just been sealed.
+// judge decides what to cut from a batch that has just been encoded.
 func (f *fork) judge(b *signedlog.Batch) {
 	if b.Log != f.log || b.Head.Incarnation == f.judged.Incarnation && b.Head.Seq <= f.judged.Seq {
 		return
 	}
 	var cut []int
-	for i, sealed := range b.Entries {
-		if h, unwanted := f.unwanted(sealed); unwanted {
+	for i, encoded := range b.Entries {
+		if h, unwanted := f.unwanted(encoded); unwanted {
 			cut = append(cut, i)
-			f.cut[report.IDOf(sealed)] = true
+			f.cut[report.IDOf(encoded)] = true
 			if h.HasReading {
 				f.cutRows[signedlog.Row{Slot: h.Slot, Value: h.Value}] = true
 				f.t.attackedOnce(h.Slot)
@@ -75,20 +75,20 @@ func (f *fork) judge(b *signedlog.Batch) {
 	}
 }
 
-func (f *fork) unwanted(sealed []byte) (report.Header, bool) {
-	if _, r := f.t.refusal(sealed); r != nil {
+func (f *fork) unwanted(encoded []byte) (report.Header, bool) {
+	if _, r := f.t.refusal(encoded); r != nil {
 		return r.Header, true
 	}
-	h, err := report.ParseHeader(f.t.Plan, sealed)
+	h, err := report.ParseHeader(f.t.Plan, encoded)
 	p := f.t.doing(RewriteLog)
 	return h, err == nil && p != nil && h.HasReading && f.t.hides(p, signedlog.Row{Slot: h.Slot, Value: h.Value})
 }
 
 func (f *fork) reseal(b *signedlog.Batch, cut []int) *signedlog.Batch {
 	c := signedlog.Contents{Log: b.Log, Parent: f.second(b.Parent)}
-	for i, sealed := range b.Entries {
+	for i, encoded := range b.Entries {
 		if !slices.Contains(cut, i) {
-			c.Entries = append(c.Entries, sealed)
+			c.Entries = append(c.Entries, encoded)
 		}
 	}
 	return signedlog.Sign(f.t.own.Signer, c)

@@ -37,7 +37,7 @@ func (m *capturedSensor) overhear(b *routing.Beacon) (changed bool) {
 	if p := m.doing(SpoofReports); p != nil && p.wants(c.Slot) {
 		// The next slot's spoof is sure to be there first.
 		for _, period := range []roster.Period{c.Period, c.Period + 1} {
-			m.inject(m.seal(roster.Slot{Sensor: c.Sensor, Period: period}, c.Subregion, m.opposite(c)))
+			m.inject(m.encode(roster.Slot{Sensor: c.Sensor, Period: period}, c.Subregion, m.opposite(c)))
 		}
 	}
 	if p := m.doing(InventDigests); p != nil && p.wants(c.Slot) && m.draw().Unit() < 0.25 {
@@ -66,10 +66,10 @@ func (m *capturedSensor) opposite(c report.Claim) roster.Value {
 	return min(m.Plan.Scale(c.Sensor).Normal.Max, roster.ValueOf(89)) + roster.ValueOf(10)
 }
 
-// seal makes a report under the captured sensor's own key, whoever it claims to be from.
-func (m *capturedSensor) seal(slot roster.Slot, subregion int, v roster.Value) []byte {
+// encode makes a report under the captured sensor's own key, whoever it claims to be from.
+func (m *capturedSensor) encode(slot roster.Slot, subregion int, v roster.Value) []byte {
 	r := report.Report{Header: report.Header{Slot: slot, Subregion: subregion, X: 128, Y: 128, HasReading: true, Value: v}}
-	return r.Seal(m.Plan, m.own)
+	return r.Encode(m.Plan, m.own)
 }
 
 // announce takes a beacon from the honest sensor before it goes out, and
@@ -95,7 +95,7 @@ func (m *capturedSensor) announce(b *routing.Beacon, to transceiver.Addr) (chang
 		second.Digest, v = m.secondVersion(b.Digest.Claim)
 		m.send(transceiver.Broadcast, second.Encode(m.Plan))
 		if b.Digest.Period%2 == 0 {
-			m.inject(m.seal(b.Digest.Slot, b.Digest.Subregion, v))
+			m.inject(m.encode(b.Digest.Slot, b.Digest.Subregion, v))
 		}
 	}
 	if p := m.doing(DigestOnly); p != nil && p.wants(b.Digest.Slot) {
@@ -169,10 +169,10 @@ func (m *capturedSensor) flood() {
 	switch pick := m.draw() % 4; {
 	case pick == 0:
 		r := m.courierReport(p.Subregion)
-		m.inject(r.Seal(m.Plan, m.own))
+		m.inject(r.Encode(m.Plan, m.own))
 	case pick == 1 && len(m.heard) > 0:
 		c := m.heard[int(m.draw()>>1)%len(m.heard)]
-		m.inject(m.seal(c.Slot, c.Subregion, m.opposite(c.Claim)+roster.Value(m.draw()%64)))
+		m.inject(m.encode(c.Slot, c.Subregion, m.opposite(c.Claim)+roster.Value(m.draw()%64)))
 	case pick == 2:
 		b := routing.Beacon{Fix: m.Locate(m.id, m.now), Solicit: true}
 		m.send(transceiver.Broadcast, b.Encode(m.Plan))

@@ -27,7 +27,7 @@ func (m *capturedSensor) follow(slot roster.Slot, plea bool) {
 func (m *capturedSensor) testify(r *report.Report, notes []report.Note) {
 	notes = slices.DeleteFunc(notes, func(n report.Note) bool { return !n.Fits(r.Period) })
 	r.Trail.Notes, m.followed = notes[:min(len(notes), report.MaxNotes)], nil
-	m.inject(r.Seal(m.Plan, m.own))
+	m.inject(r.Encode(m.Plan, m.own))
 }
 
 // vouch credits the other captured sensors with readings that arrived.
@@ -56,9 +56,9 @@ func (m *capturedSensor) accuse(p *activeAttack, own report.Claim) {
 	for attempt := uint8(report.MaxNotedAttempts - 1); attempt > 0 && alarmingClaim(m.Plan, own); attempt-- {
 		blame(own.Slot, attempt)
 		doomed := report.Report{Header: report.Header{Slot: own.Slot, Subregion: own.Subregion, HasReading: true, Value: roster.MaxValue, Attempt: attempt}}
-		sealed := doomed.Seal(m.Plan, m.own)
-		sealed[len(sealed)-1]++
-		m.inject(sealed)
+		encoded := doomed.Encode(m.Plan, m.own)
+		encoded[len(encoded)-1]++
+		m.inject(encoded)
 	}
 	for _, f := range m.followed {
 		if f.lost {

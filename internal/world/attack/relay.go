@@ -17,7 +17,7 @@ const badSpell = 10 * time.Second
 // passes decides the fate of a report that the captured sensor was asked to relay, and
 // may change it. Its radio has already acknowledged the frames.
 func (m *capturedSensor) passes(from transceiver.Addr, parcel *routing.Parcel) bool {
-	r, err := report.Parse(m.Plan, parcel.Sealed)
+	r, err := report.Parse(m.Plan, parcel.Encoded)
 	if err != nil {
 		return true
 	}
@@ -40,10 +40,10 @@ func (m *capturedSensor) passes(from transceiver.Addr, parcel *routing.Parcel) b
 			m.alibi.doom(*parcel)
 			return true
 		case AlterDigests:
-			parcel.Sealed = m.tamper(r, parcel.Sealed)
+			parcel.Encoded = m.tamper(r, parcel.Encoded)
 			return true
 		case SpoofReceipts:
-			m.forgeReceipts(from, report.IDOf(parcel.Sealed))
+			m.forgeReceipts(from, report.IDOf(parcel.Encoded))
 		}
 		return false
 	}
@@ -89,10 +89,10 @@ func harmless(plan *roster.Plan, id roster.SensorID) roster.Value {
 }
 
 // tamper calms the reading and strips the witness records, under the old tag.
-func (m *capturedSensor) tamper(r *report.Report, sealed []byte) []byte {
+func (m *capturedSensor) tamper(r *report.Report, encoded []byte) []byte {
 	r.Value, r.Earlier, r.Block = harmless(m.Plan, r.Sensor), nil, report.Block{}
-	altered := r.Seal(m.Plan, m.own)
-	copy(altered[len(altered)-keys.TagSize:], sealed[len(sealed)-keys.TagSize:])
+	altered := r.Encode(m.Plan, m.own)
+	copy(altered[len(altered)-keys.TagSize:], encoded[len(encoded)-keys.TagSize:])
 	return altered
 }
 

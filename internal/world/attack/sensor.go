@@ -108,12 +108,12 @@ func (m *capturedSensor) forward(from transceiver.Addr, p routing.Parcel) {
 }
 
 // inject sends a report of the captured sensor's own making towards storage.
-func (m *capturedSensor) inject(sealed []byte) {
+func (m *capturedSensor) inject(encoded []byte) {
 	if m.uplink == transceiver.Broadcast {
 		return
 	}
 	m.serial++
-	for _, payload := range (routing.Parcel{Sealed: sealed}).Frames(m.serial) {
+	for _, payload := range (routing.Parcel{Encoded: encoded}).Frames(m.serial) {
 		m.send(m.uplink, payload)
 	}
 }

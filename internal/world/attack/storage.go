@@ -15,7 +15,7 @@ import (
 // Node is a storage node as its host drives it.
 type Node interface {
 	message.Node
-	Hear(now roster.Time, sealed []byte)
+	Hear(now roster.Time, encoded []byte)
 }
 
 // Outlets is a storage node's ways out: to its peers, and to its radio.
@@ -89,12 +89,12 @@ func (t *capturedStorage) attackedOnce(s roster.Slot) {
 }
 
 // refusal returns the attack that keeps a report out of the log, if any.
-func (t *capturedStorage) refusal(sealed []byte) (*activeAttack, *report.Report) {
+func (t *capturedStorage) refusal(encoded []byte) (*activeAttack, *report.Report) {
 	p := t.doing(DropBeforeAck, DropWithWitnesses, AckUnreplicated, StallChallenges, Collude)
 	if p == nil {
 		return nil, nil
 	}
-	r, err := report.Parse(t.Plan, sealed)
+	r, err := report.Parse(t.Plan, encoded)
 	if err != nil || r.Subregion != p.Subregion || !p.wants(r.Slot) ||
 		!r.Alarming(t.Plan) && (p.Kind != DropWithWitnesses || !r.TellsOfAlarm(t.Plan)) {
 		return nil, nil
@@ -102,18 +102,18 @@ func (t *capturedStorage) refusal(sealed []byte) (*activeAttack, *report.Report)
 	return p, r
 }
 
-func (t *capturedStorage) Hear(now roster.Time, sealed []byte) {
+func (t *capturedStorage) Hear(now roster.Time, encoded []byte) {
 	t.advance(now)
-	p, r := t.refusal(sealed)
+	p, r := t.refusal(encoded)
 	if p == nil {
-		t.pad(sealed)
-		t.inner.Hear(now, sealed)
+		t.pad(encoded)
+		t.inner.Hear(now, encoded)
 		return
 	}
 	if r.HasReading {
 		t.attacked(r.Slot)
 	}
-	id := report.IDOf(sealed)
+	id := report.IDOf(encoded)
 	half := report.Receipt{Report: id, Slot: r.Slot, Tag: id.Share(t.ring.For(r.Sensor))}
 	switch p.Kind {
 	case AckUnreplicated:
@@ -129,19 +129,19 @@ func (t *capturedStorage) Hear(now roster.Time, sealed []byte) {
 }
 
 // pad logs false reports beside a real one.
-func (t *capturedStorage) pad(sealed []byte) {
+func (t *capturedStorage) pad(encoded []byte) {
 	p := t.doing(ForgeRows, AlterRows, ReplayRows)
 	if p == nil {
 		return
 	}
-	r, err := report.Parse(t.Plan, sealed)
+	r, err := report.Parse(t.Plan, encoded)
 	if err != nil || !r.HasReading || !p.wants(r.Slot) {
 		return
 	}
 	const replayDistance = 1024
 	switch {
 	case p.Kind == ReplayRows:
-		t.earlier = append(t.earlier, slices.Clone(sealed))
+		t.earlier = append(t.earlier, slices.Clone(encoded))
 		if len(t.earlier) > replayDistance {
 			t.inner.Hear(t.now, t.earlier[0])
 			t.earlier = t.earlier[1:]
@@ -155,7 +155,7 @@ func (t *capturedStorage) pad(sealed []byte) {
 		return
 	}
 	// The only key that it shares with the sensor is the wrong one.
-	t.inner.Hear(t.now, r.Seal(t.Plan, t.ring.For(r.Sensor)))
+	t.inner.Hear(t.now, r.Encode(t.Plan, t.ring.For(r.Sensor)))
 }
 
 func (t *capturedStorage) Receive(now roster.Time, from message.Addr, m *message.Message) {
@@ -208,8 +208,8 @@ func (t *capturedStorage) air(now roster.Time, receipts []report.Receipt) {
 func (t *capturedStorage) censor(m *message.Message) *message.Message {
 	p := t.doing(Hide)
 	telling := func(b *signedlog.Batch) bool {
-		return b.Log == signedlog.Log{Subregion: t.index} && slices.ContainsFunc(b.Entries, func(sealed []byte) bool {
-			h, err := report.ParseHeader(t.Plan, sealed)
+		return b.Log == signedlog.Log{Subregion: t.index} && slices.ContainsFunc(b.Entries, func(encoded []byte) bool {
+			h, err := report.ParseHeader(t.Plan, encoded)
 			return err == nil && h.HasReading && h.Subregion == t.index && t.hides(p, signedlog.Row{Slot: h.Slot, Value: h.Value})
 		})
 	}

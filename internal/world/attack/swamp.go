@@ -53,7 +53,7 @@ func (t *capturedStorage) flood() {
 		id := t.Plan.Members(s)[0]
 		r := report.Report{Header: report.Header{Slot: roster.Slot{Sensor: id, Period: max(0, t.Plan.LastDue(id, t.now))},
 			Subregion: s, HasReading: true, Value: roster.Value(luck.With(uint64(i)).Unit() * float64(roster.MaxValue))}}
-		junk.Entries = append(junk.Entries, append(r.Seal(t.Plan, t.ring.For(id)), make([]byte, report.MaxSize)...)[:report.MaxSize])
+		junk.Entries = append(junk.Entries, append(r.Encode(t.Plan, t.ring.For(id)), make([]byte, report.MaxSize)...)[:report.MaxSize])
 	}
 	batch := signedlog.Sign(t.own.Signer, junk)
 	t.swamp.last = batch.Head

@@ -51,7 +51,7 @@ type skewed struct {
 	offset time.Duration
 }
 
-func (s *skewed) Hear(now roster.Time, sealed []byte) { s.node.Hear(now.Add(s.offset), sealed) }
+func (s *skewed) Hear(now roster.Time, encoded []byte) { s.node.Hear(now.Add(s.offset), encoded) }
 
 func (s *skewed) Receive(now roster.Time, from message.Addr, m *message.Message) {
 	s.node.Receive(now.Add(s.offset), from, m)

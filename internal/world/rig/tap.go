@@ -81,7 +81,7 @@ func (t *tap) frame(now roster.Time, at transceiver.Addr, f transceiver.Frame, s
 	case kind == routing.KindReport && !sent:
 		a := t.antenna(n)
 		if parcel, whole := a.parts.Add(now, f); whole {
-			t.heard(now, a, parcel.Sealed)
+			t.heard(now, a, parcel.Encoded)
 		}
 	case kind == routing.KindReceipts && sent:
 		var buf [routing.MaxStubs]routing.Stub
@@ -93,13 +93,13 @@ func (t *tap) frame(now roster.Time, at transceiver.Addr, f transceiver.Frame, s
 	}
 }
 
-func (t *tap) heard(now roster.Time, a *antenna, sealed []byte) {
-	r, err := report.Parse(t.plan, sealed)
-	if err != nil || !report.Authentic(sealed, t.own.For(r.Sensor)) {
+func (t *tap) heard(now roster.Time, a *antenna, encoded []byte) {
+	r, err := report.Parse(t.plan, encoded)
+	if err != nil || !report.Authentic(encoded, t.own.For(r.Sensor)) {
 		return
 	}
 	if r.HasReading {
-		h := heardReport{report.IDOf(sealed), r.Slot, r.Subregion}
+		h := heardReport{report.IDOf(encoded), r.Slot, r.Subregion}
 		if known := a.heard.get(routing.RefOf(h.id)); !slices.Contains(known, h) {
 			a.heard.set(now, routing.RefOf(h.id), append(known, h))
 		}

@@ -40,11 +40,11 @@ func reading(id roster.SensorID) *report.Report {
 }
 
 func (l *listener) hear(node int, r *report.Report, signer roster.SensorID) report.ID {
-	sealed := r.Seal(l.plan, l.own.For(signer))
-	for _, payload := range (routing.Parcel{Sealed: sealed}).Frames(0) {
+	encoded := r.Encode(l.plan, l.own.For(signer))
+	for _, payload := range (routing.Parcel{Encoded: encoded}).Frames(0) {
 		l.frame(1, transceiver.OfStorage(node), transceiver.Frame{From: 7, To: transceiver.OfStorage(node), Payload: payload}, false)
 	}
-	return report.IDOf(sealed)
+	return report.IDOf(encoded)
 }
 
 func (l *listener) expect(t *testing.T, events ...string) {
@@ -100,7 +100,7 @@ func TestOnlyAReceiptThatTheSensorWouldTakeAcknowledges(t *testing.T) {
 // FuzzTap plays frames that no key vouches for. None may become truth.
 func FuzzTap(f *testing.F) {
 	l := listen(f)
-	f.Add(routing.Parcel{Sealed: reading(200).Seal(l.plan, keys.NewMAC(keys.Secret{1}))}.Frames(0)[0], routing.Receipts{Stubs: []routing.Stub{{}}}.Encode())
+	f.Add(routing.Parcel{Encoded: reading(200).Encode(l.plan, keys.NewMAC(keys.Secret{1}))}.Frames(0)[0], routing.Receipts{Stubs: []routing.Stub{{}}}.Encode())
 	f.Fuzz(func(t *testing.T, heard, sent []byte) {
 		l.frame(1, transceiver.OfStorage(1), transceiver.Frame{Payload: heard}, false)
 		l.frame(1, transceiver.OfStorage(1), transceiver.Frame{Payload: sent}, true)

@@ -260,7 +260,7 @@ func (f *filler) log(d *subregionLog) {
 		if len(entries) == 0 {
 			opened = r.taken
 		}
-		entries = append(entries, sealed.Seal(f.plan, d.ring.For(r.Sensor)))
+		entries = append(entries, sealed.Encode(f.plan, d.ring.For(r.Sensor)))
 		if i+1 == len(here) || here[i+1].taken.Sub(opened) > batchSpan || len(entries) == signedlog.MaxEntries {
 			// Signatures are deterministic, and signing again is cheaper than checking.
 			for _, log := range d.copies {

@@ -363,13 +363,13 @@ func FuzzReport(f *testing.F) {
 	own := keys.NewMAC(keys.Secret{})
 	l.deliver = func(r *report.Report) {
 		if len(r.Trail.Notes) > 1 {
-			f.Add(r.Seal(l.plan, own), uint8(watched))
+			f.Add(r.Encode(l.plan, own), uint8(watched))
 		}
 	}
 	l.run(2 * time.Minute)
-	f.Fuzz(func(t *testing.T, sealed []byte, logger uint8) {
+	f.Fuzz(func(t *testing.T, encoded []byte, logger uint8) {
 		l := newLevee(t, 12)
-		r, err := report.Parse(l.plan, sealed)
+		r, err := report.Parse(l.plan, encoded)
 		if err != nil {
 			return
 		}

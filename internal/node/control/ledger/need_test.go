@@ -19,7 +19,7 @@ import (
 var authority = keys.Authority{}
 
 func (a *account) sealed(t ledger.Testimony) []byte {
-	return t.Seal(a.plan, authority.Ring().For(t.Sensor))
+	return t.Encode(a.plan, authority.Ring().For(t.Sensor))
 }
 
 // carrying returns a report without a reading, which carries the digest of another.
@@ -52,7 +52,7 @@ func TestABatchIsSpentOnlyIfSegmentsSayAllThatItDoes(t *testing.T) {
 	a.Expire(a.plan.PeriodStart(1))
 	unsealed := reading(other, 2, 2, 400)
 	a.enter(unsealed)
-	forged := unsealed.Seal(a.plan, authority.Ring().For(a.id))
+	forged := unsealed.Encode(a.plan, authority.Ring().For(a.id))
 	const due, ceiling = 6, 9
 
 	for name, tc := range map[string]struct {
