@@ -29,7 +29,7 @@ func (b *bench) proven(from, to roster.Time) (*api.Answer, ledger.Section) {
 	a := q.EmptyAnswer()
 	section := ticket.Prove(a)
 	a.Heading = query.Heading(b.plan, asked, a)
-	text, err := proof.Sign(&proof.Statement{
+	text, err := proof.Sign(&proof.Attestation{
 		Query: asked.Values().Encode(), Answer: *a, Issued: b.now, Network: b.plan.Config, Storage: b.public().Storage, Sections: []ledger.Section{section},
 	}, b.authority)
 	if err == nil {

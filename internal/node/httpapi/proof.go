@@ -72,7 +72,7 @@ func (s *Server) proof(c *call) error {
 		return err
 	}
 	q.resolved.Watermark = s.watermarkFor(c, &q.resolved)
-	statement := proof.Statement{
+	statement := proof.Attestation{
 		Query: q.Values().Encode(), Answer: *emptyAnswer(&q.resolved), Control: s.Index, Network: s.Plan.Config,
 	}
 	for _, sh := range shardProof.across(s, c, q.resolved.Subregions, proofPatience, func(subregions []int) control.Query {

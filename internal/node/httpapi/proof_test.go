@@ -96,20 +96,20 @@ func TestAFalseAnswerFailsThoughSigned(t *testing.T) {
 	if err := json.Unmarshal(must(newWorld(t, settled).client(0).Proof(t.Context(), alarming(0, 3))).Body, &file); err != nil {
 		t.Fatal(err)
 	}
-	for reason, lie := range map[string]func(*proof.Statement){
-		"was removed": func(s *proof.Statement) { s.Answer.Readings = s.Answer.Readings[1:] },
-		"was changed": func(s *proof.Statement) { s.Answer.Readings[0].Value++ },
-		"the label":   func(s *proof.Statement) { s.Answer.Label = api.Complete },
-		"the gap of sensor 45": func(s *proof.Statement) {
+	for reason, lie := range map[string]func(*proof.Attestation){
+		"was removed": func(s *proof.Attestation) { s.Answer.Readings = s.Answer.Readings[1:] },
+		"was changed": func(s *proof.Attestation) { s.Answer.Readings[0].Value++ },
+		"the label":   func(s *proof.Attestation) { s.Answer.Label = api.Complete },
+		"the gap of sensor 45": func(s *proof.Attestation) {
 			s.Answer.Gaps, s.Answer.Subregions[1].Label = s.Answer.Gaps[1:], api.Complete
 		},
-		"the heading": func(s *proof.Statement) { s.Answer.Query.Above = nil },
-		"sensor 131 at 2027-01-04T10:00:28.873Z is not proven withheld": func(s *proof.Statement) {
+		"the heading": func(s *proof.Attestation) { s.Answer.Query.Above = nil },
+		"sensor 131 at 2027-01-04T10:00:28.873Z is not proven withheld": func(s *proof.Attestation) {
 			*s.Answer.Gaps[1].Value, *s.Sections[0].Evidence[1].Value = 84, 84
 		},
-		"not proven withheld": func(s *proof.Statement) { s.Answer.Gaps[0].Cause = api.Withheld },
+		"not proven withheld": func(s *proof.Attestation) { s.Answer.Gaps[0].Cause = api.Withheld },
 		// Dropping a row together with its report leaves a silent slot.
-		"gap of sensor": func(s *proof.Statement) {
+		"gap of sensor": func(s *proof.Attestation) {
 			row := s.Answer.Readings[0]
 			s.Answer.Readings = s.Answer.Readings[1:]
 			plan := must(roster.NewPlan(s.Network))
@@ -123,7 +123,7 @@ func TestAFalseAnswerFailsThoughSigned(t *testing.T) {
 			}
 		},
 	} {
-		var s proof.Statement
+		var s proof.Attestation
 		if err := file.Proof.Signed.Peek('P', &s); err != nil {
 			t.Fatal(err)
 		}
@@ -140,7 +140,7 @@ func FuzzVerify(f *testing.F) {
 	plan := must(roster.NewPlan(roster.DefaultConfig(start, 4)))
 	a := api.Answer{Label: api.Unavailable, From: q.From, To: q.To, Started: start.Stamp(), Subregions: []api.Part{{Subregion: 3, Label: api.Unavailable}}}
 	a.Heading = query.Heading(plan, q, &a)
-	genuine := must(proof.Sign(&proof.Statement{Query: q.Values().Encode(), Network: plan.Config, Answer: a}, authority))
+	genuine := must(proof.Sign(&proof.Attestation{Query: q.Values().Encode(), Network: plan.Config, Answer: a}, authority))
 	must(proof.Verify(genuine, publicKey, &authority))
 	f.Add(genuine)
 	f.Fuzz(func(t *testing.T, text []byte) {

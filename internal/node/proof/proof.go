@@ -25,8 +25,8 @@ const (
 	kindStatement = 'P'
 )
 
-// Statement is what the control center signs. It is a stored format.
-type Statement struct {
+// Attestation is what the control center signs. It is a stored format.
+type Attestation struct {
 	// Version is set by Sign.
 	Version int
 	// Query is the question in its URL form.
@@ -47,7 +47,7 @@ type Statement struct {
 }
 
 // AddKeys takes every key that a storage node has had, oldest first.
-func (s *Statement) AddKeys(node int, all []ed25519.PublicKey) {
+func (s *Attestation) AddKeys(node int, all []ed25519.PublicKey) {
 	if s.Storage == nil {
 		s.Storage, s.Rekeyed = map[int]ed25519.PublicKey{}, map[int][]ed25519.PublicKey{}
 	}
@@ -58,7 +58,7 @@ func (s *Statement) AddKeys(node int, all []ed25519.PublicKey) {
 }
 
 // file is an ordinary answer with one more field, so that any tool can read it.
-// The signed statement holds a second copy of the answer. The two are compared
+// The signed attestation holds a second copy of the answer. The two are compared
 // by value, so reformatting the file does no harm and a change can be named.
 type file struct {
 	api.Answer
@@ -73,11 +73,11 @@ type envelope struct {
 	Signed    []byte `json:"signed,omitempty"`
 }
 
-// The signed statement is most of a file's text, and comes last.
+// The signed attestation is most of a file's text, and comes last.
 const beforeSigned, afterSigned = `,"signed":"`, "\"}}\n"
 
 // textBeforeSigned returns the rest of the file.
-func textBeforeSigned(s *Statement, authority []byte) ([]byte, error) {
+func textBeforeSigned(s *Attestation, authority []byte) ([]byte, error) {
 	answer, err := export.JSON(nil, &s.Answer, nil)
 	if err != nil {
 		return nil, err
@@ -87,7 +87,7 @@ func textBeforeSigned(s *Statement, authority []byte) ([]byte, error) {
 }
 
 // Sign returns the text of a proof.
-func Sign(s *Statement, authority keys.Authority) ([]byte, error) {
+func Sign(s *Attestation, authority keys.Authority) ([]byte, error) {
 	s.Version = version
 	signer := authority.Signer()
 	text, err := textBeforeSigned(s, signer[ed25519.SeedSize:])
@@ -105,7 +105,7 @@ func Sign(s *Statement, authority keys.Authority) ([]byte, error) {
 
 // openUntouched returns the statement of a file that is, byte for byte, what
 // Sign gave for it. That spares reading the JSON, which is most of the work.
-func openUntouched(text []byte, authority ed25519.PublicKey) (_ *Statement, untouched bool) {
+func openUntouched(text []byte, authority ed25519.PublicKey) (_ *Attestation, untouched bool) {
 	shown, rest, _ := bytes.Cut(text, []byte(beforeSigned))
 	encoded, whole := bytes.CutSuffix(rest, []byte(afterSigned))
 	if !whole || len(text) > MaxSize || bytes.IndexByte(encoded, '\n') >= 0 || bytes.IndexByte(encoded, '\r') >= 0 { // base64 would skip those
@@ -123,7 +123,7 @@ func openUntouched(text []byte, authority ed25519.PublicKey) (_ *Statement, unto
 	return s, err == nil && bytes.Equal(shown, want)
 }
 
-func openSigned(signed codec.Signed, authority ed25519.PublicKey) (*Statement, error) {
+func openSigned(signed codec.Signed, authority ed25519.PublicKey) (*Attestation, error) {
 	if len(signed) == 0 || signed[0] != kindStatement || !signed.By(authority) {
 		return nil, errors.New("the Authority's signature does not match: the signed statement or its evidence was changed")
 	}
@@ -135,7 +135,7 @@ func openSigned(signed codec.Signed, authority ed25519.PublicKey) (*Statement, e
 }
 
 // open returns the answer that a file shows and the statement that the Authority signed.
-func open(text []byte, authority ed25519.PublicKey) (*api.Answer, *Statement, error) {
+func open(text []byte, authority ed25519.PublicKey) (*api.Answer, *Attestation, error) {
 	if s, untouched := openUntouched(text, authority); untouched {
 		return &s.Answer, s, nil
 	}
@@ -172,7 +172,7 @@ func open(text []byte, authority ed25519.PublicKey) (*api.Answer, *Statement, er
 }
 
 // decode reads a statement of any version. One of version 1 does not name it.
-func decode(body []byte) (*Statement, error) {
+func decode(body []byte) (*Attestation, error) {
 	var head struct{ Version int }
 	if err := codec.DecodeOwn(body, &head); err != nil {
 		return nil, err
@@ -180,6 +180,6 @@ func decode(body []byte) (*Statement, error) {
 	if head.Version == 0 {
 		return decodeV1(body)
 	}
-	s := new(Statement)
+	s := new(Attestation)
 	return s, codec.DecodeOwn(body, s)
 }

@@ -82,7 +82,7 @@ func TestWordingAndChallengesAreNotHeldAgainstAnAnswer(t *testing.T) {
 func TestOnlyThisAuthoritysSignatureOverTheseBytesWillDo(t *testing.T) {
 	s := newStory()
 	text, stranger := s.text(), keys.Authority{Secret: keys.Secret{8}}
-	foreign := must(proof.Sign(&s.Statement, stranger))
+	foreign := must(proof.Sign(&s.Attestation, stranger))
 	signedAt := func(text []byte) int { return bytes.Index(text, []byte(`"signed"`)) }
 	var fields strings.Builder
 	for i := range 65 {

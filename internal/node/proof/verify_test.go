@@ -35,7 +35,7 @@ func must[T any](v T, err error) T {
 // sensors: one delivered, two withheld, one lost and one retired. Subregion 1
 // was asked about too, but its shard gave no evidence.
 type story struct {
-	proof.Statement
+	proof.Attestation
 	plan  *roster.Plan
 	batch *signedlog.Batch
 	// inquiry is what storage 0 answered without the withheld readings.
@@ -98,14 +98,14 @@ func newStory() *story {
 		}
 		section.Evidence = append(section.Evidence, e)
 	}
-	s.Statement = proof.Statement{
+	s.Attestation = proof.Attestation{
 		Query: asked.Values().Encode(), Answer: *a, Issued: now, Network: plan.Config,
 		Storage: signer.Public(roster.Span{Last: 1}).Storage, Sections: []ledger.Section{section},
 	}
 	return s
 }
 
-func (s *story) text() []byte { return must(proof.Sign(&s.Statement, signer)) }
+func (s *story) text() []byte { return must(proof.Sign(&s.Attestation, signer)) }
 
 func (s *story) evidence(gap int) *api.Evidence { return &s.Sections[0].Evidence[gap] }
 
@@ -218,7 +218,7 @@ func TestAFileMustBeTheOneThatWasSigned(t *testing.T) {
 		"has format 3":            replace(`"version":2`, `"version":3`),
 		"the version was changed": replace(`"version":2`, `"version":1`),
 		"the query was changed":   replace(`above=80`, `above=70`),
-		"does not match":          signed(codec.Sign(signer.Signer(), 'Q', newStory().Statement)),
+		"does not match":          signed(codec.Sign(signer.Signer(), 'Q', newStory().Attestation)),
 		"cannot be read":          signed(codec.Sign(signer.Signer(), 'P', "words")),
 		"cannot be read: ":        signed(codec.Sign(signer.Signer(), 'P', map[string]any{"Query": 7})),
 	} {

@@ -10,9 +10,9 @@ import (
 	"example.com/levee/internal/proto/roster"
 )
 
-// statementV1 is a Statement with the fields that version 1 stored otherwise.
-type statementV1 struct {
-	Statement
+// attestationV1 is an Attestation with the fields that version 1 stored otherwise.
+type attestationV1 struct {
+	Attestation
 	Sections []struct {
 		ledger.Section
 		Standings []struct {
@@ -24,12 +24,12 @@ type statementV1 struct {
 	}
 }
 
-func decodeV1(body []byte) (*Statement, error) {
-	var old statementV1
+func decodeV1(body []byte) (*Attestation, error) {
+	var old attestationV1
 	if err := codec.DecodeOwn(body, &old); err != nil {
 		return nil, err
 	}
-	s := &old.Statement
+	s := &old.Attestation
 	s.Version = 1
 	for _, stored := range old.Sections {
 		section := stored.Section

@@ -27,7 +27,7 @@ func (s *Simulation) ProveAndVerify(ctx context.Context, asked api.Query) (*proo
 	if err := s.RunUntil(ctx, s.Elapsed()+3*time.Second); err != nil || !ready || h.control != node {
 		return nil, err
 	}
-	statement := proof.Statement{Query: asked.Values().Encode(), Issued: s.now, Network: s.Plan.Config, Answer: *q.EmptyAnswer()}
+	statement := proof.Attestation{Query: asked.Values().Encode(), Issued: s.now, Network: s.Plan.Config, Answer: *q.EmptyAnswer()}
 	for _, n := range control.Sources(s.Plan, q.Subregions) {
 		statement.AddKeys(n, node.StorageKeys(n))
 	}
