@@ -95,19 +95,19 @@ func (n *Node) enter(sub *subregion, b *signedlog.Batch) {
 		n.readRecords(sub, b)
 		return
 	}
-	testimony := n.ledger.Examine(b)
-	for _, t := range testimony {
+	reports := n.ledger.Verify(b)
+	for _, t := range reports {
 		if !t.Revoked {
 			n.detector.Report(n.now, sub.index, t.Report, t.Witnessed, t.Spoiled)
 		}
 	}
-	n.enterTestimony(sub, testimony)
+	n.enterVerified(sub, reports)
 }
 
-// enterTestimony may be given the same again.
-func (n *Node) enterTestimony(sub *subregion, testimony []ledger.Testimony) {
-	conflicts := n.ledger.Enter(n.now, testimony)
-	for _, t := range testimony {
+// enterVerified may be given the same again.
+func (n *Node) enterVerified(sub *subregion, reports []ledger.Verified) {
+	conflicts := n.ledger.Enter(n.now, reports)
+	for _, t := range reports {
 		if home, _ := n.Plan.Home(t.Sensor); t.HasReading && n.owned.Contains(home) {
 			n.clock.Hear(t.Sensor, n.Plan.TimeOf(t.Slot))
 		}
@@ -115,7 +115,7 @@ func (n *Node) enterTestimony(sub *subregion, testimony []ledger.Testimony) {
 			sub.audit.reaudit(n.Plan.TimeOf(t.Slot))
 		}
 	}
-	n.recordReturns(testimony)
+	n.recordReturns(reports)
 	for _, c := range conflicts {
 		n.accuseSensor(c)
 	}

@@ -49,7 +49,7 @@ func (n *Node) recallWitnesses(s int, slots []roster.Slot) {
 		for log := range n.Plan.Widen(roster.Span{First: s, Last: s}, 1).All {
 			for _, b := range n.Batches(log, n.Plan.PeriodStart(period), n.Plan.PeriodStart(period+1)-1) {
 				if slices.ContainsFunc(b.Entries, carries) {
-					n.ledger.Rewitness(n.ledger.Examine(b))
+					n.ledger.Rewitness(n.ledger.Verify(b))
 				}
 			}
 		}

@@ -29,7 +29,7 @@ func (n *Node) noteFork(sub *subregion, pair []*signedlog.Batch, justSent bool) 
 		*f = fork{pair: pair, since: roster.Never}
 	}
 	for _, b := range pair {
-		for _, t := range n.ledger.Examine(b) {
+		for _, t := range n.ledger.Verify(b) {
 			taken := n.Plan.TimeOf(t.Slot)
 			f.since, f.deed = min(f.since, taken), max(f.deed, taken)
 		}

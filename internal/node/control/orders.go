@@ -60,8 +60,8 @@ func (n *Node) ActOnSensor(now roster.Time, id roster.SensorID, a api.Action, co
 }
 
 // recordReturns files the end of each retirement whose sensor has been heard.
-func (n *Node) recordReturns(testimony []ledger.Testimony) {
-	for _, o := range n.ledger.Voids(testimony) {
+func (n *Node) recordReturns(reports []ledger.Verified) {
+	for _, o := range n.ledger.Voids(reports) {
 		home, _ := n.Plan.Home(o.Sensor)
 		n.record(n.subregion(home), record{Order: &o}, nil)
 	}

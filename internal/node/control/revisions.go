@@ -69,7 +69,7 @@ func (n *Node) screen(from message.Addr, m *message.Message) bool {
 // tickRevisions passes on new revisions, and has the ledger obey them.
 func (n *Node) tickRevisions() {
 	n.revoker.follow()
-	n.revoker.enterWidenings(func(sub *subregion, b *signedlog.Batch) { n.enterTestimony(sub, n.ledger.Examine(b)) })
+	n.revoker.enterWidenings(func(sub *subregion, b *signedlog.Batch) { n.enterVerified(sub, n.ledger.Verify(b)) })
 	n.gossip.Tick(n.now)
 }
 

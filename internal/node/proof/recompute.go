@@ -86,7 +86,7 @@ func (v *verifier) rebuild(secret keys.Authority, section int, e evidence, withh
 		l.Revoke(r)
 	}
 	for _, b := range e.batches {
-		testimony := l.Examine(b)
+		testimony := l.Verify(b)
 		l.Enter(v.Issued, testimony)
 		v.verdict.Reports += len(testimony)
 	}

@@ -79,7 +79,7 @@ func newStory() *story {
 		Orders: []ledger.Order{{Sensor: ids[4], Verb: ledger.Retire}},
 	}
 	l := must(ledger.Open(now, plan, disk.NewMemory(), signer, roster.Span{}))
-	l.Enter(now, l.Examine(s.batch))
+	l.Enter(now, l.Verify(s.batch))
 	l.Obey(section.Orders[0])
 	l.Withhold(&reports[1].Header, signedlog.Head{})
 	l.Withhold(&reports[2].Header, signedlog.Head{})

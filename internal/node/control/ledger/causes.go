@@ -90,9 +90,9 @@ func (l *Ledger) Withhold(h *report.Header, proof signedlog.Head) (unwitnessed b
 	return true
 }
 
-// Rewitness reads testimony again, for the witnesses of readings that have
+// Rewitness reads verified reports again, for the witnesses of readings that have
 // since been withheld. It changes nothing else.
-func (l *Ledger) Rewitness(all []Testimony) {
+func (l *Ledger) Rewitness(all []Verified) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, t := range all {

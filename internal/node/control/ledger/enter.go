@@ -18,8 +18,8 @@ const (
 	maxWitnesses = 32
 )
 
-// Testimony is a report whose tag is genuine.
-type Testimony struct {
+// Verified is a report whose tag is genuine.
+type Verified struct {
 	*report.Report
 	// Witnessed are the records in it that their origins vouch for; Spoiled are the rest.
 	Witnessed, Spoiled []report.Claim
@@ -36,13 +36,13 @@ func (l *Ledger) Authentic(entry []byte) *report.Report {
 	return r
 }
 
-// Examine checks the tags in a batch. A report with a bad tag is dropped, and
+// Verify checks the tags in a batch. A report with a bad tag is dropped, and
 // proves nothing against the node that logged it.
-func (l *Ledger) Examine(b *signedlog.Batch) []Testimony {
-	all := make([]Testimony, 0, len(b.Entries))
+func (l *Ledger) Verify(b *signedlog.Batch) []Verified {
+	all := make([]Verified, 0, len(b.Entries))
 	for _, entry := range b.Entries {
 		if r := l.Authentic(entry); r != nil {
-			t := Testimony{Report: r}
+			t := Verified{Report: r}
 			t.Witnessed, t.Spoiled = r.Block.Verify(l.plan, l.ring)
 			l.strike(b, &t)
 			all = append(all, t)
@@ -51,10 +51,10 @@ func (l *Ledger) Examine(b *signedlog.Batch) []Testimony {
 	return all
 }
 
-// Enter records testimony. It returns a claim for each subregion and slot
+// Enter records verified reports. It returns a claim for each subregion and slot
 // that it newly shows a sensor to have told two ways. The time decides
 // only what is worth caching: a wrong one must not keep a reading out.
-func (l *Ledger) Enter(now roster.Time, all []Testimony) (conflicts []report.Claim) {
+func (l *Ledger) Enter(now roster.Time, all []Verified) (conflicts []report.Claim) {
 	w := writer{Ledger: l}
 	l.mu.Lock()
 	defer l.mu.Unlock()

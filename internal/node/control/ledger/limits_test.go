@@ -45,15 +45,15 @@ func (a *account) open() (err error) {
 	return err
 }
 
-func reading(id roster.SensorID, p roster.Period, subregion int, v roster.Value) ledger.Testimony {
-	return ledger.Testimony{Report: &report.Report{Header: report.Header{Slot: roster.Slot{Sensor: id, Period: p}, Subregion: subregion, Y: 64, HasReading: true, Value: v}}}
+func reading(id roster.SensorID, p roster.Period, subregion int, v roster.Value) ledger.Verified {
+	return ledger.Verified{Report: &report.Report{Header: report.Header{Slot: roster.Slot{Sensor: id, Period: p}, Subregion: subregion, Y: 64, HasReading: true, Value: v}}}
 }
 
-func (a *account) digest(of ledger.Testimony, by roster.SensorID) ledger.Testimony {
-	return ledger.Testimony{Report: &report.Report{Header: report.Header{Slot: roster.Slot{Sensor: by}}}, Witnessed: []report.Claim{of.Claim(a.plan)}}
+func (a *account) digest(of ledger.Verified, by roster.SensorID) ledger.Verified {
+	return ledger.Verified{Report: &report.Report{Header: report.Header{Slot: roster.Slot{Sensor: by}}}, Witnessed: []report.Claim{of.Claim(a.plan)}}
 }
 
-func (a *account) enter(all ...ledger.Testimony) []report.Claim { return a.Enter(a.now, all) }
+func (a *account) enter(all ...ledger.Verified) []report.Claim { return a.Enter(a.now, all) }
 
 // about returns an answer about the first ten periods, with only one sensor's gaps.
 func (a *account) about(id roster.SensorID, s int) *api.Answer {
@@ -93,7 +93,7 @@ func TestOthersSensorsAreLeftAlone(t *testing.T) {
 	far, next := a.plan.Members(8)[0], a.plan.Members(1)[0]
 	a.Obey(ledger.Order{Sensor: far, Verb: ledger.Retire})
 	a.enter(reading(far, 0, 8, 1), a.digest(reading(next, 0, 1, 1), a.id))
-	a.Rewitness([]ledger.Testimony{a.digest(reading(far, 0, 8, 1), a.id)})
+	a.Rewitness([]ledger.Verified{a.digest(reading(far, 0, 8, 1), a.id)})
 	for _, id := range []roster.SensorID{far, next, roster.MaxSensors - 1} {
 		if d := a.EvidenceFor(roster.Slot{Sensor: id}); d != nil {
 			t.Errorf("sensor %d: %+v", id, d)
@@ -182,7 +182,7 @@ func TestOnlyASlotInsideARetirementVoidsIt(t *testing.T) {
 	a.Obey(ledger.Order{Sensor: a.id, Verb: ledger.Enroll, At: 2, First: 6})
 	for p, want := range []int{0, 0, 0, 1, 1, 1, 0} {
 		r := reading(a.id, roster.Period(p), 2, 1)
-		if got := a.Voids([]ledger.Testimony{r, r}); len(got) != want {
+		if got := a.Voids([]ledger.Verified{r, r}); len(got) != want {
 			t.Errorf("a reading of period %d: %v", p, got)
 		}
 	}

@@ -67,8 +67,8 @@ func (a *account) adopt(all ...*segment.Segment) {
 // history draws what becomes known of subregion 2, as steps that may be taken in any order.
 func history(plan *roster.Plan, random *rand.Rand) (steps []func(*account)) {
 	members := plan.Members(2)[:6]
-	deliver := func(t ledger.Testimony) { steps = append(steps, func(a *account) { a.enter(t) }) }
-	witness := func(t ledger.Testimony, denied bool) {
+	deliver := func(t ledger.Verified) { steps = append(steps, func(a *account) { a.enter(t) }) }
+	witness := func(t ledger.Verified, denied bool) {
 		by := members[random.IntN(len(members))]
 		steps = append(steps, func(a *account) {
 			if a.enter(a.digest(t, by)); denied {
@@ -210,7 +210,7 @@ func TestASummaryAnswersOnlyWhatItKnows(t *testing.T) {
 	}
 
 	for _, h := range []*hours{pages, sealed} {
-		h.Enter(h.now, []ledger.Testimony{reading(3, 7, 0, 1300)})
+		h.Enter(h.now, []ledger.Verified{reading(3, 7, 0, 1300)})
 	}
 	same()
 }

@@ -112,19 +112,19 @@ func (m *model) step() {
 	switch action := m.random.IntN(40); {
 	case action < 14:
 		m.deliver(h)
-		m.ledger.Enter(m.now(), []ledger.Testimony{{Report: &report.Report{Header: h}}})
+		m.ledger.Enter(m.now(), []ledger.Verified{{Report: &report.Report{Header: h}}})
 	case action < 30:
 		if len(m.of(h.Slot)) > 0 && m.random.IntN(12) == 0 {
 			h.Subregion = modelled + 1
 		}
 		by := pick(m, m.sensors()...)
-		t := ledger.Testimony{Report: &report.Report{Header: report.Header{Slot: roster.Slot{Sensor: by}, Subregion: modelled}}}
+		t := ledger.Verified{Report: &report.Report{Header: report.Header{Slot: roster.Slot{Sensor: by}, Subregion: modelled}}}
 		if v := m.find(h, false); by == h.Sensor {
 			t.Earlier = []report.Claim{h.Claim(m.plan)}
 		} else {
 			t.Witnessed, v.witnesses[by] = []report.Claim{h.Claim(m.plan)}, true
 		}
-		m.ledger.Enter(m.now(), []ledger.Testimony{t})
+		m.ledger.Enter(m.now(), []ledger.Verified{t})
 	case action < 35:
 		for _, v := range m.of(h.Slot) {
 			v.denied = v.denied || v.Subregion == modelled
@@ -136,7 +136,7 @@ func (m *model) step() {
 		m.ledger.Withhold(&h, signedlog.Head{Seq: 1})
 		for by := range v.witnesses {
 			carrier := &report.Report{Header: report.Header{Slot: roster.Slot{Sensor: by}}}
-			m.ledger.Rewitness([]ledger.Testimony{{Report: carrier, Witnessed: []report.Claim{h.Claim(m.plan)}}})
+			m.ledger.Rewitness([]ledger.Verified{{Report: carrier, Witnessed: []report.Claim{h.Claim(m.plan)}}})
 		}
 	case action < 37 && h.Period < 2:
 		m.floor = max(m.floor, h.Period)
@@ -357,11 +357,11 @@ func TestAnswersMatchAPlainModel(t *testing.T) {
 	for seed := range uint64(300) {
 		m := &model{T: t, random: rand.New(rand.NewPCG(seed, 0)), plan: plan, disk: disk.NewMemory(), seals: seed >= 150}
 		m.open()
-		var neighbours []ledger.Testimony
+		var neighbours []ledger.Verified
 		for _, s := range []int{modelled - 1, modelled + 1} {
 			for _, id := range plan.Members(s) {
 				for period := range roster.Period(modelPeriods) {
-					neighbours = append(neighbours, ledger.Testimony{Report: &report.Report{
+					neighbours = append(neighbours, ledger.Verified{Report: &report.Report{
 						Header: report.Header{Slot: roster.Slot{Sensor: id, Period: period}, Subregion: s, X: 128, HasReading: true},
 					}})
 				}

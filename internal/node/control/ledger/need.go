@@ -42,15 +42,15 @@ type DeletionCheck struct {
 // belongs in the span that it returns. It may be called only where the ledger may be changed.
 func (l *Ledger) NeedOf(b *signedlog.Batch, on *DeletionCheck) (Need, segment.Span) {
 	// Checking tags can only take claims away, so most batches need none checked.
-	var unchecked []Testimony
+	var unchecked []Verified
 	for _, entry := range b.Entries {
 		if r, err := report.Parse(l.plan, entry); err == nil {
-			unchecked = append(unchecked, Testimony{Report: r, Witnessed: r.Block.Claims()})
+			unchecked = append(unchecked, Verified{Report: r, Witnessed: r.Block.Claims()})
 		}
 	}
 	need, newest := l.needOfReports(unchecked, on)
 	if need != Spent {
-		need, newest = l.needOfReports(l.Examine(b), on)
+		need, newest = l.needOfReports(l.Verify(b), on)
 	}
 	if need != Evidence {
 		return need, segment.Span{}
@@ -75,8 +75,8 @@ func (l *Ledger) keptIn(span segment.Span) map[signedlog.Hash]bool {
 	return kept
 }
 
-// needOfReports also returns the newest period that the testimony speaks of.
-func (l *Ledger) needOfReports(all []Testimony, on *DeletionCheck) (need Need, newest roster.Period) {
+// needOfReports also returns the newest period that the verified reports speaks of.
+func (l *Ledger) needOfReports(all []Verified, on *DeletionCheck) (need Need, newest roster.Period) {
 	var span *sealedSpan // nearly always the next claim's too
 	// judge assesses what is said of one slot.
 	judge := func(c report.Claim, says func(*page, slotKey) Need) {

@@ -18,19 +18,19 @@ import (
 
 var authority = keys.Authority{}
 
-func (a *account) sealed(t ledger.Testimony) []byte {
+func (a *account) sealed(t ledger.Verified) []byte {
 	return t.Encode(a.plan, authority.Ring().For(t.Sensor))
 }
 
 // carrying returns a report without a reading, which carries the digest of another.
-func (a *account) carrying(by roster.SensorID, p roster.Period, of ledger.Testimony) []byte {
+func (a *account) carrying(by roster.SensorID, p roster.Period, of ledger.Verified) []byte {
 	t := reading(by, p, of.Subregion, 0)
 	t.HasReading, t.Block.Plain = false, []report.Digest{of.Claim(a.plan).Digest(authority.Ring().For(of.Sensor))}
 	return a.sealed(t)
 }
 
 // recalling returns a report without a reading, which tells of its sender's earlier one.
-func (a *account) recalling(p roster.Period, of ledger.Testimony) []byte {
+func (a *account) recalling(p roster.Period, of ledger.Verified) []byte {
 	t := reading(of.Sensor, p, of.Subregion, 0)
 	t.HasReading, t.Earlier = false, []report.Claim{of.Claim(a.plan)}
 	return a.sealed(t)
@@ -44,7 +44,7 @@ func batchOf(entries ...[]byte) *signedlog.Batch {
 
 func TestABatchIsSpentOnlyIfSegmentsSayAllThatItDoes(t *testing.T) {
 	a := accountOf(t, sealingPlan(t))
-	row := func(p roster.Period) ledger.Testimony { return reading(a.id, p, 2, 400) }
+	row := func(p roster.Period) ledger.Verified { return reading(a.id, p, 2, 400) }
 	other, missing, twice := a.id+1, reading(a.id+2, 2, 2, 900), reading(a.id+3, 3, 2, 900)
 	next := reading(a.plan.Members(3)[0], 2, 3, 400)
 	a.enter(row(1), row(2), row(3), row(4), row(5), row(6), next, a.digest(missing, other), twice, reading(twice.Sensor, 3, 2, 901))
@@ -105,7 +105,7 @@ func TestEvidenceIsSpentOnceASegmentHasTheBatchItself(t *testing.T) {
 		batches = append(batches, batchOf(a.sealed(reading(a.plan.Members(7)[0], p, 7, 400))))
 	}
 	for _, b := range batches[:2] {
-		a.adopt(&segment.Segment{Span: segment.SpanAt(a.plan, 2, a.Examine(b)[0].Period), Batches: []codec.Signed{b.Signed}})
+		a.adopt(&segment.Segment{Span: segment.SpanAt(a.plan, 2, a.Verify(b)[0].Period), Batches: []codec.Signed{b.Signed}})
 	}
 	a.restart()
 	scales := &ledger.DeletionCheck{Due: 9, Ceiling: 9, Alarmed: func(roster.Time) bool { return false }, Relied: map[segment.Span]bool{}}

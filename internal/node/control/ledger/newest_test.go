@@ -20,7 +20,7 @@ func TestNewestStandsStillWhenReadingsStop(t *testing.T) {
 	}
 	last, postdated := roster.Slot{Sensor: 1, Period: 3}, roster.Slot{Sensor: 2, Period: 21}
 	for _, slot := range []roster.Slot{{Sensor: 0, Period: 3}, last, postdated} {
-		l.Enter(plan.Start, []Testimony{{Report: &report.Report{Header: report.Header{Slot: slot, HasReading: true}}}})
+		l.Enter(plan.Start, []Verified{{Report: &report.Report{Header: report.Header{Slot: slot, HasReading: true}}}})
 	}
 	now := plan.PeriodStart(postdated.Period)
 	if taken, found := l.Newest(0, now); !found || taken != plan.TimeOf(last) {

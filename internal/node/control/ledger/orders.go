@@ -151,9 +151,9 @@ func (l *Ledger) Obey(o Order) {
 	l.reindex(sub, o.Sensor, member)
 }
 
-// Voids returns a Void order for each retirement that the testimony
+// Voids returns a Void order for each retirement that the verified reports
 // contradicts, if the sensor's home is owned.
-func (l *Ledger) Voids(all []Testimony) (orders []Order) {
+func (l *Ledger) Voids(all []Verified) (orders []Order) {
 	check := func(slot roster.Slot, until roster.Period) {
 		home, _ := l.plan.Home(slot.Sensor)
 		if !l.owned.Contains(home) || l.subregion(home).orders[slot.Sensor] == nil {

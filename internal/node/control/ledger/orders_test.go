@@ -43,7 +43,7 @@ func TestOrdersExcuseOnlyLaterSlots(t *testing.T) {
 		{"or heard", spare, "..h.", "--hg", 0},
 	} {
 		t.Run(c.name, func(t *testing.T) {
-			live, orders, testimony := smallLedger(t), []Order{}, []Testimony{}
+			live, orders, reports := smallLedger(t), []Order{}, []Verified{}
 			for p, event := range c.story {
 				slot := roster.Slot{Sensor: c.id, Period: roster.Period(p)}
 				now, known := live.plan.TimeOf(slot)-1, len(orders)
@@ -60,13 +60,13 @@ func TestOrdersExcuseOnlyLaterSlots(t *testing.T) {
 					slot.Period--
 				}
 				if strings.ContainsRune("hce", event) {
-					told := []Testimony{{Report: &report.Report{Header: report.Header{Slot: slot, Subregion: int(c.id) % 3, HasReading: event == 'h'}}}}
+					told := []Verified{{Report: &report.Report{Header: report.Header{Slot: slot, Subregion: int(c.id) % 3, HasReading: event == 'h'}}}}
 					live.Enter(now, told)
 					for _, o := range live.Voids(told) {
 						live.Obey(o)
 						orders = append(orders, o)
 					}
-					testimony = append(testimony, told...)
+					reports = append(reports, told...)
 				}
 			}
 			want := fmt.Sprint(c.outcome, c.retired)
@@ -75,7 +75,7 @@ func TestOrdersExcuseOnlyLaterSlots(t *testing.T) {
 			}
 			rapid.Check(t, func(r *rapid.T) {
 				rebuilt := smallLedger(t)
-				rebuilt.Enter(0, testimony)
+				rebuilt.Enter(0, reports)
 				for _, o := range rapid.Permutation(orders).Draw(r, "orders") {
 					rebuilt.Obey(o)
 				}
@@ -142,7 +142,7 @@ func TestASlowClockExcusesNothingThatMostSensorsHavePassed(t *testing.T) {
 	l := smallLedger(t)
 	l.Obey(l.NewOrder(before(l, 2), before(l, 2), 1, Enroll))
 	for _, id := range []roster.SensorID{0, 2} {
-		l.Enter(0, []Testimony{{Report: &report.Report{Header: report.Header{Slot: roster.Slot{Sensor: id, Period: 4}, Subregion: int(id), HasReading: true}}}})
+		l.Enter(0, []Verified{{Report: &report.Report{Header: report.Header{Slot: roster.Slot{Sensor: id, Period: 4}, Subregion: int(id), HasReading: true}}}})
 	}
 	l.Obey(l.NewOrder(before(l, 1), before(l, 1), 1, Retire))
 	if got, want := outcome(l, 1, 7), "gggg---1"; got != want {
@@ -154,7 +154,7 @@ func TestAVoidExcuseStaysVoidWithoutTheReport(t *testing.T) {
 	l := smallLedger(t)
 	retire := l.NewOrder(before(l, 1), before(l, 1), 1, Retire)
 	l.Obey(retire)
-	voids := l.Voids([]Testimony{{Report: &report.Report{}, Witnessed: []report.Claim{{Slot: roster.Slot{Sensor: 1, Period: 2}, Subregion: 1}}}})
+	voids := l.Voids([]Verified{{Report: &report.Report{}, Witnessed: []report.Claim{{Slot: roster.Slot{Sensor: 1, Period: 2}, Subregion: 1}}}})
 	rebuilt := smallLedger(t)
 	for _, o := range append(voids, retire) {
 		rebuilt.Obey(o)

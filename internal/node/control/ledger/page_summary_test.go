@@ -33,9 +33,9 @@ func filled(tb testing.TB, r *rand.Rand, subregions, sensors int, periods roster
 		tb.Fatal(err)
 	}
 	for period := range periods {
-		var all []Testimony
+		var all []Verified
 		for id := range roster.SensorID(plan.Enrolled()) {
-			t := testimony(plan, r, roster.Slot{Sensor: id, Period: period})
+			t := reports(plan, r, roster.Slot{Sensor: id, Period: period})
 			if r.Float64() < lost {
 				t.Witnessed, t.HasReading = []report.Claim{t.Claim(plan)}, false
 			}
@@ -46,9 +46,9 @@ func filled(tb testing.TB, r *rand.Rand, subregions, sensors int, periods roster
 	return l
 }
 
-func testimony(plan *roster.Plan, r *rand.Rand, slot roster.Slot) Testimony {
+func reports(plan *roster.Plan, r *rand.Rand, slot roster.Slot) Verified {
 	home, _ := plan.Home(slot.Sensor)
-	return Testimony{Report: &report.Report{Header: report.Header{Slot: slot, Subregion: home, HasReading: true, Value: roster.Value(r.IntN(405) * 2)}}}
+	return Verified{Report: &report.Report{Header: report.Header{Slot: slot, Subregion: home, HasReading: true, Value: roster.Value(r.IntN(405) * 2)}}}
 }
 
 func TestSkimsChangeNoAnswer(t *testing.T) {
@@ -58,10 +58,10 @@ func TestSkimsChangeNoAnswer(t *testing.T) {
 	end, skimmed := l.plan.PeriodStart(periods), 0
 	for range 3000 {
 		// A late reading, a second version of one, or proof that one was withheld.
-		late := testimony(l.plan, r, roster.Slot{Sensor: roster.SensorID(r.IntN(160)), Period: roster.Period(r.IntN(periods))})
+		late := reports(l.plan, r, roster.Slot{Sensor: roster.SensorID(r.IntN(160)), Period: roster.Period(r.IntN(periods))})
 		switch r.IntN(100) {
 		case 0:
-			l.Enter(end, []Testimony{late})
+			l.Enter(end, []Verified{late})
 		case 1:
 			l.Withhold(&late.Header, signedlog.Head{})
 		}

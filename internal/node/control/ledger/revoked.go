@@ -13,7 +13,7 @@ import (
 // A captured sensor can give a claim any time, so what counts of a revoked one
 // goes by where it stands in the logs, which every replica sees alike.
 
-// Revoke excuses a sensor's later slots for good, and has Examine ignore what it
+// Revoke excuses a sensor's later slots for good, and has Verify ignore what it
 // claims beyond the logs' positions. Revocations are not checkpointed: the caller keeps them.
 func (l *Ledger) Revoke(r revision.Revocation) {
 	l.mu.Lock()
@@ -35,8 +35,8 @@ func (l *Ledger) Ignores(b *signedlog.Batch, id roster.SensorID) bool {
 	})
 }
 
-// strike takes out of a batch's testimony what revoked sensors say of themselves.
-func (l *Ledger) strike(b *signedlog.Batch, t *Testimony) {
+// strike takes out of a batch's verified reports what revoked sensors say of themselves.
+func (l *Ledger) strike(b *signedlog.Batch, t *Verified) {
 	if len(l.revoked) == 0 {
 		return
 	}

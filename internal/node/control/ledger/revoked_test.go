@@ -20,7 +20,7 @@ func TestARevokedSensorCountsOnlyUpToItsPlaceInTheLog(t *testing.T) {
 	b := batchOf(a.sealed(own), a.recalling(2, own), a.carrying(other, 1, own), a.carrying(a.id, 1, others), a.sealed(others))
 	for head, counts := range map[signedlog.Head]bool{{Incarnation: 1, Seq: 5}: true, {Incarnation: 1, Seq: 6}: false, {Incarnation: 2, Seq: 1}: false} {
 		b.Head = head
-		all := a.Examine(b)
+		all := a.Verify(b)
 		if all[0].HasReading != counts || (len(all[1].Earlier) > 0) != counts || (len(all[2].Witnessed) > 0) != counts || all[3].Revoked == counts {
 			t.Errorf("at %v, its own word should count: %v", head, counts)
 		}
@@ -71,7 +71,7 @@ func TestOnlyTheOwnerVoidsARetirementAndNotOnARevokedSensorsWord(t *testing.T) {
 	a.Obey(ledger.Order{Sensor: next, Verb: ledger.Retire})
 	struck := reading(a.id, 1, 2, 0)
 	struck.HasReading, struck.Revoked = false, true
-	if voids := a.Voids([]ledger.Testimony{struck, reading(next, 1, 2, 400)}); voids != nil {
+	if voids := a.Voids([]ledger.Verified{struck, reading(next, 1, 2, 400)}); voids != nil {
 		t.Errorf("it orders %+v", voids)
 	}
 }

@@ -43,12 +43,12 @@ func newHours(t testing.TB, count int, filled bool) *hours {
 	}
 	random := rand.New(rand.NewPCG(1, 1))
 	for period := roster.Period(0); filled && period < plan.PeriodAt(h.now); period++ {
-		var all []ledger.Testimony
+		var all []ledger.Verified
 		for id := range roster.SensorID(plan.Enrolled()) {
 			r := reading(id, period, int(id)/200, roster.Value(500+130*random.NormFloat64()))
 			r.X = uint8(period)
 			if random.IntN(5000) == 0 {
-				r = ledger.Testimony{Report: &report.Report{}, Witnessed: []report.Claim{r.Claim(plan)}}
+				r = ledger.Verified{Report: &report.Report{}, Witnessed: []report.Claim{r.Claim(plan)}}
 			}
 			if random.IntN(5000) != 0 {
 				all = append(all, r)

@@ -30,7 +30,7 @@ func TestEveryReadingIsARowOrAGapWhereItWasTaken(t *testing.T) {
 	now := plan.PeriodStart(periods).Add(time.Minute)
 	rapid.Check(t, func(t *rapid.T) {
 		var truth []report.Header
-		var testimony []Testimony
+		var reports []Verified
 		x, fate := rapid.Float64Range(200, 399).Draw(t, "x"), 0
 		for p := range roster.Period(periods) {
 			h := report.Header{Slot: roster.Slot{Sensor: sensor, Period: p}, Subregion: plan.SubregionAt(x), HasReading: true, Value: 900}
@@ -41,14 +41,14 @@ func TestEveryReadingIsARowOrAGapWhereItWasTaken(t *testing.T) {
 			}
 			switch {
 			case fate == 0 || p == periods-1:
-				testimony = append(testimony, Testimony{Report: &report.Report{Header: h}})
+				reports = append(reports, Verified{Report: &report.Report{Header: h}})
 			case fate == 1:
-				testimony = append(testimony, Testimony{Report: &report.Report{}, Witnessed: []report.Claim{h.Claim(plan)}})
+				reports = append(reports, Verified{Report: &report.Report{}, Witnessed: []report.Claim{h.Claim(plan)}})
 			}
 			x = max(0, min(599, x+45*rapid.Float64Range(-1, 1).Draw(t, "step")))
 		}
 
-		answer := func(order []Testimony, restartAt int) *api.Answer {
+		answer := func(order []Verified, restartAt int) *api.Answer {
 			d := disk.NewMemory()
 			open := func() *Ledger {
 				l, err := Open(now, plan, d, keys.Authority{}, roster.Span{Last: 2})
@@ -70,8 +70,8 @@ func TestEveryReadingIsARowOrAGapWhereItWasTaken(t *testing.T) {
 			}
 			return a
 		}
-		a := answer(testimony, 0)
-		if b := answer(rapid.Permutation(testimony).Draw(t, "order"), rapid.IntRange(0, len(testimony)).Draw(t, "restart")); !reflect.DeepEqual(a, b) {
+		a := answer(reports, 0)
+		if b := answer(rapid.Permutation(reports).Draw(t, "order"), rapid.IntRange(0, len(reports)).Draw(t, "restart")); !reflect.DeepEqual(a, b) {
 			t.Fatal("the order of arrival changed the answer")
 		}
 		for _, h := range truth {

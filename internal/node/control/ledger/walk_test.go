@@ -48,7 +48,7 @@ func (w *walks) whole(s int, at roster.Time) seen {
 }
 
 // walk returns what is heard of one sensor. It now and then jumps, as only a liar could.
-func (w *walks) walk(id roster.SensorID) (testimony []ledger.Testimony) {
+func (w *walks) walk(id roster.SensorID) (reports []ledger.Verified) {
 	k, fate, x := &walker{id: id, heard: map[roster.Period]seen{}}, w.random.IntN(4), (walkHome+0.5)*w.plan.Length
 	w.walkers = append(w.walkers, k)
 	for p := range roster.Period(walkPeriods) {
@@ -63,20 +63,20 @@ func (w *walks) walk(id roster.SensorID) (testimony []ledger.Testimony) {
 		h := report.Header{Slot: roster.Slot{Sensor: id, Period: p}, Subregion: w.plan.SubregionAt(x), HasReading: true}
 		h.X = uint8((x/w.plan.Length - float64(h.Subregion)) * 256)
 		at := w.whole(h.Subregion, w.plan.TimeOf(h.Slot))
-		digest := ledger.Testimony{Report: &report.Report{}, Witnessed: []report.Claim{h.Claim(w.plan)}}
+		digest := ledger.Verified{Report: &report.Report{}, Witnessed: []report.Claim{h.Claim(w.plan)}}
 		switch {
 		case fate == 0 || w.random.IntN(30) == 0:
 			at.west += float64(h.X) * w.plan.Length / 256
 			at.east = at.west + w.plan.Length/256
-			k.heard[p], testimony = at, append(testimony, ledger.Testimony{Report: &report.Report{Header: h}}, digest)
+			k.heard[p], reports = at, append(reports, ledger.Verified{Report: &report.Report{Header: h}}, digest)
 		case fate == 1:
-			k.heard[p], testimony = at, append(testimony, digest)
+			k.heard[p], reports = at, append(reports, digest)
 		}
 		if w.random.IntN(30) == 0 {
 			k.orders = append(k.orders, ledger.Order{Sensor: id, Verb: ledger.Retire + ledger.Verb(w.random.IntN(2)), At: at.at, First: p + roster.Period(w.random.IntN(2))})
 		}
 	}
-	return testimony
+	return reports
 }
 
 func (w *walks) canWalk(from, to seen) bool {
@@ -164,28 +164,28 @@ func (w *walks) expect(q ledger.Query, s int) string {
 	return fmt.Sprint(runs, retired)
 }
 
-func (w *walks) open(testimony []ledger.Testimony, orders []ledger.Order) *ledger.Ledger {
+func (w *walks) open(reports []ledger.Verified, orders []ledger.Order) *ledger.Ledger {
 	now := w.plan.PeriodStart(walkPeriods)
 	l, err := ledger.Open(now, w.plan, disk.NewMemory(), keys.Authority{}, roster.Span{First: 1, Last: 3})
 	if err != nil {
 		w.Fatal(err)
 	}
-	w.random.Shuffle(len(testimony), func(i, j int) { testimony[i], testimony[j] = testimony[j], testimony[i] })
-	l.Enter(now, testimony[:len(testimony)/2])
+	w.random.Shuffle(len(reports), func(i, j int) { reports[i], reports[j] = reports[j], reports[i] })
+	l.Enter(now, reports[:len(reports)/2])
 	for _, i := range w.random.Perm(len(orders)) {
 		l.Obey(orders[i])
 	}
-	l.Enter(now, testimony[len(testimony)/2:])
+	l.Enter(now, reports[len(reports)/2:])
 	return l
 }
 
 // fromBasis returns a ledger that has only the window's periods and what Basis names.
-func (w *walks) fromBasis(q ledger.Query, testimony []ledger.Testimony) *ledger.Ledger {
+func (w *walks) fromBasis(q ledger.Query, reports []ledger.Verified) *ledger.Ledger {
 	orders, leads := w.ledger.Basis(q, roster.Span{First: 1, Last: 3})
 	if len(leads) > 2*len(w.walkers) || slices.ContainsFunc(orders, func(o ledger.Order) bool { return w.plan.Kind(o.Sensor) != q.Kind }) {
 		w.Fatalf("more than a proof needs: %v, %v", orders, leads)
 	}
-	return w.open(slices.DeleteFunc(slices.Clone(testimony), func(t ledger.Testimony) bool {
+	return w.open(slices.DeleteFunc(slices.Clone(reports), func(t ledger.Verified) bool {
 		slot := t.Slot
 		if !t.HasReading {
 			slot = t.Witnessed[0].Slot
@@ -225,13 +225,13 @@ func TestSilenceIsChargedExactlyWhereTheSensorCanHaveBeen(t *testing.T) {
 	}
 	for seed := range uint64(12) {
 		w := &walks{T: t, random: rand.New(rand.NewPCG(seed, 1)), plan: plan}
-		var testimony []ledger.Testimony
+		var reports []ledger.Verified
 		var orders []ledger.Order
 		for _, id := range plan.Members(walkHome) {
-			testimony = append(testimony, w.walk(id)...)
+			reports = append(reports, w.walk(id)...)
 			orders = append(orders, w.walkers[len(w.walkers)-1].orders...)
 		}
-		w.ledger = w.open(testimony, orders)
+		w.ledger = w.open(reports, orders)
 		w.compareSensors()
 		for i := range 30 {
 			moment := func() roster.Time {
@@ -242,7 +242,7 @@ func TestSilenceIsChargedExactlyWhereTheSensorCanHaveBeen(t *testing.T) {
 			if i > 3 {
 				q.From = max(q.From, q.To.Add(-5*plan.Period))
 			}
-			proven := w.fromBasis(q, testimony)
+			proven := w.fromBasis(q, reports)
 			for s := 1; s <= 3; s++ {
 				if got, again, want := w.ask(w.ledger, q, s), w.ask(proven, q, s), w.expect(q, s); got != want || again != want {
 					t.Fatalf("seed %d, subregion %d, %+v:\ngot        %s\nfrom basis %s\nwant       %s", seed, s, q, got, again, want)
