@@ -15,8 +15,8 @@ import (
 const (
 	// witnessPeriods is how many periods later a neighbour may carry a digest.
 	witnessPeriods = 2
-	// leadPeriods is how much later a sensor may still tell of its own reading.
-	leadPeriods = 128
+	// referencePeriods is how much later a sensor may still tell of its own reading.
+	referencePeriods = 128
 )
 
 // Sources returns the logs that hold the reports behind an answer about the subregions.
@@ -45,7 +45,7 @@ func (t *Ticket) Prove(a *api.Answer) ledger.Section {
 	n, q := t.node, &t.query
 	section := ledger.Section{Subregions: q.Subregions}
 	asked := q.Terms()
-	c := cut{Node: n, logs: Sources(n.Plan, q.Subregions), asOf: map[int]signedlog.Snapshot{},
+	c := collector{Node: n, logs: Sources(n.Plan, q.Subregions), asOf: map[int]signedlog.Snapshot{},
 		taken: map[signedlog.Hash]bool{}, section: &section}
 
 	// The ledger changes only under this lock, so the answer is exactly what
@@ -58,15 +58,15 @@ func (t *Ticket) Prove(a *api.Answer) ledger.Section {
 	for _, log := range c.logs {
 		c.asOf[log] = n.subregion(log).data.Snapshot()
 	}
-	var leads []ledger.Lead
-	section.Orders, leads = n.ledger.Basis(asked, section.Span())
+	var refs []ledger.Reference
+	section.Orders, refs = n.ledger.Basis(asked, section.Span())
 	section.Revocations = n.ledger.RevocationsNear(section.Span())
-	sealed, kept := n.ledger.SegmentsFor(asked, section.Span(), leads, witnessPeriods)
+	sealed, kept := n.ledger.SegmentsFor(asked, section.Span(), refs, witnessPeriods)
 	latest := n.Plan.PeriodAt(n.now)
 	n.mu.Unlock()
 
 	for _, id := range sealed {
-		// A lead's segment may have expired since.
+		// A reference's segment may have expired since.
 		if signed := (segment.Store{Disk: n.Disk}).Get(id); signed != nil {
 			section.Segments = append(section.Segments, signed)
 		}
@@ -75,7 +75,7 @@ func (t *Ticket) Prove(a *api.Answer) ledger.Section {
 		c.take(log, n.Plan.PeriodAt(q.From), n.Plan.PeriodAt(q.To)+witnessPeriods, func(*signedlog.Batch) bool { return true })
 	}
 	c.takeKept(kept, n.Plan.PeriodAt(q.From), n.Plan.PeriodAt(q.To))
-	c.follow(leads, latest)
+	c.follow(refs, latest)
 	told := map[roster.Slot]bool{}
 	for _, g := range a.Gaps {
 		id := roster.SensorID(g.Sensor)
@@ -86,8 +86,8 @@ func (t *Ticket) Prove(a *api.Answer) ledger.Section {
 	return section
 }
 
-// cut gathers batches as of one moment.
-type cut struct {
+// collector gathers batches as of one moment.
+type collector struct {
 	*Node
 	logs    []int
 	asOf    map[int]signedlog.Snapshot
@@ -96,7 +96,7 @@ type cut struct {
 }
 
 // take adds the wanted batches among those with a report from the periods first to last.
-func (c *cut) take(log int, first, last roster.Period, wanted func(*signedlog.Batch) bool) {
+func (c *collector) take(log int, first, last roster.Period, wanted func(*signedlog.Batch) bool) {
 	for b := range c.subregion(log).data.Touching(c.Plan.PeriodStart(first), c.Plan.PeriodStart(last+1)-1) {
 		if c.asOf[log].Holds(b.Head) && wanted(b) {
 			c.add(b)
@@ -104,7 +104,7 @@ func (c *cut) take(log int, first, last roster.Period, wanted func(*signedlog.Ba
 	}
 }
 
-func (c *cut) add(b *signedlog.Batch) {
+func (c *collector) add(b *signedlog.Batch) {
 	if !c.taken[b.Head.Hash] {
 		c.taken[b.Head.Hash] = true
 		c.section.Batches = append(c.section.Batches, b.Signed)
@@ -112,7 +112,7 @@ func (c *cut) add(b *signedlog.Batch) {
 }
 
 // takeKept adds the originals, from segments of evidence, that tell of the periods first to last.
-func (c *cut) takeKept(evidence []segment.ID, first, last roster.Period) {
+func (c *collector) takeKept(evidence []segment.ID, first, last roster.Period) {
 	within := func(slot roster.Slot) bool { return first <= slot.Period && slot.Period <= last }
 	for _, id := range evidence {
 		seg, err := segment.Decode(segment.Store{Disk: c.Disk}.Get(id))
@@ -127,17 +127,17 @@ func (c *cut) takeKept(evidence []segment.ID, first, last roster.Period) {
 	}
 }
 
-// follow takes the batches that first tell of each lead. It reads each period
-// once, however many leads are open in it.
-func (c *cut) follow(leads []ledger.Lead, latest roster.Period) {
-	slices.SortFunc(leads, func(a, b ledger.Lead) int { return int(a.Period - b.Period) })
-	for period := roster.Period(0); len(leads) > 0 && period <= latest; period++ {
-		period = max(period, leads[0].Period)
+// follow takes the batches that first tell of each reference. It reads each period
+// once, however many references are open in it.
+func (c *collector) follow(refs []ledger.Reference, latest roster.Period) {
+	slices.SortFunc(refs, func(a, b ledger.Reference) int { return int(a.Period - b.Period) })
+	for period := roster.Period(0); len(refs) > 0 && period <= latest; period++ {
+		period = max(period, refs[0].Period)
 		open, told := map[roster.Slot]bool{}, map[roster.Slot]bool{}
 		var near []int
-		for _, lead := range leads {
-			if lead.Period <= period {
-				open[lead.Slot], near = true, append(near, lead.Subregion)
+		for _, ref := range refs {
+			if ref.Period <= period {
+				open[ref.Slot], near = true, append(near, ref.Subregion)
 			}
 		}
 		slices.Sort(near)
@@ -154,12 +154,12 @@ func (c *cut) follow(leads []ledger.Lead, latest roster.Period) {
 				return wanted
 			})
 		}
-		leads = slices.DeleteFunc(leads, func(lead ledger.Lead) bool { return told[lead.Slot] || period-lead.Period >= leadPeriods })
+		refs = slices.DeleteFunc(refs, func(ref ledger.Reference) bool { return told[ref.Slot] || period-ref.Period >= referencePeriods })
 	}
 }
 
 // slotsIn returns the slots that a batch's reports tell of, unchecked.
-func (c *cut) slotsIn(b *signedlog.Batch) (slots []roster.Slot) {
+func (c *collector) slotsIn(b *signedlog.Batch) (slots []roster.Slot) {
 	for _, entry := range b.Entries {
 		r, err := report.Parse(c.Plan, entry)
 		if err != nil {

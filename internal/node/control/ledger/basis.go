@@ -32,9 +32,9 @@ func (s *Section) Span() roster.Span {
 	return roster.Span{First: s.Subregions[0], Last: s.Subregions[len(s.Subregions)-1]}
 }
 
-// Lead points to reports, beyond the readings of a query's own periods, that
+// Reference points to reports, beyond the readings of a query's own periods, that
 // its answer rests on.
-type Lead struct {
+type Reference struct {
 	roster.Slot
 	Subregion int
 }
@@ -43,7 +43,7 @@ type Lead struct {
 // periods and the two after, to give the same answer about subregions in span:
 // the operators' orders, the slots that bound each silence, and the missing
 // readings that only their sender's later reports tell of.
-func (l *Ledger) Basis(q Query, span roster.Span) (orders []Order, leads []Lead) {
+func (l *Ledger) Basis(q Query, span roster.Span) (orders []Order, refs []Reference) {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	window := run{max(l.floor, l.plan.PeriodAt(q.From)), l.lastPeriod(&q)}
@@ -57,7 +57,7 @@ func (l *Ledger) Basis(q Query, span roster.Span) (orders []Order, leads []Lead)
 				orders = append(orders, book.orders...)
 			}
 			for _, f := range sub.Tracks[member].nearest(window) {
-				leads = append(leads, Lead{roster.Slot{Sensor: id, Period: f.Period}, int(f.Subregion)})
+				refs = append(refs, Reference{roster.Slot{Sensor: id, Period: f.Period}, int(f.Subregion)})
 			}
 		}
 	}
@@ -65,17 +65,17 @@ func (l *Ledger) Basis(q Query, span roster.Span) (orders []Order, leads []Lead)
 		for period := window.First; period <= window.Last; period++ {
 			for _, n := range l.read(s, period).Notes {
 				if id := n.Key.sensor(); n.missing() && len(n.Witnesses) == 0 && l.plan.Kind(id) == q.Kind {
-					leads = append(leads, Lead{roster.Slot{Sensor: id, Period: period}, s})
+					refs = append(refs, Reference{roster.Slot{Sensor: id, Period: period}, s})
 				}
 			}
 		}
 	}
-	return orders, leads
+	return orders, refs
 }
 
 // SegmentsFor returns the segments of the query's periods that bear on subregions in
-// span, with those of the leads; and the evidence of those periods and of so many more.
-func (l *Ledger) SegmentsFor(q Query, span roster.Span, leads []Lead, more roster.Period) (ids, evidence []segment.ID) {
+// span, with those of the references; and the evidence of those periods and of so many more.
+func (l *Ledger) SegmentsFor(q Query, span roster.Span, refs []Reference, more roster.Period) (ids, evidence []segment.ID) {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	last := l.lastPeriod(&q)
@@ -87,7 +87,7 @@ func (l *Ledger) SegmentsFor(q Query, span roster.Span, leads []Lead, more roste
 			}
 		}
 	}
-	for _, lead := range leads {
+	for _, lead := range refs {
 		ids = append(ids, l.segmentsIn(l.spanAt(lead.Subregion, lead.Period))...)
 	}
 	slices.SortFunc(ids, segment.Compare)

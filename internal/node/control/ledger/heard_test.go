@@ -93,11 +93,11 @@ func TestAProofIsGivenTheSegmentsOfItsWindowAndOfItsLeads(t *testing.T) {
 	recalled := reading(a.id+2, 4, 2, 1)
 	a.enter(a.digest(recalled, recalled.Sensor))
 	q, span := ledger.Query{Kind: a.plan.Kind(a.id), From: a.plan.PeriodStart(3), To: a.plan.PeriodStart(4), Watermark: a.now}, roster.Span{First: 2, Last: 2}
-	if _, leads := a.Basis(q, span); !slices.Contains(leads, ledger.Lead{Slot: recalled.Slot, Subregion: 2}) {
-		t.Errorf("nothing leads to a reading that only its sender's later reports tell of: %v", leads)
+	if _, refs := a.Basis(q, span); !slices.Contains(refs, ledger.Reference{Slot: recalled.Slot, Subregion: 2}) {
+		t.Errorf("nothing leads to a reading that only its sender's later reports tell of: %v", refs)
 	}
-	leads := []ledger.Lead{{Slot: roster.Slot{Period: 0}, Subregion: 2}, {Slot: roster.Slot{Period: 2}, Subregion: 2}}
-	if ids, kept := a.SegmentsFor(q, span, leads, 2); !slices.Equal(ids, readings[:3]) || !slices.Equal(kept, evidence[1:4]) {
+	refs := []ledger.Reference{{Slot: roster.Slot{Period: 0}, Subregion: 2}, {Slot: roster.Slot{Period: 2}, Subregion: 2}}
+	if ids, kept := a.SegmentsFor(q, span, refs, 2); !slices.Equal(ids, readings[:3]) || !slices.Equal(kept, evidence[1:4]) {
 		t.Errorf("it is given %v and %v", ids, kept)
 	}
 }

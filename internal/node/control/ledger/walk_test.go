@@ -181,9 +181,9 @@ func (w *walks) open(reports []ledger.Verified, orders []ledger.Order) *ledger.L
 
 // fromBasis returns a ledger that has only the window's periods and what Basis names.
 func (w *walks) fromBasis(q ledger.Query, reports []ledger.Verified) *ledger.Ledger {
-	orders, leads := w.ledger.Basis(q, roster.Span{First: 1, Last: 3})
-	if len(leads) > 2*len(w.walkers) || slices.ContainsFunc(orders, func(o ledger.Order) bool { return w.plan.Kind(o.Sensor) != q.Kind }) {
-		w.Fatalf("more than a proof needs: %v, %v", orders, leads)
+	orders, refs := w.ledger.Basis(q, roster.Span{First: 1, Last: 3})
+	if len(refs) > 2*len(w.walkers) || slices.ContainsFunc(orders, func(o ledger.Order) bool { return w.plan.Kind(o.Sensor) != q.Kind }) {
+		w.Fatalf("more than a proof needs: %v, %v", orders, refs)
 	}
 	return w.open(slices.DeleteFunc(slices.Clone(reports), func(t ledger.Verified) bool {
 		slot := t.Slot
@@ -191,7 +191,7 @@ func (w *walks) fromBasis(q ledger.Query, reports []ledger.Verified) *ledger.Led
 			slot = t.Witnessed[0].Slot
 		}
 		inWindow := w.plan.PeriodAt(q.From) <= slot.Period && slot.Period <= w.plan.PeriodAt(q.To)
-		return !inWindow && !slices.ContainsFunc(leads, func(lead ledger.Lead) bool { return lead.Slot == slot })
+		return !inWindow && !slices.ContainsFunc(refs, func(lead ledger.Reference) bool { return lead.Slot == slot })
 	}), orders)
 }
 
