@@ -8,7 +8,7 @@ import (
 
 // A probe wakes another process, which costs more than a whole answer does. At
 // the usual load each query's probes go out at once. At a busy time the
-// process sweeps along the levee instead, a volley at a time, and each probe
+// process sweeps along the levee instead, a burst at a time, and each probe
 // serves all the queries that have gathered since the last. A query's
 // subregions are mostly side by side, so it waits half a sweep on average.
 //
@@ -19,10 +19,10 @@ const (
 	demandCost  = 100 * time.Microsecond
 	demandBurst = 600
 
-	volleySize = 16
+	probeBurstSize = 16
 	// slowestProbe makes a sweep of 200 nodes take 32 ms at the most.
 	slowestProbe = 160 * time.Microsecond
-	// A volley may follow sooner, once most of the last is answered and the
+	// A burst may follow sooner, once most of the last is answered and the
 	// queries that came meanwhile have had answerCost each. So probes get the
 	// cores that answers leave, and a slower machine gets fewer of them.
 	answerCost   = 40 * time.Microsecond
@@ -34,15 +34,15 @@ const (
 type pacer struct {
 	// demandUntil runs ahead of the clock by the cost of recent queries.
 	demandUntil roster.Time
-	// gathered counts the queries since the last volley.
+	// gathered counts the queries since the last burst.
 	gathered int
 	// next is the storage node that the sweep has reached.
 	next   int
-	volley volley
+	volley probeBurst
 }
 
-// volley is the probes numbered first to last.
-type volley struct {
+// probeBurst is the probes numbered first to last.
+type probeBurst struct {
 	first, last uint64
 	sent        roster.Time
 	queries     int
@@ -53,7 +53,7 @@ type volley struct {
 	followAt roster.Time
 }
 
-func (v *volley) after(perProbe time.Duration) roster.Time {
+func (v *probeBurst) after(perProbe time.Duration) roster.Time {
 	return v.sent.Add(time.Duration(v.last-v.first+1) * perProbe)
 }
 
@@ -71,7 +71,7 @@ func (p *pacer) due() roster.Time { return min(p.calmAt(), p.volley.followAt) }
 
 func (p *pacer) sent(now roster.Time, first, last uint64) {
 	probes := int(last - first + 1)
-	p.volley = volley{first: first, last: last, sent: now, queries: p.gathered, awaited: probes - probes/4}
+	p.volley = probeBurst{first: first, last: last, sent: now, queries: p.gathered, awaited: probes - probes/4}
 	p.volley.followAt, p.gathered = p.volley.after(slowestProbe), 0
 }
 

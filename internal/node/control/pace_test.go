@@ -28,17 +28,17 @@ func TestVolleysFollowAsFastAsTheyAreAnswered(t *testing.T) {
 		queries, replies int
 		took, want       time.Duration
 	}{
-		"a few clients":         {8, volleySize, ms, ms},
-		"one node is slow":      {8, volleySize - 1, ms, ms},
-		"instant replies":       {1, volleySize, 0, volleySize * fastestProbe},
-		"many clients":          {30, volleySize, ms, ms + 30*answerCost},
-		"a crowd":               {200, volleySize, ms, volleySize * slowestProbe},
-		"a slow backhaul":       {8, volleySize, 40 * ms, volleySize * slowestProbe},
-		"half the nodes silent": {8, volleySize / 2, ms, volleySize * slowestProbe},
+		"a few clients":         {8, probeBurstSize, ms, ms},
+		"one node is slow":      {8, probeBurstSize - 1, ms, ms},
+		"instant replies":       {1, probeBurstSize, 0, probeBurstSize * fastestProbe},
+		"many clients":          {30, probeBurstSize, ms, ms + 30*answerCost},
+		"a crowd":               {200, probeBurstSize, ms, probeBurstSize * slowestProbe},
+		"a slow backhaul":       {8, probeBurstSize, 40 * ms, probeBurstSize * slowestProbe},
+		"half the nodes silent": {8, probeBurstSize / 2, ms, probeBurstSize * slowestProbe},
 	} {
 		now := roster.Time(time.Hour)
 		p := pacer{demandUntil: now.Add(time.Second), gathered: c.queries}
-		p.sent(now, 101, 100+volleySize)
+		p.sent(now, 101, 100+probeBurstSize)
 		for round := range uint64(100 + c.replies) { // the first hundred are late, from earlier volleys
 			p.answered(now.Add(c.took), round+1)
 		}

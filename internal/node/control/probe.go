@@ -148,11 +148,11 @@ func (p *prober) sendWanted() {
 		return
 	}
 	volley := p.queue
-	if p.clock.Now() < p.pace.calmAt() && len(volley) > volleySize {
+	if p.clock.Now() < p.pace.calmAt() && len(volley) > probeBurstSize {
 		ahead := func(node *storageNode) uint { return uint(node.addr.Index - p.pace.next) } // those behind wrap round
 		slices.SortFunc(volley, func(a, b *storageNode) int { return cmp.Compare(ahead(a), ahead(b)) })
-		volley = volley[:volleySize]
-		p.pace.next = volley[volleySize-1].addr.Index + 1
+		volley = volley[:probeBurstSize]
+		p.pace.next = volley[probeBurstSize-1].addr.Index + 1
 	}
 	first := p.round + 1
 	for _, node := range volley {
