@@ -2,10 +2,10 @@ package control
 
 import "example.com/levee/internal/node/control/availability"
 
-// Unsure returns the subregions, of a ticket that is ready, about which this
+// Unsure returns the subregions, of a pending query that is ready, about which this
 // process's store may lack something that storage had confirmed when it began.
 // Call it after the store has been copied.
-func (t *Ticket) Unsure() (subregions []int) {
+func (t *PendingQuery) Unsure() (subregions []int) {
 	t.node.mu.Lock()
 	defer t.node.mu.Unlock()
 	for i, s := range t.query.Subregions {

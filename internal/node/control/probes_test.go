@@ -14,14 +14,14 @@ import (
 
 // asking is a query that has been admitted.
 type asking struct {
-	*control.Ticket
+	*control.PendingQuery
 	ready bool
 }
 
 func (b *bench) begin(q control.Query) *asking {
 	a := new(asking)
 	q.Watermark = b.control(0).Watermark(b.now)
-	a.Ticket = b.control(0).Begin(b.now, q, func() { a.ready = true })
+	a.PendingQuery = b.control(0).Begin(b.now, q, func() { a.ready = true })
 	return a
 }
 

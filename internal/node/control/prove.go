@@ -39,9 +39,9 @@ func Provable(plan *roster.Plan, q *Query, now roster.Time) error {
 	return nil
 }
 
-// Prove appends every part to an empty answer, once the ticket is ready, and
+// Prove appends every part to an empty answer, once the pending query is ready, and
 // returns the evidence from which they can be worked out again.
-func (t *Ticket) Prove(a *api.Answer) ledger.Section {
+func (t *PendingQuery) Prove(a *api.Answer) ledger.Section {
 	n, q := t.node, &t.query
 	section := ledger.Section{Subregions: q.Subregions}
 	asked := q.Terms()

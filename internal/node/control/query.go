@@ -13,8 +13,8 @@ import (
 // Query is a range query over subregions that the process owns.
 type Query = query.Query
 
-// Ticket is a query that waits until its subregions can be answered for.
-type Ticket struct {
+// PendingQuery is a query that waits until its subregions can be answered for.
+type PendingQuery struct {
 	node  *Node
 	query Query
 	// round is the first probe that can have been sent after the query arrived.
@@ -27,14 +27,14 @@ type Ticket struct {
 }
 
 type waiter struct {
-	ticket *Ticket
-	part   int
+	query *PendingQuery
+	part  int
 }
 
 // Begin admits a query. It calls ready, perhaps at once, when each subregion
 // has fresh replies or has passed its deadline.
-func (n *Node) Begin(now roster.Time, q Query, ready func()) *Ticket {
-	t := &Ticket{node: n, query: q, parts: make([]ledger.Standing, len(q.Subregions)), awaiting: len(q.Subregions) + 1, ready: ready}
+func (n *Node) Begin(now roster.Time, q Query, ready func()) *PendingQuery {
+	t := &PendingQuery{node: n, query: q, parts: make([]ledger.Standing, len(q.Subregions)), awaiting: len(q.Subregions) + 1, ready: ready}
 	n.lock(now)
 	defer n.mu.Unlock()
 	t.round = n.probes.nextRound()
@@ -52,7 +52,7 @@ func (n *Node) Begin(now roster.Time, q Query, ready func()) *Ticket {
 	return t
 }
 
-func (t *Ticket) done() {
+func (t *PendingQuery) done() {
 	t.awaiting--
 	if t.awaiting == 0 {
 		t.ready()
@@ -72,32 +72,32 @@ func (n *Node) settle(sub *subregion) {
 			fresh = min(fresh, h.fresh)
 		}
 	}
-	if sub.waiting[0].ticket.round > fresh {
+	if sub.waiting[0].query.round > fresh {
 		return
 	}
 	standing := ledger.Standing{Facts: n.facts(sub), Doubts: sub.alarms.Doubts()}
 	released := 0
 	for _, w := range sub.waiting {
-		if w.ticket.round > fresh {
+		if w.query.round > fresh {
 			break
 		}
 		released++
-		w.ticket.parts[w.part] = standing
-		w.ticket.parts[w.part].Facts.Audited = n.auditedFor(&w.ticket.query, standing.Facts.Audited)
-		w.ticket.done()
+		w.query.parts[w.part] = standing
+		w.query.parts[w.part].Facts.Audited = n.auditedFor(&w.query.query, standing.Facts.Audited)
+		w.query.done()
 	}
 	sub.waiting = slices.Delete(sub.waiting, 0, released)
 }
 
-// AppendPart adds the query's i-th subregion to an answer, once the ticket is
+// AppendPart adds the query's i-th subregion to an answer, once the pending query is
 // ready. Different parts may be appended at the same time, to different answers.
 // between is as for the ledger's AppendLongPart.
-func (t *Ticket) AppendPart(i int, a *api.Answer, between func() error) error {
+func (t *PendingQuery) AppendPart(i int, a *api.Answer, between func() error) error {
 	return t.node.ledger.AppendLongPart(a, t.query.Terms(), t.query.Subregions[i], t.parts[i], between)
 }
 
-// Answer returns the whole answer, once the ticket is ready.
-func (t *Ticket) Answer() *api.Answer {
+// Answer returns the whole answer, once the pending query is ready.
+func (t *PendingQuery) Answer() *api.Answer {
 	a := t.query.EmptyAnswer()
 	for i := range t.parts {
 		t.node.ledger.AppendPart(a, t.query.Terms(), t.query.Subregions[i], t.parts[i])

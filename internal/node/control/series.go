@@ -5,9 +5,9 @@ import (
 	"example.com/levee/internal/node/control/ledger"
 )
 
-// Trends returns the steps of each of the query's subregions, once the ticket
+// Trends returns the steps of each of the query's subregions, once the pending query
 // is ready. It calls between now and then, and gives up if that fails.
-func (t *Ticket) Trends(stepping ledger.Stepping, between func() error) (trends []api.Trend, err error) {
+func (t *PendingQuery) Trends(stepping ledger.Stepping, between func() error) (trends []api.Trend, err error) {
 	trends = make([]api.Trend, len(t.parts))
 	for i, standing := range t.parts {
 		trends[i], err = t.node.ledger.Trend(t.query.Terms(), stepping, t.query.Subregions[i], standing, between)

@@ -109,13 +109,13 @@ func (s *Server) excuse(shard int, failure error) (detail string, err error) {
 
 // await returns once the query's storage nodes have replied or missed their
 // deadlines, and the request has a core.
-func (s *Server) await(c *call, q control.Query) (*control.Ticket, error) {
+func (s *Server) await(c *call, q control.Query) (*control.PendingQuery, error) {
 	ctx, ready := c.Context(), make(chan struct{})
-	ticket := s.Node.Begin(s.Now(), q, func() { close(ready) })
+	pending := s.Node.Begin(s.Now(), q, func() { close(ready) })
 	s.Wake()
 	select {
 	case <-ready:
-		return ticket, c.pass.Work(ctx)
+		return pending, c.pass.Work(ctx)
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
@@ -123,7 +123,7 @@ func (s *Server) await(c *call, q control.Query) (*control.Ticket, error) {
 
 // gather returns this shard's parts. Unless it fails, it returns holding a core.
 func (s *Server) gather(c *call, q control.Query, limit int) (*api.Answer, error) {
-	ticket, err := s.await(c, q)
+	pending, err := s.await(c, q)
 	if err != nil {
 		return nil, err
 	}
@@ -143,7 +143,7 @@ func (s *Server) gather(c *call, q control.Query, limit int) (*api.Answer, error
 		return c.pass.Yield(c.Context())
 	}
 	for i := range q.Subregions {
-		if err := ticket.AppendPart(i, a, check); err != nil {
+		if err := pending.AppendPart(i, a, check); err != nil {
 			return nil, err
 		}
 	}

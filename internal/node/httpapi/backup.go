@@ -26,7 +26,7 @@ func (s *Server) backup(c *call) error {
 	defer s.backingUp.Unlock()
 
 	owned, read := s.Plan.Owned(s.Index), make(chan struct{})
-	ticket := s.Node.Begin(s.Now(), control.Query{Subregions: api.Span(owned.First, owned.Last)}, func() { close(read) })
+	pending := s.Node.Begin(s.Now(), control.Query{Subregions: api.Span(owned.First, owned.Last)}, func() { close(read) })
 	s.Wake()
 	select {
 	case <-read:
@@ -38,7 +38,7 @@ func (s *Server) backup(c *call) error {
 		return err
 	}
 	defer func() { _ = os.RemoveAll(dir) }()
-	c.header().Set(api.UnsureHeader, api.Subregions(ticket.Unsure()).String())
+	c.header().Set(api.UnsureHeader, api.Subregions(pending.Unsure()).String())
 	c.begin(http.StatusOK, "application/x-tar")
 	archive := tar.NewWriter(bodyWriter{c})
 	if err := archive.AddFS(os.DirFS(dir)); err != nil {

@@ -74,11 +74,11 @@ func (s *Server) latest() []api.Trend {
 		From: watermark.Add(-gaugeWindow), To: watermark, Watermark: watermark})
 	if s.Node.Ready() {
 		ready := make(chan struct{})
-		ticket := s.Node.Begin(now, q.Query, func() { close(ready) })
+		pending := s.Node.Begin(now, q.Query, func() { close(ready) })
 		s.Wake()
 		select {
 		case <-ready:
-			trends, _ := ticket.Trends(q.Stepping, func() error { return nil }) // only that could fail
+			trends, _ := pending.Trends(q.Stepping, func() error { return nil }) // only that could fail
 			return trends
 		case <-time.After(s.shardPatience() + confirmPatience):
 		}

@@ -130,9 +130,9 @@ func (p port) tamper(m *message.Message) *message.Message {
 	return &message.Message{Answer: &message.Answer{ID: m.Answer.ID, Statement: s.Sign(authority.Storage(3).Signer)}}
 }
 
-func (w *world) disk(synced func(ticket uint64)) disk.Disk {
+func (w *world) disk(synced func(pending uint64)) disk.Disk {
 	d := disk.NewMemory()
-	d.OnSync = func(ticket uint64) { w.later(func() { synced(ticket) }) }
+	d.OnSync = func(pending uint64) { w.later(func() { synced(pending) }) }
 	return d
 }
 
@@ -150,7 +150,7 @@ func newWorld(t testing.TB, age time.Duration, adjust ...func(*Options)) *world 
 	for i := range subregions {
 		w.storage = append(w.storage, must(storage.Open(start, storage.Options{
 			Plan: w.plan, Index: i, Keys: authority.Storage(i), Public: public, Incarnation: signedlog.Incarnation(i + 1),
-			Disk: w.disk(func(ticket uint64) { w.storage[i].Synced(w.now(), ticket) }),
+			Disk: w.disk(func(pending uint64) { w.storage[i].Synced(w.now(), pending) }),
 			Out:  port{w, message.Addr{Role: message.Storage, Index: i}}, Air: func(roster.Time, []report.Receipt) {},
 		})))
 	}
@@ -158,7 +158,7 @@ func newWorld(t testing.TB, age time.Duration, adjust ...func(*Options)) *world 
 	for i := range w.plan.Controls() {
 		w.controls = append(w.controls, must(control.Open(start, control.Options{
 			Plan: w.plan, Index: i, Authority: authority, Incarnation: signedlog.Incarnation(i+1) << 40,
-			Disk: w.disk(func(ticket uint64) { w.controls[i].Synced(w.clockOf(i), ticket) }),
+			Disk: w.disk(func(pending uint64) { w.controls[i].Synced(w.clockOf(i), pending) }),
 			Out:  port{w, message.Addr{Role: message.Control, Index: i}},
 		})))
 		w.web = append(w.web, httptest.NewUnstartedServer(nil))

@@ -34,12 +34,12 @@ var shardProof = shardCall[control.Query, provenShare]{"proof", func(s *Server, 
 		return provenShare{}, err
 	}
 	defer c.pass.Rest()
-	ticket, err := s.await(c, q)
+	pending, err := s.await(c, q)
 	if err != nil {
 		return provenShare{}, err
 	}
 	a := emptyAnswer(&q)
-	section := ticket.Prove(a)
+	section := pending.Prove(a)
 	s.markDegraded(c, a)
 	return provenShare{a, section}, nil
 }}

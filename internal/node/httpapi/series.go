@@ -62,11 +62,11 @@ var shardTrends = shardCall[query.Series, []api.Trend]{"trends", func(s *Server,
 		return nil, err
 	}
 	defer c.pass.Rest()
-	ticket, err := s.await(c, q.Query)
+	pending, err := s.await(c, q.Query)
 	if err != nil {
 		return nil, err
 	}
-	trends, err := ticket.Trends(q.Stepping, func() error { return c.pass.Yield(c.Context()) })
+	trends, err := pending.Trends(q.Stepping, func() error { return c.pass.Yield(c.Context()) })
 	s.markDegraded(c, labelsOf(trends))
 	return trends, err
 }}

@@ -172,14 +172,14 @@ func (r *request) send() {
 	}
 	h.waiting = append(h.waiting, r)
 	h.do(func() {
-		var ticket *control.Ticket
+		var pending *control.PendingQuery
 		read := func() {
 			h.waiting = slices.DeleteFunc(h.waiting, func(o *request) bool { return o == r })
-			r.answer = ticket.Answer()
+			r.answer = pending.Answer()
 			r.answered()
 		}
 		// The callback runs under the node's lock, so the answer is read afterwards.
-		ticket = h.control.Begin(h.time(), r.query(), func() { h.later(0, h.life, func() { h.do(read) }) })
+		pending = h.control.Begin(h.time(), r.query(), func() { h.later(0, h.life, func() { h.do(read) }) })
 	})
 }
 

@@ -23,7 +23,7 @@ func (s *Simulation) ProveAndVerify(ctx context.Context, asked api.Query) (*proo
 	if err != nil || control.Provable(s.Plan, &q, s.now) != nil {
 		return nil, err
 	}
-	ticket := node.Begin(s.now, q, func() { ready = true })
+	pending := node.Begin(s.now, q, func() { ready = true })
 	if err := s.RunUntil(ctx, s.Elapsed()+3*time.Second); err != nil || !ready || h.control != node {
 		return nil, err
 	}
@@ -31,7 +31,7 @@ func (s *Simulation) ProveAndVerify(ctx context.Context, asked api.Query) (*proo
 	for _, n := range control.Sources(s.Plan, q.Subregions) {
 		statement.AddKeys(n, node.StorageKeys(n))
 	}
-	statement.Sections = append(statement.Sections, ticket.Prove(&statement.Answer))
+	statement.Sections = append(statement.Sections, pending.Prove(&statement.Answer))
 	statement.Answer.Heading = query.Heading(s.Plan, asked, &statement.Answer)
 	text, err := proof.Sign(&statement, s.authority)
 	if err != nil {
