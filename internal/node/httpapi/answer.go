@@ -32,7 +32,7 @@ var shardAnswer = shardCall[shardQuery, *api.Answer]{"answer", func(s *Server, c
 	if _, err := s.expect(c, &q.Query); err != nil {
 		return nil, err
 	}
-	defer c.pass.Rest()
+	defer c.permit.Rest()
 	a, err := s.gather(c, q.Query, min(q.MaxEntries, maxEntries))
 	if err != nil {
 		return nil, err
@@ -60,7 +60,7 @@ func (s *Server) answer(c *call, q control.Query) (*api.Answer, error) {
 		part.Subregions = subregions
 		return part
 	})
-	if err := c.pass.Work(c.Context()); err != nil {
+	if err := c.permit.Work(c.Context()); err != nil {
 		return nil, err
 	}
 	a := emptyAnswer(&q)
@@ -115,7 +115,7 @@ func (s *Server) await(c *call, q control.Query) (*control.PendingQuery, error) 
 	s.Wake()
 	select {
 	case <-ready:
-		return pending, c.pass.Work(ctx)
+		return pending, c.permit.Work(ctx)
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
@@ -140,7 +140,7 @@ func (s *Server) gather(c *call, q control.Query, limit int) (*api.Answer, error
 		if err := checkEntries(a, limit); err != nil {
 			return err
 		}
-		return c.pass.Yield(c.Context())
+		return c.permit.Yield(c.Context())
 	}
 	for i := range q.Subregions {
 		if err := pending.AppendPart(i, a, check); err != nil {

@@ -48,8 +48,8 @@ func (s *Server) bearerOf(state *revision.State, token string) bearer {
 	case builtIn(revision.ViewerToken, s.ViewerToken):
 		return bearer{role: viewer}
 	}
-	pass, genuine := s.passes.open(token)
-	return bearer{root: genuine && pass.Who.Role == message.Operator}
+	permit, genuine := s.passes.open(token)
+	return bearer{root: genuine && permit.Who.Role == message.Operator}
 }
 
 // stillAllowed returns a test of whether the call's token is still good. It keeps nothing else of the call.
@@ -90,26 +90,26 @@ func passEpoch(state *revision.State) (epoch int) {
 }
 
 func (p *passes) good(state *revision.State, token string) bool {
-	pass, found := p.open(token)
-	return found && pass.Who.Role == message.Control && pass.Generation >= state.Generation(pass.Who.Process()) && pass.Epoch >= passEpoch(state)
+	permit, found := p.open(token)
+	return found && permit.Who.Role == message.Control && permit.Generation >= state.Generation(permit.Who.Process()) && permit.Epoch >= passEpoch(state)
 }
 
 func (p *passes) open(token string) (_ transport.Pass, genuine bool) {
 	p.mu.Lock()
-	pass, found := p.opened[token]
+	permit, found := p.opened[token]
 	p.mu.Unlock()
 	if found || p.identity == nil {
-		return pass, found
+		return permit, found
 	}
-	pass, err := p.identity.OpenPass(token)
+	permit, err := p.identity.OpenPass(token)
 	if err != nil {
-		return pass, false
+		return permit, false
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.opened == nil || len(p.opened) >= maxOpened {
 		p.opened = map[string]transport.Pass{}
 	}
-	p.opened[token] = pass
-	return pass, true
+	p.opened[token] = permit
+	return permit, true
 }

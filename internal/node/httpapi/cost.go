@@ -53,7 +53,7 @@ func (s *Server) expect(c *call, q *control.Query) (time.Duration, error) {
 	if err != nil {
 		return 0, err
 	}
-	return cost, c.pass.Expect(cost)
+	return cost, c.permit.Expect(cost)
 }
 
 func checkEntries(a *api.Answer, limit int) error {
@@ -64,7 +64,7 @@ func checkEntries(a *api.Answer, limit int) error {
 }
 
 // hold counts an answer, and a piece of its text, against the client's share of memory.
-func hold(c *call, a *api.Answer) error { return c.pass.Hold(footprint(a) + 2*export.Piece) }
+func hold(c *call, a *api.Answer) error { return c.permit.Hold(footprint(a) + 2*export.Piece) }
 
 // footprint returns the memory that an answer keeps, used or not.
 func footprint(a *api.Answer) int64 {

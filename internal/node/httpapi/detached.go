@@ -9,7 +9,7 @@ import (
 // request. It has no pass, and what it writes goes nowhere.
 func (c *call) detached() *call {
 	d := *c
-	d.ResponseWriter, d.Request, d.pass = nowhere{}, new(http.Request), nil
+	d.ResponseWriter, d.Request, d.permit = nowhere{}, new(http.Request), nil
 	return &d
 }
 

@@ -47,7 +47,7 @@ type feed struct {
 
 	// The rest belongs to run.
 	events stream.Feed
-	memory *admit.Pass
+	memory *admit.Permit
 	posted time.Time
 	// rounds are those under way, and answers takes them as they end.
 	rounds  int
@@ -63,7 +63,7 @@ type feed struct {
 type round struct {
 	stream.Round
 	answer *api.Answer
-	pass   *admit.Pass
+	permit *admit.Permit
 	err    error
 }
 
@@ -74,7 +74,7 @@ type joined struct {
 	first   stream.Round
 }
 
-func newFeed(fs *feeds, name feedName, q api.StreamQuery, resolved query.Query, founder *call, memory *admit.Pass) *feed {
+func newFeed(fs *feeds, name feedName, q api.StreamQuery, resolved query.Query, founder *call, memory *admit.Permit) *feed {
 	return &feed{
 		feeds: fs, name: name, query: q, resolved: resolved, founder: founder, woken: make(chan struct{}, 1), ended: make(chan struct{}),
 		events: stream.Feed{AllParts: q.AllParts}, memory: memory, postings: newPostings(), answers: make(chan round),
@@ -171,12 +171,12 @@ func (f *feed) ask(ctx context.Context, r *round) (err error) {
 	if err != nil {
 		return err
 	}
-	r.pass, err = s.gate.Enter(c.client)
+	r.permit, err = s.gate.Enter(c.client)
 	if err != nil {
 		return err
 	}
-	defer r.pass.Rest()
-	c.pass = r.pass
+	defer r.permit.Rest()
+	c.permit = r.permit
 	r.answer, err = s.answer(c, q)
 	if err != nil {
 		return err
@@ -189,8 +189,8 @@ func (r *round) release() {
 	if r.err == nil {
 		recycle(r.answer)
 	}
-	if r.pass != nil {
-		r.pass.Leave()
+	if r.permit != nil {
+		r.permit.Leave()
 	}
 }
 

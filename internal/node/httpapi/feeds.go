@@ -33,7 +33,7 @@ type feeds struct {
 	byQuery map[feedName]*feed
 	// bySubregion lists the feeds that ask about each.
 	bySubregion map[int][]*feed
-	places      streamPlaces
+	places      streamSeats
 	closed      bool
 }
 
@@ -47,7 +47,7 @@ func newFeeds(s *Server, mostStreams int) *feeds {
 	limits := s.Limits
 	limits.Places, limits.Bytes = mostFeeds, feedBytes
 	fs := &feeds{server: s, gate: admit.New(limits), byQuery: map[feedName]*feed{}, bySubregion: map[int][]*feed{},
-		places: streamPlaces{limit: mostStreams, byClient: map[admit.Client]int{}}}
+		places: streamSeats{limit: mostStreams, byClient: map[admit.Client]int{}}}
 	s.Node.Listen(fs.hear)
 	return fs
 }

@@ -78,8 +78,8 @@ func (c *call) writeJSON(status int, v any) error {
 	if err != nil {
 		return err
 	}
-	if c.pass != nil {
-		if err := c.pass.Hold(int64(cap(body)) * 2); err != nil { // v may be as large
+	if c.permit != nil {
+		if err := c.permit.Hold(int64(cap(body)) * 2); err != nil { // v may be as large
 			return err
 		}
 	}

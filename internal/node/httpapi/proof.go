@@ -33,7 +33,7 @@ var shardProof = shardCall[control.Query, provenShare]{"proof", func(s *Server, 
 	if err := s.reserveProof(c, &q); err != nil {
 		return provenShare{}, err
 	}
-	defer c.pass.Rest()
+	defer c.permit.Rest()
 	pending, err := s.await(c, q)
 	if err != nil {
 		return provenShare{}, err
@@ -57,10 +57,10 @@ func (s *Server) reserveProof(c *call, q *control.Query) error {
 	if reports > maxProofReports {
 		return problem(http.StatusBadRequest, "the proof would carry about %d reports, and the limit is %d: ask for fewer subregions or a shorter window", reports, maxProofReports)
 	}
-	if err := c.pass.Expect(time.Duration(reports) * proofCost); err != nil {
+	if err := c.permit.Expect(time.Duration(reports) * proofCost); err != nil {
 		return err
 	}
-	return c.pass.Hold(int64(reports) * proofBytes)
+	return c.permit.Hold(int64(reports) * proofBytes)
 }
 
 func (s *Server) proof(c *call) error {
@@ -87,7 +87,7 @@ func (s *Server) proof(c *call) error {
 			statement.Sections = append(statement.Sections, sh.out.Section)
 		}
 	}
-	if err := c.pass.Work(c.Context()); err != nil {
+	if err := c.permit.Work(c.Context()); err != nil {
 		return err
 	}
 	for _, n := range control.Sources(s.Plan, q.resolved.Subregions) {
@@ -101,7 +101,7 @@ func (s *Server) proof(c *call) error {
 		return err
 	}
 	status := s.announce(c, &q, &statement.Answer)
-	if err := c.pass.Hold(int64(cap(text))); err != nil {
+	if err := c.permit.Hold(int64(cap(text))); err != nil {
 		return err
 	}
 	return c.writeWhole(status, "application/json", text)

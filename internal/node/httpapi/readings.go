@@ -116,7 +116,7 @@ func (s *Server) readings(c *call) error {
 		if err := c.send(piece); err != nil {
 			return err
 		}
-		return c.pass.Work(c.Context())
+		return c.permit.Work(c.Context())
 	})
 	switch {
 	case err != nil:

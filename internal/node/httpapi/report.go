@@ -50,7 +50,7 @@ func (s *Server) report(c *call) error {
 
 // addPeak finds the reading behind a step's highest value.
 func (s *Server) addPeak(c *call, shift *handover.Shift, q api.Query) error {
-	c.pass.Rest()
+	c.permit.Rest()
 	resolved, err := s.resolve(q)
 	if err != nil {
 		return err

@@ -72,8 +72,8 @@ func (s *Server) levelWith(ctx context.Context, index int) (*revision.State, err
 
 // levelWithAll returns the control processes that could not be brought level.
 func (s *Server) levelWithAll(c *call) (unreached []int) {
-	if c.pass != nil {
-		c.pass.Rest()
+	if c.permit != nil {
+		c.permit.Rest()
 	}
 	failed := make([]error, len(s.clients().byIndex))
 	var asking sync.WaitGroup

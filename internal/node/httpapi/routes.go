@@ -30,7 +30,7 @@ type call struct {
 	bearer
 	// client and pass are set on routes that read the ledger.
 	client admit.Client
-	pass   *admit.Pass
+	permit *admit.Permit
 	// status is zero until the response has begun.
 	status int
 }
@@ -167,7 +167,7 @@ func (s *Server) dispatch(r route, c *call) (err error) {
 		return err
 	}
 	c.client = c.clientOf(r.path)
-	c.pass, err = s.gate.Enter(c.client)
+	c.permit, err = s.gate.Enter(c.client)
 	if err != nil {
 		return err
 	}
@@ -177,8 +177,8 @@ func (s *Server) dispatch(r route, c *call) (err error) {
 
 // leave ends the pass, so that a refusal can be sent without it.
 func (c *call) leave() {
-	c.pass.Leave()
-	c.pass = nil
+	c.permit.Leave()
+	c.permit = nil
 }
 
 func (c *call) header() http.Header { return c.ResponseWriter.Header() }
@@ -199,10 +199,10 @@ func (c *call) send(piece []byte) error {
 		return err
 	}
 	giveUpAt(time.Now().Add(writePatience))
-	if c.pass == nil {
+	if c.permit == nil {
 		return write()
 	}
-	return c.pass.Send(write, func() { giveUpAt(time.Now()) })
+	return c.permit.Send(write, func() { giveUpAt(time.Now()) })
 }
 
 func (c *call) text(contentType, body string) error {

@@ -28,11 +28,11 @@ var shardSensors = shardCall[sensorFilter, []api.Sensor]{"sensors", func(s *Serv
 	if err := s.owns(f.Homes...); err != nil {
 		return nil, err
 	}
-	if err := c.pass.Expect(time.Duration(len(f.Homes)) * homeCost); err != nil {
+	if err := c.permit.Expect(time.Duration(len(f.Homes)) * homeCost); err != nil {
 		return nil, err
 	}
-	defer c.pass.Rest()
-	if err := c.pass.Work(c.Context()); err != nil {
+	defer c.permit.Rest()
+	if err := c.permit.Work(c.Context()); err != nil {
 		return nil, err
 	}
 	var found []api.Sensor
@@ -42,7 +42,7 @@ var shardSensors = shardCall[sensorFilter, []api.Sensor]{"sensors", func(s *Serv
 				found = append(found, sensor)
 			}
 		}
-		if err := c.pass.Yield(c.Context()); err != nil {
+		if err := c.permit.Yield(c.Context()); err != nil {
 			return nil, err
 		}
 	}

@@ -45,10 +45,10 @@ func (s *Server) expectSeries(c *call, q *query.Series) (time.Duration, error) {
 	}
 	steps := len(q.Subregions) * q.Stepping.Count(s.Plan, q.From, q.To)
 	cost += time.Duration(steps) * stepCost
-	if err := c.pass.Expect(cost); err != nil {
+	if err := c.permit.Expect(cost); err != nil {
 		return 0, err
 	}
-	return cost, c.pass.Hold(int64(steps) * stepBytes)
+	return cost, c.permit.Hold(int64(steps) * stepBytes)
 }
 
 var shardTrends = shardCall[query.Series, []api.Trend]{"trends", func(s *Server, c *call, q query.Series) ([]api.Trend, error) {
@@ -61,12 +61,12 @@ var shardTrends = shardCall[query.Series, []api.Trend]{"trends", func(s *Server,
 	if _, err := s.expectSeries(c, &q); err != nil {
 		return nil, err
 	}
-	defer c.pass.Rest()
+	defer c.permit.Rest()
 	pending, err := s.await(c, q.Query)
 	if err != nil {
 		return nil, err
 	}
-	trends, err := pending.Trends(q.Stepping, func() error { return c.pass.Yield(c.Context()) })
+	trends, err := pending.Trends(q.Stepping, func() error { return c.permit.Yield(c.Context()) })
 	s.markDegraded(c, labelsOf(trends))
 	return trends, err
 }}
@@ -112,5 +112,5 @@ func (s *Server) seriesOf(c *call, asked api.SeriesQuery) (*api.Series, error) {
 		}
 		trends = append(trends, sh.out...)
 	}
-	return q.Answer(s.Plan, trends), c.pass.Work(c.Context())
+	return q.Answer(s.Plan, trends), c.permit.Work(c.Context())
 }

@@ -17,7 +17,7 @@ func (s *Server) radioMap(c *call) error {
 	if s.RadioMap == nil {
 		return problem(http.StatusNotFound, "this network has no radio simulator")
 	}
-	c.pass.Rest()
+	c.permit.Rest()
 	view, err := s.RadioMap(c.Context(), subregion)
 	if err != nil {
 		return problem(http.StatusBadGateway, "the radio simulator did not answer: %v", err)

@@ -83,7 +83,7 @@ func (r *reader) begin(c *call) (net.Conn, *posting, error) {
 	case <-c.Context().Done():
 		return nil, nil, c.Context().Err()
 	}
-	if err := c.pass.Hold(int64(len(o.text))); err != nil {
+	if err := c.permit.Hold(int64(len(o.text))); err != nil {
 		return nil, nil, err
 	}
 	if c.Method == http.MethodHead {
@@ -111,7 +111,7 @@ func (r *reader) begin(c *call) (net.Conn, *posting, error) {
 		_, err := (&net.Buffers{head.Bytes(), o.text}).WriteTo(conn)
 		return err
 	}
-	if c.pass.Send(write, func() { _ = conn.SetWriteDeadline(time.Now()) }) != nil {
+	if c.permit.Send(write, func() { _ = conn.SetWriteDeadline(time.Now()) }) != nil {
 		o.next = nil // the reader has gone, and there is nobody to tell
 	}
 	return conn, o.next, nil

@@ -212,7 +212,7 @@ func TestShardsShareTheWatermarkOfTheLeastAdvanced(t *testing.T) {
 }
 
 func TestOneClientCannotTakeEveryStreamsPlace(t *testing.T) {
-	places := streamPlaces{limit: 16, byClient: map[admit.Client]int{}}
+	places := streamSeats{limit: 16, byClient: map[admit.Client]int{}}
 	fill := func(who admit.Client) (taken int) {
 		for places.take(who) == nil {
 			taken++

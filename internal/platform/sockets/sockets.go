@@ -37,18 +37,18 @@ type Table struct {
 	// unused have yet to ask anything, and idle have had their answers; both
 	// are oldest first. A connection that is at work is in neither.
 	unused, idle list.List
-	places       map[net.Conn]place
+	seats        map[net.Conn]seat
 	// streams counts the connections that have left the table to stay open.
 	streams int
 }
 
-type place struct {
+type seat struct {
 	list    *list.List
 	element *list.Element
 }
 
 // NewTable returns a table for at most limit connections.
-func NewTable(limit int) *Table { return &Table{limit: limit, places: map[net.Conn]place{}} }
+func NewTable(limit int) *Table { return &Table{limit: limit, seats: map[net.Conn]seat{}} }
 
 // Track follows a connection from StateNew until it is closed or hijacked. It
 // fits http.Server.ConnState.
@@ -61,14 +61,14 @@ func (t *Table) Track(c net.Conn, state http.ConnState) {
 	switch state {
 	case http.StateNew:
 		if t.makeRoom() {
-			t.places[c] = place{&t.unused, t.unused.PushBack(c)}
+			t.seats[c] = seat{&t.unused, t.unused.PushBack(c)}
 		} else {
 			hangUp(c)
 		}
 	case http.StateIdle:
-		t.places[c] = place{&t.idle, t.idle.PushBack(c)}
+		t.seats[c] = seat{&t.idle, t.idle.PushBack(c)}
 	case http.StateActive:
-		t.places[c] = place{}
+		t.seats[c] = seat{}
 	default:
 	}
 }
@@ -77,7 +77,7 @@ func (t *Table) Track(c net.Conn, state http.ConnState) {
 func (t *Table) MostStreams() int { return t.limit * 3 / 2 }
 
 // AddStreams counts hijacked connections that stay open, or with a negative n
-// their ends. They cause no call to another process, so two take one place.
+// their ends. They cause no call to another process, so two take one seat.
 func (t *Table) AddStreams(n int) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -85,18 +85,18 @@ func (t *Table) AddStreams(n int) {
 }
 
 func (t *Table) forget(c net.Conn) (known bool) {
-	p, known := t.places[c]
+	p, known := t.seats[c]
 	if p.list != nil {
 		p.list.Remove(p.element)
 	}
-	delete(t.places, c)
+	delete(t.seats, c)
 	return known
 }
 
 // makeRoom closes the oldest of the longer list, so that a flood of one sort
 // does not drive out the other. It fails if every connection is at work.
 func (t *Table) makeRoom() bool {
-	if len(t.places)+t.streams/2 < t.limit {
+	if len(t.seats)+t.streams/2 < t.limit {
 		return true
 	}
 	oldest := t.unused.Front()

@@ -44,8 +44,8 @@ func TestIdleCallersMakeRoomForOthers(t *testing.T) {
 	for range 100 {
 		table.call(http.StateActive, http.StateIdle)
 	}
-	if len(table.places) != 10 || working.closed {
-		t.Fatalf("%d connections are held", len(table.places))
+	if len(table.seats) != 10 || working.closed {
+		t.Fatalf("%d connections are held", len(table.seats))
 	}
 }
 

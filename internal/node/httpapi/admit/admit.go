@@ -1,7 +1,7 @@
 // Package admit shares a server's cores and memory between clients: those on
 // duty first, and fairly among the rest.
 //
-// A request holds a place from start to end, a core only while it computes,
+// A request holds a seat from start to end, a core only while it computes,
 // and memory for as long as it keeps an answer. It holds no core while it
 // waits for a storage node or for its client to read.
 package admit
@@ -22,14 +22,14 @@ func (r *Refusal) Error() string { return r.reason }
 
 // The refusals.
 var (
-	ErrPlaces  = &Refusal{true, "this client has too many requests in progress"}
+	ErrSeats   = &Refusal{true, "this client has too many requests in progress"}
 	ErrBacklog = &Refusal{true, "this client's requests are arriving faster than its share of the server can answer them"}
 	ErrMemory  = &Refusal{true, "this client's unread answers fill its share of the server's memory"}
 	ErrBusy    = &Refusal{false, "the server has more requests than it can answer"}
 	ErrFull    = &Refusal{false, "other clients' answers fill the server's memory"}
 )
 
-// Limits are what all clients share. One client may take no more places or
+// Limits are what all clients share. One client may take no more seats or
 // bytes than it leaves free: half if it is alone, a third each if two are greedy.
 type Limits struct {
 	// Cores is read as needed, since the process may be moved to fewer.
@@ -69,7 +69,7 @@ func New(l Limits) *Gate {
 }
 
 // Enter admits a request or refuses it at once. Call Leave when it is done.
-func (g *Gate) Enter(who Client) (*Pass, error) {
+func (g *Gate) Enter(who Client) (*Permit, error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	lane := &g.rest
@@ -80,7 +80,7 @@ func (g *Gate) Enter(who Client) (*Pass, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Pass{gate: g, lane: lane, account: account}, nil
+	return &Permit{gate: g, lane: lane, account: account}, nil
 }
 
 // dispatch gives the free cores to the requests whose turn it is.

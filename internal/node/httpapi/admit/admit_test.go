@@ -18,7 +18,7 @@ func mustBeIdle(t *testing.T, g *Gate) {
 		t.Errorf("left behind: %d bytes free", g.memory.free)
 	}
 	for _, l := range []*lane{&g.duty, &g.rest} {
-		if l.busy != 0 || l.places != limits.Places || l.cost != 0 || len(l.accounts)+len(l.queue)+l.arrivals.Len() > 0 {
+		if l.busy != 0 || l.seats != limits.Places || l.cost != 0 || len(l.accounts)+len(l.queue)+l.arrivals.Len() > 0 {
 			t.Errorf("left behind: %+v", l)
 		}
 	}
@@ -70,7 +70,7 @@ func TestGreedyClientsDoNotDelayAModestOne(t *testing.T) {
 		}
 		stop()
 		greedy.Wait()
-		for _, want := range []error{ErrPlaces, ErrBacklog} {
+		for _, want := range []error{ErrSeats, ErrBacklog} {
 			if _, seen := refused.Load(want); !seen {
 				t.Errorf("nobody was told: %v", want)
 			}

@@ -11,8 +11,8 @@ import (
 // request that would finish first if all clients were served at once. So a cheap
 // query passes dear ones, and dear ones finish in turn, not all half done in memory.
 type lane struct {
-	// places are those still free.
-	places int
+	// seats are those still free.
+	seats int
 	// busy is the cores in use.
 	busy int
 	// backlog is how long a request may have been queued before new ones are refused.
@@ -22,7 +22,7 @@ type lane struct {
 	cost     time.Duration
 
 	queue byDue
-	// arrivals has the *Pass of each queued request, oldest first.
+	// arrivals has the *Permit of each queued request, oldest first.
 	arrivals list.List
 	// fair is what a client that was always queued would have used by now.
 	// Idle time earns no credit below it.
@@ -32,15 +32,15 @@ type lane struct {
 // account is what one client has and has used.
 type account struct {
 	Client
-	places int
-	bytes  int64
-	cost   time.Duration
+	seats int
+	bytes int64
+	cost  time.Duration
 	// used includes the expected cost of turns that have not ended.
 	used time.Duration
 
 	// line is its queued requests. Those that have begun go first, since finishing frees memory.
-	line []*Pass
-	// due and index place it in the lane's queue, while line is not empty.
+	line []*Permit
+	// due and index seat it in the lane's queue, while line is not empty.
 	due   time.Duration
 	index int
 }
@@ -48,8 +48,8 @@ type account struct {
 // A client with fewer requests than this in progress is never the one to blame.
 const few = 4
 
-func newLane(places int, backlog time.Duration) lane {
-	return lane{places: places, backlog: backlog, accounts: map[string]*account{}}
+func newLane(seats int, backlog time.Duration) lane {
+	return lane{seats: seats, backlog: backlog, accounts: map[string]*account{}}
 }
 
 func (l *lane) enter(who Client) (*account, error) {
@@ -58,27 +58,27 @@ func (l *lane) enter(who Client) (*account, error) {
 		a = &account{Client: who}
 	}
 	switch {
-	case a.places >= l.places && a.places >= few:
-		return nil, ErrPlaces
-	case a.places >= l.places:
+	case a.seats >= l.seats && a.seats >= few:
+		return nil, ErrSeats
+	case a.seats >= l.seats:
 		return nil, ErrBusy
 	}
 	l.accounts[who.Name] = a
-	a.places++
-	l.places--
+	a.seats++
+	l.seats--
 	return a, nil
 }
 
 func (l *lane) leave(a *account) {
-	l.places++
-	a.places--
-	if a.places == 0 {
+	l.seats++
+	a.seats--
+	if a.seats == 0 {
 		delete(l.accounts, a.Name)
 	}
 }
 
 // charge sets a request's expected cost.
-func (l *lane) charge(p *Pass, cost time.Duration) {
+func (l *lane) charge(p *Permit, cost time.Duration) {
 	l.cost += cost - p.cost
 	p.account.cost += cost - p.cost
 	p.cost, p.left = cost, cost
@@ -87,10 +87,10 @@ func (l *lane) charge(p *Pass, cost time.Duration) {
 // checkBacklog lets a request add to a backlog only if its client asks for under half as much as the average one.
 func (l *lane) checkBacklog(a *account, cost time.Duration) error {
 	oldest := l.arrivals.Front()
-	if oldest != nil && time.Since(oldest.Value.(*Pass).since) > l.backlog {
+	if oldest != nil && time.Since(oldest.Value.(*Permit).since) > l.backlog {
 		average := l.cost / time.Duration(len(l.accounts))
 		switch {
-		case a.places > few && (a.cost >= average || a.waited() > l.backlog):
+		case a.seats > few && (a.cost >= average || a.waited() > l.backlog):
 			return ErrBacklog
 		case 2*(a.cost+cost) > average:
 			return ErrBusy
@@ -111,7 +111,7 @@ func (a *account) waited() time.Duration {
 
 func (l *lane) waiting() bool { return len(l.queue) > 0 }
 
-func (l *lane) push(p *Pass) {
+func (l *lane) push(p *Permit) {
 	a := p.account
 	p.arrival = l.arrivals.PushBack(p)
 	at := len(a.line)
@@ -133,7 +133,7 @@ func (l *lane) schedule(a *account) {
 }
 
 // next takes the request whose turn it is, and charges its client.
-func (l *lane) next() *Pass {
+func (l *lane) next() *Permit {
 	p := l.queue[0].line[0]
 	p.account.used += p.turnCost()
 	l.remove(p)
@@ -141,7 +141,7 @@ func (l *lane) next() *Pass {
 	return p
 }
 
-func (l *lane) remove(p *Pass) {
+func (l *lane) remove(p *Permit) {
 	a := p.account
 	l.arrivals.Remove(p.arrival)
 	p.arrival = nil
@@ -154,7 +154,7 @@ func (l *lane) remove(p *Pass) {
 }
 
 // settle ends a turn, and replaces its expected cost by what it took.
-func (l *lane) settle(p *Pass, took time.Duration) {
+func (l *lane) settle(p *Permit, took time.Duration) {
 	p.account.used += took - p.turnCost()
 	l.busy--
 	p.left = max(0, p.left-took)

@@ -15,7 +15,7 @@ type memory struct {
 	reserve int64
 	// patience is how long a download may wait for its client before it counts as slow.
 	patience time.Duration
-	holders  map[*Pass]struct{}
+	holders  map[*Permit]struct{}
 	// yielding has until when a client gives way to all others, and may cut off none. Without
 	// that, slow readers that keep asking would take all the room that is made.
 	yielding map[Client]time.Time
@@ -26,11 +26,11 @@ type memory struct {
 const afterCutOff, afterRefusal = time.Minute, 500 * time.Millisecond
 
 func newMemory(l Limits) memory {
-	return memory{free: l.Bytes, reserve: l.Bytes / 8, patience: l.Backlog, holders: map[*Pass]struct{}{}, yielding: map[Client]time.Time{}}
+	return memory{free: l.Bytes, reserve: l.Bytes / 8, patience: l.Backlog, holders: map[*Permit]struct{}{}, yielding: map[Client]time.Time{}}
 }
 
 // hold sets what a request keeps.
-func (m *memory) hold(p *Pass, bytes int64) error {
+func (m *memory) hold(p *Permit, bytes int64) error {
 	if bytes > p.bytes {
 		// A large answer leaves room for small ones, and a client for others.
 		own := p.account.bytes - p.bytes
@@ -50,7 +50,7 @@ func (m *memory) hold(p *Pass, bytes int64) error {
 	return nil
 }
 
-func (m *memory) set(p *Pass, bytes int64) {
+func (m *memory) set(p *Permit, bytes int64) {
 	m.free -= bytes - p.bytes
 	p.account.bytes += bytes - p.bytes
 	p.bytes = bytes
@@ -62,8 +62,8 @@ func (m *memory) set(p *Pass, bytes int64) {
 }
 
 // makeRoom cuts off other requests until so much is free, or none if that would not be enough.
-func (m *memory) makeRoom(p *Pass, needed int64) bool {
-	var victims []*Pass
+func (m *memory) makeRoom(p *Permit, needed int64) bool {
+	var victims []*Permit
 	now, within := time.Now(), m.free
 	for other := range m.holders {
 		if m.givesWay(other, p, now) {
@@ -73,7 +73,7 @@ func (m *memory) makeRoom(p *Pass, needed int64) bool {
 	if within < needed {
 		return false
 	}
-	slices.SortFunc(victims, func(a, b *Pass) int { return cmp.Compare(b.unread(now), a.unread(now)) })
+	slices.SortFunc(victims, func(a, b *Permit) int { return cmp.Compare(b.unread(now), a.unread(now)) })
 	for i := 0; m.free < needed; i++ {
 		if victims[i].unread(now) > m.patience {
 			m.makeYield(victims[i], afterCutOff)
@@ -84,7 +84,7 @@ func (m *memory) makeRoom(p *Pass, needed int64) bool {
 	return true
 }
 
-func (m *memory) givesWay(holder, to *Pass, now time.Time) bool {
+func (m *memory) givesWay(holder, to *Permit, now time.Time) bool {
 	switch {
 	case holder.account.Duty != to.account.Duty:
 		return to.account.Duty
@@ -94,9 +94,11 @@ func (m *memory) givesWay(holder, to *Pass, now time.Time) bool {
 	return holder.unread(now) > m.patience || m.yields(holder, now)
 }
 
-func (m *memory) yields(p *Pass, now time.Time) bool { return now.Before(m.yielding[p.account.Client]) }
+func (m *memory) yields(p *Permit, now time.Time) bool {
+	return now.Before(m.yielding[p.account.Client])
+}
 
-func (m *memory) makeYield(p *Pass, length time.Duration) {
+func (m *memory) makeYield(p *Permit, length time.Duration) {
 	now := time.Now()
 	if until := now.Add(length); !m.yields(p, until) {
 		m.yielding[p.account.Client] = until

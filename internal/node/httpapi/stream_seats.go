@@ -2,18 +2,18 @@ package httpapi
 
 import "example.com/levee/internal/node/httpapi/admit"
 
-// streamPlaces counts the open streams. One client may hold three quarters of
+// streamSeats counts the open streams. One client may hold three quarters of
 // them, since a gateway may stand for thousands of people, and the last eighth
 // is for those on duty.
-type streamPlaces struct {
+type streamSeats struct {
 	limit, taken int
 	byClient     map[admit.Client]int
 }
 
-func (p *streamPlaces) take(who admit.Client) error {
+func (p *streamSeats) take(who admit.Client) error {
 	switch {
 	case p.byClient[who] >= p.limit*3/4:
-		return admit.ErrPlaces
+		return admit.ErrSeats
 	case p.taken >= p.limit || p.taken >= p.limit*7/8 && !who.Duty:
 		return admit.ErrBusy
 	}
@@ -22,7 +22,7 @@ func (p *streamPlaces) take(who admit.Client) error {
 	return nil
 }
 
-func (p *streamPlaces) free(who admit.Client) {
+func (p *streamSeats) free(who admit.Client) {
 	p.taken--
 	p.byClient[who]--
 	if p.byClient[who] == 0 {

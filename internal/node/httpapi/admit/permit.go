@@ -9,8 +9,8 @@ import (
 // turnLength is how long a request keeps a core before it lets others have it.
 const turnLength = 2 * time.Millisecond
 
-// Pass is one admitted request. It belongs to one goroutine.
-type Pass struct {
+// Permit is one admitted request. It belongs to one goroutine.
+type Permit struct {
 	gate    *Gate
 	lane    *lane
 	account *account
@@ -36,7 +36,7 @@ type Pass struct {
 
 // Expect says about how long the request will compute from here on, and refuses it at once
 // if there is a backlog. Call it before anything is spent on the request.
-func (p *Pass) Expect(cost time.Duration) error {
+func (p *Permit) Expect(cost time.Duration) error {
 	p.gate.mu.Lock()
 	defer p.gate.mu.Unlock()
 	p.lane.charge(p, 0)
@@ -47,12 +47,12 @@ func (p *Pass) Expect(cost time.Duration) error {
 	return nil
 }
 
-func (p *Pass) turnCost() time.Duration { return min(p.left, turnLength) }
+func (p *Permit) turnCost() time.Duration { return min(p.left, turnLength) }
 
 // Work waits for a core, unless the request has one.
-func (p *Pass) Work(ctx context.Context) error { return p.work(ctx, false) }
+func (p *Permit) Work(ctx context.Context) error { return p.work(ctx, false) }
 
-func (p *Pass) work(ctx context.Context, yield bool) error {
+func (p *Permit) work(ctx context.Context, yield bool) error {
 	g := p.gate
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -85,7 +85,7 @@ func (p *Pass) work(ctx context.Context, yield bool) error {
 }
 
 // start gives the request a core.
-func (p *Pass) start() {
+func (p *Permit) start() {
 	p.hasCore = true
 	if p.turn != nil {
 		close(p.turn)
@@ -93,18 +93,18 @@ func (p *Pass) start() {
 }
 
 // Rest gives up the core, if the request has one.
-func (p *Pass) Rest() {
+func (p *Permit) Rest() {
 	p.gate.mu.Lock()
 	defer p.gate.mu.Unlock()
 	p.rest()
 }
 
-func (p *Pass) rest() {
+func (p *Permit) rest() {
 	p.release()
 	p.gate.dispatch()
 }
 
-func (p *Pass) release() {
+func (p *Permit) release() {
 	if p.hasCore {
 		p.hasCore, p.worked = false, true
 		p.lane.settle(p, time.Since(p.since))
@@ -112,7 +112,7 @@ func (p *Pass) release() {
 }
 
 // Yield lets others have the core once the request has had its turn.
-func (p *Pass) Yield(ctx context.Context) error {
+func (p *Permit) Yield(ctx context.Context) error {
 	if time.Since(p.since) < turnLength {
 		return nil
 	}
@@ -120,7 +120,7 @@ func (p *Pass) Yield(ctx context.Context) error {
 }
 
 // Hold sets the bytes that the request may keep in memory.
-func (p *Pass) Hold(bytes int64) error {
+func (p *Permit) Hold(bytes int64) error {
 	p.gate.mu.Lock()
 	defer p.gate.mu.Unlock()
 	if p.cut {
@@ -131,7 +131,7 @@ func (p *Pass) Hold(bytes int64) error {
 
 // Send gives up the core and calls write, which waits for the client to read.
 // If another request needs the memory meanwhile, interrupt must make write fail.
-func (p *Pass) Send(write func() error, interrupt func()) error {
+func (p *Permit) Send(write func() error, interrupt func()) error {
 	g := p.gate
 	g.mu.Lock()
 	p.rest()
@@ -151,7 +151,7 @@ func (p *Pass) Send(write func() error, interrupt func()) error {
 }
 
 // unread returns how long the request has waited for its client to read.
-func (p *Pass) unread(now time.Time) time.Duration {
+func (p *Permit) unread(now time.Time) time.Duration {
 	if p.interrupt == nil {
 		return p.sending
 	}
@@ -159,7 +159,7 @@ func (p *Pass) unread(now time.Time) time.Duration {
 }
 
 // cutOff ends whatever the request is waiting for, so that it lets go of its memory.
-func (p *Pass) cutOff() {
+func (p *Permit) cutOff() {
 	p.cut = true
 	switch {
 	case p.interrupt != nil:
@@ -171,7 +171,7 @@ func (p *Pass) cutOff() {
 }
 
 // Leave returns all that the request holds.
-func (p *Pass) Leave() {
+func (p *Permit) Leave() {
 	p.gate.mu.Lock()
 	defer p.gate.mu.Unlock()
 	p.release()
