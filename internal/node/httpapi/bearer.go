@@ -43,12 +43,12 @@ func (s *Server) bearerOf(state *revision.State, token string) bearer {
 		return bearer{role: operator, duty: grant.Duty, name: grant.Name}
 	case named:
 		return bearer{role: viewer, duty: grant.Duty, name: grant.Name}
-	case builtIn(revision.OperatorToken, s.Token), s.passes.good(state, token):
+	case builtIn(revision.OperatorToken, s.Token), s.peerTokens.good(state, token):
 		return bearer{role: operator, duty: true}
 	case builtIn(revision.ViewerToken, s.ViewerToken):
 		return bearer{role: viewer}
 	}
-	permit, genuine := s.passes.open(token)
+	permit, genuine := s.peerTokens.open(token)
 	return bearer{root: genuine && permit.Who.Role == message.Operator}
 }
 
@@ -66,21 +66,21 @@ func (s *Server) stillAllowed(c *call) func() bool {
 	}
 }
 
-// passes checks the tokens by which control processes call each other. They do
+// peerTokens checks the tokens by which control processes call each other. They do
 // not use the operator's, since they have only its hash once it has been rotated.
-type passes struct {
+type peerTokens struct {
 	identity *transport.Identity
 
 	mu sync.Mutex
 	// opened spares checking a signature for every request.
-	opened map[string]transport.Pass
+	opened map[string]transport.PeerToken
 }
 
 // maxOpened is far more than honest processes need.
 const maxOpened = 4096
 
-// passEpoch rises whenever a control process is rekeyed. Its thief was shown the others' passes.
-func passEpoch(state *revision.State) (epoch int) {
+// peerTokenEpoch rises whenever a control process is rekeyed. Its thief was shown the others' passes.
+func peerTokenEpoch(state *revision.State) (epoch int) {
 	for who, generation := range state.Generations() {
 		if who.Role == string(message.Control) {
 			epoch += generation
@@ -89,26 +89,26 @@ func passEpoch(state *revision.State) (epoch int) {
 	return epoch
 }
 
-func (p *passes) good(state *revision.State, token string) bool {
+func (p *peerTokens) good(state *revision.State, token string) bool {
 	permit, found := p.open(token)
-	return found && permit.Who.Role == message.Control && permit.Generation >= state.Generation(permit.Who.Process()) && permit.Epoch >= passEpoch(state)
+	return found && permit.Who.Role == message.Control && permit.Generation >= state.Generation(permit.Who.Process()) && permit.Epoch >= peerTokenEpoch(state)
 }
 
-func (p *passes) open(token string) (_ transport.Pass, genuine bool) {
+func (p *peerTokens) open(token string) (_ transport.PeerToken, genuine bool) {
 	p.mu.Lock()
 	permit, found := p.opened[token]
 	p.mu.Unlock()
 	if found || p.identity == nil {
 		return permit, found
 	}
-	permit, err := p.identity.OpenPass(token)
+	permit, err := p.identity.OpenPeerToken(token)
 	if err != nil {
 		return permit, false
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.opened == nil || len(p.opened) >= maxOpened {
-		p.opened = map[string]transport.Pass{}
+		p.opened = map[string]transport.PeerToken{}
 	}
 	p.opened[token] = permit
 	return permit, true

@@ -40,7 +40,7 @@ func (s *Server) redial(state *revision.State) error {
 	if old != nil && slices.Equal(old.config.Servers, config.Servers) && slices.Equal(old.config.Generations, config.Generations) {
 		return nil
 	}
-	fresh, err := s.newClients(config, passEpoch(state))
+	fresh, err := s.newClients(config, peerTokenEpoch(state))
 	if err != nil {
 		return err
 	}

@@ -65,7 +65,7 @@ type Server struct {
 	Options
 	shard      int
 	colleagues colleagues
-	passes     passes
+	peerTokens peerTokens
 	gate       *admit.Gate
 	refusals   refusalPace
 	sockets    *sockets.Table
@@ -91,7 +91,7 @@ func New(o Options) (*Server, error) {
 		return nil, fmt.Errorf("the plan has %d control processes, but %d addresses are given", o.Plan.Controls(), len(o.Controls))
 	}
 	o.setDefaults()
-	s := &Server{Options: o, shard: o.Index / o.Plan.Replicas, gate: admit.New(o.Limits), refusals: newRefusalPace(&o), passes: passes{identity: o.Identity}}
+	s := &Server{Options: o, shard: o.Index / o.Plan.Replicas, gate: admit.New(o.Limits), refusals: newRefusalPace(&o), peerTokens: peerTokens{identity: o.Identity}}
 	o.Node.Revisions.Watch(func(state *revision.State) {
 		if err := s.redial(state); err != nil {
 			s.Log.Error("cannot call the other control processes as the revisions say", "error", err)

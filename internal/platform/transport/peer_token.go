@@ -14,42 +14,42 @@ import (
 	"example.com/levee/internal/proto/message"
 )
 
-// passPrefix begins no other kind of token.
-const passPrefix = "process."
+// peerTokenPrefix begins no other kind of token.
+const peerTokenPrefix = "process."
 
-// Pass is a bearer token by which one process shows its identity to another's API.
-type Pass struct {
+// PeerToken is a bearer token by which one process shows its identity to another's API.
+type PeerToken struct {
 	Who        message.Addr
 	Generation int
 	// Epoch lets a receiver refuse all passes from before some event, since whoever was shown one can show it again.
 	Epoch int
 }
 
-type signedPass struct {
+type signedPeerToken struct {
 	Certificate, Signature []byte
 	Epoch                  int
 }
 
-func passMessage(epoch int) []byte { return fmt.Append(nil, "levee pass ", epoch) }
+func peerTokenMessage(epoch int) []byte { return fmt.Append(nil, "levee pass ", epoch) }
 
-// Pass returns a token that stands for the identity.
+// PeerToken returns a token that stands for the identity.
 func (id Identity) Pass(epoch int) (string, error) {
 	pair, err := id.KeyPair()
 	if err != nil {
 		return "", err
 	}
-	digest := sha256.Sum256(passMessage(epoch))
+	digest := sha256.Sum256(peerTokenMessage(epoch))
 	signature, err := pair.PrivateKey.(crypto.Signer).Sign(rand.Reader, digest[:], crypto.SHA256)
-	return passPrefix + base64.RawURLEncoding.EncodeToString(codec.Encode(signedPass{pair.Leaf.Raw, signature, epoch})), err
+	return peerTokenPrefix + base64.RawURLEncoding.EncodeToString(codec.Encode(signedPeerToken{pair.Leaf.Raw, signature, epoch})), err
 }
 
-// OpenPass checks that a token is the pass of a process that has the same CA.
-func (id Identity) OpenPass(token string) (p Pass, err error) {
-	text, isPass := strings.CutPrefix(token, passPrefix)
-	if !isPass {
+// OpenPeerToken checks that a token is the token of a process that has the same CA.
+func (id Identity) OpenPeerToken(token string) (p PeerToken, err error) {
+	text, isPeerToken := strings.CutPrefix(token, peerTokenPrefix)
+	if !isPeerToken {
 		return p, errors.New("the token is no pass")
 	}
-	var signed signedPass
+	var signed signedPeerToken
 	encoded, err := base64.RawURLEncoding.DecodeString(text)
 	if err = errors.Join(err, codec.Decode(encoded, &signed)); err != nil {
 		return p, err
@@ -61,9 +61,9 @@ func (id Identity) OpenPass(token string) (p Pass, err error) {
 	if _, err := cert.Verify(x509.VerifyOptions{Roots: id.pool()}); err != nil {
 		return p, err
 	}
-	if err := cert.CheckSignature(x509.ECDSAWithSHA256, passMessage(signed.Epoch), signed.Signature); err != nil {
+	if err := cert.CheckSignature(x509.ECDSAWithSHA256, peerTokenMessage(signed.Epoch), signed.Signature); err != nil {
 		return p, err
 	}
 	who, err := named(cert)
-	return Pass{who, generationOf(cert), signed.Epoch}, err
+	return PeerToken{who, generationOf(cert), signed.Epoch}, err
 }
