@@ -18,28 +18,28 @@ const (
 	askOtherEvery   = 3 * time.Second
 )
 
-// controlWatch is the state of every control process, as this one last saw it.
-type controlWatch struct {
+// controlStates is the state of every control process, as this one last saw it.
+type controlStates struct {
 	mu     sync.Mutex
 	states []api.Control
 }
 
-func newControlWatch(controls int) *controlWatch {
-	w := new(controlWatch)
+func newControlStates(controls int) *controlStates {
+	w := new(controlStates)
 	for i := range controls {
 		w.states = append(w.states, api.Control{Control: i, State: api.ControlUnknown, Reason: "it has not been asked yet"})
 	}
 	return w
 }
 
-func (w *controlWatch) all() []api.Control {
+func (w *controlStates) all() []api.Control {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return slices.Clone(w.states)
 }
 
 // ask finds out one process's state, and reports whether it answered at all.
-func (w *controlWatch) ask(ctx context.Context, c *client.Client, index int, patience time.Duration) bool {
+func (w *controlStates) ask(ctx context.Context, c *client.Client, index int, patience time.Duration) bool {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	state := api.Control{Control: index, State: api.ControlUp}

@@ -9,7 +9,7 @@ import (
 // request. It has no pass, and what it writes goes nowhere.
 func (c *call) detached() *call {
 	d := *c
-	d.ResponseWriter, d.Request, d.permit = nowhere{}, new(http.Request), nil
+	d.ResponseWriter, d.Request, d.permit = discardWriter{}, new(http.Request), nil
 	return &d
 }
 
@@ -20,8 +20,8 @@ func (c *call) within(ctx context.Context) *call {
 	return &d
 }
 
-type nowhere struct{}
+type discardWriter struct{}
 
-func (nowhere) Header() http.Header         { return http.Header{} }
-func (nowhere) Write(b []byte) (int, error) { return len(b), nil }
-func (nowhere) WriteHeader(int)             {}
+func (discardWriter) Header() http.Header         { return http.Header{} }
+func (discardWriter) Write(b []byte) (int, error) { return len(b), nil }
+func (discardWriter) WriteHeader(int)             {}

@@ -33,9 +33,9 @@ type feed struct {
 	query    api.StreamQuery
 	resolved query.Query
 	// founder is the call that started it. Its work counts against that client's share.
-	founder  *call
-	postings *postings
-	woken    chan struct{}
+	founder    *call
+	feedChunks *feedChunks
+	woken      chan struct{}
 	// ended is closed once err is set.
 	ended chan struct{}
 	err   error
@@ -77,7 +77,7 @@ type joined struct {
 func newFeed(fs *feeds, name feedName, q api.StreamQuery, resolved query.Query, founder *call, memory *admit.Permit) *feed {
 	return &feed{
 		feeds: fs, name: name, query: q, resolved: resolved, founder: founder, woken: make(chan struct{}, 1), ended: make(chan struct{}),
-		events: stream.Feed{AllParts: q.AllParts}, memory: memory, postings: newPostings(), answers: make(chan round),
+		events: stream.Feed{AllParts: q.AllParts}, memory: memory, feedChunks: newFeedChunks(), answers: make(chan round),
 	}
 }
 
@@ -96,7 +96,7 @@ func (f *feed) run() {
 	f.feeds.mu.Lock()
 	f.feeds.end(f, err)
 	f.feeds.mu.Unlock()
-	f.postings.end()
+	f.feedChunks.end()
 }
 
 func (f *feed) serve(ctx context.Context) (err error) {
@@ -237,7 +237,7 @@ func (f *feed) open(confirmed stream.Round, label *api.Labeling) error {
 	text, err := encode(api.Event{Answer: f.events.Standing()}, api.Event{Label: label})
 	for ; err == nil && len(f.waiting) > 0 && f.waiting[0].first <= confirmed; f.waiting = f.waiting[1:] {
 		for _, r := range f.waiting[0].readers {
-			r.opening <- opening{text, f.postings.tail}
+			r.opening <- opening{text, f.feedChunks.tail}
 		}
 	}
 	return err
@@ -254,7 +254,7 @@ func (f *feed) post(change *api.Change, label *api.Labeling) error {
 
 func (f *feed) publish(text []byte) {
 	f.posted = time.Now()
-	f.postings.add(text, f.posted)
+	f.feedChunks.add(text, f.posted)
 }
 
 // encode returns the text of the events that are not empty.

@@ -11,7 +11,7 @@ import (
 )
 
 // readerOf returns the client's end of a connection that is sent the postings from now on.
-func readerOf(ps *postings) net.Conn {
+func readerOf(ps *feedChunks) net.Conn {
 	near, far := net.Pipe()
 	first := ps.tail
 	go func() {
@@ -22,7 +22,7 @@ func readerOf(ps *postings) net.Conn {
 }
 
 func TestAReaderGetsEveryEventUntilItFallsBehind(t *testing.T) {
-	ps := newPostings()
+	ps := newFeedChunks()
 	conn := readerOf(ps)
 	var want string
 	for i, size := range []int{1, 1, 9000, 9000, 1, 40_000, 1, 1} {
@@ -38,7 +38,7 @@ func TestAReaderGetsEveryEventUntilItFallsBehind(t *testing.T) {
 
 // Readers wake each other, so one that is lost from the line would hang this test.
 func TestEveryReaderIsWokenWhileOneIsStuck(t *testing.T) {
-	ps := newPostings()
+	ps := newFeedChunks()
 	defer readerOf(ps).Close()
 	conns := make([]net.Conn, 50)
 	for i := range conns {

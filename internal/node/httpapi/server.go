@@ -63,19 +63,19 @@ type Options struct {
 // Server is an http.Handler.
 type Server struct {
 	Options
-	shard      int
-	colleagues colleagues
-	peerTokens peerTokens
-	gate       *admit.Gate
-	refusals   refusalPace
-	sockets    *sockets.Table
-	feeds      *feeds
-	metrics    *metrics
-	health     health
-	mux        *http.ServeMux
-	controls   *controlWatch
-	webhook    *webhook.Sender // nil if there is none
-	stalls     *stallWatch     // nil until Serve
+	shard       int
+	peerClients peerClients
+	peerTokens  peerTokens
+	gate        *admit.Gate
+	refusals    refusalPace
+	sockets     *sockets.Table
+	feeds       *feeds
+	metrics     *metrics
+	health      health
+	mux         *http.ServeMux
+	controls    *controlStates
+	webhook     *webhook.Sender // nil if there is none
+	stalls      *stallDetector  // nil until Serve
 	// granting is held while a token is added.
 	granting sync.Mutex
 	// backingUp is held while a copy of the store exists.
@@ -105,7 +105,7 @@ func New(o Options) (*Server, error) {
 	s.feeds = newFeeds(s, s.sockets.MostStreams())
 	s.metrics = newMetrics(s)
 	s.mux = s.newMux()
-	s.controls = newControlWatch(o.Plan.Controls())
+	s.controls = newControlStates(o.Plan.Controls())
 	if o.Webhook != "" {
 		s.webhook, err = s.newWebhook()
 	}
@@ -150,7 +150,7 @@ func (s *Server) Serve(ctx context.Context, l net.Listener, certificate *tls.Cer
 	defer background.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	s.stalls = new(stallWatch)
+	s.stalls = new(stallDetector)
 	background.Go(func() { s.stalls.run(ctx) })
 	if s.webhook != nil {
 		background.Go(func() { s.webhook.Run(ctx) })

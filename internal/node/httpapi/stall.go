@@ -19,20 +19,20 @@ const (
 	drainFor   = 2 * time.Second
 )
 
-// stallWatch notices that the process has not been running.
-type stallWatch struct {
+// stallDetector notices that the process has not been running.
+type stallDetector struct {
 	mu           sync.Mutex
 	ran, resumed time.Time
 }
 
-func (w *stallWatch) run(ctx context.Context) {
+func (w *stallDetector) run(ctx context.Context) {
 	for tick := time.Tick(stallAfter / 5); ctx.Err() == nil; <-tick {
 		w.draining(time.Now())
 	}
 }
 
 // draining notes that the process runs, and reports whether it has just been stalled.
-func (w *stallWatch) draining(now time.Time) bool {
+func (w *stallDetector) draining(now time.Time) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if !w.ran.IsZero() && now.Sub(w.ran) > stallAfter {

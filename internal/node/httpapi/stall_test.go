@@ -41,13 +41,13 @@ func TestAnActionGivenUpAtAStalledReplicaIsNotCarriedOut(t *testing.T) {
 func TestJustAfterAStallOnlyAwaitedActionsAreTaken(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, settled)
-	w.servers[0].stalls = &stallWatch{ran: time.Now().Add(-time.Minute)}
+	w.servers[0].stalls = &stallDetector{ran: time.Now().Add(-time.Minute)}
 	if resp, body := w.request("POST", "/v1/sensors/1/retire", operatorToken, "{}"); resp.StatusCode != http.StatusServiceUnavailable {
 		t.Errorf("%s: %s", resp.Status, body)
 	}
 	must(w.client(0).ActOnSensor(t.Context(), 1, "retire", api.Note{}))
 
-	watch, now := new(stallWatch), time.Now()
+	watch, now := new(stallDetector), time.Now()
 	watch.draining(now)
 	for since := time.Duration(0); since < 2*drainFor; since += stallAfter {
 		if watch.draining(now.Add(time.Minute+since)) != (since < drainFor) {

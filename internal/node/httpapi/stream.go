@@ -51,7 +51,7 @@ func (s *Server) stream(c *call) error {
 	allowed := s.stillAllowed(c)
 	s.sockets.AddStreams(1)
 	go func() {
-		r.feed.postings.deliver(conn, next, allowed)
+		r.feed.feedChunks.deliver(conn, next, allowed)
 		_ = plainConn(conn).Close() // TLS's farewell could block
 		s.sockets.AddStreams(-1)
 		r.leave()
@@ -70,11 +70,11 @@ type reader struct {
 // opening is a whole answer and its label, and where the feed's events go on from there.
 type opening struct {
 	text []byte
-	next *posting
+	next *feedChunk
 }
 
 // begin sends the headers and the first answer. It returns no connection if the stream ends there.
-func (r *reader) begin(c *call) (net.Conn, *posting, error) {
+func (r *reader) begin(c *call) (net.Conn, *feedChunk, error) {
 	var o opening
 	select {
 	case o = <-r.opening:

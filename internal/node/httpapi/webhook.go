@@ -14,9 +14,9 @@ import (
 )
 
 func (s *Server) newWebhook() (*webhook.Sender, error) {
-	stories := &stories{server: s, shards: make([]history, s.Plan.Shards())}
+	notices := &incidentNotices{server: s, shards: make([]history, s.Plan.Shards())}
 	return webhook.New(webhook.Options{
-		URL: s.Webhook, Secret: s.Authority.Webhook(), Stories: stories.current, Record: s.Node.Deliveries(), Log: s.Log,
+		URL: s.Webhook, Secret: s.Authority.Webhook(), Stories: notices.current, Record: s.Node.Deliveries(), Log: s.Log,
 		// A record reaches the other replica by way of a storage node.
 		Hold:  alarm.Gather + 500*time.Millisecond + 2*s.Plan.Deadline,
 		Count: func(outcome webhook.Outcome) { s.metrics.deliveries.WithLabelValues(string(outcome)).Inc() },
@@ -48,9 +48,9 @@ var shardHistory = shardCall[int, history]{"alarm-history", func(s *Server, _ *c
 	return h, nil
 }}
 
-// stories keeps the notices of the incidents that touch this shard. An incident
+// incidentNotices keeps the notices of the incidents that touch this shard. An incident
 // can span any shards, and needs them all to get the id that /v1/alarms shows.
-type stories struct {
+type incidentNotices struct {
 	server *Server
 	// shards has the newest history heard from each, so one out of reach changes no story.
 	shards  []history
@@ -59,7 +59,7 @@ type stories struct {
 	written map[alarm.Edition][]api.Notice
 }
 
-func (st *stories) current(ctx context.Context) [][]api.Notice {
+func (st *incidentNotices) current(ctx context.Context) [][]api.Notice {
 	s := st.server
 	if !s.Node.Ready() {
 		return nil
@@ -89,7 +89,7 @@ func (st *stories) current(ctx context.Context) [][]api.Notice {
 }
 
 // refresh reports whether any shard had news.
-func (st *stories) refresh(ctx context.Context) (news bool) {
+func (st *incidentNotices) refresh(ctx context.Context) (news bool) {
 	s, heard := st.server, make([]history, len(st.shards))
 	heard[s.shard], _ = shardHistory.run(s, nil, st.shards[s.shard].Events) // it cannot fail
 	if heard[s.shard].Events == 0 {

@@ -11,9 +11,9 @@ import (
 	"example.com/levee/internal/proto/revision"
 )
 
-// colleagues is the clients by which the process calls the other control
+// peerClients is the clients by which the process calls the other control
 // processes. A revision may change how, and they are then made anew.
-type colleagues struct {
+type peerClients struct {
 	mu      sync.Mutex
 	current atomic.Pointer[clients]
 }
@@ -26,12 +26,12 @@ type clients struct {
 	byIndex []*client.Client
 }
 
-func (s *Server) clients() *clients { return s.colleagues.current.Load() }
+func (s *Server) clients() *clients { return s.peerClients.current.Load() }
 
 // redial makes the clients, unless those in use still suit the revisions.
 func (s *Server) redial(state *revision.State) error {
-	s.colleagues.mu.Lock()
-	defer s.colleagues.mu.Unlock()
+	s.peerClients.mu.Lock()
+	defer s.peerClients.mu.Unlock()
 	config := client.Config{Servers: s.Controls, Token: s.Token, CA: s.CA}
 	for i := range s.Controls {
 		config.Generations = append(config.Generations, state.Generation(message.Addr{Role: message.Control, Index: i}.Process()))
@@ -44,7 +44,7 @@ func (s *Server) redial(state *revision.State) error {
 	if err != nil {
 		return err
 	}
-	s.colleagues.current.Store(fresh)
+	s.peerClients.current.Store(fresh)
 	if old != nil {
 		old.close()
 	}

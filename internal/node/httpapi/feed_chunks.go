@@ -11,51 +11,51 @@ import (
 // It bounds the events that a slow reader keeps in memory.
 const mostBehind = 10 * time.Second
 
-// posting is the text of some events.
-type posting struct {
+// feedChunk is the text of some events.
+type feedChunk struct {
 	// ready is set once the rest is. next is nil if the feed has ended.
 	ready atomic.Bool
 	text  []byte
 	made  time.Time
-	next  *posting
+	next  *feedChunk
 }
 
-func (p *posting) isReady() bool { return p != nil && p.ready.Load() }
+func (p *feedChunk) isReady() bool { return p != nil && p.ready.Load() }
 
-// postings is a list that one feed adds to, and each of its readers follows at
+// feedChunks is a list that one feed adds to, and each of its readers follows at
 // its own pace. What the slowest has passed is garbage.
 //
 // Readers are woken one by one, each by the one before. Thousands woken together
 // would fill Go's run queue, and probes and queries would wait behind them all.
 // They wait in order, so when one is woken for nothing, all the rest are up to date too.
-type postings struct {
+type feedChunks struct {
 	// tail is not ready. Only the feed uses it.
-	tail  *posting
+	tail  *feedChunk
 	added *sync.Cond
 }
 
-func newPostings() *postings {
-	return &postings{tail: new(posting), added: sync.NewCond(new(sync.Mutex))}
+func newFeedChunks() *feedChunks {
+	return &feedChunks{tail: new(feedChunk), added: sync.NewCond(new(sync.Mutex))}
 }
 
-func (ps *postings) add(text []byte, now time.Time) {
+func (ps *feedChunks) add(text []byte, now time.Time) {
 	p := ps.tail
-	ps.tail = new(posting)
+	ps.tail = new(feedChunk)
 	p.text, p.made, p.next = text, now, ps.tail
 	ps.release(p)
 }
 
 // end lets the readers finish. Nothing may be added afterwards.
-func (ps *postings) end() { ps.release(ps.tail) }
+func (ps *feedChunks) end() { ps.release(ps.tail) }
 
-func (ps *postings) release(p *posting) {
+func (ps *feedChunks) release(p *feedChunk) {
 	ps.added.L.Lock()
 	p.ready.Store(true)
 	ps.added.L.Unlock()
 	ps.added.Signal()
 }
 
-func (ps *postings) await(p *posting) {
+func (ps *feedChunks) await(p *feedChunk) {
 	if p.isReady() {
 		return
 	}
@@ -69,7 +69,7 @@ func (ps *postings) await(p *posting) {
 
 // deliver writes every posting from p on, until the feed ends, the token is
 // revoked, or the reader has gone or fallen behind. It never leaves one out.
-func (ps *postings) deliver(conn net.Conn, p *posting, allowed func() bool) {
+func (ps *feedChunks) deliver(conn net.Conn, p *feedChunk, allowed func() bool) {
 	for p != nil {
 		ps.await(p)
 		if !allowed() || conn.SetWriteDeadline(p.made.Add(mostBehind)) != nil {
@@ -87,7 +87,7 @@ var gathered = sync.Pool{New: func() any { return new([16 << 10]byte) }}
 // writeReady writes a posting, and returns the next that it has not written.
 // Small ones that are waiting go in the same write, since that is nearly all
 // of the cost: the busier the server, the less it spends on each event.
-func writeReady(conn net.Conn, p *posting) (*posting, error) {
+func writeReady(conn net.Conn, p *feedChunk) (*feedChunk, error) {
 	text, next := p.text, p.next
 	if next.isReady() {
 		room := gathered.Get().(*[16 << 10]byte)
