@@ -17,8 +17,8 @@ type shardQuery struct {
 	MaxEntries int
 }
 
-// checkShare refuses a query that another process should not have sent here.
-func (s *Server) checkShare(q *control.Query) error {
+// checkOwned refuses a query that another process should not have sent here.
+func (s *Server) checkOwned(q *control.Query) error {
 	if len(q.Subregions) == 0 || q.Kind >= roster.Kinds || q.From < 0 || q.From >= q.To || q.Watermark > s.Now() {
 		return problem(http.StatusUnprocessableEntity, "control %d cannot answer for this window and watermark; do the clocks agree?", s.Index)
 	}
@@ -26,7 +26,7 @@ func (s *Server) checkShare(q *control.Query) error {
 }
 
 var shardAnswer = shardCall[shardQuery, *api.Answer]{"answer", func(s *Server, c *call, q shardQuery) (*api.Answer, error) {
-	if err := s.checkShare(&q.Query); err != nil {
+	if err := s.checkOwned(&q.Query); err != nil {
 		return nil, err
 	}
 	if _, err := s.expect(c, &q.Query); err != nil {
@@ -76,7 +76,7 @@ func (s *Server) answer(c *call, q control.Query) (*api.Answer, error) {
 }
 
 // merge appends a shard's parts.
-func (s *Server) merge(a *api.Answer, sh share[*api.Answer]) error {
+func (s *Server) merge(a *api.Answer, sh splitCall[*api.Answer]) error {
 	if sh.err == nil && sh.out != nil {
 		sh.Merge(a, sh.out, "")
 		recycle(sh.out)

@@ -83,5 +83,5 @@ func (s *Server) latest() []api.Trend {
 		case <-time.After(s.shardPatience() + confirmPatience):
 		}
 	}
-	return q.Unanswered(s.Plan, query.Share{Shard: s.shard, Subregions: q.Subregions}, "")
+	return q.Unanswered(s.Plan, query.ShardSplit{Shard: s.shard, Subregions: q.Subregions}, "")
 }

@@ -21,27 +21,27 @@ const (
 	proofPatience = 10 * time.Second
 )
 
-type provenShare struct {
+type provenSplit struct {
 	Answer  *api.Answer
 	Section ledger.Section
 }
 
-var shardProof = shardCall[control.Query, provenShare]{"proof", func(s *Server, c *call, q control.Query) (provenShare, error) {
-	if err := s.checkShare(&q); err != nil {
-		return provenShare{}, err
+var shardProof = shardCall[control.Query, provenSplit]{"proof", func(s *Server, c *call, q control.Query) (provenSplit, error) {
+	if err := s.checkOwned(&q); err != nil {
+		return provenSplit{}, err
 	}
 	if err := s.reserveProof(c, &q); err != nil {
-		return provenShare{}, err
+		return provenSplit{}, err
 	}
 	defer c.permit.Rest()
 	pending, err := s.await(c, q)
 	if err != nil {
-		return provenShare{}, err
+		return provenSplit{}, err
 	}
 	a := emptyAnswer(&q)
 	section := pending.Prove(a)
 	s.markDegraded(c, a)
-	return provenShare{a, section}, nil
+	return provenSplit{a, section}, nil
 }}
 
 // reserveProof checks a proof's window and size before any of it is gathered.
@@ -80,7 +80,7 @@ func (s *Server) proof(c *call) error {
 		part.Subregions = subregions
 		return part
 	}) {
-		if err := s.merge(&statement.Answer, share[*api.Answer]{sh.Share, sh.out.Answer, sh.err}); err != nil {
+		if err := s.merge(&statement.Answer, splitCall[*api.Answer]{sh.ShardSplit, sh.out.Answer, sh.err}); err != nil {
 			return err
 		}
 		if sh.err == nil {

@@ -52,7 +52,7 @@ func (s *Server) expectSeries(c *call, q *query.Series) (time.Duration, error) {
 }
 
 var shardTrends = shardCall[query.Series, []api.Trend]{"trends", func(s *Server, c *call, q query.Series) ([]api.Trend, error) {
-	if err := s.checkShare(&q.Query); err != nil {
+	if err := s.checkOwned(&q.Query); err != nil {
 		return nil, err
 	}
 	if q.Stepping.Periods < 1 || len(q.Subregions)*q.Stepping.Count(s.Plan, q.From, q.To) > query.MaxSteps {
@@ -108,7 +108,7 @@ func (s *Server) seriesOf(c *call, asked api.SeriesQuery) (*api.Series, error) {
 			return nil, err
 		}
 		if sh.err != nil || !slices.EqualFunc(sh.out, sh.Subregions, func(t api.Trend, n int) bool { return t.Subregion == n && len(t.Steps) > 0 }) {
-			sh.out = q.Unanswered(s.Plan, sh.Share, detail)
+			sh.out = q.Unanswered(s.Plan, sh.ShardSplit, detail)
 		}
 		trends = append(trends, sh.out...)
 	}

@@ -75,19 +75,19 @@ func (op shardCall[In, Out]) on(s *Server, c *call, shard int, patience time.Dur
 	return out, err
 }
 
-// share is the subregions of a request that one shard owns, and its reply.
-type share[Out any] struct {
-	query.Share
+// splitCall is the subregions of a request that one shard owns, and its reply.
+type splitCall[Out any] struct {
+	query.ShardSplit
 	out Out
 	err error
 }
 
 // across asks, all at once, each shard that owns some of the ascending
 // subregions. It returns their shares in order.
-func (op shardCall[In, Out]) across(s *Server, c *call, subregions []int, patience time.Duration, in func(subregions []int) In) []share[Out] {
-	var shares []share[Out]
+func (op shardCall[In, Out]) across(s *Server, c *call, subregions []int, patience time.Duration, in func(subregions []int) In) []splitCall[Out] {
+	var shares []splitCall[Out]
 	for _, sh := range query.Split(s.Plan, subregions) {
-		shares = append(shares, share[Out]{Share: sh})
+		shares = append(shares, splitCall[Out]{ShardSplit: sh})
 	}
 	var others sync.WaitGroup
 	for i := range shares {

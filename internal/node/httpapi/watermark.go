@@ -13,7 +13,7 @@ import (
 const watermarkPatience = 50 * time.Millisecond
 
 var shardWatermark = shardCall[control.Query, roster.Time]{"watermark", func(s *Server, _ *call, q control.Query) (roster.Time, error) {
-	if err := s.checkShare(&q); err != nil {
+	if err := s.checkOwned(&q); err != nil {
 		return 0, err
 	}
 	return s.Node.WatermarkFor(s.Now(), &q), nil

@@ -61,7 +61,7 @@ func (s *Series) Divide(plan *roster.Plan, step time.Duration) error {
 }
 
 // Unanswered returns the trends of a shard that gave none.
-func (s *Series) Unanswered(plan *roster.Plan, sh Share, detail string) (trends []api.Trend) {
+func (s *Series) Unanswered(plan *roster.Plan, sh ShardSplit, detail string) (trends []api.Trend) {
 	steps := s.Stepping.Steps(plan, s.From, s.To)
 	for i := range steps {
 		steps[i].Label, steps[i].Reason = api.Unavailable, sh.unanswered(detail)

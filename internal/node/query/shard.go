@@ -8,18 +8,18 @@ import (
 	"example.com/levee/internal/proto/roster"
 )
 
-// Share is the subregions of a request that one shard owns.
-type Share struct {
+// ShardSplit is the subregions of a request that one shard owns.
+type ShardSplit struct {
 	Shard      int
 	Subregions []int
 }
 
 // Split divides ascending subregions among their shards, in order.
-func Split(plan *roster.Plan, subregions []int) (shares []Share) {
+func Split(plan *roster.Plan, subregions []int) (shares []ShardSplit) {
 	for len(subregions) > 0 {
 		shard := plan.ShardOf(subregions[0])
 		n, _ := slices.BinarySearch(subregions, (shard+1)*plan.ShardSize)
-		shares, subregions = append(shares, Share{shard, subregions[:n]}), subregions[n:]
+		shares, subregions = append(shares, ShardSplit{shard, subregions[:n]}), subregions[n:]
 	}
 	return shares
 }
@@ -27,7 +27,7 @@ func Split(plan *roster.Plan, subregions []int) (shares []Share) {
 // Merge appends the shard's reply to the whole answer. A nil reply, or one that
 // is not about exactly the share's subregions, makes those unavailable and costs
 // no others. detail then says more about why, if anything is known.
-func (s Share) Merge(whole, reply *api.Answer, detail string) {
+func (s ShardSplit) Merge(whole, reply *api.Answer, detail string) {
 	if reply != nil && slices.EqualFunc(reply.Subregions, s.Subregions, func(p api.Part, n int) bool { return p.Subregion == n }) {
 		whole.Label = whole.Label.Worse(reply.Label)
 		whole.Subregions = append(whole.Subregions, reply.Subregions...)
@@ -42,7 +42,7 @@ func (s Share) Merge(whole, reply *api.Answer, detail string) {
 	}
 }
 
-func (s Share) unanswered(detail string) string {
+func (s ShardSplit) unanswered(detail string) string {
 	reason := fmt.Sprintf("no control process of shard %d answered", s.Shard)
 	if detail != "" {
 		reason += ": " + detail

@@ -15,7 +15,7 @@ func TestSplitGivesEachShardItsOwn(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	want := []Share{{0, []int{1, 2}}, {2, []int{6, 8}}}
+	want := []ShardSplit{{0, []int{1, 2}}, {2, []int{6, 8}}}
 	if got := Split(plan, []int{1, 2, 6, 8}); !reflect.DeepEqual(got, want) {
 		t.Errorf("got %v, want %v", got, want)
 	}
@@ -40,7 +40,7 @@ func TestOnlyAReplyAboutTheShareCanBeComplete(t *testing.T) {
 		"other subregions": {about(3, 5), api.Unavailable, 0},
 	} {
 		whole := new(Query).EmptyAnswer()
-		Share{1, []int{3, 4}}.Merge(whole, c.reply, "")
+		ShardSplit{1, []int{3, 4}}.Merge(whole, c.reply, "")
 		if whole.Label != c.label || len(whole.Readings) != c.rows || len(whole.Subregions) != 2 || whole.Subregions[1].Label != c.label {
 			t.Errorf("%s: got %+v", name, whole)
 		}

@@ -89,7 +89,7 @@ type exchange struct {
 // request is one shard's share of a query. Its answer stays nil if no replica gives one.
 type request struct {
 	*exchange
-	query.Share
+	query.ShardSplit
 	answer *api.Answer
 }
 
@@ -124,7 +124,7 @@ func (s *Simulation) askAt(entry *controlHost, q loadgen.Query, done func(*loadg
 		return
 	}
 	for _, share := range query.Split(s.Plan, x.whole.Subregions) {
-		x.requests = append(x.requests, &request{exchange: x, Share: share})
+		x.requests = append(x.requests, &request{exchange: x, ShardSplit: share})
 	}
 	x.whole.Watermark = x.watermark(now)
 	x.unanswered = len(x.requests)
