@@ -44,11 +44,11 @@ On many machines, check each stretch where its truth is, with --json, and
 	cmd.MarkFlagsMutuallyExclusive("merge", "subregions")
 
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
-		o.Stretch, err = stretchOf(subregions)
+		o.Scope, err = stretchOf(subregions)
 		if err != nil {
 			return err
 		}
-		if *local && o.Stretch == nil || min(o.Skew, o.Warmup) < 0 || o.Skew > time.Minute {
+		if *local && o.Scope == nil || min(o.Skew, o.Warmup) < 0 || o.Skew > time.Minute {
 			return usagef("--local needs --subregions, --warmup must not be negative, and --skew must be 0 to 1m")
 		}
 		var result *check.Result
@@ -86,7 +86,7 @@ func checkDirs(cmd *cobra.Command, dirs []string, o check.Options, local bool) (
 				return true // nobody's, so its rows are forged
 			}
 			home, _ := plan.Home(roster.SensorID(id))
-			return o.Stretch.Contains(home)
+			return o.Scope.Contains(home)
 		}
 	}
 	return check.Recorded(cmd.Context(), files, o)

@@ -7,8 +7,8 @@ import (
 	"example.com/levee/internal/judge/loadgen"
 )
 
-// view is what the control processes have shown of one stretch. Each load
-// observes its own, and one stretch's lists say nothing of another's.
+// view is what the control processes have shown of one scope. Each load
+// observes its own, and one scope's lists say nothing of another's.
 type view struct {
 	// records holds all that must never vanish once shown, by its description.
 	records map[string]*record
@@ -17,17 +17,17 @@ type view struct {
 }
 
 func (j *judge) observe(o *loadgen.Observation) {
-	stretch := o.Covers(len(j.history.places))
-	v := j.views[stretch]
+	scope := o.Covers(len(j.history.subregions))
+	v := j.views[scope]
 	if v == nil {
 		v = &view{records: map[string]*record{}}
-		j.views[stretch] = v
+		j.views[scope] = v
 	}
 	at := o.At.Stamp()
 	for i := range o.Alarms {
 		j.alarm(interval{v.looked, at}, &o.Alarms[i])
 	}
-	j.danger(o, stretch)
+	j.danger(o, scope)
 	j.kept(v.records, at, o)
 	v.looked = at
 }
@@ -35,7 +35,7 @@ func (j *judge) observe(o *loadgen.Observation) {
 // alarm checks one that is listed at the end of an interval between two looks.
 func (j *judge) alarm(looks interval, alarm *api.Alarm) {
 	h := j.history
-	if !slices.ContainsFunc(covered(alarm), h.stretch.Contains) {
+	if !slices.ContainsFunc(covered(alarm), h.scope.Contains) {
 		return
 	}
 	for _, who := range alarm.Proven {

@@ -67,9 +67,9 @@ func (j *judge) parts(x *loadgen.Exchange) iter.Seq[*part] {
 			p.rows = take(&rows, func(r *api.Reading) bool { return r.Subregion == p.Subregion })
 			p.gaps = take(&gaps, func(g *api.Gap) bool { return g.Subregion == p.Subregion })
 			p.pending = take(&pending, func(e *api.Pending) bool { return e.Subregion == p.Subregion })
-			p.own = j.history.stretch.Contains(p.Subregion)
+			p.own = j.history.scope.Contains(p.Subregion)
 			p.healthy = j.history.healthy(p.Subregion, interval{a.answer.From, a.answer.To}) && j.history.healthy(p.Subregion, a.flight)
-			// A Checker that covers some sensors follows them out of its stretch.
+			// A Checker that covers some sensors follows them out of its scope.
 			if (p.own || j.history.options.Covers != nil) && !yield(&p) {
 				return
 			}
@@ -140,7 +140,7 @@ func (j *judge) envelope(a *asked) bool {
 
 	want := []int(q.Subregions)
 	if len(want) == 0 {
-		want = api.Span(0, len(j.history.places)-1)
+		want = api.Span(0, len(j.history.subregions)-1)
 	}
 	if a.filtered() {
 		want = j.leftOut(a, want)
@@ -152,7 +152,7 @@ func (j *judge) envelope(a *asked) bool {
 	worst := 0
 	for i := range answer.Subregions {
 		p, s := &answer.Subregions[i], want[i]
-		if p.Subregion != s || s < 0 || s >= len(j.history.places) {
+		if p.Subregion != s || s < 0 || s >= len(j.history.subregions) {
 			j.breach(answersTheQuery, a.received, "a part for subregion %d in place of %d: %v", p.Subregion, s, a)
 			return false
 		}

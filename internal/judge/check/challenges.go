@@ -8,9 +8,9 @@ import (
 
 const rateWindow = 10 * second
 
-// challenges measures how often each storage node of a stretch is challenged.
+// challenges measures how often each storage node of a scope is challenged.
 type challenges struct {
-	stretch roster.Span
+	scope roster.Span
 	// counters holds the last count, by control process and node.
 	counters map[[2]int]int
 	rates    map[int]*challengeRate
@@ -22,8 +22,8 @@ type challengeRate struct {
 	window                 api.Time
 }
 
-func newChallenges(stretch roster.Span) challenges {
-	return challenges{stretch: stretch, counters: map[[2]int]int{}, rates: map[int]*challengeRate{}}
+func newChallenges(scope roster.Span) challenges {
+	return challenges{scope: scope, counters: map[[2]int]int{}, rates: map[int]*challengeRate{}}
 }
 
 func (c *challenges) observe(o *loadgen.Observation) {
@@ -34,7 +34,7 @@ func (c *challenges) observe(o *loadgen.Observation) {
 		key := [2]int{o.Control, node.Subregion}
 		last, known := c.counters[key]
 		c.counters[key] = node.Challenges
-		if !known || node.Challenges == last || !c.stretch.Contains(node.Subregion) {
+		if !known || node.Challenges == last || !c.scope.Contains(node.Subregion) {
 			continue
 		}
 		if node.Challenges < last {

@@ -30,9 +30,9 @@ type Options struct {
 	// simulator may differ.
 	Skew time.Duration
 
-	// Stretch, if set, limits the check to these subregions.
-	Stretch *roster.Span
-	// OwnLoad says that no other stretch is checked against the same queries.
+	// Scope, if set, limits the check to these subregions.
+	Scope *roster.Span
+	// OwnLoad says that no other scope is checked against the same queries.
 	OwnLoad bool
 	// Covers, if set, tells which sensors' truth the Checker is given. What
 	// answers say about the others is left to another Checker.
@@ -104,7 +104,7 @@ func (c *Checker) RecordTolerated(subregion int, given api.Time) bool {
 
 // Intact reports whether a storage node has kept its disk, and not been captured, since a moment.
 func (c *Checker) Intact(node int, since api.Time) bool {
-	return !c.history.places[node].nodeFault(interval{since, forever}, (*fault).destroys)
+	return !c.history.subregions[node].nodeFault(interval{since, forever}, (*fault).destroys)
 }
 
 // Result returns the verdict and the figures so far.

@@ -62,7 +62,7 @@ func (h *history) unseenFor(f *fault) time.Duration {
 // downThroughout returns a fault that kept node s down or cut off from before
 // the interval until after it, and has had the time to show; or nil.
 func (h *history) downThroughout(s int, during interval) *fault {
-	for _, f := range h.places[s].node {
+	for _, f := range h.subregions[s].node {
 		if f.down() && during.to < f.to && f.from+millis(h.unseenFor(f)) < during.from {
 			return f
 		}

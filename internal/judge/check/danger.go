@@ -44,7 +44,7 @@ func (d *dangers) rulesIn(s int) (rules []*api.Rule) {
 	return rules
 }
 
-func (j *judge) danger(o *loadgen.Observation, stretch roster.Span) {
+func (j *judge) danger(o *loadgen.Observation, scope roster.Span) {
 	d, h, at := &j.dangers, j.history, o.At.Stamp()
 	if d.rules != nil && !reflect.DeepEqual(d.rules, o.Rules) {
 		d.changed = at
@@ -73,7 +73,7 @@ func (j *judge) danger(o *loadgen.Observation, stretch roster.Span) {
 		}
 	}
 	for _, node := range o.Nodes {
-		if s := node.Subregion; stretch.Contains(s) && h.stretch.Contains(s) {
+		if s := node.Subregion; scope.Contains(s) && h.scope.Contains(s) {
 			for _, r := range d.rulesIn(s) {
 				j.dueDanger(dangerDue{o.Control, s, r.Name}, r, at, max(acted, d.changed), node.State == api.StateUp, levels[s])
 			}
@@ -114,7 +114,7 @@ func (j *judge) dueDanger(due dangerDue, r *api.Rule, at, acted api.Time, up boo
 // taken returns subregion s's readings of the rule's kind in from < time <= to.
 func (h *history) taken(s int, r *api.Rule, during interval) []*reading {
 	kind, _ := roster.ParseKind(r.Kind) // the control center has checked it
-	all := &h.places[s].series[kind]
+	all := &h.subregions[s].series[kind]
 	first := all.after(during.from)
 	return all.readings[first:max(first, all.after(during.to))]
 }
@@ -143,7 +143,7 @@ func meets(r *api.Rule, beyond, of int) bool {
 // realDanger checks, once each, that an alarm's subregions met a rule and that its peak was read.
 func (j *judge) realDanger(a *api.Alarm, at api.Time) {
 	d, h := &j.dangers, j.history
-	if p := a.Peak; p != nil && h.stretch.Contains(p.Subregion) && p.Time > h.forgotten && !d.judged[[2]any{p.Sensor, p.Time}] {
+	if p := a.Peak; p != nil && h.scope.Contains(p.Subregion) && p.Time > h.forgotten && !d.judged[[2]any{p.Sensor, p.Time}] {
 		d.judged[[2]any{p.Sensor, p.Time}] = true
 		s := h.sensor(p.Sensor)
 		r := s.at(p.Time)
@@ -153,7 +153,7 @@ func (j *judge) realDanger(a *api.Alarm, at api.Time) {
 	}
 	for _, s := range a.Affected {
 		key := [2]any{a.ID, s}
-		if d.judged[key] || !h.stretch.Contains(s) {
+		if d.judged[key] || !h.scope.Contains(s) {
 			continue
 		}
 		d.judged[key] = true

@@ -19,7 +19,7 @@ type detection struct {
 	// liars and masking are by subregion.
 	liars   map[int]*Liar
 	masking map[int]*Masking
-	// alarms holds the latest list of each stretch that is observed.
+	// alarms holds the latest list of each scope that is observed.
 	alarms map[roster.Span][]api.Alarm
 }
 
@@ -32,7 +32,7 @@ func (d *detection) attacked(e *truth.Event) {
 	r := d.history.slot(e.Sensor, e.Time)
 	s := int(r.subregion)
 	switch role, _ := named(e.By); {
-	case !r.produced || !d.history.stretch.Contains(s):
+	case !r.produced || !d.history.scope.Contains(s):
 	case hides(e, r) && d.liars[s] == nil:
 		d.liars[s] = &Liar{Subregion: s, FirstLie: e.At}
 	case role == "sensor" && r.alarming():
@@ -62,7 +62,7 @@ func (d *detection) part(p *part) {
 }
 
 func (d *detection) observe(o *loadgen.Observation) {
-	d.alarms[o.Covers(len(d.history.places))] = o.Alarms
+	d.alarms[o.Covers(len(d.history.subregions))] = o.Alarms
 	for _, alarm := range o.Alarms {
 		for _, s := range alarm.Subregions {
 			m := d.masking[s]
@@ -80,7 +80,7 @@ func (d *detection) observe(o *loadgen.Observation) {
 	}
 }
 
-// sum counts each alarm once, in the stretch of its first subregion.
+// sum counts each alarm once, in the scope of its first subregion.
 func (d *detection) sum(r *Result) {
 	h, counted := d.history, map[string]bool{}
 	for _, alarm := range slices.Concat(slices.Collect(maps.Values(d.alarms))...) {
@@ -88,7 +88,7 @@ func (d *detection) sum(r *Result) {
 		if len(alarm.Subregions) > 0 {
 			first = alarm.Subregions[0]
 		}
-		if !h.stretch.Contains(first) || counted[alarm.ID] {
+		if !h.scope.Contains(first) || counted[alarm.ID] {
 			continue
 		}
 		counted[alarm.ID] = true
@@ -98,7 +98,7 @@ func (d *detection) sum(r *Result) {
 			r.FalseAlarms += count(!slices.ContainsFunc(alarm.Subregions, h.attackerNear))
 		}
 	}
-	for s := range h.stretch.All {
+	for s := range h.scope.All {
 		if liar := d.liars[s]; liar != nil {
 			r.Liars = append(r.Liars, *liar)
 		}

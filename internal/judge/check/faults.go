@@ -55,7 +55,7 @@ func named(who string) (role string, index int) {
 
 func (h *history) fail(e *truth.Event) *fault {
 	f := &fault{interval: interval{e.At, forever}, what: e.What, subregion: e.Subregion}
-	p := &h.places[e.Subregion]
+	p := &h.subregions[e.Subregion]
 	switch role, index := named(e.Who); role {
 	case "control":
 		// The other replica must hide it, so it excuses nothing in an answer.
@@ -108,8 +108,8 @@ func (h *history) end(who string, at api.Time, which func(*fault) bool) {
 		h.markStale(f.subregion)
 		return true
 	})
-	if role, index := named(who); role == "storage" && index >= 0 && index < len(h.places) {
-		h.places[index].release()
+	if role, index := named(who); role == "storage" && index >= 0 && index < len(h.subregions) {
+		h.subregions[index].release()
 	}
 }
 
@@ -121,7 +121,7 @@ func (h *history) restart(at api.Time) {
 	}
 	h.controls = append(h.controls, &fault{interval: interval{at, at}, what: truth.Kill, control: -1})
 	if h.latest != 0 {
-		for s := range h.places {
+		for s := range h.subregions {
 			h.disturb(&fault{interval: interval{min(h.latest, at), at}, subregion: s})
 		}
 	}
@@ -134,7 +134,7 @@ func (h *history) attacked(e *truth.Event) {
 		return
 	}
 	s := int(r.subregion)
-	p := &h.places[s]
+	p := &h.subregions[s]
 	if p.attack == nil || e.At > p.attack.to+h.period {
 		p.attack = &fault{interval: interval{e.At, e.At}, subregion: s}
 		h.disturb(p.attack)
@@ -153,13 +153,13 @@ func hides(e *truth.Event, r *reading) bool {
 }
 
 func (h *history) disturb(f *fault) {
-	h.places[f.subregion].faults = append(h.places[f.subregion].faults, f)
+	h.subregions[f.subregion].faults = append(h.subregions[f.subregion].faults, f)
 	h.markStale(f.subregion)
 }
 
 // near returns the places within so many subregions of s.
-func (h *history) near(s, within int) []place {
-	return h.places[max(0, s-within):min(len(h.places), s+within+1)]
+func (h *history) near(s, within int) []subregionHistory {
+	return h.subregions[max(0, s-within):min(len(h.subregions), s+within+1)]
 }
 
 func (h *history) markStale(s int) {
@@ -172,7 +172,7 @@ func (h *history) markStale(s int) {
 // healthy reports whether no fault or attacker touched subregion s or one next
 // to it during the interval.
 func (h *history) healthy(s int, during interval) bool {
-	p := &h.places[s]
+	p := &h.subregions[s]
 	if p.stale {
 		p.touched, p.stale = mergedFaults(h.near(s, 1)), false
 	}
@@ -180,7 +180,7 @@ func (h *history) healthy(s int, during interval) bool {
 	return i == len(p.touched) || !p.touched[i].overlaps(during)
 }
 
-func mergedFaults(places []place) []interval {
+func mergedFaults(places []subregionHistory) []interval {
 	var all []interval
 	for i := range places {
 		for _, f := range places[i].faults {
@@ -200,7 +200,7 @@ func mergedFaults(places []place) []interval {
 }
 
 // nodeFault reports whether such a fault of the node overlaps the interval.
-func (p *place) nodeFault(during interval, such func(*fault) bool) bool {
+func (p *subregionHistory) nodeFault(during interval, such func(*fault) bool) bool {
 	return slices.ContainsFunc(p.node, func(f *fault) bool { return f.overlaps(during) && such(f) })
 }
 
@@ -210,7 +210,7 @@ func (f *fault) stops() bool {
 }
 
 func (h *history) attackerNear(s int) bool {
-	if s < 0 || s >= len(h.places) {
+	if s < 0 || s >= len(h.subregions) {
 		return false
 	}
 	near := h.near(s, attackReach)

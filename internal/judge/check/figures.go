@@ -62,7 +62,7 @@ func (s *spells) cover(taken api.Time) bool {
 func newFigures(h *history) *figures {
 	m := &figures{
 		history: h, result: newResult(h.options.Calm), since: h.options.Since.Stamp(),
-		windows: map[int64]*Spread{}, answering: map[*fault]api.Time{}, detection: newDetection(h), challenges: newChallenges(h.stretch),
+		windows: map[int64]*Spread{}, answering: map[*fault]api.Time{}, detection: newDetection(h), challenges: newChallenges(h.scope),
 	}
 	if h.options.Warmup > 0 {
 		m.since = forever
@@ -114,7 +114,7 @@ func (m *figures) part(p *part, measured bool) {
 	if !p.own {
 		return
 	}
-	for _, f := range m.history.places[p.Subregion].node {
+	for _, f := range m.history.subregions[p.Subregion].node {
 		if p.Label != api.Unavailable && f.to <= p.flight.from && m.answering[f] == 0 {
 			m.answering[f] = p.received
 		}
@@ -185,8 +185,8 @@ func (m *figures) sum() *Result {
 	for _, waits := range m.windows {
 		r.Waits.rank(waits)
 	}
-	for s := range m.history.stretch.All {
-		m.recoveries(&r, &m.history.places[s])
+	for s := range m.history.scope.All {
+		m.recoveries(&r, &m.history.subregions[s])
 	}
 	m.detection.sum(&r)
 	r.Challenges = m.challenges.sum()
@@ -243,7 +243,7 @@ func (m *figures) asksStarvedNode(x *loadgen.Exchange) bool {
 // settle adds a reading whose fate is known to the guards and to time to surface.
 func (m *figures) settle(result *Result, r *reading) {
 	s := int(r.subregion)
-	if !r.produced || r.time < m.since || !m.history.stretch.Contains(s) || r.sensor.captured != 0 {
+	if !r.produced || r.time < m.since || !m.history.scope.Contains(s) || r.sensor.captured != 0 {
 		return
 	}
 	if due := r.time + millis(cmp.Or(m.history.options.Lag, usualLag)); due < m.history.latest-second && m.history.healthy(s, interval{r.time, due}) {
@@ -266,7 +266,7 @@ func (m *figures) surfaced(surface *Surface, r *reading, shown api.Time) {
 	if shown != 0 {
 		took, until = between(r.time, shown), min(until, shown)
 	}
-	if m.history.places[r.subregion].nodeFault(interval{r.time, until}, (*fault).down) {
+	if m.history.subregions[r.subregion].nodeFault(interval{r.time, until}, (*fault).down) {
 		surface.NodeDown.Add(took)
 		return
 	}
@@ -278,7 +278,7 @@ func (m *figures) surfaced(surface *Surface, r *reading, shown api.Time) {
 
 // recoveries adds the time from each repair of a node until it answered again.
 // A repair does not count if the node failed again first, or the load ended.
-func (m *figures) recoveries(r *Result, p *place) {
+func (m *figures) recoveries(r *Result, p *subregionHistory) {
 	for _, f := range p.node {
 		if !f.down() || f.to < r.From || f.to > r.To {
 			continue

@@ -94,8 +94,8 @@ func TestWaitsCountFromTheDueTimeAndErrorsAreInfinite(t *testing.T) {
 func TestGuardsCountOnlyHealthyParts(t *testing.T) {
 	for _, tc := range []struct {
 		faultIn int
-		want    Share
-	}{{1, Share{0, 0}}, {2, Share{1, 1}}, {3, Share{1, 2}}} {
+		want    Ratio
+	}{{1, Ratio{0, 0}}, {2, Ratio{1, 1}}, {3, Ratio{1, 2}}} {
 		w := newWorld()
 		w.fault("slow", "storage 7", tc.faultIn, timeOf(5))
 		w.repair("storage 7", tc.faultIn, timeOf(6))
@@ -160,10 +160,10 @@ func TestOldTruthIsForgottenButCounted(t *testing.T) {
 			c.Record(e)
 		}
 	}
-	if kept := len(c.history.sensors[0].slots) + len(c.history.places[1].series[0].times); kept > 60 {
+	if kept := len(c.history.sensors[0].slots) + len(c.history.subregions[1].series[0].times); kept > 60 {
 		t.Errorf("%d entries kept after a day", kept)
 	}
-	if got := c.Result().Delivered; got != (Share{periods - 1, periods - 1}) {
+	if got := c.Result().Delivered; got != (Ratio{periods - 1, periods - 1}) {
 		t.Errorf("delivered: %v", got)
 	}
 }
@@ -237,7 +237,7 @@ func (w *world) save(t *testing.T, dir string) {
 
 func TestStretchesThatShareALoadCountItOnce(t *testing.T) {
 	w := newWorld()
-	merged := Merged(w.check(Options{Stretch: &roster.Span{}}), w.check(Options{Stretch: &roster.Span{First: 1, Last: subregions - 1}}))
+	merged := Merged(w.check(Options{Scope: &roster.Span{}}), w.check(Options{Scope: &roster.Span{First: 1, Last: subregions - 1}}))
 	if got, want := merged.String(), w.check(Options{}).String(); got != want {
 		t.Errorf("merged:\n%s\nwant:\n%s", got, want)
 	}

@@ -28,7 +28,7 @@ func (j *judge) gap(p *part, g *api.Gap) {
 	j.gapForm(p, g)
 	if g.Cause == api.Withheld && p.own {
 		j.verdict.Withheld++
-		if !j.history.places[p.Subregion].capturedDuring(interval{g.From, p.flight.to}) {
+		if !j.history.subregions[p.Subregion].capturedDuring(interval{g.From, p.flight.to}) {
 			j.broke(noFalseWithheld, p, "%v", gapText{g})
 		}
 	}
@@ -133,7 +133,7 @@ func (j *judge) counted(p *part) {
 	if p.Label != api.Complete || j.history.options.Covers != nil || p.answer.From < j.history.forgotten || p.Retired > 0 || p.query.KM != nil {
 		return
 	}
-	s := &j.history.places[p.Subregion].series[p.kind]
+	s := &j.history.subregions[p.Subregion].series[p.kind]
 	first := s.after(p.answer.From)
 	taken := max(0, s.after(min(p.answer.To, p.answer.Watermark))-first)
 	if len(p.query.Sensors) > 0 {

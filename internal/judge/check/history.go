@@ -15,11 +15,11 @@ import (
 // It passes no judgement: judge holds answers against it, and figures measures them.
 type history struct {
 	options      Options
-	stretch      roster.Span
+	scope        roster.Span
 	period, skew api.Time
 
-	sensors map[int]*sensor
-	places  []place
+	sensors    map[int]*sensor
+	subregions []subregionHistory
 	// open holds the faults in force, by whom they struck.
 	open map[string][]*fault
 	// controls holds the faults of control processes, starved those that slow a storage node.
@@ -34,8 +34,8 @@ type history struct {
 	forgotten, forgetAt api.Time
 }
 
-// place is what is known about one subregion.
-type place struct {
+// subregionHistory is what is known about one subregion.
+type subregionHistory struct {
 	series [roster.Kinds]series
 	// faults are those anywhere in the subregion, node those of its storage
 	// node, and dead those of its sensors that stopped.
@@ -49,20 +49,20 @@ type place struct {
 
 func newHistory(o Options) *history {
 	h := &history{
-		options: o, stretch: roster.Span{Last: o.Subregions - 1},
+		options: o, scope: roster.Span{Last: o.Subregions - 1},
 		period: millis(cmp.Or(o.Period, 30*time.Second)), skew: millis(o.Skew),
-		sensors: map[int]*sensor{}, places: make([]place, o.Subregions),
+		sensors: map[int]*sensor{}, subregions: make([]subregionHistory, o.Subregions),
 		open: map[string][]*fault{}, captured: map[string]api.Time{},
 	}
-	if o.Stretch != nil {
-		h.stretch = *o.Stretch
+	if o.Scope != nil {
+		h.scope = *o.Scope
 	}
 	return h
 }
 
 // record adds an event, unless it does not fit the network.
 func (h *history) record(e *truth.Event) error {
-	if e.Subregion < 0 || e.Subregion >= len(h.places) {
+	if e.Subregion < 0 || e.Subregion >= len(h.subregions) {
 		return fmt.Errorf("a %s event names subregion %d", e.Event, e.Subregion)
 	}
 	switch e.Event {
@@ -95,5 +95,5 @@ func (h *history) owns(q *loadgen.Query) bool {
 	if len(q.Subregions) > 0 {
 		first = q.Subregions[0]
 	}
-	return h.options.OwnLoad || h.stretch.Contains(first)
+	return h.options.OwnLoad || h.scope.Contains(first)
 }

@@ -19,7 +19,7 @@ type judge struct {
 
 	// sums holds what each stream's events add up to.
 	sums map[string]*api.Answer
-	// views holds what has been shown to the observers of each stretch.
+	// views holds what has been shown to the observers of each scope.
 	views map[roster.Span]*view
 	// aboutProcess has the kind of each alarm that was shown with no subregion, by id.
 	aboutProcess map[string]api.AlarmKind

@@ -92,7 +92,7 @@ func (j *judge) excused(s *sensor, t api.Time, p *part) bool {
 
 // silence checks that the slots which dead sensors owe are gaps.
 func (j *judge) silence(p *part) {
-	for _, f := range j.history.places[p.Subregion].dead {
+	for _, f := range j.history.subregions[p.Subregion].dead {
 		s := f.sensor
 		if s.began == 0 || s.kind != p.kind || s.gap == j.stamp || s.captured != 0 || !p.wantsSensor(s.id) {
 			continue

@@ -15,7 +15,7 @@ type part struct {
 	pending []api.Pending
 	// wanted is the readings that belong in it, in order of time, once the judge has found them.
 	wanted []*reading
-	// own says that it is in the Checker's stretch, and healthy that no fault or attacker was near.
+	// own says that it is in the Checker's scope, and healthy that no fault or attacker was near.
 	own, healthy bool
 }
 
@@ -48,7 +48,7 @@ func (j *judge) part(p *part) {
 
 // want finds the readings that belong in the part.
 func (j *judge) want(p *part) {
-	s := &j.history.places[p.Subregion].series[p.kind]
+	s := &j.history.subregions[p.Subregion].series[p.kind]
 	first := s.after(p.answer.From)
 	least, most, filtered := p.least, p.most, p.filtered()
 	j.wanted = j.wanted[:0]
@@ -78,7 +78,7 @@ next:
 				continue next
 			}
 		}
-		j.strayRow(p, row)
+		j.misplacedRow(p, row)
 	}
 }
 
@@ -90,7 +90,7 @@ func (j *judge) isRow(p *part, row *api.Reading, r *reading) {
 	j.rowPlace(p, row, r)
 }
 
-func (j *judge) strayRow(p *part, row *api.Reading) {
+func (j *judge) misplacedRow(p *part, row *api.Reading) {
 	if !p.wants(row.Value) || !p.inWindow(row.Time) || !p.wantsSensor(row.Sensor) {
 		j.broke(rowsBelong, p, "row %+v was not asked for", *row)
 		return

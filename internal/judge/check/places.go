@@ -68,7 +68,7 @@ func (j *judge) leftOut(a *asked, asked []int) (answered []int) {
 			answered = append(answered, s)
 			continue
 		}
-		if s >= len(j.history.places) {
+		if s >= len(j.history.subregions) {
 			continue
 		}
 		p := part{asked: a, Part: &api.Part{Subregion: s}}

@@ -291,10 +291,10 @@ func TestEachPlantedViolationIsCaught(t *testing.T) {
 			tc.plant(w)
 			for how, result := range map[string]*Result{
 				"whole":      w.check(Options{}),
-				"by stretch": Merged(w.check(Options{Stretch: first}), w.check(Options{Stretch: rest})),
+				"by stretch": Merged(w.check(Options{Scope: first}), w.check(Options{Scope: rest})),
 				"by sensor": Merged(
-					w.check(Options{Stretch: first, Covers: func(id int) bool { return id <= stored }}),
-					w.check(Options{Stretch: rest, Covers: func(id int) bool { return id > stored }})),
+					w.check(Options{Scope: first, Covers: func(id int) bool { return id <= stored }}),
+					w.check(Options{Scope: rest, Covers: func(id int) bool { return id > stored }})),
 			} {
 				got := slices.Collect(maps.Keys(result.Broken))
 				if tc.rule == allowed && len(got) > 0 || tc.rule != allowed && !slices.Equal(got, []Rule{tc.rule}) {

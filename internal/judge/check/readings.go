@@ -146,7 +146,7 @@ func (h *history) produced(e *truth.Event) error {
 	r.km = e.KM
 	earliest(&r.sensor.began, e.Time)
 
-	s := &h.places[e.Subregion].series[kind]
+	s := &h.subregions[e.Subregion].series[kind]
 	i := len(s.times)
 	for i > 0 && s.times[i-1] > e.Time {
 		i--
@@ -176,9 +176,9 @@ func (h *history) forget(last func([]*reading)) {
 		s.slots = slices.Delete(s.slots, 0, old)
 	}
 	last(gone)
-	for p := range h.places {
-		for k := range h.places[p].series {
-			s := &h.places[p].series[k]
+	for p := range h.subregions {
+		for k := range h.subregions[p].series {
+			s := &h.subregions[p].series[k]
 			old := s.after(h.forgotten)
 			s.times, s.values = slices.Delete(s.times, 0, old), slices.Delete(s.values, 0, old)
 			s.readings = slices.Delete(s.readings, 0, old)

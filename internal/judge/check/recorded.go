@@ -78,8 +78,8 @@ func Recorded(ctx context.Context, files Files, o Options) (*Result, error) {
 	for _, path := range files.Truth {
 		sources = append(sources, openSource(ctx, group, path, readTruth))
 	}
-	if o.Stretch != nil && o.Stretch.Last >= o.Subregions {
-		return nil, fmt.Errorf("there is no subregion %d, only 0 to %d", o.Stretch.Last, o.Subregions-1)
+	if o.Scope != nil && o.Scope.Last >= o.Subregions {
+		return nil, fmt.Errorf("there is no subregion %d, only 0 to %d", o.Scope.Last, o.Subregions-1)
 	}
 	c := New(o)
 	for _, path := range files.Observations {

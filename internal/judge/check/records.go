@@ -49,7 +49,7 @@ func (j *judge) recordsIn(o *loadgen.Observation, known map[string]*record) map[
 			}
 		}
 		for _, s := range covered(&alarm) {
-			if !j.history.stretch.Contains(s) {
+			if !j.history.scope.Contains(s) {
 				continue
 			}
 			places[alarm.ID] = s
@@ -144,7 +144,7 @@ func (h *history) spreads(s int, at api.Time, reading bool) bool {
 	for s := range h.keepers(s).All {
 		sound := 0
 		for n := range h.holders(s).All {
-			sound += count(!h.places[n].nodeFault(lately, func(f *fault) bool { return !f.onRadio() }))
+			sound += count(!h.subregions[n].nodeFault(lately, func(f *fault) bool { return !f.onRadio() }))
 		}
 		if sound < 2 {
 			return false
@@ -162,7 +162,7 @@ func (h *history) lostEverywhere(s int, during interval) bool {
 		return false
 	}
 	for s := range h.keepers(s).All {
-		kept := slices.ContainsFunc(slices.Collect(h.holders(s).All), func(n int) bool { return !slices.ContainsFunc(h.places[n].node, lost) })
+		kept := slices.ContainsFunc(slices.Collect(h.holders(s).All), func(n int) bool { return !slices.ContainsFunc(h.subregions[n].node, lost) })
 		if !kept && h.beyondTolerance(s, during) {
 			return true
 		}
@@ -173,7 +173,7 @@ func (h *history) lostEverywhere(s int, during interval) bool {
 // keepers returns the subregions that may keep a record of subregion s, which is -1 if it is not known.
 func (h *history) keepers(s int) roster.Span {
 	if s < 0 {
-		return roster.Span{Last: len(h.places) - 1}
+		return roster.Span{Last: len(h.subregions) - 1}
 	}
 	return roster.Span{First: s, Last: s}
 }

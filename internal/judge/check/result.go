@@ -48,19 +48,19 @@ type Result struct {
 
 // Shares are the measurements behind the guards.
 type Shares struct {
-	Delivered          Share `json:"delivered_by_watermark"`
-	TwoWitnesses       Share `json:"two_witnesses"`
-	HealthyComplete    Share `json:"healthy_complete"`
-	HealthyUnavailable Share `json:"healthy_unavailable"`
-	HealthySuspect     Share `json:"healthy_suspect"`
-	Undetermined       Share `json:"natural_loss_undetermined"`
-	NeedlessGaps       Share `json:"needless_gaps"`
+	Delivered          Ratio `json:"delivered_by_watermark"`
+	TwoWitnesses       Ratio `json:"two_witnesses"`
+	HealthyComplete    Ratio `json:"healthy_complete"`
+	HealthyUnavailable Ratio `json:"healthy_unavailable"`
+	HealthySuspect     Ratio `json:"healthy_suspect"`
+	Undetermined       Ratio `json:"natural_loss_undetermined"`
+	NeedlessGaps       Ratio `json:"needless_gaps"`
 }
 
 // Guard is a bound that must hold for the figures to count.
 type Guard struct {
 	Name  string  `json:"name"`
-	Share Share   `json:"share"`
+	Share Ratio   `json:"share"`
 	Bound float64 `json:"bound"`
 	// AtLeast tells a lower bound from an upper one.
 	AtLeast bool `json:"at_least"`
@@ -98,7 +98,7 @@ type Liar struct {
 	Suspect *api.Time `json:"suspect"`
 	// Unflagged is the parts that were not suspect, of those whose watermark
 	// covered a wanted reading that the node had acknowledged and hidden.
-	Unflagged Share `json:"unflagged"`
+	Unflagged Ratio `json:"unflagged"`
 }
 
 // Masking is captured sensors' attack on one subregion's alarming readings,
@@ -194,7 +194,7 @@ func (r *Result) spreads() []*Spread {
 
 type bound struct {
 	name        string
-	share       *Share
+	share       *Ratio
 	atLeast     bool
 	calm, storm float64
 }

@@ -154,20 +154,20 @@ func (t *Took) UnmarshalJSON(text []byte) error {
 	return err
 }
 
-// Share is so many out of so many.
-type Share struct {
+// Ratio is so many out of so many.
+type Ratio struct {
 	Count int `json:"count"`
 	Of    int `json:"of"`
 }
 
-func (s *Share) add(yes bool) { s.merge(Share{count(yes), 1}) }
+func (s *Ratio) add(yes bool) { s.merge(Ratio{count(yes), 1}) }
 
-func (s *Share) merge(o Share) { s.Count, s.Of = s.Count+o.Count, s.Of+o.Of }
+func (s *Ratio) merge(o Ratio) { s.Count, s.Of = s.Count+o.Count, s.Of+o.Of }
 
 // Value returns the share from 0 to 1, and 0 if it is out of nothing.
-func (s Share) Value() float64 { return float64(s.Count) / float64(max(1, s.Of)) }
+func (s Ratio) Value() float64 { return float64(s.Count) / float64(max(1, s.Of)) }
 
-func (s Share) String() string {
+func (s Ratio) String() string {
 	if s.Of == 0 {
 		return "none"
 	}

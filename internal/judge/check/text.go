@@ -102,7 +102,7 @@ func LabelShares(counts map[api.Label]int) string {
 	}
 	var shares []string
 	for _, label := range labels {
-		shares = append(shares, fmt.Sprintf("%.2f%% %s", 100*Share{counts[label], total}.Value(), label))
+		shares = append(shares, fmt.Sprintf("%.2f%% %s", 100*Ratio{counts[label], total}.Value(), label))
 	}
 	return strings.Join(shares, ", ")
 }
@@ -119,7 +119,7 @@ func (r *Result) liarsLine() string {
 		return ""
 	}
 	var worst time.Duration
-	var unflagged Share
+	var unflagged Ratio
 	for _, liar := range r.Liars {
 		worst = max(worst, since(liar.FirstLie, liar.Suspect))
 		unflagged.merge(liar.Unflagged)

@@ -20,7 +20,7 @@ const (
 )
 
 func (h *history) capture(e *truth.Event) {
-	p := &h.places[e.Subregion]
+	p := &h.subregions[e.Subregion]
 	// A captured node tells of its capture again whenever its process starts.
 	known := slices.ContainsFunc(p.node, func(f *fault) bool { return f.what == capturedFault && f.from == e.At && f.attackEnds == e.Until })
 	if role, _ := named(e.Who); role == "storage" && known || role != "storage" && h.captured[e.Who] != 0 {
@@ -40,7 +40,7 @@ func (h *history) capture(e *truth.Event) {
 
 // release ends the captures that an operator has undone: the attack is over,
 // and the node has started again with an empty disk.
-func (p *place) release() {
+func (p *subregionHistory) release() {
 	for _, capture := range p.node {
 		for _, wipe := range p.node {
 			if capture.attackEnds != 0 && wipe.what == truth.Wipe && wipe.to >= capture.attackEnds {
@@ -51,14 +51,14 @@ func (p *place) release() {
 }
 
 // capturedDuring reports whether the storage node was captured at some moment of the interval.
-func (p *place) capturedDuring(during interval) bool {
+func (p *subregionHistory) capturedDuring(during interval) bool {
 	return p.nodeFault(during, func(f *fault) bool { return f.what == capturedFault })
 }
 
 // holders returns primary s and its candidate backups, the two nearest nodes.
 func (h *history) holders(s int) roster.Span {
-	first := max(0, min(s-1, len(h.places)-3))
-	return roster.Span{First: first, Last: min(first+3, len(h.places)) - 1}
+	first := max(0, min(s-1, len(h.subregions)-3))
+	return roster.Span{First: first, Last: min(first+3, len(h.subregions)) - 1}
 }
 
 // disables reports whether the fault keeps a storage node from holding or serving its copies.
@@ -70,9 +70,9 @@ func (f *fault) unrecovered() interval { return interval{f.from, f.to + recovery
 // beyondTolerance reports whether, at some moment of the interval, primary s
 // had lost or hidden its data and one of its backups was captured or failed too.
 func (h *history) beyondTolerance(s int, during interval) bool {
-	for _, lost := range h.places[s].node {
+	for _, lost := range h.subregions[s].node {
 		for b := range h.holders(s).All {
-			if b != s && lost.destroys() && slices.ContainsFunc(h.places[b].node, func(f *fault) bool {
+			if b != s && lost.destroys() && slices.ContainsFunc(h.subregions[b].node, func(f *fault) bool {
 				both := lost.unrecovered().within(f.unrecovered()).within(during)
 				return f.disables() && both.from <= both.to
 			}) {
@@ -88,12 +88,12 @@ func (h *history) beyondTolerance(s int, during interval) bool {
 // At least one must have lost it.
 func (h *history) lostWithoutPrimary(s int, at api.Time) bool {
 	moment := interval{at, at}
-	return slices.ContainsFunc(h.places[s].node, func(out *fault) bool {
+	return slices.ContainsFunc(h.subregions[s].node, func(out *fault) bool {
 		lost := false
 		for b := range h.holders(s).All {
-			if b != s && h.places[b].nodeFault(interval{at, out.unrecovered().to}, (*fault).destroys) {
+			if b != s && h.subregions[b].nodeFault(interval{at, out.unrecovered().to}, (*fault).destroys) {
 				lost = true
-			} else if b != s && !h.places[b].nodeFault(moment, (*fault).disables) {
+			} else if b != s && !h.subregions[b].nodeFault(moment, (*fault).disables) {
 				return false
 			}
 		}
@@ -106,7 +106,7 @@ func (h *history) lostWithoutPrimary(s int, at api.Time) bool {
 func (h *history) recovered(s int, during interval) bool {
 	lately := func(f *fault) bool { return f.unrecovered().overlaps(during) }
 	for n := range h.holders(s).All {
-		if slices.ContainsFunc(h.places[n].node, lately) {
+		if slices.ContainsFunc(h.subregions[n].node, lately) {
 			return false
 		}
 	}

@@ -33,11 +33,11 @@ type Planned struct {
 
 // Generator makes a Mix's queries in order. The same seed gives the same ones.
 type Generator struct {
-	mix     Mix
-	seed    uint64
-	random  *rand.Rand
-	stretch roster.Span
-	// watched is the stretch as a query spells it.
+	mix    Mix
+	seed   uint64
+	random *rand.Rand
+	scope  roster.Span
+	// watched is the scope as a query spells it.
 	watched []int
 	sources []source
 
@@ -58,21 +58,21 @@ type source struct {
 
 // NewGenerator returns a Generator for a valid Mix.
 func NewGenerator(mix Mix, subregions int, seed uint64) *Generator {
-	g := NewStretchGenerator(mix, roster.Span{Last: subregions - 1}, seed)
+	g := NewScopedGenerator(mix, roster.Span{Last: subregions - 1}, seed)
 	g.watched = nil
 	return g
 }
 
-// NewStretchGenerator returns a Generator whose queries stay within a stretch
+// NewScopedGenerator returns a Generator whose queries stay within a scope
 // of the levee, but for the share that ask about everywhere.
-func NewStretchGenerator(mix Mix, stretch roster.Span, seed uint64) *Generator {
+func NewScopedGenerator(mix Mix, scope roster.Span, seed uint64) *Generator {
 	g := &Generator{
-		mix: mix, seed: seed, stretch: stretch, watched: slices.Collect(stretch.All),
-		random: rand.New(rand.NewPCG(seed, uint64(stretch.First))), dates: rand.New(rand.NewPCG(^seed, uint64(stretch.First))),
+		mix: mix, seed: seed, scope: scope, watched: slices.Collect(scope.All),
+		random: rand.New(rand.NewPCG(seed, uint64(scope.First))), dates: rand.New(rand.NewPCG(^seed, uint64(scope.First))),
 	}
-	g.mix.Hot = slices.DeleteFunc(slices.Clone(mix.Hot), func(s int) bool { return !stretch.Contains(s) })
+	g.mix.Hot = slices.DeleteFunc(slices.Clone(mix.Hot), func(s int) bool { return !scope.Contains(s) })
 	if len(mix.Hot) == 0 {
-		for range (stretch.Len() + 19) / 20 {
+		for range (scope.Len() + 19) / 20 {
 			g.mix.Hot = append(g.mix.Hot, g.anywhere())
 		}
 	}
@@ -81,7 +81,7 @@ func NewStretchGenerator(mix Mix, stretch roster.Span, seed uint64) *Generator {
 	g.steady(mix.Odd, g.odd, g.random.ExpFloat64)
 	g.steady(mix.Rate, func() Query { return g.engineer(g.place()) }, g.random.ExpFloat64)
 	for _, b := range mix.Bursts {
-		if stretch.Contains(b.Subregion) {
+		if scope.Contains(b.Subregion) {
 			g.burst(b)
 		}
 	}
@@ -167,8 +167,8 @@ func (g *Generator) engineer(s int) Query {
 		g.vary(&q)
 		width = int(g.logUniform(1, float64(g.mix.MaxWidth+1)))
 	}
-	width = min(width, g.stretch.Len())
-	first := max(g.stretch.First, min(s-g.random.IntN(width), g.stretch.Last+1-width))
+	width = min(width, g.scope.Len())
+	first := max(g.scope.First, min(s-g.random.IntN(width), g.scope.Last+1-width))
 	q.Subregions = make([]int, width)
 	for i := range q.Subregions {
 		q.Subregions[i] = first + i
@@ -197,7 +197,7 @@ func (g *Generator) place() int {
 	return g.anywhere()
 }
 
-func (g *Generator) anywhere() int { return g.stretch.First + g.random.IntN(g.stretch.Len()) }
+func (g *Generator) anywhere() int { return g.scope.First + g.random.IntN(g.scope.Len()) }
 
 func (g *Generator) window() time.Duration {
 	return time.Duration(g.logUniform(float64(shortestWindow), float64(g.mix.MaxWindow))).Round(time.Second)

@@ -77,9 +77,9 @@ func TestDatedWindowsLieWithinTheLoad(t *testing.T) {
 }
 
 func TestAStretchKeepsItsQueriesToItself(t *testing.T) {
-	stretch := roster.Span{First: 10, Last: 14}
-	for _, p := range plan(NewStretchGenerator(DefaultMix(), stretch, 1), 10*time.Second) {
-		if s := p.Query.Subregions; p.Query.Class != Everywhere && (s[0] < stretch.First || s[len(s)-1] > stretch.Last) {
+	scope := roster.Span{First: 10, Last: 14}
+	for _, p := range plan(NewScopedGenerator(DefaultMix(), scope, 1), 10*time.Second) {
+		if s := p.Query.Subregions; p.Query.Class != Everywhere && (s[0] < scope.First || s[len(s)-1] > scope.Last) {
 			t.Fatalf("%+v", p)
 		}
 	}

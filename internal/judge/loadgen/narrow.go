@@ -19,7 +19,7 @@ type Levee struct {
 // the census. They have dice of their own, so they change no other query.
 func (g *Generator) Narrowing(l Levee) *Generator {
 	// Only the helpers for drawing places and windows are used.
-	own := &Generator{mix: g.mix, stretch: g.stretch, random: rand.New(rand.NewPCG(g.seed+1, uint64(g.stretch.First)))}
+	own := &Generator{mix: g.mix, scope: g.scope, random: rand.New(rand.NewPCG(g.seed+1, uint64(g.scope.First)))}
 	g.steady(g.mix.Census/2, func() Query { return own.narrow(l) }, own.random.ExpFloat64)
 	return g
 }

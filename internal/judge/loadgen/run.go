@@ -78,7 +78,7 @@ func Run(ctx context.Context, o Options) error {
 		if o.Stretch.Last >= status.Subregions {
 			return fmt.Errorf("there is no subregion %d, only 0 to %d", o.Stretch.Last, status.Subregions-1)
 		}
-		generator = NewStretchGenerator(o.Mix, *o.Stretch, o.Seed)
+		generator = NewScopedGenerator(o.Mix, *o.Stretch, o.Seed)
 	} else {
 		o.Stretch = &roster.Span{Last: status.Subregions - 1}
 	}

@@ -45,7 +45,7 @@ func (g *Generator) Streams() (streams []Stream) {
 	if g.mix.Watch > 0 {
 		streams = append(streams, Stream{Name: "watch", Query: g.watch()})
 	}
-	examples := Generator{mix: g.mix, stretch: g.stretch, random: rand.New(rand.NewPCG(g.seed, ^uint64(g.stretch.First)))}
+	examples := Generator{mix: g.mix, scope: g.scope, random: rand.New(rand.NewPCG(g.seed, ^uint64(g.scope.First)))}
 	examples.mix.Example, examples.mix.Flood, examples.mix.Everywhere = 1, 0, 0
 	for n := range g.mix.Streams {
 		// Some of those that are checked ask for every part's counts, so that those are checked too.

@@ -54,8 +54,8 @@ type RadioRow struct {
 	FirstDeathDays float64            `json:"first_death_days"`
 	ByHop          []radiosim.HopLoad `json:"by_hop"`
 
-	Delivered      check.Share `json:"delivered_by_watermark"`
-	TwoWitnesses   check.Share `json:"two_witnesses"`
+	Delivered      check.Ratio `json:"delivered_by_watermark"`
+	TwoWitnesses   check.Ratio `json:"two_witnesses"`
 	Surface        check.Took  `json:"time_to_surface_p99_ms"`
 	BrokenPromises int         `json:"broken_promises"`
 }

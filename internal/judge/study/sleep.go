@@ -26,8 +26,8 @@ type SleepRow struct {
 	// The times to surface are through a stream.
 	SurfaceP50     check.Took  `json:"time_to_surface_p50_ms"`
 	SurfaceP99     check.Took  `json:"time_to_surface_p99_ms"`
-	Delivered      check.Share `json:"delivered_by_watermark"`
-	TwoWitnesses   check.Share `json:"two_witnesses"`
+	Delivered      check.Ratio `json:"delivered_by_watermark"`
+	TwoWitnesses   check.Ratio `json:"two_witnesses"`
 	BrokenPromises int         `json:"broken_promises"`
 }
 
