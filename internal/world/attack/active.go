@@ -23,9 +23,9 @@ const (
 // activeAttack is one Attack in progress: what its captured nodes share.
 type activeAttack struct {
 	Attack
-	gang     *Gang
-	luck     chance.Draw
-	recruits func() recruits
+	adversary *Adversary
+	luck      chance.Draw
+	recruits  func() recruits
 	// victim returns the sensor that DropVictim is after.
 	victim func() roster.SensorID
 
@@ -38,9 +38,9 @@ type activeAttack struct {
 	topped    roster.Time
 }
 
-func newActiveAttack(g *Gang, a Attack, luck chance.Draw) *activeAttack {
+func newActiveAttack(g *Adversary, a Attack, luck chance.Draw) *activeAttack {
 	a.Sensors, a.Budget, a.Share = cmp.Or(a.Sensors, defaultSensors), cmp.Or(a.Budget, defaultBudget), cmp.Or(a.Share, 1)
-	p := &activeAttack{Attack: a, gang: g, luck: luck, topped: a.From.Add(-g.Plan.Period)}
+	p := &activeAttack{Attack: a, adversary: g, luck: luck, topped: a.From.Add(-g.Plan.Period)}
 	p.recruits, p.victim = sync.OnceValue(p.recruit), sync.OnceValue(p.pickVictim)
 	return p
 }
@@ -58,7 +58,7 @@ func (p *activeAttack) wants(s roster.Slot) bool {
 // spend takes one drop from the budget, provided that this leaves the given
 // share of full savings for drops that matter more.
 func (p *activeAttack) spend(now roster.Time, reserve float64) bool {
-	plan := p.gang.Plan
+	plan := p.adversary.Plan
 	perSecond := p.Budget * packetsPerReading * float64(plan.Sensors[p.Subregion]) / plan.Period.Seconds()
 	full := max(1, perSecond*savings.Seconds())
 	p.mu.Lock()

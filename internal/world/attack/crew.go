@@ -79,13 +79,13 @@ func (p *activeAttack) recruit() recruits {
 }
 
 func (p *activeAttack) members() []roster.SensorID {
-	plan := p.gang.Plan
+	plan := p.adversary.Plan
 	return plan.Members(p.Subregion)[:plan.Sensors[p.Subregion]]
 }
 
 // bestPlaced picks the sensors that most of the subregion's reports will pass.
 func (p *activeAttack) bestPlaced(among []roster.SensorID, from roster.Time, ahead time.Duration) []roster.SensorID {
-	plan := p.gang.Plan
+	plan := p.adversary.Plan
 	ids := p.rank(among, from, ahead, func(id roster.SensorID, t roster.Time) float64 {
 		away := math.Abs(p.offset(id, t))
 		if away < plan.Range/2 {
@@ -99,7 +99,7 @@ func (p *activeAttack) bestPlaced(among []roster.SensorID, from roster.Time, ahe
 
 // pickVictim picks the pressure sensor that spends longest just behind a captured sensor.
 func (p *activeAttack) pickVictim() roster.SensorID {
-	plan := p.gang.Plan
+	plan := p.adversary.Plan
 	return p.rank(p.members(), p.From, foresight, func(id roster.SensorID, t roster.Time) (behind float64) {
 		if plan.Kind(id) != roster.Pressure || slices.Contains(p.capturedSensors(), id) {
 			return 0
@@ -116,15 +116,15 @@ func (p *activeAttack) pickVictim() roster.SensorID {
 
 // offset returns how far along the levee a sensor is from the storage node.
 func (p *activeAttack) offset(id roster.SensorID, t roster.Time) float64 {
-	x, _ := p.gang.Plan.StorageAt(p.Subregion)
-	return p.gang.Locate(id, t).X - x
+	x, _ := p.adversary.Plan.StorageAt(p.Subregion)
+	return p.adversary.Locate(id, t).X - x
 }
 
 // rank orders sensors by their worth over the time ahead, highest first.
 func (p *activeAttack) rank(ids []roster.SensorID, from roster.Time, ahead time.Duration, worth func(roster.SensorID, roster.Time) float64) []roster.SensorID {
 	total := make(map[roster.SensorID]float64, len(ids))
 	for _, id := range ids {
-		for t := from; t <= min(p.Until, from.Add(ahead)); t = t.Add(p.gang.Plan.Period) {
+		for t := from; t <= min(p.Until, from.Add(ahead)); t = t.Add(p.adversary.Plan.Period) {
 			// Sooner is worth more: the attack should bite from its start.
 			total[id] += worth(id, t) * (1.5 - float64(t-from)/float64(ahead))
 		}

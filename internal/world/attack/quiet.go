@@ -43,14 +43,14 @@ func (c *cover) survey(p *activeAttack, period roster.Period) {
 	if period < c.period {
 		return
 	}
-	plan, members := p.gang.Plan, p.members()
+	plan, members := p.adversary.Plan, p.members()
 	var alarming []roster.Value
 	for _, id := range members {
-		if v, ok := p.gang.Measure(roster.Slot{Sensor: id, Period: period}); ok && !plan.Scale(id).Normal.Contains(v) {
+		if v, ok := p.adversary.Measure(roster.Slot{Sensor: id, Period: period}); ok && !plan.Scale(id).Normal.Contains(v) {
 			alarming = append(alarming, v)
 		}
 	}
-	natural, ordinary := max(leastLoss, p.gang.ReportLoss), float64(max(1, len(members)-len(alarming)))
+	natural, ordinary := max(leastLoss, p.adversary.ReportLoss), float64(max(1, len(members)-len(alarming)))
 	feigned := float64(len(p.capturedBy(plan.PeriodStart(period)))) / feignEvery / ordinary
 	perPuddle := detect.Puddle / plan.Length
 	tolerated := detect.Luck{
@@ -73,13 +73,13 @@ func (c *cover) marks(p *activeAttack, s roster.Slot) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.survey(p, s.Period)
-	v, _ := p.gang.Measure(s)
+	v, _ := p.adversary.Measure(s)
 	return slices.Contains(c.victims, s) || c.credit >= 1 && v >= c.worst
 }
 
 // target is captured sensor.target for MaskQuietly.
 func (c *cover) target(p *activeAttack, r *report.Report) (reserve float64, wanted bool) {
-	plan := p.gang.Plan
+	plan := p.adversary.Plan
 	switch {
 	case r.Alarming(plan):
 		// A second sending may be only impatience. A third means that the weather has made a victim.
@@ -99,7 +99,7 @@ func (c *cover) dropped(p *activeAttack, r *report.Report) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.survey(p, r.Period)
-	switch alarming := r.Alarming(p.gang.Plan); {
+	switch alarming := r.Alarming(p.adversary.Plan); {
 	case alarming && !slices.Contains(c.victims, r.Slot):
 		c.victims = append(c.victims, r.Slot)
 		if r.Attempt == 0 {

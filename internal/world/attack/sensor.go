@@ -38,7 +38,7 @@ type capturedSensor struct {
 }
 
 // Sensor builds a sensor with the given function, and wraps it if it is ever captured.
-func (g *Gang) Sensor(id roster.SensorID, own keys.Sensor, port transceiver.Port, build func(transceiver.Port) transceiver.Station) transceiver.Station {
+func (g *Adversary) Sensor(id roster.SensorID, own keys.Sensor, port transceiver.Port, build func(transceiver.Port) transceiver.Station) transceiver.Station {
 	home, _ := g.Plan.Home(id)
 	var attacks []*activeAttack
 	for _, p := range g.attacks {

@@ -34,7 +34,7 @@ type capturedStorage struct {
 	inner   Node
 	outlets Outlets
 	fork    fork
-	swamp   swamp
+	swamp   linkFlood
 	// told is the slots whose attacked event is recorded, by period.
 	told map[roster.Period][]roster.SensorID
 	// earlier is reports heard long enough ago to be worth replaying.
@@ -43,7 +43,7 @@ type capturedStorage struct {
 
 // Storage opens a storage node with the given function, and wraps it if it is ever captured.
 // Whoever captured it before its keys were issued does not have them.
-func (g *Gang) Storage(index int, own keys.Storage, issued roster.Time, outlets Outlets, open func(Outlets) (Node, error)) (Node, error) {
+func (g *Adversary) Storage(index int, own keys.Storage, issued roster.Time, outlets Outlets, open func(Outlets) (Node, error)) (Node, error) {
 	var attacks []*activeAttack
 	for _, p := range g.attacks {
 		if p.OnStorage() && p.From >= issued && (p.Subregion == index || p.Kind == Collude && slices.Contains(g.Plan.Backups(p.Subregion), index)) {

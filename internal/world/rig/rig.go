@@ -22,10 +22,10 @@ type World struct {
 	Plan  *roster.Plan
 	Field *field.Field
 
-	seed  uint64
-	radio radiosim.Config
-	truth truth.Sink
-	gang  *attack.Gang
+	seed      uint64
+	radio     radiosim.Config
+	truth     truth.Sink
+	adversary *attack.Adversary
 	// timeline is the scenario's faults as single steps.
 	timeline []scenario.Fault
 }
@@ -37,7 +37,7 @@ func New(sc *scenario.Scenario, plan *roster.Plan, sink truth.Sink) (*World, err
 		return nil, err
 	}
 	w := &World{Plan: plan, Field: f, seed: sc.Seed, radio: sc.Radio, truth: sink, timeline: sc.Timeline(plan)}
-	w.gang = attack.New(attack.World{
+	w.adversary = attack.New(attack.World{
 		Plan: plan, Seed: sc.Seed, Attacks: sc.Attacks(plan), Locate: f.Locate, ReportLoss: sc.Radio.ReportLoss, Truth: sink,
 		Measure: func(s roster.Slot) (roster.Value, bool) { return f.Sensor(s.Sensor).Measure(s.Period) },
 	})
@@ -49,7 +49,7 @@ func New(sc *scenario.Scenario, plan *roster.Plan, sink truth.Sink) (*World, err
 // witnessed and acknowledged.
 func (w *World) Medium(authority *keys.Authority) (radiosim.Options, error) {
 	o := radiosim.Options{Field: w.Field, Seed: w.seed, Config: w.radio, Identify: routing.Identify}
-	for _, id := range w.gang.Captured() {
+	for _, id := range w.adversary.Captured() {
 		o.Exempt = append(o.Exempt, transceiver.OfSensor(id))
 	}
 	if authority != nil && w.truth != nil {

@@ -16,12 +16,12 @@ import (
 type Storage struct {
 	// Node is honest, or the attacker around it.
 	attack.Node
-	honest skewed
-	gang   *attack.Gang
+	honest    skewed
+	adversary *attack.Adversary
 }
 
 // Storage returns a node that is yet to be opened.
-func (w *World) Storage() *Storage { return &Storage{gang: w.gang} }
+func (w *World) Storage() *Storage { return &Storage{adversary: w.adversary} }
 
 // Open is a storage.Opener.
 func (s *Storage) Open(now roster.Time, o storage.Options) (_ storage.Machine, err error) {
@@ -29,7 +29,7 @@ func (s *Storage) Open(now roster.Time, o storage.Options) (_ storage.Machine, e
 	if o.Revisions != nil {
 		issued = roster.TimeOf(o.Revisions.State().IssuedAt(o.Keys.Signer.Public().(ed25519.PublicKey)).UTC())
 	}
-	s.Node, err = s.gang.Storage(o.Index, o.Keys, issued, attack.Outlets{Out: o.Out, Air: o.Air}, func(out attack.Outlets) (attack.Node, error) {
+	s.Node, err = s.adversary.Storage(o.Index, o.Keys, issued, attack.Outlets{Out: o.Out, Air: o.Air}, func(out attack.Outlets) (attack.Node, error) {
 		o.Out = out.Out
 		o.Air = func(now roster.Time, receipts []report.Receipt) { out.Air(now.Add(-s.honest.offset), receipts) }
 		s.honest.node, err = storage.Open(now, o)

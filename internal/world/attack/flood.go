@@ -20,8 +20,8 @@ const (
 	junkChain = 8
 )
 
-// swamp is a captured storage node's flood of its backups and the control center.
-type swamp struct {
+// linkFlood is a captured storage node's flood of its backups and the control center.
+type linkFlood struct {
 	due roster.Time
 	// last is the latest batch of junk.
 	last signedlog.Head

@@ -32,16 +32,16 @@ type World struct {
 	Truth truth.Sink
 }
 
-// Gang is all the attackers in one process. The nodes that it wraps may run on
+// Adversary is all the attackers in one process. The nodes that it wraps may run on
 // different goroutines.
-type Gang struct {
+type Adversary struct {
 	World
 	attacks []*activeAttack
 }
 
 // New prepares the attacks.
-func New(w World) *Gang {
-	g := &Gang{World: w}
+func New(w World) *Adversary {
+	g := &Adversary{World: w}
 	for i, a := range w.Attacks {
 		g.attacks = append(g.attacks, newActiveAttack(g, a, chance.From(w.Seed, "attack").With(uint64(i))))
 	}
@@ -49,7 +49,7 @@ func New(w World) *Gang {
 }
 
 // Captured returns every sensor that is ever captured, in order.
-func (g *Gang) Captured() []roster.SensorID {
+func (g *Adversary) Captured() []roster.SensorID {
 	var ids []roster.SensorID
 	for _, p := range g.attacks {
 		ids = append(ids, p.capturedSensors()...)
@@ -58,7 +58,7 @@ func (g *Gang) Captured() []roster.SensorID {
 	return slices.Compact(ids)
 }
 
-func (g *Gang) record(e truth.Event) {
+func (g *Adversary) record(e truth.Event) {
 	if g.Truth != nil {
 		g.Truth.Record(e)
 	}
@@ -68,7 +68,7 @@ func (g *Gang) record(e truth.Event) {
 type capturedNode struct {
 	// seat is a storage node's own subregion, which need not be the one that it attacks.
 	seat *int
-	*Gang
+	*Adversary
 	name    string
 	attacks []*activeAttack
 	// now is the time of the call in progress.
@@ -79,9 +79,9 @@ type capturedNode struct {
 	begun      int
 }
 
-func newCapturedNode(g *Gang, name string, attacks []*activeAttack, capturedAt func(*activeAttack) roster.Time) capturedNode {
+func newCapturedNode(g *Adversary, name string, attacks []*activeAttack, capturedAt func(*activeAttack) roster.Time) capturedNode {
 	slices.SortStableFunc(attacks, func(a, b *activeAttack) int { return cmp.Compare(capturedAt(a), capturedAt(b)) })
-	return capturedNode{Gang: g, name: name, attacks: attacks, capturedAt: capturedAt}
+	return capturedNode{Adversary: g, name: name, attacks: attacks, capturedAt: capturedAt}
 }
 
 // advance must begin every call from the host.
