@@ -179,7 +179,7 @@ func (j Job) scenario(lasting time.Duration) (*scenario.Scenario, time.Duration,
 		if err != nil {
 			return nil, 0, err
 		}
-		foul{random, sc}.draw()
+		confounders{random, sc}.draw()
 		return sc, quietFor, sc.Check()
 	}
 	attacker, known := attackers[j.Attacker]
@@ -212,21 +212,21 @@ func (j Job) scenario(lasting time.Duration) (*scenario.Scenario, time.Duration,
 	return sc, at + lasting, sc.Check()
 }
 
-// foul draws everything that can pass for an attack.
-type foul struct {
+// confounders draws everything that can pass for an attack.
+type confounders struct {
 	*rand.Rand
 	*scenario.Scenario
 }
 
-func (f foul) pick(choices ...float64) float64 { return choices[f.IntN(len(choices))] }
+func (f confounders) pick(choices ...float64) float64 { return choices[f.IntN(len(choices))] }
 
-func (f foul) between(low, high time.Duration) time.Duration {
+func (f confounders) between(low, high time.Duration) time.Duration {
 	return (low + time.Duration(f.Int64N(int64(high-low)))).Round(time.Millisecond)
 }
 
-func (f foul) moment() time.Duration { return f.between(time.Minute, quietFor) }
+func (f confounders) moment() time.Duration { return f.between(time.Minute, quietFor) }
 
-func (f foul) draw() {
+func (f confounders) draw() {
 	f.Layout.Length = f.pick(500, 1000)
 	f.Mobility.MinSpeed = f.pick(0.1, 0.5, 0.5, 2)
 	f.Mobility.MaxSpeed = min(5, 3*f.Mobility.MinSpeed)
@@ -235,7 +235,7 @@ func (f foul) draw() {
 	f.failures()
 }
 
-func (f foul) weather() {
+func (f confounders) weather() {
 	r := &f.Radio
 	r.Loss, r.ReportLoss = f.pick(0.12, 0.12, 0.15), f.pick(0, 0, 0.12, 0.15)
 	r.Burst = time.Duration(f.pick(3, 3, 10, 30)) * time.Second
@@ -251,7 +251,7 @@ func (f foul) weather() {
 }
 
 // water gives the detector more to judge than a storm alone would.
-func (f foul) water() {
+func (f confounders) water() {
 	f.Values.Seepage = []values.Surge{{Subregions: place.Of(f.IntN(quietSubregions)), Share: 0.1}}
 	if f.IntN(4) == 0 {
 		first := f.IntN(quietSubregions - 1)
@@ -261,7 +261,7 @@ func (f foul) water() {
 	}
 }
 
-func (f foul) failures() {
+func (f confounders) failures() {
 	fault := func(what scenario.Action, role scenario.Role, among int, lasting time.Duration) *scenario.Fault {
 		who := scenario.Target{Role: role, Index: f.IntN(among)}
 		f.Faults = append(f.Faults, scenario.Fault{What: what, Who: who, At: f.moment(), For: lasting})
