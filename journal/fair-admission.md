@@ -49,3 +49,19 @@ It now asks `/readyz` in the background instead.
 The same drill cut a replica from all its storage nodes. It answered 200 with every part `unavailable`, which is true, so no client
 left it. Refusing with 503 would be wrong when the storage nodes really are down. It now marks such an answer, and the client keeps
 it only if the twin has no better.
+
+## The duty engineer in a crowd
+
+Fair shares gave the engineer one share in 2,001. There are now two lanes, and a shard call names its client and lane.
+
+- **Memory.** Every waiting query took a pooled answer of up to 1 MB before it waited, and was counted by the rows in it. It now takes one only once it has a
+  core, and is counted by capacity. That still left 767 MB under siege, as garbage; a soft limit that gives way to what is in use made it 535 MB.
+- **Cost.** Ordering by who would finish a *turn* first made a cheap query wait 457 ms behind 900 dear ones, all half done. Ordering by who would finish the
+  whole request brought it under 8 ms.
+- **Slow downloads.** Spooling to disk was considered again, and would need a bound of its own. Cutting off the slowest was not enough: 40 readers that asked again
+  at once won all the room that was made, and an honest one got no proof. A client that was cut off, or has just been refused, now cuts off nobody.
+- **Refusals.** The rest of 250 ms after each is gone. A fixed 5,000 a second for each core was still too many on two crowded cores: the engineer's p99 was 783 ms,
+  against 113 ms at 1,000. The pace now falls as the process lags.
+- **Labels.** My first fix put a deadline off by how long a byte that the process sends itself had lain unread. On two crowded cores, 155 of the engineer's
+  queries still called healthy nodes down. A probe and its reply wait in several queues, and the storage node wants the same cores. With 30 times the recent lag
+  as grace, none did in the runs that followed. Waiting longer costs only time.

@@ -45,3 +45,47 @@ price of no grace period. On 4 cores the p99 at 300 a second is 6 to 13 ms, not 
 readings, 72 B each in a storage copy and 80 B in a control replica. A cold hour of 11,455 rows took 38 ms at the median and 116 ms at
 p99. The control process restarted in 2.4 s and held 55 MB; from an empty disk it needed 637 s. A first trial showed a restart of 7 s
 for half a day, because it was killed before its first checkpoint and read everything again; the benchmark now waits for one.
+
+## Against PostgreSQL's best index
+
+The first comparison used its slowest index. With all three, a pool of 32 and no activity tracking, the index by value won every line.
+The aim became twice that. It was missed: 0.78 with 256 clients, 0.27 with 32, 0.15 with 8. Floods in Arrow reached 2.2 with 256.
+
+**A row is encoded once.** Three designs were weighed, and only the last was built:
+
+- Text kept in the ledger's pages must be withdrawn whenever a page changes, and ties the ledger to one format.
+- A table keyed by the row takes a cache miss for each, and a flood's 120,000 rows would collide in it.
+- A table keyed by a *run* of rows, one subregion's in a fixed 131 s, and used only if the rows are equal. It cannot be stale.
+
+A row took 19.6 ns with the digit tables. It now takes 6 ns in a flood and 18 in the example, heading included, but 127 ns when nothing is shared,
+since `strconv` does the work. That let the digit tables and the second JSON library go. It did not raise the throughput, as I had expected it
+to: encoding had been a small part all along. In a profile at 256 clients, the control process spent 19% in the ledger, 17% writing to sockets,
+12% on JSON and 19% on probes and replies. Floods in JSON fell from 1,088 to 811 a second. The benchmark's own decoding is now slower too, but it
+was the same for both, and the servers' CPU a query rose from 3.1 to 4.3 ms. I did not find out why.
+
+**Pacing.** Go's timers do not ring in under a millisecond in an idle process, so the pause of 0.3 ms between volleys was three times that. Over three
+interleaved rounds on a crowded machine, 8 clients got 1,088, 1,206 and 917 a second with the pause, and 1,475, 1,292 and 965 without it. Volleys of 12 did
+better than 24 in two rounds of three at 32 clients, and 48 or 200 did worse in one run, so they are now 16. A fourth core for answers gained nothing.
+In the final runs against `7cfea8b` no gain showed beyond the noise.
+
+What limits it is promise 4 with 200 processes on the same 4 cores. By the CPU of each process, 8 clients cost 2 ms a query, nearly all of it probes and
+ingest, where PostgreSQL needs 0.14 to 0.4 ms. Even with free answers, a sweep of 200 nodes is some 16 ms of CPU.
+
+## Ingest
+
+`perf` showed 30% of a storage node's CPU in Go's monitor thread, which polls every 20 µs after each wake-up. Timer slack, on four groups of 50 nodes at once:
+
+| Slack | 50 µs | 300 µs | 1 ms | 5 ms |
+|---|---|---|---|---|
+| CPU, ms a second | 4.9 | 4.0 | 3.5 | 3.3 |
+
+That thread also frees the processor during a sync, so slack can delay a probe. I chose 500 µs. With a heap that grows by half, not double, the storage
+nodes went from 0.98 cores and 2.03 GB to 0.75 and 1.80.
+
+An idle store's 1.2 ms a second was the ticker of Pebble's compaction scheduler. One of our own, which runs one compaction at a time, left 0.07 ms.
+Numbering the writes takes a write from 2.3 to 4.6 µs here, but a node makes only a few a second, so it stays.
+
+## Proofs
+
+Verifying read the JSON twice, compared lists through their JSON, and checked 40,000 signatures on one core. A file that is byte for byte what its signed
+statement gives is now not parsed at all, and the signatures use every core: 5.2 s became 2.1 s on 4 cores.
