@@ -28,4 +28,4 @@ linters:
     presets: [std-error-handling]
     rules:
       - linters: [forbidigo]
-        path-except: internal/(proto|node/(control|routing|sensor|storage|stream)|world/(attack|radiosim))/
+        path-except: internal/(proto|node/(control|query|routing|sensor|storage)|world/(attack|radiosim))/

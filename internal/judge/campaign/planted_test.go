@@ -51,9 +51,9 @@ var plants = []plant{
 	{"place/km-is-off", "where the sensor was", []edit{{"proto/roster/km.go", "float64(x)+0.5", "float64(x)+4.5"}}},
 	{"place/filter-drops-silence", "gap", []edit{{"node/control/ledger/part.go", "return !t.Filter.wants(s.sensor) }", "return !t.Filter.isZero() }"}}},
 
-	{"stream/pending-outlives-its-reading", "gaps and pending entries", []edit{{"node/stream/feed.go", "change := f.standing.ChangeTo(&next)", "change := f.standing.ChangeTo(&next)\nchange.Gone.Pending = nil"}}},
-	{"stream/only-news-brings-rows", "promise 1", []edit{{"node/stream/feed.go", "change := f.standing.ChangeTo(&next)", "if f.standing.Subregions != nil {\nnext.Readings = slices.DeleteFunc(slices.Clone(f.standing.Readings), func(r api.Reading) bool { return r.Time <= next.From })\n}\nchange := f.standing.ChangeTo(&next)"}}},
-	{"stream/label-without-a-probe", "down or cut off", []edit{{"node/stream/feed.go", "// News that has overtaken", "if r%2 == 0 && f.standing.Label == api.Complete && next.Label == api.Unavailable {\nnext.Label, next.Subregions, next.Gaps = api.Complete, f.standing.Subregions, nil\n}\n// News that has overtaken"}}},
+	{"stream/pending-outlives-its-reading", "gaps and pending entries", []edit{{"node/query/feed.go", "change := f.standing.ChangeTo(&next)", "change := f.standing.ChangeTo(&next)\nchange.Gone.Pending = nil"}}},
+	{"stream/only-news-brings-rows", "promise 1", []edit{{"node/query/feed.go", "change := f.standing.ChangeTo(&next)", "if f.standing.Subregions != nil {\nnext.Readings = slices.DeleteFunc(slices.Clone(f.standing.Readings), func(r api.Reading) bool { return r.Time <= next.From })\n}\nchange := f.standing.ChangeTo(&next)"}}},
+	{"stream/label-without-a-probe", "down or cut off", []edit{{"node/query/feed.go", "// News that has overtaken", "if r%2 == 0 && f.standing.Label == api.Complete && next.Label == api.Unavailable {\nnext.Label, next.Subregions, next.Gaps = api.Complete, f.standing.Subregions, nil\n}\n// News that has overtaken"}}},
 
 	{"clock/own-clock-is-trusted", "window", []edit{{"node/control/clock.go", "at != 0 && wall.Sub(at).Abs() <= clock.Tolerance", "at != 0 || n.Ready()"}}},
 	{"clock/one-clock-deletes", "expires", []edit{

@@ -10,13 +10,12 @@ import (
 	"example.com/levee/internal/node/export"
 	"example.com/levee/internal/node/httpapi/admit"
 	"example.com/levee/internal/node/query"
-	"example.com/levee/internal/node/stream"
 )
 
 const (
 	// joinSpacing is the least time between the rounds that new readers ask for. When
 	// a replica dies they come in thousands, and must not multiply the rounds.
-	joinSpacing = stream.AskEvery / 2
+	joinSpacing = query.AskEvery / 2
 	// mostHeldUp is how long a round may take beyond its wait for storage.
 	mostHeldUp = 600 * time.Millisecond
 	// leastFeedBytes is about what a feed takes with an empty answer.
@@ -43,10 +42,10 @@ type feed struct {
 	// The lock of feeds guards these.
 	readers int
 	joining []*reader
-	unread  stream.Unread
+	unread  query.Unread
 
 	// The rest belongs to run.
-	events stream.Feed
+	events query.Feed
 	memory *admit.Permit
 	posted time.Time
 	// rounds are those under way, and answers takes them as they end.
@@ -61,7 +60,7 @@ type feed struct {
 
 // round is one asking of the query.
 type round struct {
-	stream.Round
+	query.Round
 	answer *api.Answer
 	permit *admit.Permit
 	err    error
@@ -71,13 +70,13 @@ type round struct {
 // they came, as promise 4 demands of any query.
 type joined struct {
 	readers []*reader
-	first   stream.Round
+	first   query.Round
 }
 
 func newFeed(fs *feeds, name feedName, q api.StreamQuery, resolved query.Query, founder *call, memory *admit.Permit) *feed {
 	return &feed{
 		feeds: fs, name: name, query: q, resolved: resolved, founder: founder, woken: make(chan struct{}, 1), ended: make(chan struct{}),
-		events: stream.Feed{AllParts: q.AllParts}, memory: memory, feedChunks: newFeedChunks(), answers: make(chan round),
+		events: query.Feed{AllParts: q.AllParts}, memory: memory, feedChunks: newFeedChunks(), answers: make(chan round),
 	}
 }
 
@@ -109,7 +108,7 @@ func (f *feed) serve(ctx context.Context) (err error) {
 			return nil
 		case <-due.C:
 			f.begin(ctx)
-			due.Reset(stream.AskEvery)
+			due.Reset(query.AskEvery)
 		case r := <-f.answers:
 			err = f.finish(r)
 		case news := <-relayed:
@@ -141,10 +140,10 @@ func (f *feed) readNews() (joining bool, err error) {
 // begin starts a round, unless too many are under way.
 func (f *feed) begin(ctx context.Context) {
 	f.begun = time.Now()
-	if f.begun.Sub(f.posted) >= stream.AskEvery || f.rounds > 0 && f.begun.Sub(f.posted) >= stream.AskEvery/2 {
+	if f.begun.Sub(f.posted) >= query.AskEvery || f.rounds > 0 && f.begun.Sub(f.posted) >= query.AskEvery/2 {
 		f.publish(keepAlive)
 	}
-	if f.rounds == stream.MostRounds {
+	if f.rounds == query.MostRounds {
 		return
 	}
 	f.rounds++
@@ -230,7 +229,7 @@ func (f *feed) checkFresh(a *api.Answer) error {
 	return nil
 }
 
-func (f *feed) open(confirmed stream.Round, label *api.Labeling) error {
+func (f *feed) open(confirmed query.Round, label *api.Labeling) error {
 	if len(f.waiting) == 0 || f.waiting[0].first > confirmed {
 		return nil
 	}

@@ -6,7 +6,6 @@ import (
 	"example.com/levee/internal/judge/loadgen"
 	"example.com/levee/internal/node/control/ledger"
 	"example.com/levee/internal/node/query"
-	"example.com/levee/internal/node/stream"
 	"example.com/levee/internal/proto/roster"
 )
 
@@ -28,7 +27,7 @@ type connection struct {
 	entry *controlHost
 	life  int
 	query query.Query
-	feed  stream.Feed
+	feed  query.Feed
 	// sources has the process whose news it takes for each shard.
 	sources map[int]*controlHost
 	rounds  int
@@ -44,7 +43,7 @@ func (s *Simulation) openStream(wanted loadgen.Stream) {
 func (c *connection) alive() bool { return c != nil && c.entry.life == c.life && c.entry.serving() }
 
 func (st *standing) tick() {
-	st.after(stream.AskEvery, st.tick)
+	st.after(query.AskEvery, st.tick)
 	if st.now.Sub(st.labelled) >= api.LabelPatience {
 		st.labelled = roster.Never
 		st.receive(loadgen.Streamed{Error: client.ErrNoLabel.Error()})
@@ -53,7 +52,7 @@ func (st *standing) tick() {
 		st.connect()
 	}
 	c := st.connection
-	if c == nil || c.rounds == stream.MostRounds {
+	if c == nil || c.rounds == query.MostRounds {
 		return
 	}
 	for _, share := range query.Split(st.Plan, c.query.Subregions) {
@@ -81,12 +80,12 @@ func (st *standing) connect() {
 		if err != nil {
 			st.fail(err)
 		}
-		st.connection = &connection{entry: h, life: h.life, query: q, feed: stream.Feed{AllParts: st.AllParts}, sources: map[int]*controlHost{}}
+		st.connection = &connection{entry: h, life: h.life, query: q, feed: query.Feed{AllParts: st.AllParts}, sources: map[int]*controlHost{}}
 		return
 	}
 }
 
-func (st *standing) confirm(round stream.Round, a *api.Answer) {
+func (st *standing) confirm(round query.Round, a *api.Answer) {
 	c := st.connection
 	change, label := c.feed.Confirm(round, a)
 	switch {
@@ -107,7 +106,7 @@ func (st *standing) hear(h *controlHost, news []ledger.News) {
 	if c == nil || c.sources[h.shard()] != h {
 		return
 	}
-	var unread stream.Unread
+	var unread query.Unread
 	wanted := false
 	for _, n := range news {
 		wanted = unread.Note(&c.query, n) || wanted

@@ -1,10 +1,4 @@
-// Package stream is the logic of a standing query. A Feed turns ordinary
-// answers, asked for again and again, and the ledger's news between them into
-// a stream's events. Every label is therefore that of a real answer, and a
-// stream needs no argument of its own for the five promises.
-//
-// It does no I/O and reads no clock, so the server and the simulator share it.
-package stream
+package query
 
 import (
 	"slices"

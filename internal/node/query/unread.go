@@ -1,10 +1,9 @@
-package stream
+package query
 
 import (
 	"slices"
 
 	"example.com/levee/internal/node/control/ledger"
-	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/proto/roster"
 )
 
@@ -16,7 +15,7 @@ type Unread struct {
 }
 
 // Note reports whether the news may concern the query, and if so remembers where it is.
-func (u *Unread) Note(q *query.Query, n ledger.News) bool {
+func (u *Unread) Note(q *Query, n ledger.News) bool {
 	if n.Kind != q.Kind || !n.Band.Overlaps(q.Values) {
 		return false
 	}
@@ -35,7 +34,7 @@ func (u *Unread) Note(q *query.Query, n ledger.News) bool {
 
 // Take forgets the news, and returns the query narrowed down to where it was.
 // The window keeps its length and ends now.
-func (u *Unread) Take(q query.Query, now roster.Time) query.Query {
+func (u *Unread) Take(q Query, now roster.Time) Query {
 	q.Subregions, q.From, q.To = u.subregions, max(u.first-1, now.Add(-q.To.Sub(q.From))), min(u.last, now)
 	*u = Unread{}
 	return q

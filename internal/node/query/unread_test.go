@@ -1,4 +1,4 @@
-package stream_test
+package query_test
 
 import (
 	"slices"
@@ -6,14 +6,13 @@ import (
 
 	"example.com/levee/internal/node/control/ledger"
 	"example.com/levee/internal/node/query"
-	"example.com/levee/internal/node/stream"
 	"example.com/levee/internal/proto/roster"
 )
 
 func TestAQueryIsNarrowedToAllOfItsNewsAndNoOther(t *testing.T) {
 	high := roster.Range{Min: 801, Max: 900}
 	q := query.Query{Kind: roster.Pressure, Values: high, Subregions: []int{1, 2, 4}, From: 100, To: 200}
-	var u stream.Unread
+	var u query.Unread
 	for _, n := range []ledger.News{{Subregion: 4, Taken: 250}, {Subregion: 1, Taken: 280}, {Subregion: 4, Taken: 230}, {Subregion: 1, Taken: 240}} {
 		if n.Band = high; !u.Note(&q, n) {
 			t.Errorf("%+v does not concern it", n)
