@@ -16,7 +16,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/client"
-	"example.com/levee/internal/judge/bench/history"
+	"example.com/levee/internal/judge/bench/backfill"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/run/cluster"
@@ -64,7 +64,7 @@ func (l *levee) start(ctx context.Context, o options, scratch string) error {
 		return err
 	}
 	log.Print("filling the storage nodes with a window of readings")
-	if _, err := history.Create(ctx, history.Options{Dir: o.dir, Scenario: sc, Age: o.window * 3 / 2}, func(roster.Time) {}); err != nil {
+	if _, err := backfill.Create(ctx, backfill.Options{Dir: o.dir, Scenario: sc, Age: o.window * 3 / 2}, func(roster.Time) {}); err != nil {
 		return err
 	}
 	up := exec.CommandContext(context.WithoutCancel(ctx), o.levee, "up", "--dir", o.dir, "--listen", "127.0.0.1:0")

@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"example.com/levee/internal/judge/bench/history"
+	"example.com/levee/internal/judge/bench/backfill"
 )
 
 func benchHistoryCommand(asJSON *bool) *cobra.Command {
@@ -24,7 +24,7 @@ A wrong answer, or an alteration that is not repaired and reported, is an error.
 		Example: "  levee bench history --days 30\n  levee bench history --days 1 --subregions 4 --dir ./old",
 		Args:    cobra.MaximumNArgs(1),
 	}
-	var o history.Options
+	var o backfill.Options
 	scenarioFlags, flags := addScenarioFlags(cmd), cmd.Flags()
 	days := flags.Float64("days", 30, "how much history; each day and subregion takes about 10 MB of disk")
 	flags.BoolVar(&o.Unsealed, "unsealed", false, "fill in only original reports, 200 MB for each day and subregion, and have the cluster seal them")
@@ -40,17 +40,17 @@ A wrong answer, or an alteration that is not repaired and reported, is an error.
 			return err
 		}
 		const day = 24 * time.Hour
-		least, most := history.MinAge.Hours()/24, (o.Scenario.Protocol.Retention-day).Hours()/24
+		least, most := backfill.MinAge.Hours()/24, (o.Scenario.Protocol.Retention-day).Hours()/24
 		if !(least <= *days && *days <= most) || o.Samples < 1 {
 			return usagef("--days must be %v to %v, a day short of the retention, and --samples at least 1", least, most)
 		}
 		o.Age, o.Notify = time.Duration(*days*float64(day)), timedNotices(cmd)
-		return benchWithHistory(cmd, *asJSON, o, history.Bench)
+		return benchWithHistory(cmd, *asJSON, o, backfill.Bench)
 	}
 	return cmd
 }
 
-func benchWithHistory[R fmt.Stringer](cmd *cobra.Command, asJSON bool, o history.Options, bench func(context.Context, history.Options) (R, error)) (err error) {
+func benchWithHistory[R fmt.Stringer](cmd *cobra.Command, asJSON bool, o backfill.Options, bench func(context.Context, backfill.Options) (R, error)) (err error) {
 	if o.Dir == "" {
 		o.Dir, err = os.MkdirTemp("", "levee-history-")
 		if err != nil {

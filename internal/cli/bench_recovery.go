@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"example.com/levee/internal/judge/bench/history"
+	"example.com/levee/internal/judge/bench/backfill"
 )
 
 func benchRecoveryCommand(asJSON *bool) *cobra.Command {
@@ -21,7 +21,7 @@ the first answer about that subregion's first hour, which must hold every row.`,
   levee bench recovery --set 'deployment.backhaul={round_trip: 40ms, mbits: 10}'`,
 		Args: cobra.MaximumNArgs(1),
 	}
-	var o history.Options
+	var o backfill.Options
 	scenarioFlags := addScenarioFlags(cmd)
 	const least = time.Hour + 2*time.Minute // the first hour must be over, and resent
 	cmd.Flags().DurationVar(&o.Age, "age", least, "how much history")
@@ -38,7 +38,7 @@ the first answer about that subregion's first hour, which must hold every row.`,
 			return usagef("--age must be at least %v, and less than the retention", least)
 		}
 		o.Notify = timedNotices(cmd)
-		return benchWithHistory(cmd, *asJSON, o, history.Recover)
+		return benchWithHistory(cmd, *asJSON, o, backfill.Recover)
 	}
 	return cmd
 }

@@ -1,6 +1,6 @@
 //go:build !linux
 
-package history
+package backfill
 
 import "errors"
 

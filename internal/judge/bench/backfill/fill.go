@@ -1,9 +1,9 @@
-// Package history gives a new cluster a past, so that old data can be tested
+// Package backfill gives a new cluster a past, so that old data can be tested
 // without waiting for it. The reports are the ones that the scenario's sensors
 // would have sealed, with their witness records, in batches signed by the
 // storage nodes; or, where those would be gone, the segments that stand in for
 // them. Only the radio is left out: every report arrives.
-package history
+package backfill
 
 import (
 	"cmp"
