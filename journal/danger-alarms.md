@@ -12,7 +12,7 @@ chance where there are few readings: 2 of the first 33 in a run, or 6 of 120 in 
 So the default keeps that rule, and adds a 20 s rule for speed, a 50 m rule for boils, and an action level. Each has a count as well as a share: the least
 that 1% of readings reach by chance less than twice in 100 million windows. At the default size that is 20 for the console's rule, which is its 5%.
 
-| Run (`go run ./bench/danger`), one subregion a flood | Floods | Within 20 s | Median | p95 | Slowest |
+| Run (`go run ./bench/floodalarm`), one subregion a flood | Floods | Within 20 s | Median | p95 | Slowest |
 |---|--:|--:|--:|--:|--:|
 | `sim -seed 7101 -seeds 4`: 33%, until the alarm opens | 200 | 199 | 9.6 s | 15.2 s | 20.6 s |
 | `webhook -seed 7201 -seeds 2 -subregions 80`: 33%, real processes | 40 | 40 | 11.9 s | 16.4 s | 17.4 s |

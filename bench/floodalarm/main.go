@@ -1,9 +1,9 @@
-// Command danger measures the default danger rules: how soon a sudden flood
+// Command floodalarm measures the default danger rules: how soon a sudden flood
 // raises an alarm, and how often ordinary readings do.
 //
-//	go run ./bench/danger sim -seeds 5      floods in virtual time, until the alarm opens
-//	go run ./bench/danger webhook -seeds 2  floods on real processes, until the webhook is told
-//	go run ./bench/danger chance -days 30   days of the storm scenario's values, held against the rules
+//	go run ./bench/floodalarm sim -seeds 5      floods in virtual time, until the alarm opens
+//	go run ./bench/floodalarm webhook -seeds 2  floods on real processes, until the webhook is told
+//	go run ./bench/floodalarm chance -days 30   days of the storm scenario's values, held against the rules
 package main
 
 import (
