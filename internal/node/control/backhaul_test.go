@@ -42,9 +42,14 @@ func TestASwampedBackupHasAlreadyShownWhatItVouchedFor(t *testing.T) {
 			if !vouched {
 				t.Fatal("the backup gave no shares, so the test shows nothing")
 			}
-			for range 3 { // for longer than a backup's word alone is believed
-				if a := b.ask(2); a.Label == api.Complete || !orphan && len(a.Readings) != 1 {
-					t.Fatalf("got %+v", a)
+			for i := range 3 { // for longer than a backup's word alone is believed
+				switch {
+				case orphan:
+					b.expect(b.ask(2), api.Unavailable, 0, 0)
+				case i == 0: // the primary has yet to copy the batch
+					b.expect(b.ask(2), api.Unavailable, 1, 0)
+				default:
+					b.expect(b.ask(2), api.Suspect, 1, 0)
 				}
 				b.run(10 * time.Second)
 			}

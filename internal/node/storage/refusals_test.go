@@ -45,6 +45,18 @@ func TestABackupConfirmsOnlyWhatItHoldsAndWillKeep(t *testing.T) {
 	}
 }
 
+func TestABackupTakesNoBatchOver32KiB(t *testing.T) {
+	for kib, want := range map[int]bool{31: true, 33: false} {
+		r := newRig(t)
+		c := r.batchOf(2).Contents
+		c.Entries = slices.Repeat([][]byte{make([]byte, 1<<10)}, kib)
+		r.tell(store(2), message.Message{Push: signedlog.Sign(authority.Storage(2).Signer, c)})
+		if confirms(r.sync()) != want {
+			t.Errorf("%d KiB: confirmed is not %v", kib, want)
+		}
+	}
+}
+
 func TestFetchedBatchesAreSyncedToldOfAndAdopted(t *testing.T) {
 	r := newRig(t)
 	stray := r.seal(r.reading(self, 0))
