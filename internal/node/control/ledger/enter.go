@@ -44,7 +44,7 @@ func (l *Ledger) Verify(b *signedlog.Batch) []Verified {
 		if r := l.Authentic(entry); r != nil {
 			t := Verified{Report: r}
 			t.Witnessed, t.Spoiled = r.Block.Verify(l.plan, l.ring)
-			l.strike(b, &t)
+			l.dropRevoked(b, &t)
 			all = append(all, t)
 		}
 	}
@@ -75,10 +75,10 @@ func (l *Ledger) Enter(now roster.Time, all []Verified) (conflicts []report.Clai
 // finish brings up to date what follows from the pages and tracks, and returns the conflicts found.
 func (w *writer) finish(now roster.Time) []report.Claim {
 	w.refreshSummaries(w.Ceiling(now))
-	for _, sub := range w.narrowed {
-		sub.widenHeard()
+	for _, sub := range w.heardStale {
+		sub.recomputeHeard()
 	}
-	w.narrowed = w.narrowed[:0]
+	w.heardStale = w.heardStale[:0]
 	w.listener.flush()
 	return w.conflicts
 }
@@ -157,11 +157,11 @@ func (n *note) addWitness(by roster.SensorID) {
 // silent, and if it was heard before, the two may disagree.
 func (w *writer) added(c report.Claim, f fix) {
 	w.noteNews(c)
-	w.account(c, f)
+	w.markHeard(c, f)
 }
 
-// account is added for a version that is no news to any listener.
-func (w *writer) account(c report.Claim, f fix) {
+// markHeard is added for a version that is no news to any listener.
+func (w *writer) markHeard(c report.Claim, f fix) {
 	if !w.hear(c.Sensor, f) {
 		return
 	}

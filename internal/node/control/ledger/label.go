@@ -19,7 +19,7 @@ const (
 )
 
 // doubt returns an alarm's doubt about some reading from first to last, or nil.
-func (t *tally) doubt(first, last roster.Time) *alarm.Doubt {
+func (t *partBuilder) doubt(first, last roster.Time) *alarm.Doubt {
 	for i := range t.Doubts {
 		if d := &t.Doubts[i]; d.Since <= last && first <= d.Until {
 			return d
@@ -28,7 +28,7 @@ func (t *tally) doubt(first, last roster.Time) *alarm.Doubt {
 	return nil
 }
 
-func (t *tally) cause(n *note, taken roster.Time) (api.Cause, string) {
+func (t *partBuilder) cause(n *note, taken roster.Time) (api.Cause, string) {
 	switch {
 	case !n.missing():
 		return api.Withheld, reasonWithheld
@@ -41,7 +41,7 @@ func (t *tally) cause(n *note, taken roster.Time) (api.Cause, string) {
 }
 
 // label is the only place where a part can be called complete.
-func (t *tally) label() (api.Label, string) {
+func (t *partBuilder) label() (api.Label, string) {
 	doubt := t.doubt(t.From+1, t.To)
 	reason := availability.Of(t.plan, t.Facts, availability.Window{From: t.From, To: t.To, Watermark: t.Watermark})
 	switch {

@@ -59,9 +59,9 @@ type Ledger struct {
 	spans  spanCache
 	// staleSummaries are the pages changed since the last refreshSummaries.
 	staleSummaries []pageID
-	// narrowed are the homes whose heard may be less than their watches allow.
-	narrowed []*subregionState
-	listener listener
+	// heardStale are the homes whose heard may be less than their watches allow.
+	heardStale []*subregionState
+	listener   listener
 	// version1 is nil unless the ledger checks a proof of that version.
 	version1 map[roster.SensorID][]OrderV1
 }
@@ -77,8 +77,8 @@ type subregionState struct {
 	// index index Tracks for queries, one list for each kind.
 	index [roster.Kinds][]sensorIndex
 	// heard is within every watch of its kind, so a query can pass over them all.
-	heard    [roster.Kinds]heard
-	narrowed bool
+	heard      [roster.Kinds]heard
+	heardStale bool
 	// indexOf gives each member's place in its list.
 	indexOf []int32
 	orders  map[roster.SensorID]*orderBook

@@ -108,13 +108,13 @@ func (l *Ledger) needOfReports(all []Verified, on *DeletionCheck) (need Need, ne
 	}
 	witnessed := func(c report.Claim, by roster.SensorID) {
 		judge(c, func(p *page, at slotKey) Need {
-			return unless(p.hasNote(l.plan, &note{Key: at, Band: c.Band, Witnesses: []roster.SensorID{by}}))
+			return needUnless(p.hasNote(l.plan, &note{Key: at, Band: c.Band, Witnesses: []roster.SensorID{by}}))
 		})
 	}
 	for _, t := range all {
 		if t.HasReading {
 			judge(t.Claim(l.plan), func(p *page, at slotKey) Need {
-				return unless(p.Rows[l.plan.Kind(t.Sensor)].has(rowOf(at, t.X, t.Value)))
+				return needUnless(p.Rows[l.plan.Kind(t.Sensor)].has(rowOf(at, t.X, t.Value)))
 			})
 		}
 		for _, c := range t.Earlier {
@@ -134,7 +134,7 @@ func (l *Ledger) needOfReports(all []Verified, on *DeletionCheck) (need Need, ne
 	return need, newest
 }
 
-func unless(sealed bool) Need {
+func needUnless(sealed bool) Need {
 	if sealed {
 		return Spent
 	}

@@ -99,7 +99,7 @@ func (rs rows) rank(highest []roster.Value) {
 }
 
 // readPageSummary does what readPage would, if the period's page summary has every row in range.
-func (t *tally) readPageSummary(period roster.Period, start roster.Time) bool {
+func (t *partBuilder) readPageSummary(period roster.Period, start roster.Time) bool {
 	sum := t.pageSummaryOf(t.part.Subregion, t.Kind, period)
 	if !sum.valid || sum.period != period || t.Values.Min <= sum.cut || !t.Filter.isZero() {
 		return false

@@ -23,8 +23,8 @@ type Query struct {
 // seen in exactly one state; between chunks the audit gets its turn.
 const chunkPeriods = 128
 
-// tally gathers one subregion's part of an answer.
-type tally struct {
+// partBuilder gathers one subregion's part of an answer.
+type partBuilder struct {
 	*Ledger
 	Query
 	Standing
@@ -37,7 +37,7 @@ type tally struct {
 	silent      []silence
 	// excused are the retired sensors, some more than once.
 	excused []roster.SensorID
-	picked  picked
+	matches matchBuffer
 }
 
 // AppendPart adds subregion s, which the ledger must own, to an answer.
@@ -45,15 +45,15 @@ func (l *Ledger) AppendPart(a *api.Answer, q Query, s int, standing Standing) {
 	_ = l.AppendLongPart(a, q, s, standing, func() error { return nil })
 }
 
-var tallies = sync.Pool{New: func() any { return new(tally) }}
+var partBuilders = sync.Pool{New: func() any { return new(partBuilder) }}
 
 // AppendLongPart is AppendPart for a part that may be too much to do at once. It calls
 // between after each chunk, without the lock. If that fails, the answer is of no use.
 func (l *Ledger) AppendLongPart(a *api.Answer, q Query, s int, standing Standing, between func() error) error {
-	t := tallies.Get().(*tally)
+	t := partBuilders.Get().(*partBuilder)
 	defer func() {
-		*t = tally{}
-		tallies.Put(t)
+		*t = partBuilder{}
+		partBuilders.Put(t)
 	}()
 	t.Ledger, t.Query, t.Standing, t.answer, t.part.Subregion = l, q, standing, a, s
 	firstGap := len(a.Gaps)
@@ -76,7 +76,7 @@ func (l *Ledger) AppendLongPart(a *api.Answer, q Query, s int, standing Standing
 	return nil
 }
 
-func (t *tally) countExcused() int {
+func (t *partBuilder) countExcused() int {
 	t.excused = slices.DeleteFunc(t.excused, func(id roster.SensorID) bool { return !t.Filter.wants(id) })
 	slices.Sort(t.excused)
 	return len(slices.Compact(t.excused))
@@ -89,7 +89,7 @@ func (l *Ledger) lastPeriod(q *Query) roster.Period {
 }
 
 // readChunk reads some of the periods from the first on, and returns the one after them.
-func (t *tally) readChunk(periods run) (next roster.Period) {
+func (t *partBuilder) readChunk(periods run) (next roster.Period) {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
 	t.Facts.Expired = max(t.Facts.Expired, t.plan.PeriodStart(t.floor))
@@ -108,7 +108,7 @@ func (t *tally) readChunk(periods run) (next roster.Period) {
 }
 
 // readPeriods stops at the end of a sealed span, since the next may have a summary that will do.
-func (t *tally) readPeriods(periods run) (next roster.Period) {
+func (t *partBuilder) readPeriods(periods run) (next roster.Period) {
 	last := min(periods.Last, periods.First+chunkPeriods-1)
 	if span := t.spanAt(t.part.Subregion, periods.First); len(t.segmentsIn(span)) > 0 {
 		last = min(last, span.Last)
@@ -122,7 +122,7 @@ func (t *tally) readPeriods(periods run) (next roster.Period) {
 }
 
 // upTo returns how many of a page's rows were taken at or before limit.
-func (t *tally) upTo(rs rows, start, limit roster.Time) int {
+func (t *partBuilder) upTo(rs rows, start, limit roster.Time) int {
 	switch {
 	case limit < start:
 		return 0
@@ -132,7 +132,7 @@ func (t *tally) upTo(rs rows, start, limit roster.Time) int {
 	return rs.from(slotKey(limit.Sub(start).Milliseconds()+1) << 24)
 }
 
-func (t *tally) readPage(p *page, start roster.Time) {
+func (t *partBuilder) readPage(p *page, start roster.Time) {
 	rs := t.Filter.narrow(t.plan, t.part.Subregion, p.Rows[t.Kind])
 	first, end := t.upTo(rs, start, t.From), t.upTo(rs, start, t.To)
 	if first < end {
@@ -153,11 +153,11 @@ func (t *tally) readPage(p *page, start roster.Time) {
 	}
 }
 
-func (t *tally) appendRows(rs rows, startMillis int64) {
+func (t *partBuilder) appendRows(rs rows, startMillis int64) {
 	readings, subregion := t.answer.Readings, t.part.Subregion
 	for len(rs) > 0 && t.Values.Min <= t.Values.Max {
-		some := rs[:min(len(rs), len(t.picked))]
-		for _, r := range t.picked.from(some, t.Values) {
+		some := rs[:min(len(rs), len(t.matches))]
+		for _, r := range t.matches.filter(some, t.Values) {
 			readings = append(readings, api.Reading{Sensor: int(r.key().sensor()), Subregion: subregion,
 				Time: api.Time(startMillis + r.key().millis()), Value: r.value().Float(), KM: t.plan.KM(subregion, r.x())})
 		}
@@ -166,14 +166,14 @@ func (t *tally) appendRows(rs rows, startMillis int64) {
 	t.answer.Readings = readings
 }
 
-// picked is room for the rows that match.
-type picked [128]row
+// matchBuffer is room for the rows that match.
+type matchBuffer [128]row
 
-// from picks without a branch: in a flood, no guess at one would be good.
+// filter picks without a branch: in a flood, no guess at one would be good.
 // Inlined, its counter would not stay in a register.
 //
 //go:noinline
-func (p *picked) from(rs rows, values roster.Range) rows {
+func (p *matchBuffer) filter(rs rows, values roster.Range) rows {
 	// One unsigned comparison tests both bounds.
 	low, width := uint16(values.Min), uint16(values.Max-values.Min)
 	var n uint
@@ -187,12 +187,12 @@ func (p *picked) from(rs rows, values roster.Range) rows {
 }
 
 // covers reports whether a slot is of the query's kind, sensors and window, and when it was taken.
-func (t *tally) covers(start roster.Time, at slotKey) (roster.Time, bool) {
+func (t *partBuilder) covers(start roster.Time, at slotKey) (roster.Time, bool) {
 	taken := at.taken(start)
 	return taken, t.plan.Kind(at.sensor()) == t.Kind && t.From < taken && taken <= t.To && t.Filter.wants(at.sensor())
 }
 
-func (t *tally) readNote(n *note, taken roster.Time) {
+func (t *partBuilder) readNote(n *note, taken roster.Time) {
 	band := t.plan.Scales[t.Kind].Range(n.Band)
 	inRange := t.inRange(&t.Query, n)
 	sensor, at := int(n.Key.sensor()), taken.Stamp()
@@ -236,7 +236,7 @@ func edges(r roster.Range) (band api.Band) {
 }
 
 // listSilences makes one gap of each run, joining those that chunks cut in two.
-func (t *tally) listSilences() {
+func (t *partBuilder) listSilences() {
 	t.silent = slices.DeleteFunc(t.silent, func(s silence) bool { return !t.Filter.wants(s.sensor) })
 	if len(t.silent) == 0 {
 		return

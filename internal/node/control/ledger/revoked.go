@@ -35,8 +35,8 @@ func (l *Ledger) Ignores(b *signedlog.Batch, id roster.SensorID) bool {
 	})
 }
 
-// strike takes out of a batch's verified reports what revoked sensors say of themselves.
-func (l *Ledger) strike(b *signedlog.Batch, t *Verified) {
+// dropRevoked takes out of a batch's verified reports what revoked sensors say of themselves.
+func (l *Ledger) dropRevoked(b *signedlog.Batch, t *Verified) {
 	if len(l.revoked) == 0 {
 		return
 	}

@@ -150,7 +150,7 @@ func (l *Ledger) adoptPage(s int, period roster.Period, brought, all *page) (new
 func (w *writer) addedPage(s int, period roster.Period, p *page) {
 	heard := func(at slotKey, band roster.Band, f fix) {
 		if slot := (roster.Slot{Sensor: at.sensor(), Period: period}); w.concerns(slot) {
-			w.account(report.Claim{Slot: slot, Band: band, Subregion: s}, f)
+			w.markHeard(report.Claim{Slot: slot, Band: band, Subregion: s}, f)
 		}
 	}
 	for kind, rs := range p.Rows {

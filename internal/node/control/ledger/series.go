@@ -41,19 +41,19 @@ func (st Stepping) Steps(plan *roster.Plan, from, to roster.Time) []api.Step {
 	return steps
 }
 
-// stepTally is what one step's figures and label rest on.
-type stepTally struct {
+// stepCounts is what one step's figures and label rest on.
+type stepCounts struct {
 	totals
 	gaps, withheld, silent, overByBand int
 	equivocator                        *roster.SensorID
 }
 
-// trendTally gathers one subregion's steps. The tally lends it the window, and judges each label.
-type trendTally struct {
-	tally    tally
+// trendBuilder gathers one subregion's steps. The partBuilder lends it the window, and judges each label.
+type trendBuilder struct {
+	tally    partBuilder
 	stepping Stepping
 	// steps[0] has the number first.
-	steps  []stepTally
+	steps  []stepCounts
 	first  int
 	sealed spanTotals
 }
@@ -61,9 +61,9 @@ type trendTally struct {
 // Trend returns the steps of subregion s, which the ledger must own. The query
 // must be for all values, and end by its watermark. Between is as in AppendLongPart.
 func (l *Ledger) Trend(q Query, st Stepping, s int, standing Standing, between func() error) (api.Trend, error) {
-	tt := trendTally{tally: tally{Ledger: l, Query: q, Standing: standing, part: api.Part{Subregion: s}}, stepping: st}
+	tt := trendBuilder{tally: partBuilder{Ledger: l, Query: q, Standing: standing, part: api.Part{Subregion: s}}, stepping: st}
 	tt.first, _ = st.span(l.plan, q.From, q.To)
-	tt.steps = make([]stepTally, st.Count(l.plan, q.From, q.To))
+	tt.steps = make([]stepCounts, st.Count(l.plan, q.From, q.To))
 	periods := run{max(0, l.plan.PeriodAt(q.From.Add(time.Millisecond))), l.plan.PeriodAt(min(q.To, q.Watermark))}
 	for !periods.empty() {
 		periods.First = tt.readChunk(periods)
@@ -74,12 +74,12 @@ func (l *Ledger) Trend(q Query, st Stepping, s int, standing Standing, between f
 	return tt.trend(), nil
 }
 
-func (tt *trendTally) step(period roster.Period) *stepTally {
+func (tt *trendBuilder) step(period roster.Period) *stepCounts {
 	return &tt.steps[int(period/tt.stepping.Periods)-tt.first]
 }
 
 // readChunk reads some of the periods from the first on, and returns the one after them.
-func (tt *trendTally) readChunk(periods run) (next roster.Period) {
+func (tt *trendBuilder) readChunk(periods run) (next roster.Period) {
 	t := &tt.tally
 	t.mu.RLock()
 	defer t.mu.RUnlock()
@@ -101,7 +101,7 @@ func (tt *trendTally) readChunk(periods run) (next roster.Period) {
 	return next
 }
 
-func (tt *trendTally) addSilence(s silence) {
+func (tt *trendBuilder) addSilence(s silence) {
 	for length := tt.stepping.Periods; !s.empty() && tt.tally.Filter.wants(s.sensor); {
 		next := min(s.Last+1, (s.First/length+1)*length)
 		tt.step(s.First).silent += int(next - s.First)
@@ -110,7 +110,7 @@ func (tt *trendTally) addSilence(s silence) {
 }
 
 // readSpan reads periods of one span, and returns how many of them took their page.
-func (tt *trendTally) readSpan(periods run) (pages int) {
+func (tt *trendBuilder) readSpan(periods run) (pages int) {
 	t := &tt.tally
 	span := t.spanAt(t.part.Subregion, periods.First)
 	sealed := t.Filter.isZero() && t.readTotals(&tt.sealed, t.Kind, span)
@@ -124,7 +124,7 @@ func (tt *trendTally) readSpan(periods run) (pages int) {
 }
 
 // addSealed reports whether a period's totals were enough.
-func (tt *trendTally) addSealed(period roster.Period, sum totals) (enough bool) {
+func (tt *trendBuilder) addSealed(period roster.Period, sum totals) (enough bool) {
 	t := &tt.tally
 	enough = t.From < t.plan.PeriodStart(period) && t.plan.PeriodStart(period+1).Add(-time.Millisecond) <= min(t.To, t.Watermark)
 	if enough && tt.stepping.Normal != t.plan.Scales[t.Kind].Normal {
@@ -140,7 +140,7 @@ func (tt *trendTally) addSealed(period roster.Period, sum totals) (enough bool) 
 	return true
 }
 
-func (tt *trendTally) addPage(period roster.Period, p *page) {
+func (tt *trendBuilder) addPage(period roster.Period, p *page) {
 	t, step := &tt.tally, tt.step(period)
 	start, rs := t.plan.PeriodStart(period), t.Filter.narrow(t.plan, t.part.Subregion, p.Rows[t.Kind])
 	if first, end := t.upTo(rs, start, t.From), t.upTo(rs, start, min(t.To, t.Watermark)); first < end {
@@ -166,7 +166,7 @@ func (tt *trendTally) addPage(period roster.Period, p *page) {
 	}
 }
 
-func (tt *trendTally) trend() api.Trend {
+func (tt *trendBuilder) trend() api.Trend {
 	t := &tt.tally
 	trend := api.Trend{Subregion: t.part.Subregion, Retired: t.countExcused(), Steps: tt.stepping.Steps(t.plan, t.From, t.To)}
 	figures := make([][3]float64, len(tt.steps))

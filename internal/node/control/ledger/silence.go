@@ -46,7 +46,7 @@ func (l *Ledger) silences(found []silence, s int, kind roster.Kind, from, to ros
 
 func (l *Ledger) silencesOf(found []silence, sub *subregionState, w *sensorIndex, s int, window run) []silence {
 	book := sub.orders[w.id]
-	for q := range sub.Tracks[w.member].quietIn(window) {
+	for q := range sub.Tracks[w.member].silentRunsIn(window) {
 		charged := l.reachable(w.id, q, s).within(window)
 		if l.version1 != nil {
 			found = l.silencesV1(found, w.id, q, s, charged)
@@ -66,7 +66,7 @@ func (l *Ledger) retired(found []roster.SensorID, s int, kind roster.Kind, from,
 				continue
 			}
 			window := l.slotsOf(id, from, to)
-			for q := range sub.Tracks[book.member].quietIn(window) {
+			for q := range sub.Tracks[book.member].silentRunsIn(window) {
 				charged := l.inService(book, id, q.run).within(l.reachable(id, q, s)).within(window)
 				if slices.ContainsFunc(book.excused, func(r run) bool { return !r.within(charged).empty() }) {
 					found = append(found, id)
@@ -77,18 +77,18 @@ func (l *Ledger) retired(found []roster.SensorID, s int, kind roster.Kind, from,
 	return found
 }
 
-// quiet is a whole run of silence, between two fixes. Either may be nil.
-type quiet struct {
+// silentRun is a whole run of silence, between two fixes. Either may be nil.
+type silentRun struct {
 	run
 	before, after *fix
 }
 
-// quietIn yields the runs of silence that can reach into a window.
-func (t track) quietIn(window run) iter.Seq[quiet] {
-	return func(yield func(quiet) bool) {
+// silentRunsIn yields the runs of silence that can reach into a window.
+func (t track) silentRunsIn(window run) iter.Seq[silentRun] {
+	return func(yield func(silentRun) bool) {
 		// Silence i is the one before t[i].
 		for i := sort.Search(len(t), func(i int) bool { return t[i].First.Period > window.First }); i <= len(t); i++ {
-			q := quiet{run: run{0, roster.MaxPeriods - 1}}
+			q := silentRun{run: run{0, roster.MaxPeriods - 1}}
 			if i > 0 {
 				q.before, q.First = &t[i-1].Last, t[i-1].Last.Period+1
 			}
@@ -136,7 +136,7 @@ func (l *Ledger) travel(a, b sighting) time.Duration {
 
 // reachable returns the periods of a silence in which the sensor, at its top
 // speed, can have been in subregion s.
-func (l *Ledger) reachable(id roster.SensorID, q quiet, s int) run {
+func (l *Ledger) reachable(id roster.SensorID, q silentRun, s int) run {
 	home, _ := l.plan.Home(id)
 	left := l.wholeOf(home, l.plan.Start)
 	if q.before != nil {

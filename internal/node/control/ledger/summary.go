@@ -83,7 +83,7 @@ func (s *sealedSpan) cut(kind roster.Kind) roster.Value {
 
 // readSummaries reads the spans from a period on, for as long as their
 // summaries have every row in range. It returns the period after them.
-func (t *tally) readSummaries(first roster.Period) (next roster.Period) {
+func (t *partBuilder) readSummaries(first roster.Period) (next roster.Period) {
 	spans := t.summarised(first)
 	if len(spans) == 0 {
 		return first
@@ -110,7 +110,7 @@ func (t *tally) readSummaries(first roster.Period) (next roster.Period) {
 
 // summarised returns the spans, one after another from a period on, that lie
 // within the window and that their segments say all of.
-func (t *tally) summarised(first roster.Period) (spans []segment.Span) {
+func (t *partBuilder) summarised(first roster.Period) (spans []segment.Span) {
 	if !t.Filter.isZero() {
 		return nil
 	}
@@ -125,7 +125,7 @@ func (t *tally) summarised(first roster.Period) (spans []segment.Span) {
 	return spans
 }
 
-func (t *tally) readSummary(s *summary, span segment.Span) {
+func (t *partBuilder) readSummary(s *summary, span segment.Span) {
 	t.part.Delivered += s.Rest + len(s.Top)
 	for i, offset := range s.Offsets {
 		if t.Values.Contains(s.Top[i].value()) {

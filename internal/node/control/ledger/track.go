@@ -136,8 +136,8 @@ type sensorIndex struct {
 	member int32
 }
 
-// widenHeard brings a home's summaries up to what its watches now say.
-func (d *subregionState) widenHeard() {
+// recomputeHeard brings a home's summaries up to what its watches now say.
+func (d *subregionState) recomputeHeard() {
 	for kind, entries := range d.index {
 		all := heard{math.MinInt64, roster.Never}
 		for i := range entries {
@@ -145,7 +145,7 @@ func (d *subregionState) widenHeard() {
 		}
 		d.heard[kind] = all
 	}
-	d.narrowed = false
+	d.heardStale = false
 }
 
 func (l *Ledger) indexMembers(home int) {
@@ -183,8 +183,8 @@ func (l *Ledger) reindex(sub *subregionState, id roster.SensorID, member int) {
 		}
 	})
 	sub.heard[l.plan.Kind(id)] = sub.heard[l.plan.Kind(id)].within(w.heard)
-	if !sub.narrowed {
-		sub.narrowed, l.narrowed = true, append(l.narrowed, sub)
+	if !sub.heardStale {
+		sub.heardStale, l.heardStale = true, append(l.heardStale, sub)
 	}
 }
 

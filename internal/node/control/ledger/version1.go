@@ -39,7 +39,7 @@ func (l *Ledger) UseVersion1(orders []OrderV1) {
 // silencesV1 appends what version 1 charged of a silence. It went no further
 // than one subregion from where the sensor was last heard, and a retirement
 // excused all of the silence in which it was ordered.
-func (l *Ledger) silencesV1(found []silence, id roster.SensorID, q quiet, s int, charged run) []silence {
+func (l *Ledger) silencesV1(found []silence, id roster.SensorID, q silentRun, s int, charged run) []silence {
 	origin, _ := l.plan.Home(id)
 	if q.before != nil {
 		origin = int(q.before.Subregion)
