@@ -39,7 +39,7 @@ type Sensor struct {
 	receipts    keys.Pairs
 	armed       roster.Time
 
-	handoffs handoffNotes
+	custody  custodyNotes
 	backhaul backhaul
 	outbox
 }
@@ -127,7 +127,7 @@ func (s *Sensor) jitter(upTo time.Duration) time.Duration {
 // If the probe gives nothing, the report still carries the witness records.
 func (s *Sensor) takeReading(now roster.Time, period roster.Period) {
 	e := &entry{header: s.header(s.plan.TimeOf(roster.Slot{Sensor: s.id, Period: period}), period)}
-	e.notes = s.handoffs.take(period)
+	e.notes = s.custody.take(period)
 	e.block = s.takeBlock(now, &e.header)
 	e.header.Value, e.header.HasReading = s.instruments.Measure(period)
 	e.alarming = e.header.Alarming(s.plan)
@@ -165,7 +165,7 @@ func (r *routed) Locate(now roster.Time) transceiver.Fix { return r.instruments.
 
 func (r *routed) Handed(now roster.Time, h *report.Header, next transceiver.Addr, forPrimary bool) {
 	if forPrimary {
-		r.handoffs.handed(now, r.plan, r.id, h, next)
+		r.custody.handed(now, r.plan, r.id, h, next)
 	}
 	if relay, ok := next.Sensor(); ok && h.Sensor == r.id {
 		(*Sensor)(r).noteFirstHop(h, relay)

@@ -12,9 +12,9 @@ import (
 // Sensors fade, reboot and die one at a time, all night long. Water takes them
 // in company: at one place, or at one time, or in numbers.
 const (
-	// So many sensors, within one radio range of each other and within clusterTime, are a cluster.
-	clusterSensors = 3
-	clusterTime    = 30 * time.Minute
+	// So many sensors, within one radio range of each other and within patchTime, are a cluster.
+	patchSensors = 3
+	patchTime    = 30 * time.Minute
 	// So are this many anywhere in a subregion and its neighbours, within burstTime.
 	burstSensors = 5
 	burstTime    = 2 * time.Minute
@@ -45,13 +45,13 @@ func Clustered(plan *roster.Plan, now roster.Time, s int, silent, beside []api.S
 		drifting := func(o api.Sensor) bool { return o.LastHeard != nil && now.UTC().Sub(o.LastHeard.UTC()) < driftTime }
 		silent, beside = slices.DeleteFunc(slices.Clone(silent), drifting), slices.DeleteFunc(slices.Clone(beside), drifting)
 	}
-	if len(silent) >= min(max(clusterSensors, all/wornOneIn), (all+1)/2) && len(silent) >= min(2, all) {
+	if len(silent) >= min(max(patchSensors, all/wornOneIn), (all+1)/2) && len(silent) >= min(2, all) {
 		return true
 	}
 	around := slices.Concat(silent, beside)
 	return crowded(around, s, burstSensors, burstTime) || slices.ContainsFunc(around, func(west api.Sensor) bool {
 		inRange := slices.DeleteFunc(slices.Clone(around), func(o api.Sensor) bool { return o.X < west.X || o.X > west.X+plan.Range })
-		return crowded(inRange, s, clusterSensors, clusterTime)
+		return crowded(inRange, s, patchSensors, patchTime)
 	})
 }
 

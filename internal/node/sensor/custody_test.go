@@ -16,7 +16,7 @@ func TestWatchNotesFreshAlarmingReadingsAndKeepsRoomForItsOwn(t *testing.T) {
 		t.Fatal(err)
 	}
 	const self, relay = 1, 8
-	var w handoffNotes
+	var w custodyNotes
 	hand := func(id roster.SensorID, v roster.Value, age time.Duration, next transceiver.Addr) roster.Slot {
 		h := report.Header{Slot: roster.Slot{Sensor: id, Period: 5}, HasReading: true, Value: v}
 		w.handed(plan.TimeOf(h.Slot).Add(age), plan, self, &h, next)
@@ -47,7 +47,7 @@ func TestWatchNotesCouriersFirstSendingsWhileThereIsRoom(t *testing.T) {
 		t.Fatal(err)
 	}
 	const self, relay = 1, 8
-	var w handoffNotes
+	var w custodyNotes
 	hand := func(h report.Header) { w.handed(plan.TimeOf(h.Slot).Add(10*time.Second), plan, self, &h, relay) }
 	slot := roster.Slot{Sensor: 3, Period: 5}
 	hand(report.Header{Slot: slot})

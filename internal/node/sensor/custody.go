@@ -9,20 +9,20 @@ import (
 	"example.com/levee/internal/proto/transceiver"
 )
 
-// handoffNotes notes who took each alarming reading, and each courier's first sending,
+// custodyNotes notes who took each alarming reading, and each courier's first sending,
 // that this sensor handed on. The control center knows which sendings arrived,
 // so the notes tell it where the others went missing.
 //
 // A note rides in the next period's report whatever became of the reading.
 // Sending bad news sooner would make every relay look worse than it is.
-type handoffNotes struct{ notes []report.Note }
+type custodyNotes struct{ notes []report.Note }
 
 // freshFor is how old a reading may be and still be noted. The control center
 // compares its fate with that of the ordinary readings taken at the same time.
 const freshFor = 12 * time.Second
 
 // handed takes a sending, bound for its primary, that next has acknowledged.
-func (w *handoffNotes) handed(now roster.Time, plan *roster.Plan, self roster.SensorID, h *report.Header, next transceiver.Addr) {
+func (w *custodyNotes) handed(now roster.Time, plan *roster.Plan, self roster.SensorID, h *report.Header, next transceiver.Addr) {
 	if !worthNoting(now, plan, h) {
 		return
 	}
@@ -65,7 +65,7 @@ func worthNoting(now roster.Time, plan *roster.Plan, h *report.Header) bool {
 }
 
 // take empties the notes into the report of the given period.
-func (w *handoffNotes) take(period roster.Period) []report.Note {
+func (w *custodyNotes) take(period roster.Period) []report.Note {
 	notes := slices.DeleteFunc(w.notes, func(n report.Note) bool { return !n.Fits(period) })
 	w.notes = nil
 	return notes
