@@ -74,7 +74,7 @@ func Serve(a *signedlog.Archive, f message.Fetch, limit int) *message.Message {
 		}
 	}
 	if a.Expired(f.After) {
-		reply.Horizon = a.Leave(f.After.Incarnation)
+		reply.Horizon = a.GrantFor(f.After.Incarnation)
 	}
 	return &message.Message{Batches: reply}
 }

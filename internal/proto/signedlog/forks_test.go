@@ -148,7 +148,7 @@ func TestEveryFloorIsGrantedHoweverManyChains(t *testing.T) {
 		late.Expire(a.Grant(plan.PeriodStart(1), nil, turn)[0].Sign(authority.Signer()))
 	}
 	for _, tip := range a.Vector() {
-		if h, _ := OpenHorizon(a.Leave(tip.Incarnation), public); !h.Floor.Contains(tip) || a.Batch(tip) != nil || late.Batch(tip) != nil {
+		if h, _ := OpenHorizon(a.GrantFor(tip.Incarnation), public); !h.Floor.Contains(tip) || a.Batch(tip) != nil || late.Batch(tip) != nil {
 			t.Fatalf("chain %d has not expired everywhere, with leave to show for it", tip.Incarnation)
 		}
 	}

@@ -11,7 +11,7 @@ import (
 	"example.com/levee/internal/proto/roster"
 )
 
-// Horizon is the control center's leave to forget. No node expires anything
+// Horizon is the control center's permission to forget. No node expires anything
 // by its own clock. A copy obeys the union of those that it has been given, so
 // one need not name every chain.
 type Horizon struct {
@@ -50,7 +50,7 @@ func (h Horizon) Merge(o Horizon) Horizon {
 	return h
 }
 
-// Horizon returns how far this copy has expired, and the signed leave for its Time.
+// Horizon returns how far this copy has expired, and the signed grant for its Time.
 func (a *Archive) Horizon() (Horizon, codec.Signed) {
 	h := a.horizon
 	h.Log = a.Log
@@ -65,8 +65,8 @@ func (a *Archive) horizonKey(inc Incarnation) []byte {
 
 func (a *Archive) latestHorizonKey() []byte { return append(a.key(tableHorizon), 0) }
 
-// Leave returns a signed horizon that grants a chain its floor.
-func (a *Archive) Leave(inc Incarnation) codec.Signed {
+// GrantFor returns a signed horizon that grants a chain its floor.
+func (a *Archive) GrantFor(inc Incarnation) codec.Signed {
 	if signed := a.disk.Get(a.horizonKey(inc)); signed != nil {
 		return signed
 	}

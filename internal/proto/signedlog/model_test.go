@@ -157,7 +157,7 @@ func (m *model) expire() {
 		m.horizon.Floor = m.horizon.Floor.With(floor)
 		m.held = slices.DeleteFunc(m.held, func(b *signedlog.Batch) bool { return m.expired(b.Head) })
 	}
-	leave, err := signedlog.OpenHorizon(m.copy.Leave(floor.Incarnation), public)
+	leave, err := signedlog.OpenHorizon(m.copy.GrantFor(floor.Incarnation), public)
 	m.same("the leave for a floor", []any{leave.Floor.Of(floor.Incarnation), err}, []any{m.horizon.Floor.Of(floor.Incarnation), nil})
 	h.Log.Office, h.Time = true, roster.Never
 	m.same("obeying another log's horizon", m.copy.Expire(h.Sign(authority.Signer())), false)

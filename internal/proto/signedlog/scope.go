@@ -95,7 +95,7 @@ func (a *Archive) Agrees(q *Inquiry, live Incarnation) bool {
 		!slices.ContainsFunc(q.AsOf, func(h Head) bool { return h.Incarnation != live && !a.Has(h) })
 }
 
-// Outlived returns the leave by which some of what the inquiry asks for has
+// Outlived returns the signed horizon by which some of what the inquiry asks for has
 // expired here, or nil if none has.
 func (a *Archive) Outlived(q *Inquiry) codec.Signed {
 	if q.From < a.horizon.Time {
@@ -103,7 +103,7 @@ func (a *Archive) Outlived(q *Inquiry) codec.Signed {
 	}
 	for _, h := range q.AsOf {
 		if q.Floor.Of(h.Incarnation).Seq < a.horizon.Floor.Of(h.Incarnation).Seq {
-			return a.Leave(h.Incarnation)
+			return a.GrantFor(h.Incarnation)
 		}
 	}
 	return nil
