@@ -37,8 +37,8 @@ type pacer struct {
 	// gathered counts the queries since the last burst.
 	gathered int
 	// next is the storage node that the sweep has reached.
-	next   int
-	volley probeBurst
+	next  int
+	burst probeBurst
 }
 
 // probeBurst is the probes numbered first to last.
@@ -67,16 +67,16 @@ func (p *pacer) asked(now roster.Time, subregions int) {
 func (p *pacer) calmAt() roster.Time { return p.demandUntil.Add(-demandBurst * demandCost) }
 
 // due returns when probes may next go.
-func (p *pacer) due() roster.Time { return min(p.calmAt(), p.volley.followAt) }
+func (p *pacer) due() roster.Time { return min(p.calmAt(), p.burst.followAt) }
 
 func (p *pacer) sent(now roster.Time, first, last uint64) {
 	probes := int(last - first + 1)
-	p.volley = probeBurst{first: first, last: last, sent: now, queries: p.gathered, awaited: probes - probes/4}
-	p.volley.followAt, p.gathered = p.volley.after(slowestProbe), 0
+	p.burst = probeBurst{first: first, last: last, sent: now, queries: p.gathered, awaited: probes - probes/4}
+	p.burst.followAt, p.gathered = p.burst.after(slowestProbe), 0
 }
 
 func (p *pacer) answered(now roster.Time, round uint64) {
-	v := &p.volley
+	v := &p.burst
 	if round < v.first || round > v.last {
 		return
 	}

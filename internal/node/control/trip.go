@@ -7,16 +7,16 @@ import (
 	"example.com/levee/internal/proto/roster"
 )
 
-// A spell ends once it has had both this long and this many replies, so that
+// A window ends once it has had both this long and this many replies, so that
 // the late replies of a node that was paused cannot make up a whole one.
 const (
-	spellLength  = 5 * time.Second
-	spellReplies = 4
+	tripWindowLength  = 5 * time.Second
+	tripWindowReplies = 4
 )
 
 // tripMeter follows a link's round trip. It goes by the quickest reply of this
-// spell and the last: a node that is busy, or a queue that grows, adds nothing
-// to it, but a change from cable to satellite shows within two spells.
+// window and the last: a node that is busy, or a queue that grows, adds nothing
+// to it, but a change from cable to satellite shows within two windows.
 type tripMeter struct {
 	quickest [2]time.Duration
 	latest   time.Duration
@@ -28,7 +28,7 @@ func (m *tripMeter) add(now roster.Time, took time.Duration) {
 	if !m.known() {
 		m.quickest, m.began = [2]time.Duration{took, took}, now
 	}
-	if m.replies >= spellReplies && now.Sub(m.began) >= spellLength {
+	if m.replies >= tripWindowReplies && now.Sub(m.began) >= tripWindowLength {
 		m.quickest, m.began, m.replies = [2]time.Duration{took, m.quickest[0]}, now, 0
 	}
 	m.quickest[0], m.latest = min(m.quickest[0], took), took

@@ -99,7 +99,7 @@ func (r *Router) choose(now roster.Time, j *job, here, goal point, within float6
 		if price >= cheapest || addr == j.from || slices.Contains(j.tried[:j.tries], addr) {
 			continue
 		}
-		price += r.distaste(now, j, addr)
+		price += r.historyPrice(now, j, addr)
 		if price < cheapest {
 			best, cheapest = addr, price
 		}
@@ -148,8 +148,8 @@ func (r *Router) price(now roster.Time, j *job, c candidate, usualLoad float64) 
 	return price + edgePrice*max(0, c.away-(1-doubt))/doubt
 }
 
-// distaste is the part of a relay's price that comes from dealings with it.
-func (r *Router) distaste(now roster.Time, j *job, relay transceiver.Addr) float64 {
+// historyPrice is the part of a relay's price that comes from dealings with it.
+func (r *Router) historyPrice(now roster.Time, j *job, relay transceiver.Addr) float64 {
 	price := strikePrice * r.strikes.against(now, relay)
 	if r.faded.has(now, relay) {
 		price += fadePrice
@@ -174,7 +174,7 @@ func (r *Router) Nearby(now roster.Time, lane uint8) (roster.SensorID, bool) {
 	for i, addr := range r.neighbours.addrs {
 		n := &r.neighbours.last[i]
 		if away := n.at(now).distance(here) / r.plan.Range; away < 1 && n.load != overloaded {
-			price := 4*max(0, away-0.75) + r.distaste(now, &j, addr) + r.random.Float64()/2
+			price := 4*max(0, away-0.75) + r.historyPrice(now, &j, addr) + r.random.Float64()/2
 			price += wait(addr)
 			if price < cheapest {
 				best, cheapest = addr, price
