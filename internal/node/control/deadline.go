@@ -12,9 +12,10 @@ type deadline struct {
 	length time.Duration
 	// next is no later than the first moment at which one of them is overdue.
 	next roster.Time
-	// excused is set once next has been put off, which happens only once.
+	// excused is set while next has been put off because this process was held up. It is not
+	// put off twice in a row.
 	excused bool
-	// grace is Options.Grace, and granted what it said at the last review.
+	// grace is Options.Grace, and may be nil. granted is what it returned at the last review.
 	grace   func() time.Duration
 	granted time.Duration
 }
@@ -22,7 +23,8 @@ type deadline struct {
 // watch has the timer cover a wait that could have ended at the given time.
 func (d *deadline) watch(expected roster.Time) { d.next = min(d.next, expected.Add(d.length)) }
 
-// review reports whether it is time to ask of every wait whether it has passed.
+// review reports whether the timer has expired. If so it is cleared, and the caller must call
+// passed for every wait, which sets it again.
 func (d *deadline) review(now roster.Time) bool {
 	if now < d.next {
 		return false

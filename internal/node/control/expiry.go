@@ -67,7 +67,8 @@ func (n *Node) watchAgreement() {
 type expiry struct {
 	// expired is the period before which expiry has nothing left to do.
 	expired roster.Period
-	// ripe has been held for ripeAfter at least; ripening since ripenedAt.
+	// ripe is a position in the log that has been held for ripeAfter at least. ripening was
+	// the position at ripenedAt, and becomes the next ripe.
 	ripe, ripening signedlog.Vector
 	ripenedAt      roster.Time
 }

@@ -12,7 +12,8 @@ import (
 type fork struct {
 	// pair is two batches with one number, or nil.
 	pair []*signedlog.Batch
-	// since is the oldest reading in doubt. The cheating went on until deed at least.
+	// since is the time of the oldest reading in doubt. deed is the latest time at which the
+	// primary is known to have cheated.
 	since, deed roster.Time
 }
 

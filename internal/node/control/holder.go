@@ -12,16 +12,21 @@ import (
 
 // holder is one storage node's copy of one subregion's logs.
 type holder struct {
-	node         *storageNode
-	sub          *subregion
+	node *storageNode
+	sub  *subregion
+	// data and office are what the node claims to hold of the two logs, and horizon how far it
+	// says that data has expired.
 	data, office catchup.Source
 	horizon      roster.Time
 	orphans      orphans
 
-	// fresh is the latest probe whose reply the ledger has caught up with.
+	// fresh is the round of the latest probe for which the ledger has read everything that the
+	// reply named. A query may rely on the holder only once fresh has reached the query's
+	// round.
 	fresh uint64
-	// behindSince is when the first probe was sent that it has not caught up
-	// with, or 0. Past the deadline the holder is lagging.
+	// behindSince is when the oldest probe was sent whose reply the ledger has not caught up
+	// with, or 0. lagging is set once that is longer ago than the deadline, and queries then
+	// stop waiting.
 	behindSince roster.Time
 	lagging     bool
 	// unread is its replies since fresh, oldest first.
@@ -31,15 +36,17 @@ type holder struct {
 	// queuedAt is when it began to wait for a turn in the backlog, or 0, and
 	// turnAt when it last had one.
 	queuedAt, turnAt roster.Time
-	// waited is all the time that it has spent so.
+	// waited is the total time that it has waited for turns.
 	waited time.Duration
 
-	// owedNext is what the control center holds of each log at this heartbeat,
-	// and owed what it held at the one before. judged is owed as of the holder's
-	// latest reply, so that its claim is never held against anything newer.
+	// A holder is expected to have only what the control center has had for a whole heartbeat.
+	// Each of these is a position in the data log and one in the office log. owedNext was
+	// taken at owedAt, and owed one heartbeat earlier. judged is what owed was at the holder's
+	// latest reply, so an old claim is never compared with newer batches.
 	owedNext, owed, judged [2]signedlog.Vector
 	owedAt                 roster.Time
-	// stalled is how long, since stalledAt, its word alone has kept the subregion unavailable.
+	// stalled is how long the holder's unproven claim alone has kept the subregion
+	// unavailable. It last grew at stalledAt.
 	stalled   time.Duration
 	stalledAt roster.Time
 }

@@ -24,7 +24,7 @@ type inquirer struct {
 	open map[uint64]*inquiry
 }
 
-// inquiry is an signedlog.Inquiry that awaits its answer.
+// inquiry is a signedlog.Inquiry that awaits its answer.
 type inquiry struct {
 	node *storageNode
 	ask  *signedlog.Inquiry

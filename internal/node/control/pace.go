@@ -14,8 +14,8 @@ import (
 //
 // Pacing affects only how long a query waits, never which replies it may rely on.
 const (
-	// The process is busy while queries ask about more than one subregion each
-	// demandCost, once they are demandBurst ahead of that.
+	// Each subregion that a query asks about adds demandCost to a backlog that drains in real
+	// time. The process is busy while that backlog exceeds demandBurst subregions.
 	demandCost  = 100 * time.Microsecond
 	demandBurst = 600
 

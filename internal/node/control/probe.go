@@ -49,7 +49,7 @@ type prober struct {
 	// queue is the near nodes that wait for the pacer.
 	queue []*storageNode
 	pace  pacer
-	// repeatAt is no later than any node's.
+	// repeatAt is no later than the time at which any node's next repeat is due.
 	repeatAt roster.Time
 
 	// isolated is set while most of the nodes are down.
@@ -69,12 +69,14 @@ type probing struct {
 	read, told []message.BatchID
 	// wholeAt is when to ask for all the holdings again.
 	wholeAt roster.Time
-	// wanted is set while a query needs a probe that has not been sent. Once it
-	// has been, needed is its round, until that or a later one is answered.
+	// wanted is set while a query needs a probe that has not been sent, and queued while the
+	// node is in the prober's queue.
 	wanted, queued bool
-	needed         uint64
-	// since is when the first of the unanswered went that a query needs, or 0.
-	// Probes have followed without a break, so the deadline runs from then.
+	// needed is the round of the probe that queries wait for, or 0. A reply to that or a later
+	// round clears it.
+	needed uint64
+	// since is when the oldest unanswered probe that a query needs was sent, or 0. Repeats
+	// have followed without a break, so the deadline runs from then.
 	since roster.Time
 }
 
@@ -90,7 +92,8 @@ func (p *probing) find(round uint64) int {
 // expected returns when a reply could have come to the probes that a query needs.
 func (p *probing) expected() roster.Time { return p.since.Add(p.meter.usual()) }
 
-// noteRead has a far node told that a batch has been read, which saves it sending the batch.
+// noteRead remembers to tell a node on a backhaul that a batch has been read, so that it need
+// not send the batch again.
 func (p *probing) noteRead(b *signedlog.Batch) {
 	if p.meter.trip().Far() {
 		p.read = append(p.read[max(0, len(p.read)+1-maxRead):], message.IDOf(b))

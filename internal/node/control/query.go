@@ -19,13 +19,18 @@ type PendingQuery struct {
 	query Query
 	// round is the first probe that can have been sent after the query arrived.
 	round uint64
+	// parts[i] is fixed when the query's i-th subregion is released. All are set before ready
+	// is called.
 	parts []ledger.Standing
-	// began is for Unsure.
-	began    catalog.Mark
+	// began is the catalog's state when the query arrived: see Unsure.
+	began catalog.Mark
+	// awaiting counts the subregions not yet released, and one more until Begin ends. ready is
+	// called once, when it reaches 0.
 	awaiting int
 	ready    func()
 }
 
+// waiter is one subregion of a pending query.
 type waiter struct {
 	query *PendingQuery
 	part  int

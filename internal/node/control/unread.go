@@ -10,9 +10,9 @@ import (
 // maxReplies is how many of a holder's replies are kept while they wait for the ledger.
 const maxReplies = 32
 
-// reply is what a holder named in answer to a probe. On a backhaul the ledger
-// may always be a batch or two behind the newest reply, so a query goes by the
-// first one that was asked for after it.
+// reply is the log positions that a holder gave in answer to a probe. On a backhaul the ledger
+// may always be a batch or two behind the newest reply. So a query waits only for the first
+// reply to a probe sent after it arrived.
 type reply struct {
 	round        uint64
 	probed       roster.Time
@@ -31,7 +31,8 @@ func (h *holder) noteReply() {
 	h.unread = append(h.unread, r)
 }
 
-// passReplies makes fresh the latest reply of which all has been read, and reports whether there was one.
+// passReplies advances fresh over the older replies whose batches have all been read, and
+// reports whether it moved. The newest reply is left to follower.catchUp.
 func (h *holder) passReplies() (passed bool) {
 	holds := func(log *signedlog.Archive, tips signedlog.Vector) bool {
 		return !slices.ContainsFunc(tips, func(tip signedlog.Head) bool { return !log.Has(tip) })

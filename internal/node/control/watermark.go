@@ -28,9 +28,9 @@ func (n *Node) WatermarkFor(now roster.Time, q *Query) roster.Time {
 	return max(q.Watermark, limit-limit%roster.Time(time.Millisecond))
 }
 
-// auditedFor returns how far a subregion's audit counts for a query. If this
-// replica stands in for the one that set the watermark, that one's audit covers
-// it, and this one's must only keep within lag.
+// auditedFor returns the time up to which a subregion counts as audited for a query. If
+// another replica set the query's watermark, that replica's audit covers it, and this one's
+// need only be less than lag behind.
 func (n *Node) auditedFor(q *Query, audited roster.Time) roster.Time {
 	if audited < n.Watermark(n.now) {
 		return audited

@@ -10,12 +10,13 @@ import (
 // pageSize is how many tips one reply lists.
 const pageSize = 1024
 
-// claim is the tips that a peer says it holds. A peer with many names only
-// those that moved last, and a digest of all. If that does not add up with
-// what it said before, it is asked to list them, a page at a time.
+// claim is the tips that a peer says it holds. A peer with many tips sends only those that
+// moved last, with a digest of them all. If the digest does not match the tips known here, the
+// peer is asked to list them all, a page at a time.
 type claim struct {
 	tips signedlog.Vector
-	// matched counts the tips, from the first, that are known to be held here.
+	// matched counts the leading tips that this copy is known to hold. 0 <= matched <=
+	// len(tips).
 	matched int
 
 	// digest is the peer's latest.

@@ -37,7 +37,7 @@ func (p *Portion) Took(wait time.Duration, bytes int) {
 	case !message.Trip(wait).Far():
 		p.bytes = MaxPortion
 	case first || 2*bytes < p.Bytes():
-		// It shows nothing of how a larger one would do.
+		// A reply this small says nothing about how a larger one would fare.
 	case queued < trip.Slack()/4:
 		p.bytes = min(2*p.Bytes(), MaxPortion)
 	case queued < trip.Slack()*3/4:

@@ -9,9 +9,9 @@ import (
 	"example.com/levee/internal/proto/signedlog"
 )
 
-// Ration limits the work that a peer can cause to a steady rate, of which some
-// may be saved up. It starts full. Work is paid for afterwards, so none is too
-// large ever to be done. A nil Ration limits nothing.
+// Ration is a token bucket, which limits the work that a peer can cause. It fills at
+// PerSecond, holds Saved's worth, and starts full. Work is paid for afterwards, so no piece is
+// too large ever to be done. A nil Ration limits nothing.
 type Ration struct {
 	PerSecond int
 	Saved     time.Duration

@@ -89,9 +89,11 @@ type Source struct {
 	Admit func(*signedlog.Batch) bool
 
 	claim claim
-	// refuted is set by a reply that leads no nearer to the claim, until one does.
+	// refuted is set when a reply brings the copy no nearer to the claim, and cleared when one
+	// does.
 	refuted bool
 
+	// asked is the one fetch that awaits a reply, or nil. No other is sent before askFrom.
 	asked   *message.Fetch
 	askFrom roster.Time
 	portion Portion
@@ -101,8 +103,9 @@ type Source struct {
 	// wanted is the tip being fetched towards, or the first to try next. It
 	// moves past one that brings nothing, so that the others are still copied.
 	wanted signedlog.Head
-	// next is where to go on from on the way to wanted, if its Seq is not 0. A
-	// batch of an unknown branch sends it back by stride, to where the two part.
+	// next is where the following fetch starts on the way to wanted, unless its Seq is 0. When
+	// a batch of an unknown branch arrives, next steps back by stride, in search of the batch
+	// at which the branches part.
 	next   signedlog.Head
 	stride uint64
 }

@@ -55,7 +55,8 @@ func Compare(a, b ID) int {
 // Names reports whether these are the segment's very bytes.
 func (id ID) Names(signed []byte) bool { return sha256.Sum256(signed) == id.Hash }
 
-// Segment is some of what is known of a span.
+// Segment is part of what is known of one subregion over a span. The union of the span's
+// segments is all of it.
 type Segment struct {
 	Span
 	// Readings pack best when each sensor's are together, in order of time.

@@ -38,10 +38,17 @@ type Archive struct {
 	public *keys.Public
 	disk   disk.Disk
 
-	tips          tips
+	// tips is the end of every branch held.
+	//
+	// Invariant: a batch is written only if its parent is held or has expired, so each branch
+	// is whole from its chain's floor to its tip.
+	tips tips
+	// horizon is the union of the horizons obeyed, and never moves back. signedHorizon is the
+	// one that granted its Time.
 	horizon       Horizon
 	signedHorizon codec.Signed
-	lastRival     *arrival
+	// lastRival is the end of the list that snapshots follow. It is never nil.
+	lastRival *arrival
 	// appended is the last batch that this copy signed itself.
 	appended Head
 }
@@ -79,7 +86,8 @@ func (a *Archive) forkKey(h Head) []byte {
 // Vector returns how much of the log is held, expired batches included.
 func (a *Archive) Vector() Vector { return a.tips.vector }
 
-// Has reports whether this very batch is held or has expired, and so all before it.
+// Has reports whether the batch with this head, hash included, is held or has expired. If so,
+// the same is true of all its ancestors.
 func (a *Archive) Has(h Head) bool {
 	switch {
 	case h.Seq == 0:
@@ -157,8 +165,9 @@ func (a *Archive) write(b *Batch) Outcome {
 	return outcome
 }
 
-// tipBefore returns the tip that a batch would extend, if any. The floor
-// stands for every branch that expired with it.
+// tipBefore returns the head that a batch replaces as a tip, if that is one. This is its
+// parent, unless the parent has expired: the chain's floor then stands for all expired
+// branches.
 func (a *Archive) tipBefore(b *Batch) Head {
 	if floor := a.horizon.Floor.Of(b.Head.Incarnation); floor.Seq == b.Parent.Seq && a.Vector().Contains(floor) {
 		return floor

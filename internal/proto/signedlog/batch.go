@@ -57,6 +57,8 @@ type Contents struct {
 // Batch is a signed step of a log. It is immutable.
 type Batch struct {
 	Contents
+	// Signed is Contents as encoded and signed. Head.Hash is its hash, and Head.Seq is
+	// Parent.Seq+1.
 	Signed codec.Signed
 	Head   Head
 	// signer is the key last seen to have signed it; this spares simulated

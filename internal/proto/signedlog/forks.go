@@ -34,8 +34,8 @@ func (a *Archive) Rivals(b *Batch) []*Batch {
 	return nil
 }
 
-// Includes reports whether a copy at position v holds the batch h, which this
-// copy holds. In a forked chain it may wrongly say no, if h has since grown a long way.
+// Includes reports whether a copy at position v holds the batch h. This copy must hold h. In a
+// forked chain it may wrongly say no, if v's tips are far beyond h; it never wrongly says yes.
 func (a *Archive) Includes(v Vector, h Head) bool {
 	const longestWalk = 64
 	switch {

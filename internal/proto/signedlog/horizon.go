@@ -18,8 +18,8 @@ type Horizon struct {
 	Log Log
 	// Time is the newest reading that may be forgotten.
 	Time roster.Time
-	// Floor is the batches that may be deleted: any newer authentic reading
-	// in them is in a segment, and none of those segments was made after Sealed.
+	// Floor has, for each chain, the last batch that may be deleted. Any authentic reading in
+	// those batches that is newer than Time is in a segment, made no later than Sealed.
 	Floor  Vector
 	Sealed roster.Time `cbor:",omitzero"`
 }

@@ -11,8 +11,8 @@ import (
 // recentChains is how many chains Recent names.
 const recentChains = 16
 
-// tips is a log's position, in memory and in tableHead. Each branch has one
-// key there for life, so that extending it deletes nothing.
+// tips is a log's position, kept in memory and in tableHead. A branch keeps the same key on
+// disk for as long as it exists, so extending it overwrites one value and deletes nothing.
 type tips struct {
 	table  []byte
 	vector Vector

@@ -2,11 +2,11 @@ package ledger
 
 import "example.com/levee/internal/proto/roster"
 
-// AccountedFor returns how far, up to limit, the query's watermark can move
-// forward in subregion s before AppendPart would list another gap.
+// AccountedFor returns how far, up to limit, the query's watermark can move forward in
+// subregion s before AppendPart would list another gap.
 //
-// Nothing that is sound rests on it: whatever the watermark, AppendPart lists
-// every gap up to it.
+// Soundness does not depend on it: whatever the watermark, AppendPart lists every gap up to
+// it.
 func (l *Ledger) AccountedFor(q Query, s int, limit roster.Time) roster.Time {
 	// Slots before the window count too. Otherwise a window of a few seconds
 	// could be complete up to its first slot while no sensor is heard at all.

@@ -32,8 +32,8 @@ func (s *Section) Span() roster.Span {
 	return roster.Span{First: s.Subregions[0], Last: s.Subregions[len(s.Subregions)-1]}
 }
 
-// Reference points to reports, beyond the readings of a query's own periods, that
-// its answer rests on.
+// Reference points to reports that an answer rests on although they lie outside the query's
+// periods.
 type Reference struct {
 	roster.Slot
 	Subregion int

@@ -10,7 +10,8 @@ import (
 )
 
 const (
-	// maxLead is further in the future than honest storage lets a reading be dated.
+	// maxLead is how far ahead of the clock a reading may be dated. It exceeds what an honest
+	// storage node accepts.
 	maxLead = 2 * time.Hour
 	// maxVersions bounds what a captured sensor can say of one slot in one
 	// subregion. The slot is suspect from the second version on.
@@ -21,7 +22,8 @@ const (
 // Verified is a report whose tag is genuine.
 type Verified struct {
 	*report.Report
-	// Witnessed are the records in it that their origins vouch for; Spoiled are the rest.
+	// Witnessed are the report's witness records whose digests bear genuine tags. Spoiled are
+	// the others.
 	Witnessed, Spoiled []report.Claim
 	// Revoked is set if the sender had been revoked. Only the records of other sensors are then left.
 	Revoked bool
@@ -51,9 +53,11 @@ func (l *Ledger) Verify(b *signedlog.Batch) []Verified {
 	return all
 }
 
-// Enter records verified reports. It returns a claim for each subregion and slot
-// that it newly shows a sensor to have told two ways. The time decides
-// only what is worth caching: a wrong one must not keep a reading out.
+// Enter records verified reports. For each slot newly found to have two versions, it returns
+// one claim for each subregion that has a version.
+//
+// The time now decides only which pages get summaries, so a wrong clock cannot keep a reading
+// out.
 func (l *Ledger) Enter(now roster.Time, all []Verified) (conflicts []report.Claim) {
 	w := writer{Ledger: l}
 	l.mu.Lock()
@@ -86,6 +90,7 @@ func (w *writer) finish(now roster.Time) []report.Claim {
 // Ceiling returns the last period in which an honest reading can be dated.
 func (l *Ledger) Ceiling(now roster.Time) roster.Period { return l.plan.PeriodAt(now.Add(maxLead)) }
 
+// writer is one change of the ledger, made under the write lock.
 type writer struct {
 	*Ledger
 	conflicts []report.Claim
@@ -160,7 +165,9 @@ func (w *writer) added(c report.Claim, f fix) {
 	w.markHeard(c, f)
 }
 
-// markHeard is added for a version that is no news to any listener.
+// markHeard adds the version's slot to the sensor's track. If the slot was heard before and
+// now has two versions, it records a conflict in each page that has one. Unlike added, it
+// tells no listener.
 func (w *writer) markHeard(c report.Claim, f fix) {
 	if !w.hear(c.Sensor, f) {
 		return

@@ -18,7 +18,7 @@ const (
 	reasonSuspicion  = "lost on a path under suspicion"
 )
 
-// doubt returns an alarm's doubt about some reading from first to last, or nil.
+// doubt returns a misbehaviour alarm's Doubt that covers any time from first to last, or nil.
 func (t *partBuilder) doubt(first, last roster.Time) *alarm.Doubt {
 	for i := range t.Doubts {
 		if d := &t.Doubts[i]; d.Since <= last && first <= d.Until {
@@ -28,6 +28,8 @@ func (t *partBuilder) doubt(first, last roster.Time) *alarm.Doubt {
 	return nil
 }
 
+// cause says why a witnessed reading is a gap. It is lost in transit only if storage has
+// signed a denial and no alarm covers its time.
 func (t *partBuilder) cause(n *note, taken roster.Time) (api.Cause, string) {
 	switch {
 	case !n.missing():
@@ -40,7 +42,8 @@ func (t *partBuilder) cause(n *note, taken roster.Time) (api.Cause, string) {
 	return api.LostInTransit, reasonLost
 }
 
-// label is the only place where a part can be called complete.
+// label returns the part's label and the reason for it, trying the worst label first. No other
+// code calls a part complete.
 func (t *partBuilder) label() (api.Label, string) {
 	doubt := t.doubt(t.From+1, t.To)
 	reason := availability.Of(t.plan, t.Facts, availability.Window{From: t.From, To: t.To, Watermark: t.Watermark})

@@ -41,50 +41,71 @@ var floorKey = []byte("Floor")
 // Ledger is one control process's account. Calls that change it must not
 // overlap each other; reads may overlap anything.
 type Ledger struct {
-	plan    *roster.Plan
-	disk    disk.Disk
-	ring    *keys.Ring
+	plan *roster.Plan
+	disk disk.Disk
+	ring *keys.Ring
+	// revoked has every revocation of each revoked sensor.
 	revoked map[roster.SensorID][]revision.Revocation
-	// owned is answered for. That takes the tracks of homes, whose sensors can
-	// come there, and pages wherever those sensors can go.
+	// owned is the subregions that the ledger answers for. homes adds those whose sensors can
+	// walk into owned, and has tracks. paged adds everywhere that those sensors can go, and
+	// has pages.
+	//
+	// Invariant: owned ⊆ homes ⊆ paged.
 	owned, homes, paged roster.Span
 
-	mu         sync.RWMutex
+	// mu lets queries read while the one writer changes the fields below. The writer itself
+	// may read them without it.
+	mu sync.RWMutex
+	// subregions has one entry for each of paged, in order.
 	subregions []subregionState
-	// floor is the first period that has not expired.
-	floor      roster.Period
+	// floor is the first period that has not expired. It never falls.
+	floor roster.Period
+	// dirtyPages counts the pages changed since the last checkpoint.
 	dirtyPages int
 	// staged are changes that must reach the disk with the next checkpoint.
 	staged []disk.Change
 	spans  spanCache
-	// staleSummaries are the pages changed since the last refreshSummaries.
+	// staleSummaries are the pages whose summaries were invalidated and have not been rebuilt.
 	staleSummaries []pageID
-	// heardStale are the homes whose heard may be less than their watches allow.
+	// heardStale lists the homes with heardStale set. It is empty between calls of Enter,
+	// unless an order or a load has changed a sensor's index.
 	heardStale []*subregionState
 	listener   listener
 	// version1 is nil unless the ledger checks a proof of that version.
 	version1 map[roster.SensorID][]OrderV1
 }
 
-// subregionState is what the ledger knows by subregion.
+// subregionState is what the ledger knows of one subregion: the readings taken there, and the
+// sensors whose home it is.
 type subregionState struct {
-	// pages are the readings taken here: the recent ones and any unsaved.
+	// pages holds the recent pages. Every dirty page is here too, however old, so a page that
+	// is absent is current on the disk or in a segment.
 	pages map[roster.Period]*page
-	// segments have been adopted for their readings, and evidence for its batches.
+	// segments and evidence list the adopted segments that hold readings, and those that hold
+	// original batches.
 	segments, evidence spanSegments
-	pageSummaries      [roster.Kinds][pageSummaryPeriods]pageSummary
+	// pageSummaries is a ring for each kind, indexed by period modulo its length.
+	pageSummaries [roster.Kinds][pageSummaryPeriods]pageSummary
 	saved
-	// index index Tracks for queries, one list for each kind.
+	// index has an entry for each home sensor, by kind. It is derived from Tracks and orders,
+	// and never saved.
 	index [roster.Kinds][]sensorIndex
-	// heard is within every watch of its kind, so a query can pass over them all.
-	heard      [roster.Kinds]heard
+	// heard is a window in which no home sensor of a kind has a silent slot, so a query inside
+	// it need not look at index.
+	//
+	// Invariant: it lies within the window of every entry of index. It may be narrower than
+	// they allow, which costs only time.
+	heard [roster.Kinds]heard
+	// heardStale is set if heard may be narrower than index allows.
 	heardStale bool
-	// indexOf gives each member's place in its list.
+	// indexOf maps a member's number to its position in its kind's index.
 	indexOf []int32
 	orders  map[roster.SensorID]*orderBook
-	dirty   bool
+	// dirty is set if saved differs from the last checkpoint.
+	dirty bool
 }
 
+// saved is the part of a subregionState that checkpoints store.
 type saved struct {
 	// Tracks follow the sensors whose home this is, in the order of Plan.Members.
 	Tracks []track
@@ -140,7 +161,8 @@ func (l *Ledger) firstRecent(now roster.Time) roster.Period {
 	return max(0, l.plan.PeriodAt(now.Add(-Recent)))
 }
 
-// Floor returns the first period that has not expired. It may be called only where the ledger may be changed.
+// Floor returns the first period that has not expired. It takes no lock, so it must not
+// overlap a call that changes the ledger.
 func (l *Ledger) Floor() roster.Period { return l.floor }
 
 // Unsaved returns how many pages the next Checkpoint will write.

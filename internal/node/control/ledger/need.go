@@ -23,10 +23,11 @@ const (
 	Unsealed
 )
 
-// DeletionCheck check one log's batches against the segments, before they are deleted.
+// DeletionCheck is the state of one pass over a log, which compares its batches with the
+// segments before they are deleted.
 type DeletionCheck struct {
-	// Reports from period Due on stay, whatever they say. What is dated after
-	// Ceiling holds nothing up.
+	// A batch with a report from period Due or later is Unsealed, whatever it says. Reports
+	// dated after Ceiling cannot be honest, and are ignored.
 	Due, Ceiling roster.Period
 	// Alarmed reports whether an alarm rests on the reports of some time.
 	Alarmed func(roster.Time) bool
@@ -38,8 +39,9 @@ type DeletionCheck struct {
 	keptSpan segment.Span
 }
 
-// NeedOf checks a batch against the segments, as decoded from the disk. Evidence
-// belongs in the span that it returns. It may be called only where the ledger may be changed.
+// NeedOf compares a batch with the segments as they decode from the disk. If the batch is
+// Evidence, it also returns the span whose segment should keep it. It must not overlap a call
+// that changes the ledger.
 func (l *Ledger) NeedOf(b *signedlog.Batch, on *DeletionCheck) (Need, segment.Span) {
 	// Checking tags can only take claims away, so most batches need none checked.
 	var unchecked []Verified
@@ -75,7 +77,8 @@ func (l *Ledger) keptIn(span segment.Span) map[signedlog.Hash]bool {
 	return kept
 }
 
-// needOfReports also returns the newest period that the verified reports speaks of.
+// needOfReports returns the highest need of any claim in the reports, and the newest period
+// that they mention.
 func (l *Ledger) needOfReports(all []Verified, on *DeletionCheck) (need Need, newest roster.Period) {
 	var span *sealedSpan // nearly always the next claim's too
 	// judge assesses what is said of one slot.

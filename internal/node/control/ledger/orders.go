@@ -40,6 +40,8 @@ type Order struct {
 // orderBook is the orders about one sensor, and what follows from them.
 type orderBook struct {
 	member int
+	// orders are distinct, and sorted by At, Verb and First. The fields below are derived from
+	// them.
 	orders []Order
 	// enrolled is the first slot of the first enrolment, or MaxPeriods.
 	enrolled roster.Period
@@ -47,7 +49,8 @@ type orderBook struct {
 	revoked roster.Period
 	// retirements are those that no order has made void, earliest first.
 	retirements []retirement
-	// excused has the slots of those in which the sensor has not been heard.
+	// excused is the slots that are not owed: those of each retirement during which the sensor
+	// was never heard, and all from a revocation on.
 	excused []run
 }
 
@@ -64,7 +67,8 @@ func (b *orderBook) add(o Order) {
 	slices.SortFunc(b.orders, func(x, y Order) int {
 		return cmp.Or(cmp.Compare(x.At, y.At), cmp.Compare(x.Verb, y.Verb), cmp.Compare(x.First, y.First))
 	})
-	// Going backwards, each retirement meets what became of it before itself.
+	// Walk from the newest order back, so that the enrolment or Void that ends a retirement is
+	// seen before the retirement is.
 	b.retirements, b.enrolled = nil, roster.MaxPeriods
 	first, void := roster.Period(roster.MaxPeriods), false
 	b.revoked = roster.MaxPeriods
@@ -81,7 +85,8 @@ func (b *orderBook) add(o Order) {
 			void = true
 			continue
 		}
-		// An order that waited somewhere takes effect no later than those given after it.
+		// An order that was delayed on its way takes effect no later than any that was given
+		// after it.
 		first = min(first, o.First)
 		if o.Verb == Enroll {
 			b.enrolled, void = first, false

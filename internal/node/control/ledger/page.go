@@ -14,8 +14,11 @@ import (
 
 // page is the authentic readings taken in one subregion in one period.
 type page struct {
+	// Rows are the delivered readings of each kind. A slot has several only if its sensor gave
+	// several versions.
 	Rows [roster.Kinds]rows `cbor:"1,keyasint"`
-	// Notes are the few readings that are missing or withheld, in order of key.
+	// Notes are the few readings that are missing or withheld, sorted by Key. A slot has no
+	// missing note for a band in which it has a row.
 	Notes []note `cbor:"2,keyasint,omitempty"`
 	// Conflicts are the sensors that gave more than one version of their slot.
 	Conflicts []roster.SensorID `cbor:"3,keyasint,omitempty"`
@@ -24,8 +27,8 @@ type page struct {
 	shared bool
 }
 
-// slotKey is a slot's position in its page: phase in milliseconds, then sensor.
-// Keys sort by time.
+// slotKey identifies a slot within its page. The bits are the sensor's phase in milliseconds
+// and then its id (24 bits), so keys sort by time.
 type slotKey uint64
 
 func slotKeyOf(plan *roster.Plan, id roster.SensorID) slotKey {
@@ -142,7 +145,8 @@ func decodePage(blob []byte) *page {
 
 var emptyPage = page{shared: true}
 
-// read returns a page that the caller must not change. It holds a lock.
+// read returns a period's page, from memory, segments or the disk. The caller holds the lock,
+// for reading at least, and must not change the page.
 func (l *Ledger) read(s int, period roster.Period) *page {
 	if p := l.subregion(s).pages[period]; p != nil {
 		return p

@@ -15,14 +15,16 @@ const (
 	pageSummaryPeriods = 128
 )
 
-// pageSummary stands in for a page that has no note or conflict of its kind.
+// pageSummary answers for one kind of a page when a query wants only values above cut. A page
+// with a conflict, or with a note of that kind, has none.
 type pageSummary struct {
 	period roster.Period
 	// delivered counts all the page's rows.
 	delivered int32
-	// top[:kept] is, in order of key, every row whose value is above cut.
-	cut   roster.Value
-	kept  uint8
+	// top[:kept] is every row whose value is above cut, sorted by key.
+	cut  roster.Value
+	kept uint8
+	// valid is cleared before the page changes, so a valid summary is never out of date.
 	valid bool
 	top   [pageSummaryRows]row
 }

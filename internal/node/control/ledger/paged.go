@@ -8,9 +8,10 @@ import (
 	"example.com/levee/internal/proto/roster"
 )
 
-// Tracks say that a slot was heard, and its page says what. With the page
-// gone, the slot would be neither a row nor a gap. So each subregion keeps the
-// periods that have a page, and is saved with them in one write.
+// A track says that a slot was heard, and the page says what was heard. If a page were lost,
+// its slots would be neither rows nor gaps. So each subregion lists the periods that have a
+// page, saves that list in the same write as the pages, and treats a listed page that is
+// absent as damage.
 
 // notePage records a new page. The caller holds the write lock.
 func (d *subregionState) notePage(period roster.Period) {

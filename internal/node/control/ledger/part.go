@@ -19,8 +19,8 @@ type Query struct {
 	AllGaps bool
 }
 
-// chunkPeriods are read under one hold of the lock. Within them each slot is
-// seen in exactly one state; between chunks the audit gets its turn.
+// chunkPeriods is how many periods a query reads each time it takes the lock. Within a chunk
+// each slot is seen in exactly one state. Between chunks the writer can run.
 const chunkPeriods = 128
 
 // partBuilder gathers one subregion's part of an answer.
@@ -31,6 +31,8 @@ type partBuilder struct {
 	answer *api.Answer
 	part   api.Part
 
+	// gaps and withheld count the missing and the withheld readings that may be in range, up
+	// to the watermark. Silent slots are counted in part.
 	gaps, withheld int
 	// equivocator is a sensor that gave two versions of a slot in the window.
 	equivocator *roster.SensorID
@@ -140,7 +142,8 @@ func (t *partBuilder) readPage(p *page, start roster.Time) {
 		t.appendRows(rs[first:end], start.Millis())
 	}
 	for i := range p.Notes {
-		// A withheld reading has its row, and goes with it if the filter has ruled that out.
+		// A withheld reading also has a row. If the filter dropped that row, it drops the gap
+		// too.
 		n := &p.Notes[i]
 		if taken, ok := t.covers(start, n.Key); ok && (n.missing() || len(rs.at(n.Key)) > 0) {
 			t.readNote(n, taken)
@@ -166,11 +169,15 @@ func (t *partBuilder) appendRows(rs rows, startMillis int64) {
 	t.answer.Readings = readings
 }
 
-// matchBuffer is room for the rows that match.
+// matchBuffer is scratch space for the rows that match a query's range.
 type matchBuffer [128]row
 
-// filter picks without a branch: in a flood, no guess at one would be good.
-// Inlined, its counter would not stay in a register.
+// filter returns the rows whose values are in range. There must be no more than fit in the
+// buffer.
+//
+// It copies every row and advances only past a match, which compiles to no branch. In a flood
+// about half the rows match, so a branch would often be mispredicted. Inlining would push the
+// counter out of its register.
 //
 //go:noinline
 func (p *matchBuffer) filter(rs rows, values roster.Range) rows {
@@ -225,6 +232,7 @@ func (t *partBuilder) readNote(n *note, taken roster.Time) {
 	}
 }
 
+// edges converts a range of values to the API's band, whose open ends are nil.
 func edges(r roster.Range) (band api.Band) {
 	if r.Min > roster.MinValue {
 		band[0] = new((r.Min - 1).Float())

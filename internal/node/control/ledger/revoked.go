@@ -10,8 +10,8 @@ import (
 	"example.com/levee/internal/proto/signedlog"
 )
 
-// A captured sensor can give a claim any time, so what counts of a revoked one
-// goes by where it stands in the logs, which every replica sees alike.
+// A captured sensor can put any date on a claim. So whether a revoked sensor's claim counts
+// depends on its position in the logs, which is the same for every replica.
 
 // Revoke excuses a sensor's later slots for good, and has Verify ignore what it
 // claims beyond the logs' positions. Revocations are not checkpointed: the caller keeps them.

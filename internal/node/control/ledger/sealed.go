@@ -13,15 +13,18 @@ import (
 	"example.com/levee/internal/proto/signedlog"
 )
 
-// A period that has no page of its own is read from its span's segments. To
-// change it, the ledger first copies it into a page. So a page always says all
-// that the segments do, and it goes again once they say all that it does.
+// A period that has no page of its own is read from its segments. To change it, the ledger
+// first copies it into a page.
+//
+// Invariant: a page holds everything that the segments hold of its period. It is dropped once
+// it holds nothing more.
 
 // tableAdopted lists the segments that the saved tracks include: see segment.ID.Key.
 // The value is empty, or one byte for a segment of evidence, which queries need not read.
 const tableAdopted = 'H'
 
-// cachedSpans has room for those that one log's batches can speak of.
+// cachedSpans is how many decoded spans stay in memory: enough for all that the batches of one
+// log can mention at a time.
 const cachedSpans = 16
 
 // spanSegments has a subregion's segments by their span's last period.

@@ -77,7 +77,8 @@ func (l *Ledger) retired(found []roster.SensorID, s int, kind roster.Kind, from,
 	return found
 }
 
-// silentRun is a whole run of silence, between two fixes. Either may be nil.
+// silentRun is all the periods between two runs of a track. before is nil at the track's
+// start, and after at its end.
 type silentRun struct {
 	run
 	before, after *fix
@@ -102,7 +103,8 @@ func (t track) silentRunsIn(window run) iter.Seq[silentRun] {
 	}
 }
 
-// sighting is a stretch of levee, in metres, that held a sensor at some time.
+// sighting says that a sensor was between west and east, in metres along the levee, at some
+// time.
 type sighting struct {
 	west, east float64
 	at         roster.Time
@@ -121,7 +123,8 @@ func (l *Ledger) sightingOf(id roster.SensorID, f *fix) sighting {
 	return seen
 }
 
-// travel returns the least time that a sensor needs between two stretches.
+// travel returns the least time in which a sensor can get from one sighting's position to the
+// other's.
 func (l *Ledger) travel(a, b sighting) time.Duration {
 	const (
 		slack   = 2.0 // metres, for rounding

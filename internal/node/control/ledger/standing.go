@@ -5,7 +5,8 @@ import (
 	"example.com/levee/internal/node/control/availability"
 )
 
-// Standing is what the ledger cannot know of a subregion by itself.
+// Standing is what a label depends on besides the ledger: the state of the subregion's storage
+// and alarms when its probes were answered. Proofs store it.
 type Standing struct {
 	Facts availability.Facts
 	// Doubts are the spans that misbehaviour alarms cover.

@@ -23,7 +23,7 @@ const (
 	chunkSpans = 64
 )
 
-// summary stands in for one kind's share of a sealed span.
+// summary answers for one kind of a sealed span when a query's range misses RestRange.
 type summary struct {
 	_ struct{} `cbor:",toarray"`
 	// Top is the highest rows, in order of time. Offsets has each one's period, counted from the span's first.

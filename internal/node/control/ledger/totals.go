@@ -55,7 +55,7 @@ func (t totals) recounted(normal roster.Range) (_ totals, settled bool) {
 	return t, true
 }
 
-// spanTotals stands in for one kind's share of a sealed span.
+// spanTotals answers a series for one kind of a sealed span.
 type spanTotals struct {
 	_ struct{} `cbor:",toarray"`
 	// Periods are counted by the kind's alarm limits.

@@ -18,14 +18,15 @@ type fix struct {
 	Exact bool
 }
 
-// heardRun is a run of periods that were all heard of.
+// heardRun is consecutive periods in each of which a reading or digest of the sensor is known.
+// First.Period <= Last.Period.
 type heardRun struct {
 	First, Last fix
 }
 
-// track is the periods that a sensor was heard of, as sorted runs that
-// do not touch. What lies between them is its silence. A sensor that never
-// misses a slot has one run, however long the network runs.
+// track is all the periods in which one sensor was heard. Its runs are sorted, and at least
+// one silent period lies between any two. A sensor that never misses a slot has one run,
+// however long the network lives.
 type track []heardRun
 
 const heardRunSize = 16
@@ -129,14 +130,15 @@ func (h heard) within(o heard) heard {
 	return heard{max(h.lastSilent, o.lastSilent), min(h.nextDue, o.nextDue)}
 }
 
-// sensorIndex lets a query pass over a sensor without reading its track.
+// sensorIndex holds the window around a sensor's latest run in which it has no silent slot. A
+// query inside that window skips the sensor without reading its track.
 type sensorIndex struct {
 	heard
 	id     roster.SensorID
 	member int32
 }
 
-// recomputeHeard brings a home's summaries up to what its watches now say.
+// recomputeHeard sets heard to the widest window that every entry of index allows.
 func (d *subregionState) recomputeHeard() {
 	for kind, entries := range d.index {
 		all := heard{math.MinInt64, roster.Never}
@@ -160,6 +162,8 @@ func (l *Ledger) indexMembers(home int) {
 	}
 }
 
+// reindex brings a sensor's index entry up to date with its track and orders. It narrows the
+// subregion's heard at once, which keeps it sound, and leaves widening it to recomputeHeard.
 func (l *Ledger) reindex(sub *subregionState, id roster.SensorID, member int) {
 	w, t := &sub.index[l.plan.Kind(id)][sub.indexOf[member]], sub.Tracks[member]
 	open := run{First: 0, Last: roster.MaxPeriods - 1}

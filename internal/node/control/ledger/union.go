@@ -6,8 +6,8 @@ import (
 	"example.com/levee/internal/proto/roster"
 )
 
-// What two pages say of one period adds up, in either order, to what their
-// reports would have said together. That is all that merging segments takes.
+// Two pages of one period merge, in either order, into the page that all their reports
+// together would have made. Segments merge page by page in this way.
 
 func (p *page) empty() bool {
 	return len(p.Rows[roster.Pressure])+len(p.Rows[roster.Moisture])+len(p.Notes)+len(p.Conflicts) == 0
@@ -58,7 +58,7 @@ func (p *page) hasNote(plan *roster.Plan, n *note) bool {
 	return (own.Denial != nil || n.Denial == nil) && !slices.ContainsFunc(n.Witnesses, own.lacksWitness)
 }
 
-// without returns what p says and o does not. It may share memory with p.
+// without returns the part of p that o lacks. It may share memory with p.
 func (p *page) without(plan *roster.Plan, o *page) *page {
 	if o.empty() {
 		return p
@@ -72,7 +72,7 @@ func (p *page) without(plan *roster.Plan, o *page) *page {
 	return rest
 }
 
-// add makes p say all that o does too.
+// add merges o into p.
 func (p *page) add(plan *roster.Plan, o *page) {
 	for kind, rs := range o.Rows {
 		if len(rs) > 0 {
