@@ -16,6 +16,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -80,7 +81,7 @@ func ReadConfig(dir string) (Config, error) {
 	if err := json.Unmarshal(text, &c); err != nil {
 		return Config{}, fmt.Errorf("%s: %w", path, err)
 	}
-	c.source = source{dir, c.Token}
+	c.source = source{dir, c.Token, slices.Clone(c.Servers)}
 	return c, nil
 }
 

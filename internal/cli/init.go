@@ -3,7 +3,6 @@ package cli
 import (
 	"cmp"
 	"fmt"
-	"os"
 	"text/tabwriter"
 	"time"
 
@@ -63,28 +62,12 @@ With --host instead of --hosts, init makes one share again, for a machine that w
 	return cmd
 }
 
-func (f *initFlags) readHosts() ([]cluster.Host, error) {
-	file, err := os.Open(f.hostsFile)
-	if err != nil {
-		return nil, err
-	}
-	defer func() { _ = file.Close() }()
-	hosts, err := cluster.ParseHosts(file)
-	if err != nil {
-		return nil, usagef("%s: %w", f.hostsFile, err)
-	}
-	if len(hosts) == 0 {
-		return nil, usagef("%s lists no machine", f.hostsFile)
-	}
-	return hosts, nil
-}
-
 func (f *initFlags) plan(cmd *cobra.Command, args []string) error {
 	sc, err := f.scenario.load(args)
 	if err != nil {
 		return err
 	}
-	hosts, err := f.readHosts()
+	hosts, err := readHosts(f.hostsFile)
 	if err != nil {
 		return err
 	}

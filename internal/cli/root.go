@@ -43,6 +43,7 @@ func rootCommand() *cobra.Command {
 		actionsCommand,
 		tokensCommand,
 		rekeyCommand,
+		hostsCommand,
 		revisionsCommand,
 		noteCommand,
 		reportCommand,

@@ -74,7 +74,7 @@ func leadsToPin(pinned signedlog.Vector, a *signedlog.Archive, h signedlog.Head)
 }
 
 func generationOf(state *revision.State, sub *subregion) int {
-	return state.Generation(sub.holders[0].node.addr.Process())
+	return state.Rekeys(sub.holders[0].node.addr.Process())
 }
 
 // tend is due for each subregion once a heartbeat.

@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"context"
+	"net/http"
 	"slices"
 	"time"
 
@@ -76,7 +77,7 @@ func (d *Control) API(o httpapi.Options) (*httpapi.Server, error) {
 	o.Plan, o.Index, o.Log = d.process.Plan, d.process.Index, d.process.Log
 	o.Node, o.Authority = d.node, d.authority
 	o.Wake, o.Overload, o.Now = d.rearm, d.lag.overload, d.now
-	o.Console = console.Handler(o.Controls...)
+	o.Console = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { console.Handler(o.ControlURLs()...).ServeHTTP(w, r) })
 	return httpapi.New(o)
 }
 

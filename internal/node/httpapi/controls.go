@@ -103,7 +103,7 @@ func (s *Server) controlStates() []api.Control {
 	if p := asProblem(s.unready()); p != nil {
 		states[s.Index].State, states[s.Index].Reason = api.ControlNotReady, p.Detail
 	}
-	for i, address := range s.Controls {
+	for i, address := range s.clients().config.Servers {
 		states[i].URL = address
 	}
 	return states

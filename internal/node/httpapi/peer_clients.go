@@ -28,11 +28,19 @@ type clients struct {
 
 func (s *Server) clients() *clients { return s.peerClients.current.Load() }
 
+// ControlURLs returns where the control processes are now.
+func (o *Options) ControlURLs() []string {
+	if o.Relocate != nil {
+		return o.Relocate()
+	}
+	return o.Controls
+}
+
 // redial makes the clients, unless those in use still suit the revisions.
 func (s *Server) redial(state *revision.State) error {
 	s.peerClients.mu.Lock()
 	defer s.peerClients.mu.Unlock()
-	config := client.Config{Servers: s.Controls, Token: s.Token, CA: s.CA}
+	config := client.Config{Servers: s.ControlURLs(), Token: s.Token, CA: s.CA}
 	for i := range s.Controls {
 		config.Generations = append(config.Generations, state.Generation(message.Addr{Role: message.Control, Index: i}.Process()))
 	}

@@ -33,6 +33,8 @@ type Options struct {
 	// Controls is each control process's base URL, by index. A network of one
 	// shard needs none. CA is the PEM certificate that theirs chain to.
 	Controls []string
+	// Relocate, if set, gives Controls afresh after each revision, since that may move them.
+	Relocate func() []string
 	CA       string
 	// OwnCertificates says that each has a certificate of its own, which a rekey replaces.
 	OwnCertificates bool

@@ -53,7 +53,7 @@ func (n *Node) current(b *signedlog.Batch) bool { return !b.Superseded(n.Public)
 // preferRekeyed turns to the shares of a backup that has new keys. That is how sensors learn to refuse its old ones.
 func (n *Node) preferRekeyed() {
 	for i, backup := range n.backups {
-		if generation := n.Revisions.State().Generation(storageAddr(backup).Process()); generation > n.generations[i] {
+		if generation := n.Revisions.State().Rekeys(storageAddr(backup).Process()); generation > n.generations[i] {
 			n.generations[i], n.preferred = generation, i
 		}
 	}

@@ -45,7 +45,7 @@ func (ca CA) Issue(who message.Addr) (Identity, error) { return ca.Reissue(who, 
 // Reissue makes the identity of a process that has been rekeyed so many times.
 func (ca CA) Reissue(who message.Addr, generation int) (Identity, error) {
 	return ca.sign(&x509.Certificate{
-		Subject: pkix.Name{CommonName: who.String(), SerialNumber: serialOf(generation)}, DNSNames: []string{serverName(who)},
+		Subject: pkix.Name{CommonName: who.String(), SerialNumber: serialOf(generation)}, DNSNames: []string{ServerName(who)},
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
 	})
 }
@@ -152,8 +152,8 @@ func (id Identity) pool() *x509.CertPool {
 	return pool
 }
 
-// serverName is in a top-level domain that no real host can have.
-func serverName(who message.Addr) string { return fmt.Sprintf("%s-%d.invalid", who.Role, who.Index) }
+// ServerName is the name in a process's certificate, in a top-level domain that no real host can have.
+func ServerName(who message.Addr) string { return fmt.Sprintf("%s-%d.invalid", who.Role, who.Index) }
 
 // named returns whom a verified certificate names.
 func named(cert *x509.Certificate) (message.Addr, error) {

@@ -181,7 +181,7 @@ func (l *Links) dial(ctx context.Context, to message.Addr) (*conn, error) {
 		return nil, err
 	}
 	config := l.tls.Clone()
-	config.ServerName = serverName(to)
+	config.ServerName = ServerName(to)
 	return l.handshake(ctx, socket, tls.Client, config)
 }
 

@@ -13,8 +13,9 @@ import (
 
 // Change is what a revision does. It is a stored format.
 type Change struct {
-	Rekey  *Rekey   `cbor:"1,keyasint,omitempty"`
-	Rotate []Rotate `cbor:"2,keyasint,omitempty"`
+	Rekey  *Rekey     `cbor:"1,keyasint,omitempty"`
+	Rotate []Rotate   `cbor:"2,keyasint,omitempty"`
+	Place  *Placement `cbor:"3,keyasint,omitempty"`
 
 	Pin      *Pin   `cbor:"10,keyasint,omitempty"`
 	AddToken *Token `cbor:"11,keyasint,omitempty"`
@@ -24,7 +25,7 @@ type Change struct {
 	Rules        *Rules      `cbor:"20,keyasint,omitempty"`
 }
 
-func (c *Change) needsRoot() bool { return c.Rekey != nil || c.Rotate != nil }
+func (c *Change) needsRoot() bool { return c.Rekey != nil || c.Rotate != nil || c.Place != nil }
 
 // Process names a storage node or a control process.
 type Process struct {

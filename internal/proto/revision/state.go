@@ -26,10 +26,12 @@ type State struct {
 	// Rules is the danger rules, or nil while the scenario's hold. RulesApplied is how they came.
 	Rules        *Rules
 	RulesApplied api.Action
+	// Placement is the changes to the machines.
+	Placement Placement
 
-	entries     []entry
-	known       map[ID]bool
-	generations map[Process]int
+	entries []entry
+	known   map[ID]bool
+	rekeys  map[Process]int
 	// keys has what each rekeyed storage node has been given, oldest first.
 	keys map[int][]ed25519.PublicKey
 	pins map[int][]Pin
@@ -44,7 +46,7 @@ type Grant struct {
 func newState(entries []entry) *State {
 	slices.SortFunc(entries, compareEntries)
 	s := &State{entries: entries, known: map[ID]bool{}, Tokens: map[TokenHash]Grant{}, Rotated: map[string]Rotate{},
-		generations: map[Process]int{}, keys: map[int][]ed25519.PublicKey{}, pins: map[int][]Pin{}}
+		rekeys: map[Process]int{}, keys: map[int][]ed25519.PublicKey{}, pins: map[int][]Pin{}}
 	digest, revoked := sha256.New(), map[string]uint64{}
 	for _, e := range entries {
 		digest.Write(e.id[:])
@@ -71,8 +73,8 @@ func (s *State) apply(r Revision) {
 		s.Actions = append(s.Actions, action)
 	}
 	c := &r.Change
-	if k := c.Rekey; k != nil && k.Generation > s.generations[k.Who] {
-		s.generations[k.Who] = k.Generation
+	if k := c.Rekey; k != nil && k.Generation > s.rekeys[k.Who] {
+		s.rekeys[k.Who] = k.Generation
 		if k.Key != nil {
 			s.keys[k.Who.Index] = append(s.keys[k.Who.Index], k.Key)
 		}
@@ -81,6 +83,9 @@ func (s *State) apply(r Revision) {
 		if rotate.Generation > s.Rotated[rotate.Name].Generation {
 			s.Rotated[rotate.Name] = rotate
 		}
+	}
+	if c.Place != nil {
+		s.Placement.add(*c.Place)
 	}
 	if c.Pin != nil {
 		s.pins[c.Pin.Subregion] = append(s.pins[c.Pin.Subregion], *c.Pin)
@@ -123,15 +128,26 @@ func (s *State) Signed() []Signed {
 	return all
 }
 
-// Generation returns how often a process has been rekeyed. Its certificate must be of that generation, or a later.
-func (s *State) Generation(who Process) int { return s.generations[who] }
+// Rekeys returns how often a process has been rekeyed, which is the generation of a storage node's signing key.
+func (s *State) Rekeys(who Process) int { return s.rekeys[who] }
 
-// Generations yields each process that has been rekeyed.
-func (s *State) Generations() iter.Seq2[Process, int] { return maps.All(s.generations) }
+// Generation returns how often a process has been rekeyed or moved. Its certificate must be of that generation, or a later.
+func (s *State) Generation(who Process) int {
+	return s.rekeys[who] + s.Placement.Seats[who.String()].Moves
+}
 
-// GenerationsOf returns those of one role by index, up to the last that has been rekeyed.
+// Generations yields each process that has been rekeyed or moved.
+func (s *State) Generations() iter.Seq2[Process, int] {
+	all := maps.Clone(s.rekeys)
+	for _, seat := range s.Placement.Seats {
+		all[seat.Who] += seat.Moves
+	}
+	return maps.All(all)
+}
+
+// GenerationsOf returns those of one role by index, up to the last that has been rekeyed or moved.
 func (s *State) GenerationsOf(role string) (byIndex []int) {
-	for who, generation := range s.generations {
+	for who, generation := range s.Generations() {
 		if who.Role == role {
 			byIndex = append(byIndex, make([]int, max(0, who.Index+1-len(byIndex)))...)
 			byIndex[who.Index] = generation

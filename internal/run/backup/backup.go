@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"archive/tar"
 	"context"
 	"errors"
 	"fmt"
@@ -58,7 +57,7 @@ func fetchShard(ctx context.Context, c *client.Client, first, replicas int, dir 
 	var failures []error
 	kept, candidate := false, dir+".new"
 	for control := first; control < first+replicas && (!kept || len(leastUnsure) > 0); control++ {
-		unsure, err := c.Backup(ctx, control, func(archive io.Reader) error { return unpack(archive, candidate) })
+		unsure, err := c.Backup(ctx, control, func(archive io.Reader) error { return pebbledisk.Unpack(archive, candidate) })
 		if err == nil {
 			err = pebbledisk.Verify(candidate)
 		}
@@ -78,31 +77,4 @@ func fetchShard(ctx context.Context, c *client.Client, first, replicas int, dir 
 		return nil, errors.Join(failures...)
 	}
 	return leastUnsure, nil
-}
-
-// unpack writes an archive's files into a new folder. A store has no folders of its own.
-func unpack(archive io.Reader, dir string) error {
-	if err := os.Mkdir(dir, 0o700); err != nil {
-		return err
-	}
-	for files := tar.NewReader(archive); ; {
-		header, err := files.Next()
-		if errors.Is(err, io.EOF) {
-			return nil
-		} else if err != nil {
-			return err
-		}
-		if err := create(filepath.Join(dir, filepath.Base(header.Name)), files); err != nil {
-			return err
-		}
-	}
-}
-
-func create(path string, content io.Reader) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if err != nil {
-		return err
-	}
-	_, err = io.Copy(file, content)
-	return errors.Join(err, file.Close())
 }

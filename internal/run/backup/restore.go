@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"example.com/levee/internal/platform/disk/pebbledisk"
 	"example.com/levee/internal/run/cluster"
 )
 
@@ -42,5 +43,5 @@ func copyFile(from, to string) error {
 		return err
 	}
 	defer file.Close()
-	return create(to, file)
+	return pebbledisk.CreateFile(to, file)
 }

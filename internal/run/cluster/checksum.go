@@ -68,7 +68,7 @@ func readChecked(path string, v any) error {
 // is a precaution, so a folder that cannot be written is left as it is.
 func (c *Cluster) addChecksums() {
 	paths := []string{c.dir.file(manifestFile), c.dir.file(authorityFile), c.dir.file(operatorFile)}
-	for _, m := range c.members {
+	for _, m := range c.members() {
 		if m.pid.Load() != 0 {
 			paths = append(paths, c.dir.fileOf(m.who, keysFile))
 		}

@@ -11,6 +11,7 @@ import (
 
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/world/scenario"
 )
@@ -35,6 +36,8 @@ type manifest struct {
 	Share string `json:"share,omitempty"`
 	// HostCounts is how many machines may take each role, if Hosts lists only some.
 	HostCounts map[message.Role]int `json:"host_counts,omitempty"`
+	// Changes is what the revisions have since made of Hosts.
+	Changes revision.Placement `json:"changes,omitzero"`
 }
 
 // Directory is a cluster's directory, or one machine's share of it.
@@ -65,12 +68,12 @@ func (m manifest) at(path string) (*Directory, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := &Directory{path, Placement{Layout{plan, m.RadioSize, m.ProcessPerSensor}, hostsByRole(m.Hosts)}, m}
+	d := &Directory{path, Placement{Layout{plan, m.RadioSize, m.ProcessPerSensor}, hostsByRole(m.Hosts), newChanges(m.Changes)}, m}
 	switch {
 	case m.HostCounts != nil:
 		d.hosts, err = someHostsByRole(m.Hosts, m.HostCounts)
 	case len(m.Hosts) > 0:
-		err = d.check(m.Hosts)
+		err = d.checkRoles(d.hosts)
 	}
 	return d, err
 }
@@ -116,9 +119,6 @@ func (d *Directory) startSoon() {
 	d.manifest.Network.Start = d.Plan.Start
 }
 
-// Hosts returns the machines, or nothing if one runs everything. A share knows only those that it calls.
-func (d *Directory) Hosts() []Host { return d.manifest.Hosts }
-
 // Scenario reads what the simulated field does.
 func (d *Directory) Scenario() (*scenario.Scenario, error) {
 	sc, err := scenario.Load(d.file(scenarioFile), scenario.Overrides{})
@@ -149,7 +149,7 @@ func (d *Directory) fileOf(who message.Addr, name string) string {
 // Resolve finds a process's port. On one machine each takes any free port,
 // and leaves a note of it.
 func (d *Directory) Resolve(who message.Addr) (string, error) {
-	if len(d.Hosts()) > 0 {
+	if d.spread() {
 		return d.address(who), nil
 	}
 	address, err := os.ReadFile(d.fileOf(who, addressFile))

@@ -87,7 +87,7 @@ func (c *Cluster) Apply(f scenario.Fault) error {
 
 func (c *Cluster) targets(f scenario.Fault) (targets []*member, _ error) {
 	if f.Who.Role == scenario.Cluster {
-		return c.members, nil
+		return c.members(), nil
 	}
 	for _, who := range c.dir.struckBy(f) {
 		m := c.member(who)
@@ -105,7 +105,7 @@ func (c *Cluster) recordStart() {
 	if c.options.Host == "" {
 		c.truth.Record(truth.Event{Event: truth.Repair, Who: truth.Cluster, At: wallClock().Stamp()})
 	}
-	for _, m := range c.members {
+	for _, m := range c.members() {
 		m.faults.Truth = c.truth
 		if c.options.Host != "" {
 			m.faults.Reset()

@@ -20,6 +20,7 @@ const (
 	publicFile    = "public.json"
 	authorityFile = "authority.json"
 	operatorFile  = "operator.json"
+	machineFile   = "machine.json"
 	lockFile      = "lock"
 	truthDir      = "truth"
 	sharesDir     = "hosts"

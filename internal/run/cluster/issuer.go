@@ -78,7 +78,7 @@ func (d *Directory) keysOf(who message.Addr, from issuer) (k Keys, err error) {
 	}
 	switch who.Role {
 	case message.Storage:
-		k.Storage, k.Revisions = new(d.storageKeys(from, who.Index, k.Generation)), state.Signed()
+		k.Storage, k.Revisions = new(d.storageKeys(from, who.Index, state.Rekeys(who.Process()))), state.Signed()
 		k.Public = &keys.Public{Authority: from.public.Authority, Storage: map[int]ed25519.PublicKey{}}
 		for n := range d.Plan.Widen(d.Stretch(who), 2*StorageReach).All {
 			k.Public.Storage[n] = from.public.Storage[n]
@@ -94,7 +94,7 @@ func (d *Directory) keysOf(who message.Addr, from issuer) (k Keys, err error) {
 		}
 	case message.Control:
 		k.Authority, k.Public, k.Access, k.Revisions = &from.authority, from.public, &from.operator.Access, state.Signed()
-		if len(d.Hosts()) > 0 {
+		if d.spread() {
 			h, _ := d.locate(who)
 			k.API = new(transport.Identity)
 			*k.API, err = ca.ReissueServer(k.Generation, h.Address, h.Name, "localhost", "127.0.0.1")

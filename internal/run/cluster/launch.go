@@ -60,8 +60,15 @@ func (c *Cluster) launchOnce(ctx context.Context, m *member) (err error) {
 			*launch.Observer, err = c.dir.Authority()
 		}
 	case message.Control:
-		launch.Controls, launch.CA, launch.API = c.info.Control, c.info.CA, c.api.identity
-		launch.Webhook = cmp.Or(c.options.Webhook, c.scenario.Deployment.Webhook)
+		info, sc := c.Info(), c.scenario
+		if c.options.Host != "" { // it may have moved here, with the webhook's secret
+			c.api.assign(m.who.Index, c.dir.listensAt(m.who))
+			if sc, err = c.dir.Scenario(); err != nil {
+				return err
+			}
+		}
+		launch.Controls, launch.CA, launch.API = info.Control, info.CA, c.api.identity
+		launch.Webhook = cmp.Or(c.options.Webhook, sc.Deployment.Webhook)
 		var listener *os.File
 		if listener, err = c.api.take(m.who.Index); err == nil {
 			cmd.ExtraFiles = []*os.File{listener}

@@ -10,7 +10,6 @@ import (
 	"sync"
 
 	"example.com/levee/internal/platform/transport"
-	"example.com/levee/internal/proto/message"
 )
 
 // apiPorts are the control processes' listeners. The supervisor opens them,
@@ -30,6 +29,12 @@ func (a *apiPorts) open(control int, address string) error {
 		a.addresses[control], a.unused[control] = listener.Addr().String(), listener
 	}
 	return err
+}
+
+func (a *apiPorts) assign(control int, address string) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.addresses[control] = address
 }
 
 // take gives up a listener, so that the port closes when its process dies.
@@ -58,18 +63,7 @@ func (c *Cluster) openAPI() error {
 	if c.options.Host == "" {
 		return c.openLocalAPI()
 	}
-	c.info.Control = c.dir.controlURLs()
-	for _, m := range c.members {
-		if m.who.Role != message.Control {
-			continue
-		}
-		// A process whose keys or port are amiss says so when it is launched.
-		c.api.addresses[m.who.Index] = bindAddress(c.dir.address(m.who))
-		if k, err := c.dir.readKeys(m.who); err == nil {
-			c.info.Access = *k.Access
-		}
-	}
-	return nil
+	return nil // each process's port is opened when it is launched
 }
 
 func (c *Cluster) openLocalAPI() error {

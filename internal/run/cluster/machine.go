@@ -48,8 +48,10 @@ func (m machine) Settle(ctx context.Context) error {
 	return m.member.give(ctx, order{})
 }
 
-func (m machine) Snapshot(ctx context.Context) error {
-	dir, err := filepath.Abs(m.path(snapshotDir))
+func (m machine) Snapshot(ctx context.Context) error { return m.copyStore(ctx, snapshotDir) }
+
+func (m machine) copyStore(ctx context.Context, name string) error {
+	dir, err := filepath.Abs(m.path(name))
 	if err = errors.Join(err, os.RemoveAll(dir)); err != nil {
 		return err
 	}

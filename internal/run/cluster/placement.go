@@ -108,12 +108,13 @@ func (h Host) takes(role message.Role) bool {
 }
 
 // Placement says which machine runs each process, and on which port. Like
-// Layout it is computed, not listed.
+// Layout the first placement is computed, not listed. Only changes to it are.
 type Placement struct {
 	Layout
 	// hosts has the machines that may take each role. It is empty if one
 	// machine runs everything.
-	hosts map[message.Role][]Host
+	hosts   map[message.Role][]Host
+	changes *changes
 }
 
 func hostsByRole(hosts []Host) map[message.Role][]Host {
@@ -148,36 +149,32 @@ func someHostsByRole(hosts []Host, counts map[message.Role]int) (map[message.Rol
 	return byRole, nil
 }
 
-// check reports why the machines cannot keep copies apart.
-func (p Placement) check(hosts []Host) error {
-	needed := map[message.Role]int{message.Storage: min(3, p.Plan.Subregions()), message.Control: p.Plan.Replicas}
+// checkRoles reports why the machines cannot keep copies apart.
+func (l Layout) checkRoles(hosts map[message.Role][]Host) error {
+	needed := map[message.Role]int{message.Storage: min(3, l.Plan.Subregions()), message.Control: l.Plan.Replicas}
 	why := map[message.Role]string{
 		message.Storage: ", to keep each primary apart from its candidate backups",
 		message.Control: ", to keep each shard's replicas apart",
 	}
 	for _, role := range Roles {
-		if have, need := len(p.hosts[role]), max(1, needed[role]); have < need {
+		if have, need := len(hosts[role]), max(1, needed[role]); have < need {
 			return fmt.Errorf("%d machines may run %s; it takes at least %d%s", have, role, need, why[role])
 		}
-	}
-	ports := p.Ports()
-	byAddress := map[string][]Host{}
-	for _, h := range hosts {
-		if h.Port+ports > 1<<16 {
-			return fmt.Errorf("%s needs %d ports, which do not fit after %d", h.Name, ports, h.Port)
-		}
-		for _, other := range byAddress[h.Address] {
-			if max(h.Port, other.Port) < min(h.Port, other.Port)+ports {
-				return fmt.Errorf("%s and %s share an address and need %d ports each", other.Name, h.Name, ports)
-			}
-		}
-		byAddress[h.Address] = append(byAddress[h.Address], h)
 	}
 	return nil
 }
 
-// locate returns a process's machine, and its rank among those of its role there.
+// locate returns a process's machine, and its port there, counted from the first.
 func (p Placement) locate(who message.Addr) (Host, int) {
+	if seat, moved := p.changes.seat(who); moved {
+		return p.changes.present(Host{Name: seat.Machine}), seat.Offset
+	}
+	h, rank := p.firstPlace(who)
+	return p.changes.present(h), p.portsBefore(who.Role) + rank
+}
+
+// firstPlace returns a process's first machine, and its rank among those of its role there.
+func (p Placement) firstPlace(who message.Addr) (Host, int) {
 	hosts, i, n := p.hosts[who.Role], who.Index, p.Count(who.Role)
 	switch who.Role {
 	case message.Storage:
@@ -199,24 +196,9 @@ func (p Placement) locate(who message.Addr) (Host, int) {
 
 func divideUp(a, b int) int { return (a + b - 1) / b }
 
-// Ports returns how many consecutive ports each of several machines reserves.
-func (p Placement) Ports() int { return p.portsBefore("") }
-
-// portsBefore counts the ports reserved on every machine ahead of a role's.
-// Control processes come first, with the API, and have no other port.
-func (p Placement) portsBefore(role message.Role) (ports int) {
-	for _, r := range []message.Role{message.Control, message.Radio, message.Storage} {
-		if r == role {
-			break
-		}
-		ports += divideUp(p.Count(r), len(p.hosts[r]))
-	}
-	return ports
-}
-
 // HostOf returns the name of a process's machine: "" if there is only one.
 func (p Placement) HostOf(who message.Addr) string {
-	if len(p.hosts) == 0 {
+	if !p.spread() {
 		return ""
 	}
 	h, _ := p.locate(who)
@@ -225,8 +207,8 @@ func (p Placement) HostOf(who message.Addr) string {
 
 // address returns where a process listens, among several machines.
 func (p Placement) address(who message.Addr) string {
-	h, rank := p.locate(who)
-	return h.port(p.portsBefore(who.Role) + rank)
+	h, offset := p.locate(who)
+	return h.port(offset)
 }
 
 // On returns the processes of one machine, in the order in which they start.

@@ -83,7 +83,7 @@ func TestBadHostsAreRefusedWithTheCause(t *testing.T) {
 	} {
 		hosts, err := ParseHosts(strings.NewReader(text))
 		if err == nil {
-			_, err = Deployment{Hosts: hosts}.manifest(scenario.Default()).at("")
+			_, err = Create(t.TempDir(), scenario.Default(), Deployment{Hosts: hosts})
 		}
 		if err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q: got %v, want %q", text, err, want)
@@ -125,7 +125,7 @@ func TestAShareHoldsOnlyItsMachinesKeys(t *testing.T) {
 		}
 		return err
 	})
-	if want := []string{"network.json 600", "network.json.sha256 600", "scenario.yaml 600", "storage/4/keys.json 600", "storage/4/keys.json.sha256 600"}; err != nil || !slices.Equal(files, want) {
+	if want := []string{"machine.json 600", "machine.json.sha256 600", "network.json 600", "network.json.sha256 600", "scenario.yaml 600", "storage/4/keys.json 600", "storage/4/keys.json.sha256 600"}; err != nil || !slices.Equal(files, want) {
 		t.Fatalf("the share holds %q (%v), want %q", files, err, want)
 	}
 	var k Keys

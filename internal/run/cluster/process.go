@@ -54,6 +54,8 @@ type order struct {
 	Snapshot string `json:",omitempty"`
 	// Field is a fault for the process's sensors.
 	Field *scenario.Fault `json:",omitempty"`
+	// Placement says where its peers now run.
+	Placement *revision.Placement `json:",omitempty"`
 }
 
 type sign struct {
@@ -174,12 +176,12 @@ func (p *Process) Links(h transport.Handler) (_ *transport.Links, err error) {
 		return nil, err
 	}
 	p.impair()
-	p.refuseOldCertificates()
+	p.followRevisions()
 	return p.links, nil
 }
 
 func (p *Process) listen() (net.Listener, error) {
-	if len(p.Hosts()) > 0 {
+	if p.spread() {
 		return net.Listen("tcp", bindAddress(p.address(p.Self)))
 	}
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -258,6 +260,9 @@ func (p *Process) follow(o *order, hooks Hooks) sign {
 	p.impair()
 	if hooks.Troubled != nil {
 		hooks.Troubled()
+	}
+	if o.Placement != nil {
+		p.followPlacement(*o.Placement)
 	}
 	if o.Field != nil {
 		hooks.Strike(*o.Field)

@@ -22,7 +22,7 @@ import (
 // Keys is a process's keys.json. Only its own role's fields are set.
 type Keys struct {
 	Identity transport.Identity `json:"identity"`
-	// Generation counts its rekeys. Revisions are those known when the keys were made.
+	// Generation counts its rekeys and moves. Revisions are those known when the keys were made.
 	Generation int               `json:"generation,omitempty"`
 	Revisions  []revision.Signed `json:"revisions,omitempty"`
 
@@ -59,6 +59,9 @@ func (d *Directory) operator() (o operator, err error) {
 func Create(path string, sc *scenario.Scenario, dep Deployment) (*Directory, error) {
 	d, err := dep.manifest(sc).at(path)
 	if err != nil {
+		return nil, err
+	}
+	if err := checkPorts(dep.Hosts, d.PortCounts(dep.Hosts)); err != nil {
 		return nil, err
 	}
 	for _, f := range sc.Faults {

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"os"
@@ -15,9 +16,14 @@ func (c *Cluster) Info() Info {
 	info := c.info
 	if access := c.readAccess(); access != nil {
 		info.Token, info.ViewerToken, info.Generations = access.Token, access.ViewerToken, access.Generations
+		info.CA = cmp.Or(info.CA, access.CA)
 	}
-	info.Processes = make([]ProcessInfo, len(c.members))
-	for i, m := range c.members {
+	if c.options.Host != "" {
+		info.Control = c.dir.controlURLs()
+	}
+	members := c.members()
+	info.Processes = make([]ProcessInfo, len(members))
+	for i, m := range members {
 		info.Processes[i] = ProcessInfo{m.who.Role, m.who.Index, int(m.pid.Load()), processDir(m.who)}
 	}
 	return info
@@ -28,7 +34,7 @@ func (c *Cluster) readAccess() *Access {
 	if o, err := c.dir.operator(); err == nil {
 		return &o.Access
 	}
-	for _, m := range c.members {
+	for _, m := range c.members() {
 		if m.who.Role == message.Control {
 			if k, err := c.dir.readKeys(m.who); err == nil {
 				return k.Access

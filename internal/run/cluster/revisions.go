@@ -71,12 +71,14 @@ func (p *Process) openRevisions() (err error) {
 	return p.Revisions.Add(p.Keys.Revisions...)
 }
 
-// refuseOldCertificates has the links follow the rekeys.
-func (p *Process) refuseOldCertificates() {
+// followRevisions has the links follow the rekeys and moves.
+func (p *Process) followRevisions() {
+	p.followPlacement(revision.Placement{})
 	if p.Revisions == nil {
 		return
 	}
 	follow := func(s *revision.State) {
+		p.changes.learn(s.Placement)
 		for who, generation := range s.Generations() {
 			p.links.Require(message.Addr{Role: message.Role(who.Role), Index: who.Index}, generation)
 		}

@@ -87,7 +87,7 @@ func (r *Root) Learn(revisions []revision.Signed) error {
 	if err := errors.Join(r.issuer.book.Add(revisions...), r.unsaved); err != nil {
 		return err
 	}
-	return r.updateAccess()
+	return errors.Join(r.updateAccess(), r.updatePlacement())
 }
 
 // Revise signs a change with the root's key. It takes effect once it reaches any node.
@@ -99,7 +99,7 @@ func (r *Root) Revise(action *api.Action, change revision.Change) error {
 	if err := errors.Join(r.issuer.book.Revise(pair.PrivateKey.(crypto.Signer), action, change), r.unsaved); err != nil {
 		return err
 	}
-	return r.updateAccess()
+	return errors.Join(r.updateAccess(), r.updatePlacement())
 }
 
 // Rotate replaces built-in tokens, and returns what a client needs from now on.
@@ -123,7 +123,7 @@ func (r *Root) CheckRekey(who message.Addr) error {
 		return fmt.Errorf("cannot rekey a %q: use storage or control; a sensor is locked out with 'levee sensors revoke'", who.Role)
 	case who.Index < 0 || who.Index >= r.Count(who.Role):
 		return fmt.Errorf("there is no %s: the network has 0-%d", who, r.Count(who.Role)-1)
-	case who.Role == message.Storage && r.State().Generation(who.Process()) >= keys.MaxGeneration:
+	case who.Role == message.Storage && r.State().Rekeys(who.Process()) >= keys.MaxGeneration:
 		return fmt.Errorf("%s has been rekeyed %d times, which is the limit", who, keys.MaxGeneration)
 	}
 	return nil
@@ -134,7 +134,7 @@ func (r *Root) Rekey(action *api.Action, who message.Addr) (folder string, err e
 	if err := r.CheckRekey(who); err != nil {
 		return "", err
 	}
-	next := r.State().Generation(who.Process()) + 1
+	next := r.State().Rekeys(who.Process()) + 1
 	change := revision.NewRekey(r.issuer.root, who.Process(), next)
 	if who.Role == message.Control { // its machine had both tokens
 		change.Rotate = r.rotations(revision.OperatorToken, revision.ViewerToken)
@@ -152,7 +152,7 @@ func (r *Root) Rekey(action *api.Action, who message.Addr) (folder string, err e
 
 // homeOf returns the directory, here, from which a process is run or copied to its machine.
 func (d *Directory) homeOf(who message.Addr) string {
-	if len(d.Hosts()) == 0 {
+	if !d.spread() {
 		return d.Path
 	}
 	return d.SharePath(d.HostOf(who))
@@ -167,7 +167,7 @@ func (r *Root) updateAccess() error {
 			*token = r.issuer.root.Token(name, rotated.Generation)
 		}
 	}
-	if len(r.Hosts()) > 0 {
+	if r.spread() {
 		access.Generations = state.GenerationsOf(string(message.Control))
 	}
 	if access.equal(o.Access) {
@@ -175,7 +175,7 @@ func (r *Root) updateAccess() error {
 	}
 	// operator.json goes last, so that a crash before it has all this done again.
 	err := updateInfo(r.Path, access)
-	for i := 0; len(r.Hosts()) > 0 && i < r.Count(message.Control); i++ {
+	for i := 0; r.spread() && i < r.Count(message.Control); i++ {
 		err = errors.Join(err, r.updateShare(message.Addr{Role: message.Control, Index: i}, access))
 	}
 	o.Access = access
@@ -198,14 +198,20 @@ func (r *Root) updateShare(who message.Addr, access Access) error {
 
 // updateInfo puts new tokens in a directory's cluster.json, if it has one.
 func updateInfo(dir string, access Access) error {
+	return editInfo(dir, func(info *Info) {
+		info.Token, info.ViewerToken, info.Generations = access.Token, access.ViewerToken, access.Generations
+	})
+}
+
+func editInfo(dir string, edit func(*Info)) error {
 	info := new(Info)
 	if readJSON(filepath.Join(dir, infoFile), info) != nil {
 		return nil //nolint:nilerr // its supervisor writes a new one
 	}
-	info.Token, info.ViewerToken, info.Generations = access.Token, access.ViewerToken, access.Generations
+	edit(info)
 	// Under a name of its own, since the supervisor may be writing too.
 	path := filepath.Join(dir, infoFile)
-	if err := writeJSON(path+".tokens", info); err != nil {
+	if err := errors.Join(writeJSON(path+".tokens", info), syncFile(path+".tokens")); err != nil {
 		return err
 	}
 	return os.Rename(path+".tokens", path)

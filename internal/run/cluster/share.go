@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"example.com/levee/internal/platform/transport"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/world/scenario"
 )
@@ -105,15 +107,17 @@ func (d *Directory) remove(shares []string) (err error) {
 // shareWriter holds what is read or worked out once for all shares.
 type shareWriter struct {
 	*Directory
-	issuer    issuer
+	issuer issuer
+	// caller is what the holder of the CA's key shows to machines.
+	caller    transport.Identity
 	scenario  *scenario.Scenario
 	processes map[string][]message.Addr
-	// places has each machine with its place among those of each of its roles.
+	// places has each of the first machines with its place among those of each of its roles.
 	places map[string]Host
 }
 
 func (d *Directory) newShareWriter() (w shareWriter, err error) {
-	w = shareWriter{Directory: d, processes: d.ByHost(), places: map[string]Host{}}
+	w = shareWriter{Directory: d, places: map[string]Host{}}
 	for role, hosts := range d.hosts {
 		for place, h := range hosts {
 			if _, seen := w.places[h.Name]; !seen {
@@ -123,8 +127,12 @@ func (d *Directory) newShareWriter() (w shareWriter, err error) {
 			w.places[h.Name].Places[role] = place
 		}
 	}
-	w.issuer, err = d.issuer()
-	if err != nil {
+	if w.issuer, err = d.issuer(); err != nil {
+		return w, err
+	}
+	d.changes.learn(w.issuer.book.State().Placement) // a crash may have left the manifest behind
+	w.processes = d.ByHost()
+	if w.caller, err = w.issuer.operator.CA.Issue(message.Addr{Role: message.Operator}); err != nil {
 		return w, err
 	}
 	w.scenario, err = d.Scenario()
@@ -136,21 +144,44 @@ func (w shareWriter) write(host, path string) (*Directory, error) {
 	if err := requireUnused(path); err != nil {
 		return nil, err
 	}
-	processes, sc := w.processes[host], w.scenario
-	if !slices.ContainsFunc(processes, func(who message.Addr) bool { return who.Role == message.Control }) {
-		sc = sc.WithoutSecrets()
-	}
-	text, err := sc.YAML()
+	u, err := w.withoutKeys(host)
 	if err != nil {
 		return nil, err
 	}
-	share := *w.Directory
-	share.Path, share.manifest.Share = path, host
-	share.manifest.Hosts, share.manifest.HostCounts = w.knownTo(host), map[message.Role]int{}
-	for role, hosts := range w.hosts {
-		share.manifest.HostCounts[role] = len(hosts)
+	share := &Directory{path, w.Placement, u.Manifest}
+	return share, errors.Join(
+		share.writeKeys(w.issuer, w.processes[host]),
+		writeChecked(share.file(machineFile), u.Machine),
+		writeFile(share.file(scenarioFile), u.Scenario),
+	)
+}
+
+// update makes a share to be sent.
+func (w shareWriter) update(host string) (update, error) {
+	u, err := w.withoutKeys(host)
+	for _, who := range w.processes[host] {
+		k, failure := w.keysOf(who, w.issuer)
+		u.Keys, err = append(u.Keys, k), cmp.Or(err, failure)
 	}
-	return &share, errors.Join(share.writeKeys(w.issuer, processes), writeFile(share.file(scenarioFile), text))
+	return u, err
+}
+
+func (w shareWriter) withoutKeys(host string) (u update, err error) {
+	u.Manifest = w.manifest
+	u.Manifest.Share, u.Manifest.Changes = host, w.changes.get()
+	u.Manifest.Hosts, u.Manifest.HostCounts = w.knownTo(host), map[message.Role]int{}
+	for role, hosts := range w.hosts {
+		u.Manifest.HostCounts[role] = len(hosts)
+	}
+	sc := w.scenario
+	if !slices.ContainsFunc(w.processes[host], func(who message.Addr) bool { return who.Role == message.Control }) {
+		sc = sc.WithoutSecrets()
+	}
+	if u.Scenario, err = sc.YAML(); err != nil {
+		return u, err
+	}
+	u.Machine, err = w.issuer.operator.CA.IssueServer(machineName(host))
+	return u, err
 }
 
 // knownTo returns a machine and those that it calls. Were all listed in every
@@ -167,7 +198,9 @@ func (w shareWriter) knownTo(host string) (known []Host) {
 	}
 	slices.Sort(names)
 	for _, name := range slices.Compact(names) {
-		known = append(known, w.places[name])
+		if h, first := w.places[name]; first { // one that was added is among the changes
+			known = append(known, h)
+		}
 	}
 	return known
 }

@@ -26,7 +26,7 @@ const (
 func (c *Cluster) startAll(ctx context.Context) error {
 	var group errgroup.Group
 	group.SetLimit(4 * runtime.GOMAXPROCS(0))
-	for _, m := range c.members {
+	for _, m := range c.members() {
 		group.Go(func() error {
 			m.mu.Lock()
 			defer m.mu.Unlock()
@@ -65,7 +65,7 @@ func (c *Cluster) toleratesFailure() bool { return c.resumed && !c.options.StopO
 // checkSurvivors returns the failure, if any, that the start cannot do without.
 func (c *Cluster) checkSurvivors() error {
 	failures, survived := map[message.Role]error{}, map[message.Role]bool{}
-	for _, m := range c.members {
+	for _, m := range c.members() {
 		m.mu.Lock()
 		if m.failure == nil {
 			survived[m.who.Role] = true
@@ -85,7 +85,7 @@ func (c *Cluster) checkSurvivors() error {
 // startingMembers returns those that have neither failed nor become ready, and
 // notes when each shard first had a ready replica.
 func (c *Cluster) startingMembers(firstReady map[int]time.Time) (starting []*member) {
-	for _, m := range c.members {
+	for _, m := range c.members() {
 		switch ready, failed := m.state(); {
 		case !ready && !failed:
 			starting = append(starting, m)
@@ -116,14 +116,14 @@ func (c *Cluster) mustAwait(m *member, began time.Time, firstReady map[int]time.
 
 // ConsoleURL returns the address of a control process of this machine, a ready one if there is any.
 func (c *Cluster) ConsoleURL() (url string) {
-	for _, m := range c.members {
+	for _, m := range c.members() {
 		if m.who.Role != message.Control {
 			continue
 		}
 		if ready, _ := m.state(); ready {
-			return c.info.Control[m.who.Index]
+			return c.Info().Control[m.who.Index]
 		}
-		url = c.info.Control[m.who.Index]
+		url = c.Info().Control[m.who.Index]
 	}
 	return url
 }

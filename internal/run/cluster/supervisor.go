@@ -7,6 +7,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"slices"
 	"sync"
@@ -55,9 +56,14 @@ type Cluster struct {
 	// resumed is set if the directory held the network, abandoned if a new one failed to start.
 	resumed, abandoned bool
 	lock               *os.File
-	members            []*member
 	api                *apiPorts
 	truth              *truth.Writer
+
+	// running has the members, which change when processes move.
+	running atomic.Pointer[[]*member]
+	// updating is held while they start, change or stop. It guards rootServer.
+	updating   sync.Mutex
+	rootServer *http.Server
 
 	// ctx ends when the cluster is told to stop.
 	ctx        context.Context
@@ -92,6 +98,7 @@ func Start(ctx context.Context, o Options) (*Cluster, error) {
 	c := &Cluster{options: o, deaths: make(chan error, 1)}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.stop = sync.OnceValue(c.shutDown)
+	c.running.Store(new([]*member))
 	if err := c.start(ctx); err != nil {
 		c.abandoned = c.dir != nil && !c.resumed
 		return nil, errors.Join(err, c.Stop())
@@ -100,6 +107,8 @@ func Start(ctx context.Context, o Options) (*Cluster, error) {
 }
 
 func (c *Cluster) start(ctx context.Context) (err error) {
+	c.updating.Lock()
+	defer c.updating.Unlock()
 	if c.options.Executable == "" {
 		c.options.Executable, err = os.Executable()
 		if err != nil {
@@ -109,9 +118,11 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 	if err := c.openDirectory(); err != nil {
 		return err
 	}
+	var members []*member
 	for _, who := range c.dir.On(c.options.Host) {
-		c.members = append(c.members, c.newMember(who))
+		members = append(members, c.newMember(who))
 	}
+	c.running.Store(&members)
 	c.info = c.dir.blankInfo()
 	if err := c.openAPI(); err != nil {
 		return err
@@ -122,6 +133,11 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 			return err
 		}
 		c.recordStart()
+	}
+	if c.options.Host != "" {
+		if err := c.listenForRoot(); err != nil {
+			c.notify("%v", err)
+		}
 	}
 	if err := c.startAll(ctx); err != nil {
 		return err
@@ -151,7 +167,7 @@ func (c *Cluster) awaitWatermark(ctx context.Context) error {
 	if wait <= 0 || c.options.Host != "" {
 		return nil
 	}
-	c.notify("%d processes run; the watermark reaches the first readings in %v", len(c.members), wait.Round(time.Second))
+	c.notify("%d processes run; the watermark reaches the first readings in %v", len(c.members()), wait.Round(time.Second))
 	select {
 	case <-time.After(wait):
 		return nil
@@ -232,9 +248,12 @@ func (c *Cluster) Scenario() *scenario.Scenario { return c.scenario }
 // Resumed reports whether the directory held the network before Start.
 func (c *Cluster) Resumed() bool { return c.resumed }
 
+func (c *Cluster) members() []*member { return *c.running.Load() }
+
 func (c *Cluster) member(who message.Addr) *member {
-	if i := slices.IndexFunc(c.members, func(m *member) bool { return m.who == who }); i >= 0 {
-		return c.members[i]
+	members := c.members()
+	if i := slices.IndexFunc(members, func(m *member) bool { return m.who == who }); i >= 0 {
+		return members[i]
 	}
 	return nil
 }
@@ -244,12 +263,14 @@ func (c *Cluster) Stop() error { return c.stop() }
 
 func (c *Cluster) shutDown() error {
 	c.cancel()
+	c.updating.Lock()
+	defer c.updating.Unlock()
 	err := c.unpublish()
 	c.background.Wait()
 	// Control goes first, so that it raises no alarm about the others.
 	for _, control := range []bool{true, false} {
 		var stopping sync.WaitGroup
-		for _, m := range c.members {
+		for _, m := range c.members() {
 			if (m.who.Role == message.Control) == control {
 				stopping.Go(func() { c.stopMember(m) })
 			}

@@ -39,7 +39,7 @@ func openAPI(p *cluster.Process, d *daemon.Control, radios radiohost.Client) (se
 		}
 	}
 	s, err := d.API(httpapi.Options{
-		Controls: p.Launch.Controls, Token: p.Keys.Access.Token, ViewerToken: p.Keys.Access.ViewerToken,
+		Controls: p.Controls(), Relocate: p.Controls, Token: p.Keys.Access.Token, ViewerToken: p.Keys.Access.ViewerToken,
 		Identity: &p.Keys.Identity, OwnCertificates: p.Keys.API != nil,
 		CA: p.Launch.CA, Webhook: p.Launch.Webhook,
 		CopyStore: func() (string, error) {

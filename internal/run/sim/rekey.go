@@ -26,7 +26,7 @@ func (p *process) rekey() {
 	if h != nil {
 		p.mustSuffer(book.Add(h.credentials.book.State().Signed()...))
 	}
-	next := book.State().Generation(who) + 1
+	next := book.State().Rekeys(who) + 1
 	if next > keys.MaxGeneration {
 		return
 	}

@@ -1,0 +1,123 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/run/cluster"
+)
+
+func hostsCommand() *cobra.Command {
+	var dir string
+	cmd := &cobra.Command{
+		Use:     "hosts",
+		Short:   "List the machines and what each runs, or change them",
+		Example: "  levee hosts --dir authority\n  levee hosts apply hosts.txt --dir authority",
+		Args:    cobra.NoArgs,
+		RunE:    func(cmd *cobra.Command, _ []string) error { return listHosts(cmd.OutOrStdout(), dir) },
+	}
+	dirFlag(cmd, &dir)
+	cmd.AddCommand(applyHostsCommand())
+	return cmd
+}
+
+func listHosts(out io.Writer, dir string) error {
+	d, err := cluster.Open(dir)
+	if err != nil {
+		return err
+	}
+	hosts, processes := d.Hosts(), d.ByHost()
+	if len(hosts) == 0 {
+		return fmt.Errorf("%s was made for one machine", dir)
+	}
+	ports := d.PortCounts(hosts)
+	t := newTable(out, "HOST", "ADDRESS", "PORTS", "CONTROL", "STORAGE", "RADIO", "SENSORS")
+	for _, h := range hosts {
+		runs := map[message.Role]api.Subregions{}
+		for _, who := range processes[h.Name] {
+			runs[who.Role] = append(runs[who.Role], who.Index)
+		}
+		t.row(h.Name, h.Address, fmt.Sprintf("%d-%d", h.Port, h.Port+ports[h.Name]-1), runs[message.Control], runs[message.Storage], runs[message.Radio], runs[message.Sensors])
+	}
+	return t.flush()
+}
+
+func readHosts(path string) ([]cluster.Host, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = file.Close() }()
+	hosts, err := cluster.ParseHosts(file)
+	if err != nil {
+		return nil, usagef("%s: %w", path, err)
+	}
+	if len(hosts) == 0 {
+		return nil, usagef("%s lists no machine", path)
+	}
+	return hosts, nil
+}
+
+func applyHostsCommand() *cobra.Command {
+	var change cluster.HostChange
+	cmd := &cobra.Command{
+		Use:   "apply FILE",
+		Short: "Add, remove and re-address machines while the network runs",
+		Long: `Apply takes the network to the machines in FILE, which has the form that 'levee init'
+reads. It needs the directory that has operator.json, and must reach every machine.
+It moves processes off machines that are no longer listed, and onto emptier ones.
+
+For a new machine it first only writes the share. Start that, and give the command again.
+It is safe to interrupt and to repeat.
+
+Exit status: 0 done, 3 a listed machine does not answer yet, 1 error, 2 usage.`,
+		Example: "  levee hosts apply hosts.txt --dir authority --comment 'east-2 is flooded'",
+		Args:    cobra.ExactArgs(1),
+	}
+	dirFlag(cmd, &change.Dir)
+	cmd.Flags().BoolVar(&change.Force, "force", false, "move a storage node whose store cannot be copied, even if that may hold the only copy of some readings")
+	note := noteFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
+		if change.Wanted, err = readHosts(args[0]); err != nil {
+			return err
+		}
+		d, err := cluster.Open(change.Dir)
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(note.Check(), d.CheckHosts(change.Wanted)); err != nil {
+			return usageError(err)
+		}
+		out := cmd.OutOrStdout()
+		change.Report = func(format string, args ...any) { fmt.Fprintln(out, plainLines(fmt.Sprintf(format, args...))) }
+		change.Action = func(what, subject string) *api.Action {
+			action, _ := rootAction(note, what, subject) // the note is checked
+			return action
+		}
+		change.Publish = levelRevisions
+		if err := change.Apply(cmd.Context()); errors.Is(err, cluster.ErrUnfinished) {
+			change.Report("%v.", err)
+			return exitError{status: 3}
+		} else if err != nil {
+			return err
+		}
+		return listHosts(out, change.Dir)
+	}
+	return cmd
+}
+
+// levelRevisions gives the root and the network each what the other knows.
+func levelRevisions(ctx context.Context, root *cluster.Root) error {
+	if err := learnRevisions(ctx, root); err != nil || len(root.Own()) == 0 {
+		return err
+	}
+	_, err := publishRevisions(ctx, root)
+	return err
+}

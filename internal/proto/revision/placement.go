@@ -1,0 +1,66 @@
+package revision
+
+import "maps"
+
+// Placement is how the machines, and where processes run, differ from the
+// network's first plan. A revision holds only the entries that it changes.
+type Placement struct {
+	// Machines is by name, and has every machine that a Seat names.
+	Machines map[string]Machine `json:"machines,omitempty"`
+	// Seats has each process that has moved, by its name.
+	Seats map[string]Seat `json:"seats,omitempty"`
+}
+
+// Machine is one line of the list of machines.
+type Machine struct {
+	Address string   `json:"address"`
+	Port    int      `json:"port"`
+	Roles   []string `json:"roles,omitempty"`
+	Removed bool     `json:"removed,omitempty"`
+	// Version counts the changes to the line. The highest counts.
+	Version int `json:"version"`
+}
+
+// Seat is where a process runs.
+type Seat struct {
+	Who     Process `json:"who"`
+	Machine string  `json:"machine"`
+	// Offset is its port, counted from the machine's first.
+	Offset int `json:"offset"`
+	// Moves counts its moves, and the highest counts. Each raises its Generation,
+	// so that the certificate that it leaves behind is refused.
+	Moves int `json:"moves"`
+	// Rekeys is how often it had been rekeyed when it came.
+	Rekeys int `json:"rekeys,omitempty"`
+}
+
+// With returns a copy that has the newer of each entry.
+func (p Placement) With(other Placement) Placement {
+	both := Placement{maps.Clone(p.Machines), maps.Clone(p.Seats)}
+	both.add(other)
+	return both
+}
+
+func (p *Placement) add(other Placement) {
+	if p.Machines == nil || p.Seats == nil {
+		first := *p
+		p.Machines, p.Seats = map[string]Machine{}, map[string]Seat{}
+		p.add(first)
+	}
+	for name, machine := range other.Machines {
+		if machine.Version >= p.Machines[name].Version {
+			p.Machines[name] = machine
+		}
+	}
+	for name, seat := range other.Seats {
+		if seat.Moves >= p.Seats[name].Moves {
+			p.Seats[name] = seat
+		}
+	}
+}
+
+// NewMove returns the change that takes a process to a port of a machine.
+func NewMove(s *State, who Process, name string, to Machine, offset int) Change {
+	seat := Seat{Who: who, Machine: name, Offset: offset, Moves: s.Placement.Seats[who.String()].Moves + 1, Rekeys: s.Rekeys(who)}
+	return Change{Place: &Placement{Machines: map[string]Machine{name: to}, Seats: map[string]Seat{who.String(): seat}}}
+}

@@ -1,0 +1,261 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/revision"
+)
+
+// applyLockDir has the lock that lets one `levee hosts apply` run at a time.
+const applyLockDir = sharesDir + "/.apply"
+
+// machinesAtOnce are called side by side.
+const machinesAtOnce = 64
+
+// HostChange takes a running network to another list of machines. It keeps no
+// record of its progress but the revisions, so after any failure it is simply
+// made again. It opens the root only step by step, so a rekey need not wait for it.
+type HostChange struct {
+	// Dir has the CA's key.
+	Dir    string
+	Wanted []Host
+	// Force moves a storage node without its store even if that may lose readings.
+	Force bool
+	// Action makes an entry for the operator log.
+	Action func(what, subject string) *api.Action
+	// Publish brings the root's revisions and the network's level.
+	Publish func(context.Context, *Root) error
+	// Report is told of each step.
+	Report func(format string, args ...any)
+
+	// earlier has the machines as they were when the change began.
+	earlier map[string]Host
+
+	mu sync.Mutex
+	// silent has why each machine did not take its share. left has what has moved off each that did.
+	silent map[string]error
+	left   map[string][]message.Addr
+}
+
+// ErrUnfinished means that the change waits for machines, and must be made again once they answer.
+var ErrUnfinished = errors.New("give the same command again")
+
+// CheckHosts reports why the network cannot run on these machines.
+func (d *Directory) CheckHosts(hosts []Host) error {
+	if !d.spread() {
+		return fmt.Errorf("%s was made for one machine; only a network from 'levee init' has a list of them", d.Path)
+	}
+	return errors.Join(d.checkRoles(hostsByRole(hosts)), checkPorts(hosts, d.PortCounts(hosts)))
+}
+
+// Apply returns once every process runs on a wanted machine, with all its copies.
+func (c *HostChange) Apply(ctx context.Context) error {
+	held, err := lock(filepath.Join(c.Dir, applyLockDir))
+	if err != nil {
+		return fmt.Errorf("the machines are being changed already: %w", err)
+	}
+	defer func() { _ = held.Close() }()
+	c.earlier, c.silent, c.left = map[string]Host{}, map[string]error{}, map[string][]message.Addr{}
+	w, err := c.revise(c.signLines)
+	if err != nil {
+		return err
+	}
+	if err := c.survey(ctx, w); err != nil {
+		return err
+	}
+	moves, err := w.replan(c.Wanted, c.answers)
+	if err != nil {
+		return errors.Join(err, c.silence())
+	}
+	for len(moves) > 0 {
+		var round []Move
+		round, moves = w.nextRound(moves)
+		if w, err = c.move(ctx, w, round); err != nil {
+			return fmt.Errorf("%w\nNothing is lost. To go on, give the same command again", err)
+		}
+	}
+	return c.finish(ctx, w)
+}
+
+// revise has sign make changes at the root, and returns the network as it then is.
+func (c *HostChange) revise(sign func(*Root) error) (w shareWriter, err error) {
+	d, err := Open(c.Dir)
+	if err != nil {
+		return w, err
+	}
+	root, err := d.OpenRoot()
+	if err != nil {
+		return w, err
+	}
+	defer func() { err = errors.Join(err, root.Close()) }()
+	if err := sign(root); err != nil {
+		return w, err
+	}
+	return d.newShareWriter()
+}
+
+func (c *HostChange) publish(ctx context.Context) error {
+	_, err := c.revise(func(r *Root) error { return c.Publish(ctx, r) })
+	return err
+}
+
+// signLines adds the new machines, and gives others their new addresses and roles.
+func (c *HostChange) signLines(r *Root) error {
+	for _, h := range r.Hosts() {
+		c.earlier[h.Name] = h
+	}
+	added, changed := map[string]revision.Machine{}, map[string]revision.Machine{}
+	for _, h := range c.Wanted {
+		switch was, known := c.earlier[h.Name]; {
+		case !known:
+			added[h.Name] = r.changes.line(h, true)
+		case was.Address != h.Address || was.Port != h.Port || !slices.Equal(was.Roles, h.Roles):
+			changed[h.Name] = r.changes.line(h, true)
+		}
+	}
+	if err := c.signMachines(r, "add-host", added); err != nil {
+		return err
+	}
+	return c.signMachines(r, "change-host", changed)
+}
+
+func (c *HostChange) signMachines(r *Root, what string, machines map[string]revision.Machine) error {
+	if len(machines) == 0 {
+		return nil
+	}
+	action := c.Action(what, listNames(slices.Sorted(maps.Keys(machines))))
+	if err := r.Revise(action, revision.Change{Place: &revision.Placement{Machines: machines}}); err != nil {
+		return err
+	}
+	c.Report("Revision %d: %s %s.", action.Revision, what, action.Subject)
+	return nil
+}
+
+func listNames(names []string) string {
+	const most = 10
+	if len(names) > most {
+		return fmt.Sprintf("%s and %d more", strings.Join(names[:most], ", "), len(names)-most)
+	}
+	return strings.Join(names, ", ")
+}
+
+// survey gives every machine its share, which finishes any move that was
+// interrupted, and learns which of them answer. A new machine has to.
+func (c *HostChange) survey(ctx context.Context, w shareWriter) error {
+	c.tell(ctx, w, w.Hosts(), nil)
+	if err := c.publish(ctx); err != nil {
+		c.Report("No control process has confirmed the list: %v", err) // they may be the ones to move
+	}
+	var awaited []string
+	for _, h := range c.Wanted {
+		if c.answers(h.Name) || len(w.processes[h.Name]) > 0 || w.changes.get().Machines[h.Name].Version == 0 {
+			continue
+		}
+		awaited = append(awaited, h.Name)
+		if _, err := os.Stat(w.SharePath(h.Name)); err != nil {
+			if err := w.WriteShare(h.Name, w.SharePath(h.Name)); err != nil {
+				return err
+			}
+		} else if err := w.refreshShare(h.Name); err != nil {
+			return err
+		}
+	}
+	if awaited != nil {
+		return fmt.Errorf("nothing has moved yet. For %s: copy %s to the machine, run 'levee up --host NAME --dir SHARE' there, and %w",
+			listNames(awaited), w.SharePath("NAME"), ErrUnfinished)
+	}
+	return ctx.Err()
+}
+
+// tell sends machines their shares, and notes how each answers.
+func (c *HostChange) tell(ctx context.Context, w shareWriter, hosts []Host, discard []message.Addr) {
+	var group errgroup.Group
+	group.SetLimit(machinesAtOnce)
+	for _, h := range hosts {
+		group.Go(func() error {
+			left, err := c.send(ctx, w, h, discard)
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			c.silent[h.Name], c.left[h.Name] = err, left
+			return nil
+		})
+	}
+	_ = group.Wait() // none fails
+}
+
+func (c *HostChange) send(ctx context.Context, w shareWriter, h Host, discard []message.Addr) ([]message.Addr, error) {
+	var earlier []Host
+	if was, known := c.earlier[h.Name]; known && was.port(0) != h.port(0) {
+		earlier = append(earlier, was)
+	}
+	machine, err := w.remote(h, earlier...)
+	if err != nil {
+		return nil, err
+	}
+	u, err := w.update(h.Name)
+	if err != nil {
+		return nil, err
+	}
+	u.Discard = discard
+	return machine.send(ctx, u)
+}
+
+func (c *HostChange) answers(host string) bool { return c.silent[host] == nil }
+
+// silence says which of the wanted machines did not take their shares.
+func (c *HostChange) silence() (err error) {
+	for _, h := range c.Wanted {
+		err = errors.Join(err, c.silent[h.Name])
+	}
+	return err
+}
+
+// finish removes the machines that are not wanted, deletes the stores that have
+// been left behind once their processes have all their copies, and tells everyone.
+func (c *HostChange) finish(ctx context.Context, w shareWriter) error {
+	var settled []message.Addr
+	for _, left := range c.left {
+		settled = append(settled, slices.DeleteFunc(slices.Clone(left), func(who message.Addr) bool { return !c.answers(w.HostOf(who)) })...)
+	}
+	if err := c.awaitCopies(ctx, w, settled); err != nil {
+		return err
+	}
+	hosts := w.Hosts()
+	w, err := c.revise(func(r *Root) error {
+		removed := map[string]revision.Machine{}
+		for _, h := range hosts {
+			if !slices.ContainsFunc(c.Wanted, func(wanted Host) bool { return wanted.Name == h.Name }) {
+				line := r.changes.line(h, true)
+				line.Removed = true
+				removed[h.Name] = line
+			}
+		}
+		return c.signMachines(r, "remove-host", removed)
+	})
+	if err != nil {
+		return err
+	}
+	c.tell(ctx, w, slices.DeleteFunc(slices.Clone(hosts), func(h Host) bool { return !c.answers(h.Name) }), settled)
+	for _, h := range w.Hosts() {
+		err = errors.Join(err, w.refreshShare(h.Name))
+	}
+	if err = errors.Join(err, c.publish(ctx)); err != nil {
+		return err
+	}
+	if err := c.silence(); err != nil {
+		return fmt.Errorf("%w\nThe rest is done. Once these machines answer, or are off the list, %w", err, ErrUnfinished)
+	}
+	return nil
+}

@@ -1,0 +1,246 @@
+package cluster
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"time"
+
+	"example.com/levee/internal/platform/disk/pebbledisk"
+	"example.com/levee/internal/platform/sockets"
+	"example.com/levee/internal/platform/transport"
+	"example.com/levee/internal/proto/message"
+)
+
+// Each machine's supervisor listens for `levee hosts apply`, and for nobody who
+// lacks the CA's key. It takes a new share, and gives and takes stores.
+
+const (
+	maxUpdate      = 256 << 20
+	maxRootCallers = 128
+	// transitDir holds a store while it is sent or received.
+	transitDir = "transit"
+)
+
+// listenForRoot opens the machine's port, in place of any that it had.
+func (c *Cluster) listenForRoot() error {
+	h, err := c.dir.host(c.options.Host)
+	if err != nil {
+		return err
+	}
+	address := bindAddress(h.port(c.dir.supervisorOffset()))
+	if c.rootServer != nil && c.rootServer.Addr == address {
+		return nil
+	}
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return fmt.Errorf("'levee hosts apply' cannot reach this machine: %w", err)
+	}
+	mux := http.NewServeMux()
+	mux.HandleFunc("PUT /share", c.answerRoot(c.takeUpdate))
+	mux.HandleFunc("GET /stores/{role}/{index}", c.answerRoot(c.giveStore))
+	mux.HandleFunc("PUT /stores/{role}/{index}", c.answerRoot(c.takeStore))
+	server := &http.Server{
+		Addr: address, Handler: mux, ReadHeaderTimeout: 5 * time.Second, ConnState: sockets.NewTable(maxRootCallers).Track,
+		ErrorLog: slog.NewLogLogger(slog.DiscardHandler, slog.LevelError),
+	}
+	go func() {
+		_ = server.Serve(tls.NewListener(listener, &tls.Config{GetConfigForClient: c.dir.proveMachine}))
+	}() // ends with the next line
+	context.AfterFunc(c.ctx, func() { _ = server.Close() })
+	if old := c.rootServer; old != nil {
+		go func() { _ = old.Shutdown(c.ctx) }() // it may be answering the call that led here
+	}
+	c.rootServer = server
+	return nil
+}
+
+// proveMachine shows the certificate that the caller asks for: a process's, or else the machine's own.
+func (d *Directory) proveMachine(hello *tls.ClientHelloInfo) (_ *tls.Config, err error) {
+	var k Keys
+	if who, ok := transport.Addressee(hello.ServerName); ok && slices.Contains(Roles, who.Role) {
+		k, err = d.readKeys(who)
+	} else {
+		err = readChecked(d.file(machineFile), &k.Identity)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return k.Identity.Admitting(message.Addr{Role: message.Operator})
+}
+
+func (c *Cluster) answerRoot(handle func(http.ResponseWriter, *http.Request) error) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if err := handle(w, r); err != nil {
+			http.Error(w, err.Error(), http.StatusUnprocessableEntity)
+		}
+	}
+}
+
+func (c *Cluster) processIn(r *http.Request) (message.Addr, error) {
+	index, err := strconv.Atoi(r.PathValue("index"))
+	who := message.Addr{Role: message.Role(r.PathValue("role")), Index: index}
+	if err != nil || !hasStore(who) || index < 0 || index >= c.dir.Count(who.Role) {
+		return who, fmt.Errorf("%s has no store", who)
+	}
+	return who, nil
+}
+
+func hasStore(who message.Addr) bool {
+	return who.Role == message.Storage || who.Role == message.Control
+}
+
+// giveStore sends a copy of a process's store, while that goes on running.
+func (c *Cluster) giveStore(w http.ResponseWriter, r *http.Request) error {
+	who, err := c.processIn(r)
+	if err != nil {
+		return err
+	}
+	m := c.member(who)
+	if m == nil {
+		return fmt.Errorf("%s does not run here", who)
+	}
+	m.mu.Lock()
+	err = machine{c, m}.copyStore(r.Context(), transitDir)
+	m.mu.Unlock()
+	copied := c.dir.fileOf(who, transitDir)
+	defer func() { _ = os.RemoveAll(copied) }()
+	if err == nil && pebbledisk.Pack(w, copied) != nil {
+		panic(http.ErrAbortHandler) // so that the part that was sent cannot pass for the whole
+	}
+	return err
+}
+
+// takeStore keeps a store for a process that is about to move here. It is whole and on disk, or absent.
+func (c *Cluster) takeStore(_ http.ResponseWriter, r *http.Request) error {
+	who, err := c.processIn(r)
+	if err != nil {
+		return err
+	}
+	if c.member(who) != nil {
+		return fmt.Errorf("%s already runs here", who)
+	}
+	arriving, store := c.dir.fileOf(who, transitDir), c.dir.DataDir(who)
+	defer func() { _ = os.RemoveAll(arriving) }()
+	if err := errors.Join(os.RemoveAll(arriving), os.MkdirAll(filepath.Dir(arriving), 0o700), pebbledisk.Unpack(r.Body, arriving)); err != nil {
+		return err
+	}
+	if files, _ := os.ReadDir(arriving); len(files) == 0 {
+		return nil // it had none
+	}
+	if err := errors.Join(pebbledisk.Verify(arriving), syncFilesystem(arriving)); err != nil {
+		return err
+	}
+	return errors.Join(os.RemoveAll(store), os.Rename(arriving, store), syncFile(filepath.Dir(store)))
+}
+
+// takeUpdate installs a share, runs what that says, and replies with the processes that have left data here.
+func (c *Cluster) takeUpdate(w http.ResponseWriter, r *http.Request) error {
+	var u update
+	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxUpdate)).Decode(&u); err != nil {
+		return err
+	}
+	c.updating.Lock()
+	defer c.updating.Unlock()
+	if err := c.ctx.Err(); err != nil {
+		return err
+	}
+	rekeyed, err := c.dir.install(u)
+	if err != nil {
+		return err
+	}
+	err = c.obeyPlacement(u, rekeyed)
+	if err = errors.Join(err, c.listenForRoot(), c.publish(), c.dir.discardFolders(u.Discard)); err != nil {
+		return err
+	}
+	return json.NewEncoder(w).Encode(c.dir.leftBehind())
+}
+
+// obeyPlacement stops the processes that have left, starts those that have come,
+// restarts those with a new port or certificate, and tells the rest where their peers are.
+func (c *Cluster) obeyPlacement(u update, rekeyed []message.Addr) (err error) {
+	ctx, cancel := context.WithTimeout(c.ctx, faultTimeout)
+	defer cancel()
+	host, bound := c.options.Host, map[message.Addr]string{}
+	for _, m := range c.members() {
+		bound[m.who] = c.dir.listensAt(m.who)
+	}
+	wasRemoved := c.dir.removed(host)
+	c.dir.changes.learn(u.Manifest.Changes)
+	var members []*member
+	for _, m := range c.members() {
+		if to := c.dir.HostOf(m.who); to != host {
+			c.dismiss(m)
+			c.notify("%s has moved to %s", m.who, to)
+		}
+	}
+	for _, who := range c.dir.On(host) {
+		m := c.member(who)
+		if m == nil {
+			m = c.newMember(who)
+			c.notify("%s has moved here", who)
+		}
+		members = append(members, m)
+	}
+	c.running.Store(&members)
+	for _, m := range members {
+		address, wasHere := bound[m.who]
+		err = errors.Join(err, c.reseat(ctx, m, wasHere, address != c.dir.listensAt(m.who) || slices.Contains(rekeyed, m.who)))
+	}
+	if c.dir.removed(host) && !wasRemoved {
+		c.notify("%s is no longer in the network, and can be switched off", host)
+	}
+	return err
+}
+
+// dismiss stops a process for good. The truth log is not told, since its fault would never end.
+func (c *Cluster) dismiss(m *member) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.child.running() {
+		m.child.stop()
+	}
+	m.pid.Store(0)
+}
+
+func (c *Cluster) reseat(ctx context.Context, m *member, wasHere, changed bool) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	switch {
+	case !wasHere:
+		if c.truth != nil {
+			m.faults.Truth = c.truth
+		}
+		m.faults.Reset()
+	case !m.child.running():
+		return nil // it reads the new share when it is next started
+	case !changed:
+		m.child.tell(order{Troubles: m.faults.Troubles(), Placement: new(c.dir.changes.get())})
+		return nil
+	default:
+		m.child.stop()
+		m.faults.Died()
+	}
+	err := m.faults.Revive(ctx)
+	if err != nil {
+		c.mourn(m, err)
+	}
+	return err
+}
+
+// listensAt returns the address that a process binds, if it does.
+func (p Placement) listensAt(who message.Addr) string {
+	if who.Role == message.Sensors {
+		return ""
+	}
+	return bindAddress(p.address(who))
+}

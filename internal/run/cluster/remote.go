@@ -1,0 +1,120 @@
+package cluster
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"time"
+
+	"example.com/levee/internal/platform/transport"
+	"example.com/levee/internal/proto/message"
+)
+
+const (
+	// reachTimeout is how long a machine has to take a call.
+	reachTimeout = 5 * time.Second
+	// updateTimeout leaves it the time to start its processes.
+	updateTimeout = faultTimeout + 10*time.Second
+)
+
+// remote is a machine's supervisor, as the holder of the CA's key calls it.
+type remote struct {
+	name string
+	// addresses are tried in turn: a machine that is given a new one has yet to hear of it.
+	addresses []string
+	tls       *tls.Config
+}
+
+// machineName is the name in a machine's own certificate.
+func machineName(host string) string { return host + ".machine.invalid" }
+
+// remote requires of a machine what a thief of it no longer has: the certificate
+// of a process that was rekeyed there. Failing that, any that it is sure to hold will do.
+func (w shareWriter) remote(h Host, earlier ...Host) (r remote, err error) {
+	r.name = h.Name
+	for _, at := range append([]Host{h}, earlier...) {
+		r.addresses = append(r.addresses, at.port(w.supervisorOffset()))
+	}
+	name, generation, state := machineName(h.Name), 0, w.issuer.book.State()
+	for _, who := range w.processes[h.Name] {
+		seat, moved := w.changes.seat(who)
+		if rekeyed := state.Rekeys(who.Process()) > seat.Rekeys; rekeyed || !moved && generation == 0 {
+			name, generation = transport.ServerName(who), state.Generation(who.Process())
+		}
+	}
+	r.tls, err = w.caller.Calling(name, generation)
+	return r, err
+}
+
+func (r remote) dial(ctx context.Context, network, _ string) (conn net.Conn, err error) {
+	dialer := tls.Dialer{Config: r.tls, NetDialer: &net.Dialer{
+		Timeout: reachTimeout, KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: reachTimeout, Interval: reachTimeout, Count: 3},
+	}}
+	for _, address := range r.addresses {
+		conn, failure := dialer.DialContext(ctx, network, address)
+		if failure == nil {
+			return conn, nil
+		}
+		err = cmp.Or(err, failure)
+	}
+	return nil, err
+}
+
+// errSilent means that a machine could not be called, or could not show that it is the one meant.
+var errSilent = errors.New("does not answer")
+
+// call returns the body of the reply, which the caller closes.
+func (r remote) call(ctx context.Context, method, path string, body io.Reader) (io.ReadCloser, error) {
+	request, err := http.NewRequestWithContext(ctx, method, "https://"+r.addresses[0]+path, body)
+	if err != nil {
+		return nil, err
+	}
+	response, err := (&http.Transport{DialTLSContext: r.dial, DisableKeepAlives: true}).RoundTrip(request)
+	if err != nil {
+		return nil, fmt.Errorf("%s %w: %w", r.name, errSilent, err)
+	}
+	if response.StatusCode != http.StatusOK {
+		refusal, _ := io.ReadAll(io.LimitReader(response.Body, maxFaultRequest))
+		return nil, errors.Join(fmt.Errorf("%s: %s", r.name, strings.TrimSpace(string(refusal))), response.Body.Close())
+	}
+	return response.Body, nil
+}
+
+// send gives the machine its share, and returns the processes that have left data there.
+func (r remote) send(ctx context.Context, u update) (left []message.Addr, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, updateTimeout)
+	defer cancel()
+	body, err := json.Marshal(u)
+	if err != nil {
+		return nil, err
+	}
+	reply, err := r.call(ctx, http.MethodPut, "/share", bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	err = json.NewDecoder(reply).Decode(&left)
+	return left, errors.Join(err, reply.Close())
+}
+
+// copyStore returns once a copy of a process's store is on the other machine's disk.
+func (r remote) copyStore(ctx context.Context, who message.Addr, to remote) error {
+	path := fmt.Sprintf("/stores/%s/%d", who.Role, who.Index)
+	store, err := r.call(ctx, http.MethodGet, path, nil)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = store.Close() }()
+	reply, err := to.call(ctx, http.MethodPut, path, store)
+	if err != nil {
+		return err
+	}
+	return reply.Close()
+}
