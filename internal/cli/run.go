@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/levee/internal/run/cluster"
-	"example.com/levee/internal/run/host"
+	"example.com/levee/internal/run/roles"
 	"example.com/levee/internal/world/scenario"
 )
 
@@ -32,7 +32,7 @@ func runCommand() *cobra.Command {
 			}
 			log := slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: level}))
 			return cluster.Be(dir, who.Process(), cmd.InOrStdin(), cmd.OutOrStdout(), log, func(p *cluster.Process) error {
-				return host.Run(cmd.Context(), p)
+				return roles.Run(cmd.Context(), p)
 			})
 		},
 	}

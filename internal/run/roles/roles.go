@@ -1,6 +1,6 @@
-// Package host puts together each process of a cluster. It gives a daemon its
+// Package roles puts together each process of a cluster. It gives a daemon its
 // keys and files, and the simulator's part: the radio, attackers and faults.
-package host
+package roles
 
 import (
 	"context"
