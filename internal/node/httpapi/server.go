@@ -17,7 +17,6 @@ import (
 	"example.com/levee/internal/node/control"
 	"example.com/levee/internal/node/httpapi/admit"
 	"example.com/levee/internal/node/httpapi/webhook"
-	"example.com/levee/internal/platform/sockets"
 	"example.com/levee/internal/platform/transport"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/revision"
@@ -70,7 +69,7 @@ type Server struct {
 	peerTokens  peerTokens
 	gate        *admit.Gate
 	refusals    refusalPace
-	sockets     *sockets.Table
+	sockets     *transport.SocketTable
 	feeds       *feeds
 	metrics     *metrics
 	health      health
@@ -103,7 +102,7 @@ func New(o Options) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.sockets = sockets.NewTable(sockets.Share(o.Plan.Followed(o.Index).Len()))
+	s.sockets = transport.NewSocketTable(transport.SocketShare(o.Plan.Followed(o.Index).Len()))
 	s.feeds = newFeeds(s, s.sockets.MostStreams())
 	s.metrics = newMetrics(s)
 	s.mux = s.newMux()

@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"example.com/levee/internal/platform/backhaul"
-	"example.com/levee/internal/platform/sockets"
 	"example.com/levee/internal/proto/message"
 )
 
@@ -132,7 +131,7 @@ func (l *Links) connTo(who message.Addr) *conn {
 
 func (l *Links) listen(serve func(*conn)) {
 	context.AfterFunc(l.ctx, func() { _ = l.options.Listener.Close() })
-	handshakes := sockets.NewTable(min(maxHandshakes, sockets.Share(0)))
+	handshakes := NewSocketTable(min(maxHandshakes, SocketShare(0)))
 	for l.ctx.Err() == nil {
 		socket, err := l.options.Listener.Accept()
 		if err != nil {

@@ -15,7 +15,7 @@ import (
 	"syscall"
 	"time"
 
-	"example.com/levee/internal/platform/sockets"
+	"example.com/levee/internal/platform/transport"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/world/scenario"
 )
@@ -46,7 +46,7 @@ func (c *Cluster) serveFaults() (url string, err error) {
 			http.Error(w, err.Error(), http.StatusUnprocessableEntity)
 		}
 	})
-	server := &http.Server{Handler: mux, ReadTimeout: 5 * time.Second, ConnState: sockets.NewTable(maxFaultCallers).Track}
+	server := &http.Server{Handler: mux, ReadTimeout: 5 * time.Second, ConnState: transport.NewSocketTable(maxFaultCallers).Track}
 	c.background.Go(func() { _ = server.Serve(listener) }) // ends with the next line
 	context.AfterFunc(c.ctx, func() { _ = server.Close() })
 	return "http://" + listener.Addr().String(), nil

@@ -16,7 +16,6 @@ import (
 	"time"
 
 	"example.com/levee/internal/platform/disk/pebbledisk"
-	"example.com/levee/internal/platform/sockets"
 	"example.com/levee/internal/platform/transport"
 	"example.com/levee/internal/proto/message"
 )
@@ -50,7 +49,7 @@ func (c *Cluster) listenForRoot() error {
 	mux.HandleFunc("GET /stores/{role}/{index}", c.answerRoot(c.giveStore))
 	mux.HandleFunc("PUT /stores/{role}/{index}", c.answerRoot(c.takeStore))
 	server := &http.Server{
-		Addr: address, Handler: mux, ReadHeaderTimeout: 5 * time.Second, ConnState: sockets.NewTable(maxRootCallers).Track,
+		Addr: address, Handler: mux, ReadHeaderTimeout: 5 * time.Second, ConnState: transport.NewSocketTable(maxRootCallers).Track,
 		ErrorLog: slog.NewLogLogger(slog.DiscardHandler, slog.LevelError),
 	}
 	go func() {

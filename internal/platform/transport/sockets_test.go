@@ -1,4 +1,4 @@
-package sockets
+package transport
 
 import (
 	"net"
@@ -16,7 +16,7 @@ func (c *fakeConn) Close() error {
 	return nil
 }
 
-func (t *Table) call(states ...http.ConnState) *fakeConn {
+func (t *SocketTable) call(states ...http.ConnState) *fakeConn {
 	c := new(fakeConn)
 	t.Track(c, http.StateNew)
 	for _, state := range states {
@@ -26,7 +26,7 @@ func (t *Table) call(states ...http.ConnState) *fakeConn {
 }
 
 func TestIdleCallersMakeRoomForOthers(t *testing.T) {
-	table := NewTable(10)
+	table := NewSocketTable(10)
 	working, client := table.call(http.StateActive), table.call(http.StateActive, http.StateIdle)
 	var flood []*fakeConn
 	for range 100 {
@@ -50,7 +50,7 @@ func TestIdleCallersMakeRoomForOthers(t *testing.T) {
 }
 
 func TestACallerIsRefusedOnlyWhileAllAreAtWork(t *testing.T) {
-	table := NewTable(2)
+	table := NewSocketTable(2)
 	first, second := table.call(http.StateActive), table.call(http.StateActive)
 	if !table.call().closed || first.closed || second.closed {
 		t.Fatal("the third caller should be the one to go")

@@ -1,7 +1,4 @@
-// Package sockets keeps a listener's callers from using up the process's
-// files, which its store needs too. A listener that merely stopped accepting
-// would let idle callers lock everyone else out, so room is made instead.
-package sockets
+package transport
 
 import (
 	"container/list"
@@ -19,18 +16,20 @@ const (
 	minShare, maxShare = 8, 32768
 )
 
-// Share returns how many connections one listener may hold, in a process that
+// SocketShare returns how many connections one listener may hold, in a process that
 // also keeps so many links, of two sockets each. It is half of the files that are left, since each
 // caller may cause a call to another process.
-func Share(links int) int {
+func SocketShare(links int) int {
 	limit := syscall.Rlimit{Cur: 1024}
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // fails only for a bad argument
 	files := int(min(limit.Cur, 1<<30))
 	return min(max((files-reserved-2*links)/2, minShare), maxShare)
 }
 
-// Table holds a listener's connections, and closes one for each past its limit.
-type Table struct {
+// SocketTable keeps a listener's callers from using up the process's files, which
+// its store needs too. A listener that merely stopped accepting would let idle
+// callers lock everyone else out, so it closes one connection for each past its limit.
+type SocketTable struct {
 	limit int
 
 	mu sync.Mutex
@@ -47,12 +46,14 @@ type seat struct {
 	element *list.Element
 }
 
-// NewTable returns a table for at most limit connections.
-func NewTable(limit int) *Table { return &Table{limit: limit, seats: map[net.Conn]seat{}} }
+// NewSocketTable returns a table for at most limit connections.
+func NewSocketTable(limit int) *SocketTable {
+	return &SocketTable{limit: limit, seats: map[net.Conn]seat{}}
+}
 
 // Track follows a connection from StateNew until it is closed or hijacked. It
 // fits http.Server.ConnState.
-func (t *Table) Track(c net.Conn, state http.ConnState) {
+func (t *SocketTable) Track(c net.Conn, state http.ConnState) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if !t.forget(c) && state != http.StateNew {
@@ -74,17 +75,17 @@ func (t *Table) Track(c net.Conn, state http.ConnState) {
 }
 
 // MostStreams returns how many streams leave a quarter of the table for other callers.
-func (t *Table) MostStreams() int { return t.limit * 3 / 2 }
+func (t *SocketTable) MostStreams() int { return t.limit * 3 / 2 }
 
 // AddStreams counts hijacked connections that stay open, or with a negative n
 // their ends. They cause no call to another process, so two take one seat.
-func (t *Table) AddStreams(n int) {
+func (t *SocketTable) AddStreams(n int) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.streams += n
 }
 
-func (t *Table) forget(c net.Conn) (known bool) {
+func (t *SocketTable) forget(c net.Conn) (known bool) {
 	p, known := t.seats[c]
 	if p.list != nil {
 		p.list.Remove(p.element)
@@ -95,7 +96,7 @@ func (t *Table) forget(c net.Conn) (known bool) {
 
 // makeRoom closes the oldest of the longer list, so that a flood of one sort
 // does not drive out the other. It fails if every connection is at work.
-func (t *Table) makeRoom() bool {
+func (t *SocketTable) makeRoom() bool {
 	if len(t.seats)+t.streams/2 < t.limit {
 		return true
 	}
