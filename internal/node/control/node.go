@@ -24,7 +24,6 @@ import (
 	"example.com/levee/internal/node/control/ledger"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/catchup"
-	"example.com/levee/internal/proto/gossip"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/revision"
@@ -81,7 +80,7 @@ type Node struct {
 	follower  follower
 	inquiries inquirer
 	auditor   auditor
-	gossip    *gossip.Gossip
+	gossip    *catchup.Gossip
 	pinner    pinner
 	revoker   revoker
 	rules     rulebook

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"example.com/levee/internal/proto/gossip"
+	"example.com/levee/internal/proto/catchup"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
@@ -26,7 +26,7 @@ const maxPinned = 4096
 
 // pinner decides which batches under old keys count, and pins them.
 type pinner struct {
-	gossip *gossip.Gossip
+	gossip *catchup.Gossip
 	signer ed25519.PrivateKey
 	public *keys.Public
 	probes *prober

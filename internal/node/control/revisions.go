@@ -4,7 +4,7 @@ import (
 	"crypto/ed25519"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/proto/gossip"
+	"example.com/levee/internal/proto/catchup"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/revision"
@@ -26,7 +26,7 @@ func (n *Node) followRevisions() {
 	if n.Revisions == nil {
 		n.Revisions, peers = revision.NewBook(revision.Signers{Authority: n.public.Authority}), nil
 	}
-	n.gossip = gossip.New(n.Revisions, n.Out, peers, revisionsPerSecond)
+	n.gossip = catchup.NewGossip(n.Revisions, n.Out, peers, revisionsPerSecond)
 	n.public.Later = func(node int) []ed25519.PublicKey { return n.Revisions.State().LaterKeys(node) }
 	n.pinner = pinner{gossip: n.gossip, signer: n.signer, public: n.public, probes: &n.probes, log: n.Log}
 	n.revoker = revoker{book: n.Revisions, signer: n.signer, ledger: n.ledger, disk: n.Disk, log: n.Log, followed: n.followed, subregion: n.subregion,

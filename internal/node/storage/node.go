@@ -14,7 +14,6 @@ import (
 
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/catchup"
-	"example.com/levee/internal/proto/gossip"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/report"
@@ -48,7 +47,7 @@ type Node struct {
 	Options
 	ring    *keys.Ring
 	backups []int
-	gossip  *gossip.Gossip
+	gossip  *catchup.Gossip
 
 	// now only moves forward, by as much as the host's clock does, so a wrong
 	// clock disturbs nothing and a step ahead counts as a pause. hostNow is the

@@ -4,7 +4,7 @@ import (
 	"crypto/ed25519"
 	"slices"
 
-	"example.com/levee/internal/proto/gossip"
+	"example.com/levee/internal/proto/catchup"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/signedlog"
@@ -14,7 +14,7 @@ import (
 const revisionsPerSecond = 2 << 10
 
 // followRevisions has the node learn of changes from every peer, and check signatures by them.
-func (o *Options) followRevisions() *gossip.Gossip {
+func (o *Options) followRevisions() *catchup.Gossip {
 	var peers []message.Addr
 	for c := range o.Plan.Controls() {
 		if slices.ContainsFunc(o.Plan.Held(o.Index), o.Plan.Followed(c).Contains) {
@@ -29,7 +29,7 @@ func (o *Options) followRevisions() *gossip.Gossip {
 	if o.Revisions == nil {
 		o.Revisions, peers = revision.NewBook(revision.Signers{}), nil
 	}
-	g := gossip.New(o.Revisions, o.Out, peers, revisionsPerSecond)
+	g := catchup.NewGossip(o.Revisions, o.Out, peers, revisionsPerSecond)
 	o.Public = new(*o.Public)
 	o.Public.Later = func(node int) []ed25519.PublicKey { return g.Book().State().LaterKeys(node) }
 	return g

@@ -1,4 +1,4 @@
-package gossip
+package catchup
 
 import (
 	"fmt"
@@ -14,7 +14,7 @@ import (
 	"example.com/levee/internal/proto/roster"
 )
 
-var authority = keys.Authority{Secret: keys.Secret{1}}
+var reviser = keys.Authority{Secret: keys.Secret{1}}
 
 type sender func(to message.Addr, m *message.Message)
 
@@ -39,7 +39,7 @@ func (l *line) start(i int) {
 			peers = append(peers, addr(other))
 		}
 	}
-	l.nodes[i] = New(revision.NewBook(revision.Signers{Authority: authority.Key()}), sender(func(to message.Addr, m *message.Message) {
+	l.nodes[i] = NewGossip(revision.NewBook(revision.Signers{Authority: reviser.Key()}), sender(func(to message.Addr, m *message.Message) {
 		if l.sent++; l.dice.Float64() >= l.loss {
 			l.flying = append(l.flying, func() { l.nodes[to.Index].Take(l.now, addr(i), m.Revisions) })
 		}
@@ -61,7 +61,7 @@ func (l *line) run(d time.Duration) {
 
 func revise(t *testing.T, g *Gossip, comment string) {
 	t.Helper()
-	if err := g.Book().Revise(authority.Signer(), &api.Action{Comment: comment}, revision.Change{RevokeToken: "x"}); err != nil {
+	if err := g.Book().Revise(reviser.Signer(), &api.Action{Comment: comment}, revision.Change{RevokeToken: "x"}); err != nil {
 		t.Fatal(err)
 	}
 }
@@ -93,7 +93,7 @@ func TestBooksComeLevelDespiteLossAndEmptyDisksAndThenFallQuiet(t *testing.T) {
 
 func TestOnePeerCannotMakeANodeCurrentOrFloodItsLink(t *testing.T) {
 	sent := 0
-	g := New(revision.NewBook(revision.Signers{Authority: authority.Key()}), sender(func(_ message.Addr, m *message.Message) { sent += m.Revisions.Size() }),
+	g := NewGossip(revision.NewBook(revision.Signers{Authority: reviser.Key()}), sender(func(_ message.Addr, m *message.Message) { sent += m.Revisions.Size() }),
 		[]message.Addr{addr(0), addr(1), addr(2)}, 1000)
 	revise(t, g, strings.Repeat("x", 5000))
 	for ms := range 60_000 {

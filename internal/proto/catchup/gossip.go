@@ -1,6 +1,4 @@
-// Package gossip keeps a node's revisions level with its peers'. Storage nodes
-// and control processes both use it. Nothing is sent while they agree.
-package gossip
+package catchup
 
 import (
 	"slices"
@@ -21,7 +19,8 @@ const (
 	servedAhead = 2 * time.Second
 )
 
-// Gossip is one node's side. Its owner serialises the calls.
+// Gossip keeps a node's revisions level with its peers'. Nothing is sent while
+// they agree. Its owner serialises the calls.
 type Gossip struct {
 	book *revision.Book
 	out  message.Sender
@@ -49,8 +48,8 @@ type contact struct {
 	paidUntil roster.Time
 }
 
-// New starts with nothing known of the peers.
-func New(book *revision.Book, out message.Sender, peers []message.Addr, servedPerSecond int) *Gossip {
+// NewGossip starts with nothing known of the peers.
+func NewGossip(book *revision.Book, out message.Sender, peers []message.Addr, servedPerSecond int) *Gossip {
 	g := &Gossip{book: book, out: out, servedPerSecond: servedPerSecond, needed: min(2, len(peers)-1)}
 	for _, addr := range peers {
 		g.peers = append(g.peers, &contact{addr: addr})
