@@ -5,9 +5,6 @@ import (
 	"example.com/levee/internal/proto/roster"
 )
 
-// StorageReach is how many subregions apart two storage nodes with a link can be.
-const StorageReach = 2
-
 // Layout divides the field among processes. It is computed, not listed, so
 // that no process holds a table of the whole network.
 type Layout struct {

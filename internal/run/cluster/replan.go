@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/roster"
 )
 
 // Move takes a process from one machine to another.
@@ -46,7 +47,7 @@ func (p Placement) replan(wanted []Host, answers func(host string) bool) (moves 
 func (l Layout) apartFrom(who message.Addr) (indexes []int) {
 	switch who.Role {
 	case message.Storage:
-		indexes = slices.Collect(l.Plan.Widen(l.Stretch(who), StorageReach).All)
+		indexes = slices.Collect(l.Plan.Widen(l.Stretch(who), roster.StorageReach).All)
 	case message.Control:
 		for replica := range l.Plan.Replicas {
 			indexes = append(indexes, who.Index-who.Index%l.Plan.Replicas+replica)

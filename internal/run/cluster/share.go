@@ -11,6 +11,7 @@ import (
 
 	"example.com/levee/internal/platform/transport"
 	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/world/scenario"
 )
 
@@ -223,7 +224,7 @@ func (l Layout) calledBy(who message.Addr) (called []message.Addr) {
 		add(message.Radio, l.Radios().StretchOf(stretch.First))
 	}
 	if who.Role == message.Control || who.Role == message.Storage {
-		for s := range l.Plan.Widen(stretch, StorageReach).All {
+		for s := range l.Plan.Widen(stretch, roster.StorageReach).All {
 			add(message.Storage, s)
 		}
 	}
