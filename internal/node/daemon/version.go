@@ -1,5 +1,4 @@
-// Package release says which build of Levee this is.
-package release
+package daemon
 
 import "runtime/debug"
 
