@@ -65,20 +65,22 @@ func (h *hypothesis) bets(trials []*trial) iter.Seq2[*trial, *part] {
 
 // evidenceSum sums evidence, accuser by accuser.
 type evidenceSum struct {
-	sum   float64
-	words map[transceiver.Addr]accuserEvidence
+	sum       float64
+	byAccuser map[transceiver.Addr]accuserEvidence
 }
 
-func newScales() *evidenceSum { return &evidenceSum{words: map[transceiver.Addr]accuserEvidence{}} }
+func newEvidenceSum() *evidenceSum {
+	return &evidenceSum{byAccuser: map[transceiver.Addr]accuserEvidence{}}
+}
 
 func (s *evidenceSum) add(accuser transceiver.Addr, nats float64) {
-	w := s.words[accuser]
+	w := s.byAccuser[accuser]
 	s.sum += w.add(nats)
-	s.words[accuser] = w
+	s.byAccuser[accuser] = w
 }
 
 func (h *hypothesis) weigh(trials []*trial) *evidenceSum {
-	s := newScales()
+	s := newEvidenceSum()
 	for t, p := range h.bets(trials) {
 		s.add(p.Accuser, t.evidence(p, h.habit))
 	}
@@ -104,7 +106,7 @@ func (t *trial) pace() float64 {
 // withstands reports whether the evidence still reaches the price once every
 // doubt has been allowed. Each only takes evidence away, so the bound holds.
 func (h *hypothesis) withstands(trials []*trial, price float64) bool {
-	s, limit := newScales(), accuserCap*price
+	s, limit := newEvidenceSum(), accuserCap*price
 	accused, excused := map[transceiver.Addr]float64{}, map[transceiver.Addr]float64{}
 	room, forReading, newer := float64(bunch), 0.0, roster.Never
 	for t, p := range h.bets(trials) {
@@ -116,9 +118,9 @@ func (h *hypothesis) withstands(trials []*trial, price float64) bool {
 		}
 		// It was lost further on, if an outsider had it afterwards. That one may
 		// be an accomplice, so its word goes only as far as any other's.
-		if !slices.Contains(h.culprits, p.Heir) {
-			excuse := min(nats, -liarFloor-excused[p.Heir])
-			excused[p.Heir], nats = excused[p.Heir]+excuse, nats-excuse
+		if !slices.Contains(h.culprits, p.LastHolder) {
+			excuse := min(nats, -liarFloor-excused[p.LastHolder])
+			excused[p.LastHolder], nats = excused[p.LastHolder]+excuse, nats-excuse
 		}
 		// A failure also rests on the word of the trial's origin, who could have
 		// doomed the sending with a bad tag.

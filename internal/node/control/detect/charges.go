@@ -56,7 +56,7 @@ func (a *accusations) odds(t *trial, p *part) (node, accuser float64) {
 	luck, repeats := 1/float64(p.Chance)-1, a.byPair[[2]transceiver.Addr{p.Accuser, p.Who}]
 	oneSided := p.Accuser != p.Who && repeats >= oneSidedLosses && float64(repeats) >= oneSidedShare*float64(a.handed[p.Accuser])
 	switch {
-	case p.Heir != p.Who:
+	case p.LastHolder != p.Who:
 		return 0, 0
 	case p.Passed:
 		node = blamePasser * luck
@@ -89,7 +89,7 @@ func candidatesIn(trials []*trial) []*candidate {
 	}
 	accusations := countAccusations(trials)
 	// An accomplice's good word goes only so far.
-	words := map[[2]transceiver.Addr][len(habits)]accuserEvidence{}
+	byAccuser := map[[2]transceiver.Addr][len(habits)]accuserEvidence{}
 	for _, t := range trials {
 		var l *loss
 		for i := range t.Parts {
@@ -104,11 +104,11 @@ func candidatesIn(trials []*trial) []*candidate {
 				continue
 			}
 			d, pair := of(p.Who), [2]transceiver.Addr{p.Accuser, p.Who}
-			w := words[pair]
+			w := byAccuser[pair]
 			for h := range habits {
 				d.deliveredNats[h] += w[h].add(t.evidence(p, h))
 			}
-			words[pair] = w
+			byAccuser[pair] = w
 		}
 	}
 	return slices.DeleteFunc(all, func(d *candidate) bool { return len(d.charges) == 0 })

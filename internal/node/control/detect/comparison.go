@@ -59,9 +59,9 @@ func (c *comparison) play(r round, income allowance) {
 	}
 }
 
-func (b *bet) settle(r *round, greed int) {
+func (b *bet) settle(r *round, rate int) {
 	const mostNats = 100
-	b.Wealth, b.Facts = math.Exp(min(mostNats, math.Log(b.Wealth)+r.nats[greed])), b.Facts.plus(r.facts)
+	b.Wealth, b.Facts = math.Exp(min(mostNats, math.Log(b.Wealth)+r.nats[rate])), b.Facts.plus(r.facts)
 }
 
 // stake adds a sum that was bet on a round.
@@ -178,9 +178,9 @@ func (b *comparator) rewind(now roster.Time) {
 // bets have won. They then go on from stillGoing nats short, so that a little more
 // evidence keeps the alarm open.
 func (d *Detector) compare(s *subregion) {
-	b := &s.bookmaker
+	b := &s.comparator
 	// Nothing counts from the storage node's last trouble, or from a log that was read late.
-	b.skipTo(max(s.troubled.Add(settle), s.logged.Add(-accountFor)))
+	b.skipTo(max(s.troubled.Add(settle), s.logged.Add(-traceFor)))
 	play := func(cs *comparisons, next *roster.Time, wait time.Duration) {
 		for ; next.Add(cellTime+wait) <= s.logged; *next = next.Add(cellTime) {
 			for i := range contrasts {

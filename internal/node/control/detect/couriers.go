@@ -28,7 +28,7 @@ const (
 
 // takeCourierReport takes a report without a reading, and the authentic records in it.
 func (d *Detector) takeCourierReport(now roster.Time, r *report.Report, witnessed []report.Claim) {
-	own := d.account(now, accountID{Slot: r.Slot, courier: true})
+	own := d.trace(now, traceID{Slot: r.Slot, courier: true})
 	if own == nil {
 		return
 	}
@@ -55,13 +55,13 @@ func (d *Detector) takeCourierReport(now roster.Time, r *report.Report, witnesse
 
 // noteCourierReport takes a courier's own note. If no sending has arrived, the courier report
 // was for an alarming reading that was taken near there just before.
-func (d *Detector) noteCourierReport(own *account, from position, eighth uint8) {
+func (d *Detector) noteCourierReport(own *reportTrace, from position, eighth uint8) {
 	if own.arrived != 0 || len(own.courierReports) > 0 {
 		return
 	}
 	begins := d.plan.TimeOf(own.Slot).Add(d.plan.Period * time.Duration(eighth) / 8)
 	near := 2*d.plan.Range + d.plan.TopSpeed*d.plan.Period.Seconds()
-	i := slices.IndexFunc(d.accounts, func(r *account) bool {
+	i := slices.IndexFunc(d.traces, func(r *reportTrace) bool {
 		if r.courier || r.home == nil || r.at < begins.Add(-askedWithin) || r.at > begins.Add(d.plan.Period/8) {
 			return false
 		}
@@ -69,11 +69,11 @@ func (d *Detector) noteCourierReport(own *account, from position, eighth uint8) 
 		return origin != nil && math.Abs(origin.along()-from.along())*d.plan.Length < near
 	})
 	if i >= 0 {
-		d.addCourierReport(own, d.accounts[i], from, true)
+		d.addCourierReport(own, d.traces[i], from, true)
 	}
 }
 
-func (d *Detector) addCourierReport(own, reading *account, from position, lost bool) {
+func (d *Detector) addCourierReport(own, reading *reportTrace, from position, lost bool) {
 	if len(own.courierReports) == maxCourierReports || !d.owned.Contains(int(from.subregion)) {
 		return
 	}

@@ -44,9 +44,9 @@ type Detector struct {
 	savings    budget
 	subregions []subregion
 	sensors    map[roster.SensorID]*sensor
-	// accountOf and accounts hold the same accounts; the slice gives them an order.
-	accountOf map[accountID]*account
-	accounts  []*account
+	// traceOf and accounts hold the same accounts; the slice gives them an order.
+	traceOf map[traceID]*reportTrace
+	traces  []*reportTrace
 	// began and asked are the first and the latest call of Findings, and turn is
 	// the subregion to search first.
 	began, asked roster.Time
@@ -68,8 +68,8 @@ type subregion struct {
 	// troubled is when that node was last not known to be well.
 	logged, troubled roster.Time
 
-	census    census
-	bookmaker comparator
+	census     census
+	comparator comparator
 
 	drops, spoils trialWindow
 	// dismissed is the time up to which evidence has been used or discarded.
@@ -81,9 +81,9 @@ type subregion struct {
 	verdicts [tests]verdict
 	// The alarm was last updated at toldAt.
 	toldAt roster.Time
-	// shut says that the alarm is known to be closed. One may be left open
+	// closed says that the alarm is known to be closed. One may be left open
 	// by another process.
-	shut bool
+	closed bool
 
 	// unsaved is the time of the oldest trial that differs from the disk's.
 	unsaved roster.Time
@@ -95,7 +95,7 @@ func Open(plan *roster.Plan, owned roster.Span, store disk.Disk, falseAlarms flo
 	d := &Detector{
 		plan: plan, owned: owned, followed: plan.Widen(owned, 2), disk: store,
 		income:  allowance(falseAlarms / (24 * time.Hour).Seconds() / float64(max(fullNetwork, plan.Subregions()))),
-		sensors: map[roster.SensorID]*sensor{}, accountOf: map[accountID]*account{},
+		sensors: map[roster.SensorID]*sensor{}, traceOf: map[traceID]*reportTrace{},
 	}
 	d.subregions = make([]subregion, d.followed.Len())
 	for s := range d.followed.All {
@@ -129,7 +129,7 @@ func (d *Detector) Report(now roster.Time, logger int, r *report.Report, witness
 	} else {
 		d.takeCourierReport(now, r, witnessed)
 	}
-	if now.Sub(taken) < accountFor {
+	if now.Sub(taken) < traceFor {
 		for _, claims := range [...][]report.Claim{witnessed, r.Earlier} {
 			for _, c := range claims {
 				d.claim(now, c)
@@ -169,7 +169,7 @@ func (d *Detector) takeReading(now roster.Time, log, home *subregion, s *sensor,
 	switch {
 	case log == home:
 		s.inPrimary |= 1 << (s.heard - 1 - r.Period)
-	case d.owned.Contains(home.index) && now.Sub(d.plan.TimeOf(r.Slot)) < accountFor && slices.Contains(d.plan.Backups(log.index), home.index):
+	case d.owned.Contains(home.index) && now.Sub(d.plan.TimeOf(r.Slot)) < traceFor && slices.Contains(d.plan.Backups(log.index), home.index):
 		// A primary may be after the carriers of alarming digests too, so
 		// those say nothing about the link.
 		if content != witnessing {
@@ -188,11 +188,11 @@ func (d *Detector) blockTrial(taken roster.Time, carrier roster.SensorID, witnes
 	const maxParts = 32
 	by := transceiver.OfSensor(carrier)
 	t := &trial{At: taken, Origin: by, Bar: spoilBar, Block: true, Parts: make([]part, 1, min(maxParts, 1+len(witnessed)+len(spoiled)))}
-	t.Parts[0] = part{Who: by, Heir: by, Accuser: by, Chance: spoilChance, Failed: len(spoiled) > 0}
+	t.Parts[0] = part{Who: by, LastHolder: by, Accuser: by, Chance: spoilChance, Failed: len(spoiled) > 0}
 	for i, c := range slices.Concat(spoiled, witnessed) {
 		if len(t.Parts) < maxParts && d.plan.Exists(c.Sensor) {
 			who := transceiver.OfSensor(c.Sensor)
-			t.Parts = append(t.Parts, part{Who: who, Heir: who, Accuser: by, Chance: spoilChance, Failed: i < len(spoiled)})
+			t.Parts = append(t.Parts, part{Who: who, LastHolder: who, Accuser: by, Chance: spoilChance, Failed: i < len(spoiled)})
 		}
 	}
 	return t
@@ -212,18 +212,18 @@ func (d *Detector) Findings(now roster.Time, well func(subregion int) bool) []Fi
 		}
 		// A clock that was fast must not blind the tests until its time has come.
 		s.dismissed = min(s.dismissed, now)
-		s.bookmaker.rewind(now)
+		s.comparator.rewind(now)
 	}
 	d.savings.save(max(0, now.Sub(d.asked)))
-	d.settleAccounts(now)
+	d.settleTraces(now)
 	for work, n := 0, 0; work < trialsPerCall && n < d.owned.Len(); n++ {
 		d.turn = (d.turn + 1) % d.owned.Len()
 		s := d.subregion(d.owned.First + d.turn)
 		// While the comparison keeps the alarm open, the relay test could add nothing.
 		if now.Sub(s.verdicts[byComparison].Latest) > quietFor/2 {
-			work += d.test(now, s, byRelays, &s.drops, (*tally).dropped)
+			work += d.test(now, s, byRelays, &s.drops, (*alarmFigures).dropped)
 		}
-		work += d.test(now, s, bySpoils, &s.spoils, (*tally).spoiled)
+		work += d.test(now, s, bySpoils, &s.spoils, (*alarmFigures).spoiled)
 	}
 	var findings []Finding
 	for index := range d.owned.All {
@@ -249,7 +249,7 @@ func (d *Detector) Findings(now roster.Time, well func(subregion int) bool) []Fi
 // It searches the whole trial window once in each update, and in between only the
 // recent trials, and those only while there is no verdict. A search is costly
 // where there are culprits, so none is made while the last one's keep failing.
-func (d *Detector) test(now roster.Time, s *subregion, test int, k *trialWindow, explain func(*tally) verdict) int {
+func (d *Detector) test(now roster.Time, s *subregion, test int, k *trialWindow, explain func(*alarmFigures) verdict) int {
 	v := &s.verdicts[test]
 	whole := now.Sub(k.searched) >= updateEvery
 	if !k.stale || v.given() && !whole {
@@ -286,7 +286,7 @@ func (d *Detector) Dismiss(index int, cleared roster.Time) {
 
 func (s *subregion) dismiss(until roster.Time) {
 	s.dismissed = until
-	s.bookmaker.dismiss(until)
+	s.comparator.dismiss(until)
 	for _, k := range []*trialWindow{&s.drops, &s.spoils} {
 		k.trials = slices.Clone(k.since(until + 1))
 	}

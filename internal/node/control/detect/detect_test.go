@@ -153,7 +153,7 @@ func TestHeir(t *testing.T) {
 		"names the origin":    {[]handoff{{from: relay, to: origin}}, relay},
 		"accomplices' circle": {[]handoff{{from: relay, to: next}, {from: next, to: relay}}, next},
 	} {
-		r := account{accountID: accountID{Slot: roster.Slot{Sensor: origin}}, handoffs: slices.Concat(path, c.more)}
+		r := reportTrace{traceID: traceID{Slot: roster.Slot{Sensor: origin}}, handoffs: slices.Concat(path, c.more)}
 		if got := r.lastHolder(path[1]); got != c.want {
 			t.Errorf("%s: got %d, want %d", name, got, c.want)
 		}
@@ -352,8 +352,8 @@ func TestMemoryIsBounded(t *testing.T) {
 	l.alarming = 1
 	l.run(30 * time.Minute)
 	d := l.detector
-	if trials := len(d.subregion(watched).drops.trials); trials != maxTrials || len(d.accountOf) > 100*4 || len(d.accounts) != len(d.accountOf) {
-		t.Errorf("%d trials, %d readings, %d accounts", trials, len(d.accountOf), len(d.accounts))
+	if trials := len(d.subregion(watched).drops.trials); trials != maxTrials || len(d.traceOf) > 100*4 || len(d.traces) != len(d.traceOf) {
+		t.Errorf("%d trials, %d readings, %d accounts", trials, len(d.traceOf), len(d.traces))
 	}
 }
 
@@ -402,7 +402,7 @@ func TestOneReadingsResendsIntoADeadEndRaiseNoAlarm(t *testing.T) {
 	for n := range 3 {
 		lost := &trial{At: roster.Time(0).Add(time.Duration(n) * time.Minute), Origin: transceiver.Addr(100 + n), Bar: 14, Crowd: 1}
 		for attempt := range uint8(4) {
-			lost.Parts = append(lost.Parts, part{Who: 1, Heir: 1, Accuser: transceiver.Addr(10*n) + transceiver.Addr(attempt) + 2, Chance: 0.05, Failed: true, Stage: attempt})
+			lost.Parts = append(lost.Parts, part{Who: 1, LastHolder: 1, Accuser: transceiver.Addr(10*n) + transceiver.Addr(attempt) + 2, Chance: 0.05, Failed: true, Stage: attempt})
 		}
 		// Its couriers are other origins.
 		for courier := range transceiver.Addr(3) {

@@ -51,15 +51,15 @@ func (d *Detector) finding(now roster.Time, s *subregion) (Finding, bool) {
 		s.dismiss(now)
 		fallthrough
 	case reasons == nil:
-		over := !s.shut && (s.toldAt != 0 || now.Sub(d.began) > quietFor)
-		s.shut, s.toldAt = s.shut || over, 0
+		over := !s.closed && (s.toldAt != 0 || now.Sub(d.began) > quietFor)
+		s.closed, s.toldAt = s.closed || over, 0
 		return Finding{Subregion: s.index, Over: true}, over
-	case now.Sub(s.toldAt) < updateEvery || latest.Add(accountFor) < s.toldAt:
-		// Notes that point at the culprits come in until accountFor after a loss.
+	case now.Sub(s.toldAt) < updateEvery || latest.Add(traceFor) < s.toldAt:
+		// Notes that point at the culprits come in until traceFor after a loss.
 		return f, false
 	}
 	f.Reason = strings.Join(append(reasons, f.name(d.suspects(s, f.Since))), " ")
-	s.shut, s.toldAt = false, now
+	s.closed, s.toldAt = false, now
 	return f, true
 }
 

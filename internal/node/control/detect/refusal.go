@@ -71,7 +71,7 @@ func (d *Detector) checkRefusals(now roster.Time, s *subregion) {
 		if f.linkDoubted != 0 && now.Sub(f.linkDoubted) < linkDoubtFor {
 			// A primary can feign a broken link, but its radio has acknowledged
 			// the reading's other copies.
-			r := d.accountOf[accountID{Slot: y.slot}]
+			r := d.traceOf[traceID{Slot: y.slot}]
 			if r == nil || r.handedToPrimaryBy() < 2 {
 				return r == nil
 			}
@@ -109,7 +109,7 @@ func (f *refusals) suspects(primary int) []suspect {
 }
 
 // handedToPrimaryBy counts the sensors that say the primary took a sending from them.
-func (r *account) handedToPrimaryBy() (sensors int) {
+func (r *reportTrace) handedToPrimaryBy() (sensors int) {
 	for i, h := range r.handoffs {
 		if h.toPrimary && !slices.ContainsFunc(r.handoffs[:i], func(o handoff) bool { return o.toPrimary && o.from == h.from }) {
 			sensors++

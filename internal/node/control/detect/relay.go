@@ -25,8 +25,8 @@ type part struct {
 	_ struct{} `cbor:",toarray"`
 	// Who was entrusted with something, says Accuser.
 	Who, Accuser transceiver.Addr
-	// Heir is the last sensor known to have had it after Who, or Who itself.
-	Heir transceiver.Addr
+	// LastHolder is the last sensor known to have had it after Who, or Who itself.
+	LastHolder transceiver.Addr
 	// Chance bounds the probability of failure if Who is honest.
 	Chance float32
 	// Passed says that Who claims to have handed it on.
@@ -154,8 +154,8 @@ func (s *search) price(culprits []transceiver.Addr, habit int) float64 {
 	return price
 }
 
-// record is one node's evidence alone, summed from the newest trial backwards.
-type record struct {
+// nodeEvidence is one node's evidence alone, summed from the newest trial backwards.
+type nodeEvidence struct {
 	who  transceiver.Addr
 	sums [len(habits)]float64
 	// last and stage are what it last bet on.
@@ -173,7 +173,7 @@ type record struct {
 
 // judge returns the hypothesis with the widest margin, if any has one.
 func judge(trials []*trial, sensors int) (hypothesis, bool) {
-	records := recordsOf(trials)
+	records := evidenceByNode(trials)
 	s := search{sensors: max(sensors, maxTeam)}
 	everyone := records
 	records = records[:min(len(records), shortlist)]
@@ -192,7 +192,7 @@ func judge(trials []*trial, sensors int) (hypothesis, bool) {
 	var best hypothesis
 	leaders := records[:min(len(records), maxLeaders)]
 	for i, r := range leaders {
-		if slices.ContainsFunc(records[:i], func(o record) bool { return o.since == r.since }) {
+		if slices.ContainsFunc(records[:i], func(o nodeEvidence) bool { return o.since == r.since }) {
 			continue
 		}
 		// Sensors come and go, so a long look back has more to choose from.
@@ -204,7 +204,7 @@ func judge(trials []*trial, sensors int) (hypothesis, bool) {
 		}
 		s.sensors = max(s.sensors, sensors, maxTeam)
 		for habit := range habits {
-			if !slices.ContainsFunc(leaders, func(o record) bool { return o.habit == habit }) {
+			if !slices.ContainsFunc(leaders, func(o nodeEvidence) bool { return o.habit == habit }) {
 				continue
 			}
 			if h := s.grow(names, r.since, habit); h.margin > best.margin {
@@ -215,18 +215,18 @@ func judge(trials []*trial, sensors int) (hypothesis, bool) {
 	return best, best.margin > 0
 }
 
-// recordsOf returns each node's record, the worst first.
-func recordsOf(trials []*trial) []record {
-	var records []record
+// evidenceByNode returns each node's record, the worst first.
+func evidenceByNode(trials []*trial) []nodeEvidence {
+	var records []nodeEvidence
 	index := map[transceiver.Addr]int{}
-	words := make(map[[2]transceiver.Addr][len(habits)]accuserEvidence, 2*len(trials))
+	byAccuser := make(map[[2]transceiver.Addr][len(habits)]accuserEvidence, 2*len(trials))
 	for _, t := range slices.Backward(trials) {
 		for i := range t.Parts {
 			p := &t.Parts[i]
 			n, known := index[p.Who]
 			if !known {
 				n, index[p.Who] = len(records), len(records)
-				records = append(records, record{who: p.Who, newest: t.At, bar: math.Inf(1)})
+				records = append(records, nodeEvidence{who: p.Who, newest: t.At, bar: math.Inf(1)})
 			}
 			r := &records[n]
 			if r.last == t && r.stage == p.Stage {
@@ -234,7 +234,7 @@ func recordsOf(trials []*trial) []record {
 			}
 			r.last, r.stage = t, p.Stage
 			pair := [...]transceiver.Addr{p.Who, p.Accuser}
-			w := words[pair]
+			w := byAccuser[pair]
 			for habit := range habits {
 				r.sums[habit] += w[habit].add(t.evidence(p, habit))
 				if sum := r.sums[habit]; !t.Courier && sum-float64(t.Bar) > r.best-r.bar {
@@ -244,15 +244,15 @@ func recordsOf(trials []*trial) []record {
 					r.worst, r.habit = r.sums[habit], habit
 				}
 			}
-			words[pair] = w
+			byAccuser[pair] = w
 		}
 	}
-	slices.SortStableFunc(records, func(a, b record) int { return cmp.Compare(b.worst, a.worst) })
+	slices.SortStableFunc(records, func(a, b nodeEvidence) int { return cmp.Compare(b.worst, a.worst) })
 	return records
 }
 
 // promising is a quick test that spares nearly every search the rest.
-func (s *search) promising(records []record) bool {
+func (s *search) promising(records []nodeEvidence) bool {
 	var team []transceiver.Addr
 	sum := 0.0
 	s.bar = math.Inf(1)

@@ -44,7 +44,7 @@ func TestFalseAlarmsKeepToTheBound(t *testing.T) {
 	alarms := 0
 	for n := range parts {
 		p := part{Who: transceiver.Addr(random.IntN(sensors)), Accuser: transceiver.Addr(1000 + n), Chance: 0.12, Failed: random.Float64() < 0.12}
-		p.Heir = p.Who
+		p.LastHolder = p.Who
 		d.add(&trial{At: roster.Time(n), Origin: p.Accuser, Bar: float32(math.Log(patience)), Parts: []part{p}})
 		if len(d.trials) > 200 {
 			d.trials = d.trials[1:]

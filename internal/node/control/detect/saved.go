@@ -50,7 +50,7 @@ func (d *Detector) saveDue(now roster.Time, subregion int) bool {
 
 func (d *Detector) save(s *subregion) {
 	changes := []disk.Change{{Key: pageKey(s.index, 0), Value: codec.Encode(savedEvidence{
-		s.bookmaker.ahead, s.verdicts, s.dismissed, d.savings, s.refusals.count, s.refusals.others,
+		s.comparator.ahead, s.verdicts, s.dismissed, d.savings, s.refusals.count, s.refusals.others,
 	})}}
 	for trials := s.drops.since(s.unsaved - s.unsaved%roster.Time(pageTime)); len(trials) > 0; {
 		number := trials[0].At / roster.Time(pageTime)
@@ -83,7 +83,7 @@ func (d *Detector) load() (err error) {
 func (d *Detector) loadCase(s *subregion, value []byte) error {
 	var c savedEvidence
 	err := codec.DecodeOwn(value, &c)
-	s.bookmaker.ahead, s.verdicts, s.dismissed = c.Comparisons, c.Verdicts, c.Dismissed
+	s.comparator.ahead, s.verdicts, s.dismissed = c.Comparisons, c.Verdicts, c.Dismissed
 	s.refusals.count, s.refusals.others = c.Refusals, c.Stagers
 	d.savings.Spent = max(d.savings.Spent, c.Savings.Spent)
 	return err

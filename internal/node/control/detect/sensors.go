@@ -37,7 +37,7 @@ const missesFor = 16
 // A captured one can skip its own first sendings, to feign weather or an attack.
 // The rule looks only at the past, so leaving it out favours no class.
 func (s *sensor) erratic(home *subregion) bool {
-	return float64(s.misses) > 1.5+2*missesFor*home.bookmaker.ahead[0].usualLoss(0)
+	return float64(s.misses) > 1.5+2*missesFor*home.comparator.ahead[0].usualLoss(0)
 }
 
 // hear moves on to a later period, and counts the next one's first sending as

@@ -28,8 +28,8 @@ func (v *verdict) renew(later verdict) {
 	*v = later
 }
 
-// tally is the facts behind a hypothesis, in the terms that an engineer checks.
-type tally struct {
+// alarmFigures is the facts behind a hypothesis, in the terms that an engineer checks.
+type alarmFigures struct {
 	hypothesis
 	trials, failures, accusers int
 	// expected is how many failures honest luck would explain.
@@ -45,12 +45,12 @@ type tally struct {
 // alone seldom reach it.
 const stillGoing = 6
 
-func (d *trialWindow) tally(now roster.Time, h hypothesis) tally {
-	y := tally{hypothesis: h}
+func (d *trialWindow) tally(now roster.Time, h hypothesis) alarmFigures {
+	y := alarmFigures{hypothesis: h}
 	accusers := map[transceiver.Addr]bool{}
-	all, recent := h.weigh(d.trials), newScales()
+	all, recent := h.weigh(d.trials), newEvidenceSum()
 	for t, p := range h.bets(d.trials) {
-		if all.words[p.Accuser].setAside() {
+		if all.byAccuser[p.Accuser].setAside() {
 			if !slices.Contains(y.disbelieved, p.Accuser) {
 				y.disbelieved = append(y.disbelieved, p.Accuser)
 			}
@@ -69,14 +69,14 @@ func (d *trialWindow) tally(now roster.Time, h hypothesis) tally {
 	return y
 }
 
-func (y *tally) verdict(reason string) verdict {
+func (y *alarmFigures) verdict(reason string) verdict {
 	if n := min(len(y.disbelieved), maxTeam); n > 0 {
 		reason += fmt.Sprintf(" These counts leave out a far better account by %s.", list(names(y.disbelieved[:n])))
 	}
 	return verdict{Since: y.first, Latest: y.latest, Reason: reason}
 }
 
-func (y *tally) dropped() verdict {
+func (y *alarmFigures) dropped() verdict {
 	where := fmt.Sprintf("%d relays", len(y.culprits))
 	if _, storage := y.culprits[0].Storage(); storage {
 		where = name(y.culprits[0])
@@ -88,7 +88,7 @@ func (y *tally) dropped() verdict {
 		where, y.trials, clock(y.first), y.failures, y.accusers, y.expected))
 }
 
-func (y *tally) spoiled() verdict {
+func (y *alarmFigures) spoiled() verdict {
 	return y.verdict(fmt.Sprintf("Witness records with false tags are coming from %s, or from a radio that uses the same address. "+
 		"Of %d blocks of records that involved them since %s, %d failed their check. Radio loss does not cause this.",
 		list(names(y.culprits)), y.trials, clock(y.first), y.failures))

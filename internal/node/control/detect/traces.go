@@ -12,15 +12,15 @@ import (
 	"example.com/levee/internal/proto/transceiver"
 )
 
-// accountID names an alarming reading, or a courier's reports of one period.
-type accountID struct {
+// traceID names an alarming reading, or a courier's reports of one period.
+type traceID struct {
 	roster.Slot
 	courier bool
 }
 
-// account follows the sendings of an alarming reading or of a courier's report.
-type account struct {
-	accountID
+// reportTrace follows the sendings of an alarming reading or of a courier's report.
+type reportTrace struct {
+	traceID
 	at roster.Time
 	// home is nil until the origin's own tag shows that there was such a
 	// report, and where. Relays note spoofed reports too.
@@ -38,7 +38,7 @@ type account struct {
 	// couriersLost counts the lost first sendings of a reading's couriers.
 	couriersLost int
 
-	// trial is nil until the account is in the trial window. By then loss is the
+	// trial is nil until the trace is in the trial window. By then loss is the
 	// weather's, and origin is where the report set out.
 	trial  *trial
 	loss   float64
@@ -59,13 +59,13 @@ type handoff struct {
 }
 
 const (
-	// accountFor is how long after a reading its notes may come in.
-	accountFor = 100 * time.Second
+	// traceFor is how long after a reading its notes may come in.
+	traceFor = 100 * time.Second
 	// settle covers a sending's remaining hops and its wait for a batch.
 	settle = 3 * time.Second
 	// gaugeFor is how long after a reading the weather gauge needs to have run.
-	gaugeFor = 12 * time.Second
-	maxHands = 48
+	gaugeFor    = 12 * time.Second
+	maxHandoffs = 48
 	// leastChance allows for ways of losing a report that the gauge cannot see.
 	leastChance = 0.02
 	// leastAhead is the share of a path's loss that may lie in its last two hops.
@@ -75,18 +75,18 @@ const (
 // inBurst is the least chance of losing a sending after so many lost in a row.
 var inBurst = [...]float64{0, 0.6, 0.95, 1}
 
-// account returns the account, or nil if its slot is too old or not yet due.
-func (d *Detector) account(now roster.Time, id accountID) *account {
-	r := d.accountOf[id]
-	if at := d.plan.TimeOf(id.Slot); r == nil && at <= now.Add(skew) && now.Sub(at) < accountFor {
-		r = &account{accountID: id, at: at}
-		d.accountOf[id], d.accounts = r, append(d.accounts, r)
+// trace returns the trace, or nil if its slot is too old or not yet due.
+func (d *Detector) trace(now roster.Time, id traceID) *reportTrace {
+	r := d.traceOf[id]
+	if at := d.plan.TimeOf(id.Slot); r == nil && at <= now.Add(skew) && now.Sub(at) < traceFor {
+		r = &reportTrace{traceID: id, at: at}
+		d.traceOf[id], d.traces = r, append(d.traces, r)
 	}
 	return r
 }
 
-// claim takes an origin's own word about a reading, and returns its account if it is alarming.
-func (d *Detector) claim(now roster.Time, c report.Claim) *account {
+// claim takes an origin's own word about a reading, and returns its trace if it is alarming.
+func (d *Detector) claim(now roster.Time, c report.Claim) *reportTrace {
 	if !d.plan.Scale(c.Sensor).Alarming(c.Band) {
 		return nil
 	}
@@ -98,14 +98,14 @@ func (d *Detector) claim(now roster.Time, c report.Claim) *account {
 	if !d.owned.Contains(c.Subregion) {
 		return nil
 	}
-	r := d.account(now, accountID{Slot: c.Slot})
+	r := d.trace(now, traceID{Slot: c.Slot})
 	if r != nil && r.home == nil {
 		r.home, r.changed = d.subregion(c.Subregion), true
 	}
 	return r
 }
 
-func (r *account) arrive(attempt uint8) {
+func (r *reportTrace) arrive(attempt uint8) {
 	r.arrived |= 1 << attempt
 	r.made, r.changed = max(r.made, min(attempt, report.MaxNotedAttempts)+1), true
 }
@@ -123,8 +123,8 @@ func (d *Detector) note(now, taken roster.Time, author *report.Header, n report.
 	if n.Period < 0 || !near(n.Sensor) || !n.ToPrimary && !near(n.To) {
 		return
 	}
-	r := d.account(now, accountID{n.Slot, n.Courier})
-	if r == nil || len(r.handoffs) == maxHands {
+	r := d.trace(now, traceID{n.Slot, n.Courier})
+	if r == nil || len(r.handoffs) == maxHandoffs {
 		return
 	}
 	if author.Sensor == n.Sensor {
@@ -137,16 +137,16 @@ func (d *Detector) note(now, taken roster.Time, author *report.Header, n report.
 	r.changed = true
 }
 
-// settleAccounts brings the trial windows up to date, and forgets old accounts.
-func (d *Detector) settleAccounts(now roster.Time) {
-	d.accounts = slices.DeleteFunc(d.accounts, func(r *account) bool {
+// settleTraces brings the trial windows up to date, and forgets old traces.
+func (d *Detector) settleTraces(now roster.Time) {
+	d.traces = slices.DeleteFunc(d.traces, func(r *reportTrace) bool {
 		if r.changed && r.home != nil && len(r.handoffs) > 0 {
-			d.try(r)
+			d.updateTrial(r)
 		}
-		if now.Sub(r.at) < accountFor {
+		if now.Sub(r.at) < traceFor {
 			return false
 		}
-		delete(d.accountOf, r.accountID)
+		delete(d.traceOf, r.traceID)
 		return true
 	})
 }
@@ -160,8 +160,8 @@ const (
 	usualParts = 830
 )
 
-// open puts an account in the trial window.
-func (d *Detector) open(r *account) {
+// open puts a trace in the trial window.
+func (d *Detector) open(r *reportTrace) {
 	s := r.home
 	crowd := s.census.sum(r.at.Add(-time.Minute), r.at, 0, strips-1, []class{alarming, erraticAlarming}).Sent
 	r.trial = &trial{At: r.at, Origin: transceiver.OfSensor(r.Sensor), Courier: r.courier, Crowd: int32(1 + crowd)}
@@ -177,8 +177,8 @@ func (d *Detector) open(r *account) {
 	s.drops.add(r.trial)
 }
 
-// try turns what is known of an account into its trial.
-func (d *Detector) try(r *account) {
+// updateTrial turns what is known of a trace into its trial.
+func (d *Detector) updateTrial(r *reportTrace) {
 	s := r.home
 	switch {
 	case r.trial != nil:
@@ -208,12 +208,12 @@ func (d *Detector) try(r *account) {
 	s.unsaved = min(s.unsaved, r.at)
 }
 
-func (d *Detector) part(r *account, h handoff) part {
-	p := part{Who: h.to, Heir: h.to, Accuser: h.from, Chance: float32(d.chance(r, h)), Failed: r.arrived>>h.attempt&1 == 0, Stage: h.attempt}
+func (d *Detector) part(r *reportTrace, h handoff) part {
+	p := part{Who: h.to, LastHolder: h.to, Accuser: h.from, Chance: float32(d.chance(r, h)), Failed: r.arrived>>h.attempt&1 == 0, Stage: h.attempt}
 	if h.toPrimary {
-		p.Who, p.Heir = transceiver.OfStorage(r.home.index), transceiver.OfStorage(r.home.index)
+		p.Who, p.LastHolder = transceiver.OfStorage(r.home.index), transceiver.OfStorage(r.home.index)
 	} else if p.Failed {
-		p.Heir = r.lastHolder(h)
+		p.LastHolder = r.lastHolder(h)
 		p.Passed = slices.ContainsFunc(r.handoffs, func(o handoff) bool { return o.attempt == h.attempt && o.from == h.to })
 	}
 	return p
@@ -221,7 +221,7 @@ func (d *Detector) part(r *account, h handoff) part {
 
 // chance bounds the honest loss of a sending from this hand-off onwards, given the
 // fate of the sendings before it.
-func (d *Detector) chance(r *account, h handoff) float64 {
+func (d *Detector) chance(r *reportTrace, h handoff) float64 {
 	loss := r.loss
 	if lostBefore := min(bits.TrailingZeros8(r.arrived), int(h.attempt)); lostBefore == int(h.attempt) {
 		loss = max(loss, inBurst[min(lostBefore, len(inBurst)-1)])
@@ -237,7 +237,7 @@ func (d *Detector) chance(r *account, h handoff) float64 {
 
 // lastHolder follows a sending onwards from a hand, for as long as each sensor that is
 // named confirms it with a note of its own.
-func (r *account) lastHolder(h handoff) transceiver.Addr {
+func (r *reportTrace) lastHolder(h handoff) transceiver.Addr {
 	noted := func(match func(handoff) bool) int {
 		return slices.IndexFunc(r.handoffs, func(o handoff) bool { return o.attempt == h.attempt && match(o) })
 	}
