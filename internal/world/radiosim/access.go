@@ -83,7 +83,7 @@ func (m *Medium) backOff(n *node, q *queued, from roster.Time) roster.Time {
 		return from.Add(wait)
 	}
 	// Both ends attend the shared slots, so the exchange must not reach into one.
-	s, late := &m.schedule, m.clockError(&m.line.receivers[n.spot])
+	s, late := &m.schedule, m.clockError(&m.line.receivers[n.lineIndex])
 	sampled := from.Add(transceiver.StartUp + wait - late)
 	ends := sampled.Add(transceiver.Turnaround + airtime(frameBytes(q.Frame)) + ackWait)
 	if shared := s.NextShared(s.Start(s.SlotAt(sampled)) - 1); s.Start(shared) < ends {
@@ -95,7 +95,7 @@ func (m *Medium) backOff(n *node, q *queued, from roster.Time) roster.Time {
 
 // aim returns the end of the sample before the next attempt at sleeping hearers.
 func (m *Medium) aim(n *node, q *queued, from roster.Time, when timing) roster.Time {
-	s, late := &m.schedule, m.clockError(&m.line.receivers[n.spot])
+	s, late := &m.schedule, m.clockError(&m.line.receivers[n.lineIndex])
 	from = from.Add(-late)
 	var slot transceiver.Slot
 	switch cell := s.NextCell(from); {

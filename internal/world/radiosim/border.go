@@ -12,7 +12,7 @@ import (
 // and losses are pure functions, so the sender's medium decides a unicast
 // alone, link ack included, and never waits for a neighbour.
 
-// Border takes what the media of nearby stretches must be told. Its methods
+// Border takes what the media of nearby zones must be told. Its methods
 // must not call back into the medium.
 type Border interface {
 	// Export passes an attempt that ends now to their Import.
@@ -38,14 +38,14 @@ func Earshot(plan *roster.Plan) int {
 	return 2*plan.Reach + int(min(math.Ceil(plan.Range/plan.Length), roster.MaxSubregions))
 }
 
-func (m *Medium) export(e Emission, abroad bool) {
-	if abroad && m.border != nil {
+func (m *Medium) export(e Emission, crossesBorder bool) {
+	if crossesBorder && m.border != nil {
 		m.border.Export(m.now, e)
 	}
 }
 
 // publish shows a station that has spent its budget as mute, so that other
-// stretches stop acknowledging frames in its name.
+// zones stop acknowledging frames in its name.
 func (m *Medium) publish(n *node) {
 	if n.foreign || m.border == nil {
 		return
@@ -70,7 +70,7 @@ func (m *Medium) Published(yield func(transceiver.Addr, Cut) bool) {
 	}
 }
 
-// Import replays among this medium's stations another stretch's attempt, which
+// Import replays among this medium's stations another zone's attempt, which
 // ended at the given time. Frames that have ended here since are past spoiling.
 func (m *Medium) Import(end roster.Time, e Emission) {
 	sender := m.node(e.Sender)
@@ -81,7 +81,7 @@ func (m *Medium) Import(end roster.Time, e Emission) {
 	t.start = t.data.Add(-e.Signal)
 	if sender != nil {
 		// The sender's medium has decided a unicast, so here it is only overheard.
-		from, to := &m.line.receivers[sender.spot], sender.addr
+		from, to := &m.line.receivers[sender.lineIndex], sender.addr
 		if e.Frame.To == transceiver.Broadcast {
 			to = transceiver.Broadcast
 		}
@@ -98,7 +98,7 @@ func (m *Medium) Import(end roster.Time, e Emission) {
 		m.acknowledge(peer, &t)
 	}
 	if e.Delivered && sender != nil {
-		m.lock(peer, sender)
+		m.learnPhase(peer, sender)
 	}
 	if e.Delivered {
 		m.deliver(e.Frame, peer.index)

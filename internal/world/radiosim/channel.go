@@ -19,7 +19,7 @@ const (
 )
 
 // remembered is how long a transmission is kept after its end: longer than the
-// longest frame, and than one from another stretch takes to arrive.
+// longest frame, and than one from another zone takes to arrive.
 const remembered = 30 * time.Millisecond
 
 // transmission is one use of a channel: a wake-up signal from start, if the

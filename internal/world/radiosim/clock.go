@@ -42,8 +42,8 @@ func (m *Medium) ackBytes() uint32 {
 	return transceiver.LinkAck
 }
 
-// lock has n note the clock of a sensor whose frame or link ack it has just decoded.
-func (m *Medium) lock(n, peer *node) {
+// learnPhase has n note the clock of a sensor whose frame or link ack it has just decoded.
+func (m *Medium) learnPhase(n, peer *node) {
 	if !m.schedule.Sleeps() || !peer.sensor {
 		return
 	}
@@ -58,7 +58,7 @@ func (m *Medium) lock(n, peer *node) {
 			oldest = p
 		}
 	}
-	behind := m.clockError(&m.line.receivers[peer.spot]) - m.clockError(&m.line.receivers[n.spot])
+	behind := m.clockError(&m.line.receivers[peer.lineIndex]) - m.clockError(&m.line.receivers[n.lineIndex])
 	*oldest = phase{m.now, peer.addr, int32(behind)}
 }
 

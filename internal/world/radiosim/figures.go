@@ -134,7 +134,7 @@ func (f *Figures) noteDeath(days float64) {
 	}
 }
 
-// Merge adds the figures of another stretch.
+// Merge adds the figures of another zone.
 func (f *Figures) Merge(o Figures) {
 	f.Seconds = max(f.Seconds, o.Seconds)
 	theirs := o.fields()

@@ -31,8 +31,8 @@ type receiver struct {
 	node         int32
 	addr         transceiver.Addr
 	turn         transceiver.Turn
-	// dozes is set if the radio is off between wake-ups.
-	sensor, dozes, deaf, foreign bool
+	// sleeps is set if the radio is off between wake-ups.
+	sensor, sleeps, deaf, foreign bool
 }
 
 // line is every station in order along the levee, as of the last survey. A
@@ -57,13 +57,13 @@ func newLine(m *Medium) line {
 		n := &m.nodes[i]
 		l.receivers[i] = receiver{
 			node: n.index, addr: n.addr, turn: m.schedule.TurnOf(n.addr),
-			sensor: n.sensor, dozes: m.schedule.Sleeps() && n.sensor && !n.exempt, deaf: true, foreign: n.foreign,
+			sensor: n.sensor, sleeps: m.schedule.Sleeps() && n.sensor && !n.exempt, deaf: true, foreign: n.foreign,
 		}
 		l.locate(&l.receivers[i], n, m)
 	}
 	slices.SortStableFunc(l.receivers, func(a, b receiver) int { return cmp.Compare(a.x, b.x) })
 	for i, s := range l.receivers {
-		m.nodes[s.node].spot = int32(i)
+		m.nodes[s.node].lineIndex = int32(i)
 	}
 	return l
 }
@@ -89,7 +89,7 @@ func (l *line) move(m *Medium) {
 	receivers := l.receivers
 	for i := range m.nodes {
 		n := &m.nodes[i]
-		l.locate(&receivers[n.spot], n, m)
+		l.locate(&receivers[n.lineIndex], n, m)
 	}
 	for i := 1; i < len(receivers); i++ {
 		if receivers[i-1].x <= receivers[i].x {
@@ -98,9 +98,9 @@ func (l *line) move(m *Medium) {
 		s, j := receivers[i], i
 		for ; j > 0 && receivers[j-1].x > s.x; j-- {
 			receivers[j] = receivers[j-1]
-			m.nodes[receivers[j].node].spot = int32(j)
+			m.nodes[receivers[j].node].lineIndex = int32(j)
 		}
-		receivers[j], m.nodes[s.node].spot = s, int32(j)
+		receivers[j], m.nodes[s.node].lineIndex = s, int32(j)
 	}
 }
 

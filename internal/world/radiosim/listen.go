@@ -34,27 +34,27 @@ func (m *Medium) audienceOf(t *transmission) (a audience) {
 // range that is listening on its channel stays on until it ends. Those that it
 // is addressed to, and that its link reaches, are appended to hearers: they
 // decode it unless it collides. It also reports whether a station of another
-// stretch is in range. A broadcast's hearers there are left to their own medium.
-func (m *Medium) radiate(from *receiver, t *transmission, bytes uint32, to transceiver.Addr, hearers []int32) (_ []int32, abroad bool) {
+// zone is in range. A broadcast's hearers there are left to their own medium.
+func (m *Medium) radiate(from *receiver, t *transmission, bytes uint32, to transceiver.Addr, hearers []int32) (_ []int32, crossesBorder bool) {
 	m.channels.add(m.now, t)
 	a, sleeps := m.audienceOf(t), m.schedule.Sleeps()
-	near := m.line.around(m.nodes[from.node].spot)
+	near := m.line.around(m.nodes[from.node].lineIndex)
 	for i := range near {
 		s := &near[i]
-		if s.dozes && !a.shared && s.turn != a.turn && s.followUp < a.cell && s.addr != to && !s.foreign {
+		if s.sleeps && !a.shared && s.turn != a.turn && s.followUp < a.cell && s.addr != to && !s.foreign {
 			continue
 		}
 		if s == from || !m.line.inRange(from, s) {
 			continue
 		}
-		abroad = abroad || s.foreign
+		crossesBorder = crossesBorder || s.foreign
 		addressed := s.addr == to || to == transceiver.Broadcast && !s.foreign
 		if s.deaf {
 			continue
 		}
 		since, notices := t.data, true
 		if sleeps {
-			since, notices = m.notices(s, t, &a, addressed)
+			since, notices = m.listensTo(s, t, &a, addressed)
 		}
 		if addressed && m.receives(from, s, t, &a, since, notices) {
 			hearers = append(hearers, s.node)
@@ -65,16 +65,16 @@ func (m *Medium) radiate(from *receiver, t *transmission, bytes uint32, to trans
 			s.heard += bytes
 		}
 	}
-	return hearers, abroad
+	return hearers, crossesBorder
 }
 
-// notices reports whether a station is listening on a transmission's channel at
+// listensTo reports whether a station is listening on a transmission's channel at
 // some time during it, and from when.
-func (m *Medium) notices(s *receiver, t *transmission, a *audience, addressed bool) (since roster.Time, ok bool) {
+func (m *Medium) listensTo(s *receiver, t *transmission, a *audience, addressed bool) (since roster.Time, ok bool) {
 	switch {
 	case !s.sensor:
 		return t.data, t.channel == m.schedule.Channel(s.addr, m.schedule.SlotAt(t.data))
-	case !s.dozes: // a captured sensor spares no battery, and misses nothing
+	case !s.sleeps: // a captured sensor spares no battery, and misses nothing
 		return t.data, addressed
 	case !a.shared && s.turn != a.turn && s.followUp < a.cell, t.channel != m.schedule.Channel(s.addr, a.slot):
 		return 0, false
@@ -108,13 +108,13 @@ func (m *Medium) occupy(s *receiver, t *transmission, a *audience, since roster.
 		return false
 	}
 	switch {
-	case t.end <= s.engaged.until: // another stretch has told of it late
+	case t.end <= s.engaged.until: // another zone has told of it late
 	case s.engaged.until > m.now: // the radio has something to finish first
 		s.engaged.until = t.end
 	default:
 		s.engaged = timeRange{since, t.end}
 	}
-	if !s.dozes {
+	if !s.sleeps {
 		return true
 	}
 	s.stayOn(t.end.Sub(since) - transceiver.Sample)

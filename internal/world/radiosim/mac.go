@@ -29,8 +29,8 @@ type mac struct {
 	onAir transmission
 	// hearers is the nodes that are decoding the frame, in a list from Medium.lists.
 	hearers []int32
-	// abroad is set if a station of another stretch is in range of the frame.
-	abroad bool
+	// crossesBorder is set if a station of another zone is in range of the frame.
+	crossesBorder bool
 }
 
 // queued is a frame and the radio's progress with it.
@@ -141,7 +141,7 @@ func (m *Medium) take(s step) {
 
 // begin sends a frame, if the sample that has just ended found the channel clear.
 func (m *Medium) begin(n *node, q *queued) {
-	s := &m.line.receivers[n.spot]
+	s := &m.line.receivers[n.lineIndex]
 	t := transmission{start: m.now.Add(transceiver.Turnaround), position: s.position, node: n.index, channel: q.channel}
 	t.data = t.start.Add(q.signal)
 	t.end = t.data.Add(airtime(frameBytes(q.Frame)))
@@ -172,9 +172,9 @@ func (m *Medium) begin(n *node, q *queued) {
 		s.engaged.until = t.end.Add(ackWait)
 	}
 	s.stayOn(t.end.Sub(m.now))
-	n.mac.onAir, n.mac.abroad = t, false
+	n.mac.onAir, n.mac.crossesBorder = t, false
 	if n.cut&Mute == 0 {
-		n.mac.hearers, n.mac.abroad = m.radiate(s, &t, t.bytes(), q.To, m.list())
+		n.mac.hearers, n.mac.crossesBorder = m.radiate(s, &t, t.bytes(), q.To, m.list())
 		if !n.sensor && !q.aired && m.Tap != nil {
 			m.Tap(m.now, n.addr, q.Frame, true)
 		}
@@ -213,7 +213,7 @@ func (m *Medium) decoders(t *transmission, hearers []int32) []int32 {
 	if len(rivals) == 0 {
 		return hearers
 	}
-	kept := slices.DeleteFunc(hearers, func(i int32) bool { return !m.channels.captures(&m.line.receivers[m.nodes[i].spot], t, rivals) })
+	kept := slices.DeleteFunc(hearers, func(i int32) bool { return !m.channels.captures(&m.line.receivers[m.nodes[i].lineIndex], t, rivals) })
 	m.meter.Collided += uint64(len(hearers) - len(kept))
 	return kept
 }
@@ -225,7 +225,7 @@ func (m *Medium) endFrame(n *node, q *queued) {
 	n.mac.hearers = nil
 	defer m.recycle(hearers)
 	if q.To == transceiver.Broadcast {
-		m.export(e, n.mac.abroad)
+		m.export(e, n.mac.crossesBorder)
 		m.finish(n, q, true, m.now.Add(space(q.Frame)))
 		m.deliver(e.Frame, hearers...)
 		return
@@ -235,11 +235,11 @@ func (m *Medium) endFrame(n *node, q *queued) {
 		peer := &m.nodes[hearers[0]]
 		e.Delivered = !q.delivered && m.survives(n, peer, q.Frame)
 		q.delivered = true
-		m.lock(peer, n)
+		m.learnPhase(peer, n)
 		e.Answered = peer.cut&Mute == 0 && m.meter.affords(peer, m.ackBytes())
 		answered = e.Answered && m.answer(n, peer, &t)
 	}
-	m.export(e, n.mac.abroad)
+	m.export(e, n.mac.crossesBorder)
 	if answered {
 		m.steps.Add(n.mac.onAir.end, step{n.index, q.serial, awaitingAck})
 	} else {
@@ -252,9 +252,9 @@ func (m *Medium) endFrame(n *node, q *queued) {
 
 // answer has peer acknowledge n's frame, and reports whether the link carries that back.
 func (m *Medium) answer(n, peer *node, frame *transmission) bool {
-	ack, abroad := m.acknowledge(peer, frame)
-	n.mac.onAir, n.mac.abroad = ack, n.mac.abroad || abroad
-	from, to := &m.line.receivers[peer.spot], &m.line.receivers[n.spot]
+	ack, crossesBorder := m.acknowledge(peer, frame)
+	n.mac.onAir, n.mac.crossesBorder = ack, n.mac.crossesBorder || crossesBorder
+	from, to := &m.line.receivers[peer.lineIndex], &m.line.receivers[n.lineIndex]
 	if to.deaf {
 		return false
 	}
@@ -267,8 +267,8 @@ func (m *Medium) answer(n, peer *node, frame *transmission) bool {
 }
 
 // acknowledge puts peer's link ack of a frame on the air.
-func (m *Medium) acknowledge(peer *node, frame *transmission) (ack transmission, abroad bool) {
-	s := &m.line.receivers[peer.spot]
+func (m *Medium) acknowledge(peer *node, frame *transmission) (ack transmission, crossesBorder bool) {
+	s := &m.line.receivers[peer.lineIndex]
 	ack = transmission{start: frame.end.Add(transceiver.Turnaround), position: s.position, node: peer.index, channel: frame.channel}
 	ack.data, ack.end = ack.start, ack.start.Add(airtime(m.ackBytes()))
 	peer.usage.fresh += m.ackBytes()
@@ -279,12 +279,12 @@ func (m *Medium) acknowledge(peer *node, frame *transmission) (ack transmission,
 		m.channels.add(m.now, &ack)
 		return ack, false
 	}
-	_, abroad = m.radiate(s, &ack, m.ackBytes(), peer.addr, nil)
-	return ack, abroad
+	_, crossesBorder = m.radiate(s, &ack, m.ackBytes(), peer.addr, nil)
+	return ack, crossesBorder
 }
 
 func (m *Medium) endAck(n *node, q *queued) {
-	ack, s := &n.mac.onAir, &m.line.receivers[n.spot]
+	ack, s := &n.mac.onAir, &m.line.receivers[n.lineIndex]
 	frameEnd := ack.start.Add(-transceiver.Turnaround)
 	if !m.channels.captures(s, ack, m.channels.overlapping(ack)) {
 		m.meter.Collided++
@@ -293,14 +293,14 @@ func (m *Medium) endAck(n *node, q *queued) {
 	}
 	s.stayOn(m.now.Sub(frameEnd))
 	s.engaged.until = m.now
-	m.lock(n, &m.nodes[ack.node])
+	m.learnPhase(n, &m.nodes[ack.node])
 	m.finish(n, q, true, m.now.Add(space(q.Frame)))
 }
 
 // retry follows a frame that got no link ack. A sleeping addressee may have
 // been woken all the same, so every other attempt goes in its follow-up cells.
 func (m *Medium) retry(n *node, q *queued, frameEnd roster.Time) {
-	m.line.receivers[n.spot].stayOn(ackWait)
+	m.line.receivers[n.lineIndex].stayOn(ackWait)
 	free, when := frameEnd.Add(ackWait), atFollowUp
 	if q.retries%2 == 1 {
 		when = atNextWake
@@ -358,7 +358,7 @@ func (m *Medium) survives(from, to *node, f transceiver.Frame) bool {
 	if source == nil {
 		source = from
 	}
-	if m.weather.swallows(m.now, &m.line.receivers[source.spot], sending, from.addr, !to.sensor) {
+	if m.weather.swallows(m.now, &m.line.receivers[source.lineIndex], sending, from.addr, !to.sensor) {
 		m.meter.Swallowed++
 		return false
 	}

@@ -2,7 +2,7 @@
 // it decides who hears each frame, loses some, and meters the time that each
 // radio is on. It does no I/O and reads no clock, and the same calls give the
 // same results. One Medium can carry the whole levee, or each of several can
-// carry a stretch (see Border).
+// carry a zone (see Border).
 package radiosim
 
 import (
@@ -75,7 +75,7 @@ func New(now roster.Time, o Options) (*Medium, error) {
 }
 
 // NewStretch returns a medium for the stations whose homes are in owned.
-// Those of other stretches are off the air until SetCut says otherwise.
+// Those of other zones are off the air until SetCut says otherwise.
 func NewStretch(now roster.Time, o Options, owned roster.Span, border Border) (*Medium, error) {
 	if err := o.Config.Check(); err != nil {
 		return nil, err

@@ -203,7 +203,7 @@ func TestSameSeedSameResult(t *testing.T) {
 	}
 }
 
-// border joins a stretch directly to the others.
+// border joins a zone directly to the others.
 type border struct {
 	self   int
 	worlds *[]*world

@@ -73,7 +73,7 @@ func (t *meter) read(m *Medium) {
 	t.lastRead = m.now
 	for i := range m.nodes {
 		n := &m.nodes[i]
-		u, s := &n.usage, &m.line.receivers[n.spot]
+		u, s := &n.usage, &m.line.receivers[n.lineIndex]
 		sent, heard := uint64(u.fresh), uint64(s.heard)
 		on := min(elapsed, idle+time.Duration(s.awake).Seconds())
 		u.current += u.fresh
@@ -108,7 +108,7 @@ func (t *meter) read(m *Medium) {
 func (t *meter) drain(m *Medium, n *node, drawn use, settled bool) {
 	n.usage.used.add(drawn)
 	if settled {
-		x, _ := m.line.metres(&m.line.receivers[n.spot])
+		x, _ := m.line.metres(&m.line.receivers[n.lineIndex])
 		n.usage.settled.add(drawn)
 		t.forecast.at(x).add(drawn)
 	}

@@ -24,12 +24,12 @@ type node struct {
 	station transceiver.Station
 	medium  *Medium
 	// receiver is the node's place in the line.
-	spot  int32
-	index int32
-	addr  transceiver.Addr
+	lineIndex int32
+	index     int32
+	addr      transceiver.Addr
 	// boot counts attachments and detachments, to void the events of earlier ones.
 	boot uint32
-	// sensor is false for a storage node, and foreign is true in another stretch.
+	// sensor is false for a storage node, and foreign is true in another zone.
 	sensor, foreign, exempt bool
 	// flat is set once the battery has run out. No station can be attached then.
 	flat bool
@@ -173,6 +173,6 @@ func (m *Medium) recut(n *node) {
 	if n.station == nil && !n.foreign {
 		n.cut = Severed
 	}
-	m.line.receivers[n.spot].deaf = n.cut&Deaf != 0
+	m.line.receivers[n.lineIndex].deaf = n.cut&Deaf != 0
 	m.publish(n)
 }

@@ -139,7 +139,7 @@ func TestHiddenSendersDestroyEachOthersFrames(t *testing.T) {
 func TestAUnicastThatFindsNoClearChannelIsLost(t *testing.T) {
 	w := newWorld(t, clearSky(t, 3, field.Mobility{}, nil))
 	sender := w.near(storage)[0]
-	w.channels.add(w.now, &transmission{start: w.now, end: w.now.Add(time.Minute), position: w.line.receivers[w.node(sender).spot].position})
+	w.channels.add(w.now, &transmission{start: w.now, end: w.now.Add(time.Minute), position: w.line.receivers[w.node(sender).lineIndex].position})
 	w.send(sender, storage, nil)
 	w.wait(time.Second)
 	if f := w.Figures(); f.ChannelBusy != 1 || f.Attempts != 0 || w.at[sender].failed != 1 {
@@ -199,7 +199,7 @@ func TestBusySleepersGetOnlyTheirOwnFramesOnceAndInOrder(t *testing.T) {
 
 func TestARadioStaysBusyWhenItIsWokenForALaterFrame(t *testing.T) {
 	w := newWorld(t, asleep(t, field.Mobility{}))
-	s, after := &w.line.receivers[w.node(10).spot], func(ms time.Duration) roster.Time { return w.now.Add(ms * time.Millisecond) }
+	s, after := &w.line.receivers[w.node(10).lineIndex], func(ms time.Duration) roster.Time { return w.now.Add(ms * time.Millisecond) }
 	s.engaged = timeRange{w.now, after(1)}
 	if !w.occupy(s, &transmission{end: after(4)}, &audience{}, after(2)) || s.engaged != (timeRange{w.now, after(4)}) {
 		t.Errorf("engaged from %v to %v", s.engaged.from.Sub(w.now), s.engaged.until.Sub(w.now))

@@ -186,7 +186,7 @@ func (w *weather) gaugeFlood(m *Medium) {
 			v, measured := n.walk.Measure(due)
 			n.nextGauging, n.alarming = due+1, measured && !m.plan.Scale(id).Normal.Contains(v)
 		}
-		p := w.at(m.line.receivers[n.spot].x)
+		p := w.at(m.line.receivers[n.lineIndex].x)
 		p.gauges++
 		if n.alarming {
 			p.alarming++

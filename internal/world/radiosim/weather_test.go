@@ -19,7 +19,7 @@ func sampleLoss(w *world, subregion int, d time.Duration) (loss, afterLoss, both
 	for range d / (100 * time.Millisecond) {
 		w.wait(100 * time.Millisecond)
 		for i, peer := range peers {
-			a, b := &w.line.receivers[w.node(hub).spot], &w.line.receivers[w.node(peer).spot]
+			a, b := &w.line.receivers[w.node(hub).lineIndex], &w.line.receivers[w.node(peer).lineIndex]
 			if i%2 == 0 {
 				a, b = b, a
 			}
