@@ -22,8 +22,8 @@ const usualOrdinary, usualUrgent = 550 * time.Millisecond, 100 * time.Millisecon
 // maxDelay bounds what a relay that holds receipts back can add to a wait.
 const maxDelay = 1500 * time.Millisecond
 
-// backhaul is how much later than usual the latest genuine receipts came.
-type backhaul struct {
+// receiptDelays is how much later than usual the latest genuine receipts came.
+type receiptDelays struct {
 	late  [7]time.Duration
 	count int
 }
@@ -40,7 +40,7 @@ func (s *Sensor) timeReceipt(now roster.Time, e *entry, sent sending) {
 }
 
 // delay estimates what the backhaul adds to every receipt.
-func (b *backhaul) delay() time.Duration {
+func (b *receiptDelays) delay() time.Duration {
 	late := b.late
 	known := late[:min(b.count, len(late))]
 	if len(known) == 0 {

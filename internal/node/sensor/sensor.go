@@ -26,7 +26,7 @@ type Sensor struct {
 	inbox  inbox
 	router routing.Router
 	held   []record
-	gauge  gauge
+	gauge  digestCounts
 	// courierTurns counts this period's turns as a courier.
 	courierTurns int
 	// ownWindow is the window of the sensor's last digest.
@@ -40,7 +40,7 @@ type Sensor struct {
 	armed       roster.Time
 
 	custody  custodyNotes
-	backhaul backhaul
+	backhaul receiptDelays
 	outbox
 }
 

@@ -9,10 +9,10 @@ const (
 	outageShare = 0.25
 )
 
-// gauge counts the digests heard lately. Each period takes a third off the counts.
-type gauge struct{ heard, alarming, pleas float32 }
+// digestCounts counts the digests heard lately. Each period takes a third off the counts.
+type digestCounts struct{ heard, alarming, pleas float32 }
 
-func (g *gauge) note(plea, alarming bool) {
+func (g *digestCounts) note(plea, alarming bool) {
 	switch {
 	case plea && !alarming:
 		g.pleas++
@@ -24,8 +24,10 @@ func (g *gauge) note(plea, alarming bool) {
 	}
 }
 
-func (g *gauge) fade() { *g = gauge{g.heard * 2 / 3, g.alarming * 2 / 3, g.pleas * 2 / 3} }
+func (g *digestCounts) fade() {
+	*g = digestCounts{g.heard * 2 / 3, g.alarming * 2 / 3, g.pleas * 2 / 3}
+}
 
-func (g *gauge) flood() bool { return g.alarming > floodShare*g.heard }
+func (g *digestCounts) flood() bool { return g.alarming > floodShare*g.heard }
 
-func (g *gauge) outage() bool { return g.pleas > outageShare*g.heard }
+func (g *digestCounts) outage() bool { return g.pleas > outageShare*g.heard }
