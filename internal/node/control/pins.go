@@ -37,7 +37,9 @@ type pinner struct {
 type pinning struct {
 	// generation is the primary's, as last seen.
 	generation int
-	// lastRound has, for each backup that refuses the old keys, the first probe sent since it is known to.
+	// lastRound has, for each backup known to refuse the old keys, the round of the first
+	// probe sent after that was known. Its reply names every batch that the backup took under
+	// them.
 	lastRound map[*holder]uint64
 	// grown is set if the copy may hold heads that are not pinned. A backup that is
 	// not accounted for can keep it so, and each pin then waits twice as long as the last.

@@ -101,7 +101,8 @@ func (r *Router) Affords(now roster.Time, need Need) bool {
 	return r.plan.TransmitBudget <= 0 || r.meter.share(now) < float64(need)*r.plan.TransmitBudget
 }
 
-// overspending reports whether the last minute has used the budget faster than it allows.
+// overspending reports whether the last minute's rate of sending would exceed the budget if it
+// went on.
 func (r *Router) overspending(now roster.Time) bool {
 	return r.plan.TransmitBudget > 0 && r.meter.pace(now) > r.plan.TransmitBudget
 }

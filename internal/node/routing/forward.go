@@ -19,8 +19,8 @@ type job struct {
 	destination int
 	urgent      bool
 
-	// tried is the next hops so far. While unsent is above zero, that many of
-	// frames are with the radio for the last of them.
+	// tried is the next hops tried so far. unsent counts the frames for the last of them that
+	// the radio has not yet reported on.
 	tried  [maxTries]transceiver.Addr
 	tries  int
 	frames [][]byte

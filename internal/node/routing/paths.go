@@ -11,8 +11,8 @@ import (
 	"example.com/levee/internal/proto/transceiver"
 )
 
-// fingerprint is the first 64 bits of a report's ID: too many for a captured
-// node to match with other bytes, and so have the real report taken for a repeat.
+// fingerprint is the first 64 bits of a report's ID. With fewer, a captured node could craft
+// other bytes with the same fingerprint, and so have the real report dropped as a repeat.
 type fingerprint uint64
 
 func fingerprintOf(id report.ID) fingerprint { return fingerprint(binary.BigEndian.Uint64(id[:])) }
@@ -58,7 +58,7 @@ type paths struct {
 	bundle []Stub
 }
 
-// expire forgets the paths that are too old, or too many, and shows each to gone.
+// expire forgets the paths that are too old or too many, and calls gone with each.
 func (t *paths) expire(now roster.Time, gone func(*path)) {
 	n := 0
 	for ; n < len(t.list) && (now.Sub(t.list[n].at) > pathLife || len(t.list)-n >= t.limit); n++ {

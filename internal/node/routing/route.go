@@ -148,7 +148,8 @@ func (r *Router) price(now roster.Time, j *job, c candidate, usualLoad float64) 
 	return price + edgePrice*max(0, c.away-(1-doubt))/doubt
 }
 
-// historyPrice is the part of a relay's price that comes from dealings with it.
+// historyPrice is the part of a relay's price that comes from how it has served this sensor
+// lately.
 func (r *Router) historyPrice(now roster.Time, j *job, relay transceiver.Addr) float64 {
 	price := strikePrice * r.strikes.against(now, relay)
 	if r.faded.has(now, relay) {

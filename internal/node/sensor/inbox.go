@@ -22,7 +22,8 @@ type unread struct {
 	payload [routing.MaxBeaconSize]byte
 }
 
-// keep puts a beacon by, unless it cannot wait or there is no room.
+// keep stores a beacon to be read later, unless it needs an answer at once or there is no
+// room.
 func (in *inbox) keep(now roster.Time, f transceiver.Frame) bool {
 	if in.count == len(in.beacons) || !routing.CanWait(f) {
 		return false

@@ -138,7 +138,7 @@ func (s *Sensor) lane(e *entry) uint8 {
 	return uint8((int(e.header.Attempt)+int(e.header.Period))%routing.Lanes) + 1
 }
 
-// holder returns the route's place in Plan.Holders.
+// holder returns the route's index in Plan.Holders.
 func (s *Sensor) holder(h *report.Header, to route) uint8 {
 	if to == primary {
 		return 0

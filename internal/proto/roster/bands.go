@@ -7,7 +7,7 @@ import (
 	"example.com/levee/api"
 )
 
-// Band numbers the stretch of values between two edges.
+// Band numbers the range of values between two edges.
 type Band uint8
 
 // MaxBands lets a band fit in five bits.

@@ -7,9 +7,9 @@ import (
 	"example.com/levee/internal/proto/transceiver"
 )
 
-// When a radio tries to send. For an addressee that is always listening it uses
-// unslotted CSMA-CA. For one that sleeps it aims at a slot of the schedule. It
-// goes by its own clock and its own link acks, and knows nothing else of the addressee.
+// This file decides when a radio tries to send. For an addressee that is always listening it
+// uses unslotted CSMA-CA. For one that sleeps it aims at a slot of the schedule. A radio goes
+// by its own clock and its own link acks, and knows nothing else of the addressee.
 
 // IEEE 802.15.4's CSMA-CA at 2.4 GHz. The back-offs are longer than its
 // defaults of 3, 5 and 4, and grow with each retry, as in its slotted mode:

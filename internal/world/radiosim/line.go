@@ -10,7 +10,7 @@ import (
 // perMetre is the resolution of positions in the line.
 const perMetre = 16
 
-// position is a position in the line's units.
+// position is a point on the levee, in units of 1/perMetre of a metre from the line's origin.
 type position struct{ x, y int32 }
 
 func (p position) distance2(q position) int64 {
@@ -18,7 +18,8 @@ func (p position) distance2(q position) int64 {
 	return dx*dx + dy*dy
 }
 
-// receiver is what a transmission needs to know of, and does to, a station near it.
+// receiver is the state of one station that a nearby transmission reads or changes. It is kept
+// apart from node, and small, so that a transmission touches little memory.
 type receiver struct {
 	position
 	// engaged is when the radio last sent or received, or is about to.
@@ -35,9 +36,9 @@ type receiver struct {
 	sensor, sleeps, deaf, foreign bool
 }
 
-// line is every station in order along the levee, as of the last survey. A
-// sender's hearers are a short run around its own receiver, so charging them all
-// costs a few cache lines.
+// line has a receiver for every station, sorted along the levee as of the last survey. Those
+// in range of a sender are a short run around its own, so visiting them all costs a few cache
+// lines.
 type line struct {
 	receivers []receiver
 	// origin is the x that receivers count from, and length how far they can go, in metres.

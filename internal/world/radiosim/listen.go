@@ -7,8 +7,8 @@ import (
 	"example.com/levee/internal/proto/transceiver"
 )
 
-// No event marks a wake-up that hears nothing. A transmission works out from
-// the schedule who is listening, and the meter adds the idle wake-ups by the second.
+// A wake-up that hears nothing is not simulated as an event. Each transmission works out from
+// the schedule who is listening, and the meter charges for idle wake-ups once a second.
 
 // timeRange is the time from one instant up to another.
 type timeRange struct{ from, until roster.Time }

@@ -19,10 +19,11 @@ const maxSharedSlots = 8
 // addressees each wait for their own wake-up. Otherwise they leave in order.
 type mac struct {
 	queue []queued
-	// first holds a queue of one, which most are, and saves it a cache miss.
+	// first is the backing array for a queue of one frame, the usual case, which saves a cache
+	// miss.
 	first [1]queued
-	// serial is that of the last frame queued. It outlasts a reboot, which so
-	// voids the steps of the frames that it loses.
+	// serial numbers the last frame queued. It survives a reboot, so that pending steps of the
+	// frames lost in one match no later frame.
 	serial uint32
 
 	// onAir is the frame being sent, and then its link ack.

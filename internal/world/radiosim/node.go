@@ -20,10 +20,10 @@ const (
 
 // node is one station's radio. It is that station's transceiver.Port.
 type node struct {
-	// What every frame touches comes first.
+	// The fields that every frame touches come first, to share a cache line.
 	station transceiver.Station
 	medium  *Medium
-	// receiver is the node's place in the line.
+	// lineIndex is the index of the node's receiver in the line.
 	lineIndex int32
 	index     int32
 	addr      transceiver.Addr
@@ -33,13 +33,15 @@ type node struct {
 	sensor, foreign, exempt bool
 	// flat is set once the battery has run out. No station can be attached then.
 	flat bool
-	// cut is imposed, or Severed while there is no station.
+	// cut is the cut in force: imposed, which SetCut sets, or Severed while no station is
+	// attached. published is what other zones were last told.
 	cut, imposed, published Cut
 	mac                     mac
 	usage                   usage
 	phases                  phases
 
-	// alarming is about the last reading before period nextGauging, for flood loss.
+	// alarming says whether the sensor's last reading before period nextGauging was alarming.
+	// Loss in a flood depends on it.
 	alarming    bool
 	nextGauging roster.Period
 	walk        field.Sensor

@@ -9,11 +9,11 @@ import (
 	"example.com/levee/internal/proto/transceiver"
 )
 
-// Captured sensors can lie both ways: to frame an honest node, and to clear an
-// accomplice. So no one sensor's word may weigh much on either side.
+// Captured sensors can lie both ways: to frame an honest node, and to clear an accomplice. So
+// the evidence from any one sensor's notes is capped in both directions.
 const (
-	// accuserCap is the most of an alarm's evidence that one sensor's word can
-	// supply. So it takes four.
+	// accuserCap is the largest fraction of an alarm's evidence that one sensor's notes can
+	// supply, so an alarm needs four accusers.
 	accuserCap = 0.3
 	// liarOdds is a hypothesis's prior that any one sensor's word is false and
 	// must be set aside. That keeps the bound, where simply ignoring good news
@@ -28,7 +28,8 @@ var liarFloor = math.Log(liarOdds)
 // accuserEvidence is the net evidence from one accuser.
 type accuserEvidence float64
 
-// add returns how much the nats change what the word counts for.
+// add adds evidence, and returns the change in the total that counts, which is never below
+// liarFloor.
 func (w *accuserEvidence) add(nats float64) float64 {
 	before := max(float64(*w), liarFloor)
 	*w += accuserEvidence(nats)

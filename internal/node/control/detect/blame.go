@@ -9,11 +9,14 @@ import (
 	"example.com/levee/internal/proto/transceiver"
 )
 
-// Once a test has found that something is wrong, blame asks who. Each node is
-// honest or has one of the habits. What arrived acquits those who carried it, and
-// a loss is explained by luck or by any culprit among those who had it last. A
-// node's weight is the probability that it is a culprit, summed over every set of
-// culprits by Gibbs sampling, so a bystander is cleared by the culprit beside it.
+// Once a test has found that something is wrong, blame works out who did it. In its model each
+// node is honest or drops by one of the habits. A report that arrived is evidence for the
+// nodes that carried it. A loss is explained by chance, or by any culprit among the nodes that
+// had it last.
+//
+// A node's weight is the probability that it is a culprit, over all sets of culprits,
+// estimated by Gibbs sampling. So once a culprit explains some losses, the honest nodes beside
+// it are cleared.
 
 // suspect is a node and the probability that it is a culprit.
 type suspect struct {
@@ -29,10 +32,11 @@ const (
 	chains, burnIn, sweeps = 12, 3, 2
 )
 
-// candidate is a node under one sampled account of the losses.
+// candidate is a node that may be a culprit, with its state in the current sample.
 type candidate struct {
 	suspect
-	// deliveredNats is the log likelihood of each habit, given what arrived.
+	// deliveredNats is the log likelihood ratio of each habit, given the reports that the node
+	// carried and that arrived.
 	deliveredNats [len(habits)]float64
 	charges       []charge
 	// habit indexes habits, or is honest.
@@ -41,14 +45,14 @@ type candidate struct {
 
 const honest = -1
 
-// loss is one failure under a sampled account. Its likelihood, as a multiple of
-// what luck alone gives it, is 1 plus what the culprits add, up to the most that
-// one of them could: a report is lost only once.
+// loss is one lost sending in the current sample. Its likelihood, as a multiple of that under
+// chance alone, is 1 plus what the culprits add. That is capped at the most that one of them
+// could add, since a report is lost only once.
 type loss struct{ added, most float64 }
 
 func (l *loss) likelihood(more float64) float64 { return 1 + min(l.most, l.added+more) }
 
-// charge is a candidate's place in one loss.
+// charge links a candidate to a loss that it may have caused.
 type charge struct {
 	*loss
 	// odds is what a habit of dropping everything adds to that.

@@ -4,13 +4,15 @@ import "time"
 
 // The bound on false alarms.
 //
-// Every test is a gambler. It stakes a little on a hypothesis, multiplies that
-// by the likelihood ratio of each thing that happens, and raises the alarm if it
-// comes to hold 1. Against honest luck no such bet is better than fair, so by
-// Ville's inequality the false alarms are on average no more than the stakes.
-// All the stakes come out of an allowance of FalseAlarmsADay, so the bound holds
-// however long the detector watches, and however many readings a flood brings.
-// When to stake is free, so long as the choice does not look at what is bet on.
+// Each test is a sequential likelihood-ratio test, written as a bet (an e-process). It puts a
+// small stake on a hypothesis, multiplies that by the likelihood ratio of each observation,
+// and raises the alarm when the result, its wealth, reaches 1. If all nodes are honest, wealth
+// does not grow on average. So by Ville's inequality the expected number of false alarms is at
+// most the sum of the stakes.
+//
+// All stakes come out of an allowance of FalseAlarmsADay. The bound therefore holds however
+// long the detector runs, and however many readings a flood brings. A test may choose when to
+// stake, provided that it does not look at the outcome on which it bets.
 
 // FalseAlarmsADay is the allowance of a network of fullNetwork subregions or
 // more. A smaller one gets less in proportion.
@@ -27,16 +29,17 @@ func (a allowance) over(d time.Duration) float64 { return float64(a) * d.Seconds
 // saveFor is how much of its allowance a budget can hold.
 const saveFor = 2 * time.Hour
 
-// budget is allowance that has been saved, and not yet staked. It begins full.
+// budget is allowance that has been saved and not yet staked. It is measured in the time that
+// it takes to save, and starts full, at saveFor.
 type budget struct {
-	// Spent is what it lacks, as time in which to save that again.
+	// Spent is how far the budget is from full.
 	Spent time.Duration
 }
 
 func (p *budget) save(d time.Duration)  { p.Spent = max(0, p.Spent-d) }
 func (p *budget) spend(d time.Duration) { p.Spent += d }
 
-// share returns so much of what the budget holds, as time.
+// share returns a fraction of what the budget holds.
 func (p *budget) share(of float64) time.Duration {
 	return time.Duration(of * float64(max(0, saveFor-p.Spent)))
 }

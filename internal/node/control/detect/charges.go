@@ -7,8 +7,8 @@ import (
 	"example.com/levee/internal/proto/transceiver"
 )
 
-// Notes are only a sensor's word. These rules say how much each loss counts
-// against whom, so that lies accuse the liar sooner than its victim.
+// Nothing proves a sensor's note of a hand-off. These rules say how much each loss counts
+// against whom, so that false notes accuse the liar sooner than its victim.
 const (
 	// How much likelier a loss is to leave these traces if the node dropped it, than by luck.
 	// The last to take it says nothing more:
@@ -76,7 +76,7 @@ func (a *accusations) odds(t *trial, p *part) (node, accuser float64) {
 	return node, accuser
 }
 
-// candidatesIn returns the nodes that have a loss to answer for.
+// candidatesIn returns the nodes that may have caused a loss in the trials.
 func candidatesIn(trials []*trial) []*candidate {
 	var all []*candidate
 	index := map[transceiver.Addr]*candidate{}
@@ -88,7 +88,7 @@ func candidatesIn(trials []*trial) []*candidate {
 		return index[who]
 	}
 	accusations := countAccusations(trials)
-	// An accomplice's good word goes only so far.
+	// An accomplice may vouch falsely, so what one accuser says in a node's favour is capped.
 	byAccuser := map[[2]transceiver.Addr][len(habits)]accuserEvidence{}
 	for _, t := range trials {
 		var l *loss

@@ -21,8 +21,8 @@ type comparison struct {
 	recent [recentRounds]round
 }
 
-// bet is what the stakes on one drop rate have come to, and the facts since the
-// stake that makes up most of it.
+// bet is the wealth of all the stakes on one drop rate, and the facts since the stake that
+// makes up most of it.
 type bet struct {
 	Wealth float64
 	Facts  facts
@@ -141,10 +141,10 @@ func (cs *comparisons) dismiss(until roster.Time) {
 	}
 }
 
-// comparator runs a subregion's comparisons. A courier whose every sending was lost
-// is known only from its next report, so a round is settled a period late. Later
-// news can only add to the targets lost, so the rounds since are played on a copy
-// meanwhile, and a win there is a win.
+// comparator runs a subregion's comparisons. A courier whose every sending was lost is known
+// only from its next report, so a round is final only a period later. Meanwhile the newer
+// rounds are played on a copy. Later news can only add to the targets lost, so an alarm on the
+// copy is sound.
 type comparator struct {
 	settled, ahead comparisons
 	// These are the starts of the next rounds.

@@ -17,7 +17,7 @@ type courierReport struct {
 }
 
 const (
-	// maxCourierReports is as many as an honest sensor runs in a period.
+	// maxCourierReports is as many as an honest sensor sends in a period.
 	maxCourierReports = 6
 	// lostTogether is how many losses of one reading and its couriers count in the
 	// census. They set out at one moment, so a dead end takes them all.
@@ -33,7 +33,8 @@ func (d *Detector) takeCourierReport(now roster.Time, r *report.Report, witnesse
 		return
 	}
 	if own.arrived == 0 && len(own.courierReports) > 0 {
-		// Its note came first, and its reading was only a guess.
+		// The courier's note came first, so the reading that it was about was a guess. Undo
+		// that.
 		first := own.courierReports[0].first
 		d.subregion(int(first.from.subregion)).census.add(first, -1)
 		own.courierReports = nil
@@ -53,8 +54,8 @@ func (d *Detector) takeCourierReport(now roster.Time, r *report.Report, witnesse
 	}
 }
 
-// noteCourierReport takes a courier's own note. If no sending has arrived, the courier report
-// was for an alarming reading that was taken near there just before.
+// noteCourierReport takes a courier's note of its own report. If no sending of that has
+// arrived, the report is taken to be for an alarming reading made nearby just before.
 func (d *Detector) noteCourierReport(own *reportTrace, from position, eighth uint8) {
 	if own.arrived != 0 || len(own.courierReports) > 0 {
 		return

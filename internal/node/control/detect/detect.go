@@ -39,7 +39,8 @@ type Detector struct {
 	plan            *roster.Plan
 	owned, followed roster.Span
 	disk            disk.Disk
-	// income is one subregion's allowance. The relay test pools its half in savings.
+	// income is one subregion's allowance. savings is the relay test's budget, which all the
+	// subregions share.
 	income     allowance
 	savings    budget
 	subregions []subregion
@@ -79,10 +80,10 @@ type subregion struct {
 	refusals  refusals
 
 	verdicts [tests]verdict
-	// The alarm was last updated at toldAt.
+	// toldAt is when the alarm was last updated.
 	toldAt roster.Time
-	// closed says that the alarm is known to be closed. One may be left open
-	// by another process.
+	// closed is set once the alarm is known to be closed. It starts unset, since another
+	// process may have left the alarm open.
 	closed bool
 
 	// unsaved is the time of the oldest trial that differs from the disk's.

@@ -25,6 +25,7 @@ type refusals struct {
 	others []transceiver.Addr
 }
 
+// overheardReport is a reading that is in a neighbour's log, and not yet in its primary's.
 type overheardReport struct {
 	slot   roster.Slot
 	logger *subregion

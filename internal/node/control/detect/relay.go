@@ -10,34 +10,36 @@ import (
 	"example.com/levee/internal/proto/transceiver"
 )
 
-// The relay test finds a few relays that lose too much, sooner than their
-// drops show in the whole subregion's figures.
+// The relay test finds a few relays that lose too much, sooner than their drops show in the
+// whole subregion's figures.
 //
-// A hypothesis is a set of culprits, their habit, and a start: one culprit's
-// part in one trial. Its evidence is the likelihood ratio of their parts from
-// that start on, against honest luck, which is a fair bet if each part's chance
-// bounds its honest rate of failure. The hypotheses that start at one part share
-// that part's stake. Searching only some hypotheses, and capping what an accuser
-// can add, only make false alarms rarer.
+// A hypothesis is a set of culprits, their habit, and a start: one culprit's part in one
+// trial. Its evidence is the likelihood ratio, against honest loss, of the culprits' parts
+// from that start on. That is a valid bet (see budget.go) as long as each part's Chance bounds
+// its honest rate of failure. The hypotheses that start at one part share that part's stake.
+// Searching only some hypotheses, and capping what one accuser can add, can only make false
+// alarms rarer.
 
-// part is one node's turn in a trial. It is a stored format.
+// part is one hand-off in a trial, and whether the sending then arrived. It is a stored
+// format.
 type part struct {
 	_ struct{} `cbor:",toarray"`
-	// Who was entrusted with something, says Accuser.
+	// Accuser says that it handed the sending to Who.
 	Who, Accuser transceiver.Addr
 	// LastHolder is the last sensor known to have had it after Who, or Who itself.
 	LastHolder transceiver.Addr
 	// Chance bounds the probability of failure if Who is honest.
 	Chance float32
-	// Passed says that Who claims to have handed it on.
+	// Failed says that the sending never arrived, and Passed that Who claims to have handed it
+	// on.
 	Failed, Passed bool
-	// The parts of one stage are adjacent, and may share one fate.
+	// Stage numbers the sending. Parts with one Stage are adjacent, and may share one fate.
 	Stage uint8
 }
 
-// trial is a reading, a courier's report or a block of witness records, and the
-// nodes that had a hand in it. A hypothesis bets once on each stage that its
-// culprits played in. It is a stored format.
+// trial is one observation for the tests: a reading, a courier's report or a block of witness
+// records, with the nodes that handled it. A hypothesis bets once on each stage in which any
+// of its culprits took part. It is a stored format.
 type trial struct {
 	_      struct{} `cbor:",toarray"`
 	At     roster.Time
@@ -91,10 +93,12 @@ const (
 
 // trialWindow is one subregion's recent trials of one kind, oldest first.
 type trialWindow struct {
+	// trials is sorted by At. It has at most maxTrials, and those older than keepFor are
+	// dropped.
 	trials []*trial
 	// stale says that a failure has come in since the last search.
 	stale bool
-	// searched is when all of it last was.
+	// searched is when the whole window was last searched.
 	searched roster.Time
 	// found is the hypothesis behind the verdict, if this process found it.
 	found hypothesis
@@ -118,7 +122,7 @@ func (d *trialWindow) add(t *trial) {
 	}
 }
 
-// hypothesis is one account of a trial window's failures.
+// hypothesis says that some nodes have been dropping, by one habit, since some time.
 type hypothesis struct {
 	culprits []transceiver.Addr
 	since    roster.Time
@@ -130,7 +134,7 @@ type hypothesis struct {
 // search holds what one search of a trial window shares.
 type search struct {
 	trials []*trial
-	// bar is that of the start in hand.
+	// bar is the Bar of the trial at which the hypotheses now being tried start.
 	bar float64
 	// sensors is how many sensors there were to choose culprits from.
 	sensors int
@@ -139,9 +143,9 @@ type search struct {
 // teamPriors is the prior of 1 to maxTeam sensors at work.
 var teamPriors = [maxTeam]float64{0.2, 0.2, 0.2, 0.1, 0.1, 0.08, 0.06, 0.06}
 
-// price returns the evidence that a hypothesis needs: -log w. Its start names
-// one culprit, and the rest are a choice among the sensors. A storage node is
-// only ever tried alone.
+// price returns the evidence, in nats, that a hypothesis needs for an alarm: minus the log of
+// its share of the stake. Its start names one culprit, and the rest are a choice among the
+// sensors. A storage node is only ever tried alone.
 func (s *search) price(culprits []transceiver.Addr, habit int) float64 {
 	price := s.bar + liarsPrice - math.Log(habits[habit].prior)
 	if _, storage := culprits[0].Storage(); storage {
@@ -158,7 +162,7 @@ func (s *search) price(culprits []transceiver.Addr, habit int) float64 {
 type nodeEvidence struct {
 	who  transceiver.Addr
 	sums [len(habits)]float64
-	// last and stage are what it last bet on.
+	// last and stage are the latest trial and stage counted, so that no stage counts twice.
 	last  *trial
 	stage uint8
 	// newest is the time of its latest trial.
@@ -166,7 +170,8 @@ type nodeEvidence struct {
 	// worst is the highest sum at any trial, and habit the one that gave it.
 	worst float64
 	habit int
-	// The start at since has the sum best, which is the furthest above its bar.
+	// since is the start whose sum is furthest above its trial's Bar. best is that sum, and
+	// bar that Bar.
 	best, bar float64
 	since     roster.Time
 }
@@ -251,7 +256,8 @@ func evidenceByNode(trials []*trial) []nodeEvidence {
 	return records
 }
 
-// promising is a quick test that spares nearly every search the rest.
+// promising is a cheap upper bound on the search. It reports false, as it nearly always does,
+// if no hypothesis could reach its price.
 func (s *search) promising(records []nodeEvidence) bool {
 	var team []transceiver.Addr
 	sum := 0.0
@@ -299,7 +305,7 @@ func (s *search) grow(names []transceiver.Addr, since roster.Time, habit int) hy
 				step = h
 			}
 		}
-		// A sensor that does not pay its own price is a bystander.
+		// A sensor that adds less evidence than it adds to the price is a bystander.
 		if step.margin <= last {
 			break
 		}

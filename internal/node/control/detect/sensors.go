@@ -7,16 +7,16 @@ import (
 	"example.com/levee/internal/proto/roster"
 )
 
-// sensor is what the detector remembers of each.
+// sensor is what the detector remembers of one sensor. Its periods are stored plus one, so
+// that zero means never.
 type sensor struct {
-	// heard is one more than the latest period with a reading, and place is
-	// where that was. noted and carried are likewise one more
-	// than the latest periods whose notes and block were taken.
+	// heard is the latest period with a reading, and position is where that was taken. noted
+	// and carried are the latest periods whose notes and whose witness block were counted.
 	heard, noted, carried roster.Period
 	position
 	// misses counts its lost first sendings, and fades over missesFor periods.
 	misses float32
-	// early is one more than the latest period that it reported ahead of time.
+	// early is the latest period that it reported ahead of time.
 	early roster.Period
 	// inPrimary has bit n set if the primary logged period heard-1-n.
 	inPrimary uint64

@@ -30,16 +30,17 @@ type reportTrace struct {
 	// made is how many attempts the origin is known to have made.
 	made     uint8
 	handoffs []handoff
-	// changed says that the trial lags behind the above.
+	// changed is set while the trial is out of date with the fields above.
 	changed bool
 
-	// courierReports is a courier's. Notes cannot tell two of them apart.
+	// courierReports are a courier's reports of the period. Notes cannot tell them apart, so a
+	// courier with several adds no parts to its trial.
 	courierReports []courierReport
 	// couriersLost counts the lost first sendings of a reading's couriers.
 	couriersLost int
 
-	// trial is nil until the trace is in the trial window. By then loss is the
-	// weather's, and origin is where the report set out.
+	// trial is nil until the trace enters the trial window. loss, the estimated honest loss,
+	// and origin, where the report set out, are set at the same time.
 	trial  *trial
 	loss   float64
 	origin position
@@ -47,7 +48,7 @@ type reportTrace struct {
 	stake time.Duration
 }
 
-// handoff is a note, with its author.
+// handoff is a sensor's note that it handed a sending to the next hop.
 type handoff struct {
 	from, to  transceiver.Addr
 	toPrimary bool
@@ -85,7 +86,8 @@ func (d *Detector) trace(now roster.Time, id traceID) *reportTrace {
 	return r
 }
 
-// claim takes an origin's own word about a reading, and returns its trace if it is alarming.
+// claim takes an authentic claim about a reading, and returns the reading's trace if it is
+// alarming.
 func (d *Detector) claim(now roster.Time, c report.Claim) *reportTrace {
 	if !d.plan.Scale(c.Sensor).Alarming(c.Band) {
 		return nil

@@ -24,9 +24,9 @@ func (c *census) weather(t, known roster.Time, strip int) float64 {
 	return max(steady, sudden-suddenNoise, nearby-nearbyNoise)
 }
 
-// share returns the share lost and its standard error. It counts one more loss
-// than it saw: the mean of the inverse of that estimate is at most the inverse
-// of the true rate, so a bet at its odds stays fair however few the samples.
+// share returns the fraction lost and its standard error. It counts one more loss than it saw.
+// The expected inverse of that estimate is at most the inverse of the true rate, so a bet at
+// its odds stays valid however few the samples.
 func (s sample) share() (share, noise float64) {
 	share = float64(s.Lost+1) / float64(s.Sent+1)
 	return share, math.Sqrt(share * (1 - share) / float64(s.Sent+1))

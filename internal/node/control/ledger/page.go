@@ -38,7 +38,8 @@ func slotKeyOf(plan *roster.Plan, id roster.SensorID) slotKey {
 func (p slotKey) sensor() roster.SensorID { return roster.SensorID(p & 0xffffff) }
 func (p slotKey) millis() int64           { return int64(p >> 24) }
 
-// row is a place, a report's X and a value in one word, so that a query scans little memory.
+// row packs a slotKey, the report's X (8 bits) and the value (16 bits) into one word, so that
+// a query scans little memory. Rows sort by key.
 type row uint64
 
 func rowOf(p slotKey, x uint8, v roster.Value) row { return row(p)<<24 | row(x)<<16 | row(uint16(v)) }
