@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -101,4 +102,35 @@ func TestOnlyThisAuthoritysSignatureOverTheseBytesWillDo(t *testing.T) {
 			t.Errorf("want %q, got %v", reason, err)
 		}
 	}
+}
+
+func TestARefusalSaysWhetherARowWasChangedOrRemoved(t *testing.T) {
+	s := newStory()
+	s.Answer.Readings[0].Value++
+	s.expect(t, "was changed")
+	s.Answer.Readings[0].Sensor = 99
+	s.expect(t, "was removed")
+}
+
+func TestAnAnswerMayListItsRowsInAnyOrder(t *testing.T) {
+	s := newStory()
+	slices.Reverse(s.Answer.Readings)
+	s.expect(t, "")
+}
+
+func TestBoundsThatNoValueMeetsAreNoQuery(t *testing.T) {
+	s := newStory()
+	s.Query += "&below=70"
+	s.expect(t, "query cannot be read")
+}
+
+// A storage node cannot check a tag, so it may have signed for a forgery.
+func TestAWithheldForgeryIsNoReading(t *testing.T) {
+	s := newStory()
+	for _, entry := range s.batch.Entries[1:] {
+		entry[len(entry)-1]++
+	}
+	forged := signedlog.Sign(signer.Storage(0).Signer, s.batch.Contents)
+	s.Sections[0].Batches[0], s.evidence(withheldGap).Batch, s.evidence(secondWithheldGap).Batch = forged.Signed, forged.Signed, forged.Signed
+	s.expect(t, "another answer")
 }

@@ -135,3 +135,40 @@ func TestTheOffsetThatSensorsFindIsOneThatMostHaveReached(t *testing.T) {
 		t.Errorf("it is %v by %v; seconded: %v", s.Verdict(), s.Offset(), s.Seconded())
 	}
 }
+
+func TestTimelySensorsDecideOnlyAfterAWaitAndWithAStorageNode(t *testing.T) {
+	for want, ahead := range map[Verdict][]time.Duration{InStep: {-time.Hour, time.Hour, 0}, Unchecked: {-time.Hour, time.Hour}} {
+		s := newSite(t, 0)
+		s.Keeper = NewKeeper(s.time, s.plan.Start, 5, 5)
+		s.Hear(0, s.time)
+		s.second(ahead...)
+		s.Review(s.plan, s)
+		early := s.Verdict()
+		s.second()
+		s.Review(s.plan, s)
+		if early != Unchecked || s.Verdict() != want {
+			t.Errorf("with %v it is %v, and then %v", ahead, early, s.Verdict())
+		}
+	}
+}
+
+func TestANodeThatHasNotAnsweredHasNoSayInTheOffset(t *testing.T) {
+	s := newSite(t, -time.Hour)
+	s.second(0)
+	if s.second(0); s.Verdict() != Slow || s.Offset() != -time.Hour {
+		t.Errorf("it is %v by %v", s.Verdict(), s.Offset())
+	}
+}
+
+func TestTheTimeWaitsForAClockThatWasSetBack(t *testing.T) {
+	s := newSite(t, 0)
+	s.run(5, InStep)
+	s.own = -3500 * time.Millisecond
+	s.storage = [3]time.Duration{s.own, s.own, s.own}
+	for range 12 {
+		s.second(s.storage[:]...)
+	}
+	if s.Now() != s.time.Add(s.own) {
+		t.Errorf("it is %v ahead", s.Now().Sub(s.time.Add(s.own)))
+	}
+}

@@ -136,6 +136,7 @@ func TestSegmentsAddUpToWhatTheReportsSaid(t *testing.T) {
 	for seed := range uint64(60) {
 		random := rand.New(rand.NewPCG(seed, 1))
 		whole, replicas := accountOf(t, plan), []*account{accountOf(t, plan), accountOf(t, plan)}
+		replicas[0].now = replicas[0].now.Add(2 * ledger.Recent) // so that its pages leave memory
 		steps := history(plan, random)
 		random.Shuffle(len(steps), func(i, j int) { steps[i], steps[j] = steps[j], steps[i] })
 		var sealed []*segment.Segment
@@ -277,5 +278,51 @@ func TestASpareIsToldOfOnlyIfItWasHeardBeforeItsEnrolment(t *testing.T) {
 	a.Obey(ledger.Order{Sensor: a.spare, Verb: ledger.Enroll, First: 3})
 	if !unenrolled || !tells(a.spare, 2) || tells(a.spare, 3) || tells(a.id, 0) {
 		t.Error("the wrong segments tell of a spare")
+	}
+}
+
+func TestASpanWhoseLastPeriodIsTheFloorIsKept(t *testing.T) {
+	plan := sealingPlan(t)
+	early, late := accountOf(t, plan), accountOf(t, plan)
+	early.enter(reading(early.id, 3, 2, 1))
+	sealed := early.drafts()
+	early.adopt(sealed...)
+	for _, a := range []*account{early, late} {
+		a.Expire(plan.PeriodStart(3))
+	}
+	late.adopt(append(sealed, &segment.Segment{Span: segment.SpanAt(plan, 8, 3)})...)
+	if len(early.about(early.id, 2).Readings) != 1 || len(late.about(late.id, 2).Readings) != 1 {
+		t.Error("its reading is gone")
+	}
+}
+
+// Sealing must come to an end for a sensor that tells more versions than are kept.
+func TestVersionsBeyondTheLimitNeedNoSegment(t *testing.T) {
+	a := accountOf(t, sealingPlan(t))
+	var last ledger.Verified
+	for v := range roster.Value(33) {
+		last = reading(a.id, 0, 2, v)
+		a.enter(last)
+	}
+	a.adopt(a.drafts()...)
+	scales := &ledger.DeletionCheck{Due: 9, Ceiling: 9, Alarmed: func(roster.Time) bool { return false }, Relied: map[segment.Span]bool{}}
+	if need, _ := a.NeedOf(batchOf(a.sealed(last)), scales); need != ledger.Evidence {
+		t.Errorf("the need is %d", need)
+	}
+}
+
+// Sensor 0 takes its readings at the very start of each period.
+func TestAWindowMayBeginOrAChunkEndAnywhereInASealedSpan(t *testing.T) {
+	pages, mixed := newHours(t, 3, true), newHours(t, 3, true)
+	for _, seg := range mixed.drafts()[1:3] {
+		adopt(mixed.Ledger, mixed.disk, mixed.now, seg)
+	}
+	mixed.disk.Write(disk.Change{Key: segment.SpanKey('W', 0, 359), Value: []byte{0xff}}, disk.Change{Key: segment.SpanKey('X', 0, 359), Value: []byte{0xff}})
+	for _, from := range []roster.Time{pages.plan.Start, pages.plan.PeriodStart(120)} {
+		q := ledger.Query{Kind: pages.plan.Kind(0), Values: roster.Range{Min: 1001, Max: roster.MaxValue}, From: from, To: pages.now - 1e6, Watermark: pages.now}
+		if want, got := pages.ask(q).Subregions, mixed.ask(q).Subregions; !slices.Equal(want, got) {
+			t.Errorf("from %v the pages give %+v, and the segments %+v", from, want, got)
+		}
+		checkSeries(t, mixed.Ledger, mixed.plan, q, ledger.Stepping{Periods: 120, Normal: mixed.plan.Scales[q.Kind].Normal}, 0, ledger.Standing{Facts: availability.Sound()})
 	}
 }

@@ -1,0 +1,75 @@
+package catalog
+
+import (
+	"testing"
+	"time"
+
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/segment"
+)
+
+func TestAHolderCountsOnlyForWhatItHasSaidSinceItStarted(t *testing.T) {
+	s, first := settled(t)
+	s.down[1] = true
+	s.run(time.Second)
+	s.Restarted(1)
+	if s.Holds(1, 0, s.now) || !s.Holds(1, 1, s.now) {
+		t.Error("a restarted holder counts, or another does not")
+	}
+	second := s.elsewhere(2, 1)
+	if s.Add(s.now, second, false); s.Holds(1, 1, s.now) || !s.Holds(1, 1, first.Made) {
+		t.Error("it counts for a segment that it has not been asked about")
+	}
+	s.tamper = func(_ int, q *segment.Request, r *segment.Reply) *segment.Reply {
+		if q.List == nil {
+			return nil
+		}
+		return r
+	}
+	if s.run(time.Second); !s.Holds(1, 1, s.now) {
+		t.Error("a listed copy does not count")
+	}
+}
+
+func TestAReplyThatWasNotAskedForOrIsCutShortProvesNothing(t *testing.T) {
+	s := newSite(t)
+	s.Take(s.now, nodes, &segment.Reply{})
+	s.Take(s.now, 0, &segment.Reply{})
+	s.tamper = func(_ int, q *segment.Request, r *segment.Reply) *segment.Reply {
+		if len(q.List) > segment.MaxListed {
+			t.Errorf("it asks about %d at once", len(q.List))
+		}
+		return &segment.Reply{Serial: r.Serial}
+	}
+	for hour := range 2 * segment.MaxListed {
+		s.Add(s.now, Entry{ID: segment.ID{Span: segment.Span{Subregion: 1, Last: s.Plan.SpanPeriods() * roster.Period(hour)}}}, false)
+	}
+	if s.run(3 * time.Second); s.Holds(1, 0, s.now) {
+		t.Error("the holder counts")
+	}
+}
+
+// Others will read the filed entry, so a horizon must name no earlier time than that.
+func TestTheFiledEntryOfADraftIsTheOneThatCounts(t *testing.T) {
+	s := newSite(t)
+	filed, signed := s.segment(1, 1)
+	s.Offer(s.now, filed, signed)
+	other, signed := s.segment(1, 2)
+	other.Made += 2
+	s.Offer(s.now, other, signed)
+	s.run(5 * time.Second)
+	filed.Made++
+	s.Add(s.now, filed, false)
+	s.expectSafe(filed, true)
+}
+
+func TestOneEntryThatTellsOfASpareIsEnough(t *testing.T) {
+	s := newSite(t)
+	e := s.elsewhere(1, 1)
+	for _, e.Spare = range []bool{true, false} {
+		s.Add(s.now, e, false)
+	}
+	if _, until := s.Unread(s.Subregions, s.now); until != roster.Never {
+		t.Errorf("it is unread until %v", until)
+	}
+}

@@ -1,0 +1,49 @@
+package ledger_test
+
+import (
+	"errors"
+	"testing"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/node/control/ledger"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/signedlog"
+)
+
+func TestAMissingReadingOfZeroCanBeProvenWithheld(t *testing.T) {
+	a := accountOf(t, sealingPlan(t))
+	zero := reading(a.id, 0, 2, 0)
+	a.enter(a.digest(zero, a.id+1))
+	first, again := a.Withhold(&zero.Header, signedlog.Head{Seq: 1}), a.Withhold(&zero.Header, signedlog.Head{Seq: 1})
+	a.Rewitness([]ledger.Verified{a.digest(zero, a.id+1)})
+	if !first || !again || a.Withhold(&zero.Header, signedlog.Head{Seq: 1}) {
+		t.Error("it should ask for witnesses until it has one")
+	}
+	if got := a.about(a.id, 2); got.Label != api.Suspect || len(got.Readings) != 1 {
+		t.Errorf("got %+v", got)
+	}
+}
+
+func TestADenialOfAnExpiredSlotBringsNoPageBack(t *testing.T) {
+	a := accountOf(t, sealingPlan(t))
+	a.Expire(a.plan.PeriodStart(1))
+	if a.Deny(2, []roster.Slot{{Sensor: a.id}}, ledger.Denial{}); a.Unsaved() != 0 {
+		t.Error("it does")
+	}
+}
+
+func TestOnlyWantedSensorsCountAsRetiredAndAnInterruptedPartIsNone(t *testing.T) {
+	a := accountOf(t, sealingPlan(t))
+	a.Obey(ledger.Order{Sensor: a.id, Verb: ledger.Retire})
+	a.Obey(ledger.Order{Sensor: a.id + 2, Verb: ledger.Retire})
+	q := ledger.Query{Kind: a.plan.Kind(a.id), From: a.plan.Start, To: a.now, Watermark: a.now, Filter: ledger.Filter{Sensors: api.SensorSet{{int(a.id), int(a.id)}}}}
+	answer, stepping := new(api.Answer), ledger.Stepping{Periods: 1}
+	a.AppendPart(answer, q, 2, ledger.Standing{})
+	if trend, _ := a.Trend(q, stepping, 2, ledger.Standing{}, carryOn); answer.Subregions[0].Retired != 1 || trend.Retired != 1 {
+		t.Errorf("%d and %d are retired", answer.Subregions[0].Retired, trend.Retired)
+	}
+	stop := func() error { return errors.ErrUnsupported }
+	if _, err := a.Trend(q, stepping, 2, ledger.Standing{}, stop); err == nil || a.AppendLongPart(answer, q, 2, ledger.Standing{}, stop) == nil {
+		t.Error("it went on")
+	}
+}

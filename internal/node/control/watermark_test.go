@@ -1,0 +1,50 @@
+package control_test
+
+import (
+	"testing"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/roster"
+)
+
+// watermark returns how far control 0 would account for subregion 2.
+func (b *bench) watermark() roster.Time {
+	q := b.above80(2)
+	q.Watermark = b.control(0).Watermark(b.now)
+	return b.control(0).WatermarkFor(b.now, &q)
+}
+
+func TestTheWatermarkPassesNeitherAGapNorTheAudit(t *testing.T) {
+	b := newBench(t)
+	if b.run(b.plan.Lag / 2); b.watermark() >= b.plan.Start {
+		t.Errorf("a new network is accounted for up to %v", b.watermark())
+	}
+	b.run(30 * time.Second)
+	r := b.skip(21)
+	b.run(b.plan.Lag - time.Second)
+	if want := b.plan.TimeOf(r.Slot).Add(-time.Millisecond); b.watermark() != want {
+		t.Errorf("it is at %v, not %v", b.watermark(), want)
+	}
+	b.hear(2, r)
+	b.onAnswers(2, func(*message.Message) *message.Message { return nil })
+	cut := b.now
+	b.run(5 * time.Second)
+	if at := b.watermark(); at <= b.plan.TimeOf(r.Slot) || at > cut {
+		t.Errorf("with no audit since %v, it is at %v", cut, at)
+	}
+}
+
+func TestAReplicaHonoursAnothersWatermarkOnlyWhileItsOwnAuditKeepsUp(t *testing.T) {
+	b := running(t)
+	b.onAnswers(2, func(*message.Message) *message.Message { return nil })
+	for _, want := range []api.Label{api.Complete, api.Unavailable} {
+		b.run(b.plan.Lag / 2)
+		q := b.above80(2)
+		q.Watermark = b.now.Add(-time.Second)
+		ticket := b.control(0).Begin(b.now, q, func() {})
+		b.run(time.Second)
+		b.expect(ticket.Answer(), want, 0, 0)
+	}
+}
