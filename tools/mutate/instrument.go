@@ -39,6 +39,8 @@ type instrumenter struct {
 	changes    []change
 	edits      []edit
 	conditions map[ast.Expr]bool
+	// alike counts the mutants that would share a name, so that each gets its own.
+	alike map[string]int
 }
 
 // unmutated matches the statements whose removal no test of behaviour is meant
@@ -51,7 +53,8 @@ func instrument(file string, changes []change) (string, []change, error) {
 	if err != nil {
 		return "", nil, err
 	}
-	in := &instrumenter{file: file, source: source, positions: token.NewFileSet(), changes: changes, conditions: map[ast.Expr]bool{}}
+	in := &instrumenter{file: file, source: source, positions: token.NewFileSet(), changes: changes,
+		conditions: map[ast.Expr]bool{}, alike: map[string]int{}}
 	tree, err := parser.ParseFile(in.positions, file, source, 0)
 	if err != nil {
 		return "", nil, err
@@ -155,7 +158,12 @@ func (in *instrumenter) text(n ast.Node) string {
 }
 
 func (in *instrumenter) add(n ast.Node, becomes string) (id int) {
-	in.changes = append(in.changes, change{in.file, in.function, in.positions.Position(n.Pos()).Line, in.text(n) + " => " + becomes})
+	c := change{in.file, in.function, in.positions.Position(n.Pos()).Line, in.text(n) + " => " + becomes}
+	in.alike[c.name()]++
+	if count := in.alike[c.name()]; count > 1 {
+		c.what += fmt.Sprintf(" (%d)", count)
+	}
+	in.changes = append(in.changes, c)
 	return len(in.changes)
 }
 

@@ -6,14 +6,17 @@
 //	go run ./tools/mutate internal/node/control/ledger internal/node/control/query.go
 //
 // All mutants are compiled once, through an overlay, and each runs only the
-// tests that reach it. The exit status is 1 if a survivor is not in harmless.txt.
+// tests that reach it. Those in harmless.txt are not tried. The exit status is 1
+// if any other survives, or if harmless.txt names one that the code no longer has.
 package main
 
 import (
 	"context"
 	_ "embed"
+	"errors"
 	"flag"
 	"fmt"
+	"maps"
 	"os"
 	"os/signal"
 	"path/filepath"
@@ -29,11 +32,12 @@ import (
 )
 
 //go:embed harmless.txt
-var harmless string
+var harmlessText string
+
+var harmless = namesIn(harmlessText)
 
 // tested is the packages whose tests bear on labels, storage and proofs.
-const tested = "internal/proto/signedlog internal/node/control/availability internal/node/control internal/proto/keys internal/node/control/ledger " +
-	"internal/node/proof internal/proto/catchup internal/proto/report internal/node/httpapi internal/run/sim internal/node/storage"
+const tested = "./internal/node/... ./internal/proto/... ./internal/run/sim"
 
 type options struct {
 	tests, only string
@@ -75,19 +79,44 @@ func sources(paths []string) ([]string, error) {
 
 var lineNumbers = regexp.MustCompile(`\.go:\d+`)
 
-// chosen returns the numbers of the mutants to try.
+// namesIn returns the mutants that a list names, one a line.
+func namesIn(list string) map[string]bool {
+	names := map[string]bool{}
+	for line := range strings.Lines(lineNumbers.ReplaceAllString(list, ".go")) {
+		names[strings.TrimSpace(line)] = true
+	}
+	return names
+}
+
+// chosen returns the numbers of the mutants to count.
 func (o *options) chosen(changes []change) (ids []int, err error) {
 	var earlier []byte
 	if o.only != "" {
 		earlier, err = os.ReadFile(o.only)
 	}
-	listed := lineNumbers.ReplaceAllString(string(earlier), ".go")
+	listed := namesIn(string(earlier))
 	for i, c := range changes {
-		if o.only == "" || strings.Contains(listed, c.name()) {
+		if o.only == "" || listed[c.name()] {
 			ids = append(ids, i+1)
 		}
 	}
 	return ids, err
+}
+
+// checkHarmless fails if harmless.txt names a mutant that these files no longer have.
+func checkHarmless(files []string, changes []change) error {
+	stale := maps.Clone(harmless)
+	maps.DeleteFunc(stale, func(name string, _ bool) bool {
+		file, _, _ := strings.Cut(name, " ")
+		return !slices.Contains(files, file)
+	})
+	for _, c := range changes {
+		delete(stale, c.name())
+	}
+	if len(stale) > 0 {
+		return fmt.Errorf("harmless.txt names mutants that no longer exist:\n%s", strings.Join(slices.Sorted(maps.Keys(stale)), "\n"))
+	}
+	return nil
 }
 
 func (o *options) mutate(ctx context.Context, paths []string) error {
@@ -120,9 +149,13 @@ func (o *options) mutate(ctx context.Context, paths []string) error {
 	var group errgroup.Group
 	group.SetLimit(o.workers)
 	for _, id := range ids {
+		c := changes[id-1]
+		if harmless[c.name()] {
+			continue
+		}
 		group.Go(func() error {
 			killed[id] = slices.ContainsFunc(tests, func(t *test) bool { return t.reaches[id] && t.kills(ctx, id) })
-			if c := changes[id-1]; !killed[id] && !strings.Contains(harmless, c.name()) {
+			if !killed[id] {
 				fmt.Printf("%s:%d %s: %s\n", c.file, c.line, c.function, c.what)
 			}
 			return ctx.Err()
@@ -131,7 +164,7 @@ func (o *options) mutate(ctx context.Context, paths []string) error {
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	return summarise(changes, ids, killed)
+	return errors.Join(summarise(changes, ids, killed), checkHarmless(files, changes))
 }
 
 // summarise prints each package's counts, and fails if a survivor is not known to be harmless.
@@ -149,7 +182,7 @@ func summarise(changes []change, ids []int, killed []bool) error {
 		switch {
 		case killed[id]:
 			n.killed++
-		case strings.Contains(harmless, c.name()):
+		case harmless[c.name()]:
 			n.harmless++
 		default:
 			n.left++
@@ -159,7 +192,7 @@ func summarise(changes []change, ids []int, killed []bool) error {
 	}
 	for _, pkg := range packages {
 		n := byPackage[pkg]
-		fmt.Fprintf(os.Stderr, "%-20s %4d killed, %3d harmless, %3d others survive\n", pkg, n.killed, n.harmless, n.left)
+		fmt.Fprintf(os.Stderr, "%-36s %4d killed, %3d harmless, %3d others survive\n", pkg, n.killed, n.harmless, n.left)
 	}
 	if left > 0 {
 		return fmt.Errorf("%d survivors need a test, or a reason in tools/mutate/harmless.txt", left)

@@ -89,15 +89,20 @@ func overlay(dir string, files []string) (path string, changes []change, err err
 
 // suite builds the packages' tests into dir and traces them. It returns them quickest first.
 func (o *options) suite(ctx context.Context, dir, overlay string) ([]*test, error) {
+	list := append([]string{"list", "-f", "{{if or .TestGoFiles .XTestGoFiles}}{{.Dir}}{{end}}"}, strings.Fields(o.tests)...)
+	packages, err := exec.CommandContext(ctx, "go", list...).Output()
+	if err != nil {
+		return nil, fmt.Errorf("cannot list the packages %s: %w", o.tests, err)
+	}
 	var tests []*test
-	for i, pkg := range strings.Fields(o.tests) {
+	for i, pkg := range strings.FieldsFunc(string(packages), func(r rune) bool { return r == '\n' }) {
 		binary := filepath.Join(dir, fmt.Sprint(i, ".test"))
-		if out, err := exec.CommandContext(ctx, "go", "test", "-c", "-vet=off", "-overlay", overlay, "-o", binary, "./"+pkg).CombinedOutput(); err != nil {
+		if out, err := exec.CommandContext(ctx, "go", "test", "-c", "-vet=off", "-overlay", overlay, "-o", binary, pkg).CombinedOutput(); err != nil {
 			return nil, fmt.Errorf("%s: %w\n%s", pkg, err, out)
 		}
 		names, err := exec.CommandContext(ctx, binary, "-test.list", "^(Test|Fuzz)").Output()
 		if err != nil {
-			return nil, fmt.Errorf("%s has no tests: %w", pkg, err)
+			return nil, fmt.Errorf("cannot list the tests of %s: %w", pkg, err)
 		}
 		for name := range strings.FieldsSeq(string(names)) {
 			tests = append(tests, &test{binary: binary, dir: pkg, name: name, reaches: map[int]bool{}})
@@ -108,7 +113,7 @@ func (o *options) suite(ctx context.Context, dir, overlay string) ([]*test, erro
 	for _, t := range tests {
 		group.Go(func() error { return t.trace(ctx, o.slowest) })
 	}
-	err := group.Wait()
+	err = group.Wait()
 	slices.SortFunc(tests, func(a, b *test) int { return cmp.Compare(a.took, b.took) })
 	return tests, err
 }
