@@ -49,7 +49,7 @@ var plants = []plant{
 		{"node/control/ledger/heard.go", "max(l.floor, l.plan.PeriodAt(from))", "max(l.floor, l.plan.PeriodAt(to))"},
 	}},
 	{"place/km-is-off", "where the sensor was", []edit{{"proto/roster/km.go", "float64(x)+0.5", "float64(x)+4.5"}}},
-	{"place/filter-drops-silence", "gap", []edit{{"node/control/ledger/part.go", "return !t.Filter.wants(s.sensor) }", "return !t.Filter.isZero() }"}}},
+	{"place/filter-drops-silence", "gap", []edit{{"node/control/ledger/part.go", "return !t.Filter.Wants(s.sensor) }", "return !t.Filter.IsZero() }"}}},
 
 	{"stream/pending-outlives-its-reading", "gaps and pending entries", []edit{{"node/query/feed.go", "change := f.standing.ChangeTo(&next)", "change := f.standing.ChangeTo(&next)\nchange.Gone.Pending = nil"}}},
 	{"stream/only-news-brings-rows", "promise 1", []edit{{"node/query/feed.go", "change := f.standing.ChangeTo(&next)", "if f.standing.Subregions != nil {\nnext.Readings = slices.DeleteFunc(slices.Clone(f.standing.Readings), func(r api.Reading) bool { return r.Time <= next.From })\n}\nchange := f.standing.ChangeTo(&next)"}}},

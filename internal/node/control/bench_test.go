@@ -7,6 +7,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/control"
+	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/node/storage"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/codec"
@@ -252,12 +253,12 @@ func (b *bench) acknowledged(id report.ID, r *report.Report) bool {
 }
 
 // above80 is the Authority's query over one subregion, from the start until now.
-func (b *bench) above80(s int) control.Query {
-	return control.Query{Kind: roster.Pressure, Values: roster.Range{Min: 801, Max: roster.MaxValue},
+func (b *bench) above80(s int) query.Query {
+	return query.Query{Kind: roster.Pressure, Values: roster.Range{Min: 801, Max: roster.MaxValue},
 		Subregions: []int{s}, From: b.plan.Start - 1e6, To: b.now}
 }
 
-func (b *bench) askAt(c int, q control.Query) *api.Answer {
+func (b *bench) askAt(c int, q query.Query) *api.Answer {
 	ready := false
 	q.Watermark = b.control(c).Watermark(b.now)
 	ticket := b.control(c).Begin(b.now, q, func() { ready = true })

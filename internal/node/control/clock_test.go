@@ -8,6 +8,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/control"
+	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
@@ -40,7 +41,7 @@ func (b *bench) restartSkewed(d *disk.Memory, by time.Duration) *skewed {
 }
 
 // aged returns a network that is older than its retention, with one alarming reading and a query for it.
-func aged(t *testing.T) (*bench, control.Query) {
+func aged(t *testing.T) (*bench, query.Query) {
 	b := newBench(t)
 	b.now = b.now.Add(40 * day)
 	for _, who := range b.order {

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/node/control"
+	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/platform/disk/pebbledisk"
 	"example.com/levee/internal/proto/message"
@@ -110,7 +110,7 @@ func TestFormat1OpensWhole(t *testing.T) {
 			for c := range 2 {
 				for kind := range roster.Kind(roster.Kinds) {
 					was := readFormat1[api.Answer](t, kind.String()+".json")
-					sameAnswer(t, &was, b.askAt(c, control.Query{Kind: kind, Values: roster.AllValues, Subregions: api.Span(0, 3), AllGaps: true,
+					sameAnswer(t, &was, b.askAt(c, query.Query{Kind: kind, Values: roster.AllValues, Subregions: api.Span(0, 3), AllGaps: true,
 						From: roster.TimeOf(was.From.UTC()), To: roster.TimeOf(was.To.UTC())}))
 				}
 				sameAlarms(t, readFormat1[api.Alarms](t, "alarms.json").Alarms, b.alarms(c))

@@ -7,12 +7,13 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/control"
+	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/roster"
 )
 
 // order21 gives an order about sensor 21, and returns a query about its home from then on.
-func (b *bench) order21(c int, what string) control.Query {
+func (b *bench) order21(c int, what string) query.Query {
 	b.t.Helper()
 	if err := b.control(c).ActOnSensor(b.now, 21, api.Action{At: b.now.Stamp(), What: what}, func() {}); err != nil {
 		b.t.Fatal(err)

@@ -7,6 +7,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/control"
+	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/signedlog"
@@ -18,7 +19,7 @@ type asking struct {
 	ready bool
 }
 
-func (b *bench) begin(q control.Query) *asking {
+func (b *bench) begin(q query.Query) *asking {
 	a := new(asking)
 	q.Watermark = b.control(0).Watermark(b.now)
 	a.PendingQuery = b.control(0).Begin(b.now, q, func() { a.ready = true })

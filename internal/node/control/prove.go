@@ -6,6 +6,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/control/ledger"
+	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/segment"
@@ -32,7 +33,7 @@ func Sources(plan *roster.Plan, subregions []int) (logs []int) {
 }
 
 // Provable refuses a window whose evidence has expired, or soon will.
-func Provable(plan *roster.Plan, q *Query, now roster.Time) error {
+func Provable(plan *roster.Plan, q *query.Query, now roster.Time) error {
 	if oldest := now.Add(2*plan.Period - plan.Retention); max(q.From, plan.Start) < oldest {
 		return fmt.Errorf("the reports up to %v have expired or are about to, so nothing about them can be proven: ask for a later window", oldest)
 	}
@@ -44,7 +45,7 @@ func Provable(plan *roster.Plan, q *Query, now roster.Time) error {
 func (t *PendingQuery) Prove(a *api.Answer) ledger.Section {
 	n, q := t.node, &t.query
 	section := ledger.Section{Subregions: q.Subregions}
-	asked := q.Terms()
+	asked := *q
 	c := collector{Node: n, logs: Sources(n.Plan, q.Subregions), asOf: map[int]signedlog.Snapshot{},
 		taken: map[signedlog.Hash]bool{}, section: &section}
 

@@ -10,13 +10,10 @@ import (
 	"example.com/levee/internal/proto/roster"
 )
 
-// Query is a range query over subregions that the process owns.
-type Query = query.Query
-
 // PendingQuery is a query that waits until its subregions can be answered for.
 type PendingQuery struct {
 	node  *Node
-	query Query
+	query query.Query
 	// round is the first probe that can have been sent after the query arrived.
 	round uint64
 	// parts[i] is fixed when the query's i-th subregion is released. All are set before ready
@@ -38,7 +35,7 @@ type waiter struct {
 
 // Begin admits a query. It calls ready, perhaps at once, when each subregion
 // has fresh replies or has passed its deadline.
-func (n *Node) Begin(now roster.Time, q Query, ready func()) *PendingQuery {
+func (n *Node) Begin(now roster.Time, q query.Query, ready func()) *PendingQuery {
 	t := &PendingQuery{node: n, query: q, parts: make([]ledger.Standing, len(q.Subregions)), awaiting: len(q.Subregions) + 1, ready: ready}
 	n.lock(now)
 	defer n.mu.Unlock()
@@ -98,14 +95,14 @@ func (n *Node) settle(sub *subregion) {
 // ready. Different parts may be appended at the same time, to different answers.
 // between is as for the ledger's AppendLongPart.
 func (t *PendingQuery) AppendPart(i int, a *api.Answer, between func() error) error {
-	return t.node.ledger.AppendLongPart(a, t.query.Terms(), t.query.Subregions[i], t.parts[i], between)
+	return t.node.ledger.AppendLongPart(a, t.query, t.query.Subregions[i], t.parts[i], between)
 }
 
 // Answer returns the whole answer, once the pending query is ready.
 func (t *PendingQuery) Answer() *api.Answer {
 	a := t.query.EmptyAnswer()
 	for i := range t.parts {
-		t.node.ledger.AppendPart(a, t.query.Terms(), t.query.Subregions[i], t.parts[i])
+		t.node.ledger.AppendPart(a, t.query, t.query.Subregions[i], t.parts[i])
 	}
 	return a
 }

@@ -10,6 +10,7 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/node/control"
 	"example.com/levee/internal/node/control/ledger"
+	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
@@ -171,7 +172,7 @@ func TestOnlyWindowsNearExpiryAreUnprovable(t *testing.T) {
 		from, now roster.Time
 		provable  bool
 	}{{edge, now, true}, {edge - 1, now, false}, {0, plan.Start.Add(time.Hour), true}} {
-		if err := control.Provable(plan, &control.Query{From: tc.from, To: tc.now}, tc.now); (err == nil) != tc.provable {
+		if err := control.Provable(plan, &query.Query{From: tc.from, To: tc.now}, tc.now); (err == nil) != tc.provable {
 			t.Errorf("%+v: %v", tc, err)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/node/control/clock"
 	"example.com/levee/internal/node/control/ledger"
+	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
@@ -109,7 +110,7 @@ var ErrUnread = errors.New("this control process cannot read the log of every su
 func (n *Node) RevokeSensor(now roster.Time, id roster.SensorID, a api.Action, done func(api.Action, error)) {
 	home, _ := n.Plan.Home(id)
 	near := slices.DeleteFunc(slices.Collect(n.Plan.Around(home).All), func(s int) bool { return !n.followed.Contains(s) })
-	n.Begin(now, Query{Subregions: near}, func() { done(n.revoke(id, near, a)) })
+	n.Begin(now, query.Query{Subregions: near}, func() { done(n.revoke(id, near, a)) })
 }
 
 // mayHideReceipts reports whether a subregion may have acknowledged readings that

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/node/control"
+	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/message"
@@ -50,8 +50,8 @@ func (b *bench) requireSealed(s int, p roster.Period) {
 }
 
 // everything asks for all rows and gaps so far.
-func (b *bench) everything() control.Query {
-	return control.Query{Values: roster.AllValues, Subregions: api.Span(0, 4), AllGaps: true, From: b.plan.Start - 1e6, To: b.now.Add(-b.plan.Lag)}
+func (b *bench) everything() query.Query {
+	return query.Query{Values: roster.AllValues, Subregions: api.Span(0, 4), AllGaps: true, From: b.plan.Start - 1e6, To: b.now.Add(-b.plan.Lag)}
 }
 
 func (b *bench) requireSame(want, got *api.Answer) {

@@ -2,15 +2,15 @@ package control
 
 import (
 	"example.com/levee/api"
-	"example.com/levee/internal/node/control/ledger"
+	"example.com/levee/internal/node/query"
 )
 
 // Trends returns the steps of each of the query's subregions, once the pending query
 // is ready. It calls between now and then, and gives up if that fails.
-func (t *PendingQuery) Trends(stepping ledger.Stepping, between func() error) (trends []api.Trend, err error) {
+func (t *PendingQuery) Trends(stepping query.Stepping, between func() error) (trends []api.Trend, err error) {
 	trends = make([]api.Trend, len(t.parts))
 	for i, standing := range t.parts {
-		trends[i], err = t.node.ledger.Trend(t.query.Terms(), stepping, t.query.Subregions[i], standing, between)
+		trends[i], err = t.node.ledger.Trend(t.query, stepping, t.query.Subregions[i], standing, between)
 		if err != nil {
 			return nil, err
 		}

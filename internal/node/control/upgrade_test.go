@@ -7,16 +7,16 @@ import (
 	"time"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/node/control"
+	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 )
 
 // format1Query is the pressure query whose answer was recorded.
-func format1Query(t *testing.T) (control.Query, api.Answer) {
+func format1Query(t *testing.T) (query.Query, api.Answer) {
 	was := readFormat1[api.Answer](t, "pressure.json")
-	return control.Query{Kind: roster.Pressure, Values: roster.AllValues, Subregions: api.Span(0, 3), AllGaps: true,
+	return query.Query{Kind: roster.Pressure, Values: roster.AllValues, Subregions: api.Span(0, 3), AllGaps: true,
 		From: roster.TimeOf(was.From.UTC()), To: roster.TimeOf(was.To.UTC())}, was
 }
 

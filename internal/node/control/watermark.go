@@ -3,6 +3,7 @@ package control
 import (
 	"time"
 
+	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/proto/roster"
 )
 
@@ -13,7 +14,7 @@ import (
 
 // WatermarkFor returns the latest watermark that the query's subregions allow,
 // and at least the one that it has. It takes no turn at the process's lock.
-func (n *Node) WatermarkFor(now roster.Time, q *Query) roster.Time {
+func (n *Node) WatermarkFor(now roster.Time, q *query.Query) roster.Time {
 	if q.Watermark < n.Plan.Start {
 		return q.Watermark // before its first slots are due, a network would seem accounted for
 	}
@@ -21,9 +22,8 @@ func (n *Node) WatermarkFor(now roster.Time, q *Query) roster.Time {
 	for _, s := range q.Subregions {
 		limit = min(limit, n.subregion(s).audit.audited())
 	}
-	terms := q.Terms()
 	for _, s := range q.Subregions {
-		limit = n.ledger.AccountedFor(terms, s, limit)
+		limit = n.ledger.AccountedFor(*q, s, limit)
 	}
 	return max(q.Watermark, limit-limit%roster.Time(time.Millisecond))
 }
@@ -31,7 +31,7 @@ func (n *Node) WatermarkFor(now roster.Time, q *Query) roster.Time {
 // auditedFor returns the time up to which a subregion counts as audited for a query. If
 // another replica set the query's watermark, that replica's audit covers it, and this one's
 // need only be less than lag behind.
-func (n *Node) auditedFor(q *Query, audited roster.Time) roster.Time {
+func (n *Node) auditedFor(q *query.Query, audited roster.Time) roster.Time {
 	if audited < n.Watermark(n.now) {
 		return audited
 	}

@@ -7,18 +7,19 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/control"
+	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/proto/roster"
 )
 
 // shardQuery is a query about one shard's subregions. It carries the window
 // and watermark of the process that took the request, so all parts agree.
 type shardQuery struct {
-	control.Query
+	query.Query
 	MaxEntries int
 }
 
 // checkOwned refuses a query that another process should not have sent here.
-func (s *Server) checkOwned(q *control.Query) error {
+func (s *Server) checkOwned(q *query.Query) error {
 	if len(q.Subregions) == 0 || q.Kind >= roster.Kinds || q.From < 0 || q.From >= q.To || q.Watermark > s.Now() {
 		return problem(http.StatusUnprocessableEntity, "control %d cannot answer for this window and watermark; do the clocks agree?", s.Index)
 	}
@@ -45,7 +46,7 @@ var shardAnswer = shardCall[shardQuery, *api.Answer]{"answer", func(s *Server, c
 const slowestShare = 100
 
 // answer answers a query about any subregions. It returns holding a core.
-func (s *Server) answer(c *call, q control.Query) (*api.Answer, error) {
+func (s *Server) answer(c *call, q query.Query) (*api.Answer, error) {
 	cost, err := s.expect(c, &q)
 	if err != nil {
 		return nil, err
@@ -109,7 +110,7 @@ func (s *Server) excuse(shard int, failure error) (detail string, err error) {
 
 // await returns once the query's storage nodes have replied or missed their
 // deadlines, and the request has a core.
-func (s *Server) await(c *call, q control.Query) (*control.PendingQuery, error) {
+func (s *Server) await(c *call, q query.Query) (*control.PendingQuery, error) {
 	ctx, ready := c.Context(), make(chan struct{})
 	pending := s.Node.Begin(s.Now(), q, func() { close(ready) })
 	s.Wake()
@@ -122,7 +123,7 @@ func (s *Server) await(c *call, q control.Query) (*control.PendingQuery, error) 
 }
 
 // gather returns this shard's parts. Unless it fails, it returns holding a core.
-func (s *Server) gather(c *call, q control.Query, limit int) (*api.Answer, error) {
+func (s *Server) gather(c *call, q query.Query, limit int) (*api.Answer, error) {
 	pending, err := s.await(c, q)
 	if err != nil {
 		return nil, err
@@ -152,7 +153,7 @@ func (s *Server) gather(c *call, q control.Query, limit int) (*api.Answer, error
 
 var answers = sync.Pool{New: func() any { return new(api.Answer) }}
 
-func emptyAnswer(q *control.Query) *api.Answer { return q.EmptyAnswerIn(answers.Get().(*api.Answer)) }
+func emptyAnswer(q *query.Query) *api.Answer { return q.EmptyAnswerIn(answers.Get().(*api.Answer)) }
 
 // recycle keeps an answer's memory for the next, unless it is unusually large.
 func recycle(a *api.Answer) {

@@ -6,7 +6,7 @@ import (
 	"os"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/node/control"
+	"example.com/levee/internal/node/query"
 )
 
 // backup sends a copy of this process's store. That holds every log of its
@@ -26,7 +26,7 @@ func (s *Server) backup(c *call) error {
 	defer s.backingUp.Unlock()
 
 	owned, read := s.Plan.Owned(s.Index), make(chan struct{})
-	pending := s.Node.Begin(s.Now(), control.Query{Subregions: api.Span(owned.First, owned.Last)}, func() { close(read) })
+	pending := s.Node.Begin(s.Now(), query.Query{Subregions: api.Span(owned.First, owned.Last)}, func() { close(read) })
 	s.Wake()
 	select {
 	case <-read:

@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/node/control"
 	"example.com/levee/internal/node/control/ledger"
 	"example.com/levee/internal/node/export"
+	"example.com/levee/internal/node/query"
 )
 
 // The limits on one query.
@@ -30,14 +30,14 @@ const (
 )
 
 // window returns how much of the query's window can hold readings, and how much of that is no longer in memory.
-func (s *Server) window(q *control.Query) (all, old time.Duration) {
+func (s *Server) window(q *query.Query) (all, old time.Duration) {
 	now := s.Now()
 	from, to := max(q.From, s.Plan.Start, now.Add(-s.Plan.Retention)), min(q.To, now)
 	return max(0, to.Sub(from)), max(0, min(to, now.Add(-ledger.Recent)).Sub(from))
 }
 
 // costOf estimates a query's work, or refuses one that is past the limit.
-func (s *Server) costOf(q *control.Query) (time.Duration, error) {
+func (s *Server) costOf(q *query.Query) (time.Duration, error) {
 	all, old := s.window(q)
 	if hours := all.Hours() * float64(len(q.Subregions)); hours > maxSubregionHours {
 		return 0, problem(http.StatusBadRequest, "the query covers %.0f hours of %d subregions, and the limit is %d for all together: ask for a shorter window or fewer subregions",
@@ -48,7 +48,7 @@ func (s *Server) costOf(q *control.Query) (time.Duration, error) {
 }
 
 // expect refuses a query that is too large, or for which the server has no time, before any work is done.
-func (s *Server) expect(c *call, q *control.Query) (time.Duration, error) {
+func (s *Server) expect(c *call, q *query.Query) (time.Duration, error) {
 	cost, err := s.costOf(q)
 	if err != nil {
 		return 0, err

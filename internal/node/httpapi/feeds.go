@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/node/control/ledger"
 	"example.com/levee/internal/node/httpapi/admit"
 	"example.com/levee/internal/node/query"
 )
@@ -139,7 +138,7 @@ func (fs *feeds) close() {
 
 // hear wakes the feeds that the ledger's news may concern. It runs under the
 // control node's lock, so nothing that holds this lock may call the node.
-func (fs *feeds) hear(news []ledger.News) {
+func (fs *feeds) hear(news []query.News) {
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
 	for _, n := range news {

@@ -26,7 +26,7 @@ type provenSplit struct {
 	Section ledger.Section
 }
 
-var shardProof = shardCall[control.Query, provenSplit]{"proof", func(s *Server, c *call, q control.Query) (provenSplit, error) {
+var shardProof = shardCall[query.Query, provenSplit]{"proof", func(s *Server, c *call, q query.Query) (provenSplit, error) {
 	if err := s.checkOwned(&q); err != nil {
 		return provenSplit{}, err
 	}
@@ -45,7 +45,7 @@ var shardProof = shardCall[control.Query, provenSplit]{"proof", func(s *Server, 
 }}
 
 // reserveProof checks a proof's window and size before any of it is gathered.
-func (s *Server) reserveProof(c *call, q *control.Query) error {
+func (s *Server) reserveProof(c *call, q *query.Query) error {
 	if err := control.Provable(s.Plan, q, s.Now()); err != nil {
 		return badRequest(err)
 	}
@@ -75,7 +75,7 @@ func (s *Server) proof(c *call) error {
 	statement := proof.Attestation{
 		Query: q.Values().Encode(), Answer: *emptyAnswer(&q.resolved), Control: s.Index, Network: s.Plan.Config,
 	}
-	for _, sh := range shardProof.across(s, c, q.resolved.Subregions, proofPatience, func(subregions []int) control.Query {
+	for _, sh := range shardProof.across(s, c, q.resolved.Subregions, proofPatience, func(subregions []int) query.Query {
 		part := q.resolved
 		part.Subregions = subregions
 		return part

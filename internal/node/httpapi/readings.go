@@ -7,7 +7,6 @@ import (
 	"sync"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/node/control"
 	"example.com/levee/internal/node/export"
 	"example.com/levee/internal/node/query"
 )
@@ -20,7 +19,7 @@ const pieceRoom = export.Piece + 16<<10
 // asked is a request's query, as it was put and as the control center takes it.
 type asked struct {
 	api.Query
-	resolved control.Query
+	resolved query.Query
 }
 
 func (s *Server) parseQuery(params url.Values) (q asked, err error) {
@@ -36,10 +35,10 @@ func (s *Server) parseQuery(params url.Values) (q asked, err error) {
 }
 
 // resolve fixes a query's window by the clock.
-func (s *Server) resolve(q api.Query) (control.Query, error) {
+func (s *Server) resolve(q api.Query) (query.Query, error) {
 	now, err := s.checkedNow()
 	if err != nil {
-		return control.Query{}, err
+		return query.Query{}, err
 	}
 	resolved, err := query.Resolve(s.Plan, q, now, s.Node.Watermark(now))
 	if err != nil {

@@ -3,7 +3,6 @@ package httpapi
 import (
 	"time"
 
-	"example.com/levee/internal/node/control"
 	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/proto/roster"
 )
@@ -12,7 +11,7 @@ import (
 // slots are accounted for. That takes no storage node, so a shard that is well says at once.
 const watermarkPatience = 50 * time.Millisecond
 
-var shardWatermark = shardCall[control.Query, roster.Time]{"watermark", func(s *Server, _ *call, q control.Query) (roster.Time, error) {
+var shardWatermark = shardCall[query.Query, roster.Time]{"watermark", func(s *Server, _ *call, q query.Query) (roster.Time, error) {
 	if err := s.checkOwned(&q); err != nil {
 		return 0, err
 	}
@@ -21,12 +20,12 @@ var shardWatermark = shardCall[control.Query, roster.Time]{"watermark", func(s *
 
 // watermarkFor returns the one watermark that suits all of a query's shards. A
 // shard that does not say leaves it where the query has it.
-func (s *Server) watermarkFor(c *call, q *control.Query) roster.Time {
+func (s *Server) watermarkFor(c *call, q *query.Query) roster.Time {
 	if s.ownsAll(q.Subregions) {
 		return s.Node.WatermarkFor(s.Now(), q)
 	}
 	watermark := query.Instant(s.Now().Stamp()) // another shard's clock may be a little ahead
-	for _, sh := range shardWatermark.across(s, c, q.Subregions, watermarkPatience, func(subregions []int) control.Query {
+	for _, sh := range shardWatermark.across(s, c, q.Subregions, watermarkPatience, func(subregions []int) query.Query {
 		part := *q
 		part.Subregions = subregions
 		return part

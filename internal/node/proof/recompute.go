@@ -32,7 +32,7 @@ func (v *verifier) recompute(secret keys.Authority, checked []evidence, withheld
 			return err
 		}
 		for j, n := range s.Subregions {
-			l.AppendPart(again, q.Terms(), n, s.Standings[j])
+			l.AppendPart(again, q, n, s.Standings[j])
 		}
 	}
 	// A shard that gave no evidence can have vouched for nothing.

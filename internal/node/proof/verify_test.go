@@ -87,7 +87,7 @@ func newStory() *story {
 	asked := api.Query{Kind: "pressure", Above: new(80.0), From: plan.Start.Stamp() - 1, To: plan.PeriodStart(1).Stamp() - 1}
 	q := must(query.Resolve(plan, asked, now, now))
 	a := q.EmptyAnswer()
-	l.AppendPart(a, q.Terms(), 0, section.Standings[0])
+	l.AppendPart(a, q, 0, section.Standings[0])
 	a.Label, a.Subregions = api.Unavailable, append(a.Subregions, api.Part{Subregion: 1, Label: api.Unavailable})
 	a.Heading = query.Heading(plan, asked, a)
 	a.Gaps = slices.SortedStableFunc(slices.Values(a.Gaps), func(a, b api.Gap) int { return strings.Compare(string(b.Cause), string(a.Cause)) })

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/node/control/ledger"
 	"example.com/levee/internal/proto/roster"
 )
 
@@ -20,9 +19,10 @@ type Query struct {
 	Kind                roster.Kind
 	Values              roster.Range
 	Subregions          []int
-	Filter              ledger.Filter
+	Filter              Filter
 	From, To, Watermark roster.Time
-	AllGaps             bool
+	// AllGaps also lists missing readings whose band proves them out of range.
+	AllGaps bool
 	// Started is when the network began. A window may begin sooner, and the answer says so.
 	Started roster.Time
 }
@@ -61,7 +61,7 @@ func Resolve(plan *roster.Plan, q api.Query, now, watermark roster.Time) (Query,
 		}
 	}
 	return Query{
-		Filter: ledger.Filter{Sensors: q.Sensors, KM: q.KM},
+		Filter: Filter{Sensors: q.Sensors, KM: q.KM},
 		Kind:   kind, Values: values, Started: plan.Start, Subregions: subregions, AllGaps: q.AllGaps,
 		From: Instant(q.From), To: Instant(q.To), Watermark: Instant(watermark.Stamp()),
 	}, nil

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/node/control/ledger"
 	"example.com/levee/internal/proto/roster"
 )
 
@@ -21,12 +20,12 @@ var roundSteps = []time.Duration{time.Minute, 2 * time.Minute, 5 * time.Minute, 
 // Series is a query for all values, in steps.
 type Series struct {
 	Query
-	Stepping ledger.Stepping
+	Stepping Stepping
 }
 
 // SeriesOf makes a series of a resolved query, whose bound becomes the limit.
 func SeriesOf(plan *roster.Plan, q Query) Series {
-	s := Series{Query: q, Stepping: ledger.Stepping{Periods: roster.MaxPeriods, Normal: plan.Scales[q.Kind].Normal}}
+	s := Series{Query: q, Stepping: Stepping{Periods: roster.MaxPeriods, Normal: plan.Scales[q.Kind].Normal}}
 	if q.Values.Min > roster.MinValue {
 		s.Stepping.Normal = roster.Range{Min: roster.MinValue, Max: q.Values.Min - 1}
 	} else if q.Values.Max < roster.MaxValue {

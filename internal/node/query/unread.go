@@ -3,9 +3,17 @@ package query
 import (
 	"slices"
 
-	"example.com/levee/internal/node/control/ledger"
 	"example.com/levee/internal/proto/roster"
 )
+
+// News is a reading, or a digest of one, that the ledger has just come to know.
+type News struct {
+	Subregion int
+	Kind      roster.Kind
+	Taken     roster.Time
+	// Band holds its value.
+	Band roster.Range
+}
 
 // Unread is where the ledger has news for one query. However much comes before
 // it is read, it takes no more room. The zero Unread has none.
@@ -15,7 +23,7 @@ type Unread struct {
 }
 
 // Note reports whether the news may concern the query, and if so remembers where it is.
-func (u *Unread) Note(q *Query, n ledger.News) bool {
+func (u *Unread) Note(q *Query, n News) bool {
 	if n.Kind != q.Kind || !n.Band.Overlaps(q.Values) {
 		return false
 	}

@@ -6,7 +6,7 @@ import (
 
 	"example.com/levee/internal/node/control"
 	"example.com/levee/internal/node/control/clock"
-	"example.com/levee/internal/node/control/ledger"
+	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 )
@@ -32,7 +32,7 @@ func (h *controlHost) open() (_ message.Node, err error) {
 	if err != nil {
 		return nil, err
 	}
-	h.control.Listen(func(news []ledger.News) {
+	h.control.Listen(func(news []query.News) {
 		for _, st := range h.streams {
 			st.hear(h, news)
 		}

@@ -4,7 +4,6 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/client"
 	"example.com/levee/internal/judge/loadgen"
-	"example.com/levee/internal/node/control/ledger"
 	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/proto/roster"
 )
@@ -101,7 +100,7 @@ func (st *standing) confirm(round query.Round, a *api.Answer) {
 }
 
 // hear has a process pass its ledger's news to the stream, if it is the stream's source.
-func (st *standing) hear(h *controlHost, news []ledger.News) {
+func (st *standing) hear(h *controlHost, news []query.News) {
 	c := st.connection
 	if c == nil || c.sources[h.shard()] != h {
 		return

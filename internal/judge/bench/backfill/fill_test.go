@@ -7,6 +7,7 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/node/control/availability"
 	"example.com/levee/internal/node/control/ledger"
+	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/signedlog"
@@ -46,7 +47,7 @@ func TestEveryCopyOfAHistoryAccountsForEverySlot(t *testing.T) {
 			}
 			a, end := &api.Answer{Label: api.Complete}, plan.PeriodStart(4)-1
 			for s := range all.All {
-				l.AppendPart(a, ledger.Query{Values: roster.AllValues, To: end, Watermark: end}, s, ledger.Standing{Facts: availability.Sound()})
+				l.AppendPart(a, query.Query{Values: roster.AllValues, To: end, Watermark: end}, s, ledger.Standing{Facts: availability.Sound()})
 			}
 			if err := d.Close(); err != nil || a.Label != api.Complete || len(a.Readings) != 4*300 || witnessed < 7*reports {
 				t.Errorf("%s, storage %d: %s, %d rows, %d witness records in %d reports, %v", encoding, n, a.Label, len(a.Readings), witnessed, reports, err)

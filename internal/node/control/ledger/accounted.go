@@ -1,13 +1,16 @@
 package ledger
 
-import "example.com/levee/internal/proto/roster"
+import (
+	"example.com/levee/internal/node/query"
+	"example.com/levee/internal/proto/roster"
+)
 
 // AccountedFor returns how far, up to limit, the query's watermark can move forward in
 // subregion s before AppendPart would list another gap.
 //
 // Soundness does not depend on it: whatever the watermark, AppendPart lists every gap up to
 // it.
-func (l *Ledger) AccountedFor(q Query, s int, limit roster.Time) roster.Time {
+func (l *Ledger) AccountedFor(q query.Query, s int, limit roster.Time) roster.Time {
 	// Slots before the window count too. Otherwise a window of a few seconds
 	// could be complete up to its first slot while no sensor is heard at all.
 	from, to := q.Watermark, min(limit, q.To)
@@ -18,7 +21,7 @@ func (l *Ledger) AccountedFor(q Query, s int, limit roster.Time) roster.Time {
 	defer l.mu.RUnlock()
 	first := roster.Never
 	for _, silent := range l.silences(nil, s, q.Kind, from, to) {
-		if q.Filter.wants(silent.sensor) {
+		if q.Filter.Wants(silent.sensor) {
 			first = min(first, l.plan.TimeOf(roster.Slot{Sensor: silent.sensor, Period: silent.First}))
 		}
 	}
@@ -26,7 +29,7 @@ func (l *Ledger) AccountedFor(q Query, s int, limit roster.Time) roster.Time {
 		notes := l.read(s, period).Notes
 		for i := range notes {
 			slot := roster.Slot{Sensor: notes[i].Key.sensor(), Period: period}
-			if taken := l.plan.TimeOf(slot); from < taken && taken <= to && l.plan.Kind(slot.Sensor) == q.Kind && q.Filter.wants(slot.Sensor) && (q.AllGaps || l.inRange(&q, &notes[i])) {
+			if taken := l.plan.TimeOf(slot); from < taken && taken <= to && l.plan.Kind(slot.Sensor) == q.Kind && q.Filter.Wants(slot.Sensor) && (q.AllGaps || l.inRange(&q, &notes[i])) {
 				first = min(first, taken)
 			}
 		}
@@ -35,7 +38,7 @@ func (l *Ledger) AccountedFor(q Query, s int, limit roster.Time) roster.Time {
 }
 
 // inRange reports whether a missing or withheld reading may have a value that the query wants.
-func (l *Ledger) inRange(q *Query, n *note) bool {
+func (l *Ledger) inRange(q *query.Query, n *note) bool {
 	if n.missing() {
 		return l.plan.Scales[q.Kind].Range(n.Band).Overlaps(q.Values)
 	}

@@ -9,6 +9,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/control/availability"
+	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/report"
@@ -43,7 +44,7 @@ func TestTheWatermarkStopsJustBeforeTheNextGap(t *testing.T) {
 				}
 			}
 		}
-		q := Query{Kind: roster.Pressure, Values: roster.Range{Min: 801, Max: roster.MaxValue},
+		q := query.Query{Kind: roster.Pressure, Values: roster.Range{Min: 801, Max: roster.MaxValue},
 			From: plan.Start, To: now, Watermark: now.Add(-plan.Lag), AllGaps: rapid.Bool().Draw(t, "all")}
 		missing := func(watermark roster.Time) int {
 			a, at := new(api.Answer), q
@@ -66,7 +67,7 @@ func BenchmarkWatermark(b *testing.B) {
 	r := rand.New(rand.NewPCG(1, 2))
 	l := filled(b, r, 200, 200, 30, 0)
 	now := l.plan.PeriodStart(30).Add(time.Second)
-	q := Query{Values: roster.Range{Min: 801, Max: roster.MaxValue}, From: now.Add(-10 * time.Minute), To: now, Watermark: now.Add(-l.plan.Lag)}
+	q := query.Query{Values: roster.Range{Min: 801, Max: roster.MaxValue}, From: now.Add(-10 * time.Minute), To: now, Watermark: now.Add(-l.plan.Lag)}
 	for b.Loop() {
 		limit := now
 		for first, i := r.IntN(184), 0; i < 16; i++ {

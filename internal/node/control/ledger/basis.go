@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
@@ -43,7 +44,7 @@ type Reference struct {
 // periods and the two after, to give the same answer about subregions in span:
 // the operators' orders, the slots that bound each silence, and the missing
 // readings that only their sender's later reports tell of.
-func (l *Ledger) Basis(q Query, span roster.Span) (orders []Order, refs []Reference) {
+func (l *Ledger) Basis(q query.Query, span roster.Span) (orders []Order, refs []Reference) {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	window := run{max(l.floor, l.plan.PeriodAt(q.From)), l.lastPeriod(&q)}
@@ -75,7 +76,7 @@ func (l *Ledger) Basis(q Query, span roster.Span) (orders []Order, refs []Refere
 
 // SegmentsFor returns the segments of the query's periods that bear on subregions in
 // span, with those of the references; and the evidence of those periods and of so many more.
-func (l *Ledger) SegmentsFor(q Query, span roster.Span, refs []Reference, more roster.Period) (ids, evidence []segment.ID) {
+func (l *Ledger) SegmentsFor(q query.Query, span roster.Span, refs []Reference, more roster.Period) (ids, evidence []segment.ID) {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	last := l.lastPeriod(&q)

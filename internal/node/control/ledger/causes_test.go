@@ -6,6 +6,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/control/ledger"
+	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/signedlog"
 )
@@ -36,8 +37,8 @@ func TestOnlyWantedSensorsCountAsRetiredAndAnInterruptedPartIsNone(t *testing.T)
 	a := accountOf(t, sealingPlan(t))
 	a.Obey(ledger.Order{Sensor: a.id, Verb: ledger.Retire})
 	a.Obey(ledger.Order{Sensor: a.id + 2, Verb: ledger.Retire})
-	q := ledger.Query{Kind: a.plan.Kind(a.id), From: a.plan.Start, To: a.now, Watermark: a.now, Filter: ledger.Filter{Sensors: api.SensorSet{{int(a.id), int(a.id)}}}}
-	answer, stepping := new(api.Answer), ledger.Stepping{Periods: 1}
+	q := query.Query{Kind: a.plan.Kind(a.id), From: a.plan.Start, To: a.now, Watermark: a.now, Filter: query.Filter{Sensors: api.SensorSet{{int(a.id), int(a.id)}}}}
+	answer, stepping := new(api.Answer), query.Stepping{Periods: 1}
 	a.AppendPart(answer, q, 2, ledger.Standing{})
 	if trend, _ := a.Trend(q, stepping, 2, ledger.Standing{}, carryOn); answer.Subregions[0].Retired != 1 || trend.Retired != 1 {
 		t.Errorf("%d and %d are retired", answer.Subregions[0].Retired, trend.Retired)

@@ -7,6 +7,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/control/availability"
+	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/report"
@@ -32,19 +33,19 @@ func TestPositionsAndFilters(t *testing.T) {
 		{Report: reading(1, 1, 51), Witnessed: []report.Claim{reading(3, 1, 0).Claim(plan)}}})
 
 	for _, c := range []struct {
-		filter Filter
+		filter query.Filter
 		want   string
 	}{
-		{Filter{}, "gaps-explained 1/4: 1@0.101 gap 5@0.499 gap 7 gap 3@0.251"},
-		{Filter{Sensors: api.SensorSet{{0, 2}}}, "complete 1/1: 1@0.101"},
-		{Filter{Sensors: api.SensorSet{{3, 3}, {5, 5}}}, "gaps-explained 0/2: gap 5@0.499 gap 3@0.251"},
+		{query.Filter{}, "gaps-explained 1/4: 1@0.101 gap 5@0.499 gap 7 gap 3@0.251"},
+		{query.Filter{Sensors: api.SensorSet{{0, 2}}}, "complete 1/1: 1@0.101"},
+		{query.Filter{Sensors: api.SensorSet{{3, 3}, {5, 5}}}, "gaps-explained 0/2: gap 5@0.499 gap 3@0.251"},
 		// Where a sensor was last known rules no gap out.
-		{Filter{KM: &api.KMRange{From: 0.101, To: 0.11}}, "gaps-explained 1/4: 1@0.101 gap 5@0.499 gap 7 gap 3@0.251"},
-		{Filter{KM: &api.KMRange{From: 0, To: 0.1}}, "gaps-explained 0/3: gap 5@0.499 gap 7 gap 3@0.251"},
+		{query.Filter{KM: &api.KMRange{From: 0.101, To: 0.11}}, "gaps-explained 1/4: 1@0.101 gap 5@0.499 gap 7 gap 3@0.251"},
+		{query.Filter{KM: &api.KMRange{From: 0, To: 0.1}}, "gaps-explained 0/3: gap 5@0.499 gap 7 gap 3@0.251"},
 	} {
 		end := plan.PeriodStart(2) - 1
 		a := &api.Answer{Label: api.Complete}
-		l.AppendPart(a, Query{Values: roster.AllValues, Filter: c.filter, From: plan.PeriodStart(1) - 1, To: end, Watermark: end}, 0, Standing{Facts: availability.Sound()})
+		l.AppendPart(a, query.Query{Values: roster.AllValues, Filter: c.filter, From: plan.PeriodStart(1) - 1, To: end, Watermark: end}, 0, Standing{Facts: availability.Sound()})
 		got := []string{fmt.Sprintf("%s %d/%d:", a.Label, a.Subregions[0].Delivered, a.Subregions[0].Expected)}
 		for _, r := range a.Readings {
 			got = append(got, fmt.Sprint(r.Sensor, "@", r.KM))

@@ -8,6 +8,7 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/node/control/danger"
 	"example.com/levee/internal/node/control/ledger"
+	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/segment"
@@ -40,7 +41,7 @@ func TestEachSlotInAWindowIsHeardOnce(t *testing.T) {
 		}
 	}
 	answer := new(api.Answer)
-	a.AppendPart(answer, ledger.Query{Kind: kind, To: a.now, Watermark: a.now}, 2, ledger.Standing{})
+	a.AppendPart(answer, query.Query{Kind: kind, To: a.now, Watermark: a.now}, 2, ledger.Standing{})
 	if got := a.SilentSlots(2, kind, 0, a.now); got == 0 || got != answer.Subregions[0].Silent {
 		t.Errorf("%d slots are silent, but an answer has %+v", got, answer.Subregions)
 	}
@@ -48,16 +49,16 @@ func TestEachSlotInAWindowIsHeardOnce(t *testing.T) {
 
 func TestAListenerIsToldEachNewVersionOfItsOwnSubregionsOnce(t *testing.T) {
 	a := accountOf(t, sealingPlan(t))
-	var told [][]ledger.News
-	a.Listen(func(news []ledger.News) { told = append(told, slices.Clone(news)) })
+	var told [][]query.News
+	a.Listen(func(news []query.News) { told = append(told, slices.Clone(news)) })
 	first, second := reading(a.id, 0, 2, 834), reading(a.id, 1, 2, 834)
 	a.enter(first, reading(a.id, 2, 1, 834))
 	a.enter(first)
 	a.enter(a.digest(second, a.id+1))
-	news := func(p roster.Period) []ledger.News {
-		return []ledger.News{{Subregion: 2, Kind: a.plan.Kind(a.id), Taken: a.at(a.id, p), Band: a.plan.Scale(a.id).Range(first.Claim(a.plan).Band)}}
+	news := func(p roster.Period) []query.News {
+		return []query.News{{Subregion: 2, Kind: a.plan.Kind(a.id), Taken: a.at(a.id, p), Band: a.plan.Scale(a.id).Range(first.Claim(a.plan).Band)}}
 	}
-	if !reflect.DeepEqual(told, [][]ledger.News{news(0), news(1)}) {
+	if !reflect.DeepEqual(told, [][]query.News{news(0), news(1)}) {
 		t.Errorf("it was told %+v", told)
 	}
 }
@@ -68,8 +69,8 @@ func TestTheWatermarkIsHeldOnlyByWantedGapsBetweenItAndTheWindowsEnd(t *testing.
 		reading(a.id, 1, 2, 1), a.digest(reading(a.id, 2, 2, 1), a.id+2), reading(a.id, 3, 2, 1))
 	gap, limit := a.at(a.id, 2), a.at(a.id, 3)
 	for _, tc := range []struct{ watermark, to, want roster.Time }{{a.plan.Start, limit, gap - 1}, {a.plan.Start, gap, gap - 1}, {a.plan.Start, gap - 1, limit}, {gap, limit, limit}} {
-		q := ledger.Query{Kind: a.plan.Kind(a.id), Values: roster.AllValues, To: tc.to, Watermark: tc.watermark,
-			Filter: ledger.Filter{Sensors: api.SensorSet{{int(a.id), int(a.id)}}}}
+		q := query.Query{Kind: a.plan.Kind(a.id), Values: roster.AllValues, To: tc.to, Watermark: tc.watermark,
+			Filter: query.Filter{Sensors: api.SensorSet{{int(a.id), int(a.id)}}}}
 		if got := a.AccountedFor(q, 2, limit); got != tc.want {
 			t.Errorf("%+v: it moves to %v", tc, got)
 		}
@@ -92,7 +93,7 @@ func TestAProofIsGivenTheSegmentsOfItsWindowAndOfItsLeads(t *testing.T) {
 	}
 	recalled := reading(a.id+2, 4, 2, 1)
 	a.enter(a.digest(recalled, recalled.Sensor))
-	q, span := ledger.Query{Kind: a.plan.Kind(a.id), From: a.plan.PeriodStart(3), To: a.plan.PeriodStart(4), Watermark: a.now}, roster.Span{First: 2, Last: 2}
+	q, span := query.Query{Kind: a.plan.Kind(a.id), From: a.plan.PeriodStart(3), To: a.plan.PeriodStart(4), Watermark: a.now}, roster.Span{First: 2, Last: 2}
 	if _, refs := a.Basis(q, span); !slices.Contains(refs, ledger.Reference{Slot: recalled.Slot, Subregion: 2}) {
 		t.Errorf("nothing leads to a reading that only its sender's later reports tell of: %v", refs)
 	}

@@ -9,6 +9,7 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/node/control/availability"
 	"example.com/levee/internal/node/control/ledger"
+	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/report"
@@ -58,7 +59,7 @@ func (a *account) enter(all ...ledger.Verified) []report.Claim { return a.Enter(
 // about returns an answer about the first ten periods, with only one sensor's gaps.
 func (a *account) about(id roster.SensorID, s int) *api.Answer {
 	answer := new(api.Answer)
-	q := ledger.Query{Kind: a.plan.Kind(id), Values: roster.AllValues, To: a.plan.PeriodStart(10) - 1, Watermark: a.now}
+	q := query.Query{Kind: a.plan.Kind(id), Values: roster.AllValues, To: a.plan.PeriodStart(10) - 1, Watermark: a.now}
 	a.AppendPart(answer, q, s, ledger.Standing{Facts: availability.Sound()})
 	answer.Gaps = slices.DeleteFunc(answer.Gaps, func(g api.Gap) bool { return g.Sensor != int(id) })
 	return answer

@@ -10,6 +10,7 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/node/control/availability"
 	"example.com/levee/internal/node/control/ledger"
+	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/roster"
@@ -106,11 +107,11 @@ func history(plan *roster.Plan, random *rand.Rand) (steps []func(*account)) {
 }
 
 // asked draws a query that often covers whole spans.
-func asked(plan *roster.Plan, random *rand.Rand) ledger.Query {
+func asked(plan *roster.Plan, random *rand.Rand) query.Query {
 	edge := func(p int) roster.Time {
 		return plan.PeriodStart(roster.Period(p)).Add(time.Duration(random.IntN(3)-1) * time.Millisecond)
 	}
-	q := ledger.Query{Kind: roster.Kind(random.IntN(2)), Values: roster.Range{Min: modelValues[random.IntN(7)], Max: roster.MaxValue},
+	q := query.Query{Kind: roster.Kind(random.IntN(2)), Values: roster.Range{Min: modelValues[random.IntN(7)], Max: roster.MaxValue},
 		From: edge(random.IntN(3)), To: edge(4 + random.IntN(3)), Watermark: edge(4 + random.IntN(3)), AllGaps: random.IntN(2) == 0}
 	switch random.IntN(5) {
 	case 0:
@@ -123,7 +124,7 @@ func asked(plan *roster.Plan, random *rand.Rand) ledger.Query {
 }
 
 // says spells out all that a ledger tells of subregion 2.
-func (a *account) says(q ledger.Query, st ledger.Stepping) string {
+func (a *account) says(q query.Query, st query.Stepping) string {
 	answer, standing := new(api.Answer), ledger.Standing{Facts: availability.Sound()}
 	a.AppendPart(answer, q, 2, standing)
 	checkSeries(a.t, a.Ledger, a.plan, q, st, 2, standing)
@@ -153,7 +154,7 @@ func TestSegmentsAddUpToWhatTheReportsSaid(t *testing.T) {
 			case 3, 4, 5:
 				if len(sealed) > 0 {
 					a.adopt(sealed[random.IntN(len(sealed))])
-					a.says(asked(plan, random), ledger.Stepping{Periods: 1, Normal: roster.AllValues})
+					a.says(asked(plan, random), query.Stepping{Periods: 1, Normal: roster.AllValues})
 				}
 			}
 		}
@@ -163,7 +164,7 @@ func TestSegmentsAddUpToWhatTheReportsSaid(t *testing.T) {
 				a.adopt(sealed[i])
 			}
 			for round := range 12 {
-				q, st := asked(plan, random), ledger.Stepping{Periods: 2, Normal: roster.Range{Min: 500, Max: modelValues[2+random.IntN(5)]}}
+				q, st := asked(plan, random), query.Stepping{Periods: 2, Normal: roster.Range{Min: 500, Max: modelValues[2+random.IntN(5)]}}
 				if got, want := a.says(q, st), whole.says(q, st); got != want {
 					t.Fatalf("seed %d, %+v:\ngot  %s\nwant %s", seed, q, got, want)
 				}
@@ -188,12 +189,12 @@ func TestASummaryAnswersOnlyWhatItKnows(t *testing.T) {
 	for _, seg := range pages.drafts() {
 		adopt(sealed.Ledger, sealed.disk, sealed.now, seg)
 	}
-	high := ledger.Query{Values: roster.Range{Min: 1001, Max: roster.MaxValue}, From: pages.plan.Start - 1, To: pages.now - 1}
+	high := query.Query{Values: roster.Range{Min: 1001, Max: roster.MaxValue}, From: pages.plan.Start - 1, To: pages.now - 1}
 	filtered, later := high, high
 	filtered.Filter.Sensors, later.From = api.SensorSet{{2, 40}}, pages.plan.PeriodStart(60)-1
 	same := func() {
 		t.Helper()
-		for _, q := range []ledger.Query{high, filtered, later} {
+		for _, q := range []query.Query{high, filtered, later} {
 			if want, got := pages.ask(q), sealed.ask(q); fmt.Sprint(want.Subregions, text(want)) != fmt.Sprint(got.Subregions, text(got)) {
 				t.Fatalf("%+v:\nthe pages give %+v\nthe segments %+v", q, want.Subregions, got.Subregions)
 			}
@@ -319,10 +320,10 @@ func TestAWindowMayBeginOrAChunkEndAnywhereInASealedSpan(t *testing.T) {
 	}
 	mixed.disk.Write(disk.Change{Key: segment.SpanKey('W', 0, 359), Value: []byte{0xff}}, disk.Change{Key: segment.SpanKey('X', 0, 359), Value: []byte{0xff}})
 	for _, from := range []roster.Time{pages.plan.Start, pages.plan.PeriodStart(120)} {
-		q := ledger.Query{Kind: pages.plan.Kind(0), Values: roster.Range{Min: 1001, Max: roster.MaxValue}, From: from, To: pages.now - 1e6, Watermark: pages.now}
+		q := query.Query{Kind: pages.plan.Kind(0), Values: roster.Range{Min: 1001, Max: roster.MaxValue}, From: from, To: pages.now - 1e6, Watermark: pages.now}
 		if want, got := pages.ask(q).Subregions, mixed.ask(q).Subregions; !slices.Equal(want, got) {
 			t.Errorf("from %v the pages give %+v, and the segments %+v", from, want, got)
 		}
-		checkSeries(t, mixed.Ledger, mixed.plan, q, ledger.Stepping{Periods: 120, Normal: mixed.plan.Scales[q.Kind].Normal}, 0, ledger.Standing{Facts: availability.Sound()})
+		checkSeries(t, mixed.Ledger, mixed.plan, q, query.Stepping{Periods: 120, Normal: mixed.plan.Scales[q.Kind].Normal}, 0, ledger.Standing{Facts: availability.Sound()})
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"example.com/levee/internal/node/control/alarm"
 	"example.com/levee/internal/node/control/availability"
 	"example.com/levee/internal/node/control/ledger"
+	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/report"
@@ -177,7 +178,7 @@ func band(r roster.Range) (b api.Band) {
 }
 
 // expect returns the answer, without its reasons and its silence, and whether a sensor told a slot two ways.
-func (m *model) expect(q ledger.Query, doubt alarm.Doubt) (a api.Answer, p api.Part, twoVersions bool) {
+func (m *model) expect(q query.Query, doubt alarm.Doubt) (a api.Answer, p api.Part, twoVersions bool) {
 	for _, v := range m.sorted() {
 		taken, values := m.plan.TimeOf(v.Slot), m.plan.Scale(v.Sensor).Range(v.Claim(m.plan).Band)
 		if m.plan.Kind(v.Sensor) != q.Kind || taken <= q.From || taken > q.To {
@@ -218,7 +219,7 @@ func (m *model) expect(q ledger.Query, doubt alarm.Doubt) (a api.Answer, p api.P
 }
 
 // silence returns the runs of slots of which nothing is known.
-func (m *model) silence(q ledger.Query) (gaps []api.Gap, slots int) {
+func (m *model) silence(q query.Query) (gaps []api.Gap, slots int) {
 	for _, id := range m.sensors() {
 		running := false
 		for period := m.floor; period < modelPeriods; period++ {
@@ -264,7 +265,7 @@ func text(a *api.Answer) string {
 // ask compares one answer with the model's, and returns its label.
 func (m *model) ask() api.Label {
 	low, high, from, to := pick(m, modelValues...), pick(m, modelValues...), m.moment(), m.moment()
-	q := ledger.Query{
+	q := query.Query{
 		Kind: pick(m, roster.Pressure, roster.Moisture), Values: roster.Range{Min: min(low, high), Max: max(low, high)},
 		From: max(m.plan.Start, min(from, to)), To: max(from, to), Watermark: m.moment(), AllGaps: pick(m, true, false),
 	}
@@ -305,7 +306,7 @@ func (m *model) ask() api.Label {
 	if !reflect.DeepEqual(got.Subregions[0], part) || text(got) != text(&want) || !slices.IsSortedFunc(got.Gaps, func(a, b api.Gap) int { return int(a.From - b.From) }) {
 		m.Fatalf("%+v under %+v:\ngot %+v\n%s\nwant %+v\n%s", q, doubt, got.Subregions[0], text(got), part, text(&want))
 	}
-	stepping := ledger.Stepping{Periods: pick[roster.Period](m, 1, 2, 3), Normal: pick(m, m.plan.Scales[q.Kind].Normal, q.Values)}
+	stepping := query.Stepping{Periods: pick[roster.Period](m, 1, 2, 3), Normal: pick(m, m.plan.Scales[q.Kind].Normal, q.Values)}
 	checkSeries(m.T, m.ledger, m.plan, q, stepping, modelled, standing)
 	return part.Label
 }

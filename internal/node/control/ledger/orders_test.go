@@ -10,6 +10,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/control/availability"
+	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/report"
@@ -105,7 +106,7 @@ func smallLedger(t *testing.T) *Ledger {
 // outcome tells what became of a sensor's first slots, and how many sensors its part excuses.
 func outcome(l *Ledger, id roster.SensorID, slots int) string {
 	a, end := new(api.Answer), l.plan.PeriodStart(roster.Period(slots))-1
-	l.AppendPart(a, Query{Kind: l.plan.Kind(id), Values: roster.AllValues, To: end, Watermark: end}, int(id)%3, Standing{Facts: availability.Sound()})
+	l.AppendPart(a, query.Query{Kind: l.plan.Kind(id), Values: roster.AllValues, To: end, Watermark: end}, int(id)%3, Standing{Facts: availability.Sound()})
 	var text strings.Builder
 	for p := range roster.Period(slots) {
 		switch at := l.plan.TimeOf(roster.Slot{Sensor: id, Period: p}).Stamp(); {

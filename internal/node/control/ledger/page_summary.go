@@ -103,7 +103,7 @@ func (rs rows) rank(highest []roster.Value) {
 // readPageSummary does what readPage would, if the period's page summary has every row in range.
 func (t *partBuilder) readPageSummary(period roster.Period, start roster.Time) bool {
 	sum := t.pageSummaryOf(t.part.Subregion, t.Kind, period)
-	if !sum.valid || sum.period != period || t.Values.Min <= sum.cut || !t.Filter.isZero() {
+	if !sum.valid || sum.period != period || t.Values.Min <= sum.cut || !t.Filter.IsZero() {
 		return false
 	}
 	top, accounted := rows(sum.top[:sum.kept]), min(t.To, t.Watermark)

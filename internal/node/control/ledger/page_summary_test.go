@@ -8,6 +8,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/control/availability"
+	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/report"
@@ -68,7 +69,7 @@ func TestSkimsChangeNoAnswer(t *testing.T) {
 		instant := func() roster.Time {
 			return l.plan.PeriodStart(roster.Period(r.IntN(periods))).Add([]time.Duration{0, -time.Millisecond, time.Millisecond, 7 * time.Second}[r.IntN(4)])
 		}
-		q := Query{Kind: roster.Kind(r.IntN(2)), Values: roster.Range{Min: roster.Value(400 + r.IntN(420)), Max: roster.Value(700 + r.IntN(200))},
+		q := query.Query{Kind: roster.Kind(r.IntN(2)), Values: roster.Range{Min: roster.Value(400 + r.IntN(420)), Max: roster.Value(700 + r.IntN(200))},
 			From: instant(), To: instant(), Watermark: instant()}
 		s := r.IntN(2)
 		if sum := l.pageSummaryOf(s, q.Kind, l.plan.PeriodAt(max(0, q.From))+1); sum.valid && q.Values.Min > sum.cut {
@@ -96,7 +97,7 @@ func BenchmarkAnswer(b *testing.B) {
 	now := l.plan.PeriodStart(30).Add(-7 * time.Second)
 	for name, above := range map[string]roster.Value{"example": 800, "flood": 566} {
 		b.Run(name, func(b *testing.B) {
-			q := Query{Values: roster.Range{Min: above + 1, Max: roster.MaxValue}, From: now.Add(-10 * time.Minute), To: now, Watermark: now.Add(-l.plan.Lag)}
+			q := query.Query{Values: roster.Range{Min: above + 1, Max: roster.MaxValue}, From: now.Add(-10 * time.Minute), To: now, Watermark: now.Add(-l.plan.Lag)}
 			var a api.Answer
 			for b.Loop() {
 				a.Subregions, a.Readings = a.Subregions[:0], a.Readings[:0]

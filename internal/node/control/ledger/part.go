@@ -6,18 +6,9 @@ import (
 	"sync"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/proto/roster"
 )
-
-// Query selects readings of one kind and range of values, in From < time <= To.
-type Query struct {
-	Kind                roster.Kind
-	Values              roster.Range
-	Filter              Filter
-	From, To, Watermark roster.Time
-	// AllGaps also lists missing readings whose band proves them out of range.
-	AllGaps bool
-}
 
 // chunkPeriods is how many periods a query reads each time it takes the lock. Within a chunk
 // each slot is seen in exactly one state. Between chunks the writer can run.
@@ -26,7 +17,7 @@ const chunkPeriods = 128
 // partBuilder gathers one subregion's part of an answer.
 type partBuilder struct {
 	*Ledger
-	Query
+	query.Query
 	Standing
 	answer *api.Answer
 	part   api.Part
@@ -43,7 +34,7 @@ type partBuilder struct {
 }
 
 // AppendPart adds subregion s, which the ledger must own, to an answer.
-func (l *Ledger) AppendPart(a *api.Answer, q Query, s int, standing Standing) {
+func (l *Ledger) AppendPart(a *api.Answer, q query.Query, s int, standing Standing) {
 	_ = l.AppendLongPart(a, q, s, standing, func() error { return nil })
 }
 
@@ -51,7 +42,7 @@ var partBuilders = sync.Pool{New: func() any { return new(partBuilder) }}
 
 // AppendLongPart is AppendPart for a part that may be too much to do at once. It calls
 // between after each chunk, without the lock. If that fails, the answer is of no use.
-func (l *Ledger) AppendLongPart(a *api.Answer, q Query, s int, standing Standing, between func() error) error {
+func (l *Ledger) AppendLongPart(a *api.Answer, q query.Query, s int, standing Standing, between func() error) error {
 	t := partBuilders.Get().(*partBuilder)
 	defer func() {
 		*t = partBuilder{}
@@ -79,14 +70,14 @@ func (l *Ledger) AppendLongPart(a *api.Answer, q Query, s int, standing Standing
 }
 
 func (t *partBuilder) countExcused() int {
-	t.excused = slices.DeleteFunc(t.excused, func(id roster.SensorID) bool { return !t.Filter.wants(id) })
+	t.excused = slices.DeleteFunc(t.excused, func(id roster.SensorID) bool { return !t.Filter.Wants(id) })
 	slices.Sort(t.excused)
 	return len(slices.Compact(t.excused))
 }
 
 // lastPeriod returns the last in the window that can hold a reading, so that a
 // window reaching years ahead costs no more than one that ends now.
-func (l *Ledger) lastPeriod(q *Query) roster.Period {
+func (l *Ledger) lastPeriod(q *query.Query) roster.Period {
 	return min(l.plan.PeriodAt(q.To), l.Ceiling(q.Watermark.Add(l.plan.Lag))+1)
 }
 
@@ -135,7 +126,7 @@ func (t *partBuilder) upTo(rs rows, start, limit roster.Time) int {
 }
 
 func (t *partBuilder) readPage(p *page, start roster.Time) {
-	rs := t.Filter.narrow(t.plan, t.part.Subregion, p.Rows[t.Kind])
+	rs := narrow(&t.Filter, t.plan, t.part.Subregion, p.Rows[t.Kind])
 	first, end := t.upTo(rs, start, t.From), t.upTo(rs, start, t.To)
 	if first < end {
 		t.part.Delivered += max(0, min(end, t.upTo(rs, start, t.Watermark))-first)
@@ -196,7 +187,7 @@ func (p *matchBuffer) filter(rs rows, values roster.Range) rows {
 // covers reports whether a slot is of the query's kind, sensors and window, and when it was taken.
 func (t *partBuilder) covers(start roster.Time, at slotKey) (roster.Time, bool) {
 	taken := at.taken(start)
-	return taken, t.plan.Kind(at.sensor()) == t.Kind && t.From < taken && taken <= t.To && t.Filter.wants(at.sensor())
+	return taken, t.plan.Kind(at.sensor()) == t.Kind && t.From < taken && taken <= t.To && t.Filter.Wants(at.sensor())
 }
 
 func (t *partBuilder) readNote(n *note, taken roster.Time) {
@@ -245,7 +236,7 @@ func edges(r roster.Range) (band api.Band) {
 
 // listSilences makes one gap of each run, joining those that chunks cut in two.
 func (t *partBuilder) listSilences() {
-	t.silent = slices.DeleteFunc(t.silent, func(s silence) bool { return !t.Filter.wants(s.sensor) })
+	t.silent = slices.DeleteFunc(t.silent, func(s silence) bool { return !t.Filter.Wants(s.sensor) })
 	if len(t.silent) == 0 {
 		return
 	}

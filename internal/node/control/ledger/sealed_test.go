@@ -9,6 +9,7 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/node/control/availability"
 	"example.com/levee/internal/node/control/ledger"
+	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/report"
@@ -68,7 +69,7 @@ func (h *hours) drafts() (all []*segment.Segment) {
 	return all
 }
 
-func (h *hours) ask(q ledger.Query) *api.Answer {
+func (h *hours) ask(q query.Query) *api.Answer {
 	a := new(api.Answer)
 	q.Watermark = h.now
 	h.AppendPart(a, q, 0, ledger.Standing{Facts: availability.Sound()})
@@ -83,7 +84,7 @@ func TestSummariesGiveTheAnswersThatThePagesDid(t *testing.T) {
 	for _, values := range []roster.Range{{Min: 1001, Max: roster.MaxValue}, {Min: 850, Max: 900}, {Min: 845, Max: 900}, {Min: 801, Max: 2000},
 		{Min: roster.MinValue, Max: -100}, {Min: roster.MinValue, Max: 30}} {
 		for _, edge := range []roster.Time{-1e6, 0, 1e6, 45e9} {
-			q := ledger.Query{Values: values, From: pages.plan.Start + edge, To: pages.plan.PeriodStart(360) - edge, AllGaps: edge != 0}
+			q := query.Query{Values: values, From: pages.plan.Start + edge, To: pages.plan.PeriodStart(360) - edge, AllGaps: edge != 0}
 			if want, got := pages.ask(q), sealed.ask(q); !reflect.DeepEqual(want, got) {
 				t.Fatalf("%+v:\nthe pages give %+v\nthe segments %+v", q, want, got)
 			}
@@ -94,7 +95,7 @@ func TestSummariesGiveTheAnswersThatThePagesDid(t *testing.T) {
 	segment.Store{Disk: sealed.disk}.Expire(0, roster.MaxPeriods)
 	sealed.Checkpoint(sealed.now)
 	sealed.Ledger, _ = ledger.Open(sealed.now, sealed.plan, sealed.disk, keys.Authority{}, roster.Span{Last: 1})
-	q := ledger.Query{Values: roster.Range{Min: 1001, Max: roster.MaxValue}, To: pages.now - 1}
+	q := query.Query{Values: roster.Range{Min: 1001, Max: roster.MaxValue}, To: pages.now - 1}
 	if want, got := pages.ask(q), sealed.ask(q); !reflect.DeepEqual(want, got) {
 		t.Fatalf("the pages give %+v\nthe summaries %+v", want, got)
 	}

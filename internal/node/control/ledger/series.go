@@ -6,40 +6,9 @@ import (
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/proto/roster"
 )
-
-// Stepping is how a series divides its window, and what it counts as over the limit.
-type Stepping struct {
-	// Periods is the length of a step. Steps count from the network's start, so
-	// that a sealed period lies in one and its totals will do.
-	Periods roster.Period
-	Normal  roster.Range
-}
-
-// span returns the numbers of the steps that have a share of from < time <= to.
-func (st Stepping) span(plan *roster.Plan, from, to roster.Time) (first, last int) {
-	at := func(t roster.Time) int { return int(max(0, plan.PeriodAt(t)) / st.Periods) }
-	return at(from.Add(time.Millisecond)), at(to)
-}
-
-// Count returns how many steps a window has.
-func (st Stepping) Count(plan *roster.Plan, from, to roster.Time) int {
-	first, last := st.span(plan, from, to)
-	return last - first + 1
-}
-
-// Steps returns a window's steps, with nothing in them but their times.
-func (st Stepping) Steps(plan *roster.Plan, from, to roster.Time) []api.Step {
-	first, last := st.span(plan, from, to)
-	steps := make([]api.Step, last-first+1)
-	for i := range steps {
-		steps[i].From = plan.PeriodStart(roster.Period(first+i)*st.Periods).Stamp() - 1
-		steps[i].To = plan.PeriodStart(roster.Period(first+i+1)*st.Periods).Stamp() - 1
-	}
-	steps[0].From, steps[len(steps)-1].To = from.Stamp(), to.Stamp()
-	return steps
-}
 
 // stepCounts is what one step's figures and label rest on.
 type stepCounts struct {
@@ -51,7 +20,7 @@ type stepCounts struct {
 // trendBuilder gathers one subregion's steps. The partBuilder lends it the window, and judges each label.
 type trendBuilder struct {
 	tally    partBuilder
-	stepping Stepping
+	stepping query.Stepping
 	// steps[0] has the number first.
 	steps  []stepCounts
 	first  int
@@ -60,9 +29,9 @@ type trendBuilder struct {
 
 // Trend returns the steps of subregion s, which the ledger must own. The query
 // must be for all values, and end by its watermark. Between is as in AppendLongPart.
-func (l *Ledger) Trend(q Query, st Stepping, s int, standing Standing, between func() error) (api.Trend, error) {
+func (l *Ledger) Trend(q query.Query, st query.Stepping, s int, standing Standing, between func() error) (api.Trend, error) {
 	tt := trendBuilder{tally: partBuilder{Ledger: l, Query: q, Standing: standing, part: api.Part{Subregion: s}}, stepping: st}
-	tt.first, _ = st.span(l.plan, q.From, q.To)
+	tt.first, _ = st.Span(l.plan, q.From, q.To)
 	tt.steps = make([]stepCounts, st.Count(l.plan, q.From, q.To))
 	periods := run{max(0, l.plan.PeriodAt(q.From.Add(time.Millisecond))), l.plan.PeriodAt(min(q.To, q.Watermark))}
 	for !periods.empty() {
@@ -102,7 +71,7 @@ func (tt *trendBuilder) readChunk(periods run) (next roster.Period) {
 }
 
 func (tt *trendBuilder) addSilence(s silence) {
-	for length := tt.stepping.Periods; !s.empty() && tt.tally.Filter.wants(s.sensor); {
+	for length := tt.stepping.Periods; !s.empty() && tt.tally.Filter.Wants(s.sensor); {
 		next := min(s.Last+1, (s.First/length+1)*length)
 		tt.step(s.First).silent += int(next - s.First)
 		s.First = next
@@ -113,7 +82,7 @@ func (tt *trendBuilder) addSilence(s silence) {
 func (tt *trendBuilder) readSpan(periods run) (pages int) {
 	t := &tt.tally
 	span := t.spanAt(t.part.Subregion, periods.First)
-	sealed := t.Filter.isZero() && t.readTotals(&tt.sealed, t.Kind, span)
+	sealed := t.Filter.IsZero() && t.readTotals(&tt.sealed, t.Kind, span)
 	for period := periods.First; period <= periods.Last; period++ {
 		if !sealed || !tt.addSealed(period, tt.sealed.Periods[period-span.First]) {
 			tt.addPage(period, t.read(span.Subregion, period))
@@ -142,7 +111,7 @@ func (tt *trendBuilder) addSealed(period roster.Period, sum totals) (enough bool
 
 func (tt *trendBuilder) addPage(period roster.Period, p *page) {
 	t, step := &tt.tally, tt.step(period)
-	start, rs := t.plan.PeriodStart(period), t.Filter.narrow(t.plan, t.part.Subregion, p.Rows[t.Kind])
+	start, rs := t.plan.PeriodStart(period), narrow(&t.Filter, t.plan, t.part.Subregion, p.Rows[t.Kind])
 	if first, end := t.upTo(rs, start, t.From), t.upTo(rs, start, min(t.To, t.Watermark)); first < end {
 		step.add(totalsOf(rs[first:end], tt.stepping.Normal))
 	}
@@ -155,7 +124,7 @@ func (tt *trendBuilder) addPage(period roster.Period, p *page) {
 			if !t.plan.Scales[t.Kind].Range(n.Band).Overlaps(tt.stepping.Normal) {
 				step.overByBand++
 			}
-		case t.Filter.isZero() || len(rs.at(n.Key)) > 0:
+		case t.Filter.IsZero() || len(rs.at(n.Key)) > 0:
 			step.withheld++
 		}
 	}

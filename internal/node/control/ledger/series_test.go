@@ -8,6 +8,7 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/node/control/availability"
 	"example.com/levee/internal/node/control/ledger"
+	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/segment"
@@ -16,7 +17,7 @@ import (
 func carryOn() error { return nil }
 
 // checkSeries holds each step against the answer to a query for all of its readings.
-func checkSeries(t *testing.T, l *ledger.Ledger, plan *roster.Plan, q ledger.Query, st ledger.Stepping, s int, standing ledger.Standing) {
+func checkSeries(t *testing.T, l *ledger.Ledger, plan *roster.Plan, q query.Query, st query.Stepping, s int, standing ledger.Standing) {
 	t.Helper()
 	q.Values, q.To = roster.AllValues, min(q.To, q.Watermark)
 	if q.From >= q.To {
@@ -71,20 +72,20 @@ func TestASealedSeriesNeedsOnlyTheTotals(t *testing.T) {
 	}
 	plan, standing := pages.plan, ledger.Standing{Facts: availability.Sound()}
 	alarming := plan.Scales[roster.Pressure].Normal
-	q := ledger.Query{Values: roster.AllValues, From: plan.Start + 45e9, To: pages.now - 7e9, Watermark: pages.now}
-	for _, st := range []ledger.Stepping{{Periods: 7, Normal: alarming}, {Periods: 250, Normal: roster.Range{Min: 100, Max: 950}}} {
+	q := query.Query{Values: roster.AllValues, From: plan.Start + 45e9, To: pages.now - 7e9, Watermark: pages.now}
+	for _, st := range []query.Stepping{{Periods: 7, Normal: alarming}, {Periods: 250, Normal: roster.Range{Min: 100, Max: 950}}} {
 		checkSeries(t, sealed.Ledger, plan, q, st, 0, standing)
 	}
 	narrow := q
-	narrow.Filter = ledger.Filter{Sensors: api.SensorSet{{10, 90}}, KM: &api.KMRange{From: 0.1, To: 0.3}}
-	checkSeries(t, sealed.Ledger, plan, narrow, ledger.Stepping{Periods: 20, Normal: alarming}, 0, standing)
+	narrow.Filter = query.Filter{Sensors: api.SensorSet{{10, 90}}, KM: &api.KMRange{From: 0.1, To: 0.3}}
+	checkSeries(t, sealed.Ledger, plan, narrow, query.Stepping{Periods: 20, Normal: alarming}, 0, standing)
 
 	// With the segments themselves gone, only the totals can have answered.
 	segment.Store{Disk: sealed.disk}.Expire(0, roster.MaxPeriods)
 	sealed.Checkpoint(sealed.now)
 	sealed.Ledger, _ = ledger.Open(sealed.now, plan, sealed.disk, keys.Authority{}, roster.Span{Last: 1})
 	q.From, q.To = plan.Start-1e6, pages.now-1e6
-	st := ledger.Stepping{Periods: 2, Normal: alarming}
+	st := query.Stepping{Periods: 2, Normal: alarming}
 	want, _ := pages.Trend(q, st, 0, standing, carryOn)
 	if got, _ := sealed.Trend(q, st, 0, standing, carryOn); want.Label != api.GapsExplained || !reflect.DeepEqual(got, want) {
 		t.Fatalf("the pages give %+v\nthe totals %+v", want, got)

@@ -10,6 +10,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/control/availability"
+	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/report"
@@ -66,7 +67,7 @@ func TestEveryReadingIsARowOrAGapWhereItWasTaken(t *testing.T) {
 			}
 			a := new(api.Answer)
 			for s := range 3 {
-				l.AppendPart(a, Query{Kind: roster.Pressure, Values: roster.AllValues, To: plan.PeriodStart(periods) - 1, Watermark: now}, s, Standing{Facts: availability.Sound()})
+				l.AppendPart(a, query.Query{Kind: roster.Pressure, Values: roster.AllValues, To: plan.PeriodStart(periods) - 1, Watermark: now}, s, Standing{Facts: availability.Sound()})
 			}
 			return a
 		}

@@ -111,7 +111,7 @@ func (t *partBuilder) readSummaries(first roster.Period) (next roster.Period) {
 // summarised returns the spans, one after another from a period on, that lie
 // within the window and that their segments say all of.
 func (t *partBuilder) summarised(first roster.Period) (spans []segment.Span) {
-	if !t.Filter.isZero() {
+	if !t.Filter.IsZero() {
 		return nil
 	}
 	s := t.part.Subregion

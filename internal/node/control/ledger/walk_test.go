@@ -9,6 +9,7 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/node/control/availability"
 	"example.com/levee/internal/node/control/ledger"
+	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/report"
@@ -123,7 +124,7 @@ func (w *walks) standing(k *walker, p roster.Period) (owed, excused bool) {
 	return owed, excused
 }
 
-func (w *walks) ask(l *ledger.Ledger, q ledger.Query, s int) string {
+func (w *walks) ask(l *ledger.Ledger, q query.Query, s int) string {
 	a := new(api.Answer)
 	l.AppendPart(a, q, s, ledger.Standing{Facts: availability.Sound()})
 	var runs []string
@@ -136,7 +137,7 @@ func (w *walks) ask(l *ledger.Ledger, q ledger.Query, s int) string {
 	return fmt.Sprint(runs, a.Subregions[0].Retired)
 }
 
-func (w *walks) expect(q ledger.Query, s int) string {
+func (w *walks) expect(q query.Query, s int) string {
 	var runs []string
 	retired := 0
 	for _, k := range w.walkers {
@@ -180,7 +181,7 @@ func (w *walks) open(reports []ledger.Verified, orders []ledger.Order) *ledger.L
 }
 
 // fromBasis returns a ledger that has only the window's periods and what Basis names.
-func (w *walks) fromBasis(q ledger.Query, reports []ledger.Verified) *ledger.Ledger {
+func (w *walks) fromBasis(q query.Query, reports []ledger.Verified) *ledger.Ledger {
 	orders, refs := w.ledger.Basis(q, roster.Span{First: 1, Last: 3})
 	if len(refs) > 2*len(w.walkers) || slices.ContainsFunc(orders, func(o ledger.Order) bool { return w.plan.Kind(o.Sensor) != q.Kind }) {
 		w.Fatalf("more than a proof needs: %v, %v", orders, refs)
@@ -238,7 +239,7 @@ func TestSilenceIsChargedExactlyWhereTheSensorCanHaveBeen(t *testing.T) {
 				return plan.TimeOf(roster.Slot{Sensor: w.walkers[w.random.IntN(len(w.walkers))].id, Period: roster.Period(w.random.IntN(walkPeriods))})
 			}
 			from, to := moment(), moment()
-			q := ledger.Query{Kind: roster.Kind(i % 2), Values: roster.AllValues, From: min(from, to), To: max(from, to), Watermark: plan.PeriodStart(walkPeriods)}
+			q := query.Query{Kind: roster.Kind(i % 2), Values: roster.AllValues, From: min(from, to), To: max(from, to), Watermark: plan.PeriodStart(walkPeriods)}
 			if i > 3 {
 				q.From = max(q.From, q.To.Add(-5*plan.Period))
 			}
