@@ -1,0 +1,49 @@
+# Replaced tests, read a second time
+
+A test that its own author replaces may have been bent to pass. A model that wrote none of these changes held each against the promises.
+
+## Tightened
+
+| Test or rule | Was too loose because | Now |
+|---|---|---|
+| Checker: an order may begin 3 s early | It held with every clock right, though no order may change the past | Only while a control clock is wrong. Revocations too |
+| Checker: a record may be lost with its holders' disks and one control disk | The other replica may still have it | Not while another process shows it |
+| `TestInquiriesKeepTheirPace…` | 30 audits a minute, where the pace allows 24 | 24 |
+| `TestASwampedBackup…` | "Not complete" let `gaps-explained` pass | The exact label and rows at each step |
+| Floods of 30 KiB batches, "since larger are dropped" | The storage package's tests passed with that limit removed | `TestABackupTakesNoBatchOver32KiB` |
+| `TestABackupConfirmsOnly…` | Spacing its pushes was right, but its last step asserted [a fault](second-judge.md#directed-search) | That rival is refused, and its child confirmed. The same reader made this change |
+
+## As strict, or stricter
+
+| Change | Why |
+|---|---|
+| The six tests of retiring | They expected an order to excuse the past, which is now forbidden. They check both sides of the order, and `retired`. The checker owes the stranded sensor's readings |
+| `TestNoProcessOutlivesUp…` | It still has a process that cannot start, and adds the rebuild, its rows and the kept store |
+| `TestALogHasNoLimit…`, `TestAWipedCheatGets…`, `TestFalseTip…` | The limits are gone. They keep "never complete", and add the row on three disks |
+| `TestAStalledDisk…` | It demands some work, and at most half of what was offered |
+| `TestFault`; `TestReportsThatWaited…` | 3 s for 10, both directions, and eleven looks for one. The added alarms are exact, and the danger alarm must stay open |
+| The half-speed clock's test | The keeper's tests reach that branch, and demand at each step that time neither stands nor goes back |
+| `TestCutOffControlsAlarm…`; the webhook's two | The third alarm is real. Retries, ids and restarts have tests of their own; only their names were read |
+| `check/records.go`, `detection.go` | An acknowledgement may leave `acknowledged` only if it stays in the list, as the interface says |
+| `RecordTolerated` | It takes a primary and its backups out together, which is beyond the promises |
+| 3 s of error under a wrong control clock; any for an all-`unavailable` answer | The first is the clock's tolerance and a round trip. The second needs a start with that clock, and vouches for nothing |
+| Odd queries count in no figure; only accepted actions reach the checker | They are still held to every rule; fewer orders mean fewer excuses |
+| The two rewritten plants | Each still breaks the thing that it names. They were read, not run |
+| The three tests of old history; `TestAHoleInItsOwnStore…` | Queries may no longer cause inquiries, so tampering is found within a minute and unasked. The row is returned either way |
+| Format 1 and the ledger's model ignore `km` | Format 1's answers had none. The checker and the second judge hold `km` to the truth |
+| The console's lost server | It covers failing over and, as before, having no server |
+| Sensor bounds when asleep; bytes in total | The targets have 1.5 s, 99% in the long layout and 0.5%. The busiest sensor is now held by its energy. The tight budget still binds |
+| The campaign excuses slots with no radio path | Only if there was none in any second of the lag, counting dead sensors as links |
+| Delivered within `lag` | That is the target's wording, now that the watermark moves |
+| A filtered answer may leave out subregions | The second judge demands every passing reading, part or no part |
+| `TestFramesKeepTheirOrder…`; `TestOverlappingOutages` | What the lost step and the lost test exercised has been removed. Jitter and loss are added |
+| A revoked sensor's later readings are not owed | The interface says so. Those acknowledged before still are |
+| The thief starts up to 3 s after the rekey | A fork under a key that is still valid is real proof of capture. The thief goes on trying afterwards |
+
+## Looser, and left so
+
+| Change | Why it stands |
+|---|---|
+| A radio cut may take 10 minutes to show in a sparse network | The 3 s is promised at the default density, and the promise says so. Meanwhile the slots are silent gaps |
+| Alarms within 3 s, not 1.5, asleep with a tenth of relays hostile | No target covers that case. It does show what sleeping costs |
+| The masking test runs 8 minutes before it wants a suspect | The target is half an hour. It rests on one seed, so it guards against breakage and measures nothing |
