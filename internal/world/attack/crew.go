@@ -105,8 +105,8 @@ func (p *activeAttack) pickVictim() roster.SensorID {
 			return 0
 		}
 		at := p.offset(id, t)
-		for _, mole := range p.capturedSensors() {
-			if m := p.offset(mole, t); at*m > 0 && math.Abs(at) > max(plan.Range, math.Abs(m)+plan.Range/2) && math.Abs(at-m) < plan.Range {
+		for _, captured := range p.capturedSensors() {
+			if m := p.offset(captured, t); at*m > 0 && math.Abs(at) > max(plan.Range, math.Abs(m)+plan.Range/2) && math.Abs(at-m) < plan.Range {
 				behind++
 			}
 		}

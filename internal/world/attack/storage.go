@@ -34,7 +34,7 @@ type capturedStorage struct {
 	inner   Node
 	outlets Outlets
 	fork    fork
-	swamp   linkFlood
+	swamp   swamp
 	// told is the slots whose attacked event is recorded, by period.
 	told map[roster.Period][]roster.SensorID
 	// earlier is reports heard long enough ago to be worth replaying.

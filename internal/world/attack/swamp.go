@@ -10,18 +10,18 @@ import (
 )
 
 const (
-	// A volley is sent each swampEvery: about 20 times the write ration.
+	// A burst is sent each swampEvery: about 20 times the write ration.
 	swampEvery = 150 * time.Millisecond
 	// junkReports of the largest size make a batch about as large as a backup takes.
 	junkReports = 60
-	// Each volley repeats its pushes and fetches so many times.
+	// Each burst repeats its pushes and fetches so many times.
 	swampRepeats = 30
 	// A new chain begins after junkChain batches.
 	junkChain = 8
 )
 
-// linkFlood is a captured storage node's flood of its backups and the control center.
-type linkFlood struct {
+// swamp is a captured storage node's flood of its backups and the control center.
+type swamp struct {
 	due roster.Time
 	// last is the latest batch of junk.
 	last signedlog.Head
