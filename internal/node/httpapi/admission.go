@@ -20,7 +20,7 @@ import (
 // three quarters of the cores. The rest is for the audit, and keeps requests
 // waiting at the gate, where the order is fair, not in Go's run queue.
 func DefaultLimits() admit.Limits {
-	return admit.Limits{Cores: func() int { return max(1, runtime.GOMAXPROCS(0)*3/4) }, Places: 4096, Bytes: 160 << 20, Backlog: 250 * time.Millisecond}
+	return admit.Limits{Cores: func() int { return max(1, runtime.GOMAXPROCS(0)*3/4) }, Seats: 4096, Bytes: 160 << 20, Backlog: 250 * time.Millisecond}
 }
 
 // clientOf says whose share a request counts against. Programs at one
@@ -79,7 +79,7 @@ type refusalPace struct {
 }
 
 func newRefusalPace(o *Options) refusalPace {
-	return refusalPace{rate.NewLimiter(refusalsPerCore, o.Limits.Places/4), o.Overload}
+	return refusalPace{rate.NewLimiter(refusalsPerCore, o.Limits.Seats/4), o.Overload}
 }
 
 // after sends the refusal now. If there have been too many, the connection is then left unread until there is time for another.

@@ -17,7 +17,7 @@ func TestAFullShardRefusesTheCrowdAndAnswersTheOperator(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, settled)
 	for _, s := range w.servers[2:] {
-		for i := range s.Limits.Places {
+		for i := range s.Limits.Seats {
 			defer must(s.gate.Enter(admit.Client{Name: strconv.Itoa(i)})).Leave()
 		}
 	}

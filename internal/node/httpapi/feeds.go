@@ -44,7 +44,7 @@ type feedName struct {
 
 func newFeeds(s *Server, mostStreams int) *feeds {
 	limits := s.Limits
-	limits.Places, limits.Bytes = mostFeeds, feedBytes
+	limits.Seats, limits.Bytes = mostFeeds, feedBytes
 	fs := &feeds{server: s, gate: admit.New(limits), byQuery: map[feedName]*feed{}, bySubregion: map[int][]*feed{},
 		places: streamSeats{limit: mostStreams, byClient: map[admit.Client]int{}}}
 	s.Node.Listen(fs.hear)

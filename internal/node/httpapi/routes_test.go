@@ -76,7 +76,7 @@ func TestAClientThatDoesNotReadShutsOutOnlyItself(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, settled, func(o *Options) {
 		o.Limits = DefaultLimits()
-		o.Limits.Cores, o.Limits.Places = func() int { return 1 }, 8
+		o.Limits.Cores, o.Limits.Seats = func() int { return 1 }, 8
 	})
 	ask := func(agent string, to http.ResponseWriter) {
 		req := httptest.NewRequestWithContext(t.Context(), "GET", "/v1/readings?"+alarming(0, 0).Values().Encode(), nil)

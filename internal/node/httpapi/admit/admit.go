@@ -36,9 +36,9 @@ type Limits struct {
 	// Clients on duty may use that many whatever the rest are doing, and while
 	// they have a query in progress the rest get half.
 	Cores func() int
-	// Places is for the clients on duty, and as many again for the rest.
-	Places int
-	Bytes  int64
+	// Seats is for the clients on duty, and as many again for the rest.
+	Seats int
+	Bytes int64
 	// Backlog is how long a request may have waited for a core before new ones
 	// are refused, and for its client to read before others may have its memory.
 	Backlog time.Duration
@@ -56,7 +56,7 @@ type Gate struct {
 	limits Limits
 
 	mu         sync.Mutex
-	duty, rest lane
+	duty, rest fairQueue
 	memory     memory
 }
 
@@ -65,7 +65,7 @@ const dutyPatience = 8
 
 // New returns a gate with everything free.
 func New(l Limits) *Gate {
-	return &Gate{limits: l, duty: newLane(l.Places, dutyPatience*l.Backlog), rest: newLane(l.Places, l.Backlog), memory: newMemory(l)}
+	return &Gate{limits: l, duty: newFairQueue(l.Seats, dutyPatience*l.Backlog), rest: newFairQueue(l.Seats, l.Backlog), memory: newMemory(l)}
 }
 
 // Enter admits a request or refuses it at once. Call Leave when it is done.

@@ -10,15 +10,15 @@ import (
 	"time"
 )
 
-var limits = Limits{Cores: func() int { return 2 }, Places: 1000, Bytes: 1000, Backlog: 250 * time.Millisecond}
+var limits = Limits{Cores: func() int { return 2 }, Seats: 1000, Bytes: 1000, Backlog: 250 * time.Millisecond}
 
 func mustBeIdle(t *testing.T, g *Gate) {
 	t.Helper()
 	if g.memory.free != limits.Bytes || len(g.memory.holders) > 0 {
 		t.Errorf("left behind: %d bytes free", g.memory.free)
 	}
-	for _, l := range []*lane{&g.duty, &g.rest} {
-		if l.busy != 0 || l.seats != limits.Places || l.cost != 0 || len(l.accounts)+len(l.queue)+l.arrivals.Len() > 0 {
+	for _, l := range []*fairQueue{&g.duty, &g.rest} {
+		if l.busy != 0 || l.seats != limits.Seats || l.cost != 0 || len(l.accounts)+len(l.queue)+l.arrivals.Len() > 0 {
 			t.Errorf("left behind: %+v", l)
 		}
 	}

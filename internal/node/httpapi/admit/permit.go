@@ -12,7 +12,7 @@ const turnLength = 2 * time.Millisecond
 // Permit is one admitted request. It belongs to one goroutine.
 type Permit struct {
 	gate    *Gate
-	lane    *lane
+	lane    *fairQueue
 	account *account
 	// cost is how long it was expected to compute, and left how much of that it has yet to.
 	cost, left time.Duration

@@ -7,10 +7,10 @@ import (
 	"time"
 )
 
-// lane is the clients of one rank, in a fair queue. The next turn goes to the
+// fairQueue is the clients of one rank, in a fair queue. The next turn goes to the
 // request that would finish first if all clients were served at once. So a cheap
 // query passes dear ones, and dear ones finish in turn, not all half done in memory.
-type lane struct {
+type fairQueue struct {
 	// seats are those still free.
 	seats int
 	// busy is the cores in use.
@@ -40,7 +40,7 @@ type account struct {
 
 	// line is its queued requests. Those that have begun go first, since finishing frees memory.
 	line []*Permit
-	// due and index seat it in the lane's queue, while line is not empty.
+	// due and index seat it in the queue's queue, while line is not empty.
 	due   time.Duration
 	index int
 }
@@ -48,11 +48,11 @@ type account struct {
 // A client with fewer requests than this in progress is never the one to blame.
 const few = 4
 
-func newLane(seats int, backlog time.Duration) lane {
-	return lane{seats: seats, backlog: backlog, accounts: map[string]*account{}}
+func newFairQueue(seats int, backlog time.Duration) fairQueue {
+	return fairQueue{seats: seats, backlog: backlog, accounts: map[string]*account{}}
 }
 
-func (l *lane) enter(who Client) (*account, error) {
+func (l *fairQueue) enter(who Client) (*account, error) {
 	a := l.accounts[who.Name]
 	if a == nil {
 		a = &account{Client: who}
@@ -69,7 +69,7 @@ func (l *lane) enter(who Client) (*account, error) {
 	return a, nil
 }
 
-func (l *lane) leave(a *account) {
+func (l *fairQueue) leave(a *account) {
 	l.seats++
 	a.seats--
 	if a.seats == 0 {
@@ -78,14 +78,14 @@ func (l *lane) leave(a *account) {
 }
 
 // charge sets a request's expected cost.
-func (l *lane) charge(p *Permit, cost time.Duration) {
+func (l *fairQueue) charge(p *Permit, cost time.Duration) {
 	l.cost += cost - p.cost
 	p.account.cost += cost - p.cost
 	p.cost, p.left = cost, cost
 }
 
 // checkBacklog lets a request add to a backlog only if its client asks for under half as much as the average one.
-func (l *lane) checkBacklog(a *account, cost time.Duration) error {
+func (l *fairQueue) checkBacklog(a *account, cost time.Duration) error {
 	oldest := l.arrivals.Front()
 	if oldest != nil && time.Since(oldest.Value.(*Permit).since) > l.backlog {
 		average := l.cost / time.Duration(len(l.accounts))
@@ -109,9 +109,9 @@ func (a *account) waited() time.Duration {
 	return 0
 }
 
-func (l *lane) waiting() bool { return len(l.queue) > 0 }
+func (l *fairQueue) waiting() bool { return len(l.queue) > 0 }
 
-func (l *lane) push(p *Permit) {
+func (l *fairQueue) push(p *Permit) {
 	a := p.account
 	p.arrival = l.arrivals.PushBack(p)
 	at := len(a.line)
@@ -124,7 +124,7 @@ func (l *lane) push(p *Permit) {
 	}
 }
 
-func (l *lane) schedule(a *account) {
+func (l *fairQueue) schedule(a *account) {
 	if !a.line[0].yielded {
 		a.used = max(a.used, l.fair)
 	}
@@ -133,7 +133,7 @@ func (l *lane) schedule(a *account) {
 }
 
 // next takes the request whose turn it is, and charges its client.
-func (l *lane) next() *Permit {
+func (l *fairQueue) next() *Permit {
 	p := l.queue[0].line[0]
 	p.account.used += p.turnCost()
 	l.remove(p)
@@ -141,7 +141,7 @@ func (l *lane) next() *Permit {
 	return p
 }
 
-func (l *lane) remove(p *Permit) {
+func (l *fairQueue) remove(p *Permit) {
 	a := p.account
 	l.arrivals.Remove(p.arrival)
 	p.arrival = nil
@@ -154,7 +154,7 @@ func (l *lane) remove(p *Permit) {
 }
 
 // settle ends a turn, and replaces its expected cost by what it took.
-func (l *lane) settle(p *Permit, took time.Duration) {
+func (l *fairQueue) settle(p *Permit, took time.Duration) {
 	p.account.used += took - p.turnCost()
 	l.busy--
 	p.left = max(0, p.left-took)
