@@ -42,8 +42,8 @@ var shardAnswer = shardCall[shardQuery, *api.Answer]{"answer", func(s *Server, c
 	return a, nil
 }}
 
-// slowestShare is how many times its expected cost another shard may take, as for a flood.
-const slowestShare = 100
+// slowestSplit is how many times its expected cost another shard may take, as for a flood.
+const slowestSplit = 100
 
 // answer answers a query about any subregions. It returns holding a core.
 func (s *Server) answer(c *call, q query.Query) (*api.Answer, error) {
@@ -55,7 +55,7 @@ func (s *Server) answer(c *call, q query.Query) (*api.Answer, error) {
 	if s.ownsAll(q.Subregions) {
 		return s.gather(c, q, maxEntries)
 	}
-	shares := shardAnswer.across(s, c, q.Subregions, s.shardPatience()+slowestShare*cost, func(subregions []int) shardQuery {
+	shares := shardAnswer.across(s, c, q.Subregions, s.shardPatience()+slowestSplit*cost, func(subregions []int) shardQuery {
 		// Replies are in memory before they can be counted, so each has a bound of its own.
 		part := shardQuery{q, min(maxEntries, 4*maxEntries*len(subregions)/len(q.Subregions))}
 		part.Subregions = subregions
@@ -83,17 +83,17 @@ func (s *Server) merge(a *api.Answer, sh splitCall[*api.Answer]) error {
 		recycle(sh.out)
 		return nil
 	}
-	detail, err := s.excuse(sh.Shard, sh.err)
+	detail, err := s.shardFailure(sh.Shard, sh.err)
 	if err == nil {
 		sh.Merge(a, nil, detail)
 	}
 	return err
 }
 
-// excuse returns what is known of why a shard failed, or an error if that fails
+// shardFailure returns what is known of why a shard failed, or an error if that fails
 // the request. A shard that is out of reach costs only its own subregions; one
 // that refuses the query refuses it for all, so that load never changes a label.
-func (s *Server) excuse(shard int, failure error) (detail string, err error) {
+func (s *Server) shardFailure(shard int, failure error) (detail string, err error) {
 	switch p := asProblem(failure); {
 	case shard == s.shard:
 		return "", failure

@@ -9,15 +9,15 @@ import (
 	"example.com/levee/internal/proto/roster"
 )
 
-// timeless are the paths that a process still serves when its clock is wrong,
+// servedOnWrongClock are the paths that a process still serves when its clock is wrong,
 // since they are how an operator finds out.
-var timeless = map[string]bool{"/v1/status": true, "/v1/alarms": true, "/v1/actions": true}
+var servedOnWrongClock = map[string]bool{"/v1/status": true, "/v1/alarms": true, "/v1/actions": true}
 
-// standAside refuses a request that a wrong clock could spoil, so that the
+// refuseOnWrongClock refuses a request that a wrong clock could spoil, so that the
 // client asks another replica.
-func (s *Server) standAside(c *call, path string) error {
+func (s *Server) refuseOnWrongClock(c *call, path string) error {
 	_, err := s.checkedNow()
-	if err != nil && timeless[path] {
+	if err != nil && servedOnWrongClock[path] {
 		c.header().Set(api.DegradedHeader, "true")
 		return nil
 	}

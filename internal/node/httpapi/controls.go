@@ -79,7 +79,7 @@ func (s *Server) watchControl(ctx context.Context, index int) {
 	for {
 		answers := s.controls.ask(ctx, s.clients().byIndex[index], index, s.shardPatience())
 		if answers && shared != s.Node.Revisions.State() {
-			shared, _ = s.levelWith(ctx, index) // or at the next turn
+			shared, _ = s.syncWith(ctx, index) // or at the next turn
 		}
 		switch {
 		case ctx.Err() != nil:

@@ -31,8 +31,8 @@ type feed struct {
 	name     feedName
 	query    api.StreamQuery
 	resolved query.Query
-	// founder is the call that started it. Its work counts against that client's share.
-	founder    *call
+	// creator is the call that started it. Its work counts against that client's share.
+	creator    *call
 	feedChunks *feedChunks
 	woken      chan struct{}
 	// ended is closed once err is set.
@@ -73,9 +73,9 @@ type joined struct {
 	first   query.Round
 }
 
-func newFeed(fs *feeds, name feedName, q api.StreamQuery, resolved query.Query, founder *call, memory *admit.Permit) *feed {
+func newFeed(fs *feeds, name feedName, q api.StreamQuery, resolved query.Query, creator *call, memory *admit.Permit) *feed {
 	return &feed{
-		feeds: fs, name: name, query: q, resolved: resolved, founder: founder, woken: make(chan struct{}, 1), ended: make(chan struct{}),
+		feeds: fs, name: name, query: q, resolved: resolved, creator: creator, woken: make(chan struct{}, 1), ended: make(chan struct{}),
 		events: query.Feed{AllParts: q.AllParts}, memory: memory, feedChunks: newFeedChunks(), answers: make(chan round),
 	}
 }
@@ -163,9 +163,9 @@ func (f *feed) begin(ctx context.Context) {
 	}()
 }
 
-// ask answers the query as a request of the founder's would be answered.
+// ask answers the query as a request of the creator's would be answered.
 func (f *feed) ask(ctx context.Context, r *round) (err error) {
-	s, c := f.feeds.server, f.founder.within(ctx)
+	s, c := f.feeds.server, f.creator.within(ctx)
 	q, err := s.resolve(f.query.Query)
 	if err != nil {
 		return err

@@ -67,7 +67,7 @@ func (ps *feedChunks) await(p *feedChunk) {
 	ps.added.Signal()
 }
 
-// deliver writes every posting from p on, until the feed ends, the token is
+// deliver writes every chunk from p on, until the feed ends, the token is
 // revoked, or the reader has gone or fallen behind. It never leaves one out.
 func (ps *feedChunks) deliver(conn net.Conn, p *feedChunk, allowed func() bool) {
 	for p != nil {
@@ -84,7 +84,7 @@ func (ps *feedChunks) deliver(conn net.Conn, p *feedChunk, allowed func() bool) 
 
 var gathered = sync.Pool{New: func() any { return new([16 << 10]byte) }}
 
-// writeReady writes a posting, and returns the next that it has not written.
+// writeReady writes a chunk, and returns the next that it has not written.
 // Small ones that are waiting go in the same write, since that is nearly all
 // of the cost: the busier the server, the less it spends on each event.
 func writeReady(conn net.Conn, p *feedChunk) (*feedChunk, error) {

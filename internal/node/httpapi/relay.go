@@ -21,7 +21,7 @@ func (f *feed) followOtherShards(ctx context.Context) <-chan api.Entries {
 		}
 		q := api.StreamQuery{Query: f.query.Query}
 		q.Subregions = share.Subregions
-		go s.relay(ctx, share.Shard, shardStreamPath+"?"+q.Values().Encode()+"&"+onBehalfOf(f.founder.client), relayed)
+		go s.relay(ctx, share.Shard, shardStreamPath+"?"+q.Values().Encode()+"&"+onBehalfOf(f.creator.client), relayed)
 	}
 	return relayed
 }

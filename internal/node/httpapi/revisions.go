@@ -43,8 +43,8 @@ func (s *Server) addRevisions(signed []revision.Signed) error {
 	return s.Node.Revisions.Add(signed...)
 }
 
-// levelWith exchanges revisions with another control process until they have the same, which it returns.
-func (s *Server) levelWith(ctx context.Context, index int) (*revision.State, error) {
+// syncWith exchanges revisions with another control process until they have the same, which it returns.
+func (s *Server) syncWith(ctx context.Context, index int) (*revision.State, error) {
 	ctx, cancel := context.WithTimeout(ctx, s.shardPatience())
 	defer cancel()
 	var note revision.Note
@@ -70,8 +70,8 @@ func (s *Server) levelWith(ctx context.Context, index int) (*revision.State, err
 	}
 }
 
-// levelWithAll returns the control processes that could not be brought level.
-func (s *Server) levelWithAll(c *call) (unreached []int) {
+// syncWithAll returns the control processes that could not be brought level.
+func (s *Server) syncWithAll(c *call) (unreached []int) {
 	if c.permit != nil {
 		c.permit.Rest()
 	}
@@ -79,7 +79,7 @@ func (s *Server) levelWithAll(c *call) (unreached []int) {
 	var asking sync.WaitGroup
 	for index := range failed {
 		if index != s.Index {
-			asking.Go(func() { _, failed[index] = s.levelWith(c.Context(), index) })
+			asking.Go(func() { _, failed[index] = s.syncWith(c.Context(), index) })
 		}
 	}
 	asking.Wait()
@@ -95,7 +95,7 @@ func (s *Server) levelWithAll(c *call) (unreached []int) {
 func (s *Server) publish(c *call) (api.Reach, error) {
 	state := s.Node.Revisions.State()
 	s.Wake()
-	reach := api.Reach{Unreached: s.levelWithAll(c)}
+	reach := api.Reach{Unreached: s.syncWithAll(c)}
 	for giveUp := time.Now().Add(confirmPatience); len(reach.Unreached)+1 >= len(s.clients().byIndex) && !s.Node.Spread(state); {
 		if time.Now().After(giveUp) || c.Context().Err() != nil {
 			return reach, problem(http.StatusServiceUnavailable,
@@ -120,7 +120,7 @@ func (s *Server) revisions(c *call) error {
 	if _, err := c.only(); err != nil {
 		return err
 	}
-	s.levelWithAll(c)
+	s.syncWithAll(c)
 	return c.writeJSON(http.StatusOK, &api.Revisions{Revisions: s.Node.Revisions.State().Signed()})
 }
 

@@ -15,7 +15,7 @@ var shardRevoke = shardCall[sensorAction, api.Revised]{"revoke", func(s *Server,
 	if err := s.owns(home); err != nil {
 		return revised, err
 	}
-	s.levelWithAll(c)
+	s.syncWithAll(c)
 	type outcome struct {
 		action api.Action
 		err    error

@@ -163,7 +163,7 @@ func (s *Server) dispatch(r route, c *call) (err error) {
 	case !s.Node.Ready():
 		return s.notReady()
 	}
-	if err := s.standAside(c, r.path); err != nil {
+	if err := s.refuseOnWrongClock(c, r.path); err != nil {
 		return err
 	}
 	c.client = c.clientOf(r.path)

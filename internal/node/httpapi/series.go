@@ -98,12 +98,12 @@ func (s *Server) seriesOf(c *call, asked api.SeriesQuery) (*api.Series, error) {
 		return nil, err
 	}
 	var trends []api.Trend
-	for _, sh := range shardTrends.across(s, c, q.Subregions, s.shardPatience()+slowestShare*cost, func(subregions []int) query.Series {
+	for _, sh := range shardTrends.across(s, c, q.Subregions, s.shardPatience()+slowestSplit*cost, func(subregions []int) query.Series {
 		part := q
 		part.Subregions = subregions
 		return part
 	}) {
-		detail, err := s.excuse(sh.Shard, sh.err)
+		detail, err := s.shardFailure(sh.Shard, sh.err)
 		if err != nil {
 			return nil, err
 		}

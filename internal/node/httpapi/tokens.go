@@ -84,7 +84,7 @@ func (s *Server) addToken(c *call) error {
 	if err != nil {
 		return err
 	}
-	s.levelWithAll(c)
+	s.syncWithAll(c)
 	grant, err := s.grant(token, action)
 	if err != nil {
 		return err
@@ -127,7 +127,7 @@ func (s *Server) revokeToken(c *call) error {
 	if err = cmp.Or(checkTokenName(name), err); err != nil {
 		return err
 	}
-	s.levelWithAll(c)
+	s.syncWithAll(c)
 	if !slices.ContainsFunc(s.Node.Revisions.State().Actions, func(a api.Action) bool { return a.Subject == action.Subject }) {
 		return problem(http.StatusNotFound, "there is no token %q: /v1/tokens and `levee tokens list` list them", name)
 	}

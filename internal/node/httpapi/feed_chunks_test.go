@@ -10,7 +10,7 @@ import (
 	"time"
 )
 
-// readerOf returns the client's end of a connection that is sent the postings from now on.
+// readerOf returns the client's end of a connection that is sent the chunks from now on.
 func readerOf(ps *feedChunks) net.Conn {
 	near, far := net.Pipe()
 	first := ps.tail
