@@ -23,7 +23,7 @@ func related(a, b *Episode) bool {
 	if a.Opened > b.Closed || b.Opened > a.Closed {
 		return false
 	}
-	if a.mishap() != "" && a.mishap() == b.mishap() && a.Opened.Sub(b.Opened).Abs() <= together {
+	if a.machineTrouble() != "" && a.machineTrouble() == b.machineTrouble() && a.Opened.Sub(b.Opened).Abs() <= together {
 		return true
 	}
 	// Sensors that fall silent together may have roamed to either side of one
@@ -32,13 +32,13 @@ func related(a, b *Episode) bool {
 	if a.Kind == api.Silence || a.Kind == api.Danger {
 		reach = Reach
 	}
-	touching := max(a.ground().First-b.ground().Last, b.ground().First-a.ground().Last) <= 1
+	touching := max(a.touched().First-b.touched().Last, b.touched().First-a.touched().Last) <= 1
 	return a.Kind == b.Kind && (touching || max(a.Subregion-b.Subregion, b.Subregion-a.Subregion) <= reach)
 }
 
-// mishap returns the kind of trouble that would strike all of the episode's
+// machineTrouble returns the kind of trouble that would strike all of the episode's
 // machine with it, or "" if it is no matter of machines.
-func (e *Episode) mishap() api.AlarmKind {
+func (e *Episode) machineTrouble() api.AlarmKind {
 	switch e.Kind {
 	case api.NodeDown, api.ControlDown:
 		return api.NodeDown
@@ -57,17 +57,17 @@ func Incidents(episodes []Episode) []Incident {
 		return cmp.Or(cmp.Compare(a.Opened, b.Opened), cmp.Compare(a.Subregion, b.Subregion), cmp.Compare(a.Kind, b.Kind))
 	})
 	bySubregion := map[int][]int{}
-	// inTurn links each episode to those of the same mishap that opened just before and after it.
+	// inTurn links each episode to those of the same machine trouble that opened just before and after it.
 	inTurn, latest := map[int][]int{}, map[api.AlarmKind]int{}
 	for i := range episodes {
 		e := &episodes[i]
-		for s := range e.ground().All {
+		for s := range e.touched().All {
 			bySubregion[s] = append(bySubregion[s], i)
 		}
-		if before, found := latest[e.mishap()]; found && e.mishap() != "" {
+		if before, found := latest[e.machineTrouble()]; found && e.machineTrouble() != "" {
 			inTurn[i], inTurn[before] = append(inTurn[i], before), append(inTurn[before], i)
 		}
-		latest[e.mishap()] = i
+		latest[e.machineTrouble()] = i
 	}
 	taken := make([]bool, len(episodes))
 	var all []Incident
@@ -80,7 +80,7 @@ func Incidents(episodes []Episode) []Incident {
 		for next := 0; next < len(members); next++ {
 			e := &episodes[members[next]]
 			candidates := slices.Clone(inTurn[members[next]])
-			for s := e.ground().First - Reach; s <= e.ground().Last+Reach; s++ {
+			for s := e.touched().First - Reach; s <= e.touched().Last+Reach; s++ {
 				candidates = append(candidates, bySubregion[s]...)
 			}
 			for _, i := range candidates {

@@ -27,7 +27,7 @@ type Log struct {
 	stale    bool
 	// said is the trouble that this process sees. It is raised once, when first
 	// seen: a replica that sees otherwise may end it, and the two must not then take turns.
-	said map[trouble]*statement
+	said map[trouble]*reportedFinding
 }
 
 type trouble struct {
@@ -35,8 +35,8 @@ type trouble struct {
 	cause string
 }
 
-// statement is a finding as this process last put it.
-type statement struct {
+// reportedFinding is a finding as this process last put it.
+type reportedFinding struct {
 	Finding
 	at roster.Time
 	// wait is how long mere new words must wait.
@@ -44,7 +44,9 @@ type statement struct {
 }
 
 // NewLog returns an empty log.
-func NewLog(subregion int) *Log { return &Log{subregion: subregion, said: map[trouble]*statement{}} }
+func NewLog(subregion int) *Log {
+	return &Log{subregion: subregion, said: map[trouble]*reportedFinding{}}
+}
 
 // Add takes a recorded event, in any order.
 func (l *Log) Add(e Event) { l.events, l.stale = append(l.events, e), true }
@@ -94,7 +96,7 @@ func (l *Log) Raise(now roster.Time, f Finding) *Event {
 	said := l.said[key]
 	switch {
 	case said == nil:
-		said = &statement{wait: restateAfter}
+		said = &reportedFinding{wait: restateAfter}
 		l.said[key] = said
 	case now.Sub(said.at).Abs() < restateAfter:
 		return nil
