@@ -21,8 +21,8 @@ import (
 // A peer's inquiries and fetches wait in a queue of these bounds. Past them
 // they are dropped, and their sender asks again. Only the control center's may be larger.
 const (
-	maxChores    = 512
-	maxChoreSize = 16 << 10
+	maxBulkQueued = 512
+	maxBulkSize   = 16 << 10
 )
 
 // Radio is a storage node's transceiver.
@@ -44,7 +44,7 @@ type StorageOptions struct {
 
 // Storage serialises the calls into one site. Probes, readings and
 // replication are handled on the goroutine that read them; inquiries and
-// fetches are chores, done one at a time when nothing else waits.
+// fetches are bulk work, done one at a time when nothing else waits.
 type Storage struct {
 	process Process
 	site    *storage.Site
@@ -53,17 +53,17 @@ type Storage struct {
 	timer   *Timer
 
 	mu sync.Mutex
-	// waiting counts the callers of Lock, whom chores let go first.
+	// waiting counts the callers of Lock, whom bulk work lets go first.
 	waiting atomic.Int32
-	// choreTurn passes from peer to peer in the order in which they asked.
-	choreTurn chan struct{}
-	chores    sync.Map // message.Addr → chan *message.Message
+	// bulkTurn passes from peer to peer in the order in which they asked.
+	bulkTurn   chan struct{}
+	bulkQueues sync.Map // message.Addr → chan *message.Message
 }
 
 // StartStorage opens the store and starts the links. The caller then calls Run.
 func StartStorage(ctx context.Context, o StorageOptions) (*Storage, error) {
 	debug.SetGCPercent(50) // a machine may hold hundreds, and by default each heap would grow to 4 MB
-	d := &Storage{process: o.Process, choreTurn: make(chan struct{}, 1)}
+	d := &Storage{process: o.Process, bulkTurn: make(chan struct{}, 1)}
 	d.timer = NewTimer(Now, d.tick)
 	links, err := o.Links(transport.Handler{Accept: d.accept, Receive: d.receive})
 	if err != nil {
@@ -111,7 +111,7 @@ func (d *Storage) accept(from message.Addr) bool {
 	return from.Role == message.Control || from.Role == message.Storage && from.Index < d.process.Index && d.neighbours().Contains(from.Index)
 }
 
-// Lock takes the site ahead of any chore that has not begun.
+// Lock takes the site ahead of any bulk work that has not begun.
 func (d *Storage) Lock() {
 	d.waiting.Add(1)
 	d.mu.Lock()
@@ -145,24 +145,24 @@ func (d *Storage) receive(from message.Addr, frame []byte) {
 		d.Lock()
 		defer d.Unlock()
 		d.site.Receive(Now(), from, m)
-	case len(frame) <= maxChoreSize || from.Role == message.Control:
+	case len(frame) <= maxBulkSize || from.Role == message.Control:
 		select {
-		case d.choresOf(from) <- m:
+		case d.bulkQueueOf(from) <- m:
 		default:
 		}
 	}
 }
 
-// choresOf relies on the calls about one peer never overlapping.
-func (d *Storage) choresOf(from message.Addr) chan *message.Message {
-	if queue, ok := d.chores.Load(from); ok {
+// bulkQueueOf relies on the calls about one peer never overlapping.
+func (d *Storage) bulkQueueOf(from message.Addr) chan *message.Message {
+	if queue, ok := d.bulkQueues.Load(from); ok {
 		return queue.(chan *message.Message)
 	}
-	queue := make(chan *message.Message, maxChores)
-	d.chores.Store(from, queue)
+	queue := make(chan *message.Message, maxBulkQueued)
+	d.bulkQueues.Store(from, queue)
 	go func() {
 		for m := range queue {
-			d.doChore(from, m)
+			d.doBulk(from, m)
 			if len(queue) > 0 {
 				yieldToNetwork()
 			}
@@ -171,9 +171,9 @@ func (d *Storage) choresOf(from message.Addr) chan *message.Message {
 	return queue
 }
 
-func (d *Storage) doChore(from message.Addr, m *message.Message) {
-	d.choreTurn <- struct{}{}
-	defer func() { <-d.choreTurn }()
+func (d *Storage) doBulk(from message.Addr, m *message.Message) {
+	d.bulkTurn <- struct{}{}
+	defer func() { <-d.bulkTurn }()
 	for d.waiting.Load() > 0 {
 		runtime.Gosched()
 	}
