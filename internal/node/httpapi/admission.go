@@ -23,9 +23,9 @@ func DefaultLimits() admit.Limits {
 	return admit.Limits{Cores: func() int { return max(1, runtime.GOMAXPROCS(0)*3/4) }, Seats: 4096, Bytes: 160 << 20, Backlog: 250 * time.Millisecond}
 }
 
-// clientOf says whose share a request counts against. Programs at one
-// address differ by their User-Agent. Each path has a share of its own, so
-// that a client's queries cannot keep it from seeing or acknowledging alarms.
+// clientOf says which client a request is charged to. Programs at one address differ by their
+// User-Agent. Each path is charged separately, so that a client's queries cannot keep it from
+// seeing or acknowledging alarms.
 func (c *call) clientOf(path string) admit.Client {
 	if strings.HasPrefix(path, shardPrefix) {
 		params := c.URL.Query()
@@ -66,9 +66,9 @@ func overloadIn(err error) *api.Problem {
 }
 
 const (
-	// refusalsPerCore a second take about a sixth of a core that is not shared.
+	// refusalsPerCore is the refusals a second that cost about a sixth of an idle core.
 	refusalsPerCore = 5000
-	// A process that lags all the same refuses more slowly, by up to mostSlowing times.
+	// If the process still lags, it refuses more slowly, by up to mostSlowing times.
 	mostSlowing = 8
 )
 

@@ -56,7 +56,8 @@ func (s *Server) answer(c *call, q query.Query) (*api.Answer, error) {
 		return s.gather(c, q, maxEntries)
 	}
 	shares := shardAnswer.across(s, c, q.Subregions, s.shardPatience()+slowestSplit*cost, func(subregions []int) shardQuery {
-		// Replies are in memory before they can be counted, so each has a bound of its own.
+		// A reply is read before it can be charged to the client, so each has a size limit of
+		// its own.
 		part := shardQuery{q, min(maxEntries, 4*maxEntries*len(subregions)/len(q.Subregions))}
 		part.Subregions = subregions
 		return part
@@ -128,7 +129,7 @@ func (s *Server) gather(c *call, q query.Query, limit int) (*api.Answer, error) 
 	if err != nil {
 		return nil, err
 	}
-	// Only now, or every query that waits would keep an answer's memory.
+	// Take the answer's memory only now. Otherwise every waiting query would hold some.
 	a := emptyAnswer(&q)
 	var held int64
 	check := func() error {

@@ -17,7 +17,8 @@ type bearer struct {
 	duty bool
 	// name is set for a named token.
 	name string
-	// root is set for the pass of whoever has the CA's key. It has no role, since a captured process may have been shown it.
+	// root is set for a peer token signed with the CA's key. It carries no role, since a
+	// captured process may have seen it.
 	root bool
 }
 
@@ -72,14 +73,16 @@ type peerTokens struct {
 	identity *transport.Identity
 
 	mu sync.Mutex
-	// opened spares checking a signature for every request.
+	// opened caches the tokens that have been verified, to save checking a signature for every
+	// request.
 	opened map[string]transport.PeerToken
 }
 
 // maxOpened is far more than honest processes need.
 const maxOpened = 4096
 
-// peerTokenEpoch rises whenever a control process is rekeyed. Its thief was shown the others' passes.
+// peerTokenEpoch rises whenever a control process is rekeyed, since whoever captured that
+// process has seen the others' tokens.
 func peerTokenEpoch(state *revision.State) (epoch int) {
 	for who, generation := range state.Generations() {
 		if who.Role == string(message.Control) {

@@ -2,10 +2,10 @@ package httpapi
 
 import "net/http"
 
-// allowOtherOrigins lets a page from another server call this one, as the
-// console does once its own has failed. That gives a stranger's page nothing:
-// only a token opens the API, and no browser sends one by itself. It reports
-// whether the request only asked for leave, and has had its answer.
+// allowOtherOrigins lets a page from another server call this one, as the console does once
+// its own server has failed. That gives a stranger's page nothing: only a token opens the API,
+// and no browser sends one by itself. It reports whether the request was a CORS preflight,
+// which it has then answered.
 func allowOtherOrigins(w http.ResponseWriter, r *http.Request) (answered bool) {
 	if r.Header["Origin"] == nil {
 		return false

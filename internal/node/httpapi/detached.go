@@ -5,8 +5,8 @@ import (
 	"net/http"
 )
 
-// detached returns a call of the same client that can outlive this one's
-// request. It has no pass, and what it writes goes nowhere.
+// detached returns a call of the same client that can outlive this one's request. It has no
+// permit, and what it writes is discarded.
 func (c *call) detached() *call {
 	d := *c
 	d.ResponseWriter, d.Request, d.permit = discardWriter{}, new(http.Request), nil

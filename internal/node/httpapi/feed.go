@@ -39,12 +39,12 @@ type feed struct {
 	ended chan struct{}
 	err   error
 
-	// The lock of feeds guards these.
+	// These fields are guarded by the lock of feeds.
 	readers int
 	joining []*reader
 	unread  query.Unread
 
-	// The rest belongs to run.
+	// The remaining fields are used only by the goroutine that calls run.
 	events query.Feed
 	memory *admit.Permit
 	posted time.Time
@@ -54,11 +54,12 @@ type feed struct {
 	begun   time.Time
 	// labelled is set once a round has been used.
 	labelled bool
-	// waiting joined before a round that has begun, and has had no answer yet.
+	// waiting is the readers that joined before a round now under way, and have had no answer
+	// yet.
 	waiting []joined
 }
 
-// round is one asking of the query.
+// round is one evaluation of the feed's query.
 type round struct {
 	query.Round
 	answer *api.Answer

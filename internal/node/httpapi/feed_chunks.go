@@ -22,14 +22,14 @@ type feedChunk struct {
 
 func (p *feedChunk) isReady() bool { return p != nil && p.ready.Load() }
 
-// feedChunks is a list that one feed adds to, and each of its readers follows at
-// its own pace. What the slowest has passed is garbage.
+// feedChunks is a linked list to which one feed appends, and which each reader follows at its
+// own pace. Chunks that the slowest reader has passed are garbage.
 //
-// Readers are woken one by one, each by the one before. Thousands woken together
-// would fill Go's run queue, and probes and queries would wait behind them all.
-// They wait in order, so when one is woken for nothing, all the rest are up to date too.
+// Readers are woken one at a time, each by the one before. Thousands woken together would fill
+// Go's run queue, and probes and queries would wait behind them. Readers wait in order, so
+// once one wakes to find nothing new, all the rest are up to date too.
 type feedChunks struct {
-	// tail is not ready. Only the feed uses it.
+	// tail is the empty chunk that the feed will fill next. Only the feed uses it.
 	tail  *feedChunk
 	added *sync.Cond
 }

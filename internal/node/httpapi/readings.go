@@ -11,7 +11,7 @@ import (
 	"example.com/levee/internal/node/query"
 )
 
-// pieces are as large as they get, so that none has to grow.
+// pieces pools buffers of the largest size, so that none has to grow.
 var pieces = sync.Pool{New: func() any { return new(make([]byte, 0, pieceRoom)) }}
 
 const pieceRoom = export.Piece + 16<<10

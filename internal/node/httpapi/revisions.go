@@ -23,7 +23,8 @@ const (
 	maxRevisions = 4 << 20
 )
 
-// exchange takes another control process's note, and replies with what that lacks and all that this one has.
+// exchange takes another control process's note about its revisions. It replies with the
+// revisions that the other lacks, and a note of all that this one has.
 func (s *Server) exchange(c *call) error {
 	var note revision.Note
 	if err := c.readJSON(maxRevisions, &note); err != nil {
@@ -70,7 +71,8 @@ func (s *Server) syncWith(ctx context.Context, index int) (*revision.State, erro
 	}
 }
 
-// syncWithAll returns the control processes that could not be brought level.
+// syncWithAll calls syncWith for each other control process, and returns those for which it
+// failed.
 func (s *Server) syncWithAll(c *call) (unreached []int) {
 	if c.permit != nil {
 		c.permit.Rest()

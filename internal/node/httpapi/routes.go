@@ -28,7 +28,7 @@ type call struct {
 	http.ResponseWriter
 	*http.Request
 	bearer
-	// client and pass are set on routes that read the ledger.
+	// client and permit are set on routes that read the ledger.
 	client admit.Client
 	permit *admit.Permit
 	// status is zero until the response has begun.
@@ -175,7 +175,7 @@ func (s *Server) dispatch(r route, c *call) (err error) {
 	return r.serve(s, c)
 }
 
-// leave ends the pass, so that a refusal can be sent without it.
+// leave gives back the permit, so that a refusal can be sent without holding it.
 func (c *call) leave() {
 	c.permit.Leave()
 	c.permit = nil

@@ -15,8 +15,8 @@ import (
 
 const shardPrefix = "/shard/"
 
-// shardCall is something that only a shard's own control processes can do.
-// Another process reaches it at /shard/NAME with its pass.
+// shardCall is something that only a shard's own control processes can do. Another process
+// reaches it at /shard/NAME, with its peer token.
 type shardCall[In, Out any] struct {
 	name string
 	run  func(s *Server, c *call, in In) (Out, error)
@@ -82,8 +82,8 @@ type splitCall[Out any] struct {
 	err error
 }
 
-// across asks, all at once, each shard that owns some of the ascending
-// subregions. It returns their shares in order.
+// across asks, all at once, each shard that owns some of the subregions, which are ascending.
+// It returns the shards' replies in order.
 func (op shardCall[In, Out]) across(s *Server, c *call, subregions []int, patience time.Duration, in func(subregions []int) In) []splitCall[Out] {
 	var shares []splitCall[Out]
 	for _, sh := range query.Split(s.Plan, subregions) {

@@ -52,10 +52,11 @@ var shardHistory = shardCall[int, history]{"alarm-history", func(s *Server, _ *c
 // can span any shards, and needs them all to get the id that /v1/alarms shows.
 type incidentNotices struct {
 	server *Server
-	// shards has the newest history heard from each, so one out of reach changes no story.
+	// shards has the newest history heard from each shard, so that one going out of reach
+	// changes no notice.
 	shards  []history
 	notices [][]api.Notice
-	// written has the same notices, so that only a story with news is written again.
+	// written has the same notices, so that only an incident with news is written again.
 	written map[alarm.Edition][]api.Notice
 }
 

@@ -41,7 +41,8 @@ func (p *activeAttack) capturedBy(t roster.Time) []roster.SensorID {
 	return slices.DeleteFunc(slices.Clone(p.capturedSensors()), func(id roster.SensorID) bool { return p.capturedAt(id) > t })
 }
 
-// onDuty reports whether it is the captured sensor's turn, if the captured sensors take turns or rove.
+// onDuty reports whether a sensor is at work now, in an attack whose sensors take turns or
+// rove.
 func (p *activeAttack) onDuty(now roster.Time, id roster.SensorID) bool {
 	capturedSensors := p.capturedSensors()
 	switch {

@@ -49,7 +49,7 @@ func newFork(t *capturedStorage) fork {
 
 func (f *fork) seenBy(a message.Addr) bool { return f.everyone || a.Role == message.Control }
 
-// judge decides what to cut from a batch that has just been encoded.
+// judge decides what to cut from a batch that has just been signed.
 func (f *fork) judge(b *signedlog.Batch) {
 	if b.Log != f.log || b.Head.Incarnation == f.judged.Incarnation && b.Head.Seq <= f.judged.Seq {
 		return

@@ -77,7 +77,7 @@ func (c *cover) marks(p *activeAttack, s roster.Slot) bool {
 	return slices.Contains(c.victims, s) || c.credit >= 1 && v >= c.worst
 }
 
-// target is captured sensor.target for MaskQuietly.
+// target is capturedSensor.target for MaskQuietly.
 func (c *cover) target(p *activeAttack, r *report.Report) (reserve float64, wanted bool) {
 	plan := p.adversary.Plan
 	switch {
@@ -94,7 +94,7 @@ func (c *cover) target(p *activeAttack, r *report.Report) (reserve float64, want
 	return coverReserve, r.HasReading && r.Attempt == 0 && (c.worth > flood || !r.TellsOfAlarm(plan))
 }
 
-// dropped keeps the account.
+// dropped updates the credit after a drop.
 func (c *cover) dropped(p *activeAttack, r *report.Report) {
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -11,8 +11,8 @@ import (
 	"example.com/levee/internal/world/chance"
 )
 
-// capturedSensor is a captured sensor. It stands on both sides of the honest one: as its
-// transceiver.Port, and as the transceiver.Station that the radio sees.
+// capturedSensor wraps an honest sensor on both sides: it is the transceiver.Port that the
+// sensor sends through, and the transceiver.Station that the radio sees.
 type capturedSensor struct {
 	capturedNode
 	id    roster.SensorID

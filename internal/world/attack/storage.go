@@ -24,7 +24,7 @@ type Outlets struct {
 	Air func(now roster.Time, receipts []report.Receipt)
 }
 
-// capturedStorage is a captured storage node. It stands on both sides of the honest one.
+// capturedStorage wraps an honest storage node, and sees all that goes into it and comes out.
 type capturedStorage struct {
 	capturedNode
 	index   int

@@ -20,7 +20,7 @@ const (
 	junkChain = 8
 )
 
-// swamp is a captured storage node's flood of its backups and the control center.
+// swamp is the state of a Swamp attack on a node's backups and the control center.
 type swamp struct {
 	due roster.Time
 	// last is the latest batch of junk.

@@ -33,8 +33,8 @@ func DangerExtent(level api.Level, peak *api.Peak) Extent {
 	return e
 }
 
-// graverDanger reports whether a finding asks again. One flood meets one rule
-// after another, and that alone is no news. Nor is a peak that is a quarter
+// graverDanger reports whether a finding calls for the operator's attention again. One flood
+// meets one rule after another, and that alone is no news. Nor is a peak that is a quarter
 // higher: the highest of ever more readings creeps up that far by chance.
 func (e *Episode) graverDanger(f Finding) bool {
 	if len(e.Standing) == 0 {

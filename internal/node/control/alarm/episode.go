@@ -11,14 +11,15 @@ import (
 	"example.com/levee/internal/proto/roster"
 )
 
-// Doubt is a span of readings, both ends included, that an alarm covers.
+// Doubt is the times of the readings that an alarm covers, both ends included.
 type Doubt struct {
 	Cause        string
 	Since, Until roster.Time
 	Reason       string
 }
 
-// Episode is one subregion's share of an incident.
+// Episode is one subregion's alarm of one kind, from opening to closing. An incident has one
+// or more.
 type Episode struct {
 	Kind      api.AlarmKind
 	Subregion int
@@ -28,8 +29,9 @@ type Episode struct {
 	Events []Event
 	// Closed is roster.Never while the episode is open.
 	Opened, Closed roster.Time
-	// Standing is what keeps it open, the latest last. Each has the least
-	// extent that its cause has had since it last asked; a danger has its latest.
+	// Standing is the findings that keep the episode open, the latest last. Each carries the
+	// lowest extent that its cause has had since it last asked for attention. A danger carries
+	// its latest extent instead.
 	Standing         []Finding
 	Asks             []Ask
 	Doubts           []Doubt

@@ -25,8 +25,9 @@ type Log struct {
 	episodes []Episode
 	doubts   []Doubt
 	stale    bool
-	// said is the trouble that this process sees. It is raised once, when first
-	// seen: a replica that sees otherwise may end it, and the two must not then take turns.
+	// said is the trouble that this process sees. Each is raised once, when first seen. A
+	// replica that sees otherwise may end it, and the two must not then raise and end it in
+	// turn.
 	said map[trouble]*reportedFinding
 }
 
@@ -39,7 +40,7 @@ type trouble struct {
 type reportedFinding struct {
 	Finding
 	at roster.Time
-	// wait is how long mere new words must wait.
+	// wait is how long a change of wording alone must wait before it is recorded.
 	wait time.Duration
 }
 
@@ -62,18 +63,19 @@ func (l *Log) Episodes() []Episode {
 	return l.episodes
 }
 
-// Doubts returns the spans of readings that alarms cover. The caller must not change them.
+// Doubts returns the times of the readings that alarms cover. The caller must not change them.
 func (l *Log) Doubts() []Doubt {
 	l.Episodes()
 	return l.doubts
 }
 
-// Doubted reports whether one cause already covers a span of readings.
+// Doubted reports whether one cause already covers the readings of some time.
 func (l *Log) Doubted(cause string, since, until roster.Time) bool {
 	return slices.ContainsFunc(l.Doubts(), func(d Doubt) bool { return d.Cause == cause && d.Since <= since && until <= d.Until })
 }
 
-// DealtWith reports whether a cheat stands accused, or was cleared after this deed.
+// DealtWith reports whether a cheat stands accused, or was cleared after the given act of
+// cheating.
 func (l *Log) DealtWith(who string, deed roster.Time) bool {
 	return slices.ContainsFunc(l.Episodes(), func(e Episode) bool { return slices.Contains(e.Proven, who) && e.Closed >= deed })
 }

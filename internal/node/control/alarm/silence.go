@@ -9,8 +9,8 @@ import (
 	"example.com/levee/internal/proto/roster"
 )
 
-// Sensors fade, reboot and die one at a time, all night long. Water takes them
-// in company: at one place, or at one time, or in numbers.
+// Sensors fade, reboot and die one at a time, and that is only maintenance. Water silences
+// many together: in one place, at one time, or in large numbers.
 const (
 	// So many sensors, within one radio range of each other and within patchTime, are a cluster.
 	patchSensors = 3
@@ -22,9 +22,9 @@ const (
 	wornOneIn = 10
 )
 
-// With fewer than enoughInRange sensors within range of a point, groups of them
-// walk out of contact for up to driftTime. Such a stretch alarms sooner only
-// for one in sparseOneIn of its sensors.
+// With fewer than enoughInRange sensors within range of a point, groups of them walk out of
+// contact for up to driftTime. Such a sparse subregion alarms sooner only if one in
+// sparseOneIn of its sensors is silent.
 const (
 	enoughInRange = 10
 	driftTime     = 10 * time.Minute
@@ -55,9 +55,9 @@ func Clustered(plan *roster.Plan, now roster.Time, s int, silent, beside []api.S
 	})
 }
 
-// SilenceHold returns how long a silence episode, which may be nil, stays open
-// at least. In a sparse stretch groups come and go, and each would otherwise be
-// a new alarm. The loss of nearly all its sensors is no such drift.
+// SilenceHold returns the least time for which a silence episode, which may be nil, stays
+// open. Where sensors are sparse, groups come and go, and each would otherwise be a new alarm.
+// The loss of nearly all of them is no such drift.
 func SilenceHold(plan *roster.Plan, e *Episode) time.Duration {
 	if e != nil && inRange(plan, e.Subregion) < enoughInRange && 4*e.lastAsk().Size < 3*plan.Sensors[e.Subregion] {
 		return 2 * driftTime

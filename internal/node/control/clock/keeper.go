@@ -44,7 +44,8 @@ type Keeper struct {
 	// So it can be late, as after a start or a pause, but one wrong clock cannot
 	// make it early. While the wall clock is InStep, now follows it.
 	now roster.Time
-	// wall is the latest reading, and doubted is now as of the start or the last jump.
+	// wall is the latest reading of the wall clock. doubted is what now was at the start, or
+	// at the last jump.
 	wall, doubted roster.Time
 	verdict       Verdict
 	// jumped is set from a jump until the clock is next found InStep.
@@ -84,7 +85,8 @@ func (k *Keeper) Checking() bool { return k.verdict == Unchecked && k.now.Sub(k.
 // Jumped reports whether the wall clock has jumped, and not been found InStep since.
 func (k *Keeper) Jumped() bool { return k.jumped }
 
-// Seconded reports whether the wall clock is InStep, and most of all the storage nodes say so.
+// Seconded reports whether the wall clock is InStep by a majority of all the storage nodes,
+// and not just of those that have answered.
 func (k *Keeper) Seconded() bool { return k.verdict == InStep && 2*k.votes[InStep] > k.voters }
 
 // Offset returns about how far the wall clock is ahead, when it is Wrong.

@@ -7,9 +7,10 @@ import (
 	"time"
 )
 
-// fairQueue is the clients of one rank, in a fair queue. The next turn goes to the
-// request that would finish first if all clients were served at once. So a cheap
-// query passes dear ones, and dear ones finish in turn, not all half done in memory.
+// fairQueue orders the requests of the clients of one priority, by weighted fair queueing. The
+// next turn goes to the request that would finish first if all clients were served at once. So
+// a cheap query overtakes costly ones, and costly ones finish one after another instead of all
+// holding memory half done.
 type fairQueue struct {
 	// seats are those still free.
 	seats int
@@ -24,8 +25,8 @@ type fairQueue struct {
 	queue byDue
 	// arrivals has the *Permit of each queued request, oldest first.
 	arrivals list.List
-	// fair is what a client that was always queued would have used by now.
-	// Idle time earns no credit below it.
+	// fair is the queue's virtual time: what a client that was always queued would have used
+	// by now. A client that has been idle starts from there, so idling earns no credit.
 	fair time.Duration
 }
 
@@ -40,7 +41,8 @@ type account struct {
 
 	// line is its queued requests. Those that have begun go first, since finishing frees memory.
 	line []*Permit
-	// due and index seat it in the queue's queue, while line is not empty.
+	// due is the account's key in the heap, and index its position there. They hold while line
+	// is not empty.
 	due   time.Duration
 	index int
 }

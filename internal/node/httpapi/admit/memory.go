@@ -16,8 +16,9 @@ type memory struct {
 	// patience is how long a download may wait for its client before it counts as slow.
 	patience time.Duration
 	holders  map[*Permit]struct{}
-	// yielding has until when a client gives way to all others, and may cut off none. Without
-	// that, slow readers that keep asking would take all the room that is made.
+	// yielding has, for some clients, the time until which they give way to all others and may
+	// cut off none. Otherwise slow readers that keep asking would take all the memory that is
+	// freed.
 	yielding map[Client]time.Time
 	swept    time.Time
 }
