@@ -34,7 +34,7 @@ func (n *Node) assembleHistory() {
 	n.catalog = catalog.New(catalog.Options{
 		Plan: n.Plan, Subregions: n.Plan.Widen(n.owned, 2*n.Plan.Reach), Store: segment.Store{Disk: n.Disk}, Dice: n.auditor.dice,
 		Send:   func(node int, q *segment.Request) { n.Out.Send(n.node(node).addr, &message.Message{SegmentRequest: q}) },
-		Stored: n.fileEntry, Arrived: n.adopt, Expiring: n.expiring, OldestFirst: rank%2 == 1,
+		Stored: n.fileEntry, Arrived: n.adopt, Expiring: n.expiring,
 	})
 	n.sealer = sealer{plan: n.Plan, clock: &n.clock, ledger: n.ledger, catalog: n.catalog, disk: n.Disk, signer: n.signer,
 		rank: rank, subregion: n.subregion, alarmed: n.alarmed, grant: n.grant}

@@ -1,15 +1,17 @@
 package segment
 
+import "slices"
+
 // Holder is a storage node's side of keeping segments. It does as the control
 // center asks, and never reads what is in one.
 type Holder struct {
 	Store
-	// arriving is the segment that each control process is sending.
-	arriving map[int]*Piece
+	// arriving has the segments that each control process is sending, the longest untouched first.
+	arriving map[int][]*Piece
 }
 
 // NewHolder returns the holder of a store.
-func NewHolder(s Store) *Holder { return &Holder{s, map[int]*Piece{}} }
+func NewHolder(s Store) *Holder { return &Holder{s, map[int][]*Piece{}} }
 
 // Serve answers a control process. The reply to a Check must wait for a sync.
 func (h *Holder) Serve(control int, q *Request) *Reply {
@@ -35,16 +37,19 @@ func (h *Holder) Serve(control int, q *Request) *Reply {
 // take writes a segment once all of it has come. One that lost a piece is
 // dropped, and the check that follows finds that out.
 func (h *Holder) take(control int, p *Piece) {
-	whole := h.arriving[control]
-	if whole == nil || whole.ID != p.ID || len(whole.Bytes) != p.Offset {
-		whole = &Piece{ID: p.ID}
-		h.arriving[control] = whole
+	whole, arriving := &Piece{ID: p.ID}, h.arriving[control]
+	if i := slices.IndexFunc(arriving, func(begun *Piece) bool { return begun.ID == p.ID }); i >= 0 {
+		if len(arriving[i].Bytes) == p.Offset {
+			whole = arriving[i]
+		}
+		arriving = slices.Delete(arriving, i, i+1)
 	}
 	whole.Bytes = append(whole.Bytes, p.Bytes...)
 	if p.Offset+len(p.Bytes) < p.Size {
+		h.arriving[control] = append(slices.Delete(arriving, 0, max(0, len(arriving)+1-MaxAtOnce)), whole)
 		return
 	}
-	delete(h.arriving, control)
+	h.arriving[control] = arriving
 	if p.ID.Names(whole.Bytes) {
 		h.Put(p.ID, whole.Bytes)
 	}

@@ -9,6 +9,9 @@ import (
 // MaxListed bounds the ids in one request.
 const MaxListed = 64
 
+// MaxAtOnce bounds the segments that one control process works on with one node.
+const MaxAtOnce = 16
+
 // Request is from a control process to a storage node. Serial and one other field are set.
 type Request struct {
 	Serial uint64 `cbor:"1,keyasint"`

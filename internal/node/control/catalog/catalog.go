@@ -33,8 +33,6 @@ type Options struct {
 	Subregions roster.Span
 	Store      segment.Store
 	Send       func(node int, q *segment.Request)
-	// OldestFirst is the order in which an empty node is refilled. Two replicas that differ in it meet in the middle.
-	OldestFirst bool
 	// Dice must not be foreseeable by storage nodes.
 	Dice *rand.ChaCha8
 	// Stored is called once an offered segment is on all its holders, to file its entry and Add it.

@@ -1,9 +1,9 @@
 package catalog
 
 import (
+	"math/rand/v2"
 	"time"
 
-	"example.com/levee/internal/proto/catchup"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/segment"
 )
@@ -18,24 +18,17 @@ const (
 	slowestReview        = 10 * time.Second
 )
 
-// link is the work with one storage node. It has one request out at a time.
+// link is the work with one storage node.
 type link struct {
 	node  int
 	holds []holding
 	up    bool
-	// portion sizes the pieces, since they share the link with probes.
-	portion catchup.Portion
+	// window is the tasks under way.
+	window window
 	// restUntil follows a failure.
 	restUntil roster.Time
 	// settled is set while the node has proven all its copies, and the process has read them.
 	settled bool
-
-	// task is nil while the link is idle. Its request has the serial awaited, or waits to be sent if that is 0.
-	task    task
-	awaited uint64
-	sentAt  roster.Time
-	// sent is about the bytes of the request.
-	sent int
 
 	// reviewed is the last segment of the round, or nil. The round goes on at reviewAt.
 	reviewed *item
@@ -46,7 +39,8 @@ type link struct {
 	failedPuts int
 }
 
-func (l *link) rest(now roster.Time) { l.portion, l.restUntil = catchup.Portion{}, now.Add(patience) }
+// rest gives up all that is under way.
+func (l *link) rest(now roster.Time) { l.window, l.restUntil = window{}, now.Add(patience) }
 
 // holding is a list of which the node is the holder with some place.
 type holding struct {
@@ -86,8 +80,7 @@ func (c *Catalog) Tend(now roster.Time, node int, up bool) {
 		return
 	}
 	l.up = up
-	if l.awaited != 0 && now.Sub(l.sentAt) > patience {
-		l.task, l.awaited = nil, 0
+	if l.window.overdue(now, patience) {
 		l.rest(now)
 	}
 	c.step(now, l)
@@ -96,7 +89,7 @@ func (c *Catalog) Tend(now roster.Time, node int, up bool) {
 // Restarted forgets what a node has shown, since its disk may be another one.
 func (c *Catalog) Restarted(node int) {
 	if l := c.links[node]; l != nil {
-		l.task, l.awaited, l.failedPuts, l.settled = nil, 0, 0, false
+		l.window.jobs, l.failedPuts, l.settled = nil, 0, false
 		for h := range l.copies {
 			*h.state = unasked
 		}
@@ -106,15 +99,14 @@ func (c *Catalog) Restarted(node int) {
 // Take handles a reply from a node, which may be captured.
 func (c *Catalog) Take(now roster.Time, node int, reply *segment.Reply) {
 	l := c.links[node]
-	if l == nil || l.awaited == 0 || reply.Serial != l.awaited {
+	if l == nil || reply.Serial == 0 {
 		return
 	}
-	_, synced := l.task.(*check) // its reply waits for the disk, and says little of the link
-	if !synced {
-		l.portion.Took(now.Sub(l.sentAt), l.sent+len(reply.Bytes))
+	j := l.window.find(reply.Serial)
+	if j == nil {
+		return
 	}
-	l.awaited = 0
-	l.task = l.task.take(now, reply)
+	l.window.take(now, j, reply)
 	for waiting := c.turns.next(now); waiting != nil; waiting = c.turns.next(now) {
 		c.step(now, waiting)
 	}
@@ -129,47 +121,67 @@ func (c *Catalog) FaultAt(node int) roster.Time {
 	return 0
 }
 
+// step sends as many requests as there is room for, first those of tasks that have begun.
 func (c *Catalog) step(now roster.Time, l *link) {
-	if !l.up || l.awaited != 0 || now < l.restUntil {
-		return
-	}
-	if l.task == nil {
-		l.task = c.choose(now, l)
-	}
-	if l.task != nil {
-		l.awaited, l.sentAt = c.Dice.Uint64()|1, now
-		q := l.task.request(l.portion.Bytes())
-		q.Serial, l.sent = l.awaited, len(q.List)*idSize
-		if q.Put != nil {
-			l.sent = len(q.Put.Bytes)
+	for w := &l.window; l.up && now >= l.restUntil && w.hasRoom(); {
+		j := w.find(0)
+		if j == nil {
+			if j = c.choose(now, l); j == nil {
+				return
+			}
+			w.jobs = append(w.jobs, j)
 		}
-		c.Send(l.node, q)
+		c.Send(l.node, w.send(now, j, c.Dice.Uint64()|1))
 	}
 }
 
-func (l *link) newestOf(wanted func(held) bool) (held, bool) { return l.firstOf(false, wanted) }
-
-// firstOf returns the oldest, or else the newest, of the copies that are wanted, if any.
-func (l *link) firstOf(oldest bool, wanted func(held) bool) (first held, found bool) {
+// idle returns the wanted copies that no task is about.
+func (l *link) idle(wanted func(held) bool) (all []held) {
 	for h := range l.copies {
-		if wanted(h) && (!found || (h.ID.Last < first.ID.Last) == oldest) {
-			first, found = h, true
+		if wanted(h) && !l.window.busyWith(h.item) {
+			all = append(all, h)
 		}
 	}
-	return first, found
+	return all
 }
 
-// choose returns the link's most pressing task, or nil.
-func (c *Catalog) choose(now roster.Time, l *link) task {
-	if !l.settled {
-		_, unsettled := l.newestOf(func(h held) bool { return h.stage == unread || *h.state != proven })
-		l.settled = !unsettled
+// newestOf returns the newest of the wanted copies that no task is about, if any.
+func (l *link) newestOf(wanted func(held) bool) (newest held, found bool) {
+	for h := range l.copies {
+		if wanted(h) && (!found || h.ID.Last >= newest.ID.Last) && !l.window.busyWith(h.item) {
+			newest, found = h, true
+		}
 	}
-	if l.settled {
-		return c.review(now, l)
+	return newest, found
+}
+
+// allProven reports whether the link can count as settled.
+func (l *link) allProven() bool {
+	for h := range l.copies {
+		if h.stage == unread || *h.state != proven {
+			return false
+		}
 	}
-	if listing := c.newListing(l); listing != nil {
-		return listing
+	return true
+}
+
+// choose returns the link's most pressing new task, or nil.
+func (c *Catalog) choose(now roster.Time, l *link) *job {
+	l.settled = l.settled || l.allProven()
+	if l.window.full() {
+		return nil
+	}
+	// The round goes on whatever else there is to do, but then one copy at a time.
+	if l.settled || !l.window.busyWith(l.reviewed) {
+		if j := c.review(now, l); j != nil || l.settled {
+			return j
+		}
+	}
+	if h, found := l.newestOf(func(h held) bool { return h.stage == drafted && *h.state <= lacking }); found {
+		return &job{task: c.newPut(l, h), item: h.item}
+	}
+	if unasked := l.idle(func(h held) bool { return *h.state == unasked }); len(unasked) > 0 && !l.window.busyWith(nil) {
+		return &job{task: c.newListing(unasked)}
 	}
 	// A node that is slow on purpose holds a segment up only for so long.
 	fetchable := func(h held) bool { return h.stage == unread && *h.state >= listed && now.Sub(h.fetchedAt) > patience }
@@ -178,21 +190,23 @@ func (c *Catalog) choose(now roster.Time, l *link) task {
 			return nil
 		}
 		h.fetchedAt = now
-		return &fetch{Catalog: c, link: l, held: h}
+		return &job{task: &fetch{Catalog: c, link: l, held: h}, item: h.item}
 	}
-	if h, found := l.firstOf(c.OldestFirst, func(h held) bool { return h.stage != unread && *h.state == lacking }); found {
-		return c.newCheck(l, h) // the other replica may have repaired it
+	// Several processes refill an empty node. Each goes in an order of its own, and looks before it sends.
+	if lost := l.idle(func(h held) bool { return h.stage == read && *h.state == lacking }); len(lost) > 0 {
+		h := lost[rand.New(c.Dice).IntN(len(lost))]
+		return &job{task: c.newCheck(l, h), item: h.item}
 	}
 	h, found := l.newestOf(func(h held) bool { return h.stage != unread && *h.state == listed })
 	if found && c.firstChecks.Take(now, 1) {
-		return c.newCheck(l, h)
+		return &job{task: c.newCheck(l, h), item: h.item}
 	}
-	return c.review(now, l)
+	return nil
 }
 
 // review goes on with the round of all the node's copies. It goes back in time,
 // so that new segments cannot keep it from ending.
-func (c *Catalog) review(now roster.Time, l *link) task {
+func (c *Catalog) review(now roster.Time, l *link) *job {
 	if now < l.reviewAt {
 		return nil
 	}
@@ -210,8 +224,8 @@ func (c *Catalog) review(now roster.Time, l *link) task {
 	// Tend comes only so often, so what it has overslept is made up for.
 	l.reviewAt = max(l.reviewAt, now.Add(-time.Second)).Add(max(fastestReview, min(2*c.Plan.SealAfter/count, slowestReview)))
 	l.reviewed = next.item
-	if next.item == nil {
+	if next.item == nil || l.window.busyWith(next.item) {
 		return nil
 	}
-	return c.newCheck(l, next)
+	return &job{task: c.newCheck(l, next), item: next.item}
 }

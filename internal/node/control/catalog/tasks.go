@@ -18,17 +18,8 @@ type listing struct {
 // idSize is about the bytes of an id on the wire.
 const idSize = 64
 
-// newListing takes the newest copies that the node has not been asked about.
-func (c *Catalog) newListing(l *link) task {
-	var all []held
-	for h := range l.copies {
-		if *h.state == unasked {
-			all = append(all, h)
-		}
-	}
-	if len(all) == 0 {
-		return nil
-	}
+// newListing asks about the newest of some copies.
+func (c *Catalog) newListing(all []held) task {
 	slices.SortFunc(all, func(a, b held) int { return segment.Compare(b.ID, a.ID) })
 	return &listing{c, all}
 }
@@ -135,7 +126,7 @@ func (t *check) take(now roster.Time, reply *segment.Reply) task {
 		if *t.state >= listed || reply.Fingerprint != nil {
 			t.fault(now, t.link, t.held)
 		}
-		return &put{then: t.newCheck(t.link, t.held), signed: own}
+		return t.newPut(t.link, t.held)
 	}
 	return nil
 }
@@ -153,6 +144,10 @@ type put struct {
 	then   *check
 	signed codec.Signed
 	offset int
+}
+
+func (c *Catalog) newPut(l *link, h held) *put {
+	return &put{then: c.newCheck(l, h), signed: c.Store.Get(h.ID)}
 }
 
 func (t *put) request(bytes int) *segment.Request {

@@ -30,9 +30,13 @@ func (t *turns) left(now roster.Time) bool {
 	return len(t.taken) < maxTurns
 }
 
-// take gives a link a turn, or else a place in the queue.
+// take gives a link a turn, which covers its whole window, or else a place in the queue.
 func (t *turns) take(now roster.Time, l *link) bool {
-	if t.left(now) {
+	left := t.left(now)
+	if slices.ContainsFunc(t.taken, func(held turn) bool { return held.link == l }) {
+		return true
+	}
+	if left {
 		t.taken = append(t.taken, turn{l, now})
 		return true
 	}
