@@ -16,9 +16,19 @@ const (
 	maxFetching = 4 * catchup.MaxPortion
 	// turnLength, with a round trip, frees the turn of a holder that is slow, or stalls on purpose.
 	turnLength = 200 * time.Millisecond
+	// farTurnLength allows for a reply that waits for a backhaul.
+	farTurnLength = time.Second
 	// progressWindow is how long after its last batch a holder counts as still delivering.
 	progressWindow = 2 * time.Second
 )
+
+// turn returns how long a fetch from the node may keep others of the same log waiting.
+func (node *storageNode) turn() time.Duration {
+	if node.far() {
+		return farTurnLength + node.trip()
+	}
+	return turnLength + node.trip()
+}
 
 type backlog struct {
 	queued, fetching []*holder
@@ -36,7 +46,7 @@ func (b *backlog) bytes() (sum int) {
 }
 
 func (f *follower) awaitTurn(h *holder) {
-	if h.queuedAt == 0 && !h.node.crowded() && h.data.Idle(f.clock.Now()) {
+	if h.queuedAt == 0 && (f.owned.Contains(h.sub.index) || !h.node.crowded()) && h.data.Idle(f.clock.Now()) {
 		h.queuedAt, f.backlog.queued = f.clock.Now(), append(f.backlog.queued, h)
 		f.takeTurns()
 	}
@@ -48,7 +58,7 @@ func (f *follower) endTurn(h *holder) {
 }
 
 func (f *follower) takeTurns() {
-	f.backlog.fetching = slices.DeleteFunc(f.backlog.fetching, func(h *holder) bool { return f.clock.Now().Sub(h.turnAt) >= turnLength+h.node.trip() })
+	f.backlog.fetching = slices.DeleteFunc(f.backlog.fetching, func(h *holder) bool { return f.clock.Now().Sub(h.turnAt) >= h.node.turn() })
 	for f.backlog.bytes() < maxFetching {
 		// Two holders of one log would send the same batches.
 		i := slices.IndexFunc(f.backlog.queued, func(h *holder) bool {

@@ -1,6 +1,8 @@
 package control
 
 import (
+	"slices"
+
 	"example.com/levee/internal/proto/catchup"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
@@ -39,14 +41,24 @@ func (f *follower) catchUp(h *holder) (caughtUp bool) {
 	if h.repeatsDue(f.clock.Now()) {
 		return false
 	}
-	f.pull(h, &h.office)
+	if !f.officeComesElsewhere(h) {
+		f.pull(h, &h.office)
+	}
 	switch {
-	case h.data.FarAhead():
+	case h.data.FarAhead(), h.lagging && h.node.far() && !h.data.Matched():
 		f.awaitTurn(h)
 	case f.owned.Contains(h.sub.index) || !h.node.crowded():
 		f.pull(h, &h.data)
 	}
 	return false
+}
+
+// officeComesElsewhere reports whether a long run of records, which would have to
+// cross a backhaul, has just been asked of another holder.
+func (f *follower) officeComesElsewhere(h *holder) bool {
+	return h.node.far() && h.office.FarAhead() && slices.ContainsFunc(h.sub.holders, func(other *holder) bool {
+		return other != h && other.office.Awaited(f.clock.Now(), other.node.turn())
+	})
 }
 
 // beginsToLag marks a holder that has been behind for longer than the deadline.

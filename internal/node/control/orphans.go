@@ -8,7 +8,7 @@ import (
 )
 
 // maxOrphans is how many batches wait for their parents, for each holder.
-const maxOrphans = 8
+const maxOrphans = 32
 
 // orphans are batches that a holder sent before their parents had come. Mostly
 // a datagram was lost or overtaken, and the parent follows in a moment.

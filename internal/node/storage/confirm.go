@@ -20,13 +20,20 @@ import (
 // since the cause may be just such a flood.
 const copyFor = time.Minute
 
+// So many confirmations may wait for one partner, and each is looked at so often.
+const (
+	maxHeld    = 64
+	retryEvery = 50 * time.Millisecond
+)
+
 // confirmation is a backup's reply to a push.
 type confirmation struct {
 	to    message.Addr
 	batch *signedlog.Batch
 	reply *message.Stored
-	// until is when it stops waiting.
-	until roster.Time
+	// until is when it is next looked at. Once overdue, it no longer waits for the followers.
+	until   roster.Time
+	overdue bool
 }
 
 // lacks reports whether the follower must be sent a copy of a batch. A large
@@ -45,13 +52,31 @@ func (fs *followers) confirm(now roster.Time, c confirmation) {
 			c.until = max(c.until, now.Add(wait))
 		}
 	}
-	fs.held = append(fs.held, c)
+	waiting := 0
+	for _, other := range fs.held {
+		if other.to == c.to {
+			waiting++
+		}
+	}
+	if waiting < maxHeld {
+		fs.held = append(fs.held, c)
+	}
 	fs.release(now)
 }
 
+// release sends the confirmations that need wait no longer. One that is beyond its partner's part
+// of the link waits too. Refusing the push would cost more: it would come again, and its successors as orphans.
 func (fs *followers) release(now roster.Time) {
+	for i, c := range fs.held {
+		if c.until <= now {
+			fs.held[i].until, fs.held[i].overdue = now.Add(retryEvery), true
+		}
+	}
 	fs.held = slices.DeleteFunc(fs.held, func(c confirmation) bool {
-		if now < c.until && slices.ContainsFunc(fs.all, func(f *follower) bool { return f.lacks(now, c.to, c.batch) }) {
+		if c.to.Role == message.Storage && !fs.uplink.allows(now, burden{c.to, confirming}) {
+			return false
+		}
+		if !c.overdue && slices.ContainsFunc(fs.all, func(f *follower) bool { return f.lacks(now, c.to, c.batch) }) {
 			return false
 		}
 		fs.copy(now, c.to, c.batch)

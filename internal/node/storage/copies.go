@@ -124,8 +124,8 @@ func (n *Node) serveFetch(from message.Addr, f message.Fetch) {
 		return
 	}
 	partner := n.partners[from]
-	if partner == nil { // the control center sizes its fetches to the link
-		n.Out.Send(from, catchup.Serve(c.Archive, f, catchup.MaxPortion))
+	if partner == nil {
+		n.uplink.sendBatches(n.now, from, catchup.Serve(c.Archive, f, catchup.MaxPortion))
 		return
 	}
 	limit := catchup.MaxPortion
@@ -204,9 +204,12 @@ func (n *Node) expire(signed codec.Signed) {
 // serveSegments shows a fingerprint only of what is on disk: the originals are deleted on its strength.
 func (n *Node) serveSegments(from message.Addr, q *segment.Request) {
 	reply := &message.Message{SegmentReply: n.segments.Serve(from.Index, q)}
-	if reply.SegmentReply.Fingerprint != nil {
+	switch {
+	case reply.SegmentReply.Fingerprint != nil:
 		n.sync(from, func() { n.Out.Send(from, reply) })
-	} else {
+	case q.Get != nil:
+		n.uplink.sendPiece(n.now, from, reply)
+	default:
 		n.Out.Send(from, reply)
 	}
 }

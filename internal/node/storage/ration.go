@@ -57,7 +57,7 @@ func (n *Node) admit(from message.Addr, m *message.Message) bool {
 		return false
 	case m.Fetch != nil && !n.uplink.allows(n.now, burden{from, serving}):
 		return false
-	case (m.Push != nil || m.Ping != 0) && !n.uplink.allows(n.now, burden{from, confirming}):
+	case m.Ping != 0 && !n.uplink.allows(n.now, burden{from, confirming}):
 		return false
 	case m.Ping != 0:
 		n.uplink.charge(n.now, burden{from, confirming}, 0)

@@ -51,6 +51,8 @@ type uplink struct {
 	freeAt, busySince roster.Time
 	// steadyUntil is when the last change of pace will have shown in the replies.
 	steadyUntil roster.Time
+
+	bulk bulk
 }
 
 type outgoing struct {
@@ -97,7 +99,9 @@ func (u *uplink) insert(now roster.Time, at int, o outgoing) {
 	u.tick(now)
 }
 
-func (u *uplink) due() roster.Time {
+func (u *uplink) due() roster.Time { return min(u.queueDue(), u.bulkDue()) }
+
+func (u *uplink) queueDue() roster.Time {
 	if len(u.queue) == 0 {
 		return roster.Never
 	}
@@ -106,11 +110,12 @@ func (u *uplink) due() roster.Time {
 }
 
 func (u *uplink) tick(now roster.Time) {
-	for len(u.queue) > 0 && (u.due() <= now || !u.paced) {
+	for len(u.queue) > 0 && (u.queueDue() <= now || !u.paced) {
 		o := u.queue[0]
 		u.queue, u.bytes, u.hurried = slices.Delete(u.queue, 0, 1), u.bytes-o.size, max(u.hurried-1, 0)
 		u.transmit(now, o)
 	}
+	u.tickBulk(now)
 }
 
 func (u *uplink) timeFor(bytes int) time.Duration {
@@ -130,6 +135,9 @@ func (u *uplink) overfull(now roster.Time) bool { return u.late && u.busy(now) }
 func (u *uplink) hear(now roster.Time, p *message.Probe) {
 	slack := p.Trip.Slack()
 	u.late = p.Trip.Far() && p.Late > 2*slack
+	if p.Trip.Far() && p.Late > slack {
+		u.bulk.tightUntil = now.Add(tightFor)
+	}
 	switch {
 	case !p.Trip.Far() || now < u.steadyUntil:
 		return
@@ -139,7 +147,7 @@ func (u *uplink) hear(now roster.Time, p *message.Probe) {
 		return
 	case u.pace < usualPace:
 		u.pace = min(u.pace*9/8, usualPace)
-	case len(u.queue) > 0 && now.Sub(u.busySince) >= heldBackAfter:
+	case u.holdsBack(now):
 		u.pace = min(u.pace*9/8, mostPace)
 	default:
 		return
