@@ -84,6 +84,9 @@ func (n *Node) takeBatches(node *storageNode, reply *message.Batches) {
 	}
 	if source.Take(n.now, reply, kept) {
 		h.progressAt = n.now
+		if reply.Fetch.Log.Office {
+			n.schedule.recordsAt = n.now
+		}
 	}
 	n.follower.endTurn(h)
 	n.grown(h.sub)

@@ -32,6 +32,8 @@ type schedule struct {
 	blindAt roster.Time
 	// halfReady is when half the subregions had caught up.
 	halfReady roster.Time
+	// recordsAt is when a fetch last brought something new of an office log.
+	recordsAt roster.Time
 }
 
 // Due returns when Tick must next be called. Any other call may move it.
@@ -144,10 +146,19 @@ func (n *Node) checkReady() {
 	if 2*behind <= len(n.subregions) && n.schedule.halfReady == 0 {
 		n.schedule.halfReady = n.now
 	}
-	if behind == 0 || n.schedule.halfReady != 0 && n.now.Sub(n.schedule.halfReady) > stragglerWait {
+	caughtUp := behind == 0 || n.schedule.halfReady != 0 && n.now.Sub(n.schedule.halfReady) > stragglerWait
+	if caughtUp && !n.recordsComing() {
 		n.ready.Store(true)
 		n.Log.Info("caught up", "after", n.now.Sub(n.started))
 	}
+}
+
+// recordsComing reports whether alarms and operators' actions are still being read. They bear no
+// label that could say so. Only the control center writes them, so no node can feed it those for ever.
+func (n *Node) recordsComing() bool {
+	claimsMore := func(h *holder) bool { return h.office.Credible() }
+	return n.now.Sub(max(n.started, n.schedule.recordsAt)) < stallPatience &&
+		slices.ContainsFunc(n.ownedSubregions(), func(sub *subregion) bool { return slices.ContainsFunc(sub.holders, claimsMore) })
 }
 
 // unread reports whether a holder may have something that this process has
