@@ -61,8 +61,10 @@ const (
 	leastTimeout = 200 * time.Millisecond
 	maxResends   = 6
 
-	// maxQueued is the bytes that may wait for the link. More are lost.
-	maxQueued = 16 << 20
+	// maxQueued is the bytes that may wait for the link, and longestQueue for how long,
+	// as in a modem with far too large a buffer. More are lost.
+	maxQueued    = 16 << 20
+	longestQueue = 30 * time.Second
 )
 
 // Direction is one way of a link.
@@ -112,7 +114,7 @@ func (l *Line) Stream(now roster.Time, way Direction, size int) (at roster.Time,
 }
 
 func (l *Line) full(now roster.Time, way Direction) bool {
-	return l.Mbits > 0 && l.free[way].Sub(now) > l.sending(maxQueued)
+	return l.Mbits > 0 && l.free[way].Sub(now) > min(l.sending(maxQueued), longestQueue)
 }
 
 // enqueue returns when the packet's last bit will have left.
