@@ -45,7 +45,7 @@ func statusCommand() *cobra.Command {
 		fmt.Fprintf(out, "storage    %s\n", nodeStates(status.Nodes))
 		t := newTable(out, "STORAGE", "STATE", "COPIES", "AUDITED TO", "CHALLENGES", "DISK FREE", "VERSION", "REASON")
 		for _, n := range status.Nodes {
-			if *all || n.State != "up" || n.Copies < 2 || n.DiskLow() {
+			if *all || n.State != "up" || n.Copies < min(3, status.Subregions) || n.DiskLow() {
 				t.row(n.Subregion, n.State, n.Copies, timeOrNever(&n.Audited), n.Challenges, diskFree(n.Vitals), n.Version, n.Reason)
 			}
 		}
