@@ -158,19 +158,3 @@ func (d *dice) replaceDisk(who scenario.Target, at time.Duration) {
 		d.Faults = append(d.Faults, scenario.Fault{What: scenario.Cut, Who: who, From: from, At: at + wipe.For/2, For: wipe.For/2 + 3*time.Second})
 	}
 }
-
-// replaceEveryDisk wipes each process once after the storm, with a recovery
-// between any two that hold the same log, and lengthens the run to match.
-func (d *dice) replaceEveryDisk() {
-	const rounds, pause = 3, 90 * time.Second
-	// The holders of a log are three neighbours, so every third node can go at once.
-	order := d.Perm(rounds)
-	for n := range d.plan.Subregions() {
-		d.replaceDisk(storage(n), stormUntil+time.Duration(1+order[n%rounds])*pause)
-	}
-	order = d.Perm(d.plan.Replicas)
-	for c := range d.plan.Controls() {
-		d.replaceDisk(scenario.Target{Role: scenario.Control, Index: c}, stormUntil+time.Duration(1+order[c%d.plan.Replicas])*pause+pause/2)
-	}
-	d.Queries.MaxWindow += rounds * pause
-}

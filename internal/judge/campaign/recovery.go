@@ -12,17 +12,28 @@ import (
 	"example.com/levee/internal/proto/roster"
 )
 
-func (t *trial) checkNodes() {
+// unrecovered returns the first thing that status shows to be amiss, or "".
+func (t *trial) unrecovered() string {
 	for replica := range t.Plan.Replicas {
 		o, serving := t.Observe(replica)
 		if !serving {
-			t.breach(LabelsReturn, "a control process of replica %d is not ready", replica)
+			return fmt.Sprintf("a control process of replica %d is not ready", replica)
 		}
 		for _, n := range o.Nodes {
 			if n.State != "up" || n.Copies < len(t.Plan.Holders(n.Subregion)) {
-				t.breach(LabelsReturn, "replica %d has storage %d %s, with %d copies: %s", replica, n.Subregion, n.State, n.Copies, n.Reason)
+				return fmt.Sprintf("replica %d has storage %d %s, with %d copies: %s", replica, n.Subregion, n.State, n.Copies, n.Reason)
 			}
 		}
+	}
+	return ""
+}
+
+func (t *trial) checkNodes() {
+	if amiss := t.unrecovered(); amiss != "" {
+		t.breach(LabelsReturn, "%s", amiss)
+	}
+	for replica := range t.Plan.Replicas {
+		o, _ := t.Observe(replica)
 		for _, a := range o.Alarms {
 			if a.Kind == api.NodeDown && a.Closed == nil {
 				t.breach(LabelsReturn, "replica %d has alarm %s still open: %s", replica, a.ID, a.Reason)

@@ -71,7 +71,7 @@ func Try(ctx context.Context, sc *scenario.Scenario) (Outcome, error) {
 	}
 	var err error
 	t.Simulation, err = sim.New(sc, sim.Options{
-		Truth: t, Encode: sc.Seed%8 == 0, Stragglers: sc.Seed%3 == 0,
+		Truth: t, RememberAll: true, Encode: sc.Seed%8 == 0, Stragglers: sc.Seed%3 == 0,
 		Confirmed: func(s int, a api.Action) { t.confirmed[s] = append(t.confirmed[s], a) },
 	})
 	if err == nil {
@@ -90,25 +90,32 @@ func Try(ctx context.Context, sc *scenario.Scenario) (Outcome, error) {
 func (t *trial) run(ctx context.Context, sc *scenario.Scenario) error {
 	t.alterSegment(sc)
 	// Promise 4 has no grace period, so a query follows each step at once.
+	lastFault := stormEnd(sc)
 	for _, step := range scenario.Timeline(sc.Faults) {
 		// An operator acts just before it, so that it may strike a record on its way.
-		if err := t.RunUntil(ctx, step.At-time.Duration(sc.Seed%8)*time.Millisecond-1); err != nil {
+		if err := t.RunUntil(ctx, t.When(step.At)-time.Duration(sc.Seed%8)*time.Millisecond-1); err != nil {
 			return err
+		}
+		if isReplacement(sc, step) && t.When(step.At) > lastFault {
+			if err := t.awaitRecovery(ctx, lastFault); err != nil {
+				return err
+			}
+			lastFault = t.When(step.At)
 		}
 		t.answerAlarms(false)
 		if step.What == scenario.Revoke { // a receipt no longer binds the system to keep its reading
 			t.capturedSensors[step.Who.String()] = true
 		}
-		if err := t.RunUntil(ctx, step.At+time.Millisecond); err != nil {
+		if err := t.RunUntil(ctx, t.When(step.At)+time.Millisecond); err != nil {
 			return err
 		}
 		t.Send(api.Query{Kind: "pressure", Last: min(endOf(sc)-end+2*time.Minute, t.Plan.Retention)})
 	}
-	if err := t.RunUntil(ctx, endOf(sc)-clearBefore); err != nil {
+	if err := t.RunUntil(ctx, t.When(endOf(sc)-clearBefore)); err != nil {
 		return err
 	}
 	t.answerAlarms(true)
-	if err := t.RunUntil(ctx, endOf(sc)); err != nil {
+	if err := t.RunUntil(ctx, t.When(endOf(sc))); err != nil {
 		return err
 	}
 	t.checkNodes()

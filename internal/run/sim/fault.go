@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/message"
@@ -18,6 +19,22 @@ func (s *Simulation) targets(who scenario.Target) []*process {
 		return slices.Concat(s.processes[message.Radio], s.processes[message.Storage], s.processes[message.Control], s.processes[message.Sensors])
 	}
 	return s.processes[who.Role][who.Index:][:1]
+}
+
+// PutOff delays all that is still to happen to processes and their stores. It does not move faults in the field.
+func (s *Simulation) PutOff(by time.Duration) { s.putOff += by }
+
+// When returns the time of what the scenario has for a given one, as things stand.
+func (s *Simulation) When(written time.Duration) time.Duration { return written + s.putOff }
+
+func (s *Simulation) onSchedule(written time.Duration, event func()) {
+	s.at(Start.Add(s.When(written)), func() {
+		if s.Elapsed() < s.When(written) {
+			s.onSchedule(written, event)
+		} else {
+			event()
+		}
+	})
 }
 
 // apply does one step of a scenario's timeline.

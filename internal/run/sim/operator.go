@@ -157,9 +157,9 @@ func (s *Simulation) Disk(n int) disk.Disk {
 	return d.Copy(d.Unflushed())
 }
 
-// Meddle changes a storage node's store behind its back, after so long, if it is running then.
-func (s *Simulation) Meddle(after time.Duration, n int, change func(disk.Disk)) {
-	s.after(after, func() {
+// Meddle changes a storage node's store behind its back, at a time of the scenario, if it is running then.
+func (s *Simulation) Meddle(at time.Duration, n int, change func(disk.Disk)) {
+	s.onSchedule(at, func() {
 		switch p := s.storage[n]; {
 		case !p.running:
 		case p.engine != nil:

@@ -50,6 +50,8 @@ type Options struct {
 	Encode bool
 	// Stragglers delays a few messages, as retransmissions do, so that links overtake each other.
 	Stragglers bool
+	// RememberAll lets the checker judge longer windows than the scenario's queries have.
+	RememberAll bool
 
 	// Progress is called every ten virtual seconds, with the time covered since its last call.
 	Progress func(step time.Duration)
@@ -97,6 +99,8 @@ type Simulation struct {
 	now    roster.Time
 	events agenda.Queue[func()]
 	random *rand.Rand
+	// putOff is how much later than written the scenario's faults come.
+	putOff time.Duration
 	// failure stops the run.
 	failure error
 
@@ -117,13 +121,17 @@ func New(sc *scenario.Scenario, o Options) (*Simulation, error) {
 	if err != nil {
 		return nil, err
 	}
+	keep := sc.Queries.LongestWindow()
+	if o.RememberAll {
+		keep = 0
+	}
 	s := &Simulation{
 		Plan: plan, scenario: sc, options: o, now: Start, errands: map[errand]int{},
 		random: rand.New(rand.NewPCG(sc.Seed, uint64(chance.From(sc.Seed, "simulation")))),
 		// The keys follow from the seed because tags steer the run: a report's ID is their hash.
 		authority: keys.Authority{Secret: sha256.Sum256(fmt.Append(nil, "simulated authority ", sc.Seed))},
 		checker: check.New(check.Options{
-			Subregions: plan.Subregions(), Period: plan.Period, Keep: sc.Queries.LongestWindow(),
+			Subregions: plan.Subregions(), Period: plan.Period, Keep: keep,
 			Network: check.NetworkOf(sc, plan), Since: Start.Add(cmp.Or(o.WarmUp, DefaultWarmUp)),
 		}),
 	}
@@ -150,7 +158,7 @@ func New(sc *scenario.Scenario, o Options) (*Simulation, error) {
 		if err := f.CheckAmong(plan, len(s.processes[f.Who.Role])); err != nil {
 			return nil, err
 		}
-		s.at(Start.Add(f.At), func() { s.apply(f) })
+		s.onSchedule(f.At, func() { s.apply(f) })
 	}
 	s.at(Start, func() {
 		for _, p := range s.targets(scenario.Target{Role: scenario.Cluster}) {

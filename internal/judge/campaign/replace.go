@@ -1,0 +1,59 @@
+package campaign
+
+import (
+	"context"
+	"time"
+
+	"example.com/levee/internal/world/scenario"
+)
+
+// replacePause is the least time between the replaced disks of one log.
+const replacePause = 90 * time.Second
+
+// replaceEveryDisk wipes each process once after the storm, with a recovery
+// between any two that hold the same log, and lengthens the run to match.
+func (d *dice) replaceEveryDisk() {
+	const rounds = 3
+	// The holders of a log are three neighbours, so every third node can go at once.
+	order := d.Perm(rounds)
+	for n := range d.plan.Subregions() {
+		d.replaceDisk(storage(n), stormUntil+time.Duration(1+order[n%rounds])*replacePause)
+	}
+	order = d.Perm(d.plan.Replicas)
+	for c := range d.plan.Controls() {
+		at := stormUntil + time.Duration(1+order[c%d.plan.Replicas])*replacePause + replacePause/2
+		d.replaceDisk(scenario.Target{Role: scenario.Control, Index: c}, at)
+	}
+	d.Queries.MaxWindow += rounds * replacePause
+}
+
+// stormEnd returns when a drawn scenario's storm is over.
+func stormEnd(sc *scenario.Scenario) time.Duration {
+	if endOf(sc) > oldAge {
+		return oldAge + stormUntil
+	}
+	return stormUntil
+}
+
+// isReplacement reports whether a step is one of replaceEveryDisk's wipes.
+func isReplacement(sc *scenario.Scenario, step scenario.Fault) bool {
+	return step.What == scenario.Wipe && step.At >= stormEnd(sc)+replacePause
+}
+
+// awaitRecovery has the operator do as the runbook says before the next disks are replaced: wait
+// until status shows every node up with all its copies. The rest of the run is put off by as long.
+// From the last fault, the network has no longer for that than it has at the end of a run.
+func (t *trial) awaitRecovery(ctx context.Context, lastFault time.Duration) error {
+	const lookEvery = time.Second
+	for t.unrecovered() != "" {
+		if t.Elapsed() >= lastFault+end-stormUntil {
+			t.breach(LabelsReturn, "the next disk cannot be replaced: %s", t.unrecovered())
+			return nil
+		}
+		t.PutOff(lookEvery)
+		if err := t.RunUntil(ctx, t.Elapsed()+lookEvery); err != nil {
+			return err
+		}
+	}
+	return nil
+}
