@@ -45,8 +45,8 @@ type auditor struct {
 	inquiries *inquirer
 	ledger    *ledger.Ledger
 	disk      disk.Disk
-	// dice is seeded with the Authority's secret, so no node can foresee it.
-	dice *rand.ChaCha8
+	// random is seeded with the Authority's secret, so no node can foresee it.
+	random *rand.ChaCha8
 	// record files what has been proven.
 	record func(*subregion, record)
 }
@@ -108,7 +108,7 @@ func (a *auditor) auditWindow(sub *subregion, from, to roster.Time, maxRows int,
 		return a.plan.Period * time.Duration(rows) / time.Duration(a.plan.Sensors[sub.index])
 	}
 	whole := []signedlog.Scope{{From: from, To: to, Values: signedlog.Everything}}
-	a.inquiries.askSeries(&series{sub: sub, left: whole, span: span, patience: auditPatience, done: done, take: func(ask *signedlog.Inquiry, signed codec.Signed) bool {
+	a.inquiries.askSeries(&inquirySeries{sub: sub, left: whole, span: span, patience: auditPatience, done: done, take: func(ask *signedlog.Inquiry, signed codec.Signed) bool {
 		s := a.inquiries.openStatement(sub.holders[0].node, ask, signed)
 		return s != nil && a.judge(sub, s, signed)
 	}})
@@ -123,7 +123,7 @@ func (a *auditor) review(sub *subregion) {
 	case oldest >= now:
 		return
 	case state.reviewed == 0:
-		state.reviewed = oldest + roster.Time(a.dice.Uint64()%uint64(now-oldest))
+		state.reviewed = oldest + roster.Time(a.random.Uint64()%uint64(now-oldest))
 	case state.reviewed >= now:
 		state.reviewed = oldest
 	}

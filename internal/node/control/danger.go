@@ -25,9 +25,9 @@ const (
 	judgedEachBeat = 2 * time.Minute
 )
 
-// lookout holds the ledger against the danger rules. What stands is in the
+// dangerMonitor holds the ledger against the danger rules. What stands is in the
 // subregions' logs, so replicas and restarts carry on each other's alarms.
-type lookout struct {
+type dangerMonitor struct {
 	plan   *roster.Plan
 	ledger *ledger.Ledger
 	owned  roster.Span
@@ -46,8 +46,8 @@ type standingRule struct {
 	name      string
 }
 
-// look is one look at one subregion.
-type look struct {
+// evaluation is one look at one subregion.
+type evaluation struct {
 	subregion      int
 	now, watermark roster.Time
 	// clear says that its storage is well and the clock in step. Nothing ends otherwise.
@@ -57,13 +57,13 @@ type look struct {
 func (n *Node) watchDanger(sub *subregion) {
 	if n.Ready() {
 		n.rules.follow(n.Plan, n.Revisions.State())
-		n.lookout.watch(look{subregion: sub.index, now: n.now, watermark: n.Watermark(n.now),
+		n.dangerMonitor.watch(evaluation{subregion: sub.index, now: n.now, watermark: n.Watermark(n.now),
 			clear: n.condition(sub) == availability.Available && n.clock.Verdict() == clock.InStep}, n.schedule.beat/beats)
 	}
 }
 
 // watch judges a subregion, for the turn-th time.
-func (o *lookout) watch(l look, turn int) {
+func (o *dangerMonitor) watch(l evaluation, turn int) {
 	log, rules := o.logOf(l.subregion), o.rules.book.In(l.subregion)
 	if last := log.Latest(api.Danger); last != nil && last.Events[len(last.Events)-1].At > l.now {
 		return // another replica has judged a later window
@@ -83,13 +83,13 @@ func (o *lookout) watch(l look, turn int) {
 }
 
 // read returns a subregion's readings in a window that ends at a given time.
-func (o *lookout) read(s int, r *danger.Rule, window time.Duration, end roster.Time) []danger.Reading {
+func (o *dangerMonitor) read(s int, r *danger.Rule, window time.Duration, end roster.Time) []danger.Reading {
 	o.heard = o.ledger.AppendHeard(o.heard[:0], s, r.Measures, end.Add(-window), end)
 	return o.heard
 }
 
 // judge raises, renews or ends one rule. Open is the episode in which it stands, or nil.
-func (o *lookout) judge(l look, r *danger.Rule, open *alarm.Episode) {
+func (o *dangerMonitor) judge(l evaluation, r *danger.Rule, open *alarm.Episode) {
 	key := standingRule{l.subregion, r.Name}
 	met := r.Met(o.read(l.subregion, r, r.Window(), l.now))
 	if open == nil {
@@ -121,7 +121,7 @@ func (o *lookout) judge(l look, r *danger.Rule, open *alarm.Episode) {
 
 // ceased also asks that the place is still watched: retired sensors owe
 // nothing, so without them a flooded subregion would look calm.
-func (o *lookout) ceased(l look, r *danger.Rule, where api.KMRange, silent int) bool {
+func (o *dangerMonitor) ceased(l evaluation, r *danger.Rule, where api.KMRange, silent int) bool {
 	heard := o.read(l.subregion, r, r.Window(), l.watermark)
 	if !r.Ceased(heard, silent) {
 		return false
@@ -136,7 +136,7 @@ func (o *lookout) ceased(l look, r *danger.Rule, where api.KMRange, silent int) 
 
 // end ends a rule once it has been asked to for calmFor. It leaves alone what
 // another replica raised under rules that this one has yet to read.
-func (o *lookout) end(l look, open *alarm.Episode, name string) {
+func (o *dangerMonitor) end(l evaluation, open *alarm.Episode, name string) {
 	key := standingRule{l.subregion, name}
 	since, calm := o.calmSince[key]
 	last := open.LastRaise(name)
@@ -150,7 +150,7 @@ func (o *lookout) end(l look, open *alarm.Episode, name string) {
 }
 
 // renewalDue reports whether a standing rule has something to add. Of several, the gravest speaks.
-func (o *lookout) renewalDue(l look, r *danger.Rule, open *alarm.Episode) bool {
+func (o *dangerMonitor) renewalDue(l evaluation, r *danger.Rule, open *alarm.Episode) bool {
 	last, level := open.LastRaise(r.Name), alarm.DangerExtent(r.Level, nil).Level
 	if last.Level != level {
 		return last.Measure.Rules < o.rules.applied.Revision // the rule itself has changed
@@ -164,31 +164,31 @@ func (o *lookout) renewalDue(l look, r *danger.Rule, open *alarm.Episode) bool {
 }
 
 // peak looks back far enough to find a reading that has arrived late.
-func (o *lookout) peak(l look, r *danger.Rule) *api.Peak {
+func (o *dangerMonitor) peak(l evaluation, r *danger.Rule) *api.Peak {
 	return r.Peak(o.plan, l.subregion, o.read(l.subregion, r, max(r.Window(), danger.TrendWindow), l.now))
 }
 
-func (o *lookout) finding(l look, r *danger.Rule) alarm.Finding {
+func (o *dangerMonitor) finding(l evaluation, r *danger.Rule) alarm.Finding {
 	heard := o.read(l.subregion, r, r.Window(), l.now)
 	return alarm.Finding{Kind: api.Danger, Cause: r.Name, Reason: r.Explain(l.subregion, heard), KM: r.Where(o.plan, l.subregion, heard)}
 }
 
-func (o *lookout) raise(l look, r *danger.Rule, f alarm.Finding) {
+func (o *dangerMonitor) raise(l evaluation, r *danger.Rule, f alarm.Finding) {
 	m := &alarm.Measure{Peak: o.peak(l, r), Rules: o.rules.applied.Revision, Stirring: roster.Span{First: l.subregion, Last: l.subregion}}
 	m.Rise = danger.Rise(o.read(l.subregion, r, max(r.Window(), danger.TrendWindow), l.now))
 	if m.Rise > 0 && r.Rise == nil {
 		f.Reason += fmt.Sprintf(" Their mean rose by %v %s a minute.", m.Rise, api.Units[r.Kind])
 	}
 	if last := o.logOf(l.subregion).Latest(api.Danger); last == nil || !last.Open() {
-		m.Stirring = roster.Span{First: o.stirringUpTo(l, r, -1), Last: o.stirringUpTo(l, r, +1)}
+		m.Stirring = roster.Span{First: o.floodExtent(l, r, -1), Last: o.floodExtent(l, r, +1)}
 	}
 	f.Extent = alarm.DangerExtent(r.Level, m.Peak)
 	o.record(l.subregion, &alarm.Event{At: l.now, Step: alarm.Raise, Finding: f, Measure: m})
 }
 
-// stirringUpTo returns the furthest subregion in one direction that shows signs
+// floodExtent returns the furthest subregion in one direction that shows signs
 // of the same flood. It passes over a single calm one, and stops at an alarm.
-func (o *lookout) stirringUpTo(l look, r *danger.Rule, direction int) int {
+func (o *dangerMonitor) floodExtent(l evaluation, r *danger.Rule, direction int) int {
 	furthest := l.subregion
 	for s := furthest + direction; o.owned.Contains(s) && (s-furthest)*direction <= alarm.Reach; s += direction {
 		if last := o.logOf(s).Latest(api.Danger); last != nil && last.Open() {

@@ -41,8 +41,8 @@ func (in *inquirer) newInquiry(sub *subregion, scope signedlog.Scope) (ask *sign
 	return ask, rest
 }
 
-// series has a primary sign for some rows, in as many pieces as that takes, one at a time.
-type series struct {
+// inquirySeries has a primary sign for some rows, in as many pieces as that takes, one at a time.
+type inquirySeries struct {
 	sub *subregion
 	// left is what has not been signed for.
 	left []signedlog.Scope
@@ -55,7 +55,7 @@ type series struct {
 	done func(left []signedlog.Scope)
 }
 
-func (in *inquirer) askSeries(s *series) {
+func (in *inquirer) askSeries(s *inquirySeries) {
 	if len(s.left) == 0 {
 		s.done(nil)
 		return

@@ -69,24 +69,24 @@ type Node struct {
 	mu sync.Mutex
 	// now is the time that the process acts on. It never goes back, and it may
 	// be late, but a wrong wall clock cannot make it early.
-	now       roster.Time
-	started   roster.Time
-	clock     timekeeping
-	agreement agreement
-	detector  *detect.Detector
-	schedule  schedule
-	deadline  deadline
-	probes    prober
-	follower  follower
-	inquiries inquirer
-	auditor   auditor
-	gossip    *catchup.Gossip
-	pinner    pinner
-	revoker   revoker
-	rules     rulebook
-	lookout   lookout
-	catalog   *catalog.Catalog
-	sealer    sealer
+	now           roster.Time
+	started       roster.Time
+	clock         timekeeping
+	agreement     agreement
+	detector      *detect.Detector
+	schedule      schedule
+	deadline      deadline
+	probes        prober
+	follower      follower
+	inquiries     inquirer
+	auditor       auditor
+	gossip        *catchup.Gossip
+	pinner        pinner
+	revoker       revoker
+	rules         rulebook
+	dangerMonitor dangerMonitor
+	catalog       *catalog.Catalog
+	sealer        sealer
 	// vitals are this process's and those of the storage nodes that it answers for.
 	vitals map[message.Addr]api.Vitals
 	office office
@@ -174,11 +174,11 @@ func (n *Node) assemble() {
 	n.probes = prober{out: n.Out, log: n.Log, clock: &n.clock, deadline: &n.deadline, nodes: n.nodes, round: serial}
 	n.follower = follower{owned: n.owned, out: n.Out, clock: &n.clock, deadline: &n.deadline}
 	n.inquiries = inquirer{out: n.Out, clock: &n.clock, public: n.public, serial: serial, open: map[uint64]*inquiry{}}
-	n.lookout = lookout{plan: n.Plan, ledger: n.ledger, owned: n.owned, rules: &n.rules, calmSince: map[standingRule]roster.Time{},
+	n.dangerMonitor = dangerMonitor{plan: n.Plan, ledger: n.ledger, owned: n.owned, rules: &n.rules, calmSince: map[standingRule]roster.Time{},
 		logOf:  func(s int) *alarm.Log { return n.subregion(s).alarms },
 		record: func(s int, e *alarm.Event) { n.record(n.subregion(s), record{Event: e}, nil) }}
 	n.auditor = auditor{plan: n.Plan, clock: &n.clock, inquiries: &n.inquiries, ledger: n.ledger, disk: n.Disk,
-		dice:   rand.NewChaCha8(sha256.Sum256(fmt.Append(n.Authority.Secret[:], n.Incarnation))),
+		random: rand.NewChaCha8(sha256.Sum256(fmt.Append(n.Authority.Secret[:], n.Incarnation))),
 		record: func(sub *subregion, r record) { n.record(sub, r, nil) }}
 }
 

@@ -38,14 +38,14 @@ type proof struct {
 
 // office is the records that are not yet on enough disks.
 type office struct {
-	unconfirmed []*filing
+	unconfirmed []*pendingRecord
 	// unread are operators' actions that are not yet on this disk. They have no
 	// effect until then, so that nobody is shown one that a power cut takes back.
-	unread        []*filing
+	unread        []*pendingRecord
 	syncs, synced uint64
 }
 
-type filing struct {
+type pendingRecord struct {
 	sub       *subregion
 	batch     *signedlog.Batch
 	ticket    uint64
@@ -87,7 +87,7 @@ func (n *Node) record(sub *subregion, r record, confirmed func()) {
 		n.placeSuspects(sub.index, r.Event)
 	}
 	b := sub.office.Append(n.signer, n.Incarnation, [][]byte{codec.Encode(r)})
-	f := &filing{sub: sub, batch: b, ticket: n.sync(), filed: n.now, confirmed: confirmed}
+	f := &pendingRecord{sub: sub, batch: b, ticket: n.sync(), filed: n.now, confirmed: confirmed}
 	if r.Action == nil {
 		n.readRecords(sub, b)
 	} else {
@@ -102,7 +102,7 @@ func (n *Node) record(sub *subregion, r record, confirmed func()) {
 	}
 }
 
-func (o *office) file(out message.Sender, f *filing) {
+func (o *office) file(out message.Sender, f *pendingRecord) {
 	if f.confirmed != nil {
 		o.unconfirmed = append(o.unconfirmed, f)
 	}
@@ -115,7 +115,7 @@ func (o *office) pushAgain(out message.Sender) {
 	}
 }
 
-func (f *filing) push(out message.Sender) {
+func (f *pendingRecord) push(out message.Sender) {
 	for _, h := range f.sub.holders {
 		fetched := f.confirmed == nil && h.node.far() && len(f.batch.Signed) > message.LargestUnasked
 		if !fetched && !slices.Contains(f.storedBy, h.node) {
@@ -135,7 +135,7 @@ func (o *office) stored(node *storageNode, s *message.Stored) {
 // confirm waits for every holder that is up, since any one of them may be
 // lying; but for no longer than a deadline, since one may be stalling.
 func (o *office) confirm(now roster.Time, deadline time.Duration) {
-	o.unconfirmed = slices.DeleteFunc(o.unconfirmed, func(f *filing) bool {
+	o.unconfirmed = slices.DeleteFunc(o.unconfirmed, func(f *pendingRecord) bool {
 		awaited := slices.ContainsFunc(f.sub.holders, func(h *holder) bool { return !h.node.down && !slices.Contains(f.storedBy, h.node) })
 		waited := now.Sub(f.filed)
 		if f.ticket <= o.synced && len(f.storedBy) > 0 && (!awaited || waited > deadline) {

@@ -32,7 +32,7 @@ const (
 func (n *Node) assembleHistory() {
 	rank := n.Index % n.Plan.Replicas
 	n.catalog = catalog.New(catalog.Options{
-		Plan: n.Plan, Subregions: n.Plan.Widen(n.owned, 2*n.Plan.Reach), Store: segment.Store{Disk: n.Disk}, Dice: n.auditor.dice,
+		Plan: n.Plan, Subregions: n.Plan.Widen(n.owned, 2*n.Plan.Reach), Store: segment.Store{Disk: n.Disk}, Dice: n.auditor.random,
 		Send:   func(node int, q *segment.Request) { n.Out.Send(n.node(node).addr, &message.Message{SegmentRequest: q}) },
 		Stored: n.fileEntry, Arrived: n.adopt, Expiring: n.expiring,
 	})
@@ -47,7 +47,7 @@ func EntryRecord(e catalog.Entry) []byte { return codec.Encode(record{Segment: &
 func (n *Node) fileEntry(e catalog.Entry) {
 	sub := n.subregion(e.ID.Subregion)
 	b := sub.office.Append(n.signer, ^n.Incarnation, [][]byte{EntryRecord(e)})
-	n.office.file(n.Out, &filing{sub: sub, batch: b, ticket: n.sync()})
+	n.office.file(n.Out, &pendingRecord{sub: sub, batch: b, ticket: n.sync()})
 	n.readRecords(sub, b)
 }
 
