@@ -22,7 +22,7 @@ func TestOnlyHeavyDemandMakesProbesWait(t *testing.T) {
 	}
 }
 
-func TestVolleysFollowAsFastAsTheyAreAnswered(t *testing.T) {
+func TestProbeBurstsFollowAsFastAsTheyAreAnswered(t *testing.T) {
 	const ms = time.Millisecond
 	for name, c := range map[string]struct {
 		queries, replies int
@@ -39,7 +39,7 @@ func TestVolleysFollowAsFastAsTheyAreAnswered(t *testing.T) {
 		now := roster.Time(time.Hour)
 		p := pacer{demandUntil: now.Add(time.Second), gathered: c.queries}
 		p.sent(now, 101, 100+probeBurstSize)
-		for round := range uint64(100 + c.replies) { // the first hundred are late, from earlier volleys
+		for round := range uint64(100 + c.replies) { // the first hundred are late, from earlier bursts
 			p.answered(now.Add(c.took), round+1)
 		}
 		if wait := p.due().Sub(now); wait != c.want {

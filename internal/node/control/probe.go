@@ -150,21 +150,21 @@ func (p *prober) sendWanted() {
 	if len(p.queue) == 0 || p.clock.Now() < p.pace.due() {
 		return
 	}
-	volley := p.queue
-	if p.clock.Now() < p.pace.calmAt() && len(volley) > probeBurstSize {
+	burst := p.queue
+	if p.clock.Now() < p.pace.calmAt() && len(burst) > probeBurstSize {
 		ahead := func(node *storageNode) uint { return uint(node.addr.Index - p.pace.next) } // those behind wrap round
-		slices.SortFunc(volley, func(a, b *storageNode) int { return cmp.Compare(ahead(a), ahead(b)) })
-		volley = volley[:probeBurstSize]
-		p.pace.next = volley[probeBurstSize-1].addr.Index + 1
+		slices.SortFunc(burst, func(a, b *storageNode) int { return cmp.Compare(ahead(a), ahead(b)) })
+		burst = burst[:probeBurstSize]
+		p.pace.next = burst[probeBurstSize-1].addr.Index + 1
 	}
 	first := p.round + 1
-	for _, node := range volley {
+	for _, node := range burst {
 		node.probing.queued = false
 		if node.probing.wanted {
 			p.probe(node)
 		}
 	}
-	p.queue = slices.Delete(p.queue, 0, len(volley))
+	p.queue = slices.Delete(p.queue, 0, len(burst))
 	if p.round >= first {
 		p.pace.sent(p.clock.Now(), first, p.round)
 	}

@@ -86,9 +86,9 @@ func (v *verifier) rebuild(secret keys.Authority, section int, e evidence, withh
 		l.Revoke(r)
 	}
 	for _, b := range e.batches {
-		testimony := l.Verify(b)
-		l.Enter(v.Issued, testimony)
-		v.verdict.Reports += len(testimony)
+		reports := l.Verify(b)
+		l.Enter(v.Issued, reports)
+		v.verdict.Reports += len(reports)
 	}
 	if v.Version == 1 {
 		l.UseVersion1(v.ordersV1[section])

@@ -36,11 +36,11 @@ func TestEveryCopyOfAHistoryAccountsForEverySlot(t *testing.T) {
 			reports, witnessed := 0, 0
 			for s := range all.All {
 				for b := range must(signedlog.Open(plan, public, d, signedlog.Log{Subregion: s})).Since(nil) {
-					testimony := l.Verify(b)
-					if len(testimony) != len(b.Entries) || !b.Genuine(public) || len(l.Enter(now, testimony)) > 0 {
+					verified := l.Verify(b)
+					if len(verified) != len(b.Entries) || !b.Genuine(public) || len(l.Enter(now, verified)) > 0 {
 						t.Fatalf("%s: batch %d of log %d is not sound", encoding, b.Head.Seq, s)
 					}
-					for _, r := range testimony {
+					for _, r := range verified {
 						reports, witnessed = reports+1, witnessed+len(r.Witnessed)
 					}
 				}

@@ -130,8 +130,8 @@ func (l *levee) sendCouriers(lost func(reading *report.Report) bool) {
 				l.notes[id] = append(l.notes[id], report.Note{Slot: slot, Courier: true, Eighth: eighth, To: relay0 + roster.SensorID(l.random.IntN(20))})
 			}
 			if !lost(r) {
-				errand := report.Report{Header: report.Header{Slot: slot, Subregion: watched, X: r.X}}
-				l.detector.Report(l.now, watched, &errand, []report.Claim{r.Claim(l.plan)}, nil)
+				asCourier := report.Report{Header: report.Header{Slot: slot, Subregion: watched, X: r.X}}
+				l.detector.Report(l.now, watched, &asCourier, []report.Claim{r.Claim(l.plan)}, nil)
 			}
 		}
 	}

@@ -52,11 +52,11 @@ func reports(plan *roster.Plan, r *rand.Rand, slot roster.Slot) Verified {
 	return Verified{Report: &report.Report{Header: report.Header{Slot: slot, Subregion: home, HasReading: true, Value: roster.Value(r.IntN(405) * 2)}}}
 }
 
-func TestSkimsChangeNoAnswer(t *testing.T) {
+func TestPageSummariesChangeNoAnswer(t *testing.T) {
 	const periods = pageSummaryPeriods + 20
 	r := rand.New(rand.NewPCG(1, 2))
 	l := filled(t, r, 2, 80, periods, 0.002)
-	end, skimmed := l.plan.PeriodStart(periods), 0
+	end, summarised := l.plan.PeriodStart(periods), 0
 	for range 3000 {
 		// A late reading, a second version of one, or proof that one was withheld.
 		late := reports(l.plan, r, roster.Slot{Sensor: roster.SensorID(r.IntN(160)), Period: roster.Period(r.IntN(periods))})
@@ -73,7 +73,7 @@ func TestSkimsChangeNoAnswer(t *testing.T) {
 			From: instant(), To: instant(), Watermark: instant()}
 		s := r.IntN(2)
 		if sum := l.pageSummaryOf(s, q.Kind, l.plan.PeriodAt(max(0, q.From))+1); sum.valid && q.Values.Min > sum.cut {
-			skimmed++
+			summarised++
 		}
 		var with, without api.Answer
 		l.AppendPart(&with, q, s, Standing{Facts: availability.Sound()})
@@ -85,8 +85,8 @@ func TestSkimsChangeNoAnswer(t *testing.T) {
 			t.Fatalf("%+v: %d rows and %+v with skims, %d and %+v without", q, len(with.Readings), with.Subregions, len(without.Readings), without.Subregions)
 		}
 	}
-	if skimmed < 500 {
-		t.Errorf("only %d queries could use a skim", skimmed)
+	if summarised < 500 {
+		t.Errorf("only %d queries could use a skim", summarised)
 	}
 }
 
