@@ -114,12 +114,12 @@ func (s *Simulation) ActOnAlarm(id, what string) {
 // act repeats an action until it is confirmed or refused, or a later one on
 // the same subject has taken its place.
 func (s *Simulation) act(subregion int, what, subject string, call func(*controlHost, api.Action, func()) error) {
-	key := errand{subject, subregion}
-	s.errands[key]++
-	number, settled := s.errands[key], false
+	key := actionSubject{subject, subregion}
+	s.actionCounts[key]++
+	number, settled := s.actionCounts[key], false
 	var try func()
 	try = func() {
-		if settled || s.errands[key] != number {
+		if settled || s.actionCounts[key] != number {
 			return
 		}
 		s.after(actAgainAfter, try)
@@ -146,7 +146,7 @@ func (s *Simulation) act(subregion int, what, subject string, call func(*control
 	try()
 }
 
-type errand struct {
+type actionSubject struct {
 	subject   string
 	subregion int
 }

@@ -111,8 +111,8 @@ type Simulation struct {
 	streams   []*standing
 	// turn spreads queries over the replicas.
 	turn int
-	// errands counts the operator's actions on each subject.
-	errands map[errand]int
+	// actionCounts counts the operator's actions on each subject.
+	actionCounts map[actionSubject]int
 }
 
 // New starts every process of a scenario, at time zero.
@@ -126,7 +126,7 @@ func New(sc *scenario.Scenario, o Options) (*Simulation, error) {
 		keep = 0
 	}
 	s := &Simulation{
-		Plan: plan, scenario: sc, options: o, now: Start, errands: map[errand]int{},
+		Plan: plan, scenario: sc, options: o, now: Start, actionCounts: map[actionSubject]int{},
 		random: rand.New(rand.NewPCG(sc.Seed, uint64(chance.From(sc.Seed, "simulation")))),
 		// The keys follow from the seed because tags steer the run: a report's ID is their hash.
 		authority: keys.Authority{Secret: sha256.Sum256(fmt.Append(nil, "simulated authority ", sc.Seed))},
