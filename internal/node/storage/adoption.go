@@ -12,16 +12,16 @@ import (
 )
 
 // A neighbour's log is replicated here anyway, so that is how it passes on the
-// reports of this subregion that it heard: the strays. The neighbour may have
+// reports of this subregion that it heard: the overheard reports. The neighbour may have
 // forged them, so they are adopted at a limited pace. None is dropped for that:
 // what does not fit in the queue waits on the disk. The newest go first, or the
 // junk of a neighbour that was once captured would hold up true readings for hours.
 const (
 	maxQueued = 4096
-	// Each time the node seals, it looks at so many strays from each neighbour,
+	// Each time the node seals, it looks at so many overheard reports from each neighbour,
 	// and reads so many bytes of its log for more.
-	straysPerSeal = 256
-	readPerSeal   = 256 << 10
+	adoptedPerFlush = 256
+	readPerSeal     = 256 << 10
 	// adoptedShare is the part of the node's own write ration that one neighbour
 	// can use. A node has at most four.
 	adoptedShare = 6
@@ -29,10 +29,10 @@ const (
 	markEvery = 10 * time.Second
 )
 
-// adoptedKey holds a position in each copy, up to which every stray is in the node's own log.
+// adoptedKey holds a position in each copy, up to which every overheard report is in the node's own log.
 var adoptedKey = []byte("Adopted")
 
-type stray struct {
+type overheardReport struct {
 	sealed []byte
 	via    int
 	// live is false for a report found while catching up, which may be old news.
@@ -42,8 +42,8 @@ type stray struct {
 // adopts reports whether the copy is of a neighbour's reports.
 func (n *Node) adopts(c *logCopy) bool { return !c.Log.Office && c.Log.Subregion != n.Index }
 
-// adopt queues the strays of a batch that has just been written, if it is the
-// next in its chain and there is room. Otherwise readStrays will come to it.
+// adopt queues the overheard reports of a batch that has just been written, if it is the
+// next in its chain and there is room. Otherwise readOverheard will come to it.
 func (n *Node) adopt(c *logCopy, b *signedlog.Batch, live bool) {
 	if !n.adopts(c) {
 		return
@@ -54,39 +54,39 @@ func (n *Node) adopt(c *logCopy, b *signedlog.Batch, live bool) {
 	switch read := c.read.Of(b.Head.Incarnation); {
 	case signedlog.CompareHeads(b.Head, read) < 0:
 		// A rival of a batch that was read. Its writer is a cheat, and the
-		// strays that overflow stay only in the copies of its log.
-		if len(c.strays) < maxQueued {
-			c.strays = n.appendStrays(c.strays, b, live)
+		// overheard reports that overflow stay only in the copies of its log.
+		if len(c.overheard) < maxQueued {
+			c.overheard = n.appendOverheard(c.overheard, b, live)
 		}
-	case b.Parent == read && len(c.strays) < straysPerSeal && !c.unread:
-		c.strays = n.appendStrays(c.strays, b, live)
+	case b.Parent == read && len(c.overheard) < adoptedPerFlush && !c.unread:
+		c.overheard = n.appendOverheard(c.overheard, b, live)
 		c.read = c.read.With(b.Head)
 	default:
 		c.unread = true
 		if live {
-			c.latest = n.appendStrays(c.latest, b, live)
+			c.latest = n.appendOverheard(c.latest, b, live)
 			c.latest = c.latest[max(0, len(c.latest)-maxQueued):]
 		}
 	}
 }
 
-// appendStrays takes this subregion's reports, and those of the subregion
+// appendOverheard takes this subregion's reports, and those of the subregion
 // beyond, whose primary has no copy of that neighbour's log.
-func (n *Node) appendStrays(strays []stray, b *signedlog.Batch, live bool) []stray {
+func (n *Node) appendOverheard(overheard []overheardReport, b *signedlog.Batch, live bool) []overheardReport {
 	for _, sealed := range b.Entries {
 		switch h, ok := n.admissible(sealed); {
 		case !ok:
 		case h.Subregion == n.Index && (live || h.HasReading):
-			strays = append(strays, stray{sealed, b.Log.Subregion, live})
+			overheard = append(overheard, overheardReport{sealed, b.Log.Subregion, live})
 		case h.Subregion+b.Log.Subregion == 2*n.Index && h.HasReading:
-			strays = append(strays, stray{sealed, n.Index, live}) // the sensor has its custody note already
+			overheard = append(overheard, overheardReport{sealed, n.Index, live}) // the sensor has its custody note already
 		}
 	}
-	return strays
+	return overheard
 }
 
-// readStrays queues the strays of batches that adopt passed over.
-func (n *Node) readStrays(c *logCopy) {
+// readOverheard queues the overheard reports of batches that adopt passed over.
+func (n *Node) readOverheard(c *logCopy) {
 	budget := readPerSeal
 	for _, tip := range c.Vector().Highest() {
 		read := c.read.Of(tip.Incarnation)
@@ -94,10 +94,10 @@ func (n *Node) readStrays(c *logCopy) {
 			continue
 		}
 		for b := range c.After(read) {
-			if budget <= 0 || len(c.strays) >= maxQueued {
+			if budget <= 0 || len(c.overheard) >= maxQueued {
 				return
 			}
-			c.strays = n.appendStrays(c.strays, b, false)
+			c.overheard = n.appendOverheard(c.overheard, b, false)
 			c.read, budget = c.read.With(b.Head), budget-len(b.Signed)
 		}
 		c.read = c.read.With(tip) // which may have expired
@@ -105,22 +105,22 @@ func (n *Node) readStrays(c *logCopy) {
 	c.unread = false
 }
 
-// adopting reports whether any stray may be waiting.
+// adopting reports whether any overheard report may be waiting.
 func (n *Node) adopting() bool {
-	return slices.ContainsFunc(n.copies, func(c *logCopy) bool { return c.unread || len(c.strays)+len(c.latest) > 0 })
+	return slices.ContainsFunc(n.copies, func(c *logCopy) bool { return c.unread || len(c.overheard)+len(c.latest) > 0 })
 }
 
-func (n *Node) takeStrays() {
+func (n *Node) takeOverheard() {
 	for _, c := range n.copies {
 		if c.unread {
-			n.readStrays(c)
+			n.readOverheard(c)
 		}
 		cause := burden{storageAddr(c.Log.Subregion), adopting}
-		for range straysPerSeal {
-			if len(c.strays)+len(c.latest) == 0 || !c.adopted.Left(n.now) || !n.accepting() || !n.uplink.allows(n.now, cause) {
+		for range adoptedPerFlush {
+			if len(c.overheard)+len(c.latest) == 0 || !c.adopted.Left(n.now) || !n.accepting() || !n.uplink.allows(n.now, cause) {
 				break
 			}
-			s := c.nextStray()
+			s := c.nextOverheard()
 			if h, ok := n.admissible(s.sealed); ok && (s.live || !n.logged(h)) {
 				c.adopted.Spend(n.now, len(s.sealed))
 				n.uplink.charge(n.now, cause, timesSent*len(s.sealed))
@@ -130,12 +130,12 @@ func (n *Node) takeStrays() {
 	}
 }
 
-// nextStray takes one off a queue. They must not both be empty.
-func (c *logCopy) nextStray() (s stray) {
+// nextOverheard takes one off a queue. They must not both be empty.
+func (c *logCopy) nextOverheard() (s overheardReport) {
 	if last := len(c.latest) - 1; last >= 0 {
 		s, c.latest = c.latest[last], c.latest[:last]
 	} else {
-		s, c.strays = c.strays[0], c.strays[1:]
+		s, c.overheard = c.overheard[0], c.overheard[1:]
 	}
 	return s
 }
@@ -150,7 +150,7 @@ func (n *Node) logged(h report.Header) bool {
 func (n *Node) markAdopted() {
 	marks := make([]signedlog.Vector, len(n.copies))
 	for i, c := range n.copies {
-		if len(c.strays) == 0 {
+		if len(c.overheard) == 0 {
 			c.mark = c.read
 		}
 		marks[i] = c.mark
@@ -159,7 +159,7 @@ func (n *Node) markAdopted() {
 	n.markAt = n.now.Add(markEvery)
 }
 
-// resumeAdoption goes back to the strays that the last incarnation may have
+// resumeAdoption goes back to the overheard reports that the last incarnation may have
 // stored and not adopted. Their sensors may have rebooted since.
 func (n *Node) resumeAdoption() error {
 	marks := make([]signedlog.Vector, len(n.copies))

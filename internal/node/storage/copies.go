@@ -24,14 +24,14 @@ type logCopy struct {
 	// signed the batches.
 	ration *catchup.Ration
 
-	// strays are queued for adoption, from the batches up to read. The copy has
+	// overheard are queued for adoption, from the batches up to read. The copy has
 	// more batches than that only if unread is set. All up to mark are adopted.
-	strays     []stray
+	overheard  []overheardReport
 	read, mark signedlog.Vector
 	unread     bool
-	// latest are strays that have just been pushed while others wait, oldest
+	// latest are overheard reports that have just been pushed while others wait, oldest
 	// first. They are adopted ahead of those, and read again in their turn.
-	latest  []stray
+	latest  []overheardReport
 	adopted *catchup.Ration
 }
 

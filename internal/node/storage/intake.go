@@ -177,7 +177,7 @@ func (n *Node) intakeDue() roster.Time {
 
 func (n *Node) tickIntake() {
 	if n.now >= n.sealAt {
-		n.takeStrays()
+		n.takeOverheard()
 		n.seal()
 		if n.now >= n.markAt {
 			n.markAdopted()
