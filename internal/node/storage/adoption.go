@@ -22,9 +22,9 @@ const (
 	// and reads so many bytes of its log for more.
 	adoptedPerFlush = 256
 	readPerSeal     = 256 << 10
-	// adoptedShare is the part of the node's own write ration that one neighbour
+	// adoptionDivisor is the part of the node's own write ration that one neighbour
 	// can use. A node has at most four.
-	adoptedShare = 6
+	adoptionDivisor = 6
 
 	markEvery = 10 * time.Second
 )
@@ -115,7 +115,7 @@ func (n *Node) takeOverheard() {
 		if c.unread {
 			n.readOverheard(c)
 		}
-		cause := burden{storageAddr(c.Log.Subregion), adopting}
+		cause := partnerWork{storageAddr(c.Log.Subregion), adopting}
 		for range adoptedPerFlush {
 			if len(c.overheard)+len(c.latest) == 0 || !c.adopted.Left(n.now) || !n.accepting() || !n.uplink.allows(n.now, cause) {
 				break

@@ -73,7 +73,7 @@ func (fs *followers) release(now roster.Time) {
 		}
 	}
 	fs.held = slices.DeleteFunc(fs.held, func(c confirmation) bool {
-		if c.to.Role == message.Storage && !fs.uplink.allows(now, burden{c.to, confirming}) {
+		if c.to.Role == message.Storage && !fs.uplink.allows(now, partnerWork{c.to, confirming}) {
 			return false
 		}
 		if !c.overdue && slices.ContainsFunc(fs.all, func(f *follower) bool { return f.lacks(now, c.to, c.batch) }) {
@@ -81,7 +81,7 @@ func (fs *followers) release(now roster.Time) {
 		}
 		fs.copy(now, c.to, c.batch)
 		bulk := headSize + keys.TagSize*len(c.reply.Shares)
-		fs.uplink.charge(now, burden{c.to, confirming}, bulk)
+		fs.uplink.charge(now, partnerWork{c.to, confirming}, bulk)
 		fs.uplink.send(now, c.to, &message.Message{Stored: c.reply}, bulk)
 		return true
 	})
@@ -92,7 +92,7 @@ func (fs *followers) copy(now roster.Time, from message.Addr, b *signedlog.Batch
 	for _, f := range fs.all {
 		if f.lacks(now, from, b) {
 			f.note(message.IDOf(b))
-			fs.uplink.charge(now, burden{from, confirming}, len(b.Signed))
+			fs.uplink.charge(now, partnerWork{from, confirming}, len(b.Signed))
 			fs.uplink.send(now, f.addr, &message.Message{Copy: b}, len(b.Signed))
 		}
 	}

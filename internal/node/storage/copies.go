@@ -39,7 +39,7 @@ func (n *Node) newCopy(a *signedlog.Archive) *logCopy {
 	c := &logCopy{Archive: a, admit: n.current, sources: map[message.Addr]*catchup.Source{}}
 	if n.adopts(c) {
 		c.ration, c.adopted = catchup.WriteRation(n.Plan, a.Log.Subregion), catchup.WriteRation(n.Plan, n.Index)
-		c.adopted.PerSecond /= adoptedShare
+		c.adopted.PerSecond /= adoptionDivisor
 	}
 	return c
 }
@@ -134,7 +134,7 @@ func (n *Node) serveFetch(from message.Addr, f message.Fetch) {
 	}
 	reply := catchup.Serve(c.Archive, f, min(limit, catchup.MaxPortion))
 	partner.served.Spend(n.now, catchup.ServeCost(reply.Batches))
-	n.uplink.charge(n.now, burden{from, serving}, catchup.Size(reply.Batches))
+	n.uplink.charge(n.now, partnerWork{from, serving}, catchup.Size(reply.Batches))
 	n.uplink.send(n.now, from, reply, catchup.Size(reply.Batches))
 }
 

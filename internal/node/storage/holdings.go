@@ -7,33 +7,33 @@ import (
 	"example.com/levee/internal/proto/message"
 )
 
-// maxTold is how many versions a follower can be behind, and still be told only what has moved.
-const maxTold = 32
+// maxAnnounced is how many versions a follower can be behind, and still be told only what has moved.
+const maxAnnounced = 32
 
 // holdings is what the node tells its peers that it holds.
 type holdings struct {
 	// version rises with any change to a copy.
 	version uint64
-	// told is the latest versions that a peer has been told of, oldest first.
-	told []told
+	// announced is the latest versions that a peer has been told of, oldest first.
+	announced []announcement
 }
 
-type told struct {
+type announcement struct {
 	version  uint64
 	holdings []message.Holding
 }
 
 func (h *holdings) current(copies []*logCopy) []message.Holding {
-	if len(h.told) == 0 || h.told[len(h.told)-1].version != h.version {
-		now := told{version: h.version}
+	if len(h.announced) == 0 || h.announced[len(h.announced)-1].version != h.version {
+		now := announcement{version: h.version}
 		for _, c := range copies {
 			if held := catchup.Holding(c.Archive); len(c.Vector()) > 0 || held.Horizon != 0 {
 				now.holdings = append(now.holdings, held)
 			}
 		}
-		h.told = append(h.told[max(0, len(h.told)+1-maxTold):], now)
+		h.announced = append(h.announced[max(0, len(h.announced)+1-maxAnnounced):], now)
 	}
-	return h.told[len(h.told)-1].holdings
+	return h.announced[len(h.announced)-1].holdings
 }
 
 // since returns what has moved since a version, and that version; or else everything, and 0.
@@ -42,8 +42,8 @@ func (h *holdings) since(version uint64, copies []*logCopy) ([]message.Holding, 
 		return nil, version
 	}
 	current := h.current(copies)
-	if i := slices.IndexFunc(h.told, func(t told) bool { return t.version == version }); i >= 0 {
-		if moved, ok := catchup.Moved(h.told[i].holdings, current); ok {
+	if i := slices.IndexFunc(h.announced, func(t announcement) bool { return t.version == version }); i >= 0 {
+		if moved, ok := catchup.Moved(h.announced[i].holdings, current); ok {
 			return moved, version
 		}
 	}

@@ -60,11 +60,11 @@ type Node struct {
 	copies   []*logCopy
 	segments *segment.Holder
 	// partners are the nodes that this one backs up or is backed up by.
-	partners              map[message.Addr]*share
-	holdings              holdings
-	followers             followers
-	uplink                *uplink
-	nextChore, offerAllAt roster.Time
+	partners               map[message.Addr]*quota
+	holdings               holdings
+	followers              followers
+	uplink                 *uplink
+	nextUpkeep, offerAllAt roster.Time
 	// remindAt is when the followers are next told of the horizons.
 	remindAt roster.Time
 
@@ -87,9 +87,9 @@ type pendingSync struct {
 }
 
 const (
-	choreEvery = 2 * time.Second
+	upkeepEvery = 2 * time.Second
 	// On a backhaul most offers are of the node's own log alone.
-	offerAllEvery = 8 * choreEvery
+	offerAllEvery = 8 * upkeepEvery
 	// queuedFor is how long input may wait, while the node is held up, and still count as fresh.
 	queuedFor = 400 * time.Millisecond
 	drainTime = 200 * time.Millisecond
@@ -108,7 +108,7 @@ func Open(now roster.Time, o Options) (*Node, error) {
 	}
 	news := o.followRevisions()
 	n := &Node{Options: o, gossip: news, ring: o.Keys.Ring(), backups: o.Plan.Backups(o.Index),
-		now: now, hostNow: now, nextChore: now, holdings: holdings{version: 1}, uplink: newUplink(o.Out), radio: newRadioContact(now, o.Plan, o.Index)}
+		now: now, hostNow: now, nextUpkeep: now, holdings: holdings{version: 1}, uplink: newUplink(o.Out), radio: newRadioContact(now, o.Plan, o.Index)}
 	n.segments = segment.NewHolder(segment.Store{Disk: o.Disk})
 	n.followers = followers{plan: o.Plan, uplink: n.uplink}
 	n.forget()
@@ -121,10 +121,10 @@ func Open(now roster.Time, o Options) (*Node, error) {
 			n.copies = append(n.copies, n.newCopy(a))
 		}
 	}
-	n.partners = map[message.Addr]*share{}
+	n.partners = map[message.Addr]*quota{}
 	for _, index := range slices.Concat(n.backups, o.Plan.Held(o.Index)) {
 		if index != o.Index {
-			n.partners[storageAddr(index)] = newShare()
+			n.partners[storageAddr(index)] = newQuota()
 		}
 	}
 	// Saving up less than its backups do, an honest node is never refused by them.
@@ -161,7 +161,7 @@ func (n *Node) arrival() roster.Time {
 
 // Due returns when Tick must next be called.
 func (n *Node) Due() roster.Time {
-	return n.hostNow.Add(min(n.nextChore, max(n.now, n.gossip.Due()), n.intakeDue(), n.contactDue(), n.followers.due(), n.uplink.due()).Sub(n.now))
+	return n.hostNow.Add(min(n.nextUpkeep, max(n.now, n.gossip.Due()), n.intakeDue(), n.contactDue(), n.followers.due(), n.uplink.due()).Sub(n.now))
 }
 
 // Tick does the work that has come due.
@@ -172,8 +172,8 @@ func (n *Node) Tick(now roster.Time) {
 	n.keepContact()
 	n.followers.tick(n.now)
 	n.uplink.tick(n.now)
-	if n.now >= n.nextChore {
-		n.nextChore = n.now.Add(choreEvery)
+	if n.now >= n.nextUpkeep {
+		n.nextUpkeep = n.now.Add(upkeepEvery)
 		n.offer()
 		n.remindOfHorizons()
 	}

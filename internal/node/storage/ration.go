@@ -35,13 +35,13 @@ const (
 	maxUnsynced = 64
 )
 
-// share is what one partner may still ask of the node.
-type share struct {
+// quota is what one partner may still ask of the node.
+type quota struct {
 	messages, receipts, served catchup.Ration
 }
 
-func newShare() *share {
-	return &share{
+func newQuota() *quota {
+	return &quota{
 		messages: catchup.Ration{PerSecond: messagesPerSecond, Saved: savedFor},
 		receipts: catchup.Ration{PerSecond: receiptsPerSecond, Saved: savedFor},
 		served:   catchup.ServeRation(servedPerSecond),
@@ -55,12 +55,12 @@ func (n *Node) admit(from message.Addr, m *message.Message) bool {
 	switch {
 	case s == nil, n.oversized(m):
 		return false
-	case m.Fetch != nil && !n.uplink.allows(n.now, burden{from, serving}):
+	case m.Fetch != nil && !n.uplink.allows(n.now, partnerWork{from, serving}):
 		return false
-	case m.Ping != 0 && !n.uplink.allows(n.now, burden{from, confirming}):
+	case m.Ping != 0 && !n.uplink.allows(n.now, partnerWork{from, confirming}):
 		return false
 	case m.Ping != 0:
-		n.uplink.charge(n.now, burden{from, confirming}, 0)
+		n.uplink.charge(n.now, partnerWork{from, confirming}, 0)
 	case m.Fetch != nil:
 		return s.served.Left(n.now)
 	case m.Push != nil || m.Offer != nil || m.Revisions != nil:

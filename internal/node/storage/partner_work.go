@@ -11,7 +11,7 @@ import (
 // A partner can make the node send in three ways. On a backhaul each gets a
 // part of the pace, so that a captured partner cannot fill the queue, and an
 // honest one that is catching up still has its new batches confirmed.
-const burdenSaved = 2 * time.Second
+const workBurst = 2 * time.Second
 
 // percentOfPace is by work.
 var percentOfPace = [...]int{confirming: 40, serving: 15, adopting: 20}
@@ -24,25 +24,25 @@ const (
 	adopting
 )
 
-// burden is one kind of work for one partner.
-type burden struct {
+// partnerWork is one kind of work for one partner.
+type partnerWork struct {
 	partner message.Addr
 	work    work
 }
 
 // allows reports whether more of the work may begin.
-func (u *uplink) allows(now roster.Time, b burden) bool {
-	return !u.paced || !u.overfull(now) && u.burdens[b].Left(now)
+func (u *uplink) allows(now roster.Time, b partnerWork) bool {
+	return !u.paced || !u.overfull(now) && u.nextWork[b].Left(now)
 }
 
 // charge counts a message, with so many bytes of bulk, that the work has caused.
-func (u *uplink) charge(now roster.Time, b burden, bulk int) {
+func (u *uplink) charge(now roster.Time, b partnerWork, bulk int) {
 	if !u.paced {
 		return
 	}
-	if u.burdens[b] == nil {
-		u.burdens[b] = &catchup.Ration{Saved: burdenSaved}
+	if u.nextWork[b] == nil {
+		u.nextWork[b] = &catchup.Ration{Saved: workBurst}
 	}
-	u.burdens[b].PerSecond = u.pace * percentOfPace[b.work] / 100
-	u.burdens[b].Spend(now, bulk+messageCost)
+	u.nextWork[b].PerSecond = u.pace * percentOfPace[b.work] / 100
+	u.nextWork[b].Spend(now, bulk+messageCost)
 }
