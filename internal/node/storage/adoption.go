@@ -18,10 +18,10 @@ import (
 // junk of a neighbour that was once captured would hold up true readings for hours.
 const (
 	maxQueued = 4096
-	// Each time the node seals, it looks at so many overheard reports from each neighbour,
+	// Each time the node flushes, it looks at so many overheard reports from each neighbour,
 	// and reads so many bytes of its log for more.
 	adoptedPerFlush = 256
-	readPerSeal     = 256 << 10
+	readPerFlush    = 256 << 10
 	// adoptionDivisor is the part of the node's own write ration that one neighbour
 	// can use. A node has at most four.
 	adoptionDivisor = 6
@@ -33,8 +33,8 @@ const (
 var adoptedKey = []byte("Adopted")
 
 type overheardReport struct {
-	sealed []byte
-	via    int
+	encoded []byte
+	via     int
 	// live is false for a report found while catching up, which may be old news.
 	live bool
 }
@@ -49,7 +49,7 @@ func (n *Node) adopt(c *logCopy, b *signedlog.Batch, live bool) {
 		return
 	}
 	if len(n.open) == 0 && !n.adopting() {
-		n.sealAt = n.now.Add(sealAfter)
+		n.flushAt = n.now.Add(flushAfter)
 	}
 	switch read := c.read.Of(b.Head.Incarnation); {
 	case signedlog.CompareHeads(b.Head, read) < 0:
@@ -73,13 +73,13 @@ func (n *Node) adopt(c *logCopy, b *signedlog.Batch, live bool) {
 // appendOverheard takes this subregion's reports, and those of the subregion
 // beyond, whose primary has no copy of that neighbour's log.
 func (n *Node) appendOverheard(overheard []overheardReport, b *signedlog.Batch, live bool) []overheardReport {
-	for _, sealed := range b.Entries {
-		switch h, ok := n.admissible(sealed); {
+	for _, encoded := range b.Entries {
+		switch h, ok := n.admissible(encoded); {
 		case !ok:
 		case h.Subregion == n.Index && (live || h.HasReading):
-			overheard = append(overheard, overheardReport{sealed, b.Log.Subregion, live})
+			overheard = append(overheard, overheardReport{encoded, b.Log.Subregion, live})
 		case h.Subregion+b.Log.Subregion == 2*n.Index && h.HasReading:
-			overheard = append(overheard, overheardReport{sealed, n.Index, live}) // the sensor has its custody note already
+			overheard = append(overheard, overheardReport{encoded, n.Index, live}) // the sensor has its custody note already
 		}
 	}
 	return overheard
@@ -87,7 +87,7 @@ func (n *Node) appendOverheard(overheard []overheardReport, b *signedlog.Batch, 
 
 // readOverheard queues the overheard reports of batches that adopt passed over.
 func (n *Node) readOverheard(c *logCopy) {
-	budget := readPerSeal
+	budget := readPerFlush
 	for _, tip := range c.Vector().Highest() {
 		read := c.read.Of(tip.Incarnation)
 		if read == tip {
@@ -121,10 +121,10 @@ func (n *Node) takeOverheard() {
 				break
 			}
 			s := c.nextOverheard()
-			if h, ok := n.admissible(s.sealed); ok && (s.live || !n.logged(h)) {
-				c.adopted.Spend(n.now, len(s.sealed))
-				n.uplink.charge(n.now, cause, timesSent*len(s.sealed))
-				n.accept(h, s.sealed, s.via)
+			if h, ok := n.admissible(s.encoded); ok && (s.live || !n.logged(h)) {
+				c.adopted.Spend(n.now, len(s.encoded))
+				n.uplink.charge(n.now, cause, timesSent*len(s.encoded))
+				n.accept(h, s.encoded, s.via)
 			}
 		}
 	}

@@ -80,7 +80,7 @@ type backupContact struct {
 	trip [2]time.Duration
 	// each is last, for one backup alone.
 	each [2]roster.Time
-	// unconfirmed is when the first batch was sealed since a backup last confirmed one, or 0.
+	// unconfirmed is when the first batch was flushed since a backup last confirmed one, or 0.
 	unconfirmed roster.Time
 }
 

@@ -79,7 +79,7 @@ func (fs *followers) far() bool {
 	return slices.ContainsFunc(fs.all, func(f *follower) bool { return f.trip.Far() })
 }
 
-// push sends a batch that the node has just sealed. While the link is full,
+// push sends a batch that the node has just flushed. While the link is full,
 // followers that no query waits on are left to fetch it later.
 func (fs *followers) push(now roster.Time, push *message.Message, urgent bool) {
 	for _, f := range fs.all {

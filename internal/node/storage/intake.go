@@ -16,12 +16,12 @@ const (
 	// A batch costs a signature and three syncs, so reports wait for company. An
 	// alarming reading does not wait. Digests of one come from several witnesses
 	// together, so they wait a moment for each other.
-	sealAfter        = time.Second
-	sealDigestsAfter = 50 * time.Millisecond
-	// When a flood makes every report urgent, batches keep to sealsPerSecond, of
-	// which sealsSaved's worth may be saved up.
-	sealsPerSecond = 4
-	sealsSaved     = 5 * time.Second
+	flushAfter        = time.Second
+	flushDigestsAfter = 50 * time.Millisecond
+	// When a flood makes every report urgent, batches keep to flushesPerSecond, of
+	// which flushesSaved's worth may be saved up.
+	flushesPerSecond = 4
+	flushesSaved     = 5 * time.Second
 
 	// maxLead is how far ahead a report may be dated. It takes both this node's
 	// clock and the control center's to refuse one.
@@ -35,9 +35,9 @@ const (
 type intake struct {
 	open      []*entry
 	openBytes int
-	sealAt    roster.Time
-	lastSeal  roster.Time
-	seals     catchup.Ration
+	flushAt   roster.Time
+	lastFlush roster.Time
+	flushes   catchup.Ration
 	flights   []*flight
 	// ration keeps the node's own writes within what its backups will take.
 	ration *catchup.Ration
@@ -61,8 +61,8 @@ type memory struct {
 // entry is a report on its way to a receipt.
 type entry struct {
 	report.Header
-	id     report.ID
-	sealed []byte
+	id      report.ID
+	encoded []byte
 	// via is the node whose gateway heard the report.
 	via int
 	// receipts has the tag made with each backup's share, once it is safe to send.
@@ -78,20 +78,20 @@ func (in *intake) forget() {
 }
 
 // Hear takes a whole report from the node's gateway.
-func (n *Node) Hear(now roster.Time, sealed []byte) {
+func (n *Node) Hear(now roster.Time, encoded []byte) {
 	n.advance(now)
 	n.radio.heard = n.arrival()
 	if n.Hail == nil {
 		n.Reached(now)
 	}
-	if h, ok := n.admissible(sealed); ok {
-		n.accept(h, sealed, n.Index)
+	if h, ok := n.admissible(encoded); ok {
+		n.accept(h, encoded, n.Index)
 	}
 }
 
 // admissible checks what can be checked without the sensor's own key.
-func (n *Node) admissible(sealed []byte) (report.Header, bool) {
-	h, err := report.ParseHeader(n.Plan, sealed)
+func (n *Node) admissible(encoded []byte) (report.Header, bool) {
+	h, err := report.ParseHeader(n.Plan, encoded)
 	near := h.Subregion >= n.Index-2 && h.Subregion <= n.Index+2
 	return h, err == nil && near && (n.skew == 0 || n.Plan.TimeOf(h.Slot) <= max(n.hostNow, n.now.Add(n.skew)).Add(maxLead))
 }
@@ -102,8 +102,8 @@ func (n *Node) accepting() bool {
 	return !n.stalled(message.Addr{}) && n.ration.Left(n.now) && !n.uplink.overfull(n.now)
 }
 
-func (n *Node) accept(h report.Header, sealed []byte, via int) {
-	e := &entry{Header: h, id: report.IDOf(sealed), sealed: sealed, via: via, used: -1}
+func (n *Node) accept(h report.Header, encoded []byte, via int) {
+	e := &entry{Header: h, id: report.IDOf(encoded), encoded: encoded, via: via, used: -1}
 	for _, m := range n.recent {
 		if known := m.byID[e.id]; known != nil && !known.abandoned {
 			known.via = via
@@ -125,16 +125,16 @@ func (n *Node) accept(h report.Header, sealed []byte, via int) {
 	n.recent[0].byID[e.id] = e
 
 	// Where this node or a backup is on a backhaul, a batch must fit in a datagram.
-	if n.openBytes+len(sealed)+entryOverhead*(len(n.open)+1) > smallBatch && (n.uplink.paced || n.backed.roundTrip().Far()) {
-		n.seal()
+	if n.openBytes+len(encoded)+entryOverhead*(len(n.open)+1) > smallBatch && (n.uplink.paced || n.backed.roundTrip().Far()) {
+		n.flush()
 	}
 	if len(n.open) == 0 {
-		n.sealAt = roster.Never
+		n.flushAt = roster.Never
 	}
-	n.sealAt = min(n.sealAt, n.sealBy(&h))
-	n.open, n.openBytes = append(n.open, e), n.openBytes+len(sealed)
-	if len(n.open) == signedlog.MaxEntries || n.openBytes >= sealBytes {
-		n.seal()
+	n.flushAt = min(n.flushAt, n.flushBy(&h))
+	n.open, n.openBytes = append(n.open, e), n.openBytes+len(encoded)
+	if len(n.open) == signedlog.MaxEntries || n.openBytes >= flushBytes {
+		n.flush()
 	}
 }
 
@@ -147,27 +147,27 @@ func (n *Node) awaitsReceipt(h *report.Header) bool {
 	})
 }
 
-// sealBy returns when a report that has just come must be sealed.
-func (n *Node) sealBy(h *report.Header) roster.Time {
+// flushBy returns when a report that has just come must be flushed.
+func (n *Node) flushBy(h *report.Header) roster.Time {
 	soonest := n.now
-	if !n.seals.Left(n.now) {
-		soonest = max(n.now, n.lastSeal.Add(time.Second/sealsPerSecond))
+	if !n.flushes.Left(n.now) {
+		soonest = max(n.now, n.lastFlush.Add(time.Second/flushesPerSecond))
 	}
 	// While a backhaul is busy with the last batch, reports may as well gather for the next.
 	soonest = max(soonest, n.now.Add(min(n.uplink.behind(n.now), longestWait)))
 	switch {
 	case !h.HasReading:
-		return max(soonest, n.now.Add(sealDigestsAfter))
+		return max(soonest, n.now.Add(flushDigestsAfter))
 	case h.Alarming(n.Plan):
 		return soonest
 	}
-	return n.now.Add(sealAfter)
+	return n.now.Add(flushAfter)
 }
 
 func (n *Node) intakeDue() roster.Time {
 	due := roster.Never
 	if len(n.open) > 0 || n.adopting() {
-		due = n.sealAt
+		due = n.flushAt
 	}
 	for _, f := range n.flights {
 		due = min(due, f.due)
@@ -176,9 +176,9 @@ func (n *Node) intakeDue() roster.Time {
 }
 
 func (n *Node) tickIntake() {
-	if n.now >= n.sealAt {
+	if n.now >= n.flushAt {
 		n.takeOverheard()
-		n.seal()
+		n.flush()
 		if n.now >= n.markAt {
 			n.markAdopted()
 		}
@@ -190,24 +190,24 @@ func (n *Node) tickIntake() {
 	}
 }
 
-// seal logs the open reports and sends the batch to the backups and the
+// flush logs the open reports and sends the batch to the backups and the
 // control center while the local sync runs. A batch that they hold and this
 // disk loses is fetched back by the next incarnation.
-func (n *Node) seal() {
-	n.sealAt = n.now.Add(sealAfter)
+func (n *Node) flush() {
+	n.flushAt = n.now.Add(flushAfter)
 	if len(n.open) == 0 {
 		return
 	}
 	entries := make([][]byte, len(n.open))
 	for i, e := range n.open {
-		entries[i], e.sealed = e.sealed, nil
+		entries[i], e.encoded = e.encoded, nil
 	}
 	batch := n.own.Append(n.Keys.Signer, n.Incarnation, entries)
 	n.ration.Spend(n.now, catchup.Cost(batch))
-	n.seals.Take(n.now, 1)
+	n.flushes.Take(n.now, 1)
 	n.changed()
-	f := &flight{batch: batch, entries: n.open, sealed: n.now, ticket: n.sync(message.Addr{}, nil)}
-	n.open, n.openBytes, n.lastSeal = nil, 0, n.now
+	f := &flight{batch: batch, entries: n.open, flushedAt: n.now, ticket: n.sync(message.Addr{}, nil)}
+	n.open, n.openBytes, n.lastFlush = nil, 0, n.now
 	n.backed.unconfirmed = cmp.Or(n.backed.unconfirmed, n.now)
 	n.flights = append(n.flights, f)
 	urgent := slices.ContainsFunc(f.entries, func(e *entry) bool { return e.Alarming(n.Plan) || !e.HasReading })

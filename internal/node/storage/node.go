@@ -130,7 +130,7 @@ func Open(now roster.Time, o Options) (*Node, error) {
 	// Saving up less than its backups do, an honest node is never refused by them.
 	n.ration = catchup.WriteRation(o.Plan, o.Index)
 	n.ration.Saved -= n.ration.Saved / 4
-	n.seals = catchup.Ration{PerSecond: sealsPerSecond, Saved: sealsSaved}
+	n.flushes = catchup.Ration{PerSecond: flushesPerSecond, Saved: flushesSaved}
 	n.own = n.copyOf(signedlog.Log{Subregion: o.Index}).Archive
 	if err := n.resumeAdoption(); err != nil {
 		return nil, err

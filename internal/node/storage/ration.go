@@ -20,9 +20,9 @@ const (
 	servedPerSecond = 32 << 10
 	savedFor        = 4 * time.Second
 
-	// A node seals once it has sealBytes of reports. It takes no batch from a
+	// A node flushes once it has flushBytes of reports. It takes no batch from a
 	// partner that is much larger, since passing one on would hold up its link.
-	sealBytes    = 24 << 10
+	flushBytes   = 24 << 10
 	largestBatch = 32 << 10
 
 	// On a backhaul, no reply to a partner takes more than one of portionsPerSecond.

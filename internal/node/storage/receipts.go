@@ -18,13 +18,13 @@ const (
 	abandonAfter    = 20 * time.Second
 )
 
-// flight is a sealed batch whose receipts are not yet out. They go once it is
+// flight is a flushed batch whose receipts are not yet out. They go once it is
 // synced here and on a backup, never before.
 type flight struct {
-	batch   *signedlog.Batch
-	entries []*entry
-	sealed  roster.Time
-	ticket  uint64
+	batch     *signedlog.Batch
+	entries   []*entry
+	flushedAt roster.Time
+	ticket    uint64
 	// shares has each backup's halves of the receipts, once it has synced.
 	shares [2][]keys.Tag
 	// due is when to push again or, with one backup's shares, to stop waiting.
@@ -85,7 +85,7 @@ func (n *Node) replicate(f *flight) {
 	// On a backhaul the last push or its reply may only be queued, and another would queue behind it.
 	wait := pushAgainAfter
 	if trip := n.backed.roundTrip(); trip.Far() {
-		wait += pushAgainAfter + 2*time.Duration(trip) + n.now.Sub(f.sealed)
+		wait += pushAgainAfter + 2*time.Duration(trip) + n.now.Sub(f.flushedAt)
 	}
 	f.due = n.now.Add(wait)
 }
@@ -99,7 +99,7 @@ func (n *Node) takeShares(from int, stored *message.Stored) {
 		if f.batch.Head == stored.Head && len(stored.Shares) == len(f.entries) && f.shares[backup] == nil {
 			f.shares[backup] = stored.Shares
 			f.due = n.now.Add(secondShareWait)
-			n.backed.replied(n.now, backup, f.sealed)
+			n.backed.replied(n.now, backup, f.flushedAt)
 			n.backed.unconfirmed = 0
 		}
 	}
@@ -114,7 +114,7 @@ func (n *Node) release() {
 		case f.ticket <= n.synced && confirmed > 0 && (confirmed == len(n.backups) || overdue):
 			n.acknowledge(f)
 			return true
-		case n.now.Sub(f.sealed) > abandonAfter:
+		case n.now.Sub(f.flushedAt) > abandonAfter:
 			for _, e := range f.entries {
 				e.abandoned = true
 			}

@@ -10,7 +10,7 @@ import (
 // Machine is a storage node as its host and its gateway drive it.
 type Machine interface {
 	message.Node
-	Hear(now roster.Time, sealed []byte)
+	Hear(now roster.Time, encoded []byte)
 	Reached(now roster.Time)
 }
 
@@ -31,7 +31,7 @@ func OpenSite(now roster.Time, o Options, port transceiver.Port, open Opener) (*
 		open = func(now roster.Time, o Options) (Machine, error) { return Open(now, o) }
 	}
 	var node Machine
-	gateway := routing.NewGateway(o.Plan, o.Index, port, func(now roster.Time, sealed []byte) { node.Hear(now, sealed) })
+	gateway := routing.NewGateway(o.Plan, o.Index, port, func(now roster.Time, encoded []byte) { node.Hear(now, encoded) })
 	hailer := routing.NewHailer(gateway, func(now roster.Time) { node.Reached(now) })
 	o.Air, o.Hail = hailer.Acknowledge, hailer.Hail
 	node, err := open(now, o)

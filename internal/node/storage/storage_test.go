@@ -131,9 +131,9 @@ func (r *rig) next() *signedlog.Batch {
 	return nil
 }
 
-func share(node int, sealed []byte) keys.Tag {
-	id, _ := report.SenderOf(sealed)
-	return report.IDOf(sealed).Share(authority.Storage(node).Ring().For(id))
+func share(node int, encoded []byte) keys.Tag {
+	id, _ := report.SenderOf(encoded)
+	return report.IDOf(encoded).Share(authority.Storage(node).Ring().For(id))
 }
 
 // stored is a backup's word that it has synced a batch.
@@ -153,10 +153,10 @@ func (r *rig) confirm(b *signedlog.Batch) {
 
 // backupOf returns the node whose share is in the last receipt for a report, or -1 if it has none.
 func (r *rig) backupOf(x *report.Report) int {
-	sealed := r.seal(x)
+	encoded := r.seal(x)
 	for _, receipt := range slices.Backward(r.receipts) {
 		for _, backup := range []int{2, 4} {
-			if receipt.Report == report.IDOf(sealed) && !receipt.Custody && receipt.Tag == share(self, sealed)^share(backup, sealed) {
+			if receipt.Report == report.IDOf(encoded) && !receipt.Custody && receipt.Tag == share(self, encoded)^share(backup, encoded) {
 				return backup
 			}
 		}
