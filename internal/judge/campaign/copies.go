@@ -22,7 +22,7 @@ func (t *trial) synced(n, s int) *holding {
 		t.breach(RunsOn, "storage %d: %v", n, err)
 		a, _ = signedlog.Open(t.Plan, new(keys.Public), disk.NewMemory(), log)
 	}
-	return &holding{a, segment.Store{Disk: d}, map[segment.Span]map[roster.Slot]bool{}}
+	return &holding{a, segment.Store{Disk: d}, map[segment.Interval]map[roster.Slot]bool{}}
 }
 
 func (t *trial) about(slot roster.Slot, log *signedlog.Archive) *signedlog.Inquiry {

@@ -21,11 +21,11 @@ type holding struct {
 	log   *signedlog.Archive
 	store segment.Store
 	// sealed has the slots of the spans looked at so far, from segments that are whole.
-	sealed map[segment.Span]map[roster.Slot]bool
+	sealed map[segment.Interval]map[roster.Slot]bool
 }
 
 func (t *trial) hasSealed(h *holding, slot roster.Slot) bool {
-	span := segment.SpanAt(t.Plan, h.log.Log.Subregion, slot.Period)
+	span := segment.IntervalAt(t.Plan, h.log.Log.Subregion, slot.Period)
 	if h.sealed[span] == nil {
 		h.sealed[span] = map[roster.Slot]bool{}
 		for _, id := range h.store.In(span) {
@@ -48,7 +48,7 @@ func (t *trial) alterSegment(sc *scenario.Scenario) {
 	replaced := slices.ContainsFunc(sc.Faults, func(f scenario.Fault) bool { return f.What == scenario.Wipe && f.At >= alterAt })
 	t.Meddle(alterAt, holders[sc.Seed%uint64(len(holders))], func(d disk.Disk) {
 		store := segment.Store{Disk: d}
-		if ids := store.In(segment.SpanAt(t.Plan, s, 0)); len(ids) > 0 {
+		if ids := store.In(segment.IntervalAt(t.Plan, s, 0)); len(ids) > 0 {
 			signed := slices.Clone(store.Get(ids[0]))
 			signed[len(signed)/2] ^= 1
 			store.Put(ids[0], signed)

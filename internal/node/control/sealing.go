@@ -15,8 +15,8 @@ import (
 	"example.com/levee/internal/proto/signedlog"
 )
 
-// Each time a span comes of age, a round seals whatever the subregion's pages say
-// of it and of earlier spans. Then the originals are checked against the segments,
+// Each time an interval comes of age, a round seals whatever the subregion's pages say
+// of it and of earlier intervals. Then the originals are checked against the segments,
 // and deleted. Sealing too early or twice costs only space: what makes deleting
 // safe is the check, and the copies.
 const (
@@ -51,9 +51,9 @@ type sealer struct {
 
 // sealState is the sealer's record of one subregion.
 type sealState struct {
-	// due is the period before which the round seals everything; spans is what it has left.
-	due   roster.Period
-	spans []segment.Span
+	// due is the period before which the round seals everything; intervals is what it has left.
+	due       roster.Period
+	intervals []segment.Interval
 	// backlog is set if the round began with more than the usual to do.
 	backlog bool
 	// deletion is nil between deletions. The next begins at deleteAt, and
@@ -75,7 +75,7 @@ type deletion struct {
 	// chains are the tips of those yet to be checked; checked is how far each has been.
 	chains, checked signedlog.Vector
 	// evidence is the batches that must first go into segments.
-	evidence                map[segment.Span][]codec.Signed
+	evidence                map[segment.Interval][]codec.Signed
 	bytes, bytesForEvidence int
 }
 
@@ -87,7 +87,7 @@ func (d *deletion) full() bool {
 func (s *sealer) work(owned []*subregion, agreed roster.Time) {
 	// Later replicas wait, and so mostly find nothing left to do.
 	wait := s.plan.SealAfter + time.Duration(s.rank)*max(2*ripeAfter, s.plan.SealAfter/8)
-	due := segment.SpanAt(s.plan, 0, max(0, s.plan.PeriodAt(agreed.Add(-wait)))).First
+	due := segment.IntervalAt(s.plan, 0, max(0, s.plan.PeriodAt(agreed.Add(-wait)))).First
 	budget := sealingBytes
 	for range owned {
 		sub := owned[s.turn]
@@ -108,10 +108,10 @@ func (s *sealer) work(owned []*subregion, agreed roster.Time) {
 
 func (s *sealer) beginRound(sub *subregion, due roster.Period) {
 	state := &sub.sealing
-	state.due, state.spans, state.deleteAt, state.pause = due, s.ledger.Unsealed(sub.index, due), 0, time.Second
-	state.backlog = sub.data.FirstPeriod() < due-8*s.plan.SpanPeriods()
+	state.due, state.intervals, state.deleteAt, state.pause = due, s.ledger.Unsealed(sub.index, due), 0, time.Second
+	state.backlog = sub.data.FirstPeriod() < due-8*s.plan.IntervalPeriods()
 	if s.rank%2 == 1 {
-		slices.Reverse(state.spans) // two replicas with one backlog meet in the middle
+		slices.Reverse(state.intervals) // two replicas with one backlog meet in the middle
 	}
 }
 
@@ -119,15 +119,15 @@ func (s *sealer) beginRound(sub *subregion, due roster.Period) {
 func (s *sealer) advance(sub *subregion, budget int) (cost int) {
 	state, now := &sub.sealing, s.clock.Now()
 	switch d := state.deletion; {
-	case state.due == 0, len(state.spans) == 0 && d == nil && now < state.deleteAt: // nothing to do
+	case state.due == 0, len(state.intervals) == 0 && d == nil && now < state.deleteAt: // nothing to do
 	case s.catalog.Drafting(sub.index) || !allCopies(sub): // it must wait
-	case len(state.spans) > 0:
-		span := state.spans[0]
-		state.spans = state.spans[1:]
-		return s.seal(span)
+	case len(state.intervals) > 0:
+		interval := state.intervals[0]
+		state.intervals = state.intervals[1:]
+		return s.seal(interval)
 	case d == nil:
-		state.deletion = &deletion{began: sub.data.Snapshot(), chains: sub.expiry.ripe.Highest(), evidence: map[segment.Span][]codec.Signed{},
-			scales: ledger.DeletionCheck{Due: state.due, Ceiling: s.ceiling(), Alarmed: s.alarmed(sub.index), Relied: map[segment.Span]bool{}}}
+		state.deletion = &deletion{began: sub.data.Snapshot(), chains: sub.expiry.ripe.Highest(), evidence: map[segment.Interval][]codec.Signed{},
+			scales: ledger.DeletionCheck{Due: state.due, Ceiling: s.ceiling(), Alarmed: s.alarmed(sub.index), Relied: map[segment.Interval]bool{}}}
 	case len(d.chains) > 0 && !d.full():
 		return s.check(sub, d, budget)
 	case len(d.evidence) > 0:
@@ -157,12 +157,12 @@ func (s *sealer) ceiling() roster.Period {
 	return s.ledger.Ceiling(s.clock.Now())
 }
 
-// seal leaves a span to the next round if another replica's segment of it is still to be read.
-func (s *sealer) seal(span segment.Span) (cost int) {
-	if !s.catalog.SpanRead(span) {
+// seal leaves an interval to the next round if another replica's segment of it is still to be read.
+func (s *sealer) seal(interval segment.Interval) (cost int) {
+	if !s.catalog.IntervalRead(interval) {
 		return 0
 	}
-	seg := s.ledger.Draft(span)
+	seg := s.ledger.Draft(interval)
 	if seg == nil {
 		return 0
 	}
@@ -187,9 +187,9 @@ func (s *sealer) check(sub *subregion, d *deletion, budget int) (cost int) {
 		}
 		floor, more := sub.data.SpentFrom(from, tip, budget-cost, func(b *signedlog.Batch) bool {
 			cost += len(b.Signed)
-			need, span := s.ledger.NeedOf(b, &d.scales)
+			need, interval := s.ledger.NeedOf(b, &d.scales)
 			if need == ledger.Evidence {
-				d.evidence[span], d.bytesForEvidence = append(d.evidence[span], b.Signed), d.bytesForEvidence+len(b.Signed)
+				d.evidence[interval], d.bytesForEvidence = append(d.evidence[interval], b.Signed), d.bytesForEvidence+len(b.Signed)
 			}
 			return need == ledger.Unsealed
 		})
@@ -205,9 +205,9 @@ func (s *sealer) check(sub *subregion, d *deletion, budget int) (cost int) {
 }
 
 func (s *sealer) keepEvidence(d *deletion) {
-	for _, span := range slices.SortedFunc(maps.Keys(d.evidence), func(a, b segment.Span) int { return int(a.First - b.First) }) {
-		s.offer(&segment.Segment{Span: span, Batches: d.evidence[span]})
-		d.scales.Relied[span] = true
+	for _, interval := range slices.SortedFunc(maps.Keys(d.evidence), func(a, b segment.Interval) int { return int(a.First - b.First) }) {
+		s.offer(&segment.Segment{Interval: interval, Batches: d.evidence[interval]})
+		d.scales.Relied[interval] = true
 	}
 	clear(d.evidence)
 }
@@ -220,10 +220,10 @@ func (s *sealer) delete(sub *subregion, d *deletion) bool {
 		return true
 	}
 	sealed := s.plan.Start
-	for span := range d.scales.Relied {
+	for interval := range d.scales.Relied {
 		// By then each holder has the entry, and the other replica has read the segment.
-		made, safe := s.catalog.Safe(span, s.clock.Now().Add(-ripeAfter))
-		if !safe || !allCopies(s.subregion(span.Subregion)) {
+		made, safe := s.catalog.Safe(interval, s.clock.Now().Add(-ripeAfter))
+		if !safe || !allCopies(s.subregion(interval.Subregion)) {
 			return false
 		}
 		sealed = max(sealed, made)

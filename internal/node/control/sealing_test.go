@@ -37,7 +37,7 @@ func (b *bench) original(who message.Addr, s int, p roster.Period) bool {
 }
 
 func (b *bench) segments(who message.Addr, s int, p roster.Period) []segment.ID {
-	return segment.Store{Disk: b.disks[who]}.In(segment.SpanAt(b.plan, s, p))
+	return segment.Store{Disk: b.disks[who]}.In(segment.IntervalAt(b.plan, s, p))
 }
 
 func (b *bench) requireSealed(s int, p roster.Period) {
@@ -224,7 +224,7 @@ func TestAnEmptyControlAnswersOnlyForWhatItHasRead(t *testing.T) {
 	var fetched []roster.Period
 	b.tamper = func(from, to message.Addr, m *message.Message) *message.Message {
 		if q := m.SegmentRequest; q != nil && q.Get != nil && from == center(0) && q.Get.ID.Subregion == 2 {
-			if fetched = append(fetched, q.Get.ID.Last); q.Get.ID.Span == segment.SpanAt(b.plan, 2, r.Period) {
+			if fetched = append(fetched, q.Get.ID.Last); q.Get.ID.Interval == segment.IntervalAt(b.plan, 2, r.Period) {
 				q.Get.Offset++
 			}
 		}
@@ -237,7 +237,7 @@ func TestAnEmptyControlAnswersOnlyForWhatItHasRead(t *testing.T) {
 	later := b.above80(2)
 	later.From = b.now.Add(-sealedWithin - time.Minute)
 	b.expect(b.askAt(0, later), api.Complete, 0, 0)
-	if fetched[0] < slices.Max(fetched)-b.plan.SpanPeriods() {
+	if fetched[0] < slices.Max(fetched)-b.plan.IntervalPeriods() {
 		t.Errorf("fetched in the order %v", fetched)
 	}
 	b.tamper = nil

@@ -67,7 +67,7 @@ func (n *Node) tendHistory(sub *subregion) {
 	}
 	n.watchSealing(sub)
 	// Only what the horizon has let go of: this process's own floor may be ahead of the others'.
-	if first := segment.SpanAt(n.Plan, sub.index, max(0, n.Plan.PeriodAt(horizon.Time))).First; first > sub.sealing.entriesFrom && n.Ready() {
+	if first := segment.IntervalAt(n.Plan, sub.index, max(0, n.Plan.PeriodAt(horizon.Time))).First; first > sub.sealing.entriesFrom && n.Ready() {
 		sub.sealing.entriesFrom = first
 		n.expireEntries(sub, first)
 	}

@@ -13,7 +13,7 @@ import (
 // put sends the node a whole segment of its own subregion.
 func (r *rig) put(from message.Addr, last roster.Period) segment.ID {
 	signed := []byte("sealed")
-	id := segment.Span{Subregion: self, Last: last}.IDOf(signed)
+	id := segment.Interval{Subregion: self, Last: last}.IDOf(signed)
 	r.tell(from, message.Message{SegmentRequest: &segment.Request{Put: &segment.Piece{ID: id, Size: len(signed), Bytes: signed}}})
 	return id
 }

@@ -138,8 +138,8 @@ func NewPlan(c Config) (*Plan, error) {
 // Subregions returns their number.
 func (p *Plan) Subregions() int { return len(p.Sensors) }
 
-// SpanPeriods returns how many periods one segment covers: an hour's, by default.
-func (p *Plan) SpanPeriods() Period { return Period(max(1, min(p.SealAfter/4/p.Period, 120))) }
+// IntervalPeriods returns how many periods one segment covers: an hour's, by default.
+func (p *Plan) IntervalPeriods() Period { return Period(max(1, min(p.SealAfter/4/p.Period, 120))) }
 
 // Span is the subregions First to Last inclusive.
 type Span struct{ First, Last int }

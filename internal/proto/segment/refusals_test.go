@@ -38,7 +38,7 @@ func TestUnevenOrBrokenColumnsAreRefused(t *testing.T) {
 
 func TestOnlyTheWholeCopyAnswersAFreshCheck(t *testing.T) {
 	signed, h := []byte("whole"), NewHolder(Store{disk.NewMemory()})
-	check := &Check{ID: Span{1, 0, 9}.IDOf(signed), Nonce: [16]byte{1}}
+	check := &Check{ID: Interval{1, 0, 9}.IDOf(signed), Nonce: [16]byte{1}}
 	if h.Serve(0, &Request{Check: check}).Fingerprint != nil {
 		t.Error("a holder without it answers")
 	}
@@ -47,14 +47,14 @@ func TestOnlyTheWholeCopyAnswersAFreshCheck(t *testing.T) {
 	if got != check.Fingerprint(signed) || got == check.Fingerprint(signed[1:]) || got == (&Check{ID: check.ID}).Fingerprint(signed) {
 		t.Error("the fingerprint does not rest on both the nonce and the bytes")
 	}
-	if ids := h.In(check.ID.Span); !slices.Equal(ids, []ID{check.ID}) {
+	if ids := h.In(check.ID.Interval); !slices.Equal(ids, []ID{check.ID}) {
 		t.Errorf("the span has %v", ids)
 	}
 }
 
 func TestAHolderTakesASegmentThatIsBegunAgain(t *testing.T) {
 	signed, h := []byte("whole"), NewHolder(Store{disk.NewMemory()})
-	id := Span{1, 0, 9}.IDOf(signed)
+	id := Interval{1, 0, 9}.IDOf(signed)
 	for _, piece := range [][]byte{signed[:2], signed} {
 		h.Serve(0, &Request{Put: &Piece{ID: id, Size: len(signed), Bytes: piece}})
 	}

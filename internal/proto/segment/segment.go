@@ -1,7 +1,7 @@
 // Package segment is the stored form of settled history. A segment holds what
-// the control center has checked of one subregion over a span of periods, in
+// the control center has checked of one subregion over an interval of periods, in
 // two or three bytes a reading. The sensors' tags do not fit, so the Authority
-// signs it in their place. Segments are immutable, and those of one span add up
+// signs it in their place. Segments are immutable, and those of one interval add up
 // by union, so whoever seals needs to agree with nobody.
 package segment
 
@@ -21,31 +21,31 @@ import (
 // kind differs from every other kind that the Authority signs.
 const kind = 'S'
 
-// Span is the periods First to Last of one subregion.
-type Span struct {
+// Interval is the periods First to Last of one subregion.
+type Interval struct {
 	Subregion   int
 	First, Last roster.Period
 }
 
-// SpanAt returns the span that holds a period.
-func SpanAt(plan *roster.Plan, subregion int, p roster.Period) Span {
-	first := p - p%plan.SpanPeriods()
-	return Span{subregion, first, first + plan.SpanPeriods() - 1}
+// IntervalAt returns the interval that holds a period.
+func IntervalAt(plan *roster.Plan, subregion int, p roster.Period) Interval {
+	first := p - p%plan.IntervalPeriods()
+	return Interval{subregion, first, first + plan.IntervalPeriods() - 1}
 }
 
-// Times returns when the span begins, and when the next one does.
-func (s Span) Times(plan *roster.Plan) (from, until roster.Time) {
+// Times returns when the interval begins, and when the next one does.
+func (s Interval) Times(plan *roster.Plan) (from, until roster.Time) {
 	return plan.PeriodStart(s.First), plan.PeriodStart(s.Last + 1)
 }
 
 // ID names a segment by its content.
 type ID struct {
-	Span
+	Interval
 	Hash signedlog.Hash
 }
 
-// IDOf returns the id of one of the span's segments.
-func (s Span) IDOf(signed []byte) ID { return ID{s, sha256.Sum256(signed)} }
+// IDOf returns the id of one of the interval's segments.
+func (s Interval) IDOf(signed []byte) ID { return ID{s, sha256.Sum256(signed)} }
 
 // Compare orders ids by time, then subregion.
 func Compare(a, b ID) int {
@@ -55,10 +55,10 @@ func Compare(a, b ID) int {
 // Names reports whether these are the segment's very bytes.
 func (id ID) Names(signed []byte) bool { return sha256.Sum256(signed) == id.Hash }
 
-// Segment is part of what is known of one subregion over a span. The union of the span's
+// Segment is part of what is known of one subregion over an interval. The union of the interval's
 // segments is all of it.
 type Segment struct {
-	Span
+	Interval
 	// Readings pack best when each sensor's are together, in order of time.
 	Readings Readings
 	Notes    []Note `cbor:",omitempty"`

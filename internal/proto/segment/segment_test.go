@@ -24,11 +24,11 @@ func TestAnyReadingsSurviveSealing(t *testing.T) {
 		return Reading{slot, roster.Value(rapid.Int16().Draw(t, "value")), rapid.Uint8().Draw(t, "x")}
 	})
 	rapid.Check(t, func(t *rapid.T) {
-		s := &Segment{Span: Span{3, 120, 239}, Readings: rapid.SliceOf(reading).Draw(t, "readings"),
+		s := &Segment{Interval: Interval{3, 120, 239}, Readings: rapid.SliceOf(reading).Draw(t, "readings"),
 			Notes: []Note{{Band: 7, Witnesses: []roster.SensorID{4, 9}, Denial: &Denial{130, 5}}}}
 		id, signed := s.Sign(authority.Signer())
 		got, err := Open(signed, public)
-		if err != nil || !id.Names(signed) || got.Span != s.Span || !slices.Equal(got.Readings, s.Readings) || !reflect.DeepEqual(got.Notes, s.Notes) {
+		if err != nil || !id.Names(signed) || got.Interval != s.Interval || !slices.Equal(got.Readings, s.Readings) || !reflect.DeepEqual(got.Notes, s.Notes) {
 			t.Fatalf("%+v came back as %+v: %v", s, got, err)
 		}
 	})
@@ -42,7 +42,7 @@ func TestOnlyTheAuthorityCanSeal(t *testing.T) {
 }
 
 func TestAHolderKeepsOnlyWholeSegments(t *testing.T) {
-	id, signed := (&Segment{Span: Span{1, 0, 9}, Readings: Readings{{Value: 900}}}).Sign(authority.Signer())
+	id, signed := (&Segment{Interval: Interval{1, 0, 9}, Readings: Readings{{Value: 900}}}).Sign(authority.Signer())
 	h := NewHolder(Store{disk.NewMemory()})
 	put := func(from, to int) bool {
 		h.Serve(0, &Request{Put: &Piece{ID: id, Offset: from, Size: len(signed), Bytes: signed[from:to]}})

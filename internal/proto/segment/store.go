@@ -8,7 +8,7 @@ import (
 	"example.com/levee/internal/proto/roster"
 )
 
-// Tables on disk. Every key is a table, a subregion, a span's last period and a hash.
+// Tables on disk. Every key is a table, a subregion, an interval's last period and a hash.
 const (
 	tableSigned = 'S' // the signed segment
 	tableListed = 's' // nothing, so that listing reads little
@@ -17,14 +17,14 @@ const (
 // Store is one node's segments. It is safe for concurrent use.
 type Store struct{ Disk disk.Disk }
 
-// SpanKey begins the keys, in some table, of a subregion's span that ends with a period.
-func SpanKey(table byte, subregion int, last roster.Period) []byte {
+// IntervalKey begins the keys, in some table, of a subregion's interval that ends with a period.
+func IntervalKey(table byte, subregion int, last roster.Period) []byte {
 	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint16([]byte{table}, uint16(subregion)), uint32(max(0, last)))
 }
 
 // Key returns the segment's key in some table.
 func (id ID) Key(table byte) []byte {
-	return append(SpanKey(table, id.Subregion, id.Last), id.Hash[:]...)
+	return append(IntervalKey(table, id.Subregion, id.Last), id.Hash[:]...)
 }
 
 // Put writes a segment. It does not sync.
@@ -38,11 +38,11 @@ func (s Store) Has(id ID) bool { return s.Disk.Get(id.Key(tableListed)) != nil }
 // Get returns what is kept under the id, unchecked, or nil.
 func (s Store) Get(id ID) codec.Signed { return s.Disk.Get(id.Key(tableSigned)) }
 
-// In returns the ids of a span's segments.
-func (s Store) In(span Span) (ids []ID) {
-	first := SpanKey(tableListed, span.Subregion, span.Last)
+// In returns the ids of an interval's segments.
+func (s Store) In(interval Interval) (ids []ID) {
+	first := IntervalKey(tableListed, interval.Subregion, interval.Last)
 	s.Disk.Scan(first, disk.End(first), func(key, _ []byte) bool {
-		id := ID{Span: span}
+		id := ID{Interval: interval}
 		copy(id.Hash[:], key[len(first):])
 		ids = append(ids, id)
 		return true
@@ -53,6 +53,6 @@ func (s Store) In(span Span) (ids []ID) {
 // Expire deletes a subregion's segments that ended before a period.
 func (s Store) Expire(subregion int, floor roster.Period) {
 	for _, table := range [...]byte{tableListed, tableSigned} {
-		disk.Clear(s.Disk, SpanKey(table, subregion, 0), SpanKey(table, subregion, floor))
+		disk.Clear(s.Disk, IntervalKey(table, subregion, 0), IntervalKey(table, subregion, floor))
 	}
 }

@@ -75,7 +75,7 @@ func Create(ctx context.Context, o Options, progress func(reached roster.Time)) 
 		return nil, err
 	}
 	// The control center is left one span to seal, which is the most that it ever has.
-	sealed := segment.SpanAt(f.plan, 0, max(0, f.plan.PeriodAt(f.plan.Start.Add(o.Age-f.plan.SealAfter))-f.plan.SpanPeriods())).First
+	sealed := segment.IntervalAt(f.plan, 0, max(0, f.plan.PeriodAt(f.plan.Start.Add(o.Age-f.plan.SealAfter))-f.plan.IntervalPeriods())).First
 	if o.Unsealed {
 		sealed = 0
 	}

@@ -22,7 +22,7 @@ func measureSpan(land *field.Field, first roster.Period) []segment.Segment {
 	plan := land.Plan()
 	segments := make([]segment.Segment, plan.Subregions())
 	for s := range segments {
-		segments[s].Span = segment.SpanAt(plan, s, first)
+		segments[s].Interval = segment.IntervalAt(plan, s, first)
 	}
 	ids := make([]roster.SensorID, plan.Enrolled())
 	for i := range ids {
@@ -32,7 +32,7 @@ func measureSpan(land *field.Field, first roster.Period) []segment.Segment {
 	slices.SortStableFunc(ids, func(a, b roster.SensorID) int { return cmp.Compare(plan.Phase(a), plan.Phase(b)) })
 	for _, id := range ids {
 		instruments := land.Sensor(id)
-		for period := first; period < first+plan.SpanPeriods(); period++ {
+		for period := first; period < first+plan.IntervalPeriods(); period++ {
 			slot := roster.Slot{Sensor: id, Period: period}
 			h := sensor.HeaderAt(plan, slot, instruments.Locate(plan.TimeOf(slot)))
 			if value, measured := instruments.Measure(period); measured {
@@ -45,7 +45,7 @@ func measureSpan(land *field.Field, first roster.Period) []segment.Segment {
 
 // seal leaves on the storage nodes what the control center would have made of the periods before end.
 func (f *filler) seal(ctx context.Context, end roster.Period, progress func(roster.Time)) error {
-	signer, length := f.authority.Signer(), f.plan.SpanPeriods()
+	signer, length := f.authority.Signer(), f.plan.IntervalPeriods()
 	for first := roster.Period(0); first < end && ctx.Err() == nil; {
 		spans := make([][]segment.Segment, min(runtime.GOMAXPROCS(0), int((end-first)/length)))
 		var group errgroup.Group

@@ -27,7 +27,7 @@ func poll(ctx context.Context, done func() (bool, error)) error {
 // awaitSealing waits until no original is left that was due to go when the cluster started.
 func (r *run) awaitSealing(ctx context.Context) error {
 	plan := r.truth.plan
-	due := segment.SpanAt(plan, 0, plan.PeriodAt(plan.Start.Add(r.Age-plan.SealAfter))).First
+	due := segment.IntervalAt(plan, 0, plan.PeriodAt(plan.Start.Add(r.Age-plan.SealAfter))).First
 	err := poll(ctx, func() (bool, error) {
 		status, err := r.client.Status(ctx)
 		return err == nil && !slices.ContainsFunc(status.Nodes, func(n api.Node) bool {
@@ -86,7 +86,7 @@ func (r *run) onFirstSegment(visit func(segment.Store, segment.ID)) error {
 		return err
 	}
 	store := segment.Store{Disk: d}
-	ids := store.In(segment.SpanAt(r.truth.plan, 0, 0))
+	ids := store.In(segment.IntervalAt(r.truth.plan, 0, 0))
 	if len(ids) == 0 {
 		return errors.Join(errors.New("storage 0 has no segment of its first span"), d.Close())
 	}

@@ -118,11 +118,11 @@ func (l *list) search(id segment.ID) (int, bool) {
 	return slices.BinarySearchFunc(l.items, id, func(it *item, id segment.ID) int { return segment.Compare(it.ID, id) })
 }
 
-// in returns a span's items.
-func (l *list) in(span segment.Span) []*item {
-	first, _ := l.search(segment.ID{Span: span})
+// in returns an interval's items.
+func (l *list) in(interval segment.Interval) []*item {
+	first, _ := l.search(segment.ID{Interval: interval})
 	end := first
-	for end < len(l.items) && l.items[end].ID.Span == span {
+	for end < len(l.items) && l.items[end].ID.Interval == interval {
 		end++
 	}
 	return l.items[first:end]
@@ -225,9 +225,9 @@ func (c *Catalog) WholeSince(s int, mark Mark) bool {
 	return c.list(s).count[unread] == 0 && c.list(s).fetched <= mark
 }
 
-// SpanRead reports whether every segment of a span has arrived.
-func (c *Catalog) SpanRead(span segment.Span) bool {
-	return !slices.ContainsFunc(c.list(span.Subregion).in(span), func(it *item) bool { return it.stage == unread })
+// IntervalRead reports whether every segment of an interval has arrived.
+func (c *Catalog) IntervalRead(interval segment.Interval) bool {
+	return !slices.ContainsFunc(c.list(interval.Subregion).in(interval), func(it *item) bool { return it.stage == unread })
 }
 
 // Unread returns bounds on the times of which some subregions' segments say more
@@ -250,11 +250,11 @@ func (c *Catalog) Unread(subregions roster.Span, madeBy roster.Time) (from, unti
 	return min(from, until), until
 }
 
-// Safe reports whether every holder has proven its copy of each segment of a span
+// Safe reports whether every holder has proven its copy of each segment of an interval
 // that has arrived, and each entry was known by a given time. It also returns when the last was made.
-func (c *Catalog) Safe(span segment.Span, knownBy roster.Time) (made roster.Time, safe bool) {
-	holders := len(c.Plan.Holders(span.Subregion))
-	for _, it := range c.list(span.Subregion).in(span) {
+func (c *Catalog) Safe(interval segment.Interval, knownBy roster.Time) (made roster.Time, safe bool) {
+	holders := len(c.Plan.Holders(interval.Subregion))
+	for _, it := range c.list(interval.Subregion).in(interval) {
 		if it.stage != read {
 			continue
 		}

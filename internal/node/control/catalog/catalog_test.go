@@ -93,8 +93,8 @@ func (s *site) run(d time.Duration) {
 // segment returns a segment of subregion 1 and the given hour, which takes several pieces to send.
 func (s *site) segment(hour int, content byte) (Entry, codec.Signed) {
 	signed := slices.Repeat([]byte{content}, 150_000)
-	span := segment.SpanAt(s.Plan, 1, roster.Period(hour)*s.Plan.SpanPeriods())
-	return Entry{ID: span.IDOf(signed), Size: len(signed), Made: s.now}, signed
+	interval := segment.IntervalAt(s.Plan, 1, roster.Period(hour)*s.Plan.IntervalPeriods())
+	return Entry{ID: interval.IDOf(signed), Size: len(signed), Made: s.now}, signed
 }
 
 // elsewhere returns the entry of a segment that another process has brought to the holders.
@@ -118,7 +118,7 @@ func settled(t *testing.T) (*site, Entry) {
 
 func (s *site) expectSafe(e Entry, want bool) {
 	s.Helper()
-	if made, safe := s.Safe(e.ID.Span, s.now); safe != want || safe && made != e.Made {
+	if made, safe := s.Safe(e.ID.Interval, s.now); safe != want || safe && made != e.Made {
 		s.Fatalf("safe: %v, as of %v", safe, made)
 	}
 }
@@ -154,7 +154,7 @@ func TestASegmentIsStoredOnlyOnceEveryHolderHasShownIt(t *testing.T) {
 	}
 	mark := s.Mark()
 	s.Add(s.now, e, false)
-	if _, safe := s.Safe(e.ID.Span, s.now-1); safe {
+	if _, safe := s.Safe(e.ID.Interval, s.now-1); safe {
 		t.Error("it is safe before its entry was known")
 	}
 	s.expectSafe(e, true)
@@ -367,7 +367,7 @@ func TestWhatIsUnreadIsKnownByTimeAndPlace(t *testing.T) {
 	s.Add(s.now, early, false)
 	s.Add(s.now, late, false)
 	mark := s.Mark()
-	if s.AllRead(all) || !s.AllRead(roster.Span{}) || s.WholeSince(1, mark) || s.SpanRead(early.ID.Span) || !s.SpanRead(read.ID.Span) {
+	if s.AllRead(all) || !s.AllRead(roster.Span{}) || s.WholeSince(1, mark) || s.IntervalRead(early.ID.Interval) || !s.IntervalRead(read.ID.Interval) {
 		t.Error("the wrong segments are unread")
 	}
 	expect(all, early.Made-1, 0, 0)
@@ -381,7 +381,7 @@ func TestWhatIsUnreadIsKnownByTimeAndPlace(t *testing.T) {
 	expect(all, late.Made, hour(5), roster.Never)
 
 	s.Add(s.now, twin, false)
-	if s.SpanRead(read.ID.Span) {
+	if s.IntervalRead(read.ID.Interval) {
 		t.Error("one segment of a span stands for both")
 	}
 	s.run(5 * time.Second)
@@ -416,7 +416,7 @@ func TestAnExpiredSegmentIsForgottenForGood(t *testing.T) {
 	s.Expire(1, 0)
 	s.Add(s.now, e, false)
 	s.run(time.Minute)
-	if !s.AllRead(s.Subregions) || !s.SpanRead(e.ID.Span) || s.arrived != nil || s.Store.Has(e.ID) || s.blamed() != nil {
+	if !s.AllRead(s.Subregions) || !s.IntervalRead(e.ID.Interval) || s.arrived != nil || s.Store.Has(e.ID) || s.blamed() != nil {
 		t.Errorf("arrived %v, blamed %v", s.arrived, s.blamed())
 	}
 }

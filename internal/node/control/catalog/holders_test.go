@@ -42,7 +42,7 @@ func TestAReplyThatWasNotAskedForOrIsCutShortProvesNothing(t *testing.T) {
 		return &segment.Reply{Serial: r.Serial}
 	}
 	for hour := range 2 * segment.MaxListed {
-		s.Add(s.now, Entry{ID: segment.ID{Span: segment.Span{Subregion: 1, Last: s.Plan.SpanPeriods() * roster.Period(hour)}}}, false)
+		s.Add(s.now, Entry{ID: segment.ID{Interval: segment.Interval{Subregion: 1, Last: s.Plan.IntervalPeriods() * roster.Period(hour)}}}, false)
 	}
 	if s.run(3 * time.Second); s.Holds(1, 0, s.now) {
 		t.Error("the holder counts")

@@ -14,7 +14,7 @@ func TestAnEmptyNodeGetsSeveralSegmentsARoundTrip(t *testing.T) {
 	var entries []Entry
 	for hour := range segments {
 		signed := slices.Repeat([]byte{byte(hour)}, 100*(1+hour))
-		e := Entry{ID: segment.SpanAt(s.Plan, 1, roster.Period(hour)*s.Plan.SpanPeriods()).IDOf(signed), Size: len(signed), Made: s.now}
+		e := Entry{ID: segment.IntervalAt(s.Plan, 1, roster.Period(hour)*s.Plan.IntervalPeriods()).IDOf(signed), Size: len(signed), Made: s.now}
 		s.Store.Put(e.ID, signed)
 		s.Add(s.now, e, true)
 		entries = append(entries, e)

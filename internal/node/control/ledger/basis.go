@@ -81,7 +81,7 @@ func (l *Ledger) SegmentsFor(q query.Query, span roster.Span, refs []Reference, 
 	defer l.mu.RUnlock()
 	last := l.lastPeriod(&q)
 	for s := range l.plan.Widen(span, 2*l.plan.Reach).All {
-		for in := l.spanAt(s, max(l.floor, l.plan.PeriodAt(q.From))); in.First <= last+more; in = l.spanAt(s, in.Last+1) {
+		for in := l.intervalAt(s, max(l.floor, l.plan.PeriodAt(q.From))); in.First <= last+more; in = l.intervalAt(s, in.Last+1) {
 			evidence = append(evidence, l.evidenceIn(in)...)
 			if in.First <= last {
 				ids = append(ids, l.segmentsIn(in)...)
@@ -89,7 +89,7 @@ func (l *Ledger) SegmentsFor(q query.Query, span roster.Span, refs []Reference, 
 		}
 	}
 	for _, lead := range refs {
-		ids = append(ids, l.segmentsIn(l.spanAt(lead.Subregion, lead.Period))...)
+		ids = append(ids, l.segmentsIn(l.intervalAt(lead.Subregion, lead.Period))...)
 	}
 	slices.SortFunc(ids, segment.Compare)
 	return slices.Compact(ids), evidence

@@ -82,7 +82,7 @@ func TestAProofIsGivenTheSegmentsOfItsWindowAndOfItsLeads(t *testing.T) {
 	var readings, evidence []segment.ID
 	for p := roster.Period(0); p < 10; p += 2 {
 		a.enter(reading(a.id, p, 2, 1))
-		for _, seg := range append(a.drafts(), &segment.Segment{Span: segment.SpanAt(a.plan, 2, p), Batches: []codec.Signed{{1}}}) {
+		for _, seg := range append(a.drafts(), &segment.Segment{Interval: segment.IntervalAt(a.plan, 2, p), Batches: []codec.Signed{{1}}}) {
 			a.adopt(seg)
 			if id, _ := seg.Sign(authority.Signer()); seg.Batches == nil {
 				readings = append(readings, id)

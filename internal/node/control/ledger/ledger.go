@@ -63,8 +63,8 @@ type Ledger struct {
 	// dirtyPages counts the pages changed since the last checkpoint.
 	dirtyPages int
 	// staged are changes that must reach the disk with the next checkpoint.
-	staged []disk.Change
-	spans  spanCache
+	staged    []disk.Change
+	intervals intervalCache
 	// staleSummaries are the pages whose summaries were invalidated and have not been rebuilt.
 	staleSummaries []pageID
 	// heardStale lists the homes with heardStale set. It is empty between calls of Enter,
@@ -83,7 +83,7 @@ type subregionState struct {
 	pages map[roster.Period]*page
 	// segments and evidence list the adopted segments that hold readings, and those that hold
 	// original batches.
-	segments, evidence spanSegments
+	segments, evidence intervalSegments
 	// pageSummaries is a ring for each kind, indexed by period modulo its length.
 	pageSummaries [roster.Kinds][pageSummaryPeriods]pageSummary
 	saved
@@ -207,7 +207,7 @@ func (l *Ledger) Expire(horizon roster.Time) {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	spanEnded := floor/l.plan.SpanPeriods() > l.floor/l.plan.SpanPeriods()
+	intervalEnded := floor/l.plan.IntervalPeriods() > l.floor/l.plan.IntervalPeriods()
 	l.floor = floor
 	changes := []disk.Change{{Key: floorKey, Value: binary.BigEndian.AppendUint32(nil, uint32(floor))}}
 	for s := range l.paged.All {
@@ -221,7 +221,7 @@ func (l *Ledger) Expire(horizon roster.Time) {
 		}
 	}
 	l.disk.Write(changes...)
-	if spanEnded {
+	if intervalEnded {
 		l.expireSegments()
 	}
 }

@@ -20,7 +20,7 @@ import (
 
 const mergedPeriods = 6
 
-// sealingPlan has spans of two periods, and sensors that all but stand still.
+// sealingPlan has intervals of two periods, and sensors that all but stand still.
 func sealingPlan(t *testing.T) *roster.Plan {
 	config := roster.DefaultConfig(1e15, 9)
 	config.Sensors, config.Spares, config.TopSpeed = slices.Repeat([]int{6}, 9), 1, 0.01
@@ -50,8 +50,8 @@ func (a *account) restart() {
 // drafts returns what the pages of subregions 2 and 3 add to their segments.
 func (a *account) drafts() (all []*segment.Segment) {
 	for s := 2; s <= 3; s++ {
-		for _, span := range a.Unsealed(s, roster.MaxPeriods) {
-			if seg := a.Draft(span); seg != nil {
+		for _, interval := range a.Unsealed(s, roster.MaxPeriods) {
+			if seg := a.Draft(interval); seg != nil {
 				all = append(all, seg)
 			}
 		}
@@ -106,7 +106,7 @@ func history(plan *roster.Plan, random *rand.Rand) (steps []func(*account)) {
 	return steps
 }
 
-// asked draws a query that often covers whole spans.
+// asked draws a query that often covers whole intervals.
 func asked(plan *roster.Plan, random *rand.Rand) query.Query {
 	edge := func(p int) roster.Time {
 		return plan.PeriodStart(roster.Period(p)).Add(time.Duration(random.IntN(3)-1) * time.Millisecond)
@@ -203,7 +203,7 @@ func TestASummaryAnswersOnlyWhatItKnows(t *testing.T) {
 	same()
 
 	whole := sealed.disk.Copy(0)
-	first, second := segment.SpanKey('U'+byte(high.Kind), 0, 119), segment.SpanKey('U'+byte(high.Kind), 0, 239)
+	first, second := segment.IntervalKey('U'+byte(high.Kind), 0, 119), segment.IntervalKey('U'+byte(high.Kind), 0, 239)
 	for _, harm := range []disk.Change{disk.Delete(first), {Key: first, Value: []byte{0xff}}, disk.Delete(second)} {
 		if sealed.disk.Write(harm); !stops(func() { sealed.ask(high) }) {
 			t.Errorf("it answers after %q", harm)
@@ -245,7 +245,7 @@ func TestSealedHistoryExpiresBySpansAndLeavesNothing(t *testing.T) {
 	if got := a.Unsealed(2, 2); len(got) != 1 {
 		t.Errorf("before period 2 are %v", got)
 	}
-	all := append(a.drafts(), &segment.Segment{Span: segment.SpanAt(a.plan, 2, 0), Batches: []codec.Signed{{1}}})
+	all := append(a.drafts(), &segment.Segment{Interval: segment.IntervalAt(a.plan, 2, 0), Batches: []codec.Signed{{1}}})
 	a.adopt(all...)
 	a.restart()
 	old, _ := all[0].Sign(authority.Signer())
@@ -291,7 +291,7 @@ func TestASpanWhoseLastPeriodIsTheFloorIsKept(t *testing.T) {
 	for _, a := range []*account{early, late} {
 		a.Expire(plan.PeriodStart(3))
 	}
-	late.adopt(append(sealed, &segment.Segment{Span: segment.SpanAt(plan, 8, 3)})...)
+	late.adopt(append(sealed, &segment.Segment{Interval: segment.IntervalAt(plan, 8, 3)})...)
 	if len(early.about(early.id, 2).Readings) != 1 || len(late.about(late.id, 2).Readings) != 1 {
 		t.Error("its reading is gone")
 	}
@@ -306,7 +306,7 @@ func TestVersionsBeyondTheLimitNeedNoSegment(t *testing.T) {
 		a.enter(last)
 	}
 	a.adopt(a.drafts()...)
-	scales := &ledger.DeletionCheck{Due: 9, Ceiling: 9, Alarmed: func(roster.Time) bool { return false }, Relied: map[segment.Span]bool{}}
+	scales := &ledger.DeletionCheck{Due: 9, Ceiling: 9, Alarmed: func(roster.Time) bool { return false }, Relied: map[segment.Interval]bool{}}
 	if need, _ := a.NeedOf(batchOf(a.sealed(last)), scales); need != ledger.Evidence {
 		t.Errorf("the need is %d", need)
 	}
@@ -318,7 +318,7 @@ func TestAWindowMayBeginOrAChunkEndAnywhereInASealedSpan(t *testing.T) {
 	for _, seg := range mixed.drafts()[1:3] {
 		adopt(mixed.Ledger, mixed.disk, mixed.now, seg)
 	}
-	mixed.disk.Write(disk.Change{Key: segment.SpanKey('W', 0, 359), Value: []byte{0xff}}, disk.Change{Key: segment.SpanKey('X', 0, 359), Value: []byte{0xff}})
+	mixed.disk.Write(disk.Change{Key: segment.IntervalKey('W', 0, 359), Value: []byte{0xff}}, disk.Change{Key: segment.IntervalKey('X', 0, 359), Value: []byte{0xff}})
 	for _, from := range []roster.Time{pages.plan.Start, pages.plan.PeriodStart(120)} {
 		q := query.Query{Kind: pages.plan.Kind(0), Values: roster.Range{Min: 1001, Max: roster.MaxValue}, From: from, To: pages.now - 1e6, Watermark: pages.now}
 		if want, got := pages.ask(q).Subregions, mixed.ask(q).Subregions; !slices.Equal(want, got) {

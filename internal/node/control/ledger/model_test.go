@@ -153,8 +153,8 @@ func (m *model) step() {
 
 func (m *model) seal() {
 	for s := modelled - 1; s <= modelled+1; s++ {
-		for _, span := range m.ledger.Unsealed(s, modelPeriods) {
-			if seg := m.ledger.Draft(span); seg != nil && m.random.IntN(4) > 0 {
+		for _, interval := range m.ledger.Unsealed(s, modelPeriods) {
+			if seg := m.ledger.Draft(interval); seg != nil && m.random.IntN(4) > 0 {
 				adopt(m.ledger, m.disk, m.now(), seg)
 			}
 		}
@@ -349,7 +349,7 @@ func TestAnswersMatchAPlainModel(t *testing.T) {
 	config := roster.DefaultConfig(1e15, 7)
 	// The sensors all but stand still, so that their silence is charged at home.
 	config.Sensors, config.Spares, config.TopSpeed = slices.Repeat([]int{4}, 7), 0, 0.01
-	config.SealAfter = 8 * config.Period // makes two spans
+	config.SealAfter = 8 * config.Period // makes two intervals
 	plan, err := roster.NewPlan(config)
 	if err != nil {
 		t.Fatal(err)

@@ -31,18 +31,18 @@ type DeletionCheck struct {
 	Due, Ceiling roster.Period
 	// Alarmed reports whether an alarm rests on the reports of some time.
 	Alarmed func(roster.Time) bool
-	// Relied collects the spans whose segments stand in for a batch.
-	Relied map[segment.Span]bool
+	// Relied collects the intervals whose segments stand in for a batch.
+	Relied map[segment.Interval]bool
 
-	// kept is the batches in one span's segments of evidence.
-	kept     map[signedlog.Hash]bool
-	keptSpan segment.Span
+	// kept is the batches in one interval's segments of evidence.
+	kept         map[signedlog.Hash]bool
+	keptInterval segment.Interval
 }
 
 // NeedOf compares a batch with the segments as they decode from the disk. If the batch is
-// Evidence, it also returns the span whose segment should keep it. It must not overlap a call
+// Evidence, it also returns the interval whose segment should keep it. It must not overlap a call
 // that changes the ledger.
-func (l *Ledger) NeedOf(b *signedlog.Batch, on *DeletionCheck) (Need, segment.Span) {
+func (l *Ledger) NeedOf(b *signedlog.Batch, on *DeletionCheck) (Need, segment.Interval) {
 	// Checking tags can only take claims away, so most batches need none checked.
 	var unchecked []Verified
 	for _, entry := range b.Entries {
@@ -55,21 +55,21 @@ func (l *Ledger) NeedOf(b *signedlog.Batch, on *DeletionCheck) (Need, segment.Sp
 		need, newest = l.needOfReports(l.Verify(b), on)
 	}
 	if need != Evidence {
-		return need, segment.Span{}
+		return need, segment.Interval{}
 	}
-	span := l.spanAt(b.Log.Subregion, newest)
-	if on.kept == nil || on.keptSpan != span {
-		on.kept, on.keptSpan = l.keptIn(span), span
+	interval := l.intervalAt(b.Log.Subregion, newest)
+	if on.kept == nil || on.keptInterval != interval {
+		on.kept, on.keptInterval = l.keptIn(interval), interval
 	}
 	if on.kept[b.Head.Hash] {
-		on.Relied[span], need = true, Spent
+		on.Relied[interval], need = true, Spent
 	}
-	return need, span
+	return need, interval
 }
 
-func (l *Ledger) keptIn(span segment.Span) map[signedlog.Hash]bool {
+func (l *Ledger) keptIn(interval segment.Interval) map[signedlog.Hash]bool {
 	kept := map[signedlog.Hash]bool{}
-	for _, id := range l.evidenceIn(span) {
+	for _, id := range l.evidenceIn(interval) {
 		for _, signed := range l.load(id).Batches {
 			kept[sha256.Sum256(signed)] = true
 		}
@@ -80,7 +80,7 @@ func (l *Ledger) keptIn(span segment.Span) map[signedlog.Hash]bool {
 // needOfReports returns the highest need of any claim in the reports, and the newest period
 // that they mention.
 func (l *Ledger) needOfReports(all []Verified, on *DeletionCheck) (need Need, newest roster.Period) {
-	var span *sealedSpan // nearly always the next claim's too
+	var sealed *sealedInterval // nearly always the next claim's too
 	// judge assesses what is said of one slot.
 	judge := func(c report.Claim, says func(*page, slotKey) Need) {
 		switch {
@@ -95,15 +95,15 @@ func (l *Ledger) needOfReports(all []Verified, on *DeletionCheck) (need Need, ne
 			need = max(need, Evidence) // this process cannot tell
 			return
 		}
-		if span == nil || span.Subregion != c.Subregion || c.Period < span.First || c.Period > span.Last {
-			span = l.sealed(l.spanAt(c.Subregion, c.Period))
-			if span == nil {
+		if sealed == nil || sealed.Subregion != c.Subregion || c.Period < sealed.First || c.Period > sealed.Last {
+			sealed = l.sealed(l.intervalAt(c.Subregion, c.Period))
+			if sealed == nil {
 				need = Unsealed
 				return
 			}
-			on.Relied[span.Span] = true
+			on.Relied[sealed.Interval] = true
 		}
-		p, at := span.page(c.Period), slotKeyOf(l.plan, c.Sensor)
+		p, at := sealed.page(c.Period), slotKeyOf(l.plan, c.Sensor)
 		need = max(need, says(p, at))
 		if first, end := p.notesAt(at); first < end || slices.Contains(p.Conflicts, c.Sensor) {
 			need = max(need, Evidence)

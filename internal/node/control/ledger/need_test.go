@@ -85,15 +85,15 @@ func TestABatchIsSpentOnlyIfSegmentsSayAllThatItDoes(t *testing.T) {
 		"behind an alarm":         {entries: [][]byte{a.sealed(row(1))}, alarmed: true, need: ledger.Evidence},
 		"out of its sight":        {entries: [][]byte{a.sealed(reading(a.plan.Members(7)[0], 4, 7, 400))}, need: ledger.Evidence, in: 4},
 	} {
-		scales := &ledger.DeletionCheck{Due: due, Ceiling: ceiling, Alarmed: func(roster.Time) bool { return tc.alarmed }, Relied: map[segment.Span]bool{}}
-		need, span := a.NeedOf(batchOf(tc.entries...), scales)
+		scales := &ledger.DeletionCheck{Due: due, Ceiling: ceiling, Alarmed: func(roster.Time) bool { return tc.alarmed }, Relied: map[segment.Interval]bool{}}
+		need, interval := a.NeedOf(batchOf(tc.entries...), scales)
 		var relied []string
-		for span := range maps.Keys(scales.Relied) {
-			relied = append(relied, fmt.Sprint(span.Subregion, "/", span.First))
+		for interval := range maps.Keys(scales.Relied) {
+			relied = append(relied, fmt.Sprint(interval.Subregion, "/", interval.First))
 		}
 		slices.Sort(relied)
-		if need != tc.need || span.First != tc.in || tc.relied != "" && fmt.Sprint(relied) != tc.relied {
-			t.Errorf("%s: the need is %d, in %v, relying on %v", name, need, span, relied)
+		if need != tc.need || interval.First != tc.in || tc.relied != "" && fmt.Sprint(relied) != tc.relied {
+			t.Errorf("%s: the need is %d, in %v, relying on %v", name, need, interval, relied)
 		}
 	}
 }
@@ -105,12 +105,12 @@ func TestEvidenceIsSpentOnceASegmentHasTheBatchItself(t *testing.T) {
 		batches = append(batches, batchOf(a.sealed(reading(a.plan.Members(7)[0], p, 7, 400))))
 	}
 	for _, b := range batches[:2] {
-		a.adopt(&segment.Segment{Span: segment.SpanAt(a.plan, 2, a.Verify(b)[0].Period), Batches: []codec.Signed{b.Signed}})
+		a.adopt(&segment.Segment{Interval: segment.IntervalAt(a.plan, 2, a.Verify(b)[0].Period), Batches: []codec.Signed{b.Signed}})
 	}
 	a.restart()
-	scales := &ledger.DeletionCheck{Due: 9, Ceiling: 9, Alarmed: func(roster.Time) bool { return false }, Relied: map[segment.Span]bool{}}
+	scales := &ledger.DeletionCheck{Due: 9, Ceiling: 9, Alarmed: func(roster.Time) bool { return false }, Relied: map[segment.Interval]bool{}}
 	for i, want := range []ledger.Need{ledger.Spent, ledger.Spent, ledger.Evidence} {
-		if need, span := a.NeedOf(batches[i], scales); need != want || !scales.Relied[span] {
+		if need, interval := a.NeedOf(batches[i], scales); need != want || !scales.Relied[interval] {
 			t.Errorf("batch %d: the need is %d, relying on %v", i, need, scales.Relied)
 		}
 	}

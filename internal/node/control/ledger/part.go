@@ -100,11 +100,11 @@ func (t *partBuilder) readChunk(periods run) (next roster.Period) {
 	return next
 }
 
-// readPeriods stops at the end of a sealed span, since the next may have a summary that will do.
+// readPeriods stops at the end of a sealed interval, since the next may have a summary that will do.
 func (t *partBuilder) readPeriods(periods run) (next roster.Period) {
 	last := min(periods.Last, periods.First+chunkPeriods-1)
-	if span := t.spanAt(t.part.Subregion, periods.First); len(t.segmentsIn(span)) > 0 {
-		last = min(last, span.Last)
+	if interval := t.intervalAt(t.part.Subregion, periods.First); len(t.segmentsIn(interval)) > 0 {
+		last = min(last, interval.Last)
 	}
 	for period := max(periods.First, t.floor); period <= last; period++ {
 		if start := t.plan.PeriodStart(period); !t.readPageSummary(period, start) {

@@ -10,30 +10,30 @@ import (
 	"example.com/levee/internal/proto/segment"
 )
 
-// Unsealed returns, oldest first, a subregion's spans that begin before a period and have pages.
-func (l *Ledger) Unsealed(s int, before roster.Period) (spans []segment.Span) {
+// Unsealed returns, oldest first, a subregion's intervals that begin before a period and have pages.
+func (l *Ledger) Unsealed(s int, before roster.Period) (intervals []segment.Interval) {
 	next := l.floor
 	for _, paged := range l.subregion(s).Paged {
 		for period := max(next, paged.First.Period); period <= paged.Last.Period && period < before; period = next {
-			span := l.spanAt(s, period)
-			spans, next = append(spans, span), span.Last+1
+			interval := l.intervalAt(s, period)
+			intervals, next = append(intervals, interval), interval.Last+1
 		}
 	}
-	return spans
+	return intervals
 }
 
-// Draft returns what the pages of a span say and its segments do not, or nil if
+// Draft returns what the pages of an interval say and its segments do not, or nil if
 // that is nothing. It drops the pages that add nothing.
-func (l *Ledger) Draft(span segment.Span) *segment.Segment {
-	seg := &segment.Segment{Span: span}
-	for period := max(l.floor, span.First); period <= span.Last; period++ {
-		if !l.subregion(span.Subregion).hasPage(period) {
+func (l *Ledger) Draft(interval segment.Interval) *segment.Segment {
+	seg := &segment.Segment{Interval: interval}
+	for period := max(l.floor, interval.First); period <= interval.Last; period++ {
+		if !l.subregion(interval.Subregion).hasPage(period) {
 			continue
 		}
-		news := l.read(span.Subregion, period).without(l.plan, l.sealedPage(span.Subregion, period))
+		news := l.read(interval.Subregion, period).without(l.plan, l.sealedPage(interval.Subregion, period))
 		if news.empty() {
 			l.mu.Lock()
-			l.dropPage(span.Subregion, period)
+			l.dropPage(interval.Subregion, period)
 			l.mu.Unlock()
 		}
 		news.appendTo(seg, period)
@@ -106,7 +106,7 @@ func (l *Ledger) Adopt(now roster.Time, id segment.ID) (_ *segment.Segment, conf
 		return seg, nil
 	}
 	brought := l.unpack(seg)
-	all := l.joined(l.sealed(id.Span), brought)
+	all := l.joined(l.sealed(id.Interval), brought)
 	summaries := l.summarise(all)
 
 	l.mu.Lock()
@@ -117,7 +117,7 @@ func (l *Ledger) Adopt(now roster.Time, id segment.ID) (_ *segment.Segment, conf
 		news = append(news, l.adoptPage(s, period, brought.page(period), all.page(period)))
 	}
 	l.subregion(s).segments.add(id)
-	l.spans.put(all)
+	l.intervals.put(all)
 	l.disk.Write(summaries...)
 	l.staged = append(l.staged, disk.Change{Key: id.Key(tableAdopted), Value: []byte{}})
 

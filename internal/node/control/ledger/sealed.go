@@ -23,94 +23,94 @@ import (
 // The value is empty, or one byte for a segment of evidence, which queries need not read.
 const tableAdopted = 'H'
 
-// cachedSpans is how many decoded spans stay in memory: enough for all that the batches of one
+// cachedIntervals is how many decoded intervals stay in memory: enough for all that the batches of one
 // log can mention at a time.
-const cachedSpans = 16
+const cachedIntervals = 16
 
-// spanSegments has a subregion's segments by their span's last period.
-type spanSegments map[roster.Period][]segment.ID
+// intervalSegments has a subregion's segments by their interval's last period.
+type intervalSegments map[roster.Period][]segment.ID
 
-// add keeps a span's segments in order of hash, so that a restart joins them alike.
-func (m spanSegments) add(id segment.ID) {
+// add keeps an interval's segments in order of hash, so that a restart joins them alike.
+func (m intervalSegments) add(id segment.ID) {
 	at, _ := slices.BinarySearchFunc(m[id.Last], id, segment.Compare)
 	m[id.Last] = slices.Insert(m[id.Last], at, id)
 }
 
-func (m spanSegments) expire(floor roster.Period) {
+func (m intervalSegments) expire(floor roster.Period) {
 	maps.DeleteFunc(m, func(last roster.Period, _ []segment.ID) bool { return last < floor })
 }
 
-// sealedSpan is the union of a span's segments. It is immutable.
-type sealedSpan struct {
-	segment.Span
+// sealedInterval is the union of an interval's segments. It is immutable.
+type sealedInterval struct {
+	segment.Interval
 	pages []page
 }
 
-func (s *sealedSpan) page(period roster.Period) *page { return &s.pages[period-s.First] }
+func (s *sealedInterval) page(period roster.Period) *page { return &s.pages[period-s.First] }
 
-// spanCache holds the spans that were decoded last, the latest first. Readers share it.
-type spanCache struct {
-	mu    sync.Mutex
-	spans []*sealedSpan
+// intervalCache holds the intervals that were decoded last, the latest first. Readers share it.
+type intervalCache struct {
+	mu        sync.Mutex
+	intervals []*sealedInterval
 }
 
-func (c *spanCache) get(span segment.Span) *sealedSpan {
+func (c *intervalCache) get(interval segment.Interval) *sealedInterval {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if i := slices.IndexFunc(c.spans, func(s *sealedSpan) bool { return s.Span == span }); i >= 0 {
-		return c.spans[i]
+	if i := slices.IndexFunc(c.intervals, func(s *sealedInterval) bool { return s.Interval == interval }); i >= 0 {
+		return c.intervals[i]
 	}
 	return nil
 }
 
-func (c *spanCache) put(s *sealedSpan) {
+func (c *intervalCache) put(s *sealedInterval) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	others := slices.DeleteFunc(c.spans, func(other *sealedSpan) bool { return other.Span == s.Span })
-	c.spans = slices.Insert(others[:min(len(others), cachedSpans-1)], 0, s)
+	others := slices.DeleteFunc(c.intervals, func(other *sealedInterval) bool { return other.Interval == s.Interval })
+	c.intervals = slices.Insert(others[:min(len(others), cachedIntervals-1)], 0, s)
 }
 
 func (l *Ledger) store() segment.Store { return segment.Store{Disk: l.disk} }
 
-func (l *Ledger) spanAt(s int, period roster.Period) segment.Span {
-	return segment.SpanAt(l.plan, s, period)
+func (l *Ledger) intervalAt(s int, period roster.Period) segment.Interval {
+	return segment.IntervalAt(l.plan, s, period)
 }
 
-// segmentsIn returns the segments of readings that the ledger has adopted for a span.
-func (l *Ledger) segmentsIn(span segment.Span) []segment.ID {
-	return l.subregion(span.Subregion).segments[span.Last]
+// segmentsIn returns the segments of readings that the ledger has adopted for an interval.
+func (l *Ledger) segmentsIn(interval segment.Interval) []segment.ID {
+	return l.subregion(interval.Subregion).segments[interval.Last]
 }
 
-// evidenceIn returns the segments of original batches that the ledger has adopted for a span.
-func (l *Ledger) evidenceIn(span segment.Span) []segment.ID {
-	return l.subregion(span.Subregion).evidence[span.Last]
+// evidenceIn returns the segments of original batches that the ledger has adopted for an interval.
+func (l *Ledger) evidenceIn(interval segment.Interval) []segment.ID {
+	return l.subregion(interval.Subregion).evidence[interval.Last]
 }
 
 // Adopted reports whether the ledger has taken a segment in.
 func (l *Ledger) Adopted(id segment.ID) bool {
-	return slices.Contains(l.segmentsIn(id.Span), id) || slices.Contains(l.evidenceIn(id.Span), id)
+	return slices.Contains(l.segmentsIn(id.Interval), id) || slices.Contains(l.evidenceIn(id.Interval), id)
 }
 
-// sealed returns what a span's segments say, or nil if it has none. The caller holds a lock.
-func (l *Ledger) sealed(span segment.Span) *sealedSpan {
-	ids := l.segmentsIn(span)
+// sealed returns what an interval's segments say, or nil if it has none. The caller holds a lock.
+func (l *Ledger) sealed(interval segment.Interval) *sealedInterval {
+	ids := l.segmentsIn(interval)
 	if len(ids) == 0 {
 		return nil
 	}
-	all := l.spans.get(span)
+	all := l.intervals.get(interval)
 	if all != nil {
 		return all
 	}
 	for _, id := range ids {
 		all = l.joined(all, l.unpack(l.load(id)))
 	}
-	l.spans.put(all)
+	l.intervals.put(all)
 	return all
 }
 
 // sealedPage returns what the segments say of a period. The caller holds a lock.
 func (l *Ledger) sealedPage(s int, period roster.Period) *page {
-	if all := l.sealed(l.spanAt(s, period)); all != nil {
+	if all := l.sealed(l.intervalAt(s, period)); all != nil {
 		return all.page(period)
 	}
 	return &emptyPage
@@ -126,8 +126,8 @@ func (l *Ledger) load(id segment.ID) *segment.Segment {
 	return seg
 }
 
-func (l *Ledger) unpack(seg *segment.Segment) *sealedSpan {
-	s := &sealedSpan{Span: seg.Span, pages: make([]page, seg.Last-seg.First+1)}
+func (l *Ledger) unpack(seg *segment.Segment) *sealedInterval {
+	s := &sealedInterval{Interval: seg.Interval, pages: make([]page, seg.Last-seg.First+1)}
 	for i := range s.pages {
 		s.pages[i].shared = true
 		for kind := range s.pages[i].Rows {
@@ -158,12 +158,12 @@ func (l *Ledger) unpack(seg *segment.Segment) *sealedSpan {
 	return s
 }
 
-// joined returns the union of a span so far, which may be nil, and one more segment.
-func (l *Ledger) joined(all, more *sealedSpan) *sealedSpan {
+// joined returns the union of an interval so far, which may be nil, and one more segment.
+func (l *Ledger) joined(all, more *sealedInterval) *sealedInterval {
 	if all == nil {
 		return more
 	}
-	both := &sealedSpan{all.Span, slices.Clone(all.pages)}
+	both := &sealedInterval{all.Interval, slices.Clone(all.pages)}
 	for i := range both.pages {
 		if !more.pages[i].empty() {
 			p := all.pages[i].clone()
@@ -177,9 +177,9 @@ func (l *Ledger) joined(all, more *sealedSpan) *sealedSpan {
 // loadSegments reads which segments the last checkpoint includes.
 func (l *Ledger) loadSegments(s int) {
 	sub := l.subregion(s)
-	sub.segments, sub.evidence = spanSegments{}, spanSegments{}
-	l.disk.Scan(segment.SpanKey(tableAdopted, s, l.floor), disk.End(key(tableAdopted, s)), func(k, value []byte) bool {
-		id := segment.ID{Span: l.spanAt(s, roster.Period(binary.BigEndian.Uint32(k[3:]))), Hash: signedlog.Hash(k[7:])}
+	sub.segments, sub.evidence = intervalSegments{}, intervalSegments{}
+	l.disk.Scan(segment.IntervalKey(tableAdopted, s, l.floor), disk.End(key(tableAdopted, s)), func(k, value []byte) bool {
+		id := segment.ID{Interval: l.intervalAt(s, roster.Period(binary.BigEndian.Uint32(k[3:]))), Hash: signedlog.Hash(k[7:])}
 		if len(value) == 0 {
 			sub.segments.add(id)
 		} else {
@@ -189,14 +189,14 @@ func (l *Ledger) loadSegments(s int) {
 	})
 }
 
-// expireSegments forgets the spans that ended before the floor.
+// expireSegments forgets the intervals that ended before the floor.
 func (l *Ledger) expireSegments() {
 	for s := range l.paged.All {
 		l.subregion(s).segments.expire(l.floor)
 		l.subregion(s).evidence.expire(l.floor)
 		for _, table := range [...]byte{tableAdopted, tableSummary + byte(roster.Pressure), tableSummary + byte(roster.Moisture),
 			tableTotals + byte(roster.Pressure), tableTotals + byte(roster.Moisture)} {
-			disk.Clear(l.disk, segment.SpanKey(table, s, 0), segment.SpanKey(table, s, l.floor))
+			disk.Clear(l.disk, segment.IntervalKey(table, s, 0), segment.IntervalKey(table, s, l.floor))
 		}
 		l.store().Expire(s, l.floor)
 	}

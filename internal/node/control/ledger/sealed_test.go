@@ -37,7 +37,7 @@ func newHours(t testing.TB, count int, filled bool) *hours {
 	if err != nil {
 		t.Fatal(err)
 	}
-	h := &hours{plan: plan, disk: disk.NewMemory(), now: plan.PeriodStart(roster.Period(count) * plan.SpanPeriods())}
+	h := &hours{plan: plan, disk: disk.NewMemory(), now: plan.PeriodStart(roster.Period(count) * plan.IntervalPeriods())}
 	h.Ledger, err = ledger.Open(h.now, plan, h.disk, keys.Authority{}, roster.Span{Last: 1})
 	if err != nil {
 		t.Fatal(err)
@@ -62,8 +62,8 @@ func newHours(t testing.TB, count int, filled bool) *hours {
 
 func (h *hours) drafts() (all []*segment.Segment) {
 	for s := range 2 {
-		for _, span := range h.Unsealed(s, roster.MaxPeriods) {
-			all = append(all, h.Draft(span))
+		for _, interval := range h.Unsealed(s, roster.MaxPeriods) {
+			all = append(all, h.Draft(interval))
 		}
 	}
 	return all
@@ -116,6 +116,6 @@ func BenchmarkAdoptAnHour(b *testing.B) {
 func BenchmarkDraftAnHour(b *testing.B) {
 	h := newHours(b, 1, true)
 	for b.Loop() {
-		h.Draft(segment.SpanAt(h.plan, 0, 0)).Sign(keys.Authority{}.Signer())
+		h.Draft(segment.IntervalAt(h.plan, 0, 0)).Sign(keys.Authority{}.Signer())
 	}
 }

@@ -24,7 +24,7 @@ type trendBuilder struct {
 	// steps[0] has the number first.
 	steps  []stepCounts
 	first  int
-	sealed spanTotals
+	sealed intervalTotals
 }
 
 // Trend returns the steps of subregion s, which the ledger must own. The query
@@ -54,9 +54,9 @@ func (tt *trendBuilder) readChunk(periods run) (next roster.Period) {
 	defer t.mu.RUnlock()
 	t.Facts.Expired = max(t.Facts.Expired, t.plan.PeriodStart(t.floor))
 	next = max(periods.First, t.floor)
-	for spans, pages := 0, 0; next <= periods.Last && spans < chunkSpans && pages < chunkPeriods/2; spans++ {
-		span := run{next, min(periods.Last, t.spanAt(t.part.Subregion, next).Last)}
-		pages += tt.readSpan(span)
+	for intervals, pages := 0, 0; next <= periods.Last && intervals < chunkIntervals && pages < chunkPeriods/2; intervals++ {
+		span := run{next, min(periods.Last, t.intervalAt(t.part.Subregion, next).Last)}
+		pages += tt.readInterval(span)
 		next = span.Last + 1
 	}
 	from, to := max(t.From, t.plan.PeriodStart(periods.First)-1), min(t.To, t.Watermark, t.plan.PeriodStart(next)-1)
@@ -78,14 +78,14 @@ func (tt *trendBuilder) addSilence(s silence) {
 	}
 }
 
-// readSpan reads periods of one span, and returns how many of them took their page.
-func (tt *trendBuilder) readSpan(periods run) (pages int) {
+// readInterval reads periods of one interval, and returns how many of them took their page.
+func (tt *trendBuilder) readInterval(periods run) (pages int) {
 	t := &tt.tally
-	span := t.spanAt(t.part.Subregion, periods.First)
-	sealed := t.Filter.IsZero() && t.readTotals(&tt.sealed, t.Kind, span)
+	interval := t.intervalAt(t.part.Subregion, periods.First)
+	sealed := t.Filter.IsZero() && t.readTotals(&tt.sealed, t.Kind, interval)
 	for period := periods.First; period <= periods.Last; period++ {
-		if !sealed || !tt.addSealed(period, tt.sealed.Periods[period-span.First]) {
-			tt.addPage(period, t.read(span.Subregion, period))
+		if !sealed || !tt.addSealed(period, tt.sealed.Periods[period-interval.First]) {
+			tt.addPage(period, t.read(interval.Subregion, period))
 			pages++
 		}
 	}

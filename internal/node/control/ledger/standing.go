@@ -9,6 +9,6 @@ import (
 // and alarms when its probes were answered. Proofs store it.
 type Standing struct {
 	Facts availability.Facts
-	// Doubts are the spans that misbehaviour alarms cover.
+	// Doubts are the intervals that misbehaviour alarms cover.
 	Doubts []alarm.Doubt
 }

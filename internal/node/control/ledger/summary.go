@@ -11,22 +11,22 @@ import (
 	"example.com/levee/internal/proto/segment"
 )
 
-// A query for the highest readings of a month reads one summary for each span,
-// and decodes only the spans that have more of those than a summary lists.
+// A query for the highest readings of a month reads one summary for each interval,
+// and decodes only the intervals that have more of those than a summary lists.
 
-// tableSummary, plus a kind, holds summaries: see segment.SpanKey.
+// tableSummary, plus a kind, holds summaries: see segment.IntervalKey.
 const tableSummary = 'U'
 
 const (
 	summaryRows = 48
-	// chunkSpans are read under one hold of the lock.
-	chunkSpans = 64
+	// chunkIntervals are read under one hold of the lock.
+	chunkIntervals = 64
 )
 
-// summary answers for one kind of a sealed span when a query's range misses RestRange.
+// summary answers for one kind of a sealed interval when a query's range misses RestRange.
 type summary struct {
 	_ struct{} `cbor:",toarray"`
-	// Top is the highest rows, in order of time. Offsets has each one's period, counted from the span's first.
+	// Top is the highest rows, in order of time. Offsets has each one's period, counted from the interval's first.
 	Top     rows
 	Offsets []byte
 	// Rest counts the other rows, whose values are all in RestRange.
@@ -42,12 +42,12 @@ type notedPage struct {
 	Page   page
 }
 
-func summaryKey(kind roster.Kind, span segment.Span) []byte {
-	return segment.SpanKey(tableSummary+byte(kind), span.Subregion, span.Last)
+func summaryKey(kind roster.Kind, interval segment.Interval) []byte {
+	return segment.IntervalKey(tableSummary+byte(kind), interval.Subregion, interval.Last)
 }
 
-// summarise returns the writes that store a span's summaries and totals.
-func (l *Ledger) summarise(all *sealedSpan) (changes []disk.Change) {
+// summarise returns the writes that store an interval's summaries and totals.
+func (l *Ledger) summarise(all *sealedInterval) (changes []disk.Change) {
 	for kind := range roster.Kind(roster.Kinds) {
 		s, cut := summary{RestRange: roster.Range{Min: roster.MaxValue, Max: roster.MinValue}}, all.cut(kind)
 		for i := range all.pages {
@@ -67,13 +67,13 @@ func (l *Ledger) summarise(all *sealedSpan) (changes []disk.Change) {
 				s.Noted = append(s.Noted, notedPage{Period: all.First + roster.Period(i), Page: page{Notes: notes, Conflicts: p.Conflicts}})
 			}
 		}
-		changes = append(changes, disk.Change{Key: summaryKey(kind, all.Span), Value: codec.Encode(&s)}, l.total(all, kind, s.Noted))
+		changes = append(changes, disk.Change{Key: summaryKey(kind, all.Interval), Value: codec.Encode(&s)}, l.total(all, kind, s.Noted))
 	}
 	return changes
 }
 
 // cut returns the lowest value that at most summaryRows rows of a kind exceed.
-func (s *sealedSpan) cut(kind roster.Kind) roster.Value {
+func (s *sealedInterval) cut(kind roster.Kind) roster.Value {
 	highest := slices.Repeat([]roster.Value{roster.MinValue}, summaryRows+1)
 	for i := range s.pages {
 		s.pages[i].Rows[kind].rank(highest)
@@ -81,55 +81,55 @@ func (s *sealedSpan) cut(kind roster.Kind) roster.Value {
 	return highest[0]
 }
 
-// readSummaries reads the spans from a period on, for as long as their
+// readSummaries reads the intervals from a period on, for as long as their
 // summaries have every row in range. It returns the period after them.
 func (t *partBuilder) readSummaries(first roster.Period) (next roster.Period) {
-	spans := t.summarised(first)
-	if len(spans) == 0 {
+	intervals := t.summarised(first)
+	if len(intervals) == 0 {
 		return first
 	}
 	var summaries []summary
 	sound, enough := true, false
-	t.disk.Scan(summaryKey(t.Kind, spans[0]), append(summaryKey(t.Kind, spans[len(spans)-1]), 0), func(key, blob []byte) bool {
+	t.disk.Scan(summaryKey(t.Kind, intervals[0]), append(summaryKey(t.Kind, intervals[len(intervals)-1]), 0), func(key, blob []byte) bool {
 		var s summary
-		sound = bytes.Equal(key, summaryKey(t.Kind, spans[len(summaries)])) && codec.DecodeOwn(blob, &s) == nil
+		sound = bytes.Equal(key, summaryKey(t.Kind, intervals[len(summaries)])) && codec.DecodeOwn(blob, &s) == nil
 		enough = t.Values.Overlaps(s.RestRange)
 		if !enough {
 			summaries = append(summaries, s)
 		}
 		return sound && !enough
 	})
-	if !sound || !enough && len(summaries) < len(spans) {
+	if !sound || !enough && len(summaries) < len(intervals) {
 		t.disk.Damaged(fmt.Errorf("the ledger of subregion %d lacks a summary after period %d", t.part.Subregion, first))
 	}
 	for i := range summaries {
-		t.readSummary(&summaries[i], spans[i])
+		t.readSummary(&summaries[i], intervals[i])
 	}
-	return first + roster.Period(len(summaries))*t.plan.SpanPeriods()
+	return first + roster.Period(len(summaries))*t.plan.IntervalPeriods()
 }
 
-// summarised returns the spans, one after another from a period on, that lie
+// summarised returns the intervals, one after another from a period on, that lie
 // within the window and that their segments say all of.
-func (t *partBuilder) summarised(first roster.Period) (spans []segment.Span) {
+func (t *partBuilder) summarised(first roster.Period) (intervals []segment.Interval) {
 	if !t.Filter.IsZero() {
 		return nil
 	}
 	s := t.part.Subregion
-	for span := t.spanAt(s, first); span.First == first && first >= t.floor && len(spans) < chunkSpans; span = t.spanAt(s, first) {
-		from, until := span.Times(t.plan)
-		if from <= t.From || until-1 > min(t.To, t.Watermark) || len(t.segmentsIn(span)) == 0 || t.subregion(s).Paged.heardIn(run{span.First, span.Last}) {
+	for interval := t.intervalAt(s, first); interval.First == first && first >= t.floor && len(intervals) < chunkIntervals; interval = t.intervalAt(s, first) {
+		from, until := interval.Times(t.plan)
+		if from <= t.From || until-1 > min(t.To, t.Watermark) || len(t.segmentsIn(interval)) == 0 || t.subregion(s).Paged.heardIn(run{interval.First, interval.Last}) {
 			break
 		}
-		spans, first = append(spans, span), span.Last+1
+		intervals, first = append(intervals, interval), interval.Last+1
 	}
-	return spans
+	return intervals
 }
 
-func (t *partBuilder) readSummary(s *summary, span segment.Span) {
+func (t *partBuilder) readSummary(s *summary, interval segment.Interval) {
 	t.part.Delivered += s.Rest + len(s.Top)
 	for i, offset := range s.Offsets {
 		if t.Values.Contains(s.Top[i].value()) {
-			t.appendRows(s.Top[i:i+1], t.plan.PeriodStart(span.First+roster.Period(offset)).Millis())
+			t.appendRows(s.Top[i:i+1], t.plan.PeriodStart(interval.First+roster.Period(offset)).Millis())
 		}
 	}
 	for i := range s.Noted {

@@ -10,9 +10,9 @@ import (
 	"example.com/levee/internal/proto/segment"
 )
 
-// A series over a month reads each sealed span's totals, and decodes no reading.
+// A series over a month reads each sealed interval's totals, and decodes no reading.
 
-// tableTotals, plus a kind, holds them: see segment.SpanKey.
+// tableTotals, plus a kind, holds them: see segment.IntervalKey.
 const tableTotals = 'W'
 
 // totals sums up some rows. Over counts those outside a range of normal values.
@@ -55,8 +55,8 @@ func (t totals) recounted(normal roster.Range) (_ totals, settled bool) {
 	return t, true
 }
 
-// spanTotals answers a series for one kind of a sealed span.
-type spanTotals struct {
+// intervalTotals answers a series for one kind of a sealed interval.
+type intervalTotals struct {
 	_ struct{} `cbor:",toarray"`
 	// Periods are counted by the kind's alarm limits.
 	Periods periodTotals
@@ -91,25 +91,25 @@ func (all *periodTotals) UnmarshalBinary(b []byte) error {
 	return nil
 }
 
-func totalsKey(kind roster.Kind, span segment.Span) []byte {
-	return segment.SpanKey(tableTotals+byte(kind), span.Subregion, span.Last)
+func totalsKey(kind roster.Kind, interval segment.Interval) []byte {
+	return segment.IntervalKey(tableTotals+byte(kind), interval.Subregion, interval.Last)
 }
 
-// total returns the write that stores one kind's totals of a span.
-func (l *Ledger) total(all *sealedSpan, kind roster.Kind, noted []notedPage) disk.Change {
-	t := spanTotals{Noted: noted}
+// total returns the write that stores one kind's totals of an interval.
+func (l *Ledger) total(all *sealedInterval, kind roster.Kind, noted []notedPage) disk.Change {
+	t := intervalTotals{Noted: noted}
 	for i := range all.pages {
 		t.Periods = append(t.Periods, totalsOf(all.pages[i].Rows[kind], l.plan.Scales[kind].Normal))
 	}
-	return disk.Change{Key: totalsKey(kind, all.Span), Value: codec.Encode(&t)}
+	return disk.Change{Key: totalsKey(kind, all.Interval), Value: codec.Encode(&t)}
 }
 
-// readTotals fills in a span's totals, if it is sealed and its segments say all
+// readTotals fills in an interval's totals, if it is sealed and its segments say all
 // of it. Otherwise its pages must be read. The caller holds a lock.
-func (l *Ledger) readTotals(t *spanTotals, kind roster.Kind, span segment.Span) bool {
-	if len(l.segmentsIn(span)) == 0 || l.subregion(span.Subregion).Paged.heardIn(run{span.First, span.Last}) {
+func (l *Ledger) readTotals(t *intervalTotals, kind roster.Kind, interval segment.Interval) bool {
+	if len(l.segmentsIn(interval)) == 0 || l.subregion(interval.Subregion).Paged.heardIn(run{interval.First, interval.Last}) {
 		return false
 	}
 	t.Noted = nil
-	return codec.DecodeOwn(l.disk.Get(totalsKey(kind, span)), t) == nil && len(t.Periods) == int(span.Last-span.First)+1
+	return codec.DecodeOwn(l.disk.Get(totalsKey(kind, interval)), t) == nil && len(t.Periods) == int(interval.Last-interval.First)+1
 }
