@@ -32,7 +32,7 @@ const (
 func (n *Node) assembleHistory() {
 	rank := n.Index % n.Plan.Replicas
 	n.catalog = catalog.New(catalog.Options{
-		Plan: n.Plan, Subregions: n.Plan.Widen(n.owned, 2*n.Plan.Reach), Store: segment.Store{Disk: n.Disk}, Dice: n.auditor.random,
+		Plan: n.Plan, Subregions: n.Plan.Widen(n.owned, 2*n.Plan.Reach), Store: segment.Store{Disk: n.Disk}, Random: n.auditor.random,
 		Send:   func(node int, q *segment.Request) { n.Out.Send(n.node(node).addr, &message.Message{SegmentRequest: q}) },
 		Stored: n.fileEntry, Arrived: n.adopt, Expiring: n.expiring,
 	})

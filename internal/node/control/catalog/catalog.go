@@ -33,8 +33,8 @@ type Options struct {
 	Subregions roster.Span
 	Store      segment.Store
 	Send       func(node int, q *segment.Request)
-	// Dice must not be foreseeable by storage nodes.
-	Dice *rand.ChaCha8
+	// Random must not be foreseeable by storage nodes.
+	Random *rand.ChaCha8
 	// Stored is called once an offered segment is on all its holders, to file its entry and Add it.
 	Stored func(Entry)
 	// Arrived is called once for each segment that has an entry, when it is in the Store.
@@ -102,11 +102,11 @@ func New(o Options) *Catalog {
 	c := &Catalog{Options: o, lists: make([]list, o.Subregions.Len()), links: map[int]*link{},
 		firstChecks: catchup.Ration{PerSecond: firstChecksPerSecond, Saved: time.Second}}
 	for s := range o.Subregions.All {
-		for place, node := range o.Plan.Holders(s) {
+		for rank, node := range o.Plan.Holders(s) {
 			if c.links[node] == nil {
 				c.links[node] = &link{node: node}
 			}
-			c.links[node].holds = append(c.links[node].holds, holding{c.list(s), place})
+			c.links[node].holds = append(c.links[node].holds, holding{c.list(s), rank})
 		}
 	}
 	return c
@@ -128,8 +128,8 @@ func (l *list) in(interval segment.Interval) []*item {
 	return l.items[first:end]
 }
 
-// place returns an entry's item, and adds it at the given stage if it is new.
-func (c *Catalog) place(e Entry, at stage) *item {
+// itemFor returns an entry's item, and adds it at the given stage if it is new.
+func (c *Catalog) itemFor(e Entry, at stage) *item {
 	l := c.list(e.ID.Subregion)
 	i, found := l.search(e.ID)
 	if !found {
@@ -163,7 +163,7 @@ func (c *Catalog) Add(now roster.Time, e Entry, adopted bool) {
 	if e.ID.Last < c.list(e.ID.Subregion).floor {
 		return
 	}
-	it := c.place(e, unread)
+	it := c.itemFor(e, unread)
 	it.learnt = now
 	switch {
 	case it.stage == drafted:
@@ -179,7 +179,7 @@ func (c *Catalog) Add(now roster.Time, e Entry, adopted bool) {
 // Offer stores a new segment, and begins to bring it to its holders.
 func (c *Catalog) Offer(now roster.Time, e Entry, signed codec.Signed) {
 	c.Store.Put(e.ID, signed)
-	it := c.place(e, drafted)
+	it := c.itemFor(e, drafted)
 	if it.stage == unread {
 		c.arrive(it)
 	}
@@ -272,8 +272,8 @@ func (it *item) provenBy(holders int) bool {
 
 // Holds reports whether a subregion's holder, by its place among them, is known
 // to have every segment of it that was made by a given time.
-func (c *Catalog) Holds(s, place int, madeBy roster.Time) bool {
-	return c.links[c.Plan.Holders(s)[place]].settled || !slices.ContainsFunc(c.list(s).items, func(it *item) bool {
-		return it.stage != drafted && it.Made <= madeBy && it.copies[place] < listed
+func (c *Catalog) Holds(s, rank int, madeBy roster.Time) bool {
+	return c.links[c.Plan.Holders(s)[rank]].settled || !slices.ContainsFunc(c.list(s).items, func(it *item) bool {
+		return it.stage != drafted && it.Made <= madeBy && it.copies[rank] < listed
 	})
 }

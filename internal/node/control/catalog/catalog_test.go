@@ -54,7 +54,7 @@ func newSite(t *testing.T) *site {
 		t.Fatal(err)
 	}
 	s := &site{T: t, now: plan.Start.Add(24 * time.Hour)}
-	s.Catalog = New(Options{Plan: plan, Subregions: roster.Span{Last: nodes - 1}, Dice: rand.NewChaCha8([32]byte{}),
+	s.Catalog = New(Options{Plan: plan, Subregions: roster.Span{Last: nodes - 1}, Random: rand.NewChaCha8([32]byte{}),
 		Store:    segment.Store{Disk: watched{disk.NewMemory(), &s.damage}},
 		Send:     func(node int, q *segment.Request) { s.sent = append(s.sent, sent{node, q}) },
 		Stored:   func(e Entry) { s.stored = append(s.stored, e) },
@@ -243,8 +243,8 @@ func TestACopyThatIsBeingRepairedDoesNotCount(t *testing.T) {
 	s.tamper = func(_ int, _ *segment.Request, r *segment.Reply) *segment.Reply { s.wipe(0); return r }
 	s.run(30 * time.Second)
 	s.expectSafe(e, false)
-	place := slices.Index(s.Plan.Holders(1), 0)
-	if s.Holds(1, place, e.Made) || !s.Holds(1, place, e.Made-1) || !s.Holds(1, 0, e.Made) {
+	rank := slices.Index(s.Plan.Holders(1), 0)
+	if s.Holds(1, rank, e.Made) || !s.Holds(1, rank, e.Made-1) || !s.Holds(1, 0, e.Made) {
 		t.Error("the wrong holders are said to have it")
 	}
 }

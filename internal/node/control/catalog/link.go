@@ -44,8 +44,8 @@ func (l *link) rest(now roster.Time) { l.window, l.restUntil = window{}, now.Add
 
 // holding is a list of which the node is the holder with some place.
 type holding struct {
-	list  *list
-	place int
+	list *list
+	rank int
 }
 
 // held is a segment, and the state of one node's copy.
@@ -66,7 +66,7 @@ type task interface {
 func (l *link) copies(yield func(held) bool) {
 	for _, h := range l.holds {
 		for _, it := range h.list.items {
-			if !yield(held{it, &it.copies[h.place]}) {
+			if !yield(held{it, &it.copies[h.rank]}) {
 				return
 			}
 		}
@@ -131,7 +131,7 @@ func (c *Catalog) step(now roster.Time, l *link) {
 			}
 			w.jobs = append(w.jobs, j)
 		}
-		c.Send(l.node, w.send(now, j, c.Dice.Uint64()|1))
+		c.Send(l.node, w.send(now, j, c.Random.Uint64()|1))
 	}
 }
 
@@ -194,7 +194,7 @@ func (c *Catalog) choose(now roster.Time, l *link) *job {
 	}
 	// Several processes refill an empty node. Each goes in an order of its own, and looks before it sends.
 	if lost := l.idle(func(h held) bool { return h.stage == read && *h.state == lacking }); len(lost) > 0 {
-		h := lost[rand.New(c.Dice).IntN(len(lost))]
+		h := lost[rand.New(c.Random).IntN(len(lost))]
 		return &job{task: c.newCheck(l, h), item: h.item}
 	}
 	h, found := l.newestOf(func(h held) bool { return h.stage != unread && *h.state == listed })

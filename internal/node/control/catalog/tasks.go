@@ -92,7 +92,7 @@ type check struct {
 
 func (c *Catalog) newCheck(l *link, h held) *check {
 	t := &check{Catalog: c, link: l, held: h, question: segment.Check{ID: h.ID}}
-	_, _ = c.Dice.Read(t.question.Nonce[:]) // a generator cannot fail
+	_, _ = c.Random.Read(t.question.Nonce[:]) // a generator cannot fail
 	return t
 }
 
