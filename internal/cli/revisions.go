@@ -58,7 +58,7 @@ func rootClient(root *cluster.Root) (*client.Client, error) {
 		return nil, err
 	}
 	config.ShardSize = 0
-	config.Token, err = root.Pass()
+	config.Token, err = root.Token()
 	if err != nil {
 		return nil, err
 	}

@@ -61,7 +61,7 @@ func (s *Server) redial(state *revision.State) error {
 
 func (s *Server) newClients(config client.Config, epoch int) (_ *clients, err error) {
 	if s.Identity != nil {
-		config.Token, err = s.Identity.Pass(epoch)
+		config.Token, err = s.Identity.Token(epoch)
 		if err != nil {
 			return nil, err
 		}

@@ -19,11 +19,11 @@ func TestARekeyEndsTheOldCertificatesLinkAndAdmitsTheNew(t *testing.T) {
 
 func TestAPassNamesItsProcessOnlyUnderTheSameCA(t *testing.T) {
 	ca := must(NewCA())
-	token, reader := must(must(ca.Reissue(control0, 2)).Pass(5)), must(ca.Issue(storage0))
+	token, reader := must(must(ca.Reissue(control0, 2)).Token(5)), must(ca.Issue(storage0))
 	if pass, err := reader.OpenPeerToken(token); err != nil || pass != (PeerToken{control0, 2, 5}) {
 		t.Errorf("got %+v: %v", pass, err)
 	}
-	for _, bad := range []string{must(must(must(NewCA()).Issue(control0)).Pass(5)), must(must(ca.IssueServer("hq")).Pass(5)), token[:len(token)-4], ""} {
+	for _, bad := range []string{must(must(must(NewCA()).Issue(control0)).Token(5)), must(must(ca.IssueServer("hq")).Token(5)), token[:len(token)-4], ""} {
 		if pass, err := reader.OpenPeerToken(bad); err == nil {
 			t.Errorf("%.20q passes as %+v", bad, pass)
 		}

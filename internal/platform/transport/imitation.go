@@ -46,7 +46,7 @@ func (i *imitation) stream(d *delayLine, way backhaul.Direction, frame []byte, n
 		return true
 	}
 	at, arrives := i.cross(i.line.Stream, way, frame)
-	return arrives && d.pass(frame, at, next)
+	return arrives && d.add(frame, at, next)
 }
 
 func (i *imitation) cross(as func(roster.Time, backhaul.Direction, int) (roster.Time, bool), way backhaul.Direction, frame []byte) (time.Time, bool) {
@@ -71,8 +71,8 @@ type heldFrame struct {
 	until time.Time
 }
 
-// pass reports false if the line is full. It then takes no more frames.
-func (d *delayLine) pass(frame []byte, until time.Time, next func([]byte)) bool {
+// add reports false if the line is full. It then takes no more frames.
+func (d *delayLine) add(frame []byte, until time.Time, next func([]byte)) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.stopped = d.stopped || d.size+len(frame) > maxBacklog

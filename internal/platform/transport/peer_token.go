@@ -21,7 +21,7 @@ const peerTokenPrefix = "process."
 type PeerToken struct {
 	Who        message.Addr
 	Generation int
-	// Epoch lets a receiver refuse all passes from before some event, since whoever was shown one can show it again.
+	// Epoch lets a receiver refuse all tokens from before some event, since whoever was shown one can show it again.
 	Epoch int
 }
 
@@ -33,7 +33,7 @@ type signedPeerToken struct {
 func peerTokenMessage(epoch int) []byte { return fmt.Append(nil, "levee pass ", epoch) }
 
 // PeerToken returns a token that stands for the identity.
-func (id Identity) Pass(epoch int) (string, error) {
+func (id Identity) Token(epoch int) (string, error) {
 	pair, err := id.KeyPair()
 	if err != nil {
 		return "", err

@@ -72,14 +72,14 @@ func (r *Root) Own() []revision.Signed {
 	return slices.DeleteFunc(r.State().Signed(), func(s revision.Signed) bool { return !r.issuer.book.Signers.ByRoot(s) })
 }
 
-// Pass returns a token that shows the control center that the caller has the root,
+// Token returns a token that shows the control center that the caller has the root,
 // whatever has become of the built-in tokens. It opens only the revisions.
-func (r *Root) Pass() (string, error) {
+func (r *Root) Token() (string, error) {
 	id, err := r.issuer.operator.CA.Issue(message.Addr{Role: message.Operator})
 	if err != nil {
 		return "", err
 	}
-	return id.Pass(0)
+	return id.Token(0)
 }
 
 // Learn takes the revisions that the network knows.
