@@ -43,3 +43,25 @@ func (d dice) changes() (faults []scenario.Fault) {
 	}
 	return faults
 }
+
+// moves has an operator move processes to other machines, in one seed of four. Each starts
+// there with a copy of its store from a while before or, if its machine was lost, with none.
+func (d dice) moves() (faults []scenario.Fault) {
+	d.Rand = rand.New(rand.NewPCG(d.Seed, uint64(chance.From(d.Seed, "moves"))))
+	if !d.oneIn(4) {
+		return nil
+	}
+	for range pick(&d, 1, 1, 2, 3) {
+		who := storage(pick(&d, d.exposed...))
+		if d.oneIn(3) {
+			who = scenario.Target{Role: scenario.Control, Index: d.IntN(d.plan.Controls())}
+		}
+		move := scenario.Fault{What: scenario.Move, Who: who, At: min(d.moment(), stormUntil-2*time.Second)}
+		arrival := scenario.Fault{What: scenario.Wipe, Who: who, At: min(move.At+d.scaled(10*time.Millisecond, time.Minute), stormUntil-time.Second), For: time.Second}
+		if !d.oneIn(3) {
+			arrival.What, arrival.Age = scenario.Rollback, min(arrival.At, arrival.At-move.At+d.scaled(100*time.Millisecond, time.Minute))
+		}
+		faults = append(faults, move, arrival)
+	}
+	return faults
+}

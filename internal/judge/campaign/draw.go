@@ -73,6 +73,7 @@ func Draw(seed uint64) (*scenario.Scenario, error) {
 		d.attacker()
 	}
 	d.Faults = append(d.Faults, d.changes()...)
+	d.Faults = append(d.Faults, d.moves()...)
 	if d.replacesDisks {
 		d.replaceEveryDisk()
 	}
@@ -223,7 +224,7 @@ func (d *dice) fault() {
 func (d *dice) strike(who scenario.Target, at time.Duration) scenario.Fault {
 	choices := slices.DeleteFunc(scenario.ActionsOn(who.Role), func(a scenario.Action) bool {
 		destroys := truth.LosesDisk(string(a))
-		return a == scenario.Resume || a == scenario.Heal || a == scenario.Snapshot || a == scenario.Rekey || a == scenario.Revoke ||
+		return a == scenario.Resume || a == scenario.Heal || a == scenario.Snapshot || a == scenario.Rekey || a == scenario.Move || a == scenario.Revoke ||
 			destroys && who.Role == scenario.Storage && !slices.Contains(d.exposed, who.Index)
 	})
 	if who.Role == scenario.Storage {

@@ -17,8 +17,16 @@ type Machine struct {
 	Port    int      `json:"port"`
 	Roles   []string `json:"roles,omitempty"`
 	Removed bool     `json:"removed,omitempty"`
+	// Earlier is where it was before, newest first. It stays there until it hears of the change.
+	Earlier []Endpoint `json:"earlier,omitempty"`
 	// Version counts the changes to the line. The highest counts.
 	Version int `json:"version"`
+}
+
+// Endpoint is a machine's address and first port.
+type Endpoint struct {
+	Address string `json:"address"`
+	Port    int    `json:"port"`
 }
 
 // Seat is where a process runs.

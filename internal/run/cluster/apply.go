@@ -40,8 +40,8 @@ type HostChange struct {
 	// Report is told of each step.
 	Report func(format string, args ...any)
 
-	// earlier has the machines as they were when the change began.
-	earlier map[string]Host
+	// restarted is the processes whose machines have been given new addresses.
+	restarted []message.Addr
 
 	mu sync.Mutex
 	// silent has why each machine did not take its share. left has what has moved off each that did.
@@ -67,7 +67,7 @@ func (c *HostChange) Apply(ctx context.Context) error {
 		return fmt.Errorf("the machines are being changed already: %w", err)
 	}
 	defer func() { _ = held.Close() }()
-	c.earlier, c.silent, c.left = map[string]Host{}, map[string]error{}, map[string][]message.Addr{}
+	c.silent, c.left = map[string]error{}, map[string][]message.Addr{}
 	w, err := c.revise(c.signLines)
 	if err != nil {
 		return err
@@ -113,16 +113,21 @@ func (c *HostChange) publish(ctx context.Context) error {
 
 // signLines adds the new machines, and gives others their new addresses and roles.
 func (c *HostChange) signLines(r *Root) error {
+	const mostEarlier = 3
+	present := map[string]Host{}
 	for _, h := range r.Hosts() {
-		c.earlier[h.Name] = h
+		present[h.Name] = h
 	}
 	added, changed := map[string]revision.Machine{}, map[string]revision.Machine{}
 	for _, h := range c.Wanted {
-		switch was, known := c.earlier[h.Name]; {
-		case !known:
-			added[h.Name] = r.changes.line(h, true)
-		case was.Address != h.Address || was.Port != h.Port || !slices.Equal(was.Roles, h.Roles):
-			changed[h.Name] = r.changes.line(h, true)
+		switch was, line := present[h.Name], r.changes.line(h, true); {
+		case was.Name == "":
+			added[h.Name] = line
+		case was.port(0) != h.port(0):
+			line.Earlier = append([]revision.Endpoint{{Address: was.Address, Port: was.Port}}, line.Earlier[:min(len(line.Earlier), mostEarlier-1)]...)
+			changed[h.Name], c.restarted = line, append(c.restarted, r.On(h.Name)...)
+		case !slices.Equal(was.Roles, h.Roles):
+			changed[h.Name] = line
 		}
 	}
 	if err := c.signMachines(r, "add-host", added); err != nil {
@@ -173,7 +178,7 @@ func (c *HostChange) survey(ctx context.Context, w shareWriter) error {
 		}
 	}
 	if awaited != nil {
-		return fmt.Errorf("nothing has moved yet. For %s: copy %s to the machine, run 'levee up --host NAME --dir SHARE' there, and %w",
+		return fmt.Errorf("nothing has moved yet, since a new machine does not answer. For %s: copy %s to the machine, run 'levee up --host NAME --dir SHARE' there, and %w",
 			listNames(awaited), w.SharePath("NAME"), ErrUnfinished)
 	}
 	return ctx.Err()
@@ -196,11 +201,7 @@ func (c *HostChange) tell(ctx context.Context, w shareWriter, hosts []Host, disc
 }
 
 func (c *HostChange) send(ctx context.Context, w shareWriter, h Host, discard []message.Addr) ([]message.Addr, error) {
-	var earlier []Host
-	if was, known := c.earlier[h.Name]; known && was.port(0) != h.port(0) {
-		earlier = append(earlier, was)
-	}
-	machine, err := w.remote(h, earlier...)
+	machine, err := w.remote(h)
 	if err != nil {
 		return nil, err
 	}
@@ -225,10 +226,8 @@ func (c *HostChange) silence() (err error) {
 // finish removes the machines that are not wanted, deletes the stores that have
 // been left behind once their processes have all their copies, and tells everyone.
 func (c *HostChange) finish(ctx context.Context, w shareWriter) error {
-	var settled []message.Addr
-	for _, left := range c.left {
-		settled = append(settled, slices.DeleteFunc(slices.Clone(left), func(who message.Addr) bool { return !c.answers(w.HostOf(who)) })...)
-	}
+	settled := slices.Concat(slices.Concat(slices.Collect(maps.Values(c.left))...), c.restarted)
+	settled = slices.DeleteFunc(settled, func(who message.Addr) bool { return !c.answers(w.HostOf(who)) })
 	if err := c.awaitCopies(ctx, w, settled); err != nil {
 		return err
 	}

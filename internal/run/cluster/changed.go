@@ -54,7 +54,8 @@ func (c *changes) present(h Host) Host {
 
 // line returns a machine's entry in a revision. With changed it replaces the one in force.
 func (c *changes) line(h Host, changed bool) revision.Machine {
-	m := revision.Machine{Address: h.Address, Port: h.Port, Version: c.get().Machines[h.Name].Version}
+	m := c.get().Machines[h.Name]
+	m.Address, m.Port, m.Roles, m.Removed = h.Address, h.Port, nil, false
 	if changed {
 		m.Version++
 	}

@@ -29,8 +29,8 @@ func (c *Cluster) newMember(who message.Addr) *member {
 
 // CheckFault reports why a fault makes no sense in this cluster.
 func (d *Directory) CheckFault(f scenario.Fault) error {
-	if f.What == scenario.Rekey {
-		return errors.New("only the simulator takes rekey as a fault: on real processes, use 'levee rekey'")
+	if f.What == scenario.Rekey || f.What == scenario.Move {
+		return fmt.Errorf("only the simulator takes %s as a fault: on real processes, use 'levee rekey' or 'levee hosts apply'", f.What)
 	}
 	return f.CheckAmong(d.Plan, d.Count(f.Who.Role))
 }

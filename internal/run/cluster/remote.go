@@ -38,10 +38,10 @@ func machineName(host string) string { return host + ".machine.invalid" }
 
 // remote requires of a machine what a thief of it no longer has: the certificate
 // of a process that was rekeyed there. Failing that, any that it is sure to hold will do.
-func (w shareWriter) remote(h Host, earlier ...Host) (r remote, err error) {
-	r.name = h.Name
-	for _, at := range append([]Host{h}, earlier...) {
-		r.addresses = append(r.addresses, at.port(w.supervisorOffset()))
+func (w shareWriter) remote(h Host) (r remote, err error) {
+	r = remote{name: h.Name, addresses: []string{h.port(w.supervisorOffset())}}
+	for _, at := range w.changes.get().Machines[h.Name].Earlier {
+		r.addresses = append(r.addresses, Host{Address: at.Address, Port: at.Port}.port(w.supervisorOffset()))
 	}
 	name, generation, state := machineName(h.Name), 0, w.issuer.book.State()
 	for _, who := range w.processes[h.Name] {

@@ -44,8 +44,11 @@ func (s *Simulation) apply(f scenario.Fault) {
 		return
 	}
 	for _, p := range s.targets(f.Who) {
-		if f.What == scenario.Rekey {
+		switch f.What {
+		case scenario.Rekey:
 			p.rekey()
+		case scenario.Move:
+			p.move()
 		}
 		s.mustSuffer(p.faults.Suffer(context.Background(), f))
 	}

@@ -86,7 +86,7 @@ func (h *storageHost) open() (message.Node, error) {
 	n := h.addr.Index
 	node := h.world.Storage()
 	site, err := storage.OpenSite(h.now, storage.Options{
-		Plan: h.Plan, Index: n, Keys: h.root.Storage(h.authority, h.Plan, n, h.credentials.generation), Public: h.public, Revisions: h.openBook(),
+		Plan: h.Plan, Index: n, Keys: h.root.Storage(h.authority, h.Plan, n, h.credentials.rekeys), Public: h.public, Revisions: h.openBook(),
 		Incarnation: h.incarnation(), Disk: h.mount(), Out: h.process,
 	}, h.medium.Port(transceiver.OfStorage(n)), node.Open)
 	if err != nil {

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"example.com/levee/api"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/revision"
@@ -19,26 +18,16 @@ const thiefEvery = 3 * time.Second
 // rekey does what `levee rekey` does. The process goes on with its old keys, as a
 // captured one would, until it is next started. A storage node's thief never stops.
 func (p *process) rekey() {
-	// The command talks to one control process, if any answers.
-	p.turn++
-	h := p.replica(p.turn % p.Plan.Shards())
-	book, who := p.root.book, p.addr.Process()
-	if h != nil {
-		p.mustSuffer(book.Add(h.credentials.book.State().Signed()...))
-	}
-	next := book.State().Rekeys(who) + 1
-	if next > keys.MaxGeneration {
-		return
-	}
-	if p.addr.Role == message.Storage {
-		p.rob()
-	}
-	action := api.Action{At: p.now.Stamp(), What: "rekey", Subject: who.String(), By: operatorName}
-	p.mustSuffer(book.Revise(p.root.key, &action, revision.NewRekey(p.root.Root, who, next)))
-	p.credentials.generation, p.credentials.issued = next, book.State().Signed()
-	if h != nil {
-		h.do(func() { p.mustSuffer(h.credentials.book.Add(p.credentials.issued...)) })
-	}
+	p.reissue("rekey", func(s *revision.State) (revision.Change, bool) {
+		next := s.Rekeys(p.addr.Process()) + 1
+		if next > keys.MaxGeneration {
+			return revision.Change{}, false
+		}
+		if p.addr.Role == message.Storage {
+			p.rob()
+		}
+		return revision.NewRekey(p.root.Root, p.addr.Process(), next), true
+	})
 }
 
 // rob gives a thief the storage node's keys and log.
@@ -51,7 +40,7 @@ func (p *process) rob() {
 	}
 	for _, tip := range slices.Backward(log.Vector()) {
 		if last := log.Batch(tip); last != nil && len(last.Entries) > 0 {
-			thief := attack.NewThief(p.root.Signer(n, generation), last)
+			thief := attack.NewThief(p.root.Signer(n, p.credentials.rekeys), last)
 			p.after(time.Duration(p.random.Int64N(int64(thiefEvery))), func() { p.impersonate(thief, generation) })
 			return
 		}

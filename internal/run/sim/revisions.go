@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"slices"
 
+	"example.com/levee/api"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/revision"
@@ -31,11 +32,38 @@ func newRoot(authority keys.Authority) (r root, err error) {
 // credentials is what a process has beside its store. A wiped disk loses the
 // revisions that it has learnt, and an old disk has old ones.
 type credentials struct {
-	// generation and issued are of the keys that it has been given, running of those that it started with.
-	generation, running int
-	issued              []revision.Signed
-	kept, snapshot      []revision.Signed
-	book                *revision.Book
+	// rekeys, generation and issued are of the keys that it has been given, running of those that it started with.
+	rekeys, generation, running int
+	issued                      []revision.Signed
+	kept, snapshot              []revision.Signed
+	book                        *revision.Book
+}
+
+// reissue has the root sign a change that gives the process new keys or a new
+// certificate. The command talks to one control process, if any answers.
+func (p *process) reissue(what string, change func(*revision.State) (_ revision.Change, possible bool)) {
+	p.turn++
+	h := p.replica(p.turn % p.Plan.Shards())
+	book, who, c := p.root.book, p.addr.Process(), &p.credentials
+	if h != nil {
+		p.mustSuffer(book.Add(h.credentials.book.State().Signed()...))
+	}
+	made, possible := change(book.State())
+	if !possible {
+		return
+	}
+	p.mustSuffer(book.Revise(p.root.key, &api.Action{At: p.now.Stamp(), What: what, Subject: who.String(), By: operatorName}, made))
+	c.rekeys, c.generation, c.issued = book.State().Rekeys(who), book.State().Generation(who), book.State().Signed()
+	if h != nil {
+		h.do(func() { p.mustSuffer(h.credentials.book.Add(c.issued...)) })
+	}
+}
+
+// move signs what `levee hosts apply` signs. The process goes on as the one on the old machine, until it is next started.
+func (p *process) move() {
+	p.reissue("move", func(s *revision.State) (revision.Change, bool) {
+		return revision.NewMove(s, p.addr.Process(), "another machine", revision.Machine{}, 0), true
+	})
 }
 
 // openBook returns the process's revisions for a new life.

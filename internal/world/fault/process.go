@@ -95,7 +95,7 @@ func (p *Process) Suffer(ctx context.Context, f scenario.Fault) error {
 			return fmt.Errorf("%s %w: it is not running; restart it first", f, ErrRefused)
 		}
 		return p.pause(ctx, f)
-	case scenario.Rekey: // its peers cut it off, each as it hears of that
+	case scenario.Rekey, scenario.Move: // its peers cut it off, each as it hears of that
 		p.recordFault(f)
 		return nil
 	case scenario.Heal:

@@ -115,12 +115,15 @@ const (
 	// Rekey has an operator rekey a process, which keeps its old keys until it is
 	// next started. A thief goes on using a storage node's. It is for the simulator.
 	Rekey Action = "rekey"
+	// Move has an operator move a process. Until it is next started it is the one left on
+	// the old machine, which its peers refuse as they hear of that. It is for the simulator.
+	Move Action = "move"
 )
 
 // actions lists what can be done to each role.
 var actions = map[Role][]Action{
-	Storage:   {Kill, Restart, Pause, Resume, Wipe, PowerLoss, Snapshot, Rollback, Corrupt, Cut, Slow, FillDisk, SkewClock, Heal, Rekey},
-	Control:   {Kill, Restart, Pause, Resume, Wipe, PowerLoss, Snapshot, Rollback, Corrupt, Cut, Slow, FillDisk, SkewClock, Heal, Rekey},
+	Storage:   {Kill, Restart, Pause, Resume, Wipe, PowerLoss, Snapshot, Rollback, Corrupt, Cut, Slow, FillDisk, SkewClock, Heal, Rekey, Move},
+	Control:   {Kill, Restart, Pause, Resume, Wipe, PowerLoss, Snapshot, Rollback, Corrupt, Cut, Slow, FillDisk, SkewClock, Heal, Rekey, Move},
 	Radio:     {Kill, Restart, Pause, Resume},
 	Sensors:   {Kill, Restart, Pause, Resume},
 	Cluster:   {Kill, Restart, PowerLoss},
@@ -130,7 +133,7 @@ var actions = map[Role][]Action{
 
 // repairs gives the action that ends each lasting one.
 var repairs = map[Action]Action{
-	Kill: Restart, Wipe: Restart, PowerLoss: Restart, Rollback: Restart, Corrupt: Restart, Rekey: Restart, Pause: Resume,
+	Kill: Restart, Wipe: Restart, PowerLoss: Restart, Rollback: Restart, Corrupt: Restart, Rekey: Restart, Move: Restart, Pause: Resume,
 	Cut: Heal, Slow: Heal, FillDisk: Heal, SkewClock: Heal, Strand: Heal, Retire: Enroll,
 }
 
