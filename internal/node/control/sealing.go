@@ -70,8 +70,8 @@ type sealState struct {
 
 // deletion is the start of a log, on its way to being deleted.
 type deletion struct {
-	began  signedlog.Snapshot
-	scales ledger.DeletionCheck
+	began signedlog.Snapshot
+	check ledger.DeletionCheck
 	// chains are the tips of those yet to be checked; checked is how far each has been.
 	chains, checked signedlog.Vector
 	// evidence is the batches that must first go into segments.
@@ -127,7 +127,7 @@ func (s *sealer) advance(sub *subregion, budget int) (cost int) {
 		return s.seal(interval)
 	case d == nil:
 		state.deletion = &deletion{began: sub.data.Snapshot(), chains: sub.expiry.ripe.Highest(), evidence: map[segment.Interval][]codec.Signed{},
-			scales: ledger.DeletionCheck{Due: state.due, Ceiling: s.ceiling(), Alarmed: s.alarmed(sub.index), Relied: map[segment.Interval]bool{}}}
+			check: ledger.DeletionCheck{Due: state.due, Ceiling: s.ceiling(), Alarmed: s.alarmed(sub.index), Relied: map[segment.Interval]bool{}}}
 	case len(d.chains) > 0 && !d.full():
 		return s.check(sub, d, budget)
 	case len(d.evidence) > 0:
@@ -187,7 +187,7 @@ func (s *sealer) check(sub *subregion, d *deletion, budget int) (cost int) {
 		}
 		floor, more := sub.data.SpentFrom(from, tip, budget-cost, func(b *signedlog.Batch) bool {
 			cost += len(b.Signed)
-			need, interval := s.ledger.NeedOf(b, &d.scales)
+			need, interval := s.ledger.NeedOf(b, &d.check)
 			if need == ledger.Evidence {
 				d.evidence[interval], d.bytesForEvidence = append(d.evidence[interval], b.Signed), d.bytesForEvidence+len(b.Signed)
 			}
@@ -207,7 +207,7 @@ func (s *sealer) check(sub *subregion, d *deletion, budget int) (cost int) {
 func (s *sealer) keepEvidence(d *deletion) {
 	for _, interval := range slices.SortedFunc(maps.Keys(d.evidence), func(a, b segment.Interval) int { return int(a.First - b.First) }) {
 		s.offer(&segment.Segment{Interval: interval, Batches: d.evidence[interval]})
-		d.scales.Relied[interval] = true
+		d.check.Relied[interval] = true
 	}
 	clear(d.evidence)
 }
@@ -220,7 +220,7 @@ func (s *sealer) delete(sub *subregion, d *deletion) bool {
 		return true
 	}
 	sealed := s.plan.Start
-	for interval := range d.scales.Relied {
+	for interval := range d.check.Relied {
 		// By then each holder has the entry, and the other replica has read the segment.
 		made, safe := s.catalog.Safe(interval, s.clock.Now().Add(-ripeAfter))
 		if !safe || !allCopies(s.subregion(interval.Subregion)) {

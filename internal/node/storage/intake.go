@@ -45,15 +45,15 @@ type intake struct {
 	markAt roster.Time
 
 	// recent holds this generation's memory and the last one's.
-	recent   [2]memory
+	recent   [2]recentReports
 	forgetAt roster.Time
 
 	preference
 }
 
-// memory lets a repeated report be answered without being logged again. It is
+// recentReports lets a repeated report be answered without being logged again. It is
 // only a cache: logging a report twice is harmless.
-type memory struct {
+type recentReports struct {
 	byID   map[report.ID]*entry
 	bySlot map[roster.Slot]*entry
 }
@@ -74,7 +74,7 @@ type entry struct {
 }
 
 func (in *intake) forget() {
-	in.recent = [2]memory{{map[report.ID]*entry{}, map[roster.Slot]*entry{}}, in.recent[0]}
+	in.recent = [2]recentReports{{map[report.ID]*entry{}, map[roster.Slot]*entry{}}, in.recent[0]}
 }
 
 // Hear takes a whole report from the node's gateway.
@@ -141,7 +141,7 @@ func (n *Node) accept(h report.Header, encoded []byte, via int) {
 // awaitsReceipt reports whether the same reading has been taken and its receipt
 // is still to come. Logging it again would only load a full backhaul further.
 func (n *Node) awaitsReceipt(h *report.Header) bool {
-	return h.HasReading && slices.ContainsFunc(n.recent[:], func(m memory) bool {
+	return h.HasReading && slices.ContainsFunc(n.recent[:], func(m recentReports) bool {
 		e := m.bySlot[h.Slot]
 		return e != nil && e.Value == h.Value && e.Subregion == h.Subregion && !e.abandoned && !e.receipts[0].ready && !e.receipts[1].ready
 	})

@@ -32,7 +32,7 @@ type partnerWork struct {
 
 // allows reports whether more of the work may begin.
 func (u *uplink) allows(now roster.Time, b partnerWork) bool {
-	return !u.paced || !u.overfull(now) && u.nextWork[b].Left(now)
+	return !u.paced || !u.overfull(now) && u.workRations[b].Left(now)
 }
 
 // charge counts a message, with so many bytes of bulk, that the work has caused.
@@ -40,9 +40,9 @@ func (u *uplink) charge(now roster.Time, b partnerWork, bulk int) {
 	if !u.paced {
 		return
 	}
-	if u.nextWork[b] == nil {
-		u.nextWork[b] = &catchup.Ration{Saved: workBurst}
+	if u.workRations[b] == nil {
+		u.workRations[b] = &catchup.Ration{Saved: workBurst}
 	}
-	u.nextWork[b].PerSecond = u.pace * percentOfPace[b.work] / 100
-	u.nextWork[b].Spend(now, bulk+messageCost)
+	u.workRations[b].PerSecond = u.pace * percentOfPace[b.work] / 100
+	u.workRations[b].Spend(now, bulk+messageCost)
 }

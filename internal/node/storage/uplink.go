@@ -39,9 +39,9 @@ type uplink struct {
 	// paced is set while the node is on a backhaul.
 	paced bool
 	// late is set while the probes say that replies are.
-	late     bool
-	pace     int
-	nextWork map[partnerWork]*catchup.Ration
+	late        bool
+	pace        int
+	workRations map[partnerWork]*catchup.Ration
 
 	// The first hurried of the queue go ahead of the rest, which keep their order.
 	queue   []outgoing
@@ -63,7 +63,7 @@ type outgoing struct {
 }
 
 func newUplink(out message.Sender) *uplink {
-	return &uplink{out: out, pace: usualPace, nextWork: map[partnerWork]*catchup.Ration{}}
+	return &uplink{out: out, pace: usualPace, workRations: map[partnerWork]*catchup.Ration{}}
 }
 
 // send queues a message whose bulk has so many bytes.
