@@ -34,7 +34,7 @@ type figures struct {
 	since api.Time
 
 	// watched is when the watcher was asking, and streaming when it held its stream.
-	watched, streaming spells
+	watched, streaming watchedTimes
 	// windows holds the query waits of the recent windows, by number.
 	windows map[int64]*Spread
 	// answering holds when a repaired storage node was next seen to answer.
@@ -43,10 +43,10 @@ type figures struct {
 	challenges challenges
 }
 
-// spells are the times in which somebody was watching, oldest first.
-type spells []interval
+// watchedTimes are the times in which somebody was watching, oldest first.
+type watchedTimes []interval
 
-func (s *spells) note(t api.Time) {
+func (s *watchedTimes) note(t api.Time) {
 	if last := len(*s) - 1; last >= 0 && t <= (*s)[last].to+watchBreak {
 		(*s)[last].to = max((*s)[last].to, t)
 	} else {
@@ -55,7 +55,7 @@ func (s *spells) note(t api.Time) {
 }
 
 // cover reports whether the watching went on for long enough after a reading for it to count.
-func (s *spells) cover(taken api.Time) bool {
+func (s *watchedTimes) cover(taken api.Time) bool {
 	return slices.ContainsFunc(*s, func(w interval) bool { return w.from <= taken && taken+patience <= w.to })
 }
 

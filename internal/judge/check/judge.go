@@ -55,7 +55,7 @@ func (j *judge) broke(rule Rule, p *part, format string, args ...any) {
 	j.breach(rule, p.received, "subregion %d (%s): %s; %v", p.Subregion, p.Label, fmt.Sprintf(format, args...), p.asked)
 }
 
-// lazy puts off making a text until it is printed.
-type lazy func() string
+// lazyText puts off making a text until it is printed.
+type lazyText func() string
 
-func (l lazy) String() string { return l() }
+func (l lazyText) String() string { return l() }

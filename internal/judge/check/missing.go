@@ -21,18 +21,18 @@ func (j *judge) missing(p *part) {
 		switch stored := r.stored(sent); {
 		case j.history.ignored(r, p.flight):
 			if r.gap != j.stamp && !j.mayGoUnnoticed(r, p) {
-				j.broke(slotsAccounted, p, "%v is neither a row nor a gap", lazy(what))
+				j.broke(slotsAccounted, p, "%v is neither a row nor a gap", lazyText(what))
 			}
 		case stored && p.Label == api.Complete:
-			j.broke(completeIsWhole, p, "%v is missing", lazy(what))
+			j.broke(completeIsWhole, p, "%v is missing", lazyText(what))
 		case before(r.acknowledged, sent) && !j.history.beyondTolerance(p.Subregion, interval{r.time, p.flight.to}):
-			j.broke(storedSurvives, p, "%v is missing", lazy(what))
+			j.broke(storedSurvives, p, "%v is missing", lazyText(what))
 		case r.gap == j.stamp:
 		case !stored && j.mayGoUnnoticed(r, p):
 		case before(r.witnessed[0], sent):
-			j.broke(witnessedListed, p, "%v is neither a row nor a gap", lazy(what))
+			j.broke(witnessedListed, p, "%v is neither a row nor a gap", lazyText(what))
 		default:
-			j.broke(slotsAccounted, p, "%v is neither a row nor a gap", lazy(what))
+			j.broke(slotsAccounted, p, "%v is neither a row nor a gap", lazyText(what))
 		}
 	}
 }
@@ -56,7 +56,7 @@ func (j *judge) retained(p *part) {
 	for _, r := range p.wanted {
 		if r.row != j.stamp && !j.history.ignored(r, p.flight) && r.time > expired && before(r.acknowledged, p.flight.from-recovery) &&
 			j.owed(r, p.flight.from) && !h.beyondTolerance(p.Subregion, interval{r.time, p.flight.to}) {
-			j.broke(nothingExpires, p, "%v is missing", lazy(r.describe))
+			j.broke(nothingExpires, p, "%v is missing", lazyText(r.describe))
 		}
 	}
 }

@@ -25,11 +25,11 @@ func (j *judge) part(p *part) {
 	j.rows(p)
 	for i := range p.gaps {
 		j.gap(p, &p.gaps[i])
-		j.entryPlace(p, p.gaps[i].Sensor, p.gaps[i].From, p.gaps[i].KM)
+		j.entryKM(p, p.gaps[i].Sensor, p.gaps[i].From, p.gaps[i].KM)
 	}
 	for i := range p.pending {
 		j.pendingEntry(p, &p.pending[i])
-		j.entryPlace(p, p.pending[i].Sensor, p.pending[i].Time, p.pending[i].KM)
+		j.entryKM(p, p.pending[i].Sensor, p.pending[i].Time, p.pending[i].KM)
 	}
 	if p.Label == api.Unavailable {
 		j.retained(p)
@@ -87,7 +87,7 @@ func (j *judge) isRow(p *part, row *api.Reading, r *reading) {
 	r.row = j.stamp
 	earliest(&r.returned, p.received)
 	earliest(&r.shown, p.received)
-	j.rowPlace(p, row, r)
+	j.rowKM(p, row, r)
 }
 
 func (j *judge) misplacedRow(p *part, row *api.Reading) {

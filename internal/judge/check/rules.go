@@ -26,7 +26,7 @@ const (
 	answersTheQuery   Rule = "the answer covers the query's subregions and window"
 	rowsBelong        Rule = "rows match the query, in order, once each"
 	bandsAreTrue      Rule = "a gap's or pending entry's band holds the true value"
-	placesAreTrue     Rule = "a km is where the sensor was"
+	positionsAreTrue  Rule = "a km is where the sensor was"
 	dangerIsReal      Rule = "a danger alarm's readings met a rule, and its peak was read"
 	dangerIsShown     Rule = "readings that meet a rule raise a danger alarm, and missing ones neither close nor lower it"
 	gapsBelong        Rule = "gaps and pending entries match the query"

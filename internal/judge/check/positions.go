@@ -31,19 +31,19 @@ func (j *judge) passes(a *asked, r *reading) bool {
 	return a.wantsSensor(r.sensor.id) && (km == nil || r.placed() && km.From+slack <= r.km && r.km <= km.To-slack)
 }
 
-// rowPlace checks a row's km against the filter, and against the reading that it shows.
-func (j *judge) rowPlace(p *part, row *api.Reading, r *reading) {
+// rowKM checks a row's km against the filter, and against the reading that it shows.
+func (j *judge) rowKM(p *part, row *api.Reading, r *reading) {
 	if km := p.query.KM; km != nil && !km.Contains(row.KM) {
 		j.broke(rowsBelong, p, "row %+v is outside km %v", *row, km)
 	}
 	if r.placed() && math.Abs(row.KM-r.km) > j.history.kmError() {
-		j.broke(placesAreTrue, p, "row %+v was taken at km %.4f", *row, r.km)
+		j.broke(positionsAreTrue, p, "row %+v was taken at km %.4f", *row, r.km)
 	}
 }
 
-// entryPlace checks a gap or pending entry against the filter, and that its km
+// entryKM checks a gap or pending entry against the filter, and that its km
 // is one at which its sensor has taken a reading by then.
-func (j *judge) entryPlace(p *part, sensor int, t api.Time, km *float64) {
+func (j *judge) entryKM(p *part, sensor int, t api.Time, km *float64) {
 	h := j.history
 	if !p.wantsSensor(sensor) {
 		j.broke(gapsBelong, p, "it lists sensor %d, which was not asked for", sensor)
@@ -57,7 +57,7 @@ func (j *judge) entryPlace(p *part, sensor int, t api.Time, km *float64) {
 			return
 		}
 	}
-	j.broke(placesAreTrue, p, "sensor %d had taken no reading at km %v by %v", sensor, *km, t)
+	j.broke(positionsAreTrue, p, "sensor %d had taken no reading at km %v by %v", sensor, *km, t)
 }
 
 // leftOut returns the subregions that a filtered answer has parts for, and
@@ -74,7 +74,7 @@ func (j *judge) leftOut(a *asked, asked []int) (answered []int) {
 		p := part{asked: a, Part: &api.Part{Subregion: s}}
 		j.want(&p)
 		if len(p.wanted) > 0 {
-			j.breach(answersTheQuery, a.received, "subregion %d has no part, but has %v: %v", s, lazy(p.wanted[0].describe), a)
+			j.breach(answersTheQuery, a.received, "subregion %d has no part, but has %v: %v", s, lazyText(p.wanted[0].describe), a)
 		}
 	}
 	return answered
