@@ -157,7 +157,7 @@ func (h *history) disturb(f *fault) {
 	h.markStale(f.subregion)
 }
 
-// near returns the places within so many subregions of s.
+// near returns the histories of the subregions within a given distance of s.
 func (h *history) near(s, within int) []subregionHistory {
 	return h.subregions[max(0, s-within):min(len(h.subregions), s+within+1)]
 }

@@ -6,7 +6,7 @@ import (
 	"example.com/levee/api"
 )
 
-// part is one subregion's share of an answer.
+// part is one subregion's section of an answer.
 type part struct {
 	*asked
 	*api.Part

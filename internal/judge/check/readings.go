@@ -50,7 +50,7 @@ func (r *reading) witness(carrier int, at api.Time) {
 	}
 }
 
-// stored is the Authority's definition, as of the deadline.
+// stored reports whether the reading was stored, as promise 1 defines it, by the deadline.
 func (r *reading) stored(deadline api.Time) bool {
 	return before(r.acknowledged, deadline) && before(r.witnessed[1], deadline)
 }

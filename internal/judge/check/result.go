@@ -7,8 +7,8 @@ import (
 	"example.com/levee/api"
 )
 
-// Result is the verdict on a run, and its figures. The Results of separate
-// stretches merge into that of the whole.
+// Result is the verdict on a run, and its figures. The Results of separate scopes merge into
+// that of the whole.
 type Result struct {
 	Verdict
 
@@ -46,7 +46,7 @@ type Result struct {
 	Challenges         Challenges            `json:"challenges"`
 }
 
-// Shares are the measurements behind the guards.
+// Shares are the ratios that the guards bound.
 type Shares struct {
 	Delivered          Ratio `json:"delivered_by_watermark"`
 	TwoWitnesses       Ratio `json:"two_witnesses"`

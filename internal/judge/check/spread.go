@@ -154,7 +154,7 @@ func (t *Took) UnmarshalJSON(text []byte) error {
 	return err
 }
 
-// Ratio is so many out of so many.
+// Ratio is a count out of a total.
 type Ratio struct {
 	Count int `json:"count"`
 	Of    int `json:"of"`

@@ -10,7 +10,7 @@ func (j *judge) keepsUp(a *asked, now interval) {
 	}
 }
 
-// notHasty checks that a gap is not merely the work of a watermark that moved up too far.
+// notHasty checks that a gap is not there only because the watermark moved up too far.
 func (j *judge) notHasty(p *part, s *sensor, g *api.Gap) {
 	// An order or a second version may come to light just after the watermark is set.
 	ordinary := s.captured == 0 && s.orders.revoked == 0 && len(s.orders.retired)+len(s.orders.enrolled) == 0

@@ -49,8 +49,8 @@ func (o *orphans) next(log *signedlog.Archive) *signedlog.Batch {
 // any reports whether the ledger is known to lack a batch.
 func (o *orphans) any() bool { return len(o.batches) > 0 || o.overflowed }
 
-// outdate follows a reply that the ledger has caught up with. It covers all
-// that the holder had when the probe was sent.
+// outdate forgets the orphans once the ledger has caught up with the reply to a probe sent
+// after the last of them came. That reply named everything that the holder had.
 func (o *orphans) outdate(probed roster.Time) {
 	if probed > o.latest {
 		*o = orphans{}

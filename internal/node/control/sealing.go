@@ -39,13 +39,14 @@ type sealer struct {
 	catalog *catalog.Catalog
 	disk    disk.Disk
 	signer  ed25519.PrivateKey
-	// rank is the process's place among its shard's replicas.
+	// rank is the process's index among its shard's replicas.
 	rank int
-	// subregion finds a followed one; alarmed is for ledger.Scales; grant has a horizon obeyed.
+	// subregion finds a followed subregion. alarmed supplies ledger.DeletionCheck.Alarmed.
+	// grant applies a signed horizon.
 	subregion func(s int) *subregion
 	alarmed   func(s int) func(roster.Time) bool
 	grant     func(*subregion, codec.Signed)
-	// turn is the place, among the owned subregions, of the one to work on first.
+	// turn is the index, among the owned subregions, of the one to work on first.
 	turn int
 }
 
@@ -68,7 +69,8 @@ type sealState struct {
 	entriesFrom roster.Period
 }
 
-// deletion is the start of a log, on its way to being deleted.
+// deletion is the oldest batches of a log, while they are checked against the segments. They
+// are deleted only as far as checked.
 type deletion struct {
 	began signedlog.Snapshot
 	check ledger.DeletionCheck

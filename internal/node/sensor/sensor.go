@@ -15,7 +15,7 @@ import (
 	"example.com/levee/internal/proto/transceiver"
 )
 
-// Sensor is one sensor from power-on. It is an transceiver.Station.
+// Sensor is one sensor from power-on. It is a transceiver.Station.
 type Sensor struct {
 	plan *roster.Plan
 	id   roster.SensorID

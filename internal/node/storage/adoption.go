@@ -11,19 +11,20 @@ import (
 	"example.com/levee/internal/proto/signedlog"
 )
 
-// A neighbour's log is replicated here anyway, so that is how it passes on the
-// reports of this subregion that it heard: the overheard reports. The neighbour may have
-// forged them, so they are adopted at a limited pace. None is dropped for that:
-// what does not fit in the queue waits on the disk. The newest go first, or the
-// junk of a neighbour that was once captured would hold up true readings for hours.
+// A storage node logs any report that it hears, even a neighbour's. The report's own primary
+// holds a copy of that log, finds the overheard report there, and adopts it into its own log.
+//
+// The neighbour may have forged such reports, so they are adopted at a limited pace. None is
+// dropped for that: what does not fit in the queue waits on the disk. The newest go first, or
+// the junk of a neighbour that was once captured would hold up true readings for hours.
 const (
 	maxQueued = 4096
-	// Each time the node flushes, it looks at so many overheard reports from each neighbour,
-	// and reads so many bytes of its log for more.
+	// At each flush, the node looks at up to adoptedPerFlush reports from each neighbour, and
+	// reads up to readPerFlush bytes of its log for more.
 	adoptedPerFlush = 256
 	readPerFlush    = 256 << 10
-	// adoptionDivisor is the part of the node's own write ration that one neighbour
-	// can use. A node has at most four.
+	// One neighbour can use 1/adoptionDivisor of the node's own write ration. A node has at
+	// most four neighbours whose logs it copies.
 	adoptionDivisor = 6
 
 	markEvery = 10 * time.Second
@@ -32,9 +33,11 @@ const (
 // adoptedKey holds a position in each copy, up to which every overheard report is in the node's own log.
 var adoptedKey = []byte("Adopted")
 
+// overheardReport is a report in a neighbour's log that this node should log too.
 type overheardReport struct {
 	encoded []byte
-	via     int
+	// via is the node whose radio is to send the receipt.
+	via int
 	// live is false for a report found while catching up, which may be old news.
 	live bool
 }

@@ -27,8 +27,8 @@ const (
 	// node has denseNeighbours in range on average, and so always some.
 	denseLimit      = 2500 * time.Millisecond
 	denseNeighbours = 16
-	// Elsewhere it is the quiet limit, which also bounds the wait for a report:
-	// the time in which quietReports are due, and quietLimit at least.
+	// Where sensors are sparser, the limit is the time in which quietReports reports are due,
+	// and quietLimit at least. That also bounds the wait for a report.
 	quietLimit   = 9 * time.Second
 	quietReports = 9
 	// With fewer than fewNeighbours, the sensors often all walk out of range. The
@@ -78,7 +78,7 @@ type backupContact struct {
 	last, pinged roster.Time
 	// trip is the shortest round trip to each backup, or 0.
 	trip [2]time.Duration
-	// each is last, for one backup alone.
+	// each is the same time as last, for each backup by itself.
 	each [2]roster.Time
 	// unconfirmed is when the first batch was flushed since a backup last confirmed one, or 0.
 	unconfirmed roster.Time

@@ -24,14 +24,18 @@ type logCopy struct {
 	// signed the batches.
 	ration *catchup.Ration
 
-	// overheard are queued for adoption, from the batches up to read. The copy has
-	// more batches than that only if unread is set. All up to mark are adopted.
+	// overheard is the queue for adoption, taken from the batches up to read. The copy has
+	// batches beyond read only if unread is set.
+	//
+	// Invariant: mark is never past read, and every overheard report up to mark has been
+	// adopted.
 	overheard  []overheardReport
 	read, mark signedlog.Vector
 	unread     bool
-	// latest are overheard reports that have just been pushed while others wait, oldest
-	// first. They are adopted ahead of those, and read again in their turn.
-	latest  []overheardReport
+	// latest are reports that were pushed while older ones wait, oldest first. They are
+	// adopted ahead of those, and read again in their turn.
+	latest []overheardReport
+	// adopted rations the bytes adopted from this log.
 	adopted *catchup.Ration
 }
 

@@ -13,9 +13,9 @@ import (
 )
 
 const (
-	// A batch costs a signature and three syncs, so reports wait for company. An
-	// alarming reading does not wait. Digests of one come from several witnesses
-	// together, so they wait a moment for each other.
+	// A batch costs a signature and three syncs, so reports wait for flushAfter to be batched
+	// with others. An alarming reading does not wait. Its digests come from several witnesses
+	// together, so they wait only for flushDigestsAfter.
 	flushAfter        = time.Second
 	flushDigestsAfter = 50 * time.Millisecond
 	// When a flood makes every report urgent, batches keep to flushesPerSecond, of
@@ -33,26 +33,30 @@ const (
 
 // intake takes reports from the air to a receipt.
 type intake struct {
+	// open is the reports of the next batch, which have openBytes in all. They are flushed by
+	// flushAt.
 	open      []*entry
 	openBytes int
 	flushAt   roster.Time
 	lastFlush roster.Time
 	flushes   catchup.Ration
-	flights   []*flight
+	// flights are the batches whose receipts are not yet out, oldest first.
+	flights []*flight
 	// ration keeps the node's own writes within what its backups will take.
 	ration *catchup.Ration
 	// markAt is when to note again how far adoption has got.
 	markAt roster.Time
 
-	// recent holds this generation's memory and the last one's.
+	// recent is the reports taken lately, and those of the time before. The older set is
+	// dropped at forgetAt.
 	recent   [2]recentReports
 	forgetAt roster.Time
 
 	preference
 }
 
-// recentReports lets a repeated report be answered without being logged again. It is
-// only a cache: logging a report twice is harmless.
+// recentReports lets a repeated report be answered without being logged again. It is only a
+// cache: logging a report twice is harmless.
 type recentReports struct {
 	byID   map[report.ID]*entry
 	bySlot map[roster.Slot]*entry

@@ -56,6 +56,8 @@ type Node struct {
 	// skew is the control center's time less now, or 0 until a probe has given that.
 	skew time.Duration
 
+	// own is the log of which this node is the primary. copies has every log that it holds,
+	// own included.
 	own      *signedlog.Archive
 	copies   []*logCopy
 	segments *segment.Holder
@@ -68,14 +70,16 @@ type Node struct {
 	// remindAt is when the followers are next told of the horizons.
 	remindAt roster.Time
 
-	// syncs counts Sync calls; synced is the last to finish.
+	// syncs is the ticket of the last Sync begun, and synced that of the last finished. synced
+	// <= syncs, and unsynced has one entry for each ticket in between.
 	syncs, synced uint64
 	unsynced      []pendingSync
 
 	intake
 	radio  radioContact
 	backed backupContact
-	// Input read before backlogUntil counts as having come at backlogDated.
+	// Just after the node has been held up, what it reads may have waited all that time. So
+	// input read before backlogUntil counts as having arrived at backlogDated.
 	backlogDated, backlogUntil roster.Time
 }
 
@@ -96,7 +100,7 @@ const (
 	// longestPause outlasts every timer. Steps of decades could otherwise add up to an overflow.
 	longestPause = time.Hour
 	stallLimit   = 8 * time.Second
-	// headSize is about the bytes of an signedlog.Head in a message.
+	// headSize is about the bytes of a signedlog.Head in a message.
 	headSize = 50
 )
 

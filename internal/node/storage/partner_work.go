@@ -8,12 +8,14 @@ import (
 	"example.com/levee/internal/proto/roster"
 )
 
-// A partner can make the node send in three ways. On a backhaul each gets a
-// part of the pace, so that a captured partner cannot fill the queue, and an
-// honest one that is catching up still has its new batches confirmed.
+// workBurst is how much of each kind of work a partner may save up.
+//
+// A partner can make this node send in three ways. On a backhaul each way gets a part of the
+// uplink's pace. So a captured partner cannot fill the queue, and an honest one that is
+// catching up still has its new batches confirmed.
 const workBurst = 2 * time.Second
 
-// percentOfPace is by work.
+// percentOfPace is the part of the uplink's pace that one partner gets for each kind of work.
 var percentOfPace = [...]int{confirming: 40, serving: 15, adopting: 20}
 
 type work uint8

@@ -9,9 +9,9 @@ import (
 	"example.com/levee/internal/proto/signedlog"
 )
 
-// A partner may be captured, and can then send at wire speed. Each has its own
-// share of this node's disk, link, radio and time, several times what an honest
-// one uses. What it sends beyond that is dropped.
+// A partner may be captured, and can then send at wire speed. Each has its own quota of this
+// node's disk, link, radio and time, several times what an honest one uses. What it sends
+// beyond that is dropped.
 const (
 	messagesPerSecond = 128
 	receiptsPerSecond = 256
@@ -25,7 +25,8 @@ const (
 	flushBytes   = 24 << 10
 	largestBatch = 32 << 10
 
-	// On a backhaul, no reply to a partner takes more than one of portionsPerSecond.
+	// On a backhaul, a reply to a partner takes at most 1/portionsPerSecond of a second to
+	// send.
 	portionsPerSecond = 16
 	// timesSent is how often a report that the node logs goes up the link: to two
 	// backups, and with its repeats to two control processes.
@@ -48,8 +49,8 @@ func newQuota() *quota {
 	}
 }
 
-// admit reports whether a message is from a partner, and within its share.
-// Fetched batches and shares of receipts are taken only if they were asked for.
+// admit reports whether a message is from a partner, and within its quota. Fetched batches and
+// shares of receipts are taken only if they were asked for.
 func (n *Node) admit(from message.Addr, m *message.Message) bool {
 	s := n.partners[from]
 	switch {

@@ -24,7 +24,8 @@ type flight struct {
 	batch     *signedlog.Batch
 	entries   []*entry
 	flushedAt roster.Time
-	ticket    uint64
+	// ticket is that of the Sync that makes the batch durable here.
+	ticket uint64
 	// shares has each backup's halves of the receipts, once it has synced.
 	shares [2][]keys.Tag
 	// due is when to push again or, with one backup's shares, to stop waiting.
@@ -49,7 +50,9 @@ type receiptTag struct {
 // cannot check a share, but sensors resend when one is false; so a slot's next
 // receipt uses the other backup, and many resends move the preference.
 type preference struct {
-	preferred     int
+	preferred int
+	// first counts recent slots that got a first receipt, and resent those that came again
+	// after one from the preferred backup.
 	first, resent int
 	// generations are the backups' when they were last looked at.
 	generations [2]int

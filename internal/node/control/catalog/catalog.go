@@ -46,6 +46,8 @@ type Options struct {
 // Catalog is not safe for concurrent use.
 type Catalog struct {
 	Options
+	// lists has one entry for each of Subregions, and links one for each node that holds any
+	// of them.
 	lists []list
 	links map[int]*link
 	turns turns
@@ -61,12 +63,15 @@ type list struct {
 	items []*item
 	// floor is the first period that has not expired.
 	floor roster.Period
-	// count has the number of items at each stage.
+	// count has the number of items at each stage. Only itemFor and move change an item's
+	// stage, and they keep it true.
 	count [stages]int
-	// fetched is the catalog's count as of the last such segment in this list.
+	// fetched is what Catalog.fetched was when a segment of this list last arrived later than
+	// its entry.
 	fetched Mark
 }
 
+// item is what the process knows of one segment.
 type item struct {
 	Entry
 	stage stage
@@ -214,7 +219,7 @@ func (c *Catalog) AllRead(subregions roster.Span) bool {
 	return true
 }
 
-// Mark is a moment in the life of a Catalog.
+// Mark is a point in a Catalog's history, for WholeSince.
 type Mark uint64
 
 // Mark returns the present.
@@ -250,8 +255,9 @@ func (c *Catalog) Unread(subregions roster.Span, madeBy roster.Time) (from, unti
 	return min(from, until), until
 }
 
-// Safe reports whether every holder has proven its copy of each segment of an interval
-// that has arrived, and each entry was known by a given time. It also returns when the last was made.
+// Safe reports whether an interval's original batches may be deleted: each of its segments
+// that has arrived is proven on every holder, and its entry was known by the given time. It
+// also returns when the last of them was made.
 func (c *Catalog) Safe(interval segment.Interval, knownBy roster.Time) (made roster.Time, safe bool) {
 	holders := len(c.Plan.Holders(interval.Subregion))
 	for _, it := range c.list(interval.Subregion).in(interval) {
@@ -270,8 +276,8 @@ func (it *item) provenBy(holders int) bool {
 	return !slices.ContainsFunc(it.copies[:holders], func(s copyState) bool { return s != proven })
 }
 
-// Holds reports whether a subregion's holder, by its place among them, is known
-// to have every segment of it that was made by a given time.
+// Holds reports whether a subregion's holder, by its index in Plan.Holders, is known to have
+// every segment of it that was made by a given time.
 func (c *Catalog) Holds(s, rank int, madeBy roster.Time) bool {
 	return c.links[c.Plan.Holders(s)[rank]].settled || !slices.ContainsFunc(c.list(s).items, func(it *item) bool {
 		return it.stage != drafted && it.Made <= madeBy && it.copies[rank] < listed

@@ -25,7 +25,7 @@ type link struct {
 	up    bool
 	// window is the tasks under way.
 	window window
-	// restUntil follows a failure.
+	// restUntil is when requests may start again after a failure.
 	restUntil roster.Time
 	// settled is set while the node has proven all its copies, and the process has read them.
 	settled bool
@@ -35,14 +35,14 @@ type link struct {
 	reviewAt roster.Time
 	// faultAt is when a copy was last found lost or altered, or could not be stored.
 	faultAt roster.Time
-	// failedPuts counts those since the last that worked.
+	// failedPuts counts the puts that have failed since the last that worked.
 	failedPuts int
 }
 
 // rest gives up all that is under way.
 func (l *link) rest(now roster.Time) { l.window, l.restUntil = window{}, now.Add(patience) }
 
-// holding is a list of which the node is the holder with some place.
+// holding is a list that the node holds, with the node's index in Plan.Holders.
 type holding struct {
 	list *list
 	rank int
@@ -221,7 +221,7 @@ func (c *Catalog) review(now roster.Time, l *link) *job {
 			next = h
 		}
 	}
-	// Tend comes only so often, so what it has overslept is made up for.
+	// Tend is called only once a second, so up to a second of missed reviews is made up.
 	l.reviewAt = max(l.reviewAt, now.Add(-time.Second)).Add(max(fastestReview, min(2*c.Plan.SealAfter/count, slowestReview)))
 	l.reviewed = next.item
 	if next.item == nil || l.window.busyWith(next.item) {
