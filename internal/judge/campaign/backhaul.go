@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"example.com/levee/internal/platform/backhaul"
-	"example.com/levee/internal/world/place"
+	"example.com/levee/internal/world/field"
 	"example.com/levee/internal/world/scenario"
 )
 
@@ -21,7 +21,7 @@ func (d *dice) backhaul() {
 	case 1:
 		for s := range d.Layout.Subregions {
 			if !d.oneIn(4) {
-				b.List = append(b.List, scenario.PlacedLink{Subregions: place.Of(s), Link: link()})
+				b.List = append(b.List, scenario.PlacedLink{Subregions: field.ListOf(s), Link: link()})
 			}
 		}
 	}

@@ -6,7 +6,7 @@ import (
 
 	"example.com/levee/internal/world/attack"
 	"example.com/levee/internal/world/damage"
-	"example.com/levee/internal/world/place"
+	"example.com/levee/internal/world/field"
 	"example.com/levee/internal/world/scenario"
 )
 
@@ -42,7 +42,7 @@ func (d *dice) add(f scenario.Fault) {
 // twoHistories has the focus sign two logs, and be wiped while some of its
 // peers know only one. The disks that hold the other are then replaced.
 func (d *dice) twoHistories() {
-	a := scenario.Attacker{Subregions: place.Of(d.focus), At: d.between(stormFrom, time.Minute)}
+	a := scenario.Attacker{Subregions: field.ListOf(d.focus), At: d.between(stormFrom, time.Minute)}
 	a.Kind, a.Share, a.For = attack.RewriteLog, 1, d.between(30*time.Second, 2*time.Minute)
 	d.Attackers, d.Values.Pressure.Mean = append(d.Attackers, a), 70
 	wipeAt := a.At + a.For + d.between(0, time.Minute)

@@ -11,7 +11,7 @@ import (
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/world/attack"
 	"example.com/levee/internal/world/chance"
-	"example.com/levee/internal/world/place"
+	"example.com/levee/internal/world/field"
 	"example.com/levee/internal/world/scenario"
 	"example.com/levee/internal/world/truth"
 )
@@ -140,7 +140,7 @@ func (d *dice) network() {
 	l.Subregions, l.Length = pick(d, 2, 3, 4, 4, 5, 5, 6, 8), pick(d, 150.0, 200, 300)
 	l.Sensors, l.Uneven, l.Spares = int(l.Length*pick(d, 0.2, 0.25, 0.4)), pick(d, 0, 0.2, 0.5), 2
 	if d.oneIn(10) {
-		l.Sizes = []scenario.Size{{Subregions: place.Of(d.IntN(l.Subregions)), Sensors: 3 * l.Sensors}}
+		l.Sizes = []scenario.Size{{Subregions: field.ListOf(d.IntN(l.Subregions)), Sensors: 3 * l.Sensors}}
 	}
 	d.Mobility.Roam = l.Length * pick(d, 0.3, 0.8, 0.8)
 	d.Deployment.ShardSize, d.Deployment.Replicas = pick(d, 200, 200, 1, 2, 3), pick(d, 1, 2, 2)
@@ -267,9 +267,9 @@ func (d *dice) attacker() {
 	a := scenario.Attacker{At: d.between(stormFrom, stormUntil-time.Minute)}
 	a.For = d.between(30*time.Second, stormUntil-a.At)
 	if d.oneIn(2) {
-		a.Kind, a.Subregions = pick(d, attack.StorageKinds...), place.Of(pick(d, d.exposed...))
+		a.Kind, a.Subregions = pick(d, attack.StorageKinds...), field.ListOf(pick(d, d.exposed...))
 	} else {
-		a.Kind, a.Subregions = pick(d, attack.SensorKinds...), place.Of(d.subregion())
+		a.Kind, a.Subregions = pick(d, attack.SensorKinds...), field.ListOf(d.subregion())
 		a.Sensors, a.Budget = pick(d, 1, 3, 8), pick(d, 0.02, 0.2, 1)
 	}
 	a.Share = pick(d, 1, 1, 0.5)

@@ -6,7 +6,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/world/chance"
-	"example.com/levee/internal/world/place"
+	"example.com/levee/internal/world/field"
 	"example.com/levee/internal/world/scenario"
 	"example.com/levee/internal/world/values"
 )
@@ -17,7 +17,7 @@ func (d dice) water() {
 	d.Rand = rand.New(rand.NewPCG(d.Seed, uint64(chance.From(d.Seed, "water"))))
 	if d.oneIn(2) {
 		first := d.subregion()
-		flood := values.Surge{Subregions: place.Of(api.Span(first, min(first+d.IntN(3), d.Layout.Subregions-1))...), Share: pick(&d, 0.25, 0.33, 0.5),
+		flood := values.Surge{Subregions: field.ListOf(api.Span(first, min(first+d.IntN(3), d.Layout.Subregions-1))...), Share: pick(&d, 0.25, 0.33, 0.5),
 			At: max(0, d.focusAt-d.between(0, time.Minute)), For: d.between(30*time.Second, 3*time.Minute), Rise: pick(&d, 0, 0, time.Minute)}
 		d.Values.Floods = append(d.Values.Floods, flood)
 	}
@@ -29,7 +29,7 @@ func (d dice) water() {
 		over := api.Duration(pick(&d, 30*time.Second, time.Minute))
 		d.Danger = []scenario.Rule{
 			{Name: "high", Threshold: api.Threshold{Above: new(pick(&d, 80.0, 82.5, 90)), Share: pick(&d, 0.1, 0.3), Count: pick(&d, 1, 5), Over: over}},
-			{Name: "high", Subregions: place.Of(d.subregion()), Threshold: api.Threshold{Level: api.LevelAction, Above: new(100.0), Count: pick(&d, 1, 3), Over: over}},
+			{Name: "high", Subregions: field.ListOf(d.subregion()), Threshold: api.Threshold{Level: api.LevelAction, Above: new(100.0), Count: pick(&d, 1, 3), Over: over}},
 			{Name: "wet", Threshold: api.Threshold{Kind: "moisture", Above: new(55.0), Share: 0.2, Count: 5, Over: over}},
 		}
 		// Neighbours stand in for a storage node, so only a dead radio hides a flood altogether.

@@ -8,7 +8,7 @@ import (
 
 	"example.com/levee/internal/world/attack"
 	"example.com/levee/internal/world/chance"
-	"example.com/levee/internal/world/place"
+	"example.com/levee/internal/world/field"
 	"example.com/levee/internal/world/radiosim"
 	"example.com/levee/internal/world/scenario"
 	"example.com/levee/internal/world/values"
@@ -191,7 +191,7 @@ func (j Job) scenario(lasting time.Duration) (*scenario.Scenario, time.Duration,
 	if err != nil {
 		return nil, 0, err
 	}
-	at, here := attackAfter+time.Duration(random.IntN(60))*time.Second, place.Of(attacked)
+	at, here := attackAfter+time.Duration(random.IntN(60))*time.Second, field.ListOf(attacked)
 	if j.Storm == late {
 		at += time.Hour
 	}
@@ -252,11 +252,11 @@ func (f confounders) weather() {
 
 // water gives the detector more to judge than a storm alone would.
 func (f confounders) water() {
-	f.Values.Seepage = []values.Surge{{Subregions: place.Of(f.IntN(quietSubregions)), Share: 0.1}}
+	f.Values.Seepage = []values.Surge{{Subregions: field.ListOf(f.IntN(quietSubregions)), Share: 0.1}}
 	if f.IntN(4) == 0 {
 		first := f.IntN(quietSubregions - 1)
 		f.Values.Floods = []values.Surge{{
-			Subregions: place.Of(first, first+1), At: f.moment(), For: 15 * time.Minute, Rise: 2 * time.Minute, Speed: 2, Share: f.pick(0.33, 0.66),
+			Subregions: field.ListOf(first, first+1), At: f.moment(), For: 15 * time.Minute, Rise: 2 * time.Minute, Speed: 2, Share: f.pick(0.33, 0.66),
 		}}
 	}
 }

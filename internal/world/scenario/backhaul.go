@@ -10,7 +10,7 @@ import (
 	"github.com/goccy/go-yaml/ast"
 
 	"example.com/levee/internal/platform/backhaul"
-	"example.com/levee/internal/world/place"
+	"example.com/levee/internal/world/field"
 )
 
 // Backhaul is the storage nodes' links to all other nodes. It is written as a
@@ -24,7 +24,7 @@ type Backhaul struct {
 
 // PlacedLink is the backhaul of some subregions.
 type PlacedLink struct {
-	Subregions    place.Set `yaml:"subregions"`
+	Subregions    field.Subregions `yaml:"subregions"`
 	backhaul.Link `yaml:",inline"`
 }
 
@@ -55,7 +55,7 @@ func (b Backhaul) MarshalYAML() (any, error) {
 	case b.Link == backhaul.Link{}:
 		return b.List, nil
 	}
-	return append([]PlacedLink{{place.Every(1, 0), b.Link}}, b.List...), nil
+	return append([]PlacedLink{{field.Every(1, 0), b.Link}}, b.List...), nil
 }
 
 func (b Backhaul) check(subregions int) error {

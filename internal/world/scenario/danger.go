@@ -8,13 +8,13 @@ import (
 	"github.com/goccy/go-yaml"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/world/place"
+	"example.com/levee/internal/world/field"
 )
 
 // Rule is an api.Rule whose place moves when the scenario is resized.
 type Rule struct {
-	Name          string    `yaml:"name,omitempty"`
-	Subregions    place.Set `yaml:"subregions,omitempty"`
+	Name          string           `yaml:"name,omitempty"`
+	Subregions    field.Subregions `yaml:"subregions,omitempty"`
 	api.Threshold `yaml:",inline"`
 }
 

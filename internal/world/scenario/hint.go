@@ -6,13 +6,13 @@ import (
 	"time"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/world/place"
+	"example.com/levee/internal/world/field"
 )
 
 // Hint tells whoever runs the scenario where to look, and from when.
 type Hint struct {
-	At         time.Duration `yaml:"at"`
-	Subregions place.Set     `yaml:"subregions"`
+	At         time.Duration    `yaml:"at"`
+	Subregions field.Subregions `yaml:"subregions"`
 	// Label is what a query there should then say, if the hint expects one.
 	Label api.Label `yaml:"label,omitempty"`
 	Text  string    `yaml:"text"`

@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"example.com/levee/internal/proto/roster"
-	"example.com/levee/internal/world/place"
+	"example.com/levee/internal/world/field"
 )
 
 // apart is the distance at which events in two subregions cannot touch the
@@ -86,7 +86,7 @@ func (s *Scenario) patterned() []bool {
 	return struck
 }
 
-func (s *Scenario) places() []*place.Set {
+func (s *Scenario) places() []*field.Subregions {
 	places := s.Values.Places()
 	for i := range s.Layout.Sizes {
 		places = append(places, &s.Layout.Sizes[i].Subregions)
@@ -217,13 +217,13 @@ func (m *mapping) moveRun(first, last int) (int, int) {
 
 func (m *mapping) moveAll(subregions []int) []int {
 	var moved []int
-	for first, last := range runs(place.Of(subregions...).Listed()) {
+	for first, last := range runs(field.ListOf(subregions...).Listed()) {
 		first, last = m.moveRun(first, last)
 		for s := range (roster.Span{First: first, Last: last}).All {
 			moved = append(moved, s)
 		}
 	}
-	return place.Of(moved...).Listed()
+	return field.ListOf(moved...).Listed()
 }
 
 func (m *mapping) moveTarget(t Target, before, after *roster.Plan) Target {

@@ -10,7 +10,6 @@ import (
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/world/attack"
 	"example.com/levee/internal/world/field"
-	"example.com/levee/internal/world/place"
 	"example.com/levee/internal/world/radiosim"
 	"example.com/levee/internal/world/values"
 )
@@ -61,8 +60,8 @@ type Layout struct {
 
 // Size is the number of sensors in some subregions.
 type Size struct {
-	Subregions place.Set `yaml:"subregions"`
-	Sensors    int       `yaml:"sensors"`
+	Subregions field.Subregions `yaml:"subregions"`
+	Sensors    int              `yaml:"sensors"`
 }
 
 // Protocol is the settings of honest nodes. See roster.Config.
@@ -105,9 +104,9 @@ type Deployment struct {
 // Attacker is one attack in each of some subregions. A For of 0 lasts to the end.
 type Attacker struct {
 	attack.Config `yaml:",inline"`
-	Subregions    place.Set     `yaml:"subregions"`
-	At            time.Duration `yaml:"at,omitempty"`
-	For           time.Duration `yaml:"for,omitempty"`
+	Subregions    field.Subregions `yaml:"subregions"`
+	At            time.Duration    `yaml:"at,omitempty"`
+	For           time.Duration    `yaml:"for,omitempty"`
 }
 
 // Default returns the full network in calm weather.

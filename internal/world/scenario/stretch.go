@@ -7,15 +7,15 @@ import (
 	"unicode"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/world/place"
+	"example.com/levee/internal/world/field"
 )
 
 const maxStretchName = 60
 
 // Stretch names some subregions. The name can stand wherever subregions are listed.
 type Stretch struct {
-	Name       string    `yaml:"name"`
-	Subregions place.Set `yaml:"subregions"`
+	Name       string           `yaml:"name"`
+	Subregions field.Subregions `yaml:"subregions"`
 }
 
 func (l *Layout) stretches() (all api.Stretches) {
@@ -35,7 +35,7 @@ func (s *Scenario) resolveNames() {
 
 func (l *Layout) checkStretches() error {
 	for i, s := range l.Stretches {
-		var read place.Set
+		var read field.Subregions
 		unfit := func(r rune) bool { return !unicode.IsPrint(r) || strings.ContainsRune(",[]", r) }
 		switch {
 		case read.UnmarshalText([]byte(s.Name)) != nil || !read.Named() || len(s.Name) > maxStretchName ||

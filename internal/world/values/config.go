@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"example.com/levee/internal/world/place"
+	"example.com/levee/internal/world/field"
 )
 
 // maxSize is about the largest value that a roster.Value holds.
@@ -33,7 +33,7 @@ type Normal struct {
 
 // Surge raises pressure, and moisture with it, in some places for a while.
 type Surge struct {
-	Subregions place.Set `yaml:"subregions"`
+	Subregions field.Subregions `yaml:"subregions"`
 	// At counts from the network's start. A For of 0 lasts to the end.
 	At  time.Duration `yaml:"at,omitempty"`
 	For time.Duration `yaml:"for,omitempty"`
@@ -96,8 +96,8 @@ func (c *Config) surges() []*Surge {
 }
 
 // Places returns every place that the settings name, for moving them.
-func (c *Config) Places() []*place.Set {
-	var places []*place.Set
+func (c *Config) Places() []*field.Subregions {
+	var places []*field.Subregions
 	for _, s := range c.surges() {
 		places = append(places, &s.Subregions)
 	}

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"example.com/levee/internal/world/chance"
+	"example.com/levee/internal/world/field"
 	"example.com/levee/internal/world/logfile"
-	"example.com/levee/internal/world/place"
 )
 
 // Replay takes one kind of sensor's values, in some places, from a logger's file.
@@ -18,7 +18,7 @@ type Replay struct {
 	File         string `yaml:"file"`
 	logfile.Spec `yaml:",inline"`
 	// Subregions are all if left out. Where replays overlap, the later one counts.
-	Subregions place.Set `yaml:"subregions,omitempty"`
+	Subregions field.Subregions `yaml:"subregions,omitempty"`
 	// From is the file's time at the network's start: its first row if empty.
 	From string `yaml:"from,omitempty"`
 	// Speed is the seconds of the file that pass in one of the run: 1 if 0.
@@ -37,9 +37,9 @@ func (r *Replay) check(subregions int) error {
 	return cmp.Or(r.Check(), r.where().Check(subregions))
 }
 
-func (r *Replay) where() place.Set {
+func (r *Replay) where() field.Subregions {
 	if r.Subregions.IsZero() {
-		return place.Every(1, 0)
+		return field.Every(1, 0)
 	}
 	return r.Subregions
 }

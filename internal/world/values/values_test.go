@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/world/field"
 	"example.com/levee/internal/world/logfile"
-	"example.com/levee/internal/world/place"
 )
 
 func source(t *testing.T, c Config, seed uint64) *Source {
@@ -43,8 +43,8 @@ func wantAlarming(t *testing.T, s *Source, x float64, at time.Duration, want flo
 
 func TestCalmSeepageAndFlood(t *testing.T) {
 	c := DefaultConfig()
-	c.Seepage = []Surge{{Subregions: place.Of(1), At: time.Minute, For: time.Minute, Share: 0.1}}
-	c.Floods = []Surge{{Subregions: place.Of(4, 5, 6), Speed: 10, Rise: 10 * time.Second, Share: 0.33}}
+	c.Seepage = []Surge{{Subregions: field.ListOf(1), At: time.Minute, For: time.Minute, Share: 0.1}}
+	c.Floods = []Surge{{Subregions: field.ListOf(4, 5, 6), Speed: 10, Rise: 10 * time.Second, Share: 0.33}}
 	s := source(t, c, 7)
 	for _, want := range []struct {
 		x       float64
@@ -84,7 +84,7 @@ func replay(t *testing.T, text string) Replay {
 
 func TestReplayHoldsLoopsAndLeavesHoles(t *testing.T) {
 	r := replay(t, "2024-01-01 00:00,10\n2024-01-01 00:10,20\n2024-01-01 00:20,NAN\n2024-01-01 00:30,40\n2024-01-01 01:30,50\n")
-	r.From, r.Speed, r.Subregions = "2024-01-01 00:10", 60, place.Of(0)
+	r.From, r.Speed, r.Subregions = "2024-01-01 00:10", 60, field.ListOf(0)
 	c := DefaultConfig()
 	c.Replays = []Replay{r}
 	s := source(t, c, 1)
@@ -110,7 +110,7 @@ func TestSeepageLiftsAReplayToItsShare(t *testing.T) {
 	r := replay(t, text)
 	r.Stagger = 240 * time.Hour
 	c := DefaultConfig()
-	c.Replays, c.Seepage = []Replay{r}, []Surge{{Subregions: place.Of(1), Share: 0.2}}
+	c.Replays, c.Seepage = []Replay{r}, []Surge{{Subregions: field.ListOf(1), Share: 0.2}}
 	s := source(t, c, 1)
 	wantAlarming(t, s, 0, 0, 0)
 	wantAlarming(t, s, 600, 0, 0.2)

@@ -1,4 +1,4 @@
-package place
+package field
 
 import (
 	"fmt"
@@ -14,14 +14,14 @@ func TestTextAndMembers(t *testing.T) {
 		"every 4 from 1":   "every 4 from 1 [1 5]",
 		"every 10 from 15": "every 10 from 15 [7]",
 	} {
-		var s Set
+		var s Subregions
 		err := s.UnmarshalText([]byte(text))
 		if got := fmt.Sprint(s, s.In(8)); err != nil || got != want || s.Check(8) != nil {
 			t.Errorf("%q: got %s, %v; want %s", text, got, err, want)
 		}
 	}
 	for _, text := range []string{"", "8", "5-3", "every", "every 0", "every 2 from -1", "every 2 from 1 on", "north"} {
-		var s Set
+		var s Subregions
 		if s.UnmarshalText([]byte(text)) == nil && s.Check(8) == nil {
 			t.Errorf("%q was taken as %v", text, s)
 		}

@@ -1,5 +1,4 @@
-// Package place names where on the levee a scenario's event happens.
-package place
+package field
 
 import (
 	"fmt"
@@ -9,42 +8,43 @@ import (
 	"example.com/levee/api"
 )
 
-// Set is a list of subregions ("3,40-55") or a pattern that suits a network
-// of any size ("all", "every 10 from 5"). The zero Set names none. A list may
+// Subregions is where on the levee an event happens: a list
+// ("3,40-55") or a pattern that suits a network
+// of any size ("all", "every 10 from 5"). The zero value names none. A list may
 // name stretches ("3,Pump house"), and then has no members until it is resolved.
-type Set struct {
+type Subregions struct {
 	list         api.Subregions
 	every, first int
 	named        string
 }
 
-// Of returns the Set of those subregions.
-func Of(subregions ...int) Set {
-	return Set{list: slices.Compact(slices.Sorted(slices.Values(subregions)))}
+// ListOf returns the set of those subregions.
+func ListOf(subregions ...int) Subregions {
+	return Subregions{list: slices.Compact(slices.Sorted(slices.Values(subregions)))}
 }
 
-// Every returns the Set of every n-th subregion from first on.
-func Every(n, first int) Set { return Set{every: n, first: first} }
+// Every returns the set of every n-th subregion from first on.
+func Every(n, first int) Subregions { return Subregions{every: n, first: first} }
 
-// IsZero reports whether the Set was left out.
-func (s Set) IsZero() bool { return s.every == 0 && len(s.list) == 0 && !s.Named() }
+// IsZero reports whether the set was left out.
+func (s Subregions) IsZero() bool { return s.every == 0 && len(s.list) == 0 && !s.Named() }
 
-// Named reports whether the Set has names that are yet to be resolved.
-func (s Set) Named() bool { return s.named != "" }
+// Named reports whether the set has names that are yet to be resolved.
+func (s Subregions) Named() bool { return s.named != "" }
 
 // Resolve replaces names by their subregions, if the stretches have them all.
-func (s *Set) Resolve(stretches api.Stretches) {
+func (s *Subregions) Resolve(stretches api.Stretches) {
 	if list, err := stretches.Parse(s.named); err == nil {
-		*s = Set{list: list}
+		*s = Subregions{list: list}
 	}
 }
 
 // Listed returns the subregions that are named one by one: none for a pattern.
-func (s Set) Listed() []int { return s.list }
+func (s Subregions) Listed() []int { return s.list }
 
 // In returns the members in a network of n subregions, ascending. A pattern
 // that would begin past the end has the last subregion as its one member.
-func (s Set) In(n int) []int {
+func (s Subregions) In(n int) []int {
 	if s.every == 0 {
 		return s.list
 	}
@@ -55,8 +55,8 @@ func (s Set) In(n int) []int {
 	return members
 }
 
-// Check says why the Set does not suit a network of n subregions.
-func (s Set) Check(n int) error {
+// Check says why the set does not suit a network of n subregions.
+func (s Subregions) Check(n int) error {
 	switch {
 	case s.IsZero():
 		return fmt.Errorf(`subregions are missing: write them as "3,40-55", "every 10 from 5" or "all"`)
@@ -68,15 +68,15 @@ func (s Set) Check(n int) error {
 	return nil
 }
 
-// Move returns the Set with each listed subregion moved. A pattern stays.
-func (s Set) Move(to func(subregions []int) []int) Set {
+// Move returns the set with each listed subregion moved. A pattern stays.
+func (s Subregions) Move(to func(subregions []int) []int) Subregions {
 	if s.every > 0 {
 		return s
 	}
-	return Of(to(s.list)...)
+	return ListOf(to(s.list)...)
 }
 
-func (s Set) String() string {
+func (s Subregions) String() string {
 	switch {
 	case s.Named():
 		return s.named
@@ -89,11 +89,11 @@ func (s Set) String() string {
 }
 
 // MarshalText implements encoding.TextMarshaler.
-func (s Set) MarshalText() ([]byte, error) { return []byte(s.String()), nil }
+func (s Subregions) MarshalText() ([]byte, error) { return []byte(s.String()), nil }
 
 // UnmarshalText is the inverse of String. It takes a list in brackets too.
-func (s *Set) UnmarshalText(text []byte) (err error) {
-	*s = Set{}
+func (s *Subregions) UnmarshalText(text []byte) (err error) {
+	*s = Subregions{}
 	words, list := strings.Fields(string(text)), strings.Trim(string(text), "[] \n")
 	switch {
 	case len(words) == 0:
