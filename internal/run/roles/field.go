@@ -12,12 +12,12 @@ import (
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/run/cluster"
 	"example.com/levee/internal/world/radiohost"
-	"example.com/levee/internal/world/rig"
 	"example.com/levee/internal/world/scenario"
+	"example.com/levee/internal/world/simulated"
 )
 
 // openWorld assembles the simulated field around a process's nodes.
-func openWorld(p *cluster.Process) (*rig.World, error) {
+func openWorld(p *cluster.Process) (*simulated.World, error) {
 	sc, err := p.Scenario()
 	if err != nil {
 		return nil, err
@@ -26,7 +26,7 @@ func openWorld(p *cluster.Process) (*rig.World, error) {
 	if err != nil {
 		return nil, err
 	}
-	return rig.New(sc, p.Plan, sink)
+	return simulated.New(sc, p.Plan, sink)
 }
 
 func runRadio(ctx context.Context, p *cluster.Process) error {
@@ -90,7 +90,7 @@ func runSensors(ctx context.Context, p *cluster.Process) error {
 // sensorsHost gives a process's sensors their faults, each at its time.
 type sensorsHost struct {
 	radios  *radiohost.Sensors
-	sensors *rig.Sensors
+	sensors *simulated.Sensors
 	timer   *daemon.Timer
 }
 

@@ -13,8 +13,8 @@ import (
 	"example.com/levee/internal/proto/transceiver"
 	"example.com/levee/internal/world/fault"
 	"example.com/levee/internal/world/radiosim"
-	"example.com/levee/internal/world/rig"
 	"example.com/levee/internal/world/scenario"
+	"example.com/levee/internal/world/simulated"
 )
 
 // stretch is the subregions of one radio process and of one sensors process.
@@ -79,7 +79,7 @@ func (h radioHost) cut() (cut radiosim.Cut) {
 type storageHost struct {
 	*process
 	// opened is nil while the process is down.
-	opened *rig.Storage
+	opened *simulated.Storage
 }
 
 func (h *storageHost) open() (message.Node, error) {

@@ -8,15 +8,15 @@ import (
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/transceiver"
 	"example.com/levee/internal/world/radiosim"
-	"example.com/levee/internal/world/rig"
 	"example.com/levee/internal/world/scenario"
+	"example.com/levee/internal/world/simulated"
 )
 
-// sensorsHost runs the sensors of one stretch, and is their rig.Air. They lose
+// sensorsHost runs the sensors of one stretch, and is their simulated.Air. They lose
 // their memory when it stops.
 type sensorsHost struct {
 	*process
-	sensors *rig.Sensors
+	sensors *simulated.Sensors
 	// cuts is what faults in the field add to the radio process's.
 	cuts map[transceiver.Addr]radiosim.Cut
 	// pausable is set if the process can ever hold its sensors up. Only then do

@@ -25,8 +25,8 @@ import (
 	"example.com/levee/internal/world/agenda"
 	"example.com/levee/internal/world/chance"
 	"example.com/levee/internal/world/radiosim"
-	"example.com/levee/internal/world/rig"
 	"example.com/levee/internal/world/scenario"
+	"example.com/levee/internal/world/simulated"
 	"example.com/levee/internal/world/truth"
 )
 
@@ -89,7 +89,7 @@ type Simulation struct {
 
 	scenario  *scenario.Scenario
 	options   Options
-	world     *rig.World
+	world     *simulated.World
 	authority keys.Authority
 	root      root
 	public    *keys.Public
@@ -140,7 +140,7 @@ func New(sc *scenario.Scenario, o Options) (*Simulation, error) {
 		return nil, err
 	}
 	s.public = s.root.Public(s.authority, roster.Span{Last: plan.Subregions() - 1})
-	s.world, err = rig.New(sc, plan, recorder{s})
+	s.world, err = simulated.New(sc, plan, recorder{s})
 	if err != nil {
 		return nil, err
 	}

@@ -1,8 +1,8 @@
-// Package rig assembles the simulator's side of a run from a scenario: sensors
+// Package simulated assembles the simulator's side of a run from a scenario: sensors
 // with their instruments and faults, storage nodes with their gateways, the
 // attackers around both, and the taps that write the truth. The real cluster
 // and the virtual-time simulation both build their nodes here.
-package rig
+package simulated
 
 import (
 	"example.com/levee/internal/node/routing"
