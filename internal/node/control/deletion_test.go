@@ -10,6 +10,7 @@ import (
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/segment"
 	"example.com/levee/internal/proto/signedlog"
 )
 
@@ -170,5 +171,67 @@ func TestABackupIsSureOnceItsProcessHasReadEverySegment(t *testing.T) {
 	ticket := b.control(1).Begin(b.now, b.above80(2), func() {})
 	if b.run(time.Second); len(b.segments(center(1), 2, 0)) == 0 || ticket.Unsure() != nil {
 		t.Errorf("it is unsure of %v", ticket.Unsure())
+	}
+}
+
+// The sensors keep the clock in step, but it alone must not call a date absurd.
+func TestNoDateIsAbsurdUnlessMostStorageNodesAgree(t *testing.T) {
+	for name, config := range map[string]func(*roster.Config){"sealing": sealsSoon, "expiry": keepsOneMinute} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			b := running(t, config, oneReplica)
+			b.tamper = func(from, _ message.Addr, m *message.Message) *message.Message {
+				if m.Status != nil && from.Index > 1 {
+					m.Status.Now = m.Status.Now.Add(day)
+				}
+				return m
+			}
+			ahead := b.signedBy2(signedlog.Head{Incarnation: 7}, b.seal(b.reading(21, b.plan.PeriodAt(b.now.Add(day)), ordinary)))
+			b.pushToAll(ahead)
+			b.run(3 * time.Minute)
+			if b.logOn(store(1), 2).Expired(ahead.Head) || b.original(store(1), 2, 0) {
+				t.Error("it is deleted, or nothing is")
+			}
+		})
+	}
+}
+
+// A backup has stored a rival, and needs a few seconds to show it.
+func TestABatchRipensForLongEnoughThatItsRivalIsKnown(t *testing.T) {
+	b := running(t, keepsOneMinute, oneReplica)
+	b.run(time.Minute)
+	r := b.skip(21)
+	b.run(b.plan.PeriodStart(b.plan.PeriodAt(b.now)+1).Sub(b.now) - 4*time.Second)
+	start, shown := signedlog.Head{Incarnation: 7}, b.now.Add(8*time.Second)
+	b.tamper = func(from, _ message.Addr, m *message.Message) *message.Message {
+		if from == store(1) && m.Batches != nil && b.now < shown {
+			return nil
+		}
+		return m
+	}
+	b.push(b.signedBy2(start), center(0))
+	b.push(b.signedBy2(start, b.seal(r)), store(1))
+	b.run(20 * time.Second)
+	if len(b.holding(r)) != 3 {
+		t.Errorf("the reading is on storage %v", b.holding(r))
+	}
+}
+
+func TestAWitnessesOwnReportStaysUntilEveryHolderHasItInASegment(t *testing.T) {
+	t.Parallel()
+	b := running(t, sealsSoon, oneReplica)
+	missing := b.skip(23)
+	b.witness(missing, 22, 24)
+	b.tamper = func(_, to message.Addr, m *message.Message) *message.Message {
+		if q := m.SegmentRequest; q != nil && q.Put != nil && to == store(3) {
+			if seg, err := segment.Decode(q.Put.Bytes); err == nil && len(seg.Batches) > 0 {
+				q.Put = nil
+			}
+		}
+		return m
+	}
+	b.run(sealedWithin)
+	if b.original(store(2), 2, 0) || !b.original(store(2), 2, missing.Period) {
+		t.Error("it is gone, or nothing was deleted")
 	}
 }
