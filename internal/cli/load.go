@@ -105,7 +105,7 @@ func scenarioIn(dir string, set []string) (*scenario.Scenario, *roster.Plan, err
 
 func stretchOf(list api.Subregions) (*roster.Span, error) {
 	if len(list) == 0 {
-		return nil, nil //nolint:nilnil // no stretch means the whole levee
+		return nil, nil //nolint:nilnil // no subregions means the whole levee
 	}
 	for i, s := range list {
 		if s != list[0]+i {

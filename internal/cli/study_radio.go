@@ -68,7 +68,8 @@ func addRadioStudyFlags(cmd *cobra.Command, fallback string) *radioStudyFlags {
 	return f
 }
 
-// prepare checks the flags, loads the scenario, and shows the progress of so many variants.
+// prepare checks the flags, loads the scenario, and shows the progress of a given number of
+// variants.
 func (f *radioStudyFlags) prepare(args []string, variants int) (*scenario.Scenario, error) {
 	cmd := f.scenario.cmd
 	if len(args) == 0 {

@@ -72,7 +72,7 @@ func DefaultMix() Mix {
 	}
 }
 
-// Validate checks the Mix for a network of so many subregions.
+// Validate checks the Mix for a network of a given number of subregions.
 func (m *Mix) Validate(subregions int) error {
 	within := func(most float64, xs ...float64) bool {
 		return !slices.ContainsFunc(xs, func(x float64) bool { return !(0 <= x && x <= most) })

@@ -15,7 +15,7 @@ import (
 )
 
 // Job is one simulation of the masking study. With no attacker it is a
-// stretch of foul weather, drawn from the seed, in which every alarm is false.
+// run of bad weather, drawn from the seed, in which every alarm is false.
 type Job struct {
 	Case
 	Seed uint64 `json:"seed"`
@@ -150,8 +150,8 @@ const (
 	networkDay = 200 * 24
 )
 
-// MaskingJobs returns the study's simulations: so many seeds of each case, from
-// firstSeed upwards, and so many network-days of weather.
+// MaskingJobs returns the study's simulations: a given number of seeds of each case, from firstSeed
+// upwards, and a given number of network-days of weather.
 func MaskingJobs(firstSeed uint64, seeds int, days float64) []Job {
 	var jobs []Job
 	for n := uint64(0); float64(n)*quietSubregions*quietFor.Hours() < days*networkDay; n++ {

@@ -63,8 +63,8 @@ type RadioRow struct {
 // RadioCost is the study's result, in the order of RadioVariants.
 type RadioCost []RadioRow
 
-// Radio runs each of RadioVariants on the same seeds, so many runs at a time:
-// one a core if workers is 0.
+// Radio runs each of RadioVariants on the same seeds, a given number of runs at a time: one a core
+// if workers is 0.
 func Radio(ctx context.Context, sc *scenario.Scenario, o sim.Options, witnesses []int, seeds, workers int) (RadioCost, error) {
 	variants := RadioVariants(witnesses)
 	scenarios := make([]scenario.Scenario, len(variants))

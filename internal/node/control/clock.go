@@ -148,7 +148,7 @@ func offBy(v clock.Verdict, by time.Duration) string {
 	return fmt.Sprintf("it is about %v %v", by.Abs().Round(time.Second), v)
 }
 
-// watchClock is due each heartbeat.
+// watchClock must be called once a heartbeat.
 func (n *Node) watchClock() {
 	n.clock.Review(n.Plan, n.ledger)
 	n.followClock()

@@ -41,7 +41,7 @@ const recentPeriods = 3
 // expiryCause is the cause of the alarm that nothing can expire.
 const expiryCause = "expiry"
 
-// watchAgreement is due each heartbeat.
+// watchAgreement must be called once a heartbeat.
 func (n *Node) watchAgreement() {
 	a := &n.agreement
 	if n.now.Add(-min(n.Plan.Retention, n.Plan.SealAfter)) <= n.Plan.Start || !n.Ready() {

@@ -154,8 +154,8 @@ func (f *follower) holdsMore(h *holder) bool {
 	return f.delivering(h) || h.stalled < stallPatience && (h.data.Credible() || h.office.Credible())
 }
 
-// countStall is due each heartbeat. Time counts against a backup only while
-// its primary answers: otherwise it may be this process that is cut off.
+// countStall must be called once a heartbeat. Time counts against a backup only while its primary
+// answers: otherwise it may be this process that is cut off.
 func (f *follower) countStall(h *holder) {
 	primary := h.sub.holders[0]
 	if f.clock.Now().Sub(h.stalledAt) > stallMemory || f.delivering(h) {

@@ -57,8 +57,8 @@ func (v *probeBurst) after(perProbe time.Duration) roster.Time {
 	return v.sent.Add(time.Duration(v.last-v.first+1) * perProbe)
 }
 
-// asked counts a query about so many subregions. Demand is capped, so that a
-// busy time ends soon after the queries do.
+// asked counts a query about a given number of subregions. Demand is capped, so that a busy time
+// ends soon after the queries do.
 func (p *pacer) asked(now roster.Time, subregions int) {
 	p.gathered++
 	p.demandUntil = min(max(p.demandUntil, now).Add(time.Duration(subregions)*demandCost), now.Add(2*demandBurst*demandCost))

@@ -79,7 +79,7 @@ func generationOf(state *revision.State, sub *subregion) int {
 	return state.Rekeys(sub.holders[0].node.addr.Process())
 }
 
-// tend is due for each subregion once a heartbeat.
+// tend must be called for each subregion once a heartbeat.
 func (p *pinner) tend(now roster.Time, sub *subregion) {
 	state, s := p.gossip.Book().State(), &sub.pinning
 	if generation := generationOf(state, sub); generation != s.generation {

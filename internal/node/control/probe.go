@@ -140,7 +140,7 @@ func (p *prober) want(node *storageNode) {
 	}
 }
 
-// asked counts a query about so many subregions, and sends the probes that are wanted.
+// asked counts a query about a given number of subregions, and sends the probes that are wanted.
 func (p *prober) asked(subregions int) {
 	p.pace.asked(p.clock.Now(), subregions)
 	p.sendWanted()
@@ -193,7 +193,7 @@ func (p *prober) tick() {
 	}
 }
 
-// beat is due for each node once a heartbeat.
+// beat must be called for each node once a heartbeat.
 func (p *prober) beat(node *storageNode) {
 	if len(node.holders) > 0 && (node.down || len(node.probing.unanswered) == 0) {
 		p.probe(node)
@@ -300,7 +300,7 @@ func (p *prober) countDown() {
 	p.isolated.Store(lead > 0)
 }
 
-// survey is due each heartbeat.
+// survey must be called once a heartbeat.
 func (p *prober) survey() {
 	var longest time.Duration
 	for _, node := range p.nodes {

@@ -85,7 +85,7 @@ func (d *deletion) full() bool {
 	return d.bytes >= deletionBytes || d.bytesForEvidence >= evidenceBytes
 }
 
-// work is due each beat. Agreed is the time on which deleting may rest, or 0.
+// work must be called once a beat. Agreed is the time on which deleting may rest, or 0.
 func (s *sealer) work(owned []*subregion, agreed roster.Time) {
 	// Later replicas wait, and so mostly find nothing left to do.
 	wait := s.plan.SealAfter + time.Duration(s.rank)*max(2*ripeAfter, s.plan.SealAfter/8)

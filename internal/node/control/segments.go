@@ -57,7 +57,7 @@ func (n *Node) readEntry(e catalog.Entry) {
 	}
 }
 
-// tendHistory is due each heartbeat.
+// tendHistory must be called once a heartbeat.
 func (n *Node) tendHistory(sub *subregion) {
 	horizon, _ := sub.data.Horizon()
 	floor := max(n.ledger.Floor(), n.Plan.PeriodAt(horizon.Time))
@@ -185,7 +185,7 @@ func (n *Node) unreadHistory(sub *subregion) (from, until roster.Time) {
 	return n.catalog.Unread(places, n.sealedBy(sub))
 }
 
-// tendSegments is due each heartbeat. Segments wait until recent windows can be answered.
+// tendSegments must be called once a heartbeat. Segments wait until recent windows can be answered.
 func (n *Node) tendSegments(node *storageNode) {
 	index := node.addr.Index
 	n.catalog.Tend(n.now, index, n.Ready() && !node.down && !node.crowded() && node.replied != 0 && !n.clock.Checking())

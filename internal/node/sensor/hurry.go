@@ -51,9 +51,9 @@ const (
 	maxCourierTurns = 6
 )
 
-// announce broadcasts a beacon, and asks up to so many neighbours to be couriers
-// of its digest: one a lane, beginning with the lanes that the entry's next
-// sending leaves free. A broadcast is too easily missed to ask them in.
+// announce broadcasts a beacon, and asks up to a given number of neighbours to be couriers of its
+// digest: one a lane, beginning with the lanes that the entry's next sending leaves free. A
+// broadcast is too easily missed to ask them in.
 func (s *Sensor) announce(now roster.Time, e *entry, b routing.Beacon, couriers int) {
 	s.router.Broadcast(now, b)
 	var named []roster.SensorID

@@ -48,10 +48,9 @@ func (s *Sensor) announcement(now roster.Time, e *entry) routing.Beacon {
 	return routing.Beacon{HasDigest: true, Digest: e.header.Claim(s.plan).Digest(s.own), Window: s.ownWindow}
 }
 
-// window returns how long it will be until so many neighbours have reported.
-// A digest names no witnesses: it asks whoever reports within that time, so
-// it costs no bytes for names, newcomers stand in for those who have left,
-// and the records reach storage as soon as any could.
+// window returns how long it will be until a given number of neighbours have reported. A digest
+// names no witnesses: it asks whoever reports within that time, so it costs no bytes for names,
+// newcomers stand in for those who have left, and the records reach storage as soon as any could.
 func (s *Sensor) window(now roster.Time, carriers int) time.Duration {
 	var heard, inRange [windowSteps]int
 	period := s.plan.Period

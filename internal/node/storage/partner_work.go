@@ -37,7 +37,7 @@ func (u *uplink) allows(now roster.Time, b partnerWork) bool {
 	return !u.paced || !u.overfull(now) && u.workRations[b].Left(now)
 }
 
-// charge counts a message, with so many bytes of bulk, that the work has caused.
+// charge counts a message, with a given number of bytes of bulk, that the work has caused.
 func (u *uplink) charge(now roster.Time, b partnerWork, bulk int) {
 	if !u.paced {
 		return

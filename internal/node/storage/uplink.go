@@ -66,7 +66,7 @@ func newUplink(out message.Sender) *uplink {
 	return &uplink{out: out, pace: usualPace, workRations: map[partnerWork]*catchup.Ration{}}
 }
 
-// send queues a message whose bulk has so many bytes.
+// send queues a message whose bulk has a given number of bytes.
 func (u *uplink) send(now roster.Time, to message.Addr, m *message.Message, bulk int) {
 	u.insert(now, len(u.queue), outgoing{to, m, bulk + messageCost, now})
 }

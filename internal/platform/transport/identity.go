@@ -42,7 +42,7 @@ func NewCA() (CA, error) {
 // Issue makes the first identity of one process.
 func (ca CA) Issue(who message.Addr) (Identity, error) { return ca.Reissue(who, 0) }
 
-// Reissue makes the identity of a process that has been rekeyed so many times.
+// Reissue makes the identity of a process that has been rekeyed a given number of times.
 func (ca CA) Reissue(who message.Addr, generation int) (Identity, error) {
 	return ca.sign(&x509.Certificate{
 		Subject: pkix.Name{CommonName: who.String(), SerialNumber: serialOf(generation)}, DNSNames: []string{ServerName(who)},
@@ -54,7 +54,7 @@ func (ca CA) Reissue(who message.Addr, generation int) (Identity, error) {
 // addresses. It names no process, so it opens no link.
 func (ca CA) IssueServer(hosts ...string) (Identity, error) { return ca.ReissueServer(0, hosts...) }
 
-// ReissueServer is IssueServer for a control process that has been rekeyed so many times.
+// ReissueServer is IssueServer for a control process that has been rekeyed a given number of times.
 func (ca CA) ReissueServer(generation int, hosts ...string) (Identity, error) {
 	template := &x509.Certificate{Subject: pkix.Name{CommonName: "Levee API", SerialNumber: serialOf(generation)}, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth}}
 	for _, host := range hosts {

@@ -16,8 +16,8 @@ const (
 	minShare, maxShare = 8, 32768
 )
 
-// SocketShare returns how many connections one listener may hold, in a process that
-// also keeps so many links, of two sockets each. It is half of the files that are left, since each
+// SocketShare returns how many connections one listener may hold, in a process that also keeps a
+// given number of links, of two sockets each. It is half of the files that are left, since each
 // caller may cause a call to another process.
 func SocketShare(links int) int {
 	limit := syscall.Rlimit{Cur: 1024}

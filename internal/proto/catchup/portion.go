@@ -24,7 +24,7 @@ type Portion struct {
 // Bytes returns the portion.
 func (p *Portion) Bytes() int { return max(p.bytes, leastPortion) }
 
-// Took learns from the wait for a reply, which had so many bytes.
+// Took learns from the wait for a reply, which had a given number of bytes.
 func (p *Portion) Took(wait time.Duration, bytes int) {
 	first := p.quickest == 0
 	if first || wait < p.quickest {

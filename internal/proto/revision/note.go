@@ -38,8 +38,8 @@ func (s *State) IDs() []ID {
 	return ids
 }
 
-// Beyond returns the first revisions that are not among those named, until they
-// pass so many bytes, and whether that is all of them.
+// Beyond returns the first revisions that are not among those named, until they pass a given number
+// of bytes, and whether that is all of them.
 func (s *State) Beyond(have []ID, limit int) (revisions []Signed, all bool) {
 	known, size := make(map[ID]bool, len(have)), 0
 	for _, id := range have {

@@ -68,7 +68,7 @@ type Config struct {
 	Replicas  int `json:"replicas"`
 }
 
-// DefaultConfig returns the Authority's settings for so many subregions.
+// DefaultConfig returns the Authority's settings for a given number of subregions.
 func DefaultConfig(start Time, subregions int) Config {
 	return Config{
 		Start: start, Period: 30 * time.Second,

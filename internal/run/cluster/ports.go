@@ -57,7 +57,7 @@ func (p Placement) PortCounts(hosts []Host) map[string]int {
 	return counts
 }
 
-// checkPorts reports why the machines cannot have so many ports.
+// checkPorts reports why the machines cannot have a given number of ports.
 func checkPorts(hosts []Host, counts map[string]int) error {
 	byAddress := map[string][]Host{}
 	for _, h := range hosts {

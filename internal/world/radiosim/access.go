@@ -58,7 +58,7 @@ func (m *Medium) asleep(f transceiver.Frame) bool {
 	return m.schedule.Sleeps() && !toStorage
 }
 
-// draw returns a random number of so many bits.
+// draw returns a random number of a given number of bits.
 func (m *Medium) draw(bits uint8) time.Duration {
 	m.backoffs = m.backoffs.With(0)
 	return time.Duration(m.backoffs >> (64 - bits))

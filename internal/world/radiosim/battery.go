@@ -24,7 +24,8 @@ type use struct{ charge, seconds float64 }
 
 func (u *use) add(o use) { u.charge, u.seconds = u.charge+o.charge, u.seconds+o.seconds }
 
-// drawn returns what a radio uses in so many seconds, of which it is on for some and sends for some of those.
+// drawn returns what a radio uses in a given number of seconds, of which it is on for some and
+// sends for some of those.
 func (b *Battery) drawn(seconds, on, sending float64) use {
 	return use{sending*b.Send + (on-sending)*b.Receive + (seconds-on)*b.Sleep, seconds}
 }

@@ -30,11 +30,10 @@ func (m *Medium) audienceOf(t *transmission) (a audience) {
 	return a
 }
 
-// radiate puts a transmission of so many bytes on the air. Each station in
-// range that is listening on its channel stays on until it ends. Those that it
-// is addressed to, and that its link reaches, are appended to hearers: they
-// decode it unless it collides. It also reports whether a station of another
-// zone is in range. A broadcast's hearers there are left to their own medium.
+// radiate puts a transmission of a given number of bytes on the air. Each station in range that is
+// listening on its channel stays on until it ends. Those that it is addressed to, and that its link
+// reaches, are appended to hearers: they decode it unless it collides. It also reports whether a
+// station of another zone is in range. A broadcast's hearers there are left to their own medium.
 func (m *Medium) radiate(from *receiver, t *transmission, bytes uint32, to transceiver.Addr, hearers []int32) (_ []int32, crossesBorder bool) {
 	m.channels.add(m.now, t)
 	a, sleeps := m.audienceOf(t), m.schedule.Sleeps()

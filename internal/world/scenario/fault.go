@@ -238,7 +238,7 @@ func (f Fault) Victims(plan *roster.Plan) []roster.SensorID {
 // indices of radio and sensors processes to CheckAmong.
 func (f Fault) Check(plan *roster.Plan) error { return f.CheckAmong(plan, 0) }
 
-// CheckAmong is Check for whoever has placed so many processes of the target's role.
+// CheckAmong is Check for whoever has placed a given number of processes of the target's role.
 func (f Fault) CheckAmong(plan *roster.Plan, processes int) error {
 	allowed, known := actions[f.Who.Role]
 	_, lasting := repairs[f.What]

@@ -52,8 +52,8 @@ func DefaultConfig() Config {
 	return Config{Pressure: Normal{Mean: 50, Spread: 12.92}, Moisture: Normal{Mean: 35, Spread: 6}}
 }
 
-// Check says what is wrong with the settings in a network of so many
-// subregions. It opens no file; New does.
+// Check says what is wrong with the settings in a network of a given number of subregions. It opens
+// no file; New does.
 func (c *Config) Check(subregions int) error {
 	for _, n := range []Normal{c.Pressure, c.Moisture} {
 		if !(n.Spread >= 0 && n.Spread <= maxSize && n.Mean >= -maxSize && n.Mean <= maxSize) {

@@ -68,8 +68,9 @@ func (e *Episode) LastRaise(cause string) *Event {
 	return nil
 }
 
-// touched returns the subregions that the episode touches. A sudden flood meets a rule in one subregion here and one there, and
-// those are one alarm from the start if all between them were stirring.
+// touched returns the subregions that the episode touches. A sudden flood meets a rule in one
+// subregion here and one there, and those are one alarm from the start if all between them were
+// stirring.
 func (e *Episode) touched() roster.Span {
 	if len(e.Events) > 0 && e.Events[0].Measure != nil {
 		return e.Events[0].Measure.Stirring

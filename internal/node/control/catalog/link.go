@@ -73,7 +73,7 @@ func (l *link) copies(yield func(held) bool) {
 	}
 }
 
-// Tend is due about once a second for each storage node.
+// Tend must be called about once a second for each storage node.
 func (c *Catalog) Tend(now roster.Time, node int, up bool) {
 	l := c.links[node]
 	if l == nil {

@@ -158,8 +158,8 @@ type Sensors interface {
 	Reported() roster.Time
 }
 
-// Review is due about once a second. While the wall clock is wrong, it moves
-// Now on to a time that both the storage nodes and the sensors have reached.
+// Review must be called about once a second. While the wall clock is wrong, it moves Now on to a
+// time that both the storage nodes and the sensors have reached.
 func (k *Keeper) Review(plan *roster.Plan, s Sensors) {
 	if k.wall.Sub(k.sensors.began) >= plan.Period+timelyWithin {
 		k.sensors.close(k.wall, s.Roster())

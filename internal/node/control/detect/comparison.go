@@ -76,7 +76,7 @@ func (c *comparison) stake(sum float64, r round) {
 	}
 }
 
-// latest returns so many of the latest rounds as one.
+// latest returns a given number of the latest rounds as one.
 func (c *comparison) latest(rounds int) (sum round) {
 	for n := recentRounds - rounds; n < recentRounds; n++ {
 		sum.facts = sum.plus(c.recent[n].facts)
@@ -87,7 +87,7 @@ func (c *comparison) latest(rounds int) (sum round) {
 	return sum
 }
 
-// usualLoss returns the share that was lost before so many of the latest rounds.
+// usualLoss returns the share that was lost before a given number of the latest rounds.
 func (c *comparison) usualLoss(rounds int) float64 {
 	sent, lost := c.UsualSent+1/leastLoss, c.UsualLost+1
 	for n := range recentRounds - rounds {
@@ -97,7 +97,7 @@ func (c *comparison) usualLoss(rounds int) float64 {
 	return lost / sent
 }
 
-// chance returns the chance of at least so many losses at the given rate.
+// chance returns the chance of at least a given number of losses at the given rate.
 func (s sample) chance(loss float64) float64 {
 	if s.Lost == 0 {
 		return 1

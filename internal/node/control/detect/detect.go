@@ -90,8 +90,8 @@ type subregion struct {
 	unsaved roster.Time
 }
 
-// Open returns a detector for the owned subregions, with the evidence that it
-// left on the disk. It may raise so many false alarms a day: see FalseAlarmsADay.
+// Open returns a detector for the owned subregions, with the evidence that it left on the disk. It
+// may raise a given number of false alarms a day: see FalseAlarmsADay.
 func Open(plan *roster.Plan, owned roster.Span, store disk.Disk, falseAlarms float64) (*Detector, error) {
 	d := &Detector{
 		plan: plan, owned: owned, followed: plan.Widen(owned, 2), disk: store,

@@ -17,8 +17,8 @@ func (l *Ledger) reopen(s int, period roster.Period) {
 	}
 }
 
-// Unexplained returns the oldest missing readings of a subregion, taken by a
-// given time, that no challenge has settled: at most limit, within so many periods.
+// Unexplained returns the oldest missing readings of a subregion, taken by a given time, that no
+// challenge has settled: at most limit, within a given number of periods.
 func (l *Ledger) Unexplained(s int, by roster.Time, limit int, within roster.Period) (slots []roster.Slot) {
 	sub := l.subregion(s)
 	sub.Open = slices.DeleteFunc(sub.Open, func(period roster.Period) bool {

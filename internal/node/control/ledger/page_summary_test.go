@@ -16,9 +16,8 @@ import (
 	"example.com/levee/internal/proto/signedlog"
 )
 
-// filled returns a ledger in which every sensor has reported for so many
-// periods, but for a share of readings that are only witnessed. One pressure
-// reading in a hundred is above 80 kPa.
+// filled returns a ledger in which every sensor has reported for a given number of periods, but for
+// a share of readings that are only witnessed. One pressure reading in a hundred is above 80 kPa.
 func filled(tb testing.TB, r *rand.Rand, subregions, sensors int, periods roster.Period, lost float64) *Ledger {
 	tb.Helper()
 	config := roster.DefaultConfig(0, subregions)
@@ -82,11 +81,11 @@ func TestPageSummariesChangeNoAnswer(t *testing.T) {
 		l.AppendPart(&without, q, s, Standing{Facts: availability.Sound()})
 		l.subregion(s).pageSummaries = pageSummaries
 		if !reflect.DeepEqual(with, without) {
-			t.Fatalf("%+v: %d rows and %+v with skims, %d and %+v without", q, len(with.Readings), with.Subregions, len(without.Readings), without.Subregions)
+			t.Fatalf("%+v: %d rows and %+v with page summaries, %d and %+v without", q, len(with.Readings), with.Subregions, len(without.Readings), without.Subregions)
 		}
 	}
 	if summarised < 500 {
-		t.Errorf("only %d queries could use a skim", summarised)
+		t.Errorf("only %d queries could use a page summary", summarised)
 	}
 }
 

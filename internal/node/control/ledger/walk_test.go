@@ -23,7 +23,7 @@ const (
 	walkPeriods = 280
 )
 
-// seen is the stretch of levee, in metres, that a report or a digest puts its sensor in.
+// seen is the length of levee, in metres, that a report or a digest puts its sensor in.
 type seen struct {
 	west, east float64
 	at         roster.Time
