@@ -1,13 +1,16 @@
 package main
 
 import (
+	"bytes"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/run/cluster"
@@ -56,6 +59,8 @@ func (s *site) start(hosts ...string) {
 		})
 	}
 }
+
+func (s *site) dirs() []string { return append(slices.Collect(maps.Values(s.shares)), s.dir) }
 
 func (s *site) apply(status int, list string) string {
 	s.Helper()
@@ -123,11 +128,7 @@ func TestMachinesChangeUnderLoad(t *testing.T) {
 	if !slices.Equal(slices.Sorted(slices.Values(got)), slices.Sorted(slices.Values(want))) {
 		t.Errorf("the operator log has %q, want %q", got, want)
 	}
-	truths := []string{s.dir}
-	for _, share := range s.shares {
-		truths = append(truths, share)
-	}
-	requirePromisesKept(t, load, truths...)
+	requirePromisesKept(t, load, s.dirs()...)
 
 	saved := filepath.Join(t.TempDir(), "saved")
 	levee(t, 0, "backup", saved, "--dir", s.dir)
@@ -139,4 +140,50 @@ func TestMachinesChangeUnderLoad(t *testing.T) {
 	s.start("hq-2", "a", "d", "e")
 	s.running = open(t, s.dir)
 	s.requireRows(before)
+}
+
+func TestAChangeSurvivesACrashAfterEachRevision(t *testing.T) {
+	t.Parallel()
+	s := &site{running{T: t, dir: t.TempDir()}, freePorts(t, 60), map[string]string{}, map[string]*command{}}
+	kept := []string{"hq 0 control,radio,sensors", "a 1 storage,control", "b 2 storage"}
+	levee(t, 0, "init", small, "--subregions", "6", "--dir", s.dir, "--record", "--start-in", "5s",
+		"--hosts", s.list(append(kept, "c 3 storage", "d 4 storage")...))
+	s.start("hq", "a", "b", "c", "d")
+	s.running = open(t, s.dir)
+	before := s.awaitComplete()
+	load := begin(t, "load", "--dir", s.dir, "--for", "1h")
+
+	// Three machines are left, so nodes that could stay must make room. One also changes its ports.
+	list := s.list(append(kept, "c 5 storage")...)
+	signed := func() []byte {
+		text, _ := os.ReadFile(filepath.Join(s.dir, "revisions.json"))
+		return text
+	}
+	for turn := 0; ; turn++ {
+		earlier, apply := signed(), begin(t, "hosts", "apply", list, "--dir", s.dir)
+		for ended := false; !ended && bytes.Equal(earlier, signed()); {
+			select {
+			case <-apply.exited:
+				ended = true
+			case <-time.After(time.Millisecond):
+			}
+		}
+		if status := apply.end(syscall.SIGKILL); status == 0 {
+			break
+		} else if status > 0 {
+			t.Fatalf("levee hosts apply ended with status %d", status)
+		}
+		victim := []string{"c", "a", "b", "d"}[turn%4]
+		s.ups[victim].end(syscall.SIGKILL)
+		if err := os.Remove(filepath.Join(s.shares[victim], "cluster.json")); err != nil {
+			t.Fatal(err)
+		}
+		s.start(victim)
+	}
+	s.requireRows(before)
+	s.awaitComplete()
+	if made := strings.Count(levee(t, 0, "revisions", "--dir", s.dir), " move "); made != 3 {
+		t.Errorf("%d moves were made, want 3", made)
+	}
+	requirePromisesKept(t, load, s.dirs()...)
 }
