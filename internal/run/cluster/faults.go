@@ -23,7 +23,7 @@ func wallClock() roster.Time { return roster.TimeOf(time.Now()) }
 
 func (c *Cluster) newMember(who message.Addr) *member {
 	m := &member{who: who}
-	m.faults = fault.Process{Who: who, Serves: c.dir.Stretch(who), Machine: machine{c, m}, Now: wallClock}
+	m.faults = fault.Process{Who: who, Serves: c.dir.Served(who), Machine: machine{c, m}, Now: wallClock}
 	return m
 }
 

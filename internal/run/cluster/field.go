@@ -31,7 +31,7 @@ func (l Layout) runnerOf(id roster.SensorID) message.Addr {
 		return message.Addr{Role: message.Sensors, Index: int(id)}
 	}
 	home, _ := l.Plan.Home(id)
-	return message.Addr{Role: message.Sensors, Index: l.Radios().StretchOf(home)}
+	return message.Addr{Role: message.Sensors, Index: l.Radios().ZoneOf(home)}
 }
 
 // strikeSensors gives a fault in the field to the process that runs its victims.

@@ -80,7 +80,7 @@ func (d *Directory) keysOf(who message.Addr, from issuer) (k Keys, err error) {
 	case message.Storage:
 		k.Storage, k.Revisions = new(d.storageKeys(from, who.Index, state.Rekeys(who.Process()))), state.Signed()
 		k.Public = &keys.Public{Authority: from.public.Authority, Storage: map[int]ed25519.PublicKey{}}
-		for n := range d.Plan.Widen(d.Stretch(who), 2*roster.StorageReach).All {
+		for n := range d.Plan.Widen(d.Served(who), 2*roster.StorageReach).All {
 			k.Public.Storage[n] = from.public.Storage[n]
 		}
 	case message.Sensors:

@@ -12,7 +12,7 @@ type Layout struct {
 	// RadioSize is the subregions of one radio process.
 	RadioSize int
 	// ProcessPerSensor gives each sensor a process, numbered by its id.
-	// Otherwise sensors process i runs those whose home is in radio i's stretch.
+	// Otherwise sensors process i runs those whose home is in radio i's zone.
 	ProcessPerSensor bool
 }
 
@@ -32,9 +32,9 @@ func (l Layout) Count(role message.Role) int {
 	return 0
 }
 
-// Stretch returns the subregions that a process serves, or that are home to
+// Served returns the subregions that a process serves, or that are home to
 // its sensors.
-func (l Layout) Stretch(who message.Addr) roster.Span {
+func (l Layout) Served(who message.Addr) roster.Span {
 	switch {
 	case who.Role == message.Storage:
 		return roster.Span{First: who.Index, Last: who.Index}
@@ -54,7 +54,7 @@ func (l Layout) SensorsOf(i int) []roster.SensorID {
 		return []roster.SensorID{roster.SensorID(i)}
 	}
 	var ids []roster.SensorID
-	for s := range l.Stretch(message.Addr{Role: message.Sensors, Index: i}).All {
+	for s := range l.Served(message.Addr{Role: message.Sensors, Index: i}).All {
 		ids = append(ids, l.Plan.Members(s)...)
 	}
 	return ids

@@ -185,7 +185,7 @@ func (p Placement) firstPlace(who message.Addr) (Host, int) {
 		i = i%p.Plan.Replicas*p.Plan.Shards() + i/p.Plan.Replicas
 	case message.Sensors:
 		// In runs, like radios, so that sensors share their radio's machine.
-		i, n = p.Stretch(who).First, p.Plan.Subregions()
+		i, n = p.Served(who).First, p.Plan.Subregions()
 		if !p.ProcessPerSensor {
 			i, n = who.Index, p.Count(message.Radio)
 		}

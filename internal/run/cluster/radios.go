@@ -12,13 +12,13 @@ import (
 
 // Radios returns how the levee is divided among radio processes.
 func (l Layout) Radios() radiohost.Layout {
-	return radiohost.Layout{Plan: l.Plan, StretchSize: l.RadioSize}
+	return radiohost.Layout{Plan: l.Plan, ZoneSize: l.RadioSize}
 }
 
 // RadioDialer reaches the radio processes over a process's links.
 func RadioDialer(links *transport.Links) radiohost.Dial {
-	return func(ctx context.Context, stretch int) (net.Conn, error) {
-		return links.DialStream(ctx, message.Addr{Role: message.Radio, Index: stretch})
+	return func(ctx context.Context, served int) (net.Conn, error) {
+		return links.DialStream(ctx, message.Addr{Role: message.Radio, Index: served})
 	}
 }
 

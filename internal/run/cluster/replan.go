@@ -47,7 +47,7 @@ func (p Placement) replan(wanted []Host, answers func(host string) bool) (moves 
 func (l Layout) apartFrom(who message.Addr) (indexes []int) {
 	switch who.Role {
 	case message.Storage:
-		indexes = slices.Collect(l.Plan.Widen(l.Stretch(who), roster.StorageReach).All)
+		indexes = slices.Collect(l.Plan.Widen(l.Served(who), roster.StorageReach).All)
 	case message.Control:
 		for replica := range l.Plan.Replicas {
 			indexes = append(indexes, who.Index-who.Index%l.Plan.Replicas+replica)
@@ -119,7 +119,7 @@ func (s *seating) emptiest(i, limit int) int {
 // followRadios sends sensors that must move after their radio, if its new machine may run them.
 func (s *seating) followRadios(moves []Move) {
 	for i := range s.seats {
-		radio := message.Addr{Role: message.Radio, Index: s.Radios().StretchOf(s.Stretch(message.Addr{Role: s.role, Index: i}).First)}
+		radio := message.Addr{Role: message.Radio, Index: s.Radios().ZoneOf(s.Served(message.Addr{Role: s.role, Index: i}).First)}
 		moved := slices.IndexFunc(moves, func(m Move) bool { return m.Who == radio })
 		if s.seats[i] != unseated || moved < 0 {
 			continue

@@ -209,10 +209,10 @@ func (w shareWriter) knownTo(host string) (known []Host) {
 // calledBy returns every storage node and radio that a process may dial.
 func (l Layout) calledBy(who message.Addr) (called []message.Addr) {
 	add := func(role message.Role, index int) { called = append(called, message.Addr{Role: role, Index: index}) }
-	stretch := l.Stretch(who)
+	served := l.Served(who)
 	switch who.Role {
 	case message.Control:
-		stretch = l.Plan.Followed(who.Index)
+		served = l.Plan.Followed(who.Index)
 		for i := range l.Count(message.Radio) { // for the console's map
 			add(message.Radio, i)
 		}
@@ -221,10 +221,10 @@ func (l Layout) calledBy(who message.Addr) (called []message.Addr) {
 			add(message.Radio, i)
 		}
 	default:
-		add(message.Radio, l.Radios().StretchOf(stretch.First))
+		add(message.Radio, l.Radios().ZoneOf(served.First))
 	}
 	if who.Role == message.Control || who.Role == message.Storage {
-		for s := range l.Plan.Widen(stretch, roster.StorageReach).All {
+		for s := range l.Plan.Widen(served, roster.StorageReach).All {
 			add(message.Storage, s)
 		}
 	}

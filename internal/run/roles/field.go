@@ -44,7 +44,7 @@ func runRadio(ctx context.Context, p *cluster.Process) error {
 		return err
 	}
 	options := radiohost.RadioOptions{
-		Layout: p.Radios(), Stretch: p.Self.Index, Medium: ether,
+		Layout: p.Radios(), Zone: p.Self.Index, Medium: ether,
 		Listener: links.ListenForStreams(), Dial: cluster.RadioDialer(links), Log: p.Log,
 	}
 	return p.Serve(ctx, cluster.Hooks{}, func(ctx context.Context) error { return radiohost.RunRadio(ctx, options) })

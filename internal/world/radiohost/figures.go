@@ -61,8 +61,8 @@ func (t *lagTally) report(now roster.Time, out *outbox) {
 	t.next = now.Add(reportEvery)
 }
 
-// stretchFigures is one radio process's reply to askFigures.
-type stretchFigures struct {
+// zoneFigures is one radio process's reply to askFigures.
+type zoneFigures struct {
 	Medium radiosim.Figures
 	Lag    *hdrhistogram.Snapshot
 }
@@ -90,9 +90,9 @@ const (
 	askAtOnce  = 32
 )
 
-// Figures adds up all stretches. If some do not answer, it returns the rest and an error.
+// Figures adds up all zones. If some do not answer, it returns the rest and an error.
 func (c Client) Figures(ctx context.Context) (Figures, error) {
-	replies, err := askAll[stretchFigures](ctx, c, roster.Span{Last: c.Stretches() - 1}, record{kind: askFigures})
+	replies, err := askAll[zoneFigures](ctx, c, roster.Span{Last: c.Zones() - 1}, record{kind: askFigures})
 	var f Figures
 	lag := newLagHistogram()
 	counts := lag.Export()
@@ -123,14 +123,14 @@ func (c Client) Map(ctx context.Context, subregion int) (radiosim.Map, error) {
 	return whole, nil
 }
 
-// askAll leaves the zero reply for a stretch that fails.
-func askAll[Reply any](ctx context.Context, c Client, stretches roster.Span, question record) ([]Reply, error) {
-	replies := make([]Reply, stretches.Len())
+// askAll leaves the zero reply for a zone that fails.
+func askAll[Reply any](ctx context.Context, c Client, zones roster.Span, question record) ([]Reply, error) {
+	replies := make([]Reply, zones.Len())
 	var asking errgroup.Group
 	asking.SetLimit(askAtOnce)
-	for s := range stretches.All {
+	for s := range zones.All {
 		asking.Go(func() error {
-			if err := c.ask(ctx, s, &replies[s-stretches.First], question); err != nil {
+			if err := c.ask(ctx, s, &replies[s-zones.First], question); err != nil {
 				return fmt.Errorf("radio %d: %w", s, err)
 			}
 			return nil
@@ -140,10 +140,10 @@ func askAll[Reply any](ctx context.Context, c Client, stretches roster.Span, que
 }
 
 // ask sends records, of which only the last gets a reply.
-func (c Client) ask(ctx context.Context, stretch int, answer any, records ...record) error {
+func (c Client) ask(ctx context.Context, zone int, answer any, records ...record) error {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
-	conn, err := c.Dial(ctx, stretch)
+	conn, err := c.Dial(ctx, zone)
 	if err != nil {
 		return err
 	}

@@ -1,5 +1,5 @@
 // Package radiohost runs the simulated radio in real time, over sockets. A
-// radio process holds the medium of one stretch of levee. Sensors processes
+// radio process holds the medium of one zone of levee. Sensors processes
 // and storage nodes' gateways connect to the radio of their home, and each
 // radio to its neighbours. Any of them may be killed and started again.
 package radiohost
@@ -14,72 +14,72 @@ import (
 	"example.com/levee/internal/world/radiosim"
 )
 
-// DefaultStretchSize is the subregions of one radio process.
-const DefaultStretchSize = 50
+// DefaultZoneSize is the subregions of one radio process.
+const DefaultZoneSize = 50
 
-// Layout cuts the levee into stretches.
+// Layout cuts the levee into zones.
 type Layout struct {
 	Plan *roster.Plan
-	// StretchSize is in subregions; 0 means DefaultStretchSize.
-	StretchSize int
+	// ZoneSize is in subregions; 0 means DefaultZoneSize.
+	ZoneSize int
 }
 
 func (l Layout) size() int {
-	if l.StretchSize > 0 {
-		return l.StretchSize
+	if l.ZoneSize > 0 {
+		return l.ZoneSize
 	}
-	return DefaultStretchSize
+	return DefaultZoneSize
 }
 
-// Stretches returns the number of radio processes.
-func (l Layout) Stretches() int { return l.StretchOf(l.Plan.Subregions()-1) + 1 }
+// Zones returns the number of radio processes.
+func (l Layout) Zones() int { return l.ZoneOf(l.Plan.Subregions()-1) + 1 }
 
-// StretchOf returns the stretch that holds a subregion.
-func (l Layout) StretchOf(subregion int) int { return subregion / l.size() }
+// ZoneOf returns the zone that holds a subregion.
+func (l Layout) ZoneOf(subregion int) int { return subregion / l.size() }
 
-// Span returns a stretch's subregions.
-func (l Layout) Span(stretch int) roster.Span {
-	return roster.Span{First: stretch * l.size(), Last: min((stretch+1)*l.size(), l.Plan.Subregions()) - 1}
+// Span returns a zone's subregions.
+func (l Layout) Span(zone int) roster.Span {
+	return roster.Span{First: zone * l.size(), Last: min((zone+1)*l.size(), l.Plan.Subregions()) - 1}
 }
 
-// covering returns the stretches that hold the subregions.
+// covering returns the zones that hold the subregions.
 func (l Layout) covering(subregions roster.Span) roster.Span {
-	return roster.Span{First: l.StretchOf(subregions.First), Last: l.StretchOf(subregions.Last)}
+	return roster.Span{First: l.ZoneOf(subregions.First), Last: l.ZoneOf(subregions.Last)}
 }
 
-// earshot returns the homes of all stations that can come in range of a stretch's.
-func (l Layout) earshot(stretch int) roster.Span {
-	return l.Plan.Widen(l.Span(stretch), radiosim.Earshot(l.Plan))
+// earshot returns the homes of all stations that can come in range of a zone's.
+func (l Layout) earshot(zone int) roster.Span {
+	return l.Plan.Widen(l.Span(zone), radiosim.Earshot(l.Plan))
 }
 
-// Neighbours returns the other stretches whose stations can come in range of this one's.
-func (l Layout) Neighbours(stretch int) []int {
+// Neighbours returns the other zones whose stations can come in range of this one's.
+func (l Layout) Neighbours(zone int) []int {
 	var others []int
-	for s := range l.covering(l.earshot(stretch)).All {
-		if s != stretch {
+	for s := range l.covering(l.earshot(zone)).All {
+		if s != zone {
 			others = append(others, s)
 		}
 	}
 	return others
 }
 
-// Dial connects to a stretch's radio process. Writes to the connection must
+// Dial connects to a zone's radio process. Writes to the connection must
 // not block, as those to a transport.Stream do not.
-type Dial func(ctx context.Context, stretch int) (net.Conn, error)
+type Dial func(ctx context.Context, zone int) (net.Conn, error)
 
 const (
 	firstRedial = 20 * time.Millisecond
 	lastRedial  = time.Second
 )
 
-// keep stays connected to a stretch until ctx ends. It calls serve with each
+// keep stays connected to a zone until ctx ends. It calls serve with each
 // connection, and closes it when serve returns.
-func (dial Dial) keep(ctx context.Context, stretch int, log *slog.Logger, serve func(net.Conn) error) {
+func (dial Dial) keep(ctx context.Context, zone int, log *slog.Logger, serve func(net.Conn) error) {
 	for wait := firstRedial; ctx.Err() == nil; wait = min(2*wait, lastRedial) {
-		if conn, err := dial(ctx, stretch); err == nil {
+		if conn, err := dial(ctx, zone); err == nil {
 			began := time.Now()
 			if err := use(ctx, conn, serve); ctx.Err() == nil {
-				log.Warn("lost the radio", "stretch", stretch, "error", err)
+				log.Warn("lost the radio", "stretch", zone, "error", err)
 			}
 			if time.Since(began) > lastRedial {
 				wait = firstRedial

@@ -53,13 +53,13 @@ func (s *talker) Sent(now roster.Time, f transceiver.Frame, acknowledged bool) {
 	s.port.WakeAt(now.Add(200 * time.Millisecond))
 }
 
-// partnerOf prefers a sensor of the other stretch, if one is in range. A sleeper
+// partnerOf prefers a sensor of the other zone, if one is in range. A sleeper
 // takes at most one frame a cell, so where radios sleep the talkers spread out.
 func (l *levee) partnerOf(id roster.SensorID) transceiver.Addr {
 	here := l.medium.Field.Locate(id, 0)
 	home, member := l.Plan.Home(id)
-	for _, stretch := range []int{1 - home, home} {
-		others := l.Plan.Members(stretch)
+	for _, zone := range []int{1 - home, home} {
+		others := l.Plan.Members(zone)
 		if l.Plan.MAC != roster.AlwaysOn {
 			others = slices.Concat(others[member:], others[:member])
 		}
@@ -89,10 +89,10 @@ func talkThroughRestarts(t *testing.T, l *levee) {
 		talkers[addr] = &talker{t: t, self: addr, partner: l.partnerOf(id), heard: map[transceiver.Addr]uint32{}, all: talkers}
 	}
 	stops := []func(){l.radio(0), l.radio(1)}
-	for stretch := range stops {
-		_, dial := l.links(message.Addr{Role: message.Sensors, Index: stretch}, nil)
+	for zone := range stops {
+		_, dial := l.links(message.Addr{Role: message.Sensors, Index: zone}, nil)
 		l.start(func(ctx context.Context) error {
-			return runSensors(ctx, SensorsOptions{l.Layout, l.Plan.Members(stretch), dial, quiet}, func(id roster.SensorID, port transceiver.Port) transceiver.Station {
+			return runSensors(ctx, SensorsOptions{l.Layout, l.Plan.Members(zone), dial, quiet}, func(id roster.SensorID, port transceiver.Port) transceiver.Station {
 				s := talkers[transceiver.OfSensor(id)]
 				s.port = port
 				return s

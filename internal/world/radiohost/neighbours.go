@@ -8,11 +8,11 @@ import (
 	"example.com/levee/internal/world/radiosim"
 )
 
-// neighbour is the radio of a nearby stretch. Each of the two dials the other
+// neighbour is the radio of a nearby zone. Each of the two dials the other
 // and only writes on that connection, so neither waits for the other to start.
 type neighbour struct {
 	outbox
-	stretch int
+	zone int
 	// earshot is the homes of the stations that it needs to know of.
 	earshot roster.Span
 	// informant is its connection to us, and onAir the stations published on that.
@@ -25,7 +25,7 @@ func (r *radio) concerns(n *neighbour, addr transceiver.Addr) bool {
 	return exists && n.earshot.Contains(home)
 }
 
-// inform tells a neighbour of this stretch's stations for as long as conn lasts.
+// inform tells a neighbour of this zone's stations for as long as conn lasts.
 func (r *radio) inform(n *neighbour, conn net.Conn) error {
 	r.Lock()
 	n.outbox = outbox{conn: conn}
@@ -76,7 +76,7 @@ func (r *radio) learn(now roster.Time, c *caller, rec *record) {
 		if r.timely(now, rec) {
 			r.medium.Import(min(now, rec.at), rec.emission())
 		}
-	} else if home, exists := radiosim.Home(r.Plan, rec.station); exists && r.StretchOf(home) == n.stretch {
+	} else if home, exists := radiosim.Home(r.Plan, rec.station); exists && r.ZoneOf(home) == n.zone {
 		n.onAir[rec.station] = true
 		r.medium.SetCut(rec.station, radiosim.Cut(rec.number))
 	}

@@ -29,8 +29,8 @@ const (
 // RadioOptions configure a radio process.
 type RadioOptions struct {
 	Layout
-	Stretch int
-	Medium  radiosim.Options
+	Zone   int
+	Medium radiosim.Options
 	// Listener yields *transport.Stream, whose Peer says what a caller may do.
 	Listener net.Listener
 	Dial     Dial
@@ -51,7 +51,7 @@ type radio struct {
 	spares  spares
 }
 
-// RunRadio runs a stretch's medium in real time until ctx ends. It closes the listener.
+// RunRadio runs a zone's medium in real time until ctx ends. It closes the listener.
 func RunRadio(ctx context.Context, o RadioOptions) error {
 	var running sync.WaitGroup
 	defer running.Wait()
@@ -61,7 +61,7 @@ func RunRadio(ctx context.Context, o RadioOptions) error {
 		return err
 	}
 	for _, n := range r.neighbours {
-		running.Go(func() { o.Dial.keep(ctx, n.stretch, o.Log, func(conn net.Conn) error { return r.inform(n, conn) }) })
+		running.Go(func() { o.Dial.keep(ctx, n.zone, o.Log, func(conn net.Conn) error { return r.inform(n, conn) }) })
 	}
 	running.Go(func() {
 		for {
@@ -85,16 +85,16 @@ func RunRadio(ctx context.Context, o RadioOptions) error {
 }
 
 func newRadio(o RadioOptions) (*radio, error) {
-	if o.Stretch < 0 || o.Stretch >= o.Stretches() {
-		return nil, fmt.Errorf("no stretch %d: there are %d", o.Stretch, o.Stretches())
+	if o.Zone < 0 || o.Zone >= o.Zones() {
+		return nil, fmt.Errorf("no stretch %d: there are %d", o.Zone, o.Zones())
 	}
 	r := &radio{RadioOptions: o, lag: newLagHistogram(), hosts: map[transceiver.Addr]*caller{}, neighbours: map[int]*neighbour{}, spares: newSpares()}
-	for _, s := range o.Neighbours(o.Stretch) {
-		r.neighbours[s] = &neighbour{stretch: s, earshot: o.earshot(s)}
+	for _, s := range o.Neighbours(o.Zone) {
+		r.neighbours[s] = &neighbour{zone: s, earshot: o.earshot(s)}
 	}
 	var err error
 	o.Medium.Flat = r.runOut
-	r.medium, err = radiosim.NewStretch(clock(), o.Medium, o.Span(o.Stretch), r)
+	r.medium, err = radiosim.NewZone(clock(), o.Medium, o.Span(o.Zone), r)
 	return r, err
 }
 
@@ -184,7 +184,7 @@ func (r *radio) obey(now roster.Time, c *caller, rec *record) error {
 	case (rec.kind == emission || rec.kind == publish) && role == message.Radio && r.neighbours[c.peer.Index] != nil:
 		r.learn(now, c, rec)
 	case rec.kind == askFigures && role != message.Storage:
-		c.reply(stretchFigures{r.medium.Figures(), r.lag.Export()})
+		c.reply(zoneFigures{r.medium.Figures(), r.lag.Export()})
 	case rec.kind == askMap && role != message.Storage:
 		c.reply(r.medium.Map(int(rec.number)))
 	case rec.kind == shelved && role == message.Sensors && r.medium.Owns(rec.station):

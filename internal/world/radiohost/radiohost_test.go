@@ -22,7 +22,7 @@ import (
 
 var quiet = slog.New(slog.DiscardHandler)
 
-// levee is two stretches of one subregion, with fixed sensors and no loss, on real sockets.
+// levee is two zones of one subregion, with fixed sensors and no loss, on real sockets.
 type levee struct {
 	Layout
 	t         *testing.T
@@ -72,8 +72,8 @@ func (l *levee) links(who message.Addr, listener net.Listener) (*transport.Links
 			return "", fmt.Errorf("%v is down", to)
 		},
 	}))
-	return links, func(ctx context.Context, stretch int) (net.Conn, error) {
-		return links.DialStream(ctx, message.Addr{Role: message.Radio, Index: stretch})
+	return links, func(ctx context.Context, zone int) (net.Conn, error) {
+		return links.DialStream(ctx, message.Addr{Role: message.Radio, Index: zone})
 	}
 }
 
@@ -92,13 +92,13 @@ func (l *levee) start(run func(context.Context) error) (stop func()) {
 	return stop
 }
 
-func (l *levee) radio(stretch int) (stop func()) {
+func (l *levee) radio(zone int) (stop func()) {
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
-	l.addresses.Store(stretch, listener.Addr().String())
-	links, dial := l.links(message.Addr{Role: message.Radio, Index: stretch}, listener)
+	l.addresses.Store(zone, listener.Addr().String())
+	links, dial := l.links(message.Addr{Role: message.Radio, Index: zone}, listener)
 	return l.start(func(ctx context.Context) error {
-		context.AfterFunc(ctx, func() { l.addresses.CompareAndDelete(stretch, listener.Addr().String()) })
-		return RunRadio(ctx, RadioOptions{l.Layout, stretch, l.medium, links.ListenForStreams(), dial, quiet})
+		context.AfterFunc(ctx, func() { l.addresses.CompareAndDelete(zone, listener.Addr().String()) })
+		return RunRadio(ctx, RadioOptions{l.Layout, zone, l.medium, links.ListenForStreams(), dial, quiet})
 	})
 }
 
@@ -209,11 +209,11 @@ func TestFramesCrossTheBorderThroughRestarts(t *testing.T) {
 		hearers[0].await("deliveries "+when, &hearers[0].heard)
 	}
 	works("at first")
-	for stretch, stop := range stops {
+	for zone, stop := range stops {
 		stop()
-		west.await(fmt.Sprint("failures without radio ", stretch), &west.failed)
-		l.radio(stretch)
-		works(fmt.Sprint("after the restart of radio ", stretch))
+		west.await(fmt.Sprint("failures without radio ", zone), &west.failed)
+		l.radio(zone)
+		works(fmt.Sprint("after the restart of radio ", zone))
 	}
 	stopEast()
 	west.await("failures without the addressee's process", &west.failed)
@@ -298,7 +298,7 @@ func TestGatewayOutlastsCutsAndWrongClocks(t *testing.T) {
 
 func TestStorageCanOnlyBeItsOwnGateway(t *testing.T) {
 	l := newLevee(t)
-	l.StretchSize = 2
+	l.ZoneSize = 2
 	l.radio(0)
 	_, dial := l.links(message.Addr{Role: message.Storage, Index: 1}, nil)
 	for name, rec := range map[string]record{

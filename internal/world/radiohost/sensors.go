@@ -15,7 +15,7 @@ import (
 // SensorsOptions configure a sensors process.
 type SensorsOptions struct {
 	Layout
-	// Sensors all have their homes in one stretch.
+	// Sensors all have their homes in one zone.
 	Sensors []roster.SensorID
 	Dial    Dial
 	Log     *slog.Logger
@@ -25,7 +25,7 @@ type SensorsOptions struct {
 // overlap. Once it runs, its other methods may be called only within Do.
 type Sensors struct {
 	options SensorsOptions
-	stretch int
+	zone    int
 	host    *stations
 }
 
@@ -34,16 +34,16 @@ func NewSensors(o SensorsOptions) (*Sensors, error) {
 	if len(o.Sensors) == 0 {
 		return nil, errors.New("a sensors process needs at least one sensor")
 	}
-	var stretch int
+	var zone int
 	addrs := make([]transceiver.Addr, len(o.Sensors))
 	for i, id := range o.Sensors {
 		addrs[i] = transceiver.OfSensor(id)
 		home, exists := radiosim.Home(o.Plan, addrs[i])
 		if i == 0 {
-			stretch = o.StretchOf(home)
+			zone = o.ZoneOf(home)
 		}
-		if !exists || o.StretchOf(home) != stretch {
-			return nil, fmt.Errorf("sensor %d has no home in stretch %d", id, stretch)
+		if !exists || o.ZoneOf(home) != zone {
+			return nil, fmt.Errorf("sensor %d has no home in stretch %d", id, zone)
 		}
 	}
 	h := newStations(new(sync.Mutex), addrs)
@@ -51,7 +51,7 @@ func NewSensors(o SensorsOptions) (*Sensors, error) {
 	for i, id := range o.Sensors {
 		h.ports[i].spare = o.Plan.Spare(id)
 	}
-	return &Sensors{o, stretch, h}, nil
+	return &Sensors{o, zone, h}, nil
 }
 
 // Crew acts on what a radio process has to tell of the sensors themselves.
@@ -65,7 +65,7 @@ type Crew interface {
 // Run keeps the sensors on the air until ctx ends. It calls the crew, if there is one, as Do would.
 func (s *Sensors) Run(ctx context.Context, crew Crew) {
 	s.host.crew = crew
-	s.host.run(ctx, s.options.Dial, s.stretch, s.options.Log, func() {})
+	s.host.run(ctx, s.options.Dial, s.zone, s.options.Log, func() {})
 }
 
 // Do calls change between two calls on the sensors.
@@ -147,5 +147,5 @@ func (g *Gateway) Run(ctx context.Context, station transceiver.Station) {
 	o.Lock.Lock()
 	h.ports[0].station = station
 	o.Lock.Unlock()
-	h.run(ctx, o.Dial, o.StretchOf(o.Subregion), o.Log, func() { station.Wake(h.now) })
+	h.run(ctx, o.Dial, o.ZoneOf(o.Subregion), o.Log, func() { station.Wake(h.now) })
 }

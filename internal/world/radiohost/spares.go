@@ -12,7 +12,7 @@ import (
 // word of the enrolment goes from the control center to the radio process, and
 // on to the spare's own. Nothing comes back, so the system learns no truth.
 
-// spares is a radio's list of the spares in its stretch.
+// spares is a radio's list of the spares in its zone.
 type spares struct {
 	enrolled map[transceiver.Addr]bool
 	// shelves says which caller would run each.
@@ -44,11 +44,11 @@ func (c Client) Enrolled(ctx context.Context, ids []roster.SensorID) error {
 	news := map[int][]record{}
 	for _, id := range ids {
 		home, _ := c.Plan.Home(id)
-		news[c.StretchOf(home)] = append(news[c.StretchOf(home)], record{kind: enrolled, station: transceiver.OfSensor(id)})
+		news[c.ZoneOf(home)] = append(news[c.ZoneOf(home)], record{kind: enrolled, station: transceiver.OfSensor(id)})
 	}
 	var failures error
-	for stretch, records := range news {
-		failures = errors.Join(failures, c.ask(ctx, stretch, new(bool), append(records, record{kind: askDone})...))
+	for zone, records := range news {
+		failures = errors.Join(failures, c.ask(ctx, zone, new(bool), append(records, record{kind: askDone})...))
 	}
 	return failures
 }

@@ -170,7 +170,7 @@ func (h *stations) batch(do func() error) error {
 
 // run powers the stations on and keeps them on the air until ctx ends. It
 // calls connected in the batch that attaches them.
-func (h *stations) run(ctx context.Context, dial Dial, stretch int, log *slog.Logger, connected func()) {
+func (h *stations) run(ctx context.Context, dial Dial, zone int, log *slog.Logger, connected func()) {
 	h.lock.Lock()
 	h.armed, h.timer = roster.Never, time.AfterFunc(time.Hour, func() {
 		_ = h.batch(func() error { h.armed = roster.Never; return nil })
@@ -184,8 +184,8 @@ func (h *stations) run(ctx context.Context, dial Dial, stretch int, log *slog.Lo
 			}
 		}
 	})
-	Dial(func(ctx context.Context, stretch int) (net.Conn, error) {
-		conn, err := dial(ctx, stretch)
+	Dial(func(ctx context.Context, zone int) (net.Conn, error) {
+		conn, err := dial(ctx, zone)
 		return conn, h.batch(func() error {
 			if err == nil {
 				h.connect(conn)
@@ -196,7 +196,7 @@ func (h *stations) run(ctx context.Context, dial Dial, stretch int, log *slog.Lo
 			}
 			return err
 		})
-	}).keep(ctx, stretch, log, h.serve)
+	}).keep(ctx, zone, log, h.serve)
 
 	h.lock.Lock()
 	defer h.lock.Unlock()

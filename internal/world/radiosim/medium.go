@@ -71,12 +71,12 @@ const surveyEvery = time.Second
 
 // New returns a medium for the whole levee, with no station attached.
 func New(now roster.Time, o Options) (*Medium, error) {
-	return NewStretch(now, o, roster.Span{Last: o.Field.Plan().Subregions() - 1}, nil)
+	return NewZone(now, o, roster.Span{Last: o.Field.Plan().Subregions() - 1}, nil)
 }
 
-// NewStretch returns a medium for the stations whose homes are in owned.
+// NewZone returns a medium for the stations whose homes are in owned.
 // Those of other zones are off the air until SetCut says otherwise.
-func NewStretch(now roster.Time, o Options, owned roster.Span, border Border) (*Medium, error) {
+func NewZone(now roster.Time, o Options, owned roster.Span, border Border) (*Medium, error) {
 	if err := o.Config.Check(); err != nil {
 		return nil, err
 	}

@@ -226,7 +226,7 @@ func TestStretchesCarryWhatOneMediumDoes(t *testing.T) {
 	whole := newWorld(t, o)
 	var stretches []*world
 	for i, span := range []roster.Span{{First: 0, Last: 0}, {First: 1, Last: 1}, {First: 2, Last: 5}} {
-		m, err := NewStretch(start, o, span, border{i, &stretches})
+		m, err := NewZone(start, o, span, border{i, &stretches})
 		if err != nil {
 			t.Fatal(err)
 		}
