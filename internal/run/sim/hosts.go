@@ -17,8 +17,8 @@ import (
 	"example.com/levee/internal/world/simulated"
 )
 
-// stretch is the subregions of one radio process and of one sensors process.
-const stretch = 50
+// zoneSize is the subregions of one radio process and of one sensors process.
+const zoneSize = 50
 
 func (s *Simulation) placeProcesses() {
 	s.processes = map[message.Role][]*process{}
@@ -34,8 +34,8 @@ func (s *Simulation) placeProcesses() {
 		s.processes[role] = append(s.processes[role], p)
 		return p
 	}
-	for first := 0; first < s.Plan.Subregions(); first += stretch {
-		span := roster.Span{First: first, Last: min(first+stretch, s.Plan.Subregions()) - 1}
+	for first := 0; first < s.Plan.Subregions(); first += zoneSize {
+		span := roster.Span{First: first, Last: min(first+zoneSize, s.Plan.Subregions()) - 1}
 		radio, sensors := add(message.Radio, span), &sensorsHost{process: add(message.Sensors, span)}
 		radio.host, sensors.host, s.sensors = radioHost{radio}, sensors, append(s.sensors, sensors)
 	}
@@ -52,7 +52,7 @@ func (s *Simulation) placeProcesses() {
 	}
 }
 
-// radioHost stands for a radio process. While it is stopped, its stretch is off the air.
+// radioHost stands for a radio process. While it is stopped, its zone is off the air.
 type radioHost struct{ *process }
 
 func (h radioHost) open() (message.Node, error) {
@@ -106,7 +106,7 @@ func (h *storageHost) close() {
 // retune applies the faults of the node's radio and clock.
 func (h *storageHost) retune() {
 	troubles := h.faults.Troubles()
-	h.medium.SetCut(transceiver.OfStorage(h.addr.Index), radioHost{h.processes[message.Radio][h.addr.Index/stretch]}.cut()|troubles.RadioCut())
+	h.medium.SetCut(transceiver.OfStorage(h.addr.Index), radioHost{h.processes[message.Radio][h.addr.Index/zoneSize]}.cut()|troubles.RadioCut())
 	if h.opened != nil {
 		h.opened.SetClock(troubles.ClockOffset())
 	}

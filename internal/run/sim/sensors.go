@@ -12,7 +12,7 @@ import (
 	"example.com/levee/internal/world/simulated"
 )
 
-// sensorsHost runs the sensors of one stretch, and is their simulated.Air. They lose
+// sensorsHost runs the sensors of one zone, and is their simulated.Air. They lose
 // their memory when it stops.
 type sensorsHost struct {
 	*process
