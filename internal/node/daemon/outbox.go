@@ -15,10 +15,10 @@ type outbox struct {
 	wake chan struct{}
 
 	mu     sync.Mutex
-	queued []letter
+	queued []outgoing
 }
 
-type letter struct {
+type outgoing struct {
 	to      message.Addr
 	message *message.Message
 }
@@ -32,7 +32,7 @@ func newOutbox(ctx context.Context, next message.Sender) *outbox {
 
 func (o *outbox) Send(to message.Addr, m *message.Message) {
 	o.mu.Lock()
-	o.queued = append(o.queued, letter{to, m})
+	o.queued = append(o.queued, outgoing{to, m})
 	o.mu.Unlock()
 	select {
 	case o.wake <- struct{}{}:
@@ -41,7 +41,7 @@ func (o *outbox) Send(to message.Addr, m *message.Message) {
 }
 
 func (o *outbox) run(ctx context.Context) {
-	var taken []letter
+	var taken []outgoing
 	for {
 		select {
 		case <-ctx.Done():

@@ -25,8 +25,8 @@ type child struct {
 	started, ready, exited chan struct{}
 	// expected is set before the supervisor ends the process itself.
 	expected atomic.Bool
-	// lastWords say why it ended, if it knew. They may be read once it has exited.
-	lastWords lastWords
+	// exitReason say why it ended, if it knew. They may be read once it has exited.
+	exitReason exitReason
 
 	lastOrder uint64
 	done      chan sign
@@ -101,7 +101,7 @@ func (c *child) readSigns(r io.Reader, onNotice func(string)) {
 		case s.Notice != "":
 			onNotice(s.Notice)
 		case s.LastWords != nil:
-			c.lastWords = *s.LastWords
+			c.exitReason = *s.LastWords
 		default:
 			select {
 			case c.done <- *s:
@@ -127,15 +127,15 @@ func (c *child) awaitStart(ctx context.Context) error {
 	case <-c.started:
 		return nil
 	case <-c.exited:
-		return errors.New(c.epitaph())
+		return errors.New(c.describeExit())
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}
 }
 
-// epitaph says how an exited process ended.
-func (c *child) epitaph() string {
-	return fmt.Sprintf("%s; see %s", cmp.Or(c.lastWords.Cause, c.cmd.ProcessState.String()), c.logPath)
+// describeExit says how an exited process ended.
+func (c *child) describeExit() string {
+	return fmt.Sprintf("%s; see %s", cmp.Or(c.exitReason.Cause, c.cmd.ProcessState.String()), c.logPath)
 }
 
 // tell sends an order. A process that has died needs none.

@@ -29,7 +29,7 @@ func (c *Cluster) launch(ctx context.Context, m *member) error {
 
 // grantRebuild reports whether to restart a member that has exited for a damaged store.
 func (c *Cluster) grantRebuild(m *member) bool {
-	if m.child == nil || m.child.running() || !m.child.lastWords.Damaged || time.Since(m.rebuilt) < rebuildEvery {
+	if m.child == nil || m.child.running() || !m.child.exitReason.Damaged || time.Since(m.rebuilt) < rebuildEvery {
 		return false
 	}
 	m.rebuilt = time.Now()
@@ -100,7 +100,7 @@ func (c *Cluster) exited(m *member, gone *child) {
 	if m.child != gone || gone.expected.Load() || c.ctx.Err() != nil {
 		return
 	}
-	err := fmt.Errorf("%s has stopped (%s)", m.who, gone.epitaph())
+	err := fmt.Errorf("%s has stopped (%s)", m.who, gone.describeExit())
 	if c.grantRebuild(m) {
 		m.faults.Died()
 		err = m.faults.Revive(c.ctx)

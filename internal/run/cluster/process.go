@@ -64,12 +64,12 @@ type sign struct {
 	Done           uint64 `json:",omitempty"`
 	Error          string `json:",omitempty"`
 	// Notice is news for the operator, which follows the process's name.
-	Notice    string     `json:",omitempty"`
-	LastWords *lastWords `json:",omitempty"`
+	Notice    string      `json:",omitempty"`
+	LastWords *exitReason `json:",omitempty"`
 }
 
-// lastWords do not go by way of the log, which a full disk would lose.
-type lastWords struct {
+// exitReason do not go by way of the log, which a full disk would lose.
+type exitReason struct {
 	Cause string
 	// Damaged asks for a restart, which rebuilds the store.
 	Damaged bool
@@ -131,7 +131,7 @@ func (p *Process) sayLastWords(cause error) {
 	if errors.Is(cause, syscall.ENOSPC) || errors.Is(cause, syscall.EDQUOT) {
 		text = "its disk is full, so free some space first: " + text
 	}
-	p.say(sign{LastWords: &lastWords{text, errors.Is(cause, pebbledisk.ErrDamaged)}})
+	p.say(sign{LastWords: &exitReason{text, errors.Is(cause, pebbledisk.ErrDamaged)}})
 }
 
 // Notify has the supervisor tell the operator what the process has done.

@@ -32,11 +32,11 @@ type link struct {
 	// busy when it has crossed that too.
 	left, busy roster.Time
 	// held is what a cut has stopped, since stalled.
-	held    []letter
+	held    []packet
 	stalled roster.Time
 }
 
-type letter struct {
+type packet struct {
 	// message is nil in all but the last segment of a long one.
 	message *message.Message
 	// life is the receiver's when the message was sent.
@@ -60,19 +60,19 @@ func (p *process) Send(to message.Addr, m *message.Message) {
 		l = &link{from: p, to: peers[to.Index]}
 		p.links[to] = l
 	}
-	sent := letter{message: m, life: l.to.life, generation: p.credentials.running}
+	sent := packet{message: m, life: l.to.life, generation: p.credentials.running}
 	if p.backhaul != nil || l.to.backhaul != nil {
 		sent.size = len(message.Encode(m))
 	}
 	sent.datagram = m.Urgent(to) && sent.size <= message.MaxDatagram
 	// A long message reaches a second backhaul bit by bit, as it leaves the first.
 	for ; p.backhaul != nil && l.to.backhaul != nil && sent.size > backhaul.SegmentFrame; sent.size -= backhaul.SegmentFrame {
-		l.leave(letter{size: backhaul.SegmentFrame})
+		l.leave(packet{size: backhaul.SegmentFrame})
 	}
 	l.leave(sent)
 }
 
-func (l *link) leave(sent letter) {
+func (l *link) leave(sent packet) {
 	p, life := l.from, l.from.life
 	at, carried := p.cross(backhaul.Up, sent)
 	if !carried {
@@ -89,7 +89,7 @@ func (l *link) leave(sent letter) {
 	})
 }
 
-func (l *link) enter(sent letter) {
+func (l *link) enter(sent packet) {
 	if l.to.backhaul == nil {
 		l.arrive(sent)
 	} else if at, carried := l.to.cross(backhaul.Down, sent); carried {
@@ -100,9 +100,9 @@ func (l *link) enter(sent letter) {
 	}
 }
 
-// after holds the letter back until the last one is through, unless it is a
+// after holds the packet back until the last one is through, unless it is a
 // datagram. Segments too pass one that is lost: only their message waits for it.
-func (sent letter) after(last *roster.Time, at roster.Time) roster.Time {
+func (sent packet) after(last *roster.Time, at roster.Time) roster.Time {
 	if sent.datagram {
 		return at
 	}
@@ -113,8 +113,8 @@ func (sent letter) after(last *roster.Time, at roster.Time) roster.Time {
 	return *last
 }
 
-// cross returns when a letter will have crossed the process's backhaul.
-func (p *process) cross(way backhaul.Direction, sent letter) (_ roster.Time, carried bool) {
+// cross returns when a packet will have crossed the process's backhaul.
+func (p *process) cross(way backhaul.Direction, sent packet) (_ roster.Time, carried bool) {
 	switch {
 	case p.backhaul == nil:
 		return p.now, true
@@ -124,7 +124,7 @@ func (p *process) cross(way backhaul.Direction, sent letter) (_ roster.Time, car
 	return p.backhaul.Stream(p.now, way, sent.size)
 }
 
-func (l *link) arrive(sent letter) {
+func (l *link) arrive(sent packet) {
 	from, to := l.from, l.to
 	switch {
 	case l.cut() && sent.datagram:
@@ -212,8 +212,8 @@ func (p *process) reconnect() {
 func (p *process) hangUp() {
 	for _, c := range p.controls {
 		if l := p.links[c.addr]; l != nil && !p.unplugged && !l.cut() {
-			at, _ := p.cross(backhaul.Up, letter{})
-			p.at(letter{}.after(&l.left, at.Add(minDelay)), func() { c.lose(p) })
+			at, _ := p.cross(backhaul.Up, packet{})
+			p.at(packet{}.after(&l.left, at.Add(minDelay)), func() { c.lose(p) })
 		}
 	}
 }

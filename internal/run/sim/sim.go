@@ -108,7 +108,7 @@ type Simulation struct {
 	sensors   []*sensorsHost
 	storage   []*storageHost
 	controls  []*controlHost
-	streams   []*standing
+	streams   []*streamClient
 	// turn spreads queries over the replicas.
 	turn int
 	// actionCounts counts the operator's actions on each subject.

@@ -8,9 +8,9 @@ import (
 	"example.com/levee/internal/proto/roster"
 )
 
-// standing is a stream of the load: its client, which moves between the control
+// streamClient is a stream of the load: its client, which moves between the control
 // processes, and its feed at the one that it has reached.
-type standing struct {
+type streamClient struct {
 	*Simulation
 	loadgen.Stream
 	// connection is nil while no process serves it.
@@ -34,14 +34,14 @@ type connection struct {
 }
 
 func (s *Simulation) openStream(wanted loadgen.Stream) {
-	st := &standing{Simulation: s, Stream: wanted, next: len(s.streams), labelled: s.now}
+	st := &streamClient{Simulation: s, Stream: wanted, next: len(s.streams), labelled: s.now}
 	s.streams = append(s.streams, st)
 	st.tick()
 }
 
 func (c *connection) alive() bool { return c != nil && c.entry.life == c.life && c.entry.serving() }
 
-func (st *standing) tick() {
+func (st *streamClient) tick() {
 	st.after(query.AskEvery, st.tick)
 	if st.now.Sub(st.labelled) >= api.LabelPatience {
 		st.labelled = roster.Never
@@ -67,7 +67,7 @@ func (st *standing) tick() {
 	})
 }
 
-func (st *standing) connect() {
+func (st *streamClient) connect() {
 	st.connection = nil
 	for range st.controls {
 		h := st.controls[st.next%len(st.controls)]
@@ -84,7 +84,7 @@ func (st *standing) connect() {
 	}
 }
 
-func (st *standing) confirm(round query.Round, a *api.Answer) {
+func (st *streamClient) confirm(round query.Round, a *api.Answer) {
 	c := st.connection
 	change, label := c.feed.Confirm(round, a)
 	switch {
@@ -100,7 +100,7 @@ func (st *standing) confirm(round query.Round, a *api.Answer) {
 }
 
 // hear has a process pass its ledger's news to the stream, if it is the stream's source.
-func (st *standing) hear(h *controlHost, news []query.News) {
+func (st *streamClient) hear(h *controlHost, news []query.News) {
 	c := st.connection
 	if c == nil || c.sources[h.shard()] != h {
 		return
@@ -126,7 +126,7 @@ func (st *standing) hear(h *controlHost, news []query.News) {
 	})
 }
 
-func (st *standing) receive(e loadgen.Streamed) {
+func (st *streamClient) receive(e loadgen.Streamed) {
 	e.Stream, e.Received = st.Stream, st.now
 	if st.options.Streamed != nil {
 		st.options.Streamed(&e)

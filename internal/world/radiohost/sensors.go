@@ -54,8 +54,8 @@ func NewSensors(o SensorsOptions) (*Sensors, error) {
 	return &Sensors{o, zone, h}, nil
 }
 
-// Crew acts on what a radio process has to tell of the sensors themselves.
-type Crew interface {
+// SensorEvents acts on what a radio process has to tell of the sensors themselves.
+type SensorEvents interface {
 	// Install is called for each spare that is off and has been enrolled.
 	Install(now roster.Time, spare roster.SensorID)
 	// RunOut is called for each sensor that is on and whose battery is flat.
@@ -63,8 +63,8 @@ type Crew interface {
 }
 
 // Run keeps the sensors on the air until ctx ends. It calls the crew, if there is one, as Do would.
-func (s *Sensors) Run(ctx context.Context, crew Crew) {
-	s.host.crew = crew
+func (s *Sensors) Run(ctx context.Context, events SensorEvents) {
+	s.host.events = events
 	s.host.run(ctx, s.options.Dial, s.zone, s.options.Log, func() {})
 }
 

@@ -35,8 +35,8 @@ type stations struct {
 	// clock, so its time is never compared with the radio's.
 	lag   *lagTally
 	clock func() roster.Time
-	// crew is nil for a gateway.
-	crew Crew
+	// events is nil for a gateway.
+	events SensorEvents
 
 	now      roster.Time
 	alarms   *agenda.Alarms
@@ -242,12 +242,12 @@ func (h *stations) serve(conn net.Conn) error {
 
 func (h *stations) obey(rec *record) error {
 	switch {
-	case h.crew == nil:
+	case h.events == nil:
 	case rec.kind == enrolled:
-		h.crew.Install(h.now, roster.SensorID(rec.station))
+		h.events.Install(h.now, roster.SensorID(rec.station))
 		return nil
 	case rec.kind == flat:
-		h.crew.RunOut(h.now, roster.SensorID(rec.station))
+		h.events.RunOut(h.now, roster.SensorID(rec.station))
 		return nil
 	}
 	late := h.now.Sub(rec.at)
