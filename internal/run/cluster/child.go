@@ -25,7 +25,7 @@ type child struct {
 	started, ready, exited chan struct{}
 	// expected is set before the supervisor ends the process itself.
 	expected atomic.Bool
-	// exitReason say why it ended, if it knew. They may be read once it has exited.
+	// exitReason says why it ended, if it knew. It may be read once it has exited.
 	exitReason exitReason
 
 	lastOrder uint64

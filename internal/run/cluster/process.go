@@ -68,7 +68,7 @@ type sign struct {
 	LastWords *exitReason `json:",omitempty"`
 }
 
-// exitReason do not go by way of the log, which a full disk would lose.
+// exitReason is why a process ended. It does not go by way of the log, which a full disk would lose.
 type exitReason struct {
 	Cause string
 	// Damaged asks for a restart, which rebuilds the store.

@@ -79,7 +79,7 @@ func (dial Dial) keep(ctx context.Context, zone int, log *slog.Logger, serve fun
 		if conn, err := dial(ctx, zone); err == nil {
 			began := time.Now()
 			if err := use(ctx, conn, serve); ctx.Err() == nil {
-				log.Warn("lost the radio", "stretch", zone, "error", err)
+				log.Warn("lost the radio", "zone", zone, "error", err)
 			}
 			if time.Since(began) > lastRedial {
 				wait = firstRedial

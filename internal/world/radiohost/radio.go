@@ -86,7 +86,7 @@ func RunRadio(ctx context.Context, o RadioOptions) error {
 
 func newRadio(o RadioOptions) (*radio, error) {
 	if o.Zone < 0 || o.Zone >= o.Zones() {
-		return nil, fmt.Errorf("no stretch %d: there are %d", o.Zone, o.Zones())
+		return nil, fmt.Errorf("no zone %d: there are %d", o.Zone, o.Zones())
 	}
 	r := &radio{RadioOptions: o, lag: newLagHistogram(), hosts: map[transceiver.Addr]*caller{}, neighbours: map[int]*neighbour{}, spares: newSpares()}
 	for _, s := range o.Neighbours(o.Zone) {

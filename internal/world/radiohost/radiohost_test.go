@@ -246,7 +246,7 @@ func TestBroadcastsFiguresAndMap(t *testing.T) {
 
 	_, dial := l.links(message.Addr{Role: message.Control}, nil)
 	client := Client{l.Layout, dial}
-	eventually(t, "figures from both stretches", func() bool {
+	eventually(t, "figures from both zones", func() bool {
 		f := must(client.Figures(t.Context()))
 		return f.SentBytes > 0 && f.ReceivedBytes > f.SentBytes && f.LagMaxMs > 0
 	})

@@ -43,7 +43,7 @@ func NewSensors(o SensorsOptions) (*Sensors, error) {
 			zone = o.ZoneOf(home)
 		}
 		if !exists || o.ZoneOf(home) != zone {
-			return nil, fmt.Errorf("sensor %d has no home in stretch %d", id, zone)
+			return nil, fmt.Errorf("sensor %d has no home in zone %d", id, zone)
 		}
 	}
 	h := newStations(new(sync.Mutex), addrs)
