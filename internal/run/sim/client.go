@@ -76,7 +76,7 @@ func (s *Simulation) Ask(ctx context.Context, q api.Query) (*api.Answer, error) 
 
 // exchange is a query on its way, split by shard.
 type exchange struct {
-	*Simulation
+	sim *Simulation
 	loadgen.Exchange
 	entry    *controlHost
 	whole    query.Query
@@ -88,7 +88,7 @@ type exchange struct {
 
 // request is one shard's share of a query. Its answer stays nil if no replica gives one.
 type request struct {
-	*exchange
+	exchange *exchange
 	query.ShardSplit
 	answer *api.Answer
 }
@@ -109,7 +109,7 @@ func (s *Simulation) ask(q loadgen.Query, done func(*loadgen.Exchange)) {
 
 // askAt gives a query to one process, which sets the window by its own clock.
 func (s *Simulation) askAt(entry *controlHost, q loadgen.Query, done func(*loadgen.Exchange)) {
-	x := &exchange{Simulation: s, Exchange: loadgen.Exchange{Query: q, Due: s.now, Sent: s.now}, entry: entry, done: done}
+	x := &exchange{sim: s, Exchange: loadgen.Exchange{Query: q, Due: s.now, Sent: s.now}, entry: entry, done: done}
 	if entry == nil {
 		x.Error = "no control process is ready"
 		x.finish()
@@ -137,7 +137,7 @@ func (s *Simulation) askAt(entry *controlHost, q loadgen.Query, done func(*loadg
 func (x *exchange) watermark(now roster.Time) roster.Time {
 	watermark := query.Instant(now.Stamp())
 	for _, r := range x.requests {
-		h := x.replicaFor(x.entry, r.Shard)
+		h := x.sim.replicaFor(x.entry, r.Shard)
 		if h == nil {
 			return x.whole.Watermark
 		}
@@ -147,7 +147,7 @@ func (x *exchange) watermark(now roster.Time) roster.Time {
 }
 
 func (r *request) query() query.Query {
-	q := r.whole
+	q := r.exchange.whole
 	q.Subregions = r.Subregions
 	return q
 }
@@ -165,9 +165,9 @@ func (s *Simulation) entry() *controlHost {
 
 // send gives the request to a replica. If that one dies first, it is sent again.
 func (r *request) send() {
-	h := r.replicaFor(r.entry, r.Shard)
-	if h == nil || r.whole.Watermark > h.time() { // no process vouches for its own future
-		r.answered()
+	h := r.exchange.sim.replicaFor(r.exchange.entry, r.Shard)
+	if h == nil || r.exchange.whole.Watermark > h.time() { // no process vouches for its own future
+		r.exchange.answered()
 		return
 	}
 	h.waiting = append(h.waiting, r)
@@ -176,7 +176,7 @@ func (r *request) send() {
 		read := func() {
 			h.waiting = slices.DeleteFunc(h.waiting, func(o *request) bool { return o == r })
 			r.answer = pending.Answer()
-			r.answered()
+			r.exchange.answered()
 		}
 		// The callback runs under the node's lock, so the answer is read afterwards.
 		pending = h.control.Begin(h.time(), r.query(), func() { h.later(0, h.life, func() { h.do(read) }) })
@@ -192,11 +192,11 @@ func (x *exchange) answered() {
 	for _, r := range x.requests {
 		r.Merge(x.Answer, r.answer, "")
 	}
-	x.Answer.Heading = query.Heading(x.Plan, x.Query.Query, x.Answer)
+	x.Answer.Heading = query.Heading(x.sim.Plan, x.Query.Query, x.Answer)
 	x.finish()
 }
 
 func (x *exchange) finish() {
-	x.Received = x.now
+	x.Received = x.sim.now
 	x.done(&x.Exchange)
 }

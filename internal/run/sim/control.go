@@ -22,29 +22,29 @@ type controlHost struct {
 
 func (h *controlHost) open() (_ message.Node, err error) {
 	log := slog.New(slog.DiscardHandler)
-	if h.options.Log != nil {
-		log = h.options.Log.With("control", h.addr.Index)
+	if h.sim.options.Log != nil {
+		log = h.sim.options.Log.With("control", h.addr.Index)
 	}
 	h.control, err = control.Open(h.time(), control.Options{
-		Plan: h.Plan, Index: h.addr.Index, Authority: h.authority, Public: h.public, Revisions: h.openBook(),
+		Plan: h.sim.Plan, Index: h.addr.Index, Authority: h.sim.authority, Public: h.sim.public, Revisions: h.openBook(),
 		Incarnation: h.incarnation(), Disk: h.mount(), Out: h.process, Log: log,
 	})
 	if err != nil {
 		return nil, err
 	}
 	h.control.Listen(func(news []query.News) {
-		for _, st := range h.streams {
+		for _, st := range h.sim.streams {
 			st.hear(h, news)
 		}
 	})
 	return h, nil
 }
 
-func (h *controlHost) shard() int { return h.addr.Index / h.Plan.Replicas }
+func (h *controlHost) shard() int { return h.addr.Index / h.sim.Plan.Replicas }
 
 func (h *controlHost) close() {
 	for _, r := range h.waiting {
-		h.after(0, r.send)
+		h.sim.after(0, r.send)
 	}
 	h.control, h.waiting = nil, nil
 }
@@ -56,7 +56,7 @@ func (h *controlHost) serving() bool {
 
 // time reads the process's clock.
 func (h *controlHost) time() roster.Time {
-	return h.now.Add(h.faults.Troubles().ClockOffset())
+	return h.sim.now.Add(h.faults.Troubles().ClockOffset())
 }
 
 func (h *controlHost) Receive(_ roster.Time, from message.Addr, m *message.Message) {
@@ -71,7 +71,7 @@ func (h *controlHost) Tick(roster.Time) { h.control.Tick(h.time()) }
 func (h *controlHost) Due() roster.Time {
 	wait := h.control.Due().Sub(h.time())
 	if wait <= 0 || wait > 2*clock.Tolerance {
-		return h.now
+		return h.sim.now
 	}
-	return h.now.Add(max(wait, time.Microsecond))
+	return h.sim.now.Add(max(wait, time.Microsecond))
 }

@@ -140,6 +140,6 @@ func (p *process) guard(work func()) {
 		p.die()
 		p.later(restartAfter, p.life, p.revive)
 	case err != nil:
-		p.fail(fmt.Errorf("the store of %s fails: %w", p.addr, err))
+		p.sim.fail(fmt.Errorf("the store of %s fails: %w", p.addr, err))
 	}
 }

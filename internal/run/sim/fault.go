@@ -61,7 +61,7 @@ func (s *Simulation) mustSuffer(err error) {
 	}
 }
 
-func (p *process) revive() { p.mustSuffer(p.faults.Revive(context.Background())) }
+func (p *process) revive() { p.sim.mustSuffer(p.faults.Revive(context.Background())) }
 
 func (s *Simulation) applyInField(f scenario.Fault) {
 	for _, h := range s.sensors {
@@ -90,7 +90,7 @@ func (m machine) Kill(unplugged bool) {
 	p := m.process
 	lost := p.buffered()
 	if unplugged {
-		p.unplugged, lost = true, max(lost, p.random.IntN(2)*p.disk.Unflushed())
+		p.unplugged, lost = true, max(lost, p.sim.random.IntN(2)*p.disk.Unflushed())
 	}
 	p.stop(lost)
 }
@@ -139,9 +139,9 @@ func (m machine) Rollback() error {
 
 func (m machine) Corrupt(f scenario.Fault) error {
 	p := m.process
-	harm, err := fault.Corrupt(f, p.engine.files, storeDir, p.random)
-	if err == nil && p.options.Log != nil {
-		p.options.Log.Info("harmed a store", "process", p.addr, "harm", harm)
+	harm, err := fault.Corrupt(f, p.engine.files, storeDir, p.sim.random)
+	if err == nil && p.sim.options.Log != nil {
+		p.sim.options.Log.Info("harmed a store", "process", p.addr, "harm", harm)
 	}
 	return err
 }

@@ -24,7 +24,7 @@ func (s *Simulation) placeProcesses() {
 	s.processes = map[message.Role][]*process{}
 	add := func(role message.Role, serves roster.Span) *process {
 		p := &process{
-			Simulation: s, addr: message.Addr{Role: role, Index: len(s.processes[role])},
+			sim: s, addr: message.Addr{Role: role, Index: len(s.processes[role])},
 			disk: disk.NewMemory(), cpu: 1, links: map[message.Addr]*link{},
 		}
 		p.faults = fault.Process{Who: p.addr, Serves: serves, Machine: machine{p}, Truth: recorder{s}, Now: s.Now}
@@ -63,9 +63,9 @@ func (h radioHost) open() (message.Node, error) {
 func (h radioHost) close() { h.retune() }
 
 func (h radioHost) retune() {
-	h.Simulation.sensors[h.addr.Index].retuneRadios()
+	h.sim.sensors[h.addr.Index].retuneRadios()
 	for n := range h.faults.Serves.All {
-		h.storage[n].retune()
+		h.sim.storage[n].retune()
 	}
 }
 
@@ -84,29 +84,29 @@ type storageHost struct {
 
 func (h *storageHost) open() (message.Node, error) {
 	n := h.addr.Index
-	node := h.world.Storage()
-	site, err := storage.OpenSite(h.now, storage.Options{
-		Plan: h.Plan, Index: n, Keys: h.root.Storage(h.authority, h.Plan, n, h.credentials.rekeys), Public: h.public, Revisions: h.openBook(),
+	node := h.sim.world.Storage()
+	site, err := storage.OpenSite(h.sim.now, storage.Options{
+		Plan: h.sim.Plan, Index: n, Keys: h.sim.root.Storage(h.sim.authority, h.sim.Plan, n, h.credentials.rekeys), Public: h.sim.public, Revisions: h.openBook(),
 		Incarnation: h.incarnation(), Disk: h.mount(), Out: h.process,
-	}, h.medium.Port(transceiver.OfStorage(n)), node.Open)
+	}, h.sim.medium.Port(transceiver.OfStorage(n)), node.Open)
 	if err != nil {
 		return nil, err
 	}
 	h.opened = node
 	h.retune()
-	h.medium.Attach(h.now, transceiver.OfStorage(n), hosted{h.process, site})
+	h.sim.medium.Attach(h.sim.now, transceiver.OfStorage(n), hosted{h.process, site})
 	return site, nil
 }
 
 func (h *storageHost) close() {
 	h.opened = nil
-	h.medium.Detach(transceiver.OfStorage(h.addr.Index))
+	h.sim.medium.Detach(transceiver.OfStorage(h.addr.Index))
 }
 
 // retune applies the faults of the node's radio and clock.
 func (h *storageHost) retune() {
 	troubles := h.faults.Troubles()
-	h.medium.SetCut(transceiver.OfStorage(h.addr.Index), radioHost{h.processes[message.Radio][h.addr.Index/zoneSize]}.cut()|troubles.RadioCut())
+	h.sim.medium.SetCut(transceiver.OfStorage(h.addr.Index), radioHost{h.sim.processes[message.Radio][h.addr.Index/zoneSize]}.cut()|troubles.RadioCut())
 	if h.opened != nil {
 		h.opened.SetClock(troubles.ClockOffset())
 	}

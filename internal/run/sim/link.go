@@ -52,9 +52,9 @@ type packet struct {
 func (p *process) Send(to message.Addr, m *message.Message) {
 	l := p.links[to]
 	if l == nil {
-		peers := p.processes[to.Role]
+		peers := p.sim.processes[to.Role]
 		if to.Index < 0 || to.Index >= len(peers) || to == p.addr || to.Role != message.Storage && to.Role != message.Control {
-			p.fail(fmt.Errorf("%s sends to %s, which is not a peer", p.addr, to))
+			p.sim.fail(fmt.Errorf("%s sends to %s, which is not a peer", p.addr, to))
 			return
 		}
 		l = &link{from: p, to: peers[to.Index]}
@@ -78,11 +78,11 @@ func (l *link) leave(sent packet) {
 	if !carried {
 		return
 	}
-	at = at.Add(minDelay + time.Duration(p.random.Int64N(int64(delaySpread))))
-	if p.options.Stragglers && p.random.IntN(stragglers) == 0 {
-		at = at.Add(time.Duration(p.random.Int64N(int64(stragglerDelay))))
+	at = at.Add(minDelay + time.Duration(p.sim.random.Int64N(int64(delaySpread))))
+	if p.sim.options.Stragglers && p.sim.random.IntN(stragglers) == 0 {
+		at = at.Add(time.Duration(p.sim.random.Int64N(int64(stragglerDelay))))
 	}
-	p.at(sent.after(&l.left, at), func() {
+	p.sim.at(sent.after(&l.left, at), func() {
 		if p.life == life || !p.unplugged {
 			l.enter(sent)
 		}
@@ -95,7 +95,7 @@ func (l *link) enter(sent packet) {
 	} else if at, carried := l.to.cross(backhaul.Down, sent); carried {
 		at = sent.after(&l.busy, at)
 		if sent.message != nil {
-			l.to.at(at, func() { l.arrive(sent) })
+			l.to.sim.at(at, func() { l.arrive(sent) })
 		}
 	}
 }
@@ -117,11 +117,11 @@ func (sent packet) after(last *roster.Time, at roster.Time) roster.Time {
 func (p *process) cross(way backhaul.Direction, sent packet) (_ roster.Time, carried bool) {
 	switch {
 	case p.backhaul == nil:
-		return p.now, true
+		return p.sim.now, true
 	case sent.datagram:
-		return p.backhaul.Datagram(p.now, way, sent.size)
+		return p.backhaul.Datagram(p.sim.now, way, sent.size)
 	}
-	return p.backhaul.Stream(p.now, way, sent.size)
+	return p.backhaul.Stream(p.sim.now, way, sent.size)
 }
 
 func (l *link) arrive(sent packet) {
@@ -130,9 +130,9 @@ func (l *link) arrive(sent packet) {
 	case l.cut() && sent.datagram:
 	case l.cut():
 		if len(l.held) == 0 {
-			l.stalled = to.now
+			l.stalled = to.sim.now
 		}
-		if to.now.Sub(l.stalled) <= stallLimit {
+		if to.sim.now.Sub(l.stalled) <= stallLimit {
 			l.held = append(l.held, sent)
 		}
 	case !to.running && !to.unplugged:
@@ -149,21 +149,21 @@ func (l *link) arrive(sent packet) {
 }
 
 func (p *process) receive(from message.Addr, m *message.Message) {
-	switch logged := p.options.Logged; {
-	case logged == nil || p != p.controls[0].process:
+	switch logged := p.sim.options.Logged; {
+	case logged == nil || p != p.sim.controls[0].process:
 	case m.Push != nil:
-		logged(p.now, m.Push)
+		logged(p.sim.now, m.Push)
 	case m.Batches != nil:
 		for _, b := range m.Batches.Batches {
-			logged(p.now, b)
+			logged(p.sim.now, b)
 		}
 	}
-	p.node.Receive(p.now, from, m)
+	p.node.Receive(p.sim.now, from, m)
 }
 
 // decode returns the message as its receiver would read it off a real link.
 func (p *process) decode(from *process, m *message.Message) (*message.Message, bool) {
-	if !p.options.Encode {
+	if !p.sim.options.Encode {
 		return m, true
 	}
 	wire := message.Encode(m)
@@ -172,15 +172,15 @@ func (p *process) decode(from *process, m *message.Message) (*message.Message, b
 		err = fmt.Errorf("it has %d bytes", len(wire))
 	}
 	if err != nil && !from.mayBeCaptured() {
-		p.fail(fmt.Errorf("%s cannot read a message from %s: %w", p.addr, from.addr, err))
+		p.sim.fail(fmt.Errorf("%s cannot read a message from %s: %w", p.addr, from.addr, err))
 	}
 	return read, err == nil
 }
 
 // mayBeCaptured allows for an attacker that takes a primary's backups too.
 func (p *process) mayBeCaptured() bool {
-	return p.addr.Role == message.Storage && slices.ContainsFunc(p.scenario.Attacks(p.Plan), func(a attack.Attack) bool {
-		return a.OnStorage() && slices.Contains(p.Plan.Holders(a.Subregion), p.addr.Index)
+	return p.addr.Role == message.Storage && slices.ContainsFunc(p.sim.scenario.Attacks(p.sim.Plan), func(a attack.Attack) bool {
+		return a.OnStorage() && slices.Contains(p.sim.Plan.Holders(a.Subregion), p.addr.Index)
 	})
 }
 
@@ -190,14 +190,14 @@ func (l *link) cut() bool {
 
 // reconnect follows the end of the process's cuts.
 func (p *process) reconnect() {
-	for _, other := range slices.Concat(p.processes[message.Storage], p.processes[message.Control]) {
+	for _, other := range slices.Concat(p.sim.processes[message.Storage], p.sim.processes[message.Control]) {
 		for _, l := range []*link{p.links[other.addr], other.links[p.addr]} {
 			if l == nil || len(l.held) == 0 || l.cut() {
 				continue
 			}
 			held := l.held
 			l.held = nil
-			if p.now.Sub(l.stalled) > stallLimit {
+			if p.sim.now.Sub(l.stalled) > stallLimit {
 				continue
 			}
 			for _, sent := range held {
@@ -210,10 +210,10 @@ func (p *process) reconnect() {
 // hangUp closes the connections of a process that has ended. Its peers learn
 // of it after its last messages.
 func (p *process) hangUp() {
-	for _, c := range p.controls {
+	for _, c := range p.sim.controls {
 		if l := p.links[c.addr]; l != nil && !p.unplugged && !l.cut() {
 			at, _ := p.cross(backhaul.Up, packet{})
-			p.at(packet{}.after(&l.left, at.Add(minDelay)), func() { c.lose(p) })
+			p.sim.at(packet{}.after(&l.left, at.Add(minDelay)), func() { c.lose(p) })
 		}
 	}
 }
@@ -221,7 +221,7 @@ func (p *process) hangUp() {
 // lose tells a control process that its link to a storage node is broken.
 func (p *process) lose(other *process) {
 	if p.addr.Role == message.Control && p.running {
-		c := p.controls[p.addr.Index]
+		c := p.sim.controls[p.addr.Index]
 		p.offer(func() { c.control.Disconnected(c.time(), other.addr.Index) })
 	}
 }

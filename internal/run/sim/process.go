@@ -24,7 +24,7 @@ type host interface {
 // process stands in for an operating-system process with its disk and its
 // cables. Work takes no virtual time, but waits while the process is stopped.
 type process struct {
-	*Simulation
+	sim    *Simulation
 	addr   message.Addr
 	faults fault.Process
 	host   host
@@ -74,7 +74,7 @@ func (p *process) start() {
 	p.guard(func() {
 		node, err := p.host.open()
 		if err != nil {
-			p.fail(fmt.Errorf("%s cannot start: %w", p.addr, err))
+			p.sim.fail(fmt.Errorf("%s cannot start: %w", p.addr, err))
 			return
 		}
 		p.node = node
@@ -116,22 +116,22 @@ func (p *process) sync(ticket uint64) {
 		return
 	}
 	_, delay := p.faults.Troubles().Starvation()
-	took := minSync + time.Duration(p.random.Int64N(int64(syncSpread))) + delay
-	p.lastSync = max(p.lastSync, p.now.Add(took))
-	p.later(p.lastSync.Sub(p.now), p.life, func() {
+	took := minSync + time.Duration(p.sim.random.Int64N(int64(syncSpread))) + delay
+	p.lastSync = max(p.lastSync, p.sim.now.Add(took))
+	p.later(p.lastSync.Sub(p.sim.now), p.life, func() {
 		p.disk.Flush(ticket)
 		p.do(func() {
 			if p.engine != nil {
 				p.engine.store.Flush()
 			}
-			p.node.Synced(p.now, ticket)
+			p.node.Synced(p.sim.now, ticket)
 		})
 	})
 }
 
 // buffered draws how many writes a crash loses. The kernel keeps what it was
 // given, but not what still waited in the process.
-func (p *process) buffered() int { return p.random.IntN(p.disk.Unflushed() + 1) }
+func (p *process) buffered() int { return p.sim.random.IntN(p.disk.Unflushed() + 1) }
 
 // die ends a process whose disk has failed, as the real host does.
 func (p *process) die() {
@@ -140,12 +140,12 @@ func (p *process) die() {
 }
 
 func (p *process) incarnation() signedlog.Incarnation {
-	return signedlog.Incarnation(p.random.Uint64())
+	return signedlog.Incarnation(p.sim.random.Uint64())
 }
 
 // later schedules an event that only counts in the given life.
 func (p *process) later(d time.Duration, life int, event func()) {
-	p.after(d, func() {
+	p.sim.after(d, func() {
 		if p.life == life {
 			event()
 		}
@@ -153,7 +153,7 @@ func (p *process) later(d time.Duration, life int, event func()) {
 }
 
 func (p *process) frozen() bool {
-	return p.faults.Paused() || p.cpu < 1 && float64(p.Elapsed()%cpuSlice) >= p.cpu*float64(cpuSlice)
+	return p.faults.Paused() || p.cpu < 1 && float64(p.sim.Elapsed()%cpuSlice) >= p.cpu*float64(cpuSlice)
 }
 
 // free reports whether the process would do new work at once.
@@ -190,7 +190,7 @@ func (p *process) thaw() {
 		p.arm()
 	} else if !p.faults.Paused() && !p.thawing {
 		p.thawing = true
-		p.later(cpuSlice-p.Elapsed()%cpuSlice, p.life, func() {
+		p.later(cpuSlice-p.sim.Elapsed()%cpuSlice, p.life, func() {
 			p.thawing = false
 			p.thaw()
 		})
@@ -202,8 +202,8 @@ func (p *process) arm() {
 	if p.node == nil {
 		return
 	}
-	due := max(p.node.Due(), p.now)
-	if due == p.now && p.spins > 0 {
+	due := max(p.node.Due(), p.sim.now)
+	if due == p.sim.now && p.spins > 0 {
 		due = due.Add(tickPause)
 	}
 	if due >= p.tickAt {
@@ -211,7 +211,7 @@ func (p *process) arm() {
 	}
 	p.tickAt = due
 	life := p.life
-	p.at(due, func() {
+	p.sim.at(due, func() {
 		if p.life == life && p.tickAt == due {
 			p.do(p.tick)
 		}
@@ -220,14 +220,14 @@ func (p *process) arm() {
 
 func (p *process) tick() {
 	p.tickAt = roster.Never
-	if p.node.Due() <= p.now {
-		p.node.Tick(p.now)
+	if p.node.Due() <= p.sim.now {
+		p.node.Tick(p.sim.now)
 	}
 	p.spins++
-	if p.node.Due() > p.now {
+	if p.node.Due() > p.sim.now {
 		p.spins = 0
 	} else if p.spins > maxSpins {
-		p.fail(fmt.Errorf("%s spins: it is due again at once after every Tick", p.addr))
+		p.sim.fail(fmt.Errorf("%s spins: it is due again at once after every Tick", p.addr))
 	}
 }
 
@@ -237,12 +237,12 @@ type hosted struct {
 	station transceiver.Station
 }
 
-func (h hosted) Wake(roster.Time) { h.process.do(func() { h.station.Wake(h.process.now) }) }
+func (h hosted) Wake(roster.Time) { h.process.do(func() { h.station.Wake(h.process.sim.now) }) }
 
 func (h hosted) Hear(_ roster.Time, f transceiver.Frame) {
-	h.process.offer(func() { h.station.Hear(h.process.now, f) })
+	h.process.offer(func() { h.station.Hear(h.process.sim.now, f) })
 }
 
 func (h hosted) Sent(_ roster.Time, f transceiver.Frame, acknowledged bool) {
-	h.process.do(func() { h.station.Sent(h.process.now, f, acknowledged) })
+	h.process.do(func() { h.station.Sent(h.process.sim.now, f, acknowledged) })
 }

@@ -26,22 +26,22 @@ func (p *process) rekey() {
 		if p.addr.Role == message.Storage {
 			p.rob()
 		}
-		return revision.NewRekey(p.root.Root, p.addr.Process(), next), true
+		return revision.NewRekey(p.sim.root.Root, p.addr.Process(), next), true
 	})
 }
 
 // rob gives a thief the storage node's keys and log.
 func (p *process) rob() {
 	n, generation := p.addr.Index, p.credentials.generation
-	recorder{p.Simulation}.Record(truth.Event{Event: truth.Captured, Who: p.addr.String(), Subregion: n, At: p.now.Stamp(), Until: p.now.Stamp()})
-	log, err := signedlog.Open(p.Plan, p.public, p.disk, signedlog.Log{Subregion: n})
+	recorder{p.sim}.Record(truth.Event{Event: truth.Captured, Who: p.addr.String(), Subregion: n, At: p.sim.now.Stamp(), Until: p.sim.now.Stamp()})
+	log, err := signedlog.Open(p.sim.Plan, p.sim.public, p.disk, signedlog.Log{Subregion: n})
 	if err != nil {
 		return // the disk is damaged
 	}
 	for _, tip := range slices.Backward(log.Vector()) {
 		if last := log.Batch(tip); last != nil && len(last.Entries) > 0 {
-			thief := attack.NewThief(p.root.Signer(n, p.credentials.rekeys), last)
-			p.after(time.Duration(p.random.Int64N(int64(thiefEvery))), func() { p.impersonate(thief, generation) })
+			thief := attack.NewThief(p.sim.root.Signer(n, p.credentials.rekeys), last)
+			p.sim.after(time.Duration(p.sim.random.Int64N(int64(thiefEvery))), func() { p.impersonate(thief, generation) })
 			return
 		}
 	}
@@ -49,9 +49,9 @@ func (p *process) rob() {
 
 // impersonate has a thief reach each of the node's peers, by links of its own that no fault cuts.
 func (p *process) impersonate(thief *attack.Thief, generation int) {
-	peers := slices.Clone(p.processes[message.Control])
-	for _, backup := range p.Plan.Backups(p.addr.Index) {
-		peers = append(peers, p.processes[message.Storage][backup])
+	peers := slices.Clone(p.sim.processes[message.Control])
+	for _, backup := range p.sim.Plan.Backups(p.addr.Index) {
+		peers = append(peers, p.sim.processes[message.Storage][backup])
 	}
 	messages := thief.Next()
 	for _, to := range peers {
@@ -61,10 +61,10 @@ func (p *process) impersonate(thief *attack.Thief, generation int) {
 		to.offer(func() {
 			for _, m := range messages {
 				if to.admits(p.addr, generation) {
-					to.node.Receive(to.now, p.addr, m)
+					to.node.Receive(to.sim.now, p.addr, m)
 				}
 			}
 		})
 	}
-	p.after(thiefEvery, func() { p.impersonate(thief, generation) })
+	p.sim.after(thiefEvery, func() { p.impersonate(thief, generation) })
 }

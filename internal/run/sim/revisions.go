@@ -42,20 +42,20 @@ type credentials struct {
 // reissue has the root sign a change that gives the process new keys or a new
 // certificate. The command talks to one control process, if any answers.
 func (p *process) reissue(what string, change func(*revision.State) (_ revision.Change, possible bool)) {
-	p.turn++
-	h := p.replica(p.turn % p.Plan.Shards())
-	book, who, c := p.root.book, p.addr.Process(), &p.credentials
+	p.sim.turn++
+	h := p.sim.replica(p.sim.turn % p.sim.Plan.Shards())
+	book, who, c := p.sim.root.book, p.addr.Process(), &p.credentials
 	if h != nil {
-		p.mustSuffer(book.Add(h.credentials.book.State().Signed()...))
+		p.sim.mustSuffer(book.Add(h.credentials.book.State().Signed()...))
 	}
 	made, possible := change(book.State())
 	if !possible {
 		return
 	}
-	p.mustSuffer(book.Revise(p.root.key, &api.Action{At: p.now.Stamp(), What: what, Subject: who.String(), By: operatorName}, made))
+	p.sim.mustSuffer(book.Revise(p.sim.root.key, &api.Action{At: p.sim.now.Stamp(), What: what, Subject: who.String(), By: operatorName}, made))
 	c.rekeys, c.generation, c.issued = book.State().Rekeys(who), book.State().Generation(who), book.State().Signed()
 	if h != nil {
-		h.do(func() { p.mustSuffer(h.credentials.book.Add(c.issued...)) })
+		h.do(func() { p.sim.mustSuffer(h.credentials.book.Add(c.issued...)) })
 	}
 }
 
@@ -69,10 +69,10 @@ func (p *process) move() {
 // openBook returns the process's revisions for a new life.
 func (p *process) openBook() *revision.Book {
 	c := &p.credentials
-	c.running, c.book = c.generation, revision.NewBook(p.root.book.Signers)
+	c.running, c.book = c.generation, revision.NewBook(p.sim.root.book.Signers)
 	c.book.Watch(func(s *revision.State) { c.kept = s.Signed() })
 	if err := c.book.Add(slices.Concat(c.kept, c.issued)...); err != nil {
-		p.fail(err)
+		p.sim.fail(err)
 	}
 	return c.book
 }

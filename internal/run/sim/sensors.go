@@ -26,25 +26,25 @@ type sensorsHost struct {
 
 func (h *sensorsHost) ids() (ids []roster.SensorID) {
 	for home := range h.faults.Serves.All {
-		ids = append(ids, h.Plan.Members(home)...)
+		ids = append(ids, h.sim.Plan.Members(home)...)
 	}
 	return ids
 }
 
 func (h *sensorsHost) open() (message.Node, error) {
-	h.pausable = slices.ContainsFunc(h.scenario.Faults, func(f scenario.Fault) bool {
+	h.pausable = slices.ContainsFunc(h.sim.scenario.Faults, func(f scenario.Fault) bool {
 		return f.What == scenario.Pause && f.Who.Role == scenario.Sensors
 	})
 	h.cuts = map[transceiver.Addr]radiosim.Cut{}
 	h.retuneRadios()
-	h.sensors = h.world.Sensors(h.ids(), func(id roster.SensorID) keys.Sensor { return h.authority.Sensor(h.Plan, id) }, h)
-	h.sensors.Start(h.now)
+	h.sensors = h.sim.world.Sensors(h.ids(), func(id roster.SensorID) keys.Sensor { return h.sim.authority.Sensor(h.sim.Plan, id) }, h)
+	h.sensors.Start(h.sim.now)
 	return nil, nil
 }
 
 func (h *sensorsHost) close() {
 	for _, id := range h.ids() {
-		h.medium.Detach(transceiver.OfSensor(id))
+		h.sim.medium.Detach(transceiver.OfSensor(id))
 	}
 }
 
@@ -62,19 +62,19 @@ func (h *sensorsHost) retuneRadios() {
 }
 
 func (h *sensorsHost) retuneRadio(addr transceiver.Addr) {
-	h.medium.SetCut(addr, h.cuts[addr]|radioHost{h.processes[message.Radio][h.addr.Index]}.cut())
+	h.sim.medium.SetCut(addr, h.cuts[addr]|radioHost{h.sim.processes[message.Radio][h.addr.Index]}.cut())
 }
 
-func (h *sensorsHost) Port(addr transceiver.Addr) transceiver.Port { return h.medium.Port(addr) }
+func (h *sensorsHost) Port(addr transceiver.Addr) transceiver.Port { return h.sim.medium.Port(addr) }
 
 func (h *sensorsHost) Attach(now roster.Time, addr transceiver.Addr, station transceiver.Station) {
 	if h.pausable {
 		station = hosted{h.process, station}
 	}
-	h.medium.Attach(now, addr, station)
+	h.sim.medium.Attach(now, addr, station)
 }
 
-func (h *sensorsHost) Detach(addr transceiver.Addr) { h.medium.Detach(addr) }
+func (h *sensorsHost) Detach(addr transceiver.Addr) { h.sim.medium.Detach(addr) }
 
 func (h *sensorsHost) SetCut(addr transceiver.Addr, cut radiosim.Cut) {
 	h.cuts[addr] = cut

@@ -180,13 +180,13 @@ func (s *Simulation) Close() {
 }
 
 // recorder is the truth.Sink of the whole run.
-type recorder struct{ *Simulation }
+type recorder struct{ sim *Simulation }
 
 func (r recorder) Record(e truth.Event) {
-	if r.options.Truth != nil {
-		r.options.Truth.Record(e)
+	if r.sim.options.Truth != nil {
+		r.sim.options.Truth.Record(e)
 	}
-	r.checker.Record(e)
+	r.sim.checker.Record(e)
 }
 
 // Authority returns the run's keys, for reading the batches that Options.Logged sees.

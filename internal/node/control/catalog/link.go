@@ -190,7 +190,7 @@ func (c *Catalog) choose(now roster.Time, l *link) *job {
 			return nil
 		}
 		h.fetchedAt = now
-		return &job{task: &fetch{Catalog: c, link: l, held: h}, item: h.item}
+		return &job{task: &fetch{catalog: c, link: l, held: h}, item: h.item}
 	}
 	// Several processes refill an empty node. Each goes in an order of its own, and looks before it sends.
 	if lost := l.idle(func(h held) bool { return h.stage == read && *h.state == lacking }); len(lost) > 0 {

@@ -11,8 +11,8 @@ import (
 
 // listing asks which of some segments a node holds.
 type listing struct {
-	*Catalog
-	copies []held
+	catalog *Catalog
+	copies  []held
 }
 
 // idSize is about the bytes of an id on the wire.
@@ -38,9 +38,9 @@ func (t *listing) take(_ roster.Time, reply *segment.Reply) task {
 		*h.state = lacking
 		if i < len(reply.Held) && reply.Held[i] {
 			*h.state = listed
-		} else if h.stage == unread && t.Store.Has(h.ID) {
+		} else if h.stage == unread && t.catalog.Store.Has(h.ID) {
 			// It came just before a crash or a backup, and this may be the only copy.
-			t.arrive(h.item)
+			t.catalog.arrive(h.item)
 		}
 	}
 	return nil
@@ -48,8 +48,8 @@ func (t *listing) take(_ roster.Time, reply *segment.Reply) task {
 
 // fetch reads a segment from a node that has listed it.
 type fetch struct {
-	*Catalog
-	link *link
+	catalog *Catalog
+	link    *link
 	held
 	bytes []byte
 	// asked is the size of the piece that is awaited.
@@ -68,22 +68,22 @@ func (t *fetch) take(now roster.Time, reply *segment.Reply) task {
 	case len(reply.Bytes) == t.asked && len(t.bytes) < t.Size:
 		return t
 	case t.ID.Names(t.bytes):
-		t.Store.Put(t.ID, t.bytes)
+		t.catalog.Store.Put(t.ID, t.bytes)
 		*t.state = proven
-		t.arrive(t.item)
+		t.catalog.arrive(t.item)
 	default:
-		t.fault(now, t.link, t.held)
+		t.catalog.fault(now, t.link, t.held)
 		t.fetchedAt = 0
 		t.link.rest(now)
 	}
-	t.turns.end(t.link)
+	t.catalog.turns.end(t.link)
 	return nil
 }
 
 // check has a node show that it has every byte of a segment, and sends it the segment if not.
 type check struct {
-	*Catalog
-	link *link
+	catalog *Catalog
+	link    *link
 	held
 	question segment.Check
 	// sent is set if the node has just been sent the segment.
@@ -91,7 +91,7 @@ type check struct {
 }
 
 func (c *Catalog) newCheck(l *link, h held) *check {
-	t := &check{Catalog: c, link: l, held: h, question: segment.Check{ID: h.ID}}
+	t := &check{catalog: c, link: l, held: h, question: segment.Check{ID: h.ID}}
 	_, _ = c.Random.Read(t.question.Nonce[:]) // a generator cannot fail
 	return t
 }
@@ -102,31 +102,31 @@ func (t *check) request(int) *segment.Request { return &segment.Request{Check: n
 const maxFailedPuts = 3
 
 func (t *check) take(now roster.Time, reply *segment.Reply) task {
-	own := t.Store.Get(t.ID)
+	own := t.catalog.Store.Get(t.ID)
 	switch {
 	case t.stage == expired:
 	case !t.ID.Names(own):
 		// The ledger expires segments a moment before the catalog does.
-		if !t.Expiring(t.ID) {
-			t.Store.Disk.Damaged(fmt.Errorf("its segment of subregion %d and period %d is lost or altered", t.ID.Subregion, t.ID.First))
+		if !t.catalog.Expiring(t.ID) {
+			t.catalog.Store.Disk.Damaged(fmt.Errorf("its segment of subregion %d and period %d is lost or altered", t.ID.Subregion, t.ID.First))
 		}
 		t.link.rest(now)
 	case reply.Fingerprint != nil && *reply.Fingerprint == t.question.Fingerprint(own):
 		*t.state, t.link.failedPuts = proven, 0
-		if t.stage == drafted && t.provenBy(len(t.Plan.Holders(t.ID.Subregion))) {
-			t.Stored(t.Entry)
+		if t.stage == drafted && t.provenBy(len(t.catalog.Plan.Holders(t.ID.Subregion))) {
+			t.catalog.Stored(t.Entry)
 		}
 	case t.sent:
 		t.link.failedPuts++
 		if t.link.failedPuts >= maxFailedPuts {
-			t.fault(now, t.link, t.held)
+			t.catalog.fault(now, t.link, t.held)
 		}
 		t.link.rest(now)
 	default:
 		if *t.state >= listed || reply.Fingerprint != nil {
-			t.fault(now, t.link, t.held)
+			t.catalog.fault(now, t.link, t.held)
 		}
-		return t.newPut(t.link, t.held)
+		return t.catalog.newPut(t.link, t.held)
 	}
 	return nil
 }

@@ -83,7 +83,7 @@ func (l *Ledger) Withhold(h *report.Header, proof signedlog.Head) (unwitnessed b
 	if known := l.read(h.Subregion, h.Period).withheld(at, h.Value); known != nil {
 		return len(known.Witnesses) == 0
 	}
-	(&writer{Ledger: l}).deliver(h)
+	(&writer{ledger: l}).deliver(h)
 	p := l.edit(h.Subregion, h.Period)
 	_, end := p.notesAt(at)
 	p.Notes = slices.Insert(p.Notes, end, note{Key: at, Band: h.Claim(l.plan).Band, Value: h.Value, Proof: &proof})

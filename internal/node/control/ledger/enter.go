@@ -59,7 +59,7 @@ func (l *Ledger) Verify(b *signedlog.Batch) []Verified {
 // The time now decides only which pages get summaries, so a wrong clock cannot keep a reading
 // out.
 func (l *Ledger) Enter(now roster.Time, all []Verified) (conflicts []report.Claim) {
-	w := writer{Ledger: l}
+	w := writer{ledger: l}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, t := range all {
@@ -78,12 +78,12 @@ func (l *Ledger) Enter(now roster.Time, all []Verified) (conflicts []report.Clai
 
 // finish brings up to date what follows from the pages and tracks, and returns the conflicts found.
 func (w *writer) finish(now roster.Time) []report.Claim {
-	w.refreshSummaries(w.Ceiling(now))
-	for _, sub := range w.heardStale {
+	w.ledger.refreshSummaries(w.ledger.Ceiling(now))
+	for _, sub := range w.ledger.heardStale {
 		sub.recomputeHeard()
 	}
-	w.heardStale = w.heardStale[:0]
-	w.listener.flush()
+	w.ledger.heardStale = w.ledger.heardStale[:0]
+	w.ledger.listener.flush()
 	return w.conflicts
 }
 
@@ -92,7 +92,7 @@ func (l *Ledger) Ceiling(now roster.Time) roster.Period { return l.plan.PeriodAt
 
 // writer is one change of the ledger, made under the write lock.
 type writer struct {
-	*Ledger
+	ledger    *Ledger
 	conflicts []report.Claim
 }
 
@@ -103,18 +103,18 @@ func (l *Ledger) concerns(slot roster.Slot) bool {
 }
 
 func (w *writer) deliver(h *report.Header) {
-	if !w.concerns(h.Slot) {
+	if !w.ledger.concerns(h.Slot) {
 		return
 	}
-	kind, at := w.plan.Kind(h.Sensor), slotKeyOf(w.plan, h.Sensor)
-	p := w.read(h.Subregion, h.Period)
+	kind, at := w.ledger.plan.Kind(h.Sensor), slotKeyOf(w.ledger.plan, h.Sensor)
+	p := w.ledger.read(h.Subregion, h.Period)
 	i, known := slices.BinarySearch(p.Rows[kind], rowOf(at, h.X, h.Value))
 	if known || len(p.Rows[kind].at(at)) >= maxVersions {
 		return
 	}
-	p = w.edit(h.Subregion, h.Period)
+	p = w.ledger.edit(h.Subregion, h.Period)
 	p.Rows[kind] = slices.Insert(p.Rows[kind], i, rowOf(at, h.X, h.Value))
-	claim := h.Claim(w.plan)
+	claim := h.Claim(w.ledger.plan)
 	if n := p.missingAt(at, claim.Band); n >= 0 {
 		p.Notes = slices.Delete(p.Notes, n, n+1)
 	}
@@ -122,26 +122,26 @@ func (w *writer) deliver(h *report.Header) {
 }
 
 func (w *writer) witness(c report.Claim, by roster.SensorID) {
-	if !w.concerns(c.Slot) {
+	if !w.ledger.concerns(c.Slot) {
 		return
 	}
-	at, scale := slotKeyOf(w.plan, c.Sensor), w.plan.Scale(c.Sensor)
-	p := w.read(c.Subregion, c.Period)
+	at, scale := slotKeyOf(w.ledger.plan, c.Sensor), w.ledger.plan.Scale(c.Sensor)
+	p := w.ledger.read(c.Subregion, c.Period)
 	band := scale.Range(c.Band)
-	for _, r := range p.Rows[w.plan.Kind(c.Sensor)].at(at) {
+	for _, r := range p.Rows[w.ledger.plan.Kind(c.Sensor)].at(at) {
 		if band.Contains(r.value()) {
 			if len(p.Notes) > 0 {
-				w.witnessWithheld(c, by)
+				w.ledger.witnessWithheld(c, by)
 			}
 			return
 		}
 	}
-	p = w.edit(c.Subregion, c.Period)
+	p = w.ledger.edit(c.Subregion, c.Period)
 	i := p.missingAt(at, c.Band)
 	if i < 0 {
 		_, i = p.notesAt(at)
 		p.Notes = slices.Insert(p.Notes, i, note{Key: at, Band: c.Band})
-		w.reopen(c.Subregion, c.Period)
+		w.ledger.reopen(c.Subregion, c.Period)
 		w.added(c, fix{Period: c.Period, Subregion: uint16(c.Subregion)})
 	}
 	p.Notes[i].addWitness(by)
@@ -161,7 +161,7 @@ func (n *note) addWitness(by roster.SensorID) {
 // added follows up a version just put in its page: the slot is no longer
 // silent, and if it was heard before, the two may disagree.
 func (w *writer) added(c report.Claim, f fix) {
-	w.noteNews(c)
+	w.ledger.noteNews(c)
 	w.markHeard(c, f)
 }
 
@@ -169,21 +169,21 @@ func (w *writer) added(c report.Claim, f fix) {
 // now has two versions, it records a conflict in each page that has one. Unlike added, it
 // tells no listener.
 func (w *writer) markHeard(c report.Claim, f fix) {
-	if !w.hear(c.Sensor, f) {
+	if !w.ledger.hear(c.Sensor, f) {
 		return
 	}
-	home, _ := w.plan.Home(c.Sensor)
-	kind, at := w.plan.Kind(c.Sensor), slotKeyOf(w.plan, c.Sensor)
+	home, _ := w.ledger.plan.Home(c.Sensor)
+	kind, at := w.ledger.plan.Kind(c.Sensor), slotKeyOf(w.ledger.plan, c.Sensor)
 	total := 0
-	for s := range w.plan.Around(home).All {
-		total += w.read(s, c.Period).versions(kind, at)
+	for s := range w.ledger.plan.Around(home).All {
+		total += w.ledger.read(s, c.Period).versions(kind, at)
 	}
 	if total < 2 {
 		return
 	}
-	for s := range w.plan.Around(home).All {
-		if p := w.read(s, c.Period); p.versions(kind, at) > 0 && !slices.Contains(p.Conflicts, c.Sensor) {
-			p = w.edit(s, c.Period)
+	for s := range w.ledger.plan.Around(home).All {
+		if p := w.ledger.read(s, c.Period); p.versions(kind, at) > 0 && !slices.Contains(p.Conflicts, c.Sensor) {
+			p = w.ledger.edit(s, c.Period)
 			p.Conflicts = append(p.Conflicts, c.Sensor)
 			c.Subregion = s
 			w.conflicts = append(w.conflicts, c)

@@ -102,17 +102,17 @@ func (rs rows) rank(highest []roster.Value) {
 
 // readPageSummary does what readPage would, if the period's page summary has every row in range.
 func (t *partBuilder) readPageSummary(period roster.Period, start roster.Time) bool {
-	sum := t.pageSummaryOf(t.part.Subregion, t.Kind, period)
+	sum := t.ledger.pageSummaryOf(t.part.Subregion, t.Kind, period)
 	if !sum.valid || sum.period != period || t.Values.Min <= sum.cut || !t.Filter.IsZero() {
 		return false
 	}
 	top, accounted := rows(sum.top[:sum.kept]), min(t.To, t.Watermark)
-	if t.From < start && start.Add(t.plan.Period) <= accounted {
+	if t.From < start && start.Add(t.ledger.plan.Period) <= accounted {
 		t.part.Delivered += int(sum.delivered)
 	} else {
 		// Only the page can say how many rows lie on each side of a time.
 		if start <= accounted {
-			all := t.read(t.part.Subregion, period).Rows[t.Kind]
+			all := t.ledger.read(t.part.Subregion, period).Rows[t.Kind]
 			t.part.Delivered += max(0, t.upTo(all, start, accounted)-t.upTo(all, start, t.From))
 		}
 		top = top[:t.upTo(top, start, t.To)]

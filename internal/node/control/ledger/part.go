@@ -16,7 +16,7 @@ const chunkPeriods = 128
 
 // partBuilder gathers one subregion's part of an answer.
 type partBuilder struct {
-	*Ledger
+	ledger *Ledger
 	query.Query
 	Standing
 	answer *api.Answer
@@ -48,7 +48,7 @@ func (l *Ledger) AppendLongPart(a *api.Answer, q query.Query, s int, standing St
 		*t = partBuilder{}
 		partBuilders.Put(t)
 	}()
-	t.Ledger, t.Query, t.Standing, t.answer, t.part.Subregion = l, q, standing, a, s
+	t.ledger, t.Query, t.Standing, t.answer, t.part.Subregion = l, q, standing, a, s
 	firstGap := len(a.Gaps)
 	last := l.lastPeriod(&q)
 	for first := max(0, l.plan.PeriodAt(q.From)); first <= last; {
@@ -83,19 +83,19 @@ func (l *Ledger) lastPeriod(q *query.Query) roster.Period {
 
 // readChunk reads some of the periods from the first on, and returns the one after them.
 func (t *partBuilder) readChunk(periods run) (next roster.Period) {
-	t.mu.RLock()
-	defer t.mu.RUnlock()
-	t.Facts.Expired = max(t.Facts.Expired, t.plan.PeriodStart(t.floor))
+	t.ledger.mu.RLock()
+	defer t.ledger.mu.RUnlock()
+	t.Facts.Expired = max(t.Facts.Expired, t.ledger.plan.PeriodStart(t.ledger.floor))
 	next = t.readSummaries(periods.First)
 	if next == periods.First {
 		next = t.readPeriods(periods)
 	}
 	periods.Last = next - 1
-	from := max(t.From, t.plan.PeriodStart(periods.First)-1)
-	to := min(t.To, t.Watermark, t.plan.PeriodStart(periods.Last+1)-1)
+	from := max(t.From, t.ledger.plan.PeriodStart(periods.First)-1)
+	to := min(t.To, t.Watermark, t.ledger.plan.PeriodStart(periods.Last+1)-1)
 	if from < to {
-		t.silent = t.silences(t.silent, t.part.Subregion, t.Kind, from, to)
-		t.excused = t.retired(t.excused, t.part.Subregion, t.Kind, from, to)
+		t.silent = t.ledger.silences(t.silent, t.part.Subregion, t.Kind, from, to)
+		t.excused = t.ledger.retired(t.excused, t.part.Subregion, t.Kind, from, to)
 	}
 	return next
 }
@@ -103,12 +103,12 @@ func (t *partBuilder) readChunk(periods run) (next roster.Period) {
 // readPeriods stops at the end of a sealed interval, since the next may have a summary that will do.
 func (t *partBuilder) readPeriods(periods run) (next roster.Period) {
 	last := min(periods.Last, periods.First+chunkPeriods-1)
-	if interval := t.intervalAt(t.part.Subregion, periods.First); len(t.segmentsIn(interval)) > 0 {
+	if interval := t.ledger.intervalAt(t.part.Subregion, periods.First); len(t.ledger.segmentsIn(interval)) > 0 {
 		last = min(last, interval.Last)
 	}
-	for period := max(periods.First, t.floor); period <= last; period++ {
-		if start := t.plan.PeriodStart(period); !t.readPageSummary(period, start) {
-			t.readPage(t.read(t.part.Subregion, period), start)
+	for period := max(periods.First, t.ledger.floor); period <= last; period++ {
+		if start := t.ledger.plan.PeriodStart(period); !t.readPageSummary(period, start) {
+			t.readPage(t.ledger.read(t.part.Subregion, period), start)
 		}
 	}
 	return last + 1
@@ -119,14 +119,14 @@ func (t *partBuilder) upTo(rs rows, start, limit roster.Time) int {
 	switch {
 	case limit < start:
 		return 0
-	case limit.Sub(start) >= t.plan.Period:
+	case limit.Sub(start) >= t.ledger.plan.Period:
 		return len(rs)
 	}
 	return rs.from(slotKey(limit.Sub(start).Milliseconds()+1) << 24)
 }
 
 func (t *partBuilder) readPage(p *page, start roster.Time) {
-	rs := narrow(&t.Filter, t.plan, t.part.Subregion, p.Rows[t.Kind])
+	rs := narrow(&t.Filter, t.ledger.plan, t.part.Subregion, p.Rows[t.Kind])
 	first, end := t.upTo(rs, start, t.From), t.upTo(rs, start, t.To)
 	if first < end {
 		t.part.Delivered += max(0, min(end, t.upTo(rs, start, t.Watermark))-first)
@@ -141,7 +141,7 @@ func (t *partBuilder) readPage(p *page, start roster.Time) {
 		}
 	}
 	for _, id := range p.Conflicts {
-		if _, ok := t.covers(start, slotKeyOf(t.plan, id)); ok {
+		if _, ok := t.covers(start, slotKeyOf(t.ledger.plan, id)); ok {
 			t.equivocator = new(id)
 		}
 	}
@@ -153,7 +153,7 @@ func (t *partBuilder) appendRows(rs rows, startMillis int64) {
 		some := rs[:min(len(rs), len(t.matches))]
 		for _, r := range t.matches.filter(some, t.Values) {
 			readings = append(readings, api.Reading{Sensor: int(r.key().sensor()), Subregion: subregion,
-				Time: api.Time(startMillis + r.key().millis()), Value: r.value().Float(), KM: t.plan.KM(subregion, r.x())})
+				Time: api.Time(startMillis + r.key().millis()), Value: r.value().Float(), KM: t.ledger.plan.KM(subregion, r.x())})
 		}
 		rs = rs[len(some):]
 	}
@@ -187,17 +187,17 @@ func (p *matchBuffer) filter(rs rows, values roster.Range) rows {
 // covers reports whether a slot is of the query's kind, sensors and window, and when it was taken.
 func (t *partBuilder) covers(start roster.Time, at slotKey) (roster.Time, bool) {
 	taken := at.taken(start)
-	return taken, t.plan.Kind(at.sensor()) == t.Kind && t.From < taken && taken <= t.To && t.Filter.Wants(at.sensor())
+	return taken, t.ledger.plan.Kind(at.sensor()) == t.Kind && t.From < taken && taken <= t.To && t.Filter.Wants(at.sensor())
 }
 
 func (t *partBuilder) readNote(n *note, taken roster.Time) {
-	band := t.plan.Scales[t.Kind].Range(n.Band)
-	inRange := t.inRange(&t.Query, n)
+	band := t.ledger.plan.Scales[t.Kind].Range(n.Band)
+	inRange := t.ledger.inRange(&t.Query, n)
 	sensor, at := int(n.Key.sensor()), taken.Stamp()
-	slot := roster.Slot{Sensor: n.Key.sensor(), Period: t.plan.PeriodAt(taken)}
+	slot := roster.Slot{Sensor: n.Key.sensor(), Period: t.ledger.plan.PeriodAt(taken)}
 	if taken > t.Watermark {
 		if inRange && n.missing() {
-			t.answer.Pending = append(t.answer.Pending, api.Pending{Sensor: sensor, Subregion: t.part.Subregion, Time: at, Band: edges(band), KM: t.lastKnown(slot)})
+			t.answer.Pending = append(t.answer.Pending, api.Pending{Sensor: sensor, Subregion: t.part.Subregion, Time: at, Band: edges(band), KM: t.ledger.lastKnown(slot)})
 		}
 		return
 	}
@@ -213,7 +213,7 @@ func (t *partBuilder) readNote(n *note, taken roster.Time) {
 		t.gaps++
 	}
 	if inRange || t.AllGaps {
-		gap := api.Gap{Sensor: sensor, Subregion: t.part.Subregion, From: at, To: at, Band: new(edges(band)), KM: t.lastKnown(slot),
+		gap := api.Gap{Sensor: sensor, Subregion: t.part.Subregion, From: at, To: at, Band: new(edges(band)), KM: t.ledger.lastKnown(slot),
 			Witnesses: len(n.Witnesses), Recovered: !n.missing(), OutOfRange: !inRange}
 		if gap.Recovered {
 			gap.Value = new(n.Value.Float())
@@ -240,8 +240,8 @@ func (t *partBuilder) listSilences() {
 	if len(t.silent) == 0 {
 		return
 	}
-	t.mu.RLock()
-	defer t.mu.RUnlock()
+	t.ledger.mu.RLock()
+	defer t.ledger.mu.RUnlock()
 	slices.SortStableFunc(t.silent, func(a, b silence) int { return cmp.Compare(a.sensor, b.sensor) })
 	for i := 0; i < len(t.silent); {
 		s := t.silent[i]
@@ -249,11 +249,11 @@ func (t *partBuilder) listSilences() {
 			s.Last = t.silent[i].Last
 		}
 		at := func(p roster.Period) api.Time {
-			return t.plan.TimeOf(roster.Slot{Sensor: s.sensor, Period: p}).Stamp()
+			return t.ledger.plan.TimeOf(roster.Slot{Sensor: s.sensor, Period: p}).Stamp()
 		}
 		t.part.Silent += int(s.Last-s.First) + 1
 		t.answer.Gaps = append(t.answer.Gaps, api.Gap{Sensor: int(s.sensor), Subregion: t.part.Subregion,
 			From: at(s.First), To: at(s.Last), Cause: api.Undetermined, Reason: reasonSilent,
-			KM: t.lastKnown(roster.Slot{Sensor: s.sensor, Period: s.First})})
+			KM: t.ledger.lastKnown(roster.Slot{Sensor: s.sensor, Period: s.First})})
 	}
 }

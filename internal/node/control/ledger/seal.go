@@ -121,7 +121,7 @@ func (l *Ledger) Adopt(now roster.Time, id segment.ID) (_ *segment.Segment, conf
 	l.disk.Write(summaries...)
 	l.staged = append(l.staged, disk.Change{Key: id.Key(tableAdopted), Value: []byte{}})
 
-	w := writer{Ledger: l}
+	w := writer{ledger: l}
 	for i, p := range news {
 		w.addedPage(s, first+roster.Period(i), p)
 	}
@@ -149,20 +149,20 @@ func (l *Ledger) adoptPage(s int, period roster.Period, brought, all *page) (new
 // addedPage follows up each version in a page that has just been added.
 func (w *writer) addedPage(s int, period roster.Period, p *page) {
 	heard := func(at slotKey, band roster.Band, f fix) {
-		if slot := (roster.Slot{Sensor: at.sensor(), Period: period}); w.concerns(slot) {
+		if slot := (roster.Slot{Sensor: at.sensor(), Period: period}); w.ledger.concerns(slot) {
 			w.markHeard(report.Claim{Slot: slot, Band: band, Subregion: s}, f)
 		}
 	}
 	for kind, rs := range p.Rows {
 		for _, r := range rs {
 			// Segments do not say where across the levee a reading was taken.
-			heard(r.key(), w.plan.Scales[kind].Band(r.value()), fix{Period: period, Subregion: uint16(s), X: r.x(), Y: 128, Exact: true})
+			heard(r.key(), w.ledger.plan.Scales[kind].Band(r.value()), fix{Period: period, Subregion: uint16(s), X: r.x(), Y: 128, Exact: true})
 		}
 	}
 	for _, n := range p.Notes {
 		heard(n.Key, n.Band, fix{Period: period, Subregion: uint16(s)})
 		if n.missing() && n.Denial == nil {
-			w.reopen(s, period)
+			w.ledger.reopen(s, period)
 		}
 	}
 }

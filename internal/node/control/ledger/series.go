@@ -30,7 +30,7 @@ type trendBuilder struct {
 // Trend returns the steps of subregion s, which the ledger must own. The query
 // must be for all values, and end by its watermark. Between is as in AppendLongPart.
 func (l *Ledger) Trend(q query.Query, st query.Stepping, s int, standing Standing, between func() error) (api.Trend, error) {
-	tt := trendBuilder{tally: partBuilder{Ledger: l, Query: q, Standing: standing, part: api.Part{Subregion: s}}, stepping: st}
+	tt := trendBuilder{tally: partBuilder{ledger: l, Query: q, Standing: standing, part: api.Part{Subregion: s}}, stepping: st}
 	tt.first, _ = st.Span(l.plan, q.From, q.To)
 	tt.steps = make([]stepCounts, st.Count(l.plan, q.From, q.To))
 	periods := run{max(0, l.plan.PeriodAt(q.From.Add(time.Millisecond))), l.plan.PeriodAt(min(q.To, q.Watermark))}
@@ -50,19 +50,19 @@ func (tt *trendBuilder) step(period roster.Period) *stepCounts {
 // readChunk reads some of the periods from the first on, and returns the one after them.
 func (tt *trendBuilder) readChunk(periods run) (next roster.Period) {
 	t := &tt.tally
-	t.mu.RLock()
-	defer t.mu.RUnlock()
-	t.Facts.Expired = max(t.Facts.Expired, t.plan.PeriodStart(t.floor))
-	next = max(periods.First, t.floor)
+	t.ledger.mu.RLock()
+	defer t.ledger.mu.RUnlock()
+	t.Facts.Expired = max(t.Facts.Expired, t.ledger.plan.PeriodStart(t.ledger.floor))
+	next = max(periods.First, t.ledger.floor)
 	for intervals, pages := 0, 0; next <= periods.Last && intervals < chunkIntervals && pages < chunkPeriods/2; intervals++ {
-		span := run{next, min(periods.Last, t.intervalAt(t.part.Subregion, next).Last)}
+		span := run{next, min(periods.Last, t.ledger.intervalAt(t.part.Subregion, next).Last)}
 		pages += tt.readInterval(span)
 		next = span.Last + 1
 	}
-	from, to := max(t.From, t.plan.PeriodStart(periods.First)-1), min(t.To, t.Watermark, t.plan.PeriodStart(next)-1)
+	from, to := max(t.From, t.ledger.plan.PeriodStart(periods.First)-1), min(t.To, t.Watermark, t.ledger.plan.PeriodStart(next)-1)
 	if from < to {
-		t.silent = t.silences(t.silent[:0], t.part.Subregion, t.Kind, from, to)
-		t.excused = t.retired(t.excused, t.part.Subregion, t.Kind, from, to)
+		t.silent = t.ledger.silences(t.silent[:0], t.part.Subregion, t.Kind, from, to)
+		t.excused = t.ledger.retired(t.excused, t.part.Subregion, t.Kind, from, to)
 		for _, silent := range t.silent {
 			tt.addSilence(silent)
 		}
@@ -81,11 +81,11 @@ func (tt *trendBuilder) addSilence(s silence) {
 // readInterval reads periods of one interval, and returns how many of them took their page.
 func (tt *trendBuilder) readInterval(periods run) (pages int) {
 	t := &tt.tally
-	interval := t.intervalAt(t.part.Subregion, periods.First)
-	sealed := t.Filter.IsZero() && t.readTotals(&tt.sealed, t.Kind, interval)
+	interval := t.ledger.intervalAt(t.part.Subregion, periods.First)
+	sealed := t.Filter.IsZero() && t.ledger.readTotals(&tt.sealed, t.Kind, interval)
 	for period := periods.First; period <= periods.Last; period++ {
 		if !sealed || !tt.addSealed(period, tt.sealed.Periods[period-interval.First]) {
-			tt.addPage(period, t.read(interval.Subregion, period))
+			tt.addPage(period, t.ledger.read(interval.Subregion, period))
 			pages++
 		}
 	}
@@ -95,8 +95,8 @@ func (tt *trendBuilder) readInterval(periods run) (pages int) {
 // addSealed reports whether a period's totals were enough.
 func (tt *trendBuilder) addSealed(period roster.Period, sum totals) (enough bool) {
 	t := &tt.tally
-	enough = t.From < t.plan.PeriodStart(period) && t.plan.PeriodStart(period+1).Add(-time.Millisecond) <= min(t.To, t.Watermark)
-	if enough && tt.stepping.Normal != t.plan.Scales[t.Kind].Normal {
+	enough = t.From < t.ledger.plan.PeriodStart(period) && t.ledger.plan.PeriodStart(period+1).Add(-time.Millisecond) <= min(t.To, t.Watermark)
+	if enough && tt.stepping.Normal != t.ledger.plan.Scales[t.Kind].Normal {
 		sum, enough = sum.recounted(tt.stepping.Normal)
 	}
 	if !enough {
@@ -111,7 +111,7 @@ func (tt *trendBuilder) addSealed(period roster.Period, sum totals) (enough bool
 
 func (tt *trendBuilder) addPage(period roster.Period, p *page) {
 	t, step := &tt.tally, tt.step(period)
-	start, rs := t.plan.PeriodStart(period), narrow(&t.Filter, t.plan, t.part.Subregion, p.Rows[t.Kind])
+	start, rs := t.ledger.plan.PeriodStart(period), narrow(&t.Filter, t.ledger.plan, t.part.Subregion, p.Rows[t.Kind])
 	if first, end := t.upTo(rs, start, t.From), t.upTo(rs, start, min(t.To, t.Watermark)); first < end {
 		step.add(totalsOf(rs[first:end], tt.stepping.Normal))
 	}
@@ -121,7 +121,7 @@ func (tt *trendBuilder) addPage(period roster.Period, p *page) {
 		case !covered || taken > t.Watermark:
 		case n.missing():
 			step.gaps++
-			if !t.plan.Scales[t.Kind].Range(n.Band).Overlaps(tt.stepping.Normal) {
+			if !t.ledger.plan.Scales[t.Kind].Range(n.Band).Overlaps(tt.stepping.Normal) {
 				step.overByBand++
 			}
 		case t.Filter.IsZero() || len(rs.at(n.Key)) > 0:
@@ -129,7 +129,7 @@ func (tt *trendBuilder) addPage(period roster.Period, p *page) {
 		}
 	}
 	for _, id := range p.Conflicts {
-		if _, covered := t.covers(start, slotKeyOf(t.plan, id)); covered {
+		if _, covered := t.covers(start, slotKeyOf(t.ledger.plan, id)); covered {
 			step.equivocator = new(id)
 		}
 	}
@@ -137,7 +137,7 @@ func (tt *trendBuilder) addPage(period roster.Period, p *page) {
 
 func (tt *trendBuilder) trend() api.Trend {
 	t := &tt.tally
-	trend := api.Trend{Subregion: t.part.Subregion, Retired: t.countExcused(), Steps: tt.stepping.Steps(t.plan, t.From, t.To)}
+	trend := api.Trend{Subregion: t.part.Subregion, Retired: t.countExcused(), Steps: tt.stepping.Steps(t.ledger.plan, t.From, t.To)}
 	figures := make([][3]float64, len(tt.steps))
 	for i, found := range tt.steps {
 		step := &trend.Steps[i]

@@ -90,7 +90,7 @@ func (t *partBuilder) readSummaries(first roster.Period) (next roster.Period) {
 	}
 	var summaries []summary
 	sound, enough := true, false
-	t.disk.Scan(summaryKey(t.Kind, intervals[0]), append(summaryKey(t.Kind, intervals[len(intervals)-1]), 0), func(key, blob []byte) bool {
+	t.ledger.disk.Scan(summaryKey(t.Kind, intervals[0]), append(summaryKey(t.Kind, intervals[len(intervals)-1]), 0), func(key, blob []byte) bool {
 		var s summary
 		sound = bytes.Equal(key, summaryKey(t.Kind, intervals[len(summaries)])) && codec.DecodeOwn(blob, &s) == nil
 		enough = t.Values.Overlaps(s.RestRange)
@@ -100,12 +100,12 @@ func (t *partBuilder) readSummaries(first roster.Period) (next roster.Period) {
 		return sound && !enough
 	})
 	if !sound || !enough && len(summaries) < len(intervals) {
-		t.disk.Damaged(fmt.Errorf("the ledger of subregion %d lacks a summary after period %d", t.part.Subregion, first))
+		t.ledger.disk.Damaged(fmt.Errorf("the ledger of subregion %d lacks a summary after period %d", t.part.Subregion, first))
 	}
 	for i := range summaries {
 		t.readSummary(&summaries[i], intervals[i])
 	}
-	return first + roster.Period(len(summaries))*t.plan.IntervalPeriods()
+	return first + roster.Period(len(summaries))*t.ledger.plan.IntervalPeriods()
 }
 
 // summarised returns the intervals, one after another from a period on, that lie
@@ -115,9 +115,9 @@ func (t *partBuilder) summarised(first roster.Period) (intervals []segment.Inter
 		return nil
 	}
 	s := t.part.Subregion
-	for interval := t.intervalAt(s, first); interval.First == first && first >= t.floor && len(intervals) < chunkIntervals; interval = t.intervalAt(s, first) {
-		from, until := interval.Times(t.plan)
-		if from <= t.From || until-1 > min(t.To, t.Watermark) || len(t.segmentsIn(interval)) == 0 || t.subregion(s).Paged.heardIn(run{interval.First, interval.Last}) {
+	for interval := t.ledger.intervalAt(s, first); interval.First == first && first >= t.ledger.floor && len(intervals) < chunkIntervals; interval = t.ledger.intervalAt(s, first) {
+		from, until := interval.Times(t.ledger.plan)
+		if from <= t.From || until-1 > min(t.To, t.Watermark) || len(t.ledger.segmentsIn(interval)) == 0 || t.ledger.subregion(s).Paged.heardIn(run{interval.First, interval.Last}) {
 			break
 		}
 		intervals, first = append(intervals, interval), interval.Last+1
@@ -129,10 +129,10 @@ func (t *partBuilder) readSummary(s *summary, interval segment.Interval) {
 	t.part.Delivered += s.Rest + len(s.Top)
 	for i, offset := range s.Offsets {
 		if t.Values.Contains(s.Top[i].value()) {
-			t.appendRows(s.Top[i:i+1], t.plan.PeriodStart(interval.First+roster.Period(offset)).Millis())
+			t.appendRows(s.Top[i:i+1], t.ledger.plan.PeriodStart(interval.First+roster.Period(offset)).Millis())
 		}
 	}
 	for i := range s.Noted {
-		t.readPage(&s.Noted[i].Page, t.plan.PeriodStart(s.Noted[i].Period))
+		t.readPage(&s.Noted[i].Page, t.ledger.plan.PeriodStart(s.Noted[i].Period))
 	}
 }
