@@ -44,7 +44,7 @@ On many machines, check each stretch where its truth is, with --json, and
 	cmd.MarkFlagsMutuallyExclusive("merge", "subregions")
 
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
-		o.Scope, err = stretchOf(subregions)
+		o.Scope, err = scopeOf(subregions)
 		if err != nil {
 			return err
 		}

@@ -47,7 +47,7 @@ directory's load folder. Ctrl-C ends it early and keeps the recording.`,
 		if o.For <= 0 {
 			return usagef("--for must be positive")
 		}
-		o.Stretch, err = stretchOf(subregions)
+		o.Scope, err = scopeOf(subregions)
 		if err != nil {
 			return err
 		}
@@ -103,7 +103,7 @@ func scenarioIn(dir string, set []string) (*scenario.Scenario, *roster.Plan, err
 	return sc, plan, err
 }
 
-func stretchOf(list api.Subregions) (*roster.Span, error) {
+func scopeOf(list api.Subregions) (*roster.Span, error) {
 	if len(list) == 0 {
 		return nil, nil //nolint:nilnil // no subregions means the whole levee
 	}

@@ -235,7 +235,7 @@ func (w *world) save(t *testing.T, dir string) {
 	}
 }
 
-func TestStretchesThatShareALoadCountItOnce(t *testing.T) {
+func TestScopesThatShareALoadCountItOnce(t *testing.T) {
 	w := newWorld()
 	merged := Merged(w.check(Options{Scope: &roster.Span{}}), w.check(Options{Scope: &roster.Span{First: 1, Last: subregions - 1}}))
 	if got, want := merged.String(), w.check(Options{}).String(); got != want {

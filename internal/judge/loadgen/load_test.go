@@ -76,7 +76,7 @@ func TestDatedWindowsLieWithinTheLoad(t *testing.T) {
 	}
 }
 
-func TestAStretchKeepsItsQueriesToItself(t *testing.T) {
+func TestAScopedLoadKeepsItsQueriesToItself(t *testing.T) {
 	scope := roster.Span{First: 10, Last: 14}
 	for _, p := range plan(NewScopedGenerator(DefaultMix(), scope, 1), 10*time.Second) {
 		if s := p.Query.Subregions; p.Query.Class != Everywhere && (s[0] < scope.First || s[len(s)-1] > scope.Last) {

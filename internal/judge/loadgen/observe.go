@@ -18,9 +18,9 @@ const observeEvery = time.Second
 func (r *runner) observe(ctx context.Context, sent <-chan struct{}, out chan<- Entry) error {
 	var observers sync.WaitGroup
 	defer observers.Wait()
-	subregions := slices.Collect(r.Stretch.All)
+	subregions := slices.Collect(r.Scope.All)
 	for control, server := range r.Config.Servers {
-		span := *r.Stretch
+		span := *r.Scope
 		if r.Owned != nil {
 			owned := r.Owned(control)
 			span = roster.Span{First: max(span.First, owned.First), Last: min(span.Last, owned.Last)}
@@ -43,7 +43,7 @@ func (r *runner) observe(ctx context.Context, sent <-chan struct{}, out chan<- E
 				case <-time.After(observeEvery):
 				}
 				if o := look(context.WithoutCancel(ctx), c, subregions, span); o != nil {
-					o.Stretch = r.Stretch
+					o.Stretch = r.Scope
 					out <- Entry{Observation: o}
 				}
 			}

@@ -34,8 +34,8 @@ type Options struct {
 	Mix    Mix
 	Seed   uint64
 	For    time.Duration
-	// Stretch, if set, keeps the queries to these subregions.
-	Stretch *roster.Span
+	// Scope, if set, keeps the queries to these subregions.
+	Scope *roster.Span
 	// Owned, if set, tells which subregions each of Config.Servers answers for.
 	Owned func(control int) roster.Span
 	// Dir is the cluster's directory. The recordings go in its Folder.
@@ -74,13 +74,13 @@ func Run(ctx context.Context, o Options) error {
 		return err
 	}
 	generator := NewGenerator(o.Mix, status.Subregions, o.Seed)
-	if o.Stretch != nil {
-		if o.Stretch.Last >= status.Subregions {
-			return fmt.Errorf("there is no subregion %d, only 0 to %d", o.Stretch.Last, status.Subregions-1)
+	if o.Scope != nil {
+		if o.Scope.Last >= status.Subregions {
+			return fmt.Errorf("there is no subregion %d, only 0 to %d", o.Scope.Last, status.Subregions-1)
 		}
-		generator = NewScopedGenerator(o.Mix, *o.Stretch, o.Seed)
+		generator = NewScopedGenerator(o.Mix, *o.Scope, o.Seed)
 	} else {
-		o.Stretch = &roster.Span{Last: status.Subregions - 1}
+		o.Scope = &roster.Span{Last: status.Subregions - 1}
 	}
 	generator.Narrowing(Levee{Subregions: status.Subregions, Sensors: status.Sensors, Length: status.Length})
 	if err := os.MkdirAll(filepath.Join(o.Dir, Folder), 0o700); err != nil {
@@ -89,7 +89,7 @@ func Run(ctx context.Context, o Options) error {
 	r := &runner{
 		Options: o, name: fmt.Sprintf("%s-%d", time.Now().UTC().Format("20060102T150405.000"), os.Getpid()),
 		header: Header{
-			Subregions: status.Subregions, LongestWindow: o.Mix.LongestWindow(), Stretch: o.Stretch.Len() < status.Subregions,
+			Subregions: status.Subregions, LongestWindow: o.Mix.LongestWindow(), Stretch: o.Scope.Len() < status.Subregions,
 			Period: time.Duration(status.PeriodSeconds * float64(time.Second)).Round(time.Millisecond),
 		},
 	}

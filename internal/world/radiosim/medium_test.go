@@ -219,30 +219,30 @@ func (b border) Export(now roster.Time, e Emission) {
 
 func (border) Publish(transceiver.Addr, Cut) {}
 
-func TestStretchesCarryWhatOneMediumDoes(t *testing.T) {
+func TestZonesCarryWhatOneMediumDoes(t *testing.T) {
 	o := clearSky(t, 6, field.DefaultMobility(), func(c *roster.Config) {
 		c.Start, c.Sensors = start.Add(-time.Hour), []int{150, 100, 150, 120, 150, 150} // well mixed by now
 	})
 	whole := newWorld(t, o)
-	var stretches []*world
+	var zones []*world
 	for i, span := range []roster.Span{{First: 0, Last: 0}, {First: 1, Last: 1}, {First: 2, Last: 5}} {
-		m, err := NewZone(start, o, span, border{i, &stretches})
+		m, err := NewZone(start, o, span, border{i, &zones})
 		if err != nil {
 			t.Fatal(err)
 		}
-		stretches = append(stretches, populate(m))
+		zones = append(zones, populate(m))
 	}
-	for _, w := range stretches {
+	for _, w := range zones {
 		for addr, cut := range w.Published {
-			for _, other := range stretches {
+			for _, other := range zones {
 				other.SetCut(addr, cut)
 			}
 		}
 	}
 	chatter(whole)
-	chatter(stretches...)
+	chatter(zones...)
 	var sum Figures
-	for _, w := range stretches {
+	for _, w := range zones {
 		sum.Merge(w.Figures())
 		for addr, r := range w.at {
 			if want := whole.at[addr]; !reflect.DeepEqual(r, want) {
