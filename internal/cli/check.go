@@ -26,7 +26,7 @@ levee up --record wrote, and prints the figures. It also reads what levee sim
 --record wrote. Several directories are read as one run. A missed guard is
 reported; a broken promise gives exit status 3.
 
-On many machines, check each stretch where its truth is, with --json, and
+On many machines, check each zone where its truth is, with --json, and
 --merge the results.`,
 		Example: `  levee check levee-data
   levee check levee-data --subregions 40-59 --local --skew 5ms --json > 40.json
@@ -36,11 +36,11 @@ On many machines, check each stretch where its truth is, with --json, and
 	var o check.Options
 	var subregions api.Subregions
 	asJSON, flags := addJSONFlag(cmd), cmd.Flags()
-	flags.Var(subregionsValue{&subregions}, "subregions", "check only one stretch, such as 40-59")
-	local := flags.Bool("local", false, "the truth holds only the sensors whose home is in that stretch")
+	flags.Var(subregionsValue{&subregions}, "subregions", "check only one run of subregions, such as 40-59")
+	local := flags.Bool("local", false, "the truth holds only the sensors whose home is in those subregions")
 	flags.DurationVar(&o.Skew, "skew", 0, "how far the machines' clocks may differ")
 	flags.DurationVar(&o.Warmup, "warmup", 0, "leave this much of the load's start out of guards and figures")
-	merge := flags.Bool("merge", false, "the arguments are the --json results of separate stretches")
+	merge := flags.Bool("merge", false, "the arguments are the --json results of separate subregions")
 	cmd.MarkFlagsMutuallyExclusive("merge", "subregions")
 
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {

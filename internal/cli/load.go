@@ -40,7 +40,7 @@ directory's load folder. Ctrl-C ends it early and keeps the recording.`,
 	seed := flags.Uint64("seed", 1, "the seed of the queries")
 	rate := flags.Float64("rate", 0, "queries a second (default: the scenario's)")
 	set := flags.StringArray("set", nil, "override one of the scenario's queries settings, as `KEY=VALUE`; repeatable")
-	flags.Var(subregionsValue{&subregions}, "subregions", "keep the queries to one stretch, such as 40-59")
+	flags.Var(subregionsValue{&subregions}, "subregions", "keep the queries to one run of subregions, such as 40-59")
 
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		o := loadgen.Options{Seed: *seed, For: *length, Dir: cmd.Flag("dir").Value.String()}
@@ -109,7 +109,7 @@ func scopeOf(list api.Subregions) (*roster.Span, error) {
 	}
 	for i, s := range list {
 		if s != list[0]+i {
-			return nil, usagef("--subregions: use one unbroken stretch, such as 40-59")
+			return nil, usagef("--subregions: use one unbroken run, such as 40-59")
 		}
 	}
 	return &roster.Span{First: list[0], Last: list[len(list)-1]}, nil

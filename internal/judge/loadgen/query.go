@@ -51,7 +51,7 @@ type Observation struct {
 	Actions []api.Action
 	Nodes   []api.Node
 	Rules   []api.Rule
-	// Stretch is the subregions that were asked about, or nil for all.
+	// Stretch is the subregions that were asked about, or nil for all. Recordings store the name.
 	Stretch *roster.Span
 }
 

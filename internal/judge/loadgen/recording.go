@@ -36,7 +36,7 @@ type Header struct {
 	Period     time.Duration
 	// LongestWindow is how far back its queries reach.
 	LongestWindow time.Duration
-	// Stretch says that they kept to some subregions.
+	// Stretch says that they kept to some subregions. Recordings store the name.
 	Stretch bool
 }
 

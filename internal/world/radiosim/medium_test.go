@@ -251,7 +251,7 @@ func TestZonesCarryWhatOneMediumDoes(t *testing.T) {
 		}
 	}
 	if want := whole.Figures(); sum.Counts != want.Counts || sum.Busiest.Bytes != want.Busiest.Bytes {
-		t.Errorf("stretches metered\n%+v, one medium\n%+v", sum.Counts, want.Counts)
+		t.Errorf("zones metered\n%+v, one medium\n%+v", sum.Counts, want.Counts)
 	}
 }
 
