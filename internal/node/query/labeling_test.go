@@ -1,0 +1,25 @@
+package query
+
+import (
+	"testing"
+
+	"example.com/levee/api"
+)
+
+func TestALabelHasEveryPartAndTheTotalsOnlyIfAskedFor(t *testing.T) {
+	for _, all := range []bool{false, true} {
+		feed, a := Feed{AllParts: all}, &api.Answer{Label: api.Complete, Subregions: []api.Part{{Label: api.Complete}}}
+		change, label := feed.Confirm(feed.Begin(), a)
+		if change != nil || (len(label.Subregions) > 0) != all || (label.Totals != nil) != all {
+			t.Errorf("all parts: %v; the change is %+v, the label %+v", all, change, label)
+		}
+	}
+}
+
+func TestAPendingEntryStretchesTheWindow(t *testing.T) {
+	var feed Feed
+	feed.Confirm(feed.Begin(), &api.Answer{To: 10, Watermark: 5})
+	if feed.Hear(api.Entries{Pending: []api.Pending{{Time: 12}}}); feed.Standing().To != 12 {
+		t.Errorf("it ends at %v", feed.Standing().To)
+	}
+}
