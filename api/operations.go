@@ -1,9 +1,30 @@
 package api
 
+// The verbs of operators' actions.
+const (
+	// These are done to an alarm.
+	VerbAck   = "ack"
+	VerbClear = "clear"
+	// These are done to a sensor.
+	VerbRetire = "retire"
+	VerbEnroll = "enroll"
+	VerbRevoke = "revoke"
+	// These are done to a process.
+	VerbRekey = "rekey"
+	VerbMove  = "move"
+	// These are done to a token.
+	VerbAddToken    = "add-token"
+	VerbRevokeToken = "revoke-token"
+	VerbRotateToken = "rotate-token"
+	// VerbRules replaces the danger rules, and VerbNote only adds to the log.
+	VerbRules = "rules"
+	VerbNote  = "note"
+)
+
 // Action is something that an operator did.
 type Action struct {
 	At Time `json:"at"`
-	// What is "ack", "clear", "retire", "enroll", "rules" or "note".
+	// What is one of the verbs above.
 	What string `json:"what"`
 	// Subject is an alarm's id, "sensor 8123", or what a note is about.
 	Subject string `json:"subject"`
@@ -46,11 +67,22 @@ type Node struct {
 	Vitals
 }
 
+// The states of a sensor.
+const (
+	SensorReporting = "reporting"
+	SensorSilent    = "silent"
+	SensorRetired   = "retired"
+	SensorRevoked   = "revoked"
+	SensorSpare     = "spare"
+	// AnySensor is no state. As a filter it stands for all of them.
+	AnySensor = "any"
+)
+
 // Sensor is a sensor as the control center last heard it.
 type Sensor struct {
 	Sensor int    `json:"sensor"`
 	Kind   string `json:"kind"`
-	// State is "reporting", "silent", "retired" or "spare".
+	// State is one of the states above.
 	State     string `json:"state"`
 	Home      int    `json:"home"`
 	Subregion int    `json:"subregion"`

@@ -149,7 +149,7 @@ func (l *levee) connect(ctx context.Context, o options) error {
 	log.Print("waiting until every node is up and has a full window of readings")
 	return await(ctx, "levee up", nil, func() error {
 		status, err := l.client.Status(ctx)
-		if err == nil && (status.Watermark-status.Start < millis(o.window) || slices.ContainsFunc(status.Nodes, func(n api.Node) bool { return n.State != "up" })) {
+		if err == nil && (status.Watermark-status.Start < millis(o.window) || slices.ContainsFunc(status.Nodes, func(n api.Node) bool { return n.State != api.StateUp })) {
 			err = errors.New("not yet")
 		}
 		return err

@@ -41,8 +41,8 @@ func alarmsCommand() *cobra.Command {
 		return partial(list.Coverage)
 	})
 	cmd.AddCommand(
-		alarmActionCommand(find, asJSON, "ack", "Record that an operator has seen an alarm", "patrol sent"),
-		alarmActionCommand(find, asJSON, "clear", "Close an alarm, and lift the flag from a proven cheat", "node replaced"),
+		alarmActionCommand(find, asJSON, api.VerbAck, "Record that an operator has seen an alarm", "patrol sent"),
+		alarmActionCommand(find, asJSON, api.VerbClear, "Close an alarm, and lift the flag from a proven cheat", "node replaced"),
 		webhookSecretCommand(find, asJSON))
 	return cmd
 }
@@ -57,7 +57,7 @@ func alarmActionCommand(find func() (client.Config, error), asJSON *bool, what, 
 		act := func() (*api.Action, error) { return c.ActOnAlarm(cmd.Context(), args[0], what, *note) }
 		// An acknowledgement covers what was shown, so show it. If it cannot be
 		// listed, the request says why.
-		if list, err := c.Alarms(cmd.Context()); err == nil && what == "ack" && !*asJSON {
+		if list, err := c.Alarms(cmd.Context()); err == nil && what == api.VerbAck && !*asJSON {
 			named := func(a api.Alarm) bool { return a.ID == args[0] }
 			if i := slices.IndexFunc(list.Alarms, named); i >= 0 {
 				printAlarm(cmd.OutOrStdout(), &list.Alarms[i])

@@ -65,7 +65,7 @@ func (r *rekeying) rekey(root *cluster.Root, processes []message.Addr) error {
 		}
 	}
 	for _, who := range processes {
-		action, err := rootAction(r.note, "rekey", who.String())
+		action, err := rootAction(r.note, api.VerbRekey, who.String())
 		if err != nil {
 			return err
 		}

@@ -21,8 +21,8 @@ func sensorsCommand() *cobra.Command {
 	find, asJSON := clusterFlags(cmd), addJSONFlag(cmd)
 	var places placesValue
 	places.add(cmd, "only sensors whose home is one of these")
-	state := cmd.Flags().String("state", "silent", "silent, reporting, retired, revoked, spare or any")
-	completeFlag(cmd, "state", "silent", "reporting", "retired", "revoked", "spare", "any")
+	state := cmd.Flags().String("state", api.SensorSilent, "silent, reporting, retired, revoked, spare or any")
+	completeFlag(cmd, "state", api.SensorSilent, api.SensorReporting, api.SensorRetired, api.SensorRevoked, api.SensorSpare, api.AnySensor)
 	cmd.RunE = withClient(find, func(cmd *cobra.Command, _ []string, c *client.Client) error {
 		homes, err := places.resolve(cmd.Context(), c)
 		if err != nil {
@@ -33,15 +33,15 @@ func sensorsCommand() *cobra.Command {
 			return err
 		}
 		noun := "sensor"
-		if *state != "any" {
+		if *state != api.AnySensor {
 			noun = *state + " sensor"
 		}
 		return printSensors(cmd, *asJSON, list, noun)
 	})
 	cmd.AddCommand(
-		rosterCommand(find, asJSON, "retire", "Excuse sensors' readings from now on; any sign of life makes the excuse void", "washed away"),
-		rosterCommand(find, asJSON, "enroll", "Start expecting readings from spare or retired sensors", "deployed at the sluice"),
-		rosterCommand(find, asJSON, "revoke", "Lock out captured sensors for good: excuse their later readings, and ignore what they claim from now on", "gave two versions"))
+		rosterCommand(find, asJSON, api.VerbRetire, "Excuse sensors' readings from now on; any sign of life makes the excuse void", "washed away"),
+		rosterCommand(find, asJSON, api.VerbEnroll, "Start expecting readings from spare or retired sensors", "deployed at the sluice"),
+		rosterCommand(find, asJSON, api.VerbRevoke, "Lock out captured sensors for good: excuse their later readings, and ignore what they claim from now on", "gave two versions"))
 	return cmd
 }
 

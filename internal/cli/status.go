@@ -45,7 +45,7 @@ func statusCommand() *cobra.Command {
 		fmt.Fprintf(out, "storage    %s\n", nodeStates(status.Nodes))
 		t := newTable(out, "STORAGE", "STATE", "COPIES", "AUDITED TO", "CHALLENGES", "DISK FREE", "VERSION", "REASON")
 		for _, n := range status.Nodes {
-			if *all || n.State != "up" || n.Copies < min(3, status.Subregions) || n.DiskLow() {
+			if *all || n.State != api.StateUp || n.Copies < min(3, status.Subregions) || n.DiskLow() {
 				t.row(n.Subregion, n.State, n.Copies, timeOrNever(&n.Audited), n.Challenges, diskFree(n.Vitals), n.Version, n.Reason)
 			}
 		}
@@ -80,8 +80,8 @@ func nodeStates(nodes []api.Node) string {
 	for _, n := range nodes {
 		counts[n.State]++
 	}
-	states := []string{fmt.Sprintf("%d of %d up", counts["up"], len(nodes))}
-	delete(counts, "up")
+	states := []string{fmt.Sprintf("%d of %d up", counts[api.StateUp], len(nodes))}
+	delete(counts, api.StateUp)
 	for _, state := range slices.Sorted(maps.Keys(counts)) {
 		states = append(states, fmt.Sprint(counts[state], " ", state))
 	}

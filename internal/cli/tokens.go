@@ -125,7 +125,7 @@ func rotateTokenCommand(asJSON *bool) *cobra.Command {
 }
 
 func rotateToken(cmd *cobra.Command, name string, note *api.Note, asJSON bool) error {
-	action, err := rootAction(note, "rotate-token", "token "+name)
+	action, err := rootAction(note, api.VerbRotateToken, "token "+name)
 	if err != nil {
 		return err
 	}

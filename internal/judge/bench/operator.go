@@ -29,7 +29,7 @@ func acknowledge(ctx context.Context, config client.Config) error {
 		}
 		for _, alarm := range list.Alarms {
 			if alarm.Acknowledged == nil {
-				_, _ = c.ActOnAlarm(ctx, alarm.ID, "ack", api.Note{By: "levee bench", Comment: "seen"})
+				_, _ = c.ActOnAlarm(ctx, alarm.ID, api.VerbAck, api.Note{By: "levee bench", Comment: "seen"})
 			}
 		}
 	}

@@ -20,7 +20,7 @@ func (t *trial) unrecovered() string {
 			return fmt.Sprintf("a control process of replica %d is not ready", replica)
 		}
 		for _, n := range o.Nodes {
-			if n.State != "up" || n.Copies < len(t.Plan.Holders(n.Subregion)) {
+			if n.State != api.StateUp || n.Copies < len(t.Plan.Holders(n.Subregion)) {
 				return fmt.Sprintf("replica %d has storage %d %s, with %d copies: %s", replica, n.Subregion, n.State, n.Copies, n.Reason)
 			}
 		}

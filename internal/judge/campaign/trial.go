@@ -172,9 +172,9 @@ func (t *trial) answerAlarms(clearing bool) {
 		o, _ := t.Observe(replica)
 		for _, a := range o.Alarms {
 			if clearing && a.Kind == api.Misbehaviour {
-				actions[a.ID] = "clear"
+				actions[a.ID] = api.VerbClear
 			} else if a.Acknowledged == nil {
-				actions[a.ID] = "ack"
+				actions[a.ID] = api.VerbAck
 			}
 		}
 	}

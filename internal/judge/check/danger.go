@@ -68,7 +68,7 @@ func (j *judge) danger(o *loadgen.Observation, scope roster.Span) {
 	// These may rightly end an alarm, or keep its readings from counting.
 	var acted api.Time
 	for _, a := range o.Actions {
-		if a.What != "ack" && a.What != "note" {
+		if a.What != api.VerbAck && a.What != api.VerbNote {
 			acted = max(acted, a.At)
 		}
 	}

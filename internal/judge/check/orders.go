@@ -14,14 +14,14 @@ type orders struct {
 
 func (h *history) act(a api.Action) {
 	switch role, id := named(a.Subject); {
-	case a.What == "clear":
+	case a.What == api.VerbClear:
 		earliest(&h.cleared, a.At)
-	case role == "sensor" && a.What == "revoke":
+	case role == "sensor" && a.What == api.VerbRevoke:
 		earliest(&h.sensor(id).orders.revoked, a.At)
 	case role == "sensor":
 		o := &h.sensor(id).orders
 		times := &o.enrolled
-		if a.What == "retire" {
+		if a.What == api.VerbRetire {
 			times = &o.retired
 		}
 		if !slices.Contains(*times, a.At) {

@@ -68,7 +68,7 @@ func (j *judge) recordsIn(o *loadgen.Observation, known map[string]*record) map[
 	}
 	for _, alarm := range o.Alarms {
 		for _, ack := range alarm.Acknowledgements {
-			if _, judged := places[alarm.ID]; judged && ack.What == "ack" {
+			if _, judged := places[alarm.ID]; judged && ack.What == api.VerbAck {
 				records[fmt.Sprintf("the ack of %s at %v, in an alarm's list", ack.Subject, ack.At)] = -1
 			}
 		}

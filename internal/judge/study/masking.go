@@ -221,7 +221,7 @@ func (w *observer) into(at api.Time) float64 {
 func (w *observer) observe(o loadgen.Observation) {
 	w.troubled = map[int]bool{}
 	for _, n := range o.Nodes {
-		w.troubled[n.Subregion] = n.State != "up"
+		w.troubled[n.Subregion] = n.State != api.StateUp
 	}
 	for _, a := range o.Alarms {
 		if a.Kind != api.Misbehaviour {

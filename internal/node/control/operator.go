@@ -15,7 +15,7 @@ import (
 // ActOnAlarm acknowledges or clears one episode of an alarm, as it was shown. It calls
 // confirmed once the action is on two disks.
 func (n *Node) ActOnAlarm(now roster.Time, e alarm.Episode, a api.Action, confirmed func()) error {
-	step, known := map[string]alarm.Step{"ack": alarm.Acknowledge, "clear": alarm.Clear}[a.What]
+	step, known := map[string]alarm.Step{api.VerbAck: alarm.Acknowledge, api.VerbClear: alarm.Clear}[a.What]
 	if !known {
 		return fmt.Errorf("cannot %q an alarm: use ack or clear", a.What)
 	}

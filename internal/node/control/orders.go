@@ -24,7 +24,7 @@ func (n *Node) given(a api.Action) roster.Time {
 	return n.now
 }
 
-var verbs = map[string]ledger.Verb{"retire": ledger.Retire, "enroll": ledger.Enroll}
+var verbs = map[string]ledger.Verb{api.VerbRetire: ledger.Retire, api.VerbEnroll: ledger.Enroll}
 
 // ErrNoTime refuses an order while the clock is not known to be in step. The
 // process's time may then be late, and an order dated by it would change the past.

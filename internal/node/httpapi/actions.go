@@ -160,7 +160,7 @@ func asShown(members alarm.Incident, what string, shown api.Shown) (alarm.Incide
 	switch now := members.Alarm(); {
 	case len(seen) == 0:
 		return nil, problem(http.StatusConflict, "shown does not fit alarm %q: give its raised and affected as /v1/alarms listed them", now.ID)
-	case what == "clear" && (len(seen) < len(members) || now.Raised > shown.Raised):
+	case what == api.VerbClear && (len(seen) < len(members) || now.Raised > shown.Raised):
 		return nil, problem(http.StatusConflict, "alarm %q has spread or grown since it was shown: look at it again", now.ID)
 	}
 	return seen, nil

@@ -97,7 +97,7 @@ func (c shardCollector) Collect(out chan<- prometheus.Metric) {
 	gauge(watermarkDesc, now.Sub(node.Watermark(now)).Seconds())
 	for _, n := range node.Nodes(now) {
 		subregion := strconv.Itoa(n.Subregion)
-		gauge(upDesc, truth[n.State == "up"], subregion)
+		gauge(upDesc, truth[n.State == api.StateUp], subregion)
 		gauge(copiesDesc, float64(n.Copies), subregion)
 		out <- prometheus.MustNewConstMetric(challengesDesc, prometheus.CounterValue, float64(n.Challenges), subregion)
 	}

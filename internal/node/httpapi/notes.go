@@ -33,7 +33,7 @@ func (s *Server) note(c *call) error {
 		}
 		subject, shard = subregions.Named(s.Plan.Stretches.Holding(subregions...)), s.Plan.ShardOf(subregions[0])
 	}
-	action, err := c.newAction(taken, note.Note, "note", subject)
+	action, err := c.newAction(taken, note.Note, api.VerbNote, subject)
 	if err != nil {
 		return err
 	}

@@ -37,7 +37,7 @@ var shardRevoke = shardCall[sensorAction, api.Revised]{"revoke", func(s *Server,
 }}
 
 func (s *Server) revokeSensor(c *call) error {
-	in, err := s.readSensorAction(c, "revoke")
+	in, err := s.readSensorAction(c, api.VerbRevoke)
 	if err != nil {
 		return err
 	}

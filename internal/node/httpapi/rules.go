@@ -32,7 +32,7 @@ func (s *Server) applyRules(c *call) error {
 	if err != nil {
 		return badRequest(err)
 	}
-	action, err := c.newAction(taken, change.Note, "rules", fmt.Sprintf("danger rules (%d)", len(book.Rules())))
+	action, err := c.newAction(taken, change.Note, api.VerbRules, fmt.Sprintf("danger rules (%d)", len(book.Rules())))
 	if err != nil {
 		return err
 	}

@@ -38,7 +38,7 @@ var shardSensors = shardCall[sensorFilter, []api.Sensor]{"sensors", func(s *Serv
 	var found []api.Sensor
 	for _, home := range f.Homes {
 		for _, sensor := range s.Node.Sensors(s.Now(), home) {
-			if f.State == "any" || f.State == sensor.State {
+			if f.State == api.AnySensor || f.State == sensor.State {
 				found = append(found, sensor)
 			}
 		}
@@ -58,14 +58,14 @@ func (s *Server) sensors(c *call) error {
 	if err != nil {
 		return err
 	}
-	state, total := cmp.Or(params.Get("state"), "any"), 0
+	state, total := cmp.Or(params.Get("state"), api.AnySensor), 0
 	for _, home := range homes {
 		total += s.Plan.Sensors[home]
 	}
 	switch {
-	case !slices.Contains([]string{"any", "reporting", "silent", "retired", "revoked", "spare"}, state):
+	case !slices.Contains([]string{api.AnySensor, api.SensorReporting, api.SensorSilent, api.SensorRetired, api.SensorRevoked, api.SensorSpare}, state):
 		return problem(http.StatusBadRequest, "state=%s: use reporting, silent, retired, revoked, spare or any", state)
-	case total > maxListed && (state == "any" || state == "reporting"):
+	case total > maxListed && (state == api.AnySensor || state == api.SensorReporting):
 		return problem(http.StatusBadRequest, "that is %d sensors, and the limit is %d: ask for fewer subregions", total, maxListed)
 	}
 	list := api.Sensors{Sensors: []api.Sensor{}}

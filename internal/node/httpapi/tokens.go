@@ -80,7 +80,7 @@ func (s *Server) addToken(c *call) error {
 	if err != nil {
 		return err
 	}
-	action, err := c.newAction(taken, r.Note, "add-token", "token "+r.Name)
+	action, err := c.newAction(taken, r.Note, api.VerbAddToken, "token "+r.Name)
 	if err != nil {
 		return err
 	}
@@ -123,7 +123,7 @@ func (s *Server) revokeToken(c *call) error {
 		return err
 	}
 	name := c.PathValue("name")
-	action, err := c.newAction(taken, note, "revoke-token", "token "+name)
+	action, err := c.newAction(taken, note, api.VerbRevokeToken, "token "+name)
 	if err = cmp.Or(checkTokenName(name), err); err != nil {
 		return err
 	}

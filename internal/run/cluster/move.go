@@ -111,7 +111,7 @@ func (c *HostChange) signMoves(r *Root, round []Move) error {
 		if err := checkPorts(c.Wanted, counts); err != nil {
 			return err
 		}
-		action := c.Action("move", m.String())
+		action := c.Action(api.VerbMove, m.String())
 		if err := r.Revise(action, revision.NewMove(r.State(), m.Who.Process(), m.To, r.changes.line(to, false), offset)); err != nil {
 			return err
 		}

@@ -24,7 +24,7 @@ func (s *Simulation) RevokeSensor(id roster.SensorID) {
 			return
 		}
 		h.do(func() {
-			asked := api.Action{At: h.time().Stamp(), What: "revoke", Subject: fmt.Sprint("sensor ", id), By: operatorName}
+			asked := api.Action{At: h.time().Stamp(), What: api.VerbRevoke, Subject: fmt.Sprint("sensor ", id), By: operatorName}
 			h.control.RevokeSensor(h.time(), id, asked, func(a api.Action, err error) {
 				if err != nil {
 					return

@@ -19,7 +19,7 @@ func (s *Simulation) ApplyRules(rules []api.Rule) error {
 		return errors.New("no control process of shard 0 is serving")
 	}
 	h.do(func() {
-		err = h.control.Revise(&api.Action{At: s.now.Stamp(), What: "rules", Subject: "danger rules", By: "operator"},
+		err = h.control.Revise(&api.Action{At: s.now.Stamp(), What: api.VerbRules, Subject: "danger rules", By: "operator"},
 			revision.Change{Rules: &revision.Rules{List: book.Rules()}})
 	})
 	return err

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"example.com/levee/api"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/world/damage"
@@ -108,16 +109,16 @@ const (
 	Heal Action = "heal"
 	// Enroll switches a sensor on and has an operator enrol it. Retire
 	// switches it off and has an operator retire it.
-	Enroll Action = "enroll"
-	Retire Action = "retire"
+	Enroll Action = api.VerbEnroll
+	Retire Action = api.VerbRetire
 	// Revoke has an operator revoke a sensor, which stays on.
-	Revoke Action = "revoke"
+	Revoke Action = api.VerbRevoke
 	// Rekey has an operator rekey a process, which keeps its old keys until it is
 	// next started. A thief goes on using a storage node's. It is for the simulator.
-	Rekey Action = "rekey"
+	Rekey Action = api.VerbRekey
 	// Move has an operator move a process. Until it is next started it is the one left on
 	// the old machine, which its peers refuse as they hear of that. It is for the simulator.
-	Move Action = "move"
+	Move Action = api.VerbMove
 )
 
 // actions lists what can be done to each role.

@@ -177,7 +177,7 @@ func (r *run) connect() error {
 func (r *run) awaitUp(ctx context.Context) error {
 	for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
 		status, err := r.client.Status(ctx)
-		if err == nil && !slices.ContainsFunc(status.Nodes, func(n api.Node) bool { return n.State != "up" }) {
+		if err == nil && !slices.ContainsFunc(status.Nodes, func(n api.Node) bool { return n.State != api.StateUp }) {
 			break
 		}
 	}

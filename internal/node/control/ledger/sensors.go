@@ -21,7 +21,7 @@ func (l *Ledger) Sensors(home int, watermark roster.Time) []api.Sensor {
 func (l *Ledger) describe(sub *subregionState, id roster.SensorID, watermark roster.Time) api.Sensor {
 	home, member := l.plan.Home(id)
 	kind := l.plan.Kind(id)
-	s := api.Sensor{Sensor: int(id), Kind: kind.String(), State: "reporting", Home: home, Subregion: home}
+	s := api.Sensor{Sensor: int(id), Kind: kind.String(), State: api.SensorReporting, Home: home, Subregion: home}
 	seen, across := l.wholeOf(home, 0), 0.5
 	last := sub.Tracks[member].last()
 	if last != nil {
@@ -34,13 +34,13 @@ func (l *Ledger) describe(sub *subregionState, id roster.SensorID, watermark ros
 	s.X, s.Y = (seen.west+seen.east)/2, across*l.plan.Width
 	switch due := sub.index[kind][sub.indexOf[member]].nextDue; {
 	case l.Revoked(id):
-		s.State = "revoked"
+		s.State = api.SensorRevoked
 	case due == roster.Never && last == nil && sub.orders[id] == nil:
-		s.State = "spare"
+		s.State = api.SensorSpare
 	case due == roster.Never:
-		s.State = "retired"
+		s.State = api.SensorRetired
 	case due <= watermark:
-		s.State = "silent"
+		s.State = api.SensorSilent
 	}
 	return s
 }

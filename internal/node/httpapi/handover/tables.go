@@ -14,8 +14,8 @@ type Entry struct {
 	Tone, What, By, Detail string
 }
 
-var verbs = map[string]string{"ack": "Acknowledged", "clear": "Cleared", "retire": "Retired", "enroll": "Enrolled",
-	"revoke": "Revoked", "rules": "Changed the", "note": "Note on"}
+var verbs = map[string]string{api.VerbAck: "Acknowledged", api.VerbClear: "Cleared", api.VerbRetire: "Retired", api.VerbEnroll: "Enrolled",
+	api.VerbRevoke: "Revoked", api.VerbRules: "Changed the", api.VerbNote: "Note on"}
 
 // Timeline returns what happened in the window, oldest first.
 func (s *Shift) Timeline() (entries []Entry) {
@@ -32,7 +32,7 @@ func (s *Shift) Timeline() (entries []Entry) {
 	var last *api.Action
 	for i, a := range s.Actions.Actions {
 		// A patrol's worth of sensors is one line.
-		if last != nil && a.What != "note" && a.What == last.What && a.By == last.By && a.Comment == last.Comment && a.At-last.At < 5000 {
+		if last != nil && a.What != api.VerbNote && a.What == last.What && a.By == last.By && a.Comment == last.Comment && a.At-last.At < 5000 {
 			entries[len(entries)-1].What += ", " + a.Subject
 		} else {
 			entries = append(entries, Entry{At: a.At, Tone: "operator", What: cmp.Or(verbs[a.What], a.What) + " " + a.Subject, By: a.By, Detail: a.Comment})
