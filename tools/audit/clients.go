@@ -3,6 +3,8 @@ package main
 import (
 	"bufio"
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"io"
@@ -27,8 +29,8 @@ const (
 
 // access is cluster.json. It is read for each request, since a rekey or a restore changes it.
 type access struct {
-	Control []string
-	Token   string
+	Control   []string
+	Token, CA string
 }
 
 func readAccess(dir string) (*access, error) {
@@ -41,7 +43,17 @@ type clients struct {
 	dir         string
 	plan        *plan
 	record      *recorder
+	http        http.Client
 	connections atomic.Int64
+}
+
+func newClients(dir string, record *recorder) (*clients, error) {
+	p, errPlan := readPlan(dir)
+	a, errAccess := readAccess(dir)
+	roots := x509.NewCertPool()
+	roots.AppendCertsFromPEM([]byte(a.CA))
+	transport := &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, MaxIdleConnsPerHost: 64}
+	return &clients{dir: dir, plan: p, record: record, http: http.Client{Transport: transport}}, errors.Join(errPlan, errAccess)
 }
 
 // run sends requests on time, whether or not earlier ones have been answered.
@@ -124,7 +136,7 @@ func (c *clients) open(ctx context.Context, e *entry) (io.ReadCloser, error) {
 		return nil, err
 	}
 	request.Header.Set("Authorization", "Bearer "+a.Token)
-	response, err := http.DefaultClient.Do(request)
+	response, err := c.http.Do(request)
 	if err != nil {
 		return nil, err
 	}

@@ -8,13 +8,10 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"os/exec"
 	"path"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
-	"syscall"
 	"time"
 )
 
@@ -22,8 +19,15 @@ import (
 var drillFiles embed.FS
 
 // A drill's file is a scenario, a line "---", and then a line for each step:
-// how long to wait, and the arguments of a levee command. Two commands are
-// special: "restore" replaces the cluster with the last "backup", and "end" does nothing.
+// how long to wait, and the arguments of a levee command or one of these:
+//
+//	up                       starts the cluster on one machine
+//	machines NAME=ROLES...   starts it on these, or moves it to them
+//	lose NAME                kills a machine
+//	backup, restore          saves the cluster, and later replaces it with that
+//	end                      does nothing
+//
+// The first step starts the cluster, and the load begins after it.
 type drill struct {
 	name, scenario string
 	steps          []step
@@ -63,30 +67,22 @@ func readDrills(names []string) (drills []drill, _ error) {
 	return drills, nil
 }
 
-// A cluster is one drill's `levee up`. It runs in home/cluster.
-type cluster struct {
-	program, home string
-	up            *exec.Cmd
-}
-
-func (c *cluster) dir() string { return filepath.Join(c.home, "cluster") }
-
 // run takes a new cluster through the drill, under load, and leaves the record in home.
 func (d *drill) run(ctx context.Context, program, home string) (err error) {
-	scenario := filepath.Join(home, "scenario.yaml")
-	if err := errors.Join(os.MkdirAll(home, 0o700), os.WriteFile(scenario, []byte(d.scenario), 0o600)); err != nil {
+	c := newCluster(program, home)
+	if err := errors.Join(os.MkdirAll(home, 0o700), os.WriteFile(c.scenario(), []byte(d.scenario), 0o600)); err != nil {
 		return err
 	}
 	file, err := os.OpenFile(filepath.Join(home, recordFile), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return err
 	}
-	record, c := &recorder{out: json.NewEncoder(file)}, &cluster{program: program, home: home}
+	record := &recorder{out: json.NewEncoder(file)}
 	defer func() { err = errors.Join(err, c.stop(), record.err, file.Close()) }()
-	if err := c.start(ctx, scenario); err != nil {
+	if err := c.do(ctx, d.steps[0].command); err != nil {
 		return err
 	}
-	p, err := readPlan(c.dir())
+	users, err := newClients(c.dir(), record)
 	if err != nil {
 		return err
 	}
@@ -94,8 +90,8 @@ func (d *drill) run(ctx context.Context, program, home string) (err error) {
 	var load sync.WaitGroup
 	defer load.Wait()
 	defer stop()
-	load.Go(func() { (&clients{dir: c.dir(), plan: p, record: record}).run(ctx) })
-	for _, s := range d.steps {
+	load.Go(func() { users.run(ctx) })
+	for _, s := range d.steps[1:] {
 		if !sleep(ctx, s.after) {
 			return ctx.Err()
 		}
@@ -105,59 +101,6 @@ func (d *drill) run(ctx context.Context, program, home string) (err error) {
 		err = errors.Join(err, failure)
 	}
 	return err
-}
-
-// start returns once the cluster is ready.
-func (c *cluster) start(ctx context.Context, scenario ...string) error {
-	log, err := os.OpenFile(filepath.Join(c.home, "up.log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
-	if err != nil {
-		return err
-	}
-	defer log.Close()
-	up := exec.Command(c.program, append([]string{"up", "--record", "--listen", "127.0.0.1:0", "--dir", c.dir()}, scenario...)...)
-	up.Stdout, up.Stderr = log, log
-	if err := up.Start(); err != nil {
-		return err
-	}
-	c.up = up
-	for began := time.Now(); time.Since(began) < 2*time.Minute && sleep(ctx, 100*time.Millisecond); {
-		if _, err := readAccess(c.dir()); err == nil {
-			return nil
-		}
-	}
-	return fmt.Errorf("the cluster did not start: see %s", log.Name())
-}
-
-func (c *cluster) stop() error {
-	up := c.up
-	if up == nil {
-		return nil
-	}
-	c.up = nil
-	return errors.Join(up.Process.Signal(syscall.SIGTERM), up.Wait())
-}
-
-func (c *cluster) do(ctx context.Context, command []string) error {
-	backup := filepath.Join(c.home, "backup")
-	switch command[0] {
-	case "end":
-		return nil
-	case "backup":
-		return c.levee(ctx, "backup", backup)
-	case "restore":
-		if err := errors.Join(c.stop(), os.Rename(c.dir(), filepath.Join(c.home, "lost")), c.levee(ctx, "restore", backup)); err != nil {
-			return err
-		}
-		return c.start(ctx)
-	}
-	return c.levee(ctx, command...)
-}
-
-func (c *cluster) levee(ctx context.Context, args ...string) error {
-	if out, err := exec.CommandContext(ctx, c.program, slices.Concat(args, []string{"--dir", c.dir()})...).CombinedOutput(); err != nil {
-		return fmt.Errorf("levee %s: %w: %s", strings.Join(args, " "), err, out)
-	}
-	return nil
 }
 
 // sleep reports whether it was allowed to finish.
