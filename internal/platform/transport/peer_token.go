@@ -32,7 +32,7 @@ type signedPeerToken struct {
 
 func peerTokenMessage(epoch int) []byte { return fmt.Append(nil, "levee pass ", epoch) }
 
-// PeerToken returns a token that stands for the identity.
+// Token returns a peer token that stands for the identity.
 func (id Identity) Token(epoch int) (string, error) {
 	pair, err := id.KeyPair()
 	if err != nil {
@@ -43,7 +43,7 @@ func (id Identity) Token(epoch int) (string, error) {
 	return peerTokenPrefix + base64.RawURLEncoding.EncodeToString(codec.Encode(signedPeerToken{pair.Leaf.Raw, signature, epoch})), err
 }
 
-// OpenPeerToken checks that a token is the token of a process that has the same CA.
+// OpenPeerToken checks that a token is that of a process with the same CA.
 func (id Identity) OpenPeerToken(token string) (p PeerToken, err error) {
 	text, isPeerToken := strings.CutPrefix(token, peerTokenPrefix)
 	if !isPeerToken {

@@ -62,7 +62,7 @@ func flag(bit byte, set bool) byte {
 	return 0
 }
 
-// Encode encodes the report under the sender's tag, which covers every byte.
+// Encode returns the report's bytes, ending in the sender's tag, which covers all the others.
 func (r *Report) Encode(_ *roster.Plan, own *keys.MAC) []byte {
 	flags := version | flag(hasReading, r.HasReading) | flag(isResend, r.Attempt > 0) |
 		flag(hasEarlier, len(r.Earlier) > 0) | flag(hasTrail, !r.Trail.Empty()) |

@@ -86,7 +86,7 @@ type exchange struct {
 	done       func(*loadgen.Exchange)
 }
 
-// request is one shard's share of a query. Its answer stays nil if no replica gives one.
+// request is what one shard is asked of a query. Its answer stays nil if no replica gives one.
 type request struct {
 	exchange *exchange
 	query.ShardSplit

@@ -170,7 +170,7 @@ func (p *process) do(work func()) {
 	p.thaw()
 }
 
-// offer is do for input, which a stopped process can only take so much of.
+// offer is like do, for input. A stopped process drops what exceeds maxBacklog.
 func (p *process) offer(work func()) {
 	if len(p.backlog) < maxBacklog {
 		p.do(work)

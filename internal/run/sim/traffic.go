@@ -27,7 +27,7 @@ func (s *Simulation) traffic() (t Traffic) {
 	return t
 }
 
-// add takes in one of so many.
+// add counts one node's traffic into the mean over a given number of nodes.
 func (t *Traffic) add(one Traffic, of int) {
 	t.Sent += one.Sent / float64(of)
 	t.Received += one.Received / float64(of)
