@@ -12,6 +12,10 @@ const (
 	// These are done to a process.
 	VerbRekey = "rekey"
 	VerbMove  = "move"
+	// These are done to a machine.
+	VerbAddHost    = "add-host"
+	VerbChangeHost = "change-host"
+	VerbRemoveHost = "remove-host"
 	// These are done to a token.
 	VerbAddToken    = "add-token"
 	VerbRevokeToken = "revoke-token"

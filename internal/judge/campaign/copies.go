@@ -2,12 +2,12 @@ package campaign
 
 import (
 	"context"
-	"fmt"
 	"slices"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/keys"
+	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/segment"
 	"example.com/levee/internal/proto/signedlog"
@@ -82,7 +82,7 @@ func (t *trial) checkAdopted(rows []api.Reading) {
 	logs := map[int]*holding{}
 	for _, r := range rows {
 		lost := func(n int) bool { return !t.Checker().Intact(n, r.Time) }
-		if slices.ContainsFunc(t.Plan.Holders(r.Subregion), lost) || t.capturedSensors[fmt.Sprint("sensor ", r.Sensor)] {
+		if slices.ContainsFunc(t.Plan.Holders(r.Subregion), lost) || t.capturedSensors[message.SensorName(roster.SensorID(r.Sensor))] {
 			continue
 		}
 		if logs[r.Subregion] == nil {

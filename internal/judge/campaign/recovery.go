@@ -9,6 +9,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/judge/loadgen"
+	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 )
 
@@ -80,7 +81,7 @@ func (t *trial) checkLabels(ctx context.Context) error {
 // have spent its own radio budget for minutes to come.
 func (t *trial) missing(a *api.Answer) (slots, cutOff int) {
 	for _, g := range a.Gaps {
-		if t.capturedSensors[fmt.Sprint("sensor ", g.Sensor)] {
+		if t.capturedSensors[message.SensorName(roster.SensorID(g.Sensor))] {
 			continue
 		}
 		for at := g.From.UTC(); !at.After(g.To.UTC()); at = at.Add(t.Plan.Period) {

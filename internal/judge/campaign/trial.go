@@ -11,6 +11,7 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/judge/check"
 	"example.com/levee/internal/node/query"
+	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/run/sim"
 	"example.com/levee/internal/world/field"
@@ -54,7 +55,7 @@ type trial struct {
 	stored   []roster.Slot
 	// storedEarly counts those that had their receipt before any fault.
 	storedEarly     int
-	capturedSensors map[string]bool
+	capturedSensors map[message.Name]bool
 	// confirmed has the operator's actions by subregion. controlLost is set once a control process has lost its disk.
 	confirmed   map[int][]api.Action
 	controlLost bool
@@ -67,7 +68,7 @@ type trial struct {
 func Try(ctx context.Context, sc *scenario.Scenario) (Outcome, error) {
 	t := &trial{
 		Outcome: Outcome{Seed: sc.Seed}, produced: map[roster.Slot]int{},
-		capturedSensors: map[string]bool{}, confirmed: map[int][]api.Action{},
+		capturedSensors: map[message.Name]bool{}, confirmed: map[int][]api.Action{},
 	}
 	var err error
 	t.Simulation, err = sim.New(sc, sim.Options{
@@ -104,7 +105,7 @@ func (t *trial) run(ctx context.Context, sc *scenario.Scenario) error {
 		}
 		t.answerAlarms(false)
 		if step.What == scenario.Revoke { // a receipt no longer binds the system to keep its reading
-			t.capturedSensors[step.Who.String()] = true
+			t.capturedSensors[step.Who.Name()] = true
 		}
 		if err := t.RunUntil(ctx, t.When(step.At)+time.Millisecond); err != nil {
 			return err
@@ -144,11 +145,11 @@ func (t *trial) breach(rule check.Rule, format string, args ...any) {
 
 // Record implements truth.Sink.
 func (t *trial) Record(e truth.Event) {
-	who, _ := scenario.ParseTarget(e.Who)
+	who, _ := scenario.ParseTarget(string(e.Who))
 	switch {
 	case e.Event == truth.Produced:
 		t.produced[t.slot(e)] = e.Subregion
-	case e.Event == truth.Acknowledged && !t.capturedSensors[fmt.Sprint("sensor ", e.Sensor)]:
+	case e.Event == truth.Acknowledged && !t.capturedSensors[message.SensorName(roster.SensorID(e.Sensor))]:
 		t.stored = append(t.stored, t.slot(e))
 		if t.Elapsed() < stormFrom {
 			t.storedEarly++

@@ -5,6 +5,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/judge/loadgen"
+	"example.com/levee/internal/proto/message"
 )
 
 // view is what the control processes have shown of one scope. Each load
@@ -39,7 +40,7 @@ func (j *judge) alarm(looks interval, alarm *api.Alarm) {
 		return
 	}
 	for _, who := range alarm.Proven {
-		if !before(h.captured[who], looks.to+h.skew+1) && !j.framed[who] {
+		if !before(h.captured[message.Name(who)], looks.to+h.skew+1) && !j.framed[who] {
 			j.framed[who] = true
 			j.breach(noFalseProof, looks.to, "alarm %s calls %s proven: %s", alarm.ID, who, alarm.Reason)
 		}

@@ -6,6 +6,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/judge/loadgen"
+	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/world/truth"
 )
@@ -31,11 +32,11 @@ func newDetection(h *history) detection {
 func (d *detection) attacked(e *truth.Event) {
 	r := d.history.slot(e.Sensor, e.Time)
 	s := int(r.subregion)
-	switch role, _ := named(e.By); {
+	switch role, _ := e.By.Split(); {
 	case !r.produced || !d.history.scope.Contains(s):
 	case hides(e, r) && d.liars[s] == nil:
 		d.liars[s] = &Liar{Subregion: s, FirstLie: e.At}
-	case role == "sensor" && r.alarming():
+	case role == message.Sensor && r.alarming():
 		if d.masking[s] == nil {
 			d.masking[s] = &Masking{Subregion: s, FirstDrop: e.At}
 		}
@@ -74,7 +75,7 @@ func (d *detection) observe(o *loadgen.Observation) {
 			}
 			if m.Named == nil && len(alarm.Suspects) > 0 {
 				m.Named, m.Suspects = new(o.At.Stamp()), len(alarm.Suspects)
-				m.Culprit = slices.ContainsFunc(alarm.Suspects, func(who string) bool { return d.history.captured[who] != 0 })
+				m.Culprit = slices.ContainsFunc(alarm.Suspects, func(who string) bool { return d.history.captured[message.Name(who)] != 0 })
 			}
 		}
 	}

@@ -3,10 +3,9 @@ package check
 import (
 	"cmp"
 	"slices"
-	"strconv"
-	"strings"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/world/truth"
 )
 
@@ -43,36 +42,26 @@ func (f *fault) onRadio() bool {
 // destroys reports whether the node's copy of the data cannot be relied on.
 func (f *fault) destroys() bool { return truth.LosesDisk(f.what) || f.what == capturedFault }
 
-// named splits "storage 2" or "sensor 8123".
-func named(who string) (role string, index int) {
-	role, number, _ := strings.Cut(who, " ")
-	index, err := strconv.Atoi(number)
-	if err != nil {
-		return who, -1
-	}
-	return role, index
-}
-
 func (h *history) fail(e *truth.Event) *fault {
 	f := &fault{interval: interval{e.At, forever}, what: e.What, subregion: e.Subregion}
 	p := &h.subregions[e.Subregion]
-	switch role, index := named(e.Who); role {
-	case "control":
+	switch role, index := e.Who.Split(); role {
+	case message.Control:
 		// The other replica must hide it, so it excuses nothing in an answer.
 		f.control = index
 		h.controls, h.open[e.Who] = append(h.controls, f), append(h.open[e.Who], f)
 		return f
-	case "storage":
+	case message.Storage:
 		p.node = append(p.node, f)
 		if e.What == slowFault {
 			h.starved = append(h.starved, f)
 		}
-	case "radio":
+	case message.Radio:
 		f.deafens = e.What == truth.Kill || e.What == truth.Pause || e.What == truth.PowerLoss
 		if f.deafens {
 			p.node = append(p.node, f)
 		}
-	case "sensor":
+	case message.Sensor:
 		f.sensor = h.sensor(index)
 		if e.What == truth.Dead {
 			p.dead = append(p.dead, f)
@@ -92,14 +81,14 @@ func (h *history) repair(e *truth.Event) {
 		h.restart(e.At)
 		return
 	}
-	role, _ := named(e.Who)
+	role, _ := e.Who.Split()
 	h.end(e.Who, e.At, func(f *fault) bool {
-		anywhere := role == "sensor" || role == "storage" || role == "control"
+		anywhere := role == message.Sensor || role == message.Storage || role == message.Control
 		return (e.What == "" || e.What == f.what) && (anywhere || f.subregion == e.Subregion)
 	})
 }
 
-func (h *history) end(who string, at api.Time, which func(*fault) bool) {
+func (h *history) end(who message.Name, at api.Time, which func(*fault) bool) {
 	h.open[who] = slices.DeleteFunc(h.open[who], func(f *fault) bool {
 		if !which(f) {
 			return false
@@ -108,7 +97,7 @@ func (h *history) end(who string, at api.Time, which func(*fault) bool) {
 		h.markStale(f.subregion)
 		return true
 	})
-	if role, index := named(who); role == "storage" && index >= 0 && index < len(h.subregions) {
+	if role, index := who.Split(); role == message.Storage && index >= 0 && index < len(h.subregions) {
 		h.subregions[index].release()
 	}
 }
@@ -148,8 +137,8 @@ func (h *history) attacked(e *truth.Event) {
 
 // hides reports whether an attack on a reading is its own primary's.
 func hides(e *truth.Event, r *reading) bool {
-	role, index := named(e.By)
-	return role == "storage" && index == int(r.subregion)
+	role, index := e.By.Split()
+	return role == message.Storage && index == int(r.subregion)
 }
 
 func (h *history) disturb(f *fault) {

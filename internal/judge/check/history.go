@@ -7,6 +7,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/judge/loadgen"
+	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/world/truth"
 )
@@ -21,11 +22,11 @@ type history struct {
 	sensors    map[int]*sensor
 	subregions []subregionHistory
 	// open holds the faults in force, by whom they struck.
-	open map[string][]*fault
+	open map[message.Name][]*fault
 	// controls holds the faults of control processes, starved those that slow a storage node.
 	controls, starved []*fault
 	// captured holds when each attacker, by name, began.
-	captured map[string]api.Time
+	captured map[message.Name]api.Time
 	// cleared is when an operator first cleared an alarm.
 	cleared api.Time
 	// first and latest are the times of the oldest and newest reading.
@@ -52,7 +53,7 @@ func newHistory(o Options) *history {
 		options: o, scope: roster.Span{Last: o.Subregions - 1},
 		period: millis(cmp.Or(o.Period, 30*time.Second)), skew: millis(o.Skew),
 		sensors: map[int]*sensor{}, subregions: make([]subregionHistory, o.Subregions),
-		open: map[string][]*fault{}, captured: map[string]api.Time{},
+		open: map[message.Name][]*fault{}, captured: map[message.Name]api.Time{},
 	}
 	if o.Scope != nil {
 		h.scope = *o.Scope

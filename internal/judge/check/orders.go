@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/proto/message"
 )
 
 // orders holds the times at which operators retired and enrolled one sensor, and first revoked it.
@@ -13,12 +14,12 @@ type orders struct {
 }
 
 func (h *history) act(a api.Action) {
-	switch role, id := named(a.Subject); {
+	switch role, id := message.Name(a.Subject).Split(); {
 	case a.What == api.VerbClear:
 		earliest(&h.cleared, a.At)
-	case role == "sensor" && a.What == api.VerbRevoke:
+	case role == message.Sensor && a.What == api.VerbRevoke:
 		earliest(&h.sensor(id).orders.revoked, a.At)
-	case role == "sensor":
+	case role == message.Sensor:
 		o := &h.sensor(id).orders
 		times := &o.enrolled
 		if a.What == api.VerbRetire {

@@ -7,6 +7,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/judge/loadgen"
+	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/world/truth"
 )
@@ -60,7 +61,7 @@ func (j *judge) recordsIn(o *loadgen.Observation, known map[string]*record) map[
 			}
 			for _, who := range alarm.Proven {
 				// A storage node's proof is kept at its own subregion, if the alarm has that.
-				if _, listed := records["the proof against "+who]; !listed || who == fmt.Sprint("storage ", s) {
+				if _, listed := records["the proof against "+who]; !listed || message.Name(who) == message.StorageName(s) {
 					records["the proof against "+who] = s
 				}
 			}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/world/truth"
 )
@@ -23,7 +24,7 @@ func (h *history) capture(e *truth.Event) {
 	p := &h.subregions[e.Subregion]
 	// A captured node tells of its capture again whenever its process starts.
 	known := slices.ContainsFunc(p.node, func(f *fault) bool { return f.what == capturedFault && f.from == e.At && f.attackEnds == e.Until })
-	if role, _ := named(e.Who); role == "storage" && known || role != "storage" && h.captured[e.Who] != 0 {
+	if role, _ := e.Who.Split(); role == message.Storage && known || role != message.Storage && h.captured[e.Who] != 0 {
 		return
 	}
 	if !before(h.captured[e.Who], e.At) {

@@ -7,6 +7,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/judge/loadgen"
+	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/world/truth"
 )
@@ -84,20 +85,20 @@ func newWorld() *world {
 func (w *world) add(events ...truth.Event) { w.events = append(w.events, events...) }
 
 func (w *world) fault(what, who string, subregion int, at api.Time) {
-	w.add(truth.Event{Event: truth.Fault, What: what, Who: who, Subregion: subregion, At: at})
+	w.add(truth.Event{Event: truth.Fault, What: what, Who: message.Name(who), Subregion: subregion, At: at})
 }
 
 func (w *world) repair(who string, subregion int, at api.Time) {
-	w.add(truth.Event{Event: truth.Repair, Who: who, Subregion: subregion, At: at})
+	w.add(truth.Event{Event: truth.Repair, Who: message.Name(who), Subregion: subregion, At: at})
 }
 
 func (w *world) capture(who string, subregion int) {
-	w.add(truth.Event{Event: truth.Captured, Who: who, Subregion: subregion, At: start})
+	w.add(truth.Event{Event: truth.Captured, Who: message.Name(who), Subregion: subregion, At: start})
 }
 
 // captureUntil captures a node long before the world's readings.
 func (w *world) captureUntil(who string, subregion int, until api.Time) {
-	w.add(truth.Event{Event: truth.Captured, Who: who, Subregion: subregion, At: start - 10*minute, Until: until})
+	w.add(truth.Event{Event: truth.Captured, Who: message.Name(who), Subregion: subregion, At: start - 10*minute, Until: until})
 }
 
 func (w *world) wipe(node int, at api.Time) {

@@ -15,6 +15,7 @@ import (
 	"example.com/levee/internal/judge/check"
 	"example.com/levee/internal/judge/loadgen"
 	"example.com/levee/internal/proto/keys"
+	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/signedlog"
@@ -95,7 +96,7 @@ type observer struct {
 	alarming map[reading]bool
 	// drops is when each came, and firstDrops when each reading's first did.
 	drops, firstDrops []api.Time
-	captured          []string
+	captured          []message.Name
 	began             api.Time
 
 	alarms map[string]bool
@@ -235,7 +236,7 @@ func (w *observer) observe(o loadgen.Observation) {
 		}
 		for _, who := range a.Suspects {
 			if _, named := w.Named[who]; !named {
-				w.Named[who] = slices.Contains(w.captured, who)
+				w.Named[who] = slices.Contains(w.captured, message.Name(who))
 			}
 			if w.Named[who] && w.NamedAfter == nil {
 				w.NamedAfter = new(w.into(o.At.Stamp()))

@@ -49,7 +49,7 @@ func (n *Node) accuseOfFork(sub *subregion) {
 		return
 	}
 	sub.fork = fork{}
-	who := sub.holders[0].node.addr.String()
+	who := sub.holders[0].node.addr.Name()
 	cleared := func(e alarm.Episode) bool { return !e.Open() && e.Closed >= f.deed && slices.Contains(e.Proven, who) }
 	if slices.ContainsFunc(sub.alarms.Episodes(), cleared) {
 		return

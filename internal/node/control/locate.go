@@ -1,12 +1,13 @@
 package control
 
 import (
-	"fmt"
 	"math"
 	"slices"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/control/alarm"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/roster"
 )
 
 // lastHeardAt returns the length of levee in which some sensors were last heard.
@@ -31,7 +32,7 @@ func (n *Node) placeSuspects(s int, e *alarm.Event) {
 			continue
 		}
 		e.KM = e.KM.Join(lastHeardAt(slices.DeleteFunc(n.ledger.Sensors(home, n.now), func(o api.Sensor) bool {
-			name := fmt.Sprint("sensor ", o.Sensor)
+			name := message.SensorName(roster.SensorID(o.Sensor))
 			return !slices.Contains(e.Suspects, name) && !slices.Contains(e.Proven, name)
 		})))
 	}

@@ -7,6 +7,7 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/node/control/alarm"
 	"example.com/levee/internal/proto/codec"
+	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/signedlog"
@@ -101,11 +102,11 @@ func (a *auditor) hidden(b *signedlog.Batch, s *signedlog.Statement) (reports []
 // accusation returns the event that flags a primary from a given time until
 // an operator clears it, or nil if it is flagged so already.
 func (a *auditor) accusation(sub *subregion, since roster.Time, deed string) *alarm.Event {
-	who := sub.holders[0].node.addr.String()
-	if sub.alarms.Doubted(who, since, roster.Never) {
+	who := sub.holders[0].node.addr.Name()
+	if sub.alarms.Doubted(string(who), since, roster.Never) {
 		return nil
 	}
-	return &alarm.Event{At: a.clock.Now(), Step: alarm.Raise, Since: since, Proven: []string{who}, Finding: alarm.Finding{Kind: api.Misbehaviour, Cause: who,
+	return &alarm.Event{At: a.clock.Now(), Step: alarm.Raise, Since: since, Proven: []message.Name{who}, Finding: alarm.Finding{Kind: api.Misbehaviour, Cause: string(who),
 		Reason: fmt.Sprintf("Storage %d %s. Its own signatures prove it.", sub.index, deed)}}
 }
 
@@ -116,11 +117,11 @@ func (n *Node) accuseSensor(c report.Claim) {
 	if !n.owned.Contains(c.Subregion) {
 		return
 	}
-	sub, who, taken := n.subregion(c.Subregion), fmt.Sprintf("sensor %d", c.Sensor), n.Plan.TimeOf(c.Slot)
+	sub, who, taken := n.subregion(c.Subregion), message.SensorName(c.Sensor), n.Plan.TimeOf(c.Slot)
 	if sub.alarms.DealtWith(who, taken) {
 		return
 	}
-	n.record(sub, record{Event: &alarm.Event{At: n.now, Step: alarm.Raise, Since: taken, Until: max(taken, n.now), Proven: []string{who},
-		Finding: alarm.Finding{Kind: api.Misbehaviour, Cause: who,
+	n.record(sub, record{Event: &alarm.Event{At: n.now, Step: alarm.Raise, Since: taken, Until: max(taken, n.now), Proven: []message.Name{who},
+		Finding: alarm.Finding{Kind: api.Misbehaviour, Cause: string(who),
 			Reason: fmt.Sprintf("Sensor %d gave two versions of its reading at %v, both under its own key.", c.Sensor, taken)}}}, nil)
 }

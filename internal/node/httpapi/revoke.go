@@ -1,10 +1,10 @@
 package httpapi
 
 import (
-	"fmt"
 	"net/http"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/proto/message"
 )
 
 var shardRevoke = shardCall[sensorAction, api.Revised]{"revoke", func(s *Server, c *call, in sensorAction) (revised api.Revised, err error) {
@@ -59,7 +59,7 @@ func (s *Server) readSensorAction(c *call, what string) (in sensorAction, err er
 	var note api.Note
 	taken, err := s.readNote(c, maxNote, &note)
 	if err == nil {
-		in.Action, err = c.newAction(taken, note, what, fmt.Sprint("sensor ", in.Sensor))
+		in.Action, err = c.newAction(taken, note, what, string(message.SensorName(in.Sensor)))
 	}
 	return in, err
 }

@@ -10,6 +10,7 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/keys"
+	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/signedlog"
 )
@@ -167,7 +168,7 @@ func (v *verifier) checkWithheld(g api.Gap, e *api.Evidence) (entries [][]byte, 
 		return nil, fmt.Errorf("the evidence is about other readings, or another node than storage %d", g.Subregion)
 	}
 	v.verdict.Withheld++
-	if who := fmt.Sprint("storage ", g.Subregion); !slices.Contains(v.verdict.Proven, who) {
+	if who := string(message.StorageName(g.Subregion)); !slices.Contains(v.verdict.Proven, who) {
 		v.verdict.Proven = append(v.verdict.Proven, who)
 	}
 	return entries, nil

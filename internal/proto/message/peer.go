@@ -5,7 +5,6 @@
 package message
 
 import (
-	"fmt"
 	"time"
 
 	"example.com/levee/api"
@@ -35,7 +34,7 @@ type Addr struct {
 	Index int
 }
 
-func (a Addr) String() string { return fmt.Sprintf("%s %d", a.Role, a.Index) }
+func (a Addr) String() string { return string(a.Name()) }
 
 // Sender is a node's way out. Send never blocks and never calls back into the
 // node. Neither side changes a message once it is sent.

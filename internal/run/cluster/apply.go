@@ -130,10 +130,10 @@ func (c *HostChange) signLines(r *Root) error {
 			changed[h.Name] = line
 		}
 	}
-	if err := c.signMachines(r, "add-host", added); err != nil {
+	if err := c.signMachines(r, api.VerbAddHost, added); err != nil {
 		return err
 	}
-	return c.signMachines(r, "change-host", changed)
+	return c.signMachines(r, api.VerbChangeHost, changed)
 }
 
 func (c *HostChange) signMachines(r *Root, what string, machines map[string]revision.Machine) error {
@@ -241,7 +241,7 @@ func (c *HostChange) finish(ctx context.Context, w shareWriter) error {
 				removed[h.Name] = line
 			}
 		}
-		return c.signMachines(r, "remove-host", removed)
+		return c.signMachines(r, api.VerbRemoveHost, removed)
 	})
 	if err != nil {
 		return err

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"errors"
-	"fmt"
 	"time"
 
 	"example.com/levee/api"
@@ -10,6 +9,7 @@ import (
 	"example.com/levee/internal/node/control"
 	"example.com/levee/internal/node/control/alarm"
 	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 )
 
@@ -91,7 +91,7 @@ func (s *Simulation) Observe(replica int) (loadgen.Observation, bool) {
 // ActOnSensor has an operator "retire" or "enroll" a sensor.
 func (s *Simulation) ActOnSensor(id roster.SensorID, what string) {
 	home, _ := s.Plan.Home(id)
-	s.act(home, what, fmt.Sprint("sensor ", id), func(h *controlHost, a api.Action, confirmed func()) error {
+	s.act(home, what, string(message.SensorName(id)), func(h *controlHost, a api.Action, confirmed func()) error {
 		return h.control.ActOnSensor(h.time(), id, a, confirmed)
 	})
 }

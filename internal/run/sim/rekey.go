@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/levee/api"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/revision"
@@ -18,7 +19,7 @@ const thiefEvery = 3 * time.Second
 // rekey does what `levee rekey` does. The process goes on with its old keys, as a
 // captured one would, until it is next started. A storage node's thief never stops.
 func (p *process) rekey() {
-	p.reissue("rekey", func(s *revision.State) (revision.Change, bool) {
+	p.reissue(api.VerbRekey, func(s *revision.State) (revision.Change, bool) {
 		next := s.Rekeys(p.addr.Process()) + 1
 		if next > keys.MaxGeneration {
 			return revision.Change{}, false
@@ -33,7 +34,7 @@ func (p *process) rekey() {
 // rob gives a thief the storage node's keys and log.
 func (p *process) rob() {
 	n, generation := p.addr.Index, p.credentials.generation
-	recorder{p.sim}.Record(truth.Event{Event: truth.Captured, Who: p.addr.String(), Subregion: n, At: p.sim.now.Stamp(), Until: p.sim.now.Stamp()})
+	recorder{p.sim}.Record(truth.Event{Event: truth.Captured, Who: p.addr.Name(), Subregion: n, At: p.sim.now.Stamp(), Until: p.sim.now.Stamp()})
 	log, err := signedlog.Open(p.sim.Plan, p.sim.public, p.disk, signedlog.Log{Subregion: n})
 	if err != nil {
 		return // the disk is damaged

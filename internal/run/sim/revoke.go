@@ -1,10 +1,10 @@
 package sim
 
 import (
-	"fmt"
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 )
 
@@ -24,7 +24,7 @@ func (s *Simulation) RevokeSensor(id roster.SensorID) {
 			return
 		}
 		h.do(func() {
-			asked := api.Action{At: h.time().Stamp(), What: api.VerbRevoke, Subject: fmt.Sprint("sensor ", id), By: operatorName}
+			asked := api.Action{At: h.time().Stamp(), What: api.VerbRevoke, Subject: string(message.SensorName(id)), By: operatorName}
 			h.control.RevokeSensor(h.time(), id, asked, func(a api.Action, err error) {
 				if err != nil {
 					return

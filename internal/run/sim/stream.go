@@ -11,7 +11,7 @@ import (
 // streamClient is a stream of the load: its client, which moves between the control
 // processes, and its feed at the one that it has reached.
 type streamClient struct {
-	*Simulation
+	sim *Simulation
 	loadgen.Stream
 	// connection is nil while no process serves it.
 	connection *connection
@@ -34,7 +34,7 @@ type connection struct {
 }
 
 func (s *Simulation) openStream(wanted loadgen.Stream) {
-	st := &streamClient{Simulation: s, Stream: wanted, next: len(s.streams), labelled: s.now}
+	st := &streamClient{sim: s, Stream: wanted, next: len(s.streams), labelled: s.now}
 	s.streams = append(s.streams, st)
 	st.tick()
 }
@@ -42,8 +42,8 @@ func (s *Simulation) openStream(wanted loadgen.Stream) {
 func (c *connection) alive() bool { return c != nil && c.entry.life == c.life && c.entry.serving() }
 
 func (st *streamClient) tick() {
-	st.after(query.AskEvery, st.tick)
-	if st.now.Sub(st.labelled) >= api.LabelPatience {
+	st.sim.after(query.AskEvery, st.tick)
+	if st.sim.now.Sub(st.labelled) >= api.LabelPatience {
 		st.labelled = roster.Never
 		st.receive(loadgen.Streamed{Error: client.ErrNoLabel.Error()})
 	}
@@ -54,12 +54,12 @@ func (st *streamClient) tick() {
 	if c == nil || c.rounds == query.MostRounds {
 		return
 	}
-	for _, share := range query.Split(st.Plan, c.query.Subregions) {
-		c.sources[share.Shard] = st.replicaFor(c.entry, share.Shard)
+	for _, share := range query.Split(st.sim.Plan, c.query.Subregions) {
+		c.sources[share.Shard] = st.sim.replicaFor(c.entry, share.Shard)
 	}
 	round := c.feed.Begin()
 	c.rounds++
-	st.askAt(c.entry, st.Query, func(x *loadgen.Exchange) {
+	st.sim.askAt(c.entry, st.Query, func(x *loadgen.Exchange) {
 		c.rounds--
 		if x.Answer != nil && st.connection == c && c.alive() {
 			st.confirm(round, x.Answer)
@@ -69,15 +69,15 @@ func (st *streamClient) tick() {
 
 func (st *streamClient) connect() {
 	st.connection = nil
-	for range st.controls {
-		h := st.controls[st.next%len(st.controls)]
+	for range st.sim.controls {
+		h := st.sim.controls[st.next%len(st.sim.controls)]
 		st.next++
 		if !h.serving() {
 			continue
 		}
-		q, err := query.Resolve(st.Plan, st.Query.Query, h.time(), 0)
+		q, err := query.Resolve(st.sim.Plan, st.Query.Query, h.time(), 0)
 		if err != nil {
-			st.fail(err)
+			st.sim.fail(err)
 		}
 		st.connection = &connection{entry: h, life: h.life, query: q, feed: query.Feed{AllParts: st.AllParts}, sources: map[int]*controlHost{}}
 		return
@@ -95,7 +95,7 @@ func (st *streamClient) confirm(round query.Round, a *api.Answer) {
 	case change != nil:
 		st.receive(loadgen.Streamed{Event: api.Event{Change: change}})
 	}
-	c.opened, st.labelled = true, st.now
+	c.opened, st.labelled = true, st.sim.now
 	st.receive(loadgen.Streamed{Event: api.Event{Label: label}})
 }
 
@@ -127,9 +127,9 @@ func (st *streamClient) hear(h *controlHost, news []query.News) {
 }
 
 func (st *streamClient) receive(e loadgen.Streamed) {
-	e.Stream, e.Received = st.Stream, st.now
-	if st.options.Streamed != nil {
-		st.options.Streamed(&e)
+	e.Stream, e.Received = st.Stream, st.sim.now
+	if st.sim.options.Streamed != nil {
+		st.sim.options.Streamed(&e)
 	}
-	st.checker.Streamed(&e)
+	st.sim.checker.Streamed(&e)
 }

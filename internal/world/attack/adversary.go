@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"slices"
 
+	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/transceiver"
 	"example.com/levee/internal/world/chance"
@@ -69,7 +70,7 @@ type capturedNode struct {
 	// seat is a storage node's own subregion, which need not be the one that it attacks.
 	seat *int
 	*Adversary
-	name    string
+	name    message.Name
 	attacks []*activeAttack
 	// now is the time of the call in progress.
 	now roster.Time
@@ -79,7 +80,7 @@ type capturedNode struct {
 	begun      int
 }
 
-func newCapturedNode(g *Adversary, name string, attacks []*activeAttack, capturedAt func(*activeAttack) roster.Time) capturedNode {
+func newCapturedNode(g *Adversary, name message.Name, attacks []*activeAttack, capturedAt func(*activeAttack) roster.Time) capturedNode {
 	slices.SortStableFunc(attacks, func(a, b *activeAttack) int { return cmp.Compare(capturedAt(a), capturedAt(b)) })
 	return capturedNode{Adversary: g, name: name, attacks: attacks, capturedAt: capturedAt}
 }

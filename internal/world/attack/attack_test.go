@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/run/sim"
 	"example.com/levee/internal/world/attack"
@@ -82,7 +83,7 @@ func TestOnlyAlarmingReadingsAreDroppedAndOnlyWhileOn(t *testing.T) {
 }
 
 func TestRelaysTakeTurns(t *testing.T) {
-	byTurn := map[time.Duration]string{}
+	byTurn := map[time.Duration]message.Name{}
 	for _, d := range run(t, "kind: drop-in-turns, on: 1m").of(truth.Attacked) {
 		turn := into(d) / time.Minute
 		if other := byTurn[turn]; other != "" && other != d.By {
@@ -132,11 +133,11 @@ func TestValidate(t *testing.T) {
 
 func TestRovingRelaysArePickedAgainAndWorkOnlyOnceCaptured(t *testing.T) {
 	log := run(t, "kind: mask-and-lie, sensors: 4")
-	captured := map[string]time.Duration{}
+	captured := map[message.Name]time.Duration{}
 	for _, e := range log.of(truth.Captured) {
 		captured[e.Who] = into(e)
 	}
-	byShift := [2]map[string]bool{{}, {}}
+	byShift := [2]map[message.Name]bool{{}, {}}
 	for _, d := range log.of(truth.Attacked) {
 		if since, ok := captured[d.By]; !ok || since > into(d) {
 			t.Fatalf("%s dropped a reading %v into the attack, before it was captured", d.By, into(d))

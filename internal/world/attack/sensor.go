@@ -1,11 +1,11 @@
 package attack
 
 import (
-	"fmt"
 	"slices"
 
 	"example.com/levee/internal/node/routing"
 	"example.com/levee/internal/proto/keys"
+	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/transceiver"
 	"example.com/levee/internal/world/chance"
@@ -50,7 +50,7 @@ func (g *Adversary) Sensor(id roster.SensorID, own keys.Sensor, port transceiver
 		return build(port)
 	}
 	m := &capturedSensor{
-		capturedNode: newCapturedNode(g, fmt.Sprintf("sensor %d", id), attacks, func(p *activeAttack) roster.Time { return p.capturedAt(id) }),
+		capturedNode: newCapturedNode(g, message.SensorName(id), attacks, func(p *activeAttack) roster.Time { return p.capturedAt(id) }),
 		id:           id, own: keys.NewMAC(own.Own), radio: port, luck: attacks[0].luck.With(uint64(id)), uplink: transceiver.Broadcast, floodDue: roster.Never,
 	}
 	m.inner = build(m)

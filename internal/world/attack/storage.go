@@ -2,7 +2,6 @@ package attack
 
 import (
 	"crypto/ed25519"
-	"fmt"
 	"slices"
 
 	"example.com/levee/internal/proto/keys"
@@ -54,7 +53,7 @@ func (g *Adversary) Storage(index int, own keys.Storage, issued roster.Time, out
 		return open(outlets)
 	}
 	t := &capturedStorage{
-		capturedNode: newCapturedNode(g, fmt.Sprintf("storage %d", index), attacks, func(p *activeAttack) roster.Time { return p.From }), index: index, own: own, ring: own.Ring(), outlets: outlets,
+		capturedNode: newCapturedNode(g, message.StorageName(index), attacks, func(p *activeAttack) roster.Time { return p.From }), index: index, own: own, ring: own.Ring(), outlets: outlets,
 		public: &keys.Public{Storage: map[int]ed25519.PublicKey{index: ed25519.PublicKey(own.Signer[ed25519.SeedSize:])}},
 		told:   map[roster.Period][]roster.SensorID{},
 	}

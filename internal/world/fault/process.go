@@ -214,6 +214,6 @@ func (p *Process) record(event, what string) {
 		places.Last = places.First
 	}
 	for s := range places.All {
-		p.Truth.Record(truth.Event{Event: event, What: what, Who: p.Who.String(), Subregion: s, At: at})
+		p.Truth.Record(truth.Event{Event: event, What: what, Who: p.Who.Name(), Subregion: s, At: at})
 	}
 }

@@ -28,7 +28,7 @@ const (
 	// Cluster is every process at once. It has no index.
 	Cluster Role = "cluster"
 	// Sensor is one sensor in the field, by id.
-	Sensor Role = "sensor"
+	Sensor = message.Sensor
 	// Subregion is the sensors whose home it is, or Fault.Share of them.
 	Subregion Role = "subregion"
 )
@@ -52,12 +52,15 @@ func ParseTarget(text string) (Target, error) {
 	return Target{Role(role), index}, nil
 }
 
-func (t Target) String() string {
+// Name returns the target as the truth log has it.
+func (t Target) Name() message.Name {
 	if t.Role == Cluster {
-		return string(t.Role)
+		return message.Name(t.Role)
 	}
-	return fmt.Sprintf("%s %d", t.Role, t.Index)
+	return message.NameOf(t.Role, t.Index)
 }
+
+func (t Target) String() string { return string(t.Name()) }
 
 // MarshalText implements encoding.TextMarshaler.
 func (t Target) MarshalText() ([]byte, error) { return []byte(t.String()), nil }

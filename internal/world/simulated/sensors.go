@@ -1,9 +1,8 @@
 package simulated
 
 import (
-	"fmt"
-
 	"example.com/levee/internal/proto/keys"
+	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/transceiver"
 	"example.com/levee/internal/world/agenda"
@@ -177,7 +176,7 @@ func (s *Sensors) recordChange(now roster.Time, id roster.SensorID, what string,
 func (s *Sensors) record(now roster.Time, id roster.SensorID, event, what string) {
 	if w := s.world; w.truth != nil {
 		w.truth.Record(truth.Event{
-			Event: event, What: what, Who: fmt.Sprint("sensor ", id),
+			Event: event, What: what, Who: message.SensorName(id),
 			Subregion: w.Plan.SubregionAt(w.Field.Locate(id, now).X), At: now.Stamp(),
 		})
 	}

@@ -2,7 +2,10 @@
 // checkers read it; no node under test may.
 package truth
 
-import "example.com/levee/api"
+import (
+	"example.com/levee/api"
+	"example.com/levee/internal/proto/message"
+)
 
 // The kinds of Event.
 const (
@@ -36,8 +39,8 @@ type Event struct {
 	At, Until api.Time
 	// Carrier and By are both "by" in the log.
 	Carrier int
-	By      string
-	Who     string
+	By      message.Name
+	Who     message.Name
 	What    string
 }
 

@@ -5,23 +5,24 @@ import (
 	"fmt"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/proto/message"
 )
 
 // line is an Event as the log spells it. Numbers are pointers because zero is
 // a sensor, a subregion and a value like any other.
 type line struct {
-	Event     string   `json:"event"`
-	What      string   `json:"what,omitempty"`
-	Who       string   `json:"who,omitempty"`
-	Sensor    *int     `json:"sensor,omitempty"`
-	Time      api.Time `json:"time,omitempty"`
-	Kind      string   `json:"kind,omitempty"`
-	Value     *float64 `json:"value,omitempty"`
-	Subregion *int     `json:"subregion,omitempty"`
-	KM        float64  `json:"km,omitempty"`
-	At        api.Time `json:"at,omitempty"`
-	Until     api.Time `json:"until,omitempty"`
-	By        any      `json:"by,omitempty"`
+	Event     string       `json:"event"`
+	What      string       `json:"what,omitempty"`
+	Who       message.Name `json:"who,omitempty"`
+	Sensor    *int         `json:"sensor,omitempty"`
+	Time      api.Time     `json:"time,omitempty"`
+	Kind      string       `json:"kind,omitempty"`
+	Value     *float64     `json:"value,omitempty"`
+	Subregion *int         `json:"subregion,omitempty"`
+	KM        float64      `json:"km,omitempty"`
+	At        api.Time     `json:"at,omitempty"`
+	Until     api.Time     `json:"until,omitempty"`
+	By        any          `json:"by,omitempty"`
 }
 
 func (e *Event) line() *line {
@@ -54,7 +55,7 @@ func parse(text []byte) (Event, error) {
 	case float64:
 		e.Carrier = int(by)
 	case string:
-		e.By = by
+		e.By = message.Name(by)
 	}
 	if e.Event == "" || e.When() == 0 {
 		return e, fmt.Errorf("no event or no time in %.80q", text)

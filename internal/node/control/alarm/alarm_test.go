@@ -9,6 +9,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/proto/codec"
+	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 )
 
@@ -61,9 +62,9 @@ func TestReplicasAgreeWhateverOrderTheyLearnIn(t *testing.T) {
 		{At: 20, Finding: down(""), Step: End},
 		{At: 30, Finding: down(""), Step: Raise},
 		{At: 35, Finding: down(""), Step: Acknowledge, Of: 11, Action: ack},
-		{At: 12, Finding: losses, Step: Raise, Since: 5, Suspects: []string{"sensor 1"}},
-		{At: 12, Finding: losses, Step: Raise, Since: 5, Suspects: []string{"sensor 2"}},
-		{At: 13, Finding: Finding{Kind: api.Misbehaviour, Cause: "storage 4"}, Step: Raise, Since: 9, Proven: []string{"storage 4"}},
+		{At: 12, Finding: losses, Step: Raise, Since: 5, Suspects: []message.Name{"sensor 1"}},
+		{At: 12, Finding: losses, Step: Raise, Since: 5, Suspects: []message.Name{"sensor 2"}},
+		{At: 13, Finding: Finding{Kind: api.Misbehaviour, Cause: "storage 4"}, Step: Raise, Since: 9, Proven: []message.Name{"storage 4"}},
 		{At: 40, Finding: losses, Step: End},
 	}
 	got := Episodes(4, events)
@@ -190,7 +191,7 @@ func TestEventsOfFormat1ReadWhole(t *testing.T) {
 	stored := codec.Encode(map[string]any{"At": 5, "Kind": "misbehaviour", "Step": 1, "Cause": "storage 2", "Since": 3, "Until": 4,
 		"Suspects": []string{"sensor 1"}, "Proven": []string{"storage 2"}, "Reason": "It hid rows.", "Of": 2, "Action": map[string]any{"by": "ana"}})
 	want := Event{At: 5, Step: Raise, Finding: Finding{Kind: api.Misbehaviour, Cause: "storage 2", Reason: "It hid rows."}, Since: 3, Until: 4,
-		Suspects: []string{"sensor 1"}, Proven: []string{"storage 2"}, Of: 2, Action: &api.Action{By: "ana"}}
+		Suspects: []message.Name{"sensor 1"}, Proven: []message.Name{"storage 2"}, Of: 2, Action: &api.Action{By: "ana"}}
 	var got Event
 	if err := codec.DecodeOwn(stored, &got); err != nil || !reflect.DeepEqual(got, want) {
 		t.Fatalf("got %+v, %v", got, err)

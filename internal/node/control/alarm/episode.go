@@ -8,6 +8,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/proto/codec"
+	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 )
 
@@ -35,8 +36,8 @@ type Episode struct {
 	Standing         []Finding
 	Asks             []Ask
 	Doubts           []Doubt
-	Suspects, Proven []string
-	Weights          map[string]float64
+	Suspects, Proven []message.Name
+	Weights          map[message.Name]float64
 	Reason           string
 }
 
@@ -241,10 +242,10 @@ func (e *Episode) addWeights(weights map[string]float64) map[string]float64 {
 		weights = map[string]float64{}
 	}
 	for who, weight := range e.Weights {
-		weights[who] = max(weights[who], weight)
+		weights[string(who)] = max(weights[string(who)], weight)
 	}
 	for _, who := range e.Proven {
-		weights[who] = 1
+		weights[string(who)] = 1
 	}
 	return weights
 }

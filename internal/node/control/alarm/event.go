@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 )
 
@@ -74,10 +75,10 @@ type Event struct {
 
 	// A Raise puts readings from Since to Until in doubt. An Until of 0 means
 	// for as long as the cause lasts.
-	Since, Until     roster.Time `cbor:",omitempty"`
-	Suspects, Proven []string    `cbor:",omitempty"`
+	Since, Until     roster.Time    `cbor:",omitempty"`
+	Suspects, Proven []message.Name `cbor:",omitempty"`
 	// Weights is as in api.Alarm, and replaces any earlier ones.
-	Weights map[string]float64 `cbor:",omitempty"`
+	Weights map[message.Name]float64 `cbor:",omitempty"`
 
 	// Stretches names those that hold the subregion. Measure goes with a danger.
 	Stretches []string `cbor:",omitempty"`

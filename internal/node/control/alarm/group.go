@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 )
 
@@ -155,7 +156,7 @@ func (in Incident) Alarm() api.Alarm {
 		subregions, processes := e.places(a.Closed != nil)
 		affected, _ := e.places(true)
 		a.Subregions, a.Processes, a.Affected = append(a.Subregions, subregions...), append(a.Processes, processes...), append(a.Affected, affected...)
-		a.Suspects, a.Proven = union(a.Suspects, e.Suspects), union(a.Proven, e.Proven)
+		a.Suspects, a.Proven = union(a.Suspects, message.Texts(e.Suspects)), union(a.Proven, message.Texts(e.Proven))
 		a.Weights = e.addWeights(a.Weights)
 		if len(subregions) > 0 {
 			a.Stretches = union(a.Stretches, e.Events[0].Stretches)

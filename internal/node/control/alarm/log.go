@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 )
 
@@ -76,7 +77,7 @@ func (l *Log) Doubted(cause string, since, until roster.Time) bool {
 
 // DealtWith reports whether a cheat stands accused, or was cleared after the given act of
 // cheating.
-func (l *Log) DealtWith(who string, deed roster.Time) bool {
+func (l *Log) DealtWith(who message.Name, deed roster.Time) bool {
 	return slices.ContainsFunc(l.Episodes(), func(e Episode) bool { return slices.Contains(e.Proven, who) && e.Closed >= deed })
 }
 

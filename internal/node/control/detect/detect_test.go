@@ -1,7 +1,6 @@
 package detect
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -9,6 +8,7 @@ import (
 
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/keys"
+	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/transceiver"
@@ -35,7 +35,7 @@ func TestDropperIsNamedInOneAlarmThatCloses(t *testing.T) {
 		t.Fatalf("%d alarms, the first at drop %d", len(alarms), l.droppedAtAlarm)
 	}
 	for _, f := range alarms {
-		if f.Subregion != watched || !slices.Equal(f.Suspects, []string{"sensor 380"}) || f.Weights["sensor 380"] < 0.9 || !strings.Contains(f.Reason, "sensor 380") {
+		if f.Subregion != watched || !slices.Equal(f.Suspects, []message.Name{"sensor 380"}) || f.Weights["sensor 380"] < 0.9 || !strings.Contains(f.Reason, "sensor 380") {
 			t.Errorf("wrong finding: %+v", f)
 		}
 	}
@@ -76,7 +76,7 @@ func TestRelaysThatShareTheWorkAreFoundTogether(t *testing.T) {
 	if len(alarms) == 0 {
 		t.Fatal("no alarm")
 	}
-	if got := slices.Sorted(slices.Values(alarms[len(alarms)-1].Suspects)); !slices.Equal(got, []string{"sensor 380", "sensor 381", "sensor 382"}) {
+	if got := slices.Sorted(slices.Values(alarms[len(alarms)-1].Suspects)); !slices.Equal(got, []message.Name{"sensor 380", "sensor 381", "sensor 382"}) {
 		t.Errorf("suspects %v", got)
 	}
 }
@@ -299,7 +299,7 @@ func TestPrimaryThatWillNotAdopt(t *testing.T) {
 			if l.run(time.Minute); !c.alarmed {
 				l.run(10 * time.Minute)
 				l.wantQuiet(t)
-			} else if alarms := l.alarms(); len(alarms) == 0 || !slices.Equal(alarms[0].Suspects, []string{"storage 1"}) || len(alarms[0].Weights) != 2 {
+			} else if alarms := l.alarms(); len(alarms) == 0 || !slices.Equal(alarms[0].Suspects, []message.Name{"storage 1"}) || len(alarms[0].Weights) != 2 {
 				t.Errorf("after a minute: %+v", alarms)
 			}
 		})
@@ -341,7 +341,7 @@ func TestSpoilerIsToldFromItsNeighbours(t *testing.T) {
 		t.Fatal("no alarm")
 	}
 	for _, f := range alarms {
-		if !slices.Equal(f.Suspects, []string{fmt.Sprint("sensor ", spoiler)}) {
+		if !slices.Equal(f.Suspects, []message.Name{message.SensorName(roster.SensorID(spoiler))}) {
 			t.Errorf("got %+v", f)
 		}
 	}
@@ -380,7 +380,7 @@ func FuzzReport(f *testing.F) {
 		}
 		l.run(30 * time.Second)
 		for _, f := range l.alarms() {
-			if !slices.Contains(f.Suspects, fmt.Sprint("storage ", watched)) { // it is right about a report that was never adopted
+			if !slices.Contains(f.Suspects, message.StorageName(watched)) { // it is right about a report that was never adopted
 				t.Errorf("one report raised %+v", f)
 			}
 		}

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 )
 
@@ -15,9 +16,9 @@ type Finding struct {
 	Subregion int
 	Since     roster.Time
 	// Suspects is the nodes that are worth a patrol, the likeliest first. There may be none yet.
-	Suspects []string
+	Suspects []message.Name
 	// Weights is the probability that each of them is a culprit, and the same for the runners-up.
-	Weights map[string]float64
+	Weights map[message.Name]float64
 	Reason  string
 	Over    bool
 }
@@ -84,7 +85,7 @@ func (d *Detector) suspects(s *subregion, since roster.Time) (all []suspect) {
 // name fills in the suspects and their weights, and returns a sentence about them.
 func (f *Finding) name(suspects []suspect) string {
 	slices.SortFunc(suspects, heavierFirst)
-	f.Weights = map[string]float64{}
+	f.Weights = map[message.Name]float64{}
 	var named []string
 	for _, s := range suspects {
 		who, weight := name(s.who), min(mostWeight, math.Round(100*s.weight)/100)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
 )
@@ -124,7 +125,7 @@ func (l *levee) alarms() (open []Finding) {
 // named returns every node that an alarm has named, in order.
 func (l *levee) named() (all []string) {
 	for _, f := range l.findings {
-		all = append(all, f.Suspects...)
+		all = append(all, message.Texts(f.Suspects)...)
 	}
 	slices.Sort(all)
 	return slices.Compact(all)

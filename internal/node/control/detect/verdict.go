@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/transceiver"
 )
@@ -79,7 +80,7 @@ func (y *alarmFigures) verdict(reason string) verdict {
 func (y *alarmFigures) dropped() verdict {
 	where := fmt.Sprintf("%d relays", len(y.culprits))
 	if _, storage := y.culprits[0].Storage(); storage {
-		where = name(y.culprits[0])
+		where = string(name(y.culprits[0]))
 	} else if len(y.culprits) == 1 {
 		where = "one relay"
 	}
@@ -94,17 +95,17 @@ func (y *alarmFigures) spoiled() verdict {
 		list(names(y.culprits)), y.trials, clock(y.first), y.failures))
 }
 
-func name(node transceiver.Addr) string {
+func name(node transceiver.Addr) message.Name {
 	if s, ok := node.Storage(); ok {
-		return fmt.Sprint("storage ", s)
+		return message.StorageName(s)
 	}
-	return fmt.Sprint("sensor ", uint32(node))
+	return message.SensorName(roster.SensorID(node))
 }
 
 func names(nodes []transceiver.Addr) []string {
 	out := make([]string, len(nodes))
 	for i, node := range nodes {
-		out[i] = name(node)
+		out[i] = string(name(node))
 	}
 	return out
 }
