@@ -39,6 +39,7 @@ A test that its own author replaces may have been bent to pass. A model that wro
 | `TestFramesKeepTheirOrder…`; `TestOverlappingOutages` | What the lost step and the lost test exercised has been removed. Jitter and loss are added |
 | A revoked sensor's later readings are not owed | The interface says so. Those acknowledged before still are |
 | The thief starts up to 3 s after the rekey | A fork under a key that is still valid is real proof of capture. The thief goes on trying afterwards |
+| `TestQueriesPastALimit…`; the pace of probes; the lists of bad ports | They follow a new limit, a new pace and a new place for the same check, with as many cases or more |
 
 ## Looser, and left so
 
@@ -47,3 +48,6 @@ A test that its own author replaces may have been bent to pass. A model that wro
 | A radio cut may take 10 minutes to show in a sparse network | The 3 s is promised at the default density, and the promise says so. Meanwhile the slots are silent gaps |
 | Alarms within 3 s, not 1.5, asleep with a tenth of relays hostile | No target covers that case. It does show what sleeping costs |
 | The masking test runs 8 minutes before it wants a suspect | The target is half an hour. It rests on one seed, so it guards against breakage and measures nothing |
+| The campaign waits for all copies before it replaces the next disks, not 90 s | The promise has "a recovery between", and the runbook says to wait. It goes by the system's own status, so a false "three copies" still loses a reading and fails. The wait ends in failure after 4 minutes |
+| A modelled backhaul queues 30 s, not 16 MB | The link is as full during an attack. What went is a queue of nearly 9 minutes at 256 kbit/s, which outlived its sender. Recovery after a swamp is easier for it |
+| The `besieged` benchmark | The crowd is harder, with a name for each client, but the measured client now has the duty token and the crowd has not. That is the target's case; the figure says nothing of a crowd that shares the engineer's token |
