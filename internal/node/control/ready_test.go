@@ -4,8 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"example.com/levee/api"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/segment"
 )
 
 func TestAnEmptyProcessIsNotReadyWhileRecordsAreStillComing(t *testing.T) {
@@ -32,5 +34,22 @@ func TestAnEmptyProcessIsNotReadyWhileRecordsAreStillComing(t *testing.T) {
 	}
 	if actions := len(b.control(0).Actions()); !b.control(0).Ready() || actions != orders {
 		t.Errorf("ready: %v, with %d actions", b.control(0).Ready(), actions)
+	}
+}
+
+// The copy is repaired at once, so no other process would ever find out.
+func TestAProcessThatHasJustStartedReportsAnAlteredCopyAtOnce(t *testing.T) {
+	t.Parallel()
+	b := running(t, sealsSoon, oneReplica)
+	b.run(sealedWithin)
+	copies, id := segment.Store{Disk: b.disks[store(3)]}, b.segments(store(3), 2, 0)[0]
+	copies.Put(id, []byte("altered"))
+	b.start(center(0), b.afterPowerCut(center(0)))
+	for limit := b.now.Add(time.Minute); !id.Names(copies.Get(id)) && b.now < limit; {
+		b.run(step)
+	}
+	b.run(2 * time.Second)
+	if alarms := b.alarms(0); len(alarms) != 1 || alarms[0].Kind != api.Disk {
+		t.Errorf("alarms: %+v", alarms)
 	}
 }

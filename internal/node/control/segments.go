@@ -189,16 +189,16 @@ func (n *Node) unreadHistory(sub *subregion) (from, until roster.Time) {
 func (n *Node) tendSegments(node *storageNode) {
 	index := node.addr.Index
 	n.catalog.Tend(n.now, index, n.Ready() && !node.down && !node.crowded() && node.replied != 0 && !n.clock.Checking())
-	if !n.settled() {
-		return
-	}
 	// The cause names this process, since another replica has not seen what it has.
 	keeper := n.subregion(max(n.owned.First, min(index, n.owned.Last)))
 	cause := fmt.Sprintf("%s segments at control %d", node.addr, n.Index)
 	if at := n.catalog.FaultAt(index); at == 0 || n.now.Sub(at) > reportFor {
-		n.end(keeper, api.Disk, cause)
+		if n.settled() {
+			n.end(keeper, api.Disk, cause)
+		}
 		return
 	}
+	// It does not wait to be settled: the copy is repaired at once, and only this process knows.
 	n.raise(keeper, alarm.Finding{Kind: api.Disk, Cause: cause, Reason: fmt.Sprintf(
 		"Storage %d has lost or altered a copy of sealed history, or does not keep one. It is sent the segment again: check its disk, and who can reach it.", index)})
 }
