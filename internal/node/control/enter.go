@@ -32,6 +32,12 @@ func (n *Node) takePush(node *storageNode, b *signedlog.Batch) {
 	if source == nil {
 		return
 	}
+	// A process that nobody hears cannot ask what a new revision is. If it is a revocation,
+	// the process would show rows that the others ignore. So the batch waits, as if for its parent.
+	if !b.Log.Office && n.gossip.OutOfStep(node.addr) {
+		h.orphans.keep(n.now, b)
+		return
+	}
 	outcome := n.add(h, source, b)
 	if outcome == signedlog.Orphan && !b.Log.Office {
 		h.orphans.keep(n.now, b)
@@ -60,6 +66,9 @@ func (n *Node) addOrphans(sub *subregion) {
 	for more := true; more; {
 		more = false
 		for _, h := range sub.holders {
+			if n.gossip.OutOfStep(h.node.addr) {
+				continue
+			}
 			if b := h.orphans.next(sub.data); b != nil {
 				n.add(h, &h.data, b)
 				more = true

@@ -54,7 +54,7 @@ func TestBatchesOfALogThatTheSenderDoesNotHoldAreIgnored(t *testing.T) {
 
 // The backup has confirmed the batches, passes some on out of order, and fails.
 func TestABatchWithoutItsParentProvesThatALogIsUnread(t *testing.T) {
-	for _, passed := range []int{3, 12} {
+	for _, passed := range []int{3, 36} { // fewer and more than can wait
 		b := running(t, oneReplica)
 		r := twoVersions(b)
 		chain := []*signedlog.Batch{b.signedBy2(signedlog.Head{Incarnation: 1})}

@@ -73,6 +73,12 @@ func (g *Gossip) Agreed(with message.Addr) *revision.State {
 	return nil
 }
 
+// OutOfStep reports whether a peer has yet to be seen to have just this node's revisions.
+func (g *Gossip) OutOfStep(with message.Addr) bool {
+	c := g.contact(with)
+	return c != nil && c.agreed != g.book.State()
+}
+
 func (g *Gossip) contact(addr message.Addr) *contact {
 	if i := slices.IndexFunc(g.peers, func(c *contact) bool { return c.addr == addr }); i >= 0 {
 		return g.peers[i]
