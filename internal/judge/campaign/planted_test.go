@@ -58,9 +58,9 @@ var plants = []plant{
 	{"clock/own-clock-is-trusted", "window", []edit{{"node/control/clock.go", "at != 0 && wall.Sub(at).Abs() <= clock.Tolerance", "at != 0 || n.Ready()"}}},
 	{"clock/one-clock-deletes", "expires", []edit{
 		{"node/control/clock/keeper.go", "k.now++ //", "k.now = max(k.now+1, wall) //"},
-		{"node/control/expiry.go", "n.Plan.PeriodAt(n.agreement.time.Add(", "n.Plan.PeriodAt(n.now.Add("},
+		{"node/control/expiry.go", "x.plan.PeriodAt(x.agreement.time.Add(", "x.plan.PeriodAt(x.clock.Now().Add("},
 	}},
-	{"clock/nothing-is-agreed", "old readings expire", []edit{{"node/control/expiry.go", "n.Plan.PeriodAt(n.agreement.time.Add(", "n.Plan.PeriodAt(n.Plan.Start.Add("}}},
+	{"clock/nothing-is-agreed", "old readings expire", []edit{{"node/control/expiry.go", "x.plan.PeriodAt(x.agreement.time.Add(", "x.plan.PeriodAt(x.plan.Start.Add("}}},
 
 	{"replication/rival-branch-refused", "recovery", []edit{
 		{"proto/signedlog/archive.go", "case !b.Genuine(a.public):", "case !b.Genuine(a.public), b.Head.Seq <= a.Vector().Of(b.Head.Incarnation).Seq:"},

@@ -10,6 +10,7 @@ import (
 	"example.com/levee/internal/node/control/ledger"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/codec"
+	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/signedlog"
 )
@@ -43,12 +44,15 @@ type auditor struct {
 	plan      *roster.Plan
 	clock     *timekeeping
 	inquiries *inquirer
+	layout    *layout
+	startup   *startup
+	public    *keys.Public
 	ledger    *ledger.Ledger
 	disk      disk.Disk
 	// random is seeded with the Authority's secret, so no node can foresee it.
 	random *rand.ChaCha8
-	// record files what has been proven.
-	record func(*subregion, record)
+	// office files what has been proven.
+	office *office
 }
 
 // auditState is the auditor's record of one subregion.

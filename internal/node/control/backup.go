@@ -9,7 +9,7 @@ func (t *PendingQuery) Unsure() (subregions []int) {
 	t.node.mu.Lock()
 	defer t.node.mu.Unlock()
 	for i, s := range t.query.Subregions {
-		if f := t.parts[i].Facts; f.Storage != availability.Available || f.UnreadFrom < f.UnreadUntil || !t.node.catalog.WholeSince(s, t.began) {
+		if f := t.parts[i].Facts; f.Storage != availability.Available || f.UnreadFrom < f.UnreadUntil || !t.node.history.catalog.WholeSince(s, t.began) {
 			subregions = append(subregions, s)
 		}
 	}

@@ -16,47 +16,53 @@ const maxUnsaved = 8192
 
 // checkpoint saves the ledger. The archives are written as batches arrive and
 // the disk keeps its order, so the ledger is never ahead of them.
-func (n *Node) checkpoint() {
-	cursors := make([]signedlog.Vector, len(n.subregions))
-	for i, sub := range n.subregions {
+func (rd *reader) checkpoint() {
+	cursors := make([]signedlog.Vector, len(rd.layout.subregions))
+	for i, sub := range rd.layout.subregions {
 		cursors[i] = sub.data.Vector()
 	}
-	n.saveLedger(cursors)
-	n.sync()
+	rd.saveLedger(cursors)
+	rd.office.sync()
 }
 
-func (n *Node) saveLedger(cursors []signedlog.Vector) {
-	n.ledger.Checkpoint(n.now, disk.Change{Key: cursorsKey, Value: codec.Encode(cursors)})
+func (rd *reader) checkpointIfFull() {
+	if rd.ledger.Unsaved() > maxUnsaved {
+		rd.checkpoint()
+	}
+}
+
+func (rd *reader) saveLedger(cursors []signedlog.Vector) {
+	rd.ledger.Checkpoint(rd.clock.Now(), disk.Change{Key: cursorsKey, Value: codec.Encode(cursors)})
 }
 
 // replay brings the ledger from its checkpoint up to the archives.
-func (n *Node) replay() error {
-	cursors := make([]signedlog.Vector, len(n.subregions))
-	if blob := n.Disk.Get(cursorsKey); blob != nil {
-		if err := codec.DecodeOwn(blob, &cursors); err != nil || len(cursors) != len(n.subregions) {
+func (rd *reader) replay() error {
+	cursors := make([]signedlog.Vector, len(rd.layout.subregions))
+	if blob := rd.disk.Get(cursorsKey); blob != nil {
+		if err := codec.DecodeOwn(blob, &cursors); err != nil || len(cursors) != len(rd.layout.subregions) {
 			return fmt.Errorf("the ledger's checkpoint is damaged; empty this directory to rebuild it from storage: %w", err)
 		}
 	}
-	for _, sub := range n.subregions {
+	for _, sub := range rd.layout.subregions {
 		for b := range sub.office.Since(nil) {
-			n.readRecords(sub, b)
+			rd.readRecords(sub, b)
 		}
 	}
-	for i, sub := range n.subregions {
+	for i, sub := range rd.layout.subregions {
 		for b := range sub.data.Since(cursors[i]) {
-			n.enter(sub, b)
-			if n.ledger.Unsaved() > maxUnsaved {
+			rd.enter(sub, b)
+			if rd.ledger.Unsaved() > maxUnsaved {
 				cursors[i] = cursors[i].With(b.Head)
-				n.saveLedger(cursors)
+				rd.saveLedger(cursors)
 			}
 		}
 		// The last incarnation may have died before it put a fork on record.
 		for _, tip := range sub.data.Vector().Highest() {
 			if sub.data.Vector().Forked(tip.Incarnation) {
-				n.noteFork(sub, sub.data.Fork(tip.Incarnation), false)
+				rd.auditor.noteFork(sub, sub.data.Fork(tip.Incarnation), false)
 			}
 		}
 	}
-	n.restoreDenials()
+	rd.auditor.restoreDenials(rd.checkpoint)
 	return nil
 }

@@ -8,102 +8,84 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/node/control/alarm"
 	"example.com/levee/internal/node/control/clock"
+	"example.com/levee/internal/node/control/ledger"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 )
 
 // Every time that a caller gives is a reading of the wall clock, which may be
-// wrong. The process acts only on n.now, which its clock.Keeper draws from that.
+// wrong. The process acts only on its clock.Keeper's Now, which never goes back.
+// That may be late, but a wrong wall clock cannot make it early.
 
 // timekeeping is the keeper, and what queries may know of it without the lock.
 type timekeeping struct {
 	*clock.Keeper
 	// inStepAt is the latest reading if the clock is in step, or else 0.
 	inStepAt atomic.Int64
+	// postpone passes on every time that others wait for, after a leap.
+	postpone func(later func(...*roster.Time))
 }
 
-// startClock begins at the latest time that the disk shows to have passed.
-func (n *Node) startClock(wall roster.Time) {
-	passed, voters := max(n.Plan.Start, n.ledger.Reported()), 0
-	for _, node := range n.nodes {
-		if len(node.holders) > 0 {
-			voters++
-		}
-	}
-	for _, e := range n.Episodes() {
+// start begins at the latest time that the disk shows to have passed.
+func (t *timekeeping) start(wall roster.Time, plan *roster.Plan, book *ledger.Ledger, l *layout) {
+	passed := max(plan.Start, book.Reported())
+	for _, e := range l.episodes() {
 		if !e.Open() {
 			passed = max(passed, e.Closed+1)
 		}
 	}
-	n.clock.Keeper = clock.NewKeeper(wall, passed, len(n.nodes), voters)
-	n.now = n.clock.Now()
+	t.Keeper = clock.NewKeeper(wall, passed, len(l.nodes), len(l.holding()))
+}
+
+func (t *timekeeping) publish() {
+	var at roster.Time
+	if t.Verdict() == clock.InStep {
+		at = t.WallAt(t.Now())
+	}
+	t.inStepAt.Store(int64(at))
+}
+
+// learn has the keeper told something. If its time leaps, whoever is being
+// waited for gets no less time to answer.
+func (t *timekeeping) learn(tell func()) {
+	before := t.Now()
+	tell()
+	t.publish()
+	leap := t.Now().Sub(before)
+	if leap == 0 {
+		return
+	}
+	t.postpone(func(times ...*roster.Time) {
+		for _, at := range times {
+			if *at != 0 && *at != roster.Never {
+				*at = at.Add(leap)
+			}
+		}
+	})
+}
+
+func (n *Node) postpone(later func(...*roster.Time)) {
+	later(&n.schedule.checkpointAt)
+	n.startup.postpone(later)
+	n.probes.postpone(later)
+	n.inquiries.postpone(later)
+	n.links.postpone(later)
 }
 
 // lock takes the lock and moves the clock on. After a jump it asks every node for the time.
 func (n *Node) lock(wall roster.Time) {
 	n.mu.Lock()
-	if n.Wall != nil && n.clock.WallAt(n.now).Sub(wall) > clock.Tolerance {
+	if n.Wall != nil && n.clock.WallAt(n.clock.Now()).Sub(wall) > clock.Tolerance {
 		// Under load a caller may have waited that long since it read the clock, which is no jump.
 		wall = n.Wall()
 	}
 	jumped := n.clock.Read(wall)
-	n.now = n.clock.Now()
-	n.publishClock()
+	n.clock.publish()
 	if jumped {
-		for _, node := range n.nodes {
-			if len(node.holders) > 0 {
-				n.probes.want(node)
-			}
+		for _, node := range n.layout.holding() {
+			n.probes.want(node)
 		}
 		n.probes.sendWanted()
-	}
-}
-
-func (n *Node) publishClock() {
-	var at roster.Time
-	if n.clock.Verdict() == clock.InStep {
-		at = n.clock.WallAt(n.now)
-	}
-	n.clock.inStepAt.Store(int64(at))
-}
-
-// compareClock takes a node's time from its reply to a probe. A verdict lets catching up go on.
-func (n *Node) compareClock(node *storageNode, sent, theirs roster.Time) {
-	checking := n.clock.Checking()
-	n.clock.Compare(node.addr.Index-n.reached.First, sent, theirs)
-	n.followClock()
-	if checking && !n.clock.Checking() {
-		for _, sub := range n.subregions {
-			n.grown(sub)
-		}
-	}
-}
-
-// followClock follows a keeper that has learnt something. If its time has
-// leapt, whoever is being waited for gets no less time to answer.
-func (n *Node) followClock() {
-	n.publishClock()
-	leap := n.clock.Now().Sub(n.now)
-	if leap == 0 {
-		return
-	}
-	n.now = n.clock.Now()
-	postpone := func(times ...*roster.Time) {
-		for _, t := range times {
-			if *t != 0 && *t != roster.Never {
-				*t = t.Add(leap)
-			}
-		}
-	}
-	postpone(&n.started, &n.schedule.halfReady, &n.schedule.checkpointAt, &n.deadline.next)
-	n.probes.postpone(postpone)
-	for _, q := range n.inquiries.open {
-		postpone(&q.sent, &q.deadline)
-	}
-	for _, node := range n.nodes {
-		for _, h := range node.holders {
-			postpone(&h.behindSince, &h.progressAt, &h.queuedAt, &h.turnAt)
-		}
 	}
 }
 
@@ -149,18 +131,16 @@ func offBy(v clock.Verdict, by time.Duration) string {
 }
 
 // watchClock must be called once a heartbeat.
-func (n *Node) watchClock() {
-	n.clock.Review(n.Plan, n.ledger)
-	n.followClock()
-	if !n.Ready() {
+func (w *watcher) watchClock() {
+	if !w.startup.ready.Load() {
 		return
 	}
-	sub, process := n.ownedSubregions()[0], message.Addr{Role: message.Control, Index: n.Index}.String()
-	switch verdict := n.clock.Verdict(); {
+	sub, process := w.layout.keeper(), message.Addr{Role: message.Control, Index: w.index}.String()
+	switch verdict := w.clock.Verdict(); {
 	case verdict == clock.InStep:
-		n.end(sub, api.Clock, process)
+		w.office.end(sub, api.Clock, process)
 	case verdict.Wrong():
-		n.raise(sub, alarm.Finding{Kind: api.Clock, Cause: process, Process: process, Reason: fmt.Sprintf(
-			"Control %d answers no queries until its clock is put right: %s.", n.Index, offBy(verdict, n.clock.Offset()))})
+		w.office.raise(sub, alarm.Finding{Kind: api.Clock, Cause: process, Process: process, Reason: fmt.Sprintf(
+			"Control %d answers no queries until its clock is put right: %s.", w.index, offBy(verdict, w.clock.Offset()))})
 	}
 }

@@ -6,17 +6,27 @@ import (
 
 	"example.com/levee/internal/node/control/availability"
 	"example.com/levee/internal/node/control/clock"
+	"example.com/levee/internal/node/control/ledger"
 	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/roster"
 )
 
+// assessor says whether a subregion can be answered for, and releases the queries that wait for it.
+type assessor struct {
+	plan     *roster.Plan
+	clock    *timekeeping
+	follower *follower
+	history  *history
+}
+
 // condition returns what the latest replies say of a subregion's storage.
-func (n *Node) condition(sub *subregion) availability.Reason {
+func (a *assessor) condition(sub *subregion) availability.Reason {
 	primary := sub.holders[0]
 	node := primary.node
 	switch {
 	case node.down || node.replied == 0:
 		return availability.NodeDown
-	case primary.lagging || slices.ContainsFunc(sub.holders[1:], n.follower.holdsMore):
+	case primary.lagging || slices.ContainsFunc(sub.holders[1:], a.follower.holdsMore):
 		return availability.LogUnread
 	case primary.lacksEarlierStarts():
 		return availability.Restarted
@@ -31,15 +41,45 @@ func (n *Node) condition(sub *subregion) availability.Reason {
 }
 
 // facts returns all that bears on a subregion's availability.
-func (n *Node) facts(sub *subregion) availability.Facts {
+func (a *assessor) facts(sub *subregion) availability.Facts {
 	horizon, _ := sub.data.Horizon()
-	unreadFrom, unreadUntil := n.unreadHistory(sub)
-	return availability.Facts{Storage: n.condition(sub), InStep: n.clock.Verdict() == clock.InStep, Audited: sub.audit.audited(),
-		Expired: max(horizon.Time, n.now.Add(-n.keptFor())), UnreadFrom: unreadFrom, UnreadUntil: unreadUntil}
+	unreadFrom, unreadUntil := a.history.unreadHistory(sub)
+	return availability.Facts{Storage: a.condition(sub), InStep: a.clock.Verdict() == clock.InStep, Audited: sub.audit.audited(),
+		Expired: max(horizon.Time, a.clock.Now().Add(-a.keptFor())), UnreadFrom: unreadFrom, UnreadUntil: unreadUntil}
 }
 
 // keptFor is how long readings are sure to be kept. A horizon spares a period
 // more than the retention, so a query about the whole retention has a moment to be answered.
-func (n *Node) keptFor() time.Duration {
-	return n.Plan.Retention + max(0, n.Plan.Period/2-clock.Tolerance)
+func (a *assessor) keptFor() time.Duration {
+	return a.plan.Retention + max(0, a.plan.Period/2-clock.Tolerance)
+}
+
+// settle releases the queries for which every holder has replied, or need not
+// be waited for. A backup's reply is what exposes a primary that understates its log.
+func (a *assessor) settle(sub *subregion) {
+	if len(sub.waiting) == 0 {
+		return
+	}
+	fresh := ^uint64(0)
+	for _, h := range sub.holders {
+		// While the primary lags the part is unavailable, and its backups may be as slow to read.
+		if !h.node.down && !h.lagging && (!sub.holders[0].lagging || sub.holders[0].node.down) {
+			fresh = min(fresh, h.fresh)
+		}
+	}
+	if sub.waiting[0].query.round > fresh {
+		return
+	}
+	standing := ledger.Standing{Facts: a.facts(sub), Doubts: sub.alarms.Doubts()}
+	released := 0
+	for _, w := range sub.waiting {
+		if w.query.round > fresh {
+			break
+		}
+		released++
+		w.query.parts[w.part] = standing
+		w.query.parts[w.part].Facts.Audited = a.auditedFor(&w.query.query, standing.Facts.Audited)
+		w.query.done()
+	}
+	sub.waiting = slices.Delete(sub.waiting, 0, released)
 }

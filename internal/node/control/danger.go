@@ -31,7 +31,7 @@ type dangerMonitor struct {
 	plan   *roster.Plan
 	ledger *ledger.Ledger
 	owned  roster.Span
-	rules  *rulebook
+	rules  rulebook
 	logOf  func(s int) *alarm.Log
 	record func(s int, e *alarm.Event)
 
@@ -54,16 +54,17 @@ type evaluation struct {
 	clear bool
 }
 
-func (n *Node) watchDanger(sub *subregion) {
-	if n.Ready() {
-		n.rules.follow(n.Plan, n.Revisions.State())
-		n.dangerMonitor.watch(evaluation{subregion: sub.index, now: n.now, watermark: n.Watermark(n.now),
-			clear: n.condition(sub) == availability.Available && n.clock.Verdict() == clock.InStep}, n.schedule.beat/beats)
+// watchDanger has the monitor judge a subregion, for the turn-th time.
+func (w *watcher) watchDanger(sub *subregion, turn int) {
+	if w.startup.ready.Load() {
+		w.dangerMonitor.watch(evaluation{subregion: sub.index, now: w.clock.Now(), watermark: watermarkAt(w.plan, w.clock.Now()),
+			clear: w.assessor.condition(sub) == availability.Available && w.clock.Verdict() == clock.InStep}, turn)
 	}
 }
 
 // watch judges a subregion, for the turn-th time.
 func (o *dangerMonitor) watch(l evaluation, turn int) {
+	o.rules.follow()
 	log, rules := o.logOf(l.subregion), o.rules.book.In(l.subregion)
 	if last := log.Latest(api.Danger); last != nil && last.Events[len(last.Events)-1].At > l.now {
 		return // another replica has judged a later window

@@ -30,9 +30,9 @@ func (d Deliveries) Since() (since roster.Time) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if codec.DecodeOwn(n.Disk.Get(deliverSinceKey), &since) != nil {
-		since = n.now.Add(-firstLookBack)
+		since = n.clock.Now().Add(-firstLookBack)
 		n.Disk.Write(disk.Change{Key: deliverSinceKey, Value: codec.Encode(since)})
-		n.sync()
+		n.office.sync()
 	}
 	return since
 }
@@ -48,5 +48,5 @@ func (d Deliveries) SetDelivered(id string) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.Disk.Write(disk.Change{Key: []byte(deliveredPrefix + id), Value: []byte{1}})
-	n.sync()
+	n.office.sync()
 }

@@ -13,25 +13,25 @@ import (
 
 // withhold enters the readings that a proof, filed in an office batch, shows
 // to have been withheld.
-func (n *Node) withhold(sub *subregion, p *proof, filed signedlog.Head) {
-	s, err := signedlog.OpenStatement(p.Statement, n.public)
+func (a *auditor) withhold(sub *subregion, p *proof, filed signedlog.Head) {
+	s, err := signedlog.OpenStatement(p.Statement, a.public)
 	if err != nil {
 		return // the proof is of something else
 	}
 	var slots []roster.Slot
 	for _, signedFor := range p.Batches {
-		for _, hidden := range n.auditor.hidden(signedFor, s) {
-			if n.ledger.Withhold(&hidden.Header, filed) && n.Plan.Witnesses > 0 {
+		for _, hidden := range a.hidden(signedFor, s) {
+			if a.ledger.Withhold(&hidden.Header, filed) && a.plan.Witnesses > 0 {
 				slots = append(slots, hidden.Slot)
 			}
 		}
 	}
-	n.recallWitnesses(sub.index, slots)
+	a.recallWitnesses(sub.index, slots)
 }
 
 // recallWitnesses finds the digests of some of a subregion's slots in the logs.
 // The ledger keeps no witnesses of a reading that has arrived.
-func (n *Node) recallWitnesses(s int, slots []roster.Slot) {
+func (a *auditor) recallWitnesses(s int, slots []roster.Slot) {
 	wanted := map[roster.Slot]bool{}
 	var periods []roster.Period
 	for _, slot := range slots {
@@ -42,14 +42,14 @@ func (n *Node) recallWitnesses(s int, slots []roster.Slot) {
 	}
 	slices.Sort(periods)
 	carries := func(entry []byte) bool {
-		r, err := report.Parse(n.Plan, entry)
+		r, err := report.Parse(a.plan, entry)
 		return err == nil && slices.ContainsFunc(r.Block.Claims(), func(c report.Claim) bool { return wanted[c.Slot] })
 	}
 	for _, period := range slices.Compact(periods) {
-		for log := range n.Plan.Widen(roster.Span{First: s, Last: s}, 1).All {
-			for _, b := range n.Batches(log, n.Plan.PeriodStart(period), n.Plan.PeriodStart(period+1)-1) {
+		for log := range a.plan.Widen(roster.Span{First: s, Last: s}, 1).All {
+			for _, b := range a.layout.batches(log, a.plan.PeriodStart(period), a.plan.PeriodStart(period+1)-1) {
 				if slices.ContainsFunc(b.Entries, carries) {
-					n.ledger.Rewitness(n.ledger.Verify(b))
+					a.ledger.Rewitness(a.ledger.Verify(b))
 				}
 			}
 		}
@@ -62,13 +62,13 @@ func (n *Node) Evidence(slot roster.Slot) (versions []api.Evidence) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for _, d := range n.ledger.EvidenceFor(slot) {
-		versions = append(versions, n.evidenceIn(d, slot))
+		versions = append(versions, n.auditor.evidenceIn(d, slot))
 	}
 	return versions
 }
 
-func (n *Node) evidenceIn(d ledger.GapEvidence, slot roster.Slot) api.Evidence {
-	e := api.Evidence{Sensor: int(slot.Sensor), Subregion: d.Subregion, Time: n.Plan.TimeOf(slot).Stamp(), Band: &d.Band,
+func (a *auditor) evidenceIn(d ledger.GapEvidence, slot roster.Slot) api.Evidence {
+	e := api.Evidence{Sensor: int(slot.Sensor), Subregion: d.Subregion, Time: a.plan.TimeOf(slot).Stamp(), Band: &d.Band,
 		Witnesses: []int{}, Replies: []api.Reply{}}
 	for _, id := range d.Witnesses {
 		e.Witnesses = append(e.Witnesses, int(id))
@@ -77,12 +77,12 @@ func (n *Node) evidenceIn(d ledger.GapEvidence, slot roster.Slot) api.Evidence {
 	switch {
 	case d.Proof != nil:
 		e.Value = new(d.Value.Float())
-		replies, e.Batch = n.proofOf(d, slot)
-	case d.Denial != nil && codec.DecodeOwn(n.Disk.Get(denialKey(d.Subregion, *d.Denial)), &replies) != nil:
+		replies, e.Batch = a.proofOf(d, slot)
+	case d.Denial != nil && codec.DecodeOwn(a.disk.Get(denialKey(d.Subregion, *d.Denial)), &replies) != nil:
 		return e // they have expired
 	}
 	for _, signed := range replies {
-		if s, err := signedlog.OpenStatement(signed, n.public); err == nil {
+		if s, err := signedlog.OpenStatement(signed, a.public); err == nil {
 			e.Replies = append(e.Replies, api.Reply{Node: s.Node, Incarnation: incarnationName(s.Incarnation), Challenge: len(s.Inquiry.Slots) > 0,
 				From: s.Inquiry.From.Stamp(), To: s.Inquiry.To.Stamp(), Rows: len(s.Rows), Signed: signed})
 		}
@@ -91,11 +91,11 @@ func (n *Node) evidenceIn(d ledger.GapEvidence, slot roster.Slot) api.Evidence {
 }
 
 // proofOf returns the statement and the batch that prove a reading withheld.
-func (n *Node) proofOf(d ledger.GapEvidence, slot roster.Slot) (statement []codec.Signed, batch []byte) {
-	for _, office := range n.subregion(d.Subregion).office.Next(signedlog.Head{Incarnation: d.Proof.Incarnation, Seq: d.Proof.Seq}, 1) {
+func (a *auditor) proofOf(d ledger.GapEvidence, slot roster.Slot) (statement []codec.Signed, batch []byte) {
+	for _, office := range a.layout.subregion(d.Subregion).office.Next(signedlog.Head{Incarnation: d.Proof.Incarnation, Seq: d.Proof.Seq}, 1) {
 		for _, r := range recordsOf(office) {
 			for _, b := range r.Proof.Batches {
-				rows, _ := signedlog.ProveWithheld(n.Plan, n.public, b.Signed, r.Proof.Statement)
+				rows, _ := signedlog.ProveWithheld(a.plan, a.public, b.Signed, r.Proof.Statement)
 				if slices.ContainsFunc(rows, func(r signedlog.Row) bool { return r.Slot == slot && r.Value == d.Value }) {
 					return []codec.Signed{r.Proof.Statement}, b.Signed
 				}

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"crypto/ed25519"
 	"fmt"
 	"slices"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"example.com/levee/internal/node/control/ledger"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/codec"
+	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/signedlog"
@@ -35,6 +37,22 @@ type agreement struct {
 	reported, soughtAt roster.Time
 }
 
+// expirer signs and passes on the horizons by which old batches are deleted.
+type expirer struct {
+	plan    *roster.Plan
+	disk    disk.Disk
+	out     message.Sender
+	public  *keys.Public
+	signer  ed25519.PrivateKey
+	clock   *timekeeping
+	layout  *layout
+	ledger  *ledger.Ledger
+	startup *startup
+	office  *office
+
+	agreement agreement
+}
+
 // recentPeriods is how old the reports of most of the roster may be, beyond the lag.
 const recentPeriods = 3
 
@@ -42,25 +60,25 @@ const recentPeriods = 3
 const expiryCause = "expiry"
 
 // watchAgreement must be called once a heartbeat.
-func (n *Node) watchAgreement() {
-	a := &n.agreement
-	if n.now.Add(-min(n.Plan.Retention, n.Plan.SealAfter)) <= n.Plan.Start || !n.Ready() {
+func (x *expirer) watchAgreement() {
+	a := &x.agreement
+	if x.clock.Now().Add(-min(x.plan.Retention, x.plan.SealAfter)) <= x.plan.Start || !x.startup.ready.Load() {
 		return // nothing is due to be deleted
 	}
-	if n.now.Sub(a.soughtAt) >= n.Plan.Period/3 {
-		a.reported, a.soughtAt = n.ledger.Reported(), n.now
+	if x.clock.Now().Sub(a.soughtAt) >= x.plan.Period/3 {
+		a.reported, a.soughtAt = x.ledger.Reported(), x.clock.Now()
 	}
 	a.time = 0
-	sub, inStep := n.ownedSubregions()[0], n.clock.Verdict() == clock.InStep
-	switch recent := n.now.Sub(a.reported) <= recentPeriods*n.Plan.Period+n.Plan.Lag; {
+	sub, inStep := x.layout.keeper(), x.clock.Verdict() == clock.InStep
+	switch recent := x.clock.Now().Sub(a.reported) <= recentPeriods*x.plan.Period+x.plan.Lag; {
 	case inStep && recent:
-		a.time = min(n.now, a.reported)
-		n.end(sub, api.Clock, expiryCause)
-	case inStep && n.settled() && n.now.Sub(n.started) > recentPeriods*n.Plan.Period && n.now.Sub(n.Plan.Start) > n.Plan.Retention:
+		a.time = min(x.clock.Now(), a.reported)
+		x.office.end(sub, api.Clock, expiryCause)
+	case inStep && x.startup.settled() && x.clock.Now().Sub(x.startup.began) > recentPeriods*x.plan.Period && x.clock.Now().Sub(x.plan.Start) > x.plan.Retention:
 		// A wrong clock has its own alarm, and after a start the sensors get time to report.
-		n.raise(sub, alarm.Finding{Kind: api.Clock, Cause: expiryCause, Reason: fmt.Sprintf(
+		x.office.raise(sub, alarm.Finding{Kind: api.Clock, Cause: expiryCause, Reason: fmt.Sprintf(
 			"Old readings of subregions %d-%d are being kept, since most of their sensors have not lately confirmed the time. Disks will fill.",
-			n.owned.First, n.owned.Last)})
+			x.layout.owned.First, x.layout.owned.Last)})
 	}
 }
 
@@ -75,23 +93,23 @@ type expiry struct {
 
 // expire signs a new horizon for a log. Replicas reach the same floor on
 // their own, since it follows from the log and the time alone.
-func (n *Node) expire(sub *subregion) {
-	if n.now.Sub(sub.expiry.ripenedAt) >= ripeAfter {
-		sub.expiry.ripe, sub.expiry.ripening, sub.expiry.ripenedAt = sub.expiry.ripening, sub.data.Vector(), n.now
+func (x *expirer) expire(sub *subregion) {
+	if x.clock.Now().Sub(sub.expiry.ripenedAt) >= ripeAfter {
+		sub.expiry.ripe, sub.expiry.ripening, sub.expiry.ripenedAt = sub.expiry.ripening, sub.data.Vector(), x.clock.Now()
 	}
-	period := n.Plan.PeriodAt(n.agreement.time.Add(-n.Plan.Retention)) - 1
-	if period <= 0 || period == sub.expiry.expired || !n.Ready() {
+	period := x.plan.PeriodAt(x.agreement.time.Add(-x.plan.Retention)) - 1
+	if period <= 0 || period == sub.expiry.expired || !x.startup.ready.Load() {
 		return
 	}
-	limit := n.Plan.PeriodStart(period)
-	n.ledger.Expire(limit)
+	limit := x.plan.PeriodStart(period)
+	x.ledger.Expire(limit)
 	sub.expiry.expired = period
 	var moved signedlog.Vector
 	for _, tip := range sub.expiry.ripe.Highest() {
 		if sub.data.Expired(tip) {
 			continue
 		}
-		floor, more := sub.data.Spent(tip, expiryBytes, func(b *signedlog.Batch) bool { return n.stillNeeded(b, period) })
+		floor, more := sub.data.Spent(tip, expiryBytes, func(b *signedlog.Batch) bool { return x.stillNeeded(b, period) })
 		if !sub.data.Expired(floor) {
 			moved = append(moved, floor)
 		}
@@ -100,35 +118,51 @@ func (n *Node) expire(sub *subregion) {
 		}
 	}
 	for _, h := range sub.data.Grant(limit, moved, int(period)) {
-		n.grant(sub, h.Sign(n.signer))
+		x.grant(sub, h.Sign(x.signer))
 	}
-	n.Disk.Write(disk.Change{Key: denialKey(sub.index, ledger.Denial{}), End: denialKey(sub.index, ledger.Denial{Period: period})})
+	x.disk.Write(disk.Change{Key: denialKey(sub.index, ledger.Denial{}), End: denialKey(sub.index, ledger.Denial{Period: period})})
 }
 
 // stillNeeded reports whether a batch has an authentic report from the given
 // period on. One that is dated absurdly far ahead would hold up its chain for
 // ever, but it takes the storage nodes' clocks too to call it so.
-func (n *Node) stillNeeded(b *signedlog.Batch, period roster.Period) bool {
+func (x *expirer) stillNeeded(b *signedlog.Batch, period roster.Period) bool {
 	return slices.ContainsFunc(b.Entries, func(entry []byte) bool {
-		if row, _ := b.RowOf(n.Plan, entry); row.Period < period || row.Period > n.ledger.Ceiling(n.now) && n.clock.Seconded() {
+		if row, _ := b.RowOf(x.plan, entry); row.Period < period || row.Period > x.ledger.Ceiling(x.clock.Now()) && x.clock.Seconded() {
 			return false
 		}
-		return n.ledger.Authentic(entry) != nil
+		return x.ledger.Authentic(entry) != nil
 	})
 }
 
-func (n *Node) grant(sub *subregion, signed codec.Signed) {
+func (x *expirer) grant(sub *subregion, signed codec.Signed) {
 	if sub.data.Expire(signed) || sub.office.Expire(signed) {
 		for _, holder := range sub.holders {
-			n.Out.Send(holder.node.addr, &message.Message{Horizon: signed})
+			x.out.Send(holder.node.addr, &message.Message{Horizon: signed})
 		}
 	}
 }
 
 // takeHorizon learns what another replica has allowed to expire.
-func (n *Node) takeHorizon(signed codec.Signed) {
-	theirs, err := signedlog.OpenHorizon(signed, n.public)
-	if err == nil && n.followed.Contains(theirs.Log.Subregion) {
-		n.grant(n.subregion(theirs.Log.Subregion), signed)
+func (x *expirer) takeHorizon(signed codec.Signed) {
+	theirs, err := signedlog.OpenHorizon(signed, x.public)
+	if err == nil && x.layout.followed.Contains(theirs.Log.Subregion) {
+		x.grant(x.layout.subregion(theirs.Log.Subregion), signed)
+	}
+}
+
+// expireEntries lets go of the entries of segments that ended before a period.
+func (x *expirer) expireEntries(sub *subregion, floor roster.Period) {
+	needed := func(b *signedlog.Batch) bool {
+		return slices.ContainsFunc(recordsOf(b), func(r record) bool { return r.Segment == nil || r.Segment.ID.Last >= floor })
+	}
+	var moved signedlog.Vector
+	for _, tip := range sub.office.Vector() {
+		if spent, _ := sub.office.Spent(tip, expiryBytes, needed); !sub.office.Expired(spent) {
+			moved = append(moved, spent)
+		}
+	}
+	for _, h := range sub.office.Grant(0, moved, int(floor)) {
+		x.grant(sub, h.Sign(x.signer))
 	}
 }

@@ -19,10 +19,10 @@ type fork struct {
 
 // noteFork notes two batches with one number. A batch bears no date, so unless
 // the primary has only now sent it, its readings say when the deed was done.
-func (n *Node) noteFork(sub *subregion, pair []*signedlog.Batch, justSent bool) {
+func (a *auditor) noteFork(sub *subregion, pair []*signedlog.Batch, justSent bool) {
 	// What a stolen key can have signed is no evidence against the node that has replaced it.
-	stolen := func(b *signedlog.Batch) bool { return b.Superseded(n.public) }
-	if pair == nil || !n.owned.Contains(sub.index) || slices.ContainsFunc(pair, stolen) {
+	stolen := func(b *signedlog.Batch) bool { return b.Superseded(a.public) }
+	if pair == nil || !a.layout.owned.Contains(sub.index) || slices.ContainsFunc(pair, stolen) {
 		return
 	}
 	f := &sub.fork
@@ -30,8 +30,8 @@ func (n *Node) noteFork(sub *subregion, pair []*signedlog.Batch, justSent bool) 
 		*f = fork{pair: pair, since: roster.Never}
 	}
 	for _, b := range pair {
-		for _, t := range n.ledger.Verify(b) {
-			taken := n.Plan.TimeOf(t.Slot)
+		for _, t := range a.ledger.Verify(b) {
+			taken := a.plan.TimeOf(t.Slot)
 			f.since, f.deed = min(f.since, taken), max(f.deed, taken)
 		}
 	}
@@ -43,9 +43,9 @@ func (n *Node) noteFork(sub *subregion, pair []*signedlog.Batch, justSent bool) 
 // accuseOfFork waits until the office log has been read. A replica that has
 // lost its disk meets old forks again, and must first learn which of them an
 // operator has cleared.
-func (n *Node) accuseOfFork(sub *subregion) {
+func (a *auditor) accuseOfFork(sub *subregion) {
 	f := sub.fork
-	if f.pair == nil || !n.Ready() && slices.ContainsFunc(sub.holders, n.unread) {
+	if f.pair == nil || !a.startup.ready.Load() && slices.ContainsFunc(sub.holders, a.startup.unread) {
 		return
 	}
 	sub.fork = fork{}
@@ -54,7 +54,7 @@ func (n *Node) accuseOfFork(sub *subregion) {
 	if slices.ContainsFunc(sub.alarms.Episodes(), cleared) {
 		return
 	}
-	if event := n.auditor.accusation(sub, min(f.since, n.now), "signed two different versions of its log"); event != nil {
-		n.record(sub, record{Event: event, Proof: &proof{Batches: f.pair}}, nil)
+	if event := a.accusation(sub, min(f.since, a.clock.Now()), "signed two different versions of its log"); event != nil {
+		a.office.record(sub, record{Event: event, Proof: &proof{Batches: f.pair}}, nil)
 	}
 }

@@ -7,6 +7,8 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/node/control/alarm"
 	"example.com/levee/internal/node/control/availability"
+	"example.com/levee/internal/node/control/detect"
+	"example.com/levee/internal/node/control/ledger"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 )
@@ -37,37 +39,57 @@ const (
 	levelDown
 )
 
+// watcher raises and ends the alarms about processes, sensors and floods.
+type watcher struct {
+	plan          *roster.Plan
+	index         int
+	clock         *timekeeping
+	layout        *layout
+	ledger        *ledger.Ledger
+	detector      *detect.Detector
+	probes        *prober
+	dangerMonitor *dangerMonitor
+	startup       *startup
+	office        *office
+	assessor      *assessor
+
+	// vitals are this process's and those of the storage nodes that it answers for.
+	vitals map[message.Addr]api.Vitals
+	// controls are the other control processes that this one is told of, by index.
+	controls map[int]*health
+}
+
 // watchNode raises an alarm while a subregion's storage node is down or impaired.
-func (n *Node) watchNode(sub *subregion) {
-	facts := n.facts(sub)
+func (w *watcher) watchNode(sub *subregion) {
+	facts := w.assessor.facts(sub)
 	state := facts.Storage.State()
-	sub.health.observe(n.now, state == availability.Up)
+	sub.health.observe(w.clock.Now(), state == availability.Up)
 	patience, level := downAfter, levelImpaired
 	if facts.Storage == availability.RadioCut {
-		patience += alarm.RadioPatience(n.Plan, sub.index)
+		patience += alarm.RadioPatience(w.plan, sub.index)
 	} else if state == availability.Down {
 		level = levelDown
 	}
 	switch {
-	case !n.owned.Contains(sub.index) || !n.settled():
-	case sub.health.wellFor(n.now, upAfter):
-		n.end(sub, api.NodeDown, "")
-	case sub.health.outFor(n.now, patience) && (state == availability.Down || state == availability.Impaired):
-		n.raise(sub, alarm.Finding{Kind: api.NodeDown, Extent: alarm.Extent{Level: level},
+	case !w.layout.owned.Contains(sub.index) || !w.startup.settled():
+	case sub.health.wellFor(w.clock.Now(), upAfter):
+		w.office.end(sub, api.NodeDown, "")
+	case sub.health.outFor(w.clock.Now(), patience) && (state == availability.Down || state == availability.Impaired):
+		w.office.raise(sub, alarm.Finding{Kind: api.NodeDown, Extent: alarm.Extent{Level: level},
 			Reason: fmt.Sprintf("Subregion %d is unavailable: %s.", sub.index, facts.Explain(facts.Storage, sub.index))})
 	}
 }
 
 // watchIsolation records that the process cannot reach most of its storage nodes.
 // A process that can ends the alarm, whichever raised it.
-func (n *Node) watchIsolation(sub *subregion) {
+func (w *watcher) watchIsolation(sub *subregion) {
 	switch {
-	case !n.Isolated():
-		n.endAfter(sub, alarm.Isolation, "", 0)
-	case sub.health.outFor(n.now, downAfter) && n.now.Sub(max(n.started, n.Plan.Start)) >= settleAfter &&
+	case !w.probes.isolated.Load():
+		w.office.endAfter(sub, alarm.Isolation, "", 0)
+	case sub.health.outFor(w.clock.Now(), downAfter) && w.clock.Now().Sub(max(w.startup.began, w.plan.Start)) >= settleAfter &&
 		sub.alarms.Standing(api.NodeDown, "") == nil && sub.alarms.Standing(alarm.Isolation, "") == nil:
-		n.raise(sub, alarm.Finding{Kind: alarm.Isolation,
-			Reason: fmt.Sprintf("Control process %d cannot reach most of its storage nodes. It may be the one that is cut off.", n.Index)})
+		w.office.raise(sub, alarm.Finding{Kind: alarm.Isolation,
+			Reason: fmt.Sprintf("Control process %d cannot reach most of its storage nodes. It may be the one that is cut off.", w.index)})
 	}
 }
 
@@ -76,18 +98,22 @@ func (n *Node) watchIsolation(sub *subregion) {
 func (n *Node) SawControl(now roster.Time, index int, answers bool) {
 	n.lock(now)
 	defer n.mu.Unlock()
-	if n.controls[index] == nil {
-		n.controls[index] = new(health)
+	n.watcher.watchControl(index, answers)
+}
+
+func (w *watcher) watchControl(index int, answers bool) {
+	if w.controls[index] == nil {
+		w.controls[index] = new(health)
 	}
-	other, who := n.controls[index], message.Addr{Role: message.Control, Index: index}.String()
-	other.observe(n.now, answers)
-	switch keeper := n.ownedSubregions()[0]; {
-	case !n.settled():
-	case other.wellFor(n.now, upAfter):
-		n.end(keeper, api.ControlDown, who)
-	case other.outFor(n.now, downAfter):
-		owned := n.Plan.Owned(index)
-		n.raise(keeper, alarm.Finding{Kind: api.ControlDown, Cause: who, Process: who,
+	other, who := w.controls[index], message.Addr{Role: message.Control, Index: index}.String()
+	other.observe(w.clock.Now(), answers)
+	switch keeper := w.layout.keeper(); {
+	case !w.startup.settled():
+	case other.wellFor(w.clock.Now(), upAfter):
+		w.office.end(keeper, api.ControlDown, who)
+	case other.outFor(w.clock.Now(), downAfter):
+		owned := w.plan.Owned(index)
+		w.office.raise(keeper, alarm.Finding{Kind: api.ControlDown, Cause: who, Process: who,
 			Reason: fmt.Sprintf("Control %d, a replica for subregions %v, is down or cut off.", index, api.Span(owned.First, owned.Last))})
 	}
 }

@@ -132,3 +132,10 @@ func (in *inquirer) openStatement(node *storageNode, ask *signedlog.Inquiry, sig
 	}
 	return s
 }
+
+// postpone passes on the times of the open inquiries, after the clock has leapt.
+func (in *inquirer) postpone(later func(...*roster.Time)) {
+	for _, q := range in.open {
+		later(&q.sent, &q.deadline)
+	}
+}

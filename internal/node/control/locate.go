@@ -23,15 +23,15 @@ func lastHeardAt(sensors []api.Sensor) (km api.KMRange) {
 
 // placeSuspects gives an event the place at which the sensors that it suspects
 // were last heard. A storage node's place is its subregion.
-func (n *Node) placeSuspects(s int, e *alarm.Event) {
+func (o *office) placeSuspects(s int, e *alarm.Event) {
 	if len(e.Suspects)+len(e.Proven) == 0 {
 		return
 	}
-	for home := range n.Plan.Around(s).All {
-		if !n.Plan.Widen(n.owned, n.Plan.Reach).Contains(home) {
+	for home := range o.plan.Around(s).All {
+		if !o.plan.Widen(o.layout.owned, o.plan.Reach).Contains(home) {
 			continue
 		}
-		e.KM = e.KM.Join(lastHeardAt(slices.DeleteFunc(n.ledger.Sensors(home, n.now), func(o api.Sensor) bool {
+		e.KM = e.KM.Join(lastHeardAt(slices.DeleteFunc(o.ledger.Sensors(home, o.clock.Now()), func(o api.Sensor) bool {
 			name := message.SensorName(roster.SensorID(o.Sensor))
 			return !slices.Contains(e.Suspects, name) && !slices.Contains(e.Proven, name)
 		})))

@@ -21,6 +21,6 @@ func (n *Node) Note(now roster.Time, a api.Action, confirmed func()) {
 		}
 		return count
 	}
-	keeper := slices.MaxFunc(n.ownedSubregions(), func(a, b *subregion) int { return cmp.Compare(up(a), up(b)) })
-	n.record(keeper, record{Action: &a}, confirmed)
+	keeper := slices.MaxFunc(n.layout.ownedSubregions(), func(a, b *subregion) int { return cmp.Compare(up(a), up(b)) })
+	n.office.record(keeper, record{Action: &a}, confirmed)
 }

@@ -1,7 +1,9 @@
 package control
 
 import (
+	"crypto/ed25519"
 	"fmt"
+	"log/slog"
 	"slices"
 	"time"
 
@@ -9,6 +11,7 @@ import (
 	"example.com/levee/internal/node/control/alarm"
 	"example.com/levee/internal/node/control/catalog"
 	"example.com/levee/internal/node/control/ledger"
+	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
@@ -36,8 +39,22 @@ type proof struct {
 	Batches   []*signedlog.Batch `cbor:"2,keyasint,omitempty"`
 }
 
-// office is the records that are not yet on enough disks.
+// office writes the records, and keeps those that are not yet on enough disks.
 type office struct {
+	plan   *roster.Plan
+	disk   disk.Disk
+	out    message.Sender
+	log    *slog.Logger
+	signer ed25519.PrivateKey
+	clock  *timekeeping
+	layout *layout
+	ledger *ledger.Ledger
+	probes *prober
+
+	incarnation signedlog.Incarnation
+	// read applies a batch of records.
+	read func(*subregion, *signedlog.Batch)
+
 	unconfirmed []*pendingRecord
 	// unread are operators' actions that are not yet on this disk. They have no
 	// effect until then, so that nobody is shown one that a power cut takes back.
@@ -58,60 +75,64 @@ type pendingRecord struct {
 // and holders fetch it when they can.
 const abandonAfter = 30 * time.Second
 
-func (n *Node) sync() uint64 {
-	n.office.syncs++
-	n.Disk.Sync(n.office.syncs)
-	return n.office.syncs
+func (o *office) sync() uint64 {
+	o.syncs++
+	o.disk.Sync(o.syncs)
+	return o.syncs
 }
 
 // Synced tells the process that its writes up to a Sync are durable.
 func (n *Node) Synced(now roster.Time, ticket uint64) {
 	n.lock(now)
 	defer n.mu.Unlock()
-	n.office.synced = max(n.office.synced, ticket)
-	for len(n.office.unread) > 0 && n.office.unread[0].ticket <= ticket {
-		f := n.office.unread[0]
-		n.office.unread = n.office.unread[1:]
-		n.readRecords(f.sub, f.batch)
+	n.office.takeSync(ticket)
+}
+
+func (o *office) takeSync(ticket uint64) {
+	o.synced = max(o.synced, ticket)
+	for len(o.unread) > 0 && o.unread[0].ticket <= ticket {
+		f := o.unread[0]
+		o.unread = o.unread[1:]
+		o.read(f.sub, f.batch)
 	}
-	n.office.confirm(n.now, n.patience())
+	o.confirm()
 }
 
 // record files a record, and calls confirmed, if not nil, once it is on this
 // disk and a storage node's.
-func (n *Node) record(sub *subregion, r record, confirmed func()) {
+func (o *office) record(sub *subregion, r record, confirmed func()) {
 	// An operator's action keeps the time at which it was given.
 	if r.Event != nil && r.Action == nil {
 		sub.alarms.Order(r.Event)
-		r.Event.Stretches = n.Plan.Stretches.Holding(sub.index)
-		n.placeSuspects(sub.index, r.Event)
+		r.Event.Stretches = o.plan.Stretches.Holding(sub.index)
+		o.placeSuspects(sub.index, r.Event)
 	}
-	b := sub.office.Append(n.signer, n.Incarnation, [][]byte{codec.Encode(r)})
-	f := &pendingRecord{sub: sub, batch: b, ticket: n.sync(), filed: n.now, confirmed: confirmed}
+	b := sub.office.Append(o.signer, o.incarnation, [][]byte{codec.Encode(r)})
+	f := &pendingRecord{sub: sub, batch: b, ticket: o.sync(), filed: o.clock.Now(), confirmed: confirmed}
 	if r.Action == nil {
-		n.readRecords(sub, b)
+		o.read(sub, b)
 	} else {
-		n.office.unread = append(n.office.unread, f)
+		o.unread = append(o.unread, f)
 	}
 	if r.Order != nil && r.Order.Verb == ledger.Enroll {
-		n.ledger.Obey(*r.Order) // it only ends an excuse, so it need not wait for the disk
+		o.ledger.Obey(*r.Order) // it only ends an excuse, so it need not wait for the disk
 	}
-	n.office.file(n.Out, f)
+	o.file(f)
 	if r.Event != nil && r.Event.Step == alarm.Raise {
-		n.Log.Warn("alarm", "kind", r.Event.Kind, "subregion", sub.index, "reason", r.Event.Reason)
+		o.log.Warn("alarm", "kind", r.Event.Kind, "subregion", sub.index, "reason", r.Event.Reason)
 	}
 }
 
-func (o *office) file(out message.Sender, f *pendingRecord) {
+func (o *office) file(f *pendingRecord) {
 	if f.confirmed != nil {
 		o.unconfirmed = append(o.unconfirmed, f)
 	}
-	f.push(out)
+	f.push(o.out)
 }
 
-func (o *office) pushAgain(out message.Sender) {
+func (o *office) pushAgain() {
 	for _, f := range o.unconfirmed {
-		f.push(out)
+		f.push(o.out)
 	}
 }
 
@@ -134,7 +155,8 @@ func (o *office) stored(node *storageNode, s *message.Stored) {
 
 // confirm waits for every holder that is up, since any one of them may be
 // lying; but for no longer than a deadline, since one may be stalling.
-func (o *office) confirm(now roster.Time, deadline time.Duration) {
+func (o *office) confirm() {
+	now, deadline := o.clock.Now(), o.probes.patience()
 	o.unconfirmed = slices.DeleteFunc(o.unconfirmed, func(f *pendingRecord) bool {
 		awaited := slices.ContainsFunc(f.sub.holders, func(h *holder) bool { return !h.node.down && !slices.Contains(f.storedBy, h.node) })
 		waited := now.Sub(f.filed)
@@ -156,29 +178,28 @@ func recordsOf(b *signedlog.Batch) []record {
 	return records
 }
 
-// readRecords applies an office batch, whichever replica wrote it.
-func (n *Node) readRecords(sub *subregion, b *signedlog.Batch) {
-	for _, r := range recordsOf(b) {
-		if r.Event != nil {
-			sub.alarms.Add(*r.Event)
-			if r.Event.Kind == api.Misbehaviour && r.Event.Step == alarm.Clear && n.owned.Contains(sub.index) {
-				n.detector.Dismiss(sub.index, r.Event.At)
-			}
-		}
-		if r.OrderV1 != nil {
-			r.Order = new(r.OrderV1.Upgrade(n.Plan, r.Action != nil))
-		}
-		if r.Order != nil {
-			n.ledger.Obey(*r.Order)
-		}
-		if r.Action != nil {
-			sub.actions = append(sub.actions, *r.Action)
-		}
-		if r.Segment != nil {
-			n.readEntry(*r.Segment)
-		}
-		if r.Proof != nil {
-			n.withhold(sub, r.Proof, b.Head)
-		}
+// raise says that some trouble stands, and end that it does not. Both record
+// only changes, so a watcher calls one or the other on every heartbeat.
+func (o *office) raise(sub *subregion, f alarm.Finding) {
+	if e := sub.alarms.Raise(o.clock.Now(), f); e != nil {
+		o.record(sub, record{Event: e}, nil)
 	}
+}
+
+func (o *office) end(sub *subregion, kind api.AlarmKind, cause string) {
+	o.endAfter(sub, kind, cause, upAfter)
+}
+
+func (o *office) endAfter(sub *subregion, kind api.AlarmKind, cause string, hold time.Duration) {
+	if e := sub.alarms.End(o.clock.Now(), kind, cause, hold); e != nil {
+		o.record(sub, record{Event: e}, nil)
+	}
+}
+
+// fileEntry writes to a chain of its own, so that entries can expire while other records are kept for good.
+func (o *office) fileEntry(e catalog.Entry) {
+	sub := o.layout.subregion(e.ID.Subregion)
+	b := sub.office.Append(o.signer, ^o.incarnation, [][]byte{EntryRecord(e)})
+	o.file(&pendingRecord{sub: sub, batch: b, ticket: o.sync()})
+	o.read(sub, b)
 }

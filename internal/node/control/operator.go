@@ -22,16 +22,16 @@ func (n *Node) ActOnAlarm(now roster.Time, e alarm.Episode, a api.Action, confir
 	if len(e.Events) == 0 {
 		return fmt.Errorf("alarm %s was never raised", e.ID())
 	}
-	if !n.owned.Contains(e.Subregion) {
+	if !n.layout.owned.Contains(e.Subregion) {
 		return fmt.Errorf("subregion %d belongs to another control shard", e.Subregion)
 	}
 	n.lock(now)
 	defer n.mu.Unlock()
-	given := n.given(a)
-	if given < n.now && slices.ContainsFunc(e.Events, func(ev alarm.Event) bool { return ev.Step == alarm.Raise && ev.At > given }) {
+	given := n.clock.given(a)
+	if given < n.clock.Now() && slices.ContainsFunc(e.Events, func(ev alarm.Event) bool { return ev.Step == alarm.Raise && ev.At > given }) {
 		return fmt.Errorf("alarm %s has had news while this action waited, so the action is dropped", e.ID())
 	}
-	n.record(n.subregion(e.Subregion), record{Action: &a, Event: e.Answer(given, step, a)}, confirmed)
+	n.office.record(n.layout.subregion(e.Subregion), record{Action: &a, Event: e.Answer(given, step, a)}, confirmed)
 	return nil
 }
 
@@ -39,7 +39,7 @@ func (n *Node) ActOnAlarm(now roster.Time, e alarm.Episode, a api.Action, confir
 func (n *Node) Actions() (all []api.Action) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	for _, sub := range n.ownedSubregions() {
+	for _, sub := range n.layout.ownedSubregions() {
 		all = append(all, sub.actions...)
 	}
 	all = append(all, n.Revisions.State().Actions...)
@@ -51,26 +51,26 @@ func (n *Node) Actions() (all []api.Action) {
 func (n *Node) Nodes(now roster.Time) (all []api.Node) {
 	n.lock(now)
 	defer n.mu.Unlock()
-	for _, sub := range n.ownedSubregions() {
+	for _, sub := range n.layout.ownedSubregions() {
 		primary := sub.holders[0].node
 		node := api.Node{Subregion: sub.index, Incarnation: incarnationName(primary.incarnation),
 			Audited: sub.audit.audited().Stamp(), Challenges: primary.challenged, Inquiries: primary.asked}
-		facts := n.facts(sub)
+		facts := n.assessor.facts(sub)
 		reason := availability.Of(n.Plan, facts, availability.Window{From: now, To: now, Watermark: n.Watermark(now)})
 		node.State = string(reason.State())
 		if reason.State() != availability.Up {
 			node.Reason = facts.Explain(reason, sub.index)
 		}
-		sealedBy := n.sealedBy(sub)
+		sealedBy := n.history.sealedBy(sub)
 		for place, h := range sub.holders {
-			if h.isCopy() && n.catalog.Holds(sub.index, place, sealedBy) {
+			if h.isCopy() && n.history.catalog.Holds(sub.index, place, sealedBy) {
 				node.Copies++
 			}
 		}
 		if from := sub.sealing.originalsFrom; from != 0 {
 			node.OriginalsFrom = new(from.Stamp())
 		}
-		if taken, found := n.ledger.Newest(sub.index, n.now); found {
+		if taken, found := n.ledger.Newest(sub.index, n.clock.Now()); found {
 			node.Newest = new(taken.Stamp())
 		}
 		all = append(all, node)
@@ -88,8 +88,12 @@ func (n *Node) Sensors(now roster.Time, home int) []api.Sensor {
 // Batches returns the signed batches, of one followed log, that hold a report
 // from a period that overlaps the window.
 func (n *Node) Batches(subregion int, from, to roster.Time) []*signedlog.Batch {
-	if !n.followed.Contains(subregion) {
-		return nil
-	}
-	return slices.Collect(n.subregion(subregion).data.Touching(from, to))
+	return n.layout.batches(subregion, from, to)
+}
+
+// Episodes returns the alarm history of the subregions that the process answers for.
+func (n *Node) Episodes() []alarm.Episode {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.layout.episodes()
 }

@@ -17,11 +17,11 @@ const promptWithin = time.Second
 
 // given returns the time by which an action counts among others: now, unless
 // it has waited since the control center took it.
-func (n *Node) given(a api.Action) roster.Time {
-	if taken := roster.TimeOf(a.At.UTC()); a.At != 0 && n.now.Sub(taken) > promptWithin {
+func (t *timekeeping) given(a api.Action) roster.Time {
+	if taken := roster.TimeOf(a.At.UTC()); a.At != 0 && t.Now().Sub(taken) > promptWithin {
 		return taken
 	}
-	return n.now
+	return t.Now()
 }
 
 var verbs = map[string]ledger.Verb{api.VerbRetire: ledger.Retire, api.VerbEnroll: ledger.Enroll}
@@ -40,7 +40,7 @@ func (n *Node) ActOnSensor(now roster.Time, id roster.SensorID, a api.Action, co
 		return fmt.Errorf("sensor %d is not in the roster", id)
 	}
 	home, _ := n.Plan.Home(id)
-	if !n.owned.Contains(home) {
+	if !n.layout.owned.Contains(home) {
 		return fmt.Errorf("sensor %d belongs to another control shard", id)
 	}
 	n.lock(now)
@@ -51,18 +51,10 @@ func (n *Node) ActOnSensor(now roster.Time, id roster.SensorID, a api.Action, co
 	if n.clock.Verdict() != clock.InStep {
 		return ErrNoTime
 	}
-	order := n.ledger.NewOrder(n.given(a), n.now, id, verb)
+	order := n.ledger.NewOrder(n.clock.given(a), n.clock.Now(), id, verb)
 	if n.ledger.Overtaken(order) {
 		return fmt.Errorf("sensor %d has had another order while this one waited, so this one is dropped", id)
 	}
-	n.record(n.subregion(home), record{Action: &a, Order: &order}, confirmed)
+	n.office.record(n.layout.subregion(home), record{Action: &a, Order: &order}, confirmed)
 	return nil
-}
-
-// recordReturns files the end of each retirement whose sensor has been heard.
-func (n *Node) recordReturns(reports []ledger.Verified) {
-	for _, o := range n.ledger.Voids(reports) {
-		home, _ := n.Plan.Home(o.Sensor)
-		n.record(n.subregion(home), record{Order: &o}, nil)
-	}
 }

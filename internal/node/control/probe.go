@@ -319,3 +319,9 @@ func (p *prober) postpone(later func(...*roster.Time)) {
 		}
 	}
 }
+
+// roundTrip returns the longest of the round trips to the storage nodes. It needs no lock.
+func (p *prober) roundTrip() time.Duration { return time.Duration(p.longest.Load()) }
+
+// patience returns how long the slowest storage node gets to reply.
+func (p *prober) patience() time.Duration { return p.deadline.length + p.roundTrip() }

@@ -7,6 +7,7 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/node/control/ledger"
 	"example.com/levee/internal/node/query"
+	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/segment"
@@ -46,7 +47,7 @@ func (t *PendingQuery) Prove(a *api.Answer) ledger.Section {
 	n, q := t.node, &t.query
 	section := ledger.Section{Subregions: q.Subregions}
 	asked := *q
-	c := collector{Node: n, logs: Sources(n.Plan, q.Subregions), asOf: map[int]signedlog.Snapshot{},
+	c := collector{plan: n.Plan, layout: &n.layout, disk: n.Disk, logs: Sources(n.Plan, q.Subregions), asOf: map[int]signedlog.Snapshot{},
 		taken: map[signedlog.Hash]bool{}, section: &section}
 
 	// The ledger changes only under this lock, so the answer is exactly what
@@ -57,13 +58,13 @@ func (t *PendingQuery) Prove(a *api.Answer) ledger.Section {
 		n.ledger.AppendPart(a, asked, s, t.parts[i])
 	}
 	for _, log := range c.logs {
-		c.asOf[log] = n.subregion(log).data.Snapshot()
+		c.asOf[log] = n.layout.subregion(log).data.Snapshot()
 	}
 	var refs []ledger.Reference
 	section.Orders, refs = n.ledger.Basis(asked, section.Span())
 	section.Revocations = n.ledger.RevocationsNear(section.Span())
 	sealed, kept := n.ledger.SegmentsFor(asked, section.Span(), refs, witnessPeriods)
-	latest := n.Plan.PeriodAt(n.now)
+	latest := n.Plan.PeriodAt(n.clock.Now())
 	n.mu.Unlock()
 
 	for _, id := range sealed {
@@ -89,7 +90,9 @@ func (t *PendingQuery) Prove(a *api.Answer) ledger.Section {
 
 // collector gathers batches as of one moment.
 type collector struct {
-	*Node
+	plan    *roster.Plan
+	layout  *layout
+	disk    disk.Disk
 	logs    []int
 	asOf    map[int]signedlog.Snapshot
 	taken   map[signedlog.Hash]bool
@@ -98,7 +101,7 @@ type collector struct {
 
 // take adds the wanted batches among those with a report from the periods first to last.
 func (c *collector) take(log int, first, last roster.Period, wanted func(*signedlog.Batch) bool) {
-	for b := range c.subregion(log).data.Touching(c.Plan.PeriodStart(first), c.Plan.PeriodStart(last+1)-1) {
+	for b := range c.layout.subregion(log).data.Touching(c.plan.PeriodStart(first), c.plan.PeriodStart(last+1)-1) {
 		if c.asOf[log].Holds(b.Head) && wanted(b) {
 			c.add(b)
 		}
@@ -116,7 +119,7 @@ func (c *collector) add(b *signedlog.Batch) {
 func (c *collector) takeKept(evidence []segment.ID, first, last roster.Period) {
 	within := func(slot roster.Slot) bool { return first <= slot.Period && slot.Period <= last }
 	for _, id := range evidence {
-		seg, err := segment.Decode(segment.Store{Disk: c.Disk}.Get(id))
+		seg, err := segment.Decode(segment.Store{Disk: c.disk}.Get(id))
 		if err != nil {
 			continue // it has expired since
 		}
@@ -142,7 +145,7 @@ func (c *collector) follow(refs []ledger.Reference, latest roster.Period) {
 			}
 		}
 		slices.Sort(near)
-		for _, log := range Sources(c.Plan, near) {
+		for _, log := range Sources(c.plan, near) {
 			if !slices.Contains(c.logs, log) {
 				continue
 			}
@@ -162,7 +165,7 @@ func (c *collector) follow(refs []ledger.Reference, latest roster.Period) {
 // slotsIn returns the slots that a batch's reports tell of, unchecked.
 func (c *collector) slotsIn(b *signedlog.Batch) (slots []roster.Slot) {
 	for _, entry := range b.Entries {
-		r, err := report.Parse(c.Plan, entry)
+		r, err := report.Parse(c.plan, entry)
 		if err != nil {
 			continue
 		}

@@ -1,8 +1,6 @@
 package control
 
 import (
-	"slices"
-
 	"example.com/levee/api"
 	"example.com/levee/internal/node/control/catalog"
 	"example.com/levee/internal/node/control/ledger"
@@ -40,14 +38,14 @@ func (n *Node) Begin(now roster.Time, q query.Query, ready func()) *PendingQuery
 	n.lock(now)
 	defer n.mu.Unlock()
 	t.round = n.probes.nextRound()
-	t.began = n.catalog.Mark()
+	t.began = n.history.catalog.Mark()
 	for i, s := range q.Subregions {
-		sub := n.subregion(s)
+		sub := n.layout.subregion(s)
 		sub.waiting = append(sub.waiting, waiter{t, i})
 		for _, h := range sub.holders {
 			n.probes.want(h.node)
 		}
-		n.settle(sub)
+		n.assessor.settle(sub)
 	}
 	n.probes.asked(len(q.Subregions))
 	t.done()
@@ -59,36 +57,6 @@ func (t *PendingQuery) done() {
 	if t.awaiting == 0 {
 		t.ready()
 	}
-}
-
-// settle releases the queries for which every holder has replied, or need not
-// be waited for. A backup's reply is what exposes a primary that understates its log.
-func (n *Node) settle(sub *subregion) {
-	if len(sub.waiting) == 0 {
-		return
-	}
-	fresh := ^uint64(0)
-	for _, h := range sub.holders {
-		// While the primary lags the part is unavailable, and its backups may be as slow to read.
-		if !h.node.down && !h.lagging && (!sub.holders[0].lagging || sub.holders[0].node.down) {
-			fresh = min(fresh, h.fresh)
-		}
-	}
-	if sub.waiting[0].query.round > fresh {
-		return
-	}
-	standing := ledger.Standing{Facts: n.facts(sub), Doubts: sub.alarms.Doubts()}
-	released := 0
-	for _, w := range sub.waiting {
-		if w.query.round > fresh {
-			break
-		}
-		released++
-		w.query.parts[w.part] = standing
-		w.query.parts[w.part].Facts.Audited = n.auditedFor(&w.query.query, standing.Facts.Audited)
-		w.query.done()
-	}
-	sub.waiting = slices.Delete(sub.waiting, 0, released)
 }
 
 // AppendPart adds the query's i-th subregion to an answer, once the pending query is

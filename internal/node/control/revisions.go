@@ -4,7 +4,6 @@ import (
 	"crypto/ed25519"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/proto/catchup"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/revision"
@@ -14,30 +13,6 @@ import (
 
 // revisionsPerSecond is the bytes of revisions that one storage node may have sent to it.
 const revisionsPerSecond = 32 << 10
-
-// followRevisions has the process learn of changes from its storage nodes, and check signatures by them.
-func (n *Node) followRevisions() {
-	var peers []message.Addr
-	for _, node := range n.nodes {
-		if len(node.holders) > 0 {
-			peers = append(peers, node.addr)
-		}
-	}
-	if n.Revisions == nil {
-		n.Revisions, peers = revision.NewBook(revision.Signers{Authority: n.public.Authority}), nil
-	}
-	n.gossip = catchup.NewGossip(n.Revisions, n.Out, peers, revisionsPerSecond)
-	n.public.Later = func(node int) []ed25519.PublicKey { return n.Revisions.State().LaterKeys(node) }
-	n.pinner = pinner{gossip: n.gossip, signer: n.signer, public: n.public, probes: &n.probes, log: n.Log}
-	n.revoker = revoker{book: n.Revisions, signer: n.signer, ledger: n.ledger, disk: n.Disk, log: n.Log, followed: n.followed, subregion: n.subregion,
-		obeyed: map[revision.ID]bool{}, first: map[roster.SensorID]revision.Revocation{}}
-	n.revoker.follow()
-	for _, sub := range n.subregions {
-		for _, h := range sub.holders {
-			n.pinner.guard(h)
-		}
-	}
-}
 
 // firstKeys returns those that the storage nodes had when the network began.
 func (o *Options) firstKeys(nodes roster.Span) *keys.Public {
@@ -58,10 +33,10 @@ func (n *Node) StorageKeys(node int) []ed25519.PublicKey {
 // kind that may be acted on. None may until the process knows who has been locked out.
 func (n *Node) screen(from message.Addr, m *message.Message) bool {
 	if m.Revisions != nil {
-		n.gossip.Take(n.now, from, m.Revisions)
+		n.gossip.Take(n.clock.Now(), from, m.Revisions)
 		return false
 	}
-	n.gossip.Met(n.now, from)
+	n.gossip.Met(n.clock.Now(), from)
 	n.revoker.follow()
 	return n.gossip.Current()
 }
@@ -69,13 +44,13 @@ func (n *Node) screen(from message.Addr, m *message.Message) bool {
 // tickRevisions passes on new revisions, and has the ledger obey them.
 func (n *Node) tickRevisions() {
 	n.revoker.follow()
-	n.revoker.enterWidenings(func(sub *subregion, b *signedlog.Batch) { n.enterVerified(sub, n.ledger.Verify(b)) })
-	n.gossip.Tick(n.now)
+	n.revoker.enterWidenings(func(sub *subregion, b *signedlog.Batch) { n.reader.enterVerified(sub, n.ledger.Verify(b)) })
+	n.gossip.Tick(n.clock.Now())
 }
 
 // Revise makes a change in the control center's name. It is on this disk on return.
 func (n *Node) Revise(a *api.Action, change revision.Change) error {
-	return n.Revisions.Revise(n.signer, a, change)
+	return n.Revisions.Revise(n.Authority.Signer(), a, change)
 }
 
 // Spread reports whether a storage node is known to have the revisions of a state, or later ones.
@@ -83,7 +58,7 @@ func (n *Node) Spread(s *revision.State) bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	ids := s.IDs()
-	for _, node := range n.nodes {
+	for _, node := range n.layout.nodes {
 		if agreed := n.gossip.Agreed(node.addr); agreed != nil && !agreed.Lacks(ids) {
 			return true
 		}

@@ -27,13 +27,14 @@ const tableRevoked = 'K'
 
 // revoker has the ledger obey the revisions that revoke sensors.
 type revoker struct {
-	book      *revision.Book
-	signer    ed25519.PrivateKey
-	ledger    *ledger.Ledger
-	disk      disk.Disk
-	log       *slog.Logger
-	followed  roster.Span
-	subregion func(s int) *subregion
+	book   *revision.Book
+	signer ed25519.PrivateKey
+	ledger *ledger.Ledger
+	disk   disk.Disk
+	log    *slog.Logger
+	plan   *roster.Plan
+	clock  *timekeeping
+	layout *layout
 
 	// seen is the state last looked at, and obeyed the revocations given to the ledger.
 	seen   *revision.State
@@ -69,8 +70,8 @@ func (r *revoker) obey(revocation revision.Revocation) {
 	}
 	own := revision.Revocation{Sensor: revocation.Sensor, First: revocation.First, Logged: map[int]signedlog.Vector{}}
 	for s, logged := range revocation.Logged {
-		if r.followed.Contains(s) && !logged.Covers(r.subregion(s).data.Vector()) {
-			own.Logged[s] = r.subregion(s).data.Vector().Highest()
+		if r.layout.followed.Contains(s) && !logged.Covers(r.layout.subregion(s).data.Vector()) {
+			own.Logged[s] = r.layout.subregion(s).data.Vector().Highest()
 		}
 	}
 	if len(own.Logged) > 0 {
@@ -85,16 +86,16 @@ func (r *revoker) obey(revocation revision.Revocation) {
 func (r *revoker) enterWidenings(enter func(*subregion, *signedlog.Batch)) {
 	for _, w := range r.widenings {
 		first := r.first[w.Sensor]
-		for s := range r.followed.All {
+		for s := range r.layout.followed.All {
 			if _, listed := first.Logged[s]; !listed {
 				continue
 			}
 			for _, last := range w.Logged[s] {
-				for b := range r.subregion(s).data.After(first.Logged[s].Of(last.Incarnation)) {
+				for b := range r.layout.subregion(s).data.After(first.Logged[s].Of(last.Incarnation)) {
 					if b.Head.Seq > last.Seq {
 						break
 					}
-					enter(r.subregion(s), b)
+					enter(r.layout.subregion(s), b)
 				}
 			}
 		}
@@ -109,8 +110,8 @@ var ErrUnread = errors.New("this control process cannot read the log of every su
 // is read. It calls done with the entry in the operator log, when that is on this disk.
 func (n *Node) RevokeSensor(now roster.Time, id roster.SensorID, a api.Action, done func(api.Action, error)) {
 	home, _ := n.Plan.Home(id)
-	near := slices.DeleteFunc(slices.Collect(n.Plan.Around(home).All), func(s int) bool { return !n.followed.Contains(s) })
-	n.Begin(now, query.Query{Subregions: near}, func() { done(n.revoke(id, near, a)) })
+	near := slices.DeleteFunc(slices.Collect(n.Plan.Around(home).All), func(s int) bool { return !n.layout.followed.Contains(s) })
+	n.Begin(now, query.Query{Subregions: near}, func() { done(n.revoker.revoke(id, near, a)) })
 }
 
 // mayHideReceipts reports whether a subregion may have acknowledged readings that
@@ -120,26 +121,26 @@ func mayHideReceipts(sub *subregion) bool {
 	return unread(sub.holders[0]) && slices.ContainsFunc(sub.holders[1:], unread)
 }
 
-func (n *Node) revoke(id roster.SensorID, near []int, a api.Action) (api.Action, error) {
-	home, _ := n.Plan.Home(id)
-	for _, earlier := range n.Revisions.State().Actions {
+func (r *revoker) revoke(id roster.SensorID, near []int, a api.Action) (api.Action, error) {
+	home, _ := r.plan.Home(id)
+	for _, earlier := range r.book.State().Actions {
 		if earlier.What == a.What && earlier.Subject == a.Subject {
 			return earlier, nil // to order it again would let in what it has claimed since
 		}
 	}
 	switch {
-	case n.clock.Verdict() != clock.InStep:
+	case r.clock.Verdict() != clock.InStep:
 		return a, ErrNoTime
-	case slices.ContainsFunc(near, func(s int) bool { return mayHideReceipts(n.subregion(s)) }):
+	case slices.ContainsFunc(near, func(s int) bool { return mayHideReceipts(r.layout.subregion(s)) }):
 		return a, ErrUnread
 	}
-	r := revision.Revocation{Sensor: id, First: n.ledger.NewOrder(n.now, n.now, id, ledger.Revoke).First, Logged: map[int]signedlog.Vector{}}
-	for _, s := range Sources(n.Plan, slices.Collect(n.Plan.Around(home).All)) {
-		if n.followed.Contains(s) {
-			r.Logged[s] = n.subregion(s).data.Vector().Highest()
+	revocation := revision.Revocation{Sensor: id, First: r.ledger.NewOrder(r.clock.Now(), r.clock.Now(), id, ledger.Revoke).First, Logged: map[int]signedlog.Vector{}}
+	for _, s := range Sources(r.plan, slices.Collect(r.plan.Around(home).All)) {
+		if r.layout.followed.Contains(s) {
+			revocation.Logged[s] = r.layout.subregion(s).data.Vector().Highest()
 		}
 	}
-	err := n.Revise(&a, revision.Change{RevokeSensor: &r})
-	n.revoker.follow()
+	err := r.book.Revise(r.signer, &a, revision.Change{RevokeSensor: &revocation})
+	r.follow()
 	return a, err
 }

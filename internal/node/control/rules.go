@@ -9,19 +9,22 @@ import (
 
 // rulebook is the danger rules in force: the scenario's, until a revision replaces them.
 type rulebook struct {
-	book *danger.Book
+	plan      *roster.Plan
+	revisions *revision.Book
+	book      *danger.Book
 	// applied is zero for the scenario's.
 	applied api.Action
 }
 
 // follow takes the newest rules. Whoever signed them has checked them, so ones
 // that do not fit are not from an honest process, and change nothing.
-func (b *rulebook) follow(plan *roster.Plan, state *revision.State) {
+func (b *rulebook) follow() {
+	state := b.revisions.State()
 	if state.Rules == nil || state.RulesApplied == b.applied {
 		return
 	}
-	if book, err := danger.NewBook(plan, state.Rules.List); err == nil {
-		*b = rulebook{book, state.RulesApplied}
+	if book, err := danger.NewBook(b.plan, state.Rules.List); err == nil {
+		b.book, b.applied = book, state.RulesApplied
 	}
 }
 
@@ -29,10 +32,14 @@ func (b *rulebook) follow(plan *roster.Plan, state *revision.State) {
 func (n *Node) Rules() *api.Rules {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.rules.follow(n.Plan, n.Revisions.State())
-	rules := &api.Rules{Rules: n.rules.book.Rules()}
-	if n.rules.applied.Revision != 0 {
-		rules.Applied = new(n.rules.applied)
+	return n.dangerMonitor.rules.inForce()
+}
+
+func (b *rulebook) inForce() *api.Rules {
+	b.follow()
+	rules := &api.Rules{Rules: b.book.Rules()}
+	if b.applied.Revision != 0 {
+		rules.Applied = new(b.applied)
 	}
 	return rules
 }

@@ -40,12 +40,11 @@ type sealer struct {
 	disk    disk.Disk
 	signer  ed25519.PrivateKey
 	// rank is the process's index among its shard's replicas.
-	rank int
-	// subregion finds a followed subregion. alarmed supplies ledger.DeletionCheck.Alarmed.
-	// grant applies a signed horizon.
-	subregion func(s int) *subregion
-	alarmed   func(s int) func(roster.Time) bool
-	grant     func(*subregion, codec.Signed)
+	rank   int
+	layout *layout
+	// alarmed is for ledger.DeletionCheck, and grant has a horizon obeyed.
+	alarmed func(s int) func(roster.Time) bool
+	grant   func(*subregion, codec.Signed)
 	// turn is the index, among the owned subregions, of the one to work on first.
 	turn int
 }
@@ -225,7 +224,7 @@ func (s *sealer) delete(sub *subregion, d *deletion) bool {
 	for interval := range d.check.Relied {
 		// By then each holder has the entry, and the other replica has read the segment.
 		made, safe := s.catalog.Safe(interval, s.clock.Now().Add(-ripeAfter))
-		if !safe || !allCopies(s.subregion(interval.Subregion)) {
+		if !safe || !allCopies(s.layout.subregion(interval.Subregion)) {
 			return false
 		}
 		sealed = max(sealed, made)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/levee/internal/node/control/catalog"
 	"example.com/levee/internal/proto/catchup"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
@@ -60,15 +61,30 @@ func (node *storageNode) source(log signedlog.Log) (*catchup.Source, *holder) {
 	return nil, nil
 }
 
-func (n *Node) takeStatus(node *storageNode, s *message.Status) {
-	sent, awaited := n.probes.sentAt(node, s.Round)
+// links takes the storage nodes' replies to probes, and acts on those that come late or not at all.
+type links struct {
+	plan      *roster.Plan
+	clock     *timekeeping
+	layout    *layout
+	catalog   *catalog.Catalog
+	probes    *prober
+	inquiries *inquirer
+	intake    *intake
+	follower  *follower
+	assessor  *assessor
+
+	deadline deadline
+}
+
+func (l *links) takeStatus(node *storageNode, s *message.Status) {
+	sent, awaited := l.probes.sentAt(node, s.Round)
 	restarted := s.Incarnation != node.incarnation
 	if !awaited || restarted && s.Since != 0 {
 		return
 	}
-	n.compareClock(node, sent, s.Now)
-	sent, _ = n.probes.sentAt(node, s.Round) // the clock may have leapt
-	revived := n.probes.answered(node, s.Round)
+	l.compareClock(node, sent, s.Now)
+	sent, _ = l.probes.sentAt(node, s.Round) // the clock may have leapt
+	revived := l.probes.answered(node, s.Round)
 	node.faltered = node.faltered || restarted || s.Trouble != message.Well
 	if revived {
 		node.probing.wanted = slices.ContainsFunc(node.holders, func(h *holder) bool { return len(h.sub.waiting) > 0 })
@@ -76,14 +92,14 @@ func (n *Node) takeStatus(node *storageNode, s *message.Status) {
 	// A far node that was only late still has the requests, and their replies are in its queue.
 	if restarted || revived && (!node.far() || node.disconnected) {
 		node.disconnected = false
-		n.forgetRequests(node)
+		l.forgetRequests(node)
 	}
 	if restarted {
-		n.catalog.Restarted(node.addr.Index)
+		l.catalog.Restarted(node.addr.Index)
 	}
-	if restarted && n.owned.Contains(node.addr.Index) {
+	if restarted && l.layout.owned.Contains(node.addr.Index) {
 		// Its disk may be another one, so what it signed for before proves nothing.
-		n.subregion(node.addr.Index).audit.reaudit(n.Plan.Start)
+		l.layout.subregion(node.addr.Index).audit.reaudit(l.plan.Start)
 	}
 	// Probes can overtake each other, so the reply to a later one may be the older.
 	if restarted || s.Version > node.version || s.Version == node.version && s.Since == 0 {
@@ -99,19 +115,19 @@ func (n *Node) takeStatus(node *storageNode, s *message.Status) {
 			h.behindSince = sent
 		}
 		h.noteReply()
-		n.catchUp(h)
-		n.settle(h.sub)
+		l.intake.catchUp(h)
+		l.assessor.settle(h.sub)
 	}
-	n.probes.followUp(node)
+	l.probes.followUp(node)
 }
 
 // forgetRequests drops what a broken link or a restart may have lost.
-func (n *Node) forgetRequests(node *storageNode) {
+func (l *links) forgetRequests(node *storageNode) {
 	for _, h := range node.holders {
 		h.data.Reset()
 		h.office.Reset()
 	}
-	n.inquiries.fail(func(q *inquiry) bool { return q.node == node })
+	l.inquiries.fail(func(q *inquiry) bool { return q.node == node })
 }
 
 // Disconnected tells the process that its link to a storage node is broken,
@@ -119,42 +135,64 @@ func (n *Node) forgetRequests(node *storageNode) {
 func (n *Node) Disconnected(now roster.Time, index int) {
 	n.lock(now)
 	defer n.mu.Unlock()
-	if n.reached.Contains(index) {
-		n.node(index).disconnected = true
-		n.markDown(n.node(index))
+	if n.layout.reached.Contains(index) {
+		n.links.broken(n.layout.node(index))
 	}
 }
 
-func (n *Node) markDown(node *storageNode) {
+func (l *links) broken(node *storageNode) {
+	node.disconnected = true
+	l.markDown(node)
+}
+
+func (l *links) markDown(node *storageNode) {
 	if node.down {
 		return
 	}
-	n.probes.giveUp(node)
+	l.probes.giveUp(node)
 	node.faltered = true
 	for _, h := range node.holders {
-		n.settle(h.sub)
+		l.assessor.settle(h.sub)
 	}
 }
 
 // passDeadlines stops queries waiting for nodes that are late.
-func (n *Node) passDeadlines() {
-	if !n.deadline.review(n.now) {
+func (l *links) passDeadlines() {
+	if !l.deadline.review(l.clock.Now()) {
 		return
 	}
-	for _, node := range n.nodes {
-		if n.probes.overdue(node) {
-			n.markDown(node)
+	for _, node := range l.layout.nodes {
+		if l.probes.overdue(node) {
+			l.markDown(node)
 		}
 		for _, h := range node.holders {
-			if n.follower.beginsToLag(h) {
-				n.settle(h.sub)
+			if l.follower.beginsToLag(h) {
+				l.assessor.settle(h.sub)
 			}
 		}
 	}
 }
 
 // RoundTrip returns the longest of the round trips to the process's storage nodes.
-func (n *Node) RoundTrip() time.Duration { return time.Duration(n.probes.longest.Load()) }
+func (n *Node) RoundTrip() time.Duration { return n.probes.roundTrip() }
 
-// patience returns how long the slowest storage node gets to reply.
-func (n *Node) patience() time.Duration { return n.Plan.Deadline + n.RoundTrip() }
+// compareClock takes a node's time from its reply to a probe. A verdict lets catching up go on.
+func (l *links) compareClock(node *storageNode, sent, theirs roster.Time) {
+	checking := l.clock.Checking()
+	l.clock.learn(func() { l.clock.Compare(node.addr.Index-l.layout.reached.First, sent, theirs) })
+	if checking && !l.clock.Checking() {
+		for _, sub := range l.layout.subregions {
+			l.intake.grown(sub)
+		}
+	}
+}
+
+// postpone passes on the times at which replies are due, after the clock has leapt.
+func (l *links) postpone(later func(...*roster.Time)) {
+	later(&l.deadline.next)
+	for _, node := range l.layout.nodes {
+		for _, h := range node.holders {
+			later(&h.behindSince, &h.progressAt, &h.queuedAt, &h.turnAt)
+		}
+	}
+}

@@ -19,23 +19,23 @@ type catchingUp struct{ first, last roster.Time }
 // watchStuck raises an alarm for a subregion whose node answers, but which
 // stays unavailable all the same. The cause names this process, since another
 // replica may have caught up and must not end it.
-func (n *Node) watchStuck(sub *subregion) {
-	facts, spell := n.facts(sub), &sub.catchingUp
-	reason := availability.Of(n.Plan, facts, availability.Window{From: n.now, To: n.now, Watermark: n.Watermark(n.now)})
-	cause := fmt.Sprintf("catching up at control %d", n.Index)
-	over := n.now.Sub(spell.last) >= upAfter
+func (w *watcher) watchStuck(sub *subregion) {
+	facts, spell := w.assessor.facts(sub), &sub.catchingUp
+	reason := availability.Of(w.plan, facts, availability.Window{From: w.clock.Now(), To: w.clock.Now(), Watermark: watermarkAt(w.plan, w.clock.Now())})
+	cause := fmt.Sprintf("catching up at control %d", w.index)
+	over := w.clock.Now().Sub(spell.last) >= upAfter
 	switch {
-	case !n.settled():
+	case !w.startup.settled():
 	case reason.State() == availability.CatchingUp:
 		if over {
-			spell.first = n.now
+			spell.first = w.clock.Now()
 		}
-		spell.last = n.now
-		if n.now.Sub(spell.first) >= stuckAfter {
-			n.raise(sub, alarm.Finding{Kind: api.NodeDown, Cause: cause, Extent: alarm.Extent{Level: levelImpaired},
+		spell.last = w.clock.Now()
+		if w.clock.Now().Sub(spell.first) >= stuckAfter {
+			w.office.raise(sub, alarm.Finding{Kind: api.NodeDown, Cause: cause, Extent: alarm.Extent{Level: levelImpaired},
 				Reason: fmt.Sprintf("Subregion %d has been unavailable for over a minute: %s.", sub.index, facts.Explain(reason, sub.index))})
 		}
 	case over:
-		n.end(sub, api.NodeDown, cause)
+		w.office.end(sub, api.NodeDown, cause)
 	}
 }

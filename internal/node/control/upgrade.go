@@ -16,10 +16,10 @@ import (
 // undeniedKey is present until the new ledger has the verdicts of the old one's challenges.
 var undeniedKey = []byte("Format 1")
 
-func (n *Node) migrations() []disk.Migration {
+func migrations(plan *roster.Plan, followed roster.Span) []disk.Migration {
 	return []disk.Migration{
 		{From: disk.Format1, Run: signedlog.NoteRivalTips},
-		signedlog.Recheck(n.Plan, n.followed.All),
+		signedlog.Recheck(plan, followed.All),
 		{From: disk.Format1, Run: func(d disk.Disk) error {
 			d.Write(append(ledger.Discard(), disk.Delete(cursorsKey), disk.Change{Key: undeniedKey, Value: []byte{}})...)
 			return nil
@@ -28,27 +28,27 @@ func (n *Node) migrations() []disk.Migration {
 }
 
 // restoreDenials gives a rebuilt ledger its causes back, from what the nodes signed.
-func (n *Node) restoreDenials() {
-	if n.Disk.Get(undeniedKey) == nil {
+func (a *auditor) restoreDenials(checkpoint func()) {
+	if a.disk.Get(undeniedKey) == nil {
 		return
 	}
-	for s := range n.owned.All {
+	for s := range a.layout.owned.All {
 		var denials []ledger.Denial
 		first := denialKey(s, ledger.Denial{})
-		n.Disk.Scan(first, denialKey(s+1, ledger.Denial{}), func(key, _ []byte) bool {
+		a.disk.Scan(first, denialKey(s+1, ledger.Denial{}), func(key, _ []byte) bool {
 			denials = append(denials, ledger.Denial{Period: roster.Period(binary.BigEndian.Uint32(key[3:])), ID: binary.BigEndian.Uint64(key[7:])})
 			return true
 		})
 		for _, denial := range denials {
 			var replies []codec.Signed
-			if codec.DecodeOwn(n.Disk.Get(denialKey(s, denial)), &replies) != nil || len(replies) == 0 {
+			if codec.DecodeOwn(a.disk.Get(denialKey(s, denial)), &replies) != nil || len(replies) == 0 {
 				continue
 			}
-			if statement, err := signedlog.OpenStatement(replies[0], n.public); err == nil {
-				n.ledger.Deny(s, statement.Inquiry.Slots, denial)
+			if statement, err := signedlog.OpenStatement(replies[0], a.public); err == nil {
+				a.ledger.Deny(s, statement.Inquiry.Slots, denial)
 			}
 		}
-		n.checkpoint()
+		checkpoint()
 	}
-	n.Disk.Write(disk.Delete(undeniedKey))
+	a.disk.Write(disk.Delete(undeniedKey))
 }

@@ -41,7 +41,7 @@ func (a *auditor) judge(sub *subregion, s *signedlog.Statement, signed codec.Sig
 			sub.data.ConfirmAbsence(&s.Inquiry, invented[0])
 		}
 		if event != nil {
-			a.record(sub, record{Event: event, Proof: &proof{Statement: signed}})
+			a.office.record(sub, record{Event: event, Proof: &proof{Statement: signed}}, nil)
 		}
 	}
 	return true
@@ -68,7 +68,7 @@ func (a *auditor) accuseOfWithholding(sub *subregion, s *signedlog.Statement, si
 			event := a.accusation(sub, since, "left readings that it had signed for out of a signed answer")
 			// The cheat chooses how large its statements are, and records are kept for good.
 			if event != nil || sub.proofs.Take(a.clock.Now(), len(signed)+size) {
-				a.record(sub, record{Event: event, Proof: &proof{Statement: signed, Batches: batches}})
+				a.office.record(sub, record{Event: event, Proof: &proof{Statement: signed, Batches: batches}}, nil)
 			}
 		}
 		batches, size = nil, 0
@@ -113,15 +113,15 @@ func (a *auditor) accusation(sub *subregion, since roster.Time, deed string) *al
 // accuseSensor flags a sensor that told one slot two ways. The ledger already
 // makes that slot suspect, so one record for each sensor is enough. It puts in
 // doubt the time for which the sensor was captured and nobody knew.
-func (n *Node) accuseSensor(c report.Claim) {
-	if !n.owned.Contains(c.Subregion) {
+func (a *auditor) accuseSensor(c report.Claim) {
+	if !a.layout.owned.Contains(c.Subregion) {
 		return
 	}
-	sub, who, taken := n.subregion(c.Subregion), message.SensorName(c.Sensor), n.Plan.TimeOf(c.Slot)
+	sub, who, taken := a.layout.subregion(c.Subregion), message.SensorName(c.Sensor), a.plan.TimeOf(c.Slot)
 	if sub.alarms.DealtWith(who, taken) {
 		return
 	}
-	n.record(sub, record{Event: &alarm.Event{At: n.now, Step: alarm.Raise, Since: taken, Until: max(taken, n.now), Proven: []message.Name{who},
+	a.office.record(sub, record{Event: &alarm.Event{At: a.clock.Now(), Step: alarm.Raise, Since: taken, Until: max(taken, a.clock.Now()), Proven: []message.Name{who},
 		Finding: alarm.Finding{Kind: api.Misbehaviour, Cause: string(who),
 			Reason: fmt.Sprintf("Sensor %d gave two versions of its reading at %v, both under its own key.", c.Sensor, taken)}}}, nil)
 }

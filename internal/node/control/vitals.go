@@ -21,13 +21,17 @@ func (n *Node) TakeVitals(now roster.Time, from message.Addr, v api.Vitals) {
 	}
 	n.lock(now)
 	defer n.mu.Unlock()
+	n.watcher.takeVitals(from, v)
+}
+
+func (w *watcher) takeVitals(from message.Addr, v api.Vitals) {
 	switch {
-	case from == message.Addr{Role: message.Control, Index: n.Index}:
-		n.vitals[from] = v
-		n.watchDisk(n.ownedSubregions()[0], from, v)
-	case from.Role == message.Storage && n.owned.Contains(from.Index):
-		n.vitals[from] = v
-		n.watchDisk(n.subregion(from.Index), from, v)
+	case from == message.Addr{Role: message.Control, Index: w.index}:
+		w.vitals[from] = v
+		w.watchDisk(w.layout.keeper(), from, v)
+	case from.Role == message.Storage && w.layout.owned.Contains(from.Index):
+		w.vitals[from] = v
+		w.watchDisk(w.layout.subregion(from.Index), from, v)
 	}
 }
 
@@ -35,12 +39,12 @@ func (n *Node) TakeVitals(now roster.Time, from message.Addr, v api.Vitals) {
 func (n *Node) Vitals(who message.Addr) api.Vitals {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return n.vitals[who]
+	return n.watcher.vitals[who]
 }
 
 // watchDisk puts no figure in a reason, so that a node cannot fill the office log by varying one.
-func (n *Node) watchDisk(keeper *subregion, who message.Addr, v api.Vitals) {
-	if !n.Ready() {
+func (w *watcher) watchDisk(keeper *subregion, who message.Addr, v api.Vitals) {
+	if !w.startup.ready.Load() {
 		return
 	}
 	watch := func(cause string, raised, over bool, reason string) {
@@ -50,9 +54,9 @@ func (n *Node) watchDisk(keeper *subregion, who message.Addr, v api.Vitals) {
 		}
 		switch {
 		case raised:
-			n.raise(keeper, f)
+			w.office.raise(keeper, f)
 		case over:
-			n.end(keeper, f.Kind, f.Cause)
+			w.office.end(keeper, f.Kind, f.Cause)
 		}
 	}
 	// Compactions make free space swing, so the alarm ends only well above where it began.

@@ -12,6 +12,16 @@ import (
 // It is fixed before the query's probes go out. Evidence only grows, so what
 // the replies bring can only confirm it, and all shards can be given the same one.
 
+// watermarkAt returns the time up to which answers account for every slot. It
+// follows from the control center's clock alone.
+func watermarkAt(plan *roster.Plan, now roster.Time) roster.Time {
+	t := now.Add(-plan.Lag)
+	return t - t%roster.Time(time.Millisecond)
+}
+
+// Watermark returns the earliest that an answer's can be.
+func (n *Node) Watermark(now roster.Time) roster.Time { return watermarkAt(n.Plan, now) }
+
 // WatermarkFor returns the latest watermark that the query's subregions allow,
 // and at least the one that it has. It takes no turn at the process's lock.
 func (n *Node) WatermarkFor(now roster.Time, q *query.Query) roster.Time {
@@ -20,7 +30,7 @@ func (n *Node) WatermarkFor(now roster.Time, q *query.Query) roster.Time {
 	}
 	limit := now
 	for _, s := range q.Subregions {
-		limit = min(limit, n.subregion(s).audit.audited())
+		limit = min(limit, n.layout.subregion(s).audit.audited())
 	}
 	for _, s := range q.Subregions {
 		limit = n.ledger.AccountedFor(*q, s, limit)
@@ -31,8 +41,8 @@ func (n *Node) WatermarkFor(now roster.Time, q *query.Query) roster.Time {
 // auditedFor returns the time up to which a subregion counts as audited for a query. If
 // another replica set the query's watermark, that replica's audit covers it, and this one's
 // need only be less than lag behind.
-func (n *Node) auditedFor(q *query.Query, audited roster.Time) roster.Time {
-	if audited < n.Watermark(n.now) {
+func (a *assessor) auditedFor(q *query.Query, audited roster.Time) roster.Time {
+	if audited < watermarkAt(a.plan, a.clock.Now()) {
 		return audited
 	}
 	return max(audited, q.Watermark)

@@ -1,0 +1,95 @@
+package control
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"fmt"
+	"math/rand/v2"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/node/control/alarm"
+	"example.com/levee/internal/node/control/catalog"
+	"example.com/levee/internal/node/control/danger"
+	"example.com/levee/internal/node/control/detect"
+	"example.com/levee/internal/proto/catchup"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/revision"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/segment"
+)
+
+// assemble gives each part what it needs. They all run under the process's lock.
+func (n *Node) assemble(detector *detect.Detector, rules *danger.Book) {
+	plan, signer := n.Plan, n.Authority.Signer()
+	// The seed holds the Authority's secret, so no node can foresee a draw.
+	random := rand.NewChaCha8(sha256.Sum256(fmt.Append(n.Authority.Secret[:], n.Incarnation)))
+	serial := uint64(n.Incarnation) >> 2
+	n.assembleRevisions(signer)
+	segments := n.assembleHistory(signer, random)
+	n.clock.postpone = n.postpone
+	n.startup = startup{plan: plan, log: n.Log, clock: &n.clock, layout: &n.layout, probes: &n.probes, assessor: &n.assessor}
+
+	n.links = links{plan: plan, clock: &n.clock, layout: &n.layout, catalog: segments, probes: &n.probes, inquiries: &n.inquiries,
+		intake: &n.intake, follower: &n.follower, assessor: &n.assessor,
+		deadline: deadline{length: plan.Deadline, grace: n.Grace}}
+	n.probes = prober{out: n.Out, log: n.Log, clock: &n.clock, deadline: &n.links.deadline, nodes: n.layout.nodes, round: serial}
+	n.follower = follower{owned: n.layout.owned, out: n.Out, clock: &n.clock, deadline: &n.links.deadline}
+	n.intake = intake{clock: &n.clock, gossip: n.gossip, startup: &n.startup, reader: &n.reader, auditor: &n.auditor, follower: &n.follower,
+		assessor: &n.assessor, expirer: &n.expirer}
+	n.reader = reader{plan: plan, disk: n.Disk, clock: &n.clock, layout: &n.layout, ledger: n.ledger, detector: detector,
+		office: &n.office, auditor: &n.auditor, history: &n.history}
+
+	n.assessor = assessor{plan: plan, clock: &n.clock, follower: &n.follower, history: &n.history}
+	n.inquiries = inquirer{out: n.Out, clock: &n.clock, public: n.public, serial: serial, open: map[uint64]*inquiry{}}
+	n.auditor = auditor{plan: plan, clock: &n.clock, inquiries: &n.inquiries, layout: &n.layout, startup: &n.startup, public: n.public,
+		ledger: n.ledger, disk: n.Disk, random: random, office: &n.office}
+	n.watcher = watcher{plan: plan, index: n.Index, clock: &n.clock, layout: &n.layout, ledger: n.ledger, detector: detector,
+		probes: &n.probes, dangerMonitor: &n.dangerMonitor, startup: &n.startup, office: &n.office, assessor: &n.assessor,
+		vitals: map[message.Addr]api.Vitals{}, controls: map[int]*health{}}
+	n.dangerMonitor = dangerMonitor{plan: plan, ledger: n.ledger, owned: n.layout.owned, calmSince: map[standingRule]roster.Time{},
+		rules:  rulebook{plan: plan, revisions: n.Revisions, book: rules},
+		logOf:  func(s int) *alarm.Log { return n.layout.subregion(s).alarms },
+		record: func(s int, e *alarm.Event) { n.office.record(n.layout.subregion(s), record{Event: e}, nil) }}
+	n.office = office{plan: plan, disk: n.Disk, out: n.Out, log: n.Log, signer: signer, clock: &n.clock,
+		layout: &n.layout, ledger: n.ledger, probes: &n.probes, incarnation: n.Incarnation, read: n.reader.readRecords}
+}
+
+// assembleHistory makes the parts that seal and delete old readings, and returns their catalog.
+func (n *Node) assembleHistory(signer ed25519.PrivateKey, random *rand.ChaCha8) *catalog.Catalog {
+	plan, rank := n.Plan, n.Index%n.Plan.Replicas
+	segments := catalog.New(catalog.Options{
+		Plan: plan, Subregions: plan.Widen(n.layout.owned, 2*plan.Reach), Store: segment.Store{Disk: n.Disk}, Random: random,
+		Send: func(node int, q *segment.Request) {
+			n.Out.Send(n.layout.node(node).addr, &message.Message{SegmentRequest: q})
+		},
+		Stored: n.office.fileEntry, Arrived: n.history.adopt, Expiring: n.history.expiring,
+	})
+	n.expirer = expirer{plan: plan, disk: n.Disk, out: n.Out, public: n.public, signer: signer, clock: &n.clock,
+		layout: &n.layout, ledger: n.ledger, startup: &n.startup, office: &n.office}
+	n.history = history{plan: plan, index: n.Index, disk: n.Disk, clock: &n.clock, layout: &n.layout, ledger: n.ledger,
+		catalog: segments, startup: &n.startup, office: &n.office, auditor: &n.auditor, expirer: &n.expirer}
+	n.sealer = sealer{plan: plan, clock: &n.clock, ledger: n.ledger, catalog: segments, disk: n.Disk, signer: signer,
+		rank: rank, layout: &n.layout, alarmed: n.history.alarmed, grant: n.expirer.grant}
+	return segments
+}
+
+// assembleRevisions has the process learn of changes from its storage nodes, and check signatures by them.
+func (n *Node) assembleRevisions(signer ed25519.PrivateKey) {
+	var peers []message.Addr
+	for _, node := range n.layout.holding() {
+		peers = append(peers, node.addr)
+	}
+	if n.Revisions == nil {
+		n.Revisions, peers = revision.NewBook(revision.Signers{Authority: n.public.Authority}), nil
+	}
+	n.gossip = catchup.NewGossip(n.Revisions, n.Out, peers, revisionsPerSecond)
+	n.public.Later = func(node int) []ed25519.PublicKey { return n.Revisions.State().LaterKeys(node) }
+	n.pinner = pinner{gossip: n.gossip, signer: signer, public: n.public, probes: &n.probes, log: n.Log}
+	n.revoker = revoker{book: n.Revisions, signer: signer, ledger: n.ledger, disk: n.Disk, log: n.Log, plan: n.Plan, clock: &n.clock, layout: &n.layout,
+		obeyed: map[revision.ID]bool{}, first: map[roster.SensorID]revision.Revocation{}}
+	for _, sub := range n.layout.subregions {
+		for _, h := range sub.holders {
+			n.pinner.guard(h)
+		}
+	}
+}

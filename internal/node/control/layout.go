@@ -1,0 +1,115 @@
+package control
+
+import (
+	"slices"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/node/control/alarm"
+	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/proto/catchup"
+	"example.com/levee/internal/proto/keys"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/signedlog"
+)
+
+// layout is the subregions and storage nodes that a process deals with. Which
+// they are is fixed by Open, so it may be read without the lock.
+type layout struct {
+	// owned is the subregions that it answers for, and followed those whose logs it copies.
+	// reached adds their backups.
+	owned, followed, reached roster.Span
+	// subregions covers followed, and nodes covers reached.
+	subregions []*subregion
+	nodes      []*storageNode
+}
+
+// subregion is a followed subregion's logs and their audit.
+type subregion struct {
+	index        int
+	data, office *signedlog.Archive
+	// holders are the storage nodes that keep the logs, the primary first.
+	holders []*holder
+	// waiting are the queries that need fresh replies, oldest first.
+	waiting    []waiter
+	fork       fork
+	catchingUp catchingUp
+	// clustered is when its silent sensors last called for an alarm.
+	clustered roster.Time
+	// proofs rations the records of a primary that stands accused.
+	proofs  *catchup.Ration
+	expiry  expiry
+	sealing sealState
+	pinning pinning
+	audit   auditState
+	health  health
+	alarms  *alarm.Log
+	actions []api.Action
+}
+
+// servedPerSecond is the bytes that one storage node may fetch.
+const servedPerSecond = 4 << 20
+
+func newLayout(plan *roster.Plan, control int) layout {
+	l := layout{owned: plan.Owned(control), followed: plan.Followed(control)}
+	l.reached = plan.Widen(l.followed, 1)
+	for index := range l.reached.All {
+		l.nodes = append(l.nodes, &storageNode{addr: message.Addr{Role: message.Storage, Index: index}, served: catchup.ServeRation(servedPerSecond)})
+	}
+	return l
+}
+
+// follow opens the logs of the next followed subregion.
+func (l *layout) follow(plan *roster.Plan, public *keys.Public, d disk.Disk, s int) (err error) {
+	sub := &subregion{index: s, alarms: alarm.NewLog(s)}
+	sub.data, err = signedlog.Open(plan, public, d, signedlog.Log{Subregion: s})
+	if err != nil {
+		return err
+	}
+	sub.office, err = signedlog.Open(plan, public, d, signedlog.Log{Subregion: s, Office: true})
+	if err != nil {
+		return err
+	}
+	for _, index := range plan.Holders(s) {
+		h := &holder{node: l.node(index), sub: sub, data: catchup.Source{Archive: sub.data}, office: catchup.Source{Archive: sub.office}}
+		sub.holders, h.node.holders = append(sub.holders, h), append(h.node.holders, h)
+	}
+	sub.proofs = catchup.WriteRation(plan, s)
+	sub.proofs.Peak = 0 // one audit may bring many to light
+	// The backups have rationed what they hold.
+	sub.holders[0].data.Ration = catchup.WriteRation(plan, s)
+	l.subregions = append(l.subregions, sub)
+	return nil
+}
+
+func (l *layout) node(index int) *storageNode { return l.nodes[index-l.reached.First] }
+
+func (l *layout) subregion(s int) *subregion { return l.subregions[s-l.followed.First] }
+
+func (l *layout) ownedSubregions() []*subregion {
+	return l.subregions[l.owned.First-l.followed.First:][:l.owned.Len()]
+}
+
+// keeper returns the subregion whose log holds the alarms about no subregion in particular.
+func (l *layout) keeper() *subregion { return l.subregion(l.owned.First) }
+
+// holding returns the storage nodes that keep a followed log.
+func (l *layout) holding() []*storageNode {
+	return slices.DeleteFunc(slices.Clone(l.nodes), func(node *storageNode) bool { return len(node.holders) == 0 })
+}
+
+// episodes returns the alarm history of the owned subregions.
+func (l *layout) episodes() (all []alarm.Episode) {
+	for _, sub := range l.ownedSubregions() {
+		all = append(all, sub.alarms.Episodes()...)
+	}
+	return all
+}
+
+// batches returns those, of a followed log, that hold a report from a period that overlaps the window.
+func (l *layout) batches(subregion int, from, to roster.Time) []*signedlog.Batch {
+	if !l.followed.Contains(subregion) {
+		return nil
+	}
+	return slices.Collect(l.subregion(subregion).data.Touching(from, to))
+}

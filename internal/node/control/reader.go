@@ -1,0 +1,91 @@
+package control
+
+import (
+	"example.com/levee/api"
+	"example.com/levee/internal/node/control/alarm"
+	"example.com/levee/internal/node/control/detect"
+	"example.com/levee/internal/node/control/ledger"
+	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/signedlog"
+)
+
+// reader takes the batches of the logs into the ledger, and saves how far it has got.
+type reader struct {
+	plan     *roster.Plan
+	disk     disk.Disk
+	clock    *timekeeping
+	layout   *layout
+	ledger   *ledger.Ledger
+	detector *detect.Detector
+	office   *office
+	auditor  *auditor
+	history  *history
+}
+
+// enter takes a batch that is new to the archive into the ledger.
+func (rd *reader) enter(sub *subregion, b *signedlog.Batch) {
+	if b.Log.Office {
+		rd.readRecords(sub, b)
+		return
+	}
+	reports := rd.ledger.Verify(b)
+	for _, t := range reports {
+		if !t.Revoked {
+			rd.detector.Report(rd.clock.Now(), sub.index, t.Report, t.Witnessed, t.Spoiled)
+		}
+	}
+	rd.enterVerified(sub, reports)
+}
+
+// enterVerified may be given the same again.
+func (rd *reader) enterVerified(sub *subregion, reports []ledger.Verified) {
+	conflicts := rd.ledger.Enter(rd.clock.Now(), reports)
+	for _, t := range reports {
+		if home, _ := rd.plan.Home(t.Sensor); t.HasReading && rd.layout.owned.Contains(home) {
+			rd.clock.Hear(t.Sensor, rd.plan.TimeOf(t.Slot))
+		}
+		if t.HasReading && t.Subregion == sub.index {
+			sub.audit.reaudit(rd.plan.TimeOf(t.Slot))
+		}
+	}
+	rd.recordReturns(reports)
+	for _, c := range conflicts {
+		rd.auditor.accuseSensor(c)
+	}
+}
+
+// recordReturns files the end of each retirement whose sensor has been heard.
+func (rd *reader) recordReturns(reports []ledger.Verified) {
+	for _, o := range rd.ledger.Voids(reports) {
+		home, _ := rd.plan.Home(o.Sensor)
+		rd.office.record(rd.layout.subregion(home), record{Order: &o}, nil)
+	}
+}
+
+// readRecords applies an office batch, whichever replica wrote it.
+func (rd *reader) readRecords(sub *subregion, b *signedlog.Batch) {
+	for _, r := range recordsOf(b) {
+		if r.Event != nil {
+			sub.alarms.Add(*r.Event)
+			if r.Event.Kind == api.Misbehaviour && r.Event.Step == alarm.Clear && rd.layout.owned.Contains(sub.index) {
+				rd.detector.Dismiss(sub.index, r.Event.At)
+			}
+		}
+		if r.OrderV1 != nil {
+			r.Order = new(r.OrderV1.Upgrade(rd.plan, r.Action != nil))
+		}
+		if r.Order != nil {
+			rd.ledger.Obey(*r.Order)
+		}
+		if r.Action != nil {
+			sub.actions = append(sub.actions, *r.Action)
+		}
+		if r.Segment != nil {
+			rd.history.readEntry(*r.Segment)
+		}
+		if r.Proof != nil {
+			rd.auditor.withhold(sub, r.Proof, b.Head)
+		}
+	}
+}

@@ -1,0 +1,83 @@
+package control
+
+import (
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"example.com/levee/internal/node/control/availability"
+	"example.com/levee/internal/proto/roster"
+)
+
+const (
+	// settleAfter is how long after a start, of the process or the network,
+	// trouble is not yet an incident.
+	settleAfter = 15 * time.Second
+	// stragglerWait is how long a starting process waits for the slower half of
+	// its subregions, since a captured node could feed it for ever. Those
+	// subregions are unavailable meanwhile in any case.
+	stragglerWait = 15 * time.Second
+)
+
+// startup knows whether the process has caught up, and for how long it has had a clear view.
+type startup struct {
+	plan     *roster.Plan
+	log      *slog.Logger
+	clock    *timekeeping
+	layout   *layout
+	probes   *prober
+	assessor *assessor
+
+	// ready is set once it has caught up. It is read without the lock.
+	ready atomic.Bool
+	began roster.Time
+	// blindAt is when the process was last held up or cut off.
+	blindAt roster.Time
+	// halfReady is when half the subregions had caught up.
+	halfReady roster.Time
+	// recordsAt is when a fetch last brought something new of an office log.
+	recordsAt roster.Time
+}
+
+// settled reports whether the process has had a clear view of a running network for a while.
+func (su *startup) settled() bool {
+	return su.ready.Load() && su.clock.Now().Sub(max(su.began, su.blindAt, su.plan.Start)) >= settleAfter
+}
+
+func (su *startup) checkReady() {
+	behind := 0
+	for _, sub := range su.layout.subregions {
+		if su.layout.owned.Contains(sub.index) && su.assessor.condition(sub) == availability.Available && sub.audit.audited() == 0 || slices.ContainsFunc(sub.holders, su.unread) {
+			behind++
+		}
+	}
+	if 2*behind <= len(su.layout.subregions) && su.halfReady == 0 {
+		su.halfReady = su.clock.Now()
+	}
+	caughtUp := behind == 0 || su.halfReady != 0 && su.clock.Now().Sub(su.halfReady) > stragglerWait
+	if caughtUp && !su.recordsComing() {
+		su.ready.Store(true)
+		su.log.Info("caught up", "after", su.clock.Now().Sub(su.began))
+	}
+}
+
+// recordsComing reports whether alarms and operators' actions are still being read. They bear no
+// label that could say so. Only the control center writes them, so no node can feed it those for ever.
+func (su *startup) recordsComing() bool {
+	claimsMore := func(h *holder) bool { return h.office.Credible() }
+	return su.clock.Now().Sub(max(su.began, su.recordsAt)) < stallPatience &&
+		slices.ContainsFunc(su.layout.ownedSubregions(), func(sub *subregion) bool { return slices.ContainsFunc(sub.holders, claimsMore) })
+}
+
+// unread reports whether a holder may have something that this process has
+// not read since it started. Links take a moment to come up, so a node counts
+// as down only after a few heartbeats.
+func (su *startup) unread(h *holder) bool {
+	givenUp := h.node.down && su.clock.Now().Sub(su.began) > 3*heartbeat+4*su.probes.roundTrip() ||
+		h.lagging && h.queuedAt == 0 && su.clock.Now().Sub(max(h.progressAt, h.behindSince.Add(h.waited))) > progressWindow
+	return h.fresh == 0 && !givenUp
+}
+
+// postpone passes on the times that it counts from, after the clock has leapt.
+func (su *startup) postpone(later func(...*roster.Time)) { later(&su.began, &su.halfReady) }
