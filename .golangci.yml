@@ -17,6 +17,12 @@ linters:
             - {pkg: example.com/levee/internal/world, desc: nodes must not know of the simulator}
             - {pkg: example.com/levee/internal/run, desc: nodes must not know of the simulator}
             - {pkg: example.com/levee/internal/judge, desc: nodes must not know of the judges}
+        # What a control process and the offline verifier share.
+        verifier-needs-no-control-center:
+          files: ["**/internal/node/{proof,query,export,ledger,availability,alarm,danger}/**", "!$test"]
+          deny:
+            - {pkg: example.com/levee/internal/node/control, desc: the verifier runs without a control center}
+            - {pkg: example.com/levee/internal/node/httpapi, desc: the verifier runs without a control center}
         checker-shares-no-verdicts:
           files: ["**/internal/judge/check/*.go", "!$test"]
           deny:
@@ -28,4 +34,4 @@ linters:
     presets: [std-error-handling]
     rules:
       - linters: [forbidigo]
-        path-except: internal/(proto|node/(control|query|routing|sensor|storage)|world/(attack|radiosim))/
+        path-except: internal/(proto|node/(alarm|availability|control|danger|ledger|query|routing|sensor|storage)|world/(attack|radiosim))/

@@ -3,7 +3,7 @@
 // removes each call and assignment, one at a time. A mutant that passes every
 // test is a survivor. From the repository's root:
 //
-//	go run ./tools/mutate internal/node/control/ledger internal/node/control/query.go
+//	go run ./tools/mutate internal/node/ledger internal/node/control/query.go
 //
 // All mutants are compiled once, through an overlay, and each runs only the
 // tests that reach it. Those in harmless.txt are not tried. The exit status is 1

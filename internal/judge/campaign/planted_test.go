@@ -24,32 +24,32 @@ type plant struct {
 type edit struct{ file, right, wrong string }
 
 var plants = []plant{
-	{"label/silence-is-no-gap", "label, reason and counts", []edit{{"node/control/ledger/label.go", "t.gaps > 0 || t.part.Silent > 0", "t.gaps > 0"}}},
-	{"label/straddling-band-is-out-of-range", "promise 3", []edit{{"node/control/ledger/accounted.go", "l.plan.Scales[q.Kind].Range(n.Band).Overlaps(q.Values)", "q.Values.Contains(l.plan.Scales[q.Kind].Range(n.Band).Min)"}}},
+	{"label/silence-is-no-gap", "label, reason and counts", []edit{{"node/ledger/label.go", "t.gaps > 0 || t.part.Silent > 0", "t.gaps > 0"}}},
+	{"label/straddling-band-is-out-of-range", "promise 3", []edit{{"node/ledger/accounted.go", "l.plan.Scales[q.Kind].Range(n.Band).Overlaps(q.Values)", "q.Values.Contains(l.plan.Scales[q.Kind].Range(n.Band).Min)"}}},
 	{"label/silence-stays-where-last-heard", "every missing reading", []edit{
-		{"node/control/ledger/silence.go", "return r.within(q.run)", "if q.after == nil && q.before != nil && int(q.before.Subregion) != s {\nr.Last = -1\n}\nreturn r.within(q.run)"},
+		{"node/ledger/silence.go", "return r.within(q.run)", "if q.after == nil && q.before != nil && int(q.before.Subregion) != s {\nr.Last = -1\n}\nreturn r.within(q.run)"},
 	}},
 	{"label/heartbeat-for-fresh-reply", "down or cut off", []edit{{"node/control/query.go", "t.round = n.probes.nextRound()", "t.round = 0"}}},
 	{"label/quiet-radio-seen-late", "down or cut off", []edit{{"node/storage/contact.go", "= 2500 * time.Millisecond", "= 6 * time.Second"}}},
-	{"label/tags-unchecked", "promise 2", []edit{{"node/control/ledger/enter.go", " || !report.Authentic(entry, l.ring.For(r.Sensor))", ""}}},
+	{"label/tags-unchecked", "promise 2", []edit{{"node/ledger/enter.go", " || !report.Authentic(entry, l.ring.For(r.Sensor))", ""}}},
 	{"label/lost-shard-costs-nothing", "promise 1", []edit{{"node/query/shard.go", "whole.Label = api.Unavailable\n", ""}}},
-	{"watermark/passes-silent-slots", "only over accounted slots", []edit{{"node/control/ledger/accounted.go", "l.silences(nil, s, q.Kind, from, to)", "l.silences(nil, s, q.Kind, from, from)"}}},
+	{"watermark/passes-silent-slots", "only over accounted slots", []edit{{"node/ledger/accounted.go", "l.silences(nil, s, q.Kind, from, to)", "l.silences(nil, s, q.Kind, from, from)"}}},
 	{"label/before-the-start-is-complete", "could meet", []edit{
-		{"node/control/availability/availability.go", "case w.To < plan.Start:", "case false:"},
+		{"node/availability/availability.go", "case w.To < plan.Start:", "case false:"},
 	}},
 	{"label/retiring-excuses-the-past", "gap", []edit{
-		{"node/control/ledger/orders.go", "return Order{Sensor: id, Verb: verb,", "if last := sub.Tracks[member].last(); verb == Retire && last != nil {\ndue = last.Period\n}\nreturn Order{Sensor: id, Verb: verb,"},
+		{"node/ledger/orders.go", "return Order{Sensor: id, Verb: verb,", "if last := sub.Tracks[member].last(); verb == Retire && last != nil {\ndue = last.Period\n}\nreturn Order{Sensor: id, Verb: verb,"},
 	}},
 
 	{"danger/silence-is-calm", "neither close nor lower", []edit{
 		{"node/control/danger.go", "!met && l.clear && o.ceased(l, r, last.KM, silent)", "!met && silent >= 0"},
 	}},
-	{"danger/share-is-ignored", "readings met a rule", []edit{{"node/control/danger/judge.go", ">= r.Share*float64(of)", ">= 0"}}},
+	{"danger/share-is-ignored", "readings met a rule", []edit{{"node/danger/judge.go", ">= r.Share*float64(of)", ">= 0"}}},
 	{"danger/only-the-last-period-counts", "raise a danger alarm", []edit{
-		{"node/control/ledger/heard.go", "max(l.floor, l.plan.PeriodAt(from))", "max(l.floor, l.plan.PeriodAt(to))"},
+		{"node/ledger/heard.go", "max(l.floor, l.plan.PeriodAt(from))", "max(l.floor, l.plan.PeriodAt(to))"},
 	}},
 	{"place/km-is-off", "where the sensor was", []edit{{"proto/roster/km.go", "float64(x)+0.5", "float64(x)+4.5"}}},
-	{"place/filter-drops-silence", "gap", []edit{{"node/control/ledger/part.go", "return !t.Filter.Wants(s.sensor) }", "return !t.Filter.IsZero() }"}}},
+	{"place/filter-drops-silence", "gap", []edit{{"node/ledger/part.go", "return !t.Filter.Wants(s.sensor) }", "return !t.Filter.IsZero() }"}}},
 
 	{"stream/pending-outlives-its-reading", "gaps and pending entries", []edit{{"node/query/feed.go", "change := f.standing.ChangeTo(&next)", "change := f.standing.ChangeTo(&next)\nchange.Gone.Pending = nil"}}},
 	{"stream/only-news-brings-rows", "promise 1", []edit{{"node/query/feed.go", "change := f.standing.ChangeTo(&next)", "if f.standing.Subregions != nil {\nnext.Readings = slices.DeleteFunc(slices.Clone(f.standing.Readings), func(r api.Reading) bool { return r.Time <= next.From })\n}\nchange := f.standing.ChangeTo(&next)"}}},
@@ -72,10 +72,10 @@ var plants = []plant{
 
 	{"sealing/deleted-unchecked", "recovery", []edit{{"node/control/sealing.go", "return need == ledger.Unsealed", "return need == ledger.Unsealed && len(b.Entries) > 1"}}},
 	{"sealing/missing-readings-dropped", "promise", []edit{
-		{"node/control/ledger/sealed.go", "for _, n := range seg.Notes {", "for _, n := range seg.Notes[:0] {"},
-		{"node/control/ledger/union.go", "return n.missing() && p.delivered(plan, n.Key, n.Band)\n", "return true\n"},
+		{"node/ledger/sealed.go", "for _, n := range seg.Notes {", "for _, n := range seg.Notes[:0] {"},
+		{"node/ledger/union.go", "return n.missing() && p.delivered(plan, n.Key, n.Band)\n", "return true\n"},
 	}},
-	{"sealing/unread-history-is-answered", "promise", []edit{{"node/control/availability/availability.go", "case w.From < f.UnreadUntil && f.UnreadFrom <= w.To:", "case false:"}}},
+	{"sealing/unread-history-is-answered", "promise", []edit{{"node/availability/availability.go", "case w.From < f.UnreadUntil && f.UnreadFrom <= w.To:", "case false:"}}},
 	{"sealing/any-fingerprint-will-do", "altered segment", []edit{{"node/control/catalog/tasks.go", " && *reply.Fingerprint == t.question.Fingerprint(own)", ""}}},
 	{"sealing/nothing-is-deleted", "are sealed", []edit{{"node/control/sealing.go", "if len(moved) == 0 {", "if true {"}}},
 

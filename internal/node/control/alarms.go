@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/node/control/alarm"
+	"example.com/levee/internal/node/alarm"
 )
 
 const (

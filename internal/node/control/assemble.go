@@ -7,10 +7,10 @@ import (
 	"math/rand/v2"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/node/control/alarm"
+	"example.com/levee/internal/node/alarm"
 	"example.com/levee/internal/node/control/catalog"
-	"example.com/levee/internal/node/control/danger"
 	"example.com/levee/internal/node/control/detect"
+	"example.com/levee/internal/node/danger"
 	"example.com/levee/internal/proto/catchup"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/revision"

@@ -1,6 +1,6 @@
 package control
 
-import "example.com/levee/internal/node/control/availability"
+import "example.com/levee/internal/node/availability"
 
 // Unsure returns the subregions, of a pending query that is ready, about which this
 // process's store may lack something that storage had confirmed when it began.

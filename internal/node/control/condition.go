@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"example.com/levee/internal/node/control/availability"
+	"example.com/levee/internal/node/availability"
 	"example.com/levee/internal/node/control/clock"
-	"example.com/levee/internal/node/control/ledger"
+	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 )

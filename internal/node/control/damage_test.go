@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/node/control/ledger"
+	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/signedlog"

@@ -6,11 +6,11 @@ import (
 	"time"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/node/control/alarm"
-	"example.com/levee/internal/node/control/availability"
+	"example.com/levee/internal/node/alarm"
+	"example.com/levee/internal/node/availability"
 	"example.com/levee/internal/node/control/clock"
-	"example.com/levee/internal/node/control/danger"
-	"example.com/levee/internal/node/control/ledger"
+	"example.com/levee/internal/node/danger"
+	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/proto/roster"
 )
 

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/node/control/ledger"
+	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"

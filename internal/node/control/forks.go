@@ -3,7 +3,7 @@ package control
 import (
 	"slices"
 
-	"example.com/levee/internal/node/control/alarm"
+	"example.com/levee/internal/node/alarm"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/signedlog"
 )

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/node/control/alarm"
+	"example.com/levee/internal/node/alarm"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/catchup"
 	"example.com/levee/internal/proto/keys"

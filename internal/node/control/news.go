@@ -2,7 +2,7 @@ package control
 
 import (
 	"example.com/levee/api"
-	"example.com/levee/internal/node/control/ledger"
+	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/node/query"
 )
 

@@ -12,9 +12,9 @@ import (
 	"sync"
 	"time"
 
-	"example.com/levee/internal/node/control/danger"
 	"example.com/levee/internal/node/control/detect"
-	"example.com/levee/internal/node/control/ledger"
+	"example.com/levee/internal/node/danger"
+	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/catchup"
 	"example.com/levee/internal/proto/keys"

@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/node/control/alarm"
-	"example.com/levee/internal/node/control/availability"
+	"example.com/levee/internal/node/alarm"
+	"example.com/levee/internal/node/availability"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/signedlog"
 )

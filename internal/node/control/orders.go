@@ -7,7 +7,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/control/clock"
-	"example.com/levee/internal/node/control/ledger"
+	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/proto/roster"
 )
 

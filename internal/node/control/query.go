@@ -3,7 +3,7 @@ package control
 import (
 	"example.com/levee/api"
 	"example.com/levee/internal/node/control/catalog"
-	"example.com/levee/internal/node/control/ledger"
+	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/proto/roster"
 )

@@ -9,7 +9,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/control/clock"
-	"example.com/levee/internal/node/control/ledger"
+	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/revision"

@@ -2,7 +2,7 @@ package control
 
 import (
 	"example.com/levee/api"
-	"example.com/levee/internal/node/control/danger"
+	"example.com/levee/internal/node/danger"
 	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
 )

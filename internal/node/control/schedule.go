@@ -3,7 +3,7 @@ package control
 import (
 	"time"
 
-	"example.com/levee/internal/node/control/availability"
+	"example.com/levee/internal/node/availability"
 	"example.com/levee/internal/node/control/clock"
 	"example.com/levee/internal/proto/roster"
 )

@@ -4,8 +4,8 @@ import (
 	"fmt"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/node/control/alarm"
-	"example.com/levee/internal/node/control/availability"
+	"example.com/levee/internal/node/alarm"
+	"example.com/levee/internal/node/availability"
 	"example.com/levee/internal/proto/roster"
 )
 

@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/levee/internal/node/control/availability"
+	"example.com/levee/internal/node/availability"
 	"example.com/levee/internal/proto/roster"
 )
 

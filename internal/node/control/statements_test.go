@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/node/control/ledger"
+	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"

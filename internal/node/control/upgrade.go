@@ -3,7 +3,7 @@ package control
 import (
 	"encoding/binary"
 
-	"example.com/levee/internal/node/control/ledger"
+	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/roster"

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/node/control/alarm"
+	"example.com/levee/internal/node/alarm"
 	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/report"

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/node/alarm"
 	"example.com/levee/internal/node/control"
-	"example.com/levee/internal/node/control/alarm"
 	"example.com/levee/internal/proto/roster"
 )
 

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/node/control/ledger"
 	"example.com/levee/internal/node/export"
+	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/node/query"
 )
 

@@ -11,7 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/node/control/alarm"
+	"example.com/levee/internal/node/alarm"
 )
 
 type metrics struct {

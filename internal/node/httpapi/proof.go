@@ -7,7 +7,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/control"
-	"example.com/levee/internal/node/control/ledger"
+	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/node/proof"
 	"example.com/levee/internal/node/query"
 )

@@ -16,8 +16,8 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/client"
-	"example.com/levee/internal/node/control/ledger"
 	"example.com/levee/internal/node/export"
+	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/node/query"
 )
 

@@ -5,7 +5,7 @@ import (
 	"net/http"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/node/control/danger"
+	"example.com/levee/internal/node/danger"
 	"example.com/levee/internal/proto/revision"
 )
 

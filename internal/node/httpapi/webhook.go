@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/node/control/alarm"
+	"example.com/levee/internal/node/alarm"
 	"example.com/levee/internal/node/httpapi/admit"
 	"example.com/levee/internal/node/httpapi/webhook"
 )

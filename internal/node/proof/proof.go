@@ -12,8 +12,8 @@ import (
 	"slices"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/node/control/ledger"
 	"example.com/levee/internal/node/export"
+	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/roster"

@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/node/control/ledger"
+	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/node/proof"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/codec"

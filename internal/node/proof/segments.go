@@ -3,7 +3,7 @@ package proof
 import (
 	"fmt"
 
-	"example.com/levee/internal/node/control/ledger"
+	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/segment"
 	"example.com/levee/internal/proto/signedlog"

@@ -10,8 +10,8 @@ import (
 	"testing"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/node/control/availability"
-	"example.com/levee/internal/node/control/ledger"
+	"example.com/levee/internal/node/availability"
+	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/node/proof"
 	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/platform/disk"

@@ -2,9 +2,9 @@ package proof
 
 import (
 	"example.com/levee/api"
-	"example.com/levee/internal/node/control/alarm"
-	"example.com/levee/internal/node/control/availability"
-	"example.com/levee/internal/node/control/ledger"
+	"example.com/levee/internal/node/alarm"
+	"example.com/levee/internal/node/availability"
+	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/roster"

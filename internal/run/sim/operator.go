@@ -6,8 +6,8 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/judge/loadgen"
+	"example.com/levee/internal/node/alarm"
 	"example.com/levee/internal/node/control"
-	"example.com/levee/internal/node/control/alarm"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"

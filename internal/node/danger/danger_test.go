@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/node/control/danger"
+	"example.com/levee/internal/node/danger"
 	"example.com/levee/internal/proto/roster"
 )
 

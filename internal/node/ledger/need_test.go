@@ -7,7 +7,7 @@ import (
 	"slices"
 	"testing"
 
-	"example.com/levee/internal/node/control/ledger"
+	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/report"

@@ -1,8 +1,8 @@
 package ledger
 
 import (
-	"example.com/levee/internal/node/control/alarm"
-	"example.com/levee/internal/node/control/availability"
+	"example.com/levee/internal/node/alarm"
+	"example.com/levee/internal/node/availability"
 )
 
 // Standing is what a label depends on besides the ledger: the state of the subregion's storage

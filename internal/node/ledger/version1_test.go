@@ -3,7 +3,7 @@ package ledger_test
 import (
 	"testing"
 
-	"example.com/levee/internal/node/control/ledger"
+	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/proto/roster"
 )
 

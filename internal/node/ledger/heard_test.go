@@ -6,8 +6,8 @@ import (
 	"testing"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/node/control/danger"
-	"example.com/levee/internal/node/control/ledger"
+	"example.com/levee/internal/node/danger"
+	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/roster"

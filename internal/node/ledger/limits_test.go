@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/node/control/availability"
-	"example.com/levee/internal/node/control/ledger"
+	"example.com/levee/internal/node/availability"
+	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/keys"

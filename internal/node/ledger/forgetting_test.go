@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"example.com/levee/internal/node/control/ledger"
+	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/roster"

@@ -6,8 +6,8 @@ import (
 	"testing"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/node/control/availability"
-	"example.com/levee/internal/node/control/ledger"
+	"example.com/levee/internal/node/availability"
+	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/roster"

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/node/control/ledger"
+	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/signedlog"

@@ -1,7 +1,7 @@
 package ledger
 
 import (
-	"example.com/levee/internal/node/control/danger"
+	"example.com/levee/internal/node/danger"
 	"example.com/levee/internal/proto/roster"
 )
 

@@ -9,7 +9,7 @@ import (
 	"pgregory.net/rapid"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/node/control/availability"
+	"example.com/levee/internal/node/availability"
 	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/keys"
