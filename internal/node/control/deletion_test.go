@@ -235,3 +235,40 @@ func TestAWitnessesOwnReportStaysUntilEveryHolderHasItInASegment(t *testing.T) {
 		t.Error("it is gone, or nothing was deleted")
 	}
 }
+
+// It may hold a rival of them, on which a receipt rests.
+func TestOriginalsStayWhileABackupCannotBeRead(t *testing.T) {
+	for name, fail := range map[string]func(*bench){
+		"it is down": func(b *bench) { b.kill(store(1)) },
+		"it shows nothing": func(b *bench) {
+			b.withoutFetchesFrom(1)
+			b.push(b.signedBy2(signedlog.Head{Incarnation: 1}), store(1))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			b := running(t, sealsSoon, oneReplica)
+			b.runUntilSealed()
+			fail(b)
+			b.run(30 * time.Second)
+			if !b.original(store(2), 2, 0) {
+				t.Error("they are gone")
+			}
+		})
+	}
+}
+
+func TestSealedHistoryAndARevokedSensorCanBeProven(t *testing.T) {
+	t.Parallel()
+	b := running(t, sealsSoon, oneReplica)
+	b.hear(2, b.skip(21))
+	b.run(3 * time.Minute)
+	if err := b.revoke(21); err != nil {
+		t.Fatal(err)
+	}
+	b.hear(2, b.skip(21))
+	b.run(b.plan.Lag)
+	if a, section := b.proven(b.plan.Start, b.now); len(a.Readings) != 1 || len(section.Segments) == 0 {
+		t.Errorf("%d segments prove %+v", len(section.Segments), a)
+	}
+}
