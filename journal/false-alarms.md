@@ -50,3 +50,18 @@ The giveaway was that ordinary reports which carried an alarming digest were als
 - **One reading counts for 4.5 nats** against a relay, with its resends and couriers. Built.
 
 Of 14 of those runs that were recorded and replayed, one alarms again, with 30 times the allowance.
+
+## Sensors that walk into a flood
+
+The second large run, at 6f4dc25, was stopped after 511 runs: 7 false alarms in 2.1 days, all by the comparison. Six were in a subregion beside a flood, and the seventh beside seepage.
+
+A first sending was counted where its sensor had been a period before, since that is known even if nothing arrives. A sensor that had walked into the flood brought an alarming reading and the flood's loss into
+the quiet subregion's cells. It is now counted where it set out, whenever a resend or a witness says so (8ff5852). Replayed, none of the seven recurs, even with 30 times the allowance. Those seeds were used for the fix and prove little.
+
+Two things are still open.
+
+- **The ten days.** Two stopped runs had used much of the computing, and no machines could be had for a third. The final detector has only the few runs that [the docs](../docs/detection.md#the-study) give.
+  Each large run found a cause that the one before had hidden, so there may be another.
+- **Alarming readings can travel worse.** In seeds 70214 and 70222, a seepage subregion lost about 3% of its alarming first sendings and couriers for an hour, against 1% of ordinary ones. That is beyond the leeway, and both
+  alarm with 30 times the allowance. The cause was not found; four urgent reports that set out at once may collide. So [doing without decoys](whether-before-who.md#options) may have been wrong. A leeway of 2.5 times in seepage would cover it, and by arithmetic
+  would lose the target of 15 drops.

@@ -35,4 +35,4 @@ The weights are those of a model whose constants were set by judgement, and only
 ## Cost
 
 A search of the relay test took up to 40 ms under the control process's lock, once a minute for each subregion under attack. Since it no longer picks the suspects, it is skipped while
-the comparison holds the alarm open, or while the last culprits keep failing. In recorded attacks that cut the detector's time to a quarter.
+the comparison holds the alarm open, or while the last culprits keep failing. In recorded attacks that cut the detector's time to a fifth.

@@ -28,7 +28,7 @@ The second row needs no estimate, and survives any burst. It leaves a flood 11 f
 | frames, long, seepage | 6.5% | 3.5% | 3.5% |
 | end-to-end, seepage | 12.6% | 10.9% | 7.5% |
 
-Alarming readings fare no worse, so every ordinary reading is already a control, at no cost. Decoys at one in twenty would have given 19 controls
+In these storms alarming readings fare no worse, so every ordinary reading is already a control, at no cost. Decoys at one in twenty would have given 19 controls
 a minute in place of 380. Not built. Overhearing was ruled out on paper: a sleeping neighbour is not listening.
 
 **A bet against the gauged rate, for the whole subregion.** It is the sharper test on paper. But it is only as good as the gauge, and twelve false
@@ -39,7 +39,7 @@ alarms had come from that. Not built.
 ## Steps
 
 `masking`, tuning seeds 1 to 24 or as many as had been recorded by then, so 10 to 24 attacks a cell. Each figure is the median drop, and the share alarmed by drop 25.
-All but the first row replay recorded logs. None of the rows but the last two was landed.
+All but the first row replay recorded logs. The first three were not landed as they stand.
 
 | Change | Flood, 3 relays | Flood, 40 | End-to-end, 12 | End-to-end, 40 |
 |---|--:|--:|--:|--:|
@@ -48,6 +48,7 @@ All but the first row replay recorded logs. None of the rows but the last two wa
 | Leeway 10%, 2 h of savings, teams of 8, no slower pace in a flood | 13, 100% | 14, 95% | 23, 65% | 36, 26% |
 | Pace of 12 nats a minute in a flood, fewer starts searched (833ef65) | 13, 95% | 14, 95% | 22, 71% | 36, 27% |
 | Leeway for [water](false-alarms.md#the-comparison-assumed-too-much) (6f4dc25) | 13, 95% | 15, 95% | 22, 61% | 46, 4% |
+| Sendings counted where they set out (8ff5852) | 14, 95% | 14, 100% | 23, 61% | 45, 0% |
 
 - **Couriers are most of the evidence.** `masking` drops three couriers' reports for each reading, so relays now note those too. With that, three relays
   in the end-to-end storm are found by drop 11 at the median, where it was 19. But a courier's report that arrives would clear a relay that drops
@@ -58,12 +59,13 @@ All but the first row replay recorded logs. None of the rows but the last two wa
   leaves those out. In a flood that leaves hardly any, so the other keeps them.
 - **Savings buy back what conditioning throws away.** The bet ignores that total loss has jumped sixfold. But the stake may follow the total, so most of the allowance
   is saved and spent on surges. That is worth up to 6 nats, and an attacker can drain it first by dropping ordinary readings.
-  Six hours of savings were a nat better than two. Two were kept because a purse starts full, and a short run should not flatter itself.
+  Six hours of savings would be a nat better than two. Two were kept because a purse starts full, and a short run should not flatter itself.
 - **Counting all ordinary readings as the couriers' controls** moved the last column from 36 to 33. Not kept.
 
 ## Wrong guesses
 
 - That the couriers' comparison would carry the end-to-end storm. On paper it gave a median of 22 drops for 40 relays, and it measured 36 before the leeway for water.
+- That 95% on the tuning seeds would hold for three relays in a flood. Sixty fresh ones gave 85%.
 - That 139 subregion-hours of heavy floods, with no false alarm at ten times the allowance, showed the test to be sound. They had no quiet subregion in them.
 
 ## What limits the end-to-end storm
