@@ -50,7 +50,8 @@ type standingRule struct {
 type evaluation struct {
 	subregion      int
 	now, watermark roster.Time
-	// clear says that its storage is well and the clock in step. Nothing ends otherwise.
+	// clear says that its storage is well, the clock in step, and the process not just back from
+	// a pause, when all that it knows is old. Otherwise nothing ends, and only a rule that is met is renewed.
 	clear bool
 }
 
@@ -58,7 +59,7 @@ type evaluation struct {
 func (w *watcher) watchDanger(sub *subregion, turn int) {
 	if w.startup.ready.Load() {
 		w.dangerMonitor.watch(evaluation{subregion: sub.index, now: w.clock.Now(), watermark: watermarkAt(w.plan, w.clock.Now()),
-			clear: w.assessor.condition(sub) == availability.Available && w.clock.Verdict() == clock.InStep}, turn)
+			clear: w.startup.settled() && w.assessor.condition(sub) == availability.Available && w.clock.Verdict() == clock.InStep}, turn)
 	}
 }
 

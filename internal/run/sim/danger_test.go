@@ -149,3 +149,12 @@ faults:
 		t.Errorf("once it is taken away: %+v", a)
 	}
 }
+
+func TestAReplicaThatSleptThroughTheEndOfAFloodDoesNotReopenItsAlarm(t *testing.T) {
+	s := calmUntil(t, `
+values: {floods: [{subregions: 1, at: 10s, for: 60s, share: 0.6}]}
+faults: [{what: pause, who: control 1, at: 60s, for: 4m}]`)
+	if a := s.danger(5*time.Minute + 10*time.Second); a.Closed == nil {
+		t.Errorf("%+v", a)
+	}
+}
