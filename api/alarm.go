@@ -87,29 +87,26 @@ type AlarmNote struct {
 	Shown *Shown `json:"shown,omitempty"`
 }
 
-// AlarmEvent is something that happens to an alarm.
-type AlarmEvent string
-
-// The events. After Opened, Spread, Grew and Proven the alarm wants an acknowledgement.
+// The values of Notice.Event. After Opened, Spread, Grew and Proven the alarm wants an acknowledgement.
 const (
-	Opened AlarmEvent = "opened"
+	Opened = "opened"
 	// Merged says that the alarm has taken in another, which will never close.
-	Merged AlarmEvent = "merged"
-	Spread AlarmEvent = "spread"
-	Grew   AlarmEvent = "grew"
-	Proven AlarmEvent = "proven"
+	Merged = "merged"
+	Spread = "spread"
+	Grew   = "grew"
+	Proven = "proven"
 	// Eased says that some of its subregions or processes have recovered, or that its level has fallen.
-	Eased        AlarmEvent = "eased"
-	Acknowledged AlarmEvent = "acknowledged"
-	Closed       AlarmEvent = "closed"
+	Eased        = "eased"
+	Acknowledged = "acknowledged"
+	Closed       = "closed"
 )
 
 // Notice is what the alarm webhook receives.
 type Notice struct {
 	// ID differs between networks. One id always comes with one body, from any control process.
-	ID      string     `json:"id"`
-	Network string     `json:"network"`
-	Event   AlarmEvent `json:"event"`
+	ID      string `json:"id"`
+	Network string `json:"network"`
+	Event   string `json:"event"`
 	// Text is one line for people. It holds nothing that an operator wrote.
 	Text string `json:"text"`
 	// Alarm is as it was just after the event.

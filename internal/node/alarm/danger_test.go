@@ -34,7 +34,7 @@ func TestADangerAsksAgainOnlyWhenItIsGraver(t *testing.T) {
 	incident := Incident(Episodes(3, events))
 	var told []string
 	for _, n := range incident.Notices("") {
-		told = append(told, string(n.Event)+" "+string(n.Alarm.Level))
+		told = append(told, n.Event+" "+string(n.Alarm.Level))
 	}
 	if want := []string{"opened warning", "grew action", "grew action", "eased warning", "closed action"}; !slices.Equal(told, want) {
 		t.Errorf("told %q", told)

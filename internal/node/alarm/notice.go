@@ -80,7 +80,7 @@ func (in Incident) moments() (moments []roster.Time) {
 
 // change is an event, and the words for it.
 type change struct {
-	event api.AlarmEvent
+	event string
 	words string
 }
 

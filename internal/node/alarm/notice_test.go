@@ -43,7 +43,7 @@ func TestNoticesTellTheWholeStoryAndNeverChange(t *testing.T) {
 		for _, n := range st.notices("net") {
 			i := slices.IndexFunc(told, func(old api.Notice) bool { return old.ID == n.ID })
 			if i < 0 {
-				told, news = append(told, n), append(news, string(n.Event))
+				told, news = append(told, n), append(news, n.Event)
 			} else if !reflect.DeepEqual(n, told[i]) {
 				t.Errorf("%s has changed", n.ID)
 			}

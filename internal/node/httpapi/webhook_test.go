@@ -40,7 +40,7 @@ func TestBothReplicasSendTheSameSignedEvents(t *testing.T) {
 		inBackground(t, s.webhook.Run)
 	}
 	verifier := must(standardwebhooks.NewWebhook(must(w.client(2).WebhookSecret(t.Context())).Secret))
-	bodies, repeats, schema := map[string]string{}, []api.AlarmEvent{}, specification(t).Components.Schemas["Notice"].Value
+	bodies, repeats, schema := map[string]string{}, []string{}, specification(t).Components.Schemas["Notice"].Value
 	for len(repeats) < 3 {
 		d := <-deliveries
 		var n api.Notice
@@ -61,7 +61,7 @@ func TestBothReplicasSendTheSameSignedEvents(t *testing.T) {
 		}
 		bodies[n.ID] = d.body
 	}
-	if want := []api.AlarmEvent{api.Opened, api.Proven, api.Acknowledged}; !slices.Equal(repeats, want) || len(bodies) != len(want) {
+	if want := []string{api.Opened, api.Proven, api.Acknowledged}; !slices.Equal(repeats, want) || len(bodies) != len(want) {
 		t.Errorf("repeats are %v, among %v", repeats, bodies)
 	}
 	if resp, _ := w.request("GET", "/v1/webhook/secret", viewerToken, ""); resp.StatusCode != http.StatusForbidden {
