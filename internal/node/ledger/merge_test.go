@@ -168,9 +168,10 @@ func TestSegmentsAddUpToWhatTheReportsSaid(t *testing.T) {
 				if got, want := a.says(q, st), whole.says(q, st); got != want {
 					t.Fatalf("seed %d, %+v:\ngot  %s\nwant %s", seed, q, got, want)
 				}
-				if round == 4 {
+				switch round {
+				case 4:
 					a.adopt(a.drafts()...) // two versions that only met here
-				} else if round == 8 {
+				case 8:
 					a.restart()
 				}
 			}

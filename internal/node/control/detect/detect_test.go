@@ -341,7 +341,7 @@ func TestSpoilerIsToldFromItsNeighbours(t *testing.T) {
 		t.Fatal("no alarm")
 	}
 	for _, f := range alarms {
-		if !slices.Equal(f.Suspects, []message.Name{message.SensorName(roster.SensorID(spoiler))}) {
+		if !slices.Equal(f.Suspects, []message.Name{message.SensorName(spoiler)}) {
 			t.Errorf("got %+v", f)
 		}
 	}
