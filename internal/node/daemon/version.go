@@ -1,11 +1,28 @@
 package daemon
 
-import "runtime/debug"
+import (
+	"runtime/debug"
+	"strings"
+)
 
-// Version is the module's version, which Go derives from the commit.
+// release names the newest section of the changelog.
+const release = "0.2.0"
+
+// Version is the release, followed by the commit if Go recorded one: "0.2.0+0123456789ab".
+// A build from an archive, or with -buildvcs=false, has no commit.
 func Version() string {
-	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
-		return info.Main.Version
+	info, ok := debug.ReadBuildInfo()
+	if !ok {
+		return release
 	}
-	return "(devel)"
+	return versionOf(info.Main.Version)
+}
+
+// versionOf takes the commit from a module's pseudo-version, v0.0.0-TIME-COMMIT[+dirty].
+func versionOf(module string) string {
+	dash := strings.LastIndexByte(module, '-')
+	if dash < 0 {
+		return release
+	}
+	return release + "+" + strings.ReplaceAll(module[dash+1:], "+", ".")
 }
