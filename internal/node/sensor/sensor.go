@@ -48,7 +48,7 @@ type Sensor struct {
 func New(plan *roster.Plan, id roster.SensorID, k keys.Sensor, port transceiver.Port, instruments transceiver.Instruments, seed uint64) *Sensor {
 	s := &Sensor{
 		plan: plan, id: id, port: port, instruments: instruments, random: rand.New(rand.NewPCG(seed, uint64(id))),
-		own: keys.NewMAC(k.Own), receipts: keys.NewPairs(k),
+		own: k.MAC(), receipts: keys.NewPairs(k),
 	}
 	s.router = *routing.NewRouter(plan, id, port, (*routed)(s), s.random)
 	return s

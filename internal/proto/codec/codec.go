@@ -45,7 +45,11 @@ var ErrSignature = errors.New("bad signature")
 // Sign encodes and signs a statement.
 func Sign(key ed25519.PrivateKey, kind byte, statement any) Signed {
 	body := append([]byte{kind}, Encode(statement)...)
-	return append(body, ed25519.Sign(key, body)...)
+	signed := Signed(append(body, ed25519.Sign(key, body)...))
+	if k := known.Load(); k != nil {
+		k.made(key, signed)
+	}
+	return signed
 }
 
 // Peek decodes the statement without checking who signed it.
@@ -58,6 +62,16 @@ func (s Signed) Peek(kind byte, statement any) error {
 
 // By reports whether key signed the statement.
 func (s Signed) By(key ed25519.PublicKey) bool {
+	if len(s) <= ed25519.SignatureSize || len(key) != ed25519.PublicKeySize {
+		return false
+	}
+	if k := known.Load(); k != nil {
+		return k.verify(key, s)
+	}
+	return s.verify(key)
+}
+
+func (s Signed) verify(key ed25519.PublicKey) bool {
 	body := len(s) - ed25519.SignatureSize
-	return body > 0 && len(key) == ed25519.PublicKeySize && ed25519.Verify(key, s[:body], s[body:])
+	return ed25519.Verify(key, s[:body], s[body:])
 }

@@ -5,9 +5,6 @@ package keys
 
 import (
 	"crypto/ed25519"
-	"crypto/hmac"
-	"crypto/sha256"
-	"encoding/binary"
 
 	"example.com/levee/internal/proto/roster"
 )
@@ -15,17 +12,14 @@ import (
 // Secret is a symmetric key or a seed.
 type Secret [32]byte
 
-func (s Secret) derive(purpose string, index int) Secret {
-	h := hmac.New(sha256.New, s[:])
-	h.Write(binary.BigEndian.AppendUint32(append([]byte(purpose), 0), uint32(index)))
-	return Secret(h.Sum(nil))
-}
+func (s Secret) derive(purpose string, index int) Secret { return NewMAC(s).derive(purpose, index) }
 
 func (s Secret) signer() ed25519.PrivateKey { return ed25519.NewKeyFromSeed(s[:]) }
 
 // Authority is the control center's secret.
 type Authority struct {
 	Secret Secret `json:"secret"`
+	cache  *cache
 }
 
 // Sensor is one sensor's keys.
@@ -34,7 +28,11 @@ type Sensor struct {
 	Own Secret `json:"own"`
 	// Receipt has a key for each storage node that may acknowledge the sensor.
 	Receipt map[int]Secret `json:"receipt"`
+	cache   *cache
 }
+
+// MAC returns the sensor's own key, prepared.
+func (s Sensor) MAC() *MAC { return s.cache.mac(s.Own) }
 
 // Storage is one storage node's keys.
 type Storage struct {
@@ -42,6 +40,7 @@ type Storage struct {
 	// Receipt yields the key that the node shares with each sensor. After a rekey Pairs has those.
 	Receipt Secret                     `json:"receipt"`
 	Pairs   map[roster.SensorID]Secret `json:"pairs,omitempty"`
+	cache   *cache
 }
 
 // Public is the keys that check signatures. Storage may list only the nodes
@@ -71,23 +70,25 @@ func (a Authority) Signer() ed25519.PrivateKey { return a.Secret.derive("authori
 // Storage returns the first keys of storage node n in a network of format 1,
 // whose signing keys did not come from the Root.
 func (a Authority) Storage(n int) Storage {
-	return Storage{Signer: a.Secret.derive("storage", n).signer(), Receipt: a.receipts(n)}
+	return Storage{Signer: a.Secret.derive("storage", n).signer(), Receipt: a.receipts(n), cache: a.cache}
 }
 
-func (a Authority) receipts(n int) Secret { return a.Secret.derive("receipts", n) }
+func (a Authority) receipts(n int) Secret { return a.cache.derive(a.Secret, "receipts", n) }
 
-func (a Authority) own(id roster.SensorID) Secret { return a.Secret.derive("sensor", int(id)) }
+func (a Authority) own(id roster.SensorID) Secret { return a.cache.derive(a.Secret, "sensor", int(id)) }
 
-func pair(receipts Secret, id roster.SensorID) Secret { return receipts.derive("pair", int(id)) }
+func (c *cache) pair(receipts Secret, id roster.SensorID) Secret {
+	return c.derive(receipts, "pair", int(id))
+}
 
 // Sensor returns a sensor's keys.
 func (a Authority) Sensor(plan *roster.Plan, id roster.SensorID) Sensor {
-	k := Sensor{Own: a.own(id), Receipt: map[int]Secret{}}
+	k := Sensor{Own: a.own(id), Receipt: map[int]Secret{}, cache: a.cache}
 	home, _ := plan.Home(id)
 	for s := range plan.Around(home).All {
 		for _, n := range plan.Holders(s) {
 			if _, done := k.Receipt[n]; !done {
-				k.Receipt[n] = pair(a.receipts(n), id)
+				k.Receipt[n] = a.cache.pair(a.receipts(n), id)
 			}
 		}
 	}
@@ -112,12 +113,12 @@ func publicOf(k ed25519.PrivateKey) ed25519.PublicKey {
 }
 
 // Ring returns the sensors' own keys.
-func (a Authority) Ring() *Ring { return newRing(a.own) }
+func (a Authority) Ring() *Ring { return &Ring{derive: a.own, cache: a.cache} }
 
 // Ring returns the keys that the node shares with sensors, for receipts.
 func (s Storage) Ring() *Ring {
 	if s.Pairs != nil {
-		return newRing(func(id roster.SensorID) Secret { return s.Pairs[id] })
+		return &Ring{derive: func(id roster.SensorID) Secret { return s.Pairs[id] }, cache: s.cache}
 	}
-	return newRing(func(id roster.SensorID) Secret { return pair(s.Receipt, id) })
+	return &Ring{derive: func(id roster.SensorID) Secret { return s.cache.pair(s.Receipt, id) }, cache: s.cache}
 }

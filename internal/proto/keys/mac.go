@@ -31,12 +31,18 @@ const (
 
 // MAC makes tags under one key. It is not safe for concurrent use.
 type MAC struct {
+	// short is the last message that fitted there, such as a digest, which each of its witnesses
+	// brings again. A shared MAC also keeps the last long one, which is a report.
+	short     [16]byte
+	shortSize uint8
+	shared    bool
+	// The purposes are zero until there is such a message.
+	shortFor, longFor Purpose
+	shortTag, longTag Tag
+	long              []byte
+
 	hash    hash.Hash
 	scratch [sha256.Size]byte
-	// last is the purpose and message that lastTag is of, in its first lastSize bytes.
-	last     [15]byte
-	lastSize uint8
-	lastTag  Tag
 }
 
 // NewMAC prepares a key for tagging.
@@ -44,6 +50,21 @@ func NewMAC(key Secret) *MAC { return &MAC{hash: hmac.New(sha256.New, key[:])} }
 
 // Tag authenticates a message.
 func (m *MAC) Tag(purpose Purpose, message []byte) Tag {
+	switch {
+	case purpose == 0 || len(message) > len(m.short) && !m.shared:
+		return m.compute(purpose, message)
+	case len(message) > len(m.short):
+		if purpose != m.longFor || !bytes.Equal(message, m.long) {
+			m.longFor, m.long, m.longTag = purpose, append(m.long[:0], message...), m.compute(purpose, message)
+		}
+		return m.longTag
+	case purpose != m.shortFor || !bytes.Equal(message, m.short[:m.shortSize]):
+		m.shortFor, m.shortSize, m.shortTag = purpose, uint8(copy(m.short[:], message)), m.compute(purpose, message)
+	}
+	return m.shortTag
+}
+
+func (m *MAC) compute(purpose Purpose, message []byte) Tag {
 	m.hash.Reset()
 	m.scratch[0] = byte(purpose)
 	m.hash.Write(m.scratch[:1])
@@ -56,18 +77,11 @@ func (m *MAC) Tag(purpose Purpose, message []byte) Tag {
 	return Tag(binary.BigEndian.Uint64(m.hash.Sum(m.scratch[:0])))
 }
 
-// Retag is Tag for a short message that is likely to be the last one again, as
-// a digest is for each of its witnesses.
-func (m *MAC) Retag(purpose Purpose, message []byte) Tag {
-	size := 1 + len(message)
-	if size > len(m.last) {
-		return m.Tag(purpose, message)
-	}
-	if int(m.lastSize) != size || m.last[0] != byte(purpose) || !bytes.Equal(m.last[1:size], message) {
-		m.last[0], m.lastSize, m.lastTag = byte(purpose), uint8(size), m.Tag(purpose, message)
-		copy(m.last[1:], message)
-	}
-	return m.lastTag
+// derive returns the secret that follows from the key for one purpose and index.
+func (m *MAC) derive(purpose string, index int) Secret {
+	m.hash.Reset()
+	m.hash.Write(binary.BigEndian.AppendUint32(append(append(m.scratch[:0], purpose...), 0), uint32(index)))
+	return Secret(m.hash.Sum(m.scratch[:0]))
 }
 
 // Ring derives one key for each sensor on first use and keeps it. Callers
@@ -75,16 +89,15 @@ func (m *MAC) Retag(purpose Purpose, message []byte) Tag {
 // safe for concurrent use.
 type Ring struct {
 	derive func(roster.SensorID) Secret
-	macs   roster.Table[MAC]
+	cache  *cache
+	macs   roster.Table[*MAC]
 }
-
-func newRing(derive func(roster.SensorID) Secret) *Ring { return &Ring{derive: derive} }
 
 // For returns the sensor's key.
 func (r *Ring) For(id roster.SensorID) *MAC {
 	m := r.macs.At(id)
-	if m.hash == nil {
-		*m = *NewMAC(r.derive(id))
+	if *m == nil {
+		*m = r.cache.mac(r.derive(id))
 	}
-	return m
+	return *m
 }

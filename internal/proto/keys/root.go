@@ -28,7 +28,7 @@ func (r Root) Public(a Authority, nodes roster.Span) *Public {
 
 // Storage returns the keys of storage node n in one generation.
 func (r Root) Storage(a Authority, plan *roster.Plan, n, generation int) Storage {
-	k := Storage{Signer: r.Signer(n, generation)}
+	k := Storage{Signer: r.Signer(n, generation), cache: a.cache}
 	if generation == 0 {
 		k.Receipt = a.receipts(n)
 		return k

@@ -30,5 +30,5 @@ func (c Claim) Possible(plan *roster.Plan) bool {
 func (c Claim) Digest(own *keys.MAC) Digest {
 	var buf [9]byte
 	b := binary.BigEndian.AppendUint16(append(appendSlot(buf[:0], c.Slot), byte(c.Band)), uint16(c.Subregion))
-	return Digest{c, own.Retag(keys.ForDigest, b)}
+	return Digest{c, own.Tag(keys.ForDigest, b)}
 }

@@ -18,6 +18,7 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/judge/check"
 	"example.com/levee/internal/judge/loadgen"
+	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
@@ -121,6 +122,7 @@ func New(sc *scenario.Scenario, o Options) (*Simulation, error) {
 	if err != nil {
 		return nil, err
 	}
+	codec.RememberSignatures()
 	keep := sc.Queries.LongestWindow()
 	if o.RememberAll {
 		keep = 0
@@ -129,7 +131,7 @@ func New(sc *scenario.Scenario, o Options) (*Simulation, error) {
 		Plan: plan, scenario: sc, options: o, now: Start, actionCounts: map[actionSubject]int{},
 		random: rand.New(rand.NewPCG(sc.Seed, uint64(chance.From(sc.Seed, "simulation")))),
 		// The keys follow from the seed because tags steer the run: a report's ID is their hash.
-		authority: keys.Authority{Secret: sha256.Sum256(fmt.Append(nil, "simulated authority ", sc.Seed))},
+		authority: keys.Authority{Secret: sha256.Sum256(fmt.Append(nil, "simulated authority ", sc.Seed))}.Cached(),
 		checker: check.New(check.Options{
 			Subregions: plan.Subregions(), Period: plan.Period, Keep: keep,
 			Network: check.NetworkOf(sc, plan), Since: Start.Add(cmp.Or(o.WarmUp, DefaultWarmUp)),
@@ -190,6 +192,7 @@ func (r recorder) Record(e truth.Event) {
 }
 
 // Authority returns the run's keys, for reading the batches that Options.Logged sees.
+// They are for the run's goroutine only.
 func (s *Simulation) Authority() keys.Authority { return s.authority }
 
 // Checker returns the run's checker, which knows what has happened so far.

@@ -51,7 +51,7 @@ func (g *Adversary) Sensor(id roster.SensorID, own keys.Sensor, port transceiver
 	}
 	m := &capturedSensor{
 		capturedNode: newCapturedNode(g, message.SensorName(id), attacks, func(p *activeAttack) roster.Time { return p.capturedAt(id) }),
-		id:           id, own: keys.NewMAC(own.Own), radio: port, luck: attacks[0].luck.With(uint64(id)), uplink: transceiver.Broadcast, floodDue: roster.Never,
+		id:           id, own: own.MAC(), radio: port, luck: attacks[0].luck.With(uint64(id)), uplink: transceiver.Broadcast, floodDue: roster.Never,
 	}
 	m.inner = build(m)
 	return m
