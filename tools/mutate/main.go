@@ -3,7 +3,7 @@
 // removes each call and assignment, one at a time. A mutant that passes every
 // test is a survivor. From the repository's root:
 //
-//	go run ./tools/mutate internal/node/ledger internal/node/control/query.go
+//	go run ./tools/mutate internal/node/ledger internal/node/control/verdict.go
 //
 // All mutants are compiled once, through an overlay, and each runs only the
 // tests that reach it. Those in harmless.txt are not tried. The exit status is 1
@@ -40,14 +40,16 @@ var harmless = namesIn(harmlessText)
 const tested = "./internal/node/... ./internal/proto/... ./internal/run/sim"
 
 type options struct {
-	tests, only string
-	workers     int
-	slowest     time.Duration
+	tests, run, only string
+	workers          int
+	slowest, budget  time.Duration
 }
 
 func main() {
 	var o options
 	flag.StringVar(&o.tests, "tests", tested, "the `packages` whose tests run")
+	flag.StringVar(&o.run, "run", "^(Test|Fuzz)", "run only the tests whose names match this `pattern`")
+	flag.DurationVar(&o.budget, "budget", time.Hour, "the CPU time of the tests that one mutant gets")
 	flag.StringVar(&o.only, "only", "", "try only the mutants in this `file`, the output of an earlier run")
 	flag.IntVar(&o.workers, "workers", runtime.GOMAXPROCS(0), "tests side by side")
 	flag.DurationVar(&o.slowest, "slowest", 3*time.Second, "leave out tests that take longer")
@@ -146,6 +148,7 @@ func (o *options) mutate(ctx context.Context, paths []string) error {
 	fmt.Fprintf(os.Stderr, "%d mutants, %d tests\n", len(ids), len(tests))
 
 	killed := make([]bool, len(changes)+1)
+	hunt := newHunt(tests, o.budget)
 	var group errgroup.Group
 	group.SetLimit(o.workers)
 	for _, id := range ids {
@@ -154,7 +157,7 @@ func (o *options) mutate(ctx context.Context, paths []string) error {
 			continue
 		}
 		group.Go(func() error {
-			killed[id] = slices.ContainsFunc(tests, func(t *test) bool { return t.reaches[id] && t.kills(ctx, id) })
+			killed[id] = hunt.kill(ctx, id, c)
 			if !killed[id] {
 				fmt.Printf("%s:%d %s: %s\n", c.file, c.line, c.function, c.what)
 			}

@@ -1,14 +1,13 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
+	"math"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -21,26 +20,33 @@ import (
 // test is one top-level test, in a binary that holds every mutant.
 type test struct {
 	binary, dir, name string
-	took              time.Duration
+	// took is the CPU time of a run without a mutant.
+	took time.Duration
 	// reaches has the mutants that would have made a difference to its run.
 	reaches map[int]bool
 }
 
-// run runs the test with one more environment variable.
-func (t *test) run(ctx context.Context, limit time.Duration, variable string) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, limit)
+// run runs the test with one more environment variable, and returns the CPU time that it took.
+// The limit is of CPU time too, so that a busy machine is not taken for a hang.
+func (t *test) run(ctx context.Context, limit time.Duration, variable string) (out []byte, took time.Duration, err error) {
+	ctx, cancel := context.WithTimeout(ctx, 10*limit)
 	defer cancel()
 	// A mutant may allocate without end, so its memory is bounded too.
-	cmd := exec.CommandContext(ctx, "sh", "-c", `ulimit -d 3000000; exec "$0" -test.failfast -test.run "^$1\$"`, t.binary, t.name)
-	cmd.Dir, cmd.Env = t.dir, append(os.Environ(), variable, "GOMAXPROCS=1")
-	return cmd.CombinedOutput()
+	const script = `ulimit -d 3000000; ulimit -t $2; exec "$0" -test.failfast -test.run "^$1\$"`
+	cmd := exec.CommandContext(ctx, "sh", "-c", script, t.binary, t.name, fmt.Sprint(math.Ceil(limit.Seconds())))
+	cmd.Dir, cmd.Env = t.dir, append(os.Environ(), variable, "GOMAXPROCS=1", "GOGC=400")
+	out, err = cmd.CombinedOutput()
+	if cmd.ProcessState != nil {
+		took = cmd.ProcessState.UserTime() + cmd.ProcessState.SystemTime()
+	}
+	return out, took, err
 }
 
 // kills reports whether the test fails, or takes far too long, with a mutant.
-// It must do so twice, so that a busy machine is not taken for a kill.
+// It must do so twice, so that a test which depends on real time kills nothing by chance.
 func (t *test) kills(ctx context.Context, id int) bool {
 	for range 2 {
-		if _, err := t.run(ctx, 5*t.took+time.Second, fmt.Sprint(mutant.Active, "=", id)); err == nil {
+		if _, _, err := t.run(ctx, 4*t.took+time.Second/2, fmt.Sprint(mutant.Active, "=", id)); err == nil {
 			return false
 		}
 	}
@@ -49,10 +55,10 @@ func (t *test) kills(ctx context.Context, id int) bool {
 
 // trace runs the test without a mutant, to time it and to find those that it reaches.
 func (t *test) trace(ctx context.Context, limit time.Duration) error {
-	path, began := t.binary+"."+t.name, time.Now()
-	out, err := t.run(ctx, limit, mutant.Trace+"="+path)
-	t.took = time.Since(began)
-	if t.took >= limit {
+	path := t.binary + "." + t.name
+	out, took, err := t.run(ctx, limit+time.Second, mutant.Trace+"="+path)
+	t.took = took
+	if took >= limit {
 		return nil // too slow to run for each mutant, so it reaches none
 	} else if err != nil {
 		return fmt.Errorf("%s %s fails without a mutant: %w\n%s", t.dir, t.name, err, out)
@@ -87,7 +93,7 @@ func overlay(dir string, files []string) (path string, changes []change, err err
 	return path, changes, os.WriteFile(path, text, 0o600)
 }
 
-// suite builds the packages' tests into dir and traces them. It returns them quickest first.
+// suite builds the packages' tests into dir and traces them.
 func (o *options) suite(ctx context.Context, dir, overlay string) ([]*test, error) {
 	list := append([]string{"list", "-f", "{{if or .TestGoFiles .XTestGoFiles}}{{.Dir}}{{end}}"}, strings.Fields(o.tests)...)
 	packages, err := exec.CommandContext(ctx, "go", list...).Output()
@@ -100,7 +106,7 @@ func (o *options) suite(ctx context.Context, dir, overlay string) ([]*test, erro
 		if out, err := exec.CommandContext(ctx, "go", "test", "-c", "-vet=off", "-overlay", overlay, "-o", binary, pkg).CombinedOutput(); err != nil {
 			return nil, fmt.Errorf("%s: %w\n%s", pkg, err, out)
 		}
-		names, err := exec.CommandContext(ctx, binary, "-test.list", "^(Test|Fuzz)").Output()
+		names, err := exec.CommandContext(ctx, binary, "-test.list", o.run).Output()
 		if err != nil {
 			return nil, fmt.Errorf("cannot list the tests of %s: %w", pkg, err)
 		}
@@ -113,7 +119,5 @@ func (o *options) suite(ctx context.Context, dir, overlay string) ([]*test, erro
 	for _, t := range tests {
 		group.Go(func() error { return t.trace(ctx, o.slowest) })
 	}
-	err = group.Wait()
-	slices.SortFunc(tests, func(a, b *test) int { return cmp.Compare(a.took, b.took) })
-	return tests, err
+	return tests, group.Wait()
 }
