@@ -1,0 +1,307 @@
+package control
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/proto/report"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/signedlog"
+)
+
+// audit lets an audit come due, answers it, and returns what it asked.
+func (r *rig) audit(lies ...func(*signedlog.Statement)) []*signedlog.Inquiry {
+	r.after(r.auditor.auditEvery())
+	r.auditor.audit(r.sub)
+	return r.answerAll(lies...)
+}
+
+// requireCover requires inquiries to ask once about each time in a window, in pieces of at most a span.
+func (r *rig) requireCover(asked []*signedlog.Inquiry, from, to roster.Time, span time.Duration) {
+	r.t.Helper()
+	for _, q := range asked {
+		if q.From != from || q.To.Sub(q.From) > span {
+			r.t.Fatalf("after %v it asks from %v to %v", from, q.From, q.To)
+		}
+		from = q.To
+	}
+	if from != to {
+		r.t.Fatalf("it asks up to %v, not %v", from, to)
+	}
+}
+
+func TestAnAuditAsksForWhatIsNewOrWasLoggedLate(t *testing.T) {
+	r := newRig(t)
+	r.after(time.Hour / 2)
+	first := r.audit()
+	r.requireCover(first, r.Plan.Start-1, r.now(), time.Hour)
+	if r.auditor.audit(r.sub); len(r.asked()) > 0 {
+		t.Error("the next audit follows at once")
+	}
+	for _, late := range [][]*report.Report{nil, {readingOf(21, 9), readingOf(21, 5), readingOf(21, 7)}, nil, {readingOf(21, 999)}} {
+		from := r.sub.audit.audited()
+		for _, rep := range late {
+			from = min(from, r.Plan.TimeOf(rep.Slot)-1)
+			r.log(rep)
+		}
+		asked := r.audit()
+		r.requireCover(asked, from, r.now(), time.Hour)
+	}
+}
+
+func TestAnAuditGoesInPiecesThatItsLinkCanCarry(t *testing.T) {
+	r := newRig(t, func(c *roster.Config) { c.Sensors[2] = 200 })
+	r.auditor.audit(r.sub)
+	m := r.onlyAsked()
+	if rows := 200 * m.Inquiry.To.Sub(m.Inquiry.From) / r.Plan.Period; int(rows)*rowBytes > r.primary.answers.Bytes() {
+		t.Errorf("it first asks for %d rows", rows)
+	}
+	if r.auditor.audit(r.sub); len(r.asked()) > 0 {
+		t.Error("a second audit begins during the first")
+	}
+	r.reply(m, r.statement(m))
+	rest := r.answerAll()
+	r.requireCover(rest, m.Inquiry.To, r.now(), auditRows*r.Plan.Period/200)
+	if len(rest) != 2 || r.primary.asked != 3 {
+		t.Errorf("after a prompt answer it takes %d more, and counts %d", len(rest), r.primary.asked)
+	}
+}
+
+func TestAnAuditGivesWayOnAFullLinkButNotForLong(t *testing.T) {
+	r := newRig(t)
+	r.log(readingOf(21, 0))
+	r.audit()
+	r.link(r.primary, time.Second)
+	for range 4 * reviewEvery {
+		behind := r.now().Add(r.auditor.auditEvery()).Sub(r.sub.audit.audited())
+		if asked := r.audit(); len(asked) > 1 || (len(asked) == 1) != (behind >= r.Plan.Lag/2) {
+			t.Fatalf("%v behind, it sends %d inquiries", behind, len(asked))
+		}
+	}
+}
+
+func TestAStatementThatCannotBeJudgedMovesNoAudit(t *testing.T) {
+	for name, spoil := range map[string]func(*rig, *signedlog.Statement){
+		"the log has expired under it": func(r *rig, s *signedlog.Statement) { r.expireTo(signedlog.Horizon{Floor: s.Inquiry.AsOf}) },
+		"it is too large": func(_ *rig, s *signedlog.Statement) {
+			s.Rows = slices.Repeat(s.Rows, signedlog.MaxStatementSize/rowBytes)
+		},
+	} {
+		r := newRig(t)
+		r.at(r.Plan.PeriodStart(2))
+		r.log(readingOf(21, 0))
+		if r.audit(func(s *signedlog.Statement) { spoil(r, s) }); r.sub.audit.audited() != 0 {
+			t.Errorf("%s, and it counts", name)
+		}
+	}
+}
+
+func TestARefusalIsAskedAgainOnlyIfTheFloorHasMovedUnderIt(t *testing.T) {
+	for name, tc := range map[string]struct {
+		floor, down bool
+		// horizon is how far the horizon's time moves past the start of the window.
+		horizon time.Duration
+		again   bool
+	}{
+		"nothing has changed":    {},
+		"the floor has moved":    {floor: true, again: true},
+		"the primary is down":    {floor: true, down: true},
+		"the window has expired": {floor: true, horizon: 1},
+	} {
+		r := newRig(t)
+		head, from, finished := r.log(readingOf(21, 0)).Head, r.Plan.PeriodStart(50), false
+		r.auditor.auditWindow(r.sub, from, r.now(), auditRows, func(left []signedlog.Scope) { finished = len(left) > 0 })
+		m := r.onlyAsked()
+		if tc.floor {
+			r.expireTo(signedlog.Horizon{Floor: signedlog.Vector{head}, Time: from.Add(tc.horizon)})
+		}
+		r.primary.down = tc.down
+		if r.reply(m, nil); (len(r.asked()) > 0) != tc.again || finished == tc.again {
+			t.Errorf("%s: it gives up: %v", name, finished)
+		}
+	}
+}
+
+func TestInquiriesFailInTheOrderOfAsking(t *testing.T) {
+	r := newRig(t)
+	var failed []int
+	for i := range 20 {
+		r.auditor.auditWindow(r.sub, r.now()-1, r.now(), auditRows, func([]signedlog.Scope) { failed = append(failed, i) })
+	}
+	if r.inquiries.fail(func(*inquiry) bool { return true }); len(failed) != 20 || !slices.IsSorted(failed) {
+		t.Errorf("they fail as %v", failed)
+	}
+}
+
+func TestReviewsGoRoundAllThatTheLogHolds(t *testing.T) {
+	const sensors, stride = 200, 10 * time.Second * reviewRows / 200
+	for _, far := range []bool{false, true} {
+		r := newRig(t, func(c *roster.Config) { c.Sensors[2] = sensors })
+		if r.auditor.review(r.sub); len(r.asked()) > 0 {
+			t.Error("it reviews an empty log")
+		}
+		r.log(readingOf(21, 40))
+		oldest, span := r.Plan.PeriodStart(40)-1, stride
+		r.at(oldest)
+		if r.auditor.review(r.sub); len(r.asked()) > 0 {
+			t.Error("it reviews what is not yet past")
+		}
+		r.at(oldest.Add(3 * stride))
+		if far {
+			r.link(r.primary, 0)
+			span = r.Plan.Period * packetRows / sensors
+		}
+		round := func() (asked []*signedlog.Inquiry) {
+			for reviews := 0; len(asked) == 0 || asked[len(asked)-1].To < r.now(); reviews++ {
+				if r.auditor.review(r.sub); reviews == 3 {
+					t.Fatal("the round does not end")
+				}
+				asked = append(asked, r.answerAll()...)
+			}
+			return asked
+		}
+		first := round()
+		if first[0].From <= oldest {
+			t.Error("a start begins at the oldest")
+		}
+		r.requireCover(first, first[0].From, r.now(), span)
+		for range 2 {
+			r.requireCover(round(), oldest, r.now(), span)
+		}
+		// The round begins again even though there are newer rows by then.
+		r.after(time.Hour)
+		if r.auditor.review(r.sub); r.onlyAsked().Inquiry.From != oldest {
+			t.Error("it chases the newest rows")
+		}
+	}
+}
+
+func TestEveryEighthAuditReviewsThePast(t *testing.T) {
+	r := newRig(t)
+	r.log(readingOf(21, 0))
+	r.audit()
+	for n := 2; n <= 2*reviewEvery; n++ {
+		if asked := r.audit(); (len(asked) > 1) != (n%reviewEvery == 0) {
+			t.Errorf("audit %d sends %d inquiries", n, len(asked))
+		}
+	}
+}
+
+func TestChallengesArePacedAndEachKeepsItsOwnReplies(t *testing.T) {
+	r := newRig(t)
+	challenge := func() []sentMessage {
+		r.auditor.challenge(r.sub, r.now())
+		return r.asked()
+	}
+	lost := []*report.Report{readingOf(21, 50), readingOf(23, 51), readingOf(25, 52)}
+	r.log(r.telling(lost[0], 55), r.telling(lost[1], 55))
+	r.layout.node(3).down = true
+	first := challenge()
+	if len(first) != 2 || len(first[0].Inquiry.Slots) != 2 {
+		t.Fatalf("it sends %+v", first)
+	}
+	r.log(r.telling(lost[2], 55))
+	r.after(challengeEvery)
+	for _, m := range first {
+		if len(challenge()) > 0 {
+			t.Fatal("a second challenge begins during the first")
+		}
+		r.reply(m, r.statement(m))
+	}
+	for _, m := range challenge() {
+		r.reply(m, r.statement(m))
+	}
+	r.log(r.telling(readingOf(27, 53), 55))
+	if r.after(challengeEvery - 1); len(challenge()) > 0 {
+		t.Error("the next challenge comes too soon")
+	}
+	for _, rep := range lost {
+		replies := r.Evidence(rep.Slot)[0].Replies
+		if taken := r.Plan.TimeOf(rep.Slot).Stamp(); len(replies) != 2 || replies[0].Node != 2 || taken < replies[0].From || taken > replies[0].To {
+			t.Errorf("the replies about %v are %+v", rep.Slot, replies)
+		}
+	}
+
+	// They expire with the challenge's newest slot.
+	denial := r.ledger.EvidenceFor(lost[0].Slot)[0].Denial
+	for floor, kept := range []bool{true, false} {
+		r.expirer.agreement.time = r.Plan.PeriodStart(roster.Period(52 + floor)).Add(r.Plan.Retention)
+		if r.expirer.expire(r.sub); (r.Disk.Get(denialKey(2, *denial)) != nil) != kept {
+			t.Errorf("with the floor at %d, they are kept: %v", 51+floor, !kept)
+		}
+	}
+}
+
+func hideAll(s *signedlog.Statement) { s.Rows = nil }
+
+func TestACheatIsAccusedOnceAndItsFurtherProofsAreRationed(t *testing.T) {
+	r := newRig(t)
+	r.at(r.Plan.PeriodStart(2))
+	hide := func(rep ...*report.Report) (events, proofs int) {
+		for _, one := range rep {
+			r.log(one)
+		}
+		r.audit(hideAll)
+		for _, filed := range r.records() {
+			if proofs++; filed.Event != nil {
+				events++
+			}
+		}
+		return events, proofs
+	}
+	r.sub.proofs.Saved, r.sub.proofs.PerSecond = 0, 1
+	for i, step := range []struct {
+		hidden         []*report.Report
+		events, proofs int
+	}{
+		{[]*report.Report{readingOf(21, 1), readingOf(23, 1)}, 1, 1},
+		{[]*report.Report{readingOf(21, 2)}, 1, 2}, // that spends the ration
+		{[]*report.Report{readingOf(21, 3)}, 1, 2},
+		{[]*report.Report{readingOf(21, 0)}, 2, 3}, // an earlier time comes into doubt, so it is on record regardless
+	} {
+		r.after(r.Plan.Period)
+		if events, proofs := hide(step.hidden...); events != step.events || proofs != step.proofs {
+			t.Errorf("step %d: %d accusations in %d records", i, events, proofs)
+		}
+	}
+}
+
+func TestAnInventedRowIsOnRecordOnce(t *testing.T) {
+	r := newRig(t)
+	invent := func(s *signedlog.Statement) { s.Rows = signedlog.Rows{{Slot: roster.Slot{Sensor: 21}}} }
+	for range 3 {
+		r.audit(invent)
+	}
+	if filed := r.records(); len(filed) != 1 || filed[0].Event == nil {
+		t.Errorf("it files %+v", filed)
+	}
+}
+
+func TestAHoleInItsOwnIndexAccusesNobodyHoweverLateItOpens(t *testing.T) {
+	r := newRig(t)
+	r.audit()
+	rep := readingOf(21, 60)
+	r.log(rep)
+	r.after(r.Plan.Period)
+	r.auditor.audit(r.sub)
+	m := r.onlyAsked()
+	honest := r.statement(m)
+	disk.Clear(r.Disk, []byte{'i'}, []byte{'i' + 1})
+	defer func() {
+		if recover() == nil || len(r.records()) > 0 {
+			t.Errorf("it goes on, and has filed %+v", r.records())
+		}
+	}()
+	r.reply(m, honest)
+}
+
+func TestOnlyItsOwnShardAccusesASensor(t *testing.T) {
+	r := newRig(t, func(c *roster.Config) { c.ShardSize = 2 })
+	other := readingOf(21, 3)
+	other.Value = 100
+	if r.log(readingOf(21, 3), other); len(r.records()) > 0 {
+		t.Errorf("it files %+v", r.records())
+	}
+}

@@ -1,0 +1,197 @@
+package control
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/levee/internal/node/control/clock"
+	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/proto/codec"
+	"example.com/levee/internal/proto/keys"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/report"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/signedlog"
+)
+
+// rig is a control process with no peers and no timer. A test sets its state, calls one
+// of its parts and reads what was sent, which reaches cases that a whole network seldom does.
+type rig struct {
+	*Node
+	t *testing.T
+	// sub is subregion 2, whose sensors are 20 to 29, and primary its storage node.
+	sub     *subregion
+	primary *storageNode
+	sent    []sentMessage
+	ring    *keys.Ring
+	signers map[int]keys.Storage
+}
+
+type sentMessage struct {
+	to int
+	*message.Message
+}
+
+// live is the chain that every storage node of a rig writes.
+const live signedlog.Incarnation = 7
+
+// newRig returns a process that has caught up, ten minutes into a network with a 10 s period.
+func newRig(t *testing.T, adjust ...func(*roster.Config)) *rig {
+	c := roster.DefaultConfig(1.8e18, 5)
+	c.Period, c.Sensors = 10*time.Second, slices.Repeat([]int{10}, 5)
+	for _, f := range adjust {
+		f(&c)
+	}
+	plan, err := roster.NewPlan(c)
+	if err != nil {
+		t.Fatal(err)
+	}
+	r := &rig{t: t, signers: map[int]keys.Storage{}}
+	r.Node, err = Open(plan.Start, Options{Plan: plan, Authority: keys.Authority{Secret: keys.Secret{1}}, Incarnation: 1 << 40, Disk: disk.NewMemory(), Out: r})
+	if err != nil {
+		t.Fatal(err)
+	}
+	r.ring, r.sub, r.primary = r.Authority.Ring(), r.layout.subregion(2), r.layout.node(2)
+	for _, node := range r.layout.nodes {
+		node.replied, node.incarnation, node.trouble = 1, live, message.Well
+		r.signers[node.addr.Index] = r.Authority.Storage(node.addr.Index)
+	}
+	r.startup.ready.Store(true)
+	r.at(plan.PeriodStart(60))
+	return r
+}
+
+func (r *rig) Send(to message.Addr, m *message.Message) {
+	r.sent = append(r.sent, sentMessage{to.Index, m})
+}
+
+func (r *rig) now() roster.Time { return r.clock.Now() }
+
+// at sets the clock, and has every storage node agree with it.
+func (r *rig) at(now roster.Time) { r.setClock(now, 0) }
+
+func (r *rig) after(d time.Duration) { r.at(r.now().Add(d)) }
+
+// setClock is at, but with the storage nodes' clocks so far ahead.
+func (r *rig) setClock(now roster.Time, ahead time.Duration) {
+	r.doubtClock(now)
+	for node := range r.layout.nodes {
+		r.clock.Compare(node, now, now.Add(ahead))
+	}
+	r.clock.publish()
+}
+
+// doubtClock sets the clock, and leaves it unchecked.
+func (r *rig) doubtClock(now roster.Time) {
+	r.clock.Keeper = clock.NewKeeper(now, now, len(r.layout.nodes), len(r.layout.nodes))
+	r.clock.publish()
+}
+
+// link puts a node behind a backhaul, whose latest reply was queued for so long.
+func (r *rig) link(node *storageNode, queued time.Duration) {
+	const trip = 100 * time.Millisecond
+	node.probing.meter.add(r.now(), trip)
+	node.probing.meter.add(r.now(), trip+queued)
+}
+
+func readingOf(id roster.SensorID, p roster.Period) *report.Report {
+	return &report.Report{Header: report.Header{Slot: roster.Slot{Sensor: id, Period: p}, Subregion: int(id / 10), HasReading: true, Value: 834}}
+}
+
+// telling returns a report without a reading, in which a sensor tells of an earlier one of its own.
+func (r *rig) telling(of *report.Report, p roster.Period) *report.Report {
+	later := readingOf(of.Sensor, p)
+	later.HasReading, later.Earlier = false, []report.Claim{of.Claim(r.Plan)}
+	return later
+}
+
+func (r *rig) entries(reports ...*report.Report) (entries [][]byte) {
+	for _, rep := range reports {
+		entries = append(entries, rep.Encode(r.Plan, r.ring.For(rep.Sensor)))
+	}
+	return entries
+}
+
+// logIn has a primary log a batch, and the process read it.
+func (r *rig) logIn(s int, entries ...[]byte) *signedlog.Batch {
+	sub := r.layout.subregion(s)
+	b := sub.data.Append(r.signers[s].Signer, live, entries)
+	r.reader.enter(sub, b)
+	return b
+}
+
+func (r *rig) log(reports ...*report.Report) *signedlog.Batch {
+	return r.logIn(2, r.entries(reports...)...)
+}
+
+// allReport has every sensor report one period.
+func (r *rig) allReport(p roster.Period) {
+	for s := range r.layout.followed.All {
+		var reports []*report.Report
+		for _, id := range r.Plan.Members(s)[:10] {
+			reports = append(reports, readingOf(id, p))
+		}
+		r.logIn(s, r.entries(reports...)...)
+	}
+}
+
+// asked removes and returns the inquiries sent so far.
+func (r *rig) asked() (all []sentMessage) {
+	for _, m := range r.sent {
+		if m.Inquiry != nil {
+			all = append(all, m)
+		}
+	}
+	r.sent = nil
+	return all
+}
+
+// onlyAsked is asked, and requires there to be just one.
+func (r *rig) onlyAsked() sentMessage {
+	r.t.Helper()
+	all := r.asked()
+	if len(all) != 1 {
+		r.t.Fatalf("%d inquiries were sent", len(all))
+	}
+	return all[0]
+}
+
+// statement returns the true answer to an inquiry, after any lies.
+func (r *rig) statement(m sentMessage, lies ...func(*signedlog.Statement)) codec.Signed {
+	s := &signedlog.Statement{Node: m.to, Inquiry: *m.Inquiry}
+	s.Rows, _ = r.sub.data.Rows(m.Inquiry)
+	for _, lie := range lies {
+		lie(s)
+	}
+	return s.Sign(r.signers[m.to].Signer)
+}
+
+func (r *rig) reply(m sentMessage, statement codec.Signed) {
+	r.inquiries.takeAnswer(r.layout.node(m.to), &message.Answer{ID: m.Inquiry.ID, Statement: statement})
+}
+
+// answerAll answers inquiries, and those that follow from them, and returns them all.
+func (r *rig) answerAll(lies ...func(*signedlog.Statement)) (all []*signedlog.Inquiry) {
+	for asked := r.asked(); len(asked) > 0; asked = r.asked() {
+		for _, m := range asked {
+			all = append(all, m.Inquiry)
+			r.reply(m, r.statement(m, lies...))
+		}
+	}
+	return all
+}
+
+// records returns what has been filed about subregion 2.
+func (r *rig) records() (all []record) {
+	for b := range r.sub.office.Since(nil) {
+		all = append(all, recordsOf(b)...)
+	}
+	return all
+}
+
+// expireTo has the other replica move subregion 2's horizon.
+func (r *rig) expireTo(h signedlog.Horizon) {
+	h.Log = r.sub.data.Log
+	r.expirer.takeHorizon(h.Sign(r.Authority.Signer()))
+}
