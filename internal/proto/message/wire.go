@@ -19,7 +19,17 @@ const (
 	leadStatus = 4
 )
 
-var errShort = errors.New("a probe or its reply is cut short")
+// Any other frame is a CBOR map of one pair, or of none. Receivers check a message by its kind and
+// then act on it, so one of two kinds could pass the checks as a Ping and be acted on as a Push.
+const (
+	leadNoField  = 0xa0
+	leadOneField = 0xa1
+)
+
+var (
+	errShort = errors.New("a probe or its reply is cut short")
+	errKinds = errors.New("the frame is not one message of one kind")
+)
 
 // Encode returns a message's frame.
 func Encode(m *Message) []byte {
@@ -80,8 +90,10 @@ func Decode(frame []byte) (m *Message, err error) {
 		if len(frame) > 0 {
 			err = codec.Decode(frame, &m.Status.Holdings)
 		}
-	default:
+	case len(frame) > 0 && (frame[0] == leadOneField || frame[0] == leadNoField):
 		err = codec.Decode(frame, m)
+	default:
+		err = errKinds
 	}
 	if err != nil {
 		return nil, err

@@ -3,6 +3,7 @@ package message
 import (
 	"math/rand/v2"
 	"reflect"
+	"slices"
 	"testing"
 
 	"example.com/levee/internal/proto/codec"
@@ -27,6 +28,17 @@ func TestShortFormsKeepEveryField(t *testing.T) {
 		}
 		if got, err := Decode(Encode(m)); err != nil || !reflect.DeepEqual(got, m) {
 			t.Errorf("%+v came back as %+v, %v", body, got, err)
+		}
+	}
+}
+
+func TestAMessageOfTwoKindsIsRefused(t *testing.T) {
+	ping := Encode(&Message{Ping: 1})
+	two := Encode(&Message{Ping: 1, Fetch: &Fetch{}})
+	unsized := slices.Concat([]byte{0xbf}, two[1:], []byte{0xff}) // the same map, of indefinite length
+	for i, frame := range [][]byte{ping, two, unsized, nil} {
+		if _, err := Decode(frame); (err == nil) != (i == 0) {
+			t.Errorf("%x: %v", frame, err)
 		}
 	}
 }
