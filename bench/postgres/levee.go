@@ -29,7 +29,7 @@ type levee struct {
 	client     *client.Client
 	info       *cluster.Info
 	subregions int
-	// nodes is the storage and control processes, field the simulated sensors and radio.
+	// nodes is the processes that are measured. field is the rest: the simulated sensors and radio, unless -alone is given.
 	nodes, field []int
 	stop         func()
 }
@@ -134,7 +134,7 @@ func (l *levee) connect(ctx context.Context, o options) error {
 		return err
 	}
 	for _, p := range info.Processes {
-		if p.Role == message.Storage || p.Role == message.Control {
+		if p.Role == message.Control && p.Index == 0 || !o.alone && (p.Role == message.Storage || p.Role == message.Control) {
 			l.nodes = append(l.nodes, p.PID)
 		} else {
 			l.field = append(l.field, p.PID)

@@ -21,6 +21,7 @@ import (
 	"log"
 	"os"
 	"os/signal"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"syscall"
@@ -35,6 +36,7 @@ type options struct {
 	window, each                           time.Duration
 	clients                                []int
 	settings                               []string
+	alone                                  bool
 }
 
 func main() {
@@ -48,6 +50,7 @@ func main() {
 		return nil
 	})
 	flag.StringVar(&o.cores, "cores", "0-3", "the `cores` that each system gets in turn; clients and sensors get the rest")
+	flag.BoolVar(&o.alone, "alone", false, "give the cores to the control process that is asked, and count only its CPU; no fair comparison")
 	flag.StringVar(&o.workloads, "workloads", workloadNames(), "which to run")
 	flag.Func("clients", "the `numbers` of clients to try, such as 8,64 (default: each workload's own)", func(s string) (err error) {
 		o.clients, err = api.ParseSubregions(s) // the same notation
@@ -68,6 +71,9 @@ func main() {
 }
 
 func run(ctx context.Context, o options) (err error) {
+	if o.alone && o.postgres != "" {
+		return errors.New("-alone leaves most of Levee uncounted, so it cannot go with -postgres")
+	}
 	chosen, err := chooseWorkloads(strings.Split(o.workloads, ","))
 	if err != nil {
 		return err
@@ -76,6 +82,7 @@ func run(ctx context.Context, o options) (err error) {
 	if err != nil {
 		return err
 	}
+	debug.SetGCPercent(400) // the clients make much garbage, and must not be the limit
 	scratch, err := os.MkdirTemp("", "levee-postgres-")
 	if err != nil {
 		return err
@@ -147,7 +154,7 @@ func (b *bench) run(ctx context.Context, w workload, seed uint64) error {
 		time.Sleep(time.Second) // until Go's runtime has noticed its cores
 		for _, clients := range counts {
 			disperse := b.network.gather(ctx, w.crowd, data)
-			r := (&trial{system: s, workload: w, data: data, seed: seed, clients: clients}).measure(ctx, b.options.each)
+			r := (&trial{system: s, workload: w, data: data, seed: seed, clients: clients, spare: b.cores.rest.Count()}).measure(ctx, b.options.each)
 			r.notes, err = disperse()
 			if err != nil {
 				r.failures, r.firstFailure = r.failures+1, cmp.Or(r.firstFailure, err)

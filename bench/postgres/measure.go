@@ -7,6 +7,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"sync"
 	"time"
@@ -29,6 +30,8 @@ type trial struct {
 	data     *snapshot
 	seed     uint64
 	clients  int
+	// spare is how many cores the clients have.
+	spare int
 
 	// A client waits for its answer to be checked only if unchecked is full.
 	checking  sync.WaitGroup
@@ -50,6 +53,8 @@ func (t *trial) measure(ctx context.Context, length time.Duration) result {
 func (t *trial) run(ctx context.Context, length time.Duration) result {
 	t.waits, t.result = nil, result{cell: cell{t.workload.name, t.clients}, system: t.system.name()}
 	began, before, peak := time.Now(), cpuTime(t.system.processes()), watchMemory(t.system.processes())
+	self := []int{os.Getpid()}
+	ownBefore := cpuTime(self)[self[0]]
 	var asking sync.WaitGroup
 	for client := range t.clients {
 		asking.Go(func() {
@@ -67,10 +72,12 @@ func (t *trial) run(ctx context.Context, length time.Duration) result {
 	}
 	asking.Wait()
 	took, after := time.Since(began), cpuTime(t.system.processes())
+	own := cpuTime(self)[self[0]] - ownBefore
 	t.checking.Wait()
 
 	r, n := t.result, max(1, len(t.waits))
 	r.perSecond, r.rows, r.memory = float64(n-r.failures)/took.Seconds(), r.rows/n, peak()
+	r.clientLoad = own.Seconds() / took.Seconds() / float64(t.spare)
 	for pid, used := range after {
 		r.cpu += (used - before[pid]) / time.Duration(n)
 		r.busiest = max(r.busiest, (used-before[pid])/time.Duration(n))

@@ -27,6 +27,8 @@ type result struct {
 	perSecond float64
 	// cpu is all that the system's processes used, for each query, and busiest one process's part.
 	p50, p99, cpu, busiest time.Duration
+	// clientLoad is the share of their cores that the clients used.
+	clientLoad float64
 	// memory is the most that any one of its processes had resident.
 	memory int
 	// failures counts errors, refusals and wrong answers.
@@ -37,8 +39,8 @@ type result struct {
 }
 
 func (r result) String() string {
-	text := fmt.Sprintf("%s, %s: %.0f/s, %d clients, %d rows, p50 %.2f, p99 %.2f ms, CPU %d µs (%d in one process), %d MB",
-		r.workload, r.system, r.perSecond, r.clients, r.rows, ms(r.p50), ms(r.p99), r.cpu.Microseconds(), r.busiest.Microseconds(), r.memory>>20)
+	text := fmt.Sprintf("%s, %s: %.0f/s, %d clients, %d rows, p50 %.2f, p99 %.2f ms, CPU %d µs (%d in one process), %d MB, clients %.0f%% busy",
+		r.workload, r.system, r.perSecond, r.clients, r.rows, ms(r.p50), ms(r.p99), r.cpu.Microseconds(), r.busiest.Microseconds(), r.memory>>20, 100*r.clientLoad)
 	if r.failures > 0 {
 		text += fmt.Sprintf("; %d FAILED, first: %v", r.failures, r.firstFailure)
 	}
@@ -61,6 +63,9 @@ func (all report) print(out io.Writer) error {
 	var printed []cell
 	for _, r := range all {
 		failure = cmp.Or(failure, r.firstFailure)
+		if r.clientLoad > 0.75 {
+			notes = append(notes, fmt.Sprintf("%s, %s, %d clients: the clients used %.0f%% of their cores, and may have been the limit", r.workload, r.system, r.clients, 100*r.clientLoad))
+		}
 		if slices.Contains(printed, r.cell) {
 			continue
 		}
