@@ -3,6 +3,7 @@ package control
 import (
 	"example.com/levee/api"
 	"example.com/levee/internal/node/control/catalog"
+	"example.com/levee/internal/node/excerpt"
 	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/proto/roster"
@@ -61,9 +62,9 @@ func (t *PendingQuery) done() {
 
 // AppendPart adds the query's i-th subregion to an answer, once the pending query is
 // ready. Different parts may be appended at the same time, to different answers.
-// between is as for the ledger's AppendLongPart.
-func (t *PendingQuery) AppendPart(i int, a *api.Answer, between func() error) error {
-	return t.node.ledger.AppendLongPart(a, t.query, t.query.Subregions[i], t.parts[i], between)
+// shared and between are as for the ledger's AppendLongPart.
+func (t *PendingQuery) AppendPart(i int, a *api.Answer, shared *excerpt.List, between func() error) error {
+	return t.node.ledger.AppendLongPart(a, shared, t.query, t.query.Subregions[i], t.parts[i], between)
 }
 
 // Answer returns the whole answer, once the pending query is ready.

@@ -13,6 +13,7 @@ import (
 	"github.com/apache/arrow-go/v18/arrow/memory"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/node/excerpt"
 )
 
 // recordKind says what a row of the table is.
@@ -72,7 +73,10 @@ var fields = []arrow.Field{
 // table, and the last is "end". Only a reading has a value. The rest have
 // their JSON as their detail.
 func Arrow(buf []byte, a *api.Answer, flush Flush) ([]byte, error) {
-	out := &pieces{buf: buf, flush: flush}
+	return writeArrow(&pieces{buf: buf, flush: flush}, a)
+}
+
+func writeArrow(out *pieces, a *api.Answer) ([]byte, error) {
 	metadata := arrow.NewMetadata([]string{"label", "watermark"}, []string{string(a.Label), a.Watermark.String()})
 	t := tables.Get().(*table)
 	defer tables.Put(t)
@@ -94,7 +98,7 @@ func Arrow(buf []byte, a *api.Answer, flush Flush) ([]byte, error) {
 		p := &a.Pending[i]
 		t.add(entry{pendingRow, partLabels[p.Subregion], &p.Subregion, &p.Sensor, &p.Time, p.KM, p})
 	}
-	t.addReadings(a.Readings, partLabels)
+	t.addReadings(a.Readings, out.shared.Runs(), partLabels)
 	t.add(entry{kind: endRow, label: a.Label})
 	t.writeBatch()
 	err := errors.Join(t.err, t.stream.Close())
@@ -167,23 +171,30 @@ func labelCode(l api.Label) int8 {
 	return labelCode(api.Unavailable)
 }
 
-func (t *table) addReadings(rows []api.Reading, partLabels map[int]api.Label) {
+func (t *table) addReadings(rows []api.Reading, shared []excerpt.Run, partLabels map[int]api.Label) {
 	subregion, label := -1, int8(0)
-	for len(rows) > 0 && t.err == nil {
-		some := rows[:min(len(rows), batchRows-t.rows)]
-		for j := range some {
-			r, i := &some[j], t.rows+j
-			if r.Subregion != subregion {
-				subregion, label = r.Subregion, labelCode(partLabels[r.Subregion])
+	for len(rows)+len(shared) > 0 && t.err == nil {
+		i := t.rows
+		for i < batchRows && len(rows)+len(shared) > 0 {
+			if len(rows) == 0 {
+				rows, shared = shared[0].Rows(), shared[1:]
 			}
-			t.record[i], t.label[i], t.subregion[i], t.sensor[i] = int8(readingRow), label, int32(subregion), int32(r.Sensor)
-			t.time[i], t.value[i], t.km[i], t.ends[i+1] = int64(r.Time), r.Value, r.KM, int32(len(t.detail))
+			some := rows[:min(len(rows), batchRows-i)]
+			for j := range some {
+				r := &some[j]
+				if r.Subregion != subregion {
+					subregion, label = r.Subregion, labelCode(partLabels[r.Subregion])
+				}
+				t.record[i], t.label[i], t.subregion[i], t.sensor[i] = int8(readingRow), label, int32(subregion), int32(r.Sensor)
+				t.time[i], t.value[i], t.km[i], t.ends[i+1] = int64(r.Time), r.Value, r.KM, int32(len(t.detail))
+				i++
+			}
+			rows = rows[len(some):]
 		}
 		for field := subregionField; field <= kmField; field++ {
-			bitutil.SetBitsTo(t.present[field][:], int64(t.rows), int64(len(some)), true)
+			bitutil.SetBitsTo(t.present[field][:], int64(t.rows), int64(i-t.rows), true)
 		}
-		t.advance(len(some))
-		rows = rows[len(some):]
+		t.advance(i - t.rows)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"io"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/node/excerpt"
 )
 
 // Piece is about how many bytes are gathered between calls of a Flush.
@@ -24,6 +25,29 @@ var Formats = map[string]Format{"json": JSON, "csv": CSV, "arrow": Arrow}
 
 // ContentTypes has the media type of each Format.
 var ContentTypes = map[string]string{"json": "application/json", "csv": "text/csv; charset=utf-8", "arrow": "application/vnd.apache.arrow.stream"}
+
+// A SharingFormat appends the whole text of an answer whose rows are a.Readings and then those of shared.
+type SharingFormat struct {
+	Append func(buf []byte, a *api.Answer, shared *excerpt.List) ([]byte, error)
+	// rowBytes is rather more than a usual row takes.
+	rowBytes int
+}
+
+// SharingFormats has the Formats that can take their rows from excerpts.
+var SharingFormats = map[string]SharingFormat{
+	"json": {func(buf []byte, a *api.Answer, shared *excerpt.List) ([]byte, error) {
+		return writeJSON(&pieces{buf: buf, shared: shared}, a)
+	}, 92},
+	"arrow": {func(buf []byte, a *api.Answer, shared *excerpt.List) ([]byte, error) {
+		return writeArrow(&pieces{buf: buf, shared: shared}, a)
+	}, 40},
+}
+
+// Size estimates the length of an answer's text.
+func (f SharingFormat) Size(a *api.Answer, shared *excerpt.List) int {
+	const headBytes, partBytes, gapBytes = 4 << 10, 256, 384
+	return headBytes + partBytes*len(a.Subregions) + gapBytes*(len(a.Gaps)+len(a.Pending)) + f.rowBytes*(len(a.Readings)+shared.Len())
+}
 
 // To writes the whole answer.
 func (f Format) To(w io.Writer, a *api.Answer) error {
@@ -44,6 +68,8 @@ type pieces struct {
 	// flush is nil if all is to stay in buf.
 	flush Flush
 	err   error
+	// shared is the rows that follow the answer's own.
+	shared *excerpt.List
 }
 
 // pass flushes the piece if it is full, and reports whether to go on.
@@ -55,6 +81,10 @@ func (p *pieces) pass() bool {
 }
 
 func (p *pieces) Write(text []byte) (int, error) {
+	if p.flush == nil {
+		p.buf = append(p.buf, text...)
+		return len(text), nil
+	}
 	for rest := text; len(rest) > 0 && p.pass(); {
 		fits := min(len(rest), Piece-len(p.buf))
 		p.buf, rest = append(p.buf, rest[:fits]...), rest[fits:]

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/node/excerpt"
 	"example.com/levee/internal/proto/roster"
 )
 
@@ -96,15 +97,23 @@ func TestCSV(t *testing.T) {
 	}
 }
 
-func TestRememberedTextIsNeverUsedForOtherRows(t *testing.T) {
-	a := sample(1000)
-	for round := range 50 {
-		var got, want bytes.Buffer
-		if err := errors.Join(Format(JSON).To(&got, a), json.NewEncoder(&want).Encode(a)); err != nil || !bytes.Equal(got.Bytes(), want.Bytes()) {
-			t.Fatalf("round %d: the text differs, %v", round, err)
+func TestSharedRowsAreWrittenAsAnAnswersOwn(t *testing.T) {
+	for name, format := range SharingFormats {
+		for _, own := range []int{0, 5} {
+			a := sample(2 * batchRows)
+			e, whole := &excerpt.Excerpt{Readings: a.Readings}, *a
+			a.Readings, whole.Readings = e.Readings[:own], slices.Clone(e.Readings[:own])
+			var shared excerpt.List
+			for first := int32(own); first+7 <= 2*batchRows; first += 9 {
+				shared.Add(excerpt.Run{Excerpt: e, First: first, End: first + 7})
+				whole.Readings = append(whole.Readings, e.Readings[first:first+7]...)
+			}
+			var want bytes.Buffer
+			got, err := format.Append(nil, a, &shared)
+			if err := errors.Join(err, Formats[name].To(&want, &whole)); err != nil || !bytes.Equal(got, want.Bytes()) {
+				t.Errorf("%s, after %d rows of its own: the text differs, %v", name, own, err)
+			}
 		}
-		a.Readings[round*17].Value++
-		a.Readings[round*13].KM++
 	}
 }
 

@@ -20,7 +20,10 @@ type head struct {
 
 // JSON is the Format that gives the same bytes as encoding/json, and a newline.
 func JSON(buf []byte, a *api.Answer, flush Flush) ([]byte, error) {
-	p := &pieces{buf: buf, flush: flush}
+	return writeJSON(&pieces{buf: buf, flush: flush}, a)
+}
+
+func writeJSON(p *pieces, a *api.Answer) ([]byte, error) {
 	p.answer(a)
 	return append(p.buf, '\n'), p.err
 }
@@ -30,7 +33,11 @@ func (p *pieces) text(s string) { p.buf = append(p.buf, s...) }
 func (p *pieces) answer(a *api.Answer) {
 	p.text("{")
 	p.contents(head{Answer: a})
-	appendList(p, `,"subregions":[`, a.Subregions)
+	p.text(`,"subregions":[`)
+	for i := 0; i < len(a.Subregions) && p.pass(); i++ {
+		p.buf = append(appendPart(p.buf, &a.Subregions[i]), ',')
+	}
+	p.endList()
 	p.text("],")
 	p.entries(&api.Entries{Gaps: a.Gaps, Pending: a.Pending, Readings: a.Readings})
 	p.text("}")
@@ -41,13 +48,14 @@ func (p *pieces) entries(e *api.Entries) {
 	appendList(p, `"gaps":[`, e.Gaps)
 	appendList(p, `],"pending":[`, e.Pending)
 	p.text(`],"readings":[`)
-	write := appendRows
-	if len(e.Readings) <= maxShared {
-		write = sharedMemo().appendRows
+	for some := range slices.Chunk(e.Readings, 64) {
+		if !p.pass() {
+			break
+		}
+		p.buf = appendRows(p.buf, some)
 	}
-	for rows := e.Readings; len(rows) > 0 && p.pass(); {
-		run := firstRun(rows)
-		p.buf, rows = write(p.buf, run), rows[len(run):]
+	for _, run := range p.shared.Runs() {
+		p.buf = append(p.buf, run.Text(appendRows)...)
 	}
 	p.endList()
 	p.text("]")
@@ -76,6 +84,23 @@ func appendList[T any](p *pieces, opening string, items []T) {
 
 // endList drops the comma that follows the last item, if there was one.
 func (p *pieces) endList() { p.buf = bytes.TrimSuffix(p.buf, []byte(",")) }
+
+// appendPart does what json.Marshal would. An answer has a part for every twenty
+// rows, and reflection would take longer over those than sharing does over the rows.
+func appendPart(buf []byte, p *api.Part) []byte {
+	if p.Label != api.Complete || p.Reason != "" {
+		text, _ := json.Marshal(p) // strings and whole numbers cannot fail
+		return append(buf, text...)
+	}
+	buf = strconv.AppendInt(append(buf, `{"subregion":`...), int64(p.Subregion), 10)
+	buf = strconv.AppendInt(append(buf, `,"label":"complete","expected":`...), int64(p.Expected), 10)
+	buf = strconv.AppendInt(append(buf, `,"delivered":`...), int64(p.Delivered), 10)
+	buf = strconv.AppendInt(append(buf, `,"witnessed_only":`...), int64(p.WitnessedOnly), 10)
+	buf = strconv.AppendInt(append(buf, `,"silent":`...), int64(p.Silent), 10)
+	buf = strconv.AppendInt(append(buf, `,"out_of_range":`...), int64(p.OutOfRange), 10)
+	buf = strconv.AppendInt(append(buf, `,"retired":`...), int64(p.Retired), 10)
+	return append(buf, '}')
+}
 
 // appendRows writes each row and a comma, in a third of the time that reflection takes.
 func appendRows(buf []byte, rows []api.Reading) []byte {

@@ -7,6 +7,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/control"
+	"example.com/levee/internal/node/excerpt"
 	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/proto/roster"
 )
@@ -34,7 +35,7 @@ var shardAnswer = shardCall[shardQuery, *api.Answer]{"answer", func(s *Server, c
 		return nil, err
 	}
 	defer c.permit.Rest()
-	a, err := s.gather(c, q.Query, min(q.MaxEntries, maxEntries))
+	a, err := s.gather(c, q.Query, nil, min(q.MaxEntries, maxEntries))
 	if err != nil {
 		return nil, err
 	}
@@ -47,13 +48,19 @@ const slowestSplit = 100
 
 // answer answers a query about any subregions. It returns holding a core.
 func (s *Server) answer(c *call, q query.Query) (*api.Answer, error) {
+	return s.answerSharing(c, q, nil)
+}
+
+// answerSharing is answer for a caller that can take the last rows in shared. It must be
+// done with those before it gives up its core, since they are not counted as its memory.
+func (s *Server) answerSharing(c *call, q query.Query, shared *excerpt.List) (*api.Answer, error) {
 	cost, err := s.expect(c, &q)
 	if err != nil {
 		return nil, err
 	}
 	q.Watermark = s.watermarkFor(c, &q)
 	if s.ownsAll(q.Subregions) {
-		return s.gather(c, q, maxEntries)
+		return s.gather(c, q, shared, maxEntries)
 	}
 	shares := shardAnswer.across(s, c, q.Subregions, s.shardPatience()+slowestSplit*cost, func(subregions []int) shardQuery {
 		// A reply is read before it can be charged to the client, so each has a size limit of
@@ -70,7 +77,7 @@ func (s *Server) answer(c *call, q query.Query) (*api.Answer, error) {
 		if err := s.merge(a, sh); err != nil {
 			return nil, err
 		}
-		if err := cmp.Or(checkEntries(a, maxEntries), hold(c, a)); err != nil {
+		if err := cmp.Or(checkEntries(a, nil, maxEntries), hold(c, footprint(a))); err != nil {
 			return nil, err
 		}
 	}
@@ -124,7 +131,7 @@ func (s *Server) await(c *call, q query.Query) (*control.PendingQuery, error) {
 }
 
 // gather returns this shard's parts. Unless it fails, it returns holding a core.
-func (s *Server) gather(c *call, q query.Query, limit int) (*api.Answer, error) {
+func (s *Server) gather(c *call, q query.Query, shared *excerpt.List, limit int) (*api.Answer, error) {
 	pending, err := s.await(c, q)
 	if err != nil {
 		return nil, err
@@ -133,19 +140,26 @@ func (s *Server) gather(c *call, q query.Query, limit int) (*api.Answer, error) 
 	a := emptyAnswer(&q)
 	var held int64
 	check := func() error {
-		if bytes := footprint(a); bytes != held {
-			if err := hold(c, a); err != nil {
+		if shared.Len() > mostShared {
+			shared.MoveTo(a)
+		}
+		bytes, turnOver := footprint(a), c.permit.TurnOver()
+		if turnOver {
+			bytes += shared.Bytes()
+		}
+		if bytes != held {
+			if err := hold(c, bytes); err != nil {
 				return err
 			}
 			held = bytes
 		}
-		if err := checkEntries(a, limit); err != nil {
+		if err := checkEntries(a, shared, limit); err != nil || !turnOver {
 			return err
 		}
 		return c.permit.Yield(c.Context())
 	}
 	for i := range q.Subregions {
-		if err := pending.AppendPart(i, a, check); err != nil {
+		if err := pending.AppendPart(i, a, shared, check); err != nil {
 			return nil, err
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/node/excerpt"
 	"example.com/levee/internal/node/export"
 	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/node/query"
@@ -56,15 +57,15 @@ func (s *Server) expect(c *call, q *query.Query) (time.Duration, error) {
 	return cost, c.permit.Expect(cost)
 }
 
-func checkEntries(a *api.Answer, limit int) error {
-	if len(a.Readings)+len(a.Gaps) > limit {
+func checkEntries(a *api.Answer, shared *excerpt.List, limit int) error {
+	if len(a.Readings)+shared.Len()+len(a.Gaps) > limit {
 		return problem(http.StatusBadRequest, "the answer would have more than %d readings and gaps: ask for a narrower range of values, a shorter window or fewer subregions", limit)
 	}
 	return nil
 }
 
-// hold counts an answer, and a piece of its text, against the client's share of memory.
-func hold(c *call, a *api.Answer) error { return c.permit.Hold(footprint(a) + 2*export.Piece) }
+// hold counts an answer's bytes, and a piece of its text, against the client's share of memory.
+func hold(c *call, bytes int64) error { return c.permit.Hold(bytes + 2*export.Piece) }
 
 // footprint returns the memory that an answer keeps, used or not.
 func footprint(a *api.Answer) int64 {

@@ -7,14 +7,20 @@ import (
 	"sync"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/node/excerpt"
 	"example.com/levee/internal/node/export"
 	"example.com/levee/internal/node/query"
 )
 
-// pieces pools buffers of the largest size, so that none has to grow.
-var pieces = sync.Pool{New: func() any { return new(make([]byte, 0, pieceRoom)) }}
+var excerptLists = sync.Pool{New: func() any { return new(excerpt.List) }}
 
-const pieceRoom = export.Piece + 16<<10
+const (
+	// An answer with shared rows is written at once, so that it keeps no excerpt in memory while its
+	// client reads. If its text would be over mostWhole bytes it gets its own rows, which take less.
+	mostWhole = 2 << 20
+	// An answer of mostShared rows is over that in any format.
+	mostShared = 60_000
+)
 
 // asked is a request's query, as it was put and as the control center takes it.
 type asked struct {
@@ -97,7 +103,16 @@ func (s *Server) readings(c *call) error {
 	if err != nil {
 		return err
 	}
-	a, err := s.answer(c, q.resolved)
+	var shared *excerpt.List
+	sharing, shares := export.SharingFormats[format]
+	if shares {
+		shared = excerptLists.Get().(*excerpt.List)
+		defer func() {
+			shared.Reset()
+			excerptLists.Put(shared)
+		}()
+	}
+	a, err := s.answerSharing(c, q.resolved, shared)
 	if err != nil {
 		return err
 	}
@@ -105,10 +120,32 @@ func (s *Server) readings(c *call) error {
 	a.Heading = query.Heading(s.Plan, q.Query, a)
 	status := s.announce(c, &q, a)
 
-	// An answer that fits one piece has a length; a longer one goes in chunks.
-	buf := pieces.Get().(*[]byte)
-	defer pieces.Put(buf)
-	last, err := export.Formats[format]((*buf)[:0], a, func(piece []byte) error {
+	size := sharing.Size(a, shared)
+	if shared.Len() == 0 || size > mostWhole {
+		shared.MoveTo(a)
+		return c.writeInPieces(status, format, a)
+	}
+	if err := c.permit.Hold(footprint(a) + int64(bufferSize(size))); err != nil {
+		return err
+	}
+	buf := takeBuffer(size)
+	defer returnBuffer(buf)
+	text, err := sharing.Append(*buf, a, shared)
+	if err != nil {
+		return err
+	}
+	shared.Reset()
+	return c.writeWhole(status, export.ContentTypes[format], text)
+}
+
+// writeInPieces gives a length to an answer that fits one piece, and sends a longer one in chunks.
+func (c *call) writeInPieces(status int, format string, a *api.Answer) error {
+	if err := hold(c, footprint(a)); err != nil {
+		return err
+	}
+	buf := takeBuffer(2 * export.Piece)
+	defer returnBuffer(buf)
+	last, err := export.Formats[format](*buf, a, func(piece []byte) error {
 		if c.status == 0 {
 			c.begin(status, export.ContentTypes[format])
 		}

@@ -44,7 +44,7 @@ func TestOnlyWantedSensorsCountAsRetiredAndAnInterruptedPartIsNone(t *testing.T)
 		t.Errorf("%d and %d are retired", answer.Subregions[0].Retired, trend.Retired)
 	}
 	stop := func() error { return errors.ErrUnsupported }
-	if _, err := a.Trend(q, stepping, 2, ledger.Standing{}, stop); err == nil || a.AppendLongPart(answer, q, 2, ledger.Standing{}, stop) == nil {
+	if _, err := a.Trend(q, stepping, 2, ledger.Standing{}, stop); err == nil || a.AppendLongPart(answer, nil, q, 2, ledger.Standing{}, stop) == nil {
 		t.Error("it went on")
 	}
 }

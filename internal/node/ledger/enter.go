@@ -56,9 +56,8 @@ func (l *Ledger) Verify(b *signedlog.Batch) []Verified {
 // Enter records verified reports. For each slot newly found to have two versions, it returns
 // one claim for each subregion that has a version.
 //
-// The time now decides only which pages get summaries, so a wrong clock cannot keep a reading
-// out.
-func (l *Ledger) Enter(now roster.Time, all []Verified) (conflicts []report.Claim) {
+// It does not look at the time now, so a wrong clock cannot keep a reading out.
+func (l *Ledger) Enter(_ roster.Time, all []Verified) (conflicts []report.Claim) {
 	w := writer{ledger: l}
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -73,12 +72,11 @@ func (l *Ledger) Enter(now roster.Time, all []Verified) (conflicts []report.Clai
 			w.witness(c, t.Sensor)
 		}
 	}
-	return w.finish(now)
+	return w.finish()
 }
 
 // finish brings up to date what follows from the pages and tracks, and returns the conflicts found.
-func (w *writer) finish(now roster.Time) []report.Claim {
-	w.ledger.refreshSummaries(w.ledger.Ceiling(now))
+func (w *writer) finish() []report.Claim {
 	for _, sub := range w.ledger.heardStale {
 		sub.recomputeHeard()
 	}

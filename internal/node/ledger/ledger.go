@@ -15,6 +15,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/levee/internal/platform/disk"
@@ -65,8 +66,8 @@ type Ledger struct {
 	// staged are changes that must reach the disk with the next checkpoint.
 	staged    []disk.Change
 	intervals intervalCache
-	// staleSummaries are the pages whose summaries were invalidated and have not been rebuilt.
-	staleSummaries []pageID
+	// excerptBytes is the size of all the excerpts on the shelves.
+	excerptBytes atomic.Int64
 	// heardStale lists the homes with heardStale set. It is empty between calls of Enter,
 	// unless an order or a load has changed a sensor's index.
 	heardStale []*subregionState
@@ -84,8 +85,8 @@ type subregionState struct {
 	// segments and evidence list the adopted segments that hold readings, and those that hold
 	// original batches.
 	segments, evidence intervalSegments
-	// pageSummaries is a ring for each kind, indexed by period modulo its length.
-	pageSummaries [roster.Kinds][pageSummaryPeriods]pageSummary
+	// shelves is a ring, indexed by block modulo its length.
+	shelves *[shelvedBlocks]shelf
 	saved
 	// index has an entry for each home sensor, by kind. It is derived from Tracks and orders,
 	// and never saved.
@@ -125,7 +126,7 @@ func Open(now roster.Time, plan *roster.Plan, d disk.Disk, authority keys.Author
 	}
 	for s := range l.paged.All {
 		sub := l.subregion(s)
-		sub.pages = map[roster.Period]*page{}
+		sub.pages, sub.shelves = map[roster.Period]*page{}, new([shelvedBlocks]shelf)
 		if blob := d.Get(key(tableSubregion, s)); blob != nil {
 			if err := codec.DecodeOwn(blob, &sub.saved); err != nil {
 				return nil, fmt.Errorf("the ledger of subregion %d is damaged: %w", s, err)
@@ -139,7 +140,6 @@ func Open(now roster.Time, plan *roster.Plan, d disk.Disk, authority keys.Author
 		d.Scan(pageKey(s, recent.First), pageKey(s, recent.Last+1), func(k, blob []byte) bool {
 			period := roster.Period(binary.BigEndian.Uint32(k[3:]))
 			sub.pages[period] = decodePage(blob)
-			l.summarisePage(pageID{s, period}, sub.pages[period])
 			return true
 		})
 		l.checkPages(s, recent)
@@ -197,6 +197,7 @@ func (l *Ledger) Checkpoint(now roster.Time, changes ...disk.Change) {
 	for i := range l.subregions {
 		maps.DeleteFunc(l.subregions[i].pages, func(p roster.Period, _ *page) bool { return p < oldest || p > newest })
 	}
+	l.dropUnusedExcerpts()
 }
 
 // Expire forgets the periods that ended by the horizon.

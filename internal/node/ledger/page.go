@@ -166,7 +166,7 @@ func (l *Ledger) read(s int, period roster.Period) *page {
 
 // edit returns a page to change. The caller holds the write lock.
 func (l *Ledger) edit(s int, period roster.Period) *page {
-	l.invalidateSummaries(pageID{s, period})
+	l.dropExcerpts(s, period)
 	p := l.read(s, period)
 	if !p.dirty {
 		if p.shared {

@@ -31,6 +31,7 @@ func (l *Ledger) dropPage(s int, period roster.Period) {
 		l.dirtyPages--
 	}
 	delete(sub.pages, period)
+	l.dropExcerpts(s, period)
 	sub.Paged.forget(period)
 	sub.dirty = true
 	if last := len(l.staged) - 1; last >= 0 && bytes.Equal(l.staged[last].End, pageKey(s, period)) {

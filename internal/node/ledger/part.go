@@ -2,10 +2,12 @@ package ledger
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 	"sync"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/node/excerpt"
 	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/proto/roster"
 )
@@ -20,6 +22,8 @@ type partBuilder struct {
 	query.Query
 	Standing
 	answer *api.Answer
+	// shared is the rows that follow answer.Readings. If it is nil, all rows are copied there.
+	shared *excerpt.List
 	part   api.Part
 
 	// gaps and withheld count the missing and the withheld readings that may be in range, up
@@ -30,25 +34,25 @@ type partBuilder struct {
 	silent      []silence
 	// excused are the retired sensors, some more than once.
 	excused []roster.SensorID
-	matches matchBuffer
 }
 
 // AppendPart adds subregion s, which the ledger must own, to an answer.
 func (l *Ledger) AppendPart(a *api.Answer, q query.Query, s int, standing Standing) {
-	_ = l.AppendLongPart(a, q, s, standing, func() error { return nil })
+	_ = l.AppendLongPart(a, nil, q, s, standing, func() error { return nil })
 }
 
 var partBuilders = sync.Pool{New: func() any { return new(partBuilder) }}
 
 // AppendLongPart is AppendPart for a part that may be too much to do at once. It calls
 // between after each chunk, without the lock. If that fails, the answer is of no use.
-func (l *Ledger) AppendLongPart(a *api.Answer, q query.Query, s int, standing Standing, between func() error) error {
+// Unless shared is nil, the answer's rows are a.Readings and then those of shared.
+func (l *Ledger) AppendLongPart(a *api.Answer, shared *excerpt.List, q query.Query, s int, standing Standing, between func() error) error {
 	t := partBuilders.Get().(*partBuilder)
 	defer func() {
 		*t = partBuilder{}
 		partBuilders.Put(t)
 	}()
-	t.ledger, t.Query, t.Standing, t.answer, t.part.Subregion = l, q, standing, a, s
+	t.ledger, t.Query, t.Standing, t.answer, t.shared, t.part.Subregion = l, q, standing, a, shared, s
 	firstGap := len(a.Gaps)
 	last := l.lastPeriod(&q)
 	for first := max(0, l.plan.PeriodAt(q.From)); first <= last; {
@@ -86,7 +90,10 @@ func (t *partBuilder) readChunk(periods run) (next roster.Period) {
 	t.ledger.mu.RLock()
 	defer t.ledger.mu.RUnlock()
 	t.Facts.Expired = max(t.Facts.Expired, t.ledger.plan.PeriodStart(t.ledger.floor))
-	next = t.readSummaries(periods.First)
+	next = t.readExcerpts(periods)
+	if next == periods.First {
+		next = t.readSummaries(periods.First)
+	}
 	if next == periods.First {
 		next = t.readPeriods(periods)
 	}
@@ -107,9 +114,7 @@ func (t *partBuilder) readPeriods(periods run) (next roster.Period) {
 		last = min(last, interval.Last)
 	}
 	for period := max(periods.First, t.ledger.floor); period <= last; period++ {
-		if start := t.ledger.plan.PeriodStart(period); !t.readPageSummary(period, start) {
-			t.readPage(t.ledger.read(t.part.Subregion, period), start)
-		}
+		t.readPage(t.ledger.read(t.part.Subregion, period), t.ledger.plan.PeriodStart(period))
 	}
 	return last + 1
 }
@@ -132,6 +137,11 @@ func (t *partBuilder) readPage(p *page, start roster.Time) {
 		t.part.Delivered += max(0, min(end, t.upTo(rs, start, t.Watermark))-first)
 		t.appendRows(rs[first:end], start.Millis())
 	}
+	t.readNotes(p, rs, start)
+}
+
+// readNotes reads all of a page but its rows. Those that pass the filter are rs.
+func (t *partBuilder) readNotes(p *page, rs rows, start roster.Time) {
 	for i := range p.Notes {
 		// A withheld reading also has a row. If the filter dropped that row, it drops the gap
 		// too.
@@ -148,16 +158,33 @@ func (t *partBuilder) readPage(p *page, start roster.Time) {
 }
 
 func (t *partBuilder) appendRows(rs rows, startMillis int64) {
-	readings, subregion := t.answer.Readings, t.part.Subregion
-	for len(rs) > 0 && t.Values.Min <= t.Values.Max {
-		some := rs[:min(len(rs), len(t.matches))]
-		for _, r := range t.matches.filter(some, t.Values) {
-			readings = append(readings, api.Reading{Sensor: int(r.key().sensor()), Subregion: subregion,
-				Time: api.Time(startMillis + r.key().millis()), Value: r.value().Float(), KM: t.ledger.plan.KM(subregion, r.x())})
-		}
-		rs = rs[len(some):]
+	t.shared.MoveTo(t.answer)
+	readings := t.answer.Readings
+	for r := range matching(rs, t.Values) {
+		readings = append(readings, t.reading(r, startMillis))
 	}
 	t.answer.Readings = readings
+}
+
+func (t *partBuilder) reading(r row, startMillis int64) api.Reading {
+	return api.Reading{Sensor: int(r.key().sensor()), Subregion: t.part.Subregion,
+		Time: api.Time(startMillis + r.key().millis()), Value: r.value().Float(), KM: t.ledger.plan.KM(t.part.Subregion, r.x())}
+}
+
+// matching yields the rows whose values are in range.
+func matching(rs rows, values roster.Range) iter.Seq[row] {
+	return func(yield func(row) bool) {
+		var matches matchBuffer
+		for left := rs; len(left) > 0 && values.Min <= values.Max; {
+			some := left[:min(len(left), len(matches))]
+			for _, r := range matches.filter(some, values) {
+				if !yield(r) {
+					return
+				}
+			}
+			left = left[len(some):]
+		}
+	}
 }
 
 // matchBuffer is scratch space for the rows that match a query's range.

@@ -92,7 +92,7 @@ func (l *Ledger) TellsOfSpare(seg *segment.Segment) bool {
 
 // Adopt enters a segment that is in the disk's segment.Store, as Enter would the
 // reports behind it. It returns the segment, or nil if it has no use for it.
-func (l *Ledger) Adopt(now roster.Time, id segment.ID) (_ *segment.Segment, conflicts []report.Claim) {
+func (l *Ledger) Adopt(_ roster.Time, id segment.ID) (_ *segment.Segment, conflicts []report.Claim) {
 	s := id.Subregion
 	if !l.paged.Contains(s) || id.Last < l.floor || l.Adopted(id) {
 		return nil, nil
@@ -125,7 +125,7 @@ func (l *Ledger) Adopt(now roster.Time, id segment.ID) (_ *segment.Segment, conf
 	for i, p := range news {
 		w.addedPage(s, first+roster.Period(i), p)
 	}
-	return seg, w.finish(now)
+	return seg, w.finish()
 }
 
 // adoptPage keeps a period's own page, if it has one, ahead of its segments or
@@ -133,9 +133,7 @@ func (l *Ledger) Adopt(now roster.Time, id segment.ID) (_ *segment.Segment, conf
 func (l *Ledger) adoptPage(s int, period roster.Period, brought, all *page) (news *page) {
 	known := l.read(s, period)
 	news = brought.without(l.plan, known)
-	if !news.empty() {
-		l.invalidateSummaries(pageID{s, period})
-	}
+	l.dropExcerpts(s, period)
 	switch {
 	case known.shared:
 	case known.without(l.plan, all).empty():

@@ -81,6 +81,19 @@ func (s *sealedInterval) cut(kind roster.Kind) roster.Value {
 	return highest[0]
 }
 
+// rank keeps the highest values so far, ascending, in highest.
+func (rs rows) rank(highest []roster.Value) {
+	for _, r := range rs {
+		if v := r.value(); v > highest[0] {
+			i := 0
+			for ; i+1 < len(highest) && highest[i+1] < v; i++ {
+				highest[i] = highest[i+1]
+			}
+			highest[i] = v
+		}
+	}
+}
+
 // readSummaries reads the intervals from a period on, for as long as their
 // summaries have every row in range. It returns the period after them.
 func (t *partBuilder) readSummaries(first roster.Period) (next roster.Period) {

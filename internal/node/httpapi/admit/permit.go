@@ -111,9 +111,12 @@ func (p *Permit) release() {
 	}
 }
 
+// TurnOver reports whether the request has had its turn at the core.
+func (p *Permit) TurnOver() bool { return time.Since(p.since) >= turnLength }
+
 // Yield lets others have the core once the request has had its turn.
 func (p *Permit) Yield(ctx context.Context) error {
-	if time.Since(p.since) < turnLength {
+	if !p.TurnOver() {
 		return nil
 	}
 	return p.work(ctx, true)

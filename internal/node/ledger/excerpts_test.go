@@ -8,6 +8,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/availability"
+	"example.com/levee/internal/node/excerpt"
 	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/keys"
@@ -51,11 +52,13 @@ func reports(plan *roster.Plan, r *rand.Rand, slot roster.Slot) Verified {
 	return Verified{Report: &report.Report{Header: report.Header{Slot: slot, Subregion: home, HasReading: true, Value: roster.Value(r.IntN(405) * 2)}}}
 }
 
-func TestPageSummariesChangeNoAnswer(t *testing.T) {
-	const periods = pageSummaryPeriods + 20
+func TestExcerptsChangeNoAnswer(t *testing.T) {
+	const periods = shelvedBlocks*blockPeriods + 20
 	r := rand.New(rand.NewPCG(1, 2))
 	l := filled(t, r, 2, 80, periods, 0.002)
-	end, summarised := l.plan.PeriodStart(periods), 0
+	end, sharing := l.plan.PeriodStart(periods), 0
+	// No sensor is left out by this filter, but with it the ledger reads the pages themselves.
+	everyone := query.Filter{Sensors: api.SensorSet{{0, 1000}}}
 	for range 3000 {
 		// A late reading, a second version of one, or proof that one was withheld.
 		late := reports(l.plan, r, roster.Slot{Sensor: roster.SensorID(r.IntN(160)), Period: roster.Period(r.IntN(periods))})
@@ -64,28 +67,60 @@ func TestPageSummariesChangeNoAnswer(t *testing.T) {
 			l.Enter(end, []Verified{late})
 		case 1:
 			l.Withhold(&late.Header, signedlog.Head{})
+		case 2:
+			l.Checkpoint(end)
 		}
 		instant := func() roster.Time {
 			return l.plan.PeriodStart(roster.Period(r.IntN(periods))).Add([]time.Duration{0, -time.Millisecond, time.Millisecond, 7 * time.Second}[r.IntN(4)])
 		}
 		q := query.Query{Kind: roster.Kind(r.IntN(2)), Values: roster.Range{Min: roster.Value(400 + r.IntN(420)), Max: roster.Value(700 + r.IntN(200))},
 			From: instant(), To: instant(), Watermark: instant()}
-		s := r.IntN(2)
-		if sum := l.pageSummaryOf(s, q.Kind, l.plan.PeriodAt(max(0, q.From))+1); sum.valid && q.Values.Min > sum.cut {
-			summarised++
+		if r.IntN(2) == 0 { // the same few excerpts again and again, as their pages change
+			q.Values, q.From, q.Watermark = roster.Range{Min: roster.Value(601 + r.IntN(2)*r.IntN(50)), Max: roster.MaxValue}, end.Add(-Recent*time.Duration(r.IntN(100))/100), end.Add(-time.Duration(r.Int64N(1e11)))
+			q.To = max(q.To, q.Watermark.Add(time.Duration(r.Int64N(1e11)-5e10)))
 		}
+		s := r.IntN(2)
 		var with, without api.Answer
-		l.AppendPart(&with, q, s, Standing{Facts: availability.Sound()})
-		pageSummaries := l.subregion(s).pageSummaries
-		clear(l.subregion(s).pageSummaries[:])
-		l.AppendPart(&without, q, s, Standing{Facts: availability.Sound()})
-		l.subregion(s).pageSummaries = pageSummaries
+		var shared excerpt.List
+		for range 2 { // rows of both sorts must stay in order from one part to the next
+			_ = l.AppendLongPart(&with, &shared, q, s, Standing{Facts: availability.Sound()}, func() error { return nil })
+		}
+		sharing += min(1, shared.Len())
+		shared.MoveTo(&with)
+		q.Filter = everyone
+		for range 2 {
+			l.AppendPart(&without, q, s, Standing{Facts: availability.Sound()})
+		}
 		if !reflect.DeepEqual(with, without) {
-			t.Fatalf("%+v: %d rows and %+v with page summaries, %d and %+v without", q, len(with.Readings), with.Subregions, len(without.Readings), without.Subregions)
+			t.Fatalf("%+v: %d rows and %+v with excerpts, %d and %+v without", q, len(with.Readings), with.Subregions, len(without.Readings), without.Subregions)
 		}
 	}
-	if summarised < 500 {
-		t.Errorf("only %d queries could use a page summary", summarised)
+	if sharing < 500 {
+		t.Errorf("only %d queries shared rows", sharing)
+	}
+	l.Checkpoint(end)
+	l.Checkpoint(end)
+	if left := l.excerptBytes.Load(); left != 0 {
+		t.Errorf("%d bytes of excerpts outlive their use", left)
+	}
+}
+
+func TestLargeExcerptsLeaveRoomForSmallOnes(t *testing.T) {
+	l := filled(t, rand.New(rand.NewPCG(1, 2)), 2, 200, blockPeriods, 0)
+	end := l.plan.PeriodStart(blockPeriods)
+	for _, c := range []struct {
+		taken  int64
+		above  roster.Value
+		shares bool
+	}{{allExcerptBytes + 1, 750, false}, {largeExcerptBytes + 1, 0, false}, {largeExcerptBytes + 1, 750, true}, {0, 0, true}} {
+		l.excerptBytes.Store(c.taken)
+		var a api.Answer
+		var shared excerpt.List
+		q := query.Query{Values: roster.Range{Min: c.above + 1, Max: roster.MaxValue}, To: end, Watermark: end}
+		_ = l.AppendLongPart(&a, &shared, q, 0, Standing{}, func() error { return nil })
+		if (shared.Len() > 0) != c.shares || (len(a.Readings) > 0) == c.shares {
+			t.Errorf("%+v: %d rows shared and %d copied", c, shared.Len(), len(a.Readings))
+		}
 	}
 }
 
@@ -98,13 +133,15 @@ func BenchmarkAnswer(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			q := query.Query{Values: roster.Range{Min: above + 1, Max: roster.MaxValue}, From: now.Add(-10 * time.Minute), To: now, Watermark: now.Add(-l.plan.Lag)}
 			var a api.Answer
+			var shared excerpt.List
 			for b.Loop() {
 				a.Subregions, a.Readings = a.Subregions[:0], a.Readings[:0]
+				shared.Reset()
 				for first, i := r.IntN(184), 0; i < 16; i++ {
-					l.AppendPart(&a, q, first+i, Standing{Facts: availability.Sound()})
+					_ = l.AppendLongPart(&a, &shared, q, first+i, Standing{Facts: availability.Sound()}, func() error { return nil })
 				}
 			}
-			b.ReportMetric(float64(len(a.Readings)), "rows")
+			b.ReportMetric(float64(len(a.Readings)+shared.Len()), "rows")
 		})
 	}
 }
