@@ -9,7 +9,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"example.com/levee/api"
 	"example.com/levee/internal/judge/check"
 	"example.com/levee/internal/proto/roster"
 )
@@ -34,9 +33,9 @@ On many machines, check each zone where its truth is, with --json, and
 		Args: cobra.MinimumNArgs(1),
 	}
 	var o check.Options
-	var subregions api.Subregions
+	var subregions placesValue
 	asJSON, flags := addJSONFlag(cmd), cmd.Flags()
-	flags.Var(subregionsValue{&subregions}, "subregions", "check only one run of subregions, such as 40-59")
+	flags.Var(&subregions, "subregions", "check only one run of subregions, such as 40-59 or a stretch")
 	local := flags.Bool("local", false, "the truth holds only the sensors whose home is in those subregions")
 	flags.DurationVar(&o.Skew, "skew", 0, "how far the machines' clocks may differ")
 	flags.DurationVar(&o.Warmup, "warmup", 0, "leave this much of the load's start out of guards and figures")
@@ -44,7 +43,7 @@ On many machines, check each zone where its truth is, with --json, and
 	cmd.MarkFlagsMutuallyExclusive("merge", "subregions")
 
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
-		o.Scope, err = scopeOf(subregions)
+		o.Scope, err = subregions.scopeIn(args[0])
 		if err != nil {
 			return err
 		}

@@ -67,14 +67,3 @@ func refusal(err error) *api.Problem {
 	errors.As(err, &p)
 	return p
 }
-
-// subregionsValue is a flag such as --subregions 3,40-55.
-type subregionsValue struct{ *api.Subregions }
-
-func (v subregionsValue) Type() string { return "list" }
-
-func (v subregionsValue) Set(text string) error {
-	more, err := api.ParseSubregions(text)
-	*v.Subregions = append(*v.Subregions, more...)
-	return err
-}

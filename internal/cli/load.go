@@ -34,20 +34,20 @@ directory's load folder. Ctrl-C ends it early and keeps the recording.`,
 		Args: cobra.NoArgs,
 	}
 	find, asJSON := clusterFlags(cmd), addJSONFlag(cmd)
-	var subregions api.Subregions
+	var subregions placesValue
 	flags := cmd.Flags()
 	length := flags.Duration("for", time.Minute, "how long to send")
 	seed := flags.Uint64("seed", 1, "the seed of the queries")
 	rate := flags.Float64("rate", 0, "queries a second (default: the scenario's)")
 	set := flags.StringArray("set", nil, "override one of the scenario's queries settings, as `KEY=VALUE`; repeatable")
-	flags.Var(subregionsValue{&subregions}, "subregions", "keep the queries to one run of subregions, such as 40-59")
+	flags.Var(&subregions, "subregions", "keep the queries to one run of subregions, such as 40-59 or a stretch")
 
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		o := loadgen.Options{Seed: *seed, For: *length, Dir: cmd.Flag("dir").Value.String()}
 		if o.For <= 0 {
 			return usagef("--for must be positive")
 		}
-		o.Scope, err = scopeOf(subregions)
+		o.Scope, err = subregions.scopeIn(o.Dir)
 		if err != nil {
 			return err
 		}
@@ -103,9 +103,22 @@ func scenarioIn(dir string, set []string) (*scenario.Scenario, *roster.Plan, err
 	return sc, plan, err
 }
 
-func scopeOf(list api.Subregions) (*roster.Span, error) {
-	if len(list) == 0 {
+// scopeIn returns the flag's subregions as one run. Names are those of the directory's scenario, since no cluster need be running.
+func (v *placesValue) scopeIn(dir string) (*roster.Span, error) {
+	if len(*v) == 0 {
 		return nil, nil //nolint:nilnil // no subregions means the whole levee
+	}
+	_, plan, err := scenarioIn(dir, nil)
+	if err != nil {
+		return nil, err
+	}
+	var stretches api.Stretches
+	if plan != nil {
+		stretches = plan.Stretches
+	}
+	list, err := stretches.Parse(v.String())
+	if err != nil {
+		return nil, usagef("--subregions: %v", err)
 	}
 	for i, s := range list {
 		if s != list[0]+i {
