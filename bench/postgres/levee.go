@@ -162,14 +162,14 @@ func (l *levee) snapshot(ctx context.Context, window time.Duration) (*snapshot, 
 	if err != nil {
 		return nil, err
 	}
-	s := &snapshot{window: window, end: status.Watermark, rows: map[string][][]api.Reading{}}
+	s := &snapshot{window: window, end: status.Watermark, rows: map[string][][]api.Reading{}, highestFirst: map[string][][]api.Reading{}}
 	for _, kind := range []string{"pressure", "moisture"} {
 		for n := range l.subregions {
 			a, err := l.client.Query(ctx, api.Query{Kind: kind, Subregions: api.Span(n, n), From: s.end - millis(window*3/2), To: s.end})
 			if err != nil {
 				return nil, err
 			}
-			s.rows[kind] = append(s.rows[kind], a.Readings)
+			s.add(kind, a.Readings)
 		}
 	}
 	s.floodAbove = s.above(0.3)

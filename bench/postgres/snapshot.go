@@ -19,6 +19,14 @@ type snapshot struct {
 	floodAbove float64
 	// rows is by kind, then subregion, in order of time.
 	rows map[string][][]api.Reading
+	// highestFirst is the same rows in falling order of value, so that a check reads few more than match.
+	highestFirst map[string][][]api.Reading
+}
+
+// add appends the next subregion's rows.
+func (s *snapshot) add(kind string, rows []api.Reading) {
+	s.rows[kind] = append(s.rows[kind], rows)
+	s.highestFirst[kind] = append(s.highestFirst[kind], slices.SortedFunc(slices.Values(rows), func(a, b api.Reading) int { return cmp.Compare(b.Value, a.Value) }))
 }
 
 // above returns the pressure that this share of the readings exceed.
@@ -35,7 +43,7 @@ func (s *snapshot) above(share float64) float64 {
 }
 
 // check holds an answer against the snapshot. Its rows up to the snapshot's
-// end must be exactly those that a plain scan finds; later ones must be in range.
+// end must be exactly those that the snapshot has; later ones must be in range.
 func (s *snapshot) check(q api.Query, a *api.Answer) error {
 	var got, want tally
 	for _, r := range a.Readings {
@@ -47,10 +55,9 @@ func (s *snapshot) check(q api.Query, a *api.Answer) error {
 		}
 	}
 	for _, n := range q.Subregions {
-		rows := s.rows[q.Kind][n]
-		first, _ := slices.BinarySearchFunc(rows, a.From+1, func(r api.Reading, t api.Time) int { return cmp.Compare(r.Time, t) })
-		for i := first; i < len(rows); i++ {
-			if rows[i].Value > *q.Above {
+		rows := s.highestFirst[q.Kind][n]
+		for i := 0; i < len(rows) && rows[i].Value > *q.Above; i++ {
+			if rows[i].Time > a.From {
 				want.add(&rows[i])
 			}
 		}

@@ -1,0 +1,51 @@
+package export
+
+import (
+	"encoding/json"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+
+	"example.com/levee/api"
+)
+
+func FuzzReadJSON(f *testing.F) {
+	for _, readings := range []int{0, 1, 3} {
+		a := sample(readings)
+		if readings > 1 {
+			a.Readings[1].KM, a.Readings[1].Value = 0, -0.5
+		}
+		text, _ := JSON(nil, a, nil)
+		f.Add(string(text))
+		for _, change := range [][2]string{{`,"value":0,`, `, "value":1e1,`}, {`"km":0.001}`, `"km":0.001,"new":[]}`}, {"]}\n", `],"proof":{"a":[],"readings":[]}}`}, {"Z", "+01:00"}} {
+			f.Add(strings.ReplaceAll(string(text), change[0], change[1]))
+		}
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		var want api.Answer
+		if json.Unmarshal([]byte(text), &want) != nil || strings.Count(strings.ToLower(text), `"readings"`) != 1 && !strings.Contains(text, `"proof"`) {
+			return
+		}
+		got := api.Answer{Readings: slices.Repeat([]api.Reading{{KM: 7}}, 4)[:0]}
+		err := ReadJSON([]byte(text), &got)
+		if len(want.Readings) == 0 {
+			want.Readings = got.Readings[:0]
+		}
+		if err != nil || !reflect.DeepEqual(got, want) {
+			t.Errorf("got %+v, %v\nwant %+v", got, err, want)
+		}
+	})
+}
+
+func TestJSONThatIsCutOffIsAnError(t *testing.T) {
+	text, _ := JSON(nil, sample(3), nil)
+	if _, laidOut := readRows(nil, text[strings.Index(string(text), `"readings":[`)+len(`"readings":[`):]); !laidOut {
+		t.Error("the reader does not know the writer's layout")
+	}
+	for n := range len(text) - 1 {
+		if ReadJSON(text[:n], new(api.Answer)) == nil {
+			t.Errorf("no error for %s", text[:n])
+		}
+	}
+}
