@@ -195,8 +195,13 @@ func (c *call) send(piece []byte) error {
 	// A test's recorder has no deadline to set.
 	giveUpAt := func(t time.Time) { _ = http.NewResponseController(c.ResponseWriter).SetWriteDeadline(t) }
 	write := func() error {
-		_, err := c.ResponseWriter.Write(piece)
-		return err
+		return c.cork().together(func() error {
+			_, err := c.ResponseWriter.Write(piece)
+			if flusher, ok := c.ResponseWriter.(interface{ FlushError() error }); ok && err == nil {
+				return flusher.FlushError()
+			}
+			return err
+		})
 	}
 	giveUpAt(time.Now().Add(writePatience))
 	if c.permit == nil {

@@ -103,7 +103,7 @@ func (r *reader) begin(c *call) (net.Conn, *feedChunk, error) {
 		return nil, nil, err
 	}
 	c.status = http.StatusOK
-	if tcp, ok := plainConn(conn).(*net.TCPConn); ok {
+	if tcp, ok := plainConn(conn).(interface{ SetWriteBuffer(bytes int) error }); ok {
 		_ = tcp.SetWriteBuffer(sendBuffer) // without it the system's own bound holds
 	}
 	_ = conn.SetWriteDeadline(time.Now().Add(mostBehind))
