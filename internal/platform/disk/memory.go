@@ -2,6 +2,7 @@ package disk
 
 import (
 	"bytes"
+	"encoding/binary"
 	"sync"
 
 	"github.com/google/btree"
@@ -13,13 +14,39 @@ type Memory struct {
 	OnSync func(ticket uint64)
 
 	mu   sync.RWMutex
-	tree *btree.BTreeG[Change]
+	tree *btree.BTreeG[entry]
 	// undo holds, for each write not yet flushed, the entries it replaced; a
-	// nil Value marks a key that did not exist.
-	undo [][]Change
+	// nil value marks a key that did not exist.
+	undo [][]entry
 	// flushed counts the writes before undo[0]; marks gives that count at each Sync.
 	flushed int
 	marks   []mark
+}
+
+// entry has the start of its key in line, padded with zeros. That decides most comparisons, each
+// of which would otherwise miss the cache.
+type entry struct {
+	start      [4]uint64
+	key, value []byte
+}
+
+func entryOf(key, value []byte) entry {
+	e := entry{key: key, value: value}
+	var start [8 * len(e.start)]byte
+	copy(start[:], key)
+	for i := range e.start {
+		e.start[i] = binary.BigEndian.Uint64(start[8*i:])
+	}
+	return e
+}
+
+func before(a, b entry) bool {
+	for i := range a.start {
+		if a.start[i] != b.start[i] {
+			return a.start[i] < b.start[i]
+		}
+	}
+	return bytes.Compare(a.key, b.key) < 0
 }
 
 type mark struct {
@@ -29,37 +56,38 @@ type mark struct {
 
 // NewMemory returns an empty disk.
 func NewMemory() *Memory {
-	return &Memory{tree: btree.NewG(16, func(a, b Change) bool { return bytes.Compare(a.Key, b.Key) < 0 })}
+	return &Memory{tree: btree.NewG(16, before)}
 }
 
 // Get implements Disk.
 func (m *Memory) Get(key []byte) []byte {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	entry, _ := m.tree.Get(Change{Key: key})
-	return entry.Value
+	e, _ := m.tree.Get(entryOf(key, nil))
+	return e.value
 }
 
 // Scan implements Disk.
 func (m *Memory) Scan(from, to []byte, visit func(key, value []byte) bool) {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	m.tree.AscendRange(Change{Key: from}, Change{Key: to}, func(e Change) bool { return visit(e.Key, e.Value) })
+	m.tree.AscendRange(entryOf(from, nil), entryOf(to, nil), func(e entry) bool { return visit(e.key, e.value) })
 }
 
 // Write implements Disk.
 func (m *Memory) Write(changes ...Change) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	undo := make([]Change, 0, len(changes))
+	undo := make([]entry, 0, len(changes))
 	for _, c := range changes {
+		written := entryOf(c.Key, c.Value)
 		if c.End == nil {
-			old, _ := m.tree.ReplaceOrInsert(c)
-			undo = append(undo, Change{Key: c.Key, Value: old.Value})
+			old, _ := m.tree.ReplaceOrInsert(written)
+			undo = append(undo, entry{written.start, c.Key, old.value})
 			continue
 		}
 		first := len(undo)
-		m.tree.AscendRange(c, Change{Key: c.End}, func(e Change) bool {
+		m.tree.AscendRange(written, entryOf(c.End, nil), func(e entry) bool {
 			undo = append(undo, e)
 			return true
 		})
@@ -101,7 +129,7 @@ func (m *Memory) Copy(lost int) *Memory {
 	c := &Memory{tree: m.tree.Clone()}
 	for w := len(m.undo) - 1; w >= len(m.undo)-lost; w-- {
 		for i := len(m.undo[w]) - 1; i >= 0; i-- {
-			if e := m.undo[w][i]; e.Value == nil {
+			if e := m.undo[w][i]; e.value == nil {
 				c.tree.Delete(e)
 			} else {
 				c.tree.ReplaceOrInsert(e)

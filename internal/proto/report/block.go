@@ -2,6 +2,7 @@ package report
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/roster"
@@ -30,6 +31,9 @@ func (b *Block) Claims() []Claim {
 // Verify splits the records into those that their origins vouch for and the rest.
 // An aggregate's records stand or fall together.
 func (b *Block) Verify(plan *roster.Plan, ring *keys.Ring) (authentic, spoiled []Claim) {
+	if len(b.Plain) > 0 {
+		authentic = make([]Claim, 0, len(b.Plain)+len(b.aggregate.members))
+	}
 	for _, d := range b.Plain {
 		if d.Possible(plan) && d.Digest(ring.For(d.Sensor)) == d {
 			authentic = append(authentic, d.Claim)
@@ -55,7 +59,9 @@ func (b *Block) appendPlain(out []byte, carrier *Header) []byte {
 }
 
 func (b *Block) parsePlain(in *reader, carrier *Header) {
-	for n := in.byte(); n > 0 && !in.bad; n-- {
+	n := int(in.byte())
+	b.Plain = slices.Grow(b.Plain, min(n, len(in.rest)/keys.TagSize))
+	for ; n > 0 && !in.bad; n-- {
 		var d Digest
 		d.Sensor = carrier.Sensor + roster.SensorID(in.varint())
 		d.Period = carrier.Period - roster.Period(in.varint())

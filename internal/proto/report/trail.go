@@ -96,7 +96,7 @@ func (t *Trail) parse(in *reader, sender *Header) {
 
 // TellsOfAlarm reports whether r carries a claim, unchecked, that some other reading was alarming.
 func (r *Report) TellsOfAlarm(plan *roster.Plan) bool {
-	return slices.ContainsFunc(slices.Concat(r.Earlier, r.Block.Claims()), func(c Claim) bool {
-		return c.Possible(plan) && plan.Scale(c.Sensor).Alarming(c.Band)
-	})
+	alarming := func(c Claim) bool { return c.Possible(plan) && plan.Scale(c.Sensor).Alarming(c.Band) }
+	return slices.ContainsFunc(r.Earlier, alarming) || slices.ContainsFunc(r.Block.aggregate.members, alarming) ||
+		slices.ContainsFunc(r.Block.Plain, func(d Digest) bool { return alarming(d.Claim) })
 }

@@ -133,6 +133,9 @@ func (s *State) Rekeys(who Process) int { return s.rekeys[who] }
 
 // Generation returns how often a process has been rekeyed or moved. Its certificate must be of that generation, or a later.
 func (s *State) Generation(who Process) int {
+	if len(s.Placement.Seats) == 0 {
+		return s.rekeys[who]
+	}
 	return s.rekeys[who] + s.Placement.Seats[who.String()].Moves
 }
 

@@ -20,7 +20,13 @@ type Row struct {
 
 // CompareRows orders rows by period, sensor and value.
 func CompareRows(a, b Row) int {
-	return cmp.Or(cmp.Compare(a.Period, b.Period), cmp.Compare(a.Sensor, b.Sensor), cmp.Compare(a.Value, b.Value))
+	switch {
+	case a.Period != b.Period:
+		return cmp.Compare(a.Period, b.Period)
+	case a.Sensor != b.Sensor:
+		return cmp.Compare(a.Sensor, b.Sensor)
+	}
+	return cmp.Compare(a.Value, b.Value)
 }
 
 // Rows encodes as eight bytes a row.

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"slices"
+	"sort"
 )
 
 // Head names one batch of one incarnation's chain. Batches count from 1.
@@ -36,14 +37,8 @@ func Ordered(heads []Head) Vector {
 
 // bounds returns where a chain's tips are, or would be.
 func (v Vector) bounds(inc Incarnation) (first, end int) {
-	first, _ = slices.BinarySearchFunc(v, inc, func(h Head, inc Incarnation) int { return cmp.Compare(h.Incarnation, inc) })
-	count, _ := slices.BinarySearchFunc(v[first:], inc, func(h Head, inc Incarnation) int {
-		if h.Incarnation == inc {
-			return -1
-		}
-		return 1
-	})
-	return first, first + count
+	first = sort.Search(len(v), func(i int) bool { return v[i].Incarnation >= inc })
+	return first, first + sort.Search(len(v)-first, func(i int) bool { return v[first+i].Incarnation != inc })
 }
 
 // Tips returns the tips of one chain's branches.

@@ -25,7 +25,7 @@ func (s *Simulation) placeProcesses() {
 	add := func(role message.Role, serves roster.Span) *process {
 		p := &process{
 			sim: s, addr: message.Addr{Role: role, Index: len(s.processes[role])},
-			disk: disk.NewMemory(), cpu: 1, links: map[message.Addr]*link{},
+			disk: disk.NewMemory(), cpu: 1,
 		}
 		p.faults = fault.Process{Who: p.addr, Serves: serves, Machine: machine{p}, Truth: recorder{s}, Now: s.Now}
 		if slices.ContainsFunc(s.scenario.Faults, func(f scenario.Fault) bool { return f.What == scenario.Corrupt && f.Who.Process() == p.addr }) {

@@ -48,9 +48,27 @@ type packet struct {
 	datagram bool
 }
 
+func (p *process) linksTo(role message.Role) *[]*link {
+	switch role {
+	case message.Storage:
+		return &p.toStorage
+	case message.Control:
+		return &p.toControl
+	}
+	return nil
+}
+
+// linkTo returns nil if the process has sent nothing there.
+func (p *process) linkTo(to message.Addr) *link {
+	if all := p.linksTo(to.Role); all != nil && 0 <= to.Index && to.Index < len(*all) {
+		return (*all)[to.Index]
+	}
+	return nil
+}
+
 // Send implements message.Sender.
 func (p *process) Send(to message.Addr, m *message.Message) {
-	l := p.links[to]
+	l := p.linkTo(to)
 	if l == nil {
 		peers := p.sim.processes[to.Role]
 		if to.Index < 0 || to.Index >= len(peers) || to == p.addr || to.Role != message.Storage && to.Role != message.Control {
@@ -58,7 +76,9 @@ func (p *process) Send(to message.Addr, m *message.Message) {
 			return
 		}
 		l = &link{from: p, to: peers[to.Index]}
-		p.links[to] = l
+		all := p.linksTo(to.Role)
+		*all = append(*all, make([]*link, max(0, to.Index+1-len(*all)))...)
+		(*all)[to.Index] = l
 	}
 	sent := packet{message: m, life: l.to.life, generation: p.credentials.running}
 	if p.backhaul != nil || l.to.backhaul != nil {
@@ -138,17 +158,19 @@ func (l *link) arrive(sent packet) {
 	case !to.running && !to.unplugged:
 		from.lose(to)
 	case to.running && to.life == sent.life:
-		if m, ok := to.decode(from, sent.message); ok {
-			to.offer(func() {
-				if to.admits(from.addr, sent.generation) {
-					to.receive(from.addr, m)
-				}
-			})
+		m, ok := to.decode(from, sent.message)
+		if ok && to.free() { // as offer would, but with no closure on the heap
+			to.run(func() { to.receive(from.addr, sent.generation, m) })
+		} else if ok {
+			to.offer(func() { to.receive(from.addr, sent.generation, m) })
 		}
 	}
 }
 
-func (p *process) receive(from message.Addr, m *message.Message) {
+func (p *process) receive(from message.Addr, generation int, m *message.Message) {
+	if !p.admits(from, generation) {
+		return
+	}
 	switch logged := p.sim.options.Logged; {
 	case logged == nil || p != p.sim.controls[0].process:
 	case m.Push != nil:
@@ -191,7 +213,7 @@ func (l *link) cut() bool {
 // reconnect follows the end of the process's cuts.
 func (p *process) reconnect() {
 	for _, other := range slices.Concat(p.sim.processes[message.Storage], p.sim.processes[message.Control]) {
-		for _, l := range []*link{p.links[other.addr], other.links[p.addr]} {
+		for _, l := range []*link{p.linkTo(other.addr), other.linkTo(p.addr)} {
 			if l == nil || len(l.held) == 0 || l.cut() {
 				continue
 			}
@@ -211,7 +233,7 @@ func (p *process) reconnect() {
 // of it after its last messages.
 func (p *process) hangUp() {
 	for _, c := range p.sim.controls {
-		if l := p.links[c.addr]; l != nil && !p.unplugged && !l.cut() {
+		if l := p.linkTo(c.addr); l != nil && !p.unplugged && !l.cut() {
 			at, _ := p.cross(backhaul.Up, packet{})
 			p.sim.at(packet{}.after(&l.left, at.Add(minDelay)), func() { c.lose(p) })
 		}

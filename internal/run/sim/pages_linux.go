@@ -7,9 +7,9 @@ import (
 )
 
 // hugeHeap is enough for the sensors of a full network, and its first minutes.
-const hugeHeap = 1 << 30
+const hugeHeap = 2 << 30
 
-// PreferHugePages asks the kernel to back the process's next gigabyte of heap
+// PreferHugePages asks the kernel to back the process's next two gigabytes of heap
 // with huge pages. A large network touches its sensors at random, and otherwise
 // spends much of its time walking page tables. Go has no setting for this, so
 // the advice is given on a block that is then left to the heap.

@@ -46,8 +46,9 @@ type process struct {
 	// engine is set if the node runs on the real storage engine. disk then mirrors that.
 	engine *engine
 
-	cpu   float64
-	links map[message.Addr]*link
+	cpu float64
+	// toStorage and toControl have the links that the process has sent on, by the peer's index.
+	toStorage, toControl []*link
 	// backhaul is nil where nothing slows the process's links.
 	backhaul *backhaul.Line
 }
@@ -162,12 +163,17 @@ func (p *process) free() bool { return len(p.backlog) == 0 && !p.frozen() }
 // do runs work in the running process, now or when it next gets the CPU.
 func (p *process) do(work func()) {
 	if p.free() {
-		p.guard(work)
-		p.arm()
+		p.run(work)
 		return
 	}
 	p.backlog = append(p.backlog, work)
 	p.thaw()
+}
+
+// run does work in a process that is free.
+func (p *process) run(work func()) {
+	p.guard(work)
+	p.arm()
 }
 
 // offer is like do, for input. A stopped process drops what exceeds maxBacklog.

@@ -123,6 +123,7 @@ func New(sc *scenario.Scenario, o Options) (*Simulation, error) {
 		return nil, err
 	}
 	codec.RememberSignatures()
+	collectLessOften()
 	keep := sc.Queries.LongestWindow()
 	if o.RememberAll {
 		keep = 0

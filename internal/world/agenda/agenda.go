@@ -1,7 +1,11 @@
 // Package agenda orders events in time, for loops that run on a virtual or a real clock.
 package agenda
 
-import "example.com/levee/internal/proto/roster"
+import (
+	"math/bits"
+
+	"example.com/levee/internal/proto/roster"
+)
 
 // Queue yields events earliest first, and those of one instant in the order
 // added. Its zero value is empty. It is a 4-ary heap of values, because
@@ -17,7 +21,14 @@ type entry[T any] struct {
 	event T
 }
 
-func (e *entry[T]) before(o *entry[T]) bool { return e.at < o.at || e.at == o.at && e.order < o.order }
+// before is 1 if e comes before o, and otherwise 0. It takes no branch, since no processor could
+// predict that one.
+func (e *entry[T]) before(o *entry[T]) int {
+	const sign = 1 << 63
+	_, borrow := bits.Sub64(e.order, o.order, 0)
+	_, borrow = bits.Sub64(uint64(e.at)^sign, uint64(o.at)^sign, borrow)
+	return int(borrow)
+}
 
 const arity = 4
 
@@ -54,12 +65,16 @@ func (q *Queue[T]) Pop() (roster.Time, T) {
 	h, i := q.heap, 0
 	for child := 1; child < n; child = i*arity + 1 {
 		least := child
-		for c := child + 1; c < min(child+arity, n); c++ {
-			if h[c].before(&h[least]) {
-				least = c
+		if child+arity <= n {
+			four := (*[arity]entry[T])(h[child:])
+			left, right := four[1].before(&four[0]), 2+four[3].before(&four[2])
+			least += left + (right-left)*four[right%arity].before(&four[left%arity])
+		} else {
+			for c := child + 1; c < n; c++ {
+				least += (c - least) * h[c].before(&h[least])
 			}
 		}
-		if !h[least].before(&last) {
+		if h[least].before(&last) == 0 {
 			break
 		}
 		h[i], i = h[least], least

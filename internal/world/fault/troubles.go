@@ -14,13 +14,13 @@ import (
 // kind the newest counts.
 type Troubles []scenario.Fault
 
-func (t Troubles) latest(what scenario.Action) (scenario.Fault, bool) {
-	for _, f := range slices.Backward(t) {
-		if f.What == what {
-			return f, true
+func (t Troubles) latest(what scenario.Action) (*scenario.Fault, bool) {
+	for i := len(t) - 1; i >= 0; i-- {
+		if t[i].What == what {
+			return &t[i], true
 		}
 	}
-	return scenario.Fault{}, false
+	return nil, false
 }
 
 func (t Troubles) block(links scenario.Links, d scenario.Direction) bool {
@@ -48,8 +48,10 @@ func (t Troubles) RadioCut() (cut radiosim.Cut) {
 
 // ClockOffset returns how far the process's wall clock is ahead.
 func (t Troubles) ClockOffset() time.Duration {
-	skew, _ := t.latest(scenario.SkewClock)
-	return skew.Offset
+	if skew, ok := t.latest(scenario.SkewClock); ok {
+		return skew.Offset
+	}
+	return 0
 }
 
 // DiskFull reports whether every write fails.
