@@ -46,12 +46,14 @@ func (s *snapshot) above(share float64) float64 {
 // end must be exactly those that the snapshot has; later ones must be in range.
 func (s *snapshot) check(q api.Query, a *api.Answer) error {
 	var got, want tally
-	for _, r := range a.Readings {
-		if r.Value <= *q.Above || r.Time <= a.From || r.Time > a.To || !slices.Contains(q.Subregions, r.Subregion) {
-			return fmt.Errorf("%s gave the stray row %+v", q.Values().Encode(), r)
+	for i := range a.Readings {
+		r := &a.Readings[i]
+		asked := i > 0 && r.Subregion == a.Readings[i-1].Subregion || slices.Contains(q.Subregions, r.Subregion)
+		if !asked || r.Value <= *q.Above || r.Time <= a.From || r.Time > a.To {
+			return fmt.Errorf("%s gave the stray row %+v", q.Values().Encode(), *r)
 		}
 		if r.Time <= s.end {
-			got.add(&r)
+			got.add(r)
 		}
 	}
 	for _, n := range q.Subregions {

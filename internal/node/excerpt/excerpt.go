@@ -1,106 +1,146 @@
 // Package excerpt lets answers share rows. The ledger makes an excerpt once for
-// each state of some pages, and an answer lists the runs of it that it needs. The
-// rows' text is made once too, by the first answer that asks for it.
+// each state of some pages, and an answer lists the selections from it that it needs.
+// The rows' text is made once too, by the first answer that asks for it.
 package excerpt
 
 import (
-	"slices"
 	"sync"
+	"sync/atomic"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/proto/roster"
 )
 
-// RowBytes is about what a row of an excerpt keeps in memory, with its text.
-const RowBytes = 144
+// About what a row of an excerpt keeps in memory, and its text if that is kept.
+const RowBytes, TextBytes = 12, 94
 
-// Excerpt is some readings of one subregion, in order of time.
+// Excerpt is some readings of one subregion, in order of time. Its exported fields never
+// change, but for KeepsText.
 type Excerpt struct {
-	// Readings never change.
-	Readings []api.Reading
-
-	once sync.Once
-	// Reading i is text[ends[i]:ends[i+1]].
+	Rows []Row
+	// KeepsText is set once there is memory for the rows' text.
+	KeepsText atomic.Bool
+	written   sync.Once
+	// Row i is text[ends[i]:ends[i+1]].
 	text []byte
 	ends []int32
+
+	Subregion int
+	Began     api.Time
+	// KM has the position of each X.
+	KM *[256]float64
 }
 
-// Run is the readings of an excerpt from First up to End.
-type Run struct {
+// Row is a reading, in a third of the memory of an api.Reading.
+type Row struct {
+	// Millis is the time since Began.
+	Millis, Sensor int32
+	Value          roster.Value
+	X              uint8
+}
+
+// Reading returns one of the excerpt's rows in full.
+func (e *Excerpt) Reading(r Row) api.Reading {
+	return api.Reading{Sensor: int(r.Sensor), Subregion: e.Subregion, Time: e.Began + api.Time(r.Millis), Value: r.Value.Float(), KM: e.KM[r.X]}
+}
+
+// Selection is those of an excerpt's rows from First up to End whose values are in range.
+type Selection struct {
 	*Excerpt
 	First, End int32
+	Values     roster.Range
 }
 
-// Rows returns the run's readings, which must not be changed.
-func (r Run) Rows() []api.Reading { return r.Readings[r.First:r.End] }
+// AppendReadings appends the selected rows.
+func (s Selection) AppendReadings(readings []api.Reading) []api.Reading {
+	for _, r := range s.Rows[s.First:s.End] {
+		if s.Values.Contains(r.Value) {
+			readings = append(readings, s.Reading(r))
+		}
+	}
+	return readings
+}
 
-// Text returns what write appends for the run's readings, which must not be
-// changed. All callers must give the same function.
-func (r Run) Text(write func(buf []byte, rows []api.Reading) []byte) []byte {
-	r.once.Do(func() {
-		const usualText = 90
-		r.text, r.ends = make([]byte, 0, usualText*len(r.Readings)), make([]int32, len(r.Readings)+1)
-		for i := range r.Readings {
-			r.text = write(r.text, r.Readings[i:i+1])
-			r.ends[i+1] = int32(len(r.text))
+// AppendText appends what write would for each selected row. All callers must give the same function.
+func (s Selection) AppendText(buf []byte, write func([]byte, api.Reading) []byte) []byte {
+	if !s.KeepsText.Load() {
+		for _, r := range s.Rows[s.First:s.End] {
+			if s.Values.Contains(r.Value) {
+				buf = write(buf, s.Reading(r))
+			}
+		}
+		return buf
+	}
+	s.written.Do(func() {
+		s.text, s.ends = make([]byte, 0, (TextBytes-4)*len(s.Rows)), make([]int32, len(s.Rows)+1)
+		for i, r := range s.Rows {
+			s.text = write(s.text, s.Reading(r))
+			s.ends[i+1] = int32(len(s.text))
 		}
 	})
-	return r.text[r.ends[r.First]:r.ends[r.End]]
+	first := s.First
+	for i := first; i < s.End && s.Values != roster.AllValues; i++ {
+		if !s.Values.Contains(s.Rows[i].Value) {
+			if first < i {
+				buf = append(buf, s.text[s.ends[first]:s.ends[i]]...)
+			}
+			first = i + 1
+		}
+	}
+	return append(buf, s.text[s.ends[first]:s.ends[s.End]]...)
 }
 
 // List is the rows of an answer that follow its own Readings. A nil *List is empty.
 type List struct {
-	runs []Run
-	// rows counts those of the runs, and kept those of the excerpts that they keep in memory.
-	rows, kept int
+	// WantsText says that AppendText will be called.
+	WantsText  bool
+	selections []Selection
+	// most counts the rows of the selections, in range or not, and kept all those of their excerpts.
+	most, kept int
 }
 
-// Add appends a run.
-func (l *List) Add(r Run) {
-	if last := len(l.runs) - 1; last < 0 || l.runs[last].Excerpt != r.Excerpt {
-		l.kept += len(r.Readings)
-	}
-	l.runs, l.rows = append(l.runs, r), l.rows+int(r.End-r.First)
+// Add appends a selection.
+func (l *List) Add(s Selection) {
+	l.selections, l.most, l.kept = append(l.selections, s), l.most+int(s.End-s.First), l.kept+len(s.Rows)
 }
 
-// Runs returns the list's runs, in order.
-func (l *List) Runs() []Run {
+// Selections returns them in order.
+func (l *List) Selections() []Selection {
 	if l == nil {
 		return nil
 	}
-	return l.runs
+	return l.selections
 }
 
-// Len returns the number of rows.
-func (l *List) Len() int {
+// Most returns a number of rows that the list does not exceed.
+func (l *List) Most() int {
 	if l == nil {
 		return 0
 	}
-	return l.rows
+	return l.most
 }
 
-// Bytes returns the memory that the list would keep if the ledger dropped all its excerpts.
+// Bytes returns the memory that the list could keep if the ledger dropped all its excerpts.
 func (l *List) Bytes() int64 {
 	if l == nil {
 		return 0
 	}
-	const runBytes = 16
-	return int64(l.kept)*RowBytes + int64(cap(l.runs))*runBytes
+	return int64(l.kept) * (RowBytes + TextBytes)
 }
 
 // MoveTo appends the rows to an answer's own, and empties the list.
 func (l *List) MoveTo(a *api.Answer) {
-	if l.Len() == 0 {
+	if l.Most() == 0 {
 		return
 	}
-	a.Readings = slices.Grow(a.Readings, l.rows)
-	for _, r := range l.runs {
-		a.Readings = append(a.Readings, r.Rows()...)
+	for _, s := range l.selections {
+		a.Readings = s.AppendReadings(a.Readings)
 	}
 	l.Reset()
 }
 
 // Reset empties the list, and lets go of its excerpts.
 func (l *List) Reset() {
-	clear(l.runs)
-	*l = List{runs: l.runs[:0]}
+	clear(l.selections)
+	l.selections, l.most, l.kept = l.selections[:0], 0, 0
 }

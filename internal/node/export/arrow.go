@@ -98,7 +98,10 @@ func writeArrow(out *pieces, a *api.Answer) ([]byte, error) {
 		p := &a.Pending[i]
 		t.add(entry{pendingRow, partLabels[p.Subregion], &p.Subregion, &p.Sensor, &p.Time, p.KM, p})
 	}
-	t.addReadings(a.Readings, out.shared.Runs(), partLabels)
+	t.addReadings(a.Readings, partLabels)
+	for _, s := range out.shared.Selections() {
+		t.addSelection(s, labelCode(partLabels[s.Subregion]))
+	}
 	t.add(entry{kind: endRow, label: a.Label})
 	t.writeBatch()
 	err := errors.Join(t.err, t.stream.Close())
@@ -106,8 +109,8 @@ func writeArrow(out *pieces, a *api.Answer) ([]byte, error) {
 	return out.buf, err
 }
 
-// batchRows make about a Piece.
-const batchRows = 3072
+// batchRows make rather more than a Piece.
+const batchRows = 4096
 
 // table gathers rows, and writes them a batch at a time.
 type table struct {
@@ -147,12 +150,20 @@ func (t *table) add(e entry) {
 	setCell(t, timeField, &t.time[i], e.time)
 	setCell(t, kmField, &t.km[i], e.km)
 	if e.detail != nil {
-		text, err := json.Marshal(e.detail)
-		t.detail, t.err = append(t.detail, text...), errors.Join(t.err, err)
+		t.addDetail(e.detail)
 		bitutil.SetBit(t.present[detailField][:], i)
 	}
 	t.ends[i+1] = int32(len(t.detail))
 	t.advance(1)
+}
+
+func (t *table) addDetail(detail any) {
+	if p, ok := detail.(*api.Part); ok {
+		t.detail = appendPart(t.detail, p)
+		return
+	}
+	text, err := json.Marshal(detail)
+	t.detail, t.err = append(t.detail, text...), errors.Join(t.err, err)
 }
 
 func setCell[Cell int32 | int64 | float64, From int | api.Time | float64](t *table, field int, cell *Cell, from *From) {
@@ -171,30 +182,63 @@ func labelCode(l api.Label) int8 {
 	return labelCode(api.Unavailable)
 }
 
-func (t *table) addReadings(rows []api.Reading, shared []excerpt.Run, partLabels map[int]api.Label) {
-	subregion, label := -1, int8(0)
-	for len(rows)+len(shared) > 0 && t.err == nil {
-		i := t.rows
-		for i < batchRows && len(rows)+len(shared) > 0 {
-			if len(rows) == 0 {
-				rows, shared = shared[0].Rows(), shared[1:]
-			}
-			some := rows[:min(len(rows), batchRows-i)]
-			for j := range some {
-				r := &some[j]
-				if r.Subregion != subregion {
-					subregion, label = r.Subregion, labelCode(partLabels[r.Subregion])
-				}
-				t.record[i], t.label[i], t.subregion[i], t.sensor[i] = int8(readingRow), label, int32(subregion), int32(r.Sensor)
-				t.time[i], t.value[i], t.km[i], t.ends[i+1] = int64(r.Time), r.Value, r.KM, int32(len(t.detail))
-				i++
-			}
-			rows = rows[len(some):]
+func (t *table) addReadings(rows []api.Reading, partLabels map[int]api.Label) {
+	for len(rows) > 0 && t.err == nil {
+		n, subregion := 0, rows[0].Subregion
+		for ; n < min(len(rows), batchRows-t.rows) && rows[n].Subregion == subregion; n++ {
+			r, i := &rows[n], t.rows+n
+			t.sensor[i], t.time[i], t.value[i], t.km[i] = int32(r.Sensor), int64(r.Time), r.Value, r.KM
 		}
-		for field := subregionField; field <= kmField; field++ {
-			bitutil.SetBitsTo(t.present[field][:], int64(t.rows), int64(i-t.rows), true)
+		t.finishReadings(n, subregion, labelCode(partLabels[subregion]))
+		rows = rows[n:]
+	}
+}
+
+func (t *table) addSelection(s excerpt.Selection, label int8) {
+	for rows := s.Rows[s.First:s.End]; len(rows) > 0 && t.err == nil; {
+		some := rows[:min(len(rows), batchRows-t.rows)]
+		t.finishReadings(t.selectRows(&s, some), s.Subregion, label)
+		rows = rows[len(some):]
+	}
+}
+
+// selectRows writes every row and advances only past one in range, which compiles to no
+// branch. In a flood a branch would often be mispredicted. It returns how many are in range.
+//
+//go:noinline
+func (t *table) selectRows(s *excerpt.Selection, rows []excerpt.Row) int {
+	// One unsigned comparison tests both bounds.
+	low, width := uint16(s.Values.Min), uint16(s.Values.Max-s.Values.Min)
+	began, km, i := int64(s.Began), s.KM, uint(t.rows)
+	for _, r := range rows {
+		at := i % batchRows
+		t.sensor[at], t.time[at], t.value[at], t.km[at] = r.Sensor, began+int64(r.Millis), r.Value.Float(), km[r.X]
+		if uint16(r.Value)-low <= width {
+			i++
 		}
-		t.advance(i - t.rows)
+	}
+	return int(i) - t.rows
+}
+
+// finishReadings fills the cells that the next n rows have in common.
+func (t *table) finishReadings(n, subregion int, label int8) {
+	first, end := t.rows, t.rows+n
+	fill(t.record[first:end], int8(readingRow))
+	fill(t.label[first:end], label)
+	fill(t.subregion[first:end], int32(subregion))
+	fill(t.ends[first+1:end+1], int32(len(t.detail)))
+	for field := subregionField; field <= kmField; field++ {
+		bitutil.SetBitsTo(t.present[field][:], int64(first), int64(n), true)
+	}
+	t.advance(n)
+}
+
+func fill[T any](cells []T, v T) {
+	if len(cells) > 0 {
+		cells[0] = v
+	}
+	for done := 1; done < len(cells); done *= 2 {
+		copy(cells[done:], cells[:done])
 	}
 }
 

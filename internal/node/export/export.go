@@ -46,7 +46,7 @@ var SharingFormats = map[string]SharingFormat{
 // Size estimates the length of an answer's text.
 func (f SharingFormat) Size(a *api.Answer, shared *excerpt.List) int {
 	const headBytes, partBytes, gapBytes = 4 << 10, 256, 384
-	return headBytes + partBytes*len(a.Subregions) + gapBytes*(len(a.Gaps)+len(a.Pending)) + f.rowBytes*(len(a.Readings)+shared.Len())
+	return headBytes + partBytes*len(a.Subregions) + gapBytes*(len(a.Gaps)+len(a.Pending)) + f.rowBytes*(len(a.Readings)+shared.Most())
 }
 
 // To writes the whole answer.

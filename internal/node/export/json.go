@@ -48,14 +48,11 @@ func (p *pieces) entries(e *api.Entries) {
 	appendList(p, `"gaps":[`, e.Gaps)
 	appendList(p, `],"pending":[`, e.Pending)
 	p.text(`],"readings":[`)
-	for some := range slices.Chunk(e.Readings, 64) {
-		if !p.pass() {
-			break
-		}
-		p.buf = appendRows(p.buf, some)
+	for i := 0; i < len(e.Readings) && p.pass(); i++ {
+		p.buf = appendRow(p.buf, e.Readings[i])
 	}
-	for _, run := range p.shared.Runs() {
-		p.buf = append(p.buf, run.Text(appendRows)...)
+	for _, s := range p.shared.Selections() {
+		p.buf = s.AppendText(p.buf, appendRow)
 	}
 	p.endList()
 	p.text("]")
@@ -102,20 +99,16 @@ func appendPart(buf []byte, p *api.Part) []byte {
 	return append(buf, '}')
 }
 
-// appendRows writes each row and a comma, in a third of the time that reflection takes.
-func appendRows(buf []byte, rows []api.Reading) []byte {
-	for i := range rows {
-		r := &rows[i]
-		buf = strconv.AppendInt(append(buf, `{"sensor":`...), int64(r.Sensor), 10)
-		buf = strconv.AppendInt(append(buf, `,"subregion":`...), int64(r.Subregion), 10)
-		buf = r.Time.Append(append(buf, `,"time":"`...))
-		buf = appendNumber(append(buf, `","value":`...), r.Value)
-		if r.KM != 0 {
-			buf = appendNumber(append(buf, `,"km":`...), r.KM)
-		}
-		buf = append(buf, "},"...)
+// appendRow writes a row and a comma, in a third of the time that reflection takes.
+func appendRow(buf []byte, r api.Reading) []byte {
+	buf = strconv.AppendInt(append(buf, `{"sensor":`...), int64(r.Sensor), 10)
+	buf = strconv.AppendInt(append(buf, `,"subregion":`...), int64(r.Subregion), 10)
+	buf = r.Time.Append(append(buf, `,"time":"`...))
+	buf = appendNumber(append(buf, `","value":`...), r.Value)
+	if r.KM != 0 {
+		buf = appendNumber(append(buf, `,"km":`...), r.KM)
 	}
-	return buf
+	return append(buf, "},"...)
 }
 
 func appendNumber(buf []byte, x float64) []byte { return strconv.AppendFloat(buf, x, 'f', -1, 64) }

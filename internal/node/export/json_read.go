@@ -23,7 +23,7 @@ func ReadJSON(text []byte, a *api.Answer) error {
 	return json.Unmarshal(text, a)
 }
 
-// readRows is the inverse of appendRows, for a list that ends an answer.
+// readRows is the inverse of appendRow, for a list that ends an answer.
 func readRows(rows []api.Reading, list []byte) (_ []api.Reading, laidOut bool) {
 	const leastRowBytes = 64
 	rows = slices.Grow(rows, len(list)/leastRowBytes+1)

@@ -77,7 +77,7 @@ func (s *Server) answerSharing(c *call, q query.Query, shared *excerpt.List) (*a
 		if err := s.merge(a, sh); err != nil {
 			return nil, err
 		}
-		if err := cmp.Or(checkEntries(a, nil, maxEntries), hold(c, footprint(a))); err != nil {
+		if err := cmp.Or(checkEntries(a, maxEntries), hold(c, footprint(a))); err != nil {
 			return nil, err
 		}
 	}
@@ -140,7 +140,7 @@ func (s *Server) gather(c *call, q query.Query, shared *excerpt.List, limit int)
 	a := emptyAnswer(&q)
 	var held int64
 	check := func() error {
-		if shared.Len() > mostShared {
+		if shared.Most() > mostShared || len(a.Readings)+shared.Most()+len(a.Gaps) > limit {
 			shared.MoveTo(a)
 		}
 		bytes, turnOver := footprint(a), c.permit.TurnOver()
@@ -153,7 +153,7 @@ func (s *Server) gather(c *call, q query.Query, shared *excerpt.List, limit int)
 			}
 			held = bytes
 		}
-		if err := checkEntries(a, shared, limit); err != nil || !turnOver {
+		if err := checkEntries(a, limit); err != nil || !turnOver {
 			return err
 		}
 		return c.permit.Yield(c.Context())

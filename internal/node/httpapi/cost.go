@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/node/excerpt"
 	"example.com/levee/internal/node/export"
 	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/node/query"
@@ -57,8 +56,8 @@ func (s *Server) expect(c *call, q *query.Query) (time.Duration, error) {
 	return cost, c.permit.Expect(cost)
 }
 
-func checkEntries(a *api.Answer, shared *excerpt.List, limit int) error {
-	if len(a.Readings)+shared.Len()+len(a.Gaps) > limit {
+func checkEntries(a *api.Answer, limit int) error {
+	if len(a.Readings)+len(a.Gaps) > limit {
 		return problem(http.StatusBadRequest, "the answer would have more than %d readings and gaps: ask for a narrower range of values, a shorter window or fewer subregions", limit)
 	}
 	return nil

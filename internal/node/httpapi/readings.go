@@ -107,6 +107,7 @@ func (s *Server) readings(c *call) error {
 	sharing, shares := export.SharingFormats[format]
 	if shares {
 		shared = excerptLists.Get().(*excerpt.List)
+		shared.WantsText = format == "json"
 		defer func() {
 			shared.Reset()
 			excerptLists.Put(shared)
@@ -121,7 +122,7 @@ func (s *Server) readings(c *call) error {
 	status := s.announce(c, &q, a)
 
 	size := sharing.Size(a, shared)
-	if shared.Len() == 0 || size > mostWhole {
+	if shared.Most() == 0 || size > mostWhole {
 		shared.MoveTo(a)
 		return c.writeInPieces(status, format, a)
 	}

@@ -217,7 +217,7 @@ func TestQueriesPastALimitAreRefused(t *testing.T) {
 	if err := s.reserveProof(nil, &month); err == nil || !strings.Contains(err.Error(), "limit is 300000") {
 		t.Errorf("a month's proof: %v", err)
 	}
-	if err := checkEntries(&api.Answer{Readings: make([]api.Reading, 3), Gaps: make([]api.Gap, 2)}, nil, 4); err == nil || !strings.Contains(err.Error(), "more than 4") {
+	if err := checkEntries(&api.Answer{Readings: make([]api.Reading, 3), Gaps: make([]api.Gap, 2)}, 4); err == nil || !strings.Contains(err.Error(), "more than 4") {
 		t.Errorf("too many entries: %v", err)
 	}
 }

@@ -2,9 +2,11 @@ package ledger
 
 import (
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
+	"example.com/levee/api"
 	"example.com/levee/internal/node/excerpt"
 	"example.com/levee/internal/proto/roster"
 )
@@ -29,17 +31,19 @@ const (
 	fewestPeriods = 3
 	mostRows      = 50_000
 
-	// Beyond largeExcerptBytes only small excerpts are made, so that large
-	// answers cannot slow the usual ones. Beyond allExcerptBytes none are.
-	largeExcerptBytes = 44 << 20
-	allExcerptBytes   = 52 << 20
+	// Beyond largeExcerptBytes only small excerpts are made, or keep their text, so that
+	// large answers cannot slow the usual ones. Beyond allExcerptBytes none are.
+	largeExcerptBytes = 40 << 20
+	allExcerptBytes   = 48 << 20
 	smallExcerptRows  = 128
 )
 
 // shelf holds the excerpts of one block.
 type shelf struct {
+	// mu keeps the count of bytes exact while several readers change the shelf.
+	mu sync.Mutex
 	// filled is set if any place may be.
-	filled atomic.Bool
+	filled bool
 	places [roster.Kinds * shelfPlaces]atomic.Pointer[blockExcerpt]
 }
 
@@ -50,8 +54,6 @@ type blockExcerpt struct {
 	values      roster.Range
 	// used is set if a query has read it since the last checkpoint.
 	used atomic.Bool
-	// marks has one entry for each of the Readings, so that choosing them reads little memory.
-	marks []mark
 	// noted lists the pages with notes or conflicts, by their place in the block.
 	noted []uint8
 	excerpt.Excerpt
@@ -63,18 +65,39 @@ type blockExcerpt struct {
 	pages [blockPeriods]*page
 }
 
-type mark struct {
-	// millis is the time since the block began.
-	millis int32
-	value  roster.Value
-}
-
 func (e *blockExcerpt) bytes() int64 {
 	if e == nil {
 		return 0
 	}
 	const emptyBytes = 800
-	return emptyBytes + int64(len(e.marks))*excerpt.RowBytes
+	if e.KeepsText.Load() {
+		return emptyBytes + int64(len(e.Rows))*(excerpt.RowBytes+excerpt.TextBytes)
+	}
+	return emptyBytes + int64(len(e.Rows))*excerpt.RowBytes
+}
+
+func (l *Ledger) hasRoomFor(rows int) bool {
+	taken := l.excerptBytes.Load()
+	return taken <= largeExcerptBytes || taken <= allExcerptBytes && rows <= smallExcerptRows
+}
+
+// shelve puts an excerpt in its place. The caller holds the read lock.
+func (l *Ledger) shelve(sh *shelf, place int, e *blockExcerpt) {
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	sh.filled = true
+	l.excerptBytes.Add(e.bytes() - sh.places[place].Swap(e).bytes())
+}
+
+// keepText lets an excerpt keep its text, if it is still in its place. The caller holds the read lock.
+func (l *Ledger) keepText(sh *shelf, place int, e *blockExcerpt) {
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	if sh.places[place].Load() == e {
+		before := e.bytes()
+		e.KeepsText.Store(true)
+		l.excerptBytes.Add(e.bytes() - before)
+	}
 }
 
 func (l *Ledger) shelfOf(s int, period roster.Period) *shelf {
@@ -96,7 +119,7 @@ func (l *Ledger) dropUnusedExcerpts() {
 }
 
 func (l *Ledger) dropFrom(sh *shelf, drop func(*blockExcerpt) bool) {
-	if !sh.filled.Load() {
+	if !sh.filled {
 		return
 	}
 	left := false
@@ -108,7 +131,7 @@ func (l *Ledger) dropFrom(sh *shelf, drop func(*blockExcerpt) bool) {
 			left = true
 		}
 	}
-	sh.filled.Store(left)
+	sh.filled = left
 }
 
 // readExcerpts does what readPage would for the periods from the first on, for as
@@ -135,8 +158,10 @@ func (t *partBuilder) readExcerpts(periods run) (next roster.Period) {
 			if e == nil {
 				break
 			}
-			sh.filled.Store(true)
-			t.ledger.excerptBytes.Add(e.bytes() - sh.places[place].Swap(e).bytes())
+			t.ledger.shelve(sh, place, e)
+		}
+		if t.shared != nil && t.shared.WantsText && !e.KeepsText.Load() && t.ledger.hasRoomFor(len(e.Rows)) {
+			t.ledger.keepText(sh, place, e)
 		}
 		t.readExcerpt(e, run{next, last})
 		next = last + 1
@@ -146,39 +171,32 @@ func (t *partBuilder) readExcerpts(periods run) (next roster.Period) {
 
 // makeExcerpt returns nil if one would not be worth its time or memory.
 func (t *partBuilder) makeExcerpt(first, last roster.Period, values roster.Range) *blockExcerpt {
-	l, taken := t.ledger, t.ledger.excerptBytes.Load()
-	if taken > allExcerptBytes || len(t.answer.Readings)+t.shared.Len() > mostRows ||
+	l := t.ledger
+	if !l.hasRoomFor(0) || len(t.answer.Readings)+t.shared.Most() > mostRows ||
 		l.plan.PeriodAt(t.To)-l.plan.PeriodAt(t.From)+1 < fewestPeriods || first+blockPeriods <= l.firstRecent(t.Watermark) {
 		return nil
 	}
-	e := &blockExcerpt{first: first, last: last, values: values}
-	var ends [blockPeriods]int
-	matches := make(rows, 0, smallExcerptRows)
+	e, s := &blockExcerpt{first: first, last: last, values: values}, t.part.Subregion
+	e.Subregion, e.Began, e.KM = s, api.Time(l.plan.PeriodStart(first).Millis()), l.subregion(s).km
+	found := t.found[:0]
 	for i := range e.pages {
 		p := &emptyPage
 		if period := first + roster.Period(i); period <= last {
-			p = l.read(t.part.Subregion, period)
+			p = l.read(s, period)
 		}
 		e.pages[i], e.rows[i], e.before[i+1] = p, p.Rows[t.Kind], e.before[i]+int32(len(p.Rows[t.Kind]))
 		if len(p.Notes)+len(p.Conflicts) > 0 {
 			e.noted = append(e.noted, uint8(i))
 		}
+		since := int64(i) * l.plan.Period.Milliseconds()
 		for r := range matching(e.rows[i], values) {
-			matches = append(matches, r)
+			found = append(found, excerpt.Row{Millis: int32(since + r.key().millis()), Sensor: int32(r.key().sensor()), Value: r.value(), X: r.x()})
 		}
-		ends[i] = len(matches)
-		if len(matches) > smallExcerptRows && taken > largeExcerptBytes {
+		if !l.hasRoomFor(len(found)) {
 			return nil
 		}
 	}
-	e.marks, e.Readings = slices.Grow(e.marks, len(matches)), slices.Grow(e.Readings, len(matches))
-	began := l.plan.PeriodStart(first).Millis()
-	for i, end := range ends {
-		start := l.plan.PeriodStart(first + roster.Period(i)).Millis()
-		for _, r := range matches[len(e.marks):end] {
-			e.marks, e.Readings = append(e.marks, mark{int32(start - began + r.key().millis()), r.value()}), append(e.Readings, t.reading(r, start))
-		}
-	}
+	e.Rows, t.found = slices.Clone(found), found
 	return e
 }
 
@@ -193,28 +211,21 @@ func (t *partBuilder) readExcerpt(e *blockExcerpt, periods run) {
 	if accounted := min(to, t.Watermark); from < accounted {
 		t.part.Delivered += t.rowsUpTo(e, start, accounted) - t.rowsUpTo(e, start, from)
 	}
-	first, end := e.marksUpTo(from.Sub(start)), e.marksUpTo(to.Sub(start))
-	for i := first; i < end && t.Values != e.values; i++ {
-		if !t.Values.Contains(e.marks[i].value) {
-			t.share(e, first, i)
-			first = i + 1
-		}
+	chosen := excerpt.Selection{Excerpt: &e.Excerpt, First: e.upTo(from.Sub(start)), End: e.upTo(to.Sub(start)), Values: t.Values}
+	if t.Values == e.values {
+		chosen.Values = roster.AllValues // so that no row need be looked at
 	}
-	t.share(e, first, end)
+	switch {
+	case chosen.First >= chosen.End:
+	case t.shared == nil:
+		t.answer.Readings = chosen.AppendReadings(t.answer.Readings)
+	default:
+		t.shared.Add(chosen)
+	}
 	for _, i := range e.noted {
 		if period := e.first + roster.Period(i); periods.First <= period && period <= periods.Last {
 			t.readNotes(e.pages[i], e.rows[i], plan.PeriodStart(period))
 		}
-	}
-}
-
-func (t *partBuilder) share(e *blockExcerpt, first, end int) {
-	switch {
-	case first >= end:
-	case t.shared == nil:
-		t.answer.Readings = append(t.answer.Readings, e.Readings[first:end]...)
-	default:
-		t.shared.Add(excerpt.Run{Excerpt: &e.Excerpt, First: int32(first), End: int32(end)})
 	}
 }
 
@@ -229,14 +240,14 @@ func (t *partBuilder) rowsUpTo(e *blockExcerpt, start, limit roster.Time) int {
 	return int(e.before[whole]) + t.upTo(e.rows[whole], start, limit)
 }
 
-// marksUpTo counts the readings that were taken at most so long after the block began.
-func (e *blockExcerpt) marksUpTo(since time.Duration) int {
+// upTo counts the excerpt's rows that were taken at most so long after the block began.
+func (e *blockExcerpt) upTo(since time.Duration) int32 {
 	if since < 0 {
 		return 0
 	}
-	millis, end := since.Milliseconds(), len(e.marks)
-	if end > 0 && int64(e.marks[end-1].millis) > millis {
-		end, _ = slices.BinarySearchFunc(e.marks, int32(millis)+1, func(m mark, millis int32) int { return int(m.millis - millis) })
+	millis, end := int32(since.Milliseconds()), len(e.Rows)
+	if end > 0 && e.Rows[end-1].Millis > millis {
+		end, _ = slices.BinarySearchFunc(e.Rows, millis+1, func(r excerpt.Row, millis int32) int { return int(r.Millis - millis) })
 	}
-	return end
+	return int32(end)
 }

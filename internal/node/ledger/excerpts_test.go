@@ -81,11 +81,11 @@ func TestExcerptsChangeNoAnswer(t *testing.T) {
 		}
 		s := r.IntN(2)
 		var with, without api.Answer
-		var shared excerpt.List
+		shared := excerpt.List{WantsText: r.IntN(2) == 0}
 		for range 2 { // rows of both sorts must stay in order from one part to the next
 			_ = l.AppendLongPart(&with, &shared, q, s, Standing{Facts: availability.Sound()}, func() error { return nil })
 		}
-		sharing += min(1, shared.Len())
+		sharing += min(1, shared.Most())
 		shared.MoveTo(&with)
 		q.Filter = everyone
 		for range 2 {
@@ -118,8 +118,8 @@ func TestLargeExcerptsLeaveRoomForSmallOnes(t *testing.T) {
 		var shared excerpt.List
 		q := query.Query{Values: roster.Range{Min: c.above + 1, Max: roster.MaxValue}, To: end, Watermark: end}
 		_ = l.AppendLongPart(&a, &shared, q, 0, Standing{}, func() error { return nil })
-		if (shared.Len() > 0) != c.shares || (len(a.Readings) > 0) == c.shares {
-			t.Errorf("%+v: %d rows shared and %d copied", c, shared.Len(), len(a.Readings))
+		if (shared.Most() > 0) != c.shares || (len(a.Readings) > 0) == c.shares {
+			t.Errorf("%+v: %d rows shared and %d copied", c, shared.Most(), len(a.Readings))
 		}
 	}
 }
@@ -141,7 +141,7 @@ func BenchmarkAnswer(b *testing.B) {
 					_ = l.AppendLongPart(&a, &shared, q, first+i, Standing{Facts: availability.Sound()}, func() error { return nil })
 				}
 			}
-			b.ReportMetric(float64(len(a.Readings)+shared.Len()), "rows")
+			b.ReportMetric(float64(len(a.Readings)+shared.Most()), "rows")
 		})
 	}
 }

@@ -87,6 +87,8 @@ type subregionState struct {
 	segments, evidence intervalSegments
 	// shelves is a ring, indexed by block modulo its length.
 	shelves *[shelvedBlocks]shelf
+	// km has Plan.KM for each X.
+	km *[256]float64
 	saved
 	// index has an entry for each home sensor, by kind. It is derived from Tracks and orders,
 	// and never saved.
@@ -127,6 +129,10 @@ func Open(now roster.Time, plan *roster.Plan, d disk.Disk, authority keys.Author
 	for s := range l.paged.All {
 		sub := l.subregion(s)
 		sub.pages, sub.shelves = map[roster.Period]*page{}, new([shelvedBlocks]shelf)
+		sub.km = new([256]float64)
+		for x := range sub.km {
+			sub.km[x] = plan.KM(s, uint8(x))
+		}
 		if blob := d.Get(key(tableSubregion, s)); blob != nil {
 			if err := codec.DecodeOwn(blob, &sub.saved); err != nil {
 				return nil, fmt.Errorf("the ledger of subregion %d is damaged: %w", s, err)

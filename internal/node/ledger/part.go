@@ -34,6 +34,8 @@ type partBuilder struct {
 	silent      []silence
 	// excused are the retired sensors, some more than once.
 	excused []roster.SensorID
+	// found is scratch space for the rows of an excerpt.
+	found []excerpt.Row
 }
 
 // AppendPart adds subregion s, which the ledger must own, to an answer.
@@ -49,7 +51,7 @@ var partBuilders = sync.Pool{New: func() any { return new(partBuilder) }}
 func (l *Ledger) AppendLongPart(a *api.Answer, shared *excerpt.List, q query.Query, s int, standing Standing, between func() error) error {
 	t := partBuilders.Get().(*partBuilder)
 	defer func() {
-		*t = partBuilder{}
+		*t = partBuilder{found: t.found}
 		partBuilders.Put(t)
 	}()
 	t.ledger, t.Query, t.Standing, t.answer, t.shared, t.part.Subregion = l, q, standing, a, shared, s
@@ -159,16 +161,12 @@ func (t *partBuilder) readNotes(p *page, rs rows, start roster.Time) {
 
 func (t *partBuilder) appendRows(rs rows, startMillis int64) {
 	t.shared.MoveTo(t.answer)
-	readings := t.answer.Readings
+	readings, s := t.answer.Readings, t.part.Subregion
+	km := t.ledger.subregion(s).km
 	for r := range matching(rs, t.Values) {
-		readings = append(readings, t.reading(r, startMillis))
+		readings = append(readings, api.Reading{Sensor: int(r.key().sensor()), Subregion: s, Time: api.Time(startMillis + r.key().millis()), Value: r.value().Float(), KM: km[r.x()]})
 	}
 	t.answer.Readings = readings
-}
-
-func (t *partBuilder) reading(r row, startMillis int64) api.Reading {
-	return api.Reading{Sensor: int(r.key().sensor()), Subregion: t.part.Subregion,
-		Time: api.Time(startMillis + r.key().millis()), Value: r.value().Float(), KM: t.ledger.plan.KM(t.part.Subregion, r.x())}
 }
 
 // matching yields the rows whose values are in range.
