@@ -104,6 +104,7 @@ func TestAStolenMachineIsLockedOut(t *testing.T) {
 	r := open(t, dir)
 	before := r.awaitComplete()
 	load := begin(t, "load", "--dir", dir, "--for", "1h")
+	requireRadioFigures(t, dir)
 
 	levee(t, 0, "rekey", "storage", "1", "--dir", dir)
 	r.requireUnavailable(1)

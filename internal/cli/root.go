@@ -50,6 +50,7 @@ func rootCommand() *cobra.Command {
 		verifyCommand,
 		loadCommand,
 		checkCommand,
+		radioCommand,
 		benchCommand,
 		scenarioCommand,
 		simCommand,
