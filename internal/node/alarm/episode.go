@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 
 	"example.com/levee/api"
@@ -71,6 +72,24 @@ func Episodes(subregion int, events []Event) []Episode {
 				break
 			}
 		}
+	}
+	return all
+}
+
+// PlacedEvent is an event with the subregion whose log has it.
+type PlacedEvent struct {
+	Subregion int
+	Event     Event
+}
+
+// Replay is Episodes for the events of many subregions.
+func Replay(events []PlacedEvent) (all []Episode) {
+	bySubregion := map[int][]Event{}
+	for _, e := range events {
+		bySubregion[e.Subregion] = append(bySubregion[e.Subregion], e.Event)
+	}
+	for _, s := range slices.Sorted(maps.Keys(bySubregion)) {
+		all = append(all, Episodes(s, bySubregion[s])...)
 	}
 	return all
 }

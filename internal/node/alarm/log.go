@@ -53,6 +53,14 @@ func NewLog(subregion int) *Log {
 // Add takes a recorded event, in any order.
 func (l *Log) Add(e Event) { l.events, l.stale = append(l.events, e), true }
 
+// AppendEvents appends every event, even one that acts on an episode which this log has yet to get.
+func (l *Log) AppendEvents(to []PlacedEvent) []PlacedEvent {
+	for _, e := range l.events {
+		to = append(to, PlacedEvent{l.subregion, e})
+	}
+	return to
+}
+
 // Episodes returns the subregion's history. The caller must not change it.
 func (l *Log) Episodes() []Episode {
 	if l.stale {

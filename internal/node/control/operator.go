@@ -97,3 +97,13 @@ func (n *Node) Episodes() []alarm.Episode {
 	defer n.mu.Unlock()
 	return n.layout.episodes()
 }
+
+// AlarmEvents returns the events from which Episodes follow.
+func (n *Node) AlarmEvents() (all []alarm.PlacedEvent) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, sub := range n.layout.ownedSubregions() {
+		all = sub.alarms.AppendEvents(all)
+	}
+	return all
+}

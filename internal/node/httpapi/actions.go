@@ -23,9 +23,7 @@ const (
 // confirmPatience is how long an action may take to reach two disks.
 const confirmPatience = 5 * time.Second
 
-var shardActions = shardCall[[]int, []api.Action]{"actions", func(s *Server, _ *call, _ []int) ([]api.Action, error) {
-	return s.Node.Actions(), nil
-}}
+var shardActions = newRecordCall("actions", func(s *Server) []api.Action { return s.Node.Actions() })
 
 func (s *Server) actions(c *call) error {
 	subregions, window, err := s.subregionsAndWindow(c)
@@ -37,7 +35,7 @@ func (s *Server) actions(c *call) error {
 
 func (s *Server) actionsIn(c *call, subregions []int, window api.Window) *api.Actions {
 	log := new(api.Actions)
-	log.Actions, log.Unreachable = collect(s, c, shardActions, subregions)
+	log.Actions, log.Unreachable = s.relayedActions.collect(s, c, shardActions, subregions)
 	log.Actions = slices.DeleteFunc(log.Actions, func(a api.Action) bool { return !window.Contains(a.At) })
 	slices.SortFunc(log.Actions, func(a, b api.Action) int {
 		return cmp.Or(cmp.Compare(a.At, b.At), cmp.Compare(a.Subject, b.Subject), cmp.Compare(a.What, b.What), cmp.Compare(a.By, b.By))
@@ -123,7 +121,7 @@ func actOnAlarm(what string) func(*Server, *call) error {
 		if err != nil {
 			return err
 		}
-		episodes, unreachable := collect(s, c, shardEpisodes, api.Span(0, s.Plan.Subregions()-1))
+		episodes, unreachable := s.episodesIn(c, roster.Span{Last: s.Plan.Subregions() - 1})
 		members := alarm.Members(episodes, id)
 		switch {
 		case len(members) == 0 && len(unreachable) > 0:

@@ -9,9 +9,18 @@ import (
 	"example.com/levee/internal/proto/roster"
 )
 
-var shardEpisodes = shardCall[[]int, []alarm.Episode]{"episodes", func(s *Server, _ *call, _ []int) ([]alarm.Episode, error) {
-	return s.Node.Episodes(), nil
-}}
+var shardAlarmEvents = newRecordCall("alarm-events", func(s *Server) []alarm.PlacedEvent { return s.Node.AlarmEvents() })
+
+// episodesIn returns the alarm history of the shards that own the subregions, and the subregions of those that did not answer.
+func (s *Server) episodesIn(c *call, subregions roster.Span) (episodes []alarm.Episode, unreachable []int) {
+	others := slices.DeleteFunc(slices.Collect(subregions.All), s.Plan.Owned(s.Index).Contains)
+	events, unreachable := s.relayedAlarms.collect(s, c, shardAlarmEvents, others)
+	episodes = alarm.Replay(events)
+	if len(others) < subregions.Len() {
+		episodes = append(episodes, s.Node.Episodes()...)
+	}
+	return episodes, unreachable
+}
 
 func (s *Server) alarms(c *call) error {
 	subregions, window, err := s.subregionsAndWindow(c)
@@ -24,7 +33,7 @@ func (s *Server) alarms(c *call) error {
 func (s *Server) alarmsIn(c *call, subregions []int, window api.Window) *api.Alarms {
 	// An incident may have begun just across a shard's border.
 	near := s.Plan.Widen(roster.Span{First: subregions[0], Last: subregions[len(subregions)-1]}, alarm.Reach)
-	episodes, unreachable := collect(s, c, shardEpisodes, api.Span(near.First, near.Last))
+	episodes, unreachable := s.episodesIn(c, near)
 	asked := func(n int) bool {
 		_, found := slices.BinarySearch(subregions, n)
 		return found

@@ -81,7 +81,7 @@ var routes = []route{
 
 // privateRoutes are for other control processes, the console and Levee's developers.
 var privateRoutes = []route{
-	shardAnswer.route(), shardWatermark.route(), shardNodes.route(), shardEpisodes.route(), shardSensors.route(), shardActions.route(),
+	shardAnswer.route(), shardWatermark.route(), shardNodes.route(), shardAlarmEvents.route(), shardSensors.route(), shardActions.route(),
 	shardEvidence.route(), shardProof.route(), shardAlarmAction.route(), shardSensorAction.route(), shardRevoke.route(),
 	shardHistory.route(), shardMaintenance.route(), shardTrends.route(), shardNote.route(),
 	{"GET", shardStreamPath, operator, true, (*Server).stream},

@@ -9,11 +9,14 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"sync"
 	"time"
 
+	"example.com/levee/api"
+	"example.com/levee/internal/node/alarm"
 	"example.com/levee/internal/node/control"
 	"example.com/levee/internal/node/httpapi/admit"
 	"example.com/levee/internal/node/httpapi/webhook"
@@ -77,6 +80,10 @@ type Server struct {
 	controls    *controlStates
 	webhook     *webhook.Sender // nil if there is none
 	stalls      *stallDetector  // nil until Serve
+	// life tells this start of the process from its others.
+	life           uint64
+	relayedAlarms  relayedRecords[alarm.PlacedEvent]
+	relayedActions relayedRecords[api.Action]
 	// granting is held while a token is added.
 	granting sync.Mutex
 	// backingUp is held while a copy of the store exists.
@@ -93,6 +100,7 @@ func New(o Options) (*Server, error) {
 	}
 	o.setDefaults()
 	s := &Server{Options: o, shard: o.Index / o.Plan.Replicas, gate: admit.New(o.Limits), refusals: newRefusalPace(&o), peerTokens: peerTokens{identity: o.Identity}}
+	s.life = rand.Uint64()
 	o.Node.Revisions.Watch(func(state *revision.State) {
 		if err := s.redial(state); err != nil {
 			s.Log.Error("cannot call the other control processes as the revisions say", "error", err)

@@ -36,6 +36,10 @@ func (op shardCall[In, Out]) route() route {
 	}}
 }
 
+func (op shardCall[In, Out]) path(who admit.Client) string {
+	return shardPrefix + op.name + "?" + onBehalfOf(who)
+}
+
 // shardPatience is how long a shard's replicas together may take over a small
 // request: enough for one to hang and the next to wait out a storage node.
 func (s *Server) shardPatience() time.Duration {
@@ -54,7 +58,7 @@ func (op shardCall[In, Out]) remote(ctx context.Context, s *Server, who admit.Cl
 	if err != nil {
 		return out, err
 	}
-	reply, err := other.post(ctx, shardPrefix+op.name+"?"+onBehalfOf(who), body)
+	reply, err := other.post(ctx, op.path(who), body)
 	if err != nil {
 		s.metrics.shardFailures.Inc()
 		s.Log.Debug("shard did not answer", "shard", shard, "call", op.name, "error", err)

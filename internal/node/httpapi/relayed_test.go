@@ -1,0 +1,85 @@
+package httpapi
+
+import (
+	"net/http/httptest"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/client"
+)
+
+const isolationAlarm = "isolation-4-1"
+
+// loneRecords has control 2 raise an alarm and take a note that its replica cannot learn of, and control 0 show both.
+func loneRecords(t *testing.T) (w *world, shows func() (alarm *api.Alarm, note bool)) {
+	t.Helper()
+	w = newWorld(t, settled)
+	w.cut[2].Store(true)
+	w.later(func() {
+		for range 80 {
+			w.step(100 * time.Millisecond)
+		}
+	})
+	c := w.client(0)
+	shows = func() (alarm *api.Alarm, note bool) {
+		alarms := must(c.Alarms(t.Context())).Alarms
+		if i := slices.IndexFunc(alarms, func(a api.Alarm) bool { return a.ID == isolationAlarm }); i >= 0 {
+			alarm = &alarms[i]
+		}
+		return alarm, slices.ContainsFunc(must(c.Actions(t.Context())).Actions, func(a api.Action) bool { return a.Comment == "lone" })
+	}
+	retire := api.Note{Comment: "lone"}.Action(w.now().Stamp(), api.VerbRetire, "sensor 261")
+	if err := w.controls[2].ActOnSensor(w.now(), deadSensor, retire, func() {}); err != nil {
+		t.Fatal(err)
+	}
+	w.eventually("control 0 shows what control 2 alone has", func() bool {
+		alarm, note := shows()
+		return alarm != nil && note
+	})
+	return w, shows
+}
+
+func TestChangingReplicasHidesNoRecordThatWasShown(t *testing.T) {
+	t.Parallel()
+	w, shows := loneRecords(t)
+	w.web[2].Close()
+	if alarm, note := shows(); alarm == nil || !note {
+		t.Fatalf("through the other replica: alarm %+v, note %v", alarm, note)
+	}
+	done := must(w.client(0).ActOnAlarm(t.Context(), isolationAlarm, api.VerbAck, api.Note{By: "ana"}))
+	if alarm, _ := shows(); alarm.Acknowledged == nil || *alarm.Acknowledged != *done {
+		t.Errorf("after an acknowledgement: %+v", alarm)
+	}
+	w.web[3].Close()
+	if alarm, note := shows(); alarm == nil || !note {
+		t.Errorf("with no replica left: alarm %+v, note %v", alarm, note)
+	}
+	if got := must(w.client(0).Alarms(t.Context())).Unreachable; !slices.Equal(got, api.Span(4, 7)) {
+		t.Errorf("unreachable: %v", got)
+	}
+}
+
+// Nobody could ever close an alarm that only its relay remembers.
+func TestARelayedRecordGoesOnceItsOnlyHolderIsBackWithoutIt(t *testing.T) {
+	t.Parallel()
+	w, shows := loneRecords(t)
+	w.web[2].Close()
+	shows() // control 0 now prefers control 3
+
+	// Control 3's node stands in for a control 2 that has rebuilt its store.
+	o := w.servers[2].Options
+	o.Node = w.controls[3]
+	back := httptest.NewServer(must(New(o)))
+	defer back.Close()
+	relay := w.servers[0]
+	relay.clients().byIndex[2] = must(client.New(client.Config{Servers: []string{back.URL}, Token: operatorToken}))
+	if alarm, note := shows(); alarm == nil || !note {
+		t.Fatalf("before it is known to be back: alarm %+v, note %v", alarm, note)
+	}
+	relay.controls.ask(t.Context(), relay.clients().byIndex[2], 2, relay.shardPatience())
+	if alarm, note := shows(); alarm != nil || note {
+		t.Errorf("still shown: alarm %+v, note %v", alarm, note)
+	}
+}
