@@ -66,7 +66,11 @@ func Run(ctx context.Context, o Options) error {
 		defer c.Close()
 		pool[i] = c
 	}
-	status, err := pool[0].Status(ctx)
+	var own []int // a load on one stretch needs no other shard to start
+	if o.Scope != nil {
+		own = []int{o.Scope.First}
+	}
+	status, err := pool[0].Status(ctx, own...)
 	if err != nil {
 		return err
 	}
