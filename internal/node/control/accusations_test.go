@@ -1,10 +1,16 @@
 package control_test
 
 import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
 	"testing"
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/node/storage"
+	"example.com/levee/internal/proto/keys"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/signedlog"
 )
@@ -27,4 +33,66 @@ func TestARowOfNoSensorIsProofOfCheatingToo(t *testing.T) {
 	})
 	b.run(10 * time.Second)
 	b.expect(b.ask(2), api.Suspect, 0, 0)
+}
+
+// rekey2 gives storage 2 a new key and a new start, and returns its chain. No backup is ever accounted for.
+func (b *bench) rekey2() signedlog.Incarnation {
+	ca, err := ecdsa.GenerateKey(elliptic.P256(), nil)
+	if err != nil {
+		b.t.Fatal(err)
+	}
+	b.start(store(2), b.disks[store(2)])
+	root, rekeyed := keys.RootOf(nil), b.nodes[store(2)].(*storage.Node)
+	rekeyed.Keys.Signer = root.Signer(2, 1)
+	books := []*revision.Book{b.control(0).Revisions}
+	for s := range b.plan.Subregions() {
+		books = append(books, b.nodes[store(s)].(*storage.Node).Revisions)
+	}
+	for _, book := range books {
+		book.Signers.Root = &ca.PublicKey
+		if err := book.Revise(ca, nil, revision.NewRekey(root, store(2).Process(), 1)); err != nil {
+			b.t.Fatal(err)
+		}
+	}
+	return rekeyed.Incarnation
+}
+
+// The thief signs batches in the chain of the node that has replaced it, and a backup passes them on.
+func TestAStolenKeyCannotFrameTheRekeyedNode(t *testing.T) {
+	t.Run("with a row that the node lacks", func(t *testing.T) {
+		b := running(t, oneReplica)
+		live := b.rekey2()
+		b.run(10 * time.Second)
+		rival := b.signedBy2(signedlog.Head{Incarnation: live}, b.seal(b.skip(21)))
+		b.tamper = func(_, _ message.Addr, m *message.Message) *message.Message {
+			if m.Offer != nil {
+				return nil // so the node is audited before it has the rival
+			}
+			return m
+		}
+		b.control(0).Receive(b.now, store(3), &message.Message{Copy: rival})
+		b.run(b.plan.Lag)
+		b.expectNoMisbehaviour()
+		b.expect(b.ask(2), api.Complete, 1, 0)
+	})
+	t.Run("in the place of a batch that is on its way", func(t *testing.T) {
+		b := running(t, oneReplica)
+		live := b.rekey2()
+		b.run(10 * time.Second)
+		forged := b.signedBy2(b.logOn(center(0), 2).Vector().Of(live))
+		b.control(0).Receive(b.now, store(3), &message.Message{Copy: forged})
+		b.tamper = func(_, to message.Addr, m *message.Message) *message.Message {
+			if to == center(0) && (m.Push != nil || m.Batches != nil) {
+				return nil
+			}
+			if to == center(0) && m.Status != nil { // so the audit goes on
+				m.Status.Holdings, m.Status.Since = nil, 1
+			}
+			return m
+		}
+		b.hear(2, b.reading(21, b.plan.LastDue(21, b.now), alarming))
+		b.control(0).Receive(b.now, store(3), &message.Message{Copy: b.signedBy2(forged.Head, b.seal(b.reading(23, 0, ordinary)))})
+		b.run(5 * time.Second)
+		b.expectNoMisbehaviour()
+	})
 }

@@ -30,7 +30,7 @@ func (a *auditor) judge(sub *subregion, s *signedlog.Statement, signed codec.Sig
 	}
 	omitted := slices.DeleteFunc(without(logged, s.Rows), func(r signedlog.Row) bool { return a.ledger.Withheld(sub.index, r) })
 	a.accuseOfWithholding(sub, s, signed, omitted)
-	if invented := without(s.Rows, logged); len(invented) > 0 {
+	if invented := without(s.Rows, logged); len(invented) > 0 && !a.askedAsOfThief(sub, s) {
 		since := s.Inquiry.From + 1
 		if first := invented[0]; a.plan.Exists(first.Sensor) {
 			since = max(since, min(a.plan.PeriodStart(first.Period), s.Inquiry.To))
@@ -45,6 +45,13 @@ func (a *auditor) judge(sub *subregion, s *signedlog.Statement, signed codec.Sig
 		}
 	}
 	return true
+}
+
+// askedAsOfThief reports whether an inquiry named a batch, in the node's own chain, that a
+// stolen key has signed. The node has then answered from its own batches with those numbers.
+func (a *auditor) askedAsOfThief(sub *subregion, s *signedlog.Statement) bool {
+	b := sub.data.Batch(s.Inquiry.AsOf.Of(s.Incarnation))
+	return b != nil && b.Superseded(a.public)
 }
 
 // without returns the rows of a that b lacks. Both are sorted.
@@ -75,7 +82,8 @@ func (a *auditor) accuseOfWithholding(sub *subregion, s *signedlog.Statement, si
 	}
 	for b := range sub.data.Find(&s.Inquiry, omitted) {
 		hidden := a.hidden(b, s)
-		if len(hidden) == 0 {
+		// Whoever stole a key can sign a batch that the rekeyed node has never seen.
+		if len(hidden) == 0 || b.Superseded(a.public) {
 			continue
 		}
 		if size+len(b.Signed) > maxProofBytes {
