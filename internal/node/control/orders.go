@@ -55,6 +55,19 @@ func (n *Node) ActOnSensor(now roster.Time, id roster.SensorID, a api.Action, co
 	if n.ledger.Overtaken(order) {
 		return fmt.Errorf("sensor %d has had another order while this one waited, so this one is dropped", id)
 	}
-	n.office.record(n.layout.subregion(home), record{Action: &a, Order: &order}, confirmed)
+	n.office.recordOrder(order, &a, confirmed)
 	return nil
+}
+
+// recordOrder files an order at its sensor's home. A query waits only for its own subregion's
+// logs, so an order that ends an excuse goes in that of every subregion where the sensor can be.
+// The home's goes last: a node that confirms it has been sent the others.
+func (o *office) recordOrder(order ledger.Order, a *api.Action, confirmed func()) {
+	home, _ := o.plan.Home(order.Sensor)
+	for s := range o.plan.Around(home).All {
+		if s != home && order.Verb != ledger.Retire {
+			o.record(o.layout.subregion(s), record{Order: &order}, nil)
+		}
+	}
+	o.record(o.layout.subregion(home), record{Action: a, Order: &order}, confirmed)
 }

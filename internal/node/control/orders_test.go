@@ -9,7 +9,9 @@ import (
 	"example.com/levee/internal/node/control"
 	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/signedlog"
 )
 
 // order21 gives an order about sensor 21, and returns a query about its home from then on.
@@ -87,5 +89,50 @@ func TestAReplicaThatCannotTellTheTimeTakesNoOrder(t *testing.T) {
 	err := b.control(0).ActOnSensor(b.now, 0, api.Action{At: b.now.Stamp(), What: "retire"}, func() {})
 	if !errors.Is(err, control.ErrNoTime) {
 		t.Errorf("got %v", err)
+	}
+}
+
+// withoutRecordsOf keeps a control process from reading one subregion's office log.
+func (b *bench) withoutRecordsOf(s, c int) {
+	log := signedlog.Log{Subregion: s, Office: true}
+	b.tamper = func(_, to message.Addr, m *message.Message) *message.Message {
+		if to == center(c) && (m.Batches != nil && m.Batches.Fetch.Log == log || m.Copy != nil && m.Copy.Log == log) {
+			return nil
+		}
+		return m
+	}
+}
+
+// Sensor 21 may have walked into subregion 3, and a query about that waits for no other subregion's log.
+func TestAnExcuseEndsWhereverTheSensorCanBeThoughItsHomeIsUnread(t *testing.T) {
+	b := running(t, func(c *roster.Config) { c.TopSpeed = 100 })
+	b.mute[21] = true
+	b.order21(0, "retire")
+	b.run(20 * time.Second)
+	b.withoutRecordsOf(2, 1)
+	since := b.order21(0, "enroll")
+	since.Subregions = []int{3}
+	b.run(time.Minute)
+	b.expect(b.askAt(1, since), api.GapsExplained, 0, 1)
+}
+
+func TestAReplicaThatHearsASensorBeforeItsEnrolmentVoidsNoExcuse(t *testing.T) {
+	b := running(t)
+	b.mute[21] = true
+	retired := b.order21(0, "retire")
+	b.run(time.Minute)
+	b.tamper = func(_, to message.Addr, m *message.Message) *message.Message {
+		if to == center(1) && (m.Batches != nil && m.Batches.Fetch.Log.Office || m.Copy != nil) {
+			return nil
+		}
+		return m
+	}
+	b.order21(0, "enroll")
+	b.mute[21] = false
+	b.run(15 * time.Second)
+	b.tamper = nil
+	b.run(b.plan.Lag)
+	for c := range 2 {
+		b.expect(b.askAt(c, retired), api.Complete, 0, 0)
 	}
 }

@@ -58,8 +58,7 @@ func (rd *reader) enterVerified(sub *subregion, reports []ledger.Verified) {
 // recordReturns files the end of each retirement whose sensor has been heard.
 func (rd *reader) recordReturns(reports []ledger.Verified) {
 	for _, o := range rd.ledger.Voids(reports) {
-		home, _ := rd.plan.Home(o.Sensor)
-		rd.office.record(rd.layout.subregion(home), record{Order: &o}, nil)
+		rd.office.recordOrder(o, nil, nil)
 	}
 }
 

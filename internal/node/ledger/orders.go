@@ -33,7 +33,7 @@ type Order struct {
 	Verb   Verb
 	// At is when it was given. Orders count in this sequence, however they arrive.
 	At roster.Time
-	// First is the first slot that it governs.
+	// First is the first slot that it governs. In a Void it is the one by which the sensor had been heard.
 	First roster.Period
 }
 
@@ -82,7 +82,8 @@ func (b *orderBook) add(o Order) {
 			continue
 		}
 		if o.Verb == Void {
-			void = true
+			// Its author may not have known of the order that had ended the retirement by then.
+			void = void || o.First < min(b.enrolled, b.revoked)
 			continue
 		}
 		// An order that was delayed on its way takes effect no later than any that was given
@@ -165,9 +166,13 @@ func (l *Ledger) Voids(all []Verified) (orders []Order) {
 			return
 		}
 		for _, r := range l.subregion(home).orders[slot.Sensor].retirements {
-			void := Order{Sensor: slot.Sensor, Verb: Void, At: r.ordered}
-			if r.First <= slot.Period && until <= r.Last && !slices.Contains(orders, void) {
-				orders = append(orders, void)
+			if slot.Period < r.First || until > r.Last {
+				continue
+			}
+			if i := slices.IndexFunc(orders, func(o Order) bool { return o.Sensor == slot.Sensor && o.At == r.ordered }); i >= 0 {
+				orders[i].First = min(orders[i].First, until)
+			} else {
+				orders = append(orders, Order{Sensor: slot.Sensor, Verb: Void, At: r.ordered, First: until})
 			}
 		}
 	}

@@ -14,12 +14,12 @@ type OrderV1 struct {
 // Upgrade returns what a stored order means now. A retirement no longer excuses
 // the silence before it. An enrolment that no operator gave stood for a sign of life.
 func (o OrderV1) Upgrade(plan *roster.Plan, byOperator bool) Order {
-	upgraded := Order{Sensor: o.Sensor, Verb: Void, At: o.At, First: plan.LastDue(o.Sensor, o.At) + 1}
+	upgraded, next := Order{Sensor: o.Sensor, Verb: Void, At: o.At}, plan.LastDue(o.Sensor, o.At)+1
 	switch {
 	case o.Retire:
-		upgraded.Verb, upgraded.First = Retire, max(upgraded.First, o.Heard+1)
+		upgraded.Verb, upgraded.First = Retire, max(next, o.Heard+1)
 	case byOperator:
-		upgraded.Verb = Enroll
+		upgraded.Verb, upgraded.First = Enroll, next
 	}
 	return upgraded
 }
