@@ -113,7 +113,8 @@ func compareReadings(a, b Reading) int {
 	case a.Time != b.Time:
 		return cmp.Compare(a.Time, b.Time)
 	}
-	return cmp.Or(a.Sensor-b.Sensor, cmp.Compare(a.Value, b.Value))
+	// A captured sensor can give one slot two versions that differ only in their place.
+	return cmp.Or(a.Sensor-b.Sensor, cmp.Compare(a.Value, b.Value), cmp.Compare(a.KM, b.KM))
 }
 
 func comparePending(a, b Pending) int {

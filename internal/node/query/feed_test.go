@@ -148,3 +148,27 @@ func TestALabelShowsRetiredSensorsOfCompleteParts(t *testing.T) {
 		t.Errorf("the label is %+v", label)
 	}
 }
+
+// A captured sensor gives one value from two places, and the ledger has a row for each.
+func TestVersionsThatDifferOnlyInPlaceBreakNoStream(t *testing.T) {
+	here, there := slot{0, 5}.reading(), slot{0, 5}.reading()
+	there.KM = 0.1
+	answer := func(readings ...api.Reading) *api.Answer {
+		return &api.Answer{To: window, Subregions: []api.Part{{}}, Readings: readings}
+	}
+	for name, next := range map[string]func(*Feed) *api.Change{
+		"as news": func(f *Feed) *api.Change { return f.Hear(api.Entries{Readings: []api.Reading{here, there}}) },
+		"in a round": func(f *Feed) *api.Change {
+			change, _ := f.Confirm(f.Begin(), answer(here, there))
+			return change
+		},
+	} {
+		var feed Feed
+		var sum api.Answer
+		feed.Confirm(feed.Begin(), answer())
+		err := cmp.Or(sum.Apply(api.Event{Answer: feed.Standing()}), sum.Apply(api.Event{Change: next(&feed)}))
+		if err != nil || !slices.Equal(sum.Readings, []api.Reading{here, there}) {
+			t.Errorf("%s: the reader has %v: %v", name, sum.Readings, err)
+		}
+	}
+}

@@ -4,11 +4,11 @@ import "math"
 
 // KM returns how far along the levee a report's position is: the middle of the
 // x-th of the 256 cells of subregion s. It is rounded to the metre or, where
-// cells are shorter than that, to the decimetre.
+// cells are shorter than that, to the first decimal place that tells them apart.
 func (p *Plan) KM(s int, x uint8) float64 {
 	perMetre := 1.0
-	if p.Length < 256 {
-		perMetre = 10
+	for p.Length*perMetre < 256 {
+		perMetre *= 10
 	}
 	return math.Round((float64(s)+(float64(x)+0.5)/256)*p.Length*perMetre) / (1000 * perMetre)
 }

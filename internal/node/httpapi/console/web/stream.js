@@ -14,7 +14,7 @@ const keys = {
   /** @param {Pending} p */
   pending: (p) => [p.subregion, p.time, p.sensor, p.band].join(),
   /** @param {Reading} r */
-  readings: (r) => [r.subregion, r.time, r.sensor, r.value].join(),
+  readings: (r) => [r.subregion, r.time, r.sensor, r.value, r.km].join(),
 };
 
 const lists = /** @type {(keyof typeof keys)[]} */ (Object.keys(keys));
