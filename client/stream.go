@@ -90,7 +90,8 @@ func (c *Client) events(ctx context.Context, subregions []int, path string) iter
 					trouble = a.err
 				}
 				// Counting from here, the caller's own time is not taken for the server's.
-				if a.event.Label != nil {
+				// An answer bears a label too, and its connection may break before the next event.
+				if a.event.Label != nil || a.event.Answer != nil {
 					trouble = nil
 					expiry.Reset(api.LabelPatience)
 				}

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -103,5 +104,23 @@ func TestAStreamEndsOnARefusalOrEventsThatDoNotAddUp(t *testing.T) {
 	}
 	if got := steps(t, never, streamer(t, answerEvent+changeEvent+changeEvent, true)); !slices.Equal(got, []string{"answer", "1 rows", "error"}) {
 		t.Errorf("a row twice: %v", got)
+	}
+}
+
+func TestAnAnswerThatNoLabelFollowsLapsesEvenAfterALapse(t *testing.T) {
+	t.Parallel()
+	var answers atomic.Bool
+	s := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		if answers.Swap(false) {
+			fmt.Fprint(w, answerEvent)
+		}
+	}))
+	defer s.Close()
+	got := steps(t, func(words []string) bool {
+		answers.Store(len(words) == 1)
+		return len(words) == 3
+	}, s.URL)
+	if !slices.Equal(got, []string{"unavailable", "answer", "unavailable"}) {
+		t.Errorf("got %v", got)
 	}
 }
