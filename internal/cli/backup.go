@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"errors"
 	"fmt"
 	"io"
 
@@ -31,14 +30,8 @@ Exit status: 0 whole, 3 saved while some subregions were unavailable, 1 error, 2
 			return err
 		}
 		// Revisions made through the API, such as new tokens, are not in the directory until it learns them.
-		root, err := d.OpenRoot()
-		if err != nil {
-			return err
-		}
-		if err := errors.Join(learnRevisions(cmd.Context(), root), root.Close()); err != nil {
-			return err
-		}
-		contents, err := backup.Make(cmd.Context(), d, c, args[0])
+		learn := func(root *cluster.Root) error { return learnRevisions(cmd.Context(), root) }
+		contents, err := backup.Make(cmd.Context(), d, c, learn, args[0])
 		if err != nil {
 			return err
 		}

@@ -22,8 +22,11 @@ import (
 const shardsAtOnce = 8
 
 // Make saves the running network of a directory in a folder that does not
-// exist yet. If it fails, it leaves no folder.
-func Make(ctx context.Context, d *cluster.Directory, c *client.Client, to string) (_ *Contents, err error) {
+// exist yet. If it fails, it leaves no folder. learn gives the root the network's revisions.
+func Make(ctx context.Context, d *cluster.Directory, c *client.Client, learn func(*cluster.Root) error, to string) (_ *Contents, err error) {
+	if err := d.CheckRoot(); err != nil {
+		return nil, err
+	}
 	if err := errors.Join(os.MkdirAll(filepath.Dir(filepath.Clean(to)), 0o700), os.Mkdir(to, 0o700)); err != nil {
 		return nil, fmt.Errorf("a backup needs a new folder: %w", err)
 	}
@@ -33,9 +36,6 @@ func Make(ctx context.Context, d *cluster.Directory, c *client.Client, to string
 		}
 	}()
 	contents := &Contents{Format: format, Network: d.Plan.ID(), Began: api.TimeOf(time.Now())}
-	if err := d.SavePlan(filepath.Join(to, planDir)); err != nil {
-		return nil, err
-	}
 	unsure := make([]api.Subregions, d.Plan.Shards())
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(shardsAtOnce)
@@ -48,8 +48,25 @@ func Make(ctx context.Context, d *cluster.Directory, c *client.Client, to string
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	contents.Unsure = append(api.Subregions{}, slices.Concat(unsure...)...)
+	contents.Unsure = append(api.Subregions{}, slices.Compact(slices.Sorted(slices.Values(slices.Concat(unsure...))))...)
+	if err := savePlan(d, learn, filepath.Join(to, planDir)); err != nil {
+		return nil, err
+	}
 	return contents, contents.write(to)
+}
+
+// savePlan must follow the stores. A store older than the revisions is only an old disk,
+// but a newer one may hold batches under a key that the restored network would not know.
+func savePlan(d *cluster.Directory, learn func(*cluster.Root) error, to string) (err error) {
+	root, err := d.OpenRoot()
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, root.Close()) }()
+	if err := learn(root); err != nil {
+		return err
+	}
+	return d.SavePlan(to)
 }
 
 // fetchShard keeps the store of the replica that is sure of the most subregions.

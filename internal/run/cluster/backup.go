@@ -19,10 +19,13 @@ func (d *Directory) BackupDir(who message.Addr) string { return d.fileOf(who, "o
 // SavePlan copies all that defines the network, and none of its data: the
 // plan, the scenario and the keys. Machines' shares can be made again from it.
 func (d *Directory) SavePlan(to string) error {
-	if _, err := d.operator(); err != nil {
-		return err
-	}
 	return d.copyPlan(to, func(string) bool { return true })
+}
+
+// CheckRoot fails unless the directory has the CA's key, without which no plan is whole.
+func (d *Directory) CheckRoot() error {
+	_, err := d.operator()
+	return err
 }
 
 func (d *Directory) copyPlan(to string, wanted func(name string) bool) error {
