@@ -57,8 +57,10 @@ func (n *Node) assemble(detector *detect.Detector, rules *danger.Book) {
 // assembleHistory makes the parts that seal and delete old readings, and returns their catalog.
 func (n *Node) assembleHistory(signer ed25519.PrivateKey, random *rand.ChaCha8) *catalog.Catalog {
 	plan, rank := n.Plan, n.Index%n.Plan.Replicas
+	// The process keeps the segment of every entry that it holds, even if the ledger has no use for it.
+	// Otherwise a restore could spread an entry whose segment is in no shard's store.
 	segments := catalog.New(catalog.Options{
-		Plan: plan, Subregions: plan.Widen(n.layout.owned, 2*plan.Reach), Store: segment.Store{Disk: n.Disk}, Random: random,
+		Plan: plan, Subregions: n.layout.followed, Store: segment.Store{Disk: n.Disk}, Random: random,
 		Send: func(node int, q *segment.Request) {
 			n.Out.Send(n.layout.node(node).addr, &message.Message{SegmentRequest: q})
 		},
@@ -86,7 +88,7 @@ func (n *Node) assembleRevisions(signer ed25519.PrivateKey) {
 	n.public.Later = func(node int) []ed25519.PublicKey { return n.Revisions.State().LaterKeys(node) }
 	n.pinner = pinner{gossip: n.gossip, signer: signer, public: n.public, probes: &n.probes, log: n.Log}
 	n.revoker = revoker{book: n.Revisions, signer: signer, ledger: n.ledger, disk: n.Disk, log: n.Log, plan: n.Plan, clock: &n.clock, layout: &n.layout,
-		obeyed: map[revision.ID]bool{}, first: map[roster.SensorID]revision.Revocation{}}
+		follower: &n.follower, obeyed: map[revision.ID]bool{}, first: map[roster.SensorID]revision.Revocation{}}
 	for _, sub := range n.layout.subregions {
 		for _, h := range sub.holders {
 			n.pinner.guard(h)

@@ -27,14 +27,15 @@ const tableRevoked = 'K'
 
 // revoker has the ledger obey the revisions that revoke sensors.
 type revoker struct {
-	book   *revision.Book
-	signer ed25519.PrivateKey
-	ledger *ledger.Ledger
-	disk   disk.Disk
-	log    *slog.Logger
-	plan   *roster.Plan
-	clock  *timekeeping
-	layout *layout
+	book     *revision.Book
+	signer   ed25519.PrivateKey
+	ledger   *ledger.Ledger
+	disk     disk.Disk
+	log      *slog.Logger
+	plan     *roster.Plan
+	clock    *timekeeping
+	layout   *layout
+	follower *follower
 
 	// seen is the state last looked at, and obeyed the revocations given to the ledger.
 	seen   *revision.State
@@ -115,10 +116,11 @@ func (n *Node) RevokeSensor(now roster.Time, id roster.SensorID, a api.Action, d
 }
 
 // mayHideReceipts reports whether a subregion may have acknowledged readings that
-// have not been read. Each is on the primary, and on either backup.
-func mayHideReceipts(sub *subregion) bool {
+// have not been read. Each is on either backup, and on the primary unless that hides or has lost it.
+func (f *follower) mayHideReceipts(sub *subregion) bool {
 	unread := func(h *holder) bool { return h.node.down || h.lagging }
-	return unread(sub.holders[0]) && slices.ContainsFunc(sub.holders[1:], unread)
+	backups := sub.holders[1:]
+	return unread(sub.holders[0]) && slices.ContainsFunc(backups, unread) || slices.ContainsFunc(backups, f.holdsMore)
 }
 
 func (r *revoker) revoke(id roster.SensorID, near []int, a api.Action) (api.Action, error) {
@@ -131,7 +133,7 @@ func (r *revoker) revoke(id roster.SensorID, near []int, a api.Action) (api.Acti
 	switch {
 	case r.clock.Verdict() != clock.InStep:
 		return a, ErrNoTime
-	case slices.ContainsFunc(near, func(s int) bool { return mayHideReceipts(r.layout.subregion(s)) }):
+	case slices.ContainsFunc(near, func(s int) bool { return r.follower.mayHideReceipts(r.layout.subregion(s)) }):
 		return a, ErrUnread
 	}
 	revocation := revision.Revocation{Sensor: id, First: r.ledger.NewOrder(r.clock.Now(), r.clock.Now(), id, ledger.Revoke).First, Logged: map[int]signedlog.Vector{}}

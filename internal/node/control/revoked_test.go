@@ -10,6 +10,7 @@ import (
 	"example.com/levee/internal/node/control"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/signedlog"
 )
 
 func (b *bench) revoke(id roster.SensorID) error {
@@ -78,4 +79,26 @@ func TestARevocationIsMarkedInATableOfItsOwn(t *testing.T) {
 	if len(tables()) != len(before)+1 {
 		t.Errorf("the store had the tables %v, and has %v", before, tables())
 	}
+}
+
+// The primary is captured, and shows the control center nothing of a reading that its backup has confirmed.
+func TestRevokingDropsNoReadingThatOnlyASlowBackupHas(t *testing.T) {
+	b := running(t)
+	hidden := b.signedBy2(signedlog.Head{Incarnation: 1}, b.seal(b.skip(21)))
+	b.tamper = func(from, _ message.Addr, m *message.Message) *message.Message {
+		if from == store(3) && m.Batches != nil {
+			return nil
+		}
+		return m
+	}
+	b.push(hidden, store(3))
+	if err := b.revoke(21); !errors.Is(err, control.ErrUnread) {
+		t.Errorf("while the backup is unread: %v", err)
+	}
+	b.tamper = nil
+	b.run(b.plan.Lag)
+	if err := b.revoke(21); err != nil {
+		t.Fatal(err)
+	}
+	b.expect(b.ask(2), api.Complete, 1, 0)
 }

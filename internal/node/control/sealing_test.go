@@ -437,3 +437,25 @@ func TestNoReceiptRestsOnARivalThatAHorizonIsAboutToDelete(t *testing.T) {
 		t.Fatal("the chain was never deleted")
 	}
 }
+
+// A backup copies the shards' stores one after another. A later one may name a segment that its owner's does not have yet.
+func TestShardsSavedAtDifferentTimesHaveEverySegmentThatTheyName(t *testing.T) {
+	t.Parallel()
+	b := running(t, sealsSoon, func(c *roster.Config) { c.ShardSize, c.Replicas = 4, 1 })
+	b.run(b.plan.SealAfter - 30*time.Second)
+	before, old := b.disks[center(0)].Copy(0), b.everything()
+	old.Subregions, old.To = api.Span(0, 3), b.plan.PeriodStart(3)
+	want := b.askAt(0, old)
+	for b.original(center(1), 1, 0) {
+		b.run(time.Second)
+	}
+	after := b.disks[center(1)].Copy(0)
+	b.work = nil
+	for _, who := range b.order {
+		b.start(who, disk.NewMemory())
+	}
+	b.start(center(0), before)
+	b.start(center(1), after)
+	b.run(2 * time.Minute)
+	b.requireSame(want, b.askAt(0, old))
+}

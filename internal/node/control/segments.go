@@ -45,16 +45,20 @@ type history struct {
 func EntryRecord(e catalog.Entry) []byte { return codec.Encode(record{Segment: &e}) }
 
 func (hist *history) readEntry(e catalog.Entry) {
-	if hist.catalog.Subregions.Contains(e.ID.Subregion) {
-		hist.catalog.Add(hist.clock.Now(), e, hist.ledger.Adopted(e.ID))
+	arrived := hist.catalog.Store.Has
+	if hist.ledger.Covers(e.ID.Subregion) {
+		arrived = hist.ledger.Adopted
 	}
+	hist.catalog.Add(hist.clock.Now(), e, arrived(e.ID))
 }
 
 // tend must be called once a heartbeat.
 func (hist *history) tend(sub *subregion) {
 	horizon, _ := sub.data.Horizon()
 	floor := max(hist.ledger.Floor(), hist.plan.PeriodAt(horizon.Time))
-	hist.catalog.Expire(sub.index, floor)
+	if hist.catalog.Expire(sub.index, floor) && !hist.ledger.Covers(sub.index) {
+		hist.catalog.Store.Expire(sub.index, floor)
+	}
 	if !hist.layout.owned.Contains(sub.index) || hist.clock.Now().Sub(hist.plan.Start) < hist.plan.SealAfter {
 		return
 	}

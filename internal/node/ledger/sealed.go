@@ -86,6 +86,9 @@ func (l *Ledger) evidenceIn(interval segment.Interval) []segment.ID {
 	return l.subregion(interval.Subregion).evidence[interval.Last]
 }
 
+// Covers reports whether the ledger has a use for a subregion's segments.
+func (l *Ledger) Covers(s int) bool { return l.paged.Contains(s) }
+
 // Adopted reports whether the ledger has taken a segment in.
 func (l *Ledger) Adopted(id segment.ID) bool {
 	return slices.Contains(l.segmentsIn(id.Interval), id) || slices.Contains(l.evidenceIn(id.Interval), id)

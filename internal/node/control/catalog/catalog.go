@@ -196,17 +196,18 @@ func (c *Catalog) Offer(now roster.Time, e Entry, signed codec.Signed) {
 // Drafting reports whether a segment that was offered for a subregion is still on its way.
 func (c *Catalog) Drafting(s int) bool { return c.list(s).count[drafted] > 0 }
 
-// Expire forgets a subregion's segments that ended before a period.
-func (c *Catalog) Expire(s int, floor roster.Period) {
+// Expire forgets a subregion's segments that ended before a period, and reports whether there were any.
+func (c *Catalog) Expire(s int, floor roster.Period) (some bool) {
 	if !c.Subregions.Contains(s) {
-		return
+		return false
 	}
 	l := c.list(s)
 	l.floor = max(l.floor, floor)
 	for len(l.items) > 0 && l.items[0].ID.Last < l.floor {
 		c.move(l.items[0], expired)
-		l.items = l.items[1:]
+		l.items, some = l.items[1:], true
 	}
+	return some
 }
 
 // AllRead reports whether every segment of some subregions has arrived.
