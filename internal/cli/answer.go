@@ -4,6 +4,8 @@ import (
 	"bufio"
 	"fmt"
 	"io"
+	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -51,11 +53,41 @@ func printAnswer(out io.Writer, format, kind string, a *api.Answer) error {
 		t.row(p.Time, p.Subregion, p.Sensor, bandText(&p.Band, kind), kmText(p.KM))
 	}
 	t = nextSection(w, t, count(len(a.Readings), "reading"), "TIME", "SUBREGION", "SENSOR", "VALUE", "KM")
-	for _, r := range a.Readings {
-		t.row(r.Time, r.Subregion, r.Sensor, valueText(r.Value, kind), kmText(&r.KM))
-	}
+	addReadings(t, kind, a.Readings)
 	_ = t.flush()
 	return w.Flush()
+}
+
+// addReadings writes each value's and position's text once, since there are few different ones.
+func addReadings(t *table, kind string, readings []api.Reading) {
+	value, km := remembered(func(x float64) string { return valueText(x, kind) }), remembered(func(x float64) string { return kmText(&x) })
+	const usualRow = 56
+	t.text = slices.Grow(t.text, usualRow*len(readings))
+	for _, r := range readings {
+		t.begin()
+		t.text = r.Time.Append(t.text)
+		t.nextCell()
+		t.text = strconv.AppendInt(t.text, int64(r.Subregion), 10)
+		t.nextCell()
+		t.text = strconv.AppendInt(t.text, int64(r.Sensor), 10)
+		t.nextCell()
+		t.text = append(t.text, value(r.Value)...)
+		t.nextCell()
+		t.text = append(t.text, km(r.KM)...)
+		t.endRow()
+	}
+}
+
+func remembered(text func(float64) string) func(float64) string {
+	known := map[float64]string{}
+	return func(x float64) string {
+		s, found := known[x]
+		if !found {
+			s = text(x)
+			known[x] = s
+		}
+		return s
+	}
 }
 
 func printAccount(w io.Writer, kind string, a *api.Answer) {

@@ -1,38 +1,84 @@
 package cli
 
 import (
+	"bufio"
+	"bytes"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
-	"text/tabwriter"
 	"unicode"
+	"unicode/utf8"
 
 	"example.com/levee/api"
 )
 
 // table prints aligned columns. With no rows it prints nothing.
+//
+// An answer can have a million rows, over which text/tabwriter takes seconds.
 type table struct {
-	w      *tabwriter.Writer
+	out    io.Writer
 	header []any
+	// text has the rows so far. A tab ends each cell, but a newline a row's last.
+	text []byte
+	// widths has that of each column, not counting a row's last cell, which needs no padding.
+	widths []int
+	// The cell being written is in this column, and begins at start.
+	column, start int
 }
 
-func newTable(out io.Writer, header ...any) *table {
-	return &table{w: tabwriter.NewWriter(out, 0, 0, 2, ' ', 0), header: header}
-}
+func newTable(out io.Writer, header ...any) *table { return &table{out: out, header: header} }
 
 func (t *table) row(cells ...any) {
+	t.begin()
+	for i, cell := range cells {
+		if i > 0 {
+			t.nextCell()
+		}
+		t.text = append(t.text, plain(fmt.Sprint(cell))...)
+	}
+	t.endRow()
+}
+
+// begin comes before each row. A caller may then append to text what needs no plain, a cell at a time.
+func (t *table) begin() {
 	if header := t.header; header != nil {
 		t.header = nil
 		t.row(header...)
 	}
-	text := make([]string, len(cells))
-	for i, cell := range cells {
-		text[i] = plain(fmt.Sprint(cell))
-	}
-	fmt.Fprintln(t.w, strings.TrimRight(strings.Join(text, "\t"), " "))
 }
 
-func (t *table) flush() error { return t.w.Flush() }
+func (t *table) nextCell() {
+	if t.column == len(t.widths) {
+		t.widths = append(t.widths, 0)
+	}
+	t.widths[t.column] = max(t.widths[t.column], utf8.RuneCount(t.text[t.start:]))
+	t.text = append(t.text, '\t')
+	t.column, t.start = t.column+1, len(t.text)
+}
+
+func (t *table) endRow() {
+	t.text = append(bytes.TrimRight(t.text, " "), '\n')
+	t.column, t.start = 0, len(t.text)
+}
+
+func (t *table) flush() error {
+	const gap = 2
+	w, spaces := bufio.NewWriterSize(t.out, 64<<10), bytes.Repeat([]byte{' '}, slices.Max(append(t.widths, 0))+gap)
+	for line := range bytes.Lines(t.text) {
+		padded := w.AvailableBuffer()
+		for _, width := range t.widths {
+			cell, rest, found := bytes.Cut(line, []byte{'\t'})
+			if !found {
+				break
+			}
+			padded, line = append(append(padded, cell...), spaces[:width+gap-utf8.RuneCount(cell)]...), rest
+		}
+		_, _ = w.Write(append(padded, line...)) // w keeps the first error for Flush
+	}
+	t.text, t.widths, t.start = nil, nil, 0
+	return w.Flush()
+}
 
 // plain keeps text from a file, a server or another operator from moving the
 // reader's cursor or turning the line around.
