@@ -3,9 +3,13 @@ package storage_test
 import (
 	"slices"
 	"testing"
+	"time"
 
+	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/signedlog"
 )
 
 func TestANewStrayDoesNotWaitBehindABacklog(t *testing.T) {
@@ -24,5 +28,134 @@ func TestANewStrayDoesNotWaitBehindABacklog(t *testing.T) {
 	r.tell(store(2), message.Message{Push: r.batchOf(2, genuine)})
 	if b := r.next(); b == nil || !slices.ContainsFunc(b.Entries, func(e []byte) bool { return slices.Equal(e, genuine) }) {
 		t.Error("the next batch lacks the newest stray")
+	}
+}
+
+// strays returns distinct reports of the node's own subregion.
+func (r *rig) strays(first, count int) (entries [][]byte) {
+	for i := range count {
+		x := r.reading(self, 0)
+		x.Period, x.Value = roster.Period((first+i)%100), roster.Value(-first-i)
+		entries = append(entries, r.seal(x))
+	}
+	return entries
+}
+
+// fetched has the node fetch a batch that a peer offers.
+func (r *rig) fetched(from message.Addr, b *signedlog.Batch) {
+	r.Helper()
+	replies := r.tell(from, message.Message{Offer: []message.Holding{{Log: b.Log, Vector: signedlog.Vector{b.Head}}}})
+	if len(replies) != 1 || replies[0].Fetch == nil {
+		r.Fatalf("an offer brings %+v", replies)
+	}
+	r.tell(from, message.Message{Batches: &message.Batches{Fetch: *replies[0].Fetch, Batches: []*signedlog.Batch{b}}})
+	r.sync()
+}
+
+func (r *rig) requireAll(logged, want [][]byte) {
+	r.Helper()
+	got := map[string]bool{}
+	for _, entry := range logged {
+		got[string(entry)] = true
+	}
+	if lacking := slices.DeleteFunc(slices.Clone(want), func(entry []byte) bool { return got[string(entry)] }); len(lacking) > 0 || len(logged) != len(want) {
+		r.Errorf("it logged %d reports, and lacks %d of %d", len(logged), len(lacking), len(want))
+	}
+}
+
+// A sensor that has a custody note may never send again.
+func TestEveryStrayIsAdoptedOnceHoweverItCameAndWheneverTheNodeRestarts(t *testing.T) {
+	const batches, each = 12, 500 // more than the queue holds
+	for _, restartAfter := range []time.Duration{0, 3 * time.Second, 12 * time.Second, time.Minute} {
+		r := newRig(t)
+		for i := range batches {
+			if entries := r.strays(i*each, each); i == 0 {
+				r.pushed(2, entries...)
+			} else {
+				r.fetched(center, r.batchOf(2, entries...))
+			}
+		}
+		logged := r.idle(restartAfter)
+		r.restart()
+		r.requireAll(append(logged, r.idle(time.Minute)...), r.strays(0, batches*each))
+	}
+}
+
+func TestStraysThatWerePushedDuringABacklogAreAllAdoptedInTheEnd(t *testing.T) {
+	const batches, each = 10, 500
+	r := newRig(t)
+	for i := range batches {
+		r.tell(center, message.Message{Push: r.batchOf(2, r.strays(i*each, each)...)})
+	}
+	r.requireAll(r.idle(time.Minute), r.strays(0, batches*each))
+}
+
+func TestTheStraysOfEveryBranchAreAdopted(t *testing.T) {
+	r := newRig(t)
+	var logged [][]byte
+	for branch := range 4 { // their hashes put some before the branch that was read, and some after
+		clear(r.tips)
+		r.pushed(2, r.strays(2*branch, 1)...)
+		r.pushed(2, r.strays(2*branch+1, 1)...)
+		logged = append(logged, r.idle(3*time.Second)...)
+	}
+	r.requireAll(logged, r.strays(0, 8))
+}
+
+func TestOnlyReadingsOfANeighboursDataLogAreAdoptedLate(t *testing.T) {
+	r := newRig(t)
+	hurrying := r.reading(self, 1)
+	hurrying.HasReading = false
+	r.fetched(center, r.batchOf(2, r.seal(hurrying), r.strays(0, 1)[0][:14]))
+	r.fetched(center, r.batchOf(self, r.strays(1, 1)...))
+	office := signedlog.Contents{Log: signedlog.Log{Subregion: 2, Office: true}, Parent: signedlog.Head{Incarnation: 1}, Entries: r.strays(2, 1)}
+	r.tell(center, message.Message{Push: signedlog.Sign(authority.Signer(), office)})
+	r.requireAll(r.idle(3*time.Second), nil)
+}
+
+// Its sensor is still sending it, so its receipt was lost.
+func TestAStrayThatIsPushedAgainGetsItsReceiptAgain(t *testing.T) {
+	r := newRig(t)
+	x := r.reading(self, 0)
+	r.confirm(r.log(x))
+	r.sent = nil
+	r.pushed(2, r.seal(x))
+	r.idle(2 * time.Second)
+	if r.count(func(s sent) bool { return s.to == store(2) && len(s.Receipts) == 1 }) != 1 {
+		t.Error("it does not")
+	}
+}
+
+// A disk of format 1 has no mark, and its node adopted as it went.
+func TestAStartGoesBackOnlyAsFarAsItsMark(t *testing.T) {
+	for name, before := range map[string]func(*rig){
+		"no mark": func(r *rig) { r.disk.Write(disk.Delete([]byte("Adopted"))); r.restart() },
+		"a mark after the stray": func(r *rig) {
+			r.idle(12 * time.Second)
+			own := r.status().Holdings[1]
+			r.tell(center, message.Message{Horizon: signedlog.Horizon{Log: own.Log, Floor: own.Vector, Time: r.now}.Sign(authority.Signer())})
+		},
+	} {
+		r := newRig(t)
+		r.pushed(2, r.strays(0, 1)...)
+		before(r)
+		r.pushed(2, r.strays(1, 1)...)
+		r.restart()
+		if logged := r.idle(3 * time.Second); !slices.EqualFunc(logged, r.strays(1, 1), slices.Equal) {
+			t.Errorf("%s: it logs %d", name, len(logged))
+		}
+	}
+}
+
+func TestANodeDoesNotStartOnADamagedDisk(t *testing.T) {
+	for name, change := range map[string]disk.Change{
+		"an unreadable mark": {Key: []byte("Adopted"), Value: []byte("junk")},
+		"too few marks":      {Key: []byte("Adopted"), Value: codec.Encode([]signedlog.Vector{nil})},
+		"an unreadable tip":  {Key: []byte{'h', 0, self, 0, 1}, Value: []byte("junk")},
+	} {
+		r := newRig(t)
+		if r.disk.Write(change); r.open(self) == nil {
+			t.Errorf("it starts with %s", name)
+		}
 	}
 }

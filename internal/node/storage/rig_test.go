@@ -1,0 +1,237 @@
+package storage_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/levee/internal/node/storage"
+	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/proto/keys"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/report"
+	"example.com/levee/internal/proto/revision"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/signedlog"
+)
+
+// The node under test is storage 3 of 7, so its backups are 2 and 4.
+const self = 3
+
+var (
+	authority = keys.Authority{Secret: keys.Secret{1}}
+	center    = message.Addr{Role: message.Control}
+)
+
+func store(i int) message.Addr { return message.Addr{Role: message.Storage, Index: i} }
+
+type sent struct {
+	to message.Addr
+	*message.Message
+}
+
+// rig is one storage node, with the test in the place of all its peers.
+type rig struct {
+	*testing.T
+	plan *roster.Plan
+	node *storage.Node
+	disk *disk.Memory
+	now  roster.Time
+
+	sent     []sent
+	receipts []report.Receipt
+	// unsynced is the disk's latest Sync, which finishes when the test says so.
+	unsynced uint64
+	// tips holds the head of each neighbour's log.
+	tips map[int]signedlog.Head
+	// hail and revisions are given to the node when it opens, and may be nil.
+	hail      func()
+	revisions *revision.Book
+}
+
+func newRig(t *testing.T) *rig {
+	plan, err := roster.NewPlan(roster.DefaultConfig(1e18, 7))
+	if err != nil {
+		t.Fatal(err)
+	}
+	r := &rig{T: t, plan: plan, disk: disk.NewMemory(), now: plan.Start.Add(time.Hour), tips: map[int]signedlog.Head{}}
+	r.disk.OnSync = func(ticket uint64) { r.unsynced = ticket }
+	if err := r.open(self); err != nil {
+		t.Fatal(err)
+	}
+	return r
+}
+
+func (r *rig) open(index int) (err error) {
+	r.unsynced = 0
+	r.node, err = storage.Open(r.now, storage.Options{
+		Plan: r.plan, Index: index, Keys: authority.Storage(index), Public: authority.Public(roster.Span{Last: 6}),
+		Incarnation: signedlog.Incarnation(r.now), Disk: r.disk, Out: r, Hail: r.hail, Revisions: r.revisions,
+		Air: func(_ roster.Time, receipts []report.Receipt) { r.receipts = append(r.receipts, receipts...) },
+	})
+	return err
+}
+
+func (r *rig) Send(to message.Addr, m *message.Message) { r.sent = append(r.sent, sent{to, m}) }
+
+// tell returns what the node sends at once in reply to a message.
+func (r *rig) tell(from message.Addr, m message.Message) []sent {
+	before := len(r.sent)
+	r.node.Receive(r.now, from, &m)
+	return r.sent[before:]
+}
+
+// sync returns what the node sends once its disk has synced.
+func (r *rig) sync() []sent {
+	before := len(r.sent)
+	r.disk.Flush(r.unsynced)
+	r.node.Synced(r.now, r.unsynced)
+	return r.sent[before:]
+}
+
+// wait lets time pass, and returns the batches that the node sent meanwhile to one peer.
+func (r *rig) wait(d time.Duration, to message.Addr) (pushed []*signedlog.Batch) {
+	before, end := len(r.sent), r.now.Add(d)
+	for ticks := 0; r.node.Due() <= end; ticks++ {
+		if ticks > 1000 {
+			r.Fatal("the node spins")
+		}
+		r.now = max(r.now, r.node.Due())
+		r.node.Tick(r.now)
+	}
+	r.now = end
+	for _, s := range r.sent[before:] {
+		if s.to == to && s.Push != nil {
+			pushed = append(pushed, s.Push)
+		}
+	}
+	return pushed
+}
+
+// reading returns the latest of a subregion's i-th sensor.
+func (r *rig) reading(subregion, i int) *report.Report {
+	id := r.plan.Members(subregion)[i]
+	return &report.Report{Header: report.Header{Slot: roster.Slot{Sensor: id, Period: r.plan.LastDue(id, r.now)}, Subregion: subregion, HasReading: true, Value: 400}}
+}
+
+func (r *rig) seal(x *report.Report) []byte { return x.Encode(r.plan, authority.Ring().For(x.Sensor)) }
+
+// log has the node hear some reports, and returns the batch that it makes of them, or nil.
+func (r *rig) log(reports ...*report.Report) *signedlog.Batch {
+	for _, x := range reports {
+		r.node.Hear(r.now, r.seal(x))
+	}
+	return r.next()
+}
+
+// next waits for the node's next batch, or nil.
+func (r *rig) next() *signedlog.Batch {
+	earlier := slices.Clone(r.sent)
+	for _, b := range r.wait(time.Second, store(2)) {
+		if !slices.ContainsFunc(earlier, func(s sent) bool { return s.Push == b }) {
+			return b
+		}
+	}
+	return nil
+}
+
+func share(node int, encoded []byte) keys.Tag {
+	id, _ := report.SenderOf(encoded)
+	return report.IDOf(encoded).Share(authority.Storage(node).Ring().For(id))
+}
+
+// stored is a backup's word that it has synced a batch.
+func stored(backup int, b *signedlog.Batch) message.Message {
+	s := &message.Stored{Log: b.Log, Head: b.Head}
+	for _, entry := range b.Entries {
+		s.Shares = append(s.Shares, share(backup, entry))
+	}
+	return message.Message{Stored: s}
+}
+
+func (r *rig) confirm(b *signedlog.Batch) {
+	r.sync()
+	r.tell(store(2), stored(2, b))
+	r.tell(store(4), stored(4, b))
+}
+
+// backupOf returns the node whose share is in the last receipt for a report, or -1 if it has none.
+func (r *rig) backupOf(x *report.Report) int {
+	encoded := r.seal(x)
+	for _, receipt := range slices.Backward(r.receipts) {
+		for _, backup := range []int{2, 4} {
+			if receipt.Report == report.IDOf(encoded) && !receipt.Custody && receipt.Tag == share(self, encoded)^share(backup, encoded) {
+				return backup
+			}
+		}
+	}
+	return -1
+}
+
+// batchOf returns the next batch of a neighbour's log.
+func (r *rig) batchOf(neighbour int, entries ...[]byte) *signedlog.Batch {
+	parent := r.tips[neighbour]
+	parent.Incarnation = 1
+	b := signedlog.Sign(authority.Storage(neighbour).Signer, signedlog.Contents{Log: signedlog.Log{Subregion: neighbour}, Parent: parent, Entries: entries})
+	r.tips[neighbour] = b.Head
+	return b
+}
+
+func (r *rig) status() *message.Status {
+	return r.tell(center, message.Message{Probe: &message.Probe{Now: r.now}})[0].Status
+}
+
+// restart begins the node's next incarnation.
+func (r *rig) restart() {
+	r.now++
+	if err := r.open(self); err != nil {
+		r.Fatal(err)
+	}
+}
+
+// pushed has a neighbour push its next batch, and the disk sync.
+func (r *rig) pushed(neighbour int, entries ...[]byte) *signedlog.Batch {
+	b := r.batchOf(neighbour, entries...)
+	r.tell(store(neighbour), message.Message{Push: b})
+	r.sync()
+	return b
+}
+
+// idle lets time pass, with a disk that syncs and backups that confirm. It returns the entries logged meanwhile.
+func (r *rig) idle(d time.Duration) (logged [][]byte) {
+	seen := map[*signedlog.Batch]bool{}
+	for end := r.now.Add(d); r.now < end; {
+		for _, b := range r.wait(250*time.Millisecond, store(2)) {
+			if !seen[b] {
+				seen[b], logged = true, append(logged, b.Entries...)
+			}
+			r.confirm(b)
+		}
+	}
+	return logged
+}
+
+// far is the round trip of a backhaul, and late a delay on it that shows it to be overfull.
+const (
+	far  = message.Trip(160 * time.Millisecond)
+	late = time.Second
+)
+
+func (r *rig) probe(from message.Addr, trip message.Trip, lateBy time.Duration) []sent {
+	return r.tell(from, message.Message{Probe: &message.Probe{Trip: trip, Late: lateBy}})
+}
+
+// fill puts the uplink, if it is paced, far behind its pace.
+func (r *rig) fill() {
+	for i := range 600 {
+		x := r.reading(self, 199)
+		x.Value, x.X = roster.Value(i), 255
+		r.node.Hear(r.now, r.seal(x))
+	}
+}
+
+// record returns the first batch of a subregion's office log.
+func (r *rig) record(subregion, size int) *signedlog.Batch {
+	return signedlog.Sign(authority.Signer(), signedlog.Contents{Log: signedlog.Log{Subregion: subregion, Office: true},
+		Parent: signedlog.Head{Incarnation: 1}, Entries: [][]byte{make([]byte, size)}})
+}
