@@ -1,11 +1,13 @@
 package control
 
 import (
+	"encoding/binary"
 	"slices"
 	"testing"
 	"time"
 
 	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/signedlog"
@@ -170,10 +172,16 @@ func TestReviewsGoRoundAllThatTheLogHolds(t *testing.T) {
 		for range 2 {
 			r.requireCover(round(), oldest, r.now(), span)
 		}
+		// A round that ends at the present begins again.
+		r.sub.audit.reviewed = r.now()
+		r.requireCover(round(), oldest, r.now(), span)
 		// The round begins again even though there are newer rows by then.
 		r.after(time.Hour)
-		if r.auditor.review(r.sub); r.onlyAsked().Inquiry.From != oldest {
-			t.Error("it chases the newest rows")
+		for _, from := range []roster.Time{oldest, oldest.Add(stride)} {
+			r.auditor.review(r.sub)
+			if asked := r.answerAll(); asked[0].From != from {
+				t.Errorf("it goes on from %v, not %v", asked[0].From, from)
+			}
 		}
 	}
 }
@@ -303,5 +311,59 @@ func TestOnlyItsOwnShardAccusesASensor(t *testing.T) {
 	other.Value = 100
 	if r.log(readingOf(21, 3), other); len(r.records()) > 0 {
 		t.Errorf("it files %+v", r.records())
+	}
+}
+
+// overfill logs more rows of two slots than one statement holds.
+func (r *rig) overfill(slots ...*report.Report) {
+	for _, rep := range slots {
+		header := r.entries(rep)[0]
+		for batch := range signedlog.MaxRows / signedlog.MaxEntries * 5 / 8 {
+			entries := make([][]byte, signedlog.MaxEntries)
+			for i := range entries {
+				entries[i] = slices.Clone(header)
+				binary.BigEndian.PutUint16(entries[i][len(header)-keys.TagSize-2:], uint16(1000+batch*signedlog.MaxEntries+i))
+			}
+			r.sub.data.Append(r.signers[2].Signer, live, entries)
+		}
+	}
+}
+
+func TestNoInquiryAsksForMoreThanAStatementHoldsAndNoneIsJudgedOnMore(t *testing.T) {
+	r := newRig(t)
+	lost := []*report.Report{readingOf(21, 50), readingOf(23, 51)}
+	r.log(r.telling(lost[0], 55), r.telling(lost[1], 55))
+	r.overfill(lost...)
+	r.auditor.challenge(r.sub, r.now())
+	if slots := r.asked()[0].Inquiry.Slots; len(slots) != 1 {
+		t.Errorf("it challenges %v", slots)
+	}
+	ask, _ := r.inquiries.newInquiry(r.sub, signedlog.Scope{To: r.now(), Values: signedlog.Everything})
+	if r.auditor.judge(r.sub, &signedlog.Statement{Inquiry: *ask, Rows: signedlog.Rows{{Slot: lost[0].Slot}}}, nil) || len(r.records()) > 0 {
+		t.Errorf("it judges, and files %+v", r.records())
+	}
+}
+
+func TestEachWithheldVersionIsShownWithItsOwnProofAndWitnesses(t *testing.T) {
+	r := newRig(t)
+	r.at(r.Plan.PeriodStart(3))
+	hidden := []*report.Report{readingOf(23, 1), readingOf(21, 1), readingOf(21, 1)}
+	hidden[2].Value = 1000
+	carrier := readingOf(22, 2)
+	carrier.HasReading, carrier.Block.Plain = false, []report.Digest{hidden[1].Claim(r.Plan).Digest(r.ring.For(21))}
+	var batches []*signedlog.Batch
+	for _, rep := range hidden {
+		batches = append(batches, r.log(rep))
+	}
+	r.log(carrier)
+	r.audit(hideAll)
+	versions := r.Evidence(hidden[1].Slot)
+	for i, e := range versions {
+		if *e.Value != hidden[1+i].Value.Float() || !slices.Equal(e.Batch, batches[1+i].Signed) || e.Replies[0].Challenge || len(e.Witnesses) != 1-i {
+			t.Errorf("version %d: %+v", i, e)
+		}
+	}
+	if len(versions) != 2 {
+		t.Errorf("there are %d versions", len(versions))
 	}
 }

@@ -82,6 +82,7 @@ func TestAProofFollowsEachReferenceToItsFirstTellingAndNoFurther(t *testing.T) {
 	tell(21, 10, 13)
 	tell(25, latest, latest+1)
 	tell(29, 20, 21+referencePeriods)
+	tell(101, 10, 12) // in a log that is no source of the answer
 	c := r.collector(0, 1, 2, 3, 9)
 	c.follow(refs, latest)
 	r.requireCollected(c, first, near, far, late, atTheEnd)
@@ -97,5 +98,22 @@ func TestAProofHasTheEvidenceOfEachWitnessedSlotOnce(t *testing.T) {
 	r.replied(0, 1, 2)
 	if got := pending.Prove(q.EmptyAnswer()).Evidence; len(got) != 3 {
 		t.Errorf("it has %+v", got)
+	}
+}
+
+func TestAProofLeavesOutASegmentThatHasExpiredSinceItsAnswer(t *testing.T) {
+	r := newRig(t)
+	r.allReport(50)
+	id, signed := r.ledger.Draft(segment.IntervalAt(r.Plan, 2, 50)).Sign(r.Authority.Signer())
+	store := segment.Store{Disk: r.Disk}
+	store.Put(id, signed)
+	r.history.adopt(id)
+	q := r.pressure(50, 50)
+	pending := r.Begin(r.now(), q, func() {})
+	r.replied(0, 1, 2)
+	before := len(pending.Prove(q.EmptyAnswer()).Segments)
+	store.Expire(2, roster.MaxPeriods)
+	if after := len(pending.Prove(q.EmptyAnswer()).Segments); before != 1 || after != 0 {
+		t.Errorf("it has %d, and then %d", before, after)
 	}
 }

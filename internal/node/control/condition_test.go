@@ -6,7 +6,9 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/query"
+	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/signedlog"
 )
 
 func (r *rig) pressure(first, last roster.Period) query.Query {
@@ -43,5 +45,152 @@ func TestAQueryWaitsForBackupsUnlessItsPrimaryIsUpAndLags(t *testing.T) {
 		if r.replied(0, 1); ready == tc.waits {
 			t.Errorf("%+v: ready is %v", tc, ready)
 		}
+	}
+}
+
+func TestAQueryIsReleasedAsSoonAsTheBatchThatItWaitsForHasCome(t *testing.T) {
+	for name, bring := range map[string]func(*rig, *holder, *signedlog.Batch){
+		"pushed":  func(r *rig, _ *holder, b *signedlog.Batch) { r.push(2, b) },
+		"fetched": func(r *rig, h *holder, b *signedlog.Batch) { r.deliver(h, b) },
+	} {
+		r, ready := newRig(t), false
+		r.Begin(r.now(), r.pressure(50, 50), func() { ready = true })
+		b := r.child(root)
+		h := r.claims(1, b)
+		r.replied(0, 2)
+		early := ready
+		if bring(r, h, b); early || !ready {
+			t.Errorf("%s: it is ready before: %v, and after: %v", name, early, ready)
+		}
+	}
+}
+
+func TestAStatusReplacesAClaimUnlessItTellsOnlyWhatHasMoved(t *testing.T) {
+	r := newRig(t)
+	h, data := r.sub.holders[1], r.sub.data.Log
+	tip := func(chain signedlog.Incarnation) signedlog.Vector {
+		return signedlog.Vector{{Incarnation: chain, Seq: 1}}
+	}
+	for i, step := range []struct {
+		status  message.Status
+		chains  int
+		horizon roster.Time
+	}{
+		{message.Status{Holdings: []message.Holding{{Log: data, Vector: tip(1), Horizon: 5}, {Log: r.sub.office.Log, Horizon: 9}}}, 1, 5},
+		{message.Status{Since: 1}, 1, 5},
+		{message.Status{Since: 1, Holdings: []message.Holding{{Log: data, Vector: tip(2), Horizon: 6}}}, 2, 6},
+		{message.Status{}, 0, 0},
+	} {
+		if h.claim(&step.status); len(h.data.Claimed()) != step.chains || h.horizon != step.horizon {
+			t.Errorf("step %d: it claims %v, expired to %d", i, h.data.Claimed(), h.horizon)
+		}
+	}
+}
+
+func TestAHolderIsOfferedWhatItHasLackedForAWhileAndToldOfTheHorizon(t *testing.T) {
+	for far, want := range map[bool]time.Duration{false: heartbeat, true: farOwed} {
+		r := newRig(t)
+		if far {
+			r.link(r.primary, 0)
+		}
+		h, began := r.sub.holders[1], r.now()
+		b := r.log(readingOf(21, 59))
+		offer := func() { r.follower.offer(h) }
+		for r.sends(func(*message.Message) bool { return true }, offer) == 0 && r.now().Sub(began) < time.Minute {
+			r.after(heartbeat)
+		}
+		if r.now().Sub(began) != want || r.sent[0].Offer == nil {
+			t.Errorf("it is offered after %v", r.now().Sub(began))
+		}
+		r.claims(1, b)
+		r.expireTo(signedlog.Horizon{Time: 5})
+		for h.horizon = 4; h.horizon <= 5; h.horizon++ {
+			if sent := r.sends(func(*message.Message) bool { return true }, offer); sent != int(5-h.horizon) {
+				t.Errorf("with its horizon at %d, it is sent %d messages", h.horizon, sent)
+			}
+		}
+	}
+}
+
+// The backup lags, and claims a batch that nobody has shown.
+func TestABackupsWordAloneHoldsASubregionUpOnlySoLongInAnHour(t *testing.T) {
+	for name, tc := range map[string]struct {
+		each   func(*rig, *holder)
+		blocks time.Duration
+	}{
+		"it shows nothing":        {func(*rig, *holder) {}, stallPatience},
+		"it is down":              {func(_ *rig, h *holder) { h.lagging, h.node.down = false, true }, stallPatience},
+		"queries wait for it":     {func(_ *rig, h *holder) { h.lagging = false }, 0},
+		"its claim was caught up": {func(_ *rig, h *holder) { h.behindSince = 0 }, 0},
+		"it delivers":             {func(r *rig, h *holder) { h.progressAt = r.now() }, time.Minute},
+		"it waits for its turn":   {func(r *rig, h *holder) { h.queuedAt = r.now() }, time.Minute},
+		"its primary lags":        {func(r *rig, _ *holder) { r.sub.holders[0].lagging = true }, time.Minute},
+	} {
+		r := newRig(t)
+		h := r.claims(1, r.child(root))
+		h.lagging = true
+		blocks := func() time.Duration {
+			began := r.now()
+			for tc.each(r, h); r.follower.holdsMore(h) && r.now().Sub(began) < time.Minute; tc.each(r, h) {
+				r.follower.countStall(h)
+				r.after(heartbeat)
+			}
+			return r.now().Sub(began)
+		}
+		if got := blocks(); got != tc.blocks {
+			t.Errorf("%s: it blocks for %v", name, got)
+		}
+	}
+}
+
+func TestABackupIsBelievedAgainOnceItDeliversOrAfterAnHour(t *testing.T) {
+	r := newRig(t)
+	first := r.child(root)
+	h := r.claims(1, r.child(first.Head))
+	exhaust := func() { h.lagging, h.stalled, h.stalledAt = true, stallPatience, r.now() }
+	exhaust()
+	r.after(stallMemory)
+	r.follower.countStall(h)
+	early := r.follower.holdsMore(h)
+	r.after(heartbeat)
+	if r.follower.countStall(h); early || !r.follower.holdsMore(h) {
+		t.Errorf("it is believed within the hour: %v, or not after it", early)
+	}
+	exhaust()
+	r.deliver(h, first)
+	delivering := r.follower.holdsMore(h)
+	r.follower.countStall(h)
+	if r.after(time.Minute); !delivering || h.stalled != 0 || !r.follower.holdsMore(h) {
+		t.Errorf("it is believed while it delivers: %v; it has stalled for %v", delivering, h.stalled)
+	}
+}
+
+func TestOnlyABatchOfReportsThatLacksItsParentProvesThatThereIsMore(t *testing.T) {
+	r := newRig(t)
+	known := r.log()
+	r.log()
+	lacking := signedlog.Head{Incarnation: 9, Seq: 1}
+	r.push(1, known, signedlog.Sign(r.Authority.Signer(), signedlog.Contents{Log: r.sub.office.Log, Parent: lacking}))
+	if r.sub.holders[1].orphans.any() {
+		t.Error("something else does")
+	}
+	if r.push(1, r.child(lacking)); !r.sub.holders[1].orphans.any() {
+		t.Error("it does not")
+	}
+}
+
+func TestAHorizonInAnyReplyIsObeyedAndPassedOn(t *testing.T) {
+	r := newRig(t)
+	reply := &message.Batches{Fetch: message.Fetch{Log: r.sub.data.Log}, Horizon: signedlog.Horizon{Log: r.sub.data.Log, Time: 5}.Sign(r.Authority.Signer())}
+	if sent := r.sends(func(m *message.Message) bool { return m.Horizon != nil }, func() { r.tell(1, message.Message{Batches: reply}) }); sent != 3 {
+		t.Errorf("it goes to %d holders", sent)
+	}
+}
+
+func TestAnotherReplicasWatermarkCountsOnlyIfTheOwnAuditIsWithinTheLag(t *testing.T) {
+	r := newRig(t)
+	q, limit := &query.Query{Watermark: r.now()}, r.Watermark(r.now())
+	if r.assessor.auditedFor(q, limit) != r.now() || r.assessor.auditedFor(q, limit-1) != limit-1 {
+		t.Error("it does not")
 	}
 }

@@ -48,9 +48,17 @@ func newRig(t *testing.T, adjust ...func(*roster.Config)) *rig {
 		t.Fatal(err)
 	}
 	r := &rig{t: t, signers: map[int]keys.Storage{}}
-	r.Node, err = Open(plan.Start, Options{Plan: plan, Authority: keys.Authority{Secret: keys.Secret{1}}, Incarnation: 1 << 40, Disk: disk.NewMemory(), Out: r})
+	r.open(Options{Plan: plan, Authority: keys.Authority{Secret: keys.Secret{1}}, Disk: disk.NewMemory(), Out: r})
+	return r
+}
+
+// open starts the next incarnation.
+func (r *rig) open(o Options) {
+	o.Incarnation += 1 << 40
+	var err error
+	r.Node, err = Open(o.Plan.Start, o)
 	if err != nil {
-		t.Fatal(err)
+		r.t.Fatal(err)
 	}
 	r.ring, r.sub, r.primary = r.Authority.Ring(), r.layout.subregion(2), r.layout.node(2)
 	for _, node := range r.layout.nodes {
@@ -58,8 +66,14 @@ func newRig(t *testing.T, adjust ...func(*roster.Config)) *rig {
 		r.signers[node.addr.Index] = r.Authority.Storage(node.addr.Index)
 	}
 	r.startup.ready.Store(true)
-	r.at(plan.PeriodStart(60))
-	return r
+	r.at(o.Plan.PeriodStart(60))
+}
+
+// restart opens the disk again, without peers that keep revisions.
+func (r *rig) restart() {
+	o := r.Options
+	o.Revisions = nil
+	r.open(o)
 }
 
 func (r *rig) Send(to message.Addr, m *message.Message) {
@@ -194,4 +208,50 @@ func (r *rig) records() (all []record) {
 func (r *rig) expireTo(h signedlog.Horizon) {
 	h.Log = r.sub.data.Log
 	r.expirer.takeHorizon(h.Sign(r.Authority.Signer()))
+}
+
+// child returns a batch of subregion 2's log that the process has not seen.
+func (r *rig) child(parent signedlog.Head, reports ...*report.Report) *signedlog.Batch {
+	return signedlog.Sign(r.signers[2].Signer, signedlog.Contents{Log: r.sub.data.Log, Parent: parent, Entries: r.entries(reports...)})
+}
+
+// root is the parent of a chain's first batch.
+var root = signedlog.Head{Incarnation: live}
+
+func (r *rig) tell(from int, m message.Message) { r.Receive(r.now(), r.layout.node(from).addr, &m) }
+
+func (r *rig) push(from int, batches ...*signedlog.Batch) {
+	for _, b := range batches {
+		r.tell(from, message.Message{Push: b})
+	}
+}
+
+// claims has a holder of subregion 2 name a batch, in reply to every probe that a query can be waiting for.
+func (r *rig) claims(rank int, b *signedlog.Batch) *holder {
+	h := r.sub.holders[rank]
+	h.claim(&message.Status{Holdings: []message.Holding{{Log: b.Log, Vector: signedlog.Vector{b.Head}}}})
+	h.node.replied, h.behindSince = r.probes.nextRound(), r.now()
+	return h
+}
+
+// deliver has a holder answer the fetch that its claim brings.
+func (r *rig) deliver(h *holder, batches ...*signedlog.Batch) {
+	r.t.Helper()
+	r.sent = nil
+	if r.intake.catchUp(h); len(r.sent) != 1 {
+		r.t.Fatalf("the claim brings %d messages", len(r.sent))
+	}
+	r.tell(h.node.addr.Index, message.Message{Batches: &message.Batches{Fetch: *r.sent[0].Fetch, Batches: batches}})
+}
+
+// sends counts the messages of some kind that a call sends.
+func (r *rig) sends(is func(*message.Message) bool, do func()) (count int) {
+	r.sent = nil
+	do()
+	for _, m := range r.sent {
+		if is(m.Message) {
+			count++
+		}
+	}
+	return count
 }

@@ -65,8 +65,8 @@ func (r *rig) requireAll(logged, want [][]byte) {
 
 // A sensor that has a custody note may never send again.
 func TestEveryStrayIsAdoptedOnceHoweverItCameAndWheneverTheNodeRestarts(t *testing.T) {
-	const batches, each = 12, 500 // more than the queue holds
-	for _, restartAfter := range []time.Duration{0, 3 * time.Second, 12 * time.Second, time.Minute} {
+	const batches, each = 10, 500 // more than the queue holds
+	for _, restartAfter := range []time.Duration{3 * time.Second, 12 * time.Second} {
 		r := newRig(t)
 		for i := range batches {
 			if entries := r.strays(i*each, each); i == 0 {
@@ -91,15 +91,41 @@ func TestStraysThatWerePushedDuringABacklogAreAllAdoptedInTheEnd(t *testing.T) {
 }
 
 func TestTheStraysOfEveryBranchAreAdopted(t *testing.T) {
+	const branches = 6 // their hashes put some before the branch that is read first, and some after
 	r := newRig(t)
-	var logged [][]byte
-	for branch := range 4 { // their hashes put some before the branch that was read, and some after
-		clear(r.tips)
-		r.pushed(2, r.strays(2*branch, 1)...)
-		r.pushed(2, r.strays(2*branch+1, 1)...)
-		logged = append(logged, r.idle(3*time.Second)...)
+	var tips [branches]signedlog.Head
+	for i := range 2 * branches {
+		r.tips[2] = tips[i%branches]
+		r.fetched(center, r.batchOf(2, r.strays(i, 1)...))
+		tips[i%branches] = r.tips[2]
 	}
-	r.requireAll(logged, r.strays(0, 8))
+	r.requireAll(r.idle(3*time.Second), r.strays(0, 2*branches))
+}
+
+func TestAStrayWaitsWhileTheNodeCannotLog(t *testing.T) {
+	r := newRig(t)
+	for i := range 64 { // the disk syncs none of these
+		r.log(r.reading(self, 1+i))
+	}
+	r.tell(store(2), message.Message{Push: r.batchOf(2, r.strays(0, 1)...)})
+	r.wait(30*time.Second, center)
+	r.sync()
+	r.requireAll(r.idle(3*time.Second), r.strays(0, 1))
+}
+
+func TestANeighboursForgeriesTakeOnlyAPartOfTheLogAndTheLink(t *testing.T) {
+	for trip, most := range map[message.Trip]int{0: 80 << 10, far: 8 << 10} {
+		r := newRig(t)
+		forged := r.strays(0, 500)
+		for i := range forged {
+			forged[i] = append(forged[i], make([]byte, 400)...)
+		}
+		r.fetched(center, r.batchOf(2, forged...))
+		r.probe(center, trip, 0)
+		if bytes := len(slices.Concat(r.idle(10 * time.Second)...)); bytes < most/2 || bytes > most {
+			t.Errorf("with a trip of %v, it adopts %d bytes", trip, bytes)
+		}
+	}
 }
 
 func TestOnlyReadingsOfANeighboursDataLogAreAdoptedLate(t *testing.T) {

@@ -312,3 +312,25 @@ func TestOnABackhaulALogIsFetchedFromOneControlProcessAndNotInBulkWhileLate(t *t
 		}
 	}
 }
+
+func TestWithBackupsAfarBatchesAreSmallAndSeldomPushedAgain(t *testing.T) {
+	r := newRig(t)
+	r.wait(0, center)
+	pinged := r.now
+	r.wait(time.Duration(far), center)
+	r.tell(store(2), message.Message{Pong: pinged})
+	for i := range 60 {
+		r.node.Hear(r.now, r.seal(r.reading(self, i)))
+	}
+	if pushed := r.wait(2*time.Second, store(2)); len(pushed) != 1 || r.count(func(s sent) bool { return s.Push != nil && s.to == store(2) }) != 2 {
+		t.Errorf("it pushes %d after the first", len(pushed))
+	}
+}
+
+func TestALargeRecordIsNotCopiedAcrossABackhaul(t *testing.T) {
+	r := newRig(t)
+	r.probe(otherCenter, far, 0)
+	if early := r.tell(center, message.Message{Push: r.record(self, message.LargestUnasked)}); len(early) > 0 || !confirms(r.sync()) {
+		t.Errorf("it sends %+v, or does not confirm", early)
+	}
+}

@@ -5,10 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
-	"example.com/levee/internal/proto/signedlog"
 )
 
 // The link is ordered, so a lost packet holds up all behind it until it is sent again.
@@ -168,14 +166,10 @@ func TestOnlyAPartnersPingIsAnsweredAndOnlyABackupsPongCounts(t *testing.T) {
 		t.Errorf("it answers %+v", replies)
 	}
 	// Storage 2 backs up 0, but is backed up by 1 and 3.
-	r.disk = disk.NewMemory()
-	if err := r.open(2); err != nil {
-		t.Fatal(err)
-	}
+	r.become(2)
 	r.node.Hear(r.now, nil)
 	r.wait(0, center)
 	r.tell(store(0), message.Message{Pong: r.now})
-	r.tell(store(0), message.Message{Stored: &message.Stored{Log: signedlog.Log{Subregion: 2}}})
 	r.tell(message.Addr{Role: message.Control, Index: 1}, message.Message{Pong: r.now})
 	if trouble := r.status().Trouble; trouble != message.NoBackup {
 		t.Errorf("its trouble is %v", trouble)

@@ -160,6 +160,16 @@ func TestEachKindOfMessageFromAPartnerHasItsQuota(t *testing.T) {
 		if answered(r, message.Message{Push: r.batchOf(2)}) || !answered(r, message.Message{Ping: 1}) {
 			t.Errorf("after a flood of %s, it takes a push or no ping", name)
 		}
+		x := r.reading(self, 0)
+		r.node.Hear(r.now, r.seal(x))
+		b := r.wait(time.Second, store(2))[0]
+		for range flood {
+			answered(r, m)
+			r.tell(store(2), message.Message{Receipts: make([]report.Receipt, 4)})
+		}
+		if r.confirm(b); r.backupOf(x) != 2 {
+			t.Errorf("after a flood of %s, its shares are dropped", name)
+		}
 	}
 	for logs, want := range map[int]bool{12: true, 13: false} {
 		r := newRig(t)

@@ -54,11 +54,8 @@ func newRig(t *testing.T) *rig {
 	if err != nil {
 		t.Fatal(err)
 	}
-	r := &rig{T: t, plan: plan, disk: disk.NewMemory(), now: plan.Start.Add(time.Hour), tips: map[int]signedlog.Head{}}
-	r.disk.OnSync = func(ticket uint64) { r.unsynced = ticket }
-	if err := r.open(self); err != nil {
-		t.Fatal(err)
-	}
+	r := &rig{T: t, plan: plan, now: plan.Start.Add(time.Hour), tips: map[int]signedlog.Head{}}
+	r.become(self)
 	return r
 }
 
@@ -234,4 +231,13 @@ func (r *rig) fill() {
 func (r *rig) record(subregion, size int) *signedlog.Batch {
 	return signedlog.Sign(authority.Signer(), signedlog.Contents{Log: signedlog.Log{Subregion: subregion, Office: true},
 		Parent: signedlog.Head{Incarnation: 1}, Entries: [][]byte{make([]byte, size)}})
+}
+
+// become starts a node on an empty disk, in the place of any earlier one.
+func (r *rig) become(index int) {
+	r.disk = disk.NewMemory()
+	r.disk.OnSync = func(ticket uint64) { r.unsynced = ticket }
+	if err := r.open(index); err != nil {
+		r.Fatal(err)
+	}
 }

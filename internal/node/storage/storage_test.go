@@ -167,6 +167,7 @@ func TestWhichReportsAreLogged(t *testing.T) {
 		}
 	}
 	r := newRig(t)
+	r.become(1) // for which subregion 0, that of a header that cannot be read, is near
 	if r.node.Hear(r.now, []byte("noise")); r.next() != nil {
 		t.Error("noise was logged")
 	}
@@ -362,7 +363,76 @@ func TestPartnersAreOfferedTheLogs(t *testing.T) {
 
 func TestAnotherNodesDiskIsRefused(t *testing.T) {
 	r := newRig(t)
-	if err := r.open(self + 1); err == nil {
+	if err := r.open(1); err == nil {
 		t.Error("it opened")
+	}
+}
+
+func TestSharesFromAPartnerThatIsNoBackupAreIgnored(t *testing.T) {
+	r := newRig(t)
+	r.become(2) // it backs up 0, but its own backups are 1 and 3
+	r.node.Hear(r.now, r.seal(r.reading(2, 0)))
+	b := r.wait(time.Second, store(1))[0]
+	r.sync()
+	r.tell(store(0), stored(0, b))
+	if r.wait(time.Second, center); len(r.receipts) > 0 {
+		t.Error("a receipt rests on them")
+	}
+}
+
+func TestOneBackupsSharesWaitOnlyAMomentForTheOthers(t *testing.T) {
+	r := newRig(t)
+	x := r.reading(self, 0)
+	b := r.log(x)
+	r.sync()
+	r.tell(store(4), stored(4, b))
+	if r.wait(100*time.Millisecond, center); r.backupOf(x) != 4 {
+		t.Error("there is no receipt")
+	}
+}
+
+func TestEachResendGetsTheOtherBackupsShareAndWitnessReportsAreNoResends(t *testing.T) {
+	r := newRig(t)
+	x := r.reading(self, 0)
+	for i, step := range []struct {
+		after      time.Duration
+		hasReading bool
+		backup     int
+	}{{0, true, 2}, {0, false, 2}, {40 * time.Second, true, 4}, {0, true, 2}} {
+		r.wait(step.after, center)
+		x.Attempt, x.HasReading = uint8(i), step.hasReading
+		if r.confirm(r.log(x)); r.backupOf(x) != step.backup {
+			t.Errorf("sending %d gets the share of %d", i, r.backupOf(x))
+		}
+	}
+}
+
+func TestASteadyStreamOfReportsDoesNotPutOffItsBatch(t *testing.T) {
+	r := newRig(t)
+	r.wait(0, center)
+	pushed := 0
+	for i := range 10 {
+		r.now = r.now.Add(100 * time.Millisecond)
+		r.node.Hear(r.now, r.seal(r.reading(self, i)))
+		pushed += len(r.wait(0, store(2)))
+	}
+	if pushed > 0 || len(r.wait(100*time.Millisecond, store(2))) != 1 {
+		t.Error("the batch does not leave a second after its first report")
+	}
+}
+
+func TestTheControlCentersPushOfALogThatIsNotHeldIsIgnored(t *testing.T) {
+	r := newRig(t)
+	if len(r.tell(center, message.Message{Push: r.batchOf(0)}))+len(r.sync()) > 0 {
+		t.Error("it answers")
+	}
+}
+
+func TestPartnersOnBothSidesOfAnEndAreOfferedTheLogs(t *testing.T) {
+	r := newRig(t)
+	r.become(4) // it backs up the last subregion, 6
+	r.pushed(5)
+	if r.wait(0, center); r.count(func(s sent) bool { return s.Offer != nil }) != 3 {
+		t.Errorf("it sends %+v", r.sent)
 	}
 }

@@ -1,0 +1,118 @@
+package control
+
+import (
+	"testing"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/node/ledger"
+	"example.com/levee/internal/proto/codec"
+	"example.com/levee/internal/proto/report"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/signedlog"
+)
+
+func TestAStartReadsOnlyWhatCameAfterTheCheckpoint(t *testing.T) {
+	r := newRig(t)
+	r.allReport(50)
+	before := r.office.syncs
+	r.reader.checkpoint()
+	synced, reported := r.office.syncs > before, r.ledger.Reported()
+	r.log(readingOf(21, 55))
+	r.restart()
+	if !synced || r.ledger.Reported() != reported || r.ledger.Unsaved() != 1 {
+		t.Errorf("it synced: %v, and has read %d pages again", synced, r.ledger.Unsaved())
+	}
+}
+
+func TestALongLogIsReadInBoundedMemory(t *testing.T) {
+	const batches = maxUnsaved/signedlog.MaxEntries + 2
+	for _, atStart := range []bool{false, true} {
+		r, tip := newRig(t), root
+		for i := range roster.Period(batches) {
+			var reports []*report.Report
+			for p := range roster.Period(signedlog.MaxEntries) {
+				reports = append(reports, readingOf(21, i*signedlog.MaxEntries+p))
+			}
+			b := r.child(tip, reports...)
+			if tip = b.Head; atStart {
+				r.sub.data.Add(b)
+			} else {
+				r.push(1, b)
+			}
+		}
+		for restarts := range 3 {
+			// Only the last batch comes after the checkpoint that the limit brings.
+			if unsaved := r.ledger.Unsaved(); unsaved != signedlog.MaxEntries && (restarts > 0 || !atStart) {
+				t.Errorf("after %d restarts, %d pages are unsaved", restarts, unsaved)
+			}
+			r.restart()
+		}
+	}
+}
+
+// The excuse must stay void once the report has expired.
+func TestARetiredSensorThatIsHeardIsOnRecord(t *testing.T) {
+	r := newRig(t)
+	r.Synced(r.now(), r.order(21, api.VerbRetire).ticket)
+	r.log(readingOf(21, 62))
+	if filed := r.records(); len(filed) != 2 || filed[1].Order.Verb != ledger.Void {
+		t.Errorf("it has filed %+v", filed)
+	}
+}
+
+func TestOrdersOfFormat1KeepTheirMeaning(t *testing.T) {
+	// An enrolment that no operator gave stood for a sign of life, which voids the retirement before it.
+	for byOperator, want := range map[bool]int{true: 1, false: 0} {
+		r := newRig(t)
+		enrol := record{OrderV1: &ledger.OrderV1{Sensor: 21, At: r.Plan.PeriodStart(55)}}
+		if byOperator {
+			enrol.Action = new(api.Action)
+		}
+		for _, filed := range []record{{OrderV1: &ledger.OrderV1{Sensor: 21, At: r.Plan.PeriodStart(40), Retire: true}, Action: new(api.Action)}, enrol} {
+			r.reader.enter(r.sub, r.sub.office.Append(r.Authority.Signer(), 1, [][]byte{codec.Encode(filed)}))
+		}
+		pending := r.Begin(r.now(), r.pressure(50, 50), func() {})
+		if r.replied(0, 1, 2); pending.Answer().Subregions[0].Retired != want {
+			t.Errorf("by an operator: %v, the part is %+v", byOperator, pending.Answer().Subregions[0])
+		}
+	}
+}
+
+func TestOnlyAReadingOfItsOwnSubregionSendsAnAuditBack(t *testing.T) {
+	r := newRig(t)
+	r.log(readingOf(11, 5), r.telling(readingOf(21, 5), 6))
+	if r.sub.audit.late != 0 {
+		t.Errorf("it goes back to %v", r.sub.audit.late)
+	}
+}
+
+func TestOnlyReadingsOfItsOwnSensorsVoteOnTheClock(t *testing.T) {
+	for name, tc := range map[string]struct {
+		first      roster.SensorID
+		hasReading bool
+		wrong      bool
+	}{"its own": {0, true, true}, "witness reports": {0, false, false}, "another shard's": {20, true, false}} {
+		r := newRig(t, func(c *roster.Config) { c.ShardSize = 2 })
+		for id := tc.first; id < tc.first+20; id++ {
+			ahead := readingOf(id, 100)
+			ahead.HasReading = tc.hasReading
+			r.log(ahead)
+		}
+		for range 15 {
+			r.clock.Read(r.now().Add(heartbeat))
+			r.clock.Review(r.Plan, r.ledger)
+		}
+		if r.clock.Verdict().Wrong() != tc.wrong {
+			t.Errorf("%s: the clock is %v", name, r.clock.Verdict())
+		}
+	}
+}
+
+func TestARecordThatCannotBeReadStopsTheProcess(t *testing.T) {
+	defer func() {
+		if recover() == nil {
+			t.Error("it is passed over")
+		}
+	}()
+	recordsOf(&signedlog.Batch{Contents: signedlog.Contents{Entries: [][]byte{[]byte("junk")}}})
+}

@@ -1,0 +1,252 @@
+package control
+
+import (
+	"testing"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/node/alarm"
+	"example.com/levee/internal/node/control/catalog"
+	"example.com/levee/internal/node/control/clock"
+	"example.com/levee/internal/node/ledger"
+	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/proto/catchup"
+	"example.com/levee/internal/proto/codec"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/segment"
+	"example.com/levee/internal/proto/signedlog"
+)
+
+// sealing is a rig whose storage nodes hold every log, and keep the segments that they are sent.
+type sealing struct {
+	*rig
+	holders map[int]*segment.Holder
+}
+
+func newSealing(t *testing.T, adjust ...func(*roster.Config)) *sealing {
+	s := &sealing{newRig(t, append(adjust, func(c *roster.Config) { c.SealAfter = time.Minute })...), map[int]*segment.Holder{}}
+	for _, node := range s.layout.nodes {
+		s.holders[node.addr.Index] = segment.NewHolder(segment.Store{Disk: disk.NewMemory()})
+		for _, h := range node.holders {
+			h.fresh = 1
+		}
+	}
+	return s
+}
+
+// run lets seconds pass, in which all that is logged is ripe.
+func (s *sealing) run(seconds int) {
+	for range seconds {
+		s.after(time.Second)
+		for _, sub := range s.layout.subregions {
+			sub.expiry.ripe = sub.data.Vector()
+			for _, h := range sub.holders {
+				h.data.Claim(catchup.Holding(sub.data))
+			}
+		}
+		for range beats {
+			s.sealer.work(s.layout.ownedSubregions(), s.Plan.PeriodStart(60))
+		}
+		for _, node := range s.layout.nodes {
+			s.history.tendCopies(node)
+		}
+		for ; len(s.sent) > 0; s.sent = s.sent[1:] {
+			if m := s.sent[0]; m.SegmentRequest != nil {
+				s.tell(m.to, message.Message{SegmentReply: s.holders[m.to].Serve(0, m.SegmentRequest)})
+			}
+		}
+	}
+}
+
+func (s *sealing) segmentsOf(p roster.Period) []segment.ID {
+	return segment.Store{Disk: s.Disk}.In(segment.IntervalAt(s.Plan, 2, p))
+}
+
+func TestNothingIsSealedWhileAHolderMayHaveMoreOrLess(t *testing.T) {
+	for name, doubt := range map[string]func(*holder){
+		"it has not been read":  func(h *holder) { h.fresh = 0 },
+		"it has never answered": func(h *holder) { h.node.replied = 0 },
+		"it lags":               func(h *holder) { h.lagging = true },
+	} {
+		s := newSealing(t)
+		s.log(readingOf(21, 5))
+		doubt(s.sub.holders[2])
+		if s.run(2); len(s.segmentsOf(5)) > 0 {
+			t.Errorf("%s, and a segment is made", name)
+		}
+	}
+}
+
+func TestAReplicaThatLacksTheSegmentBehindADeletionCannotAnswerForItsTime(t *testing.T) {
+	s := newSealing(t)
+	b := s.log(readingOf(21, 5))
+	if s.run(int(ripeAfter / time.Second)); s.sub.data.Expired(b.Head) {
+		t.Fatal("it deletes before the other replica can have read the segment")
+	}
+	s.run(3)
+	_, signed := s.sub.data.Horizon()
+	other := newSealing(t)
+	for entry := range s.sub.office.Since(nil) {
+		other.push(2, entry)
+	}
+	// The sensor can have walked from 2 to 3.
+	next := other.layout.subregion(3)
+	if _, until := other.history.unreadHistory(next); until != 0 {
+		t.Error("it cannot answer, though it has the originals")
+	}
+	other.expirer.takeHorizon(signed)
+	if from, until := other.history.unreadHistory(next); !s.sub.data.Expired(b.Head) || from != s.Plan.PeriodStart(5) || until != s.Plan.PeriodStart(6) {
+		t.Errorf("it cannot answer from %v until %v", from, until)
+	}
+}
+
+func TestALargeLogIsSealedAndDeletedInBoundedSteps(t *testing.T) {
+	s := newSealing(t)
+	// An alarm rests on them all, so they are evidence.
+	s.sub.alarms.Add(alarm.Event{At: s.now(), Step: alarm.Raise, Since: 1, Finding: alarm.Finding{Kind: api.Misbehaviour, Cause: detectorCause}})
+	const batches, size = 12, evidenceBytes / 4
+	for p := range roster.Period(batches) {
+		s.logIn(2, append(s.entries(readingOf(21+roster.SensorID(p%8), 52+p/8)), make([]byte, size))...)
+	}
+	s.run(60)
+	kept := 0
+	for _, id := range append(s.segmentsOf(52), s.segmentsOf(53)...) {
+		seg, _ := segment.Decode(segment.Store{Disk: s.Disk}.Get(id))
+		if kept += len(seg.Batches); len(seg.Batches)*size > evidenceBytes {
+			t.Errorf("a segment has %d batches", len(seg.Batches))
+		}
+	}
+	if kept != batches || !s.sub.data.Expired(s.sub.data.Vector()[0]) {
+		t.Errorf("it keeps %d batches; all are deleted: %v", kept, s.sub.data.Expired(s.sub.data.Vector()[0]))
+	}
+}
+
+func TestADeletionWaitsForTheSegmentsOfItsEvidenceToo(t *testing.T) {
+	s := newSealing(t)
+	b, interval := s.log(), segment.IntervalAt(s.Plan, 2, 5)
+	d := &deletion{checked: signedlog.Vector{b.Head}, evidence: map[segment.Interval][]codec.Signed{interval: {b.Signed}},
+		check: ledger.DeletionCheck{Relied: map[segment.Interval]bool{}}}
+	s.sealer.keepEvidence(d)
+	s.sub.sealing.due = roster.MaxPeriods // so that it begins no round of its own
+	s.sub.sealing.deleteAt = roster.Never
+	s.run(2)
+	s.history.catalog.Restarted(1)
+	if s.after(time.Minute); s.sealer.delete(s.sub, d) {
+		t.Error("it deletes what one holder may lack")
+	}
+}
+
+func TestOnlyTheDetectorsAlarmsKeepTheReportsOfTheirTime(t *testing.T) {
+	r := newRig(t)
+	for s, cause := range map[int]string{3: detectorCause, 2: "storage 2"} {
+		r.layout.subregion(s).alarms.Add(alarm.Event{At: r.now(), Step: alarm.Raise, Since: roster.Time(100 * s), Finding: alarm.Finding{Kind: api.Misbehaviour, Cause: cause}})
+	}
+	if alarmed := r.history.alarmed(2); !alarmed(300) || alarmed(299) {
+		t.Error("they do not")
+	}
+}
+
+func TestASegmentMayBeGoneOnceItsRetentionIsOverOrTheClockIsInDoubt(t *testing.T) {
+	r := newRig(t)
+	id := segment.ID{Interval: segment.IntervalAt(r.Plan, 2, 0)}
+	_, until := id.Times(r.Plan)
+	over := until.Add(r.Plan.Retention - clock.Tolerance)
+	for i, step := range []struct {
+		set  func(roster.Time)
+		now  roster.Time
+		want bool
+	}{{r.at, over - 1, false}, {r.at, over, true}, {r.doubtClock, over - 1, true}} {
+		if step.set(step.now); r.history.expiring(id) != step.want {
+			t.Errorf("step %d: expiring is not %v", i, step.want)
+		}
+	}
+}
+
+func TestSegmentsAndTheirEntriesExpireWithTheHorizon(t *testing.T) {
+	for name, tc := range map[string]struct {
+		shardSize      int
+		ready, entries bool
+	}{"its own": {5, true, true}, "while it catches up": {5, false, false}, "another shard's": {2, true, false}} {
+		s := newSealing(t, func(c *roster.Config) { c.ShardSize = tc.shardSize })
+		if pushes := s.sends(func(m *message.Message) bool { return m.Push != nil }, func() {
+			s.office.fileEntry(catalog.Entry{ID: segment.ID{Interval: segment.IntervalAt(s.Plan, 2, 5)}})
+		}); pushes != 3 {
+			t.Errorf("the entry goes to %d holders", pushes)
+		}
+		s.startup.ready.Store(tc.ready)
+		s.expireTo(signedlog.Horizon{Time: s.Plan.PeriodStart(6)})
+		s.history.tend(s.sub)
+		if !s.history.catalog.AllRead(roster.Span{First: 2, Last: 2}) || s.sub.office.Expired(s.sub.office.Vector()[0]) != tc.entries {
+			t.Errorf("%s: the segment is still wanted, or its entry's expiry is not %v", name, tc.entries)
+		}
+	}
+}
+
+func TestSealingThatHasStalledRaisesAnAlarmUntilItHasCaughtUp(t *testing.T) {
+	const patience = stalledAges * time.Minute
+	s := newSealing(t)
+	var heads []signedlog.Head
+	for _, p := range []roster.Period{0, 1, 132} {
+		heads = append(heads, s.log(readingOf(21, p)).Head)
+	}
+	deleteTo := func(i int) func() {
+		return func() { s.expireTo(signedlog.Horizon{Floor: signedlog.Vector{heads[i]}, Sealed: 1}) }
+	}
+	for i, step := range []struct {
+		after   time.Duration
+		do      func()
+		alarmed bool
+	}{
+		{0, func() {}, false},
+		{patience - 1, deleteTo(0), false},
+		{patience - 1, func() {}, false},
+		{1, func() { s.Plan.Retention = patience }, false}, // they expire before they could pile up
+		{0, func() { s.Plan.Retention, s.startup.blindAt = time.Hour, s.now() }, false},
+		{0, func() { s.startup.blindAt = 0 }, true},
+		{time.Minute, deleteTo(1), false},
+	} {
+		s.after(step.after)
+		step.do()
+		if s.history.tend(s.sub); (s.sub.alarms.Standing(api.Disk, sealingCause) != nil) != step.alarmed {
+			t.Errorf("step %d: alarmed is not %v", i, step.alarmed)
+		}
+	}
+}
+
+func TestSegmentsMoveOnlyWhenNothingMorePressingNeedsTheLink(t *testing.T) {
+	for name, hinder := range map[string]func(*rig){
+		"":                      func(*rig) {},
+		"it is catching up":     func(r *rig) { r.startup.ready.Store(false) },
+		"the node is down":      func(r *rig) { r.primary.down = true },
+		"it has never answered": func(r *rig) { r.primary.replied = 0 },
+		"its link is full":      func(r *rig) { r.link(r.primary, time.Second) },
+		"the clock is checked":  func(r *rig) { r.doubtClock(r.now()) },
+	} {
+		r := newRig(t)
+		r.history.readEntry(catalog.Entry{ID: segment.ID{Interval: segment.IntervalAt(r.Plan, 2, 5)}})
+		hinder(r)
+		if r.history.tendCopies(r.primary); (len(r.sent) > 0) != (name == "") {
+			t.Errorf("%q: it sends %d requests", name, len(r.sent))
+		}
+	}
+}
+
+func TestTheAlarmAboutALostCopyEndsAWhileAfterItsRepair(t *testing.T) {
+	s := newSealing(t)
+	s.log(readingOf(21, 5))
+	s.run(3)
+	s.holders[2].Expire(2, roster.MaxPeriods)
+	standing := func() bool { return s.sub.alarms.Standing(api.Disk, "storage 2 segments at control 0") != nil }
+	for i := 0; i < 60 && !standing(); i++ {
+		s.run(1)
+	}
+	s.at(s.history.catalog.FaultAt(2).Add(reportFor))
+	for i, blindAt := range []roster.Time{0, s.now(), 0} {
+		s.startup.blindAt = blindAt
+		if s.history.tendCopies(s.primary); standing() != (i < 2) {
+			t.Errorf("step %d: it stands: %v", i, standing())
+		}
+		s.after(1)
+	}
+}
