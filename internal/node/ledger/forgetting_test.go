@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"example.com/levee/api"
 	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/platform/disk"
@@ -100,5 +101,43 @@ func TestAProofIsLedToASensorsFirstReadingAfterTheWindow(t *testing.T) {
 	q := query.Query{Kind: a.plan.Kind(a.id), To: a.plan.PeriodStart(2), Watermark: a.now}
 	if _, refs := a.Basis(q, roster.Span{First: 2, Last: 2}); !slices.Equal(refs, []ledger.Reference{{Slot: first.Slot, Subregion: 2}}) {
 		t.Errorf("it is led to %v", refs)
+	}
+}
+
+func TestAPageThatSaysNoMoreThanItsSegmentsGoes(t *testing.T) {
+	for _, saved := range []bool{false, true} {
+		a := accountOf(t, sealingPlan(t))
+		first := reading(a.id, 0, 2, 1)
+		a.enter(first)
+		if saved {
+			a.Checkpoint(a.now)
+		}
+		left := func() int { return len(a.Unsealed(2, roster.MaxPeriods)) }
+		if a.adopt(a.drafts()...); left() != 0 || a.Unsaved() != 0 {
+			t.Errorf("once sealed, %d intervals have pages, and %d pages are unsaved", left(), a.Unsaved())
+		}
+		// A verdict that comes after the reading opens the page again, and adds nothing.
+		a.Deny(2, []roster.Slot{first.Slot}, ledger.Denial{})
+		if opened := left(); opened != 1 || a.drafts() != nil || left() != 0 {
+			t.Errorf("%d are opened, and %d are left", opened, left())
+		}
+	}
+}
+
+func TestARevocationIsNoRetirementToBeVoided(t *testing.T) {
+	a := newAccount(t)
+	a.Obey(ledger.Order{Sensor: a.id, Verb: ledger.Retire, At: a.at(a.id, 2), First: 3})
+	a.Obey(ledger.Order{Sensor: a.id, Verb: ledger.Revoke, First: 9})
+	if voids := a.Voids([]ledger.Verified{reading(a.id, 5, 2, 1)}); len(voids) != 1 {
+		t.Errorf("it gives %+v", voids)
+	}
+}
+
+func TestAGapLongAfterTheLastReadingHasNoPlace(t *testing.T) {
+	a := newAccount(t)
+	a.enter(reading(a.id, 0, 2, 1), a.digest(reading(a.id, 9, 2, 1), a.id+1))
+	gaps := a.about(a.id, 2).Gaps
+	if i := slices.IndexFunc(gaps, func(g api.Gap) bool { return g.Band != nil }); i < 0 || gaps[i].KM != nil {
+		t.Errorf("gaps: %+v", gaps)
 	}
 }

@@ -26,7 +26,18 @@ func TestNewestStandsStillWhenReadingsStop(t *testing.T) {
 	if taken, found := l.Newest(0, now); !found || taken != plan.TimeOf(last) {
 		t.Errorf("the newest reading is from %v (%v), want %v", taken, found, plan.TimeOf(last))
 	}
+	if taken, _ := l.Newest(0, plan.TimeOf(postdated)); taken != plan.TimeOf(postdated) {
+		t.Errorf("a reading of this instant is passed over for one from %v", taken)
+	}
 	if taken, found := l.Newest(1, now); found {
 		t.Errorf("a subregion with no reading has one from %v", taken)
+	}
+}
+
+func TestEnteringLeavesNoWorkQueued(t *testing.T) {
+	l := smallLedger(t)
+	l.Enter(l.plan.Start, []Verified{{Report: &report.Report{Header: report.Header{HasReading: true}}}})
+	if len(l.heardStale) > 0 {
+		t.Errorf("%d homes still wait for their windows", len(l.heardStale))
 	}
 }

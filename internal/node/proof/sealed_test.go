@@ -119,9 +119,11 @@ func TestAnAnswerMayListItsRowsInAnyOrder(t *testing.T) {
 }
 
 func TestBoundsThatNoValueMeetsAreNoQuery(t *testing.T) {
-	s := newStory()
-	s.Query += "&below=70"
-	s.expect(t, "query cannot be read")
+	for _, bound := range []string{"&below=70", "&below=80.05"} {
+		s := newStory()
+		s.Query += bound
+		s.expect(t, "query cannot be read")
+	}
 }
 
 // A storage node cannot check a tag, so it may have signed for a forgery.
@@ -133,4 +135,13 @@ func TestAWithheldForgeryIsNoReading(t *testing.T) {
 	forged := signedlog.Sign(signer.Storage(0).Signer, s.batch.Contents)
 	s.Sections[0].Batches[0], s.evidence(withheldGap).Batch, s.evidence(secondWithheldGap).Batch = forged.Signed, forged.Signed, forged.Signed
 	s.expect(t, "another answer")
+}
+
+// It rests on a reading from before the window, which the evidence need not have.
+func TestThePlaceOfAPendingReadingIsNotHeldAgainstAnAnswer(t *testing.T) {
+	s := storyWith(true)
+	s.Answer.Pending[0].KM = new(0.25)
+	s.expect(t, "")
+	s.Answer.Pending = nil
+	s.expect(t, "pending reading")
 }

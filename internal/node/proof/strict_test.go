@@ -17,6 +17,7 @@ func TestTextThatDecodingWouldPassOverIsRefused(t *testing.T) {
 		"a band has 3 items": edit(`"band":[85,90]`, `"band":[85,90,"all is well"]`),
 		"a band has 1 items": edit(`"band":[85,90]`, `"band":[85]`),
 		"a field twice":      edit(`"sensor":`, `"s\u0065nsor":0,"sensor":`),
+		"longer than any":    []byte("[" + strings.Repeat(`"",`, 2_000_000) + `""]`),
 		"not UTF-8":          edit("suspect", "susp\xffect"),
 		"more text after":    append(genuine[:len(genuine):len(genuine)], "{}"...),
 	} {

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/availability"
@@ -55,7 +56,10 @@ func (s *story) said(node int) []api.Reply {
 	return []api.Reply{{Node: node, Signed: (&signedlog.Statement{Node: node, Inquiry: q}).Sign(signer.Storage(node).Signer)}}
 }
 
-func newStory() *story {
+func newStory() *story { return storyWith(false) }
+
+// storyWith puts the watermark just before the lost reading, if that is to be pending.
+func storyWith(pending bool) *story {
 	config := roster.DefaultConfig(1e18, 2)
 	config.Sensors, config.Spares, config.TopSpeed = []int{10, 1}, 0, 0.01
 	plan := must(roster.NewPlan(config))
@@ -85,7 +89,11 @@ func newStory() *story {
 	l.Withhold(&reports[2].Header, signedlog.Head{})
 
 	asked := api.Query{Kind: "pressure", Above: new(80.0), From: plan.Start.Stamp() - 1, To: plan.PeriodStart(1).Stamp() - 1}
-	q := must(query.Resolve(plan, asked, now, now))
+	watermark := now
+	if pending {
+		watermark = plan.TimeOf(reports[3].Slot).Add(-time.Millisecond)
+	}
+	q := must(query.Resolve(plan, asked, now, watermark))
 	a := q.EmptyAnswer()
 	l.AppendPart(a, q, 0, section.Standings[0])
 	a.Label, a.Subregions = api.Unavailable, append(a.Subregions, api.Part{Subregion: 1, Label: api.Unavailable})

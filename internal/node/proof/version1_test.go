@@ -4,10 +4,14 @@ import (
 	"bytes"
 	"encoding/json"
 	"os"
+	"slices"
+	"strings"
 	"testing"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/node/proof"
+	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/roster"
 )
@@ -43,5 +47,44 @@ func TestVersion1VerifiesUnderItsOwnRules(t *testing.T) {
 		if _, err := verify(t, bytes.Replace(text, []byte(label), []byte(api.Unavailable), 1)); err == nil {
 			t.Errorf("%s verifies with another label", name)
 		}
+	}
+}
+
+// asVersion1 signs the story as version 1 would have, with that version's word on subregion 0.
+func (s *story) asVersion1(unavailable string) []byte {
+	a, section := s.Answer, s.Sections[0]
+	a.Started, a.Heading = 0, api.Heading{}
+	for i := range a.Readings {
+		a.Readings[i].KM = 0
+	}
+	for i := range a.Gaps {
+		a.Gaps[i].Value = nil
+	}
+	type fields = map[string]any
+	signed := codec.Sign(signer.Signer(), 'P', fields{"Query": s.Query, "Answer": a, "Issued": s.Issued, "Network": s.Network, "Storage": s.Storage,
+		"Sections": []fields{{"Subregions": section.Subregions, "Batches": section.Batches, "Evidence": section.Evidence,
+			"Standings": []fields{{"Unavailable": unavailable}}, "Orders": []ledger.OrderV1{{Sensor: section.Orders[0].Sensor, Retire: true, Heard: -1}}}}})
+	envelope := must(json.Marshal(fields{"version": 1, "query": s.Query, "authority": authorityKey(), "signed": signed}))
+	return slices.Concat(bytes.TrimSuffix(must(json.Marshal(a)), []byte("}")), []byte(`,"proof":`), envelope, []byte("}"))
+}
+
+func TestVersion1sLabelsAreWorkedOutAgainToo(t *testing.T) {
+	for _, tc := range []struct {
+		unavailable string
+		label       api.Label
+		holds       bool
+	}{{"", api.Suspect, true}, {"", api.Complete, false}, {"down", api.Unavailable, true}, {"down", api.Suspect, false}} {
+		s := newStory()
+		s.Answer.Subregions[0].Label, s.Answer.Subregions[0].Retired = tc.label, 0
+		if _, err := proof.Verify(s.asVersion1(tc.unavailable), authorityKey(), &signer); (err == nil) != tc.holds {
+			t.Errorf("%+v: %v", tc, err)
+		}
+	}
+	// A window that ends just as the network begins is held to its evidence.
+	s := newStory()
+	s.Answer.To, s.Answer.Label, s.Answer.Readings, s.Answer.Gaps = s.plan.Start.Stamp(), api.Complete, nil, nil
+	s.Query = api.Query{Kind: "pressure", From: s.Answer.From, To: s.Answer.To}.Values().Encode()
+	if _, err := proof.Verify(s.asVersion1(""), authorityKey(), &signer); err == nil || !strings.Contains(err.Error(), "label was changed") {
+		t.Errorf("got %v", err)
 	}
 }

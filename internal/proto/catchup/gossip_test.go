@@ -3,6 +3,7 @@ package catchup
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -101,5 +102,143 @@ func TestOnePeerCannotMakeANodeCurrentOrFloodItsLink(t *testing.T) {
 	}
 	if g.Current() || sent > 70_000 {
 		t.Errorf("current: %v; it sent %d bytes in a minute", g.Current(), sent)
+	}
+}
+
+// talk is one node's gossip with three storage nodes, all played by the test.
+type talk struct {
+	*Gossip
+	sent []*revision.Note
+}
+
+const epoch = roster.Time(time.Hour)
+
+func newTalk(t *testing.T) *talk {
+	k := new(talk)
+	k.Gossip = NewGossip(revision.NewBook(revision.Signers{Authority: reviser.Key()}), sender(func(_ message.Addr, m *message.Message) { k.sent = append(k.sent, m.Revisions) }),
+		[]message.Addr{addr(0), addr(1), {Role: message.Control}}, 1000)
+	revise(t, k.Gossip, "first")
+	return k
+}
+
+func (k *talk) level() *revision.Note { return &revision.Note{Digest: k.Book().State().Digest} }
+
+// notes returns how many notes have been sent since it was last called.
+func (k *talk) notes() (count int) {
+	count, k.sent = len(k.sent), nil
+	return count
+}
+
+func TestOnlyAPeerThatHasToldAllThatItKnowsMakesANodeCurrent(t *testing.T) {
+	unknown, forged := []revision.ID{{1}}, []revision.Signed{{Body: []byte("junk")}}
+	for name, tc := range map[string]struct {
+		note    revision.Note
+		current bool
+		// reply is what comes back, if anything.
+		reply string
+	}{
+		"it differs":                       {revision.Note{}, false, ""},
+		"it differs, and asks":             {revision.Note{Ask: true}, false, "list"},
+		"it is level":                      {*newTalk(t).level(), true, ""},
+		"it is level, and asks":            {revision.Note{Digest: newTalk(t).level().Digest, Ask: true}, true, "digest"},
+		"it sends all":                     {revision.Note{All: true}, true, ""},
+		"it sends a forgery":               {revision.Note{All: true, Revisions: forged}, false, ""},
+		"it lists nothing new":             {revision.Note{List: true}, true, "all"},
+		"it lists more":                    {revision.Note{List: true, Have: unknown}, false, "all, list"},
+		"it lists more in a last reply":    {revision.Note{List: true, Have: unknown, All: true}, true, "all"},
+		"it lists more in a partial reply": {revision.Note{List: true, Have: unknown, Revisions: forged}, false, "all"},
+	} {
+		k := newTalk(t)
+		k.Take(epoch, addr(0), k.level())
+		k.Take(epoch, addr(9), k.level()) // no peer
+		k.Take(epoch, addr(1), &tc.note)
+		var reply []string
+		for _, n := range k.sent {
+			for word, set := range map[string]bool{"all": n.All, "list": n.List, "digest": !n.All && !n.List, "stray ids": (n.Have != nil) != n.List} {
+				if set {
+					reply = append(reply, word)
+				}
+			}
+		}
+		if slices.Sort(reply); k.Current() != tc.current || strings.Join(reply, ", ") != tc.reply {
+			t.Errorf("%s: current is %v, and the reply has %q", name, k.Current(), reply)
+		}
+	}
+}
+
+func TestAPeerIsInStepOnlyWhileItIsKnownToHaveJustTheSame(t *testing.T) {
+	k := newTalk(t)
+	first := k.Book().State()
+	for i, step := range []struct {
+		do        func()
+		agreed    *revision.State
+		outOfStep bool
+	}{
+		{func() {}, nil, true},
+		{func() { k.Take(epoch, addr(1), k.level()) }, first, false},
+		{func() { k.Take(epoch, addr(1), new(revision.Note)) }, nil, true},
+		{func() { k.Take(epoch, addr(1), k.level()) }, first, false},
+		{func() { revise(t, k.Gossip, "second") }, first, true},
+		{func() { k.Take(epoch, addr(1), &revision.Note{Digest: first.Digest}) }, first, true},
+	} {
+		if step.do(); k.Agreed(addr(1)) != step.agreed || k.OutOfStep(addr(1)) != step.outOfStep || k.Agreed(addr(9)) != nil || k.OutOfStep(addr(9)) {
+			t.Errorf("step %d: out of step is %v", i, k.OutOfStep(addr(1)))
+		}
+	}
+}
+
+func TestASilentPeerIsAskedEverMoreRarelyUntilThereIsNews(t *testing.T) {
+	k, now := newTalk(t), epoch
+	k.Take(now, addr(0), k.level())
+	k.Tick(now)
+	for _, wait := range []time.Duration{firstWait, 2 * firstWait, 4 * firstWait} {
+		if k.notes() != 2 || k.Due() != now.Add(wait) {
+			t.Fatalf("it is due after %v, not %v", k.Due().Sub(now), wait)
+		}
+		now = k.Due()
+		k.Tick(now)
+	}
+	// The first peer's wait is its own.
+	k.Take(now, addr(0), new(revision.Note))
+	k.notes()
+	if k.Tick(now.Add(firstWait)); k.notes() != 1 {
+		t.Error("a peer that has fallen out of step is not asked alone")
+	}
+	revise(t, k.Gossip, "second")
+	if k.Tick(now.Add(firstWait + 1)); k.notes() != 3 {
+		t.Error("news waits")
+	}
+}
+
+func TestAPeerThatSpeaksIsAskedAtOnceButNotAtEveryWord(t *testing.T) {
+	k := newTalk(t)
+	k.Take(epoch, addr(0), k.level())
+	k.Tick(epoch)
+	k.notes()
+	for i, step := range []struct {
+		from, asked int
+		after       time.Duration
+	}{{9, 0, 0}, {0, 0, 0}, {1, 1, 0}, {1, 0, 2*firstWait - 1}, {1, 1, 2 * firstWait}} {
+		if k.Met(epoch.Add(step.after), addr(step.from)); k.notes() != step.asked {
+			t.Errorf("step %d: it does not ask %d times", i, step.asked)
+		}
+	}
+}
+
+func TestOnlyRepliesToStorageNodesArePaced(t *testing.T) {
+	for from, all := range map[message.Addr]bool{addr(0): false, {Role: message.Control}: true} {
+		k := newTalk(t)
+		for range 100 {
+			k.Take(epoch, from, &revision.Note{Ask: true})
+		}
+		if (k.notes() == 100) != all {
+			t.Errorf("%v: all answered is not %v", from, all)
+		}
+	}
+}
+
+func TestANodeWithOnePeerIsCurrentAtOnce(t *testing.T) {
+	if !NewGossip(nil, nil, []message.Addr{addr(0)}, 1).Current() {
+		t.Error("it is not")
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/signedlog"
 )
 
@@ -64,5 +65,50 @@ func TestWhatHasMovedAddsUpToTheWhole(t *testing.T) {
 		if told = now; source.Listing() || !reflect.DeepEqual(source.Claimed(), theirs.Vector()) {
 			t.Fatalf("step %d: the claim is %v", step, source.Claimed())
 		}
+	}
+}
+
+func TestAPortionFollowsTheQueueBehindItsLastReply(t *testing.T) {
+	const trip, slack, usual = 400 * time.Millisecond, 200 * time.Millisecond, 16 << 10
+	for _, tc := range []struct {
+		queued      time.Duration
+		bytes, want int
+	}{
+		{0, usual / 2, 2 * usual}, {0, usual/2 - 1, usual}, {slack/4 - 1, usual, 2 * usual}, {slack / 4, usual, usual * 9 / 8},
+		{slack * 3 / 4, usual, usual}, {slack, usual, usual}, {slack + 1, 1, usual / 2},
+	} {
+		var p Portion
+		if p.Took(2*trip, MaxPortion); p.Bytes() != leastPortion {
+			t.Fatal("one slow reply shows the link to be wide")
+		}
+		p.Took(trip, 0)
+		p.bytes = usual
+		if p.Took(trip+tc.queued, tc.bytes); p.Bytes() != tc.want {
+			t.Errorf("%+v: it is %d", tc, p.Bytes())
+		}
+	}
+	var near Portion
+	if near.Took(time.Millisecond, 0); near.Bytes() != MaxPortion {
+		t.Error("a LAN must first prove itself")
+	}
+}
+
+func TestARationAllowsItsSavingsButNoFasterThanItsPeak(t *testing.T) {
+	for peak, want := range map[int]int{0: 61, 2: 9} {
+		r, taken := Ration{PerSecond: 1, Saved: time.Minute, Peak: peak}, 0
+		for taken < 100 && r.Take(plan.Start, 1) {
+			taken++
+		}
+		if taken != want {
+			t.Errorf("with a peak of %d, it allows %d at once", peak, taken)
+		}
+	}
+	dense := *plan
+	dense.Sensors = []int{3000, 3000}
+	if got := WriteRation(&dense, 0).PerSecond; got < 6000*report.MaxSize/30 {
+		t.Errorf("6,000 sensors get %d bytes a second", got)
+	}
+	if b := child(signedlog.Head{}, 0, 1000); Size(&message.Batches{Batches: []*signedlog.Batch{nil, b}}) != len(b.Signed) {
+		t.Error("a reply's size is not its batches'")
 	}
 }

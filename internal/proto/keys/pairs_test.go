@@ -37,3 +37,24 @@ func TestASensorLearnsOfARekeyFromItsReceiptsAndThenRefusesTheOldKey(t *testing.
 		t.Error("a custody note under the new key does not end the old one")
 	}
 }
+
+func TestASensorAndEachNodeThatMayHoldItShareAKeyInEveryGeneration(t *testing.T) {
+	plan, _ := roster.NewPlan(roster.DefaultConfig(1e15, 5))
+	a, root, id := Authority{Secret: Secret{1}}, RootOf([]byte("ca")), plan.Members(0)[3]
+	tag := func(m *MAC) Tag { return m.Tag(ForReceipt, []byte("report")) }
+	for node, holds := range []bool{true, true, true, false} {
+		p := NewPairs(a.Sensor(plan, id))
+		for generation := range 3 {
+			k := root.Storage(a, plan, node, generation)
+			if generation == 0 && p.Single(tag(k.Ring().For(id)), []int{node}, tag) != holds {
+				t.Errorf("node %d: holds is not %v", node, holds)
+			}
+			if holds && !p.Single(tag(k.Ring().For(id)), []int{node}, tag) {
+				t.Errorf("node %d has no key in generation %d", node, generation)
+			}
+			if generation > 0 && (k.Receipt != Secret{} || tag(k.Ring().For(id)) == tag(a.Storage(node).Ring().For(id))) {
+				t.Errorf("node %d still has its first key in generation %d", node, generation)
+			}
+		}
+	}
+}

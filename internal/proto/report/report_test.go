@@ -123,3 +123,11 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestAReportWithoutAReadingHasNoBytesForOne(t *testing.T) {
+	key := keys.Authority{}.Ring().For(0)
+	with, without := Report{Header: Header{HasReading: true}}, Report{}
+	if more := len(with.Encode(nil, key)) - len(without.Encode(nil, key)); more != 2 {
+		t.Errorf("a reading takes %d bytes", more)
+	}
+}

@@ -62,3 +62,16 @@ func TestAHolderTakesASegmentThatIsBegunAgain(t *testing.T) {
 		t.Error("it was dropped")
 	}
 }
+
+func TestAHolderTakesTwoSegmentsSideBySide(t *testing.T) {
+	both, h := [][]byte{[]byte("first"), []byte("other")}, NewHolder(Store{disk.NewMemory()})
+	for offset := range both[0] {
+		for i := range both {
+			signed := both[(i+offset)%2]
+			h.Serve(0, &Request{Put: &Piece{ID: Interval{}.IDOf(signed), Offset: offset, Size: len(signed), Bytes: signed[offset:][:1]}})
+		}
+	}
+	if kept := h.In(Interval{}); len(kept) != 2 {
+		t.Errorf("it keeps %v", kept)
+	}
+}

@@ -153,3 +153,28 @@ func TestEveryFloorIsGrantedHoweverManyChains(t *testing.T) {
 		}
 	}
 }
+
+func TestEveryCopyIncludesWhatHasExpiredAndNoneWhatAnUnknownTipIsSaidToFollow(t *testing.T) {
+	all := twoBranches()
+	a, unknown := holding(t, disk.NewMemory(), all...), Vector{{Incarnation: 9, Seq: 4}}
+	a.Expire(Horizon{Log: log, Floor: Vector{all[0].Head}}.Sign(authority.Signer()))
+	if !a.Includes(unknown, all[0].Head) || a.Includes(unknown, all[1].Head) {
+		t.Error("it is otherwise")
+	}
+}
+
+func TestFormat1sOneHorizonGrantsEveryChainAndItsExpiredRivalsAreNoBranches(t *testing.T) {
+	all, d := twoBranches(), disk.NewMemory()
+	a := holding(t, d, all[:3]...)
+	signed := Horizon{Log: log, Floor: Vector{all[1].Head}}.Sign(authority.Signer())
+	d.Write(disk.Change{Key: a.key(tableHorizon), Value: signed}, disk.Change{Key: a.forkKey(all[3].Head), Value: all[3].Signed})
+	if err := NoteRivalTips(d); err != nil {
+		t.Fatal(err)
+	}
+	if a = open(t, d); a.Vector().Forked(9) || !slices.Equal(a.GrantFor(9), signed) {
+		t.Errorf("it opens at %v", a.Vector())
+	}
+	if d.Write(disk.Change{Key: a.key(tableHorizon), Value: []byte("junk")}); NoteRivalTips(d) == nil {
+		t.Error("a damaged log is migrated")
+	}
+}

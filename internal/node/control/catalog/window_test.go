@@ -3,6 +3,7 @@ package catalog
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/segment"
@@ -39,5 +40,121 @@ func TestANodeThatIsSilentIsSentOnlyOnePortion(t *testing.T) {
 	s.run(patience)
 	if len(s.sent) != nodes {
 		t.Errorf("%d requests", len(s.sent))
+	}
+}
+
+// small files the entries of some small segments, which the process holds or else every node does.
+func (s *site) small(count int, own bool) (entries []Entry) {
+	for hour := range count {
+		signed := []byte{byte(hour), byte(hour >> 8)}
+		e := Entry{ID: segment.IntervalAt(s.Plan, 1, roster.Period(hour)*s.Plan.IntervalPeriods()).IDOf(signed), Size: len(signed), Made: s.now}
+		for _, h := range s.holders {
+			h.Put(e.ID, signed)
+		}
+		if own {
+			s.Store.Put(e.ID, signed)
+		}
+		s.Add(s.now, e, own)
+		entries = append(entries, e)
+	}
+	return entries
+}
+
+func TestOnlySoManyTasksRunOnALinkAndOnlyOneListing(t *testing.T) {
+	s := newSite(t)
+	s.tamper = func(node int, _ *segment.Request, r *segment.Reply) *segment.Reply {
+		jobs, listings := s.links[node].window.jobs, 0
+		for i, j := range jobs {
+			if j.item == nil {
+				listings++
+			} else if slices.ContainsFunc(jobs[:i], func(other *job) bool { return other.item == j.item }) {
+				t.Fatal("two tasks are about one segment")
+			}
+		}
+		if len(jobs) > segment.MaxAtOnce || listings > 1 {
+			t.Fatalf("%d tasks, of which %d are listings", len(jobs), listings)
+		}
+		return r
+	}
+	for _, l := range s.links {
+		l.window.portion.Took(time.Millisecond, 0)
+	}
+	s.small(200, false)
+	s.run(10 * time.Second)
+	if empty := s.count(func(q sent) bool { return q.List == nil && q.Check == nil && q.Get == nil }); !s.AllRead(s.Subregions) || empty > 0 {
+		t.Errorf("%d have arrived, and %d requests ask nothing", len(s.arrived), empty)
+	}
+}
+
+func TestListedCopiesAreCheckedAtALimitedPaceAndOnce(t *testing.T) {
+	s := newSite(t)
+	s.small(200, true)
+	s.run(3 * time.Second)
+	checks := func() int { return s.count(func(q sent) bool { return q.Check != nil }) }
+	if checks() > 4*firstChecksPerSecond+nodes {
+		t.Errorf("%d checks in 3 s", checks())
+	}
+	if s.run(30 * time.Second); checks() < 200*nodes || checks() > 205*nodes {
+		t.Errorf("%d checks in all", checks())
+	}
+}
+
+func TestTheRoundComesToEachCopyInTurnWithinTwiceTheSealingAge(t *testing.T) {
+	for _, settles := range []bool{true, false} {
+		s := newSite(t)
+		s.Plan.SealAfter = 10 * time.Second
+		entries := s.small(10, true)
+		if !settles {
+			lost, _ := s.segment(20, 1)
+			s.Add(s.now, lost, false)
+		}
+		s.run(5 * time.Second)
+		s.sent, s.taken = s.sent[s.taken:], 0
+		s.run(2*s.Plan.SealAfter + time.Second)
+		for _, e := range entries {
+			if checks := s.count(func(q sent) bool { return q.node == 0 && q.Check != nil && q.Check.ID == e.ID }); checks == 0 || checks > 2 {
+				t.Errorf("settles: %v; a copy is checked %d times", settles, checks)
+			}
+		}
+	}
+}
+
+func TestAReplyWithoutASerialOrFromAStrangerIsNoReply(t *testing.T) {
+	s, e := settled(t)
+	l := s.links[0]
+	l.window.jobs = append(l.window.jobs, &job{task: s.newListing([]held{{s.list(1).items[0], &s.list(1).items[0].copies[1]}})}) // not yet sent
+	s.Take(s.now, 0, new(segment.Reply))
+	s.Take(s.now, nodes, &segment.Reply{Serial: 1})
+	s.expectSafe(e, true)
+}
+
+func TestANodeIsBlamedForACopyThatItOnlyListsOrThatItAltersUnasked(t *testing.T) {
+	for name, harm := range map[string]func(*site, Entry){
+		"listed": func(s *site, _ Entry) {
+			s.tamper = func(node int, q *segment.Request, r *segment.Reply) *segment.Reply {
+				if node == 0 && q.List != nil {
+					s.wipe(0)
+				}
+				return r
+			}
+			s.links[0].reviewAt = roster.Never
+		},
+		"altered": func(s *site, e Entry) { s.holders[0].Put(e.ID, []byte{1}) },
+	} {
+		s := newSite(t)
+		harm(s, s.small(1, true)[0])
+		if s.run(2 * time.Second); !slices.Equal(s.blamed(), []int{0}) {
+			t.Errorf("%s: it blames %v", name, s.blamed())
+		}
+	}
+}
+
+func TestAFalseFetchGoesAtOnceToAnotherNodeAndItsSenderRests(t *testing.T) {
+	s := newSite(t)
+	e := s.small(1, false)[0]
+	s.holders[0].Put(e.ID, []byte{9, 9})
+	s.run(time.Second)
+	if asked := s.count(func(q sent) bool { return q.node == 0 }); len(s.arrived) != 1 || asked != 2 {
+		t.Errorf("%d have arrived, and the liar has had %d requests", len(s.arrived), asked)
 	}
 }

@@ -172,3 +172,51 @@ func TestTheTimeWaitsForAClockThatWasSetBack(t *testing.T) {
 		t.Errorf("it is %v ahead", s.Now().Sub(s.time.Add(s.own)))
 	}
 }
+
+func TestOnlyAClockThatIsInStepAndWasAheadIsWaitedFor(t *testing.T) {
+	for name, prepare := range map[string]func(*site){
+		"in step": func(s *site) { s.run(5, InStep) },
+		"slow":    func(s *site) { s.run(5, InStep); s.own = -time.Minute; s.run(5, Slow) },
+	} {
+		s := newSite(t, 0)
+		prepare(s)
+		before := s.Now()
+		if s.second(); s.Now().Sub(before) != time.Second {
+			t.Errorf("%s: a second takes %v", name, s.Now().Sub(before))
+		}
+	}
+}
+
+func TestASteadyLeadOfStorageIsNoDrift(t *testing.T) {
+	s := newSite(t, 0)
+	s.storage = [3]time.Duration{time.Second, time.Second, time.Second}
+	s.run(40, InStep)
+	s.storage = [3]time.Duration{year, year, year}
+	s.run(1, InStep) // on the sensors' word, which still stands
+}
+
+func TestDriftVoidsNoVerdictAgainstTheClock(t *testing.T) {
+	s := newSite(t, 0)
+	s.round(sensorCount, time.Minute)
+	for _, ahead := range []time.Duration{-Tolerance, 0, Tolerance, 2 * Tolerance, Tolerance + 1, Tolerance} {
+		s.second(ahead, ahead, ahead)
+		if s.Review(s.plan, s); s.Verdict() != Slow {
+			t.Fatalf("with storage %v ahead, it is %v", ahead, s.Verdict())
+		}
+	}
+}
+
+func TestSensorsAloneMoveNoTime(t *testing.T) {
+	s := newSite(t, 0)
+	s.reported = s.time
+	for id := range roster.SensorID(sensorCount) {
+		s.Hear(id, s.time.Add(time.Minute))
+	}
+	for range 40 {
+		s.second()
+		s.Review(s.plan, s)
+	}
+	if s.Verdict() != Slow || s.Now() != s.plan.Start.Add(40*time.Second) {
+		t.Errorf("it is %v, at %v", s.Verdict(), s.Now())
+	}
+}

@@ -1,0 +1,289 @@
+package catchup
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/signedlog"
+)
+
+// chain returns the first batches of a chain, or of a rival with another id.
+func chain(parent signedlog.Head, id uint64, length int) (batches []*signedlog.Batch) {
+	for range length {
+		batches = append(batches, child(parent, id, 0))
+		parent = batches[len(batches)-1].Head
+	}
+	return batches
+}
+
+var first = signedlog.Head{Incarnation: 1}
+
+// fetching is a source whose peer is played by the test.
+type fetching struct {
+	Source
+	now  roster.Time
+	kept []*signedlog.Batch
+}
+
+func newFetching(t *testing.T, held []*signedlog.Batch, claimed ...*signedlog.Batch) *fetching {
+	f := &fetching{Source: Source{Archive: open(t, disk.NewMemory())}, now: plan.Start}
+	for _, b := range held {
+		f.Archive.Add(b)
+	}
+	f.claim.tips = tipsOf(claimed...)
+	return f
+}
+
+func tipsOf(batches ...*signedlog.Batch) (tips signedlog.Vector) {
+	for _, b := range batches {
+		tips = append(tips, b.Head)
+	}
+	return signedlog.Ordered(tips)
+}
+
+// fetch returns the next one.
+func (f *fetching) fetch() message.Fetch {
+	f.now = f.now.Add(fetchTimeout)
+	return *f.Pull(f.now).Fetch
+}
+
+// answer replies to the next fetch, and reports whether that was progress.
+func (f *fetching) answer(reply message.Batches) bool {
+	reply.Fetch = f.fetch()
+	return f.Take(f.now, &reply, func(b *signedlog.Batch, _ signedlog.Outcome) { f.kept = append(f.kept, b) })
+}
+
+func (f *fetching) bring(batches ...*signedlog.Batch) bool {
+	return f.answer(message.Batches{Batches: batches})
+}
+
+func horizon(floor *signedlog.Batch) []byte {
+	return signedlog.Horizon{Floor: tipsOf(floor)}.Sign(authority.Signer())
+}
+
+// A query waits for a credible backup, so only what brings the copy nearer to the claim may keep it so.
+func TestOnlyWhatFollowsTheFetchIsProgress(t *testing.T) {
+	all, rivals, other := chain(first, 0, 6), chain(first, 1, 2), chain(signedlog.Head{Incarnation: 2}, 0, 1)
+	forged := signedlog.Sign(authority.Storage(1).Signer, all[2].Contents)
+	for name, tc := range map[string]struct {
+		reply    message.Batches
+		kept     int
+		progress bool
+	}{
+		"the next batches":        {message.Batches{Batches: all[2:4]}, 2, true},
+		"nothing":                 {message.Batches{}, 0, false},
+		"a nil":                   {message.Batches{Batches: []*signedlog.Batch{nil, all[2]}}, 0, false},
+		"another chain":           {message.Batches{Batches: other}, 0, false},
+		"an earlier rival":        {message.Batches{Batches: rivals}, 0, false},
+		"one batch twice":         {message.Batches{Batches: []*signedlog.Batch{all[2], all[2], all[3]}}, 1, true},
+		"a gap":                   {message.Batches{Batches: all[4:]}, 0, false},
+		"a forgery":               {message.Batches{Batches: []*signedlog.Batch{forged}}, 0, false},
+		"a horizon":               {message.Batches{Horizon: horizon(all[3])}, 0, true},
+		"a forged horizon":        {message.Batches{Horizon: []byte("junk")}, 0, false},
+		"a horizon and its batch": {message.Batches{Horizon: horizon(all[2]), Batches: all[2:4]}, 1, true},
+		"a whole part of junk":    {message.Batches{Part: []byte("junk"), Whole: 4}, 0, false},
+	} {
+		f := newFetching(t, all[:2], all[5])
+		if progress := f.answer(tc.reply); progress != tc.progress || f.Credible() != tc.progress || len(f.kept) != tc.kept {
+			t.Errorf("%s: progress is %v, credible %v, and it keeps %d", name, progress, f.Credible(), len(f.kept))
+		}
+	}
+}
+
+func TestARefutedPeerStaysSoUntilItBringsSomethingOrIsMatched(t *testing.T) {
+	one, two, three := chain(first, 0, 1)[0], chain(signedlog.Head{Incarnation: 2}, 0, 1)[0], chain(signedlog.Head{Incarnation: 3}, 0, 1)[0]
+	for _, refuted := range []bool{false, true} {
+		f := newFetching(t, nil, one, two)
+		f.refuted = refuted
+		reply := &message.Batches{Fetch: f.fetch(), Batches: []*signedlog.Batch{one}}
+		f.Archive.Add(one) // from another peer
+		if f.Take(f.now, reply, ignore); f.Credible() == refuted {
+			t.Errorf("a batch that was held changes its credit from %v", !refuted)
+		}
+		f.Archive.Add(two)
+		matched := f.Credible()
+		if f.Claim(message.Holding{Vector: tipsOf(three)}); matched || !f.Credible() {
+			t.Error("it is credible with nothing to bring, or not with its next claim")
+		}
+	}
+}
+
+func TestAFetchStartsAtTheEndOfWhatIsHeldUnlessItSeeksAFork(t *testing.T) {
+	all := chain(first, 0, 20)
+	rivals := chain(all[9].Head, 1, 5)
+	f := newFetching(t, nil, all[19])
+	f.bring(all[:2]...)
+	for _, b := range all[2:12] { // from another peer
+		f.Archive.Add(b)
+	}
+	if after := f.fetch().After; after.Seq != 13 {
+		t.Errorf("with 12 held, it fetches from %d", after.Seq)
+	}
+
+	f.Claim(message.Holding{Vector: tipsOf(rivals[4])})
+	f.bring(rivals[2:]...)
+	if after := f.fetch().After; after.Seq != 9 {
+		t.Errorf("in search of the fork, it fetches from %d", after.Seq)
+	}
+	f.Archive.Expire(horizon(all[9]))
+	if after := f.fetch().After; after.Seq != 11 {
+		t.Errorf("with 10 expired, it fetches from %d", after.Seq)
+	}
+
+	// A walk towards one tip is of no use for an earlier one, or for another chain.
+	for _, want := range []signedlog.Head{{Incarnation: 1, Seq: 11}, {Incarnation: 2, Seq: 30}} {
+		f.next, f.stride = all[11].Head, 4
+		f.Claim(message.Holding{Vector: signedlog.Vector{want}})
+		if after := f.fetch().After; after.Incarnation != want.Incarnation || after.Seq > want.Seq {
+			t.Errorf("for %v, it fetches from %v", want, after)
+		}
+	}
+}
+
+func TestAPeerThatWalksPastItsOwnTipIsRefuted(t *testing.T) {
+	all := chain(first, 0, 4)
+	f := newFetching(t, all)
+	f.Claim(message.Holding{Vector: signedlog.Vector{{Incarnation: 1, Seq: 3}}})
+	if f.bring(all[2:]...); f.Credible() {
+		t.Error("it is credible")
+	}
+}
+
+func TestThePartsOfOneBatchAreNotJoinedToAnothers(t *testing.T) {
+	all := chain(first, 0, 3)
+	f := newFetching(t, nil, all[2])
+	f.answer(message.Batches{Part: all[0].Signed[:10], Whole: len(all[0].Signed)})
+	if f.Archive.Add(all[0]); f.fetch().Offset != 0 {
+		t.Error("it asks for the rest of another batch")
+	}
+	f.answer(message.Batches{Part: all[1].Signed[:10], Whole: len(all[1].Signed)})
+	if f.bring(); f.fetch().Offset != 0 {
+		t.Error("it asks for the rest of a batch that the peer has dropped")
+	}
+}
+
+func TestWhatAPeerLacksAndHowFarItIsAhead(t *testing.T) {
+	all := chain(first, 0, 19)
+	for claimed, want := range map[int]struct{ lacks, far bool }{0: {true, false}, 1: {false, false}, 17: {false, false}, 18: {false, true}} {
+		f := newFetching(t, all[:2], all[claimed])
+		if f.Lacks(f.Archive.Vector()) != want.lacks || f.FarAhead() != want.far {
+			t.Errorf("with %d against 2, it is not %+v", claimed+1, want)
+		}
+	}
+}
+
+func TestAFetchIsAwaitedUntilItsReplyAndNoneGoesBeyondTheRation(t *testing.T) {
+	all := chain(first, 0, 3)
+	f := newFetching(t, all[:1], all[2])
+	f.Ration = &Ration{PerSecond: 1}
+	if f.Add(f.now, all[0]); !f.Ration.Left(f.now) {
+		t.Error("a batch that was held is paid for")
+	}
+	f.fetch()
+	if later := f.now.Add(time.Second); f.Awaited(later, time.Second) || !f.Awaited(later, time.Second+1) {
+		t.Error("it is not awaited for just a second")
+	}
+	if f.bring(all[1]); f.Awaited(f.now, time.Hour) || f.Pull(f.now) != nil {
+		t.Error("it is awaited after its reply, or the next goes beyond the ration")
+	}
+}
+
+// tips returns some that no batch has.
+func tips(from, count int) (v signedlog.Vector) {
+	for i := range count {
+		v = append(v, signedlog.Head{Incarnation: signedlog.Incarnation(from + i), Seq: 1, Hash: signedlog.Hash{byte(from + i), byte((from + i) >> 8)}})
+	}
+	return v
+}
+
+func TestAPeersLiesDoNotPileUp(t *testing.T) {
+	f := newFetching(t, nil)
+	for i := range 10 {
+		f.Move(message.Holding{Vector: tips(i*pageSize, pageSize)})
+		f.Expect(signedlog.Head{Incarnation: 1 << 40, Seq: 1})
+		if want := (i%3 + 1) * pageSize; len(f.Claimed()) != want {
+			t.Fatalf("after %d lies it claims %d tips", i+1, len(f.Claimed()))
+		}
+	}
+	f.Claim(message.Holding{Vector: tips(1, 1)})
+	if f.Expect(tips(2, 1)[0]); !slices.Equal(f.Claimed(), tips(1, 2)) {
+		t.Errorf("after a whole claim and a push, it claims %d tips", len(f.Claimed()))
+	}
+}
+
+func TestAListingGoesOnThroughChangesAndBeginsAgainOnlyIfItMissedOne(t *testing.T) {
+	whole := tips(1, pageSize+5)
+	for name, tc := range map[string]struct {
+		digests []signedlog.Hash
+		again   bool
+	}{
+		"it is true":                {[]signedlog.Hash{whole.Digest()}, false},
+		"it has the change":         {[]signedlog.Hash{{1}, whole.Digest()}, false},
+		"it lacks the change":       {[]signedlog.Hash{whole.Digest(), {1}}, true},
+		"the digest is plain false": {[]signedlog.Hash{{1}}, false},
+	} {
+		f := newFetching(t, nil)
+		f.Archive.Expire(signedlog.Horizon{Floor: whole}.Sign(authority.Signer())) // so that it holds them all
+		f.Claim(message.Holding{Vector: tips(5000, 1), Digest: &tc.digests[0]})
+		more := f.answer(message.Batches{Tips: whole[:pageSize]})
+		for _, digest := range tc.digests[1:] {
+			f.Claim(message.Holding{Digest: &digest})
+		}
+		if last := f.answer(message.Batches{Tips: whole[pageSize-2:]}); !more || last || !slices.Equal(f.Claimed(), whole) || f.Listing() != tc.again {
+			t.Errorf("%s: it claims %d tips, and lists again: %v", name, len(f.Claimed()), f.Listing())
+		}
+	}
+}
+
+func TestAPageIsIgnoredOnceTheListingHasEnded(t *testing.T) {
+	f := newFetching(t, nil)
+	f.Claim(message.Holding{Digest: &signedlog.Hash{1}})
+	page := &message.Batches{Fetch: f.fetch()}
+	f.Claim(message.Holding{Vector: tips(1, 2), Digest: new(tips(1, 2).Digest())})
+	if listing := f.Listing(); listing || f.Take(f.now, page, ignore) || len(f.Claimed()) != 2 {
+		t.Errorf("it lists: %v, and claims %v", listing, f.Claimed())
+	}
+}
+
+func TestALatePageOfAnEarlierListingIsIgnored(t *testing.T) {
+	whole, f := tips(1, 2*pageSize), newFetching(t, nil)
+	f.Claim(message.Holding{Digest: &signedlog.Hash{1}})
+	f.claim.listed = whole[5]
+	page := &message.Batches{Fetch: f.fetch()}
+	f.Claim(message.Holding{})
+	f.Claim(message.Holding{Digest: &signedlog.Hash{2}})
+	if f.Take(f.now, page, ignore); f.Matched() {
+		t.Error("the peer is matched with tips that were never listed")
+	}
+}
+
+func TestAHoldingThatLosesAChainOrALogIsToldWhole(t *testing.T) {
+	was := message.Holding{Vector: tips(1, 2)}
+	for name, tc := range map[string]struct {
+		now  []message.Holding
+		told int
+		ok   bool
+	}{
+		"nothing changes": {[]message.Holding{was}, 0, true},
+		"a chain is gone": {[]message.Holding{{Vector: tips(1, 1)}}, 0, false},
+		"the log is gone": {nil, 0, false},
+		"a digest is new": {[]message.Holding{{Vector: was.Vector, Digest: new(signedlog.Hash)}}, 1, true},
+	} {
+		if moved, ok := Moved([]message.Holding{was}, tc.now); len(moved) != tc.told || ok != tc.ok {
+			t.Errorf("%s: %+v, %v", name, moved, ok)
+		}
+	}
+}
+
+func TestAShortLogIsToldWithoutADigestAndServedWithoutAHorizon(t *testing.T) {
+	all := chain(first, 0, 3)
+	a := newFetching(t, all).Archive
+	a.Expire(horizon(all[0]))
+	if Holding(a).Digest != nil || Serve(a, message.Fetch{After: all[1].Head}, MaxPortion).Batches.Horizon != nil {
+		t.Error("it is not")
+	}
+}
