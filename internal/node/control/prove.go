@@ -62,6 +62,7 @@ func (t *PendingQuery) Prove(a *api.Answer) ledger.Section {
 	}
 	var refs []ledger.Reference
 	section.Orders, refs = n.ledger.Basis(asked, section.Span())
+	section.Sightings = n.ledger.ExpiredSightings(asked, section.Span())
 	section.Revocations = n.ledger.RevocationsNear(section.Span())
 	sealed, kept := n.ledger.SegmentsFor(asked, section.Span(), refs, witnessPeriods)
 	latest := n.Plan.PeriodAt(n.clock.Now())

@@ -9,6 +9,7 @@ import (
 	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/node/proof"
 	"example.com/levee/internal/node/query"
+	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
@@ -74,5 +75,27 @@ func TestAProofReachesOutsideItsWindowForWhatItNeedsAndNoMore(t *testing.T) {
 	slices.SortFunc(batches, func(x, y codec.Signed) int { return slices.Compare(x, y) })
 	if distinct := len(slices.CompactFunc(batches, slices.Equal)); distinct != len(section.Batches) || distinct > len(plain.Batches)*3/2 {
 		t.Errorf("%d batches, %d of them distinct, against %d for a window without gaps", len(section.Batches), distinct, len(plain.Batches))
+	}
+}
+
+// Sensor 11 was last heard at the far end of subregion 1, too far away to be in subregion 2 yet.
+func TestAProofHoldsThoughASilentSensorsLastReportHasExpired(t *testing.T) {
+	b := running(t, keepsOneMinute, oneReplica)
+	far := b.skip(11)
+	far.X, far.Value = 0, ordinary
+	b.hear(1, far)
+	b.mute[11] = true
+	for b.run(b.plan.Period); b.original(center(0), 1, far.Period); {
+		b.run(time.Second)
+	}
+	a, section := b.proven(b.now.Add(-30*time.Second), b.now)
+	b.expect(a, api.Complete, 0, 0)
+
+	l, err := ledger.Open(b.now, b.plan, disk.NewMemory(), b.authority, section.Span())
+	if err != nil || len(section.Sightings) != 1 {
+		t.Fatalf("the sightings are %v: %v", section.Sightings, err)
+	}
+	if l.Recall(section.Sightings[0], b.plan.TimeOf(far.Slot)-1) {
+		t.Error("a sighting accounted for a slot in the window")
 	}
 }

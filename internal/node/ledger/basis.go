@@ -20,6 +20,8 @@ type Section struct {
 	Orders    []Order
 	// Revocations say which of the batches came after a sensor was revoked.
 	Revocations []revision.Revocation `cbor:",omitempty"`
+	// Sightings are the control center's word too. They stand in for reports that have expired.
+	Sightings []Sighting `cbor:",omitempty"`
 	// Batches are the storage nodes' signed logs of the sensors' reports.
 	Batches []codec.Signed
 	// Segments stand in for the batches that have been deleted. The Authority signed them.

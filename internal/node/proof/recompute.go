@@ -31,6 +31,11 @@ func (v *verifier) recompute(secret keys.Authority, checked []evidence, withheld
 		if err != nil {
 			return err
 		}
+		for _, sighting := range s.Sightings {
+			if !l.Recall(sighting, q.From) {
+				return fmt.Errorf("sensor %d is said to have been heard in the window, and no report shows it", sighting.Sensor)
+			}
+		}
 		for j, n := range s.Subregions {
 			l.AppendPart(again, q, n, s.Standings[j])
 		}
