@@ -1,11 +1,13 @@
 package campaign
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/segment"
 	"example.com/levee/internal/proto/signedlog"
@@ -41,21 +43,41 @@ func (t *trial) hasSealed(h *holding, slot roster.Slot) bool {
 }
 
 // alterSegment has one bit of a storage node's oldest segment of some subregion
-// go wrong once the faults are over, behind the checksums of its store.
+// go wrong once the faults are over, behind the checksums of its store. If that
+// one has not been filed, it goes on to the first that has.
 func (t *trial) alterSegment(sc *scenario.Scenario) {
 	s := int(sc.Seed / 5 % uint64(t.Plan.Subregions()))
 	holders, alterAt := t.Plan.Holders(s), endOf(sc)-end+stormUntil
 	replaced := slices.ContainsFunc(sc.Faults, func(f scenario.Fault) bool { return f.What == scenario.Wipe && f.At >= alterAt })
 	t.Meddle(alterAt, holders[sc.Seed%uint64(len(holders))], func(d disk.Disk) {
 		store := segment.Store{Disk: d}
-		if ids := store.In(segment.IntervalAt(t.Plan, s, 0)); len(ids) > 0 {
-			signed := slices.Clone(store.Get(ids[0]))
+		for _, id := range store.In(segment.IntervalAt(t.Plan, s, 0)) {
+			signed := slices.Clone(store.Get(id))
 			signed[len(signed)/2] ^= 1
-			store.Put(ids[0], signed)
-			// A replaced disk or the end of the retention may take the copy away first.
-			t.mustReport = !replaced && t.Plan.Retention > endOf(sc)
+			store.Put(id, signed)
+			if t.filed(d, id) {
+				// A replaced disk or the end of the retention may take the copy away first.
+				t.mustReport = !replaced && t.Plan.Retention > endOf(sc)
+				return
+			}
 		}
 	})
+}
+
+// filed reports whether a disk's office log names a segment. Until then it stands in for
+// nothing: it may be sent again unchecked, or be left by a control process that lost its disk.
+func (t *trial) filed(d disk.Disk, id segment.ID) bool {
+	office, err := signedlog.Open(t.Plan, new(keys.Public), d, signedlog.Log{Subregion: id.Subregion, Office: true})
+	if err != nil {
+		t.breach(RunsOn, "an office log cannot be opened: %v", err)
+		return false
+	}
+	for b := range office.Since(nil) {
+		if bytes.Contains(b.Signed, id.Hash[:]) {
+			return true
+		}
+	}
+	return false
 }
 
 // checkSealing shows that no fault has stopped sealing for good, and that an
