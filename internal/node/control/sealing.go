@@ -174,7 +174,8 @@ func (s *sealer) seal(interval segment.Interval) (cost int) {
 
 func (s *sealer) offer(seg *segment.Segment) {
 	id, signed := seg.Sign(s.signer)
-	s.catalog.Offer(s.clock.Now(), catalog.Entry{ID: id, Size: len(signed), Made: s.clock.Now(), Spare: s.ledger.TellsOfSpare(seg)}, signed)
+	entry := catalog.Entry{ID: id, Size: len(signed), Made: s.clock.Now(), Spare: s.ledger.TellsOfSpare(seg), Evidence: len(seg.Batches) > 0}
+	s.catalog.Offer(s.clock.Now(), entry, signed)
 }
 
 // check holds the next batches against the segments, up to the first that is still needed.

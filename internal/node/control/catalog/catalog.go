@@ -24,6 +24,8 @@ type Entry struct {
 	Made roster.Time `cbor:"3,keyasint"`
 	// Spare is set if the segment bears on all later times: see Ledger.TellsOfSpare.
 	Spare bool `cbor:"4,keyasint,omitempty"`
+	// Evidence is set if it holds original batches. Those are large, and add no row to an answer.
+	Evidence bool `cbor:"5,keyasint,omitempty"`
 }
 
 // Options is all that a Catalog is given. No callback may call Offer, Tend or Take.

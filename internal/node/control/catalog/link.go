@@ -126,7 +126,9 @@ func (c *Catalog) step(now roster.Time, l *link) {
 	for w := &l.window; l.up && now >= l.restUntil && w.hasRoom(); {
 		j := w.find(0)
 		if j == nil {
-			if j = c.choose(now, l); j == nil {
+			j = c.choose(now, l)
+			w.alone = j == nil
+			if w.alone {
 				return
 			}
 			w.jobs = append(w.jobs, j)
@@ -145,14 +147,22 @@ func (l *link) idle(wanted func(held) bool) (all []held) {
 	return all
 }
 
-// newestOf returns the newest of the wanted copies that no task is about, if any.
-func (l *link) newestOf(wanted func(held) bool) (newest held, found bool) {
+// firstOf returns the most pressing of the wanted copies that no task is about, if any.
+func (l *link) firstOf(wanted func(held) bool) (first held, found bool) {
 	for h := range l.copies {
-		if wanted(h) && (!found || h.ID.Last >= newest.ID.Last) && !l.window.busyWith(h.item) {
-			newest, found = h, true
+		if wanted(h) && (!found || !first.precedes(h.item)) && !l.window.busyWith(h.item) {
+			first, found = h, true
 		}
 	}
-	return newest, found
+	return first, found
+}
+
+// precedes puts readings before evidence, and then the newer first.
+func (it *item) precedes(other *item) bool {
+	if it.Evidence != other.Evidence {
+		return other.Evidence
+	}
+	return it.ID.Last > other.ID.Last
 }
 
 // allProven reports whether the link can count as settled.
@@ -177,7 +187,7 @@ func (c *Catalog) choose(now roster.Time, l *link) *job {
 			return j
 		}
 	}
-	if h, found := l.newestOf(func(h held) bool { return h.stage == drafted && *h.state <= lacking }); found {
+	if h, found := l.firstOf(func(h held) bool { return h.stage == drafted && *h.state <= lacking }); found {
 		return &job{task: c.newPut(l, h), item: h.item}
 	}
 	if unasked := l.idle(func(h held) bool { return *h.state == unasked }); len(unasked) > 0 && !l.window.busyWith(nil) {
@@ -185,7 +195,7 @@ func (c *Catalog) choose(now roster.Time, l *link) *job {
 	}
 	// A node that is slow on purpose holds a segment up only for so long.
 	fetchable := func(h held) bool { return h.stage == unread && *h.state >= listed && now.Sub(h.fetchedAt) > patience }
-	if h, found := l.newestOf(fetchable); found {
+	if h, found := l.firstOf(fetchable); found {
 		if !c.turns.take(now, l) {
 			return nil
 		}
@@ -197,7 +207,7 @@ func (c *Catalog) choose(now roster.Time, l *link) *job {
 		h := lost[rand.New(c.Random).IntN(len(lost))]
 		return &job{task: c.newCheck(l, h), item: h.item}
 	}
-	h, found := l.newestOf(func(h held) bool { return h.stage != unread && *h.state == listed })
+	h, found := l.firstOf(func(h held) bool { return h.stage != unread && *h.state == listed })
 	if found && c.firstChecks.Take(now, 1) {
 		return &job{task: c.newCheck(l, h), item: h.item}
 	}

@@ -9,8 +9,12 @@ import (
 	"example.com/levee/internal/proto/segment"
 )
 
-// requestCost stands for the headers and small fields of a request and its reply.
-const requestCost = 200
+const (
+	// requestCost stands for the headers and small fields of a request and its reply.
+	requestCost = 200
+	// leastPiece about fills a packet.
+	leastPiece = 1280
+)
 
 // window is the tasks under way on one link. They run side by side, or each step
 // would cost a round trip. Together they move one portion at a time, since they
@@ -20,6 +24,8 @@ type window struct {
 	portion catchup.Portion
 	// sizedAt is when the portion last learnt from a reply. Those to earlier requests would only teach it the same.
 	sizedAt roster.Time
+	// alone is set if the last search for another task found none.
+	alone bool
 }
 
 // job is a task and its request.
@@ -41,8 +47,19 @@ func (w *window) load() (bytes int) {
 	return bytes
 }
 
-// hasRoom leaves half a portion at least for the next piece.
-func (w *window) hasRoom() bool { return 2*w.load() <= w.portion.Bytes() }
+// piece returns the bytes that one request may move. Several small ones keep a link busy with
+// a short queue, where one large one would leave it idle for a round trip and then fill it.
+func (w *window) piece() int { return max(leastPiece, w.portion.Bytes()/4) }
+
+func (w *window) hasRoom() bool { return w.load()+w.piece()/2 <= w.portion.Bytes() }
+
+// allowance returns the bytes for the next request. A task has one out at a time, so one that is alone gets the whole portion.
+func (w *window) allowance() int {
+	if w.alone && len(w.jobs) == 1 {
+		return w.portion.Bytes()
+	}
+	return w.piece()
+}
 
 func (w *window) full() bool { return len(w.jobs) >= segment.MaxAtOnce }
 
@@ -63,9 +80,9 @@ func (w *window) overdue(now roster.Time, patience time.Duration) bool {
 	return slices.ContainsFunc(w.jobs, func(j *job) bool { return j.serial != 0 && now.Sub(j.sentAt) > patience })
 }
 
-// send returns a job's next request, which takes up to all the room.
+// send returns a job's next request.
 func (w *window) send(now roster.Time, j *job, serial uint64) *segment.Request {
-	q := j.task.request(w.portion.Bytes() - w.load())
+	q := j.task.request(w.allowance())
 	q.Serial, j.serial, j.sentAt, j.bytes = serial, serial, now, requestCost+len(q.List)*idSize
 	switch {
 	case q.Put != nil:

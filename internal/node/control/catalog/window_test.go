@@ -158,3 +158,15 @@ func TestAFalseFetchGoesAtOnceToAnotherNodeAndItsSenderRests(t *testing.T) {
 		t.Errorf("%d have arrived, and the liar has had %d requests", len(s.arrived), asked)
 	}
 }
+
+func TestReadingsAreFetchedBeforeNewerEvidence(t *testing.T) {
+	s := newSite(t)
+	readings, evidence := s.elsewhere(1, 1), s.elsewhere(2, 2)
+	evidence.Evidence, s.down[1], s.down[2] = true, true, true
+	s.Add(s.now, readings, false)
+	s.Add(s.now, evidence, false)
+	s.run(patience)
+	if !slices.Equal(s.arrived, []segment.ID{readings.ID, evidence.ID}) {
+		t.Errorf("arrived %v", s.arrived)
+	}
+}
