@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/levee/internal/proto/catchup"
+	"example.com/levee/internal/proto/signedlog"
 )
 
 // A process with an empty disk has hundreds of logs to read. Asked all at
@@ -45,6 +46,14 @@ func (b *backlog) bytes() (sum int) {
 	return sum
 }
 
+// aim gives a holder a chain that no other is sending, since both would send the same batches.
+// It reports whether there is one.
+func (b *backlog) aim(h *holder) bool {
+	return h.data.Sidestep(func(chain signedlog.Incarnation) bool {
+		return slices.ContainsFunc(b.fetching, func(other *holder) bool { return other.sub == h.sub && other.data.Chain() == chain })
+	})
+}
+
 func (f *follower) awaitTurn(h *holder) {
 	if h.queuedAt == 0 && (f.owned.Contains(h.sub.index) || !h.node.crowded()) && h.data.Idle(f.clock.Now()) {
 		h.queuedAt, f.backlog.queued = f.clock.Now(), append(f.backlog.queued, h)
@@ -60,10 +69,7 @@ func (f *follower) endTurn(h *holder) {
 func (f *follower) takeTurns() {
 	f.backlog.fetching = slices.DeleteFunc(f.backlog.fetching, func(h *holder) bool { return f.clock.Now().Sub(h.turnAt) >= h.node.turn() })
 	for f.backlog.bytes() < maxFetching {
-		// Two holders of one log would send the same batches.
-		i := slices.IndexFunc(f.backlog.queued, func(h *holder) bool {
-			return !slices.ContainsFunc(f.backlog.fetching, func(other *holder) bool { return other.sub == h.sub })
-		})
+		i := slices.IndexFunc(f.backlog.queued, f.backlog.aim)
 		if i < 0 {
 			return
 		}

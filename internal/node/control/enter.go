@@ -100,6 +100,7 @@ func (in *intake) takeBatches(node *storageNode, reply *message.Batches) {
 		}
 		in.reader.enter(h.sub, b)
 	}
+	source.ExpectTrip(node.probing.meter.empty())
 	if source.Take(in.clock.Now(), reply, kept) {
 		h.progressAt = in.clock.Now()
 		if reply.Fetch.Log.Office {

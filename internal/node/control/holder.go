@@ -57,17 +57,14 @@ func (h *holder) sources() [2]*catchup.Source { return [2]*catchup.Source{&h.dat
 // probe and a fetch, which on a backhaul may have to be sent again.
 func (h *holder) expected() roster.Time {
 	if h.node.far() {
-		return h.behindSince.Add(min(3*h.node.trip()+resendAfter, longestRead))
+		trip := h.node.probing.meter.usual()
+		return h.behindSince.Add(min(2*trip+message.Trip(trip).Resend(), longestRead))
 	}
 	return h.behindSince
 }
 
-const (
-	// resendAfter is TCP's shortest wait, beyond a round trip, before it sends a lost packet again.
-	resendAfter = 200 * time.Millisecond
-	// longestRead, with the deadline, is less than a stream's label stands for.
-	longestRead = 1300 * time.Millisecond
-)
+// longestRead, with the deadline, is less than a stream's label stands for.
+const longestRead = 1300 * time.Millisecond
 
 func (h *holder) claim(s *message.Status) {
 	for _, source := range h.sources() {

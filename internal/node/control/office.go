@@ -127,20 +127,27 @@ func (o *office) file(f *pendingRecord) {
 	if f.confirmed != nil {
 		o.unconfirmed = append(o.unconfirmed, f)
 	}
-	f.push(o.out)
-}
-
-func (o *office) pushAgain() {
-	for _, f := range o.unconfirmed {
-		f.push(o.out)
+	for _, h := range f.sub.holders {
+		fetched := f.confirmed == nil && h.node.far() && len(f.batch.Signed) > message.LargestUnasked
+		if !fetched {
+			o.out.Send(h.node.addr, &message.Message{Push: f.batch})
+		}
 	}
 }
 
-func (f *pendingRecord) push(out message.Sender) {
-	for _, h := range f.sub.holders {
-		fetched := f.confirmed == nil && h.node.far() && len(f.batch.Signed) > message.LargestUnasked
-		if !fetched && !slices.Contains(f.storedBy, h.node) {
-			out.Send(h.node.addr, &message.Message{Push: f.batch})
+// farRepeats is how many records a heartbeat go again over one backhaul. After a burst of
+// orders most are only waiting in its queue, and repeats of them all would keep it full for good.
+const farRepeats = 4
+
+// pushAgain must be called once a heartbeat.
+func (o *office) pushAgain() {
+	repeats := map[*storageNode]int{}
+	for _, f := range o.unconfirmed {
+		for _, h := range f.sub.holders {
+			if !slices.Contains(f.storedBy, h.node) && (!h.node.far() || repeats[h.node] < farRepeats) {
+				repeats[h.node]++
+				o.out.Send(h.node.addr, &message.Message{Push: f.batch})
+			}
 		}
 	}
 }

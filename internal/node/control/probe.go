@@ -90,7 +90,7 @@ func (p *probing) find(round uint64) int {
 }
 
 // expected returns when a reply could have come to the probes that a query needs.
-func (p *probing) expected() roster.Time { return p.since.Add(p.meter.usual()) }
+func (p *probing) expected() roster.Time { return p.since.Add(p.meter.allowed()) }
 
 // noteRead remembers to tell a node on a backhaul that a batch has been read, so that it need
 // not send the batch again.
@@ -203,7 +203,7 @@ func (p *prober) beat(node *storageNode) {
 func (p *prober) probe(node *storageNode) {
 	now, probing := p.clock.Now(), &node.probing
 	p.round++
-	probe := &message.Probe{Round: p.round, Incarnation: node.incarnation, Version: node.version, Trip: probing.meter.trip()}
+	probe := &message.Probe{Round: p.round, Incarnation: node.incarnation, Version: node.version, Trip: probing.meter.empty()}
 	if p.clock.Verdict() == clock.InStep {
 		probe.Now = now
 	}
@@ -229,7 +229,7 @@ func (p *prober) probe(node *storageNode) {
 // late returns how much longer than the round trip the node's replies are taking.
 func (node *storageNode) late(now roster.Time) time.Duration {
 	p := &node.probing
-	return max(p.meter.latest, now.Sub(cmp.Or(p.since, now))) - node.trip()
+	return max(p.meter.latest, now.Sub(cmp.Or(p.since, now))) - time.Duration(p.meter.empty())
 }
 
 // sentAt returns when a probe was sent, if its reply is still awaited.
@@ -254,7 +254,7 @@ func (p *prober) answered(node *storageNode, round uint64) (revived bool) {
 		p.deadline.watch(probing.expected())
 	}
 	p.pace.answered(now, round)
-	revived = node.down && probing.meter.latest < node.trip()+p.deadline.length
+	revived = node.down && probing.meter.latest < max(node.trip()+p.deadline.length, probing.meter.allowed())
 	if revived {
 		node.down = false
 		p.countDown()

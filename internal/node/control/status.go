@@ -43,11 +43,7 @@ func (node *storageNode) trip() time.Duration { return time.Duration(node.probin
 
 func (node *storageNode) far() bool { return node.probing.meter.trip().Far() }
 
-// crowded reports whether a backhaul's queue has grown so that long transfers should pause.
-func (node *storageNode) crowded() bool {
-	m := &node.probing.meter
-	return node.far() && m.latest > node.trip()+m.trip().Slack()
-}
+func (node *storageNode) crowded() bool { return node.probing.meter.crowded() }
 
 // source returns the node's claim to a log, if it is one of the log's holders.
 func (node *storageNode) source(log signedlog.Log) (*catchup.Source, *holder) {

@@ -284,7 +284,20 @@ func TestOnABackhaulMostOffersAreOfTheNodesOwnLog(t *testing.T) {
 	}
 }
 
-func TestOnABackhaulALogIsFetchedFromOneControlProcessAndNotInBulkWhileLate(t *testing.T) {
+func TestWhileLateOnlyOneLogIsFetchedInBulk(t *testing.T) {
+	r := newRig(t)
+	r.probe(center, far, late)
+	for s, want := range []int{1, 0} {
+		for range 19 {
+			r.batchOf(2 + 2*s)
+		}
+		if got := len(r.tell(center, offerOf(r.batchOf(2+2*s)))); got != want {
+			t.Errorf("for log %d it sends %d fetches", 2+2*s, got)
+		}
+	}
+}
+
+func TestOnABackhaulALogIsFetchedFromOneControlProcessAndFromNoPartnerInBulkWhileLate(t *testing.T) {
 	for name, tc := range map[string]struct {
 		trip    message.Trip
 		lateBy  time.Duration
@@ -296,7 +309,7 @@ func TestOnABackhaulALogIsFetchedFromOneControlProcessAndNotInBulkWhileLate(t *t
 		"afar":              {far, 0, 20, otherCenter, 1},
 		"after a partner":   {far, 0, 1, store(2), 2},
 		"a few, while late": {far, late, 1, store(2), 2},
-		"many, while late":  {far, late, 20, store(2), 0},
+		"many, while late":  {far, late, 20, store(2), 1},
 	} {
 		r := newRig(t)
 		r.probe(center, tc.trip, tc.lateBy)
@@ -307,7 +320,7 @@ func TestOnABackhaulALogIsFetchedFromOneControlProcessAndNotInBulkWhileLate(t *t
 		if got := len(r.tell(tc.first, offer)) + len(r.tell(center, offer)); got != tc.fetches {
 			t.Errorf("%s: it sends %d fetches", name, got)
 		}
-		if r.wait(3*time.Second, center); tc.fetches > 0 && len(r.tell(center, offer)) != 1 {
+		if r.wait(3*time.Second, center); len(r.tell(center, offer)) != 1 {
 			t.Errorf("%s: it waits for ever for the first", name)
 		}
 	}

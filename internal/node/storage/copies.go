@@ -72,6 +72,13 @@ func (c *logCopy) fetchingFromControl(now roster.Time, but message.Addr) bool {
 	return false
 }
 
+// mayFetchLong reports whether a long run of batches may be fetched from a peer. While replies are late,
+// one such fetch goes on at a time, from the control center: it may be only the way out that is full, and that may last.
+func (n *Node) mayFetchLong(from message.Addr) bool {
+	fetching := func(c *logCopy) bool { return c.fetchingFromControl(n.now, message.Addr{}) }
+	return !n.uplink.late || from.Role == message.Control && !slices.ContainsFunc(n.copies, fetching)
+}
+
 func (n *Node) copyOf(log signedlog.Log) *logCopy {
 	for _, c := range n.copies {
 		if c.Log == log {
@@ -114,7 +121,7 @@ func (n *Node) pull(from message.Addr, c *logCopy) {
 	if n.stalled(from) {
 		return
 	}
-	if n.uplink.paced && (n.uplink.late && c.source(from).FarAhead() || c.fetchingFromControl(n.now, from)) {
+	if n.uplink.paced && (!n.mayFetchLong(from) && c.source(from).FarAhead() || c.fetchingFromControl(n.now, from)) {
 		return // the next offer asks again
 	}
 	if fetch := c.source(from).Pull(n.now); fetch != nil {
@@ -147,6 +154,7 @@ func (n *Node) takeBatches(from message.Addr, reply *message.Batches) {
 	if c == nil {
 		return
 	}
+	c.source(from).ExpectTrip(n.followers.tripTo(from))
 	if c.source(from).Take(n.now, reply, func(b *signedlog.Batch, _ signedlog.Outcome) { n.adopt(c, b, false) }) {
 		n.changed()
 		n.sync(from, nil)

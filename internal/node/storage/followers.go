@@ -74,6 +74,14 @@ func (fs *followers) probedBy(now roster.Time, from message.Addr, p *message.Pro
 	return f
 }
 
+// tripTo returns the round trip that a peer has last named, or 0 if it is no follower.
+func (fs *followers) tripTo(peer message.Addr) message.Trip {
+	if i := slices.IndexFunc(fs.all, func(f *follower) bool { return f.addr == peer }); i >= 0 {
+		return fs.all[i].trip
+	}
+	return 0
+}
+
 // far reports whether any follower is at the other end of a backhaul.
 func (fs *followers) far() bool {
 	return slices.ContainsFunc(fs.all, func(f *follower) bool { return f.trip.Far() })

@@ -24,6 +24,14 @@ type Portion struct {
 // Bytes returns the portion.
 func (p *Portion) Bytes() int { return max(p.bytes, leastPortion) }
 
+// Expect takes the link's round trip from elsewhere. If every reply so far has met a queue, that
+// would pass for the link's own delay, and the portion would grow as soon as it was gone.
+func (p *Portion) Expect(trip message.Trip) {
+	if trip.Far() && p.quickest != 0 {
+		p.quickest = min(p.quickest, time.Duration(trip)+trip.Slack()/2)
+	}
+}
+
 // Took learns from the wait for a reply, which had a given number of bytes.
 func (p *Portion) Took(wait time.Duration, bytes int) {
 	first := p.quickest == 0
@@ -32,6 +40,11 @@ func (p *Portion) Took(wait time.Duration, bytes int) {
 	}
 	trip := message.Trip(p.quickest)
 	switch queued := wait - p.quickest; {
+	case trip.Far() && trip.Resend()-trip.Slack() < queued && queued < 2*trip.Resend():
+		// A lost packet would explain it, and a smaller portion would not mend that.
+		p.bytes = p.Bytes() * 15 / 16
+	case trip.Far() && trip.Slack() < queued && queued < trip.Resend():
+		p.bytes = p.Bytes() * 3 / 4
 	case queued > trip.Slack():
 		p.bytes = p.Bytes() / 2
 	case !message.Trip(wait).Far():

@@ -75,7 +75,7 @@ func TestAPortionFollowsTheQueueBehindItsLastReply(t *testing.T) {
 		bytes, want int
 	}{
 		{0, usual / 2, 2 * usual}, {0, usual/2 - 1, usual}, {slack/4 - 1, usual, 2 * usual}, {slack / 4, usual, usual * 9 / 8},
-		{slack * 3 / 4, usual, usual}, {slack, usual, usual}, {slack + 1, 1, usual / 2},
+		{slack * 3 / 4, usual, usual}, {slack, usual, usual}, {slack + 1, 1, usual * 3 / 4}, {2 * message.Trip(trip).Resend(), 1, usual / 2},
 	} {
 		var p Portion
 		if p.Took(2*trip, MaxPortion); p.Bytes() != leastPortion {
@@ -110,5 +110,47 @@ func TestARationAllowsItsSavingsButNoFasterThanItsPeak(t *testing.T) {
 	}
 	if b := child(signedlog.Head{}, 0, 1000); Size(&message.Batches{Batches: []*signedlog.Batch{nil, b}}) != len(b.Signed) {
 		t.Error("a reply's size is not its batches'")
+	}
+}
+
+func TestAPortionTellsALostPacketFromAQueue(t *testing.T) {
+	const trip = 600 * time.Millisecond
+	after := func(late time.Duration) int {
+		p := Portion{bytes: 32 << 10, quickest: trip}
+		p.Took(trip+late, p.Bytes())
+		return p.Bytes() >> 10
+	}
+	if queue, loss, jam := after(400*time.Millisecond), after(message.Trip(trip).Resend()), after(2*time.Second); queue != 24 || loss != 30 || jam != 16 {
+		t.Errorf("%d KiB after a queue, %d after a loss, %d after a jam", queue, loss, jam)
+	}
+}
+
+func TestAPortionThatHasOnlyMetQueuesDoesNotGrow(t *testing.T) {
+	var p Portion
+	for range 5 {
+		p.Expect(message.Trip(150 * time.Millisecond))
+		p.Took(time.Second, p.Bytes())
+	}
+	if p.Bytes() != leastPortion {
+		t.Errorf("%d bytes", p.Bytes())
+	}
+}
+
+func TestASourceSidestepsAChainThatAnotherIsFetching(t *testing.T) {
+	theirs, source := open(t, disk.NewMemory()), Source{Archive: open(t, disk.NewMemory())}
+	for _, chain := range []signedlog.Incarnation{1, 2} {
+		theirs.Add(child(signedlog.Head{Incarnation: chain}, 0, 20_000))
+	}
+	source.Claim(Holding(theirs))
+	is := func(taken signedlog.Incarnation) func(signedlog.Incarnation) bool {
+		return func(chain signedlog.Incarnation) bool { return chain == taken }
+	}
+	if source.Sidestep(func(signedlog.Incarnation) bool { return true }) || !source.Sidestep(is(1)) {
+		t.Fatal("only a chain that is free will do")
+	}
+	fetch := source.Pull(plan.Start).Fetch
+	source.Take(plan.Start, Serve(theirs, *fetch, leastPortion).Batches, nil)
+	if fetch.After.Incarnation != 2 || source.Chain() != 2 || source.Sidestep(is(2)) {
+		t.Errorf("it fetched %+v, and must keep the part that came", fetch)
 	}
 }

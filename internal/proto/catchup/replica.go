@@ -120,6 +120,9 @@ func (s *Source) Move(h message.Holding) { s.claim.move(h, len(s.Archive.Vector(
 // Portion returns the bytes that the next Fetch asks for.
 func (s *Source) Portion() int { return s.portion.Bytes() }
 
+// ExpectTrip takes the round trip to the peer. See Portion.Expect.
+func (s *Source) ExpectTrip(trip message.Trip) { s.portion.Expect(trip) }
+
 // Claimed returns what the peer says it holds.
 func (s *Source) Claimed() signedlog.Vector { return s.claim.tips }
 
@@ -159,6 +162,27 @@ func (s *Source) choose() (_ signedlog.Head, found bool) {
 		}
 	}
 	return unmatched[0], true
+}
+
+// Chain returns the chain that the latest fetch was about.
+func (s *Source) Chain() signedlog.Incarnation { return s.wanted.Incarnation }
+
+// Sidestep aims the next fetch at a chain that no other source is fetching, and reports whether
+// it could. It does not leave half of a batch, or a search for a fork, since each would begin again.
+func (s *Source) Sidestep(taken func(signedlog.Incarnation) bool) bool {
+	if want, found := s.choose(); !found || !taken(want.Incarnation) {
+		return true
+	}
+	if len(s.part) > 0 || s.stride != 0 {
+		return false
+	}
+	for _, h := range s.claim.unmatched(s.Archive) {
+		if !taken(h.Incarnation) && !s.Archive.Has(h) {
+			s.wanted = h
+			return true
+		}
+	}
+	return false
 }
 
 // FarAhead reports whether what the peer has next is a long run of batches.

@@ -27,3 +27,6 @@ func (t Trip) Spacing() time.Duration {
 // Slack returns how much later than this a reply may come, by jitter or behind
 // a packet or two, without showing that the link is overfull.
 func (t Trip) Slack() time.Duration { return max(time.Duration(t)/2, 120*time.Millisecond) }
+
+// Resend returns how long a lost packet holds up a stream: TCP waits a round trip and 200 ms at least.
+func (t Trip) Resend() time.Duration { return time.Duration(t) + 200*time.Millisecond }
