@@ -14,7 +14,7 @@ func TimeOf(t time.Time) Time { return Time(t.UnixMilli()) }
 // UTC converts to the standard type.
 func (t Time) UTC() time.Time { return time.UnixMilli(int64(t)).UTC() }
 
-func (t Time) String() string { return string(t.Append(nil)) }
+func (t Time) String() string { return string(t.Append(make([]byte, 0, len(time.RFC3339Nano)))) }
 
 // Append appends the time's text.
 func (t Time) Append(b []byte) []byte {
@@ -24,7 +24,7 @@ func (t Time) Append(b []byte) []byte {
 }
 
 // MarshalText implements encoding.TextMarshaler.
-func (t Time) MarshalText() ([]byte, error) { return t.Append(make([]byte, 0, 24)), nil }
+func (t Time) MarshalText() ([]byte, error) { return t.Append(make([]byte, 0, len(time.RFC3339Nano))), nil }
 
 // UnmarshalText reads any RFC 3339 time.
 func (t *Time) UnmarshalText(text []byte) error {

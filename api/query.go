@@ -88,7 +88,9 @@ func (q Query) Values() url.Values {
 // is an error: a misspelt bound must not quietly change what is asked.
 func ParseQuery(v url.Values) (Query, error) {
 	var q Query
-	for _, name := range slices.Sorted(maps.Keys(v)) {
+	names := slices.AppendSeq(make([]string, 0, 8), maps.Keys(v))
+	slices.Sort(names)
+	for _, name := range names {
 		if len(v[name]) != 1 {
 			return Query{}, fmt.Errorf("%s is given %d times: give it once", name, len(v[name]))
 		}

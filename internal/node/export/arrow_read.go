@@ -51,7 +51,9 @@ func readBatch(columns []arrow.Array, a *api.Answer) (ended bool, err error) {
 		case answerRow:
 			err = json.Unmarshal([]byte(detail.Value(i)), a)
 		case subregionRow:
-			err = appendDecoded(&a.Subregions, detail.Value(i))
+			var p api.Part
+			p, err = readPart([]byte(detail.Value(i)))
+			a.Subregions = append(a.Subregions, p)
 		case gapRow:
 			err = appendDecoded(&a.Gaps, detail.Value(i))
 		case pendingRow:

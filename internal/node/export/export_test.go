@@ -41,6 +41,7 @@ func TestJSONIsTheStandardEncoding(t *testing.T) {
 	for _, readings := range []int{0, 1, 1 << 16} {
 		var got, want bytes.Buffer
 		a := sample(readings)
+		a.Subregions = append(a.Subregions, api.Part{Subregion: 2, Label: api.Complete, Expected: 9, Delivered: 3, WitnessedOnly: 4, Silent: 5, OutOfRange: 6, Retired: 7})
 		if err := errors.Join(Format(JSON).To(&got, a), json.NewEncoder(&want).Encode(a)); err != nil {
 			t.Fatal(err)
 		}

@@ -14,6 +14,7 @@ func FuzzReadJSON(f *testing.F) {
 	for _, readings := range []int{0, 1, 3} {
 		a := sample(readings)
 		if readings > 1 {
+			a.Subregions[1] = api.Part{Subregion: 1, Label: api.Complete, Expected: 2, Delivered: 3, WitnessedOnly: 4, Silent: 5, OutOfRange: 6, Retired: 7}
 			a.Readings[1].KM, a.Readings[1].Value = 0, -0.5
 		}
 		text, _ := JSON(nil, a, nil)
@@ -47,5 +48,12 @@ func TestJSONThatIsCutOffIsAnError(t *testing.T) {
 		if ReadJSON(text[:n], new(api.Answer)) == nil {
 			t.Errorf("no error for %s", text[:n])
 		}
+	}
+}
+
+// These are written and read field by field, so a new field must be added there too.
+func TestPartsAndReadingsHaveOnlyTheFieldsThatAreWritten(t *testing.T) {
+	if parts, readings := reflect.TypeFor[api.Part]().NumField(), reflect.TypeFor[api.Reading]().NumField(); parts != 9 || readings != 5 {
+		t.Errorf("a part has %d fields and a reading %d: see appendPart, appendRow and their inverses", parts, readings)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -20,7 +21,16 @@ import (
 // three quarters of the cores. The rest is for the audit, and keeps requests
 // waiting at the gate, where the order is fair, not in Go's run queue.
 func DefaultLimits() admit.Limits {
-	return admit.Limits{Cores: func() int { return max(1, runtime.GOMAXPROCS(0)*3/4) }, Seats: 4096, Bytes: 160 << 20, Backlog: 250 * time.Millisecond}
+	// Asking the runtime takes the scheduler's lock, and the answer seldom changes.
+	const askEvery = 64
+	var calls, known atomic.Int64
+	cores := func() int {
+		if calls.Add(1)%askEvery == 1 {
+			known.Store(int64(runtime.GOMAXPROCS(0)))
+		}
+		return max(1, int(known.Load())*3/4)
+	}
+	return admit.Limits{Cores: cores, Seats: 4096, Bytes: 160 << 20, Backlog: 250 * time.Millisecond}
 }
 
 // clientOf says which client a request is charged to. Programs at one address differ by their

@@ -74,7 +74,7 @@ func (c *call) readJSON(limit int64, v any) error {
 }
 
 func (c *call) writeJSON(status int, v any) error {
-	body, err := json.Marshal(v)
+	body, err := jsonLine(v)
 	if err != nil {
 		return err
 	}
@@ -83,7 +83,15 @@ func (c *call) writeJSON(status int, v any) error {
 			return err
 		}
 	}
-	return c.writeWhole(status, "application/json", append(body, '\n'))
+	return c.writeWhole(status, "application/json", body)
+}
+
+func jsonLine(v any) ([]byte, error) {
+	if a, ok := v.(*api.Answer); ok && a != nil { // for another shard
+		return export.JSON(make([]byte, 0, export.SharingFormats["json"].Size(a, nil)), a, nil)
+	}
+	body, err := json.Marshal(v)
+	return append(body, '\n'), err
 }
 
 func (c *call) writeWhole(status int, contentType string, body []byte) error {
