@@ -14,7 +14,7 @@ import (
 // collector gathers from some logs, as they are now.
 func (r *rig) collector(logs ...int) *collector {
 	c := &collector{plan: r.Plan, layout: &r.layout, disk: r.Disk, logs: logs, asOf: map[int]signedlog.Snapshot{},
-		taken: map[signedlog.Hash]bool{}, section: new(ledger.Section)}
+		taken: map[signedlog.Hash]bool{}, section: new(ledger.Section), genuine: r.genuineClaims}
 	for _, log := range logs {
 		c.asOf[log] = r.layout.subregion(log).data.Snapshot()
 	}

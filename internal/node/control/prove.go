@@ -17,7 +17,7 @@ import (
 const (
 	// witnessPeriods is how many periods later a neighbour may carry a digest.
 	witnessPeriods = 2
-	// referencePeriods is how much later a sensor may still tell of its own reading.
+	// referencePeriods is how far past a reference its reports are sought a period at a time.
 	referencePeriods = 128
 )
 
@@ -48,7 +48,7 @@ func (t *PendingQuery) Prove(a *api.Answer) ledger.Section {
 	section := ledger.Section{Subregions: q.Subregions}
 	asked := *q
 	c := collector{plan: n.Plan, layout: &n.layout, disk: n.Disk, logs: Sources(n.Plan, q.Subregions), asOf: map[int]signedlog.Snapshot{},
-		taken: map[signedlog.Hash]bool{}, section: &section}
+		taken: map[signedlog.Hash]bool{}, section: &section, genuine: n.genuineClaims}
 
 	// The ledger changes only under this lock, so the answer is exactly what
 	// the logs say up to these positions.
@@ -98,6 +98,8 @@ type collector struct {
 	asOf    map[int]signedlog.Snapshot
 	taken   map[signedlog.Hash]bool
 	section *ledger.Section
+	// genuine checks a batch's tags.
+	genuine func(*signedlog.Batch) []report.Claim
 }
 
 // take adds the wanted batches among those with a report from the periods first to last.
@@ -136,31 +138,62 @@ func (c *collector) takeKept(evidence []segment.ID, first, last roster.Period) {
 // once, however many references are open in it.
 func (c *collector) follow(refs []ledger.Reference, latest roster.Period) {
 	slices.SortFunc(refs, func(a, b ledger.Reference) int { return int(a.Period - b.Period) })
-	for period := roster.Period(0); len(refs) > 0 && period <= latest; period++ {
-		period = max(period, refs[0].Period)
-		open, told := map[roster.Slot]bool{}, map[roster.Slot]bool{}
-		var near []int
-		for _, ref := range refs {
-			if ref.Period <= period {
-				open[ref.Slot], near = true, append(near, ref.Subregion)
-			}
+	var open []ledger.Reference
+	told := map[ledger.Reference]bool{}
+	for period, next := roster.Period(0), 0; period <= latest && (len(open) > 0 || next < len(refs)); period++ {
+		if len(open) == 0 {
+			period = refs[next].Period
 		}
-		slices.Sort(near)
-		for _, log := range Sources(c.plan, near) {
-			if !slices.Contains(c.logs, log) {
-				continue
-			}
-			c.take(log, period, period, func(b *signedlog.Batch) (wanted bool) {
-				for _, slot := range c.slotsIn(b) {
-					if open[slot] {
-						told[slot], wanted = true, true
-					}
-				}
-				return wanted
-			})
+		for ; next < len(refs) && refs[next].Period <= period; next++ {
+			open = append(open, refs[next])
 		}
-		refs = slices.DeleteFunc(refs, func(ref ledger.Reference) bool { return told[ref.Slot] || period-ref.Period >= referencePeriods })
+		c.seek(open, period, period, told)
+		open = slices.DeleteFunc(open, func(ref ledger.Reference) bool { return told[ref] || period-ref.Period >= referencePeriods })
 	}
+	// A sensor that was long cut off, or is captured, can tell of a reading in a report of any date.
+	c.seek(slices.DeleteFunc(refs, func(ref ledger.Reference) bool { return told[ref] || !ref.Missing }), 0, roster.MaxPeriods-1, told)
+}
+
+// seek takes the batches, of those with a report from the periods first to last, that tell of some
+// references. Only a genuine claim counts: anyone can have a forgery logged.
+func (c *collector) seek(refs []ledger.Reference, first, last roster.Period, told map[ledger.Reference]bool) {
+	bySlot := map[roster.Slot][]ledger.Reference{}
+	var near []int
+	for _, ref := range refs {
+		bySlot[ref.Slot], near = append(bySlot[ref.Slot], ref), append(near, ref.Subregion)
+	}
+	tells := func(b *signedlog.Batch) (wanted bool) {
+		if !slices.ContainsFunc(c.slotsIn(b), func(slot roster.Slot) bool { return bySlot[slot] != nil }) {
+			return false
+		}
+		for _, claim := range c.genuine(b) {
+			for _, ref := range bySlot[claim.Slot] {
+				if ref.ToldBy(claim) {
+					told[ref], wanted = true, true
+				}
+			}
+		}
+		return wanted
+	}
+	slices.Sort(near)
+	for _, log := range Sources(c.plan, near) {
+		if slices.Contains(c.logs, log) {
+			c.take(log, first, last, tells)
+		}
+	}
+}
+
+// genuineClaims returns what the ledger takes from a batch. It takes the lock.
+func (n *Node) genuineClaims(b *signedlog.Batch) (claims []report.Claim) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, t := range n.ledger.Verify(b) {
+		if t.HasReading {
+			claims = append(claims, t.Claim(n.Plan))
+		}
+		claims = append(append(claims, t.Earlier...), t.Witnessed...)
+	}
+	return claims
 }
 
 // slotsIn returns the slots that a batch's reports tell of, unchecked.

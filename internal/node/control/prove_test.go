@@ -99,3 +99,43 @@ func TestAProofHoldsThoughASilentSensorsLastReportHasExpired(t *testing.T) {
 		t.Error("a sighting accounted for a slot in the window")
 	}
 }
+
+// Anyone can have a forged report logged, and a captured sensor can date its own as it likes.
+func TestAProofFindsTheReportThatTellsOfALostReadingWhateverElseNamesIt(t *testing.T) {
+	telling := func(b *bench, of *report.Report, later roster.Period) *report.Report {
+		r := b.reading(of.Sensor, of.Period+later, 0)
+		r.HasReading, r.Earlier = false, []report.Claim{of.Claim(b.plan)}
+		return r
+	}
+	for name, tell := range map[string]func(*bench, *report.Report){
+		"a forgery comes first": func(b *bench, lost *report.Report) {
+			b.hearBytes(2, lost.Encode(b.plan, b.ring.For(lost.Sensor+1)))
+			b.run(3 * b.plan.Period)
+			b.hear(2, telling(b, lost, 3))
+		},
+		"another version comes first": func(b *bench, lost *report.Report) {
+			b.hear(2, b.reading(lost.Sensor, lost.Period, ordinary))
+			b.run(3 * b.plan.Period)
+			b.hear(2, telling(b, lost, 3))
+		},
+		"it is dated long after": func(b *bench, lost *report.Report) { b.hear(2, telling(b, lost, 200)) },
+		"a witness carries it late": func(b *bench, lost *report.Report) {
+			carrier := b.reading(22, lost.Period+3, 0)
+			carrier.HasReading, carrier.Block.Plain = false, []report.Digest{lost.Claim(b.plan).Digest(b.ring.For(lost.Sensor))}
+			b.run(3 * b.plan.Period)
+			b.hear(2, carrier)
+		},
+		"it is dated before": func(b *bench, lost *report.Report) { b.hear(2, telling(b, lost, -2)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := running(t, oneReplica)
+			lost := b.skip(21)
+			tell(b, lost)
+			b.run(2 * b.plan.Period)
+			taken := b.plan.TimeOf(lost.Slot)
+			if a, _ := b.proven(taken.Add(-time.Millisecond), taken); len(a.Gaps) != 1 || a.Gaps[0].Band == nil {
+				t.Errorf("gaps: %+v", a.Gaps)
+			}
+		})
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/proto/codec"
+	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/segment"
@@ -40,12 +41,20 @@ func (s *Section) Span() roster.Span {
 type Reference struct {
 	roster.Slot
 	Subregion int
+	// Missing marks a reading in Band that no segment tells of, so that some report in the logs must.
+	Missing bool
+	Band    roster.Band
+}
+
+// ToldBy reports whether a genuine claim is what the reference points to.
+func (r Reference) ToldBy(c report.Claim) bool {
+	return c.Slot == r.Slot && c.Subregion == r.Subregion && (!r.Missing || c.Band == r.Band)
 }
 
 // Basis returns what a fresh ledger needs, besides the reports of the query's
 // periods and the two after, to give the same answer about subregions in span:
 // the operators' orders, the slots that bound each silence, and the missing
-// readings that only their sender's later reports tell of.
+// readings, of which a report of any date may be the only one to tell.
 func (l *Ledger) Basis(q query.Query, span roster.Span) (orders []Order, refs []Reference) {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
@@ -60,15 +69,16 @@ func (l *Ledger) Basis(q query.Query, span roster.Span) (orders []Order, refs []
 				orders = append(orders, book.orders...)
 			}
 			for _, f := range sub.Tracks[member].nearest(window) {
-				refs = append(refs, Reference{roster.Slot{Sensor: id, Period: f.Period}, int(f.Subregion)})
+				refs = append(refs, Reference{Slot: roster.Slot{Sensor: id, Period: f.Period}, Subregion: int(f.Subregion)})
 			}
 		}
 	}
 	for s := range l.plan.Widen(span, 2*l.plan.Reach).All {
 		for period := window.First; period <= window.Last; period++ {
 			for _, n := range l.read(s, period).Notes {
-				if id := n.Key.sensor(); n.missing() && len(n.Witnesses) == 0 && l.plan.Kind(id) == q.Kind {
-					refs = append(refs, Reference{roster.Slot{Sensor: id, Period: period}, s})
+				id := n.Key.sensor()
+				if n.missing() && l.plan.Kind(id) == q.Kind && !l.sealedPage(s, period).hasNote(l.plan, &note{Key: n.Key, Band: n.Band}) {
+					refs = append(refs, Reference{Slot: roster.Slot{Sensor: id, Period: period}, Subregion: s, Missing: true, Band: n.Band})
 				}
 			}
 		}

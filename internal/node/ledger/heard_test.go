@@ -94,7 +94,7 @@ func TestAProofIsGivenTheSegmentsOfItsWindowAndOfItsLeads(t *testing.T) {
 	recalled := reading(a.id+2, 4, 2, 1)
 	a.enter(a.digest(recalled, recalled.Sensor))
 	q, span := query.Query{Kind: a.plan.Kind(a.id), From: a.plan.PeriodStart(3), To: a.plan.PeriodStart(4), Watermark: a.now}, roster.Span{First: 2, Last: 2}
-	if _, refs := a.Basis(q, span); !slices.Contains(refs, ledger.Reference{Slot: recalled.Slot, Subregion: 2}) {
+	if _, refs := a.Basis(q, span); !slices.Contains(refs, ledger.Reference{Slot: recalled.Slot, Subregion: 2, Missing: true, Band: recalled.Claim(a.plan).Band}) {
 		t.Errorf("nothing leads to a reading that only its sender's later reports tell of: %v", refs)
 	}
 	refs := []ledger.Reference{{Slot: roster.Slot{Period: 0}, Subregion: 2}, {Slot: roster.Slot{Period: 2}, Subregion: 2}}

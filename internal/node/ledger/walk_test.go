@@ -183,6 +183,10 @@ func (w *walks) open(reports []ledger.Verified, orders []ledger.Order) *ledger.L
 // fromBasis returns a ledger that has only the window's periods and what Basis names.
 func (w *walks) fromBasis(q query.Query, reports []ledger.Verified) *ledger.Ledger {
 	orders, refs := w.ledger.Basis(q, roster.Span{First: 1, Last: 3})
+	// Those of missing readings point into the window, all of whose reports are taken anyway.
+	refs = slices.DeleteFunc(refs, func(ref ledger.Reference) bool {
+		return ref.Missing && w.plan.PeriodAt(q.From) <= ref.Period && ref.Period <= w.plan.PeriodAt(q.To)
+	})
 	if len(refs) > 2*len(w.walkers) || slices.ContainsFunc(orders, func(o ledger.Order) bool { return w.plan.Kind(o.Sensor) != q.Kind }) {
 		w.Fatalf("more than a proof needs: %v, %v", orders, refs)
 	}
