@@ -34,6 +34,7 @@ type Control struct {
 	opened chan struct{}
 	node   *control.Node
 	links  *transport.Links
+	out    *outbox
 	disk   *pebbledisk.Disk
 	timer  *Timer
 	lag    *lagMeter
@@ -43,17 +44,18 @@ type Control struct {
 func OpenControl(ctx context.Context, o ControlOptions) (_ *Control, err error) {
 	d := &Control{process: o.Process, authority: o.Authority, now: o.Now, opened: make(chan struct{})}
 	d.timer = NewTimer(d.now, d.tick)
-	d.links, err = o.Links(transport.Handler{Receive: d.receive, Down: d.down})
+	d.links, err = o.Links(transport.Handler{Receive: d.receive, Drained: d.followUp, Down: d.down})
 	if err != nil {
 		return nil, err
 	}
+	d.out = newOutbox(ctx, sender{d.links})
 	d.disk, err = o.OpenDisk(d.synced)
 	if err != nil {
 		return nil, err
 	}
 	d.lag, err = newLagMeter(ctx, func() {
 		<-d.opened
-		d.rearm()
+		d.followUp()
 	})
 	if err != nil {
 		return nil, err
@@ -61,7 +63,7 @@ func OpenControl(ctx context.Context, o ControlOptions) (_ *Control, err error) 
 	go limitMemory(ctx)
 	d.node, err = control.Open(d.now(), control.Options{
 		Plan: o.Plan, Index: o.Index, Authority: o.Authority, Public: o.Public, Revisions: o.Revisions,
-		Incarnation: newIncarnation(), Disk: d.disk, Out: newOutbox(ctx, sender{d.links}), Log: o.Log,
+		Incarnation: newIncarnation(), Disk: d.disk, Out: d.out, Log: o.Log,
 		Wall: d.now, Grace: d.lag.grace,
 	})
 	if err != nil {
@@ -76,7 +78,7 @@ func OpenControl(ctx context.Context, o ControlOptions) (_ *Control, err error) 
 func (d *Control) API(o httpapi.Options) (*httpapi.Server, error) {
 	o.Plan, o.Index, o.Log = d.process.Plan, d.process.Index, d.process.Log
 	o.Node, o.Authority = d.node, d.authority
-	o.Wake, o.Overload, o.Now = d.rearm, d.lag.overload, d.now
+	o.Wake, o.Overload, o.Now = d.followUp, d.lag.overload, d.now
 	o.Console = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { console.Handler(o.ControlURLs()...).ServeHTTP(w, r) })
 	return httpapi.New(o)
 }
@@ -87,9 +89,9 @@ func (d *Control) Start(ctx context.Context) {
 	self := message.Addr{Role: message.Control, Index: d.process.Index}
 	go watchVitals(ctx, d.disk, func(v api.Vitals) {
 		d.node.TakeVitals(d.now(), self, v)
-		d.rearm()
+		d.followUp()
 	})
-	d.rearm()
+	d.followUp()
 }
 
 // Links returns the process's links, for calls of the caller's own.
@@ -126,32 +128,34 @@ func (d *Control) AwaitReady(ctx context.Context) {
 	}
 }
 
-func (d *Control) rearm() { d.timer.Set(d.node.Due()) }
+// followUp must come after each call into the node, or run of them.
+func (d *Control) followUp() {
+	d.out.sendProbes()
+	d.timer.Set(d.node.Due())
+}
 
 func (d *Control) tick() {
 	d.node.Tick(d.now())
-	d.rearm()
+	d.followUp()
 }
 
 func (d *Control) synced(ticket uint64) {
 	<-d.opened
 	d.node.Synced(d.now(), ticket)
-	d.rearm()
+	d.followUp()
 }
 
 func (d *Control) receive(from message.Addr, frame []byte) {
 	switch m := d.process.decode(from, frame); {
 	case m == nil:
-		return
 	case m.Vitals != nil:
 		d.node.TakeVitals(d.now(), from, *m.Vitals)
 	default:
 		d.node.Receive(d.now(), from, m)
 	}
-	d.rearm()
 }
 
 func (d *Control) down(who message.Addr) {
 	d.node.Disconnected(d.now(), who.Index)
-	d.rearm()
+	d.followUp()
 }

@@ -10,12 +10,16 @@ import (
 // outbox is a message.Sender that only queues. A control node sends under its
 // lock, and a write to a socket may hand the core to the process that it wakes;
 // every query would wait meanwhile. The queue stays short, since links never block.
+//
+// Probes need keep no order, and queries wait for them. So they skip the hop to
+// another goroutine: whoever has called the node then calls sendProbes.
 type outbox struct {
 	next message.Sender
 	wake chan struct{}
 
 	mu     sync.Mutex
 	queued []outgoing
+	probes []outgoing
 }
 
 type outgoing struct {
@@ -32,11 +36,26 @@ func newOutbox(ctx context.Context, next message.Sender) *outbox {
 
 func (o *outbox) Send(to message.Addr, m *message.Message) {
 	o.mu.Lock()
+	if m.Probe != nil {
+		o.probes = append(o.probes, outgoing{to, m})
+		o.mu.Unlock()
+		return
+	}
 	o.queued = append(o.queued, outgoing{to, m})
 	o.mu.Unlock()
 	select {
 	case o.wake <- struct{}{}:
 	default:
+	}
+}
+
+func (o *outbox) sendProbes() {
+	o.mu.Lock()
+	taken := o.probes
+	o.probes = nil
+	o.mu.Unlock()
+	for _, l := range taken {
+		o.next.Send(l.to, l.message)
 	}
 }
 

@@ -65,7 +65,7 @@ func StartStorage(ctx context.Context, o StorageOptions) (*Storage, error) {
 	debug.SetGCPercent(50) // a machine may hold hundreds, and by default each heap would grow to 4 MB
 	d := &Storage{process: o.Process, bulkTurn: make(chan struct{}, 1)}
 	d.timer = NewTimer(Now, d.tick)
-	links, err := o.Links(transport.Handler{Accept: d.accept, Receive: d.receive})
+	links, err := o.Links(transport.Handler{Accept: d.accept, Receive: d.receive, Answer: d.answer})
 	if err != nil {
 		return nil, err
 	}
@@ -138,6 +138,22 @@ func (d *Storage) synced(ticket uint64) {
 	d.site.Synced(Now(), ticket)
 }
 
+// answer replies to most probes. The process wakes for each with cold caches, so it touches little.
+// It takes the lock all the same: a node that is stuck must not pass for a live one.
+func (d *Storage) answer(from message.Addr, frame, reply []byte) []byte {
+	probe, ok := message.DecodeProbe(frame)
+	if !ok {
+		return nil
+	}
+	d.Lock()
+	status, ok := d.site.AnswerUnchanged(Now(), from, probe)
+	d.mu.Unlock()
+	if !ok {
+		return nil
+	}
+	return status.AppendFrame(reply)
+}
+
 func (d *Storage) receive(from message.Addr, frame []byte) {
 	switch m := d.process.decode(from, frame); {
 	case m == nil:
@@ -153,13 +169,14 @@ func (d *Storage) receive(from message.Addr, frame []byte) {
 	}
 }
 
-// bulkQueueOf relies on the calls about one peer never overlapping.
 func (d *Storage) bulkQueueOf(from message.Addr) chan *message.Message {
 	if queue, ok := d.bulkQueues.Load(from); ok {
 		return queue.(chan *message.Message)
 	}
 	queue := make(chan *message.Message, maxBulkQueued)
-	d.bulkQueues.Store(from, queue)
+	if other, raced := d.bulkQueues.LoadOrStore(from, queue); raced {
+		return other.(chan *message.Message)
+	}
 	go func() {
 		for m := range queue {
 			d.doBulk(from, m)

@@ -59,13 +59,21 @@ func (f *follower) note(id message.BatchID) {
 	}
 }
 
+// find returns nil for a process that has never probed.
+func (fs *followers) find(addr message.Addr) *follower {
+	if i := slices.IndexFunc(fs.all, func(f *follower) bool { return f.addr == addr }); i >= 0 {
+		return fs.all[i]
+	}
+	return nil
+}
+
 // probedBy notes a probe, and returns its sender.
 func (fs *followers) probedBy(now roster.Time, from message.Addr, p *message.Probe) *follower {
-	i := slices.IndexFunc(fs.all, func(f *follower) bool { return f.addr == from })
-	if i < 0 {
-		i, fs.all = len(fs.all), append(fs.all, &follower{addr: from, owned: fs.plan.Owned(from.Index)})
+	f := fs.find(from)
+	if f == nil {
+		f = &follower{addr: from, owned: fs.plan.Owned(from.Index)}
+		fs.all = append(fs.all, f)
 	}
-	f := fs.all[i]
 	f.probed, f.trip = now, p.Trip
 	for _, id := range p.Read {
 		f.note(id)

@@ -7,9 +7,15 @@ import (
 	"example.com/levee/internal/proto/transceiver"
 )
 
+// Peer is a storage node as its host drives it.
+type Peer interface {
+	message.Node
+	AnswerUnchanged(now roster.Time, from message.Addr, p message.Probe) (_ message.Status, ok bool)
+}
+
 // Machine is a storage node as its host and its gateway drive it.
 type Machine interface {
-	message.Node
+	Peer
 	Hear(now roster.Time, encoded []byte)
 	Reached(now roster.Time)
 }
@@ -18,10 +24,10 @@ type Machine interface {
 type Opener func(now roster.Time, o Options) (Machine, error)
 
 // Site is a storage node with its gateway: a transceiver.Station to the radio, and a
-// message.Node to its peers. Its host serialises the calls, and reads Due again after each.
+// Peer to other processes. Its host serialises the calls, and reads Due again after each.
 type Site struct {
 	transceiver.Station
-	message.Node
+	Peer
 }
 
 // OpenSite opens a node behind a gateway on that port. It sets o.Air and o.Hail.
@@ -38,5 +44,5 @@ func OpenSite(now roster.Time, o Options, port transceiver.Port, open Opener) (*
 	if err != nil {
 		return nil, err
 	}
-	return &Site{Station: hailer, Node: node}, nil
+	return &Site{Station: hailer, Peer: node}, nil
 }

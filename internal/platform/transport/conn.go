@@ -4,8 +4,10 @@ import (
 	"bufio"
 	"crypto/tls"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
+	"net"
 	"sync"
 
 	"example.com/levee/internal/platform/backhaul"
@@ -32,9 +34,10 @@ type conn struct {
 	// in and out hold frames back while a backhaul is imitated.
 	in, out delayLine
 
-	// handling keeps the Handler's calls from overlapping, and guards ended.
+	// handling keeps the Handler's calls about datagrams from overlapping, and guards ended and reply.
 	handling sync.Mutex
 	ended    bool
+	reply    [64]byte
 
 	mu      sync.Mutex
 	scratch []byte
@@ -60,7 +63,11 @@ func (c *conn) sendDatagram(frame []byte) bool {
 	if c.datagrams == nil || len(frame) > message.MaxDatagram {
 		return c.send(frame)
 	}
-	if !c.links.conditionsFor(c.peer).Mute {
+	switch {
+	case c.links.conditionsFor(c.peer).Mute:
+	case c.links.imitation == nil:
+		c.datagrams.write(frame)
+	default:
 		c.links.imitation.datagram(backhaul.Up, frame, c.datagrams.write)
 	}
 	return c.datagrams.working() || c.send(frame)
@@ -81,13 +88,22 @@ func (c *conn) write(frame []byte) {
 // read returns after its last call of the Handler.
 func (c *conn) read() error {
 	defer c.end()
-	deliver := c.deliver
-	if c.datagrams != nil {
-		go c.datagrams.read(func(frame []byte) {
-			if !c.links.conditionsFor(c.peer).Deaf {
-				c.links.imitation.datagram(backhaul.Down, frame, deliver)
-			}
-		})
+	switch g := c.links.gatherer; {
+	case c.datagrams == nil:
+	case g == nil:
+		go c.readDatagrams()
+	default:
+		stop, err := g.watch(c)
+		if err != nil {
+			return err
+		}
+		defer stop()
+	}
+	deliver := func(frame []byte) {
+		if c.admitted() {
+			c.links.options.Receive(c.peer, frame)
+			c.links.drained()
+		}
 	}
 	return ReadFrames(c.secured, func(frame []byte) {
 		if !c.links.conditionsFor(c.peer).Deaf && !c.links.imitation.stream(&c.in, backhaul.Down, frame, deliver) {
@@ -96,12 +112,46 @@ func (c *conn) read() error {
 	})
 }
 
-func (c *conn) deliver(frame []byte) {
+// readDatagrams returns when the socket is closed.
+func (c *conn) readDatagrams() {
+	buffer := make([]byte, maxSealed)
+	for {
+		size, err := c.datagrams.in.read(buffer)
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		c.takeDatagram(buffer[:size])
+		c.links.drained()
+	}
+}
+
+// takeDatagram leaves the call of Handler.Drained to its caller.
+func (c *conn) takeDatagram(packet []byte) {
+	switch frame, ok := c.datagrams.open(packet); {
+	case !ok || c.links.conditionsFor(c.peer).Deaf:
+	case c.links.imitation == nil:
+		c.deliverDatagram(frame)
+	default:
+		c.links.imitation.datagram(backhaul.Down, frame, func(frame []byte) {
+			c.deliverDatagram(frame)
+			c.links.drained()
+		})
+	}
+}
+
+func (c *conn) deliverDatagram(frame []byte) {
 	c.handling.Lock()
 	defer c.handling.Unlock()
-	if !c.ended && c.admitted() {
-		c.links.options.Receive(c.peer, frame)
+	if c.ended || !c.admitted() {
+		return
 	}
+	if answer := c.links.options.Answer; answer != nil {
+		if reply := answer(c.peer, frame, c.reply[:0]); len(reply) > 0 {
+			c.sendDatagram(reply)
+			return
+		}
+	}
+	c.links.options.Receive(c.peer, frame)
 }
 
 func (c *conn) end() {

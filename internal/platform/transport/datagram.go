@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"encoding/binary"
 	"errors"
+	"io"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -33,9 +34,14 @@ const (
 	lately = 3 * time.Second
 )
 
+type datagramSocket interface {
+	io.WriteCloser
+	syscall.Conn
+}
+
 // datagrams is a connection's way round its own queue and retransmissions.
 type datagrams struct {
-	socket  *net.UDPConn
+	socket  datagramSocket
 	in      *reader
 	out     *writer
 	sealer  cipher.AEAD
@@ -45,13 +51,17 @@ type datagrams struct {
 	// until echoedUntil as arriving at both ends.
 	heardUntil, echoedUntil atomic.Int64
 
+	// These are for the one goroutine that reads.
+	seen      window
+	openNonce [12]byte
+
 	mu      sync.Mutex
 	sent    uint64
 	nonce   [12]byte
 	scratch []byte
 }
 
-func openDatagrams(secured *tls.Conn, caller bool) (_ *datagrams, err error) {
+func openDatagrams(secured *tls.Conn, caller bool, g *gatherer) (_ *datagrams, err error) {
 	state := secured.ConnectionState()
 	secret, err := state.ExportKeyingMaterial("EXPORTER-levee-datagrams", nil, 2*keySize)
 	if err != nil {
@@ -68,9 +78,15 @@ func openDatagrams(secured *tls.Conn, caller bool) (_ *datagrams, err error) {
 		return nil, err
 	}
 	d.socket = socket.(*net.UDPConn)
+	if g != nil {
+		d.socket, err = g.adopt(socket.(*net.UDPConn))
+		if err != nil {
+			return nil, err
+		}
+	}
 	raw, err := d.socket.SyscallConn()
 	if err != nil {
-		return nil, errors.Join(err, socket.Close())
+		return nil, errors.Join(err, d.socket.Close())
 	}
 	d.in, d.out = newReader(raw), newWriter(raw)
 	return d, nil
@@ -109,31 +125,23 @@ func (d *datagrams) write(frame []byte) {
 	_, _ = d.out.offer(d.scratch) // it may be lost here as anywhere
 }
 
-// read visits each authentic datagram's frame once, until the socket is closed.
-func (d *datagrams) read(visit func(frame []byte)) {
-	var seen window
-	buffer, nonce := make([]byte, maxSealed), make([]byte, d.opener.NonceSize())
-	for {
-		size, err := d.in.read(buffer)
-		if errors.Is(err, net.ErrClosed) {
-			return
-		}
-		if size < datagramHeader {
-			continue // or the report of an earlier datagram's refusal
-		}
-		copy(nonce[len(nonce)-datagramHeader:], buffer)
-		header, sealed := binary.BigEndian.Uint64(nonce[4:]), buffer[datagramHeader:size]
-		frame, err := d.opener.Open(sealed[:0], nonce, sealed, nil)
-		if err != nil || !seen.add(header&maxNumber) {
-			continue
-		}
-		until := d.age() + int64(lately)
-		d.heardUntil.Store(until)
-		if header > maxNumber {
-			d.echoedUntil.Store(until)
-		}
-		visit(frame)
+// open decrypts a datagram in place, if it is authentic and has not come before.
+func (d *datagrams) open(packet []byte) (frame []byte, ok bool) {
+	if len(packet) < datagramHeader {
+		return nil, false // or the report of an earlier datagram's refusal
 	}
+	copy(d.openNonce[len(d.openNonce)-datagramHeader:], packet)
+	header, sealed := binary.BigEndian.Uint64(d.openNonce[4:]), packet[datagramHeader:]
+	frame, err := d.opener.Open(sealed[:0], d.openNonce[:], sealed, nil)
+	if err != nil || !d.seen.add(header&maxNumber) {
+		return nil, false
+	}
+	until := d.age() + int64(lately)
+	d.heardUntil.Store(until)
+	if header > maxNumber {
+		d.echoedUntil.Store(until)
+	}
+	return frame, true
 }
 
 // window remembers which of the last 64 numbers have come, so that none is replayed.

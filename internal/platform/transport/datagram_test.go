@@ -2,10 +2,14 @@ package transport
 
 import (
 	"bytes"
+	"net"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"example.com/levee/internal/proto/message"
 )
 
 // exchange sends datagrams to and fro until both ends rely on them.
@@ -43,7 +47,7 @@ func TestADatagramDoesNotWaitForTheStream(t *testing.T) {
 
 func TestTheStreamStandsInForDatagramsThatAreBlockedOneWay(t *testing.T) {
 	caller, callee := connect(t, must(NewCA()))
-	_ = caller.connTo(storage0).datagrams.socket.SetWriteDeadline(time.Unix(1, 0))
+	_ = caller.connTo(storage0).datagrams.socket.(*net.UDPConn).SetWriteDeadline(time.Unix(1, 0))
 	for range 3 {
 		callee.SendDatagram(control0, []byte("hello"))
 		caller.expect(t, "storage 0: hello (5)", "storage 0: hello (5)")
@@ -79,4 +83,56 @@ func TestTheWindowTakesEachNumberOnceInAnyOrder(t *testing.T) {
 			t.Errorf("step %d: %+v", i, c)
 		}
 	}
+}
+
+func TestAnAnsweredDatagramGoesNoFurther(t *testing.T) {
+	caller, callee := connect(t, must(NewCA()), func(o *Options) {
+		o.Answer = func(_ message.Addr, frame, reply []byte) []byte {
+			if string(frame) != "probe" {
+				return nil
+			}
+			return append(reply, "status"...)
+		}
+	})
+	caller.connTo(storage0).datagrams.write([]byte("probe"))
+	caller.expect(t, "storage 0: status (6)", "storage 0: status (6)") // the stream still stands in
+	caller.connTo(storage0).datagrams.write([]byte("other"))
+	callee.expect(t, "control 0: other (5)")
+}
+
+// One goroutine reads every peer's datagrams, so it must not wait for any peer's stream.
+func TestGatheredDatagramsPassABusyStreamAndOutliveAConnection(t *testing.T) {
+	var received atomic.Pointer[string]
+	busy, free, drained := make(chan struct{}), make(chan struct{}), make(chan string, 100)
+	caller, callee := connect(t, must(NewCA()), func(o *Options) {
+		if must(o.Identity.Names()) != control0 {
+			return
+		}
+		o.Receive = func(_ message.Addr, frame []byte) {
+			if string(frame) == "slow" {
+				close(busy)
+				<-free
+			}
+			received.Store(new(string(frame)))
+		}
+		o.Drained = func() {
+			if last := received.Load(); last != nil {
+				drained <- *last
+			}
+		}
+	})
+	gather := func(text string) {
+		for callee.connTo(control0).datagrams.write([]byte(text)); <-drained != text; {
+			continue
+		}
+	}
+	callee.Send(control0, []byte("slow"))
+	<-busy
+	gather("first")
+	close(free)
+
+	caller.connTo(storage0).close()
+	caller.expect(t, "down storage 0", "up storage 0")
+	callee.expect(t, "down control 0", "up control 0")
+	gather("second")
 }

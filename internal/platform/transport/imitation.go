@@ -11,7 +11,7 @@ import (
 )
 
 // imitation puts a modelled backhaul between a process and all its peers. A nil
-// one passes every frame on at once.
+// one passes a stream's frames on at once.
 type imitation struct {
 	began time.Time
 
@@ -28,10 +28,6 @@ func imitate(l backhaul.Link) *imitation {
 
 // datagram calls next when the frame has crossed, unless it is lost.
 func (i *imitation) datagram(way backhaul.Direction, frame []byte, next func([]byte)) {
-	if i == nil {
-		next(frame)
-		return
-	}
 	if at, arrives := i.cross(i.line.Datagram, way, frame); arrives {
 		held := bytes.Clone(frame)
 		time.AfterFunc(time.Until(at), func() { next(held) })

@@ -32,14 +32,22 @@ const (
 	lastRedial    = 500 * time.Millisecond
 )
 
-// Handler is told what happens on the links. Calls about one peer never
-// overlap and come in order: Up, each Receive, Down. Calls about different
-// peers are concurrent. A call that blocks holds back that peer alone.
+// Handler is told what happens on the links. Calls about one peer come in
+// order: Up, each Receive, Down. That of a datagram may overlap one of the
+// stream. Calls about different peers are concurrent, and a call that blocks
+// holds back that peer alone, but see Drained.
 type Handler struct {
 	// Accept says who may call. Nil means that the process only dials.
 	Accept func(from message.Addr) bool
 	// Receive gets each frame, which is valid only during the call.
 	Receive func(from message.Addr, frame []byte)
+	// Answer, if set, is offered each datagram's frame first. If it appends a reply,
+	// that goes back as a datagram, and the frame goes no further.
+	Answer func(from message.Addr, frame, reply []byte) []byte
+	// Drained, if set, follows each run of Receives, and does what they can share. It
+	// suits a process with many peers. All their datagrams may then be read by one
+	// goroutine, so a Receive that blocks holds back everyone's.
+	Drained func()
 	// Up and Down are optional. Down also follows each dial that fails.
 	Up, Down func(who message.Addr)
 }
@@ -66,6 +74,8 @@ type Links struct {
 	running     sync.WaitGroup
 	imitation   *imitation
 	generations generations
+	// gatherer is nil if each connection reads its own datagrams.
+	gatherer *gatherer
 	impairments
 
 	mu    sync.RWMutex
@@ -79,6 +89,12 @@ func New(o Options) (*Links, error) {
 		return nil, err
 	}
 	l := &Links{options: o, tls: config, imitation: imitate(o.Backhaul), conns: map[message.Addr]*conn{}}
+	if o.Drained != nil {
+		l.gatherer, err = newGatherer()
+		if err != nil {
+			return nil, err
+		}
+	}
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	return l, nil
 }
@@ -89,6 +105,9 @@ func (l *Links) Start(dial ...message.Addr) {
 	if l.options.Listener != nil {
 		l.running.Go(func() { l.listen(func(c *conn) { l.serve(c, false) }) })
 	}
+	if l.gatherer != nil {
+		l.running.Go(func() { l.gatherer.run(l.options.Drained) })
+	}
 	for _, to := range dial {
 		l.running.Go(func() { l.keepDialing(to) })
 	}
@@ -97,6 +116,9 @@ func (l *Links) Start(dial ...message.Addr) {
 // Close ends every connection and waits for the Handler's last call.
 func (l *Links) Close() {
 	l.cancel()
+	if l.gatherer != nil {
+		l.gatherer.close()
+	}
 	l.running.Wait()
 }
 
@@ -121,6 +143,12 @@ func (l *Links) Send(to message.Addr, frame []byte) bool {
 func (l *Links) SendDatagram(to message.Addr, frame []byte) bool {
 	c := l.connTo(to)
 	return c != nil && c.sendDatagram(frame)
+}
+
+func (l *Links) drained() {
+	if l.options.Drained != nil {
+		l.options.Drained()
+	}
 }
 
 func (l *Links) connTo(who message.Addr) *conn {
@@ -220,7 +248,7 @@ func (l *Links) serve(c *conn, caller bool) {
 	defer close(c.done)
 	defer context.AfterFunc(l.ctx, c.close)()
 	var err error
-	c.datagrams, err = openDatagrams(c.secured, caller)
+	c.datagrams, err = openDatagrams(c.secured, caller, l.gatherer)
 	if err != nil {
 		l.options.Log.Warn("link has no datagrams, so a lost packet will hold up queries", "peer", c.peer.String(), "error", err)
 	}

@@ -15,6 +15,7 @@ type reader struct {
 	n       int
 	err     error
 	attempt func(fd uintptr) (done bool)
+	once    func(fd uintptr)
 }
 
 func newReader(raw syscall.RawConn) *reader {
@@ -23,6 +24,7 @@ func newReader(raw syscall.RawConn) *reader {
 		r.n, r.err = readNow(fd, r.into)
 		return !errors.Is(r.err, syscall.EAGAIN)
 	}
+	r.once = func(fd uintptr) { r.n, r.err = readNow(fd, r.into) }
 	return r
 }
 
@@ -33,6 +35,15 @@ func (r *reader) read(b []byte) (int, error) {
 		return 0, err
 	}
 	return r.n, nil
+}
+
+// poll does not wait, and returns 0 for any failure.
+func (r *reader) poll(b []byte) int {
+	r.into = b
+	if r.raw.Control(r.once) != nil || r.err != nil {
+		return 0
+	}
+	return r.n
 }
 
 type writer struct {
@@ -62,7 +73,11 @@ func (w *writer) offer(b []byte) (rest []byte, err error) {
 }
 
 func setOption(raw syscall.RawConn, level, option, value int) error {
-	var setErr error
-	err := raw.Control(func(fd uintptr) { setErr = syscall.SetsockoptInt(int(fd), level, option, value) })
-	return errors.Join(err, setErr)
+	return control(raw, func(fd int) error { return syscall.SetsockoptInt(fd, level, option, value) })
+}
+
+func control(raw syscall.RawConn, do func(fd int) error) error {
+	var failed error
+	err := raw.Control(func(fd uintptr) { failed = do(int(fd)) })
+	return errors.Join(err, failed)
 }

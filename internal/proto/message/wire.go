@@ -33,26 +33,34 @@ var (
 
 // Encode returns a message's frame.
 func Encode(m *Message) []byte {
-	if p := m.Probe; p != nil {
-		frame := short(leadProbe, p.Round, uint64(p.Incarnation), p.Version, uint64(p.Now), uint64(p.Trip), uint64(p.Late))
-		for _, id := range p.Read {
-			frame = append(frame, id[:]...)
-		}
-		return frame
+	const usualSize = 48
+	switch {
+	case m.Probe != nil:
+		return m.Probe.appendFrame(make([]byte, 0, usualSize))
+	case m.Status != nil:
+		return m.Status.AppendFrame(make([]byte, 0, usualSize))
 	}
-	s := m.Status
-	if s == nil {
-		return codec.Encode(m)
+	return codec.Encode(m)
+}
+
+func (p *Probe) appendFrame(frame []byte) []byte {
+	frame = appendWords(append(frame, leadProbe), p.Round, uint64(p.Incarnation), p.Version, uint64(p.Now), uint64(p.Trip), uint64(p.Late))
+	for _, id := range p.Read {
+		frame = append(frame, id[:]...)
 	}
-	frame := short(leadStatus, s.Round, uint64(s.Incarnation), s.Version, s.Since, uint64(s.Trouble), uint64(s.Now))
+	return frame
+}
+
+// AppendFrame appends what Encode gives for the Status.
+func (s *Status) AppendFrame(frame []byte) []byte {
+	frame = appendWords(append(frame, leadStatus), s.Round, uint64(s.Incarnation), s.Version, s.Since, uint64(s.Trouble), uint64(s.Now))
 	if s.Holdings != nil {
 		frame = append(frame, codec.Encode(s.Holdings)...)
 	}
 	return frame
 }
 
-func short(lead byte, words ...uint64) []byte {
-	frame := append(make([]byte, 0, 48), lead)
+func appendWords(frame []byte, words ...uint64) []byte {
 	for _, w := range words {
 		frame = binary.AppendUvarint(frame, w)
 	}
@@ -71,18 +79,30 @@ func readWords(b []byte, words []uint64) ([]byte, error) {
 	return b, nil
 }
 
+// DecodeProbe reads an untrusted frame, if it is a Probe. One from a LAN needs no allocation.
+func DecodeProbe(frame []byte) (p Probe, ok bool) {
+	if len(frame) == 0 || frame[0] != leadProbe {
+		return p, false
+	}
+	var w [6]uint64
+	frame, err := readWords(frame[1:], w[:])
+	p = Probe{Round: w[0], Incarnation: signedlog.Incarnation(w[1]), Version: w[2], Now: roster.Time(w[3]), Trip: Trip(w[4]), Late: time.Duration(w[5])}
+	for ; len(frame) >= len(BatchID{}); frame = frame[len(BatchID{}):] {
+		p.Read = append(p.Read, BatchID(frame))
+	}
+	return p, err == nil
+}
+
 // Decode reads an untrusted frame.
 func Decode(frame []byte) (m *Message, err error) {
 	m = new(Message)
 	switch {
 	case len(frame) > 0 && frame[0] == leadProbe:
-		var w [6]uint64
-		frame, err = readWords(frame[1:], w[:])
-		m.Probe = &Probe{Round: w[0], Incarnation: signedlog.Incarnation(w[1]), Version: w[2], Now: roster.Time(w[3]),
-			Trip: Trip(w[4]), Late: time.Duration(w[5])}
-		for ; len(frame) >= len(BatchID{}); frame = frame[len(BatchID{}):] {
-			m.Probe.Read = append(m.Probe.Read, BatchID(frame))
+		p, ok := DecodeProbe(frame)
+		if !ok {
+			return nil, errShort
 		}
+		m.Probe = &p
 	case len(frame) > 0 && frame[0] == leadStatus:
 		var w [6]uint64
 		frame, err = readWords(frame[1:], w[:])

@@ -41,6 +41,14 @@ func (s *Storage) Open(now roster.Time, o storage.Options) (_ storage.Machine, e
 // Reached goes past any attacker.
 func (s *Storage) Reached(now roster.Time) { s.honest.node.Reached(now.Add(s.honest.offset)) }
 
+// AnswerUnchanged declines if there is an attacker, which must see every probe and reply.
+func (s *Storage) AnswerUnchanged(now roster.Time, from message.Addr, p message.Probe) (_ message.Status, ok bool) {
+	if s.Node != attack.Node(&s.honest) {
+		return message.Status{}, false
+	}
+	return s.honest.node.AnswerUnchanged(now.Add(s.honest.offset), from, p)
+}
+
 // SetClock puts the node's clock this far ahead of its host's.
 func (s *Storage) SetClock(offset time.Duration) { s.honest.offset = offset }
 
