@@ -21,6 +21,8 @@ type Memory struct {
 	// flushed counts the writes before undo[0]; marks gives that count at each Sync.
 	flushed int
 	marks   []mark
+	// slab is where pack puts the next small key or value.
+	slab []byte
 }
 
 // entry has the start of its key in line, padded with zeros. That decides most comparisons, each
@@ -80,14 +82,14 @@ func (m *Memory) Write(changes ...Change) {
 	defer m.mu.Unlock()
 	undo := make([]entry, 0, len(changes))
 	for _, c := range changes {
-		written := entryOf(c.Key, c.Value)
 		if c.End == nil {
+			written := entryOf(m.pack(c.Key), m.pack(c.Value))
 			old, _ := m.tree.ReplaceOrInsert(written)
-			undo = append(undo, entry{written.start, c.Key, old.value})
+			undo = append(undo, entry{written.start, written.key, old.value})
 			continue
 		}
 		first := len(undo)
-		m.tree.AscendRange(written, entryOf(c.End, nil), func(e entry) bool {
+		m.tree.AscendRange(entryOf(c.Key, nil), entryOf(c.End, nil), func(e entry) bool {
 			undo = append(undo, e)
 			return true
 		})
@@ -96,6 +98,21 @@ func (m *Memory) Write(changes ...Change) {
 		}
 	}
 	m.undo = append(m.undo, undo)
+}
+
+// pack copies a small key or value next to the last one, so that a scan of recent writes reads
+// neighbouring memory.
+func (m *Memory) pack(b []byte) []byte {
+	const small, slabSize = 128, 4096
+	if len(b) == 0 || len(b) > small {
+		return b
+	}
+	if len(b) > len(m.slab) {
+		m.slab = make([]byte, slabSize)
+	}
+	packed := m.slab[:len(b):len(b)]
+	m.slab = m.slab[copy(packed, b):]
+	return packed
 }
 
 // Sync implements Disk.

@@ -165,6 +165,8 @@ type nodeEvidence struct {
 	// last and stage are the latest trial and stage counted, so that no stage counts twice.
 	last  *trial
 	stage uint8
+	// account is the first of a list of its accusers' accounts.
+	account int32
 	// newest is the time of its latest trial.
 	newest roster.Time
 	// worst is the highest sum at any trial, and habit the one that gave it.
@@ -220,11 +222,22 @@ func judge(trials []*trial, sensors int) (hypothesis, bool) {
 	return best, best.margin > 0
 }
 
+// accuserAccount is what one accuser has said of one node. Each node's are a list within one
+// slice, which ends at index 0.
+type accuserAccount struct {
+	accuser  transceiver.Addr
+	next     int32
+	evidence [len(habits)]accuserEvidence
+}
+
+// usualNodes is room for those that a subregion's recent trials name.
+const usualNodes = 256
+
 // evidenceByNode returns each node's record, the worst first.
 func evidenceByNode(trials []*trial) []nodeEvidence {
-	var records []nodeEvidence
-	index := map[transceiver.Addr]int{}
-	byAccuser := make(map[[2]transceiver.Addr][len(habits)]accuserEvidence, 2*len(trials))
+	records := make([]nodeEvidence, 0, min(len(trials), usualNodes))
+	index := make(map[transceiver.Addr]int, cap(records))
+	accounts := make([]accuserAccount, 1, 2*len(trials)+1)
 	for _, t := range slices.Backward(trials) {
 		for i := range t.Parts {
 			p := &t.Parts[i]
@@ -238,8 +251,15 @@ func evidenceByNode(trials []*trial) []nodeEvidence {
 				continue
 			}
 			r.last, r.stage = t, p.Stage
-			pair := [...]transceiver.Addr{p.Who, p.Accuser}
-			w := byAccuser[pair]
+			a := r.account
+			for a != 0 && accounts[a].accuser != p.Accuser {
+				a = accounts[a].next
+			}
+			if a == 0 {
+				a, accounts = int32(len(accounts)), append(accounts, accuserAccount{accuser: p.Accuser, next: r.account})
+				r.account = a
+			}
+			w := &accounts[a].evidence
 			for habit := range habits {
 				r.sums[habit] += w[habit].add(t.evidence(p, habit))
 				if sum := r.sums[habit]; !t.Courier && sum-float64(t.Bar) > r.best-r.bar {
@@ -249,7 +269,6 @@ func evidenceByNode(trials []*trial) []nodeEvidence {
 					r.worst, r.habit = r.sums[habit], habit
 				}
 			}
-			byAccuser[pair] = w
 		}
 	}
 	slices.SortStableFunc(records, func(a, b nodeEvidence) int { return cmp.Compare(b.worst, a.worst) })
