@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/levee/internal/judge/campaign"
+	"example.com/levee/internal/run/sim"
 )
 
 func campaignCommand() *cobra.Command {
@@ -49,6 +50,7 @@ full once the faults stop. The command exits with status 1 if a seed fails.`,
 			fmt.Fprint(cmd.ErrOrStderr(), o)
 			meter.add(1)
 		}
+		sim.PreferHugePages()
 		report, err := campaign.Run(cmd.Context(), options)
 		if err != nil {
 			return err

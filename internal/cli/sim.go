@@ -16,8 +16,8 @@ import (
 // maxSeeds bounds --seeds.
 const maxSeeds = 1_000_000
 
-// largeNetwork is the subregions from which a simulation outgrows the processor's caches.
-const largeNetwork = 50
+// longRun is the virtual minutes, over all subregions and seeds, from which huge pages repay their cost.
+const longRun = 100
 
 func simCommand() *cobra.Command {
 	var (
@@ -60,7 +60,7 @@ It exits with status 1 if a promise is broken.`,
 		if verbose {
 			options.Log = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
 		}
-		if sc.Layout.Subregions >= largeNetwork {
+		if float64(sc.Layout.Subregions*seeds)*options.For.Minutes() >= longRun {
 			sim.PreferHugePages()
 		}
 		meter := newMeter(cmd.ErrOrStderr(), float64(seeds)*options.For.Seconds())

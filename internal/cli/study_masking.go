@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/levee/internal/judge/study"
+	"example.com/levee/internal/run/sim"
 )
 
 // maxDays bounds --days.
@@ -97,6 +98,7 @@ func runMaskingPart(cmd *cobra.Command, jobs []study.Job, part, parts, workers i
 		mine = append(mine, jobs[i])
 	}
 	meter := newMeter(cmd.ErrOrStderr(), float64(len(mine)))
+	sim.PreferHugePages()
 	return study.RunMasking(cmd.Context(), mine, workers, func(o study.Outcome) error {
 		meter.add(1)
 		return take(o)

@@ -64,6 +64,8 @@ type sensor struct {
 	kind roster.Kind
 	// slots holds the first version of each reading, oldest first.
 	slots []*reading
+	// last is the slot last asked for, which most events are about.
+	last *reading
 	// began is the time of its first reading.
 	began    api.Time
 	captured api.Time
@@ -115,6 +117,9 @@ func (h *history) sensor(id int) *sensor {
 // processes write their own logs, and those merge only roughly in order.
 func (h *history) slot(id int, t api.Time) *reading {
 	s := h.sensor(id)
+	if s.last != nil && s.last.time == t {
+		return s.last
+	}
 	i := len(s.slots)
 	for i > 0 && s.slots[i-1].time >= t {
 		i--
@@ -122,7 +127,8 @@ func (h *history) slot(id int, t api.Time) *reading {
 	if i == len(s.slots) || s.slots[i].time != t {
 		s.slots = slices.Insert(s.slots, i, &reading{time: t, sensor: s})
 	}
-	return s.slots[i]
+	s.last = s.slots[i]
+	return s.last
 }
 
 func (h *history) produced(e *truth.Event) error {
@@ -173,7 +179,7 @@ func (h *history) forget(last func([]*reading)) {
 	for _, s := range h.sensors {
 		old := len(s.slots) - len(s.from(h.forgotten+1))
 		gone = append(gone, s.slots[:old]...)
-		s.slots = slices.Delete(s.slots, 0, old)
+		s.slots, s.last = slices.Delete(s.slots, 0, old), nil
 	}
 	last(gone)
 	for p := range h.subregions {

@@ -85,28 +85,31 @@ func packSpeed(plan *roster.Plan, v float64) byte {
 // ParseBeacon reads a beacon heard at the given time. Its sender is in the
 // roster, and its digest, whose tag only the control center can check, is one
 // that the roster allows.
-func ParseBeacon(plan *roster.Plan, now roster.Time, f transceiver.Frame) (Beacon, error) {
-	in := f.Payload
-	sender, ok := f.From.Sensor()
-	if !ok || len(in) < beaconSize || KindOf(in) != KindBeacon || !plan.Exists(sender) {
+func ParseBeacon(plan *roster.Plan, now roster.Time, f transceiver.Frame) (b Beacon, err error) {
+	if !b.Read(plan, now, f.From, f.Payload) {
 		return Beacon{}, ErrMalformed
+	}
+	return b, nil
+}
+
+// Read is ParseBeacon into a zero Beacon, which is of no use unless it reports true.
+func (b *Beacon) Read(plan *roster.Plan, now roster.Time, from transceiver.Addr, in []byte) bool {
+	sender, ok := from.Sensor()
+	if !ok || len(in) < beaconSize || KindOf(in) != KindBeacon || !plan.Exists(sender) {
+		return false
 	}
 	home, _ := plan.Home(sender)
 	x := home*xSteps + int(int16(binary.BigEndian.Uint16(in[1:])-uint16(home*xSteps)))
 	speed := plan.TopSpeed * (1.0 / 127)
-	b := Beacon{
-		Fix: transceiver.Fix{
-			X: float64(x) * plan.Length * (1.0 / xSteps), Y: float64(in[3]) * plan.Width * (1.0 / 255),
-			VX: float64(int8(in[4])) * speed, VY: float64(int8(in[5])) * speed,
-		},
-		Load: in[6], Solicit: in[0]&beaconSolicits != 0, Eastward: in[0]&beaconEastward != 0,
-	}
+	b.Fix.X, b.Fix.Y = float64(x)*plan.Length*(1.0/xSteps), float64(in[3])*plan.Width*(1.0/255)
+	b.Fix.VX, b.Fix.VY = float64(int8(in[4]))*speed, float64(int8(in[5]))*speed
+	b.Load, b.Solicit, b.Eastward = in[6], in[0]&beaconSolicits != 0, in[0]&beaconEastward != 0
 	rest := in[beaconSize:]
 	if len(rest) == 0 {
-		return b, nil
+		return true
 	}
 	if len(rest) != digestSize {
-		return Beacon{}, ErrMalformed
+		return false
 	}
 	// The sender's clock may be a little ahead, and so in the next period.
 	latest := plan.PeriodAt(now) + 1
@@ -115,8 +118,5 @@ func ParseBeacon(plan *roster.Plan, now roster.Time, f transceiver.Frame) (Beaco
 	b.Digest.Slot = roster.Slot{Sensor: sender, Period: latest - (latest-roster.Period(rest[0]>>5))&7}
 	b.Digest.Band, b.Digest.Subregion = roster.Band(rest[1]&31), x/xSteps+int(int8(rest[1])>>5)
 	b.Digest.Tag = keys.Tag(binary.BigEndian.Uint64(rest[2:]))
-	if !b.Digest.Possible(plan) {
-		return Beacon{}, ErrMalformed
-	}
-	return b, nil
+	return b.Digest.Possible(plan)
 }

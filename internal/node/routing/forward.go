@@ -52,7 +52,7 @@ const (
 
 // Send starts one of the sensor's own reports on its way.
 func (r *Router) Send(now roster.Time, h *report.Header, id report.ID, p Parcel) {
-	r.accept(now, job{parcel: p, header: *h, report: fingerprintOf(id), from: r.self})
+	r.accept(now, &job{parcel: p, header: *h, report: fingerprintOf(id), from: r.self})
 }
 
 func (r *Router) relay(now roster.Time, from transceiver.Addr, p Parcel) {
@@ -63,7 +63,7 @@ func (r *Router) relay(now roster.Time, from transceiver.Addr, p Parcel) {
 	}
 	h, err := report.ParseHeader(r.plan, p.Encoded)
 	if _, fromSensor := from.Sensor(); err == nil && fromSensor && r.willRelay(now, from, &h, p.Holder) {
-		r.accept(now, job{parcel: p, header: h, report: fingerprintOf(report.IDOf(p.Encoded)), from: from})
+		r.accept(now, &job{parcel: p, header: h, report: fingerprintOf(report.IDOf(p.Encoded)), from: from})
 	}
 }
 
@@ -112,7 +112,7 @@ func (r *Router) Destination(h *report.Header, holder uint8) int {
 	return backups[min(int(holder), len(backups))-1]
 }
 
-func (r *Router) accept(now roster.Time, j job) {
+func (r *Router) accept(now roster.Time, j *job) {
 	j.destination, j.urgent = r.Destination(&j.header, j.parcel.Holder), r.urgent(&j.header)
 	r.paths.expire(now, func(p *path) {
 		switch {
@@ -132,8 +132,8 @@ func (r *Router) accept(now roster.Time, j job) {
 		report: j.report, at: now, slot: j.header.Slot, destination: int32(j.destination), from: j.from,
 		hasReading: j.header.HasReading, urgent: j.urgent,
 	}
-	if r.paths.add(passage) && r.forward(now, &j) {
-		r.jobs = append(r.jobs, j)
+	if r.paths.add(passage) && r.forward(now, j) {
+		r.jobs = append(r.jobs, *j)
 	}
 }
 
@@ -207,11 +207,19 @@ func (r *Router) nextHop(now roster.Time, j *job) (transceiver.Addr, bool) {
 	return next, ok
 }
 
+// jobOf returns the index of the job that waits to hear of a frame, or -1.
+func (r *Router) jobOf(f transceiver.Frame) int {
+	for i := range r.jobs {
+		j := &r.jobs[i]
+		if j.unsent > 0 && j.tried[j.tries-1] == f.To && slices.ContainsFunc(j.frames, func(payload []byte) bool { return bytes.Equal(payload, f.Payload) }) {
+			return i
+		}
+	}
+	return -1
+}
+
 func (r *Router) sentReport(now roster.Time, f transceiver.Frame, acknowledged bool) {
-	i := slices.IndexFunc(r.jobs, func(j job) bool {
-		return j.unsent > 0 && j.tried[j.tries-1] == f.To &&
-			slices.ContainsFunc(j.frames, func(payload []byte) bool { return bytes.Equal(payload, f.Payload) })
-	})
+	i := r.jobOf(f)
 	if i < 0 {
 		return
 	}

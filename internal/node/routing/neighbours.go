@@ -43,7 +43,8 @@ type neighbours struct {
 	victim int
 }
 
-const maxNeighbours = 160
+// The table starts with room for usualNeighbours and grows slowly, since it is much of a sensor's memory.
+const usualNeighbours, maxNeighbours = 56, 160
 
 func (t *neighbours) learn(now roster.Time, from transceiver.Addr, b *Beacon) {
 	n := neighbour{heard: now, x: b.Fix.X, y: float32(b.Fix.Y), vx: float32(b.Fix.VX), vy: float32(b.Fix.VY), load: b.Load}
@@ -52,6 +53,10 @@ func (t *neighbours) learn(now roster.Time, from transceiver.Addr, b *Beacon) {
 	case i >= 0:
 		t.last[i] = n
 	case len(t.addrs) < maxNeighbours:
+		if len(t.addrs) == cap(t.addrs) {
+			room := max(usualNeighbours, len(t.addrs)*5/4)
+			t.addrs, t.last = append(make([]transceiver.Addr, 0, room), t.addrs...), append(make([]neighbour, 0, room), t.last...)
+		}
 		t.addrs, t.last = append(t.addrs, from), append(t.last, n)
 	default:
 		t.victim = (t.victim + 1) % maxNeighbours

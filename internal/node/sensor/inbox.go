@@ -44,8 +44,8 @@ func (s *Sensor) readInbox() {
 }
 
 func (s *Sensor) readBeacon(at roster.Time, f transceiver.Frame) {
-	b, err := routing.ParseBeacon(s.plan, at, f)
-	if err != nil || f.From == transceiver.OfSensor(s.id) {
+	var b routing.Beacon
+	if !b.Read(s.plan, at, f.From, f.Payload) || f.From == transceiver.OfSensor(s.id) {
 		return
 	}
 	s.router.Learn(at, f.From, &b)

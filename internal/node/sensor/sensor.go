@@ -34,6 +34,7 @@ type Sensor struct {
 
 	port        transceiver.Port
 	instruments transceiver.Instruments
+	source      rand.PCG
 	random      *rand.Rand
 	own         *keys.MAC
 	receipts    keys.Pairs
@@ -47,9 +48,10 @@ type Sensor struct {
 // New returns a sensor that starts work at its first Wake.
 func New(plan *roster.Plan, id roster.SensorID, k keys.Sensor, port transceiver.Port, instruments transceiver.Instruments, seed uint64) *Sensor {
 	s := &Sensor{
-		plan: plan, id: id, port: port, instruments: instruments, random: rand.New(rand.NewPCG(seed, uint64(id))),
+		plan: plan, id: id, port: port, instruments: instruments, source: *rand.NewPCG(seed, uint64(id)),
 		own: k.MAC(), receipts: keys.NewPairs(k),
 	}
+	s.random = rand.New(&s.source)
 	s.router = *routing.NewRouter(plan, id, port, (*routed)(s), s.random)
 	return s
 }

@@ -2,13 +2,23 @@ package keys
 
 // cache lets all who hold a key in one process share one MAC, and so the tags that it
 // remembers. A nil cache shares nothing.
-type cache map[Secret]*MAC
+type cache struct {
+	macs map[Secret]*MAC
+	// own is the one Ring of the Authority whose secret is of.
+	own *Ring
+	of  Secret
+}
+
+// maxPrepared is how many of a cache's keys keep their hash's state, which takes 600 bytes. In a
+// network with more, fetching it from memory costs as much as making it again.
+const maxPrepared = 1 << 14
 
 // Cached returns the same Authority, for a simulation in which one goroutine plays every node.
 // All keys that follow from it are prepared once, and a tag that one node has just made is not
 // worked out again by the next. None of them is safe for concurrent use.
 func (a Authority) Cached() Authority {
-	a.cache = &cache{}
+	a.cache = &cache{macs: map[Secret]*MAC{}, of: a.Secret}
+	a.cache.own = &Ring{derive: a.own, cache: a.cache}
 	return a
 }
 
@@ -16,10 +26,13 @@ func (c *cache) mac(key Secret) *MAC {
 	if c == nil {
 		return NewMAC(key)
 	}
-	m := (*c)[key]
+	m := c.macs[key]
 	if m == nil {
-		m = NewMAC(key)
-		m.shared, (*c)[key] = true, m
+		m = &MAC{key: key, shared: true}
+		if len(c.macs) < maxPrepared {
+			m.hash = m.start()
+		}
+		c.macs[key] = m
 	}
 	return m
 }
@@ -29,5 +42,9 @@ func (c *cache) derive(from Secret, purpose string, index int) Secret {
 	if c == nil {
 		return from.derive(purpose, index)
 	}
-	return c.mac(from).derive(purpose, index)
+	m := c.mac(from)
+	if m.hash == nil {
+		m.hash = m.start()
+	}
+	return m.derive(purpose, index)
 }

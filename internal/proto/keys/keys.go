@@ -5,6 +5,7 @@ package keys
 
 import (
 	"crypto/ed25519"
+	"slices"
 
 	"example.com/levee/internal/proto/roster"
 )
@@ -28,7 +29,16 @@ type Sensor struct {
 	Own Secret `json:"own"`
 	// Receipt has a key for each storage node that may acknowledge the sensor.
 	Receipt map[int]Secret `json:"receipt"`
-	cache   *cache
+	// derive stands in for Receipt where there is a cache.
+	derive func(node int) Secret
+	cache  *cache
+}
+
+func (s Sensor) receipt(node int) Secret {
+	if s.derive != nil {
+		return s.derive(node)
+	}
+	return s.Receipt[node]
 }
 
 // MAC returns the sensor's own key, prepared.
@@ -83,16 +93,33 @@ func (c *cache) pair(receipts Secret, id roster.SensorID) Secret {
 
 // Sensor returns a sensor's keys.
 func (a Authority) Sensor(plan *roster.Plan, id roster.SensorID) Sensor {
-	k := Sensor{Own: a.own(id), Receipt: map[int]Secret{}, cache: a.cache}
-	home, _ := plan.Home(id)
-	for s := range plan.Around(home).All {
-		for _, n := range plan.Holders(s) {
-			if _, done := k.Receipt[n]; !done {
-				k.Receipt[n] = a.cache.pair(a.receipts(n), id)
+	k := Sensor{Own: a.own(id), cache: a.cache}
+	if a.cache != nil {
+		// Most of them are never needed, and a map for each sensor is much of a simulation's memory.
+		k.derive = func(n int) (key Secret) {
+			if slices.Contains(acknowledgers(plan, id), n) {
+				key = a.cache.pair(a.receipts(n), id)
 			}
+			return key
 		}
+		return k
+	}
+	k.Receipt = map[int]Secret{}
+	for _, n := range acknowledgers(plan, id) {
+		k.Receipt[n] = a.cache.pair(a.receipts(n), id)
 	}
 	return k
+}
+
+// acknowledgers returns the storage nodes that hold the subregions within a sensor's reach.
+func acknowledgers(plan *roster.Plan, id roster.SensorID) []int {
+	home, _ := plan.Home(id)
+	nodes := make([]int, 0, 8)
+	for s := range plan.Around(home).All {
+		nodes = append(append(nodes, s), plan.Backups(s)...)
+	}
+	slices.Sort(nodes)
+	return slices.Compact(nodes)
 }
 
 // Public returns the Authority's public key and those that Storage gives the nodes.
@@ -113,7 +140,12 @@ func publicOf(k ed25519.PrivateKey) ed25519.PublicKey {
 }
 
 // Ring returns the sensors' own keys.
-func (a Authority) Ring() *Ring { return &Ring{derive: a.own, cache: a.cache} }
+func (a Authority) Ring() *Ring {
+	if a.cache != nil && a.cache.of == a.Secret {
+		return a.cache.own
+	}
+	return &Ring{derive: a.own}
+}
 
 // Ring returns the keys that the node shares with sensors, for receipts.
 func (s Storage) Ring() *Ring {

@@ -41,7 +41,9 @@ type MAC struct {
 	shortTag, longTag Tag
 	long              []byte
 
+	// hash is nil in a MAC that starts from key each time.
 	hash    hash.Hash
+	key     Secret
 	scratch [sha256.Size]byte
 }
 
@@ -64,24 +66,33 @@ func (m *MAC) Tag(purpose Purpose, message []byte) Tag {
 	return m.shortTag
 }
 
-func (m *MAC) compute(purpose Purpose, message []byte) Tag {
+// start returns the keyed hash, with nothing written.
+func (m *MAC) start() hash.Hash {
+	if m.hash == nil {
+		return hmac.New(sha256.New, m.key[:])
+	}
 	m.hash.Reset()
+	return m.hash
+}
+
+func (m *MAC) compute(purpose Purpose, message []byte) Tag {
+	h := m.start()
 	m.scratch[0] = byte(purpose)
-	m.hash.Write(m.scratch[:1])
+	h.Write(m.scratch[:1])
 	// Copying keeps the caller's buffer off the heap.
 	for len(message) > 0 {
 		n := copy(m.scratch[:], message)
-		m.hash.Write(m.scratch[:n])
+		h.Write(m.scratch[:n])
 		message = message[n:]
 	}
-	return Tag(binary.BigEndian.Uint64(m.hash.Sum(m.scratch[:0])))
+	return Tag(binary.BigEndian.Uint64(h.Sum(m.scratch[:0])))
 }
 
 // derive returns the secret that follows from the key for one purpose and index.
 func (m *MAC) derive(purpose string, index int) Secret {
-	m.hash.Reset()
-	m.hash.Write(binary.BigEndian.AppendUint32(append(append(m.scratch[:0], purpose...), 0), uint32(index)))
-	return Secret(m.hash.Sum(m.scratch[:0]))
+	h := m.start()
+	h.Write(binary.BigEndian.AppendUint32(append(append(m.scratch[:0], purpose...), 0), uint32(index)))
+	return Secret(h.Sum(m.scratch[:0]))
 }
 
 // Ring derives one key for each sensor on first use and keeps it. Callers

@@ -4,7 +4,6 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
-	"maps"
 	"testing"
 
 	"example.com/levee/internal/proto/roster"
@@ -20,7 +19,7 @@ func FuzzTagIsHMAC(f *testing.F) {
 	f.Add([]byte("a report of some length"), []byte("a report of some lengtH"), byte(ForReport))
 	f.Fuzz(func(t *testing.T, first, second []byte, purpose byte) {
 		key := Secret(sha256.Sum256(first))
-		mac, shared := NewMAC(key), (&cache{}).mac(key)
+		mac, shared := NewMAC(key), &MAC{key: key, shared: true}
 		for _, purpose := range []byte{purpose, purpose + 1} {
 			for _, message := range [][]byte{first, first, second, first} {
 				h := hmac.New(sha256.New, key[:])
@@ -52,14 +51,14 @@ func TestCachedKeysAreTheSameAndShared(t *testing.T) {
 	cached := plain.Cached()
 	for _, id := range []roster.SensorID{0, 1, 599} {
 		want, got := plain.Sensor(plan, id), cached.Sensor(plan, id)
-		if got.Own != want.Own || !maps.Equal(got.Receipt, want.Receipt) {
+		if got.Own != want.Own || got.receipt(3) != (Secret{}) {
 			t.Errorf("sensor %d has other keys", id)
 		}
 		if got.MAC() != cached.Ring().For(id) || want.MAC() == plain.Ring().For(id) {
 			t.Errorf("sensor %d's own key is not shared exactly when it is cached", id)
 		}
 		for n, pair := range want.Receipt {
-			if cached.Storage(n).Ring().For(id).Tag(ForReceipt, nil) != NewMAC(pair).Tag(ForReceipt, nil) {
+			if got.receipt(n) != pair || cached.Storage(n).Ring().For(id).Tag(ForReceipt, nil) != NewMAC(pair).Tag(ForReceipt, nil) {
 				t.Errorf("storage %d has another key for sensor %d", n, id)
 			}
 		}

@@ -27,7 +27,7 @@ func (p *Pairs) of(node int) *pairKey {
 			return &p.current[i]
 		}
 	}
-	p.current = append(p.current, pairKey{node: node, mac: p.keys.cache.mac(p.keys.Receipt[node])})
+	p.current = append(p.current, pairKey{node: node, mac: p.keys.cache.mac(p.keys.receipt(node))})
 	return &p.current[len(p.current)-1]
 }
 

@@ -78,17 +78,24 @@ func (a *Archive) visit(q *Inquiry, yield func(r Row, batchKey []byte) bool) {
 // Rows answers an inquiry, in order and without repeats. It fails if there
 // are more than MaxRows: see Scope.Halves.
 func (a *Archive) Rows(q *Inquiry) (rows Rows, ok bool) {
+	// With the value's sign flipped, words sort as CompareRows does, and several times as fast.
+	const sign = 1 << 15
+	var words []uint64
 	fits := func() bool {
-		slices.SortFunc(rows, CompareRows)
-		rows = slices.Compact(rows)
-		return len(rows) <= MaxRows
+		slices.Sort(words)
+		words = slices.Compact(words)
+		return len(words) <= MaxRows
 	}
 	a.visit(q, func(r Row, _ []byte) bool {
-		rows = append(rows, r)
-		return len(rows) < 2*MaxRows || fits()
+		words = append(words, r.word()^sign)
+		return len(words) < 2*MaxRows || fits()
 	})
 	if !fits() {
 		return nil, false
+	}
+	rows = slices.Grow(rows, len(words))
+	for _, w := range words {
+		rows = append(rows, rowOf(w^sign))
 	}
 	return rows, true
 }

@@ -34,12 +34,15 @@ type Rows []Row
 
 const rowSize = 8
 
-func appendRow(b []byte, r Row) []byte {
-	return binary.BigEndian.AppendUint64(b, uint64(r.Period)<<40|uint64(r.Sensor)<<16|uint64(uint16(r.Value)))
+func (r Row) word() uint64 {
+	return uint64(r.Period)<<40 | uint64(r.Sensor)<<16 | uint64(uint16(r.Value))
 }
 
-func rowAt(b []byte) Row {
-	w := binary.BigEndian.Uint64(b)
+func appendRow(b []byte, r Row) []byte { return binary.BigEndian.AppendUint64(b, r.word()) }
+
+func rowAt(b []byte) Row { return rowOf(binary.BigEndian.Uint64(b)) }
+
+func rowOf(w uint64) Row {
 	return Row{roster.Slot{Sensor: roster.SensorID(w >> 16 & 0xffffff), Period: roster.Period(w >> 40)}, roster.Value(w)}
 }
 
