@@ -9,10 +9,10 @@ import (
 )
 
 // Go collects once there is as much garbage as live heap. A small network then spends a seventh of
-// its time collecting, to save some tens of megabytes. So the process may hold more garbage: up to
-// spareTimes the live heap, sparePerCore and maxSpare, whichever is least.
+// its time collecting, to save some tens of megabytes. So garbage may always reach the least of
+// spareTimes the live heap, sparePerCore and maxSpare.
 const (
-	spareTimes   = 4
+	spareTimes   = 5
 	sparePerCore = 256 << 20
 	maxSpare     = 2 << 30
 )
@@ -34,5 +34,5 @@ func paceCollector(struct{}) {
 
 func garbagePercent(live uint64, cores int) int {
 	spare := min(maxSpare, sparePerCore*uint64(cores))
-	return 100 + int(min(100*spareTimes, 100*spare/max(1, live)))
+	return int(max(100, min(100*spareTimes, 100*spare/max(1, live))))
 }
