@@ -22,7 +22,7 @@ func (c *Client) Backup(ctx context.Context, control int, read func(io.Reader) e
 	defer cancel(nil)
 	stall := time.AfterFunc(giveUpAfter, func() { cancel(fmt.Errorf("it sent nothing for %v", giveUpAfter)) })
 	defer stall.Stop()
-	resp, err := c.send(ctx, c.http, c.servers[control].base, request{method: http.MethodGet, path: "/v1/backup"})
+	resp, err := c.send(ctx, c.servers[control].base, request{method: http.MethodGet, path: "/v1/backup"})
 	if err != nil {
 		return nil, cmp.Or(context.Cause(ctx), err)
 	}

@@ -12,7 +12,6 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"net/http"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -61,14 +60,11 @@ type Client struct {
 	spread    bool
 	patience  time.Duration
 	roundTrip atomic.Int64
-	http      *http.Client
-	// streams has small buffers, since a program may hold thousands.
-	streams *http.Client
-	turn    atomic.Uint64
+	turn      atomic.Uint64
 }
 
 // ReadConfig reads the cluster.json that `levee up` keeps in dir. A client
-// that uses its Token reads the file again if that is rotated.
+// follows the file as tokens are rotated, and control processes move or are rekeyed.
 func ReadConfig(dir string) (Config, error) {
 	path := filepath.Join(dir, "cluster.json")
 	text, err := os.ReadFile(path)
@@ -99,25 +95,17 @@ func New(config Config) (*Client, error) {
 	if len(config.Servers) == 0 {
 		return nil, errors.New("no control process is named")
 	}
-	shown := newCredentials(config)
-	transport := &http.Transport{
-		MaxIdleConnsPerHost: 1024, IdleConnTimeout: 30 * time.Second,
-		DisableCompression: true, ReadBufferSize: 64 << 10,
-		ExpectContinueTimeout: time.Hour, // a request is given up long before
-	}
+	var trust *tls.Config
 	if config.CA != "" {
 		roots := x509.NewCertPool()
 		if !roots.AppendCertsFromPEM([]byte(config.CA)) {
 			return nil, errors.New("the CA is not a PEM certificate")
 		}
-		transport.TLSClientConfig = &tls.Config{RootCAs: roots, MinVersion: tls.VersionTLS12}
-		transport.DialTLSContext = shown.dialer(transport.TLSClientConfig)
+		trust = &tls.Config{RootCAs: roots, MinVersion: tls.VersionTLS12}
 	}
-	small := transport.Clone()
-	small.ReadBufferSize, small.WriteBufferSize = 4<<10, 1<<10
 	c := &Client{
-		credentials: shown, agent: fmt.Sprintf("levee-client/%08x", rand.Uint32()), spread: config.Spread,
-		patience: cmp.Or(config.Patience, defaultPatience), http: &http.Client{Transport: transport}, streams: &http.Client{Transport: small},
+		credentials: newCredentials(config, trust), agent: fmt.Sprintf("levee-client/%08x", rand.Uint32()), spread: config.Spread,
+		patience: cmp.Or(config.Patience, defaultPatience),
 	}
 	c.shardSize, c.replicas = math.MaxInt, len(config.Servers)
 	if config.ShardSize > 0 && config.Replicas > 0 && len(config.Servers)%config.Replicas == 0 {
@@ -134,7 +122,4 @@ func New(config Config) (*Client, error) {
 }
 
 // Close drops idle connections.
-func (c *Client) Close() {
-	c.http.CloseIdleConnections()
-	c.streams.CloseIdleConnections()
-}
+func (c *Client) Close() { c.credentials.current.Load().closeIdle() }

@@ -1,15 +1,24 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
+	"io"
+	"maps"
 	"net"
+	"net/http"
 	"net/url"
-	"slices"
 	"strconv"
+	"sync"
 	"sync/atomic"
+	"time"
 )
+
+// rereadEvery is how long a client goes by what cluster.json said. It cannot wait to be
+// refused: a control process that has been locked out still takes the old token.
+const rereadEvery = 250 * time.Millisecond
 
 // source is the cluster.json that a Config was read from, and the token and servers that it had.
 type source struct {
@@ -19,89 +28,159 @@ type source struct {
 
 // credentials is what a client shows the servers, and what it requires of them. Both change in a rekey.
 type credentials struct {
-	// dir is set if the token is that of a cluster.json.
-	dir string
-	// listed is the cluster.json's directory and first addresses, if it named the servers.
-	listed struct {
-		dir       string
-		addresses []string
-	}
+	source source
+	// rotates is set if the token is that of the cluster.json.
+	rotates bool
+	// tls is nil for the system's roots.
+	tls *tls.Config
+
 	current atomic.Pointer[access]
+	// mu lets one caller read the file. rereadAt counts from began.
+	mu       sync.Mutex
+	began    time.Time
+	rereadAt atomic.Int64
 }
 
+// access has connections of its own, so a new token never goes to a process that was checked by the old rules.
 type access struct {
-	bearer string
-	// oldest has the least generation of each server's certificate, by address.
-	oldest map[string]int
-	// addresses has each server's, by index.
-	addresses []string
+	token string
+	// seats is by the address that each server first had.
+	seats map[string]seat
+	// streams has small buffers, since a program may hold thousands.
+	calls, streams *http.Client
 }
 
-func newCredentials(config Config) *credentials {
-	c := new(credentials)
-	if config.Token == config.source.token {
-		c.dir = config.source.dir
-	}
-	c.current.Store(accessOf(config))
-	if slices.Equal(config.Servers, config.source.servers) {
-		c.listed.dir, c.listed.addresses = config.source.dir, c.current.Load().addresses
-	}
+// seat is where a server is now, and the least generation of its certificate.
+type seat struct {
+	address string
+	oldest  int
+}
+
+func newCredentials(config Config, trust *tls.Config) *credentials {
+	c := &credentials{source: config.source, rotates: config.Token == config.source.token, tls: trust, began: time.Now()}
+	c.current.Store(c.newAccess(config.Token, seatsOf(config.Servers, config)))
 	return c
 }
 
-func accessOf(config Config) *access {
-	a := &access{bearer: "Bearer " + config.Token, oldest: map[string]int{}}
-	for i, server := range config.Servers {
-		var address string
+func seatsOf(first []string, now Config) map[string]seat {
+	addressOf := func(server string) string {
 		if u, err := url.Parse(server); err == nil {
-			address = u.Host
+			return u.Host
 		}
-		a.addresses = append(a.addresses, address)
-		if i < len(config.Generations) {
-			a.oldest[address] = config.Generations[i]
-		}
+		return ""
 	}
+	seats := map[string]seat{}
+	for i, server := range first {
+		s := seat{address: addressOf(now.Servers[i])}
+		if i < len(now.Generations) {
+			s.oldest = now.Generations[i]
+		}
+		seats[addressOf(server)] = s
+	}
+	return seats
+}
+
+func (c *credentials) newAccess(token string, seats map[string]seat) *access {
+	transport := &http.Transport{
+		MaxIdleConnsPerHost: 1024, IdleConnTimeout: 30 * time.Second,
+		DisableCompression: true, ReadBufferSize: 64 << 10,
+		ExpectContinueTimeout: time.Hour, // a request is given up long before
+	}
+	a := &access{token: token, seats: seats}
+	if c.tls != nil {
+		transport.DialTLSContext = a.dialer(c.tls)
+	}
+	small := transport.Clone()
+	small.ReadBufferSize, small.WriteBufferSize = 4<<10, 1<<10
+	a.calls, a.streams = &http.Client{Transport: transport}, &http.Client{Transport: small}
 	return a
 }
 
-// renew reads cluster.json again after a refusal, and reports whether the token has been rotated.
-func (c *credentials) renew(refused string) bool {
-	if c.dir == "" {
-		return false
-	}
-	config, err := ReadConfig(c.dir)
-	if err != nil || accessOf(config).bearer == refused {
-		return false
-	}
-	c.current.Store(accessOf(config))
-	return true
-}
-
-// locate returns where a server is now, by cluster.json, and the least generation of its certificate.
-func (c *credentials) locate(address string) (_ string, oldest int) {
-	now := c.current.Load()
-	if i := slices.Index(c.listed.addresses, address); i >= 0 {
-		if config, err := ReadConfig(c.listed.dir); err == nil && len(config.Servers) == len(c.listed.addresses) {
-			now = accessOf(config)
-			address = now.addresses[i]
+// get returns what cluster.json said at most rereadEvery ago.
+func (c *credentials) get() *access {
+	due := func() bool { return c.source.dir != "" && int64(time.Since(c.began)) >= c.rereadAt.Load() }
+	if due() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if due() {
+			c.reread()
 		}
 	}
-	return address, now.oldest[address]
+	return c.current.Load()
 }
 
-// dialer follows a control process that has moved, and refuses its certificates from before that or its last rekey. One
-// that the network's own CA did not make has no generation, and is its owner's to revoke.
-func (c *credentials) dialer(base *tls.Config) func(ctx context.Context, network, address string) (net.Conn, error) {
-	return func(ctx context.Context, network, address string) (net.Conn, error) {
-		address, oldest := c.locate(address)
+// renew reads cluster.json at once, and reports whether it has changed since a request failed.
+func (c *credentials) renew(failed *access) bool {
+	if c.source.dir == "" {
+		return false
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.current.Load() == failed {
+		c.reread()
+	}
+	return c.current.Load() != failed
+}
+
+// reread keeps what it has while the file is away.
+func (c *credentials) reread() {
+	defer func() { c.rereadAt.Store(int64(time.Since(c.began) + rereadEvery)) }()
+	config, err := ReadConfig(c.source.dir)
+	if err != nil {
+		return
+	}
+	old := c.current.Load()
+	token, seats := old.token, maps.Clone(old.seats)
+	if c.rotates {
+		token = config.Token
+	}
+	if len(config.Servers) == len(c.source.servers) {
+		maps.Copy(seats, seatsOf(c.source.servers, config))
+	}
+	if token != old.token || !maps.Equal(seats, old.seats) {
+		c.current.Store(c.newAccess(token, seats))
+		old.closeIdle()
+	}
+}
+
+func (a *access) closeIdle() {
+	a.calls.CloseIdleConnections()
+	a.streams.CloseIdleConnections()
+}
+
+// dialer follows a control process that has moved.
+func (a *access) dialer(base *tls.Config) func(ctx context.Context, network, address string) (net.Conn, error) {
+	return func(ctx context.Context, network, first string) (net.Conn, error) {
 		checked := base.Clone()
-		checked.VerifyConnection = func(s tls.ConnectionState) error {
-			subject := s.PeerCertificates[0].Subject
-			if generation, _ := strconv.Atoi(subject.SerialNumber); subject.CommonName == "Levee API" && generation < oldest {
-				return fmt.Errorf("%s shows a certificate from before its rekey", address)
-			}
-			return nil
-		}
-		return (&tls.Dialer{Config: checked}).DialContext(ctx, network, address)
+		checked.VerifyConnection = func(s tls.ConnectionState) error { return a.check(first, &s) }
+		return (&tls.Dialer{Config: checked}).DialContext(ctx, network, cmp.Or(a.seats[first].address, first))
 	}
+}
+
+// check refuses a server's certificates from before its last move or rekey. One that the
+// network's own CA did not make has no generation, and is its owner's to revoke.
+func (a *access) check(first string, s *tls.ConnectionState) error {
+	if s == nil || a.seats[first].oldest == 0 {
+		return nil
+	}
+	subject := s.PeerCertificates[0].Subject
+	if generation, _ := strconv.Atoi(subject.SerialNumber); subject.CommonName == "Levee API" && generation < a.seats[first].oldest {
+		return fmt.Errorf("%s shows a certificate from before its rekey", a.seats[first].address)
+	}
+	return nil
+}
+
+// checkedBody ends a response, such as a stream, once its server has been locked out.
+type checkedBody struct {
+	io.ReadCloser
+	credentials *credentials
+	response    *http.Response
+}
+
+func (b checkedBody) Read(p []byte) (int, error) {
+	n, err := b.ReadCloser.Read(p)
+	if refusal := b.credentials.get().check(b.response.Request.URL.Host, b.response.TLS); refusal != nil {
+		return 0, refusal
+	}
+	return n, err
 }

@@ -104,6 +104,7 @@ func (c *Client) do(ctx context.Context, servers []*server, patience time.Durati
 type request struct {
 	method, path, accept string
 	body                 []byte
+	stream               bool
 }
 
 // first returns the first whole reply of any of the servers.
@@ -196,13 +197,13 @@ func final(err error) bool {
 	return errors.As(err, &p) && !p.Temporary()
 }
 
-func (c *Client) send(ctx context.Context, via *http.Client, base string, r request) (*http.Response, error) {
+func (c *Client) send(ctx context.Context, base string, r request) (*http.Response, error) {
 	req, err := http.NewRequestWithContext(ctx, r.method, base+r.path, bytes.NewReader(r.body))
 	if err != nil {
 		return nil, err
 	}
-	bearer := c.credentials.current.Load().bearer
-	req.Header.Set("Authorization", bearer)
+	shown := c.credentials.get()
+	req.Header.Set("Authorization", "Bearer "+shown.token)
 	req.Header.Set("User-Agent", c.agent)
 	if r.accept != "" {
 		req.Header.Set("Accept", r.accept)
@@ -215,20 +216,26 @@ func (c *Client) send(ctx context.Context, via *http.Client, base string, r requ
 		// after this client has moved on.
 		req.Header.Set("Expect", "100-continue")
 	}
+	via := shown.calls
+	if r.stream {
+		via = shown.streams
+	}
 	resp, err := via.Do(req)
 	if err != nil {
 		return nil, cmp.Or(errors.Unwrap(err), err) // the wrapper only repeats the URL
 	}
-	if resp.StatusCode == http.StatusUnauthorized && c.credentials.renew(bearer) {
+	if resp.StatusCode == http.StatusUnauthorized && c.credentials.renew(shown) {
 		_ = resp.Body.Close()
-		c.Close() // a connection may be to a process that has been locked out
-		return c.send(ctx, via, base, r)
+		return c.send(ctx, base, r)
+	}
+	if resp.TLS != nil {
+		resp.Body = checkedBody{resp.Body, c.credentials, resp}
 	}
 	return resp, nil
 }
 
 func (c *Client) attempt(ctx context.Context, s *server, r request, p *progress) (*Reply, error) {
-	resp, err := c.send(ctx, c.http, s.base, r)
+	resp, err := c.send(ctx, s.base, r)
 	if err != nil {
 		return nil, err
 	}

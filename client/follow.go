@@ -96,7 +96,7 @@ func (f *follower) follow(ctx context.Context, s *server) error {
 }
 
 func (c *Client) openStream(ctx context.Context, base, path string) (io.ReadCloser, error) {
-	resp, err := c.send(ctx, c.streams, base, request{method: http.MethodGet, path: path})
+	resp, err := c.send(ctx, base, request{method: http.MethodGet, path: path, stream: true})
 	if err != nil {
 		return nil, err
 	}
