@@ -27,6 +27,8 @@ type history struct {
 	controls, starved []*fault
 	// captured holds when each attacker, by name, began.
 	captured map[message.Name]api.Time
+	// seats has the latest truth.Event.Seat of each process.
+	seats map[message.Name]int
 	// cleared is when an operator first cleared an alarm.
 	cleared api.Time
 	// first and latest are the times of the oldest and newest reading.
@@ -53,7 +55,7 @@ func newHistory(o Options) *history {
 		options: o, scope: roster.Span{Last: o.Subregions - 1},
 		period: millis(cmp.Or(o.Period, 30*time.Second)), skew: millis(o.Skew),
 		sensors: map[int]*sensor{}, subregions: make([]subregionHistory, o.Subregions),
-		open: map[message.Name][]*fault{}, captured: map[message.Name]api.Time{},
+		open: map[message.Name][]*fault{}, captured: map[message.Name]api.Time{}, seats: map[message.Name]int{},
 	}
 	if o.Scope != nil {
 		h.scope = *o.Scope
@@ -65,6 +67,12 @@ func newHistory(o Options) *history {
 func (h *history) record(e *truth.Event) error {
 	if e.Subregion < 0 || e.Subregion >= len(h.subregions) {
 		return fmt.Errorf("a %s event names subregion %d", e.Event, e.Subregion)
+	}
+	if e.Seat != 0 {
+		if e.Seat < h.seats[e.Who] {
+			return nil // a machine that has yet to hear that the process has left it
+		}
+		h.seats[e.Who] = e.Seat
 	}
 	switch e.Event {
 	case truth.Produced:

@@ -122,6 +122,18 @@ var plants = []struct {
 		w.wipe(1, timeOf(20))
 	}},
 	{"complete a moment after a kill", downUnavailable, func(w *world) { w.fault(truth.Kill, "storage 0", 0, w.Sent.Stamp()-1) }},
+	{"complete after a kill that only the machine it left has ended", downUnavailable, func(w *world) {
+		w.seated(2, truth.Fault, truth.Kill, start)
+		w.seated(1, truth.Repair, "", start+second)
+	}},
+	{"complete after a cut of a node that has moved, noted by hand", downUnavailable, func(w *world) {
+		w.seated(2, truth.Repair, "", start)
+		w.fault(truth.Cut, "storage 0", 0, start+second)
+	}},
+	{"complete after the copy that a move left behind is stopped", allowed, func(w *world) {
+		w.seated(2, truth.Repair, "", start)
+		w.seated(1, truth.Fault, truth.Kill, start+second)
+	}},
 	{"gaps-explained during a pause", downUnavailable, func(w *world) { w.fault(truth.Pause, "storage 1", 1, start) }},
 	{"a kill while the query was under way", allowed, func(w *world) { w.fault(truth.Kill, "storage 0", 0, w.Sent.Stamp()+1) }},
 	{"a repair while the query was under way", allowed, func(w *world) {

@@ -92,6 +92,11 @@ func (w *world) repair(who string, subregion int, at api.Time) {
 	w.add(truth.Event{Event: truth.Repair, Who: message.Name(who), Subregion: subregion, At: at})
 }
 
+// seated is an event of storage 0 as one of its machines records it.
+func (w *world) seated(seat int, event, what string, at api.Time) {
+	w.add(truth.Event{Event: event, What: what, Who: "storage 0", At: at, Seat: seat})
+}
+
 func (w *world) capture(who string, subregion int) {
 	w.add(truth.Event{Event: truth.Captured, Who: message.Name(who), Subregion: subregion, At: start})
 }

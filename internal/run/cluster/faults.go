@@ -24,6 +24,12 @@ func wallClock() roster.Time { return roster.TimeOf(time.Now()) }
 func (c *Cluster) newMember(who message.Addr) *member {
 	m := &member{who: who}
 	m.faults = fault.Process{Who: who, Serves: c.dir.Served(who), Machine: machine{c, m}, Now: wallClock}
+	if c.dir.spread() {
+		m.faults.Seat = func() int {
+			seat, _ := c.dir.changes.seat(who)
+			return seat.Moves + 1
+		}
+	}
 	return m
 }
 

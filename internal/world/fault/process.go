@@ -52,6 +52,8 @@ type Process struct {
 	// Truth is nil if no log is kept.
 	Truth truth.Sink
 	Now   func() roster.Time
+	// Seat, if set, gives truth.Event.Seat.
+	Seat func() int
 
 	paused   bool
 	troubles Troubles
@@ -213,7 +215,11 @@ func (p *Process) record(event, what string) {
 	if p.Who.Role == message.Control {
 		places.Last = places.First
 	}
+	seat := 0
+	if p.Seat != nil {
+		seat = p.Seat()
+	}
 	for s := range places.All {
-		p.Truth.Record(truth.Event{Event: event, What: what, Who: p.Who.Name(), Subregion: s, At: at})
+		p.Truth.Record(truth.Event{Event: event, What: what, Who: p.Who.Name(), Subregion: s, At: at, Seat: seat})
 	}
 }

@@ -26,8 +26,8 @@ const (
 //	witnessed     Sensor Time At Carrier
 //	attacked      Sensor Time At By
 //	captured      Who Subregion At, and Until if the attack has an end
-//	fault         What Who Subregion At
-//	repair        Who Subregion At, and What if it ends only that fault
+//	fault         What Who Subregion At, and Seat on many machines
+//	repair        Who Subregion At Seat, and What if it ends only that fault
 type Event struct {
 	Event     string
 	Sensor    int
@@ -42,6 +42,9 @@ type Event struct {
 	By      message.Name
 	Who     message.Name
 	What    string
+	// Seat, if not 0, is one more than the process's moves, as far as its machine knows. What
+	// befalls the copy that a move has left behind is no fault of the process.
+	Seat int
 }
 
 // Sink takes events as they happen.

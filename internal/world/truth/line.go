@@ -22,6 +22,7 @@ type line struct {
 	KM        float64      `json:"km,omitempty"`
 	At        api.Time     `json:"at,omitempty"`
 	Until     api.Time     `json:"until,omitempty"`
+	Seat      int          `json:"seat,omitempty"`
 	By        any          `json:"by,omitempty"`
 }
 
@@ -39,6 +40,7 @@ func (e *Event) line() *line {
 		l.Sensor, l.Time, l.At, l.By = &e.Sensor, e.Time, e.At, e.By
 	default:
 		l.What, l.Who, l.Subregion, l.At, l.Until = e.What, e.Who, &e.Subregion, e.At, e.Until
+		l.Seat = e.Seat
 	}
 	return l
 }
@@ -50,7 +52,7 @@ func parse(text []byte) (Event, error) {
 		return e, err
 	}
 	e.Event, e.What, e.Who, e.Time, e.Kind, e.At, e.Until = l.Event, l.What, l.Who, l.Time, l.Kind, l.At, l.Until
-	e.KM = l.KM
+	e.KM, e.Seat = l.KM, l.Seat
 	switch by := l.By.(type) {
 	case float64:
 		e.Carrier = int(by)
