@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"maps"
 	"os"
@@ -113,6 +114,7 @@ func TestMachinesChangeUnderLoad(t *testing.T) {
 	s.awaitComplete(3)
 	s.requireUnavailable(1)
 	s.start("e")
+	s.ups["b"].end(syscall.SIGTERM) // which is no fault of the node that it used to run
 	before = s.awaitComplete()
 
 	want := []string{"add-host d, hq-2", "change-host a", "move radio 0 from hq to hq-2", "move sensors 0 from hq to hq-2", "move control 0 from hq to hq-2",
@@ -132,6 +134,7 @@ func TestMachinesChangeUnderLoad(t *testing.T) {
 
 	saved := filepath.Join(t.TempDir(), "saved")
 	levee(t, 0, "backup", saved, "--dir", s.dir)
+	delete(s.ups, "b")
 	for _, up := range s.ups {
 		up.end(syscall.SIGTERM)
 	}
@@ -186,4 +189,46 @@ func TestAChangeSurvivesACrashAfterEachRevision(t *testing.T) {
 		t.Errorf("%d moves were made, want 3", made)
 	}
 	requirePromisesKept(t, load, s.dirs()...)
+}
+
+func TestAMoveToAMachineThatHasJustFailedStopsNothing(t *testing.T) {
+	t.Parallel()
+	s := &site{running{T: t, dir: t.TempDir()}, freePorts(t, 50), map[string]string{}, map[string]*command{}}
+	kept := []string{"hq 0 control,radio,sensors", "a 1 storage,control", "b 2 storage"}
+	levee(t, 0, "init", small, "--dir", s.dir, "--start-in", "2s", "--hosts", s.list(append(kept, "c 3 storage")...))
+	s.start("hq", "a", "b", "c")
+	s.running = open(t, s.dir)
+	list := s.list(append(kept, "d 4 storage")...)
+	s.apply(3, list)
+	s.start("d")
+
+	// d takes the store, and fails once the move is signed.
+	change := cluster.HostChange{
+		Dir:     s.dir,
+		Action:  func(what, subject string) *api.Action { return &api.Action{What: what, Subject: subject, By: "dana"} },
+		Publish: func(context.Context, *cluster.Root) error { return nil },
+		Report: func(format string, _ ...any) {
+			if strings.Contains(format, "move") {
+				s.ups["d"].end(syscall.SIGTERM)
+			}
+		},
+	}
+	text, err := os.ReadFile(list)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if change.Wanted, err = cluster.ParseHosts(bytes.NewReader(text)); err != nil {
+		t.Fatal(err)
+	}
+	if change.Apply(t.Context()) == nil {
+		t.Fatal("a move to a machine that is down succeeded")
+	}
+	if out := s.apply(3, list); !strings.Contains(out, "goes on running on c") {
+		t.Errorf("the command said %q", out)
+	}
+	before := s.awaitComplete(2)
+	s.start("d")
+	s.apply(0, list)
+	s.requireAllCopies()
+	s.requireRows(before)
 }

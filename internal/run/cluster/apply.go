@@ -159,7 +159,10 @@ func listNames(names []string) string {
 // survey gives every machine its share, which finishes any move that was
 // interrupted, and learns which of them answer. A new machine has to.
 func (c *HostChange) survey(ctx context.Context, w shareWriter) error {
-	c.tell(ctx, w, w.Hosts(), nil)
+	if err := c.checkArrivals(ctx, w); err != nil {
+		return err
+	}
+	c.tell(ctx, w, c.answering(w.Hosts()), nil)
 	if err := c.publish(ctx); err != nil {
 		c.Report("No control process has confirmed the list: %v", err) // they may be the ones to move
 	}
@@ -184,36 +187,62 @@ func (c *HostChange) survey(ctx context.Context, w shareWriter) error {
 	return ctx.Err()
 }
 
-// tell sends machines their shares, and notes how each answers.
+// checkArrivals learns which machines answer. It refuses to finish a move to one that is
+// wanted and silent, while the process still runs where it was: that would only stop it.
+func (c *HostChange) checkArrivals(ctx context.Context, w shareWriter) error {
+	running := map[string][]message.Addr{}
+	c.callEach(w, w.Hosts(), running, func(machine remote) ([]message.Addr, error) { return machine.running(ctx) })
+	for _, h := range w.Hosts() {
+		for _, who := range running[h.Name] {
+			if to := w.HostOf(who); !c.answers(to) && c.wants(to) {
+				return fmt.Errorf("%w\n%s was about to move there, and goes on running on %s. Once %s answers, or is off the list, %w", c.silent[to], who, h.Name, to, ErrUnfinished)
+			}
+		}
+	}
+	return nil
+}
+
+// tell sends machines their shares.
 func (c *HostChange) tell(ctx context.Context, w shareWriter, hosts []Host, discard []message.Addr) {
+	c.callEach(w, hosts, c.left, func(machine remote) ([]message.Addr, error) {
+		u, err := w.update(machine.name)
+		if err != nil {
+			return nil, err
+		}
+		u.Discard = discard
+		return machine.send(ctx, u)
+	})
+}
+
+// callEach notes how each machine answers, and puts its reply in replies.
+func (c *HostChange) callEach(w shareWriter, hosts []Host, replies map[string][]message.Addr, call func(remote) ([]message.Addr, error)) {
 	var group errgroup.Group
 	group.SetLimit(machinesAtOnce)
 	for _, h := range hosts {
 		group.Go(func() error {
-			left, err := c.send(ctx, w, h, discard)
+			var reply []message.Addr
+			machine, err := w.remote(h)
+			if err == nil {
+				reply, err = call(machine)
+			}
 			c.mu.Lock()
 			defer c.mu.Unlock()
-			c.silent[h.Name], c.left[h.Name] = err, left
+			c.silent[h.Name], replies[h.Name] = err, reply
 			return nil
 		})
 	}
 	_ = group.Wait() // none fails
 }
 
-func (c *HostChange) send(ctx context.Context, w shareWriter, h Host, discard []message.Addr) ([]message.Addr, error) {
-	machine, err := w.remote(h)
-	if err != nil {
-		return nil, err
-	}
-	u, err := w.update(h.Name)
-	if err != nil {
-		return nil, err
-	}
-	u.Discard = discard
-	return machine.send(ctx, u)
+func (c *HostChange) answers(host string) bool { return c.silent[host] == nil }
+
+func (c *HostChange) answering(hosts []Host) []Host {
+	return slices.DeleteFunc(slices.Clone(hosts), func(h Host) bool { return !c.answers(h.Name) })
 }
 
-func (c *HostChange) answers(host string) bool { return c.silent[host] == nil }
+func (c *HostChange) wants(host string) bool {
+	return slices.ContainsFunc(c.Wanted, func(h Host) bool { return h.Name == host })
+}
 
 // silence says which of the wanted machines did not take their shares.
 func (c *HostChange) silence() (err error) {
@@ -235,7 +264,7 @@ func (c *HostChange) finish(ctx context.Context, w shareWriter) error {
 	w, err := c.revise(func(r *Root) error {
 		removed := map[string]revision.Machine{}
 		for _, h := range hosts {
-			if !slices.ContainsFunc(c.Wanted, func(wanted Host) bool { return wanted.Name == h.Name }) {
+			if !c.wants(h.Name) {
 				line := r.changes.line(h, true)
 				line.Removed = true
 				removed[h.Name] = line
@@ -246,7 +275,7 @@ func (c *HostChange) finish(ctx context.Context, w shareWriter) error {
 	if err != nil {
 		return err
 	}
-	c.tell(ctx, w, slices.DeleteFunc(slices.Clone(hosts), func(h Host) bool { return !c.answers(h.Name) }), settled)
+	c.tell(ctx, w, c.answering(hosts), settled)
 	for _, h := range w.Hosts() {
 		err = errors.Join(err, w.refreshShare(h.Name))
 	}

@@ -45,6 +45,7 @@ func (c *Cluster) listenForRoot() error {
 		return fmt.Errorf("'levee hosts apply' cannot reach this machine: %w", err)
 	}
 	mux := http.NewServeMux()
+	mux.HandleFunc("GET /processes", c.answerRoot(c.listRunning))
 	mux.HandleFunc("PUT /share", c.answerRoot(c.takeUpdate))
 	mux.HandleFunc("GET /stores/{role}/{index}", c.answerRoot(c.giveStore))
 	mux.HandleFunc("PUT /stores/{role}/{index}", c.answerRoot(c.takeStore))
@@ -83,6 +84,16 @@ func (c *Cluster) answerRoot(handle func(http.ResponseWriter, *http.Request) err
 			http.Error(w, err.Error(), http.StatusUnprocessableEntity)
 		}
 	}
+}
+
+func (c *Cluster) listRunning(w http.ResponseWriter, _ *http.Request) error {
+	var running []message.Addr
+	for _, m := range c.members() {
+		if m.pid.Load() != 0 {
+			running = append(running, m.who)
+		}
+	}
+	return json.NewEncoder(w).Encode(running)
 }
 
 func (c *Cluster) processIn(r *http.Request) (message.Addr, error) {

@@ -89,19 +89,28 @@ func (r remote) call(ctx context.Context, method, path string, body io.Reader) (
 }
 
 // send gives the machine its share, and returns the processes that have left data there.
-func (r remote) send(ctx context.Context, u update) (left []message.Addr, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, updateTimeout)
-	defer cancel()
+func (r remote) send(ctx context.Context, u update) ([]message.Addr, error) {
 	body, err := json.Marshal(u)
 	if err != nil {
 		return nil, err
 	}
-	reply, err := r.call(ctx, http.MethodPut, "/share", bytes.NewReader(body))
+	return r.askForProcesses(ctx, http.MethodPut, "/share", bytes.NewReader(body))
+}
+
+// running returns the processes that the machine runs, whatever the revisions say.
+func (r remote) running(ctx context.Context) ([]message.Addr, error) {
+	return r.askForProcesses(ctx, http.MethodGet, "/processes", nil)
+}
+
+func (r remote) askForProcesses(ctx context.Context, method, path string, body io.Reader) (processes []message.Addr, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, updateTimeout)
+	defer cancel()
+	reply, err := r.call(ctx, method, path, body)
 	if err != nil {
 		return nil, err
 	}
-	err = json.NewDecoder(reply).Decode(&left)
-	return left, errors.Join(err, reply.Close())
+	err = json.NewDecoder(reply).Decode(&processes)
+	return processes, errors.Join(err, reply.Close())
 }
 
 // copyStore returns once a copy of a process's store is on the other machine's disk.
