@@ -93,7 +93,10 @@ func newWorld(p *plan, events []truthEvent, entries []entry) *world {
 	for _, e := range events {
 		switch at, known := w.acknowledged[e.slot()]; e.Event {
 		case "produced":
-			w.produced, w.versions[e.slot()] = append(w.produced, e), append(w.versions[e.slot()], e)
+			// While sensors move to another machine, both may take the very same reading.
+			if !slices.ContainsFunc(w.versions[e.slot()], func(o truthEvent) bool { return o.Value == e.Value && o.Subregion == e.Subregion && o.KM == e.KM }) {
+				w.produced, w.versions[e.slot()] = append(w.produced, e), append(w.versions[e.slot()], e)
+			}
 		case "acknowledged":
 			if !known || e.At.Before(at) {
 				w.acknowledged[e.slot()] = e.At
