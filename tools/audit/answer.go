@@ -43,9 +43,24 @@ func (g gap) same(o gap) bool {
 	return slices.Equal(a, b)
 }
 
+// A pending entry is a digest whose reading may still come.
+type pending struct {
+	Sensor, Subregion int
+	Time              time.Time
+	Band              [2]*float64
+}
+
+func (p pending) same(o pending) bool {
+	return gap{Sensor: p.Sensor, Subregion: p.Subregion, From: p.Time, Band: &p.Band}.same(gap{Sensor: o.Sensor, Subregion: o.Subregion, From: o.Time, Band: &o.Band})
+}
+
+func inBand(band [2]*float64, value float64) bool {
+	return (band[0] == nil || *band[0] < value) && (band[1] == nil || value <= *band[1])
+}
+
 type part struct {
 	Subregion, Retired int
-	Label              string
+	Label, Reason      string
 	// Steps are in a series only.
 	Steps []seriesStep
 }
@@ -64,6 +79,7 @@ type answer struct {
 	Subregions                 []part
 	Readings                   []reading
 	Gaps                       []gap
+	Pending                    []pending
 	Gone                       *answer
 	Retired                    map[int]int
 }
@@ -77,6 +93,7 @@ func (a *answer) part(subregion int) *part {
 
 func (a answer) clone() answer {
 	a.Subregions, a.Readings, a.Gaps = slices.Clone(a.Subregions), slices.Clone(a.Readings), slices.Clone(a.Gaps)
+	a.Pending = slices.Clone(a.Pending)
 	for i := range a.Subregions {
 		a.Subregions[i].Steps = slices.Clone(a.Subregions[i].Steps)
 	}
@@ -91,13 +108,14 @@ func (a *answer) apply(event string, data answer) (fits bool) {
 	case "answer":
 		*a = data
 	case "change":
-		rows, gaps := len(a.Readings), len(a.Gaps)
+		rows, gaps, waiting := len(a.Readings), len(a.Gaps), len(a.Pending)
+		a.Pending = slices.DeleteFunc(a.Pending, func(p pending) bool { return slices.ContainsFunc(data.Gone.Pending, p.same) })
 		a.Readings = slices.DeleteFunc(a.Readings, func(r reading) bool { return slices.Contains(data.Gone.Readings, r) })
 		a.Gaps = slices.DeleteFunc(a.Gaps, func(g gap) bool {
 			return slices.ContainsFunc(data.Gone.Gaps, func(o gap) bool { return g.Sensor == o.Sensor && g.same(o) })
 		})
-		fits = rows-len(a.Readings) == len(data.Gone.Readings) && gaps-len(a.Gaps) == len(data.Gone.Gaps)
-		a.Readings, a.Gaps = append(a.Readings, data.Readings...), append(a.Gaps, data.Gaps...)
+		fits = rows-len(a.Readings) == len(data.Gone.Readings) && gaps-len(a.Gaps) == len(data.Gone.Gaps) && waiting-len(a.Pending) == len(data.Gone.Pending)
+		a.Readings, a.Gaps, a.Pending = append(a.Readings, data.Readings...), append(a.Gaps, data.Gaps...), append(a.Pending, data.Pending...)
 	case "label":
 		a.Label, a.Watermark, a.From, a.To, a.Asked = data.Label, data.Watermark, data.From, data.To, data.Asked
 		for i, p := range a.Subregions {

@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/url"
+	"os"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -27,6 +28,9 @@ const (
 	streamLife = time.Minute
 )
 
+// keyFile checks proofs. The clients copy it, since a restore takes the directory away for a while.
+const keyFile = "authority.json"
+
 // access is cluster.json. It is read for each request, since a rekey or a restore changes it.
 type access struct {
 	Control   []string
@@ -40,20 +44,22 @@ func readAccess(dir string) (*access, error) {
 
 // clients ask every control process, and never fail over: each must be right on its own.
 type clients struct {
-	dir         string
+	cluster     *cluster
 	plan        *plan
 	record      *recorder
 	http        http.Client
 	connections atomic.Int64
 }
 
-func newClients(dir string, record *recorder) (*clients, error) {
-	p, errPlan := readPlan(dir)
-	a, errAccess := readAccess(dir)
+func newClients(c *cluster, record *recorder) (*clients, error) {
+	p, errPlan := readPlan(c.dir())
+	a, errAccess := readAccess(c.dir())
+	key, errKey := os.ReadFile(filepath.Join(c.dir(), keyFile))
+	errKey = errors.Join(errKey, os.WriteFile(filepath.Join(c.home, keyFile), key, 0o600))
 	roots := x509.NewCertPool()
 	roots.AppendCertsFromPEM([]byte(a.CA))
 	transport := &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, MaxIdleConnsPerHost: 64}
-	return &clients{dir: dir, plan: p, record: record, http: http.Client{Transport: transport}}, errors.Join(errPlan, errAccess)
+	return &clients{cluster: c, plan: p, record: record, http: http.Client{Transport: transport}}, errors.Join(errPlan, errAccess, errKey)
 }
 
 // run sends requests on time, whether or not earlier ones have been answered.
@@ -70,7 +76,13 @@ func (c *clients) run(ctx context.Context) {
 	all.Go(func() {
 		for sleep(ctx, listEvery) {
 			for _, path := range []string{"/v1/alarms", "/v1/actions", "/v1/status"} {
-				all.Go(func() { c.ask(ctx, path) })
+				all.Go(func() { c.ask(ctx, entry{Path: path}) })
+			}
+			for _, form := range []string{asCSV, asProof, byCommand} {
+				all.Go(func() { c.ask(ctx, entry{Path: "/v1/readings?" + c.draw(true).Encode(), Form: form}) })
+			}
+			if c.cluster.guestToken.Load() != nil {
+				all.Go(func() { c.ask(ctx, entry{Path: "/v1/status", Guest: true}) })
 			}
 		}
 	})
@@ -80,7 +92,7 @@ func (c *clients) run(ctx context.Context) {
 			path = "/v1/series?"
 			q.Set("step", oneOf("30s", "1m"))
 		}
-		all.Go(func() { c.ask(ctx, path+q.Encode()) })
+		all.Go(func() { c.ask(ctx, entry{Path: path + q.Encode()}) })
 	}
 }
 
@@ -126,14 +138,17 @@ const milliseconds = "2006-01-02T15:04:05.000Z"
 // open sends e's request to any control process, and notes which and when.
 func (c *clients) open(ctx context.Context, e *entry) (io.ReadCloser, error) {
 	e.Sent = time.Now()
-	a, err := readAccess(c.dir)
+	a, err := readAccess(c.cluster.dir())
 	if err != nil {
 		return nil, err
 	}
 	e.Control = rand.N(len(a.Control))
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, a.Control[e.Control]+e.Path, nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, a.Control[e.Control]+e.target(), nil)
 	if err != nil {
 		return nil, err
+	}
+	if e.Guest {
+		a.Token = *c.cluster.guestToken.Load()
 	}
 	request.Header.Set("Authorization", "Bearer "+a.Token)
 	response, err := c.http.Do(request)
@@ -146,14 +161,27 @@ func (c *clients) open(ctx context.Context, e *entry) (io.ReadCloser, error) {
 	return response.Body, nil
 }
 
-func (c *clients) ask(ctx context.Context, path string) {
+// ask records one exchange, with its answer as plain JSON whatever form it came in.
+func (c *clients) ask(ctx context.Context, e entry) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	e := entry{Path: path}
+	if e.Form == byCommand {
+		err := c.askByCommand(ctx, &e)
+		c.record.add(e, err)
+		return
+	}
 	body, err := c.open(ctx, &e)
 	if err == nil {
 		defer body.Close()
 		e.Body, err = io.ReadAll(body)
+	}
+	e.Got = time.Now()
+	switch {
+	case err != nil:
+	case e.Form == asCSV:
+		e.Body = fromCSV(e.Body)
+	case e.Form == asProof:
+		err = c.verify(ctx, &e)
 	}
 	c.record.add(e, err)
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -11,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -23,10 +25,12 @@ type cluster struct {
 	// ports has each machine's first, and nextPort is for the next machine.
 	ports    map[string]int
 	nextPort int
+	// guestToken is nil until the drill has added it.
+	guestToken atomic.Pointer[string]
 }
 
 func newCluster(program, home string) *cluster {
-	return &cluster{program, home, map[string]*exec.Cmd{}, map[string]int{}, 20000 + rand.N(10000)}
+	return &cluster{program: program, home: home, running: map[string]*exec.Cmd{}, ports: map[string]int{}, nextPort: 20000 + rand.N(10000)}
 }
 
 func (c *cluster) dir() string      { return filepath.Join(c.home, "cluster") }
@@ -43,6 +47,12 @@ func (c *cluster) do(ctx context.Context, command []string) error {
 		return c.moveTo(ctx, command[1:])
 	case "lose":
 		return c.end(filepath.Join(c.home, command[1]), syscall.SIGKILL)
+	case "guest":
+		var added struct{ Token string }
+		out, err := c.command(ctx, "tokens", "add", "guest", "--json").Output()
+		err = errors.Join(err, json.Unmarshal(out, &added))
+		c.guestToken.Store(&added.Token)
+		return err
 	case "backup":
 		return c.levee(ctx, "backup", backup)
 	case "restore":
@@ -51,8 +61,12 @@ func (c *cluster) do(ctx context.Context, command []string) error {
 	return c.levee(ctx, command...)
 }
 
+func (c *cluster) command(ctx context.Context, args ...string) *exec.Cmd {
+	return exec.CommandContext(ctx, c.program, slices.Concat(args, []string{"--dir", c.dir()})...)
+}
+
 func (c *cluster) levee(ctx context.Context, args ...string) error {
-	if out, err := exec.CommandContext(ctx, c.program, slices.Concat(args, []string{"--dir", c.dir()})...).CombinedOutput(); err != nil {
+	if out, err := c.command(ctx, args...).CombinedOutput(); err != nil {
 		return fmt.Errorf("levee %s: %w: %s", strings.Join(args, " "), err, out)
 	}
 	return nil

@@ -54,6 +54,14 @@ var doctorings = []doctoring{
 		r.Watermark = r.during.from.Add(-w.Lag - 3*time.Second)
 		return r.Label != unavailable
 	}},
+	{"invent a pending entry", pendingTrue, func(_ *world, r *reply) bool {
+		r.Pending = append(r.Pending, pending{Sensor: -1, Time: r.Watermark.Add(time.Millisecond)})
+		return !r.series
+	}},
+	{"expire a recent window", keptInFull, func(w *world, r *reply) bool {
+		r.Subregions[0].Reason = "the window reaches into expired data"
+		return r.during.to.Sub(r.From) < w.Retention-w.slack()
+	}},
 	{"inflate a step", seriesTrue, func(_ *world, r *reply) bool {
 		if r.series && r.km == unbounded {
 			r.Subregions[0].Steps[0].Count += 1000

@@ -25,6 +25,7 @@ var drillFiles embed.FS
 //	machines NAME=ROLES...   starts it on these, or moves it to them
 //	lose NAME                kills a machine
 //	backup, restore          saves the cluster, and later replaces it with that
+//	guest                    adds a token of that name, which a client then tries each second
 //	end                      does nothing
 //
 // The first step starts the cluster, and the load begins after it.
@@ -82,7 +83,7 @@ func (d *drill) run(ctx context.Context, program, home string) (err error) {
 	if err := c.do(ctx, d.steps[0].command); err != nil {
 		return err
 	}
-	users, err := newClients(c.dir(), record)
+	users, err := newClients(c, record)
 	if err != nil {
 		return err
 	}

@@ -28,6 +28,13 @@ const (
 	streamsAddUp  rule = "streams add up, from a new probe"
 	noneFramed    rule = "nobody is framed"
 	notesKept     rule = "the operator log is kept"
+	pendingTrue   rule = "what is pending was taken, after the watermark"
+	keptInFull    rule = "nothing expires early"
+	proofsHold    rule = "a proof verifies"
+	tokensEnd     rule = "a revoked token is refused"
+	dangerReal    rule = "a danger's peak was taken"
+	dangerShown   rule = "plain danger has an alarm"
+	alarmsKept    rule = "danger and misbehaviour stay in the list"
 	recovers      rule = "every subregion ends available"
 )
 
@@ -76,6 +83,8 @@ func judge(w *world, entries []entry) (v *verdict, replies []reply) {
 		switch {
 		case e.Command != nil:
 			v.seen["commands"]++
+		case e.Guest:
+			v.judgeGuest(w, &e)
 		case e.Failure != "":
 			v.seen["requests that failed"]++
 		case !strings.Contains(e.Path, "?"):
@@ -83,7 +92,10 @@ func judge(w *world, entries []entry) (v *verdict, replies []reply) {
 		case json.Unmarshal(e.Body, &data) != nil:
 			v.hold(fitsQuery, false, &e, "a body that is no answer")
 		case e.Stream == 0:
-			v.seen["answers"]++
+			v.seen[strings.TrimSpace("answers "+e.Form)]++
+			if e.Form == asProof {
+				v.hold(proofsHold, e.Unverified == "", &e, e.Unverified)
+			}
 			replies = append(replies, reply{data, parseQuery(e.Path), e, interval{e.Sent, e.Got}})
 		default:
 			if streams[e.Stream] == nil {
@@ -100,6 +112,7 @@ func judge(w *world, entries []entry) (v *verdict, replies []reply) {
 	for i := range replies {
 		v.judgeReply(w, &replies[i])
 	}
+	v.judgeAlarms(w, entries)
 	v.judgeEnd(w, replies)
 	return v, replies
 }
@@ -109,10 +122,19 @@ type nodeStatus struct {
 	OriginalsFrom time.Time `json:"originals_from"`
 }
 
-// judgeList judges the alarms, the operator log or the status.
+// judgeGuest holds a request with the guest's token. Drills revoke it while every control process can be reached.
+func (v *verdict) judgeGuest(w *world, e *entry) {
+	if e.Failure == "" {
+		v.seen["replies to the guest"]++
+	}
+	if e.Sent.After(w.tokenRevoked) {
+		v.hold(tokensEnd, e.Failure != "", e, "a reply")
+	}
+}
+
+// judgeList judges the operator log or the status.
 func (v *verdict) judgeList(w *world, e *entry) {
 	var list struct {
-		Alarms      []struct{ Proven []string }
 		Actions     []struct{ Comment string }
 		Unreachable []int
 		Nodes       []nodeStatus
@@ -120,11 +142,6 @@ func (v *verdict) judgeList(w *world, e *entry) {
 	v.hold(fitsQuery, json.Unmarshal(e.Body, &list) == nil, e, "a body that is no list")
 	if slices.ContainsFunc(list.Nodes, func(n nodeStatus) bool { return n.OriginalsFrom.After(w.started().Add(w.Period)) }) {
 		v.seen["seconds with sealed history"]++
-	}
-	for _, alarm := range list.Alarms {
-		for _, who := range alarm.Proven {
-			v.hold(noneFramed, w.captured[who], e, who)
-		}
 	}
 	if e.Path != "/v1/actions" || len(list.Unreachable) > 0 {
 		return
@@ -138,10 +155,14 @@ func (v *verdict) judgeList(w *world, e *entry) {
 
 // judgeEnd keeps a system from passing by answering nothing. Every drill ends with all repaired.
 func (v *verdict) judgeEnd(w *world, replies []reply) {
+	long := 10 * time.Minute
+	if w.Retention <= long {
+		long = 2 * time.Minute
+	}
 	for s := range w.Sensors {
 		v.hold(recovers, slices.ContainsFunc(replies, func(r reply) bool {
 			p := r.part(s)
-			return w.end.Sub(r.during.from) < spreadsIn && r.last >= 10*time.Minute && p != nil && p.Label != unavailable
+			return w.end.Sub(r.during.from) < spreadsIn && r.last >= long && p != nil && p.Label != unavailable
 		}), &entry{Got: w.end}, s)
 	}
 }

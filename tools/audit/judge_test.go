@@ -49,7 +49,7 @@ func story(t *testing.T) (*world, []entry) {
 		{Sent: at(70), Got: at(70), Command: []string{"fault", "restart", "storage", "3"}},
 		exchange("/v1/readings", 72, silence, gapsExplained, gapsExplained, gapsExplained, suspect),
 	}
-	p := &plan{Start: start.UnixNano(), Period: 30 * time.Second, Lag: 18 * time.Second, Sensors: []int{1, 1, 1, 1}, Length: 500}
+	p := &plan{Start: start.UnixNano(), Period: 30 * time.Second, Lag: 18 * time.Second, Retention: time.Hour, Sensors: []int{1, 1, 1, 1}, Length: 500}
 	return newWorld(p, events, entries), entries
 }
 
@@ -77,6 +77,31 @@ func TestRulesAboutTheWholeRecord(t *testing.T) {
 		},
 		streamsAddUp: func(_ *world, all []entry) []entry {
 			return append(all, entry{Path: "?", Stream: 1, Event: "change", Body: []byte(`{"gone": {"readings": [{"sensor": 9}]}}`)})
+		},
+		proofsHold: func(_ *world, all []entry) []entry {
+			all[0].Form, all[0].Unverified = asProof, "a reading was removed"
+			return all
+		},
+		tokensEnd: func(w *world, all []entry) []entry {
+			w.tokenRevoked = at(20)
+			return append(all, entry{Sent: at(21), Guest: true})
+		},
+		dangerReal: func(_ *world, all []entry) []entry {
+			return append(all, list("/v1/alarms", `{"alarms": [{"peak": {"sensor": 1, "subregion": 1, "time": "2027-01-04T10:00:10Z", "value": 90}}]}`))
+		},
+		dangerShown: func(w *world, all []entry) []entry {
+			for id := range plainDanger {
+				row := reading{Sensor: 10 + id, Time: at(70), Value: 90}
+				w.produced, w.acknowledged[row.slot()] = append(w.produced, truthEvent{reading: row, Kind: "pressure"}), at(70)
+			}
+			late := list("/v1/alarms", `{}`)
+			late.Sent, late.Got = at(110), at(110)
+			return append(all, late)
+		},
+		alarmsKept: func(_ *world, all []entry) []entry {
+			early := list("/v1/alarms", `{"alarms": [{"kind": "danger", "affected": [2]}]}`)
+			early.Sent, early.Got = at(20), at(20)
+			return append(all, early, list("/v1/alarms", `{}`))
 		},
 		revokedStay: func(w *world, all []entry) []entry {
 			w.revoking[1] = interval{at(-20), at(-20)}

@@ -21,6 +21,11 @@ type entry struct {
 
 	Control int    `json:",omitempty"`
 	Path    string `json:",omitempty"`
+	// Form is how the answer came, if not as plain JSON. Unverified is what was wrong with a proof.
+	Form       string `json:",omitempty"`
+	Unverified string `json:",omitempty"`
+	// Guest is set if the request had the token of that name.
+	Guest bool `json:",omitempty"`
 	// Stream numbers the connection that brought an Event. Sent is when it was made.
 	Stream int64  `json:",omitempty"`
 	Event  string `json:",omitempty"`
@@ -38,7 +43,9 @@ type recorder struct {
 
 // add records an entry that has just ended.
 func (r *recorder) add(e entry, failure error) {
-	e.Got = time.Now()
+	if e.Got.IsZero() {
+		e.Got = time.Now()
+	}
 	if failure != nil {
 		e.Body, e.Failure = nil, failure.Error()
 	}

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"sort"
+	"strings"
 	"time"
 )
 
@@ -29,6 +30,7 @@ func (v *verdict) judgeReply(w *world, r *reply) {
 	}
 	t.judgeRows()
 	t.judgeGaps()
+	t.judgePending()
 	t.judgeMissing()
 	t.judgeUntaken()
 }
@@ -55,6 +57,9 @@ func (t *trial) judgeLabels() {
 		t.verdict.seen["parts "+p.Label]++
 		t.hold(oneLabel, slices.Contains(labels, p.Label), p)
 		worst = max(worst, slices.Index(labels, p.Label))
+		if strings.Contains(p.Reason, "expired") {
+			t.hold(keptInFull, t.during.to.Sub(t.From) > t.Retention-t.slack(), p)
+		}
 		if t.wasDown(p.Subregion, t.during) {
 			t.hold(downShows, p.Label == unavailable && !slices.ContainsFunc(p.Steps, func(s seriesStep) bool { return s.Label != unavailable }), p)
 		}
@@ -115,10 +120,17 @@ func (t *trial) judgeGaps() {
 			t.hold(noneFramed, t.captured[fmt.Sprint("storage ", g.Subregion)], g)
 		}
 		if g.Band != nil && !t.capturedSensor(g.Sensor) {
-			t.hold(gapsTrue, slices.ContainsFunc(t.versions[slot{g.Sensor, g.From.UnixMilli()}], func(e truthEvent) bool {
-				return (g.Band[0] == nil || *g.Band[0] < e.Value) && (g.Band[1] == nil || e.Value <= *g.Band[1])
-			}), g)
+			t.hold(gapsTrue, slices.ContainsFunc(t.versions[slot{g.Sensor, g.From.UnixMilli()}], func(e truthEvent) bool { return inBand(*g.Band, e.Value) }), g)
 		}
+	}
+}
+
+func (t *trial) judgePending() {
+	for _, p := range t.Pending {
+		taken := slices.ContainsFunc(t.versions[slot{p.Sensor, p.Time.UnixMilli()}], func(e truthEvent) bool {
+			return e.Subregion == p.Subregion && inBand(p.Band, e.Value)
+		})
+		t.hold(pendingTrue, p.Time.After(t.Watermark) && (taken || t.capturedSensor(p.Sensor)), p)
 	}
 }
 

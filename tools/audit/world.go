@@ -11,10 +11,10 @@ import (
 
 // A plan is what network.json says of the network.
 type plan struct {
-	Start       int64
-	Period, Lag time.Duration
-	Sensors     []int
-	Length      float64
+	Start                  int64
+	Period, Lag, Retention time.Duration
+	Sensors                []int
+	Length                 float64
 }
 
 func (p *plan) started() time.Time { return time.Unix(0, p.Start) }
@@ -65,6 +65,8 @@ type world struct {
 	unsaved   interval
 	restoring time.Time
 	notes     map[string]time.Time
+	// tokenRevoked is when the guest's token was, or never.
+	tokenRevoked time.Time
 	// skewed is set if a control clock is ever wrong.
 	skewed bool
 	end    time.Time
@@ -89,7 +91,7 @@ func readWorld(home string, entries []entry) (*world, error) {
 
 func newWorld(p *plan, events []truthEvent, entries []entry) *world {
 	w := &world{plan: p, versions: map[slot][]truthEvent{}, acknowledged: map[slot]time.Time{}, captured: map[string]bool{},
-		down: map[int][]interval{}, excused: map[int]interval{}, revoking: map[int]interval{}, notes: map[string]time.Time{}, restoring: never}
+		down: map[int][]interval{}, excused: map[int]interval{}, revoking: map[int]interval{}, notes: map[string]time.Time{}, restoring: never, tokenRevoked: never}
 	for _, e := range events {
 		switch at, known := w.acknowledged[e.slot()]; e.Event {
 		case "produced":
@@ -136,6 +138,10 @@ func (w *world) obey(e entry) {
 		w.restoring, w.unsaved.to = e.Sent, e.Got
 	case "note":
 		w.notes[words[1]] = e.Got
+	case "tokens":
+		if words[1] == "revoke" {
+			w.tokenRevoked = e.Got
+		}
 	case "sensors":
 		w.order(e, words[1], e.Command[2:])
 	case "fault":
