@@ -30,6 +30,9 @@ func Sound() Facts {
 	return Facts{Storage: Available, InStep: true, Audited: roster.Never}
 }
 
+// UnreadIn reports whether sealed history of the times from < t <= to is still to be read.
+func (f Facts) UnreadIn(from, to roster.Time) bool { return from < f.UnreadUntil && f.UnreadFrom <= to }
+
 // Window is the times From < t <= To, accounted for up to Watermark.
 type Window struct{ From, To, Watermark roster.Time }
 
@@ -46,7 +49,7 @@ func Of(plan *roster.Plan, f Facts, w Window) Reason {
 		return Expired
 	case f.Audited < w.Watermark:
 		return AuditBehind
-	case w.From < f.UnreadUntil && f.UnreadFrom <= w.To:
+	case f.UnreadIn(w.From, w.To):
 		return HistoryUnread
 	case max(w.From, plan.Start-1) >= w.Watermark:
 		return NoSlot

@@ -41,6 +41,12 @@ func Provable(plan *roster.Plan, q *query.Query, now roster.Time) error {
 	return nil
 }
 
+// LacksEvidence reports whether batches of the window of a pending query that is ready have
+// been deleted, and their segments not read. The ledger may then have rows that nothing proves.
+func (t *PendingQuery) LacksEvidence() bool {
+	return slices.ContainsFunc(t.parts, func(s ledger.Standing) bool { return s.Facts.UnreadIn(t.query.From, t.query.To) })
+}
+
 // Prove appends every part to an empty answer, once the pending query is ready, and
 // returns the evidence from which they can be worked out again.
 func (t *PendingQuery) Prove(a *api.Answer) ledger.Section {
@@ -77,7 +83,10 @@ func (t *PendingQuery) Prove(a *api.Answer) ledger.Section {
 	for _, log := range c.logs {
 		c.take(log, n.Plan.PeriodAt(q.From), n.Plan.PeriodAt(q.To)+witnessPeriods, func(*signedlog.Batch) bool { return true })
 	}
-	c.takeKept(kept, n.Plan.PeriodAt(q.From), n.Plan.PeriodAt(q.To))
+	// A kept batch also has readings that the ledger knows only once it has read their segments.
+	if !slices.ContainsFunc(t.parts, func(s ledger.Standing) bool { return s.Facts.UnreadIn(0, roster.Never) }) {
+		c.takeKept(kept, n.Plan.PeriodAt(q.From), n.Plan.PeriodAt(q.To))
+	}
 	c.follow(refs, latest)
 	told := map[roster.Slot]bool{}
 	for _, g := range a.Gaps {

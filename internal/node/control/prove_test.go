@@ -11,8 +11,10 @@ import (
 	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/codec"
+	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/segment"
 )
 
 // proven answers a query about subregion 2 with its evidence, and has that verified.
@@ -137,5 +139,51 @@ func TestAProofFindsTheReportThatTellsOfALostReadingWhateverElseNamesIt(t *testi
 				t.Errorf("gaps: %+v", a.Gaps)
 			}
 		})
+	}
+}
+
+// The batch that is kept as evidence of one reading has another, which the ledger has yet to find in a segment.
+func TestAProofHoldsWhileSealedHistoryIsBeingRead(t *testing.T) {
+	t.Parallel()
+	b := running(t, sealsSoon, oneReplica)
+	lost := b.skip(23)
+	b.witness(lost, 22, 24)
+	b.hear(2, b.reading(21, lost.Period, ordinary))
+	b.run(sealedWithin + time.Minute)
+	b.tamper = func(_, _ message.Addr, m *message.Message) *message.Message {
+		if q := m.SegmentRequest; q != nil && q.Get != nil && q.Get.ID.Interval == segment.IntervalAt(b.plan, 2, lost.Period) {
+			if seg, _ := segment.Decode(segment.Store{Disk: b.disks[store(2)]}.Get(q.Get.ID)); len(seg.Batches) == 0 {
+				q.Get.Offset++
+			}
+		}
+		return m
+	}
+	b.start(center(0), disk.NewMemory())
+	b.run(time.Minute)
+	if a, _ := b.proven(b.plan.Start, b.now); a.Label != api.Unavailable || len(b.segments(center(0), 2, lost.Period)) == 0 {
+		t.Errorf("it is %s, with the segments %v", a.Label, b.segments(center(0), 2, lost.Period))
+	}
+}
+
+// The other replica has sealed some readings and had their batches deleted, and this one cannot get the segment.
+func TestNoProofIsMadeOfReadingsThatAreInNeitherABatchNorASegment(t *testing.T) {
+	t.Parallel()
+	b := running(t, sealsSoon)
+	b.tamper = func(from, _ message.Addr, m *message.Message) *message.Message {
+		if m.SegmentRequest != nil && from == center(1) {
+			return nil
+		}
+		return m
+	}
+	for b.original(center(1), 2, 0) {
+		b.run(time.Second)
+	}
+	for from, want := range map[roster.Time]bool{b.plan.Start: true, b.now.Add(-time.Minute): false} {
+		q := b.above80(2)
+		q.From = from
+		pending := b.control(1).Begin(b.now, q, func() {})
+		if b.run(time.Second); pending.LacksEvidence() != want {
+			t.Errorf("from %v it lacks evidence: %v", from, !want)
+		}
 	}
 }
