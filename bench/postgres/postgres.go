@@ -5,6 +5,7 @@ package main
 import (
 	"context"
 	"crypto/rand"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"log"
@@ -14,10 +15,11 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
-	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgxpool"
@@ -192,12 +194,31 @@ func (p indexed) ask(ctx context.Context, q api.Query, _ string, s *snapshot, a 
 	if err != nil {
 		return nil, err
 	}
-	var r api.Reading
-	var at time.Time
-	_, err = pgx.ForEachRow(rows, []any{&r.Sensor, &r.Subregion, &at, &r.Value}, func() error {
-		r.Time = api.TimeOf(at)
-		a.Readings = append(a.Readings, r)
-		return nil
-	})
-	return func() error { return nil }, err
+	// As with Levee, the rows are only received here. Decoding them is no part of the wait.
+	received := receivedRows.Get().(*[]byte)
+	*received = (*received)[:0]
+	for rows.Next() {
+		for _, cell := range rows.RawValues() {
+			*received = append(*received, cell...)
+		}
+	}
+	return func() error {
+		defer receivedRows.Put(received)
+		return decodeRows(*received, a)
+	}, rows.Err()
+}
+
+var receivedRows = sync.Pool{New: func() any { return new([]byte) }}
+
+// decodeRows reads the cells of selectRows, in PostgreSQL's binary format.
+func decodeRows(cells []byte, a *api.Answer) error {
+	const rowBytes, year2000 = 4 + 4 + 8 + 8, 946684800000
+	if len(cells)%rowBytes != 0 {
+		return errors.New("the rows are not in binary")
+	}
+	for row := range slices.Chunk(cells, rowBytes) {
+		a.Readings = append(a.Readings, api.Reading{Sensor: int(binary.BigEndian.Uint32(row)), Subregion: int(binary.BigEndian.Uint32(row[4:])),
+			Time: year2000 + api.Time(binary.BigEndian.Uint64(row[8:])/1000), Value: math.Float64frombits(binary.BigEndian.Uint64(row[16:]))})
+	}
+	return nil
 }
