@@ -3,6 +3,9 @@ package ledger
 import (
 	"math/rand/v2"
 	"reflect"
+	"runtime"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -143,5 +146,46 @@ func BenchmarkAnswer(b *testing.B) {
 			}
 			b.ReportMetric(float64(len(a.Readings)+shared.Most()), "rows")
 		})
+	}
+}
+
+// Each reading must be in every answer begun after it was entered, while other readers keep making excerpts.
+func TestNoExcerptHidesAReadingFromAConcurrentQuery(t *testing.T) {
+	const sensors, periods = 20, 2 * blockPeriods
+	l := filled(t, rand.New(rand.NewPCG(1, 2)), 2, sensors, 0, 0)
+	end := l.plan.PeriodStart(periods)
+	var entered, asked atomic.Int32
+	var readers sync.WaitGroup
+	for reader := range 3 {
+		readers.Go(func() {
+			q := query.Query{Kind: roster.Pressure, Values: roster.Range{Min: roster.Value(801 + reader), Max: roster.MaxValue}, From: -1, To: end, Watermark: end}
+			for due := 0; due < sensors/2*periods; asked.Add(1) {
+				due = int(entered.Load())
+				a, shared := new(api.Answer), &excerpt.List{WantsText: true}
+				_ = l.AppendLongPart(a, shared, q, 0, Standing{}, func() error { return nil })
+				var text []byte
+				for _, s := range shared.Selections() {
+					text = s.AppendText(text, func(buf []byte, _ api.Reading) []byte { return append(buf, '.') })
+				}
+				if part := a.Subregions[0]; len(text) < due || part.Delivered != len(text) {
+					t.Errorf("%d rows and %+v, after %d were entered", len(text), part, due)
+				}
+				runtime.Gosched()
+			}
+		})
+	}
+	for _, i := range rand.New(rand.NewPCG(3, 4)).Perm(sensors / 2 * periods) {
+		slot := roster.Slot{Sensor: roster.SensorID(i%(sensors/2)*2 + 1), Period: roster.Period(i / (sensors / 2))}
+		l.Enter(end, []Verified{{Report: &report.Report{Header: report.Header{Slot: slot, HasReading: true, Value: 900}}}})
+		entered.Add(1)
+		for before := asked.Load(); asked.Load() == before && int(entered.Load()) < sensors/2*periods; {
+			runtime.Gosched()
+		}
+	}
+	readers.Wait()
+	l.Checkpoint(end)
+	l.Checkpoint(end)
+	if left := l.excerptBytes.Load(); left != 0 {
+		t.Errorf("%d bytes of excerpts are still counted", left)
 	}
 }
