@@ -96,8 +96,11 @@ func (r *Router) chargeBroadcast(now roster.Time, payload []byte) {
 // chargeLinkAck allows for the acks of repeats, which the sensor is not shown.
 func (r *Router) chargeLinkAck(now roster.Time) { r.meter.charge(now, transceiver.LinkAck*4/3) }
 
-// Affords reports whether the transmit budget has room for traffic of this need.
+// Affords reports whether the transmit budget has room for traffic of this need. A jam leaves none for Spare.
 func (r *Router) Affords(now roster.Time, need Need) bool {
+	if need == Spare && r.Jammed(now) {
+		return false
+	}
 	return r.plan.TransmitBudget <= 0 || r.meter.share(now) < float64(need)*r.plan.TransmitBudget
 }
 

@@ -38,6 +38,8 @@ type job struct {
 const (
 	maxJobs  = 24
 	maxTries = 5
+	// In a jam a hop fails for the air, and the next hop shares it.
+	jammedTries = 2
 	// A job without a next hop solicits, waits for the answers, and is dropped
 	// if that does not help. Its sender will try another way.
 	maxWaits  = 2
@@ -160,7 +162,7 @@ func (r *Router) resume(now roster.Time) {
 
 // forward hands the job to the radio or has it wait. It returns false to give up.
 func (r *Router) forward(now roster.Time, j *job) bool {
-	if j.tries == maxTries {
+	if j.tries == maxTries || j.tries >= jammedTries && r.Jammed(now) {
 		return false
 	}
 	if next, ok := r.nextHop(now, j); ok {

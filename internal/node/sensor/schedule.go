@@ -90,7 +90,8 @@ func (s *Sensor) takeStep(now roster.Time, e *entry) {
 	} else if e.header.Attempt == 0 {
 		need = routing.Own
 	}
-	if e.alarming || s.router.Affords(now, need) {
+	futile := e.header.Attempt >= trusted && s.router.Jammed(now) // the backlog keeps it for when the air has cleared
+	if e.alarming || !futile && s.router.Affords(now, need) {
 		// In an outage the witnesses' reports fare no better, and pleas only lengthen them.
 		if next.plead && (e.alarming || !s.gauge.outage()) {
 			s.plead(now, e, next.couriers)
