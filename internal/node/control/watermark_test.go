@@ -48,3 +48,16 @@ func TestAReplicaHonoursAnothersWatermarkOnlyWhileItsOwnAuditKeepsUp(t *testing.
 		b.expect(ticket.Answer(), want, 0, 0)
 	}
 }
+
+func TestAReplicaThatIsCutOffCallsNoRecentSlotSilentForAnothersWatermark(t *testing.T) {
+	b := running(t)
+	for s := range b.plan.Subregions() {
+		b.kill(store(s))
+	}
+	b.run(b.plan.Lag / 2)
+	q := b.above80(2)
+	q.Watermark = b.now.Add(-time.Second)
+	ticket := b.control(0).Begin(b.now, q, func() {})
+	b.run(time.Second)
+	b.expect(ticket.Answer(), api.Unavailable, 0, 0)
+}

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/node/availability"
 	"example.com/levee/internal/node/excerpt"
 	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/proto/roster"
@@ -103,8 +104,13 @@ func (t *partBuilder) readChunk(periods run) (next roster.Period) {
 	from := max(t.From, t.ledger.plan.PeriodStart(periods.First)-1)
 	to := min(t.To, t.Watermark, t.ledger.plan.PeriodStart(periods.Last+1)-1)
 	if from < to {
-		t.silent = t.ledger.silences(t.silent, t.part.Subregion, t.Kind, from, to)
 		t.excused = t.ledger.retired(t.excused, t.part.Subregion, t.Kind, from, to)
+	}
+	if t.Overdue != 0 && t.Facts.Storage != availability.Available {
+		to = min(to, t.Overdue)
+	}
+	if from < to {
+		t.silent = t.ledger.silences(t.silent, t.part.Subregion, t.Kind, from, to)
 	}
 	return next
 }

@@ -3,6 +3,7 @@ package ledger
 import (
 	"example.com/levee/internal/node/alarm"
 	"example.com/levee/internal/node/availability"
+	"example.com/levee/internal/proto/roster"
 )
 
 // Standing is what a label depends on besides the ledger: the state of the subregion's storage
@@ -11,4 +12,7 @@ type Standing struct {
 	Facts availability.Facts
 	// Doubts are the intervals that misbehaviour alarms cover.
 	Doubts []alarm.Doubt
+	// Overdue is lag before now, or 0. While storage is not available, no later slot is called
+	// silent: another replica may have set the watermark by readings that this one cannot fetch.
+	Overdue roster.Time
 }
