@@ -194,3 +194,12 @@ func TestAnotherReplicasWatermarkCountsOnlyIfTheOwnAuditIsWithinTheLag(t *testin
 		t.Error("it does not")
 	}
 }
+
+func TestOnlyAHolderAfarIsGivenTimeForAFetch(t *testing.T) {
+	r := newRig(t)
+	h := r.claims(0, r.child(root))
+	near := h.expected()
+	if r.link(r.primary, 0); near != r.now() || h.expected() <= near {
+		t.Errorf("it is expected after %v, and from afar after %v", near.Sub(r.now()), h.expected().Sub(r.now()))
+	}
+}

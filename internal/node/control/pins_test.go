@@ -194,11 +194,13 @@ func TestAnAccountedBackupCanBringOnlyWhatLeadsToAPin(t *testing.T) {
 func TestWhatComesUnderAnOldKeyIsPinnedEverMoreRarely(t *testing.T) {
 	r := newRevisedRig(t)
 	r.rekey()
+	r.revise(revision.Change{Pin: &revision.Pin{Subregion: 2, Generation: 1, Backups: []int{1}}})
 	tip := root
 	grow := func() {
 		r.agree(1, 3)
 		b := r.child(tip)
 		r.push(3, b)
+		r.push(1, r.child(b.Head)) // refused
 		tip = b.Head
 	}
 	r.pins(0)

@@ -1,13 +1,19 @@
 package control
 
 import (
+	"reflect"
 	"testing"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/node/alarm"
+	"example.com/levee/internal/node/control/detect"
 	"example.com/levee/internal/node/ledger"
+	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/report"
+	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/segment"
 	"example.com/levee/internal/proto/signedlog"
 )
 
@@ -19,8 +25,8 @@ func TestAStartReadsOnlyWhatCameAfterTheCheckpoint(t *testing.T) {
 	synced, reported := r.office.syncs > before, r.ledger.Reported()
 	r.log(readingOf(21, 55))
 	r.restart()
-	if !synced || r.ledger.Reported() != reported || r.ledger.Unsaved() != 1 {
-		t.Errorf("it synced: %v, and has read %d pages again", synced, r.ledger.Unsaved())
+	if !synced || r.ledger.Reported() != reported || r.sub.audit.late != r.Plan.TimeOf(readingOf(21, 55).Slot) {
+		t.Errorf("it synced: %v, and has read again from %v", synced, r.sub.audit.late)
 	}
 }
 
@@ -46,6 +52,9 @@ func TestALongLogIsReadInBoundedMemory(t *testing.T) {
 				t.Errorf("after %d restarts, %d pages are unsaved", restarts, unsaved)
 			}
 			r.restart()
+		}
+		if from := r.Plan.PeriodAt(r.sub.audit.late); from != (batches-1)*signedlog.MaxEntries {
+			t.Errorf("a start reads from period %d", from)
 		}
 	}
 }
@@ -115,4 +124,63 @@ func TestARecordThatCannotBeReadStopsTheProcess(t *testing.T) {
 		}
 	}()
 	recordsOf(&signedlog.Batch{Contents: signedlog.Contents{Entries: [][]byte{[]byte("junk")}}})
+}
+
+func TestALedgerThatIsRebuiltGetsItsDenialsBackForGood(t *testing.T) {
+	r := newRig(t)
+	lost := readingOf(21, 50)
+	r.log(r.telling(lost, 55))
+	r.auditor.challenge(r.sub, r.now())
+	r.answerAll()
+	for id, damaged := range [][]byte{[]byte("junk"), codec.Encode([]codec.Signed{}), codec.Encode([]codec.Signed{{1}})} {
+		r.Disk.Write(disk.Change{Key: denialKey(2, ledger.Denial{ID: uint64(id)}), Value: damaged})
+	}
+	r.Disk.Write(disk.Change{Key: undeniedKey, Value: []byte{}})
+	r.restart()
+	if r.restart(); r.ledger.EvidenceFor(lost.Slot)[0].Denial == nil || r.Disk.Get(undeniedKey) != nil {
+		t.Error("it does not")
+	}
+}
+
+func TestTheDetectorIsToldOfReportsThatCountAndOfAClearedAccusation(t *testing.T) {
+	event := func(s int, kind api.AlarmKind, step alarm.Step) func(*rig) {
+		return func(r *rig) {
+			r.office.record(r.layout.subregion(s), record{Event: &alarm.Event{At: r.now(), Step: step, Finding: alarm.Finding{Kind: kind}}}, nil)
+		}
+	}
+	for name, tc := range map[string]struct {
+		do   func(*rig)
+		told bool
+	}{
+		"a report":              {func(r *rig) { r.log(readingOf(21, 59)) }, true},
+		"a revoked sensor's":    {func(r *rig) { r.ledger.Revoke(revision.Revocation{Sensor: 21}); r.log(readingOf(21, 59)) }, false},
+		"a cleared accusation":  {event(2, api.Misbehaviour, alarm.Clear), true},
+		"an acknowledged one":   {event(2, api.Misbehaviour, alarm.Acknowledge), false},
+		"another shard's":       {event(3, api.Misbehaviour, alarm.Clear), false},
+		"another kind of alarm": {event(2, api.Disk, alarm.Clear), false},
+	} {
+		r := newRig(t, func(c *roster.Config) { c.ShardSize = 3 })
+		untold, err := detect.Open(r.Plan, r.layout.owned, r.Disk, detect.FalseAlarmsADay)
+		if tc.do(r); err != nil || reflect.DeepEqual(r.reader.detector, untold) == tc.told {
+			t.Errorf("%s: told is not %v (%v)", name, tc.told, err)
+		}
+	}
+}
+
+func TestASegmentThatHasExpiredIsNotAdopted(t *testing.T) {
+	r := newRig(t)
+	r.ledger.Expire(r.Plan.PeriodStart(1000))
+	id := segment.ID{Interval: segment.IntervalAt(r.Plan, 2, 0)}
+	if r.history.adopt(id); r.ledger.Adopted(id) {
+		t.Error("it is")
+	}
+}
+
+// Only the control center writes records, so no node can put off its readiness for ever.
+func TestReportsThatArriveDoNotCountAsRecordsStillComing(t *testing.T) {
+	r := newRig(t)
+	b := r.child(root)
+	if r.deliver(r.claims(1, b), b); r.startup.recordsAt != 0 {
+		t.Error("they do")
+	}
 }

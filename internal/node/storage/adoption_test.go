@@ -92,14 +92,16 @@ func TestStraysThatWerePushedDuringABacklogAreAllAdoptedInTheEnd(t *testing.T) {
 
 func TestTheStraysOfEveryBranchAreAdopted(t *testing.T) {
 	const branches = 6 // their hashes put some before the branch that is read first, and some after
-	r := newRig(t)
-	var tips [branches]signedlog.Head
-	for i := range 2 * branches {
-		r.tips[2] = tips[i%branches]
-		r.fetched(center, r.batchOf(2, r.strays(i, 1)...))
-		tips[i%branches] = r.tips[2]
+	for first := range 3 {
+		r := newRig(t)
+		var tips [branches]signedlog.Head
+		for i := range 2 * branches {
+			r.tips[2] = tips[i%branches]
+			r.fetched(center, r.batchOf(2, r.strays(first+i, 1)...))
+			tips[i%branches] = r.tips[2]
+		}
+		r.requireAll(r.idle(3*time.Second), r.strays(first, 2*branches))
 	}
-	r.requireAll(r.idle(3*time.Second), r.strays(0, 2*branches))
 }
 
 func TestAStrayWaitsWhileTheNodeCannotLog(t *testing.T) {
@@ -182,6 +184,23 @@ func TestANodeDoesNotStartOnADamagedDisk(t *testing.T) {
 		r := newRig(t)
 		if r.disk.Write(change); r.open(self) == nil {
 			t.Errorf("it starts with %s", name)
+		}
+	}
+}
+
+func TestStraysWaitOnTheDiskAndNotInMemory(t *testing.T) {
+	for _, rivals := range []bool{false, true} {
+		r := newRig(t)
+		r.pushed(2)
+		r.pushed(2)
+		for i := range 24 {
+			if rivals {
+				clear(r.tips)
+			}
+			r.tell(center, message.Message{Push: r.batchOf(2, r.strays(500*i, 500)...)})
+		}
+		if r.wait(2*time.Second, center); r.node.LongestQueue() > 4096+500 {
+			t.Errorf("rivals: %v; %d wait in one queue", rivals, r.node.LongestQueue())
 		}
 	}
 }

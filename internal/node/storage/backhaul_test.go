@@ -191,7 +191,12 @@ func TestOnABackhaulAPartnerGetsOnlyItsPartOfTheLink(t *testing.T) {
 			for range 1000 {
 				r.tell(store(2), m)
 			}
-			r.wait(time.Second, center)
+			if name == "fetches" {
+				r.pushed(2)
+			}
+			if r.wait(time.Second, center); confirms(r.sent) != (name == "fetches") {
+				t.Error("fetches hold up a push")
+			}
 			for _, s := range r.sent {
 				if size := len(message.Encode(s.Message)); s.Pong != 0 || s.Batches != nil {
 					bytes[trip] += max(size, 90)
@@ -249,7 +254,7 @@ func TestABusyLinkCarriesNothingTwiceAndALateOneTakesNoMore(t *testing.T) {
 	r.fill()
 	x.Attempt++
 	r.node.Hear(r.now, r.seal(x))
-	if r.probe(center, far, 0); r.count(func(s sent) bool { return s.to == center && s.Push != nil && s.Push.Head.Seq == 1 }) != 1 {
+	if r.probe(center, far, 0); r.count(func(s sent) bool { return s.to == center && s.Push != nil && s.Push.Head.Seq == 10 }) != 1 {
 		t.Error("a batch is repeated")
 	}
 	r.probe(center, far, late)
@@ -345,5 +350,17 @@ func TestALargeRecordIsNotCopiedAcrossABackhaul(t *testing.T) {
 	r.probe(otherCenter, far, 0)
 	if early := r.tell(center, message.Message{Push: r.record(self, message.LargestUnasked)}); len(early) > 0 || !confirms(r.sync()) {
 		t.Errorf("it sends %+v, or does not confirm", early)
+	}
+}
+
+func TestAnUrgentBatchGoesAgainWithinTwoSpacings(t *testing.T) {
+	r := newRig(t)
+	r.wait(500*time.Millisecond, center)
+	r.probe(center, far, 0)
+	x := r.reading(self, 1)
+	x.Value = 2000
+	r.node.Hear(r.now, r.seal(x))
+	if sendings := len(r.wait(2*far.Spacing()+20*time.Millisecond, center)); sendings != 3 {
+		t.Errorf("it goes %d times", sendings)
 	}
 }

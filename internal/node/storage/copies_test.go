@@ -266,4 +266,7 @@ func TestANodeLogsNoMoreThanItsBackupsWillTake(t *testing.T) {
 	if logged == 0 || logged > 500 {
 		t.Errorf("it logs %d at once", logged)
 	}
+	if r.node.Saved() >= catchup.WriteRation(r.plan, self).Saved {
+		t.Error("it saves up as much as they do")
+	}
 }

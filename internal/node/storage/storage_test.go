@@ -132,7 +132,7 @@ func TestResendsMoveReceiptsToTheOtherBackup(t *testing.T) {
 				backup(i, 0)
 			}
 		}
-		if (backup(40, 0) != first) != moves {
+		if (backup(40, 0) != first) != moves || (backup(41, 0) != first) != moves {
 			t.Errorf("after %d resends, moved is not %v", resent, moves)
 		}
 	}
@@ -409,6 +409,8 @@ func TestEachResendGetsTheOtherBackupsShareAndWitnessReportsAreNoResends(t *test
 
 func TestASteadyStreamOfReportsDoesNotPutOffItsBatch(t *testing.T) {
 	r := newRig(t)
+	r.hail = func() {}
+	r.restart()
 	r.wait(0, center)
 	pushed := 0
 	for i := range 10 {

@@ -119,7 +119,9 @@ func TestOnlyTheReplyToItsOwnFetchIsTakenAndOnlyWhatIsAdmitted(t *testing.T) {
 	if source.Pull(plan.Start); unasked || source.Take(plan.Start, reply, ignore) || source.Pull(plan.Start) != nil {
 		t.Error("it took a reply that it had not asked for, or asks twice at once")
 	}
-	source.Archive.Add(batch)
+	if !source.Add(plan.Start, batch).New() {
+		t.Error("it refused a batch that was admitted")
+	}
 	if admitted = false; !source.Add(plan.Start, batch).Held() || source.Pull(roster.Never-1) != nil {
 		t.Error("it refuses or fetches what it holds")
 	}

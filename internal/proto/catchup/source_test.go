@@ -287,3 +287,10 @@ func TestAShortLogIsToldWithoutADigestAndServedWithoutAHorizon(t *testing.T) {
 		t.Error("it is not")
 	}
 }
+
+func TestAFirstBatchWithAFalseParentIsNoSignOfAFork(t *testing.T) {
+	b := child(signedlog.Head{Incarnation: 1, Hash: signedlog.Hash{1}}, 0, 0)
+	if f := newFetching(t, nil, b); f.bring(b) || f.Credible() {
+		t.Error("it keeps its peer credible")
+	}
+}

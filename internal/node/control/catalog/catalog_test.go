@@ -214,6 +214,11 @@ func TestAHolderThatKeepsNothingIsBlamedAtTheThirdTry(t *testing.T) {
 	if tries != maxFailedPuts || s.now.Sub(e.Made) < 2*patience || !slices.Equal(s.blamed(), []int{2}) || s.stored != nil {
 		t.Errorf("after %d tries in %v it blames %v", tries, s.now.Sub(e.Made), s.blamed())
 	}
+	s.tamper = nil
+	s.run(2 * patience)
+	if others := s.count(func(q sent) bool { return q.node != 2 && q.Put != nil && q.Put.Offset == 0 }); len(s.stored) != 1 || others != 2 {
+		t.Errorf("once it keeps them, %v is stored, and the others have been sent %d", s.stored, others)
+	}
 }
 
 func TestALostCopyIsRepairedAndBlamedUnlessItHasAnExcuse(t *testing.T) {

@@ -47,7 +47,7 @@ func TestANodeThatIsSilentIsSentOnlyOnePortion(t *testing.T) {
 func (s *site) small(count int, own bool) (entries []Entry) {
 	for hour := range count {
 		signed := []byte{byte(hour), byte(hour >> 8)}
-		e := Entry{ID: segment.IntervalAt(s.Plan, 1, roster.Period(hour)*s.Plan.IntervalPeriods()).IDOf(signed), Size: len(signed), Made: s.now}
+		e := Entry{ID: segment.IntervalAt(s.Plan, (1+hour)%nodes, roster.Period(hour)*s.Plan.IntervalPeriods()).IDOf(signed), Size: len(signed), Made: s.now}
 		for _, h := range s.holders {
 			h.Put(e.ID, signed)
 		}
@@ -168,5 +168,21 @@ func TestReadingsAreFetchedBeforeNewerEvidence(t *testing.T) {
 	s.run(patience)
 	if !slices.Equal(s.arrived, []segment.ID{readings.ID, evidence.ID}) {
 		t.Errorf("arrived %v", s.arrived)
+	}
+}
+
+func TestTheNewestOfAnySubregionIsFetchedFirstAndFromFewNodesAtOnce(t *testing.T) {
+	s := newSite(t)
+	entries := s.small(30, false)
+	s.run(2 * step)
+	first := slices.DeleteFunc(slices.Clone(s.sent), func(q sent) bool { return q.Get == nil })
+	asked := map[int]bool{}
+	for i, q := range first {
+		if asked[q.node] = true; q.Get.ID != entries[len(entries)-1-i].ID {
+			t.Errorf("fetch %d is of %v", i, q.Get.ID.Interval)
+		}
+	}
+	if len(asked) == 0 || len(asked) > maxTurns {
+		t.Errorf("it fetches from %v", asked)
 	}
 }
