@@ -34,7 +34,7 @@ func (t *test) run(ctx context.Context, limit time.Duration, variable string) (o
 	// A mutant may allocate without end, so its memory is bounded too.
 	const script = `ulimit -d 3000000; ulimit -t $2; exec "$0" -test.failfast -test.run "^$1\$"`
 	cmd := exec.CommandContext(ctx, "sh", "-c", script, t.binary, t.name, fmt.Sprint(math.Ceil(limit.Seconds())))
-	cmd.Dir, cmd.Env = t.dir, append(os.Environ(), variable, "GOMAXPROCS=1", "GOGC=400")
+	cmd.Dir, cmd.Env = t.dir, append(os.Environ(), variable, "GOMAXPROCS=1", "GOGC=400", "RAPID_NOFAILFILE=1")
 	out, err = cmd.CombinedOutput()
 	if cmd.ProcessState != nil {
 		took = cmd.ProcessState.UserTime() + cmd.ProcessState.SystemTime()

@@ -15,7 +15,7 @@ func TestASiteFailsWithItsNodeAndLeavesItsCallersKeysAlone(t *testing.T) {
 	if _, err := storage.OpenSite(0, o, nil, func(roster.Time, storage.Options) (storage.Machine, error) { return nil, failure }); !errors.Is(err, failure) {
 		t.Errorf("got %v", err)
 	}
-	if site, err := storage.OpenSite(0, o, nil, nil); err != nil || site.Node == nil || o.Public.Later != nil {
+	if site, err := storage.OpenSite(0, o, nil, nil); err != nil || site.Peer == nil || o.Public.Later != nil {
 		t.Errorf("got %v, or the keys have changed", err)
 	}
 }
