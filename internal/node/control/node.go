@@ -117,6 +117,7 @@ func Open(now roster.Time, o Options) (*Node, error) {
 		}
 	}
 	n.assemble(detector, rules)
+	n.revoker.recall()
 	n.revoker.follow()
 	n.clock.start(now, plan, n.ledger, &n.layout)
 	if err := n.reader.replay(); err != nil {

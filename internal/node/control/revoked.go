@@ -12,6 +12,7 @@ import (
 	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/signedlog"
@@ -22,7 +23,7 @@ import (
 // found. It then adds a revocation with its own positions, and the others take in
 // what lies between. So every ledger comes to hold the same, and none loses a row.
 
-// tableRevoked marks each sensor whose revocation this store has obeyed.
+// tableRevoked has, for each sensor, the first revocation that this store obeyed.
 const tableRevoked = 'K'
 
 // revoker has the ledger obey the revisions that revoke sensors.
@@ -43,6 +44,22 @@ type revoker struct {
 	// first has the first of each sensor. widenings are later ones, until what they add has been entered.
 	first     map[roster.SensorID]revision.Revocation
 	widenings []revision.Revocation
+}
+
+// recall must come before the logs are replayed. The revisions are kept apart from
+// the store, and may have to be learnt again.
+func (r *revoker) recall() {
+	known := map[roster.SensorID]bool{}
+	for _, revocation := range r.book.State().Revocations() {
+		known[revocation.Sensor] = true
+	}
+	r.disk.Scan([]byte{tableRevoked}, []byte{tableRevoked + 1}, func(_, value []byte) bool {
+		var revocation revision.Revocation
+		if codec.DecodeOwn(value, &revocation) == nil && !known[revocation.Sensor] {
+			r.ledger.Revoke(revocation)
+		}
+		return true
+	})
 }
 
 // follow must be called before a batch is added to a log.
@@ -80,7 +97,7 @@ func (r *revoker) obey(revocation revision.Revocation) {
 			r.log.Error("cannot record what had been read of a revoked sensor", "sensor", own.Sensor, "error", err)
 		}
 	}
-	r.disk.Write(disk.Change{Key: mark, Value: []byte{1}})
+	r.disk.Write(disk.Change{Key: mark, Value: codec.Encode(revocation)})
 }
 
 // enterWidenings visits the batches that later revocations have added to the first.

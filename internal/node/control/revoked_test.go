@@ -102,3 +102,22 @@ func TestRevokingDropsNoReadingThatOnlyASlowBackupHas(t *testing.T) {
 	}
 	b.expect(b.ask(2), api.Complete, 1, 0)
 }
+
+// Its revisions are in a file beside the store, which may be damaged, or older after a move.
+func TestAProcessThatHasLostItsRevisionsReplaysNoRevokedClaim(t *testing.T) {
+	b := running(t, oneReplica)
+	b.run(2 * time.Second) // so that its last reading has been logged
+	if err := b.revoke(21); err != nil {
+		t.Fatal(err)
+	}
+	b.hear(2, b.skip(21))
+	b.run(time.Second)
+	known := b.control(0).Revisions.State().Signed()
+	b.work = nil
+	b.start(center(0), b.disks[center(0)])
+	if err := b.control(0).Revisions.Add(known...); err != nil {
+		t.Fatal(err)
+	}
+	b.run(b.plan.Lag)
+	b.expect(b.ask(2), api.Complete, 0, 0)
+}
