@@ -40,6 +40,13 @@ A test that its own author replaces may have been bent to pass. A model that wro
 | A revoked sensor's later readings are not owed | The interface says so. Those acknowledged before still are |
 | The thief starts up to 3 s after the rekey | A fork under a key that is still valid is real proof of capture. The thief goes on trying afterwards |
 | `TestQueriesPastALimit…`; the pace of probes; the lists of bad ports | They follow a new limit, a new pace and a new place for the same check, with as many cases or more |
+| `TestExcerptsChangeNoAnswer`; `TestSharedRowsAreWritten…` (`1d0d665`) | Page summaries and the memo are gone. The first still compares 3,000 answers with those from the pages, and adds checkpoints and order across parts. The second compares whole texts, in two formats |
+| A late portion shrinks to three quarters; one bulk fetch goes on while late (`5b4160b`) | Both pinned a tuning, not a promise. The new values are as exact, and the swamp test that had failed passes unchanged |
+| The bound on a proof's references leaves out missing readings in the window (`8e52aa7`) | Those point at batches that the proof carries anyway. The test also rebuilds without them, so it gains nothing by them |
+| The checker ignores faults of a machine that a process has left (`a6f91cf`) | That copy is not the process. Its repairs no longer end real faults either, and three plants hold both sides |
+| PostgreSQL's rows are decoded outside its wait (`e68f58a`) | It favours PostgreSQL. The row check reads the same rows in another order |
+| `FuzzTagIsHMAC` (`adaaafd`) | It follows the remembered tag to its new place. One attack drill gave the same JSON before and after each of the simulator's three speed-ups |
+| The second judge counts identical copies of a reading once (`191ee9b`) | During a move both sensors processes took one slot, with one value and place, and it demanded two rows of a series step. Versions that differ still count apart. This is its author's account, and awaits a second reader |
 
 ## Looser, and left so
 
@@ -51,3 +58,4 @@ A test that its own author replaces may have been bent to pass. A model that wro
 | The campaign waits for all copies before it replaces the next disks, not 90 s | The promise has "a recovery between", and the runbook says to wait. It goes by the system's own status, so a false "three copies" still loses a reading and fails. The wait ends in failure after 4 minutes |
 | A modelled backhaul queues 30 s, not 16 MB | The link is as full during an attack. What went is a queue of nearly 9 minutes at 256 kbit/s, which outlived its sender. Recovery after a swamp is easier for it |
 | The `besieged` benchmark | The crowd is harder, with a name for each client, but the measured client now has the duty token and the crowd has not. That is the target's case; the figure says nothing of a crowd that shares the engineer's token |
+| The campaign wants an alarm only for an altered segment that is filed (`5786ea3`) | A draft stands in for nothing. It now alters a filed one as well, and 12 of the 15 seeds in 1 to 25 that seal still demand the alarm; the others replace the disk or expire the copy |

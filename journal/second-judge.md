@@ -18,13 +18,20 @@ only Go's library, not even `api`, so a wrong JSON name or a wrong `Answer.Apply
 | Orders | A retirement excuses only later slots, and only where `retired` counts it. A revoked sensor stays out, and what it had logged stays |
 | Streams | `gone` takes only what stood. No label rests on a probe from before the connection |
 | Restoring | All that was acknowledged before the backup began is there, and later slots are rows or gaps |
+| Other forms | CSV, proofs and `levee query`, which reads Arrow and fails over, are held to all of the above. Each proof verifies with the secret key |
+| `pending`, expiry | An entry was taken, in that band, after the watermark. No window within the retention is called expired |
+| Alarms | A danger's peak was taken. A subregion well past the default rules has a danger alarm. Danger and misbehaviour, once listed, are listed at the end |
+| Tokens | A revoked one is refused everywhere once the command has returned |
 | Others | The answer fits the query and its filters; nobody honest is `withheld` or proven; notes stay in the log; every subregion ends available |
 
-Not judged: alarms other than who is proven, the webhook, proofs, tokens, CSV and Arrow, expiry, `pending`, and speed.
+Not judged: the webhook, alarms about processes and silence, `copies`, and speed. Radios sleep in every drill, as they do by default.
 
 ### Runs
 
 The first run, of four drills at `d82f634`, broke nothing in 30,133 answers and 9,551 labels of streams. So did `shards` at `a60fc1e`, in 9,146 and 2,858.
+
+At `ed75aef` five drills passed and `moves` failed, by [the judge's own mistake](replaced-tests.md#as-strict-or-stricter). With proofs added, three of seven failed on one fault of the system,
+which the [third search](third-search.md) lists with the ten that reading found.
 
 ## Directed search
 
