@@ -36,7 +36,7 @@ func (c *Client) Backup(ctx context.Context, control int, read func(io.Reader) e
 			return nil, err
 		}
 	}
-	body := watchedReader{resp.Body, stall, giveUpAfter}
+	body := watchedReader{resp.Body, stall, func() time.Duration { return giveUpAfter }}
 	if err := read(body); err != nil {
 		return nil, cmp.Or(context.Cause(ctx), err)
 	}

@@ -52,9 +52,12 @@ func (f *follower) follow(ctx context.Context, s *server) error {
 	}
 	defer body.Close()
 
-	alone, patience := len(f.client.servers) == 1, streamQuiet
-	if alone || time.Since(f.leftQuiet) < longestQuiet {
-		patience = longestQuiet
+	alone := len(f.client.servers) == 1
+	patience := func() time.Duration {
+		if alone || time.Since(f.leftQuiet) < longestQuiet {
+			return longestQuiet
+		}
+		return streamQuiet
 	}
 	stay := unlabelledStay + rand.N(2*unlabelledStay)
 	unlabelled := time.AfterFunc(giveUpAfter, func() {
@@ -112,11 +115,11 @@ func (c *Client) openStream(ctx context.Context, base, path string) (io.ReadClos
 type watchedReader struct {
 	io.Reader
 	quiet *time.Timer
-	limit time.Duration
+	limit func() time.Duration
 }
 
 func (r watchedReader) Read(b []byte) (int, error) {
-	r.quiet.Reset(r.limit)
+	r.quiet.Reset(r.limit())
 	defer r.quiet.Stop()
 	return r.Reader.Read(b)
 }
