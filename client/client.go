@@ -107,6 +107,7 @@ func New(config Config) (*Client, error) {
 		credentials: newCredentials(config, trust), agent: fmt.Sprintf("levee-client/%08x", rand.Uint32()), spread: config.Spread,
 		patience: cmp.Or(config.Patience, defaultPatience),
 	}
+	c.turn.Store(uint64(rand.Uint32())) // or every new client would begin at the same replica
 	c.shardSize, c.replicas = math.MaxInt, len(config.Servers)
 	if config.ShardSize > 0 && config.Replicas > 0 && len(config.Servers)%config.Replicas == 0 {
 		c.shardSize, c.replicas = config.ShardSize, config.Replicas
