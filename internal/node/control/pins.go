@@ -37,6 +37,8 @@ type pinner struct {
 type pinning struct {
 	// generation is the primary's, as last seen.
 	generation int
+	// judgedBy is the revisions by which the holders' batches were last refused.
+	judgedBy *revision.State
 	// lastRound has, for each backup known to refuse the old keys, the round of the first
 	// probe sent after that was known. Its reply names every batch that the backup took under
 	// them.
@@ -87,6 +89,12 @@ func (p *pinner) tend(now roster.Time, sub *subregion) {
 	}
 	if s.generation == 0 {
 		return
+	}
+	if s.judgedBy != state {
+		s.judgedBy = state
+		for _, h := range sub.holders {
+			h.data.Reconsider() // another replica may have pinned more
+		}
 	}
 	pin := revision.Pin{Subregion: sub.index, Generation: s.generation, Backups: p.readToEnd(state, sub)}
 	if pin.Backups == nil && (!s.grown || now < s.againAt) {

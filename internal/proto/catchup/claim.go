@@ -89,13 +89,13 @@ func (c *claim) takePage(heads []signedlog.Head) (more bool) {
 	return false
 }
 
-// unmatched returns the peer's tips from the first that the copy lacks.
-func (c *claim) unmatched(a *signedlog.Archive) signedlog.Vector {
+// unmatched returns the peer's tips from the first that is not settled.
+func (c *claim) unmatched(settled func(signedlog.Head) bool) signedlog.Vector {
 	known := c.tips
 	if c.listing {
 		known = known[:after(known, c.listed)]
 	}
-	for c.matched < len(known) && a.Has(known[c.matched]) {
+	for c.matched < len(known) && settled(known[c.matched]) {
 		c.matched++
 	}
 	return known[min(c.matched, len(known)):]

@@ -89,7 +89,8 @@ type Source struct {
 	// Admit, if not nil, says whether the peer may be the first to bring a batch.
 	Admit func(*signedlog.Batch) bool
 
-	claim claim
+	claim  claim
+	barred barred
 	// refuted is set when a reply brings the copy no nearer to the claim, and cleared when one
 	// does.
 	refuted bool
@@ -131,7 +132,7 @@ func (s *Source) Listing() bool { return s.claim.listing }
 
 // Matched reports whether the archive holds all that the peer claims.
 func (s *Source) Matched() bool {
-	matched := len(s.claim.unmatched(s.Archive)) == 0 && !s.claim.listing
+	matched := len(s.claim.unmatched(s.settled)) == 0 && !s.claim.listing
 	s.refuted = s.refuted && !matched
 	return matched
 }
@@ -142,8 +143,9 @@ func (s *Source) Credible() bool { return !s.Matched() && !s.refuted }
 
 // Lacks reports whether the peer's claim leaves out any of these held batches.
 func (s *Source) Lacks(heads signedlog.Vector) bool {
+	tips := s.barred.cutBack(s.claim.tips)
 	for _, h := range heads {
-		if !s.Archive.Includes(s.claim.tips, h) {
+		if !s.Archive.Includes(tips, h) {
 			return true
 		}
 	}
@@ -152,12 +154,12 @@ func (s *Source) Lacks(heads signedlog.Vector) bool {
 
 // choose returns the tip to fetch towards, unless all that are known are held.
 func (s *Source) choose() (_ signedlog.Head, found bool) {
-	unmatched := s.claim.unmatched(s.Archive)
+	unmatched := s.claim.unmatched(s.settled)
 	if len(unmatched) == 0 {
 		return signedlog.Head{}, false
 	}
 	for _, h := range unmatched {
-		if signedlog.CompareHeads(h, s.wanted) >= 0 && !s.Archive.Has(h) {
+		if signedlog.CompareHeads(h, s.wanted) >= 0 && !s.settled(h) {
 			return h, true
 		}
 	}
@@ -176,8 +178,8 @@ func (s *Source) Sidestep(taken func(signedlog.Incarnation) bool) bool {
 	if len(s.part) > 0 || s.stride != 0 {
 		return false
 	}
-	for _, h := range s.claim.unmatched(s.Archive) {
-		if !taken(h.Incarnation) && !s.Archive.Has(h) {
+	for _, h := range s.claim.unmatched(s.settled) {
+		if !taken(h.Incarnation) && !s.settled(h) {
 			s.wanted = h
 			return true
 		}
@@ -238,7 +240,7 @@ func (s *Source) aimAt(want signedlog.Head) {
 
 // Add writes a batch from the peer, within its ration.
 func (s *Source) Add(now roster.Time, b *signedlog.Batch) signedlog.Outcome {
-	if (!s.Ration.Left(now) || s.Admit != nil && !s.Admit(b)) && !s.Archive.Has(b.Head) {
+	if !s.Ration.Left(now) && !s.Archive.Has(b.Head) || s.bars(b) {
 		return signedlog.Refused
 	}
 	tips := len(s.Archive.Vector())
@@ -275,7 +277,7 @@ func (s *Source) Take(now roster.Time, reply *message.Batches, kept func(*signed
 	progress = s.takeBatches(now, batches, kept) || progress
 	onTheWay := s.next != reply.Fetch.After && signedlog.CompareHeads(s.next, s.wanted) < 0
 	switch {
-	case s.Archive.Has(s.wanted):
+	case s.settled(s.wanted):
 		s.next = signedlog.Head{}
 		s.refuted = s.refuted && !progress
 	case progress:
@@ -311,6 +313,11 @@ func (s *Source) takeBatches(now roster.Time, batches []*signedlog.Batch, kept f
 		}
 		if s.Archive.Expired(b.Head) {
 			s.next = b.Head // the floor has risen since the fetch was sent
+			continue
+		}
+		if s.bars(b) {
+			s.next = b.Head
+			s.noteBarred(b)
 			continue
 		}
 		outcome := s.Add(now, b)
