@@ -117,3 +117,18 @@ func TestAProofLeavesOutASegmentThatHasExpiredSinceItsAnswer(t *testing.T) {
 		t.Errorf("it has %d, and then %d", before, after)
 	}
 }
+
+func TestOnlyAGenuineClaimOfThatVeryReadingEndsTheSearchForIt(t *testing.T) {
+	r := newRig(t)
+	lost := readingOf(21, 10)
+	elsewhere, other, empty := *lost, *lost, *lost
+	elsewhere.Subregion, other.Value, empty.HasReading = 3, 100, false
+	r.logIn(2, lost.Encode(r.Plan, r.ring.For(22)))
+	r.log(&elsewhere, &other, &empty)
+	first, second := r.log(r.telling(lost, 12)), r.log(r.telling(readingOf(23, 10), 13))
+	r.log(r.telling(lost, 14))
+	ref := ledger.Reference{Slot: lost.Slot, Subregion: 2, Missing: true, Band: lost.Claim(r.Plan).Band}
+	c := r.collector(2)
+	c.follow([]ledger.Reference{ref, {Slot: readingOf(23, 10).Slot, Subregion: 2}}, 100)
+	r.requireCollected(c, first, second)
+}

@@ -14,9 +14,11 @@ import (
 	"example.com/levee/internal/node/excerpt"
 	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/segment"
 	"example.com/levee/internal/proto/signedlog"
 )
 
@@ -188,4 +190,71 @@ func TestNoExcerptHidesAReadingFromAConcurrentQuery(t *testing.T) {
 	if left := l.excerptBytes.Load(); left != 0 {
 		t.Errorf("%d bytes of excerpts are still counted", left)
 	}
+}
+
+// rowsIn returns the number of moisture readings of subregion 0 in a window, by excerpts where there can be any.
+func (l *Ledger) rowsIn(from, to roster.Time) (rows, gaps int) {
+	var a api.Answer
+	l.AppendPart(&a, query.Query{Kind: roster.Moisture, Values: roster.AllValues, From: from, To: to, Watermark: to}, 0, Standing{})
+	return len(a.Readings), len(a.Gaps)
+}
+
+func TestAnExcerptAnswersOnlyForItsOwnBlockToTheMillisecond(t *testing.T) {
+	const later = shelvedBlocks * blockPeriods
+	l := filled(t, rand.New(rand.NewPCG(1, 2)), 2, 1, later+blockPeriods, 0) // sensor 0 reports as each period begins
+	at := l.plan.PeriodStart
+	for _, window := range [][2]roster.Period{{later, later + 9}, {0, 5}, {10, blockPeriods}, {blockPeriods, 20}} {
+		if rows, _ := l.rowsIn(at(window[0]), at(window[1])); rows != int(window[1]-window[0]) {
+			t.Errorf("the periods %v have %d rows", window, rows)
+		}
+	}
+}
+
+func TestAnExcerptDoesNotOutliveTheArrivalOfASegment(t *testing.T) {
+	l := filled(t, rand.New(rand.NewPCG(1, 2)), 2, 1, 0, 0)
+	before, _ := l.rowsIn(0, l.plan.PeriodStart(9))
+	seg := segment.Segment{Interval: l.intervalAt(0, 0), Readings: segment.Readings{{Slot: roster.Slot{Period: 3}}}}
+	id, signed := seg.Sign(keys.Authority{}.Signer())
+	l.store().Put(id, signed)
+	l.Adopt(0, id)
+	if after, _ := l.rowsIn(0, l.plan.PeriodStart(9)); before != 0 || after != 1 {
+		t.Errorf("%d rows, and then %d", before, after)
+	}
+}
+
+func TestALongWindowListsEachGapOnce(t *testing.T) {
+	l := filled(t, rand.New(rand.NewPCG(1, 2)), 2, 1, 300, 1)
+	for from := range roster.Period(20) {
+		if _, gaps := l.rowsIn(l.plan.PeriodStart(from), l.plan.PeriodStart(from+135)); gaps != 135 {
+			t.Errorf("from period %d there are %d gaps", from, gaps)
+		}
+	}
+}
+
+func TestARangeWithNoValueMatchesNoRow(t *testing.T) {
+	for r := range matching(rows{rowOf(0, 0, 5)}, roster.Range{Min: 9, Max: 1}) {
+		t.Errorf("it matches %v", r.value())
+	}
+}
+
+func TestDamagedSummariesStopTheProcessAndDamagedTotalsAreNotUsed(t *testing.T) {
+	l := filled(t, rand.New(rand.NewPCG(1, 2)), 2, 1, 120, 0)
+	interval := l.intervalAt(0, 0)
+	id, signed := l.Draft(interval).Sign(keys.Authority{}.Signer())
+	l.store().Put(id, signed)
+	l.Adopt(0, id)
+	for _, periods := range []any{periodTotals{{}}, []byte{2, 2}} {
+		l.disk.Write(disk.Change{Key: totalsKey(roster.Moisture, interval), Value: codec.Encode([]any{periods, nil})})
+		if l.readTotals(new(intervalTotals), roster.Moisture, interval) {
+			t.Errorf("the totals %v are used", periods)
+		}
+	}
+	l.disk.Write(disk.Change{Key: summaryKey(roster.Moisture, interval), Value: []byte("junk")})
+	defer func() {
+		if recover() == nil {
+			t.Error("it answers")
+		}
+	}()
+	end := l.plan.PeriodStart(1000)
+	l.AppendPart(new(api.Answer), query.Query{Kind: roster.Moisture, Values: roster.Range{Min: 1, Max: 900}, From: -1, To: end, Watermark: end}, 0, Standing{})
 }

@@ -1,0 +1,142 @@
+package control
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/signedlog"
+)
+
+// starting returns a process that has just started, and has read and audited all but subregion 2 and so many more.
+func starting(t *testing.T, more int) *rig {
+	r := newRig(t, func(c *roster.Config) { c.Sensors, c.ShardSize = slices.Repeat([]int{10}, 6), 5 })
+	r.startup.ready.Store(false)
+	r.startup.began = r.now()
+	for _, sub := range r.layout.subregions {
+		if sub.index >= 2 && sub.index <= 2+more {
+			continue
+		}
+		for _, h := range sub.holders {
+			h.fresh = 1
+		}
+		if r.layout.owned.Contains(sub.index) {
+			sub.audit.signedTo.Store(1)
+		}
+	}
+	return r
+}
+
+// readyAfter returns how long the process takes to count as caught up, to the second, or a minute.
+func (r *rig) readyAfter() time.Duration {
+	began := r.now()
+	for r.startup.checkReady(); !r.Ready() && r.now().Sub(began) < time.Minute; r.startup.checkReady() {
+		r.after(time.Second)
+	}
+	return r.now().Sub(began)
+}
+
+func TestAProcessIsReadyOnceItHasReadAndAuditedAllThatItCan(t *testing.T) {
+	read := func(r *rig, ranks ...int) {
+		for _, rank := range ranks {
+			r.sub.holders[rank].fresh = 1
+		}
+	}
+	const straggles = stragglerWait + time.Second
+	for name, tc := range map[string]struct {
+		state func(*rig)
+		after time.Duration
+	}{
+		"all is read and audited": {func(r *rig) { read(r, 0, 1, 2); r.sub.audit.signedTo.Store(1) }, 0},
+		"one is not audited":      {func(r *rig) { read(r, 0, 1, 2) }, straggles},
+		"one cannot be audited":   {func(r *rig) { read(r, 0, 1, 2); r.primary.trouble = message.DiskStalled }, 0},
+		"a holder is unread":      {func(r *rig) { read(r, 0, 1); r.sub.audit.signedTo.Store(1) }, straggles},
+		"its node is down":        {func(r *rig) { read(r, 1, 2); r.primary.down = true }, 4 * time.Second},
+		"it has stopped delivering": {func(r *rig) {
+			read(r, 1, 2)
+			r.sub.holders[0].lagging, r.sub.holders[0].progressAt = true, r.now()
+		}, progressWindow + time.Second},
+		"it waits for its turn": {func(r *rig) { read(r, 1, 2); r.sub.holders[0].lagging, r.sub.holders[0].queuedAt = true, r.now() }, straggles},
+		"records are claimed, and never come": {func(r *rig) {
+			read(r, 0, 1, 2)
+			r.sub.audit.signedTo.Store(1)
+			r.claims(1, signedlog.Sign(r.Authority.Signer(), signedlog.Contents{Log: r.sub.office.Log}))
+		}, stallPatience},
+	} {
+		r := starting(t, 0)
+		if tc.state(r); r.readyAfter() != tc.after {
+			t.Errorf("%s: it is not ready after %v", name, tc.after)
+		}
+	}
+	for more, want := range map[int]time.Duration{2: straggles, 3: time.Minute} {
+		if got := starting(t, more).readyAfter(); got != want {
+			t.Errorf("with %d of 6 behind, it is ready after %v", 1+more, got)
+		}
+	}
+}
+
+func TestAProcessHasAClearViewOnlyAWhileAfterItWasLastHeldUp(t *testing.T) {
+	r := newRig(t)
+	r.schedule.lastBeat = r.now().Add(-downAfter)
+	r.Tick(r.now())
+	r.after(settleAfter - 1)
+	early := r.startup.settled()
+	r.after(1)
+	late := r.startup.settled()
+	if r.startup.ready.Store(false); early || !late || r.startup.settled() {
+		t.Errorf("it is settled early: %v, and in time: %v", early, late)
+	}
+}
+
+func TestOnlyANodeThatIsUpOrImpairedIsAuditedAndOnlyByACheckedClock(t *testing.T) {
+	for name, tc := range map[string]struct {
+		state   func(*rig)
+		audited bool
+	}{
+		"up":                     {func(*rig) {}, true},
+		"impaired":               {func(r *rig) { r.primary.trouble = message.NoBackup }, true},
+		"catching up":            {func(r *rig) { r.sub.holders[0].lagging = true }, false},
+		"the clock is unchecked": {func(r *rig) { r.doubtClock(r.now()) }, false},
+	} {
+		r := newRig(t)
+		tc.state(r)
+		if r.tendSubregion(r.sub); (len(r.asked()) > 0) != tc.audited {
+			t.Errorf("%s: audited is not %v", name, tc.audited)
+		}
+	}
+}
+
+// tick runs the process's timers for a while, with nodes that answer every probe and nothing else.
+func (r *rig) tick(d time.Duration) {
+	for end := r.now().Add(d); r.now() < end; {
+		from := len(r.sent)
+		r.Tick(r.now().Add(heartbeat / beats / 2))
+		for _, m := range r.sent[from:] {
+			if m.Probe != nil {
+				r.tell(m.to, message.Message{Status: &message.Status{Round: m.Probe.Round, Incarnation: live, Now: r.now()}})
+			}
+		}
+	}
+}
+
+func TestTheTimersRepeatConfirmPinAndSave(t *testing.T) {
+	r := newRevisedRig(t)
+	r.log()
+	r.rekey()
+	r.agree(0, 1, 2, 3, 4)
+	r.schedule.checkpointAt = r.now().Add(5 * time.Second)
+	order := r.order(21, "retire")
+	r.Synced(r.now(), order.ticket)
+	order.storedBy(2)
+	waiting := r.order(23, "retire")
+	repeats := r.sends(func(m *message.Message) bool { return m.Push != nil && m.Push.Head == waiting.stored.Head }, func() { r.tick(3 * time.Second) })
+	if order.confirmed != 1 || repeats != 3*3 || r.Disk.Get(cursorsKey) != nil {
+		t.Errorf("one order is confirmed %d times, and the other is pushed %d times", order.confirmed, repeats)
+	}
+	r.tick(4 * time.Second)
+	if next := r.schedule.checkpointAt.Sub(r.now()); r.Disk.Get(cursorsKey) == nil || next < checkpointEvery/2 || len(r.Revisions.State().Pinned(2)) != 1 {
+		t.Errorf("the next checkpoint is in %v, and %v is pinned", next, r.Revisions.State().Pinned(2))
+	}
+}
