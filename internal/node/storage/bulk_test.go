@@ -61,3 +61,22 @@ func TestABurstOfPushesIsConfirmedLateAndNotRefused(t *testing.T) {
 		t.Errorf("%d were confirmed", n)
 	}
 }
+
+func TestWhatWaitedOutALongPauseIsNotAnsweredOverABackhaul(t *testing.T) {
+	for _, tc := range []struct {
+		trip    message.Trip
+		pause   time.Duration
+		replies int
+	}{{far, time.Minute, 0}, {far, time.Second, 1}, {0, time.Minute, 1}} {
+		r := newRig(t)
+		r.probe(center, tc.trip, 0)
+		r.now = r.now.Add(tc.pause)
+		if got := len(r.probe(center, tc.trip, 0)); got != tc.replies {
+			t.Errorf("%+v: %d replies", tc, got)
+		}
+		r.now = r.now.Add(250 * time.Millisecond)
+		if got := len(r.probe(center, tc.trip, 0)); got != 1 {
+			t.Errorf("%+v: %d replies to a fresh probe", tc, got)
+		}
+	}
+}

@@ -163,6 +163,10 @@ func (n *Node) arrival() roster.Time {
 	return n.now
 }
 
+// stale reports whether the message in hand has waited out a long pause on a backhaul. Its sender
+// has given up or asked again, and replies to all such would fill the link for a minute.
+func (n *Node) stale() bool { return n.uplink.paced && n.now.Sub(n.arrival()) > 2*upkeepEvery }
+
 // Due returns when Tick must next be called.
 func (n *Node) Due() roster.Time {
 	return n.hostNow.Add(min(n.nextUpkeep, max(n.now, n.gossip.Due()), n.intakeDue(), n.contactDue(), n.followers.due(), n.uplink.due()).Sub(n.now))
@@ -187,7 +191,7 @@ func (n *Node) Tick(now roster.Time) {
 func (n *Node) Receive(now roster.Time, from message.Addr, m *message.Message) {
 	n.advance(now)
 	trusted := from.Role == message.Control
-	if !trusted && !n.admit(from, m) || !n.screen(from, m) {
+	if n.stale() || !trusted && !n.admit(from, m) || !n.screen(from, m) {
 		return
 	}
 	switch {
