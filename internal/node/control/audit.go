@@ -66,6 +66,8 @@ type auditState struct {
 	auditAt, challengeAt  roster.Time
 	// reviewed is how far the round of older rows has got, or 0 before it has begun.
 	reviewed roster.Time
+	// caught is the last start of the primary in which this process proved that it withholds readings.
+	caught signedlog.Incarnation
 }
 
 func (s *auditState) audited() roster.Time { return roster.Time(s.signedTo.Load()) }

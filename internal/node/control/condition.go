@@ -64,7 +64,7 @@ func (a *assessor) settle(sub *subregion) {
 	for _, h := range sub.holders {
 		// While the primary lags the part is unavailable, and its backups may be as slow to read.
 		if !h.node.down && !h.lagging && (!sub.holders[0].lagging || sub.holders[0].node.down) {
-			fresh = min(fresh, h.fresh)
+			fresh = min(fresh, h.usable())
 		}
 	}
 	if sub.waiting[0].query.round > fresh {

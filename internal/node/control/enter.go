@@ -52,6 +52,9 @@ func (in *intake) takePush(node *storageNode, b *signedlog.Batch) {
 		h.orphans.keep(in.clock.Now(), b)
 	}
 	if outcome.New() {
+		if !b.Log.Office {
+			h.sub.noteFirst(in.clock.Now(), h)
+		}
 		in.grown(h.sub)
 	}
 }
@@ -105,6 +108,8 @@ func (in *intake) takeBatches(node *storageNode, reply *message.Batches) {
 		h.progressAt = in.clock.Now()
 		if reply.Fetch.Log.Office {
 			in.startup.recordsAt = in.clock.Now()
+		} else {
+			h.sub.noteFirst(in.clock.Now(), h)
 		}
 	}
 	in.follower.endTurn(h)

@@ -34,6 +34,7 @@ type subregion struct {
 	waiting    []waiter
 	fork       fork
 	catchingUp catchingUp
+	relaying   relaying
 	// clustered is when its silent sensors last called for an alarm.
 	clustered roster.Time
 	// proofs rations the records of a primary that stands accused.

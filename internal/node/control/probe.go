@@ -211,7 +211,7 @@ func (p *prober) probe(node *storageNode) {
 		probe.Version, probing.wholeAt = 0, now.Add(wholeEvery)
 	}
 	if probe.Trip.Far() {
-		probe.Late, probe.Read = node.late(now), probing.tellRead()
+		probe.Late, probe.Read, probe.Relay = node.late(now), probing.tellRead(), node.relays(now)
 	}
 	if probing.wanted {
 		probing.wanted, probing.needed = false, p.round

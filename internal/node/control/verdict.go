@@ -72,6 +72,7 @@ func (a *auditor) accuseOfWithholding(sub *subregion, s *signedlog.Statement, si
 	size, since := 0, roster.Never
 	flush := func() {
 		if len(batches) > 0 {
+			sub.audit.caught = s.Incarnation
 			event := a.accusation(sub, since, "left readings that it had signed for out of a signed answer")
 			// The cheat chooses how large its statements are, and records are kept for good.
 			if event != nil || sub.proofs.Take(a.clock.Now(), len(signed)+size) {

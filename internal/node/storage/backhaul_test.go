@@ -364,3 +364,47 @@ func TestAnUrgentBatchGoesAgainWithinTwoSpacings(t *testing.T) {
 		t.Errorf("it goes %d times", sendings)
 	}
 }
+
+func TestAPartnersBatchIsRelayedOnlyToAFollowerThatAsksAndIsWaiting(t *testing.T) {
+	left, right := message.Neighbours(0).With(-1), message.Neighbours(0).With(1)
+	for name, tc := range map[string]struct {
+		probe   message.Probe
+		idle    time.Duration
+		batches int
+		// Between least and most of the batches are relayed.
+		least, most int
+	}{
+		"asked":                 {message.Probe{Trip: far, Relay: left}, 0, 3, 3, 3},
+		"asked for another log": {message.Probe{Trip: far, Relay: right}, 0, 3, 0, 0},
+		"no query waits":        {message.Probe{Trip: far, Relay: left}, time.Second, 3, 0, 0},
+		"on a late link":        {message.Probe{Trip: far, Relay: left, Late: late}, 0, 3, 0, 0},
+		"a flood of them":       {message.Probe{Trip: far, Relay: left}, 0, 100, 10, 50},
+	} {
+		r, relayed := newRig(t), 0
+		r.tell(center, message.Message{Probe: &tc.probe})
+		r.wait(tc.idle, center)
+		for range tc.batches {
+			b := r.batchOf(self-1, make([]byte, 400))
+			if slices.ContainsFunc(r.tell(store(self-1), message.Message{Push: b}), func(s sent) bool { return s.to == center && s.Push == b }) {
+				relayed++
+			}
+			r.sync()
+		}
+		if relayed < tc.least || relayed > tc.most {
+			t.Errorf("%s: %d were relayed", name, relayed)
+		}
+	}
+}
+
+func TestAFetchedProofIsRelayedToTheOtherReplica(t *testing.T) {
+	r, other := newRig(t), message.Addr{Role: message.Control, Index: 1}
+	for _, follower := range []message.Addr{center, other} {
+		r.tell(follower, message.Message{Probe: &message.Probe{Trip: far, Relay: message.Neighbours(0).With(-1)}})
+	}
+	b := r.record(self-1, 2*message.LargestUnasked)
+	asked := r.tell(center, message.Message{Offer: []message.Holding{{Log: b.Log, Vector: signedlog.Vector{b.Head}}}})
+	replies := r.tell(center, message.Message{Batches: &message.Batches{Fetch: *asked[0].Fetch, Batches: []*signedlog.Batch{b}}})
+	if pushes := slices.DeleteFunc(replies, func(s sent) bool { return s.Push != b }); len(pushes) != 1 || pushes[0].to != other {
+		t.Errorf("it was pushed as %+v", pushes)
+	}
+}

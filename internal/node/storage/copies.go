@@ -155,7 +155,13 @@ func (n *Node) takeBatches(from message.Addr, reply *message.Batches) {
 		return
 	}
 	c.source(from).ExpectTrip(n.followers.tripTo(from))
-	if c.source(from).Take(n.now, reply, func(b *signedlog.Batch, _ signedlog.Outcome) { n.adopt(c, b, false) }) {
+	kept := func(b *signedlog.Batch, _ signedlog.Outcome) {
+		n.adopt(c, b, false)
+		if b.Log.Office && from.Role == message.Control { // a proof that was too large to come unasked
+			n.followers.relay(n.now, from, b.Log.Subregion-n.Index, b)
+		}
+	}
+	if c.source(from).Take(n.now, reply, kept) {
 		n.changed()
 		n.sync(from, nil)
 	}
@@ -174,6 +180,9 @@ func (n *Node) takePush(from message.Addr, b *signedlog.Batch) {
 	if outcome.New() {
 		n.changed()
 		n.adopt(c, b, true)
+		if from.Role == message.Storage {
+			n.followers.relay(n.now, from, from.Index-n.Index, b)
+		}
 	}
 	if outcome == signedlog.Orphan {
 		source.Expect(b.Head)

@@ -6,6 +6,7 @@ import (
 
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/signedlog"
 )
 
 // A reply to a probe is of no use until the control center has the batches
@@ -23,6 +24,8 @@ const (
 	// A follower gets no more new batches once it has not probed for pushFor.
 	pushFor  = 8 * time.Second
 	maxNoted = 64
+	// largestRelayed has room for the proof of one audit.
+	largestRelayed = 8 << 10
 )
 
 // followers are the control processes that have probed.
@@ -40,6 +43,7 @@ type follower struct {
 	owned  roster.Span
 	probed roster.Time
 	trip   message.Trip
+	relay  message.Neighbours
 	// tail is the node's newest batches that may go to it again, oldest first.
 	tail []repeat
 	// has is the latest batches that it has read, or been sent on the stream.
@@ -74,7 +78,7 @@ func (fs *followers) probedBy(now roster.Time, from message.Addr, p *message.Pro
 		f = &follower{addr: from, owned: fs.plan.Owned(from.Index)}
 		fs.all = append(fs.all, f)
 	}
-	f.probed, f.trip = now, p.Trip
+	f.probed, f.trip, f.relay = now, p.Trip, p.Relay
 	for _, id := range p.Read {
 		f.note(id)
 	}
@@ -110,6 +114,20 @@ func (fs *followers) push(now roster.Time, push *message.Message, urgent bool) {
 				r.due = now.Add(f.trip.Spacing())
 			}
 			f.tail = append(f.tail[max(0, len(f.tail)+1-maxTail):], r)
+		}
+	}
+}
+
+// relay pushes a new batch of a partner's log to the followers that have asked for that, ahead
+// of any reply that names it. The other backup does too, which makes up for a loss. It is
+// worth the bytes only while queries keep the probes coming.
+func (fs *followers) relay(now roster.Time, from message.Addr, distance int, b *signedlog.Batch) {
+	work := partnerWork{storageAddr(b.Log.Subregion), relaying}
+	for _, f := range fs.all {
+		wanted := f.relay.Has(distance) && f.addr != from && now.Sub(f.probed) <= 2*f.trip.Spacing() && !slices.Contains(f.has, message.IDOf(b))
+		if wanted && len(b.Signed) <= largestRelayed && !fs.uplink.late && fs.uplink.allows(now, work) {
+			fs.uplink.charge(now, work, len(b.Signed))
+			fs.uplink.sendNow(now, f.addr, &message.Message{Push: b}, len(b.Signed))
 		}
 	}
 }

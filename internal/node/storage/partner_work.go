@@ -10,13 +10,13 @@ import (
 
 // workBurst is how much of each kind of work a partner may save up.
 //
-// A partner can make this node send in three ways. On a backhaul each way gets a part of the
+// A partner can make this node send in four ways. On a backhaul each way gets a part of the
 // uplink's pace. So a captured partner cannot fill the queue, and an honest one that is
 // catching up still has its new batches confirmed.
 const workBurst = 2 * time.Second
 
 // percentOfPace is the part of the uplink's pace that one partner gets for each kind of work.
-var percentOfPace = [...]int{confirming: 40, serving: 15, adopting: 20}
+var percentOfPace = [...]int{confirming: 40, serving: 15, adopting: 20, relaying: 40}
 
 type work uint8
 
@@ -24,6 +24,7 @@ const (
 	confirming work = iota
 	serving
 	adopting
+	relaying
 )
 
 // partnerWork is one kind of work for one partner.

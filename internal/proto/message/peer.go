@@ -95,7 +95,18 @@ type Probe struct {
 	Late time.Duration
 	// Read names batches of the node's logs that the sender has lately read.
 	Read []BatchID
+	// Relay asks a backup to push the new batches of these logs, as their primaries should.
+	Relay Neighbours
 }
+
+// Neighbours is a set of subregions, by how far each is along the levee from a storage node's own.
+type Neighbours uint8
+
+// With adds the one at a distance, which may be negative, of at most roster.StorageReach.
+func (n Neighbours) With(distance int) Neighbours { return n | 1<<(distance+roster.StorageReach) }
+
+// Has reports whether the one at a distance is in the set.
+func (n Neighbours) Has(distance int) bool { return n == n.With(distance) }
 
 // BatchID is the start of a batch's hash.
 type BatchID [16]byte

@@ -44,7 +44,7 @@ func Encode(m *Message) []byte {
 }
 
 func (p *Probe) appendFrame(frame []byte) []byte {
-	frame = appendWords(append(frame, leadProbe), p.Round, uint64(p.Incarnation), p.Version, uint64(p.Now), uint64(p.Trip), uint64(p.Late))
+	frame = appendWords(append(frame, leadProbe), p.Round, uint64(p.Incarnation), p.Version, uint64(p.Now), uint64(p.Trip), uint64(p.Late), uint64(p.Relay))
 	for _, id := range p.Read {
 		frame = append(frame, id[:]...)
 	}
@@ -84,9 +84,9 @@ func DecodeProbe(frame []byte) (p Probe, ok bool) {
 	if len(frame) == 0 || frame[0] != leadProbe {
 		return p, false
 	}
-	var w [6]uint64
+	var w [7]uint64
 	frame, err := readWords(frame[1:], w[:])
-	p = Probe{Round: w[0], Incarnation: signedlog.Incarnation(w[1]), Version: w[2], Now: roster.Time(w[3]), Trip: Trip(w[4]), Late: time.Duration(w[5])}
+	p = Probe{Round: w[0], Incarnation: signedlog.Incarnation(w[1]), Version: w[2], Now: roster.Time(w[3]), Trip: Trip(w[4]), Late: time.Duration(w[5]), Relay: Neighbours(w[6])}
 	for ; len(frame) >= len(BatchID{}); frame = frame[len(BatchID{}):] {
 		p.Read = append(p.Read, BatchID(frame))
 	}

@@ -11,7 +11,7 @@ import (
 
 // Every field gets a value, so one that is added and left out of the short form fails here.
 func TestShortFormsKeepEveryField(t *testing.T) {
-	for _, m := range []*Message{{Probe: new(Probe)}, {Probe: &Probe{Read: []BatchID{{1}, {2}}}}, {Status: new(Status)}, {Status: &Status{Holdings: []Holding{{Horizon: 7}}}}} {
+	for _, m := range []*Message{{Probe: new(Probe)}, {Probe: &Probe{Read: []BatchID{{1}, {2}}, Relay: 0b1010}}, {Status: new(Status)}, {Status: &Status{Holdings: []Holding{{Horizon: 7}}}}} {
 		body := reflect.ValueOf(m.Probe)
 		if m.Probe == nil {
 			body = reflect.ValueOf(m.Status)
