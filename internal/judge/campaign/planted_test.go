@@ -75,7 +75,7 @@ var plants = []plant{
 		{"node/ledger/sealed.go", "for _, n := range seg.Notes {", "for _, n := range seg.Notes[:0] {"},
 		{"node/ledger/union.go", "return n.missing() && p.delivered(plan, n.Key, n.Band)\n", "return true\n"},
 	}},
-	{"sealing/unread-history-is-answered", "promise", []edit{{"node/availability/availability.go", "case w.From < f.UnreadUntil && f.UnreadFrom <= w.To:", "case false:"}}},
+	{"sealing/unread-history-is-answered", "promise", []edit{{"node/availability/availability.go", "case f.UnreadIn(w.From, w.To):", "case false:"}}},
 	{"sealing/any-fingerprint-will-do", "altered segment", []edit{{"node/control/catalog/tasks.go", " && *reply.Fingerprint == t.question.Fingerprint(own)", ""}}},
 	{"sealing/nothing-is-deleted", "are sealed", []edit{{"node/control/sealing.go", "if len(moved) == 0 {", "if true {"}}},
 
