@@ -52,4 +52,4 @@ Instead it shows the control center the batch before it gives the shares. They l
 
 ## Left
 
-Four of 240 campaign seeds miss their recovery deadlines on the slow links (27, 47, 134 and 197, as they were drawn at `9fe66bd`). Fetches and segments wait a round trip for each step; several at once would mend that.
+Four of 240 campaign seeds missed their recovery deadlines on the slow links (27, 47, 134 and 197, as they were drawn at `9fe66bd`). See [a full backhaul](full-backhaul.md).

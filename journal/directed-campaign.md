@@ -41,8 +41,16 @@ At 75 s apart none of 16 more runs failed either. Why the spacing matters was no
 | 200534 | `complete` 7 s after the radio died | The node was paused, and its clock was stepped back meanwhile, so it saw no time pass | A step back counts as a pause. `TestAStepBackMayHideAPause`. One that just cancels the pause would take a monotonic clock to see |
 | 300725 | `complete` without a reading of a sensor that had just been enrolled | The fix for 1409: the order waited for a disk that took 10 s to sync | An enrolment counts at once, and only its showing waits. `TestAnEnrolmentDoesNotWaitForTheDisk` |
 | 302897 | `complete` 3.2 s after a cut from the backups | A backup that had long been silent had once replied late, and that round trip still stretched the limit | Only backups that still reply count. No test but the seed |
+| 501232, 501796 | An altered segment raised no alarm | The check was wrong: the segment had never been filed, so nobody read it | See below |
+| 501265, 501914, 502472 and others | No recovery on 256 kbit/s | A standing queue passed for the link's delay; orders were pushed again whole | See [a full backhaul](full-backhaul.md) |
+| 503522, 503759, 505412 | A tenth of the readings late, minutes after the last fault | Resends kept the air jammed | See [jammed air](jammed-air.md) |
+| 504015 | An `unavailable` part called a slot of 7 s ago silent | A replica that was cut off had been handed its twin's watermark | It calls none silent that is newer than `lag`. `TestAReplicaThatIsCutOffCallsNoRecentSlotSilentForAnothersWatermark` |
+| 505022 | Two copies for good, and no sealing, on a LAN | A wiped backup heard only from wiped peers, and took a thief's batch before it learnt of the rekey. The control center refused that batch, and so never caught up with the backup | A tip that has been shown and refused is settled. Rebuilding the backup's store was the other choice, but it throws a copy away just when others are empty. `TestAPeerWithRefusedBatchesIsACopyOfJustWhatElseItHas` |
 
-Two checks were wrong. The rule that alarms are kept missed a control process's outage once it had joined a storage node's in one incident, in about
+A control process that is wiped while it seals leaves a segment that no entry names. The campaign altered such a one and demanded an alarm. It now goes on to the
+first segment that was filed, and demands the alarm for that.
+
+Two checks were wrong before that. The rule that alarms are kept missed a control process's outage once it had joined a storage node's in one incident, in about
 one seed in 200. The drill of damaged stores showed the same for disk alarms. It now follows the ids that an alarm includes.
 
 In seed 4318 an acknowledgement was confirmed while its primary was dead. The only backup and the only control process were then
