@@ -23,5 +23,5 @@ processes, as the load's observers are, took the first process's generation for 
 
 For the first fault I considered signing the moves back. That needs no machine to answer, but raises each generation twice and restarts three healthy nodes. Waiting costs nothing.
 
-The restore lost 1,003 pressure readings, all taken from 1.6 s before the backup began until the network was stopped 25 s later, and the checker found each listed as a gap. Its guard on needless gaps is missed
+The restore lost 1,003 pressure readings, all taken from 1.6 s before the backup began until the network was stopped 25 s later, and the checker found no slot unaccounted for. Its guard on needless gaps is missed
 there, at 86%, since it knows that those readings had once been returned.
