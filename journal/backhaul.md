@@ -50,6 +50,40 @@ Instead it shows the control center the batch before it gives the shares. They l
 - The simulator passed a 30 KB message whole from one backhaul to the next, and then held segments back behind a lost one. Both made bursts that no real path makes, and I tuned against them for a while, to no effect.
 - The model predicts the machines between faults (p99 137, 322, 811 and 795 ms against 143, 319, 811 and 799), but not around them. I did not find out why.
 
+## Why `peak` missed the bound
+
+The first runs on machines (`aed1566`) gave these p99 waits, against bounds of 175, 340, 925 and 925 ms.
+
+| | `cellular` | `storm-cellular` | `satellite` | Mixed |
+|---|---|---|---|---|
+| `storm`, before any fault | 143 ms | 319 ms | 811 ms | 799 ms |
+| `storm` for 2 minutes, with a node killed and another paused | 160 ms | 487 ms | 1.2 s | 1.4 s |
+| `peak` for 4 minutes, with a node paused too | 541 ms | 1.2 s | 2.3 s | 1.1 s |
+
+Sorting the waits by 15 s and by the subregions asked, in the simulator and in one more run on machines (`d33118f`), separated four causes.
+
+1. **The primary that hides.** Queries that included it waited two round trips more, from the moment it began.
+2. **The starved node** is stopped for 90 ms in every 100. On `cellular` a round trip, a spacing and that stop are 210 ms, so no design that waits for its reply can meet 175.
+3. **The flood** fills 256 kbit/s. Next to the hider a node sent 27.7 of the 32 KB/s, a third of it replies to probes.
+4. **The load's own machine.** With two cores and an MTU of 1,500 it sent one query in a hundred 250 ms late, and the `cellular` p99 was 1.6 s. It now gets four.
+
+Only the first could be removed. These are simulated, for `peak` in 18 subregions over 200 or 240 s.
+
+| p99 | `cellular` | `storm-cellular` | `satellite` |
+|---|---|---|---|
+| Before | 436 ms | 1.0 s | 1.7 s |
+| Backups push the hider's batches when asked | 352 ms | 1.1 s | 1.5 s |
+| Instead, nobody waits for what only a proven cheat names | 203 ms | 868 ms | 1.2 s |
+| Both | 199 ms | 868 ms | 1.2 s |
+| Both, and backups push the proofs too (`d3fe389`) | 198 ms | 635 ms | 844 ms |
+| … if replies to probes were half their size (not built) | | 545 ms | |
+
+I was sure of the second row, and it did little. The hider *names* each batch at once, and it reaches the control center a whole round trip later by way of a backup, however promptly that passes it on.
+The query was waiting on the liar's word. That word secures nothing, since he could as well not give it, so skipping it weakens no promise. The rule holds only for the start of the node that signed the
+proof, and only while both backups are being read. The last step I found by counting bytes by kind: each replica files a proof at every audit, too large to go unasked, and the other's queries waited to fetch it.
+
+I also weighed having a backup name only the batches that it has given shares for. Nobody would wait at all, but a rekey pins what a backup names, and a batch confirmed after that would be lost.
+
 ## Left
 
 Four of 240 campaign seeds missed their recovery deadlines on the slow links (27, 47, 134 and 197, as they were drawn at `9fe66bd`). See [a full backhaul](full-backhaul.md).
