@@ -3,6 +3,7 @@ package disk
 import (
 	"bytes"
 	"encoding/binary"
+	"runtime"
 	"sync"
 
 	"github.com/google/btree"
@@ -73,7 +74,35 @@ func (m *Memory) Get(key []byte) []byte {
 func (m *Memory) Scan(from, to []byte, visit func(key, value []byte) bool) {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	m.tree.AscendRange(entryOf(from, nil), entryOf(to, nil), func(e entry) bool { return visit(e.key, e.value) })
+	// Entries are visited in runs, which start short since many scans stop at once.
+	var buf [32]Change
+	run, length, more := buf[:0], 1, true
+	m.tree.AscendRange(entryOf(from, nil), entryOf(to, nil), func(e entry) bool {
+		run = append(run, Change{Key: e.key, Value: e.value})
+		if len(run) == length {
+			more = visitRun(run, visit)
+			run, length = buf[:0], min(2*length, len(buf))
+		}
+		return more
+	})
+	visitRun(run, visit)
+}
+
+// visitRun reads the ends of all the keys before it visits any, so that their cache misses overlap.
+func visitRun(run []Change, visit func(key, value []byte) bool) bool {
+	var sum byte
+	for i := range run {
+		if key := run[i].Key; len(key) > 0 {
+			sum += key[0] + key[len(key)-1]
+		}
+	}
+	runtime.KeepAlive(sum)
+	for i := range run {
+		if !visit(run[i].Key, run[i].Value) {
+			return false
+		}
+	}
+	return true
 }
 
 // Write implements Disk.

@@ -1,0 +1,22 @@
+package roster
+
+import (
+	"math/rand/v2"
+	"testing"
+)
+
+func TestATablesEntriesAreApartAndNeverMove(t *testing.T) {
+	var table Table[SensorID]
+	entries, random := map[SensorID]*SensorID{}, rand.New(rand.NewPCG(1, 2))
+	for range 20_000 {
+		// The pages' numbers often end alike.
+		id := SensorID(random.IntN(16)<<20 | random.IntN(1000))
+		e := table.At(id)
+		if entries[id] == nil && *e == 0 {
+			entries[id], *e = e, id+1
+		}
+		if e != entries[id] || *e != id+1 {
+			t.Fatalf("sensor %d's entry has moved, or is sensor %d's", id, *e-1)
+		}
+	}
+}
