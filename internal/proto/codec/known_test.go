@@ -10,7 +10,7 @@ import (
 func TestRememberedSignaturesPassOnlyWhatEd25519Does(t *testing.T) {
 	RememberSignatures()
 	key, other := ed25519.NewKeyFromSeed(make([]byte, 32)), ed25519.NewKeyFromSeed(bytes.Repeat([]byte{1}, 32))
-	impostor := ed25519.PrivateKey(slices.Concat(other[:32], key[32:]))
+	impostor := slices.Concat(other[:32], key[32:])
 	public, othersPublic := ed25519.PublicKey(key[32:]), ed25519.PublicKey(other[32:])
 	for n := range 3 {
 		signed := Sign(key, 1, n)

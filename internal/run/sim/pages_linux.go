@@ -25,7 +25,7 @@ var adviseHugePages = sync.OnceFunc(func() {
 	if unix.Sysinfo(&machine) != nil {
 		return
 	}
-	size := min(maxHuge, hugePerCore*uint64(runtime.GOMAXPROCS(0)), uint64(machine.Totalram)*uint64(machine.Unit)/2)
+	size := min(maxHuge, hugePerCore*uint64(runtime.GOMAXPROCS(0)), uint64(machine.Totalram)*uint64(machine.Unit)/2) //nolint:unconvert // Totalram has 32 bits on some systems
 	blocks := make([][]byte, size/hugeBlock)
 	for i := range blocks {
 		blocks[i] = make([]byte, hugeBlock)
