@@ -24,7 +24,9 @@ func (t Time) Append(b []byte) []byte {
 }
 
 // MarshalText implements encoding.TextMarshaler.
-func (t Time) MarshalText() ([]byte, error) { return t.Append(make([]byte, 0, len(time.RFC3339Nano))), nil }
+func (t Time) MarshalText() ([]byte, error) {
+	return t.Append(make([]byte, 0, len(time.RFC3339Nano))), nil
+}
 
 // UnmarshalText reads any RFC 3339 time.
 func (t *Time) UnmarshalText(text []byte) error {

@@ -40,7 +40,7 @@ func (rd *reader) enter(sub *subregion, b *signedlog.Batch) {
 
 // enterVerified may be given the same again.
 func (rd *reader) enterVerified(sub *subregion, reports []ledger.Verified) {
-	conflicts := rd.ledger.Enter(rd.clock.Now(), reports)
+	conflicts := rd.ledger.Enter(reports)
 	for _, t := range reports {
 		if home, _ := rd.plan.Home(t.Sensor); t.HasReading && rd.layout.owned.Contains(home) {
 			rd.clock.Hear(t.Sensor, rd.plan.TimeOf(t.Slot))

@@ -90,7 +90,7 @@ func (hist *history) watchSealing(sub *subregion) {
 }
 
 func (hist *history) adopt(id segment.ID) {
-	seg, conflicts := hist.ledger.Adopt(hist.clock.Now(), id)
+	seg, conflicts := hist.ledger.Adopt(id)
 	if seg == nil || !hist.layout.owned.Contains(id.Subregion) {
 		return
 	}

@@ -37,9 +37,9 @@ func TestTheWatermarkStopsJustBeforeTheNextGap(t *testing.T) {
 					h.Value = rapid.SampledFrom([]roster.Value{300, 900}).Draw(t, "value")
 					switch rapid.SampledFrom([]string{"delivered", "delivered", "witnessed", "silent"}).Draw(t, "fate") {
 					case "delivered":
-						l.Enter(now, []Verified{{Report: &report.Report{Header: h}}})
+						l.Enter([]Verified{{Report: &report.Report{Header: h}}})
 					case "witnessed":
-						l.Enter(now, []Verified{{Report: &report.Report{}, Witnessed: []report.Claim{h.Claim(plan)}}})
+						l.Enter([]Verified{{Report: &report.Report{}, Witnessed: []report.Claim{h.Claim(plan)}}})
 					}
 				}
 			}

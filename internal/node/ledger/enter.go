@@ -56,8 +56,8 @@ func (l *Ledger) Verify(b *signedlog.Batch) []Verified {
 // Enter records verified reports. For each slot newly found to have two versions, it returns
 // one claim for each subregion that has a version.
 //
-// It does not look at the time now, so a wrong clock cannot keep a reading out.
-func (l *Ledger) Enter(_ roster.Time, all []Verified) (conflicts []report.Claim) {
+// It reads no clock, so a wrong one cannot keep a reading out.
+func (l *Ledger) Enter(all []Verified) (conflicts []report.Claim) {
 	w := writer{ledger: l}
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -47,7 +47,7 @@ func filled(tb testing.TB, r *rand.Rand, subregions, sensors int, periods roster
 			}
 			all = append(all, t)
 		}
-		l.Enter(plan.PeriodStart(period), all)
+		l.Enter(all)
 	}
 	return l
 }
@@ -69,7 +69,7 @@ func TestExcerptsChangeNoAnswer(t *testing.T) {
 		late := reports(l.plan, r, roster.Slot{Sensor: roster.SensorID(r.IntN(160)), Period: roster.Period(r.IntN(periods))})
 		switch r.IntN(100) {
 		case 0:
-			l.Enter(end, []Verified{late})
+			l.Enter([]Verified{late})
 		case 1:
 			l.Withhold(&late.Header, signedlog.Head{})
 		case 2:
@@ -178,7 +178,7 @@ func TestNoExcerptHidesAReadingFromAConcurrentQuery(t *testing.T) {
 	}
 	for _, i := range rand.New(rand.NewPCG(3, 4)).Perm(sensors / 2 * periods) {
 		slot := roster.Slot{Sensor: roster.SensorID(i%(sensors/2)*2 + 1), Period: roster.Period(i / (sensors / 2))}
-		l.Enter(end, []Verified{{Report: &report.Report{Header: report.Header{Slot: slot, HasReading: true, Value: 900}}}})
+		l.Enter([]Verified{{Report: &report.Report{Header: report.Header{Slot: slot, HasReading: true, Value: 900}}}})
 		entered.Add(1)
 		for before := asked.Load(); asked.Load() == before && int(entered.Load()) < sensors/2*periods; {
 			runtime.Gosched()
@@ -216,7 +216,7 @@ func TestAnExcerptDoesNotOutliveTheArrivalOfASegment(t *testing.T) {
 	seg := segment.Segment{Interval: l.intervalAt(0, 0), Readings: segment.Readings{{Slot: roster.Slot{Period: 3}}}}
 	id, signed := seg.Sign(keys.Authority{}.Signer())
 	l.store().Put(id, signed)
-	l.Adopt(0, id)
+	l.Adopt(id)
 	if after, _ := l.rowsIn(0, l.plan.PeriodStart(9)); before != 0 || after != 1 {
 		t.Errorf("%d rows, and then %d", before, after)
 	}
@@ -242,7 +242,7 @@ func TestDamagedSummariesStopTheProcessAndDamagedTotalsAreNotUsed(t *testing.T) 
 	interval := l.intervalAt(0, 0)
 	id, signed := l.Draft(interval).Sign(keys.Authority{}.Signer())
 	l.store().Put(id, signed)
-	l.Adopt(0, id)
+	l.Adopt(id)
 	for _, periods := range []any{periodTotals{{}}, []byte{2, 2}} {
 		l.disk.Write(disk.Change{Key: totalsKey(roster.Moisture, interval), Value: codec.Encode([]any{periods, nil})})
 		if l.readTotals(new(intervalTotals), roster.Moisture, interval) {

@@ -29,7 +29,7 @@ func TestPositionsAndFilters(t *testing.T) {
 		return &report.Report{Header: report.Header{Slot: roster.Slot{Sensor: id, Period: p}, X: x, Value: 900, HasReading: true}}
 	}
 	// In the second period 1 has moved, 3 is only witnessed, and 5 is silent. 7 is never heard.
-	l.Enter(plan.Start, []Verified{{Report: reading(1, 0, 0)}, {Report: reading(3, 0, 128)}, {Report: reading(5, 0, 255)},
+	l.Enter([]Verified{{Report: reading(1, 0, 0)}, {Report: reading(3, 0, 128)}, {Report: reading(5, 0, 255)},
 		{Report: reading(1, 1, 51), Witnessed: []report.Claim{reading(3, 1, 0).Claim(plan)}}})
 
 	for _, c := range []struct {

@@ -54,7 +54,7 @@ func (a *account) digest(of ledger.Verified, by roster.SensorID) ledger.Verified
 	return ledger.Verified{Report: &report.Report{Header: report.Header{Slot: roster.Slot{Sensor: by}}}, Witnessed: []report.Claim{of.Claim(a.plan)}}
 }
 
-func (a *account) enter(all ...ledger.Verified) []report.Claim { return a.Enter(a.now, all) }
+func (a *account) enter(all ...ledger.Verified) []report.Claim { return a.Enter(all) }
 
 // about returns an answer about the first ten periods, with only one sensor's gaps.
 func (a *account) about(id roster.SensorID, s int) *api.Answer {

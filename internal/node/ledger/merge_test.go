@@ -213,7 +213,7 @@ func TestASummaryAnswersOnlyWhatItKnows(t *testing.T) {
 	}
 
 	for _, h := range []*hours{pages, sealed} {
-		h.Enter(h.now, []ledger.Verified{reading(3, 7, 0, 1300)})
+		h.Enter([]ledger.Verified{reading(3, 7, 0, 1300)})
 	}
 	same()
 }
@@ -233,7 +233,7 @@ func TestASegmentIsReadOnlyFromItsVeryBytes(t *testing.T) {
 	seg.Readings = nil
 	_, other := seg.Sign(authority.Signer())
 	segment.Store{Disk: a.disk}.Put(id, other)
-	if !stops(func() { a.Adopt(a.now, id) }) {
+	if !stops(func() { a.Adopt(id) }) {
 		t.Error("another segment was adopted in its place")
 	}
 }

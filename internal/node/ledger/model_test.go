@@ -113,7 +113,7 @@ func (m *model) step() {
 	switch action := m.random.IntN(40); {
 	case action < 14:
 		m.deliver(h)
-		m.ledger.Enter(m.now(), []ledger.Verified{{Report: &report.Report{Header: h}}})
+		m.ledger.Enter([]ledger.Verified{{Report: &report.Report{Header: h}}})
 	case action < 30:
 		if len(m.of(h.Slot)) > 0 && m.random.IntN(12) == 0 {
 			h.Subregion = modelled + 1
@@ -125,7 +125,7 @@ func (m *model) step() {
 		} else {
 			t.Witnessed, v.witnesses[by] = []report.Claim{h.Claim(m.plan)}, true
 		}
-		m.ledger.Enter(m.now(), []ledger.Verified{t})
+		m.ledger.Enter([]ledger.Verified{t})
 	case action < 35:
 		for _, v := range m.of(h.Slot) {
 			v.denied = v.denied || v.Subregion == modelled
@@ -368,7 +368,7 @@ func TestAnswersMatchAPlainModel(t *testing.T) {
 				}
 			}
 		}
-		m.ledger.Enter(m.now(), neighbours)
+		m.ledger.Enter(neighbours)
 		for range 60 {
 			m.step()
 			if m.seals && m.random.IntN(4) == 0 {

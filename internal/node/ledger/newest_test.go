@@ -20,7 +20,7 @@ func TestNewestStandsStillWhenReadingsStop(t *testing.T) {
 	}
 	last, postdated := roster.Slot{Sensor: 1, Period: 3}, roster.Slot{Sensor: 2, Period: 21}
 	for _, slot := range []roster.Slot{{Sensor: 0, Period: 3}, last, postdated} {
-		l.Enter(plan.Start, []Verified{{Report: &report.Report{Header: report.Header{Slot: slot, HasReading: true}}}})
+		l.Enter([]Verified{{Report: &report.Report{Header: report.Header{Slot: slot, HasReading: true}}}})
 	}
 	now := plan.PeriodStart(postdated.Period)
 	if taken, found := l.Newest(0, now); !found || taken != plan.TimeOf(last) {
@@ -36,7 +36,7 @@ func TestNewestStandsStillWhenReadingsStop(t *testing.T) {
 
 func TestEnteringLeavesNoWorkQueued(t *testing.T) {
 	l := smallLedger(t)
-	l.Enter(l.plan.Start, []Verified{{Report: &report.Report{Header: report.Header{HasReading: true}}}})
+	l.Enter([]Verified{{Report: &report.Report{Header: report.Header{HasReading: true}}}})
 	if len(l.heardStale) > 0 {
 		t.Errorf("%d homes still wait for their windows", len(l.heardStale))
 	}

@@ -62,7 +62,7 @@ func TestOrdersExcuseOnlyLaterSlots(t *testing.T) {
 				}
 				if strings.ContainsRune("hce", event) {
 					told := []Verified{{Report: &report.Report{Header: report.Header{Slot: slot, Subregion: int(c.id) % 3, HasReading: event == 'h'}}}}
-					live.Enter(now, told)
+					live.Enter(told)
 					for _, o := range live.Voids(told) {
 						live.Obey(o)
 						orders = append(orders, o)
@@ -76,7 +76,7 @@ func TestOrdersExcuseOnlyLaterSlots(t *testing.T) {
 			}
 			rapid.Check(t, func(r *rapid.T) {
 				rebuilt := smallLedger(t)
-				rebuilt.Enter(0, reports)
+				rebuilt.Enter(reports)
 				for _, o := range rapid.Permutation(orders).Draw(r, "orders") {
 					rebuilt.Obey(o)
 				}
@@ -143,7 +143,7 @@ func TestASlowClockExcusesNothingThatMostSensorsHavePassed(t *testing.T) {
 	l := smallLedger(t)
 	l.Obey(l.NewOrder(before(l, 2), before(l, 2), 1, Enroll))
 	for _, id := range []roster.SensorID{0, 2} {
-		l.Enter(0, []Verified{{Report: &report.Report{Header: report.Header{Slot: roster.Slot{Sensor: id, Period: 4}, Subregion: int(id), HasReading: true}}}})
+		l.Enter([]Verified{{Report: &report.Report{Header: report.Header{Slot: roster.Slot{Sensor: id, Period: 4}, Subregion: int(id), HasReading: true}}}})
 	}
 	l.Obey(l.NewOrder(before(l, 1), before(l, 1), 1, Retire))
 	if got, want := outcome(l, 1, 7), "gggg---1"; got != want {

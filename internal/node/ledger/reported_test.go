@@ -34,7 +34,7 @@ func TestReportedTakesMostOfTheRoster(t *testing.T) {
 		{roster.Slot{Sensor: 2, Period: 70_000}, at(2, 70_000)}, // whatever the ledger's own clock says
 	} {
 		home, _ := plan.Home(step.slot.Sensor)
-		l.Enter(plan.Start, []Verified{{Report: &report.Report{Header: report.Header{Slot: step.slot, Subregion: home, HasReading: true}}}})
+		l.Enter([]Verified{{Report: &report.Report{Header: report.Header{Slot: step.slot, Subregion: home, HasReading: true}}}})
 		if got := l.Reported(); got != step.want || l.Roster() != 4 {
 			t.Fatalf("after %+v, %d sensors have reported up to %v, want 4 and %v", step.slot, l.Roster(), got, step.want)
 		}

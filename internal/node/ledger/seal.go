@@ -92,7 +92,7 @@ func (l *Ledger) TellsOfSpare(seg *segment.Segment) bool {
 
 // Adopt enters a segment that is in the disk's segment.Store, as Enter would the
 // reports behind it. It returns the segment, or nil if it has no use for it.
-func (l *Ledger) Adopt(_ roster.Time, id segment.ID) (_ *segment.Segment, conflicts []report.Claim) {
+func (l *Ledger) Adopt(id segment.ID) (_ *segment.Segment, conflicts []report.Claim) {
 	s := id.Subregion
 	if !l.paged.Contains(s) || id.Last < l.floor || l.Adopted(id) {
 		return nil, nil

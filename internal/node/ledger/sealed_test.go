@@ -21,7 +21,7 @@ import (
 func adopt(l *ledger.Ledger, d disk.Disk, now roster.Time, seg *segment.Segment) {
 	id, signed := seg.Sign(keys.Authority{}.Signer())
 	segment.Store{Disk: d}.Put(id, signed)
-	l.Adopt(now, id)
+	l.Adopt(id)
 }
 
 // hours is a ledger of two subregions of the default size, with every reading of some hours.
@@ -55,7 +55,7 @@ func newHours(t testing.TB, count int, filled bool) *hours {
 				all = append(all, r)
 			}
 		}
-		h.Enter(h.now, all)
+		h.Enter(all)
 	}
 	return h
 }
@@ -109,7 +109,7 @@ func BenchmarkAdoptAnHour(b *testing.B) {
 		h := newHours(b, 1, false)
 		segment.Store{Disk: h.disk}.Put(id, signed)
 		b.StartTimer()
-		h.Adopt(h.now, id)
+		h.Adopt(id)
 	}
 }
 

@@ -59,10 +59,10 @@ func TestEveryReadingIsARowOrAGapWhereItWasTaken(t *testing.T) {
 				return l
 			}
 			l := open()
-			l.Enter(now, order[:restartAt])
+			l.Enter(order[:restartAt])
 			l.Checkpoint(now)
 			l = open()
-			if conflicts := l.Enter(now, order[restartAt/2:]); conflicts != nil {
+			if conflicts := l.Enter(order[restartAt/2:]); conflicts != nil {
 				t.Fatalf("an honest sensor was in conflict: %v", conflicts)
 			}
 			a := new(api.Answer)

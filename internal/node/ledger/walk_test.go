@@ -172,11 +172,11 @@ func (w *walks) open(reports []ledger.Verified, orders []ledger.Order) *ledger.L
 		w.Fatal(err)
 	}
 	w.random.Shuffle(len(reports), func(i, j int) { reports[i], reports[j] = reports[j], reports[i] })
-	l.Enter(now, reports[:len(reports)/2])
+	l.Enter(reports[:len(reports)/2])
 	for _, i := range w.random.Perm(len(orders)) {
 		l.Obey(orders[i])
 	}
-	l.Enter(now, reports[len(reports)/2:])
+	l.Enter(reports[len(reports)/2:])
 	return l
 }
 

@@ -85,14 +85,14 @@ func (v *verifier) rebuild(secret keys.Authority, section int, e evidence, withh
 		return nil, err
 	}
 	for _, id := range e.segments {
-		l.Adopt(v.Issued, id)
+		l.Adopt(id)
 	}
 	for _, r := range s.Revocations {
 		l.Revoke(r)
 	}
 	for _, b := range e.batches {
 		reports := l.Verify(b)
-		l.Enter(v.Issued, reports)
+		l.Enter(reports)
 		v.verdict.Reports += len(reports)
 	}
 	if v.Version == 1 {

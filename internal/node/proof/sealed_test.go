@@ -33,7 +33,7 @@ func (s *story) expect(t *testing.T, reason string) *proof.Verdict {
 func TestOnlyTheAuthoritysSegmentStandsInForABatch(t *testing.T) {
 	s := newStory()
 	l := must(ledger.Open(s.Issued, s.plan, disk.NewMemory(), signer, roster.Span{}))
-	l.Enter(s.Issued, l.Verify(s.batch))
+	l.Enter(l.Verify(s.batch))
 	seal := func(key ed25519.PrivateKey) {
 		_, signed := l.Draft(segment.IntervalAt(s.plan, 0, 0)).Sign(key)
 		s.Sections[0].Batches, s.Sections[0].Segments = nil, []codec.Signed{signed}

@@ -83,7 +83,7 @@ func storyWith(pending bool) *story {
 		Orders: []ledger.Order{{Sensor: ids[4], Verb: ledger.Retire}},
 	}
 	l := must(ledger.Open(now, plan, disk.NewMemory(), signer, roster.Span{}))
-	l.Enter(now, l.Verify(s.batch))
+	l.Enter(l.Verify(s.batch))
 	l.Obey(section.Orders[0])
 	l.Withhold(&reports[1].Header, signedlog.Head{})
 	l.Withhold(&reports[2].Header, signedlog.Head{})

@@ -37,7 +37,7 @@ func TestEveryCopyOfAHistoryAccountsForEverySlot(t *testing.T) {
 			for s := range all.All {
 				for b := range must(signedlog.Open(plan, public, d, signedlog.Log{Subregion: s})).Since(nil) {
 					verified := l.Verify(b)
-					if len(verified) != len(b.Entries) || !b.Genuine(public) || len(l.Enter(now, verified)) > 0 {
+					if len(verified) != len(b.Entries) || !b.Genuine(public) || len(l.Enter(verified)) > 0 {
 						t.Fatalf("%s: batch %d of log %d is not sound", encoding, b.Head.Seq, s)
 					}
 					for _, r := range verified {
