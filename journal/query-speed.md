@@ -61,7 +61,7 @@ A row took 19.6 ns with the digit tables. It now takes 6 ns in a flood and 18 in
 since `strconv` does the work. That let the digit tables and the second JSON library go. It did not raise the throughput, as I had expected it
 to: encoding had been a small part all along. In a profile at 256 clients, the control process spent 19% in the ledger, 17% writing to sockets,
 12% on JSON and 19% on probes and replies. Floods in JSON fell from 1,088 to 811 a second. The benchmark's own decoding is now slower too, but it
-was the same for both, and the servers' CPU a query rose from 3.1 to 4.3 ms. I did not find out why.
+was the same for both, and the servers' CPU a query rose from 3.1 to 4.3 ms. The cause was [found later](cheap-answers.md#why-floods-in-json-had-slowed).
 
 **Pacing.** Go's timers do not ring in under a millisecond in an idle process, so the pause of 0.3 ms between volleys was three times that. Over three
 interleaved rounds on a crowded machine, 8 clients got 1,088, 1,206 and 917 a second with the pause, and 1,475, 1,292 and 965 without it. Volleys of 12 did
@@ -89,3 +89,65 @@ Numbering the writes takes a write from 2.3 to 4.6 µs here, but a node makes on
 
 Verifying read the JSON twice, compared lists through their JSON, and checked 40,000 signatures on one core. A file that is byte for byte what its signed
 statement gives is now not parsed at all, and the signatures use every core: 5.2 s became 2.1 s on 4 cores.
+
+## The figures at `e914eaf`
+
+They stood in the manual until [answers became cheaper](cheap-answers.md). PostgreSQL's clients then decoded its rows within their wait.
+The figures are the median and range of three runs of `e914eaf` and `7cfea8b` in turn, with `-rounds 1` and `-each` of 1.5 to 6 s, on a
+virtual machine with 32 AMD EPYC cores whose host was busy. Its speed varied by up to a factor of 2, so compare only within a line.
+
+### Against PostgreSQL 18
+
+Answers a second, from clients that send as fast as they are answered. None failed. The index by value was the best in every line.
+
+| Workload | Clients | `7cfea8b` | Levee | PostgreSQL | Ratio |
+|---|---|---|---|---|---|
+| `example`: above 80 kPa, 16 subregions, 10 minutes; 319 rows of JSON | 8 | 1,424 (1,120 to 1,434) | 1,419 (1,407 to 1,589) | 9,633 | 0.15 (0.14 to 0.17) |
+| | 32 | 3,596 (2,694 to 3,653) | 3,555 (3,390 to 3,602) | 12,849 | 0.27 (0.26 to 0.31) |
+| | 256 | 10,407 (9,283 to 10,542) | 9,667 (9,125 to 10,211) | 12,444 | 0.78 (0.78 to 0.80) |
+| `varied`: above 72 to 95 kPa, 1 to 32 subregions, 1 to 10 minutes; 185 rows | 8 | 1,475 (1,070 to 1,627) | 1,611 (1,445 to 1,689) | 10,918 | 0.14 (0.13 to 0.15) |
+| | 32 | 3,463 (2,728 to 3,730) | 3,673 (3,034 to 4,317) | 13,159 | 0.27 (0.23 to 0.31) |
+| | 256 | 11,638 (8,847 to 11,837) | 9,246 (8,294 to 11,229) | 13,272 | 0.72 (0.70 to 0.72) |
+| `flood`: 30% of the rows; 9,530 rows of Arrow | 8 | | 989 (570 to 1,247) | 920 | 1.17 (0.62 to 1.27) |
+| | 32 | | 1,838 (1,592 to 1,896) | 956 | 1.76 (1.67 to 2.10) |
+| | 256 | | 2,094 (1,998 to 2,541) | 933 | 2.24 (2.19 to 2.53) |
+| `flood-json` | 32 | 1,088 (755 to 1,162) | 811 (732 to 934) | | |
+
+`steady` is `example` at 300 a second, timed from when each was due. Its p99 was 12.7 ms (12.0 to 13.5), against 11.6 ms for `7cfea8b` and
+1.8 ms for PostgreSQL. All the network's processes then used 2.3 cores (2.1 to 2.5) and 3.45 GB, against 2.3 cores and 2.75 GB.
+
+### The duty engineer in a crowd
+
+The operator's token sends `steady` to one control process, while others use the viewer's token and ignore `Retry-After`.
+
+| Workload | The others | Failed, of about 1,150 | p99 | The process's memory | `7cfea8b` |
+|---|---|---|---|---|---|
+| `crowd` | 2,000 clients ask for `example` in step, 15 times a second | 0 | 103 ms (99 to 117) | 414 to 521 MB | Over 90% failed |
+| `besieged` | 2,000 ask for floods without a pause, 6 for three hours of everything, and 100 read nothing | 0 | 131 ms (69 to 188) | 535 MB | Over 85% failed; 1.25 GB |
+| `downloads` | 40 ask for proofs and read nothing, and one reads a proof each second | 0 | 44 ms (37 to 139) | 535 MB | 7 to 9% failed; 1.27 GB; the reader got no proof |
+
+Nobody was told that a subregion was `unavailable`, or blamed with a 429. Half the crowd's refusals came within 15 to 30 ms. Those of the
+clients that never pause took 89 to 164 ms, since they are [paced](../docs/api.md#overload). The reader of proofs got 0.5 to 0.7 a second, and was still refused now and then.
+
+### Large answers
+
+| | `7cfea8b` | Levee |
+|---|---|---|
+| `levee query pressure --last 15m --json`, 600,000 rows | 0.74 s (0.67 to 1.14) | 0.56 s (0.53 to 0.68) |
+| The same with `--csv` | 1.17 s (1.06 to 1.42) | 0.54 s (0.47 to 0.57) |
+| `levee verify` of 56 subregions for 10 minutes, on 4 cores | 5.2 s (4.8 to 5.5) | 2.1 s (2.0 to 2.7) |
+
+### Rows from the primary, or from the control center
+
+The baseline, commit `2130b6e`, has each primary sign for a query's rows. Today the control center serves the last 65 minutes from its ledger, and
+asks the nodes only for a fresh reply. With an earlier form of this benchmark, on 4 cores:
+
+| `example` | From the primary | From the control center |
+|---|---|---|
+| A second, full network, three runs | 184 to 218 (16 clients, p99 124 to 166 ms) | 11,228 to 12,259 (320 clients, p99 50 to 64 ms) |
+| At 300 a second | Overloaded: nine in ten `unavailable` | p99 8 to 13 ms |
+| 40 ms, 10 Mbit/s backhaul: one client, 32 subregions, one run | p50 95 ms | p50 44 ms |
+| The same at 300 a second | Not run | p99 63 ms |
+| That backhaul, full network, 1,024 clients, three runs | Not finished | 4,871 to 7,002 a second, p99 251 to 354 ms |
+
+The backhaul is `-set 'backhaul={round_trip: 40ms, mbits: 10}'`. To measure it, start a `calm` cluster with its binary and name it with `-dir`.
