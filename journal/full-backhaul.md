@@ -17,6 +17,7 @@ and each holder's state every 20 s showed the causes. Guessing from the code had
 | A portion of 8 KiB on 256 kbit/s | Its first replies had all met a queue | It takes the round trip from the probes |
 | Two holders sent the same 31 KB batch, part by part | They took turns at one chain | Each takes a chain of its own |
 | A rebuilt control process lacked old rows after 100 s | Nine tenths of the segments' bytes were evidence, and it read by age | Readings first |
+| A wiped node lacked its segments after four minutes (seed 510412) | Each process was fetching evidence from it, and new segments and refills waited for that | Evidence gives way, piece by piece |
 
 Seeds 27, 47, 48, 501265, 501739, 502377 and 502472 pass. With no fault, the simulated p99 of a query's wait is unchanged on all three named links.
 

@@ -121,20 +121,36 @@ func (c *Catalog) FaultAt(node int) roster.Time {
 	return 0
 }
 
-// step sends as many requests as there is room for, first those of tasks that have begun.
+// step sends as many requests as there is room for.
 func (c *Catalog) step(now roster.Time, l *link) {
 	for w := &l.window; l.up && now >= l.restUntil && w.hasRoom(); {
-		j := w.find(0)
+		j := c.next(now, l)
 		if j == nil {
-			j = c.choose(now, l)
-			w.alone = j == nil
-			if w.alone {
-				return
-			}
-			w.jobs = append(w.jobs, j)
+			return
 		}
 		c.Send(l.node, w.send(now, j, c.Random.Uint64()|1))
 	}
+}
+
+// next returns the job that goes next, or nil. Tasks that have begun come before new ones, except that
+// fetching evidence gives way to all that brings a node its copies: on a backhaul it can take minutes.
+func (c *Catalog) next(now roster.Time, l *link) *job {
+	w := &l.window
+	if j := w.waiting(false); j != nil {
+		return j
+	}
+	j := c.choose(now, l)
+	if j == nil {
+		if begun := w.waiting(true); begun != nil {
+			return begun
+		}
+		j = c.chooseAtLeisure(now, l)
+	}
+	w.alone = j == nil
+	if j != nil {
+		w.jobs = append(w.jobs, j)
+	}
+	return j
 }
 
 // idle returns the wanted copies that no task is about.
@@ -193,25 +209,44 @@ func (c *Catalog) choose(now roster.Time, l *link) *job {
 	if unasked := l.idle(func(h held) bool { return *h.state == unasked }); len(unasked) > 0 && !l.window.busyWith(nil) {
 		return &job{task: c.newListing(unasked)}
 	}
-	// A node that is slow on purpose holds a segment up only for so long.
-	fetchable := func(h held) bool { return h.stage == unread && *h.state >= listed && now.Sub(h.fetchedAt) > patience }
-	if h, found := l.firstOf(fetchable); found {
-		if !c.turns.take(now, l) {
-			return nil
-		}
-		h.fetchedAt = now
-		return &job{task: &fetch{catalog: c, link: l, held: h}, item: h.item}
+	if h, found := l.toFetch(now); found && !h.Evidence {
+		return c.beginFetch(now, l, h)
 	}
 	// Several processes refill an empty node. Each goes in an order of its own, and looks before it sends.
 	if lost := l.idle(func(h held) bool { return h.stage == read && *h.state == lacking }); len(lost) > 0 {
 		h := lost[rand.New(c.Random).IntN(len(lost))]
 		return &job{task: c.newCheck(l, h), item: h.item}
 	}
+	return nil
+}
+
+// chooseAtLeisure returns a new task that can wait for those of choose, or nil.
+func (c *Catalog) chooseAtLeisure(now roster.Time, l *link) *job {
+	if l.settled || l.window.full() {
+		return nil
+	}
+	if h, found := l.toFetch(now); found {
+		return c.beginFetch(now, l, h)
+	}
 	h, found := l.firstOf(func(h held) bool { return h.stage != unread && *h.state == listed })
 	if found && c.firstChecks.Take(now, 1) {
 		return &job{task: c.newCheck(l, h), item: h.item}
 	}
 	return nil
+}
+
+// toFetch returns the most pressing segment that can be had from the node. One that is slow on purpose holds it up only for so long.
+func (l *link) toFetch(now roster.Time) (_ held, found bool) {
+	return l.firstOf(func(h held) bool { return h.stage == unread && *h.state >= listed && now.Sub(h.fetchedAt) > patience })
+}
+
+// beginFetch returns nil if the link must wait for a turn.
+func (c *Catalog) beginFetch(now roster.Time, l *link, h held) *job {
+	if !c.turns.take(now, l) {
+		return nil
+	}
+	h.fetchedAt = now
+	return &job{task: &fetch{catalog: c, link: l, held: h}, item: h.item, yields: h.Evidence}
 }
 
 // review goes on with the round of all the node's copies. It goes back in time,

@@ -33,6 +33,8 @@ type job struct {
 	task task
 	// item is nil for a listing.
 	item *item
+	// yields is set for a fetch of evidence.
+	yields bool
 	// serial is 0 while the request waits to be sent.
 	serial uint64
 	sentAt roster.Time
@@ -71,6 +73,14 @@ func (w *window) busyWith(it *item) bool {
 // find returns the job whose request has this serial, or nil.
 func (w *window) find(serial uint64) *job {
 	if i := slices.IndexFunc(w.jobs, func(j *job) bool { return j.serial == serial }); i >= 0 {
+		return w.jobs[i]
+	}
+	return nil
+}
+
+// waiting returns the first job, of those that yield or of the others, whose request waits to be sent, or nil.
+func (w *window) waiting(yields bool) *job {
+	if i := slices.IndexFunc(w.jobs, func(j *job) bool { return j.serial == 0 && j.yields == yields }); i >= 0 {
 		return w.jobs[i]
 	}
 	return nil

@@ -186,3 +186,18 @@ func TestTheNewestOfAnySubregionIsFetchedFirstAndFromFewNodesAtOnce(t *testing.T
 		t.Errorf("it fetches from %v", asked)
 	}
 }
+
+func TestANewSegmentDoesNotWaitForEvidenceThatIsBeingFetched(t *testing.T) {
+	s := newSite(t)
+	for hour := range 20 {
+		evidence := s.elsewhere(hour, 1)
+		evidence.Evidence = true
+		s.Add(s.now, evidence, false)
+	}
+	s.run(5 * step)
+	signed := []byte{1}
+	s.Offer(s.now, Entry{ID: segment.IntervalAt(s.Plan, 1, 0).IDOf(signed), Size: len(signed), Made: s.now}, signed)
+	if s.run(3 * step); len(s.stored) != 1 || len(s.arrived) > 0 {
+		t.Errorf("%d are stored, and %d have arrived", len(s.stored), len(s.arrived))
+	}
+}
