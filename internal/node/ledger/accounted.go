@@ -25,7 +25,11 @@ func (l *Ledger) AccountedFor(q query.Query, s int, limit roster.Time) roster.Ti
 			first = min(first, l.plan.TimeOf(roster.Slot{Sensor: silent.sensor, Period: silent.First}))
 		}
 	}
+	_, place := l.bandsOf(&q)
 	for period := max(l.floor, l.plan.PeriodAt(from)); period <= l.plan.PeriodAt(to); period++ {
+		if l.lacksNotes(s, period, place) {
+			continue
+		}
 		notes := l.read(s, period).Notes
 		for i := range notes {
 			slot := roster.Slot{Sensor: notes[i].Key.sensor(), Period: period}

@@ -8,6 +8,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/excerpt"
+	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/proto/roster"
 )
 
@@ -104,6 +105,20 @@ func (l *Ledger) shelfOf(s int, period roster.Period) *shelf {
 	return &l.subregion(s).shelves[period/blockPeriods%shelvedBlocks]
 }
 
+// bandsOf returns the values of the bands that a query touches, and their place on a shelf.
+func (l *Ledger) bandsOf(q *query.Query) (_ roster.Range, place int) {
+	scale := &l.plan.Scales[q.Kind]
+	low, high := scale.Band(q.Values.Min), scale.Band(q.Values.Max)
+	return roster.Range{Min: scale.Range(low).Min, Max: scale.Range(high).Max}, int(q.Kind)*shelfPlaces + (int(low)+int(high))%shelfPlaces
+}
+
+// lacksNotes reports whether an excerpt in that place shows a page to have no note. Such an
+// excerpt is in the processor's cache more often than the page is. The caller holds a lock.
+func (l *Ledger) lacksNotes(s int, period roster.Period, place int) bool {
+	e := l.shelfOf(s, period).places[place].Load()
+	return e != nil && e.first <= period && period <= e.last && !slices.Contains(e.noted, uint8(period-e.first))
+}
+
 // dropExcerpts withdraws those of a page that is about to change. The caller holds the write lock.
 func (l *Ledger) dropExcerpts(s int, period roster.Period) {
 	l.dropFrom(l.shelfOf(s, period), func(e *blockExcerpt) bool { return e.first/blockPeriods == period/blockPeriods })
@@ -142,9 +157,8 @@ func (t *partBuilder) readExcerpts(periods run) (next roster.Period) {
 		return next
 	}
 	plan := t.ledger.plan
-	scale, newest := &plan.Scales[t.Kind], max(0, plan.PeriodAt(t.Watermark))/blockPeriods+1
-	low, high := scale.Band(t.Values.Min), scale.Band(t.Values.Max)
-	values, place := roster.Range{Min: scale.Range(low).Min, Max: scale.Range(high).Max}, int(t.Kind)*shelfPlaces+(int(low)+int(high))%shelfPlaces
+	newest := max(0, plan.PeriodAt(t.Watermark))/blockPeriods + 1
+	values, place := t.ledger.bandsOf(&t.Query)
 	for next <= periods.Last {
 		block := next / blockPeriods
 		first := block * blockPeriods

@@ -92,6 +92,13 @@ func TestExcerptsChangeNoAnswer(t *testing.T) {
 		}
 		sharing += min(1, shared.Most())
 		shared.MoveTo(&with)
+		accounted := l.AccountedFor(q, s, end)
+		shelves := l.subregion(s).shelves
+		l.subregion(s).shelves = new([shelvedBlocks]shelf)
+		if want := l.AccountedFor(q, s, end); accounted != want {
+			t.Fatalf("%+v: accounted for up to %v with excerpts, and %v without", q, accounted, want)
+		}
+		l.subregion(s).shelves = shelves
 		q.Filter = everyone
 		for range 2 {
 			l.AppendPart(&without, q, s, Standing{Facts: availability.Sound()})
