@@ -137,6 +137,9 @@ func (n *Node) Ready() bool { return n.startup.ready.Load() }
 // Its answers are then mostly unavailable, and another replica's may be better.
 func (n *Node) Isolated() bool { return n.probes.isolated.Load() }
 
+// Rejoining reports whether the process was isolated, and has yet to catch up.
+func (n *Node) Rejoining() bool { return n.startup.rejoining.Load() }
+
 // Receive handles a message from an authenticated peer, which may be captured.
 func (n *Node) Receive(now roster.Time, from message.Addr, m *message.Message) {
 	if from.Role != message.Storage || !n.layout.reached.Contains(from.Index) {

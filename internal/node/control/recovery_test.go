@@ -434,3 +434,30 @@ func TestRestartedNodeSignsAgainForRecentRows(t *testing.T) {
 	b.run(6 * time.Second)
 	b.expect(b.ask(2), api.Suspect, 1, 1)
 }
+
+func TestACutOffControlRejoinsOnlyOnceItCanAnswer(t *testing.T) {
+	b := running(t)
+	b.tamper = func(from, to message.Addr, m *message.Message) *message.Message {
+		if from == center(1) || to == center(1) {
+			return nil
+		}
+		return m
+	}
+	b.run(40 * time.Second)
+	b.tamper = nil
+	behind := func() bool {
+		return slices.ContainsFunc(b.control(1).Nodes(b.now), func(n api.Node) bool { return n.State != api.StateUp })
+	}
+	held := false
+	for range 100 {
+		b.run(50 * time.Millisecond)
+		reachable := !b.control(1).Isolated()
+		if reachable && !b.control(1).Rejoining() && behind() {
+			t.Fatalf("it has rejoined with %+v", b.control(1).Nodes(b.now))
+		}
+		held = held || reachable && behind()
+	}
+	if !held || b.control(1).Rejoining() || b.control(0).Rejoining() {
+		t.Errorf("behind while reachable: %v; rejoining: %v and %v", held, b.control(0).Rejoining(), b.control(1).Rejoining())
+	}
+}

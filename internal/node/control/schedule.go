@@ -54,9 +54,7 @@ func (n *Node) Tick(now roster.Time) {
 	n.inquiries.fail(func(q *inquiry) bool { return n.clock.Now() >= q.deadline })
 	n.office.confirm()
 	n.follower.takeTurns()
-	if n.Isolated() {
-		n.startup.blindAt = n.clock.Now()
-	}
+	n.startup.watchIsolation()
 	if n.Ready() {
 		n.sealer.work(n.layout.ownedSubregions(), n.expirer.agreement.time)
 	} else {

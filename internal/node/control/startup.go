@@ -18,6 +18,8 @@ const (
 	// its subregions, since a captured node could feed it for ever. Those
 	// subregions are unavailable meanwhile in any case.
 	stragglerWait = 15 * time.Second
+	// redialWait is how long after a cut has healed its last links may still be down.
+	redialWait = 3 * time.Second
 )
 
 // startup knows whether the process has caught up, and for how long it has had a clear view.
@@ -31,7 +33,9 @@ type startup struct {
 
 	// ready is set once it has caught up. It is read without the lock.
 	ready atomic.Bool
-	began roster.Time
+	// rejoining is set from a cut until it has caught up again. It too is read without the lock.
+	rejoining atomic.Bool
+	began     roster.Time
 	// blindAt is when the process was last held up or cut off.
 	blindAt roster.Time
 	// halfReady is when half the subregions had caught up.
@@ -43,6 +47,25 @@ type startup struct {
 // settled reports whether the process has had a clear view of a running network for a while.
 func (su *startup) settled() bool {
 	return su.ready.Load() && su.clock.Now().Sub(max(su.began, su.blindAt, su.plan.Start)) >= settleAfter
+}
+
+// watchIsolation keeps the process from calling clients back the moment that a cut
+// heals, when it would answer unavailable for what its replica has complete.
+func (su *startup) watchIsolation() {
+	now := su.clock.Now()
+	if su.probes.isolated.Load() {
+		su.blindAt = now
+		su.rejoining.Store(su.ready.Load() && now > su.plan.Start)
+		return
+	}
+	if !su.rejoining.Load() {
+		return
+	}
+	since := now.Sub(su.blindAt)
+	su.rejoining.Store(since < stragglerWait && slices.ContainsFunc(su.layout.ownedSubregions(), func(sub *subregion) bool {
+		state := availability.Of(su.plan, su.assessor.facts(sub), availability.Window{From: now, To: now, Watermark: watermarkAt(su.plan, now)}).State()
+		return state == availability.CatchingUp || state == availability.Down && since < redialWait
+	}))
 }
 
 func (su *startup) checkReady() {

@@ -20,6 +20,8 @@ func (s *Server) unready() error {
 		return s.notReady()
 	case s.Node.Isolated():
 		return problem(http.StatusServiceUnavailable, "control %d cannot reach most of its storage nodes", s.Index)
+	case s.Node.Rejoining():
+		return problem(http.StatusServiceUnavailable, "control %d is catching up after being cut off", s.Index)
 	}
 	_, err := s.checkedNow()
 	return err
