@@ -69,7 +69,7 @@ func decode(body []byte, v any) error {
 	case *api.Answer:
 		return export.ReadJSON(body, v)
 	case **api.Answer:
-		if *v == nil && bytes.HasPrefix(body, []byte("{")) {
+		if *v == nil && bytes.HasPrefix(bytes.TrimSpace(body), []byte("{")) {
 			*v = new(api.Answer)
 			return export.ReadJSON(body, *v)
 		}

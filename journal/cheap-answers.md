@@ -78,3 +78,6 @@ the scheduler waking and a sixth compaction.
 
 The worst gap was the command line's table: 1.6 s for 600,000 rows, against 0.4 s as CSV. `text/tabwriter` and `fmt` took two thirds of it. A table
 that keeps its cells in one buffer gives the same bytes in 0.5 s.
+
+The next was a stream's first answer: 1.4 s for those rows in the Go client, against 0.26 s for a query. The feed wrote the whole answer twice, first as a
+change that had no reader, and the client missed its own fast reader by the space after `data:`. It now takes 0.44 s.

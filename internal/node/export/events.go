@@ -1,6 +1,10 @@
 package export
 
-import "example.com/levee/api"
+import (
+	"slices"
+
+	"example.com/levee/api"
+)
 
 // Event appends a server-sent event to buf. Its data is one line of JSON.
 func Event(buf []byte, e api.Event) ([]byte, error) {
@@ -8,6 +12,7 @@ func Event(buf []byte, e api.Event) ([]byte, error) {
 	begin := func(name string) { p.text("event: " + name + "\ndata: ") }
 	switch {
 	case e.Answer != nil:
+		p.buf = slices.Grow(p.buf, SharingFormats["json"].Size(e.Answer, nil))
 		begin(api.AnswerEvent)
 		p.answer(e.Answer)
 	case e.Change != nil:

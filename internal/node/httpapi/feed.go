@@ -206,8 +206,11 @@ func (f *feed) finish(r round) error {
 		}
 		return err
 	}
-	f.labelled = true
 	change, label := f.events.Confirm(r.Round, r.answer)
+	if !f.labelled {
+		change = nil // it is the whole answer, and no reader is there yet to be told
+	}
+	f.labelled = true
 	if label == nil {
 		return nil
 	}
