@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"example.com/levee/internal/proto/roster"
@@ -212,8 +213,11 @@ func (c *Catalog) choose(now roster.Time, l *link) *job {
 	if h, found := l.toFetch(now); found && !h.Evidence {
 		return c.beginFetch(now, l, h)
 	}
-	// Several processes refill an empty node. Each goes in an order of its own, and looks before it sends.
+	// Several processes refill an empty node. Each goes in an order of its own, readings first, and looks before it sends.
 	if lost := l.idle(func(h held) bool { return h.stage == read && *h.state == lacking }); len(lost) > 0 {
+		if slices.ContainsFunc(lost, func(h held) bool { return !h.Evidence }) {
+			lost = slices.DeleteFunc(lost, func(h held) bool { return h.Evidence })
+		}
 		h := lost[rand.New(c.Random).IntN(len(lost))]
 		return &job{task: c.newCheck(l, h), item: h.item}
 	}

@@ -201,3 +201,19 @@ func TestANewSegmentDoesNotWaitForEvidenceThatIsBeingFetched(t *testing.T) {
 		t.Errorf("%d are stored, and %d have arrived", len(s.stored), len(s.arrived))
 	}
 }
+
+func TestAnEmptyNodeIsSentReadingsBeforeEvidence(t *testing.T) {
+	const each = 20
+	s := newSite(t)
+	for hour := range 2 * each {
+		signed := []byte{byte(hour)}
+		id := segment.IntervalAt(s.Plan, 1, roster.Period(hour)*s.Plan.IntervalPeriods()).IDOf(signed)
+		s.Store.Put(id, signed)
+		s.Add(s.now, Entry{ID: id, Size: 1, Made: s.now, Evidence: hour < each}, true)
+	}
+	s.run(patience)
+	puts := slices.DeleteFunc(slices.Clone(s.sent), func(q sent) bool { return q.node != 0 || q.Put == nil })
+	if len(puts) != 2*each || slices.ContainsFunc(puts[:each], func(q sent) bool { return q.Put.Bytes[0] < each }) {
+		t.Errorf("%d were sent, or evidence came among the first", len(puts))
+	}
+}
