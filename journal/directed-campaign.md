@@ -50,6 +50,9 @@ At 75 s apart none of 16 more runs failed either. Why the spacing matters was no
 A control process that is wiped while it seals leaves a segment that no entry names. The campaign altered such a one and demanded an alarm. It now goes on to the
 first segment that was filed, and demands the alarm for that.
 
+In seed 511596 a backup synced a batch and gave its shares. While those crossed the backhaul it came on a table that had been harmed ten seconds before, and threw its store away.
+The rule about receipts excused a disk that is lost after the reading, but dated the loss by the harm. It now also knows when the store was thrown away.
+
 Two checks were wrong before that. The rule that alarms are kept missed a control process's outage once it had joined a storage node's in one incident, in about
 one seed in 200. The drill of damaged stores showed the same for disk alarms. It now follows the ids that an alarm includes.
 

@@ -68,7 +68,8 @@ func (t *trial) checkExpiry() {
 func (t *trial) checkReceipt(slot roster.Slot) {
 	s := t.produced[slot]
 	holds := func(n int) bool {
-		return !t.Checker().Intact(n, t.Plan.TimeOf(slot).Stamp()) || t.keeps(t.synced(n, s), slot)
+		taken := t.Plan.TimeOf(slot)
+		return !t.Checker().Intact(n, taken.Stamp()) || t.RebuiltSince(n, taken) || t.keeps(t.synced(n, s), slot)
 	}
 	if primary, backup := holds(s), slices.ContainsFunc(t.Plan.Backups(s), holds); !primary || !backup {
 		t.breach(SyncedFirst, "subregion %d: sensor %d's reading at %v; synced on the primary: %v, on a backup: %v",

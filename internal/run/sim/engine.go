@@ -10,6 +10,7 @@ import (
 
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/platform/disk/pebbledisk"
+	"example.com/levee/internal/proto/roster"
 )
 
 const (
@@ -26,6 +27,8 @@ type engine struct {
 	files vfs.FS
 	// store is nil while the process is stopped.
 	store *pebbledisk.Stepped
+	// foundDamaged is when the process last stopped to rebuild its store, or 0.
+	foundDamaged roster.Time
 }
 
 // storeFailure is the panic that ends a call into a node whose store has
@@ -137,6 +140,7 @@ func (p *process) guard(work func()) {
 	}
 	switch err := catchFailure(work); {
 	case errors.Is(err, pebbledisk.ErrDamaged):
+		p.engine.foundDamaged = p.sim.now
 		p.die()
 		p.later(restartAfter, p.life, p.revive)
 	case err != nil:

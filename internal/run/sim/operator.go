@@ -157,6 +157,12 @@ func (s *Simulation) Disk(n int) disk.Disk {
 	return d.Copy(d.Unflushed())
 }
 
+// RebuiltSince reports whether a storage node has thrown its store away since a time. That can be long after its files were harmed.
+func (s *Simulation) RebuiltSince(n int, since roster.Time) bool {
+	e := s.storage[n].engine
+	return e != nil && e.foundDamaged >= since
+}
+
 // Meddle changes a storage node's store behind its back, at a time of the scenario, if it is running then.
 func (s *Simulation) Meddle(at time.Duration, n int, change func(disk.Disk)) {
 	s.onSchedule(at, func() {
