@@ -15,6 +15,7 @@ and each holder's state every 20 s showed the causes. Guessing from the code had
 | A node with replies 650 ms late was down for seconds | Probes were spaced out, so the deadline had room for two. It then came back only once replies were under 550 ms | Two spacings more, for going down and for coming back |
 | Portions stayed at 2 KiB on 3% loss | Every lost packet halved them | Lateness that a resend explains takes off a sixteenth |
 | A portion of 8 KiB on 256 kbit/s | Its first replies had all met a queue | It takes the round trip from the probes |
+| A portion of 2 KiB for good on an idle satellite link (seed 511745) | A fetch was sent twice, and the first reply was timed from the second | The same: no reply counts as quicker than that |
 | Two holders sent the same 31 KB batch, part by part | They took turns at one chain | Each takes a chain of its own |
 | A rebuilt control process lacked old rows after 100 s | Nine tenths of the segments' bytes were evidence, and it read by age | Readings first |
 | A wiped node lacked its segments after four minutes (seed 510412) | Each process was fetching evidence from it, and new segments and refills waited for that | Evidence gives way, piece by piece |

@@ -25,10 +25,11 @@ type Portion struct {
 func (p *Portion) Bytes() int { return max(p.bytes, leastPortion) }
 
 // Expect takes the link's round trip from elsewhere. If every reply so far has met a queue, that
-// would pass for the link's own delay, and the portion would grow as soon as it was gone.
+// would pass for the link's own delay, and the portion would grow as soon as it was gone. And a reply to a
+// request that was sent twice can seem so quick that every later one would count as late.
 func (p *Portion) Expect(trip message.Trip) {
 	if trip.Far() && p.quickest != 0 {
-		p.quickest = min(p.quickest, time.Duration(trip)+trip.Slack()/2)
+		p.quickest = min(max(p.quickest, time.Duration(trip)), time.Duration(trip)+trip.Slack()/2)
 	}
 }
 

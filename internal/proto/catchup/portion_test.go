@@ -154,3 +154,16 @@ func TestASourceSidestepsAChainThatAnotherIsFetching(t *testing.T) {
 		t.Errorf("it fetched %+v, and must keep the part that came", fetch)
 	}
 }
+
+func TestOneReplyThatSeemsTooQuickDoesNotKeepAPortionSmall(t *testing.T) {
+	const trip = 600 * time.Millisecond
+	var p Portion
+	p.Took(30*time.Millisecond, 0)
+	for range 3 {
+		p.Expect(message.Trip(trip))
+		p.Took(trip, p.Bytes())
+	}
+	if p.Bytes() != 8*leastPortion {
+		t.Errorf("%d bytes", p.Bytes())
+	}
+}
