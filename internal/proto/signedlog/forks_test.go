@@ -1,10 +1,12 @@
 package signedlog
 
 import (
+	"crypto/ed25519"
 	"slices"
 	"testing"
 
 	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
 )
@@ -176,5 +178,27 @@ func TestFormat1sOneHorizonGrantsEveryChainAndItsExpiredRivalsAreNoBranches(t *t
 	}
 	if d.Write(disk.Change{Key: a.key(tableHorizon), Value: []byte("junk")}); NoteRivalTips(d) == nil {
 		t.Error("a damaged log is migrated")
+	}
+}
+
+// Whoever stole an earlier key can sign a longer rival of the live chain.
+func TestAWriterGoesOnFromItsOwnLastBatch(t *testing.T) {
+	a := open(t, disk.NewMemory())
+	own := a.Append(primary, 9, nil)
+	for _, b := range twoBranches()[:2] {
+		a.Add(b)
+	}
+	if next := a.Append(primary, 9, nil); next.Parent != own.Head {
+		t.Errorf("it goes on from batch %d", next.Parent.Seq)
+	}
+}
+
+func TestABatchFromTheWireIsSupersededOnlyUnderAFormerKey(t *testing.T) {
+	renewed, rekeyed := keys.Root{}.Signer(1, 1), *public
+	rekeyed.Later = func(int) []ed25519.PublicKey { return []ed25519.PublicKey{renewed.Public().(ed25519.PublicKey)} }
+	for former, key := range map[bool]ed25519.PrivateKey{true: primary, false: renewed} {
+		if b, _ := ParseBatch(Sign(key, Contents{Log: log}).Signed); b.Superseded(&rekeyed) != former {
+			t.Errorf("superseded is not %v", former)
+		}
 	}
 }

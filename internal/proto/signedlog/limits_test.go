@@ -105,3 +105,14 @@ func TestAnInquiryNamesTheLiveChainAmongManyAndNoBranchesWithoutAFork(t *testing
 		t.Errorf("it asks %+v", q)
 	}
 }
+
+func TestRepeatsOfOneRowCrowdOutNoOther(t *testing.T) {
+	a, repeats := open(t, disk.NewMemory()), slices.Repeat(entries(0), MaxEntries)
+	for range 2 * MaxRows / MaxEntries {
+		a.Append(primary, 9, repeats)
+	}
+	a.Append(primary, 9, entries(1))
+	if rows, ok := a.Rows(new(everything(a.Vector()))); !ok || len(rows) != 2 {
+		t.Errorf("it gives %v: %v", rows, ok)
+	}
+}
