@@ -301,3 +301,16 @@ func TestAStartObeysRevocationsBeforeItReadsAndBeginsAtWhatItHasRead(t *testing.
 		t.Errorf("it begins at %v", began)
 	}
 }
+
+func TestAQueryThatWaitsGetsAProbeOfItsOwnFromANodeThatHasComeBack(t *testing.T) {
+	r := newRig(t)
+	r.links.markDown(r.primary)
+	r.probes.probe(r.primary)
+	early := message.Status{Round: r.probes.round, Incarnation: live, Now: r.now()}
+	r.Begin(r.now(), r.pressure(50, 50), func() {})
+	r.sent = nil
+	r.tell(2, message.Message{Status: &early})
+	if len(r.sent) != 1 || r.sent[0].Probe == nil || r.sent[0].to != 2 {
+		t.Errorf("it sends %+v", r.sent)
+	}
+}

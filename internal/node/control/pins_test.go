@@ -238,3 +238,20 @@ func TestABackupIsAccountedForOnlyWithTheLastOfManyPins(t *testing.T) {
 		}
 	}
 }
+
+func TestARefusedBatchIsFetchedAgainOnceAnotherReplicaHasPinnedIt(t *testing.T) {
+	r := newRevisedRig(t)
+	b := r.child(root)
+	r.rekey()
+	r.revise(revision.Change{Pin: &revision.Pin{Subregion: 2, Generation: 1, Backups: []int{1}}})
+	r.agree(1, 3)
+	r.pins(0)
+	h := r.claims(1, b)
+	r.deliver(h, b)
+	r.pins(0)
+	refused := h.data.Matched()
+	r.revise(revision.Change{Pin: &revision.Pin{Subregion: 2, Heads: signedlog.Vector{b.Head}}})
+	if r.pins(0); !refused || h.data.Matched() {
+		t.Errorf("it is let go at first: %v, or for good", refused)
+	}
+}

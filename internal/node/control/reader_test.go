@@ -2,6 +2,7 @@ package control
 
 import (
 	"reflect"
+	"slices"
 	"testing"
 
 	"example.com/levee/api"
@@ -182,5 +183,30 @@ func TestReportsThatArriveDoNotCountAsRecordsStillComing(t *testing.T) {
 	b := r.child(root)
 	if r.deliver(r.claims(1, b), b); r.startup.recordsAt != 0 {
 		t.Error("they do")
+	}
+}
+
+func TestAnEnrolmentEndsAnExcuseBeforeItIsOnAnyDisk(t *testing.T) {
+	r := newRig(t, func(c *roster.Config) { c.Reach = 0 }) // so that it is filed nowhere else
+	r.Synced(r.now(), r.order(21, api.VerbRetire).ticket)
+	if r.order(21, api.VerbEnroll); r.ledger.Roster() != r.Plan.Enrolled() {
+		t.Error("it does not")
+	}
+}
+
+func TestAProcessDoesNotStartOnADamagedDetector(t *testing.T) {
+	r := newRig(t)
+	before := r.Disk.(*disk.Memory).Copy(0)
+	r.reader.detector.Dismiss(2, r.now())
+	var saved [][]byte
+	r.Disk.Scan([]byte{0}, []byte{0xff}, func(key, _ []byte) bool {
+		if before.Get(key) == nil {
+			saved = append(saved, slices.Clone(key))
+		}
+		return true
+	})
+	r.Disk.Write(disk.Change{Key: saved[0], Value: []byte("junk")})
+	if _, err := Open(r.now(), r.Options); err == nil {
+		t.Error("it starts")
 	}
 }

@@ -250,3 +250,20 @@ func TestTheAlarmAboutALostCopyEndsAWhileAfterItsRepair(t *testing.T) {
 		s.after(1)
 	}
 }
+
+func TestASegmentBeyondTheLedgerIsKeptUntilItExpiresAndOneWithinUntilItIsAdopted(t *testing.T) {
+	r := newRig(t, func(c *roster.Config) { c.ShardSize = 1 })
+	for s, read := range map[int]bool{2: false, 3: true} {
+		sub := r.layout.subregion(s)
+		id, signed := (&segment.Segment{Interval: segment.IntervalAt(r.Plan, s, 0)}).Sign(r.Authority.Signer())
+		r.history.catalog.Store.Put(id, signed)
+		if r.history.readEntry(catalog.Entry{ID: id}); r.history.catalog.IntervalRead(id.Interval) != read {
+			t.Errorf("subregion %d: read is not %v", s, read)
+		}
+		r.expirer.takeHorizon(signedlog.Horizon{Log: sub.data.Log, Time: r.Plan.PeriodStart(id.Last + 1)}.Sign(r.Authority.Signer()))
+		// The ledger deletes those that it covers itself, under its lock.
+		if r.history.tend(sub); r.history.catalog.Store.Has(id) == read {
+			t.Errorf("subregion %d: deleted is not %v", s, read)
+		}
+	}
+}

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 
+	"example.com/levee/api"
+	"example.com/levee/internal/node/availability"
 	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/proto/roster"
@@ -83,6 +85,31 @@ func TestAVoidCountsOnlyIfItsSlotIsWithinTheRetirement(t *testing.T) {
 		}
 		if got := a.silent(a.id, 2); got != tc.owed {
 			t.Errorf("with voids from %v, it owes %s", tc.firsts, got)
+		}
+	}
+}
+
+func TestOnlyWhileStorageIsAwayAreSlotsThatAreNotYetOverdueSparedFromSilence(t *testing.T) {
+	a := newAccount(t)
+	silent := func(storage availability.Reason, overdue roster.Time) int {
+		var answer api.Answer
+		a.AppendPart(&answer, query.Query{Values: roster.AllValues, To: a.now - 1, Watermark: a.now}, 2, ledger.Standing{Facts: availability.Facts{Storage: storage}, Overdue: overdue})
+		return answer.Subregions[0].Silent
+	}
+	half, all := a.plan.PeriodStart(5)-1, silent(availability.Available, 0)
+	if up, away := silent(availability.Available, half), silent(availability.NodeDown, half); up != all || away != all/2 {
+		t.Errorf("of %d slots, %d are silent while it is up, and %d while it is away", all, up, away)
+	}
+}
+
+func TestEnrolledSparesComeInOrder(t *testing.T) {
+	a := newAccount(t)
+	for _, id := range []roster.SensorID{a.spare + 2, a.spare, a.spare + 1} {
+		a.Obey(ledger.Order{Sensor: id, Verb: ledger.Enroll})
+	}
+	for range 10 {
+		if ids := a.EnrolledSpares(2); len(ids) != 3 || !slices.IsSorted(ids) {
+			t.Fatalf("got %v", ids)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"math/rand/v2"
 	"reflect"
 	"runtime"
@@ -109,6 +110,9 @@ func TestExcerptsChangeNoAnswer(t *testing.T) {
 	}
 	if sharing < 500 {
 		t.Errorf("only %d queries shared rows", sharing)
+	}
+	if l.excerptBytes.Load() <= 0 {
+		t.Error("excerpts take none of their room")
 	}
 	l.Checkpoint(end)
 	l.Checkpoint(end)
@@ -239,7 +243,7 @@ func TestALongWindowListsEachGapOnce(t *testing.T) {
 }
 
 func TestARangeWithNoValueMatchesNoRow(t *testing.T) {
-	for r := range matching(rows{rowOf(0, 0, 5)}, roster.Range{Min: 9, Max: 1}) {
+	for r := range matching(rows{rowOf(0, 0, 0), rowOf(0, 0, 5), rowOf(0, 0, 20)}, roster.Range{Min: 9, Max: 1}) {
 		t.Errorf("it matches %v", r.value())
 	}
 }
@@ -250,7 +254,7 @@ func TestDamagedSummariesStopTheProcessAndDamagedTotalsAreNotUsed(t *testing.T) 
 	id, signed := l.Draft(interval).Sign(keys.Authority{}.Signer())
 	l.store().Put(id, signed)
 	l.Adopt(id)
-	for _, periods := range []any{periodTotals{{}}, []byte{2, 2}} {
+	for _, periods := range []any{periodTotals{{}}, []byte{2, 2}, append(bytes.Repeat([]byte{2}, 5*120-1), 0x80)} {
 		l.disk.Write(disk.Change{Key: totalsKey(roster.Moisture, interval), Value: codec.Encode([]any{periods, nil})})
 		if l.readTotals(new(intervalTotals), roster.Moisture, interval) {
 			t.Errorf("the totals %v are used", periods)

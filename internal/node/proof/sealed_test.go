@@ -145,3 +145,9 @@ func TestThePlaceOfAPendingReadingIsNotHeldAgainstAnAnswer(t *testing.T) {
 	s.Answer.Pending = nil
 	s.expect(t, "pending reading")
 }
+
+func TestASightingMayComeOnlyFromBeforeTheWindow(t *testing.T) {
+	s := newStory()
+	s.Sections[0].Sightings = []ledger.Sighting{{Sensor: s.Sections[0].Orders[0].Sensor}}
+	s.expect(t, "no report shows it")
+}

@@ -196,3 +196,31 @@ func TestOnlyAControlClockThatIsKnownCanRefuseAReport(t *testing.T) {
 		t.Error("it refuses a report by its own clock alone")
 	}
 }
+
+// Its reply names no holdings, so it must not stand in for one that would.
+func TestOnlyAProbeThatCanLearnNothingIsAnsweredAsUnchanged(t *testing.T) {
+	r := newRig(t)
+	r.wait(0, center)
+	s := r.status()
+	for name, tc := range map[string]struct {
+		from  message.Addr
+		probe message.Probe
+		ok    bool
+	}{
+		"nothing has changed":     {center, message.Probe{Incarnation: s.Incarnation, Version: s.Version}, true},
+		"another start's version": {center, message.Probe{Incarnation: s.Incarnation + 1, Version: s.Version}, false},
+		"a stranger":              {otherCenter, message.Probe{Incarnation: s.Incarnation, Version: s.Version}, false},
+	} {
+		if _, ok := r.node.AnswerUnchanged(r.now, tc.from, tc.probe); ok != tc.ok {
+			t.Errorf("%s: answered is %v", name, ok)
+		}
+	}
+	for range 100 {
+		r.wait(100*time.Millisecond, center)
+		r.node.Hear(r.now, nil)
+		r.node.AnswerUnchanged(r.now, center, message.Probe{Incarnation: s.Incarnation, Version: s.Version})
+	}
+	if r.node.Hear(r.now, r.seal(r.reading(self, 0))); len(r.wait(time.Second, center)) != 1 {
+		t.Error("a follower that probes only so gets no batches")
+	}
+}

@@ -190,6 +190,9 @@ func TestAFetchIsAwaitedUntilItsReplyAndNoneGoesBeyondTheRation(t *testing.T) {
 	if f.bring(all[1]); f.Awaited(f.now, time.Hour) || f.Pull(f.now) != nil {
 		t.Error("it is awaited after its reply, or the next goes beyond the ration")
 	}
+	if !f.Add(f.now, all[1]).Held() {
+		t.Error("a batch that is held is refused for want of ration")
+	}
 }
 
 // tips returns some that no batch has.
@@ -292,5 +295,47 @@ func TestAFirstBatchWithAFalseParentIsNoSignOfAFork(t *testing.T) {
 	b := child(signedlog.Head{Incarnation: 1, Hash: signedlog.Hash{1}}, 0, 0)
 	if f := newFetching(t, nil, b); f.bring(b) || f.Credible() {
 		t.Error("it keeps its peer credible")
+	}
+}
+
+// A peer counts as a copy by what is left of its claim, so that must be only what it is known to hold.
+func TestOnlyARefusedTipIsLetGoAndOnlyForTheHeldBatchBeforeIt(t *testing.T) {
+	all := chain(first, 0, 4)
+	others := []*signedlog.Batch{chain(signedlog.Head{Incarnation: 2}, 0, 1)[0], child(signedlog.Head{Incarnation: 3, Seq: 1}, 0, 0)}
+	for _, tipAdmitted := range []bool{false, true} {
+		f := newFetching(t, all[:1], append(others, all[3])...)
+		f.Admit = func(b *signedlog.Batch) bool { return tipAdmitted && b == all[3] }
+		f.bring(all[1:]...)
+		if tipAdmitted {
+			if !f.barred.cutBack(f.Claimed()).Contains(all[3].Head) || f.Matched() {
+				t.Errorf("a good tip is let go: it claims %v", f.barred.cutBack(f.Claimed()))
+			}
+			continue
+		}
+		for _, b := range others {
+			f.bring(b)
+		}
+		if !f.Matched() || !slices.Equal(f.barred.cutBack(f.Claimed()), tipsOf(all[0])) {
+			t.Errorf("it claims %v", f.barred.cutBack(f.Claimed()))
+		}
+	}
+}
+
+func TestAStemOfOneChainStandsForNoOther(t *testing.T) {
+	all, orphan := chain(first, 0, 2), child(signedlog.Head{Incarnation: 2, Seq: 1}, 0, 0)
+	f := newFetching(t, all[:1], all[1])
+	f.Admit = func(*signedlog.Batch) bool { return false }
+	f.bring(all[1])
+	f.Claim(message.Holding{Vector: tipsOf(orphan)})
+	if f.bring(orphan); len(f.barred.cutBack(f.Claimed())) > 0 {
+		t.Errorf("it claims %v", f.barred.cutBack(f.Claimed()))
+	}
+	for chain := range signedlog.Incarnation(50) {
+		b := child(signedlog.Head{Incarnation: 3 + chain}, 0, 0)
+		f.Claim(message.Holding{Vector: tipsOf(b)})
+		f.bring(b)
+	}
+	if len(f.barred.stems) > 4 {
+		t.Errorf("it remembers %d refusals", len(f.barred.stems))
 	}
 }

@@ -58,3 +58,11 @@ func TestASensorAndEachNodeThatMayHoldItShareAKeyInEveryGeneration(t *testing.T)
 		}
 	}
 }
+
+func TestACachedAuthorityThatIsGivenAnotherSecretUsesThat(t *testing.T) {
+	cached, plain := Authority{Secret: Secret{1}}.Cached(), Authority{Secret: Secret{2}}
+	cached.Secret = plain.Secret
+	if cached.Ring().For(1).Tag(ForReport, nil) != plain.Ring().For(1).Tag(ForReport, nil) {
+		t.Error("it keeps its first keys")
+	}
+}

@@ -171,8 +171,11 @@ func TestWhatCountsAsAlarming(t *testing.T) {
 	impossible := high.Claim(plan)
 	impossible.Subregion = 4
 	for claim, tells := range map[Claim]bool{calm.Claim(plan): false, high.Claim(plan): true, impossible: false} {
-		if r := (Report{Earlier: []Claim{claim}}); r.TellsOfAlarm(plan) != tells {
-			t.Errorf("%+v: want %v", claim, tells)
+		one := []Claim{claim}
+		for _, r := range []Report{{Earlier: one}, {Block: Block{Plain: []Digest{{Claim: claim}}}}, {Block: Block{aggregate: aggregate{members: one}}}} {
+			if r.TellsOfAlarm(plan) != tells {
+				t.Errorf("%+v: want %v", r, tells)
+			}
 		}
 	}
 }
