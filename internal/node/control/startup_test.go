@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/levee/api"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/signedlog"
@@ -138,5 +139,17 @@ func TestTheTimersRepeatConfirmPinAndSave(t *testing.T) {
 	r.tick(4 * time.Second)
 	if next := r.schedule.checkpointAt.Sub(r.now()); r.Disk.Get(cursorsKey) == nil || next < checkpointEvery/2 || len(r.Revisions.State().Pinned(2)) != 1 {
 		t.Errorf("the next checkpoint is in %v, and %v is pinned", next, r.Revisions.State().Pinned(2))
+	}
+}
+
+func TestAWrongClockIsFoundByTheTimersAndFiledOnce(t *testing.T) {
+	r := newRig(t)
+	r.setClock(r.now(), time.Hour)
+	for range 3 * beats {
+		r.Tick(r.now().Add(heartbeat / beats))
+	}
+	keeper := r.layout.keeper()
+	if filed := slices.Collect(keeper.office.Since(nil)); keeper.alarms.Standing(api.Clock, "control 0") == nil || len(filed) != 1 {
+		t.Errorf("it files %d records", len(filed))
 	}
 }
