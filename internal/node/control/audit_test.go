@@ -259,6 +259,11 @@ func TestACheatIsAccusedOnceAndItsFurtherProofsAreRationed(t *testing.T) {
 		}
 		return events, proofs
 	}
+	for range 2 {
+		if !r.sub.proofs.Take(r.now(), 2*maxProofBytes) {
+			t.Error("one audit cannot bring many proofs to light")
+		}
+	}
 	r.sub.proofs.Saved, r.sub.proofs.PerSecond = 0, 1
 	for i, step := range []struct {
 		hidden         []*report.Report

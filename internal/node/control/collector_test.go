@@ -125,6 +125,10 @@ func TestOnlyAGenuineClaimOfThatVeryReadingEndsTheSearchForIt(t *testing.T) {
 	elsewhere.Subregion, other.Value, empty.HasReading = 3, 100, false
 	r.logIn(2, lost.Encode(r.Plan, r.ring.For(22)))
 	r.log(&elsewhere, &other, &empty)
+	idle := readingOf(23, 10)
+	forged := idle.Encode(r.Plan, r.ring.For(22))
+	idle.HasReading = false
+	r.logIn(2, forged, r.entries(idle)[0])
 	first, second := r.log(r.telling(lost, 12)), r.log(r.telling(readingOf(23, 10), 13))
 	r.log(r.telling(lost, 14))
 	ref := ledger.Reference{Slot: lost.Slot, Subregion: 2, Missing: true, Band: lost.Claim(r.Plan).Band}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/node/control/clock"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/revision"
@@ -161,9 +162,12 @@ func TestAReplyThatNamesOnlySomeTipsIsNoWordOnTheRest(t *testing.T) {
 	for _, office := range []bool{false, true} {
 		r := newRig(t)
 		some := []message.Holding{{Log: signedlog.Log{Subregion: 2, Office: office}, Digest: &signedlog.Hash{1}}}
+		b := r.child(root)
+		r.status(1, message.Status{Holdings: holding(b)})
 		for version := range uint64(2) {
 			r.status(1, message.Status{Version: version + 1, Holdings: some})
 		}
+		r.push(2, b)
 		if r.sub.holders[1].fresh != 0 {
 			t.Errorf("office: %v; the holder is fresh", office)
 		}
@@ -312,5 +316,24 @@ func TestAQueryThatWaitsGetsAProbeOfItsOwnFromANodeThatHasComeBack(t *testing.T)
 	r.tell(2, message.Message{Status: &early})
 	if len(r.sent) != 1 || r.sent[0].Probe == nil || r.sent[0].to != 2 {
 		t.Errorf("it sends %+v", r.sent)
+	}
+}
+
+func TestAReplyThatMovesTheClockOnIsNoOlderForThat(t *testing.T) {
+	r := newRig(t)
+	wall := r.now().Add(time.Hour)
+	r.clock.Keeper = clock.NewKeeper(wall, r.now(), len(r.layout.nodes), 1)
+	r.probes.probe(r.primary)
+	r.Receive(wall, r.primary.addr, &message.Message{Status: &message.Status{Round: r.probes.round, Incarnation: live, Now: wall, Holdings: holding(r.child(root))}})
+	if since := r.sub.holders[0].behindSince; r.now() != wall || since != wall {
+		t.Errorf("it has been behind for %v", r.now().Sub(since))
+	}
+}
+
+func TestWaitsAllowForTheLongestRoundTrip(t *testing.T) {
+	r := newRig(t)
+	r.link(r.primary, 0)
+	if r.everyHeartbeat(); r.RoundTrip() != r.primary.trip() {
+		t.Errorf("they allow for %v", r.RoundTrip())
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/revision"
@@ -253,5 +254,13 @@ func TestARefusedBatchIsFetchedAgainOnceAnotherReplicaHasPinnedIt(t *testing.T) 
 	r.revise(revision.Change{Pin: &revision.Pin{Subregion: 2, Heads: signedlog.Vector{b.Head}}})
 	if r.pins(0); !refused || h.data.Matched() {
 		t.Errorf("it is let go at first: %v, or for good", refused)
+	}
+}
+
+func TestAMarkThatHoldsNoRevocationRevokesNobody(t *testing.T) {
+	r := newRig(t)
+	r.Disk.Write(disk.Change{Key: []byte{tableRevoked, 0, 0, 0, 21}, Value: []byte{1}})
+	if r.restart(); r.ledger.Revoked(0) {
+		t.Error("sensor 0 is revoked")
 	}
 }

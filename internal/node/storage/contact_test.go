@@ -154,6 +154,7 @@ func TestACutFromTheBackupsShowsWithinTheLimitAndTheirQuickestTrip(t *testing.T)
 	}
 	r.sent = nil
 	r.tell(center, message.Message{Pong: pinged.Add(time.Second)})
+	r.tell(store(4), message.Message{Pong: -1})
 	r.until(message.NoBackup, hear)
 	if took, pings := r.now.Sub(pinged), r.count(func(s sent) bool { return s.Ping != 0 }); took < 3*time.Second || took > 3100*time.Millisecond || pings > 2*5 {
 		t.Errorf("it shows after %v and %d pings", took, pings)

@@ -438,3 +438,16 @@ func TestPartnersOnBothSidesOfAnEndAreOfferedTheLogs(t *testing.T) {
 		t.Errorf("it sends %+v", r.sent)
 	}
 }
+
+func TestResendsOfANeighboursReportsMoveNoReceipt(t *testing.T) {
+	r := newRig(t)
+	for i := range 66 {
+		x := r.reading(2, i/2)
+		x.Period, x.Attempt = 100, uint8(i%2)
+		r.confirm(r.log(x))
+	}
+	x := r.reading(self, 0)
+	if r.confirm(r.log(x)); r.backupOf(x) != 2 {
+		t.Error("they do")
+	}
+}

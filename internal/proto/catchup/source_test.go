@@ -305,7 +305,11 @@ func TestOnlyARefusedTipIsLetGoAndOnlyForTheHeldBatchBeforeIt(t *testing.T) {
 	for _, tipAdmitted := range []bool{false, true} {
 		f := newFetching(t, all[:1], append(others, all[3])...)
 		f.Admit = func(b *signedlog.Batch) bool { return tipAdmitted && b == all[3] }
-		f.bring(all[1:]...)
+		f.bring(all[1])
+		if after := f.fetch().After; after != all[1].Head {
+			t.Errorf("after a refused batch it fetches from %v", after)
+		}
+		f.bring(all[2:]...)
 		if tipAdmitted {
 			if !f.barred.cutBack(f.Claimed()).Contains(all[3].Head) || f.Matched() {
 				t.Errorf("a good tip is let go: it claims %v", f.barred.cutBack(f.Claimed()))
