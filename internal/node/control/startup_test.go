@@ -153,3 +153,15 @@ func TestAWrongClockIsFoundByTheTimersAndFiledOnce(t *testing.T) {
 		t.Errorf("it files %d records", len(filed))
 	}
 }
+
+// Until then it has read neither all the reports nor what operators have cleared.
+func TestTheDetectorIsAskedOnlyOnceTheProcessHasCaughtUp(t *testing.T) {
+	for _, ready := range []bool{false, true} {
+		r := newRig(t)
+		r.startup.ready.Store(ready)
+		r.primary.faltered = true // until the detector is told
+		if r.everyHeartbeat(); r.primary.faltered == ready {
+			t.Errorf("asked is not %v", ready)
+		}
+	}
+}
