@@ -13,6 +13,9 @@ const (
 	// the work is spread and queries never queue behind all of it.
 	heartbeat = time.Second
 	beats     = 10
+	// A beat of many nodes goes in steps of so many. Each node that it asks something costs
+	// both ends up to a millisecond, and a probe that follows waits for the same cores.
+	stepSize = 2
 
 	checkpointEvery = 30 * time.Second
 )
@@ -20,13 +23,22 @@ const (
 type schedule struct {
 	beatAt, lastBeat, checkpointAt roster.Time
 	beat                           int
+	// The beat that began at lastBeat has steps in all, and has taken stepped of them.
+	steps, stepped int
+}
+
+func (s *schedule) stepAt() roster.Time {
+	if s.stepped == s.steps {
+		return s.beatAt
+	}
+	return s.lastBeat.Add(heartbeat / beats * time.Duration(s.stepped) / time.Duration(s.steps))
 }
 
 // Due returns when Tick must next be called. Any other call may move it.
 func (n *Node) Due() roster.Time {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return n.clock.WallAt(max(n.clock.Now(), min(n.schedule.beatAt, n.probes.due(), n.gossip.Due(), n.links.deadline.next)))
+	return n.clock.WallAt(max(n.clock.Now(), min(n.schedule.stepAt(), n.probes.due(), n.gossip.Due(), n.links.deadline.next)))
 }
 
 // Tick does the work that has come due.
@@ -36,21 +48,20 @@ func (n *Node) Tick(now roster.Time) {
 	n.tickRevisions()
 	n.probes.tick()
 	n.links.passDeadlines()
-	if n.clock.Now() < n.schedule.beatAt {
-		return
-	}
 	if n.clock.Now().Sub(n.schedule.lastBeat) > downAfter/2 {
 		// This process was held up, so what it missed is no one else's fault.
 		n.startup.blindAt = n.clock.Now()
 	}
+	for n.schedule.stepped < n.schedule.steps && n.clock.Now() >= n.schedule.stepAt() {
+		n.step()
+	}
+	if n.clock.Now() < n.schedule.beatAt {
+		return
+	}
 	n.schedule.lastBeat, n.schedule.beatAt = n.clock.Now(), n.clock.Now().Add(heartbeat/beats)
 	n.schedule.beat++
-	for i := n.schedule.beat % beats; i < len(n.layout.nodes); i += beats {
-		n.tendNode(n.layout.nodes[i])
-	}
-	for i := n.schedule.beat % beats; i < len(n.layout.subregions); i += beats {
-		n.tendSubregion(n.layout.subregions[i])
-	}
+	n.schedule.steps, n.schedule.stepped = (len(n.layout.nodes)-1)/(beats*stepSize)+1, 0
+	n.step()
 	n.inquiries.fail(func(q *inquiry) bool { return n.clock.Now() >= q.deadline })
 	n.office.confirm()
 	n.follower.takeTurns()
@@ -62,6 +73,19 @@ func (n *Node) Tick(now roster.Time) {
 	}
 	if n.schedule.beat%beats == 0 {
 		n.everyHeartbeat()
+	}
+}
+
+// step looks after the beat's next nodes and subregions.
+func (n *Node) step() {
+	first := n.schedule.beat%beats + n.schedule.stepped*beats*stepSize
+	end := first + beats*stepSize
+	n.schedule.stepped++
+	for i := first; i < min(end, len(n.layout.nodes)); i += beats {
+		n.tendNode(n.layout.nodes[i])
+	}
+	for i := first; i < min(end, len(n.layout.subregions)); i += beats {
+		n.tendSubregion(n.layout.subregions[i])
 	}
 }
 
