@@ -32,7 +32,7 @@ func (n *Node) assemble(detector *detect.Detector, rules *danger.Book) {
 	n.links = links{plan: plan, clock: &n.clock, layout: &n.layout, catalog: segments, probes: &n.probes, inquiries: &n.inquiries,
 		intake: &n.intake, follower: &n.follower, assessor: &n.assessor,
 		deadline: deadline{length: plan.Deadline, grace: n.Grace}}
-	n.probes = prober{out: n.Out, log: n.Log, clock: &n.clock, deadline: &n.links.deadline, nodes: n.layout.nodes, round: serial}
+	n.probes = prober{out: n.Out, log: n.Log, clock: &n.clock, deadline: &n.links.deadline, nodes: n.layout.nodes, round: serial, pace: pacer{swamped: n.Swamped}}
 	n.follower = follower{owned: n.layout.owned, out: n.Out, clock: &n.clock, deadline: &n.links.deadline}
 	n.intake = intake{clock: &n.clock, gossip: n.gossip, startup: &n.startup, reader: &n.reader, auditor: &n.auditor, follower: &n.follower,
 		assessor: &n.assessor, expirer: &n.expirer}

@@ -41,6 +41,9 @@ type Options struct {
 	// clock, and Grace says how much of a reply's lateness may be this process's own doing.
 	Wall  func() roster.Time
 	Grace func() time.Duration
+	// Swamped reports whether many queries have their replies, and wait only for a core.
+	// More probes would then not help. It may move Due, and may be nil.
+	Swamped func() bool
 	// Log may be nil.
 	Log *slog.Logger
 }

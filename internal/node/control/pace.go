@@ -6,7 +6,7 @@ import (
 	"example.com/levee/internal/proto/roster"
 )
 
-// A probe wakes another process, which costs more than a whole answer does. At
+// A probe wakes another process, which costs half as much as a whole answer. At
 // the usual load each query's probes go out at once. At a busy time the
 // process sweeps along the levee instead, a burst at a time, and each probe
 // serves all the queries that have gathered since the last. A query's
@@ -19,22 +19,23 @@ const (
 	demandCost  = 100 * time.Microsecond
 	demandBurst = 600
 
-	probeBurstSize = 16
+	probeBurstSize = 12
 	// slowestProbe makes a sweep of 200 nodes take 32 ms at the most.
 	slowestProbe = 160 * time.Microsecond
-	// A burst may follow sooner, once most of the last is answered and the
-	// queries that came meanwhile have had answerCost each. So probes get the
-	// cores that answers leave, and a slower machine gets fewer of them.
-	answerCost   = 40 * time.Microsecond
-	fastestProbe = 30 * time.Microsecond
-	// No timer of an idle process rings sooner than shortestPause, so a shorter one is left out.
-	shortestPause = time.Millisecond
+	// A burst may follow sooner, once a quarter of the last is answered and the answers
+	// have caught up. So probes get the cores that answers leave, on any machine.
+	// Even instant replies leave fastestProbe for each probe, and fastestPart for each
+	// subregion that was asked about meanwhile.
+	fastestProbe = 8 * time.Microsecond
+	fastestPart  = time.Microsecond
 )
 
 type pacer struct {
+	// swamped is Options.Swamped, and may be nil.
+	swamped func() bool
 	// demandUntil runs ahead of the clock by the cost of recent queries.
 	demandUntil roster.Time
-	// gathered counts the queries since the last burst.
+	// gathered counts the subregions asked about since the last burst.
 	gathered int
 	// next is the storage node that the sweep has reached.
 	next  int
@@ -45,12 +46,10 @@ type pacer struct {
 type probeBurst struct {
 	first, last uint64
 	sent        roster.Time
-	queries     int
-	// awaited is how many more replies make it mostly answered. Waiting for all
-	// would let one slow node set everyone's pace.
+	parts       int
+	// awaited is how many more replies the next burst waits for. Waiting for all would
+	// leave the cores idle between bursts, and let one slow node set everyone's pace.
 	awaited int
-	// followAt is when the next may go at a busy time.
-	followAt roster.Time
 }
 
 func (v *probeBurst) after(perProbe time.Duration) roster.Time {
@@ -60,33 +59,29 @@ func (v *probeBurst) after(perProbe time.Duration) roster.Time {
 // asked counts a query about a given number of subregions. Demand is capped, so that a busy time
 // ends soon after the queries do.
 func (p *pacer) asked(now roster.Time, subregions int) {
-	p.gathered++
+	p.gathered += subregions
 	p.demandUntil = min(max(p.demandUntil, now).Add(time.Duration(subregions)*demandCost), now.Add(2*demandBurst*demandCost))
 }
 
 func (p *pacer) calmAt() roster.Time { return p.demandUntil.Add(-demandBurst * demandCost) }
 
 // due returns when probes may next go.
-func (p *pacer) due() roster.Time { return min(p.calmAt(), p.burst.followAt) }
-
-func (p *pacer) sent(now roster.Time, first, last uint64) {
-	probes := int(last - first + 1)
-	p.burst = probeBurst{first: first, last: last, sent: now, queries: p.gathered, awaited: probes - probes/4}
-	p.burst.followAt, p.gathered = p.burst.after(slowestProbe), 0
+func (p *pacer) due() roster.Time {
+	v := &p.burst
+	due := min(p.calmAt(), v.after(slowestProbe))
+	if v.awaited > 0 || p.swamped != nil && p.swamped() {
+		return due
+	}
+	return min(due, v.after(fastestProbe).Add(time.Duration(v.parts)*fastestPart))
 }
 
-func (p *pacer) answered(now roster.Time, round uint64) {
-	v := &p.burst
-	if round < v.first || round > v.last {
-		return
+func (p *pacer) sent(now roster.Time, first, last uint64) {
+	p.burst = probeBurst{first: first, last: last, sent: now, parts: p.gathered, awaited: int(last-first)/4 + 1}
+	p.gathered = 0
+}
+
+func (p *pacer) answered(round uint64) {
+	if v := &p.burst; v.first <= round && round <= v.last {
+		v.awaited--
 	}
-	v.awaited--
-	if v.awaited != 0 {
-		return
-	}
-	pause := time.Duration(v.queries) * answerCost
-	if pause < shortestPause {
-		pause = 0
-	}
-	v.followAt = min(v.followAt, max(v.after(fastestProbe), now.Add(pause)))
 }

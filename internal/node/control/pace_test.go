@@ -23,24 +23,26 @@ func TestOnlyHeavyDemandMakesProbesWait(t *testing.T) {
 }
 
 func TestProbeBurstsFollowAsFastAsTheyAreAnswered(t *testing.T) {
-	const ms = time.Millisecond
+	const soonest, latest = probeBurstSize * fastestProbe, probeBurstSize * slowestProbe
 	for name, c := range map[string]struct {
-		queries, replies int
-		took, want       time.Duration
+		parts, replies int
+		swamped        bool
+		want           time.Duration
 	}{
-		"a few clients":         {8, probeBurstSize, ms, ms},
-		"one node is slow":      {8, probeBurstSize - 1, ms, ms},
-		"instant replies":       {1, probeBurstSize, 0, probeBurstSize * fastestProbe},
-		"many clients":          {30, probeBurstSize, ms, ms + 30*answerCost},
-		"a crowd":               {200, probeBurstSize, ms, probeBurstSize * slowestProbe},
-		"a slow backhaul":       {8, probeBurstSize, 40 * ms, probeBurstSize * slowestProbe},
-		"half the nodes silent": {8, probeBurstSize / 2, ms, probeBurstSize * slowestProbe},
+		"a few clients":        {16, probeBurstSize, false, soonest + 16*fastestPart},
+		"one node is slow":     {16, probeBurstSize - 1, false, soonest + 16*fastestPart},
+		"a quarter has come":   {0, probeBurstSize / 4, false, soonest},
+		"less than that has":   {0, probeBurstSize/4 - 1, false, latest},
+		"many clients":         {480, probeBurstSize, false, soonest + 480*fastestPart},
+		"a crowd":              {3200, probeBurstSize, false, latest},
+		"answers fall behind":  {16, probeBurstSize, true, latest},
+		"all the nodes silent": {16, 0, false, latest},
 	} {
 		now := roster.Time(time.Hour)
-		p := pacer{demandUntil: now.Add(time.Second), gathered: c.queries}
+		p := pacer{demandUntil: now.Add(time.Second), gathered: c.parts, swamped: func() bool { return c.swamped }}
 		p.sent(now, 101, 100+probeBurstSize)
 		for round := range uint64(100 + c.replies) { // the first hundred are late, from earlier bursts
-			p.answered(now.Add(c.took), round+1)
+			p.answered(round + 1)
 		}
 		if wait := p.due().Sub(now); wait != c.want {
 			t.Errorf("%s: the next follows after %v, not %v", name, wait, c.want)

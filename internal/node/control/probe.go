@@ -253,7 +253,7 @@ func (p *prober) answered(node *storageNode, round uint64) (revived bool) {
 		probing.since = max(probing.since, probing.unanswered[0].at)
 		p.deadline.watch(probing.expected())
 	}
-	p.pace.answered(now, round)
+	p.pace.answered(round)
 	revived = node.down && probing.meter.latest < max(node.trip()+p.deadline.length, probing.meter.allowed())
 	if revived {
 		node.down = false

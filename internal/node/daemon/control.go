@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"example.com/levee/api"
@@ -38,13 +39,18 @@ type Control struct {
 	disk   *pebbledisk.Disk
 	timer  *Timer
 	lag    *lagMeter
+	// released counts the queries that have their replies, and wait for a core.
+	released atomic.Int64
 }
+
+// enoughReleased keeps the cores busy while a burst of probes is on its way.
+const enoughReleased = 16
 
 // OpenControl opens the store and reads it. The caller then calls API and Start.
 func OpenControl(ctx context.Context, o ControlOptions) (_ *Control, err error) {
 	d := &Control{process: o.Process, authority: o.Authority, now: o.Now, opened: make(chan struct{})}
 	d.timer = NewTimer(d.now, d.tick)
-	d.links, err = o.Links(transport.Handler{Receive: d.receive, Drained: d.followUp, Down: d.down})
+	d.links, err = o.Links(transport.Handler{Receive: d.receive, Drained: d.drained, Down: d.down})
 	if err != nil {
 		return nil, err
 	}
@@ -64,7 +70,7 @@ func OpenControl(ctx context.Context, o ControlOptions) (_ *Control, err error) 
 	d.node, err = control.Open(d.now(), control.Options{
 		Plan: o.Plan, Index: o.Index, Authority: o.Authority, Public: o.Public, Revisions: o.Revisions,
 		Incarnation: newIncarnation(), Disk: d.disk, Out: d.out, Log: o.Log,
-		Wall: d.now, Grace: d.lag.grace,
+		Wall: d.now, Grace: d.lag.grace, Swamped: d.swamped,
 	})
 	if err != nil {
 		return nil, err
@@ -78,7 +84,7 @@ func OpenControl(ctx context.Context, o ControlOptions) (_ *Control, err error) 
 func (d *Control) API(o httpapi.Options) (*httpapi.Server, error) {
 	o.Plan, o.Index, o.Log = d.process.Plan, d.process.Index, d.process.Log
 	o.Node, o.Authority = d.node, d.authority
-	o.Wake, o.Overload, o.Now = d.followUp, d.lag.overload, d.now
+	o.Wake, o.Released, o.Overload, o.Now = d.followUp, d.countReleased, d.lag.overload, d.now
 	o.Console = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { console.Handler(o.ControlURLs()...).ServeHTTP(w, r) })
 	return httpapi.New(o)
 }
@@ -130,8 +136,25 @@ func (d *Control) AwaitReady(ctx context.Context) {
 
 // followUp must come after each call into the node, or run of them.
 func (d *Control) followUp() {
-	d.out.sendProbes()
+	d.out.pass(d.out.takeProbes())
 	d.timer.Set(d.node.Due())
+}
+
+// drained is followUp for the goroutine that reads every node's replies. Sending a
+// probe takes longer than reading its reply, so it leaves that to another.
+func (d *Control) drained() {
+	if probes := d.out.takeProbes(); len(probes) > 0 {
+		go d.out.pass(probes)
+	}
+	d.timer.Set(d.node.Due())
+}
+
+func (d *Control) swamped() bool { return d.released.Load() > enoughReleased }
+
+func (d *Control) countReleased(change int) {
+	if d.released.Add(int64(change)) == enoughReleased && change < 0 {
+		d.timer.Set(d.node.Due())
+	}
 }
 
 func (d *Control) tick() {

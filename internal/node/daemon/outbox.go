@@ -11,8 +11,8 @@ import (
 // lock, and a write to a socket may hand the core to the process that it wakes;
 // every query would wait meanwhile. The queue stays short, since links never block.
 //
-// Probes need keep no order, and queries wait for them. So they skip the hop to
-// another goroutine: whoever has called the node then calls sendProbes.
+// Probes need keep no order, and queries wait for them. So whoever has called
+// the node takes them and passes them on, and several may do so at once.
 type outbox struct {
 	next message.Sender
 	wake chan struct{}
@@ -49,11 +49,15 @@ func (o *outbox) Send(to message.Addr, m *message.Message) {
 	}
 }
 
-func (o *outbox) sendProbes() {
+func (o *outbox) takeProbes() []outgoing {
 	o.mu.Lock()
+	defer o.mu.Unlock()
 	taken := o.probes
 	o.probes = nil
-	o.mu.Unlock()
+	return taken
+}
+
+func (o *outbox) pass(taken []outgoing) {
 	for _, l := range taken {
 		o.next.Send(l.to, l.message)
 	}
@@ -70,9 +74,7 @@ func (o *outbox) run(ctx context.Context) {
 		o.mu.Lock()
 		taken, o.queued = o.queued, taken[:0]
 		o.mu.Unlock()
-		for _, l := range taken {
-			o.next.Send(l.to, l.message)
-		}
+		o.pass(taken)
 		clear(taken)
 	}
 }

@@ -120,7 +120,11 @@ func (s *Server) shardFailure(shard int, failure error) (detail string, err erro
 // deadlines, and the request has a core.
 func (s *Server) await(c *call, q query.Query) (*control.PendingQuery, error) {
 	ctx, ready := c.Context(), make(chan struct{})
-	pending := s.Node.Begin(s.Now(), q, func() { close(ready) })
+	pending := s.Node.Begin(s.Now(), q, func() {
+		s.Released(1)
+		close(ready)
+	})
+	defer s.Released(-1)
 	s.Wake()
 	select {
 	case <-ready:

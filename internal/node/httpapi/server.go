@@ -55,6 +55,9 @@ type Options struct {
 	Webhook string
 	// Wake is called after anything that may have moved Node.Due.
 	Wake func()
+	// Released is given 1 under the node's lock when a query has its replies, and -1 when it
+	// gets a core or gives up, which may come first. It may be nil.
+	Released func(change int)
 	// Now is the clock, by default the system's.
 	Now func() roster.Time
 	// Overload, if set, says how many times too long the process takes to read what reaches it, and at least 1.
@@ -122,6 +125,9 @@ func New(o Options) (*Server, error) {
 }
 
 func (o *Options) setDefaults() {
+	if o.Released == nil {
+		o.Released = func(int) {}
+	}
 	if o.Wake == nil {
 		o.Wake = func() {}
 	}

@@ -35,8 +35,17 @@ type child struct {
 	unthrottle func()
 }
 
+// scheduling is how the kernel should treat a process. It only saves work, so it may be ignored.
+type scheduling struct {
+	// slack is how late its timers may ring. Zero is the default.
+	slack time.Duration
+	// A patient process that wakes takes a free core or waits its turn. Otherwise each
+	// probe could take the core from the control process that has a dozen more to send.
+	patient bool
+}
+
 // spawn starts a process, passes its notices on, and calls onExit when it has gone.
-func spawn(cmd *exec.Cmd, logPath string, launch Launch, slack time.Duration, onNotice func(string), onExit func(*child)) (*child, error) {
+func spawn(cmd *exec.Cmd, logPath string, launch Launch, manner scheduling, onNotice func(string), onExit func(*child)) (*child, error) {
 	log, err := os.OpenFile(logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return nil, err
@@ -55,7 +64,7 @@ func spawn(cmd *exec.Cmd, logPath string, launch Launch, slack time.Duration, on
 	if err != nil {
 		return nil, err
 	}
-	if err := startOnLastingThread(cmd, slack); err != nil {
+	if err := startOnLastingThread(cmd, manner); err != nil {
 		return nil, err
 	}
 	go func() {
@@ -81,10 +90,10 @@ var launcher = sync.OnceValue(func() chan<- func() {
 	return jobs
 })
 
-func startOnLastingThread(cmd *exec.Cmd, slack time.Duration) error {
+func startOnLastingThread(cmd *exec.Cmd, manner scheduling) error {
 	result := make(chan error)
 	launcher() <- func() {
-		setTimerSlack(slack)
+		defer manner.adopt()()
 		result <- cmd.Start()
 	}
 	return <-result

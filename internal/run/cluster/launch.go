@@ -46,10 +46,10 @@ func (c *Cluster) launchOnce(ctx context.Context, m *member) (err error) {
 	}
 	cmd := exec.Command(c.options.Executable, "run", string(m.who.Role), strconv.Itoa(m.who.Index), "--dir", c.dir.Path)
 	launch := Launch{Record: c.options.Record, Troubles: m.faults.Troubles()}
-	var slack time.Duration
+	var manner scheduling
 	if m.who.Role != message.Control { // the others work under one lock, and idle threads would only spin
 		cmd.Env = append(os.Environ(), "GOMAXPROCS=1")
-		slack = lightSleeperSlack
+		manner = scheduling{slack: lightSleeperSlack, patient: m.who.Role == message.Storage}
 	}
 	switch m.who.Role {
 	case message.Storage:
@@ -76,7 +76,7 @@ func (c *Cluster) launchOnce(ctx context.Context, m *member) (err error) {
 		}
 	}
 	if err == nil {
-		m.child, err = spawn(cmd, c.dir.fileOf(m.who, logFile), launch, slack,
+		m.child, err = spawn(cmd, c.dir.fileOf(m.who, logFile), launch, manner,
 			func(notice string) { c.notify("%s %s", m.who, notice) }, func(gone *child) { c.exited(m, gone) })
 	}
 	if err == nil {

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"os"
 	"syscall"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -15,9 +14,15 @@ func childAttributes() *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 }
 
-// setTimerSlack lets the timers of this thread, and of the processes that it starts, ring so late. Zero is the default.
-func setTimerSlack(slack time.Duration) {
-	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(slack), 0, 0, 0) // it only saves work
+// adopt applies to this thread, and so to the processes that it starts. A policy that the user has chosen stays.
+func (s scheduling) adopt() (restore func()) {
+	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(s.slack), 0, 0, 0)
+	usual, err := unix.SchedGetAttr(0, 0)
+	if err != nil || !s.patient || usual.Policy != unix.SCHED_NORMAL {
+		return func() {}
+	}
+	_ = unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_BATCH, Nice: usual.Nice}, 0)
+	return func() { _ = unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_NORMAL, Nice: usual.Nice}, 0) }
 }
 
 // awaitStop returns once every thread of a child has stopped, or it has exited.

@@ -11,7 +11,7 @@ import (
 // its orders end; if it is paused, the kernel hangs up its orphaned group.
 func childAttributes() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setpgid: true} }
 
-func setTimerSlack(time.Duration) {}
+func (scheduling) adopt() (restore func()) { return func() {} }
 
 func awaitStop(int) { time.Sleep(50 * time.Millisecond) }
 
