@@ -62,7 +62,8 @@ type Storage struct {
 
 // StartStorage opens the store and starts the links. The caller then calls Run.
 func StartStorage(ctx context.Context, o StorageOptions) (*Storage, error) {
-	debug.SetGCPercent(50) // a machine may hold hundreds, and by default each heap would grow to 4 MB
+	debug.SetGCPercent(50)     // a machine may hold hundreds, and by default each heap would grow to 4 MB
+	runtime.MemProfileRate = 0 // nothing reads the profile, whose tables take 0.4 MB
 	d := &Storage{process: o.Process, bulkTurn: make(chan struct{}, 1)}
 	d.timer = NewTimer(Now, d.tick)
 	links, err := o.Links(transport.Handler{Accept: d.accept, Receive: d.receive, Answer: d.answer})

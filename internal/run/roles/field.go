@@ -76,9 +76,9 @@ func runSensors(ctx context.Context, p *cluster.Process) error {
 		}
 		h.sensors.Start(now)
 	})
+	// Sensors keep much and make little garbage. By default each heap would double, and grow to 4 MB at least.
+	debug.SetGCPercent(25)
 	if len(ids) == 1 {
-		// A machine holds hundreds of these, and by default each heap would grow to 4 MB.
-		debug.SetGCPercent(25)
 		debug.FreeOSMemory()
 	}
 	return p.Serve(ctx, cluster.Hooks{Strike: h.strike}, func(ctx context.Context) error {

@@ -29,6 +29,8 @@ type Options struct {
 	// Interfere, if set, is called before each write to a file and each sync.
 	// It may delay the operation, or fail it.
 	Interfere func(sync bool) error
+	// Small halves the memory, for a store that is written and read at a few kilobytes a second.
+	Small bool
 	// FS defaults to the machine's.
 	FS vfs.FS
 	// SetAside, if set, is told why and where Open has put a damaged store.
@@ -71,6 +73,9 @@ func Open(dir string, o Options) (*Disk, error) {
 	d, err := s.open(func(options *pebble.Options) {
 		if o.Interfere != nil {
 			options.FS = interfering(options.FS, o.Interfere)
+		}
+		if o.Small {
+			options.CacheSize, options.MemTableSize = options.CacheSize/2, options.MemTableSize/2
 		}
 		options.WithFSDefaults() // watches for slow writes
 	})
