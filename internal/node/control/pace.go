@@ -1,6 +1,7 @@
 package control
 
 import (
+	"slices"
 	"time"
 
 	"example.com/levee/internal/proto/roster"
@@ -12,6 +13,10 @@ import (
 // serves all the queries that have gathered since the last. A query's
 // subregions are mostly side by side, so it waits half a sweep on average.
 //
+// Replies drive the sweep, since no timer of an idle process rings within a
+// millisecond. It keeps just enough probes on their way to fill the cores, and
+// slows while answers wait for those. So it suits a machine of any speed.
+//
 // Pacing affects only how long a query waits, never which replies it may rely on.
 const (
 	// Each subregion that a query asks about adds demandCost to a backlog that drains in real
@@ -19,15 +24,18 @@ const (
 	demandCost  = 100 * time.Microsecond
 	demandBurst = 600
 
-	probeBurstSize = 12
+	probeBurstSize = 8
+	// A burst may go once no more than fewAwaited probes are on their way.
+	fewAwaited = 18
 	// slowestProbe makes a sweep of 200 nodes take 32 ms at the most.
 	slowestProbe = 160 * time.Microsecond
-	// A burst may follow sooner, once a quarter of the last is answered and the answers
-	// have caught up. So probes get the cores that answers leave, on any machine.
-	// Even instant replies leave fastestProbe for each probe, and fastestPart for each
-	// subregion that was asked about meanwhile.
-	fastestProbe = 8 * time.Microsecond
-	fastestPart  = time.Microsecond
+	// A probe that has been away for forgetAfter holds up no other.
+	forgetAfter = 2 * time.Millisecond
+	// However quick the replies, each probe takes fastestProbe and each subregion that
+	// is asked about fastestPart, of time that can be saved up for mostSaved.
+	fastestProbe = 7 * time.Microsecond
+	fastestPart  = 1250 * time.Nanosecond
+	mostSaved    = time.Millisecond
 )
 
 type pacer struct {
@@ -35,53 +43,49 @@ type pacer struct {
 	swamped func() bool
 	// demandUntil runs ahead of the clock by the cost of recent queries.
 	demandUntil roster.Time
-	// gathered counts the subregions asked about since the last burst.
-	gathered int
+	// The next burst goes between soonest and latest.
+	soonest, latest roster.Time
+	// awaited is the probes on their way, oldest first.
+	awaited []sentProbe
 	// next is the storage node that the sweep has reached.
-	next  int
-	burst probeBurst
-}
-
-// probeBurst is the probes numbered first to last.
-type probeBurst struct {
-	first, last uint64
-	sent        roster.Time
-	parts       int
-	// awaited is how many more replies the next burst waits for. Waiting for all would
-	// leave the cores idle between bursts, and let one slow node set everyone's pace.
-	awaited int
-}
-
-func (v *probeBurst) after(perProbe time.Duration) roster.Time {
-	return v.sent.Add(time.Duration(v.last-v.first+1) * perProbe)
+	next int
 }
 
 // asked counts a query about a given number of subregions. Demand is capped, so that a busy time
 // ends soon after the queries do.
 func (p *pacer) asked(now roster.Time, subregions int) {
-	p.gathered += subregions
 	p.demandUntil = min(max(p.demandUntil, now).Add(time.Duration(subregions)*demandCost), now.Add(2*demandBurst*demandCost))
+	p.spend(now, time.Duration(subregions)*fastestPart)
+}
+
+func (p *pacer) spend(now roster.Time, cost time.Duration) {
+	p.soonest = min(max(p.soonest, now.Add(-mostSaved)).Add(cost), now.Add(mostSaved))
 }
 
 func (p *pacer) calmAt() roster.Time { return p.demandUntil.Add(-demandBurst * demandCost) }
 
 // due returns when probes may next go.
 func (p *pacer) due() roster.Time {
-	v := &p.burst
-	due := min(p.calmAt(), v.after(slowestProbe))
-	if v.awaited > 0 || p.swamped != nil && p.swamped() {
+	due := min(p.calmAt(), p.latest)
+	if len(p.awaited) > fewAwaited || p.swamped != nil && p.swamped() {
 		return due
 	}
-	return min(due, v.after(fastestProbe).Add(time.Duration(v.parts)*fastestPart))
+	return min(due, p.soonest)
 }
 
+// sent takes a burst of the probes numbered first to last.
 func (p *pacer) sent(now roster.Time, first, last uint64) {
-	p.burst = probeBurst{first: first, last: last, sent: now, parts: p.gathered, awaited: int(last-first)/4 + 1}
-	p.gathered = 0
+	probes := time.Duration(last - first + 1)
+	p.spend(now, probes*fastestProbe)
+	p.latest = now.Add(probes * slowestProbe)
+	p.awaited = slices.DeleteFunc(p.awaited, func(s sentProbe) bool { return now.Sub(s.at) >= forgetAfter })
+	for round := first; round <= last; round++ {
+		p.awaited = append(p.awaited, sentProbe{round, now})
+	}
 }
 
 func (p *pacer) answered(round uint64) {
-	if v := &p.burst; v.first <= round && round <= v.last {
-		v.awaited--
+	if i := slices.IndexFunc(p.awaited, func(s sentProbe) bool { return s.round == round }); i >= 0 {
+		p.awaited = slices.Delete(p.awaited, i, i+1)
 	}
 }

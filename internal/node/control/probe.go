@@ -147,9 +147,12 @@ func (p *prober) asked(subregions int) {
 }
 
 func (p *prober) sendWanted() {
-	if len(p.queue) == 0 || p.clock.Now() < p.pace.due() {
-		return
+	for len(p.queue) > 0 && p.clock.Now() >= p.pace.due() {
+		p.sendBurst()
 	}
+}
+
+func (p *prober) sendBurst() {
 	burst := p.queue
 	if p.clock.Now() < p.pace.calmAt() && len(burst) > probeBurstSize {
 		ahead := func(node *storageNode) uint { return uint(node.addr.Index - p.pace.next) } // those behind wrap round
