@@ -17,6 +17,7 @@ linters:
             - {pkg: example.com/levee/internal/world, desc: nodes must not know of the simulator}
             - {pkg: example.com/levee/internal/run, desc: nodes must not know of the simulator}
             - {pkg: example.com/levee/internal/judge, desc: nodes must not know of the judges}
+            - {pkg: example.com/levee/internal/cli, desc: it imports the simulator}
         # What a control process and the offline verifier share.
         verifier-needs-no-control-center:
           files: ["**/internal/node/{proof,query,export,ledger,availability,alarm,danger}/**", "!$test"]
