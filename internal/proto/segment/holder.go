@@ -1,6 +1,9 @@
 package segment
 
-import "slices"
+import (
+	"bytes"
+	"slices"
+)
 
 // Holder is a storage node's side of keeping segments. It does as the control
 // center asks, and never reads what is in one.
@@ -29,14 +32,14 @@ func (h *Holder) Serve(control int, q *Request) *Reply {
 		rest := signed[min(max(0, q.Get.Offset), len(signed)):]
 		reply.Bytes = rest[:min(max(0, q.Get.Size), len(rest))]
 	case q.Put != nil:
-		h.take(control, q.Put)
+		reply.Mended = h.take(control, q.Put)
 	}
 	return reply
 }
 
 // take writes a segment once all of it has come. One that lost a piece is
-// dropped, and the check that follows finds that out.
-func (h *Holder) take(control int, p *Piece) {
+// dropped, and the check that follows finds that out. It reports whether it wrote over an altered copy.
+func (h *Holder) take(control int, p *Piece) (mended bool) {
 	whole, arriving := &Piece{ID: p.ID}, h.arriving[control]
 	if i := slices.IndexFunc(arriving, func(begun *Piece) bool { return begun.ID == p.ID }); i >= 0 {
 		if len(arriving[i].Bytes) == p.Offset {
@@ -47,10 +50,14 @@ func (h *Holder) take(control int, p *Piece) {
 	whole.Bytes = append(whole.Bytes, p.Bytes...)
 	if p.Offset+len(p.Bytes) < p.Size {
 		h.arriving[control] = append(slices.Delete(arriving, 0, max(0, len(arriving)+1-MaxAtOnce)), whole)
-		return
+		return false
 	}
 	h.arriving[control] = arriving
-	if p.ID.Names(whole.Bytes) {
-		h.Put(p.ID, whole.Bytes)
+	if !p.ID.Names(whole.Bytes) {
+		return false
 	}
+	old := h.Get(p.ID)
+	mended = old != nil && !bytes.Equal(old, whole.Bytes)
+	h.Put(p.ID, whole.Bytes)
+	return mended
 }

@@ -54,4 +54,6 @@ type Reply struct {
 	Fingerprint *signedlog.Hash `cbor:"3,keyasint,omitempty"`
 	// Bytes answers a Get.
 	Bytes []byte `cbor:"4,keyasint,omitempty"`
+	// Mended is set if a Put took the place of an altered copy. No check would find that out afterwards.
+	Mended bool `cbor:"5,keyasint,omitempty"`
 }

@@ -156,7 +156,10 @@ func (t *put) request(bytes int) *segment.Request {
 	return &segment.Request{Put: piece}
 }
 
-func (t *put) take(roster.Time, *segment.Reply) task {
+func (t *put) take(now roster.Time, reply *segment.Reply) task {
+	if reply.Mended {
+		t.then.catalog.fault(now, t.then.link, t.then.held)
+	}
 	if t.offset < len(t.signed) {
 		return t
 	}

@@ -217,3 +217,15 @@ func TestAnEmptyNodeIsSentReadingsBeforeEvidence(t *testing.T) {
 		t.Errorf("%d were sent, or evidence came among the first", len(puts))
 	}
 }
+
+func TestACopyThatIsMendedInPassingIsStillReported(t *testing.T) {
+	s := newSite(t)
+	e, signed := s.segment(1, 1)
+	s.holders[0].Put(e.ID, signed)
+	s.holders[1].Put(e.ID, signed[1:])
+	s.Offer(s.now, e, signed)
+	s.run(patience)
+	if len(s.stored) != 1 || !slices.Equal(s.blamed(), []int{1}) {
+		t.Errorf("%d are stored, and it blames %v", len(s.stored), s.blamed())
+	}
+}
