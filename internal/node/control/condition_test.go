@@ -203,3 +203,19 @@ func TestOnlyAHolderAfarIsGivenTimeForAFetch(t *testing.T) {
 		t.Errorf("it is expected after %v, and from afar after %v", near.Sub(r.now()), h.expected().Sub(r.now()))
 	}
 }
+
+// All the rig's nodes have one incarnation, as a captured backup could claim to.
+func TestOnlyAPrimaryAfarThatHasBeenCaughtNeedNotBeRead(t *testing.T) {
+	for _, far := range []bool{false, true} {
+		r := newRig(t)
+		r.sub.audit.caught = live
+		for rank, h := range r.sub.holders {
+			if far {
+				r.link(h.node, 0)
+			}
+			if excused := h.usable() != h.fresh; excused != (far && rank == 0) {
+				t.Errorf("far: %v; holder %d is excused: %v", far, rank, excused)
+			}
+		}
+	}
+}

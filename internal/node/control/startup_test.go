@@ -165,3 +165,37 @@ func TestTheDetectorIsAskedOnlyOnceTheProcessHasCaughtUp(t *testing.T) {
 		}
 	}
 }
+
+func TestAfterACutAProcessIsRejoiningUntilItHasCaughtUpOrWaitedLongEnough(t *testing.T) {
+	audited := func(r *rig) { r.sub.audit.signedTo.Store(int64(roster.Never)) }
+	for name, tc := range map[string]struct {
+		state func(*rig)
+		lasts time.Duration
+	}{
+		"nothing is behind":         {audited, time.Second},
+		"an audit is behind":        {func(*rig) {}, stragglerWait},
+		"a node is down":            {func(r *rig) { r.primary.down = true }, redialWait},
+		"it had not caught up yet":  {func(r *rig) { r.startup.ready.Store(false) }, 0},
+		"the network had not begun": {func(r *rig) { r.at(r.Plan.Start) }, 0},
+	} {
+		r := newRig(t)
+		for _, sub := range r.layout.subregions {
+			if sub != r.sub {
+				sub.audit.signedTo.Store(int64(roster.Never))
+			}
+		}
+		tc.state(r)
+		r.probes.isolated.Store(true)
+		r.startup.watchIsolation()
+		r.probes.isolated.Store(false)
+		healed := r.now()
+		for r.Rejoining() && r.now().Sub(healed) < time.Minute {
+			r.after(time.Second)
+			r.startup.watchIsolation()
+		}
+		r.sub.audit.signedTo.Store(0)
+		if r.startup.watchIsolation(); r.now().Sub(healed) != tc.lasts || r.Rejoining() {
+			t.Errorf("%s: it lasts %v, or begins again", name, r.now().Sub(healed))
+		}
+	}
+}

@@ -269,3 +269,11 @@ func TestDamagedSummariesStopTheProcessAndDamagedTotalsAreNotUsed(t *testing.T) 
 	end := l.plan.PeriodStart(1000)
 	l.AppendPart(new(api.Answer), query.Query{Kind: roster.Moisture, Values: roster.Range{Min: 1, Max: 900}, From: -1, To: end, Watermark: end}, 0, Standing{})
 }
+
+func TestAnExcerptSaysNothingOfNotesInThePeriodsAfterIt(t *testing.T) {
+	l := filled(t, rand.New(rand.NewPCG(1, 2)), 2, 1, 9, 1)
+	l.rowsIn(0, l.plan.PeriodStart(5))
+	if _, place := l.bandsOf(&query.Query{Kind: roster.Moisture, Values: roster.AllValues}); l.shelfOf(0, 0).places[place].Load() == nil || l.lacksNotes(0, 7, place) {
+		t.Error("there is none, or it does")
+	}
+}
