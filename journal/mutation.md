@@ -8,12 +8,16 @@ A review removed ten checks at once from `7cfea8b`, among them "is this statemen
 ## The tool
 
 `tools/mutate` compiles every mutant into one binary, and an environment variable turns one on. Each test first runs once to note the mutants
-that would have changed a value in it. A mutant then runs only those tests, quickest first. 2,786 mutants took 6 min 55 s on eight cores.
+that would have changed a value in it. A mutant then runs only those tests. A test must fail twice to kill one, and a hang counts as a kill.
 
 Gremlins and go-mutesting were not tried or measured. The tool was written instead because it must run one package's mutants against other
 packages' tests (storage had none of its own), force single terms of a condition, and avoid a compile and link for each mutant.
 
-A test must fail twice to kill a mutant, since the machine was busy and the server's tests use real time. A hang counts as a kill.
+Survivors are what costs: in `control` each would run most of a minute of tests. So a mutant gets a budget of CPU time, and first the tests that have
+killed its neighbours. Survivors then run again with a large budget. With a budget of 3 to 6 s, 7,087 mutants took 4 min on six cores, and the 65 survivors
+that were not yet listed took 2 min more. The budget has a price: 24 of those 65 survived only because their tests are slow, or are the simulator's.
+
+Limits were first of wall time, which on a busy machine takes a slow run for a hang, and so for a kill. They are now of CPU time.
 
 ## What it found
 
@@ -24,41 +28,73 @@ With the packages' own tests, at about `7cfea8b`'s logic, **1,237 of 2,786 mutan
 - A backup that confirms a batch which it does not hold.
 - The whole search for reports outside a proof's window.
 
-Tests aimed at single survivors went slowly. Three plain models did most of the work: the ledger's answers as a list of versions, its silence
+A second round, on the code from `ed75aef` on, found these among others. They passed the quickest 3 to 6 s of their package's tests; slower ones were not tried.
+
+- A part answered as available by a clock that is out of step.
+- A status that names only some of a node's tips, counted as read. A backup's claim after a restart, passed over.
+- An order confirmed before it was on this disk, or on any holder's.
+- A horizon that does not say when its segments were made, so that a replica without them would answer.
+- A proof of version 1 with any label at all.
+- A move of a process signed by the Authority's key, and not the root's.
+
+### Two faults
+
+Both came from reading why a mutant survived, not from a mutant itself.
+
+- **A message of two kinds** (`6c8fd7a`). Storage's quota goes by one field of a message, and its handler by another. A Push with a Ping added passed the
+  quota as a Ping: 5,000 of 5,000 were taken, against 513. It would also pass the wait until a node knows who is locked out. The decoder now refuses a second field, which
+  mends every receiver at once.
+- **A true proof that fails to verify** (`8e52aa7`). The search for the report behind a missing reading stopped at the first that named its slot, tag unchecked.
+  So anyone with a radio could spoil the proofs of a window. So could a second version, a digest carried three periods late, and a telling dated before the reading or over
+  128 periods after it. Now only a genuine claim of that very reading ends the search, and one that is not found nearby is sought in all the originals.
+  That reads the batches near a gap a second time; the cost was not measured. A report that is logged only by a node more than three subregions away is still left out.
+
+### Which tests worked
+
+Tests aimed at single survivors went slowly. Three plain models did most of the first round's work: the ledger's answers as a list of versions, its silence
 decided a slot at a time, and a log as a list of batches. They draw every time and value from a boundary. None found a difference from the code.
-Storage is now tested by its messages alone, and proofs by spoiling one piece of a true one.
 
-All ten of the review's mutants are killed. One of them, the primary's signature for old rows, has since left the code with its test.
+`control` had only tests of a whole small network, which take 0.1 to 3 s and seldom reach an edge. Its rig is one process with no peers and no timer: a test sets the
+state, calls one part and reads what was sent. The first 37 such tests took 0.2 s, and killed most of 219 survivors: 37 were left. Storage is tested by its messages,
+and proofs by spoiling one piece of a true one. The second round's tests cost about 4 CPU-seconds in all.
 
-| Package | At | Mutants | Killed | Harmless | Not settled |
-|---|---|---|---|---|---|
-| `report` | `0a76744` | 257 | 243 | 14 | 0 |
-| `keys` | `0a76744` | 25 | 18 | 7 | 0 |
-| `availability` | `0a76744` | 24 | 22 | 1 | 1 |
-| `archive` | `df41679` | 503 | 415 | 43 | 45 |
-| `replica` | `df41679` | 213 | 130 | 1 | 82 |
-| `storage` | `df41679`, survivors again at `082f6e7` | 571 | 428 | 21 | 122 |
-| `ledger` | `a84f3b6`, survivors again at `dba213b` | 824 | 721 | 64 | 39 |
-| `proof` | the same | 235 | 212 | 1 | 22 |
-| `control/prove.go` | the same | 60 | 39 | 0 | 21 |
-| `control/{audit,condition,inquiry,probe,query,verdict}.go` | `dba213b`, survivors again at `082f6e7` | 356 | 253 | 7 | 96 |
-| All | | 3,068 | 2,481 | 159 | 428 |
+## The counts
 
-The first three rows ran on `0a76744` with the archive's model test added. No run had the simulator's or the campaign's tests, or any test slower
-than 2 to 3 s, so some of the unsettled would die there. The rest of `control` (following logs, expiry, forks, clocks, alarms, orders) was mutated only before it was rewritten.
+The code and tests are those of `47f282c`, with the three tests that `457966f` adds. Each package ran against its own tests, and the ledger against `proof`'s too.
+Survivors that were not yet listed ran again with the simulator's tests, and those of up to 5 s.
+
+| Package | Mutants | Killed | Harmless |
+|---|---|---|---|
+| `control`, 33 of 53 files | 1,833 | 1,634 | 199 |
+| `control/catalog` | 409 | 368 | 41 |
+| `control/clock` | 158 | 144 | 14 |
+| `availability` | 30 | 28 | 2 |
+| `ledger` | 1,630 | 1,421 | 209 |
+| `proof` | 300 | 263 | 37 |
+| `storage` | 1,096 | 1,007 | 89 |
+| `report` | 274 | 255 | 19 |
+| `keys` | 94 | 66 | 28 |
+| `signedlog` | 558 | 487 | 71 |
+| `segment` | 67 | 66 | 1 |
+| `revision` | 148 | 143 | 5 |
+| `catchup` | 490 | 457 | 33 |
+| All | 7,087 | 6,339 | 748 |
 
 ## Why the harmless ones are
 
-`tools/mutate/harmless.txt` lists each under its reason. The reasons come from reading the code and are model-labelled. Most only skip a cache or
-a shortcut. Others are refused by the next check, move a size limit or a time-out by one unit, or put a few needless batches in a proof.
+`tools/mutate/harmless.txt` lists each under its reason. The reasons come from reading the code and are model-labelled. 342 only skip a cache or
+a shortcut, 98 move a limit by one unit, and 82 change nothing. 112 pace fetches, repeats or sealing otherwise. They cannot make a label better, but
+several would slow a backhaul or make it `unavailable` more often, and only the simulator's figures would show that.
 
-## What is not settled
+A reason can be wrong. A second reading of the first round's list found three, which now have tests: a log's answer cut short by repeats of one row,
+a writer that goes on from a thief's branch, and a batch under the present key taken for a stolen one. The second round's list has been read only once.
 
-Most are about pace, memory and liveness: the probe sweep's order, paging of claims and back-off in `replica`, adoption's queue, hailing, rations,
-and the ledger's forgetting. These bear on a label or an accusation, and come first:
+## What was not mutated
 
-- `control/verdict.go`: the control center's own check that its log agrees with an inquiry and has not expired under it. Storage makes the same check, and that one is tested.
-- `control/condition.go`: a clock that is not in step, as a fact in a part's standing.
-- `control/verdict.go`: splitting a large proof, and its ration.
-- `proof/version1.go` and `ledger/version1.go`: an unavailable part, and several orders about one sensor, in a proof of version 1.
-- `ledger/orders.go`: which later order overtakes one that waited.
+- In `control`: the prober (`probe`, `pace`, `trip`, `deadline`, `backlog`), the alarms (`alarms`, `danger`, `health`, `silence`, `stuck`, `locate`, `rules`, `vitals`),
+  and `backup`, `deliveries`, `news`, `notes`, `operator`, `series` and `spares`. The prober decides when a node is down, so it bears on `unavailable`.
+- The detector (`control/detect`), whose alarms make a part `suspect`, and `alarm`, which keeps their times.
+- The merging of shards' answers in `httpapi`, and `query`, `excerpt`, `export`, `codec`, `message` and `roster`.
+- Whatever has changed since `47f282c`.
+
+The tool changes no constant, operator of arithmetic, argument or returned value, and removes no lock.
