@@ -80,6 +80,9 @@ Survivors that were not yet listed ran again with the simulator's tests, and tho
 | `catchup` | 490 | 457 | 33 |
 | All | 7,087 | 6,339 | 748 |
 
+`segment`, the catalog's `tasks.go`, and `control`'s `assemble.go`, `node.go` and `schedule.go` changed just after. They ran again at `7054c77`: of 335 mutants,
+313 were killed and 22 are harmless, six of them new to the list.
+
 ## Why the harmless ones are
 
 `tools/mutate/harmless.txt` lists each under its reason. The reasons come from reading the code and are model-labelled. 342 only skip a cache or
@@ -95,6 +98,6 @@ a writer that goes on from a thief's branch, and a batch under the present key t
   and `backup`, `deliveries`, `news`, `notes`, `operator`, `series` and `spares`. The prober decides when a node is down, so it bears on `unavailable`.
 - The detector (`control/detect`), whose alarms make a part `suspect`, and `alarm`, which keeps their times.
 - The merging of shards' answers in `httpapi`, and `query`, `excerpt`, `export`, `codec`, `message` and `roster`.
-- Whatever has changed since `47f282c`.
+- Whatever has changed since `7054c77`.
 
 The tool changes no constant, operator of arithmetic, argument or returned value, and removes no lock.
