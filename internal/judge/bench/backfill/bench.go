@@ -36,6 +36,9 @@ type Options struct {
 	// Executable is the levee binary. The default is this one.
 	Executable string
 	Notify     func(message string)
+	// onlyPast ends the logs before the present, and so leaves the cluster's start as a silence.
+	// Readings from the future make a control process doubt its clock until they are due.
+	onlyPast bool
 }
 
 // Report is what history costs.

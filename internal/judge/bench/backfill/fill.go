@@ -82,9 +82,13 @@ func Create(ctx context.Context, o Options, progress func(reached roster.Time)) 
 	if err := f.seal(ctx, sealed, progress); err != nil {
 		return nil, err
 	}
+	ahead := overlap
+	if o.onlyPast {
+		ahead = -f.plan.Period
+	}
 	step := roster.Period(max(1, stepReadings/f.plan.Enrolled()))
 	for first := sealed; ctx.Err() == nil; first += step {
-		last := min(first+step-1, f.plan.PeriodAt(roster.TimeOf(time.Now().Add(overlap))))
+		last := min(first+step-1, f.plan.PeriodAt(roster.TimeOf(time.Now().Add(ahead))))
 		f.inParallel(func(d *subregionLog) { d.measure(first, last) })
 		f.inParallel(f.log)
 		for _, d := range f.logs {

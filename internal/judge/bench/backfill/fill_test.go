@@ -1,6 +1,7 @@
 package backfill
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -53,5 +54,14 @@ func TestEveryCopyOfAHistoryAccountsForEverySlot(t *testing.T) {
 				t.Errorf("%s, storage %d: %s, %d rows, %d witness records in %d reports, %v", encoding, n, a.Label, len(a.Readings), witnessed, reports, err)
 			}
 		}
+	}
+}
+
+func TestOnlyPastLogsNothingFromTheFuture(t *testing.T) {
+	sc := must(scenario.Load("calm", scenario.Overrides{Subregions: 2, Set: []string{"values.pressure.mean=130"}}))
+	past := must(Create(t.Context(), Options{Dir: t.TempDir(), Scenario: sc, Age: 2 * time.Minute, onlyPast: true}, func(roster.Time) {}))
+	now := roster.TimeOf(time.Now()).Stamp()
+	if len(past.High) == 0 || slices.ContainsFunc(past.High, func(r api.Reading) bool { return r.Time > now }) {
+		t.Errorf("%d high readings: want some, and none after %v", len(past.High), now)
 	}
 }
