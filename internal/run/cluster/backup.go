@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -19,7 +18,7 @@ func (d *Directory) BackupDir(who message.Addr) string { return d.fileOf(who, "o
 // SavePlan copies all that defines the network, and none of its data: the
 // plan, the scenario and the keys. Machines' shares can be made again from it.
 func (d *Directory) SavePlan(to string) error {
-	return d.copyPlan(to, func(string) bool { return true })
+	return d.copyPlan(".", to, func(string) bool { return true })
 }
 
 // CheckRoot fails unless the directory has the CA's key, without which no plan is whole.
@@ -28,28 +27,46 @@ func (d *Directory) CheckRoot() error {
 	return err
 }
 
-func (d *Directory) copyPlan(to string, wanted func(name string) bool) error {
-	return fs.WalkDir(os.DirFS(d.Path), ".", func(name string, entry fs.DirEntry, err error) error {
-		switch {
-		case err != nil:
-			return err
-		case entry.IsDir() && !holdsPlan(name):
-			return fs.SkipDir
-		case entry.IsDir() || !d.definesNetwork(name) || !wanted(name):
-			return nil
+// copyPlan follows symbolic links, since any folder may have been put on another disk.
+func (d *Directory) copyPlan(folder, to string, wanted func(name string) bool) error {
+	entries, err := os.ReadDir(d.file(folder))
+	if err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		name := filepath.Join(folder, entry.Name())
+		if !d.definesNetwork(name) || !wanted(name) {
+			continue
 		}
-		data, err := os.ReadFile(d.file(name))
+		info, err := os.Stat(d.file(name))
+		switch {
+		case errors.Is(err, os.ErrNotExist) && entry.IsDir():
+			continue // a running process has just removed it
+		case err != nil:
+		case info.IsDir() && holdsPlan(name):
+			err = d.copyPlan(name, to, wanted)
+		case info.Mode().IsRegular():
+			err = copyFile(d.file(name), filepath.Join(to, name))
+		}
 		if err != nil {
 			return err
 		}
-		return writeFile(filepath.Join(to, name), data)
-	})
+	}
+	return nil
 }
 
-// holdsPlan reports whether a folder is the directory itself, a role's or a process's.
+func copyFile(from, to string) error {
+	data, err := os.ReadFile(from)
+	if err != nil {
+		return err
+	}
+	return writeFile(to, data)
+}
+
+// holdsPlan reports whether a folder is a role's or a process's.
 func holdsPlan(folder string) bool {
 	parts := strings.Split(folder, "/")
-	return folder == "." || len(parts) <= 2 && slices.Contains([]message.Role{message.Control, message.Storage, message.Radio, message.Sensors}, message.Role(parts[0]))
+	return len(parts) <= 2 && slices.Contains([]message.Role{message.Control, message.Storage, message.Radio, message.Sensors}, message.Role(parts[0]))
 }
 
 // definesNetwork leaves out what belongs to one run. On one machine, cluster.json does.
@@ -78,7 +95,7 @@ func (d *Directory) Restore(ctx context.Context, path string, fill func(shard in
 		}
 	}()
 	// The manifest comes last, so that no restore that broke off can be started.
-	if err := d.copyPlan(path, func(name string) bool { return !strings.HasPrefix(name, manifestFile) }); err != nil {
+	if err := d.copyPlan(".", path, func(name string) bool { return !strings.HasPrefix(name, manifestFile) }); err != nil {
 		return nil, err
 	}
 	if len(d.Hosts()) > 0 {
