@@ -103,7 +103,7 @@ func (c *credentials) get() *access {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		if due() {
-			c.reread()
+			c.reread(false)
 		}
 	}
 	return c.current.Load()
@@ -117,13 +117,14 @@ func (c *credentials) renew(failed *access) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.current.Load() == failed {
-		c.reread()
+		c.reread(true)
 	}
 	return c.current.Load() != failed
 }
 
-// reread keeps what it has while the file is away.
-func (c *credentials) reread() {
+// reread keeps what it has while the file is away. It keeps its token until that is
+// refused, since the file has the new one a moment before the servers do.
+func (c *credentials) reread(refused bool) {
 	defer func() { c.rereadAt.Store(int64(time.Since(c.began) + rereadEvery)) }()
 	config, err := ReadConfig(c.source.dir)
 	if err != nil {
@@ -131,7 +132,7 @@ func (c *credentials) reread() {
 	}
 	old := c.current.Load()
 	token, seats := old.token, maps.Clone(old.seats)
-	if c.rotates {
+	if c.rotates && refused {
 		token = config.Token
 	}
 	if len(config.Servers) == len(c.source.servers) {

@@ -150,3 +150,24 @@ func TestAClientOfOneListedProcessFollowsThatOne(t *testing.T) {
 		t.Fatalf("it was not followed to its new address: %+v, %v", a, err)
 	}
 }
+
+func TestANewTokenIsUsedOnlyOnceTheOldIsRefused(t *testing.T) {
+	t.Parallel()
+	o, taken := newOffice(t), atomic.Value{}
+	servers := []string{o.serve(0, func(w http.ResponseWriter, r *http.Request) {
+		if r.Header.Get("Authorization") != taken.Load() {
+			refuses(http.StatusUnauthorized)(w, r)
+			return
+		}
+		well(w, r)
+	})}
+	o.write(client.Config{Servers: servers, Token: "old"})
+	c := o.open()
+	o.write(client.Config{Servers: servers, Token: "new"})
+	for _, token := range []string{"old", "new"} {
+		taken.Store("Bearer " + token)
+		if _, err := c.Query(t.Context(), question); err != nil {
+			t.Errorf("while the server takes the %s token: %v", token, err)
+		}
+	}
+}
