@@ -81,3 +81,10 @@ that keeps its cells in one buffer gives the same bytes in 0.5 s.
 
 The next was a stream's first answer: 1.4 s for those rows in the Go client, against 0.26 s for a query. The feed wrote the whole answer twice, first as a
 change that had no reader, and the client missed its own fast reader by the space after `data:`. It now takes 0.44 s.
+
+## Where it ended
+
+At `5f8aa09`, with the cheaper probes, on a slow host: the example gave 0.21, 0.37 and 1.14 times PostgreSQL with 8, 32 and 256 clients, and varied queries
+0.15, 0.31 and 0.79. The aims were 0.5, 1 and 2. The clients used a fifth of their cores. With 256, a query took 263 µs of all processes, 183 of them in the
+control process, against PostgreSQL's 316. That host made everything about twice as dear as the profiles above, and the rest is probes and taking readings.
+Varied queries share five ranges of bands and end their windows in pages that are not in the cache; I did not measure how much of their gap that explains.

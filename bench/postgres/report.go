@@ -77,7 +77,10 @@ func (all report) print(out io.Writer) error {
 		fmt.Fprintf(w, "%s\t%d\t%s\t%s\t%.0f\t%.0f\t%d", r.workload, r.clients, ours.spread("%.0f", perSecond), ours.spread("%.1f", p99),
 			ours.median(func(r result) float64 { return ms(r.cpu) * 1000 }), slices.Max(ours.sorted(func(r result) float64 { return float64(r.memory >> 20) })), failures)
 		if best := all.bestIndex(r.cell); best != nil {
-			fmt.Fprintf(w, "\t%s\t%s\t%s\t%.2f", best[0].system, best.spread("%.0f", perSecond), best.spread("%.1f", p99), ours.median(perSecond)/best.median(perSecond))
+			fmt.Fprintf(w, "\t%s\t%s\t%s", best[0].system, best.spread("%.0f", perSecond), best.spread("%.1f", p99))
+			if r.clients > 0 { // at a fixed rate both answer as many
+				fmt.Fprintf(w, "\t%.2f", ours.median(perSecond)/best.median(perSecond))
+			}
 		}
 		fmt.Fprintln(w)
 	}
