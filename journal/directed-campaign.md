@@ -54,6 +54,9 @@ first segment that was filed, and demands the alarm for that.
 In seed 511596 a backup synced a batch and gave its shares. While those crossed the backhaul it came on a table that had been harmed ten seconds before, and threw its store away.
 The rule about receipts excused a disk that is lost after the reading, but dated the loss by the harm. It now also knows when the store was thrown away.
 
+In seed 522785 one replica took an enrolment while every storage node was without power. It was never confirmed, and four seconds after the power came back the other replica
+still excused the sensor. Replicas share nothing but storage, so none could do better. Only in that case does an enrolment now get the 15 s that any record has to spread.
+
 Two checks were wrong before that. The rule that alarms are kept missed a control process's outage once it had joined a storage node's in one incident, in about
 one seed in 200. The drill of damaged stores showed the same for disk alarms. It now follows the ids that an alarm includes.
 

@@ -34,14 +34,14 @@ func (h *history) act(a api.Action) {
 // excused reports whether, for a query in flight, an order may excuse a sensor's
 // silence at t. Retiring excuses the slots after it, until the next enrolment.
 // If the sensor is heard for any of them, it excuses none. Nothing ends a revocation.
-func (h *history) excused(s *sensor, t api.Time, flight interval) bool {
+func (h *history) excused(s *sensor, t api.Time, subregion int, flight interval) bool {
 	if h.revokedBy(s, min(t, flight.to)) {
 		return true
 	}
 	return slices.ContainsFunc(s.orders.retired, func(retired api.Time) bool {
 		excuse := interval{h.earliestStart(retired), forever}
 		for _, enrolled := range s.orders.enrolled {
-			if enrolled > retired {
+			if enrolled > retired && !h.stranded(subregion, enrolled, flight) {
 				excuse.to = min(excuse.to, enrolled)
 			}
 		}
@@ -49,6 +49,18 @@ func (h *history) excused(s *sensor, t api.Time, flight interval) bool {
 			return r.time < excuse.to-clockError && before(r.returned, flight.from)
 		})
 	})
+}
+
+// stranded reports whether an order may still be known only to the replica that took it, and so
+// be unconfirmed: every holder of a subregion was out when it was given, and until just before a query.
+func (h *history) stranded(subregion int, given api.Time, flight interval) bool {
+	lately := interval{flight.from - spreadTime, flight.to}
+	for n := range h.holders(subregion).All {
+		if !h.subregions[n].nodeFault(interval{given, given}, func(f *fault) bool { return f.stops() && f.overlaps(lately) }) {
+			return false
+		}
+	}
+	return true
 }
 
 func (h *history) revokedBy(s *sensor, t api.Time) bool {

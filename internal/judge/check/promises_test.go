@@ -9,6 +9,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/judge/loadgen"
+	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/world/truth"
 )
@@ -364,5 +365,23 @@ func TestHearingARetiredSensorVoidsItsExcuse(t *testing.T) {
 	c.Exchange(&w.Exchange)
 	if r := c.Result(); r.BrokenPromises != 1 || r.Broken[slotsAccounted] != 1 {
 		t.Error(r.Details())
+	}
+}
+
+func TestAnEnrolmentHasTimeToSpreadOnlyAfterEveryHolderWasOut(t *testing.T) {
+	for _, tc := range []struct {
+		out    int
+		back   api.Time
+		broken int
+	}{{3, 50 * second, 0}, {2, 50 * second, 1}, {3, 40 * second, 1}} {
+		w := newWorld()
+		w.excuse(start, api.Action{At: timeOf(1), What: "enroll", Subject: "sensor 14"})
+		for n := range tc.out {
+			w.fault(truth.Kill, string(message.StorageName(n)), n, start)
+			w.repair(string(message.StorageName(n)), n, start+tc.back)
+		}
+		if r := w.check(Options{}); r.Broken[slotsAccounted] != tc.broken {
+			t.Errorf("%+v: %s", tc, r.Details())
+		}
 	}
 }
