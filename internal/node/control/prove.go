@@ -24,7 +24,7 @@ const (
 // Sources returns the logs that hold the reports behind an answer about the subregions.
 func Sources(plan *roster.Plan, subregions []int) (logs []int) {
 	for _, s := range subregions {
-		for log := range plan.Widen(roster.Span{First: s, Last: s}, max(2, 2*plan.Reach+1)).All {
+		for log := range plan.LogsOf(roster.Span{First: s, Last: s}).All {
 			if len(logs) == 0 || log > logs[len(logs)-1] {
 				logs = append(logs, log)
 			}

@@ -15,6 +15,7 @@ import (
 	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/segment"
+	"example.com/levee/internal/proto/signedlog"
 )
 
 // proven answers a query about subregion 2 with its evidence, and has that verified.
@@ -185,5 +186,33 @@ func TestNoProofIsMadeOfReadingsThatAreInNeitherABatchNorASegment(t *testing.T) 
 		if b.run(time.Second); pending.LacksEvidence() != want {
 			t.Errorf("from %v it lacks evidence: %v", from, !want)
 		}
+	}
+}
+
+// No proof, and no other shard, would look in that log.
+func TestAProofHoldsThoughADistantCapturedNodeLogsAReading(t *testing.T) {
+	for name, tell := range map[string]func(*bench, *report.Report) *report.Report{
+		"the report": func(_ *bench, lost *report.Report) *report.Report { return lost },
+		"its digest": func(b *bench, lost *report.Report) *report.Report {
+			carrier := b.reading(31, lost.Period, 0)
+			carrier.HasReading, carrier.Block.Plain = false, []report.Digest{lost.Claim(b.plan).Digest(b.ring.For(lost.Sensor))}
+			return carrier
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := running(t, func(c *roster.Config) {
+				*c = roster.DefaultConfig(c.Start, 8)
+				c.Period, c.Replicas, c.Sensors = 10*time.Second, 1, slices.Repeat([]int{perSubregion}, 8)
+			})
+			lost := b.skip(21)
+			batch := signedlog.Sign(b.authority.Storage(7).Signer, signedlog.Contents{Log: signedlog.Log{Subregion: 7},
+				Parent: signedlog.Head{Incarnation: 1}, Entries: [][]byte{b.seal(tell(b, lost))}})
+			b.control(0).Receive(b.now, store(7), &message.Message{Push: batch})
+			b.run(3 * b.plan.Period)
+			taken := b.plan.TimeOf(lost.Slot)
+			if a, _ := b.proven(taken.Add(-time.Millisecond), taken); len(a.Gaps) != 1 {
+				t.Errorf("gaps: %+v", a.Gaps)
+			}
+		})
 	}
 }

@@ -38,9 +38,32 @@ func (l *Ledger) Authentic(entry []byte) *report.Report {
 	return r
 }
 
-// Verify checks the tags in a batch. A report with a bad tag is dropped, and
-// proves nothing against the node that logged it.
+// Verify returns what the ledger may take from a batch: its genuine reports, less what they say of
+// subregions beyond the log's hearing. Only an attacker can have carried that there, and no proof
+// or other shard looks so far. Such a slot stays a gap until a nearer log tells of it.
 func (l *Ledger) Verify(b *signedlog.Batch) []Verified {
+	all := l.genuine(b)
+	if l.version1 != nil {
+		return all
+	}
+	near := l.hearingOf(b)
+	distant := func(c report.Claim) bool { return !near.Contains(c.Subregion) }
+	for i := range all {
+		t := &all[i]
+		t.HasReading = t.HasReading && near.Contains(t.Subregion)
+		t.Earlier, t.Witnessed = slices.DeleteFunc(t.Earlier, distant), slices.DeleteFunc(t.Witnessed, distant)
+	}
+	return all
+}
+
+// hearingOf returns the subregions of which a batch can tell.
+func (l *Ledger) hearingOf(b *signedlog.Batch) roster.Span {
+	return l.plan.LogsOf(roster.Span{First: b.Log.Subregion, Last: b.Log.Subregion})
+}
+
+// genuine checks the tags in a batch. A report with a bad tag is dropped, and
+// proves nothing against the node that logged it.
+func (l *Ledger) genuine(b *signedlog.Batch) []Verified {
 	all := make([]Verified, 0, len(b.Entries))
 	for _, entry := range b.Entries {
 		if r := l.Authentic(entry); r != nil {

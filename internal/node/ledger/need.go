@@ -50,9 +50,9 @@ func (l *Ledger) NeedOf(b *signedlog.Batch, on *DeletionCheck) (Need, segment.In
 			unchecked = append(unchecked, Verified{Report: r, Witnessed: r.Block.Claims()})
 		}
 	}
-	need, newest := l.needOfReports(unchecked, on)
+	need, newest := l.needOfReports(unchecked, l.hearingOf(b), on)
 	if need != Spent {
-		need, newest = l.needOfReports(l.Verify(b), on)
+		need, newest = l.needOfReports(l.genuine(b), l.hearingOf(b), on)
 	}
 	if need != Evidence {
 		return need, segment.Interval{}
@@ -79,7 +79,7 @@ func (l *Ledger) keptIn(interval segment.Interval) map[signedlog.Hash]bool {
 
 // needOfReports returns the highest need of any claim in the reports, and the newest period
 // that they mention.
-func (l *Ledger) needOfReports(all []Verified, on *DeletionCheck) (need Need, newest roster.Period) {
+func (l *Ledger) needOfReports(all []Verified, near roster.Span, on *DeletionCheck) (need Need, newest roster.Period) {
 	var sealed *sealedInterval // nearly always the next claim's too
 	// judge assesses what is said of one slot.
 	judge := func(c report.Claim, says func(*page, slotKey) Need) {
@@ -91,8 +91,8 @@ func (l *Ledger) needOfReports(all []Verified, on *DeletionCheck) (need Need, ne
 			return
 		}
 		newest = max(newest, c.Period)
-		if !l.paged.Contains(c.Subregion) {
-			need = max(need, Evidence) // this process cannot tell
+		if !l.paged.Contains(c.Subregion) || !near.Contains(c.Subregion) {
+			need = max(need, Evidence) // this process cannot tell, or the ledger has not taken it
 			return
 		}
 		if sealed == nil || sealed.Subregion != c.Subregion || c.Period < sealed.First || c.Period > sealed.Last {

@@ -96,6 +96,13 @@ func TestABatchIsSpentOnlyIfSegmentsSayAllThatItDoes(t *testing.T) {
 			t.Errorf("%s: the need is %d, in %v, relying on %v", name, need, interval, relied)
 		}
 	}
+	// The ledger never takes this row, so waiting for its segment would stop deletion for good.
+	distant := batchOf(a.sealed(reading(a.plan.Members(1)[0], 4, 1, 400)))
+	distant.Log.Subregion = 5
+	never := func(roster.Time) bool { return false }
+	if need, _ := a.NeedOf(distant, &ledger.DeletionCheck{Due: due, Ceiling: ceiling, Alarmed: never, Relied: map[segment.Interval]bool{}}); need != ledger.Evidence {
+		t.Errorf("a row in a distant log: the need is %d", need)
+	}
 }
 
 func TestEvidenceIsSpentOnceASegmentHasTheBatchItself(t *testing.T) {

@@ -90,13 +90,13 @@ func (v *verifier) rebuild(secret keys.Authority, section int, e evidence, withh
 	for _, r := range s.Revocations {
 		l.Revoke(r)
 	}
+	if v.Version == 1 {
+		l.UseVersion1(v.ordersV1[section])
+	}
 	for _, b := range e.batches {
 		reports := l.Verify(b)
 		l.Enter(reports)
 		v.verdict.Reports += len(reports)
-	}
-	if v.Version == 1 {
-		l.UseVersion1(v.ordersV1[section])
 	}
 	for _, o := range s.Orders {
 		l.Obey(o)

@@ -223,6 +223,9 @@ func (p *Plan) Owned(c int) Span {
 	return Span{first, min(first+p.ShardSize, p.Subregions()) - 1}
 }
 
-// Followed returns the storage nodes whose logs control process c reads: far
-// enough out to hear every sensor that could enter its subregions.
-func (p *Plan) Followed(c int) Span { return p.Widen(p.Owned(c), max(2, 2*p.Reach+1)) }
+// LogsOf returns the storage nodes whose logs can tell of a span's subregions: far
+// enough out to hear every sensor that could enter them.
+func (p *Plan) LogsOf(sp Span) Span { return p.Widen(sp, max(2, 2*p.Reach+1)) }
+
+// Followed returns the storage nodes whose logs control process c reads.
+func (p *Plan) Followed(c int) Span { return p.LogsOf(p.Owned(c)) }
