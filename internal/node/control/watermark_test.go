@@ -49,15 +49,20 @@ func TestAReplicaHonoursAnothersWatermarkOnlyWhileItsOwnAuditKeepsUp(t *testing.
 	}
 }
 
-func TestAReplicaThatIsCutOffCallsNoRecentSlotSilentForAnothersWatermark(t *testing.T) {
+func TestAReplicaThatIsCutOffMakesNoRecentSlotAGapForAnothersWatermark(t *testing.T) {
 	b := running(t)
+	r := b.skip(21)
+	b.witness(r, 22, 23)
+	b.run(2 * time.Second)
 	for s := range b.plan.Subregions() {
 		b.kill(store(s))
 	}
-	b.run(b.plan.Lag / 2)
+	b.run(b.plan.Lag / 3)
 	q := b.above80(2)
 	q.Watermark = b.now.Add(-time.Second)
 	ticket := b.control(0).Begin(b.now, q, func() {})
 	b.run(time.Second)
-	b.expect(ticket.Answer(), api.Unavailable, 0, 0)
+	if a := b.expect(ticket.Answer(), api.Unavailable, 0, 0); len(a.Pending) != 1 {
+		t.Errorf("the witnessed reading is not pending: %+v", a.Pending)
+	}
 }

@@ -106,13 +106,18 @@ func (t *partBuilder) readChunk(periods run) (next roster.Period) {
 	if from < to {
 		t.excused = t.ledger.retired(t.excused, t.part.Subregion, t.Kind, from, to)
 	}
-	if t.Overdue != 0 && t.Facts.Storage != availability.Available {
-		to = min(to, t.Overdue)
-	}
-	if from < to {
-		t.silent = t.ledger.silences(t.silent, t.part.Subregion, t.Kind, from, to)
+	if due := min(to, t.gapsUpTo()); from < due {
+		t.silent = t.ledger.silences(t.silent, t.part.Subregion, t.Kind, from, due)
 	}
 	return next
+}
+
+// gapsUpTo returns the time after which a missing reading is no gap yet.
+func (t *partBuilder) gapsUpTo() roster.Time {
+	if t.Overdue != 0 && t.Facts.Storage != availability.Available {
+		return min(t.Watermark, t.Overdue)
+	}
+	return t.Watermark
 }
 
 // readPeriods stops at the end of a sealed interval, since the next may have a summary that will do.
@@ -226,7 +231,7 @@ func (t *partBuilder) readNote(n *note, taken roster.Time) {
 	inRange := t.ledger.inRange(&t.Query, n)
 	sensor, at := int(n.Key.sensor()), taken.Stamp()
 	slot := roster.Slot{Sensor: n.Key.sensor(), Period: t.ledger.plan.PeriodAt(taken)}
-	if taken > t.Watermark {
+	if taken > t.gapsUpTo() {
 		if inRange && n.missing() {
 			t.answer.Pending = append(t.answer.Pending, api.Pending{Sensor: sensor, Subregion: t.part.Subregion, Time: at, Band: edges(band), KM: t.ledger.lastKnown(slot)})
 		}

@@ -12,7 +12,7 @@ type Standing struct {
 	Facts availability.Facts
 	// Doubts are the intervals that misbehaviour alarms cover.
 	Doubts []alarm.Doubt
-	// Overdue is lag before now, or 0. While storage is not available, no later slot is called
-	// silent: another replica may have set the watermark by readings that this one cannot fetch.
+	// Overdue is lag before now, or 0. While storage is not available, no later slot is
+	// a gap: another replica may have set the watermark by readings that this one cannot fetch.
 	Overdue roster.Time
 }
