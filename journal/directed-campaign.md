@@ -45,6 +45,7 @@ At 75 s apart none of 16 more runs failed either. Why the spacing matters was no
 | 501265, 501914, 502472 and others | No recovery on 256 kbit/s | A standing queue passed for the link's delay; orders were pushed again whole | See [a full backhaul](full-backhaul.md) |
 | 503522, 503759, 505412 | A tenth of the readings late, minutes after the last fault | Resends kept the air jammed | See [jammed air](jammed-air.md) |
 | 504015, 523364 | An `unavailable` part had a gap of 7 s ago | A replica that was cut off had been handed its twin's watermark | It makes no slot a gap that is newer than `lag`, and a witnessed one stays `pending`. The first fix covered only silent ones. `TestAReplicaThatIsCutOffMakesNoRecentSlotAGapForAnothersWatermark` |
+| 523589 | A restarted replica was `unavailable` for over five minutes, on a satellite | Its first audit took a minute, and each refusal made it begin again | It goes on where it broke off. `TestAnAuditThatBreaksOffGoesOnFromThere` |
 | 512458 | An altered segment raised no alarm | A second control process, which had found the copy missing ten seconds before, sent it again and so mended it unseen | The holder says when it writes over an altered copy. `TestACopyThatIsMendedInPassingIsStillReported` |
 | 505022 | Two copies for good, and no sealing, on a LAN | A wiped backup heard only from wiped peers, and took a thief's batch before it learnt of the rekey. The control center refused that batch, and so never caught up with the backup | A tip that has been shown and refused is settled. Rebuilding the backup's store was the other choice, but it throws a copy away just when others are empty. `TestAPeerWithRefusedBatchesIsACopyOfJustWhatElseItHas` |
 

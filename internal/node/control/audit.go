@@ -62,8 +62,11 @@ type auditState struct {
 	// late is the oldest reading logged since the last audit was sent, or 0.
 	late                  roster.Time
 	auditing, challenging bool
-	audits                int
-	auditAt, challengeAt  roster.Time
+	// brokenOff is set if the last audit failed part way, and late then covers all that it left. The
+	// next goes on from there: over a backhaul, one of an hour might never get through in one go.
+	brokenOff            bool
+	audits               int
+	auditAt, challengeAt roster.Time
 	// reviewed is how far the round of older rows has got, or 0 before it has begun.
 	reviewed roster.Time
 	// caught is the last start of the primary in which this process proved that it withholds readings.
@@ -89,13 +92,17 @@ func (a *auditor) audit(sub *subregion) {
 	if sub.holders[0].node.crowded() && a.clock.Now().Sub(sub.audit.audited()) < a.plan.Lag/2 {
 		return // it can wait
 	}
-	sub.audit.reaudit(sub.audit.audited() + 1)
+	if !sub.audit.brokenOff {
+		sub.audit.reaudit(sub.audit.audited() + 1)
+	}
 	from, to := max(sub.audit.late-1, a.clock.Now().Add(-ledger.Recent), a.plan.Start-1), a.clock.Now()
 	sub.audit.auditing, sub.audit.late = true, 0
 	a.auditWindow(sub, from, to, auditRows, func(left []signedlog.Scope) {
-		sub.audit.auditing = false
+		sub.audit.auditing, sub.audit.brokenOff = false, len(left) > 0
+		for _, scope := range left {
+			sub.audit.reaudit(scope.From + 1)
+		}
 		if len(left) > 0 {
-			sub.audit.reaudit(left[0].From + 1)
 			return
 		}
 		sub.audit.signedTo.Store(int64(to))

@@ -372,3 +372,16 @@ func TestEachWithheldVersionIsShownWithItsOwnProofAndWitnesses(t *testing.T) {
 		t.Errorf("there are %d versions", len(versions))
 	}
 }
+
+func TestAnAuditThatBreaksOffGoesOnFromThere(t *testing.T) {
+	r := newRig(t)
+	r.auditor.audit(r.sub)
+	first := r.onlyAsked()
+	r.reply(first, r.statement(first))
+	second := r.onlyAsked()
+	r.reply(second, nil)
+	r.auditor.audit(r.sub)
+	if again := r.onlyAsked(); again.Inquiry.From != second.Inquiry.From || r.sub.audit.audited() != 0 {
+		t.Errorf("it broke off at %v, goes on at %v, and counts as audited up to %v", second.Inquiry.From, again.Inquiry.From, r.sub.audit.audited())
+	}
+}
