@@ -87,3 +87,62 @@ func BenchmarkALongFlood(b *testing.B) {
 		})
 	}
 }
+
+func TestADangerAlarmGivesThePeakTheRiseAndTheRules(t *testing.T) {
+	saying := func(e Event, reason string, rise float64) Event {
+		e.Reason, e.Measure.Rise = reason, rise
+		return e
+	}
+	damp := saying(met(5, 4, "damp", api.LevelWarning, 10), "Damp.", 9)
+	damp.Measure.Peak.Kind = "moisture"
+	a := Incident(Replay([]PlacedEvent{
+		{3, saying(met(0, 3, "severe", api.LevelAction, 130), "High.", 2)}, {3, saying(met(9, 3, "severe", api.LevelAction, 90), "Lower.", 1)},
+		{4, saying(met(1, 4, "severe", api.LevelAction, 100), "Here.", 0)}, {4, damp},
+		{5, saying(met(2, 5, "sudden", api.LevelAction, 100), "Latest.", 0)},
+	})).Alarm()
+	if a.Reason != "Latest. The peak is 130.0 kPa. In all, 3 subregions are affected." || a.Rise != 2 || !slices.Equal(a.Rules, []string{"damp", "severe", "sudden"}) {
+		t.Errorf("got %+v", a)
+	}
+
+	bare := met(0, 3, "sudden", api.LevelWarning, 0)
+	bare.Measure.Peak = nil
+	in := Incident(Episodes(3, []Event{bare}))
+	if a, history := in.Alarm(), in.History(); a.Reason != "" || len(history) != 1 || history[0].Level != api.LevelWarning {
+		t.Errorf("without a peak: %+v, %+v", a, history)
+	}
+	in = Episodes(3, []Event{{Step: Raise, Finding: Finding{Kind: api.Disk, Extent: Extent{Level: 1}}, Measure: met(0, 3, "", "", 1).Measure}})
+	if in.History() != nil || in[0].DangerLevel() != 0 {
+		t.Error("a full disk is a danger")
+	}
+}
+
+func TestOnlyAHighPeakMakesADangerGraver(t *testing.T) {
+	if DangerExtent(api.LevelAction, nil).Size != 0 || DangerExtent(api.LevelAction, &api.Peak{Value: 50, Low: true}).Size != 0 {
+		t.Error("a low peak, or none, has a size")
+	}
+	for kPa, asks := range map[float64]int{149: 1, 150: 2} {
+		e := Episodes(3, []Event{met(0, 3, "a", api.LevelWarning, 100), met(9, 3, "a", api.LevelWarning, kPa)})[0]
+		if len(e.Asks) != asks || e.Standing[0].Size != int(kPa) {
+			t.Errorf("at %v kPa: %+v", kPa, e)
+		}
+	}
+}
+
+func TestAHistoryHasAStageOnlyForAChange(t *testing.T) {
+	edge := met(20, 5, "a", api.LevelWarning, 90)
+	edge.At = edge.At.Add(Gather)
+	in := Incident(Replay([]PlacedEvent{
+		{3, met(0, 3, "a", api.LevelAction, 100)}, {3, ceased(50, "a")},
+		{4, met(20, 4, "a", api.LevelWarning, 90)}, {4, met(21, 4, "a", api.LevelWarning, 90)},
+		{4, met(30, 4, "a", api.LevelAction, 90)}, // the alarm is at that level already
+		{5, edge},
+		{6, met(40, 6, "a", api.LevelWarning, 90)}, {6, met(41, 6, "a", api.LevelWarning, 90)},
+	}))
+	var got []string
+	for _, stage := range in.History() {
+		got = append(got, stage.Subregions)
+	}
+	if want := []string{"3", "3-5", "3-6", "4-6"}; !slices.Equal(got, want) {
+		t.Errorf("its stages are in %q", got)
+	}
+}

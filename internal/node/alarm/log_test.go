@@ -50,3 +50,54 @@ func TestEventsFromAFastClockSwallowNoLaterAlarm(t *testing.T) {
 		t.Fatalf("got %+v", all)
 	}
 }
+
+func TestWhenAFindingIsRecordedAgain(t *testing.T) {
+	sized := func(size int, reason string) Finding {
+		return Finding{Kind: api.Silence, Reason: reason, Extent: Extent{Size: size}}
+	}
+	own, other := NewLog(1), NewLog(1)
+	for _, step := range []struct {
+		why      string
+		second   int
+		finding  Finding
+		recorded bool
+		// before is what happens first.
+		before func()
+	}{
+		{"it is new", 0, sized(20, "a"), true, nil},
+		{"too soon", 4, sized(90, "a"), false, nil},
+		{"new words", 5, sized(20, "b"), true, nil},
+		{"new words wait twice as long", 14, sized(23, "c"), false, nil},
+		{"they have waited", 15, sized(23, "c"), true, nil},
+		{"it has outgrown the alarm, by small steps", 20, sized(25, "c"), true, nil},
+		{"that starts the wait afresh", 25, sized(25, "d"), true, nil},
+		{"another replica saw less", 90, sized(25, "d"), false, func() { keep(other.Raise(at(30), sized(1, "e")), other, own) }},
+		{"another replica ended it", 200, sized(25, "f"), false, func() { keep(other.End(at(100), api.Silence, "", 0), other, own) }},
+		{"it has grown since", 210, sized(31, "f"), true, nil},
+		{"it has come back", 221, sized(1, "g"), true, func() { keep(own.End(at(220), api.Silence, "", 0), own, other) }},
+		{"another replica was first", 240, sized(50, "h"), false, func() { keep(other.Raise(at(230), sized(50, "h")), other, own) }},
+	} {
+		if step.before != nil {
+			step.before()
+		}
+		e := own.Raise(at(step.second), step.finding)
+		if keep(e, own, other); (e != nil) != step.recorded {
+			t.Errorf("%s: got %+v", step.why, e)
+		}
+	}
+}
+
+func TestALogKeepsItsKindsApart(t *testing.T) {
+	l := logOf(Event{Step: Raise, Finding: down("")}, Event{Step: Raise, Finding: silence(1)})
+	e := Event{At: 1, Finding: down("")}
+	if l.Order(&e); e.At != 101 || l.Standing(api.Silence, "").Kind != api.Silence || l.Latest(api.NodeDown).Kind != api.NodeDown || l.Latest(api.Disk) != nil {
+		t.Errorf("an event of one kind counts for another, or is put at %d", e.At)
+	}
+}
+
+func TestTheLastRaiseIsOfItsOwnCause(t *testing.T) {
+	e := logOf(doubting("a", 1, 0), doubting("b", 2, 0), stepOf(End, "a")).Episodes()[0]
+	if last := e.LastRaise("a"); last == nil || last.At != 100 || e.lastSaid("c") != (Finding{}) {
+		t.Errorf("got %+v", last)
+	}
+}

@@ -83,3 +83,38 @@ func TestAnOperatorAcknowledgesOnlyWhatTheCardShowed(t *testing.T) {
 		t.Fatalf("got %+v", seen)
 	}
 }
+
+func TestWhichChangesAreNews(t *testing.T) {
+	closed, one, two := new(api.Time(9)), []int{1}, []int{1, 2}
+	action := api.Severity{Level: api.LevelAction}
+	for name, tc := range map[string]struct {
+		was, is api.Alarm
+		want    string
+	}{
+		"it stays at the action level": {api.Alarm{Severity: action}, api.Alarm{Severity: action}, ""},
+		"it came and went elsewhere":   {api.Alarm{Affected: one}, api.Alarm{Affected: two}, "spread"},
+		"it closes, naming all places": {api.Alarm{Subregions: one}, api.Alarm{Subregions: two, Closed: closed}, "closed"},
+		"it closes, naming fewer":      {api.Alarm{Subregions: two}, api.Alarm{Subregions: one, Closed: closed}, "closed"},
+		"it stays closed":              {api.Alarm{Closed: closed}, api.Alarm{Closed: closed}, ""},
+		"a part is acknowledged":       {api.Alarm{}, api.Alarm{Acknowledgements: make([]api.Action, 1)}, ""},
+	} {
+		var got []string
+		tc.is.Reason = "Why."
+		for _, c := range changes(map[string]api.Alarm{"": tc.was}, &tc.is) {
+			if got = append(got, c.event); strings.HasSuffix(c.text(&tc.is), "Why.") == (c.event == api.Closed) {
+				t.Errorf("%s: the text is %q", name, c.text(&tc.is))
+			}
+		}
+		if strings.Join(got, " ") != tc.want {
+			t.Errorf("%s: got %q", name, got)
+		}
+	}
+}
+
+func TestANoticeGathersEventsUpToItsLastInstant(t *testing.T) {
+	first, last := Event{Step: Raise, Finding: down("")}, Event{At: at(0).Add(Gather), Step: Raise, Finding: down("")}
+	in := Incident(Replay([]PlacedEvent{{1, first}, {2, last}}))
+	if told := in.Notices(""); len(in.moments()) != 1 || len(told) != 1 || len(told[0].Alarm.Subregions) != 2 || in.Edition().events != 2 {
+		t.Errorf("told %+v", told)
+	}
+}

@@ -18,6 +18,8 @@ func TestWhichSilenceIsACluster(t *testing.T) {
 		}
 		return all
 	}
+	const now = roster.Time(5 * time.Minute)
+	never, gone := api.Sensor{Subregion: 1}, api.Sensor{Subregion: 1, LastHeard: new(now.Add(-driftTime).Stamp())}
 	for _, tc := range []struct {
 		name       string
 		population int
@@ -36,6 +38,14 @@ func TestWhichSilenceIsACluster(t *testing.T) {
 		{"a tenth", 200, row(20, 505, 24, 24*time.Hour), true},
 		{"a group adrift in a sparse stretch", 30, row(6, 600, 10, time.Second), false},
 		{"a quarter of a sparse stretch", 30, row(8, 600, 10, time.Second), true},
+		{"a group, where sensors are just dense enough", 50, row(3, 600, 25, time.Second), true},
+		{"exactly a quarter", 32, row(8, 600, 10, time.Second), true},
+		{"a group that has not drifted back", 30, []api.Sensor{gone, gone, gone}, true},
+		{"three never heard, in a sparse stretch", 30, []api.Sensor{never, never, never}, true},
+		{"three never heard, of many", 200, []api.Sensor{never, never, never}, false},
+		{"three at one spot, just within the time", 200, row(3, 600, 5, patchTime/2), true},
+		{"three over days, the latest first", 200, row(3, 600, 20, -24*time.Hour), false},
+		{"one, and a cluster next door", 200, append(row(1, 900, 0, time.Second), row(3, 100, 5, time.Second)...), false},
 		{"one of two", 2, row(1, 600, 0, 0), false},
 		{"both of two", 2, row(2, 600, 200, time.Hour), true},
 		{"the only one", 1, row(1, 600, 0, 0), true},
@@ -47,8 +57,23 @@ func TestWhichSilenceIsACluster(t *testing.T) {
 			t.Fatal(err)
 		}
 		own := slices.DeleteFunc(slices.Clone(tc.silent), func(s api.Sensor) bool { return s.Subregion != 1 })
-		if got := Clustered(plan, roster.Time(5*time.Minute), 1, own, without(tc.silent, own)); got != tc.want {
+		if got := Clustered(plan, now, 1, own, without(tc.silent, own)); got != tc.want {
 			t.Errorf("%s: got %v", tc.name, got)
 		}
+	}
+}
+
+func TestOnlyDriftInASparseStretchHoldsASilenceOpen(t *testing.T) {
+	config := roster.DefaultConfig(0, 2)
+	config.Sensors = []int{40, 50}
+	plan, err := roster.NewPlan(config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	hold := func(s, size int) time.Duration {
+		return SilenceHold(plan, &Episodes(s, []Event{{Step: Raise, Finding: silence(size)}})[0])
+	}
+	if got := []time.Duration{hold(0, 29), hold(0, 30), hold(1, 5), SilenceHold(plan, nil)}; !slices.Equal(got, []time.Duration{2 * driftTime, 0, 0, 0}) {
+		t.Errorf("they are held for %v", got)
 	}
 }

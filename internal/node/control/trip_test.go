@@ -60,3 +60,42 @@ func TestABurstOfOrdersIsNotRepeatedWholeOverABackhaul(t *testing.T) {
 		t.Errorf("pushed to %v", to)
 	}
 }
+
+func TestAWindowNeedsBothTimeAndReplies(t *testing.T) {
+	const slow = 300 * time.Millisecond
+	for _, tc := range []struct {
+		replies int
+		apart   time.Duration
+		want    time.Duration
+	}{{99, time.Millisecond, time.Millisecond}, {2*tripWindowReplies - 1, time.Minute, time.Millisecond}, {2 * tripWindowReplies, time.Minute, slow}} {
+		var m meterRun
+		m.add(0, time.Millisecond)
+		for range tc.replies {
+			m.now = m.now.Add(tc.apart)
+			m.add(m.now, slow)
+		}
+		if time.Duration(m.trip()) != tc.want {
+			t.Errorf("%+v: the round trip is %v", tc, time.Duration(m.trip()))
+		}
+	}
+}
+
+func TestOnlyABackhaulIsAllowedTimeForItsQueue(t *testing.T) {
+	for _, tc := range []struct {
+		trip, latest, allowed time.Duration
+		crowded               bool
+	}{{ms, 900 * ms, ms, false}, {100 * ms, 220 * ms, 220 * ms, false}, {100 * ms, 400 * ms, 600 * ms, true}} {
+		var m tripMeter
+		m.add(0, tc.trip)
+		if m.add(0, tc.latest); m.allowed() != tc.allowed || m.crowded() != tc.crowded {
+			t.Errorf("%+v: %v is allowed, and crowded is %v", tc, m.allowed(), m.crowded())
+		}
+	}
+}
+
+func TestABackhaulThatIsOnceAsQuickAsACableIsNotCrowdedForIt(t *testing.T) {
+	m := tripMeter{quickest: [2]time.Duration{100 * ms, 100 * ms}, replies: 1, floor: ms}
+	if m.empty() != m.trip() {
+		t.Errorf("its empty round trip is %v", time.Duration(m.empty()))
+	}
+}

@@ -7,7 +7,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
+	"strings"
 	"testing"
 
 	"example.com/levee/api"
@@ -69,10 +71,68 @@ func TestLargeAnswersGoOutInPieces(t *testing.T) {
 	}
 }
 
+func TestManyGapsGoOutInPiecesAndOnlyUntilOneFails(t *testing.T) {
+	a := sample(0)
+	a.Gaps = slices.Repeat([]api.Gap{{Reason: strings.Repeat("x", 200)}}, 2000)
+	for name, format := range Formats {
+		flushes := 0
+		_, err := format(nil, a, func(piece []byte) error {
+			if flushes++; len(piece) < Piece || len(piece) > Piece+8<<10 {
+				t.Errorf("%s: a piece of %d bytes", name, len(piece))
+			}
+			return map[int]error{1: io.ErrClosedPipe}[flushes]
+		})
+		if !errors.Is(err, io.ErrClosedPipe) || flushes != 1 {
+			t.Errorf("%s: %d pieces, %v", name, flushes, err)
+		}
+	}
+}
+
+func TestAFailureIsNotLostAndEndsTheWork(t *testing.T) {
+	a := sample(1 << 14)
+	a.Subregions, a.Gaps = slices.Repeat(a.Subregions, 4000), slices.Repeat(a.Gaps, 2000)
+	for name, format := range Formats {
+		if rest, _ := format(nil, a, func([]byte) error { return io.ErrClosedPipe }); len(rest) > 8<<10 {
+			t.Errorf("%s: %d bytes are made for a reader that has gone", name, len(rest))
+		}
+	}
+	if full := (pieces{buf: make([]byte, Piece), flush: func([]byte) error { return nil }, err: io.ErrClosedPipe}); full.pass() {
+		t.Error("a later piece hides the failure")
+	}
+	a = sample(0)
+	a.Gaps[0].Value = new(math.NaN())
+	for _, format := range []Format{JSON, Arrow} {
+		if format.To(io.Discard, a) == nil {
+			t.Error("a gap that cannot be written is left out")
+		}
+	}
+}
+
+func TestEventsAreTheStandardEncoding(t *testing.T) {
+	a := sample(1 << 11) // more than a piece
+	a.Subregions = append(a.Subregions, api.Part{Label: api.Unavailable}, api.Part{Label: api.Complete, Reason: "why"})
+	a.Gaps, a.Readings[0].KM = slices.Repeat(a.Gaps, 17), 0
+	entries := api.Entries{Gaps: a.Gaps, Pending: a.Pending, Readings: a.Readings[:2]}
+	change, label := &api.Change{Entries: entries, Gone: entries}, &api.Labeling{Label: api.Suspect}
+	for _, tc := range []struct {
+		name  string
+		event api.Event
+		data  any
+	}{{"answer", api.Event{Answer: a}, a}, {"change", api.Event{Change: change}, change}, {"label", api.Event{Label: label}, label}} {
+		data, _ := json.Marshal(tc.data)
+		if got, err := Event([]byte(":\n\n"), tc.event); err != nil || string(got) != fmt.Sprintf(":\n\nevent: %s\ndata: %s\n\n", tc.name, data) {
+			t.Errorf("got %.900s, %v\nwant %.900s", got, err, data)
+		}
+	}
+}
+
 func TestCSV(t *testing.T) {
 	var text bytes.Buffer
 	if err := Format(CSV).To(&text, sample(2)); err != nil {
 		t.Fatal(err)
+	}
+	if strings.Count(text.String(), "\n") != strings.Count(text.String(), "\r\n") {
+		t.Error("some lines end in a bare newline")
 	}
 	lines, err := csv.NewReader(&text).ReadAll()
 	if err != nil {

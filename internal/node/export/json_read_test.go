@@ -3,6 +3,7 @@ package export
 import (
 	"encoding/json"
 	"reflect"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -55,5 +56,57 @@ func TestJSONThatIsCutOffIsAnError(t *testing.T) {
 func TestPartsAndReadingsHaveOnlyTheFieldsThatAreWritten(t *testing.T) {
 	if parts, readings := reflect.TypeFor[api.Part]().NumField(), reflect.TypeFor[api.Reading]().NumField(); parts != 9 || readings != 5 {
 		t.Errorf("a part has %d fields and a reading %d: see appendPart, appendRow and their inverses", parts, readings)
+	}
+}
+
+// An answer of another version may have fields that this one lacks, and a damaged one anything.
+func TestJSONWithOneChangeIsReadAsTheStandardLibraryReadsIt(t *testing.T) {
+	a := sample(2)
+	a.Subregions[1] = api.Part{Subregion: 1, Label: api.Complete, Expected: 29}
+	a.Gaps, a.Pending, a.Readings[1].KM = nil, nil, 0
+	whole, _ := JSON(nil, a, nil)
+	text := string(whole)
+	// ReadJSON also takes the numbers .1, 01 and 1., as Go does.
+	looseNumber := regexp.MustCompile(`":(\.|0\d|\d+\.[,}])`)
+	for i := strings.Index(text, `"subregions"`); i < len(text); i++ {
+		for _, changed := range []string{text[:i] + text[i+1:], text[:i] + "x" + text[i+1:], text[:i] + "-" + text[i:], text[:i] + " " + text[i:], text[:i] + `,"new":1` + text[i:]} {
+			if looseNumber.MatchString(changed[i-8:]) {
+				continue
+			}
+			var got, want api.Answer
+			err, wantErr := ReadJSON([]byte(changed), &got), json.Unmarshal([]byte(changed), &want)
+			if len(want.Readings) == 0 {
+				want.Readings = got.Readings[:0]
+			}
+			if (err == nil) != (wantErr == nil) || err == nil && !reflect.DeepEqual(got, want) {
+				t.Fatalf("%s\n got %+v, %v\nwant %+v, %v", changed, got, err, want, wantErr)
+			}
+		}
+	}
+	twice := strings.Replace(text, `"pending":[]`, `"subregions":[{"subregion":7}],"pending":[]`, 1)
+	if got := new(api.Answer); ReadJSON([]byte(twice), got) != nil || len(got.Subregions) != 1 {
+		t.Errorf("two lists of parts give %+v", got.Subregions)
+	}
+	part := string(appendPart(nil, &a.Subregions[0]))
+	nested := `{"new":{"a":{},"subregions":[` + part + `]},"pending":[],"readings":[]}`
+	if got := new(api.Answer); ReadJSON([]byte(nested), got) != nil || len(got.Subregions) != 0 {
+		t.Errorf("another object's parts give %+v", got.Subregions)
+	}
+	for _, damaged := range []string{part + "}", part[:len(part)-1]} {
+		if _, err := readPart([]byte(damaged)); err == nil {
+			t.Errorf("%s is read", damaged)
+		}
+	}
+}
+
+func TestWhatIsWrittenIsReadTheShortWay(t *testing.T) {
+	a := sample(3)
+	a.Subregions[1] = api.Part{Subregion: 19, Label: api.Complete}
+	a.Readings[1].KM, a.Readings[1].Value = 0, -0.9
+	text, _ := JSON(nil, a, nil)
+	_, list, _ := strings.Cut(strings.TrimSpace(string(text)), `"readings":[`)
+	_, parts, _ := cutParts(text)
+	if _, laidOut := readRows(nil, []byte(list)); !laidOut || !slices.Equal(parts, a.Subregions) {
+		t.Errorf("the rows are known: %v; the parts are %+v", laidOut, parts)
 	}
 }

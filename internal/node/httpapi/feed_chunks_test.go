@@ -4,6 +4,7 @@ import (
 	"io"
 	"net"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -61,5 +62,35 @@ func TestEveryReaderIsWokenWhileOneIsStuck(t *testing.T) {
 		if rest := must(io.ReadAll(conn)); len(rest) > 0 {
 			t.Errorf("%d bytes too many", len(rest))
 		}
+	}
+}
+
+// writes records the size of each, on a connection that may be closed.
+type writes struct {
+	net.Conn
+	closed error
+	sizes  []int
+}
+
+func (w *writes) SetWriteDeadline(time.Time) error { return w.closed }
+
+func (w *writes) Write(text []byte) (int, error) {
+	w.sizes = append(w.sizes, len(text))
+	return len(text), nil
+}
+
+func TestWaitingChunksShareAWriteAndAreLeftAsTheyWere(t *testing.T) {
+	ps := newFeedChunks()
+	first, shared := ps.tail, make([]byte, 1, 9)
+	for _, text := range [][]byte{shared, {1}, make([]byte, 16<<10-2), {1}} {
+		ps.add(text, time.Now())
+	}
+	ps.end()
+	open, closed := new(writes), &writes{closed: net.ErrClosed}
+	for _, conn := range []*writes{open, closed} {
+		ps.deliver(conn, first, func() bool { return true })
+	}
+	if !slices.Equal(open.sizes, []int{16 << 10, 1}) || shared[:2][1] != 0 || closed.sizes != nil {
+		t.Errorf("the writes are of %v, and %v with no deadline; the first chunk is %v", open.sizes, closed.sizes, shared[:2])
 	}
 }

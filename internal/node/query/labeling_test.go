@@ -23,3 +23,15 @@ func TestAPendingEntryStretchesTheWindow(t *testing.T) {
 		t.Errorf("it ends at %v", feed.Standing().To)
 	}
 }
+
+func TestAFeedKeepsNewsOnlyForRoundsThatBeganBeforeIt(t *testing.T) {
+	var feed Feed
+	feed.Hear(api.Entries{Readings: []api.Reading{{Time: 7}}})
+	round := feed.Begin()
+	if feed.Confirm(round, &api.Answer{To: 10, Watermark: 5}); len(feed.recent) > 0 {
+		t.Errorf("it keeps %+v", feed.recent)
+	}
+	if _, label := feed.Confirm(round, new(api.Answer)); label != nil {
+		t.Error("one round gives two labels")
+	}
+}

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -43,5 +44,34 @@ func TestResolve(t *testing.T) {
 	_, err = Resolve(plan, api.Query{Kind: "moisture", Last: time.Minute, Subregions: []int{4, 1}}, now, now)
 	if err == nil || !strings.Contains(err.Error(), "no subregion 4: this network has 0-3") {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestResolveAtItsEdges(t *testing.T) {
+	config := roster.DefaultConfig(1e18, 4)
+	config.Length = 256_000 // a position each km, from 0.5
+	plan, err := roster.NewPlan(config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	now := plan.Start.Add(time.Hour)
+	for want, adjust := range map[string]func(*api.Query){
+		"[0 1 2 3] 59m0s":          func(q *api.Query) { q.To = now.Stamp() - 60_000 },
+		"[0 3] 1h0m0s":             func(q *api.Query) { q.Subregions = []int{3, 0, 3} },
+		"[1] 1h0m0s":               func(q *api.Query) { q.Subregions, q.Min, q.Max = []int{1}, new(80.0), new(80.0) },
+		"[2] 1h0m0s":               func(q *api.Query) { q.KM = &api.KMRange{From: 767.5, To: 767.5} },
+		"no subregion -1":          func(q *api.Query) { q.Subregions = []int{1, -1, 2} },
+		"no subregion 4":           func(q *api.Query) { q.Subregions = []int{1, 4, 2} },
+		"no reading can be within": func(q *api.Query) { q.Above, q.Below = new(80.0), new(80.1) },
+		"must be before now":       func(q *api.Query) { q.From = now.Stamp() },
+		"must be before to":        func(q *api.Query) { q.To = q.From },
+		"not in the roster":        func(q *api.Query) { q.Sensors = api.SensorSet{{1<<32 + 1, 1<<32 + 1}} },
+	} {
+		q := api.Query{Kind: "pressure", From: plan.Start.Stamp()}
+		adjust(&q)
+		r, err := Resolve(plan, q, now, now)
+		if got := fmt.Sprint(r.Subregions, r.To.Sub(r.From), err); !strings.Contains(got, want) {
+			t.Errorf("got %s, want %s", got, want)
+		}
 	}
 }

@@ -46,3 +46,27 @@ func TestOnlyAReplyAboutTheShareCanBeComplete(t *testing.T) {
 		}
 	}
 }
+
+func TestAMergedAnswerHasAllOfEachShardsAndTheWorstLabel(t *testing.T) {
+	for _, labels := range [][2]api.Label{{api.Suspect, api.Complete}, {api.Complete, api.Suspect}} {
+		whole := new(Query).EmptyAnswer()
+		for s, label := range labels {
+			ShardSplit{s, []int{s}}.Merge(whole, &api.Answer{Label: label, Subregions: []api.Part{{Subregion: s, Label: label}},
+				Gaps: make([]api.Gap, 1), Pending: make([]api.Pending, 2), Readings: make([]api.Reading, 3)}, "")
+		}
+		if whole.Label != api.Suspect || len(whole.Gaps) != 2 || len(whole.Pending) != 4 || len(whole.Readings) != 6 {
+			t.Errorf("%v gives %+v", labels, whole)
+		}
+		ShardSplit{2, []int{2}}.Merge(whole, nil, "it is catching up")
+		if reason := whole.Subregions[2].Reason; reason != "no control process of shard 2 answered: it is catching up" {
+			t.Errorf("the reason is %q", reason)
+		}
+	}
+}
+
+func TestAnEmptyAnswerKeepsOnlyTheMemoryOfTheLast(t *testing.T) {
+	a := new(Query).EmptyAnswerIn(&api.Answer{Label: api.Suspect, Readings: make([]api.Reading, 9)})
+	if a.Label != api.Complete || a.Gaps == nil || len(a.Readings) != 0 || cap(a.Readings) != 9 {
+		t.Errorf("got %+v", a)
+	}
+}

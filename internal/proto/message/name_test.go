@@ -19,3 +19,9 @@ func TestANameIsStoredAsTextAndSplitsAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestNamesArePublishedAsTheyAre(t *testing.T) {
+	if texts := Texts([]Name{StorageName(3)}); len(texts) != 1 || texts[0] != "storage 3" || Texts(nil) == nil {
+		t.Errorf("got %q", texts)
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"example.com/levee/internal/proto/codec"
+	"example.com/levee/internal/proto/signedlog"
 )
 
 // Every field gets a value, so one that is added and left out of the short form fails here.
@@ -55,4 +56,48 @@ func FuzzDecode(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestShortFormsAreShortAndRefusedIfCutOff(t *testing.T) {
+	for size, m := range map[int]*Message{8: {Probe: new(Probe)}, 7: {Status: new(Status)}} {
+		frame := Encode(m)
+		if _, isProbe := DecodeProbe(append(frame, 0)); len(frame) != size || isProbe != (m.Probe != nil) {
+			t.Errorf("%x is taken for a probe: %v", frame, isProbe)
+		}
+		for n := range frame {
+			_, isProbe := DecodeProbe(frame[:n])
+			if _, err := Decode(frame[:n]); err == nil || isProbe {
+				t.Errorf("%x is read", frame[:n])
+			}
+		}
+	}
+}
+
+func TestOtherMessagesComeBackAsTheyWere(t *testing.T) {
+	for _, m := range []*Message{{}, {Ping: 7}} {
+		if got, err := Decode(Encode(m)); err != nil || !reflect.DeepEqual(got, m) {
+			t.Errorf("%+v came back as %+v, %v", m, got, err)
+		}
+	}
+}
+
+func TestWhichMessagesAreUrgent(t *testing.T) {
+	push := new(signedlog.Batch)
+	for i, tc := range []struct {
+		m                    Message
+		toControl, toStorage bool
+	}{
+		{Message{Probe: new(Probe)}, true, true}, {Message{Status: new(Status)}, true, true}, {Message{Ping: 1}, true, true}, {Message{Pong: 1}, true, true},
+		{Message{Push: push}, true, false}, {Message{Fetch: new(Fetch)}, false, false},
+	} {
+		if tc.m.Urgent(Addr{Role: Control}) != tc.toControl || tc.m.Urgent(Addr{Role: Storage}) != tc.toStorage {
+			t.Errorf("case %d: want %+v", i, tc)
+		}
+	}
+}
+
+func TestASetOfNeighboursHasOnlyThoseAdded(t *testing.T) {
+	if n := Neighbours(0).With(-2); !n.Has(-2) || n.Has(2) {
+		t.Errorf("the set is %b", n)
+	}
 }

@@ -20,3 +20,10 @@ func TestATablesEntriesAreApartAndNeverMove(t *testing.T) {
 		}
 	}
 }
+
+func TestTheFirstPageMayBeAskedForLast(t *testing.T) {
+	var table Table[int]
+	if *table.At(pageSize) = 1; *table.At(0) != 0 {
+		t.Error("two sensors share an entry")
+	}
+}

@@ -1,0 +1,284 @@
+package control
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/roster"
+)
+
+const ms = time.Millisecond
+
+// proberRun drives a rig's prober and its deadline by their own timers. Times are in
+// milliseconds since it began.
+type proberRun struct {
+	*rig
+	began roster.Time
+	// times has when each probe in sent went.
+	times []int
+	// downAt is when the primary was last given up, or 0.
+	downAt int
+}
+
+func newProberRun(t *testing.T, subregions int) *proberRun {
+	r := newRig(t, func(c *roster.Config) { c.Sensors = slices.Repeat([]int{10}, subregions) })
+	r.sent = nil
+	return &proberRun{rig: r, began: r.now()}
+}
+
+func (r *proberRun) until(millis int) *proberRun {
+	r.t.Helper()
+	due := func() roster.Time { return min(r.probes.due(), r.links.deadline.next) }
+	for end := r.began.Add(time.Duration(millis) * ms); ; {
+		for len(r.times) < len(r.sent) {
+			r.times = append(r.times, int(r.now().Sub(r.began)/ms))
+		}
+		if due() > end {
+			r.at(end)
+			return r
+		}
+		r.at(max(r.now(), due()))
+		wasDown := r.primary.down
+		r.probes.tick()
+		r.links.passDeadlines()
+		if r.primary.down && !wasDown {
+			r.downAt = int(r.now().Sub(r.began) / ms)
+		}
+		if due() <= r.now() {
+			r.t.Fatal("the timer is due again at once")
+		}
+	}
+}
+
+func (r *proberRun) near() *proberRun {
+	r.primary.probing.meter.add(r.now(), ms)
+	return r
+}
+
+func (r *proberRun) far(queued time.Duration) *proberRun {
+	r.link(r.primary, queued)
+	return r
+}
+
+func (r *proberRun) ask(queries int) *proberRun {
+	for range queries {
+		r.probes.want(r.primary)
+		r.probes.asked(1)
+	}
+	return r
+}
+
+func (r *proberRun) beat() *proberRun {
+	r.probes.beat(r.primary)
+	return r
+}
+
+func (r *proberRun) cut() *proberRun {
+	r.links.broken(r.primary)
+	return r
+}
+
+// answer replies to the i-th probe.
+func (r *proberRun) answer(i int) *proberRun {
+	m := r.sent[i]
+	r.links.takeStatus(r.layout.node(m.to), &message.Status{Round: m.Probe.Round, Incarnation: live, Version: 3, Now: r.now()})
+	return r
+}
+
+// A near link takes 1 ms and a far one 100 ms, and the deadline is 400 ms beyond that.
+func TestWhenProbesGoAndWhenANodeIsGivenUp(t *testing.T) {
+	type run = *proberRun
+	for name, tc := range map[string]struct {
+		story func(run)
+		// first is the times of all the probes, or of the first ones if the node is given up.
+		first  []int
+		downAt int
+	}{
+		"a near node answers":       {func(r run) { r.near().ask(1).until(1).answer(0) }, []int{0}, 0},
+		"a near node is silent":     {func(r run) { r.near().ask(1) }, []int{0, 20, 40}, 401},
+		"a far node is silent":      {func(r run) { r.far(0).ask(1) }, []int{0, 25, 50}, 500},
+		"the link is not yet known": {func(r run) { r.ask(1) }, []int{0, 100, 200}, 400},
+		"nobody waits":              {func(r run) { r.near().beat().until(50).beat() }, []int{0, 121, 141}, 522},
+		"a repeat is answered":      {func(r run) { r.near().ask(1).until(21).answer(1) }, []int{0, 20}, 0},
+		"a crowd":                   {func(r run) { r.near().ask(nearProbes + 2) }, []int{0, 0, 0, 0, 0, 0, 0, 0, 20, 40}, 401},
+
+		"only the earlier query is answered": {func(r run) { r.near().ask(1).until(5).ask(1).until(10).answer(0) }, []int{0, 5, 25}, 406},
+		"the same, and the link proves near": {func(r run) { r.ask(1).until(5).ask(1).until(10).answer(0) }, []int{0, 5, 25}, 415},
+		"the same, far away":                 {func(r run) { r.far(0).ask(1).until(10).ask(1).until(100).answer(0) }, []int{0, 25, 50, 75, 100, 125}, 525},
+		"the same, as a queue shrinks":       {func(r run) { r.far(500 * ms).ask(1).until(160).ask(1).until(300).answer(0) }, []int{0, 150, 300, 375}, 1000},
+
+		"only far repeats are lost":      {func(r run) { r.far(0).ask(1).until(100).answer(0) }, []int{0, 25, 50, 75, 100, 320}, 820},
+		"a query just after a far probe": {func(r run) { r.far(0).beat().until(10).ask(1) }, []int{0, 25, 50}, 525},
+		"a query well after one":         {func(r run) { r.far(0).beat().until(25).ask(1).ask(1) }, []int{0, 25, 50}, 525},
+
+		"a node that is down gets only beats": {func(r run) { r.near().cut().ask(1).until(9).beat().until(700).ask(1).until(800).beat() }, []int{9, 800}, 0},
+		"a late reply is followed up":         {func(r run) { r.near().cut().beat().until(401).answer(0) }, []int{0, 401}, 0},
+		"unless a probe is on its way":        {func(r run) { r.near().cut().beat().until(300).beat().until(401).answer(0) }, []int{0, 300}, 0},
+		"a timely reply revives it":           {func(r run) { r.near().cut().beat().until(400).answer(0).until(450).ask(1) }, []int{0, 450, 470}, 851},
+		"a node that holds no log":            {func(r run) { r.primary.holders = nil; r.beat() }, nil, 0},
+	} {
+		r := newProberRun(t, 5).until(0)
+		tc.story(r)
+		times := r.until(2000).times
+		if tc.downAt != 0 {
+			times = times[:min(len(times), len(tc.first))]
+		}
+		if !slices.Equal(times, tc.first) || r.downAt != tc.downAt {
+			t.Errorf("%s: probed at %v and given up at %d, not %v and %d", name, r.times, r.downAt, tc.first, tc.downAt)
+		}
+		if slices.ContainsFunc(r.sent, func(m sentMessage) bool { return m.to != 2 }) {
+			t.Errorf("%s: another node is probed", name)
+		}
+	}
+}
+
+func TestOnlyTheLatestProbesAreRemembered(t *testing.T) {
+	r := newProberRun(t, 5).cut()
+	for range maxProbes + 1 {
+		r.beat()
+	}
+	if !r.answer(0).primary.down || r.answer(1).primary.down {
+		t.Error("the reply to the oldest counts, or that to the next does not")
+	}
+}
+
+func TestWhatAProbeTellsTheNode(t *testing.T) {
+	for _, far := range []bool{false, true} {
+		r := newProberRun(t, 5)
+		next := func() *message.Probe {
+			r.probes.probe(r.primary)
+			return r.sent[len(r.sent)-1].Probe
+		}
+		if far {
+			r.far(30 * ms)
+		}
+		r.primary.version = 3
+		r.layout.subregion(1).relaying.until = roster.Never
+		var read []message.BatchID
+		for p := range roster.Period(maxRead + 1) {
+			b := r.child(root, readingOf(21, p))
+			r.primary.probing.noteRead(b)
+			read = append(read, message.IDOf(b))
+		}
+		first, second, third := next(), next(), next()
+		if first.Version != 0 || second.Version != 3 || first.Now != r.now() {
+			t.Errorf("the probes are %+v and %+v", first, second)
+		}
+		if !far && (first.Read != nil || first.Relay != 0 || r.primary.probing.read != nil) {
+			t.Errorf("a near node is told %+v", first)
+		}
+		if far && (!slices.Equal(first.Read, read[1:]) || !slices.Equal(second.Read, read[1:]) || len(third.Read) > 0 || !first.Relay.Has(-1) || first.Late != 30*ms) {
+			t.Errorf("a far node is told %+v, %+v and %+v", first, second, third)
+		}
+		r.doubtClock(r.now().Add(wholeEvery))
+		if later := next(); later.Version != 0 || later.Now != 0 {
+			t.Errorf("later, by an unchecked clock, the probe is %+v", later)
+		}
+	}
+}
+
+func TestABusyProcessSweepsAlongTheLevee(t *testing.T) {
+	const nodes = 4 * probeBurstSize
+	r := newProberRun(t, nodes).until(0)
+	ask := func(subregions, first, end int) (probed []int) {
+		before := len(r.sent)
+		for i := end - 1; i >= first; i-- {
+			r.probes.want(r.layout.node(i))
+		}
+		r.probes.asked(subregions)
+		for _, m := range r.sent[before:] {
+			probed = append(probed, m.to)
+		}
+		return probed
+	}
+	if probed := ask(nodes, 0, nodes); len(probed) != nodes || probed[0] != nodes-1 {
+		t.Fatalf("a calm process probes %v", probed)
+	}
+	r.until(1)
+	for i := range nodes {
+		r.answer(i)
+	}
+	r.until(100)
+	r.sent, r.times, r.began = nil, nil, r.now()
+
+	ask(2*demandBurst, 0, nodes)
+	ask(0, 0, 2) // these are behind the sweep, and wait for the next
+	r.links.broken(r.layout.node(30))
+	if r.probes.repeatAt = 0; len(r.until(0).sent) != probeBurstSize {
+		t.Fatalf("a busy one sends %d at once", len(r.sent))
+	}
+	r.until(10)
+	var to, want []int
+	for _, m := range r.sent {
+		to = append(to, m.to)
+	}
+	for i := range nodes + 2 {
+		if i != 30 {
+			want = append(want, i%nodes)
+		}
+	}
+	if !slices.Equal(to, want) || r.times[3*probeBurstSize] != 1 {
+		t.Errorf("it probes %v at %v", to, r.times)
+	}
+}
+
+func TestRepliesLetASweepGoOn(t *testing.T) {
+	r := newProberRun(t, 5).near()
+	r.probes.asked(2 * demandBurst)
+	before := len(r.ask(1).probes.pace.awaited)
+	if after := len(r.answer(0).probes.pace.awaited); before != 1 || after != 0 {
+		t.Errorf("the pacer awaits %d probes, and %d after the reply", before, after)
+	}
+}
+
+func TestAFarNodeWaitsForNoSweep(t *testing.T) {
+	r := newProberRun(t, 5).far(0).beat().until(25)
+	if r.probes.want(r.primary); len(r.sent) != 2 {
+		t.Error("a probe whose time has come is not sent")
+	}
+}
+
+func TestAProcessIsIsolatedOnlyFromMostOfTheNodesThatItNeeds(t *testing.T) {
+	r := newRig(t)
+	r.layout.node(4).holders = nil
+	for i, index := range []int{4, 0, 1, 2} {
+		if r.links.broken(r.layout.node(index)); r.Isolated() != (i == 3) {
+			t.Errorf("after node %d, isolated is %v", index, r.Isolated())
+		}
+	}
+}
+
+func TestALeapOfTheClockUsesUpNoDeadline(t *testing.T) {
+	r := newProberRun(t, 5).near().ask(1)
+	later := func(times ...*roster.Time) {
+		for _, t := range times {
+			*t = t.Add(time.Second)
+		}
+	}
+	r.probes.postpone(later)
+	if r.until(2000); r.downAt != 1401 || r.times[1] != 1020 {
+		t.Errorf("probed at %v and given up at %d", r.times, r.downAt)
+	}
+}
+
+func TestADeadlineIsPutOffOnlyForDelayInThisProcess(t *testing.T) {
+	const length, moment, start = 400 * ms, 50 * ms, roster.Time(time.Hour)
+	d := deadline{length: length}
+	if !d.review(start) {
+		t.Error("the first review is put off")
+	}
+	end := start.Add(length)
+	if d.watch(start); d.review(end-1) || !d.review(end.Add(moment)) || !d.passed(end, start) {
+		t.Error("a timely review comes too soon, or is put off")
+	}
+	late := end.Add(time.Second)
+	if d.watch(start); d.review(late) || d.next != late.Add(moment) || !d.review(late.Add(time.Second)) {
+		t.Error("a late review is not put off just once")
+	}
+	d.grace = func() time.Duration { return time.Second }
+	if d.watch(start); !d.review(end) || d.passed(end, start) || d.next != end.Add(moment) || !d.passed(late, start) {
+		t.Errorf("with a second's grace: %+v", d)
+	}
+}
