@@ -58,6 +58,9 @@ The rule about receipts excused a disk that is lost after the reading, but dated
 In seed 522785 one replica took an enrolment while every storage node was without power. It was never confirmed, and four seconds after the power came back the other replica
 still excused the sensor. Replicas share nothing but storage, so none could do better. Only in that case does an enrolment now get the 15 s that any record has to spread.
 
+In seed 522840 an alarm covered several subregions, and its acknowledgement was given again for those whose three holders were all down. The checker looked only at the holders
+of the alarm's last subregion, and so expected it to spread. It now looks at them all.
+
 Two checks were wrong before that. The rule that alarms are kept missed a control process's outage once it had joined a storage node's in one incident, in about
 one seed in 200. The drill of damaged stores showed the same for disk alarms. It now follows the ids that an alarm includes.
 

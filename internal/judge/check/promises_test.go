@@ -385,3 +385,18 @@ func TestAnEnrolmentHasTimeToSpreadOnlyAfterEveryHolderWasOut(t *testing.T) {
 		}
 	}
 }
+
+func TestAnActionOnAWideAlarmMustSpreadOnlyIfAllItsSubregionsCanPassItOn(t *testing.T) {
+	for down, broken := range []int{1, 1, 0} {
+		w, alarms := newWorld(), []api.Alarm{{ID: "a", Kind: api.NodeDown, Subregions: []int{0, subregions - 1}}}
+		for n := range down {
+			w.fault(truth.Kill, string(message.StorageName(n)), n, start)
+		}
+		w.observe(timeOf(20), alarms, api.Action{At: start, What: "ack", Subject: "a"})
+		w.observe(timeOf(50), alarms)
+		w.observations[1].Control = 1
+		if r := w.check(Options{}); r.Broken[recordsAreKept] != broken {
+			t.Errorf("with %d holders down: %s", down, r.Details())
+		}
+	}
+}

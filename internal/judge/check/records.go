@@ -19,10 +19,17 @@ const spreadTime = 15 * second
 type record struct {
 	// subregion is whose storage nodes keep it, or -1 if that is not known.
 	subregion int
+	// among is, for an action on an alarm, the alarm's subregions. Any one of them may be alone in keeping it.
+	among []int
 	// shown holds when each control process last showed it.
 	shown map[int]api.Time
 	// owed is when it was first shown while it could spread, or zero.
 	owed api.Time
+}
+
+// spreads is history.spreads, wherever the record is kept.
+func (r *record) spreads(h *history, at api.Time, reading bool) bool {
+	return h.spreads(r.subregion, at, reading) && !slices.ContainsFunc(r.among, func(s int) bool { return !h.spreads(s, at, reading) })
 }
 
 // shownElsewhere reports whether another control process has just shown the record, which is then not lost.
@@ -79,9 +86,25 @@ func (j *judge) recordsIn(o *loadgen.Observation, known map[string]*record) map[
 		if !placed {
 			s = -1
 		}
-		records[fmt.Sprintf("the %s of %s at %v", action.What, action.Subject, action.At)] = s
+		records[actionText(action)] = s
 	}
 	return records
+}
+
+func actionText(a api.Action) string {
+	return fmt.Sprintf("the %s of %s at %v", a.What, a.Subject, a.At)
+}
+
+// among returns the subregions of the alarm that a record is an action on, if it is one.
+func (j *judge) among(o *loadgen.Observation, text string) []int {
+	if i := slices.IndexFunc(o.Actions, func(a api.Action) bool { return actionText(a) == text }); i >= 0 {
+		for _, alarm := range o.Alarms {
+			if alarm.ID == o.Actions[i].Subject {
+				return slices.DeleteFunc(covered(&alarm), func(s int) bool { return !j.history.scope.Contains(s) })
+			}
+		}
+	}
+	return nil
 }
 
 // kept checks that a control process shows every record that it showed before,
@@ -93,10 +116,13 @@ func (j *judge) kept(records map[string]*record, at api.Time, o *loadgen.Observa
 		r := records[text]
 		if r == nil {
 			r = &record{subregion: s, shown: map[int]api.Time{}}
+			if s >= 0 {
+				r.among = j.among(o, text)
+			}
 			records[text] = r
 		}
 		r.shown[o.Control] = at
-		if r.owed == 0 && j.history.spreads(r.subregion, at, false) {
+		if r.owed == 0 && r.spreads(j.history, at, false) {
 			r.owed = at
 		}
 	}
@@ -111,7 +137,7 @@ func (j *judge) kept(records map[string]*record, at api.Time, o *loadgen.Observa
 			continue
 		case last != 0 && !j.history.restarted(o.Control, interval{last - spreadTime, at}):
 			j.breach(recordsAreKept, at, "control %d has forgotten %s, which it showed at %v", o.Control, text, last)
-		case before(r.owed, at-spreadTime) && j.history.spreads(r.subregion, at, true) &&
+		case before(r.owed, at-spreadTime) && r.spreads(j.history, at, true) &&
 			(r.shownElsewhere(o.Control, at) || !j.history.lostEverywhere(r.subregion, interval{r.owed, at})):
 			j.breach(recordsAreKept, at, "control %d lacks %s, shown since %v", o.Control, text, r.owed)
 		default:
