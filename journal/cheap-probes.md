@@ -59,6 +59,8 @@ The window is kept, at 18. Its lead is within the noise, but one slow node canno
 I expected that to bring the p99 at 300 a second to 2.5 ms. The wait for replies did fall from 5.5 ms to 2.0 in one run, but was 4.5 in another.
 
 **Memory.** A storage node's Pebble has half the cache and memtable, its heap is not profiled, and a sensor process's heap grows by a quarter, not double.
+Twelve minutes after a start, in one run each, all processes had 3,122 MiB (proportional set size) where they had 3,556: storage 2,021 for 2,296, and sensors 557 for 720.
+That misses 3 GB, and it was still growing. At 300 queries a second they used 1.4 to 1.7 cores.
 
 ## What failed
 
