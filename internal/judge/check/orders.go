@@ -38,10 +38,20 @@ func (h *history) excused(s *sensor, t api.Time, subregion int, flight interval)
 	if h.revokedBy(s, min(t, flight.to)) {
 		return true
 	}
+	if len(s.orders.retired) == 0 {
+		return false
+	}
+	// The replica that answers may or may not know of an enrolment that was stranded.
+	spread := slices.DeleteFunc(slices.Clone(s.orders.enrolled), func(given api.Time) bool { return h.stranded(subregion, given, flight) })
+	return h.retiredAt(s, t, s.orders.enrolled, flight) || h.retiredAt(s, t, spread, flight)
+}
+
+// retiredAt is excused, by a sensor's retirements and some of its enrolments.
+func (h *history) retiredAt(s *sensor, t api.Time, enrolments []api.Time, flight interval) bool {
 	return slices.ContainsFunc(s.orders.retired, func(retired api.Time) bool {
 		excuse := interval{h.earliestStart(retired), forever}
-		for _, enrolled := range s.orders.enrolled {
-			if enrolled > retired && !h.stranded(subregion, enrolled, flight) {
+		for _, enrolled := range enrolments {
+			if enrolled > retired {
 				excuse.to = min(excuse.to, enrolled)
 			}
 		}
