@@ -400,3 +400,23 @@ func TestAnActionOnAWideAlarmMustSpreadOnlyIfAllItsSubregionsCanPassItOn(t *test
 		}
 	}
 }
+
+func TestAReadingAfterAStrandedEnrolmentLeavesTheExcuseBeforeIt(t *testing.T) {
+	w := newWorld()
+	w.excuse(start, api.Action{At: timeOf(unheard + 10), What: "enroll", Subject: "sensor 14"})
+	for n := range 3 {
+		w.fault(truth.Kill, string(message.StorageName(n)), n, timeOf(unheard+9))
+		w.repair(string(message.StorageName(n)), n, start+55*second)
+	}
+	back := api.Reading{Sensor: unheard, Subregion: 1, Time: timeOf(unheard + 30), Value: 91}
+	w.add(store(unheard, back.Time, back.Value, 1)...)
+	w.Answer.Readings = append(w.Answer.Readings, back)
+	c := w.checker(Options{})
+	c.Exchange(&w.Exchange)
+	w.Sent = w.Received + nanos(1)
+	w.Received, w.Answer.From, w.Answer.To = w.Sent, w.Sent.Stamp()-minute, w.Sent.Stamp()
+	c.Exchange(&w.Exchange)
+	if r := c.Result(); r.Broken[slotsAccounted] != 0 {
+		t.Error(r.Details())
+	}
+}
