@@ -16,7 +16,8 @@ func TestCompactionsKeepUp(t *testing.T) {
 		t.Fatal(err)
 	}
 	value := make([]byte, 4096)
-	for range 4000 {
+	// That is several times what may wait, so the writes cannot end before two compactions have, however slow those are.
+	for range 12000 {
 		_, _ = rand.Read(value)
 		d.Write(disk.Change{Key: value[:2], Value: value})
 	}
