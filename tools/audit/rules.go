@@ -130,7 +130,11 @@ func (t *trial) judgePending() {
 		taken := slices.ContainsFunc(t.versions[slot{p.Sensor, p.Time.UnixMilli()}], func(e truthEvent) bool {
 			return e.Subregion == p.Subregion && inBand(p.Band, e.Value)
 		})
-		t.hold(pendingTrue, p.Time.After(t.Watermark) && (taken || t.capturedSensor(p.Sensor)), p)
+		after := t.Watermark
+		if part := t.part(p.Subregion); part != nil && part.Label == unavailable {
+			after = t.during.from.Add(-t.Lag - t.slack()) // the watermark does not hold there
+		}
+		t.hold(pendingTrue, p.Time.After(after) && (taken || t.capturedSensor(p.Sensor)), p)
 	}
 }
 
