@@ -103,6 +103,35 @@ func TestABatchIsSpentOnlyIfSegmentsSayAllThatItDoes(t *testing.T) {
 	if need, _ := a.NeedOf(distant, &ledger.DeletionCheck{Due: due, Ceiling: ceiling, Alarmed: never, Relied: map[segment.Interval]bool{}}); need != ledger.Evidence {
 		t.Errorf("a row in a distant log: the need is %d", need)
 	}
+	unpaged := batchOf(a.sealed(reading(a.plan.Members(7)[0], 4, 7, 400)))
+	unpaged.Log.Subregion = 5
+	if need, _ := a.NeedOf(unpaged, &ledger.DeletionCheck{Due: due, Ceiling: ceiling, Alarmed: never, Relied: map[segment.Interval]bool{}}); need != ledger.Evidence {
+		t.Errorf("a row that its log can have heard, out of the ledger's sight: the need is %d", need)
+	}
+}
+
+func TestALogTellsOnlyOfWhatItCanHaveHeardButInVersion1(t *testing.T) {
+	for _, tc := range []struct {
+		log      int
+		version1 bool
+		claims   int
+	}{{5, false, 3}, {6, false, 0}, {6, true, 3}} {
+		a := accountOf(t, sealingPlan(t))
+		if tc.version1 {
+			a.UseVersion1(nil)
+		}
+		row, claims := reading(a.id, 2, 2, 400), 0
+		b := batchOf(a.sealed(row), a.carrying(a.id+1, 2, row), a.recalling(3, row))
+		b.Log.Subregion = tc.log
+		for _, v := range a.Verify(b) {
+			if claims += len(v.Earlier) + len(v.Witnessed); v.HasReading {
+				claims++
+			}
+		}
+		if claims != tc.claims {
+			t.Errorf("%+v: %d claims are taken", tc, claims)
+		}
+	}
 }
 
 func TestEvidenceIsSpentOnceASegmentHasTheBatchItself(t *testing.T) {
