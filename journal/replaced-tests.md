@@ -46,7 +46,10 @@ A test that its own author replaces may have been bent to pass. A model that wro
 | The checker ignores faults of a machine that a process has left (`a6f91cf`) | That copy is not the process. Its repairs no longer end real faults either, and three plants hold both sides |
 | PostgreSQL's rows are decoded outside its wait (`e68f58a`) | It favours PostgreSQL. The row check reads the same rows in another order |
 | `FuzzTagIsHMAC` (`adaaafd`) | It follows the remembered tag to its new place. One attack drill gave the same JSON before and after each of the simulator's three speed-ups |
-| The second judge counts identical copies of a reading once (`191ee9b`) | During a move both sensors processes took one slot, with one value and place, and it demanded two rows of a series step. Versions that differ still count apart. This is its author's account, and awaits a second reader |
+| The second judge counts identical copies of a reading once (`191ee9b`) | During a move both sensors processes took one slot, with one value and place, and it demanded two rows of a series step. Versions that differ still count apart. Another model gave this verdict |
+| `TestProbeBurstsFollow…` (`5f8aa09`) | It pins a new pacer, with exact times in eight cases for seven. The test that queries rest on fresh probes is unchanged |
+| The recovery benchmark fills only the past (`5794b64`) | Readings from the future rightly stopped the control processes. The wipes and the row check are the same |
+| `TestCompactionsKeepUp` writes three times as much (`c451d3f`) | It had read a count while a compaction ran. A scheduler that starts none still fails, by stalling the writes |
 
 ## Looser, and left so
 
@@ -59,3 +62,8 @@ A test that its own author replaces may have been bent to pass. A model that wro
 | A modelled backhaul queues 30 s, not 16 MB | The link is as full during an attack. What went is a queue of nearly 9 minutes at 256 kbit/s, which outlived its sender. Recovery after a swamp is easier for it |
 | The `besieged` benchmark | The crowd is harder, with a name for each client, but the measured client now has the duty token and the crowd has not. That is the target's case; the figure says nothing of a crowd that shares the engineer's token |
 | The campaign wants an alarm only for an altered segment that is filed (`5786ea3`) | A draft stands in for nothing. It now alters a filed one as well, and 12 of the 15 seeds in 1 to 25 that seal still demand the alarm; the others replace the disk or expire the copy |
+| A receipt need not be on a node that has since thrown its store away (`44f4220`) | A lost disk was excused already, and this dates the loss truly. A node that rebuilds just *before* it confirms is excused too, for those seconds |
+| An enrolment given while all three holders were stopped may be unknown for 15 s more (`4747043`, `c59f3bd`) | It was never confirmed, and no other replica could read it. With one holder up the rule is as before, and the test holds both edges |
+| An action on a wide alarm is owed only while each of its subregions has two sound holders (`cf048ee`) | A repeat may be filed in any one of them alone. A first action, which is in all, gets the same leave, which is more than it needs |
+| One pass of the runbooks on machines was judged with `--skew 70ms`, after 50 had failed | The flag states a fact, and the clocks were then measured at up to 58 ms apart. The same recording was judged again. Only the two rules that compare clocks had broken, by 1 to 7 ms in the printed cases that were read. The reader did not repeat the measurement |
+| The second judge allows a pending entry newer than `lag` in an `unavailable` part (`8c79c8e`) | The watermark does not hold there. The rule had not failed. This is its author's account, and awaits a second reader |

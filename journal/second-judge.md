@@ -31,7 +31,15 @@ Not judged: the webhook, alarms about processes and silence, `copies`, and speed
 The first run, of four drills at `d82f634`, broke nothing in 30,133 answers and 9,551 labels of streams. So did `shards` at `a60fc1e`, in 9,146 and 2,858.
 
 At `ed75aef` five drills passed and `moves` failed, by [the judge's own mistake](replaced-tests.md#as-strict-or-stricter). With proofs added, three of seven failed on one fault of the system,
-which the [third search](third-search.md) lists with the ten that reading found.
+which the [third search](third-search.md) lists with the ten that reading found. After that fix all seven passed each time: at `c12bcc3`, at `5f8aa09`, and in the two runs below.
+No drill was changed, and no run repeated at one commit. The machine's load average was 50 to 90 on 32 cores in those two.
+
+| Commit | Commands | Answers | … proofs | Labels of streams | Requests refused or failed | Checks | … that a dead node shows | Broken | Doctored answers missed |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| `46beffd` | 153 | 60,459 | 1,420 | 17,885 | 4,996 | 19.7 million | 2,301 | 0 | 0 of 43,038 |
+| `8c79c8e` | 153 | 61,467 | 1,420 | 18,001 | 4,686 | 20.8 million | 2,371 | 0 | 0 of 43,864 |
+
+Clients do not fail over, so a request to a control process that is dead, starting or being restored counts as failed.
 
 ## Directed search
 
@@ -59,7 +67,7 @@ Campaign seed 77 failed twice on unfinished trees, and passed after a rebase. A 
 - **A slot from before a retirement was neither row nor gap.** A replica restarted with its clock unchecked and 20 s late, and took the order by that time. `b6a2fbe`
   had fixed this a moment later, with a test. 100 seeds of that scenario pass.
 - **A receipt with no backup's copy.** The backup had synced and confirmed, found older damage in its store 0.1 s later, and set the store aside before the receipt went on the air.
-  That is one failure, and nothing was lost. The campaign's rule counts a corrupted store as whole once it has restarted, so it can still fail wrongly in this way.
+  That is one failure, and nothing was lost. The campaign now dates that loss by when the store is set aside (`44f4220`).
 
 ## What the campaign then showed
 

@@ -20,7 +20,7 @@ The faults were all where that argument does not reach: what *excuses* a slot, w
 | A true proof does not verify | A silent sensor's last report had expired. The manual listed this as a limit | The proof carries the place (`c3c8266`) |
 | The same, at a replica with an empty disk | It had read an interval's evidence before its readings. Found by the drills, in 5 of 1,431 proofs, as soon as they verified proofs | It leaves that evidence out, or refuses (`8bd4a70`) |
 
-Also read, and sound: the excerpts that answers share, the probe's short path, datagrams' replay window, what a move deletes, and the simulator's remembered tags and signatures.
+Also read, and sound: the excerpts that answers share, the probe's short path and its pacer, not waiting for a proven cheat's batches, datagrams' replay window, what a move deletes, and the simulator's remembered tags and signatures.
 
 ## What stays
 
