@@ -84,6 +84,17 @@ proof, and only while both backups are being read. The last step I found by coun
 
 I also weighed having a backup name only the batches that it has given shares for. Nobody would wait at all, but a rekey pins what a backup names, and a batch confirmed after that would be lost.
 
+### Measured again
+
+The figures at `46beffd` are in `docs/backhaul.md`. At `peak` the p99 went from 541 ms, 1.2 s, 2.3 s and 1.1 s to 301 ms, 848 ms, 1.1 s and 819 ms: only the mixed network meets the bound, and queries
+that avoid the starved node meet it everywhere but on 256 kbit/s. The runs are not quite alike: these were a minute longer, so the killed node returned within them.
+
+- `storm` with faults on `storm-cellular` reads worse than before, 721 ms against 487. The earlier run had 1 Mbit/s and this one 256 kbit/s. The slow queries fall in the 45 s in which one node returns and the other is
+  paused and resumed, when the link carries what was missed. Portions grow until replies are 120 ms late, which is nearly all that the bound leaves. Slower catching up would trade the one figure for recovery; I did not try it.
+- Why machines are still worse than the model around a fault (721 against 434 ms) I did not establish. TCP's backing off and handshakes under 6% loss are not modelled, and are my guess.
+- On `cellular`, 107 healthy parts were `unavailable`. Nodes 1 and 2 were each given up for a moment by one replica before any fault had begun, and queries that asked them had spikes of 300 to 400 ms.
+  The `storm` run on the same machines had no such part. I did not find the cause.
+
 ## Left
 
 Four of 240 campaign seeds missed their recovery deadlines on the slow links (27, 47, 134 and 197, as they were drawn at `9fe66bd`). See [a full backhaul](full-backhaul.md).

@@ -25,3 +25,41 @@ For the first fault I considered signing the moves back. That needs no machine t
 
 The restore lost 1,003 pressure readings, all taken from 1.6 s before the backup began until the network was stopped 25 s later, and the checker found no slot unaccounted for. Its guard on needless gaps is missed
 there, at 86%, since it knows that those readings had once been returned.
+
+## The second pass (`da06f66`)
+
+It added a move of the field and of a control process, with the office's power cut just after the first was signed. The three fixes held. Two more faults showed, and one mistake of mine.
+
+| What happened | Now |
+|---|---|
+| `levee backup` failed with "is a directory", since `load` was a link to another disk | It follows links, and fails if one leads nowhere |
+| Three queries got a 401 during the rekey. My first fix took the new token as soon as `cluster.json` had it, a moment before the control processes did | Certificates follow the file; the token changes only when it is refused |
+| The captured sensor raised a new alarm after its revocation | My script had revoked sensor 9 in place of 1789, so that runbook was not followed in this pass |
+
+## The last pass (`46beffd`)
+
+| Runbook | Meanwhile | Took | Answers | Broken |
+|---|---|---|---|---|
+| Upgrade from `7cfea8b` | | All copies 2 s after the start | 888, and 1,264 before | 0 |
+| A captured sensor | It went on contradicting itself for 40 s | `complete` when next asked, and no new alarm | 4,668 | 0 |
+| A captured storage node | The thief's machine ran on until it was replaced | All copies 3 s after the clean one started | 10,588 | 0 |
+| Add a machine | It lost power once its moves were signed | No node stopped; 2 s once it was back | 2,800 | 0 |
+| New ports, and a disk carried to a new address | | 3 s, 2 s | 2,051 | 0 |
+| Remove a machine | It was cut off after the first moves, and came back later | 75 s | 9,317 | 0 |
+| A lost machine | It was destroyed | 5 s for step 2, 9 s for step 4 | 5,149 | 0 |
+| Move the field and a control process | The office lost power after the first move | 4 s when given again | 9,752 | 0 |
+| A captured control machine, and a backup | The thief's process ran on for 25 s | | 4,973 | 0 |
+| Restore | | All copies 3 s after a control process answered | 3,597 | 0 |
+
+No query failed. The stores held minutes of readings, so the times say nothing of a month's.
+
+**The first judging of this pass failed.** With `--skew 50ms`, half of all answers broke the rule that a window ends while its query is under way, by a few milliseconds, under `7cfea8b` too. I measured
+the clocks by UDP round trips: the office was 46 and 58 ms ahead of the two control machines, and at most 61 ms from any other (allowing for a delay that I had put on one). The table is the same recording, judged with `--skew 70ms`.
+
+Guards that were missed:
+
+- 0.27% of healthy parts were `unavailable`, 99 in all. They fall in the steps that remove and lose a machine. A move is not in the truth log as a fault, and my lines for a cut or a lost machine come a moment late.
+- Moving the sensors' process restarts it, which left silent slots, and 94% of that minute's readings with two witnesses. Over the whole pass it was 98.1%.
+- After the restore 63% of gaps count as needless, as in the first pass.
+
+The removal took 16 s in the earlier passes. The extra minute matches the 70 s that a call to a machine may take, so the cut probably fell inside one. A store's copy has no such limit but TCP's own. Not fixed.
