@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -58,23 +57,10 @@ func (r *Reply) Answer(a *api.Answer) error {
 
 // Decode reads the JSON of a reply, such as an api.Answer.
 func Decode(body []byte, v any) error {
-	if err := decode(body, v); err != nil {
+	if err := json.Unmarshal(body, v); err != nil {
 		return fmt.Errorf("the server's reply is not Levee's JSON: %w", err)
 	}
 	return nil
-}
-
-func decode(body []byte, v any) error {
-	switch v := v.(type) {
-	case *api.Answer:
-		return export.ReadJSON(body, v)
-	case **api.Answer:
-		if *v == nil && bytes.HasPrefix(bytes.TrimSpace(body), []byte("{")) {
-			*v = new(api.Answer)
-			return export.ReadJSON(body, *v)
-		}
-	}
-	return json.Unmarshal(body, v)
 }
 
 // Overview returns a query's answer with each subregion's entries only counted.

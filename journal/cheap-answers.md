@@ -46,7 +46,9 @@ copying for the example and 100 for a flood in JSON. `net/http` has no way to ma
 - **I skipped the disk for a page that the ledger's list lacks.** `TestADamagedLedgerIsNeverAnsweredFrom` failed: when that list is itself
   lost, the pages on the disk are what keeps the answer right. An excerpt now leaves out the periods still to come instead.
 - **The clients were the limit.** `encoding/json` took several times as long to read an answer as the server to make it. Rows and complete parts
-  now have a reader of their own, fuzzed against it. Four cores of clients still give out near 30,000 answers a second, so the benchmark prints how busy they were.
+  got a reader of their own, fuzzed against it (f061a23), and the benchmark prints how busy its clients were. That reader was then taken out. It was a second parser with a fallback, under
+  every label that a client shows, and the Go client asks for Arrow anyway. The product uses `encoding/json`, at 385 µs for 320 rows, which answers from another shard pay too.
+  The benchmark alone uses `goccy/go-json`, which Arrow had brought in, at 92 µs. The figures at 46beffd were taken with the reader of our own in the benchmark's clients.
 - **The benchmark flattered Levee.** It decoded Levee's answers after the clock had stopped, and PostgreSQL's before. With both after,
   PostgreSQL's rate with 8 clients went from 15,800 to 20,400 (one run each).
 

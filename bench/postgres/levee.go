@@ -14,6 +14,8 @@ import (
 	"syscall"
 	"time"
 
+	gojson "github.com/goccy/go-json"
+
 	"example.com/levee/api"
 	"example.com/levee/client"
 	"example.com/levee/internal/judge/bench/backfill"
@@ -180,7 +182,7 @@ func (l *levee) snapshot(ctx context.Context, window time.Duration) (*snapshot, 
 func (l *levee) ask(ctx context.Context, q api.Query, format string, _ *snapshot, a *api.Answer) (finish func() error, err error) {
 	reply, err := l.client.Export(ctx, q, format)
 	return func() error {
-		if err := reply.Answer(a); err != nil {
+		if err := decode(reply, format, a); err != nil {
 			return err
 		}
 		if len(a.Subregions) != len(q.Subregions) {
@@ -188,6 +190,14 @@ func (l *levee) ask(ctx context.Context, q api.Query, format string, _ *snapshot
 		}
 		return nil
 	}, err
+}
+
+// decode reads JSON with a quicker library than the client's, or the benchmark would measure its own decoding.
+func decode(reply *client.Reply, format string, a *api.Answer) error {
+	if format != "json" {
+		return reply.Answer(a)
+	}
+	return gojson.Unmarshal(reply.Body, a)
 }
 
 func millis(d time.Duration) api.Time { return api.Time(d / time.Millisecond) }

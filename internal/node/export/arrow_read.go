@@ -51,9 +51,7 @@ func readBatch(columns []arrow.Array, a *api.Answer) (ended bool, err error) {
 		case answerRow:
 			err = json.Unmarshal([]byte(detail.Value(i)), a)
 		case subregionRow:
-			var p api.Part
-			p, err = readPart([]byte(detail.Value(i)))
-			a.Subregions = append(a.Subregions, p)
+			err = appendDecoded(&a.Subregions, detail.Value(i))
 		case gapRow:
 			err = appendDecoded(&a.Gaps, detail.Value(i))
 		case pendingRow:

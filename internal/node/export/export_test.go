@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -202,5 +203,12 @@ func BenchmarkFormats(b *testing.B) {
 				b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*rows), "ns/row")
 			})
 		}
+	}
+}
+
+// These are written field by field, so a new field must be added there too.
+func TestPartsAndReadingsHaveOnlyTheFieldsThatAreWritten(t *testing.T) {
+	if parts, readings := reflect.TypeFor[api.Part]().NumField(), reflect.TypeFor[api.Reading]().NumField(); parts != 9 || readings != 5 {
+		t.Errorf("a part has %d fields and a reading %d: see appendPart and appendRow", parts, readings)
 	}
 }
