@@ -37,6 +37,20 @@ A second round, on the code from `ed75aef` on, found these among others. They pa
 - A proof of version 1 with any label at all.
 - A move of a process signed by the Authority's key, and not the root's.
 
+A third round took the code that had been in flux: the prober, shards' answers, feeds, alarms, export and the roster, and how `api` reads a query and adds up a stream.
+**936 of 2,342 mutants survived** the quickest 1 to 3 s of their own package's tests. Other packages' tests, or slower ones, would have killed some. Among them:
+
+- A merged answer without a shard's gaps, or its label. The worse of `unavailable` and `suspect` taken for `suspect`.
+- A reply to an older probe that clears a later query's deadline. A node revived by a reply that came too late.
+- A stream's reader whose first answer is that of a round begun before it joined.
+- A doubt that does not grow with a later finding, so that the later readings are not `suspect`.
+- A `min` that bounds nothing. The test of bounds compared `values` with `Matches`, and `values` calls `Matches`.
+- Arrow with no watermark row and no subregion on a gap. Its only reader in the tests was our own, which looks at neither cell.
+- A flood alarm that ends while its storage node's radio is cut, or its sensors are drowned. This is in `control/danger.go`, which is otherwise unsettled.
+
+That round found no wrong answer and no loss, and changed no product code. It did show two oddities. `ReadJSON` took `.1` and `01` for numbers; `5cae221` has since removed it,
+for other reasons. And where a subregion is exactly 256 m long, `Cell` of a cell's `KM` can be the next cell. That moves a witnessed reading by a metre for the danger rules, and is left.
+
 ### Two faults
 
 Both came from reading why a mutant survived, not from a mutant itself.
@@ -47,7 +61,8 @@ Both came from reading why a mutant survived, not from a mutant itself.
 - **A true proof that fails to verify** (`8e52aa7`). The search for the report behind a missing reading stopped at the first that named its slot, tag unchecked.
   So anyone with a radio could spoil the proofs of a window. So could a second version, a digest carried three periods late, and a telling dated before the reading or over
   128 periods after it. Now only a genuine claim of that very reading ends the search, and one that is not found nearby is sought in all the originals.
-  That reads the batches near a gap a second time; the cost was not measured. A report that is logged only by a node more than three subregions away is still left out.
+  That reads the batches near a gap a second time; the cost was not measured.
+  A report that only a node more than three subregions away had logged was still left out. Since `b1e532a` the ledger does not take one.
 
 ### Which tests worked
 
@@ -57,6 +72,11 @@ decided a slot at a time, and a log as a list of batches. They draw every time a
 `control` had only tests of a whole small network, which take 0.1 to 3 s and seldom reach an edge. Its rig is one process with no peers and no timer: a test sets the
 state, calls one part and reads what was sent. The first 37 such tests took 0.2 s, and killed most of 219 survivors: 37 were left. Storage is tested by its messages,
 and proofs by spoiling one piece of a true one. The second round's tests cost about 4 CPU-seconds in all.
+
+For the prober, one table did most: each row is a story of queries and replies, with the times at which probes must go and the node be given up. With a few
+tests of the backlog it killed 113 of 125 survivors, in 0.04 s. A feed is tested without its goroutine, a step at a time, and its pace under `testing/synctest`.
+The earlier tests of streams read through the Go client, and passed even when a feed posted empty events, probably because the client then reconnects.
+The third round's tests cost about 0.9 CPU-seconds in all.
 
 ## The counts
 
@@ -83,21 +103,53 @@ Survivors that were not yet listed ran again with the simulator's tests, and tho
 `segment`, the catalog's `tasks.go`, and `control`'s `assemble.go`, `node.go` and `schedule.go` changed just after. They ran again at `7054c77`: of 335 mutants,
 313 were killed and 22 are harmless, six of them new to the list.
 
+The third round's counts are of `40a9b9f`, and for `export` of `5cae221`. `control`, `httpapi` and `export` ran against their own tests.
+The rest ran together, against all their tests and those of `export` and the ledger.
+
+| Package | Mutants | Killed | Harmless |
+|---|---|---|---|
+| `control`: `probe`, `pace`, `trip`, `deadline`, `backlog` | 279 | 271 | 8 |
+| `httpapi`: `answer`, `shard`, `watermark`, `feed`, `feeds`, `feed_chunks` | 302 | 281 | 21 |
+| `query` | 189 | 185 | 4 |
+| `excerpt` | 37 | 33 | 4 |
+| `alarm` | 542 | 533 | 9 |
+| `export` | 243 | 232 | 11 |
+| `message` | 73 | 72 | 1 |
+| `codec` | 38 | 30 | 8 |
+| `roster` | 207 | 198 | 9 |
+| `api`: `answer`, `change`, `stream`, `filters`, `query` | 353 | 349 | 4 |
+| All | 2,263 | 2,184 | 79 |
+
+Some files of the first table ran again then, and are not counted twice. The ledger's `excerpts.go`, storage's `answer.go` and `control/relay.go` had no new survivor.
+The ledger's `enter.go`, `need.go` and `part.go`, `proof/recompute.go` and `control/audit.go` had changed: of their 483 mutants, 441 are killed and 42 are harmless.
+
 ## Why the harmless ones are
 
-`tools/mutate/harmless.txt` lists each under its reason. The reasons come from reading the code and are model-labelled. 342 only skip a cache or
-a shortcut, 98 move a limit by one unit, and 82 change nothing. 112 pace fetches, repeats or sealing otherwise. They cannot make a label better, but
+`tools/mutate/harmless.txt` lists 833, each under its reason. The reasons come from reading the code and are model-labelled. 374 only skip a cache or
+a shortcut, 107 move a limit by one unit, and 94 change nothing. 117 pace fetches, repeats or sealing otherwise. They cannot make a label better, but
 several would slow a backhaul or make it `unavailable` more often, and only the simulator's figures would show that.
 
 A reason can be wrong. A second reading of the first round's list found three, which now have tests: a log's answer cut short by repeats of one row,
-a writer that goes on from a thief's branch, and a batch under the present key taken for a stolen one. The second round's list has been read only once.
+a writer that goes on from a thief's branch, and a batch under the present key taken for a stolen one. The later rounds' entries have had only spot checks since.
+
+## What is unsettled
+
+These were mutated, but their survivors have neither a test nor a reason. So the tool exits with 1 on them.
+
+| Code | Mutants | Survivors | Tests tried |
+|---|---|---|---|
+| The detector (`control/detect`), whose alarms make a part `suspect` | 1,051 | 460 | Its own, 2 s for a mutant |
+| `control`'s other 15 files | 364 | 175 | Its own for 2 s, then the simulator's for 6 s |
+| The rest of `api` | 182 | 153 | Those of `api`, `query` and `export` |
+
+The 15 files are the alarms (`alarms`, `danger`, `health`, `silence`, `stuck`, `locate`, `rules`, `vitals`), and `backup`, `deliveries`, `news`, `notes`, `operator`,
+`series` and `spares`. `danger.go` has 52 of those survivors. The tests of `httpapi` and the command line, which call much of this code, were not tried.
 
 ## What was not mutated
 
-- In `control`: the prober (`probe`, `pace`, `trip`, `deadline`, `backlog`), the alarms (`alarms`, `danger`, `health`, `silence`, `stuck`, `locate`, `rules`, `vitals`),
-  and `backup`, `deliveries`, `news`, `notes`, `operator`, `series` and `spares`. The prober decides when a node is down, so it bears on `unavailable`.
-- The detector (`control/detect`), whose alarms make a part `suspect`, and `alarm`, which keeps their times.
-- The merging of shards' answers in `httpapi`, and `query`, `excerpt`, `export`, `codec`, `message` and `roster`.
-- Whatever has changed since `7054c77`.
+- The rest of `httpapi`: admission, tokens, series, proofs, webhooks, and the relay of another shard's news. The Go client.
+- The danger rules (`node/danger`), `daemon`, the sensors and their routing, `transceiver`, and all of `platform`.
+- The simulator, the checker and the command line.
+- Whatever has changed since `5cae221`.
 
 The tool changes no constant, operator of arithmetic, argument or returned value, and removes no lock.

@@ -1,0 +1,61 @@
+package control
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/node/alarm"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/report"
+	"example.com/levee/internal/proto/roster"
+)
+
+// Sensor 21 reads high once, at the west end of subregion 2. All the others are at its east end.
+func TestADangerEndsOnlyWhenItsPlaceIsSeenToBeCalm(t *testing.T) {
+	for name, tc := range map[string]struct {
+		// later changes each later report, and hinder the process before each look.
+		later  func(*report.Report) (sent bool)
+		hinder func(*rig)
+		// says is part of the reason of an alarm that stays open.
+		says string
+	}{
+		"all is calm":           {},
+		"its radio is cut":      {hinder: func(r *rig) { r.primary.trouble = message.RadioQuiet }, says: "100.0 kPa"},
+		"the clock is in doubt": {hinder: func(r *rig) { r.doubtClock(r.now()) }, says: "100.0 kPa"},
+		"a sensor has drowned":  {later: func(rep *report.Report) bool { return rep.Sensor != 23 }, says: "Nothing is known of 2 more"},
+		"nobody is left there":  {later: func(rep *report.Report) bool { rep.X = 255; return true }, says: "100.0 kPa"},
+	} {
+		r := newRig(t, func(c *roster.Config) {
+			c.Danger = []api.Rule{{Threshold: api.Threshold{Above: new(90.0), Over: api.Duration(20 * time.Second)}}}
+		})
+		const spike = 60
+		for p := roster.Period(spike - 5); p < spike+15; p++ {
+			r.at(r.Plan.PeriodStart(p+1) - 1)
+			for id := range roster.SensorID(r.Plan.Enrolled()) {
+				rep := readingOf(id, p)
+				if id != 21 {
+					rep.X = 255
+				} else if p == spike {
+					rep.Value = 1000
+				}
+				if p <= spike || tc.later == nil || tc.later(rep) {
+					r.logIn(rep.Subregion, r.entries(rep)...)
+				}
+			}
+			if p > spike && tc.hinder != nil {
+				tc.hinder(r)
+			}
+			r.watcher.watchDanger(r.sub, 0)
+		}
+		all := r.sub.alarms.Episodes()
+		if len(all) != 1 {
+			t.Fatalf("%s: the episodes are %+v", name, all)
+		}
+		a := alarm.Incident(all).Alarm()
+		if all[0].Open() != (tc.says != "") || !strings.Contains(a.Reason, tc.says) || a.KM.To > 1.1 {
+			t.Errorf("%s: closed at %v, at km %v: %s", name, a.Closed, a.KM, a.Reason)
+		}
+	}
+}
