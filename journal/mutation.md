@@ -75,7 +75,7 @@ and proofs by spoiling one piece of a true one. The second round's tests cost ab
 
 For the prober, one table did most: each row is a story of queries and replies, with the times at which probes must go and the node be given up. With a few
 tests of the backlog it killed 113 of 125 survivors, in 0.04 s. A feed is tested without its goroutine, a step at a time, and its pace under `testing/synctest`.
-The earlier tests of streams read through the Go client, and passed even when a feed posted empty events, probably because the client then reconnects.
+Most earlier tests of streams read through the Go client. Those that were tried passed even when a feed posted empty events, probably because the client then reconnects.
 The third round's tests cost about 0.9 CPU-seconds in all.
 
 ## The counts
