@@ -70,6 +70,32 @@ also covers a primary that was out when the action was given, if every backup wa
 
 Seed numbers are those of the draws at the time.
 
+## Runs with backhauls, sealing, rekeys and moves
+
+Each run took seeds that had never been used. Runs without a last seed were stopped to try a newer commit.
+
+| Commit | Seeds | Failed |
+|---|---|---|
+| `877394e` | 500001 to 500300, 501001 to 502500 | 10 |
+| Part of `5b4160b` | 503001 to 504500 | 4 |
+| `5b4160b` | About 960 from 505001 | 4 |
+| `ffdaac8` | About 2,500 from 510001 | 8 |
+| `47f282c` | 520001 to 524000 | 7 |
+| `88e76c7` | About 380 from 600001 | 2, both from a slip in the new exception for enrolments |
+| `c59f3bd` | 700001 to 704000 | 3 |
+
+Every run found a kind of fault that those before had not, so 4,000 more seeds would probably find another. These kinds are known, and were not mended:
+
+| Seeds | What happens |
+|---|---|
+| 703739, 703883, 501914, 501963, 512051 | Six or eight control processes follow a node on 256 kbit/s, and recovery takes over four minutes. See [a full backhaul](full-backhaul.md) |
+| 500206, 505640, 510797, 511993 | Some 3 MB must be refilled over 256 kbit/s |
+| 522759, 523257 | A copy is still missing after four minutes on slow links. They were not traced |
+| 700988, 521864 | A loaded node counts as down for a moment, just as the last queries are asked. In the first, 27 KB of segments had just been put on an idle satellite link |
+| 505134 | All three holders and the only control process lost their disks, and with them some segments. That is beyond the promises. The window stays `unavailable` and sealing stops. Calling the segments' slots silent would pass the seed, but a lost segment can hold the proof that a spare owes readings, and so could end in a wrong `complete` |
+
+The four minutes were not lengthened for slow links, though that would pass most of these.
+
 ## Planted bugs that were not caught
 
 "Retiring excuses the last five minutes" passed 200 seeds, because an excuse is void if the sensor was heard during it: the plant undid itself. It now
@@ -78,3 +104,5 @@ excuses the silence since the sensor was last heard, as the old code did.
 "A store with a hole is served" was expected to end in an honest node proven a cheat, as it had on real processes. No seed of 200 showed that. One
 showed a holder that lacked readings for good, and the test now expects that. One in 200 is thin: the campaign seldom makes a hole that
 Pebble does not notice by itself, so `pebbledisk`'s own tests are the stronger guard.
+
+At `88e76c7` none of the 200 shows it any more, and nor do 1,500 others at `c59f3bd`. Why was not found. `TestAnyHarmToAnyFileLeavesAPrefixOrARebuild` fails on the plant at once. The plant stays in the list, and fails.

@@ -43,4 +43,5 @@ Refilling 3 MB over 256 kbit/s takes over four minutes, which is all that the ca
 portions took the segments from 11 to 15 KB/s. Headers, acknowledgements, probes, offers and new batches take about 10 KB/s more of the link's 32.
 
 With shards of one subregion and two replicas, up to eight processes probe a node, and its replies alone take 10 KB/s (seeds 501914 and 501963). A reply names each
-moved chain by its hash, again and again until the probe's version catches up. Replies that are shared between processes, or hashes named once, would mend that.
+moved chain by its hash, again and again until the probe's version catches up. The processes also send an empty node the same segments:
+57% more bytes than it needed, in seed 512051. Replies that are shared between processes, or hashes named once, would mend that.
