@@ -3,8 +3,6 @@ package transport
 import (
 	"bytes"
 	"net"
-	"slices"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -12,37 +10,30 @@ import (
 	"example.com/levee/internal/proto/message"
 )
 
-// exchange sends datagrams to and fro until both ends rely on them.
-func exchange(caller, callee *end) {
-	for !caller.connTo(storage0).datagrams.working() || !callee.connTo(control0).datagrams.working() {
-		caller.SendDatagram(storage0, []byte("hello"))
-		callee.SendDatagram(control0, []byte("hello"))
-		select {
-		case <-caller.events:
-		case <-callee.events:
-		}
-	}
-}
-
-// next returns the first event after those of exchange.
-func (e *end) next() string {
-	for {
-		if event := <-e.events; !strings.Contains(event, "hello") {
-			return event
-		}
+// exchange has both ends rely on datagrams, which takes three. Each is awaited,
+// since a flood of them would fill the socket's buffer and lose the test's own.
+func exchange(t *testing.T, caller, callee *end) {
+	t.Helper()
+	ours, theirs := caller.connTo(storage0).datagrams, callee.connTo(control0).datagrams
+	ours.write([]byte("hello"))
+	callee.expect(t, "control 0: hello (5)")
+	theirs.write([]byte("hello"))
+	caller.expect(t, "storage 0: hello (5)")
+	ours.write([]byte("hello"))
+	callee.expect(t, "control 0: hello (5)")
+	if !ours.working() || !theirs.working() {
+		t.Fatal("datagrams got through both ways, and are not relied on")
 	}
 }
 
 func TestADatagramDoesNotWaitForTheStream(t *testing.T) {
 	caller, callee := connect(t, must(NewCA()))
-	exchange(caller, callee)
+	exchange(t, caller, callee)
 	stream := caller.connTo(storage0)
 	stream.mu.Lock()
 	defer stream.mu.Unlock()
 	caller.SendDatagram(storage0, []byte("probe"))
-	if got := callee.next(); got != "control 0: probe (5)" {
-		t.Fatal(got)
-	}
+	callee.expect(t, "control 0: probe (5)")
 }
 
 func TestTheStreamStandsInForDatagramsThatAreBlockedOneWay(t *testing.T) {
@@ -58,7 +49,7 @@ func TestTheStreamStandsInForDatagramsThatAreBlockedOneWay(t *testing.T) {
 
 func TestForgedReflectedAndReplayedDatagramsAreIgnored(t *testing.T) {
 	caller, callee := connect(t, must(NewCA()))
-	exchange(caller, callee)
+	exchange(t, caller, callee)
 	ours, theirs := caller.connTo(storage0).datagrams, callee.connTo(control0).datagrams
 	callee.SendDatagram(control0, []byte("theirs"))
 	caller.SendDatagram(storage0, []byte("once"))
@@ -68,9 +59,7 @@ func TestForgedReflectedAndReplayedDatagramsAreIgnored(t *testing.T) {
 		must(ours.socket.Write(packet))
 	}
 	caller.SendDatagram(storage0, []byte("last"))
-	if got := []string{callee.next(), callee.next()}; !slices.Equal(got, []string{"control 0: once (4)", "control 0: last (4)"}) {
-		t.Fatal(got)
-	}
+	callee.expect(t, "control 0: once (4)", "control 0: last (4)")
 }
 
 func TestTheWindowTakesEachNumberOnceInAnyOrder(t *testing.T) {
