@@ -1,0 +1,249 @@
+package control
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/node/alarm"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/report"
+	"example.com/levee/internal/proto/roster"
+)
+
+// stands reports whether subregion 2 has an open alarm of a kind.
+func (r *rig) stands(kind api.AlarmKind) bool {
+	e := r.sub.alarms.Latest(kind)
+	return e != nil && e.Open()
+}
+
+// until watches subregion 2 once a second, and returns how long its alarm takes to open or close, or -1.
+func (r *rig) until(kind api.AlarmKind, open bool, watch func(*subregion)) int {
+	for seconds := range 700 {
+		watch(r.sub)
+		if r.stands(kind) == open {
+			return seconds
+		}
+		r.after(time.Second)
+	}
+	return -1
+}
+
+func TestANodesAlarmOpensAndClosesFiveSecondsAfterEachChange(t *testing.T) {
+	for name, tc := range map[string]struct {
+		fail  func(*rig)
+		level int
+	}{
+		"down":                {func(r *rig) { r.primary.down = true }, levelDown},
+		"it has no backup":    {func(r *rig) { r.primary.trouble = message.NoBackup }, levelImpaired},
+		"it hears no sensors": {func(r *rig) { r.primary.trouble = message.RadioQuiet }, levelImpaired},
+	} {
+		r := newRig(t)
+		tc.fail(r)
+		want := 5 * time.Second
+		if r.primary.trouble == message.RadioQuiet {
+			want += alarm.RadioPatience(r.Plan, 2)
+		}
+		r.watcher.watchNode(r.sub)
+		r.after(want - 1)
+		if r.watcher.watchNode(r.sub); r.stands(api.NodeDown) {
+			t.Errorf("%s: it opens within %v", name, want)
+		}
+		r.after(1)
+		if r.watcher.watchNode(r.sub); !r.stands(api.NodeDown) || r.sub.alarms.Latest(api.NodeDown).Standing[0].Level != tc.level {
+			t.Fatalf("%s: after %v, %+v", name, want, r.Episodes())
+		}
+		r.after(time.Minute)
+		r.primary.down, r.primary.trouble = false, message.Well
+		if got := r.until(api.NodeDown, false, r.watcher.watchNode); got != 5 {
+			t.Errorf("%s: it closes after %d s", name, got)
+		}
+	}
+}
+
+func TestOnlyAnUnbrokenMinuteOfCatchingUpIsAnIncident(t *testing.T) {
+	r := newRig(t)
+	lags := &r.sub.holders[0].lagging
+	*lags = true
+	if got := r.until(api.NodeDown, true, r.watcher.watchNode); got != -1 {
+		t.Errorf("it is called down after %d s", got)
+	}
+	r.watcher.watchStuck(r.sub)
+	r.after(50 * time.Second)
+	if got := r.until(api.NodeDown, true, r.watcher.watchStuck); got != 60 {
+		t.Errorf("it opens after %d s", got)
+	}
+	r.after(4 * time.Second)
+	r.watcher.watchStuck(r.sub)
+	*lags, r.primary.down = false, true
+	if got := r.until(api.NodeDown, false, r.watcher.watchStuck); got != 5 {
+		t.Errorf("it closes after %d s", got)
+	}
+}
+
+func TestAProcessJustBackFromAPauseAccusesNobody(t *testing.T) {
+	r := newRig(t)
+	r.startup.blindAt = r.now()
+	for seconds := range 16 {
+		r.SawControl(r.now(), 1, false)
+		if raised := len(r.Episodes()) > 0; raised != (seconds == 15) {
+			t.Fatalf("after %d s: %+v", seconds, r.Episodes())
+		}
+		r.after(time.Second)
+	}
+}
+
+func TestSilenceIsJudgedOnlyFromALogThatHasBeenRead(t *testing.T) {
+	r := newFloodRig(t)
+	r.after(time.Minute)
+	r.sub.holders[0].lagging = true
+	if r.watcher.watchSilence(r.sub); r.stands(api.Silence) {
+		t.Error("an unread log is taken for silence")
+	}
+	r.sub.holders[0].lagging = false
+	if r.watcher.watchSilence(r.sub); !r.stands(api.Silence) || r.Maintenance(r.now(), 2) != nil {
+		t.Fatalf("a minute of silence gives %+v", r.Episodes())
+	}
+	r.after(time.Minute)
+	r.watcher.watchSilence(r.sub)
+	for _, back := range []roster.Period{4, 3, 2, 1} {
+		r.allReport(r.Plan.LastDue(29, r.now()) + 1 - back)
+	}
+	if got := r.until(api.Silence, false, r.watcher.watchSilence); got != 5 {
+		t.Errorf("it closes %d s after they are heard", got)
+	}
+}
+
+// Every storage node is well, but subregion 2's alarming readings need a resend.
+func TestTheDetectorsFindingOpensAndClosesAnAlarm(t *testing.T) {
+	for name, tc := range map[string]struct {
+		hinder func(*rig)
+		alarms bool
+	}{
+		"its node is well":  {func(*rig) {}, true},
+		"its node is not":   {func(r *rig) { r.sub.health.well = false }, false},
+		"its node faltered": {func(r *rig) { r.primary.faltered = true }, false},
+	} {
+		r := newRig(t, func(c *roster.Config) { c.Sensors = slices.Repeat([]int{200}, 5) })
+		r.sub.health.well = true
+		for p := roster.Period(60); p < 66; p++ {
+			r.at(r.Plan.PeriodStart(p+1) - 1)
+			for _, id := range r.Plan.Members(2)[:200] {
+				rep := &report.Report{Header: report.Header{Slot: roster.Slot{Sensor: id, Period: p}, Subregion: 2, HasReading: true, Value: 500}}
+				if id%4 == 1 && p >= 63 && roster.Period(id/4%3) == p%3 {
+					rep.Value, rep.Attempt = 900, 1
+				}
+				r.watcher.detector.Report(r.now(), 2, rep, nil, nil)
+			}
+			tc.hinder(r)
+			r.watcher.watchLosses()
+		}
+		if r.stands(api.Misbehaviour) != tc.alarms || tc.alarms && len(r.sub.alarms.Doubts()) != 1 {
+			t.Errorf("%s: %+v", name, r.Episodes())
+		}
+		r.after(11 * time.Minute)
+		if r.watcher.watchLosses(); r.stands(api.Misbehaviour) {
+			t.Errorf("%s: it stays open", name)
+		}
+	}
+}
+
+func TestAnAlarmIsPlacedWhereItsSuspectsWereHeard(t *testing.T) {
+	r := newFloodRig(t)
+	e := &alarm.Event{Suspects: []message.Name{message.SensorName(22)}, Proven: []message.Name{message.SensorName(34)}}
+	r.office.placeSuspects(2, e)
+	if e.KM.From < 1.09 || e.KM.From > 1.1 || e.KM.To < 1.69 || e.KM.To > 1.7 {
+		t.Errorf("it is at km %v", e.KM)
+	}
+}
+
+func TestVitalsAreTakenOnlyOfThisProcessAndItsStorageNodes(t *testing.T) {
+	full := api.Vitals{Version: "v1.2", DiskFree: 1, DiskSize: 1 << 40}
+	self, other := message.Addr{Role: message.Control}, message.Addr{Role: message.Control, Index: 1}
+	r := newRig(t)
+	for _, who := range []message.Addr{other, {Role: message.Storage, Index: 9}, self, r.primary.addr} {
+		r.TakeVitals(r.now(), who, full)
+	}
+	var processes []string
+	for _, e := range r.Episodes() {
+		for _, f := range e.Standing {
+			processes = append(processes, f.Process)
+		}
+	}
+	if slices.Sort(processes); !slices.Equal(processes, []string{"", self.String()}) || r.Vitals(self).Version != "v1.2" || r.Vitals(other).Version != "" {
+		t.Errorf("the alarms are %+v", r.Episodes())
+	}
+}
+
+func TestIsolationIsRaisedOnlyWhereANodeIsOutAndHasNoAlarm(t *testing.T) {
+	for name, tc := range map[string]struct {
+		edit   func(*rig)
+		raised bool
+	}{
+		"its node is out":     {func(*rig) {}, true},
+		"its node is well":    {func(r *rig) { r.sub.health.well = true }, false},
+		"it has just started": {func(r *rig) { r.startup.began = r.now().Add(1 - settleAfter) }, false},
+		"it has settled":      {func(r *rig) { r.startup.began = r.now().Add(-settleAfter) }, true},
+		"its node's alarm":    {func(r *rig) { r.office.raise(r.sub, alarm.Finding{Kind: api.NodeDown}) }, false},
+	} {
+		r := newRig(t)
+		r.probes.isolated.Store(true)
+		tc.edit(r)
+		if r.watcher.watchIsolation(r.sub); (r.sub.alarms.Standing(alarm.Isolation, "") != nil) != tc.raised {
+			t.Errorf("%s: %+v", name, r.Episodes())
+		}
+	}
+}
+
+func TestAProcessRaisesNothingBeforeItHasCaughtUpOrAboutAnotherShard(t *testing.T) {
+	r := newRig(t, func(c *roster.Config) { c.ShardSize = 2 })
+	r.primary.down = true
+	if got := r.until(api.NodeDown, true, r.watcher.watchNode); r.layout.owned.Contains(2) || got != -1 {
+		t.Errorf("another shard's node is called down after %d s", got)
+	}
+	r = newRig(t)
+	r.startup.ready.Store(false)
+	r.sub.holders[0].lagging = true
+	r.TakeVitals(r.now(), r.primary.addr, api.Vitals{DamagedStores: 1})
+	if r.until(api.NodeDown, true, r.watcher.watchStuck); len(r.Episodes()) > 0 {
+		t.Errorf("before catching up: %+v", r.Episodes())
+	}
+}
+
+func TestABorderDoesNotHideAClusterOfSilentSensors(t *testing.T) {
+	// fewest returns how many must be lost at once for an alarm in subregion 2, if only so many of them are in it.
+	fewest := func(inside int) int {
+		for lost := 1; lost < 10; lost++ {
+			r := newRig(t, func(c *roster.Config) { c.Sensors = slices.Repeat([]int{200}, 5) })
+			for n := range lost {
+				rep := readingOf(roster.SensorID(400+n), 59)
+				rep.Subregion, rep.X = 2, 255
+				if n >= inside {
+					rep.Subregion, rep.X = 3, 0
+				}
+				r.logIn(rep.Subregion, r.entries(rep)...)
+			}
+			var others []*report.Report
+			for id := 400 + lost; id < 600; id++ {
+				others = append(others, readingOf(roster.SensorID(id), 65))
+				others[len(others)-1].Subregion = 2
+			}
+			r.at(r.Plan.PeriodStart(66))
+			r.log(others...)
+			if _, clustered := r.watcher.silentIn(r.now(), 2); clustered {
+				return lost
+			}
+		}
+		return -1
+	}
+	if inside, astride := fewest(10), fewest(1); inside != 3 || astride != inside {
+		t.Errorf("it takes %d inside, and %d astride the border", inside, astride)
+	}
+}
+
+func TestASensorThatWasNeverHeardGivesNoPlace(t *testing.T) {
+	if km := lastHeardAt([]api.Sensor{{X: 100}, {X: 700, LastHeard: new(roster.Time(1).Stamp())}}); km.From != 0.7 || km.To != 0.7 {
+		t.Errorf("they are at km %v", km)
+	}
+}
