@@ -264,3 +264,51 @@ func TestASecondFloodSaysAfreshHowFarItReaches(t *testing.T) {
 		t.Errorf("it goes on with %+v", e)
 	}
 }
+
+func TestAFloodDoesNotReachAcrossTwoCalmSubregions(t *testing.T) {
+	r := newFloodRig(t)
+	r.water(1, 31)
+	west := r.layout.subregion(0)
+	r.watcher.watchDanger(west, 0)
+	if got := west.alarms.Latest(api.Danger).LastRaise("high").Measure.Stirring; got != (roster.Span{}) {
+		t.Errorf("it reaches %v", got)
+	}
+}
+
+func TestAPlaceIsWatchedOnlyByAReadingThatSaysWhereItWasTaken(t *testing.T) {
+	for _, witnessed := range []bool{false, true} {
+		r := newRevisedRig(t)
+		brief := floodRule("brief", api.LevelWarning)
+		brief.Over = api.Duration(r.Plan.Period / 5)
+		r.setRules(brief)
+		for id := roster.SensorID(20); id < 30; id++ {
+			rep := readingOf(id, 58)
+			if id != 21 {
+				rep.X = 255
+			} else if witnessed {
+				rep = r.telling(rep, 59)
+			}
+			r.log(rep)
+		}
+		o := &r.dangerMonitor
+		o.rules.follow()
+		l := evaluation{subregion: 2, now: r.now(), watermark: r.Plan.PeriodStart(59) - 1}
+		if r.Rules().Applied == nil || o.ceased(l, o.rules.book.In(2)[0], api.KMRange{From: 1, To: 1.01}, 0) == witnessed {
+			t.Errorf("witnessed %v, under the rules %+v", witnessed, r.Rules())
+		}
+	}
+}
+
+func TestARuleThatIsMetSaysItsRiseOnceAndNothingOfSilence(t *testing.T) {
+	r := newFloodRig(t)
+	r.setRules(api.Rule{Name: "rising", Threshold: api.Threshold{Rise: new(0.1), Count: 5, Over: api.Duration(2 * time.Minute)}})
+	r.water(21, 23)
+	r.water(21, 23, 25, 27, 29)
+	first := r.look()
+	r.after(time.Minute)
+	for _, e := range []*alarm.Event{first, r.look()} {
+		if e == nil || strings.Contains(e.Reason, "Their mean rose") || strings.Contains(e.Reason, "Nothing is known") {
+			t.Errorf("%+v", e)
+		}
+	}
+}

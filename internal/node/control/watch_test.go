@@ -247,3 +247,27 @@ func TestASensorThatWasNeverHeardGivesNoPlace(t *testing.T) {
 		t.Errorf("they are at km %v", km)
 	}
 }
+
+func TestIsolationThatTheOtherReplicaRaisedIsNotRaisedAgain(t *testing.T) {
+	r := newRig(t)
+	r.probes.isolated.Store(true)
+	r.office.record(r.sub, record{Event: &alarm.Event{At: r.now(), Step: alarm.Raise, Finding: alarm.Finding{Kind: alarm.Isolation}}}, nil)
+	for range 10 {
+		r.after(time.Minute)
+		r.watcher.watchIsolation(r.sub)
+	}
+	if len(r.records()) != 1 {
+		t.Errorf("there are %d records", len(r.records()))
+	}
+}
+
+func TestTheWatchesStopAtAShardsEdge(t *testing.T) {
+	r := newRig(t, func(c *roster.Config) { c.Sensors, c.ShardSize = slices.Repeat([]int{10}, 9), 3 })
+	r.log(readingOf(21, 50))
+	r.watcher.watchLosses()
+	e := &alarm.Event{Suspects: []message.Name{message.SensorName(41)}}
+	r.office.placeSuspects(r.layout.followed.Last, e)
+	if silent, clustered := r.watcher.silentIn(r.now(), 2); len(silent) != 10 || !clustered || e.KM != (api.KMRange{}) {
+		t.Errorf("%d are silent, and a stranger is at km %v", len(silent), e.KM)
+	}
+}

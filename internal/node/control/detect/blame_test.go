@@ -66,8 +66,8 @@ func TestWhatALossSaysAgainstANodeAndItsAccuser(t *testing.T) {
 
 // With one candidate there is nothing to sample, and Bayes's rule gives the weight.
 func TestALoneSuspectsWeightIsItsPosterior(t *testing.T) {
-	const odds = 1.5 * (1/0.12 - 1)
-	each := func(share float64) float64 { return math.Pow(1+share*odds, 3) }
+	const odds, losses = 1.5 * (1/0.12 - 1), 3
+	each := func(share float64) float64 { return math.Exp(losses * math.Log1p(share*odds)) }
 	relay := 0.6*each(0.9) + 0.24*each(0.5) + 0.16*each(0.2)
 	for name, tc := range map[string]struct {
 		edit  func(*trial, int)
@@ -80,7 +80,7 @@ func TestALoneSuspectsWeightIsItsPosterior(t *testing.T) {
 			t.Parts[1].Who, t.Parts[1].LastHolder = transceiver.OfStorage(1), transceiver.OfStorage(1)
 		}, 0.6 * each(0.9)},
 	} {
-		if got, want := blame(series(3, tc.edit)), tc.ratio/(200+tc.ratio); len(got) != 1 || !near(got[0].weight, want) {
+		if got, want := blame(series(losses, tc.edit)), tc.ratio/(200+tc.ratio); len(got) != 1 || !near(got[0].weight, want) {
 			t.Errorf("%s: %v, want a weight of %v", name, got, want)
 		}
 	}

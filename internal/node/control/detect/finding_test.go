@@ -236,3 +236,20 @@ func TestOnlyABackupsLogShowsARefusal(t *testing.T) {
 		t.Error("a node with no link to the primary is taken to pass readings on")
 	}
 }
+
+func TestARefusalWeighsAtMostFiveWhoCouldHaveStagedIt(t *testing.T) {
+	k := newDesk(t)
+	k.after(0)
+	k.after(2 * k.plan.Period)
+	k.sub().refusals.linkDoubted = k.now
+	for n := range roster.SensorID(7) {
+		r := reading(gauge+2*n, 2, true, 3)
+		k.detector.Report(k.now, watched+1, r, nil, nil)
+		for _, relay := range []roster.SensorID{relay0, relay0 + 1} {
+			k.detector.note(k.now, k.now, &reading(relay, 2, false, 0).Header, report.Note{Slot: r.Slot, ToPrimary: true})
+		}
+	}
+	if k.after(20 * time.Second); k.sub().refusals.count != 7 || len(k.sub().refusals.others) != 5 {
+		t.Errorf("%+v", k.sub().refusals)
+	}
+}
