@@ -71,7 +71,6 @@ func TestADangerEndsOnlyAfterThirtyUnbrokenSecondsOfCalm(t *testing.T) {
 		r := newFloodRig(t)
 		r.water(21)
 		r.look()
-		r.office.record(r.sub, record{Event: new(*r.sub.alarms.Latest(api.Danger).LastRaise("high"))}, nil)
 		for range 6 {
 			r.water()
 		}
@@ -289,10 +288,15 @@ func TestAPlaceIsWatchedOnlyByAReadingThatSaysWhereItWasTaken(t *testing.T) {
 				rep = r.telling(rep, 59)
 			}
 			r.log(rep)
+			if id != 21 {
+				for _, rep.Period = range []roster.Period{57, 59} {
+					r.log(rep)
+				}
+			}
 		}
 		o := &r.dangerMonitor
 		o.rules.follow()
-		l := evaluation{subregion: 2, now: r.now(), watermark: r.Plan.PeriodStart(59) - 1}
+		l := evaluation{subregion: 2, now: r.now(), watermark: r.Plan.TimeOf(readingOf(21, 58).Slot).Add(r.Plan.Period / 2)}
 		if r.Rules().Applied == nil || o.ceased(l, o.rules.book.In(2)[0], api.KMRange{From: 1, To: 1.01}, 0) == witnessed {
 			t.Errorf("witnessed %v, under the rules %+v", witnessed, r.Rules())
 		}
@@ -310,5 +314,31 @@ func TestARuleThatIsMetSaysItsRiseOnceAndNothingOfSilence(t *testing.T) {
 		if e == nil || strings.Contains(e.Reason, "Their mean rose") || strings.Contains(e.Reason, "Nothing is known") {
 			t.Errorf("%+v", e)
 		}
+	}
+}
+
+func TestAProcessJustBackFromAPauseNeitherEndsNorRestatesADanger(t *testing.T) {
+	r := newFloodRig(t)
+	r.water(21)
+	r.look()
+	for range 10 {
+		r.water()
+		r.water()
+		r.startup.blindAt = r.now()
+		if e := r.look(); e != nil {
+			t.Fatalf("it adds %+v", e)
+		}
+	}
+}
+
+func TestTheRulesShownAreTheNewestThatFit(t *testing.T) {
+	r := newRevisedRig(t)
+	r.setRules(floodRule("high", api.LevelWarning))
+	if rules := r.Rules(); len(rules.Rules) != 1 || rules.Rules[0].Name != "high" {
+		t.Errorf("they are %+v", rules)
+	}
+	r.dangerMonitor.rules.revisions = newRevisedRig(t).Revisions
+	if rules := r.Rules(); len(rules.Rules) != 1 {
+		t.Errorf("with no revision of them, they are %+v", rules)
 	}
 }

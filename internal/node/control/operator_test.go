@@ -154,3 +154,21 @@ func TestABackupIsUnsureOfAnotherShardsSegmentThatItLacks(t *testing.T) {
 		t.Errorf("it is unsure of %v", got)
 	}
 }
+
+func TestWhatIsKnownListsAWitnessedReadingAsPendingHoweverOld(t *testing.T) {
+	r := newRig(t)
+	r.log(readingOf(21, 50), r.telling(readingOf(23, 50), 51))
+	known := r.Known(query.Query{Subregions: []int{2}, Kind: roster.Pressure, Values: roster.AllValues, From: r.Plan.PeriodStart(49), To: r.now(), Watermark: r.now()})
+	if len(known.Readings) != 1 || len(known.Pending) != 1 {
+		t.Errorf("%+v", known)
+	}
+}
+
+func TestAHolderThatLacksASegmentIsNoCopy(t *testing.T) {
+	r := newRig(t)
+	before := r.Nodes(r.now())[2].Copies
+	r.office.fileEntry(catalog.Entry{ID: segment.ID{Interval: segment.Interval{Subregion: 2}}})
+	if after := r.Nodes(r.now())[2].Copies; before != 3 || after != 0 {
+		t.Errorf("%d copies, and then %d", before, after)
+	}
+}

@@ -30,3 +30,12 @@ func TestADiskWarnsBeforeItIsFullAndAfterDamage(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeThatIsUpHasNoReason(t *testing.T) {
+	b := running(t)
+	for _, n := range b.control(0).Nodes(b.now) {
+		if n.State != "up" || n.Reason != "" {
+			t.Errorf("%+v", n)
+		}
+	}
+}

@@ -271,3 +271,15 @@ func TestTheWatchesStopAtAShardsEdge(t *testing.T) {
 		t.Errorf("%d are silent, and a stranger is at km %v", len(silent), e.KM)
 	}
 }
+
+func TestAnotherControlsAlarmOpensAndClosesFiveSecondsAfterEachChange(t *testing.T) {
+	r := newRig(t)
+	for seconds := range 30 {
+		r.SawControl(r.now(), 1, seconds < 3 || seconds >= 20)
+		e := r.layout.keeper().alarms.Latest(api.ControlDown)
+		if open := e != nil && e.Open(); open != (seconds >= 8 && seconds < 25) {
+			t.Fatalf("after %d s: %+v", seconds, e)
+		}
+		r.after(time.Second)
+	}
+}
