@@ -46,10 +46,21 @@ A third round took the code that had been in flux: the prober, shards' answers, 
 - A doubt that does not grow with a later finding, so that the later readings are not `suspect`.
 - A `min` that bounds nothing. The test of bounds compared `values` with `Matches`, and `values` calls `Matches`.
 - Arrow with no watermark row and no subregion on a gap. Its only reader in the tests was our own, which looks at neither cell.
-- A flood alarm that ends while its storage node's radio is cut, or its sensors are drowned. This is in `control/danger.go`, which is otherwise unsettled.
+- A flood alarm that ends while its storage node's radio is cut, or its sensors are drowned. This is in `control/danger.go`.
 
 That round found no wrong answer and no loss, and changed no product code. It did show two oddities. `ReadJSON` took `.1` and `01` for numbers; `5cae221` has since removed it,
 for other reasons. And where a subregion is exactly 256 m long, `Cell` of a cell's `KM` can be the next cell. That moves a witnessed reading by a metre for the danger rules, and is left.
+
+A fourth round took the detector and `control`'s watches and operator calls. **635 of 1,415 mutants had survived** the quick tests. Among them:
+
+- Stakes that were never paid for: the relay test's savings not spent, and full again after a restart. The two tests of the bound count false alarms, and neither runs that code.
+- A comparison that goes on from all its winnings, and one whose evidence outlives an operator's `clear`.
+- An old hypothesis that raises a new alarm on 6 nats after a `clear`.
+- A search that never names a second relay, or a storage node. A search of only one of a shard's subregions.
+- A detector's finding that is never recorded, so that no part is `suspect`. An operator's note that is never filed.
+- A danger ended under rules that only the other replica has read, and an operator's `ack` dropped for waiting, though the alarm had no news.
+
+It found no wrong answer and no loss, and changed no product code.
 
 ### Two faults
 
@@ -77,6 +88,11 @@ For the prober, one table did most: each row is a story of queries and replies, 
 tests of the backlog it killed 113 of 125 survivors, in 0.04 s. A feed is tested without its goroutine, a step at a time, and its pace under `testing/synctest`.
 Most earlier tests of streams read through the Go client. Those that were tried passed even when a feed posted empty events, probably because the client then reconnects.
 The third round's tests cost about 0.9 CPU-seconds in all.
+
+The detector's tests had been stories of a whole subregion, with loose bounds on the outcome. So the comparison could lose its steady stakes, or its stakes on a surge, and pass.
+Small worked examples did better: how many losses withstand each doubt, what a team's price is, and what the census holds after two or three reports.
+Bets that neither win nor lose make the wealth equal to the stakes, which can then be held against the allowance exactly. With one candidate, blame must equal Bayes's rule.
+The first 27 such tests killed 294 of 460 survivors. The fourth round's tests cost about 0.5 CPU-seconds in all.
 
 ## The counts
 
@@ -123,10 +139,21 @@ The rest ran together, against all their tests and those of `export` and the led
 Some files of the first table ran again then, and are not counted twice. The ledger's `excerpts.go`, storage's `answer.go` and `control/relay.go` had no new survivor.
 The ledger's `enter.go`, `need.go` and `part.go`, `proof/recompute.go` and `control/audit.go` had changed: of their 483 mutants, 441 are killed and 42 are harmless.
 
+The fourth round's counts are of `5242ab6`'s code. Each package ran against its own tests, with 3 s for a mutant of the detector and 6 s for one of `control`.
+
+| Code | Mutants | Killed | Harmless | Unsettled |
+|---|---|---|---|---|
+| `control/detect` | 1,051 | 963 | 86 | 2 |
+| `control`'s other 15 files | 364 | 350 | 13 | 1 |
+
+The 15 files are the alarms (`alarms`, `danger`, `health`, `silence`, `stuck`, `locate`, `rules`, `vitals`), and `backup`, `deliveries`, `news`, `notes`, `operator`,
+`series` and `spares`.
+
 ## Why the harmless ones are
 
-`tools/mutate/harmless.txt` lists 833, each under its reason. The reasons come from reading the code and are model-labelled. 374 only skip a cache or
-a shortcut, 107 move a limit by one unit, and 94 change nothing. 117 pace fetches, repeats or sealing otherwise. They cannot make a label better, but
+`tools/mutate/harmless.txt` lists 932, each under its reason. The reasons come from reading the code and are model-labelled. 381 only skip a cache or
+a shortcut, 109 move a limit by one unit, 44 turn an exact tie, and 111 change nothing.
+28 make the detector search or save more; what that would do to its speed was not measured. 117 pace fetches, repeats or sealing otherwise. They cannot make a label better, but
 several would slow a backhaul or make it `unavailable` more often, and only the simulator's figures would show that.
 
 A reason can be wrong. A second reading of the first round's list found three, which now have tests: a log's answer cut short by repeats of one row,
@@ -136,20 +163,18 @@ a writer that goes on from a thief's branch, and a batch under the present key t
 
 These were mutated, but their survivors have neither a test nor a reason. So the tool exits with 1 on them.
 
-| Code | Mutants | Survivors | Tests tried |
-|---|---|---|---|
-| The detector (`control/detect`), whose alarms make a part `suspect` | 1,051 | 460 | Its own, 2 s for a mutant |
-| `control`'s other 15 files | 364 | 175 | Its own for 2 s, then the simulator's for 6 s |
-| The rest of `api` | 182 | 153 | Those of `api`, `query` and `export` |
-
-The 15 files are the alarms (`alarms`, `danger`, `health`, `silence`, `stuck`, `locate`, `rules`, `vitals`), and `backup`, `deliveries`, `news`, `notes`, `operator`,
-`series` and `spares`. `danger.go` has 52 of those survivors. The tests of `httpapi` and the command line, which call much of this code, were not tried.
+| Code | Survivors | What is known |
+|---|---|---|
+| `detect/relay.go`, `promising` | 1 | It counts a storage node as one of a team in the cheap bound. No case was found in which that skips a search that would win. |
+| `detect/relay.go`, `grow` | 1 | It lets a team hold one sensor twice. That only raises the price, unless a subregion has fewer than about 16 sensors. |
+| `control/silence.go` | 1 | It counts silent sensors across a shard's edge, where the ledger does not know them all. |
+| The rest of `api` | 153 of 182 | Only the tests of `api`, `query` and `export` were tried, and not those of `httpapi` and the command line, which call much of it. |
 
 ## What was not mutated
 
 - The rest of `httpapi`: admission, tokens, series, proofs, webhooks, and the relay of another shard's news. The Go client.
 - The danger rules (`node/danger`), `daemon`, the sensors and their routing, `transceiver`, and all of `platform`.
 - The simulator, the checker and the command line.
-- Whatever has changed since `5cae221`.
+- Whatever has changed since `5cae221`, outside the fourth round's files.
 
 The tool changes no constant, operator of arithmetic, argument or returned value, and removes no lock.
