@@ -58,10 +58,31 @@ The second large run, at 6f4dc25, was stopped after 511 runs: 7 false alarms in 
 A first sending was counted where its sensor had been a period before, since that is known even if nothing arrives. A sensor that had walked into the flood brought an alarming reading and the flood's loss into
 the quiet subregion's cells. It is now counted where it set out, whenever a resend or a witness says so (8ff5852). Replayed, none of the seven recurs, even with 30 times the allowance. Those seeds were used for the fix and prove little.
 
-Two things are still open.
+Two things were left open.
 
-- **The ten days.** Two stopped runs had used much of the computing, and no machines could be had for a third. The final detector has only the few runs that [the docs](../docs/detection.md#the-study) give.
+- **The ten days.** Two stopped runs had used much of the computing, and no machines could be had for a third. The ten days came later: see below.
   Each large run found a cause that the one before had hidden, so there may be another.
 - **Alarming readings can travel worse.** In seeds 70214 and 70222, a seepage subregion lost about 3% of its alarming first sendings and couriers for an hour, against 1% of ordinary ones. That is beyond the leeway, and both
   alarm with 30 times the allowance. The cause was not found; four urgent reports that set out at once may collide. So [doing without decoys](whether-before-who.md#options) may have been wrong. A leeway of 2.5 times in seepage would cover it, and by arithmetic
   would lose the target of 15 drops.
+
+## Ten days
+
+A [quicker simulator](simulation-speed.md) brought the ten days from 100 core-hours to about 60. Seeds 300000 to 302399 ran at 8ed8362: 1,932 on fifteen machines, and the rest on one
+when the computing ran out, so that no long run was left out. They gave 6 false alarms, 0.6 a day. After the first 2.2 days there had been 3, and the target looked lost. I let it run: a third
+fix would have left no computing to measure it with.
+
+| Seed | Alarming readings lost | Ordinary ones | Over |
+|---|---|---|---|
+| 300117 | 138 of 433 | 13% | 90 minutes |
+| 301433 | 108 of 1,375 | 1.1% | 74 minutes |
+| 300998 | 53 of 1,008 | 1.2% | 68 minutes |
+| 300421 | 25 of 424, with couriers | 1.1% | 56 minutes |
+| 300678 | 21 of 293 | 3.7% | 30 minutes |
+| 300356 | 18 of 53 | 8% | 1 minute |
+
+None was replayed. Five built up over half an hour or more, which fits the worry above that alarming readings can travel worse. The sixth looks like one relay that led into a jam. So the rate is under
+the allowance by measurement, and not because the odds are right: these losses are far beyond what the model gives honest luck. A higher threshold would therefore help little.
+
+The attacks were run again on new seeds, 60 for each row. In a flood, "by drop 25" had been 85%, 95% and 95% with 3, 12 and 40 relays; it was now 95%, 93% and 98%, with the same detector. That is how much
+60 attacks can tell. `mask-quietly` had seemed all but invisible, at 1 alarm in 36; with 3 relays in light seepage it is found in 9 of 15.
