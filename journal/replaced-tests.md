@@ -50,6 +50,7 @@ A test that its own author replaces may have been bent to pass. A model that wro
 | `TestProbeBurstsFollow…` (`5f8aa09`) | It pins a new pacer, with exact times in eight cases for seven. The test that queries rest on fresh probes is unchanged |
 | The recovery benchmark fills only the past (`5794b64`) | Readings from the future rightly stopped the control processes. The wipes and the row check are the same |
 | `TestCompactionsKeepUp` writes three times as much (`c451d3f`) | It had read a count while a compaction ran. A scheduler that starts none still fails, by stalling the writes |
+| The datagram tests' `exchange` (`838da1c`) | It had flooded the socket's buffer. It now awaits three datagrams, and skips no event |
 
 ## Looser, and left so
 
@@ -66,4 +67,4 @@ A test that its own author replaces may have been bent to pass. A model that wro
 | An enrolment given while all three holders were stopped may be unknown for 15 s more (`4747043`, `c59f3bd`) | It was never confirmed, and no other replica could read it. With one holder up the rule is as before, and the test holds both edges |
 | An action on a wide alarm is owed only while each of its subregions has two sound holders (`cf048ee`) | A repeat may be filed in any one of them alone. A first action, which is in all, gets the same leave, which is more than it needs |
 | One pass of the runbooks on machines was judged with `--skew 70ms`, after 50 had failed | The flag states a fact, and the clocks were then measured at up to 58 ms apart. The same recording was judged again. Only the two rules that compare clocks had broken, by 1 to 7 ms in the printed cases that were read. The reader did not repeat the measurement |
-| The second judge allows a pending entry newer than `lag` in an `unavailable` part (`8c79c8e`) | The watermark does not hold there. The rule had not failed. This is its author's account, and awaits a second reader |
+| The second judge allows a pending entry newer than `lag` in an `unavailable` part (`8c79c8e`) | The watermark does not hold there. The rule had not failed. Two other readers gave this verdict |

@@ -31,13 +31,14 @@ Not judged: the webhook, alarms about processes and silence, `copies`, and speed
 The first run, of four drills at `d82f634`, broke nothing in 30,133 answers and 9,551 labels of streams. So did `shards` at `a60fc1e`, in 9,146 and 2,858.
 
 At `ed75aef` five drills passed and `moves` failed, by [the judge's own mistake](replaced-tests.md#as-strict-or-stricter). With proofs added, three of seven failed on one fault of the system,
-which the [third search](third-search.md) lists with the ten that reading found. After that fix all seven passed each time: at `c12bcc3`, at `5f8aa09`, and in the two runs below.
-No drill was changed, and no run repeated at one commit. The machine's load average was 50 to 90 on 32 cores in those two.
+which the [third search](third-search.md) lists with the ten that reading found. After that fix all seven passed each time: at `c12bcc3`, at `5f8aa09`, and in the three runs below.
+No drill was changed, and no run repeated at one commit. The machine's load average was 50 to 90 on 32 cores in the first two of those, and 17 to 25 in the last.
 
 | Commit | Commands | Answers | … proofs | Labels of streams | Requests refused or failed | Checks | … that a dead node shows | Broken | Doctored answers missed |
 |---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
 | `46beffd` | 153 | 60,459 | 1,420 | 17,885 | 4,996 | 19.7 million | 2,301 | 0 | 0 of 43,038 |
 | `8c79c8e` | 153 | 61,467 | 1,420 | 18,001 | 4,686 | 20.8 million | 2,371 | 0 | 0 of 43,864 |
+| `5242ab6` | 153 | 61,597 | 1,419 | 17,918 | 4,886 | 20.6 million | 2,515 | 0 | 0 of 43,394 |
 
 Clients do not fail over, so a request to a control process that is dead, starting or being restored counts as failed.
 
