@@ -1,6 +1,6 @@
 # Runs on many machines
 
-The tables are in `docs/scaling.md`. This is what the runs found, and what I got wrong.
+What the first runs found, and what I got wrong. Their tables are at the end. The later run is in [a million sensors again](million-again.md).
 
 ## One fault plan, three times
 
@@ -50,3 +50,56 @@ My truth log listed the storage nodes' cuts and not the control process's. With 
 ## Recovery
 
 `levee bench recovery` fills an hour of history and wipes each of six storage nodes in turn. On a busy 32-core machine (`fa9d82e`) a node answered again in 1.4 s at the median and 2.7 s at worst. Over a 40 ms, 10 Mbit/s backhaul that was 6.6 s and 9.6 s; an earlier run's worst was 10.9 s.
+
+## The first runs' tables
+
+Each was `masking` with 4 minutes of queries. Runs B to E had 4 field, 2 control and 34 storage machines for every 200 subregions.
+
+| Run | Commit | Cores of a field, control and storage machine | Faults |
+|---|---|---|---|
+| A | `261d25c` | 2, 4, 2 | None. 4 storage machines of 50 nodes. |
+| B | `261d25c` | 2, 4, 1 | A storage machine destroyed. Five more and a control machine cut off for 40 s. |
+| C | `767f8d8` | 1, 2, 1 | None. |
+| D | `d745442` | 1, 2, 1 | As B, and a control machine destroyed too. |
+| E | `767f8d8` | 1, 2, 1 | As D. The cut took 28 s to spread, and was whole for 11 s. |
+| P | `261d25c` | 4, 4, 2 | None. As A, with one process a sensor on 20 field machines. |
+
+| Run | Machines | Processes | Sensors | Queries a second | Query wait p50, p99 | p99 in a zone's worst 10 s | Time to surface p99, worst | Broken promises | Guards |
+|---|---|---|---|---|---|---|---|---|---|
+| A | 10 | 210 | 40,000 | 322 | 4.4, 17 ms | 57 ms | 0.44, 0.56 s | 0 | held |
+| B | 40 | 210 | 40,000 | 322 | 4.0, 16 ms | 457 ms | 0.42, 1.4 s | 0 | 3 missed |
+| C | 40 | 210 | 40,000 | 322 | 8.5, 28 ms | 117 ms | 0.42, 1.1 s | 0 | held |
+| D | 200 | 1,050 | 200,000 | 1,621 | 5.1, 21 ms | 465 ms | 0.42, 1.3 s | 0 | held |
+| E | 1,000 | 5,250 | 1,000,000 | 8,100 | 5.0, 19 ms | 463 ms | 0.42, 13.8 s | 27, all about alarms | held |
+| P | 26 | 41,022 | 40,000 | 419 | 3.6, 12 ms | 235 ms | 0.45, 0.98 s | 0 | held |
+
+No query failed in any run. In B the cut touched the only shard and 30 of its 200 subregions: 0.23% of healthy parts were `unavailable`, 3% of gaps were needless, and all 14 naturally lost readings were `undetermined`. Where five neighbouring storage nodes were cut off together, their subregions' readings took up to 56 s to surface.
+
+CPU and memory are those of Levee's processes in the minute before any fault, for the median and the busiest machine. Memory counts shared pages once (PSS). Bytes are IP traffic between machines, answers included.
+
+| Run | Field machine: cores, MB | Control machine | Storage machine | CPU a reading | Bytes a reading |
+|---|---|---|---|---|---|
+| A | 0.10 (0.15), 154 (156) | 0.25 (0.25), 86 (86) | 0.25 (0.31), 419 (421) | 1.40 ms | 4,577 |
+| B | 0.10 (0.10), 152 (156) | 0.22 (0.22), 86 (86) | 0.030 (0.044), 69 (69) | 1.41 ms | 4,576 |
+| C | 0.18 (0.19), 209 (213) | 0.33 (0.33), 135 (135) | 0.048 (0.056), 73 (74) | 2.14 ms | 4,555 |
+| D | 0.09 (0.11), 149 (157) | 0.20 (0.23), 91 (93) | 0.030 (0.049), 68 (69) | 1.34 ms | 4,899 |
+| E | 0.10 (0.15), 213 (229) | 0.21 (0.28), 141 (154) | 0.028 (0.054), 69 (72) | 1.37 ms | 5,075 |
+| P | 0.26 (0.30), 10,405 (10,410) | 0.27 (0.27), 100 (100) | 0.20 (0.25), 418 (419) | 4.93 ms | 6,145 |
+
+In P each sensor costs 5 MB, nearly all of it the Go runtime's, and the simulator costs 12 times the CPU. Its labels are A's: all healthy parts `complete`, and 99.9% of readings with two witnesses. Its 20 loads each add watchers, hence the extra queries.
+
+## The fault plan on six machines
+
+Six machines ran `storm` with seepage in 30 subregions for 560 s at 300 queries a second (commit `55045f5`). One ran the field and the load. Five had one core and six storage nodes each, and two of those a control process too. In turn:
+
+| Fault | Lasted |
+|---|---|
+| Power loss, with unsynced writes dropped, on a storage machine; later on one with control too | 20 s; 10 s |
+| A machine with control cut off; later another machine, one way | 25 s; 20 s |
+| Power loss on all five at once | 5 s |
+| A machine paused | 15 s |
+| The five split two against three, with a control process on each side | 25 s |
+| A machine with control destroyed, and replaced by an empty one | 42 s |
+| A storage machine's clock set a day ahead, then back | 25 s |
+
+No promise was broken in 172,809 answers. Nodes answered again 3.1 s after a repair at the median, and 10.3 s at worst. The 2,511 queries that failed found no control process ready, about 8 s of traffic. One guard was missed: 205,930 listed gaps were needless. During the split neither control process can read some logs, so it lists readings that are stored as missing.
