@@ -13,6 +13,8 @@ The table has the figures of the one commit, and calls that target missed.
 The comparison is a little unfair to `46beffd`. `levee bench history` ran beside it, on 4 further cores, and not beside `7cfea8b`, which cannot run it in that time.
 The cores waited for the host 61 to 113 s in its runs, and 5 to 52 s in the others.
 
+The product changed again after `46beffd`: an audit goes on from where it broke off (`88e76c7`), and clients read JSON with a library again (`5cae221`). These figures have neither.
+
 ## What went wrong
 
 - `levee bench recovery` gave 33 s for one wipe in six. The node was not slow. The benchmark had filled the logs 75 s into the future, so once a period's votes were in, both control
@@ -71,7 +73,7 @@ Each commit filled and ran its own cluster, and today's `bench/postgres -dir` as
 | `steady` | 10.5, 10.7, 8.3; 0; 236, 236, 224 | 6.1, 11.6, 7.9; 0; 286, 279, 278 |
 | `crowd` | never; 1920, 1920, 1922; 396, 400, 405 | 137, 105, 163; 0; 413, 443, 447 |
 | `besieged` | never; 1825, 1841, 1840; 1249, 1252, 1271 | 267, 232, 131; 0; 506, 505, 505 |
-| `downloads` | 6.8, 8.0, 11.6; 123, 87, 133, all in the warm-up or under 1% after it; 1177, 1227, 1202 | 78, 175, 82; 0; 506, 505, 507 |
+| `downloads` | 6.8, 8.0, 11.6; 123, 87, 133, nearly all in the warm-up; 1177, 1227, 1202 | 78, 175, 82; 0; 506, 505, 507 |
 
 | `bench history --days 30` | `46beffd` |
 |---|---|
@@ -81,6 +83,39 @@ Each commit filled and ran its own cluster, and today's `bench/postgres -dir` as
 | A cold hour: p50; worst of 50, ms | 6.2, 7.5, 7.9; 19.6, 14.6, 15.9 |
 | The cold month: first; p50; as a series, ms | 45.3, 50.2, 52.0; 11.3, 11.3, 11.4; 145, 178, 167 |
 | Tampering reported, s | 38.0, 37.6, 38.5 |
+
+## The baseline and `46beffd` in turn
+
+Seeds 9201 to 9203, `--for 100s`, so only the first 50 s of readings are timed. Both had 9 cores for `peak`. The last two columns ran beside `46beffd`, on 6 cores and on 8 and 4.
+No promise was broken, and every guard held. The first run of `46beffd` waited 139 s for the host's cores, and the other five runs 2 to 18 s.
+
+| `peak` | `2130b6e` | `46beffd` | Always on | 10,000 streams |
+|---|---|---|---|---|
+| Time to surface, p50, ms | 205, 213, 214 | 258, 250, 252 | 98, 98, 92 | 266, 259, 264 |
+| … p99 | 1671, 2040, 2163 | 827, 762, 745 | 232, 210, 223 | 725, 709, 844 |
+| … worst | 4112, 2310, 2408 | 1270, 897, 1434 | 692, 856, 651 | 2310, 2007, 1573 |
+| … attacked, worst of 18 to 38 | 4112, 2310, 2408 | 1270, 836, 1434 | 692, 856, 651 | 2310, 2007, 1573 |
+| Push, p99 | | 799, 766, 725 | | 819, 778, 815 |
+| Labels apart, worst | | 819, 528, 643 | | 975, 827, 782 |
+| Watermark lag, p99 (now of healthy parts) | 18481, 18612, 18612 | 3031, 4719, 3080 | 3031 | 3654, 3031, 3031 |
+| Query wait, p50 | 9.6, 12.9, 9.7 | 2.7, 2.0, 2.1 | 3.2, 2.3, 2.2 | 5.9, 3.4, 3.6 |
+| … p99 | 438, 602, 578 | 130, 109, 117 | 223, 156, 148 | 175, 138, 185 |
+| … away from the starved node | 83, 93, 86 | 9.5, 6.5, 5.9 | 14.2, 8.5, 7.4 | 135, 68, 71 |
+| Transmit time, % | 0.450, 0.426, 0.455 | 0.399, 0.422, 0.473 | 0.248, 0.239, 0.237 | |
+| Cores | 4.45, 4.94, 4.47 | 2.69, 2.40, 2.41 | 2.49, 2.23, 2.23 | 4.69, 4.24, 4.27 |
+| … both control processes | 1.78, 1.97, 1.78 | 0.88, 0.80, 0.79 | 0.81, 0.74, 0.74 | 2.23, 2.03, 2.04 |
+| MB | 2893, 2909, 2925 | 2804, 2800, 2816 | 2801, 2793, 2787 | 2908, 2888, 2900 |
+
+The streams leave time to surface alone, but ordinary queries wait ten times as long at p99. One load process reads the streams and times the queries, and I did not find out how much of that is its own.
+
+| Other runs of `46beffd` | |
+|---|---|
+| `storm`: cores; MB | 2.42, 2.20, 2.20; 2767, 2765, 2777 |
+| … time to surface; query wait, p99, ms | 762, 672, 635; 18.8, 10.2, 9.9 |
+| … busiest radio on; transmit time, % | 1.69, 1.58, 1.56; 0.395, 0.346, 0.412 |
+| `calm`: cores; query wait p50; p99 | 2.10, 2.31, 2.08; 1.8, 2.1, 1.7; 9.6, 11.6, 8.9 |
+| `steady -each 6s`, p99: Levee; PostgreSQL's best index | 7.0, 9.9, 6.1; 2.3, 2.5, 2.3 |
+| `outage` at 3,000 a second: challenges; query wait p99 | 0; 102, 91, 102 |
 
 ## In virtual time
 
@@ -93,6 +128,8 @@ always9301 broken 0 of 10173 tts 66/164/226(3275) wm 2408/3015/3146(2174) ch 0.0
 always9302 broken 0 of 10145 tts 67.1/163/639(3317) wm 2392/2998/3015(2138) ch 0.00/0.0 false 0 tx 0.211 on 100.00/100.00 days 5.5 B 917160 G 100,99.779,100,0,0,-,-
 always9303 broken 0 of 10292 tts 67.1/167/218(3363) wm 2392/3015/4194(2123) ch 0.00/0.0 false 0 tx 0.205 on 100.00/100.00 days 5.5 B 878702 G 100,99.778,100,0,0,-,-
 apeak9301 broken 0 of 12176 tts 57.1/254/1155(13148) 115/791/1155(688) 169/1221/1221(87) wm 0/0/0(0) ch 0.00/0.0 false 0 tx 0.373 on 100.00/100.00 days 5.5 B 1511837 {danger: 19, misbehaviour: 21, node-down: 1, silence: 1} G 100,99.753,100,0,0,-,0
+apeak9302 broken 0 of 12216 tts 57.1/281/1376(13244) 123/872/1376(782) 177/1229/1229(89) wm 0/0/0(0) ch 0.00/0.0 false 0 tx 0.364 on 100.00/100.00 days 5.5 B 1505165 {danger: 19, misbehaviour: 21, node-down: 1, silence: 1} G 100,99.769,100,0,0,-,0
+apeak9303 broken 0 of 12262 tts 58.1/254/1286(13172) 113/803/1286(754) 165/1122/1122(88) wm 0/0/0(0) ch 0.00/0.0 false 0 tx 0.355 on 100.00/100.00 days 5.5 B 1615848 {danger: 19, misbehaviour: 21, node-down: 1, silence: 1} G 100,99.743,100,0,0,-,0
 e2e9301 broken 0 of 10176 tts 223/786/2638(3272) wm 3031/6423/8978(2175) ch 0.04/0.6 false 0 tx 0.382 on 1.04/1.35 days 468.7 B 182790 G 99.996,99.139,100,0,0,0,0
 e2e9302 broken 0 of 10153 tts 219/741/2458(3318) wm 2998/6324/8323(2135) ch 0.06/0.6 false 0 tx 0.540 on 1.04/1.46 days 468.4 B 193842 G 99.996,99.122,100,0,0,0,0
 e2e9303 broken 0 of 10307 tts 226/774/2228(3364) wm 2998/6324/8913(2119) ch 0.04/0.4 false 0 tx 0.356 on 1.04/1.31 days 470.6 B 172044 G 99.996,99.174,100,0,0,0,0
