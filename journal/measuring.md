@@ -23,7 +23,8 @@ The product changed again after `46beffd`: an audit goes on from where it broke 
 - In `peak` every example query soon has an attacked subregion among its 16, so "healthy" watermarks come from the first seconds only, and from none in the simulations. Over all answers the lag is 17 s at the median.
   In `storm` the healthy figure is p50 2.5 s and p99 3.2 s.
 - A radio's share of time on depends on the run's length. The busiest in `peak` has 1.85% over four minutes and 1.62% over ten.
-- In `quiet-night`, 3 of 23,197 alarming readings never surfaced. Sensors die and fade there; I did not trace the three.
+- In `quiet-night`, 3 of 23,197 alarming readings never surfaced. I traced the two of seed 9303. Their sensors were out of reach for 3 and 4 minutes, and the readings were
+  acknowledged afterwards, when they had left the watcher's window of two minutes. So they were late, and not lost.
 
 ## `7cfea8b` and `46beffd` in turn
 
