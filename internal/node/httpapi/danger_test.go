@@ -32,8 +32,8 @@ func TestASeriesSumsUpTheReadingsOfEveryShard(t *testing.T) {
 		t.Errorf("the lost reading: %+v", series.Subregions[1])
 	}
 
-	w.web[2].Close()
-	w.web[3].Close()
+	w.kill(2)
+	w.kill(3)
 	w.dead[1].Store(true)
 	for _, trend := range must(w.client(0).Series(t.Context(), api.SeriesQuery{Query: q})).Subregions {
 		out := trend.Subregion == 1 || trend.Subregion >= 4

@@ -66,6 +66,7 @@ type world struct {
 	controls []*control.Node
 	servers  []*Server
 	web      []*httptest.Server
+	killed   [4]atomic.Bool
 	// dead has the storage nodes that are cut off.
 	dead [subregions]atomic.Bool
 	// cut has the control processes that reach no storage node.
@@ -177,11 +178,23 @@ func newWorld(t testing.TB, age time.Duration, adjust ...func(*Options)) *world 
 			f(&o)
 		}
 		w.servers = append(w.servers, must(New(o)))
-		web.Config.Handler = w.servers[i]
+		server := w.servers[i]
+		web.Config.Handler = http.HandlerFunc(func(rw http.ResponseWriter, r *http.Request) {
+			if w.killed[i].Load() {
+				panic(http.ErrAbortHandler)
+			}
+			server.ServeHTTP(rw, r)
+		})
 		web.Start()
 		t.Cleanup(web.Close)
 	}
 	return w
+}
+
+// kill has a control process break every connection. It keeps its port, which another test's server could take.
+func (w *world) kill(control int) {
+	w.killed[control].Store(true)
+	w.web[control].CloseClientConnections()
 }
 
 func (w *world) keepRunning() {

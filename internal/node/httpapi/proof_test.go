@@ -34,8 +34,8 @@ func TestAProofAcrossShardsVerifies(t *testing.T) {
 		t.Errorf("with a stranger's key: %v", err)
 	}
 
-	w.web[2].Close()
-	w.web[3].Close()
+	w.kill(2)
+	w.kill(3)
 	if v, err := proof.Verify(must(w.client(0).Proof(t.Context(), q)).Body, publicKey, &authority); err != nil || v.Label != api.Unavailable {
 		t.Errorf("without one shard: %+v, %v", v, err)
 	}

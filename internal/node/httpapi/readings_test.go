@@ -91,12 +91,12 @@ func TestAShardOutlivesOneReplicaAndIsUnavailableWithoutBoth(t *testing.T) {
 	w := newWorld(t, settled)
 	c := w.client(0)
 	q := api.Query{Kind: "moisture", Subregions: api.Subregions{0, 4, 5}, From: alarming(0, 0).From, To: alarming(0, 0).To}
-	w.web[2].Close()
+	w.kill(2)
 	if a := must(c.Query(t.Context(), q)); a.Label != api.Complete || !slices.Equal(a.Readings, w.produced(q)) {
 		t.Errorf("with one replica: %+v", a.Subregions)
 	}
 
-	w.web[3].Close()
+	w.kill(3)
 	a := must(c.Query(t.Context(), q))
 	q.Subregions = q.Subregions[:1]
 	if a.Label != api.Unavailable || !slices.Equal(labels(a), []api.Label{api.Complete, api.Unavailable, api.Unavailable}) || !slices.Equal(a.Readings, w.produced(q)) {

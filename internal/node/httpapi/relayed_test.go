@@ -17,9 +17,14 @@ func loneRecords(t *testing.T) (w *world, shows func() (alarm *api.Alarm, note b
 	t.Helper()
 	w = newWorld(t, settled)
 	w.cut[2].Store(true)
+	// The order is given between steps. Beside them, its time could be seconds old, like a clock that has jumped back.
 	w.later(func() {
 		for range 80 {
 			w.step(100 * time.Millisecond)
+		}
+		retire := api.Note{Comment: "lone"}.Action(w.now().Stamp(), api.VerbRetire, "sensor 261")
+		if err := w.controls[2].ActOnSensor(w.now(), deadSensor, retire, func() {}); err != nil {
+			t.Error(err)
 		}
 	})
 	c := w.client(0)
@@ -30,10 +35,13 @@ func loneRecords(t *testing.T) (w *world, shows func() (alarm *api.Alarm, note b
 		}
 		return alarm, slices.ContainsFunc(must(c.Actions(t.Context())).Actions, func(a api.Action) bool { return a.Comment == "lone" })
 	}
-	retire := api.Note{Comment: "lone"}.Action(w.now().Stamp(), api.VerbRetire, "sensor 261")
-	if err := w.controls[2].ActOnSensor(w.now(), deadSensor, retire, func() {}); err != nil {
-		t.Fatal(err)
-	}
+	// One slow reply would send control 0 to the other replica for as long as the cut lasts, so at first it has no choice.
+	relay := w.servers[0]
+	both := relay.clients()
+	only := *both
+	only.byShard = []*peerShard{nil, {client: both.byIndex[2], patience: relay.shardPatience()}}
+	relay.peerClients.current.Store(&only)
+	defer relay.peerClients.current.Store(both)
 	w.eventually("control 0 shows what control 2 alone has", func() bool {
 		alarm, note := shows()
 		return alarm != nil && note
@@ -44,7 +52,7 @@ func loneRecords(t *testing.T) (w *world, shows func() (alarm *api.Alarm, note b
 func TestChangingReplicasHidesNoRecordThatWasShown(t *testing.T) {
 	t.Parallel()
 	w, shows := loneRecords(t)
-	w.web[2].Close()
+	w.kill(2)
 	if alarm, note := shows(); alarm == nil || !note {
 		t.Fatalf("through the other replica: alarm %+v, note %v", alarm, note)
 	}
@@ -52,7 +60,7 @@ func TestChangingReplicasHidesNoRecordThatWasShown(t *testing.T) {
 	if alarm, _ := shows(); alarm.Acknowledged == nil || *alarm.Acknowledged != *done {
 		t.Errorf("after an acknowledgement: %+v", alarm)
 	}
-	w.web[3].Close()
+	w.kill(3)
 	if alarm, note := shows(); alarm == nil || !note {
 		t.Errorf("with no replica left: alarm %+v, note %v", alarm, note)
 	}
@@ -65,7 +73,7 @@ func TestChangingReplicasHidesNoRecordThatWasShown(t *testing.T) {
 func TestARelayedRecordGoesOnceItsOnlyHolderIsBackWithoutIt(t *testing.T) {
 	t.Parallel()
 	w, shows := loneRecords(t)
-	w.web[2].Close()
+	w.kill(2)
 	shows() // control 0 now prefers control 3
 
 	// Control 3's node stands in for a control 2 that has rebuilt its store.

@@ -72,7 +72,7 @@ func TestBothReplicasSendTheSameSignedEvents(t *testing.T) {
 func TestADeadControlReplicaIsInStatusAndRaisesAnAlarm(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, settled)
-	w.web[1].Close()
+	w.kill(1)
 	inBackground(t, w.servers[0].watchControls)
 	c := w.client(0)
 	w.eventually("an alarm names it", func() bool {
