@@ -59,7 +59,9 @@ func (r *relayedRecords[T]) collect(s *Server, c *call, op recordCall[T], subreg
 		default:
 			r.take(sh.out)
 			for _, other := range replicas {
-				if r.exceeds(other, sh.out.Control) && s.controls.all()[other].State == api.ControlUp {
+				// One that is cut off from storage is not ready, but still answers.
+				state := s.controls.all()[other].State
+				if r.exceeds(other, sh.out.Control) && (state == api.ControlUp || state == api.ControlNotReady) {
 					r.refresh(s, c, op, other)
 				}
 			}

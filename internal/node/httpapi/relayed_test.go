@@ -91,3 +91,24 @@ func TestARelayedRecordGoesOnceItsOnlyHolderIsBackWithoutIt(t *testing.T) {
 		t.Errorf("still shown: alarm %+v, note %v", alarm, note)
 	}
 }
+
+// A process that is cut off from storage is not ready, but still answers.
+func TestARelayKeepsUpWithAReplicaThatIsCutOff(t *testing.T) {
+	t.Parallel()
+	w, _ := loneRecords(t)
+	relay := w.servers[0]
+	other := *relay.clients()
+	other.byShard = []*peerShard{nil, {client: other.byIndex[3], patience: relay.shardPatience()}}
+	relay.peerClients.current.Store(&other)
+	w.later(func() {
+		retire := api.Note{Comment: "later"}.Action(w.now().Stamp(), api.VerbRetire, "sensor 262")
+		if err := w.controls[2].ActOnSensor(w.now(), deadSensor+1, retire, func() {}); err != nil {
+			t.Error(err)
+		}
+	})
+	c := w.client(0)
+	w.eventually("control 0 shows control 2's later action", func() bool {
+		relay.controls.ask(t.Context(), other.byIndex[2], 2, relay.shardPatience())
+		return slices.ContainsFunc(must(c.Actions(t.Context())).Actions, func(a api.Action) bool { return a.Comment == "later" })
+	})
+}
