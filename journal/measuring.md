@@ -238,3 +238,12 @@ The commits after `7405c78` change proofs, merged alarms, retiring, and what is 
 the five promises or accuses an honest node. Three seeds fail other rules: in 10066 an alarm loses a borrowed acknowledgement after a
 partition, in 10151 every disk that held an acknowledgement is destroyed, and in 10720 a reading stays on one storage node after its
 captured primary signed two histories. Seeds 1 to 2000 and 4001 to 6000 all passed at `7405c78`.
+
+## Afterwards
+
+The runs above are minutes long, so one `storm` at 46beffd was left for an hour, at 20 queries a second. Its processes' proportional memory was 2,008 MiB at the start, 2,806 after 12 minutes,
+2,997 after 28 and 3,185 after 52. Control processes made most of the later growth, since the ledger keeps 65 minutes. Where it levels off was not seen.
+
+They also shared their machine. `bench/postgres -each 3s` at 41f1d98, on an idle one, gave 4,546, 11,634 and 31,837 example answers a second with 8, 32 and 256 clients in its second round: three times as many,
+and so did PostgreSQL. The ratios were 0.16, 0.38 and 1.11, so they hold across hosts, and with the benchmark's new decoder. The duty engineer's p99 was 41 to 52 ms in two rounds, and that at 300 a second 3.7 and 4.2 ms.
+A time limit ended the third round.

@@ -68,3 +68,4 @@ A test that its own author replaces may have been bent to pass. A model that wro
 | An action on a wide alarm is owed only while each of its subregions has two sound holders (`cf048ee`) | A repeat may be filed in any one of them alone. A first action, which is in all, gets the same leave, which is more than it needs |
 | One pass of the runbooks on machines was judged with `--skew 70ms`, after 50 had failed | The flag states a fact, and the clocks were then measured at up to 58 ms apart. The same recording was judged again. Only the two rules that compare clocks had broken, by 1 to 7 ms in the printed cases that were read. The reader did not repeat the measurement |
 | The second judge allows a pending entry newer than `lag` in an `unavailable` part (`8c79c8e`) | The watermark does not hold there. The rule had not failed. Two other readers gave this verdict |
+| The relay's tests pin it to the cut-off replica at first (`41f1d98`) | They failed once on two busy cores, for a cause that was not reproduced. A relay that has left that replica before seeing its alarm does not show it until the heal, as the promises' limits say. Reading this change found that a cut-off replica's later records were not relayed; that is fixed, with a test |
