@@ -24,4 +24,18 @@ On real processes `opened` came 3 to 4 s after the alarm, and in that run every 
 `hashicorp/go-retryablehttp` reads `Retry-After`, but for one request, and here it must hold back every alarm's events; each attempt also needs a fresh signature.
 `cenkalti/backoff` leaves the attempt to the caller, so that was used.
 
-A 4xx is not retried, but a wrong path or password would then lose alarms for good. So only deliveries go on disk, and a refused event is tried again at the next start.
+At first a 4xx was not retried until the next start. A receiver that answered 404 for a moment, as one does while it is deployed, then lost a flood's `opened`.
+Retrying everything in order, as Standard Webhooks says, lets one event that a receiver cannot parse block its alarm for good. Passing over any event after
+some minutes loses `opened` again in a longer outage. So the status decides: only the four that object to the body let later events pass, after two minutes.
+
+## Where the URL is kept
+
+It was a flag of one start, so a network that was resumed or restored without it posted nothing, and said nothing.
+
+| Kept in | Survives | Does not |
+|---|---|---|
+| The directory | A resume, a wiped control disk, a restore on one machine | A restore on many machines, whose plan comes from a directory that never saw the flag |
+| Each control store | Any restore | A wiped disk |
+| A revision | All of these | Stay secret: every storage node has every revision. Not built |
+
+It is kept in both of the first two, and the directory's counts first.

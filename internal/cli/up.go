@@ -52,7 +52,7 @@ that holds a network, up resumes it with the stored data.`,
 	flags.BoolVar(&f.options.Record, "record", false, "write what really happens to the truth log, for 'levee check'")
 	flags.StringVar(&f.options.Host, "host", "", "run this machine's share of a network planned by 'levee init'")
 	flags.BoolVar(&f.options.StopOnDeath, "stop-on-death", false, "stop with status 1 if a process dies or cannot start, so that a service manager starts them all again")
-	flags.StringVar(&f.options.Webhook, "webhook", "", "post alarms to this `URL`; if it is a secret, set LEVEE_WEBHOOK instead, since any user can list a command line")
+	flags.StringVar(&f.options.Webhook, "webhook", "", "post alarms to this `URL` from now on, or to none; if it is a secret, set LEVEE_WEBHOOK instead, since any user can list a command line")
 	flags.StringVar(&f.certFile, "tls-cert", "", "PEM `file` of the API's certificate, instead of one from the cluster's CA")
 	flags.StringVar(&f.keyFile, "tls-key", "", "PEM `file` of that certificate's key")
 	cmd.MarkFlagsRequiredTogether("tls-cert", "tls-key")

@@ -15,7 +15,10 @@ const (
 	firstLookBack = time.Hour
 )
 
-var deliverSinceKey = []byte("Webhook/since")
+var (
+	deliverSinceKey = []byte("Webhook/since")
+	deliverToKey    = []byte("Webhook/address")
+)
 
 // Deliveries is this process's record of what it has told the webhook. It is
 // on the process's own disk alone: losing it only repeats events.
@@ -23,6 +26,19 @@ type Deliveries struct{ node *Node }
 
 // Deliveries returns that record.
 func (n *Node) Deliveries() Deliveries { return Deliveries{n} }
+
+// Address records where to deliver, unless given is empty, and returns what is on record.
+// A backup has the store, so a webhook that only a lost machine was given is restored too.
+func (d Deliveries) Address(given string) string {
+	n := d.node
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if given != "" {
+		n.Disk.Write(disk.Change{Key: deliverToKey, Value: []byte(given)})
+		n.office.sync()
+	}
+	return string(n.Disk.Get(deliverToKey))
+}
 
 // Since returns the time before which closed alarms are not told. The first call fixes it.
 func (d Deliveries) Since() (since roster.Time) {

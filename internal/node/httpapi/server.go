@@ -51,7 +51,7 @@ type Options struct {
 	RadioMap func(ctx context.Context, subregion int) (any, error)
 	// CopyStore, if set, copies the node's store into a folder that the caller then removes.
 	CopyStore func() (dir string, err error)
-	// Webhook, if set, is the URL that is told about alarms.
+	// Webhook is the URL that is told about alarms, or webhook.None. If empty, the one in the store stands.
 	Webhook string
 	// Wake is called after anything that may have moved Node.Due.
 	Wake func()
@@ -118,9 +118,7 @@ func New(o Options) (*Server, error) {
 	s.metrics = newMetrics(s)
 	s.mux = s.newMux()
 	s.controls = newControlStates(o.Plan.Controls())
-	if o.Webhook != "" {
-		s.webhook, err = s.newWebhook()
-	}
+	s.webhook, err = s.newWebhook()
 	return s, err
 }
 

@@ -13,10 +13,15 @@ import (
 	"example.com/levee/internal/node/httpapi/webhook"
 )
 
+// newWebhook returns nil if the network has no webhook.
 func (s *Server) newWebhook() (*webhook.Sender, error) {
+	address := s.Node.Deliveries().Address(s.Webhook)
+	if address == "" || address == webhook.None {
+		return nil, nil
+	}
 	notices := &incidentNotices{server: s, shards: make([]history, s.Plan.Shards())}
 	return webhook.New(webhook.Options{
-		URL: s.Webhook, Secret: s.Authority.Webhook(), Stories: notices.current, Record: s.Node.Deliveries(), Log: s.Log,
+		URL: address, Secret: s.Authority.Webhook(), Stories: notices.current, Record: s.Node.Deliveries(), Log: s.Log,
 		// A record reaches the other replica by way of a storage node.
 		Hold:  alarm.Gather + 500*time.Millisecond + 2*s.Plan.Deadline,
 		Count: func(outcome webhook.Outcome) { s.metrics.deliveries.WithLabelValues(string(outcome)).Inc() },

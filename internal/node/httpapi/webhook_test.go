@@ -95,3 +95,17 @@ func TestALoneSilentSensorIsOnTheMaintenanceList(t *testing.T) {
 		t.Errorf("the alarms are %+v", alarms)
 	}
 }
+
+func TestAStoreKeepsItsWebhookUntilItIsToldOtherwise(t *testing.T) {
+	t.Parallel()
+	s := newWorld(t, settled, func(o *Options) { o.Webhook = "http://127.0.0.1:1/hook" }).servers[0]
+	for i, start := range []struct {
+		given string
+		posts bool
+	}{{"", true}, {"none", false}, {"", false}} {
+		s.Webhook = start.given
+		if posts := must(s.newWebhook()) != nil; posts != start.posts {
+			t.Errorf("start %d, given %q: posts is %v", i, start.given, posts)
+		}
+	}
+}

@@ -150,7 +150,7 @@ func (d *Directory) commit() error {
 // discard forgets a new network that never became ready, so that the next
 // attempt does not resume it and owe readings for the time between. Logs stay.
 func (d *Directory) discard() error {
-	err := errors.Join(os.Remove(d.file(manifestFile)), os.RemoveAll(d.TruthDir()))
+	err := errors.Join(os.Remove(d.file(manifestFile)), os.RemoveAll(d.TruthDir()), os.RemoveAll(d.file(webhookFile)))
 	for _, who := range d.On("") {
 		err = errors.Join(err, os.RemoveAll(d.fileOf(who, dataDir)), os.RemoveAll(d.fileOf(who, revisionsFile)))
 	}

@@ -13,7 +13,7 @@ import (
 	"example.com/levee/internal/world/scenario"
 )
 
-const webhook = "https://alarms.invalid/hook/a-secret"
+const webhookURL = "https://alarms.invalid/hook/a-secret"
 
 func planned(t *testing.T, dir string, subregions int, hosts []Host) *Directory {
 	t.Helper()
@@ -21,7 +21,7 @@ func planned(t *testing.T, dir string, subregions int, hosts []Host) *Directory 
 	if err := sc.Resize(subregions); err != nil {
 		t.Fatal(err)
 	}
-	sc.Layout.Sensors, sc.Deployment.Webhook = 2, webhook
+	sc.Layout.Sensors, sc.Deployment.Webhook = 2, webhookURL
 	d, err := Create(dir, sc, Deployment{Hosts: hosts})
 	if err != nil {
 		t.Fatal(err)
@@ -52,7 +52,7 @@ func TestAShareKnowsWhomItCallsAndNoSecretThatItDoesNotUse(t *testing.T) {
 			}
 		}
 		text, err := os.ReadFile(share.file(scenarioFile))
-		if err != nil || strings.Contains(string(text), webhook) != controls {
+		if err != nil || strings.Contains(string(text), webhookURL) != controls {
 			t.Errorf("only a control machine may know the webhook, unlike %s (%v)", host, err)
 		}
 		if !controls && len(share.Hosts()) > 16 {

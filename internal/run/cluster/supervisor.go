@@ -36,7 +36,7 @@ type Options struct {
 	Listen string
 	// Certificate replaces the API's own.
 	Certificate *transport.Identity
-	// Webhook replaces the scenario's.
+	// Webhook replaces the network's, for later starts too. webhook.None ends it.
 	Webhook string
 	Record  bool
 
@@ -216,8 +216,11 @@ func (c *Cluster) openDirectory() (err error) {
 	case o.Record && o.Host != "" && !c.dir.manifest.Record:
 		return errors.New("to keep a truth log on several machines, give --record to 'levee init'")
 	}
-	if o.Scenario != nil {
+	if o.Scenario != nil && c.resumed { // a new network has it in its own scenario
 		o.Webhook = cmp.Or(o.Webhook, o.Scenario.Deployment.Webhook)
+	}
+	if err := c.keepWebhook(); err != nil {
+		return err
 	}
 	o.Record = o.Record || c.dir.manifest.Record
 	c.published = true // a cluster.json left by a crash names dead processes

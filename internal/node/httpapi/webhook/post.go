@@ -26,6 +26,8 @@ const (
 	// maxRetryAfter keeps one reply from silencing the alarms for days.
 	maxRetryAfter = time.Hour
 	maxInFlight   = 16
+	// objectionPatience is how long a notice that the receiver objects to holds back its alarm's later ones.
+	objectionPatience = 2 * time.Minute
 )
 
 // poster sends one notice at a time for each caller, and retries it.
@@ -41,9 +43,20 @@ type poster struct {
 	notBefore time.Time
 }
 
-func newPoster(address, secret string, attempted func(string, Outcome, error)) (*poster, error) {
+// None takes the place of a URL, to end a network's webhook.
+const None = "none"
+
+// CheckURL refuses an address that cannot be posted to. It does not quote it, since it may be a secret.
+func CheckURL(address string) error {
 	if u, err := url.Parse(address); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
-		return nil, errors.New("the webhook must be an http or https URL")
+		return errors.New("the webhook is not an http or https URL")
+	}
+	return nil
+}
+
+func newPoster(address, secret string, attempted func(string, Outcome, error)) (*poster, error) {
+	if err := CheckURL(address); err != nil {
+		return nil, err
 	}
 	signer, err := standardwebhooks.NewWebhook(secret)
 	return &poster{url: address, signer: signer, attempted: attempted, inFlight: semaphore.NewWeighted(maxInFlight), client: &http.Client{
@@ -53,21 +66,27 @@ func newPoster(address, secret string, attempted func(string, Outcome, error)) (
 	}}, err
 }
 
-// post tries until the notice is Delivered or Refused. It has Failed only if ctx ends.
+// post tries until the notice is Delivered, or has been Refused at every attempt
+// for objectionPatience. It has Failed only if ctx ends.
 func (p *poster) post(ctx context.Context, n *api.Notice) Outcome {
 	pauses := backoff.NewExponentialBackOff()
 	pauses.MaxInterval = maxBackoff
-	outcome := Failed
-	_, _ = backoff.Retry(ctx, func() (_ struct{}, err error) { // outcome says all that matters
-		outcome, err = p.attempt(ctx, n)
+	refusedSince := time.Now()
+	outcome, err := backoff.Retry(ctx, func() (Outcome, error) {
+		outcome, err := p.attempt(ctx, n)
 		if ctx.Err() == nil {
 			p.attempted(n.ID, outcome, err)
 		}
-		if outcome == Refused {
-			err = backoff.Permanent(err)
+		if outcome != Refused {
+			refusedSince = time.Now()
+		} else if time.Since(refusedSince) >= objectionPatience {
+			return Refused, nil
 		}
-		return struct{}{}, err
+		return outcome, err
 	}, backoff.WithBackOff(pauses), backoff.WithMaxElapsedTime(0))
+	if err != nil {
+		return Failed
+	}
 	return outcome
 }
 
@@ -118,13 +137,13 @@ func (p *poster) request(ctx context.Context, n *api.Notice) (*http.Request, err
 	return req, nil
 }
 
+// outcomeOf takes only an objection to the body for a refusal. Any other error,
+// such as 404 or 401, would meet the next notice too, and ends when someone mends the receiver.
 func outcomeOf(status int) Outcome {
 	switch {
 	case status/100 == 2:
 		return Delivered
-	case status == http.StatusRequestTimeout || status == http.StatusTooEarly || status == http.StatusTooManyRequests:
-		return Failed
-	case status/100 == 4:
+	case status == http.StatusBadRequest || status == http.StatusConflict || status == http.StatusRequestEntityTooLarge || status == http.StatusUnprocessableEntity:
 		return Refused
 	}
 	return Failed

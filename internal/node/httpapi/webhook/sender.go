@@ -38,7 +38,8 @@ type Record interface {
 // Outcome is what became of an attempt to deliver a notice.
 type Outcome string
 
-// The outcomes. Only a failure is tried again, until the process next starts.
+// The outcomes. A notice is tried until it is delivered. One that keeps being refused lets its
+// alarm's later notices pass, and is dropped once the receiver has taken one of those.
 const (
 	Delivered Outcome = "delivered"
 	Failed    Outcome = "failed"
@@ -52,19 +53,18 @@ type Sender struct {
 	poster  *poster
 
 	mu sync.Mutex
-	// settled has the notices that are Delivered or Refused, by id.
-	settled map[string]Outcome
+	// delivered and refused have the notices that the receiver has taken, or ever refused, by id.
+	delivered, refused map[string]bool
 	// firstSeen has when each notice that is waiting appeared, by id.
 	firstSeen map[string]time.Time
 	// busy has the ids of the alarms that have notices on their way.
 	busy    map[string]bool
-	refused int
 	failure string
 }
 
 // New checks the options. It sends nothing until Run.
 func New(o Options) (*Sender, error) {
-	s := &Sender{options: o, settled: map[string]Outcome{}, busy: map[string]bool{}}
+	s := &Sender{options: o, delivered: map[string]bool{}, refused: map[string]bool{}, busy: map[string]bool{}}
 	var err error
 	s.poster, err = newPoster(o.URL, o.Secret, s.attempted)
 	return s, err
@@ -74,7 +74,7 @@ func New(o Options) (*Sender, error) {
 func (s *Sender) State() api.Webhook {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return api.Webhook{Waiting: len(s.firstSeen), Refused: s.refused, Failure: s.failure}
+	return api.Webhook{Waiting: len(s.firstSeen), Refused: len(s.refused), Failure: s.failure}
 }
 
 // Run delivers until ctx ends.
@@ -125,20 +125,16 @@ func (s *Sender) due(stories [][]api.Notice) (runs [][]api.Notice) {
 }
 
 // unsent leaves out any notice whose alarm has had a later one delivered: a
-// refused "opened" must not follow its "closed" after a restart.
+// refused "opened" must not follow its "closed".
 func (s *Sender) unsent(story []api.Notice) (run []api.Notice) {
 	told := map[string]bool{}
 	for _, n := range slices.Backward(story) {
 		if told[n.Alarm.ID] {
 			continue
 		}
-		if s.settled[n.ID] == "" && s.options.Record.Delivered(n.ID) {
-			s.settled[n.ID] = Delivered
-		}
-		switch s.settled[n.ID] {
-		case Delivered:
-			told[n.Alarm.ID] = true
-		case "":
+		if s.delivered[n.ID] || s.options.Record.Delivered(n.ID) {
+			s.delivered[n.ID], told[n.Alarm.ID] = true, true
+		} else {
 			run = append(run, n)
 		}
 	}
@@ -155,9 +151,6 @@ func (s *Sender) deliver(ctx context.Context, run []api.Notice) {
 		if outcome == Delivered {
 			s.options.Record.SetDelivered(run[i].ID)
 		}
-		s.mu.Lock()
-		s.settled[run[i].ID] = outcome
-		s.mu.Unlock()
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -176,6 +169,6 @@ func (s *Sender) attempted(id string, outcome Outcome, err error) {
 		s.options.Log.Warn("webhook "+string(outcome), "event", id, "error", err)
 	}
 	if outcome == Refused {
-		s.refused++
+		s.refused[id] = true
 	}
 }

@@ -139,17 +139,35 @@ func TestRetryAfterIsHeeded(t *testing.T) {
 	}
 }
 
-func TestARefusalIsNotRepeatedUntilTheNextStart(t *testing.T) {
+func TestAReceiverThatIsWrongForAWhileLosesNothing(t *testing.T) {
+	for status, lasts := range map[int]time.Duration{
+		http.StatusNotFound: time.Hour, http.StatusUnauthorized: time.Hour, http.StatusGone: time.Hour, http.StatusBadRequest: time.Minute,
+	} {
+		inVirtualTime(t, func(rc *receiver) {
+			mended := time.Now().Add(lasts)
+			rc.reply = func(w http.ResponseWriter, _ *http.Request, _ string, _ int) {
+				if time.Now().Before(mended) {
+					w.WriteHeader(status)
+				}
+			}
+			rc.run(lasts+5*time.Minute, "a1 a2 a3")
+			rc.expect("a1", "a2", "a3")
+		})
+	}
+}
+
+func TestARefusedEventIsTriedUntilALaterOneIsTaken(t *testing.T) {
 	inVirtualTime(t, func(rc *receiver) {
-		rc.reply = func(w http.ResponseWriter, _ *http.Request, id string, attempt int) {
-			if id != "a2" && attempt == 1 {
+		mended := time.Now().Add(time.Hour)
+		rc.reply = func(w http.ResponseWriter, _ *http.Request, id string, _ int) {
+			if id != "a2" && time.Now().Before(mended) {
 				w.WriteHeader(http.StatusBadRequest)
 			}
 		}
-		if state := rc.run(5*time.Minute, "a1 a2", "b1"); state.Refused != 2 || state.Waiting != 0 {
+		if state := rc.run(2*time.Hour, "a1 a2", "b1"); state.Refused != 2 || state.Waiting != 0 {
 			rc.Errorf("the state is %+v", state)
 		}
-		rc.expect("a2")
+		rc.expect("a2", "b1")
 		rc.run(time.Minute, "a1 a2", "b1")
 		rc.expect("a2", "b1") // a1 would now come out of order
 	})

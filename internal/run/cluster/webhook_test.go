@@ -1,0 +1,36 @@
+package cluster
+
+import (
+	"path/filepath"
+	"testing"
+)
+
+func TestAWebhookStaysWithTheNetworkAndItsBackups(t *testing.T) {
+	start := func(d *Directory, given string) (string, error) {
+		c := &Cluster{dir: d, options: Options{Webhook: given}}
+		err := c.keepWebhook()
+		return c.options.Webhook, err
+	}
+	d := planned(t, t.TempDir(), 2, nil)
+	for _, given := range []string{"https://alarms.invalid/first", "none", "https://alarms.invalid/second"} {
+		if _, err := start(d, given); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := start(d, "alarms.invalid"); err == nil {
+			t.Error("an address that is no URL was taken")
+		}
+		saved := filepath.Join(t.TempDir(), "plan")
+		if err := d.SavePlan(saved); err != nil {
+			t.Fatal(err)
+		}
+		backup, err := Open(saved)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, later := range []*Directory{d, backup} {
+			if got, err := start(later, ""); got != given {
+				t.Errorf("%s starts with %q, %v; want %q", later.Path, got, err, given)
+			}
+		}
+	}
+}
