@@ -20,6 +20,7 @@ func faultCommand() *cobra.Command {
 		Short: "Break or repair a running process or sensor",
 		Long: `Fault does something to a real process, and returns once it has taken effect.
 ROLE is storage, control, radio or sensors; 'cluster', with no N, is all of them.
+For storage, N may be a run of neighbours, such as 5-14.
 
   kill        end it without warning
   restart     kill it if it runs, and start it
@@ -49,6 +50,7 @@ whose home it is (see --share):
   levee fault restart storage 43
   levee fault cut storage 7 --from control --direction out
   levee fault heal storage 7
+  levee fault cut storage 5-14 --from backhaul
   levee fault skew-clock control 0 --offset -5h
   levee fault strand sensor 8101`,
 		Args: cobra.RangeArgs(2, 3),
@@ -65,16 +67,24 @@ whose home it is (see --share):
 			if err := d.CheckCommand(f); err != nil {
 				return usageError(err)
 			}
-			if err := cluster.Inject(cmd.Context(), dir, f); err != nil {
+			elsewhere, err := d.InjectEach(cmd.Context(), f)
+			if err != nil {
 				return err
 			}
-			fmt.Fprintf(cmd.OutOrStdout(), "%s: done\n", f)
+			if len(elsewhere) == 0 {
+				fmt.Fprintf(cmd.OutOrStdout(), "%s: done\n", f)
+				return nil
+			}
+			fmt.Fprintf(cmd.OutOrStdout(), "%s: done on this machine only\n", f)
+			for _, who := range elsewhere {
+				fmt.Fprintf(cmd.OutOrStdout(), "%s runs on %s: give the command there too\n", who, d.HostOf(who.Process()))
+			}
 			return nil
 		},
 	}
 	dirFlag(cmd, &dir)
 	flags := cmd.Flags()
-	flags.StringVar((*string)(&f.From), "from", "", "the `links` to cut: all (the default), control, backup or radio")
+	flags.StringVar((*string)(&f.From), "from", "", "the `links` to cut: all (the default), control, backup, backhaul (those two) or radio")
 	flags.StringVar((*string)(&f.Direction), "direction", "", "the `way` to cut them: both (the default), in or out")
 	flags.Float64Var(&f.CPU, "cpu", 0, "the `share` of time that a slow process runs (0.1 unless --delay is given)")
 	flags.DurationVar(&f.Delay, "delay", 0, "what each sync of a slow process takes extra (200ms unless --cpu is given)")

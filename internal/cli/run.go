@@ -24,6 +24,9 @@ func runCommand() *cobra.Command {
 			if err != nil {
 				return usageError(err)
 			}
+			if who.More > 0 {
+				return usagef("%s is more than one process", who)
+			}
 			var level slog.Level
 			if text := os.Getenv("LEVEE_LOG"); text != "" {
 				if err := level.UnmarshalText([]byte(text)); err != nil {

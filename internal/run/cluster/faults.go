@@ -50,11 +50,13 @@ func (d *Directory) CheckCommand(f scenario.Fault) error {
 }
 
 // struckBy returns the processes that a fault is given to, unless it strikes the whole cluster.
-func (l Layout) struckBy(f scenario.Fault) []message.Addr {
+func (l Layout) struckBy(f scenario.Fault) (runners []message.Addr) {
 	if !f.Who.InField() {
-		return []message.Addr{f.Who.Process()}
+		for _, one := range f.Each() {
+			runners = append(runners, one.Who.Process())
+		}
+		return runners
 	}
-	var runners []message.Addr
 	for _, id := range f.Victims(l.Plan) {
 		runners = append(runners, l.runnerOf(id))
 	}

@@ -15,6 +15,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"example.com/levee/internal/platform/transport"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/world/scenario"
@@ -68,6 +70,38 @@ func RestartIfHere(ctx context.Context, dir string, who message.Addr) (restarted
 		return false, nil // its cluster.json was left by a crash
 	}
 	return err == nil, err
+}
+
+// InjectEach is Inject for a fault that may strike a run of nodes. Neighbours
+// are placed on different machines, so there it strikes those that run on this
+// one, and returns the others. It fails if none does.
+func (d *Directory) InjectEach(ctx context.Context, f scenario.Fault) (elsewhere []scenario.Target, _ error) {
+	if f.Who.More == 0 || len(d.Hosts()) == 0 {
+		return nil, Inject(ctx, d.Path, f)
+	}
+	var group errgroup.Group
+	group.SetLimit(maxFaultCallers / 2)
+	for _, one := range f.Each() {
+		if d.runsHere(one.Who.Process()) {
+			group.Go(func() error { return Inject(ctx, d.Path, one) })
+		} else {
+			elsewhere = append(elsewhere, one.Who)
+		}
+	}
+	if len(elsewhere) > f.Who.More {
+		return nil, fmt.Errorf("none of %s runs on this machine: give the command on theirs, such as %s", f.Who, d.HostOf(f.Who.Process()))
+	}
+	return elsewhere, group.Wait()
+}
+
+// runsHere reports whether the supervisor of this directory, or of a share that is kept in it, lists the process.
+func (d *Directory) runsHere(who message.Addr) bool {
+	home := d.Path
+	if d.manifest.Share == "" {
+		home = d.homeOf(who)
+	}
+	info, err := ReadInfo(home)
+	return err == nil && slices.ContainsFunc(info.Processes, func(p ProcessInfo) bool { return p.Role == who.Role && p.Index == who.Index })
 }
 
 // Inject has the supervisor of the cluster in dir apply a fault.

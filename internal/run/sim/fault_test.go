@@ -129,6 +129,7 @@ func TestFault(t *testing.T) {
 		{"cut-in", "what: cut, who: storage 1, direction: in", atOnce, unavailable, "node-down", complete},
 		{"cut-out", "what: cut, who: storage 1, direction: out", atOnce, unavailable, "node-down", complete},
 		{"cut-control", "what: cut, who: storage 1, from: control", atOnce, unavailable, "node-down", complete},
+		{"cut-backhaul", "what: cut, who: storage 1, from: backhaul", atOnce, unavailable, "node-down", complete},
 		{"cut-backups", "what: cut, who: storage 1, from: backup", noticed, unavailable, "node-down", complete},
 		{"cut-backups-in", "what: cut, who: storage 1, from: backup, direction: in", noticed, unavailable, "node-down", complete},
 		{"cut-backups-out", "what: cut, who: storage 1, from: backup, direction: out", noticed, unavailable, "node-down", complete},

@@ -28,7 +28,7 @@ func (s *Simulation) placeProcesses() {
 			disk: disk.NewMemory(), cpu: 1,
 		}
 		p.faults = fault.Process{Who: p.addr, Serves: serves, Machine: machine{p}, Truth: recorder{s}, Now: s.Now}
-		if slices.ContainsFunc(s.scenario.Faults, func(f scenario.Fault) bool { return f.What == scenario.Corrupt && f.Who.Process() == p.addr }) {
+		if slices.ContainsFunc(s.scenario.Faults, func(f scenario.Fault) bool { return f.What == scenario.Corrupt && f.Who.Includes(p.addr) }) {
 			p.engine = &engine{files: vfs.NewMem()}
 		}
 		s.processes[role] = append(s.processes[role], p)

@@ -185,6 +185,10 @@ func (p *Process) settle(ctx context.Context) error {
 }
 
 func (p *Process) recordFault(f scenario.Fault) {
+	if f.From == scenario.BackhaulLinks { // the truth log has it as its two halves
+		p.recordFault(scenario.Fault{What: f.What, From: scenario.ControlLinks})
+		f.From = scenario.BackupLinks
+	}
 	name := Name(f)
 	if _, known := p.open[name]; known {
 		return

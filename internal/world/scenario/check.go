@@ -47,7 +47,9 @@ func (s *Scenario) Check() error {
 	for _, f := range s.Faults {
 		err = cmp.Or(err, f.Check(plan))
 	}
-	err = cmp.Or(err, checkRollbacks(s.Faults), s.Wear.check(plan))
+	if err == nil { // so no run is longer than the levee
+		err = cmp.Or(checkRollbacks(s.Faults), s.Wear.check(plan))
+	}
 	for _, h := range s.Hints {
 		err = cmp.Or(err, h.check(n))
 	}

@@ -6,76 +6,12 @@ import (
 	"fmt"
 	"path"
 	"slices"
-	"strconv"
-	"strings"
 	"time"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/world/damage"
 )
-
-// Role is a kind of thing that a fault can strike: a kind of process, or one of three more.
-type Role = message.Role
-
-// The roles. The first four are processes.
-const (
-	Storage = message.Storage
-	Control = message.Control
-	Radio   = message.Radio
-	Sensors = message.Sensors
-	// Cluster is every process at once. It has no index.
-	Cluster Role = "cluster"
-	// Sensor is one sensor in the field, by id.
-	Sensor = message.Sensor
-	// Subregion is the sensors whose home it is, or Fault.Share of them.
-	Subregion Role = "subregion"
-)
-
-// Target is what a fault strikes. As text it reads "storage 43".
-type Target struct {
-	Role  Role
-	Index int
-}
-
-// ParseTarget is the inverse of Target.String.
-func ParseTarget(text string) (Target, error) {
-	role, number, _ := strings.Cut(strings.TrimSpace(text), " ")
-	if Role(role) == Cluster && number == "" {
-		return Target{Role: Cluster}, nil
-	}
-	index, err := strconv.Atoi(strings.TrimSpace(number))
-	if _, known := actions[Role(role)]; !known || Role(role) == Cluster || err != nil || index < 0 {
-		return Target{}, fmt.Errorf("%q is not a target: use storage, control, radio, sensors, sensor or subregion with a number, or cluster", text)
-	}
-	return Target{Role(role), index}, nil
-}
-
-// Name returns the target as the truth log has it.
-func (t Target) Name() message.Name {
-	if t.Role == Cluster {
-		return message.Name(t.Role)
-	}
-	return message.NameOf(t.Role, t.Index)
-}
-
-func (t Target) String() string { return string(t.Name()) }
-
-// MarshalText implements encoding.TextMarshaler.
-func (t Target) MarshalText() ([]byte, error) { return []byte(t.String()), nil }
-
-// UnmarshalText implements encoding.TextUnmarshaler.
-func (t *Target) UnmarshalText(text []byte) (err error) {
-	*t, err = ParseTarget(string(text))
-	return err
-}
-
-// Process returns the address of a target that is one process.
-func (t Target) Process() message.Addr { return message.Addr(t) }
-
-// InField reports whether the target is sensors in the field, not a process.
-func (t Target) InField() bool { return t.Role == Sensor || t.Role == Subregion }
 
 // Action is what a fault does, or what repairs one.
 type Action string
@@ -147,12 +83,14 @@ func ActionsOn(r Role) []Action { return slices.Clone(actions[r]) }
 // Links names whom a Cut separates its target from. Empty means all.
 type Links string
 
-// The links. BackupLinks are those to other storage nodes.
+// The links. BackupLinks are those to other storage nodes. BackhaulLinks are
+// those and ControlLinks: all but the radio.
 const (
-	AllLinks     Links = "all"
-	ControlLinks Links = "control"
-	BackupLinks  Links = "backup"
-	RadioLink    Links = "radio"
+	AllLinks      Links = "all"
+	ControlLinks  Links = "control"
+	BackupLinks   Links = "backup"
+	BackhaulLinks Links = "backhaul"
+	RadioLink     Links = "radio"
 )
 
 // Direction is the way a Cut blocks, as its target sees it. Empty means both.
@@ -194,10 +132,20 @@ type Fault struct {
 
 func (f Fault) String() string { return fmt.Sprintf("%s %s", f.What, f.Who) }
 
+// Each returns the fault once for each node of its run, or else alone.
+func (f Fault) Each() (single []Fault) {
+	for i := f.Who.Index; i <= f.Who.Last(); i++ {
+		one := f
+		one.Who = Target{Role: f.Who.Role, Index: i}
+		single = append(single, one)
+	}
+	return single
+}
+
 // Blocks reports whether a Cut stops traffic on those links in that direction.
 func (f Fault) Blocks(links Links, d Direction) bool {
-	return f.What == Cut && slices.Contains([]Links{"", AllLinks, links}, f.From) &&
-		slices.Contains([]Direction{"", Both, d}, f.Direction)
+	severed := slices.Contains([]Links{"", AllLinks, links}, f.From) || f.From == BackhaulLinks && links != RadioLink
+	return f.What == Cut && severed && slices.Contains([]Direction{"", Both, d}, f.Direction)
 }
 
 // Starvation returns what a Slow fault leaves: the share of time that the
@@ -255,8 +203,8 @@ func (f Fault) CheckAmong(plan *roster.Plan, processes int) error {
 		return errors.New(`a fault needs a target, such as "who: storage 43"`)
 	case !slices.Contains(allowed, f.What):
 		return fmt.Errorf("%q cannot be done to %s: use one of %v", f.What, f.Who, allowed)
-	case f.Who.Index < 0 || count > 0 && f.Who.Index >= count:
-		return fmt.Errorf("there is no %s: the last is %s %d", f.Who, f.Who.Role, count-1)
+	case f.Who.Index < 0 || count > 0 && f.Who.Last() >= count:
+		return fmt.Errorf("there is no %s %d: the last is %[1]s %[3]d", f.Who.Role, f.Who.Last(), count-1)
 	case f.At < 0 || f.For < 0 || f.Delay < 0 || f.Age < 0:
 		return errors.New("at, for, delay and age cannot be negative")
 	case f.For > 0 && !lasting:
@@ -270,8 +218,8 @@ func (f Fault) checkOptions() error {
 	switch {
 	case (f.From != "" || f.Direction != "") && f.What != Cut:
 		return errors.New("only cut takes from and direction")
-	case !slices.Contains([]Links{"", AllLinks, ControlLinks, BackupLinks, RadioLink}, f.From):
-		return fmt.Errorf("unknown links %q: use all, control, backup or radio", f.From)
+	case !slices.Contains([]Links{"", AllLinks, ControlLinks, BackupLinks, BackhaulLinks, RadioLink}, f.From):
+		return fmt.Errorf("unknown links %q: use all, control, backup, backhaul or radio", f.From)
 	case f.Who.Role == Control && f.From != "" && f.From != AllLinks:
 		return errors.New("a control process can only be cut from all")
 	case !slices.Contains([]Direction{"", Both, Inbound, Outbound}, f.Direction):
@@ -300,11 +248,14 @@ func (f Fault) checkOptions() error {
 	return nil
 }
 
-// Timeline returns the faults as single steps in order of time, with the
-// repairs and snapshots that For and Age imply.
+// Timeline returns the faults as single steps in order of time, each on one
+// target, with the repairs and snapshots that For and Age imply.
 func Timeline(faults []Fault) []Fault {
-	var steps []Fault
+	var single, steps []Fault
 	for _, f := range faults {
+		single = append(single, f.Each()...)
+	}
+	for _, f := range single {
 		if f.Age > 0 {
 			steps = append(steps, Fault{What: Snapshot, Who: f.Who, At: f.At - f.Age})
 		}

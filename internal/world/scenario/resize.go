@@ -64,6 +64,11 @@ func (s *Scenario) furthest(landmarks []int) int {
 	for _, p := range s.places() {
 		named = append(named, p.Listed()...)
 	}
+	for _, f := range s.Faults {
+		if f.Who.More > 0 {
+			named = append(named, f.Who.Last())
+		}
+	}
 	for _, q := range s.Radio.Squalls {
 		named = append(named, q.Last)
 	}
@@ -122,7 +127,9 @@ func (s *Scenario) landmarks(plan *roster.Plan) []int {
 	for _, f := range s.Faults {
 		switch f.Who.Role {
 		case Storage, Subregion:
-			marks[f.Who.Index] = true
+			if f.Who.More == 0 {
+				marks[f.Who.Index] = true
+			}
 		case Sensor:
 			home, _ := plan.Home(roster.SensorID(f.Who.Index))
 			marks[home] = true
@@ -229,7 +236,8 @@ func (m *mapping) moveAll(subregions []int) []int {
 func (m *mapping) moveTarget(t Target, before, after *roster.Plan) Target {
 	switch t.Role {
 	case Storage, Subregion:
-		t.Index = m.move(t.Index)
+		first, last := m.moveRun(t.Index, t.Last())
+		t.Index, t.More = first, last-first
 	case Sensor:
 		home, member := before.Home(roster.SensorID(t.Index))
 		members := after.Members(m.move(home))

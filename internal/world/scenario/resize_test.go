@@ -71,9 +71,9 @@ faults: [{what: kill, who: storage 12}, {what: kill, who: control 1}, {what: str
 func TestTimeline(t *testing.T) {
 	var got []string
 	for _, f := range Timeline([]Fault{
-		{What: Rollback, Who: Target{Storage, 1}, At: 5 * time.Minute, Age: 4 * time.Minute, For: time.Minute},
-		{What: Strand, Who: Target{Subregion, 2}, Share: 0.5, For: 2 * time.Minute},
-		{What: Pause, Who: Target{Control, 0}, At: 3 * time.Minute},
+		{What: Rollback, Who: Target{Role: Storage, Index: 1}, At: 5 * time.Minute, Age: 4 * time.Minute, For: time.Minute},
+		{What: Strand, Who: Target{Role: Subregion, Index: 2}, Share: 0.5, For: 2 * time.Minute},
+		{What: Pause, Who: Target{Role: Control, Index: 0}, At: 3 * time.Minute},
 	}) {
 		got = append(got, fmt.Sprint(f.At.Minutes(), " ", f, " ", f.Share))
 	}

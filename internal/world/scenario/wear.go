@@ -66,7 +66,7 @@ func (w Wear) draw(seed uint64, plan *roster.Plan) (faults []Fault) {
 		}
 	}
 	sensors := float64(plan.Enrolled())
-	sensor := func() Target { return Target{Sensor, random.IntN(plan.Enrolled())} }
+	sensor := func() Target { return Target{Role: Sensor, Index: random.IntN(plan.Enrolled())} }
 	strike(w.Deaths*sensors, func() Fault { return Fault{What: Kill, Who: sensor()} })
 	died := map[Target]time.Duration{}
 	for _, f := range slices.Backward(faults) {
@@ -77,9 +77,9 @@ func (w Wear) draw(seed uint64, plan *roster.Plan) (faults []Fault) {
 		return Fault{What: Strand, Who: sensor(), For: time.Duration(math.Ceil(random.ExpFloat64()*w.FadeLasts.Seconds())) * time.Second}
 	})
 	strike(w.Restarts, func() Fault {
-		who := Target{Storage, random.IntN(plan.Subregions() + plan.Controls())}
+		who := Target{Role: Storage, Index: random.IntN(plan.Subregions() + plan.Controls())}
 		if who.Index >= plan.Subregions() {
-			who = Target{Control, who.Index - plan.Subregions()}
+			who = Target{Role: Control, Index: who.Index - plan.Subregions()}
 		}
 		return Fault{What: Kill, Who: who, For: w.RestartLasts}
 	})
