@@ -36,8 +36,15 @@ inserts a missing sample there, and the simulator, the barometer and `replay` al
 the medians of up to nine intervals on each side, or the row's own interval if it comes twice running. One median for the file
 silenced a daily series as soon as an hourly week outnumbered it.
 
-**A unit in a name is trusted by its form.** Set off by commas or brackets, it always counts. As a last word it counts only if it is of the
+**A unit in a name is trusted by its form.** Set off by commas or brackets, it always counts. Among other words it counts only if it is of the
 right kind, follows no number, and is not `in`: otherwise `moisture 10 cm` and `P_in` would be refused.
+
+At first only exact spellings and last words counted, and six more files were misread by a factor of three or by ten hours: `(ft H2O)`, `[mNAP]`, a
+`UNIT: m` line above the table, `UTC+10.0`. A longer list of spellings would have missed the next one. A name is now reduced before it is looked up (Unicode
+forms, spaces, plurals, and a water column or datum after a length), any word counts, and an offset from UTC that cannot be read is a refusal. The errors are
+unequal: a wrong refusal costs `scale: 1`, and a missed unit costs the whole run. The same rule found the unit in the comments of a real USGS file, which had gone unchecked.
+
+**Spaces do not separate columns.** Reading them is easy, but an empty cell moves every later one into another column, silently.
 
 **A row is limited to 1 MiB.** The limit on the file did not bound memory: a 60 MB row of commas is 60 million cells, each with a string
 header and a position.

@@ -1,6 +1,7 @@
 package logfile
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -25,49 +26,80 @@ type header struct {
 	at [cellCount]int
 	// named counts the columns up to the last that has a name, and width all of them.
 	named, width int
-	// zone is the time zone that the header gives, if any.
-	zone string
+	names        []string
+	// zone is the time zone that the header gives, if any, and hasUnit whether it gives the unit.
+	zone    string
+	hasUnit bool
 }
 
-// findDelimiter returns the one under which an early line is the Spec's header,
-// or, if the Spec numbers its columns, one of its data rows.
-func findDelimiter(text string, spec *Spec) (rune, error) {
-	var likeliest []string
-	var tooLong error
-	for _, delimiter := range delimiters {
-		for r, err := range records(text, delimiter) {
-			if err != nil {
-				tooLong = err
-				break
-			}
-			if r.line > headerLines {
-				break
-			}
-			if beginsTable(r, spec) {
-				return delimiter, nil
-			}
-			if !describesLogger(r) && likeness(r.cells, spec) > max(1, likeness(likeliest, spec)) {
-				likeliest = slices.Clone(r.cells)
-			}
+// form is how a file is written.
+type form struct {
+	delimiter rune
+	// commented is set if the only header is in a comment: "#Timestamp;Value".
+	commented bool
+}
+
+// begins reports whether, in this form, an early line is the Spec's header or,
+// if the Spec numbers its columns, one of its data rows. see is shown each line that is not.
+func (f form) begins(text string, spec *Spec, see func(*record)) (bool, error) {
+	for r, err := range records(text, f.delimiter) {
+		switch {
+		case err != nil || r.line > headerLines:
+			return false, err
+		case r.comment != f.commented:
+		case beginsTable(r, spec):
+			return true, nil
+		default:
+			see(r)
 		}
 	}
-	switch {
-	case tooLong != nil:
-		return 0, tooLong
-	case numberedHeader(spec) != nil:
-		return 0, fmt.Errorf("no row has a time in the column given for it, and a number in column %s: columns count from 1", spec.Column)
-	case likeliest == nil:
-		return 0, errors.New("no row of column names: save the file as CSV, TSV, TOA5 or RDB text, or give column and time_column as numbers from 1")
-	case index(likeliest, spec.Column) < 0:
-		return 0, fmt.Errorf("no column %q: the columns are %.60q", spec.Column, likeliest[:min(len(likeliest), 100)])
+	return false, nil
+}
+
+// findForm returns the first form in which the Spec's table begins, or says what the file lacks.
+func findForm(text string, spec *Spec) (form, error) {
+	var likeliest []string
+	var tooLong error
+	see := func(r *record) {
+		// A comment is taken for a header only if it names a column of times.
+		if !describesLogger(r) && (!r.comment || headerOf(r, spec) != nil) && likeness(r.cells, spec) > max(1, likeness(likeliest, spec)) {
+			likeliest = slices.Clone(r.cells)
+		}
 	}
-	return 0, fmt.Errorf("no column of times: set time_column (and date_column, if the date is apart) to one of %.60q", likeliest[:min(len(likeliest), 100)])
+	for _, commented := range []bool{false, true} {
+		for _, delimiter := range delimiters {
+			f := form{delimiter, commented}
+			found, err := f.begins(text, spec, see)
+			if found {
+				return f, nil
+			}
+			tooLong = cmp.Or(tooLong, err)
+		}
+	}
+	if spaced, _ := (form{delimiter: ' '}).begins(text, spec, func(*record) {}); spaced && likeliest == nil {
+		// An empty cell would move the ones after it into other columns.
+		return form{}, errors.New("spaces do not separate columns: save the file with commas, semicolons or tabs between them")
+	}
+	return form{}, cmp.Or(tooLong, lacking(likeliest, spec))
+}
+
+// lacking says why a file has no table. likeliest is the row that is most like a header, if any.
+func lacking(likeliest []string, spec *Spec) error {
+	switch {
+	case numberedHeader(spec) != nil:
+		return fmt.Errorf("no row has a time in the column given for it, and a number in column %s: columns count from 1", spec.Column)
+	case likeliest == nil:
+		return errors.New("no row of column names: save the file as CSV, TSV, TOA5 or RDB text, or give column and time_column as numbers from 1")
+	case index(likeliest, spec.Column) < 0:
+		return fmt.Errorf("no column %q: the columns are %.60q", spec.Column, likeliest[:min(len(likeliest), 100)])
+	}
+	return fmt.Errorf("no column of times: set time_column (and date_column, if the date is apart) to one of %.60q", likeliest[:min(len(likeliest), 100)])
 }
 
 func beginsTable(r *record, spec *Spec) bool {
 	if h := numberedHeader(spec); h != nil {
 		row := h.row(r)
-		return startsNumber(row.cells[valueCell]) && strings.ContainsAny(row.stamp(), digits)
+		return !r.comment && startsNumber(row.cells[valueCell]) && strings.ContainsAny(row.stamp(), digits)
 	}
 	h := headerOf(r, spec)
 	return h != nil && h.at[valueCell] >= 0
@@ -137,7 +169,7 @@ func headerOf(r *record, spec *Spec) *header {
 	if h.at[dateCell] < 0 && h.at[timeCell] < 0 {
 		return nil
 	}
-	h.at[valueCell], h.at[zoneCell] = index(r.cells, spec.Column), index(r.cells, "tz_cd")
+	h.at[valueCell], h.at[zoneCell] = index(r.cells, spec.Column), index(r.cells, "tz_cd", "timezone", "time zone", "time_zone")
 	return h
 }
 
@@ -165,7 +197,7 @@ func timeColumns(cells []string) (date, time int) {
 
 // phrases splits a column's name at its commas and brackets.
 func phrases(name string) []string {
-	parts := strings.FieldsFunc(name, func(r rune) bool { return strings.ContainsRune(",;()[]", r) })
+	parts := strings.FieldsFunc(name, func(r rune) bool { return strings.ContainsRune(",;()[]{}", r) })
 	for i := range parts {
 		parts[i] = strings.TrimSpace(parts[i])
 	}
@@ -174,7 +206,7 @@ func phrases(name string) []string {
 
 // words splits a column's name at its spaces and underscores too.
 func words(name string) []string {
-	return strings.FieldsFunc(name, func(r rune) bool { return strings.ContainsRune(",;()[]_ ", r) })
+	return strings.FieldsFunc(name, func(r rune) bool { return strings.ContainsRune(",;()[]{}_", r) || unicode.IsSpace(r) })
 }
 
 // checkNames refuses a header that has a wanted name twice.
@@ -189,15 +221,11 @@ func (h *header) checkNames(r *record) error {
 
 // learn takes the unit and the zone that a row of names or of units gives.
 func (h *header) learn(r *record, spec *Spec) error {
-	for _, word := range words(r.cell(h.at[dateCell]) + " " + r.cell(h.at[timeCell])) {
-		if _, err := zoneOf(word); err == nil && word != "Z" {
-			h.zone = word
-		}
-	}
-	if spec.Scale != 0 { // a scaled column is in the file's unit no longer
-		return nil
-	}
-	return checkUnit(r.cell(h.at[valueCell]), spec)
+	h.zone = cmp.Or(zoneIn(r.cell(h.at[dateCell])+" "+r.cell(h.at[timeCell])), h.zone)
+	heading := r.cell(h.at[valueCell])
+	found := unitIn(heading, spec.Kind())
+	h.hasUnit = h.hasUnit || found.written != ""
+	return found.check(heading, spec)
 }
 
 func (h *header) row(r *record) row {

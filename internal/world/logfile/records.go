@@ -19,6 +19,8 @@ type record struct {
 	// cells lacks the empty ones at the end, which width counts.
 	cells []string
 	width int
+	// comment is set if the row began with a "#", which cells lacks.
+	comment bool
 }
 
 // cell returns the i-th cell, or "" if there is none.
@@ -29,7 +31,7 @@ func (r *record) cell(i int) string {
 	return r.cells[i]
 }
 
-// records yields each row but blank ones and comments. A record is valid until
+// records yields each row but blank ones. A record is valid until
 // the next. The only error is a row that is too long, and it is the last yield.
 func records(text string, delimiter rune) iter.Seq2[*record, error] {
 	return func(yield func(*record, error) bool) {
@@ -57,7 +59,13 @@ func records(text string, delimiter rune) iter.Seq2[*record, error] {
 					r.cells = cells[:i+1]
 				}
 			}
-			if len(r.cells) > 0 && !isComment(r.cells[0]) && !yield(r, nil) {
+			if len(r.cells) == 0 {
+				continue
+			}
+			if r.comment = isComment(r.cells[0]); r.comment {
+				r.cells[0] = strings.TrimLeft(r.cells[0], "# ")
+			}
+			if !yield(r, nil) {
 				return
 			}
 		}

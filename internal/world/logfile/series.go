@@ -39,6 +39,10 @@ func (s *Series) At(t time.Time) float64 {
 // collected again later may fill a hole, but must not disagree.
 func inOrder(samples []Sample) ([]Sample, error) {
 	slices.SortStableFunc(samples, func(a, b Sample) int { return a.Time.Compare(b.Time) })
+	advice := "a replay takes one instrument, and a logger that follows daylight saving needs a named zone"
+	if tooCoarse(samples) {
+		advice = "the times are too coarse to tell the rows apart, so write them more finely, or keep one instrument and one row for each time"
+	}
 	merged := samples[:0]
 	for _, s := range samples {
 		if len(merged) == 0 || !merged[len(merged)-1].Time.Equal(s.Time) {
@@ -49,11 +53,22 @@ func inOrder(samples []Sample) ([]Sample, error) {
 		case math.IsNaN(last.Value):
 			*last = s
 		case !math.IsNaN(s.Value) && s.Value != last.Value:
-			return nil, fmt.Errorf("lines %d and %d give different values for %s: a replay takes one instrument, and a logger that follows daylight saving needs a named zone",
-				last.line, s.line, s.Time.Format(time.RFC3339))
+			return nil, fmt.Errorf("lines %d and %d give different values for %s: %s", last.line, s.line, s.Time.Format(time.RFC3339), advice)
 		}
 	}
 	return merged, nil
+}
+
+// tooCoarse reports whether the closest of the ordered times are one second, minute or
+// day apart, as they are if a logger writes more often than its times can show.
+func tooCoarse(samples []Sample) bool {
+	closest := time.Duration(math.MaxInt64)
+	for i := 1; i < len(samples); i++ {
+		if interval := samples[i].Time.Sub(samples[i-1].Time); interval > 0 {
+			closest = min(closest, interval)
+		}
+	}
+	return closest == time.Second || closest == time.Minute || closest == 24*time.Hour
 }
 
 func (s Sample) measured() bool { return !math.IsNaN(s.Value) }

@@ -44,6 +44,8 @@ type table struct {
 	delimiter rune
 	// rdb is set by the row of column widths that only RDB files have.
 	rdb bool
+	// above is what has been read since the last data row.
+	above preamble
 }
 
 // section is the rows under one header. Files that were joined end to end have
@@ -58,23 +60,25 @@ type section struct {
 
 func readTable(text string, spec *Spec) (*table, error) {
 	text = padding.ReplaceAllString(lineEnds.Replace(text), `"$1`)
-	delimiter, err := findDelimiter(text, spec)
+	f, err := findForm(text, spec)
 	if err != nil {
 		return nil, err
 	}
-	t := &table{delimiter: delimiter}
+	t := &table{delimiter: f.delimiter}
 	s := &section{header: numberedHeader(spec)}
 	named := s.header == nil
-	for r, err := range records(text, delimiter) {
+	for r, err := range records(text, f.delimiter) {
 		if err != nil {
 			return nil, err
 		}
 		switch h := headerOf(r, spec); {
 		case describesLogger(r):
-		case named && h != nil && len(r.cells) > 1:
+		case named && h != nil && len(r.cells) > 1 && (f.commented || !r.comment):
 			t.rows = append(t.rows, ownRows(s.rows)...)
 			s, err = newSection(h, r, spec)
-		case s.header != nil:
+		case r.comment || s.header == nil:
+			t.above.add(r)
+		default:
 			err = t.add(s, r, spec)
 		}
 		if err != nil {
@@ -89,6 +93,7 @@ func newSection(h *header, r *record, spec *Spec) (*section, error) {
 	if h.at[valueCell] < 0 {
 		return new(section), nil
 	}
+	h.names = slices.Clone(r.cells)
 	return &section{header: h}, cmp.Or(h.checkNames(r), h.learn(r, spec))
 }
 
@@ -107,10 +112,12 @@ func (t *table) add(s *section, r *record, spec *Spec) error {
 		t.rdb = true
 		return nil
 	case len(r.cells) == 1 && !startsNumber(r.cells[0]):
+		t.above.add(r)
 		return nil
 	case inWords && len(s.rows) == 0:
 		return h.learn(r, spec)
 	case inWords:
+		t.above.add(r)
 		if stamp != "" && value != "" {
 			s.renamed = r.line
 		}
@@ -122,6 +129,12 @@ func (t *table) add(s *section, r *record, spec *Spec) error {
 	case len(t.rows)+len(s.rows) >= maxRows:
 		return fmt.Errorf("the file has over %d rows: keep only the dates to replay", maxRows)
 	}
+	if len(s.rows) == 0 {
+		if err := t.above.inform(h, spec); err != nil {
+			return err
+		}
+	}
+	t.above = nil
 	for i, cell := range r.cells {
 		if cell != "" {
 			taken.filled |= 1 << (i % 64)

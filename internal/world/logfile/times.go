@@ -10,7 +10,6 @@ import (
 	"strconv"
 	"strings"
 	"time"
-	_ "time/tzdata" // named zones must work on machines that have no zone files
 )
 
 // The orders of a date such as 01/02/03.
@@ -24,7 +23,6 @@ var (
 	// stampParts splits off a clock, AM or PM, and a zone, from the date.
 	stampParts = regexp.MustCompile(`(?i)^(.+?)(?:(?:,?\s+|T)(\d{1,2}):(\d\d)(?::(\d\d)(?:[.,](\d{1,9}))?)?\s*([AP]M)?\s*(\S*))?$`)
 	dateMarks  = strings.NewReplacer("/", "-", ".", "-", ", ", "-", " ", "-")
-	offsetForm = regexp.MustCompile(`^(?:UTC|GMT)?([+-])(\d\d?)(?::?([0-5]\d))?$`)
 
 	plainDates = []string{"2006-1-2", "2-Jan-2006", "2-January-2006", "Jan-2-2006", "January-2-2006", "20060102"}
 	dateOrders = []string{dayFirst, monthFirst, yearFirst}
@@ -33,28 +31,7 @@ var (
 	spreadsheetDates = []string{"2-Jan-06"}
 	// dateStart is how any date or time of day begins, and no column's name.
 	dateStart = regexp.MustCompile(`^(\d+[-/.]\d+[-/.]\d|\d+:\d\d|\d{8}\b|\d+[-/ ]\pL{3,9}[-/ ]\d|\pL{3,9}[-/ ]\d\d?,?[-/ ]\d{4})`)
-
-	// zoneCodes are the hours east of UTC of the codes in a header or a USGS tz_cd column.
-	zoneCodes = map[string]int{
-		"Z": 0, "UTC": 0, "GMT": 0, "AST": -4, "EST": -5, "EDT": -4, "CST": -6, "CDT": -5, "MST": -7, "MDT": -6,
-		"PST": -8, "PDT": -7, "AKST": -9, "AKDT": -8, "HST": -10, "CET": 1, "CEST": 2,
-	}
 )
-
-func zoneOf(name string) (*time.Location, error) {
-	if hours, ok := zoneCodes[name]; ok {
-		return time.FixedZone(name, hours*3600), nil
-	}
-	if m := offsetForm.FindStringSubmatch(name); m != nil && whole(m[2]) <= 14 {
-		return time.FixedZone(name, whole(m[1]+"1")*(whole(m[2])*3600+whole(m[3])*60)), nil
-	}
-	if strings.Contains(name, "/") { // so not "Local", which differs between machines
-		if zone, err := time.LoadLocation(name); err == nil {
-			return zone, nil
-		}
-	}
-	return nil, fmt.Errorf("unknown time zone %q: use UTC, an offset such as -05:00, or a name such as Europe/Amsterdam", name)
-}
 
 // whole reads digits that a pattern has matched; none are 0.
 func whole(digits string) int {

@@ -2,8 +2,11 @@ package logfile
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
+
+	"golang.org/x/text/unicode/norm"
 
 	"example.com/levee/internal/proto/roster"
 )
@@ -19,64 +22,105 @@ type unit struct {
 const metreOfWater = 9.80665
 
 var units = []unit{
-	{[]string{"kPa"}, roster.Pressure, 1},
-	{[]string{"Pa"}, roster.Pressure, 0.001},
-	{[]string{"hPa", "mbar"}, roster.Pressure, 0.1},
+	{[]string{"kPa", "kN/m2", "kilopascal", "cbar"}, roster.Pressure, 1},
+	{[]string{"Pa", "N/m2", "pascal"}, roster.Pressure, 0.001},
+	{[]string{"hPa", "mbar", "hectopascal", "millibar"}, roster.Pressure, 0.1},
 	{[]string{"MPa"}, roster.Pressure, 1000},
 	{[]string{"bar"}, roster.Pressure, 100},
+	{[]string{"dbar", "decibar"}, roster.Pressure, 10},
+	{[]string{"atm"}, roster.Pressure, 101.325},
+	{[]string{"psf"}, roster.Pressure, 0.047880259},
 	{[]string{"psi", "psig", "psia"}, roster.Pressure, 6.894757293},
 	{[]string{"mmHg", "Torr"}, roster.Pressure, 0.133322387},
 	{[]string{"inHg"}, roster.Pressure, 3.386389},
-	{[]string{"m", "mH2O"}, roster.Pressure, metreOfWater},
-	{[]string{"cm", "cmH2O"}, roster.Pressure, metreOfWater / 100},
-	{[]string{"mm", "mmH2O"}, roster.Pressure, metreOfWater / 1000},
-	{[]string{"ft", "feet", "ftH2O"}, roster.Pressure, metreOfWater * 0.3048},
-	{[]string{"in", "inH2O"}, roster.Pressure, metreOfWater * 0.0254},
-	{[]string{"percent", "%"}, roster.Moisture, 1},
-	{[]string{"m3/m3", "m^3/m^3", "fraction"}, roster.Moisture, 100},
+	{[]string{"m", "metre", "meter"}, roster.Pressure, metreOfWater},
+	{[]string{"cm", "centimetre", "centimeter"}, roster.Pressure, metreOfWater / 100},
+	{[]string{"mm", "millimetre", "millimeter"}, roster.Pressure, metreOfWater / 1000},
+	{[]string{"ft", "feet", "foot"}, roster.Pressure, metreOfWater * 0.3048},
+	{[]string{"in", "inch", "inches"}, roster.Pressure, metreOfWater * 0.0254},
+	{[]string{"percent", "%", "vol%", "%vol"}, roster.Moisture, 1},
+	{[]string{"m3/m3", "m^3/m^3", "cm3/cm3", "fraction"}, roster.Moisture, 100},
+}
+
+// afterLength is what may follow a length and leave its size alone: what the
+// column is of, as in "ft H2O", or what it is measured from, as in "cm t.o.v. NAP".
+var afterLength = regexp.MustCompile(`(?i) ?(h2o|w\.?[cgsk]\.?|(of )?water|([+-]|t\.?o\.?v\.?|[uü]\.?)? ?(nap|taw|n?hn|nn|ngf|a?od|ahd|a?[ms]sl|asl|bg[ls]|n[ag]vd ?\d*))$`)
+
+// lookUp finds a unit however its name is spaced, raised or lowered: "mm Hg", "m³/m³", "ft H₂O", "Meters".
+func lookUp(name string) (unit, bool) {
+	name = norm.NFKC.String(name)
+	for _, bare := range []string{name, afterLength.ReplaceAllString(name, "")} {
+		bare = strings.ReplaceAll(strings.TrimSuffix(bare, "."), " ", "")
+		for _, u := range units {
+			if slices.ContainsFunc(u.names, func(n string) bool {
+				return strings.EqualFold(n, bare) || len(n) > 2 && strings.EqualFold(n+"s", bare)
+			}) {
+				return u, true
+			}
+		}
+	}
+	return unit{}, false
 }
 
 func unitOf(name string) (unit, error) {
+	if u, known := lookUp(name); known {
+		return u, nil
+	}
 	var all []string
 	for _, u := range units {
-		for _, n := range u.names {
-			if strings.EqualFold(n, name) {
-				return u, nil
-			}
-		}
 		all = append(all, u.names[0])
 	}
 	return unit{}, fmt.Errorf("unknown unit %q: use one of %s", name, strings.Join(all, ", "))
 }
 
-// checkUnit refuses a column whose name or row of units contradicts the Spec.
-func checkUnit(heading string, spec *Spec) error {
-	stated, _ := unitOf(spec.Unit)
-	written, found := unitIn(heading, stated.kind)
+// mention is a unit as a file writes it. The zero mention is of none.
+type mention struct {
+	written string
+	unit
+}
+
+// contradicts reports whether the file and the Spec give different units.
+func (m mention) contradicts(spec *Spec) bool {
+	stated, _ := lookUp(spec.Unit)
+	return m.written != "" && m.names[0] != stated.names[0]
+}
+
+// check refuses a column whose unit contradicts the Spec. The text is where the file says so.
+func (m mention) check(text string, spec *Spec) error {
+	absolute := strings.EqualFold(m.written, "psia") || spec.Kind() == roster.Pressure && index(words(text), "abs", "absolute") >= 0
 	switch {
-	case written != "" && found.names[0] != stated.names[0]:
-		return fmt.Errorf("the file gives %q in %s, but the scenario says %s: correct the unit or, if the file is wrong, set scale to 1", spec.Column, written, spec.Unit)
-	case strings.EqualFold(written, "psia") && spec.Barometer == "" && spec.Offset == 0:
+	case spec.Scale != 0: // a scaled column is in the file's unit no longer
+	case m.contradicts(spec):
+		return fmt.Errorf("the file gives %q in %s, but the scenario says %s: correct the unit or, if the file is wrong, set scale to 1", spec.Column, m.written, spec.Unit)
+	case absolute && spec.Barometer == "" && spec.Offset == 0:
 		return fmt.Errorf("the file gives %q as absolute pressure: name a barometer, or subtract the air with offset", spec.Column)
 	}
 	return nil
 }
 
-// unitIn finds the unit in a heading such as "kPa", "Pres, psi", "Level[cm]" or "stage_ft".
-func unitIn(heading string, kind roster.Kind) (written string, found unit) {
+// unitIn finds the unit in a heading such as "kPa", "Pres, psi", "Level[cm NAP]" or "stage_ft_avg".
+func unitIn(heading string, kind roster.Kind) mention {
 	for _, phrase := range slices.Backward(phrases(heading)) {
-		if u, err := unitOf(phrase); err == nil {
-			return phrase, u
+		if u, known := lookUp(phrase); known {
+			return mention{phrase, u}
 		}
 	}
-	// A last word is less sure: "moisture 10 cm" gives a depth, "P_in" an inlet and "PZ_M" a place.
+	// A word among others is less sure. "moisture 10 cm" gives a depth, "P_in" an
+	// inlet, "bar_pressure" the air's, and "PZ_M" and "Sand Bar well" places.
 	all := words(heading)
-	if len(all) < 2 || startsNumber(all[len(all)-2]) {
-		return "", unit{}
+	for i, word := range slices.Backward(all) {
+		u, known := lookUp(word)
+		if !known || u.kind != kind || word == "in" || i == 0 && word == "bar" || i > 0 && startsNumber(all[i-1]) && !setOff(heading, word) {
+			continue
+		}
+		if slices.Contains(u.names, word) || len(word) > 2 && (word != "Bar" || i == len(all)-1) {
+			return mention{word, u}
+		}
 	}
-	last := all[len(all)-1]
-	if u, err := unitOf(last); err == nil && u.kind == kind && last != "in" && (len(last) > 2 || slices.Contains(u.names, last)) {
-		return last, u
-	}
-	return "", unit{}
+	return mention{}
+}
+
+// setOff reports whether a word begins a phrase, so that no number before it is its amount: "well 3 (m above datum)".
+func setOff(heading, word string) bool {
+	return slices.ContainsFunc(phrases(heading), func(phrase string) bool { return strings.HasPrefix(phrase, word+" ") })
 }

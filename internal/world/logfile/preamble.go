@@ -1,0 +1,100 @@
+package logfile
+
+import (
+	"cmp"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+var (
+	// unitLine and zoneLine match lines such as "UNIT: m", "#ts_unitsymbol;m" and "Time zone = UTC+1".
+	unitLine = regexp.MustCompile(`(?i)^[^:=,]*(?:\b|_)(?:units?(?:symbol|name)?|eenheid|einheit)\s*[:=,][\s,]*(.+)`)
+	zoneLine = regexp.MustCompile(`(?i)^[^:=,]*(?:time[ _]?zone|tijdzone|zeitzone)\s*[:=,][\s,]*(.+)`)
+)
+
+// preamble is the titles and comments above a table, where many loggers state the units and the zone.
+type preamble []remark
+
+type remark struct {
+	line int
+	text string
+}
+
+func (p *preamble) add(r *record) {
+	const longest = 500 // bytes; a longer line is a table's
+	if text := strings.Join(r.cells, ", "); len(*p) < headerLines && len(text) <= longest && !isDate(text) {
+		*p = append(*p, remark{r.line, text})
+	}
+}
+
+// inform gives a header the zone, and holds the unit against the Spec, unless the table has its own.
+func (p preamble) inform(h *header, spec *Spec) error {
+	for _, r := range p {
+		if m := zoneLine.FindStringSubmatch(r.text); m != nil {
+			h.zone = cmp.Or(h.zone, zoneIn(m[1]))
+		}
+	}
+	if h.hasUnit {
+		return nil
+	}
+	// Lines that name no column may be about several, so one that agrees is enough.
+	var refusal error
+	for _, r := range p.about(h, spec) {
+		found := unitIn(r.text, spec.Kind())
+		if found.written == "" || found.kind != spec.Kind() {
+			continue
+		}
+		err := found.check(r.text, spec)
+		if err == nil {
+			return nil
+		}
+		refusal = cmp.Or(refusal, fmt.Errorf("by line %d, %w", r.line, err))
+	}
+	return refusal
+}
+
+// about returns what may state the unit of the Spec's column. That is the rest of a line that names the
+// column, as in RDB, and a line of units under one, as Solinst writes. Failing those, it is every
+// line of units that is under no column's name.
+func (p preamble) about(h *header, spec *Spec) preamble {
+	var own, general preamble
+	const nobody = -1
+	subject := nobody
+	for _, r := range p {
+		for i, name := range h.names {
+			if rest, named := after(r.text, name); named && i != h.at[dateCell] && i != h.at[timeCell] {
+				if subject = i; i == h.at[valueCell] {
+					own = append(own, remark{r.line, rest})
+					break
+				}
+			}
+		}
+		switch m := unitLine.FindStringSubmatch(r.text); {
+		case m == nil:
+		case subject == h.at[valueCell]:
+			own = append(own, remark{r.line, m[1]})
+		case subject == nobody && !spec.isSideColumn():
+			general = append(general, remark{r.line, m[1]})
+		}
+	}
+	if slices.ContainsFunc(own, func(r remark) bool { return unitIn(r.text, spec.Kind()).written != "" }) {
+		return own
+	}
+	return general
+}
+
+// isSideColumn reports whether the Spec reads a barometer in a file that is about something else.
+func (s *Spec) isSideColumn() bool { return s.Column == s.Barometer && s.BarometerFile == "" }
+
+// after returns the words that follow a name in a text, and whether the text has the name.
+func after(text, name string) (string, bool) {
+	all, wanted := words(strings.NewReplacer(":", " ", "=", " ").Replace(text)), words(name)
+	for i := 0; len(wanted) > 0 && i+len(wanted) <= len(all); i++ {
+		if slices.EqualFunc(all[i:i+len(wanted)], wanted, strings.EqualFold) {
+			return strings.Join(all[i+len(wanted):], " "), true
+		}
+	}
+	return "", false
+}

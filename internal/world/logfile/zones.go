@@ -1,0 +1,61 @@
+package logfile
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+	_ "time/tzdata" // named zones must work on machines that have no zone files
+)
+
+var (
+	// zoneCodes are the hours east of UTC of the codes in a header or a USGS tz_cd column.
+	zoneCodes = map[string]int{
+		"Z": 0, "UTC": 0, "GMT": 0, "AST": -4, "EST": -5, "EDT": -4, "CST": -6, "CDT": -5, "MST": -7, "MDT": -6,
+		"PST": -8, "PDT": -7, "AKST": -9, "AKDT": -8, "HST": -10, "CET": 1, "CEST": 2, "MEZ": 1, "MESZ": 2, "EET": 2, "EEST": 3,
+		"JST": 9, "AWST": 8, "AEST": 10, "AEDT": 11, "NZST": 12, "NZDT": 13,
+	}
+	offsetForm = regexp.MustCompile(`^(?i:UTC|GMT)? ?([+-]) ?(\d\d?)(?::?([0-5]\d)(?::00)?|[.,](\d\d?))?$`)
+	// pointMinutes reads what follows an offset's decimal mark. Zones go by quarters of an hour, so 5.5 and 5.30 can only be one.
+	pointMinutes = map[string]int{"": 0, "0": 0, "00": 0, "25": 15, "5": 30, "50": 30, "30": 30, "75": 45, "45": 45}
+
+	offsetInText = regexp.MustCompile(`(?i:UTC|GMT) ?[+-] ?\d+([:.,]\d+)*`)
+	nameInText   = regexp.MustCompile(`[A-Z]\w+(/[A-Z][\w+-]+)+`)
+	dashes       = strings.NewReplacer("\u2212", "-", "\u2013", "-")
+)
+
+func zoneOf(name string) (*time.Location, error) {
+	if hours, ok := zoneCodes[name]; ok {
+		return time.FixedZone(name, hours*3600), nil
+	}
+	if m := offsetForm.FindStringSubmatch(name); m != nil && whole(m[2]) <= 14 {
+		if minutes, ok := pointMinutes[m[4]]; ok {
+			return time.FixedZone(name, whole(m[1]+"1")*(whole(m[2])*3600+(whole(m[3])+minutes)*60)), nil
+		}
+	}
+	if strings.Contains(name, "/") { // so not "Local", which differs between machines
+		if zone, err := time.LoadLocation(name); err == nil {
+			return zone, nil
+		}
+	}
+	return nil, fmt.Errorf("unknown time zone %q: use UTC, an offset such as -05:00, or a name such as Europe/Amsterdam", name)
+}
+
+// zoneIn returns the zone that a heading gives, or "". It returns an offset from UTC
+// even if zoneOf cannot read it, so that the file is refused and not taken for UTC.
+func zoneIn(heading string) string {
+	heading = dashes.Replace(strings.Join(strings.Fields(heading), " "))
+	if offset := offsetInText.FindString(heading); offset != "" {
+		return offset
+	}
+	for _, word := range slices.Backward(slices.Concat(words(heading), nameInText.FindAllString(heading, -1))) {
+		if strings.EqualFold(word, "UTC") || strings.EqualFold(word, "GMT") {
+			return strings.ToUpper(word)
+		}
+		if _, err := zoneOf(word); err == nil && word != "Z" {
+			return word
+		}
+	}
+	return ""
+}
