@@ -61,7 +61,7 @@ func (s *Server) addPeak(c *call, shift *handover.Shift, q api.Query) error {
 	}
 	defer recycle(a)
 	if len(a.Readings) > 0 {
-		shift.Peaks = append(shift.Peaks, a.Readings[0])
+		shift.Highest = append(shift.Highest, a.Readings[0])
 	}
 	return nil
 }

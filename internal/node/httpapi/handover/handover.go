@@ -3,7 +3,6 @@
 package handover
 
 import (
-	"cmp"
 	_ "embed" // the page
 	"fmt"
 	"html/template"
@@ -22,33 +21,13 @@ type Shift struct {
 	Window     api.Window
 	Written    api.Time
 	Subregions api.Subregions
-	// Series is of pressure. Peaks are the answers to its PeakQueries.
-	Series *api.Series
-	Peaks  []api.Reading
+	// Series is of pressure. Highest are the answers to its PeakQueries.
+	Series  *api.Series
+	Highest []api.Reading
 	// Alarms may include those that opened after the window.
 	Alarms  *api.Alarms
 	Actions *api.Actions
 	Rules   *api.Rules
-}
-
-// peaksListed is how many subregions have their highest reading looked up.
-const peaksListed = 8
-
-// PeakQueries asks for the highest reading of each of the highest subregions, the highest first.
-func PeakQueries(series *api.Series) (queries []api.Query) {
-	for _, trend := range series.Subregions {
-		q := api.Query{Kind: series.Query.Kind, Subregions: []int{trend.Subregion}}
-		for _, step := range trend.Steps {
-			if step.Count > 0 && (q.Min == nil || *step.Highest > *q.Min) {
-				q.Min, q.From, q.To = step.Highest, step.From, step.To
-			}
-		}
-		if q.Min != nil {
-			queries = append(queries, q)
-		}
-	}
-	slices.SortStableFunc(queries, func(a, b api.Query) int { return cmp.Compare(*b.Min, *a.Min) })
-	return queries[:min(len(queries), peaksListed)]
 }
 
 //go:embed report.html
@@ -57,6 +36,12 @@ var pageText string
 var page = template.Must(template.New("report").Funcs(template.FuncMap{
 	"dated": func(t api.Time) string { return t.UTC().Format("Mon 2 Jan 2006, 15:04:05") },
 	"add":   func(a, b float64) float64 { return a + b },
+	"km": func(km *float64) string {
+		if km == nil {
+			return "unknown"
+		}
+		return fmt.Sprintf("%.3f", *km)
+	},
 }).Parse(pageText))
 
 // Write writes the page.
@@ -109,10 +94,16 @@ func (s *Shift) Dangers() []*api.Alarm {
 	return s.alarms(func(a *api.Alarm) bool { return a.Kind == api.Danger && s.Window.Sees(a) })
 }
 
-// Open returns the alarms that stand as the report is written, dangers first.
+// Open returns the alarms that stand as the report is written, the gravest first.
 func (s *Shift) Open() []*api.Alarm {
-	return slices.Concat(s.alarms(func(a *api.Alarm) bool { return a.Closed == nil && a.Kind == api.Danger }),
-		s.alarms(func(a *api.Alarm) bool { return a.Closed == nil && a.Kind != api.Danger }))
+	return slices.SortedStableFunc(slices.Values(s.alarms(func(a *api.Alarm) bool { return a.Closed == nil })), s.gravestFirst)
+}
+
+// Notes returns those of the window, the newest first.
+func (s *Shift) Notes() []api.Action {
+	notes := slices.DeleteFunc(slices.Clone(s.Actions.Actions), func(a api.Action) bool { return a.What != api.VerbNote })
+	slices.Reverse(notes)
+	return notes
 }
 
 // stages returns those of an alarm that held at some time in the window.

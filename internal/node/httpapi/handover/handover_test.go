@@ -19,8 +19,8 @@ func night(t *testing.T, history ...api.Stage) *Shift {
 	if err != nil {
 		t.Fatal(err)
 	}
-	s := &Shift{Plan: plan, Window: api.Window{From: 60 * minute, To: 120 * minute}, Alarms: new(api.Alarms), Actions: new(api.Actions), Rules: new(api.Rules),
-		Series: &api.Series{From: 60 * minute, To: 120 * minute, Subregions: []api.Trend{{Steps: []api.Step{{From: 60 * minute, To: 120 * minute, Label: api.Complete}}}}}}
+	s := &Shift{Plan: plan, Subregions: api.Span(0, 19), Window: api.Window{From: 60 * minute, To: 120 * minute}, Alarms: new(api.Alarms), Actions: new(api.Actions), Rules: new(api.Rules),
+		Series: &api.Series{Query: api.Question{Kind: "pressure"}, From: 60 * minute, To: 120 * minute, Subregions: []api.Trend{{Steps: []api.Step{{From: 60 * minute, To: 120 * minute, Label: api.Complete}}}}}}
 	if len(history) > 0 {
 		s.Alarms.Alarms = []api.Alarm{{ID: "danger-12-1", Kind: api.Danger, Opened: history[0].At, Severity: api.Severity{History: history}}}
 	}
@@ -59,5 +59,55 @@ func TestTheTimelineLeavesOutWhatAFrontPassesAndJoinsBulkActions(t *testing.T) {
 	if !slices.Equal(got, []string{"danger-12-1 opened at the warning level in subregion 1", "danger-12-1 is now in subregions 1-3",
 		"danger-12-1 went to the action level in subregions 1-3", "Retired sensor 1, sensor 2"}) {
 		t.Errorf("%q", got)
+	}
+}
+
+func written(t *testing.T, s *Shift) string {
+	var page strings.Builder
+	if err := s.Write(&page); err != nil {
+		t.Fatal(err)
+	}
+	return page.String()
+}
+
+func danger(id string, subregion int, at api.Time, kPa float64) api.Alarm {
+	peak := &api.Peak{Kind: "pressure", Value: kPa, Subregion: subregion, Time: at, KM: new(6.2)}
+	return api.Alarm{ID: id, Kind: api.Danger, Opened: minute, Subregions: []int{subregion}, Affected: []int{subregion}, Reason: "The peak is " + peak.String() + ".",
+		Severity: api.Severity{Level: api.LevelWarning, Peak: peak}}
+}
+
+func TestAFloodHasOnePeakWhicheverSourceIsAhead(t *testing.T) {
+	for _, kPa := range []struct{ series, alarm float64 }{{104, 108.9}, {108.9, 104}} {
+		s := night(t)
+		s.Highest = []api.Reading{{Subregion: 12, Time: 118 * minute, Value: kPa.series, KM: 6.1}}
+		s.Alarms.Alarms = []api.Alarm{danger("danger-12-1", 12, 119*minute, kPa.alarm)}
+		// It is in the figures, the open alarm, the timeline and the table.
+		if page := written(t, s); strings.Contains(page, "104.0 kPa") || strings.Contains(page, ">104.0<") || strings.Count(page, "108.9") != 4 {
+			t.Errorf("%+v:\n%s", kPa, page)
+		}
+	}
+}
+
+func TestAPeakFromAnEarlierShiftIsNotThisOnes(t *testing.T) {
+	s := night(t)
+	s.Highest = []api.Reading{{Subregion: 12, Time: 118 * minute, Value: 104}}
+	s.Alarms.Alarms = []api.Alarm{danger("danger-12-1", 12, 2*minute, 150)}
+	if reason := s.Reason(&s.Alarms.Alarms[0]); s.Peaks()[0].Value != 104 || !strings.Contains(reason, "150.0 kPa at km 6.2 at 00:02:00, outside") {
+		t.Errorf("%v, and %q", s.Peaks(), reason)
+	}
+}
+
+func TestTheNextShiftGetsTheGravestAlarmFirstAndTheNotes(t *testing.T) {
+	s := night(t)
+	s.Alarms.Alarms = []api.Alarm{{ID: "node-down-17-1", Kind: api.NodeDown}, danger("danger-2-1", 2, 70*minute, 106.8), danger("danger-12-1", 12, 70*minute, 149.7), danger("danger-7-1", 7, 70*minute, 90)}
+	s.Alarms.Alarms[3].Level = api.LevelAction
+	s.Actions.Actions = []api.Action{{At: 80 * minute, What: api.VerbNote, Subject: "the levee", Comment: "Sandbags\nat the weir"}}
+	_, rest, _ := strings.Cut(written(t, s), "For the next shift")
+	rest, _, _ = strings.Cut(rest, "<h2>")
+	for _, next := range []string{"danger-7-1", "danger-12-1", "danger-2-1", "node-down-17-1", "Sandbags\nat the weir"} {
+		var found bool
+		if _, rest, found = strings.Cut(rest, next); !found {
+			t.Fatalf("%q is missing or too early", next)
+		}
 	}
 }

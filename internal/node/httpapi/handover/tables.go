@@ -75,9 +75,9 @@ func (s *Shift) dangerEntries(a *api.Alarm) (entries []Entry) {
 		entries = append(entries, Entry{At: stage.At, Tone: string(stage.Level), What: fmt.Sprintf("%s %s %s", a.ID, what, s.Place(subregions))})
 		told = stage
 	}
-	if a.Peak != nil {
-		entries = append(entries, Entry{At: a.Peak.Time, Tone: "peak", What: fmt.Sprintf("Peak of %s: %v", a.ID, a.Peak),
-			Detail: fmt.Sprintf("Sensor %d, %s.", a.Peak.Sensor, s.PlaceOf(a.Peak.Subregion))})
+	if p := s.peakOf(a); p != nil {
+		entries = append(entries, Entry{At: p.Time, Tone: "peak", What: fmt.Sprintf("Peak of %s: %v", a.ID, p),
+			Detail: fmt.Sprintf("Sensor %d, %s.", p.Sensor, s.PlaceOf(p.Subregion))})
 	}
 	return entries
 }
