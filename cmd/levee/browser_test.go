@@ -132,3 +132,20 @@ func (p page) enter(selector, text string) {
 	p.eval(fmt.Sprintf(`document.querySelector(%q).value = ''`, selector))
 	p.do(chromedp.SendKeys(chromedp.CSS(selector), text))
 }
+
+// visit changes the address as a link within the page does.
+func (p page) visit(search string) {
+	p.eval(fmt.Sprintf(`history.pushState(null, '', %q), dispatchEvent(new Event('popstate'))`, search))
+}
+
+// alter passes the server's replies for a path through a JavaScript function, which may return
+// a Response. It stands in for states that would take a cluster minutes to reach.
+func (p page) alter(path, function string) (undo func()) {
+	p.eval(fmt.Sprintf(`(real => { window.unaltered = real; fetch = async (url, init) => {
+		const reply = await real(url, init);
+		if (!url.includes(%q) || !reply.ok) return reply;
+		const altered = (%s)(await reply.json());
+		return altered instanceof Response ? altered : Response.json(altered);
+	} })(fetch)`, path, function))
+	return func() { p.eval("void (fetch = unaltered)") }
+}

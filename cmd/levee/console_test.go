@@ -28,6 +28,11 @@ func TestConsole(t *testing.T) {
 		formFollowsTheAddress, missingReadingHasWitnesses, mapShowsTheField, smallScreens, cancelledActionStaysCancelled, operatorActs, handover} {
 		step(p)
 	}
+	for _, step := range []func(page){worseDangerIsNamedFirst, readingsAreOfTheAlarmsPlace, filterIsForOneQuery} {
+		step(p)
+	}
+	followedSensorIsSeenToFall(p, r)
+	p.visit("?kind=pressure&above=80&subregions=1&last=5m&live=on")
 	if other := p.eval(`performance.getEntriesByType('resource').filter(e => !e.name.startsWith(location.origin)).map(e => e.name)`); other != "" {
 		t.Errorf("the page loaded %s", other)
 	}

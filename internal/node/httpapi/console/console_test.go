@@ -4,6 +4,8 @@ import (
 	"io/fs"
 	"net/http"
 	"net/http/httptest"
+	"regexp"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -21,5 +23,29 @@ func TestEveryFileIsServedUnderThePolicy(t *testing.T) {
 		if strings.HasSuffix(name, ".js") && !strings.HasPrefix(w.Body.String(), "// @ts-check\n") {
 			t.Errorf("%s is not type-checked", name)
 		}
+	}
+}
+
+func TestNoModuleImportsItselfByWayOfOthers(t *testing.T) {
+	imports, cleared := regexp.MustCompile(`(?m)^import .*'\./(.+)';$`), map[string]bool{}
+	var visit func(path ...string)
+	visit = func(path ...string) {
+		name := path[len(path)-1]
+		if slices.Index(path, name) < len(path)-1 {
+			t.Fatalf("a circle of imports: %s", strings.Join(path, " > "))
+		}
+		text, err := files.ReadFile("web/" + name)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, m := range imports.FindAllSubmatch(text, -1) {
+			if !cleared[string(m[1])] {
+				visit(append(path, string(m[1]))...)
+			}
+		}
+		cleared[name] = true
+	}
+	if visit("main.js"); !cleared["dom.js"] {
+		t.Error("no import was found")
 	}
 }

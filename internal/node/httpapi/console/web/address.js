@@ -13,10 +13,11 @@ export function addressWith(changes) {
   return `?${next}`.replaceAll('%2C', ',').replaceAll('%3A', ':');
 }
 
-/** @param {Record<string, string>} changes */
-export function go(changes) {
+/** @param {Record<string, string>} changes @param {string} [intent] the name of an event that tells what the user wants, even of the same address */
+export function go(changes, intent) {
   const address = addressWith(changes);
   if (address !== location.search) history.pushState(null, '', address);
+  if (intent) dispatchEvent(new Event(intent));
   dispatchEvent(new Event('popstate'));
 }
 

@@ -1,12 +1,12 @@
 // @ts-check
 // Alarms, those that need someone first.
-import { go } from './address.js';
 import { get, poll } from './api.js';
 import { byId, html, update } from './dom.js';
 import { clock, count, coverage, dated, measure, places, signed, unitOf, whereText } from './format.js';
-import { age } from './link.js';
+import { age, status } from './link.js';
+import { askAbout, openMap } from './navigate.js';
 import { actionButton, showFailure } from './operator.js';
-import { askAbout } from './query.js';
+import { descending, gravity, situation, worstOf } from './situation.js';
 
 /** @import {Action, Alarm, Peak} from './types.js' */
 
@@ -34,22 +34,29 @@ export const peakText = (peak, rise) =>
   `Peak ${measure(peak.value, unitOf(peak.kind))}${peak.by_band ? ' or beyond' : ''} at ${clock(peak.time)}, sensor ${peak.sensor}, ${whereText(peak)}.` +
   (rise ? ` Fastest rise ${signed(rise)} ${unitOf(peak.kind)} a minute.` : '');
 
-/** The query that shows what raised an alarm. @param {Alarm} alarm @returns {Record<string, string>} */
-function readingsOf({ peak, closed, opened }) {
-  const other = peak && (peak.kind !== 'pressure' || peak.low) ? { kind: peak.kind, above: '' } : null;
-  return { ...other, ...(closed ? { last: '', from: new Date(Date.parse(opened) - 300000).toISOString(), to: closed } : null) };
+/** The query that shows what raised an alarm, where it did. @param {Alarm} alarm @returns {Record<string, string>} */
+function readingsOf({ kind, peak, km, closed, opened }) {
+  const withinLimit = peak && (peak.kind !== 'pressure' || peak.low || peak.value <= (status.limits.pressure.high ?? Infinity));
+  return {
+    ...(withinLimit ? { kind: peak.kind, above: '' } : null),
+    ...(km && kind === 'danger' ? { km: `${km.from}-${km.to}` } : null),
+    ...(closed ? { last: '', from: new Date(Date.parse(opened) - 300000).toISOString(), to: closed } : null),
+  };
+}
+
+/** @param {Alarm} alarm */
+function showOnMap(alarm) {
+  const subregion = worstOf(alarm);
+  openMap(subregion, alarm.peak?.subregion === subregion ? alarm.peak.sensor : undefined);
 }
 
 /** @param {Alarm} alarm */
 const historyOf = ({ id, history = [], peak }) => history.length > 1 && html('details', { id: `history-${id}` }, html('summary', {}, 'History'),
   history.map((s) => html('p', {}, html('small', {}, clock(s.at)), s.level ? ` ${s.level} in ${s.subregions}, peak ${measure(s.peak, unitOf(peak?.kind ?? null))}` : ' over')));
 
-/** The open danger alarms, gravest first, or null while they are not known. @type {Alarm[] | null} */
-export let dangers = null;
-
 /** @param {Alarm[] | null} open */
 function setDangers(open) {
-  dangers = open?.filter((a) => a.kind === 'danger').sort((a, b) => Number(b.level === 'action') - Number(a.level === 'action')) ?? null;
+  situation.dangers = open?.filter((a) => a.kind === 'danger').sort(descending(gravity)) ?? null;
   dispatchEvent(new Event('dangers'));
 }
 
@@ -82,7 +89,7 @@ function card(alarm) {
     html('div', { class: 'buttons' },
       !seen && html('b', { class: 'new' }, alarm.acknowledgements.length ? ['Worse since then, ', age(raised), ' ago'] : 'New'),
       alarm.subregions.length > 0 && [
-        html('button', { 'data-key': 'map', onclick: () => go({ map: String(alarm.peak?.subregion ?? alarm.subregions[0]), follow: String(alarm.peak?.sensor ?? '') }) }, 'Map'),
+        html('button', { 'data-key': 'map', onclick: () => showOnMap(alarm) }, 'Map'),
         html('button', { 'data-key': 'readings', onclick: () => askAbout(alarm.subregions, readingsOf(alarm)) }, 'Readings'),
       ],
       !seen && actionButton('Acknowledge', subject, 'This records that you have seen it. It stays open, and asks again if it spreads or grows.', [`${path}/ack`], shown),
@@ -95,8 +102,7 @@ export function watchAlarms() {
   poll(1000, async () => {
     /** @type {{alarms: Alarm[], unreachable?: number[]}} */
     const list = await get('v1/alarms');
-    const alarms = list.alarms.toSorted((a, b) => Number(!!a.acknowledged) - Number(!!b.acknowledged) ||
-      Number(b.kind === 'danger') - Number(a.kind === 'danger') || b.raised.localeCompare(a.raised));
+    const alarms = list.alarms.toSorted(descending((a) => [Number(!a.acknowledged), ...gravity(a), Date.parse(a.raised)]));
     const [open, closed] = [alarms.filter((a) => !a.closed), alarms.filter((a) => a.closed)];
     setDangers(open);
     const unseen = closed.filter((a) => !a.acknowledged).length;

@@ -1,17 +1,19 @@
 // @ts-check
 // An answer: its label, watermark and meaning first, then the plot, the gaps and the rows.
 import { follow } from './address.js';
-import { byId, fill, html, patch } from './dom.js';
+import { byId, fill, focusOn, html, patch, reveal } from './dom.js';
 import { download, stamp } from './download.js';
 import { openEvidence } from './evidence.js';
-import { followButton, followed, highestOf, showFollowed } from './follow.js';
-import { badge, bandText, clock, count, dated, labels, measure, number, places, unitOf } from './format.js';
+import { showFollowed, trackOf } from './follow.js';
+import { badge, bandText, clock, count, dated, highestOf, labels, measure, number, places, unitOf } from './format.js';
 import { age, status } from './link.js';
+import { followButton } from './navigate.js';
 import { drawPlot } from './plot.js';
+import { descending } from './situation.js';
 import { pagedTable } from './table.js';
-import { showTrend, stepFor } from './trend.js';
+import { stepFor, trendIn } from './trend.js';
 
-/** @import {Column} from './table.js' */
+/** @import {Column, Occasion} from './table.js' */
 /** @import {Answer, Gap, Label, Part, Pending, Reading} from './types.js' */
 
 /** @param {URLSearchParams} query */
@@ -42,7 +44,6 @@ function sentence(query, answer) {
     banded.length && `${count(banded.length, 'reading')} that may belong here never arrived.`,
     silent.size && `${count(silent.size, 'silent sensor')} could have measured anything, in ${count(answer.totals.silent, 'missing reading')}.`,
     excusing.length && `Nothing was expected of retired sensors in ${places(excusing)}.`,
-    answer.subregions.some((p) => p.retired) && `Nothing was expected of retired sensors in ${places(answer.subregions.filter((p) => p.retired).map((p) => p.subregion))}.`,
     answer.label === 'complete' && 'Nothing that belongs here is missing, up to the watermark.',
     answer.from < answer.started && `The network started at ${dated(answer.started)}; nothing is known of the time before.`,
     answer.pending.length && `${number(answer.pending.length)} more on the way, known so far only by band.`,
@@ -63,35 +64,37 @@ const exact = (time) => time.slice(0, -1).replace('T', ' ');
 
 /** @type {Record<string, Column<Gap | Pending | Reading>>} */
 const place = {
-  Subregion: [(e) => e.subregion],
-  km: [(e) => e.km ?? -1, (e) => e.km?.toFixed(3) ?? 'unknown'],
-  Sensor: [(e) => e.sensor, (e) => followButton(e.sensor)],
+  Subregion: { text: (e) => String(e.subregion), order: (e) => e.subregion },
+  km: { text: (e) => e.km?.toFixed(3) ?? 'unknown', order: (e) => e.km ?? -1 },
+  Sensor: { text: (e) => String(e.sensor), order: (e) => e.sensor, cell: (e) => followButton(e.sensor, 'show-plot') },
 };
 
 /** @type {ReturnType<typeof pagedTable<Part>>} */
 const parts = pagedTable('parts', 'Subregions that are not complete', 5, {
-  Subregion: [(p) => p.subregion], Label: [(p) => p.label, (p) => badge(p.label)], Why: [(p) => p.reason ?? ''],
-  Delivered: [(p) => p.delivered, (p) => `${number(p.delivered)} of ${number(p.expected)}`],
+  Subregion: { text: (p) => String(p.subregion), order: (p) => p.subregion },
+  Label: { text: (p) => p.label, cell: (p) => badge(p.label) },
+  Why: { text: (p) => p.reason ?? '' },
+  Delivered: { text: (p) => `${number(p.delivered)} of ${number(p.expected)}`, order: (p) => p.delivered },
 });
 
 /** @type {ReturnType<typeof pagedTable<Gap>>} */
 const gaps = pagedTable('gaps', 'Gaps', 8, {
-  'Time (UTC)': [(g) => exact(g.from), (g) => (g.from === g.to ? dated(g.from) : `${dated(g.from)} to ${clock(g.to)}`)],
+  'Time (UTC)': { text: (g) => (g.from === g.to ? dated(g.from) : `${dated(g.from)} to ${clock(g.to)}`), order: (g) => g.from },
   ...place,
-  Measured: [(g) => g.value ?? g.band?.[0] ?? -Infinity, (g) => (g.value !== undefined ? measure(g.value, unit) : g.band ? bandText(g.band, unit) : 'unknown')],
-  Cause: [(g) => g.cause, (g) => [html('b', {}, g.cause), g.recovered && ', recovered', g.out_of_range && ', out of range']],
-  Why: [(g) => g.reason],
-  '': [() => '', (g) => html('button', { class: 'evidence', onclick: () => openEvidence(g, unit) }, 'Evidence')],
+  Measured: { text: (g) => (g.value !== undefined ? measure(g.value, unit) : g.band ? bandText(g.band, unit) : 'unknown'), order: (g) => g.value ?? g.band?.[0] ?? -Infinity },
+  Cause: { text: (g) => [g.cause, g.recovered && 'recovered', g.out_of_range && 'out of range'].filter(Boolean).join(', ') },
+  Why: { text: (g) => g.reason },
+  '': { text: () => '', cell: (g) => html('button', { class: 'evidence', onclick: () => openEvidence(g, unit) }, 'Evidence') },
 });
 
 /** @type {ReturnType<typeof pagedTable<Pending>>} */
 const pending = pagedTable('pending', 'On the way', 5, {
-  'Time (UTC)': [(p) => exact(p.time)], ...place, Measured: [(p) => p.band[0] ?? -Infinity, (p) => bandText(p.band, unit)],
+  'Time (UTC)': { text: (p) => exact(p.time) }, ...place, Measured: { text: (p) => bandText(p.band, unit), order: (p) => p.band[0] ?? -Infinity },
 });
 
 /** @type {ReturnType<typeof pagedTable<Reading>>} */
 const rows = pagedTable('rows', 'Readings', 15, {
-  'Time (UTC)': [(r) => exact(r.time)], ...place, Value: [(r) => r.value, (r) => measure(r.value, unit)],
+  'Time (UTC)': { text: (r) => exact(r.time) }, ...place, Value: { text: (r) => measure(r.value, unit), order: (r) => r.value },
 });
 
 /** Withheld first, then those whose band is known, then silence. @param {Gap} g */
@@ -100,24 +103,36 @@ const urgency = (g) => (g.out_of_range ? 3 : g.cause === 'withheld' ? 0 : g.band
 /** Times of one format sort as text. @param {string} a @param {string} b */
 const newestFirst = (a, b) => (a < b ? 1 : a > b ? -1 : 0);
 
-/** The trend is that of the subregion where the followed sensor, or else the highest reading, is. @param {URLSearchParams} query @param {Answer} answer */
+/** The least trusted first, and of those the one that lacks most. @type {(a: Part, b: Part) => number} */
+const worstFirst = descending((p) => [-labels.indexOf(p.label), p.expected - p.delivered]);
+
+const showTrend = trendIn(byId('trend'));
+
+/** The trend is that of the subregion with the followed sensor, or else the highest reading, or else the worst part. @param {URLSearchParams} query @param {Answer} answer */
 function drawFigures(query, answer) {
-  drawPlot(byId('plot'), answer, unit, status.limits[answer.query.kind]);
-  showFollowed(byId('followed'), query, answer);
-  const { subregion } = followed(answer).at(-1) ?? highestOf(answer.readings) ?? answer.subregions[0];
+  const track = trackOf(query);
+  drawPlot(byId('plot'), answer, unit, status.limits[answer.query.kind], track?.readings ?? []);
+  showFollowed(byId('followed'), query, answer, track);
+  const asked = answer.subregions.map((p) => p.subregion);
+  const { subregion } = track?.readings.findLast((r) => asked.includes(r.subregion)) ?? highestOf(answer.readings) ?? answer.subregions.toSorted(worstFirst)[0];
   const window = [...query].filter(([name]) => ['kind', 'km', 'last', 'from', 'to'].includes(name));
-  showTrend(byId('trend'), { ...Object.fromEntries(window), subregions: String(subregion), step: stepFor(answer.from, answer.to) });
+  showTrend({ ...Object.fromEntries(window), subregions: String(subregion), step: stepFor(answer.from, answer.to) });
 }
 
 let redraw = () => {};
-addEventListener('resize', () => redraw());
-follow(() => byId('answer').hidden || redraw());
+const redrawIfShown = () => byId('answer').hidden || redraw();
+for (const event of ['resize', 'track']) addEventListener(event, redrawIfShown);
+follow(redrawIfShown);
+addEventListener('show-plot', () => {
+  reveal(byId('figure'));
+  if (!byId('figure').contains(document.activeElement)) focusOn(byId('followed'));
+});
 
-/** @param {URLSearchParams} query @param {Answer} answer @param {boolean} isNew false if the same query was asked again */
-export function showAnswer(query, answer, isNew) {
+/** @param {URLSearchParams} query @param {Answer} answer @param {Occasion} occasion */
+export function showAnswer(query, answer, occasion) {
   unit = answer.query.unit;
   byId('verdict').className = answer.label;
-  if (isNew) byId('export-progress').textContent = '';
+  if (occasion === 'new') byId('export-progress').textContent = '';
   patch(byId('verdict'),
     html('div', { class: 'line' },
       badge(answer.label),
@@ -129,8 +144,8 @@ export function showAnswer(query, answer, isNew) {
 
   const lists = byId('answer-lists');
   if (!lists.firstChild) fill(lists, [parts, gaps, pending, rows].map((table) => table.element));
-  parts.show(answer.subregions.filter((p) => p.label !== 'complete').sort((a, b) => labels.indexOf(a.label) - labels.indexOf(b.label)), isNew);
-  gaps.show(answer.gaps.toSorted((a, b) => urgency(a) - urgency(b) || newestFirst(a.to, b.to)), isNew);
-  pending.show(answer.pending, isNew);
-  rows.show(answer.readings.toSorted((a, b) => newestFirst(a.time, b.time)), isNew);
+  parts.show(answer.subregions.filter((p) => p.label !== 'complete').sort(worstFirst), occasion);
+  gaps.show(answer.gaps.toSorted((a, b) => urgency(a) - urgency(b) || newestFirst(a.to, b.to)), occasion);
+  pending.show(answer.pending, occasion);
+  rows.show(answer.readings.toSorted((a, b) => newestFirst(a.time, b.time)), occasion);
 }

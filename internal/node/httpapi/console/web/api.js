@@ -78,6 +78,25 @@ export const post = (path, body) =>
 /** @param {unknown} error */
 export const messageOf = (error) => (error instanceof Error ? error.message : String(error));
 
+/**
+ * Returns a function that loads something and shows it, unless the same is being loaded or was a moment ago.
+ * It shows null while something else is loaded, and with a failure.
+ * @template T @param {(params: Record<string, string>) => Promise<T>} load @param {(reply: T | null, failure: string) => void} show
+ */
+export function renewing(load, show) {
+  let latest = { asked: '', at: 0 };
+  /** @param {Record<string, string>} params */
+  return async (params) => {
+    const [before, mine] = [latest, { asked: JSON.stringify(params), at: Infinity }];
+    if (before.asked === mine.asked && performance.now() - before.at < 2000) return;
+    latest = mine;
+    if (before.asked !== mine.asked) show(null, '');
+    const { reply, failure } = await load(params).then((reply) => ({ reply, failure: '' }), (error) => ({ reply: null, failure: messageOf(error) }));
+    mine.at = performance.now();
+    if (latest === mine) show(reply, failure);
+  };
+}
+
 const wakers = new EventTarget();
 
 /** Makes every poll run again now. */

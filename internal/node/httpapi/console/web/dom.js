@@ -49,6 +49,12 @@ export function focusOn(element) {
   if (element instanceof HTMLElement) element.focus({ preventScroll: true });
 }
 
+/** Scrolls an element into sight, unless all of it is. @param {Element} element */
+export function reveal(element) {
+  const { top, bottom } = element.getBoundingClientRect();
+  if (top < parseFloat(getComputedStyle(document.documentElement).scrollPaddingTop) || bottom > innerHeight) element.scrollIntoView({ block: 'start' });
+}
+
 /**
  * Like fill, but keeps the nodes that it can, and with them focus, selection, scrolling and a click under way.
  * So the new nodes may never reach the page, and handlers must not hold on to them.

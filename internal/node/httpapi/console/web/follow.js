@@ -1,39 +1,87 @@
 // @ts-check
-// The sensor that the user follows through an answer, and the way to its place.
-import { go, params } from './address.js';
+// The sensor that the user follows. Its readings are asked for on their own: an answer
+// has only those within its bounds, so a sensor that has fallen below them would seem to stay high.
+import { go } from './address.js';
+import { get, renewing } from './api.js';
 import { html, patch } from './dom.js';
-import { clock, count, measure, signed, whereText } from './format.js';
-import { askAbout } from './query.js';
+import { badge, clock, highestOf, measure, signed, whereText } from './format.js';
+import { age } from './link.js';
+import { askAbout, followedSensor, openMap } from './navigate.js';
 
-/** @import {Answer, Reading} from './types.js' */
+/** @import {Answer, Reading, Sensor} from './types.js' */
 
-/** @param {Reading[]} readings @returns {Reading | undefined} */
-export const highestOf = (readings) => readings.reduce((a, b) => (b.value > a.value ? b : a), readings[0]);
+/**
+ * One sensor in a window. Its readings are oldest first. Its entry in the roster is
+ * fetched only if they do not tell how and where it is.
+ * @typedef {{answer: Answer, readings: Reading[], entry?: Sensor}} Track
+ */
 
-/** The followed sensor's readings, oldest first. @param {Answer} answer */
-export function followed(answer) {
-  const sensor = Number(params().get('follow') ?? NaN);
-  return answer.readings.filter((r) => r.sensor === sensor).sort((a, b) => a.time.localeCompare(b.time));
+/** @param {Record<string, string>} params @returns {Promise<Track>} */
+async function fetchTrack(params) {
+  /** @type {Answer} */
+  const answer = await get('v1/readings', params, 30000);
+  const readings = answer.readings.toSorted((a, b) => a.time.localeCompare(b.time));
+  if (readings.length && !missingAfter(answer, readings)) return { answer, readings };
+  /** @type {{sensors: Sensor[]}} */
+  const { sensors } = await get('v1/sensors', { subregions: answer.subregions.map((p) => p.subregion).join() });
+  return { answer, readings, entry: sensors.find((s) => String(s.sensor) === params.sensors) };
 }
 
-/** @param {number} sensor */
-export const followButton = (sensor) =>
-  html('button', { class: 'plain', 'aria-label': `Follow sensor ${sensor}`, onclick: () => go({ follow: String(sensor) }) }, sensor);
+/** @param {Answer} answer @param {Reading[]} readings */
+const missingAfter = ({ gaps }, readings) => gaps.some((gap) => gap.to > (readings.at(-1)?.time ?? ''));
 
-/** Names the followed sensor, or else the highest reading. @param {HTMLElement} element @param {URLSearchParams} query @param {Answer} answer */
-export function showFollowed(element, query, answer) {
-  const own = followed(answer);
-  const named = own.at(-1) ?? highestOf(answer.readings);
-  if (!named) return patch(element);
-  const { unit } = answer.query;
-  const sensor = String(named.sensor);
-  const minutes = own.length > 1 ? (Date.parse(named.time) - Date.parse(own[0].time)) / 60000 : 0;
+/** @type {{track: Track | null, failure: string}} */
+let known = { track: null, failure: '' };
+
+const renew = renewing(fetchTrack, (track, failure) => {
+  known = { track, failure };
+  dispatchEvent(new Event('track'));
+});
+
+/** Returns what is known of the followed sensor, and announces any news of it with a track event. @param {URLSearchParams} query */
+export function trackOf(query) {
+  if (Number.isNaN(followedSensor())) return null;
+  const window = [...query].filter(([name]) => ['kind', 'last', 'from', 'to'].includes(name));
+  renew({ ...Object.fromEntries(window), sensors: String(followedSensor()) });
+  return known.track;
+}
+
+/** How a sensor stands in the roster. @param {Sensor} sensor */
+export const stateText = ({ kind, state, last_heard: heard, subregion, x }) => [`It is a ${kind} sensor, ${state}. `,
+  ...(heard ? ['It was last heard ', age(heard), ` ago, at ${whereText({ subregion, km: x / 1000 })}.`] : ['It has never been heard.'])];
+
+/** @param {Reading} latest @param {Reading | undefined} before @param {string} unit */
+function changeText(latest, before, unit) {
+  const minutes = before ? (Date.parse(latest.time) - Date.parse(before.time)) / 60000 : 0;
+  return before && minutes > 0 && ` ${signed((latest.value - before.value) / minutes)} ${unit} a minute, from ${measure(before.value, unit)} at ${clock(before.time)}.`;
+}
+
+/** @param {number} sensor @param {Track} track @param {boolean} endsNow */
+function trackText(sensor, { answer, readings, entry }, endsNow) {
+  const [latest, { kind, unit }] = [readings.at(-1), answer.query];
+  return [
+    html('b', {}, `Sensor ${sensor}`, latest ? `, ${endsNow ? 'latest' : 'last in this window'}: ` : ': '),
+    latest ? `${measure(latest.value, unit)} at ${clock(latest.time)}, ${whereText(latest)}.` : `no ${kind} reading in this window.`,
+    latest && changeText(latest, readings.at(-2), unit),
+    latest && missingAfter(answer, readings) && ' Its later readings are missing.',
+    entry && html('span', {}, ' ', stateText(entry)),
+    answer.label !== 'complete' && html('span', {}, ' ', badge(answer.label)),
+  ];
+}
+
+/** Describes the followed sensor, or else names the highest reading. @param {HTMLElement} element @param {URLSearchParams} query @param {Answer} answer @param {Track | null} track */
+export function showFollowed(element, query, answer, track) {
+  const following = !Number.isNaN(followedSensor());
+  const highest = highestOf(answer.readings);
+  const sensor = following ? followedSensor() : highest?.sensor;
+  if (sensor === undefined) return patch(element);
+  const place = following ? track?.entry ?? track?.readings.at(-1) : highest;
   const { last = '', from = '', to = '', kind } = Object.fromEntries(query);
   return patch(element,
-    html('p', {}, html('b', {}, own.length ? `Sensor ${sensor}, latest: ` : `Highest: sensor ${sensor}, `),
-      `${measure(named.value, unit)} at ${clock(named.time)}, ${whereText(named)}.`,
-      minutes > 0 && ` ${signed((named.value - own[0].value) / minutes)} ${unit} a minute over ${count(own.length, 'reading')}.`),
-    html('button', { id: 'follow', onclick: () => go({ follow: own.length ? '' : sensor }) }, own.length ? 'Stop following' : 'Follow'),
-    html('button', { id: 'own-readings', onclick: () => askAbout([], { kind, above: '', sensors: sensor, last, from, to, follow: sensor }) }, 'All its readings'),
-    html('button', { id: 'to-map', onclick: () => go({ follow: sensor, map: String(named.subregion) }) }, 'Map'));
+    html('p', {},
+      !following && highest && [html('b', {}, `Highest: sensor ${sensor}, `), `${measure(highest.value, answer.query.unit)} at ${clock(highest.time)}, ${whereText(highest)}.`],
+      following && (track ? trackText(sensor, track, !to) : [html('b', {}, `Sensor ${sensor}: `), known.failure ? `unknown. ${known.failure}` : 'fetching its readings…'])),
+    html('button', { id: 'follow', onclick: () => go({ follow: following ? '' : String(sensor) }, 'show-plot') }, following ? 'Stop following' : 'Follow'),
+    html('button', { id: 'own-readings', onclick: () => askAbout([], { kind: track?.entry?.kind ?? kind, above: '', sensors: String(sensor), last, from, to, follow: String(sensor) }) }, 'All its readings'),
+    place && html('button', { id: 'to-map', onclick: () => openMap(place.subregion, sensor) }, 'Map'));
 }

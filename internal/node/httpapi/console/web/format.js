@@ -2,7 +2,7 @@
 // The console's words, numbers and signs.
 import { html } from './dom.js';
 
-/** @import {Band, Label} from './types.js' */
+/** @import {Band, Label, Reading} from './types.js' */
 
 /** Each label has a sign and a word as well as a colour. Worst first. @type {Record<Label, string>} */
 export const signs = { unavailable: '✕', suspect: '!', 'gaps-explained': '≈', complete: '✓' };
@@ -40,6 +40,9 @@ export const measure = (value, unit) => `${value.toFixed(1)} ${unit}`;
 
 /** @param {number} change */
 export const signed = (change) => change.toLocaleString('en', { signDisplay: 'exceptZero', minimumFractionDigits: 1, maximumFractionDigits: 1 });
+
+/** @param {Reading[]} readings @returns {Reading | undefined} */
+export const highestOf = (readings) => readings.reduce((a, b) => (b.value > a.value ? b : a), readings[0]);
 
 /** @param {{subregion: number, km?: number}} entry */
 export const whereText = ({ subregion, km }) => `${km === undefined ? '' : `km ${km.toFixed(3)} in `}subregion ${subregion}`;

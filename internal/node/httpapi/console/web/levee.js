@@ -1,22 +1,16 @@
 // @ts-check
 // The whole levee's two signals. Danger comes from the danger alarms and the values, and trust from
 // the labels; neither ever stands in for the other.
-import { dangers, peakText, stretchOf } from './alarms.js';
+import { peakText, stretchOf } from './alarms.js';
 import { get, messageOf, poll } from './api.js';
 import { byId, html, patch, update } from './dom.js';
 import { badge, clock, count, labels, number, places, unitOf } from './format.js';
 import { age, lost, status } from './link.js';
+import { situation } from './situation.js';
 import { drawStrip } from './strip.js';
 
-/** @import {Label, Overview, StorageNode} from './types.js' */
-
-/**
- * One subregion over the last two minutes. Alarming counts readings beyond a
- * limit, those known only by their band included. Blind means that more could be,
- * and dark that too little is heard to tell.
- * @typedef {{subregion: number, label: Label, reason: string, alarming: number, share: number,
- *   highest: number | null, blind: boolean, dark: boolean}} Cell
- */
+/** @import {Cell} from './situation.js' */
+/** @import {Alarm, Overview, StorageNode} from './types.js' */
 
 /** One query for each alarm limit that is set. */
 function alarmLimits() {
@@ -42,7 +36,7 @@ function cellsOf(overview, isHighPressure) {
     const heard = s.expected - s.silent;
     const share = heard ? Math.min(1, alarming / (heard * scale)) : 0;
     return {
-      subregion: s.subregion, label: s.label, reason: s.reason ?? '', alarming, share,
+      subregion: s.subregion, label: s.label, reason: s.reason ?? '', alarming, share, silent: s.silent, missing: s.expected - s.delivered,
       highest: isHighPressure ? s.highest : null,
       blind: s.label === 'unavailable' || s.silent > 0,
       dark: s.label === 'unavailable' || s.silent > heard,
@@ -64,6 +58,19 @@ const where = (cells, test) => cells.filter(test).map((s) => s.subregion);
 const signal = (id, tone, headline, detail) =>
   update(byId(id), [headline, detail], () => [html('p', { class: `headline ${tone}` }, headline), html('p', {}, detail)]);
 
+/** So many dangers are named in the signal. The list of alarms has them all. */
+const dangersNamed = 3;
+
+/** Gives each danger its own headline and peak, so that none hides behind another. @param {Alarm[]} dangers @param {string} hidden */
+const nameDangers = (dangers, hidden) => update(byId('danger'), [dangers, hidden], () => [
+  ...dangers.slice(0, dangersNamed).flatMap((alarm) => [
+    html('p', { class: 'headline danger' }, `▲ Danger (${alarm.level}): ${[stretchOf(alarm), places(alarm.subregions, 3)].filter(Boolean).join(', ')}`),
+    html('p', {}, alarm.peak && peakText(alarm.peak, alarm.rise)),
+  ]),
+  dangers.length > dangersNamed && html('p', { class: 'headline danger' }, `And ${count(dangers.length - dangersNamed, 'more place')}`),
+  hidden !== '' && html('p', {}, hidden),
+]);
+
 /** @param {Cell[]} cells @param {string} limits */
 function showDanger(cells, limits) {
   const blind = where(cells, (s) => s.blind);
@@ -76,12 +83,9 @@ function showDanger(cells, limits) {
     peak.highest === null ? '' : `Highest ${peak.highest.toFixed(1)} kPa, in subregion ${peak.subregion}.`,
     hidden,
   ].join(' ');
-  const [gravest, ...more] = dangers ?? [];
-  if (gravest) {
-    const headline = `▲ Danger (${gravest.level}): ${[stretchOf(gravest), places(gravest.subregions, 3)].filter(Boolean).join(', ')}`;
-    signal('danger', 'danger', more.length ? `${headline}, and ${count(more.length, 'more place')}` : headline,
-      [gravest.peak && peakText(gravest.peak, gravest.rise), hidden].filter(Boolean).join(' '));
-  } else if (!dangers) signal('danger', 'unknown', '? The alarms cannot be read', detail);
+  const { dangers } = situation;
+  if (dangers?.length) nameDangers(dangers, hidden);
+  else if (!dangers) signal('danger', 'unknown', '? The alarms cannot be read', detail);
   else if (!limits) signal('danger', 'unknown', '? No danger alarm', 'No alarm limit is set.');
   else if (dark.length) signal('danger', 'unknown', `? Out of sight: ${places(dark, 3)}`, detail);
   else if (total) signal('danger', '', `△ Isolated alarming readings in ${count(where(cells, (s) => s.alarming).length, 'subregion')}`, detail);
@@ -140,9 +144,10 @@ async function look() {
     .map((overview, i) => cellsOf(overview, asked[i].isHighPressure))
     .reduce((all, more) => all.map((s, i) => merge(s, more[i])))
     .map((s) => (limits.length ? s : { ...s, alarming: 0, share: 0 }));
+  situation.cells = cells;
   showLatest = () => {
     showDanger(cells, limits.map((limit) => limit.text).join(' or '));
-    drawStrip(cells, new Set(dangers?.flatMap((alarm) => alarm.subregions)));
+    drawStrip(cells, new Set(situation.dangers?.flatMap((alarm) => alarm.subregions)));
   };
   showLatest();
   showTrust(cells);

@@ -4,8 +4,7 @@
 import { go, params } from './address.js';
 import { keySymbol } from './axes.js';
 import { html, patch, svg } from './dom.js';
-import { highestOf } from './follow.js';
-import { clock, measure, whereText } from './format.js';
+import { clock, highestOf, measure, whereText } from './format.js';
 import { status } from './link.js';
 
 /** @import {RadioMap, Reading, Sensor, Station} from './types.js' */

@@ -5,8 +5,7 @@ import { go } from './address.js';
 import { axes, keySymbol } from './axes.js';
 import { html, patch, svg } from './dom.js';
 import { openEvidence } from './evidence.js';
-import { followed, highestOf } from './follow.js';
-import { bandText, clock, measure, whereText } from './format.js';
+import { bandText, clock, highestOf, measure, whereText } from './format.js';
 
 /** @import {Axes} from './axes.js' */
 /** @import {Answer, Band, Gap, Limits, Pending, Reading} from './types.js' */
@@ -77,12 +76,13 @@ function stepFrom(marks, key) {
   return at ? order[order.indexOf(at) + (key === 'ArrowUp' || key === 'ArrowRight' ? 1 : -1)] ?? at : order.at(-1);
 }
 
-/** @param {HTMLElement} element @param {Answer} answer @param {string} unit @param {Limits} limits */
-export function drawPlot(element, answer, unit, limits) {
+/** @param {HTMLElement} element @param {Answer} answer @param {string} unit @param {Limits} limits @param {Reading[]} followed one sensor's readings, in range or not */
+export function drawPlot(element, answer, unit, limits, followed) {
+  const joined = followed.filter((r) => answer.from < r.time && r.time <= answer.to);
   const width = Math.max(300, element.clientWidth);
   const edges = [...answer.gaps, ...answer.pending].flatMap((g) => g.band ?? []).filter((edge) => edge !== null);
   const on = axes({
-    width, height, limits, unit, to: answer.to, values: answer.readings.map((r) => r.value).concat(edges),
+    width, height, limits, unit, to: answer.to, values: answer.readings.concat(joined).map((r) => r.value).concat(edges),
     // An empty stretch before the network's start would look like a quiet one.
     from: answer.from < answer.started && answer.started < answer.to ? answer.started : answer.from,
   });
@@ -91,7 +91,6 @@ export function drawPlot(element, answer, unit, limits) {
   const styles = Map.groupBy(marks, (m) => m.style);
   const watermark = x(answer.watermark);
   const highest = highestOf(answer.readings);
-  const joined = followed(answer);
 
   /** @param {Mark | undefined} m */
   const cursorOf = (m) => (m ? `M${m.x0 - 5} ${m.y0 - 5}H${m.x1 + 5}V${m.y1 + 5}H${m.x0 - 5}z` : '');

@@ -1,22 +1,16 @@
 // @ts-check
 // Asks the query in the address, which holds the API's own parameters.
-import { follow, go, params } from './address.js';
+import { follow, params } from './address.js';
 import { showAnswer } from './answer.js';
 import { get, messageOf } from './api.js';
 import { byId, fill, html } from './dom.js';
 import { field, fillForm, form, readForm, startForm } from './form.js';
 import { status } from './link.js';
+import { alarming, askFor, given } from './navigate.js';
 import { stream } from './stream.js';
 
+/** @import {Occasion} from './table.js' */
 /** @import {Answer} from './types.js' */
-
-/** These say what the page shows. Every other parameter goes to the server, which refuses one that is misspelt. */
-const viewNames = ['live', 'map', 'follow'];
-
-const given = () => [...params()].filter(([name]) => !viewNames.includes(name));
-
-/** The query for alarming pressure over the last ten minutes. @param {string} subregions @returns {Record<string, string>} */
-const alarming = (subregions) => ({ kind: 'pressure', above: String(status.limits.pressure.high ?? ''), subregions, last: '10m' });
 
 function current() {
   const first = Object.entries(alarming(status.subregions > 55 ? '40-55' : '')).filter(([, value]) => value);
@@ -26,6 +20,9 @@ function current() {
 /** The query and whether it is live, as last asked. */
 let asked = '';
 const wanted = () => `${current()} ${params().has('live')}`;
+
+/** The query whose answer was drawn last. */
+let shown = '';
 
 /** Ends the latest request, which alone may touch the page. */
 let request = new AbortController();
@@ -52,9 +49,10 @@ async function ask() {
   request.abort();
   const { signal } = (request = new AbortController());
   const query = current();
-  let isNew = asked.split(' ')[0] !== String(query);
+  /** @type {Occasion} */
+  let occasion = shown === String(query) ? 'again' : 'new';
   asked = wanted();
-  byId('answer').hidden ||= isNew;
+  byId('answer').hidden ||= occasion === 'new';
   byId('query-error').textContent = '';
   setEdited(false);
   form.ariaBusy = 'true';
@@ -62,8 +60,8 @@ async function ask() {
   const draw = (answer) => {
     form.ariaBusy = 'false';
     byId('answer').hidden = false;
-    showAnswer(query, answer, isNew);
-    isNew = false;
+    showAnswer(query, answer, occasion);
+    [shown, occasion] = [String(query), 'renewed'];
   };
   try {
     if (params().has('live') && query.has('last')) return await stream(query, signal, paced(draw, signal));
@@ -87,30 +85,19 @@ function setEdited(edited) {
   byId('query-error').textContent = '';
 }
 
-/** @param {Record<string, string>} changes */
-function submit(changes) {
-  const before = request;
-  go({ ...Object.fromEntries(given().map(([name]) => [name, ''])), ...changes });
-  if (request !== before) return;
-  fillForm(current()); // the same query again
-  ask();
-}
-
-/** Asks for the alarming readings of some subregions, unless the changes say otherwise. @param {number[]} subregions @param {Record<string, string>} [changes] */
-export function askAbout(subregions, changes) {
-  submit({ ...alarming(subregions.join(',')), follow: '', ...changes });
-  form.scrollIntoView({ block: 'start' });
-  field('kind').focus({ preventScroll: true });
-}
-
 export function startQueries() {
   startForm();
   fill(byId('stretches'), status.stretches.map((stretch) => html('option', { value: stretch.name })));
   form.addEventListener('input', (event) => event.target !== field('live') && setEdited(true));
-  field('live').addEventListener('change', () => submit({ ...readForm(), live: field('live').checked ? 'on' : '' }));
+  field('live').addEventListener('change', () => askFor({ ...readForm(), live: field('live').checked ? 'on' : '' }));
   form.addEventListener('submit', (event) => {
     event.preventDefault();
-    submit(readForm());
+    askFor(readForm());
+  });
+  addEventListener('ask', () => (asked = ''));
+  addEventListener('show-query', () => {
+    form.scrollIntoView({ block: 'start' });
+    field('kind').focus({ preventScroll: true });
   });
   follow(() => {
     field('live').checked = params().has('live');

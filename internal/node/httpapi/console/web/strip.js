@@ -4,7 +4,7 @@ import { follow, go, params } from './address.js';
 import { byId, fill, html } from './dom.js';
 import { count, labels, signs } from './format.js';
 
-/** @import {Cell} from './levee.js' */
+/** @import {Cell} from './situation.js' */
 
 /** @type {{button: HTMLElement, gauge: HTMLElement, sign: HTMLElement}[]} */
 let cells = [];

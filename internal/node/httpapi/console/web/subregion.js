@@ -6,9 +6,9 @@ import { byId, fill, html, patch, update } from './dom.js';
 import { count, coverage } from './format.js';
 import { now, status } from './link.js';
 import { drawMap } from './map.js';
-import { askAbout } from './query.js';
+import { askAbout } from './navigate.js';
 import { sensorTable } from './sensors.js';
-import { showTrend, stepFor } from './trend.js';
+import { stepFor, trendIn } from './trend.js';
 
 /** @import {Answer, RadioMap, Sensor, Status} from './types.js' */
 
@@ -16,6 +16,8 @@ import { showTrend, stepFor } from './trend.js';
 const reach = 2;
 
 const [heading, facts, map, trend, idle] = [html('div', { class: 'line' }), html('div'), html('div', { id: 'map' }), html('div', { id: 'local-trend' }), html('div')];
+
+const showTrend = trendIn(trend);
 
 /** @type {string | null} */
 let opened = null;
@@ -53,7 +55,7 @@ async function look() {
     'Storage node ', html('b', {}, node.state), node.reason ? ` (${node.reason})` : '', `, its log on ${count(node.copies, 'node')}. Sensors: `,
     [...states].sort().map(([state, members]) => `${members.length} ${state}`).join(', '), '.'));
   drawMap(map, subregion, here, pressure.readings, radio);
-  showTrend(trend, { kind: 'pressure', subregions: asked, last: '30m', step: stepFor(now() - 1800000, now()) });
+  showTrend({ kind: 'pressure', subregions: asked, last: '30m', step: stepFor(now() - 1800000, now()) });
   update(idle, resting, () => resting.length > 0 &&
     html('details', { id: 'resting' }, html('summary', {}, ['retired', 'spare'].filter((state) => states.has(state)).map((state) => count(states.get(state)?.length ?? 0, `${state} sensor`)).join(' and ')), sensorTable(resting)));
 }

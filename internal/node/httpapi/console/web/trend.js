@@ -1,6 +1,6 @@
 // @ts-check
 // How all of one subregion's readings have gone, step by step, each step with its label.
-import { get, messageOf } from './api.js';
+import { get, renewing } from './api.js';
 import { axes, keySymbol } from './axes.js';
 import { html, patch, svg } from './dom.js';
 import { clock, duration, signed } from './format.js';
@@ -48,19 +48,6 @@ export function stepFor(from, to) {
   return `${Math.max(1, Math.ceil(seconds / 60 / status.period_seconds)) * status.period_seconds}s`;
 }
 
-/** @type {WeakMap<HTMLElement, {asked: string, at: number}>} */
-const latest = new WeakMap();
-
-/** Fetches and draws a trend, unless the same was asked a moment ago. @param {HTMLElement} element @param {Record<string, string>} params */
-export async function showTrend(element, params) {
-  const [before, mine] = [latest.get(element), { asked: JSON.stringify(params), at: performance.now() }];
-  if (before?.asked === mine.asked && mine.at - before.at < 2500) return;
-  if (before?.asked !== mine.asked) patch(element);
-  latest.set(element, mine);
-  try {
-    const series = await get('v1/series', params, 30000);
-    if (latest.get(element)?.asked === mine.asked) draw(element, series);
-  } catch (error) {
-    if (latest.get(element) === mine) patch(element, html('p', { class: 'quiet' }, `No trend: ${messageOf(error)}`));
-  }
-}
+/** Returns a function that fetches a trend and draws it in an element. @param {HTMLElement} element */
+export const trendIn = (element) => renewing((params) => get('v1/series', params, 30000), (series, failure) =>
+  (series ? draw(element, series) : patch(element, failure !== '' && html('p', { class: 'quiet' }, `No trend: ${failure}`))));

@@ -1,0 +1,34 @@
+// @ts-check
+// The ways from one part of the page to another. Each only changes the address and names
+// its intent, so the parts need not import each other.
+import { go, params } from './address.js';
+import { html } from './dom.js';
+import { status } from './link.js';
+
+/** These say what the page shows. Every other parameter goes to the server, which refuses one that is misspelt. */
+const viewNames = ['live', 'map', 'follow'];
+
+/** The query's parameters in the address. */
+export const given = () => [...params()].filter(([name]) => !viewNames.includes(name));
+
+/** The query for alarming pressure over the last ten minutes. @param {string} subregions @returns {Record<string, string>} */
+export const alarming = (subregions) => ({ kind: 'pressure', above: String(status.limits.pressure.high ?? ''), subregions, last: '10m' });
+
+/** Replaces the query, and asks it even if it is the same. @param {Record<string, string>} query */
+export const askFor = (query) => go({ ...Object.fromEntries(given().map(([name]) => [name, ''])), ...query }, 'ask');
+
+/** Asks for the alarming readings of some subregions, unless the changes say otherwise. @param {number[]} subregions @param {Record<string, string>} [changes] */
+export function askAbout(subregions, changes) {
+  askFor({ ...alarming(subregions.join(',')), follow: '', ...changes });
+  dispatchEvent(new Event('show-query'));
+}
+
+/** Opens a subregion's panel. @param {number} subregion @param {number} [sensor] to follow */
+export const openMap = (subregion, sensor) => go({ map: String(subregion), ...(sensor === undefined ? null : { follow: String(sensor) }) }, 'show-map');
+
+/** The number of the sensor that is followed, or NaN. */
+export const followedSensor = () => Number(params().get('follow') ?? NaN);
+
+/** A sensor's number, which follows it when pressed. @param {number} sensor @param {'show-plot' | 'show-map'} where */
+export const followButton = (sensor, where) =>
+  html('button', { class: 'plain', 'aria-label': `Follow sensor ${sensor}`, onclick: () => go({ follow: String(sensor) }, where) }, sensor);
