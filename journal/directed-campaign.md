@@ -105,4 +105,15 @@ excuses the silence since the sensor was last heard, as the old code did.
 showed a holder that lacked readings for good, and the test now expects that. One in 200 is thin: the campaign seldom makes a hole that
 Pebble does not notice by itself, so `pebbledisk`'s own tests are the stronger guard.
 
-At `88e76c7` none of the 200 shows it any more, and nor do 1,500 others at `c59f3bd`. Why was not found. `TestAnyHarmToAnyFileLeavesAPrefixOrARebuild` fails on the plant at once. The plant stays in the list, and fails.
+At `88e76c7` none of the 200 showed it any more, and nor did 1,500 others. The guess was that some change had hidden it. Printing each hole that the planted build
+let through showed three causes, none of them a change:
+
+| Cause | Count |
+|---|---|
+| Only a torn manifest makes a hole that Pebble opens, and few seeds drew one | 17 seeds of 2,000 tore or cut a manifest, and 7 of those made a hole. None was among the first 200 |
+| A control process finds the missing batch when it audits, and rebuilds its store: a second guard, which the plant leaves in | 3 of the 5 holes in a control store |
+| On a storage node the rule looked only at the end of the run, and only for acknowledged readings. By then a segment can have replaced the batches | With the tear forced into 11 seeds, 1 broke it |
+
+So the one catch had been luck. Giving the plant a seed that shows it would have passed the test and left the campaign as blind. Now the sequence for damaged
+stores also tears a storage node's manifest whenever its other harm goes to a control process, and a rule of its own looks for a missing batch as the node starts.
+The plant breaks it in 6 of the first 200 seeds, and those pass without the plant.

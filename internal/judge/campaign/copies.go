@@ -11,6 +11,7 @@ import (
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/segment"
 	"example.com/levee/internal/proto/signedlog"
+	"example.com/levee/internal/world/scenario"
 	"example.com/levee/internal/world/truth"
 )
 
@@ -74,6 +75,30 @@ func (t *trial) checkReceipt(slot roster.Slot) {
 	if primary, backup := holds(s), slices.ContainsFunc(t.Plan.Backups(s), holds); !primary || !backup {
 		t.breach(SyncedFirst, "subregion %d: sensor %d's reading at %v; synced on the primary: %v, on a backup: %v",
 			s, slot.Sensor, t.Plan.TimeOf(slot), primary, backup)
+	}
+}
+
+// checkStore looks for a hole in the logs of a storage node whose files were harmed. It looks after
+// each of its faults, since a segment can later fill the hole and hide that it counted as a copy.
+func (t *trial) checkStore(sc *scenario.Scenario, who scenario.Target) {
+	harms := func(f scenario.Fault) bool { return f.What == scenario.Corrupt && f.Who == who }
+	if who.Role != scenario.Storage || !slices.ContainsFunc(sc.Faults, harms) {
+		return
+	}
+	for s := range t.Plan.Subregions() {
+		if !slices.Contains(t.Plan.Holders(s), who.Index) {
+			continue
+		}
+		log := t.synced(who.Index, s).log
+		held, needed := map[signedlog.Head]bool{}, slices.Clone(log.Vector())
+		for b := range log.Since(nil) {
+			held[b.Head], needed = true, append(needed, b.Parent)
+		}
+		for _, h := range needed {
+			if !held[h] && !log.Expired(h) {
+				t.breach(StoresAreWhole, "storage %d lacks batch %d of subregion %d, and goes on from it", who.Index, h.Seq, s)
+			}
+		}
 	}
 }
 

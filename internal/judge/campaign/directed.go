@@ -91,9 +91,19 @@ func (d *dice) damagedStore() {
 			File: pick(d, "MANIFEST-*", "*.log", "*.sst", ""), Harm: pick(d, damage.Kinds...),
 		})
 	}
+	if who.Role == scenario.Control {
+		d.tornManifest(storage(d.focus), at)
+	}
 	if len(replicas) > 1 {
 		d.add(scenario.Fault{What: pick(d, scenario.Kill, scenario.Wipe), Who: replicas[1], At: at + d.scaled(100*time.Millisecond, time.Minute), For: time.Minute})
 	}
+}
+
+// tornManifest does the one harm that Pebble opens without a word. It forgets the table
+// that the last start made, so the store has old writes and new ones, and none between.
+func (d *dice) tornManifest(who scenario.Target, at time.Duration) {
+	d.add(scenario.Fault{What: scenario.Restart, Who: who, At: at})
+	d.add(scenario.Fault{What: scenario.Corrupt, Who: who, At: at + 2*time.Second, For: 50 * time.Millisecond, File: "MANIFEST-*", Harm: damage.Tear})
 }
 
 // retiredSensorsReturn has an operator write off sensors that are only

@@ -86,7 +86,7 @@ var plants = []plant{
 		{"node/control/holder.go", "return tip.Incarnation != h.node.incarnation &&", "return false &&"},
 	}},
 	{"recovery/backups-never-catch-up", "recovery", []edit{{"node/storage/copies.go", "if n.stalled(from) {", "if n.stalled(from) || c.Log.Subregion != n.Index {"}}},
-	{"recovery/holes-go-unseen", "on all its holders", []edit{
+	{"recovery/holes-go-unseen", "a whole store", []edit{
 		{"platform/disk/pebbledisk/numbering.go", "case !began:", "case len(numbers) > 0:\nreturn numbers[len(numbers)-1], nil\ncase !began:"},
 	}},
 	{"recovery/ledger-not-replayed", "promise 4", []edit{{"node/control/checkpoint.go", "for b := range sub.data.Since(cursors[i])", "_ = i\nfor b := range sub.data.Since(sub.data.Vector())"}}},

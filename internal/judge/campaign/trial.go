@@ -23,6 +23,7 @@ import (
 const (
 	RunsOn         check.Rule = "no node panics, spins or fails to start"
 	SyncedFirst    check.Rule = "a receipt follows syncs on the primary and a backup"
+	StoresAreWhole check.Rule = "a node starts on a whole store or a new one"
 	LabelsReturn   check.Rule = "recovery: labels return"
 	SensorsReturn  check.Rule = "recovery: readings arrive again"
 	CopiesReturn   check.Rule = "recovery: every acknowledged reading is on all its holders"
@@ -110,6 +111,7 @@ func (t *trial) run(ctx context.Context, sc *scenario.Scenario) error {
 		if err := t.RunUntil(ctx, t.When(step.At)+time.Millisecond); err != nil {
 			return err
 		}
+		t.checkStore(sc, step.Who)
 		t.Send(api.Query{Kind: "pressure", Last: min(endOf(sc)-end+2*time.Minute, t.Plan.Retention)})
 	}
 	if err := t.RunUntil(ctx, t.When(endOf(sc)-clearBefore)); err != nil {
