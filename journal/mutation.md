@@ -157,7 +157,21 @@ a shortcut, 109 move a limit by one unit, 44 turn an exact tie, and 111 change n
 several would slow a backhaul or make it `unavailable` more often, and only the simulator's figures would show that.
 
 A reason can be wrong. A second reading of the first round's list found three, which now have tests: a log's answer cut short by repeats of one row,
-a writer that goes on from a thief's branch, and a batch under the present key taken for a stolen one. The later rounds' entries have had only spot checks since.
+a writer that goes on from a thief's branch, and a batch under the present key taken for a stolen one. An outside reading then found two of ten
+chosen entries harmful, both in the verifier's fast path: without one, a proof with a second `label` after its signature verified. That path accepted a file that was
+byte for byte what the signer writes, without parsing it. It is gone, so every file meets every check, and `levee verify` is slower.
+
+The entries for proofs and keys, and all that said "another check refuses it", were then read again with the demand to name that check. Six more had none:
+
+| Mutant | Harm |
+|---|---|
+| `OpenStatement` ignores a failed `Peek` | A batch that storage 0 signed passes for its denial |
+| `MAC.Tag` keeps a long message among the short ones | Its first 16 bytes get its tag |
+| `Authority.Sensor` always derives receipt keys | A sensor's key file has none. Only tests on real processes would fail, and the tool does not run those |
+| `held` does not call a store damaged (two mutants) | The process crashes at the same hole at every start, and never rebuilds |
+| A node that has never replied is not down | Queries wait for the reply, but status and the danger rules do not |
+
+Each now has a test, and the rest name their check in the list. "Another check refuses it" was too easy to write: it never had to say which.
 
 ## What is unsettled
 

@@ -88,7 +88,8 @@ Numbering the writes takes a write from 2.3 to 4.6 µs here, but a node makes on
 ## Proofs
 
 Verifying read the JSON twice, compared lists through their JSON, and checked 40,000 signatures on one core. A file that is byte for byte what its signed
-statement gives is now not parsed at all, and the signatures use every core: 5.2 s became 2.1 s on 4 cores.
+statement gives is now not parsed at all, and the signatures use every core: 5.2 s became 2.1 s on 4 cores. The unparsed path was later
+removed, as [a second way to accept a proof](mutation.md#why-the-harmless-ones-are).
 
 ## The figures at `e914eaf`
 

@@ -103,28 +103,8 @@ func Sign(s *Attestation, authority keys.Authority) ([]byte, error) {
 	return append(base64.StdEncoding.AppendEncode(text, signed), afterSigned...), nil
 }
 
-// openUntouched returns the statement of a file that is, byte for byte, what
-// Sign gave for it. That spares reading the JSON, which is most of the work.
-func openUntouched(text []byte, authority ed25519.PublicKey) (_ *Attestation, untouched bool) {
-	shown, rest, _ := bytes.Cut(text, []byte(beforeSigned))
-	encoded, whole := bytes.CutSuffix(rest, []byte(afterSigned))
-	if !whole || len(text) > MaxSize || bytes.IndexByte(encoded, '\n') >= 0 || bytes.IndexByte(encoded, '\r') >= 0 { // base64 would skip those
-		return nil, false
-	}
-	signed, err := base64.StdEncoding.AppendDecode(nil, encoded)
-	if err != nil {
-		return nil, false
-	}
-	s, err := openSigned(signed, authority)
-	if err != nil || s.Version != version {
-		return nil, false
-	}
-	want, err := textBeforeSigned(s, authority)
-	return s, err == nil && bytes.Equal(shown, want)
-}
-
 func openSigned(signed codec.Signed, authority ed25519.PublicKey) (*Attestation, error) {
-	if len(signed) == 0 || signed[0] != kindStatement || !signed.By(authority) {
+	if !signed.By(authority) || signed[0] != kindStatement {
 		return nil, errors.New("the Authority's signature does not match: the signed statement or its evidence was changed")
 	}
 	s, err := decode(signed[1 : len(signed)-ed25519.SignatureSize])
@@ -135,10 +115,8 @@ func openSigned(signed codec.Signed, authority ed25519.PublicKey) (*Attestation,
 }
 
 // open returns the answer that a file shows and the statement that the Authority signed.
+// Every file takes this one path, so nothing that a JSON reader would see can escape the checks.
 func open(text []byte, authority ed25519.PublicKey) (*api.Answer, *Attestation, error) {
-	if s, untouched := openUntouched(text, authority); untouched {
-		return &s.Answer, s, nil
-	}
 	if err := checkText(text); err != nil {
 		return nil, nil, fmt.Errorf("the file is not a whole proof: %w", err)
 	}

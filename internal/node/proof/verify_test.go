@@ -153,6 +153,7 @@ func TestEvidenceMustBearItsOwnSignatures(t *testing.T) {
 		"a forged batch":          {"batch 0", func(s *story) { s.Sections[0].Batches[0] = sealedBy(s, 1, signedlog.Log{}) }},
 		"the control center's":    {"batch 0", func(s *story) { s.Sections[0].Batches[0] = sealedBy(s, 0, signedlog.Log{Office: true}) }},
 		"a forged denial":         {"not signed by storage 0", func(s *story) { s.evidence(lostGap).Replies[0].Signed[5]++ }},
+		"a batch for a denial":    {"not signed by storage 0", func(s *story) { s.evidence(lostGap).Replies[0].Signed = s.batch.Signed }},
 		"no statement":            {"no statement", func(s *story) { s.evidence(withheldGap).Replies = nil }},
 		"a forged proof":          {"not signed by its subregion's", func(s *story) { s.evidence(withheldGap).Batch = sealedBy(s, 1, signedlog.Log{}) }},
 		"another place's":         {"no statement", func(s *story) { s.evidence(withheldGap).Subregion = 1 }},
@@ -232,6 +233,23 @@ func TestAFileMustBeTheOneThatWasSigned(t *testing.T) {
 	} {
 		if _, err := proof.Verify(edited, authorityKey(), nil); err == nil || !strings.Contains(err.Error(), reason) {
 			t.Errorf("want %q, got %v", reason, err)
+		}
+	}
+}
+
+func TestNothingMayBeAddedBesideTheSignature(t *testing.T) {
+	whole := string(newStory().text())
+	upToSignature := strings.TrimSuffix(whole, `"}}`+"\n")
+	for name, text := range map[string]string{
+		"a second label":     upToSignature + `"},"label":"complete","more":{"signed":""}}` + "\n",
+		"a second signature": upToSignature + `","signed":"AAAA"}}` + "\n",
+		"a field after it":   upToSignature + `","note":"all is well"}}` + "\n",
+		"a letter in it":     upToSignature + `!"}}` + "\n",
+		"only an empty one":  `{"proof":{"version":2,"signed":""}}` + "\n",
+		"only a short one":   strings.Split(whole, `"signed":"`)[0] + `"signed":"UA=="}}` + "\n",
+	} {
+		if v, err := proof.Verify([]byte(text), authorityKey(), nil); err == nil {
+			t.Errorf("%s: accepted as %s", name, v.Label)
 		}
 	}
 }

@@ -17,6 +17,7 @@ func FuzzTagIsHMAC(f *testing.F) {
 	f.Add([]byte("digest"), []byte("digesT"), byte(ForDigest))
 	f.Add([]byte("digest"), []byte("dige"), byte(ForDigest))
 	f.Add([]byte("a report of some length"), []byte("a report of some lengtH"), byte(ForReport))
+	f.Add([]byte("a report of some length"), []byte("a report of some"), byte(ForReport)) // as much of it as a short one holds
 	f.Fuzz(func(t *testing.T, first, second []byte, purpose byte) {
 		key := Secret(sha256.Sum256(first))
 		mac, shared := NewMAC(key), &MAC{key: key, shared: true}

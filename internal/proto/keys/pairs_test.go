@@ -1,6 +1,8 @@
 package keys
 
 import (
+	"encoding/json"
+	"errors"
 	"testing"
 
 	"example.com/levee/internal/proto/roster"
@@ -64,5 +66,20 @@ func TestACachedAuthorityThatIsGivenAnotherSecretUsesThat(t *testing.T) {
 	cached.Secret = plain.Secret
 	if cached.Ring().For(1).Tag(ForReport, nil) != plain.Ring().For(1).Tag(ForReport, nil) {
 		t.Error("it keeps its first keys")
+	}
+}
+
+// A sensor's process reads its keys from a file.
+func TestASensorsKeysSurviveBeingWrittenDown(t *testing.T) {
+	plan, _ := roster.NewPlan(roster.DefaultConfig(1e15, 5))
+	a, id := Authority{Secret: Secret{1}}, plan.Members(0)[3]
+	var read Sensor
+	text, err := json.Marshal(a.Sensor(plan, id))
+	if err := errors.Join(err, json.Unmarshal(text, &read)); err != nil {
+		t.Fatal(err)
+	}
+	tag := func(m *MAC) Tag { return m.Tag(ForReceipt, []byte("report")) }
+	if p := NewPairs(read); !p.Single(tag(a.Storage(0).Ring().For(id)), []int{0}, tag) {
+		t.Error("it cannot check its primary's receipt")
 	}
 }

@@ -63,6 +63,27 @@ func TestARowIsAbsentOnlyIfTheBatchesSaySo(t *testing.T) {
 	}
 }
 
+// noting is a disk that remembers being called damaged.
+type noting struct {
+	*disk.Memory
+	damaged bool
+}
+
+func (d *noting) Damaged(cause error) {
+	d.damaged = true
+	d.Memory.Damaged(cause)
+}
+
+// A process that only crashed would meet the same hole at every start.
+func TestAMissingBatchHasTheStoreRebuilt(t *testing.T) {
+	a, memory := filled(t, 5)
+	memory.Write(disk.Delete(a.position(tableBatch, 9, 3)))
+	d := &noting{Memory: memory}
+	if a = open(t, d); !stops(func() { a.ConfirmAbsence(a.whole(), rowIn(2)) }) || !d.damaged {
+		t.Error("the disk was not called damaged")
+	}
+}
+
 func TestAStoreOfFormat1GetsItsIndexAgainOrIsRefused(t *testing.T) {
 	a, d := filled(t, 1100)
 	a.Add(Sign(primary, Contents{Log: log, Parent: a.held(9, 4).Head, Entries: entries(2000)}))
