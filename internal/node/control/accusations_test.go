@@ -2,6 +2,7 @@ package control_test
 
 import (
 	"crypto/ecdsa"
+	"crypto/ed25519"
 	"crypto/elliptic"
 	"testing"
 	"time"
@@ -41,9 +42,9 @@ func (b *bench) rekey2() signedlog.Incarnation {
 	if err != nil {
 		b.t.Fatal(err)
 	}
+	root := keys.RootOf(nil)
+	b.signers = map[message.Addr]ed25519.PrivateKey{store(2): root.Signer(2, 1)}
 	b.start(store(2), b.disks[store(2)])
-	root, rekeyed := keys.RootOf(nil), b.nodes[store(2)].(*storage.Node)
-	rekeyed.Keys.Signer = root.Signer(2, 1)
 	books := []*revision.Book{b.control(0).Revisions}
 	for s := range b.plan.Subregions() {
 		books = append(books, b.nodes[store(s)].(*storage.Node).Revisions)
@@ -54,7 +55,7 @@ func (b *bench) rekey2() signedlog.Incarnation {
 			b.t.Fatal(err)
 		}
 	}
-	return rekeyed.Incarnation
+	return b.nodes[store(2)].(*storage.Node).Incarnation
 }
 
 // The thief signs batches in the chain of the node that has replaced it, and a backup passes them on.
@@ -63,14 +64,17 @@ func TestAStolenKeyCannotFrameTheRekeyedNode(t *testing.T) {
 		b := running(t, oneReplica)
 		live := b.rekey2()
 		b.run(10 * time.Second)
-		rival := b.signedBy2(signedlog.Head{Incarnation: live}, b.seal(b.skip(21)))
+		row := b.seal(b.skip(21))
 		b.tamper = func(_, _ message.Addr, m *message.Message) *message.Message {
 			if m.Offer != nil {
 				return nil // so the node is audited before it has the rival
 			}
 			return m
 		}
-		b.control(0).Receive(b.now, store(3), &message.Message{Copy: rival})
+		b.control(0).Receive(b.now, store(3), &message.Message{Copy: b.signedBy2(signedlog.Head{Incarnation: live}, row)})
+		b.run(b.plan.Lag)
+		b.expect(b.ask(2), api.GapsExplained, 0, 1) // that chain is closed to the old key
+		b.control(0).Receive(b.now, store(3), &message.Message{Copy: b.signedBy2(signedlog.Head{Incarnation: 1}, row)})
 		b.run(b.plan.Lag)
 		b.expectNoMisbehaviour()
 		b.expect(b.ask(2), api.Complete, 1, 0)

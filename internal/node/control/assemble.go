@@ -35,7 +35,7 @@ func (n *Node) assemble(detector *detect.Detector, rules *danger.Book) {
 	n.probes = prober{out: n.Out, log: n.Log, clock: &n.clock, deadline: &n.links.deadline, nodes: n.layout.nodes, round: serial, pace: pacer{swamped: n.Swamped}}
 	n.follower = follower{owned: n.layout.owned, out: n.Out, clock: &n.clock, deadline: &n.links.deadline}
 	n.intake = intake{clock: &n.clock, gossip: n.gossip, startup: &n.startup, reader: &n.reader, auditor: &n.auditor, follower: &n.follower,
-		assessor: &n.assessor, expirer: &n.expirer}
+		assessor: &n.assessor, expirer: &n.expirer, pinner: &n.pinner}
 	n.reader = reader{plan: plan, disk: n.Disk, clock: &n.clock, layout: &n.layout, ledger: n.ledger, detector: detector,
 		office: &n.office, auditor: &n.auditor, history: &n.history}
 

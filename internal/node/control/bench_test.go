@@ -1,6 +1,7 @@
 package control_test
 
 import (
+	"crypto/ed25519"
 	"slices"
 	"testing"
 	"time"
@@ -32,6 +33,8 @@ type bench struct {
 	order []message.Addr
 	disks map[message.Addr]*disk.Memory
 	work  []func()
+	// signers has the keys of storage nodes that have been rekeyed.
+	signers map[message.Addr]ed25519.PrivateKey
 
 	// tamper may change or drop (nil) each message.
 	tamper func(from, to message.Addr, m *message.Message) *message.Message
@@ -129,7 +132,11 @@ func (b *bench) start(who message.Addr, d *disk.Memory) {
 		node, err = control.Open(b.now, control.Options{Plan: b.plan, Index: who.Index, Authority: b.authority,
 			Incarnation: b.starts, Disk: d, Out: outlet{b, who}, Wall: b.wall, Grace: b.grace})
 	} else {
-		node, err = storage.Open(b.now, storage.Options{Plan: b.plan, Index: who.Index, Keys: b.authority.Storage(who.Index),
+		own := b.authority.Storage(who.Index)
+		if signer := b.signers[who]; signer != nil {
+			own.Signer = signer
+		}
+		node, err = storage.Open(b.now, storage.Options{Plan: b.plan, Index: who.Index, Keys: own,
 			Public: b.public(), Incarnation: b.starts, Disk: d, Out: outlet{b, who},
 			Air: func(_ roster.Time, receipts []report.Receipt) {
 				for _, r := range receipts {

@@ -1,6 +1,8 @@
 package control
 
 import (
+	"slices"
+
 	"example.com/levee/internal/proto/catchup"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/signedlog"
@@ -16,6 +18,7 @@ type intake struct {
 	follower *follower
 	assessor *assessor
 	expirer  *expirer
+	pinner   *pinner
 }
 
 // catchUp has the follower fetch what a holder claims and the ledger lacks.
@@ -44,18 +47,24 @@ func (in *intake) takePush(node *storageNode, b *signedlog.Batch) {
 	// A process that nobody hears cannot ask what a new revision is. If it is a revocation,
 	// the process would show rows that the others ignore. So the batch waits, as if for its parent.
 	if !b.Log.Office && in.gossip.OutOfStep(node.addr) {
-		h.orphans.keep(in.clock.Now(), b)
+		in.keepOrphan(h, b)
 		return
 	}
 	outcome := in.add(h, source, b)
 	if outcome == signedlog.Orphan && !b.Log.Office {
-		h.orphans.keep(in.clock.Now(), b)
+		in.keepOrphan(h, b)
 	}
 	if outcome.New() {
 		if !b.Log.Office {
 			h.sub.noteFirst(in.clock.Now(), h)
 		}
 		in.grown(h.sub)
+	}
+}
+
+func (in *intake) keepOrphan(h *holder, b *signedlog.Batch) {
+	if !in.pinner.mayBeThiefs(h, b) {
+		h.orphans.keep(in.clock.Now(), b)
 	}
 }
 
@@ -87,6 +96,9 @@ func (in *intake) addOrphans(sub *subregion) {
 			}
 		}
 	}
+	for _, h := range sub.holders {
+		h.orphans.forgetRead(sub.data)
+	}
 }
 
 func (in *intake) takeBatches(node *storageNode, reply *message.Batches) {
@@ -97,7 +109,9 @@ func (in *intake) takeBatches(node *storageNode, reply *message.Batches) {
 	if reply.Horizon != nil {
 		in.expirer.takeHorizon(reply.Horizon)
 	}
+	stolen := slices.ContainsFunc(reply.Batches, func(b *signedlog.Batch) bool { return in.pinner.mayBeThiefs(h, b) })
 	kept := func(b *signedlog.Batch, outcome signedlog.Outcome) {
+		stolen = stolen || in.pinner.mayBeThiefs(h, b) // a large one comes in parts
 		if outcome == signedlog.Forked {
 			in.auditor.noteFork(h.sub, source.Archive.Rivals(b), false)
 		}
@@ -105,7 +119,9 @@ func (in *intake) takeBatches(node *storageNode, reply *message.Batches) {
 	}
 	source.ExpectTrip(node.probing.meter.empty())
 	if source.Take(in.clock.Now(), reply, kept) {
-		h.progressAt = in.clock.Now()
+		if !stolen {
+			h.progressAt = in.clock.Now()
+		}
 		if reply.Fetch.Log.Office {
 			in.startup.recordsAt = in.clock.Now()
 		} else {

@@ -94,10 +94,10 @@ func (h *holder) isCopy() bool {
 }
 
 // lacksEarlierStarts reports whether a primary has yet to copy back something
-// that it wrote before it last started.
+// that it wrote, under its present key, before it last started.
 func (h *holder) lacksEarlierStarts() bool {
 	return slices.ContainsFunc(h.sub.data.Vector(), func(tip signedlog.Head) bool {
-		return tip.Incarnation != h.node.incarnation && !h.sub.data.Includes(h.data.Claimed(), tip)
+		return tip.Incarnation != h.node.incarnation && !h.sub.data.Includes(h.data.Claimed(), tip) && !h.sub.data.Former(tip.Incarnation)
 	})
 }
 

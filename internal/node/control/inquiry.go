@@ -36,7 +36,7 @@ type inquiry struct {
 // newInquiry asks for the rows in a scope, as of all that the ledger has read.
 func (in *inquirer) newInquiry(sub *subregion, scope signedlog.Scope) (ask *signedlog.Inquiry, rest []signedlog.Scope) {
 	in.serial++
-	ask, rest = sub.data.Ask(scope, sub.holders[0].node.incarnation)
+	ask, rest = sub.data.Ask(scope, sub.holders[0].node.incarnation, sub.holders[0].lackedFormerTips()...)
 	ask.ID = in.serial
 	return ask, rest
 }

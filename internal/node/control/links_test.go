@@ -337,3 +337,36 @@ func TestWaitsAllowForTheLongestRoundTrip(t *testing.T) {
 		t.Errorf("they allow for %v", r.RoundTrip())
 	}
 }
+
+func TestOrphansHoldUpNothingOnceTheyHaveComeAnotherWay(t *testing.T) {
+	r := newRevisedRig(t)
+	r.agree(0, 2)
+	var batches []*signedlog.Batch
+	for tip := root; len(batches) < 2*maxOrphans; tip = batches[len(batches)-1].Head {
+		batches = append(batches, r.child(tip))
+	}
+	backup, last := r.sub.holders[1], len(batches)-1
+	r.push(1, batches...) // it has not told of its revisions, so they wait
+	r.push(2, batches[:last]...)
+	early := backup.orphans.any()
+	if r.push(2, batches[last]); !early || backup.orphans.any() {
+		t.Errorf("they count while one is unread: %v, or for good", early)
+	}
+}
+
+func TestABackupThatDeliversOnlyUnderAnOldKeyIsNotWaitedForAtLength(t *testing.T) {
+	for rekeyed, waited := range map[bool]bool{false: true, true: false} {
+		r := newRevisedRig(t)
+		if rekeyed {
+			r.rekey()
+		}
+		r.agree(1, 3)
+		first := r.child(root)
+		h := r.claims(1, r.child(first.Head))
+		r.deliver(h, first)
+		h.lagging, h.stalled = true, stallPatience
+		if !r.sub.data.Has(first.Head) || r.follower.holdsMore(h) != waited {
+			t.Errorf("rekeyed: %v; waited for: %v", rekeyed, !waited)
+		}
+	}
+}

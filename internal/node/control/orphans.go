@@ -15,10 +15,12 @@ const maxOrphans = 32
 //
 // Each bears its writer's signature, so it also proves that the log has more
 // than the ledger has read. That proof stands until the holder's word is fresh
-// again, however long it is silent.
+// again or the batch has been read, however long the holder is silent.
 type orphans struct {
 	batches []*signedlog.Batch
-	// overflowed is set if one was dropped for lack of room.
+	// dropped has the highest head of each chain, of those for which there was no room.
+	// overflowed is set if there was none for that either.
+	dropped    signedlog.Vector
 	overflowed bool
 	// latest is when the last one came.
 	latest roster.Time
@@ -28,11 +30,19 @@ func (o *orphans) keep(now roster.Time, b *signedlog.Batch) {
 	o.latest = now
 	switch {
 	case slices.ContainsFunc(o.batches, func(kept *signedlog.Batch) bool { return kept.Head == b.Head }):
-	case len(o.batches) == maxOrphans:
-		o.overflowed = true
-	default:
+	case len(o.batches) < maxOrphans:
 		o.batches = append(o.batches, b)
+	case len(o.dropped) == maxOrphans:
+		o.overflowed = true
+	case o.dropped.Of(b.Head.Incarnation).Seq < b.Head.Seq:
+		o.dropped = o.dropped.With(b.Head)
 	}
+}
+
+// forgetRead lets go of those that have come another way. They prove nothing any more.
+func (o *orphans) forgetRead(log *signedlog.Archive) {
+	o.batches = slices.DeleteFunc(o.batches, func(b *signedlog.Batch) bool { return log.Has(b.Head) })
+	o.dropped = slices.DeleteFunc(o.dropped, log.Has)
 }
 
 // next takes out a batch that the log no longer lacks the parent of, if there is one.
@@ -47,7 +57,7 @@ func (o *orphans) next(log *signedlog.Archive) *signedlog.Batch {
 }
 
 // any reports whether the ledger is known to lack a batch.
-func (o *orphans) any() bool { return len(o.batches) > 0 || o.overflowed }
+func (o *orphans) any() bool { return len(o.batches)+len(o.dropped) > 0 || o.overflowed }
 
 // outdate forgets the orphans once the ledger has caught up with the reply to a probe sent
 // after the last of them came. That reply named everything that the holder had.

@@ -20,6 +20,9 @@ import (
 // a batch that this process has not read, and one that is cut off may go on doing so.
 // So each backup is read to its end once more, after it is known to refuse the old
 // key. What the control center then holds is pinned, and that backup is accounted for.
+//
+// A captured backup can avoid that, and pass on the thief's batches for ever. So no answer waits
+// for a batch under an old key as it would for another. A reading in one is a gap until it is read.
 
 // maxPinned is the heads in one revision.
 const maxPinned = 4096
@@ -143,4 +146,19 @@ func (p *pinner) unpinned(state *revision.State, sub *subregion) (heads signedlo
 		}
 	}
 	return heads
+}
+
+// lackedFormerTips returns those of a primary's chains under old keys that it has yet to copy. It is not asked to sign for them.
+func (h *holder) lackedFormerTips() (lacked signedlog.Vector) {
+	for _, tip := range h.sub.data.Vector() {
+		if tip.Incarnation != h.node.incarnation && h.sub.data.Former(tip.Incarnation) && !h.sub.data.Includes(h.data.Claimed(), tip) {
+			lacked = append(lacked, tip)
+		}
+	}
+	return lacked
+}
+
+// mayBeThiefs reports whether a batch comes from a backup, under an old key.
+func (p *pinner) mayBeThiefs(h *holder, b *signedlog.Batch) bool {
+	return h != h.sub.holders[0] && b != nil && b.Superseded(p.public)
 }

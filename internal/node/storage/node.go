@@ -110,6 +110,7 @@ func Open(now roster.Time, o Options) (*Node, error) {
 		signedlog.Recheck(o.Plan, slices.Values(o.Plan.Held(o.Index)))); err != nil {
 		return nil, err
 	}
+	o.Incarnation = signedlog.ChainFor(o.Incarnation, o.Keys.Signer, o.Public.Storage[o.Index])
 	news := o.followRevisions()
 	n := &Node{Options: o, gossip: news, ring: o.Keys.Ring(), backups: o.Plan.Backups(o.Index),
 		now: now, hostNow: now, nextUpkeep: now, holdings: holdings{version: 1}, uplink: newUplink(o.Out), radio: newRadioContact(now, o.Plan, o.Index)}

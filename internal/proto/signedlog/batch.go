@@ -87,16 +87,17 @@ func ParseBatch(signed codec.Signed) (*Batch, error) {
 	return newBatch(c, signed), nil
 }
 
-// Genuine reports whether the log's writer signed the batch, with any key that it has had.
+// Genuine reports whether the log's writer signed the batch, with any key that it has had
+// and that the chain allows.
 func (b *Batch) Genuine(public *keys.Public) bool {
 	all := b.Log.writerKeys(public)
 	if b.signer != nil && slices.ContainsFunc(all, func(key ed25519.PublicKey) bool { return key.Equal(b.signer) }) {
-		return true
+		return b.maySign(b.signer)
 	}
 	for _, key := range slices.Backward(all) {
 		if b.Signed.By(key) {
 			b.signer = key
-			return true
+			return b.maySign(key)
 		}
 	}
 	return false

@@ -51,9 +51,10 @@ var Nothing = [roster.Kinds]roster.Range{{Min: 1}, {Min: 1}}
 
 // Ask returns the inquiry about a scope as of all that this copy holds, for a
 // primary whose own chain is live. If one inquiry cannot name every chain that
-// matters, rest is what it leaves out.
-func (a *Archive) Ask(s Scope, live Incarnation) (q *Inquiry, rest []Scope) {
+// matters, rest is what it leaves out. It never names the chains of the excused heads, which are in order.
+func (a *Archive) Ask(s Scope, live Incarnation, excused ...Head) (q *Inquiry, rest []Scope) {
 	q = &Inquiry{Subregion: a.Log.Subregion, AsOf: a.Vector().Highest(), From: max(s.From, a.horizon.Time), To: s.To, Values: s.Values}
+	q.AsOf = slices.DeleteFunc(q.AsOf, func(h Head) bool { return len(Vector(excused).Tips(h.Incarnation)) > 0 })
 	if len(q.AsOf) > maxChains {
 		matter := a.chainsIn(q.From, q.To)
 		matter[live] = true
