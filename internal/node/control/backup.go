@@ -4,25 +4,39 @@ import (
 	"slices"
 
 	"example.com/levee/internal/node/availability"
+	"example.com/levee/internal/node/ledger"
 )
 
-// Unsure returns the subregions, of a pending query that is ready, about which this
-// process's store may lack something that storage had confirmed when it began.
-// They include other shards' if it names a segment of theirs that it lacks.
-// Call it after the store has been copied.
+// A backup is a copy of the store, made once a query about every owned subregion is ready. It may
+// name a segment that it lacks. That loses nothing if the ledger has read the originals: the
+// restored network gives the segment up, and seals them again.
+
+// Unsure returns the subregions, of a pending query that is ready, about which the
+// ledger may lack something that storage had confirmed when it began.
 func (t *PendingQuery) Unsure() (subregions []int) {
-	t.node.mu.Lock()
-	defer t.node.mu.Unlock()
 	for i, s := range t.query.Subregions {
-		if f := t.parts[i].Facts; f.Storage != availability.Available || f.UnreadFrom < f.UnreadUntil || !t.node.history.catalog.WholeSince(s, t.began) {
-			subregions = append(subregions, s)
-		}
-	}
-	for s := range t.node.layout.followed.All {
-		if !t.node.layout.owned.Contains(s) && !t.node.history.catalog.WholeSince(s, t.began) {
+		if f := t.parts[i].Facts; f.Storage != availability.Available || f.UnreadFrom < f.UnreadUntil {
 			subregions = append(subregions, s)
 		}
 	}
 	slices.Sort(subregions)
 	return subregions
+}
+
+// CatchingUp reports whether a backup would be better for waiting: the process was
+// still reading some log when the pending query became ready, or is still fetching segments.
+func (t *PendingQuery) CatchingUp() bool {
+	n := t.node
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return !n.history.catalog.AllRead(n.layout.followed) || slices.ContainsFunc(t.parts, func(s ledger.Standing) bool {
+		return s.Facts.Storage.State() == availability.CatchingUp || s.Facts.UnreadFrom < s.Facts.UnreadUntil
+	})
+}
+
+// Checkpoint saves the ledger, so that a copy of the store has it even if the originals are deleted first.
+func (n *Node) Checkpoint() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.reader.checkpoint()
 }

@@ -70,7 +70,7 @@ func (a *assessor) settle(sub *subregion) {
 	if sub.waiting[0].query.round > fresh {
 		return
 	}
-	standing := ledger.Standing{Facts: a.facts(sub), Doubts: sub.alarms.Doubts(), Overdue: watermarkAt(a.plan, a.clock.Now())}
+	standing := ledger.Standing{Facts: a.facts(sub), Doubts: a.history.doubts(sub), Overdue: watermarkAt(a.plan, a.clock.Now())}
 	released := 0
 	for _, w := range sub.waiting {
 		if w.query.round > fresh {

@@ -122,6 +122,12 @@ func TestABackupIsUnsureOfWhatIsUnavailableOrUnread(t *testing.T) {
 	if got := q.Unsure(); len(got) != 2 || got[0] != 1 || got[1] != 3 {
 		t.Errorf("it is unsure of %v", got)
 	}
+	waitsForHistory := q.CatchingUp()
+	q.parts = q.parts[:2]
+	waitsForTheDead := q.CatchingUp()
+	if q.parts[1].Facts.Storage = availability.LogUnread; !waitsForHistory || waitsForTheDead || !q.CatchingUp() {
+		t.Errorf("it waits for history: %v, for a dead node: %v, and for a log: %v", waitsForHistory, waitsForTheDead, q.CatchingUp())
+	}
 }
 
 func TestTheLedgersNewsAndTrendsReachTheirCallers(t *testing.T) {
@@ -141,17 +147,15 @@ func TestTheLedgersNewsAndTrendsReachTheirCallers(t *testing.T) {
 	}
 }
 
-func TestABackupIsUnsureOfAnotherShardsSegmentThatItLacks(t *testing.T) {
+func TestABackupWaitsForAnotherShardsSegmentThatItLacks(t *testing.T) {
 	r := newRig(t, func(c *roster.Config) { c.ShardSize = 2 })
 	q := &PendingQuery{node: r.Node}
-	if got := q.Unsure(); got != nil {
-		t.Errorf("with no segments, it is unsure of %v", got)
+	if q.CatchingUp() {
+		t.Error("it waits with no segments")
 	}
-	for _, s := range []int{1, 2} {
-		r.office.fileEntry(catalog.Entry{ID: segment.ID{Interval: segment.Interval{Subregion: s}}, Made: r.now()})
-	}
-	if got := q.Unsure(); len(got) != 1 || got[0] != 2 {
-		t.Errorf("it is unsure of %v", got)
+	r.office.fileEntry(catalog.Entry{ID: segment.ID{Interval: segment.Interval{Subregion: 2}}, Made: r.now()})
+	if !q.CatchingUp() {
+		t.Error("it does not wait")
 	}
 }
 

@@ -2,7 +2,6 @@ package control
 
 import (
 	"example.com/levee/api"
-	"example.com/levee/internal/node/control/catalog"
 	"example.com/levee/internal/node/excerpt"
 	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/node/query"
@@ -18,8 +17,6 @@ type PendingQuery struct {
 	// parts[i] is fixed when the query's i-th subregion is released. All are set before ready
 	// is called.
 	parts []ledger.Standing
-	// began is the catalog's state when the query arrived: see Unsure.
-	began catalog.Mark
 	// awaiting counts the subregions not yet released, and one more until Begin ends. ready is
 	// called once, when it reaches 0.
 	awaiting int
@@ -39,7 +36,6 @@ func (n *Node) Begin(now roster.Time, q query.Query, ready func()) *PendingQuery
 	n.lock(now)
 	defer n.mu.Unlock()
 	t.round = n.probes.nextRound()
-	t.began = n.history.catalog.Mark()
 	for i, s := range q.Subregions {
 		sub := n.layout.subregion(s)
 		sub.waiting = append(sub.waiting, waiter{t, i})

@@ -66,6 +66,8 @@ type sealState struct {
 	originalsFrom, deletedAt roster.Time
 	// entriesFrom is the period before which the entries of segments have been let go.
 	entriesFrom roster.Period
+	// lostAt is when a segment was last found to be lost.
+	lostAt roster.Time
 }
 
 // deletion is the oldest batches of a log, while they are checked against the segments. They
@@ -174,7 +176,7 @@ func (s *sealer) seal(interval segment.Interval) (cost int) {
 
 func (s *sealer) offer(seg *segment.Segment) {
 	id, signed := seg.Sign(s.signer)
-	entry := catalog.Entry{ID: id, Size: len(signed), Made: s.clock.Now(), Spare: s.ledger.TellsOfSpare(seg), Evidence: len(seg.Batches) > 0}
+	entry := catalog.Entry{ID: id, Size: len(signed), Made: s.clock.Now(), Spare: s.ledger.TellsOfSpare(seg), Evidence: len(seg.Batches) > 0, Disputed: disputed(seg)}
 	s.catalog.Offer(s.clock.Now(), entry, signed)
 }
 

@@ -348,7 +348,8 @@ func TestSealedHistoryComesBackFromOneControlDisk(t *testing.T) {
 	b.expect(b.ask(2), api.Complete, 1, 0)
 }
 
-func TestABackupOfAProcessThatLacksASegmentIsUnsure(t *testing.T) {
+// The backup has the other replica's entry without its segment.
+func TestABackupThatLacksASegmentIsWholeIfItHasReadTheOriginals(t *testing.T) {
 	t.Parallel()
 	b := running(t, sealsSoon)
 	b.tamper = func(from, _ message.Addr, m *message.Message) *message.Message {
@@ -357,16 +358,30 @@ func TestABackupOfAProcessThatLacksASegmentIsUnsure(t *testing.T) {
 		}
 		return m
 	}
-	for len(b.segments(store(3), 2, 0)) == 0 {
+	r := b.skip(21)
+	b.hear(2, r)
+	for len(b.segments(store(3), 2, r.Period)) == 0 {
 		b.run(step)
 	}
 	b.run(3 * time.Second)
-	ticket := b.control(1).Begin(b.now, b.above80(2), func() {})
-	b.tamper = nil
-	b.run(12 * time.Second) // it gets the segment, but perhaps only after its store was copied
-	if len(b.segments(center(1), 2, 0)) == 0 || !slices.Equal(ticket.Unsure(), []int{2}) {
-		t.Errorf("it has %v, and is unsure of %v", b.segments(center(1), 2, 0), ticket.Unsure())
+	q := b.intervalOf(2, r.Period)
+	ticket := b.control(1).Begin(b.now, q, func() {})
+	b.run(time.Second)
+	if len(b.segments(center(1), 2, r.Period)) > 0 || !ticket.CatchingUp() {
+		t.Fatalf("it has %v, or does not wait for it", b.segments(center(1), 2, r.Period))
 	}
+	b.control(1).Checkpoint()
+	saved := b.disks[center(1)].Copy(0)
+	b.work, b.tamper = nil, nil
+	for _, who := range b.order {
+		b.start(who, disk.NewMemory())
+	}
+	b.start(center(0), saved)
+	b.run(sealedWithin)
+	b.requireSealed(2, r.Period)
+	b.wipeControls()
+	b.run(time.Minute)
+	b.expect(b.askAt(0, q), api.Complete, 1, 0)
 }
 
 func TestOneQueryCoversTheWholeRetention(t *testing.T) {

@@ -59,6 +59,7 @@ func (hist *history) tend(sub *subregion) {
 	if hist.catalog.Expire(sub.index, floor) && !hist.ledger.Covers(sub.index) {
 		hist.catalog.Store.Expire(sub.index, floor)
 	}
+	hist.watchLost(sub)
 	if !hist.layout.owned.Contains(sub.index) || hist.clock.Now().Sub(hist.plan.Start) < hist.plan.SealAfter {
 		return
 	}

@@ -2,11 +2,20 @@ package httpapi
 
 import (
 	"archive/tar"
+	"context"
 	"net/http"
 	"os"
+	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/node/control"
 	"example.com/levee/internal/node/query"
+)
+
+const (
+	// backupPatience is well within the time for which a client waits for the first byte.
+	backupPatience = 8 * time.Second
+	backupPause    = 250 * time.Millisecond
 )
 
 // backup sends a copy of this process's store. That holds every log of its
@@ -25,14 +34,11 @@ func (s *Server) backup(c *call) error {
 	}
 	defer s.backingUp.Unlock()
 
-	owned, read := s.Plan.Owned(s.Index), make(chan struct{})
-	pending := s.Node.Begin(s.Now(), query.Query{Subregions: api.Span(owned.First, owned.Last)}, func() { close(read) })
-	s.Wake()
-	select {
-	case <-read:
-	case <-c.Context().Done():
-		return c.Context().Err()
+	pending, err := s.catchUpForBackup(c.Context())
+	if err != nil {
+		return err
 	}
+	s.Node.Checkpoint()
 	dir, err := s.CopyStore()
 	if err != nil {
 		return err
@@ -45,6 +51,24 @@ func (s *Server) backup(c *call) error {
 		return err
 	}
 	return archive.Close()
+}
+
+// catchUpForBackup returns a query about every owned subregion that is ready. It asks again for as long as that may help.
+func (s *Server) catchUpForBackup(ctx context.Context) (*control.PendingQuery, error) {
+	owned := s.Plan.Owned(s.Index)
+	for giveUpAt := time.Now().Add(backupPatience); ; time.Sleep(backupPause) {
+		read := make(chan struct{})
+		pending := s.Node.Begin(s.Now(), query.Query{Subregions: api.Span(owned.First, owned.Last)}, func() { close(read) })
+		s.Wake()
+		select {
+		case <-read:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+		if err := ctx.Err(); err != nil || !pending.CatchingUp() || time.Now().After(giveUpAt) {
+			return pending, err
+		}
+	}
 }
 
 type bodyWriter struct{ *call }

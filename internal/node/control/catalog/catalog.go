@@ -26,6 +26,8 @@ type Entry struct {
 	Spare bool `cbor:"4,keyasint,omitempty"`
 	// Evidence is set if it holds original batches. Those are large, and add no row to an answer.
 	Evidence bool `cbor:"5,keyasint,omitempty"`
+	// Disputed is set if it has a slot with two versions, or a withheld reading.
+	Disputed bool `cbor:"6,keyasint,omitempty"`
 }
 
 // Options is all that a Catalog is given. No callback may call Offer, Tend or Take.
@@ -53,8 +55,6 @@ type Catalog struct {
 	lists []list
 	links map[int]*link
 	turns turns
-	// fetched counts the segments that have arrived later than their entries.
-	fetched Mark
 	// firstChecks rations the checks of copies that are only listed so far.
 	firstChecks catchup.Ration
 }
@@ -68,9 +68,6 @@ type list struct {
 	// count has the number of items at each stage. Only itemFor and move change an item's
 	// stage, and they keep it true.
 	count [stages]int
-	// fetched is what Catalog.fetched was when a segment of this list last arrived later than
-	// its entry.
-	fetched Mark
 }
 
 // item is what the process knows of one segment.
@@ -81,6 +78,10 @@ type item struct {
 	learnt, fetchedAt roster.Time
 	// copies is in the order of Plan.Holders.
 	copies [3]copyState
+	// missed is when each holder first failed to supply it, or 0. None is asked about it before askAgain.
+	missed, askAgain [3]roster.Time
+	// givenUp is set once all have failed for long enough: see lost.
+	givenUp bool
 }
 
 // stage is how far this process has got with a segment.
@@ -157,10 +158,6 @@ func (c *Catalog) move(it *item, to stage) {
 }
 
 func (c *Catalog) arrive(it *item) {
-	if it.stage == unread {
-		c.fetched++
-		c.list(it.ID.Subregion).fetched = c.fetched
-	}
 	c.move(it, read)
 	c.Arrived(it.ID)
 }
@@ -212,30 +209,19 @@ func (c *Catalog) Expire(s int, floor roster.Period) (some bool) {
 	return some
 }
 
-// AllRead reports whether every segment of some subregions has arrived.
+// AllRead reports whether every segment of some subregions has arrived or is lost.
 func (c *Catalog) AllRead(subregions roster.Span) bool {
 	for s := range subregions.All {
-		if c.list(s).count[unread] > 0 {
+		if l := c.list(s); l.count[unread] > 0 && slices.ContainsFunc(l.items, (*item).awaited) {
 			return false
 		}
 	}
 	return true
 }
 
-// Mark is a point in a Catalog's history, for WholeSince.
-type Mark uint64
-
-// Mark returns the present.
-func (c *Catalog) Mark() Mark { return c.fetched }
-
-// WholeSince reports whether the store has had the segment of each of a subregion's entries at all times since a mark.
-func (c *Catalog) WholeSince(s int, mark Mark) bool {
-	return c.list(s).count[unread] == 0 && c.list(s).fetched <= mark
-}
-
-// IntervalRead reports whether every segment of an interval has arrived.
+// IntervalRead reports whether every segment of an interval has arrived or is lost.
 func (c *Catalog) IntervalRead(interval segment.Interval) bool {
-	return !slices.ContainsFunc(c.list(interval.Subregion).in(interval), func(it *item) bool { return it.stage == unread })
+	return !slices.ContainsFunc(c.list(interval.Subregion).in(interval), (*item).awaited)
 }
 
 // Unread returns bounds on the times of which some subregions' segments say more
@@ -245,7 +231,7 @@ func (c *Catalog) Unread(subregions roster.Span, madeBy roster.Time) (from, unti
 	from = roster.Never
 	for s := range subregions.All {
 		for _, it := range c.list(s).items {
-			if it.stage != unread || it.Made > madeBy {
+			if !it.awaited() || it.Made > madeBy {
 				continue
 			}
 			begins, ends := it.ID.Times(c.Plan)
@@ -280,9 +266,9 @@ func (it *item) provenBy(holders int) bool {
 }
 
 // Holds reports whether a subregion's holder, by its index in Plan.Holders, is known to have
-// every segment of it that was made by a given time.
+// every segment of it that was made by a given time, and is not lost.
 func (c *Catalog) Holds(s, rank int, madeBy roster.Time) bool {
 	return c.links[c.Plan.Holders(s)[rank]].settled || !slices.ContainsFunc(c.list(s).items, func(it *item) bool {
-		return it.stage != drafted && it.Made <= madeBy && it.copies[rank] < listed
+		return it.stage != drafted && !it.lost() && it.Made <= madeBy && it.copies[rank] < listed
 	})
 }

@@ -152,14 +152,13 @@ func TestASegmentIsStoredOnlyOnceEveryHolderHasShownIt(t *testing.T) {
 	if !slices.Equal(s.stored, []Entry{e}) || s.arrived != nil || !s.has(2, e) {
 		t.Fatalf("stored %v, arrived %v", s.stored, s.arrived)
 	}
-	mark := s.Mark()
 	s.Add(s.now, e, false)
 	if _, safe := s.Safe(e.ID.Interval, s.now-1); safe {
 		t.Error("it is safe before its entry was known")
 	}
 	s.expectSafe(e, true)
 	s.run(time.Minute)
-	if len(s.stored) != 1 || len(s.arrived) != 1 || s.Drafting(1) || s.blamed() != nil || !s.WholeSince(1, mark) {
+	if len(s.stored) != 1 || len(s.arrived) != 1 || s.Drafting(1) || s.blamed() != nil || !s.AllRead(s.Subregions) {
 		t.Errorf("stored %v, arrived %v, blamed %v", s.stored, s.arrived, s.blamed())
 	}
 }
@@ -366,13 +365,12 @@ func TestWhatIsUnreadIsKnownByTimeAndPlace(t *testing.T) {
 	late.Made++
 	s.Store.Put(read.ID, s.holders[0].Get(read.ID))
 	s.Add(s.now, read, true)
-	if expect(all, roster.Never, 0, 0); !s.AllRead(all) || !s.WholeSince(1, 0) || s.arrived != nil {
+	if expect(all, roster.Never, 0, 0); !s.AllRead(all) || s.arrived != nil {
 		t.Error("an adopted segment is unread")
 	}
 	s.Add(s.now, early, false)
 	s.Add(s.now, late, false)
-	mark := s.Mark()
-	if s.AllRead(all) || !s.AllRead(roster.Span{}) || s.WholeSince(1, mark) || s.IntervalRead(early.ID.Interval) || !s.IntervalRead(read.ID.Interval) {
+	if s.AllRead(all) || !s.AllRead(roster.Span{}) || s.IntervalRead(early.ID.Interval) || !s.IntervalRead(read.ID.Interval) {
 		t.Error("the wrong segments are unread")
 	}
 	expect(all, early.Made-1, 0, 0)
@@ -391,8 +389,8 @@ func TestWhatIsUnreadIsKnownByTimeAndPlace(t *testing.T) {
 	}
 	s.run(5 * time.Second)
 	s.expectSafe(read, true)
-	if !s.AllRead(all) || s.WholeSince(1, mark) || !s.WholeSince(1, s.Mark()) || !s.WholeSince(0, mark) {
-		t.Error("a store that was copied meanwhile counts as whole")
+	if !s.AllRead(all) {
+		t.Error("some are still unread")
 	}
 }
 
@@ -445,5 +443,27 @@ func TestASettledCatalogAsksLittle(t *testing.T) {
 	s.run(10 * slowestReview)
 	if asked := len(s.sent) - before; asked == 0 || asked > 10*nodes {
 		t.Errorf("%d requests", asked)
+	}
+}
+
+func TestASegmentIsLostOnlyOnceEveryHolderHasFailedToSupplyIt(t *testing.T) {
+	s := newSite(t)
+	e, signed := s.segment(1, 1)
+	s.holders[0].Put(e.ID, signed[1:]) // rotten
+	s.down[2] = true
+	s.Add(s.now, e, false)
+	if s.run(2 * lostAfter); s.GiveUp(s.now, 1) != nil {
+		t.Fatal("it is lost while a holder is down")
+	}
+	s.down[2] = false
+	if s.run(lostAfter / 2); s.GiveUp(s.now, 1) != nil || s.Lost(1) != nil {
+		t.Fatal("it is lost at once")
+	}
+	s.run(lostAfter)
+	if len(s.GiveUp(s.now, 1)) != 1 || s.GiveUp(s.now, 1) != nil || len(s.Lost(1)) != 1 || !s.IntervalRead(e.ID.Interval) {
+		t.Fatalf("lost are %v", s.Lost(1))
+	}
+	if s.Offer(s.now, e, signed); s.Lost(1) != nil || len(s.arrived) != 1 {
+		t.Error("sealing the same again does not bring it back")
 	}
 }

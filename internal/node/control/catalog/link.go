@@ -53,6 +53,7 @@ type holding struct {
 type held struct {
 	*item
 	state *copyState
+	rank  int
 }
 
 // A task is one job on a link, in one or more requests.
@@ -67,7 +68,7 @@ type task interface {
 func (l *link) copies(yield func(held) bool) {
 	for _, h := range l.holds {
 		for _, it := range h.list.items {
-			if !yield(held{it, &it.copies[h.rank]}) {
+			if !yield(held{it, &it.copies[h.rank], h.rank}) {
 				return
 			}
 		}
@@ -264,7 +265,7 @@ func (c *Catalog) review(now roster.Time, l *link) *job {
 	for h := range l.copies {
 		count++
 		switch {
-		case h.stage == unread && *h.state == lacking:
+		case h.stage == unread && *h.state == lacking && now >= h.askAgain[h.rank]:
 			*h.state = unasked // another process may have repaired it
 		case h.stage == read && (l.reviewed == nil || segment.Compare(h.ID, l.reviewed.ID) < 0) && (next.item == nil || segment.Compare(h.ID, next.ID) > 0):
 			next = h

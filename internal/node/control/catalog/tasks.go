@@ -33,7 +33,7 @@ func (t *listing) request(bytes int) *segment.Request {
 	return q
 }
 
-func (t *listing) take(_ roster.Time, reply *segment.Reply) task {
+func (t *listing) take(now roster.Time, reply *segment.Reply) task {
 	for i, h := range t.copies {
 		*h.state = lacking
 		if i < len(reply.Held) && reply.Held[i] {
@@ -41,6 +41,8 @@ func (t *listing) take(_ roster.Time, reply *segment.Reply) task {
 		} else if h.stage == unread && t.catalog.Store.Has(h.ID) {
 			// It came just before a crash or a backup, and this may be the only copy.
 			t.catalog.arrive(h.item)
+		} else {
+			h.missedAt(now)
 		}
 	}
 	return nil
@@ -71,8 +73,11 @@ func (t *fetch) take(now roster.Time, reply *segment.Reply) task {
 		t.catalog.Store.Put(t.ID, t.bytes)
 		*t.state = proven
 		t.catalog.arrive(t.item)
+	case t.givenUp:
+		*t.state, t.askAgain[t.rank] = lacking, now.Add(rottenPause)
 	default:
 		t.catalog.fault(now, t.link, t.held)
+		t.missedAt(now)
 		t.fetchedAt = 0
 		t.link.rest(now)
 	}

@@ -122,7 +122,7 @@ func TestTheRoundComesToEachCopyInTurnWithinTwiceTheSealingAge(t *testing.T) {
 func TestAReplyWithoutASerialOrFromAStrangerIsNoReply(t *testing.T) {
 	s, e := settled(t)
 	l := s.links[0]
-	l.window.jobs = append(l.window.jobs, &job{task: s.newListing([]held{{s.list(1).items[0], &s.list(1).items[0].copies[1]}})}) // not yet sent
+	l.window.jobs = append(l.window.jobs, &job{task: s.newListing([]held{{s.list(1).items[0], &s.list(1).items[0].copies[1], 1}})}) // not yet sent
 	s.Take(s.now, 0, new(segment.Reply))
 	s.Take(s.now, nodes, &segment.Reply{Serial: 1})
 	s.expectSafe(e, true)
