@@ -28,23 +28,13 @@ type claim struct {
 	changed bool
 }
 
-// update takes the peer's word about the whole log.
+// update takes the peer's word. With a digest it is about some chains only, and its earlier
+// word is kept while that names at most limit tips, so that lies cannot pile up.
 func (c *claim) update(h message.Holding, limit int) {
-	if h.Digest == nil {
+	if h.Digest == nil || len(c.tips) > limit {
 		*c = claim{}
 	}
-	c.move(h, limit)
-}
-
-// move takes the peer's word about some chains. Its earlier word is kept only
-// while it names at most limit tips, so that lies cannot pile up.
-func (c *claim) move(h message.Holding, limit int) {
-	if len(c.tips) > limit {
-		*c = claim{}
-	}
-	recent := signedlog.Ordered(h.Vector)
-	kept := slices.DeleteFunc(slices.Clone(c.tips), func(t signedlog.Head) bool { return len(recent.Tips(t.Incarnation)) > 0 })
-	c.tips, c.matched = signedlog.Ordered(append(kept, recent...)), 0
+	c.tips, c.matched = withChains(c.tips, h.Vector), 0
 	if h.Digest == nil {
 		return
 	}

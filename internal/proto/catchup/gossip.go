@@ -6,7 +6,7 @@ import (
 
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/revision"
-	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/steady"
 )
 
 const (
@@ -31,7 +31,7 @@ type Gossip struct {
 	peers []*contact
 	// needed is how many more peers must tell all they know before the node is current.
 	needed int
-	due    roster.Time
+	due    steady.Time
 }
 
 type contact struct {
@@ -42,10 +42,10 @@ type contact struct {
 	// met says that any other message has come from it.
 	met bool
 	// askedAt is when it was last asked, and wait how long until it is asked again.
-	askedAt roster.Time
+	askedAt steady.Time
 	wait    time.Duration
 	// paidUntil is when the pace will have covered what it has been sent.
-	paidUntil roster.Time
+	paidUntil steady.Time
 }
 
 // NewGossip starts with nothing known of the peers.
@@ -87,7 +87,7 @@ func (g *Gossip) contact(addr message.Addr) *contact {
 }
 
 // Due returns when Tick must next be called.
-func (g *Gossip) Due() roster.Time {
+func (g *Gossip) Due() steady.Time {
 	if g.told != g.book.State() {
 		return 0
 	}
@@ -95,12 +95,12 @@ func (g *Gossip) Due() roster.Time {
 }
 
 // Tick asks the peers that are not known to agree.
-func (g *Gossip) Tick(now roster.Time) {
+func (g *Gossip) Tick(now steady.Time) {
 	if now < g.Due() {
 		return
 	}
 	state := g.book.State()
-	g.due = roster.Never
+	g.due = steady.Never
 	for _, c := range g.peers {
 		if state != g.told {
 			c.wait = 0
@@ -116,15 +116,15 @@ func (g *Gossip) Tick(now roster.Time) {
 	g.told = state
 }
 
-func (g *Gossip) ask(now roster.Time, c *contact) {
+func (g *Gossip) ask(now steady.Time, c *contact) {
 	c.askedAt, c.wait = now, min(max(firstWait, 2*c.wait), lastWait)
 	g.send(now, c, &revision.Note{Ask: true})
 }
 
 // Met says that another kind of message has come from a peer. If it has yet to be
 // heard, as when their link has only now come up, it is asked without further delay.
-func (g *Gossip) Met(now roster.Time, from message.Addr) {
-	if g.due == roster.Never {
+func (g *Gossip) Met(now steady.Time, from message.Addr) {
+	if g.due == steady.Never {
 		return
 	}
 	c := g.contact(from)
@@ -135,7 +135,7 @@ func (g *Gossip) Met(now roster.Time, from message.Addr) {
 }
 
 // Take handles a note from a peer, which may be captured.
-func (g *Gossip) Take(now roster.Time, from message.Addr, note *revision.Note) {
+func (g *Gossip) Take(now steady.Time, from message.Addr, note *revision.Note) {
 	c := g.contact(from)
 	if c == nil {
 		return
@@ -171,7 +171,7 @@ func (g *Gossip) Take(now roster.Time, from message.Addr, note *revision.Note) {
 	g.send(now, c, &reply)
 }
 
-func (g *Gossip) send(now roster.Time, c *contact, note *revision.Note) {
+func (g *Gossip) send(now steady.Time, c *contact, note *revision.Note) {
 	note.Digest = g.book.State().Digest
 	if c.addr.Role != message.Control {
 		c.paidUntil = max(c.paidUntil, now).Add(time.Duration(note.Size()) * time.Second / time.Duration(g.servedPerSecond))

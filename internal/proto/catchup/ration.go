@@ -7,6 +7,7 @@ import (
 	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/signedlog"
+	"example.com/levee/internal/proto/steady"
 )
 
 // Ration is a token bucket, which limits the work that a peer can cause. It fills at
@@ -15,29 +16,24 @@ import (
 type Ration struct {
 	PerSecond int
 	Saved     time.Duration
-	// Peak, if not 0, is how many times faster than PerSecond savings may be spent.
-	Peak int
-	// paidAt is when all the work so far will have been paid for, and peakPaidAt the same at the peak rate.
-	paidAt, peakPaidAt roster.Time
+	// paidAt is when all the work so far will have been paid for.
+	paidAt steady.Time
 }
 
 // Left reports whether more work may begin.
-func (r *Ration) Left(now roster.Time) bool { return r == nil || max(r.paidAt, r.peakPaidAt) <= now }
+func (r *Ration) Left(now steady.Time) bool { return r == nil || r.paidAt <= now }
 
 // Spend counts work that has been done.
-func (r *Ration) Spend(now roster.Time, cost int) {
+func (r *Ration) Spend(now steady.Time, cost int) {
 	if r == nil {
 		return
 	}
 	price := time.Duration(cost) * time.Second / time.Duration(r.PerSecond)
 	r.paidAt = max(r.paidAt, now.Add(-r.Saved)).Add(price)
-	if r.Peak > 0 {
-		r.peakPaidAt = max(r.peakPaidAt, now.Add(-2*fetchTimeout)).Add(price / time.Duration(r.Peak))
-	}
 }
 
 // Take spends, if anything is left, and reports whether it did.
-func (r *Ration) Take(now roster.Time, cost int) bool {
+func (r *Ration) Take(now steady.Time, cost int) bool {
 	if !r.Left(now) {
 		return false
 	}
@@ -58,32 +54,22 @@ func Cost(b *signedlog.Batch) int { return len(b.Signed) + batchCost }
 // WriteRation returns the bytes that a subregion's primary may have a copy of
 // its log write: the largest report, each period, from every sensor that can
 // come there. Storage cannot tell a forged report from a true one, so nothing
-// else keeps a captured primary from filling its backups' disks. The peak, about
-// what a radio can deliver, keeps it from filling their links as they pass the junk on.
+// else keeps a captured primary from filling its backups' disks.
 func WriteRation(plan *roster.Plan, subregion int) *Ration {
-	const least, saved, peak = 10 << 10, 30 * time.Minute, 3
+	const least, saved = 10 << 10, 30 * time.Minute
 	sensors := 0
 	for s := range plan.Around(subregion).All {
 		sensors += plan.Sensors[s] + plan.Spares
 	}
-	return &Ration{PerSecond: max(least, int(float64(sensors*report.MaxSize)/plan.Period.Seconds())), Saved: saved, Peak: peak}
+	return &Ration{PerSecond: max(least, int(float64(sensors*report.MaxSize)/plan.Period.Seconds())), Saved: saved}
 }
 
-// ServeRation returns a ration of fetched bytes. It saves up for longer than a
-// fetcher waits, so one whose fetch was dropped loses none of the rate.
-func ServeRation(perSecond int) Ration { return Ration{PerSecond: perSecond, Saved: 2 * fetchTimeout} }
-
-// ServeCost returns what a reply takes of a ServeRation, even if it brings nothing.
-func ServeCost(reply *message.Batches) int { return 2<<10 + Size(reply) }
-
-// Size returns about how many bytes a reply has.
-func Size(reply *message.Batches) int {
-	const headSize = 48
-	bytes := len(reply.Horizon) + headSize*len(reply.Tips) + len(reply.Part)
+// ServeCost returns about how many bytes a reply has, and something for one that brings nothing.
+func ServeCost(reply *message.Batches) int {
+	const least, headSize = 2 << 10, 48
+	bytes := least + len(reply.Horizon) + headSize*len(reply.Tips)
 	for _, b := range reply.Batches {
-		if b != nil {
-			bytes += len(b.Signed)
-		}
+		bytes += len(b.Signed)
 	}
 	return bytes
 }

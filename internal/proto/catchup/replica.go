@@ -5,79 +5,47 @@
 package catchup
 
 import (
-	"slices"
 	"time"
 
 	"example.com/levee/internal/proto/message"
-	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/signedlog"
+	"example.com/levee/internal/proto/steady"
 )
 
 const (
-	// A fetch is asked again after fetchTimeout without a reply, or after
-	// fetchPause if the reply brought nothing.
-	fetchTimeout = 2 * time.Second
+	// Portion is about how many bytes one fetch brings. The link paces them.
+	Portion = 48 << 10
+	// A link loses no reply without breaking, so a fetch is asked again only after fetchTimeout,
+	// which outlasts any queue. If the reply brought nothing, it is asked again after fetchPause.
+	fetchTimeout = 20 * time.Second
 	fetchPause   = 200 * time.Millisecond
+	// A chain that a copy lacks more than longRun batches of has a backlog.
+	longRun = 16
 )
 
-// Holding describes a copy to its peers.
-func Holding(a *signedlog.Archive) message.Holding {
-	horizon, _ := a.Horizon()
-	recent, all := a.Recent()
-	h := message.Holding{Log: a.Log, Vector: recent, Horizon: horizon.Time}
-	if !all {
-		h.Digest = new(a.Vector().Digest())
-	}
-	return h
-}
-
-// Moved returns what must be told of some holdings to a peer that knows earlier
-// ones: the chains that have moved. It reports false if that would not do.
-func Moved(earlier, later []message.Holding) (moved []message.Holding, ok bool) {
-	if len(earlier) != len(later) {
-		return nil, false
-	}
-	for i, h := range later {
-		old := earlier[i]
-		var tips signedlog.Vector
-		for _, tip := range h.Vector {
-			if !slices.Equal(h.Vector.Tips(tip.Incarnation), old.Vector.Tips(tip.Incarnation)) {
-				tips = append(tips, tip)
-			}
-		}
-		gone := func(tip signedlog.Head) bool { return len(h.Vector.Tips(tip.Incarnation)) == 0 }
-		switch {
-		case h.Log != old.Log, h.Digest == nil && (old.Digest != nil || slices.ContainsFunc(old.Vector, gone)):
-			return nil, false
-		case tips != nil, h.Horizon != old.Horizon, h.Digest != nil && (old.Digest == nil || *h.Digest != *old.Digest):
-			h.Vector = tips
-			moved = append(moved, h)
-		}
-	}
-	return moved, true
-}
-
-// Serve answers a Fetch, with about limit bytes at most.
-func Serve(a *signedlog.Archive, f message.Fetch, limit int) *message.Message {
-	limit = min(max(f.Bytes, leastPortion), limit)
+// Serve answers a Fetch.
+func Serve(a *signedlog.Archive, f message.Fetch) *message.Batches {
 	reply := &message.Batches{Fetch: f}
 	if f.Tips {
 		rest := a.Vector()[after(a.Vector(), f.After):]
 		reply.Tips = rest[:min(len(rest), pageSize)]
-		return &message.Message{Batches: reply}
+		return reply
 	}
-	reply.Batches = a.Next(f.After, limit)
-	if last := len(reply.Batches) - 1; last >= 0 && len(reply.Batches[last].Signed) > 2*limit {
-		large := reply.Batches[last].Signed
-		reply.Batches = reply.Batches[:last]
-		if last == 0 && f.Offset >= 0 && f.Offset < len(large) {
-			reply.Part, reply.Whole = large[f.Offset:min(f.Offset+limit, len(large))], len(large)
-		}
-	}
+	reply.Batches = a.Next(f.After, Portion)
 	if a.Expired(f.After) {
 		reply.Horizon = a.GrantFor(f.After.Incarnation)
 	}
-	return &message.Message{Batches: reply}
+	return reply
+}
+
+// Decline answers a Fetch that cannot be served.
+func Decline(f message.Fetch, why message.Declined) *message.Batches {
+	return &message.Batches{Fetch: f, Declined: why}
+}
+
+// Backlogged reports whether a copy at some position lacks a long run of batches before a given one.
+func Backlogged(at signedlog.Vector, h signedlog.Head) bool {
+	return h.Seq > at.Of(h.Incarnation).Seq+longRun
 }
 
 // Source is one peer's claim to hold a log, and the fetching from it. Each
@@ -97,11 +65,9 @@ type Source struct {
 
 	// asked is the one fetch that awaits a reply, or nil. No other is sent before askFrom.
 	asked   *message.Fetch
-	askFrom roster.Time
-	portion Portion
-	// part is the start of a large batch, the first after partAfter.
-	part      []byte
-	partAfter signedlog.Head
+	askFrom steady.Time
+	// pushed is the latest batch that came before its parent, until it has been fetched towards.
+	pushed signedlog.Head
 	// wanted is the tip being fetched towards, or the first to try next. It
 	// moves past one that brings nothing, so that the others are still copied.
 	wanted signedlog.Head
@@ -114,15 +80,6 @@ type Source struct {
 
 // Claim takes what the peer says it holds.
 func (s *Source) Claim(h message.Holding) { s.claim.update(h, len(s.Archive.Vector())+2*pageSize) }
-
-// Move takes what the peer says has moved. See Moved.
-func (s *Source) Move(h message.Holding) { s.claim.move(h, len(s.Archive.Vector())+2*pageSize) }
-
-// Portion returns the bytes that the next Fetch asks for.
-func (s *Source) Portion() int { return s.portion.Bytes() }
-
-// ExpectTrip takes the round trip to the peer. See Portion.Expect.
-func (s *Source) ExpectTrip(trip message.Trip) { s.portion.Expect(trip) }
 
 // Claimed returns what the peer says it holds.
 func (s *Source) Claimed() signedlog.Vector { return s.claim.tips }
@@ -158,6 +115,9 @@ func (s *Source) choose() (_ signedlog.Head, found bool) {
 	if len(unmatched) == 0 {
 		return signedlog.Head{}, false
 	}
+	if unmatched.Contains(s.pushed) && !s.settled(s.pushed) {
+		return s.pushed, true // fresh batches wait for it
+	}
 	for _, h := range unmatched {
 		if signedlog.CompareHeads(h, s.wanted) >= 0 && !s.settled(h) {
 			return h, true
@@ -170,17 +130,17 @@ func (s *Source) choose() (_ signedlog.Head, found bool) {
 func (s *Source) Chain() signedlog.Incarnation { return s.wanted.Incarnation }
 
 // Sidestep aims the next fetch at a chain that no other source is fetching, and reports whether
-// it could. It does not leave half of a batch, or a search for a fork, since each would begin again.
+// it could. It does not leave a search for a fork, since that would begin again.
 func (s *Source) Sidestep(taken func(signedlog.Incarnation) bool) bool {
 	if want, found := s.choose(); !found || !taken(want.Incarnation) {
 		return true
 	}
-	if len(s.part) > 0 || s.stride != 0 {
+	if s.stride != 0 {
 		return false
 	}
 	for _, h := range s.claim.unmatched(s.settled) {
 		if !taken(h.Incarnation) && !s.settled(h) {
-			s.wanted = h
+			s.wanted, s.pushed = h, signedlog.Head{}
 			return true
 		}
 	}
@@ -189,16 +149,15 @@ func (s *Source) Sidestep(taken func(signedlog.Incarnation) bool) bool {
 
 // FarAhead reports whether what the peer has next is a long run of batches.
 func (s *Source) FarAhead() bool {
-	const long = 16
 	want, found := s.choose()
-	return found && want.Seq > s.Archive.Vector().Of(want.Incarnation).Seq+long
+	return found && Backlogged(s.Archive.Vector(), want)
 }
 
 // Idle reports whether Pull would fetch now, if anything is lacking.
-func (s *Source) Idle(now roster.Time) bool { return now >= s.askFrom && s.Ration.Left(now) }
+func (s *Source) Idle(now steady.Time) bool { return now >= s.askFrom && s.Ration.Left(now) }
 
 // Awaited reports whether a fetch sent less than so long ago is unanswered.
-func (s *Source) Awaited(now roster.Time, within time.Duration) bool {
+func (s *Source) Awaited(now steady.Time, within time.Duration) bool {
 	return s.asked != nil && now.Sub(s.askFrom)+fetchTimeout < within
 }
 
@@ -206,22 +165,21 @@ func (s *Source) Awaited(now roster.Time, within time.Duration) bool {
 func (s *Source) Reset() { s.asked, s.askFrom = nil, 0 }
 
 // Pull returns the next Fetch to send to the peer, or nil.
-func (s *Source) Pull(now roster.Time) *message.Message {
+func (s *Source) Pull(now steady.Time) *message.Fetch {
 	if s.Matched() || !s.Idle(now) {
 		return nil
 	}
 	f := message.Fetch{Log: s.Archive.Log, Tips: true, After: s.claim.listed}
 	if want, found := s.choose(); found {
 		s.aimAt(want)
-		f.Tips, f.After, f.Bytes = false, s.next, s.portion.Bytes()
+		f.Tips, f.After, s.pushed = false, s.next, signedlog.Head{}
 	}
-	if f.After != s.partAfter {
-		s.part, s.partAfter = nil, f.After
-	}
-	f.Offset = len(s.part)
 	s.asked, s.askFrom = &f, now.Add(fetchTimeout)
-	return &message.Message{Fetch: &f}
+	return &f
 }
+
+// Asked reports whether a reply is to the fetch that awaits one.
+func (s *Source) Asked(reply *message.Batches) bool { return s.asked != nil && *s.asked == reply.Fetch }
 
 // aimAt sets where to fetch from. That is the end of the chain, unless a walk
 // along another branch is under way.
@@ -239,7 +197,7 @@ func (s *Source) aimAt(want signedlog.Head) {
 }
 
 // Add writes a batch from the peer, within its ration.
-func (s *Source) Add(now roster.Time, b *signedlog.Batch) signedlog.Outcome {
+func (s *Source) Add(now steady.Time, b *signedlog.Batch) signedlog.Outcome {
 	if !s.Ration.Left(now) && !s.Archive.Has(b.Head) || s.bars(b) {
 		return signedlog.Refused
 	}
@@ -254,27 +212,28 @@ func (s *Source) Add(now roster.Time, b *signedlog.Batch) signedlog.Outcome {
 // Expect adds to the claim a batch that the peer pushed before its parent.
 func (s *Source) Expect(h signedlog.Head) {
 	if len(s.claim.tips) < len(s.Archive.Vector())+pageSize {
-		s.claim.tips, s.claim.matched = s.claim.tips.With(h), 0
+		s.claim.tips, s.claim.matched, s.pushed = s.claim.tips.With(h), 0, h
 	}
 }
 
 // Take adds the batches that a Fetch brought, calling kept for each new one.
 // It reports whether the peer showed something that the copy lacked.
-func (s *Source) Take(now roster.Time, reply *message.Batches, kept func(*signedlog.Batch, signedlog.Outcome)) (progress bool) {
-	if s.asked == nil || *s.asked != reply.Fetch {
+func (s *Source) Take(now steady.Time, reply *message.Batches, kept func(*signedlog.Batch, signedlog.Outcome)) (progress bool) {
+	if !s.Asked(reply) {
 		return false
 	}
-	s.portion.Took(now.Sub(s.askFrom)+fetchTimeout, Size(reply))
 	s.asked, s.askFrom = nil, now
+	if reply.Declined == message.NotYet {
+		s.askFrom = now.Add(fetchPause)
+	}
+	if reply.Declined != message.Served {
+		return false
+	}
 	if reply.Fetch.Tips {
 		return s.claim.listing && s.claim.listed == reply.Fetch.After && s.claim.takePage(reply.Tips)
 	}
 	progress = reply.Horizon != nil && s.Archive.Expire(reply.Horizon)
-	batches, more := s.assemble(reply)
-	if more {
-		return progress // a part bears no signature, so it shows nothing yet
-	}
-	progress = s.takeBatches(now, batches, kept) || progress
+	progress = s.takeBatches(now, reply.Batches, kept) || progress
 	onTheWay := s.next != reply.Fetch.After && signedlog.CompareHeads(s.next, s.wanted) < 0
 	switch {
 	case s.settled(s.wanted):
@@ -289,24 +248,7 @@ func (s *Source) Take(now roster.Time, reply *message.Batches, kept func(*signed
 	return progress
 }
 
-// assemble returns the batches that a reply brings or completes, or says that more parts are to come.
-func (s *Source) assemble(reply *message.Batches) (_ []*signedlog.Batch, more bool) {
-	signed := append(s.part, reply.Part...)
-	s.part = nil
-	switch {
-	case len(reply.Part) == 0 || reply.Whole > message.MaxMessage:
-		return reply.Batches, false
-	case len(signed) < reply.Whole:
-		s.part = signed
-		return nil, true
-	}
-	if b, err := signedlog.ParseBatch(signed); err == nil {
-		return []*signedlog.Batch{b}, false
-	}
-	return nil, false
-}
-
-func (s *Source) takeBatches(now roster.Time, batches []*signedlog.Batch, kept func(*signedlog.Batch, signedlog.Outcome)) (progress bool) {
+func (s *Source) takeBatches(now steady.Time, batches []*signedlog.Batch, kept func(*signedlog.Batch, signedlog.Outcome)) (progress bool) {
 	for _, b := range batches {
 		if b == nil || b.Head.Incarnation != s.next.Incarnation || signedlog.CompareHeads(b.Head, s.next) <= 0 {
 			break

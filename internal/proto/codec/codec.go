@@ -44,12 +44,17 @@ var ErrSignature = errors.New("bad signature")
 
 // Sign encodes and signs a statement.
 func Sign(key ed25519.PrivateKey, kind byte, statement any) Signed {
-	body := append([]byte{kind}, Encode(statement)...)
-	signed := Signed(append(body, ed25519.Sign(key, body)...))
+	body := Assemble(kind, statement, nil)
+	signed := append(body, ed25519.Sign(key, body)...)
 	if k := known.Load(); k != nil {
 		k.made(key, signed)
 	}
 	return signed
+}
+
+// Assemble puts a statement together with a signature that came apart from it.
+func Assemble(kind byte, statement any, signature []byte) Signed {
+	return append(append(Signed{kind}, Encode(statement)...), signature...)
 }
 
 // Peek decodes the statement without checking who signed it.

@@ -10,113 +10,171 @@ import (
 	"example.com/levee/internal/proto/signedlog"
 )
 
-// Under load nearly every frame is a Probe or a Status. The storage node that
-// wakes for one has cold caches, and its link may be narrow. So those two skip
-// CBOR: they are a lead byte, which no CBOR map begins with, and some varints.
-// A Probe's batch ids follow as they are, and a Status's holdings in CBOR.
+// Under load nearly every frame is a Probe or a Status, and a backhaul is paid
+// for by the byte. So those, and a Relay, skip CBOR. Each is a lead byte, which
+// no CBOR map begins with and which holds its flags, and then:
+//
+//	Probe   serial (4 bytes), version (4), and the time in ms as a varint, unless it is 0
+//	Status  serial, version, the time; the incarnation (8) if whole; the trip in µs if
+//	        relayed; and the holdings in CBOR, unless there are none
+//	Relay   the node as a varint, and the frame of the message
 const (
-	leadProbe  = 3
-	leadStatus = 4
-)
+	leadProbe = 0x00
+	flagLazy  = 0x01
 
-// Any other frame is a CBOR map of one pair, or of none. Receivers check a message by its kind and
-// then act on it, so one of two kinds could pass the checks as a Ping and be acted on as a Push.
-const (
+	leadStatus  = 0x10
+	maskTrouble = 0x03
+	flagWhole   = 0x04
+	flagTrip    = 0x08
+
+	leadRelay = 0x20
+	maskLead  = 0xf0
+
+	// Any other frame is a CBOR map of one pair, or of none. Receivers check a message by its kind
+	// and then act on it, so one of two kinds could pass the checks as one and be acted on as the other.
 	leadNoField  = 0xa0
 	leadOneField = 0xa1
 )
 
 var (
-	errShort = errors.New("a probe or its reply is cut short")
+	errShort = errors.New("the frame is cut short")
 	errKinds = errors.New("the frame is not one message of one kind")
 )
 
 // Encode returns a message's frame.
 func Encode(m *Message) []byte {
-	const usualSize = 48
+	const usualSize = 32
 	switch {
 	case m.Probe != nil:
 		return m.Probe.appendFrame(make([]byte, 0, usualSize))
 	case m.Status != nil:
-		return m.Status.AppendFrame(make([]byte, 0, usualSize))
+		return m.Status.appendFrame(make([]byte, 0, usualSize))
+	case m.Relay != nil:
+		return append(binary.AppendVarint(append(make([]byte, 0, usualSize), leadRelay), int64(m.Relay.Node)), Encode(m.Relay.Message)...)
 	}
 	return codec.Encode(m)
 }
 
+func flag(bit byte, set bool) byte {
+	if set {
+		return bit
+	}
+	return 0
+}
+
+func appendHeader(frame []byte, lead byte, serial, version uint32) []byte {
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(append(frame, lead), serial), version)
+}
+
+func appendTime(frame []byte, t roster.Time) []byte {
+	return binary.AppendVarint(frame, int64(t)/int64(time.Millisecond))
+}
+
 func (p *Probe) appendFrame(frame []byte) []byte {
-	frame = appendWords(append(frame, leadProbe), p.Round, uint64(p.Incarnation), p.Version, uint64(p.Now), uint64(p.Trip), uint64(p.Late), uint64(p.Relay))
-	for _, id := range p.Read {
-		frame = append(frame, id[:]...)
+	frame = appendHeader(frame, leadProbe|flag(flagLazy, p.Lazy), p.Serial, p.Version)
+	if p.Now != 0 {
+		frame = appendTime(frame, p.Now)
 	}
 	return frame
 }
 
-// AppendFrame appends what Encode gives for the Status.
-func (s *Status) AppendFrame(frame []byte) []byte {
-	frame = appendWords(append(frame, leadStatus), s.Round, uint64(s.Incarnation), s.Version, s.Since, uint64(s.Trouble), uint64(s.Now))
+func (s *Status) appendFrame(frame []byte) []byte {
+	lead := leadStatus | byte(s.Trouble)&maskTrouble | flag(flagWhole, s.Whole) | flag(flagTrip, s.Trip != 0)
+	frame = appendTime(appendHeader(frame, lead, s.Serial, s.Version), s.Now)
+	if s.Whole {
+		frame = binary.BigEndian.AppendUint64(frame, uint64(s.Incarnation))
+	}
+	if s.Trip != 0 {
+		frame = binary.AppendVarint(frame, s.Trip.Microseconds())
+	}
 	if s.Holdings != nil {
 		frame = append(frame, codec.Encode(s.Holdings)...)
 	}
 	return frame
 }
 
-func appendWords(frame []byte, words ...uint64) []byte {
-	for _, w := range words {
-		frame = binary.AppendUvarint(frame, w)
-	}
-	return frame
+// reader takes fields off the front of a frame. After an error it gives zeros.
+type reader struct {
+	rest []byte
+	err  error
 }
 
-// readWords fills words from the start of b, and returns the rest.
-func readWords(b []byte, words []uint64) ([]byte, error) {
-	for i := range words {
-		w, size := binary.Uvarint(b)
-		if size <= 0 {
-			return nil, errShort
-		}
-		words[i], b = w, b[size:]
+func (r *reader) word(size int) (w uint64) {
+	if len(r.rest) < size {
+		r.rest, r.err = nil, errShort
+		return 0
 	}
-	return b, nil
+	for _, b := range r.rest[:size] {
+		w = w<<8 | uint64(b)
+	}
+	r.rest = r.rest[size:]
+	return w
 }
 
-// DecodeProbe reads an untrusted frame, if it is a Probe. One from a LAN needs no allocation.
-func DecodeProbe(frame []byte) (p Probe, ok bool) {
-	if len(frame) == 0 || frame[0] != leadProbe {
-		return p, false
+func (r *reader) varint() int64 {
+	v, size := binary.Varint(r.rest)
+	if size <= 0 {
+		r.rest, r.err = nil, errShort
+		return 0
 	}
-	var w [7]uint64
-	frame, err := readWords(frame[1:], w[:])
-	p = Probe{Round: w[0], Incarnation: signedlog.Incarnation(w[1]), Version: w[2], Now: roster.Time(w[3]), Trip: Trip(w[4]), Late: time.Duration(w[5]), Relay: Neighbours(w[6])}
-	for ; len(frame) >= len(BatchID{}); frame = frame[len(BatchID{}):] {
-		p.Read = append(p.Read, BatchID(frame))
+	r.rest = r.rest[size:]
+	return v
+}
+
+func (r *reader) time() roster.Time { return roster.Time(r.varint() * int64(time.Millisecond)) }
+
+func (r *reader) probe(lead byte) *Probe {
+	p := &Probe{Serial: uint32(r.word(4)), Version: uint32(r.word(4)), Lazy: lead&flagLazy != 0}
+	if len(r.rest) > 0 {
+		p.Now = r.time()
 	}
-	return p, err == nil
+	return p
+}
+
+func (r *reader) status(lead byte) *Status {
+	s := &Status{Serial: uint32(r.word(4)), Version: uint32(r.word(4)), Now: r.time(), Whole: lead&flagWhole != 0, Trouble: Trouble(lead & maskTrouble)}
+	if s.Whole {
+		s.Incarnation = signedlog.Incarnation(r.word(8))
+	}
+	if lead&flagTrip != 0 {
+		s.Trip = time.Duration(r.varint()) * time.Microsecond
+	}
+	if len(r.rest) > 0 {
+		r.err = codec.Decode(r.rest, &s.Holdings)
+	}
+	return s
+}
+
+func (r *reader) relay() (relay *Relay) {
+	relay = &Relay{Node: int(r.varint())}
+	if len(r.rest) > 0 && r.rest[0] == leadRelay {
+		r.err = errKinds
+	} else {
+		relay.Message, r.err = Decode(r.rest)
+	}
+	return relay
 }
 
 // Decode reads an untrusted frame.
-func Decode(frame []byte) (m *Message, err error) {
-	m = new(Message)
-	switch {
-	case len(frame) > 0 && frame[0] == leadProbe:
-		p, ok := DecodeProbe(frame)
-		if !ok {
-			return nil, errShort
-		}
-		m.Probe = &p
-	case len(frame) > 0 && frame[0] == leadStatus:
-		var w [6]uint64
-		frame, err = readWords(frame[1:], w[:])
-		m.Status = &Status{Round: w[0], Incarnation: signedlog.Incarnation(w[1]), Version: w[2], Since: w[3], Trouble: Trouble(w[4]), Now: roster.Time(w[5])}
-		if len(frame) > 0 {
-			err = codec.Decode(frame, &m.Status.Holdings)
-		}
-	case len(frame) > 0 && (frame[0] == leadOneField || frame[0] == leadNoField):
-		err = codec.Decode(frame, m)
-	default:
-		err = errKinds
+func Decode(frame []byte) (*Message, error) {
+	if len(frame) == 0 {
+		return nil, errShort
 	}
-	if err != nil {
-		return nil, err
+	m, r := new(Message), reader{rest: frame[1:]}
+	switch lead := frame[0]; {
+	case lead&maskLead == leadProbe:
+		m.Probe = r.probe(lead)
+	case lead&maskLead == leadStatus:
+		m.Status = r.status(lead)
+	case lead == leadRelay:
+		m.Relay = r.relay()
+	case lead == leadOneField || lead == leadNoField:
+		r.err = codec.Decode(frame, m)
+	default:
+		r.err = errKinds
+	}
+	if r.err != nil {
+		return nil, r.err
 	}
 	return m, nil
 }

@@ -1,0 +1,240 @@
+// Package link carries messages across a storage node's backhaul, in packets
+// that may be lost, doubled or overtaken. It is a state machine that reads no
+// clock, so the simulator sends the very packets that a cluster does.
+//
+// A storage node has one End, with a session for each control process, and so
+// one scheduler sees all that leaves it. Every link is treated alike:
+//
+//   - A sign of life goes at once, and is never sent again. Its sender asks anew.
+//   - Any other message joins a stream, which is chosen by its class and log. A
+//     stream delivers in order and without loss for as long as the session lasts,
+//     unless it is too long to take the message at all.
+//   - Streams share the link by weight, so none can starve another. Together they
+//     keep to a window that leaves the link's own queue short.
+package link
+
+import (
+	"slices"
+	"time"
+
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/steady"
+)
+
+// MaxPacket, with the seal and the headers of UDP and IPv6, fits a path MTU of 1,280.
+const MaxPacket = 1200
+
+const (
+	// A node keeps each session's place in a carrier's NAT open with a packet every keepAlive.
+	keepAlive = 20 * time.Second
+	// A control process probes once a second. A node that has heard from none for lonelyAfter may
+	// have a new address, which they learn only from its packets.
+	lonelyAfter = 2500 * time.Millisecond
+)
+
+// Options is all that an End is given. Neither function may call the End.
+type Options struct {
+	// Dials is set at a storage node.
+	Dials bool
+	// Transmit sends a packet, which is valid only during the call.
+	Transmit func(to message.Addr, packet []byte)
+	// Drop says that a session has ended, because its peer is silent or breaks the protocol.
+	Drop func(peer message.Addr)
+}
+
+// End is one end of one backhaul. It is not safe for concurrent use.
+type End struct {
+	Options
+	sessions []*session
+	window   window
+	// turn is the place in the fair queue of the stream that was served last.
+	turn int64
+	// heard is when the latest packet came, from anyone.
+	heard  steady.Time
+	packet []byte
+}
+
+// NewEnd returns an End with no sessions.
+func NewEnd(o Options) *End { return &End{Options: o, window: newWindow()} }
+
+// Up begins a session, in place of any earlier one with that peer.
+func (e *End) Up(now steady.Time, peer message.Addr) {
+	e.Down(peer)
+	e.sessions, e.heard = append(e.sessions, &session{peer: peer, heard: now}), now
+}
+
+// Down ends a session. What it had not delivered is lost.
+func (e *End) Down(peer message.Addr) {
+	e.sessions = slices.DeleteFunc(e.sessions, func(s *session) bool { return s.peer == peer })
+}
+
+func (e *End) session(peer message.Addr) *session {
+	for _, s := range e.sessions {
+		if s.peer == peer {
+			return s
+		}
+	}
+	return nil
+}
+
+// Send queues a message for the next Flush. Without a session it is lost.
+func (e *End) Send(to message.Addr, m *message.Message) {
+	s := e.session(to)
+	if s == nil {
+		return
+	}
+	frame := message.Encode(m)
+	class, subregion := m.Class()
+	if class == message.Life && len(frame) <= maxSign {
+		s.signs = append(s.signs, frame)
+		return
+	}
+	s.out.add(streamOf(class, subregion), frame, e.turn)
+}
+
+// Receive takes a packet from a peer, which may be captured, and returns the messages that it completes.
+func (e *End) Receive(now steady.Time, from message.Addr, encoded []byte) (messages []*message.Message) {
+	s := e.session(from)
+	if s == nil {
+		return nil
+	}
+	p, ok := parse(encoded)
+	if !ok {
+		s.broken = true
+		return nil
+	}
+	s.heard, e.heard = now, now
+	if p.acks {
+		s.sent.takeAck(now, p.ack, &e.window)
+	}
+	var frames [][]byte
+	if p.numbered && s.received.add(now, p.number, len(encoded)) {
+		frames, ok = s.in.add(p.chunks)
+		s.broken = s.broken || !ok
+	}
+	if p.sign != nil {
+		frames = append(frames, p.sign)
+	}
+	for _, frame := range frames {
+		if m, err := message.Decode(frame); err == nil {
+			messages = append(messages, m)
+		}
+	}
+	return messages
+}
+
+// Flush transmits all that may go now. It must follow each Send or Receive, or run of them.
+func (e *End) Flush(now steady.Time) {
+	for i := len(e.sessions) - 1; i >= 0; i-- {
+		s := e.sessions[i]
+		s.sent.findLosses(now, &e.window)
+		if s.broken || s.sent.unanswered(now) {
+			e.Down(s.peer)
+			e.Drop(s.peer)
+		}
+	}
+	for s := e.next(); s != nil && now >= e.window.freeAt; s = e.next() {
+		p := s.sent.firstLost()
+		if p == nil {
+			p = s.sent.number(s.out.fill(&e.turn))
+		}
+		e.launch(now, s, p)
+	}
+	for _, s := range e.sessions {
+		if now >= e.pingAt(s) {
+			e.launch(now, s, s.sent.number(nil))
+		}
+		for len(s.signs) > 0 || now >= s.received.ackAt() {
+			e.transmit(now, s, nil)
+		}
+	}
+}
+
+// Due returns when Flush must next be called, if nothing is sent or received before.
+func (e *End) Due() steady.Time {
+	due := steady.Never
+	if e.next() != nil {
+		due = e.window.freeAt
+	}
+	for _, s := range e.sessions {
+		due = min(due, s.sent.lossAt(), s.received.ackAt(), e.pingAt(s))
+	}
+	return due
+}
+
+// next returns the session whose turn it is, or nil if none has a packet that the window allows.
+func (e *End) next() (best *session) {
+	var first int64
+	flying := 0
+	for _, s := range e.sessions {
+		flying += s.sent.flying
+		if turn, ok := s.turn(); ok && (best == nil || turn < first) {
+			best, first = s, turn
+		}
+	}
+	if flying >= e.window.bytes {
+		return nil
+	}
+	return best
+}
+
+// pingAt returns when to send an empty packet, whose acknowledgement shows that the session still works.
+func (e *End) pingAt(s *session) steady.Time {
+	switch {
+	case len(s.sent.packets) > 0:
+		return steady.Never
+	case e.Dials:
+		return min(s.heard.Add(keepAlive), e.heard.Add(lonelyAfter))
+	}
+	return s.heard.Add(2 * keepAlive)
+}
+
+func (e *End) launch(now steady.Time, s *session, p *sentPacket) {
+	s.sent.launch(now, p, 2*(s.sent.flying+p.size()) >= e.window.bytes)
+	e.window.pace(now, p.size(), s.sent.trip.usual())
+	e.transmit(now, s, p)
+}
+
+// transmit sends a packet, if any, with the acknowledgement that is owed and a sign of life if there is room.
+func (e *End) transmit(now steady.Time, s *session, numbered *sentPacket) {
+	var p packet
+	if numbered != nil {
+		p.numbered, p.number, p.chunks = true, numbered.number, numbered.chunks
+	}
+	p.ack, p.acks = s.received.ack(now)
+	if len(s.signs) > 0 && len(p.chunks)+len(s.signs[0]) <= maxSign {
+		p.sign, s.signs = s.signs[0], slices.Delete(s.signs, 0, 1)
+	}
+	e.packet = p.appendTo(e.packet[:0])
+	e.Transmit(s.peer, e.packet)
+}
+
+// session is the exchange with one start of one peer.
+type session struct {
+	peer  message.Addr
+	heard steady.Time
+	// broken is set once the peer has sent what no honest one would.
+	broken bool
+
+	signs    [][]byte
+	out      queues
+	sent     sent
+	received received
+	in       assembly
+}
+
+// turn returns the session's place in the fair queue, if it has a packet to send. A lost one goes first.
+func (s *session) turn() (_ int64, ready bool) {
+	switch {
+	case s.sent.silences > 1 && s.sent.flying > 0:
+		return 0, false // a peer that may be gone must not fill the window
+	case s.sent.firstLost() != nil:
+		return 0, true
+	case len(s.sent.packets) == span:
+		return 0, false
+	}
+	if q := s.out.first(); q != nil {
+		return q.turn, true
+	}
+	return 0, false
+}

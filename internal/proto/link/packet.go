@@ -1,0 +1,98 @@
+package link
+
+import (
+	"encoding/binary"
+	"time"
+)
+
+// A packet is a byte of flags, and then the parts that they name:
+//
+//	flagAck       2 bytes: the first number not received; 1 byte: the wait, in waitUnits;
+//	              a varint: bit i is set if the number i after that has been received
+//	flagNumbered  2 bytes: its number; a varint: the length of its chunks; the chunks
+//	              the rest, if any, is a sign of life
+//
+// A chunk is a stream, its place in that stream modulo 256, a varint length, and that many bytes.
+const (
+	flagAck = 1 << iota
+	flagNumbered
+
+	waitUnit = 2 * time.Millisecond
+	// maxSign is the room that the longest header leaves for chunks and a sign of life.
+	maxSign     = MaxPacket - 1 - (3 + binary.MaxVarintLen64) - 4
+	chunkHeader = 4
+)
+
+type packet struct {
+	acks, numbered bool
+	ack            ack
+	number         uint16
+	chunks, sign   []byte
+}
+
+// ack says which numbered packets have come.
+type ack struct {
+	next   uint16
+	beyond uint64
+	// wait is how long ago the highest of them came.
+	wait time.Duration
+}
+
+func (p *packet) appendTo(b []byte) []byte {
+	flags := len(b)
+	b = append(b, 0)
+	if p.acks {
+		b[flags] |= flagAck
+		b = append(binary.BigEndian.AppendUint16(b, p.ack.next), byte(min(p.ack.wait/waitUnit, 255)))
+		b = binary.AppendUvarint(b, p.ack.beyond)
+	}
+	if p.numbered {
+		b[flags] |= flagNumbered
+		b = appendSized(binary.BigEndian.AppendUint16(b, p.number), p.chunks)
+	}
+	return append(b, p.sign...)
+}
+
+// parse reads an untrusted packet. What it returns points into it.
+func parse(b []byte) (p packet, ok bool) {
+	if len(b) == 0 {
+		return p, false
+	}
+	p.acks, p.numbered, b = b[0]&flagAck != 0, b[0]&flagNumbered != 0, b[1:]
+	if p.acks {
+		if len(b) < 3 {
+			return p, false
+		}
+		beyond, size := binary.Uvarint(b[3:])
+		if size <= 0 {
+			return p, false
+		}
+		p.ack, b = ack{binary.BigEndian.Uint16(b), beyond, time.Duration(b[2]) * waitUnit}, b[3+size:]
+	}
+	if p.numbered {
+		if len(b) < 2 {
+			return p, false
+		}
+		p.number = binary.BigEndian.Uint16(b)
+		if p.chunks, b, ok = cutSized(b[2:]); !ok {
+			return p, false
+		}
+	}
+	if len(b) > 0 {
+		p.sign = b
+	}
+	return p, true
+}
+
+func appendSized(b, part []byte) []byte {
+	return append(binary.AppendUvarint(b, uint64(len(part))), part...)
+}
+
+// cutSized undoes appendSized, if all of the part is there.
+func cutSized(b []byte) (part, rest []byte, ok bool) {
+	length, size := binary.Uvarint(b)
+	if size <= 0 || length > uint64(len(b)-size) {
+		return nil, b, false
+	}
+	return b[size:][:length], b[size:][length:], true
+}

@@ -1,0 +1,76 @@
+package message
+
+import (
+	"example.com/levee/internal/proto/codec"
+	"example.com/levee/internal/proto/keys"
+	"example.com/levee/internal/proto/report"
+	"example.com/levee/internal/proto/signedlog"
+)
+
+// Stored says that a batch, and so all before it, is synced to a holder's disk.
+type Stored struct {
+	_    struct{} `cbor:",toarray"`
+	Log  signedlog.Log
+	Head signedlog.Head
+	// Shares has a backup's half of the receipt for each entry.
+	Shares []keys.Tag
+	// By is that backup. The control center fills it in, and passes the message on to the primary.
+	By int
+}
+
+// Receipts go from a primary to the neighbour whose radio heard the reports, by way of the control center.
+type Receipts struct {
+	_ struct{} `cbor:",toarray"`
+	// Peer is the storage node at the far end: the addressee on the way up, and the sender on the way down.
+	Peer int
+	List []report.Receipt
+}
+
+// Fetch asks for one chain's batches after a position or, if Tips is set, for
+// the log's tips after it.
+type Fetch struct {
+	_     struct{} `cbor:",toarray"`
+	Log   signedlog.Log
+	After signedlog.Head
+	Tips  bool
+}
+
+// Batches is the reply to a Fetch: the next batches or tips, in order, if any.
+type Batches struct {
+	_     struct{} `cbor:",toarray"`
+	Fetch Fetch
+	// Horizon is set if the wanted batches begin among those that have expired.
+	Horizon codec.Signed
+	Batches []*signedlog.Batch
+	Tips    signedlog.Vector
+	// Declined, unless it is Served, means that the reply says nothing of what the sender holds.
+	Declined Declined
+}
+
+// Declined is why a Fetch was not served.
+type Declined uint8
+
+// The reasons.
+const (
+	Served Declined = iota
+	// NotYet asks for the same Fetch again in a moment.
+	NotYet
+	// AskHolder is a leader's word that it lacks the batches, and is not fetching them.
+	AskHolder
+)
+
+// Inquiry asks a storage node to sign for some rows.
+type Inquiry struct {
+	signedlog.Inquiry
+	// Expect is the Digest of the rows that the sender has, or 0 to have them sent in any case.
+	Expect uint64
+}
+
+// Answer is the reply to an Inquiry: Abridged if the rows are those expected, or else Statement. It has
+// neither if the node does not hold the same batches, or there are more than signedlog.MaxRows.
+type Answer struct {
+	_         struct{} `cbor:",toarray"`
+	ID        uint64
+	Statement codec.Signed
+	Abridged  *signedlog.Abridged
+}

@@ -1,0 +1,58 @@
+package message
+
+import (
+	"time"
+
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/signedlog"
+)
+
+// Probe asks a storage node for its Status, now. It also makes its sender the node's leader for a while.
+type Probe struct {
+	Serial uint32
+	// Version is that of the holdings that the sender knows, or 0 to ask for all of them.
+	Version uint32
+	// Now is the control center's clock, or 0. It is given now and then, if it is known to be right.
+	Now roster.Time
+	// Lazy tells a leader that no query waits, so its own next probe will do.
+	Lazy bool
+}
+
+// Status is the reply to a Probe.
+type Status struct {
+	Serial uint32
+	// Version rises whenever the node's holdings change. Each start of the node counts from a random number.
+	Version uint32
+	// Whole says that Holdings has everything, and Incarnation is set. Otherwise
+	// Holdings has only the chains that have moved since the version that the probe named.
+	Whole       bool
+	Incarnation signedlog.Incarnation
+	Holdings    []Holding
+	Trouble     Trouble
+	// Now is the node's clock, to the millisecond.
+	Now roster.Time
+	// Trip is the round trip to the node, which a leader adds for its followers.
+	Trip time.Duration
+}
+
+// Trouble is why a running storage node cannot do its work.
+type Trouble uint8
+
+// The troubles that a node can see in itself.
+const (
+	Well Trouble = iota
+	RadioQuiet
+	DiskStalled
+	NoBackup
+)
+
+// Holding says how much of a log the sender has. In an Offer it invites a Fetch.
+type Holding struct {
+	_   struct{} `cbor:",toarray"`
+	Log signedlog.Log
+	// Vector has every tip, unless Digest is set: it then has those that moved
+	// last, and Digest stands for all.
+	Vector  signedlog.Vector
+	Digest  *signedlog.Hash
+	Horizon roster.Time
+}

@@ -1,0 +1,42 @@
+package message
+
+import (
+	"example.com/levee/internal/proto/codec"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/signedlog"
+)
+
+// Relay is a message for a storage node, on its way to that node's leader, or one that
+// the leader has had from the node. It holds no further Relay.
+type Relay struct {
+	Node    int
+	Message *Message
+}
+
+// Leading is a control process's sign of life to its peers.
+type Leading struct {
+	_ struct{} `cbor:",toarray"`
+	// Ready is set once it has caught up since it started.
+	Ready bool
+	// Nodes has a bit for each subregion that it answers for, set if it leads that storage node and the node is answering.
+	Nodes []byte
+}
+
+// Audited says that a primary has signed for its rows, so that no other replica need ask.
+type Audited struct {
+	_         struct{} `cbor:",toarray"`
+	Subregion int
+	// To is the time that it has signed up to. Late is the oldest reading logged since it was asked, or 0.
+	To, Late roster.Time
+	// Records is the end of the sender's chain in the office log. Any lie that the audit found is on record by then.
+	Records signedlog.Head
+}
+
+// Denied is the outcome of a challenge: a primary and a backup have signed that they lack the slots.
+type Denied struct {
+	_         struct{} `cbor:",toarray"`
+	Subregion int
+	ID        uint64
+	Slots     []roster.Slot
+	Replies   []codec.Signed
+}
