@@ -52,7 +52,7 @@ func (n *Node) adopt(c *logCopy, b *signedlog.Batch, live bool) {
 		return
 	}
 	if len(n.open) == 0 && !n.adopting() {
-		n.flushAt = n.now.Add(flushAfter)
+		n.flushAt = n.now.Add(roster.BatchWait)
 	}
 	switch read := c.read.Of(b.Head.Incarnation); {
 	case signedlog.CompareHeads(b.Head, read) < 0:
@@ -118,15 +118,13 @@ func (n *Node) takeOverheard() {
 		if c.unread {
 			n.readOverheard(c)
 		}
-		cause := partnerWork{storageAddr(c.Log.Subregion), adopting}
 		for range adoptedPerFlush {
-			if len(c.overheard)+len(c.latest) == 0 || !c.adopted.Left(n.now) || !n.accepting() || !n.uplink.allows(n.now, cause) {
+			if len(c.overheard)+len(c.latest) == 0 || !c.adopted.Left(n.now) || !n.accepting() {
 				break
 			}
 			s := c.nextOverheard()
 			if h, ok := n.admissible(s.encoded); ok && (s.live || !n.logged(h)) {
 				c.adopted.Spend(n.now, len(s.encoded))
-				n.uplink.charge(n.now, cause, timesSent*len(s.encoded))
 				n.accept(h, s.encoded, s.via)
 			}
 		}

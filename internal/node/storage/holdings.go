@@ -7,45 +7,53 @@ import (
 	"example.com/levee/internal/proto/message"
 )
 
-// maxAnnounced is how many versions a follower can be behind, and still be told only what has moved.
+// maxAnnounced is how many versions a control process can be behind, and still be told only what has moved.
 const maxAnnounced = 32
 
-// holdings is what the node tells its peers that it holds.
+// holdings is what the node tells the control center that it holds.
 type holdings struct {
 	// version rises with any change to a copy.
-	version uint64
-	// announced is the latest versions that a peer has been told of, oldest first.
+	version uint32
+	// announced is the latest versions that have been told, oldest first.
 	announced []announcement
 }
 
 type announcement struct {
-	version  uint64
+	version  uint32
 	holdings []message.Holding
 }
 
-func (h *holdings) current(copies []*logCopy) []message.Holding {
-	if len(h.announced) == 0 || h.announced[len(h.announced)-1].version != h.version {
-		now := announcement{version: h.version}
-		for _, c := range copies {
-			if held := catchup.Holding(c.Archive); len(c.Vector()) > 0 || held.Horizon != 0 {
-				now.holdings = append(now.holdings, held)
-			}
-		}
-		h.announced = append(h.announced[max(0, len(h.announced)+1-maxAnnounced):], now)
+// newHoldings counts from a random number, so that a version of an earlier start means nothing.
+func newHoldings(start signedlog.Incarnation) holdings { return holdings{version: uint32(start>>33) + 1} }
+
+// since returns what has moved since a version that has been told; or else everything.
+func (h *holdings) since(version uint32, describe func() []message.Holding) (_ []message.Holding, whole bool) {
+	i := slices.IndexFunc(h.announced, func(t announcement) bool { return t.version == version })
+	if i >= 0 && version == h.version {
+		return nil, false
 	}
-	return h.announced[len(h.announced)-1].holdings
+	told := h.announced
+	if len(told) == 0 || told[len(told)-1].version != h.version {
+		h.announced = append(told[max(0, len(told)+1-maxAnnounced):], announcement{h.version, describe()})
+	}
+	current := h.announced[len(h.announced)-1].holdings
+	if i >= 0 {
+		if moved, ok := catchup.Moved(told[i].holdings, current); ok {
+			return moved, false
+		}
+	}
+	return current, true
 }
 
-// since returns what has moved since a version, and that version; or else everything, and 0.
-func (h *holdings) since(version uint64, copies []*logCopy) ([]message.Holding, uint64) {
-	if version == h.version {
-		return nil, version
-	}
-	current := h.current(copies)
-	if i := slices.IndexFunc(h.announced, func(t announcement) bool { return t.version == version }); i >= 0 {
-		if moved, ok := catchup.Moved(h.announced[i].holdings, current); ok {
-			return moved, version
+func (n *Node) changed() { n.holdings.version++ }
+
+// describe leaves out the node's newest batches while no backup has confirmed them. No receipt
+// can rest on those, and a query would otherwise wait whenever one was lost on the link.
+func (n *Node) describe() (all []message.Holding) {
+	for _, c := range n.copies {
+		if held := catchup.HoldingBefore(c.Archive, n.unnamed()); len(held.Vector) > 0 || held.Horizon != 0 {
+			all = append(all, held)
 		}
 	}
-	return current, 0
+	return all
 }

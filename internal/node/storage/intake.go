@@ -13,15 +13,16 @@ import (
 )
 
 const (
-	// A batch costs a signature and three syncs, so reports wait for flushAfter to be batched
-	// with others. An alarming reading does not wait. Its digests come from several witnesses
-	// together, so they wait only for flushDigestsAfter.
-	flushAfter        = time.Second
+	// A batch costs a signature, three syncs and a dozen packets, so reports wait for
+	// roster.BatchWait to be batched with others. An alarming reading does not wait. Its digests
+	// come from several witnesses together, so they wait only for flushDigestsAfter.
 	flushDigestsAfter = 50 * time.Millisecond
 	// When a flood makes every report urgent, batches keep to flushesPerSecond, of
 	// which flushesSaved's worth may be saved up.
 	flushesPerSecond = 4
 	flushesSaved     = 5 * time.Second
+	// A batch is flushed once it has flushBytes of reports, or it would hold up the links.
+	flushBytes = 24 << 10
 
 	// maxLead is how far ahead a report may be dated. It takes both this node's
 	// clock and the control center's to refuse one.
@@ -37,22 +38,25 @@ type intake struct {
 	// flushAt.
 	open      []*entry
 	openBytes int
-	flushAt   roster.Time
-	lastFlush roster.Time
+	flushAt   steady.Time
+	lastFlush steady.Time
 	flushes   catchup.Ration
 	// flights are the batches whose receipts are not yet out, oldest first.
 	flights []*flight
-	// ration keeps the node's own writes within what its backups will take.
+	// unconfirmed is when the first batch was flushed since a backup last confirmed one, or 0.
+	unconfirmed steady.Time
+	// ration keeps the node's own writes within what the control center will take.
 	ration *catchup.Ration
 	// markAt is when to note again how far adoption has got.
-	markAt roster.Time
+	markAt steady.Time
 
 	// recent is the reports taken lately, and those of the time before. The older set is
 	// dropped at forgetAt.
 	recent   [2]recentReports
-	forgetAt roster.Time
+	forgetAt steady.Time
 
 	preference
+	outage
 }
 
 // recentReports lets a repeated report be answered without being logged again. It is only a
@@ -97,13 +101,13 @@ func (n *Node) Hear(now roster.Time, encoded []byte) {
 func (n *Node) admissible(encoded []byte) (report.Header, bool) {
 	h, err := report.ParseHeader(n.Plan, encoded)
 	near := h.Subregion >= n.Index-2 && h.Subregion <= n.Index+2
-	return h, err == nil && near && (n.skew == 0 || n.Plan.TimeOf(h.Slot) <= max(n.hostNow, n.now.Add(n.skew)).Add(maxLead))
+	return h, err == nil && near && (n.told == 0 || n.Plan.TimeOf(h.Slot) <= max(n.hostNow, n.told.Add(n.now.Sub(n.toldAt))).Add(maxLead))
 }
 
 // accepting reports whether the node can log more. A report that it cannot is
 // not acknowledged, so its sensor sends it again.
 func (n *Node) accepting() bool {
-	return !n.stalled(message.Addr{}) && n.ration.Left(n.now) && !n.uplink.overfull(n.now)
+	return !n.stalled(false) && n.ration.Left(n.now)
 }
 
 func (n *Node) accept(h report.Header, encoded []byte, via int) {
@@ -115,7 +119,7 @@ func (n *Node) accept(h report.Header, encoded []byte, via int) {
 			return
 		}
 	}
-	if !n.accepting() || (n.uplink.late || n.uplink.busy(n.now)) && n.awaitsReceipt(&h) {
+	if !n.accepting() || n.cutOff() && !n.worthLogging(&h) {
 		return
 	}
 	if h.HasReading {
@@ -128,12 +132,8 @@ func (n *Node) accept(h report.Header, encoded []byte, via int) {
 	}
 	n.recent[0].byID[e.id] = e
 
-	// Where this node or a backup is on a backhaul, a batch must fit in a datagram.
-	if n.openBytes+len(encoded)+entryOverhead*(len(n.open)+1) > smallBatch && (n.uplink.paced || n.backed.roundTrip().Far()) {
-		n.flush()
-	}
 	if len(n.open) == 0 {
-		n.flushAt = roster.Never
+		n.flushAt = steady.Never
 	}
 	n.flushAt = min(n.flushAt, n.flushBy(&h))
 	n.open, n.openBytes = append(n.open, e), n.openBytes+len(encoded)
@@ -142,34 +142,24 @@ func (n *Node) accept(h report.Header, encoded []byte, via int) {
 	}
 }
 
-// awaitsReceipt reports whether the same reading has been taken and its receipt
-// is still to come. Logging it again would only load a full backhaul further.
-func (n *Node) awaitsReceipt(h *report.Header) bool {
-	return h.HasReading && slices.ContainsFunc(n.recent[:], func(m recentReports) bool {
-		e := m.bySlot[h.Slot]
-		return e != nil && e.Value == h.Value && e.Subregion == h.Subregion && !e.abandoned && !e.receipts[0].ready && !e.receipts[1].ready
-	})
-}
-
 // flushBy returns when a report that has just come must be flushed.
-func (n *Node) flushBy(h *report.Header) roster.Time {
+func (n *Node) flushBy(h *report.Header) steady.Time {
 	soonest := n.now
 	if !n.flushes.Left(n.now) {
 		soonest = max(n.now, n.lastFlush.Add(time.Second/flushesPerSecond))
 	}
-	// While a backhaul is busy with the last batch, reports may as well gather for the next.
-	soonest = max(soonest, n.now.Add(min(n.uplink.behind(n.now), longestWait)))
 	switch {
+	case n.cutOff(): // nobody is there to hurry for
 	case !h.HasReading:
 		return max(soonest, n.now.Add(flushDigestsAfter))
 	case h.Alarming(n.Plan):
 		return soonest
 	}
-	return n.now.Add(flushAfter)
+	return n.now.Add(roster.BatchWait)
 }
 
-func (n *Node) intakeDue() roster.Time {
-	due := roster.Never
+func (n *Node) intakeDue() steady.Time {
+	due := steady.Never
 	if len(n.open) > 0 || n.adopting() {
 		due = n.flushAt
 	}
@@ -194,11 +184,11 @@ func (n *Node) tickIntake() {
 	}
 }
 
-// flush logs the open reports and sends the batch to the backups and the
-// control center while the local sync runs. A batch that they hold and this
+// flush logs the open reports and sends the batch to the control center, and so to the backups,
+// while the local sync runs. A batch that they hold and this
 // disk loses is fetched back by the next incarnation.
 func (n *Node) flush() {
-	n.flushAt = n.now.Add(flushAfter)
+	n.flushAt = n.now.Add(roster.BatchWait)
 	if len(n.open) == 0 {
 		return
 	}
@@ -206,15 +196,12 @@ func (n *Node) flush() {
 	for i, e := range n.open {
 		entries[i], e.encoded = e.encoded, nil
 	}
-	batch := n.own.Append(n.Keys.Signer, n.Incarnation, entries)
+	batch := n.own.Append(n.Keys.Signer, n.chain, entries)
 	n.ration.Spend(n.now, catchup.Cost(batch))
 	n.flushes.Take(n.now, 1)
-	n.changed()
-	f := &flight{batch: batch, entries: n.open, flushedAt: n.now, ticket: n.sync(message.Addr{}, nil)}
+	f := &flight{batch: batch, entries: n.open, flushedAt: n.now, ticket: n.sync(false, nil), due: n.now.Add(nameAfter)}
 	n.open, n.openBytes, n.lastFlush = nil, 0, n.now
-	n.backed.unconfirmed = cmp.Or(n.backed.unconfirmed, n.now)
+	n.unconfirmed = cmp.Or(n.unconfirmed, n.now)
 	n.flights = append(n.flights, f)
-	urgent := slices.ContainsFunc(f.entries, func(e *entry) bool { return e.Alarming(n.Plan) || !e.HasReading })
-	n.followers.push(n.now, &message.Message{Push: batch}, urgent)
-	n.replicate(f)
+	n.tellLeaders(&message.Message{Push: batch})
 }

@@ -2,6 +2,9 @@
 // for its neighbours. It is a state machine that reads no clock and does no
 // I/O but through its Disk.
 //
+// Its only peers are control processes, which it trusts. They carry its batches
+// to its backups and their shares back, and ration what a neighbour can make it store.
+//
 // A node needs no recovery mode. Each start writes a chain of its own, so it
 // can take readings at once while it copies back what it lacks; the control
 // center keeps the subregion unavailable until that is done.
@@ -52,23 +55,23 @@ type Node struct {
 	// now only moves forward, by as much as the host's clock does, so a wrong
 	// clock disturbs nothing and a step ahead counts as a pause. hostNow is the
 	// host's last reading.
-	now, hostNow roster.Time
-	// skew is the control center's time less now, or 0 until a probe has given that.
-	skew time.Duration
+	now     steady.Time
+	hostNow roster.Time
+	// told is the control center's time at toldAt, or 0 until a probe has given that.
+	told   roster.Time
+	toldAt steady.Time
 
+	// chain is the one that the node is writing. It was begun at chainAt, unless it is the first.
+	chain   signedlog.Incarnation
+	chainAt steady.Time
 	// own is the log of which this node is the primary. copies has every log that it holds,
 	// own included.
 	own      *signedlog.Archive
 	copies   []*logCopy
 	segments *segment.Holder
-	// partners are the nodes that this one backs up or is backed up by.
-	partners               map[message.Addr]*quota
-	holdings               holdings
-	followers              followers
-	uplink                 *uplink
-	nextUpkeep, offerAllAt roster.Time
-	// remindAt is when the followers are next told of the horizons.
-	remindAt roster.Time
+	holdings holdings
+	leaders  []leader
+	upkeep   upkeep
 
 	// syncs is the ticket of the last Sync begun, and synced that of the last finished. synced
 	// <= syncs, and unsynced has one entry for each ticket in between.
@@ -76,32 +79,29 @@ type Node struct {
 	unsynced      []pendingSync
 
 	intake
-	radio  radioContact
-	backed backupContact
+	radio radioContact
 	// Just after the node has been held up, what it reads may have waited all that time. So
 	// input read before backlogUntil counts as having arrived at backlogDated.
-	backlogDated, backlogUntil roster.Time
+	backlogDated, backlogUntil steady.Time
 }
 
 // pendingSync is a Sync in progress, and the reply that must wait for it.
 type pendingSync struct {
-	began roster.Time
-	to    message.Addr
+	began steady.Time
+	// fromPeer is set unless the sync is for the node's own batch.
+	fromPeer bool
 	reply func()
 }
 
 const (
-	upkeepEvery = 2 * time.Second
-	// On a backhaul most offers are of the node's own log alone.
-	offerAllEvery = 8 * upkeepEvery
 	// queuedFor is how long input may wait, while the node is held up, and still count as fresh.
 	queuedFor = 400 * time.Millisecond
 	drainTime = 200 * time.Millisecond
 	// longestPause outlasts every timer. Steps of decades could otherwise add up to an overflow.
 	longestPause = time.Hour
 	stallLimit   = 8 * time.Second
-	// headSize is about the bytes of a signedlog.Head in a message.
-	headSize = 50
+	// maxUnsynced bounds the syncs that the node's own batches may have waiting, and those for its peers.
+	maxUnsynced = 64
 )
 
 // Open starts a new incarnation on whatever the disk holds.
@@ -113,9 +113,8 @@ func Open(now roster.Time, o Options) (*Node, error) {
 	o.Incarnation = signedlog.ChainFor(o.Incarnation, o.Keys.Signer, o.Public.Storage[o.Index])
 	news := o.followRevisions()
 	n := &Node{Options: o, gossip: news, ring: o.Keys.Ring(), backups: o.Plan.Backups(o.Index),
-		now: now, hostNow: now, nextUpkeep: now, holdings: holdings{version: 1}, uplink: newUplink(o.Out), radio: newRadioContact(now, o.Plan, o.Index)}
+		now: steady.Start, hostNow: now, chain: o.Incarnation, holdings: newHoldings(o.Incarnation), radio: newRadioContact(steady.Start, o.Plan, o.Index)}
 	n.segments = segment.NewHolder(segment.Store{Disk: o.Disk})
-	n.followers = followers{plan: o.Plan, uplink: n.uplink}
 	n.forget()
 	for _, s := range o.Plan.Held(o.Index) {
 		for _, office := range []bool{false, true} {
@@ -126,13 +125,7 @@ func Open(now roster.Time, o Options) (*Node, error) {
 			n.copies = append(n.copies, n.newCopy(a))
 		}
 	}
-	n.partners = map[message.Addr]*quota{}
-	for _, index := range slices.Concat(n.backups, o.Plan.Held(o.Index)) {
-		if index != o.Index {
-			n.partners[storageAddr(index)] = newQuota()
-		}
-	}
-	// Saving up less than its backups do, an honest node is never refused by them.
+	// Saving up less than the control center allows, an honest node is never refused.
 	n.ration = catchup.WriteRation(o.Plan, o.Index)
 	n.ration.Saved -= n.ration.Saved / 4
 	n.flushes = catchup.Ration{PerSecond: flushesPerSecond, Saved: flushesSaved}
@@ -157,20 +150,16 @@ func (n *Node) advance(hostNow roster.Time) {
 
 // arrival returns when the input in hand shows its link to have been alive.
 // Just after the node has been held up, it may have waited all that time.
-func (n *Node) arrival() roster.Time {
+func (n *Node) arrival() steady.Time {
 	if n.now < n.backlogUntil {
 		return n.backlogDated
 	}
 	return n.now
 }
 
-// stale reports whether the message in hand has waited out a long pause on a backhaul. Its sender
-// has given up or asked again, and replies to all such would fill the link for a minute.
-func (n *Node) stale() bool { return n.uplink.paced && n.now.Sub(n.arrival()) > 2*upkeepEvery }
-
 // Due returns when Tick must next be called.
 func (n *Node) Due() roster.Time {
-	return n.hostNow.Add(min(n.nextUpkeep, max(n.now, n.gossip.Due()), n.intakeDue(), n.contactDue(), n.followers.due(), n.uplink.due()).Sub(n.now))
+	return n.hostNow.Add(max(0, min(n.upkeep.due, n.gossip.Due(), n.intakeDue(), n.hailDue()).Sub(n.now)))
 }
 
 // Tick does the work that has come due.
@@ -179,30 +168,21 @@ func (n *Node) Tick(now roster.Time) {
 	n.gossip.Tick(n.now)
 	n.tickIntake()
 	n.keepContact()
-	n.followers.tick(n.now)
-	n.uplink.tick(n.now)
-	if n.now >= n.nextUpkeep {
-		n.nextUpkeep = n.now.Add(upkeepEvery)
-		n.offer()
-		n.remindOfHorizons()
-	}
+	n.tickUpkeep()
 }
 
-// Receive handles a message from an authenticated peer, which may be captured.
+// Receive handles a message from an authenticated peer.
 func (n *Node) Receive(now roster.Time, from message.Addr, m *message.Message) {
 	n.advance(now)
-	trusted := from.Role == message.Control
-	if n.stale() || !trusted && !n.admit(from, m) || !n.screen(from, m) {
-		return
-	}
 	switch {
-	case m.Probe != nil && trusted:
+	case from.Role != message.Control || !n.screen(from, m):
+	case m.Probe != nil:
 		n.answerProbe(from, m.Probe)
-	case m.Inquiry != nil && trusted:
+	case m.Inquiry != nil:
 		n.answerInquiry(from, m.Inquiry)
-	case m.Horizon != nil && trusted:
+	case m.Horizon != nil:
 		n.expire(m.Horizon)
-	case m.SegmentRequest != nil && trusted:
+	case m.SegmentRequest != nil:
 		n.serveSegments(from, m.SegmentRequest)
 	case m.Push != nil:
 		n.takePush(from, m.Push)
@@ -212,23 +192,32 @@ func (n *Node) Receive(now roster.Time, from message.Addr, m *message.Message) {
 		n.serveFetch(from, *m.Fetch)
 	case m.Batches != nil:
 		n.takeBatches(from, m.Batches)
-	case m.Stored != nil && !trusted:
-		n.takeShares(from.Index, m.Stored)
-	case m.Ping != 0 && !trusted:
-		n.Out.Send(from, &message.Message{Pong: m.Ping})
-	case m.Pong != 0 && !trusted:
-		n.takePong(from.Index, m.Pong)
-	case len(m.Receipts) > 0 && len(m.Receipts) <= signedlog.MaxEntries:
-		n.Air(n.hostNow, m.Receipts)
+	case m.Stored != nil:
+		n.takeShares(m.Stored)
+	case m.Receipts != nil:
+		n.Air(n.hostNow, m.Receipts.List)
+	case m.Leave != nil:
+		n.leaveChain(*m.Leave)
 	}
 }
 
 // sync starts a Sync and calls reply, if any, once it is done.
-func (n *Node) sync(to message.Addr, reply func()) (ticket uint64) {
+func (n *Node) sync(fromPeer bool, reply func()) (ticket uint64) {
 	n.syncs++
-	n.unsynced = append(n.unsynced, pendingSync{n.now, to, reply})
+	n.unsynced = append(n.unsynced, pendingSync{n.now, fromPeer, reply})
 	n.Disk.Sync(n.syncs)
 	return n.syncs
+}
+
+// stalled reports whether the node's peers, or its own intake, have too many syncs waiting to start another.
+func (n *Node) stalled(fromPeer bool) bool {
+	waiting := 0
+	for _, p := range n.unsynced {
+		if p.fromPeer == fromPeer {
+			waiting++
+		}
+	}
+	return waiting >= maxUnsynced
 }
 
 // Synced tells the node that its writes up to a Sync are durable.
@@ -242,5 +231,3 @@ func (n *Node) Synced(now roster.Time, ticket uint64) {
 	}
 	n.release()
 }
-
-func storageAddr(index int) message.Addr { return message.Addr{Role: message.Storage, Index: index} }

@@ -12,7 +12,8 @@ import (
 )
 
 const (
-	pushAgainAfter = time.Second
+	// A batch is named in replies to probes once a backup has confirmed it, or else after nameAfter.
+	nameAfter = 2 * time.Second
 	// secondShareWait is how long the first backup's shares wait for the other's.
 	secondShareWait = 100 * time.Millisecond
 	abandonAfter    = 20 * time.Second
@@ -23,13 +24,15 @@ const (
 type flight struct {
 	batch     *signedlog.Batch
 	entries   []*entry
-	flushedAt roster.Time
+	flushedAt steady.Time
 	// ticket is that of the Sync that makes the batch durable here.
 	ticket uint64
 	// shares has each backup's halves of the receipts, once it has synced.
 	shares [2][]keys.Tag
-	// due is when to push again or, with one backup's shares, to stop waiting.
-	due roster.Time
+	// named is set once replies to probes name it, which is before any receipt goes.
+	named bool
+	// due is when to name it, to stop waiting for a second backup's shares, or to abandon it.
+	due steady.Time
 }
 
 func (f *flight) confirmations() (count int) {
@@ -79,52 +82,62 @@ func (p *preference) choose(e *entry) int {
 	return choice
 }
 
-// replicate sends the batch to both candidates, so that losing one costs no switch.
-func (n *Node) replicate(f *flight) {
-	push := &message.Message{Push: f.batch}
-	for _, backup := range n.backups {
-		n.uplink.send(n.now, storageAddr(backup), push, len(f.batch.Signed))
-	}
-	// On a backhaul the last push or its reply may only be queued, and another would queue behind it.
-	wait := pushAgainAfter
-	if trip := n.backed.roundTrip(); trip.Far() {
-		wait += pushAgainAfter + 2*time.Duration(trip) + n.now.Sub(f.flushedAt)
-	}
-	f.due = n.now.Add(wait)
-}
-
-func (n *Node) takeShares(from int, stored *message.Stored) {
-	backup := slices.Index(n.backups, from)
+func (n *Node) takeShares(stored *message.Stored) {
+	backup := slices.Index(n.backups, stored.By)
 	if backup < 0 || stored.Log != n.own.Log {
 		return
 	}
-	for _, f := range n.flights {
+	for i, f := range n.flights {
 		if f.batch.Head == stored.Head && len(stored.Shares) == len(f.entries) && f.shares[backup] == nil {
-			f.shares[backup] = stored.Shares
-			f.due = n.now.Add(secondShareWait)
-			n.backed.replied(n.now, backup, f.flushedAt)
-			n.backed.unconfirmed = 0
+			f.shares[backup], f.due, n.unconfirmed = stored.Shares, n.now.Add(secondShareWait), 0
+			n.name(n.flights[:i+1])
 		}
 	}
 	n.release()
 }
 
-// release acknowledges each flight that is safe, and chases the rest.
+// name has replies to probes name some flights, which must begin with the oldest.
+func (n *Node) name(flights []*flight) {
+	for _, f := range flights {
+		if !f.named {
+			f.named = true
+			n.changed()
+		}
+	}
+}
+
+// unnamed returns the newest batches, which replies to probes leave out.
+func (n *Node) unnamed() (batches []*signedlog.Batch) {
+	for _, f := range n.flights {
+		if !f.named {
+			batches = append(batches, f.batch)
+		}
+	}
+	return batches
+}
+
+// release acknowledges each flight that is safe, and gives up those that have waited too long.
 func (n *Node) release() {
+	for i, f := range n.flights {
+		if n.now >= f.due {
+			n.name(n.flights[:i+1])
+		}
+	}
 	n.flights = slices.DeleteFunc(n.flights, func(f *flight) bool {
 		confirmed, overdue := f.confirmations(), n.now >= f.due
 		switch {
 		case f.ticket <= n.synced && confirmed > 0 && (confirmed == len(n.backups) || overdue):
 			n.acknowledge(f)
 			return true
-		case n.now.Sub(f.flushedAt) > abandonAfter:
+		case !overdue:
+		case n.now.Sub(f.flushedAt) >= abandonAfter:
 			for _, e := range f.entries {
 				e.abandoned = true
 			}
 			return true
-		case overdue && confirmed == 0 && !n.uplink.late && !n.uplink.busy(n.now):
-			n.replicate(f)
-		case overdue:
+		case confirmed == 0:
+			f.due = f.flushedAt.Add(abandonAfter)
+		default:
 			f.due = n.now.Add(secondShareWait)
 		}
 		return false
@@ -170,7 +183,7 @@ func (n *Node) sendReceipts(entries []*entry) {
 		case via == n.Index:
 			n.Air(n.hostNow, receipts)
 		default:
-			n.Out.Send(storageAddr(via), &message.Message{Receipts: receipts})
+			n.tellLeaders(&message.Message{Receipts: &message.Receipts{Peer: via, List: receipts}})
 		}
 	}
 }

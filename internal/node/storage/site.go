@@ -10,7 +10,7 @@ import (
 // Peer is a storage node as its host drives it.
 type Peer interface {
 	message.Node
-	AnswerUnchanged(now roster.Time, from message.Addr, p message.Probe) (_ message.Status, ok bool)
+	SetVitals(api.Vitals)
 }
 
 // Machine is a storage node as its host and its gateway drive it.

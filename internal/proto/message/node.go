@@ -26,3 +26,17 @@ type Node interface {
 	Tick(now roster.Time)
 	Due() roster.Time
 }
+
+// StorageAddr names a subregion's storage node.
+func StorageAddr(index int) Addr { return Addr{Role: Storage, Index: index} }
+
+// ControlAddr names a control process.
+func ControlAddr(index int) Addr { return Addr{Role: Control, Index: index} }
+
+// Controls names some control processes.
+func Controls(indexes []int) (all []Addr) {
+	for _, index := range indexes {
+		all = append(all, ControlAddr(index))
+	}
+	return all
+}

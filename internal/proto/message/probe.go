@@ -23,10 +23,11 @@ type Status struct {
 	Serial uint32
 	// Version rises whenever the node's holdings change. Each start of the node counts from a random number.
 	Version uint32
-	// Whole says that Holdings has everything, and Incarnation is set. Otherwise
-	// Holdings has only the chains that have moved since the version that the probe named.
-	Whole       bool
-	Incarnation signedlog.Incarnation
+	// Whole says that Holdings has everything. Otherwise it has only the chains that
+	// have moved since the version that the probe named.
+	Whole bool
+	// Incarnation is the node's start, and Chain the one that it is writing. They are set only if Whole.
+	Incarnation, Chain signedlog.Incarnation
 	Holdings    []Holding
 	Trouble     Trouble
 	// Now is the node's clock, to the millisecond.

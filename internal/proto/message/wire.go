@@ -15,7 +15,7 @@ import (
 // no CBOR map begins with and which holds its flags, and then:
 //
 //	Probe   serial (4 bytes), version (4), and the time in ms as a varint, unless it is 0
-//	Status  serial, version, the time; the incarnation (8) if whole; the trip in µs if
+//	Status  serial, version, the time; the incarnation and chain (8 each) if whole; the trip in µs if
 //	        relayed; and the holdings in CBOR, unless there are none
 //	Relay   the node as a varint, and the frame of the message
 const (
@@ -82,7 +82,7 @@ func (s *Status) appendFrame(frame []byte) []byte {
 	lead := leadStatus | byte(s.Trouble)&maskTrouble | flag(flagWhole, s.Whole) | flag(flagTrip, s.Trip != 0)
 	frame = appendTime(appendHeader(frame, lead, s.Serial, s.Version), s.Now)
 	if s.Whole {
-		frame = binary.BigEndian.AppendUint64(frame, uint64(s.Incarnation))
+		frame = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(frame, uint64(s.Incarnation)), uint64(s.Chain))
 	}
 	if s.Trip != 0 {
 		frame = binary.AppendVarint(frame, s.Trip.Microseconds())
@@ -134,7 +134,7 @@ func (r *reader) probe(lead byte) *Probe {
 func (r *reader) status(lead byte) *Status {
 	s := &Status{Serial: uint32(r.word(4)), Version: uint32(r.word(4)), Now: r.time(), Whole: lead&flagWhole != 0, Trouble: Trouble(lead & maskTrouble)}
 	if s.Whole {
-		s.Incarnation = signedlog.Incarnation(r.word(8))
+		s.Incarnation, s.Chain = signedlog.Incarnation(r.word(8)), signedlog.Incarnation(r.word(8))
 	}
 	if lead&flagTrip != 0 {
 		s.Trip = time.Duration(r.varint()) * time.Microsecond

@@ -38,17 +38,8 @@ func (l Log) writerKeys(public *keys.Public) []ed25519.PublicKey {
 	return public.Of(l.Subregion)
 }
 
-// Incarnation is the random id of one start of a node, and of the first chain that it writes.
+// Incarnation is the random id of one start of a node.
 type Incarnation uint64
-
-// startBits is how many low bits the chains of one start have in common.
-const startBits = 48
-
-// NextChain returns the id of a further chain of the same start.
-func (i Incarnation) NextChain() Incarnation { return i + 1<<startBits }
-
-// SameStart reports whether two chains were written by one start of a node.
-func (i Incarnation) SameStart(other Incarnation) bool { return (i^other)<<(64-startBits) == 0 }
 
 // Hash is the SHA-256 of a signed batch.
 type Hash [sha256.Size]byte

@@ -50,16 +50,15 @@ func (s Scope) Halves() []Scope {
 var Nothing = [roster.Kinds]roster.Range{{Min: 1}, {Min: 1}}
 
 // Ask returns the inquiry about a scope as of all that this copy holds, for a
-// primary whose present start is live. If one inquiry cannot name every chain that
+// primary whose own chain is live. If one inquiry cannot name every chain that
 // matters, rest is what it leaves out. It never names the chains of the excused heads, which are in order.
 func (a *Archive) Ask(s Scope, live Incarnation, excused ...Head) (q *Inquiry, rest []Scope) {
 	q = &Inquiry{Subregion: a.Log.Subregion, AsOf: a.Vector().Highest(), From: max(s.From, a.horizon.Time), To: s.To, Values: s.Values}
 	q.AsOf = slices.DeleteFunc(q.AsOf, func(h Head) bool { return len(Vector(excused).Tips(h.Incarnation)) > 0 })
 	if len(q.AsOf) > maxChains {
 		matter := a.chainsIn(q.From, q.To)
-		q.AsOf = slices.DeleteFunc(q.AsOf, func(h Head) bool {
-			return h.Incarnation < s.FirstChain || !matter[h.Incarnation] && !live.SameStart(h.Incarnation)
-		})
+		matter[live] = true
+		q.AsOf = slices.DeleteFunc(q.AsOf, func(h Head) bool { return h.Incarnation < s.FirstChain || !matter[h.Incarnation] })
 	}
 	if len(q.AsOf) > maxChains {
 		s.FirstChain = q.AsOf[maxChains].Incarnation
@@ -75,12 +74,12 @@ func (a *Archive) Ask(s Scope, live Incarnation, excused ...Head) (q *Inquiry, r
 }
 
 // branches returns the digest of the tips of the forked chains among those
-// named, or zero. It leaves out the live chains: if one has forked, it is the
+// named, or zero. It leaves out the live chain: if that has forked, it is the
 // doing of the node that answers, which owes the rows of every branch.
 func (a *Archive) branches(named Vector, live Incarnation) Hash {
 	var tips Vector
 	for _, h := range named {
-		if !live.SameStart(h.Incarnation) && a.Vector().Forked(h.Incarnation) {
+		if h.Incarnation != live && a.Vector().Forked(h.Incarnation) {
 			tips = append(tips, a.Vector().Tips(h.Incarnation)...)
 		}
 	}
@@ -94,7 +93,7 @@ func (a *Archive) branches(named Vector, live Incarnation) Hash {
 // had, and no rival besides, so that both find the same rows.
 func (a *Archive) Agrees(q *Inquiry, live Incarnation) bool {
 	return a.Vector().Covers(q.AsOf) && a.branches(q.AsOf, live) == q.Branches &&
-		!slices.ContainsFunc(q.AsOf, func(h Head) bool { return !live.SameStart(h.Incarnation) && !a.Has(h) })
+		!slices.ContainsFunc(q.AsOf, func(h Head) bool { return h.Incarnation != live && !a.Has(h) })
 }
 
 // Outlived returns the signed horizon by which some of what the inquiry asks for has

@@ -1,0 +1,66 @@
+package storage
+
+import (
+	"slices"
+	"time"
+
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/steady"
+)
+
+// Whichever control process probes the node leads it, and passes on what the
+// node sends. They settle that among themselves. If two lead at once, as when
+// they cannot reach each other, that costs bytes and nothing else.
+
+// leadsFor is how long a probe makes its sender a leader. One that leads probes each second.
+const leadsFor = 3 * time.Second
+
+type leader struct {
+	addr  message.Addr
+	until steady.Time
+}
+
+// probedBy sends a new leader the batches that await confirmation, since the last one may have lost them.
+func (n *Node) probedBy(from message.Addr) {
+	n.leaders = slices.DeleteFunc(n.leaders, func(l leader) bool { return n.now >= l.until })
+	if i := slices.IndexFunc(n.leaders, func(l leader) bool { return l.addr == from }); i >= 0 {
+		n.leaders[i].until = n.now.Add(leadsFor)
+		return
+	}
+	n.leaders, n.outage, n.upkeep.due = append(n.leaders, leader{from, n.now.Add(leadsFor)}), outage{}, 0
+	for _, f := range n.flights {
+		n.Out.Send(from, &message.Message{Push: f.batch})
+	}
+}
+
+// tellLeaders sends a message to each of them. The latest is told even if its probes have stopped:
+// a short break in the link then loses nothing, and without a link nothing is sent.
+func (n *Node) tellLeaders(m *message.Message) {
+	cutOff := n.cutOff()
+	for _, l := range n.leaders {
+		if n.now < l.until || cutOff {
+			n.Out.Send(l.addr, m)
+		}
+	}
+}
+
+// cutOff reports whether no control process has probed lately. A node that has just started gives them time to.
+func (n *Node) cutOff() bool {
+	return n.now.Sub(steady.Start) >= leadsFor && !slices.ContainsFunc(n.leaders, func(l leader) bool { return n.now < l.until })
+}
+
+// Connected implements message.Node.
+func (n *Node) Connected(now roster.Time, peer message.Addr) {
+	n.Disconnected(now, peer)
+	n.gossip.Met(n.now, peer)
+}
+
+// Disconnected implements message.Node.
+func (n *Node) Disconnected(now roster.Time, peer message.Addr) {
+	n.advance(now)
+	n.leaders = slices.DeleteFunc(n.leaders, func(l leader) bool { return l.addr == peer })
+	for _, c := range n.copies {
+		delete(c.sources, peer)
+	}
+}

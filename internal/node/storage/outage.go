@@ -1,0 +1,58 @@
+package storage
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"time"
+
+	"example.com/levee/internal/proto/codec"
+	"example.com/levee/internal/proto/report"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/signedlog"
+)
+
+// A node that is cut off gives no receipts, so each report comes again and again,
+// from its own sensors and its neighbours'. All that it logs must cross the link
+// before its subregion is available. So it logs each reading once, and a
+// neighbour's only if that is alarming. A sensor keeps a reading until it has a
+// receipt, so a forgery that takes the true report's place only delays it.
+const (
+	// maxRemembered is about four hours of a subregion's readings.
+	maxRemembered = 1 << 17
+	// leaveEvery bounds how often a chain is begun, since every holder keeps each one's tip.
+	leaveEvery = time.Minute
+)
+
+// outage is what the node has logged since it was cut off.
+type outage struct{ remembered map[loggedReport]bool }
+
+type loggedReport struct {
+	roster.Slot
+	value      roster.Value
+	hasReading bool
+}
+
+// worthLogging judges a report that comes while the node is cut off, and remembers it.
+func (n *Node) worthLogging(h *report.Header) bool {
+	key := loggedReport{h.Slot, h.Value, h.HasReading}
+	if n.remembered[key] || h.Subregion != n.Index && !h.Alarming(n.Plan) {
+		return false
+	}
+	if n.remembered == nil || len(n.remembered) == maxRemembered {
+		n.remembered = map[loggedReport]bool{}
+	}
+	n.remembered[key] = true
+	return true
+}
+
+// leaveChain begins a new chain. A batch counts only after its parent, so this is
+// how fresh readings pass a backlog, on their way to answers and to receipts alike.
+func (n *Node) leaveChain(chain signedlog.Incarnation) {
+	if chain != n.chain || n.chainAt != 0 && n.now.Sub(n.chainAt) < leaveEvery {
+		return
+	}
+	random := sha256.Sum256(codec.Encode(n.chain))
+	n.chain = signedlog.ChainFor(signedlog.Incarnation(binary.BigEndian.Uint64(random[:])), n.Keys.Signer, n.Public.Storage[n.Index])
+	n.chainAt, n.holdings.announced = n.now, nil // the next reply is whole, and so names it
+	n.changed()
+}

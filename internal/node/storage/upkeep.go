@@ -1,0 +1,44 @@
+package storage
+
+import (
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/steady"
+)
+
+// upkeepEvery is how often the node repeats what changes slowly.
+const upkeepEvery = 20 * time.Second
+
+// upkeep is what the node tells its leaders unasked, and seldom.
+type upkeep struct {
+	due steady.Time
+	// vitals is nil until the host has given any.
+	vitals *api.Vitals
+}
+
+// SetVitals takes what the host knows of the process. Trouble with the disk is told at once.
+func (n *Node) SetVitals(v api.Vitals) {
+	if old := n.upkeep.vitals; old == nil || old.DiskLow() != v.DiskLow() || old.DamagedStores != v.DamagedStores {
+		n.upkeep.due = 0
+	}
+	n.upkeep.vitals = &v
+}
+
+// tickUpkeep also reminds the control processes of what has been deleted. Only one grants it, and
+// one that was away would keep the originals, and miss the deleted branches in every holder's claim.
+func (n *Node) tickUpkeep() {
+	if n.now < n.upkeep.due {
+		return
+	}
+	n.upkeep.due = n.now.Add(upkeepEvery)
+	if n.upkeep.vitals != nil {
+		n.tellLeaders(&message.Message{Vitals: n.upkeep.vitals})
+	}
+	for _, c := range n.copies {
+		if _, signed := c.Horizon(); signed != nil && c.Log.Subregion == n.Index {
+			n.tellLeaders(&message.Message{Horizon: signed})
+		}
+	}
+}

@@ -1,0 +1,34 @@
+package roster
+
+import (
+	"slices"
+	"time"
+)
+
+// BatchWait is how long a storage node lets an ordinary reading wait for others to share
+// its batch. Sensors allow for it before they send a report again.
+const BatchWait = 3 * time.Second
+
+// Reaches reports whether control process c has a link with storage node n: whether n keeps a log that c follows.
+func (p *Plan) Reaches(c, n int) bool { return slices.ContainsFunc(p.Held(n), p.Followed(c).Contains) }
+
+// ControlsOf returns the control processes that storage node n calls.
+func (p *Plan) ControlsOf(n int) (controls []int) {
+	for c := range p.Controls() {
+		if p.Reaches(c, n) {
+			controls = append(controls, c)
+		}
+	}
+	return controls
+}
+
+// PeersOf returns the other control processes that may have a storage node in common with c.
+func (p *Plan) PeersOf(c int) (peers []int) {
+	near := p.Widen(p.Followed(c), 2*StorageReach)
+	for other := range p.Controls() {
+		if followed := p.Followed(other); other != c && followed.First <= near.Last && near.First <= followed.Last {
+			peers = append(peers, other)
+		}
+	}
+	return peers
+}
