@@ -781,7 +781,7 @@ components:
       type: object
       properties:
         unreached_controls:
-          description: The control processes that do not have the change yet.
+          description: The control processes that do not have the change on disk yet.
           type: array
           items: {type: integer}
     Revised:

@@ -24,8 +24,8 @@ Also read, and sound: the excerpts that answers share, the probe's short path an
 
 ## What stays
 
-- **A control process that is cut off from everyone takes a revoked token.** It cannot know. Refusing all tokens there would lock the operators out in the partition in which they most need it,
-  so the command names the processes that it did not reach.
+- **A control process that is cut off from everyone answers a revoked token's queries.** It cannot know. Refusing all tokens there would lock the operators out in the partition in which they most need it,
+  so the command names the processes that it did not reach. It once took changes from that token too, and [no longer does](void-revisions.md).
 - **A captured primary can bring a revoked sensor's claim in** on a rival of a batch from before the revocation. That proves the primary a cheat, and the part is `suspect`. Read, not run.
 - **A thief and a captured backup together can stall the rekeyed node**, with a rival branch that is longer than its chain, since backups confirm nothing below a rival. The part is then `unavailable`
   until the backup is rekeyed and the node restarted. Read, not run.

@@ -48,20 +48,27 @@ func (n *Node) tickRevisions() {
 	n.gossip.Tick(n.clock.Now())
 }
 
-// Revise makes a change in the control center's name. It is on this disk on return.
+// Revise makes a change in the control center's name. It is in force here on return.
 func (n *Node) Revise(a *api.Action, change revision.Change) error {
 	return n.Revisions.Revise(n.Authority.Signer(), a, change)
 }
 
-// Spread reports whether a storage node is known to have the revisions of a state, or later ones.
+// Spread reports whether a storage node is known to have the revisions of a state on its disk.
 func (n *Node) Spread(s *revision.State) bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	ids := s.IDs()
-	for _, node := range n.layout.nodes {
-		if agreed := n.gossip.Agreed(node.addr); agreed != nil && !agreed.Lacks(ids) {
-			return true
-		}
+	return n.gossip.Spread(s)
+}
+
+// Poll returns a test of whether a storage node has been asked since now, and had no
+// revision that this process lacks. The test also does the asking.
+func (n *Node) Poll(now roster.Time) (answered func(now roster.Time) bool) {
+	n.lock(now)
+	defer n.mu.Unlock()
+	since := n.clock.Now()
+	return func(now roster.Time) bool {
+		n.lock(now)
+		defer n.mu.Unlock()
+		return n.gossip.LevelSince(n.clock.Now(), since) && n.gossip.Current()
 	}
-	return false
 }

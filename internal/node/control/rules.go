@@ -12,19 +12,25 @@ type rulebook struct {
 	plan      *roster.Plan
 	revisions *revision.Book
 	book      *danger.Book
-	// applied is zero for the scenario's.
-	applied api.Action
+	// source is how they came, and zero for the scenario's. applied is the last change
+	// of rules that has been read, which is the same unless that is void.
+	source, applied api.Action
 }
 
 // follow takes the newest rules. Whoever signed them has checked them, so ones
 // that do not fit are not from an honest process, and change nothing.
 func (b *rulebook) follow() {
 	state := b.revisions.State()
-	if state.Rules == nil || state.RulesApplied == b.applied {
+	b.applied = state.LastRules
+	if state.RulesApplied == b.source {
 		return
 	}
-	if book, err := danger.NewBook(b.plan, state.Rules.List); err == nil {
-		b.book, b.applied = book, state.RulesApplied
+	list := b.plan.Danger
+	if state.Rules != nil {
+		list = state.Rules.List
+	}
+	if book, err := danger.NewBook(b.plan, list); err == nil {
+		b.book, b.source = book, state.RulesApplied
 	}
 }
 
@@ -38,8 +44,8 @@ func (n *Node) Rules() *api.Rules {
 func (b *rulebook) inForce() *api.Rules {
 	b.follow()
 	rules := &api.Rules{Rules: b.book.Rules()}
-	if b.applied.Revision != 0 {
-		rules.Applied = new(b.applied)
+	if b.source.Revision != 0 {
+		rules.Applied = new(b.source)
 	}
 	return rules
 }

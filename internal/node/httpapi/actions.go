@@ -45,7 +45,7 @@ func (s *Server) actionsIn(c *call, subregions []int, window api.Window) *api.Ac
 	return log
 }
 
-// readNote dates an operator's request, and then reads its body.
+// readNote dates an operator's request, reads its body, and makes sure that its token is still good.
 func (s *Server) readNote(c *call, limit int64, note any) (taken roster.Time, err error) {
 	if _, err := c.only(); err != nil {
 		return 0, err
@@ -54,7 +54,10 @@ func (s *Server) readNote(c *call, limit int64, note any) (taken roster.Time, er
 	if err := s.refuseStale(c); err != nil {
 		return 0, err
 	}
-	return taken, c.readJSON(limit, note)
+	if err := c.readJSON(limit, note); err != nil {
+		return 0, err
+	}
+	return taken, s.authorize(c)
 }
 
 // newAction returns the entry for the operator log.

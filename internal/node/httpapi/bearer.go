@@ -20,6 +20,8 @@ type bearer struct {
 	// root is set for a peer token signed with the CA's key. It carries no role, since a
 	// captured process may have seen it.
 	root bool
+	// by stands for the token in a revision. It is nil for a peer token.
+	by *revision.Bearer
 }
 
 func tokenOf(r *http.Request) string {
@@ -41,10 +43,12 @@ func (s *Server) bearerOf(state *revision.State, token string) bearer {
 	switch grant, named := state.Tokens[hash]; {
 	case token == "":
 	case named && grant.Operator:
-		return bearer{role: operator, duty: grant.Duty, name: grant.Name}
+		return bearer{role: operator, duty: grant.Duty, name: grant.Name, by: new(grant.Bearer)}
 	case named:
 		return bearer{role: viewer, duty: grant.Duty, name: grant.Name}
-	case builtIn(revision.OperatorToken, s.Token), s.peerTokens.good(state, token):
+	case builtIn(revision.OperatorToken, s.Token):
+		return bearer{role: operator, duty: true, by: &revision.Bearer{Name: revision.OperatorToken, Generation: state.Rotated[revision.OperatorToken].Generation}}
+	case s.peerTokens.good(state, token):
 		return bearer{role: operator, duty: true}
 	case builtIn(revision.ViewerToken, s.ViewerToken):
 		return bearer{role: viewer}
@@ -52,6 +56,24 @@ func (s *Server) bearerOf(state *revision.State, token string) bearer {
 	permit, genuine := s.peerTokens.open(token)
 	return bearer{root: genuine && permit.Who.Role == message.Operator}
 }
+
+// unauthorized refuses a call for its token.
+func (c *call) unauthorized() error {
+	c.header().Set("WWW-Authenticate", "Bearer")
+	return problem(http.StatusUnauthorized, "the token is missing or wrong, or has been revoked: send 'Authorization: Bearer TOKEN' with the token in cluster.json")
+}
+
+// checkAgain refuses a call whose token has been ended since its head arrived.
+func (s *Server) checkAgain(c *call) error {
+	if s.bearerOf(s.Node.Revisions.State(), tokenOf(c.Request)).role < c.role {
+		return c.unauthorized()
+	}
+	return nil
+}
+
+// isPeer reports whether another control process may have made the call. Processes
+// without certificates call each other with the built-in token.
+func (s *Server) isPeer(c *call) bool { return c.name == "" && (c.by == nil || s.Identity == nil) }
 
 // stillAllowed returns a test of whether the call's token is still good. It keeps nothing else of the call.
 func (s *Server) stillAllowed(c *call) func() bool {
@@ -83,14 +105,7 @@ const maxOpened = 4096
 
 // peerTokenEpoch rises whenever a control process is rekeyed, since whoever captured that
 // process has seen the others' tokens.
-func peerTokenEpoch(state *revision.State) (epoch int) {
-	for who, generation := range state.Generations() {
-		if who.Role == string(message.Control) {
-			epoch += generation
-		}
-	}
-	return epoch
-}
+func peerTokenEpoch(state *revision.State) int { return state.Epoch(string(message.Control)) }
 
 func (p *peerTokens) good(state *revision.State, token string) bool {
 	permit, found := p.open(token)

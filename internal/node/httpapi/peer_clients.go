@@ -21,6 +21,7 @@ type peerClients struct {
 type clients struct {
 	// config is what they were made from, for all processes.
 	config client.Config
+	epoch  int
 	// byShard is nil for the process's own. byIndex has one for each whose address is known.
 	byShard []*peerShard
 	byIndex []*client.Client
@@ -45,7 +46,7 @@ func (s *Server) redial(state *revision.State) error {
 		config.Generations = append(config.Generations, state.Generation(message.Addr{Role: message.Control, Index: i}.Process()))
 	}
 	old := s.clients()
-	if old != nil && slices.Equal(old.config.Servers, config.Servers) && slices.Equal(old.config.Generations, config.Generations) {
+	if old != nil && slices.Equal(old.config.Servers, config.Servers) && slices.Equal(old.config.Generations, config.Generations) && old.epoch == peerTokenEpoch(state) {
 		return nil
 	}
 	fresh, err := s.newClients(config, peerTokenEpoch(state))
@@ -76,7 +77,7 @@ func (s *Server) newClients(config client.Config, epoch int) (_ *clients, err er
 		}
 		return client.New(some)
 	}
-	all := &clients{config: config, byShard: make([]*peerShard, s.Plan.Shards()), byIndex: make([]*client.Client, len(config.Servers))}
+	all := &clients{config: config, epoch: epoch, byShard: make([]*peerShard, s.Plan.Shards()), byIndex: make([]*client.Client, len(config.Servers))}
 	for i := range all.byIndex {
 		all.byIndex[i], err = dial(0, i)
 		if err != nil {

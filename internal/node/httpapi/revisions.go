@@ -1,13 +1,14 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
+	"maps"
 	"net/http"
 	"slices"
 	"sync"
-	"time"
 
 	"example.com/levee/api"
 	"example.com/levee/client"
@@ -23,19 +24,22 @@ const (
 	maxRevisions = 4 << 20
 )
 
-// exchange takes another control process's note about its revisions. It replies with the
-// revisions that the other lacks, and a note of all that this one has.
+// exchange takes another control process's note about its revisions, and replies with
+// one about its own. If they differ, that lists them, and brings those that the other asked for.
 func (s *Server) exchange(c *call) error {
-	var note revision.Note
-	if err := c.readJSON(maxRevisions, &note); err != nil {
+	var note, reply revision.Note
+	if err := cmp.Or(c.readJSON(maxRevisions, &note), s.checkAgain(c)); err != nil {
 		return err
 	}
 	if err := s.addRevisions(note.Revisions); err != nil {
 		return badRequest(err)
 	}
-	state := s.Node.Revisions.State()
-	reply := revision.Note{Have: state.IDs()}
-	reply.Revisions, _ = state.Beyond(note.Have, maxRevisions/4)
+	if state := reply.Stamp(s.Node.Revisions); reply.Digest != note.Digest {
+		reply.Have = state.IDs()
+		if note.List {
+			reply.Revisions, _ = state.Beyond(note.Have, maxRevisions/4)
+		}
+	}
 	return c.writeJSON(http.StatusOK, &reply)
 }
 
@@ -44,78 +48,80 @@ func (s *Server) addRevisions(signed []revision.Signed) error {
 	return s.Node.Revisions.Add(signed...)
 }
 
-// syncWith exchanges revisions with another control process until they have the same, which it returns.
+// errUnsaved means that a control process has the revisions, but not on its disk.
+var errUnsaved = errors.New("it cannot save the revisions")
+
+// syncWith exchanges revisions with another control process, until each has all that the
+// other had at first. It returns what this one had.
 func (s *Server) syncWith(ctx context.Context, index int) (*revision.State, error) {
 	ctx, cancel := context.WithTimeout(ctx, s.shardPatience())
 	defer cancel()
+	book := s.Node.Revisions
 	var note revision.Note
-	for {
-		note.Have = s.Node.Revisions.State().IDs()
-		body, err := json.Marshal(&note)
-		if err != nil {
-			return nil, err
+	mine := note.Stamp(book) // mostly the digests show that there is nothing to list
+	theirs, err := s.sendNote(ctx, index, &note)
+	for wanted := theirs.Have; err == nil && theirs.Digest != note.Digest; {
+		note = revision.Note{List: true}
+		note.Revisions, _ = mine.Beyond(theirs.Have, maxRevisions/4)
+		state := note.Stamp(book)
+		if note.Revisions == nil && !state.Lacks(wanted) {
+			break
 		}
-		reply, err := s.clients().byIndex[index].Do(ctx, http.MethodPost, exchangePath, body)
-		if err != nil {
-			return nil, err
-		}
-		var theirs revision.Note
-		if err := errors.Join(client.Decode(reply.Body, &theirs), s.addRevisions(theirs.Revisions)); err != nil {
-			return nil, err
-		}
-		state := s.Node.Revisions.State()
-		note.Revisions, _ = state.Beyond(theirs.Have, maxRevisions/4)
-		if note.Revisions == nil && !state.Lacks(theirs.Have) {
-			return state, nil
-		}
+		note.Have = state.IDs()
+		theirs, err = s.sendNote(ctx, index, &note)
 	}
+	if err == nil && theirs.Unsaved {
+		err = errUnsaved
+	}
+	if err != nil {
+		return nil, err
+	}
+	return mine, nil
 }
 
-// syncWithAll calls syncWith for each other control process, and returns those for which it
-// failed.
-func (s *Server) syncWithAll(c *call) (unreached []int) {
+// sendNote returns another control process's reply, whose revisions it has taken.
+func (s *Server) sendNote(ctx context.Context, index int, note *revision.Note) (theirs revision.Note, err error) {
+	body, err := json.Marshal(note)
+	if err != nil {
+		return theirs, err
+	}
+	reply, err := s.clients().byIndex[index].Do(ctx, http.MethodPost, exchangePath, body)
+	if err != nil {
+		return theirs, err
+	}
+	if err := client.Decode(reply.Body, &theirs); err != nil {
+		return theirs, err
+	}
+	return theirs, s.addRevisions(theirs.Revisions)
+}
+
+// syncWithEach calls syncWith for the other control processes that are wanted, and returns how each call ended.
+func (s *Server) syncWithEach(c *call, wanted func(index int) bool) map[int]error {
 	if c.permit != nil {
 		c.permit.Rest()
 	}
-	failed := make([]error, len(s.clients().byIndex))
+	ended := map[int]error{}
+	var mu sync.Mutex
 	var asking sync.WaitGroup
-	for index := range failed {
-		if index != s.Index {
-			asking.Go(func() { _, failed[index] = s.syncWith(c.Context(), index) })
+	for index := range s.clients().byIndex {
+		if index != s.Index && wanted(index) {
+			asking.Go(func() {
+				_, err := s.syncWith(c.Context(), index)
+				mu.Lock()
+				defer mu.Unlock()
+				ended[index] = err
+			})
 		}
 	}
 	asking.Wait()
-	for index, err := range failed {
-		if err != nil {
-			unreached = append(unreached, index)
-		}
-	}
-	return unreached
+	return ended
 }
 
-// publish spreads the revisions that this process has, and waits until they are on a second disk.
-func (s *Server) publish(c *call) (api.Reach, error) {
-	state := s.Node.Revisions.State()
-	s.Wake()
-	reach := api.Reach{Unreached: s.syncWithAll(c)}
-	for giveUp := time.Now().Add(confirmPatience); len(reach.Unreached)+1 >= len(s.clients().byIndex) && !s.Node.Spread(state); {
-		if time.Now().After(giveUp) || c.Context().Err() != nil {
-			return reach, problem(http.StatusServiceUnavailable,
-				"no other process has confirmed the change, so it is on one disk only; it may still take effect, and is safe to repeat")
-		}
-		time.Sleep(10 * time.Millisecond)
-	}
-	return reach, nil
-}
-
-// revise makes a change in the control center's name, and publishes it.
-func (s *Server) revise(c *call, a api.Action, change revision.Change) (api.Revised, error) {
-	if err := s.Node.Revise(&a, change); err != nil {
-		return api.Revised{}, err
-	}
-	s.logAction(c, a)
-	reach, err := s.publish(c)
-	return api.Revised{Action: a, Reach: reach}, err
+// syncWithAll returns the other control processes that do not have the revisions on disk.
+func (s *Server) syncWithAll(c *call) (unreached []int) {
+	ended := s.syncWithEach(c, func(int) bool { return true })
+	maps.DeleteFunc(ended, func(_ int, err error) bool { return err == nil })
+	return slices.Sorted(maps.Keys(ended))
 }
 
 func (s *Server) revisions(c *call) error {

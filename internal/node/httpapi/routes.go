@@ -150,11 +150,10 @@ func (s *Server) dispatch(r route, c *call) (err error) {
 	case c.root && strings.HasPrefix(r.path, "/v1/revisions"):
 		return r.serve(s, c) // so the root can always replace a token that is lost or stolen
 	case c.role == anyone && r.needs > anyone:
-		c.header().Set("WWW-Authenticate", "Bearer")
-		return problem(http.StatusUnauthorized, "the token is missing or wrong, or has been revoked: send 'Authorization: Bearer TOKEN' with the token in cluster.json")
+		return c.unauthorized()
 	case c.role < r.needs:
 		return problem(http.StatusForbidden, "this needs the operator token; the viewer token may only read")
-	case c.name != "" && strings.HasPrefix(r.path, shardPrefix):
+	case strings.HasPrefix(r.path, shardPrefix) && !s.isPeer(c):
 		return problem(http.StatusForbidden, "this is for control processes")
 	case r.needs == operator && strings.HasPrefix(r.path, "/v1/") && !s.Node.Ready():
 		return s.notReady() // it may not know yet that the token is revoked

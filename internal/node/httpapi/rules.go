@@ -36,7 +36,6 @@ func (s *Server) applyRules(c *call) error {
 	if err != nil {
 		return err
 	}
-	s.syncWithAll(c) // so that these come after any that another process has taken
 	revised, err := s.revise(c, action, revision.Change{Rules: &revision.Rules{List: book.Rules()}})
 	if err != nil {
 		return err

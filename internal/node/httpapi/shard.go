@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -25,7 +26,7 @@ type shardCall[In, Out any] struct {
 func (op shardCall[In, Out]) route() route {
 	return route{http.MethodPost, shardPrefix + op.name, operator, true, func(s *Server, c *call) error {
 		var in In
-		if err := c.readJSON(4<<20, &in); err != nil {
+		if err := cmp.Or(c.readJSON(4<<20, &in), s.checkAgain(c)); err != nil {
 			return err
 		}
 		out, err := op.run(s, c, in)

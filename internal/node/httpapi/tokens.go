@@ -84,12 +84,11 @@ func (s *Server) addToken(c *call) error {
 	if err != nil {
 		return err
 	}
-	s.syncWithAll(c)
-	grant, err := s.grant(token, action)
+	grant, err := s.grant(c, token, action)
 	if err != nil {
 		return err
 	}
-	reach, err := s.publish(c)
+	reach, err := s.confirmRevision(c, grant.Added)
 	if err != nil {
 		return err
 	}
@@ -97,7 +96,7 @@ func (s *Server) addToken(c *call) error {
 }
 
 // grant adds a token, unless the request is a repeat.
-func (s *Server) grant(token revision.Token, action api.Action) (revision.Grant, error) {
+func (s *Server) grant(c *call, token revision.Token, action api.Action) (revision.Grant, error) {
 	s.granting.Lock()
 	defer s.granting.Unlock()
 	state := s.Node.Revisions.State()
@@ -112,7 +111,7 @@ func (s *Server) grant(token revision.Token, action api.Action) (revision.Grant,
 	if len(state.Tokens) >= maxTokens {
 		return revision.Grant{}, problem(http.StatusConflict, "there are %d tokens, which is the limit: revoke some", maxTokens)
 	}
-	err := s.Node.Revise(&action, revision.Change{AddToken: &token})
+	err := s.commit(c, &action, revision.Change{AddToken: &token})
 	return revision.Grant{Token: token, Added: action}, err
 }
 
@@ -127,13 +126,15 @@ func (s *Server) revokeToken(c *call) error {
 	if err = cmp.Or(checkTokenName(name), err); err != nil {
 		return err
 	}
-	s.syncWithAll(c)
 	if !slices.ContainsFunc(s.Node.Revisions.State().Actions, func(a api.Action) bool { return a.Subject == action.Subject }) {
 		return problem(http.StatusNotFound, "there is no token %q: /v1/tokens and `levee tokens list` list them", name)
 	}
-	revised, err := s.revise(c, action, revision.Change{RevokeToken: name})
+	if err := s.commit(c, &action, revision.Change{RevokeToken: name}); err != nil {
+		return err
+	}
+	reach, err := s.publish(c) // a revocation counts, whatever has become of the caller's token
 	if err != nil {
 		return err
 	}
-	return c.writeJSON(http.StatusOK, &revised)
+	return c.writeJSON(http.StatusOK, &api.Revised{Action: action, Reach: reach})
 }

@@ -39,6 +39,9 @@ func (o *Options) followRevisions() *catchup.Gossip {
 // kind that may be acted on. Until the node knows who has been locked out, it only gives signs of life.
 func (n *Node) screen(from message.Addr, m *message.Message) bool {
 	if m.Revisions != nil {
+		if from.Role == message.Control { // so a node that outlived its network joins the restored one
+			_ = n.Revisions.Adopt(m.Revisions.Revisions...) // the gossip sees what is wrong with them
+		}
 		n.gossip.Take(n.now, from, m.Revisions)
 		return false
 	}

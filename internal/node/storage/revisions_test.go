@@ -105,3 +105,17 @@ func TestReceiptsTurnToABackupThatHasBeenRekeyed(t *testing.T) {
 		r.rekey(4)
 	}
 }
+
+func TestANodeJoinsARestoredNetworkOnlyAtAControlProcesssWord(t *testing.T) {
+	r := newRevisedRig(t)
+	restored := revision.NewBook(r.revisions.Signers)
+	if err := restored.Revise(rootKey, nil, revision.NewRestore(restored.State(), 0)); err != nil {
+		t.Fatal(err)
+	}
+	for _, from := range []message.Addr{store(1), center} {
+		r.tell(from, message.Message{Revisions: &revision.Note{Revisions: restored.State().Signed()}})
+		if joined := r.revisions.State().Era != 0; joined != (from == center) {
+			t.Errorf("told by %v, it has joined: %v", from, joined)
+		}
+	}
+}

@@ -18,6 +18,15 @@ func generationOf(cert *x509.Certificate) int {
 	return generation
 }
 
+// Generation returns that of the certificate, or 0 if it cannot be read.
+func (id Identity) Generation() int {
+	pair, err := id.KeyPair()
+	if err != nil {
+		return 0
+	}
+	return generationOf(pair.Leaf)
+}
+
 func serialOf(generation int) string {
 	if generation == 0 {
 		return ""

@@ -32,13 +32,18 @@ type Gossip struct {
 	// needed is how many more peers must tell all they know before the node is current.
 	needed int
 	due    roster.Time
+	// polledAt is when the last poll was sent. levelAt is when the last was sent that
+	// found a peer with just this node's revisions, and vouched is that peer.
+	polledAt, levelAt roster.Time
+	vouched           *contact
 }
 
 type contact struct {
 	addr message.Addr
-	// agreed is the last state that it was seen to share, and heard says that it has told all it knew.
-	agreed *revision.State
-	heard  bool
+	// agreed is the last state that it was seen to share, and saved the last that it also had on disk.
+	agreed, saved *revision.State
+	// heard says that it has told all it knew.
+	heard bool
 	// met says that any other message has come from it.
 	met bool
 	// askedAt is when it was last asked, and wait how long until it is asked again.
@@ -73,6 +78,33 @@ func (g *Gossip) Agreed(with message.Addr) *revision.State {
 	return nil
 }
 
+// Spread reports whether any peer was seen to have a state's revisions on its disk.
+func (g *Gossip) Spread(s *revision.State) bool {
+	ids := s.IDs()
+	return slices.ContainsFunc(g.peers, func(c *contact) bool { return c.saved != nil && !c.saved.Lacks(ids) })
+}
+
+// LevelSince reports whether a peer that was asked after a given time had just this node's
+// revisions. If not it asks, so the caller calls again. One peer is enough to show that
+// the node is not cut off, since the others tell their news unasked.
+func (g *Gossip) LevelSince(now, since roster.Time) bool {
+	if g.levelAt > since {
+		return true
+	}
+	asked := g.peers
+	switch {
+	case g.vouched != nil && g.levelAt == g.polledAt:
+		asked = []*contact{g.vouched} // the links are paid for by the byte
+	case now.Sub(g.polledAt) < firstWait:
+		return false
+	}
+	g.polledAt = now
+	for _, c := range asked {
+		g.send(now, c, &revision.Note{Ask: true, Poll: now})
+	}
+	return false
+}
+
 // OutOfStep reports whether a peer has yet to be seen to have just this node's revisions.
 func (g *Gossip) OutOfStep(with message.Addr) bool {
 	c := g.contact(with)
@@ -105,7 +137,7 @@ func (g *Gossip) Tick(now roster.Time) {
 		if state != g.told {
 			c.wait = 0
 		}
-		if c.agreed == state {
+		if c.saved == state {
 			continue
 		}
 		if now >= c.askedAt.Add(c.wait) {
@@ -146,7 +178,15 @@ func (g *Gossip) Take(now roster.Time, from message.Addr, note *revision.Note) {
 	if level {
 		c.agreed = state
 	} else if c.agreed == state {
-		c.agreed, c.wait, g.due = nil, firstWait, min(g.due, now.Add(firstWait))
+		c.agreed = nil
+	}
+	if level && !note.Unsaved {
+		c.saved = state
+	} else if c.saved == state {
+		c.saved, c.wait, g.due = nil, firstWait, min(g.due, now.Add(firstWait))
+	}
+	if level && g.levelAt < note.Echo && note.Echo <= g.polledAt {
+		g.levelAt, g.vouched = note.Echo, c
 	}
 	if !c.heard && (level || note.All && genuine || note.List && !behind) {
 		c.heard = true
@@ -155,7 +195,7 @@ func (g *Gossip) Take(now roster.Time, from message.Addr, note *revision.Note) {
 	if c.paidUntil.Sub(now) > servedAhead {
 		return
 	}
-	var reply revision.Note
+	reply := revision.Note{Echo: note.Poll}
 	switch {
 	case note.List:
 		reply.Revisions, reply.All = state.Beyond(note.Have, replyBytes)
@@ -172,7 +212,7 @@ func (g *Gossip) Take(now roster.Time, from message.Addr, note *revision.Note) {
 }
 
 func (g *Gossip) send(now roster.Time, c *contact, note *revision.Note) {
-	note.Digest = g.book.State().Digest
+	note.Stamp(g.book)
 	if c.addr.Role != message.Control {
 		c.paidUntil = max(c.paidUntil, now).Add(time.Duration(note.Size()) * time.Second / time.Duration(g.servedPerSecond))
 	}

@@ -242,3 +242,49 @@ func TestANodeWithOnePeerIsCurrentAtOnce(t *testing.T) {
 		t.Error("it is not")
 	}
 }
+
+func TestARevisionHasSpreadOnlyToAPeerThatHasSavedIt(t *testing.T) {
+	k := newTalk(t)
+	first, unsaved := k.Book().State(), k.level()
+	unsaved.Unsaved = true
+	k.Take(epoch, addr(0), unsaved)
+	k.Take(epoch, addr(1), new(revision.Note))
+	if k.Tick(epoch); k.Spread(first) || k.OutOfStep(addr(0)) || k.notes() != 3 {
+		t.Error("a peer with a full disk is not in step, counts as a copy, or is not asked again")
+	}
+	k.Take(epoch, addr(0), k.level())
+	if revise(t, k.Gossip, "second"); !k.Spread(first) || k.Spread(k.Book().State()) {
+		t.Error("it is not just the first that has spread")
+	}
+}
+
+func TestOnlyAFreshReplyFromALevelPeerAnswersAPoll(t *testing.T) {
+	k := newTalk(t)
+	echo := func(n *revision.Note, at roster.Time) *revision.Note {
+		n.Echo = at
+		return n
+	}
+	later := epoch.Add(firstWait)
+	for i, step := range []struct {
+		reply      *revision.Note
+		now, since roster.Time
+		level      bool
+		asked      int
+	}{
+		{k.level(), epoch, epoch - 1, false, 3},
+		{k.level(), later - 1, epoch - 1, false, 0},
+		{echo(k.level(), later), later - 1, epoch - 1, false, 0}, // it has not been asked then
+		{echo(new(revision.Note), epoch), later, epoch - 1, false, 3},
+		{echo(k.level(), later), later, later - 1, true, 0},
+		{echo(k.level(), epoch), later + 1, later, false, 1}, // only the peer that answered last
+		{k.level(), later.Add(firstWait) + 1, later, false, 3},
+	} {
+		k.Take(step.now, addr(0), step.reply)
+		if level := k.LevelSince(step.now, step.since); level != step.level || len(k.sent) > 0 && k.sent[0].Poll != step.now || k.notes() != step.asked {
+			t.Errorf("step %d: level is %v, or it does not poll %d", i, level, step.asked)
+		}
+	}
+	if k.Take(later, addr(1), &revision.Note{Ask: true, Poll: 7}); k.sent[0].Echo != 7 {
+		t.Errorf("a poll gets %+v", k.sent[0])
+	}
+}

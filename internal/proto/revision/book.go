@@ -19,9 +19,10 @@ const maxSize = 1 << 20
 type Book struct {
 	Signers Signers
 
-	state atomic.Pointer[State]
+	state, saved atomic.Pointer[State]
 
 	mu       sync.Mutex
+	save     func(*State) error
 	watchers []func(*State)
 }
 
@@ -29,28 +30,67 @@ type Book struct {
 func NewBook(signers Signers) *Book {
 	b := &Book{Signers: signers}
 	b.state.Store(newState(nil))
+	b.saved.Store(b.State())
 	return b
 }
 
 // State returns what is in force. It costs one atomic load.
 func (b *Book) State() *State { return b.state.Load() }
 
+// Saved reports whether one of the book's states is on disk. One that is not is in force all
+// the same, since a full disk must not keep a thief in, but this copy confirms nothing.
+func (b *Book) Saved(s *State) bool { return len(b.saved.Load().entries) >= len(s.entries) }
+
+// SaveBy has save put each later state on disk, before it comes into force.
+func (b *Book) SaveBy(save func(*State) error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.save = save
+}
+
+// SaveAgain tries to save what is in force, if that has failed so far.
+func (b *Book) SaveAgain() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if !b.Saved(b.State()) {
+		b.trySave(b.State())
+	}
+}
+
+func (b *Book) trySave(state *State) {
+	if b.save == nil || b.save(state) == nil {
+		b.saved.Store(state)
+	}
+}
+
 // Watch has each later state shown to see, just before it comes into force.
-// That is the moment to save it. The calls do not overlap, and must not change the book.
+// The calls do not overlap, and must not change the book.
 func (b *Book) Watch(see func(*State)) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.watchers = append(b.watchers, see)
 }
 
-// Add takes revisions from anywhere. It stops at the first that is not genuine, and keeps those before.
+// ErrLaterEra keeps a copy that was restored for practice from voiding what the real network has done since.
+var ErrLaterEra = errors.New("the revisions are those of a later restore of this network: stop this one first, or use the directory that it was started from")
+
+// Add takes revisions from anywhere. It stops at the first that is not genuine
+// or that begins a later era, and keeps those before.
 func (b *Book) Add(revisions ...Signed) error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return b.add(revisions)
+	return b.add(revisions, false)
 }
 
-func (b *Book) add(revisions []Signed) (err error) {
+// Adopt is Add for a source that may begin a later era: the owner's files, or for
+// any but a control process the control center.
+func (b *Book) Adopt(revisions ...Signed) error {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.add(revisions, true)
+}
+
+func (b *Book) add(revisions []Signed, anyEra bool) (err error) {
 	held, added := b.State(), map[ID]entry{}
 	for _, s := range revisions {
 		if _, twice := added[idOf(s)]; twice || held.known[idOf(s)] {
@@ -60,10 +100,15 @@ func (b *Book) add(revisions []Signed) (err error) {
 		if e, err = b.Signers.open(s); err != nil {
 			break
 		}
+		if r := e.Change.Restore; r != nil && r.Era > held.Era && !anyEra {
+			err = ErrLaterEra
+			break
+		}
 		added[e.id] = e
 	}
 	if len(added) > 0 {
 		state := newState(slices.AppendSeq(slices.Clone(held.entries), maps.Values(added)))
+		b.trySave(state)
 		for _, see := range b.watchers {
 			see(state)
 		}
@@ -72,12 +117,20 @@ func (b *Book) add(revisions []Signed) (err error) {
 	return err
 }
 
+// ErrEnded refuses a change whose token has been revoked or rotated.
+var ErrEnded = errors.New("the token that asks for the change has been revoked")
+
 // Revise makes the next revision and adds it. The key is the root's or the
 // Authority's. The action, if any, is given the revision's number.
 func (b *Book) Revise(key crypto.Signer, action *api.Action, change Change) error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	r := Revision{Number: min(b.State().Number+1, maxNumber), Action: action, Change: change}
+	state := b.State()
+	if change.By != nil && !state.good(*change.By) {
+		return ErrEnded
+	}
+	r := Revision{Number: min(state.Number+1, maxNumber), Action: action, Change: change, Era: state.Era}
+	r.Until = state.until(&r)
 	if action != nil {
 		action.Revision = r.Number
 	}
@@ -88,5 +141,5 @@ func (b *Book) Revise(key crypto.Signer, action *api.Action, change Change) erro
 	if err != nil {
 		return err
 	}
-	return b.add([]Signed{s})
+	return b.add([]Signed{s}, true)
 }

@@ -13,9 +13,10 @@ import (
 
 // Change is what a revision does. It is a stored format.
 type Change struct {
-	Rekey  *Rekey     `cbor:"1,keyasint,omitempty"`
-	Rotate []Rotate   `cbor:"2,keyasint,omitempty"`
-	Place  *Placement `cbor:"3,keyasint,omitempty"`
+	Rekey   *Rekey     `cbor:"1,keyasint,omitempty"`
+	Rotate  []Rotate   `cbor:"2,keyasint,omitempty"`
+	Place   *Placement `cbor:"3,keyasint,omitempty"`
+	Restore *Restore   `cbor:"4,keyasint,omitempty"`
 
 	Pin      *Pin   `cbor:"10,keyasint,omitempty"`
 	AddToken *Token `cbor:"11,keyasint,omitempty"`
@@ -23,9 +24,14 @@ type Change struct {
 	RevokeToken  string      `cbor:"12,keyasint,omitempty"`
 	RevokeSensor *Revocation `cbor:"13,keyasint,omitempty"`
 	Rules        *Rules      `cbor:"20,keyasint,omitempty"`
+
+	// By is the token that asked for it, if one did.
+	By *Bearer `cbor:"9,keyasint,omitempty"`
 }
 
-func (c *Change) needsRoot() bool { return c.Rekey != nil || c.Rotate != nil || c.Place != nil }
+func (c *Change) needsRoot() bool {
+	return c.Rekey != nil || c.Rotate != nil || c.Place != nil || c.Restore != nil
+}
 
 // Process names a storage node or a control process.
 type Process struct {
@@ -89,6 +95,12 @@ type Rotate struct {
 	Name       string
 	Generation int
 	Hash       TokenHash
+}
+
+// NewRotate returns the next generation of a built-in token.
+func NewRotate(s *State, root keys.Root, name string) Rotate {
+	next := s.Era.After(s.Rotated[name].Generation)
+	return Rotate{Name: name, Generation: next, Hash: HashOf(root.Token(name, next))}
 }
 
 // Revocation ends a sensor's service for good. Several of one sensor add up.

@@ -1,6 +1,10 @@
 package revision
 
-import "slices"
+import (
+	"slices"
+
+	"example.com/levee/internal/proto/roster"
+)
 
 // Note is one step in bringing two books level.
 type Note struct {
@@ -13,6 +17,18 @@ type Note struct {
 	// Revisions are some that the receiver lacks, and All says that it lacks no others.
 	Revisions []Signed `cbor:"5,keyasint,omitempty"`
 	All       bool     `cbor:"6,keyasint,omitempty"`
+	// Unsaved says that the sender's book is not all on its disk.
+	Unsaved bool `cbor:"7,keyasint,omitempty"`
+	// Poll is when the sender asked, if it needs to know that the reply is fresh. The reply has it as Echo.
+	Poll roster.Time `cbor:"8,keyasint,omitempty"`
+	Echo roster.Time `cbor:"9,keyasint,omitempty"`
+}
+
+// Stamp has the note describe the sender's book, and returns the state that it describes.
+func (n *Note) Stamp(b *Book) *State {
+	state := b.State()
+	n.Digest, n.Unsaved = state.Digest, !b.Saved(state)
+	return state
 }
 
 // Size returns about how many bytes the note takes.

@@ -21,6 +21,10 @@ type Machine struct {
 	Earlier []Endpoint `json:"earlier,omitempty"`
 	// Version counts the changes to the line. The highest counts.
 	Version int `json:"version"`
+	// Generation is the least that the machine's own certificate may have. It rises when
+	// the name is listed anew, and when a process is rekeyed there. Rekeyed names the last that was.
+	Generation int    `json:"generation,omitempty"`
+	Rekeyed    string `json:"rekeyed,omitempty"`
 }
 
 // Endpoint is a machine's address and first port.
@@ -56,9 +60,16 @@ func (p *Placement) add(other Placement) {
 		p.add(first)
 	}
 	for name, machine := range other.Machines {
-		if machine.Version >= p.Machines[name].Version {
-			p.Machines[name] = machine
+		held := p.Machines[name]
+		line, proof := held, held
+		if machine.Version >= held.Version {
+			line = machine
 		}
+		if machine.Generation >= held.Generation {
+			proof = machine
+		}
+		line.Generation, line.Rekeyed = proof.Generation, proof.Rekeyed
+		p.Machines[name] = line
 	}
 	for name, seat := range other.Seats {
 		if seat.Moves >= p.Seats[name].Moves {

@@ -46,3 +46,14 @@ func TestARekeyWithoutAnActionHasNoDate(t *testing.T) {
 		t.Errorf("it has, or is refused: %v", err)
 	}
 }
+
+// Two operators may change a machine's line and rekey a process on it at once.
+func TestNoChangeOfALineUndoesARekeyOnItsMachine(t *testing.T) {
+	of := func(m Machine) Placement { return Placement{Machines: map[string]Machine{"east": m}} }
+	moved, rekeyed := of(Machine{Version: 1, Port: 9}), of(Machine{Generation: 1, Rekeyed: "storage 3"})
+	for _, both := range []Placement{moved.With(rekeyed), rekeyed.With(moved)} {
+		if got := both.Machines["east"]; !reflect.DeepEqual(got, Machine{Version: 1, Port: 9, Generation: 1, Rekeyed: "storage 3"}) {
+			t.Errorf("the line is %+v", got)
+		}
+	}
+}

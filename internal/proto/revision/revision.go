@@ -26,6 +26,19 @@ type Revision struct {
 	// Action is its entry in the operator log, unless the control center made it unasked.
 	Action *api.Action `cbor:"2,keyasint,omitempty"`
 	Change Change      `cbor:"3,keyasint"`
+	// Era is the one in which it was made.
+	Era Era `cbor:"4,keyasint,omitempty"`
+	// Until is set if it ends a token. What that asked for later is void.
+	Until api.Time `cbor:"5,keyasint,omitempty"`
+}
+
+// action returns its entry in the operator log, or else a blank one, with its true number.
+func (r *Revision) action() (a api.Action) {
+	if r.Action != nil {
+		a = *r.Action
+	}
+	a.Revision = r.Number
+	return a
 }
 
 // maxNumber is never reached, unless by a captured control process. Later revisions then share it.

@@ -1,6 +1,7 @@
 package revision
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"iter"
@@ -15,6 +16,8 @@ import (
 type State struct {
 	// Number is the highest, or 0 if there is none.
 	Number uint64
+	// Era is that of the latest restore.
+	Era Era
 	// Digest stands for the whole set.
 	Digest ID
 	// Actions are the revisions' entries in the operator log.
@@ -26,12 +29,19 @@ type State struct {
 	// Rules is the danger rules, or nil while the scenario's hold. RulesApplied is how they came.
 	Rules        *Rules
 	RulesApplied api.Action
+	// LastRules is how the last rules came, even if they are void. Its number never falls.
+	LastRules api.Action
 	// Placement is the changes to the machines.
 	Placement Placement
 
 	entries []entry
 	known   map[ID]bool
-	rekeys  map[Process]int
+	// standing has the revisions that are not void, and endings those that revoke or rotate each name.
+	standing map[ID]*entry
+	endings  map[string][]*entry
+	rekeys   map[Process]int
+	// reissued has the era in which each process was last rekeyed or moved.
+	reissued map[Process]Era
 	// keys has what each rekeyed storage node has been given, oldest first.
 	keys map[int][]ed25519.PublicKey
 	pins map[int][]Pin
@@ -41,43 +51,46 @@ type State struct {
 type Grant struct {
 	Token
 	Added api.Action
+	// Bearer stands for it in the changes that it asks for.
+	Bearer Bearer
 }
 
 func newState(entries []entry) *State {
 	slices.SortFunc(entries, compareEntries)
 	s := &State{entries: entries, known: map[ID]bool{}, Tokens: map[TokenHash]Grant{}, Rotated: map[string]Rotate{},
-		rekeys: map[Process]int{}, keys: map[int][]ed25519.PublicKey{}, pins: map[int][]Pin{}}
-	digest, revoked := sha256.New(), map[string]uint64{}
+		standing: map[ID]*entry{}, endings: map[string][]*entry{},
+		rekeys: map[Process]int{}, reissued: map[Process]Era{}, keys: map[int][]ed25519.PublicKey{}, pins: map[int][]Pin{}}
+	s.judge()
+	digest := sha256.New()
+	var rekeys []*Rekey
 	for _, e := range entries {
 		digest.Write(e.id[:])
 		s.known[e.id] = true
-		s.apply(e.Revision)
-		revoked[e.Change.RevokeToken] = e.Number
-	}
-	for hash, grant := range s.Tokens {
-		if grant.Added.Revision <= revoked[grant.Name] {
-			delete(s.Tokens, hash)
+		s.Number = e.Number
+		if e.Action != nil {
+			s.Actions = append(s.Actions, e.action())
+		}
+		if e.Change.Rules != nil {
+			s.LastRules = e.action()
+		}
+		if s.standing[e.id] == nil {
+			e.Change = e.Change.lockOuts()
+		}
+		s.apply(e)
+		if e.Change.Rekey != nil {
+			rekeys = append(rekeys, e.Change.Rekey)
 		}
 	}
+	s.applyRekeys(rekeys)
 	copy(s.Digest[:], digest.Sum(nil))
 	return s
 }
 
 // apply is called for each revision, in order.
-func (s *State) apply(r Revision) {
-	s.Number = r.Number
-	action := api.Action{Revision: r.Number}
-	if r.Action != nil {
-		action = *r.Action
-		action.Revision = r.Number
-		s.Actions = append(s.Actions, action)
-	}
-	c := &r.Change
-	if k := c.Rekey; k != nil && k.Generation > s.rekeys[k.Who] {
-		s.rekeys[k.Who] = k.Generation
-		if k.Key != nil {
-			s.keys[k.Who.Index] = append(s.keys[k.Who.Index], k.Key)
-		}
+func (s *State) apply(r entry) {
+	c, action := &r.Change, r.action()
+	if k := c.Rekey; k != nil {
+		s.reissued[k.Who] = max(s.reissued[k.Who], r.Era)
 	}
 	for _, rotate := range c.Rotate {
 		if rotate.Generation > s.Rotated[rotate.Name].Generation {
@@ -86,6 +99,9 @@ func (s *State) apply(r Revision) {
 	}
 	if c.Place != nil {
 		s.Placement.add(*c.Place)
+		for _, seat := range c.Place.Seats {
+			s.reissued[seat.Who] = max(s.reissued[seat.Who], r.Era)
+		}
 	}
 	if c.Pin != nil {
 		s.pins[c.Pin.Subregion] = append(s.pins[c.Pin.Subregion], *c.Pin)
@@ -93,8 +109,23 @@ func (s *State) apply(r Revision) {
 	if c.Rules != nil {
 		s.Rules, s.RulesApplied = c.Rules, action
 	}
-	if c.AddToken != nil {
-		s.Tokens[c.AddToken.Hash] = Grant{*c.AddToken, action}
+	if t := c.AddToken; t != nil {
+		if bearer := (Bearer{Name: t.Name, Grant: r.id}); s.good(bearer) {
+			s.Tokens[t.Hash] = Grant{*t, action, bearer}
+		}
+	}
+}
+
+// applyRekeys goes by generation, since the numbers of two eras say nothing of each other.
+func (s *State) applyRekeys(rekeys []*Rekey) {
+	slices.SortStableFunc(rekeys, func(a, b *Rekey) int { return cmp.Compare(a.Generation, b.Generation) })
+	for _, k := range rekeys {
+		if k.Generation > s.rekeys[k.Who] {
+			s.rekeys[k.Who] = k.Generation
+			if k.Key != nil {
+				s.keys[k.Who.Index] = append(s.keys[k.Who.Index], k.Key)
+			}
+		}
 	}
 }
 
@@ -131,19 +162,32 @@ func (s *State) Signed() []Signed {
 // Rekeys returns how often a process has been rekeyed, which is the generation of a storage node's signing key.
 func (s *State) Rekeys(who Process) int { return s.rekeys[who] }
 
-// Generation returns how often a process has been rekeyed or moved. Its certificate must be of that generation, or a later.
+// Generation returns the least that a process's certificate may have. Each rekey or move
+// raises it by one, and the first since a restore takes it past all that the lost network gave out.
 func (s *State) Generation(who Process) int {
-	if len(s.Placement.Seats) == 0 {
-		return s.rekeys[who]
+	era, reissued := s.reissued[who]
+	if !reissued {
+		return 0
 	}
-	return s.rekeys[who] + s.Placement.Seats[who.String()].Moves
+	return int(era) + s.rekeys[who] + s.Placement.Seats[who.String()].Moves
+}
+
+// Epoch rises with each restore, and whenever a process of a role is rekeyed or moved.
+func (s *State) Epoch(role string) int {
+	epoch := int(s.Era)
+	for who, era := range s.reissued {
+		if who.Role == role {
+			epoch += s.Generation(who) - int(era)
+		}
+	}
+	return epoch
 }
 
 // Generations yields each process that has been rekeyed or moved.
 func (s *State) Generations() iter.Seq2[Process, int] {
-	all := maps.Clone(s.rekeys)
-	for _, seat := range s.Placement.Seats {
-		all[seat.Who] += seat.Moves
+	all := make(map[Process]int, len(s.reissued))
+	for who := range s.reissued {
+		all[who] = s.Generation(who)
 	}
 	return maps.All(all)
 }

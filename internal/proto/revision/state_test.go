@@ -131,3 +131,24 @@ func TestATokenIsAsOldAsItsRevisionWhateverItsActionSays(t *testing.T) {
 		t.Error("it survives")
 	}
 }
+
+func TestWhatCannotBeSavedIsInForceButOnNoDisk(t *testing.T) {
+	b, full, tries := NewBook(signers), true, 0
+	empty := b.State()
+	b.SaveBy(func(*State) error {
+		if tries++; full {
+			return errors.New("the disk is full")
+		}
+		return nil
+	})
+	revise(t, b, rootKey, "ana", Change{})
+	var note Note
+	if b.SaveAgain(); note.Stamp(b).Number != 1 || !note.Unsaved || !b.Saved(empty) {
+		t.Errorf("with a full disk it says %+v", note)
+	}
+	full = false
+	b.SaveAgain()
+	if b.SaveAgain(); note.Stamp(b).Digest != note.Digest || note.Unsaved || tries != 3 {
+		t.Errorf("after %d tries it says %+v", tries, note)
+	}
+}

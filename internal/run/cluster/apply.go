@@ -121,7 +121,8 @@ func (c *HostChange) signLines(r *Root) error {
 	added, changed := map[string]revision.Machine{}, map[string]revision.Machine{}
 	for _, h := range c.Wanted {
 		switch was, line := present[h.Name], r.changes.line(h, true); {
-		case was.Name == "":
+		case was.Name == "": // a thief may have a share of that name
+			line.Generation, line.Rekeyed = r.State().Era.After(line.Generation), ""
 			added[h.Name] = line
 		case was.port(0) != h.port(0):
 			line.Earlier = append([]revision.Endpoint{{Address: was.Address, Port: was.Port}}, line.Earlier[:min(len(line.Earlier), mostEarlier-1)]...)

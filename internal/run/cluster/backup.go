@@ -98,6 +98,9 @@ func (d *Directory) Restore(ctx context.Context, path string, fill func(shard in
 	if err := d.copyPlan(".", path, func(name string) bool { return !strings.HasPrefix(name, manifestFile) }); err != nil {
 		return nil, err
 	}
+	if err := restored.beginEra(); err != nil {
+		return nil, err
+	}
 	if len(d.Hosts()) > 0 {
 		if err := restored.WriteShares(ctx); err != nil {
 			return nil, err

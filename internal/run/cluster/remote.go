@@ -36,22 +36,30 @@ type remote struct {
 // machineName is the name in a machine's own certificate.
 func machineName(host string) string { return host + ".machine.invalid" }
 
-// remote requires of a machine what a thief of it no longer has: the certificate
-// of a process that was rekeyed there. Failing that, any that it is sure to hold will do.
+// remote returns the way to a machine, which a thief of it cannot answer.
 func (w shareWriter) remote(h Host) (r remote, err error) {
 	r = remote{name: h.Name, addresses: []string{h.port(w.supervisorOffset())}}
 	for _, at := range w.changes.get().Machines[h.Name].Earlier {
 		r.addresses = append(r.addresses, Host{Address: at.Address, Port: at.Port}.port(w.supervisorOffset()))
 	}
-	name, generation, state := machineName(h.Name), 0, w.issuer.book.State()
-	for _, who := range w.processes[h.Name] {
+	r.tls, err = w.caller.Calling(w.certificateOf(h.Name))
+	return r, err
+}
+
+// certificateOf returns the one that a machine must show: the newest that it is sure to hold.
+// That is its own, unless a process has been rekeyed there, whose keys may be all that
+// it was given since. A share of format 1 has none of its own, and shows a process's.
+func (w shareWriter) certificateOf(host string) (name string, generation int) {
+	line, state := w.changes.get().Machines[host], w.issuer.book.State()
+	name, generation = machineName(host), line.Generation
+	for _, who := range w.processes[host] {
 		seat, moved := w.changes.seat(who)
-		if rekeyed := state.Rekeys(who.Process()) > seat.Rekeys; rekeyed || !moved && generation == 0 {
+		rekeyed := state.Rekeys(who.Process()) > seat.Rekeys
+		if rekeyed && (line.Generation == 0 || who.String() == line.Rekeyed) || !moved && generation == 0 {
 			name, generation = transport.ServerName(who), state.Generation(who.Process())
 		}
 	}
-	r.tls, err = w.caller.Calling(name, generation)
-	return r, err
+	return name, generation
 }
 
 func (r remote) dial(ctx context.Context, network, _ string) (conn net.Conn, err error) {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io/fs"
 	"path/filepath"
+	"time"
 
 	"example.com/levee/internal/platform/transport"
 	"example.com/levee/internal/proto/message"
@@ -16,9 +17,12 @@ import (
 // the store so that it outlasts that, and in the directory that has the root.
 const revisionsFile = "revisions.json"
 
+// saveAgainEvery is how soon revisions reach a disk that was full.
+const saveAgainEvery = 2 * time.Second
+
 // openBook reads the revisions kept at path, and keeps later ones there. A file
-// that is damaged or cannot be written costs only what must be learnt again, so
-// trouble is told of it and the book still works.
+// that is damaged costs only what must be learnt again, and one that cannot be
+// written confirms nothing, so trouble is told of it and the book still works.
 func openBook(path string, id transport.Identity, authority ed25519.PublicKey, trouble func(error)) (*revision.Book, error) {
 	root, err := id.CAKey()
 	if err != nil {
@@ -27,16 +31,18 @@ func openBook(path string, id transport.Identity, authority ed25519.PublicKey, t
 	book := revision.NewBook(revision.Signers{Root: root, Authority: authority})
 	var kept []revision.Signed
 	if err = readJSON(path, &kept); err == nil {
-		err = book.Add(kept...)
+		err = book.Adopt(kept...)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		trouble(err)
 	}
-	book.Watch(func(s *revision.State) {
+	book.SaveBy(func(s *revision.State) error {
 		text, _ := json.Marshal(s.Signed()) // bytes cannot fail
-		if err := errors.Join(writeDurably(path, text), syncFile(filepath.Dir(path))); err != nil {
+		err := errors.Join(writeDurably(path, text), syncFile(filepath.Dir(path)))
+		if err != nil {
 			trouble(err)
 		}
+		return err
 	})
 	return book, nil
 }
@@ -45,7 +51,7 @@ func openBook(path string, id transport.Identity, authority ed25519.PublicKey, t
 func addKept(book *revision.Book, path string) {
 	var kept []revision.Signed
 	if readJSON(path, &kept) == nil {
-		_ = book.Add(kept...)
+		_ = book.Adopt(kept...)
 	}
 }
 
@@ -62,13 +68,18 @@ func (p *Process) openRevisions() (err error) {
 		return nil
 	}
 	p.Revisions, err = openBook(p.fileOf(p.Self, revisionsFile), p.Keys.Identity, authority, func(err error) {
-		p.Log.Error("the revisions on disk are not whole, so some must be learnt again", "error", err)
+		p.Log.Error("the revisions on disk are not whole", "error", err)
 	})
 	if err != nil {
 		return err
 	}
+	go func() { // for as long as the process lives
+		for range time.Tick(saveAgainEvery) {
+			p.Revisions.SaveAgain()
+		}
+	}()
 	addKept(p.Revisions, p.file(revisionsFile))
-	return p.Revisions.Add(p.Keys.Revisions...)
+	return p.Revisions.Adopt(p.Keys.Revisions...)
 }
 
 // followRevisions has the links follow the rekeys and moves.

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"syscall"
+	"time"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/platform/transport"
@@ -84,7 +85,7 @@ func (r *Root) Token() (string, error) {
 
 // Learn takes the revisions that the network knows.
 func (r *Root) Learn(revisions []revision.Signed) error {
-	if err := errors.Join(r.issuer.book.Add(revisions...), r.unsaved); err != nil {
+	if err := errors.Join(r.issuer.book.Adopt(revisions...), r.unsaved); err != nil {
 		return err
 	}
 	return errors.Join(r.updateAccess(), r.updatePlacement())
@@ -102,6 +103,15 @@ func (r *Root) Revise(action *api.Action, change revision.Change) error {
 	return errors.Join(r.updateAccess(), r.updatePlacement())
 }
 
+// beginEra sets a restored network apart from what the lost one did after its backup.
+func (d *Directory) beginEra() error {
+	r, err := d.OpenRoot()
+	if err != nil {
+		return err
+	}
+	return errors.Join(r.Revise(nil, revision.NewRestore(r.State(), api.TimeOf(time.Now()))), r.Close())
+}
+
 // Rotate replaces built-in tokens, and returns what a client needs from now on.
 func (r *Root) Rotate(action *api.Action, names ...string) (Access, error) {
 	err := r.Revise(action, revision.Change{Rotate: r.rotations(names...)})
@@ -110,8 +120,7 @@ func (r *Root) Rotate(action *api.Action, names ...string) (Access, error) {
 
 func (r *Root) rotations(names ...string) (all []revision.Rotate) {
 	for _, name := range names {
-		next := r.State().Rotated[name].Generation + 1
-		all = append(all, revision.Rotate{Name: name, Generation: next, Hash: revision.HashOf(r.issuer.root.Token(name, next))})
+		all = append(all, revision.NewRotate(r.State(), r.issuer.root, name))
 	}
 	return all
 }
@@ -138,6 +147,12 @@ func (r *Root) Rekey(action *api.Action, who message.Addr) (folder string, err e
 	change := revision.NewRekey(r.issuer.root, who.Process(), next)
 	if who.Role == message.Control { // its machine had both tokens
 		change.Rotate = r.rotations(revision.OperatorToken, revision.ViewerToken)
+	}
+	if r.spread() {
+		h, _ := r.locate(who)
+		line := r.changes.line(h, false)
+		line.Generation, line.Rekeyed = r.State().Era.After(line.Generation), who.String()
+		change.Place = &revision.Placement{Machines: map[string]revision.Machine{h.Name: line}}
 	}
 	if err := r.Revise(action, change); err != nil {
 		return "", err

@@ -181,7 +181,7 @@ func (w shareWriter) withoutKeys(host string) (u update, err error) {
 	if u.Scenario, err = sc.YAML(); err != nil {
 		return u, err
 	}
-	u.Machine, err = w.issuer.operator.CA.IssueServer(machineName(host))
+	u.Machine, err = w.issuer.operator.CA.ReissueServer(w.changes.get().Machines[host].Generation, machineName(host))
 	return u, err
 }
 

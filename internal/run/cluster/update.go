@@ -43,7 +43,7 @@ func (d *Directory) install(u update) (rekeyed []message.Addr, err error) {
 		}
 		rekeyed = append(rekeyed, who)
 	}
-	if readChecked(d.file(machineFile), new(transport.Identity)) != nil {
+	if own := new(transport.Identity); readChecked(d.file(machineFile), own) != nil || own.Generation() < u.Machine.Generation() {
 		err = rewriteChecked(d.file(machineFile), u.Machine)
 	}
 	if text, _ := os.ReadFile(d.file(scenarioFile)); rekeyed != nil && !bytes.Equal(text, u.Scenario) {

@@ -1,0 +1,86 @@
+package httpapi
+
+import (
+	"errors"
+	"net/http"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/proto/revision"
+)
+
+// authorize comes before every change. It learns what other processes know, so that the
+// token is judged by that, and a revision is numbered after theirs. A process that reaches
+// no other cannot know that a token is good, and could not put the change on a second disk.
+func (s *Server) authorize(c *call) error {
+	controls, heard := s.controls.all(), false
+	for _, err := range s.syncWithEach(c, func(index int) bool { return controls[index].State != api.ControlIsDown }) {
+		heard = heard || err == nil || errors.Is(err, errUnsaved)
+	}
+	if !heard {
+		answered := s.Node.Poll(s.Now())
+		heard = c.await(s.shardPatience()+3*s.Node.RoundTrip(), func() bool { return answered(s.Now()) })
+	}
+	if err := s.checkAgain(c); err != nil || heard {
+		return err
+	}
+	return problem(http.StatusServiceUnavailable, "control %d reaches no other process, so it cannot tell whether the token has been revoked: nothing was done, so ask another", s.Index)
+}
+
+// await reports whether something comes about in time, and while the caller waits.
+func (c *call) await(patience time.Duration, done func() bool) bool {
+	for giveUp := time.Now().Add(patience); !done(); time.Sleep(5 * time.Millisecond) {
+		if time.Now().After(giveUp) || c.Context().Err() != nil {
+			return false
+		}
+	}
+	return true
+}
+
+// commit makes a change in the control center's name, unless the caller's token has been ended. It dates
+// the action anew, since other processes hold that time against a revocation that this one has missed.
+func (s *Server) commit(c *call, a *api.Action, change revision.Change) error {
+	a.At, change.By = s.Now().Stamp(), c.by
+	err := s.Node.Revise(a, change)
+	if errors.Is(err, revision.ErrEnded) {
+		return c.unauthorized()
+	} else if err == nil {
+		s.logAction(c, *a)
+	}
+	return err
+}
+
+// publish spreads the revisions that this process has, and waits until they are on its disk and a second.
+func (s *Server) publish(c *call) (api.Reach, error) {
+	book := s.Node.Revisions
+	state := book.State()
+	s.Wake()
+	reach := api.Reach{Unreached: s.syncWithAll(c)}
+	if book.SaveAgain(); !book.Saved(state) {
+		return reach, problem(http.StatusServiceUnavailable,
+			"control %d cannot write the change to its disk, which may be full; it is in force for now, but a restart may lose it, so repeat it", s.Index)
+	}
+	if len(reach.Unreached)+1 >= len(s.clients().byIndex) && !c.await(confirmPatience, func() bool { return s.Node.Spread(state) }) {
+		return reach, problem(http.StatusServiceUnavailable,
+			"no other process has confirmed the change, so it is on one disk only; it may still take effect, and is safe to repeat")
+	}
+	return reach, nil
+}
+
+// confirmRevision publishes what the caller has committed. The second holder may know that its token had been ended.
+func (s *Server) confirmRevision(c *call, a api.Action) (api.Reach, error) {
+	reach, err := s.publish(c)
+	if !s.Node.Revisions.State().Honours(c.by, a.At) {
+		return reach, c.unauthorized()
+	}
+	return reach, err
+}
+
+// revise commits a change and confirms it.
+func (s *Server) revise(c *call, a api.Action, change revision.Change) (api.Revised, error) {
+	if err := s.commit(c, &a, change); err != nil {
+		return api.Revised{}, err
+	}
+	reach, err := s.confirmRevision(c, a)
+	return api.Revised{Action: a, Reach: reach}, err
+}

@@ -1,0 +1,166 @@
+package httpapi
+
+import (
+	"errors"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/proto/revision"
+)
+
+// changes has a request of each kind that changes something.
+var changes = map[string]string{
+	"/v1/tokens/add":                      `{"name": "minted", "role": "operator"}`,
+	"/v1/tokens/dana/revoke":              `{}`,
+	"/v1/rules/apply":                     `{"rules": []}`,
+	"/v1/notes":                           `{"comment": "all is well"}`,
+	"/v1/sensors/1/retire":                `{}`,
+	"/v1/sensors/1/enroll":                `{}`,
+	"/v1/sensors/1/revoke":                `{}`,
+	"/v1/alarms/" + cheatAlarm + "/ack":   `{}`,
+	"/v1/alarms/" + cheatAlarm + "/clear": `{}`,
+}
+
+// hook is an empty reader that does something when it is read.
+type hook func()
+
+func (h hook) Read([]byte) (int, error) {
+	h()
+	return 0, io.EOF
+}
+
+// post sends a request to control 0, and has something happen between its head and its body.
+func (w *world) post(path, token, body string, between hook) (status int, reply string) {
+	request := httptest.NewRequestWithContext(w.Context(), http.MethodPost, path, io.MultiReader(between, strings.NewReader(body)))
+	request.Header.Set("Authorization", "Bearer "+token)
+	recorder := httptest.NewRecorder()
+	w.servers[0].ServeHTTP(recorder, request)
+	return recorder.Code, recorder.Body.String()
+}
+
+func nothing() {}
+
+func (w *world) operator(name string) string {
+	return must(w.client(0).AddToken(w.Context(), api.TokenRequest{Name: name, Role: api.RoleOperator})).Secret
+}
+
+// revokeAt revokes a token at one control process, which tells no other.
+func (w *world) revokeAt(control int, name string) {
+	if err := w.controls[control].Revise(&api.Action{At: w.now().Stamp(), What: api.VerbRevokeToken}, revision.Change{RevokeToken: name}); err != nil {
+		w.Error(err)
+	}
+}
+
+func (w *world) requireNothingByEve() {
+	w.Helper()
+	for _, a := range w.controls[0].Actions() {
+		if a.By == "eve" {
+			w.Errorf("the log has %+v", a)
+		}
+	}
+}
+
+func TestATokenThatIsRevokedWhileItsRequestArrivesChangesNothing(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, settled)
+	w.operator("dana")
+	for path, body := range changes {
+		for _, where := range []int{0, 3} {
+			if status, reply := w.post(path, w.operator("eve"), body, func() { w.revokeAt(where, "eve") }); status != http.StatusUnauthorized {
+				t.Fatalf("%s, revoked at control %d: %d %s", path, where, status, reply)
+			}
+		}
+	}
+	w.requireNothingByEve()
+}
+
+func TestTheSecondHolderOfAChangeChecksItsTokenToo(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, settled)
+	scenarios := w.controls[0].Rules()
+	var armed atomic.Bool
+	w.controls[0].Revisions.Watch(func(*revision.State) {
+		if armed.Swap(false) { // the revocation comes to light only now
+			earlier := &api.Action{At: w.now().Add(-time.Minute).Stamp()}
+			if err := w.controls[3].Revise(earlier, revision.Change{RevokeToken: "eve"}); err != nil {
+				t.Error(err)
+			}
+			return
+		}
+		w.controls[0].Rules()
+	})
+	for _, path := range []string{"/v1/tokens/add", "/v1/rules/apply"} {
+		if status, reply := w.post(path, w.operator("eve"), changes[path], func() { armed.Store(true) }); status != http.StatusUnauthorized {
+			t.Errorf("%s: %d %s", path, status, reply)
+		}
+	}
+	for i, n := range w.controls {
+		must(w.client(i).Revisions(t.Context()))
+		if rules := n.Rules(); len(n.Revisions.State().Tokens) > 0 || rules.Applied != nil || rules.Rules[0].Name != scenarios.Rules[0].Name {
+			t.Errorf("control %d has the tokens %v and the rules %+v", i, n.Revisions.State().Tokens, rules)
+		}
+	}
+}
+
+// impatient has a server give up on others sooner.
+func impatient(o *Options) {
+	o.Plan = new(*o.Plan)
+	o.Plan.Deadline = 20 * time.Millisecond
+}
+
+func TestAProcessThatReachesNoOtherAnswersQueriesButChangesNothing(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, settled, impatient)
+	if err := w.controls[0].Revise(nil, revision.Change{AddToken: &revision.Token{Name: "eve", Hash: revision.HashOf("secret"), Operator: true}}); err != nil {
+		t.Fatal(err)
+	}
+	for control := 1; control < len(w.controls); control++ {
+		w.kill(control)
+	}
+	w.cut[0].Store(true)
+	for path, body := range changes {
+		if status, reply := w.post(path, "secret", body, nothing); status != http.StatusServiceUnavailable || !strings.Contains(reply, "nothing was done") {
+			t.Errorf("%s: %d %s", path, status, reply)
+		}
+	}
+	w.requireNothingByEve()
+	if head, reply := w.request(http.MethodGet, "/v1/rules", "secret", ""); head.StatusCode != http.StatusOK {
+		t.Errorf("a query gets %s %s", head.Status, reply)
+	}
+}
+
+func TestOnlyADiskThatHasARevisionConfirmsIt(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, settled)
+	var full [4]atomic.Bool
+	for i, n := range w.controls {
+		n.Revisions.SaveBy(func(*revision.State) error {
+			if full[i].Load() {
+				return errors.New("the disk is full")
+			}
+			return nil
+		})
+	}
+	full[2].Store(true)
+	dana := must(w.client(0).AddToken(t.Context(), api.TokenRequest{Name: "dana", Role: api.RoleViewer}))
+	if !slices.Equal(dana.Unreached, []int{2}) {
+		t.Errorf("unreached are %v", dana.Unreached)
+	}
+	full[0].Store(true)
+	for _, path := range []string{"/v1/tokens/add", "/v1/tokens/add", "/v1/tokens/dana/revoke", "/v1/rules/apply", "/v1/sensors/1/revoke"} {
+		body := strings.Replace(changes[path], `"role"`, `"sha256": "`+strings.Repeat("ab", 32)+`", "role"`, 1)
+		if status, reply := w.post(path, operatorToken, body, nothing); status != http.StatusServiceUnavailable || !strings.Contains(reply, "its disk") {
+			t.Errorf("%s: %d %s", path, status, reply)
+		}
+	}
+	if head, _ := w.request(http.MethodGet, "/v1/rules", dana.Secret, ""); head.StatusCode != http.StatusUnauthorized {
+		t.Errorf("a full disk keeps a revoked token in: %s", head.Status)
+	}
+}

@@ -1,0 +1,141 @@
+package revision
+
+import (
+	"slices"
+	"time"
+
+	"example.com/levee/api"
+)
+
+// A genuine revision can still be void, for one of two reasons: a restore left it
+// behind, or its token had been ended elsewhere. It stays in the set and in the
+// operator log, but only what it locks out counts, since losing that lets a thief in.
+
+// Era tells a network from the one that it was restored from, and is 0 before any restore.
+// It is the time of the restore in milliseconds, so it is also far above any generation
+// that the lost network reached, of which the backup may know nothing.
+type Era int
+
+// After returns a generation above the given one, and above all of earlier eras.
+func (e Era) After(generation int) int { return max(generation, int(e)) + 1 }
+
+// leastEra is how far a restore raises the era when its clock is behind.
+const leastEra = 1 << 20
+
+// Restore begins an era.
+type Restore struct {
+	Era Era
+	// Kept names the revisions that stood in the backup. Others of earlier eras are void.
+	Kept []ID
+}
+
+// NewRestore returns the change that begins a network from a backup with these revisions.
+func NewRestore(s *State, now api.Time) Change {
+	r := &Restore{Era: max(Era(now), s.Era+leastEra)}
+	for _, e := range s.entries {
+		if s.standing[e.id] != nil {
+			r.Kept = append(r.Kept, e.id)
+		}
+	}
+	return Change{Restore: r}
+}
+
+// Bearer is the token that asked for a change.
+type Bearer struct {
+	Name string
+	// Grant is the revision that added a named token, and Generation is that of a built-in one.
+	Grant      ID
+	Generation int
+}
+
+// clockSlack is more than two clocks that pass for right can differ by.
+const clockSlack = 5 * time.Second
+
+// lockOuts returns what counts of a void change.
+func (c *Change) lockOuts() Change {
+	only := Change{RevokeToken: c.RevokeToken, RevokeSensor: c.RevokeSensor}
+	if c.Rekey != nil && c.Rekey.Key != nil { // and without its key, a survivor's batches could not be read
+		only.Rekey = c.Rekey
+	}
+	return only
+}
+
+// endedNames returns the names of the tokens that a change revokes or rotates.
+func (c *Change) endedNames() (names []string) {
+	if c.RevokeToken != "" {
+		names = append(names, c.RevokeToken)
+	}
+	for _, rotate := range c.Rotate {
+		names = append(names, rotate.Name)
+	}
+	return names
+}
+
+// judge finds the era, and the revisions that stand.
+func (s *State) judge() {
+	var restore Restore
+	for i, e := range s.entries {
+		if r := e.Change.Restore; r != nil && r.Era > restore.Era {
+			restore = *r
+		}
+		for _, name := range e.Change.endedNames() {
+			s.endings[name] = append(s.endings[name], &s.entries[i])
+		}
+	}
+	s.Era = restore.Era
+	kept := make(map[ID]bool, len(restore.Kept))
+	for _, id := range restore.Kept {
+		kept[id] = true
+	}
+	// A token's grant comes before all that it asked for, so one pass follows a chain of tokens.
+	for i, e := range s.entries {
+		if kept[e.id] || e.Era == s.Era && s.Honours(e.Change.By, e.action().At) {
+			s.standing[e.id] = &s.entries[i]
+		}
+	}
+}
+
+// Honours reports whether a change stands that a token asked for at that time, in this era.
+// Without a token it does.
+func (s *State) Honours(by *Bearer, at api.Time) bool {
+	if by == nil {
+		return true
+	}
+	if by.Grant != (ID{}) && s.standing[by.Grant] == nil {
+		return false
+	}
+	// An ending that a survivor brings back does not undo what was confirmed since the restore.
+	return !slices.ContainsFunc(s.endings[by.Name], func(e *entry) bool { return e.Era == s.Era && at > e.Until && s.ends(e, *by) })
+}
+
+// good reports whether a token can be used now.
+func (s *State) good(by Bearer) bool {
+	if by.Grant == (ID{}) {
+		return by.Generation == s.Rotated[by.Name].Generation
+	}
+	return s.standing[by.Grant] != nil && !slices.ContainsFunc(s.endings[by.Name], func(e *entry) bool { return s.ends(e, by) })
+}
+
+// ends reports whether a revision that ends tokens of this one's name ends this one.
+func (s *State) ends(e *entry, by Bearer) bool {
+	if grant := s.standing[by.Grant]; grant != nil {
+		return e.Era > grant.Era || e.Era == grant.Era && e.Number >= grant.Number
+	}
+	return slices.ContainsFunc(e.Change.Rotate, func(r Rotate) bool { return r.Name == by.Name && r.Generation > by.Generation })
+}
+
+// until returns the Until of a revision that is about to be added. Whatever the clocks
+// say, it spares all that the author knew. Of the rest, it spares what surely came first.
+func (s *State) until(r *Revision) (until api.Time) {
+	names := r.Change.endedNames()
+	if names == nil {
+		return 0
+	}
+	until = r.action().At - api.Time(clockSlack.Milliseconds())
+	for _, e := range s.entries {
+		if by := e.Change.By; by != nil && slices.Contains(names, by.Name) {
+			until = max(until, e.action().At)
+		}
+	}
+	return until
+}
