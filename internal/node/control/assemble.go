@@ -26,15 +26,20 @@ func (n *Node) assemble(detector *detect.Detector, rules *danger.Book) {
 	serial := uint64(n.Incarnation) >> 2
 	n.assembleRevisions(signer)
 	segments := n.assembleHistory(signer, random)
-	n.clock.postpone = n.postpone
 	n.startup = startup{plan: plan, log: n.Log, clock: &n.clock, layout: &n.layout, probes: &n.probes, assessor: &n.assessor}
 
-	n.links = links{plan: plan, clock: &n.clock, layout: &n.layout, catalog: segments, probes: &n.probes, inquiries: &n.inquiries,
+	n.links = links{plan: plan, out: n.Out, clock: &n.clock, layout: &n.layout, catalog: segments, probes: &n.probes, inquiries: &n.inquiries,
 		intake: &n.intake, follower: &n.follower, assessor: &n.assessor,
 		deadline: deadline{length: plan.Deadline, grace: n.Grace}}
-	n.probes = prober{out: n.Out, log: n.Log, clock: &n.clock, deadline: &n.links.deadline, nodes: n.layout.nodes, round: serial, pace: pacer{swamped: n.Swamped}}
-	n.follower = follower{owned: n.layout.owned, out: n.Out, clock: &n.clock, deadline: &n.links.deadline}
-	n.intake = intake{clock: &n.clock, gossip: n.gossip, startup: &n.startup, reader: &n.reader, auditor: &n.auditor, follower: &n.follower,
+	n.probes = prober{out: n.Out, log: n.Log, clock: &n.clock, deadline: &n.links.deadline, nodes: n.layout.nodes, pace: pacer{swamped: n.Swamped}}
+	n.follower = follower{out: n.Out, clock: &n.clock, deadline: &n.links.deadline}
+	n.peers = peers{out: n.Out, clock: &n.clock, layout: &n.layout, probes: &n.probes, links: &n.links, startup: &n.startup, me: *newPeer(plan, n.Index)}
+	for _, index := range plan.PeersOf(n.Index) {
+		n.peers.all = append(n.peers.all, newPeer(plan, index))
+	}
+	n.replicator = replicator{out: n.Out, clock: &n.clock, layout: &n.layout}
+	n.records = recordSharer{out: n.Out, clock: &n.clock, layout: &n.layout, intake: &n.intake, reader: &n.reader, office: &n.office, replicator: &n.replicator}
+	n.intake = intake{clock: &n.clock, peers: &n.peers, replicator: &n.replicator, gossip: n.gossip, startup: &n.startup, reader: &n.reader, auditor: &n.auditor, follower: &n.follower,
 		assessor: &n.assessor, expirer: &n.expirer, pinner: &n.pinner}
 	n.reader = reader{plan: plan, disk: n.Disk, clock: &n.clock, layout: &n.layout, ledger: n.ledger, detector: detector,
 		office: &n.office, auditor: &n.auditor, history: &n.history}
@@ -42,7 +47,7 @@ func (n *Node) assemble(detector *detect.Detector, rules *danger.Book) {
 	n.assessor = assessor{plan: plan, clock: &n.clock, follower: &n.follower, history: &n.history}
 	n.inquiries = inquirer{out: n.Out, clock: &n.clock, public: n.public, serial: serial, open: map[uint64]*inquiry{}}
 	n.auditor = auditor{plan: plan, clock: &n.clock, inquiries: &n.inquiries, layout: &n.layout, startup: &n.startup, public: n.public,
-		ledger: n.ledger, disk: n.Disk, random: random, office: &n.office}
+		ledger: n.ledger, disk: n.Disk, random: random, office: &n.office, peers: &n.peers}
 	n.watcher = watcher{plan: plan, index: n.Index, clock: &n.clock, layout: &n.layout, ledger: n.ledger, detector: detector,
 		probes: &n.probes, dangerMonitor: &n.dangerMonitor, startup: &n.startup, office: &n.office, assessor: &n.assessor,
 		vitals: map[message.Addr]api.Vitals{}, controls: map[int]*health{}}
@@ -50,7 +55,7 @@ func (n *Node) assemble(detector *detect.Detector, rules *danger.Book) {
 		rules:  rulebook{plan: plan, revisions: n.Revisions, book: rules},
 		logOf:  func(s int) *alarm.Log { return n.layout.subregion(s).alarms },
 		record: func(s int, e *alarm.Event) { n.office.record(n.layout.subregion(s), record{Event: e}, nil) }}
-	n.office = office{plan: plan, disk: n.Disk, out: n.Out, log: n.Log, signer: signer, clock: &n.clock,
+	n.office = office{plan: plan, disk: n.Disk, peers: &n.peers, replicator: &n.replicator, log: n.Log, signer: signer, clock: &n.clock,
 		layout: &n.layout, ledger: n.ledger, probes: &n.probes, incarnation: n.Incarnation, read: n.reader.readRecords}
 }
 
@@ -66,7 +71,7 @@ func (n *Node) assembleHistory(signer ed25519.PrivateKey, random *rand.ChaCha8) 
 		},
 		Stored: n.office.fileEntry, Arrived: n.history.adopt, Expiring: n.history.expiring,
 	})
-	n.expirer = expirer{plan: plan, disk: n.Disk, out: n.Out, public: n.public, signer: signer, clock: &n.clock,
+	n.expirer = expirer{plan: plan, peers: &n.peers, disk: n.Disk, out: n.Out, public: n.public, signer: signer, clock: &n.clock,
 		layout: &n.layout, ledger: n.ledger, startup: &n.startup, office: &n.office}
 	n.history = history{plan: plan, index: n.Index, disk: n.Disk, clock: &n.clock, layout: &n.layout, ledger: n.ledger,
 		catalog: segments, startup: &n.startup, office: &n.office, auditor: &n.auditor, expirer: &n.expirer}
@@ -75,9 +80,9 @@ func (n *Node) assembleHistory(signer ed25519.PrivateKey, random *rand.ChaCha8) 
 	return segments
 }
 
-// assembleRevisions has the process learn of changes from its storage nodes, and check signatures by them.
+// assembleRevisions has the process learn of changes from its peers and storage nodes, and check signatures by them.
 func (n *Node) assembleRevisions(signer ed25519.PrivateKey) {
-	var peers []message.Addr
+	peers := message.Controls(n.Plan.PeersOf(n.Index))
 	for _, node := range n.layout.holding() {
 		peers = append(peers, node.addr)
 	}

@@ -7,29 +7,30 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/levee/internal/node/control/clock"
 	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/keys"
+	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/signedlog"
+	"example.com/levee/internal/proto/steady"
 )
 
 // The audit asks each primary for all its new rows, and goes round the older
-// ones. Its pace is its own: no query causes an audit or a challenge.
+// ones. Its pace is its own: no query causes an audit or a challenge. A node's
+// leader tells its peers the outcome, and they ask for themselves only if that is overdue.
 const (
 	auditPatience = 10 * time.Second
 	// Every reviewEvery-th audit also asks for about reviewRows older rows.
 	reviewEvery = 8
 	reviewRows  = 1024
-	// On a backhaul it asks for packetRows of them at a time, so that no reply to a probe waits long behind them.
-	packetRows = 64
-	// One inquiry asks for about auditRows rows, of rowBytes each, or fewer on a narrow link.
+	// One inquiry asks for about auditRows rows.
 	auditRows = 8192
-	rowBytes  = 8
 
 	// challengeEvery gives a node, which holds up to four logs, at most two
-	// challenges a second from a shard's two replicas.
+	// challenges a second, even from two leaders.
 	challengeEvery = 4 * time.Second
 	// One challenge names at most maxChallenged slots, within challengePeriods.
 	maxChallenged    = 256
@@ -53,6 +54,7 @@ type auditor struct {
 	random *rand.ChaCha8
 	// office files what has been proven.
 	office *office
+	peers  *peers
 }
 
 // auditState is the auditor's record of one subregion.
@@ -69,8 +71,8 @@ type auditState struct {
 	auditAt, challengeAt roster.Time
 	// reviewed is how far the round of older rows has got, or 0 before it has begun.
 	reviewed roster.Time
-	// caught is the last start of the primary in which this process proved that it withholds readings.
-	caught signedlog.Incarnation
+	// sharedAt is when a peer last told of an audit.
+	sharedAt steady.Time
 }
 
 func (s *auditState) audited() roster.Time { return roster.Time(s.signedTo.Load()) }
@@ -89,15 +91,15 @@ func (a *auditor) audit(sub *subregion) {
 	if sub.audit.auditing || a.clock.Now() < sub.audit.auditAt {
 		return
 	}
-	if sub.holders[0].node.crowded() && a.clock.Now().Sub(sub.audit.audited()) < a.plan.Lag/2 {
-		return // it can wait
+	if primary := sub.holders[0].node; primary.leader != nil && a.clock.Steady().Sub(max(sub.audit.sharedAt, primary.routedAt)) < a.plan.Lag/2 {
+		return
 	}
 	if !sub.audit.brokenOff {
 		sub.audit.reaudit(sub.audit.audited() + 1)
 	}
 	from, to := max(sub.audit.late-1, a.clock.Now().Add(-ledger.Recent), a.plan.Start-1), a.clock.Now()
 	sub.audit.auditing, sub.audit.late = true, 0
-	a.auditWindow(sub, from, to, auditRows, func(left []signedlog.Scope) {
+	a.auditWindow(sub, from, to, func(left []signedlog.Scope) {
 		sub.audit.auditing, sub.audit.brokenOff = false, len(left) > 0
 		for _, scope := range left {
 			sub.audit.reaudit(scope.From + 1)
@@ -108,18 +110,29 @@ func (a *auditor) audit(sub *subregion) {
 		sub.audit.signedTo.Store(int64(to))
 		sub.audit.auditAt = to.Add(a.auditEvery())
 		sub.audit.audits++
-		if sub.audit.audits%reviewEvery == 0 && !sub.holders[0].node.crowded() {
+		if a.clock.Verdict() == clock.InStep {
+			a.peers.tell(sub.index, &message.Message{Audited: &message.Audited{Subregion: sub.index, To: to, Late: sub.audit.late, Records: a.office.written(sub)}})
+		}
+		if sub.audit.audits%reviewEvery == 0 {
 			a.review(sub)
 		}
 	})
 }
 
-// auditWindow has the primary sign for every row in a window, oldest first.
-func (a *auditor) auditWindow(sub *subregion, from, to roster.Time, maxRows int, done func(left []signedlog.Scope)) {
-	span := func() time.Duration {
-		rows := min(maxRows, sub.holders[0].node.answers.Bytes()/rowBytes)
-		return a.plan.Period * time.Duration(rows) / time.Duration(a.plan.Sensors[sub.index])
+// takeAudited relies on a peer's audit, once this process has read what that put on record.
+func (a *auditor) takeAudited(m *message.Audited) {
+	if !a.layout.owned.Contains(m.Subregion) || a.clock.Verdict() != clock.InStep {
+		return
 	}
+	if sub := a.layout.subregion(m.Subregion); !sub.audit.auditing && sub.office.Has(m.Records) {
+		sub.audit.signedTo.Store(int64(min(m.To, a.clock.Now())))
+		sub.audit.late, sub.audit.brokenOff, sub.audit.sharedAt = m.Late, false, a.clock.Steady()
+	}
+}
+
+// auditWindow has the primary sign for every row in a window, oldest first.
+func (a *auditor) auditWindow(sub *subregion, from, to roster.Time, done func(left []signedlog.Scope)) {
+	span := a.plan.Period * auditRows / time.Duration(a.plan.Sensors[sub.index])
 	whole := []signedlog.Scope{{From: from, To: to, Values: signedlog.Everything}}
 	a.inquiries.askSeries(&inquirySeries{sub: sub, left: whole, span: span, patience: auditPatience, done: done, take: func(ask *signedlog.Inquiry, signed codec.Signed) bool {
 		s := a.inquiries.openStatement(sub.holders[0].node, ask, signed)
@@ -145,11 +158,7 @@ func (a *auditor) review(sub *subregion) {
 	if state.reviewed >= now {
 		state.reviewed = roster.Never
 	}
-	rows := reviewRows
-	if sub.holders[0].node.far() {
-		rows = packetRows
-	}
-	a.auditWindow(sub, from, min(state.reviewed, now), rows, func([]signedlog.Scope) {})
+	a.auditWindow(sub, from, min(state.reviewed, now), func([]signedlog.Scope) {})
 }
 
 // challenge asks every holder about the witnessed readings that are still
@@ -158,7 +167,11 @@ func (a *auditor) challenge(sub *subregion, watermark roster.Time) {
 	if sub.audit.challenging || a.clock.Now() < sub.audit.challengeAt {
 		return
 	}
-	slots := a.ledger.Unexplained(sub.index, watermark.Add(challengeEvery+2*heartbeat), maxChallenged, challengePeriods)
+	lead := challengeEvery + 2*heartbeat
+	if sub.holders[0].node.leader != nil {
+		lead = -challengeEvery
+	}
+	slots := a.ledger.Unexplained(sub.index, watermark.Add(lead), maxChallenged, challengePeriods)
 	if len(slots) == 0 {
 		return
 	}
@@ -174,7 +187,7 @@ func (a *auditor) challenge(sub *subregion, watermark roster.Time) {
 		ask := a.challengeAbout(sub, slots)
 		c.awaiting++
 		h.node.challenged++
-		a.inquiries.inquire(&inquiry{node: h.node, ask: ask, reply: func(signed codec.Signed) { a.takeDenial(c, h, ask, signed) }}, challengeEvery)
+		a.inquiries.inquire(&inquiry{holder: h, ask: ask, reply: func(signed codec.Signed) { a.takeDenial(c, h, ask, signed) }}, challengeEvery)
 	}
 }
 
@@ -188,7 +201,8 @@ type challenge struct {
 	sub      *subregion
 	slots    []roster.Slot
 	awaiting int
-	denial   ledger.Denial
+	// id is that of the inquiry that the primary answered.
+	id uint64
 	// replies has the primary's first, if byPrimary.
 	replies   []codec.Signed
 	byPrimary bool
@@ -208,13 +222,23 @@ func (a *auditor) takeDenial(c *challenge, h *holder, ask *signedlog.Inquiry, si
 	if h == c.sub.holders[0] {
 		c.byPrimary = a.judge(c.sub, s, signed)
 		c.replies = slices.Insert(c.replies, 0, signed)
-		c.denial = ledger.Denial{Period: c.slots[len(c.slots)-1].Period, ID: ask.ID}
+		c.id = ask.ID
 	} else if rows, _ := c.sub.data.Rows(ask); slices.Equal(rows, s.Rows) {
 		c.replies = append(c.replies, signed)
 	}
 	if c.byPrimary && len(c.replies) > 1 {
-		a.disk.Write(disk.Change{Key: denialKey(c.sub.index, c.denial), Value: codec.Encode(c.replies)})
-		a.ledger.Deny(c.sub.index, c.slots, c.denial)
+		denied := &message.Denied{Subregion: c.sub.index, ID: c.id, Slots: c.slots, Replies: slices.Clone(c.replies)}
+		a.takeDenied(denied)
+		a.peers.tell(c.sub.index, &message.Message{Denied: denied})
+	}
+}
+
+// takeDenied records the outcome of a challenge, this process's or a peer's.
+func (a *auditor) takeDenied(m *message.Denied) {
+	if a.layout.owned.Contains(m.Subregion) && len(m.Slots) > 0 {
+		denial := ledger.Denial{Period: m.Slots[len(m.Slots)-1].Period, ID: m.ID}
+		a.disk.Write(disk.Change{Key: denialKey(m.Subregion, denial), Value: codec.Encode(m.Replies)})
+		a.ledger.Deny(m.Subregion, m.Slots, denial)
 	}
 }
 

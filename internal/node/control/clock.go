@@ -11,6 +11,7 @@ import (
 	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/steady"
 )
 
 // Every time that a caller gives is a reading of the wall clock, which may be
@@ -22,8 +23,9 @@ type timekeeping struct {
 	*clock.Keeper
 	// inStepAt is the latest reading if the clock is in step, or else 0.
 	inStepAt atomic.Int64
-	// postpone passes on every time that others wait for, after a leap.
-	postpone func(later func(...*roster.Time))
+	// steady is the time for timeouts, as of the wall clock's reading steadyAt. A jump does not move it.
+	steady   steady.Time
+	steadyAt roster.Time
 }
 
 // start begins at the latest time that the disk shows to have passed.
@@ -34,6 +36,7 @@ func (t *timekeeping) start(wall roster.Time, plan *roster.Plan, book *ledger.Le
 			passed = max(passed, e.Closed+1)
 		}
 	}
+	t.steady, t.steadyAt = steady.Start, wall
 	t.Keeper = clock.NewKeeper(wall, passed, len(l.nodes), len(l.holding()))
 }
 
@@ -45,31 +48,23 @@ func (t *timekeeping) publish() {
 	t.inStepAt.Store(int64(at))
 }
 
-// learn has the keeper told something. If its time leaps, whoever is being
-// waited for gets no less time to answer.
-func (t *timekeeping) learn(tell func()) {
-	before := t.Now()
-	tell()
-	t.publish()
-	leap := t.Now().Sub(before)
-	if leap == 0 {
-		return
+// Steady returns the time for timeouts.
+func (t *timekeeping) Steady() steady.Time { return t.steady }
+
+// read moves both clocks on, and reports whether the wall clock has jumped.
+func (t *timekeeping) read(wall roster.Time) (jumped bool) {
+	if jumped = t.Read(wall); jumped {
+		t.steady, t.steadyAt = t.steady+1, wall
+	} else if wall > t.steadyAt {
+		t.steady, t.steadyAt = t.steady.Add(wall.Sub(t.steadyAt)), wall
 	}
-	t.postpone(func(times ...*roster.Time) {
-		for _, at := range times {
-			if *at != 0 && *at != roster.Never {
-				*at = at.Add(leap)
-			}
-		}
-	})
+	t.publish()
+	return jumped
 }
 
-func (n *Node) postpone(later func(...*roster.Time)) {
-	later(&n.schedule.checkpointAt)
-	n.startup.postpone(later)
-	n.probes.postpone(later)
-	n.inquiries.postpone(later)
-	n.links.postpone(later)
+// wallAt returns what the wall clock will read at a steady time, or in a heartbeat if that is sooner.
+func (t *timekeeping) wallAt(at steady.Time) roster.Time {
+	return t.steadyAt.Add(min(max(at, t.steady).Sub(t.steady), heartbeat))
 }
 
 // lock takes the lock and moves the clock on. After a jump it asks every node for the time.
@@ -79,13 +74,12 @@ func (n *Node) lock(wall roster.Time) {
 		// Under load a caller may have waited that long since it read the clock, which is no jump.
 		wall = n.Wall()
 	}
-	jumped := n.clock.Read(wall)
-	n.clock.publish()
-	if jumped {
+	if n.clock.read(wall) {
 		for _, node := range n.layout.holding() {
+			node.answering = false // the process may have been paused, and lost its links
 			n.probes.want(node)
 		}
-		n.probes.sendWanted()
+		n.probes.sendQueued()
 	}
 }
 

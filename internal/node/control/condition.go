@@ -6,6 +6,7 @@ import (
 
 	"example.com/levee/internal/node/availability"
 	"example.com/levee/internal/node/control/clock"
+	"example.com/levee/internal/node/control/fresh"
 	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
@@ -32,7 +33,7 @@ func (a *assessor) condition(sub *subregion) availability.Reason {
 		return availability.Restarted
 	case node.trouble == message.RadioQuiet:
 		return availability.RadioCut
-	case node.trouble == message.NoBackup:
+	case node.trouble == message.NoBackup, !slices.ContainsFunc(sub.holders[1:], func(h *holder) bool { return !h.node.down }):
 		return availability.NoBackup
 	case node.trouble != message.Well:
 		return availability.DiskStalled
@@ -60,20 +61,20 @@ func (a *assessor) settle(sub *subregion) {
 	if len(sub.waiting) == 0 {
 		return
 	}
-	fresh := ^uint64(0)
+	served := ^fresh.Round(0)
 	for _, h := range sub.holders {
 		// While the primary lags the part is unavailable, and its backups may be as slow to read.
 		if !h.node.down && !h.lagging && (!sub.holders[0].lagging || sub.holders[0].node.down) {
-			fresh = min(fresh, h.usable())
+			served = min(served, h.reading.Round())
 		}
 	}
-	if sub.waiting[0].query.round > fresh {
+	if sub.waiting[0].query.round > served {
 		return
 	}
 	standing := ledger.Standing{Facts: a.facts(sub), Doubts: a.history.doubts(sub), Overdue: watermarkAt(a.plan, a.clock.Now())}
 	released := 0
 	for _, w := range sub.waiting {
-		if w.query.round > fresh {
+		if w.query.round > served {
 			break
 		}
 		released++

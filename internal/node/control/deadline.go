@@ -3,7 +3,7 @@ package control
 import (
 	"time"
 
-	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/steady"
 )
 
 // deadline is the one timer for all the probes and catch-ups that queries wait for.
@@ -11,7 +11,7 @@ type deadline struct {
 	// length is how long a wait may last beyond the round trips that it needs.
 	length time.Duration
 	// next is no later than the first moment at which one of them is overdue.
-	next roster.Time
+	next steady.Time
 	// excused is set while next has been put off because this process was held up. It is not
 	// put off twice in a row.
 	excused bool
@@ -20,12 +20,16 @@ type deadline struct {
 	granted time.Duration
 }
 
-// watch has the timer cover a wait that could have ended at the given time.
-func (d *deadline) watch(expected roster.Time) { d.next = min(d.next, expected.Add(d.length)) }
+// watch has the timer cover a wait that could have ended at the given time, unless that is Never.
+func (d *deadline) watch(expected steady.Time) {
+	if expected != steady.Never {
+		d.next = min(d.next, expected.Add(d.length))
+	}
+}
 
 // review reports whether the timer has expired. If so it is cleared, and the caller must call
 // passed for every wait, which sets it again.
-func (d *deadline) review(now roster.Time) bool {
+func (d *deadline) review(now steady.Time) bool {
 	if now < d.next {
 		return false
 	}
@@ -34,7 +38,7 @@ func (d *deadline) review(now roster.Time) bool {
 		d.next, d.excused = now.Add(moment), true
 		return false
 	}
-	d.next, d.excused = roster.Never, false
+	d.next, d.excused = steady.Never, false
 	if d.grace != nil {
 		d.granted = d.grace()
 	}
@@ -43,7 +47,7 @@ func (d *deadline) review(now roster.Time) bool {
 
 // passed reports whether a wait is overdue. If not, it is watched again.
 // A reply that this process has had no time to read is not late.
-func (d *deadline) passed(now, expected roster.Time) bool {
+func (d *deadline) passed(now, expected steady.Time) bool {
 	switch waited := now.Sub(expected); {
 	case waited-d.granted >= d.length:
 		return true

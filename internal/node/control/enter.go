@@ -10,15 +10,17 @@ import (
 
 // intake adds what the holders send to the process's copies of the logs, and passes on what is new.
 type intake struct {
-	clock    *timekeeping
-	gossip   *catchup.Gossip
-	startup  *startup
-	reader   *reader
-	auditor  *auditor
-	follower *follower
-	assessor *assessor
-	expirer  *expirer
-	pinner   *pinner
+	clock      *timekeeping
+	gossip     *catchup.Gossip
+	startup    *startup
+	peers      *peers
+	replicator *replicator
+	reader     *reader
+	auditor    *auditor
+	follower   *follower
+	assessor   *assessor
+	expirer    *expirer
+	pinner     *pinner
 }
 
 // catchUp has the follower fetch what a holder claims and the ledger lacks.
@@ -29,7 +31,6 @@ func (in *intake) catchUp(h *holder) {
 }
 
 func (in *intake) grown(sub *subregion) {
-	in.addOrphans(sub)
 	for _, h := range sub.holders {
 		in.catchUp(h)
 	}
@@ -38,70 +39,59 @@ func (in *intake) grown(sub *subregion) {
 	in.reader.checkpointIfFull()
 }
 
-// takePush takes a batch that came unasked: a primary's own, or a copy that a holder passes on.
-func (in *intake) takePush(node *storageNode, b *signedlog.Batch) {
+// mayShow reports whether batches that come unasked from a node, or through its leader, may be entered.
+// A process that nobody hears cannot ask what a new revision is. If it is a
+// revocation, the process would show rows that the others ignore.
+func (in *intake) mayShow(leader *peer, node *storageNode) bool {
+	if leader != nil {
+		return !in.gossip.OutOfStep(leader.addr)
+	}
+	return !in.gossip.OutOfStep(node.addr)
+}
+
+// takePush takes a primary's new batch, which has come through its leader unless that is nil.
+func (in *intake) takePush(leader *peer, node *storageNode, b *signedlog.Batch) {
 	source, h := node.source(b.Log)
-	if source == nil {
+	if source == nil || b.Log.Office || h != h.sub.holders[0] {
 		return
 	}
-	// A process that nobody hears cannot ask what a new revision is. If it is a revocation,
-	// the process would show rows that the others ignore. So the batch waits, as if for its parent.
-	if !b.Log.Office && in.gossip.OutOfStep(node.addr) {
-		in.keepOrphan(h, b)
-		return
+	if leader == nil {
+		in.replicator.clearWay(h.sub, b)
 	}
-	outcome := in.add(h, source, b)
-	if outcome == signedlog.Orphan && !b.Log.Office {
-		in.keepOrphan(h, b)
+	outcome := signedlog.Orphan
+	if in.mayShow(leader, node) {
+		outcome = source.Add(in.clock.Steady(), b)
 	}
-	if outcome.New() {
-		if !b.Log.Office {
-			h.sub.noteFirst(in.clock.Now(), h)
-		}
+	switch {
+	case outcome == signedlog.Orphan:
+		source.Expect(b.Head)
+		in.catchUp(h)
+	case outcome.New():
+		in.passOn(leader, h, b)
+		in.enter(h, b, outcome, true)
 		in.grown(h.sub)
+	case outcome == signedlog.Known && (leader == nil || node.leader != nil) && source.Ration.Take(in.clock.Steady(), catchup.Cost(b)):
+		in.passOn(leader, h, b) // the node has a new leader, and the last one may not have done so
 	}
 }
 
-func (in *intake) keepOrphan(h *holder, b *signedlog.Batch) {
-	if !in.pinner.mayBeThiefs(h, b) {
-		h.orphans.keep(in.clock.Now(), b)
+func (in *intake) passOn(leader *peer, h *holder, b *signedlog.Batch) {
+	if leader == nil {
+		in.peers.tell(h.sub.index, h.node.relay(&message.Message{Push: b}))
 	}
+	in.replicator.push(h.sub, b)
 }
 
-func (in *intake) add(h *holder, source *catchup.Source, b *signedlog.Batch) signedlog.Outcome {
-	outcome := source.Add(in.clock.Now(), b)
+func (in *intake) enter(h *holder, b *signedlog.Batch, outcome signedlog.Outcome, justSent bool) {
 	if outcome == signedlog.Forked {
-		in.auditor.noteFork(h.sub, source.Archive.Rivals(b), h == h.sub.holders[0])
+		source, _ := h.node.source(b.Log)
+		in.auditor.noteFork(h.sub, source.Archive.Rivals(b), justSent)
 	}
-	if outcome.New() {
-		in.reader.enter(h.sub, b)
-		for _, other := range h.sub.holders {
-			other.node.probing.noteRead(b)
-		}
-	}
-	return outcome
+	in.reader.enter(h.sub, b)
 }
 
-// addOrphans adds those whose parents have come.
-func (in *intake) addOrphans(sub *subregion) {
-	for more := true; more; {
-		more = false
-		for _, h := range sub.holders {
-			if in.gossip.OutOfStep(h.node.addr) {
-				continue
-			}
-			if b := h.orphans.next(sub.data); b != nil {
-				in.add(h, &h.data, b)
-				more = true
-			}
-		}
-	}
-	for _, h := range sub.holders {
-		h.orphans.forgetRead(sub.data)
-	}
-}
-
-func (in *intake) takeBatches(node *storageNode, reply *message.Batches) {
+// takeBatches takes the reply to a fetch: this process's own, or one of the node's leader's that brought it news.
+func (in *intake) takeBatches(leader *peer, node *storageNode, reply *message.Batches) {
 	source, h := node.source(reply.Fetch.Log)
 	if source == nil {
 		return
@@ -109,32 +99,45 @@ func (in *intake) takeBatches(node *storageNode, reply *message.Batches) {
 	if reply.Horizon != nil {
 		in.expirer.takeHorizon(reply.Horizon)
 	}
-	stolen := slices.ContainsFunc(reply.Batches, func(b *signedlog.Batch) bool { return in.pinner.mayBeThiefs(h, b) })
+	var added []*signedlog.Batch
 	kept := func(b *signedlog.Batch, outcome signedlog.Outcome) {
-		stolen = stolen || in.pinner.mayBeThiefs(h, b) // a large one comes in parts
-		if outcome == signedlog.Forked {
-			in.auditor.noteFork(h.sub, source.Archive.Rivals(b), false)
-		}
-		in.reader.enter(h.sub, b)
+		in.enter(h, b, outcome, false)
+		added = append(added, b)
 	}
-	source.ExpectTrip(node.probing.meter.empty())
-	if source.Take(in.clock.Now(), reply, kept) {
-		if !stolen {
-			h.progressAt = in.clock.Now()
-		}
-		if reply.Fetch.Log.Office {
-			in.startup.recordsAt = in.clock.Now()
-		} else {
-			h.sub.noteFirst(in.clock.Now(), h)
+	now, progress := in.clock.Steady(), false
+	switch {
+	case source.Asked(reply):
+		source.direct = source.direct || reply.Declined == message.AskHolder
+		progress = source.Take(now, reply, kept)
+		in.follower.endTurn(h)
+	case leader != nil && in.mayShow(leader, node):
+		for _, b := range reply.Batches {
+			if outcome := source.Add(now, b); outcome.New() {
+				kept(b, outcome)
+			}
 		}
 	}
-	in.follower.endTurn(h)
+	if (progress || added != nil) && !slices.ContainsFunc(reply.Batches, func(b *signedlog.Batch) bool { return in.pinner.mayBeThiefs(h, b) }) {
+		h.progressAt = now
+	}
+	if added != nil {
+		in.passOnFetched(leader, h, reply, added)
+	}
 	in.grown(h.sub)
 }
 
-// holds reports whether a batch is at the end of a followed log already.
-func (n *Node) holds(b *signedlog.Batch) bool {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	return n.layout.followed.Contains(b.Log.Subregion) && n.layout.subregion(b.Log.Subregion).data.Vector().Contains(b.Head)
+// passOnFetched spares the peers a fetch. A few batches from their primary were lost on their
+// way, and still await their shares. More are a backlog, which backups fetch at their own pace.
+func (in *intake) passOnFetched(leader *peer, h *holder, reply *message.Batches, added []*signedlog.Batch) {
+	if leader == nil {
+		in.peers.tell(h.sub.index, h.node.relay(&message.Message{Batches: reply}))
+	}
+	switch {
+	case reply.Fetch.Log.Office:
+		in.startup.recordsAt = in.clock.Steady()
+	case h == h.sub.holders[0] && len(added) <= catchup.LongRun && !h.data.FarAhead():
+		for _, b := range added {
+			in.replicator.push(h.sub, b)
+		}
+	}
 }

@@ -42,6 +42,7 @@ type expirer struct {
 	plan    *roster.Plan
 	disk    disk.Disk
 	out     message.Sender
+	peers   *peers
 	public  *keys.Public
 	signer  ed25519.PrivateKey
 	clock   *timekeeping
@@ -74,7 +75,7 @@ func (x *expirer) watchAgreement() {
 	case inStep && recent:
 		a.time = min(x.clock.Now(), a.reported)
 		x.office.end(sub, api.Clock, expiryCause)
-	case inStep && x.startup.settled() && x.clock.Now().Sub(x.startup.began) > recentPeriods*x.plan.Period && x.clock.Now().Sub(x.plan.Start) > x.plan.Retention:
+	case inStep && x.startup.settled() && x.startup.age() > recentPeriods*x.plan.Period && x.clock.Now().Sub(x.plan.Start) > x.plan.Retention:
 		// A wrong clock has its own alarm, and after a start the sensors get time to report.
 		x.office.raise(sub, alarm.Finding{Kind: api.Clock, Cause: expiryCause, Reason: fmt.Sprintf(
 			"Old readings of subregions %d-%d are being kept, since most of their sensors have not lately confirmed the time. Disks will fill.",
@@ -137,8 +138,11 @@ func (x *expirer) stillNeeded(b *signedlog.Batch, period roster.Period) bool {
 
 func (x *expirer) grant(sub *subregion, signed codec.Signed) {
 	if sub.data.Expire(signed) || sub.office.Expire(signed) {
-		for _, holder := range sub.holders {
-			x.out.Send(holder.node.addr, &message.Message{Horizon: signed})
+		x.peers.tell(sub.index, &message.Message{Horizon: signed})
+		for _, h := range sub.holders {
+			if h.node.led() {
+				x.out.Send(h.node.addr, &message.Message{Horizon: signed})
+			}
 		}
 	}
 }

@@ -1,11 +1,8 @@
 package control
 
 import (
-	"slices"
-
-	"example.com/levee/internal/proto/catchup"
 	"example.com/levee/internal/proto/message"
-	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/steady"
 )
 
 // follower copies the holders' logs, and keeps track of how far each has been read.
@@ -14,23 +11,17 @@ type follower struct {
 	clock    *timekeeping
 	deadline *deadline
 	backlog  backlog
-	// owned is the subregions whose logs queries wait for. The others give way on a full link.
-	owned roster.Span
 }
 
-// catchUp fetches what the holder claims and the ledger lacks. Once nothing
-// is lacking, the holder's latest reply is good for queries, and it reports so.
+// catchUp fetches what the holder claims and the ledger lacks. It reports
+// whether nothing is lacking any more, so that the holder's latest reply is good for queries.
 func (f *follower) catchUp(h *holder) (caughtUp bool) {
-	if h.behindSince == 0 {
-		return false
-	}
 	if h.data.Matched() && h.office.Matched() {
-		h.orphans.outdate(h.node.probing.answeredAt)
-		h.fresh, h.behindSince, h.lagging, h.unread = h.node.replied, 0, false, h.unread[:0]
-		return true
+		h.lagging, h.data.direct, h.office.direct = false, false, false
+		return h.reading.CatchUp()
 	}
-	if h.passReplies() && h.lagging {
-		h.lagging = f.deadline.passed(f.clock.Now(), h.expected())
+	if h.reading.Advance(h.holds) && h.lagging {
+		h.lagging = f.deadline.passed(f.clock.Steady(), h.expected())
 	}
 	if !h.lagging {
 		f.deadline.watch(h.expected())
@@ -38,51 +29,40 @@ func (f *follower) catchUp(h *holder) (caughtUp bool) {
 	if f.clock.Checking() {
 		return false // what the batches bring to light could not be dated
 	}
-	if h.repeatsDue(f.clock.Now()) {
-		return false
-	}
-	if !f.officeComesElsewhere(h) {
-		f.pull(h, &h.office)
-	}
-	switch {
-	case h.data.FarAhead(), h.lagging && h.node.far() && !h.data.Matched():
-		f.awaitTurn(h)
-	case f.owned.Contains(h.sub.index) || !h.node.crowded():
-		f.pull(h, &h.data)
+	for _, s := range h.sources() {
+		if s.FarAhead() {
+			f.awaitTurn(h, s)
+		} else {
+			f.pull(h, s)
+		}
 	}
 	return false
 }
 
-// officeComesElsewhere reports whether a long run of records, which would have to
-// cross a backhaul, has just been asked of another holder.
-func (f *follower) officeComesElsewhere(h *holder) bool {
-	return h.node.far() && h.office.FarAhead() && slices.ContainsFunc(h.sub.holders, func(other *holder) bool {
-		return other != h && other.office.Awaited(f.clock.Now(), other.node.turn())
-	})
+// expected returns when a holder that is behind could have been read, or Never.
+func (h *holder) expected() steady.Time {
+	if since := h.reading.BehindSince(); since != 0 {
+		return since.Add(h.node.probing.allowed())
+	}
+	return steady.Never
 }
 
 // beginsToLag marks a holder that has been behind for longer than the deadline.
 func (f *follower) beginsToLag(h *holder) bool {
-	if h.lagging || h.behindSince == 0 || !f.deadline.passed(f.clock.Now(), h.expected()) {
+	if h.lagging || !f.deadline.passed(f.clock.Steady(), h.expected()) {
 		return false
 	}
 	h.lagging = true
 	return true
 }
 
-func (f *follower) pull(h *holder, source *catchup.Source) {
-	// A long reply on a slow link makes a node seem down. Asking again would queue another behind it.
-	if (h.node.down || h.node.crowded()) && source.Awaited(f.clock.Now(), stallPatience) {
-		return
+// pull asks the node's leader for batches, but the node itself for its tips.
+func (f *follower) pull(h *holder, s *source) {
+	switch fetch := s.Pull(f.clock.Steady()); {
+	case fetch == nil:
+	case s.direct || fetch.Tips:
+		f.out.Send(h.node.addr, &message.Message{Fetch: fetch})
+	default:
+		h.node.send(f.out, &message.Message{Fetch: fetch})
 	}
-	if fetch := source.Pull(f.clock.Now()); fetch != nil {
-		f.out.Send(h.node.addr, fetch)
-	}
-}
-
-// repeatsDue reports whether what a far holder has just named is likely to come
-// unasked, with the replies that are on their way.
-func (h *holder) repeatsDue(now roster.Time) bool {
-	p := &h.node.probing
-	return h.node.far() && len(p.unanswered) > 0 && now.Sub(h.behindSince) < p.meter.usual()+2*p.meter.spacing()
 }

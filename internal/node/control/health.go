@@ -86,7 +86,7 @@ func (w *watcher) watchIsolation(sub *subregion) {
 	switch {
 	case !w.probes.isolated.Load():
 		w.office.endAfter(sub, alarm.Isolation, "", 0)
-	case sub.health.outFor(w.clock.Now(), downAfter) && w.clock.Now().Sub(max(w.startup.began, w.plan.Start)) >= settleAfter &&
+	case sub.health.outFor(w.clock.Now(), downAfter) && w.startup.age() >= settleAfter &&
 		sub.alarms.Standing(api.NodeDown, "") == nil && sub.alarms.Standing(alarm.Isolation, "") == nil:
 		w.office.raise(sub, alarm.Finding{Kind: alarm.Isolation,
 			Reason: fmt.Sprintf("Control process %d cannot reach most of its storage nodes. It may be the one that is cut off.", w.index)})

@@ -4,10 +4,12 @@ import (
 	"slices"
 	"time"
 
+	"example.com/levee/internal/node/control/fresh"
 	"example.com/levee/internal/proto/catchup"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/signedlog"
+	"example.com/levee/internal/proto/steady"
 )
 
 // holder is one storage node's copy of one subregion's logs.
@@ -16,107 +18,106 @@ type holder struct {
 	sub  *subregion
 	// data and office are what the node claims to hold of the two logs, and horizon how far it
 	// says that data has expired.
-	data, office catchup.Source
+	data, office source
 	horizon      roster.Time
-	orphans      orphans
 
-	// fresh is the round of the latest probe for which the ledger has read everything that the
-	// reply named. A query may rely on the holder only once fresh has reached the query's
-	// round.
-	fresh uint64
-	// behindSince is when the oldest probe was sent whose reply the ledger has not caught up
-	// with, or 0. lagging is set once that is longer ago than the deadline, and queries then
-	// stop waiting.
-	behindSince roster.Time
-	lagging     bool
-	// unread is its replies since fresh, oldest first.
-	unread []reply
+	// reading says which queries may rely on the holder. lagging is set once the ledger has been
+	// behind one of its replies for longer than the deadline, and queries then stop waiting.
+	reading fresh.Reading[position]
+	lagging bool
 	// progressAt is when a fetch from the holder last brought something new.
-	progressAt roster.Time
-	// queuedAt is when it began to wait for a turn in the backlog, or 0, and
-	// turnAt when it last had one.
-	queuedAt, turnAt roster.Time
+	progressAt steady.Time
 	// waited is the total time that it has waited for turns.
 	waited time.Duration
 
-	// A holder is expected to have only what the control center has had for a whole heartbeat.
+	// A holder is expected to have only what the control center has had for owedAfter.
 	// Each of these is a position in the data log and one in the office log. owedNext was
-	// taken at owedAt, and owed one heartbeat earlier. judged is what owed was at the holder's
+	// taken at owedAt, and owed the time before. judged is what owed was at the holder's
 	// latest reply, so an old claim is never compared with newer batches.
 	owedNext, owed, judged [2]signedlog.Vector
-	owedAt                 roster.Time
+	owedAt                 steady.Time
 	// stalled is how long the holder's unproven claim alone has kept the subregion
 	// unavailable. It last grew at stalledAt.
 	stalled   time.Duration
-	stalledAt roster.Time
+	stalledAt steady.Time
 }
 
-func (h *holder) sources() [2]*catchup.Source { return [2]*catchup.Source{&h.data, &h.office} }
-
-// expected returns when a holder that is behind could have been read: after a
-// probe and a fetch, which on a backhaul may have to be sent again.
-func (h *holder) expected() roster.Time {
-	if h.node.far() {
-		trip := h.node.probing.meter.usual()
-		return h.behindSince.Add(min(2*trip+message.Trip(trip).Resend(), longestRead))
-	}
-	return h.behindSince
+// source is a holder's claim to one log, and the fetching from it.
+type source struct {
+	catchup.Source
+	// direct is set if the node's leader cannot supply what is claimed.
+	direct bool
+	// queuedAt is when it began to wait for a turn in the backlog, or 0.
+	queuedAt steady.Time
 }
 
-// longestRead, with the deadline, is less than a stream's label stands for.
-const longestRead = 1300 * time.Millisecond
+// position is what a reply named of the two logs. It is partial while some tips are still being listed.
+type position struct {
+	data, office signedlog.Vector
+	partial      bool
+}
 
-func (h *holder) claim(s *message.Status) {
-	for _, source := range h.sources() {
+func (h *holder) sources() [2]*source { return [2]*source{&h.data, &h.office} }
+
+// claim takes all that the node holds.
+func (h *holder) claim(all []message.Holding) {
+	for _, s := range h.sources() {
 		var held message.Holding
-		i := slices.IndexFunc(s.Holdings, func(held message.Holding) bool { return held.Log == source.Archive.Log })
-		if i >= 0 {
-			held = s.Holdings[i]
+		if i := slices.IndexFunc(all, func(held message.Holding) bool { return held.Log == s.Archive.Log }); i >= 0 {
+			held = all[i]
 		}
-		switch {
-		case s.Since == 0:
-			source.Claim(held)
-		case i >= 0:
-			source.Move(held)
-		default:
-			continue
-		}
-		if source == &h.data {
+		s.Claim(held)
+		if s == &h.data {
 			h.horizon = held.Horizon
 		}
 	}
 }
 
+// noteReply keeps the holder's latest reply until the ledger has read what it names.
+func (h *holder) noteReply(now steady.Time, round fresh.Round) {
+	h.judged = h.owed
+	h.reading.Replied(now, round, position{h.data.Claimed(), h.office.Claimed(), h.data.Listing() || h.office.Listing()})
+}
+
+// holds reports whether the ledger has read up to a position.
+func (h *holder) holds(p position) bool {
+	lacks := func(log *signedlog.Archive, tips signedlog.Vector) bool {
+		return slices.ContainsFunc(tips, func(tip signedlog.Head) bool { return !log.Has(tip) })
+	}
+	return !p.partial && !lacks(h.sub.data, p.data) && !lacks(h.sub.office, p.office)
+}
+
 // isCopy reports whether the holder has every batch, of every branch, that the
-// control center has had for a heartbeat. One that claims what it has not shown does not count.
+// control center has had for owedAfter. One that claims what it has not shown does not count.
 func (h *holder) isCopy() bool {
 	return !h.node.down && h.node.replied != 0 && !h.lagging && !h.data.Lacks(h.judged[0]) && !h.office.Lacks(h.judged[1])
 }
 
 // lacksEarlierStarts reports whether a primary has yet to copy back something
-// that it wrote, under its present key, before it last started.
+// that it wrote, under its present key, before it last started or began a chain.
 func (h *holder) lacksEarlierStarts() bool {
 	return slices.ContainsFunc(h.sub.data.Vector(), func(tip signedlog.Head) bool {
-		return tip.Incarnation != h.node.incarnation && !h.sub.data.Includes(h.data.Claimed(), tip) && !h.sub.data.Former(tip.Incarnation)
+		return tip.Incarnation != h.node.chain && !h.sub.data.Includes(h.data.Claimed(), tip) && !h.sub.data.Former(tip.Incarnation)
 	})
 }
 
-// farOwed stands in for the heartbeat where a batch crosses a backhaul to reach a
-// backup, and may have to be sent again.
-const farOwed = 4 * time.Second
+// owedAfter lets a batch reach a backup over any link, if need be at the second try.
+const owedAfter = 3 * time.Second
 
-// offer invites a holder to fetch what it has lacked for a whole heartbeat.
+// offer invites a holder that this process leads to fetch what it has lacked for owedAfter.
 // That is how a node gets what only the audit saw, such as a rival branch, and
-// how records reach a node that was down when they were written.
+// how batches and records reach a node that was down when they were written.
 func (f *follower) offer(h *holder) {
-	far := slices.ContainsFunc(h.sub.holders, func(h *holder) bool { return h.node.far() })
-	if now := f.clock.Now(); !far || now.Sub(h.owedAt) >= farOwed {
+	if now := f.clock.Steady(); now.Sub(h.owedAt) >= owedAfter {
 		h.owed, h.owedNext, h.owedAt = h.owedNext, [2]signedlog.Vector{h.sub.data.Vector(), h.sub.office.Vector()}, now
 	}
+	if !h.node.led() {
+		return
+	}
 	var lacking []message.Holding
-	for i, source := range h.sources() {
-		if source.Lacks(h.owed[i]) {
-			lacking = append(lacking, catchup.Holding(source.Archive))
+	for i, s := range h.sources() {
+		if s.Lacks(h.owed[i]) {
+			lacking = append(lacking, catchup.Holding(s.Archive))
 		}
 	}
 	if horizon, signed := h.sub.data.Horizon(); h.horizon < horizon.Time {
@@ -140,12 +141,7 @@ const (
 // holdsMore reports whether a holder that queries no longer wait for is believed
 // to have batches that the ledger has not read.
 func (f *follower) holdsMore(h *holder) bool {
-	switch {
-	case !h.lagging && !h.node.down:
-		return false
-	case h.orphans.any():
-		return true
-	case h.behindSince == 0:
+	if !h.lagging && !h.node.down || h.reading.BehindSince() == 0 {
 		return false
 	}
 	return f.delivering(h) || h.stalled < stallPatience && (h.data.Credible() || h.office.Credible())
@@ -155,10 +151,10 @@ func (f *follower) holdsMore(h *holder) bool {
 // answers: otherwise it may be this process that is cut off.
 func (f *follower) countStall(h *holder) {
 	primary := h.sub.holders[0]
-	if f.clock.Now().Sub(h.stalledAt) > stallMemory || f.delivering(h) {
+	if f.clock.Steady().Sub(h.stalledAt) > stallMemory || f.delivering(h) {
 		h.stalled = 0
 	}
-	if f.holdsMore(h) && !f.delivering(h) && h.queuedAt == 0 && !primary.node.down && !primary.lagging {
-		h.stalled, h.stalledAt = h.stalled+heartbeat, f.clock.Now()
+	if f.holdsMore(h) && !f.delivering(h) && h.queuedAt() == 0 && !primary.node.down && !primary.lagging {
+		h.stalled, h.stalledAt = h.stalled+heartbeat, f.clock.Steady()
 	}
 }

@@ -8,8 +8,8 @@ import (
 	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/message"
-	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/signedlog"
+	"example.com/levee/internal/proto/steady"
 )
 
 // inquirer has storage nodes sign for their rows.
@@ -26,17 +26,19 @@ type inquirer struct {
 
 // inquiry is a signedlog.Inquiry that awaits its answer.
 type inquiry struct {
-	node *storageNode
-	ask  *signedlog.Inquiry
+	holder *holder
+	ask    *signedlog.Inquiry
 	// reply is called once: with the node's unchecked statement, or nil if there is none.
-	reply          func(codec.Signed)
-	sent, deadline roster.Time
+	reply    func(codec.Signed)
+	deadline steady.Time
+	// rows are those that an honest node will sign for.
+	rows signedlog.Rows
 }
 
 // newInquiry asks for the rows in a scope, as of all that the ledger has read.
 func (in *inquirer) newInquiry(sub *subregion, scope signedlog.Scope) (ask *signedlog.Inquiry, rest []signedlog.Scope) {
 	in.serial++
-	ask, rest = sub.data.Ask(scope, sub.holders[0].node.incarnation, sub.holders[0].lackedFormerTips()...)
+	ask, rest = sub.data.Ask(scope, sub.holders[0].node.chain, sub.holders[0].lackedFormerTips()...)
 	ask.ID = in.serial
 	return ask, rest
 }
@@ -46,8 +48,8 @@ type inquirySeries struct {
 	sub *subregion
 	// left is what has not been signed for.
 	left []signedlog.Scope
-	// span returns the longest window to ask about next.
-	span     func() time.Duration
+	// span is the longest window to ask about at a time.
+	span     time.Duration
 	patience time.Duration
 	// take is given each reply, which may have no statement, and says whether to go on.
 	take func(ask *signedlog.Inquiry, statement codec.Signed) bool
@@ -60,14 +62,14 @@ func (in *inquirer) askSeries(s *inquirySeries) {
 		s.done(nil)
 		return
 	}
-	if first, rest := s.left[0], s.left[0]; first.To.Sub(first.From) > s.span() {
-		first.To = first.From.Add(s.span())
+	if first, rest := s.left[0], s.left[0]; first.To.Sub(first.From) > s.span {
+		first.To = first.From.Add(s.span)
 		rest.From = first.To
 		s.left = slices.Replace(s.left, 0, 1, first, rest)
 	}
 	scope, primary := s.left[0], s.sub.holders[0].node
 	ask, rest := in.newInquiry(s.sub, scope)
-	in.inquire(&inquiry{node: primary, ask: ask, reply: func(statement codec.Signed) {
+	in.inquire(&inquiry{holder: s.sub.holders[0], ask: ask, reply: func(statement codec.Signed) {
 		refused := len(statement) == 0 && !primary.down
 		horizon, _ := s.sub.data.Horizon()
 		switch {
@@ -92,10 +94,11 @@ func fits(sub *subregion, ask *signedlog.Inquiry) bool {
 }
 
 func (in *inquirer) inquire(q *inquiry, patience time.Duration) {
-	q.sent, q.deadline = in.clock.Now(), in.clock.Now().Add(patience)
+	q.deadline = in.clock.Steady().Add(patience)
+	q.rows, _ = q.holder.sub.data.Rows(q.ask)
 	in.open[q.ask.ID] = q
-	q.node.asked++
-	in.out.Send(q.node.addr, &message.Message{Inquiry: q.ask})
+	q.holder.node.asked++
+	in.out.Send(q.holder.node.addr, &message.Message{Inquiry: &message.Inquiry{Inquiry: *q.ask, Expect: q.rows.Digest()}})
 }
 
 func (in *inquirer) finish(q *inquiry, statement codec.Signed) {
@@ -104,8 +107,11 @@ func (in *inquirer) finish(q *inquiry, statement codec.Signed) {
 }
 
 func (in *inquirer) takeAnswer(node *storageNode, a *message.Answer) {
-	if q := in.open[a.ID]; q != nil && q.node == node {
-		node.answers.Took(in.clock.Now().Sub(q.sent), len(a.Statement))
+	switch q := in.open[a.ID]; {
+	case q == nil || q.holder.node != node:
+	case a.Abridged != nil:
+		in.finish(q, a.Abridged.Restore(node.addr.Index, q.ask, q.rows))
+	default:
 		in.finish(q, a.Statement)
 	}
 }
@@ -131,11 +137,4 @@ func (in *inquirer) openStatement(node *storageNode, ask *signedlog.Inquiry, sig
 		return nil
 	}
 	return s
-}
-
-// postpone passes on the times of the open inquiries, after the clock has leapt.
-func (in *inquirer) postpone(later func(...*roster.Time)) {
-	for _, q := range in.open {
-		later(&q.sent, &q.deadline)
-	}
 }

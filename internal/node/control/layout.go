@@ -2,9 +2,11 @@ package control
 
 import (
 	"slices"
+	"time"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/alarm"
+	"example.com/levee/internal/node/control/fresh"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/catchup"
 	"example.com/levee/internal/proto/keys"
@@ -34,7 +36,6 @@ type subregion struct {
 	waiting    []waiter
 	fork       fork
 	catchingUp catchingUp
-	relaying   relaying
 	// clustered is when its silent sensors last called for an alarm.
 	clustered roster.Time
 	// proofs rations the records of a primary that stands accused.
@@ -48,14 +49,16 @@ type subregion struct {
 	actions []api.Action
 }
 
-// servedPerSecond is the bytes that one storage node may fetch.
-const servedPerSecond = 4 << 20
+// servedPerSecond is the bytes that one storage node may fetch. Its rations may be saved up for savedFor.
+const servedPerSecond, savedFor = 4 << 20, 4 * time.Second
 
-func newLayout(plan *roster.Plan, control int) layout {
+func newLayout(plan *roster.Plan, control int, start signedlog.Incarnation) layout {
 	l := layout{owned: plan.Owned(control), followed: plan.Followed(control)}
 	l.reached = plan.Widen(l.followed, 1)
 	for index := range l.reached.All {
-		l.nodes = append(l.nodes, &storageNode{addr: message.Addr{Role: message.Storage, Index: index}, served: catchup.ServeRation(servedPerSecond)})
+		l.nodes = append(l.nodes, &storageNode{addr: message.StorageAddr(index), probing: probing{Probes: fresh.NewProbes(uint32(start))},
+			served: catchup.Ration{PerSecond: servedPerSecond, Saved: savedFor},
+			passed: catchup.Ration{PerSecond: catchup.WriteRation(plan, index).PerSecond, Saved: savedFor}})
 	}
 	return l
 }
@@ -72,18 +75,26 @@ func (l *layout) follow(plan *roster.Plan, public *keys.Public, d disk.Disk, s i
 		return err
 	}
 	for _, index := range plan.Holders(s) {
-		h := &holder{node: l.node(index), sub: sub, data: catchup.Source{Archive: sub.data}, office: catchup.Source{Archive: sub.office}}
+		h := &holder{node: l.node(index), sub: sub}
+		h.data.Archive, h.office.Archive = sub.data, sub.office
 		sub.holders, h.node.holders = append(sub.holders, h), append(h.node.holders, h)
 	}
 	sub.proofs = catchup.WriteRation(plan, s)
-	sub.proofs.Peak = 0 // one audit may bring many to light
-	// The backups have rationed what they hold.
+	// The backups hold only what has passed this ration.
 	sub.holders[0].data.Ration = catchup.WriteRation(plan, s)
 	l.subregions = append(l.subregions, sub)
 	return nil
 }
 
 func (l *layout) node(index int) *storageNode { return l.nodes[index-l.reached.First] }
+
+// find returns nil unless the address is that of a storage node that the process reaches.
+func (l *layout) find(addr message.Addr) *storageNode {
+	if addr.Role != message.Storage || !l.reached.Contains(addr.Index) {
+		return nil
+	}
+	return l.node(addr.Index)
+}
 
 func (l *layout) subregion(s int) *subregion { return l.subregions[s-l.followed.First] }
 

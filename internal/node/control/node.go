@@ -8,7 +8,6 @@ import (
 	"cmp"
 	"fmt"
 	"log/slog"
-	"slices"
 	"sync"
 	"time"
 
@@ -65,11 +64,16 @@ type Node struct {
 	startup  startup
 
 	// Reading the logs.
+	peers    peers
 	links    links
 	probes   prober
 	follower follower
 	intake   intake
 	reader   reader
+
+	// Passing them on.
+	replicator replicator
+	records    recordSharer
 
 	// Judging what they say.
 	assessor      assessor
@@ -94,7 +98,7 @@ type Node struct {
 func Open(now roster.Time, o Options) (*Node, error) {
 	plan := o.Plan
 	o.Log = cmp.Or(o.Log, slog.New(slog.DiscardHandler))
-	n := &Node{Options: o, layout: newLayout(plan, o.Index)}
+	n := &Node{Options: o, layout: newLayout(plan, o.Index, o.Incarnation)}
 	owned, followed := n.layout.owned, n.layout.followed
 	err := disk.Claim(o.Disk, fmt.Sprintf("the control center of subregions %d-%d of the network begun at %v", owned.First, owned.Last, plan.Start),
 		migrations(plan, followed)...)
@@ -128,8 +132,8 @@ func Open(now roster.Time, o Options) (*Node, error) {
 	}
 	n.clock.start(now, plan, n.ledger, &n.layout) // the replay may show that it is later
 	began := n.clock.Now()
-	n.startup.began = began
-	n.schedule = schedule{beatAt: began, lastBeat: began, checkpointAt: began.Add(checkpointEvery)}
+	n.startup.began = n.clock.Steady()
+	n.schedule = schedule{beatAt: began, lastBeat: began, checkpointAt: n.clock.Steady().Add(checkpointEvery)}
 	return n, nil
 }
 
@@ -142,46 +146,3 @@ func (n *Node) Isolated() bool { return n.probes.isolated.Load() }
 
 // Rejoining reports whether the process was isolated, and has yet to catch up.
 func (n *Node) Rejoining() bool { return n.startup.rejoining.Load() }
-
-// Receive handles a message from an authenticated peer, which may be captured.
-func (n *Node) Receive(now roster.Time, from message.Addr, m *message.Message) {
-	if from.Role != message.Storage || !n.layout.reached.Contains(from.Index) {
-		return
-	}
-	node := n.layout.node(from.Index)
-	pushed := cmp.Or(m.Push, m.Copy)
-	if pushed != nil && n.holds(pushed) {
-		return // a repeat
-	}
-	// Signatures are the costliest step, and need no lock. Each batch remembers its verdict.
-	forged := func(b *signedlog.Batch) bool { return b != nil && !b.Genuine(n.public) }
-	if forged(pushed) || m.Batches != nil && slices.ContainsFunc(m.Batches.Batches, forged) {
-		return
-	}
-	n.lock(now)
-	defer n.mu.Unlock()
-	switch {
-	case !n.screen(from, m):
-	case m.Status != nil:
-		n.links.takeStatus(node, m.Status)
-	case pushed != nil:
-		n.intake.takePush(node, pushed)
-	case m.Batches != nil:
-		n.intake.takeBatches(node, m.Batches)
-	case m.Fetch != nil:
-		if source, _ := node.source(m.Fetch.Log); source != nil && node.served.Left(n.clock.Now()) {
-			reply := catchup.Serve(source.Archive, *m.Fetch, catchup.MaxPortion)
-			node.served.Spend(n.clock.Now(), catchup.ServeCost(reply.Batches))
-			n.Out.Send(from, reply)
-		}
-	case m.Answer != nil:
-		n.inquiries.takeAnswer(node, m.Answer)
-	case m.SegmentReply != nil:
-		n.history.catalog.Take(n.clock.Now(), from.Index, m.SegmentReply)
-	case m.Stored != nil:
-		n.office.stored(node, m.Stored)
-		n.office.confirm()
-	case m.Horizon != nil:
-		n.expirer.takeHorizon(m.Horizon)
-	}
-}

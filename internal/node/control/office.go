@@ -16,11 +16,12 @@ import (
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/signedlog"
+	"example.com/levee/internal/proto/steady"
 )
 
 // What cannot be rebuilt from the sensors' reports goes in the subregion's
-// office log, which its storage nodes hold like any other. Replicas learn of
-// each other's records from there, and an empty one gets them all back.
+// office log, which its storage nodes hold like any other. Replicas pass
+// their records to each other too, and an empty one gets them all back from either.
 
 // record is an entry of an office log. It is a stored format.
 type record struct {
@@ -41,33 +42,40 @@ type proof struct {
 
 // office writes the records, and keeps those that are not yet on enough disks.
 type office struct {
-	plan   *roster.Plan
-	disk   disk.Disk
-	out    message.Sender
-	log    *slog.Logger
-	signer ed25519.PrivateKey
-	clock  *timekeeping
-	layout *layout
-	ledger *ledger.Ledger
-	probes *prober
+	plan       *roster.Plan
+	disk       disk.Disk
+	log        *slog.Logger
+	signer     ed25519.PrivateKey
+	clock      *timekeeping
+	layout     *layout
+	ledger     *ledger.Ledger
+	probes     *prober
+	peers      *peers
+	replicator *replicator
 
 	incarnation signedlog.Incarnation
 	// read applies a batch of records.
 	read func(*subregion, *signedlog.Batch)
 
 	unconfirmed []*pendingRecord
-	// unread are operators' actions that are not yet on this disk. They have no
-	// effect until then, so that nobody is shown one that a power cut takes back.
-	unread        []*pendingRecord
+	// unsynced is what waits for this disk, in the order of its tickets.
+	unsynced      []unsynced
 	syncs, synced uint64
 }
 
+type unsynced struct {
+	ticket uint64
+	then   func()
+}
+
 type pendingRecord struct {
-	sub       *subregion
-	batch     *signedlog.Batch
-	ticket    uint64
-	filed     roster.Time
-	storedBy  []*storageNode
+	sub      *subregion
+	batch    *signedlog.Batch
+	ticket   uint64
+	filed    steady.Time
+	storedBy []*storageNode
+	// byPeer is set once another control process has it on its disk.
+	byPeer    bool
 	confirmed func()
 }
 
@@ -81,6 +89,9 @@ func (o *office) sync() uint64 {
 	return o.syncs
 }
 
+// afterSync calls then once all that has been written is on this disk.
+func (o *office) afterSync(then func()) { o.unsynced = append(o.unsynced, unsynced{o.sync(), then}) }
+
 // Synced tells the process that its writes up to a Sync are durable.
 func (n *Node) Synced(now roster.Time, ticket uint64) {
 	n.lock(now)
@@ -90,16 +101,16 @@ func (n *Node) Synced(now roster.Time, ticket uint64) {
 
 func (o *office) takeSync(ticket uint64) {
 	o.synced = max(o.synced, ticket)
-	for len(o.unread) > 0 && o.unread[0].ticket <= ticket {
-		f := o.unread[0]
-		o.unread = o.unread[1:]
-		o.read(f.sub, f.batch)
+	for len(o.unsynced) > 0 && o.unsynced[0].ticket <= ticket {
+		first := o.unsynced[0]
+		o.unsynced = o.unsynced[1:]
+		first.then()
 	}
 	o.confirm()
 }
 
 // record files a record, and calls confirmed, if not nil, once it is on this
-// disk and a storage node's.
+// disk and a storage node's; or a peer's, while none of the subregion's is up.
 func (o *office) record(sub *subregion, r record, confirmed func()) {
 	// An operator's action keeps the time at which it was given.
 	if r.Event != nil && r.Action == nil {
@@ -108,66 +119,56 @@ func (o *office) record(sub *subregion, r record, confirmed func()) {
 		o.placeSuspects(sub.index, r.Event)
 	}
 	b := sub.office.Append(o.signer, o.incarnation, [][]byte{codec.Encode(r)})
-	f := &pendingRecord{sub: sub, batch: b, ticket: o.sync(), filed: o.clock.Now(), confirmed: confirmed}
 	if r.Action == nil {
+		o.sync()
 		o.read(sub, b)
 	} else {
-		o.unread = append(o.unread, f)
+		// An operator's action has no effect until it is on this disk, so that nobody is shown one that a power cut takes back.
+		o.afterSync(func() { o.read(sub, b) })
+	}
+	if confirmed != nil {
+		o.unconfirmed = append(o.unconfirmed, &pendingRecord{sub: sub, batch: b, ticket: o.syncs, filed: o.clock.Steady(), confirmed: confirmed})
 	}
 	if r.Order != nil && r.Order.Verb == ledger.Enroll {
 		o.ledger.Obey(*r.Order) // it only ends an excuse, so it need not wait for the disk
 	}
-	o.file(f)
+	o.file(sub, b)
 	if r.Event != nil && r.Event.Step == alarm.Raise {
 		o.log.Warn("alarm", "kind", r.Event.Kind, "subregion", sub.index, "reason", r.Event.Reason)
 	}
 }
 
-func (o *office) file(f *pendingRecord) {
-	if f.confirmed != nil {
-		o.unconfirmed = append(o.unconfirmed, f)
-	}
-	for _, h := range f.sub.holders {
-		fetched := f.confirmed == nil && h.node.far() && len(f.batch.Signed) > message.LargestUnasked
-		if !fetched {
-			o.out.Send(h.node.addr, &message.Message{Push: f.batch})
-		}
-	}
+// file sends a record to the peers, and so to each holder by its leader.
+func (o *office) file(sub *subregion, b *signedlog.Batch) {
+	o.peers.tell(sub.index, &message.Message{Push: b})
+	o.replicator.push(sub, b)
 }
 
-// farRepeats is how many records a heartbeat go again over one backhaul. After a burst of
-// orders most are only waiting in its queue, and repeats of them all would keep it full for good.
-const farRepeats = 4
+// written returns the last record that this start of the process has written about a subregion.
+func (o *office) written(sub *subregion) signedlog.Head { return sub.office.Vector().Of(o.incarnation) }
 
-// pushAgain must be called once a heartbeat.
-func (o *office) pushAgain() {
-	repeats := map[*storageNode]int{}
-	for _, f := range o.unconfirmed {
-		for _, h := range f.sub.holders {
-			if !slices.Contains(f.storedBy, h.node) && (!h.node.far() || repeats[h.node] < farRepeats) {
-				repeats[h.node]++
-				o.out.Send(h.node.addr, &message.Message{Push: f.batch})
-			}
-		}
-	}
-}
-
+// stored takes the word of a storage node, or of a peer if that is nil, that it has the records up to one.
 func (o *office) stored(node *storageNode, s *message.Stored) {
 	for _, f := range o.unconfirmed {
-		if source, _ := node.source(s.Log); source != nil && f.batch.Log == s.Log && f.batch.Head == s.Head && !slices.Contains(f.storedBy, node) {
+		switch head := f.batch.Head; {
+		case f.batch.Log != s.Log || head.Incarnation != s.Head.Incarnation || head.Seq > s.Head.Seq || !f.sub.office.Has(s.Head):
+		case node == nil:
+			f.byPeer = true
+		case slices.ContainsFunc(f.sub.holders, func(h *holder) bool { return h.node == node }) && !slices.Contains(f.storedBy, node):
 			f.storedBy = append(f.storedBy, node)
 		}
 	}
+	o.confirm()
 }
 
 // confirm waits for every holder that is up, since any one of them may be
 // lying; but for no longer than a deadline, since one may be stalling.
 func (o *office) confirm() {
-	now, deadline := o.clock.Now(), o.probes.patience()
+	now, deadline := o.clock.Steady(), o.probes.patience()
 	o.unconfirmed = slices.DeleteFunc(o.unconfirmed, func(f *pendingRecord) bool {
 		awaited := slices.ContainsFunc(f.sub.holders, func(h *holder) bool { return !h.node.down && !slices.Contains(f.storedBy, h.node) })
 		waited := now.Sub(f.filed)
-		if f.ticket <= o.synced && len(f.storedBy) > 0 && (!awaited || waited > deadline) {
+		if f.ticket <= o.synced && (len(f.storedBy) > 0 && (!awaited || waited > deadline) || f.byPeer && !awaited) {
 			f.confirmed()
 			return true
 		}
@@ -207,6 +208,7 @@ func (o *office) endAfter(sub *subregion, kind api.AlarmKind, cause string, hold
 func (o *office) fileEntry(e catalog.Entry) {
 	sub := o.layout.subregion(e.ID.Subregion)
 	b := sub.office.Append(o.signer, ^o.incarnation, [][]byte{EntryRecord(e)})
-	o.file(&pendingRecord{sub: sub, batch: b, ticket: o.sync()})
+	o.sync()
+	o.file(sub, b)
 	o.read(sub, b)
 }

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/steady"
 )
 
 // A probe wakes another process, which costs half as much as a whole answer. At
@@ -42,9 +42,9 @@ type pacer struct {
 	// swamped is Options.Swamped, and may be nil.
 	swamped func() bool
 	// demandUntil runs ahead of the clock by the cost of recent queries.
-	demandUntil roster.Time
+	demandUntil steady.Time
 	// The next burst goes between soonest and latest.
-	soonest, latest roster.Time
+	soonest, latest steady.Time
 	// awaited is the probes on their way, oldest first.
 	awaited []sentProbe
 	// next is the storage node that the sweep has reached.
@@ -53,19 +53,19 @@ type pacer struct {
 
 // asked counts a query about a given number of subregions. Demand is capped, so that a busy time
 // ends soon after the queries do.
-func (p *pacer) asked(now roster.Time, subregions int) {
+func (p *pacer) asked(now steady.Time, subregions int) {
 	p.demandUntil = min(max(p.demandUntil, now).Add(time.Duration(subregions)*demandCost), now.Add(2*demandBurst*demandCost))
 	p.spend(now, time.Duration(subregions)*fastestPart)
 }
 
-func (p *pacer) spend(now roster.Time, cost time.Duration) {
+func (p *pacer) spend(now steady.Time, cost time.Duration) {
 	p.soonest = min(max(p.soonest, now.Add(-mostSaved)).Add(cost), now.Add(mostSaved))
 }
 
-func (p *pacer) calmAt() roster.Time { return p.demandUntil.Add(-demandBurst * demandCost) }
+func (p *pacer) calmAt() steady.Time { return p.demandUntil.Add(-demandBurst * demandCost) }
 
 // due returns when probes may next go.
-func (p *pacer) due() roster.Time {
+func (p *pacer) due() steady.Time {
 	due := min(p.calmAt(), p.latest)
 	if len(p.awaited) > fewAwaited || p.swamped != nil && p.swamped() {
 		return due
@@ -73,19 +73,25 @@ func (p *pacer) due() roster.Time {
 	return min(due, p.soonest)
 }
 
-// sent takes a burst of the probes numbered first to last.
-func (p *pacer) sent(now roster.Time, first, last uint64) {
-	probes := time.Duration(last - first + 1)
-	p.spend(now, probes*fastestProbe)
-	p.latest = now.Add(probes * slowestProbe)
-	p.awaited = slices.DeleteFunc(p.awaited, func(s sentProbe) bool { return now.Sub(s.at) >= forgetAfter })
-	for round := first; round <= last; round++ {
-		p.awaited = append(p.awaited, sentProbe{round, now})
-	}
+type sentProbe struct {
+	node int
+	at   steady.Time
 }
 
-func (p *pacer) answered(round uint64) {
-	if i := slices.IndexFunc(p.awaited, func(s sentProbe) bool { return s.round == round }); i >= 0 {
+// sent takes one probe of a burst.
+func (p *pacer) sent(now steady.Time, node int) {
+	p.spend(now, fastestProbe)
+	p.awaited = append(p.awaited, sentProbe{node, now})
+}
+
+// burstEnded follows a burst of so many.
+func (p *pacer) burstEnded(now steady.Time, probes int) {
+	p.latest = now.Add(time.Duration(probes) * slowestProbe)
+	p.awaited = slices.DeleteFunc(p.awaited, func(s sentProbe) bool { return now.Sub(s.at) >= forgetAfter })
+}
+
+func (p *pacer) answered(node int) {
+	if i := slices.IndexFunc(p.awaited, func(s sentProbe) bool { return s.node == node }); i >= 0 {
 		p.awaited = slices.Delete(p.awaited, i, i+1)
 	}
 }

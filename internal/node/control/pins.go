@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/levee/internal/node/control/fresh"
 	"example.com/levee/internal/proto/catchup"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/revision"
@@ -45,7 +46,7 @@ type pinning struct {
 	// lastRound has, for each backup known to refuse the old keys, the round of the first
 	// probe sent after that was known. Its reply names every batch that the backup took under
 	// them.
-	lastRound map[*holder]uint64
+	lastRound map[*holder]fresh.Round
 	// grown is set if the copy may hold heads that are not pinned. A backup that is
 	// not accounted for can keep it so, and each pin then waits twice as long as the last.
 	grown   bool
@@ -88,7 +89,7 @@ func generationOf(state *revision.State, sub *subregion) int {
 func (p *pinner) tend(now roster.Time, sub *subregion) {
 	state, s := p.gossip.Book().State(), &sub.pinning
 	if generation := generationOf(state, sub); generation != s.generation {
-		*s = pinning{generation: generation, lastRound: map[*holder]uint64{}, grown: true, wait: 5 * time.Second, againAt: now.Add(5 * time.Second)}
+		*s = pinning{generation: generation, lastRound: map[*holder]fresh.Round{}, grown: true, wait: 5 * time.Second, againAt: now.Add(5 * time.Second)}
 	}
 	if s.generation == 0 {
 		return
@@ -125,7 +126,7 @@ func (p *pinner) readToEnd(state *revision.State, sub *subregion) (backups []int
 		agreed := p.gossip.Agreed(h.node.addr)
 		switch round := s.lastRound[h]; {
 		case state.Accounted(sub.index, s.generation, h.node.addr.Index):
-		case round != 0 && h.fresh >= round:
+		case round != 0 && h.reading.Round() >= round:
 			backups = append(backups, h.node.addr.Index)
 		case round == 0 && agreed != nil && generationOf(agreed, sub) >= s.generation:
 			s.lastRound[h] = p.probes.nextRound()
@@ -151,7 +152,7 @@ func (p *pinner) unpinned(state *revision.State, sub *subregion) (heads signedlo
 // lackedFormerTips returns those of a primary's chains under old keys that it has yet to copy. It is not asked to sign for them.
 func (h *holder) lackedFormerTips() (lacked signedlog.Vector) {
 	for _, tip := range h.sub.data.Vector() {
-		if tip.Incarnation != h.node.incarnation && h.sub.data.Former(tip.Incarnation) && !h.sub.data.Includes(h.data.Claimed(), tip) {
+		if tip.Incarnation != h.node.chain && h.sub.data.Former(tip.Incarnation) && !h.sub.data.Includes(h.data.Claimed(), tip) {
 			lacked = append(lacked, tip)
 		}
 	}

@@ -8,32 +8,37 @@ import (
 	"time"
 
 	"example.com/levee/internal/node/control/clock"
+	"example.com/levee/internal/node/control/fresh"
 	"example.com/levee/internal/proto/message"
-	"example.com/levee/internal/proto/roster"
-	"example.com/levee/internal/proto/signedlog"
+	"example.com/levee/internal/proto/steady"
 )
 
-// A query may rely only on a reply to a probe that was sent after the query
-// arrived. Probes are numbered, and one serves every query that came before
-// it, so their rate can be capped however many queries there are.
-//
-// A probe or its reply may be lost, and on a backhaul there is no time to find
-// out. So while a query waits for a node, further probes follow at the link's
-// spacing, and the reply to any of them will do. On a LAN the first is answered
-// long before the second is due.
+// One probe serves every query that came before it, at any replica, so probes
+// can be spaced out however many queries there are. A probe or its reply may be
+// lost, and there is no time to find out: while a query waits, further probes
+// follow, and the reply to any of them will do.
 const (
-	// nearProbes may await a near node's reply before only repeats are sent.
-	nearProbes = 8
-	// maxProbes are remembered.
-	maxProbes = 32
+	// mostSpacing trades a query's wait against bytes. Probes at that pace are a third of a node's traffic.
+	mostSpacing = 100 * time.Millisecond
+	// leastRepeat is how soon a probe is repeated on the quickest link.
+	leastRepeat = 20 * time.Millisecond
+	// Where probes need no spacing, maxUnspaced may await a reply before only repeats are sent.
+	maxUnspaced = 8
+	// timerGrain lets the probes that are due at about one time share a pass over the nodes.
+	timerGrain = 2 * time.Millisecond
+
+	// A link's round trip is its quickest reply for tripMemory, and longestTrip
+	// at most: that bounds what a captured node gains by being slow on purpose.
+	tripMemory  = 10 * time.Second
+	longestTrip = time.Second
+
 	// Every wholeEvery a probe asks for all the holdings, or a lie about a chain
 	// that never moves again would outlast the liar's capture.
-	wholeEvery = 30 * time.Second
-	// maxRead is how many new batches one probe names.
-	maxRead = 6
-	// repeatGrain lets the repeats that are due at about one time share a pass over the nodes.
-	repeatGrain = 2 * time.Millisecond
+	wholeEvery = time.Minute
 )
+
+// self is who asks, for this process's own queries.
+const self = -1
 
 // prober sends the probes that queries ask for, and decides which nodes are down.
 type prober struct {
@@ -43,14 +48,13 @@ type prober struct {
 	deadline *deadline
 	nodes    []*storageNode
 
-	// round numbers the probes. It starts at random, so that a reply meant for
-	// an earlier incarnation matches nothing.
-	round uint64
-	// queue is the near nodes that wait for the pacer.
+	// round is that of the latest query.
+	round fresh.Round
+	// queue is the nodes whose probes are due, and wait for the pacer.
 	queue []*storageNode
 	pace  pacer
-	// repeatAt is no later than the time at which any node's next repeat is due.
-	repeatAt roster.Time
+	// nextAt is no later than the time at which any other node's is due.
+	nextAt steady.Time
 
 	// isolated is set while most of the nodes are down.
 	isolated atomic.Bool
@@ -60,204 +64,193 @@ type prober struct {
 
 // probing is the prober's record of one storage node.
 type probing struct {
-	meter tripMeter
-	// unanswered are those sent since the last that was answered.
-	unanswered []sentProbe
-	// sentAt is when the last probe was sent, and answeredAt the last that was answered.
-	sentAt, answeredAt roster.Time
-	// read is the batches to name in the next probe, and told those named in the last.
-	read, told []message.BatchID
-	// wholeAt is when to ask for all the holdings again.
-	wholeAt roster.Time
-	// wanted is set while a query needs a probe that has not been sent, and queued while the
-	// node is in the prober's queue.
-	wanted, queued bool
-	// needed is the round of the probe that queries wait for, or 0. A reply to that or a later
-	// round clears it.
-	needed uint64
-	// since is when the oldest unanswered probe that a query needs was sent, or 0. Repeats
-	// have followed without a break, so the deadline runs from then.
-	since roster.Time
+	fresh.Probes
+	// trip is the link's round trip: quickest, or else what the node's leader has measured.
+	trip     time.Duration
+	quickest steady.Least
+	sentAt   steady.Time
+	// wholeAt is when to ask for all the holdings again, and timeAt when to tell the time.
+	wholeAt, timeAt steady.Time
+	queued          bool
 }
 
-type sentProbe struct {
-	round uint64
-	at    roster.Time
-}
-
-func (p *probing) find(round uint64) int {
-	return slices.IndexFunc(p.unanswered, func(sent sentProbe) bool { return sent.round == round })
-}
-
-// expected returns when a reply could have come to the probes that a query needs.
-func (p *probing) expected() roster.Time { return p.since.Add(p.meter.allowed()) }
-
-// noteRead remembers to tell a node on a backhaul that a batch has been read, so that it need
-// not send the batch again.
-func (p *probing) noteRead(b *signedlog.Batch) {
-	if p.meter.trip().Far() {
-		p.read = append(p.read[max(0, len(p.read)+1-maxRead):], message.IDOf(b))
+// spacing is none on a link that answers within a timer's grain, and mostSpacing on any backhaul.
+func (p *probing) spacing() time.Duration {
+	if p.trip == 0 {
+		return mostSpacing
 	}
+	return min(max(2*p.trip-timerGrain, 0), mostSpacing)
 }
 
-// tellRead names each batch in two probes, since one may be lost.
-func (p *probing) tellRead() []message.BatchID {
-	ids := slices.Concat(p.told, p.read)
-	p.told, p.read = p.read, nil
-	return ids
-}
+// allowed returns how long a reply may take, with jitter and the link's queue, before the deadline begins to run.
+func (p *probing) allowed() time.Duration { return min(p.trip+min(p.trip, 2*mostSpacing), longestTrip) }
 
-// repeatAt returns when the next probe must go, whatever the pacer says.
-func (node *storageNode) repeatAt() roster.Time {
-	switch p := &node.probing; {
-	case node.down:
-	case p.needed != 0, p.wanted && p.meter.trip().Far():
-		return p.sentAt.Add(p.meter.spacing())
-	case len(p.unanswered) > 0:
-		// Nobody waits for this one, so there is time to see whether it is lost.
-		return p.sentAt.Add(node.trip() + p.meter.trip().Slack())
-	}
-	return roster.Never
-}
-
-// nextRound returns the first round that can be sent from now on.
-func (p *prober) nextRound() uint64 { return p.round + 1 }
-
-// want asks for a probe of the node. The caller then calls asked or sendWanted.
-func (p *prober) want(node *storageNode) {
-	if node.down {
-		return
-	}
-	probing := &node.probing
-	probing.wanted = true
+// expected returns when a reply could have come to the probes that a query needs, or Never.
+//
+// A leader gives a silent node up after half the deadline. Each other process then has the rest of
+// it to try for itself, so none calls a node down only because its leader has lost it.
+func (p *prober) expected(node *storageNode) steady.Time {
+	since := node.probing.WaitingSince()
 	switch {
-	case probing.meter.trip().Far() && p.clock.Now() < node.repeatAt():
-		p.repeatAt = min(p.repeatAt, node.repeatAt())
-	case probing.meter.trip().Far():
-		p.probe(node)
-	case !probing.queued && len(probing.unanswered) < nearProbes:
-		probing.queued, p.queue = true, append(p.queue, node)
+	case since == 0:
+		return steady.Never
+	case node.leader != nil:
+		since = since.Add(p.deadline.length)
+	}
+	return max(since, node.routedAt.Add(-p.deadline.length/2)).Add(node.probing.allowed())
+}
+
+// doubts reports whether a reply that a query needs is half the deadline late.
+func (p *prober) doubts(node *storageNode) bool {
+	return p.clock.Steady().Sub(p.expected(node)) >= p.deadline.length/2
+}
+
+// dueAt returns when the node's next probe should go.
+func (p *prober) dueAt(node *storageNode) steady.Time {
+	probing := &node.probing
+	spacing := probing.spacing()
+	repeat, lost := max(spacing, leastRepeat), probing.allowed()+p.deadline.length/2
+	if node.leader != nil {
+		// The way to a leader is free and loses nothing, and the leader repeats its own.
+		spacing, repeat = spacing/maxUnspaced, lost
+	}
+	switch {
+	case node.down:
+	case probing.Wanted() && (spacing > 0 || probing.Awaited() < maxUnspaced):
+		return probing.sentAt.Add(spacing)
+	case probing.Wanted(), probing.WaitingSince() != 0:
+		return probing.sentAt.Add(repeat)
+	case probing.Awaited() > 0 && node.leader == nil:
+		return probing.sentAt.Add(lost) // nobody waits for this one, so there is time to see whether it is lost
+	}
+	return steady.Never
+}
+
+// nextRound returns a round that only probes sent from now on can serve.
+func (p *prober) nextRound() fresh.Round {
+	p.round++
+	return p.round
+}
+
+// want asks for a probe of the node, for this process. The caller then calls asked or sendQueued.
+func (p *prober) want(node *storageNode) { p.ask(node, fresh.Ask{Who: self, Urgent: true}) }
+
+func (p *prober) ask(node *storageNode, a fresh.Ask) {
+	if !node.down {
+		node.probing.Ask(a)
+		p.schedule(node)
 	}
 }
 
-// asked counts a query about a given number of subregions, and sends the probes that are wanted.
-func (p *prober) asked(subregions int) {
-	p.pace.asked(p.clock.Now(), subregions)
-	p.sendWanted()
+func (p *prober) schedule(node *storageNode) {
+	switch at := p.dueAt(node); {
+	case at > p.clock.Steady():
+		p.nextAt = min(p.nextAt, at)
+	case !node.probing.queued:
+		node.probing.queued, p.queue = true, append(p.queue, node)
+	}
 }
 
-func (p *prober) sendWanted() {
-	for len(p.queue) > 0 && p.clock.Now() >= p.pace.due() {
+// asked counts a query about a given number of subregions, and sends the probes that are due.
+func (p *prober) asked(subregions int) {
+	p.pace.asked(p.clock.Steady(), subregions)
+	p.sendQueued()
+}
+
+func (p *prober) sendQueued() {
+	for len(p.queue) > 0 && p.clock.Steady() >= p.pace.due() {
 		p.sendBurst()
 	}
 }
 
 func (p *prober) sendBurst() {
-	burst := p.queue
-	if p.clock.Now() < p.pace.calmAt() && len(burst) > probeBurstSize {
+	now, burst := p.clock.Steady(), p.queue
+	if now < p.pace.calmAt() && len(burst) > probeBurstSize {
 		ahead := func(node *storageNode) uint { return uint(node.addr.Index - p.pace.next) } // those behind wrap round
 		slices.SortFunc(burst, func(a, b *storageNode) int { return cmp.Compare(ahead(a), ahead(b)) })
 		burst = burst[:probeBurstSize]
 		p.pace.next = burst[probeBurstSize-1].addr.Index + 1
 	}
-	first := p.round + 1
 	for _, node := range burst {
 		node.probing.queued = false
-		if node.probing.wanted {
-			p.probe(node)
+		if p.dueAt(node) <= now {
+			p.probeAgain(node)
+			p.pace.sent(now, node.addr.Index)
 		}
+		p.nextAt = min(p.nextAt, p.dueAt(node))
 	}
+	p.pace.burstEnded(now, len(burst))
 	p.queue = slices.Delete(p.queue, 0, len(burst))
-	if p.round >= first {
-		p.pace.sent(p.clock.Now(), first, p.round)
-	}
 }
 
-func (p *prober) due() roster.Time {
+func (p *prober) due() steady.Time {
 	if len(p.queue) == 0 {
-		return p.repeatAt
+		return p.nextAt
 	}
-	return min(p.repeatAt, p.pace.due())
+	return min(p.nextAt, p.pace.due())
 }
 
 func (p *prober) tick() {
-	p.sendWanted()
-	now := p.clock.Now()
-	if now < p.repeatAt {
+	p.sendQueued()
+	now := p.clock.Steady()
+	if now < p.nextAt {
 		return
 	}
-	p.repeatAt = roster.Never
+	p.nextAt = steady.Never
 	for _, node := range p.nodes {
-		if node.repeatAt() <= now.Add(repeatGrain) {
-			node.probing.wanted = node.probing.wanted || node.probing.needed == 0
-			p.probe(node)
+		if node.probing.queued {
+			continue
 		}
-		p.repeatAt = min(p.repeatAt, node.repeatAt())
+		if p.dueAt(node) <= now.Add(timerGrain) {
+			p.probeAgain(node)
+		}
+		p.nextAt = min(p.nextAt, p.dueAt(node))
 	}
 }
 
 // beat must be called for each node once a heartbeat.
 func (p *prober) beat(node *storageNode) {
-	if len(node.holders) > 0 && (node.down || len(node.probing.unanswered) == 0) {
+	idle := node.probing.Awaited() == 0 && p.clock.Steady().Sub(node.probing.sentAt) >= heartbeat/2
+	if len(node.holders) > 0 && (node.down || node.leader != nil || idle) {
 		p.probe(node)
 	}
 }
 
+// probeAgain sends a probe that is due. If that is because a heartbeat's was lost, the deadline begins to run.
+func (p *prober) probeAgain(node *storageNode) {
+	if !node.probing.Wanted() && node.probing.WaitingSince() == 0 {
+		node.probing.Ask(fresh.Ask{Who: self, Urgent: true})
+	}
+	p.probe(node)
+}
+
 func (p *prober) probe(node *storageNode) {
-	now, probing := p.clock.Now(), &node.probing
-	p.round++
-	probe := &message.Probe{Round: p.round, Incarnation: node.incarnation, Version: node.version, Trip: probing.meter.empty()}
-	if p.clock.Verdict() == clock.InStep {
-		probe.Now = now
+	now, probing, inStep := p.clock.Steady(), &node.probing, p.clock.Verdict() == clock.InStep
+	probe := &message.Probe{Serial: probing.Send(now, p.nextRound()), Version: node.version}
+	probe.Lazy = inStep && !node.down && node.replied != 0 && probing.WaitingSince() == 0
+	if inStep && node.leader == nil && now >= probing.timeAt {
+		probe.Now, probing.timeAt = p.clock.Now(), now.Add(heartbeat)
 	}
 	if now >= probing.wholeAt {
 		probe.Version, probing.wholeAt = 0, now.Add(wholeEvery)
 	}
-	if probe.Trip.Far() {
-		probe.Late, probe.Read, probe.Relay = node.late(now), probing.tellRead(), node.relays(now)
-	}
-	if probing.wanted {
-		probing.wanted, probing.needed = false, p.round
-		probing.since = cmp.Or(probing.since, now)
-		p.deadline.watch(probing.expected())
-	}
-	if len(probing.unanswered) == maxProbes {
-		probing.unanswered = slices.Delete(probing.unanswered, 0, 1)
-	}
-	probing.unanswered, probing.sentAt = append(probing.unanswered, sentProbe{p.round, now}), now
-	p.repeatAt = min(p.repeatAt, node.repeatAt())
-	p.out.Send(node.addr, &message.Message{Probe: probe})
+	probing.sentAt = now
+	p.deadline.watch(p.expected(node))
+	p.nextAt = min(p.nextAt, p.dueAt(node))
+	node.send(p.out, &message.Message{Probe: probe})
 }
 
-// late returns how much longer than the round trip the node's replies are taking.
-func (node *storageNode) late(now roster.Time) time.Duration {
-	p := &node.probing
-	return max(p.meter.latest, now.Sub(cmp.Or(p.since, now))) - time.Duration(p.meter.empty())
-}
-
-// sentAt returns when a probe was sent, if its reply is still awaited.
-func (p *prober) sentAt(node *storageNode, round uint64) (_ roster.Time, awaited bool) {
-	if i := node.probing.find(round); i >= 0 {
-		return node.probing.unanswered[i].at, true
+// answered takes the time that a reply took, and the round trip that a leader has added to it, if any.
+// It reports whether the reply shows that a node is no longer down.
+func (p *prober) answered(node *storageNode, took, relayed time.Duration) (revived bool) {
+	probing := &node.probing
+	if relayed == 0 {
+		probing.quickest.Add(p.clock.Steady(), took, tripMemory)
 	}
-	return 0, false
-}
-
-// answered takes the reply to an awaited probe, and reports whether it shows that a node is no longer down.
-func (p *prober) answered(node *storageNode, round uint64) (revived bool) {
-	now, probing := p.clock.Now(), &node.probing
-	i := probing.find(round)
-	probing.answeredAt = probing.unanswered[i].at
-	probing.unanswered = slices.Delete(probing.unanswered, 0, i+1)
-	probing.meter.add(now, now.Sub(probing.answeredAt))
-	if round >= probing.needed {
-		probing.needed, probing.since = 0, 0
-	} else if probing.since != 0 {
-		probing.since = max(probing.since, probing.unanswered[0].at)
-		p.deadline.watch(probing.expected())
-	}
-	p.pace.answered(round)
-	revived = node.down && probing.meter.latest < max(node.trip()+p.deadline.length, probing.meter.allowed())
+	probing.trip = min(max(cmp.Or(relayed, probing.quickest.Value()), time.Microsecond), longestTrip)
+	p.deadline.watch(p.expected(node))
+	p.pace.answered(node.addr.Index)
+	revived = node.down && took < probing.allowed()+p.deadline.length
 	if revived {
 		node.down = false
 		p.countDown()
@@ -268,22 +261,20 @@ func (p *prober) answered(node *storageNode, round uint64) (revived bool) {
 
 // followUp sends the probes that a reply has made room for.
 func (p *prober) followUp(node *storageNode) {
-	switch {
-	case node.down && len(node.probing.unanswered) == 0:
+	if node.down && node.probing.Awaited() == 0 {
 		p.probe(node) // it is alive, so see at once whether it is still slow
-	case node.probing.wanted:
-		p.want(node)
 	}
-	p.sendWanted()
-	p.repeatAt = min(p.repeatAt, node.repeatAt())
+	p.schedule(node)
+	p.sendQueued()
 }
 
 func (p *prober) overdue(node *storageNode) bool {
-	return node.probing.since != 0 && p.deadline.passed(p.clock.Now(), node.probing.expected())
+	return p.deadline.passed(p.clock.Steady(), p.expected(node))
 }
 
 func (p *prober) giveUp(node *storageNode) {
-	node.down, node.probing.wanted, node.probing.needed, node.probing.since = true, false, 0, 0
+	node.down = true
+	node.probing.GiveUp()
 	p.countDown()
 	p.log.Warn("storage node is not answering", "node", node.addr.Index)
 }
@@ -307,20 +298,9 @@ func (p *prober) countDown() {
 func (p *prober) survey() {
 	var longest time.Duration
 	for _, node := range p.nodes {
-		longest = max(longest, node.trip())
+		longest = max(longest, node.probing.trip)
 	}
 	p.longest.Store(int64(longest))
-}
-
-// postpone passes on every time that the prober keeps, after the clock has leapt.
-func (p *prober) postpone(later func(...*roster.Time)) {
-	for _, node := range p.nodes {
-		probing := &node.probing
-		later(&probing.sentAt, &probing.since)
-		for i := range probing.unanswered {
-			later(&probing.unanswered[i].at)
-		}
-	}
 }
 
 // roundTrip returns the longest of the round trips to the storage nodes. It needs no lock.

@@ -2,6 +2,7 @@ package control
 
 import (
 	"example.com/levee/api"
+	"example.com/levee/internal/node/control/fresh"
 	"example.com/levee/internal/node/excerpt"
 	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/node/query"
@@ -12,8 +13,8 @@ import (
 type PendingQuery struct {
 	node  *Node
 	query query.Query
-	// round is the first probe that can have been sent after the query arrived.
-	round uint64
+	// round is its place in the order of arrival.
+	round fresh.Round
 	// parts[i] is fixed when the query's i-th subregion is released. All are set before ready
 	// is called.
 	parts []ledger.Standing

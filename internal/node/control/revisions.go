@@ -33,10 +33,10 @@ func (n *Node) StorageKeys(node int) []ed25519.PublicKey {
 // kind that may be acted on. None may until the process knows who has been locked out.
 func (n *Node) screen(from message.Addr, m *message.Message) bool {
 	if m.Revisions != nil {
-		n.gossip.Take(n.clock.Now(), from, m.Revisions)
+		n.gossip.Take(n.clock.Steady(), from, m.Revisions)
 		return false
 	}
-	n.gossip.Met(n.clock.Now(), from)
+	n.gossip.Met(n.clock.Steady(), from)
 	n.revoker.follow()
 	return n.gossip.Current()
 }
@@ -45,7 +45,7 @@ func (n *Node) screen(from message.Addr, m *message.Message) bool {
 func (n *Node) tickRevisions() {
 	n.revoker.follow()
 	n.revoker.enterWidenings(func(sub *subregion, b *signedlog.Batch) { n.reader.enterVerified(sub, n.ledger.Verify(b)) })
-	n.gossip.Tick(n.clock.Now())
+	n.gossip.Tick(n.clock.Steady())
 }
 
 // Revise makes a change in the control center's name. It is in force here on return.
@@ -65,10 +65,10 @@ func (n *Node) Spread(s *revision.State) bool {
 func (n *Node) Poll(now roster.Time) (answered func(now roster.Time) bool) {
 	n.lock(now)
 	defer n.mu.Unlock()
-	since := n.clock.Now()
+	since := n.clock.Steady()
 	return func(now roster.Time) bool {
 		n.lock(now)
 		defer n.mu.Unlock()
-		return n.gossip.LevelSince(n.clock.Now(), since) && n.gossip.Current()
+		return n.gossip.LevelSince(n.clock.Steady(), since) && n.gossip.Current()
 	}
 }

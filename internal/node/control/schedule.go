@@ -6,6 +6,7 @@ import (
 	"example.com/levee/internal/node/availability"
 	"example.com/levee/internal/node/control/clock"
 	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/steady"
 )
 
 const (
@@ -21,8 +22,9 @@ const (
 )
 
 type schedule struct {
-	beatAt, lastBeat, checkpointAt roster.Time
-	beat                           int
+	beatAt, lastBeat roster.Time
+	checkpointAt     steady.Time
+	beat             int
 	// The beat that began at lastBeat has steps in all, and has taken stepped of them.
 	steps, stepped int
 }
@@ -38,7 +40,8 @@ func (s *schedule) stepAt() roster.Time {
 func (n *Node) Due() roster.Time {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return n.clock.WallAt(max(n.clock.Now(), min(n.schedule.stepAt(), n.probes.due(), n.gossip.Due(), n.links.deadline.next)))
+	timeout := min(n.probes.due(), n.peers.due(), n.gossip.Due(), n.links.deadline.next)
+	return min(n.clock.WallAt(max(n.clock.Now(), n.schedule.stepAt())), n.clock.wallAt(timeout))
 }
 
 // Tick does the work that has come due.
@@ -46,6 +49,7 @@ func (n *Node) Tick(now roster.Time) {
 	n.lock(now)
 	defer n.mu.Unlock()
 	n.tickRevisions()
+	n.peers.tick()
 	n.probes.tick()
 	n.links.passDeadlines()
 	if n.clock.Now().Sub(n.schedule.lastBeat) > downAfter/2 {
@@ -62,9 +66,9 @@ func (n *Node) Tick(now roster.Time) {
 	n.schedule.beat++
 	n.schedule.steps, n.schedule.stepped = (len(n.layout.nodes)-1)/(beats*stepSize)+1, 0
 	n.step()
-	n.inquiries.fail(func(q *inquiry) bool { return n.clock.Now() >= q.deadline })
+	n.inquiries.fail(func(q *inquiry) bool { return n.clock.Steady() >= q.deadline })
 	n.office.confirm()
-	n.follower.takeTurns()
+	n.follower.renewTurns()
 	n.startup.watchIsolation()
 	if n.Ready() {
 		n.sealer.work(n.layout.ownedSubregions(), n.expirer.agreement.time)
@@ -91,15 +95,16 @@ func (n *Node) step() {
 
 func (n *Node) everyHeartbeat() {
 	n.probes.survey()
-	n.clock.learn(func() { n.clock.Review(n.Plan, n.ledger) })
+	n.clock.Review(n.Plan, n.ledger)
+	n.clock.publish()
 	n.watcher.watchClock()
 	n.expirer.watchAgreement()
-	n.office.pushAgain()
+	n.watcher.watchDisks()
 	if n.Ready() {
 		n.watcher.watchLosses()
 	}
-	if n.clock.Now() >= n.schedule.checkpointAt {
-		n.schedule.checkpointAt = n.clock.Now().Add(checkpointEvery)
+	if n.clock.Steady() >= n.schedule.checkpointAt {
+		n.schedule.checkpointAt = n.clock.Steady().Add(checkpointEvery)
 		n.reader.checkpoint()
 	}
 }

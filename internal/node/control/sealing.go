@@ -148,7 +148,7 @@ func (s *sealer) advance(sub *subregion, budget int) (cost int) {
 
 // allCopies reports whether every holder is up, and has just what this process has of the logs.
 func allCopies(sub *subregion) bool {
-	return !slices.ContainsFunc(sub.holders, func(h *holder) bool { return !h.isCopy() || h.fresh == 0 })
+	return !slices.ContainsFunc(sub.holders, func(h *holder) bool { return !h.isCopy() || h.reading.Round() == 0 })
 }
 
 // ceiling returns the last period of which a report can hold up its chain. As

@@ -8,6 +8,7 @@ import (
 
 	"example.com/levee/internal/node/availability"
 	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/steady"
 )
 
 const (
@@ -18,8 +19,8 @@ const (
 	// its subregions, since a captured node could feed it for ever. Those
 	// subregions are unavailable meanwhile in any case.
 	stragglerWait = 15 * time.Second
-	// redialWait is how long after a cut has healed its last links may still be down.
-	redialWait = 3 * time.Second
+	// redialWait is how long after a start, or a cut that has healed, its last links may still be down.
+	redialWait = 5 * time.Second
 )
 
 // startup knows whether the process has caught up, and for how long it has had a clear view.
@@ -35,18 +36,23 @@ type startup struct {
 	ready atomic.Bool
 	// rejoining is set from a cut until it has caught up again. It too is read without the lock.
 	rejoining atomic.Bool
-	began     roster.Time
+	began     steady.Time
 	// blindAt is when the process was last held up or cut off.
 	blindAt roster.Time
 	// halfReady is when half the subregions had caught up.
-	halfReady roster.Time
+	halfReady steady.Time
 	// recordsAt is when a fetch last brought something new of an office log.
-	recordsAt roster.Time
+	recordsAt steady.Time
 }
 
 // settled reports whether the process has had a clear view of a running network for a while.
 func (su *startup) settled() bool {
-	return su.ready.Load() && su.clock.Now().Sub(max(su.began, su.blindAt, su.plan.Start)) >= settleAfter
+	return su.ready.Load() && min(su.age(), su.clock.Now().Sub(su.blindAt)) >= settleAfter
+}
+
+// age returns how long both the process and the network have been running.
+func (su *startup) age() time.Duration {
+	return min(su.clock.Steady().Sub(su.began), su.clock.Now().Sub(su.plan.Start))
 }
 
 // watchIsolation keeps the process from calling clients back the moment that a cut
@@ -76,12 +82,12 @@ func (su *startup) checkReady() {
 		}
 	}
 	if 2*behind <= len(su.layout.subregions) && su.halfReady == 0 {
-		su.halfReady = su.clock.Now()
+		su.halfReady = su.clock.Steady()
 	}
-	caughtUp := behind == 0 || su.halfReady != 0 && su.clock.Now().Sub(su.halfReady) > stragglerWait
+	caughtUp := behind == 0 || su.halfReady != 0 && su.clock.Steady().Sub(su.halfReady) > stragglerWait
 	if caughtUp && !su.recordsComing() {
 		su.ready.Store(true)
-		su.log.Info("caught up", "after", su.clock.Now().Sub(su.began))
+		su.log.Info("caught up", "after", su.clock.Steady().Sub(su.began))
 	}
 }
 
@@ -89,18 +95,15 @@ func (su *startup) checkReady() {
 // label that could say so. Only the control center writes them, so no node can feed it those for ever.
 func (su *startup) recordsComing() bool {
 	claimsMore := func(h *holder) bool { return h.office.Credible() }
-	return su.clock.Now().Sub(max(su.began, su.recordsAt)) < stallPatience &&
+	return su.clock.Steady().Sub(max(su.began, su.recordsAt)) < stallPatience &&
 		slices.ContainsFunc(su.layout.ownedSubregions(), func(sub *subregion) bool { return slices.ContainsFunc(sub.holders, claimsMore) })
 }
 
 // unread reports whether a holder may have something that this process has
 // not read since it started. Links take a moment to come up, so a node counts
-// as down only after a few heartbeats.
+// as down only after redialWait.
 func (su *startup) unread(h *holder) bool {
-	givenUp := h.node.down && su.clock.Now().Sub(su.began) > 3*heartbeat+4*su.probes.roundTrip() ||
-		h.lagging && h.queuedAt == 0 && su.clock.Now().Sub(max(h.progressAt, h.behindSince.Add(h.waited))) > progressWindow
-	return h.fresh == 0 && !givenUp
+	givenUp := h.node.down && su.clock.Steady().Sub(su.began) > redialWait+4*su.probes.roundTrip() ||
+		h.lagging && h.queuedAt() == 0 && su.clock.Steady().Sub(max(h.progressAt, h.reading.BehindSince().Add(h.waited))) > progressWindow
+	return h.reading.Round() == 0 && !givenUp
 }
-
-// postpone passes on the times that it counts from, after the clock has leapt.
-func (su *startup) postpone(later func(...*roster.Time)) { later(&su.began, &su.halfReady) }

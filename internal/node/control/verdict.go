@@ -21,7 +21,7 @@ const maxProofBytes = 256 << 10
 // judge holds a primary's statement against its own signed log. It reports
 // false if it cannot, because the log has expired, forked or grown too large under it.
 func (a *auditor) judge(sub *subregion, s *signedlog.Statement, signed codec.Signed) bool {
-	if sub.data.Outlived(&s.Inquiry) != nil || !sub.data.Agrees(&s.Inquiry, sub.holders[0].node.incarnation) {
+	if sub.data.Outlived(&s.Inquiry) != nil || !sub.data.Agrees(&s.Inquiry, sub.holders[0].node.chain) {
 		return false
 	}
 	logged, ok := sub.data.Rows(&s.Inquiry)
@@ -72,10 +72,9 @@ func (a *auditor) accuseOfWithholding(sub *subregion, s *signedlog.Statement, si
 	size, since := 0, roster.Never
 	flush := func() {
 		if len(batches) > 0 {
-			sub.audit.caught = s.Incarnation
 			event := a.accusation(sub, since, "left readings that it had signed for out of a signed answer")
 			// The cheat chooses how large its statements are, and records are kept for good.
-			if event != nil || sub.proofs.Take(a.clock.Now(), len(signed)+size) {
+			if event != nil || sub.proofs.Take(a.clock.Steady(), len(signed)+size) {
 				a.office.record(sub, record{Event: event, Proof: &proof{Statement: signed, Batches: batches}}, nil)
 			}
 		}

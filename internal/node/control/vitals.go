@@ -13,29 +13,43 @@ import (
 // plainVersion keeps a captured node's text out of terminals and metric labels.
 var plainVersion = regexp.MustCompile(`^[\w.+()-]{1,64}$`)
 
-// TakeVitals notes what this process, or a storage node that it answers for,
-// says of itself, and warns of trouble with its disk. No answer depends on it.
+// TakeVitals notes what this process says of itself. No answer depends on it.
 func (n *Node) TakeVitals(now roster.Time, from message.Addr, v api.Vitals) {
-	if !plainVersion.MatchString(v.Version) {
-		v.Version = "unknown"
-	}
 	n.lock(now)
 	defer n.mu.Unlock()
 	n.watcher.takeVitals(from, v)
 }
 
+// takeVitals notes those of this process, or of a storage node that it answers for.
 func (w *watcher) takeVitals(from message.Addr, v api.Vitals) {
-	switch {
-	case from == message.Addr{Role: message.Control, Index: w.index}:
+	if !plainVersion.MatchString(v.Version) {
+		v.Version = "unknown"
+	}
+	if from == message.ControlAddr(w.index) || from.Role == message.Storage && w.layout.owned.Contains(from.Index) {
 		w.vitals[from] = v
-		w.watchDisk(w.layout.keeper(), from, v)
-	case from.Role == message.Storage && w.layout.owned.Contains(from.Index):
-		w.vitals[from] = v
-		w.watchDisk(w.layout.subregion(from.Index), from, v)
 	}
 }
 
-// Vitals returns the last that TakeVitals noted of a process.
+// shareVitals tells a peer that has just connected what the nodes tell only now and then.
+func (w *watcher) shareVitals(out message.Sender, p *peer) {
+	for _, node := range w.layout.nodes {
+		if v, known := w.vitals[node.addr]; known && node.led() {
+			out.Send(p.addr, node.relay(&message.Message{Vitals: &v}))
+		}
+	}
+}
+
+// watchDisks must be called once a heartbeat.
+func (w *watcher) watchDisks() {
+	w.watchDisk(w.layout.keeper(), message.ControlAddr(w.index))
+	for _, sub := range w.layout.ownedSubregions() {
+		if node := sub.holders[0].node; !node.down {
+			w.watchDisk(sub, node.addr)
+		}
+	}
+}
+
+// Vitals returns the last that was noted of a process.
 func (n *Node) Vitals(who message.Addr) api.Vitals {
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -43,8 +57,9 @@ func (n *Node) Vitals(who message.Addr) api.Vitals {
 }
 
 // watchDisk puts no figure in a reason, so that a node cannot fill the office log by varying one.
-func (w *watcher) watchDisk(keeper *subregion, who message.Addr, v api.Vitals) {
-	if !w.startup.ready.Load() {
+func (w *watcher) watchDisk(keeper *subregion, who message.Addr) {
+	v, known := w.vitals[who]
+	if !known || !w.startup.ready.Load() {
 		return
 	}
 	watch := func(cause string, raised, over bool, reason string) {

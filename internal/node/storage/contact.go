@@ -2,11 +2,10 @@ package storage
 
 import (
 	"math"
-	"slices"
 	"time"
 
-	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/steady"
 )
 
 // A node that is cut from only its radio still answers probes, so it must

@@ -2,14 +2,12 @@ package storage
 
 import (
 	"slices"
-	"time"
 
 	"example.com/levee/internal/proto/catchup"
 	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/report"
-	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/segment"
 	"example.com/levee/internal/proto/signedlog"
 )
@@ -124,13 +122,14 @@ func (n *Node) takePush(from message.Addr, b *signedlog.Batch) {
 }
 
 // confirm syncs what has been written, and then says so if the batch, which may be nil, is worth a word. The
-// reply carries this node's half of each receipt, so it must not leave before the batch is on disk.
+// reply carries this node's half of each receipt, so it must not leave before the batch is on disk. A batch
+// under a key that has been replaced gets none: a control process that has not heard of that may have met a thief.
 func (n *Node) confirm(to message.Addr, c *logCopy, b *signedlog.Batch) {
-	if b == nil || c.Archive == n.own || contested(c.Vector(), b.Head) {
+	if b == nil || c.Archive == n.own || b.Superseded(n.Public) || contested(c.Vector(), b.Head) {
 		n.sync(true, nil)
 		return
 	}
-	stored := &message.Stored{Log: b.Log, Head: b.Head}
+	stored := &message.Stored{Log: b.Log, Head: b.Head, Peer: b.Log.Subregion}
 	if !b.Log.Office {
 		stored.Shares = make([]keys.Tag, len(b.Entries))
 		for i, entry := range b.Entries {

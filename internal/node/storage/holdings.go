@@ -5,6 +5,7 @@ import (
 
 	"example.com/levee/internal/proto/catchup"
 	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/signedlog"
 )
 
 // maxAnnounced is how many versions a control process can be behind, and still be told only what has moved.
@@ -24,7 +25,9 @@ type announcement struct {
 }
 
 // newHoldings counts from a random number, so that a version of an earlier start means nothing.
-func newHoldings(start signedlog.Incarnation) holdings { return holdings{version: uint32(start>>33) + 1} }
+func newHoldings(start signedlog.Incarnation) holdings {
+	return holdings{version: uint32(start>>33) + 1}
+}
 
 // since returns what has moved since a version that has been told; or else everything.
 func (h *holdings) since(version uint32, describe func() []message.Holding) (_ []message.Holding, whole bool) {

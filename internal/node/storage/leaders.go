@@ -53,7 +53,7 @@ func (n *Node) cutOff() bool {
 // Connected implements message.Node.
 func (n *Node) Connected(now roster.Time, peer message.Addr) {
 	n.Disconnected(now, peer)
-	n.gossip.Met(n.now, peer)
+	n.gossip.Connected(n.now, peer)
 }
 
 // Disconnected implements message.Node.

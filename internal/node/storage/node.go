@@ -24,6 +24,7 @@ import (
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/segment"
 	"example.com/levee/internal/proto/signedlog"
+	"example.com/levee/internal/proto/steady"
 )
 
 // Options is all that a node is given.
@@ -90,7 +91,7 @@ type pendingSync struct {
 	began steady.Time
 	// fromPeer is set unless the sync is for the node's own batch.
 	fromPeer bool
-	reply func()
+	reply    func()
 }
 
 const (

@@ -7,8 +7,8 @@ import (
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/report"
-	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/signedlog"
+	"example.com/levee/internal/proto/steady"
 )
 
 const (
@@ -83,7 +83,7 @@ func (p *preference) choose(e *entry) int {
 }
 
 func (n *Node) takeShares(stored *message.Stored) {
-	backup := slices.Index(n.backups, stored.By)
+	backup := slices.Index(n.backups, stored.Peer)
 	if backup < 0 || stored.Log != n.own.Log {
 		return
 	}

@@ -2,12 +2,10 @@ package storage
 
 import (
 	"crypto/ed25519"
-	"slices"
 
 	"example.com/levee/internal/proto/catchup"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/revision"
-	"example.com/levee/internal/proto/signedlog"
 )
 
 // followRevisions has the node learn of changes from every control process, and check signatures by them.
@@ -16,7 +14,7 @@ func (o *Options) followRevisions() *catchup.Gossip {
 	if o.Revisions == nil {
 		o.Revisions, peers = revision.NewBook(revision.Signers{}), nil
 	}
-	g := catchup.NewGossip(o.Revisions, o.Out, nil, peers)
+	g := catchup.NewGossip(o.Revisions, o.Out, peers, 0)
 	o.Public = new(*o.Public)
 	o.Public.Later = func(node int) []ed25519.PublicKey { return g.Book().State().LaterKeys(node) }
 	return g

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"example.com/levee/api"
 	"example.com/levee/internal/node/routing"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"

@@ -29,7 +29,7 @@ type Gossip struct {
 	// told is the state that the peers were last asked about.
 	told  *revision.State
 	peers []*contact
-	// needed is how many more peers must tell all they know before the node is current.
+	// needed is how many more storage nodes must tell all they know before the node is current.
 	needed int
 	due    steady.Time
 	// polledAt is when the last poll was sent. levelAt is when the last was sent that
@@ -55,9 +55,19 @@ type contact struct {
 
 // NewGossip starts with nothing known of the peers.
 func NewGossip(book *revision.Book, out message.Sender, peers []message.Addr, servedPerSecond int) *Gossip {
-	g := &Gossip{book: book, out: out, servedPerSecond: servedPerSecond, needed: min(2, len(peers)-1)}
+	g := &Gossip{book: book, out: out, servedPerSecond: servedPerSecond}
+	nodes := 0
 	for _, addr := range peers {
 		g.peers = append(g.peers, &contact{addr: addr})
+		if addr.Role == message.Storage {
+			nodes++
+		}
+	}
+	if len(peers) > 0 && nodes != 1 {
+		g.needed = 2
+	}
+	if nodes == 2 {
+		g.needed = 1 // one may be down
 	}
 	return g
 }
@@ -67,7 +77,8 @@ func (g *Gossip) Book() *revision.Book { return g.book }
 
 // Current reports whether the node may trust its peers. It may have been away, or
 // have an old disk, and any one peer may be a thief who keeps quiet about its own
-// rekey. So since its start, two must have told it all that they know.
+// rekey. So since its start, two storage nodes must have told it all that they
+// know, or a control process that is itself current.
 func (g *Gossip) Current() bool { return g.needed <= 0 }
 
 // Agreed returns the last state that a peer was seen to share with this node, or nil.
@@ -78,10 +89,10 @@ func (g *Gossip) Agreed(with message.Addr) *revision.State {
 	return nil
 }
 
-// Spread reports whether any peer was seen to have a state's revisions on its disk.
+// Spread reports whether any storage node was seen to have a state's revisions on its disk.
 func (g *Gossip) Spread(s *revision.State) bool {
 	ids := s.IDs()
-	return slices.ContainsFunc(g.peers, func(c *contact) bool { return c.saved != nil && !c.saved.Lacks(ids) })
+	return slices.ContainsFunc(g.peers, func(c *contact) bool { return c.addr.Role == message.Storage && c.saved != nil && !c.saved.Lacks(ids) })
 }
 
 // LevelSince reports whether a peer that was asked after a given time had just this node's
@@ -137,7 +148,7 @@ func (g *Gossip) Tick(now steady.Time) {
 		if state != g.told {
 			c.wait = 0
 		}
-		if c.saved == state {
+		if c.saved == state && (g.Current() || c.heard) {
 			continue
 		}
 		if now >= c.askedAt.Add(c.wait) {
@@ -160,9 +171,18 @@ func (g *Gossip) Met(now steady.Time, from message.Addr) {
 		return
 	}
 	c := g.contact(from)
-	if c != nil && c.agreed != g.book.State() && (!c.met || now.Sub(c.askedAt) >= 2*firstWait) {
+	if c != nil && (c.agreed != g.book.State() || !g.Current()) && (!c.met || now.Sub(c.askedAt) >= 2*firstWait) {
 		c.met = true
 		g.ask(now, c)
+	}
+}
+
+// Connected says that a link to a peer has come up. It may have another disk, or have missed a note.
+func (g *Gossip) Connected(now steady.Time, with message.Addr) {
+	if c := g.contact(with); c != nil {
+		c.saved, c.wait = nil, 0
+		g.ask(now, c)
+		g.due = min(g.due, now.Add(c.wait))
 	}
 }
 
@@ -189,8 +209,7 @@ func (g *Gossip) Take(now steady.Time, from message.Addr, note *revision.Note) {
 		g.levelAt, g.vouched = note.Echo, c
 	}
 	if !c.heard && (level || note.All && genuine || note.List && !behind) {
-		c.heard = true
-		g.needed--
+		g.hear(now, c, note)
 	}
 	if c.paidUntil.Sub(now) > servedAhead {
 		return
@@ -211,8 +230,26 @@ func (g *Gossip) Take(now steady.Time, from message.Addr, note *revision.Note) {
 	g.send(now, c, &reply)
 }
 
+// hear takes a peer's word that it knows of no other revision. A node that
+// is current at last tells the peers that may be waiting for that.
+func (g *Gossip) hear(now steady.Time, c *contact, note *revision.Note) {
+	before := g.Current()
+	switch {
+	case c.addr.Role == message.Storage:
+		c.heard, g.needed = true, g.needed-1
+	case note.Current:
+		c.heard, g.needed = true, 0
+	}
+	if !before && g.Current() {
+		for _, other := range g.peers {
+			g.send(now, other, &revision.Note{})
+		}
+	}
+}
+
 func (g *Gossip) send(now steady.Time, c *contact, note *revision.Note) {
 	note.Stamp(g.book)
+	note.Current = g.Current()
 	if c.addr.Role != message.Control {
 		c.paidUntil = max(c.paidUntil, now).Add(time.Duration(note.Size()) * time.Second / time.Duration(g.servedPerSecond))
 	}

@@ -19,8 +19,8 @@ const (
 	// which outlasts any queue. If the reply brought nothing, it is asked again after fetchPause.
 	fetchTimeout = 20 * time.Second
 	fetchPause   = 200 * time.Millisecond
-	// A chain that a copy lacks more than longRun batches of has a backlog.
-	longRun = 16
+	// A chain that a copy lacks more than LongRun batches of has a backlog.
+	LongRun = 16
 )
 
 // Serve answers a Fetch.
@@ -45,7 +45,7 @@ func Decline(f message.Fetch, why message.Declined) *message.Batches {
 
 // Backlogged reports whether a copy at some position lacks a long run of batches before a given one.
 func Backlogged(at signedlog.Vector, h signedlog.Head) bool {
-	return h.Seq > at.Of(h.Incarnation).Seq+longRun
+	return h.Seq > at.Of(h.Incarnation).Seq+LongRun
 }
 
 // Source is one peer's claim to hold a log, and the fetching from it. Each

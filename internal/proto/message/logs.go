@@ -14,8 +14,8 @@ type Stored struct {
 	Head signedlog.Head
 	// Shares has a backup's half of the receipt for each entry.
 	Shares []keys.Tag
-	// By is that backup. The control center fills it in, and passes the message on to the primary.
-	By int
+	// Peer is the storage node at the far end: the primary on the way up, and that backup on the way down.
+	Peer int
 }
 
 // Receipts go from a primary to the neighbour whose radio heard the reports, by way of the control center.

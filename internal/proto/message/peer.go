@@ -85,7 +85,7 @@ const (
 	Classes
 )
 
-// Class returns the message's class, and the subregion whose log it is about, or else 0.
+// Class returns the message's class, and the storage node whose log or shares it carries, or else 0.
 func (m *Message) Class() (_ Class, subregion int) {
 	of := func(log signedlog.Log, readings Class) (Class, int) {
 		if log.Office {
@@ -98,8 +98,8 @@ func (m *Message) Class() (_ Class, subregion int) {
 		return Life, 0
 	case m.Push != nil:
 		return of(m.Push.Log, Fresh)
-	case m.Stored != nil:
-		return of(m.Stored.Log, Fresh)
+	case m.Stored != nil && !m.Stored.Log.Office:
+		return Fresh, m.Stored.Peer
 	case m.Receipts != nil:
 		return Fresh, m.Receipts.Peer
 	case m.Batches != nil:

@@ -22,6 +22,8 @@ type Note struct {
 	// Poll is when the sender asked, if it needs to know that the reply is fresh. The reply has it as Echo.
 	Poll steady.Time `cbor:"8,keyasint,omitempty"`
 	Echo steady.Time `cbor:"9,keyasint,omitempty"`
+	// Current says that the sender has heard enough since it started to know of every revision.
+	Current bool `cbor:"10,keyasint,omitempty"`
 }
 
 // Stamp has the note describe the sender's book, and returns the state that it describes.

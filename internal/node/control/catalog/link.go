@@ -7,11 +7,13 @@ import (
 
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/segment"
+	"example.com/levee/internal/proto/steady"
 )
 
 const (
-	// patience ends the wait for a reply, and is the rest after a failure.
-	patience = 5 * time.Second
+	// patience is the rest after a failure. The wait for a reply ends after replyTimeout, which outlasts a link's queue.
+	patience     = 5 * time.Second
+	replyTimeout = 4 * patience
 	// A copy that a node has only listed is checked soon. After that each node is asked
 	// about one copy at a time, often enough to go round them all in twice the sealing age.
 	firstChecksPerSecond = 40
@@ -82,7 +84,7 @@ func (c *Catalog) Tend(now roster.Time, node int, up bool) {
 		return
 	}
 	l.up = up
-	if l.window.overdue(now, patience) {
+	if l.window.overdue(now, replyTimeout) {
 		l.rest(now)
 	}
 	c.step(now, l)
@@ -125,7 +127,7 @@ func (c *Catalog) FaultAt(node int) roster.Time {
 
 // step sends as many requests as there is room for.
 func (c *Catalog) step(now roster.Time, l *link) {
-	for w := &l.window; l.up && now >= l.restUntil && w.hasRoom(); {
+	for w := &l.window; l.up && now >= l.restUntil; {
 		j := c.next(now, l)
 		if j == nil {
 			return
@@ -148,7 +150,6 @@ func (c *Catalog) next(now roster.Time, l *link) *job {
 		}
 		j = c.chooseAtLeisure(now, l)
 	}
-	w.alone = j == nil
 	if j != nil {
 		w.jobs = append(w.jobs, j)
 	}
@@ -234,7 +235,7 @@ func (c *Catalog) chooseAtLeisure(now roster.Time, l *link) *job {
 		return c.beginFetch(now, l, h)
 	}
 	h, found := l.firstOf(func(h held) bool { return h.stage != unread && *h.state == listed })
-	if found && c.firstChecks.Take(now, 1) {
+	if found && c.firstChecks.Take(steady.Time(now), 1) {
 		return &job{task: c.newCheck(l, h), item: h.item}
 	}
 	return nil

@@ -1,0 +1,194 @@
+package control
+
+import (
+	"slices"
+	"time"
+
+	"example.com/levee/internal/node/control/catalog"
+	"example.com/levee/internal/node/control/fresh"
+	"example.com/levee/internal/proto/catchup"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/roster"
+)
+
+// links takes the storage nodes' replies to probes, and acts on those that come late or not at all.
+type links struct {
+	plan      *roster.Plan
+	out       message.Sender
+	clock     *timekeeping
+	layout    *layout
+	catalog   *catalog.Catalog
+	probes    *prober
+	inquiries *inquirer
+	intake    *intake
+	follower  *follower
+	assessor  *assessor
+
+	deadline deadline
+	// served is room for the asks that a reply serves.
+	served []fresh.Ask
+}
+
+// takeAsk takes another process's probe of a node. It is answered from a probe that this one
+// sends afterwards, so the reply is as fresh as if it had gone to the node itself.
+func (l *links) takeAsk(from *peer, node *storageNode, p *message.Probe) {
+	if node.leader == nil {
+		l.probes.ask(node, fresh.Ask{Who: from.addr.Index, Token: uint64(p.Serial)<<32 | uint64(p.Version), Urgent: !p.Lazy})
+		l.probes.asked(1)
+	}
+}
+
+// answerAsk passes on all that the node has claimed, unless the asker knows it.
+func (l *links) answerAsk(node *storageNode, a fresh.Ask, theirs roster.Time) {
+	s := &message.Status{Serial: uint32(a.Token >> 32), Version: node.version, Trouble: node.trouble, Now: theirs, Trip: node.probing.trip}
+	if s.Whole = uint32(a.Token) != node.version; s.Whole {
+		s.Incarnation, s.Chain, s.Holdings = node.incarnation, node.chain, node.holdings
+	}
+	l.out.Send(message.ControlAddr(a.Who), node.relay(&message.Message{Status: s}))
+}
+
+// takeStatus takes a reply that has come from the node, or from a leader if relayed is set.
+func (l *links) takeStatus(node *storageNode, s *message.Status, relayed bool) {
+	if !s.Whole && node.replied == 0 {
+		return
+	}
+	round, sent, served, ok := node.probing.Answer(s.Serial, l.served[:0])
+	if l.served = served; !ok {
+		return
+	}
+	now := l.clock.Steady()
+	var trip time.Duration
+	if relayed {
+		trip = max(s.Trip, 1)
+	}
+	l.compareClock(node, now.Sub(sent), s.Now)
+	if l.probes.answered(node, now.Sub(sent), trip) && slices.ContainsFunc(node.holders, func(h *holder) bool { return len(h.sub.waiting) > 0 }) {
+		l.probes.want(node)
+	}
+	node.answering = node.leader == nil && (node.answering || !relayed)
+	l.takeClaims(node, s)
+	node.trouble, node.replied = s.Trouble, round
+	node.faltered = node.faltered || s.Trouble != message.Well
+	for _, a := range served {
+		if a.Who != self {
+			l.answerAsk(node, a, s.Now)
+		}
+	}
+	for _, h := range node.holders {
+		h.noteReply(now, round)
+		l.intake.catchUp(h)
+		l.assessor.settle(h.sub)
+	}
+	l.probes.followUp(node)
+}
+
+func (l *links) takeClaims(node *storageNode, s *message.Status) {
+	restarted := s.Whole && (s.Incarnation != node.incarnation || node.replied == 0)
+	if restarted {
+		node.incarnation, node.faltered = s.Incarnation, true
+		l.forgetRequests(node)
+		l.catalog.Restarted(node.addr.Index)
+	}
+	if restarted && l.layout.owned.Contains(node.addr.Index) {
+		// Its disk may be another one, so what it signed for before proves nothing.
+		l.layout.subregion(node.addr.Index).audit.reaudit(l.plan.Start)
+	}
+	// Probes can overtake each other, so the reply to a later one may be the older.
+	switch {
+	case restarted, s.Whole && s.Version >= node.version:
+		node.chain, node.holdings = s.Chain, s.Holdings
+	case s.Version > node.version:
+		node.holdings = catchup.Advanced(node.holdings, s.Holdings)
+	default:
+		return
+	}
+	node.version = s.Version
+	for _, h := range node.holders {
+		h.claim(node.holdings)
+	}
+}
+
+// forgetRequests drops what a broken link or a restart may have lost.
+func (l *links) forgetRequests(node *storageNode) {
+	node.forgetFetches()
+	l.inquiries.fail(func(q *inquiry) bool { return q.holder.node == node })
+}
+
+func (node *storageNode) forgetFetches() {
+	for _, h := range node.holders {
+		for _, s := range h.sources() {
+			s.Reset()
+			s.direct = false
+		}
+	}
+}
+
+// connected and broken take the news of this process's own link to a node. No query has to wait to find that out.
+func (l *links) connected(node *storageNode) {
+	node.disconnected, node.probing.wholeAt = false, 0
+	l.forgetRequests(node)
+	if node.leader == nil {
+		l.probes.probe(node)
+	}
+}
+
+func (l *links) broken(node *storageNode) {
+	node.disconnected = true
+	if node.leader == nil {
+		l.markDown(node)
+	}
+}
+
+// reroute has the process deal with a node through another leader, or by itself if that is nil.
+func (l *links) reroute(node *storageNode, leader *peer) {
+	node.leader, node.routedAt, node.answering = leader, l.clock.Steady(), false
+	node.forgetFetches()
+	if leader == nil && node.disconnected {
+		l.markDown(node)
+		return
+	}
+	l.probes.probe(node)
+}
+
+func (l *links) markDown(node *storageNode) {
+	if node.down {
+		return
+	}
+	l.probes.giveUp(node)
+	node.faltered = true
+	for _, h := range node.holders {
+		l.assessor.settle(h.sub)
+	}
+}
+
+// passDeadlines stops queries waiting for nodes that are late.
+func (l *links) passDeadlines() {
+	if !l.deadline.review(l.clock.Steady()) {
+		return
+	}
+	for _, node := range l.layout.nodes {
+		if l.probes.overdue(node) {
+			l.markDown(node)
+		}
+		for _, h := range node.holders {
+			if l.follower.beginsToLag(h) {
+				l.assessor.settle(h.sub)
+			}
+		}
+	}
+}
+
+// RoundTrip returns the longest of the round trips to the process's storage nodes.
+func (n *Node) RoundTrip() time.Duration { return n.probes.roundTrip() }
+
+// compareClock takes a node's time from a reply that took so long. A verdict lets catching up go on.
+func (l *links) compareClock(node *storageNode, took time.Duration, theirs roster.Time) {
+	checking := l.clock.Checking()
+	l.clock.Compare(node.addr.Index-l.layout.reached.First, l.clock.Now().Add(-took), theirs)
+	l.clock.publish()
+	if checking && !l.clock.Checking() {
+		for _, sub := range l.layout.subregions {
+			l.intake.grown(sub)
+		}
+	}
+}

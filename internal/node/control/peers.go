@@ -1,0 +1,136 @@
+package control
+
+import (
+	"slices"
+	"time"
+
+	"example.com/levee/internal/proto/catchup"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/steady"
+)
+
+// Each thing should cross a node's backhaul once. So one process of its shard
+// leads the node: it alone probes it, and passes on to its peers what the node
+// sends. Every process tells its peers which nodes are answering it. For each
+// node it follows the first peer that says so, and if none does it leads.
+//
+// This needs no agreement. A reply is fresh whoever carried it, and logs merge
+// by union, so two leaders at once, or a change of leader, cost only bytes.
+const (
+	tellEvery = 50 * time.Millisecond
+	// A peer that has been silent for silentAfter leads nothing.
+	silentAfter = 3*tellEvery + tellEvery/2
+)
+
+// peer is another control process that shares storage nodes with this one.
+type peer struct {
+	addr            message.Addr
+	owned, followed roster.Span
+	heardAt         steady.Time
+	// said is its latest word, or the zero Leading if it is silent.
+	said message.Leading
+	// office has its claims to the office logs, by subregion.
+	office map[int]*catchup.Source
+}
+
+// peers chooses each storage node's leader.
+type peers struct {
+	out     message.Sender
+	clock   *timekeeping
+	layout  *layout
+	probes  *prober
+	links   *links
+	startup *startup
+
+	// all is in order of index, and me is this process as they see it.
+	all    []*peer
+	me     peer
+	tellAt steady.Time
+}
+
+func newPeer(plan *roster.Plan, index int) *peer {
+	return &peer{addr: message.ControlAddr(index), owned: plan.Owned(index), followed: plan.Followed(index)}
+}
+
+// find returns nil for a process that is no peer. Which they are is fixed, so it needs no lock.
+func (ps *peers) find(addr message.Addr) *peer {
+	if i := slices.IndexFunc(ps.all, func(p *peer) bool { return p.addr == addr }); i >= 0 {
+		return ps.all[i]
+	}
+	return nil
+}
+
+// tell sends a message to the peers that follow a subregion's logs.
+func (ps *peers) tell(s int, m *message.Message) {
+	for _, p := range ps.all {
+		if p.followed.Contains(s) {
+			ps.out.Send(p.addr, m)
+		}
+	}
+}
+
+func (p *peer) leads(node *storageNode) bool {
+	bit := node.addr.Index - p.owned.First
+	return p.owned.Contains(node.addr.Index) && bit/8 < len(p.said.Nodes) && p.said.Nodes[bit/8]>>(bit%8)&1 != 0
+}
+
+// precedes puts a process that has caught up before one that would fetch across the link what its peers have.
+func (p *peer) precedes(other *peer) bool {
+	if p.said.Ready != other.said.Ready {
+		return p.said.Ready
+	}
+	return p.addr.Index < other.addr.Index
+}
+
+// hear takes a peer's word, or this process's own, and chooses leaders anew if it has changed.
+func (ps *peers) hear(from *peer, said message.Leading) {
+	if from.said.Ready == said.Ready && slices.Equal(from.said.Nodes, said.Nodes) {
+		return
+	}
+	from.said = said
+	for _, node := range ps.layout.nodes {
+		var leader *peer
+		for _, p := range ps.all {
+			if p.leads(node) && (leader == nil || p.precedes(leader)) {
+				leader = p
+			}
+		}
+		// A process that has caught up does not begin to follow one that has not.
+		if leader != nil && ps.me.precedes(leader) && (ps.me.leads(node) || !leader.said.Ready && ps.me.said.Ready && !node.down && !node.disconnected) {
+			leader = nil
+		}
+		if leader != node.leader && len(node.holders) > 0 {
+			ps.links.reroute(node, leader)
+		}
+	}
+}
+
+func (ps *peers) due() steady.Time {
+	if len(ps.all) == 0 {
+		return steady.Never
+	}
+	return ps.tellAt
+}
+
+func (ps *peers) tick() {
+	now := ps.clock.Steady()
+	if now < ps.due() {
+		return
+	}
+	heldUp := now.Sub(ps.tellAt) > tellEvery // their words may then be waiting to be read
+	ps.tellAt = now.Add(tellEvery)
+	said := message.Leading{Ready: ps.startup.ready.Load(), Nodes: make([]byte, (ps.me.owned.Len()+7)/8)}
+	for s := range ps.me.owned.All {
+		if node, bit := ps.layout.node(s), s-ps.me.owned.First; node.answering && node.led() && !ps.probes.doubts(node) {
+			said.Nodes[bit/8] |= 1 << (bit % 8)
+		}
+	}
+	ps.hear(&ps.me, said)
+	for _, p := range ps.all {
+		ps.out.Send(p.addr, &message.Message{Leading: &said})
+		if now.Sub(p.heardAt) >= silentAfter && !heldUp {
+			ps.hear(p, message.Leading{})
+		}
+	}
+}

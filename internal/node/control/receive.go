@@ -1,0 +1,151 @@
+package control
+
+import (
+	"slices"
+
+	"example.com/levee/internal/proto/catchup"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/signedlog"
+)
+
+// Receive handles a message from another control process, or from a storage node, which may be captured.
+func (n *Node) Receive(now roster.Time, from message.Addr, m *message.Message) {
+	p, about := n.peers.find(from), from
+	if p != nil && m.Relay != nil {
+		about, m = message.StorageAddr(m.Relay.Node), m.Relay.Message
+	}
+	node := n.layout.find(about)
+	// Signatures are the costliest step, and need no lock. Each batch remembers its verdict.
+	forged := func(b *signedlog.Batch) bool { return b == nil || !b.Genuine(n.public) }
+	if p == nil && node == nil || m.Push != nil && forged(m.Push) || m.Batches != nil && slices.ContainsFunc(m.Batches.Batches, forged) {
+		return
+	}
+	n.lock(now)
+	defer n.mu.Unlock()
+	if p != nil {
+		p.heardAt = n.clock.Steady()
+	}
+	current := n.screen(from, m)
+	switch {
+	case about.Role == message.Control:
+		n.receiveFromPeer(p, m)
+	case node == nil:
+	case m.Fetch != nil:
+		n.serveFetch(p, node, *m.Fetch, current)
+	case current:
+		n.receiveFromNode(p, node, m)
+	}
+}
+
+// receiveFromPeer takes what needs no revisions: none of it rests on a storage node's key.
+func (n *Node) receiveFromPeer(p *peer, m *message.Message) {
+	switch {
+	case m.Leading != nil:
+		n.peers.hear(p, *m.Leading)
+	case m.Push != nil:
+		n.records.takePush(p, m.Push)
+	case m.Offer != nil:
+		n.records.takeOffer(p, m.Offer)
+	case m.Fetch != nil:
+		n.records.serve(p, *m.Fetch)
+	case m.Batches != nil:
+		n.records.takeBatches(p, m.Batches)
+	case m.Stored != nil:
+		n.office.stored(nil, m.Stored)
+	case m.Horizon != nil:
+		n.expirer.takeHorizon(m.Horizon)
+	case m.Audited != nil:
+		n.auditor.takeAudited(m.Audited)
+	case m.Denied != nil:
+		n.auditor.takeDenied(m.Denied)
+	}
+}
+
+// receiveFromNode takes a storage node's message, which has come through its leader unless that is nil.
+func (n *Node) receiveFromNode(leader *peer, node *storageNode, m *message.Message) {
+	relayed := leader != nil
+	shared := func(s int) {
+		if !relayed {
+			n.peers.tell(s, node.relay(m))
+		}
+	}
+	switch {
+	case m.Status != nil:
+		n.links.takeStatus(node, m.Status, relayed)
+	case m.Probe != nil && relayed:
+		n.links.takeAsk(leader, node, m.Probe)
+	case m.Push != nil:
+		n.intake.takePush(leader, node, m.Push)
+	case m.Batches != nil:
+		n.intake.takeBatches(leader, node, m.Batches)
+	case m.Stored != nil && m.Stored.Log.Office:
+		shared(m.Stored.Log.Subregion)
+		n.office.stored(node, m.Stored)
+	case m.Stored != nil:
+		n.replicator.passShares(node, m.Stored, relayed)
+	case m.Receipts != nil:
+		n.replicator.passReceipts(node, m.Receipts, relayed)
+	case m.Answer != nil:
+		n.inquiries.takeAnswer(node, m.Answer)
+	case m.SegmentReply != nil:
+		n.history.catalog.Take(n.clock.Now(), node.addr.Index, m.SegmentReply)
+	case m.Horizon != nil:
+		shared(node.addr.Index)
+		n.expirer.takeHorizon(m.Horizon)
+	case m.Vitals != nil:
+		shared(node.addr.Index)
+		n.watcher.takeVitals(node.addr, *m.Vitals)
+	}
+}
+
+// serveFetch answers a storage node, or else a peer that wants what that node claims to hold.
+// A peer is never told that there is nothing: only the node's own word can refute its claim.
+func (n *Node) serveFetch(p *peer, node *storageNode, f message.Fetch, current bool) {
+	source, _ := node.source(f.Log)
+	now, reply := n.clock.Steady(), catchup.Decline(f, message.NotYet)
+	switch {
+	case source == nil && p == nil:
+		return
+	case source == nil:
+		reply.Declined = message.AskHolder
+	case current && (p != nil || node.served.Left(now)):
+		reply = catchup.Serve(source.Archive, f)
+	}
+	if p == nil {
+		node.served.Spend(now, catchup.ServeCost(reply))
+		n.Out.Send(node.addr, &message.Message{Batches: reply})
+		return
+	}
+	if reply.Declined == message.Served && len(reply.Batches) == 0 {
+		reply.Declined = message.AskHolder
+		if source.Credible() && node.led() {
+			reply.Declined = message.NotYet
+		}
+	}
+	n.Out.Send(p.addr, node.relay(&message.Message{Batches: reply}))
+}
+
+// Connected implements message.Node.
+func (n *Node) Connected(now roster.Time, who message.Addr) {
+	n.lock(now)
+	defer n.mu.Unlock()
+	n.gossip.Connected(n.clock.Steady(), who)
+	if node := n.layout.find(who); node != nil {
+		n.links.connected(node)
+	} else if p := n.peers.find(who); p != nil {
+		n.records.connected(p)
+		n.watcher.shareVitals(n.Out, p)
+	}
+}
+
+// Disconnected implements message.Node.
+func (n *Node) Disconnected(now roster.Time, who message.Addr) {
+	n.lock(now)
+	defer n.mu.Unlock()
+	if node := n.layout.find(who); node != nil {
+		n.links.broken(node)
+	} else if p := n.peers.find(who); p != nil {
+		n.peers.hear(p, message.Leading{})
+	}
+}

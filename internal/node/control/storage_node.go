@@ -1,0 +1,71 @@
+package control
+
+import (
+	"example.com/levee/internal/proto/catchup"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/signedlog"
+	"example.com/levee/internal/proto/steady"
+
+	"example.com/levee/internal/node/control/fresh"
+)
+
+// storageNode is what the process knows of one storage node.
+type storageNode struct {
+	addr    message.Addr
+	holders []*holder
+
+	// From its latest Status. replied is the round that that served, or 0 before the first.
+	incarnation, chain signedlog.Incarnation
+	version            uint32
+	holdings           []message.Holding
+	trouble            message.Trouble
+	replied            fresh.Round
+
+	// leader is the process through which this one deals with the node, since routedAt. It is nil
+	// if this one does so itself, and answering is then set once the node has replied to it.
+	leader    *peer
+	routedAt  steady.Time
+	answering bool
+
+	probing probing
+	// down is set by the prober once a reply is overdue, until one comes in
+	// time. No query waits for a node that is down.
+	down bool
+	// disconnected is set while this process's own link to it is known to be broken.
+	disconnected bool
+	// faltered is set if it has been down, restarted or in trouble since the detector last asked.
+	faltered bool
+
+	// served rations the bytes that it may fetch, and passed those of its shares and receipts for its neighbours.
+	served, passed catchup.Ration
+
+	asked, challenged int
+}
+
+// send has a probe or a fetch go through the node's leader.
+func (node *storageNode) send(out message.Sender, m *message.Message) {
+	if node.leader == nil {
+		out.Send(node.addr, m)
+	} else {
+		out.Send(node.leader.addr, node.relay(m))
+	}
+}
+
+func (node *storageNode) relay(m *message.Message) *message.Message {
+	return &message.Message{Relay: &message.Relay{Node: node.addr.Index, Message: m}}
+}
+
+// led reports whether it falls to this process to send the node what every replica has.
+func (node *storageNode) led() bool { return node.leader == nil && !node.down }
+
+// source returns the node's claim to a log, if it is one of the log's holders.
+func (node *storageNode) source(log signedlog.Log) (*source, *holder) {
+	for _, h := range node.holders {
+		for _, s := range h.sources() {
+			if s.Archive.Log == log {
+				return s, h
+			}
+		}
+	}
+	return nil, nil
+}
