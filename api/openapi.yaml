@@ -766,6 +766,8 @@ components:
         disk_free_bytes: *diskFree
         disk_size_bytes: *diskSize
         damaged_stores: *damagedStores
+        backhaul_sent_bytes: {type: integer, description: "IP bytes that it has sent on its backhaul since it started, with headers and handshakes. Absent until it has been heard."}
+        backhaul_received_bytes: {type: integer, description: The same for what it has received.}
     # In OpenAPI 3.0 no reference can be made nullable, so Alarm repeats this schema through the anchors.
     Action:
       type: object

@@ -10,6 +10,10 @@ type Vitals struct {
 	DiskSize int64 `json:"disk_size_bytes"`
 	// DamagedStores counts those that it has set aside, and nobody has removed.
 	DamagedStores int `json:"damaged_stores"`
+	// BackhaulSent and BackhaulReceived are a storage node's IP bytes since it
+	// started, with headers and handshakes. A control process has none.
+	BackhaulSent     int64 `json:"backhaul_sent_bytes,omitempty"`
+	BackhaulReceived int64 `json:"backhaul_received_bytes,omitempty"`
 }
 
 // DiskReserve returns the free bytes below which the disk counts as nearly

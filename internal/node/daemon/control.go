@@ -35,9 +35,9 @@ type Control struct {
 	opened chan struct{}
 	node   *control.Node
 	links  *transport.Links
-	out    *outbox
+	board  *switchboard
 	disk   *pebbledisk.Disk
-	timer  *Timer
+	timer  *Timer[roster.Time]
 	lag    *lagMeter
 	// released counts the queries that have their replies, and wait for a core.
 	released atomic.Int64
@@ -50,11 +50,11 @@ const enoughReleased = 32
 func OpenControl(ctx context.Context, o ControlOptions) (_ *Control, err error) {
 	d := &Control{process: o.Process, authority: o.Authority, now: o.Now, opened: make(chan struct{})}
 	d.timer = NewTimer(d.now, d.tick)
-	d.links, err = o.Links(transport.Handler{Receive: d.receive, Drained: d.drained, Down: d.down})
+	d.board = newSwitchboard(d.peers())
+	d.links, err = o.Links(transport.Handler{Accept: d.accept, Up: d.up, Receive: d.receive, Drained: d.drained, Down: d.down})
 	if err != nil {
 		return nil, err
 	}
-	d.out = newOutbox(ctx, sender{d.links})
 	d.disk, err = o.OpenDisk(d.synced)
 	if err != nil {
 		return nil, err
@@ -69,7 +69,7 @@ func OpenControl(ctx context.Context, o ControlOptions) (_ *Control, err error) 
 	go limitMemory(ctx)
 	d.node, err = control.Open(d.now(), control.Options{
 		Plan: o.Plan, Index: o.Index, Authority: o.Authority, Public: o.Public, Revisions: o.Revisions,
-		Incarnation: newIncarnation(), Disk: d.disk, Out: d.out, Log: o.Log,
+		Incarnation: newIncarnation(), Disk: d.disk, Out: d.board, Log: o.Log,
 		Wall: d.now, Grace: d.lag.grace, Swamped: d.swamped,
 	})
 	if err != nil {
@@ -89,9 +89,9 @@ func (d *Control) API(o httpapi.Options) (*httpapi.Server, error) {
 	return httpapi.New(o)
 }
 
-// Start calls the storage nodes and sets the node going.
+// Start takes calls, calls the later control processes, and sets the node going.
 func (d *Control) Start(ctx context.Context) {
-	d.links.Start(d.storageNodes()...)
+	d.links.Start(slices.DeleteFunc(d.peers(), d.accept)...)
 	self := message.Addr{Role: message.Control, Index: d.process.Index}
 	go watchVitals(ctx, d.disk, func(v api.Vitals) {
 		d.node.TakeVitals(d.now(), self, v)
@@ -109,21 +109,25 @@ func (d *Control) EnrolledSpares() []roster.SensorID { return d.node.EnrolledSpa
 // Snapshot copies the store into a new folder.
 func (d *Control) Snapshot(dir string) error { return d.disk.Snapshot(dir) }
 
-// storageNodes returns those that the node follows, and their backups.
-func (d *Control) storageNodes() (nodes []message.Addr) {
-	followed := d.process.Plan.Followed(d.process.Index)
-	for s := range d.process.Plan.Widen(followed, roster.StorageReach).All {
-		if slices.ContainsFunc(d.process.Plan.Held(s), followed.Contains) {
-			nodes = append(nodes, message.Addr{Role: message.Storage, Index: s})
-		}
+// peers returns the storage nodes that the process reaches, and the others that reach any of those.
+func (d *Control) peers() []message.Addr {
+	nodes := reached(d.process.Plan, d.process.Index)
+	peers := slices.DeleteFunc(controlsOf(d.process.Plan, nodes...), func(c message.Addr) bool { return c.Index == d.process.Index })
+	for _, s := range nodes {
+		peers = append(peers, message.Addr{Role: message.Storage, Index: s})
 	}
-	return nodes
+	return peers
+}
+
+// accept takes every peer but the later control processes, which this one dials.
+func (d *Control) accept(from message.Addr) bool {
+	return d.board.has(from) && (from.Role == message.Storage || from.Index < d.process.Index)
 }
 
 // AwaitReady returns once the node can answer. It also gives the storage nodes
 // a while to come up, so that the first answers are not needlessly unavailable.
 func (d *Control) AwaitReady(ctx context.Context) {
-	const downPatience, patience = 2 * time.Second, 15 * time.Second
+	const downPatience, patience = transport.LongestRedial + time.Second, 15 * time.Second
 	for began := time.Now(); ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
 		awaited := func(n api.Node) bool {
 			return n.State != api.StateUp && time.Since(began) < patience && (n.State != api.StateDown || time.Since(began) < downPatience)
@@ -136,16 +140,18 @@ func (d *Control) AwaitReady(ctx context.Context) {
 
 // followUp must come after each call into the node, or run of them.
 func (d *Control) followUp() {
-	d.out.pass(d.out.takeProbes())
+	flush(d.board.takeSending())
 	d.timer.Set(d.node.Due())
 }
 
 // drained is followUp for the goroutine that reads every node's replies. Sending a
 // probe takes longer than reading its reply, so it leaves that to another.
 func (d *Control) drained() {
-	if probes := d.out.takeProbes(); len(probes) > 0 {
-		go d.out.pass(probes)
+	heard := d.board.takeHeard()
+	if sending := d.board.takeSending(); len(sending) > 0 {
+		go flush(sending)
 	}
+	flush(heard)
 	d.timer.Set(d.node.Due())
 }
 
@@ -168,17 +174,26 @@ func (d *Control) synced(ticket uint64) {
 	d.followUp()
 }
 
-func (d *Control) receive(from message.Addr, frame []byte) {
-	switch m := d.process.decode(from, frame); {
-	case m == nil:
-	case m.Vitals != nil:
-		d.node.TakeVitals(d.now(), from, *m.Vitals)
-	default:
-		d.node.Receive(d.now(), from, m)
+func (d *Control) up(c *transport.Conn) {
+	d.board.lines[c.Peer].up(c)
+	d.node.Connected(d.now(), c.Peer)
+	d.followUp()
+}
+
+func (d *Control) receive(c *transport.Conn, data []byte) {
+	if c.Peer.Role == message.Storage {
+		for _, m := range d.board.lines[c.Peer].receive(data) {
+			d.node.Receive(d.now(), c.Peer, m)
+		}
+	} else if m, err := message.Decode(data); err == nil {
+		d.node.Receive(d.now(), c.Peer, m)
+	} else {
+		d.process.Log.Debug("bad message", "from", c.Peer.String(), "error", err)
 	}
 }
 
-func (d *Control) down(who message.Addr) {
-	d.node.Disconnected(d.now(), who.Index)
+func (d *Control) down(c *transport.Conn) {
+	d.board.lines[c.Peer].down()
+	d.node.Disconnected(d.now(), c.Peer)
 	d.followUp()
 }

@@ -9,7 +9,6 @@ import (
 	"example.com/levee/internal/platform/disk/pebbledisk"
 	"example.com/levee/internal/platform/transport"
 	"example.com/levee/internal/proto/keys"
-	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/signedlog"
@@ -31,24 +30,3 @@ type Process struct {
 
 // newIncarnation draws from a generator that the kernel seeds at each start.
 func newIncarnation() signedlog.Incarnation { return signedlog.Incarnation(rand.Uint64()) }
-
-// sender is a message.Sender over links.
-type sender struct{ links *transport.Links }
-
-func (s sender) Send(to message.Addr, m *message.Message) {
-	if m.Urgent(to) {
-		s.links.SendDatagram(to, message.Encode(m))
-	} else {
-		s.links.Send(to, message.Encode(m))
-	}
-}
-
-// decode returns nil for a frame that is no message.
-func (p Process) decode(from message.Addr, frame []byte) *message.Message {
-	m, err := message.Decode(frame)
-	if err != nil {
-		p.Log.Debug("bad message", "from", from.String(), "error", err)
-		return nil
-	}
-	return m
-}

@@ -2,8 +2,8 @@ package daemon
 
 import (
 	"context"
+	"errors"
 	"log/slog"
-	"net"
 	"net/http/httptest"
 	"sync"
 	"testing"
@@ -44,18 +44,24 @@ func TestDaemonsRunWithoutTheSimulator(t *testing.T) {
 	const subregions = 3
 	plan := must(roster.NewPlan(roster.DefaultConfig(roster.TimeOf(time.Now().Truncate(time.Second)), subregions)))
 	authority, ca, log := keys.Authority{}, must(transport.NewCA()), slog.New(slog.DiscardHandler)
-	listeners := map[message.Addr]net.Listener{}
-	for s := range subregions {
-		listeners[message.Addr{Role: message.Storage, Index: s}] = must(net.Listen("tcp", "127.0.0.1:0"))
+	listener, datagrams, err := transport.ListenOnLoopback()
+	if err != nil {
+		t.Fatal(err)
 	}
 	process := func(who message.Addr) Process {
 		return Process{
 			Plan: plan, Index: who.Index, Public: authority.Public(roster.Span{Last: subregions - 1}), Log: log,
 			Links: func(h transport.Handler) (*transport.Links, error) {
-				links := must(transport.New(transport.Options{
-					Handler: h, Identity: must(ca.Issue(who)), Listener: listeners[who], Log: log,
-					Resolve: func(to message.Addr) (string, error) { return listeners[to].Addr().String(), nil },
-				}))
+				o := transport.Options{Handler: h, Identity: must(ca.Issue(who)), Log: log, Resolve: func(to message.Addr) (string, error) {
+					if to.Index > 0 {
+						return "", errors.New("the other replica does not run")
+					}
+					return listener.Addr().String(), nil
+				}}
+				if who.Role == message.Control {
+					o.Listener, o.Datagrams = listener, datagrams
+				}
+				links := must(transport.New(o))
 				t.Cleanup(links.Close)
 				return links, nil
 			},
@@ -65,7 +71,8 @@ func TestDaemonsRunWithoutTheSimulator(t *testing.T) {
 		}
 	}
 
-	for who := range listeners {
+	for s := range subregions {
+		who := message.Addr{Role: message.Storage, Index: s}
 		d := must(StartStorage(ctx, StorageOptions{
 			Process: process(who), Keys: authority.Storage(who.Index),
 			Radio: func(*transport.Links, sync.Locker) Radio { return quietRadio{} },
@@ -90,7 +97,7 @@ func TestDaemonsRunWithoutTheSimulator(t *testing.T) {
 		linked = 0
 		for _, n := range status.Nodes {
 			// A node that reaches no sensor is impaired, but it replicates and is audited.
-			if n.State == api.StateImpaired && n.Copies == 3 && n.Inquiries > 0 {
+			if n.State == api.StateImpaired && n.Copies == 3 && n.Inquiries > 0 && n.BackhaulSent > 0 && n.BackhaulReceived > 0 {
 				linked++
 			}
 		}

@@ -1,30 +1,37 @@
 package daemon
 
 import (
+	"math"
 	"sync"
 	"time"
 
 	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/steady"
 )
 
 // Now reads the wall clock.
 func Now() roster.Time { return roster.TimeOf(time.Now()) }
 
+var started = time.Now()
+
+// steadyNow reads the monotonic clock.
+func steadyNow() steady.Time { return steady.Start.Add(time.Since(started)) }
+
 // Timer rings no later than the earliest time that it was set for, and may
 // ring early. Most calls into a node leave its due time alone, and cost nothing here.
-type Timer struct {
+type Timer[T roster.Time | steady.Time] struct {
 	mu    sync.Mutex
-	due   roster.Time
-	now   func() roster.Time
+	due   T
+	now   func() T
 	timer *time.Timer
 }
 
 // NewTimer returns a Timer that is not set.
-func NewTimer(now func() roster.Time, ring func()) *Timer {
-	t := &Timer{due: roster.Never, now: now}
+func NewTimer[T roster.Time | steady.Time](now func() T, ring func()) *Timer[T] {
+	t := &Timer[T]{due: math.MaxInt64, now: now}
 	t.timer = time.AfterFunc(time.Hour, func() {
 		t.mu.Lock()
-		t.due = roster.Never
+		t.due = math.MaxInt64
 		t.mu.Unlock()
 		ring()
 	})
@@ -33,12 +40,12 @@ func NewTimer(now func() roster.Time, ring func()) *Timer {
 }
 
 // Set asks for a ring by that time.
-func (t *Timer) Set(due roster.Time) {
+func (t *Timer[T]) Set(due T) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if due < t.due {
 		// The cap bounds the harm when the wall clock is stepped.
 		t.due = due
-		t.timer.Reset(min(due.Sub(t.now()), time.Second))
+		t.timer.Reset(min(time.Duration(due-t.now()), time.Second))
 	}
 }

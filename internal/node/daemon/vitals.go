@@ -6,7 +6,6 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/platform/disk/pebbledisk"
-	"example.com/levee/internal/proto/message"
 )
 
 const vitalsEvery = 2 * time.Second
@@ -26,13 +25,5 @@ func watchVitals(ctx context.Context, disk *pebbledisk.Disk, report func(api.Vit
 			return
 		case <-time.After(vitalsEvery):
 		}
-	}
-}
-
-// sendVitals tells the replicas of the node's own shard.
-func (d *Storage) sendVitals(out message.Sender, v api.Vitals) {
-	first := d.process.Index / d.process.Plan.ShardSize * d.process.Plan.Replicas
-	for replica := range d.process.Plan.Replicas {
-		out.Send(message.Addr{Role: message.Control, Index: first + replica}, &message.Message{Vitals: &v})
 	}
 }

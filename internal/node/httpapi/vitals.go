@@ -25,10 +25,11 @@ var (
 	diskFreeDesc = prometheus.NewDesc("levee_disk_free_bytes", "Space left for the process's store.", []string{"role", "index"}, nil)
 	diskSizeDesc = prometheus.NewDesc("levee_disk_size_bytes", "Size of the file system that holds the process's store.", []string{"role", "index"}, nil)
 	damagedDesc  = prometheus.NewDesc("levee_damaged_stores", "Damaged stores that the process has set aside.", []string{"role", "index"}, nil)
+	backhaulDesc = prometheus.NewDesc("levee_backhaul_bytes_total", "IP bytes on a storage node's backhaul since it started, with headers.", []string{"subregion", "direction"}, nil)
 )
 
 func (vitalsCollector) Describe(out chan<- *prometheus.Desc) {
-	for _, d := range []*prometheus.Desc{versionDesc, diskFreeDesc, diskSizeDesc, damagedDesc} {
+	for _, d := range []*prometheus.Desc{versionDesc, diskFreeDesc, diskSizeDesc, damagedDesc, backhaulDesc} {
 		out <- d
 	}
 }
@@ -46,6 +47,11 @@ func (c vitalsCollector) Collect(out chan<- prometheus.Metric) {
 		gauge(diskFreeDesc, v.DiskFree)
 		gauge(diskSizeDesc, v.DiskSize)
 		gauge(damagedDesc, int64(v.DamagedStores))
+		if role == message.Storage {
+			for direction, bytes := range map[string]int64{"sent": v.BackhaulSent, "received": v.BackhaulReceived} {
+				out <- prometheus.MustNewConstMetric(backhaulDesc, prometheus.CounterValue, float64(max(bytes, 0)), strconv.Itoa(index), direction)
+			}
+		}
 	}
 	collect(message.Control, c.s.Index, c.s.ownVitals())
 	for index := range c.s.Plan.Owned(c.s.Index).All {

@@ -7,12 +7,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"sync"
 
-	"example.com/levee/internal/platform/backhaul"
 	"example.com/levee/internal/proto/message"
 )
+
+// MaxFrame bounds a frame, in bytes.
+const MaxFrame = message.MaxMessage
 
 const (
 	headerSize = 4
@@ -20,153 +21,130 @@ const (
 	smallFrame = 16 << 10
 )
 
-// conn is one authenticated connection.
-type conn struct {
+// Conn is one authenticated connection. What is sent on it never goes by a later one.
+type Conn struct {
+	// Peer is whom the other end's certificate names.
+	Peer message.Addr
+
 	links      *Links
-	peer       message.Addr
 	generation int
 	wire       *wire
 	secured    *tls.Conn
-	// datagrams is nil if no socket could be had for them.
-	datagrams *datagrams
+	// session is nil between control processes.
+	session *session
 	// done is closed after the Handler's last call about this connection.
 	done chan struct{}
-	// in and out hold frames back while a backhaul is imitated.
-	in, out delayLine
 
-	// handling keeps the Handler's calls about datagrams from overlapping, and guards ended and reply.
+	// handling keeps the Handler's calls apart, and guards up.
 	handling sync.Mutex
-	ended    bool
-	reply    [64]byte
+	up       bool
 
 	mu      sync.Mutex
 	scratch []byte
 }
 
-func newConn(l *Links, who message.Addr, w *wire, secured *tls.Conn) *conn {
-	return &conn{links: l, peer: who, wire: w, secured: secured, done: make(chan struct{})}
+// Close ends the connection at once. It does not wait for the Handler's Down, so a Handler may call it.
+func (c *Conn) Close() { _ = c.wire.Close() }
+
+// SendFrames copies frames to another control process in one write, without
+// blocking. A peer that falls maxBacklog behind is dropped.
+func (c *Conn) SendFrames(frames ...[]byte) {
+	if !c.links.conditions.Load().Mute {
+		c.write(frames)
+	}
 }
 
-func (c *conn) close() { _ = c.wire.Close() }
+// SendPacket copies a packet of 1 to MaxPacket bytes to the other end of a session, without blocking.
+func (c *Conn) SendPacket(packet []byte) { c.session.send(packet) }
 
-func (c *conn) send(frame []byte) bool {
-	conditions := c.links.conditionsFor(c.peer)
-	if !conditions.Mute && !c.links.imitation.stream(&c.out, backhaul.Up, frame, c.write) {
-		c.close()
-		return false
-	}
-	return true
-}
+func (c *Conn) isSession() bool { return c.links.isNode || c.Peer.Role == message.Storage }
 
-// sendDatagram uses the stream too, until datagrams are known to get through.
-func (c *conn) sendDatagram(frame []byte) bool {
-	if c.datagrams == nil || len(frame) > message.MaxDatagram {
-		return c.send(frame)
-	}
-	switch {
-	case c.links.conditionsFor(c.peer).Mute:
-	case c.links.imitation == nil:
-		c.datagrams.write(frame)
-	default:
-		c.links.imitation.datagram(backhaul.Up, frame, c.datagrams.write)
-	}
-	return c.datagrams.working() || c.send(frame)
-}
-
-func (c *conn) write(frame []byte) {
+func (c *Conn) write(frames [][]byte) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	framed := append(binary.BigEndian.AppendUint32(c.scratch[:0], uint32(len(frame))), frame...)
+	framed := c.scratch[:0]
+	for _, frame := range frames {
+		if len(frame) > MaxFrame {
+			c.links.options.Log.Error("frame too large to send", "to", c.Peer.String(), "bytes", len(frame))
+			c.Close()
+			return
+		}
+		framed = append(binary.BigEndian.AppendUint32(framed, uint32(len(frame))), frame...)
+	}
 	if len(framed) <= smallFrame {
 		c.scratch = framed
 	}
 	if _, err := c.secured.Write(framed); err != nil {
-		c.close()
+		c.Close()
 	}
 }
 
-// read returns after its last call of the Handler.
-func (c *conn) read() error {
-	defer c.end()
-	switch g := c.links.gatherer; {
-	case c.datagrams == nil:
-	case g == nil:
-		go c.readDatagrams()
-	default:
-		stop, err := g.watch(c)
-		if err != nil {
+// run makes all the Handler's calls about the connection, and returns why it ended.
+func (c *Conn) run(caller bool) (err error) {
+	defer c.Close()
+	if !c.admitted() {
+		return errors.New("its certificate was replaced during the handshake")
+	}
+	limit, take := MaxFrame, c.takeFrame
+	if c.isSession() {
+		if c.session, err = openSession(c, caller); err != nil {
 			return err
 		}
-		defer stop()
+		defer c.session.close()
+		limit, take = MaxPacket, c.session.take
+	} else if err := c.wire.limitSilence(); err != nil {
+		return err
 	}
-	deliver := func(frame []byte) {
-		if c.admitted() {
-			c.links.options.Receive(c.peer, frame)
-			c.links.drained()
-		}
+	c.begin(caller)
+	defer c.end()
+	if c.session != nil && caller {
+		c.session.hail()
 	}
-	return ReadFrames(c.secured, func(frame []byte) {
-		if !c.links.conditionsFor(c.peer).Deaf && !c.links.imitation.stream(&c.in, backhaul.Down, frame, deliver) {
-			c.close()
-		}
-	})
+	return readFrames(c.secured, limit, take, c.links.drained)
 }
 
-// readDatagrams returns when the socket is closed.
-func (c *conn) readDatagrams() {
-	buffer := make([]byte, maxSealed)
-	for {
-		size, err := c.datagrams.in.read(buffer)
-		if errors.Is(err, net.ErrClosed) {
-			return
-		}
-		c.takeDatagram(buffer[:size])
-		c.links.drained()
-	}
-}
-
-// takeDatagram leaves the call of Handler.Drained to its caller.
-func (c *conn) takeDatagram(packet []byte) {
-	switch frame, ok := c.datagrams.open(packet); {
-	case !ok || c.links.conditionsFor(c.peer).Deaf:
-	case c.links.imitation == nil:
-		c.deliverDatagram(frame)
-	default:
-		c.links.imitation.datagram(backhaul.Down, frame, func(frame []byte) {
-			c.deliverDatagram(frame)
-			c.links.drained()
-		})
-	}
-}
-
-func (c *conn) deliverDatagram(frame []byte) {
+func (c *Conn) begin(caller bool) {
 	c.handling.Lock()
 	defer c.handling.Unlock()
-	if c.ended || !c.admitted() {
-		return
+	if !caller {
+		c.welcome()
 	}
-	if answer := c.links.options.Answer; answer != nil {
-		if reply := answer(c.peer, frame, c.reply[:0]); len(reply) > 0 {
-			c.sendDatagram(reply)
-			return
-		}
-	}
-	c.links.options.Receive(c.peer, frame)
+	c.up = true
+	c.links.options.Up(c)
 }
 
-func (c *conn) end() {
-	c.in.stop()
-	if c.datagrams != nil {
-		_ = c.datagrams.socket.Close()
-	}
+func (c *Conn) end() {
+	c.Close()
 	c.handling.Lock()
 	defer c.handling.Unlock()
-	c.ended = true
+	c.up = false
+	c.links.options.Down(c)
+}
+
+// takeFrame delivers none after the end of a cut, which closes the wire first.
+func (c *Conn) takeFrame(frame []byte) {
+	if !c.links.conditions.Load().Deaf && !c.wire.closed.Load() {
+		c.deliver(frame)
+	}
+}
+
+// deliver leaves the call of Handler.Drained to its caller.
+func (c *Conn) deliver(data []byte) {
+	c.handling.Lock()
+	defer c.handling.Unlock()
+	if c.up && c.admitted() {
+		c.links.options.Receive(c, data)
+	}
 }
 
 // ReadFrames visits length-prefixed frames until the stream fails.
 func ReadFrames(stream io.Reader, visit func(frame []byte)) error {
-	r := bufio.NewReaderSize(stream, 1024)
+	return readFrames(stream, MaxFrame, visit, func() {})
+}
+
+// readFrames calls drained before each read that may wait.
+func readFrames(stream io.Reader, limit int, visit func(frame []byte), drained func()) error {
+	r := bufio.NewReaderSize(announcedReader{stream, drained}, 1024)
 	var header [headerSize]byte
 	var reused []byte
 	for {
@@ -174,8 +152,8 @@ func ReadFrames(stream io.Reader, visit func(frame []byte)) error {
 			return err
 		}
 		size := binary.BigEndian.Uint32(header[:])
-		if size > MaxFrame {
-			return fmt.Errorf("a frame of %d bytes; the limit is %d", size, MaxFrame)
+		if size > uint32(limit) {
+			return fmt.Errorf("a frame of %d bytes; the limit is %d", size, limit)
 		}
 		frame := append(reused[:0], make([]byte, size)...)
 		if size <= smallFrame {
@@ -186,4 +164,14 @@ func ReadFrames(stream io.Reader, visit func(frame []byte)) error {
 		}
 		visit(frame)
 	}
+}
+
+type announcedReader struct {
+	stream io.Reader
+	before func()
+}
+
+func (r announcedReader) Read(b []byte) (int, error) {
+	r.before()
+	return r.stream.Read(b)
 }

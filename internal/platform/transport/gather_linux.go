@@ -3,6 +3,7 @@ package transport
 import (
 	"errors"
 	"net"
+	"net/netip"
 	"os"
 	"sync"
 	"syscall"
@@ -10,7 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// gatherer reads the datagrams of all a process's connections on one goroutine.
+// gatherer reads the datagrams of all a control process's sessions on one goroutine.
 // Many that come together then cost one wake-up. It takes one from each socket
 // in turn, so a peer's flood gets no more than its share.
 type gatherer struct {
@@ -19,8 +20,8 @@ type gatherer struct {
 	raw    syscall.RawConn
 
 	mu sync.Mutex
-	// conns has each connection under its socket's descriptor.
-	conns map[int32]*conn
+	// sessions has each under its socket's descriptor.
+	sessions map[int32]*session
 }
 
 // gatherAtOnce bounds the datagrams between two calls of Handler.Drained.
@@ -34,7 +35,7 @@ func newGatherer() (*gatherer, error) {
 	if err := unix.SetNonblock(fd, true); err != nil {
 		return nil, errors.Join(err, unix.Close(fd))
 	}
-	g := &gatherer{poller: os.NewFile(uintptr(fd), "datagram poller"), conns: map[int32]*conn{}}
+	g := &gatherer{poller: os.NewFile(uintptr(fd), "datagram poller"), sessions: map[int32]*session{}}
 	g.raw, err = g.poller.SyscallConn()
 	return g, err
 }
@@ -63,29 +64,32 @@ func (g *gatherer) adopt(socket *net.UDPConn) (datagramSocket, error) {
 	return file, nil
 }
 
-// watch reads a connection's datagrams until stop is called, which must be before its socket is closed.
-func (g *gatherer) watch(c *conn) (stop func(), err error) {
-	var fd int
-	change := func(op int) error {
-		return control(c.datagrams.in.raw, func(socket int) error {
-			fd = socket
-			return control(g.raw, func(poller int) error {
-				return unix.EpollCtl(poller, op, fd, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(fd)})
-			})
-		})
-	}
+// watch reads a session's socket until forget, which must come before that is closed.
+func (g *gatherer) watch(s *session) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if err := change(unix.EPOLL_CTL_ADD); err != nil {
-		return nil, err
+	fd, err := g.change(unix.EPOLL_CTL_ADD, s)
+	if err == nil {
+		g.sessions[fd] = s
 	}
-	g.conns[int32(fd)] = c
-	return func() {
-		g.mu.Lock()
-		defer g.mu.Unlock()
-		_ = change(unix.EPOLL_CTL_DEL) // it fails only if the poller is closed
-		delete(g.conns, int32(fd))
-	}, nil
+	return err
+}
+
+func (g *gatherer) forget(s *session) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	fd, _ := g.change(unix.EPOLL_CTL_DEL, s) // it fails only if the socket was not being watched
+	delete(g.sessions, fd)
+}
+
+func (g *gatherer) change(op int, s *session) (fd int32, _ error) {
+	err := control(s.in.raw, func(socket int) error {
+		fd = int32(socket)
+		return control(g.raw, func(poller int) error {
+			return unix.EpollCtl(poller, op, socket, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: fd})
+		})
+	})
+	return fd, err
 }
 
 // run calls drained after each pass over the sockets, until close.
@@ -99,18 +103,18 @@ func (g *gatherer) run(drained func()) {
 	}
 	for g.raw.Read(poll) == nil {
 		for _, event := range events[:max(ready, 0)] {
-			if c := g.conn(event.Fd); c != nil {
-				c.takeDatagram(buffer[:c.datagrams.in.poll(buffer)])
+			if s := g.session(event.Fd); s != nil {
+				s.takeDatagram(buffer[:s.in.poll(buffer)], netip.AddrPort{})
 			}
 		}
 		drained()
 	}
 }
 
-func (g *gatherer) conn(fd int32) *conn {
+func (g *gatherer) session(fd int32) *session {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return g.conns[fd]
+	return g.sessions[fd]
 }
 
 func (g *gatherer) close() { _ = g.poller.Close() }

@@ -55,8 +55,8 @@ func (l *Links) Require(who message.Addr, generation int) {
 	}
 	l.generations.raise(who, generation)
 	if c := l.connTo(who); c != nil && !c.admitted() {
-		c.close()
+		c.Close()
 	}
 }
 
-func (c *conn) admitted() bool { return c.links.generations.admit(c.peer, c.generation) }
+func (c *Conn) admitted() bool { return c.links.generations.admit(c.Peer, c.generation) }

@@ -1,20 +1,22 @@
 package transport
 
-import "testing"
+import (
+	"testing"
+
+	"example.com/levee/internal/proto/message"
+)
 
 func TestARekeyEndsTheOldCertificatesLinkAndAdmitsTheNew(t *testing.T) {
-	ca := must(NewCA())
-	thief, callee := connect(t, ca)
-	callee.Require(control0, 1)
-	thief.Send(storage0, []byte("stolen"))
-	callee.expect(t, "down control 0")
+	for _, who := range []message.Addr{control1, storage0} {
+		ca := must(NewCA())
+		thief, callee := connectAs(t, ca, who)
+		callee.Require(who, 1)
+		thief.send("stolen")
+		callee.expect(t, "down "+who.String())
 
-	rekeyed := start(t, ca, control0, func(o *Options) { o.Identity = must(ca.Reissue(control0, 1)) })
-	rekeyed.target.Store(callee)
-	rekeyed.Start(storage0)
-	rekeyed.expect(t, "up storage 0")
-	rekeyed.Send(storage0, []byte("honest"))
-	callee.expect(t, "up control 0", "control 0: honest (6)")
+		join(t, ca, who, callee, callee.address(), func(o *Options) { o.Identity = must(ca.Reissue(who, 1)) }).send("honest")
+		callee.expect(t, who.String()+": honest (6)")
+	}
 }
 
 func TestAPassNamesItsProcessOnlyUnderTheSameCA(t *testing.T) {

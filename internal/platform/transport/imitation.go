@@ -2,7 +2,9 @@ package transport
 
 import (
 	"bytes"
+	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -10,100 +12,102 @@ import (
 	"example.com/levee/internal/proto/roster"
 )
 
-// imitation puts a modelled backhaul between a process and all its peers. A nil
-// one passes a stream's frames on at once.
+// imitation puts a modelled backhaul between a storage node and all its sessions.
 type imitation struct {
 	began time.Time
+	// timer rings for the first of held.
+	timer *time.Timer
 
 	mu   sync.Mutex
 	line backhaul.Line
+	// held is in order of arrival. A timer for each would swap packets that are due together.
+	held []heldPacket
 }
 
+type heldPacket struct {
+	until  time.Time
+	packet []byte
+	next   func(packet []byte)
+}
+
+// imitate returns nil for a link that slows nothing.
 func imitate(l backhaul.Link) *imitation {
 	if l == (backhaul.Link{}) {
 		return nil
 	}
-	return &imitation{began: time.Now(), line: backhaul.Line{Link: l, Random: rand.New(rand.NewPCG(rand.Uint64(), 0))}}
+	return &imitation{began: time.Now(), timer: time.NewTimer(0), line: backhaul.Line{Link: l, Random: rand.New(rand.NewPCG(rand.Uint64(), 0))}}
 }
 
-// datagram calls next when the frame has crossed, unless it is lost.
-func (i *imitation) datagram(way backhaul.Direction, frame []byte, next func([]byte)) {
-	if at, arrives := i.cross(i.line.Datagram, way, frame); arrives {
-		held := bytes.Clone(frame)
-		time.AfterFunc(time.Until(at), func() { next(held) })
-	}
-}
-
-// stream calls next when the frame has crossed, after those before it in the
-// same line. It reports false if too many wait.
-func (i *imitation) stream(d *delayLine, way backhaul.Direction, frame []byte, next func([]byte)) bool {
-	if i == nil {
-		next(frame)
-		return true
-	}
-	at, arrives := i.cross(i.line.Stream, way, frame)
-	return arrives && d.add(frame, at, next)
-}
-
-func (i *imitation) cross(as func(roster.Time, backhaul.Direction, int) (roster.Time, bool), way backhaul.Direction, frame []byte) (time.Time, bool) {
+// cross has run call next when the packet has crossed, unless it is lost.
+func (i *imitation) cross(way backhaul.Direction, packet []byte, next func([]byte)) (arrives bool) {
 	i.mu.Lock()
 	defer i.mu.Unlock()
-	at, arrives := as(roster.Time(time.Since(i.began)), way, len(frame))
-	return i.began.Add(time.Duration(at)), arrives
-}
-
-// delayLine hands frames on in order, each no sooner than its time.
-type delayLine struct {
-	mu sync.Mutex
-	// held keeps a frame until it has been handed on, so that none overtakes it.
-	held    []heldFrame
-	size    int
-	stopped bool
-	running sync.WaitGroup
-}
-
-type heldFrame struct {
-	frame []byte
-	until time.Time
-}
-
-// add reports false if the line is full. It then takes no more frames.
-func (d *delayLine) add(frame []byte, until time.Time, next func([]byte)) bool {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.stopped = d.stopped || d.size+len(frame) > maxBacklog
-	if d.stopped {
+	until, arrives := i.arrival(way, len(packet))
+	if !arrives {
 		return false
 	}
-	d.size += len(frame) + headerSize
-	d.held = append(d.held, heldFrame{bytes.Clone(frame), until})
-	if len(d.held) == 1 {
-		first := d.held[0]
-		d.running.Go(func() { d.release(first, next) })
+	place := len(i.held)
+	for place > 0 && i.held[place-1].until.After(until) {
+		place--
+	}
+	i.held = slices.Insert(i.held, place, heldPacket{until, bytes.Clone(packet), next})
+	if place == 0 {
+		i.timer.Reset(time.Until(until))
 	}
 	return true
 }
 
-func (d *delayLine) release(h heldFrame, next func([]byte)) {
+// arrival needs i.mu.
+func (i *imitation) arrival(way backhaul.Direction, size int) (_ time.Time, arrives bool) {
+	at, arrives := i.line.Datagram(roster.Time(time.Since(i.began)), way, size)
+	return i.began.Add(time.Duration(at)), arrives
+}
+
+func (i *imitation) run(ctx context.Context) {
 	for {
-		time.Sleep(time.Until(h.until))
-		next(h.frame)
-		d.mu.Lock()
-		d.held, d.size = d.held[1:], d.size-len(h.frame)-headerSize
-		if len(d.held) == 0 || d.stopped {
-			d.held = nil
-			d.mu.Unlock()
+		select {
+		case <-ctx.Done():
 			return
+		case <-i.timer.C:
 		}
-		h = d.held[0]
-		d.mu.Unlock()
+		for h, ok := i.takeDue(); ok; h, ok = i.takeDue() {
+			h.next(h.packet)
+		}
 	}
 }
 
-// stop drops the frames that wait, and returns once none is being handed on.
-func (d *delayLine) stop() {
-	d.mu.Lock()
-	d.stopped = true
-	d.mu.Unlock()
-	d.running.Wait()
+func (i *imitation) takeDue() (h heldPacket, ok bool) {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	if len(i.held) == 0 {
+		return h, false
+	}
+	if wait := time.Until(i.held[0].until); wait > 0 {
+		i.timer.Reset(wait)
+		return h, false
+	}
+	h, i.held[0] = i.held[0], heldPacket{}
+	i.held = i.held[1:]
+	return h, true
+}
+
+// handshakeFlights is about how many bytes go up and then down, in each round trip of a new session.
+var handshakeFlights = [][2]int{{10, 10}, {330, 850}, {710, 30}}
+
+// handshake takes as long, and as much of the line, as a real one would. A nil imitation takes nothing.
+func (i *imitation) handshake(sleep func(time.Duration)) {
+	const resendAfter = time.Second
+	if i == nil {
+		return
+	}
+	for _, flight := range handshakeFlights {
+		for way, size := range flight {
+			i.mu.Lock()
+			at, arrives := i.arrival(backhaul.Direction(way), size)
+			i.mu.Unlock()
+			if sleep(time.Until(at)); !arrives {
+				sleep(resendAfter)
+			}
+		}
+	}
 }

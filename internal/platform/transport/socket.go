@@ -3,6 +3,7 @@ package transport
 import (
 	"cmp"
 	"errors"
+	"net/netip"
 	"syscall"
 )
 
@@ -52,10 +53,11 @@ type writer struct {
 	attempt func(fd uintptr) (done bool)
 }
 
-func newWriter(raw syscall.RawConn) *writer {
-	w := &writer{raw: raw}
+// newWriter takes a zero address for a socket that is connected.
+func newWriter(raw syscall.RawConn, to netip.AddrPort) *writer {
+	w, address := &writer{raw: raw}, addressOf(to)
 	w.attempt = func(fd uintptr) bool {
-		if n, err := writeNow(fd, w.rest); err == nil {
+		if n, err := writeNow(fd, w.rest, address); err == nil {
 			w.rest = w.rest[n:]
 		}
 		return true
@@ -71,6 +73,21 @@ func (w *writer) offer(b []byte) (rest []byte, err error) {
 	rest, w.rest = w.rest, nil
 	return rest, err
 }
+
+// connect points a UDP socket at another peer.
+func connect(raw syscall.RawConn, to netip.AddrPort) error {
+	return control(raw, func(fd int) error { return syscall.Connect(fd, sockaddr(to)) })
+}
+
+func sockaddr(a netip.AddrPort) syscall.Sockaddr {
+	if a.Addr().Is4() {
+		return &syscall.SockaddrInet4{Addr: a.Addr().As4(), Port: int(a.Port())}
+	}
+	return &syscall.SockaddrInet6{Addr: a.Addr().As16(), Port: int(a.Port())}
+}
+
+// unmapped gives an IPv4 address its own form, which a socket that takes both kinds does not.
+func unmapped(a netip.AddrPort) netip.AddrPort { return netip.AddrPortFrom(a.Addr().Unmap(), a.Port()) }
 
 func setOption(raw syscall.RawConn, level, option, value int) error {
 	return control(raw, func(fd int) error { return syscall.SetsockoptInt(fd, level, option, value) })

@@ -26,6 +26,9 @@ func SocketShare(links int) int {
 	return min(max((files-reserved-2*links)/2, minShare), maxShare)
 }
 
+// strangersShare returns how many callers may be held while it is not known who they are.
+func strangersShare() int { return max(SocketShare(0)/4, minShare) }
+
 // SocketTable keeps a listener's callers from using up the process's files, which
 // its store needs too. A listener that merely stopped accepting would let idle
 // callers lock everyone else out, so it closes one connection for each past its limit.

@@ -14,7 +14,7 @@ type Stream struct {
 	net.Conn
 	// Peer is whom the other end's certificate names.
 	Peer message.Addr
-	conn *conn
+	conn *Conn
 }
 
 // Close ends the connection at once.
@@ -29,7 +29,10 @@ func (s *Stream) Read(b []byte) (int, error) {
 	return n, err
 }
 
-func (c *conn) stream() *Stream { return &Stream{c.secured, c.peer, c} }
+func (c *Conn) stream() *Stream {
+	_ = c.wire.limitSilence() // it fails only on a socket that the first Read will find broken
+	return &Stream{c.secured, c.Peer, c}
+}
 
 // DialStream opens a *Stream to a peer.
 func (l *Links) DialStream(ctx context.Context, to message.Addr) (net.Conn, error) {
@@ -45,11 +48,11 @@ func (l *Links) DialStream(ctx context.Context, to message.Addr) (net.Conn, erro
 func (l *Links) ListenForStreams() net.Listener {
 	listener := streamListener{l, make(chan net.Conn)}
 	l.running.Go(func() {
-		l.listen(func(c *conn) {
+		l.listen(func(c *Conn) {
 			select {
 			case listener.calls <- c.stream():
 			case <-l.ctx.Done():
-				c.close()
+				c.Close()
 			}
 		})
 	})

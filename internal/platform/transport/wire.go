@@ -1,11 +1,14 @@
 package transport
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"net"
+	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -22,10 +25,15 @@ var errBacklog = errors.New("the peer is too far behind")
 // on the caller's goroutine; only what does not fit waits for another.
 type wire struct {
 	*net.TCPConn
-	in *reader
+	in     *reader
+	closed atomic.Bool
+	// closing, if set, is called once, while the socket is still open.
+	closing func()
 
-	mu      sync.Mutex
-	out     *writer
+	mu  sync.Mutex
+	out *writer
+	// lead goes ahead of the first write, in the same packet.
+	lead    []byte
 	backlog []byte
 	// draining is set while a goroutine owns the socket's sending side.
 	draining bool
@@ -40,9 +48,43 @@ func newWire(socket net.Conn) (*wire, error) {
 	if err != nil {
 		return nil, err
 	}
-	w := &wire{TCPConn: tcp, in: newReader(raw), out: newWriter(raw)}
+	return &wire{TCPConn: tcp, in: newReader(raw), out: newWriter(raw, netip.AddrPort{})}, nil
+}
+
+func (w *wire) local() netip.AddrPort  { return unmapped(w.LocalAddr().(*net.TCPAddr).AddrPort()) }
+func (w *wire) remote() netip.AddrPort { return unmapped(w.RemoteAddr().(*net.TCPAddr).AddrPort()) }
+
+// limitSilence has the kernel end the connection once the peer's machine is gone.
+func (w *wire) limitSilence() error {
 	keepAlive := net.KeepAliveConfig{Enable: true, Idle: silenceLimit, Interval: time.Second, Count: 2}
-	return w, errors.Join(tcp.SetKeepAliveConfig(keepAlive), limitRetransmission(raw))
+	return errors.Join(w.SetKeepAliveConfig(keepAlive), limitRetransmission(w.in.raw))
+}
+
+// allow closes the connection if ctx ends or the time passes before done is called.
+func (w *wire) allow(ctx context.Context, limit time.Duration) (done func()) {
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	stop := context.AfterFunc(ctx, func() { _ = w.Close() })
+	return func() {
+		stop()
+		cancel()
+	}
+}
+
+func (w *wire) Close() error {
+	if w.closed.Swap(true) {
+		return nil
+	}
+	if w.closing != nil {
+		w.closing()
+	}
+	return w.TCPConn.Close()
+}
+
+// behind reports whether the kernel has no room for more.
+func (w *wire) behind() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.draining
 }
 
 func (w *wire) Read(b []byte) (int, error) {
@@ -57,9 +99,15 @@ func (w *wire) Read(b []byte) (int, error) {
 func (w *wire) Write(b []byte) (_ int, err error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	if w.closed.Load() {
+		return 0, net.ErrClosed
+	}
 	rest := b
+	if w.lead != nil {
+		rest, w.lead = append(w.lead, b...), nil
+	}
 	if !w.draining {
-		if rest, err = w.out.offer(b); err != nil {
+		if rest, err = w.out.offer(rest); err != nil {
 			return 0, err
 		}
 	}

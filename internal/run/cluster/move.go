@@ -115,7 +115,7 @@ func (c *HostChange) signMoves(r *Root, round []Move) error {
 		if err := r.Revise(action, revision.NewMove(r.State(), m.Who.Process(), m.To, r.changes.line(to, false), offset)); err != nil {
 			return err
 		}
-		if m.Who.Role == message.Sensors {
+		if !listens(m.Who.Role) {
 			c.Report("Revision %d: move %s.", action.Revision, m)
 		} else {
 			c.Report("Revision %d: move %s, at %s.", action.Revision, m, to.port(offset))

@@ -16,7 +16,8 @@ func (p Placement) Ports() int { return p.supervisorOffset() + 1 }
 func (p Placement) supervisorOffset() int { return p.portsBefore("") }
 
 // portsBefore counts the ports reserved on every machine ahead of a role's.
-// Control processes come first, with the API, and have no other port.
+// Control processes come first, with one for the API and their links. Those of storage
+// nodes are unused, and keep the supervisor's where existing networks have it.
 func (p Placement) portsBefore(role message.Role) (ports int) {
 	for _, r := range []message.Role{message.Control, message.Radio, message.Storage} {
 		if r == role {
@@ -28,14 +29,14 @@ func (p Placement) portsBefore(role message.Role) (ports int) {
 }
 
 // freeOffset returns a port for a process that moves to a machine. Only control
-// processes get the API's. Sensors need none.
+// processes get the API's. Storage nodes and sensors need none.
 func (p Placement) freeOffset(host string, role message.Role) (offset int) {
-	if role == message.Sensors {
+	if !listens(role) {
 		return 0
 	}
 	taken := map[int]bool{p.supervisorOffset(): true}
 	for _, who := range p.On(host) {
-		if _, at := p.locate(who); who.Role != message.Sensors {
+		if _, at := p.locate(who); listens(who.Role) {
 			taken[at] = true
 		}
 	}

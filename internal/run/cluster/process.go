@@ -88,7 +88,9 @@ type Process struct {
 	orders   *json.Decoder
 	troubles atomic.Pointer[fault.Troubles]
 	links    *transport.Links
-	truth    *truth.Writer
+	// api is the web server's half of a port that it shares with the links.
+	api   net.Listener
+	truth *truth.Writer
 
 	mu    sync.Mutex
 	signs *json.Encoder
@@ -153,62 +155,6 @@ func (p *Process) Truth() (truth.Sink, error) {
 	var err error
 	p.truth, err = truth.Create(p.TruthDir(), fmt.Sprintf("%s-%d", p.Self.Role, p.Self.Index))
 	return p.truth, err
-}
-
-// APIListener returns a control process's listener.
-func (p *Process) APIListener() (net.Listener, error) {
-	file := os.NewFile(apiDescriptor, "API listener")
-	listener, err := net.FileListener(file)
-	return listener, errors.Join(err, file.Close())
-}
-
-// Links prepares the process's links, and listens if the handler takes calls.
-func (p *Process) Links(h transport.Handler) (_ *transport.Links, err error) {
-	o := transport.Options{Handler: h, Identity: p.Keys.Identity, Resolve: p.Resolve, Backhaul: p.Launch.Backhaul, Log: p.Log}
-	if h.Accept != nil {
-		o.Listener, err = p.listen()
-		if err != nil {
-			return nil, err
-		}
-	}
-	p.links, err = transport.New(o)
-	if err != nil {
-		return nil, err
-	}
-	p.impair()
-	p.followRevisions()
-	return p.links, nil
-}
-
-func (p *Process) listen() (net.Listener, error) {
-	if p.spread() {
-		return net.Listen("tcp", bindAddress(p.address(p.Self)))
-	}
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		return nil, err
-	}
-	return listener, writeFile(p.fileOf(p.Self, addressFile), []byte(listener.Addr().String()))
-}
-
-// bindAddress keeps a loopback address, and opens any other on all interfaces:
-// a machine often knows itself by another address than its peers do.
-func bindAddress(address string) string {
-	host, port, _ := net.SplitHostPort(address)
-	if isLoopback(host) {
-		return address
-	}
-	return net.JoinHostPort("", port)
-}
-
-func isLoopback(host string) bool { return host == "localhost" || net.ParseIP(host).IsLoopback() }
-
-func (p *Process) impair() {
-	byRole := map[message.Role]transport.Conditions{}
-	for _, role := range []message.Role{message.Control, message.Storage} {
-		byRole[role] = transport.Conditions{Mute: p.Troubles().Cut(role, scenario.Outbound), Deaf: p.Troubles().Cut(role, scenario.Inbound)}
-	}
-	p.links.Impair(func(who message.Addr) transport.Conditions { return byRole[who.Role] })
 }
 
 // Hooks let a process follow its orders. Each may be nil.

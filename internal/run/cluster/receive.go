@@ -249,7 +249,7 @@ func (c *Cluster) reseat(ctx context.Context, m *member, wasHere, changed bool) 
 
 // listensAt returns the address that a process binds, if it does.
 func (p Placement) listensAt(who message.Addr) string {
-	if who.Role == message.Sensors {
+	if !listens(who.Role) {
 		return ""
 	}
 	return bindAddress(p.address(who))

@@ -11,7 +11,6 @@ import (
 
 	"example.com/levee/internal/platform/transport"
 	"example.com/levee/internal/proto/message"
-	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/world/scenario"
 )
 
@@ -189,7 +188,7 @@ func (w shareWriter) withoutKeys(host string) (u update, err error) {
 // share, the shares would grow with the square of their number.
 func (w shareWriter) knownTo(host string) (known []Host) {
 	names := []string{host}
-	for i := range w.Count(message.Control) { // for cluster.json
+	for i := range w.Count(message.Control) { // for cluster.json, and for links
 		names = append(names, w.HostOf(message.Addr{Role: message.Control, Index: i}))
 	}
 	for _, who := range w.processes[host] {
@@ -206,13 +205,11 @@ func (w shareWriter) knownTo(host string) (known []Host) {
 	return known
 }
 
-// calledBy returns every storage node and radio that a process may dial.
+// calledBy returns every radio that a process may dial.
 func (l Layout) calledBy(who message.Addr) (called []message.Addr) {
 	add := func(role message.Role, index int) { called = append(called, message.Addr{Role: role, Index: index}) }
-	served := l.Served(who)
 	switch who.Role {
 	case message.Control:
-		served = l.Plan.Followed(who.Index)
 		for i := range l.Count(message.Radio) { // for the console's map
 			add(message.Radio, i)
 		}
@@ -221,12 +218,7 @@ func (l Layout) calledBy(who message.Addr) (called []message.Addr) {
 			add(message.Radio, i)
 		}
 	default:
-		add(message.Radio, l.Radios().ZoneOf(served.First))
-	}
-	if who.Role == message.Control || who.Role == message.Storage {
-		for s := range l.Plan.Widen(served, roster.StorageReach).All {
-			add(message.Storage, s)
-		}
+		add(message.Radio, l.Radios().ZoneOf(l.Served(who).First))
 	}
 	return called
 }

@@ -91,7 +91,7 @@ func runSensors(ctx context.Context, p *cluster.Process) error {
 type sensorsHost struct {
 	radios  *radiohost.Sensors
 	sensors *simulated.Sensors
-	timer   *daemon.Timer
+	timer   *daemon.Timer[roster.Time]
 }
 
 // change calls do while no sensor runs, and then does the faults that are due.

@@ -1,0 +1,173 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"syscall"
+	"time"
+
+	"example.com/levee/internal/proto/message"
+)
+
+const (
+	// A fresh attempt finds a healed network sooner than TCP's back-off, but on a
+	// round trip of a second each step must have time to be lost and sent again.
+	dialTimeout      = 4 * time.Second
+	handshakeTimeout = 15 * time.Second
+	firstRedial      = 20 * time.Millisecond
+	// LongestRedial is the most that passes between one attempt's failure and the next attempt.
+	LongestRedial = 2 * time.Second
+	// maxHandshakes bounds what callers who have proved nothing can hold. The oldest gives way.
+	maxHandshakes = 1024
+
+	// nodeSegment keeps a storage node's TCP packets within 1,280 bytes, since some
+	// carriers lose larger ones without a word. The caller's limit binds both ends.
+	nodeSegment = 1280 - 40 - 20
+
+	// preface is a caller's first byte. Neither TLS nor HTTP begins with it.
+	preface = 0xb1
+)
+
+var errCut = errors.New("the link is cut")
+
+func (l *Links) listen(serve func(*Conn)) {
+	context.AfterFunc(l.ctx, func() { _ = l.options.Listener.Close() })
+	handshakes := NewSocketTable(min(maxHandshakes, strangersShare()))
+	for l.ctx.Err() == nil {
+		socket, err := l.options.Listener.Accept()
+		if err != nil {
+			l.sleep(firstRedial) // closed, or out of descriptors
+			continue
+		}
+		handshakes.Track(socket, http.StateNew)
+		l.running.Go(func() {
+			c, err := l.answer(socket)
+			handshakes.Track(socket, http.StateHijacked)
+			if err != nil {
+				l.options.Log.Debug("caller refused", "address", socket.RemoteAddr(), "error", err)
+				_ = socket.Close()
+				return
+			}
+			serve(c)
+		})
+	}
+}
+
+func (l *Links) answer(socket net.Conn) (*Conn, error) {
+	w, err := newWire(socket)
+	if err != nil {
+		return nil, err
+	}
+	defer w.allow(l.ctx, handshakeTimeout)()
+	var first [1]byte
+	if _, err := io.ReadFull(w, first[:]); err != nil || first[0] != preface {
+		return nil, errors.Join(errors.New("the caller is no levee process of this version"), err)
+	}
+	c, err := l.handshake(w, tls.Server(w, l.tls))
+	switch {
+	case err != nil:
+		return nil, err
+	case !l.options.Accept(c.Peer):
+		return nil, fmt.Errorf("%s may not call", c.Peer)
+	case l.conditions.Load().cut():
+		return nil, errCut
+	}
+	return c, nil
+}
+
+func (l *Links) keepDialing(to message.Addr) {
+	for wait := firstRedial; l.ctx.Err() == nil; wait = min(2*wait, LongestRedial) {
+		if c, err := l.call(to); err == nil {
+			began := time.Now()
+			l.serve(c, true)
+			if time.Since(began) > LongestRedial {
+				wait = firstRedial
+			}
+		} else {
+			l.options.Log.Debug("no link", "peer", to.String(), "error", err)
+		}
+		l.sleep(wait - rand.N(wait/2)) // so that nodes that were cut off together do not return together
+	}
+}
+
+// call returns once the peer has accepted this process, which TLS alone does not show.
+func (l *Links) call(to message.Addr) (*Conn, error) {
+	if l.conditions.Load().cut() {
+		return nil, errCut
+	}
+	c, err := l.dial(l.ctx, to)
+	if err != nil {
+		return nil, err
+	}
+	defer c.wire.allow(l.ctx, handshakeTimeout)()
+	if _, err := io.ReadFull(c.secured, make([]byte, headerSize)); err != nil {
+		c.Close()
+		return nil, fmt.Errorf("refused: %w", err)
+	}
+	return c, nil
+}
+
+// welcome is what call waits for: an empty frame.
+func (c *Conn) welcome() { c.write([][]byte{nil}) }
+
+func (l *Links) dial(ctx context.Context, to message.Addr) (*Conn, error) {
+	address, err := l.options.Resolve(to)
+	if err != nil {
+		return nil, err
+	}
+	forSession := l.isNode && to.Role == message.Control
+	socket, err := (&net.Dialer{Timeout: dialTimeout, KeepAlive: -1, Control: l.limitSegments}).DialContext(ctx, "tcp", address)
+	if err != nil {
+		if forSession {
+			l.meter.failedDial(err)
+		}
+		return nil, err
+	}
+	w, err := newWire(socket)
+	if err != nil {
+		return nil, errors.Join(err, socket.Close())
+	}
+	if forSession {
+		l.meter.watch(w)
+		l.imitation.handshake(l.sleep)
+	}
+	defer w.allow(ctx, handshakeTimeout)()
+	w.lead = []byte{preface}
+	config := l.tls.Clone()
+	config.ServerName = ServerName(to)
+	c, err := l.handshake(w, tls.Client(w, config))
+	if err != nil {
+		return nil, errors.Join(err, w.Close())
+	}
+	return c, nil
+}
+
+func (l *Links) limitSegments(_, _ string, raw syscall.RawConn) error {
+	if !l.isNode {
+		return nil
+	}
+	return limitSegments(raw, nodeSegment)
+}
+
+func (l *Links) handshake(w *wire, secured *tls.Conn) (*Conn, error) {
+	if err := secured.Handshake(); err != nil {
+		return nil, fmt.Errorf("handshake: %w", err)
+	}
+	cert := secured.ConnectionState().PeerCertificates[0]
+	who, err := named(cert)
+	if err != nil {
+		return nil, err
+	}
+	c := &Conn{Peer: who, links: l, generation: generationOf(cert), wire: w, secured: secured, done: make(chan struct{})}
+	if !c.admitted() {
+		return nil, fmt.Errorf("%s has been rekeyed since it got this certificate", who)
+	}
+	l.Require(who, c.generation)
+	return c, nil
+}

@@ -1,0 +1,160 @@
+// Package transport connects processes over mutual TLS. A peer is whoever its
+// certificate names. There are three kinds of connection:
+//
+//   - A storage node dials each of its control processes for a session, which
+//     carries packets. Those may be lost or overtaken, but none comes twice.
+//   - Two control processes exchange frames, in order and with none skipped:
+//     whatever loses a frame also ends the connection.
+//   - A Stream is for a protocol with its own framing.
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/levee/internal/platform/backhaul"
+	"example.com/levee/internal/proto/message"
+)
+
+// Handler is told what happens on the links. Calls about one peer come in order
+// and never overlap: Up, each Receive, Down, and then Up for its next Conn.
+// Calls about different peers are concurrent.
+type Handler struct {
+	// Accept says who may call. Nil means that the process only dials.
+	Accept func(from message.Addr) bool
+	// Receive gets each packet or frame, which is valid only during the call. A control
+	// process reads all datagrams on one goroutine, so a call that blocks holds back everyone's.
+	Receive func(c *Conn, data []byte)
+	// Drained, if set, follows each run of Receives, and does what they can share.
+	Drained  func()
+	Up, Down func(c *Conn)
+}
+
+// Options configure a process's links.
+type Options struct {
+	Handler
+	Identity Identity
+	// Listener takes the calls that Accept allows. Links closes it.
+	Listener net.Listener
+	// Datagrams is a control process's socket from ListenBeside. Links closes it.
+	Datagrams *net.UDPConn
+	// Resolve finds a peer's host and port. It is asked before every dial.
+	Resolve func(message.Addr) (string, error)
+	// Backhaul is imitated on a storage node's sessions.
+	Backhaul backhaul.Link
+	Log      *slog.Logger
+}
+
+// Links is all of one process's connections. It is safe for concurrent use.
+type Links struct {
+	options Options
+	// isNode says that the process is a storage node.
+	isNode      bool
+	tls         *tls.Config
+	ctx         context.Context
+	cancel      context.CancelFunc
+	running     sync.WaitGroup
+	generations generations
+	conditions  atomic.Pointer[Conditions]
+	meter       meter
+	// These are nil where Options have no Backhaul and no Datagrams.
+	imitation *imitation
+	port      *port
+
+	mu    sync.Mutex
+	conns map[message.Addr]*Conn
+}
+
+// New prepares a process's links. Nothing reaches the Handler before Start.
+func New(o Options) (*Links, error) {
+	config, err := o.Identity.config()
+	if err != nil {
+		return nil, err
+	}
+	self, _ := named(config.Certificates[0].Leaf) // peers refuse a certificate that names no process
+	l := &Links{options: o, isNode: self.Role == message.Storage, tls: config, imitation: imitate(o.Backhaul), conns: map[message.Addr]*Conn{}}
+	l.conditions.Store(new(Conditions))
+	if l.isNode {
+		// The default, a hybrid with ML-KEM, would double the handshake's bytes.
+		config.CurvePreferences = []tls.CurveID{tls.X25519}
+	}
+	if o.Datagrams != nil {
+		if l.port, err = newPort(o.Datagrams); err != nil {
+			return nil, err
+		}
+	}
+	l.ctx, l.cancel = context.WithCancel(context.Background())
+	return l, nil
+}
+
+// Start takes calls, and keeps a connection to each of the given peers until
+// Close. Of two processes, only one may dial the other.
+func (l *Links) Start(dial ...message.Addr) {
+	if l.options.Listener != nil {
+		l.running.Go(func() { l.listen(func(c *Conn) { l.serve(c, false) }) })
+	}
+	if l.port != nil {
+		l.port.start(&l.running, l.drained)
+	}
+	if l.imitation != nil {
+		l.running.Go(func() { l.imitation.run(l.ctx) })
+	}
+	for _, to := range dial {
+		l.running.Go(func() { l.keepDialing(to) })
+	}
+}
+
+// Close ends every connection and waits for the Handler's last call.
+func (l *Links) Close() {
+	l.cancel()
+	if l.port != nil {
+		l.port.close()
+	}
+	l.running.Wait()
+}
+
+func (l *Links) drained() {
+	if l.options.Drained != nil {
+		l.options.Drained()
+	}
+}
+
+func (l *Links) connTo(who message.Addr) *Conn {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.conns[who]
+}
+
+// serve reads a connection until it ends. It replaces any earlier one with
+// the same peer, which may be left over from before that peer's restart.
+func (l *Links) serve(c *Conn, caller bool) {
+	defer close(c.done)
+	defer context.AfterFunc(l.ctx, c.Close)()
+	l.mu.Lock()
+	earlier := l.conns[c.Peer]
+	l.conns[c.Peer] = c
+	l.mu.Unlock()
+	if earlier != nil {
+		earlier.Close()
+		<-earlier.done
+	}
+	err := c.run(caller)
+	l.options.Log.Debug("link down", "peer", c.Peer.String(), "error", err)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.conns[c.Peer] == c {
+		delete(l.conns, c.Peer)
+	}
+}
+
+func (l *Links) sleep(d time.Duration) {
+	select {
+	case <-l.ctx.Done():
+	case <-time.After(d):
+	}
+}

@@ -1,0 +1,113 @@
+package transport
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/tls"
+	"encoding/binary"
+)
+
+// A session's keys and its id come from its handshake, and end with it. A datagram is:
+//
+//	4 bytes  the session's id, only from the storage node
+//	4 bytes  its number, from 1
+//	         the packet under AES-GCM, with that number as the nonce, and a tag of 16 bytes
+const (
+	// MaxPacket bounds a packet. Sealed, and with IPv6's headers, it fits in 1,280 bytes.
+	MaxPacket = 1200
+
+	idSize, numberSize, tagSize, keySize = 4, 4, 16, 16
+
+	maxSealed = idSize + numberSize + MaxPacket + tagSize
+	// maxNumber is what RFC 9001 allows one key, for packets of this size.
+	maxNumber = 1 << 28
+)
+
+type sessionID [idSize]byte
+
+// sealer and opener each serve one goroutine at a time.
+type sealer struct {
+	aead cipher.AEAD
+	// datagram is the last that was sealed. Its first prefix bytes never change.
+	datagram []byte
+	prefix   int
+	number   uint32
+	nonce    [12]byte
+}
+
+type opener struct {
+	aead  cipher.AEAD
+	seen  window
+	nonce [12]byte
+}
+
+func deriveKeys(secured *tls.Conn, caller bool) (id sessionID, s sealer, o opener, err error) {
+	state := secured.ConnectionState()
+	secret, err := state.ExportKeyingMaterial("EXPORTER-levee-session", nil, 2*keySize+idSize)
+	if err != nil {
+		return id, s, o, err
+	}
+	up, down, id := gcm(secret[:keySize]), gcm(secret[keySize:2*keySize]), sessionID(secret[2*keySize:])
+	if caller {
+		return id, sealer{aead: up, datagram: append([]byte{}, id[:]...), prefix: idSize}, opener{aead: down}, nil
+	}
+	return id, sealer{aead: down}, opener{aead: up}, nil
+}
+
+func gcm(key []byte) cipher.AEAD {
+	block, _ := aes.NewCipher(key) // neither fails with a key of this size
+	aead, _ := cipher.NewGCM(block)
+	return aead
+}
+
+// seal returns a datagram that is valid until the next call, unless the key is used up.
+func (s *sealer) seal(packet []byte) (datagram []byte, ok bool) {
+	if s.number == maxNumber {
+		return nil, false
+	}
+	s.number++
+	binary.BigEndian.PutUint32(s.nonce[:], s.number)
+	s.datagram = s.aead.Seal(append(s.datagram[:s.prefix], s.nonce[:numberSize]...), s.nonce[:], packet, nil)
+	return s.datagram, true
+}
+
+// open decrypts a datagram, less any id, in place, if it is authentic and has not
+// come before. newest says that none with a higher number has come either.
+func (o *opener) open(datagram []byte) (packet []byte, newest, ok bool) {
+	if len(datagram) < numberSize {
+		return nil, false, false
+	}
+	copy(o.nonce[:numberSize], datagram)
+	number, sealed := binary.BigEndian.Uint32(datagram), datagram[numberSize:]
+	packet, err := o.aead.Open(sealed[:0], o.nonce[:], sealed, nil)
+	if err != nil || !o.seen.add(number) {
+		return nil, false, false
+	}
+	return packet, number == o.seen.newest, true
+}
+
+// windowWords allows for the jitter of a link that carries thousands of small packets a second.
+const windowWords = 16
+
+// window remembers which of the last thousand or so numbers have come, so that none is replayed.
+type window struct {
+	newest uint32
+	// Number n has bit n%64 of word n/64, in a ring.
+	words [windowWords]uint64
+}
+
+// add reports whether the number is new, and not too old to tell.
+func (w *window) add(number uint32) bool {
+	word, last := number/64, w.newest/64
+	if word+windowWords <= last {
+		return false
+	}
+	for passed := last + 1; passed <= min(word, last+windowWords); passed++ {
+		w.words[passed%windowWords] = 0
+	}
+	w.newest = max(w.newest, number)
+	bits, bit := &w.words[word%windowWords], uint64(1)<<(number%64)
+	fresh := *bits&bit == 0
+	*bits |= bit
+	return fresh
+}

@@ -1,0 +1,235 @@
+package transport
+
+import (
+	"errors"
+	"io"
+	"net"
+	"net/netip"
+	"sync"
+	"syscall"
+	"time"
+
+	"example.com/levee/internal/platform/backhaul"
+)
+
+// A session's packets begin on its TCP connection, and move to datagrams once those
+// are known to get through. The storage node hails with an empty datagram, which the
+// control process echoes. The node moves when it has the echo, and the control
+// process when it has a packet that came as a datagram. Neither moves back: if datagrams
+// stop, the session falls silent and is dropped, and the next begins on TCP again.
+//
+// From then on the TCP connection carries nothing. It stays open so that each end
+// learns at once if the other's process dies.
+const (
+	// Hails go only with packets, and ever more seldom.
+	firstHailGap, lastHailGap = 100 * time.Millisecond, time.Minute
+	// receiveBuffer is what the kernel may hold of one session's burst.
+	receiveBuffer = 1 << 20
+)
+
+type datagramSocket interface {
+	io.Closer
+	syscall.Conn
+}
+
+// session is the part of a Conn that carries packets.
+type session struct {
+	conn *Conn
+	id   sessionID
+	// atNode says that this is the storage node's end.
+	atNode bool
+	// socket is nil if none could be had.
+	socket datagramSocket
+	in     *reader
+	// headers is what IP and UDP add to a datagram.
+	headers int
+
+	opening sync.Mutex
+	opener  opener
+
+	// mu guards the rest.
+	mu     sync.Mutex
+	sealer sealer
+	out    *writer
+	// moved says that packets go as datagrams.
+	moved    bool
+	nextHail time.Time
+	hailGap  time.Duration
+}
+
+func openSession(c *Conn, atNode bool) (_ *session, err error) {
+	s := &session{conn: c, atNode: atNode, hailGap: firstHailGap, headers: ipHeader(c.wire.remote()) + udpHeader}
+	s.id, s.sealer, s.opener, err = deriveKeys(c.secured, atNode)
+	// The packets show whether the peer is there, and each of TCP's own would be paid for.
+	if err = errors.Join(err, c.wire.SetKeepAlive(false)); err != nil {
+		return nil, err
+	}
+	switch {
+	case atNode:
+		err = s.openAtNode()
+	case c.links.port != nil:
+		err = c.links.port.add(s)
+	}
+	if err != nil {
+		c.links.options.Log.Warn("the link has no datagrams, so a lost packet will hold up the rest", "peer", c.Peer.String(), "error", err)
+	}
+	return s, nil
+}
+
+// openAtNode leaves the socket unconnected, so that each datagram has the address that the machine has then.
+func (s *session) openAtNode() error {
+	network, to := "udp6", s.conn.wire.remote()
+	if to.Addr().Is4() {
+		network = "udp4"
+	}
+	var local *net.UDPAddr
+	if to.Addr().IsLoopback() {
+		local = &net.UDPAddr{IP: s.conn.wire.local().Addr().AsSlice()}
+	}
+	socket, err := net.ListenUDP(network, local)
+	if err != nil {
+		return err
+	}
+	if err := s.use(socket, to); err != nil {
+		return err
+	}
+	s.conn.links.running.Go(s.read)
+	return nil
+}
+
+// use takes over a socket. For one that is connected, to is zero.
+func (s *session) use(socket datagramSocket, to netip.AddrPort) error {
+	raw, err := socket.SyscallConn()
+	if err != nil {
+		return errors.Join(err, socket.Close())
+	}
+	_ = setOption(raw, syscall.SOL_SOCKET, syscall.SO_RCVBUF, receiveBuffer) // the system may allow less
+	s.socket, s.in, s.out = socket, newReader(raw), newWriter(raw, to)
+	return nil
+}
+
+func (s *session) close() {
+	if s.socket == nil {
+		return
+	}
+	if !s.atNode {
+		s.conn.links.port.remove(s)
+	}
+	_ = s.socket.Close()
+}
+
+func (s *session) send(packet []byte) {
+	switch l := s.conn.links; {
+	case len(packet) == 0 || len(packet) > MaxPacket:
+		l.options.Log.Error("a packet of this size cannot be sent", "to", s.conn.Peer.String(), "bytes", len(packet))
+	case l.conditions.Load().Mute:
+	case l.imitation == nil:
+		s.transmit(packet)
+	case !l.imitation.cross(backhaul.Up, packet, s.transmit):
+		l.meter.sent.Add(int64(s.headers + idSize + numberSize + len(packet) + tagSize)) // a lost packet is paid for too
+	}
+}
+
+func (s *session) transmit(packet []byte) {
+	s.mu.Lock()
+	moved := s.moved
+	if moved {
+		s.writeDatagram(packet)
+	}
+	s.mu.Unlock()
+	if moved {
+		return
+	}
+	if !s.conn.wire.behind() { // as a full queue would lose it
+		s.conn.write([][]byte{packet})
+	}
+	if s.atNode {
+		s.hail()
+	}
+}
+
+func (s *session) hail() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if now := time.Now(); s.socket != nil && !s.moved && !now.Before(s.nextHail) {
+		s.nextHail, s.hailGap = now.Add(s.hailGap), min(2*s.hailGap, lastHailGap)
+		s.writeDatagram(nil)
+	}
+}
+
+// writeDatagram needs s.mu.
+func (s *session) writeDatagram(packet []byte) {
+	datagram, ok := s.sealer.seal(packet)
+	if !ok {
+		s.conn.Close() // the next session has new keys
+		return
+	}
+	// It may be lost here as anywhere.
+	if rest, err := s.out.offer(datagram); s.atNode && err == nil && len(rest) == 0 {
+		s.conn.links.meter.sent.Add(int64(s.headers + len(datagram)))
+	}
+}
+
+// read returns when the socket is closed.
+func (s *session) read() {
+	buffer := make([]byte, maxSealed)
+	for {
+		size, err := s.in.read(buffer)
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		s.takeDatagram(buffer[:size], netip.AddrPort{})
+		s.conn.links.drained()
+	}
+}
+
+// takeDatagram is given the source of a datagram that the session's own socket
+// did not get. It leaves the call of Handler.Drained to its caller.
+func (s *session) takeDatagram(datagram []byte, from netip.AddrPort) {
+	packet, ok := s.open(datagram, from)
+	if !ok {
+		return
+	}
+	s.mu.Lock()
+	if s.atNode || len(packet) > 0 {
+		s.moved = true
+	} else {
+		s.writeDatagram(nil)
+	}
+	s.mu.Unlock()
+	s.take(packet)
+}
+
+func (s *session) open(datagram []byte, from netip.AddrPort) (packet []byte, ok bool) {
+	switch {
+	case len(datagram) < idSize: // the report of an earlier datagram's refusal, for one
+		return nil, false
+	case s.atNode:
+		s.conn.links.meter.received.Add(int64(s.headers + len(datagram)))
+	case sessionID(datagram) != s.id:
+		return nil, false
+	default:
+		datagram = datagram[idSize:]
+	}
+	s.opening.Lock()
+	defer s.opening.Unlock()
+	packet, newest, ok := s.opener.open(datagram)
+	if newest && from.IsValid() {
+		_ = connect(s.in.raw, from) // or with the next datagram
+	}
+	return packet, ok
+}
+
+// take is given each packet, whichever way it came.
+func (s *session) take(packet []byte) {
+	switch l := s.conn.links; {
+	case len(packet) == 0 || l.conditions.Load().Deaf:
+	case l.imitation == nil:
+		s.conn.deliver(packet)
+	default:
+		l.imitation.cross(backhaul.Down, packet, func(packet []byte) {
+			s.conn.deliver(packet)
+			l.drained()
+		})
+	}
+}

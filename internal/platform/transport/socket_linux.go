@@ -1,0 +1,70 @@
+package transport
+
+import (
+	"encoding/binary"
+	"net/netip"
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const sharingOption = syscall.SO_REUSEADDR
+
+// limitRetransmission ends a connection whose data stays unacknowledged.
+// Otherwise TCP's back-off keeps a link dead long after a partition heals.
+func limitRetransmission(raw syscall.RawConn) error {
+	return setOption(raw, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(silenceLimit.Milliseconds()))
+}
+
+func limitSegments(raw syscall.RawConn, size int) error {
+	return setOption(raw, unix.IPPROTO_TCP, unix.TCP_MAXSEG, size)
+}
+
+func countSegments(raw syscall.RawConn) (out, in segments) {
+	_ = control(raw, func(fd int) error { // it fails only on a closed socket
+		info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+		if err == nil {
+			out, in = segments{int64(info.Segs_out), int64(info.Bytes_sent)}, segments{int64(info.Segs_in), int64(info.Bytes_received)}
+		}
+		return err
+	})
+	return out, in
+}
+
+// address is a sockaddr_in or sockaddr_in6, or nil for a connected socket's peer.
+type address []byte
+
+func addressOf(a netip.AddrPort) address {
+	if !a.IsValid() {
+		return nil
+	}
+	family, size, at := unix.AF_INET6, unix.SizeofSockaddrInet6, 8
+	if a.Addr().Is4() {
+		family, size, at = unix.AF_INET, unix.SizeofSockaddrInet4, 4
+	}
+	raw := make(address, size)
+	binary.NativeEndian.PutUint16(raw, uint16(family))
+	binary.BigEndian.PutUint16(raw[2:], a.Port())
+	copy(raw[at:], a.Addr().AsSlice())
+	return raw
+}
+
+// readNow and writeNow skip the runtime's bookkeeping for calls that may
+// block, which these cannot. That bookkeeping wakes the monitor thread of an
+// idle process, and costs more than the rest of a probe.
+func readNow(fd uintptr, b []byte) (int, error) {
+	return outcome(syscall.RawSyscall(unix.SYS_READ, fd, uintptr(unsafe.Pointer(unsafe.SliceData(b))), uintptr(len(b))))
+}
+
+func writeNow(fd uintptr, b []byte, to address) (int, error) {
+	return outcome(syscall.RawSyscall6(unix.SYS_SENDTO, fd, uintptr(unsafe.Pointer(unsafe.SliceData(b))), uintptr(len(b)),
+		unix.MSG_NOSIGNAL, uintptr(unsafe.Pointer(unsafe.SliceData(to))), uintptr(len(to))))
+}
+
+func outcome(n, _ uintptr, errno syscall.Errno) (int, error) {
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(n), nil
+}

@@ -1,0 +1,83 @@
+package cluster
+
+import (
+	"errors"
+	"net"
+	"os"
+
+	"example.com/levee/internal/platform/transport"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/world/scenario"
+)
+
+// listens reports whether processes of a role have a port. The others only dial.
+func listens(role message.Role) bool { return role == message.Control || role == message.Radio }
+
+// APIListener returns a control process's listener, once it has its Links.
+func (p *Process) APIListener() (net.Listener, error) {
+	if p.api != nil {
+		return p.api, nil
+	}
+	file := os.NewFile(apiDescriptor, "API listener")
+	listener, err := net.FileListener(file)
+	return listener, errors.Join(err, file.Close())
+}
+
+// Links prepares the process's links, and listens if the handler takes calls.
+func (p *Process) Links(h transport.Handler) (_ *transport.Links, err error) {
+	o := transport.Options{Handler: h, Identity: p.Keys.Identity, Resolve: p.Resolve, Backhaul: p.Launch.Backhaul, Log: p.Log}
+	if h.Accept != nil {
+		o.Listener, o.Datagrams, err = p.listen()
+		if err != nil {
+			return nil, err
+		}
+	}
+	p.links, err = transport.New(o)
+	if err != nil {
+		return nil, err
+	}
+	p.impair()
+	p.followRevisions()
+	return p.links, nil
+}
+
+// listen gives a control process a UDP port too. Among several machines its links share the API's number.
+func (p *Process) listen() (listener net.Listener, datagrams *net.UDPConn, err error) {
+	switch control := p.Self.Role == message.Control; {
+	case p.spread() && control:
+		if listener, err = p.APIListener(); err == nil {
+			listener, p.api = transport.Split(listener)
+			datagrams, err = transport.ListenBeside(listener)
+		}
+	case p.spread():
+		listener, err = net.Listen("tcp", bindAddress(p.address(p.Self)))
+	case control:
+		listener, datagrams, err = transport.ListenOnLoopback()
+	default:
+		listener, err = net.Listen("tcp", "127.0.0.1:0")
+	}
+	if err == nil && !p.spread() {
+		err = writeFile(p.fileOf(p.Self, addressFile), []byte(listener.Addr().String()))
+	}
+	return listener, datagrams, err
+}
+
+// bindAddress keeps a loopback address, and opens any other on all interfaces:
+// a machine often knows itself by another address than its peers do.
+func bindAddress(address string) string {
+	host, port, _ := net.SplitHostPort(address)
+	if isLoopback(host) {
+		return address
+	}
+	return net.JoinHostPort("", port)
+}
+
+func isLoopback(host string) bool { return host == "localhost" || net.ParseIP(host).IsLoopback() }
+
+// impair has one cable to cut, since a storage node reaches its backups by way of the control center.
+func (p *Process) impair() {
+	cut := func(d scenario.Direction) bool {
+		return p.Troubles().Cut(message.Control, d) || p.Troubles().Cut(message.Storage, d)
+	}
+	p.links.Impair(transport.Conditions{Mute: cut(scenario.Outbound), Deaf: cut(scenario.Inbound)})
+}
