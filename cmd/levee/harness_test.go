@@ -39,11 +39,16 @@ type command struct {
 
 func begin(t *testing.T, args ...string) *command {
 	t.Helper()
+	return beginBy(t, exec.Command, args...)
+}
+
+func beginBy(t *testing.T, prepare func(program string, args ...string) *exec.Cmd, args ...string) *command {
+	t.Helper()
 	self, err := os.Executable()
 	if err != nil {
 		t.Fatal(err)
 	}
-	c := &command{Cmd: exec.Command(self, args...), exited: make(chan struct{})}
+	c := &command{Cmd: prepare(self, args...), exited: make(chan struct{})}
 	c.Env, c.Stdout, c.Stderr = append(os.Environ(), asLevee+"=1"), &c.output, &c.output
 	if err := c.Start(); err != nil {
 		t.Fatal(err)

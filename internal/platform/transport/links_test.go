@@ -200,13 +200,13 @@ func TestLinksAndAWebServerShareAPortThatSilentCallersCannotFill(t *testing.T) {
 	server.StartTLS()
 	defer server.Close()
 
-	hungUp := make(chan error, 3*minShare)
+	hungUp := make(chan struct{}, 3*minShare)
 	for range cap(hungUp) {
 		silent := must(net.Dial("tcp", callee.address()))
 		defer func() { _ = silent.Close() }()
 		go func() {
-			_, err := silent.Read(make([]byte, 1))
-			hungUp <- err
+			_, _ = silent.Read(make([]byte, 1))
+			hungUp <- struct{}{}
 		}()
 	}
 	for range 2 * minShare {
@@ -214,7 +214,10 @@ func TestLinksAndAWebServerShareAPortThatSilentCallersCannotFill(t *testing.T) {
 	}
 	join(t, ca, storage0, callee, callee.address()).send("hello")
 	callee.expect(t, "storage 0: hello (5)")
-	response := must(server.Client().Get(server.URL))
+	response, err := server.Client().Get(server.URL)
+	if err != nil {
+		t.Fatal(err)
+	}
 	if _ = response.Body.Close(); response.StatusCode != http.StatusNotFound {
 		t.Errorf("the web server gave %s", response.Status)
 	}

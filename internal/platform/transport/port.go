@@ -56,7 +56,7 @@ func shareAddress(_, _ string, raw syscall.RawConn) error {
 }
 
 func newPort(lobby *net.UDPConn) (*port, error) {
-	_ = lobby.SetReadBuffer(receiveBuffer) // the system may allow less
+	_ = lobby.SetReadBuffer(burstRoom) // the system may allow less
 	g, err := newGatherer()
 	return &port{lobby: lobby, gatherer: g, sessions: map[sessionID]*session{}}, err
 }

@@ -23,8 +23,8 @@ import (
 const (
 	// Hails go only with packets, and ever more seldom.
 	firstHailGap, lastHailGap = 100 * time.Millisecond, time.Minute
-	// receiveBuffer is what the kernel may hold of one session's burst.
-	receiveBuffer = 1 << 20
+	// burstRoom is the bytes of one session that may wait to be read, or for TCP. More are lost.
+	burstRoom = 1 << 20
 )
 
 type datagramSocket interface {
@@ -103,7 +103,7 @@ func (s *session) use(socket datagramSocket, to netip.AddrPort) error {
 	if err != nil {
 		return errors.Join(err, socket.Close())
 	}
-	_ = setOption(raw, syscall.SOL_SOCKET, syscall.SO_RCVBUF, receiveBuffer) // the system may allow less
+	_ = setOption(raw, syscall.SOL_SOCKET, syscall.SO_RCVBUF, burstRoom) // the system may allow less
 	s.socket, s.in, s.out = socket, newReader(raw), newWriter(raw, to)
 	return nil
 }
@@ -140,7 +140,7 @@ func (s *session) transmit(packet []byte) {
 	if moved {
 		return
 	}
-	if !s.conn.wire.behind() { // as a full queue would lose it
+	if s.conn.wire.waiting() < burstRoom {
 		s.conn.write([][]byte{packet})
 	}
 	if s.atNode {

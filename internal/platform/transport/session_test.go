@@ -202,7 +202,7 @@ func TestAFloodLosesNoneOfAnotherNodesPacketsAndTakesOnlyItsTurn(t *testing.T) {
 		moveToDatagrams(t, nodes[who.Index], control)
 	}
 	flood := strings.Repeat("x", MaxPacket)
-	for range 8 * receiveBuffer / MaxPacket {
+	for range 8 * burstRoom / MaxPacket {
 		nodes[0].send(flood)
 	}
 	for range honest {

@@ -50,7 +50,7 @@ func (s *splitter) Close() error {
 
 func (s *splitter) run() {
 	for s.ctx.Err() == nil {
-		if socket, err := s.Listener.Accept(); err == nil {
+		if socket, err := s.Accept(); err == nil {
 			go s.sort(socket)
 		} else {
 			time.Sleep(firstRedial) // closed, or out of descriptors

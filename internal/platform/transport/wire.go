@@ -80,11 +80,11 @@ func (w *wire) Close() error {
 	return w.TCPConn.Close()
 }
 
-// behind reports whether the kernel has no room for more.
-func (w *wire) behind() bool {
+// waiting returns the bytes that the kernel has yet to be offered.
+func (w *wire) waiting() int {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.draining
+	return len(w.backlog)
 }
 
 func (w *wire) Read(b []byte) (int, error) {

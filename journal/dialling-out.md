@@ -1,0 +1,67 @@
+# Dialling out
+
+Control processes used to dial storage nodes, and nodes their neighbours. Cellular and Starlink plans take no inbound calls, so in network namespaces that imitated one, 0 of 4 nodes came up.
+A node that changed its address was still down after 45 s, and where packets over 1,428 bytes vanished no new connection could be made. So a node now dials, and the needs were: no inbound
+call, any change of address, a path MTU of 1,280, a way through where UDP is blocked, and as few bytes as possible around packets that are mostly a probe or its reply.
+
+## QUIC, again
+
+QUIC has connection ids, migration and small packets built in, which is most of that list. [Last time](backhaul.md) it lost on bytes and CPU, so I counted again: quic-go 0.66 on loopback, with its
+4-byte ids, a probe of 6 bytes and a reply of 12 as datagrams, and IPv4's headers.
+
+| IP bytes, and packets | QUIC | TLS, then sealed UDP |
+|---|---|---|
+| A probe and its reply, every 250 ms or every 100 ms | 229, in 4 | 118, in 2 |
+| … every 10 ms | 173, in 3 | 118, in 2 |
+| A handshake, with X25519 | 3,902 | 2,433 |
+
+Each QUIC datagram is acknowledged within 25 ms, and at these rates no other packet comes in time to carry that. At four probes a second the difference is 38 MB a day, of a budget of 300.
+Its congestion controller would also sit under the link's own scheduler, one for each session where the node needs one for all, and the simulator could not run it. It has no way through where UDP is blocked, so
+TLS on TCP would have stayed as well. What it would have spared is `seal.go` and the lobby in `port.go`. What it does better: it checks a new address before it sends much there, and changes its ids, so that
+a watcher cannot follow a node. A captured node that can forge source addresses can point its own session's packets at a stranger here, until the link's window closes.
+
+## Which port
+
+The first placement reserves a run of ports on every machine, and the supervisor's is counted from its end. None was free for a control process to listen on.
+
+| Option | |
+|---|---|
+| The storage nodes' ports, now unused | A machine may have more control processes than the network has storage nodes on any one, and a moved process may have taken them |
+| A second run after the first | Overlaps the next machine's where two share an address, in directories that exist |
+| The API's, by ALPN in the web server | A crowd that filled the API's table of connections would keep nodes from dialling again, and on loopback the API has no TLS |
+| The API's, by the caller's first byte | Chosen. No directory changes, and a new replica needs no second port |
+
+The cost is that whatever can reach the link can reach the API, which has its own TLS and tokens. It also means that the listener cannot clamp TCP's segments without slowing every
+download. It need not: the caller's limit binds both directions, which the namespaces confirm.
+
+## One socket, or one for each node
+
+A node's address may be anything, so the plain design is one socket, read in batches, with sessions found by id. But then a captured node can fill the buffer that its backups' replies wait in, and make them count as
+failed. Steering by id with a BPF program does not help, since a flooder picks his ids. So each session keeps a socket on the same port, connected to wherever its node was last heard from, and the kernel sorts by
+address. Only the first datagram from a new address goes through the shared one. A flood there can delay a change of address, or keep a new session on TCP, and no more.
+
+| On a busy machine, all ends in one process | |
+|---|---|
+| 18 probes and replies (`BenchmarkProbe`), median of five, one core; four | 253 µs; 231 µs. Before: 243; 249 |
+| 200 nodes each send 500 full packets at once, four cores | None lost, all read in 0.25 to 0.39 s |
+
+So I did not add `recvmmsg`. The node's own socket is not connected, since a connected one keeps the source address that the machine had then.
+
+## Without UDP
+
+The old rule sent everything twice unless a datagram had come in the last 3 s, which would have doubled every keep-alive. Now a session begins on TCP and moves once, when an empty datagram
+has been echoed. No timer can move it back. If UDP dies later the session is silent, the link drops it, and the next one stays on TCP. So the transport has no timeout of its own and sends nothing when idle: 24 idle seconds moved no counter.
+
+My first version lost a packet on TCP whenever the kernel's buffer was full, as a modem would. With small segments that buffer starts at about 40 KB, and a burst of 50 packets lost 16. Up to 1 MiB now waits.
+
+## The handshake
+
+Go offers a hybrid with ML-KEM by default, which adds 1,184 bytes one way and 1,088 the other. Nodes ask for X25519 alone. Someone who records a backhaul today and has a quantum computer later can read old
+pressures; no key crosses the link. Resumption would save about 1 KB more, but a ticket would outlive a rekey unless it were checked as certificates are, and sessions last for days.
+
+TLS 1.3 lets a caller finish before its certificate is judged, so a refused node would have seen its link come up and go down for ever. The callee now sends an empty frame first.
+
+## Counting
+
+A node adds up its datagrams, and asks the kernel what its TCP connections have sent. Against nftables' counters in its namespace, that was exact to the byte through a handshake, 300 packets and a change of address.
+It counts too much when TCP sends again from an address that the machine no longer has, and too little when the kernel repeats an unanswered SYN.
