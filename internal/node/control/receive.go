@@ -18,7 +18,7 @@ func (n *Node) Receive(now roster.Time, from message.Addr, m *message.Message) {
 	node := n.layout.find(about)
 	// Signatures are the costliest step, and need no lock. Each batch remembers its verdict.
 	forged := func(b *signedlog.Batch) bool { return b == nil || !b.Genuine(n.public) }
-	if p == nil && node == nil || m.Push != nil && forged(m.Push) || m.Batches != nil && slices.ContainsFunc(m.Batches.Batches, forged) {
+	if p == nil && node == nil || slices.ContainsFunc(m.SignedBatches(), forged) {
 		return
 	}
 	n.lock(now)

@@ -109,12 +109,14 @@ func (d *Control) EnrolledSpares() []roster.SensorID { return d.node.EnrolledSpa
 // Snapshot copies the store into a new folder.
 func (d *Control) Snapshot(dir string) error { return d.disk.Snapshot(dir) }
 
-// peers returns the storage nodes that the process reaches, and the others that reach any of those.
+// peers returns the storage nodes that the process reaches, and its peers.
 func (d *Control) peers() []message.Addr {
-	nodes := reached(d.process.Plan, d.process.Index)
-	peers := slices.DeleteFunc(controlsOf(d.process.Plan, nodes...), func(c message.Addr) bool { return c.Index == d.process.Index })
-	for _, s := range nodes {
-		peers = append(peers, message.Addr{Role: message.Storage, Index: s})
+	plan, self := d.process.Plan, d.process.Index
+	peers := message.Controls(plan.PeersOf(self))
+	for s := range plan.Widen(plan.Followed(self), roster.StorageReach).All {
+		if plan.Reaches(self, s) {
+			peers = append(peers, message.StorageAddr(s))
+		}
 	}
 	return peers
 }

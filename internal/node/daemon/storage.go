@@ -86,7 +86,7 @@ func StartStorage(ctx context.Context, o StorageOptions) (*Storage, error) {
 		defer d.Unlock()
 		d.site.SetVitals(v)
 	})
-	links.Start(controlsOf(o.Plan, o.Index)...)
+	links.Start(message.Controls(o.Plan.ControlsOf(o.Index))...)
 	return d, nil
 }
 

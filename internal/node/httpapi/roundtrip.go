@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/proto/message"
 )
 
 // roundTrip returns the longest to a storage node, of this shard or of any that has said.
@@ -22,7 +21,8 @@ func (s *Server) roundTrip() time.Duration {
 // markRoundTrip tells the client how long to wait for an answer. Another shard
 // is told of this one's nodes alone, or a long round trip would pass to and fro for ever.
 func markRoundTrip(c *call, trip time.Duration) {
-	if message.Trip(trip).Far() {
+	const worthTelling = 20 * time.Millisecond
+	if trip >= worthTelling {
 		c.header().Set(api.RoundTripHeader, strconv.FormatInt(trip.Milliseconds(), 10))
 	}
 }

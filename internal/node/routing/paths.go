@@ -44,10 +44,10 @@ const (
 	// repeatWithin is how soon the same bytes count as a repeat: a loop, or a
 	// lost link acknowledgement.
 	repeatWithin = time.Second
-	// answerTime is how long a receipt takes when all is well.
-	answerTime  = 1500 * time.Millisecond
-	futileAfter = 4
-	maxAnswers  = 4
+	// When all is well, a receipt takes urgentAnswer for an alarming report, and ordinaryAnswer for another.
+	urgentAnswer, ordinaryAnswer = 1500 * time.Millisecond, roster.BatchWait + 500*time.Millisecond
+	futileAfter                  = 4
+	maxAnswers                   = 4
 )
 
 // paths is the reports that passed lately, oldest first.
@@ -103,7 +103,7 @@ func (t *paths) futile(now roster.Time, destination int) bool {
 		case int(p.destination) != destination || age > pathLife:
 		case p.answers > 0:
 			return false
-		case age > answerTime:
+		case age > ordinaryAnswer, p.urgent && age > urgentAnswer:
 			unanswered++
 		}
 	}

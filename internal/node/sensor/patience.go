@@ -14,10 +14,10 @@ import (
 
 // What a receipt seldom takes beyond the radio's usual time, on a fast backhaul:
 // mostly storage's wait to sign and sync a batch.
-const ordinaryBatch, urgentBatch = 1300 * time.Millisecond, 450 * time.Millisecond
+const ordinaryBatch, urgentBatch = roster.BatchWait + 300*time.Millisecond, 450 * time.Millisecond
 
 // Storage's usual wait for a batch. In a flood every batch is urgent.
-const usualOrdinary, usualUrgent = 550 * time.Millisecond, 100 * time.Millisecond
+const usualOrdinary, usualUrgent = roster.BatchWait/2 + 50*time.Millisecond, 100 * time.Millisecond
 
 // maxDelay bounds what a relay that holds receipts back can add to a wait.
 const maxDelay = 1500 * time.Millisecond

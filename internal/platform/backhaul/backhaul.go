@@ -46,26 +46,18 @@ func (l Link) Check() error {
 func (l Link) Longest() time.Duration { return l.RoundTrip + l.Jitter }
 
 const (
-	// What IP, UDP and the seal add to a datagram, and IP and TCP to a segment or
-	// an acknowledgement. TLS adds recordOverhead to each frame on a stream.
-	datagramOverhead = 28 + 22
-	segmentOverhead  = 52
-	recordOverhead   = 4 + 22
-	segmentSize      = 1500 - segmentOverhead
-
-	// SegmentFrame is the largest frame that takes one segment.
-	SegmentFrame = segmentSize - recordOverhead
-
-	// TCP sends a lost segment again after a round trip and leastTimeout. It
-	// waits twice as long each further time, up to maxResends.
-	leastTimeout = 200 * time.Millisecond
-	maxResends   = 6
+	// What IP and UDP add to a packet, and the seal each way.
+	headers          = 28
+	sealUp, sealDown = 24, 20
 
 	// maxQueued is the bytes that may wait for the link, and longestQueue for how long,
 	// as in a modem with far too large a buffer. More are lost.
 	maxQueued    = 16 << 20
 	longestQueue = 30 * time.Second
 )
+
+// Handshake is about how many bytes go up and then down, in each round trip of a new session.
+var Handshake = [][2]int{{10, 10}, {330, 850}, {710, 30}}
 
 // Direction is one way of a link.
 type Direction int
@@ -91,26 +83,7 @@ func (l *Line) Datagram(now roster.Time, way Direction, size int) (_ roster.Time
 	if l.full(now, way) {
 		return 0, false
 	}
-	return l.enqueue(now, way, size+datagramOverhead).Add(l.delay()), !l.lost()
-}
-
-// Stream returns when all of a frame that is sent now over TCP has come out.
-// Only a full queue loses it. The caller keeps a connection's frames in order.
-func (l *Line) Stream(now roster.Time, way Direction, size int) (at roster.Time, arrives bool) {
-	if l.full(now, way) {
-		return 0, false
-	}
-	for left := size + recordOverhead; left > 0; left -= segmentSize {
-		packet := min(left, segmentSize) + segmentOverhead
-		sent := l.enqueue(now, way, packet)
-		for resends := 0; resends < maxResends && l.lost(); resends++ {
-			l.enqueue(now, way, packet)
-			sent = sent.Add((l.Longest() + leastTimeout) << resends)
-		}
-		l.enqueue(now, 1-way, segmentOverhead)
-		at = max(at, sent.Add(l.delay()))
-	}
-	return at, true
+	return l.enqueue(now, way, size+headers+[...]int{Up: sealUp, Down: sealDown}[way]).Add(l.delay()), !l.lost()
 }
 
 func (l *Line) full(now roster.Time, way Direction) bool {

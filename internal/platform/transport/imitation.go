@@ -91,16 +91,13 @@ func (i *imitation) takeDue() (h heldPacket, ok bool) {
 	return h, true
 }
 
-// handshakeFlights is about how many bytes go up and then down, in each round trip of a new session.
-var handshakeFlights = [][2]int{{10, 10}, {330, 850}, {710, 30}}
-
 // handshake takes as long, and as much of the line, as a real one would. A nil imitation takes nothing.
 func (i *imitation) handshake(sleep func(time.Duration)) {
 	const resendAfter = time.Second
 	if i == nil {
 		return
 	}
-	for _, flight := range handshakeFlights {
+	for _, flight := range backhaul.Handshake {
 		for way, size := range flight {
 			i.mu.Lock()
 			at, arrives := i.arrival(backhaul.Direction(way), size)

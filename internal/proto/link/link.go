@@ -203,7 +203,8 @@ func (e *End) transmit(now steady.Time, s *session, numbered *sentPacket) {
 	}
 	p.ack, p.acks = s.received.ack(now)
 	if len(s.signs) > 0 && len(p.chunks)+len(s.signs[0]) <= maxSign {
-		p.sign, s.signs = s.signs[0], slices.Delete(s.signs, 0, 1)
+		p.sign = s.signs[0]
+		s.signs = slices.Delete(s.signs, 0, 1)
 	}
 	e.packet = p.appendTo(e.packet[:0])
 	e.Transmit(s.peer, e.packet)

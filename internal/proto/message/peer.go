@@ -109,3 +109,16 @@ func (m *Message) Class() (_ Class, subregion int) {
 	}
 	return Records, 0
 }
+
+// SignedBatches returns those that the message carries. One may be nil if its sender is captured.
+func (m *Message) SignedBatches() []*signedlog.Batch {
+	switch {
+	case m.Relay != nil:
+		return m.Relay.Message.SignedBatches()
+	case m.Push != nil:
+		return []*signedlog.Batch{m.Push}
+	case m.Batches != nil:
+		return m.Batches.Batches
+	}
+	return nil
+}

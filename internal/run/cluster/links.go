@@ -74,10 +74,6 @@ func bindAddress(address string) string {
 
 func isLoopback(host string) bool { return host == "localhost" || net.ParseIP(host).IsLoopback() }
 
-// impair has one cable to cut, since a storage node reaches its backups by way of the control center.
 func (p *Process) impair() {
-	cut := func(d scenario.Direction) bool {
-		return p.Troubles().Cut(message.Control, d) || p.Troubles().Cut(message.Storage, d)
-	}
-	p.links.Impair(transport.Conditions{Mute: cut(scenario.Outbound), Deaf: cut(scenario.Inbound)})
+	p.links.Impair(transport.Conditions{Mute: p.Troubles().Cut(scenario.Outbound), Deaf: p.Troubles().Cut(scenario.Inbound)})
 }

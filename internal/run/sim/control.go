@@ -75,3 +75,11 @@ func (h *controlHost) Due() roster.Time {
 	}
 	return h.sim.now.Add(max(wait, time.Microsecond))
 }
+
+func (h *controlHost) Connected(_ roster.Time, peer message.Addr) {
+	h.control.Connected(h.time(), peer)
+}
+
+func (h *controlHost) Disconnected(_ roster.Time, peer message.Addr) {
+	h.control.Disconnected(h.time(), peer)
+}

@@ -104,7 +104,6 @@ func (m machine) Settle(context.Context) error {
 	if p.running {
 		p.thaw()
 	}
-	p.reconnect()
 	return nil
 }
 

@@ -47,8 +47,10 @@ type process struct {
 	engine *engine
 
 	cpu float64
-	// toStorage and toControl have the links that the process has sent on, by the peer's index.
-	toStorage, toControl []*link
+	// sides are its open connections, by peer. dirty are those of its ends that have work to flush.
+	sides map[message.Addr]*side
+	ends  map[message.Addr]*linkEnd
+	dirty []*linkEnd
 	// backhaul is nil where nothing slows the process's links.
 	backhaul *backhaul.Line
 }
@@ -72,6 +74,8 @@ func (p *process) start() {
 	}
 	p.running, p.unplugged, p.tickAt = true, false, roster.Never
 	p.life++
+	p.sides, p.ends = map[message.Addr]*side{}, map[message.Addr]*linkEnd{}
+	p.dialAll()
 	p.guard(func() {
 		node, err := p.host.open()
 		if err != nil {
@@ -177,10 +181,11 @@ func (p *process) run(work func()) {
 }
 
 // offer is like do, for input. A stopped process drops what exceeds maxBacklog.
-func (p *process) offer(work func()) {
-	if len(p.backlog) < maxBacklog {
+func (p *process) offer(work func()) (taken bool) {
+	if taken = len(p.backlog) < maxBacklog; taken {
 		p.do(work)
 	}
+	return taken
 }
 
 // thaw does the backlog, or arranges to once the process can run.
@@ -203,11 +208,12 @@ func (p *process) thaw() {
 	}
 }
 
-// arm schedules the node's next Tick, unless one comes sooner already.
+// arm sends what the work has queued, and schedules the node's next Tick, unless one comes sooner already.
 func (p *process) arm() {
 	if p.node == nil {
 		return
 	}
+	p.flush()
 	due := max(p.node.Due(), p.sim.now)
 	if due == p.sim.now && p.spins > 0 {
 		due = due.Add(tickPause)

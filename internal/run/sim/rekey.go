@@ -48,14 +48,10 @@ func (p *process) rob() {
 	}
 }
 
-// impersonate has a thief reach each of the node's peers, by links of its own that no fault cuts.
+// impersonate has a thief reach each control process, by links of its own that no fault cuts.
 func (p *process) impersonate(thief *attack.Thief, generation int) {
-	peers := slices.Clone(p.sim.processes[message.Control])
-	for _, backup := range p.sim.Plan.Backups(p.addr.Index) {
-		peers = append(peers, p.sim.processes[message.Storage][backup])
-	}
 	messages := thief.Next()
-	for _, to := range peers {
+	for _, to := range p.sim.processes[message.Control] {
 		if !to.running {
 			continue
 		}

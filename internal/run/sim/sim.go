@@ -46,7 +46,7 @@ type Options struct {
 	For time.Duration
 	// WarmUp is left out of the figures, though not out of the promises.
 	WarmUp time.Duration
-	// Encode passes every message through the wire format, as real links do. It
+	// Encode passes the messages between control processes through the wire format too. It
 	// is slower, since each receiver then checks signatures for itself.
 	Encode bool
 	// Stragglers delays a few messages, as retransmissions do, so that links overtake each other.

@@ -66,6 +66,8 @@ const (
 const (
 	// Hide acknowledges alarming readings and then leaves them out of its answers.
 	Hide Kind = "hide"
+	// HideBatches also keeps their batches from the control center, and so from its backups.
+	HideBatches Kind = "hide-batches"
 	// DropBeforeAck discards alarming readings as they arrive.
 	DropBeforeAck Kind = "drop-before-ack"
 	// DropWithWitnesses also discards the reports that carry their digests.
@@ -77,7 +79,7 @@ const (
 	AlterRows     Kind = "alter-rows"
 	ReplayRows    Kind = "replay-rows"
 	DuplicateRows Kind = "duplicate-rows"
-	// RewriteLog shows the control center a second history, without alarming readings.
+	// RewriteLog has its backups confirm one history, and then stands by a second, without alarming readings.
 	RewriteLog Kind = "rewrite-log"
 	// TwoFaced answers challenges honestly and hides readings from range queries.
 	TwoFaced Kind = "two-faced"
@@ -100,7 +102,7 @@ var (
 	SensorKinds = []Kind{Masking, MaskAndLie, MaskQuietly, DropAlarming, DropVictim, DropInBadWeather, DropInTurns, DropAndVouch, DropBlind,
 		AlterDigests, AttractRoutes, InventDigests, SpoilAggregates, Contradict, SpoofReports, SpoofReceipts, DigestOnly, Flood, Frame}
 	StorageKinds = []Kind{Hide, DropBeforeAck, DropWithWitnesses, AckUnreplicated, ForgeRows, AlterRows, ReplayRows,
-		DuplicateRows, RewriteLog, TwoFaced, StallChallenges, LyingBackup, RefusingBackup, Swamp, Collude}
+		DuplicateRows, RewriteLog, TwoFaced, StallChallenges, LyingBackup, RefusingBackup, Swamp, Collude, HideBatches}
 )
 
 // Config is how an attacker behaves. A zero field takes its default.

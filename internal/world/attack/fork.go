@@ -13,14 +13,14 @@ import (
 // The honest node inside keeps the first, and never learns of the second: the
 // fork translates every position that passes. Batches keep their numbers.
 //
-// RewriteLog shows the second history to the control center alone. The
-// attackers that refuse reports show it to everyone, which is how they refuse
+// RewriteLog pushes both histories, and claims only the second. The attackers
+// that refuse reports show only the second, which is how they refuse
 // those that the honest node adopts from its neighbours.
 type fork struct {
 	t   *capturedStorage
 	log signedlog.Log
-	// everyone says that storage nodes see the second history too.
-	everyone bool
+	// alone says that nobody is shown the first history.
+	alone bool
 	// twins is keyed by the first history's hashes, and firsts by the second's.
 	twins  map[signedlog.Hash]twin
 	firsts map[signedlog.Hash]signedlog.Hash
@@ -41,13 +41,11 @@ type twin struct {
 func newFork(t *capturedStorage) fork {
 	return fork{
 		t: t, log: signedlog.Log{Subregion: t.index},
-		everyone: !slices.ContainsFunc(t.attacks, func(p *activeAttack) bool { return p.Kind == RewriteLog }),
-		twins:    map[signedlog.Hash]twin{}, firsts: map[signedlog.Hash]signedlog.Hash{},
+		alone: !slices.ContainsFunc(t.attacks, func(p *activeAttack) bool { return p.Kind == RewriteLog }),
+		twins: map[signedlog.Hash]twin{}, firsts: map[signedlog.Hash]signedlog.Hash{},
 		cut: map[report.ID]bool{}, cutRows: map[signedlog.Row]bool{},
 	}
 }
-
-func (f *fork) seenBy(a message.Addr) bool { return f.everyone || a.Role == message.Control }
 
 // judge decides what to cut from a batch that has just been signed.
 func (f *fork) judge(b *signedlog.Batch) {
@@ -134,16 +132,14 @@ func translate(holdings []message.Holding, head func(signedlog.Head) signedlog.H
 }
 
 // outward translates a message from the honest node.
-func (f *fork) outward(to message.Addr, m *message.Message) *message.Message {
+func (f *fork) outward(m *message.Message) *message.Message {
 	if m.Push != nil {
 		f.judge(m.Push)
 	}
 	switch {
-	case len(f.twins) == 0 || !f.seenBy(to):
+	case len(f.twins) == 0:
 	case m.Push != nil:
 		return &message.Message{Push: f.batch(m.Push)}
-	case m.Offer != nil:
-		return &message.Message{Offer: translate(m.Offer, f.second)}
 	case m.Status != nil:
 		status := *m.Status
 		status.Holdings = translate(status.Holdings, f.second)
@@ -157,16 +153,16 @@ func (f *fork) outward(to message.Addr, m *message.Message) *message.Message {
 }
 
 // inward translates a message for the honest node.
-func (f *fork) inward(from message.Addr, m *message.Message) *message.Message {
+func (f *fork) inward(m *message.Message) *message.Message {
 	switch {
-	case len(f.twins) == 0 || !f.seenBy(from):
+	case len(f.twins) == 0:
 	case m.Offer != nil:
 		return &message.Message{Offer: translate(m.Offer, f.first)}
 	case m.Inquiry != nil:
 		q := *m.Inquiry
 		q.AsOf = mapped(q.AsOf, f.first)
 		return &message.Message{Inquiry: &q}
-	case m.Stored != nil:
+	case m.Stored != nil && f.alone:
 		stored := *m.Stored
 		stored.Head, stored.Shares = f.first(stored.Head), append([]keys.Tag{}, stored.Shares...)
 		for _, i := range f.twins[stored.Head.Hash].cut {
@@ -187,7 +183,7 @@ func (f *fork) restate(s *signedlog.Statement) {
 
 // earned returns the receipts for reports that the backups were sent.
 func (f *fork) earned(receipts []report.Receipt) []report.Receipt {
-	if !f.everyone || len(f.cut) == 0 {
+	if !f.alone || len(f.cut) == 0 {
 		return receipts
 	}
 	return slices.DeleteFunc(slices.Clone(receipts), func(r report.Receipt) bool { return f.cut[r.Report] })

@@ -28,11 +28,15 @@ func (t *capturedStorage) falsify(a *message.Answer) *message.Answer {
 		if t.doing(LyingBackup) != nil {
 			s.Rows = t.forge(s.Rows[:len(s.Rows)/2], &s.Inquiry)
 		}
-	} else if p := t.doing(Hide, TwoFaced, ForgeRows, AlterRows, ReplayRows, DuplicateRows); p != nil {
+	} else if p := t.doing(Hide, HideBatches, TwoFaced, ForgeRows, AlterRows, ReplayRows, DuplicateRows); p != nil {
 		s.Rows = t.falseRows(p, s.Rows, &s.Inquiry)
 	}
 	slices.SortFunc(s.Rows, signedlog.CompareRows)
-	return &message.Answer{ID: a.ID, Statement: s.Sign(t.own.Signer)}
+	signed := s.Sign(t.own.Signer)
+	if s.Rows.Digest() == t.expected {
+		return &message.Answer{ID: a.ID, Abridged: s.Abridge(signed)}
+	}
+	return &message.Answer{ID: a.ID, Statement: signed}
 }
 
 func (t *capturedStorage) falseRows(p *activeAttack, rows signedlog.Rows, q *signedlog.Inquiry) signedlog.Rows {
@@ -111,8 +115,6 @@ func (t *capturedStorage) slander(m *message.Message) *message.Message {
 		status := *m.Status
 		status.Holdings = overstate(status.Holdings)
 		return &message.Message{Status: &status}
-	case m.Offer != nil:
-		return &message.Message{Offer: overstate(m.Offer)}
 	case m.Batches != nil && m.Batches.Fetch.Log.Subregion != t.index:
 		reply := message.Batches{Fetch: m.Batches.Fetch}
 		for _, b := range m.Batches.Batches {

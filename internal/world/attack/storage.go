@@ -34,6 +34,10 @@ type capturedStorage struct {
 	outlets Outlets
 	fork    fork
 	swamp   swamp
+	// expected is what the inquiry in hand expects. The honest node is not told, so that it gives all its rows.
+	expected uint64
+	// leader is the control process that probed last.
+	leader message.Addr
 	// told is the slots whose attacked event is recorded, by period.
 	told map[roster.Period][]roster.SensorID
 	// earlier is reports heard long enough ago to be worth replaying.
@@ -72,6 +76,16 @@ func (t *capturedStorage) Tick(now roster.Time) {
 	t.advance(now)
 	t.flood()
 	t.inner.Tick(now)
+}
+
+func (t *capturedStorage) Connected(now roster.Time, peer message.Addr) {
+	t.advance(now)
+	t.inner.Connected(now, peer)
+}
+
+func (t *capturedStorage) Disconnected(now roster.Time, peer message.Addr) {
+	t.advance(now)
+	t.inner.Disconnected(now, peer)
 }
 
 func (t *capturedStorage) Synced(now roster.Time, ticket uint64) {
@@ -123,7 +137,7 @@ func (t *capturedStorage) Hear(now roster.Time, encoded []byte) {
 			accomplice = t.Plan.Backups(t.index)[0]
 		}
 		// An empty first receipt asks the accomplice to finish the second.
-		t.outlets.Out.Send(message.Addr{Role: message.Storage, Index: accomplice}, &message.Message{Receipts: []report.Receipt{{}, half}})
+		t.outlets.Out.Send(t.leader, &message.Message{Receipts: &message.Receipts{Peer: accomplice, List: []report.Receipt{{}, half}}})
 	}
 }
 
@@ -159,15 +173,21 @@ func (t *capturedStorage) pad(encoded []byte) {
 
 func (t *capturedStorage) Receive(now roster.Time, from message.Addr, m *message.Message) {
 	t.advance(now)
+	if m.Probe != nil {
+		t.leader = from
+	}
+	if m.Inquiry != nil {
+		t.expected, m = m.Inquiry.Expect, &message.Message{Inquiry: &message.Inquiry{Inquiry: m.Inquiry.Inquiry}}
+	}
 	switch {
-	case len(m.Receipts) == 2 && m.Receipts[0] == report.Receipt{}:
-		whole := m.Receipts[1]
+	case m.Receipts != nil && len(m.Receipts.List) == 2 && m.Receipts.List[0] == report.Receipt{}:
+		whole := m.Receipts.List[1]
 		whole.Tag ^= whole.Report.Share(t.ring.For(whole.Slot.Sensor))
-		t.outlets.Out.Send(from, &message.Message{Receipts: []report.Receipt{whole}})
+		t.outlets.Out.Send(from, &message.Message{Receipts: &message.Receipts{Peer: m.Receipts.Peer, List: []report.Receipt{whole}}})
 	case m.Inquiry != nil && len(m.Inquiry.Slots) > 0 && t.doing(StallChallenges) != nil:
 	case t.doing(RefusingBackup) != nil && t.forBackup(m):
 	default:
-		t.inner.Receive(now, from, t.fork.inward(from, m))
+		t.inner.Receive(now, from, t.fork.inward(m))
 	}
 }
 
@@ -181,13 +201,16 @@ func (t *capturedStorage) forBackup(m *message.Message) bool {
 
 // Send implements message.Sender for the honest node.
 func (t *capturedStorage) Send(to message.Addr, m *message.Message) {
-	m = t.fork.outward(to, m)
+	first := m
+	if m = t.fork.outward(m); m.Push != nil && m.Push != first.Push && !t.fork.alone {
+		t.outlets.Out.Send(to, first) // its receipts rest on this one
+	}
 	switch {
 	case m.Answer != nil && m.Answer.Statement != nil:
 		m = &message.Message{Answer: t.falsify(m.Answer)}
 	case m.Receipts != nil:
-		m = &message.Message{Receipts: t.fork.earned(m.Receipts)}
-	case to.Role == message.Control && t.doing(Hide) != nil:
+		m = &message.Message{Receipts: &message.Receipts{Peer: m.Receipts.Peer, List: t.fork.earned(m.Receipts.List)}}
+	case t.doing(Hide, HideBatches) != nil:
 		m = t.censor(m)
 	}
 	if m != nil && t.doing(LyingBackup) != nil {
@@ -202,17 +225,17 @@ func (t *capturedStorage) air(now roster.Time, receipts []report.Receipt) {
 	t.outlets.Air(now, t.fork.earned(receipts))
 }
 
-// censor keeps batches with alarming readings out of the control center's
-// feed. It cannot edit them without signing two histories.
+// censor keeps batches with alarming readings from a control process that
+// fetches. It cannot edit them without signing two histories. One that it does not push earns no receipt.
 func (t *capturedStorage) censor(m *message.Message) *message.Message {
-	p := t.doing(Hide)
+	p := t.doing(Hide, HideBatches)
 	telling := func(b *signedlog.Batch) bool {
 		return b.Log == signedlog.Log{Subregion: t.index} && slices.ContainsFunc(b.Entries, func(encoded []byte) bool {
 			h, err := report.ParseHeader(t.Plan, encoded)
 			return err == nil && h.HasReading && h.Subregion == t.index && t.hides(p, signedlog.Row{Slot: h.Slot, Value: h.Value})
 		})
 	}
-	if m.Push != nil && telling(m.Push) {
+	if m.Push != nil && p.Kind == HideBatches && telling(m.Push) {
 		return nil
 	}
 	if m.Batches != nil {

@@ -1,8 +1,10 @@
 package attack
 
 import (
+	"slices"
 	"time"
 
+	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
@@ -35,7 +37,8 @@ func (t *capturedStorage) swampDue() roster.Time {
 }
 
 // flood sends signed batches of reports forged in the names of the neighbours'
-// sensors, which they must adopt, and repeats requests that cost them a sync or a read.
+// sensors, which they must adopt, and repeats requests that cost a sync or a read. It has false
+// shares and receipts carried to them too.
 func (t *capturedStorage) flood() {
 	p := t.doing(Swamp)
 	if p == nil || t.now < t.swamp.due {
@@ -58,16 +61,14 @@ func (t *capturedStorage) flood() {
 	batch := signedlog.Sign(t.own.Signer, junk)
 	t.swamp.last = batch.Head
 
-	var victims []message.Addr
-	for _, s := range backups {
-		victims = append(victims, message.Addr{Role: message.Storage, Index: s})
-	}
-	for replica := range t.Plan.Replicas {
-		victims = append(victims, message.Addr{Role: message.Control, Index: t.Plan.ShardOf(t.index)*t.Plan.Replicas + replica})
-	}
+	shares, receipts := slices.Repeat([]keys.Tag{1 << 63}, junkReports), make([]report.Receipt, junkReports)
 	empty := signedlog.Sign(t.own.Signer, signedlog.Contents{Log: junk.Log, Parent: signedlog.Head{Incarnation: batch.Head.Incarnation + 1}})
-	for _, to := range victims {
+	for _, to := range message.Controls(t.Plan.ControlsOf(t.index)) {
 		t.outlets.Out.Send(to, &message.Message{Push: batch})
+		for _, s := range backups {
+			t.outlets.Out.Send(to, &message.Message{Stored: &message.Stored{Log: signedlog.Log{Subregion: s}, Peer: s, Shares: shares}})
+			t.outlets.Out.Send(to, &message.Message{Receipts: &message.Receipts{Peer: s, List: receipts}})
+		}
 		for range swampRepeats {
 			t.outlets.Out.Send(to, &message.Message{Push: empty})
 			t.outlets.Out.Send(to, &message.Message{Fetch: &message.Fetch{Log: junk.Log, After: signedlog.Head{Incarnation: batch.Head.Incarnation}}})

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/world/radiosim"
 	"example.com/levee/internal/world/scenario"
 )
@@ -27,12 +26,10 @@ func (t Troubles) block(links scenario.Links, d scenario.Direction) bool {
 	return slices.ContainsFunc(t, func(f scenario.Fault) bool { return f.Blocks(links, d) })
 }
 
-// Cut reports whether messages to or from processes of that role are lost.
-func (t Troubles) Cut(other message.Role, d scenario.Direction) bool {
-	if other == message.Control {
-		return t.block(scenario.ControlLinks, d)
-	}
-	return t.block(scenario.BackupLinks, d)
+// Cut reports whether the process's packets to or from the others are lost. A storage node
+// reaches its backups through the control center, so a cut from either is of the same cable.
+func (t Troubles) Cut(d scenario.Direction) bool {
+	return t.block(scenario.ControlLinks, d) || t.block(scenario.BackupLinks, d)
 }
 
 // RadioCut returns how a storage node is cut from the air.

@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"time"
 
+	"example.com/levee/api"
 	"example.com/levee/internal/node/storage"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/report"
@@ -41,13 +42,8 @@ func (s *Storage) Open(now roster.Time, o storage.Options) (_ storage.Machine, e
 // Reached goes past any attacker.
 func (s *Storage) Reached(now roster.Time) { s.honest.node.Reached(now.Add(s.honest.offset)) }
 
-// AnswerUnchanged declines if there is an attacker, which must see every probe and reply.
-func (s *Storage) AnswerUnchanged(now roster.Time, from message.Addr, p message.Probe) (_ message.Status, ok bool) {
-	if s.Node != attack.Node(&s.honest) {
-		return message.Status{}, false
-	}
-	return s.honest.node.AnswerUnchanged(now.Add(s.honest.offset), from, p)
-}
+// SetVitals goes past any attacker.
+func (s *Storage) SetVitals(v api.Vitals) { s.honest.node.SetVitals(v) }
 
 // SetClock puts the node's clock this far ahead of its host's.
 func (s *Storage) SetClock(offset time.Duration) { s.honest.offset = offset }
@@ -63,6 +59,14 @@ func (s *skewed) Hear(now roster.Time, encoded []byte) { s.node.Hear(now.Add(s.o
 
 func (s *skewed) Receive(now roster.Time, from message.Addr, m *message.Message) {
 	s.node.Receive(now.Add(s.offset), from, m)
+}
+
+func (s *skewed) Connected(now roster.Time, peer message.Addr) {
+	s.node.Connected(now.Add(s.offset), peer)
+}
+
+func (s *skewed) Disconnected(now roster.Time, peer message.Addr) {
+	s.node.Disconnected(now.Add(s.offset), peer)
 }
 
 func (s *skewed) Synced(now roster.Time, ticket uint64) { s.node.Synced(now.Add(s.offset), ticket) }

@@ -50,7 +50,8 @@ func (r *Reading[P]) CatchUp() bool { return r.pass(len(r.unread)) }
 
 func (r *Reading[P]) pass(count int) bool {
 	if count > 0 {
-		r.read, r.unread = r.unread[count-1].round, slices.Delete(r.unread, 0, count)
+		r.read = r.unread[count-1].round
+		r.unread = slices.Delete(r.unread, 0, count)
 	}
 	return count > 0
 }

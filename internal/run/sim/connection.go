@@ -1,0 +1,208 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"example.com/levee/internal/platform/backhaul"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/roster"
+)
+
+// A storage node calls each control process that reaches it, and a control process
+// its later peers. As on a real network, a call takes a handshake, and each side
+// learns for itself that a connection has ended.
+const (
+	firstRedial = 20 * time.Millisecond
+	lastRedial  = 2 * time.Second
+	// A packet of a handshake goes again after resendAfter, and the call fails after maxResends.
+	resendAfter = time.Second
+	maxResends  = 3
+)
+
+// side is one process's side of a connection.
+type side struct {
+	process *process
+	far     *side
+	life    int
+	// generation is that of the process's certificate.
+	generation int
+	dialled    bool
+	// end is nil between control processes. Their messages keep their order: the last arrives at
+	// arrivesAt. spoiled is set once one has been lost, so that no later one may arrive.
+	end       *linkEnd
+	arrivesAt roster.Time
+	spoiled   bool
+}
+
+// dialAll begins a life's calls.
+func (p *process) dialAll() {
+	var called []int
+	switch p.addr.Role {
+	case message.Storage:
+		called = p.sim.Plan.ControlsOf(p.addr.Index)
+	case message.Control:
+		called = slices.DeleteFunc(p.sim.Plan.PeersOf(p.addr.Index), func(c int) bool { return c < p.addr.Index })
+	}
+	for _, c := range called {
+		p.dial(p.sim.processes[message.Control][c], 0)
+	}
+}
+
+// dial calls after a wait, and again until that succeeds.
+func (p *process) dial(to *process, wait time.Duration) {
+	life := p.life
+	again := func() {
+		if p.life == life {
+			p.dial(to, min(max(2*wait, firstRedial), lastRedial))
+		}
+	}
+	var step func(flight, resends int)
+	step = func(flight, resends int) {
+		from, at := p, to
+		if flight%2 == 1 {
+			from, at = to, p
+		}
+		switch {
+		case p.life != life:
+		case flight > 0 && !to.running && !to.unplugged, resends > maxResends:
+			again()
+		case flight == 2*len(backhaul.Handshake):
+			if !p.connect(to) {
+				again()
+			}
+		default:
+			lost := true
+			if from.running && !from.faults.Paused() {
+				from.carry(at, backhaul.Handshake[flight/2][flight%2], func() {
+					if lost && at.running && !at.faults.Paused() || !at.running && !at.unplugged {
+						lost = false
+						step(flight+1, resends)
+					}
+				})
+			}
+			p.later(resendAfter+time.Duration(resends)*resendAfter, life, func() {
+				if lost {
+					lost = false
+					step(flight, resends+1)
+				}
+			})
+		}
+	}
+	p.later(wait-time.Duration(p.sim.random.Int64N(int64(wait/2)+1)), life, func() { step(0, 0) })
+}
+
+// connect ends a handshake, and reports whether each has accepted the other's certificate.
+func (p *process) connect(to *process) bool {
+	if !to.running || !p.admits(to.addr, to.credentials.running) || !to.admits(p.addr, p.credentials.running) {
+		return false
+	}
+	near, far := &side{process: p, dialled: true}, &side{process: to}
+	near.far, far.far = far, near
+	for _, s := range []*side{far, near} {
+		s.life, s.generation = s.process.life, s.process.credentials.running
+		s.process.do(s.open)
+	}
+	return true
+}
+
+func (s *side) open() {
+	p, peer := s.process, s.far.process.addr
+	if earlier := p.sides[peer]; earlier != nil {
+		earlier.close()
+	}
+	p.sides[peer] = s
+	if p.addr.Role == message.Storage || peer.Role == message.Storage {
+		s.end = p.endFor(peer)
+		s.end.Up(p.sim.steady(), peer)
+		p.touch(s.end)
+	}
+	p.node.Connected(p.sim.now, peer)
+}
+
+func (s *side) isOpen() bool {
+	return s.process.life == s.life && s.process.sides[s.far.process.addr] == s
+}
+
+// offer has the process do some work for the connection, if that is still open by then.
+func (s *side) offer(work func()) (taken bool) {
+	return s.process.running && s.process.life == s.life && s.process.offer(func() {
+		if s.isOpen() {
+			work()
+		}
+	})
+}
+
+// close is work for the process.
+func (s *side) close() {
+	if !s.isOpen() {
+		return
+	}
+	p, peer := s.process, s.far.process
+	delete(p.sides, peer.addr)
+	if s.end != nil {
+		s.end.Down(peer.addr)
+	}
+	s.hangUp()
+	p.node.Disconnected(p.sim.now, peer.addr)
+	if s.dialled {
+		p.dial(peer, firstRedial)
+	}
+}
+
+// hangUp tells the far side, after all that has been sent.
+func (s *side) hangUp() {
+	p := s.process
+	p.sim.at(max(s.arrivesAt, p.sim.now), func() { p.carry(s.far.process, 0, s.far.hungUp) })
+}
+
+// hungUp closes the side as soon as its process can.
+func (s *side) hungUp() {
+	if s.process.running && s.process.life == s.life {
+		s.process.do(s.close)
+	}
+}
+
+// stream sends a message to another control process.
+func (s *side) stream(m *message.Message) {
+	p, far := s.process, s.far.process
+	s.arrivesAt = max(s.arrivesAt, p.sim.now.Add(p.sim.transit()))
+	p.sim.at(s.arrivesAt, func() {
+		switch {
+		case p.cutFrom(far) || far.unplugged || p.life != s.life && p.unplugged:
+			s.spoiled = true
+		case s.spoiled || far.life != s.far.life || !s.far.offer(func() { s.far.deliver(m) }):
+			s.spoiled = true
+			s.hungUp()
+			s.far.hungUp()
+		case far.free() && !s.far.isOpen():
+			s.hungUp()
+		}
+	})
+}
+
+func (s *side) deliver(m *message.Message) {
+	p, from := s.process, s.far.process.addr
+	if !p.admits(from, s.far.generation) {
+		s.close()
+		return
+	}
+	if logged := p.sim.options.Logged; logged != nil && p == p.sim.controls[0].process {
+		for _, b := range m.SignedBatches() {
+			logged(p.sim.now, b)
+		}
+	}
+	p.node.Receive(p.sim.now, from, m)
+}
+
+// hangUp closes the connections of a process that has ended.
+func (p *process) hangUp() {
+	for _, role := range []message.Role{message.Storage, message.Control} {
+		for _, peer := range p.sim.processes[role] {
+			if s := p.sides[peer.addr]; s != nil && !p.unplugged {
+				s.hangUp()
+			}
+		}
+	}
+	p.sides, p.ends, p.dirty = nil, nil, nil
+}
