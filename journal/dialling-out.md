@@ -61,6 +61,9 @@ pressures; no key crosses the link. Resumption would save about 1 KB more, but a
 
 TLS 1.3 lets a caller finish before its certificate is judged, so a refused node would have seen its link come up and go down for ever. The callee now sends an empty frame first.
 
+The old limits, 2 s to connect and 5 s for TLS, left no room for a loss on a round trip of a second, so they are 4 and 15 s. Through wirefilter with that round trip, 200 nodes all came up: with 3% lost each way
+in 3.0 s at the median and 8.3 s at worst, and with 10% in 3.0 and 14.6 s.
+
 ## Counting
 
 A node adds up its datagrams, and asks the kernel what its TCP connections have sent. Against nftables' counters in its namespace, that was exact to the byte through a handshake, 300 packets and a change of address.

@@ -270,3 +270,20 @@ func BenchmarkProbe(b *testing.B) {
 		}
 	}
 }
+
+func TestDatagramsCrossIPv6(t *testing.T) {
+	listener, err := net.Listen("tcp", "[::1]:0")
+	if err != nil {
+		t.Skip(err)
+	}
+	ca := must(NewCA())
+	control := start(t, ca, control0, func(o *Options) {
+		_, _ = o.Listener.Close(), o.Datagrams.Close()
+		o.Listener, o.Datagrams = listener, must(ListenBeside(listener))
+	})
+	control.Start()
+	node := join(t, ca, storage0, control, control.address())
+	moveToDatagrams(t, node, control)
+	control.send("back")
+	node.expect(t, "control 0: back (4)")
+}
