@@ -84,7 +84,13 @@ func (c *Contents) write(dir string) error {
 	return errors.Join(err, file.Sync(), file.Close())
 }
 
-// check returns a folder's contents, if each file is as it was written.
+// isEmpty reports whether a file was written with nothing in it. Some copying tools and object stores leave those out.
+func (c *Contents) isEmpty(name string) bool {
+	nothing := sha256.Sum256(nil)
+	return c.Files[name] == hex.EncodeToString(nothing[:])
+}
+
+// check returns a folder's contents, if each file that holds anything is as it was written.
 func check(dir string) (*Contents, error) {
 	text, err := os.ReadFile(filepath.Join(dir, contentsFile))
 	if errors.Is(err, fs.ErrNotExist) {
@@ -103,7 +109,7 @@ func check(dir string) (*Contents, error) {
 		return nil, err
 	}
 	for _, name := range slices.Sorted(maps.Keys(written.Files)) {
-		if found.Files[name] != written.Files[name] {
+		if found.Files[name] != written.Files[name] && (found.Files[name] != "" || !written.isEmpty(name)) {
 			return nil, fmt.Errorf("%s is missing or damaged: use another backup", filepath.Join(dir, name))
 		}
 	}

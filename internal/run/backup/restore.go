@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"example.com/levee/internal/platform/disk/pebbledisk"
 	"example.com/levee/internal/run/cluster"
@@ -28,7 +29,7 @@ func Restore(ctx context.Context, from, path string) (*Contents, *cluster.Direct
 			if filepath.Dir(name) != shardDir(shard) {
 				continue
 			}
-			if err := errors.Join(ctx.Err(), copyFile(filepath.Join(from, name), filepath.Join(dir, filepath.Base(name)))); err != nil {
+			if err := errors.Join(ctx.Err(), contents.copyFile(from, name, filepath.Join(dir, filepath.Base(name)))); err != nil {
 				return err
 			}
 		}
@@ -37,8 +38,12 @@ func Restore(ctx context.Context, from, path string) (*Contents, *cluster.Direct
 	return contents, d, err
 }
 
-func copyFile(from, to string) error {
-	file, err := os.Open(from)
+// copyFile makes an empty file anew: a store needs some for their names.
+func (c *Contents) copyFile(backup, name, to string) error {
+	if c.isEmpty(name) {
+		return pebbledisk.CreateFile(to, strings.NewReader(""))
+	}
+	file, err := os.Open(filepath.Join(backup, name))
 	if err != nil {
 		return err
 	}

@@ -75,11 +75,17 @@ func (d *Directory) definesNetwork(name string) bool {
 	return !slices.Contains([]string{lockFile, logFile, addressFile}, base) && filepath.Ext(base) != ".new" && (base != infoFile || len(d.Hosts()) > 0)
 }
 
+// contentsOf lists a directory, but for the folder that every new ext4 volume has.
+func contentsOf(path string) []os.DirEntry {
+	entries, _ := os.ReadDir(path)
+	return slices.DeleteFunc(entries, func(e os.DirEntry) bool { return e.Name() == "lost+found" })
+}
+
 // Restore makes a network in an empty directory, from a plan that SavePlan
 // wrote. fill writes one shard's store into a folder. Every replica gets that
 // store, and the storage nodes copy their logs back from them once they run.
 func (d *Directory) Restore(ctx context.Context, path string, fill func(shard int, dir string) error) (_ *Directory, err error) {
-	if entries, _ := os.ReadDir(path); len(entries) > 0 {
+	if len(contentsOf(path)) > 0 {
 		return nil, fmt.Errorf("%s is not empty: restore into a new directory", path)
 	}
 	restored, err := d.manifest.at(path)
@@ -88,8 +94,7 @@ func (d *Directory) Restore(ctx context.Context, path string, fill func(shard in
 	}
 	defer func() {
 		if err != nil {
-			entries, _ := os.ReadDir(path)
-			for _, entry := range entries {
+			for _, entry := range contentsOf(path) {
 				err = errors.Join(err, os.RemoveAll(filepath.Join(path, entry.Name())))
 			}
 		}
