@@ -25,6 +25,9 @@ type Rule struct {
 	Threshold
 }
 
+// MaxRules is how many rules a network may have.
+const MaxRules = 1000
+
 // Threshold is the readings that meet a Rule. It has one of Above, Below and Rise.
 type Threshold struct {
 	// Kind is "pressure" if empty, and Level a warning.

@@ -3,7 +3,6 @@ package cli
 import (
 	"cmp"
 	"fmt"
-	"os"
 
 	"github.com/spf13/cobra"
 
@@ -51,7 +50,7 @@ may be a scenario. 'danger: []' brings back the default rules.`,
 	}
 	note := noteFlags(cmd)
 	cmd.RunE = withClient(find, func(cmd *cobra.Command, args []string, c *client.Client) error {
-		text, err := os.ReadFile(args[0])
+		text, err := readUpTo(args[0], scenario.MaxFileSize)
 		if err != nil {
 			return usageError(err)
 		}

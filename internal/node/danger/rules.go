@@ -21,7 +21,6 @@ import (
 
 // The limits on rules.
 const (
-	maxRules        = 1000
 	maxPerSubregion = 16
 	maxName         = 100
 	// maxOver keeps a rule within the readings that are in memory.
@@ -55,8 +54,8 @@ type Book struct {
 
 // NewBook checks some rules. Given none, it has the Defaults.
 func NewBook(plan *roster.Plan, rules []api.Rule) (*Book, error) {
-	if len(rules) > maxRules {
-		return nil, fmt.Errorf("%d danger rules: at most %d are allowed", len(rules), maxRules)
+	if len(rules) > api.MaxRules {
+		return nil, fmt.Errorf("%d danger rules: at most %d are allowed", len(rules), api.MaxRules)
 	}
 	if len(rules) == 0 {
 		rules = Defaults(plan)

@@ -9,8 +9,8 @@ import (
 	"example.com/levee/internal/proto/revision"
 )
 
-// maxRulesBody keeps rules small, since every storage node has every revision.
-const maxRulesBody = 64 << 10
+// maxRulesBody has room for the most rules, each with every field and a long name.
+const maxRulesBody = api.MaxRules * 512
 
 func (s *Server) rules(c *call) error {
 	if _, err := c.only(); err != nil {

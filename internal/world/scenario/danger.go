@@ -27,11 +27,18 @@ func (s *Scenario) rules() (rules []api.Rule) {
 
 func (s *Scenario) checkRulePlaces() error {
 	for _, r := range s.Danger {
-		if err := r.Subregions.Check(s.Layout.Subregions); err != nil && !r.Subregions.IsZero() {
+		if err := r.checkPlace(s.Layout.Subregions); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (r *Rule) checkPlace(subregions int) error {
+	if r.Subregions.IsZero() {
+		return nil
+	}
+	return r.Subregions.Check(subregions)
 }
 
 // ParseRules returns the danger list of a file in the form of a scenario, for a
@@ -50,11 +57,15 @@ func ParseRules(name string, text []byte, network *api.Status) ([]api.Rule, erro
 		if err := set.apply(s); err != nil {
 			return nil, err
 		}
-		for i := range s.Danger {
-			s.Danger[i].Subregions.Resolve(network.Stretches)
+		if len(s.Danger) > api.MaxRules {
+			return nil, set.fail(fmt.Errorf("there may be %d rules at most", api.MaxRules))
 		}
-		if err := s.checkRulePlaces(); err != nil {
-			return nil, set.fail(err)
+		if set.adds { // one rule
+			added := &s.Danger[len(s.Danger)-1]
+			added.Subregions.Resolve(network.Stretches)
+			if err := added.checkPlace(network.Subregions); err != nil {
+				return nil, set.fail(err)
+			}
 		}
 	}
 	return s.rules(), nil

@@ -25,7 +25,8 @@ func (s setting) decode(target reflect.Value) error {
 		return nil
 	}
 	if s.value == nil || s.value.Type() == ast.NullType {
-		if k := t.Kind(); k != reflect.Slice && k != reflect.Pointer && k != reflect.String {
+		// An empty value can undo an inherited one. A list's item inherits nothing, so there it is a slip.
+		if k := t.Kind(); k != reflect.Slice && (s.adds || k != reflect.Pointer && k != reflect.String) {
 			return s.fail(fmt.Errorf("the value is missing: expected %s", describe(t)))
 		}
 		target.SetZero()

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -17,12 +18,15 @@ import (
 
 // parseFile turns a YAML file into settings, after those that it extends.
 func parseFile(name string, text []byte, depth int) ([]setting, error) {
-	if len(text) > maxFileSize {
-		return nil, fmt.Errorf("%s: a scenario file holds at most %d KiB", name, maxFileSize>>10)
+	if len(text) > MaxFileSize {
+		return nil, fmt.Errorf("%s: a scenario file holds at most %d KiB", name, MaxFileSize>>10)
 	}
 	root, err := parseYAML(text)
 	if err != nil {
 		return nil, setting{file: name, line: 1}.fail(err)
+	}
+	if root == nil {
+		return nil, fmt.Errorf("%s is empty: it sets no key", name)
 	}
 	title := strings.TrimSuffix(filepath.Base(name), filepath.Ext(name))
 	own := []setting{{file: name, line: 1, path: []string{"name"}, text: &title}}
@@ -51,13 +55,14 @@ func parseFile(name string, text []byte, depth int) ([]setting, error) {
 
 // parseYAML returns the one document of a text, or nil if there is none.
 func parseYAML(text []byte) (ast.Node, error) {
-	tokens := lexer.Tokenize(strings.TrimPrefix(string(text), "\ufeff"))
-	if err := screen(tokens); err != nil {
+	plain := strings.TrimPrefix(string(text), "\ufeff")
+	tokens := lexer.Tokenize(plain)
+	if err := cmp.Or(checkSpaces(plain), screen(tokens)); err != nil {
 		return nil, err
 	}
 	file, err := parser.Parse(tokens, 0)
 	if err != nil {
-		return nil, err
+		return nil, blameTab(plain, err)
 	}
 	var root ast.Node
 	for _, doc := range file.Docs {

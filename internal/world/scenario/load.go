@@ -22,7 +22,7 @@ const DefaultName = "demo"
 
 // Limits on scenario files.
 const (
-	maxFileSize = 256 << 10
+	MaxFileSize = 256 << 10
 	maxExtends  = 16
 	maxBrackets = 16
 	maxColumn   = 200
@@ -73,8 +73,8 @@ func Load(nameOrPath string, o Overrides) (*Scenario, error) {
 		return nil, blame(settings, (*Scenario).checkFiles, err)
 	}
 	// A cluster's processes read the scenario from its YAML.
-	if text, err := s.YAML(); err != nil || len(text) > maxFileSize {
-		return nil, cmp.Or(err, fmt.Errorf("%s has too many events: written out in full, it is over %d KiB", nameOrPath, maxFileSize>>10))
+	if text, err := s.YAML(); err != nil || len(text) > MaxFileSize {
+		return nil, cmp.Or(err, fmt.Errorf("%s has too many events: written out in full, it is over %d KiB", nameOrPath, MaxFileSize>>10))
 	}
 	return s, nil
 }
@@ -126,7 +126,7 @@ func read(nameOrPath, dir string, depth int) ([]setting, error) {
 		return nil, err
 	}
 	defer file.Close()
-	text, err := io.ReadAll(io.LimitReader(file, maxFileSize+1))
+	text, err := io.ReadAll(io.LimitReader(file, MaxFileSize+1))
 	if err != nil {
 		return nil, err
 	}

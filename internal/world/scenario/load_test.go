@@ -136,7 +136,7 @@ func TestBadFilesNameTheLine(t *testing.T) {
 		{"values:\n  floods:\n  - subregions: every 0", "line 3: values.floods.subregions:"},
 		{"mobility:\n  min_speed: 3\n  roam: 10", "line 2: mobility.min_speed: speeds 3 to 1.5"},
 		{"protocol:\n  pressure:\n    edges:\n    - 1\n    - x", "line 5: protocol.pressure.edges: expected a number"},
-		{strings.Repeat("#", maxFileSize+1), "at most 256 KiB"},
+		{strings.Repeat("#", MaxFileSize+1), "at most 256 KiB"},
 		{"seed: " + strings.Repeat("[", 200_000), "line 1: this is nested more deeply"},
 		{"\n" + strings.Repeat("- ", 100_000), "line 2: this is nested more deeply"},
 		{"faults:\n- {what: rollback, who: storage 1, at: 1m}\n- {what: snapshot, who: storage 1, at: 2m}", "line 2: faults: rollback storage 1 has no copy"},
