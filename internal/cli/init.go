@@ -3,6 +3,8 @@ package cli
 import (
 	"cmp"
 	"fmt"
+	"slices"
+	"strings"
 	"text/tabwriter"
 	"time"
 
@@ -91,9 +93,35 @@ func (f *initFlags) plan(cmd *cobra.Command, args []string) error {
 		fmt.Fprintf(table, "%s\t%s\t%d-%d\t%d\t%d\t%d\t%d\n", h.Name, h.Address, h.Port, h.Port+d.Ports()-1,
 			n[message.Control], n[message.Storage], n[message.Radio], n[message.Sensors])
 	}
+	for _, note := range idleNotes(hosts, processes) {
+		fmt.Fprintf(table, "\n%s\n", note)
+	}
 	fmt.Fprintf(table, "\nThe network starts at %v. Copy %s to each machine, and run there:\n", d.Plan.Start, d.SharePath("NAME"))
 	fmt.Fprintln(table, "  levee up --host NAME --dir SHARE")
 	return table.Flush()
+}
+
+// idleNotes names the machines that were listed for a role and given no process of it, or none at all.
+func idleNotes(hosts []cluster.Host, processes map[string][]message.Addr) (notes []string) {
+	note := func(what, advice string, idle func(cluster.Host) bool) {
+		var names []string
+		for _, h := range hosts {
+			if idle(h) {
+				names = append(names, h.Name)
+			}
+		}
+		if len(names) > 0 {
+			notes = append(notes, fmt.Sprintf("No %s runs on %s: there are more machines than processes.%s", what, strings.Join(names, ", "), advice))
+		}
+	}
+	advice := map[message.Role]string{message.Control: " To use them, raise deployment.replicas."}
+	for _, role := range cluster.Roles {
+		note(string(role)+" process", advice[role], func(h cluster.Host) bool {
+			return slices.Contains(h.Roles, role) && !slices.ContainsFunc(processes[h.Name], func(who message.Addr) bool { return who.Role == role })
+		})
+	}
+	note("process", "", func(h cluster.Host) bool { return len(h.Roles) == 0 && len(processes[h.Name]) == 0 })
+	return notes
 }
 
 func (f *initFlags) share(cmd *cobra.Command) error {
