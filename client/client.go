@@ -5,8 +5,6 @@ package client
 
 import (
 	"cmp"
-	"crypto/tls"
-	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -19,6 +17,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
+	"unicode"
 )
 
 // Config says where the control processes are and how to reach them.
@@ -64,7 +63,7 @@ type Client struct {
 }
 
 // ReadConfig reads the cluster.json that `levee up` keeps in dir. A client
-// follows the file as tokens are rotated, and control processes move or are rekeyed.
+// follows the file as tokens are rotated, certificates renewed, and control processes move or are rekeyed.
 func ReadConfig(dir string) (Config, error) {
 	path := filepath.Join(dir, "cluster.json")
 	text, err := os.ReadFile(path)
@@ -77,7 +76,7 @@ func ReadConfig(dir string) (Config, error) {
 	if err := json.Unmarshal(text, &c); err != nil {
 		return Config{}, fmt.Errorf("%s: %w", path, err)
 	}
-	c.source = source{dir, c.Token, slices.Clone(c.Servers)}
+	c.source = source{dir, c.Token, c.CA, slices.Clone(c.Servers)}
 	return c, nil
 }
 
@@ -95,13 +94,13 @@ func New(config Config) (*Client, error) {
 	if len(config.Servers) == 0 {
 		return nil, errors.New("no control process is named")
 	}
-	var trust *tls.Config
-	if config.CA != "" {
-		roots := x509.NewCertPool()
-		if !roots.AppendCertsFromPEM([]byte(config.CA)) {
-			return nil, errors.New("the CA is not a PEM certificate")
-		}
-		trust = &tls.Config{RootCAs: roots, MinVersion: tls.VersionTLS12}
+	// A token that was read from a file often has its line end.
+	if config.Token = strings.TrimSpace(config.Token); strings.ContainsFunc(config.Token, unicode.IsControl) {
+		return nil, errors.New("the token has a line end or another control character in it")
+	}
+	trust, err := trustIn(config.CA)
+	if err != nil {
+		return nil, err
 	}
 	c := &Client{
 		credentials: newCredentials(config, trust), agent: fmt.Sprintf("levee-client/%08x", rand.Uint32()), spread: config.Spread,

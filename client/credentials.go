@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"crypto/x509"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -20,18 +22,19 @@ import (
 // refused: a control process that has been locked out still takes the old token.
 const rereadEvery = 250 * time.Millisecond
 
-// source is the cluster.json that a Config was read from, and the token and servers that it had.
+// source is the cluster.json that a Config was read from, and the token, CA and servers that it had.
 type source struct {
-	dir, token string
-	servers    []string
+	dir, token, ca string
+	servers        []string
 }
 
 // credentials is what a client shows the servers, and what it requires of them. Both change in a rekey.
 type credentials struct {
 	source source
-	// rotates is set if the token is that of the cluster.json.
-	rotates bool
-	// tls is nil for the system's roots.
+	// rotates is set if the token is that of the cluster.json, and renews if the CA is.
+	rotates, renews bool
+	// tls trusts ca, and is nil for the system's roots.
+	ca  string
 	tls *tls.Config
 
 	current atomic.Pointer[access]
@@ -56,8 +59,21 @@ type seat struct {
 	oldest  int
 }
 
+// trustIn returns nil for no CA.
+func trustIn(ca string) (*tls.Config, error) {
+	if ca == "" {
+		return nil, nil
+	}
+	roots := x509.NewCertPool()
+	if !roots.AppendCertsFromPEM([]byte(ca)) {
+		return nil, errors.New("the CA is not a PEM certificate")
+	}
+	return &tls.Config{RootCAs: roots, MinVersion: tls.VersionTLS12}, nil
+}
+
 func newCredentials(config Config, trust *tls.Config) *credentials {
-	c := &credentials{source: config.source, rotates: config.Token == config.source.token, tls: trust, began: time.Now()}
+	c := &credentials{source: config.source, rotates: config.Token == config.source.token, renews: config.CA == config.source.ca,
+		ca: config.CA, tls: trust, began: time.Now()}
 	c.current.Store(c.newAccess(config.Token, seatsOf(config.Servers, config)))
 	return c
 }
@@ -138,7 +154,15 @@ func (c *credentials) reread(refused bool) {
 	if len(config.Servers) == len(c.source.servers) {
 		maps.Copy(seats, seatsOf(c.source.servers, config))
 	}
-	if token != old.token || !maps.Equal(seats, old.seats) {
+	renewed := c.renews && config.CA != c.ca
+	if renewed {
+		trust, err := trustIn(config.CA)
+		if err != nil {
+			return
+		}
+		c.ca, c.tls = config.CA, trust
+	}
+	if renewed || token != old.token || !maps.Equal(seats, old.seats) {
 		c.current.Store(c.newAccess(token, seats))
 		old.closeIdle()
 	}

@@ -29,3 +29,14 @@ One unreadable store first made a resume fail as a whole, and `levee fault wipe`
 A table of where each process runs would grow with the network and be held by every process. Placement is a formula over the list of machines instead. Storage is dealt in turn, because any three neighbours must be on three machines; so one machine's loss costs scattered single subregions, each with both backups alive. The price is that the list of machines cannot change, and that adjacent machines hold adjacent subregions: a rack should not be listed in one run.
 
 `levee init --host` exists because a lost machine needs its share again. The test runs used it too: each machine made its own share from a copy of the Authority's directory, which a real deployment must not hand out.
+
+## A death under a service manager
+
+`--stop-on-death` stopped the whole share when one process died, so one crash took down every storage node on the machine. It now starts that process again, and
+stops only if that fails or the process dies twice in a minute. Restarting without end would hide a failing node from the service manager.
+
+## Renewing the API's certificate
+
+`--tls-cert` was read once, so a network served an expired certificate with a good one on its disk. Restarting the replicas in turn would have taken it up, but
+ends every stream, and on one machine the certificate is also what the replicas and `cluster.json`'s clients trust, so they would refuse each other meanwhile.
+The supervisor now publishes both certificates as trusted, and half a second later tells each control process to show the new one.

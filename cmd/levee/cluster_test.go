@@ -25,6 +25,7 @@ func TestRealProcesses(t *testing.T) {
 	for name, test := range map[string]func(*testing.T){
 		"AQueryJustAfterAFaultIsUnavailable":         aQueryJustAfterAFaultIsUnavailable,
 		"StoredReadingsOutliveADisk":                 storedReadingsOutliveADisk,
+		"ARenewedCertificateIsServed":                aRenewedCertificateIsServed,
 		"ABusyDefaultPortGivesWay":                   aBusyDefaultPortGivesWay,
 		"NoProcessOutlivesUpAndTheNextResumes":       noProcessOutlivesUpAndTheNextResumes,
 		"ShardsOnSeveralMachinesSurviveTheLossOfOne": shardsOnSeveralMachinesSurviveTheLossOfOne,
@@ -192,11 +193,19 @@ func noProcessOutlivesUpAndTheNextResumes(t *testing.T) {
 	}
 
 	third, r := up(t, dir, "--stop-on-death")
+	victim, other := r.pid(message.Radio, 0), r.pid(message.Storage, 0)
+	if err := syscall.Kill(victim, syscall.SIGKILL); err != nil {
+		t.Fatal(err)
+	}
+	eventually(t, "the radio started again", func() bool { return !slices.Contains([]int{0, victim}, r.pid(message.Radio, 0)) })
+	if !alive(other) {
+		t.Fatal("one death stopped another process")
+	}
 	if err := syscall.Kill(r.pid(message.Radio, 0), syscall.SIGKILL); err != nil {
 		t.Fatal(err)
 	}
 	if <-third.exited; third.ProcessState.ExitCode() != 1 {
-		t.Fatalf("after a death, up ended with %v", third.ProcessState)
+		t.Fatalf("after a second death, up ended with %v", third.ProcessState)
 	}
 }
 

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"context"
 	"errors"
 	"os"
 	"path/filepath"
@@ -30,11 +29,10 @@ func TestACertificateOutOfDateIsRefused(t *testing.T) {
 }
 
 func TestACertificateWarnsBeforeItExpires(t *testing.T) {
-	ctx, cancel := context.WithCancel(t.Context())
-	cancel()
 	for days, want := range map[int]string{30: "", 10: "expires at", -1: "has expired"} {
 		got := ""
-		warnOfExpiry(ctx, "cert", time.Now().AddDate(0, 0, days), func(text string) { got = text })
+		w := certificateWatch{expires: time.Now().AddDate(0, 0, days), notify: func(text string) { got = text }}
+		w.warn(time.Now())
 		if !strings.Contains(got, want) || (got == "") != (want == "") {
 			t.Errorf("with %d days left: %q", days, got)
 		}

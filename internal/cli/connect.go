@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -21,7 +22,7 @@ func clusterFlags(cmd *cobra.Command) func() (client.Config, error) {
 	servers := cmd.PersistentFlags().StringSlice("server", nil, "control center `URLs`, instead of --dir; the token is read from LEVEE_TOKEN")
 	cmd.PersistentFlags().StringVar(&caFile, "ca", "", "PEM `file` of the certificate that signed the servers' own")
 	return func() (config client.Config, err error) {
-		config = client.Config{Servers: *servers, Token: os.Getenv("LEVEE_TOKEN")}
+		config = client.Config{Servers: *servers, Token: strings.TrimSpace(os.Getenv("LEVEE_TOKEN"))}
 		if len(*servers) == 0 {
 			config, err = client.ReadConfig(dir)
 		} else if config.Token == "" {
@@ -29,7 +30,7 @@ func clusterFlags(cmd *cobra.Command) func() (client.Config, error) {
 		}
 		if err == nil && caFile != "" {
 			var pem []byte
-			pem, err = os.ReadFile(caFile)
+			pem, err = readUpTo(caFile, maxKeyFile)
 			config.CA = string(pem)
 		}
 		return config, err

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"os/signal"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -34,7 +35,8 @@ func upCommand() *cobra.Command {
 		Use:   "up [SCENARIO]",
 		Short: "Start every process of a network, and stay in the foreground",
 		Long: `Up starts the radio, sensor, storage and control processes. Ctrl-C, SIGTERM or
-its own death stops them all. It does not restart a process that dies.
+its own death stops them all. Without --stop-on-death it does not restart
+a process that dies.
 
 SCENARIO is a YAML file or a built-in name; the default is demo. On a directory
 that holds a network, up resumes it with the stored data.`,
@@ -51,9 +53,9 @@ that holds a network, up resumes it with the stored data.`,
 	flags.DurationVar(&f.duration, "for", 0, "stop this long after the cluster is ready")
 	flags.BoolVar(&f.options.Record, "record", false, "write what really happens to the truth log, for 'levee check'")
 	flags.StringVar(&f.options.Host, "host", "", "run this machine's share of a network planned by 'levee init'")
-	flags.BoolVar(&f.options.StopOnDeath, "stop-on-death", false, "stop with status 1 if a process dies or cannot start, so that a service manager starts them all again")
+	flags.BoolVar(&f.options.StopOnDeath, "stop-on-death", false, "start a process that dies again; if it cannot start, or dies twice in a minute, stop with status 1 for a service manager")
 	flags.StringVar(&f.options.Webhook, "webhook", "", "post alarms to this `URL` from now on, or to none; if it is a secret, set LEVEE_WEBHOOK instead, since any user can list a command line")
-	flags.StringVar(&f.certFile, "tls-cert", "", "PEM `file` of the API's certificate, instead of one from the cluster's CA")
+	flags.StringVar(&f.certFile, "tls-cert", "", "PEM `file` of the API's certificate, instead of one from the cluster's CA; a renewed one is taken up")
 	flags.StringVar(&f.keyFile, "tls-key", "", "PEM `file` of that certificate's key")
 	cmd.MarkFlagsRequiredTogether("tls-cert", "tls-key")
 	cmd.MarkFlagsMutuallyExclusive("host", "listen")
@@ -77,13 +79,18 @@ func (f *upFlags) run(cmd *cobra.Command, args []string) (err error) {
 	f.options.Notify = func(message string) {
 		fmt.Fprintf(out, "%s %s\n", time.Now().UTC().Format(time.TimeOnly), plainLines(message))
 	}
+	watch := certificateWatch{certFile: f.certFile, keyFile: f.keyFile, notify: f.options.Notify}
 	if f.certFile != "" {
-		var expires time.Time
-		f.options.Certificate, expires, err = readCertificate(f.certFile, f.keyFile, time.Now())
+		f.options.Certificate, watch.expires, err = readCertificate(f.certFile, f.keyFile, time.Now())
 		if err != nil {
 			return err
 		}
-		go warnOfExpiry(ctx, f.certFile, expires, f.options.Notify)
+		watch.served = *f.options.Certificate
+	}
+	hangups := make(chan os.Signal, 1)
+	if !signal.Ignored(syscall.SIGHUP) { // as under nohup
+		signal.Notify(hangups, syscall.SIGHUP)
+		defer signal.Stop(hangups)
 	}
 	syscall.Umask(0o077) // for Pebble's files, in every process
 	fmt.Fprintf(out, "Starting in %s.\n", f.options.Dir)
@@ -103,8 +110,14 @@ func (f *upFlags) run(cmd *cobra.Command, args []string) (err error) {
 	if f.options.StopOnDeath {
 		deaths = c.Deaths()
 	}
+	if f.certFile != "" {
+		go watch.run(ctx, hangups, c.RenewCertificate)
+		hangups = nil
+	}
 	select {
 	case <-ctx.Done():
+	case <-hangups:
+		f.options.Notify("SIGHUP: stopping")
 	case err = <-deaths:
 	}
 	err = errors.Join(err, c.Stop())

@@ -46,7 +46,8 @@ func (s *Server) redial(state *revision.State) error {
 		config.Generations = append(config.Generations, state.Generation(message.Addr{Role: message.Control, Index: i}.Process()))
 	}
 	old := s.clients()
-	if old != nil && slices.Equal(old.config.Servers, config.Servers) && slices.Equal(old.config.Generations, config.Generations) && old.epoch == peerTokenEpoch(state) {
+	if old != nil && slices.Equal(old.config.Servers, config.Servers) && slices.Equal(old.config.Generations, config.Generations) &&
+		old.epoch == peerTokenEpoch(state) && old.config.CA == config.CA {
 		return nil
 	}
 	fresh, err := s.newClients(config, peerTokenEpoch(state))

@@ -13,6 +13,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/levee/api"
@@ -81,6 +82,7 @@ type Server struct {
 	health      health
 	mux         *http.ServeMux
 	controls    *controlStates
+	certificate atomic.Pointer[tls.Certificate]
 	webhook     *webhook.Sender // nil if there is none
 	stalls      *stallDetector  // nil until Serve
 	// life tells this start of the process from its others.
@@ -149,7 +151,7 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) { s.mux.Serve
 // certificate may be nil only on loopback: tokens must not cross a network in the clear.
 func (s *Server) Serve(ctx context.Context, l net.Listener, certificate *tls.Certificate) error {
 	if certificate != nil {
-		l = tls.NewListener(corkedListener{l, tlsRoom}, &tls.Config{Certificates: []tls.Certificate{*certificate}, MinVersion: tls.VersionTLS12})
+		l = tls.NewListener(corkedListener{l, tlsRoom}, &tls.Config{GetCertificate: s.showCertificate(certificate), MinVersion: tls.VersionTLS12})
 	} else if addr, ok := l.Addr().(*net.TCPAddr); ok && !addr.IP.IsLoopback() {
 		return errors.Join(fmt.Errorf("the API at %v is not on loopback, so it needs a TLS certificate", addr), l.Close())
 	} else {

@@ -36,6 +36,20 @@ func (c *Cluster) grantRebuild(m *member) bool {
 	return true
 }
 
+// reviveEvery is how often a service's member may be restarted for any other death.
+// One that dies again so soon is left to the service manager, which shows that it fails.
+const reviveEvery = time.Minute
+
+// grantRevival reports whether to restart a member that has died. One death should not cost a machine its other nodes.
+func (c *Cluster) grantRevival(m *member, death error) bool {
+	if !c.options.StopOnDeath || !c.isPublished() || time.Since(m.revived) < reviveEvery {
+		return false
+	}
+	m.revived = time.Now()
+	c.notify("%v; starting it again", death)
+	return true
+}
+
 // lightSleeperSlack is how late the timers of a process that wakes often, and does little, may ring.
 // Go's monitor thread polls every 20 µs after each wake-up, which took a quarter of a storage node's CPU.
 const lightSleeperSlack = 500 * time.Microsecond
@@ -67,7 +81,7 @@ func (c *Cluster) launchOnce(ctx context.Context, m *member) (err error) {
 				return err
 			}
 		}
-		launch.Controls, launch.CA, launch.API = info.Control, info.CA, c.api.identity
+		launch.Controls, launch.CA, launch.API = info.Control, info.CA, c.certificate()
 		launch.Webhook = cmp.Or(c.options.Webhook, sc.Deployment.Webhook)
 		var listener *os.File
 		if listener, err = c.api.take(m.who.Index); err == nil {
@@ -89,8 +103,8 @@ func (c *Cluster) launchOnce(ctx context.Context, m *member) (err error) {
 	return nil
 }
 
-// exited notes a death that the supervisor did not cause. It restarts only a
-// process that has stopped to rebuild its store.
+// exited notes a death that the supervisor did not cause. It restarts a
+// process that has stopped to rebuild its store, or that grantRevival allows.
 func (c *Cluster) exited(m *member, gone *child) {
 	if gone.expected.Load() {
 		return
@@ -101,7 +115,7 @@ func (c *Cluster) exited(m *member, gone *child) {
 		return
 	}
 	err := fmt.Errorf("%s has stopped (%s)", m.who, gone.describeExit())
-	if c.grantRebuild(m) {
+	if c.grantRebuild(m) || c.grantRevival(m, err) {
 		m.faults.Died()
 		err = m.faults.Revive(c.ctx)
 	}

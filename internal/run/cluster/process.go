@@ -56,6 +56,8 @@ type order struct {
 	Field *scenario.Fault `json:",omitempty"`
 	// Placement says where its peers now run.
 	Placement *revision.Placement `json:",omitempty"`
+	// Renewal replaces a control process's Launch.API and Launch.CA.
+	Renewal *Renewal `json:",omitempty"`
 }
 
 type sign struct {
@@ -218,6 +220,7 @@ type Hooks struct {
 	Snapshot func(dir string) error
 	// Strike does a fault to sensors in the field.
 	Strike func(scenario.Fault)
+	Renew  func(Renewal) error
 	// AwaitReady returns once the process can do its work.
 	AwaitReady func(context.Context)
 }
@@ -266,6 +269,11 @@ func (p *Process) follow(o *order, hooks Hooks) sign {
 	}
 	if o.Field != nil {
 		hooks.Strike(*o.Field)
+	}
+	if o.Renewal != nil {
+		if err := hooks.Renew(*o.Renewal); err != nil {
+			p.Notify("keeps its old certificate: %v", err)
+		}
 	}
 	if o.Snapshot != "" {
 		if err := hooks.Snapshot(o.Snapshot); err != nil {

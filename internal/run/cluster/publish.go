@@ -14,6 +14,9 @@ import (
 // Info returns what cluster.json says.
 func (c *Cluster) Info() Info {
 	info := c.info
+	if r := c.renewal.Load(); r != nil {
+		info.CA = r.CA
+	}
 	if access := c.readAccess(); access != nil {
 		info.Token, info.ViewerToken, info.Generations = access.Token, access.ViewerToken, access.Generations
 		info.CA = cmp.Or(info.CA, access.CA)

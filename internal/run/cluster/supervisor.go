@@ -44,7 +44,8 @@ type Options struct {
 	Executable string
 	// Notify, if set, is told of each fault and unexpected exit.
 	Notify func(message string)
-	// StopOnDeath makes Start fail if any process does. Deaths tells of later ones.
+	// StopOnDeath makes Start fail if any process does. Later, one that dies is started again,
+	// and Deaths tells of one for which that does not help.
 	StopOnDeath bool
 }
 
@@ -57,6 +58,7 @@ type Cluster struct {
 	resumed, abandoned bool
 	lock               *os.File
 	api                *apiPorts
+	renewal            atomic.Pointer[Renewal]
 	truth              *truth.Writer
 
 	// running has the members, which change when processes move.
@@ -88,8 +90,8 @@ type member struct {
 	faults fault.Process
 	// failure is why it is not running, unless a fault is.
 	failure error
-	// rebuilt is when it was last restarted for a damaged store.
-	rebuilt time.Time
+	// rebuilt is when it was last restarted for a damaged store, and revived for another death.
+	rebuilt, revived time.Time
 }
 
 // Start runs the processes and returns once they can answer. ctx bounds the

@@ -23,19 +23,26 @@ func runControl(ctx context.Context, p *cluster.Process) error {
 	}
 	radios := radiohost.Client{Layout: p.Radios(), Dial: cluster.RadioDialer(d.Links())}
 	go announceSpares(ctx, d, radios, p.Log)
-	serve, err := openAPI(p, d, radios)
+	api, serve, err := openAPI(p, d, radios)
 	if err != nil {
 		return err
 	}
 	d.Start(ctx)
-	return p.Serve(ctx, cluster.Hooks{Snapshot: d.Snapshot, AwaitReady: d.AwaitReady}, serve)
+	renew := func(r cluster.Renewal) error {
+		certificate, err := r.API.KeyPair()
+		if err != nil {
+			return err
+		}
+		return api.RenewCertificate(certificate, r.CA)
+	}
+	return p.Serve(ctx, cluster.Hooks{Snapshot: d.Snapshot, Renew: renew, AwaitReady: d.AwaitReady}, serve)
 }
 
-func openAPI(p *cluster.Process, d *daemon.Control, radios radiohost.Client) (serve func(context.Context) error, err error) {
+func openAPI(p *cluster.Process, d *daemon.Control, radios radiohost.Client) (_ *httpapi.Server, serve func(context.Context) error, err error) {
 	var certificate *tls.Certificate
 	if id := cmp.Or(p.Launch.API, p.Keys.API); id != nil {
 		if certificate, err = id.KeyPair(); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 	}
 	s, err := d.API(httpapi.Options{
@@ -52,8 +59,8 @@ func openAPI(p *cluster.Process, d *daemon.Control, radios radiohost.Client) (se
 		RadioMap: func(ctx context.Context, subregion int) (any, error) { return radios.Map(ctx, subregion) },
 	})
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	listener, err := p.APIListener()
-	return func(ctx context.Context) error { return s.Serve(ctx, listener, certificate) }, err
+	return s, func(ctx context.Context) error { return s.Serve(ctx, listener, certificate) }, err
 }
