@@ -53,6 +53,9 @@ func NewLog(subregion int) *Log {
 // Add takes a recorded event, in any order.
 func (l *Log) Add(e Event) { l.events, l.stale = append(l.events, e), true }
 
+// Events returns them in the order in which they were added. The caller must not change them.
+func (l *Log) Events() []Event { return l.events }
+
 // AppendEvents appends every event, even one that acts on an episode which this log has yet to get.
 func (l *Log) AppendEvents(to []PlacedEvent) []PlacedEvent {
 	for _, e := range l.events {

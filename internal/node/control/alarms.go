@@ -37,3 +37,20 @@ func (w *watcher) watchLosses() {
 			Finding: alarm.Finding{Kind: api.Misbehaviour, Cause: detectorCause, Reason: f.Reason}}}, nil)
 	}
 }
+
+// AlarmEventsAfter is AlarmEvents without those of each owned subregion that are known
+// already. It also returns how many each has. Until it restarts, a process only adds to them.
+func (n *Node) AlarmEventsAfter(known []int) (events []alarm.PlacedEvent, counts []int) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	counts = make([]int, n.layout.owned.Len())
+	copy(counts, known)
+	for i, sub := range n.layout.ownedSubregions() {
+		all := sub.alarms.Events()
+		for _, e := range all[max(0, min(counts[i], len(all))):] {
+			events = append(events, alarm.PlacedEvent{Subregion: sub.index, Event: e})
+		}
+		counts[i] = len(all)
+	}
+	return events, counts
+}

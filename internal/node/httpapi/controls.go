@@ -63,6 +63,11 @@ func (s *Server) watchControls(ctx context.Context) {
 			watchers.Go(func() { s.watchControl(ctx, index) })
 		}
 	}
+	for shard := range s.Plan.Shards() {
+		if shard != s.shard {
+			watchers.Go(func() { s.followAlarms(ctx, shard) })
+		}
+	}
 	watchers.Wait()
 	s.clients().close()
 }

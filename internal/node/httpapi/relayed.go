@@ -23,24 +23,29 @@ type recordList[T any] struct {
 	// Life differs between the process's starts. Within one, its list only grows.
 	Life    uint64
 	Records []T
+	// asked is how many replies the relay had taken when it sent the request.
+	asked uint64
 }
 
 type recordCall[T any] = shardCall[struct{}, recordList[T]]
 
 func newRecordCall[T any](name string, list func(*Server) []T) recordCall[T] {
 	return recordCall[T]{name, func(s *Server, _ *call, _ struct{}) (recordList[T], error) {
-		return recordList[T]{s.Index, s.life, list(s)}, nil
+		return recordList[T]{Control: s.Index, Life: s.life, Records: list(s)}, nil
 	}}
 }
 
 // relayedRecords is what other shards' processes have given this one. The zero value has nothing.
 type relayedRecords[T any] struct {
-	mu        sync.Mutex
-	byControl map[int]*givenRecords[T]
+	mu      sync.Mutex
+	replies uint64
+	// byControl has each process's records by its Life.
+	byControl map[int]map[uint64]*givenRecords[T]
 }
 
 type givenRecords[T any] struct {
-	life uint64
+	// first is the number of the first reply that gave any.
+	first uint64
 	// records is keyed by content.
 	records map[string]T
 }
@@ -48,7 +53,7 @@ type givenRecords[T any] struct {
 // collect returns, in no order, the records of the shards that own the subregions, and
 // the subregions of those that did not answer. What those gave before is included.
 func (r *relayedRecords[T]) collect(s *Server, c *call, op recordCall[T], subregions []int) (all []T, unreachable []int) {
-	all = []T{}
+	all, asked := []T{}, r.ask()
 	for _, sh := range op.across(s, c, subregions, s.shardPatience(), func([]int) struct{} { return struct{}{} }) {
 		replicas := api.Span(sh.Shard*s.Plan.Replicas, (sh.Shard+1)*s.Plan.Replicas-1)
 		switch {
@@ -57,11 +62,12 @@ func (r *relayedRecords[T]) collect(s *Server, c *call, op recordCall[T], subreg
 		case sh.Shard == s.shard:
 			all = append(all, sh.out.Records...)
 		default:
+			sh.out.asked = asked
 			r.take(sh.out)
 			for _, other := range replicas {
 				// One that is cut off from storage is not ready, but still answers.
 				state := s.controls.all()[other].State
-				if r.exceeds(other, sh.out.Control) && (state == api.ControlUp || state == api.ControlNotReady) {
+				if other != sh.out.Control && (state == api.ControlUp || state == api.ControlNotReady) && r.exceeds(other, sh.out.Control) {
 					r.refresh(s, c, op, other)
 				}
 			}
@@ -71,8 +77,16 @@ func (r *relayedRecords[T]) collect(s *Server, c *call, op recordCall[T], subreg
 	return all, unreachable
 }
 
-// take adds a reply. One from a new start replaces the old start's: what the
-// process has lost, nobody could ever close or undo.
+// ask returns the asked of the reply to a request that is about to be sent.
+func (r *relayedRecords[T]) ask() uint64 {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.replies
+}
+
+// take adds a reply. One from a later start replaces the earlier start's: what the process
+// has lost, nobody could ever close or undo. Replies overtake each other, so a start counts
+// as earlier only if it had answered before this request was sent.
 func (r *relayedRecords[T]) take(list recordList[T]) {
 	records := make(map[string]T, len(list.Records))
 	for _, record := range list.Records {
@@ -80,23 +94,31 @@ func (r *relayedRecords[T]) take(list recordList[T]) {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if given := r.byControl[list.Control]; given != nil && given.life == list.Life {
-		maps.Copy(given.records, records) // replies may overtake each other
-		return
+	r.replies++
+	lives := r.byControl[list.Control]
+	if lives == nil {
+		lives = map[uint64]*givenRecords[T]{}
+		if r.byControl == nil {
+			r.byControl = map[int]map[uint64]*givenRecords[T]{}
+		}
+		r.byControl[list.Control] = lives
 	}
-	if r.byControl == nil {
-		r.byControl = map[int]*givenRecords[T]{}
+	maps.DeleteFunc(lives, func(life uint64, given *givenRecords[T]) bool { return life != list.Life && given.first <= list.asked })
+	if given := lives[list.Life]; given != nil {
+		maps.Copy(given.records, records)
+	} else {
+		lives[list.Life] = &givenRecords[T]{r.replies, records}
 	}
-	r.byControl[list.Control] = &givenRecords[T]{list.Life, records}
 }
 
 // exceeds reports whether one process has given a record that another, which has answered, has not.
 func (r *relayedRecords[T]) exceeds(control, answered int) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if given := r.byControl[control]; given != nil {
+	others := slices.Collect(maps.Values(r.byControl[answered]))
+	for _, given := range r.byControl[control] {
 		for key := range given.records {
-			if _, both := r.byControl[answered].records[key]; !both {
+			if !slices.ContainsFunc(others, func(o *givenRecords[T]) bool { _, both := o.records[key]; return both }) {
 				return true
 			}
 		}
@@ -108,8 +130,8 @@ func (r *relayedRecords[T]) exceeds(control, answered int) bool {
 func (r *relayedRecords[T]) refresh(s *Server, c *call, op recordCall[T], control int) {
 	ctx, cancel := context.WithTimeout(c.Context(), s.Plan.Deadline)
 	defer cancel()
+	list := recordList[T]{asked: r.ask()}
 	reply, err := s.clients().byIndex[control].Do(ctx, http.MethodPost, op.path(c.client), []byte("{}"))
-	var list recordList[T]
 	if err == nil && client.Decode(reply.Body, &list) == nil {
 		r.take(list)
 	}
@@ -120,7 +142,7 @@ func (r *relayedRecords[T]) union(controls []int) map[string]T {
 	defer r.mu.Unlock()
 	all := map[string]T{}
 	for _, control := range controls {
-		if given := r.byControl[control]; given != nil {
+		for _, given := range r.byControl[control] {
 			maps.Copy(all, given.records)
 		}
 	}

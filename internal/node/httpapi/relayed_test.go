@@ -1,13 +1,16 @@
 package httpapi
 
 import (
+	"maps"
 	"net/http/httptest"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"example.com/levee/api"
 	"example.com/levee/client"
+	"example.com/levee/internal/node/alarm"
 )
 
 const isolationAlarm = "isolation-4-1"
@@ -111,4 +114,50 @@ func TestARelayKeepsUpWithAReplicaThatIsCutOff(t *testing.T) {
 		relay.controls.ask(t.Context(), other.byIndex[2], 2, relay.shardPatience())
 		return slices.ContainsFunc(must(c.Actions(t.Context())).Actions, func(a api.Action) bool { return a.Comment == "later" })
 	})
+}
+
+func TestAnAlarmOutlastsItsShardThoughNobodyHadAskedForIt(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, settled)
+	inBackground(t, w.servers[0].watchControls)
+	w.dead[6].Store(true)
+	down := func(a api.Alarm) bool {
+		return a.Kind == api.NodeDown && a.Closed == nil && slices.Contains(a.Subregions, 6)
+	}
+	w.eventually("control 0 has heard of it", func() bool {
+		events := slices.Collect(maps.Values(w.servers[0].relayedAlarms.union([]int{2, 3})))
+		return slices.ContainsFunc(alarm.Group(alarm.Replay(events)), down)
+	})
+	w.kill(2)
+	w.kill(3)
+	list := must(w.client(0).Alarms(t.Context()))
+	i := slices.IndexFunc(list.Alarms, down)
+	if i < 0 {
+		t.Fatalf("the list has %+v", list)
+	}
+	if _, report := w.request("GET", "/v1/report", operatorToken, ""); !strings.Contains(report, "storage 6 is down") {
+		t.Errorf("the report lacks %s", list.Alarms[i].ID)
+	}
+}
+
+func TestOnlyALaterStartReplacesRelayedRecords(t *testing.T) {
+	for name, earlierWasHeard := range map[string]bool{"known": true, "first heard of late": false} {
+		var r relayedRecords[string]
+		before := recordList[string]{Control: 2, Life: 9, Records: []string{"lost"}, asked: r.ask()}
+		if earlierWasHeard {
+			r.take(before)
+			before.asked = r.ask()
+		}
+		after := recordList[string]{Control: 2, Life: 4, Records: []string{"new"}, asked: r.ask()}
+		r.take(after)
+		r.take(before)
+		if got := slices.Collect(maps.Values(r.union([]int{2}))); !slices.Contains(got, "new") {
+			t.Errorf("%s: a late reply leaves %q", name, got)
+		}
+		after.asked = r.ask()
+		r.take(after)
+		if got := slices.Collect(maps.Values(r.union([]int{2}))); !slices.Equal(got, []string{"new"}) {
+			t.Errorf("%s: the next reply leaves %q", name, got)
+		}
+	}
 }

@@ -83,7 +83,7 @@ var routes = []route{
 var privateRoutes = []route{
 	shardAnswer.route(), shardWatermark.route(), shardNodes.route(), shardAlarmEvents.route(), shardSensors.route(), shardActions.route(),
 	shardEvidence.route(), shardProof.route(), shardAlarmAction.route(), shardSensorAction.route(), shardRevoke.route(),
-	shardHistory.route(), shardMaintenance.route(), shardTrends.route(), shardNote.route(),
+	shardHistory.route(), shardAlarmNews.route(), shardMaintenance.route(), shardTrends.route(), shardNote.route(),
 	{"GET", shardStreamPath, operator, true, (*Server).stream},
 	{"POST", exchangePath, operator, false, (*Server).exchange},
 	{"GET", "/simulator/map", viewer, true, (*Server).radioMap},

@@ -1,0 +1,50 @@
+package httpapi
+
+import (
+	"context"
+	"time"
+
+	"example.com/levee/internal/node/alarm"
+	"example.com/levee/internal/node/httpapi/admit"
+)
+
+// A shard's alarms must outlast it, even if nobody asked this process for them
+// while it lived. So each process keeps up with every other shard's events.
+
+// alarmCursor is how many events of each of its subregions one start of a process has given.
+type alarmCursor struct {
+	Life   uint64
+	Counts []int
+}
+
+// alarmNews is the events past a cursor, and the next cursor's counts.
+type alarmNews struct {
+	List   recordList[alarm.PlacedEvent]
+	Counts []int
+}
+
+var shardAlarmNews = shardCall[alarmCursor, alarmNews]{"alarm-news", func(s *Server, _ *call, known alarmCursor) (alarmNews, error) {
+	if known.Life != s.life {
+		known.Counts = nil
+	}
+	events, counts := s.Node.AlarmEventsAfter(known.Counts)
+	return alarmNews{recordList[alarm.PlacedEvent]{Control: s.Index, Life: s.life, Records: events}, counts}, nil
+}}
+
+// followAlarms remembers another shard's alarm events as they come, until ctx ends.
+func (s *Server) followAlarms(ctx context.Context, shard int) {
+	var known alarmCursor
+	for {
+		asked := s.relayedAlarms.ask()
+		news, err := shardAlarmNews.remote(ctx, s, admit.Client{Name: "alarms", Duty: true}, shard, s.shardPatience(), known)
+		if err == nil {
+			news.List.asked, known = asked, alarmCursor{news.List.Life, news.Counts}
+			s.relayedAlarms.take(news.List)
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(askReplicaEvery):
+		}
+	}
+}
