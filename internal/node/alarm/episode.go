@@ -63,7 +63,14 @@ func Episodes(subregion int, events []Event) []Episode {
 		if len(all) > first && all[first].Kind != ev.Kind {
 			first = len(all)
 		}
+		// A replica that was away can meet old evidence before it has read the clear.
+		if ev.Deed != 0 && len(ev.Proven) == 1 && cleared(all[first:], ev.Proven[0], ev.Deed) {
+			continue
+		}
 		if ev.Step == Raise && (len(all) == first || !all[len(all)-1].Open()) {
+			if ev.Sequel {
+				continue // another replica had just ended it
+			}
 			all = append(all, Episode{Kind: ev.Kind, Subregion: subregion, Number: len(all) - first + 1, Opened: ev.At, Closed: roster.Never})
 		}
 		for i := len(all) - 1; i >= first; i-- {
@@ -74,6 +81,11 @@ func Episodes(subregion int, events []Event) []Episode {
 		}
 	}
 	return all
+}
+
+// cleared reports whether an operator has cleared a cheat since the given act of cheating.
+func cleared(episodes []Episode, who message.Name, deed roster.Time) bool {
+	return slices.ContainsFunc(episodes, func(e Episode) bool { return !e.Open() && e.Closed >= deed && slices.Contains(e.Proven, who) })
 }
 
 // PlacedEvent is an event with the subregion whose log has it.
@@ -119,9 +131,23 @@ func (e *Episode) apply(ev *Event) {
 	case Clear:
 		e.Standing, e.Doubts = nil, nil
 	}
-	if len(e.Standing) == 0 {
-		e.Closed = min(e.Closed, ev.At)
+	if len(e.Standing) == 0 && e.Open() {
+		e.Closed = ev.At
+		if len(e.Proven) == 0 {
+			e.Reason = e.worst().Reason
+		}
 	}
+}
+
+// worst returns the gravest finding that was ever raised. That is what a closed episode was
+// about, whatever stages its recovery went through. Of equals, the latest knows best.
+func (e *Episode) worst() (worst Finding) {
+	for _, f := range e.findings(true) {
+		if byGravity(f, worst) >= 0 {
+			worst = f
+		}
+	}
+	return worst
 }
 
 // standing returns the index of a cause in Standing, or -1.
@@ -131,8 +157,15 @@ func (e *Episode) standing(cause string) int {
 
 // outgrownBy reports whether a finding would ask for attention again.
 func (e *Episode) outgrownBy(f Finding) bool {
-	if f.Kind == api.Danger {
+	switch {
+	case f.Kind == api.Danger:
 		return e.graverDanger(f)
+	case len(e.Asks) == 0:
+		return true
+	case f.Sequel:
+		return false
+	case f.Kind == api.NodeDown && f.Cause == "": // a relapse is the same outage
+		return f.Level > e.lastAsk().Level
 	}
 	i := e.standing(f.Cause)
 	return i < 0 || f.exceeds(e.Standing[i].Extent)

@@ -30,6 +30,8 @@ type Finding struct {
 	Process string `cbor:",omitempty"`
 	// KM is zero unless the trouble has a place within the subregion.
 	KM api.KMRange `cbor:",omitzero"`
+	// Sequel marks the aftermath of what an open episode has shown. It keeps that open, and asks nothing.
+	Sequel bool `cbor:",omitempty"`
 	Extent
 }
 
@@ -38,6 +40,12 @@ type Extent struct {
 	// Level is a rank, and Size a count of things.
 	Level, Size int `cbor:",omitempty"`
 }
+
+// The levels of a node-down alarm. One that goes from impaired to down asks again.
+const (
+	LevelImpaired = iota + 1
+	LevelDown
+)
 
 // exceeds reports whether the trouble is markedly worse than before: of a
 // higher level, or larger by a quarter and by at least three.
@@ -77,6 +85,8 @@ type Event struct {
 	// for as long as the cause lasts.
 	Since, Until     roster.Time    `cbor:",omitempty"`
 	Suspects, Proven []message.Name `cbor:",omitempty"`
+	// Deed is when the Proven last cheated, if the proof is of something past.
+	Deed roster.Time `cbor:",omitempty"`
 	// Weights is as in api.Alarm, and replaces any earlier ones.
 	Weights map[message.Name]float64 `cbor:",omitempty"`
 

@@ -179,7 +179,24 @@ func (in Incident) Alarm() api.Alarm {
 	if len(a.Subregions) > 1 {
 		a.Reason += fmt.Sprintf(" In all, %d subregions are affected.", len(a.Subregions))
 	}
+	if in.neighboursDown() {
+		a.Reason += " Where neighbours are down together, it is not known whether their sensors still report."
+	}
 	return a
+}
+
+// neighboursDown reports whether two storage nodes side by side are down now.
+func (in Incident) neighboursDown() bool {
+	down := map[int]bool{}
+	for i := range in {
+		if e := &in[i]; e.Kind == api.NodeDown && slices.ContainsFunc(e.Standing, func(f Finding) bool { return f.Level == LevelDown }) {
+			if down[e.Subregion-1] || down[e.Subregion+1] {
+				return true
+			}
+			down[e.Subregion] = true
+		}
+	}
+	return false
 }
 
 // acknowledgements returns them all, and the latest if every episode is

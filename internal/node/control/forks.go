@@ -55,6 +55,7 @@ func (a *auditor) accuseOfFork(sub *subregion) {
 		return
 	}
 	if event := a.accusation(sub, min(f.since, a.clock.Now()), "signed two different versions of its log"); event != nil {
+		event.Deed = f.deed
 		a.office.record(sub, record{Event: event, Proof: &proof{Batches: f.pair}}, nil)
 	}
 }

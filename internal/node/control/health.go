@@ -33,10 +33,9 @@ func (h *health) outFor(now roster.Time, d time.Duration) bool {
 	return !h.well && now.Sub(h.since) >= d
 }
 
-// The levels of a node-down alarm. One that goes from impaired to down asks again.
 const (
-	levelImpaired = iota + 1
-	levelDown
+	levelImpaired = alarm.LevelImpaired
+	levelDown     = alarm.LevelDown
 )
 
 // watcher raises and ends the alarms about processes, sensors and floods.
@@ -61,22 +60,24 @@ type watcher struct {
 
 // watchNode raises an alarm while a subregion's storage node is down or impaired.
 func (w *watcher) watchNode(sub *subregion) {
-	facts := w.assessor.facts(sub)
+	now, facts := w.clock.Now(), w.assessor.facts(sub)
 	state := facts.Storage.State()
-	sub.health.observe(w.clock.Now(), state == availability.Up)
-	patience, level := downAfter, levelImpaired
+	sub.health.observe(now, state == availability.Up)
+	patience := downAfter
 	if facts.Storage == availability.RadioCut {
 		patience += alarm.RadioPatience(w.plan, sub.index)
-	} else if state == availability.Down {
+	}
+	cause, level := sub.outage.observe(now, facts.Storage, patience), levelImpaired
+	if cause.State() == availability.Down {
 		level = levelDown
 	}
 	switch {
 	case !w.layout.owned.Contains(sub.index) || !w.startup.settled():
-	case sub.health.wellFor(w.clock.Now(), upAfter):
-		w.office.end(sub, api.NodeDown, "")
-	case sub.health.outFor(w.clock.Now(), patience) && (state == availability.Down || state == availability.Impaired):
+	case sub.health.well:
+		w.closeOutage(sub)
+	case sub.health.outFor(now, patience) && (state == availability.Down || state == availability.Impaired):
 		w.office.raise(sub, alarm.Finding{Kind: api.NodeDown, Extent: alarm.Extent{Level: level},
-			Reason: fmt.Sprintf("Subregion %d is unavailable: %s.", sub.index, facts.Explain(facts.Storage, sub.index))})
+			Reason: fmt.Sprintf("Subregion %d is unavailable: %s.", sub.index, facts.Explain(cause, sub.index))})
 	}
 }
 
@@ -85,10 +86,12 @@ func (w *watcher) watchNode(sub *subregion) {
 func (w *watcher) watchIsolation(sub *subregion) {
 	switch {
 	case !w.probes.isolated.Load():
-		w.office.endAfter(sub, alarm.Isolation, "", 0)
+		if sub.health.well || w.startup.settled() { // until then, the node's link may only be slow to come back
+			w.office.endAfter(sub, alarm.Isolation, "", 0)
+		}
 	case sub.health.outFor(w.clock.Now(), downAfter) && w.clock.Now().Sub(max(w.startup.began, w.plan.Start)) >= settleAfter &&
 		sub.alarms.Standing(api.NodeDown, "") == nil && sub.alarms.Standing(alarm.Isolation, "") == nil:
-		w.office.raise(sub, alarm.Finding{Kind: alarm.Isolation,
+		w.office.raise(sub, alarm.Finding{Kind: alarm.Isolation, Extent: alarm.Extent{Level: levelImpaired},
 			Reason: fmt.Sprintf("Control process %d cannot reach most of its storage nodes. It may be the one that is cut off.", w.index)})
 	}
 }

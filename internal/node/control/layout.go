@@ -35,8 +35,8 @@ type subregion struct {
 	fork       fork
 	catchingUp catchingUp
 	relaying   relaying
-	// clustered is when its silent sensors last called for an alarm.
-	clustered roster.Time
+	earshot    earshot
+	silence    silence
 	// proofs rations the records of a primary that stands accused.
 	proofs  *catchup.Ration
 	expiry  expiry
@@ -44,6 +44,7 @@ type subregion struct {
 	pinning pinning
 	audit   auditState
 	health  health
+	outage  outage
 	alarms  *alarm.Log
 	actions []api.Action
 }

@@ -117,6 +117,7 @@ func (n *Node) tendNode(node *storageNode) {
 
 func (n *Node) tendSubregion(sub *subregion) {
 	n.watcher.watchNode(sub)
+	n.watcher.watchEarshot(sub)
 	n.expirer.expire(sub)
 	n.history.tend(sub)
 	n.pinner.tend(n.clock.Now(), sub)
@@ -126,8 +127,8 @@ func (n *Node) tendSubregion(sub *subregion) {
 	if !n.layout.owned.Contains(sub.index) {
 		return
 	}
-	n.watcher.watchIsolation(sub)
 	n.watcher.watchStuck(sub)
+	n.watcher.watchIsolation(sub)
 	n.watcher.watchDanger(sub, n.schedule.beat/beats)
 	// An impaired node is audited too, so that it is fit the moment it recovers.
 	state := n.assessor.condition(sub).State()

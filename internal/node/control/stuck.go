@@ -16,26 +16,55 @@ const stuckAfter = time.Minute
 // catchingUp is a spell in which a subregion has not caught up for long at a time.
 type catchingUp struct{ first, last roster.Time }
 
-// watchStuck raises an alarm for a subregion whose node answers, but which
-// stays unavailable all the same. The cause names this process, since another
-// replica may have caught up and must not end it.
+// stuckCause names the process, since another replica may have caught up and must not end it.
+func stuckCause(control int) string { return fmt.Sprintf("catching up at control %d", control) }
+
+// watchStuck raises an alarm for a subregion whose node answers, but which stays
+// unavailable all the same. After an outage or a cut, it keeps that alarm open instead.
 func (w *watcher) watchStuck(sub *subregion) {
-	facts, spell := w.assessor.facts(sub), &sub.catchingUp
-	reason := availability.Of(w.plan, facts, availability.Window{From: w.clock.Now(), To: w.clock.Now(), Watermark: watermarkAt(w.plan, w.clock.Now())})
-	cause := fmt.Sprintf("catching up at control %d", w.index)
-	over := w.clock.Now().Sub(spell.last) >= upAfter
-	switch {
-	case !w.startup.settled():
-	case reason.State() == availability.CatchingUp:
-		if over {
-			spell.first = w.clock.Now()
-		}
-		spell.last = w.clock.Now()
-		if w.clock.Now().Sub(spell.first) >= stuckAfter {
-			w.office.raise(sub, alarm.Finding{Kind: api.NodeDown, Cause: cause, Extent: alarm.Extent{Level: levelImpaired},
-				Reason: fmt.Sprintf("Subregion %d has been unavailable for over a minute: %s.", sub.index, facts.Explain(reason, sub.index))})
-		}
-	case over:
-		w.office.end(sub, api.NodeDown, cause)
+	now, facts, spell := w.clock.Now(), w.assessor.facts(sub), &sub.catchingUp
+	reason := availability.Of(w.plan, facts, availability.Window{From: now, To: now, Watermark: watermarkAt(w.plan, now)})
+	open, cause := openOutage(sub), stuckCause(w.index)
+	if !w.startup.ready.Load() || !w.startup.settled() && open == nil {
+		return
 	}
+	if reason.State() != availability.CatchingUp {
+		w.endStuck(sub, open)
+		return
+	}
+	if now.Sub(spell.last) >= upAfter {
+		spell.first = now
+	}
+	spell.last = now
+	why, lasted := facts.Explain(reason, sub.index), now.Sub(spell.first)
+	switch {
+	case lasted >= stuckAfter && (open == nil || open.Asks[0].Cause == cause):
+		w.office.raise(sub, alarm.Finding{Kind: api.NodeDown, Cause: cause, Extent: alarm.Extent{Level: levelImpaired},
+			Reason: fmt.Sprintf("Subregion %d has been unavailable for over a minute: %s.", sub.index, why)})
+	case open != nil && (lasted >= downAfter || open.Kind == alarm.Isolation):
+		w.office.raise(sub, alarm.Finding{Kind: open.Kind, Cause: cause, Sequel: true,
+			Reason: fmt.Sprintf("Subregion %d is still unavailable: %s.", sub.index, why)})
+	}
+}
+
+// endStuck ends this process's cause once it has caught up, and that of a replica which is down.
+func (w *watcher) endStuck(sub *subregion, open *alarm.Episode) {
+	first := w.index - w.index%w.plan.Replicas
+	for control := first; control < first+w.plan.Replicas; control++ {
+		other := w.controls[control]
+		if control == w.index && w.clock.Now().Sub(sub.catchingUp.last) >= w.steadyAfter(open) || other != nil && other.outFor(w.clock.Now(), downAfter) {
+			w.office.end(sub, api.NodeDown, stuckCause(control))
+			w.office.end(sub, alarm.Isolation, stuckCause(control))
+		}
+	}
+}
+
+// openOutage returns the open episode of a subregion's node, or else of a cut from it, or nil.
+func openOutage(sub *subregion) *alarm.Episode {
+	for _, kind := range []api.AlarmKind{api.NodeDown, alarm.Isolation} {
+		if e := sub.alarms.Latest(kind); e != nil && e.Open() {
+			return e
+		}
+	}
+	return nil
 }

@@ -130,7 +130,7 @@ func (a *auditor) accuseSensor(c report.Claim) {
 	if sub.alarms.DealtWith(who, taken) {
 		return
 	}
-	a.office.record(sub, record{Event: &alarm.Event{At: a.clock.Now(), Step: alarm.Raise, Since: taken, Until: max(taken, a.clock.Now()), Proven: []message.Name{who},
+	a.office.record(sub, record{Event: &alarm.Event{At: a.clock.Now(), Step: alarm.Raise, Since: taken, Until: max(taken, a.clock.Now()), Deed: taken, Proven: []message.Name{who},
 		Finding: alarm.Finding{Kind: api.Misbehaviour, Cause: string(who),
 			Reason: fmt.Sprintf("Sensor %d gave two versions of its reading at %v, both under its own key.", c.Sensor, taken)}}}, nil)
 }

@@ -1,0 +1,147 @@
+package control
+
+import (
+	"slices"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/node/alarm"
+	"example.com/levee/internal/node/availability"
+	"example.com/levee/internal/proto/roster"
+)
+
+// A missed slot says something about a sensor only if this process would have
+// heard it. A subregion is within earshot while its sensors' reports have a way here.
+
+const (
+	// relayRecovery is the window of a sensor's transmit budget. One that has spent it relays again by then.
+	relayRecovery = 5 * time.Minute
+	// longestBacklog is how much a sensor's buffer holds.
+	longestBacklog = 4 * time.Hour
+)
+
+// earshot is when a subregion was last out of it.
+type earshot struct {
+	health
+	// looked is when it was last observed.
+	looked roster.Time
+	// regained is the end of the latest spell in which whole reports can have been lost.
+	regained roster.Time
+}
+
+// listens reports whether what a storage node hears has been read. One that hears
+// nothing still listens, since that may be because every sensor has drowned.
+func listens(r availability.Reason) bool {
+	return r == availability.Available || r == availability.RadioCut
+}
+
+// withinEarshot reports whether a followed subregion is, as of the latest replies. A node's
+// neighbours stand in for it only all together, since each is too far for half of its sensors.
+func (w *watcher) withinEarshot(sub *subregion) bool {
+	if own := w.assessor.condition(sub); listens(own) || own == availability.LogUnread {
+		return listens(own) // sensors that have their receipts try no neighbour
+	}
+	for s := range w.plan.Widen(roster.Span{First: sub.index, Last: sub.index}, 1).All {
+		if s != sub.index && w.layout.followed.Contains(s) && !listens(w.assessor.condition(w.layout.subregion(s))) {
+			return false
+		}
+	}
+	return true
+}
+
+// watchEarshot must be called once a heartbeat for each followed subregion.
+func (w *watcher) watchEarshot(sub *subregion) {
+	now, e := w.clock.Now(), &sub.earshot
+	// Sensors resend for longer than downAfter. While this process was held up, anything may have happened.
+	if e.outFor(now, downAfter) || e.looked == 0 || now.Sub(e.looked) > w.plan.Period {
+		e.regained = now
+	}
+	e.observe(now, w.withinEarshot(sub))
+	e.looked = now
+}
+
+// strained reports whether a followed subregion's sensors may be resending what an outage held
+// up. Their backlog takes about as long to drain as it took to fill.
+func (w *watcher) strained(sub *subregion) bool {
+	return sub.health.outFor(w.clock.Now(), downAfter) || slices.ContainsFunc(sub.alarms.Episodes(), func(e alarm.Episode) bool {
+		return e.Kind == api.NodeDown && (e.Open() || w.clock.Now().Sub(e.Closed) < min(e.Closed.Sub(e.Opened), longestBacklog))
+	})
+}
+
+// certainty is how much a sensor's silence says.
+type certainty int
+
+const (
+	// unheard: it may have walked out of earshot, or has not been back within it for two slots.
+	unheard certainty = iota
+	// doubtful: relays that an outage has worn out may be refusing its reports.
+	doubtful
+	certain
+)
+
+// hearing is what outages there have been around one owned subregion, as of one moment.
+type hearing struct {
+	plan   *roster.Plan
+	now    roster.Time
+	around roster.Span
+	// regained and strained cover around. A subregion that is out of earshot has regained it just now.
+	regained []roster.Time
+	strained []bool
+}
+
+func (w *watcher) hearing(s int) *hearing {
+	h := &hearing{plan: w.plan, now: w.clock.Now(), around: w.plan.LogsOf(roster.Span{First: s, Last: s})}
+	for other := range h.around.All {
+		sub := w.layout.subregion(other)
+		regained := sub.earshot.regained
+		if !w.withinEarshot(sub) {
+			regained = h.now
+		}
+		h.regained, h.strained = append(h.regained, regained), append(h.strained, w.strained(sub))
+	}
+	return h
+}
+
+// judge says what the silence of a sensor, last heard in that subregion, means.
+func (h *hearing) judge(sensor api.Sensor) certainty {
+	twoSlots := 2*h.plan.Period + h.plan.Lag
+	places, heard := h.plan.Around(sensor.Home), h.plan.Start
+	if sensor.LastHeard != nil {
+		heard = roster.TimeOf(sensor.LastHeard.UTC())
+		// A node also hears the nearer half of each neighbour's subregion. So a sensor that walks
+		// towards an outage is heard until it is well inside, unless it was unheard from the first.
+		places = h.walk(sensor, 2*h.plan.Period, h.plan.Length/2)
+		if h.regainedIn(places) > heard {
+			places = h.walk(sensor, h.now.Sub(heard), 0)
+		}
+	}
+	since := h.regainedIn(places)
+	// Reports for a node that is out are relayed through its backups' subregions, where others roam.
+	relays := h.plan.Widen(places, roster.StorageReach)
+	switch {
+	case h.now.Sub(since) < twoSlots:
+		return unheard
+	case h.now.Sub(max(since, heard)) < relayRecovery+h.plan.Lag && slices.Contains(cover(h.strained, h.around, relays), true):
+		return doubtful
+	}
+	return certain
+}
+
+// walk returns the subregions that a sensor can reach in some time, and enter by more than so many metres.
+func (h *hearing) walk(sensor api.Sensor, d time.Duration, depth float64) roster.Span {
+	// The range allows for a position that is known only roughly.
+	far, territory := max(0, h.plan.TopSpeed*d.Seconds()+h.plan.Range-depth), h.plan.Around(sensor.Home)
+	return roster.Span{
+		First: min(sensor.Subregion, max(territory.First, h.plan.SubregionAt(sensor.X-far))),
+		Last:  max(sensor.Subregion, min(territory.Last, h.plan.SubregionAt(sensor.X+far))),
+	}
+}
+
+func (h *hearing) regainedIn(places roster.Span) roster.Time {
+	return slices.Max(cover(h.regained, h.around, places))
+}
+
+// cover returns the items for the wanted subregions, out of a list for all. The two must overlap.
+func cover[T any](list []T, all, wanted roster.Span) []T {
+	return list[max(0, wanted.First-all.First):min(len(list), wanted.Last-all.First+1)]
+}

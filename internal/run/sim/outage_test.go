@@ -1,0 +1,99 @@
+package sim_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/run/sim"
+	"example.com/levee/internal/world/scenario"
+)
+
+// outage is a levee whose faults can leave the middle of it out of everyone's hearing.
+func outage(t *testing.T, faults string) story {
+	sc, err := scenario.Parse(t.Name(), []byte(`
+extends: storm
+layout: {subregions: 7, sensors: 50, length: 200}
+mobility: {roam: 60}
+queries: {rate: 0, watch: 0.2, census: 0.2}
+faults: [`+faults+`]`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return tellWith(t, sc, sim.Options{})
+}
+
+func TestOneOutageIsOneAlarmAndDrownsNobody(t *testing.T) {
+	t.Parallel()
+	const when = "at: 40s, for: 4m"
+	for name, tc := range map[string]struct{ faults, reason string }{
+		"tower":  {"{what: cut, who: storage 2-4, from: backhaul, " + when + "}", "down or cut off"},
+		"feeder": {"{what: power-loss, who: storage 2-4, " + when + "}", "down or cut off"},
+		"site":   {fmt.Sprintf("{what: cut, who: control 0, %s}, {what: cut, who: control 1, %[1]s}", when), "cannot reach most"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s, asks := outage(t, tc.faults), 0
+			var alarms []api.Alarm
+			for at := 5 * time.Second; at < 8*time.Minute; at += 5 * time.Second {
+				alarms = s.alarmsAt(at, api.NodeDown)
+				for _, a := range alarms {
+					if a.Acknowledged == nil && a.Raised > s.Now().Add(-5*time.Second).Stamp() {
+						asks++
+					}
+				}
+			}
+			if len(alarms) != 1 || asks != 1 || alarms[0].Closed == nil || !strings.Contains(alarms[0].Reason, tc.reason) {
+				t.Errorf("asked %d times, by %+v", asks, alarms)
+			}
+			if silence := s.alarmsAt(s.Elapsed(), api.Silence); len(silence) > 0 {
+				t.Errorf("got %+v", silence)
+			}
+		})
+	}
+}
+
+func TestSensorsThatDrownInAnOutageAlarmOnceThatCanBeKnown(t *testing.T) {
+	t.Parallel()
+	const tower = "{what: cut, who: storage 2-4, from: backhaul, at: 40s, for: 2m}"
+	for name, tc := range map[string]struct {
+		subregion int
+		share     float64
+		by        time.Duration
+	}{
+		"half, under it":  {3, 0.5, 160*time.Second + 90*time.Second},
+		"a few, under it": {3, 0.15, 160*time.Second + 330*time.Second},
+		"half, beside it": {1, 0.6, 60*time.Second + 90*time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := outage(t, fmt.Sprintf("%s, {what: kill, who: subregion %d, share: %v, at: 60s}", tower, tc.subregion, tc.share))
+			if alarms := s.alarmsAt(tc.by, api.Silence); len(alarms) != 1 || !slices.Contains(alarms[0].Subregions, tc.subregion) {
+				t.Errorf("got %+v", alarms)
+			}
+		})
+	}
+}
+
+func TestAnOutageDoesNotCloseASilenceAlarm(t *testing.T) {
+	t.Parallel()
+	s := outage(t, "{what: kill, who: subregion 3, share: 0.2, at: 10s}, {what: power-loss, who: storage 2-4, at: 100s}")
+	before, after := s.alarmsAt(100*time.Second, api.Silence), s.alarmsAt(4*time.Minute, api.Silence)
+	if len(before) != 1 || len(after) != 1 || after[0].Closed != nil || after[0].Raised != before[0].Raised {
+		t.Errorf("it was %+v, and is %+v", before, after)
+	}
+}
+
+func TestARestartedNodesAlarmDoesNotBlameTheRadio(t *testing.T) {
+	t.Parallel()
+	// It hears no sensor for a few seconds after its start.
+	s := tell(t, "faults: [{what: kill, who: storage 1, at: 40s, for: 30s}, {what: cut, who: storage 1, from: radio, at: 60s, for: 13s}]")
+	for at := 47 * time.Second; at < 90*time.Second; at += time.Second {
+		if alarms := s.alarmsAt(at, api.NodeDown); len(alarms) != 1 || !strings.Contains(alarms[0].Reason, "down or cut off") {
+			t.Fatalf("at %v: %+v", at, alarms)
+		}
+	}
+}
