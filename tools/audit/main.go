@@ -43,7 +43,13 @@ func audit(program, dir string, judgeOnly bool, names []string) (err error) {
 		if dir, err = os.MkdirTemp("", "levee-audit"); err != nil {
 			return err
 		}
-		defer os.RemoveAll(dir)
+		defer func() {
+			if err != nil {
+				err = fmt.Errorf("%w\nthe clusters and records are kept in %s", err, dir)
+			} else {
+				err = os.RemoveAll(dir)
+			}
+		}()
 	}
 	if program == "" && !judgeOnly {
 		program = filepath.Join(dir, "levee")
