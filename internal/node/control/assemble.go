@@ -16,6 +16,7 @@ import (
 	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/segment"
+	"example.com/levee/internal/proto/signedlog"
 )
 
 // assemble gives each part what it needs. They all run under the process's lock.
@@ -37,7 +38,7 @@ func (n *Node) assemble(detector *detect.Detector, rules *danger.Book) {
 	n.intake = intake{clock: &n.clock, gossip: n.gossip, startup: &n.startup, reader: &n.reader, auditor: &n.auditor, follower: &n.follower,
 		assessor: &n.assessor, expirer: &n.expirer, pinner: &n.pinner}
 	n.reader = reader{plan: plan, disk: n.Disk, clock: &n.clock, layout: &n.layout, ledger: n.ledger, detector: detector,
-		office: &n.office, auditor: &n.auditor, history: &n.history}
+		office: &n.office, auditor: &n.auditor, history: &n.history, revoker: &n.revoker}
 
 	n.assessor = assessor{plan: plan, clock: &n.clock, follower: &n.follower, history: &n.history}
 	n.inquiries = inquirer{out: n.Out, clock: &n.clock, public: n.public, serial: serial, open: map[uint64]*inquiry{}}
@@ -71,7 +72,7 @@ func (n *Node) assembleHistory(signer ed25519.PrivateKey, random *rand.ChaCha8) 
 	n.history = history{plan: plan, index: n.Index, disk: n.Disk, clock: &n.clock, layout: &n.layout, ledger: n.ledger,
 		catalog: segments, startup: &n.startup, office: &n.office, auditor: &n.auditor, expirer: &n.expirer}
 	n.sealer = sealer{plan: plan, clock: &n.clock, ledger: n.ledger, catalog: segments, disk: n.Disk, signer: signer,
-		rank: rank, layout: &n.layout, alarmed: n.history.alarmed, grant: n.expirer.grant}
+		rank: rank, layout: &n.layout, alarmed: n.history.alarmed, ceilingFor: n.expirer.ceilingFor, grant: n.expirer.grant}
 	return segments
 }
 
@@ -88,7 +89,9 @@ func (n *Node) assembleRevisions(signer ed25519.PrivateKey) {
 	n.public.Later = func(node int) []ed25519.PublicKey { return n.Revisions.State().LaterKeys(node) }
 	n.pinner = pinner{gossip: n.gossip, signer: signer, public: n.public, probes: &n.probes, log: n.Log}
 	n.revoker = revoker{book: n.Revisions, signer: signer, ledger: n.ledger, disk: n.Disk, log: n.Log, plan: n.Plan, clock: &n.clock, layout: &n.layout,
-		follower: &n.follower, obeyed: map[revision.ID]bool{}, first: map[roster.SensorID]revision.Revocation{}}
+		follower: &n.follower, obeyed: map[revision.ID]bool{}, first: map[roster.SensorID]revision.Revocation{},
+		awaited: map[int]signedlog.Vector{}, ancestors: map[ancestor]bool{}, reader: &n.reader}
+	n.ledger.TellBranches(n.revoker.leadsTo)
 	for _, sub := range n.layout.subregions {
 		for _, h := range sub.holders {
 			n.pinner.guard(h)

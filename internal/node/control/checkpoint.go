@@ -56,6 +56,7 @@ func (rd *reader) replay() error {
 				rd.saveLedger(cursors)
 			}
 		}
+		rd.revoker.enterPutOff(sub)
 		// The last incarnation may have died before it put a fork on record.
 		for _, tip := range sub.data.Vector().Highest() {
 			if sub.data.Vector().Forked(tip.Incarnation) {

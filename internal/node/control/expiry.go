@@ -89,11 +89,14 @@ type expiry struct {
 	// the position at ripenedAt, and becomes the next ripe.
 	ripe, ripening signedlog.Vector
 	ripenedAt      roster.Time
+	// arrivals are oldest first.
+	arrivals []arrival
 }
 
 // expire signs a new horizon for a log. Replicas reach the same floor on
 // their own, since it follows from the log and the time alone.
 func (x *expirer) expire(sub *subregion) {
+	x.noteArrivals(sub)
 	if x.clock.Now().Sub(sub.expiry.ripenedAt) >= ripeAfter {
 		sub.expiry.ripe, sub.expiry.ripening, sub.expiry.ripenedAt = sub.expiry.ripening, sub.data.Vector(), x.clock.Now()
 	}
@@ -109,7 +112,7 @@ func (x *expirer) expire(sub *subregion) {
 		if sub.data.Expired(tip) {
 			continue
 		}
-		floor, more := sub.data.Spent(tip, expiryBytes, func(b *signedlog.Batch) bool { return x.stillNeeded(b, period) })
+		floor, more := sub.data.Spent(tip, expiryBytes, func(b *signedlog.Batch) bool { return x.stillNeeded(b, period, x.ceilingFor(sub, b)) })
 		if !sub.data.Expired(floor) {
 			moved = append(moved, floor)
 		}
@@ -123,12 +126,10 @@ func (x *expirer) expire(sub *subregion) {
 	x.disk.Write(disk.Change{Key: denialKey(sub.index, ledger.Denial{}), End: denialKey(sub.index, ledger.Denial{Period: period})})
 }
 
-// stillNeeded reports whether a batch has an authentic report from the given
-// period on. One that is dated absurdly far ahead would hold up its chain for
-// ever, but it takes the storage nodes' clocks too to call it so.
-func (x *expirer) stillNeeded(b *signedlog.Batch, period roster.Period) bool {
+// stillNeeded reports whether a batch has an authentic report from the periods first to last.
+func (x *expirer) stillNeeded(b *signedlog.Batch, first, last roster.Period) bool {
 	return slices.ContainsFunc(b.Entries, func(entry []byte) bool {
-		if row, _ := b.RowOf(x.plan, entry); row.Period < period || row.Period > x.ledger.Ceiling(x.clock.Now()) && x.clock.Seconded() {
+		if row, _ := b.RowOf(x.plan, entry); row.Period < first || row.Period > last {
 			return false
 		}
 		return x.ledger.Authentic(entry) != nil

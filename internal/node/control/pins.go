@@ -24,7 +24,7 @@ import (
 // A captured backup can avoid that, and pass on the thief's batches for ever. So no answer waits
 // for a batch under an old key as it would for another. A reading in one is a gap until it is read.
 
-// maxPinned is the heads in one revision.
+// maxPinned is the heads in one revision, of a pin or a revocation.
 const maxPinned = 4096
 
 // pinner decides which batches under old keys count, and pins them.

@@ -9,6 +9,7 @@ import (
 	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/report"
+	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/segment"
 	"example.com/levee/internal/proto/signedlog"
@@ -69,7 +70,7 @@ func (t *PendingQuery) Prove(a *api.Answer) ledger.Section {
 	var refs []ledger.Reference
 	section.Orders, refs = n.ledger.Basis(asked, section.Span())
 	section.Sightings = n.ledger.ExpiredSightings(asked, section.Span())
-	section.Revocations = n.ledger.RevocationsNear(section.Span())
+	section.Revocations = n.revoker.cutToHeld(n.ledger.RevocationsNear(section.Span()))
 	sealed, kept := n.ledger.SegmentsFor(asked, section.Span(), refs, witnessPeriods)
 	latest := n.Plan.PeriodAt(n.clock.Now())
 	n.mu.Unlock()
@@ -88,6 +89,7 @@ func (t *PendingQuery) Prove(a *api.Answer) ledger.Section {
 		c.takeKept(kept, n.Plan.PeriodAt(q.From), n.Plan.PeriodAt(q.To))
 	}
 	c.follow(refs, latest)
+	section.Rivals = n.rivalsAmong(c.batches, section.Revocations)
 	told := map[roster.Slot]bool{}
 	for _, g := range a.Gaps {
 		id := roster.SensorID(g.Sensor)
@@ -107,6 +109,8 @@ type collector struct {
 	asOf    map[int]signedlog.Snapshot
 	taken   map[signedlog.Hash]bool
 	section *ledger.Section
+	// batches are those in the section.
+	batches []*signedlog.Batch
 	// genuine checks a batch's tags.
 	genuine func(*signedlog.Batch) []report.Claim
 }
@@ -123,7 +127,7 @@ func (c *collector) take(log int, first, last roster.Period, wanted func(*signed
 func (c *collector) add(b *signedlog.Batch) {
 	if !c.taken[b.Head.Hash] {
 		c.taken[b.Head.Hash] = true
-		c.section.Batches = append(c.section.Batches, b.Signed)
+		c.batches, c.section.Batches = append(c.batches, b), append(c.section.Batches, b.Signed)
 	}
 }
 
@@ -136,7 +140,7 @@ func (c *collector) takeKept(evidence []segment.ID, first, last roster.Period) {
 			continue // it has expired since
 		}
 		for _, signed := range seg.Batches {
-			if b, err := signedlog.ParseBatch(signed); err == nil && slices.ContainsFunc(c.slotsIn(b), within) {
+			if b, err := signedlog.ParseBatch(signed); err == nil && slices.ContainsFunc(slotsIn(c.plan, b), within) {
 				c.add(b)
 			}
 		}
@@ -172,7 +176,7 @@ func (c *collector) seek(refs []ledger.Reference, first, last roster.Period, tol
 		bySlot[ref.Slot], near = append(bySlot[ref.Slot], ref), append(near, ref.Subregion)
 	}
 	tells := func(b *signedlog.Batch) (wanted bool) {
-		if !slices.ContainsFunc(c.slotsIn(b), func(slot roster.Slot) bool { return bySlot[slot] != nil }) {
+		if !slices.ContainsFunc(slotsIn(c.plan, b), func(slot roster.Slot) bool { return bySlot[slot] != nil }) {
 			return false
 		}
 		for _, claim := range c.genuine(b) {
@@ -205,10 +209,31 @@ func (n *Node) genuineClaims(b *signedlog.Batch) (claims []report.Claim) {
 	return claims
 }
 
+// rivalsAmong returns a section's Rivals. It takes the lock.
+func (n *Node) rivalsAmong(batches []*signedlog.Batch, revocations []revision.Revocation) map[roster.SensorID][]signedlog.Hash {
+	bySensor := map[roster.SensorID][]revision.Revocation{}
+	for _, r := range revocations {
+		bySensor[r.Sensor] = append(bySensor[r.Sensor], r)
+	}
+	rivals := map[roster.SensorID][]signedlog.Hash{}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for id, own := range bySensor {
+		for _, b := range batches {
+			numbered := func(r revision.Revocation) bool { return ledger.NumberedWithin(b, r) }
+			counts := func(r revision.Revocation) bool { return numbered(r) && n.revoker.leadsTo(b, r) }
+			if slices.ContainsFunc(own, numbered) && !slices.ContainsFunc(own, counts) {
+				rivals[id] = append(rivals[id], b.Head.Hash)
+			}
+		}
+	}
+	return rivals
+}
+
 // slotsIn returns the slots that a batch's reports tell of, unchecked.
-func (c *collector) slotsIn(b *signedlog.Batch) (slots []roster.Slot) {
+func slotsIn(plan *roster.Plan, b *signedlog.Batch) (slots []roster.Slot) {
 	for _, entry := range b.Entries {
-		r, err := report.Parse(c.plan, entry)
+		r, err := report.Parse(plan, entry)
 		if err != nil {
 			continue
 		}

@@ -21,6 +21,7 @@ type reader struct {
 	office   *office
 	auditor  *auditor
 	history  *history
+	revoker  *revoker
 }
 
 // enter takes a batch that is new to the archive into the ledger.
@@ -36,6 +37,23 @@ func (rd *reader) enter(sub *subregion, b *signedlog.Batch) {
 		}
 	}
 	rd.enterVerified(sub, reports)
+	rd.revoker.noteRead(sub, b)
+}
+
+// enterAgain takes in the claims of a revoked sensor that have come to count.
+func (rd *reader) enterAgain(sub *subregion, b *signedlog.Batch) {
+	rd.enterVerified(sub, rd.ledger.Verify(b))
+}
+
+// readProofsAgain marks those of them that were withheld.
+func (rd *reader) readProofsAgain(sub *subregion) {
+	for b := range sub.office.Since(nil) {
+		for _, r := range recordsOf(b) {
+			if r.Proof != nil {
+				rd.auditor.withhold(sub, r.Proof, b.Head)
+			}
+		}
+	}
 }
 
 // enterVerified may be given the same again.

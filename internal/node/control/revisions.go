@@ -8,7 +8,6 @@ import (
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
-	"example.com/levee/internal/proto/signedlog"
 )
 
 // revisionsPerSecond is the bytes of revisions that one storage node may have sent to it.
@@ -44,7 +43,7 @@ func (n *Node) screen(from message.Addr, m *message.Message) bool {
 // tickRevisions passes on new revisions, and has the ledger obey them.
 func (n *Node) tickRevisions() {
 	n.revoker.follow()
-	n.revoker.enterWidenings(func(sub *subregion, b *signedlog.Batch) { n.reader.enterVerified(sub, n.ledger.Verify(b)) })
+	n.revoker.enterWidenings()
 	n.gossip.Tick(n.clock.Now())
 }
 

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"log/slog"
+	"maps"
 	"slices"
 
 	"example.com/levee/api"
@@ -37,6 +38,7 @@ type revoker struct {
 	clock    *timekeeping
 	layout   *layout
 	follower *follower
+	reader   *reader
 
 	// seen is the state last looked at, and obeyed the revocations given to the ledger.
 	seen   *revision.State
@@ -44,6 +46,9 @@ type revoker struct {
 	// first has the first of each sensor. widenings are later ones, until what they add has been entered.
 	first     map[roster.SensorID]revision.Revocation
 	widenings []revision.Revocation
+	// awaited has, by subregion, the positions that this process has yet to reach. ancestors is a cache for covers.
+	awaited   map[int]signedlog.Vector
+	ancestors map[ancestor]bool
 }
 
 // recall must come before the logs are replayed. The revisions are kept apart from
@@ -57,6 +62,7 @@ func (r *revoker) recall() {
 		var revocation revision.Revocation
 		if codec.DecodeOwn(value, &revocation) == nil && !known[revocation.Sensor] {
 			r.ledger.Revoke(revocation)
+			r.await(revocation)
 		}
 		return true
 	})
@@ -77,6 +83,7 @@ func (r *revoker) follow() {
 
 func (r *revoker) obey(revocation revision.Revocation) {
 	r.ledger.Revoke(revocation)
+	r.await(revocation)
 	if _, later := r.first[revocation.Sensor]; later {
 		r.widenings = append(r.widenings, revocation)
 		return
@@ -86,13 +93,7 @@ func (r *revoker) obey(revocation revision.Revocation) {
 	if r.disk.Get(mark) != nil {
 		return
 	}
-	own := revision.Revocation{Sensor: revocation.Sensor, First: revocation.First, Logged: map[int]signedlog.Vector{}}
-	for s, logged := range revocation.Logged {
-		if r.layout.followed.Contains(s) && !logged.Covers(r.layout.subregion(s).data.Vector()) {
-			own.Logged[s] = r.layout.subregion(s).data.Vector().Highest()
-		}
-	}
-	if len(own.Logged) > 0 {
+	for _, own := range inPieces(r.beyond(revocation)) {
 		if err := r.book.Revise(r.signer, nil, revision.Change{RevokeSensor: &own}); err != nil {
 			r.log.Error("cannot record what had been read of a revoked sensor", "sensor", own.Sensor, "error", err)
 		}
@@ -100,25 +101,59 @@ func (r *revoker) obey(revocation revision.Revocation) {
 	r.disk.Write(disk.Change{Key: mark, Value: codec.Encode(revocation)})
 }
 
-// enterWidenings visits the batches that later revocations have added to the first.
-func (r *revoker) enterWidenings(enter func(*subregion, *signedlog.Batch)) {
-	for _, w := range r.widenings {
-		first := r.first[w.Sensor]
-		for s := range r.layout.followed.All {
-			if _, listed := first.Logged[s]; !listed {
-				continue
+// beyond returns a revocation of the same sensor with this process's positions that the given one is not known to cover.
+func (r *revoker) beyond(revocation revision.Revocation) revision.Revocation {
+	own := revision.Revocation{Sensor: revocation.Sensor, First: revocation.First, Logged: map[int]signedlog.Vector{}}
+	for s := range revocation.Logged {
+		if r.layout.followed.Contains(s) {
+			log := r.layout.subregion(s).data
+			own.Logged[s] = slices.DeleteFunc(r.positions(log, own.Sensor), func(h signedlog.Head) bool { return r.covers(revocation, log, h) })
+		}
+	}
+	return own
+}
+
+// inPieces splits a revocation into as many as it takes for each to fit in a revision, or none if it has no position.
+func inPieces(whole revision.Revocation) (pieces []revision.Revocation) {
+	room := 0
+	for _, s := range slices.Sorted(maps.Keys(whole.Logged)) {
+		for _, h := range whole.Logged[s] {
+			if room == 0 {
+				pieces, room = append(pieces, revision.Revocation{Sensor: whole.Sensor, First: whole.First, Logged: map[int]signedlog.Vector{}}), maxPinned
 			}
-			for _, last := range w.Logged[s] {
-				for b := range r.layout.subregion(s).data.After(first.Logged[s].Of(last.Incarnation)) {
-					if b.Head.Seq > last.Seq {
-						break
-					}
-					enter(r.layout.subregion(s), b)
-				}
+			logged := pieces[len(pieces)-1].Logged
+			logged[s], room = append(logged[s], h), room-1
+		}
+	}
+	return pieces
+}
+
+// enterWidenings enters the batches that later revocations have added to the first.
+func (r *revoker) enterWidenings() {
+	for _, w := range r.widenings {
+		for s := range r.layout.followed.All {
+			if len(w.Logged[s]) > 0 {
+				r.enterBetween(r.layout.subregion(s), r.first[w.Sensor].Logged[s], w.Logged[s])
 			}
 		}
 	}
 	r.widenings = nil
+}
+
+func (r *revoker) enterBetween(sub *subregion, from, to signedlog.Vector) {
+	for _, last := range to.Highest() {
+		start := from.Of(last.Incarnation)
+		if sub.data.Vector().Forked(last.Incarnation) || !sub.data.Has(start) {
+			start = signedlog.Head{Incarnation: last.Incarnation} // the two may be on different branches
+		}
+		for b := range sub.data.After(start) {
+			if b.Head.Seq > last.Seq {
+				break
+			}
+			r.reader.enterAgain(sub, b)
+			r.noteRead(sub, b)
+		}
+	}
 }
 
 // ErrUnread refuses a revocation that would drop what has been logged and this process cannot read.
@@ -154,9 +189,12 @@ func (r *revoker) revoke(id roster.SensorID, near []int, a api.Action) (api.Acti
 		return a, ErrUnread
 	}
 	revocation := revision.Revocation{Sensor: id, First: r.ledger.NewOrder(r.clock.Now(), r.clock.Now(), id, ledger.Revoke).First, Logged: map[int]signedlog.Vector{}}
+	room := maxPinned // obeying it adds the positions that do not fit
 	for _, s := range Sources(r.plan, slices.Collect(r.plan.Around(home).All)) {
 		if r.layout.followed.Contains(s) {
-			revocation.Logged[s] = r.layout.subregion(s).data.Vector().Highest()
+			heads := r.positions(r.layout.subregion(s).data, id)
+			revocation.Logged[s] = heads[:min(len(heads), room)]
+			room -= len(revocation.Logged[s])
 		}
 	}
 	err := r.book.Revise(r.signer, &a, revision.Change{RevokeSensor: &revocation})

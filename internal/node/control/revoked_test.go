@@ -8,6 +8,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/control"
+	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/signedlog"
@@ -120,4 +121,43 @@ func TestAProcessThatHasLostItsRevisionsReplaysNoRevokedClaim(t *testing.T) {
 	}
 	b.run(b.plan.Lag)
 	b.expect(b.ask(2), api.Complete, 0, 0)
+}
+
+// A captured primary, here or next door, logs the claim on a rival of its first batch.
+func TestARivalBatchBringsNoRevokedClaimIntoAnAnswerOrAProof(t *testing.T) {
+	for _, cheat := range []int{2, 4} {
+		b := running(t, oneReplica)
+		b.run(2 * time.Second)
+		if err := b.revoke(21); err != nil {
+			t.Fatal(err)
+		}
+		start := signedlog.Head{Incarnation: b.logOn(center(0), cheat).Vector()[0].Incarnation}
+		rival := signedlog.Sign(b.authority.Storage(cheat).Signer,
+			signedlog.Contents{Log: signedlog.Log{Subregion: cheat}, Parent: start, Entries: [][]byte{b.seal(b.skip(21))}})
+		b.control(0).Receive(b.now, store(cheat), &message.Message{Push: rival})
+		b.run(2 * b.plan.Lag)
+		a, section := b.proven(b.plan.Start, b.now.Add(-b.plan.Lag))
+		if len(a.Readings) > 0 || (a.Label == api.Complete) != (cheat != 2) || !slices.Equal(section.Rivals[21], []signedlog.Hash{rival.Head.Hash}) {
+			t.Errorf("storage %d cheats: %+v, with the rivals %v", cheat, a, section.Rivals)
+		}
+	}
+}
+
+func TestAWithheldReadingOfARevokedSensorIsStillWithheldAtAnEmptyProcess(t *testing.T) {
+	b := running(t, oneReplica)
+	b.lie(2, hideAlarming)
+	b.hear(2, b.skip(21))
+	b.run(b.plan.Lag)
+	b.tamper = nil
+	if err := b.revoke(21); err != nil {
+		t.Fatal(err)
+	}
+	known := b.control(0).Revisions.State().Signed()
+	b.work = nil
+	b.start(center(0), disk.NewMemory())
+	if err := b.control(0).Revisions.Add(known...); err != nil {
+		t.Fatal(err)
+	}
+	b.run(b.plan.Lag)
+	b.expect(b.ask(2), api.Suspect, 1, 1)
 }

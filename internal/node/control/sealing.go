@@ -42,9 +42,10 @@ type sealer struct {
 	// rank is the process's index among its shard's replicas.
 	rank   int
 	layout *layout
-	// alarmed is for ledger.DeletionCheck, and grant has a horizon obeyed.
-	alarmed func(s int) func(roster.Time) bool
-	grant   func(*subregion, codec.Signed)
+	// alarmed and ceilingFor are for ledger.DeletionCheck, and grant has a horizon obeyed.
+	ceilingFor func(*subregion, *signedlog.Batch) roster.Period
+	alarmed    func(s int) func(roster.Time) bool
+	grant      func(*subregion, codec.Signed)
 	// turn is the index, among the owned subregions, of the one to work on first.
 	turn int
 }
@@ -130,7 +131,7 @@ func (s *sealer) advance(sub *subregion, budget int) (cost int) {
 		return s.seal(interval)
 	case d == nil:
 		state.deletion = &deletion{began: sub.data.Snapshot(), chains: sub.expiry.ripe.Highest(), evidence: map[segment.Interval][]codec.Signed{},
-			check: ledger.DeletionCheck{Due: state.due, Ceiling: s.ceiling(), Alarmed: s.alarmed(sub.index), Relied: map[segment.Interval]bool{}}}
+			check: ledger.DeletionCheck{Due: state.due, Alarmed: s.alarmed(sub.index), Relied: map[segment.Interval]bool{}}}
 	case len(d.chains) > 0 && !d.full():
 		return s.check(sub, d, budget)
 	case len(d.evidence) > 0:
@@ -149,15 +150,6 @@ func (s *sealer) advance(sub *subregion, budget int) (cost int) {
 // allCopies reports whether every holder is up, and has just what this process has of the logs.
 func allCopies(sub *subregion) bool {
 	return !slices.ContainsFunc(sub.holders, func(h *holder) bool { return !h.isCopy() || h.fresh == 0 })
-}
-
-// ceiling returns the last period of which a report can hold up its chain. As
-// in expiry, it takes the storage nodes' clocks too to call a date absurd.
-func (s *sealer) ceiling() roster.Period {
-	if !s.clock.Seconded() {
-		return roster.MaxPeriods
-	}
-	return s.ledger.Ceiling(s.clock.Now())
 }
 
 // seal leaves an interval to the next round if another replica's segment of it is still to be read.
@@ -191,6 +183,7 @@ func (s *sealer) check(sub *subregion, d *deletion, budget int) (cost int) {
 		}
 		floor, more := sub.data.SpentFrom(from, tip, budget-cost, func(b *signedlog.Batch) bool {
 			cost += len(b.Signed)
+			d.check.Ceiling = s.ceilingFor(sub, b)
 			need, interval := s.ledger.NeedOf(b, &d.check)
 			if need == ledger.Evidence {
 				d.evidence[interval], d.bytesForEvidence = append(d.evidence[interval], b.Signed), d.bytesForEvidence+len(b.Signed)

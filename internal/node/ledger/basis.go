@@ -10,6 +10,7 @@ import (
 	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/segment"
+	"example.com/levee/internal/proto/signedlog"
 )
 
 // Section is the evidence for the parts that one control shard gave. It is a stored format.
@@ -21,6 +22,8 @@ type Section struct {
 	Orders    []Order
 	// Revocations say which of the batches came after a sensor was revoked.
 	Revocations []revision.Revocation `cbor:",omitempty"`
+	// Rivals has, for a revoked sensor, the batches that are numbered as if they came before, and do not count.
+	Rivals map[roster.SensorID][]signedlog.Hash `cbor:",omitempty"`
 	// Sightings are the control center's word too. They stand in for reports that have expired.
 	Sightings []Sighting `cbor:",omitempty"`
 	// Batches are the storage nodes' signed logs of the sensors' reports.

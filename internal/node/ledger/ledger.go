@@ -23,6 +23,7 @@ import (
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/signedlog"
 )
 
 // Recent is how much history stays in memory. Older pages are read from the
@@ -47,6 +48,8 @@ type Ledger struct {
 	ring *keys.Ring
 	// revoked has every revocation of each revoked sensor.
 	revoked map[roster.SensorID][]revision.Revocation
+	// leadsTo may be nil: see TellBranches.
+	leadsTo func(*signedlog.Batch, revision.Revocation) bool
 	// owned is the subregions that the ledger answers for. homes adds those whose sensors can
 	// walk into owned, and has tracks. paged adds everywhere that those sensors can go, and
 	// has pages.

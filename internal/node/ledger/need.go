@@ -26,8 +26,8 @@ const (
 // DeletionCheck is the state of one pass over a log, which compares its batches with the
 // segments before they are deleted.
 type DeletionCheck struct {
-	// A batch with a report from period Due or later is Unsealed, whatever it says. Reports
-	// dated after Ceiling cannot be honest, and are ignored.
+	// A batch with a report from period Due or later is Unsealed, whatever it says, unless
+	// that is after Ceiling too. Such a report cannot be honest, and is ignored.
 	Due, Ceiling roster.Period
 	// Alarmed reports whether an alarm rests on the reports of some time.
 	Alarmed func(roster.Time) bool
@@ -38,6 +38,8 @@ type DeletionCheck struct {
 	kept         map[signedlog.Hash]bool
 	keptInterval segment.Interval
 }
+
+func (on *DeletionCheck) absurd(p roster.Period) bool { return p > on.Ceiling && p >= on.Due }
 
 // NeedOf compares a batch with the segments as they decode from the disk. If the batch is
 // Evidence, it also returns the interval whose segment should keep it. It must not overlap a call
@@ -84,7 +86,7 @@ func (l *Ledger) needOfReports(all []Verified, near roster.Span, on *DeletionChe
 	// judge assesses what is said of one slot.
 	judge := func(c report.Claim, says func(*page, slotKey) Need) {
 		switch {
-		case c.Period < l.floor || c.Period > on.Ceiling || !c.Possible(l.plan):
+		case c.Period < l.floor || on.absurd(c.Period) || !c.Possible(l.plan):
 			return
 		case c.Period >= on.Due:
 			need = Unsealed
@@ -127,7 +129,7 @@ func (l *Ledger) needOfReports(all []Verified, near roster.Span, on *DeletionChe
 			witnessed(c, t.Sensor)
 		}
 		switch {
-		case t.Period < l.floor || t.Period > on.Ceiling:
+		case t.Period < l.floor || on.absurd(t.Period):
 		case t.Period >= on.Due:
 			need = Unsealed
 		case on.Alarmed(l.plan.TimeOf(t.Slot)):

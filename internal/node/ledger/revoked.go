@@ -28,10 +28,21 @@ func (l *Ledger) Revoke(r revision.Revocation) {
 // Revoked reports whether a sensor has been revoked.
 func (l *Ledger) Revoked(id roster.SensorID) bool { return l.revoked[id] != nil }
 
-// Ignores reports whether a batch was logged after a sensor had been revoked.
+// TellBranches gives the ledger a test of whether a batch, whose number is within a revocation's
+// positions, also leads to one of them. Without it, the number alone counts.
+func (l *Ledger) TellBranches(leadsTo func(*signedlog.Batch, revision.Revocation) bool) {
+	l.leadsTo = leadsTo
+}
+
+// NumberedWithin reports whether a batch's number is at or below a revocation's position in its chain.
+func NumberedWithin(b *signedlog.Batch, r revision.Revocation) bool {
+	return b.Head.Seq <= r.Logged[b.Log.Subregion].Of(b.Head.Incarnation).Seq
+}
+
+// Ignores reports whether a sensor has been revoked, and a batch is not known to have been logged before that.
 func (l *Ledger) Ignores(b *signedlog.Batch, id roster.SensorID) bool {
 	return l.Revoked(id) && !slices.ContainsFunc(l.revoked[id], func(r revision.Revocation) bool {
-		return b.Head.Seq <= r.Logged[b.Log.Subregion].Of(b.Head.Incarnation).Seq
+		return NumberedWithin(b, r) && (l.leadsTo == nil || l.leadsTo(b, r))
 	})
 }
 

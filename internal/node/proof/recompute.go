@@ -10,6 +10,7 @@ import (
 	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/proto/keys"
+	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/signedlog"
 )
 
@@ -90,6 +91,9 @@ func (v *verifier) rebuild(secret keys.Authority, section int, e evidence, withh
 	for _, r := range s.Revocations {
 		l.Revoke(r)
 	}
+	l.TellBranches(func(b *signedlog.Batch, r revision.Revocation) bool {
+		return !slices.Contains(s.Rivals[r.Sensor], b.Head.Hash)
+	})
 	if v.Version == 1 {
 		l.UseVersion1(v.ordersV1[section])
 	}

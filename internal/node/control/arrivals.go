@@ -1,0 +1,58 @@
+package control
+
+import (
+	"slices"
+
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/signedlog"
+)
+
+// A batch is kept until its reports are old, and so are all after it in its chain. A report that
+// is dated absurdly far ahead is therefore ignored. That is judged by when its batch arrived:
+// judged by the present, a captured sensor's dates would each come within reach in turn, for ever.
+
+// maxArrivals bounds the record of one log. While it is full, later batches are judged by the present.
+const maxArrivals = 32
+
+// arrival is what a log held at one time, and the last period in which an honest report could then be dated.
+type arrival struct {
+	at      roster.Time
+	tips    signedlog.Vector
+	held    signedlog.Snapshot
+	ceiling roster.Period
+}
+
+// presentCeiling takes the storage nodes' clocks too to call a date absurd.
+func (x *expirer) presentCeiling() roster.Period {
+	if !x.clock.Seconded() {
+		return roster.MaxPeriods
+	}
+	return x.ledger.Ceiling(x.clock.Now())
+}
+
+// noteArrivals must be called once a heartbeat.
+func (x *expirer) noteArrivals(sub *subregion) {
+	now, all := x.clock.Now(), sub.expiry.arrivals
+	// Half of the record spans the time for which an honest report can hold up its batch.
+	lead := x.plan.PeriodStart(x.ledger.Ceiling(now)).Sub(now)
+	every := (lead + min(x.plan.SealAfter, x.plan.Retention)) / (maxArrivals / 2)
+	if !x.clock.Seconded() || len(all) > 0 && now.Sub(all[len(all)-1].at) < every {
+		return
+	}
+	horizon, _ := sub.data.Horizon()
+	all = slices.DeleteFunc(all, func(a arrival) bool { return horizon.Floor.Covers(a.tips) })
+	if len(all) < maxArrivals {
+		all = append(all, arrival{now, sub.data.Vector(), sub.data.Snapshot(), x.presentCeiling()})
+	}
+	sub.expiry.arrivals = all
+}
+
+// ceilingFor returns the last period of which a report in a batch can hold up its chain.
+func (x *expirer) ceilingFor(sub *subregion, b *signedlog.Batch) roster.Period {
+	for _, a := range sub.expiry.arrivals {
+		if a.held.Holds(b.Head) {
+			return a.ceiling
+		}
+	}
+	return x.presentCeiling()
+}
