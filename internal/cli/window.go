@@ -5,6 +5,7 @@ import (
 	"maps"
 	"net/url"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -13,17 +14,21 @@ import (
 )
 
 // windowFlags are --last, --from and --to, as typed.
-type windowFlags struct{ last, from, to string }
+type windowFlags struct {
+	last     string
+	from, to timeValue
+}
 
 func (f *windowFlags) add(cmd *cobra.Command, byDefault string) {
 	cmd.Flags().StringVar(&f.last, "last", "", "a window of this `duration` that ends now (default "+byDefault+")")
-	cmd.Flags().StringVar(&f.from, "from", "", "the window begins after this RFC 3339 `time`")
-	cmd.Flags().StringVar(&f.to, "to", "", "the window ends at this RFC 3339 `time` (default now)")
+	cmd.Flags().Var(&f.from, "from", "the window begins after this `time`: "+timeForms)
+	cmd.Flags().Var(&f.to, "to", "the window ends at this `time` (default now)")
 }
 
 // params returns those that were given. They are the API's parameters, so its parser reads them.
 func (f *windowFlags) params() url.Values {
-	return setGiven(url.Values{}, map[string]string{"last": f.last, "from": f.from, "to": f.to})
+	from, to := windowEnds(f.from, f.to, time.Now())
+	return setGiven(url.Values{}, map[string]string{"last": f.last, "from": from, "to": to})
 }
 
 // narrow returns the parameters of a condition in the window, which is by default the last 10 minutes.
