@@ -3,12 +3,14 @@ package api
 import (
 	"cmp"
 	"fmt"
+	"slices"
 )
 
 // Limits on a Note, in bytes.
 const (
-	maxName    = 100
-	maxComment = 1000
+	maxName      = 100
+	maxComment   = 1000
+	maxRequestID = 64
 )
 
 // Check refuses a note that is too long for the operator log.
@@ -16,10 +18,39 @@ func (n Note) Check() error {
 	if len(n.By) > maxName || len(n.Comment) > maxComment {
 		return fmt.Errorf("the note is too long: by may have %d bytes and comment %d", maxName, maxComment)
 	}
+	if len(n.RequestID) > maxRequestID {
+		return fmt.Errorf("request_id may have %d bytes", maxRequestID)
+	}
 	return nil
 }
 
 // Action returns the note's entry for the operator log.
 func (n Note) Action(at Time, what, subject string) Action {
-	return Action{At: at, What: what, Subject: subject, By: cmp.Or(n.By, "operator"), Comment: n.Comment}
+	return Action{At: at, What: what, Subject: subject, By: cmp.Or(n.By, "operator"), Comment: n.Comment, RequestID: n.RequestID}
+}
+
+// WithoutRepeats keeps the first entry of each request in a log that is oldest first. A request that
+// was sent to a hung process and then to another may be recorded by both. A repeat is kept
+// if another sort of action on its subject came between, since it then changed something.
+func WithoutRepeats(log []Action) []Action {
+	type run struct {
+		what     string
+		requests map[Action]bool
+	}
+	bySubject := map[string]run{}
+	return slices.DeleteFunc(log, func(a Action) bool {
+		if bySubject[a.Subject].what != a.What {
+			delete(bySubject, a.Subject)
+		}
+		if a.RequestID == "" {
+			return false
+		}
+		if _, begun := bySubject[a.Subject]; !begun {
+			bySubject[a.Subject] = run{a.What, map[Action]bool{}}
+		}
+		a.At = 0
+		repeat := bySubject[a.Subject].requests[a]
+		bySubject[a.Subject].requests[a] = true
+		return repeat
+	})
 }

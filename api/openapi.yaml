@@ -207,6 +207,7 @@ paths:
               properties:
                 by: {type: string, maxLength: 100}
                 comment: {type: string, maxLength: 1000}
+                request_id: {$ref: "#/components/schemas/RequestID"}
                 rules: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/Rule"}}
       responses:
         "200":
@@ -313,6 +314,7 @@ paths:
               properties:
                 by: {type: string, maxLength: 100}
                 comment: {type: string, maxLength: 1000}
+                request_id: {$ref: "#/components/schemas/RequestID"}
                 subregions: {type: string, description: What it is about; by default the whole levee., example: "3,Pump house"}
       responses:
         "200": {$ref: "#/components/responses/Action"}
@@ -451,6 +453,7 @@ components:
             properties:
               by: {type: string, maxLength: 100}
               comment: {type: string, maxLength: 1000}
+              request_id: {$ref: "#/components/schemas/RequestID"}
               shown:
                 description: From the alarm as it was listed. An acknowledgement then covers no more, and clearing one that has grown gives 409.
                 type: object
@@ -467,6 +470,7 @@ components:
             properties:
               by: {type: string, maxLength: 100}
               comment: {type: string, maxLength: 1000}
+              request_id: {$ref: "#/components/schemas/RequestID"}
   responses:
     Answer:
       description: The answer. The status is 409 if it is not complete and `require=complete` was given.
@@ -719,6 +723,7 @@ components:
         disk_size_bytes: &diskSize {type: integer, description: Size of the file system that holds its store.}
         damaged_stores: &damagedStores {type: integer, description: "Damaged stores that it has set aside, and nobody has removed."}
         role: {type: string, enum: [operator, viewer]}
+        token_name: {type: string, description: "The name of the request's token, if it has one."}
         now: {$ref: "#/components/schemas/Time"}
         watermark: {allOf: [{$ref: "#/components/schemas/Time"}], description: "`now` less `lag`: the oldest watermark that an answer can have."}
         start: {$ref: "#/components/schemas/Time"}
@@ -767,6 +772,10 @@ components:
         disk_size_bytes: *diskSize
         damaged_stores: *damagedStores
     # In OpenAPI 3.0 no reference can be made nullable, so Alarm repeats this schema through the anchors.
+    RequestID:
+      description: Any unique text. If a note or an action on an alarm or a sensor is sent again with the same one, to any control process, the operator log shows it once.
+      type: string
+      maxLength: 64
     Action:
       type: object
       required: &actionRequired [at, what, subject, by, comment]
@@ -776,6 +785,7 @@ components:
         subject: {type: string}
         by: {type: string}
         comment: {type: string}
+        request_id: {$ref: "#/components/schemas/RequestID"}
         revision: {type: integer, description: "Its number, if it changed the network's keys, tokens or machines."}
     Reach:
       type: object
@@ -821,6 +831,7 @@ components:
         sha256: {type: string, description: "The hash, in hexadecimal, of a random token that the caller has made. The request is then safe to repeat."}
         by: {type: string, maxLength: 100}
         comment: {type: string, maxLength: 1000}
+        request_id: {$ref: "#/components/schemas/RequestID"}
     NewToken:
       allOf: [{$ref: "#/components/schemas/Token"}, {$ref: "#/components/schemas/Reach"}]
       properties:

@@ -36,6 +36,8 @@ type Action struct {
 	Comment string `json:"comment"`
 	// Revision is its number, if it changed the network's keys, tokens or machines.
 	Revision uint64 `json:"revision,omitempty"`
+	// RequestID is that of its Note.
+	RequestID string `json:"request_id,omitempty"`
 }
 
 // The states of a storage node.

@@ -8,7 +8,9 @@ type Status struct {
 	Vitals
 	// Role is "operator" or "viewer": what the request's token may do.
 	Role string `json:"role"`
-	Now  Time   `json:"now"`
+	// TokenName is that of the request's token, if it has one. The operator log records it.
+	TokenName string `json:"token_name,omitempty"`
+	Now       Time   `json:"now"`
 	// Watermark is Now less the lag: the oldest that an answer can have.
 	Watermark Time        `json:"watermark"`
 	Start     Time        `json:"start"`
@@ -105,4 +107,6 @@ type Note struct {
 	// By is the operator's name, as they give it. A named token's name takes its place.
 	By      string `json:"by"`
 	Comment string `json:"comment"`
+	// RequestID, if given, makes the request safe to repeat at any control process: the log shows it once.
+	RequestID string `json:"request_id,omitempty"`
 }

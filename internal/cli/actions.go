@@ -42,6 +42,10 @@ func noteFlags(cmd *cobra.Command) *api.Note {
 	return note
 }
 
+func requestIDFlag(cmd *cobra.Command, note *api.Note) {
+	cmd.Flags().StringVar(&note.RequestID, "request-id", "", "any unique `text`: a command that is repeated with the same one is logged once")
+}
+
 func byFlag(cmd *cobra.Command, by *string) {
 	cmd.Flags().StringVar(by, "by", os.Getenv("USER"), "your `name`, for the operator log")
 }

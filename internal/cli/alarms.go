@@ -53,6 +53,7 @@ func alarmActionCommand(find func() (client.Config, error), asJSON *bool, what, 
 		Example: fmt.Sprintf("  levee alarms %s ID --comment '%s'", what, comment),
 	}
 	note := noteFlags(cmd)
+	requestIDFlag(cmd, note)
 	cmd.RunE = withClient(find, func(cmd *cobra.Command, args []string, c *client.Client) error {
 		act := func() (*api.Action, error) { return c.ActOnAlarm(cmd.Context(), args[0], what, *note) }
 		// An acknowledgement covers what was shown, so show it. If it cannot be

@@ -20,6 +20,7 @@ func noteCommand() *cobra.Command {
 	var note api.PlacedNote
 	var subregions placesValue
 	byFlag(cmd, &note.By)
+	requestIDFlag(cmd, &note.Note)
 	subregions.add(cmd, "what it is about")
 	asJSON := addJSONFlag(cmd)
 	cmd.RunE = withClient(clusterFlags(cmd), func(cmd *cobra.Command, args []string, c *client.Client) error {

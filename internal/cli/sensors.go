@@ -74,6 +74,7 @@ func rosterCommand(find func() (client.Config, error), asJSON *bool, what, short
 		}),
 	}
 	note := noteFlags(cmd)
+	requestIDFlag(cmd, note)
 	cmd.RunE = withClient(find, func(cmd *cobra.Command, _ []string, c *client.Client) error {
 		done := []api.Action{}
 		for _, id := range ids {

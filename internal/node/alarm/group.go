@@ -209,6 +209,7 @@ func (in Incident) acknowledgements() (all []api.Action, latest *api.Action) {
 		all, whole = union(all, actions), whole && covered
 	}
 	slices.SortStableFunc(all, func(a, b api.Action) int { return cmp.Compare(a.At, b.At) })
+	all = api.WithoutRepeats(all)
 	if whole {
 		latest = new(all[len(all)-1])
 	}

@@ -36,12 +36,12 @@ func (s *Server) actions(c *call) error {
 func (s *Server) actionsIn(c *call, subregions []int, window api.Window) *api.Actions {
 	log := new(api.Actions)
 	log.Actions, log.Unreachable = s.relayedActions.collect(s, c, shardActions, subregions)
-	log.Actions = slices.DeleteFunc(log.Actions, func(a api.Action) bool { return !window.Contains(a.At) })
 	slices.SortFunc(log.Actions, func(a, b api.Action) int {
 		return cmp.Or(cmp.Compare(a.At, b.At), cmp.Compare(a.Subject, b.Subject), cmp.Compare(a.What, b.What), cmp.Compare(a.By, b.By))
 	})
 	// An action on an alarm is recorded in each of the alarm's subregions.
-	log.Actions = slices.Compact(log.Actions)
+	log.Actions = api.WithoutRepeats(slices.Compact(log.Actions))
+	log.Actions = slices.DeleteFunc(log.Actions, func(a api.Action) bool { return !window.Contains(a.At) })
 	return log
 }
 

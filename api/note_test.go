@@ -1,0 +1,27 @@
+package api
+
+import (
+	"slices"
+	"testing"
+)
+
+func TestARepeatedRequestIsLoggedOnceUnlessItChangedSomething(t *testing.T) {
+	note := func(id, comment string) Action {
+		return Note{RequestID: id, Comment: comment}.Action(0, VerbNote, "the levee")
+	}
+	order := func(id, what string) Action { return Note{RequestID: id}.Action(0, what, "sensor 7") }
+	log := []Action{
+		note("a", "sandbags"), note("b", "sandbags"), note("a", "sandbags"), note("a", "more sandbags"), note("", "x"), note("", "x"),
+		order("c", VerbRetire), order("c", VerbRetire), order("", VerbEnroll), order("c", VerbRetire),
+	}
+	for i := range log {
+		log[i].At = Time(i)
+	}
+	var kept []Time
+	for _, a := range WithoutRepeats(log) {
+		kept = append(kept, a.At)
+	}
+	if !slices.Equal(kept, []Time{0, 1, 3, 4, 5, 6, 8, 9}) {
+		t.Errorf("kept %d", kept)
+	}
+}
