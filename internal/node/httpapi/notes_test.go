@@ -1,0 +1,26 @@
+package httpapi
+
+import (
+	"testing"
+
+	"example.com/levee/api"
+)
+
+func TestARequestSentToBothReplicasIsLoggedOnce(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, settled)
+	cheat := must(w.client(0).Alarms(t.Context(), 3)).Alarms[0]
+	for replica := range 2 {
+		must(w.client(replica).Note(t.Context(), api.PlacedNote{Note: api.Note{Comment: "sandbags", RequestID: "a"}}))
+		if resp, body := w.request("POST", "/v1/alarms/"+cheat.ID+"/ack", operatorToken, `{"request_id": "b"}`); resp.StatusCode != 200 {
+			t.Fatal(body)
+		}
+		first := w.now().Stamp()
+		w.eventually("time has passed", func() bool { return w.now().Stamp() > first })
+	}
+	w.eventually("one replica has all four records", func() bool { return len(w.controls[0].Actions()) == 4 })
+	log, acks := must(w.client(0).Actions(t.Context())).Actions, must(w.client(0).Alarms(t.Context(), 3)).Alarms[0].Acknowledgements
+	if len(log) != 2 || len(acks) != 1 {
+		t.Errorf("the log is %+v, and the acknowledgements %+v", log, acks)
+	}
+}
