@@ -87,8 +87,19 @@ func withCork(ctx context.Context, conn net.Conn) context.Context {
 	return ctx
 }
 
-// cork returns that of the call's connection, or nil.
-func (c *call) cork() *corkedConn {
+// connection returns the call's, or nil in a test's own server.
+func (c *call) connection() *corkedConn {
 	corked, _ := c.Context().Value(corkKey{}).(*corkedConn)
 	return corked
+}
+
+// multiplexed reports whether other calls may be using the connection too.
+func (c *call) multiplexed() bool { return c.ProtoMajor > 1 }
+
+// cork returns nil unless the call has its connection to itself.
+func (c *call) cork() *corkedConn {
+	if c.multiplexed() {
+		return nil
+	}
+	return c.connection()
 }

@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -69,7 +68,7 @@ func (ps *feedChunks) await(p *feedChunk) {
 
 // deliver writes every chunk from p on, until the feed ends, the token is
 // revoked, or the reader has gone or fallen behind. It never leaves one out.
-func (ps *feedChunks) deliver(conn net.Conn, p *feedChunk, allowed func() bool) {
+func (ps *feedChunks) deliver(conn outlet, p *feedChunk, allowed func() bool) {
 	for p != nil {
 		ps.await(p)
 		if !allowed() || conn.SetWriteDeadline(p.made.Add(mostBehind)) != nil {
@@ -87,7 +86,7 @@ var gathered = sync.Pool{New: func() any { return new([16 << 10]byte) }}
 // writeReady writes a chunk, and returns the next that it has not written.
 // Small ones that are waiting go in the same write, since that is nearly all
 // of the cost: the busier the server, the less it spends on each event.
-func writeReady(conn net.Conn, p *feedChunk) (*feedChunk, error) {
+func writeReady(conn outlet, p *feedChunk) (*feedChunk, error) {
 	text, next := p.text, p.next
 	if next.isReady() {
 		room := gathered.Get().(*[16 << 10]byte)

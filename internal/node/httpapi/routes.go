@@ -33,6 +33,8 @@ type call struct {
 	permit *admit.Permit
 	// status is zero until the response has begun.
 	status int
+	// afterwards, if set, writes the rest of the response, which does not count towards the call's time.
+	afterwards func()
 }
 
 type route struct {
@@ -130,6 +132,9 @@ func (s *Server) handler(r route) http.HandlerFunc {
 			s.refuse(c, err)
 		}
 		observe(c.status, time.Since(began))
+		if c.afterwards != nil {
+			c.afterwards()
+		}
 		if cutOff {
 			// The connection ends without the closing chunk, so the client knows.
 			panic(http.ErrAbortHandler)

@@ -1,8 +1,6 @@
 package httpapi
 
 import (
-	"bytes"
-	"crypto/tls"
 	"net"
 	"net/http"
 	"time"
@@ -11,18 +9,11 @@ import (
 	"example.com/levee/internal/node/httpapi/admit"
 )
 
-const (
-	// sendBuffer bounds what the kernel keeps for a slow reader.
-	sendBuffer = 64 << 10
-
-	// shardStreamPath is where another process streams on a client's behalf.
-	shardStreamPath = shardPrefix + "stream"
-)
+// shardStreamPath is where another process streams on a client's behalf.
+const shardStreamPath = shardPrefix + "stream"
 
 // stream serves GET /v1/readings/stream. Until the first answer it is an
-// ordinary request, which can be refused with a status. It then takes the
-// connection from net/http, whose goroutines and buffers would cost a stream
-// several times what it needs.
+// ordinary request, which can be refused with a status.
 func (s *Server) stream(c *call) error {
 	params, err := c.params()
 	if err != nil {
@@ -49,13 +40,10 @@ func (s *Server) stream(c *call) error {
 		return err
 	}
 	allowed := s.stillAllowed(c)
-	s.sockets.AddStreams(1)
-	go func() {
+	s.keepOpen(c, conn, func() {
+		defer r.leave()
 		r.feed.feedChunks.deliver(conn, next, allowed)
-		_ = plainConn(conn).Close() // TLS's farewell could block
-		s.sockets.AddStreams(-1)
-		r.leave()
-	}()
+	})
 	return nil
 }
 
@@ -73,8 +61,8 @@ type opening struct {
 	next *feedChunk
 }
 
-// begin sends the headers and the first answer. It returns no connection if the stream ends there.
-func (r *reader) begin(c *call) (net.Conn, *feedChunk, error) {
+// begin sends the headers and the first answer. It returns no outlet if the stream ends there.
+func (r *reader) begin(c *call) (outlet, *feedChunk, error) {
 	var o opening
 	select {
 	case o = <-r.opening:
@@ -90,36 +78,17 @@ func (r *reader) begin(c *call) (net.Conn, *feedChunk, error) {
 		c.begin(http.StatusOK, api.StreamContentType)
 		return nil, nil, nil
 	}
-	header := c.header().Clone()
-	header.Set("Content-Type", api.StreamContentType)
-	header.Set("Connection", "close")
-	header.Set("X-Accel-Buffering", "no") // nginx would otherwise hold events back
-	head := bytes.NewBufferString("HTTP/1.1 200 OK\r\n")
-	_ = header.Write(head) // a Buffer cannot fail
-	head.WriteString("\r\n")
-
-	conn, _, err := http.NewResponseController(c.ResponseWriter).Hijack()
+	conn, head, err := c.openOutlet()
 	if err != nil {
 		return nil, nil, err
 	}
-	c.status = http.StatusOK
-	if tcp, ok := plainConn(conn).(interface{ SetWriteBuffer(bytes int) error }); ok {
-		_ = tcp.SetWriteBuffer(sendBuffer) // without it the system's own bound holds
-	}
 	_ = conn.SetWriteDeadline(time.Now().Add(mostBehind))
 	write := func() error {
-		_, err := (&net.Buffers{head.Bytes(), o.text}).WriteTo(conn)
+		_, err := (&net.Buffers{head, o.text}).WriteTo(conn)
 		return err
 	}
 	if c.permit.Send(write, func() { _ = conn.SetWriteDeadline(time.Now()) }) != nil {
 		o.next = nil // the reader has gone, and there is nobody to tell
 	}
 	return conn, o.next, nil
-}
-
-func plainConn(conn net.Conn) net.Conn {
-	if secured, ok := conn.(*tls.Conn); ok {
-		return secured.NetConn()
-	}
-	return conn
 }
