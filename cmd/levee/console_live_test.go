@@ -1,6 +1,15 @@
 package main
 
-import "github.com/chromedp/chromedp"
+import (
+	"fmt"
+	"net/http"
+	"strings"
+
+	"github.com/chromedp/chromedp"
+	"github.com/chromedp/chromedp/kb"
+
+	"example.com/levee/client"
+)
 
 // renewed waits until the answer on the page has been renewed.
 func renewed(p page) {
@@ -13,15 +22,14 @@ func renewalsLeaveTheReaderAlone(p page) {
 	p.click("[name=live]")
 	p.require("location.search.includes('live=on')")
 	renewed(p)
-	p.do(chromedp.EmulateViewport(390, 800))
+	p.eval("document.querySelector('#rows').style.width = '200px'") // so that the table scrolls sideways
 	p.eval(`(window.cell = document.querySelector('#rows td')), (window.read = cell.textContent), getSelection().selectAllChildren(cell),
 		(document.querySelector('#rows .scroll').scrollLeft = 9), (window.button = document.querySelector('#export')).focus()`)
 	renewed(p)
 	renewed(p)
 	p.see("#rows", "Held while you read")
 	p.require("cell.isConnected && String(getSelection()) === read && document.activeElement === button && document.querySelector('#rows .scroll').scrollLeft === 9")
-	p.do(chromedp.EmulateViewport(1600, 1200))
-	p.eval("getSelection().empty()")
+	p.eval("getSelection().empty(), document.querySelector('#rows').style.width = ''")
 
 	p.enter("[name=lower]", "7")
 	p.see("#edited", "The form has changed")
@@ -57,6 +65,11 @@ func serversFail(p page, r running) {
 	p.see("#link", "Live, from control 1")
 	p.see("#verdict .badge", "complete")
 	renewed(p)
+	p.do(chromedp.Reload())
+	p.see("#link", "Live, from control 1")
+	p.see("#addresses", "control 0 at", "control 1 at")
+	p.see("#alarms", "Misbehaviour in subregion 1")
+	p.see("#verdict .badge", "complete")
 
 	r.fault("pause control 1")
 	p.see("#lost", "No contact with the control center")
@@ -71,4 +84,123 @@ func serversFail(p page, r running) {
 	p.see("#link", "Live, from control 0")
 	p.see("#danger", "Danger (")
 	r.fault("resume control 1")
+}
+
+const ticked = "document.querySelector('[name=live]').checked"
+
+func liveRowsStandStillButAreNotStuck(p page) {
+	p.visit("?kind=pressure&above=80&subregions=1&last=5m&live=on")
+	p.see("#verdict", "in subregion 1.")
+	// Once there has been room for a long sentence, a short one moves nothing.
+	const top = "document.querySelector('#rows').offsetTop - document.querySelector('#answer').offsetTop"
+	p.eval("document.querySelector('#verdict').append('news '.repeat(200)), window.lowest = " + top)
+	renewed(p)
+	p.require(top + " >= lowest && document.querySelector('#rows').nextElementSibling.id === 'pending'")
+
+	for _, hold := range []func(){
+		func() {
+			p.do(chromedp.Click(chromedp.CSS("#gaps .evidence")))
+			p.see("#evidence", "Witnesses")
+			p.do(chromedp.KeyEvent(kb.Escape))
+		},
+		func() {
+			p.click(`#gaps [aria-label="Next page"]`)
+			p.see("#gaps", "Held while you read")
+			p.click("#query button")
+		},
+	} {
+		hold()
+		renewed(p)
+		p.require("!/Held/.test(document.querySelector('#gaps').innerText) && /1–8 of/.test(document.querySelector('#gaps').innerText)")
+	}
+
+	p.require(ticked)
+	p.enter("[name=lower]", "eighty")
+	p.require("!" + ticked)
+	p.click("#query button")
+	p.see("#query-error", "eighty")
+	p.require("!" + ticked)
+	p.enter("[name=lower]", "80\r")
+	p.require(ticked)
+	p.visit("?kind=pressure&subregions=8&from=2020-01-01T00:00:00Z&live=on")
+	p.require("!" + ticked)
+}
+
+// streams returns the sum of the control processes' open streams.
+func (r running) streams() (sum int) {
+	r.Helper()
+	for _, server := range r.info().Control {
+		c, err := client.New(client.Config{Servers: []string{server}, Token: r.info().Token})
+		if err != nil {
+			r.Fatal(err)
+		}
+		defer c.Close()
+		reply, err := c.Do(r.Context(), http.MethodGet, "/metrics", nil)
+		if err != nil {
+			r.Fatal(err)
+		}
+		_, rest, _ := strings.Cut(string(reply.Body), "\nlevee_streams ")
+		var n int
+		if _, err := fmt.Sscan(rest, &n); err != nil {
+			r.Fatal(err)
+		}
+		sum += n
+	}
+	return sum
+}
+
+// sevenTabsAreLive is about plain HTTP, where the browser has six connections for them all.
+func sevenTabsAreLive(p page, r running) {
+	const query = "?kind=pressure&above=80&subregions=8&last=4s&live=on"
+	setHidden := func(tab page, hidden bool) {
+		tab.eval(fmt.Sprintf("Object.defineProperty(document, 'hidden', {value: %t, configurable: true}), document.dispatchEvent(new Event('visibilitychange'))", hidden))
+	}
+	p.visit(query)
+	tabs := []page{p}
+	for range 6 {
+		ctx, closeTab := chromedp.NewContext(p.ctx)
+		defer closeTab()
+		tab := page{p.T, ctx}
+		tab.do(chromedp.Navigate(r.info().Control[0] + "/" + query + "#token=" + r.info().ViewerToken))
+		tabs = append(tabs, tab)
+	}
+	for _, tab := range tabs {
+		tab.see("#verdict", "in subregion 8.")
+		setHidden(tab, false)
+	}
+	for _, tab := range tabs {
+		renewed(tab)
+		if link := tab.text("#link"); link != "● Live" {
+			p.Errorf("a tab says %q", link)
+		}
+	}
+	for _, tab := range tabs {
+		setHidden(tab, true)
+	}
+	eventually(p.T, "the hidden tabs' streams end", func() bool { return r.streams() == 0 })
+	setHidden(p, false)
+	eventually(p.T, "a stream for the tab in sight", func() bool { return r.streams() == 1 })
+}
+
+// serverHangs has a live query and a note begin while the page's own control process hangs.
+func serverHangs(p page, r running) {
+	p.require("!!navigator.serviceWorker.controller")
+	p.click("#handover [aria-label^=Note]")
+	p.enter("#act-comment", "during a hang")
+	// A new first answer may take a minute, and that wait is made endless here: only the move can start it.
+	p.eval("(real => void (setTimeout = (f, ms) => ms < 60000 ? real(f, ms) : 0))(setTimeout)")
+	r.fault("pause control 0")
+	p.click("#act-confirm")
+	p.visit("?kind=pressure&above=7&subregions=8&last=1m&live=on")
+	p.see("#link", "Live, from control 1 at "+strings.TrimPrefix(r.info().Control[1], "http://"))
+	p.see("#notes", "during a hang")
+	p.see("#verdict", "above 7 kPa")
+
+	p.do(chromedp.Reload())
+	p.see("#link", "Live, from control 1")
+	r.fault("resume control 0")
+	r.awaitComplete(8)
+	if found := r.logged("during a hang"); len(found) != 1 {
+		p.Errorf("the note is logged as %+v", found)
+	}
 }

@@ -25,18 +25,20 @@ func TestConsole(t *testing.T) {
 		t.Errorf("the address to share is %s", got)
 	}
 	for _, step := range []func(page){dangerAndTrustAreApart, answerExplainsItself, plotFollowsASensor, rowsSortAndFilter, renewalsLeaveTheReaderAlone, formTakesWhatThePagePrints,
-		formFollowsTheAddress, missingReadingHasWitnesses, mapShowsTheField, smallScreens, cancelledActionStaysCancelled, operatorActs, handover} {
+		formFollowsTheAddress, missingReadingHasWitnesses, mapShowsTheField, smallScreens,
+		worseDangerIsNamedFirst, readingsAreOfTheAlarmsPlace, filterIsForOneQuery, buttonsLeadToThePlace, wideAlarmOpensItsWorstSubregion, acknowledgeIsNearByKeyboard,
+		timesAreReadAsMeant, liveRowsStandStillButAreNotStuck, mapShowsTheField, cancelledActionStaysCancelled, operatorActs, handover, errorsAreInThePagesWords} {
 		step(p)
 	}
-	for _, step := range []func(page){worseDangerIsNamedFirst, readingsAreOfTheAlarmsPlace, filterIsForOneQuery} {
-		step(p)
+	for _, step := range []func(page, running){followedSensorIsSeenToFall, savedProofVerifies, noteOutlastsEscapeALostReplyAndRoutine, sevenTabsAreLive, namedTokenIsNotAskedForAName} {
+		step(p, r)
 	}
-	followedSensorIsSeenToFall(p, r)
-	p.visit("?kind=pressure&above=80&subregions=1&last=5m&live=on")
 	if other := p.eval(`performance.getEntriesByType('resource').filter(e => !e.name.startsWith(location.origin)).map(e => e.name)`); other != "" {
 		t.Errorf("the page loaded %s", other)
 	}
 
+	serverHangs(p, r)
+	p.do(chromedp.Navigate(address + "&live=on"))
 	r.fault("kill storage 7")
 	p.see(`.cell[data-subregion="7"]:has(.blind)`, "✕")
 	p.see("#alarms", "Node down in subregion 7")
@@ -67,7 +69,7 @@ func cancelledActionStaysCancelled(p page) {
 	eventually(p.T, "the first request", func() bool { return p.eval("posts") == "1" })
 	p.see("#act-progress", "0 of ")
 	p.click("#act-cancel")
-	p.click("#silent-4 td button")
+	p.click("#silent-4 td [aria-label^=Retire]")
 	p.eval("release(), setTimeout(() => window.released = true, 200)")
 	eventually(p.T, "the request's return", func() bool { return p.eval("window.released") == "true" })
 	if posts, title := p.eval("posts"), p.text("#act-title"); posts != "1" || title == "" {
@@ -175,7 +177,7 @@ func operatorActs(p page) {
 	}
 
 	p.click("#silent-4 summary")
-	p.click("#silent-4 td button")
+	p.click("#silent-4 td [aria-label^=Retire]")
 	subject := strings.TrimPrefix(p.text("#act-title"), "Retire ")
 	p.enter("#act-comment", "washed away")
 	p.click("#act-confirm")

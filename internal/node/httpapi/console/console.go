@@ -15,8 +15,8 @@ var files embed.FS
 
 // policy lets the page load and reach nothing but its own server and the
 // addresses that follow it, and makes the browser refuse any attempt to turn a string into markup.
-const policy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; base-uri 'none'; form-action 'none'; " +
-	"frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types 'none'; connect-src 'self' "
+const policy = "default-src 'none'; script-src 'self'; worker-src 'self'; style-src 'self'; img-src 'self'; base-uri 'none'; form-action 'none'; " +
+	"frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types worker; connect-src 'self' "
 
 // types is explicit because the system's table can be wrong, and a browser
 // runs no module of the wrong type.

@@ -1,7 +1,7 @@
 // @ts-check
 // Alarms, those that need someone first.
 import { get, poll } from './api.js';
-import { byId, html, update } from './dom.js';
+import { byId, focusOn, html, reveal, update } from './dom.js';
 import { clock, count, coverage, dated, measure, places, signed, unitOf, whereText } from './format.js';
 import { age, status } from './link.js';
 import { askAbout, openMap } from './navigate.js';
@@ -62,7 +62,7 @@ function setDangers(open) {
 
 /** @param {Action} ack */
 const acknowledgement = (ack) => html('p', { class: 'note', title: `${dated(ack.at)} UTC` },
-  'Acknowledged by ', html('bdi', {}, ack.by), ' ', html('q', {}, html('bdi', {}, ack.comment)));
+  'Acknowledged by ', html('bdi', {}, ack.by), ' ', html('q', {}, html('bdi', { class: 'words' }, ack.comment)));
 
 /** @param {Alarm} alarm */
 function card(alarm) {
@@ -98,7 +98,11 @@ function card(alarm) {
 }
 
 export function watchAlarms() {
-  byId('unseen').addEventListener('click', () => byId('alarms').scrollIntoView());
+  byId('unseen').addEventListener('click', () => {
+    const first = byId('alarms').querySelector('article:not(.seen)') ?? byId('alarms');
+    reveal(first);
+    focusOn(first.querySelector('[data-key=Acknowledge]') ?? first);
+  });
   poll(1000, async () => {
     /** @type {{alarms: Alarm[], unreachable?: number[]}} */
     const list = await get('v1/alarms');

@@ -50,11 +50,16 @@ function sentence(query, answer) {
   ].filter(Boolean).join(' ');
 }
 
-/** Saves the same window as the server writes it, with label, watermark and gaps inside. @param {URLSearchParams} query @param {Answer} answer */
-function exportCSV(query, answer) {
-  const fixed = new URLSearchParams({ ...Object.fromEntries(query), from: answer.from, to: answer.to, format: 'csv' });
+/**
+ * Saves the same window as the server writes it, with label, watermark and gaps inside.
+ * @param {URLSearchParams} query @param {Answer} answer @param {'csv' | 'proof'} form
+ */
+function save(query, answer, form) {
+  const fixed = new URLSearchParams({ ...Object.fromEntries(query), from: answer.from, to: answer.to });
   fixed.delete('last');
-  download(`v1/readings?${fixed}`, `levee-${query.get('kind')}-${stamp(answer.to)}.csv`, byId('export-progress'));
+  const name = `${query.get('kind')}-${stamp(answer.to)}`;
+  if (form === 'csv') download(`v1/readings?${fixed}&format=csv`, `levee-${name}.csv`, byId('export-progress'));
+  else download(`v1/proof?${fixed}`, `levee-proof-${name}.json`, byId('export-progress'));
 }
 
 let unit = '';
@@ -66,7 +71,7 @@ const exact = (time) => time.slice(0, -1).replace('T', ' ');
 const place = {
   Subregion: { text: (e) => String(e.subregion), order: (e) => e.subregion },
   km: { text: (e) => e.km?.toFixed(3) ?? 'unknown', order: (e) => e.km ?? -1 },
-  Sensor: { text: (e) => String(e.sensor), order: (e) => e.sensor, cell: (e) => followButton(e.sensor, 'show-plot') },
+  Sensor: { text: (e) => String(e.sensor), order: (e) => e.sensor, cell: (e) => followButton(e.sensor) },
 };
 
 /** @type {ReturnType<typeof pagedTable<Part>>} */
@@ -111,13 +116,25 @@ const showTrend = trendIn(byId('trend'));
 /** The trend is that of the subregion with the followed sensor, or else the highest reading, or else the worst part. @param {URLSearchParams} query @param {Answer} answer */
 function drawFigures(query, answer) {
   const track = trackOf(query);
-  drawPlot(byId('plot'), answer, unit, status.limits[answer.query.kind], track?.readings ?? []);
+  drawPlot(byId('plot'), answer, unit, status.limits[answer.query.kind], track?.answer.query.kind === answer.query.kind ? track.readings : []);
   showFollowed(byId('followed'), query, answer, track);
   const asked = answer.subregions.map((p) => p.subregion);
   const { subregion } = track?.readings.findLast((r) => asked.includes(r.subregion)) ?? highestOf(answer.readings) ?? answer.subregions.toSorted(worstFirst)[0];
   const window = [...query].filter(([name]) => ['kind', 'km', 'last', 'from', 'to'].includes(name));
   showTrend({ ...Object.fromEntries(window), subregions: String(subregion), step: stepFor(answer.from, answer.to) });
 }
+
+// What is on the way comes and goes all the time, so it is last.
+fill(byId('doubts'), parts.element, gaps.element);
+fill(byId('findings'), rows.element, pending.element);
+
+/** While an answer is renewed, nothing above its rows shrinks. So they move only to make room for more than there has been. @param {boolean} keep */
+function keepHeights(keep) {
+  const blocks = ['verdict', 'figure', 'trend', 'doubts'].map((id) => byId(id));
+  const heights = blocks.map((block) => (keep ? `${block.getBoundingClientRect().height}px` : ''));
+  blocks.forEach((block, i) => (block.style.minHeight = heights[i]));
+}
+addEventListener('resize', () => keepHeights(false));
 
 let redraw = () => {};
 const redrawIfShown = () => byId('answer').hidden || redraw();
@@ -130,6 +147,7 @@ addEventListener('show-plot', () => {
 
 /** @param {URLSearchParams} query @param {Answer} answer @param {Occasion} occasion */
 export function showAnswer(query, answer, occasion) {
+  keepHeights(occasion === 'renewed');
   unit = answer.query.unit;
   byId('verdict').className = answer.label;
   if (occasion === 'new') byId('export-progress').textContent = '';
@@ -137,13 +155,12 @@ export function showAnswer(query, answer, occasion) {
     html('div', { class: 'line' },
       badge(answer.label),
       html('span', {}, 'Watermark ', html('b', {}, `${dated(answer.watermark)} UTC`), ', ', age(answer.watermark), ' ago'),
-      html('button', { id: 'export', onclick: () => exportCSV(query, answer) }, 'Export CSV')),
+      html('button', { id: 'export', onclick: () => save(query, answer, 'csv') }, 'Export CSV'),
+      html('button', { id: 'proof', title: 'A signed answer with its evidence, for levee verify', onclick: () => save(query, answer, 'proof') }, 'Save proof')),
     html('p', {}, sentence(query, answer)));
   redraw = () => drawFigures(query, answer);
   redraw();
 
-  const lists = byId('answer-lists');
-  if (!lists.firstChild) fill(lists, [parts, gaps, pending, rows].map((table) => table.element));
   parts.show(answer.subregions.filter((p) => p.label !== 'complete').sort(worstFirst), occasion);
   gaps.show(answer.gaps.toSorted((a, b) => urgency(a) - urgency(b) || newestFirst(a.to, b.to)), occasion);
   pending.show(answer.pending, occasion);

@@ -1,5 +1,6 @@
 // @ts-check
 // Talks to a control process: the one that served the page, until that fails.
+import { reworded, unexplained } from './words.js';
 
 /** A refusal by the server, in its own words. Status 0 means that it did not answer. */
 export class Problem extends Error {
@@ -33,8 +34,21 @@ export const tooLarge = () => new Problem(413, `It is over ${maxJSON / 1e6} MB, 
 /** The address of the control process in use, or empty for the page's own. */
 export let server = '';
 
+let stay = new AbortController();
+
+/** Aborts when the page leaves the process now in use, so that nothing goes on waiting for one that hangs. */
+export const untilMoved = () => stay.signal;
+
 /** @param {string} address */
-export const useServer = (address) => (server = address);
+export function useServer(address) {
+  const left = stay;
+  [server, stay] = [address, new AbortController()];
+  left.abort(new Problem(0, 'The page is moving to another control process.'));
+  refresh();
+}
+
+/** Resolves when a signal aborts. @param {AbortSignal} signal */
+export const aborted = (signal) => new Promise((resolve) => (signal.aborted ? resolve(null) : signal.addEventListener('abort', resolve)));
 
 /** Returns a response that is not a refusal, with its body unread. @param {string} path @param {RequestInit} init */
 export async function send(path, init, from = server) {
@@ -42,16 +56,13 @@ export async function send(path, init, from = server) {
   const response = await fetch(from ? `${from}/${path}` : path, { ...init, cache: 'no-store', headers }).catch(() => null);
   if (!response) throw new Problem(0, 'The server did not answer.');
   if (response.ok) return response;
-  throw new Problem(response.status, (await response.json().catch(() => null))?.detail ?? `The server said ${response.status}.`);
+  throw new Problem(response.status, reworded((await response.json().catch(() => null))?.detail ?? unexplained(response.status)));
 }
 
-/**
- * Reads the whole body before it returns: a download that is cut off is an error.
- * @param {string} path @param {number} timeout in milliseconds @param {RequestInit} [init]
- * @param {(bytes: number) => unknown} [received] may throw, to give up
- */
-export async function request(path, timeout, init = {}, received = () => {}, from = server) {
-  const response = await send(path, { ...init, signal: AbortSignal.timeout(timeout) }, from);
+/** @typedef {(bytes: number) => unknown} Progress is told how much has been received, and may throw to give up. */
+
+/** Reads a whole body: a download that is cut off is an error. @param {Response} response @param {Progress} received */
+async function bodyOf(response, received) {
   const reader = response.body?.getReader();
   const pieces = [];
   try {
@@ -63,17 +74,39 @@ export async function request(path, timeout, init = {}, received = () => {}, fro
   return new Blob(pieces, { type: response.headers.get('Content-Type') ?? '' });
 }
 
-/** @param {string} path @param {URLSearchParams | Record<string, string>} [params] @returns {Promise<any>} */
-export async function get(path, params = {}, timeout = 5000, from = server) {
+/** After a failure, this many milliseconds are enough for the page to find another process. */
+const moveWithin = 1500;
+
+/**
+ * Returns a reply's whole body. Unless it is for one given process, the request follows the page to another.
+ * @param {string} path @param {number} timeout in milliseconds @param {RequestInit} [init] @param {Progress} [received] @param {string} [from]
+ */
+export async function request(path, timeout, init = {}, received = () => {}, from) {
+  const end = AbortSignal.any([AbortSignal.timeout(timeout), init.signal ?? []].flat());
+  for (;;) {
+    const signal = from === undefined ? AbortSignal.any([end, untilMoved()]) : end;
+    try {
+      return await bodyOf(await send(path, { ...init, signal }, from), received);
+    } catch (error) {
+      if (from !== undefined || (error instanceof Problem && error.final)) throw error;
+      await Promise.race([aborted(signal), new Promise((resolve) => setTimeout(resolve, moveWithin))]);
+      if (end.aborted || !signal.aborted) throw error;
+    }
+  }
+}
+
+/** @param {string} path @param {URLSearchParams | Record<string, string>} [params] @param {number} [timeout] @param {string} [from] @returns {Promise<any>} */
+export async function get(path, params = {}, timeout = 5000, from) {
   const body = await request(`${path}?${new URLSearchParams(params)}`, timeout, {}, (size) => {
     if (size > maxJSON) throw tooLarge();
   }, from);
+  if (!body.type.includes('json')) throw new Problem(0, unexplained(200));
   return JSON.parse(await body.text());
 }
 
-/** @param {string} path @param {unknown} body */
-export const post = (path, body) =>
-  request(path, 15000, { method: 'POST', body: JSON.stringify(body), headers: { 'Content-Type': 'application/json' } });
+/** The body must have a request_id, since it may be sent to several processes. @param {string} path @param {unknown} body @param {AbortSignal} signal */
+export const post = (path, body, signal) =>
+  request(path, 15000, { signal, method: 'POST', body: JSON.stringify(body), headers: { 'Content-Type': 'application/json' } });
 
 /** @param {unknown} error */
 export const messageOf = (error) => (error instanceof Error ? error.message : String(error));

@@ -45,8 +45,9 @@ function reshape(node, model) {
 
 /** Gives the focus to an element, so that the keyboard goes on from there. @param {Element} element */
 export function focusOn(element) {
-  if (!element.hasAttribute('tabindex')) element.setAttribute('tabindex', '-1');
-  if (element instanceof HTMLElement) element.focus({ preventScroll: true });
+  if (!(element instanceof HTMLElement)) return;
+  if (element.tabIndex < 0) element.tabIndex = -1; // a button stays in the tab order
+  element.focus({ preventScroll: true });
 }
 
 /** Scrolls an element into sight, unless all of it is. @param {Element} element */

@@ -1,7 +1,7 @@
 // @ts-check
 // What stands behind one gap: the witnesses, the challenges and the signed replies.
 import { get, messageOf } from './api.js';
-import { byId, fill, html } from './dom.js';
+import { byId, fill, focusOn, html } from './dom.js';
 import { bandText, clock, count, dated } from './format.js';
 
 /** @import {Evidence, Gap, Reply} from './types.js' */
@@ -43,6 +43,9 @@ function measured(gap, unit) {
   const where = gap.out_of_range ? 'It is outside the range asked for, so it is not among the rows.' : 'It is among the rows.';
   return `The reading was recovered: ${gap.value.toFixed(1)} ${unit}. ${where}`;
 }
+
+// The browser gives the focus back to the button that opened the dialog, unless a renewal has taken that away.
+byId('evidence').addEventListener('close', () => document.activeElement === document.body && focusOn(byId('doubts')));
 
 /** @param {Gap} gap @param {string} unit */
 export async function openEvidence(gap, unit) {

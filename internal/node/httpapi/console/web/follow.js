@@ -4,7 +4,7 @@
 import { go } from './address.js';
 import { get, renewing } from './api.js';
 import { html, patch } from './dom.js';
-import { badge, clock, highestOf, measure, signed, whereText } from './format.js';
+import { badge, clock, highestOf, measure, whereText } from './format.js';
 import { age } from './link.js';
 import { askAbout, followedSensor, openMap } from './navigate.js';
 
@@ -18,8 +18,10 @@ import { askAbout, followedSensor, openMap } from './navigate.js';
 
 /** @param {Record<string, string>} params @returns {Promise<Track>} */
 async function fetchTrack(params) {
-  /** @type {Answer} */
-  const answer = await get('v1/readings', params, 30000);
+  /** @param {string} kind @returns {Promise<Answer>} */
+  const ask = (kind) => get('v1/readings', { ...params, kind }, 30000);
+  // A map has sensors of both kinds, and the server refuses a query for the wrong one.
+  const answer = await ask(params.kind).catch((error) => (error.status === 400 ? ask(params.kind === 'pressure' ? 'moisture' : 'pressure') : Promise.reject(error)));
   const readings = answer.readings.toSorted((a, b) => a.time.localeCompare(b.time));
   if (readings.length && !missingAfter(answer, readings)) return { answer, readings };
   /** @type {{sensors: Sensor[]}} */
@@ -53,7 +55,9 @@ export const stateText = ({ kind, state, last_heard: heard, subregion, x }) => [
 /** @param {Reading} latest @param {Reading | undefined} before @param {string} unit */
 function changeText(latest, before, unit) {
   const minutes = before ? (Date.parse(latest.time) - Date.parse(before.time)) / 60000 : 0;
-  return before && minutes > 0 && ` ${signed((latest.value - before.value) / minutes)} ${unit} a minute, from ${measure(before.value, unit)} at ${clock(before.time)}.`;
+  if (!before || minutes === 0) return null;
+  const rate = (latest.value - before.value) / minutes;
+  return ` ${rate ? `${rate > 0 ? 'Rising' : 'Falling'} by ${measure(Math.abs(rate), unit)} a minute` : 'Unchanged'}, from ${measure(before.value, unit)} at ${clock(before.time)}.`;
 }
 
 /** @param {number} sensor @param {Track} track @param {boolean} endsNow */
@@ -82,6 +86,6 @@ export function showFollowed(element, query, answer, track) {
       !following && highest && [html('b', {}, `Highest: sensor ${sensor}, `), `${measure(highest.value, answer.query.unit)} at ${clock(highest.time)}, ${whereText(highest)}.`],
       following && (track ? trackText(sensor, track, !to) : [html('b', {}, `Sensor ${sensor}: `), known.failure ? `unknown. ${known.failure}` : 'fetching its readings…'])),
     html('button', { id: 'follow', onclick: () => go({ follow: following ? '' : String(sensor) }, 'show-plot') }, following ? 'Stop following' : 'Follow'),
-    html('button', { id: 'own-readings', onclick: () => askAbout([], { kind: track?.entry?.kind ?? kind, above: '', sensors: String(sensor), last, from, to, follow: String(sensor) }) }, 'All its readings'),
+    html('button', { id: 'own-readings', onclick: () => askAbout([], { kind: track?.answer.query.kind ?? kind, above: '', sensors: String(sensor), last, from, to, follow: String(sensor) }) }, 'All its readings'),
     place && html('button', { id: 'to-map', onclick: () => openMap(place.subregion, sensor) }, 'Map'));
 }

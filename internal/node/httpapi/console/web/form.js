@@ -3,21 +3,23 @@
 import { byId } from './dom.js';
 import { dated } from './format.js';
 import { now } from './link.js';
+import { windowOf } from './times.js';
 
 export const form = byId('query', HTMLFormElement);
 
 /** @param {string} name */
 export const field = (name) => /** @type {HTMLInputElement} */ (form.elements.namedItem(name));
 
-const day = 86400000;
+/** A field left empty means what its placeholder says. @param {string} name */
+const text = (name) => (field(name).value.trim() || field(name).placeholder).replace(/^(all|any)$/i, '');
 
-/** Makes RFC 3339 of a UTC time. A time of day alone is the latest such. Anything else is the server's to refuse. @param {string} text */
-function instant(text) {
-  const [, date, minutes, seconds = ':00'] = text.match(/^(?:(\d{4}-\d\d-\d\d)[ T]+)?(\d\d:\d\d)(:\d\d(?:\.\d+)?)? *(?:UTC|Z)?$/i) ?? [];
-  if (!minutes) return text === 'now' ? '' : text.replace(' ', 'T');
-  /** @param {number} time */
-  const on = (time) => `${date ?? dated(time).slice(0, 10)}T${minutes}${seconds}Z`;
-  return Date.parse(on(now())) > now() ? on(now() - day) : on(now());
+/** Where a picker opens: at its field's time, or else now. @param {'from' | 'to'} name */
+function pickerStart(name) {
+  try {
+    return dated(windowOf(text('from'), text('to'), now())[name] || now());
+  } catch {
+    return dated(now());
+  }
 }
 
 function showWindow() {
@@ -42,14 +44,12 @@ export function fillForm(query) {
   showWindow();
 }
 
-/** @returns {Record<string, string>} */
+/** Throws if a time cannot be read. @returns {Record<string, string>} */
 export function readForm() {
-  /** A field left empty means what its placeholder says. @param {string} name */
-  const text = (name) => (field(name).value.trim() || field(name).placeholder).replace(/^(all|any)$/i, '');
   /** @param {string} name */
   const ranges = (name) => text(name).replace(/(\d) *(?:–|to) *(?=\d)/g, '$1-');
   const window = field('window').value === 'between'
-    ? { from: instant(text('from')), to: instant(text('to')) }
+    ? windowOf(text('from'), text('to'), now())
     : { last: text('last').replaceAll(' ', '').replace(/min$/, 'm').replace(/days?$/, 'd') };
   return Object.assign({
     kind: text('kind'), [text('lowerName')]: text('lower'), [text('upperName')]: text('upper'),
@@ -59,9 +59,9 @@ export function readForm() {
 
 export function startForm() {
   field('window').addEventListener('change', showWindow);
-  for (const name of ['from', 'to']) {
+  for (const name of /** @type {const} */ (['from', 'to'])) {
     const picker = field(`${name}Picker`);
-    picker.addEventListener('focus', () => (picker.value = (instant(field(name).value) || dated(now()).replace(' ', 'T')).slice(0, 16)));
+    picker.addEventListener('focus', () => (picker.value = pickerStart(name).replace(' ', 'T').slice(0, 16)));
     picker.addEventListener('input', () => (field(name).value = picker.value.replace('T', ' ')));
   }
 }

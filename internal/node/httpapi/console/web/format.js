@@ -54,7 +54,7 @@ export function bandText([low, high], unit) {
 }
 
 /** Writes ascending numbers as "2, 44–51", cut short after so many runs. @param {number[]} numbers */
-function runs(numbers, most = 8) {
+export function runs(numbers, most = 8) {
   /** @type {number[][]} */
   const found = [];
   for (const n of numbers) {

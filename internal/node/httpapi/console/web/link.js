@@ -1,8 +1,9 @@
 // @ts-check
 // Watches the connection to the control center, and keeps the server's time.
 import { get, messageOf, poll, Problem, refresh, server, useServer } from './api.js';
-import { byId, html } from './dom.js';
+import { byId, html, update } from './dom.js';
 import { clock, count, dated, duration } from './format.js';
+import { keepCopy } from './offline.js';
 
 /** @import {Status} from './types.js' */
 
@@ -24,13 +25,32 @@ export const now = () => Date.parse(status.now) + performance.now() - heard;
 /** An element that keeps showing how long ago a time was. @param {string} time */
 export const age = (time) => html('span', { 'data-since': time }, duration(now() - Date.parse(time)));
 
+/** The control processes as last heard of. They are stored, so that a page which starts from its copy has somewhere to go. @type {Status['controls']} */
+let controls = JSON.parse(localStorage.getItem('controls') ?? '[]');
+
+/** A link to this view at another process. It carries no token. @param {string} url */
+const addressLink = (url) => html('a', { href: url, onclick: (event) => (event.currentTarget.search = location.search) }, new URL(url).host);
+
+function showAddresses() {
+  const known = controls.flatMap(({ control, url }) => (url ? [{ control, url }] : []));
+  update(byId('addresses'), known, () => known.length > 1 &&
+    ['Every control process serves this page:', known.map(({ control, url }) => html('span', {}, `control ${control} at `, addressLink(url)))]);
+}
+
+/** @param {Status['controls']} latest */
+function remember(latest) {
+  if (JSON.stringify(latest) !== JSON.stringify(controls)) localStorage.setItem('controls', JSON.stringify(latest));
+  controls = latest;
+  showAddresses();
+}
+
 /** @param {string} why */
 function setLost(why) {
   const changed = why !== lost;
   lost = why;
   document.body.classList.toggle('lost', why !== '');
   document.title = why ? 'NO SERVER · Levee' : 'Levee';
-  byId('link').textContent = why ? '✕ No server' : `● Live${server ? `, from control ${status.control}` : ''}`;
+  update(byId('link'), [why, server, status?.control], () => (why ? '✕ No server' : ['● Live', server && `, from control ${status.control} at `, server && addressLink(server)]));
   byId('lost').hidden = !why;
   if (!changed) return;
   const since = status ? ` Nothing on this page is newer than ${clock(status.now)} UTC.` : '';
@@ -63,13 +83,10 @@ async function statusOfAny() {
   } catch (error) {
     const unfit = /** @type {{found?: Status}} */ (error).found;
     if (error instanceof Problem && error.final) throw error;
-    const others = ((unfit ?? status)?.controls ?? []).flatMap((c) => (c.url && c.control !== (unfit ?? status).control ? [c.url] : []));
+    const others = (unfit?.controls ?? controls).flatMap((c) => (c.url && c.control !== (unfit ?? status)?.control ? [c.url] : []));
     const [address, found] = await Promise.any(others.map(async (url) => /** @type {const} */ ([url, await statusOf(url)])))
       .catch(() => (unfit ? /** @type {const} */ ([server, unfit]) : Promise.reject(error)));
-    if (address !== server) {
-      useServer(address);
-      refresh();
-    }
+    if (address !== server) useServer(address);
     return found;
   }
 }
@@ -77,11 +94,14 @@ async function statusOfAny() {
 /** Resolves once the server has answered, and watches it from then on. @param {() => void} refused @returns {Promise<void>} */
 export function connect(refused) {
   setInterval(() => status && tick(), 250);
+  showAddresses();
   return new Promise((resolve) => {
     const beat = async () => {
       status = await statusOfAny();
+      if (!heard && !server) keepCopy();
       heard = performance.now();
-      byId('role').textContent = status.role === 'operator' ? 'Operator' : 'Viewer (read only)';
+      remember(status.controls);
+      byId('role').textContent = [status.token_name, status.role === 'operator' ? 'Operator' : 'Viewer (read only)'].filter(Boolean).join(' · ');
       byId('network').textContent = `${count(status.subregions, 'subregion')} · ${count(status.sensors, 'sensor')}`;
       setLost('');
       resolve();

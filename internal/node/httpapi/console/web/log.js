@@ -10,9 +10,10 @@ import { actionButton, showFailure } from './operator.js';
 /** @import {Action} from './types.js' */
 
 /** @type {Record<string, string>} */
-const verbs = { ack: 'acknowledged alarm', clear: 'cleared alarm', retire: 'retired', enroll: 'enrolled', revoke: 'revoked', note: 'noted', rules: 'applied' };
+const verbs = { ack: 'acknowledged alarm', clear: 'cleared alarm', retire: 'retired', enroll: 'enrolled', revoke: 'revoked', note: 'noted on', rules: 'applied' };
 
-const shown = 8;
+/** So many entries of a list are in sight, and so many more can be unfolded. */
+const [shown, folded] = [8, 200];
 
 /** Gathers the runs of one order given for many sensors. @param {Action[]} actions */
 function runsOf(actions) {
@@ -29,7 +30,15 @@ function runsOf(actions) {
 /** @param {Action[]} run */
 const entry = ([a, ...more]) => html('p', { class: 'entry', 'data-key': `${a.at} ${a.subject}`, title: more.length > 0 && [a, ...more].map((b) => b.subject).join(', ') },
   html('small', {}, dated(a.at)), ' ', html('bdi', {}, a.by), ` ${verbs[a.what] ?? a.what} ${more.length ? count(more.length + 1, 'sensor') : a.subject} `,
-  html('q', {}, html('bdi', {}, a.comment)));
+  html('q', {}, html('bdi', { class: 'words' }, a.comment)));
+
+/** The newest first. @param {string} id @param {string} title @param {Action[][]} runs */
+function listOf(id, title, runs) {
+  const newest = runs.slice(-shown - folded).reverse();
+  return runs.length > 0 && html('section', { id }, html('h3', {}, title), newest.slice(0, shown).map(entry),
+    runs.length > shown && html('details', {}, html('summary', {}, `${number(runs.length - shown)} earlier`), newest.slice(shown).map(entry),
+      runs.length > newest.length && html('p', { class: 'quiet' }, 'For the rest, see ', html('code', {}, 'levee actions'))));
+}
 
 export function watchLog() {
   const hours = html('select', { 'aria-label': 'Length of the report' }, [12, 1, 24, 72].map((h) => html('option', { value: `${h}h` }, `last ${h} h`)));
@@ -40,12 +49,12 @@ export function watchLog() {
   poll(10000, async () => {
     /** @type {{actions: Action[], unreachable?: number[]}} */
     const log = await get('v1/actions');
-    const runs = runsOf(log.actions);
     update(byId('log'), log, () => [
       coverage(log),
-      runs.length === 0 && html('p', { class: 'quiet' }, 'No operator has acted.'),
-      runs.slice(-shown).reverse().map(entry),
-      runs.length > shown && html('p', { class: 'quiet' }, `${number(runs.length - shown)} earlier: see `, html('code', {}, 'levee actions')),
+      log.actions.length === 0 && html('p', { class: 'quiet' }, 'No operator has acted.'),
+      // Notes are for the next person, so no routine action may push them out of sight.
+      listOf('notes', 'Notes', runsOf(log.actions.filter((a) => a.what === 'note'))),
+      listOf('actions', 'Actions', runsOf(log.actions.filter((a) => a.what !== 'note'))),
     ]);
   }, showFailure('log'));
 }

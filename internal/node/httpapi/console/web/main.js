@@ -1,7 +1,7 @@
 // @ts-check
 import { watchAlarms } from './alarms.js';
 import { setToken, token } from './api.js';
-import { byId } from './dom.js';
+import { byId, update } from './dom.js';
 import { watchLevee } from './levee.js';
 import { connect } from './link.js';
 import { watchLog } from './log.js';
@@ -15,12 +15,13 @@ function askForToken(why) {
   byId('lost').hidden = true;
   byId('sign-in').hidden = false;
   byId('sign-in-error').textContent = why;
-  byId('link').textContent = 'Signed out';
+  update(byId('link'), null, () => 'Signed out');
 }
 
 // A new token reloads the page, so nothing that the last one saw or could do is left.
 /** @param {string} value */
 function switchTo(value) {
+  sessionStorage.clear();
   setToken(value);
   location.reload();
 }
@@ -31,6 +32,9 @@ byId('sign-in').addEventListener('submit', (event) => {
 });
 byId('sign-out').addEventListener('click', () => switchTo(''));
 addEventListener('hashchange', () => switchTo(token()));
+
+// The header stays on screen, and is higher where it wraps. Nothing may be scrolled to behind it.
+new ResizeObserver(([top]) => (document.documentElement.style.scrollPaddingTop = `${top.contentRect.height + 8}px`)).observe(byId('top'));
 
 // A browser refuses to send any other characters, which would look like a server that is down.
 if (/[^!-~]/.test(token())) {

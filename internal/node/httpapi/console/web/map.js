@@ -1,11 +1,13 @@
 // @ts-check
 // A subregion from above. Pressure and silence come from the control center;
 // routes come from the radio simulator, since no real node knows them all.
-import { go, params } from './address.js';
+import { go } from './address.js';
 import { keySymbol } from './axes.js';
 import { html, patch, svg } from './dom.js';
+import { stateText } from './follow.js';
 import { clock, highestOf, measure, whereText } from './format.js';
 import { status } from './link.js';
+import { followedSensor } from './navigate.js';
 
 /** @import {RadioMap, Reading, Sensor, Station} from './types.js' */
 
@@ -51,13 +53,16 @@ export function drawMap(element, subregion, known, pressure, radio) {
     (radio ? `; on the air ${percent(s.transmit_share)} of the time` : '');
   const busiest = radio?.sensors.toSorted((a, b) => b.transmit_share - a.transmit_share)[0];
   const highest = highestOf([...latest.values()]);
-  const followed = heard.find((s) => String(s.sensor) === params().get('follow'));
+  const named = known.find((s) => s.sensor === followedSensor());
+  const [followed, itsLatest] = [heard.find((s) => s.sensor === named?.sensor), latest.get(followedSensor())];
 
   /** @param {SVGElement} symbol @param {string} meaning */
   const entry = (symbol, meaning) => html('span', {}, keySymbol(symbol), meaning);
-  const wasFollowing = element.querySelector('.ring')?.id;
+  const [isNew, wasFollowing] = [!element.firstChild, element.querySelector('svg > .ring[id]')?.id];
   patch(element,
     highest && html('p', {}, html('b', {}, `Highest now: sensor ${highest.sensor}, `), `${measure(highest.value, 'kPa')}, ${whereText(highest)}.`),
+    named && html('p', { 'data-key': 'followed' }, html('b', {}, `Following sensor ${named.sensor}: `),
+      itsLatest && named.state === 'reporting' ? `${measure(itsLatest.value, 'kPa')} at ${clock(itsLatest.time)}, ${whereText(itsLatest)}.` : stateText(named)),
     html('div', { class: 'scroll', 'data-key': 'ground' },
       svg('svg', { viewBox: `0 0 ${width} ${depth + 2 * margin + 10}`, role: 'img', 'aria-label': `Map of subregion ${subregion}` },
         svg('rect', { class: 'ground', x: margin, y: margin, width: width - 2 * margin, height: depth }),
@@ -68,7 +73,8 @@ export function drawMap(element, subregion, known, pressure, radio) {
           svg('title', {}, describe(s, latest.get(s.sensor))))),
         svg('rect', { class: 'storage', x: sx - 8, y: sy - 8, width: 16, height: 16 }, svg('title', {}, `Storage ${subregion}`)),
         heard.filter((s) => s.state === 'silent').map((s) =>
-          svg('path', { class: 'hushed', d: cross(...point(s)) }, svg('title', {}, `Sensor ${s.sensor}, silent since ${clock(s.last_heard ?? 0)}`))),
+          svg('path', { class: 'hushed', d: cross(...point(s)), 'data-key': s.sensor, onclick: () => go({ follow: String(s.sensor) }) },
+            svg('title', {}, `Sensor ${s.sensor}, silent since ${clock(s.last_heard ?? 0)}`))),
         followed && svg('circle', { class: 'ring', id: `ring-${followed.sensor}`, cx: point(followed)[0], cy: point(followed)[1], r: 18 }))),
     html('div', { class: 'key' },
       entry(svg('path', { class: 'station', d: 'M2 7a5 5 0 1 0 10 0a5 5 0 1 0 -10 0' }), 'latest pressure, by size'),
@@ -80,6 +86,9 @@ export function drawMap(element, subregion, known, pressure, radio) {
       html('span', { class: 'readout' }, radio
         ? `${busiest ? `Busiest: sensor ${busiest.sensor}, on the air ${percent(busiest.transmit_share)} of the last 5 min. ` : ''}Routes and load are the radio simulator's.`
         : 'The radio simulator did not answer, so routes and load are not shown.')));
-  const ring = element.querySelector('.ring');
-  if (ring && ring.id !== wasFollowing) ring.scrollIntoView({ block: 'nearest', inline: 'center' });
+
+  // On a narrow screen the map scrolls sideways, to the sensor that is newly followed or at first to the highest.
+  const centre = followed ? wasFollowing !== `ring-${followed.sensor}` && followed : isNew && byNumber.get(highest?.sensor ?? -1);
+  const ground = element.querySelector('.scroll');
+  if (centre && ground) ground.scrollLeft = (point(centre)[0] / width) * ground.scrollWidth - ground.clientWidth / 2;
 }

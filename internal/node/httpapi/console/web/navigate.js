@@ -29,6 +29,8 @@ export const openMap = (subregion, sensor) => go({ map: String(subregion), ...(s
 /** The number of the sensor that is followed, or NaN. */
 export const followedSensor = () => Number(params().get('follow') ?? NaN);
 
-/** A sensor's number, which follows it when pressed. @param {number} sensor @param {'show-plot' | 'show-map'} where */
-export const followButton = (sensor, where) =>
-  html('button', { class: 'plain', 'aria-label': `Follow sensor ${sensor}`, onclick: () => go({ follow: String(sensor) }, where) }, sensor);
+/** A sensor's number. Pressing it follows the sensor in the plot, or on a subregion's map. @param {number} sensor @param {number} [subregion] */
+export const followButton = (sensor, subregion) => html('button', {
+  class: 'plain', 'aria-label': `Follow sensor ${sensor}`,
+  onclick: () => (subregion === undefined ? go({ follow: String(sensor) }, 'show-plot') : openMap(subregion, sensor)),
+}, sensor);

@@ -1,50 +1,81 @@
 // @ts-check
 // Operators' actions.
-import { messageOf, post, refresh } from './api.js';
+import { messageOf, post, Problem, refresh } from './api.js';
 import { byId, focusOn, html, update } from './dom.js';
 import { status } from './link.js';
 
-let opened = 0;
+const dialog = byId('act', HTMLDialogElement);
+const [by, comment, confirm] = [byId('act-by', HTMLInputElement), byId('act-comment', HTMLTextAreaElement), byId('act-confirm', HTMLButtonElement)];
+
+/** Ends the action that the dialog was last opened for. */
+let action = new AbortController();
+
+/** Has a field refuse more than the log takes. @param {HTMLInputElement | HTMLTextAreaElement} field @param {number} bytes */
+function limit(field, bytes) {
+  const over = new TextEncoder().encode(field.value).length - bytes;
+  field.setCustomValidity(over > 0 ? `This is too long for the log. Shorten it by up to ${over} characters.` : '');
+}
+
+/**
+ * What has been typed for an action that is not yet confirmed. It outlasts the dialog and a reload. While
+ * the request stays as it was sent it keeps its id, so the log has it once however often it is repeated.
+ * @typedef {{text: string, sent?: string, id?: string}} Draft
+ */
 
 /** Asks for a name and a comment, and posts them to each path. @param {string} verb @param {string} subject @param {string} effect @param {string[]} paths @param {object} [more] other fields to post */
 function confirmAction(verb, subject, effect, paths, more) {
-  const dialog = byId('act', HTMLDialogElement);
-  const [by, comment, confirm] = [byId('act-by', HTMLInputElement), byId('act-comment', HTMLTextAreaElement), byId('act-confirm', HTMLButtonElement)];
+  action.abort();
+  const { signal } = (action = new AbortController());
+  const [progress, error, card] = [byId('act-progress'), byId('act-error'), document.activeElement?.closest('.card')];
+  const key = `draft ${paths}`;
+  /** @type {Draft} */
+  const draft = JSON.parse(sessionStorage.getItem(key) ?? '{"text": ""}');
+  /** @param {Partial<Draft>} changes */
+  const keep = (changes) => sessionStorage.setItem(key, JSON.stringify(Object.assign(draft, changes)));
+
   byId('act-title').textContent = `${verb} ${subject}`;
   byId('act-effect').textContent = effect;
-  byId('act-error').textContent = '';
-  confirm.textContent = verb;
-  const progress = byId('act-progress');
-  progress.textContent = '';
-  const card = document.activeElement?.closest('.card');
-  dialog.onclose = () => card && document.activeElement === document.body && focusOn(card); // the button may be gone
-  by.value = sessionStorage.getItem('name') ?? '';
-  comment.value = '';
-  let done = 0; // a second try goes on from the one that failed
-  // The dialog is shared, so that it is open does not say that this action is still wanted.
-  const mine = ++opened;
-  const wanted = () => dialog.open && mine === opened;
-  confirm.disabled = false;
+  [confirm.textContent, confirm.disabled, progress.textContent, error.textContent] = [verb, false, '', ''];
+  // The log takes a named token's name, whatever is sent.
+  byId('act-name').hidden = !!status.token_name;
+  [by.value, comment.value] = [status.token_name ?? sessionStorage.getItem('name') ?? '', draft.text];
+  const checkLengths = () => [limit(by, 100), limit(comment, 1000)];
+  checkLengths();
+  byId('act-form').oninput = () => {
+    checkLengths();
+    keep({ text: comment.value });
+  };
   byId('act-cancel').onclick = () => dialog.close();
+  dialog.onclose = () => {
+    if (dialog.open) return; // it has been opened again since
+    action.abort();
+    if (card && document.activeElement === document.body) focusOn(card); // the button may be gone
+  };
+
+  let done = 0; // a second try goes on from the one that failed
+  const wanted = () => dialog.open && !signal.aborted;
   byId('act-form').onsubmit = async (event) => {
     event.preventDefault();
     sessionStorage.setItem('name', by.value);
     const note = { ...more, by: by.value.trim(), comment: comment.value };
-    confirm.disabled = true;
+    if (draft.sent !== JSON.stringify(note)) keep({ sent: JSON.stringify(note), id: crypto.getRandomValues(new BigUint64Array(1))[0].toString(16) });
+    [confirm.disabled, error.textContent] = [true, ''];
     let failure = '';
     try {
       for (; done < paths.length && wanted(); done++) {
-        if (paths.length > 1) progress.textContent = `${done} of ${paths.length} done…`;
-        await post(paths[done], note);
+        progress.textContent = paths.length > 1 ? `${done} of ${paths.length} done…` : 'Saving…';
+        await post(paths[done], { ...note, request_id: draft.id }, signal);
       }
-    } catch (error) {
-      failure = `${done ? `${done} of ${paths.length} done. ` : ''}Not confirmed: ${messageOf(error)}`;
+    } catch (problem) {
+      const advice = problem instanceof Problem && problem.status === 0 ? ` Press ${verb} again: the log will have it only once.` : '';
+      failure = `${done ? `${done} of ${paths.length} done. ` : ''}Not confirmed: ${messageOf(problem)}${advice}`;
     }
+    if (done === paths.length) sessionStorage.removeItem(key);
     refresh();
     if (!wanted()) return;
-    byId('act-error').textContent = failure;
-    confirm.disabled = false;
-    if (!failure) dialog.close();
+    [confirm.disabled, progress.textContent, error.textContent] = [false, '', failure];
+    if (failure) confirm.focus();
+    else dialog.close();
   };
   dialog.showModal();
 }

@@ -45,54 +45,84 @@ function paced(draw, signal) {
   };
 }
 
-async function ask() {
+/** Whether the answer is being kept up to date. The box always shows this, and not what the address wants. @param {boolean} live */
+const setLive = (live) => (field('live').checked = live);
+
+/** @param {Occasion} occasion what the first answer is, if the query is the one on the page */
+async function ask(occasion) {
   request.abort();
   const { signal } = (request = new AbortController());
   const query = current();
-  /** @type {Occasion} */
-  let occasion = shown === String(query) ? 'again' : 'new';
+  const live = setLive(params().has('live') && query.has('last'));
+  if (shown !== String(query)) occasion = 'new';
   asked = wanted();
   byId('answer').hidden ||= occasion === 'new';
   byId('query-error').textContent = '';
-  setEdited(false);
+  byId('edited').hidden = true;
   form.ariaBusy = 'true';
   /** @param {Answer} answer */
   const draw = (answer) => {
     form.ariaBusy = 'false';
+    byId('query-error').textContent = '';
     byId('answer').hidden = false;
+    byId('answer').classList.remove('stale');
     showAnswer(query, answer, occasion);
     [shown, occasion] = [String(query), 'renewed'];
   };
   try {
-    if (params().has('live') && query.has('last')) return await stream(query, signal, paced(draw, signal));
+    // A hidden tab keeps no stream: it would take a connection from those in sight, for nobody to read.
+    if (live && !document.hidden) return await stream(query, signal, paced(draw, signal), (why) => (byId('query-error').textContent = `No answer yet, still asking: ${why}`));
     const answer = await get('v1/readings', query, 60000);
     if (!signal.aborted) draw(answer);
   } catch (error) {
-    if (signal.aborted) return;
-    form.ariaBusy = 'false';
-    byId('answer').hidden = true;
-    byId('query-error').textContent = `No answer: ${messageOf(error)}`;
+    if (!signal.aborted) refuse(error);
   }
 }
 
-/** No answer stands at full strength, or is renewed, under a form that asks something else. @param {boolean} edited */
-function setEdited(edited) {
-  byId('answer').classList.toggle('stale', edited);
-  byId('edited').hidden = !edited;
-  if (!edited) return;
+/** Ends the latest request. Its answer no longer stands at full strength. */
+function stop() {
   request.abort();
+  setLive(false);
   form.ariaBusy = 'false';
+  byId('answer').classList.add('stale');
   byId('query-error').textContent = '';
+}
+
+/** @param {unknown} error */
+function refuse(error) {
+  stop();
+  byId('answer').hidden = byId('edited').hidden = true;
+  byId('query-error').textContent = `No answer: ${messageOf(error)}`;
+}
+
+/** @param {boolean} live */
+function submit(live) {
+  try {
+    const query = readForm();
+    askFor({ ...query, live: live && query.last ? 'on' : '' });
+  } catch (error) {
+    refuse(error);
+  }
 }
 
 export function startQueries() {
   startForm();
   fill(byId('stretches'), status.stretches.map((stretch) => html('option', { value: stretch.name })));
-  form.addEventListener('input', (event) => event.target !== field('live') && setEdited(true));
-  field('live').addEventListener('change', () => askFor({ ...readForm(), live: field('live').checked ? 'on' : '' }));
+  form.addEventListener('input', (event) => {
+    if (event.target === field('live')) return;
+    stop();
+    byId('edited').hidden = false;
+    byId('edited').textContent = `The form has changed${params().has('live') ? ', so nothing is kept up to date' : ''}. Press Ask for its answer.`;
+  });
+  field('live').addEventListener('change', () => submit(field('live').checked));
   form.addEventListener('submit', (event) => {
     event.preventDefault();
-    askFor(readForm());
+    submit(params().has('live'));
+  });
+  document.addEventListener('visibilitychange', () => {
+    if (!field('live').checked) return;
+    byId('answer').classList.add('stale');
+    ask('renewed');
   });
   addEventListener('ask', () => (asked = ''));
   addEventListener('show-query', () => {
@@ -100,9 +130,8 @@ export function startQueries() {
     field('kind').focus({ preventScroll: true });
   });
   follow(() => {
-    field('live').checked = params().has('live');
     if (asked === wanted()) return;
     fillForm(current());
-    ask();
+    ask('again');
   });
 }

@@ -1,10 +1,10 @@
 // @ts-check
 // Silent sensors, by where they were last heard, and the lone ones that are only for maintenance.
-import { go } from './address.js';
 import { get, poll } from './api.js';
 import { byId, html, update } from './dom.js';
 import { count, coverage } from './format.js';
 import { age } from './link.js';
+import { followButton, openMap } from './navigate.js';
 import { actionButton, showFailure } from './operator.js';
 import { table } from './table.js';
 
@@ -26,7 +26,7 @@ const enroll = (sensor) => actionButton('Enroll', subjectOf([sensor]),
 
 /** @type {Record<string, (sensor: Sensor) => import('./dom.js').Child>} */
 const columns = {
-  Sensor: (s) => s.sensor,
+  Sensor: (s) => followButton(s.sensor, s.subregion),
   Kind: (s) => s.kind,
   'Last heard': (s) => (s.last_heard ? [age(s.last_heard), ' ago'] : 'never'),
   '': (s) => (s.state === 'silent' ? retire([s]) : enroll(s)),
@@ -39,7 +39,7 @@ export const sensorTable = (sensors) => table(sensors, { Sensor: columns.Sensor,
 const groupOf = ([subregion, sensors]) => html('details', { id: `silent-${subregion}` },
   html('summary', {}, html('b', {}, `Subregion ${subregion}`), `: ${count(sensors.length, 'sensor')}`),
   html('div', { class: 'buttons' },
-    html('button', { onclick: () => go({ map: String(subregion) }) }, 'Map'),
+    html('button', { onclick: () => openMap(subregion) }, 'Map'),
     sensors.length > 1 && [html('span', { class: 'quiet' }, `All ${sensors.length}:`), retire(sensors)]),
   table(sensors, columns));
 

@@ -1,6 +1,6 @@
 // @ts-check
 // A standing query: its events, added up to an answer.
-import { maxJSON, messageOf, Problem, send, tooLarge } from './api.js';
+import { aborted, get, maxJSON, messageOf, Problem, send, tooLarge, untilMoved } from './api.js';
 
 /** @import {Answer, Gap, Label, Pending, Reading} from './types.js' */
 
@@ -66,39 +66,68 @@ class Sum {
   }
 }
 
+/** Over HTTP/1.1 a browser opens six connections to a server, for all its tabs together, and a stream keeps one. So many may. */
+const seats = 2;
+
+/** Reports whether this tab may keep a stream until the signal ends it. @param {AbortSignal} signal */
+async function takeSeat(signal) {
+  const multiplexed = performance.getEntriesByType('resource').some((entry) => 'nextHopProtocol' in entry && entry.nextHopProtocol === 'h2');
+  if (multiplexed || !navigator.locks) return true;
+  for (let seat = 0; seat < seats; seat++) {
+    const taken = await new Promise((resolve) => navigator.locks.request(`stream ${seat}`, { ifAvailable: true }, (lock) => {
+      resolve(lock !== null);
+      return lock && aborted(signal);
+    }));
+    if (taken) return true;
+  }
+  return false;
+}
+
 /**
  * Follows a query until the signal ends it, across breaks and replicas. It throws only if the query is refused.
+ * A tab that gets no seat asks for the whole answer again and again instead.
  * @param {URLSearchParams} query @param {AbortSignal} signal @param {(answer: () => Answer) => void} changed
+ * @param {(why: string) => void} delayed is told of each failure before the first answer
  */
-export async function stream(query, signal, changed) {
+export async function stream(query, signal, changed, delayed) {
   /** @type {Sum | undefined} */
   let sum;
   const tell = () => sum && !signal.aborted && changed(() => /** @type {Sum} */ (sum).answer());
+
+  /** @param {AbortSignal} end @param {(patience: number) => void} expect gives the next label so long */
+  async function read(end, expect) {
+    expect(60000); // the first answer may be large
+    for await (const [name, data] of eventsOf(await send(`v1/readings/stream?${query}&parts=all`, { signal: end }))) {
+      if (name === 'answer') sum = new Sum(data);
+      else if (name === 'change') sum?.add(data);
+      else if (name === 'label' && sum) sum.heading = { ...sum.heading, ...data };
+      if (name !== 'change') expect(labelPatience);
+      tell();
+    }
+    throw new Problem(0, 'The stream has ended.');
+  }
+
   while (!signal.aborted) {
     const attempt = new AbortController();
-    const lapse = () => attempt.abort(new Problem(0, 'No label has come for 2 s.'));
-    let timer = setTimeout(lapse, 60000); // the first answer may be large
+    const end = AbortSignal.any([signal, attempt.signal, untilMoved()]);
+    let [timer, pause] = [0, 500];
     try {
-      const response = await send(`v1/readings/stream?${query}&parts=all`, { signal: AbortSignal.any([signal, attempt.signal]) });
-      for await (const [name, data] of eventsOf(response)) {
-        if (name === 'answer') sum = new Sum(data);
-        else if (name === 'change') sum?.add(data);
-        else if (name === 'label' && sum) sum.heading = { ...sum.heading, ...data };
-        if (name !== 'change') {
+      if (await takeSeat(end)) {
+        await read(end, (patience) => {
           clearTimeout(timer);
-          timer = setTimeout(lapse, labelPatience);
-        }
-        tell();
-      }
-      sum?.lapse('The stream has ended.');
+          timer = setTimeout(() => attempt.abort(new Problem(0, `No label has come for ${patience / 1000} s.`)), patience);
+        });
+      } else [sum, pause] = [new Sum(await get('v1/readings', query, 10000)), 1000];
     } catch (error) {
-      if (!signal.aborted && (!sum || (error instanceof Problem && error.final))) throw error;
-      sum?.lapse(messageOf(attempt.signal.reason ?? error));
+      if (signal.aborted) return;
+      if (error instanceof Problem && error.final) throw error;
+      if (sum) sum.lapse(messageOf(end.reason ?? error));
+      else delayed(messageOf(end.reason ?? error));
     } finally {
       clearTimeout(timer);
       attempt.abort();
     }
     tell();
-    await new Promise((resolve) => setTimeout(resolve, 500));
+    await new Promise((resolve) => setTimeout(resolve, pause));
   }
 }

@@ -1,8 +1,9 @@
 // @ts-check
 // The levee as a strip: for each subregion a bar of danger above a sign of trust.
-import { follow, go, params } from './address.js';
+import { follow, params } from './address.js';
 import { byId, fill, html } from './dom.js';
 import { count, labels, signs } from './format.js';
+import { openMap } from './navigate.js';
 
 /** @import {Cell} from './situation.js' */
 
@@ -26,7 +27,7 @@ function layOut(subregions) {
     const sign = html('span');
     const button = html('button', {
       class: 'cell', 'data-subregion': i, tabindex: i ? -1 : 0,
-      onclick: () => go({ map: String(i) }), onkeydown: (event) => step(event, i),
+      onclick: () => openMap(i), onkeydown: (event) => step(event, i),
     }, gauge, sign);
     return { button, gauge, sign };
   });

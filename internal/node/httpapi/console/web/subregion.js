@@ -2,8 +2,8 @@
 // One subregion: its storage node, the map of its sensors, and its trend.
 import { follow, go, params } from './address.js';
 import { get, messageOf, poll, refresh } from './api.js';
-import { byId, fill, html, patch, update } from './dom.js';
-import { count, coverage } from './format.js';
+import { byId, fill, focusOn, html, patch, reveal, update } from './dom.js';
+import { count, coverage, runs } from './format.js';
 import { now, status } from './link.js';
 import { drawMap } from './map.js';
 import { askAbout } from './navigate.js';
@@ -22,17 +22,31 @@ const showTrend = trendIn(trend);
 /** @type {string | null} */
 let opened = null;
 
+/** What had the focus when the panel was asked for. It gets it back. @type {Element | null} */
+let opener = null;
+
+/** Whether the panel has been asked for since it was last drawn. It grows then, and must be brought into sight again. */
+let awaited = false;
+
+function close() {
+  const back = opener?.checkVisibility() && opener !== document.body ? opener : document.querySelector(`.cell[data-subregion="${opened}"]`);
+  go({ map: '' });
+  if (!back) return;
+  focusOn(back);
+  back.scrollIntoView({ block: 'nearest' });
+}
+
 /** @param {number} subregion */
 function drawHeading(subregion) {
   /** @param {number} to @param {string} text */
-  const neighbour = (to, text) => to >= 0 && to < status.subregions && html('button', { onclick: () => go({ map: String(to) }) }, text);
+  const neighbour = (to, text) => to >= 0 && to < status.subregions && html('button', { 'data-key': to - subregion, onclick: () => go({ map: String(to) }) }, text);
   const km = [subregion, subregion + 1].map((s) => ((s * status.length) / 1000).toFixed(1));
   const names = status.stretches.filter((s) => s.subregions.includes(subregion)).map((s) => `, ${s.name}`);
   patch(heading,
     html('h3', {}, `Subregion ${subregion}${names.join('')}, km ${km[0]} to ${km[1]}`),
     neighbour(subregion - 1, `‹ ${subregion - 1}`), neighbour(subregion + 1, `${subregion + 1} ›`),
     html('button', { onclick: () => askAbout([subregion]) }, 'Readings'),
-    html('button', { onclick: () => go({ map: '' }) }, 'Close'));
+    html('button', { onclick: close }, 'Close'));
 }
 
 async function look() {
@@ -50,14 +64,19 @@ async function look() {
   if (asked !== opened) return;
   const here = list.sensors.filter((s) => s.subregion === subregion);
   const states = Map.groupBy(here, (s) => s.state);
-  const resting = here.filter((s) => s.state === 'retired' || s.state === 'spare');
+  const [silent, resting] = [states.get('silent') ?? [], here.filter((s) => s.state === 'retired' || s.state === 'spare')];
   patch(facts, coverage(list), html('p', {},
     'Storage node ', html('b', {}, node.state), node.reason ? ` (${node.reason})` : '', `, its log on ${count(node.copies, 'node')}. Sensors: `,
     [...states].sort().map(([state, members]) => `${members.length} ${state}`).join(', '), '.'));
   drawMap(map, subregion, here, pressure.readings, radio);
   showTrend({ kind: 'pressure', subregions: asked, last: '30m', step: stepFor(now() - 1800000, now()) });
-  update(idle, resting, () => resting.length > 0 &&
-    html('details', { id: 'resting' }, html('summary', {}, ['retired', 'spare'].filter((state) => states.has(state)).map((state) => count(states.get(state)?.length ?? 0, `${state} sensor`)).join(' and ')), sensorTable(resting)));
+  update(idle, [silent, resting], () => [
+    silent.length > 0 && html('details', { id: 'hushed' }, html('summary', {}, `${count(silent.length, 'silent sensor')}: ${runs(silent.map((s) => s.sensor), 20)}`), sensorTable(silent)),
+    resting.length > 0 && html('details', { id: 'resting' },
+      html('summary', {}, ['retired', 'spare'].filter((state) => states.has(state)).map((state) => count(states.get(state)?.length ?? 0, `${state} sensor`)).join(' and ')), sensorTable(resting)),
+  ]);
+  if (awaited) reveal(byId('subregion'));
+  awaited = false;
 }
 
 /** @param {string} text */
@@ -70,7 +89,14 @@ function showInstead(text) {
 
 export function watchSubregion() {
   const panel = byId('subregion');
-  fill(panel, heading, facts, map, trend, idle);
+  fill(panel, heading, facts, map, idle, trend);
+  panel.addEventListener('keydown', (event) => event.key === 'Escape' && close());
+  addEventListener('show-map', () => {
+    if (!panel.contains(document.activeElement)) opener = document.activeElement;
+    [awaited, panel.hidden] = [true, false];
+    focusOn(panel);
+    reveal(panel);
+  });
   follow(() => {
     const wanted = params().get('map')?.match(/^\d{1,5}$/)?.[0] ?? null;
     if (wanted !== null) refresh(); // another sensor may be followed
@@ -80,7 +106,7 @@ export function watchSubregion() {
     if (opened === null) return;
     drawHeading(Number(opened));
     showInstead('Fetching…');
-    panel.scrollIntoView({ block: 'nearest' });
+    awaited = true;
   });
   poll(3000, look, (error) => showInstead(`Unknown. ${messageOf(error)}`));
 }

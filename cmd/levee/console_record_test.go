@@ -1,0 +1,80 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/chromedp/chromedp"
+	"github.com/chromedp/chromedp/kb"
+
+	"example.com/levee/api"
+)
+
+// These steps leave a record: proofs, notes and the operator log.
+
+func savedProofVerifies(p page, r running) {
+	p.visit("?kind=pressure&subregions=8&last=6s")
+	p.see("#verdict", "pressure readings in subregion 8.")
+	file := filepath.Join(p.TempDir(), "proof.json")
+	if err := os.WriteFile(file, []byte(p.download("#proof", "levee-proof-*.json")), 0o600); err != nil {
+		p.Fatal(err)
+	}
+	levee(p.T, 0, "verify", file, "--dir", r.dir)
+}
+
+// logged returns the operator log's entries with a comment.
+func (r running) logged(comment string) (found []api.Action) {
+	r.Helper()
+	log, err := r.client.Actions(r.Context())
+	if err != nil {
+		r.Fatal(err)
+	}
+	for _, a := range log.Actions {
+		if a.Comment == comment {
+			found = append(found, a)
+		}
+	}
+	return found
+}
+
+func noteOutlastsEscapeALostReplyAndRoutine(p page, r running) {
+	const note = "Sandbags at the weir.\nMore at dawn."
+	p.click("#handover [aria-label^=Note]")
+	p.enter("#act-comment", strings.ReplaceAll(note, "\n", "\r")+kb.Escape)
+	p.require("!document.querySelector('#act').open")
+	p.click("#handover [aria-label^=Note]")
+	undo := p.alter("v1/notes", "() => { throw new TypeError('lost') }")
+	p.click("#act-confirm")
+	p.see("#act-progress", "Saving")
+	p.see("#act-error", "Not confirmed", "Press Note again")
+	undo()
+	p.click("#act-confirm")
+	p.require("!document.querySelector('#act').open")
+	if found := r.logged(note); len(found) != 1 {
+		p.Errorf("the note is logged as %+v", found)
+	}
+
+	defer p.alter("v1/actions", `log => ({actions: [...log.actions,
+		...Array.from({length: 9}, (_, i) => ({...log.actions.at(-1), what: 'ack', subject: 'routine-' + i, comment: ''}))]})`)()
+	p.eval("void import('./api.js').then(api => api.refresh())")
+	p.see("#log", "routine-8", note)
+}
+
+func namedTokenIsNotAskedForAName(p page, r running) {
+	var made struct{ Token string }
+	if err := json.Unmarshal([]byte(levee(p.T, 0, "tokens", "add", "dana", "--role", "operator", "--json", "--dir", r.dir)), &made); err != nil {
+		p.Fatal(err)
+	}
+	p.do(chromedp.Navigate(fmt.Sprintf("%s/?kind=pressure&subregions=8&last=1m#token=%s", r.info().Control[0], made.Token)))
+	p.see("#role", "dana")
+	p.click("#handover [aria-label^=Note]")
+	if text := p.text("#act"); strings.Contains(text, "Your name") {
+		p.Errorf("the dialog says %q", text)
+	}
+	p.enter("#act-comment", "by token")
+	p.click("#act-confirm")
+	p.see("#notes", "dana noted on the levee by token")
+}
