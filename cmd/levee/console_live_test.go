@@ -91,6 +91,7 @@ const ticked = "document.querySelector('[name=live]').checked"
 func liveRowsStandStillButAreNotStuck(p page) {
 	p.visit("?kind=pressure&above=80&subregions=1&last=5m&live=on")
 	p.see("#verdict", "in subregion 1.")
+	renewed(p) // the same query's answer was on the page before
 	// Once there has been room for a long sentence, a short one moves nothing.
 	const top = "document.querySelector('#rows').offsetTop - document.querySelector('#answer').offsetTop"
 	p.eval("document.querySelector('#verdict').append('news '.repeat(200)), window.lowest = " + top)
