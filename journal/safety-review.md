@@ -33,7 +33,7 @@ These were found by reading and not reproduced. None makes an answer wrong about
 - The client repeats an action at the next replica. A stalled first replica may still carry it out later, after a contrary one.
 - A withheld gap has `witnesses: 0`. Keeping witnesses for every delivered reading would multiply the ledger's size, and the signed
   batch is the better evidence. The API's page now says so.
-- The manifest is renamed before it is synced. A power cut in that instant of `levee init` can leave a directory that must be made again.
+- The manifest was renamed before it was synced, so a power cut in that instant of `levee init` could leave a directory that must be made again. It is now synced first.
 
 ## Checked and sound
 

@@ -253,7 +253,8 @@ func TestARevisionHasSpreadOnlyToAPeerThatHasSavedIt(t *testing.T) {
 		t.Error("a peer with a full disk is not in step, counts as a copy, or is not asked again")
 	}
 	k.Take(epoch, addr(0), k.level())
-	if revise(t, k.Gossip, "second"); !k.Spread(first) || k.Spread(k.Book().State()) {
+	revise(t, k.Gossip, "second")
+	if k.Take(epoch, addr(0), &revision.Note{Digest: first.Digest}); !k.Spread(first) || k.Spread(k.Book().State()) {
 		t.Error("it is not just the first that has spread")
 	}
 }

@@ -75,7 +75,7 @@ func (b *Book) Watch(see func(*State)) {
 var ErrLaterEra = errors.New("the revisions are those of a later restore of this network: stop this one first, or use the directory that it was started from")
 
 // Add takes revisions from anywhere. It stops at the first that is not genuine
-// or that begins a later era, and keeps those before.
+// or that is a restore not earlier than its own, and keeps those before.
 func (b *Book) Add(revisions ...Signed) error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -100,7 +100,7 @@ func (b *Book) add(revisions []Signed, anyEra bool) (err error) {
 		if e, err = b.Signers.open(s); err != nil {
 			break
 		}
-		if r := e.Change.Restore; r != nil && r.Era > held.Era && !anyEra {
+		if r := e.Change.Restore; r != nil && r.Era >= held.Era && !anyEra {
 			err = ErrLaterEra
 			break
 		}

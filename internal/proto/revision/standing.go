@@ -19,8 +19,9 @@ type Era int
 // After returns a generation above the given one, and above all of earlier eras.
 func (e Era) After(generation int) int { return max(generation, int(e)) + 1 }
 
-// leastEra is how far a restore raises the era when its clock is behind.
-const leastEra = 1 << 20
+// leastEra is how far a restore raises the era when its clock is behind. No restore
+// follows another sooner, and no process is rekeyed and moved so often.
+const leastEra = 1000
 
 // Restore begins an era.
 type Restore struct {

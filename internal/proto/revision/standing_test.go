@@ -139,7 +139,8 @@ func TestAnEndingSparesTheTokenThatFollows(t *testing.T) {
 	s.do(minute, s.grant(0, nil, "dana"), rules("by the second"))
 	s.do(0, nil, s.rotation(OperatorToken))
 	both := s.rotation(ViewerToken)
-	both.Rotate[0].Generation, both.Rotate = 5, append(both.Rotate, s.State().Rotated[OperatorToken])
+	both.Rotate[0].Generation = 5
+	both.Rotate = append(both.Rotate, s.State().Rotated[OperatorToken])
 	s.do(0, nil, both)
 	s.grant(minute, &Bearer{Name: OperatorToken, Generation: 1}, "wallboard")
 	s.require("by the second", "dana", "wallboard")
@@ -225,14 +226,17 @@ func TestTheLaterOfTwoRestoresCounts(t *testing.T) {
 }
 
 func TestACopyThatWasRestoredForPracticeChangesNothingInTheRealNetwork(t *testing.T) {
-	running := newSide(t)
-	practice := running.restored(today)
-	practice.do(today, nil, Change{RevokeToken: "dana"})
-	running.grant(0, nil, "dana")
-	if err := running.Add(practice.State().Signed()...); !errors.Is(err, ErrLaterEra) {
-		t.Errorf("its revisions give %v", err)
+	saved := newSide(t).restored(today)
+	// The second was itself restored from that backup, and both by a clock that is behind.
+	for _, running := range []side{newSide(t, saved), saved.restored(1)} {
+		running.grant(0, nil, "dana")
+		practice := saved.restored(2)
+		practice.do(today, nil, Change{RevokeToken: "dana"})
+		if err := running.Add(practice.State().Signed()...); !errors.Is(err, ErrLaterEra) {
+			t.Errorf("its revisions give %v", err)
+		}
+		running.require("", "dana")
 	}
-	running.require("", "dana")
 }
 
 func TestOnlyTheRootBeginsAnEra(t *testing.T) {

@@ -127,8 +127,15 @@ func TestATokenIsAsOldAsItsRevisionWhateverItsActionSays(t *testing.T) {
 	if err := b.Add(planted); err != nil {
 		t.Fatal(err)
 	}
-	if revise(t, b, authority.Signer(), "ana", Change{RevokeToken: "thief"}); len(b.State().Tokens) > 0 {
-		t.Error("it survives")
+	if revise(t, b, authority.Signer(), "ana", Change{RevokeToken: "thief"}); len(b.State().Tokens) > 0 || b.State().Actions[0].Revision != 1 {
+		t.Errorf("it survives, or the log has %+v", b.State().Actions)
+	}
+}
+
+func TestAnUnaskedRevisionIsNotInTheLogAndEndsNoToken(t *testing.T) {
+	b := NewBook(signers)
+	if err := b.Revise(authority.Signer(), nil, Change{Pin: &Pin{}}); err != nil || b.State().Actions != nil || b.State().entries[0].Until != 0 {
+		t.Errorf("it gives %+v: %v", b.State(), err)
 	}
 }
 

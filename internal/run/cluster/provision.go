@@ -141,10 +141,7 @@ func (d *Directory) commit() error {
 	if d.Plan.Start == 0 {
 		d.startSoon()
 	}
-	if err := writeChecked(d.file(manifestFile), d.manifest); err != nil {
-		return err
-	}
-	return errors.Join(syncFile(d.file(manifestFile+checksumSuffix)), syncFile(d.file(manifestFile)), syncFile(d.Path))
+	return errors.Join(rewriteChecked(d.file(manifestFile), d.manifest), syncFile(d.Path))
 }
 
 // discard forgets a new network that never became ready, so that the next
