@@ -62,4 +62,4 @@ Guards that were missed:
 - Moving the sensors' process restarts it, which left silent slots, and 94% of that minute's readings with two witnesses. Over the whole pass it was 98.1%.
 - After the restore 63% of gaps count as needless, as in the first pass.
 
-The removal took 16 s in the earlier passes. The extra minute matches the 70 s that a call to a machine may take, so the cut probably fell inside one. A store's copy has no such limit but TCP's own. Not fixed.
+The removal took 16 s in the earlier passes. The extra minute matches the 70 s that a call to a machine may take, so the cut probably fell inside one. A store's copy had no such limit but TCP's own: with every packet dropped in the middle of one, the call still hung after 150 s. With `TCP_USER_TIMEOUT` it fails after 20 s.

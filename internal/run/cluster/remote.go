@@ -21,6 +21,8 @@ import (
 const (
 	// reachTimeout is how long a machine has to take a call.
 	reachTimeout = 5 * time.Second
+	// cutTimeout is how long a call outlives a cut: as long as the keep-alive probes take.
+	cutTimeout = 4 * reachTimeout
 	// updateTimeout leaves it the time to start its processes.
 	updateTimeout = faultTimeout + 10*time.Second
 )
@@ -65,6 +67,7 @@ func (w shareWriter) certificateOf(host string) (name string, generation int) {
 func (r remote) dial(ctx context.Context, network, _ string) (conn net.Conn, err error) {
 	dialer := tls.Dialer{Config: r.tls, NetDialer: &net.Dialer{
 		Timeout: reachTimeout, KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: reachTimeout, Interval: reachTimeout, Count: 3},
+		Control: giveUpUnacknowledged,
 	}}
 	for _, address := range r.addresses {
 		conn, failure := dialer.DialContext(ctx, network, address)
