@@ -3,6 +3,7 @@ package httpapi
 import (
 	"errors"
 	"io"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -51,6 +52,12 @@ func (w *world) operator(name string) string {
 	return must(w.client(0).AddToken(w.Context(), api.TokenRequest{Name: name, Role: api.RoleOperator})).Secret
 }
 
+func (w *world) grantAt(control int, name, secret string) {
+	if err := w.controls[control].Revise(nil, revision.Change{AddToken: &revision.Token{Name: name, Hash: revision.HashOf(secret), Operator: true}}); err != nil {
+		w.Error(err)
+	}
+}
+
 // revokeAt revokes a token at one control process, which tells no other.
 func (w *world) revokeAt(control int, name string) {
 	if err := w.controls[control].Revise(&api.Action{At: w.now().Stamp(), What: api.VerbRevokeToken}, revision.Change{RevokeToken: name}); err != nil {
@@ -76,6 +83,24 @@ func TestATokenThatIsRevokedWhileItsRequestArrivesChangesNothing(t *testing.T) {
 			if status, reply := w.post(path, w.operator("eve"), body, func() { w.revokeAt(where, "eve") }); status != http.StatusUnauthorized {
 				t.Fatalf("%s, revoked at control %d: %d %s", path, where, status, reply)
 			}
+		}
+	}
+	w.requireNothingByEve()
+}
+
+// The same secret is added again, so only the check at the commit can tell.
+func TestARevisionIsRefusedAtItsCommitIfItsTokenHasEnded(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, settled)
+	w.operator("dana")
+	again := func() {
+		w.revokeAt(0, "eve")
+		w.grantAt(0, "eve", "secret")
+	}
+	for _, path := range []string{"/v1/tokens/add", "/v1/tokens/dana/revoke", "/v1/rules/apply"} {
+		again()
+		if status, reply := w.post(path, "secret", changes[path], again); status != http.StatusUnauthorized {
+			t.Errorf("%s: %d %s", path, status, reply)
 		}
 	}
 	w.requireNothingByEve()
@@ -118,9 +143,7 @@ func impatient(o *Options) {
 func TestAProcessThatReachesNoOtherAnswersQueriesButChangesNothing(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, settled, impatient)
-	if err := w.controls[0].Revise(nil, revision.Change{AddToken: &revision.Token{Name: "eve", Hash: revision.HashOf("secret"), Operator: true}}); err != nil {
-		t.Fatal(err)
-	}
+	w.grantAt(0, "eve", "secret")
 	for control := 1; control < len(w.controls); control++ {
 		w.kill(control)
 	}
@@ -134,26 +157,63 @@ func TestAProcessThatReachesNoOtherAnswersQueriesButChangesNothing(t *testing.T)
 	if head, reply := w.request(http.MethodGet, "/v1/rules", "secret", ""); head.StatusCode != http.StatusOK {
 		t.Errorf("a query gets %s %s", head.Status, reply)
 	}
+	if status, reply := w.post("/v1/notes", "secret", changes["/v1/notes"], func() { w.revokeAt(0, "eve") }); status != http.StatusUnauthorized {
+		t.Errorf("once it knows of the revocation, it says %d %s", status, reply)
+	}
+}
+
+// fill has a book's disk refuse every write.
+func fill(b *revision.Book) {
+	b.SaveBy(func(*revision.State) error { return errors.New("the disk is full") })
+}
+
+func TestWithNoOtherControlProcessStorageJudgesTheTokenAndHasTheSecondCopy(t *testing.T) {
+	t.Parallel()
+	var logged strings.Builder
+	w := newWorld(t, settled, func(o *Options) { o.Log = slog.New(slog.NewTextHandler(&logged, nil)) })
+	for control := 1; control < len(w.controls); control++ {
+		w.kill(control)
+	}
+	if status, reply := w.post("/v1/rules/apply", operatorToken, `{"rules": []}`, nothing); status != http.StatusOK || !strings.Contains(logged.String(), "danger rules") {
+		t.Errorf("got %d %s, and the log has %q", status, reply, &logged)
+	}
+	for _, n := range w.storage {
+		fill(n.Revisions)
+	}
+	if status, reply := w.post("/v1/rules/apply", operatorToken, `{"rules": []}`, nothing); status != http.StatusServiceUnavailable || !strings.Contains(reply, "on one disk only") {
+		t.Errorf("with storage full: %d %s", status, reply)
+	}
+}
+
+// Its disk is full, but it knows of any revocation.
+func TestAProcessThatCannotSaveCanStillVouchForAToken(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 0)
+	w.kill(2)
+	w.kill(3)
+	fill(w.controls[1].Revisions)
+	w.reviseAt(1, "unsaved")
+	if err := w.servers[0].authorize(&call{Request: httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/", nil)}); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestOnlyADiskThatHasARevisionConfirmsIt(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, settled)
-	var full [4]atomic.Bool
-	for i, n := range w.controls {
-		n.Revisions.SaveBy(func(*revision.State) error {
-			if full[i].Load() {
-				return errors.New("the disk is full")
-			}
-			return nil
-		})
-	}
-	full[2].Store(true)
+	w := newWorld(t, settled, certified)
+	fill(w.controls[2].Revisions)
 	dana := must(w.client(0).AddToken(t.Context(), api.TokenRequest{Name: "dana", Role: api.RoleViewer}))
 	if !slices.Equal(dana.Unreached, []int{2}) {
 		t.Errorf("unreached are %v", dana.Unreached)
 	}
-	full[0].Store(true)
+	for _, n := range w.controls {
+		fill(n.Revisions)
+	}
+	w.reviseAsRoot(revision.Change{})
+	latest := w.controls[0].Revisions.State().Signed()[1:]
+	if _, err := w.client(0).AddRevisions(t.Context(), api.Revisions{Revisions: latest}); err == nil {
+		t.Error("the root's revision is confirmed")
+	}
 	for _, path := range []string{"/v1/tokens/add", "/v1/tokens/add", "/v1/tokens/dana/revoke", "/v1/rules/apply", "/v1/sensors/1/revoke"} {
 		body := strings.Replace(changes[path], `"role"`, `"sha256": "`+strings.Repeat("ab", 32)+`", "role"`, 1)
 		if status, reply := w.post(path, operatorToken, body, nothing); status != http.StatusServiceUnavailable || !strings.Contains(reply, "its disk") {

@@ -150,7 +150,7 @@ func newWorld(t testing.TB, age time.Duration, adjust ...func(*Options)) *world 
 	public := authority.Public(roster.Span{Last: subregions - 1})
 	for i := range subregions {
 		w.storage = append(w.storage, must(storage.Open(start, storage.Options{
-			Plan: w.plan, Index: i, Keys: authority.Storage(i), Public: public, Incarnation: signedlog.Incarnation(i + 1),
+			Plan: w.plan, Index: i, Keys: authority.Storage(i), Public: public, Incarnation: signedlog.Incarnation(i + 1), Revisions: newBook(),
 			Disk: w.disk(func(pending uint64) { w.storage[i].Synced(w.now(), pending) }),
 			Out:  port{w, message.Addr{Role: message.Storage, Index: i}}, Air: func(roster.Time, []report.Receipt) {},
 		})))
@@ -158,7 +158,7 @@ func newWorld(t testing.TB, age time.Duration, adjust ...func(*Options)) *world 
 	var urls []string
 	for i := range w.plan.Controls() {
 		w.controls = append(w.controls, must(control.Open(start, control.Options{
-			Plan: w.plan, Index: i, Authority: authority, Incarnation: signedlog.Incarnation(i+1) << 40,
+			Plan: w.plan, Index: i, Authority: authority, Incarnation: signedlog.Incarnation(i+1) << 40, Revisions: newBook(),
 			Disk: w.disk(func(pending uint64) { w.controls[i].Synced(w.clockOf(i), pending) }),
 			Out:  port{w, message.Addr{Role: message.Control, Index: i}},
 		})))

@@ -1,0 +1,147 @@
+package httpapi
+
+import (
+	"crypto"
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/platform/transport"
+	"example.com/levee/internal/proto/keys"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/revision"
+)
+
+var (
+	testCA  = must(transport.NewCA())
+	rootKey = must(transport.Identity(testCA).KeyPair()).PrivateKey.(crypto.Signer)
+)
+
+func newBook() *revision.Book {
+	return revision.NewBook(revision.Signers{Root: must(transport.Identity(testCA).CAKey()), Authority: authority.Key()})
+}
+
+// certified gives a process a certificate.
+func certified(o *Options) {
+	o.Identity = new(must(testCA.Issue(message.Addr{Role: message.Control, Index: o.Index})))
+}
+
+func peerToken(role message.Role, index, generation, epoch int) string {
+	return must(must(testCA.Reissue(message.Addr{Role: role, Index: index}, generation)).Token(epoch))
+}
+
+// reviseAsRoot makes a change at control 0.
+func (w *world) reviseAsRoot(c revision.Change) {
+	if err := w.controls[0].Revisions.Revise(rootKey, nil, c); err != nil {
+		w.Error(err)
+	}
+}
+
+func rekeyControl(index int) revision.Change {
+	return revision.NewRekey(keys.Root{}, message.Addr{Role: message.Control, Index: index}.Process(), 1)
+}
+
+func TestEachTokenOpensOnlyItsOwnPaths(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, settled, certified)
+	named := w.operator("dana")
+	reader := must(w.client(0).AddToken(t.Context(), api.TokenRequest{Name: "wallboard", Role: api.RoleViewer})).Secret
+	w.reviseAsRoot(revision.Change{AddToken: &revision.Token{Name: "blank", Hash: revision.HashOf("")}})
+	change := rekeyControl(1)
+	change.Rotate = []revision.Rotate{{Name: revision.OperatorToken, Generation: 1, Hash: revision.HashOf("rotated")}}
+	w.reviseAsRoot(change)
+
+	// The statuses for reading, for an operator's list, for the revisions, and for a call between processes.
+	type statuses [4]int
+	refused := statuses{401, 401, 401, 401}
+	for name, tc := range map[string]struct {
+		token string
+		want  statuses
+	}{
+		"none":                      {"", refused},
+		"a wrong one":               {"wrong", refused},
+		"the viewer's":              {viewerToken, statuses{200, 403, 403, 403}},
+		"a named viewer's":          {reader, statuses{200, 403, 403, 403}},
+		"a named operator's":        {named, statuses{200, 200, 200, 403}},
+		"the operator's":            {"rotated", statuses{200, 200, 200, 403}},
+		"the operator's old one":    {operatorToken, refused},
+		"the root's":                {peerToken(message.Operator, 0, 0, 0), statuses{401, 401, 200, 401}},
+		"a storage node's":          {peerToken(message.Storage, 0, 9, 9), refused},
+		"a rekeyed process's":       {peerToken(message.Control, 1, 1, 1), statuses{200, 200, 200, 200}},
+		"its thief's":               {peerToken(message.Control, 1, 0, 1), refused},
+		"one that the thief saw":    {peerToken(message.Control, 2, 0, 0), refused},
+		"another network's process": {must(must(must(transport.NewCA()).Issue(message.Addr{Role: message.Control})).Token(9)), refused},
+	} {
+		for range 2 { // the second time from the cache
+			var got statuses
+			for i, path := range []string{"/v1/rules", "/v1/tokens", "/v1/revisions"} {
+				head, _ := w.request(http.MethodGet, path, tc.token, "")
+				if got[i] = head.StatusCode; (head.Header.Get("WWW-Authenticate") == "Bearer") != (got[i] == 401) {
+					t.Errorf("%s: %s has the headers %v", name, head.Status, head.Header)
+				}
+			}
+			if got[3], _ = w.post(exchangePath, tc.token, "{}", nothing); got != tc.want {
+				t.Errorf("%s: got %v, want %v", name, got, tc.want)
+			}
+		}
+	}
+	request := httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/v1/rules", nil)
+	if request.Header.Set("Authorization", "Basic "+viewerToken); tokenOf(request) != "" {
+		t.Error("another scheme is taken for a bearer's")
+	}
+}
+
+func TestOnlyProcessesCallEachOtherEvenWithoutCertificates(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, settled)
+	if status, reply := w.post(exchangePath, w.operator("dana"), "{}", nothing); status != http.StatusForbidden {
+		t.Errorf("a named token gets %d %s", status, reply)
+	}
+}
+
+func TestAProcessThatIsRekeyedWhileItsCallArrivesChangesNothing(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, settled, certified)
+	for i, path := range []string{exchangePath, shardNote.route().path} {
+		if status, reply := w.post(path, peerToken(message.Control, i+2, 0, i), "{}", func() { w.reviseAsRoot(rekeyControl(i + 2)) }); status != http.StatusUnauthorized {
+			t.Errorf("%s: %d %s", path, status, reply)
+		}
+	}
+}
+
+func TestOnlyTheRootsRevisionsAreTakenFromClients(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, settled, certified)
+	signed := func(key crypto.Signer, c revision.Change) string {
+		book := newBook()
+		if err := book.Revise(key, nil, c); err != nil {
+			t.Fatal(err)
+		}
+		return string(must(json.Marshal(api.Revisions{Revisions: book.State().Signed()})))
+	}
+	restore := revision.NewRestore(w.controls[0].Revisions.State(), 1)
+	for _, tc := range []struct {
+		path, body string
+		status     int
+		cause      string
+	}{
+		{"/v1/revisions/add", `{"revision": []}`, 400, "unknown field"},
+		{"/v1/revisions/add", `{}`, 403, "root key"},
+		{"/v1/revisions/add", signed(authority.Signer(), revision.Change{}), 403, "root key"},
+		{"/v1/revisions/add", signed(rootKey, restore), 400, "a later restore"},
+		{exchangePath, signed(rootKey, restore), 400, "a later restore"},
+		{"/v1/revisions/add", signed(rootKey, revision.Change{}), 200, "{}"},
+	} {
+		if status, reply := w.post(tc.path, peerToken(message.Control, 1, 0, 0), tc.body, nothing); status != tc.status || !strings.Contains(reply, tc.cause) {
+			t.Errorf("want %d and %q, got %d %s", tc.status, tc.cause, status, reply)
+		}
+	}
+	for i, n := range w.controls {
+		if held := len(n.Revisions.State().IDs()); held != 1 {
+			t.Errorf("control %d has %d revisions", i, held)
+		}
+	}
+}

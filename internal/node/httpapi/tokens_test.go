@@ -1,0 +1,81 @@
+package httpapi
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/proto/revision"
+)
+
+func TestATokenNameHasUpTo64Characters(t *testing.T) {
+	for name, valid := range map[string]bool{
+		"d": true, "Dana K.@night-2": true, strings.Repeat("é", 64): true,
+		"": false, " dana": false, "dana\n": false, "a/b": false, "operator": false, "viewer": false, strings.Repeat("a", 65): false,
+	} {
+		if err := checkTokenName(name); (err == nil) != valid {
+			t.Errorf("%q: %v", name, err)
+		}
+	}
+}
+
+func TestTokensAreAddedOnceListedAndRefusedWithACause(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, settled)
+	var secrets []string
+	for _, name := range []string{"e", "c", "a", "d", "b"} {
+		var added api.NewToken
+		_, reply := w.post("/v1/tokens/add", operatorToken, `{"name": "`+name+`", "role": "viewer"}`, nothing)
+		if err := json.Unmarshal([]byte(reply), &added); err != nil || slices.Contains(secrets, added.Secret) {
+			t.Fatalf("%s: %v", reply, err)
+		}
+		secrets = append(secrets, added.Secret)
+	}
+	if head, _ := w.request(http.MethodGet, "/v1/rules", secrets[0], ""); head.StatusCode != http.StatusOK {
+		t.Errorf("a token that the server made gets %s", head.Status)
+	}
+	const add, apply = "/v1/tokens/add", "/v1/rules/apply"
+	hash, long := fmt.Sprintf("%x", revision.HashOf("secret")), `"comment": "`+strings.Repeat("x", 1001)+`"}`
+	dana := `{"name": "dana", "role": "operator", "sha256": "` + hash + `"}`
+	for _, tc := range []struct {
+		path, body string
+		status     int
+		cause      string
+	}{
+		{add, dana, 200, "dana"},
+		{add, dana, 200, "dana"},
+		{add, strings.Replace(dana, "dana", "ana", 1), 409, `already a token \"dana\"`},
+		{add, `{"name": "dana", "role": "viewer"}`, 409, `already a token \"dana\"`},
+		{add, `{"name": "ana", "role": "root"}`, 400, "viewer or operator"},
+		{add, strings.Replace(dana, hash, hash+"z", 1), 400, "64 hexadecimal digits"},
+		{add, strings.Replace(dana, hash, "ab", 1), 400, "64 hexadecimal digits"},
+		{add, `{"name": "ana", "role": "viewer", ` + long, 400, "too long"},
+		{"/v1/tokens/operator/revoke", `{}`, 400, "built-in"},
+		{"/v1/tokens/ana/revoke", `{}`, 404, "no token"},
+		{"/v1/tokens/c/revoke", `{}`, 200, "token c"},
+		{apply, `{}`, 400, "rules is missing"},
+		{apply, `{"rules": [{"name": "no threshold"}]}`, 400, "give one of"},
+		{apply, `{"rules": [], ` + long, 400, "too long"},
+		{apply, `{"rules": []}`, 200, `"revision":8`},
+	} {
+		if status, reply := w.post(tc.path, operatorToken, tc.body, nothing); status != tc.status || !strings.Contains(reply, tc.cause) {
+			t.Errorf("%s %.80s: %d %s", tc.path, tc.body, status, reply)
+		}
+	}
+	var listed []string
+	for _, token := range must(w.client(3).Tokens(t.Context())).Tokens {
+		listed = append(listed, token.Name+" "+token.Role)
+	}
+	if want := "operator operator, viewer viewer, a viewer, b viewer, d viewer, dana operator, e viewer"; strings.Join(listed, ", ") != want {
+		t.Errorf("the tokens are %q", listed)
+	}
+	for _, path := range []string{"/v1/tokens", "/v1/rules", "/v1/revisions"} {
+		if head, _ := w.request(http.MethodGet, path+"?all=1", operatorToken, ""); head.StatusCode != http.StatusBadRequest {
+			t.Errorf("%s with an unknown parameter gets %s", path, head.Status)
+		}
+	}
+}
