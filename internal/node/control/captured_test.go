@@ -53,3 +53,24 @@ func TestPrimaryCannotExpireWhatABackupHasJustStored(t *testing.T) {
 		}
 	}
 }
+
+// The backup answers, but gets no older batch, and so confirms a rival of one that has nothing in it.
+func TestPrimaryCannotExpireWhatABackupStoresWhileItIsKeptBehind(t *testing.T) {
+	b := running(t, oneReplica, func(c *roster.Config) { c.Retention = 3 * time.Minute })
+	b.run(4 * time.Minute)
+	b.tamper = func(_, to message.Addr, m *message.Message) *message.Message {
+		if to == store(3) && (m.Batches != nil || m.Horizon != nil) {
+			return nil
+		}
+		return m
+	}
+	b.control(0).Receive(b.now, store(2), &message.Message{Push: b.signedBy2(signedlog.Head{Incarnation: 1})})
+	b.run(time.Minute)
+	q := b.above80(2)
+	q.From = b.now
+	b.push(b.signedBy2(signedlog.Head{Incarnation: 1}, b.seal(b.skip(21))), store(3))
+	b.tamper = nil
+	b.run(b.plan.Lag)
+	q.To = b.now
+	b.expect(b.askAt(0, q), api.Suspect, 1, 0)
+}

@@ -27,6 +27,10 @@ const expiryBytes = 64 << 10
 // have a horizon signed over a rival that holds stored readings.
 const ripeAfter = 10 * time.Second
 
+// ripeWithoutCopies stands in for it while a holder is behind, as the primary can make it. To
+// wait for that holder for ever would let one that lies fill the disks.
+const ripeWithoutCopies = time.Hour
+
 // agreement is the time on which deleting rests. A horizon deletes every copy
 // for good, so no one clock, process or sensor may bring it about.
 type agreement struct {
@@ -97,7 +101,7 @@ type expiry struct {
 // their own, since it follows from the log and the time alone.
 func (x *expirer) expire(sub *subregion) {
 	x.noteArrivals(sub)
-	if x.clock.Now().Sub(sub.expiry.ripenedAt) >= ripeAfter {
+	if x.ripened(sub) {
 		sub.expiry.ripe, sub.expiry.ripening, sub.expiry.ripenedAt = sub.expiry.ripening, sub.data.Vector(), x.clock.Now()
 	}
 	period := x.plan.PeriodAt(x.agreement.time.Add(-x.plan.Retention)) - 1
@@ -124,6 +128,13 @@ func (x *expirer) expire(sub *subregion) {
 		x.grant(sub, h.Sign(x.signer))
 	}
 	x.disk.Write(disk.Change{Key: denialKey(sub.index, ledger.Denial{}), End: denialKey(sub.index, ledger.Denial{Period: period})})
+}
+
+// ripened reports whether the ripening position has been held for long enough.
+func (x *expirer) ripened(sub *subregion) bool {
+	held := x.clock.Now().Sub(sub.expiry.ripenedAt)
+	behind := func(h *holder) bool { return !h.isCopy() }
+	return held >= ripeAfter && (held >= min(ripeWithoutCopies, x.plan.Retention/2) || !slices.ContainsFunc(sub.holders, behind))
 }
 
 // stillNeeded reports whether a batch has an authentic report from the periods first to last.
