@@ -87,4 +87,4 @@ With 2,000 streams of 20 queries, and the control process stopped for 95 of ever
 
 The drills were repeated at 7158943, after a change to relayed alarms, with the test suite running on the machine's other cores. They judged 57,496 answers and 18,026 stream labels, and no promise was broken.
 But `shards` stopped at its backup, which exited with 3: subregion 3 was `unavailable`, 30 s after both control processes of the next shard had been wiped. The restore and what follows it were not run.
-The drill's files are deleted at its end, so the reason is not known. It may be a moment's trouble on the lossy backhaul, or a recovery that had stuck. It was not run again.
+The drill's files are deleted at its end, so the reason is not known. It may be a moment's trouble on the lossy backhaul, or a recovery that had stuck. It was not run again then: see [lost segments](lost-segments.md).

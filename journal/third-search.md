@@ -26,7 +26,4 @@ Also read, and sound: the excerpts that answers share, the probe's short path an
 
 - **A control process that is cut off from everyone answers a revoked token's queries.** It cannot know. Refusing all tokens there would lock the operators out in the partition in which they most need it,
   so the command names the processes that it did not reach. It once took changes from that token too, and [no longer does](void-revisions.md).
-- **A captured primary can bring a revoked sensor's claim in** on a rival of a batch from before the revocation. That proves the primary a cheat, and the part is `suspect`. Read, not run.
-- **A thief and a captured backup together can stall the rekeyed node**, with a rival branch that is longer than its chain, since backups confirm nothing below a rival. The part is then `unavailable`
-  until the backup is rekeyed and the node restarted. Read, not run.
-- The second judge's two doubts need a backup that fails while its primary is captured.
+- Two faults that were listed here as read and not run, and the second judge's two doubts, were [run later](known-but-unrun.md).
