@@ -27,6 +27,10 @@ const expiryBytes = 64 << 10
 // have a horizon signed over a rival that holds stored readings.
 const ripeAfter = 10 * time.Second
 
+// ripeWithoutCopies stands in for it while a holder is behind, as the primary can make it. To
+// wait for that holder for ever would let one that lies fill the disks.
+const ripeWithoutCopies = time.Hour
+
 // agreement is the time on which deleting rests. A horizon deletes every copy
 // for good, so no one clock, process or sensor may bring it about.
 type agreement struct {
@@ -90,12 +94,15 @@ type expiry struct {
 	// the position at ripenedAt, and becomes the next ripe.
 	ripe, ripening signedlog.Vector
 	ripenedAt      roster.Time
+	// arrivals are oldest first.
+	arrivals []arrival
 }
 
 // expire signs a new horizon for a log. Replicas reach the same floor on
 // their own, since it follows from the log and the time alone.
 func (x *expirer) expire(sub *subregion) {
-	if x.clock.Now().Sub(sub.expiry.ripenedAt) >= ripeAfter {
+	x.noteArrivals(sub)
+	if x.ripened(sub) {
 		sub.expiry.ripe, sub.expiry.ripening, sub.expiry.ripenedAt = sub.expiry.ripening, sub.data.Vector(), x.clock.Now()
 	}
 	period := x.plan.PeriodAt(x.agreement.time.Add(-x.plan.Retention)) - 1
@@ -110,7 +117,7 @@ func (x *expirer) expire(sub *subregion) {
 		if sub.data.Expired(tip) {
 			continue
 		}
-		floor, more := sub.data.Spent(tip, expiryBytes, func(b *signedlog.Batch) bool { return x.stillNeeded(b, period) })
+		floor, more := sub.data.Spent(tip, expiryBytes, func(b *signedlog.Batch) bool { return x.stillNeeded(b, period, x.ceilingFor(sub, b)) })
 		if !sub.data.Expired(floor) {
 			moved = append(moved, floor)
 		}
@@ -124,12 +131,17 @@ func (x *expirer) expire(sub *subregion) {
 	x.disk.Write(disk.Change{Key: denialKey(sub.index, ledger.Denial{}), End: denialKey(sub.index, ledger.Denial{Period: period})})
 }
 
-// stillNeeded reports whether a batch has an authentic report from the given
-// period on. One that is dated absurdly far ahead would hold up its chain for
-// ever, but it takes the storage nodes' clocks too to call it so.
-func (x *expirer) stillNeeded(b *signedlog.Batch, period roster.Period) bool {
+// ripened reports whether the ripening position has been held for long enough.
+func (x *expirer) ripened(sub *subregion) bool {
+	held := x.clock.Now().Sub(sub.expiry.ripenedAt)
+	behind := func(h *holder) bool { return !h.isCopy() }
+	return held >= ripeAfter && (held >= min(ripeWithoutCopies, x.plan.Retention/2) || !slices.ContainsFunc(sub.holders, behind))
+}
+
+// stillNeeded reports whether a batch has an authentic report from the periods first to last.
+func (x *expirer) stillNeeded(b *signedlog.Batch, first, last roster.Period) bool {
 	return slices.ContainsFunc(b.Entries, func(entry []byte) bool {
-		if row, _ := b.RowOf(x.plan, entry); row.Period < period || row.Period > x.ledger.Ceiling(x.clock.Now()) && x.clock.Seconded() {
+		if row, _ := b.RowOf(x.plan, entry); row.Period < first || row.Period > last {
 			return false
 		}
 		return x.ledger.Authentic(entry) != nil

@@ -36,8 +36,8 @@ type subregion struct {
 	waiting    []waiter
 	fork       fork
 	catchingUp catchingUp
-	// clustered is when its silent sensors last called for an alarm.
-	clustered roster.Time
+	earshot    earshot
+	silence    silence
 	// proofs rations the records of a primary that stands accused.
 	proofs  *catchup.Ration
 	expiry  expiry
@@ -45,6 +45,7 @@ type subregion struct {
 	pinning pinning
 	audit   auditState
 	health  health
+	outage  outage
 	alarms  *alarm.Log
 	actions []api.Action
 }
