@@ -18,8 +18,11 @@ import (
 // lost, and there is no time to find out: while a query waits, further probes
 // follow, and the reply to any of them will do.
 const (
-	// mostSpacing trades a query's wait against bytes. Probes at that pace are a third of a node's traffic.
-	mostSpacing = 100 * time.Millisecond
+	// Probes go usualSpacing and an eighth of the round trip apart. That trades a query's
+	// wait against bytes: at this pace they are a third of a node's traffic.
+	usualSpacing = 95 * time.Millisecond
+	// jitterAllowed is the most that a reply may take beyond the round trip before the deadline begins to run.
+	jitterAllowed = 250 * time.Millisecond
 	// leastRepeat is how soon a probe is repeated on the quickest link.
 	leastRepeat = 20 * time.Millisecond
 	// Where probes need no spacing, maxUnspaced may await a reply before only repeats are sent.
@@ -74,16 +77,18 @@ type probing struct {
 	queued          bool
 }
 
-// spacing is none on a link that answers within a timer's grain, and mostSpacing on any backhaul.
+// spacing is none on a link that answers within a timer's grain.
 func (p *probing) spacing() time.Duration {
 	if p.trip == 0 {
-		return mostSpacing
+		return usualSpacing
 	}
-	return min(max(2*p.trip-timerGrain, 0), mostSpacing)
+	return min(max(2*p.trip-timerGrain, 0), usualSpacing+p.trip/8)
 }
 
 // allowed returns how long a reply may take, with jitter and the link's queue, before the deadline begins to run.
-func (p *probing) allowed() time.Duration { return min(p.trip+min(p.trip, 2*mostSpacing), longestTrip) }
+func (p *probing) allowed() time.Duration {
+	return min(p.trip+min(2*p.trip, jitterAllowed), longestTrip)
+}
 
 // expected returns when a reply could have come to the probes that a query needs, or Never.
 //

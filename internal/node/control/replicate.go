@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"example.com/levee/internal/proto/catchup"
+	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/signedlog"
@@ -14,7 +15,7 @@ import (
 // and the keys of the primary and a backup. Each node is sent these by its own leader.
 
 // About the bytes of a message of shares or receipts, of one share, and of one receipt.
-const passedCost, shareCost, receiptCost = 100, 9, 64
+const passedCost, shareCost, receiptCost = 100, keys.TagSize, 64
 
 // replicator carries messages between storage nodes.
 type replicator struct {

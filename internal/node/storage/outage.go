@@ -7,14 +7,13 @@ import (
 
 	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/report"
-	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/signedlog"
 )
 
 // A node that is cut off gives no receipts, so each report comes again and again,
 // from its own sensors and its neighbours'. All that it logs must cross the link
-// before its subregion is available. So it logs each reading once, and a
-// neighbour's only if that is alarming. A sensor keeps a reading until it has a
+// before its subregion is available. So it logs each reading once, a neighbour's
+// only if that is alarming, and no courier's report. A sensor keeps a reading until it has a
 // receipt, so a forgery that takes the true report's place only delays it.
 const (
 	// maxRemembered is about four hours of a subregion's readings.
@@ -24,22 +23,16 @@ const (
 )
 
 // outage is what the node has logged since it was cut off.
-type outage struct{ remembered map[loggedReport]bool }
-
-type loggedReport struct {
-	roster.Slot
-	value      roster.Value
-	hasReading bool
-}
+type outage struct{ remembered map[signedlog.Row]bool }
 
 // worthLogging judges a report that comes while the node is cut off, and remembers it.
 func (n *Node) worthLogging(h *report.Header) bool {
-	key := loggedReport{h.Slot, h.Value, h.HasReading}
-	if n.remembered[key] || h.Subregion != n.Index && !h.Alarming(n.Plan) {
+	key := signedlog.Row{Slot: h.Slot, Value: h.Value}
+	if !h.HasReading || n.remembered[key] || h.Subregion != n.Index && !h.Alarming(n.Plan) {
 		return false
 	}
 	if n.remembered == nil || len(n.remembered) == maxRemembered {
-		n.remembered = map[loggedReport]bool{}
+		n.remembered = map[signedlog.Row]bool{}
 	}
 	n.remembered[key] = true
 	return true

@@ -64,7 +64,7 @@ func (r *received) ackAt() steady.Time {
 func (r *received) ack(now steady.Time) (_ ack, owed bool) {
 	owed = r.owedAt != 0
 	r.owedAt, r.owed = 0, 0
-	return ack{r.next, r.beyond, now.Sub(r.highestAt)}, owed
+	return ack{r.next, r.beyond, now.Sub(r.highestAt), millis(r.highestAt)}, owed
 }
 
 // sent is the numbered packets from the oldest that is unacknowledged.
@@ -74,6 +74,7 @@ type sent struct {
 	// flying is the bytes of those that are on their way.
 	flying int
 	trip   roundTrip
+	delay  delay
 	// overtakenAt is when the latest packet was sent that has been acknowledged.
 	overtakenAt steady.Time
 	// silences counts the timeouts since waitingSince, when an ack last brought news or the wait for one began.
@@ -138,9 +139,10 @@ func (s *sent) takeAck(now steady.Time, a ack, w *window) {
 			s.overtakenAt = max(s.overtakenAt, p.at)
 		}
 		if p.number == highest && !p.repeated {
-			s.trip.add(now, now.Sub(p.at)-a.wait)
+			s.trip.add(now.Sub(p.at) - a.wait)
+			s.delay.add(now, a.arrival-millis(p.at))
 		}
-		w.acked(p.size(), s.trip.queued(), p.pressing)
+		w.acked(p.size(), s.delay.queued(), p.pressing)
 	}
 	for len(s.packets) > 0 && s.packets[0].state == acked {
 		s.packets = slices.Delete(s.packets, 0, 1)

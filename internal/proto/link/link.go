@@ -163,17 +163,17 @@ func (e *End) Due() steady.Time {
 }
 
 // next returns the session whose turn it is, or nil if none has a packet that the window allows.
+// Each may always have one on its way, so that a peer that has just died holds up no other.
 func (e *End) next() (best *session) {
 	var first int64
 	flying := 0
 	for _, s := range e.sessions {
 		flying += s.sent.flying
-		if turn, ok := s.turn(); ok && (best == nil || turn < first) {
+	}
+	for _, s := range e.sessions {
+		if turn, ok := s.turn(); ok && (flying < e.window.bytes || s.sent.flying == 0) && (best == nil || turn < first) {
 			best, first = s, turn
 		}
-	}
-	if flying >= e.window.bytes {
-		return nil
 	}
 	return best
 }
@@ -191,7 +191,7 @@ func (e *End) pingAt(s *session) steady.Time {
 
 func (e *End) launch(now steady.Time, s *session, p *sentPacket) {
 	s.sent.launch(now, p, 2*(s.sent.flying+p.size()) >= e.window.bytes)
-	e.window.pace(now, p.size(), s.sent.trip.usual())
+	e.window.pace(now, p.size(), s.sent.trip.mean)
 	e.transmit(now, s, p)
 }
 

@@ -8,7 +8,7 @@ import (
 // A packet is a byte of flags, and then the parts that they name:
 //
 //	flagAck       2 bytes: the first number not received; 1 byte: the wait, in waitUnits;
-//	              a varint: bit i is set if the number i after that has been received
+//	              2 bytes: the arrival, in ms; a varint: bit i is set if the number i after that has been received
 //	flagNumbered  2 bytes: its number; a varint: the length of its chunks; the chunks
 //	              the rest, if any, is a sign of life
 //
@@ -19,7 +19,7 @@ const (
 
 	waitUnit = 2 * time.Millisecond
 	// maxSign is the room that the longest header leaves for chunks and a sign of life.
-	maxSign     = MaxPacket - 1 - (3 + binary.MaxVarintLen64) - 4
+	maxSign     = MaxPacket - 1 - (5 + binary.MaxVarintLen64) - 4
 	chunkHeader = 4
 )
 
@@ -34,8 +34,9 @@ type packet struct {
 type ack struct {
 	next   uint16
 	beyond uint64
-	// wait is how long ago the highest of them came.
-	wait time.Duration
+	// The highest of them came wait ago, at arrival on the receiver's clock.
+	wait    time.Duration
+	arrival uint16
 }
 
 func (p *packet) appendTo(b []byte) []byte {
@@ -44,7 +45,7 @@ func (p *packet) appendTo(b []byte) []byte {
 	if p.acks {
 		b[flags] |= flagAck
 		b = append(binary.BigEndian.AppendUint16(b, p.ack.next), byte(min(p.ack.wait/waitUnit, 255)))
-		b = binary.AppendUvarint(b, p.ack.beyond)
+		b = binary.AppendUvarint(binary.BigEndian.AppendUint16(b, p.ack.arrival), p.ack.beyond)
 	}
 	if p.numbered {
 		b[flags] |= flagNumbered
@@ -60,14 +61,14 @@ func parse(b []byte) (p packet, ok bool) {
 	}
 	p.acks, p.numbered, b = b[0]&flagAck != 0, b[0]&flagNumbered != 0, b[1:]
 	if p.acks {
-		if len(b) < 3 {
+		if len(b) < 5 {
 			return p, false
 		}
-		beyond, size := binary.Uvarint(b[3:])
+		beyond, size := binary.Uvarint(b[5:])
 		if size <= 0 {
 			return p, false
 		}
-		p.ack, b = ack{binary.BigEndian.Uint16(b), beyond, time.Duration(b[2]) * waitUnit}, b[3+size:]
+		p.ack, b = ack{binary.BigEndian.Uint16(b), beyond, time.Duration(b[2]) * waitUnit, binary.BigEndian.Uint16(b[3:])}, b[5+size:]
 	}
 	if p.numbered {
 		if len(b) < 2 {

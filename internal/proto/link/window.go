@@ -9,10 +9,10 @@ import (
 
 // Nobody knows a link's rate, and a modem will queue half a minute's packets
 // before it drops one. So the window goes by delay, as LEDBAT's does: it widens
-// while the round trip is near its quickest, and narrows once packets queue for
-// longer than targetQueue. A probe waits behind no more than that.
+// while packets cross about as quickly as ever, and narrows once they queue for
+// longer than targetQueue. A probe waits behind little more than that, each way.
 const (
-	targetQueue = 100 * time.Millisecond
+	targetQueue = 80 * time.Millisecond
 	leastWindow = 2 * MaxPacket
 )
 
@@ -27,17 +27,17 @@ func newWindow() window { return window{bytes: 2 * leastWindow} }
 
 func (w *window) change(by int) { w.bytes = min(max(w.bytes+by, leastWindow), span*MaxPacket) }
 
-// acked changes the window by a third in each round trip at most, or halves it.
+// acked widens the window by a sixth in each round trip at most, and narrows it by a quarter. More would overshoot.
 func (w *window) acked(size int, queued time.Duration, pressing bool) {
 	room := float64(targetQueue-queued) / float64(targetQueue)
 	if pressing || room < 0 {
-		w.change(int(float64(size) * max(room/3, -0.5)))
+		w.change(int(float64(size) * max(room/6, -0.25)))
 	}
 }
 
 // lost hardly slows a link that loses a few packets in a hundred by chance. On one that
 // drops its excess without queueing it, the window settles where a seventh are lost.
-func (w *window) lost(size int) { w.change(-2 * size) }
+func (w *window) lost(size int) { w.change(-size) }
 
 // pace lets a packet, or a millisecond's worth, go early, since timers are no finer.
 func (w *window) pace(now steady.Time, size int, trip time.Duration) {
@@ -45,33 +45,44 @@ func (w *window) pace(now steady.Time, size int, trip time.Duration) {
 	w.freeAt = max(w.freeAt, now.Add(-max(timeFor(MaxPacket), time.Millisecond))).Add(timeFor(size))
 }
 
-// roundTrip is what a session's acknowledgements show of the link.
-type roundTrip struct {
-	// mean and deviation are smoothed as in RFC 6298. mean is 0 before the first sample.
-	mean, deviation time.Duration
-	// latest is the last few samples. Their least shows a queue that stands, and not jitter.
-	latest [4]time.Duration
+// delay is how long a session's packets take one way. The round trip would not do: a backlog
+// each way would then hold back the other. The two clocks differ, so only changes mean anything.
+type delay struct {
+	// latest is the last few samples, newest first. Their least shows a queue that stands, and not jitter.
+	latest [3]time.Duration
 	empty  steady.Least
 }
 
-// emptyMemory is how long a round trip counts as that of the empty link. It outlasts most
+// emptyMemory is how long a delay counts as that of the empty link. It outlasts most
 // backlogs, and a link that really has become slower is used only in part for that long.
 const emptyMemory = 2 * time.Minute
 
-func (t *roundTrip) add(now steady.Time, sample time.Duration) {
+// millis is a time as an ack gives it.
+func millis(t steady.Time) uint16 { return uint16(time.Duration(t).Milliseconds()) }
+
+// add takes a packet's arrival less its departure, which wraps round.
+func (d *delay) add(now steady.Time, took uint16) {
+	sample := d.latest[0] + time.Duration(int16(took-millis(steady.Time(d.latest[0]))))*time.Millisecond
+	if !d.empty.Known() {
+		d.latest = [...]time.Duration{sample, sample, sample}
+	}
+	d.latest = [...]time.Duration{sample, d.latest[0], d.latest[1]}
+	d.empty.Add(now, sample, emptyMemory)
+}
+
+func (d *delay) queued() time.Duration { return max(0, slices.Min(d.latest[:])-d.empty.Value()) }
+
+// roundTrip is smoothed as in RFC 6298. mean is 0 before the first sample.
+type roundTrip struct{ mean, deviation time.Duration }
+
+func (t *roundTrip) add(sample time.Duration) {
 	sample = max(sample, time.Microsecond)
 	if t.mean == 0 {
 		t.mean, t.deviation = sample, sample/2
 	}
 	t.deviation += ((sample - t.mean).Abs() - t.deviation) / 4
 	t.mean += (sample - t.mean) / 8
-	t.latest = [...]time.Duration{sample, t.latest[0], t.latest[1], t.latest[2]}
-	t.empty.Add(now, sample, emptyMemory)
 }
-
-func (t *roundTrip) usual() time.Duration { return t.mean }
-
-func (t *roundTrip) queued() time.Duration { return max(0, slices.Min(t.latest[:])-t.empty.Value()) }
 
 // longest returns how long a round trip seldom exceeds. Until one is known, it allows for a satellite.
 func (t *roundTrip) longest() time.Duration {
