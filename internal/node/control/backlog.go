@@ -13,7 +13,7 @@ import (
 // once, the batches would queue for its lock ahead of the replies to its
 // probes, and every node would seem to be down. So long fetches take turns.
 const (
-	maxTurns = 8
+	maxTurns = 4
 	// progressWindow is how long after its last batch a holder counts as still delivering.
 	progressWindow = 4 * time.Second
 )

@@ -14,7 +14,7 @@ import (
 
 const (
 	// Portion is about how many bytes one fetch brings. The link paces them.
-	Portion = 48 << 10
+	Portion = 96 << 10
 	// A link loses no reply without breaking, so a fetch is asked again only after fetchTimeout,
 	// which outlasts any queue. If the reply brought nothing, it is asked again after fetchPause.
 	fetchTimeout = 20 * time.Second

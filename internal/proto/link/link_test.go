@@ -133,6 +133,7 @@ func TestABacklogFillsTheLinkButNotItsQueue(t *testing.T) {
 	}
 	for name, l := range links {
 		t.Run(name, func(t *testing.T) {
+			const tolerated = 500 * time.Millisecond // a node counts as down once its replies are 650 ms late
 			const size, seconds = 16 << 10, 60
 			c := newCable(l)
 			var moved [2]int
@@ -168,7 +169,7 @@ func TestABacklogFillsTheLinkButNotItsQueue(t *testing.T) {
 			rate := l.Mbits * 1e6 / 8 * seconds
 			up, down, trip, oneWay := float64(moved[0])/rate, float64(moved[1])/rate, trips[len(trips)*99/100], fresh[len(fresh)*9/10]
 			t.Logf("used %.0f%% up and %.0f%% down; probes p99 %v; fresh messages p90 %v", 100*up, 100*down, trip, oneWay)
-			if min(up, down) < 0.6 || trip > l.Longest()+5*targetQueue || oneWay > l.Longest()/2+5*targetQueue {
+			if min(up, down) < 0.6 || trip > l.Longest()+tolerated || oneWay > l.Longest()/2+tolerated {
 				t.Error("the link is underused, or its queue is long")
 			}
 		})
