@@ -11,6 +11,9 @@ import (
 // another, a client must show Unavailable.
 const LabelPatience = 2 * time.Second
 
+// FirstAnswerPatience is how long a stream's first answer may take to cross a narrow link.
+const FirstAnswerPatience = time.Minute
+
 // StreamContentType is that of server-sent events.
 const StreamContentType = "text/event-stream"
 

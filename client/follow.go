@@ -37,6 +37,9 @@ var (
 	errBehind     = errors.New("its events have fallen behind")
 	errUnlabelled = errors.New("it has no time for the query")
 	errDegraded   = errors.New("it has lost most of its storage nodes")
+	// errTooLarge is a refusal, since no other server would do better over the same link.
+	errTooLarge = &api.Problem{Type: "about:blank", Title: http.StatusText(http.StatusBadRequest), Status: http.StatusBadRequest,
+		Detail: "the stream is too large for this link: narrow the query"}
 )
 
 // follow hands on one connection's events, and returns why it ended.
@@ -60,30 +63,38 @@ func (f *follower) follow(ctx context.Context, s *server) error {
 		return streamQuiet
 	}
 	stay := unlabelledStay + rand.N(2*unlabelledStay)
-	unlabelled := time.AfterFunc(giveUpAfter, func() {
+	unlabelled := time.AfterFunc(math.MaxInt64, func() {
 		if !alone {
 			cancel(errUnlabelled)
 		}
 	})
 	defer unlabelled.Stop()
+	opening := time.AfterFunc(api.FirstAnswerPatience, func() { cancel(errTooLarge) })
+	defer opening.Stop()
 	lines := bufio.NewReader(watchedReader{body, quiet, patience})
-	// promptest has the difference between the two clocks in it.
-	promptest := time.Duration(math.MaxInt64)
+	lag := lateness{began: time.Now()}
 	for {
 		e, err := readEvent(lines)
 		if err != nil {
-			if errors.Is(context.Cause(ctx), errQuiet) {
+			switch cause := context.Cause(ctx); {
+			case errors.Is(cause, errTooLarge):
+				return cause
+			case errors.Is(cause, errQuiet):
 				f.leftQuiet = time.Now()
 			}
 			return fmt.Errorf("the stream broke: %w", err)
 		}
+		if opening.Stop() {
+			unlabelled.Reset(giveUpAfter + 2*time.Since(lag.began)) // a slow first answer leaves more to catch up on
+		}
 		if e.Label != nil {
-			age := time.Since(e.Label.Asked.UTC())
-			promptest, f.failures = min(promptest, age), 0
-			if age-promptest > mostLate {
+			f.failures = 0
+			switch late := lag.of(e.Label); {
+			case late > mostLate+lag.backlog && lag.backlog > mostLate: // behind from the start, and losing ground
+				return errTooLarge
+			case late > mostLate+lag.backlog:
 				return errBehind
-			}
-			if age-promptest > lateLabel {
+			case late > lateLabel:
 				continue
 			}
 			unlabelled.Reset(stay)
@@ -96,6 +107,28 @@ func (f *follower) follow(ctx context.Context, s *server) error {
 			return errDegraded
 		}
 	}
+}
+
+// lateness tells how much later a connection's labels come than they could, whatever the server's clock says.
+type lateness struct {
+	// began is when the response did. The first label had been made by then, so the wait for it counts as late.
+	began time.Time
+	// promptest has the difference between the two clocks in it.
+	promptest time.Duration
+	// backlog is that wait, while the events that queued behind the first answer are still coming.
+	backlog time.Duration
+	started bool
+}
+
+func (l *lateness) of(label *api.Labeling) time.Duration {
+	age := time.Since(label.Asked.UTC())
+	if !l.started {
+		l.started, l.backlog = true, time.Since(l.began)
+		l.promptest = age - l.backlog
+	}
+	l.promptest = min(l.promptest, age)
+	l.backlog = min(l.backlog, age-l.promptest)
+	return age - l.promptest
 }
 
 func (c *Client) openStream(ctx context.Context, base, path string) (io.ReadCloser, error) {

@@ -64,3 +64,18 @@ Writes to sockets were 47% of the profile, and the feeds 2%. So the one further 
 At `4137756`, the full `peak` with 10,000 streams and 300 queries a second at one process on 4 cores of a busy machine: 1.1 cores, 379 MB, no break and no broken promise.
 Time to surface through the watcher's stream was 0.78 s at p99, against 0.79 s with no other stream. That run was less starved than the one that collapsed, and a
 flood on one core did not overload a feed either, so the cure for that collapse has been seen only in a unit test.
+
+## Readers on a narrow link
+
+At 64 kbit/s `curl` lost an answer of 960 KB after 760 KB, though it never stalled. The limit was 10 s for one write, and the kernel wakes a writer only when a third of its
+buffer is free. At 256 kbit/s a stream's first answer took 22 s, was cut off at 10, and began again without end.
+
+| Option | Why not |
+|---|---|
+| A longer limit, or a least rate | A reader that has stalled then keeps its seat for minutes |
+| Smaller writes | Each costs a trip through the network stack, on the path of every query |
+| Retry a write that timed out | TLS cannot go on after one |
+| Move the deadline while the peer acknowledges bytes | Chosen. It costs nothing unless a write waits for a second |
+
+The labels that queue behind a slow first answer are stale. The client took the first label's age for the difference between the clocks, so it would have believed them.
+It now counts its own wait for that label as lateness.

@@ -58,6 +58,9 @@ func (w *watcher) update(a *api.Answer) error {
 
 // add prints a change's readings and pending entries without waiting for the next label.
 func (w *watcher) add(c *api.Change) error {
+	if w.shown == nil { // the first label is still to come, and brings the whole answer
+		return nil
+	}
 	out := bufio.NewWriter(w.out)
 	w.printNew(out, c.Pending, c.Readings, func(key any) bool {
 		shown := w.shown[key]

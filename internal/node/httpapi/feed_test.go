@@ -214,7 +214,7 @@ func aFeedThatCannotRunIsRefused(t *testing.T, w *world) {
 	for control, want := range map[int]error{1: admit.ErrBusy, 2: admit.ErrFull} {
 		q := standing(2*control, 2*control)
 		r := must(w.servers[control].feeds.join(c, q))
-		if _, _, err := r.begin(c); !errors.Is(err, want) {
+		if _, _, err := r.begin(c, func() bool { return true }); !errors.Is(err, want) {
 			t.Errorf("control %d: %v", control, err)
 		}
 		r.leave()

@@ -112,7 +112,7 @@ func (s *Server) newMux() *http.ServeMux {
 	return mux
 }
 
-// writePatience is how long a client may take to read one piece of a response.
+// writePatience is how long a client may read nothing of a response.
 const writePatience = 10 * time.Second
 
 func (s *Server) handler(r route) http.HandlerFunc {
@@ -196,8 +196,6 @@ func (c *call) begin(status int, contentType string) {
 
 // send writes a piece of the body, without holding a core or waiting for ever.
 func (c *call) send(piece []byte) error {
-	// A test's recorder has no deadline to set.
-	giveUpAt := func(t time.Time) { _ = http.NewResponseController(c.ResponseWriter).SetWriteDeadline(t) }
 	write := func() error {
 		return c.cork().together(func() error {
 			_, err := c.ResponseWriter.Write(piece)
@@ -207,11 +205,7 @@ func (c *call) send(piece []byte) error {
 			return err
 		})
 	}
-	giveUpAt(time.Now().Add(writePatience))
-	if c.permit == nil {
-		return write()
-	}
-	return c.permit.Send(write, func() { giveUpAt(time.Now()) })
+	return c.whileRead(http.NewResponseController(c.ResponseWriter).SetWriteDeadline, time.Time{}, write)
 }
 
 func (c *call) text(contentType, body string) error {

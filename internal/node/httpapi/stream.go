@@ -12,6 +12,13 @@ import (
 // shardStreamPath is where another process streams on a client's behalf.
 const shardStreamPath = shardPrefix + "stream"
 
+const (
+	// A new reader has caught up once its next event is no older than caughtUp. It has longestOpening
+	// for that and the first answer, which bounds the events that it keeps in memory meanwhile.
+	caughtUp       = time.Second
+	longestOpening = 2 * api.FirstAnswerPatience
+)
+
 // stream serves GET /v1/readings/stream. Until the first answer it is an
 // ordinary request, which can be refused with a status.
 func (s *Server) stream(c *call) error {
@@ -34,12 +41,12 @@ func (s *Server) stream(c *call) error {
 	if err != nil {
 		return err
 	}
-	conn, next, err := r.begin(c)
+	allowed := s.stillAllowed(c)
+	conn, next, err := r.begin(c, allowed)
 	if conn == nil {
 		r.leave()
 		return err
 	}
-	allowed := s.stillAllowed(c)
 	s.keepOpen(c, conn, func() {
 		defer r.leave()
 		r.feed.feedChunks.deliver(conn, next, allowed)
@@ -61,8 +68,9 @@ type opening struct {
 	next *feedChunk
 }
 
-// begin sends the headers and the first answer. It returns no outlet if the stream ends there.
-func (r *reader) begin(c *call) (outlet, *feedChunk, error) {
+// begin sends the headers and the first answer and, if that was slow, the events that
+// queued behind it. It returns no outlet if the stream ends there.
+func (r *reader) begin(c *call, allowed func() bool) (outlet, *feedChunk, error) {
 	var o opening
 	select {
 	case o = <-r.opening:
@@ -82,12 +90,14 @@ func (r *reader) begin(c *call) (outlet, *feedChunk, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	_ = conn.SetWriteDeadline(time.Now().Add(mostBehind))
 	write := func() error {
 		_, err := (&net.Buffers{head, o.text}).WriteTo(conn)
+		for err == nil && o.next.isReady() && time.Since(o.next.made) > caughtUp && allowed() {
+			o.next, err = writeReady(conn, o.next)
+		}
 		return err
 	}
-	if c.permit.Send(write, func() { _ = conn.SetWriteDeadline(time.Now()) }) != nil {
+	if c.whileRead(conn.SetWriteDeadline, time.Now().Add(longestOpening), write) != nil {
 		o.next = nil // the reader has gone, and there is nobody to tell
 	}
 	return conn, o.next, nil

@@ -1,0 +1,88 @@
+package httpapi
+
+import (
+	"sync"
+	"time"
+
+	"example.com/levee/internal/platform/transport"
+)
+
+// How long a write takes says little of its reader. The kernel wakes a writer only once a third
+// of its buffer is free, and on a narrow link that can take minutes. So a client is given up
+// when it has acknowledged no byte for writePatience.
+
+const (
+	// progressEvery is how often a write that waits is looked at.
+	progressEvery = time.Second
+	// mostUnsent takes 2 s at 64 kbit/s.
+	mostUnsent = 16 << 10
+)
+
+// writeWatch moves a write's deadline on while its reader takes bytes.
+type writeWatch struct {
+	setDeadline func(time.Time) error
+	taken       func() uint64
+	// latest, unless zero, is the deadline however steady the reader.
+	latest time.Time
+
+	mu    sync.Mutex
+	timer *time.Timer
+	seen  uint64
+	over  bool
+}
+
+func (w *writeWatch) start() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	_ = w.setDeadline(time.Now().Add(writePatience)) // a test's recorder has no deadline
+	w.timer = time.AfterFunc(progressEvery, w.look)
+}
+
+func (w *writeWatch) look() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	deadline := time.Now().Add(writePatience)
+	if w.over || !w.latest.IsZero() && deadline.After(w.latest) {
+		return
+	}
+	if taken := w.taken(); taken > w.seen {
+		w.seen = taken
+		_ = w.setDeadline(deadline)
+	}
+	w.timer.Reset(progressEvery)
+}
+
+func (w *writeWatch) stop() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.over = true
+	w.timer.Stop()
+}
+
+// interrupt makes the write fail at once.
+func (w *writeWatch) interrupt() {
+	w.stop()
+	_ = w.setDeadline(time.Now())
+}
+
+// whileRead calls write, without holding a core, and has it fail once the client stops reading or latest comes.
+func (c *call) whileRead(setDeadline func(time.Time) error, latest time.Time, write func() error) error {
+	if conn := c.connection(); conn != nil && c.multiplexed() {
+		transport.LimitUnsent(conn.TCPConn, mostUnsent) // HTTP/2 times each write to its connection as well
+	}
+	w := &writeWatch{setDeadline: setDeadline, taken: c.taken, latest: latest}
+	w.start()
+	defer w.stop()
+	if c.permit == nil {
+		return write()
+	}
+	return c.permit.Send(write, w.interrupt)
+}
+
+// taken returns how many bytes of the call's connection its client has acknowledged.
+func (c *call) taken() uint64 {
+	if conn := c.connection(); conn != nil {
+		return transport.Acknowledged(conn.TCPConn)
+	}
+	return 0
+}
