@@ -159,7 +159,7 @@ several would slow a backhaul or make it `unavailable` more often, and only the 
 A reason can be wrong. A second reading of the first round's list found three, which now have tests: a log's answer cut short by repeats of one row,
 a writer that goes on from a thief's branch, and a batch under the present key taken for a stolen one. An outside reading then found two of ten
 chosen entries harmful, both in the verifier's fast path: without one, a proof with a second `label` after its signature verified. That path accepted a file that was
-byte for byte what the signer writes, without parsing it. It is gone, so every file meets every check, and `levee verify` is slower.
+byte for byte what the signer writes, without parsing it. It is gone, so every file meets every check, and `levee verify` of 12,000 readings takes 0.34 to 0.37 s instead of 0.18 to 0.24.
 
 The entries for proofs and keys, and all that said "another check refuses it", were then read again with the demand to name that check. Six more had none:
 
