@@ -20,7 +20,7 @@ func (l *Ledger) AccountedFor(q query.Query, s int, limit roster.Time) roster.Ti
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	first := roster.Never
-	for _, silent := range l.silences(nil, s, q.Kind, from, to) {
+	for _, silent := range l.silencesWhere(nil, l.mayYetReach, s, q.Kind, from, to) {
 		if q.Filter.Wants(silent.sensor) {
 			first = min(first, l.plan.TimeOf(roster.Slot{Sensor: silent.sensor, Period: silent.First}))
 		}
@@ -39,6 +39,20 @@ func (l *Ledger) AccountedFor(q query.Query, s int, limit roster.Time) roster.Ti
 		}
 	}
 	return min(limit, first-1)
+}
+
+// mayYetReach returns the periods of a silence that reachable gives, or may give once more is
+// heard. A digest places its sensor only within a subregion, so a nearer fix can rule out less
+// than the one that it replaces. Only a slot with no silent one beside it is settled.
+func (l *Ledger) mayYetReach(id roster.SensorID, q silentRun, s int) run {
+	r := l.reachable(id, q, s)
+	if q.after != nil && q.First < q.Last {
+		return q.run
+	}
+	if q.after == nil {
+		r = run{min(r.First, q.First+1), q.Last}
+	}
+	return r
 }
 
 // inRange reports whether a missing or withheld reading may have a value that the query wants.

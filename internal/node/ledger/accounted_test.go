@@ -16,7 +16,8 @@ import (
 	"example.com/levee/internal/proto/roster"
 )
 
-// Whatever has arrived, the watermark moves exactly as far as it can without another gap.
+// Whatever has arrived, the watermark moves exactly as far as it can without another gap,
+// now or when more has arrived.
 func TestTheWatermarkStopsJustBeforeTheNextGap(t *testing.T) {
 	config := roster.DefaultConfig(1e15, 3)
 	config.Sensors, config.Spares = []int{6, 6, 6}, 0
@@ -30,17 +31,30 @@ func TestTheWatermarkStopsJustBeforeTheNextGap(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
+		witness := func(h report.Header) {
+			l.Enter([]Verified{{Report: &report.Report{}, Witnessed: []report.Claim{h.Claim(plan)}}})
+		}
+		// overdue has the silent slots that are older than lag, and runs the times of those that follow a silent one.
+		var overdue []report.Header
+		runs := map[roster.Time]bool{}
 		for home := range 3 {
 			for _, id := range plan.Members(home) {
+				silentBefore := false
 				for p := range plan.LastDue(id, now) + 1 {
 					h := report.Header{Slot: roster.Slot{Sensor: id, Period: p}, Subregion: home, HasReading: true, X: 250}
 					h.Value = rapid.SampledFrom([]roster.Value{300, 900}).Draw(t, "value")
-					switch rapid.SampledFrom([]string{"delivered", "delivered", "witnessed", "silent"}).Draw(t, "fate") {
+					fate := rapid.SampledFrom([]string{"delivered", "delivered", "witnessed", "silent"}).Draw(t, "fate")
+					switch fate {
 					case "delivered":
 						l.Enter([]Verified{{Report: &report.Report{Header: h}}})
 					case "witnessed":
-						l.Enter([]Verified{{Report: &report.Report{}, Witnessed: []report.Claim{h.Claim(plan)}}})
+						witness(h)
+					case "silent":
+						if runs[plan.TimeOf(h.Slot)] = silentBefore; plan.TimeOf(h.Slot) <= now.Add(-plan.Lag) {
+							overdue = append(overdue, h)
+						}
 					}
+					silentBefore = fate == "silent"
 				}
 			}
 		}
@@ -56,8 +70,13 @@ func TestTheWatermarkStopsJustBeforeTheNextGap(t *testing.T) {
 		if moved < q.Watermark || moved > now || missing(moved) != missing(q.Watermark) {
 			t.Fatalf("moving from %v to %v adds a gap, or is out of bounds", q.Watermark, moved)
 		}
-		if moved < now && missing(moved+1) == missing(moved) {
+		if moved < now && missing(moved+1) == missing(moved) && !runs[moved+1] {
 			t.Fatalf("it stops at %v for no gap", moved)
+		}
+		for _, h := range overdue {
+			if witness(h); missing(moved) != missing(q.Watermark) {
+				t.Fatalf("a digest of %v adds a gap before %v", h.Slot, moved)
+			}
 		}
 	})
 }

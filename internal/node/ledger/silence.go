@@ -30,6 +30,13 @@ func (l *Ledger) slotsOf(id roster.SensorID, from, to roster.Time) run {
 // silences appends the silent slots of a kind, in from < time <= to, that may
 // have been taken in subregion s and that no retirement excuses.
 func (l *Ledger) silences(found []silence, s int, kind roster.Kind, from, to roster.Time) []silence {
+	return l.silencesWhere(found, l.reachable, s, kind, from, to)
+}
+
+// charge returns the periods of a sensor's silence that count in subregion s.
+type charge func(id roster.SensorID, q silentRun, s int) run
+
+func (l *Ledger) silencesWhere(found []silence, where charge, s int, kind roster.Kind, from, to roster.Time) []silence {
 	for home := range l.plan.Around(s).All {
 		sub := l.subregion(home)
 		if sub.heard[kind].covers(from, to) {
@@ -37,17 +44,17 @@ func (l *Ledger) silences(found []silence, s int, kind roster.Kind, from, to ros
 		}
 		for i := range sub.index[kind] {
 			if w := &sub.index[kind][i]; !w.covers(from, to) {
-				found = l.silencesOf(found, sub, w, s, l.slotsOf(w.id, from, to))
+				found = l.silencesOf(found, where, sub, w, s, l.slotsOf(w.id, from, to))
 			}
 		}
 	}
 	return found
 }
 
-func (l *Ledger) silencesOf(found []silence, sub *subregionState, w *sensorIndex, s int, window run) []silence {
+func (l *Ledger) silencesOf(found []silence, where charge, sub *subregionState, w *sensorIndex, s int, window run) []silence {
 	book := sub.orders[w.id]
 	for q := range sub.Tracks[w.member].silentRunsIn(window) {
-		charged := l.reachable(w.id, q, s).within(window)
+		charged := where(w.id, q, s).within(window)
 		if l.version1 != nil {
 			found = l.silencesV1(found, w.id, q, s, charged)
 			continue
