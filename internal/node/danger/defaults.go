@@ -2,6 +2,7 @@ package danger
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"example.com/levee/api"
@@ -13,41 +14,78 @@ const (
 	calmShare = 0.01
 	// byChance is how rarely those may reach a default rule's count in one window.
 	byChance = 2e-8
+	// reachable is the most of its usual readings that a subregion needs to reach a count.
+	reachable = 1.0 / 3
 )
 
 // Defaults returns the rules for each of the plan's alarm limits. Their shares
 // alone would be met by chance where there are few readings, as in a sparse
-// network or a run's first seconds, so each has a count too.
+// network or a run's first seconds, so each has a count too, which follows its subregion's size.
 func Defaults(plan *roster.Plan) (rules []api.Rule) {
 	for kind := range roster.Kind(roster.Kinds) {
 		normal := plan.Scales[kind].Normal
 		if normal.Max < roster.MaxValue {
-			rules = append(rules, defaultsFor(plan, "high", api.Threshold{Kind: kind.String(), Above: new(normal.Max.Float())})...)
+			rules = append(rules, defaultsFor(plan, kind, "high", api.Threshold{Above: new(normal.Max.Float())})...)
 		}
 		if normal.Min > roster.MinValue {
-			rules = append(rules, defaultsFor(plan, "low", api.Threshold{Kind: kind.String(), Below: new(normal.Min.Float())})...)
+			rules = append(rules, defaultsFor(plan, kind, "low", api.Threshold{Below: new(normal.Min.Float())})...)
 		}
 	}
 	return rules
 }
 
-func defaultsFor(plan *roster.Plan, side string, limit api.Threshold) []api.Rule {
-	perSecond := float64(plan.Enrolled()) / float64(plan.Subregions()) / roster.Kinds / plan.Period.Seconds()
-	rule := func(name string, level api.Level, share float64, over time.Duration, within float64) api.Rule {
-		t, part := limit, 1.0
-		if within > 0 {
-			part = min(1, within/plan.Length)
-		}
+func defaultsFor(plan *roster.Plan, kind roster.Kind, side string, limit api.Threshold) []api.Rule {
+	limit.Kind = kind.String()
+	rules := func(name string, level api.Level, share float64, over time.Duration, within float64) []api.Rule {
+		t := limit
 		t.Level, t.Share, t.Over, t.Within = level, share, api.Duration(over), within
-		t.Count = unlikelyCount(calmShare*perSecond*over.Seconds()*part, byChance*part)
-		return api.Rule{Name: name + " " + side + " " + t.Kind, Threshold: t}
+		return fitted(plan, kind, api.Rule{Name: name + " " + side + " " + t.Kind, Threshold: t})
 	}
-	return []api.Rule{
-		rule("widespread", api.LevelWarning, 0.05, defaultOver, 0),
-		rule("sudden", api.LevelWarning, 0.15, 20*time.Second, 0),
-		rule("local", api.LevelWarning, 0.25, defaultOver, 50),
-		rule("severe", api.LevelAction, 0.2, defaultOver, 0),
+	return slices.Concat(
+		rules("widespread", api.LevelWarning, 0.05, defaultOver, 0),
+		rules("sudden", api.LevelWarning, 0.15, 20*time.Second, 0),
+		rules("local", api.LevelWarning, 0.25, defaultOver, 50),
+		rules("severe", api.LevelAction, 0.2, defaultOver, 0))
+}
+
+// fitted returns a rule once for each count and window that some subregions need.
+func fitted(plan *roster.Plan, kind roster.Kind, rule api.Rule) (rules []api.Rule) {
+	var where []api.Subregions
+	for s := range plan.Subregions() {
+		r := rule
+		r.Count, r.Over = fit(plan, s, kind, rule.Threshold)
+		i := slices.Index(rules, r)
+		if i < 0 {
+			i, rules, where = len(rules), append(rules, r), append(where, nil)
+		}
+		where[i] = append(where[i], s)
 	}
+	for i := 0; i < len(rules) && len(rules) > 1; i++ {
+		rules[i].Subregions = where[i].String()
+	}
+	return rules
+}
+
+// fit returns the count and the window for one subregion. With very few sensors, even a flood cannot
+// reach a count that chance does not. The rules for the whole subregion then look further back.
+func fit(plan *roster.Plan, s int, kind roster.Kind, t api.Threshold) (count int, _ api.Duration) {
+	part, over := 1.0, time.Duration(t.Over)
+	if t.Within > 0 {
+		part = min(1, t.Within/plan.Length)
+	}
+	for stretches := t.Within == 0 && over == defaultOver; ; over += defaultOver {
+		usual := Usual(plan, s, kind, over) * part
+		count = unlikelyCount(calmShare*usual, byChance*part)
+		if !stretches || float64(count) <= reachable*usual || over >= MaxOver {
+			return count, api.Duration(over)
+		}
+	}
+}
+
+// Usual returns how many readings of a kind subregion s has in some time, by the roster.
+// If none of its own sensors is of that kind, one may still visit.
+func Usual(plan *roster.Plan, s int, kind roster.Kind, over time.Duration) float64 {
+	return max(1, float64(plan.SensorsOf(s, kind))) * over.Seconds() / plan.Period.Seconds()
 }
 
 // unlikelyCount returns the least count, above the mean, that a Poisson variable takes with less than this chance.

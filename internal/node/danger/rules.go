@@ -23,8 +23,8 @@ import (
 const (
 	maxPerSubregion = 16
 	maxName         = 100
-	// maxOver keeps a rule within the readings that are in memory.
-	maxOver = time.Hour
+	// MaxOver keeps a rule within the readings that are in memory.
+	MaxOver = time.Hour
 )
 
 const (
@@ -137,8 +137,8 @@ func (r *Rule) check() error {
 		return fmt.Errorf("unknown level %q: use warning or action", r.Level)
 	case len(given) != 1:
 		return errors.New("give one of above, below and rise")
-	case r.Window() < time.Second || r.Window() > maxOver:
-		return fmt.Errorf("over %v: use 1s to %v", r.Over, api.Duration(maxOver))
+	case r.Window() < time.Second || r.Window() > MaxOver:
+		return fmt.Errorf("over %v: use 1s to %v", r.Over, api.Duration(MaxOver))
 	case !(r.Share >= 0 && r.Share <= 1):
 		return fmt.Errorf("share %v: use 0 to 1, such as 0.05 for 5%% of the readings", r.Share)
 	case r.Count < 0 || !(r.Within >= 0):

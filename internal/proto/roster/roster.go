@@ -56,6 +56,14 @@ func (p *Plan) CanBeIn(id SensorID, s int) bool {
 // Kind returns what the sensor measures.
 func (p *Plan) Kind(id SensorID) Kind { return Kind(1 - id&1) }
 
+// SensorsOf counts the sensors of a kind that start in subregion s.
+func (p *Plan) SensorsOf(s int, kind Kind) int {
+	if p.Kind(p.first[s]) == kind {
+		return (p.Sensors[s] + 1) / Kinds
+	}
+	return p.Sensors[s] / Kinds
+}
+
 // Scale returns the bands of what the sensor measures.
 func (p *Plan) Scale(id SensorID) *Scale { return &p.Scales[p.Kind(id)] }
 
