@@ -54,8 +54,11 @@ type Alarm struct {
 
 // Title is the alarm's kind, with its level if it has one.
 func (a *Alarm) Title() string {
-	if a.Level == "" {
+	switch {
+	case a.Level == "":
 		return string(a.Kind)
+	case a.Late:
+		return string(a.Kind) + " (" + string(a.Level) + ", late)"
 	}
 	return string(a.Kind) + " (" + string(a.Level) + ")"
 }

@@ -165,8 +165,18 @@ type Severity struct {
 	Peak  *Peak    `json:"peak,omitempty"`
 	// Rise is the most that a subregion's mean was seen to gain in a minute, in the unit of the Peak.
 	Rise float64 `json:"rise,omitempty"`
-	// History is oldest first. The webhook leaves it out.
+	// Late is set if some of the danger was found only after its time, from readings that arrived late.
+	// During is when that was. Such an alarm stays open until it is acknowledged, even if the danger is over.
+	Late   bool      `json:"late,omitempty"`
+	During *Interval `json:"during,omitempty"`
+	// History is oldest first, by when the danger was. The webhook leaves it out.
 	History []Stage `json:"history,omitempty"`
+}
+
+// Interval is a length of time, both ends included.
+type Interval struct {
+	From Time `json:"from"`
+	To   Time `json:"to"`
 }
 
 // Stage is how a danger alarm stood from some time on.

@@ -883,7 +883,13 @@ components:
         rules: {type: array, items: {type: string}, description: "The names of the rules that stand; once closed, all that did."}
         peak: {$ref: "#/components/schemas/Peak"}
         rise: {type: number, description: "The most that a subregion's mean was seen to gain in a minute, in the peak's unit."}
-        history: {type: array, items: {$ref: "#/components/schemas/Stage"}, description: Oldest first. The webhook leaves it out.}
+        late: {type: boolean, description: "Some of the danger was found only after its time, from readings that arrived late. The alarm stays open until it is acknowledged, even if the danger is over."}
+        during:
+          description: When the danger was that was found late.
+          type: object
+          required: [from, to]
+          properties: {from: {$ref: "#/components/schemas/Time"}, to: {$ref: "#/components/schemas/Time"}}
+        history: {type: array, items: {$ref: "#/components/schemas/Stage"}, description: "Oldest first, by when the danger was. The webhook leaves it out."}
     Level: {type: string, enum: [warning, action]}
     Peak:
       description: The furthest that a reading went during a danger alarm.

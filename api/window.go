@@ -61,7 +61,11 @@ func (w Window) Contains(t Time) bool { return w.From < t && (w.To == 0 || t <= 
 
 // Sees reports whether an alarm was open at some time between From and To.
 func (w Window) Sees(a *Alarm) bool {
-	return (w.To == 0 || a.Opened <= w.To) && (a.Closed == nil || w.From < *a.Closed)
+	began := a.Opened
+	if a.During != nil {
+		began = min(began, a.During.From) // a late alarm counts from when its danger began
+	}
+	return (w.To == 0 || began <= w.To) && (a.Closed == nil || w.From < *a.Closed)
 }
 
 // PlacedNote is the body of a request that adds a note to the operator log.

@@ -36,3 +36,27 @@ func (h *history) earliestStart(dated api.Time) api.Time {
 	}
 	return dated - h.skew
 }
+
+func (f *fault) skews() bool { return f.what == truth.SkewClock }
+
+// judging reports whether a control process was bound to judge subregion s throughout an interval.
+// That is as for recovered, except that no wrong clock is an excuse but its own, for a moment.
+func (h *history) judging(control, s int, during interval) bool {
+	lately := func(f *fault) bool { return !f.skews() && f.unrecovered().overlaps(during) }
+	for n := range h.holders(s).All {
+		if slices.ContainsFunc(h.subregions[n].node, lately) {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(h.controls, func(f *fault) bool {
+		return lately(f) || (f.control == control || h.options.Sharded) && f.overlaps(interval{during.to - dangerGrace, during.to})
+	})
+}
+
+// misdated reports whether a control process's clock has been wrong together with a storage node's.
+// Its records may then bear any date.
+func (h *history) misdated() bool {
+	return slices.ContainsFunc(h.controls, func(f *fault) bool {
+		return f.skews() && slices.ContainsFunc(h.subregions, func(p subregionHistory) bool { return p.nodeFault(f.interval, (*fault).skews) })
+	})
+}

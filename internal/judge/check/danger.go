@@ -20,12 +20,14 @@ const dangerGrace = 5 * second
 // dangers is what the judge remembers of danger alarms.
 type dangers struct {
 	rules []api.Rule
-	// changed is when the rules were last seen to change, or zero.
-	changed api.Time
+	// began is when the rules were first seen, and changed when they were last seen to change, or zero.
+	began, changed api.Time
 	// judged has the alarms' subregions and peaks that have been held against the truth.
 	judged map[any]bool
 	// owed is since when a control process must show an alarm.
 	owed map[dangerDue]api.Time
+	// past has an entry for each control process and subregion.
+	past map[dangerDue]*hindsight
 }
 
 type dangerDue struct {
@@ -51,6 +53,7 @@ func (j *judge) danger(o *loadgen.Observation, scope roster.Span) {
 		clear(d.owed)
 	}
 	d.rules = o.Rules
+	earliest(&d.began, at)
 	if len(d.rules) == 0 || h.options.Covers != nil {
 		return
 	}
@@ -58,9 +61,10 @@ func (j *judge) danger(o *loadgen.Observation, scope roster.Span) {
 	for i := range o.Alarms {
 		if a := &o.Alarms[i]; a.Kind == api.Danger {
 			j.realDanger(a, at)
-			for _, s := range a.Subregions {
-				if a.Closed == nil && levels[s] != api.LevelAction {
-					levels[s] = a.Level
+			subregions, level := standing(a)
+			for _, s := range subregions {
+				if levels[s] != api.LevelAction {
+					levels[s] = level
 				}
 			}
 		}
@@ -77,8 +81,22 @@ func (j *judge) danger(o *loadgen.Observation, scope roster.Span) {
 			for _, r := range d.rulesIn(s) {
 				j.dueDanger(dangerDue{o.Control, s, r.Name}, r, at, max(acted, d.changed), node.State == api.StateUp, levels[s])
 			}
+			j.pastDanger(o, node)
 		}
 	}
+}
+
+// standing returns where an alarm says that there is danger now. A late one stays open after its danger.
+func standing(a *api.Alarm) ([]int, api.Level) {
+	switch {
+	case a.Closed != nil:
+		return nil, ""
+	case a.Late && len(a.History) > 0:
+		last := a.History[len(a.History)-1]
+		subregions, _ := api.ParseSubregions(last.Subregions) // a closed stage has none
+		return subregions, last.Level
+	}
+	return a.Subregions, a.Level
 }
 
 // dueDanger demands an alarm once readings with receipts meet a rule, and from
@@ -100,7 +118,7 @@ func (j *judge) dueDanger(due dangerDue, r *api.Rule, at, acted api.Time, up boo
 	}
 	if !owed {
 		delete(j.dangers.owed, due)
-		if !up || acted >= at-spreadTime || !meets(r, h.beyond(r, h.taken(s, r, lasting), lasting.to), len(all)) || !h.recovered(s, interval{lasting.from, at}) {
+		if !up || acted >= at-spreadTime || !meets(r, h.beyond(r, h.taken(s, r, lasting), lasting.to), len(all)) || !h.judging(due.control, s, interval{lasting.from, at}) {
 			return
 		}
 		since, j.dangers.owed[due] = at, at
@@ -151,17 +169,29 @@ func (j *judge) realDanger(a *api.Alarm, at api.Time) {
 			j.breach(dangerIsReal, at, "alarm %s has the peak %v, which sensor %d did not read at %v", a.ID, p, p.Sensor, p.Time)
 		}
 	}
+	// Readings that are no more than a period overdue still open an ordinary alarm.
+	began := min(a.Opened, at) - millis(h.options.Lag) - h.period - 10*second
+	if a.Late {
+		j.lateIsDated(a, at)
+	}
+	if a.During != nil {
+		began = min(began, a.During.From)
+	}
 	for _, s := range a.Affected {
 		key := [2]any{a.ID, s}
 		if d.judged[key] || !h.scope.Contains(s) {
 			continue
 		}
 		d.judged[key] = true
-		during := interval{a.Opened - clockError - h.skew, at + h.skew}
-		if d.changed == 0 && !h.attackerNear(s) && !slices.ContainsFunc(d.rulesIn(s), func(r *api.Rule) bool { return h.mayHaveMet(s, r, during) }) {
-			j.breach(dangerIsReal, at, "alarm %s covers subregion %d, whose readings have met no rule since %v", a.ID, s, a.Opened)
+		if d.changed == 0 && !j.mayHaveAlarmed(s, interval{began - clockError - h.skew, at + h.skew}) {
+			j.breach(dangerIsReal, at, "alarm %s covers subregion %d, whose readings have met no rule since %v", a.ID, s, began)
 		}
 	}
+}
+
+func (j *judge) mayHaveAlarmed(s int, during interval) bool {
+	h := j.history
+	return h.attackerNear(s) || slices.ContainsFunc(j.dangers.rulesIn(s), func(r *api.Rule) bool { return h.mayHaveMet(s, r, during) })
 }
 
 // mayHaveMet reports whether what had arrived can have met a rule at some moment of an interval.

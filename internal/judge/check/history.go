@@ -48,6 +48,9 @@ type subregionHistory struct {
 	stale   bool
 	// attack is the latest fault that stands for attacked readings.
 	attack *fault
+	// backlog has the times of the readings whose receipts came long after them, the latest at backlogAt.
+	backlog   []api.Time
+	backlogAt api.Time
 }
 
 func newHistory(o Options) *history {
@@ -79,7 +82,9 @@ func (h *history) record(e *truth.Event) error {
 		return h.produced(e)
 	case truth.Acknowledged:
 		r := h.slot(e.Sensor, e.Time)
-		earliest(&r.acknowledged, e.At)
+		if earliest(&r.acknowledged, e.At); r.acknowledged == e.At {
+			h.backlogged(r)
+		}
 		r.sensor.heard = cmp.Or(r.sensor.heard, r)
 	case truth.Witnessed:
 		h.slot(e.Sensor, e.Time).witness(e.Carrier, e.At)

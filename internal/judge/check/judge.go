@@ -34,7 +34,7 @@ func newJudge(h *history) *judge {
 	return &judge{
 		history: h, verdict: newVerdict(), sums: map[string]*api.Answer{}, views: map[roster.Span]*view{},
 		aboutProcess: map[string]api.AlarmKind{}, alarmed: map[int]interval{}, framed: map[string]bool{},
-		dangers: dangers{judged: map[any]bool{}, owed: map[dangerDue]api.Time{}},
+		dangers: dangers{judged: map[any]bool{}, owed: map[dangerDue]api.Time{}, past: map[dangerDue]*hindsight{}},
 	}
 }
 

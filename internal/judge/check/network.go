@@ -16,6 +16,8 @@ type Network struct {
 	Crossing time.Duration
 	// Length is a subregion's, in metres.
 	Length float64
+	// Sensors is how many start in each subregion.
+	Sensors []int
 	// Lag is how old a watermark may be.
 	Lag time.Duration
 	// Retention is how long readings are kept.
@@ -31,7 +33,7 @@ type Network struct {
 // NetworkOf describes a scenario's network.
 func NetworkOf(sc *scenario.Scenario, plan *roster.Plan) Network {
 	n := Network{
-		Calm: sc.Calm(), Crossing: plan.Crossing(), Length: plan.Length, Lag: plan.Lag, Retention: plan.Retention,
+		Calm: sc.Calm(), Crossing: plan.Crossing(), Length: plan.Length, Sensors: plan.Sensors, Lag: plan.Lag, Retention: plan.Retention,
 		RoundTrip: sc.Deployment.Backhaul.Longest(plan.Subregions()), Sharded: plan.Shards() > 1,
 	}
 	for s := range plan.Subregions() {

@@ -40,9 +40,11 @@ func (e *Episode) graverDanger(f Finding) bool {
 	if len(e.Standing) == 0 {
 		return true
 	}
-	asked := e.lastAsk().Size
-	return f.Level > e.DangerLevel() || f.Size >= asked+max(3, asked/2)
+	return f.Level > e.DangerLevel() || MarkedlyHigher(f.Size, e.lastAsk().Size)
 }
+
+// MarkedlyHigher reports whether a danger's size has grown enough to ask for attention again.
+func MarkedlyHigher(size, before int) bool { return size >= before+max(3, before/2) }
 
 func byGravity(a, b Finding) int {
 	return cmp.Or(cmp.Compare(a.Level, b.Level), cmp.Compare(a.Size, b.Size))
@@ -56,6 +58,21 @@ func (e *Episode) Peak() (peak *api.Peak) {
 		}
 	}
 	return peak
+}
+
+// Peak returns the gravest of any of the episodes, or nil.
+func (in Incident) Peak() (peak *api.Peak) {
+	for i := range in {
+		if p := in[i].Peak(); p.Beats(peak) {
+			peak = p
+		}
+	}
+	return peak
+}
+
+// Amendment returns the event that gives the episode a graver peak.
+func (e *Episode) Amendment(now roster.Time, m *Measure) *Event {
+	return &Event{At: now, Step: Amend, Finding: Finding{Kind: e.Kind}, Of: e.Opened, During: e.During, Measure: m}
 }
 
 // LastRaise returns the latest Raise of a cause, or nil.
@@ -83,10 +100,8 @@ func (in Incident) describeDanger(a *api.Alarm) {
 	var findings []Finding
 	for i := range in {
 		findings = append(findings, in[i].findings(a.Closed != nil)...)
-		if peak := in[i].Peak(); peak.Beats(a.Peak) {
-			a.Peak = peak
-		}
 	}
+	a.Peak = in.Peak()
 	for i := range in {
 		for _, ev := range in[i].Events {
 			if m := ev.Measure; m != nil && m.Peak != nil && m.Peak.Kind == a.Peak.Kind {
@@ -103,11 +118,12 @@ func (in Incident) describeDanger(a *api.Alarm) {
 	if a.Peak != nil {
 		a.Reason += " The peak is " + a.Peak.String() + "."
 	}
+	in.describeLate(a)
 }
 
-// History returns the stages of a danger alarm. Changes within Gather of each other are one stage.
+// History returns the stages of a danger alarm, by when the danger was. Changes within Gather of each other are one stage.
 func (in Incident) History() (stages []api.Stage) {
-	if in[0].Kind != api.Danger {
+	if shownAs(in[0].Kind) != api.Danger {
 		return nil
 	}
 	type step struct {
@@ -117,10 +133,11 @@ func (in Incident) History() (stages []api.Stage) {
 	var steps []step
 	replayed := make([]Episode, len(in))
 	for i := range in {
-		for j := range in[i].Events {
-			steps = append(steps, step{&in[i].Events[j], i})
+		events := in[i].asItHappened()
+		for j := range events {
+			steps = append(steps, step{&events[j], i})
 		}
-		replayed[i].Kind, replayed[i].Subregion = in[i].Kind, in[i].Subregion
+		replayed[i].Kind, replayed[i].Subregion = api.Danger, in[i].Subregion
 	}
 	slices.SortStableFunc(steps, func(a, b step) int { return cmp.Compare(a.At, b.At) })
 	var peak *api.Peak

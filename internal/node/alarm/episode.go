@@ -31,6 +31,8 @@ type Episode struct {
 	Events []Event
 	// Closed is roster.Never while the episode is open.
 	Opened, Closed roster.Time
+	// During is when a late danger was.
+	During Span
 	// Standing is the findings that keep the episode open, the latest last. Each carries the
 	// lowest extent that its cause has had since it last asked for attention. A danger carries
 	// its latest extent instead.
@@ -67,17 +69,18 @@ func Episodes(subregion int, events []Event) []Episode {
 		if ev.Deed != 0 && len(ev.Proven) == 1 && cleared(all[first:], ev.Proven[0], ev.Deed) {
 			continue
 		}
-		if ev.Step == Raise && (len(all) == first || !all[len(all)-1].Open()) {
+		i := len(all) - 1
+		for i >= first && !all[i].concerns(&ev) {
+			i--
+		}
+		if i < first && ev.Step == Raise {
 			if ev.Sequel {
 				continue // another replica had just ended it
 			}
-			all = append(all, Episode{Kind: ev.Kind, Subregion: subregion, Number: len(all) - first + 1, Opened: ev.At, Closed: roster.Never})
+			i, all = len(all), append(all, Episode{Kind: ev.Kind, Subregion: subregion, Number: len(all) - first + 1, Opened: ev.At, Closed: roster.Never})
 		}
-		for i := len(all) - 1; i >= first; i-- {
-			if ev.Action == nil || all[i].Opened <= ev.Of {
-				all[i].apply(&ev)
-				break
-			}
+		if i >= first {
+			all[i].apply(&ev)
 		}
 	}
 	return all
@@ -123,6 +126,10 @@ func AsOf(episodes []Episode, t roster.Time) (then []Episode) {
 
 func (e *Episode) apply(ev *Event) {
 	e.Events = append(e.Events, *ev)
+	if e.Kind == LateDanger {
+		e.applyLate(ev)
+		return
+	}
 	switch ev.Step {
 	case Raise:
 		e.raise(ev)
@@ -232,7 +239,7 @@ func (e *Episode) end(ev *Event) {
 
 // Answer returns the event by which an operator acknowledges or clears the episode as it was shown.
 func (e *Episode) Answer(now roster.Time, step Step, a api.Action) *Event {
-	return &Event{At: max(now, e.Events[len(e.Events)-1].At), Step: step, Finding: Finding{Kind: e.Kind}, Of: e.Opened, Shown: e.Asks, Action: &a}
+	return &Event{At: max(now, e.Events[len(e.Events)-1].At), Step: step, Finding: Finding{Kind: e.Kind}, Of: e.Opened, During: e.During, Shown: e.Asks, Action: &a}
 }
 
 // acknowledgements returns the operators' actions that acknowledged the

@@ -72,6 +72,8 @@ const (
 	End
 	Acknowledge
 	Clear
+	// Amend gives a danger a graver peak, which arrived late. It changes nothing else.
+	Amend
 )
 
 // Event is one thing that happened to a subregion's alarm of one kind. It is a
@@ -90,9 +92,10 @@ type Event struct {
 	// Weights is as in api.Alarm, and replaces any earlier ones.
 	Weights map[message.Name]float64 `cbor:",omitempty"`
 
-	// Stretches names those that hold the subregion. Measure goes with a danger.
+	// Stretches names those that hold the subregion. Measure and During go with a danger.
 	Stretches []string `cbor:",omitempty"`
 	Measure   *Measure `cbor:",omitempty"`
+	During    Span     `cbor:",omitzero"`
 
 	// Of is when the episode that an operator acts on was opened, and Shown is
 	// what it had asked by then. Without Shown, the action covers every earlier ask.

@@ -21,7 +21,7 @@ const (
 
 // related reports whether two episodes are one incident.
 func related(a, b *Episode) bool {
-	if a.Opened > b.Closed || b.Opened > a.Closed {
+	if !a.Lasted().overlaps(b.Lasted()) {
 		return false
 	}
 	if a.machineTrouble() != "" && a.machineTrouble() == b.machineTrouble() && a.Opened.Sub(b.Opened).Abs() <= together {
@@ -30,11 +30,11 @@ func related(a, b *Episode) bool {
 	// Sensors that fall silent together may have roamed to either side of one
 	// subregion, and a flood may have put one out of sight, so those reach further.
 	reach := 1
-	if a.Kind == api.Silence || a.Kind == api.Danger {
+	if a.Kind == api.Silence || shownAs(a.Kind) == api.Danger {
 		reach = Reach
 	}
 	touching := max(a.touched().First-b.touched().Last, b.touched().First-a.touched().Last) <= 1
-	return a.Kind == b.Kind && (touching || max(a.Subregion-b.Subregion, b.Subregion-a.Subregion) <= reach)
+	return shownAs(a.Kind) == shownAs(b.Kind) && (touching || max(a.Subregion-b.Subregion, b.Subregion-a.Subregion) <= reach)
 }
 
 // machineTrouble returns the kind of trouble that would strike all of the episode's
@@ -139,7 +139,7 @@ func (in Incident) Closed() (closed roster.Time) {
 
 // Alarm returns the incident as operators see it.
 func (in Incident) Alarm() api.Alarm {
-	a := api.Alarm{ID: in[0].ID(), Kind: in[0].Kind, Opened: in[0].Opened.Stamp(), Subregions: []int{}, Processes: []string{},
+	a := api.Alarm{ID: in[0].ID(), Kind: shownAs(in[0].Kind), Opened: in[0].Opened.Stamp(), Subregions: []int{}, Processes: []string{},
 		Affected: []int{}, Suspects: []string{}, Proven: []string{}}
 	if closed := in.Closed(); closed != roster.Never {
 		a.Closed = new(closed.Stamp())

@@ -32,7 +32,7 @@ func (rd *reader) checkpointIfFull() {
 }
 
 func (rd *reader) saveLedger(cursors []signedlog.Vector) {
-	rd.ledger.Checkpoint(rd.clock.Now(), disk.Change{Key: cursorsKey, Value: codec.Encode(cursors)})
+	rd.ledger.Checkpoint(rd.clock.Date(), disk.Change{Key: cursorsKey, Value: codec.Encode(cursors)})
 }
 
 // replay brings the ledger from its checkpoint up to the archives.

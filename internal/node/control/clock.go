@@ -14,8 +14,8 @@ import (
 )
 
 // Every time that a caller gives is a reading of the wall clock, which may be
-// wrong. The process acts only on its clock.Keeper's Now, which never goes back.
-// That may be late, but a wrong wall clock cannot make it early.
+// wrong. The process measures waits by its clock.Keeper's Now, which never goes
+// back, and holds the keeper's Date against readings and records.
 
 // timekeeping is the keeper, and what queries may know of it without the lock.
 type timekeeping struct {

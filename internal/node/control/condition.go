@@ -45,7 +45,7 @@ func (a *assessor) facts(sub *subregion) availability.Facts {
 	horizon, _ := sub.data.Horizon()
 	unreadFrom, unreadUntil := a.history.unreadHistory(sub)
 	return availability.Facts{Storage: a.condition(sub), InStep: a.clock.Verdict() == clock.InStep, Audited: sub.audit.audited(),
-		Expired: max(horizon.Time, a.clock.Now().Add(-a.keptFor())), UnreadFrom: unreadFrom, UnreadUntil: unreadUntil}
+		Expired: max(horizon.Time, a.clock.Date().Add(-a.keptFor())), UnreadFrom: unreadFrom, UnreadUntil: unreadUntil}
 }
 
 // keptFor is how long readings are sure to be kept. A horizon spares a period
@@ -70,7 +70,7 @@ func (a *assessor) settle(sub *subregion) {
 	if sub.waiting[0].query.round > fresh {
 		return
 	}
-	standing := ledger.Standing{Facts: a.facts(sub), Doubts: a.history.doubts(sub), Overdue: watermarkAt(a.plan, a.clock.Now())}
+	standing := ledger.Standing{Facts: a.facts(sub), Doubts: a.history.doubts(sub), Overdue: watermarkAt(a.plan, a.clock.Date())}
 	released := 0
 	for _, w := range sub.waiting {
 		if w.query.round > fresh {

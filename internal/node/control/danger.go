@@ -18,11 +18,11 @@ const (
 	// calmFor is how long a rule must have ceased before its alarm ends.
 	calmFor = 30 * time.Second
 	// A new peak is recorded after peakEvery. Otherwise an alarm's words are
-	// renewed when a third of its age has passed, and within these bounds.
-	peakEvery                 = 5 * time.Second
-	renewSoonest, renewLatest = 20 * time.Second, 10 * time.Minute
-	// Rules over longer than this are judged less often in proportion, so each costs the same.
-	judgedEachBeat = 2 * time.Minute
+	// renewed when a third of its age has passed, but no sooner than renewSoonest.
+	peakEvery    = 5 * time.Second
+	renewSoonest = 20 * time.Second
+	// A long window is tried less often, unless it holds no more readings than this.
+	readEachBeat = 400
 )
 
 // dangerMonitor holds the ledger against the danger rules. What stands is in the
@@ -35,10 +35,12 @@ type dangerMonitor struct {
 	logOf  func(s int) *alarm.Log
 	record func(s int, e *alarm.Event)
 
-	// calmSince is when each standing rule began to look ceased.
-	calmSince map[standingRule]roster.Time
-	// heard is scratch space, good until the next read.
-	heard []danger.Reading
+	// calmSince is when each standing rule began to look ceased, since it was last raised.
+	calmSince map[standingRule]calm
+	// reviews has one entry for each owned subregion.
+	reviews []review
+	// heard is scratch space, good until the next read. reviewed is the same for looking back.
+	heard, reviewed []danger.Reading
 }
 
 type standingRule struct {
@@ -46,34 +48,51 @@ type standingRule struct {
 	name      string
 }
 
+type calm struct{ since, raised roster.Time }
+
 // evaluation is one look at one subregion.
 type evaluation struct {
-	subregion      int
-	now, watermark roster.Time
+	subregion int
+	// now times waits, and date is for the records. present is where the latest window ends.
+	now, date, present roster.Time
 	// clear says that its storage is well, the clock in step, and the process not just back from
 	// a pause, when all that it knows is old. Otherwise nothing ends, and only a rule that is met is renewed.
 	clear bool
+	// checking says that a verdict on the clock is due within a moment. Until then the
+	// present may be that of before a pause, so nothing opens.
+	checking bool
+	// recordsUnread says that a holder has more of the subregion's office log.
+	recordsUnread bool
 }
 
-// watchDanger has the monitor judge a subregion, for the turn-th time.
+func (l *evaluation) window() alarm.Span { return alarm.Span{From: l.present, To: l.present} }
+
+// watchDanger has the monitor judge a subregion, for the turn-th time. It holds back only
+// while the process catches up. What arrives meanwhile is judged afterwards.
 func (w *watcher) watchDanger(sub *subregion, turn int) {
-	if w.startup.ready.Load() {
-		w.dangerMonitor.watch(evaluation{subregion: sub.index, now: w.clock.Now(), watermark: watermarkAt(w.plan, w.clock.Now()),
-			clear: w.startup.settled() && w.assessor.condition(sub) == availability.Available && w.clock.Verdict() == clock.InStep}, turn)
+	// Without a verdict nothing is audited, so the process would never count as caught up.
+	unchecked := w.clock.Verdict() == clock.Unchecked && w.clock.Now().Sub(w.startup.began) > stragglerWait
+	if !w.startup.ready.Load() && !unchecked {
+		return
 	}
+	w.dangerMonitor.watch(evaluation{subregion: sub.index, now: w.clock.Now(), date: w.clock.Date(), checking: w.clock.Checking(),
+		clear:         w.startup.settled() && w.assessor.condition(sub) == availability.Available && w.clock.Verdict() == clock.InStep,
+		recordsUnread: slices.ContainsFunc(sub.holders, func(h *holder) bool { return h.office.Credible() })}, turn)
 }
 
 // watch judges a subregion, for the turn-th time.
 func (o *dangerMonitor) watch(l evaluation, turn int) {
 	o.rules.follow()
-	log, rules := o.logOf(l.subregion), o.rules.book.In(l.subregion)
-	if last := log.Latest(api.Danger); last != nil && last.Events[len(last.Events)-1].At > l.now {
-		return // another replica has judged a later window
-	}
+	l.present = o.present(l)
+	log, rules := o.logOf(l.subregion), o.rules.current().In(l.subregion)
 	for _, r := range rules {
-		if (turn+l.subregion)%int(max(1, r.Window()/judgedEachBeat)) == 0 {
+		every := min(int(r.Step()/heartbeat), int(danger.Usual(o.plan, l.subregion, r.Measures, r.Window()))/readEachBeat)
+		if (turn+l.subregion)%max(1, every) == 0 {
 			o.judge(l, r, log.Standing(api.Danger, r.Name))
 		}
+	}
+	if !l.checking {
+		o.lookBack(l)
 	}
 	if last := log.Latest(api.Danger); last != nil {
 		for _, f := range last.Standing {
@@ -82,6 +101,14 @@ func (o *dangerMonitor) watch(l evaluation, turn int) {
 			}
 		}
 	}
+}
+
+// present returns the date, unless the subregion's own sensors show that it is later.
+func (o *dangerMonitor) present(l evaluation) roster.Time {
+	if _, _, ahead := o.ledger.Listed(ledger.Arrived, l.subregion, o.plan.PeriodAt(l.date)+1, roster.MaxPeriods); ahead {
+		return max(l.date, o.ledger.ReportedIn(l.subregion))
+	}
+	return l.date
 }
 
 // read returns a subregion's readings in a window that ends at a given time.
@@ -93,23 +120,25 @@ func (o *dangerMonitor) read(s int, r *danger.Rule, window time.Duration, end ro
 // judge raises, renews or ends one rule. Open is the episode in which it stands, or nil.
 func (o *dangerMonitor) judge(l evaluation, r *danger.Rule, open *alarm.Episode) {
 	key := standingRule{l.subregion, r.Name}
-	met := r.Met(o.read(l.subregion, r, r.Window(), l.now))
+	met := r.Met(o.read(l.subregion, r, r.Window(), l.present))
 	if open == nil {
 		delete(o.calmSince, key)
-		if met {
+		if met && !l.checking {
 			o.raise(l, r, o.finding(l, r))
 		}
 		return
 	}
 	last := open.LastRaise(r.Name)
 	// Slots are silent only up to the watermark, so the window that must be calm ends there.
-	silent := o.ledger.SilentSlots(l.subregion, r.Measures, l.watermark.Add(-r.Window()), l.watermark)
+	watermark := watermarkAt(o.plan, l.present)
+	silent := o.ledger.SilentSlots(l.subregion, r.Measures, watermark.Add(-r.Window()), watermark)
 	if !met && l.clear && o.ceased(l, r, last.KM, silent) {
 		o.end(l, open, r.Name)
 		return
 	}
 	delete(o.calmSince, key)
-	if (met || l.clear) && o.renewalDue(l, r, open) {
+	// No reading at all is also what a clock sees that is fast like every other, and its record would be dated ahead.
+	if (met || l.clear) && o.renewalDue(l, r, open) && o.peak(l, r) != nil {
 		f := o.finding(l, r)
 		if !met {
 			f.KM = last.KM
@@ -124,13 +153,14 @@ func (o *dangerMonitor) judge(l evaluation, r *danger.Rule, open *alarm.Episode)
 // ceased also asks that the place is still watched: retired sensors owe
 // nothing, so without them a flooded subregion would look calm.
 func (o *dangerMonitor) ceased(l evaluation, r *danger.Rule, where api.KMRange, silent int) bool {
-	heard := o.read(l.subregion, r, r.Window(), l.watermark)
+	watermark := watermarkAt(o.plan, l.present)
+	heard := o.read(l.subregion, r, r.Window(), watermark)
 	if !r.Ceased(heard, silent) {
 		return false
 	}
 	window := max(r.Window(), o.plan.Period)
-	heard = o.read(l.subregion, r, window, l.watermark)
-	usual := float64(o.plan.Sensors[l.subregion]) / roster.Kinds * window.Seconds() / o.plan.Period.Seconds()
+	heard = o.read(l.subregion, r, window, watermark)
+	usual := danger.Usual(o.plan, l.subregion, r.Measures, window)
 	near := api.KMRange{From: where.From - o.plan.Range/1000, To: where.To + o.plan.Range/1000}
 	return float64(len(heard)) >= usual/3 &&
 		slices.ContainsFunc(heard, func(h danger.Reading) bool { return h.Placed && near.Contains(o.plan.KM(l.subregion, h.X)) })
@@ -140,44 +170,45 @@ func (o *dangerMonitor) ceased(l evaluation, r *danger.Rule, where api.KMRange, 
 // another replica raised under rules that this one has yet to read.
 func (o *dangerMonitor) end(l evaluation, open *alarm.Episode, name string) {
 	key := standingRule{l.subregion, name}
-	since, calm := o.calmSince[key]
+	began, found := o.calmSince[key]
 	last := open.LastRaise(name)
 	switch {
-	case !calm || since < last.At:
-		o.calmSince[key] = l.now
-	case l.now.Sub(since) >= calmFor && last.Measure.Rules <= o.rules.applied.Revision:
+	case !found || began.raised != last.At:
+		o.calmSince[key] = calm{since: l.now, raised: last.At}
+	case l.now.Sub(began.since) >= calmFor && last.Measure.Rules <= o.rules.read():
 		delete(o.calmSince, key)
-		o.record(l.subregion, &alarm.Event{At: l.now, Step: alarm.End, Finding: alarm.Finding{Kind: api.Danger, Cause: name}})
+		o.record(l.subregion, &alarm.Event{At: l.date, Step: alarm.End, During: l.window(), Finding: alarm.Finding{Kind: api.Danger, Cause: name}})
 	}
 }
 
 // renewalDue reports whether a standing rule has something to add. Of several, the gravest speaks.
 func (o *dangerMonitor) renewalDue(l evaluation, r *danger.Rule, open *alarm.Episode) bool {
-	last, level := open.LastRaise(r.Name), alarm.DangerExtent(r.Level, nil).Level
+	last, level := open.LastRaise(r.Name), levelOf(r)
 	if last.Level != level {
-		return last.Measure.Rules < o.rules.applied.Revision // the rule itself has changed
+		return last.Measure.Rules < o.rules.read() // the rule itself has changed
 	}
-	since := l.now.Sub(open.LastRaise(open.Standing[len(open.Standing)-1].Cause).At)
+	// A record that is dated ahead holds nothing back.
+	since := l.present.Sub(open.LastRaise(open.Standing[len(open.Standing)-1].Cause).Judged()).Abs()
 	if since < peakEvery {
 		return false
 	}
 	return o.peak(l, r).Beats(open.Peak()) ||
-		level == open.DangerLevel() && since >= min(max(l.now.Sub(open.Opened)/3, renewSoonest), renewLatest)
+		level == open.DangerLevel() && since >= min(max(l.present.Sub(open.Opened)/3, renewSoonest), alarm.RenewLatest)
 }
 
 // peak looks back far enough to find a reading that has arrived late.
 func (o *dangerMonitor) peak(l evaluation, r *danger.Rule) *api.Peak {
-	return r.Peak(o.plan, l.subregion, o.read(l.subregion, r, max(r.Window(), danger.TrendWindow), l.now))
+	return r.Peak(o.plan, l.subregion, o.read(l.subregion, r, max(r.Window(), danger.TrendWindow), l.present))
 }
 
 func (o *dangerMonitor) finding(l evaluation, r *danger.Rule) alarm.Finding {
-	heard := o.read(l.subregion, r, r.Window(), l.now)
+	heard := o.read(l.subregion, r, r.Window(), l.present)
 	return alarm.Finding{Kind: api.Danger, Cause: r.Name, Reason: r.Explain(l.subregion, heard), KM: r.Where(o.plan, l.subregion, heard)}
 }
 
 func (o *dangerMonitor) raise(l evaluation, r *danger.Rule, f alarm.Finding) {
-	m := &alarm.Measure{Peak: o.peak(l, r), Rules: o.rules.applied.Revision, Stirring: roster.Span{First: l.subregion, Last: l.subregion}}
-	m.Rise = danger.Rise(o.read(l.subregion, r, max(r.Window(), danger.TrendWindow), l.now))
+	m := &alarm.Measure{Peak: o.peak(l, r), Rules: o.rules.read(), Stirring: roster.Span{First: l.subregion, Last: l.subregion}}
+	m.Rise = danger.Rise(o.read(l.subregion, r, max(r.Window(), danger.TrendWindow), l.present))
 	if m.Rise > 0 && r.Rise == nil {
 		f.Reason += fmt.Sprintf(" Their mean rose by %v %s a minute.", m.Rise, api.Units[r.Kind])
 	}
@@ -185,7 +216,7 @@ func (o *dangerMonitor) raise(l evaluation, r *danger.Rule, f alarm.Finding) {
 		m.Stirring = roster.Span{First: o.floodExtent(l, r, -1), Last: o.floodExtent(l, r, +1)}
 	}
 	f.Extent = alarm.DangerExtent(r.Level, m.Peak)
-	o.record(l.subregion, &alarm.Event{At: l.now, Step: alarm.Raise, Finding: f, Measure: m})
+	o.record(l.subregion, &alarm.Event{At: l.date, Step: alarm.Raise, During: l.window(), Finding: f, Measure: m})
 }
 
 // floodExtent returns the furthest subregion in one direction that shows signs
@@ -196,7 +227,7 @@ func (o *dangerMonitor) floodExtent(l evaluation, r *danger.Rule, direction int)
 		if last := o.logOf(s).Latest(api.Danger); last != nil && last.Open() {
 			break
 		}
-		if r.Stirring(o.read(s, r, r.Window(), l.now)) {
+		if r.Stirring(o.read(s, r, r.Window(), l.present)) {
 			furthest = s
 		}
 	}

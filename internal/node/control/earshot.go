@@ -56,6 +56,7 @@ func (w *watcher) watchEarshot(sub *subregion) {
 	if e.outFor(now, downAfter) || e.looked == 0 || now.Sub(e.looked) > w.plan.Period {
 		e.regained = now
 	}
+	e.regained = min(e.regained, w.clock.Date()) // it is held against the readings' dates
 	e.observe(now, w.withinEarshot(sub))
 	e.looked = now
 }
@@ -64,7 +65,7 @@ func (w *watcher) watchEarshot(sub *subregion) {
 // up. Their backlog takes about as long to drain as it took to fill.
 func (w *watcher) strained(sub *subregion) bool {
 	return sub.health.outFor(w.clock.Now(), downAfter) || slices.ContainsFunc(sub.alarms.Episodes(), func(e alarm.Episode) bool {
-		return e.Kind == api.NodeDown && (e.Open() || w.clock.Now().Sub(e.Closed) < min(e.Closed.Sub(e.Opened), longestBacklog))
+		return e.Kind == api.NodeDown && (e.Open() || w.clock.Date().Sub(e.Closed) < min(e.Closed.Sub(e.Opened), longestBacklog))
 	})
 }
 
@@ -90,7 +91,7 @@ type hearing struct {
 }
 
 func (w *watcher) hearing(s int) *hearing {
-	h := &hearing{plan: w.plan, now: w.clock.Now(), around: w.plan.LogsOf(roster.Span{First: s, Last: s})}
+	h := &hearing{plan: w.plan, now: w.clock.Date(), around: w.plan.LogsOf(roster.Span{First: s, Last: s})}
 	for other := range h.around.All {
 		sub := w.layout.subregion(other)
 		regained := sub.earshot.regained

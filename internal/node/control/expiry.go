@@ -74,11 +74,11 @@ func (x *expirer) watchAgreement() {
 	}
 	a.time = 0
 	sub, inStep := x.layout.keeper(), x.clock.Verdict() == clock.InStep
-	switch recent := x.clock.Now().Sub(a.reported) <= recentPeriods*x.plan.Period+x.plan.Lag; {
+	switch recent := x.clock.Date().Sub(a.reported) <= recentPeriods*x.plan.Period+x.plan.Lag; {
 	case inStep && recent:
-		a.time = min(x.clock.Now(), a.reported)
+		a.time = min(x.clock.Date(), a.reported)
 		x.office.end(sub, api.Clock, expiryCause)
-	case inStep && x.startup.settled() && x.clock.Now().Sub(x.startup.began) > recentPeriods*x.plan.Period && x.clock.Now().Sub(x.plan.Start) > x.plan.Retention:
+	case inStep && x.startup.settled() && x.clock.Now().Sub(x.startup.began) > recentPeriods*x.plan.Period && x.clock.Date().Sub(x.plan.Start) > x.plan.Retention:
 		// A wrong clock has its own alarm, and after a start the sensors get time to report.
 		x.office.raise(sub, alarm.Finding{Kind: api.Clock, Cause: expiryCause, Reason: fmt.Sprintf(
 			"Old readings of subregions %d-%d are being kept, since most of their sensors have not lately confirmed the time. Disks will fill.",

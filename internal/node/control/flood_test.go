@@ -8,6 +8,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/alarm"
+	"example.com/levee/internal/node/danger"
 	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
 )
@@ -117,8 +118,8 @@ func TestADangerIsNotEndedWhereFewSensorsAreLeft(t *testing.T) {
 	r.log(readingOf(21, 70))
 	o := &r.dangerMonitor
 	o.rules.follow()
-	l := evaluation{subregion: 2, now: r.now(), watermark: r.Plan.PeriodStart(71)}
-	if o.ceased(l, o.rules.book.In(2)[0], api.KMRange{From: 1, To: 1.5}, 0) {
+	l := evaluation{subregion: 2, now: r.now(), present: r.Plan.PeriodStart(71).Add(r.Plan.Lag)}
+	if o.ceased(l, o.rules.current().In(2)[0], api.KMRange{From: 1, To: 1.5}, 0) {
 		t.Error("one calm reading of the usual ten ends it")
 	}
 }
@@ -208,16 +209,37 @@ func TestADangerIsRestatedForANewPeakOrByItsGravestRule(t *testing.T) {
 	}
 }
 
-func TestAReplicaLeavesADangerToOneThatHasJudgedLater(t *testing.T) {
+func TestARecordThatIsDatedAheadHoldsNothingBack(t *testing.T) {
+	for _, cause := range []string{"high", "other"} {
+		r := newFloodRig(t)
+		r.setRules(floodRule("high", api.LevelWarning), floodRule("grave", api.LevelAction))
+		r.office.record(r.sub, record{Event: &alarm.Event{At: r.now().Add(time.Hour), Step: alarm.Raise, Measure: &alarm.Measure{},
+			Finding: alarm.Finding{Kind: api.Danger, Cause: cause, Extent: alarm.DangerExtent(api.LevelWarning, nil)}}}, nil)
+		r.water(21)
+		if r.look(); r.sub.alarms.Standing(api.Danger, "grave") == nil || r.sub.alarms.Latest(api.Danger).Peak() == nil {
+			t.Errorf("after a record of %q: %+v", cause, r.sub.alarms.Episodes())
+		}
+		for range 10 {
+			r.water()
+			r.look()
+		}
+		if e := r.sub.alarms.Latest(api.Danger); e.Open() {
+			t.Errorf("after a record of %q, these never end: %+v", cause, e.Standing)
+		}
+	}
+}
+
+func TestAReplicaThatWakesOpensNothingUntilItKnowsTheTime(t *testing.T) {
 	r := newFloodRig(t)
 	r.water(21)
-	r.office.record(r.sub, record{Event: &alarm.Event{At: r.now() + 1, Step: alarm.Raise, Measure: &alarm.Measure{},
-		Finding: alarm.Finding{Kind: api.Danger, Cause: "other", Extent: alarm.DangerExtent(api.LevelWarning, nil)}}}, nil)
-	if e := r.look(); e != nil {
-		t.Errorf("it adds %+v", e)
+	if r.doubtClock(r.now()); r.look() != nil {
+		t.Error("it opens an alarm by the time at which it fell asleep")
 	}
-	if r.after(1); r.look() == nil {
-		t.Error("it adds nothing when its time has come")
+	for range 3 {
+		r.clock.Read(r.clock.WallAt(r.now()).Add(time.Second))
+	}
+	if r.look() == nil {
+		t.Error("it goes on waiting for a verdict")
 	}
 }
 
@@ -296,8 +318,8 @@ func TestAPlaceIsWatchedOnlyByAReadingThatSaysWhereItWasTaken(t *testing.T) {
 		}
 		o := &r.dangerMonitor
 		o.rules.follow()
-		l := evaluation{subregion: 2, now: r.now(), watermark: r.Plan.TimeOf(readingOf(21, 58).Slot).Add(r.Plan.Period / 2)}
-		if r.Rules().Applied == nil || o.ceased(l, o.rules.book.In(2)[0], api.KMRange{From: 1, To: 1.01}, 0) == witnessed {
+		l := evaluation{subregion: 2, now: r.now(), present: r.Plan.TimeOf(readingOf(21, 58).Slot).Add(r.Plan.Period/2 + r.Plan.Lag)}
+		if r.Rules().Applied == nil || o.ceased(l, o.rules.current().In(2)[0], api.KMRange{From: 1, To: 1.01}, 0) == witnessed {
 			t.Errorf("witnessed %v, under the rules %+v", witnessed, r.Rules())
 		}
 	}
@@ -338,7 +360,7 @@ func TestTheRulesShownAreTheNewestThatFit(t *testing.T) {
 		t.Errorf("they are %+v", rules)
 	}
 	r.dangerMonitor.rules.revisions = newRevisedRig(t).Revisions
-	if rules := r.Rules(); len(rules.Rules) != 1 {
+	if rules := r.Rules(); rules.Applied != nil || len(rules.Rules) != len(danger.Defaults(r.Plan)) {
 		t.Errorf("with no revision of them, they are %+v", rules)
 	}
 }

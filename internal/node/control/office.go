@@ -188,7 +188,7 @@ func recordsOf(b *signedlog.Batch) []record {
 // raise says that some trouble stands, and end that it does not. Both record
 // only changes, so a watcher calls one or the other on every heartbeat.
 func (o *office) raise(sub *subregion, f alarm.Finding) {
-	if e := sub.alarms.Raise(o.clock.Now(), f); e != nil {
+	if e := sub.alarms.Raise(o.clock.Date(), f); e != nil {
 		o.record(sub, record{Event: e}, nil)
 	}
 }
@@ -198,7 +198,7 @@ func (o *office) end(sub *subregion, kind api.AlarmKind, cause string) {
 }
 
 func (o *office) endAfter(sub *subregion, kind api.AlarmKind, cause string, hold time.Duration) {
-	if e := sub.alarms.End(o.clock.Now(), kind, cause, hold); e != nil {
+	if e := sub.alarms.End(o.clock.Date(), kind, cause, hold); e != nil {
 		o.record(sub, record{Event: e}, nil)
 	}
 }

@@ -28,7 +28,7 @@ func (n *Node) ActOnAlarm(now roster.Time, e alarm.Episode, a api.Action, confir
 	n.lock(now)
 	defer n.mu.Unlock()
 	given := n.clock.given(a)
-	if given < n.clock.Now() && slices.ContainsFunc(e.Events, func(ev alarm.Event) bool { return ev.Step == alarm.Raise && ev.At > given }) {
+	if given < n.clock.Date() && slices.ContainsFunc(e.Events, func(ev alarm.Event) bool { return ev.Step == alarm.Raise && ev.At > given }) {
 		return fmt.Errorf("alarm %s has had news while this action waited, so the action is dropped", e.ID())
 	}
 	n.office.record(n.layout.subregion(e.Subregion), record{Action: &a, Event: e.Answer(given, step, a)}, confirmed)
@@ -70,7 +70,7 @@ func (n *Node) Nodes(now roster.Time) (all []api.Node) {
 		if from := sub.sealing.originalsFrom; from != 0 {
 			node.OriginalsFrom = new(from.Stamp())
 		}
-		if taken, found := n.ledger.Newest(sub.index, n.clock.Now()); found {
+		if taken, found := n.ledger.Newest(sub.index, n.clock.Date()); found {
 			node.Newest = new(taken.Stamp())
 		}
 		all = append(all, node)

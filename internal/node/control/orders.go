@@ -18,10 +18,10 @@ const promptWithin = time.Second
 // given returns the time by which an action counts among others: now, unless
 // it has waited since the control center took it.
 func (t *timekeeping) given(a api.Action) roster.Time {
-	if taken := roster.TimeOf(a.At.UTC()); a.At != 0 && t.Now().Sub(taken) > promptWithin {
+	if taken := roster.TimeOf(a.At.UTC()); a.At != 0 && t.Date().Sub(taken) > promptWithin {
 		return taken
 	}
-	return t.Now()
+	return t.Date()
 }
 
 var verbs = map[string]ledger.Verb{api.VerbRetire: ledger.Retire, api.VerbEnroll: ledger.Enroll}
@@ -51,7 +51,7 @@ func (n *Node) ActOnSensor(now roster.Time, id roster.SensorID, a api.Action, co
 	if n.clock.Verdict() != clock.InStep {
 		return ErrNoTime
 	}
-	order := n.ledger.NewOrder(n.clock.given(a), n.clock.Now(), id, verb)
+	order := n.ledger.NewOrder(n.clock.given(a), n.clock.Date(), id, verb)
 	if n.ledger.Overtaken(order) {
 		return fmt.Errorf("sensor %d has had another order while this one waited, so this one is dropped", id)
 	}

@@ -72,7 +72,7 @@ func (t *PendingQuery) Prove(a *api.Answer) ledger.Section {
 	section.Sightings = n.ledger.ExpiredSightings(asked, section.Span())
 	section.Revocations = n.revoker.cutToHeld(n.ledger.RevocationsNear(section.Span()))
 	sealed, kept := n.ledger.SegmentsFor(asked, section.Span(), refs, witnessPeriods)
-	latest := n.Plan.PeriodAt(n.clock.Now())
+	latest := n.Plan.PeriodAt(n.clock.Date())
 	n.mu.Unlock()
 
 	for _, id := range sealed {

@@ -188,7 +188,7 @@ func (r *revoker) revoke(id roster.SensorID, near []int, a api.Action) (api.Acti
 	case slices.ContainsFunc(near, func(s int) bool { return r.follower.mayHideReceipts(r.layout.subregion(s)) }):
 		return a, ErrUnread
 	}
-	revocation := revision.Revocation{Sensor: id, First: r.ledger.NewOrder(r.clock.Now(), r.clock.Now(), id, ledger.Revoke).First, Logged: map[int]signedlog.Vector{}}
+	revocation := revision.Revocation{Sensor: id, First: r.ledger.NewOrder(r.clock.Date(), r.clock.Date(), id, ledger.Revoke).First, Logged: map[int]signedlog.Vector{}}
 	room := maxPinned // obeying it adds the positions that do not fit
 	for _, s := range Sources(r.plan, slices.Collect(r.plan.Around(home).All)) {
 		if r.layout.followed.Contains(s) {

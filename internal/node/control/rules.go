@@ -7,30 +7,52 @@ import (
 	"example.com/levee/internal/proto/roster"
 )
 
-// rulebook is the danger rules in force: the scenario's, until a revision replaces them.
+// rulebook is the danger rules: the scenario's, and those that revisions have put in their place.
 type rulebook struct {
 	plan      *roster.Plan
 	revisions *revision.Book
-	book      *danger.Book
-	// source is how they came, and zero for the scenario's. applied is the last change
-	// of rules that has been read, which is the same unless that is void.
-	source, applied api.Action
+	// editions is oldest first, as of state. The first is the scenario's.
+	editions []edition
+	state    *revision.State
 }
 
-// follow takes the newest rules. Whoever signed them has checked them, so ones
+// edition is one set of rules. applied is zero for the scenario's.
+type edition struct {
+	*danger.Book
+	applied api.Action
+}
+
+// follow takes the newest revisions. Whoever signed some rules has checked them, so ones
 // that do not fit are not from an honest process, and change nothing.
 func (b *rulebook) follow() {
 	state := b.revisions.State()
-	b.applied = state.LastRules
-	if state.RulesApplied == b.source {
+	if state == b.state {
 		return
 	}
-	list := b.plan.Danger
-	if state.Rules != nil {
-		list = state.Rules.List
+	b.state = state
+	next := 1
+	for applied, rules := range state.RuleChanges() {
+		if next < len(b.editions) && b.editions[next].applied == applied {
+			next++
+		} else if book, err := danger.NewBook(b.plan, rules.List); err == nil {
+			b.editions, next = append(b.editions[:next], edition{book, applied}), next+1
+		}
 	}
-	if book, err := danger.NewBook(b.plan, list); err == nil {
-		b.book, b.source = book, state.RulesApplied
+	b.editions = b.editions[:next]
+}
+
+func (b *rulebook) current() *edition { return &b.editions[len(b.editions)-1] }
+
+// read returns the last revision of the rules that has been read, even if it is void.
+func (b *rulebook) read() uint64 { return b.state.LastRules.Revision }
+
+// during calls see with each edition that was in force in from < time <= to, and its share of that time.
+func (b *rulebook) during(from, to roster.Time, see func(e *edition, from, to roster.Time)) {
+	for i := len(b.editions) - 1; i >= 0 && from < to; i-- {
+		if since := max(from, roster.TimeOf(b.editions[i].applied.At.UTC())); since < to {
+			see(&b.editions[i], since, to)
+			to = since
+		}
 	}
 }
 
@@ -38,14 +60,11 @@ func (b *rulebook) follow() {
 func (n *Node) Rules() *api.Rules {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return n.dangerMonitor.rules.inForce()
-}
-
-func (b *rulebook) inForce() *api.Rules {
-	b.follow()
-	rules := &api.Rules{Rules: b.book.Rules()}
-	if b.source.Revision != 0 {
-		rules.Applied = new(b.source)
+	n.dangerMonitor.rules.follow()
+	e := n.dangerMonitor.rules.current()
+	rules := &api.Rules{Rules: e.Rules()}
+	if e.applied.Revision != 0 {
+		rules.Applied = new(e.applied)
 	}
 	return rules
 }

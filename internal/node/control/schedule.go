@@ -134,7 +134,7 @@ func (n *Node) tendSubregion(sub *subregion) {
 	state := n.assessor.condition(sub).State()
 	if (state == availability.Up || state == availability.Impaired) && n.clock.Verdict() != clock.Unchecked {
 		n.auditor.audit(sub)
-		n.auditor.challenge(sub, n.Watermark(n.clock.Now()))
+		n.auditor.challenge(sub, n.Watermark(n.clock.Date()))
 	}
 	if n.startup.settled() {
 		n.watcher.watchSilence(sub)

@@ -122,7 +122,7 @@ func repliesFor(d disk.Disk, seg *segment.Segment) (all []segment.Replies) {
 // expiring says yes when in doubt, since a no can bring an alarm or a rebuild.
 func (hist *history) expiring(id segment.ID) bool {
 	_, until := id.Times(hist.plan)
-	return hist.clock.Verdict() != clock.InStep || until <= hist.clock.Now().Add(clock.Tolerance-hist.plan.Retention)
+	return hist.clock.Verdict() != clock.InStep || until <= hist.clock.Date().Add(clock.Tolerance-hist.plan.Retention)
 }
 
 // alarmed returns the times whose reports an alarm rests on: one of danger in the
@@ -132,8 +132,8 @@ func (hist *history) alarmed(s int) func(roster.Time) bool {
 	var times []alarm.Doubt
 	for near := range hist.plan.Widen(roster.Span{First: s, Last: s}, 1).All {
 		for _, e := range hist.layout.subregion(near).alarms.Episodes() {
-			if e.Kind == api.Danger && near == s {
-				times = append(times, alarm.Doubt{Since: e.Opened.Add(-dangerLead), Until: e.Closed})
+			if (e.Kind == api.Danger || e.Kind == alarm.LateDanger) && near == s {
+				times = append(times, alarm.Doubt{Since: e.Lasted().From.Add(-dangerLead), Until: e.Lasted().To})
 			}
 			for _, event := range e.Events {
 				if event.Step == alarm.Raise && event.Cause == detectorCause {

@@ -22,8 +22,8 @@ type silence struct {
 // watchSilence raises one alarm for a cluster of lost sensors. Only hearing
 // them again, or retiring them, ends it.
 func (w *watcher) watchSilence(sub *subregion) {
-	now, state := w.clock.Now(), &sub.silence
-	silent, clustered := w.silentIn(now, sub.index)
+	now, date, state := w.clock.Now(), w.clock.Date(), &sub.silence
+	silent, clustered := w.silentIn(date, sub.index)
 	state.lost = w.lostAmong(sub, silent)
 	if !clustered {
 		// While sensors come back one by one, a cluster can break up and form again.
@@ -34,11 +34,11 @@ func (w *watcher) watchSilence(sub *subregion) {
 	}
 	state.clustered = now
 	beside := w.beside(sub.index, func(s int) []api.Sensor { return w.layout.subregion(s).silence.lost })
-	if !w.withinEarshot(sub) || !alarm.Clustered(w.plan, now, sub.index, state.lost, beside) {
+	if !w.withinEarshot(sub) || !alarm.Clustered(w.plan, date, sub.index, state.lost, beside) {
 		return
 	}
 	// Sensors report in turn, so of those lost at one moment most have missed only one slot yet.
-	count := len(w.lostAmong(sub, w.ledger.SilentIn(sub.index, watermarkAt(w.plan, now))))
+	count := len(w.lostAmong(sub, w.ledger.SilentIn(sub.index, watermarkAt(w.plan, date))))
 	w.office.raise(sub, alarm.Finding{Kind: api.Silence, Extent: alarm.Extent{Size: count}, KM: lastHeardAt(state.lost),
 		Reason: fmt.Sprintf("At least %d of the sensors last heard in subregion %d stopped reporting. Drowned sensors can mean a breach.", count, sub.index)})
 }

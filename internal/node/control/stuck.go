@@ -23,7 +23,8 @@ func stuckCause(control int) string { return fmt.Sprintf("catching up at control
 // unavailable all the same. After an outage or a cut, it keeps that alarm open instead.
 func (w *watcher) watchStuck(sub *subregion) {
 	now, facts, spell := w.clock.Now(), w.assessor.facts(sub), &sub.catchingUp
-	reason := availability.Of(w.plan, facts, availability.Window{From: now, To: now, Watermark: watermarkAt(w.plan, now)})
+	date := w.clock.Date()
+	reason := availability.Of(w.plan, facts, availability.Window{From: date, To: date, Watermark: watermarkAt(w.plan, date)})
 	open, cause := openOutage(sub), stuckCause(w.index)
 	if !w.startup.ready.Load() || !w.startup.settled() && open == nil {
 		return

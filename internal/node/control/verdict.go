@@ -115,7 +115,7 @@ func (a *auditor) accusation(sub *subregion, since roster.Time, deed string) *al
 	if sub.alarms.Doubted(string(who), since, roster.Never) {
 		return nil
 	}
-	return &alarm.Event{At: a.clock.Now(), Step: alarm.Raise, Since: since, Proven: []message.Name{who}, Finding: alarm.Finding{Kind: api.Misbehaviour, Cause: string(who),
+	return &alarm.Event{At: a.clock.Date(), Step: alarm.Raise, Since: since, Proven: []message.Name{who}, Finding: alarm.Finding{Kind: api.Misbehaviour, Cause: string(who),
 		Reason: fmt.Sprintf("Storage %d %s. Its own signatures prove it.", sub.index, deed)}}
 }
 
@@ -130,7 +130,7 @@ func (a *auditor) accuseSensor(c report.Claim) {
 	if sub.alarms.DealtWith(who, taken) {
 		return
 	}
-	a.office.record(sub, record{Event: &alarm.Event{At: a.clock.Now(), Step: alarm.Raise, Since: taken, Until: max(taken, a.clock.Now()), Deed: taken, Proven: []message.Name{who},
+	a.office.record(sub, record{Event: &alarm.Event{At: a.clock.Date(), Step: alarm.Raise, Since: taken, Until: max(taken, a.clock.Date()), Deed: taken, Proven: []message.Name{who},
 		Finding: alarm.Finding{Kind: api.Misbehaviour, Cause: string(who),
 			Reason: fmt.Sprintf("Sensor %d gave two versions of its reading at %v, both under its own key.", c.Sensor, taken)}}}, nil)
 }

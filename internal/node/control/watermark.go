@@ -42,7 +42,7 @@ func (n *Node) WatermarkFor(now roster.Time, q *query.Query) roster.Time {
 // another replica set the query's watermark, that replica's audit covers it, and this one's
 // need only be less than lag behind.
 func (a *assessor) auditedFor(q *query.Query, audited roster.Time) roster.Time {
-	if audited < watermarkAt(a.plan, a.clock.Now()) {
+	if audited < watermarkAt(a.plan, a.clock.Date()) {
 		return audited
 	}
 	return max(audited, q.Watermark)

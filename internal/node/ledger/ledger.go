@@ -119,6 +119,8 @@ type saved struct {
 	Open []roster.Period
 	// Paged is the periods that have a page.
 	Paged track
+	// Dockets are the periods that have yet to be judged for danger.
+	Dockets [dockets]track
 }
 
 // Open reads the last checkpoint of a ledger that answers for owned.
@@ -226,6 +228,9 @@ func (l *Ledger) Expire(horizon roster.Time) {
 		maps.DeleteFunc(sub.pages, func(p roster.Period, _ *page) bool { return p < floor })
 		sub.Open = slices.DeleteFunc(sub.Open, func(p roster.Period) bool { return p < floor })
 		sub.Paged.expire(floor)
+		for d := range sub.Dockets {
+			sub.Dockets[d].expire(floor)
+		}
 		for i := range sub.Tracks {
 			sub.Tracks[i].expire(floor)
 		}

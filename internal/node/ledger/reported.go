@@ -13,17 +13,21 @@ import (
 func (l *Ledger) Reported() roster.Time {
 	var newest []roster.Time
 	for sub, w := range l.owing {
-		var at roster.Time
-		if last := sub.Tracks[w.member].last(); last != nil {
-			at = l.plan.TimeOf(roster.Slot{Sensor: w.id, Period: last.Period})
-		}
-		newest = append(newest, at)
+		newest = append(newest, l.lastReported(w.id, sub.Tracks[w.member]))
 	}
 	if len(newest) == 0 {
 		return 0
 	}
 	slices.Sort(newest)
 	return newest[(len(newest)-1)/2]
+}
+
+// lastReported returns the time of a sensor's newest slot that was heard, or 0.
+func (l *Ledger) lastReported(id roster.SensorID, t track) roster.Time {
+	if last := t.last(); last != nil {
+		return l.plan.TimeOf(roster.Slot{Sensor: id, Period: last.Period})
+	}
+	return 0
 }
 
 // Roster counts the sensors that Reported consults.

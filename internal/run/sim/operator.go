@@ -84,7 +84,12 @@ func (s *Simulation) Observe(replica int) (loadgen.Observation, bool) {
 		o.Rules = h.control.Rules().Rules
 		o.Nodes = append(o.Nodes, h.control.Nodes(h.time())...)
 	}
-	o.Alarms = alarm.Group(episodes)
+	o.Alarms = []api.Alarm{}
+	for _, incident := range alarm.Incidents(episodes) {
+		a := incident.Alarm()
+		a.History = incident.History()
+		o.Alarms = append(o.Alarms, a)
+	}
 	return o, true
 }
 

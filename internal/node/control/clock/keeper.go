@@ -41,13 +41,15 @@ func (v Verdict) String() string { return [...]string{"unchecked", "in-step", "s
 // Keeper turns readings of the wall clock into a time that can be acted on.
 type Keeper struct {
 	// now never goes back, and never leaps but to a time that others vouch for.
-	// So it can be late, as after a start or a pause, but one wrong clock cannot
-	// make it early. While the wall clock is InStep, now follows it.
+	// So it can be late, as after a start or a pause. It is early only after the wall clock has run
+	// fast, or has been wrong together with storage's. While the wall clock is InStep, now follows it.
 	now roster.Time
 	// wall is the latest reading of the wall clock. doubted is what now was at the start, or
 	// at the last jump.
 	wall, doubted roster.Time
-	verdict       Verdict
+	// reported is a time that the sensors have reached. It is kept up only while other clocks are behind now.
+	reported roster.Time
+	verdict  Verdict
 	// jumped is set from a jump until the clock is next found InStep.
 	jumped bool
 
@@ -73,8 +75,23 @@ func NewKeeper(wall, passed roster.Time, nodes, voters int) *Keeper {
 	return k
 }
 
-// Now returns the time to act on.
+// Now returns the time by which to measure waits.
 func (k *Keeper) Now() roster.Time { return k.now }
+
+// Date returns the time to hold against the dates of readings. It is Now, unless that is ahead of the
+// servers' clocks: then it is theirs, or the sensors' if that is later. So it may go back.
+func (k *Keeper) Date() roster.Time { return max(min(k.now, k.vouched()), k.reported) }
+
+// vouched returns the time by the wall clock if that is InStep, or else by the storage nodes that have answered.
+func (k *Keeper) vouched() roster.Time {
+	if k.verdict == InStep {
+		return k.wall
+	}
+	if lead, known := k.storageLead(); known {
+		return k.wall.Add(lead)
+	}
+	return k.now
+}
 
 // Verdict returns what is known of the wall clock.
 func (k *Keeper) Verdict() Verdict { return k.verdict }
@@ -124,7 +141,7 @@ func (k *Keeper) Read(wall roster.Time) (jumped bool) {
 func (k *Keeper) doubt() {
 	clear(k.storage)
 	k.doubted, k.verdict, k.votes = k.now, Unchecked, [verdicts]int{Unchecked: k.voters}
-	k.sensors = poll{began: k.wall}
+	k.sensors = poll{began: k.wall, compared: k.wall}
 }
 
 // Compare takes a storage node's clock, as it read in reply to a probe that
@@ -171,6 +188,10 @@ func (k *Keeper) Review(plan *roster.Plan, s Sensors) {
 	lead, known := k.storageLead()
 	k.sensors.drift(k.wall, lead)
 	k.decide()
+	if k.reported = 0; k.now.Sub(k.vouched()) > Tolerance {
+		// Sensors report in turn, so most have reported within half a period.
+		k.reported = s.Reported().Add(plan.Period / 2)
+	}
 	if k.verdict.Wrong() && known && k.wall.Add(lead).Sub(k.now) > Tolerance {
 		k.now = max(k.now, min(k.wall.Add(lead), max(s.Reported(), plan.Start).Add(plan.Period)))
 	}

@@ -179,3 +179,62 @@ func TestSensorsBreakATieAtTheStart(t *testing.T) {
 		}
 	}
 }
+
+// pass is run without its checks, for clocks that put the keeper's time ahead.
+func (s *site) pass(d time.Duration) {
+	s.time = s.time.Add(d)
+	s.Read(s.time.Add(s.own))
+	for node, ahead := range s.storage {
+		s.Compare(node, s.Now(), s.time.Add(ahead))
+	}
+	s.reported = s.time
+	s.Review(s.plan, s)
+}
+
+func TestTheDateIsRightThoughTheTimeHasRunAhead(t *testing.T) {
+	for name, wrong := range map[string]func(*site){
+		"the clock gains fast": func(s *site) {
+			for range 200 {
+				s.own += 1500 * time.Millisecond
+				if s.pass(400 * time.Millisecond); s.own > 2*Tolerance && s.Date().Sub(s.time).Abs() > Tolerance {
+					t.Fatalf("%v ahead, it is %v, and its date is %v ahead", s.own, s.Verdict(), s.Date().Sub(s.time))
+				}
+			}
+		},
+		"every clock is fast": func(s *site) {
+			s.own, s.storage = time.Hour, [3]time.Duration{time.Hour, time.Hour, time.Hour}
+			s.pass(time.Second)
+		},
+	} {
+		s := newSite(t, 0)
+		s.run(35, InStep)
+		wrong(s)
+		s.own, s.storage = 0, [3]time.Duration{}
+		if s.pass(time.Second); s.Now().Sub(s.time) < time.Minute || s.Date() != s.time {
+			t.Errorf("%s: its time is %v ahead, and its date %v", name, s.Now().Sub(s.time), s.Date().Sub(s.time))
+		}
+	}
+}
+
+func TestTheDateKeepsToTheSensorsWhenEveryClockIsSlow(t *testing.T) {
+	s := newSite(t, 0)
+	s.run(35, InStep)
+	s.own, s.storage = -time.Hour, [3]time.Duration{-time.Hour, -time.Hour, -time.Hour}
+	for range 10 {
+		if s.pass(time.Second); s.time.Sub(s.Date()).Abs() > Tolerance {
+			t.Fatalf("its date is %v late", s.time.Sub(s.Date()))
+		}
+	}
+}
+
+func TestAClockThatGainsInLargeStepsLosesTheSensorsWord(t *testing.T) {
+	s := newSite(t, 0)
+	s.run(35, InStep)
+	for range 3 {
+		s.own += 1500 * time.Millisecond
+		s.Read(s.time.Add(s.own))
+	}
+	if s.pass(time.Second); s.Verdict() != Fast {
+		t.Errorf("it is %v", s.Verdict())
+	}
+}

@@ -32,17 +32,20 @@ type poll struct {
 	// storage is the storage nodes' latest lead, and crept how far that has moved
 	// by small steps since the last round.
 	storage, crept time.Duration
+	// compared is the wall clock's reading when storage was taken.
+	compared roster.Time
 }
 
 // drift voids the sensors' word for a clock that may have crept away since they
-// gave it. A large step is storage's own: the wall clock's would be a jump.
+// gave it. A large step is storage's own, since the wall clock's would be a jump. But
+// it can have gained as much as it has advanced, in this review's time and the last's.
 func (p *poll) drift(wall roster.Time, storage time.Duration) {
-	if step := storage - p.storage; step.Abs() <= Tolerance {
+	if step := storage - p.storage; -Tolerance-2*wall.Sub(p.compared) <= step && step <= Tolerance {
 		p.crept += step
 	}
-	p.storage = storage
+	p.storage, p.compared = storage, wall
 	if p.verdict == InStep && p.crept.Abs() > Tolerance {
-		*p = poll{began: wall, storage: storage}
+		*p = poll{began: wall, compared: wall, storage: storage}
 	}
 }
 
@@ -72,7 +75,7 @@ func (p *poll) count() (early []time.Duration, timely int) {
 func (p *poll) close(wall roster.Time, sensorCount int) {
 	early, timely := p.count()
 	clear(p.leads)
-	*p = poll{began: wall, leads: p.leads, storage: p.storage}
+	*p = poll{began: wall, leads: p.leads, storage: p.storage, compared: p.compared}
 	switch {
 	case 2*len(early) > sensorCount:
 		slices.Sort(early)

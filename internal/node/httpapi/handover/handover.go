@@ -129,11 +129,18 @@ func (s *Shift) Verdict() Verdict {
 		}
 	}
 	all := slices.Compact(slices.Sorted(slices.Values(slices.Concat(reached[api.LevelWarning], reached[api.LevelAction]))))
+	late := ""
+	if i := slices.IndexFunc(s.Dangers(), func(a *api.Alarm) bool { return a.Late }); i >= 0 {
+		a := s.Dangers()[i]
+		late = fmt.Sprintf(" Alarm %s came late, for danger from %s to %s.", a.ID, s.Clock(a.During.From), s.Clock(a.During.To))
+	}
 	switch trust := s.Trust(); {
 	case len(reached[api.LevelAction]) > 0:
-		return Verdict{"action", "Danger in " + s.Place(all) + ". It reached the action level."}
+		return Verdict{"action", "Danger in " + s.Place(all) + ". It reached the action level." + late}
 	case len(all) > 0:
-		return Verdict{"warning", "Danger in " + s.Place(all) + ". It stayed at the warning level."}
+		return Verdict{"warning", "Danger in " + s.Place(all) + ". It stayed at the warning level." + late}
+	case late != "":
+		return Verdict{"warning", "There was danger before this window." + late}
 	case trust.Steps[api.Unavailable]+trust.Steps[api.Suspect] > 0 || len(s.Unreachable()) > 0:
 		return Verdict{"unknown", "No danger alarm, but part of the levee was out of sight or suspect for some of the time."}
 	case trust.Missing > 0:

@@ -111,3 +111,16 @@ func TestTheNextShiftGetsTheGravestAlarmFirstAndTheNotes(t *testing.T) {
 		}
 	}
 }
+
+func TestALateAlarmCountsWhenItsDangerWas(t *testing.T) {
+	for want, shift := range map[string]api.Time{"Danger in subregion 1. It reached": 0, "There was danger before this window.": -1} {
+		s := night(t)
+		from, length := s.Window.From+1000, s.Window.To-s.Window.From
+		from += shift * length
+		s.Alarms.Alarms = []api.Alarm{{ID: "late-danger-1-1", Kind: api.Danger, Opened: from + length, Raised: from + length, Severity: api.Severity{
+			Late: true, During: &api.Interval{From: from, To: from + 1000}, History: []api.Stage{stage(from, api.LevelAction, "1"), stage(from+1000, "", "")}}}}
+		if got := s.Verdict().Text; !strings.HasPrefix(got, want) || !strings.Contains(got, "late-danger-1-1 came late") {
+			t.Errorf("want %q, got %q", want, got)
+		}
+	}
+}

@@ -22,6 +22,9 @@ func (s *Shift) Timeline() (entries []Entry) {
 	for _, a := range s.Seen() {
 		if a.Kind == api.Danger {
 			entries = append(entries, s.dangerEntries(a)...)
+			if a.Late {
+				entries = append(entries, Entry{At: a.Raised, Tone: string(a.Level), What: a.ID + " was raised late", Detail: a.Reason})
+			}
 		} else {
 			entries = append(entries, Entry{At: a.Opened, Tone: "trouble", What: fmt.Sprintf("%s opened in %s", a.ID, s.everPlace(a)), Detail: a.Reason})
 		}
@@ -64,6 +67,8 @@ func (s *Shift) dangerEntries(a *api.Alarm) (entries []Entry) {
 		switch {
 		case stage.Level == "":
 			continue
+		case i == 0 && a.Late:
+			what = fmt.Sprintf("found danger at the %s level in", stage.Level)
 		case i == 0:
 			what = fmt.Sprintf("opened at the %s level in", stage.Level)
 		case stage.Level != told.Level:

@@ -76,7 +76,7 @@ function card(alarm) {
   const shown = { shown: { raised, affected } }; // the alarm may grow while the dialog is open
   return html('article', { class: `alarm ${tone}${seen ? ' seen' : ''}`, 'data-kind': alarm.kind, 'data-key': alarm.id },
     html('div', { class: 'line' },
-      html('h3', {}, `${title}${alarm.level ? ` (${alarm.level})` : ''} in ${placeOf(alarm)}`),
+      html('h3', {}, `${title}${alarm.level ? ` (${alarm.level}${alarm.late ? ', late' : ''})` : ''} in ${placeOf(alarm)}`),
       html('small', { title: `Alarm ${alarm.id}, opened ${dated(alarm.opened)} UTC` }, closed ? 'closed ' : '', age(closed ?? alarm.opened), ' ago')),
     stretchOf(alarm) !== '' && html('p', {}, html('b', {}, stretchOf(alarm))),
     html('p', {}, alarm.reason),

@@ -64,7 +64,7 @@ const dangersNamed = 3;
 /** Gives each danger its own headline and peak, so that none hides behind another. @param {Alarm[]} dangers @param {string} hidden */
 const nameDangers = (dangers, hidden) => update(byId('danger'), [dangers, hidden], () => [
   ...dangers.slice(0, dangersNamed).flatMap((alarm) => [
-    html('p', { class: 'headline danger' }, `▲ Danger (${alarm.level}): ${[stretchOf(alarm), places(alarm.subregions, 3)].filter(Boolean).join(', ')}`),
+    html('p', { class: 'headline danger' }, `▲ Danger (${alarm.level}${alarm.late ? ', late' : ''}): ${[stretchOf(alarm), places(alarm.subregions, 3)].filter(Boolean).join(', ')}`),
     html('p', {}, alarm.peak && peakText(alarm.peak, alarm.rise)),
   ]),
   dangers.length > dangersNamed && html('p', { class: 'headline danger' }, `And ${count(dangers.length - dangersNamed, 'more place')}`),

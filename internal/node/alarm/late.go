@@ -1,0 +1,128 @@
+package alarm
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/proto/roster"
+)
+
+// LateDanger is the kind of episode for a danger that was found after its time. Operators see
+// it as a danger that is late. Its events belong together by when the danger was, not by when
+// they were recorded, so a backlog makes one episode for each flood in whatever order it comes.
+// It is open while it has asked for something that nobody has acknowledged.
+const LateDanger api.AlarmKind = "late-danger"
+
+const (
+	// sameFlood is how far apart in time two late findings can be, and still be of one flood.
+	sameFlood = time.Minute
+	// RenewLatest is the longest that a rule stays met without a record of it.
+	RenewLatest = 10 * time.Minute
+)
+
+// Span is the ends of the first and the last window that a danger's event is about. It is a stored format.
+type Span struct{ From, To roster.Time }
+
+func (s Span) widen(by time.Duration) Span { return Span{s.From.Add(-by), s.To.Add(by)} }
+
+func (s Span) overlaps(o Span) bool { return s.From <= o.To && o.From <= s.To }
+
+// join takes the zero Span for none.
+func (s Span) join(o Span) Span { return Span{min(cmp.Or(s.From, o.From), o.From), max(s.To, o.To)} }
+
+// Judged returns the end of the window that a danger's event rests on. Unlike At, it
+// owes nothing to the dates of other events.
+func (ev *Event) Judged() roster.Time { return cmp.Or(ev.During.To, ev.At) }
+
+// shownAs returns the kind of alarm that a kind of episode makes.
+func shownAs(kind api.AlarmKind) api.AlarmKind {
+	if kind == LateDanger {
+		return api.Danger
+	}
+	return kind
+}
+
+// Lasted returns when the trouble was, or may have been.
+func (e *Episode) Lasted() Span {
+	if e.Kind == LateDanger {
+		return e.During.widen(sameFlood)
+	}
+	return Span{e.Opened, e.Closed}
+}
+
+// concerns reports whether an event of its kind can be for this episode, if it is for no later one.
+func (e *Episode) concerns(ev *Event) bool {
+	switch {
+	case e.Kind == LateDanger:
+		return e.Lasted().overlaps(ev.During)
+	case ev.Step == Raise:
+		return e.Open()
+	}
+	return ev.Action == nil && ev.Step != Amend || e.Opened <= ev.Of
+}
+
+func (e *Episode) applyLate(ev *Event) {
+	switch ev.Step {
+	case Raise:
+		e.During = e.During.join(ev.During)
+		if !slices.ContainsFunc(e.Asks, func(a Ask) bool { return ev.Level <= a.Level && !MarkedlyHigher(ev.Size, a.Size) }) {
+			e.Asks, e.Closed = append(e.Asks, Ask{ev.At, ev.Cause, ev.Extent}), roster.Never
+		}
+		if e.Open() {
+			e.Standing = e.findings(true)
+		}
+	case Acknowledge, Clear:
+		if _, covered := e.acknowledgements(); covered {
+			e.Standing, e.Closed = nil, min(e.Closed, ev.At)
+		}
+	}
+}
+
+// describeLate says when the danger was, if any of it was found late.
+func (in Incident) describeLate(a *api.Alarm) {
+	var during Span
+	for i := range in {
+		if in[i].Kind == LateDanger {
+			a.Late, during = true, during.join(in[i].During)
+		}
+	}
+	if a.Late {
+		a.During = &api.Interval{From: during.From.Stamp(), To: during.To.Stamp()}
+		a.Reason = fmt.Sprintf("Readings that arrived late show danger from %s to %s. %s",
+			a.During.From.UTC().Format(time.RFC3339), a.During.To.UTC().Format(time.RFC3339), a.Reason)
+	}
+}
+
+// asItHappened returns the episode's events. Those of a late one are made
+// up as they would have been recorded, had the readings come in time.
+func (e *Episode) asItHappened() (events []Event) {
+	if e.Kind != LateDanger {
+		return e.Events
+	}
+	for i, ev := range e.Events {
+		switch ev.Step {
+		case Raise:
+			ev.At, ev.Kind, ev.Cause = ev.During.From, api.Danger, fmt.Sprint(i)
+			// It ends late enough to meet the next finding, which need not be of the next window.
+			end := max(ev.During.To, min(ev.During.To.Add(sameFlood), e.levelUntil(ev.Level)))
+			events = append(events, ev, Event{At: end.Add(Gather) + 1, Step: End, Finding: Finding{Cause: ev.Cause}})
+		case Amend:
+			ev.At = ev.During.From
+			events = append(events, ev)
+		}
+	}
+	return events
+}
+
+// levelUntil returns the end of the last window in which a late episode had at least a level.
+func (e *Episode) levelUntil(level int) (until roster.Time) {
+	for i := range e.Events {
+		if ev := &e.Events[i]; ev.Step == Raise && ev.Level >= level {
+			until = max(until, ev.During.To)
+		}
+	}
+	return until
+}

@@ -1,0 +1,146 @@
+package control
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"example.com/levee/internal/node/alarm"
+	"example.com/levee/internal/node/danger"
+	"example.com/levee/internal/node/ledger"
+	"example.com/levee/internal/proto/roster"
+)
+
+// The present window lacks whatever is still on its way. So each period is judged again once its
+// readings are due, and again whenever another arrives, on every window that can hold one of them.
+// That follows the ledger's dockets and the readings' own dates, so a wrong clock can make an
+// alarm late but cannot keep it back.
+
+const (
+	// One look at a subregion's backlog covers so long a time. It begins as much earlier again,
+	// to know whether a rule was standing.
+	reviewAtOnce = 10 * time.Minute
+	// A backlog waits so long for the records of other replicas, which may have raised its alarms.
+	// The longer wait holds while a holder says that there are more of them.
+	recordsSoonest, recordsLatest = 3 * time.Second, 15 * time.Second
+	// A window that is met only for want of calm readings waits until the backlog
+	// has stopped for settledAfter, but no longer than postponeAtMost.
+	settledAfter, postponeAtMost = 30 * time.Second, 5 * time.Minute
+	// mostlyHeard is the share of its usual readings with which a window need not wait.
+	mostlyHeard = 0.9
+)
+
+// review is how far the monitor has got with one subregion's backlog.
+type review struct {
+	// next is where the next look begins. Taking the periods in turn lets none starve the others.
+	next roster.Period
+	// waiting and postponed are since when those dockets have had old periods, or 0. arrived is when one last came.
+	waiting, postponed, arrived roster.Time
+}
+
+// lateAfter is how old a window must be for its alarm to be late.
+func (o *dangerMonitor) lateAfter() time.Duration { return o.plan.Lag + o.plan.Period + 10*time.Second }
+
+// lookBack judges the periods that have just come due, and some of any older ones.
+func (o *dangerMonitor) lookBack(l evaluation) {
+	s, state := l.subregion, &o.reviews[l.subregion-o.owned.First]
+	due := o.plan.PeriodAt(watermarkAt(o.plan, l.present)) - 1
+	if first, last, found := o.ledger.Listed(ledger.Arrived, s, due, due); found {
+		o.rejudge(l, ledger.Arrived, first, last)
+	}
+	_, _, arrived := o.ledger.Listed(ledger.Arrived, s, 0, due-1)
+	_, _, postponed := o.ledger.Listed(ledger.Postponed, s, 0, due)
+	state.waiting, state.postponed = sinceWhen(arrived, state.waiting, l.now), sinceWhen(postponed, state.postponed, l.now)
+	if waited := l.now.Sub(state.waiting); arrived && (waited >= recordsLatest || waited >= recordsSoonest && !l.recordsUnread) {
+		state.arrived = l.now
+		o.rejudgeNext(l, ledger.Arrived, state, due)
+	}
+	if postponed && (l.clear && !arrived && l.now.Sub(state.arrived) >= settledAfter || l.now.Sub(state.postponed) >= postponeAtMost) {
+		o.rejudgeNext(l, ledger.Postponed, state, due)
+	}
+}
+
+func sinceWhen(holds bool, since, now roster.Time) roster.Time {
+	if !holds {
+		return 0
+	}
+	return cmp.Or(since, now)
+}
+
+// rejudgeNext takes the next periods of a docket that has some up to due.
+func (o *dangerMonitor) rejudgeNext(l evaluation, d ledger.Docket, state *review, due roster.Period) {
+	first, _, found := o.ledger.Listed(d, l.subregion, state.next, due)
+	if !found {
+		first, _, _ = o.ledger.Listed(d, l.subregion, 0, due)
+	}
+	_, last, _ := o.ledger.Listed(d, l.subregion, first, min(due, first+roster.Period(reviewAtOnce/o.plan.Period)))
+	state.next = last + 1
+	o.rejudge(l, d, first, last)
+}
+
+// rejudge takes periods off a docket, and tries the rules of their time on every window that holds part of them.
+func (o *dangerMonitor) rejudge(l evaluation, d ledger.Docket, first, last roster.Period) {
+	s, from, until := l.subregion, o.plan.PeriodStart(first)-1, o.plan.PeriodStart(last+1)
+	o.ledger.Strike(d, s, first, last)
+	watermark := watermarkAt(o.plan, l.present)
+	o.rules.during(from, until.Add(danger.MaxOver), func(e *edition, from, to roster.Time) {
+		rules := slices.Clone(e.In(s))
+		// The gravest goes first, and speaks for the others.
+		slices.SortStableFunc(rules, func(a, b *danger.Rule) int { return cmp.Compare(levelOf(b), levelOf(a)) })
+		for _, r := range rules {
+			to := min(to, until.Add(r.Window()))
+			if to > watermark {
+				// The windows that have yet to end are judged with the next period, even if that stays empty.
+				o.ledger.List(ledger.Arrived, s, o.plan.PeriodAt(watermark), o.plan.PeriodAt(watermark))
+			}
+			if o.rejudgeRule(l, e, r, alarm.Span{From: from, To: min(to, watermark)}, d == ledger.Arrived) {
+				o.ledger.List(ledger.Postponed, s, first, last)
+			}
+		}
+	})
+}
+
+func levelOf(r *danger.Rule) int { return alarm.DangerExtent(r.Level, nil).Level }
+
+// rejudgeRule reports whether a window has been put off, which only a patient look does.
+func (o *dangerMonitor) rejudgeRule(l evaluation, e *edition, r *danger.Rule, ends alarm.Span, patient bool) (putOff bool) {
+	if ends.From >= ends.To {
+		return false
+	}
+	from, atLeast := ends.From, 0
+	if l.present.Sub(ends.From) > o.lateAfter()+o.plan.Period {
+		from = max(from.Add(-reviewAtOnce), roster.TimeOf(e.applied.At.UTC()))
+		if patient {
+			atLeast = int(mostlyHeard * danger.Usual(o.plan, l.subregion, r.Measures, r.Window()))
+		}
+	}
+	// Recording an alarm reads the ledger again, so these cannot be in the scratch space.
+	o.reviewed = o.ledger.AppendHeard(o.reviewed[:0], l.subregion, r.Measures, from.Add(-r.Window()), ends.To)
+	spells, unsure := r.Spells(o.reviewed, from, ends.To, atLeast)
+	for i := range spells {
+		if spells[i].Last > ends.From {
+			o.tell(l, e, r, &spells[i])
+		}
+	}
+	return unsure
+}
+
+// tell records what a spell adds to the subregion's alarms.
+func (o *dangerMonitor) tell(l evaluation, e *edition, r *danger.Rule, spell *danger.Spell) {
+	s, log, during := l.subregion, o.logOf(l.subregion), alarm.Span{From: spell.First, To: spell.Last}
+	if l.present.Sub(spell.Last) <= o.lateAfter() && e == o.rules.current() && log.Told(r.Level, alarm.Span{From: spell.Last, To: spell.Last}) == nil {
+		then := l
+		then.present = spell.Last
+		o.raise(then, r, o.finding(then, r)) // it is recent enough to stand
+	}
+	m := &alarm.Measure{Peak: r.Peak(o.plan, s, spell.All), Rules: e.applied.Revision, Stirring: roster.Span{First: s, Last: s}}
+	extent, told := alarm.DangerExtent(r.Level, m.Peak), log.Told(r.Level, during)
+	switch known := told.Peak(); {
+	case told == nil || m.Peak.Beats(known) && alarm.MarkedlyHigher(extent.Size, alarm.DangerExtent(r.Level, known).Size):
+		m.Rise = danger.Rise(spell.Worst)
+		o.record(s, &alarm.Event{At: l.date, Step: alarm.Raise, During: during, Measure: m, Finding: alarm.Finding{
+			Kind: alarm.LateDanger, Cause: r.Name, Reason: r.Explain(s, spell.Worst), KM: r.Where(o.plan, s, spell.Worst), Extent: extent}})
+	case m.Peak.Beats(known):
+		o.record(s, told[0].Amendment(l.date, m))
+	}
+}

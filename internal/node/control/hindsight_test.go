@@ -1,0 +1,118 @@
+package control
+
+import (
+	"testing"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/node/alarm"
+	"example.com/levee/internal/proto/revision"
+	"example.com/levee/internal/proto/roster"
+)
+
+// lookFor judges subregion 2 once a second, and returns its danger alarms.
+func (r *rig) lookFor(d time.Duration) (alarms []api.Alarm) {
+	for range d / time.Second {
+		r.after(time.Second)
+		r.look()
+	}
+	return alarm.Group(r.sub.alarms.Episodes())
+}
+
+// logReadings logs one value for some of subregion 2's sensors, in one period.
+func (r *rig) logReadings(p roster.Period, value roster.Value, ids ...roster.SensorID) {
+	for _, id := range ids {
+		rep := readingOf(id, p)
+		rep.Value = value
+		r.log(rep)
+	}
+}
+
+func TestALateReadingIsJudgedEvenIfTheProcessStopsFirst(t *testing.T) {
+	r := newFloodRig(t)
+	r.lookFor(5 * time.Second)
+	r.logReadings(10, 1000, 21)
+	r.reader.checkpoint()
+	restarted, err := Open(r.now(), r.Options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for second := range 5 {
+		at := r.now().Add(time.Duration(second) * time.Second)
+		restarted.dangerMonitor.watch(evaluation{subregion: 2, now: at, date: at}, 0)
+	}
+	alarms, taken := alarm.Group(restarted.Episodes()), r.Plan.TimeOf(readingOf(21, 10).Slot).Stamp()
+	if len(alarms) != 1 || !alarms[0].Late || alarms[0].During.From < taken || alarms[0].During.To >= taken+20_000 {
+		t.Errorf("for a reading of %v: %+v", taken, alarms)
+	}
+}
+
+func TestALateReadingIsJudgedByTheRulesOfItsTime(t *testing.T) {
+	r := newFloodRig(t)
+	strict := floodRule("strict", api.LevelAction)
+	strict.Above = new(85.0)
+	if err := r.Revise(&api.Action{At: r.Plan.PeriodStart(20).Stamp()}, revision.Change{Rules: &revision.Rules{List: []api.Rule{strict}}}); err != nil {
+		t.Fatal(err)
+	}
+	r.logReadings(1, 870, 21)
+	r.logReadings(12, 1000, 21)
+	r.logReadings(30, 870, 21)
+	alarms := r.lookFor(10 * time.Second)
+	if len(alarms) != 2 || alarms[0].Level == alarms[1].Level || alarms[0].Peak.Value+alarms[1].Peak.Value != 187 {
+		t.Errorf("%+v", alarms)
+	}
+}
+
+func TestAShareIsNotMetByTheAlarmingReadingsThatABacklogBringsFirst(t *testing.T) {
+	for _, othersCome := range []bool{true, false} {
+		r := newFloodRig(t)
+		half := floodRule("half", api.LevelAction)
+		half.Share = 0.5
+		r.setRules(half)
+		r.logReadings(10, 1000, 21)
+		if alarms := r.lookFor(25 * time.Second); len(alarms) > 0 {
+			t.Fatalf("at once: %+v", alarms)
+		}
+		for p := roster.Period(8); p <= 12 && othersCome; p++ {
+			r.logReadings(p, 500, 23, 25, 27, 29)
+		}
+		if alarms := r.lookFor(40 * time.Second); (len(alarms) == 0) != othersCome {
+			t.Errorf("if the others come is %v: %+v", othersCome, alarms)
+		}
+	}
+}
+
+func TestAReadingThatIsOnlyJustOverdueOpensAnOrdinaryAlarm(t *testing.T) {
+	r := newFloodRig(t)
+	r.lookFor(time.Minute)
+	r.logReadings(r.Plan.PeriodAt(r.now())-4, 1000, 21)
+	if alarms := r.lookFor(5 * time.Second); len(alarms) != 1 || alarms[0].Late {
+		t.Errorf("%+v", alarms)
+	}
+}
+
+func TestALatePeakReachesAnAlarmThatWasOpenAndAsksOnlyIfMarkedlyHigher(t *testing.T) {
+	for value, late := range map[roster.Value]bool{1490: false, 1500: true} {
+		r := newFloodRig(t)
+		r.water(21)
+		r.look()
+		p := r.Plan.PeriodAt(r.now()) + 2
+		r.lookFor(5 * time.Minute)
+		r.logReadings(p, value, 23)
+		if alarms := r.lookFor(5 * time.Second); len(alarms) != 1 || alarms[0].Late != late || alarms[0].Peak.Value != value.Float() {
+			t.Errorf("for %v kPa: %+v", value.Float(), alarms)
+		}
+	}
+}
+
+func TestTheSensorsTellThePresentWhenEveryClockIsSlow(t *testing.T) {
+	for sensors, want := range map[int]int{3: 0, 4: 1} {
+		r := newFloodRig(t)
+		ahead := r.Plan.PeriodAt(r.now().Add(30 * time.Minute))
+		r.logReadings(ahead-1, 1000, 21)
+		r.logReadings(ahead, 500, []roster.SensorID{21, 22, 23, 24}[:sensors]...)
+		if alarms := r.lookFor(time.Second); len(alarms) != want {
+			t.Errorf("with %d of 10 sensors ahead: %+v", sensors, alarms)
+		}
+	}
+}

@@ -1,0 +1,74 @@
+package danger
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"example.com/levee/internal/proto/roster"
+)
+
+// Step returns how far apart the windows are that the rule is tried on: a second,
+// or more for a long window, so that each rule costs the same.
+func (r *Rule) Step() time.Duration { return time.Second * max(1, r.Window()/defaultOver) }
+
+// Spell is a time in which a rule stood.
+type Spell struct {
+	// First and Last are the ends of the first and the last window that met it.
+	First, Last roster.Time
+	// Worst is the window with the most readings beyond the limit, and All has those of every window.
+	Worst, All []Reading
+}
+
+// Spells tries the rule on the windows that end in from < time <= to, and sorts the readings
+// to do so. A spell lasts until a window shows the rule to have ceased.
+//
+// A backlog brings its alarming readings first, and those alone meet any share. So a window counts
+// only if it meets the rule when filled up with calm readings to atLeast, which may be 0.
+// unsure reports that some other window would have met it as it is.
+func (r *Rule) Spells(readings []Reading, from, to roster.Time, atLeast int) (spells []Spell, unsure bool) {
+	if r.Rise == nil && int(r.tally(readings).beyond) < r.Count {
+		return nil, false
+	}
+	slices.SortStableFunc(readings, func(a, b Reading) int { return cmp.Compare(a.Taken, b.Taken) })
+	var (
+		// The window is readings[first:end], and the standing spell began at readings[began].
+		first, end, began int
+		beyond, most      int32
+		standing          bool
+	)
+	step := roster.Time(r.Step())
+	for t := from - from%step + step; t <= to; t += step {
+		for ; end < len(readings) && readings[end].Taken <= t; end++ {
+			beyond += r.tallyOf(&readings[end]).beyond
+		}
+		for ; first < end && readings[first].Taken <= t.Add(-r.Window()); first++ {
+			beyond -= r.tallyOf(&readings[first]).beyond
+		}
+		window := readings[first:end]
+		switch {
+		case int(beyond) < r.Count || !r.Met(window):
+			standing = standing && len(window) > 0 && !r.Ceased(window, 0)
+		case len(window) < atLeast && !r.metAmong(window, atLeast):
+			unsure = true
+		default:
+			if !standing {
+				spells, standing, began, most = append(spells, Spell{First: t}), true, first, 0
+			}
+			spell := &spells[len(spells)-1]
+			spell.Last, spell.All = t, readings[began:end]
+			if beyond > most {
+				spell.Worst, most = window, beyond
+			}
+		}
+	}
+	return spells, unsure
+}
+
+// metAmong reports whether the rule would be met if the subregion had so many
+// readings in all, evenly spread, and the others were calm.
+func (r *Rule) metAmong(readings []Reading, all int) bool {
+	return r.Rise == nil && r.anywhere(readings, func(here, _ tally) bool {
+		return r.enough(here.beyond, max(here.heard, int32(all*r.cells/cells)))
+	})
+}

@@ -1,0 +1,63 @@
+package ledger
+
+import (
+	"slices"
+
+	"example.com/levee/internal/proto/roster"
+)
+
+// The ledger lists the periods whose readings the danger rules have yet to see. The lists
+// are saved in the same write as the pages, so no crash lets a reading go unjudged.
+// These methods may be called only where the ledger may be changed.
+
+// Docket is one of those lists.
+type Docket int
+
+// Arrived has the periods that have gained a reading or a band. Postponed is for the caller's own use.
+const (
+	Arrived Docket = iota
+	Postponed
+	dockets
+)
+
+// List puts periods of an owned subregion on a docket.
+func (l *Ledger) List(d Docket, s int, first, last roster.Period) {
+	sub := l.subregion(s)
+	for p := first; p <= last; p++ {
+		sub.Dockets[d].hear(fix{Period: p})
+	}
+	sub.dirty = true
+}
+
+// Listed returns the first and last period on a docket, among those from one to another.
+func (l *Ledger) Listed(d Docket, s int, from, to roster.Period) (first, last roster.Period, found bool) {
+	t := l.subregion(s).Dockets[d]
+	if from > to || !t.heardIn(run{from, to}) {
+		return 0, 0, false
+	}
+	end := t.from(to)
+	if end == len(t) || t[end].First.Period > to {
+		end--
+	}
+	return max(from, t[t.from(from)].First.Period), min(to, t[end].Last.Period), true
+}
+
+// Strike takes periods off a docket.
+func (l *Ledger) Strike(d Docket, s int, first, last roster.Period) {
+	sub := l.subregion(s)
+	for p := first; p <= last; p++ {
+		sub.Dockets[d].forget(p)
+	}
+	sub.dirty = true
+}
+
+// ReportedIn returns the time of the newest slot that over a third of an owned subregion's own
+// sensors have reported, or 0. It is in the past whatever any clock says.
+func (l *Ledger) ReportedIn(home int) roster.Time {
+	var newest []roster.Time
+	for member, id := range l.plan.Members(home)[:l.plan.Sensors[home]] {
+		newest = append(newest, l.lastReported(id, l.subregion(home).Tracks[member]))
+	}
+	slices.Sort(newest)
+	return newest[len(newest)-1-len(newest)/3]
+}
