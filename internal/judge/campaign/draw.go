@@ -53,6 +53,7 @@ func Draw(seed uint64) (*scenario.Scenario, error) {
 	d := &dice{Rand: rand.New(rand.NewPCG(seed, uint64(chance.From(seed, "campaign")))), Scenario: scenario.Default()}
 	d.Name, d.Seed = fmt.Sprint("campaign-", seed), seed
 	d.network()
+	d.unevenLayout()
 	var err error
 	d.plan, err = d.Plan(0)
 	if err != nil {
@@ -78,6 +79,8 @@ func Draw(seed uint64) (*scenario.Scenario, error) {
 		d.replaceEveryDisk()
 	}
 	d.water()
+	d.creepingClock()
+	d.blackout()
 	if l := d.Layout; l.Subregions*l.Sensors < 200 && d.oneIn(12) {
 		d.age()
 	}

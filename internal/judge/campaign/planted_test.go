@@ -33,7 +33,7 @@ var plants = []plant{
 	{"label/quiet-radio-seen-late", "down or cut off", []edit{{"node/storage/contact.go", "= 2500 * time.Millisecond", "= 6 * time.Second"}}},
 	{"label/tags-unchecked", "promise 2", []edit{{"node/ledger/enter.go", " || !report.Authentic(entry, l.ring.For(r.Sensor))", ""}}},
 	{"label/lost-shard-costs-nothing", "promise 1", []edit{{"node/query/shard.go", "whole.Label = api.Unavailable\n", ""}}},
-	{"watermark/passes-silent-slots", "only over accounted slots", []edit{{"node/ledger/accounted.go", "l.silences(nil, s, q.Kind, from, to)", "l.silences(nil, s, q.Kind, from, from)"}}},
+	{"watermark/passes-silent-slots", "only over accounted slots", []edit{{"node/ledger/accounted.go", "l.mayYetReach, s, q.Kind, from, to)", "l.mayYetReach, s, q.Kind, from, from)"}}},
 	{"label/before-the-start-is-complete", "could meet", []edit{
 		{"node/availability/availability.go", "case w.To < plan.Start:", "case false:"},
 	}},
@@ -47,6 +47,11 @@ var plants = []plant{
 	{"danger/share-is-ignored", "readings met a rule", []edit{{"node/danger/judge.go", ">= r.Share*float64(of)", ">= 0"}}},
 	{"danger/only-the-last-period-counts", "raise a danger alarm", []edit{
 		{"node/ledger/heard.go", "max(l.floor, l.plan.PeriodAt(from))", "max(l.floor, l.plan.PeriodAt(to))"},
+	}},
+	{"danger/late-readings-go-unjudged", "however late", []edit{{"node/control/danger.go", "o.lookBack(l)", "_ = o.lookBack"}}},
+	{"danger/judged-by-a-time-that-ran-ahead", "raise a danger alarm", []edit{{"node/control/danger.go", "date: w.clock.Date(),", "date: w.clock.Now(),"}}},
+	{"danger/counts-follow-the-largest-subregion", "however late", []edit{
+		{"node/danger/defaults.go", "fit(plan, s, kind, rule.Threshold)", "fit(plan, slices.Index(plan.Sensors, slices.Max(plan.Sensors)), kind, rule.Threshold)"},
 	}},
 	{"place/km-is-off", "where the sensor was", []edit{{"proto/roster/km.go", "float64(x)+0.5", "float64(x)+4.5"}}},
 	{"place/filter-drops-silence", "gap", []edit{{"node/ledger/part.go", "return !t.Filter.Wants(s.sensor) }", "return !t.Filter.IsZero() }"}}},
