@@ -12,7 +12,11 @@ var (
 	// unitLine and zoneLine match lines such as "UNIT: m", "#ts_unitsymbol;m" and "Time zone = UTC+1".
 	unitLine = regexp.MustCompile(`(?i)^[^:=,]*(?:\b|_)(?:units?(?:symbol|name)?|eenheid|einheit)\s*[:=,][\s,]*(.+)`)
 	zoneLine = regexp.MustCompile(`(?i)^[^:=,]*(?:time[ _]?zone|tijdzone|zeitzone)\s*[:=,][\s,]*(.+)`)
+	keyMarks = strings.NewReplacer(":", " ", "=", " ")
 )
+
+// These bound the work on a file that is no logger's: the bytes of a remark, and the columns that one may be about.
+const longestRemark, mostSubjects = 500, 1000
 
 // preamble is the titles and comments above a table, where many loggers state the units and the zone.
 type preamble []remark
@@ -23,8 +27,7 @@ type remark struct {
 }
 
 func (p *preamble) add(r *record) {
-	const longest = 500 // bytes; a longer line is a table's
-	if text := strings.Join(r.cells, ", "); len(*p) < headerLines && len(text) <= longest && !isDate(text) {
+	if text := strings.Join(r.cells, ", "); len(*p) < headerLines && len(text) <= longestRemark && !isDate(text) {
 		*p = append(*p, remark{r.line, text})
 	}
 }
@@ -63,7 +66,7 @@ func (p preamble) about(h *header, spec *Spec) preamble {
 	const nobody = -1
 	subject := nobody
 	for _, r := range p {
-		for i, name := range h.names {
+		for i, name := range h.names[:min(len(h.names), mostSubjects)] {
 			if rest, named := after(r.text, name); named && i != h.at[dateCell] && i != h.at[timeCell] {
 				if subject = i; i == h.at[valueCell] {
 					own = append(own, remark{r.line, rest})
@@ -90,7 +93,10 @@ func (s *Spec) isSideColumn() bool { return s.Column == s.Barometer && s.Baromet
 
 // after returns the words that follow a name in a text, and whether the text has the name.
 func after(text, name string) (string, bool) {
-	all, wanted := words(strings.NewReplacer(":", " ", "=", " ").Replace(text)), words(name)
+	if len(name) > len(text) {
+		return "", false
+	}
+	all, wanted := words(keyMarks.Replace(text)), words(name)
 	for i := 0; len(wanted) > 0 && i+len(wanted) <= len(all); i++ {
 		if slices.EqualFunc(all[i:i+len(wanted)], wanted, strings.EqualFold) {
 			return strings.Join(all[i+len(wanted):], " "), true

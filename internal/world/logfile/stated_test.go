@@ -29,7 +29,7 @@ func TestAUnitIsNoticedHoweverItIsWritten(t *testing.T) {
 		cases[column] = layout{Spec{Column: column, Unit: c.unit}, text, "05-01 10:00=" + c.value}
 		cases[column+" in another"] = layout{Spec{Column: column, Unit: wrong}, text, "refused: but the scenario says " + wrong}
 	}
-	for _, column := range []string{"Sand Bar well", "bar_pressure", "Ft Smith", "Head (in situ)", "PZ 2 m deep", "Head (ms)"} {
+	for _, column := range []string{"Sand Bar well", "bar_pressure", "Ft Smith", "Head (in situ)", "PZ 2 m deep", "Head (ms)", "Head_mod"} {
 		cases[column] = layout{Spec{Column: column}, `time,"` + column + `"` + oneRow, "05-01 10:00=2"}
 	}
 	cases["a row of units"] = layout{Spec{}, "time,p\n,m w.c." + oneRow, "refused: in m w.c."}

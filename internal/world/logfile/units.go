@@ -44,7 +44,7 @@ var units = []unit{
 
 // afterLength is what may follow a length and leave its size alone: what the
 // column is of, as in "ft H2O", or what it is measured from, as in "cm t.o.v. NAP".
-var afterLength = regexp.MustCompile(`(?i) ?(h2o|w\.?[cgsk]\.?|(of )?water|([+-]|t\.?o\.?v\.?|[uü]\.?)? ?(nap|taw|n?hn|nn|ngf|a?od|ahd|a?[ms]sl|asl|bg[ls]|n[ag]vd ?\d*))$`)
+var afterLength = regexp.MustCompile(`(?i) ?(h2o|w\.?[cgsk]\.?|(of )?water|([+-]|t\.?o\.?v\.?|[uü]\.?)? ?(nap|taw|n?hn|(?-i:NN|A?OD)|ngf|ahd|a?[ms]sl|asl|bg[ls]|n[ag]vd ?\d*))$`)
 
 // lookUp finds a unit however its name is spaced, raised or lowered: "mm Hg", "m³/m³", "ft H₂O", "Meters".
 func lookUp(name string) (unit, bool) {
@@ -100,6 +100,7 @@ func (m mention) check(text string, spec *Spec) error {
 
 // unitIn finds the unit in a heading such as "kPa", "Pres, psi", "Level[cm NAP]" or "stage_ft_avg".
 func unitIn(heading string, kind roster.Kind) mention {
+	heading = heading[:min(len(heading), longestRemark)]
 	for _, phrase := range slices.Backward(phrases(heading)) {
 		if u, known := lookUp(phrase); known {
 			return mention{phrase, u}
