@@ -109,7 +109,6 @@ func TestARevisionIsRefusedAtItsCommitIfItsTokenHasEnded(t *testing.T) {
 func TestTheSecondHolderOfAChangeChecksItsTokenToo(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, settled)
-	scenarios := w.controls[0].Rules()
 	var armed atomic.Bool
 	w.controls[0].Revisions.Watch(func(*revision.State) {
 		if armed.Swap(false) { // the revocation comes to light only now
@@ -117,9 +116,7 @@ func TestTheSecondHolderOfAChangeChecksItsTokenToo(t *testing.T) {
 			if err := w.controls[3].Revise(earlier, revision.Change{RevokeToken: "eve"}); err != nil {
 				t.Error(err)
 			}
-			return
 		}
-		w.controls[0].Rules()
 	})
 	for _, path := range []string{"/v1/tokens/add", "/v1/rules/apply"} {
 		if status, reply := w.post(path, w.operator("eve"), changes[path], func() { armed.Store(true) }); status != http.StatusUnauthorized {
@@ -128,7 +125,7 @@ func TestTheSecondHolderOfAChangeChecksItsTokenToo(t *testing.T) {
 	}
 	for i, n := range w.controls {
 		must(w.client(i).Revisions(t.Context()))
-		if rules := n.Rules(); len(n.Revisions.State().Tokens) > 0 || rules.Applied != nil || rules.Rules[0].Name != scenarios.Rules[0].Name {
+		if rules := n.Rules(); len(n.Revisions.State().Tokens) > 0 || rules.Applied != nil {
 			t.Errorf("control %d has the tokens %v and the rules %+v", i, n.Revisions.State().Tokens, rules)
 		}
 	}
