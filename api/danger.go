@@ -163,7 +163,7 @@ type Severity struct {
 	Level Level    `json:"level,omitempty"`
 	Rules []string `json:"rules,omitempty"`
 	Peak  *Peak    `json:"peak,omitempty"`
-	// Rise is the most that a subregion's mean was seen to gain in a minute, in the unit of the Peak.
+	// Rise is the most that the mean at the alarm's KM, within one subregion, was seen to gain in a minute, in the unit of the Peak.
 	Rise float64 `json:"rise,omitempty"`
 	// Late is set if some of the danger was found only after its time, from readings that arrived late.
 	// During is when that was. Such an alarm stays open until it is acknowledged, even if the danger is over.

@@ -882,7 +882,7 @@ components:
         level: {allOf: [{$ref: "#/components/schemas/Level"}], description: "Only a danger has this and what follows. It is the level that stands; once closed, the gravest."}
         rules: {type: array, items: {type: string}, description: "The names of the rules that stand; once closed, all that did."}
         peak: {$ref: "#/components/schemas/Peak"}
-        rise: {type: number, description: "The most that a subregion's mean was seen to gain in a minute, in the peak's unit."}
+        rise: {type: number, description: "The most that the mean at the alarm's `km`, within one subregion, was seen to gain in a minute, in the peak's unit."}
         late: {type: boolean, description: "Some of the danger was found only after its time, from readings that arrived late. The alarm stays open until it is acknowledged, even if the danger is over."}
         during:
           description: When the danger was that was found late.

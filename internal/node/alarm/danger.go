@@ -15,11 +15,24 @@ import (
 type Measure struct {
 	Peak *api.Peak `cbor:",omitempty"`
 	Rise float64   `cbor:",omitempty"`
+	Hold Hold      `cbor:",omitempty"`
 	// Stirring is the subregions, this one among them, that showed signs of the same flood.
 	Stirring roster.Span
 	// Rules is the revision of those that it was judged by, or 0 for the scenario's.
 	Rules uint64 `cbor:",omitempty"`
 }
+
+// Hold is how silence keeps a rule from ending. It is a stored format.
+type Hold uint8
+
+// The holds, in the order in which they follow when sensors drown and the water then falls.
+const (
+	NotHeld Hold = iota
+	// HeldUnseen means that most slots are silent.
+	HeldUnseen
+	// HeldThoughCalm means that the readings which are heard would end the rule.
+	HeldThoughCalm
+)
 
 // levels gives each api.Level its Extent.Level.
 var levels = []api.Level{"", api.LevelWarning, api.LevelAction}
@@ -97,9 +110,14 @@ func (e *Episode) touched() roster.Span {
 
 // describeDanger fills in what a danger alarm says of the water, but for its history.
 func (in Incident) describeDanger(a *api.Alarm) {
-	var findings []Finding
+	var findings, speaking []Finding
 	for i := range in {
-		findings = append(findings, in[i].findings(a.Closed != nil)...)
+		own := in[i].findings(a.Closed != nil)
+		findings = append(findings, own...)
+		if in[i].DangerLevel() > 0 {
+			own = []Finding{in[i].Newest()}
+		}
+		speaking = append(speaking, own...)
 	}
 	a.Peak = in.Peak()
 	for i := range in {
@@ -112,8 +130,8 @@ func (in Incident) describeDanger(a *api.Alarm) {
 	for _, f := range findings {
 		a.Rules = append(a.Rules, f.Cause)
 	}
-	slices.Reverse(findings) // of equals, the latest speaks
-	gravest := slices.MaxFunc(findings, byGravity)
+	slices.Reverse(speaking) // of equals, the latest speaks
+	gravest := slices.MaxFunc(speaking, byGravity)
 	a.Rules, a.Level, a.Reason = sortedSet(a.Rules), levels[gravest.Level], gravest.Reason
 	if a.Peak != nil {
 		a.Reason += " The peak is " + a.Peak.String() + "."
@@ -186,6 +204,16 @@ func (e *Episode) DangerLevel() int {
 		return 0
 	}
 	return slices.MaxFunc(e.Standing, byGravity).Level
+}
+
+// Newest returns the newest finding of the level that stands. One rule at a time is renewed, so the others' words grow old.
+func (e *Episode) Newest() (found Finding) {
+	for _, f := range e.Standing {
+		if f.Level >= found.Level {
+			found = f
+		}
+	}
+	return found
 }
 
 // Latest returns the log's newest episode of a kind, open or not, or nil.

@@ -124,7 +124,7 @@ func (o *dangerMonitor) judge(l evaluation, r *danger.Rule, open *alarm.Episode)
 	if open == nil {
 		delete(o.calmSince, key)
 		if met && !l.checking {
-			o.raise(l, r, o.finding(l, r))
+			o.raise(l, r, o.finding(l, r), alarm.NotHeld)
 		}
 		return
 	}
@@ -138,15 +138,13 @@ func (o *dangerMonitor) judge(l evaluation, r *danger.Rule, open *alarm.Episode)
 	}
 	delete(o.calmSince, key)
 	// No reading at all is also what a clock sees that is fast like every other, and its record would be dated ahead.
-	if (met || l.clear) && o.renewalDue(l, r, open) && o.peak(l, r) != nil {
+	if hold, news := o.holdOf(l, r, open, silent); (met || l.clear) && (news || o.renewalDue(l, r, open)) && o.peak(l, r) != nil {
 		f := o.finding(l, r)
 		if !met {
 			f.KM = last.KM
 		}
-		if !met && silent > 0 {
-			f.Reason += fmt.Sprintf(" Nothing is known of %d more, which may hide the danger.", silent)
-		}
-		o.raise(l, r, f)
+		f.Reason += silenceText(silent, met, hold)
+		o.raise(l, r, f, hold)
 	}
 }
 
@@ -203,14 +201,14 @@ func (o *dangerMonitor) peak(l evaluation, r *danger.Rule) *api.Peak {
 
 func (o *dangerMonitor) finding(l evaluation, r *danger.Rule) alarm.Finding {
 	heard := o.read(l.subregion, r, r.Window(), l.present)
-	return alarm.Finding{Kind: api.Danger, Cause: r.Name, Reason: r.Explain(l.subregion, heard), KM: r.Where(o.plan, l.subregion, heard)}
+	return alarm.Finding{Kind: api.Danger, Cause: r.Name, Reason: l.asOf() + r.Explain(l.subregion, heard), KM: r.Where(o.plan, l.subregion, heard)}
 }
 
-func (o *dangerMonitor) raise(l evaluation, r *danger.Rule, f alarm.Finding) {
-	m := &alarm.Measure{Peak: o.peak(l, r), Rules: o.rules.read(), Stirring: roster.Span{First: l.subregion, Last: l.subregion}}
-	m.Rise = danger.Rise(o.read(l.subregion, r, max(r.Window(), danger.TrendWindow), l.present))
+func (o *dangerMonitor) raise(l evaluation, r *danger.Rule, f alarm.Finding, hold alarm.Hold) {
+	m := &alarm.Measure{Hold: hold, Peak: o.peak(l, r), Rules: o.rules.read(), Stirring: roster.Span{First: l.subregion, Last: l.subregion}}
+	m.Rise = danger.RiseAt(o.plan, l.subregion, f.KM, o.read(l.subregion, r, max(r.Window(), danger.TrendWindow), l.present))
 	if m.Rise > 0 && r.Rise == nil {
-		f.Reason += fmt.Sprintf(" Their mean rose by %v %s a minute.", m.Rise, api.Units[r.Kind])
+		f.Reason += fmt.Sprintf(" Their mean rose by %v %s a minute at km %v.", m.Rise, api.Units[r.Kind], &f.KM)
 	}
 	if last := o.logOf(l.subregion).Latest(api.Danger); last == nil || !last.Open() {
 		m.Stirring = roster.Span{First: o.floodExtent(l, r, -1), Last: o.floodExtent(l, r, +1)}

@@ -131,15 +131,16 @@ func (o *dangerMonitor) tell(l evaluation, e *edition, r *danger.Rule, spell *da
 	if l.present.Sub(spell.Last) <= o.lateAfter() && e == o.rules.current() && log.Told(r.Level, alarm.Span{From: spell.Last, To: spell.Last}) == nil {
 		then := l
 		then.present = spell.Last
-		o.raise(then, r, o.finding(then, r)) // it is recent enough to stand
+		o.raise(then, r, o.finding(then, r), alarm.NotHeld) // it is recent enough to stand
 	}
 	m := &alarm.Measure{Peak: r.Peak(o.plan, s, spell.All), Rules: e.applied.Revision, Stirring: roster.Span{First: s, Last: s}}
 	extent, told := alarm.DangerExtent(r.Level, m.Peak), log.Told(r.Level, during)
 	switch known := told.Peak(); {
 	case told == nil || m.Peak.Beats(known) && alarm.MarkedlyHigher(extent.Size, alarm.DangerExtent(r.Level, known).Size):
-		m.Rise = danger.Rise(spell.Worst)
+		km := r.Where(o.plan, s, spell.Worst)
+		m.Rise = danger.RiseAt(o.plan, s, km, spell.Worst)
 		o.record(s, &alarm.Event{At: l.date, Step: alarm.Raise, During: during, Measure: m, Finding: alarm.Finding{
-			Kind: alarm.LateDanger, Cause: r.Name, Reason: r.Explain(s, spell.Worst), KM: r.Where(o.plan, s, spell.Worst), Extent: extent}})
+			Kind: alarm.LateDanger, Cause: r.Name, Reason: r.Explain(s, spell.Worst), KM: km, Extent: extent}})
 	case m.Peak.Beats(known):
 		o.record(s, told[0].Amendment(l.date, m))
 	}

@@ -3,6 +3,7 @@ package danger
 import (
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"example.com/levee/api"
@@ -47,6 +48,11 @@ func Rise(readings []Reading) float64 {
 		return 0
 	}
 	return math.Round(10*t.slope) / 10
+}
+
+// RiseAt is the Rise of those readings of subregion s that lie in one length of it. The whole subregion's would hide a boil.
+func RiseAt(plan *roster.Plan, s int, km api.KMRange, readings []Reading) float64 {
+	return Rise(slices.DeleteFunc(slices.Clone(readings), func(r Reading) bool { return !r.Placed || !km.Contains(plan.KM(s, r.X)) }))
 }
 
 const shortWindow = 30 * time.Second

@@ -1,0 +1,41 @@
+package control
+
+import (
+	"fmt"
+	"time"
+
+	"example.com/levee/internal/node/alarm"
+	"example.com/levee/internal/node/danger"
+)
+
+// holdOf says whether silence keeps a standing rule from ending, and whether that
+// is news: the alarm must then say so, long before its words are next due.
+func (o *dangerMonitor) holdOf(l evaluation, r *danger.Rule, open *alarm.Episode, silent int) (hold alarm.Hold, news bool) {
+	switch heard := o.read(l.subregion, r, r.Window(), l.present); {
+	case !l.clear || silent == 0:
+	case r.Ceased(heard, 0) && !r.Ceased(heard, silent):
+		hold = alarm.HeldThoughCalm
+	case silent > len(heard) && !r.Ceased(nil, silent):
+		hold = alarm.HeldUnseen
+	}
+	said := open.LastRaise(open.Newest().Cause)
+	changed := hold > said.Measure.Hold || hold < said.Measure.Hold && said.Cause == r.Name
+	return hold, changed && levelOf(r) == said.Level && l.present.Sub(said.Judged()).Abs() >= renewSoonest
+}
+
+// silenceText says what the silent slots mean for a standing rule.
+func silenceText(silent int, met bool, hold alarm.Hold) string {
+	unknown := fmt.Sprintf(" Nothing is known of %d more, which may hide the danger.", silent)
+	switch {
+	case hold != alarm.NotHeld:
+		return unknown + " While it lasts, that silence holds the alarm open."
+	case !met && silent > 0:
+		return unknown
+	}
+	return ""
+}
+
+// asOf dates a finding's counts. They may stand for minutes, and while storage is out for as long as that lasts.
+func (l *evaluation) asOf() string {
+	return "As of " + l.present.Stamp().UTC().Format(time.DateTime) + " UTC: "
+}
