@@ -26,7 +26,7 @@ func TestConsole(t *testing.T) {
 	}
 	for _, step := range []func(page){dangerAndTrustAreApart, answerExplainsItself, plotFollowsASensor, rowsSortAndFilter, renewalsLeaveTheReaderAlone, formTakesWhatThePagePrints,
 		formFollowsTheAddress, missingReadingHasWitnesses, mapShowsTheField, smallScreens,
-		worseDangerIsNamedFirst, readingsAreOfTheAlarmsPlace, filterIsForOneQuery, buttonsLeadToThePlace, wideAlarmOpensItsWorstSubregion, acknowledgeIsNearByKeyboard,
+		worseDangerIsNamedFirst, lateAlarmSaysWhenItsDangerWas, readingsAreOfTheAlarmsPlace, filterIsForOneQuery, buttonsLeadToThePlace, wideAlarmOpensItsWorstSubregion, acknowledgeIsNearByKeyboard,
 		timesAreReadAsMeant, liveRowsStandStillButAreNotStuck, mapShowsTheField, cancelledActionStaysCancelled, operatorActs, handover, errorsAreInThePagesWords} {
 		step(p)
 	}

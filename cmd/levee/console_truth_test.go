@@ -25,8 +25,21 @@ func worseDangerIsNamedFirst(p page) {
 	}
 }
 
+func lateAlarmSaysWhenItsDangerWas(p page) {
+	defer p.alter("v1/alarms", `list => {
+		const real = list.alarms.find(a => a.kind === 'danger'), during = {from: '2020-01-05T10:00:00.000Z', to: '2020-01-05T10:04:00.000Z'};
+		const history = [{at: during.from, level: 'action', subregions: '1', peak: 300}, {at: during.to, level: '', subregions: '', peak: 300}];
+		return {alarms: [{...real, id: 'late', late: true, during, history, peak: {...real.peak, value: 300}}, real]};
+	}`)()
+	for _, where := range []string{"#danger > :nth-child(n+3)", "[data-key=late]"} { // after the danger that stands
+		p.see(where, ", late)", "from 2020-01-05 10:00:00 to 2020-01-05 10:04:00 UTC, and is over")
+	}
+	p.click("[data-key=late] [data-key=readings]")
+	p.require("location.search.includes('from=2020-01-05T09:55:00.000Z&to=2020-01-05T10:04:00.000Z')")
+}
+
 func readingsAreOfTheAlarmsPlace(p page) {
-	p.click("[data-kind=danger]:not([data-key=milder]) [data-key=readings]")
+	p.click("[data-kind=danger]:not([data-key=milder], [data-key=late]) [data-key=readings]")
 	p.see("#verdict", "in subregion 1, at km 0.1")
 	p.see("#trend", "at km 0.1")
 }

@@ -101,10 +101,13 @@ func TestTheNextShiftGetsTheGravestAlarmFirstAndTheNotes(t *testing.T) {
 	s := night(t)
 	s.Alarms.Alarms = []api.Alarm{{ID: "node-down-17-1", Kind: api.NodeDown}, danger("danger-2-1", 2, 70*minute, 106.8), danger("danger-12-1", 12, 70*minute, 149.7), danger("danger-7-1", 7, 70*minute, 90)}
 	s.Alarms.Alarms[3].Level = api.LevelAction
+	over := danger("danger-9-1", 9, 70*minute, 200)
+	over.Level, over.History = api.LevelAction, []api.Stage{stage(65*minute, "action", "9"), stage(75*minute, "", "")}
+	s.Alarms.Alarms = append(s.Alarms.Alarms, over)
 	s.Actions.Actions = []api.Action{{At: 80 * minute, What: api.VerbNote, Subject: "the levee", Comment: "Sandbags\nat the weir"}}
 	_, rest, _ := strings.Cut(written(t, s), "For the next shift")
 	rest, _, _ = strings.Cut(rest, "<h2>")
-	for _, next := range []string{"danger-7-1", "danger-12-1", "danger-2-1", "node-down-17-1", "Sandbags\nat the weir"} {
+	for _, next := range []string{"danger-7-1", "danger-12-1", "danger-2-1", "danger-9-1", "node-down-17-1", "Sandbags\nat the weir"} {
 		var found bool
 		if _, rest, found = strings.Cut(rest, next); !found {
 			t.Fatalf("%q is missing or too early", next)

@@ -61,13 +61,21 @@ func (s *Shift) covers(p *api.Peak) bool {
 	return s.Window.Contains(p.Time) && slices.Contains(s.Subregions, p.Subregion)
 }
 
+// endOf returns when an alarm's trouble ended, or nil. A late alarm stays open after that, until it is acknowledged.
+func endOf(a *api.Alarm) *api.Time {
+	if n := len(a.History); n > 0 && a.History[n-1].Level == "" {
+		return &a.History[n-1].At
+	}
+	return a.Closed
+}
+
 // peakOf returns an alarm's own peak, or a higher one that was measured where and while it stood.
 func (s *Shift) peakOf(a *api.Alarm) *api.Peak {
 	if !s.charted(a.Peak) {
 		return a.Peak
 	}
 	for _, p := range s.Peaks() {
-		during := p.Time >= min(a.Opened, a.Peak.Time) && (a.Closed == nil || p.Time <= *a.Closed)
+		during := p.Time >= min(a.Opened, a.Peak.Time) && (endOf(a) == nil || p.Time <= *endOf(a))
 		if during && slices.Contains(a.Affected, p.Subregion) && p.Value >= a.Peak.Value {
 			return p
 		}
@@ -88,9 +96,15 @@ func (s *Shift) Reason(a *api.Alarm) string {
 	return strings.Replace(a.Reason, a.Peak.String(), text, 1)
 }
 
-// gravestFirst orders alarms by danger, then level, then peak.
+// gravestFirst orders alarms by danger, then whether it still stands, then level, then peak.
 func (s *Shift) gravestFirst(a, b *api.Alarm) int {
-	rank := func(a *api.Alarm) int { return slices.Index([]api.Level{api.LevelWarning, api.LevelAction}, a.Level) }
+	rank := func(a *api.Alarm) int {
+		level := slices.Index([]api.Level{api.LevelWarning, api.LevelAction}, a.Level)
+		if level >= 0 && endOf(a) == nil {
+			return level + 2
+		}
+		return level
+	}
 	switch p, q := s.peakOf(a), s.peakOf(b); {
 	case rank(a) != rank(b):
 		return rank(b) - rank(a)

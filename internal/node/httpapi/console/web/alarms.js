@@ -6,7 +6,7 @@ import { clock, count, coverage, dated, measure, places, signed, unitOf, whereTe
 import { age, status } from './link.js';
 import { askAbout, openMap } from './navigate.js';
 import { actionButton, showFailure } from './operator.js';
-import { descending, gravity, situation, worstOf } from './situation.js';
+import { descending, endOf, gravity, situation, worstOf } from './situation.js';
 
 /** @import {Action, Alarm, Peak} from './types.js' */
 
@@ -34,13 +34,18 @@ export const peakText = (peak, rise) =>
   `Peak ${measure(peak.value, unitOf(peak.kind))}${peak.by_band ? ' or beyond' : ''} at ${clock(peak.time)}, sensor ${peak.sensor}, ${whereText(peak)}.` +
   (rise ? ` Fastest rise ${signed(rise)} ${unitOf(peak.kind)} a minute.` : '');
 
+/** When the danger was, if it was found only afterwards. @param {Alarm} alarm */
+export const lateText = (alarm) => alarm.during &&
+  `Found late: it was from ${dated(alarm.during.from)} to ${dated(alarm.during.to)} UTC${endOf(alarm) ? ', and is over' : ', and has not ended'}. `;
+
 /** The query that shows what raised an alarm, where it did. @param {Alarm} alarm @returns {Record<string, string>} */
-function readingsOf({ kind, peak, km, closed, opened }) {
+function readingsOf(alarm) {
+  const [{ kind, peak, km, during, opened }, end] = [alarm, endOf(alarm)];
   const withinLimit = peak && (peak.kind !== 'pressure' || peak.low || peak.value <= (status.limits.pressure.high ?? Infinity));
   return {
     ...(withinLimit ? { kind: peak.kind, above: '' } : null),
     ...(km && kind === 'danger' ? { km: `${km.from}-${km.to}` } : null),
-    ...(closed ? { last: '', from: new Date(Date.parse(opened) - 300000).toISOString(), to: closed } : null),
+    ...(end || during ? { last: '', from: new Date(Math.min(...[opened, during?.from ?? opened].map(Date.parse)) - 300000).toISOString(), to: end ?? '' } : null),
   };
 }
 
@@ -79,6 +84,7 @@ function card(alarm) {
       html('h3', {}, `${title}${alarm.level ? ` (${alarm.level}${alarm.late ? ', late' : ''})` : ''} in ${placeOf(alarm)}`),
       html('small', { title: `Alarm ${alarm.id}, opened ${dated(alarm.opened)} UTC` }, closed ? 'closed ' : '', age(closed ?? alarm.opened), ' ago')),
     stretchOf(alarm) !== '' && html('p', {}, html('b', {}, stretchOf(alarm))),
+    alarm.during && html('p', {}, html('b', {}, lateText(alarm))),
     html('p', {}, alarm.reason),
     alarm.peak && html('p', {}, peakText(alarm.peak, alarm.rise)),
     historyOf(alarm),
@@ -92,7 +98,7 @@ function card(alarm) {
         html('button', { 'data-key': 'map', onclick: () => showOnMap(alarm) }, 'Map'),
         html('button', { 'data-key': 'readings', onclick: () => askAbout(alarm.subregions, readingsOf(alarm)) }, 'Readings'),
       ],
-      !seen && actionButton('Acknowledge', subject, 'This records that you have seen it. It stays open, and asks again if it spreads or grows.', [`${path}/ack`], shown),
+      !seen && actionButton('Acknowledge', subject, `This records that you have seen it. It ${closed ? 'has closed' : endOf(alarm) ? 'is over, so it then closes' : 'stays open, and asks again if it spreads or grows'}.`, [`${path}/ack`], shown),
       seen && !closed && alarm.kind === 'misbehaviour' &&
         actionButton('Clear', subject, 'Clear it once the node has been dealt with. The evidence is kept.', [`${path}/clear`], shown)));
 }

@@ -1,7 +1,7 @@
 // @ts-check
 // The whole levee's two signals. Danger comes from the danger alarms and the values, and trust from
 // the labels; neither ever stands in for the other.
-import { peakText, stretchOf } from './alarms.js';
+import { lateText, peakText, stretchOf } from './alarms.js';
 import { get, messageOf, poll } from './api.js';
 import { byId, html, patch, update } from './dom.js';
 import { badge, clock, count, labels, number, places, unitOf } from './format.js';
@@ -65,7 +65,7 @@ const dangersNamed = 3;
 const nameDangers = (dangers, hidden) => update(byId('danger'), [dangers, hidden], () => [
   ...dangers.slice(0, dangersNamed).flatMap((alarm) => [
     html('p', { class: 'headline danger' }, `▲ Danger (${alarm.level}${alarm.late ? ', late' : ''}): ${[stretchOf(alarm), places(alarm.subregions, 3)].filter(Boolean).join(', ')}`),
-    html('p', {}, alarm.peak && peakText(alarm.peak, alarm.rise)),
+    html('p', {}, lateText(alarm), alarm.peak && peakText(alarm.peak, alarm.rise)),
   ]),
   dangers.length > dangersNamed && html('p', { class: 'headline danger' }, `And ${count(dangers.length - dangersNamed, 'more place')}`),
   hidden !== '' && html('p', {}, hidden),

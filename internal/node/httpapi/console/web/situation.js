@@ -20,9 +20,15 @@ export const descending = (keys) => (a, b) => {
   return keys(b).map((key, i) => key - others[i]).find(Boolean) ?? 0;
 };
 
-/** Keys by which the greater is the graver: danger, then its level, then its peak. The report has the same order. @param {Alarm} alarm */
-export const gravity = ({ kind, level, peak }) => [kind === 'danger', level === 'action', peak?.kind === 'pressure', peak?.low !== true].map(Number)
-  .concat(peak ? (peak.low ? -peak.value : peak.value) : 0);
+/** When an alarm's trouble ended, if it has. A late alarm stays open after that, until it is acknowledged. @param {Alarm} alarm */
+export const endOf = ({ closed, history = [] }) => (history.at(-1)?.level === '' ? history[history.length - 1].at : closed);
+
+/** Keys by which the greater is the graver: danger, then that it still stands, then its level, then its peak. The report has the same order. @param {Alarm} alarm */
+export const gravity = (alarm) => {
+  const { kind, level, peak } = alarm;
+  const ranks = [kind === 'danger', !endOf(alarm), level === 'action', peak?.kind === 'pressure', peak?.low !== true];
+  return [...ranks.map(Number), peak ? (peak.low ? -peak.value : peak.value) : 0];
+};
 
 /** The subregion where an alarm is at its worst. @param {Alarm} alarm */
 export function worstOf({ kind, peak, subregions }) {

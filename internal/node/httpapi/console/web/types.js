@@ -35,7 +35,7 @@
  * @typedef {{id: string, kind: string, subregions: number[], processes: string[], affected: number[],
  *   opened: string, raised: string, closed: string | null, suspects: string[] | null, proven: string[] | null, reason: string,
  *   acknowledged: Action | null, acknowledgements: Action[], weights?: Record<string, number>,
- *   stretches?: string[], km?: {from: number, to: number}, level?: string, peak?: Peak, rise?: number, late?: boolean,
+ *   stretches?: string[], km?: {from: number, to: number}, level?: string, peak?: Peak, rise?: number, late?: boolean, during?: {from: string, to: string},
  *   history?: {at: string, level: string, subregions: string, peak: number}[]}} Alarm
  */
 /** @typedef {{sensor: number, kind: string, state: string, subregion: number, last_heard: string | null, x: number, y: number}} Sensor */
