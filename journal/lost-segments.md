@@ -21,6 +21,9 @@ and no stored reading of those windows depends on it.
 With that, an entry without its segment costs a backup nothing while its ledger has read the originals, and the bookkeeping of when each segment had arrived was deleted.
 The ledger is saved just before the copy, since the originals may go in between. A backup also waits up to 8 s for a process that is catching up; the client gives up after 15 s.
 
+Backups were taken back to back for 150 s, with two shards of three subregions on `satellite`, `seal_after: 1m` and no fault. At `99ce283`, 21 of 183 exited with 3; at `04ceeac`, 0 of 173.
+The `shards` drill now runs to its end.
+
 ## What went wrong
 
 My first version gave the segment up, and sealing still stood still, even two subregions away. In the test the holders listed the segment but could not supply it. Each failed fetch rests the whole link
