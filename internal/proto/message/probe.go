@@ -28,8 +28,8 @@ type Status struct {
 	Whole bool
 	// Incarnation is the node's start, and Chain the one that it is writing. They are set only if Whole.
 	Incarnation, Chain signedlog.Incarnation
-	Holdings    []Holding
-	Trouble     Trouble
+	Holdings           []Holding
+	Trouble            Trouble
 	// Now is the node's clock, to the millisecond.
 	Now roster.Time
 	// Trip is the round trip to the node, which a leader adds for its followers.

@@ -101,13 +101,29 @@ func TestTheNextShiftGetsTheGravestAlarmFirstAndTheNotes(t *testing.T) {
 	s := night(t)
 	s.Alarms.Alarms = []api.Alarm{{ID: "node-down-17-1", Kind: api.NodeDown}, danger("danger-2-1", 2, 70*minute, 106.8), danger("danger-12-1", 12, 70*minute, 149.7), danger("danger-7-1", 7, 70*minute, 90)}
 	s.Alarms.Alarms[3].Level = api.LevelAction
+	over := danger("danger-9-1", 9, 70*minute, 200)
+	over.Level, over.History = api.LevelAction, []api.Stage{stage(65*minute, "action", "9"), stage(75*minute, "", "")}
+	s.Alarms.Alarms = append(s.Alarms.Alarms, over)
 	s.Actions.Actions = []api.Action{{At: 80 * minute, What: api.VerbNote, Subject: "the levee", Comment: "Sandbags\nat the weir"}}
 	_, rest, _ := strings.Cut(written(t, s), "For the next shift")
 	rest, _, _ = strings.Cut(rest, "<h2>")
-	for _, next := range []string{"danger-7-1", "danger-12-1", "danger-2-1", "node-down-17-1", "Sandbags\nat the weir"} {
+	for _, next := range []string{"danger-7-1", "danger-12-1", "danger-2-1", "danger-9-1", "node-down-17-1", "Sandbags\nat the weir"} {
 		var found bool
 		if _, rest, found = strings.Cut(rest, next); !found {
 			t.Fatalf("%q is missing or too early", next)
+		}
+	}
+}
+
+func TestALateAlarmCountsWhenItsDangerWas(t *testing.T) {
+	for want, shift := range map[string]api.Time{"Danger in subregion 1. It reached": 0, "There was danger before this window.": -1} {
+		s := night(t)
+		from, length := s.Window.From+1000, s.Window.To-s.Window.From
+		from += shift * length
+		s.Alarms.Alarms = []api.Alarm{{ID: "late-danger-1-1", Kind: api.Danger, Opened: from + length, Raised: from + length, Severity: api.Severity{
+			Late: true, During: &api.Interval{From: from, To: from + 1000}, History: []api.Stage{stage(from, api.LevelAction, "1"), stage(from+1000, "", "")}}}}
+		if got := s.Verdict().Text; !strings.HasPrefix(got, want) || !strings.Contains(got, "late-danger-1-1 came late") {
+			t.Errorf("want %q, got %q", want, got)
 		}
 	}
 }
