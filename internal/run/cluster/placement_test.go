@@ -43,10 +43,15 @@ func checkPlacement(t *testing.T, p Placement) {
 	for _, role := range []message.Role{message.Storage, message.Control, message.Radio} {
 		for i := range p.Count(role) {
 			who := message.Addr{Role: role, Index: i}
-			if other, ok := taken[p.address(who)]; ok {
-				t.Fatalf("%v and %v both listen at %s", who, other, p.address(who))
+			if role != message.Storage { // which only dials
+				if other, ok := taken[p.address(who)]; ok {
+					t.Fatalf("%v and %v both listen at %s", who, other, p.address(who))
+				}
+				if _, offset := p.locate(who); offset == p.supervisorOffset() {
+					t.Fatalf("%v listens on its supervisor's port", who)
+				}
+				taken[p.address(who)] = who
 			}
-			taken[p.address(who)] = who
 			var apart []int
 			switch role {
 			case message.Storage:
