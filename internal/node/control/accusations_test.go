@@ -71,10 +71,10 @@ func TestAStolenKeyCannotFrameTheRekeyedNode(t *testing.T) {
 			}
 			return m
 		}
-		b.control(0).Receive(b.now, store(3), &message.Message{Copy: b.signedBy2(signedlog.Head{Incarnation: live}, row)})
+		b.push(b.signedBy2(signedlog.Head{Incarnation: live}, row), store(3), center(0))
 		b.run(b.plan.Lag)
 		b.expect(b.ask(2), api.GapsExplained, 0, 1) // that chain is closed to the old key
-		b.control(0).Receive(b.now, store(3), &message.Message{Copy: b.signedBy2(signedlog.Head{Incarnation: 1}, row)})
+		b.push(b.signedBy2(signedlog.Head{Incarnation: 1}, row), store(3))
 		b.run(b.plan.Lag)
 		b.expectNoMisbehaviour()
 		b.expect(b.ask(2), api.Complete, 1, 0)
@@ -84,18 +84,18 @@ func TestAStolenKeyCannotFrameTheRekeyedNode(t *testing.T) {
 		live := b.rekey2()
 		b.run(10 * time.Second)
 		forged := b.signedBy2(b.logOn(center(0), 2).Vector().Of(live))
-		b.control(0).Receive(b.now, store(3), &message.Message{Copy: forged})
+		b.push(forged, store(3), center(0))
 		b.tamper = func(_, to message.Addr, m *message.Message) *message.Message {
 			if to == center(0) && (m.Push != nil || m.Batches != nil) {
 				return nil
 			}
 			if to == center(0) && m.Status != nil { // so the audit goes on
-				m.Status.Holdings, m.Status.Since = nil, 1
+				m.Status.Holdings, m.Status.Whole = nil, false
 			}
 			return m
 		}
 		b.hear(2, b.reading(21, b.plan.LastDue(21, b.now), alarming))
-		b.control(0).Receive(b.now, store(3), &message.Message{Copy: b.signedBy2(forged.Head, b.seal(b.reading(23, 0, ordinary)))})
+		b.push(b.signedBy2(forged.Head, b.seal(b.reading(23, 0, ordinary))), store(3), center(0))
 		b.run(5 * time.Second)
 		b.expectNoMisbehaviour()
 	})

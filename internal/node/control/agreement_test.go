@@ -25,7 +25,7 @@ func TestAgreementOnTheTimeLapsesWithEitherOfItsWitnesses(t *testing.T) {
 		"the reports are stale":      {func(r *rig) { r.at(r.ledger.Reported().Add(recent + 1)) }, false, true},
 		"the clock is wrong":         {func(r *rig) { r.setClock(r.now(), time.Hour) }, false, false},
 		"it has just been held up":   {func(r *rig) { r.after(time.Minute); r.startup.blindAt = r.now() }, false, false},
-		"it has just started":        {func(r *rig) { r.after(time.Minute); r.startup.began = r.now().Add(-recentPeriods * r.Plan.Period) }, false, false},
+		"it has just started":        {func(r *rig) { r.after(time.Minute); r.startup.began = r.steady().Add(-recentPeriods * r.Plan.Period) }, false, false},
 		"nothing is due to expire":   {func(r *rig) { r.after(time.Minute); r.Plan.Retention = r.now().Sub(r.Plan.Start) }, false, false},
 	} {
 		r := newRig(t, keepsFiveMinutes)

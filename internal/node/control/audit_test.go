@@ -53,42 +53,28 @@ func TestAnAuditAsksForWhatIsNewOrWasLoggedLate(t *testing.T) {
 	}
 }
 
-func TestAnAuditGoesInPiecesThatItsLinkCanCarry(t *testing.T) {
+func TestAnAuditGoesInPiecesOneAtATime(t *testing.T) {
 	r := newRig(t, func(c *roster.Config) { c.Sensors[2] = 200 })
 	r.auditor.audit(r.sub)
 	m := r.onlyAsked()
-	if rows := 200 * m.Inquiry.To.Sub(m.Inquiry.From) / r.Plan.Period; int(rows)*rowBytes > r.primary.answers.Bytes() {
-		t.Errorf("it first asks for %d rows", rows)
-	}
 	if r.auditor.audit(r.sub); len(r.asked()) > 0 {
 		t.Error("a second audit begins during the first")
 	}
 	r.reply(m, r.statement(m))
-	rest := r.answerAll()
-	r.requireCover(rest, m.Inquiry.To, r.now(), auditRows*r.Plan.Period/200)
-	if len(rest) != 2 || r.primary.asked != 3 {
-		t.Errorf("after a prompt answer it takes %d more, and counts %d", len(rest), r.primary.asked)
-	}
-}
-
-func TestAnAuditGivesWayOnAFullLinkButNotForLong(t *testing.T) {
-	r := newRig(t)
-	r.log(readingOf(21, 0))
-	r.audit()
-	r.link(r.primary, time.Second)
-	for range 4 * reviewEvery {
-		behind := r.now().Add(r.auditor.auditEvery()).Sub(r.sub.audit.audited())
-		if asked := r.audit(); len(asked) > 1 || (len(asked) == 1) != (behind >= r.Plan.Lag/2) {
-			t.Fatalf("%v behind, it sends %d inquiries", behind, len(asked))
-		}
+	all := append([]*signedlog.Inquiry{&m.Inquiry.Inquiry}, r.answerAll()...)
+	r.requireCover(all, r.Plan.Start-1, r.now(), auditRows*r.Plan.Period/200)
+	if len(all) != 2 || r.primary.asked != 2 {
+		t.Errorf("it takes %d pieces, and counts %d", len(all), r.primary.asked)
 	}
 }
 
 func TestAStatementThatCannotBeJudgedMovesNoAudit(t *testing.T) {
 	for name, spoil := range map[string]func(*rig, *signedlog.Statement){
 		"the log has expired under it": func(r *rig, s *signedlog.Statement) { r.expireTo(signedlog.Horizon{Floor: s.Inquiry.AsOf}) },
-		"it is too large": func(_ *rig, s *signedlog.Statement) {
-			s.Rows = slices.Repeat(s.Rows, signedlog.MaxStatementSize/rowBytes)
+		"it is too large": func(r *rig, s *signedlog.Statement) {
+			for len(s.Sign(r.signers[2].Signer)) <= signedlog.MaxStatementSize {
+				s.Rows = slices.Repeat(s.Rows, 2)
+			}
 		},
 	} {
 		r := newRig(t)
@@ -114,7 +100,7 @@ func TestARefusalIsAskedAgainOnlyIfTheFloorHasMovedUnderIt(t *testing.T) {
 	} {
 		r := newRig(t)
 		head, from, finished := r.log(readingOf(21, 0)).Head, r.Plan.PeriodStart(50), false
-		r.auditor.auditWindow(r.sub, from, r.now(), auditRows, func(left []signedlog.Scope) { finished = len(left) > 0 })
+		r.auditor.auditWindow(r.sub, from, r.now(), func(left []signedlog.Scope) { finished = len(left) > 0 })
 		m := r.onlyAsked()
 		if tc.floor {
 			r.expireTo(signedlog.Horizon{Floor: signedlog.Vector{head}, Time: from.Add(tc.horizon)})
@@ -130,7 +116,7 @@ func TestInquiriesFailInTheOrderOfAsking(t *testing.T) {
 	r := newRig(t)
 	var failed []int
 	for i := range 20 {
-		r.auditor.auditWindow(r.sub, r.now()-1, r.now(), auditRows, func([]signedlog.Scope) { failed = append(failed, i) })
+		r.auditor.auditWindow(r.sub, r.now()-1, r.now(), func([]signedlog.Scope) { failed = append(failed, i) })
 	}
 	if r.inquiries.fail(func(*inquiry) bool { return true }); len(failed) != 20 || !slices.IsSorted(failed) {
 		t.Errorf("they fail as %v", failed)
@@ -139,49 +125,43 @@ func TestInquiriesFailInTheOrderOfAsking(t *testing.T) {
 
 func TestReviewsGoRoundAllThatTheLogHolds(t *testing.T) {
 	const sensors, stride = 200, 10 * time.Second * reviewRows / 200
-	for _, far := range []bool{false, true} {
-		r := newRig(t, func(c *roster.Config) { c.Sensors[2] = sensors })
-		if r.auditor.review(r.sub); len(r.asked()) > 0 {
-			t.Error("it reviews an empty log")
-		}
-		r.log(readingOf(21, 40))
-		oldest, span := r.Plan.PeriodStart(40)-1, stride
-		r.at(oldest)
-		if r.auditor.review(r.sub); len(r.asked()) > 0 {
-			t.Error("it reviews what is not yet past")
-		}
-		r.at(oldest.Add(3 * stride))
-		if far {
-			r.link(r.primary, 0)
-			span = r.Plan.Period * packetRows / sensors
-		}
-		round := func() (asked []*signedlog.Inquiry) {
-			for reviews := 0; len(asked) == 0 || asked[len(asked)-1].To < r.now(); reviews++ {
-				if r.auditor.review(r.sub); reviews == 3 {
-					t.Fatal("the round does not end")
-				}
-				asked = append(asked, r.answerAll()...)
+	r := newRig(t, func(c *roster.Config) { c.Sensors[2] = sensors })
+	if r.auditor.review(r.sub); len(r.asked()) > 0 {
+		t.Error("it reviews an empty log")
+	}
+	r.log(readingOf(21, 40))
+	oldest := r.Plan.PeriodStart(40) - 1
+	r.at(oldest)
+	if r.auditor.review(r.sub); len(r.asked()) > 0 {
+		t.Error("it reviews what is not yet past")
+	}
+	r.at(oldest.Add(3 * stride))
+	round := func() (asked []*signedlog.Inquiry) {
+		for reviews := 0; len(asked) == 0 || asked[len(asked)-1].To < r.now(); reviews++ {
+			if r.auditor.review(r.sub); reviews == 3 {
+				t.Fatal("the round does not end")
 			}
-			return asked
+			asked = append(asked, r.answerAll()...)
 		}
-		first := round()
-		if first[0].From <= oldest {
-			t.Error("a start begins at the oldest")
-		}
-		r.requireCover(first, first[0].From, r.now(), span)
-		for range 2 {
-			r.requireCover(round(), oldest, r.now(), span)
-		}
-		// A round that ends at the present begins again.
-		r.sub.audit.reviewed = r.now()
-		r.requireCover(round(), oldest, r.now(), span)
-		// The round begins again even though there are newer rows by then.
-		r.after(time.Hour)
-		for _, from := range []roster.Time{oldest, oldest.Add(stride)} {
-			r.auditor.review(r.sub)
-			if asked := r.answerAll(); asked[0].From != from {
-				t.Errorf("it goes on from %v, not %v", asked[0].From, from)
-			}
+		return asked
+	}
+	first := round()
+	if first[0].From <= oldest {
+		t.Error("a start begins at the oldest")
+	}
+	r.requireCover(first, first[0].From, r.now(), stride)
+	for range 2 {
+		r.requireCover(round(), oldest, r.now(), stride)
+	}
+	// A round that ends at the present begins again.
+	r.sub.audit.reviewed = r.now()
+	r.requireCover(round(), oldest, r.now(), stride)
+	// The round begins again even though there are newer rows by then.
+	r.after(time.Hour)
+	for _, from := range []roster.Time{oldest, oldest.Add(stride)} {
+		r.auditor.review(r.sub)
+		if asked := r.answerAll(); asked[0].From != from {
+			t.Errorf("it goes on from %v, not %v", asked[0].From, from)
 		}
 	}
 }
@@ -260,7 +240,7 @@ func TestACheatIsAccusedOnceAndItsFurtherProofsAreRationed(t *testing.T) {
 		return events, proofs
 	}
 	for range 2 {
-		if !r.sub.proofs.Take(r.now(), 2*maxProofBytes) {
+		if !r.sub.proofs.Take(r.steady(), 2*maxProofBytes) {
 			t.Error("one audit cannot bring many proofs to light")
 		}
 	}
@@ -374,7 +354,7 @@ func TestEachWithheldVersionIsShownWithItsOwnProofAndWitnesses(t *testing.T) {
 }
 
 func TestAnAuditThatBreaksOffGoesOnFromThere(t *testing.T) {
-	r := newRig(t)
+	r := newRig(t, func(c *roster.Config) { c.Sensors[2] = 200 })
 	r.auditor.audit(r.sub)
 	first := r.onlyAsked()
 	r.reply(first, r.statement(first))

@@ -9,49 +9,36 @@ import (
 	"example.com/levee/internal/proto/signedlog"
 )
 
-// A captured primary gets a backup's shares for a second version, and then
-// swamps its backhaul, so that no reply to a probe ever names the batch.
-func TestASwampedBackupHasAlreadyShownWhatItVouchedFor(t *testing.T) {
-	for name, orphan := range map[string]bool{"on its own": false, "after one that it fetched": true} {
+// A captured primary gets a backup's shares for a second version, and then that
+// backup's link is swamped, so that no reply to a probe ever names the batch.
+func TestWhatASwampedBackupHasVouchedForIsInTheLedger(t *testing.T) {
+	for name, orphan := range map[string]bool{"on its own": false, "after one that is kept back": true} {
 		t.Run(name, func(t *testing.T) {
 			b := running(t)
 			r := twoVersions(b)
-			parent, vouched, swamped := signedlog.Head{Incarnation: 1}, false, false
-			b.tamper = func(from, to message.Addr, m *message.Message) *message.Message {
-				switch {
-				case m.Probe != nil && to == store(1):
-					m.Probe.Trip = message.Trip(150 * time.Millisecond)
-				case swamped && from == store(1) && m.Copy == nil && m.Stored == nil:
+			parent, vouched := signedlog.Head{Incarnation: 1}, false
+			b.tamper = func(from, _ message.Addr, m *message.Message) *message.Message {
+				if from == store(1) && m.Stored == nil {
 					return nil
-				case m.Stored != nil && m.Stored.Head.Incarnation == 1:
-					vouched = true
 				}
+				vouched = vouched || m.Stored != nil && m.Stored.Head.Incarnation == 1
 				return m
 			}
-			b.run(2 * time.Second)
-			swamped = true
 			if orphan {
-				first, backup := b.signedBy2(parent), b.nodes[store(1)]
-				backup.Receive(b.now, store(2), &message.Message{Offer: []message.Holding{{Log: first.Log, Vector: signedlog.Vector{first.Head}}}})
-				fetch := message.Fetch{Log: first.Log, After: signedlog.Head{Incarnation: 1, Seq: 1}, Bytes: 2 << 10}
-				backup.Receive(b.now, store(2), &message.Message{Batches: &message.Batches{Fetch: fetch, Batches: []*signedlog.Batch{first}}})
-				parent = first.Head
+				parent = b.signedBy2(parent).Head
 			}
-			b.push(b.signedBy2(parent, b.seal(r)), store(1))
-			b.run(500 * time.Millisecond)
-			if !vouched {
-				t.Fatal("the backup gave no shares, so the test shows nothing")
+			b.push(b.signedBy2(parent, b.seal(r)), center(0))
+			if vouched == orphan {
+				t.Fatalf("a backup has given shares: %v", vouched)
 			}
-			for i := range 3 { // for longer than a backup's word alone is believed
-				switch {
-				case orphan:
-					b.expect(b.ask(2), api.Unavailable, 0, 0)
-				case i == 0: // the primary has yet to copy the batch
-					b.expect(b.ask(2), api.Unavailable, 1, 0)
-				default:
-					b.expect(b.ask(2), api.Suspect, 1, 0)
-				}
+			for range 3 { // for longer than a backup's word alone is believed
 				b.run(10 * time.Second)
+				for c := 0; c < 2 && vouched; c++ {
+					b.expect(b.askAt(c, b.above80(2)), api.Suspect, 1, 0)
+				}
+			}
+			if on := b.holding(r); orphan && len(on) > 0 {
+				t.Errorf("storage %v has a batch that the ledger has not read", on)
 			}
 		})
 	}

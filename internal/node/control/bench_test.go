@@ -11,7 +11,6 @@ import (
 	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/node/storage"
 	"example.com/levee/internal/platform/disk"
-	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/report"
@@ -29,7 +28,7 @@ type bench struct {
 	now       roster.Time
 	starts    signedlog.Incarnation
 
-	nodes map[message.Addr]machine
+	nodes map[message.Addr]message.Node
 	order []message.Addr
 	disks map[message.Addr]*disk.Memory
 	work  []func()
@@ -45,13 +44,6 @@ type bench struct {
 	// wall and grace are given to the control processes that start.
 	wall  func() roster.Time
 	grace func() time.Duration
-}
-
-type machine interface {
-	Receive(roster.Time, message.Addr, *message.Message)
-	Synced(roster.Time, uint64)
-	Tick(roster.Time)
-	Due() roster.Time
 }
 
 const (
@@ -79,7 +71,7 @@ func newBench(t *testing.T, adjust ...func(*roster.Config)) *bench {
 		t.Fatal(err)
 	}
 	b := &bench{t: t, plan: plan, authority: keys.Authority{Secret: keys.Secret{1}}, now: plan.Start - 1,
-		nodes: map[message.Addr]machine{}, disks: map[message.Addr]*disk.Memory{},
+		nodes: map[message.Addr]message.Node{}, disks: map[message.Addr]*disk.Memory{},
 		mute: map[roster.SensorID]bool{}, receipts: map[report.ID]report.Receipt{}}
 	b.ring = b.authority.Ring()
 	for s := range plan.Subregions() {
@@ -101,10 +93,10 @@ type outlet struct {
 
 // Send passes each message through its wire form, as a socket would.
 func (o outlet) Send(to message.Addr, m *message.Message) {
-	wire := codec.Encode(m)
+	wire := message.Encode(m)
 	o.work = append(o.work, func() {
-		m := new(message.Message)
-		if err := codec.Decode(wire, m); err != nil {
+		m, err := message.Decode(wire)
+		if err != nil {
 			o.t.Fatal(err)
 		}
 		if o.tamper != nil {
@@ -118,7 +110,7 @@ func (o outlet) Send(to message.Addr, m *message.Message) {
 
 func (b *bench) start(who message.Addr, d *disk.Memory) {
 	b.starts += 1 << 40
-	var node machine
+	var node message.Node
 	var err error
 	d.OnSync = func(ticket uint64) {
 		b.work = append(b.work, func() {
@@ -148,6 +140,32 @@ func (b *bench) start(who message.Addr, d *disk.Memory) {
 		b.t.Fatal(err)
 	}
 	b.nodes[who], b.disks[who] = node, d
+	b.connect(who)
+}
+
+// connect makes a process's links anew.
+func (b *bench) connect(who message.Addr) {
+	for _, other := range b.order {
+		if b.nodes[who] != nil && b.nodes[other] != nil && (b.dials(who, other) || b.dials(other, who)) {
+			b.nodes[who].Connected(b.now, other)
+			b.nodes[other].Connected(b.now, who)
+		}
+	}
+}
+
+func (b *bench) dials(from, to message.Addr) bool {
+	if from.Role == message.Storage {
+		return slices.Contains(message.Controls(b.plan.ControlsOf(from.Index)), to)
+	}
+	return slices.Contains(message.Controls(b.plan.PeersOf(from.Index)), to)
+}
+
+// heal ends the tampering. A link that has lost more than probes has broken, so all are made anew.
+func (b *bench) heal() {
+	b.tamper = nil
+	for c := range b.plan.Controls() {
+		b.connect(center(c))
+	}
 }
 
 func (b *bench) public() *keys.Public {
@@ -291,7 +309,7 @@ func (b *bench) expect(a *api.Answer, label api.Label, rows, gaps int) *api.Answ
 // lie has a storage node rewrite and sign again every statement that it makes.
 func (b *bench) lie(node int, rewrite func(*signedlog.Statement)) {
 	b.tamper = func(from, _ message.Addr, m *message.Message) *message.Message {
-		if from == store(node) && m.Answer != nil {
+		if unabridge(m); from == store(node) && m.Answer != nil {
 			if s, err := signedlog.OpenStatement(m.Answer.Statement, b.public()); err == nil {
 				rewrite(s)
 				m.Answer.Statement = s.Sign(b.authority.Storage(node).Signer)
@@ -299,4 +317,24 @@ func (b *bench) lie(node int, rewrite func(*signedlog.Statement)) {
 		}
 		return m
 	}
+}
+
+// unabridge has an inquiry bring a whole statement, which a test can then rewrite.
+func unabridge(m *message.Message) {
+	if m.Inquiry != nil {
+		m.Inquiry.Expect = 0
+	}
+}
+
+// logIn returns the log whose batches a message brings, if any.
+func logIn(m *message.Message) (_ signedlog.Log, ok bool) {
+	switch {
+	case m.Relay != nil:
+		return logIn(m.Relay.Message)
+	case m.Push != nil:
+		return m.Push.Log, true
+	case m.Batches != nil:
+		return m.Batches.Fetch.Log, true
+	}
+	return signedlog.Log{}, false
 }

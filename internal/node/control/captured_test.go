@@ -43,10 +43,8 @@ func TestPrimaryCannotExpireWhatABackupHasJustStored(t *testing.T) {
 		b.run(2 * time.Minute)
 		r := b.skip(21)
 		b.run(b.plan.PeriodStart(b.plan.PeriodAt(b.now)+1).Sub(b.now) + late)
-		for who, entries := range map[message.Addr][][]byte{center(0): nil, store(1): {b.seal(r)}} {
-			batch := signedlog.Sign(b.authority.Storage(2).Signer, signedlog.Contents{Log: signedlog.Log{Subregion: 2}, Parent: signedlog.Head{Incarnation: 1}, Entries: entries})
-			b.nodes[who].Receive(b.now, store(2), &message.Message{Push: batch})
-		}
+		b.push(b.signedBy2(signedlog.Head{Incarnation: 1}, b.seal(r)), store(1))
+		b.push(b.signedBy2(signedlog.Head{Incarnation: 1}), center(0))
 		b.run(2 * time.Second)
 		if a := b.ask(2); len(a.Readings) != 1 {
 			t.Fatalf("%v into a period, a stored reading was lost: %+v", late, a)
@@ -59,7 +57,7 @@ func TestPrimaryCannotExpireWhatABackupStoresWhileItIsKeptBehind(t *testing.T) {
 	b := running(t, oneReplica, func(c *roster.Config) { c.Retention = 3 * time.Minute })
 	b.run(4 * time.Minute)
 	b.tamper = func(_, to message.Addr, m *message.Message) *message.Message {
-		if to == store(3) && (m.Batches != nil || m.Horizon != nil) {
+		if to == store(3) && (m.Batches != nil || m.Horizon != nil || m.Push != nil && m.Push.Head.Incarnation == 1) {
 			return nil
 		}
 		return m
@@ -69,7 +67,7 @@ func TestPrimaryCannotExpireWhatABackupStoresWhileItIsKeptBehind(t *testing.T) {
 	q := b.above80(2)
 	q.From = b.now
 	b.push(b.signedBy2(signedlog.Head{Incarnation: 1}, b.seal(b.skip(21))), store(3))
-	b.tamper = nil
+	b.heal()
 	b.run(b.plan.Lag)
 	q.To = b.now
 	b.expect(b.askAt(0, q), api.Suspect, 1, 0)

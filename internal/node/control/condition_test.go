@@ -19,7 +19,7 @@ func (r *rig) pressure(first, last roster.Period) query.Query {
 // replied has holders of subregion 2 answer every probe that a query can be waiting for.
 func (r *rig) replied(ranks ...int) {
 	for _, rank := range ranks {
-		r.sub.holders[rank].fresh = r.probes.nextRound()
+		r.sub.holders[rank].readAsOf(r.probes.nextRound())
 	}
 	r.assessor.settle(r.sub)
 }
@@ -50,7 +50,7 @@ func TestAQueryWaitsForBackupsUnlessItsPrimaryIsUpAndLags(t *testing.T) {
 
 func TestAQueryIsReleasedAsSoonAsTheBatchThatItWaitsForHasCome(t *testing.T) {
 	for name, bring := range map[string]func(*rig, *holder, *signedlog.Batch){
-		"pushed":  func(r *rig, _ *holder, b *signedlog.Batch) { r.push(2, b) },
+		"pushed":  func(r *rig, _ *holder, b *signedlog.Batch) { r.push(b) },
 		"fetched": func(r *rig, h *holder, b *signedlog.Batch) { r.deliver(h, b) },
 	} {
 		r, ready := newRig(t), false
@@ -76,38 +76,33 @@ func TestAStatusReplacesAClaimUnlessItTellsOnlyWhatHasMoved(t *testing.T) {
 		chains  int
 		horizon roster.Time
 	}{
-		{message.Status{Holdings: []message.Holding{{Log: data, Vector: tip(1), Horizon: 5}, {Log: r.sub.office.Log, Horizon: 9}}}, 1, 5},
-		{message.Status{Since: 1}, 1, 5},
-		{message.Status{Since: 1, Holdings: []message.Holding{{Log: data, Vector: tip(2), Horizon: 6}}}, 2, 6},
-		{message.Status{}, 0, 0},
+		{message.Status{Version: 1, Whole: true, Holdings: []message.Holding{{Log: data, Vector: tip(1), Horizon: 5}, {Log: r.sub.office.Log, Horizon: 9}}}, 1, 5},
+		{message.Status{Version: 2}, 1, 5},
+		{message.Status{Version: 3, Holdings: []message.Holding{{Log: data, Vector: tip(2), Horizon: 6}}}, 2, 6},
+		{message.Status{Version: 4, Whole: true}, 0, 0},
 	} {
-		if h.claim(&step.status); len(h.data.Claimed()) != step.chains || h.horizon != step.horizon {
+		if r.answerProbe(1, step.status); len(h.data.Claimed()) != step.chains || h.horizon != step.horizon {
 			t.Errorf("step %d: it claims %v, expired to %d", i, h.data.Claimed(), h.horizon)
 		}
 	}
 }
 
 func TestAHolderIsOfferedWhatItHasLackedForAWhileAndToldOfTheHorizon(t *testing.T) {
-	for far, want := range map[bool]time.Duration{false: heartbeat, true: farOwed} {
-		r := newRig(t)
-		if far {
-			r.link(r.primary, 0)
-		}
-		h, began := r.sub.holders[1], r.now()
-		b := r.log(readingOf(21, 59))
-		offer := func() { r.follower.offer(h) }
-		for r.sends(func(*message.Message) bool { return true }, offer) == 0 && r.now().Sub(began) < time.Minute {
-			r.after(heartbeat)
-		}
-		if r.now().Sub(began) != want || r.sent[0].Offer == nil {
-			t.Errorf("it is offered after %v", r.now().Sub(began))
-		}
-		r.claims(1, b)
-		r.expireTo(signedlog.Horizon{Time: 5})
-		for h.horizon = 4; h.horizon <= 5; h.horizon++ {
-			if sent := r.sends(func(*message.Message) bool { return true }, offer); sent != int(5-h.horizon) {
-				t.Errorf("with its horizon at %d, it is sent %d messages", h.horizon, sent)
-			}
+	r := newRig(t)
+	h, began := r.sub.holders[1], r.now()
+	b := r.log(readingOf(21, 59))
+	offer := func() { r.follower.offer(h) }
+	for r.sends(func(*message.Message) bool { return true }, offer) == 0 && r.now().Sub(began) < time.Minute {
+		r.after(heartbeat)
+	}
+	if r.now().Sub(began) != owedAfter || r.sent[0].Offer == nil {
+		t.Errorf("it is offered after %v", r.now().Sub(began))
+	}
+	r.claims(1, b)
+	r.expireTo(signedlog.Horizon{Time: 5})
+	for h.horizon = 4; h.horizon <= 5; h.horizon++ {
+		if sent := r.sends(func(*message.Message) bool { return true }, offer); sent != int(5-h.horizon) {
+			t.Errorf("with its horizon at %d, it is sent %d messages", h.horizon, sent)
 		}
 	}
 }
@@ -121,9 +116,9 @@ func TestABackupsWordAloneHoldsASubregionUpOnlySoLongInAnHour(t *testing.T) {
 		"it shows nothing":        {func(*rig, *holder) {}, stallPatience},
 		"it is down":              {func(_ *rig, h *holder) { h.lagging, h.node.down = false, true }, stallPatience},
 		"queries wait for it":     {func(_ *rig, h *holder) { h.lagging = false }, 0},
-		"its claim was caught up": {func(_ *rig, h *holder) { h.behindSince = 0 }, 0},
-		"it delivers":             {func(r *rig, h *holder) { h.progressAt = r.now() }, time.Minute},
-		"it waits for its turn":   {func(r *rig, h *holder) { h.queuedAt = r.now() }, time.Minute},
+		"its claim was caught up": {func(_ *rig, h *holder) { h.reading.CatchUp() }, 0},
+		"it delivers":             {func(r *rig, h *holder) { h.progressAt = r.steady() }, time.Minute},
+		"it waits for its turn":   {func(r *rig, h *holder) { h.data.queuedAt = r.steady() }, time.Minute},
 		"its primary lags":        {func(r *rig, _ *holder) { r.sub.holders[0].lagging = true }, time.Minute},
 	} {
 		r := newRig(t)
@@ -147,7 +142,7 @@ func TestABackupIsBelievedAgainOnceItDeliversOrAfterAnHour(t *testing.T) {
 	r := newRig(t)
 	first := r.child(root)
 	h := r.claims(1, r.child(first.Head))
-	exhaust := func() { h.lagging, h.stalled, h.stalledAt = true, stallPatience, r.now() }
+	exhaust := func() { h.lagging, h.stalled, h.stalledAt = true, stallPatience, r.steady() }
 	exhaust()
 	r.after(stallMemory)
 	r.follower.countStall(h)
@@ -162,20 +157,6 @@ func TestABackupIsBelievedAgainOnceItDeliversOrAfterAnHour(t *testing.T) {
 	r.follower.countStall(h)
 	if r.after(time.Minute); !delivering || h.stalled != 0 || !r.follower.holdsMore(h) {
 		t.Errorf("it is believed while it delivers: %v; it has stalled for %v", delivering, h.stalled)
-	}
-}
-
-func TestOnlyABatchOfReportsThatLacksItsParentProvesThatThereIsMore(t *testing.T) {
-	r := newRig(t)
-	known := r.log()
-	r.log()
-	lacking := signedlog.Head{Incarnation: 9, Seq: 1}
-	r.push(1, known, signedlog.Sign(r.Authority.Signer(), signedlog.Contents{Log: r.sub.office.Log, Parent: lacking}))
-	if r.sub.holders[1].orphans.any() {
-		t.Error("something else does")
-	}
-	if r.push(1, r.child(lacking)); !r.sub.holders[1].orphans.any() {
-		t.Error("it does not")
 	}
 }
 
@@ -195,27 +176,11 @@ func TestAnotherReplicasWatermarkCountsOnlyIfTheOwnAuditIsWithinTheLag(t *testin
 	}
 }
 
-func TestOnlyAHolderAfarIsGivenTimeForAFetch(t *testing.T) {
+func TestAHolderAfarIsGivenTimeForAFetch(t *testing.T) {
 	r := newRig(t)
 	h := r.claims(0, r.child(root))
 	near := h.expected()
-	if r.link(r.primary, 0); near != r.now() || h.expected() <= near {
-		t.Errorf("it is expected after %v, and from afar after %v", near.Sub(r.now()), h.expected().Sub(r.now()))
-	}
-}
-
-// All the rig's nodes have one incarnation, as a captured backup could claim to.
-func TestOnlyAPrimaryAfarThatHasBeenCaughtNeedNotBeRead(t *testing.T) {
-	for _, far := range []bool{false, true} {
-		r := newRig(t)
-		r.sub.audit.caught = live
-		for rank, h := range r.sub.holders {
-			if far {
-				r.link(h.node, 0)
-			}
-			if excused := h.usable() != h.fresh; excused != (far && rank == 0) {
-				t.Errorf("far: %v; holder %d is excused: %v", far, rank, excused)
-			}
-		}
+	if r.link(r.primary, 100*ms); near != r.steady() || h.expected().Sub(near) != 300*ms {
+		t.Errorf("it is expected after %v, and from afar after %v", near.Sub(r.steady()), h.expected().Sub(r.steady()))
 	}
 }

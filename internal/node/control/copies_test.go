@@ -19,10 +19,15 @@ func (b *bench) signedBy2(parent signedlog.Head, entries ...[]byte) *signedlog.B
 	return signedlog.Sign(b.authority.Storage(2).Signer, signedlog.Contents{Log: signedlog.Log{Subregion: 2}, Parent: parent, Entries: entries})
 }
 
-// push delivers a batch as from storage 2.
+// push delivers a batch to control processes as from storage 2, and to storage nodes as from a
+// control process that has then lost it.
 func (b *bench) push(batch *signedlog.Batch, to ...message.Addr) {
 	for _, who := range to {
-		b.nodes[who].Receive(b.now, store(2), &message.Message{Push: batch})
+		from := store(2)
+		if who.Role == message.Storage {
+			from = center(0)
+		}
+		b.nodes[who].Receive(b.now, from, &message.Message{Push: batch})
 	}
 	b.drain()
 }
@@ -86,7 +91,7 @@ func TestACopyWithoutOneBranchIsNotCounted(t *testing.T) {
 		if copies := b.control(0).Nodes(b.now)[2].Copies; copies != want || len(b.holding(r)) != want {
 			t.Fatalf("%d copies are shown, of a reading on storage %v", copies, b.holding(r))
 		}
-		b.tamper = nil
+		b.heal()
 	}
 }
 
@@ -108,14 +113,14 @@ func TestAWipedReplicaAgreesWithItsTwinAboutAFork(t *testing.T) {
 		before := b.alarms(0)
 		// The replica reads of the fork before it reads what was done about it.
 		b.tamper = func(_, to message.Addr, m *message.Message) *message.Message {
-			if to == center(1) && m.Batches != nil && m.Batches.Fetch.Log.Office {
+			if log, ok := logIn(m); ok && to == center(1) && log.Office {
 				return nil
 			}
 			return m
 		}
 		b.start(center(1), disk.NewMemory())
 		b.run(1500 * time.Millisecond)
-		b.tamper = nil
+		b.heal()
 		b.run(10 * time.Second)
 		for c := range 2 {
 			b.expect(b.askAt(c, b.above80(2)), want, 3, 0)
@@ -165,7 +170,7 @@ func TestABackupThatItsPrimaryHasSlowedIsStillWaitedFor(t *testing.T) {
 				b.expect(b.ask(2), api.Unavailable, 0, 0)
 				b.run(500 * time.Millisecond)
 			}
-			b.tamper = nil
+			b.heal()
 			b.run(10 * time.Second)
 			b.expect(b.ask(2), api.Suspect, 1, 0)
 		})

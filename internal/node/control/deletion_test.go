@@ -202,16 +202,13 @@ func TestABatchRipensForLongEnoughThatItsRivalIsKnown(t *testing.T) {
 	b.run(time.Minute)
 	r := b.skip(21)
 	b.run(b.plan.PeriodStart(b.plan.PeriodAt(b.now)+1).Sub(b.now) - 4*time.Second)
-	start, shown := signedlog.Head{Incarnation: 7}, b.now.Add(8*time.Second)
-	b.tamper = func(from, _ message.Addr, m *message.Message) *message.Message {
-		if from == store(1) && m.Batches != nil && b.now < shown {
-			return nil
-		}
-		return m
-	}
-	b.push(b.signedBy2(start), center(0))
+	start := signedlog.Head{Incarnation: 7}
+	b.withoutFetchesFrom(1)
 	b.push(b.signedBy2(start, b.seal(r)), store(1))
-	b.run(20 * time.Second)
+	b.push(b.signedBy2(start), center(0))
+	b.run(8 * time.Second)
+	b.heal()
+	b.run(12 * time.Second)
 	if len(b.holding(r)) != 3 {
 		t.Errorf("the reading is on storage %v", b.holding(r))
 	}

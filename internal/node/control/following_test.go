@@ -60,52 +60,21 @@ func TestBatchesOfALogThatTheSenderDoesNotHoldAreIgnored(t *testing.T) {
 	}
 }
 
-// The backup has confirmed the batches, passes some on out of order, and fails.
-func TestABatchWithoutItsParentProvesThatALogIsUnread(t *testing.T) {
-	for _, passed := range []int{3, 36} { // fewer and more than can wait
-		b := running(t, oneReplica)
-		r := twoVersions(b)
-		chain := []*signedlog.Batch{b.signedBy2(signedlog.Head{Incarnation: 1})}
-		for range passed - 1 {
-			chain = append(chain, b.signedBy2(chain[len(chain)-1].Head))
-		}
-		chain = append(chain, b.signedBy2(chain[len(chain)-1].Head, b.seal(r)))
-		pass := func(batch *signedlog.Batch) { b.control(0).Receive(b.now, store(1), &message.Message{Copy: batch}) }
-		b.kill(store(1))
-		for _, batch := range chain[1:] {
-			pass(batch)
-			pass(batch)
-		}
-		b.run(20 * time.Second)
-		b.expect(b.ask(2), api.Unavailable, 0, 0)
-		pass(chain[0])
-		b.run(5 * time.Second)
-		if passed == 3 {
-			b.expect(b.ask(2), api.Suspect, 1, 0)
-			continue
-		}
-		b.expect(b.ask(2), api.Unavailable, 0, 0) // there was no room for the last
-		b.start(store(1), b.disks[store(1)])
-		b.run(5 * time.Second)
-		b.kill(store(1))
-		b.expect(b.ask(2), api.Complete, 0, 0)
-	}
-}
-
 // A log's data and its records are fetched apart, and a query needs both.
 func TestAReplyCountsOnlyOnceAllThatItNamesHasBeenRead(t *testing.T) {
 	for _, office := range []bool{false, true} {
 		b := running(t)
+		log, signer := signedlog.Log{Subregion: 2, Office: office}, b.authority.Storage(2).Signer
+		if office {
+			signer = b.authority.Signer()
+		}
 		b.tamper = func(_, to message.Addr, m *message.Message) *message.Message {
-			log := signedlog.Log{Subregion: 2, Office: office}
-			if to == center(0) && (m.Push != nil && m.Push.Log == log || m.Batches != nil && m.Batches.Fetch.Log == log) {
+			if of, ok := logIn(m); ok && to == center(0) && of == log {
 				return nil
 			}
 			return m
 		}
-		b.hear(2, b.reading(21, 0, alarming))
-		b.order21(1, "retire")
-		b.run(100 * time.Millisecond)
+		b.push(signedlog.Sign(signer, signedlog.Contents{Log: log, Parent: signedlog.Head{Incarnation: 1}}), store(1), store(2), store(3))
 		first := b.begin(b.above80(2))
 		for range 20 {
 			b.begin(b.above80(2))

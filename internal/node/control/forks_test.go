@@ -10,10 +10,14 @@ import (
 	"example.com/levee/internal/proto/signedlog"
 )
 
-// fork has a holder push two versions of a chain's first batch, one with a reading of a period.
+// fork has a holder send two versions of a chain's first batch, one with a reading of a period.
 func (r *rig) fork(from int, chain signedlog.Incarnation, p roster.Period) {
 	parent := signedlog.Head{Incarnation: chain}
-	r.push(from, r.child(parent, readingOf(21, p)), r.child(parent))
+	if versions := []*signedlog.Batch{r.child(parent, readingOf(21, p)), r.child(parent)}; from == 2 {
+		r.push(versions...)
+	} else {
+		r.brings(from, versions...)
+	}
 }
 
 func (r *rig) accusations() (since []roster.Time) {

@@ -74,7 +74,7 @@ func loadFormat1(t *testing.T) func() *bench {
 	}
 	return func() *bench {
 		b := &bench{t: t, plan: dir.Plan, authority: authority, ring: authority.Ring(), now: roster.TimeOf(lastAsked.UTC().Add(time.Second)),
-			order: order, nodes: map[message.Addr]machine{}, disks: map[message.Addr]*disk.Memory{},
+			order: order, nodes: map[message.Addr]message.Node{}, disks: map[message.Addr]*disk.Memory{},
 			mute: map[roster.SensorID]bool{}, receipts: map[report.ID]report.Receipt{}}
 		for _, id := range format1Dead {
 			b.mute[roster.SensorID(id)] = true

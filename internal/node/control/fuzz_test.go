@@ -6,8 +6,9 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/platform/disk"
-	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/report"
+	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/signedlog"
 )
 
@@ -17,15 +18,22 @@ func FuzzCapturedStorage(f *testing.F) {
 	head := signedlog.Head{Incarnation: 3, Seq: 1 << 63}
 	log := signedlog.Log{Subregion: 2}
 	for _, m := range []*message.Message{
-		{Status: &message.Status{Round: 1, Holdings: []message.Holding{{Log: log, Vector: signedlog.Vector{head, {}}}}}},
+		{Status: &message.Status{Serial: 1, Whole: true, Holdings: []message.Holding{{Log: log, Vector: signedlog.Vector{head, {}}}}}},
 		{Offer: []message.Holding{{Log: log, Vector: signedlog.Vector{head}}}},
 		{Fetch: &message.Fetch{Log: log, After: signedlog.Head{Seq: ^uint64(0)}}},
 		{Batches: &message.Batches{Fetch: message.Fetch{Log: log}, Horizon: []byte{3}, Batches: []*signedlog.Batch{nil}}},
 		{Stored: &message.Stored{Log: log, Head: head}},
 		{Answer: &message.Answer{ID: 1, Statement: []byte{2}}},
+		{Answer: &message.Answer{ID: 1, Abridged: &signedlog.Abridged{}}},
+		{Stored: &message.Stored{Log: signedlog.Log{Subregion: -1, Office: true}, Peer: -1}},
+		{Receipts: &message.Receipts{Peer: -1 << 63, List: []report.Receipt{{}}}},
+		{Receipts: &message.Receipts{Peer: 2, List: []report.Receipt{{}}}},
+		{Relay: &message.Relay{Node: 2, Message: &message.Message{Status: &message.Status{Whole: true}}}},
+		{Leading: &message.Leading{Ready: true, Nodes: []byte{0xff}}},
+		{Denied: &message.Denied{Subregion: 2, Slots: []roster.Slot{{Sensor: 21}}}},
 		{Horizon: make([]byte, 80)},
 	} {
-		f.Add(codec.Encode(m), []byte{0x41, 0, 0, 21, 0, 0, 1, 0, 2, 9, 9, 3, 66, 1, 2, 3, 4, 5, 6, 7, 8}, uint64(0))
+		f.Add(message.Encode(m), []byte{0x41, 0, 0, 21, 0, 0, 1, 0, 2, 9, 9, 3, 66, 1, 2, 3, 4, 5, 6, 7, 8}, uint64(0))
 	}
 	f.Add([]byte{}, []byte{}, ^uint64(0))
 	f.Fuzz(func(t *testing.T, wire, entry []byte, parent uint64) {
@@ -33,7 +41,7 @@ func FuzzCapturedStorage(f *testing.F) {
 		b.run(2 * time.Second)
 		messages := []*message.Message{{Push: signedlog.Sign(b.authority.Storage(3).Signer, signedlog.Contents{
 			Log: signedlog.Log{Subregion: 3}, Parent: signedlog.Head{Incarnation: 9, Seq: parent}, Entries: [][]byte{entry}})}}
-		if m := new(message.Message); codec.Decode(wire, m) == nil {
+		if m, err := message.Decode(wire); err == nil {
 			messages = append(messages, m)
 		}
 		for _, m := range messages {

@@ -235,22 +235,25 @@ func TestBackupsLiesDoNotCountAgainstItsPrimary(t *testing.T) {
 	b.expectNoMisbehaviour()
 }
 
-// A captured primary can show its backups one log and the control center another.
-// forked has storage 2 show the control center a log without one stored reading.
+// A captured primary can show two replicas different logs, and one of them can pass its own to the backups and then be lost.
+// forked leaves control 0 with a log that lacks one stored reading.
 func forked(t *testing.T) *bench {
-	b := running(t)
+	b := running(t, oneReplica)
 	signer := b.authority.Storage(2).Signer
 	r := b.skip(21)
-	var shown signedlog.Head // the tip of the branch that the control center sees
-	b.tamper = func(from, to message.Addr, m *message.Message) *message.Message {
+	var shown signedlog.Head // the tip of the branch that control 0 sees
+	b.tamper = func(from, _ message.Addr, m *message.Message) *message.Message {
 		switch {
-		case from != store(2) || to.Role != message.Control:
-		case m.Push != nil && to == center(0):
+		case from == center(0) && m.Push != nil && m.Push.Head == shown:
+			return nil
+		case from != store(2):
+		case m.Push != nil:
+			b.push(m.Push, store(1), store(3))
 			c := m.Push.Contents
 			if shown.Seq != 0 {
 				c.Parent = shown
 			}
-			c.Entries = slices.DeleteFunc(c.Entries, func(e []byte) bool { return slices.Equal(e, b.seal(r)) })
+			c.Entries = slices.DeleteFunc(slices.Clone(c.Entries), func(e []byte) bool { return slices.Equal(e, b.seal(r)) })
 			m.Push = signedlog.Sign(signer, c)
 			shown = m.Push.Head
 		case m.Status != nil:
@@ -259,7 +262,6 @@ func forked(t *testing.T) *bench {
 		return m
 	}
 	id := b.hear(2, r)
-	b.kill(center(1))
 	b.run(b.plan.Lag)
 	if !b.acknowledged(id, r) {
 		t.Fatal("the reading was not stored")
@@ -274,11 +276,14 @@ func TestReadingOnlyInABackupsBranchIsFound(t *testing.T) {
 
 func TestProofCarriesARivalBranchThatIsTheLongerOne(t *testing.T) {
 	b := forked(t)
-	b.tamper = func(from, to message.Addr, m *message.Message) *message.Message {
-		if from == store(2) && to.Role == message.Control {
-			return nil // so that only the backups' branch grows
+	b.tamper = func(from, _ message.Addr, m *message.Message) *message.Message {
+		if from != store(2) {
+			return m
 		}
-		return m
+		if m.Push != nil {
+			b.push(m.Push, store(1), store(3))
+		}
+		return nil // so that only the backups' branch grows
 	}
 	b.run(b.plan.Period)
 	r := b.skip(23)
@@ -304,12 +309,7 @@ func TestAWipedCheatGetsBothBranchesAndIsNotFlaggedAgain(t *testing.T) {
 	if err := b.control(0).ActOnAlarm(b.now, b.control(0).Episodes()[0], api.Action{What: "clear"}, func() {}); err != nil {
 		t.Fatal(err)
 	}
-	b.tamper = func(_, to message.Addr, m *message.Message) *message.Message {
-		if m.Fetch != nil && to.Role == message.Storage && m.Fetch.Log == (signedlog.Log{Subregion: 2}) {
-			return nil // so that it copies the control center's branch
-		}
-		return m
-	}
+	b.heal()
 	b.start(store(2), disk.NewMemory())
 	b.run(10 * time.Minute)
 	b.expect(b.ask(2), api.Complete, 1, 0)
@@ -319,31 +319,6 @@ func TestAWipedCheatGetsBothBranchesAndIsNotFlaggedAgain(t *testing.T) {
 	recent := b.above80(2)
 	recent.From = b.now.Add(-time.Minute)
 	b.expect(b.askAt(0, recent), api.Complete, 0, 0)
-}
-
-func TestAWipedCheatRecoversFromTheShorterBranch(t *testing.T) {
-	b := forked(t)
-	twoHistories := b.tamper
-	b.tamper = func(from, to message.Addr, m *message.Message) *message.Message {
-		if from == store(2) && to.Role == message.Storage {
-			return nil
-		}
-		return twoHistories(from, to, m)
-	}
-	b.run(3 * time.Second)
-	b.tamper = func(_, to message.Addr, m *message.Message) *message.Message {
-		if m.Fetch != nil && to.Role == message.Control {
-			return nil // so that it copies its backups' branch
-		}
-		return m
-	}
-	b.start(store(2), disk.NewMemory())
-	b.run(5 * time.Second)
-	b.tamper = nil
-	b.run(time.Minute)
-	if a := b.ask(2); a.Label != api.Suspect || len(a.Readings) != 1 {
-		t.Fatalf("got %+v", a)
-	}
 }
 
 func TestCarryingWitnessRecordsBringsARetiredSensorBack(t *testing.T) {

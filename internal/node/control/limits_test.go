@@ -6,6 +6,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/proto/catchup"
 	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/report"
@@ -153,16 +154,26 @@ func TestACapturedNodeCannotFillOrStopItsNeighbour(t *testing.T) {
 	for i := range 60 {
 		entries = append(entries, forged(i))
 	}
-	// A batch that one refuses is offered again, as a flood would.
-	sent, heads := 0, map[message.Addr]signedlog.Head{store(1): {Incarnation: 1}, center(0): {Incarnation: 1}}
-	for range 200 {
-		for who, head := range heads {
-			batch := b.signedBy2(head, entries...)
-			b.push(batch, who)
-			if log, _ := signedlog.Open(b.plan, b.public(), b.disks[who], batch.Log); log.Has(batch.Head) {
-				heads[who] = batch.Head
-			}
+	// A batch that is refused is offered again, as a flood would.
+	sent, head := 0, signedlog.Head{Incarnation: 1}
+	flood := func() (taken bool) {
+		batch := b.signedBy2(head, entries...)
+		b.push(batch, center(0))
+		if taken = b.logOn(center(0), 2).Has(batch.Head); taken {
+			head = batch.Head
 		}
+		return taken
+	}
+	// A primary may have saved its ration up, for the backlog of an outage.
+	ration := catchup.WriteRation(b.plan, 2)
+	for saved := ration.PerSecond * int(ration.Saved/time.Second); flood(); saved -= len(entries) * report.MaxSize {
+		if saved < 0 {
+			t.Fatal("it takes more than can be saved up")
+		}
+	}
+	before := size(b.disks[store(1)])
+	for range 200 {
+		flood()
 		sent += len(entries) * report.MaxSize
 		b.run(step)
 	}
@@ -172,7 +183,7 @@ func TestACapturedNodeCannotFillOrStopItsNeighbour(t *testing.T) {
 	if b.expect(b.ask(1), api.Complete, 1, 0); !b.acknowledged(id, r) {
 		t.Error("the neighbour's own reading got no receipt")
 	}
-	if written := size(b.disks[store(1)]); written > sent/4 {
+	if written := size(b.disks[store(1)]) - before; written > sent/4 {
 		t.Errorf("the neighbour wrote %d bytes of the %d sent", written, sent)
 	}
 }

@@ -2,11 +2,13 @@ package control
 
 import (
 	"cmp"
+	"slices"
 	"testing"
 	"time"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/control/clock"
+	"example.com/levee/internal/node/control/fresh"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/revision"
@@ -14,19 +16,27 @@ import (
 	"example.com/levee/internal/proto/signedlog"
 )
 
-// status probes a node, and has it answer at once. Unless the status says otherwise, the node has not restarted.
-func (r *rig) status(node int, s message.Status) (round uint64) {
+// answerProbe probes a node, and has it answer at once. Unless the status says otherwise, the node has not restarted.
+func (r *rig) answerProbe(node int, s message.Status) fresh.Round {
 	r.probes.probe(r.layout.node(node))
-	s.Round, s.Now, s.Incarnation = r.probes.round, r.now(), cmp.Or(s.Incarnation, live)
-	r.tell(node, message.Message{Status: &s})
-	return s.Round
+	round := r.probes.round
+	r.tell(node, r.statusFor(r.sent[len(r.sent)-1].Probe, s))
+	return round
 }
 
-func holding(batches ...*signedlog.Batch) (all []message.Holding) {
-	for _, b := range batches {
-		all = append(all, message.Holding{Log: b.Log, Vector: signedlog.Vector{b.Head}})
+// status is answerProbe for a status that has all the node's holdings.
+func (r *rig) status(node int, s message.Status) fresh.Round {
+	s.Whole = true
+	return r.answerProbe(node, s)
+}
+
+func (r *rig) statusFor(p *message.Probe, s message.Status) message.Message {
+	s.Serial, s.Now = p.Serial, r.now()
+	if s.Whole {
+		s.Incarnation = cmp.Or(s.Incarnation, live)
+		s.Chain = cmp.Or(s.Chain, s.Incarnation)
 	}
-	return all
+	return message.Message{Status: &s}
 }
 
 func isFetch(m *message.Message) bool { return m.Fetch != nil }
@@ -37,17 +47,16 @@ func TestTheNewestStatusOfANodesLatestStartCounts(t *testing.T) {
 		status message.Status
 		counts bool
 	}{
-		"a later version":             {message.Status{Version: 6, Since: 5}, true},
-		"an earlier version":          {message.Status{Version: 4}, false},
-		"the same version, whole":     {message.Status{Version: 5}, true},
-		"the same, from an earlier":   {message.Status{Version: 5, Since: 4}, false},
-		"a restart":                   {message.Status{Version: 1, Incarnation: 8}, true},
-		"a restart that tells a part": {message.Status{Version: 6, Since: 5, Incarnation: 8}, false},
+		"a later version":           {message.Status{Version: 6}, true},
+		"an earlier version":        {message.Status{Version: 4, Whole: true}, false},
+		"the same version, whole":   {message.Status{Version: 5, Whole: true}, true},
+		"the same, from an earlier": {message.Status{Version: 5}, false},
+		"a restart":                 {message.Status{Version: 1, Whole: true, Incarnation: 8}, true},
 	} {
 		r := newRig(t)
-		r.status(1, message.Status{Version: 5})
+		r.status(1, message.Status{Version: 5, Holdings: []message.Holding{{Log: r.sub.data.Log}}})
 		tc.status.Holdings = holding(r.child(root))
-		if r.status(1, tc.status); r.sub.holders[1].data.Matched() == tc.counts {
+		if r.answerProbe(1, tc.status); r.sub.holders[1].data.Matched() == tc.counts {
 			t.Errorf("%s: counts is not %v", name, tc.counts)
 		}
 	}
@@ -68,42 +77,30 @@ func TestANodeThatHasRestartedMustShowEverythingAgain(t *testing.T) {
 }
 
 func TestRequestsAreSentAgainOnlyIfTheyMayBeLost(t *testing.T) {
-	late := func(r *rig) { r.links.markDown(r.primary) }
-	broken := func(r *rig) { r.Disconnected(r.now(), 2); r.Disconnected(r.now(), 99) }
 	for name, tc := range map[string]struct {
-		far, restarts bool
-		mishaps       []func(*rig)
-		lost          bool
+		mishap func(*rig, *message.Status)
+		lost   bool
 	}{
-		"nothing happens":            {},
-		"it restarts":                {restarts: true, lost: true},
-		"it was late on a LAN":       {mishaps: []func(*rig){late}, lost: true},
-		"it was late afar":           {far: true, mishaps: []func(*rig){late}},
-		"its link broke afar":        {far: true, mishaps: []func(*rig){broken}, lost: true},
-		"it was late after it broke": {far: true, mishaps: []func(*rig){broken, late}},
+		"nothing happens": {func(*rig, *message.Status) {}, false},
+		"it restarts":     {func(_ *rig, s *message.Status) { s.Incarnation = 8 }, true},
+		"it was late":     {func(r *rig, _ *message.Status) { r.links.markDown(r.primary) }, false},
+		"its link broke": {func(r *rig, _ *message.Status) {
+			r.Disconnected(r.now(), r.primary.addr)
+			r.Connected(r.now(), r.primary.addr)
+		}, true},
+		"a stranger's link broke": {func(r *rig, _ *message.Status) {
+			r.Disconnected(r.now(), message.StorageAddr(99))
+			r.Connected(r.now(), message.StorageAddr(99))
+		}, false},
 	} {
 		r := newRig(t)
-		answer := func(s message.Status) {
-			r.probes.probe(r.primary)
-			if s.Round, s.Now = r.probes.round, r.now(); tc.far {
-				r.after(100 * time.Millisecond)
-			}
-			r.tell(2, message.Message{Status: &s})
-		}
-		record := signedlog.Sign(r.Authority.Signer(), signedlog.Contents{Log: r.sub.office.Log})
-		s, failed := message.Status{Incarnation: live, Holdings: holding(r.child(root), record)}, 0
-		answer(s)
-		for _, mishap := range tc.mishaps {
-			answer(s)
-			mishap(r)
-		}
+		s, failed := message.Status{Holdings: holding(r.child(root), r.record(root))}, 0
+		r.status(2, s)
 		for _, sub := range r.layout.subregions[1:3] {
-			r.auditor.auditWindow(sub, r.now()-1, r.now(), auditRows, func([]signedlog.Scope) { failed++ })
+			r.auditor.auditWindow(sub, r.now()-1, r.now(), func([]signedlog.Scope) { failed++ })
 		}
-		if tc.restarts {
-			s.Incarnation++
-		}
-		if fetches := r.sends(isFetch, func() { answer(s) }); tc.lost && (fetches != 2 || failed != 1) || !tc.lost && fetches+failed > 0 {
+		tc.mishap(r, &s)
+		if fetches := r.sends(isFetch, func() { r.status(2, s) }); tc.lost && (fetches != 2 || failed != 1) || !tc.lost && fetches+failed > 0 {
 			t.Errorf("%s: %d fetches go again, and %d inquiries fail", name, fetches, failed)
 		}
 	}
@@ -126,11 +123,12 @@ func TestANodeHasFalteredOnceItWasDownRestartedOrInTrouble(t *testing.T) {
 }
 
 func TestAHolderIsFreshAsOfItsNewestWholeReplyThatHasBeenRead(t *testing.T) {
+	const maxReplies = 32 // that a fresh.Reading keeps
 	r := newRig(t)
 	h, tip := r.sub.holders[1], root
 	var batches []*signedlog.Batch
-	var rounds []uint64
-	for version := range uint64(maxReplies + 5) {
+	var rounds []fresh.Round
+	for version := range uint32(maxReplies + 5) {
 		b := r.child(tip)
 		batches, tip = append(batches, b), b.Head
 		rounds = append(rounds, r.status(1, message.Status{Version: version + 1, Holdings: holding(b)}))
@@ -139,9 +137,9 @@ func TestAHolderIsFreshAsOfItsNewestWholeReplyThatHasBeenRead(t *testing.T) {
 	h.lagging = true
 	for i, b := range batches[:len(batches)-1] {
 		// The replies past the limit stand in for each other.
-		r.push(2, b)
-		if want := rounds[min(i, maxReplies-2)]; h.fresh != want || !h.lagging {
-			t.Fatalf("after batch %d it is %d rounds from fresh, and lags: %v", i, int64(want-h.fresh), h.lagging)
+		r.push(b)
+		if want := rounds[min(i, maxReplies-2)]; h.reading.Round() != want || !h.lagging {
+			t.Fatalf("after batch %d it is %d rounds from fresh, and lags: %v", i, int64(want-h.reading.Round()), h.lagging)
 		}
 	}
 }
@@ -153,7 +151,7 @@ func TestAHolderThatCatchesUpWithARecentReplyLagsNoMore(t *testing.T) {
 	r.after(time.Second)
 	r.status(1, message.Status{Version: 2, Holdings: holding(r.child(first.Head))})
 	h.lagging = true
-	if r.push(2, first); h.lagging {
+	if r.push(first); h.lagging {
 		t.Error("it does")
 	}
 }
@@ -163,13 +161,13 @@ func TestAReplyThatNamesOnlySomeTipsIsNoWordOnTheRest(t *testing.T) {
 		r := newRig(t)
 		some := []message.Holding{{Log: signedlog.Log{Subregion: 2, Office: office}, Digest: &signedlog.Hash{1}}}
 		b := r.child(root)
-		r.status(1, message.Status{Holdings: holding(b)})
-		for version := range uint64(2) {
+		full := r.status(1, message.Status{Holdings: holding(b)})
+		for version := range uint32(2) {
 			r.status(1, message.Status{Version: version + 1, Holdings: some})
 		}
-		r.push(2, b)
-		if r.sub.holders[1].fresh != 0 {
-			t.Errorf("office: %v; the holder is fresh", office)
+		r.push(b)
+		if r.sub.holders[1].reading.Round() > full {
+			t.Errorf("office: %v; the holder is fresh as of such a reply", office)
 		}
 	}
 }
@@ -181,10 +179,10 @@ func TestAQueryWaitsForAHolderThatIsBehindUntilItsDeadline(t *testing.T) {
 		r.status(node, message.Status{})
 	}
 	r.status(1, message.Status{Holdings: holding(r.child(root))})
-	r.links.deadline.next = r.now() // as for another wait
+	r.links.deadline.next = r.steady() // as for another wait
 	r.links.passDeadlines()
 	early := ready
-	r.after(r.Plan.Deadline)
+	r.after(r.Plan.Deadline + r.layout.node(1).probing.allowed())
 	if r.links.passDeadlines(); early || !ready || pending.Answer().Label != api.Unavailable {
 		t.Errorf("it is ready before: %v, and after: %v", early, ready)
 	}
@@ -201,26 +199,25 @@ func TestNothingIsFetchedUntilTheClockHasBeenChecked(t *testing.T) {
 	}
 }
 
-func TestAnOrphanIsForgottenOnlyAfterAReplyToALaterProbe(t *testing.T) {
+func TestAPushThatComesBeforeItsParentHasTheParentFetched(t *testing.T) {
 	r := newRig(t)
-	orphan, h := r.child(signedlog.Head{Incarnation: live, Seq: 5}), r.sub.holders[1]
-	for range maxOrphans + 1 {
-		r.push(1, orphan)
+	first := r.child(root)
+	second := r.child(first.Head)
+	if r.sends(isFetch, func() { r.push(second) }) != 1 {
+		t.Fatalf("it sends %+v", r.sent)
 	}
-	r.status(1, message.Status{})
-	early := h.orphans.any() && !h.orphans.overflowed
-	r.after(1)
-	if r.status(1, message.Status{}); !early || h.orphans.any() {
-		t.Errorf("it is kept once: %v, or for good", early)
+	r.tell(2, message.Message{Batches: &message.Batches{Fetch: *r.sent[0].Fetch, Batches: []*signedlog.Batch{first, second}}})
+	if to := r.pushedTo(); !r.sub.data.Has(second.Head) || !slices.Equal(to, []int{1, 1, 3, 3}) {
+		t.Errorf("it holds %v, and pushes to %v", r.sub.data.Vector(), to)
 	}
 }
 
 func TestOnlyAHoldersFetchIsServedAndOnlyWithinItsRation(t *testing.T) {
 	r := newRig(t)
 	r.logIn(2, make([]byte, 100<<10))
-	fetch := message.Message{Fetch: &message.Fetch{Log: r.sub.data.Log, After: root, Bytes: 1 << 20}}
+	fetch := message.Message{Fetch: &message.Fetch{Log: r.sub.data.Log, After: root}}
 	served := func(from message.Addr) int {
-		return r.sends(func(*message.Message) bool { return true }, func() {
+		return r.sends(func(m *message.Message) bool { return m.Batches.Declined == message.Served }, func() {
 			for range 200 {
 				r.Receive(r.now(), from, &fetch)
 			}
@@ -236,33 +233,49 @@ func TestOnlyAHoldersFetchIsServedAndOnlyWithinItsRation(t *testing.T) {
 	}
 }
 
-// An orphan is not checked again, and would hold its subregion unavailable.
+// A batch that must wait is not checked again, and its claim would hold the subregion unavailable.
 func TestAForgedBatchIsDroppedUnread(t *testing.T) {
 	r := newRevisedRig(t)
 	r.agree(0, 4)
 	forged := signedlog.Sign(r.signers[1].Signer, r.child(root).Contents)
-	if r.push(1, forged); r.sub.holders[1].orphans.any() {
-		t.Error("it waits as an orphan")
+	if r.push(forged); !r.sub.holders[0].data.Matched() {
+		t.Error("it counts as a claim")
 	}
 }
 
 func TestNoMessageIsActedOnUntilTwoNodesHaveToldOfRevisions(t *testing.T) {
 	r := newRevisedRig(t)
 	r.agree(2)
-	if r.push(2, r.child(root)); len(r.sub.data.Vector()) > 0 {
+	if r.push(r.child(root)); len(r.sub.data.Vector()) > 0 {
 		t.Error("a push is")
 	}
 }
 
-func TestOnlyAPrimarysOwnPushesAreRationed(t *testing.T) {
-	for from, all := range map[int]bool{1: true, 2: false} {
+func TestOnlyWhatAPrimaryItselfBringsIsRationed(t *testing.T) {
+	for name, tc := range map[string]struct {
+		bring func(*rig, *signedlog.Batch)
+		all   bool
+	}{
+		"its pushes":  {func(r *rig, b *signedlog.Batch) { r.push(b) }, false},
+		"its replies": {func(r *rig, b *signedlog.Batch) { r.brings(2, b) }, false},
+		"a backup's":  {func(r *rig, b *signedlog.Batch) { r.brings(1, b) }, true},
+	} {
 		r := newRig(t)
-		for chain := range signedlog.Incarnation(5) {
-			r.push(from, r.child(signedlog.Head{Incarnation: chain}))
+		r.sub.holders[0].data.Ration.Saved = 20 * time.Second
+		for chain := range signedlog.Incarnation(9) {
+			tc.bring(r, r.child(signedlog.Head{Incarnation: chain}))
 		}
-		if (len(r.sub.data.Vector()) == 5) != all {
-			t.Errorf("it takes %d chains from storage %d", len(r.sub.data.Vector()), from)
+		if chains := len(r.sub.data.Vector()); chains == 0 || (chains == 9) != tc.all {
+			t.Errorf("%s: it takes %d chains", name, chains)
 		}
+	}
+}
+
+func TestOnlyAPrimaryMayPushAndOnlyItsReadings(t *testing.T) {
+	r := newRig(t)
+	r.tell(1, message.Message{Push: r.child(root)})
+	if r.push(r.record(root)); len(r.sub.data.Vector())+len(r.sub.office.Vector())+len(r.sent)+len(r.told) > 0 {
+		t.Errorf("it holds %v and %v, or passes them on", r.sub.data.Vector(), r.sub.office.Vector())
 	}
 }
 
@@ -301,7 +314,7 @@ func TestAStartObeysRevocationsBeforeItReadsAndBeginsAtWhatItHasRead(t *testing.
 	if heard := n.ledger.Sensors(2, 0)[1].LastHeard; *heard != r.Plan.TimeOf(readingOf(21, 50).Slot).Stamp() {
 		t.Errorf("the sensor was last heard at %v", heard)
 	}
-	if began := n.startup.began; began != r.ledger.Reported() || n.clock.Now() != began || n.schedule.checkpointAt <= began {
+	if began := n.clock.Now(); began != r.ledger.Reported() || n.startup.age() != 0 || n.schedule.checkpointAt <= n.clock.Steady() {
 		t.Errorf("it begins at %v", began)
 	}
 }
@@ -310,10 +323,10 @@ func TestAQueryThatWaitsGetsAProbeOfItsOwnFromANodeThatHasComeBack(t *testing.T)
 	r := newRig(t)
 	r.links.markDown(r.primary)
 	r.probes.probe(r.primary)
-	early := message.Status{Round: r.probes.round, Incarnation: live, Now: r.now()}
+	early := r.statusFor(r.sent[0].Probe, message.Status{})
 	r.Begin(r.now(), r.pressure(50, 50), func() {})
 	r.sent = nil
-	r.tell(2, message.Message{Status: &early})
+	r.tell(2, early)
 	if len(r.sent) != 1 || r.sent[0].Probe == nil || r.sent[0].to != 2 {
 		t.Errorf("it sends %+v", r.sent)
 	}
@@ -322,35 +335,21 @@ func TestAQueryThatWaitsGetsAProbeOfItsOwnFromANodeThatHasComeBack(t *testing.T)
 func TestAReplyThatMovesTheClockOnIsNoOlderForThat(t *testing.T) {
 	r := newRig(t)
 	wall := r.now().Add(time.Hour)
-	r.clock.Keeper = clock.NewKeeper(wall, r.now(), len(r.layout.nodes), 1)
+	r.clock.Keeper, r.clock.steadyAt = clock.NewKeeper(wall, r.now(), len(r.layout.nodes), 1), wall
 	r.probes.probe(r.primary)
-	r.Receive(wall, r.primary.addr, &message.Message{Status: &message.Status{Round: r.probes.round, Incarnation: live, Now: wall, Holdings: holding(r.child(root))}})
-	if since := r.sub.holders[0].behindSince; r.now() != wall || since != wall {
-		t.Errorf("it has been behind for %v", r.now().Sub(since))
+	reply := r.statusFor(r.sent[0].Probe, message.Status{Version: 1, Whole: true, Holdings: holding(r.child(root))})
+	reply.Status.Now = wall
+	r.Receive(wall, r.primary.addr, &reply)
+	if since := r.sub.holders[0].reading.BehindSince(); r.now() != wall || since != r.steady() {
+		t.Errorf("it has been behind for %v", r.steady().Sub(since))
 	}
 }
 
 func TestWaitsAllowForTheLongestRoundTrip(t *testing.T) {
 	r := newRig(t)
-	r.link(r.primary, 0)
-	if r.everyHeartbeat(); r.RoundTrip() != r.primary.trip() {
+	r.link(r.primary, 100*ms)
+	if r.everyHeartbeat(); r.RoundTrip() != 100*ms {
 		t.Errorf("they allow for %v", r.RoundTrip())
-	}
-}
-
-func TestOrphansHoldUpNothingOnceTheyHaveComeAnotherWay(t *testing.T) {
-	r := newRevisedRig(t)
-	r.agree(0, 2)
-	var batches []*signedlog.Batch
-	for tip := root; len(batches) < 2*maxOrphans; tip = batches[len(batches)-1].Head {
-		batches = append(batches, r.child(tip))
-	}
-	backup, last := r.sub.holders[1], len(batches)-1
-	r.push(1, batches...) // it has not told of its revisions, so they wait
-	r.push(2, batches[:last]...)
-	early := backup.orphans.any()
-	if r.push(2, batches[last]); !early || backup.orphans.any() {
-		t.Errorf("they count while one is unread: %v, or for good", early)
 	}
 }
 

@@ -62,11 +62,11 @@ func TestANoteGoesWhereMostNodesAreUpAndIsListedWithRevisions(t *testing.T) {
 		t.Fatal(err)
 	}
 	r.layout.node(0).down = true
-	r.Note(r.now(), api.Action{What: "note", At: r.now().Stamp()}, nil)
-	if len(r.office.unread) != 1 {
-		t.Fatalf("%d records wait for the disk", len(r.office.unread))
+	r.Note(r.now(), api.Action{What: "note", At: r.now().Stamp()}, func() {})
+	if len(r.office.unsynced) != 1 {
+		t.Fatalf("%d records wait for the disk", len(r.office.unsynced))
 	}
-	for _, h := range r.office.unread[0].sub.holders {
+	for _, h := range r.office.unconfirmed[0].sub.holders {
 		if h.node.down {
 			t.Errorf("it went to %v", h.node.addr)
 		}

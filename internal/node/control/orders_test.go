@@ -96,7 +96,7 @@ func TestAReplicaThatCannotTellTheTimeTakesNoOrder(t *testing.T) {
 func (b *bench) withoutRecordsOf(s, c int) {
 	log := signedlog.Log{Subregion: s, Office: true}
 	b.tamper = func(_, to message.Addr, m *message.Message) *message.Message {
-		if to == center(c) && (m.Batches != nil && m.Batches.Fetch.Log == log || m.Copy != nil && m.Copy.Log == log) {
+		if of, ok := logIn(m); ok && to == center(c) && of == log {
 			return nil
 		}
 		return m
@@ -122,7 +122,7 @@ func TestAReplicaThatHearsASensorBeforeItsEnrolmentVoidsNoExcuse(t *testing.T) {
 	retired := b.order21(0, "retire")
 	b.run(time.Minute)
 	b.tamper = func(_, to message.Addr, m *message.Message) *message.Message {
-		if to == center(1) && (m.Batches != nil && m.Batches.Fetch.Log.Office || m.Copy != nil) {
+		if log, ok := logIn(m); ok && to == center(1) && log.Office {
 			return nil
 		}
 		return m

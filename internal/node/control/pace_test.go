@@ -4,12 +4,12 @@ import (
 	"testing"
 	"time"
 
-	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/steady"
 )
 
 func TestOnlyHeavyDemandMakesProbesWait(t *testing.T) {
 	var p pacer
-	now := roster.Time(time.Hour)
+	now := steady.Start
 	busyAt := func(perSecond int) bool {
 		for range perSecond {
 			now = now.Add(time.Second / time.Duration(perSecond))
@@ -39,14 +39,20 @@ func TestProbeBurstsFollowAsFastAsTheyAreAnswered(t *testing.T) {
 		"answers fall behind":  {16, probes, true, latest},
 		"all the nodes silent": {16, 0, false, latest},
 	} {
-		now := roster.Time(time.Hour)
+		now := steady.Start
 		p := pacer{demandUntil: now.Add(time.Second), swamped: func() bool { return c.swamped }}
-		p.sent(now.Add(-forgetAfter), 51, 100) // all lost
-		p.sent(now, 101, 100+probes)
+		burst := func(at steady.Time, first int) {
+			for node := range probes {
+				p.sent(at, first+node)
+			}
+			p.burstEnded(at, probes)
+		}
+		burst(now.Add(-forgetAfter), 50) // all lost
+		burst(now, 100)
 		p.asked(now, c.parts)
-		for round := range uint64(c.replies) {
-			p.answered(round + 1) // late, from earlier bursts
-			p.answered(round + 101)
+		for node := range c.replies {
+			p.answered(node) // late, from earlier bursts
+			p.answered(node + 100)
 		}
 		if wait := p.due().Sub(now); wait != c.want {
 			t.Errorf("%s: the next follows after %v, not %v", name, wait, c.want)

@@ -51,17 +51,19 @@ func TestNothingIsTakenBeforeTwoNodesHaveToldOfRevisionsNorReportsFromOneThatDif
 	r := newRevisedRig(t)
 	note := func(m *message.Message) bool { return m.Revisions != nil }
 	b := r.child(root)
-	if r.sends(note, func() { r.Tick(r.now()) }) != 5 || r.sends(note, func() { r.push(2, b) }) != 1 {
+	if r.sends(note, func() { r.Tick(r.now()) }) != 5 || r.sends(note, func() { r.push(b) }) != 1 {
 		t.Error("it does not ask each node, and again when it first hears from one")
 	}
 	r.agree(0, 4)
-	record := signedlog.Sign(r.Authority.Signer(), signedlog.Contents{Log: r.sub.office.Log})
-	if r.push(2, b, record); r.sub.data.Has(b.Head) || !r.sub.office.Has(record.Head) {
+	record := r.record(root)
+	r.push(b)
+	early := r.sub.data.Has(b.Head)
+	if r.brings(1, record); early || !r.sub.office.Has(record.Head) {
 		t.Fatal("it takes the reports, or not the record")
 	}
 	r.agree(2)
-	if r.intake.grown(r.sub); !r.sub.data.Has(b.Head) {
-		t.Error("the reports that waited are lost")
+	if h := r.sub.holders[0]; !h.data.Claimed().Contains(b.Head) {
+		t.Error("the reports that were put off are forgotten")
 	}
 }
 
@@ -86,7 +88,7 @@ func TestGivenKeysReplaceThoseThatFollowFromTheAuthoritys(t *testing.T) {
 
 func TestARevocationIsObeyedBeforeTheNextBatchAndAtTheNextTick(t *testing.T) {
 	for name, next := range map[string]func(*rig){
-		"a batch": func(r *rig) { r.push(2, r.child(root, readingOf(21, 59))) },
+		"a batch": func(r *rig) { r.push(r.child(root, readingOf(21, 59))) },
 		"a tick":  func(r *rig) { r.Tick(r.now()) },
 	} {
 		r := newRig(t)
@@ -144,11 +146,11 @@ func TestABackupIsAccountedForOnlyOnceItHasBeenReadAfterRefusingTheOldKey(t *tes
 		do        func()
 		accounted bool
 	}{
-		{func() { backup.fresh = r.probes.round }, false},
-		{func() { r.probes.round++; backup.fresh++ }, false}, // it does not know of the rekey
+		{func() { backup.readAsOf(r.probes.round) }, false},
+		{func() { backup.readAsOf(r.probes.nextRound()) }, false}, // it does not know of the rekey
 		{func() { r.agree(1) }, false},
 		{func() { r.probes.round++ }, false},
-		{func() { backup.fresh++ }, true},
+		{func() { backup.readAsOf(backup.reading.Round() + 1) }, true},
 	} {
 		step.do()
 		r.pins(0)
@@ -163,7 +165,7 @@ func TestABackupIsAccountedForOnlyOnceItHasBeenReadAfterRefusingTheOldKey(t *tes
 	// With nothing more to pin, the other is accounted for all the same.
 	r.agree(3)
 	r.pins(0)
-	r.sub.holders[2].fresh = r.probes.nextRound()
+	r.sub.holders[2].readAsOf(r.probes.nextRound())
 	if r.pins(0); !r.Revisions.State().Accounted(2, 1, 3) {
 		t.Error("the second backup is not accounted for")
 	}
@@ -186,7 +188,7 @@ func TestAnAccountedBackupCanBringOnlyWhatLeadsToAPin(t *testing.T) {
 		{1, first, true}, {1, rival, false}, {1, pinned, true}, {1, beyond, false}, {1, r.child(root, readingOf(21, 2)), false},
 		{1, renewed, true}, {3, beyond, true}, {2, rival, true},
 	} {
-		if r.push(step.from, step.batch); r.sub.data.Has(step.batch.Head) != step.taken {
+		if r.brings(step.from, step.batch); r.sub.data.Has(step.batch.Head) != step.taken {
 			t.Errorf("step %d: taken is not %v", i, step.taken)
 		}
 	}
@@ -200,8 +202,8 @@ func TestWhatComesUnderAnOldKeyIsPinnedEverMoreRarely(t *testing.T) {
 	grow := func() {
 		r.agree(1, 3)
 		b := r.child(tip)
-		r.push(3, b)
-		r.push(1, r.child(b.Head)) // refused
+		r.brings(3, b)
+		r.brings(1, r.child(b.Head)) // refused
 		tip = b.Head
 	}
 	r.pins(0)
@@ -215,7 +217,7 @@ func TestWhatComesUnderAnOldKeyIsPinnedEverMoreRarely(t *testing.T) {
 	// Nothing here needs a pin: a chain that is pinned, one on its way to a pin, one under the new key and one expired.
 	r.revise(revision.Change{Pin: &revision.Pin{Subregion: 2, Heads: signedlog.Vector{{Incarnation: 8, Seq: 2}}}})
 	r.agree(3)
-	r.push(3, r.child(signedlog.Head{Incarnation: 8}))
+	r.brings(3, r.child(signedlog.Head{Incarnation: 8}))
 	r.sub.data.Append(keys.Root{}.Signer(2, 1), 9, nil)
 	r.expireTo(signedlog.Horizon{Floor: signedlog.Vector{{Incarnation: 10, Seq: 3}}})
 	if r.pins(time.Hour) != 0 {
@@ -231,7 +233,7 @@ func TestABackupIsAccountedForOnlyWithTheLastOfManyPins(t *testing.T) {
 	r.rekey()
 	r.agree(1)
 	r.pins(0)
-	r.sub.holders[1].fresh = r.probes.nextRound()
+	r.sub.holders[1].readAsOf(r.probes.nextRound())
 	for _, want := range []int{maxPinned, maxPinned + 1} {
 		r.pins(0)
 		if state := r.Revisions.State(); len(state.Pinned(2)) != want || state.Accounted(2, 1, 1) != (want > maxPinned) {

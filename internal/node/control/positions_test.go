@@ -24,7 +24,7 @@ func (r *rig) rows() (periods []roster.Period) {
 func (r *rig) read(batches ...*signedlog.Batch) {
 	for _, b := range batches {
 		r.after(10 * time.Second)
-		if r.push(2, b); !r.sub.data.Has(b.Head) {
+		if r.push(b); !r.sub.data.Has(b.Head) {
 			r.t.Fatalf("batch %d is not taken", b.Head.Seq)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/steady"
 )
 
 const ms = time.Millisecond
@@ -15,7 +16,7 @@ const ms = time.Millisecond
 // milliseconds since it began.
 type proberRun struct {
 	*rig
-	began roster.Time
+	began steady.Time
 	// times has when each probe in sent went.
 	times []int
 	// downAt is when the primary was last given up, or 0.
@@ -25,40 +26,40 @@ type proberRun struct {
 func newProberRun(t *testing.T, subregions int) *proberRun {
 	r := newRig(t, func(c *roster.Config) { c.Sensors = slices.Repeat([]int{10}, subregions) })
 	r.sent = nil
-	return &proberRun{rig: r, began: r.now()}
+	return &proberRun{rig: r, began: r.steady()}
 }
 
 func (r *proberRun) until(millis int) *proberRun {
 	r.t.Helper()
-	due := func() roster.Time { return min(r.probes.due(), r.links.deadline.next) }
+	due := func() steady.Time { return min(r.probes.due(), r.links.deadline.next) }
 	for end := r.began.Add(time.Duration(millis) * ms); ; {
 		for len(r.times) < len(r.sent) {
-			r.times = append(r.times, int(r.now().Sub(r.began)/ms))
+			r.times = append(r.times, int(r.steady().Sub(r.began)/ms))
 		}
 		if due() > end {
-			r.at(end)
+			r.after(end.Sub(r.steady()))
 			return r
 		}
-		r.at(max(r.now(), due()))
+		r.after(max(r.steady(), due()).Sub(r.steady()))
 		wasDown := r.primary.down
 		r.probes.tick()
 		r.links.passDeadlines()
 		if r.primary.down && !wasDown {
-			r.downAt = int(r.now().Sub(r.began) / ms)
+			r.downAt = int(r.steady().Sub(r.began) / ms)
 		}
-		if due() <= r.now() {
+		if due() <= r.steady() {
 			r.t.Fatal("the timer is due again at once")
 		}
 	}
 }
 
 func (r *proberRun) near() *proberRun {
-	r.primary.probing.meter.add(r.now(), ms)
+	r.link(r.primary, ms)
 	return r
 }
 
-func (r *proberRun) far(queued time.Duration) *proberRun {
-	r.link(r.primary, queued)
+func (r *proberRun) far() *proberRun {
+	r.link(r.primary, 100*ms)
 	return r
 }
 
@@ -83,11 +84,11 @@ func (r *proberRun) cut() *proberRun {
 // answer replies to the i-th probe.
 func (r *proberRun) answer(i int) *proberRun {
 	m := r.sent[i]
-	r.links.takeStatus(r.layout.node(m.to), &message.Status{Round: m.Probe.Round, Incarnation: live, Version: 3, Now: r.now()})
+	r.links.takeStatus(r.layout.node(m.to), r.statusFor(m.Probe, message.Status{Version: 3}).Status, false)
 	return r
 }
 
-// A near link takes 1 ms and a far one 100 ms, and the deadline is 400 ms beyond that.
+// A near link takes 1 ms and a far one 100 ms, and the deadline is 400 ms beyond three times that.
 func TestWhenProbesGoAndWhenANodeIsGivenUp(t *testing.T) {
 	type run = *proberRun
 	for name, tc := range map[string]struct {
@@ -97,26 +98,25 @@ func TestWhenProbesGoAndWhenANodeIsGivenUp(t *testing.T) {
 		downAt int
 	}{
 		"a near node answers":       {func(r run) { r.near().ask(1).until(1).answer(0) }, []int{0}, 0},
-		"a near node is silent":     {func(r run) { r.near().ask(1) }, []int{0, 20, 40}, 401},
-		"a far node is silent":      {func(r run) { r.far(0).ask(1) }, []int{0, 25, 50}, 500},
-		"the link is not yet known": {func(r run) { r.ask(1) }, []int{0, 100, 200}, 400},
-		"nobody waits":              {func(r run) { r.near().beat().until(50).beat() }, []int{0, 121, 141}, 522},
+		"a near node is silent":     {func(r run) { r.near().ask(1) }, []int{0, 20, 40}, 403},
+		"a far node is silent":      {func(r run) { r.far().ask(1) }, []int{0, 107, 215}, 700},
+		"the link is not yet known": {func(r run) { r.ask(1) }, []int{0, 95, 190}, 400},
+		"nobody waits":              {func(r run) { r.near().beat().until(50).beat() }, []int{0, 203, 223}, 606},
 		"a repeat is answered":      {func(r run) { r.near().ask(1).until(21).answer(1) }, []int{0, 20}, 0},
-		"a crowd":                   {func(r run) { r.near().ask(nearProbes + 2) }, []int{0, 0, 0, 0, 0, 0, 0, 0, 20, 40}, 401},
+		"a crowd":                   {func(r run) { r.near().ask(maxUnspaced + 2) }, []int{0, 0, 0, 0, 0, 0, 0, 0, 20, 40}, 403},
 
-		"only the earlier query is answered": {func(r run) { r.near().ask(1).until(5).ask(1).until(10).answer(0) }, []int{0, 5, 25}, 406},
-		"the same, and the link proves near": {func(r run) { r.ask(1).until(5).ask(1).until(10).answer(0) }, []int{0, 5, 25}, 415},
-		"the same, far away":                 {func(r run) { r.far(0).ask(1).until(10).ask(1).until(100).answer(0) }, []int{0, 25, 50, 75, 100, 125}, 525},
-		"the same, as a queue shrinks":       {func(r run) { r.far(500 * ms).ask(1).until(160).ask(1).until(300).answer(0) }, []int{0, 150, 300, 375}, 1000},
+		"only the earlier query is answered": {func(r run) { r.near().ask(1).until(5).ask(1).until(10).answer(0) }, []int{0, 5, 25}, 408},
+		"the same, and the link proves near": {func(r run) { r.ask(1).until(5).ask(1).until(10).answer(0) }, []int{0, 18, 38}, 448},
+		"the same, far away":                 {func(r run) { r.far().ask(1).until(10).ask(1).until(100).answer(0) }, []int{0, 107, 215}, 807},
 
-		"only far repeats are lost":      {func(r run) { r.far(0).ask(1).until(100).answer(0) }, []int{0, 25, 50, 75, 100, 320}, 820},
-		"a query just after a far probe": {func(r run) { r.far(0).beat().until(10).ask(1) }, []int{0, 25, 50}, 525},
-		"a query well after one":         {func(r run) { r.far(0).beat().until(25).ask(1).ask(1) }, []int{0, 25, 50}, 525},
+		"only far repeats are lost":      {func(r run) { r.far().ask(1).until(110).answer(0) }, []int{0, 107, 607}, 1307},
+		"a query just after a far probe": {func(r run) { r.far().beat().until(10).ask(1) }, []int{0, 107, 215}, 807},
+		"a query well after one":         {func(r run) { r.far().beat().until(110).ask(1).ask(1) }, []int{0, 110, 217}, 810},
 
 		"a node that is down gets only beats": {func(r run) { r.near().cut().ask(1).until(9).beat().until(700).ask(1).until(800).beat() }, []int{9, 800}, 0},
-		"a late reply is followed up":         {func(r run) { r.near().cut().beat().until(401).answer(0) }, []int{0, 401}, 0},
-		"unless a probe is on its way":        {func(r run) { r.near().cut().beat().until(300).beat().until(401).answer(0) }, []int{0, 300}, 0},
-		"a timely reply revives it":           {func(r run) { r.near().cut().beat().until(400).answer(0).until(450).ask(1) }, []int{0, 450, 470}, 851},
+		"a late reply is followed up":         {func(r run) { r.near().cut().beat().until(403).answer(0) }, []int{0, 403}, 0},
+		"unless a probe is on its way":        {func(r run) { r.near().cut().beat().until(300).beat().until(403).answer(0) }, []int{0, 300}, 0},
+		"a timely reply revives it":           {func(r run) { r.near().cut().beat().until(402).answer(0).until(450).ask(1) }, []int{0, 450, 470}, 853},
 		"a node that holds no log":            {func(r run) { r.primary.holders = nil; r.beat() }, nil, 0},
 	} {
 		r := newProberRun(t, 5).until(0)
@@ -136,7 +136,8 @@ func TestWhenProbesGoAndWhenANodeIsGivenUp(t *testing.T) {
 
 func TestOnlyTheLatestProbesAreRemembered(t *testing.T) {
 	r := newProberRun(t, 5).cut()
-	for range maxProbes + 1 {
+	const remembered = 128 // by a fresh.Probes
+	for range remembered + 1 {
 		r.beat()
 	}
 	if !r.answer(0).primary.down || r.answer(1).primary.down {
@@ -145,36 +146,21 @@ func TestOnlyTheLatestProbesAreRemembered(t *testing.T) {
 }
 
 func TestWhatAProbeTellsTheNode(t *testing.T) {
-	for _, far := range []bool{false, true} {
-		r := newProberRun(t, 5)
-		next := func() *message.Probe {
-			r.probes.probe(r.primary)
-			return r.sent[len(r.sent)-1].Probe
-		}
-		if far {
-			r.far(30 * ms)
-		}
-		r.primary.version = 3
-		r.layout.subregion(1).relaying.until = roster.Never
-		var read []message.BatchID
-		for p := range roster.Period(maxRead + 1) {
-			b := r.child(root, readingOf(21, p))
-			r.primary.probing.noteRead(b)
-			read = append(read, message.IDOf(b))
-		}
-		first, second, third := next(), next(), next()
-		if first.Version != 0 || second.Version != 3 || first.Now != r.now() {
-			t.Errorf("the probes are %+v and %+v", first, second)
-		}
-		if !far && (first.Read != nil || first.Relay != 0 || r.primary.probing.read != nil) {
-			t.Errorf("a near node is told %+v", first)
-		}
-		if far && (!slices.Equal(first.Read, read[1:]) || !slices.Equal(second.Read, read[1:]) || len(third.Read) > 0 || !first.Relay.Has(-1) || first.Late != 30*ms) {
-			t.Errorf("a far node is told %+v, %+v and %+v", first, second, third)
-		}
-		r.doubtClock(r.now().Add(wholeEvery))
-		if later := next(); later.Version != 0 || later.Now != 0 {
-			t.Errorf("later, by an unchecked clock, the probe is %+v", later)
+	r := newProberRun(t, 5)
+	r.primary.version = 3
+	for i, step := range []struct {
+		before       func()
+		whole, timed bool
+	}{
+		{func() {}, true, true},
+		{func() {}, false, false},
+		{func() { r.after(heartbeat) }, false, true},
+		{func() { r.doubtClock(r.now().Add(wholeEvery)) }, true, false},
+	} {
+		step.before()
+		r.probes.probe(r.primary)
+		if p := r.sent[i].Probe; (p.Version == 0) != step.whole || (p.Now == r.now()) != step.timed || !step.timed && p.Now != 0 {
+			t.Errorf("probe %d is %+v", i, p)
 		}
 	}
 }
@@ -201,12 +187,12 @@ func TestABusyProcessSweepsAlongTheLevee(t *testing.T) {
 		r.answer(i)
 	}
 	r.until(100)
-	r.sent, r.times, r.began = nil, nil, r.now()
+	r.sent, r.times, r.began = nil, nil, r.steady()
 
 	ask(2*demandBurst, 0, nodes)
 	ask(0, 0, 2) // these are behind the sweep, and wait for the next
 	r.links.broken(r.layout.node(30))
-	if r.probes.repeatAt = 0; len(r.until(0).sent) != probeBurstSize {
+	if r.probes.nextAt = 0; len(r.until(0).sent) != probeBurstSize {
 		t.Fatalf("a busy one sends %d at once", len(r.sent))
 	}
 	r.until(10)
@@ -233,13 +219,6 @@ func TestRepliesLetASweepGoOn(t *testing.T) {
 	}
 }
 
-func TestAFarNodeWaitsForNoSweep(t *testing.T) {
-	r := newProberRun(t, 5).far(0).beat().until(25)
-	if r.probes.want(r.primary); len(r.sent) != 2 {
-		t.Error("a probe whose time has come is not sent")
-	}
-}
-
 func TestAProcessIsIsolatedOnlyFromMostOfTheNodesThatItNeeds(t *testing.T) {
 	r := newRig(t)
 	r.layout.node(4).holders = nil
@@ -250,21 +229,8 @@ func TestAProcessIsIsolatedOnlyFromMostOfTheNodesThatItNeeds(t *testing.T) {
 	}
 }
 
-func TestALeapOfTheClockUsesUpNoDeadline(t *testing.T) {
-	r := newProberRun(t, 5).near().ask(1)
-	later := func(times ...*roster.Time) {
-		for _, t := range times {
-			*t = t.Add(time.Second)
-		}
-	}
-	r.probes.postpone(later)
-	if r.until(2000); r.downAt != 1401 || r.times[1] != 1020 {
-		t.Errorf("probed at %v and given up at %d", r.times, r.downAt)
-	}
-}
-
 func TestADeadlineIsPutOffOnlyForDelayInThisProcess(t *testing.T) {
-	const length, moment, start = 400 * ms, 50 * ms, roster.Time(time.Hour)
+	const length, moment, start = 400 * ms, 50 * ms, steady.Start
 	d := deadline{length: length}
 	if !d.review(start) {
 		t.Error("the first review is put off")

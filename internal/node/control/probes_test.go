@@ -122,7 +122,7 @@ func TestAReplyServesOnlyEarlierQueries(t *testing.T) {
 	if !first.ready || second.ready {
 		t.Fatalf("ready: the first %v, the second %v", first.ready, second.ready)
 	}
-	b.control(0).Disconnected(b.now, 2)
+	b.control(0).Disconnected(b.now, store(2))
 	if !second.ready {
 		t.Fatal("a query waits for a node whose link is known to be broken")
 	}

@@ -44,7 +44,7 @@ func TestALongLogIsReadInBoundedMemory(t *testing.T) {
 			if tip = b.Head; atStart {
 				r.sub.data.Add(b)
 			} else {
-				r.push(1, b)
+				r.brings(1, b)
 			}
 		}
 		for restarts := range 3 {

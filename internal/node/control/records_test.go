@@ -9,7 +9,6 @@ import (
 	"example.com/levee/internal/node/alarm"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
-	"example.com/levee/internal/proto/signedlog"
 )
 
 // filing is an operator's order on its way to the disks.
@@ -87,30 +86,6 @@ func TestARetirementCountsOnlyOnceItIsOnThisDisk(t *testing.T) {
 		r.Synced(r.now(), ticket)
 		if retired := r.Plan.Enrolled() - r.ledger.Roster(); retired != done || len(r.sub.actions) != done || first.confirmed+second.confirmed != done {
 			t.Errorf("after %d syncs, %d are retired and %d actions shown", done, retired, len(r.sub.actions))
-		}
-	}
-}
-
-func TestARecordIsPushedAgainToTheHoldersThatLackIt(t *testing.T) {
-	f := newRig(t).order(21, api.VerbRetire)
-	f.storedBy(2)
-	f.pushedTo()
-	if f.office.pushAgain(); !slices.Equal(f.pushedTo(), []int{1, 3}) {
-		t.Error("it is not")
-	}
-}
-
-func TestALargeRecordCrossesABackhaulUnaskedOnlyIfAnOperatorWaits(t *testing.T) {
-	r := newRig(t)
-	r.link(r.primary, 0)
-	for _, tc := range []struct {
-		size      int
-		confirmed func()
-		want      []int
-	}{{message.LargestUnasked, nil, []int{1, 2, 3}}, {message.LargestUnasked + 1, nil, []int{1, 3}}, {message.LargestUnasked + 1, func() {}, []int{1, 2, 3}}} {
-		r.office.file(&pendingRecord{sub: r.sub, batch: &signedlog.Batch{Signed: make([]byte, tc.size)}, confirmed: tc.confirmed})
-		if got := r.pushedTo(); !slices.Equal(got, tc.want) {
-			t.Errorf("%d bytes go to %v", tc.size, got)
 		}
 	}
 }

@@ -29,7 +29,7 @@ func TestNoGracePeriodAfterADeath(t *testing.T) {
 }
 
 func TestReplyToAnEarlierProbeIsNotFresh(t *testing.T) {
-	b := running(t)
+	b := running(t, oneReplica)
 	var last *message.Message
 	b.tamper = func(from, to message.Addr, m *message.Message) *message.Message {
 		if from == store(2) && to == center(0) && m.Status != nil {
@@ -115,7 +115,7 @@ func TestNodeCatchesUpBeforeItAnswers(t *testing.T) {
 			}
 			b.run(5 * time.Second)
 			b.expect(b.ask(2), api.Unavailable, 1, 0)
-			b.tamper = nil
+			b.heal()
 			b.run(5 * time.Second)
 			b.expect(b.ask(2), api.Complete, 1, 0)
 			b.expectNoMisbehaviour()
@@ -151,7 +151,7 @@ func TestNodeSignsNothingFromAShortLog(t *testing.T) {
 			}
 			return m
 		}
-		b.nodes[store(2)].Receive(b.now, center(0), &message.Message{Inquiry: q})
+		b.nodes[store(2)].Receive(b.now, center(0), &message.Message{Inquiry: &message.Inquiry{Inquiry: *q}})
 		b.drain()
 		return signed
 	}

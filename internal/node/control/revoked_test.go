@@ -21,9 +21,9 @@ func (b *bench) revoke(id roster.SensorID) error {
 	return err
 }
 
-// Sensor 21 has walked into subregion 3, whose nodes acknowledge it while the control center cannot read them.
+// Sensor 21 has walked into subregion 3, whose nodes acknowledge it through one replica while the other is cut off from them.
 func TestRevokingDropsNoReadingThatIsLoggedOutOfReach(t *testing.T) {
-	for name, cut := range map[string][]message.Addr{"all its holders": {store(2), store(3), store(4)}, "the two that have it": {store(3), store(4)}} {
+	for name, cut := range map[string][]message.Addr{"all its holders": {store(2), store(3), store(4), center(1)}, "the two that have it": {store(3), store(4), center(1)}} {
 		t.Run(name, func(t *testing.T) {
 			b := running(t)
 			b.tamper = func(from, to message.Addr, m *message.Message) *message.Message {
@@ -42,7 +42,7 @@ func TestRevokingDropsNoReadingThatIsLoggedOutOfReach(t *testing.T) {
 			if err := b.revoke(21); !errors.Is(err, control.ErrUnread) {
 				t.Errorf("during the cut: %v", err)
 			}
-			b.tamper = nil
+			b.heal()
 			b.run(b.plan.Lag)
 			if err := b.revoke(21); err != nil {
 				t.Fatal(err)
@@ -96,7 +96,7 @@ func TestRevokingDropsNoReadingThatOnlyASlowBackupHas(t *testing.T) {
 	if err := b.revoke(21); !errors.Is(err, control.ErrUnread) {
 		t.Errorf("while the backup is unread: %v", err)
 	}
-	b.tamper = nil
+	b.heal()
 	b.run(b.plan.Lag)
 	if err := b.revoke(21); err != nil {
 		t.Fatal(err)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/levee/internal/node/control/clock"
+	"example.com/levee/internal/node/control/fresh"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/keys"
@@ -13,9 +14,10 @@ import (
 	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/signedlog"
+	"example.com/levee/internal/proto/steady"
 )
 
-// rig is a control process with no peers and no timer. A test sets its state, calls one
+// rig is a control process with no timer, whose peers are silent. A test sets its state, calls one
 // of its parts and reads what was sent, which reaches cases that a whole network seldom does.
 type rig struct {
 	*Node
@@ -23,9 +25,10 @@ type rig struct {
 	// sub is subregion 2, whose sensors are 20 to 29, and primary its storage node.
 	sub     *subregion
 	primary *storageNode
-	sent    []sentMessage
-	ring    *keys.Ring
-	signers map[int]keys.Storage
+	// sent has gone to storage nodes, and told to peers, but for the signs of life.
+	sent, told []sentMessage
+	ring       *keys.Ring
+	signers    map[int]keys.Storage
 }
 
 type sentMessage struct {
@@ -62,7 +65,7 @@ func (r *rig) open(o Options) {
 	}
 	r.ring, r.sub, r.primary = r.Authority.Ring(), r.layout.subregion(2), r.layout.node(2)
 	for _, node := range r.layout.nodes {
-		node.replied, node.incarnation, node.trouble = 1, live, message.Well
+		node.replied, node.incarnation, node.chain, node.trouble = 1, live, live, message.Well
 		r.signers[node.addr.Index] = r.Authority.Storage(node.addr.Index)
 	}
 	r.startup.ready.Store(true)
@@ -77,10 +80,16 @@ func (r *rig) restart() {
 }
 
 func (r *rig) Send(to message.Addr, m *message.Message) {
-	r.sent = append(r.sent, sentMessage{to.Index, m})
+	if to.Role == message.Storage {
+		r.sent = append(r.sent, sentMessage{to.Index, m})
+	} else if m.Leading == nil {
+		r.told = append(r.told, sentMessage{to.Index, m})
+	}
 }
 
 func (r *rig) now() roster.Time { return r.clock.Now() }
+
+func (r *rig) steady() steady.Time { return r.clock.Steady() }
 
 // at sets the clock, and has every storage node agree with it.
 func (r *rig) at(now roster.Time) { r.setClock(now, 0) }
@@ -99,15 +108,12 @@ func (r *rig) setClock(now roster.Time, ahead time.Duration) {
 // doubtClock sets the clock, and leaves it unchecked.
 func (r *rig) doubtClock(now roster.Time) {
 	r.clock.Keeper = clock.NewKeeper(now, now, len(r.layout.nodes), len(r.layout.nodes))
+	r.clock.steady, r.clock.steadyAt = r.steady().Add(max(0, now.Sub(r.clock.steadyAt))), now
 	r.clock.publish()
 }
 
-// link puts a node behind a backhaul, whose latest reply was queued for so long.
-func (r *rig) link(node *storageNode, queued time.Duration) {
-	const trip = 100 * time.Millisecond
-	node.probing.meter.add(r.now(), trip)
-	node.probing.meter.add(r.now(), trip+queued)
-}
+// link gives a node's link a round trip.
+func (r *rig) link(node *storageNode, trip time.Duration) { r.probes.answered(node, trip, 0) }
 
 func readingOf(id roster.SensorID, p roster.Period) *report.Report {
 	return &report.Report{Header: report.Header{Slot: roster.Slot{Sensor: id, Period: p}, Subregion: int(id / 10), HasReading: true, Value: 834}}
@@ -173,8 +179,8 @@ func (r *rig) onlyAsked() sentMessage {
 
 // statement returns the true answer to an inquiry, after any lies.
 func (r *rig) statement(m sentMessage, lies ...func(*signedlog.Statement)) codec.Signed {
-	s := &signedlog.Statement{Node: m.to, Inquiry: *m.Inquiry}
-	s.Rows, _ = r.sub.data.Rows(m.Inquiry)
+	s := &signedlog.Statement{Node: m.to, Inquiry: m.Inquiry.Inquiry}
+	s.Rows, _ = r.sub.data.Rows(&s.Inquiry)
 	for _, lie := range lies {
 		lie(s)
 	}
@@ -189,7 +195,7 @@ func (r *rig) reply(m sentMessage, statement codec.Signed) {
 func (r *rig) answerAll(lies ...func(*signedlog.Statement)) (all []*signedlog.Inquiry) {
 	for asked := r.asked(); len(asked) > 0; asked = r.asked() {
 		for _, m := range asked {
-			all = append(all, m.Inquiry)
+			all = append(all, &m.Inquiry.Inquiry)
 			r.reply(m, r.statement(m, lies...))
 		}
 	}
@@ -215,23 +221,59 @@ func (r *rig) child(parent signedlog.Head, reports ...*report.Report) *signedlog
 	return signedlog.Sign(r.signers[2].Signer, signedlog.Contents{Log: r.sub.data.Log, Parent: parent, Entries: r.entries(reports...)})
 }
 
+// record returns a batch of subregion 2's office log that the process has not seen.
+func (r *rig) record(parent signedlog.Head) *signedlog.Batch {
+	return signedlog.Sign(r.Authority.Signer(), signedlog.Contents{Log: r.sub.office.Log, Parent: parent})
+}
+
 // root is the parent of a chain's first batch.
 var root = signedlog.Head{Incarnation: live}
 
 func (r *rig) tell(from int, m message.Message) { r.Receive(r.now(), r.layout.node(from).addr, &m) }
 
-func (r *rig) push(from int, batches ...*signedlog.Batch) {
+// push has subregion 2's primary send batches.
+func (r *rig) push(batches ...*signedlog.Batch) {
 	for _, b := range batches {
-		r.tell(from, message.Message{Push: b})
+		r.tell(2, message.Message{Push: b})
 	}
 }
 
 // claims has a holder of subregion 2 name a batch, in reply to every probe that a query can be waiting for.
 func (r *rig) claims(rank int, b *signedlog.Batch) *holder {
 	h := r.sub.holders[rank]
-	h.claim(&message.Status{Holdings: []message.Holding{{Log: b.Log, Vector: signedlog.Vector{b.Head}}}})
-	h.node.replied, h.behindSince = r.probes.nextRound(), r.now()
+	h.claim(holding(b))
+	h.node.replied = r.probes.nextRound()
+	h.noteReply(r.steady(), h.node.replied)
 	return h
+}
+
+func holding(batches ...*signedlog.Batch) (all []message.Holding) {
+	for _, b := range batches {
+		all = append(all, message.Holding{Log: b.Log, Vector: signedlog.Vector{b.Head}})
+	}
+	return all
+}
+
+// readAsOf has the ledger catch up with a holder's reply to a round.
+func (h *holder) readAsOf(round fresh.Round) {
+	h.reading.Replied(steady.Start, round, position{})
+	h.reading.CatchUp()
+}
+
+// brings has a holder of subregion 2 name each batch in turn, and deliver it if it is asked to.
+func (r *rig) brings(from int, batches ...*signedlog.Batch) {
+	for _, b := range batches {
+		s, h := r.layout.node(from).source(b.Log)
+		h.claim(holding(b))
+		s.Reset()
+		r.sent = nil
+		r.intake.catchUp(h)
+		for _, m := range r.sent {
+			if m.Fetch != nil {
+				r.tell(from, message.Message{Batches: &message.Batches{Fetch: *m.Fetch, Batches: []*signedlog.Batch{b}}})
+			}
+		}
+	}
 }
 
 // deliver has a holder answer the fetch that its claim brings.

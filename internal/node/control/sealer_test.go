@@ -8,6 +8,7 @@ import (
 	"example.com/levee/internal/node/alarm"
 	"example.com/levee/internal/node/control/catalog"
 	"example.com/levee/internal/node/control/clock"
+	"example.com/levee/internal/node/control/fresh"
 	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/catchup"
@@ -29,7 +30,7 @@ func newSealing(t *testing.T, adjust ...func(*roster.Config)) *sealing {
 	for _, node := range s.layout.nodes {
 		s.holders[node.addr.Index] = segment.NewHolder(segment.Store{Disk: disk.NewMemory()})
 		for _, h := range node.holders {
-			h.fresh = 1
+			h.readAsOf(1)
 		}
 	}
 	return s
@@ -65,7 +66,7 @@ func (s *sealing) segmentsOf(p roster.Period) []segment.ID {
 
 func TestNothingIsSealedWhileAHolderMayHaveMoreOrLess(t *testing.T) {
 	for name, doubt := range map[string]func(*holder){
-		"it has not been read":  func(h *holder) { h.fresh = 0 },
+		"it has not been read":  func(h *holder) { h.reading = fresh.Reading[position]{} },
 		"it has never answered": func(h *holder) { h.node.replied = 0 },
 		"it lags":               func(h *holder) { h.lagging = true },
 	} {
@@ -88,7 +89,7 @@ func TestAReplicaThatLacksTheSegmentBehindADeletionCannotAnswerForItsTime(t *tes
 	_, signed := s.sub.data.Horizon()
 	other := newSealing(t)
 	for entry := range s.sub.office.Since(nil) {
-		other.push(2, entry)
+		other.Receive(other.now(), message.ControlAddr(1), &message.Message{Push: entry})
 	}
 	// The sensor can have walked from 2 to 3.
 	next := other.layout.subregion(3)
@@ -214,13 +215,12 @@ func TestSealingThatHasStalledRaisesAnAlarmUntilItHasCaughtUp(t *testing.T) {
 	}
 }
 
-func TestSegmentsMoveOnlyWhenNothingMorePressingNeedsTheLink(t *testing.T) {
+func TestSegmentsMoveOnlyOnceRecentWindowsCanBeAnswered(t *testing.T) {
 	for name, hinder := range map[string]func(*rig){
 		"":                      func(*rig) {},
 		"it is catching up":     func(r *rig) { r.startup.ready.Store(false) },
 		"the node is down":      func(r *rig) { r.primary.down = true },
 		"it has never answered": func(r *rig) { r.primary.replied = 0 },
-		"its link is full":      func(r *rig) { r.link(r.primary, time.Second) },
 		"the clock is checked":  func(r *rig) { r.doubtClock(r.now()) },
 	} {
 		r := newRig(t)

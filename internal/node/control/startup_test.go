@@ -8,20 +8,19 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
-	"example.com/levee/internal/proto/signedlog"
 )
 
 // starting returns a process that has just started, and has read and audited all but subregion 2 and so many more.
 func starting(t *testing.T, more int) *rig {
 	r := newRig(t, func(c *roster.Config) { c.Sensors, c.ShardSize = slices.Repeat([]int{10}, 6), 5 })
 	r.startup.ready.Store(false)
-	r.startup.began = r.now()
+	r.startup.began = r.steady()
 	for _, sub := range r.layout.subregions {
 		if sub.index >= 2 && sub.index <= 2+more {
 			continue
 		}
 		for _, h := range sub.holders {
-			h.fresh = 1
+			h.readAsOf(1)
 		}
 		if r.layout.owned.Contains(sub.index) {
 			sub.audit.signedTo.Store(1)
@@ -42,7 +41,7 @@ func (r *rig) readyAfter() time.Duration {
 func TestAProcessIsReadyOnceItHasReadAndAuditedAllThatItCan(t *testing.T) {
 	read := func(r *rig, ranks ...int) {
 		for _, rank := range ranks {
-			r.sub.holders[rank].fresh = 1
+			r.sub.holders[rank].readAsOf(1)
 		}
 	}
 	const straggles = stragglerWait + time.Second
@@ -54,16 +53,19 @@ func TestAProcessIsReadyOnceItHasReadAndAuditedAllThatItCan(t *testing.T) {
 		"one is not audited":      {func(r *rig) { read(r, 0, 1, 2) }, straggles},
 		"one cannot be audited":   {func(r *rig) { read(r, 0, 1, 2); r.primary.trouble = message.DiskStalled }, 0},
 		"a holder is unread":      {func(r *rig) { read(r, 0, 1); r.sub.audit.signedTo.Store(1) }, straggles},
-		"its node is down":        {func(r *rig) { read(r, 1, 2); r.primary.down = true }, 4 * time.Second},
+		"its node is down":        {func(r *rig) { read(r, 1, 2); r.primary.down = true }, redialWait + time.Second},
 		"it has stopped delivering": {func(r *rig) {
 			read(r, 1, 2)
-			r.sub.holders[0].lagging, r.sub.holders[0].progressAt = true, r.now()
+			r.sub.holders[0].lagging, r.sub.holders[0].progressAt = true, r.steady()
 		}, progressWindow + time.Second},
-		"it waits for its turn": {func(r *rig) { read(r, 1, 2); r.sub.holders[0].lagging, r.sub.holders[0].queuedAt = true, r.now() }, straggles},
+		"it waits for its turn": {func(r *rig) {
+			read(r, 1, 2)
+			r.sub.holders[0].lagging, r.sub.holders[0].data.queuedAt = true, r.steady()
+		}, straggles},
 		"records are claimed, and never come": {func(r *rig) {
 			read(r, 0, 1, 2)
 			r.sub.audit.signedTo.Store(1)
-			r.claims(1, signedlog.Sign(r.Authority.Signer(), signedlog.Contents{Log: r.sub.office.Log}))
+			r.claims(1, r.record(root))
 		}, stallPatience},
 	} {
 		r := starting(t, 0)
@@ -116,28 +118,28 @@ func (r *rig) tick(d time.Duration) {
 		r.Tick(r.now().Add(heartbeat / beats / 2))
 		for _, m := range r.sent[from:] {
 			if m.Probe != nil {
-				r.tell(m.to, message.Message{Status: &message.Status{Round: m.Probe.Round, Incarnation: live, Now: r.now()}})
+				r.tell(m.to, r.statusFor(m.Probe, message.Status{}))
 			}
 		}
 	}
 }
 
-func TestTheTimersRepeatConfirmPinAndSave(t *testing.T) {
+func TestTheTimersOfferConfirmPinAndSave(t *testing.T) {
 	r := newRevisedRig(t)
 	r.log()
 	r.rekey()
 	r.agree(0, 1, 2, 3, 4)
-	r.schedule.checkpointAt = r.now().Add(5 * time.Second)
+	r.schedule.checkpointAt = r.steady().Add(5 * time.Second)
 	order := r.order(21, "retire")
 	r.Synced(r.now(), order.ticket)
 	order.storedBy(2)
-	waiting := r.order(23, "retire")
-	repeats := r.sends(func(m *message.Message) bool { return m.Push != nil && m.Push.Head == waiting.stored.Head }, func() { r.tick(3 * time.Second) })
-	if order.confirmed != 1 || repeats != 3*3 || r.Disk.Get(cursorsKey) != nil {
-		t.Errorf("one order is confirmed %d times, and the other is pushed %d times", order.confirmed, repeats)
+	if r.tick(3 * time.Second); order.confirmed != 1 || r.Disk.Get(cursorsKey) != nil {
+		t.Errorf("the order is confirmed %d times, or the checkpoint is early", order.confirmed)
 	}
-	r.tick(4 * time.Second)
-	if next := r.schedule.checkpointAt.Sub(r.now()); r.Disk.Get(cursorsKey) == nil || next < checkpointEvery/2 || len(r.Revisions.State().Pinned(2)) != 1 {
+	if offers := r.sends(func(m *message.Message) bool { return m.Offer != nil }, func() { r.tick(4 * time.Second) }); offers != 4*3 {
+		t.Errorf("holders that lack the order get %d offers", offers)
+	}
+	if next := r.schedule.checkpointAt.Sub(r.steady()); r.Disk.Get(cursorsKey) == nil || next < checkpointEvery/2 || len(r.Revisions.State().Pinned(2)) != 1 {
 		t.Errorf("the next checkpoint is in %v, and %v is pinned", next, r.Revisions.State().Pinned(2))
 	}
 }

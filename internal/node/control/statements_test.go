@@ -13,10 +13,10 @@ import (
 	"example.com/levee/internal/proto/signedlog"
 )
 
-// onAnswers lets a test change, or drop, the answers that one storage node gives control 0.
+// onAnswers lets a test change, or drop, the answers that one storage node gives.
 func (b *bench) onAnswers(node int, change func(*message.Message) *message.Message) {
-	b.tamper = func(from, to message.Addr, m *message.Message) *message.Message {
-		if from == store(node) && to == center(0) && m.Answer != nil && len(m.Answer.Statement) > 0 {
+	b.tamper = func(from, _ message.Addr, m *message.Message) *message.Message {
+		if unabridge(m); from == store(node) && m.Answer != nil && len(m.Answer.Statement) > 0 {
 			return change(m)
 		}
 		return m
@@ -99,7 +99,7 @@ func TestALossIsExplainedOnlyByTrueDenialsOfPrimaryAndBackup(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			b := running(t)
 			b.tamper = func(from, to message.Addr, m *message.Message) *message.Message {
-				switch {
+				switch unabridge(m); {
 				case m.Inquiry != nil && len(m.Inquiry.Slots) > 0 && slices.Contains(tc.silent, to.Index):
 					return nil
 				case m.Answer != nil && len(m.Answer.Statement) > 0 && slices.Contains(tc.lying, from.Index):

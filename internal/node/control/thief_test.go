@@ -13,7 +13,10 @@ import (
 func TestAStolenKeyHoldsUpNoAnswer(t *testing.T) {
 	pass := func(b *bench, parent signedlog.Head) signedlog.Head {
 		forged := b.signedBy2(parent)
-		b.control(0).Receive(b.now, store(3), &message.Message{Copy: forged})
+		b.control(0).Receive(b.now, store(3), &message.Message{Push: forged})
+		if b.nodes[store(3)] != nil {
+			b.push(forged, store(3))
+		}
 		return forged.Head
 	}
 	// Each attack makes one move, given the last head that it made.
@@ -27,7 +30,7 @@ func TestAStolenKeyHoldsUpNoAnswer(t *testing.T) {
 			return pass(b, signedlog.Head{Incarnation: last.Incarnation + 1})
 		},
 		"falling silent after an orphan": func(b *bench, _ signedlog.Incarnation, last signedlog.Head) signedlog.Head {
-			b.kill(store(3))
+			defer b.kill(store(3))
 			return pass(b, signedlog.Head{Seq: 9})
 		},
 	} {
@@ -51,7 +54,7 @@ func TestTheNewChainIsClosedToAStolenKeyEvenWhereThatStillCounts(t *testing.T) {
 	live := running(t, oneReplica).rekey2()
 	unaware := running(t, oneReplica)
 	forged := unaware.signedBy2(signedlog.Head{Incarnation: live})
-	unaware.control(0).Receive(unaware.now, store(3), &message.Message{Copy: forged})
+	unaware.push(forged, center(0))
 	if unaware.logOn(center(0), 2).Has(forged.Head) {
 		t.Error("it takes the batch")
 	}

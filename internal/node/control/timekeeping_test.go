@@ -7,7 +7,6 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/node/alarm"
 	"example.com/levee/internal/node/control/clock"
-	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/signedlog"
 )
 
@@ -45,11 +44,9 @@ func TestQueriesLearnAtOnceThatTheClockIsInDoubt(t *testing.T) {
 	for name, doubt := range map[string]func(*rig){
 		"it jumps and comes back": func(r *rig) { r.Synced(r.now().Add(time.Hour), 0) },
 		"storage disagrees": func(r *rig) {
-			r.clock.learn(func() {
-				for node := range r.layout.nodes {
-					r.clock.Compare(node, r.now(), 0)
-				}
-			})
+			for _, node := range r.layout.nodes {
+				r.links.compareClock(node, 0, 0)
+			}
 		},
 	} {
 		r := newRig(t)
@@ -87,27 +84,19 @@ func TestAStartBeginsAfterTheLastAlarmClosed(t *testing.T) {
 	}
 }
 
-func TestALeapOfTheTimeShortensNoWait(t *testing.T) {
-	const leap = time.Hour
-	r := newRig(t)
-	r.auditor.auditWindow(r.sub, r.now()-1, r.now(), auditRows, func([]signedlog.Scope) {})
-	waits := map[string]*roster.Time{
-		"an inquiry": &r.inquiries.open[r.onlyAsked().Inquiry.ID].deadline, "a holder": &r.sub.holders[0].behindSince,
-		"the start": &r.startup.began, "the checkpoint": &r.schedule.checkpointAt,
-	}
-	for _, at := range waits {
-		*at = r.now()
-	}
-	r.clock.learn(func() { r.after(leap) })
-	for name, at := range waits {
-		if *at != r.now() {
-			t.Errorf("%s has lost %v", name, r.now().Sub(*at))
+func TestALeapOfTheClockShortensNoWait(t *testing.T) {
+	for _, leap := range []time.Duration{time.Hour, -time.Hour} {
+		r, over := newRig(t), 0
+		r.auditor.auditWindow(r.sub, r.now()-1, r.now(), func([]signedlog.Scope) { over++ })
+		r.Begin(r.now(), r.pressure(50, 50), func() { over++ })
+		wall, before := r.now().Add(leap), r.steady()
+		r.Tick(wall)
+		for _, node := range []int{0, 4} {
+			r.links.compareClock(r.layout.node(node), 0, wall)
 		}
-	}
-	r.links.deadline.next = roster.Never
-	r.clock.learn(func() { r.after(leap) })
-	if r.links.deadline.next != roster.Never || r.startup.halfReady != 0 {
-		t.Error("a time that was not set has moved")
+		if r.Tick(wall.Add(r.Plan.Deadline / 2)); over > 0 || r.steady().Sub(before).Round(ms) != r.Plan.Deadline/2 {
+			t.Errorf("after a leap of %v, %d waits are over, and %v has passed", leap, over, r.steady().Sub(before))
+		}
 	}
 }
 

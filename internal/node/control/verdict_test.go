@@ -121,7 +121,7 @@ func TestAForkPutsTheTimeOfItsReadingsInDoubtWhateverElseHasHappened(t *testing.
 			b.expect(b.askAt(0, q), api.Complete, 0, 0)
 			b.push(b.signedBy2(signedlog.Head{Incarnation: 1}, b.seal(old)), store(1))
 			b.push(b.signedBy2(signedlog.Head{Incarnation: 1}), store(3))
-			b.run(5 * time.Second)
+			b.run(8 * time.Second) // the primary is offered them once they are owed
 			b.expect(b.askAt(0, q), api.Suspect, 0, 0)
 		})
 	}

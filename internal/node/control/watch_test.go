@@ -165,6 +165,7 @@ func TestVitalsAreTakenOnlyOfThisProcessAndItsStorageNodes(t *testing.T) {
 	for _, who := range []message.Addr{other, {Role: message.Storage, Index: 9}, self, r.primary.addr} {
 		r.TakeVitals(r.now(), who, full)
 	}
+	r.watcher.watchDisks()
 	var processes []string
 	for _, e := range r.Episodes() {
 		for _, f := range e.Standing {
@@ -183,8 +184,8 @@ func TestIsolationIsRaisedOnlyWhereANodeIsOutAndHasNoAlarm(t *testing.T) {
 	}{
 		"its node is out":     {func(*rig) {}, true},
 		"its node is well":    {func(r *rig) { r.sub.health.well = true }, false},
-		"it has just started": {func(r *rig) { r.startup.began = r.now().Add(1 - settleAfter) }, false},
-		"it has settled":      {func(r *rig) { r.startup.began = r.now().Add(-settleAfter) }, true},
+		"it has just started": {func(r *rig) { r.startup.began = r.steady().Add(1 - settleAfter) }, false},
+		"it has settled":      {func(r *rig) { r.startup.began = r.steady().Add(-settleAfter) }, true},
 		"its node's alarm":    {func(r *rig) { r.office.raise(r.sub, alarm.Finding{Kind: api.NodeDown}) }, false},
 	} {
 		r := newRig(t)
