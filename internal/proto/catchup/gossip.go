@@ -171,7 +171,7 @@ func (g *Gossip) Met(now steady.Time, from message.Addr) {
 		return
 	}
 	c := g.contact(from)
-	if c != nil && (c.agreed != g.book.State() || !g.Current()) && (!c.met || now.Sub(c.askedAt) >= 2*firstWait) {
+	if c != nil && (c.agreed != g.book.State() || !g.Current() && !c.heard) && (!c.met || now.Sub(c.askedAt) >= 2*firstWait) {
 		c.met = true
 		g.ask(now, c)
 	}
