@@ -27,6 +27,8 @@ const (
 	// One neighbour can use 1/adoptionDivisor of the node's own write ration. A node has at
 	// most four neighbours whose logs it copies.
 	adoptionDivisor = 6
+	// Little of that can be saved up, or a burst of forgeries would fill the node's link, ahead of its own readings.
+	adoptionSaved = 20 * time.Second
 
 	markEvery = 10 * time.Second
 )

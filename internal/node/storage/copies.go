@@ -36,7 +36,7 @@ func (n *Node) newCopy(a *signedlog.Archive) *logCopy {
 	c := &logCopy{Archive: a, sources: map[message.Addr]*catchup.Source{}}
 	if n.adopts(c) {
 		c.adopted = catchup.WriteRation(n.Plan, n.Index)
-		c.adopted.PerSecond /= adoptionDivisor
+		c.adopted.PerSecond, c.adopted.Saved = c.adopted.PerSecond/adoptionDivisor, adoptionSaved
 	}
 	return c
 }
