@@ -166,9 +166,11 @@ func (l *levee) hear(now roster.Time, node int, encoded []byte) {
 		backups := l.plan.Backups(node)
 		receipt.Tag ^= receipt.Report.Share(l.stores[backups[int(r.Period)%len(backups)]].pairs.For(r.Sensor))
 	}
-	wait := time.Second
+	wait := roster.BatchWait
 	if r.Alarming(l.plan) || !r.HasReading {
 		wait = 200 * time.Millisecond
+	} else if r.Attempt > 0 {
+		wait = roster.ResendWait
 	}
 	s.batch, s.due = append(s.batch, receipt), min(s.due, now.Add(wait))
 }

@@ -41,6 +41,8 @@ type sending struct {
 	node int
 	// back is when the radio alone would usually have brought its receipt.
 	back roster.Time
+	// again is set for all but the first.
+	again bool
 }
 
 // outbox is the reports that wait for a receipt.
@@ -147,7 +149,7 @@ func (s *Sensor) send(now roster.Time, e *entry, to route, lane uint8) {
 		e.sendings = slices.Delete(e.sendings, 0, 1)
 	}
 	holder := s.holder(&e.header, to)
-	e.sendings = append(e.sendings, sending{id, to, s.router.Destination(&e.header, holder), now.Add(s.router.RoundTrip(now, &e.header, holder))})
+	e.sendings = append(e.sendings, sending{id, to, s.router.Destination(&e.header, holder), now.Add(s.router.RoundTrip(now, &e.header, holder)), e.header.Attempt > 0})
 	s.router.Send(now, &r.Header, id, routing.Parcel{Holder: holder, Lane: lane, Encoded: encoded})
 	if e.header.Attempt < 255 {
 		e.header.Attempt++

@@ -12,12 +12,18 @@ import (
 // which follow from the distance and the schedule; storage's wait for a batch;
 // and the backhaul to a backup, which a sensor can only learn from its receipts.
 
-// What a receipt seldom takes beyond the radio's usual time, on a fast backhaul:
-// mostly storage's wait to sign and sync a batch.
-const ordinaryBatch, urgentBatch = roster.BatchWait + 300*time.Millisecond, 450 * time.Millisecond
+// What a receipt usually takes beyond the radio's usual time, on a fast backhaul, and what it seldom
+// takes: mostly storage's wait to sign and sync a batch. In a flood every batch is urgent.
+const usualUrgent, urgentBatch = 100 * time.Millisecond, 450 * time.Millisecond
 
-// Storage's usual wait for a batch. In a flood every batch is urgent.
-const usualOrdinary, usualUrgent = roster.BatchWait/2 + 50*time.Millisecond, 100 * time.Millisecond
+// batchTimes returns those two for a sending of an ordinary reading.
+func (s sending) batchTimes() (usual, seldom time.Duration) {
+	wait := roster.BatchWait
+	if s.again {
+		wait = roster.ResendWait
+	}
+	return wait/2 + 50*time.Millisecond, wait + 300*time.Millisecond
+}
 
 // maxDelay bounds what a relay that holds receipts back can add to a wait.
 const maxDelay = 1500 * time.Millisecond
@@ -30,7 +36,7 @@ type receiptDelays struct {
 
 // timeReceipt notes a genuine receipt that has just come.
 func (s *Sensor) timeReceipt(now roster.Time, e *entry, sent sending) {
-	batch := usualOrdinary
+	batch, _ := sent.batchTimes()
 	if e.alarming || e.asCourier || s.gauge.flood() {
 		batch = usualUrgent
 	}
@@ -58,11 +64,11 @@ const trusted = 2
 // overdue returns when the receipts should have come for those of the entry's
 // sendings that took one of the given routes.
 func (s *Sensor) overdue(e *entry, routes ...route) (due roster.Time) {
-	batch := ordinaryBatch
-	if e.alarming || e.asCourier {
-		batch = urgentBatch
-	}
 	for _, sent := range e.sendings {
+		_, batch := sent.batchTimes()
+		if e.alarming || e.asCourier {
+			batch = urgentBatch
+		}
 		if slices.Contains(routes, sent.to) {
 			due = max(due, sent.back.Add(batch+s.backhaul.delay()))
 		}

@@ -154,6 +154,8 @@ func (n *Node) flushBy(h *report.Header) steady.Time {
 		return max(soonest, n.now.Add(flushDigestsAfter))
 	case h.Alarming(n.Plan):
 		return soonest
+	case h.Attempt > 0:
+		return n.now.Add(roster.ResendWait)
 	}
 	return n.now.Add(roster.BatchWait)
 }

@@ -9,6 +9,9 @@ import (
 // its batch. Sensors allow for it before they send a report again.
 const BatchWait = 3 * time.Second
 
+// ResendWait is that wait for any sending but a reading's first, which leaves time for more before the watermark.
+const ResendWait = time.Second
+
 // Reaches reports whether control process c has a link with storage node n: whether n keeps a log that c follows.
 func (p *Plan) Reaches(c, n int) bool { return slices.ContainsFunc(p.Held(n), p.Followed(c).Contains) }
 
