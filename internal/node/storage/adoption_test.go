@@ -21,11 +21,11 @@ func TestANewStrayDoesNotWaitBehindABacklog(t *testing.T) {
 			forged.Value = roster.Value(100*batch + i)
 			junk = append(junk, r.seal(forged))
 		}
-		r.tell(store(2), message.Message{Push: r.batchOf(2, junk...)})
+		r.tell(message.Message{Push: r.batchOf(2, junk...)})
 		r.sync()
 	}
 	genuine := r.seal(r.reading(self, 1))
-	r.tell(store(2), message.Message{Push: r.batchOf(2, genuine)})
+	r.tell(message.Message{Push: r.batchOf(2, genuine)})
 	if b := r.next(); b == nil || !slices.ContainsFunc(b.Entries, func(e []byte) bool { return slices.Equal(e, genuine) }) {
 		t.Error("the next batch lacks the newest stray")
 	}
@@ -41,14 +41,14 @@ func (r *rig) strays(first, count int) (entries [][]byte) {
 	return entries
 }
 
-// fetched has the node fetch a batch that a peer offers.
-func (r *rig) fetched(from message.Addr, b *signedlog.Batch) {
+// fetched has the node fetch a batch that its leader offers.
+func (r *rig) fetched(b *signedlog.Batch) {
 	r.Helper()
-	replies := r.tell(from, message.Message{Offer: []message.Holding{{Log: b.Log, Vector: signedlog.Vector{b.Head}}}})
+	replies := r.tell(message.Message{Offer: []message.Holding{{Log: b.Log, Vector: signedlog.Vector{b.Head}}}})
 	if len(replies) != 1 || replies[0].Fetch == nil {
 		r.Fatalf("an offer brings %+v", replies)
 	}
-	r.tell(from, message.Message{Batches: &message.Batches{Fetch: *replies[0].Fetch, Batches: []*signedlog.Batch{b}}})
+	r.tell(message.Message{Batches: &message.Batches{Fetch: *replies[0].Fetch, Batches: []*signedlog.Batch{b}}})
 	r.sync()
 }
 
@@ -72,7 +72,7 @@ func TestEveryStrayIsAdoptedOnceHoweverItCameAndWheneverTheNodeRestarts(t *testi
 			if entries := r.strays(i*each, each); i == 0 {
 				r.pushed(2, entries...)
 			} else {
-				r.fetched(center, r.batchOf(2, entries...))
+				r.fetched(r.batchOf(2, entries...))
 			}
 		}
 		logged := r.idle(restartAfter)
@@ -85,7 +85,7 @@ func TestStraysThatWerePushedDuringABacklogAreAllAdoptedInTheEnd(t *testing.T) {
 	const batches, each = 10, 500
 	r := newRig(t)
 	for i := range batches {
-		r.tell(center, message.Message{Push: r.batchOf(2, r.strays(i*each, each)...)})
+		r.tell(message.Message{Push: r.batchOf(2, r.strays(i*each, each)...)})
 	}
 	r.requireAll(r.idle(time.Minute), r.strays(0, batches*each))
 }
@@ -97,7 +97,7 @@ func TestTheStraysOfEveryBranchAreAdopted(t *testing.T) {
 		var tips [branches]signedlog.Head
 		for i := range 2 * branches {
 			r.tips[2] = tips[i%branches]
-			r.fetched(center, r.batchOf(2, r.strays(first+i, 1)...))
+			r.fetched(r.batchOf(2, r.strays(first+i, 1)...))
 			tips[i%branches] = r.tips[2]
 		}
 		r.requireAll(r.idle(3*time.Second), r.strays(first, 2*branches))
@@ -109,24 +109,22 @@ func TestAStrayWaitsWhileTheNodeCannotLog(t *testing.T) {
 	for i := range 64 { // the disk syncs none of these
 		r.log(r.reading(self, 1+i))
 	}
-	r.tell(store(2), message.Message{Push: r.batchOf(2, r.strays(0, 1)...)})
-	r.wait(30*time.Second, center)
+	r.tell(message.Message{Push: r.batchOf(2, r.strays(0, 1)...)})
+	r.wait(30 * time.Second)
 	r.sync()
 	r.requireAll(r.idle(3*time.Second), r.strays(0, 1))
 }
 
-func TestANeighboursForgeriesTakeOnlyAPartOfTheLogAndTheLink(t *testing.T) {
-	for trip, most := range map[message.Trip]int{0: 80 << 10, far: 8 << 10} {
-		r := newRig(t)
-		forged := r.strays(0, 500)
-		for i := range forged {
-			forged[i] = append(forged[i], make([]byte, 400)...)
-		}
-		r.fetched(center, r.batchOf(2, forged...))
-		r.probe(center, trip, 0)
-		if bytes := len(slices.Concat(r.idle(10 * time.Second)...)); bytes < most/2 || bytes > most {
-			t.Errorf("with a trip of %v, it adopts %d bytes", trip, bytes)
-		}
+func TestANeighboursForgeriesTakeOnlyAPartOfTheLog(t *testing.T) {
+	const most = 80 << 10
+	r := newRig(t)
+	forged := r.strays(0, 500)
+	for i := range forged {
+		forged[i] = append(forged[i], make([]byte, 400)...)
+	}
+	r.fetched(r.batchOf(2, forged...))
+	if bytes := len(slices.Concat(r.idle(10 * time.Second)...)); bytes < most/2 || bytes > most {
+		t.Errorf("it adopts %d bytes", bytes)
 	}
 }
 
@@ -134,10 +132,10 @@ func TestOnlyReadingsOfANeighboursDataLogAreAdoptedLate(t *testing.T) {
 	r := newRig(t)
 	hurrying := r.reading(self, 1)
 	hurrying.HasReading = false
-	r.fetched(center, r.batchOf(2, r.seal(hurrying), r.strays(0, 1)[0][:14]))
-	r.fetched(center, r.batchOf(self, r.strays(1, 1)...))
+	r.fetched(r.batchOf(2, r.seal(hurrying), r.strays(0, 1)[0][:14]))
+	r.fetched(r.batchOf(self, r.strays(1, 1)...))
 	office := signedlog.Contents{Log: signedlog.Log{Subregion: 2, Office: true}, Parent: signedlog.Head{Incarnation: 1}, Entries: r.strays(2, 1)}
-	r.tell(center, message.Message{Push: signedlog.Sign(authority.Signer(), office)})
+	r.tell(message.Message{Push: signedlog.Sign(authority.Signer(), office)})
 	r.requireAll(r.idle(3*time.Second), nil)
 }
 
@@ -148,8 +146,8 @@ func TestAStrayThatIsPushedAgainGetsItsReceiptAgain(t *testing.T) {
 	r.confirm(r.log(x))
 	r.sent = nil
 	r.pushed(2, r.seal(x))
-	r.idle(2 * time.Second)
-	if r.count(func(s sent) bool { return s.to == store(2) && len(s.Receipts) == 1 }) != 1 {
+	r.idle(roster.BatchWait)
+	if r.count(func(s sent) bool { return s.Receipts != nil && s.Receipts.Peer == 2 && len(s.Receipts.List) == 1 }) != 1 {
 		t.Error("it does not")
 	}
 }
@@ -161,7 +159,7 @@ func TestAStartGoesBackOnlyAsFarAsItsMark(t *testing.T) {
 		"a mark after the stray": func(r *rig) {
 			r.idle(12 * time.Second)
 			own := r.status().Holdings[1]
-			r.tell(center, message.Message{Horizon: signedlog.Horizon{Log: own.Log, Floor: own.Vector, Time: r.now}.Sign(authority.Signer())})
+			r.tell(message.Message{Horizon: signedlog.Horizon{Log: own.Log, Floor: own.Vector, Time: r.now}.Sign(authority.Signer())})
 		},
 	} {
 		r := newRig(t)
@@ -197,9 +195,9 @@ func TestStraysWaitOnTheDiskAndNotInMemory(t *testing.T) {
 			if rivals {
 				clear(r.tips)
 			}
-			r.tell(center, message.Message{Push: r.batchOf(2, r.strays(500*i, 500)...)})
+			r.tell(message.Message{Push: r.batchOf(2, r.strays(500*i, 500)...)})
 		}
-		if r.wait(2*time.Second, center); r.node.LongestQueue() > 4096+500 {
+		if r.wait(2 * roster.BatchWait); r.node.LongestQueue() > 4096+500 {
 			t.Errorf("rivals: %v; %d wait in one queue", rivals, r.node.LongestQueue())
 		}
 	}

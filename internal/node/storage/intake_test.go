@@ -9,11 +9,8 @@ import (
 
 func TestAlarmingReadingsAreSealedAtOnceUntilAFloodSpendsTheRation(t *testing.T) {
 	r := newRig(t)
-	r.wait(3500*time.Millisecond, center)
-	x := r.reading(self, 0)
-	for i := 0; r.plan.Kind(x.Sensor) != roster.Pressure; i++ {
-		x = r.reading(self, i)
-	}
+	r.wait(3500 * time.Millisecond)
+	x := r.alarming(self)
 	sealed := func() (batches int) {
 		for _, s := range r.sent {
 			if s.Push != nil {
@@ -26,11 +23,11 @@ func TestAlarmingReadingsAreSealedAtOnceUntilAFloodSpendsTheRation(t *testing.T)
 	for i := range 200 {
 		x.Value = roster.Value(2000 + i)
 		r.node.Hear(r.now, r.seal(x))
-		r.wait(0, center)
+		r.wait(0)
 		if sealed() == i+1 {
 			atOnce++
 		}
-		r.wait(10*time.Millisecond, center)
+		r.wait(10 * time.Millisecond)
 	}
 	// Twenty are saved up, and two seconds bring eight more.
 	if atOnce < 20 || sealed() > 30 {

@@ -16,8 +16,7 @@ func confirms(replies []sent) bool {
 func TestABackupConfirmsOnlyWhatItHoldsAndWillKeep(t *testing.T) {
 	r := newRig(t)
 	push := func(b *signedlog.Batch) bool {
-		r.wait(10*time.Second, center) // so that no refusal is the ration's
-		r.tell(store(2), message.Message{Push: b})
+		r.tell(message.Message{Push: b})
 		return confirms(r.sync())
 	}
 	first, second, third := r.batchOf(2), r.batchOf(2), r.batchOf(2)
@@ -45,25 +44,13 @@ func TestABackupConfirmsOnlyWhatItHoldsAndWillKeep(t *testing.T) {
 	}
 }
 
-func TestABackupTakesNoBatchOver32KiB(t *testing.T) {
-	for kib, want := range map[int]bool{31: true, 33: false} {
-		r := newRig(t)
-		c := r.batchOf(2).Contents
-		c.Entries = slices.Repeat([][]byte{make([]byte, 1<<10)}, kib)
-		r.tell(store(2), message.Message{Push: signedlog.Sign(authority.Storage(2).Signer, c)})
-		if confirms(r.sync()) != want {
-			t.Errorf("%d KiB: confirmed is not %v", kib, want)
-		}
-	}
-}
-
 func TestFetchedBatchesAreSyncedToldOfAndAdopted(t *testing.T) {
 	r := newRig(t)
 	stray := r.seal(r.reading(self, 0))
 	first, second := r.batchOf(2, stray), r.batchOf(2)
 	before, syncs := r.status(), r.unsynced
-	fetch := r.tell(store(2), message.Message{Push: second})[0].Fetch
-	r.tell(store(2), message.Message{Batches: &message.Batches{Fetch: *fetch, Batches: []*signedlog.Batch{first, second, nil}}})
+	fetch := r.tell(message.Message{Push: second})[0].Fetch
+	r.tell(message.Message{Batches: &message.Batches{Fetch: *fetch, Batches: []*signedlog.Batch{first, second, nil}}})
 	if r.status().Version == before.Version || r.unsynced == syncs {
 		t.Errorf("the version is still %d, or the disk has had no sync", before.Version)
 	}
@@ -75,19 +62,20 @@ func TestFetchedBatchesAreSyncedToldOfAndAdopted(t *testing.T) {
 func TestOnlyTheAuthorityExpiresALog(t *testing.T) {
 	r := newRig(t)
 	b := r.log(r.reading(self, 0))
+	r.confirm(b)
 	h := signedlog.Horizon{Log: b.Log, Time: r.now, Floor: signedlog.Vector{b.Head}}
 	signs := func() bool {
-		q := &signedlog.Inquiry{Subregion: self, AsOf: signedlog.Vector{b.Head}, From: r.plan.Start, To: r.now, Values: signedlog.Everything}
-		return slices.ContainsFunc(r.tell(center, message.Message{Inquiry: q}), func(s sent) bool { return s.Answer != nil && s.Answer.Statement != nil })
+		q := signedlog.Inquiry{Subregion: self, AsOf: signedlog.Vector{b.Head}, From: r.plan.Start, To: r.now, Values: signedlog.Everything}
+		return slices.ContainsFunc(r.ask(q), func(s sent) bool { return s.Answer != nil && s.Answer.Statement != nil })
 	}
 	before := r.status()
-	r.tell(center, message.Message{Horizon: h.Sign(authority.Storage(2).Signer)})
-	r.tell(store(2), message.Message{Horizon: h.Sign(authority.Signer())})
-	r.tell(center, message.Message{Horizon: signedlog.Horizon{Log: signedlog.Log{Subregion: 6}, Time: r.now}.Sign(authority.Signer())})
+	r.tell(message.Message{Horizon: h.Sign(authority.Storage(2).Signer)})
+	r.tellFrom(message.StorageAddr(2), message.Message{Horizon: h.Sign(authority.Signer())})
+	r.tell(message.Message{Horizon: signedlog.Horizon{Log: signedlog.Log{Subregion: 6}, Time: r.now}.Sign(authority.Signer())})
 	if !signs() || r.status().Version != before.Version {
 		t.Fatal("it obeyed a forged horizon, a neighbour's, or another log's")
 	}
-	r.tell(center, message.Message{Horizon: h.Sign(authority.Signer())})
+	r.tell(message.Message{Horizon: h.Sign(authority.Signer())})
 	if signs() || r.status().Version == before.Version {
 		t.Fatal("it signs for a window that it has let expire, or does not tell of the expiry")
 	}
@@ -96,8 +84,9 @@ func TestOnlyTheAuthorityExpiresALog(t *testing.T) {
 func TestANodeThatHearsNoReportSaysSo(t *testing.T) {
 	r := newRig(t)
 	r.confirm(r.log(r.reading(self, 0)))
+	r.well()
 	well := r.status().Trouble
-	r.wait(10*time.Second, center)
+	r.wait(10 * time.Second)
 	if quiet := r.status().Trouble; well != message.Well || quiet != message.RadioQuiet {
 		t.Errorf("its trouble was %v, and then %v", well, quiet)
 	}

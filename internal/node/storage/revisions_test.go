@@ -25,69 +25,61 @@ func newRevisedRig(t *testing.T) *rig {
 	return r
 }
 
-func (r *rig) agree(peers ...message.Addr) {
-	for _, from := range peers {
-		r.tell(from, message.Message{Revisions: &revision.Note{Digest: r.revisions.State().Digest}})
-	}
+// agree has the leader say that it has the node's revisions, and whether it is current itself.
+func (r *rig) agree(current bool) {
+	r.tell(message.Message{Revisions: &revision.Note{Digest: r.revisions.State().Digest, Current: current}})
 }
 
 func (r *rig) rekey(node int) {
-	if err := r.revisions.Revise(rootKey, nil, revision.NewRekey(keys.Root{}, store(node).Process(), 1)); err != nil {
+	if err := r.revisions.Revise(rootKey, nil, revision.NewRekey(keys.Root{}, message.StorageAddr(node).Process(), 1)); err != nil {
 		r.Fatal(err)
 	}
 }
 
-func TestANodeAsksEachPartnerAndFollowerOnceForRevisions(t *testing.T) {
+func TestANodeAsksEachOfItsControlProcessesOnceForRevisions(t *testing.T) {
 	r := newRevisedRig(t)
 	r.plan.Sensors, r.plan.ShardSize, r.plan.Replicas = slices.Repeat([]int{200}, 12), 4, 1
+	r.sent, r.cut = nil, true
 	r.restart()
-	r.wait(0, center)
+	r.wait(0)
 	asked := map[message.Addr]int{}
 	for _, s := range r.sent {
 		if s.Revisions != nil {
 			asked[s.to]++
 		}
 	}
-	if !maps.Equal(asked, map[message.Addr]int{store(2): 1, store(4): 1, center: 1, {Role: message.Control, Index: 1}: 1}) {
+	if !maps.Equal(asked, map[message.Addr]int{center: 1, otherCenter: 1}) {
 		t.Errorf("it asks %v", asked)
 	}
 }
 
-func TestUntilTwoPeersHaveToldAllANodeGivesOnlySignsOfLife(t *testing.T) {
+func TestUntilACurrentControlProcessHasToldAllANodeGivesOnlySignsOfLife(t *testing.T) {
 	r := newRevisedRig(t)
-	r.node.Hear(r.now, nil)
-	r.wait(0, center)
-	if replies := r.tell(store(2), message.Message{Ping: 1}); len(replies) != 2 || replies[0].Revisions == nil || replies[1].Pong != 1 {
-		t.Errorf("a peer's first word brings %+v", replies)
-	}
-	r.tell(store(2), message.Message{Pong: r.now})
-	if replies := r.probe(center, 0, 0); replies[len(replies)-1].Status.Trouble != message.Well {
-		t.Error("a pong does not count")
-	}
 	b := r.batchOf(2)
-	for i, peer := range []message.Addr{store(2), store(2), store(4)} {
-		r.agree(peer)
-		r.tell(store(2), message.Message{Push: b})
-		if confirms(r.sync()) != (i == 2) {
-			t.Errorf("after %d notes, it is wrong about a push", i+1)
+	for _, current := range []bool{false, true} {
+		r.agree(current)
+		r.tell(message.Message{Push: b})
+		if confirms(r.sync()) != current || r.status() == nil {
+			t.Errorf("current %v: it is wrong about a push", current)
+		}
+		replies := r.tell(message.Message{Fetch: &message.Fetch{Log: b.Log}})
+		if reply := replies[len(replies)-1].Batches; (reply.Declined == message.NotYet) == current {
+			t.Errorf("current %v: a fetch brings %+v", current, reply)
 		}
 	}
 }
 
-func TestABatchUnderAReplacedKeyIsTakenOnlyFromTheControlCenter(t *testing.T) {
+// The control process that brings it may not have heard of the rekey, and may have met a thief.
+func TestABatchUnderAReplacedKeyIsKeptButGetsNoShares(t *testing.T) {
 	r := newRevisedRig(t)
 	r.rekey(2)
-	r.agree(center, store(4))
+	r.agree(true)
 	old := r.batchOf(2)
 	renewed := signedlog.Sign(keys.Root{}.Signer(2, 1), signedlog.Contents{Log: old.Log, Parent: signedlog.Head{Incarnation: 2}})
-	for i, step := range []struct {
-		from  message.Addr
-		batch *signedlog.Batch
-		taken bool
-	}{{store(2), old, false}, {store(2), renewed, true}, {center, old, true}} {
-		r.tell(step.from, message.Message{Push: step.batch})
-		if confirms(r.sync()) != step.taken {
-			t.Errorf("step %d: taken is not %v", i, step.taken)
+	for _, b := range []*signedlog.Batch{old, renewed} {
+		r.tell(message.Message{Push: b})
+		if confirms(r.sync()) != (b == renewed) || !r.status().Holdings[0].Vector.Contains(b.Head) {
+			t.Errorf("it is wrong about chain %d", b.Head.Incarnation)
 		}
 	}
 }
@@ -96,10 +88,10 @@ func TestABatchUnderAReplacedKeyIsTakenOnlyFromTheControlCenter(t *testing.T) {
 func TestReceiptsTurnToABackupThatHasBeenRekeyed(t *testing.T) {
 	r := newRevisedRig(t)
 	for i, want := range []int{2, 4} {
-		r.agree(center, store(2), store(4))
+		r.agree(true)
 		x := r.reading(self, i)
 		r.confirm(r.log(x))
-		if r.wait(time.Second, center); r.backupOf(x) != want {
+		if r.wait(time.Second); r.backupOf(x) != want {
 			t.Errorf("receipt %d has the share of %d", i, r.backupOf(x))
 		}
 		r.rekey(4)
@@ -112,8 +104,8 @@ func TestANodeJoinsARestoredNetworkOnlyAtAControlProcesssWord(t *testing.T) {
 	if err := restored.Revise(rootKey, nil, revision.NewRestore(restored.State(), 0)); err != nil {
 		t.Fatal(err)
 	}
-	for _, from := range []message.Addr{store(1), center} {
-		r.tell(from, message.Message{Revisions: &revision.Note{Revisions: restored.State().Signed()}})
+	for _, from := range []message.Addr{message.StorageAddr(1), center} {
+		r.tellFrom(from, message.Message{Revisions: &revision.Note{Revisions: restored.State().Signed()}})
 		if joined := r.revisions.State().Era != 0; joined != (from == center) {
 			t.Errorf("told by %v, it has joined: %v", from, joined)
 		}

@@ -19,24 +19,26 @@ import (
 const self = 3
 
 var (
-	authority = keys.Authority{Secret: keys.Secret{1}}
-	center    = message.Addr{Role: message.Control}
+	authority           = keys.Authority{Secret: keys.Secret{1}}
+	center, otherCenter = message.ControlAddr(0), message.ControlAddr(1)
 )
-
-func store(i int) message.Addr { return message.Addr{Role: message.Storage, Index: i} }
 
 type sent struct {
 	to message.Addr
 	*message.Message
 }
 
-// rig is one storage node, with the test in the place of all its peers.
+// rig is one storage node, with the test in the place of the control center.
 type rig struct {
 	*testing.T
 	plan *roster.Plan
 	node *storage.Node
 	disk *disk.Memory
 	now  roster.Time
+	// leader probes the node each second that the test waits, unless cut is set.
+	leader  message.Addr
+	probeAt roster.Time
+	cut     bool
 
 	sent     []sent
 	receipts []report.Receipt
@@ -54,7 +56,7 @@ func newRig(t *testing.T) *rig {
 	if err != nil {
 		t.Fatal(err)
 	}
-	r := &rig{T: t, plan: plan, now: plan.Start.Add(time.Hour), tips: map[int]signedlog.Head{}}
+	r := &rig{T: t, plan: plan, leader: center, now: plan.Start.Add(time.Hour), tips: map[int]signedlog.Head{}}
 	r.become(self)
 	return r
 }
@@ -66,13 +68,31 @@ func (r *rig) open(index int) (err error) {
 		Incarnation: signedlog.Incarnation(r.now), Disk: r.disk, Out: r, Hail: r.hail, Revisions: r.revisions,
 		Air: func(_ roster.Time, receipts []report.Receipt) { r.receipts = append(r.receipts, receipts...) },
 	})
+	if err == nil {
+		r.lead()
+	}
 	return err
 }
 
 func (r *rig) Send(to message.Addr, m *message.Message) { r.sent = append(r.sent, sent{to, m}) }
 
-// tell returns what the node sends at once in reply to a message.
-func (r *rig) tell(from message.Addr, m message.Message) []sent {
+func (r *rig) count(is func(sent) bool) int {
+	return len(slices.DeleteFunc(slices.Clone(r.sent), func(s sent) bool { return !is(s) }))
+}
+
+// lead has the leader probe the node, and forgets the reply.
+func (r *rig) lead() {
+	if r.probeAt = r.now.Add(time.Second); !r.cut {
+		before := len(r.sent)
+		replies := r.tell(message.Message{Probe: new(message.Probe)})
+		r.sent = r.sent[:before+len(slices.DeleteFunc(replies, func(s sent) bool { return s.Status != nil }))]
+	}
+}
+
+// tell returns what the node sends at once in reply to its leader's message.
+func (r *rig) tell(m message.Message) []sent { return r.tellFrom(r.leader, m) }
+
+func (r *rig) tellFrom(from message.Addr, m message.Message) []sent {
 	before := len(r.sent)
 	r.node.Receive(r.now, from, &m)
 	return r.sent[before:]
@@ -86,19 +106,21 @@ func (r *rig) sync() []sent {
 	return r.sent[before:]
 }
 
-// wait lets time pass, and returns the batches that the node sent meanwhile to one peer.
-func (r *rig) wait(d time.Duration, to message.Addr) (pushed []*signedlog.Batch) {
+// wait lets time pass, and returns the batches that the node sent meanwhile to its leader.
+func (r *rig) wait(d time.Duration) (pushed []*signedlog.Batch) {
 	before, end := len(r.sent), r.now.Add(d)
-	for ticks := 0; r.node.Due() <= end; ticks++ {
+	for ticks := 0; min(r.node.Due(), r.probeAt) <= end; ticks++ {
 		if ticks > 1000 {
 			r.Fatal("the node spins")
 		}
-		r.now = max(r.now, r.node.Due())
+		if r.now = max(r.now, min(r.node.Due(), r.probeAt)); r.now >= r.probeAt {
+			r.lead()
+		}
 		r.node.Tick(r.now)
 	}
 	r.now = end
 	for _, s := range r.sent[before:] {
-		if s.to == to && s.Push != nil {
+		if s.to == r.leader && s.Push != nil {
 			pushed = append(pushed, s.Push)
 		}
 	}
@@ -123,11 +145,8 @@ func (r *rig) log(reports ...*report.Report) *signedlog.Batch {
 
 // next waits for the node's next batch, or nil.
 func (r *rig) next() *signedlog.Batch {
-	earlier := slices.Clone(r.sent)
-	for _, b := range r.wait(time.Second, store(2)) {
-		if !slices.ContainsFunc(earlier, func(s sent) bool { return s.Push == b }) {
-			return b
-		}
+	if pushed := r.wait(roster.BatchWait); pushed != nil {
+		return pushed[0]
 	}
 	return nil
 }
@@ -137,9 +156,9 @@ func share(node int, encoded []byte) keys.Tag {
 	return report.IDOf(encoded).Share(authority.Storage(node).Ring().For(id))
 }
 
-// stored is a backup's word that it has synced a batch.
+// stored is a backup's word that it has synced a batch, as the leader passes it on.
 func stored(backup int, b *signedlog.Batch) message.Message {
-	s := &message.Stored{Log: b.Log, Head: b.Head}
+	s := &message.Stored{Log: b.Log, Head: b.Head, Peer: backup}
 	for _, entry := range b.Entries {
 		s.Shares = append(s.Shares, share(backup, entry))
 	}
@@ -148,8 +167,8 @@ func stored(backup int, b *signedlog.Batch) message.Message {
 
 func (r *rig) confirm(b *signedlog.Batch) {
 	r.sync()
-	r.tell(store(2), stored(2, b))
-	r.tell(store(4), stored(4, b))
+	r.tell(stored(2, b))
+	r.tell(stored(4, b))
 }
 
 // backupOf returns the node whose share is in the last receipt for a report, or -1 if it has none.
@@ -174,8 +193,12 @@ func (r *rig) batchOf(neighbour int, entries ...[]byte) *signedlog.Batch {
 	return b
 }
 
-func (r *rig) status() *message.Status {
-	return r.tell(center, message.Message{Probe: &message.Probe{Now: r.now}})[0].Status
+func (r *rig) status() *message.Status { return r.since(0) }
+
+// since returns the reply to a probe that names a version.
+func (r *rig) since(version uint32) *message.Status {
+	replies := r.tell(message.Message{Probe: &message.Probe{Now: r.now, Version: version}})
+	return replies[slices.IndexFunc(replies, func(s sent) bool { return s.Status != nil })].Status
 }
 
 // restart begins the node's next incarnation.
@@ -186,45 +209,23 @@ func (r *rig) restart() {
 	}
 }
 
-// pushed has a neighbour push its next batch, and the disk sync.
+// pushed has the leader push a neighbour's next batch, and the disk sync.
 func (r *rig) pushed(neighbour int, entries ...[]byte) *signedlog.Batch {
 	b := r.batchOf(neighbour, entries...)
-	r.tell(store(neighbour), message.Message{Push: b})
+	r.tell(message.Message{Push: b})
 	r.sync()
 	return b
 }
 
 // idle lets time pass, with a disk that syncs and backups that confirm. It returns the entries logged meanwhile.
 func (r *rig) idle(d time.Duration) (logged [][]byte) {
-	seen := map[*signedlog.Batch]bool{}
 	for end := r.now.Add(d); r.now < end; {
-		for _, b := range r.wait(250*time.Millisecond, store(2)) {
-			if !seen[b] {
-				seen[b], logged = true, append(logged, b.Entries...)
-			}
+		for _, b := range r.wait(250 * time.Millisecond) {
+			logged = append(logged, b.Entries...)
 			r.confirm(b)
 		}
 	}
 	return logged
-}
-
-// far is the round trip of a backhaul, and late a delay on it that shows it to be overfull.
-const (
-	far  = message.Trip(160 * time.Millisecond)
-	late = time.Second
-)
-
-func (r *rig) probe(from message.Addr, trip message.Trip, lateBy time.Duration) []sent {
-	return r.tell(from, message.Message{Probe: &message.Probe{Trip: trip, Late: lateBy}})
-}
-
-// fill puts the uplink, if it is paced, far behind its pace.
-func (r *rig) fill() {
-	for i := range 600 {
-		x := r.reading(self, 199)
-		x.Value, x.X = roster.Value(i), 255
-		r.node.Hear(r.now, r.seal(x))
-	}
 }
 
 // record returns the first batch of a subregion's office log.
@@ -240,4 +241,19 @@ func (r *rig) become(index int) {
 	if err := r.open(index); err != nil {
 		r.Fatal(err)
 	}
+}
+
+// alarming returns a reading of the node's own subregion that must not wait.
+func (r *rig) alarming(subregion int) *report.Report {
+	for i := 0; ; i++ {
+		if x := r.reading(subregion, i); r.plan.Kind(x.Sensor) == roster.Pressure {
+			x.Value = 2000
+			return x
+		}
+	}
+}
+
+// ask returns the node's answer to an inquiry, after anything else that it sends.
+func (r *rig) ask(q signedlog.Inquiry) []sent {
+	return r.tell(message.Message{Inquiry: &message.Inquiry{Inquiry: q}})
 }

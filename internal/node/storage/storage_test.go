@@ -9,53 +9,56 @@ import (
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/segment"
 	"example.com/levee/internal/proto/signedlog"
 )
 
-func TestOnlyTheControlCenterIsAnswered(t *testing.T) {
-	r := newRig(t)
-	for _, m := range []message.Message{{Probe: &message.Probe{}}, {Inquiry: &signedlog.Inquiry{Subregion: self, Values: signedlog.Everything}}} {
-		if len(r.tell(store(2), m)) != 0 || len(r.tell(center, m)) != 1 {
-			t.Errorf("%+v", m)
-		}
-	}
-	if reply := r.tell(center, message.Message{Inquiry: &signedlog.Inquiry{Subregion: 6}}); len(reply) != 1 || reply[0].Answer.Statement != nil {
-		t.Errorf("about a log that it does not hold, it said %+v", reply)
-	}
-}
-
-func TestOnlyPartnersAreHeard(t *testing.T) {
-	receipts := make([]report.Receipt, signedlog.MaxEntries)
-	for from, heard := range map[message.Addr]bool{store(2): true, store(4): true, store(self): false, store(6): false, {Role: message.Radio, Index: 2}: false} {
+func TestOnlyTheControlCenterIsHeard(t *testing.T) {
+	for from, heard := range map[message.Addr]bool{center: true, message.StorageAddr(2): false, {Role: message.Radio}: false} {
 		r := newRig(t)
-		r.tell(from, message.Message{Receipts: append(receipts, report.Receipt{})}) // too many
-		r.tell(from, message.Message{Receipts: receipts})
-		if got := len(r.receipts); heard && got != len(receipts) || !heard && got != 0 {
-			t.Errorf("%v had %d receipts put on the air", from, got)
+		for _, m := range []message.Message{
+			{Probe: new(message.Probe)},
+			{Inquiry: &message.Inquiry{Inquiry: signedlog.Inquiry{Subregion: self, Values: signedlog.Everything}}},
+			{Push: r.batchOf(2)},
+			{Fetch: &message.Fetch{Log: signedlog.Log{Subregion: self}}},
+			{Receipts: &message.Receipts{List: make([]report.Receipt, 1)}},
+			{SegmentRequest: new(segment.Request)},
+		} {
+			r.receipts = nil
+			if acts := len(r.tellFrom(from, m)) + len(r.sync()) + len(r.receipts); acts > 1 || (acts == 1) != heard {
+				t.Errorf("from %v, %+v brings %d replies", from, m, acts)
+			}
 		}
+	}
+	if reply := newRig(t).ask(signedlog.Inquiry{Subregion: 6}); len(reply) != 1 || reply[0].Answer.Statement != nil {
+		t.Errorf("about a log that it does not hold, it said %+v", reply)
 	}
 }
 
 func TestAReceiptNeedsABackupsWordForThatVeryBatch(t *testing.T) {
 	for name, spoil := range map[string]func(*message.Stored, *message.Addr){
-		"from a control process": func(_ *message.Stored, from *message.Addr) { from.Role = message.Control },
-		"for another log":        func(s *message.Stored, _ *message.Addr) { s.Log.Office = true },
-		"for another batch":      func(s *message.Stored, _ *message.Addr) { s.Head.Seq++ },
-		"with too few shares":    func(s *message.Stored, _ *message.Addr) { s.Shares = s.Shares[:1] },
+		"not by way of control": func(_ *message.Stored, from *message.Addr) { *from = message.StorageAddr(2) },
+		"from no backup":        func(s *message.Stored, _ *message.Addr) { s.Peer = 1 },
+		"for a rival":           func(s *message.Stored, _ *message.Addr) { s.Head.Hash[0]++ },
+		"for another log":       func(s *message.Stored, _ *message.Addr) { s.Log.Office = true },
+		"for another batch":     func(s *message.Stored, _ *message.Addr) { s.Head.Seq++ },
+		"with too few shares":   func(s *message.Stored, _ *message.Addr) { s.Shares = s.Shares[:1] },
 	} {
 		r := newRig(t)
 		x := r.reading(self, 0)
 		b := r.log(x, r.reading(self, 1))
 		r.sync()
-		m, from := stored(2, b), store(2)
+		m, from := stored(2, b), center
 		spoil(m.Stored, &from)
-		r.tell(from, m)
-		if again := r.wait(3*time.Second, store(4)); len(r.receipts) > 0 || len(again) != 3 {
+		r.tellFrom(from, m)
+		if again := r.wait(3 * time.Second); len(r.receipts) > 0 || len(again) > 0 {
 			t.Fatalf("%s: receipts %v, and the batch went %d times more", name, r.receipts, len(again))
 		}
-		r.tell(store(4), stored(4, b))
-		r.tell(store(4), stored(2, b)) // a backup cannot take back its shares
-		if r.wait(time.Second, center); r.backupOf(x) != 4 {
+		r.tell(stored(4, b))
+		recanted := stored(2, b)
+		recanted.Stored.Peer = 4
+		r.tell(recanted) // a backup cannot take back its shares
+		if r.wait(time.Second); r.backupOf(x) != 4 {
 			t.Errorf("%s: no receipt with the other backup's share", name)
 		}
 	}
@@ -67,9 +70,9 @@ func TestReceiptsLeaveAsSoonAsAllDisksHaveSynced(t *testing.T) {
 		x := r.reading(self, 0)
 		b := r.log(x)
 		if ownDiskLast {
-			r.tell(store(2), stored(2, b))
-			r.tell(store(4), stored(4, b))
-			if again := r.wait(3*time.Second, store(2)); len(r.receipts) > 0 || len(again) > 0 {
+			r.tell(stored(2, b))
+			r.tell(stored(4, b))
+			if again := r.wait(3 * time.Second); len(r.receipts) > 0 || len(again) > 0 {
 				t.Fatalf("before its own disk had synced: receipts %v, %d more sendings", r.receipts, len(again))
 			}
 			r.sync()
@@ -94,7 +97,7 @@ func TestARepeatedReportIsAnsweredButLoggedOnce(t *testing.T) {
 		t.Fatalf("%d receipts", len(r.receipts))
 	}
 	// The memory of reports is bounded.
-	if r.wait(2*time.Minute, center); r.log(x) == nil {
+	if r.wait(2 * time.Minute); r.log(x) == nil {
 		t.Error("it remembers a report for minutes")
 	}
 }
@@ -104,8 +107,8 @@ func TestAReportThatNoBackupConfirmedIsLoggedAgain(t *testing.T) {
 	x := r.reading(self, 0)
 	r.log(x)
 	r.sync()
-	r.wait(25*time.Second, center)
-	if again := r.wait(5*time.Second, store(2)); len(again) > 0 {
+	r.wait(25 * time.Second)
+	if again := r.tellFrom(otherCenter, message.Message{Probe: new(message.Probe)}); len(again) > 1 {
 		t.Fatal("it never gives up on a batch")
 	}
 	r.confirm(r.log(x))
@@ -185,17 +188,15 @@ func TestUrgentReportsWaitLeastAndFullBatchesNotAtAll(t *testing.T) {
 		"hurrying witnesses":  {func(x *report.Report) { x.HasReading = false }, 1, true},
 	} {
 		r := newRig(t)
-		r.wait(3500*time.Millisecond, center)
-		x := r.reading(self, 0)
-		for i := 0; r.plan.Kind(x.Sensor) != roster.Pressure; i++ {
-			x = r.reading(self, i)
-		}
+		r.wait(3500 * time.Millisecond)
+		x := r.alarming(self)
+		x.Value = 400
 		tc.change(x)
 		for i := range tc.count {
 			x.X, x.Y = uint8(i), uint8(i>>8)
 			r.node.Hear(r.now, r.seal(x))
 		}
-		r.wait(900*time.Millisecond, center)
+		r.wait(900 * time.Millisecond)
 		if pushed := slices.ContainsFunc(r.sent, func(s sent) bool { return s.Push != nil }); pushed != tc.urgent {
 			t.Errorf("%s: sent early is %v", name, pushed)
 		}
@@ -206,16 +207,11 @@ func TestABackupSharesOnlyForItsPrimarysOwnSyncedReports(t *testing.T) {
 	r := newRig(t)
 	own, stray := r.seal(r.reading(2, 0)), r.seal(r.reading(1, 0))
 	b := r.batchOf(2, own, stray, []byte("noise"))
-	r.tell(store(4), message.Message{Push: b})
-	r.tell(store(2), message.Message{Push: r.batchOf(6, own)})
-	if replies := r.sync(); len(replies) > 0 {
-		t.Fatalf("it confirmed a batch from the wrong node, or of a log that it does not hold: %+v", replies[0].Message)
-	}
-	if early := r.tell(store(2), message.Message{Push: b}); len(early) > 0 {
+	if early := r.tell(message.Message{Push: b}); len(early) > 0 {
 		t.Fatalf("before the sync it sent %+v", early[0].Message)
 	}
 	replies := r.sync()
-	if len(replies) != 1 || replies[0].to != store(2) || !slices.Equal(replies[0].Stored.Shares, []keys.Tag{share(self, own), 0, 0}) {
+	if len(replies) != 1 || replies[0].to != center || replies[0].Stored.Peer != 2 || !slices.Equal(replies[0].Stored.Shares, []keys.Tag{share(self, own), 0, 0}) {
 		t.Fatalf("replies: %+v", replies)
 	}
 }
@@ -223,7 +219,7 @@ func TestABackupSharesOnlyForItsPrimarysOwnSyncedReports(t *testing.T) {
 func TestAMissingBatchIsFetchedAtOnce(t *testing.T) {
 	r := newRig(t)
 	r.batchOf(2)
-	if replies := r.tell(store(2), message.Message{Push: r.batchOf(2)}); len(replies) != 1 || replies[0].Fetch == nil {
+	if replies := r.tell(message.Message{Push: r.batchOf(2)}); len(replies) != 1 || replies[0].Fetch == nil {
 		t.Errorf("replies: %+v", replies)
 	}
 }
@@ -234,7 +230,7 @@ func TestReportsInANeighboursLogAreAdopted(t *testing.T) {
 	hurrying.HasReading, hurryingBeyond.HasReading = false, false
 	adopted := [][]byte{r.seal(own), r.seal(hurrying), r.seal(beyond)}
 	others := [][]byte{r.seal(hurryingBeyond), r.seal(r.reading(2, 0)), []byte("noise")}
-	r.tell(store(2), message.Message{Push: r.batchOf(2, slices.Concat(others, adopted)...)})
+	r.tell(message.Message{Push: r.batchOf(2, slices.Concat(others, adopted)...)})
 	b := r.next()
 	if b == nil || !slices.EqualFunc(b.Entries, adopted, slices.Equal) {
 		t.Fatalf("it logged %+v", b)
@@ -242,7 +238,7 @@ func TestReportsInANeighboursLogAreAdopted(t *testing.T) {
 	// The receipts go out through the gateway that heard the reports.
 	r.confirm(b)
 	last := r.sent[len(r.sent)-1]
-	if last.to != store(2) || len(last.Receipts) != 2 || len(r.receipts) != 1 || !r.receipts[0].Custody {
+	if last.Receipts.Peer != 2 || len(last.Receipts.List) != 2 || len(r.receipts) != 1 || !r.receipts[0].Custody {
 		t.Fatalf("sent %+v to %v, and put %+v on the air", last.Receipts, last.to, r.receipts)
 	}
 	if r.log(own); r.backupOf(own) < 0 {
@@ -253,7 +249,7 @@ func TestReportsInANeighboursLogAreAdopted(t *testing.T) {
 func TestAdoptionSurvivesARestartAndLogsNothingTwice(t *testing.T) {
 	r := newRig(t)
 	push := func(x *report.Report) {
-		r.tell(store(2), message.Message{Push: r.batchOf(2, r.seal(x))})
+		r.tell(message.Message{Push: r.batchOf(2, r.seal(x))})
 		r.sync()
 	}
 	r.confirm(r.log(r.reading(self, 5)))
@@ -275,7 +271,7 @@ func TestAStalledDiskTakesOnBoundedWork(t *testing.T) {
 	const tries = 300
 	logged := 0
 	for i := range tries {
-		r.tell(store(2), message.Message{Push: r.batchOf(2)})
+		r.tell(message.Message{Push: r.batchOf(2)})
 		if r.log(r.reading(self, i%100)) != nil {
 			logged++
 		}
@@ -288,79 +284,6 @@ func TestAStalledDiskTakesOnBoundedWork(t *testing.T) {
 	}
 }
 
-func TestAPartnerAtWireSpeedGetsOnlyItsShare(t *testing.T) {
-	const flood = 5000
-	for name, m := range map[string]func(*rig) message.Message{
-		"pushes": func(r *rig) message.Message { return message.Message{Push: r.batchOf(2)} },
-		"fetches": func(*rig) message.Message {
-			return message.Message{Fetch: &message.Fetch{Log: signedlog.Log{Subregion: self}}}
-		},
-		"receipts": func(*rig) message.Message { return message.Message{Receipts: make([]report.Receipt, 1)} },
-	} {
-		r := newRig(t)
-		for range flood {
-			r.tell(store(2), m(r))
-			r.sync()
-		}
-		if done := len(r.sent) + len(r.receipts); done == 0 || done >= flood {
-			t.Errorf("%s: it acted on %d", name, done)
-		}
-		x := r.reading(self, 0)
-		if r.confirm(r.log(x)); r.backupOf(x) < 0 {
-			t.Errorf("%s: its own reports get no receipt", name)
-		}
-	}
-}
-
-func TestBatchesGoToControlProcessesThatStillProbe(t *testing.T) {
-	r := newRig(t)
-	other := message.Addr{Role: message.Control, Index: 1}
-	r.tell(other, message.Message{Probe: &message.Probe{}})
-	for range 12 {
-		r.status()
-		r.wait(time.Second, center)
-	}
-	b := r.log(r.reading(self, 0))
-	got := func(to message.Addr) bool {
-		return slices.ContainsFunc(r.sent, func(s sent) bool { return s.to == to && s.Push == b })
-	}
-	if !got(center) || got(other) {
-		t.Errorf("the one that probes got it: %v; the one that stopped: %v", got(center), got(other))
-	}
-}
-
-func TestAStatusNamesTheLogsWheneverTheyMayHaveChanged(t *testing.T) {
-	r := newRig(t)
-	last := r.status()
-	probe := func() *message.Status {
-		last = r.tell(center, message.Message{Probe: &message.Probe{Incarnation: last.Incarnation, Version: last.Version}})[0].Status
-		return last
-	}
-	r.log(r.reading(self, 0))
-	if len(probe().Holdings) != 1 || probe().Holdings != nil {
-		t.Fatal("a new batch must be told of, once")
-	}
-	last.Incarnation++
-	if len(probe().Holdings) != 1 {
-		t.Fatal("the version of another start was taken for this one's")
-	}
-}
-
-func TestPartnersAreOfferedTheLogs(t *testing.T) {
-	r := newRig(t)
-	r.log(r.reading(self, 0))
-	r.wait(10*time.Second, center)
-	offers := map[message.Addr]int{}
-	for _, s := range r.sent {
-		if s.Offer != nil {
-			offers[s.to]++
-		}
-	}
-	if len(offers) != 2 || offers[store(2)] != 5 || offers[store(4)] != 5 {
-		t.Errorf("offers: %v", offers)
-	}
-}
-
 func TestAnotherNodesDiskIsRefused(t *testing.T) {
 	r := newRig(t)
 	if err := r.open(1); err == nil {
@@ -368,14 +291,14 @@ func TestAnotherNodesDiskIsRefused(t *testing.T) {
 	}
 }
 
-func TestSharesFromAPartnerThatIsNoBackupAreIgnored(t *testing.T) {
+func TestSharesFromANeighbourThatIsNoBackupAreIgnored(t *testing.T) {
 	r := newRig(t)
 	r.become(2) // it backs up 0, but its own backups are 1 and 3
 	r.node.Hear(r.now, r.seal(r.reading(2, 0)))
-	b := r.wait(time.Second, store(1))[0]
+	b := r.next()
 	r.sync()
-	r.tell(store(0), stored(0, b))
-	if r.wait(time.Second, center); len(r.receipts) > 0 {
+	r.tell(stored(0, b))
+	if r.wait(time.Second); len(r.receipts) > 0 {
 		t.Error("a receipt rests on them")
 	}
 }
@@ -385,8 +308,8 @@ func TestOneBackupsSharesWaitOnlyAMomentForTheOthers(t *testing.T) {
 	x := r.reading(self, 0)
 	b := r.log(x)
 	r.sync()
-	r.tell(store(4), stored(4, b))
-	if r.wait(100*time.Millisecond, center); r.backupOf(x) != 4 {
+	r.tell(stored(4, b))
+	if r.wait(100 * time.Millisecond); r.backupOf(x) != 4 {
 		t.Error("there is no receipt")
 	}
 }
@@ -399,7 +322,7 @@ func TestEachResendGetsTheOtherBackupsShareAndWitnessReportsAreNoResends(t *test
 		hasReading bool
 		backup     int
 	}{{0, true, 2}, {0, false, 2}, {40 * time.Second, true, 4}, {0, true, 2}} {
-		r.wait(step.after, center)
+		r.wait(step.after)
 		x.Attempt, x.HasReading = uint8(i), step.hasReading
 		if r.confirm(r.log(x)); r.backupOf(x) != step.backup {
 			t.Errorf("sending %d gets the share of %d", i, r.backupOf(x))
@@ -411,31 +334,15 @@ func TestASteadyStreamOfReportsDoesNotPutOffItsBatch(t *testing.T) {
 	r := newRig(t)
 	r.hail = func() {}
 	r.restart()
-	r.wait(0, center)
+	r.wait(0)
 	pushed := 0
 	for i := range 10 {
-		r.now = r.now.Add(100 * time.Millisecond)
+		r.now = r.now.Add(roster.BatchWait / 10)
 		r.node.Hear(r.now, r.seal(r.reading(self, i)))
-		pushed += len(r.wait(0, store(2)))
+		pushed += len(r.wait(0))
 	}
-	if pushed > 0 || len(r.wait(100*time.Millisecond, store(2))) != 1 {
-		t.Error("the batch does not leave a second after its first report")
-	}
-}
-
-func TestTheControlCentersPushOfALogThatIsNotHeldIsIgnored(t *testing.T) {
-	r := newRig(t)
-	if len(r.tell(center, message.Message{Push: r.batchOf(0)}))+len(r.sync()) > 0 {
-		t.Error("it answers")
-	}
-}
-
-func TestPartnersOnBothSidesOfAnEndAreOfferedTheLogs(t *testing.T) {
-	r := newRig(t)
-	r.become(4) // it backs up the last subregion, 6
-	r.pushed(5)
-	if r.wait(0, center); r.count(func(s sent) bool { return s.Offer != nil }) != 3 {
-		t.Errorf("it sends %+v", r.sent)
+	if pushed > 0 || len(r.wait(roster.BatchWait/10)) != 1 {
+		t.Error("the batch does not leave one wait after its first report")
 	}
 }
 

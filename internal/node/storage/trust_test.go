@@ -2,7 +2,6 @@ package storage_test
 
 import (
 	"testing"
-	"time"
 
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
@@ -11,34 +10,31 @@ import (
 )
 
 // put sends the node a whole segment of its own subregion.
-func (r *rig) put(from message.Addr, last roster.Period) segment.ID {
+func (r *rig) put(last roster.Period) segment.ID {
 	signed := []byte("sealed")
 	id := segment.Interval{Subregion: self, Last: last}.IDOf(signed)
-	r.tell(from, message.Message{SegmentRequest: &segment.Request{Put: &segment.Piece{ID: id, Size: len(signed), Bytes: signed}}})
+	r.tell(message.Message{SegmentRequest: &segment.Request{Put: &segment.Piece{ID: id, Size: len(signed), Bytes: signed}}})
 	return id
 }
 
 func (r *rig) keeps(id segment.ID) bool { return segment.Store{Disk: r.disk}.Has(id) }
 
-func TestASegmentComesOnlyFromTheControlCenterAndIsShownOnlyOnceSynced(t *testing.T) {
+func TestASegmentIsShownOnlyOnceSynced(t *testing.T) {
 	r := newRig(t)
-	if r.keeps(r.put(store(2), 9)) {
-		t.Error("a neighbour has stored a segment")
-	}
-	check := message.Message{SegmentRequest: &segment.Request{Check: &segment.Check{ID: r.put(center, 9)}}}
-	if early, synced := r.tell(center, check), r.sync(); len(early) != 0 || len(synced) != 1 || synced[0].SegmentReply.Fingerprint == nil {
+	check := message.Message{SegmentRequest: &segment.Request{Check: &segment.Check{ID: r.put(9)}}}
+	if early, synced := r.tell(check), r.sync(); len(early) != 0 || len(synced) != 1 || synced[0].SegmentReply.Fingerprint == nil {
 		t.Errorf("it sends %+v, and after the sync %+v", early, synced)
 	}
 }
 
 func TestSegmentsExpireByTheTimeOfAGenuineHorizon(t *testing.T) {
 	r := newRig(t)
-	old, kept := r.put(center, 9), r.put(center, 10)
+	old, kept := r.put(9), r.put(10)
 	h := signedlog.Horizon{Log: signedlog.Log{Subregion: self}, Time: r.plan.PeriodStart(10)}
-	if r.tell(center, message.Message{Horizon: h.Sign(authority.Storage(2).Signer)}); !r.keeps(old) {
+	if r.tell(message.Message{Horizon: h.Sign(authority.Storage(2).Signer)}); !r.keeps(old) {
 		t.Error("a forged horizon was obeyed")
 	}
-	if r.tell(center, message.Message{Horizon: h.Sign(authority.Signer())}); r.keeps(old) || !r.keeps(kept) {
+	if r.tell(message.Message{Horizon: h.Sign(authority.Signer())}); r.keeps(old) || !r.keeps(kept) {
 		t.Errorf("it keeps the old one: %v, the later one: %v", r.keeps(old), r.keeps(kept))
 	}
 }
@@ -47,56 +43,26 @@ func TestSegmentsExpireByTheTimeOfAGenuineHorizon(t *testing.T) {
 func TestANodeSignsOnlyFromTheLogThatIsAskedAbout(t *testing.T) {
 	r := newRig(t)
 	held, unseen := r.batchOf(2), r.batchOf(2)
-	r.tell(store(2), message.Message{Push: held})
+	r.tell(message.Message{Push: held})
 	ask := func(asOf signedlog.Head) []sent {
-		return r.tell(center, message.Message{Inquiry: &signedlog.Inquiry{Subregion: 2, AsOf: signedlog.Vector{asOf}, To: r.now, Values: signedlog.Everything}})
+		return r.ask(signedlog.Inquiry{Subregion: 2, AsOf: signedlog.Vector{asOf}, To: r.now, Values: signedlog.Everything})
 	}
 	if ask(held.Head)[0].Answer.Statement == nil || ask(unseen.Head)[0].Answer.Statement != nil {
 		t.Error("it does not sign for just what it holds")
 	}
-	r.tell(center, message.Message{Horizon: signedlog.Horizon{Log: held.Log, Floor: signedlog.Vector{held.Head}}.Sign(authority.Signer())})
+	r.tell(message.Message{Horizon: signedlog.Horizon{Log: held.Log, Floor: signedlog.Vector{held.Head}}.Sign(authority.Signer())})
 	if replies := ask(held.Head); len(replies) != 2 || replies[0].Horizon == nil || replies[1].Answer.Statement != nil {
 		t.Errorf("it does not show its leave and refuse: %+v", replies)
 	}
 }
 
-func TestWhatAPartnerSaysOfALogThatIsNotHeldIsIgnored(t *testing.T) {
+func TestWhatIsSaidOfALogThatIsNotHeldIsIgnored(t *testing.T) {
 	r := newRig(t)
 	foreign := r.batchOf(0)
 	fetch := message.Fetch{Log: foreign.Log}
 	for _, m := range []message.Message{{Push: foreign}, {Fetch: &fetch}, {Offer: []message.Holding{{Log: foreign.Log}}}, {Batches: &message.Batches{Fetch: fetch}}} {
-		if replies := r.tell(store(2), m); len(replies) > 0 {
+		if len(r.tell(m))+len(r.sync()) > 0 {
 			t.Errorf("it answers %+v", m)
 		}
-	}
-}
-
-func TestOnlyABackupThatStoresCountsAsOne(t *testing.T) {
-	r := newRig(t)
-	// trouble lets seconds pass, in which the radio is busy, the disk syncs, and one node answers pings.
-	trouble := func(seconds, from int, skew time.Duration) message.Trouble {
-		for i := range 10 * seconds {
-			before := len(r.sent)
-			r.node.Hear(r.now, []byte{byte(i)})
-			r.wait(100*time.Millisecond, center)
-			r.sync()
-			for _, s := range r.sent[before:] {
-				if s.Ping != 0 {
-					r.tell(store(from), message.Message{Pong: s.Ping.Add(skew)})
-				}
-			}
-		}
-		return r.tell(center, message.Message{Probe: &message.Probe{}})[0].Status.Trouble
-	}
-	if trouble(5, 1, 0) != message.NoBackup || trouble(5, 2, time.Hour) != message.NoBackup || trouble(5, 2, 0) != message.Well {
-		t.Error("only a backup's reply to a ping that was sent should count")
-	}
-	r.log(r.reading(self, 0))
-	if trouble(10, 2, 0) != message.NoBackup {
-		t.Error("a backup that stores nothing counts")
-	}
-	r.confirm(r.log(r.reading(self, 1)))
-	if trouble(10, 2, 0) != message.Well {
-		t.Error("it never recovers")
 	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/signedlog"
+	"example.com/levee/internal/proto/steady"
 )
 
 func TestAPeerWithRefusedBatchesIsACopyOfJustWhatElseItHas(t *testing.T) {
@@ -49,7 +50,7 @@ func TestATipThatOnlyFollowsARefusedBatchIsNotLetGo(t *testing.T) {
 	theirs.Add(child(refused.Head, 0, 10))
 	source := Source{Archive: open(t, disk.NewMemory()), Admit: func(b *signedlog.Batch) bool { return b.Head != refused.Head }}
 	source.Claim(Holding(theirs))
-	source.Take(plan.Start, Serve(theirs, *source.Pull(plan.Start).Fetch, MaxPortion).Batches, nil)
+	source.Take(steady.Start, Serve(theirs, *source.Pull(steady.Start)), nil)
 	if source.Matched() {
 		t.Error("it counts as matched")
 	}

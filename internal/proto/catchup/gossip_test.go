@@ -12,7 +12,7 @@ import (
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/revision"
-	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/steady"
 )
 
 var reviser = keys.Authority{Secret: keys.Secret{1}}
@@ -26,7 +26,7 @@ func addr(i int) message.Addr { return message.Addr{Role: message.Storage, Index
 // line is nodes that each have links to the two on either side, and lose some notes.
 type line struct {
 	nodes  []*Gossip
-	now    roster.Time
+	now    steady.Time
 	loss   float64
 	flying []func()
 	sent   int
@@ -69,7 +69,7 @@ func revise(t *testing.T, g *Gossip, comment string) {
 
 func TestBooksComeLevelDespiteLossAndEmptyDisksAndThenFallQuiet(t *testing.T) {
 	for seed := range uint64(10) {
-		l := &line{nodes: make([]*Gossip, 6), now: roster.Time(time.Hour), loss: 0.3, dice: rand.New(rand.NewPCG(seed, 0))}
+		l := &line{nodes: make([]*Gossip, 6), now: steady.Time(time.Hour), loss: 0.3, dice: rand.New(rand.NewPCG(seed, 0))}
 		for i := range l.nodes {
 			l.start(i)
 		}
@@ -98,25 +98,27 @@ func TestOnePeerCannotMakeANodeCurrentOrFloodItsLink(t *testing.T) {
 		[]message.Addr{addr(0), addr(1), addr(2)}, 1000)
 	revise(t, g, strings.Repeat("x", 5000))
 	for ms := range 60_000 {
-		g.Take(roster.Time(ms)*roster.Time(time.Millisecond), addr(0), &revision.Note{List: true, All: true})
+		g.Take(steady.Time(ms)*steady.Time(time.Millisecond), addr(0), &revision.Note{List: true, All: true})
 	}
 	if g.Current() || sent > 70_000 {
 		t.Errorf("current: %v; it sent %d bytes in a minute", g.Current(), sent)
 	}
 }
 
-// talk is one node's gossip with three storage nodes, all played by the test.
+// talk is one node's gossip with its peers, by default three storage nodes, all played by the test.
 type talk struct {
 	*Gossip
 	sent []*revision.Note
 }
 
-const epoch = roster.Time(time.Hour)
+const epoch = steady.Time(time.Hour)
 
-func newTalk(t *testing.T) *talk {
+func newTalk(t *testing.T) *talk { return talkWith(t, addr(0), addr(1), addr(2)) }
+
+func talkWith(t *testing.T, peers ...message.Addr) *talk {
 	k := new(talk)
 	k.Gossip = NewGossip(revision.NewBook(revision.Signers{Authority: reviser.Key()}), sender(func(_ message.Addr, m *message.Message) { k.sent = append(k.sent, m.Revisions) }),
-		[]message.Addr{addr(0), addr(1), {Role: message.Control}}, 1000)
+		peers, 1000)
 	revise(t, k.Gossip, "first")
 	return k
 }
@@ -153,6 +155,9 @@ func TestOnlyAPeerThatHasToldAllThatItKnowsMakesANodeCurrent(t *testing.T) {
 		k.Take(epoch, addr(9), k.level()) // no peer
 		k.Take(epoch, addr(1), &tc.note)
 		var reply []string
+		if tc.current {
+			k.sent = k.sent[3:] // it tells each peer
+		}
 		for _, n := range k.sent {
 			for word, set := range map[string]bool{"all": n.All, "list": n.List, "digest": !n.All && !n.List, "stray ids": (n.Have != nil) != n.List} {
 				if set {
@@ -227,7 +232,7 @@ func TestAPeerThatSpeaksIsAskedAtOnceButNotAtEveryWord(t *testing.T) {
 
 func TestOnlyRepliesToStorageNodesArePaced(t *testing.T) {
 	for from, all := range map[message.Addr]bool{addr(0): false, {Role: message.Control}: true} {
-		k := newTalk(t)
+		k := talkWith(t, from)
 		for range 100 {
 			k.Take(epoch, from, &revision.Note{Ask: true})
 		}
@@ -261,14 +266,14 @@ func TestARevisionHasSpreadOnlyToAPeerThatHasSavedIt(t *testing.T) {
 
 func TestOnlyAFreshReplyFromALevelPeerAnswersAPoll(t *testing.T) {
 	k := newTalk(t)
-	echo := func(n *revision.Note, at roster.Time) *revision.Note {
+	echo := func(n *revision.Note, at steady.Time) *revision.Note {
 		n.Echo = at
 		return n
 	}
 	later := epoch.Add(firstWait)
 	for i, step := range []struct {
 		reply      *revision.Note
-		now, since roster.Time
+		now, since steady.Time
 		level      bool
 		asked      int
 	}{
@@ -287,5 +292,47 @@ func TestOnlyAFreshReplyFromALevelPeerAnswersAPoll(t *testing.T) {
 	}
 	if k.Take(later, addr(1), &revision.Note{Ask: true, Poll: 7}); k.sent[0].Echo != 7 {
 		t.Errorf("a poll gets %+v", k.sent[0])
+	}
+}
+
+// A storage node has no peer but control processes, and one of those may have an old disk.
+func TestAControlProcessMakesANodeCurrentOnlyOnceItIsCurrentItself(t *testing.T) {
+	one, other := message.ControlAddr(0), message.ControlAddr(1)
+	k := talkWith(t, one, other)
+	k.Take(epoch, one, k.level())
+	k.Take(epoch, other, k.level())
+	if k.Tick(epoch); k.Current() || k.notes() != 2 || k.Spread(k.Book().State()) {
+		t.Fatal("it is current, has stopped asking, or takes a control process for a storage node's disk")
+	}
+	if k.Take(epoch, one, &revision.Note{Current: true}); k.Current() {
+		t.Fatal("it is current without the revisions of the one that is")
+	}
+	current := k.level()
+	current.Current = true
+	if k.Take(epoch, one, current); !k.Current() || !k.sent[0].Current || k.notes() != 2 {
+		t.Error("it is not current, or does not tell its peers")
+	}
+}
+
+func TestAStorageNodesWordThatItIsCurrentCountsForNothing(t *testing.T) {
+	k := newTalk(t)
+	current := k.level()
+	current.Current = true
+	for range 2 {
+		k.Connected(epoch, addr(0))
+		if k.Take(epoch, addr(0), current); k.Current() {
+			t.Fatal("one thief makes it current")
+		}
+	}
+}
+
+func TestAPeerThatConnectsIsAskedUntilItAnswersAndIsNoCopyMeanwhile(t *testing.T) {
+	k := talkWith(t, addr(0))
+	k.Take(epoch, addr(0), k.level())
+	k.Tick(epoch)
+	k.notes()
+	k.Connected(epoch, addr(0))
+	if k.Tick(k.Due()); k.notes() != 2 || k.Spread(k.Book().State()) {
+		t.Error("it is not")
 	}
 }

@@ -10,8 +10,10 @@ import (
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/signedlog"
+	"example.com/levee/internal/proto/steady"
 )
 
 var (
@@ -42,7 +44,7 @@ func copyAll(t *testing.T, s *Source, from *signedlog.Archive) {
 		if fetches > 5000 || !s.Credible() {
 			t.Fatalf("stuck after %d fetches", fetches)
 		}
-		s.Take(plan.Start, Serve(from, *s.Pull(plan.Start).Fetch, MaxPortion).Batches, func(*signedlog.Batch, signedlog.Outcome) {})
+		s.Take(steady.Start, Serve(from, *s.Pull(steady.Start)), func(*signedlog.Batch, signedlog.Outcome) {})
 	}
 }
 
@@ -116,11 +118,11 @@ func TestFalseTipIsRefutedAndHoldsUpNoOther(t *testing.T) {
 	for _, inc := range []signedlog.Incarnation{1, 3, 5} {
 		theirs.Append(writer, inc, nil)
 	}
-	source, now := Source{Archive: open(t, disk.NewMemory())}, plan.Start
+	source, now := Source{Archive: open(t, disk.NewMemory())}, steady.Start
 	source.Claim(message.Holding{Vector: theirs.Vector().With(signedlog.Head{Incarnation: 2, Seq: 9}).With(signedlog.Head{Incarnation: 4, Seq: 1})})
 	for range 10 {
 		now = now.Add(time.Second)
-		source.Take(now, Serve(theirs, *source.Pull(now).Fetch, MaxPortion).Batches, func(*signedlog.Batch, signedlog.Outcome) {})
+		source.Take(now, Serve(theirs, *source.Pull(now)), func(*signedlog.Batch, signedlog.Outcome) {})
 	}
 	if !slices.Equal(source.Archive.Vector(), theirs.Vector()) || source.Credible() {
 		t.Errorf("copied %v; credible: %v", source.Archive.Vector(), source.Credible())
@@ -136,7 +138,7 @@ func TestAWriterGetsItsRationAndNoMore(t *testing.T) {
 				if newChains {
 					head = signedlog.Head{Incarnation: head.Incarnation + 1}
 				}
-				if b := child(head, 0, 8<<10); source.Add(plan.Start.Add(time.Duration(second)*time.Second), b).New() {
+				if b := child(head, 0, 8<<10); source.Add(steady.Start.Add(time.Duration(second)*time.Second), b).New() {
 					head, cost = b.Head, cost+Cost(b)
 				}
 			}
@@ -145,5 +147,20 @@ func TestAWriterGetsItsRationAndNoMore(t *testing.T) {
 		if allowed := 120 * ration.PerSecond; cost < allowed*9/10 || cost > allowed*11/10 {
 			t.Errorf("%s: wrote %d of a ration of %d", name, cost, allowed)
 		}
+	}
+}
+
+func TestARationAllowsItsSavingsAndSuitsItsSensors(t *testing.T) {
+	r, taken := Ration{PerSecond: 1, Saved: time.Minute}, 0
+	for taken < 100 && r.Take(steady.Start, 1) {
+		taken++
+	}
+	if taken != 61 {
+		t.Errorf("it allows %d at once", taken)
+	}
+	dense := *plan
+	dense.Sensors = []int{3000, 3000}
+	if got := WriteRation(&dense, 0).PerSecond; got < 6000*report.MaxSize/30 {
+		t.Errorf("6,000 sensors get %d bytes a second", got)
 	}
 }

@@ -7,8 +7,8 @@ import (
 
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/message"
-	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/signedlog"
+	"example.com/levee/internal/proto/steady"
 )
 
 // chain returns the first batches of a chain, or of a rival with another id.
@@ -25,12 +25,12 @@ var first = signedlog.Head{Incarnation: 1}
 // fetching is a source whose peer is played by the test.
 type fetching struct {
 	Source
-	now  roster.Time
+	now  steady.Time
 	kept []*signedlog.Batch
 }
 
 func newFetching(t *testing.T, held []*signedlog.Batch, claimed ...*signedlog.Batch) *fetching {
-	f := &fetching{Source: Source{Archive: open(t, disk.NewMemory())}, now: plan.Start}
+	f := &fetching{Source: Source{Archive: open(t, disk.NewMemory())}, now: steady.Start}
 	for _, b := range held {
 		f.Archive.Add(b)
 	}
@@ -48,7 +48,7 @@ func tipsOf(batches ...*signedlog.Batch) (tips signedlog.Vector) {
 // fetch returns the next one.
 func (f *fetching) fetch() message.Fetch {
 	f.now = f.now.Add(fetchTimeout)
-	return *f.Pull(f.now).Fetch
+	return *f.Pull(f.now)
 }
 
 // answer replies to the next fetch, and reports whether that was progress.
@@ -85,7 +85,6 @@ func TestOnlyWhatFollowsTheFetchIsProgress(t *testing.T) {
 		"a horizon":               {message.Batches{Horizon: horizon(all[3])}, 0, true},
 		"a forged horizon":        {message.Batches{Horizon: []byte("junk")}, 0, false},
 		"a horizon and its batch": {message.Batches{Horizon: horizon(all[2]), Batches: all[2:4]}, 1, true},
-		"a whole part of junk":    {message.Batches{Part: []byte("junk"), Whole: 4}, 0, false},
 	} {
 		f := newFetching(t, all[:2], all[5])
 		if progress := f.answer(tc.reply); progress != tc.progress || f.Credible() != tc.progress || len(f.kept) != tc.kept {
@@ -153,19 +152,6 @@ func TestAPeerThatWalksPastItsOwnTipIsRefuted(t *testing.T) {
 	}
 }
 
-func TestThePartsOfOneBatchAreNotJoinedToAnothers(t *testing.T) {
-	all := chain(first, 0, 3)
-	f := newFetching(t, nil, all[2])
-	f.answer(message.Batches{Part: all[0].Signed[:10], Whole: len(all[0].Signed)})
-	if f.Archive.Add(all[0]); f.fetch().Offset != 0 {
-		t.Error("it asks for the rest of another batch")
-	}
-	f.answer(message.Batches{Part: all[1].Signed[:10], Whole: len(all[1].Signed)})
-	if f.bring(); f.fetch().Offset != 0 {
-		t.Error("it asks for the rest of a batch that the peer has dropped")
-	}
-}
-
 func TestWhatAPeerLacksAndHowFarItIsAhead(t *testing.T) {
 	all := chain(first, 0, 19)
 	for claimed, want := range map[int]struct{ lacks, far bool }{0: {true, false}, 1: {false, false}, 17: {false, false}, 18: {false, true}} {
@@ -206,7 +192,7 @@ func tips(from, count int) (v signedlog.Vector) {
 func TestAPeersLiesDoNotPileUp(t *testing.T) {
 	f := newFetching(t, nil)
 	for i := range 10 {
-		f.Move(message.Holding{Vector: tips(i*pageSize, pageSize)})
+		f.Claim(message.Holding{Vector: tips(i*pageSize, pageSize), Digest: new(signedlog.Hash)})
 		f.Expect(signedlog.Head{Incarnation: 1 << 40, Seq: 1})
 		if want := (i%3 + 1) * pageSize; len(f.Claimed()) != want {
 			t.Fatalf("after %d lies it claims %d tips", i+1, len(f.Claimed()))
@@ -264,29 +250,11 @@ func TestALatePageOfAnEarlierListingIsIgnored(t *testing.T) {
 	}
 }
 
-func TestAHoldingThatLosesAChainOrALogIsToldWhole(t *testing.T) {
-	was := message.Holding{Vector: tips(1, 2)}
-	for name, tc := range map[string]struct {
-		now  []message.Holding
-		told int
-		ok   bool
-	}{
-		"nothing changes": {[]message.Holding{was}, 0, true},
-		"a chain is gone": {[]message.Holding{{Vector: tips(1, 1)}}, 0, false},
-		"the log is gone": {nil, 0, false},
-		"a digest is new": {[]message.Holding{{Vector: was.Vector, Digest: new(signedlog.Hash)}}, 1, true},
-	} {
-		if moved, ok := Moved([]message.Holding{was}, tc.now); len(moved) != tc.told || ok != tc.ok {
-			t.Errorf("%s: %+v, %v", name, moved, ok)
-		}
-	}
-}
-
 func TestAShortLogIsToldWithoutADigestAndServedWithoutAHorizon(t *testing.T) {
 	all := chain(first, 0, 3)
 	a := newFetching(t, all).Archive
 	a.Expire(horizon(all[0]))
-	if Holding(a).Digest != nil || Serve(a, message.Fetch{After: all[1].Head}, MaxPortion).Batches.Horizon != nil {
+	if Holding(a).Digest != nil || Serve(a, message.Fetch{After: all[1].Head}).Horizon != nil {
 		t.Error("it is not")
 	}
 }
@@ -341,5 +309,53 @@ func TestAStemOfOneChainStandsForNoOther(t *testing.T) {
 	}
 	if len(f.barred.stems) > 4 {
 		t.Errorf("it remembers %d refusals", len(f.barred.stems))
+	}
+}
+
+func TestASourceSidestepsAChainThatAnotherIsFetching(t *testing.T) {
+	all := chain(first, 0, 20)
+	rivals, other := chain(all[9].Head, 1, 5), chain(signedlog.Head{Incarnation: 2}, 0, 1)
+	isFirst := func(chain signedlog.Incarnation) bool { return chain == 1 }
+	f := newFetching(t, all[:12], rivals[4], other[0])
+	if f.Sidestep(func(signedlog.Incarnation) bool { return true }) || !f.Sidestep(isFirst) || f.fetch().After.Incarnation != 2 || f.Chain() != 2 {
+		t.Error("it does not turn to just the chain that is free")
+	}
+	f = newFetching(t, all[:12], rivals[4], other[0])
+	if f.bring(rivals[2:]...); f.Sidestep(isFirst) {
+		t.Error("it leaves a search for a fork")
+	}
+}
+
+func TestAFetchIsRepeatedOnlyAfterADeclineATimeoutOrABreak(t *testing.T) {
+	decline := func(why message.Declined) func(*fetching, message.Fetch) {
+		return func(f *fetching, asked message.Fetch) { f.Take(f.now, Decline(asked, why), ignore) }
+	}
+	for name, tc := range map[string]struct {
+		then func(*fetching, message.Fetch)
+		wait time.Duration
+	}{
+		"silence":        {func(*fetching, message.Fetch) {}, fetchTimeout},
+		"not yet":        {decline(message.NotYet), fetchPause},
+		"ask the holder": {decline(message.AskHolder), 0},
+		"a break":        {func(f *fetching, _ message.Fetch) { f.Reset() }, 0},
+	} {
+		f := newFetching(t, nil, chain(first, 0, 1)...)
+		asked := f.fetch()
+		if tc.then(f, asked); tc.wait > 0 && f.Pull(f.now.Add(tc.wait-1)) != nil {
+			t.Errorf("%s: it asks again too soon", name)
+		}
+		if again := f.Pull(f.now.Add(tc.wait)); again == nil || *again != asked || !f.Credible() {
+			t.Errorf("%s: it asks for %v, and the peer is credible: %v", name, again, f.Credible())
+		}
+	}
+}
+
+func TestTheParentsOfAPushedBatchAreFetchedBeforeABacklog(t *testing.T) {
+	backlog, fresh := chain(first, 0, 30), chain(signedlog.Head{Incarnation: 2}, 0, 2)
+	f := newFetching(t, nil, backlog[29])
+	f.bring(backlog[:2]...)
+	f.Expect(fresh[1].Head)
+	if !f.bring(fresh...) || !f.bring(backlog[2:]...) || !f.Matched() {
+		t.Errorf("it holds %v", f.Archive.Vector())
 	}
 }
