@@ -47,6 +47,14 @@ address. Only the first datagram from a new address goes through the shared one.
 
 So I did not add `recvmmsg`. The node's own socket is not connected, since a connected one keeps the source address that the machine had then.
 
+## A change of address
+
+I thought that replying to the newest datagram was all there was to it. In the namespaces one of the first four changes took 27 s to mend, with a session dialled again. A node cannot see its NAT change, and its next batch
+showed the new address only to its leader. The other replica went on writing to the old one until it gave the session up. A keep-alive every 2 s would have cost about 5 MB a day for each replica. Instead the
+first control process to see a new address sets a bit in its next three datagrams, and the node then sends an empty one to each of the others. No session has been lost to a change since.
+
+Nodes answer again within about 3 s. They are available after 7, because the simulated radio's TCP connection crosses the same carrier, and takes 5 s to be given up. A real radio would not notice.
+
 ## Without UDP
 
 The old rule sent everything twice unless a datagram had come in the last 3 s, which would have doubled every keep-alive. Now a session begins on TCP and moves once, when an empty datagram

@@ -93,7 +93,7 @@ func (s *site) awaitAvailable(ctx context.Context, began time.Time, settle time.
 
 func (s *site) available() bool {
 	const complete, gapsExplained, suspect = 0, 3, 4
-	query := s.network.Site.Command(s.levee, "query", "pressure > 80", "--last", "10s", "--dir", s.dir())
+	query := s.network.Site.Command(s.levee, "query", "pressure > 80", "--last", "1m", "--dir", s.dir())
 	_ = query.Run() // its exit status is the label
 	status := query.ProcessState.ExitCode()
 	return status == complete || status == gapsExplained || status == suspect

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"sync/atomic"
 
 	"example.com/levee/internal/proto/message"
 )
@@ -31,7 +32,7 @@ type Conn struct {
 	wire       *wire
 	secured    *tls.Conn
 	// session is nil between control processes.
-	session *session
+	session atomic.Pointer[session]
 	// done is closed after the Handler's last call about this connection.
 	done chan struct{}
 
@@ -55,7 +56,7 @@ func (c *Conn) SendFrames(frames ...[]byte) {
 }
 
 // SendPacket copies a packet of 1 to MaxPacket bytes to the other end of a session, without blocking.
-func (c *Conn) SendPacket(packet []byte) { c.session.send(packet) }
+func (c *Conn) SendPacket(packet []byte) { c.session.Load().send(packet) }
 
 func (c *Conn) isSession() bool { return c.links.isNode || c.Peer.Role == message.Storage }
 
@@ -80,25 +81,27 @@ func (c *Conn) write(frames [][]byte) {
 }
 
 // run makes all the Handler's calls about the connection, and returns why it ended.
-func (c *Conn) run(caller bool) (err error) {
+func (c *Conn) run(caller bool) error {
 	defer c.Close()
 	if !c.admitted() {
 		return errors.New("its certificate was replaced during the handshake")
 	}
 	limit, take := MaxFrame, c.takeFrame
 	if c.isSession() {
-		if c.session, err = openSession(c, caller); err != nil {
+		s, err := openSession(c, caller)
+		if err != nil {
 			return err
 		}
-		defer c.session.close()
-		limit, take = MaxPacket, c.session.take
+		defer s.close()
+		c.session.Store(s)
+		limit, take = MaxPacket, s.take
 	} else if err := c.wire.limitSilence(); err != nil {
 		return err
 	}
 	c.begin(caller)
 	defer c.end()
-	if c.session != nil && caller {
-		c.session.hail()
+	if c.isSession() && caller {
+		c.session.Load().hail()
 	}
 	return readFrames(c.secured, limit, take, c.links.drained)
 }

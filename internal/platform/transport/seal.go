@@ -10,8 +10,8 @@ import (
 // A session's keys and its id come from its handshake, and end with it. A datagram is:
 //
 //	4 bytes  the session's id, only from the storage node
-//	4 bytes  its number, from 1
-//	         the packet under AES-GCM, with that number as the nonce, and a tag of 16 bytes
+//	4 bytes  its number, from 1, and in the top bit flagNewAddress
+//	         the packet under AES-GCM, with those four bytes as the nonce, and a tag of 16 bytes
 const (
 	// MaxPacket bounds a packet. Sealed, and with IPv6's headers, it fits in 1,280 bytes.
 	MaxPacket = 1200
@@ -21,6 +21,8 @@ const (
 	maxSealed = idSize + numberSize + MaxPacket + tagSize
 	// maxNumber is what RFC 9001 allows one key, for packets of this size.
 	maxNumber = 1 << 28
+	// flagNewAddress tells a node that its address has changed, which it cannot see behind NAT.
+	flagNewAddress = 1 << 31
 )
 
 type sessionID [idSize]byte
@@ -61,29 +63,35 @@ func gcm(key []byte) cipher.AEAD {
 }
 
 // seal returns a datagram that is valid until the next call, unless the key is used up.
-func (s *sealer) seal(packet []byte) (datagram []byte, ok bool) {
+func (s *sealer) seal(packet []byte, flags uint32) (datagram []byte, ok bool) {
 	if s.number == maxNumber {
 		return nil, false
 	}
 	s.number++
-	binary.BigEndian.PutUint32(s.nonce[:], s.number)
+	binary.BigEndian.PutUint32(s.nonce[:], s.number|flags)
 	s.datagram = s.aead.Seal(append(s.datagram[:s.prefix], s.nonce[:numberSize]...), s.nonce[:], packet, nil)
 	return s.datagram, true
 }
 
-// open decrypts a datagram, less any id, in place, if it is authentic and has not
-// come before. newest says that none with a higher number has come either.
-func (o *opener) open(datagram []byte) (packet []byte, newest, ok bool) {
+type opened struct {
+	packet []byte
+	// newest says that no datagram with a higher number has come.
+	newest, newAddress bool
+}
+
+// open decrypts a datagram, less any id, in place, if it is authentic and has not come before.
+func (o *opener) open(datagram []byte) (_ opened, ok bool) {
 	if len(datagram) < numberSize {
-		return nil, false, false
+		return opened{}, false
 	}
 	copy(o.nonce[:numberSize], datagram)
-	number, sealed := binary.BigEndian.Uint32(datagram), datagram[numberSize:]
+	header, sealed := binary.BigEndian.Uint32(datagram), datagram[numberSize:]
+	number := header &^ flagNewAddress
 	packet, err := o.aead.Open(sealed[:0], o.nonce[:], sealed, nil)
 	if err != nil || !o.seen.add(number) {
-		return nil, false, false
+		return opened{}, false
 	}
-	return packet, number == o.seen.newest, true
+	return opened{packet, number == o.seen.newest, header != number}, true
 }
 
 // windowWords allows for the jitter of a link that carries thousands of small packets a second.

@@ -3,8 +3,10 @@ package transport
 import (
 	"errors"
 	"io"
+	"maps"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -23,6 +25,8 @@ import (
 const (
 	// Hails go only with packets, and ever more seldom.
 	firstHailGap, lastHailGap = 100 * time.Millisecond, time.Minute
+	// addressNotices is how often a node is told of its new address, since any datagram may be lost.
+	addressNotices = 3
 	// burstRoom is the bytes of one session that may wait to be read, or for TCP. More are lost.
 	burstRoom = 1 << 20
 )
@@ -51,8 +55,10 @@ type session struct {
 	mu     sync.Mutex
 	sealer sealer
 	out    *writer
-	// moved says that packets go as datagrams.
-	moved    bool
+	// onUDP says that packets go as datagrams.
+	onUDP bool
+	// notices is how many more datagrams are to have flagNewAddress.
+	notices  int
 	nextHail time.Time
 	hailGap  time.Duration
 }
@@ -132,12 +138,12 @@ func (s *session) send(packet []byte) {
 
 func (s *session) transmit(packet []byte) {
 	s.mu.Lock()
-	moved := s.moved
-	if moved {
+	onUDP := s.onUDP
+	if onUDP {
 		s.writeDatagram(packet)
 	}
 	s.mu.Unlock()
-	if moved {
+	if onUDP {
 		return
 	}
 	if s.conn.wire.waiting() < burstRoom {
@@ -151,7 +157,7 @@ func (s *session) transmit(packet []byte) {
 func (s *session) hail() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if now := time.Now(); s.socket != nil && !s.moved && !now.Before(s.nextHail) {
+	if now := time.Now(); s.socket != nil && !s.onUDP && !now.Before(s.nextHail) {
 		s.nextHail, s.hailGap = now.Add(s.hailGap), min(2*s.hailGap, lastHailGap)
 		s.writeDatagram(nil)
 	}
@@ -159,7 +165,12 @@ func (s *session) hail() {
 
 // writeDatagram needs s.mu.
 func (s *session) writeDatagram(packet []byte) {
-	datagram, ok := s.sealer.seal(packet)
+	var flags uint32
+	if s.notices > 0 {
+		s.notices--
+		flags = flagNewAddress
+	}
+	datagram, ok := s.sealer.seal(packet, flags)
 	if !ok {
 		s.conn.Close() // the next session has new keys
 		return
@@ -186,38 +197,62 @@ func (s *session) read() {
 // takeDatagram is given the source of a datagram that the session's own socket
 // did not get. It leaves the call of Handler.Drained to its caller.
 func (s *session) takeDatagram(datagram []byte, from netip.AddrPort) {
-	packet, ok := s.open(datagram, from)
+	o, ok := s.open(datagram, from)
 	if !ok {
 		return
 	}
 	s.mu.Lock()
-	if s.atNode || len(packet) > 0 {
-		s.moved = true
-	} else {
+	switch {
+	case s.atNode:
+		s.onUDP = true
+	case len(o.packet) == 0:
 		s.writeDatagram(nil)
+	case o.newest && from.IsValid():
+		s.onUDP, s.notices = true, addressNotices
+	default:
+		s.onUDP = true
 	}
 	s.mu.Unlock()
-	s.take(packet)
+	if s.atNode && o.newAddress {
+		s.hailOthers()
+	}
+	s.take(o.packet)
 }
 
-func (s *session) open(datagram []byte, from netip.AddrPort) (packet []byte, ok bool) {
+func (s *session) open(datagram []byte, from netip.AddrPort) (_ opened, ok bool) {
 	switch {
 	case len(datagram) < idSize: // the report of an earlier datagram's refusal, for one
-		return nil, false
+		return opened{}, false
 	case s.atNode:
 		s.conn.links.meter.received.Add(int64(s.headers + len(datagram)))
 	case sessionID(datagram) != s.id:
-		return nil, false
+		return opened{}, false
 	default:
 		datagram = datagram[idSize:]
 	}
 	s.opening.Lock()
 	defer s.opening.Unlock()
-	packet, newest, ok := s.opener.open(datagram)
-	if newest && from.IsValid() {
+	o, ok := s.opener.open(datagram)
+	if o.newest && from.IsValid() {
 		_ = connect(s.in.raw, from) // or with the next datagram
 	}
-	return packet, ok
+	return o, ok
+}
+
+// hailOthers shows the node's new address to its other control processes. An idle
+// one would write to the old address until the node's next keep-alive.
+func (s *session) hailOthers() {
+	l := s.conn.links
+	l.mu.Lock()
+	conns := slices.Collect(maps.Values(l.conns))
+	l.mu.Unlock()
+	for _, c := range conns {
+		if other := c.session.Load(); other != nil && other != s && other.socket != nil {
+			other.mu.Lock()
+			other.writeDatagram(nil)
+			other.mu.Unlock()
+		}
+	}
 }
 
 // take is given each packet, whichever way it came.

@@ -13,26 +13,26 @@ import (
 	"example.com/levee/internal/proto/message"
 )
 
-func (e *end) session() *session { return e.conn.Load().session }
+func (e *end) session() *session { return e.conn.Load().session.Load() }
 
-func (s *session) hasMoved() bool {
+func (s *session) isOnUDP() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.moved
+	return s.onUDP
 }
 
 // forge seals a datagram as the session would, and does not send it.
 func (s *session) forge(text string) []byte {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	datagram, _ := s.sealer.seal([]byte(text))
+	datagram, _ := s.sealer.seal([]byte(text), 0)
 	return bytes.Clone(datagram)
 }
 
 // moveToDatagrams returns once both ends send them.
 func moveToDatagrams(t testing.TB, node, control *end) {
 	t.Helper()
-	for !node.session().hasMoved() {
+	for !node.session().isOnUDP() {
 		node.session().hail()
 		time.Sleep(time.Millisecond)
 	}
@@ -84,9 +84,9 @@ func TestTCPCarriesEachPacketOnceWhereDatagramsAreBlocked(t *testing.T) {
 		node := join(t, ca, storage0, control, control.address(), func(o *Options) {
 			up := o.Up
 			o.Up = func(c *Conn) { // it can open nothing
-				c.session.opening.Lock()
-				c.session.opener.aead = gcm(make([]byte, keySize))
-				c.session.opening.Unlock()
+				c.session.Load().opening.Lock()
+				c.session.Load().opener.aead = gcm(make([]byte, keySize))
+				c.session.Load().opening.Unlock()
 				up(c)
 			}
 		})
@@ -119,6 +119,38 @@ func TestRepliesFollowTheNewestDatagramToAnotherAddress(t *testing.T) {
 	control.expect(t, "storage 0: back (4)")
 	control.send("here")
 	node.expect(t, "control 0: here (4)")
+}
+
+func TestAnIdleSessionLearnsTheAddressThatABusyOneHasSeen(t *testing.T) {
+	ca := must(NewCA())
+	controls := []*end{start(t, ca, control0), start(t, ca, control1)}
+	node := start(t, ca, storage0, func(o *Options) {
+		o.Resolve = func(to message.Addr) (string, error) { return controls[to.Index].address(), nil }
+	})
+	for i, control := range controls {
+		control.Start()
+		node.Start(message.ControlAddr(i))
+		node.expect(t, fmt.Sprint("up control ", i))
+		control.expect(t, "up storage 0")
+		moveToDatagrams(t, node, control)
+		// To the control process, the node's real address is now a new one.
+		if err := connect(control.session().in.raw, elsewhere(t, control).LocalAddr().(*net.UDPAddr).AddrPort()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	idle, busy := controls[0], controls[1]
+	node.send("batch")
+	busy.expect(t, "storage 0: batch (5)")
+	busy.send("stored")
+	node.expect(t, "control 1: stored (6)")
+	for {
+		idle.send("probe")
+		select {
+		case <-node.events:
+			return
+		case <-time.After(10 * time.Millisecond):
+		}
+	}
 }
 
 func TestForgedReflectedAndReplayedDatagramsAreIgnored(t *testing.T) {
