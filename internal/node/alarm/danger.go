@@ -15,11 +15,24 @@ import (
 type Measure struct {
 	Peak *api.Peak `cbor:",omitempty"`
 	Rise float64   `cbor:",omitempty"`
+	Hold Hold      `cbor:",omitempty"`
 	// Stirring is the subregions, this one among them, that showed signs of the same flood.
 	Stirring roster.Span
 	// Rules is the revision of those that it was judged by, or 0 for the scenario's.
 	Rules uint64 `cbor:",omitempty"`
 }
+
+// Hold is how silence keeps a rule from ending. It is a stored format.
+type Hold uint8
+
+// The holds, in the order in which they follow when sensors drown and the water then falls.
+const (
+	NotHeld Hold = iota
+	// HeldUnseen means that most slots are silent.
+	HeldUnseen
+	// HeldThoughCalm means that the readings which are heard would end the rule.
+	HeldThoughCalm
+)
 
 // levels gives each api.Level its Extent.Level.
 var levels = []api.Level{"", api.LevelWarning, api.LevelAction}
@@ -40,9 +53,11 @@ func (e *Episode) graverDanger(f Finding) bool {
 	if len(e.Standing) == 0 {
 		return true
 	}
-	asked := e.lastAsk().Size
-	return f.Level > e.DangerLevel() || f.Size >= asked+max(3, asked/2)
+	return f.Level > e.DangerLevel() || MarkedlyHigher(f.Size, e.lastAsk().Size)
 }
+
+// MarkedlyHigher reports whether a danger's size has grown enough to ask for attention again.
+func MarkedlyHigher(size, before int) bool { return size >= before+max(3, before/2) }
 
 func byGravity(a, b Finding) int {
 	return cmp.Or(cmp.Compare(a.Level, b.Level), cmp.Compare(a.Size, b.Size))
@@ -56,6 +71,21 @@ func (e *Episode) Peak() (peak *api.Peak) {
 		}
 	}
 	return peak
+}
+
+// Peak returns the gravest of any of the episodes, or nil.
+func (in Incident) Peak() (peak *api.Peak) {
+	for i := range in {
+		if p := in[i].Peak(); p.Beats(peak) {
+			peak = p
+		}
+	}
+	return peak
+}
+
+// Amendment returns the event that gives the episode a graver peak.
+func (e *Episode) Amendment(now roster.Time, m *Measure) *Event {
+	return &Event{At: now, Step: Amend, Finding: Finding{Kind: e.Kind}, Of: e.Opened, During: e.During, Measure: m}
 }
 
 // LastRaise returns the latest Raise of a cause, or nil.
@@ -80,13 +110,16 @@ func (e *Episode) touched() roster.Span {
 
 // describeDanger fills in what a danger alarm says of the water, but for its history.
 func (in Incident) describeDanger(a *api.Alarm) {
-	var findings []Finding
+	var findings, speaking []Finding
 	for i := range in {
-		findings = append(findings, in[i].findings(a.Closed != nil)...)
-		if peak := in[i].Peak(); peak.Beats(a.Peak) {
-			a.Peak = peak
+		own := in[i].findings(a.Closed != nil)
+		findings = append(findings, own...)
+		if in[i].DangerLevel() > 0 {
+			own = []Finding{in[i].Newest()}
 		}
+		speaking = append(speaking, own...)
 	}
+	a.Peak = in.Peak()
 	for i := range in {
 		for _, ev := range in[i].Events {
 			if m := ev.Measure; m != nil && m.Peak != nil && m.Peak.Kind == a.Peak.Kind {
@@ -97,17 +130,18 @@ func (in Incident) describeDanger(a *api.Alarm) {
 	for _, f := range findings {
 		a.Rules = append(a.Rules, f.Cause)
 	}
-	slices.Reverse(findings) // of equals, the latest speaks
-	gravest := slices.MaxFunc(findings, byGravity)
+	slices.Reverse(speaking) // of equals, the latest speaks
+	gravest := slices.MaxFunc(speaking, byGravity)
 	a.Rules, a.Level, a.Reason = sortedSet(a.Rules), levels[gravest.Level], gravest.Reason
 	if a.Peak != nil {
 		a.Reason += " The peak is " + a.Peak.String() + "."
 	}
+	in.describeLate(a)
 }
 
-// History returns the stages of a danger alarm. Changes within Gather of each other are one stage.
+// History returns the stages of a danger alarm, by when the danger was. Changes within Gather of each other are one stage.
 func (in Incident) History() (stages []api.Stage) {
-	if in[0].Kind != api.Danger {
+	if shownAs(in[0].Kind) != api.Danger {
 		return nil
 	}
 	type step struct {
@@ -117,10 +151,11 @@ func (in Incident) History() (stages []api.Stage) {
 	var steps []step
 	replayed := make([]Episode, len(in))
 	for i := range in {
-		for j := range in[i].Events {
-			steps = append(steps, step{&in[i].Events[j], i})
+		events := in[i].asItHappened()
+		for j := range events {
+			steps = append(steps, step{&events[j], i})
 		}
-		replayed[i].Kind, replayed[i].Subregion = in[i].Kind, in[i].Subregion
+		replayed[i].Kind, replayed[i].Subregion = api.Danger, in[i].Subregion
 	}
 	slices.SortStableFunc(steps, func(a, b step) int { return cmp.Compare(a.At, b.At) })
 	var peak *api.Peak
@@ -169,6 +204,16 @@ func (e *Episode) DangerLevel() int {
 		return 0
 	}
 	return slices.MaxFunc(e.Standing, byGravity).Level
+}
+
+// Newest returns the newest finding of the level that stands. One rule at a time is renewed, so the others' words grow old.
+func (e *Episode) Newest() (found Finding) {
+	for _, f := range e.Standing {
+		if f.Level >= found.Level {
+			found = f
+		}
+	}
+	return found
 }
 
 // Latest returns the log's newest episode of a kind, open or not, or nil.

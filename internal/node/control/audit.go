@@ -125,7 +125,7 @@ func (a *auditor) takeAudited(m *message.Audited) {
 		return
 	}
 	if sub := a.layout.subregion(m.Subregion); !sub.audit.auditing && sub.office.Has(m.Records) {
-		sub.audit.signedTo.Store(int64(min(m.To, a.clock.Now())))
+		sub.audit.signedTo.Store(int64(min(m.To, a.clock.Date())))
 		sub.audit.late, sub.audit.brokenOff, sub.audit.sharedAt = m.Late, false, a.clock.Steady()
 	}
 }

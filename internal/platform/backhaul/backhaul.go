@@ -78,7 +78,7 @@ type Line struct {
 	free [2]roster.Time
 }
 
-// Datagram returns when a datagram that is sent now comes out at the other end, if it does.
+// Datagram returns when a packet that is sent now comes out at the other end, if it does.
 func (l *Line) Datagram(now roster.Time, way Direction, size int) (_ roster.Time, arrives bool) {
 	if l.full(now, way) {
 		return 0, false

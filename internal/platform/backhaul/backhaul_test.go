@@ -11,11 +11,11 @@ import (
 
 func lineOf(l Link) *Line { return &Line{Link: l, Random: rand.New(rand.NewPCG(1, 2))} }
 
-func TestDatagramsAreLostAndStreamsAreLate(t *testing.T) {
+func TestPacketsAreDelayedAndLost(t *testing.T) {
 	const sent = 20_000
 	link := Named["storm-cellular"]
 	link.Mbits = 0
-	line, lost, late := lineOf(link), 0, 0
+	line, lost := lineOf(link), 0
 	for range sent {
 		at, arrives := line.Datagram(0, Up, 100)
 		if took := time.Duration(at); took < link.RoundTrip/2 || took > link.Longest()/2 {
@@ -24,24 +24,17 @@ func TestDatagramsAreLostAndStreamsAreLate(t *testing.T) {
 		if !arrives {
 			lost++
 		}
-		at, arrives = line.Stream(0, Down, 100)
-		if !arrives {
-			t.Fatal("a stream lost a frame")
-		}
-		if time.Duration(at) > link.RoundTrip+leastTimeout {
-			late++
-		}
 	}
-	for _, count := range []int{lost, late} {
-		if math.Abs(float64(count)/sent-link.Loss) > 0.005 {
-			t.Errorf("%d lost and %d late, of %d", lost, late, sent)
-		}
+	if math.Abs(float64(lost)/sent-link.Loss) > 0.005 || line.Bytes != [2]int64{Up: sent * 152} {
+		t.Errorf("%d lost, of %d, and %d bytes charged for", lost, sent, line.Bytes)
 	}
 }
 
-func TestADatagramWaitsBehindAStreamThatGoesItsWay(t *testing.T) {
+func TestAPacketWaitsBehindThoseThatGoItsWay(t *testing.T) {
 	line := lineOf(Link{Mbits: 0.256})
-	line.Stream(0, Up, 32_000)
+	for range 32 {
+		line.Datagram(0, Up, 1000)
+	}
 	up, _ := line.Datagram(0, Up, 30)
 	down, _ := line.Datagram(0, Down, 30)
 	if second := roster.Time(time.Second); up < second || up > second*11/10 || down > second/10 {

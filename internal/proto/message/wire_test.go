@@ -5,6 +5,7 @@ import (
 	"reflect"
 	"slices"
 	"testing"
+	"time"
 
 	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/signedlog"
@@ -12,32 +13,38 @@ import (
 
 // Every field gets a value, so one that is added and left out of the short form fails here.
 func TestShortFormsKeepEveryField(t *testing.T) {
-	for _, m := range []*Message{{Probe: new(Probe)}, {Probe: &Probe{Read: []BatchID{{1}, {2}}, Relay: 0b1010}}, {Status: new(Status)}, {Status: &Status{Holdings: []Holding{{Horizon: 7}}}}} {
+	for _, m := range []*Message{{Probe: new(Probe)}, {Status: new(Status)}, {Status: &Status{Holdings: []Holding{{Horizon: 7}}}}} {
 		body := reflect.ValueOf(m.Probe)
 		if m.Probe == nil {
 			body = reflect.ValueOf(m.Status)
 		}
 		for field, value := range body.Elem().Fields() {
 			switch {
+			case field.Name == "Trouble":
+				value.SetUint(uint64(NoBackup))
 			case value.CanUint():
 				value.SetUint(rand.Uint64() | 1)
 			case value.CanInt():
-				value.SetInt(-rand.Int64() | 1)
-			case field.IsExported() && field.Name != "Holdings" && field.Name != "Read":
+				value.SetInt(-(rand.Int64N(1<<42) | 1) * int64(time.Millisecond))
+			case value.Kind() == reflect.Bool:
+				value.SetBool(true)
+			case field.Name != "Holdings":
 				t.Errorf("%s is not covered", field.Name)
 			}
 		}
-		if got, err := Decode(Encode(m)); err != nil || !reflect.DeepEqual(got, m) {
-			t.Errorf("%+v came back as %+v, %v", body, got, err)
+		for _, m := range []*Message{m, {Relay: &Relay{Node: 4321, Message: m}}} {
+			if got, err := Decode(Encode(m)); err != nil || !reflect.DeepEqual(got, m) {
+				t.Errorf("%+v came back as %+v, %v", body, got, err)
+			}
 		}
 	}
 }
 
 func TestAMessageOfTwoKindsIsRefused(t *testing.T) {
-	ping := Encode(&Message{Ping: 1})
-	two := Encode(&Message{Ping: 1, Fetch: &Fetch{}})
+	one := Encode(&Message{Fetch: &Fetch{}})
+	two := Encode(&Message{Horizon: []byte{1}, Fetch: &Fetch{}})
 	unsized := slices.Concat([]byte{0xbf}, two[1:], []byte{0xff}) // the same map, of indefinite length
-	for i, frame := range [][]byte{ping, two, unsized, nil} {
+	for i, frame := range [][]byte{one, two, unsized, nil, Encode(&Message{Relay: &Relay{Message: &Message{Relay: &Relay{Message: &Message{}}}}})} {
 		if _, err := Decode(frame); (err == nil) != (i == 0) {
 			t.Errorf("%x: %v", frame, err)
 		}
@@ -45,7 +52,7 @@ func TestAMessageOfTwoKindsIsRefused(t *testing.T) {
 }
 
 func FuzzDecode(f *testing.F) {
-	for _, m := range []*Message{{Probe: &Probe{Round: 1}}, {Status: &Status{Trouble: NoBackup}}, {Fetch: &Fetch{Tips: true}}} {
+	for _, m := range []*Message{{Probe: &Probe{Serial: 1}}, {Status: &Status{Trouble: NoBackup}}, {Fetch: &Fetch{Tips: true}}} {
 		f.Add(Encode(m))
 		f.Add(codec.Encode(m))
 	}
@@ -59,14 +66,13 @@ func FuzzDecode(f *testing.F) {
 }
 
 func TestShortFormsAreShortAndRefusedIfCutOff(t *testing.T) {
-	for size, m := range map[int]*Message{8: {Probe: new(Probe)}, 7: {Status: new(Status)}} {
+	for size, m := range map[int]*Message{9: {Probe: new(Probe)}, 10: {Status: new(Status)}, 11: {Relay: &Relay{Message: &Message{Probe: new(Probe)}}}} {
 		frame := Encode(m)
-		if _, isProbe := DecodeProbe(append(frame, 0)); len(frame) != size || isProbe != (m.Probe != nil) {
-			t.Errorf("%x is taken for a probe: %v", frame, isProbe)
+		if len(frame) != size {
+			t.Errorf("%x should have %d bytes", frame, size)
 		}
 		for n := range frame {
-			_, isProbe := DecodeProbe(frame[:n])
-			if _, err := Decode(frame[:n]); err == nil || isProbe {
+			if _, err := Decode(frame[:n]); err == nil {
 				t.Errorf("%x is read", frame[:n])
 			}
 		}
@@ -74,30 +80,31 @@ func TestShortFormsAreShortAndRefusedIfCutOff(t *testing.T) {
 }
 
 func TestOtherMessagesComeBackAsTheyWere(t *testing.T) {
-	for _, m := range []*Message{{}, {Ping: 7}} {
+	for _, m := range []*Message{{}, {Leave: new(signedlog.Incarnation)}, {Stored: &Stored{Peer: 3, Shares: Shares{1, 1 << 63}}}} {
 		if got, err := Decode(Encode(m)); err != nil || !reflect.DeepEqual(got, m) {
 			t.Errorf("%+v came back as %+v, %v", m, got, err)
 		}
 	}
 }
 
-func TestWhichMessagesAreUrgent(t *testing.T) {
-	push := new(signedlog.Batch)
+func TestEachNeighboursMessagesShareOneLane(t *testing.T) {
+	readings, records := signedlog.Log{Subregion: 4}, signedlog.Log{Subregion: 4, Office: true}
 	for i, tc := range []struct {
-		m                    Message
-		toControl, toStorage bool
+		m     Message
+		class Class
+		lane  int
 	}{
-		{Message{Probe: new(Probe)}, true, true}, {Message{Status: new(Status)}, true, true}, {Message{Ping: 1}, true, true}, {Message{Pong: 1}, true, true},
-		{Message{Push: push}, true, false}, {Message{Fetch: new(Fetch)}, false, false},
+		{Message{Probe: new(Probe)}, Life, 0},
+		{Message{Status: new(Status)}, Life, 0},
+		{Message{Push: &signedlog.Batch{Contents: signedlog.Contents{Log: readings}}}, Fresh, 4},
+		{Message{Stored: &Stored{Log: signedlog.Log{Subregion: 3}, Peer: 4}}, Fresh, 4},
+		{Message{Receipts: &Receipts{Peer: 4}}, Fresh, 4},
+		{Message{Push: &signedlog.Batch{Contents: signedlog.Contents{Log: records}}}, Records, 4},
+		{Message{Inquiry: new(Inquiry)}, Records, 0},
+		{Message{Batches: &Batches{Fetch: Fetch{Log: readings}}}, Backlog, 4},
 	} {
-		if tc.m.Urgent(Addr{Role: Control}) != tc.toControl || tc.m.Urgent(Addr{Role: Storage}) != tc.toStorage {
-			t.Errorf("case %d: want %+v", i, tc)
+		if class, lane := tc.m.Class(); class != tc.class || lane != tc.lane {
+			t.Errorf("case %d: class %d, lane %d", i, class, lane)
 		}
-	}
-}
-
-func TestASetOfNeighboursHasOnlyThoseAdded(t *testing.T) {
-	if n := Neighbours(0).With(-2); !n.Has(-2) || n.Has(2) {
-		t.Errorf("the set is %b", n)
 	}
 }
