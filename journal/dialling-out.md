@@ -32,7 +32,7 @@ The first placement reserves a run of ports on every machine, and the supervisor
 | The API's, by the caller's first byte | Chosen. No directory changes, and a new replica needs no second port |
 
 The cost is that whatever can reach the link can reach the API, which has its own TLS and tokens. It also means that the listener cannot clamp TCP's segments without slowing every
-download. It need not: the caller's limit binds both directions, which the namespaces confirm.
+download. It need not: the caller's limit binds both directions, which a test confirms.
 
 ## One socket, or one for each node
 
