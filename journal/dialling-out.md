@@ -32,7 +32,7 @@ The first placement reserves a run of ports on every machine, and the supervisor
 | The API's, by the caller's first byte | Chosen. No directory changes, and a new replica needs no second port |
 
 The cost is that whatever can reach the link can reach the API, which has its own TLS and tokens. It also means that the listener cannot clamp TCP's segments without slowing every
-download. It need not: the caller's limit binds both directions, which the namespaces confirm.
+download. It need not: the caller's limit binds both directions, which a test confirms.
 
 ## One socket, or one for each node
 
@@ -46,6 +46,14 @@ address. Only the first datagram from a new address goes through the shared one.
 | 200 nodes each send 500 full packets at once, four cores | None lost, all read in 0.25 to 0.39 s |
 
 So I did not add `recvmmsg`. The node's own socket is not connected, since a connected one keeps the source address that the machine had then.
+
+## A change of address
+
+I thought that replying to the newest datagram was all there was to it. In the namespaces one of the first four changes took 27 s to mend, with a session dialled again. A node cannot see its NAT change, and its next batch
+showed the new address only to its leader. The other replica went on writing to the old one until it gave the session up. A keep-alive every 2 s would have cost about 5 MB a day for each replica. Instead the
+first control process to see a new address sets a bit in its next three datagrams, and the node then sends an empty one to each of the others. No session has been lost to a change since.
+
+Nodes answer again within about 3 s. They are available after 7, because the simulated radio's TCP connection crosses the same carrier, and takes 5 s to be given up. A real radio would not notice.
 
 ## Without UDP
 
