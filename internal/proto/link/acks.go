@@ -1,6 +1,7 @@
 package link
 
 import (
+	"cmp"
 	"math/bits"
 	"slices"
 	"time"
@@ -23,21 +24,23 @@ const (
 // received is which of the peer's numbered packets have come.
 type received struct {
 	// All before next have come, and next+i has if bit i of beyond is set.
-	next      uint16
-	beyond    uint64
-	highestAt steady.Time
+	next   uint16
+	beyond uint64
+	// The highest came at highestAt, and was a repeat if highestRepeat is set.
+	highestAt     steady.Time
+	highestRepeat bool
 	// owedAt is when an acknowledgement must go, or 0 if none is owed. It would cover owed bytes.
 	owedAt steady.Time
 	owed   int
 }
 
 // add reports whether the packet is new. A repeat is acknowledged again, since the last ack may have been lost.
-func (r *received) add(now steady.Time, number uint16, size int) (fresh bool) {
-	ahead := number - r.next
+func (r *received) add(now steady.Time, p *packet, size int) (fresh bool) {
+	ahead := p.number - r.next
 	fresh = ahead < span && r.beyond>>ahead&1 == 0
 	if fresh {
 		if r.beyond>>ahead == 0 {
-			r.highestAt = now
+			r.highestAt, r.highestRepeat = now, p.repeat
 		}
 		r.beyond |= 1 << ahead
 		run := bits.TrailingZeros64(^r.beyond)
@@ -64,7 +67,7 @@ func (r *received) ackAt() steady.Time {
 func (r *received) ack(now steady.Time) (_ ack, owed bool) {
 	owed = r.owedAt != 0
 	r.owedAt, r.owed = 0, 0
-	return ack{r.next, r.beyond, now.Sub(r.highestAt), millis(r.highestAt)}, owed
+	return ack{r.next, r.beyond, now.Sub(r.highestAt), millis(r.highestAt), r.highestRepeat}, owed
 }
 
 // sent is the numbered packets from the oldest that is unacknowledged.
@@ -86,8 +89,9 @@ type sentPacket struct {
 	number uint16
 	chunks []byte
 	state  packetState
-	at     steady.Time
-	// repeated is set if it has gone twice, so that an ack does not tell of which.
+	// It first went at firstAt, and last at at.
+	firstAt, at steady.Time
+	// repeated is set if it has gone twice.
 	repeated bool
 	// pressing is set if the window was half full when it went. Only such a packet shows that a wider one would be used.
 	pressing bool
@@ -115,6 +119,7 @@ func (s *sent) launch(now steady.Time, p *sentPacket, pressing bool) {
 		s.waitingSince = now
 	}
 	p.state, p.repeated, p.at, p.pressing = flying, p.at != 0, now, pressing
+	p.firstAt = cmp.Or(p.firstAt, now)
 	s.flying += p.size()
 }
 
@@ -138,9 +143,10 @@ func (s *sent) takeAck(now steady.Time, a ack, w *window) {
 		if !p.repeated {
 			s.overtakenAt = max(s.overtakenAt, p.at)
 		}
-		if p.number == highest && !p.repeated {
-			s.trip.add(now.Sub(p.at) - a.wait)
-			s.delay.add(now, a.arrival-millis(p.at))
+		// A packet that was repeated needlessly is timed too. If the link has become slower, all of them are.
+		if p.number == highest && !a.ofRepeat && a.wait < maxWait {
+			s.trip.add(now.Sub(p.firstAt) - a.wait)
+			s.delay.add(now, a.arrival-millis(p.firstAt))
 		}
 		w.acked(p.size(), s.delay.queued(), p.pressing)
 	}

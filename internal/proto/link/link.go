@@ -108,7 +108,7 @@ func (e *End) Receive(now steady.Time, from message.Addr, encoded []byte) (messa
 		s.sent.takeAck(now, p.ack, &e.window)
 	}
 	var frames [][]byte
-	if p.numbered && s.received.add(now, p.number, len(encoded)) {
+	if p.numbered && s.received.add(now, &p, len(encoded)) {
 		frames, ok = s.in.add(p.chunks)
 		s.broken = s.broken || !ok
 	}
@@ -199,7 +199,7 @@ func (e *End) launch(now steady.Time, s *session, p *sentPacket) {
 func (e *End) transmit(now steady.Time, s *session, numbered *sentPacket) {
 	var p packet
 	if numbered != nil {
-		p.numbered, p.number, p.chunks = true, numbered.number, numbered.chunks
+		p.numbered, p.number, p.chunks, p.repeat = true, numbered.number, numbered.chunks, numbered.repeated
 	}
 	p.ack, p.acks = s.received.ack(now)
 	if len(s.signs) > 0 && len(p.chunks)+len(s.signs[0]) <= maxSign {

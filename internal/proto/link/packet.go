@@ -12,22 +12,26 @@ import (
 //	flagNumbered  2 bytes: its number; a varint: the length of its chunks; the chunks
 //	              the rest, if any, is a sign of life
 //
+// flagRepeat marks a packet that has gone before, and flagAckOfRepeat an ack whose highest number first came so.
 // A chunk is a stream, its place in that stream modulo 256, a varint length, and that many bytes.
 const (
 	flagAck = 1 << iota
 	flagNumbered
+	flagRepeat
+	flagAckOfRepeat
 
 	waitUnit = 2 * time.Millisecond
+	maxWait  = 255 * waitUnit
 	// maxSign is the room that the longest header leaves for chunks and a sign of life.
 	maxSign     = MaxPacket - 1 - (5 + binary.MaxVarintLen64) - 4
 	chunkHeader = 4
 )
 
 type packet struct {
-	acks, numbered bool
-	ack            ack
-	number         uint16
-	chunks, sign   []byte
+	acks, numbered, repeat bool
+	ack                    ack
+	number                 uint16
+	chunks, sign           []byte
 }
 
 // ack says which numbered packets have come.
@@ -37,14 +41,22 @@ type ack struct {
 	// The highest of them came wait ago, at arrival on the receiver's clock.
 	wait    time.Duration
 	arrival uint16
+	// ofRepeat says that its first sending was not the one that came.
+	ofRepeat bool
 }
 
 func (p *packet) appendTo(b []byte) []byte {
 	flags := len(b)
 	b = append(b, 0)
+	if p.repeat {
+		b[flags] |= flagRepeat
+	}
+	if p.ack.ofRepeat {
+		b[flags] |= flagAckOfRepeat
+	}
 	if p.acks {
 		b[flags] |= flagAck
-		b = append(binary.BigEndian.AppendUint16(b, p.ack.next), byte(min(p.ack.wait/waitUnit, 255)))
+		b = append(binary.BigEndian.AppendUint16(b, p.ack.next), byte(min(p.ack.wait, maxWait)/waitUnit))
 		b = binary.AppendUvarint(binary.BigEndian.AppendUint16(b, p.ack.arrival), p.ack.beyond)
 	}
 	if p.numbered {
@@ -59,7 +71,8 @@ func parse(b []byte) (p packet, ok bool) {
 	if len(b) == 0 {
 		return p, false
 	}
-	p.acks, p.numbered, b = b[0]&flagAck != 0, b[0]&flagNumbered != 0, b[1:]
+	flags, b := b[0], b[1:]
+	p.acks, p.numbered, p.repeat = flags&flagAck != 0, flags&flagNumbered != 0, flags&flagRepeat != 0
 	if p.acks {
 		if len(b) < 5 {
 			return p, false
@@ -68,7 +81,7 @@ func parse(b []byte) (p packet, ok bool) {
 		if size <= 0 {
 			return p, false
 		}
-		p.ack, b = ack{binary.BigEndian.Uint16(b), beyond, time.Duration(b[2]) * waitUnit, binary.BigEndian.Uint16(b[3:])}, b[5+size:]
+		p.ack, b = ack{binary.BigEndian.Uint16(b), beyond, time.Duration(b[2]) * waitUnit, binary.BigEndian.Uint16(b[3:]), flags&flagAckOfRepeat != 0}, b[5+size:]
 	}
 	if p.numbered {
 		if len(b) < 2 {
