@@ -145,7 +145,7 @@ func (s *sent) takeAck(now steady.Time, a ack, w *window) {
 		}
 		// A packet that was repeated needlessly is timed too. If the link has become slower, all of them are.
 		if p.number == highest && !a.ofRepeat && a.wait < maxWait {
-			s.trip.add(now.Sub(p.firstAt) - a.wait)
+			s.trip.add(min(now.Sub(p.firstAt)-a.wait, 2*s.trip.longest()+ackWait)) // a peer's pause must not pass for a slow link
 			s.delay.add(now, a.arrival-millis(p.firstAt))
 		}
 		w.acked(p.size(), s.delay.queued(), p.pressing)
