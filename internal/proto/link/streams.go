@@ -112,12 +112,15 @@ func (a *assembly) add(chunks []byte) (frames [][]byte, ok bool) {
 			delete(p.early, p.place)
 			p.bytes, p.place = append(p.bytes, chunk...), p.place+1
 		}
+		joined := len(p.bytes)
 		for frame, rest, whole := cutSized(p.bytes); whole; frame, rest, whole = cutSized(p.bytes) {
-			a.held -= len(p.bytes) - len(rest)
+			if len(frame) > message.MaxMessage {
+				return nil, false
+			}
 			frames, p.bytes = append(frames, frame), rest
 		}
-		if len(p.bytes) == 0 {
-			p.bytes = nil
+		if cut := joined - len(p.bytes); cut > 0 {
+			a.held, p.bytes = a.held-cut, append([]byte(nil), p.bytes...) // or the rest would keep the frames in memory
 		}
 	}
 	return frames, a.held <= maxAssembling
