@@ -46,8 +46,10 @@ func Moved(earlier, later []message.Holding) (moved []message.Holding, ok bool) 
 			}
 		}
 		gone := func(tip signedlog.Head) bool { return len(h.Vector.Tips(tip.Incarnation)) == 0 }
+		// With a digest, a chain drops out once enough others have moved after it. If most have, so may it.
+		stale := (h.Digest == nil || 2*len(tips) > len(h.Vector)) && slices.ContainsFunc(old.Vector, gone)
 		switch {
-		case h.Log != old.Log, h.Digest == nil && (old.Digest != nil || slices.ContainsFunc(old.Vector, gone)):
+		case h.Log != old.Log, h.Digest == nil && old.Digest != nil, stale:
 			return nil, false
 		case tips != nil, h.Horizon != old.Horizon, h.Digest != nil && (old.Digest == nil || *h.Digest != *old.Digest):
 			h.Vector = tips

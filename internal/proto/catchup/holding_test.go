@@ -7,6 +7,7 @@ import (
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/signedlog"
+	"example.com/levee/internal/proto/steady"
 )
 
 func TestWhatHasMovedAddsUpToTheWhole(t *testing.T) {
@@ -98,5 +99,31 @@ func TestAHoldingThatLosesAChainOrALogIsToldWhole(t *testing.T) {
 		if moved, ok := Moved([]message.Holding{was}, tc.now); len(moved) != tc.told || ok != tc.ok {
 			t.Errorf("%s: %+v, %v", name, moved, ok)
 		}
+	}
+}
+
+// A holder that is catching up can move a chain, and so many after it that its next holding leaves that one out.
+func TestAChainThatMovedUnseenIsListedOnlyOnce(t *testing.T) {
+	theirs, source := open(t, disk.NewMemory()), &Source{Archive: open(t, disk.NewMemory())}
+	var told, known message.Holding
+	report := func(chains ...signedlog.Incarnation) (listed bool) {
+		for _, inc := range chains {
+			source.Archive.Add(theirs.Append(writer, inc, nil))
+		}
+		known, told = tell(known, told, Holding(theirs)), Holding(theirs)
+		source.Claim(known)
+		for listed = source.Listing(); source.Listing(); {
+			source.Take(steady.Start, Serve(theirs, *source.Pull(steady.Start)), ignore)
+		}
+		return listed
+	}
+	var many []signedlog.Incarnation
+	for inc := range signedlog.Incarnation(20) {
+		many = append(many, 1+inc)
+	}
+	report(many...)
+	report(1)
+	if first, again := report(many...), report(20); !first || again {
+		t.Errorf("it lists: %v, and at the next batch: %v", first, again)
 	}
 }
