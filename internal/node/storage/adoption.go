@@ -116,7 +116,11 @@ func (n *Node) adopting() bool {
 	return slices.ContainsFunc(n.copies, func(c *logCopy) bool { return c.unread || len(c.overheard)+len(c.latest) > 0 })
 }
 
+// takeOverheard waits out an outage, in which accept would pass over some of them for good.
 func (n *Node) takeOverheard() {
+	if n.cutOff() {
+		return
+	}
 	for _, c := range n.copies {
 		if c.unread {
 			n.readOverheard(c)
