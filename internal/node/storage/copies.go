@@ -69,7 +69,7 @@ func (n *Node) takeOffer(from message.Addr, offer []message.Holding) {
 }
 
 func (n *Node) pull(from message.Addr, c *logCopy) {
-	if n.stalled(true) {
+	if n.stalled(c) {
 		return // the next offer asks again
 	}
 	if fetch := c.source(from).Pull(n.now); fetch != nil {
@@ -103,7 +103,7 @@ func (n *Node) takeBatches(from message.Addr, reply *message.Batches) {
 // takePush stores a neighbour's new batch, or a record of the control center's.
 func (n *Node) takePush(from message.Addr, b *signedlog.Batch) {
 	c := n.copyOf(b.Log)
-	if c == nil || n.stalled(true) {
+	if c == nil || n.stalled(c) {
 		return
 	}
 	source := c.source(from)
@@ -126,7 +126,7 @@ func (n *Node) takePush(from message.Addr, b *signedlog.Batch) {
 // under a key that has been replaced gets none: a control process that has not heard of that may have met a thief.
 func (n *Node) confirm(to message.Addr, c *logCopy, b *signedlog.Batch) {
 	if b == nil || c.Archive == n.own || b.Superseded(n.Public) || contested(c.Vector(), b.Head) {
-		n.sync(true, nil)
+		n.sync(c, nil)
 		return
 	}
 	stored := &message.Stored{Log: b.Log, Head: b.Head, Peer: b.Log.Subregion}
@@ -138,7 +138,7 @@ func (n *Node) confirm(to message.Addr, c *logCopy, b *signedlog.Batch) {
 			}
 		}
 	}
-	n.sync(true, func() { n.Out.Send(to, &message.Message{Stored: stored}) })
+	n.sync(c, func() { n.Out.Send(to, &message.Message{Stored: stored}) })
 }
 
 // contested reports whether a forked chain has another branch that reaches a
@@ -160,7 +160,7 @@ func (n *Node) expire(signed codec.Signed) {
 func (n *Node) serveSegments(from message.Addr, q *segment.Request) {
 	reply := &message.Message{SegmentReply: n.segments.Serve(from.Index, q)}
 	if reply.SegmentReply.Fingerprint != nil {
-		n.sync(true, func() { n.Out.Send(from, reply) })
+		n.sync(n.copyOf(n.own.Log), func() { n.Out.Send(from, reply) })
 	} else {
 		n.Out.Send(from, reply)
 	}

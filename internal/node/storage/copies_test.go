@@ -2,6 +2,7 @@ package storage_test
 
 import (
 	"encoding/binary"
+	"slices"
 	"testing"
 	"time"
 
@@ -176,5 +177,16 @@ func TestANodeLogsNoMoreThanTheControlCenterWillTake(t *testing.T) {
 	}
 	if logged < allowed/2 || logged > allowed*4/5 {
 		t.Errorf("it logs %d bytes at once, and the control center takes %d", logged, allowed)
+	}
+}
+
+func TestOneNeighboursUnsyncedBatchesHoldUpNoOthers(t *testing.T) {
+	r := newRig(t)
+	for range 100 {
+		r.tell(message.Message{Push: r.batchOf(2)})
+	}
+	r.tell(message.Message{Push: r.batchOf(4)})
+	if len(r.tell(offerOf(r.batchOf(4)))) != 1 || !slices.ContainsFunc(r.sync(), func(s sent) bool { return s.Stored.Peer == 4 }) {
+		t.Error("it does not fetch the other's log, or confirm its batch")
 	}
 }

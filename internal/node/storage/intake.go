@@ -107,7 +107,7 @@ func (n *Node) admissible(encoded []byte) (report.Header, bool) {
 // accepting reports whether the node can log more. A report that it cannot is
 // not acknowledged, so its sensor sends it again.
 func (n *Node) accepting() bool {
-	return !n.stalled(false) && n.ration.Left(n.now)
+	return !n.stalled(nil) && n.ration.Left(n.now)
 }
 
 func (n *Node) accept(h report.Header, encoded []byte, via int) {
@@ -201,7 +201,7 @@ func (n *Node) flush() {
 	batch := n.own.Append(n.Keys.Signer, n.chain, entries)
 	n.ration.Spend(n.now, catchup.Cost(batch))
 	n.flushes.Take(n.now, 1)
-	f := &flight{batch: batch, entries: n.open, flushedAt: n.now, ticket: n.sync(false, nil), due: n.now.Add(nameAfter)}
+	f := &flight{batch: batch, entries: n.open, flushedAt: n.now, ticket: n.sync(nil, nil), due: n.now.Add(nameAfter)}
 	n.open, n.openBytes, n.lastFlush = nil, 0, n.now
 	n.unconfirmed = cmp.Or(n.unconfirmed, n.now)
 	n.flights = append(n.flights, f)

@@ -89,9 +89,9 @@ type Node struct {
 // pendingSync is a Sync in progress, and the reply that must wait for it.
 type pendingSync struct {
 	began steady.Time
-	// fromPeer is set unless the sync is for the node's own batch.
-	fromPeer bool
-	reply    func()
+	// of is the copy that a peer has written to, or nil if the sync is for the node's own batch.
+	of    *logCopy
+	reply func()
 }
 
 const (
@@ -101,7 +101,8 @@ const (
 	// longestPause outlasts every timer. Steps of decades could otherwise add up to an overflow.
 	longestPause = time.Hour
 	stallLimit   = 8 * time.Second
-	// maxUnsynced bounds the syncs that the node's own batches may have waiting, and those for its peers.
+	// maxUnsynced bounds the syncs that the node's own batches may have waiting, and those for
+	// each copy. So one neighbour's junk cannot keep another from its backup.
 	maxUnsynced = 64
 )
 
@@ -203,18 +204,18 @@ func (n *Node) Receive(now roster.Time, from message.Addr, m *message.Message) {
 }
 
 // sync starts a Sync and calls reply, if any, once it is done.
-func (n *Node) sync(fromPeer bool, reply func()) (ticket uint64) {
+func (n *Node) sync(of *logCopy, reply func()) (ticket uint64) {
 	n.syncs++
-	n.unsynced = append(n.unsynced, pendingSync{n.now, fromPeer, reply})
+	n.unsynced = append(n.unsynced, pendingSync{n.now, of, reply})
 	n.Disk.Sync(n.syncs)
 	return n.syncs
 }
 
-// stalled reports whether the node's peers, or its own intake, have too many syncs waiting to start another.
-func (n *Node) stalled(fromPeer bool) bool {
+// stalled reports whether a copy, or else the node's own intake, has too many syncs waiting to start another.
+func (n *Node) stalled(of *logCopy) bool {
 	waiting := 0
 	for _, p := range n.unsynced {
-		if p.fromPeer == fromPeer {
+		if p.of == of {
 			waiting++
 		}
 	}
