@@ -34,3 +34,15 @@ func TestAlarmingReadingsAreSealedAtOnceUntilAFloodSpendsTheRation(t *testing.T)
 		t.Errorf("the first %d were sealed at once, and there were %d batches", atOnce, sealed())
 	}
 }
+
+// The sensor has few turns left before the watermark passes its reading.
+func TestAResentReadingWaitsLessForItsBatch(t *testing.T) {
+	r := newRig(t)
+	resent := r.reading(self, 1)
+	resent.Attempt = 1
+	r.node.Hear(r.now, r.seal(r.reading(self, 0)))
+	r.node.Hear(r.now, r.seal(resent))
+	if len(r.wait(roster.ResendWait-1)) > 0 || len(r.wait(1)) != 1 {
+		t.Error("it does not wait just that long")
+	}
+}

@@ -1,6 +1,8 @@
 package storage_test
 
 import (
+	"reflect"
+	"slices"
 	"testing"
 
 	"example.com/levee/internal/proto/message"
@@ -64,5 +66,23 @@ func TestWhatIsSaidOfALogThatIsNotHeldIsIgnored(t *testing.T) {
 		if len(r.tell(m))+len(r.sync()) > 0 {
 			t.Errorf("it answers %+v", m)
 		}
+	}
+}
+
+func TestAStatementIsAbridgedOnlyIfItsRowsAreThoseExpected(t *testing.T) {
+	r := newRig(t)
+	x := r.reading(self, 0)
+	b := r.log(x)
+	q := signedlog.Inquiry{ID: 7, Subregion: self, AsOf: signedlog.Vector{b.Head}, To: r.now, Values: signedlog.Everything}
+	rows := signedlog.Rows{{Slot: x.Slot, Value: x.Value}}
+	answer := func(expect uint64) *message.Answer {
+		return r.tell(message.Message{Inquiry: &message.Inquiry{Inquiry: q, Expect: expect}})[0].Answer
+	}
+	full, unexpected, short := answer(0), answer(signedlog.Rows{}.Digest()), answer(rows.Digest())
+	if full.Statement == nil || full.Abridged != nil || !reflect.DeepEqual(unexpected, full) || short.Statement != nil || short.ID != q.ID {
+		t.Fatalf("it answers %+v, %+v and %+v", full, unexpected, short)
+	}
+	if !slices.Equal(short.Abridged.Restore(self, &q, rows), full.Statement) {
+		t.Error("the signature is not the whole statement's")
 	}
 }
