@@ -3,6 +3,7 @@ package httpapi
 import (
 	"crypto"
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -142,6 +143,37 @@ func TestOnlyTheRootsRevisionsAreTakenFromClients(t *testing.T) {
 	for i, n := range w.controls {
 		if held := len(n.Revisions.State().IDs()); held != 1 {
 			t.Errorf("control %d has %d revisions", i, held)
+		}
+	}
+}
+
+func TestAStreamEndsWithItsOwnTokenAndNoOther(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 0)
+	w.grantAt(0, "eve", "secret")
+	request := httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/", nil)
+	request.Header.Set("Authorization", "Bearer secret")
+	allowed := w.servers[0].stillAllowed(&call{Request: request})
+	for _, name := range []string{"dana", "eve"} {
+		if w.revokeAt(0, name); allowed() != (name == "dana") {
+			t.Errorf("once %s is revoked, it goes on: %v", name, allowed())
+		}
+	}
+}
+
+// Whoever has a process's key can make any number of tokens.
+func TestOnlyGenuinePeerTokensAreCachedAndNotTooMany(t *testing.T) {
+	p := peerTokens{identity: new(must(testCA.Issue(message.Addr{Role: message.Control})))}
+	if _, genuine := p.open("wrong"); genuine || len(p.opened) > 0 {
+		t.Error("a wrong token is taken")
+	}
+	p.opened = map[string]transport.PeerToken{}
+	for i := range maxOpened - 1 {
+		p.opened[fmt.Sprint(i)] = transport.PeerToken{}
+	}
+	for epoch, want := range []int{maxOpened, 1} {
+		if p.open(peerToken(message.Control, 1, 0, epoch)); len(p.opened) != want {
+			t.Errorf("%d are cached, want %d", len(p.opened), want)
 		}
 	}
 }

@@ -2,7 +2,9 @@ package httpapi
 
 import (
 	"errors"
+	"maps"
 	"net/http"
+	"slices"
 	"time"
 
 	"example.com/levee/api"
@@ -13,10 +15,9 @@ import (
 // token is judged by that, and a revision is numbered after theirs. A process that reaches
 // no other cannot know that a token is good, and could not put the change on a second disk.
 func (s *Server) authorize(c *call) error {
-	controls, heard := s.controls.all(), false
-	for _, err := range s.syncWithEach(c, func(index int) bool { return controls[index].State != api.ControlIsDown }) {
-		heard = heard || err == nil || errors.Is(err, errUnsaved)
-	}
+	controls := s.controls.all()
+	ended := s.syncWithEach(c, func(index int) bool { return controls[index].State != api.ControlIsDown })
+	heard := slices.ContainsFunc(slices.Collect(maps.Values(ended)), func(err error) bool { return err == nil || errors.Is(err, errUnsaved) })
 	if !heard {
 		answered := s.Node.Poll(s.Now())
 		heard = c.await(s.shardPatience()+3*s.Node.RoundTrip(), func() bool { return answered(s.Now()) })

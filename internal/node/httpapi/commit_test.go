@@ -88,19 +88,22 @@ func TestATokenThatIsRevokedWhileItsRequestArrivesChangesNothing(t *testing.T) {
 	w.requireNothingByEve()
 }
 
-// The same secret is added again, so only the check at the commit can tell.
+// The revocation is by a clock that is fast, and the same secret is added again, so only the check at the commit can tell.
 func TestARevisionIsRefusedAtItsCommitIfItsTokenHasEnded(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, settled)
+	var logged strings.Builder
+	w := newWorld(t, settled, func(o *Options) { o.Log = slog.New(slog.NewTextHandler(&logged, nil)) })
 	w.operator("dana")
 	again := func() {
-		w.revokeAt(0, "eve")
+		if err := w.controls[0].Revise(&api.Action{At: w.now().Add(time.Hour).Stamp()}, revision.Change{RevokeToken: "eve"}); err != nil {
+			t.Error(err)
+		}
 		w.grantAt(0, "eve", "secret")
 	}
 	for _, path := range []string{"/v1/tokens/add", "/v1/tokens/dana/revoke", "/v1/rules/apply"} {
 		again()
-		if status, reply := w.post(path, "secret", changes[path], again); status != http.StatusUnauthorized {
-			t.Errorf("%s: %d %s", path, status, reply)
+		if status, reply := w.post(path, "secret", changes[path], again); status != http.StatusUnauthorized || strings.Contains(logged.String(), "by=eve") {
+			t.Errorf("%s: %d %s, and the log has %q", path, status, reply, &logged)
 		}
 	}
 	w.requireNothingByEve()
@@ -167,11 +170,12 @@ func fill(b *revision.Book) {
 func TestWithNoOtherControlProcessStorageJudgesTheTokenAndHasTheSecondCopy(t *testing.T) {
 	t.Parallel()
 	var logged strings.Builder
-	w := newWorld(t, settled, func(o *Options) { o.Log = slog.New(slog.NewTextHandler(&logged, nil)) })
+	var woken atomic.Bool // or the node would tell storage only at its next tick
+	w := newWorld(t, settled, func(o *Options) { o.Log, o.Wake = slog.New(slog.NewTextHandler(&logged, nil)), func() { woken.Store(true) } })
 	for control := 1; control < len(w.controls); control++ {
 		w.kill(control)
 	}
-	if status, reply := w.post("/v1/rules/apply", operatorToken, `{"rules": []}`, nothing); status != http.StatusOK || !strings.Contains(logged.String(), "danger rules") {
+	if status, reply := w.post("/v1/rules/apply", operatorToken, `{"rules": []}`, nothing); status != http.StatusOK || !woken.Load() || !strings.Contains(logged.String(), "danger rules") {
 		t.Errorf("got %d %s, and the log has %q", status, reply, &logged)
 	}
 	for _, n := range w.storage {
@@ -198,6 +202,9 @@ func TestAProcessThatCannotSaveCanStillVouchForAToken(t *testing.T) {
 func TestOnlyADiskThatHasARevisionConfirmsIt(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, settled, certified)
+	for _, n := range w.storage { // two control processes' disks will do
+		fill(n.Revisions)
+	}
 	fill(w.controls[2].Revisions)
 	dana := must(w.client(0).AddToken(t.Context(), api.TokenRequest{Name: "dana", Role: api.RoleViewer}))
 	if !slices.Equal(dana.Unreached, []int{2}) {

@@ -97,9 +97,6 @@ func (s *Server) sendNote(ctx context.Context, index int, note *revision.Note) (
 
 // syncWithEach calls syncWith for the other control processes that are wanted, and returns how each call ended.
 func (s *Server) syncWithEach(c *call, wanted func(index int) bool) map[int]error {
-	if c.permit != nil {
-		c.permit.Rest()
-	}
 	ended := map[int]error{}
 	var mu sync.Mutex
 	var asking sync.WaitGroup

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -9,6 +10,7 @@ import (
 	"testing"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/revision"
 )
 
@@ -60,6 +62,20 @@ func TestProcessesSendEachOtherOnlyWhatIsLackingAndNextToNothingWhenLevel(t *tes
 	if must(p.servers[0].syncWith(t.Context(), 1)); p.calls.Load() != 1 || p.bytes.Load() > 600 {
 		t.Errorf("when they are level, it takes %d calls and %d bytes", p.calls.Load(), p.bytes.Load())
 	}
+	p.reviseAt(1, "news")
+	if must(p.servers[0].syncWith(t.Context(), 1)); p.bytes.Load() > each/100 {
+		t.Errorf("one short revision takes %d bytes", p.bytes.Load())
+	}
+}
+
+// The root builds on this list, and a backup keeps it.
+func TestTheListOfRevisionsHasThoseOfEveryProcess(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 0, certified)
+	w.reviseAt(3, "known only there")
+	if _, reply := w.request(http.MethodGet, "/v1/revisions", peerToken(message.Operator, 0, 0, 0), ""); !strings.Contains(reply, "signature") {
+		t.Errorf("the list is %s", reply)
+	}
 }
 
 func TestAnExchangeEndsThoughTheOtherKeepsRevising(t *testing.T) {
@@ -76,12 +92,14 @@ func TestAnExchangeEndsThoughTheOtherKeepsRevising(t *testing.T) {
 
 func TestAReplyThatCannotBeReadConfirmsNothing(t *testing.T) {
 	t.Parallel()
-	p := newTap(t, func(_ *tap, rw http.ResponseWriter) bool {
-		_, _ = io.WriteString(rw, "not JSON")
-		return true
-	})
-	if _, err := p.servers[0].syncWith(t.Context(), 1); err == nil {
-		t.Error("it does")
+	for _, reply := range []string{"not JSON", `{"Unsaved": true, "Revisions": [{"body": "", "signature": ""}]}`} {
+		p := newTap(t, func(_ *tap, rw http.ResponseWriter) bool {
+			_, _ = io.WriteString(rw, reply)
+			return true
+		})
+		if _, err := p.servers[0].syncWith(t.Context(), 1); err == nil || errors.Is(err, errUnsaved) {
+			t.Errorf("%s gives %v", reply, err)
+		}
 	}
 }
 

@@ -35,8 +35,8 @@ func TestTokensAreAddedOnceListedAndRefusedWithACause(t *testing.T) {
 		}
 		secrets = append(secrets, added.Secret)
 	}
-	if head, _ := w.request(http.MethodGet, "/v1/rules", secrets[0], ""); head.StatusCode != http.StatusOK {
-		t.Errorf("a token that the server made gets %s", head.Status)
+	if _, reply := w.request(http.MethodGet, "/v1/rules", secrets[0], ""); !strings.Contains(reply, `"high"`) {
+		t.Errorf("a token that the server made gets %s", reply)
 	}
 	const add, apply = "/v1/tokens/add", "/v1/rules/apply"
 	hash, long := fmt.Sprintf("%x", revision.HashOf("secret")), `"comment": "`+strings.Repeat("x", 1001)+`"}`
@@ -77,5 +77,16 @@ func TestTokensAreAddedOnceListedAndRefusedWithACause(t *testing.T) {
 		if head, _ := w.request(http.MethodGet, path+"?all=1", operatorToken, ""); head.StatusCode != http.StatusBadRequest {
 			t.Errorf("%s with an unknown parameter gets %s", path, head.Status)
 		}
+	}
+}
+
+func TestATokenPastTheLimitIsRefused(t *testing.T) {
+	t.Parallel()
+	s := newWorld(t, 0).servers[0]
+	for i := range maxTokens { // signing so many would be slow
+		s.Node.Revisions.State().Tokens[revision.HashOf(fmt.Sprint(i))] = revision.Grant{}
+	}
+	if _, err := s.grant(nil, revision.Token{Name: "dana", Hash: revision.HashOf("")}, api.Action{}); err == nil || !strings.Contains(err.Error(), "the limit") {
+		t.Errorf("got %v", err)
 	}
 }

@@ -66,7 +66,7 @@ func (s side) rotation(name string) Change {
 func (s side) require(rule string, tokens ...string) {
 	s.t.Helper()
 	gotRule, gotTokens := "", []string{}
-	if r := s.State().Rules; r != nil {
+	for _, r := range s.State().RuleChanges() {
 		gotRule = r.List[0].Name
 	}
 	for grant := range maps.Values(s.State().Tokens) {

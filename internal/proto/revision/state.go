@@ -26,10 +26,7 @@ type State struct {
 	Tokens map[TokenHash]Grant
 	// Rotated has the built-in tokens that have been replaced, by name.
 	Rotated map[string]Rotate
-	// Rules is the danger rules, or nil while the scenario's hold. RulesApplied is how they came.
-	Rules        *Rules
-	RulesApplied api.Action
-	// LastRules is how the last rules came, even if they are void. Its number never falls.
+	// LastRules is how the last danger rules came, even if they are void. Its number never falls.
 	LastRules api.Action
 	// Placement is the changes to the machines.
 	Placement Placement
@@ -88,7 +85,7 @@ func newState(entries []entry) *State {
 
 // apply is called for each revision, in order.
 func (s *State) apply(r entry) {
-	c, action := &r.Change, r.action()
+	c := &r.Change
 	if k := c.Rekey; k != nil {
 		s.reissued[k.Who] = max(s.reissued[k.Who], r.Era)
 	}
@@ -106,12 +103,9 @@ func (s *State) apply(r entry) {
 	if c.Pin != nil {
 		s.pins[c.Pin.Subregion] = append(s.pins[c.Pin.Subregion], *c.Pin)
 	}
-	if c.Rules != nil {
-		s.Rules, s.RulesApplied = c.Rules, action
-	}
 	if t := c.AddToken; t != nil {
 		if bearer := (Bearer{Name: t.Name, Grant: r.id}); s.good(bearer) {
-			s.Tokens[t.Hash] = Grant{*t, action, bearer}
+			s.Tokens[t.Hash] = Grant{*t, r.action(), bearer}
 		}
 	}
 }

@@ -72,8 +72,9 @@ func TestTheLastRulesAndEveryRevocationCount(t *testing.T) {
 	for _, r := range s.Revocations() {
 		revoked = append(revoked, r.Sensor)
 	}
-	if !reflect.DeepEqual(s.Rules, last) || s.RulesApplied.At != 3 || !slices.Equal(revoked, []roster.SensorID{7, 4}) {
-		t.Errorf("the rules are %+v, by %+v; revoked are %v", s.Rules, s.RulesApplied, revoked)
+	changes := maps.Collect(s.RuleChanges())
+	if !reflect.DeepEqual(changes[s.LastRules], last) || s.LastRules.At != 3 || len(changes) != 2 || !slices.Equal(revoked, []roster.SensorID{7, 4}) {
+		t.Errorf("the rules are %+v, by %+v; revoked are %v", changes, s.LastRules, revoked)
 	}
 }
 
