@@ -171,7 +171,9 @@ func TestWithNoOtherControlProcessStorageJudgesTheTokenAndHasTheSecondCopy(t *te
 	t.Parallel()
 	var logged strings.Builder
 	var woken atomic.Bool // or the node would tell storage only at its next tick
-	w := newWorld(t, settled, func(o *Options) { o.Log, o.Wake = slog.New(slog.NewTextHandler(&logged, nil)), func() { woken.Store(true) } })
+	w := newWorld(t, settled, func(o *Options) {
+		o.Log, o.Wake = slog.New(slog.NewTextHandler(&logged, nil)), func() { woken.Store(true) }
+	})
 	for control := 1; control < len(w.controls); control++ {
 		w.kill(control)
 	}
