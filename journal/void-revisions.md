@@ -59,3 +59,12 @@ And any node could pass on a restore, so a copy restored for practice could have
 
 Listing the name again was one of three ways in. The thief also passed once the rekeyed node had moved away, and with the certificate of another node on the machine.
 So a machine's line has a generation, which rises at each listing and each rekey there. An operator may copy only the rekeyed node's keys to a machine that is honest, so the certificate of the last node rekeyed there will do too.
+
+## Mutants, and a run under faults
+
+The HTTP server's own tests first left 114 of 238 mutants of its token code alive: which token opens which path had only been tried on real processes, and only in part.
+Now 223 of 232 are killed there, and 392 of 403 in `revision` and the gossip. The rest are in `harmless.txt`, each with the check that covers it. Of `routes.go`, only the checks of tokens were settled.
+
+Four clients added, used and revoked tokens for 100 s beside `levee load`, while a control process was killed, paused or cut off every 7 s; then every process was killed and started again.
+With two control processes, and with four on `satellite`, none of 372 confirmed tokens was lost, and none of 391 revoked ones changed anything or came back. `99ce283` passes the second run too, so it shows only that nothing broke.
+On `satellite` 96 to 99% of answers were `unavailable` in both versions. I did not separate the faults' share of that from the share of several revisions a second, which hold back the batches of a node that is out of step.

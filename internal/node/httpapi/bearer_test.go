@@ -177,3 +177,23 @@ func TestOnlyGenuinePeerTokensAreCachedAndNotTooMany(t *testing.T) {
 		}
 	}
 }
+
+// It may not know yet that the token is revoked.
+func TestAProcessThatIsStartingGivesAnOperatorNoSecrets(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 0)
+	for _, tc := range []struct {
+		method, path, token string
+		status              int
+	}{
+		{"GET", "/v1/backup", operatorToken, 503},
+		{"GET", "/v1/webhook/secret", operatorToken, 503},
+		{"GET", "/v1/revisions", operatorToken, 503},
+		{"HEAD", "/v1/tokens/dana/revoke", operatorToken, 405},
+		{"HEAD", "/healthz", "", 200},
+	} {
+		if head, _ := w.request(tc.method, tc.path, tc.token, ""); head.StatusCode != tc.status {
+			t.Errorf("%s %s: %s", tc.method, tc.path, head.Status)
+		}
+	}
+}
