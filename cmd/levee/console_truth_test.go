@@ -32,7 +32,7 @@ func lateAlarmSaysWhenItsDangerWas(p page) {
 		return {alarms: [{...real, id: 'late', late: true, during, history, peak: {...real.peak, value: 300}}, real]};
 	}`)()
 	for _, where := range []string{"#danger > :nth-child(n+3)", "[data-key=late]"} { // after the danger that stands
-		p.see(where, ", late)", "from 2020-01-05 10:00:00 to 2020-01-05 10:04:00 UTC, and is over")
+		p.see(where, ", late)", "from 2020-01-05 10:00:00 to 2020-01-05 10:04:00 UTC.")
 	}
 	p.click("[data-key=late] [data-key=readings]")
 	p.require("location.search.includes('from=2020-01-05T09:55:00.000Z&to=2020-01-05T10:04:00.000Z')")

@@ -34,9 +34,9 @@ export const peakText = (peak, rise) =>
   `Peak ${measure(peak.value, unitOf(peak.kind))}${peak.by_band ? ' or beyond' : ''} at ${clock(peak.time)}, sensor ${peak.sensor}, ${whereText(peak)}.` +
   (rise ? ` Fastest rise ${signed(rise)} ${unitOf(peak.kind)} a minute.` : '');
 
-/** When the danger was, if it was found only afterwards. @param {Alarm} alarm */
+/** When the danger was, if it was found only afterwards. Later readings may be missing still, so it is never called over. @param {Alarm} alarm */
 export const lateText = (alarm) => alarm.during &&
-  `Found late: it was from ${dated(alarm.during.from)} to ${dated(alarm.during.to)} UTC${endOf(alarm) ? ', and is over' : ', and has not ended'}. `;
+  `Found late: danger from ${dated(alarm.during.from)} to ${dated(alarm.during.to)} UTC${endOf(alarm) ? '' : ', and it stands now'}. `;
 
 /** The query that shows what raised an alarm, where it did. @param {Alarm} alarm @returns {Record<string, string>} */
 function readingsOf(alarm) {
@@ -98,7 +98,7 @@ function card(alarm) {
         html('button', { 'data-key': 'map', onclick: () => showOnMap(alarm) }, 'Map'),
         html('button', { 'data-key': 'readings', onclick: () => askAbout(alarm.subregions, readingsOf(alarm)) }, 'Readings'),
       ],
-      !seen && actionButton('Acknowledge', subject, `This records that you have seen it. It ${closed ? 'has closed' : endOf(alarm) ? 'is over, so it then closes' : 'stays open, and asks again if it spreads or grows'}.`, [`${path}/ack`], shown),
+      !seen && actionButton('Acknowledge', subject, `This records that you have seen it. It ${closed ? 'has closed' : endOf(alarm) ? 'then closes' : 'stays open, and asks again if it spreads or grows'}.`, [`${path}/ack`], shown),
       seen && !closed && alarm.kind === 'misbehaviour' &&
         actionButton('Clear', subject, 'Clear it once the node has been dealt with. The evidence is kept.', [`${path}/clear`], shown)));
 }
