@@ -75,6 +75,7 @@ func Draw(seed uint64) (*scenario.Scenario, error) {
 	}
 	d.Faults = append(d.Faults, d.changes()...)
 	d.Faults = append(d.Faults, d.moves()...)
+	d.Faults = append(d.Faults, d.outage()...)
 	if d.replacesDisks {
 		d.replaceEveryDisk()
 	}

@@ -53,6 +53,10 @@ var plants = []plant{
 	{"danger/counts-follow-the-largest-subregion", "however late", []edit{
 		{"node/danger/defaults.go", "fit(plan, s, kind, rule.Threshold)", "fit(plan, slices.Index(plan.Sensors, slices.Max(plan.Sensors)), kind, rule.Threshold)"},
 	}},
+	{"silence/unheard-is-drowned", "without silent sensors", []edit{
+		{"node/control/silence.go", "case c == certain ||", "case true ||"}, {"node/control/silence.go", "!w.withinEarshot(sub) || ", ""},
+	}},
+	{"silence/never-within-earshot", "die together", []edit{{"node/control/earshot.go", "e.looked == 0 ||", "true ||"}}},
 	{"place/km-is-off", "where the sensor was", []edit{{"proto/roster/km.go", "float64(x)+0.5", "float64(x)+4.5"}}},
 	{"place/filter-drops-silence", "gap", []edit{{"node/ledger/part.go", "return !t.Filter.Wants(s.sensor) }", "return !t.Filter.IsZero() }"}}},
 

@@ -29,6 +29,7 @@ func (j *judge) observe(o *loadgen.Observation) {
 		j.alarm(interval{v.looked, at}, &o.Alarms[i])
 	}
 	j.danger(o, scope)
+	j.silenceAlarms(o, scope)
 	j.kept(v.records, at, o)
 	v.looked = at
 }

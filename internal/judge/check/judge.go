@@ -26,15 +26,17 @@ type judge struct {
 	// alarmed holds the moment at which each subregion's first misbehaviour alarm appeared.
 	alarmed map[int]interval
 	// framed holds the honest nodes that have been called proven cheats.
-	framed  map[string]bool
-	dangers dangers
+	framed   map[string]bool
+	dangers  dangers
+	silences silences
 }
 
 func newJudge(h *history) *judge {
 	return &judge{
 		history: h, verdict: newVerdict(), sums: map[string]*api.Answer{}, views: map[roster.Span]*view{},
 		aboutProcess: map[string]api.AlarmKind{}, alarmed: map[int]interval{}, framed: map[string]bool{},
-		dangers: dangers{judged: map[any]bool{}, owed: map[dangerDue]api.Time{}, past: map[dangerDue]*hindsight{}},
+		dangers:  dangers{judged: map[any]bool{}, owed: map[dangerDue]api.Time{}, past: map[dangerDue]*hindsight{}},
+		silences: silences{judged: map[alarmPlace]bool{}, inSight: map[nodeView]api.Time{}},
 	}
 }
 

@@ -26,6 +26,8 @@ type Network struct {
 	RoundTrip time.Duration
 	// RadioCutShows is how soon a cut from the radio must show, by subregion.
 	RadioCutShows []time.Duration
+	// Reach is how many subregions from its home a sensor roams.
+	Reach int
 	// Sharded says that answers and observations merge those of several control processes.
 	Sharded bool
 }
@@ -34,7 +36,7 @@ type Network struct {
 func NetworkOf(sc *scenario.Scenario, plan *roster.Plan) Network {
 	n := Network{
 		Calm: sc.Calm(), Crossing: plan.Crossing(), Length: plan.Length, Sensors: plan.Sensors, Lag: plan.Lag, Retention: plan.Retention,
-		RoundTrip: sc.Deployment.Backhaul.Longest(plan.Subregions()), Sharded: plan.Shards() > 1,
+		RoundTrip: sc.Deployment.Backhaul.Longest(plan.Subregions()), Sharded: plan.Shards() > 1, Reach: plan.Reach,
 	}
 	for s := range plan.Subregions() {
 		n.RadioCutShows = append(n.RadioCutShows, radioCutShows(plan, s))

@@ -30,6 +30,8 @@ const (
 	dangerIsReal      Rule = "a danger alarm's readings met a rule, and its peak was read"
 	dangerIsShown     Rule = "readings that meet a rule raise a danger alarm, and missing ones neither close nor lower it"
 	dangerIsJudged    Rule = "readings that meet a rule get an alarm for their time, however late they arrive"
+	silenceIsReal     Rule = "no silence alarm without silent sensors"
+	silenceIsShown    Rule = "sensors that die together raise a silence alarm, once that can be known"
 	gapsBelong        Rule = "gaps and pending entries match the query"
 	watermarkKeepsUp  Rule = "the watermark is never older than lag, and moves up only over accounted slots"
 	labelFits         Rule = "a part's label, reason and counts fit its gaps"
