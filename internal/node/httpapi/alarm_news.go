@@ -6,10 +6,11 @@ import (
 
 	"example.com/levee/internal/node/alarm"
 	"example.com/levee/internal/node/httpapi/admit"
+	"example.com/levee/internal/proto/codec"
 )
 
 // A shard's alarms must outlast it, even if nobody asked this process for them
-// while it lived. So each process keeps up with every other shard's events.
+// while it lived. So each process keeps up with every other shard's events, on its disk too.
 
 // alarmCursor is how many events of each of its subregions one start of a process has given.
 type alarmCursor struct {
@@ -31,13 +32,34 @@ var shardAlarmNews = shardCall[alarmCursor, alarmNews]{"alarm-news", func(s *Ser
 	return alarmNews{recordList[alarm.PlacedEvent]{Control: s.Index, Life: s.life, Records: events}, counts}, nil
 }}
 
+// recallAlarms takes back what followAlarms stored before the process last stopped.
+func (s *Server) recallAlarms() {
+	for shard := range s.Plan.Shards() {
+		s.Node.Relayed(shard).Each(func(note []byte) {
+			var list recordList[alarm.PlacedEvent]
+			// The processes may have been numbered otherwise then.
+			if codec.DecodeOwn(note, &list) == nil && list.Control/s.Plan.Replicas == shard {
+				s.relayedAlarms.take(list)
+			}
+		})
+	}
+}
+
 // followAlarms remembers another shard's alarm events as they come, until ctx ends.
 func (s *Server) followAlarms(ctx context.Context, shard int) {
 	var known alarmCursor
+	notes := 0
 	for {
 		asked := s.relayedAlarms.ask()
 		news, err := shardAlarmNews.remote(ctx, s, admit.Client{Name: "alarms", Duty: true}, shard, s.shardPatience(), known)
 		if err == nil {
+			if news.List.Life != known.Life {
+				notes = 0
+			}
+			if notes == 0 || len(news.List.Records) > 0 {
+				s.Node.Relayed(shard).Keep(notes, codec.Encode(news.List))
+				notes++
+			}
 			news.List.asked, known = asked, alarmCursor{news.List.Life, news.Counts}
 			s.relayedAlarms.take(news.List)
 		}

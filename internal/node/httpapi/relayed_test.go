@@ -138,6 +138,12 @@ func TestAnAlarmOutlastsItsShardThoughNobodyHadAskedForIt(t *testing.T) {
 	if _, report := w.request("GET", "/v1/report", operatorToken, ""); !strings.Contains(report, "storage 6 is down") {
 		t.Errorf("the report lacks %s", list.Alarms[i].ID)
 	}
+	restarted := httptest.NewServer(must(New(w.servers[0].Options)))
+	defer restarted.Close()
+	c := must(client.New(client.Config{Servers: []string{restarted.URL}, Token: operatorToken}))
+	if again := must(c.Alarms(t.Context())); !slices.ContainsFunc(again.Alarms, down) {
+		t.Errorf("after a restart the list has %+v", again)
+	}
 }
 
 func TestOnlyALaterStartReplacesRelayedRecords(t *testing.T) {

@@ -119,6 +119,7 @@ func New(o Options) (*Server, error) {
 	s.feeds = newFeeds(s, s.sockets.MostStreams())
 	s.metrics = newMetrics(s)
 	s.mux = s.newMux()
+	s.recallAlarms()
 	s.controls = newControlStates(o.Plan.Controls())
 	s.webhook, err = s.newWebhook()
 	return s, err
