@@ -59,3 +59,7 @@ The proof now carries the time of the deed, and the replay drops one that a clea
 
 A process remembered only what a client had asked it to relay. It now follows each shard's events by a cursor, and keeps them on disk.
 A process's starts have random ids, so a reply cannot say which is later. The relay can: a start that had answered before a request was sent is earlier than the one that answers it.
+
+## What the campaign's outages found
+
+Seed 14 cut four of five nodes off while a control clock crept. The four nodes' last opinions still called the clock right, and outvoted the one that answered. A node that is down now has no say.

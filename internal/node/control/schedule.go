@@ -91,6 +91,11 @@ func (n *Node) step() {
 
 func (n *Node) everyHeartbeat() {
 	n.probes.survey()
+	for i, node := range n.layout.nodes {
+		if node.down {
+			n.clock.Forget(i)
+		}
+	}
 	n.clock.learn(func() { n.clock.Review(n.Plan, n.ledger) })
 	n.watcher.watchClock()
 	n.expirer.watchAgreement()
