@@ -14,8 +14,12 @@ const clockError = 3 * second
 func (h *history) controlClock(a *asked) interval {
 	reads := a.flight
 	vouches := slices.ContainsFunc(a.answer.Subregions, func(p api.Part) bool { return p.Label != api.Unavailable })
+	blind := slices.ContainsFunc(a.answer.Subregions, func(p api.Part) bool { return p.Label == api.Unavailable })
 	for _, f := range h.controls {
 		switch {
+		case f.what == truth.CreepClock && f.overlaps(a.flight) && blind:
+			// One whose clock creeps while it hears from no storage node has no way to know.
+			return interval{-forever, forever}
 		case f.what != truth.SkewClock || !f.overlaps(a.flight):
 		case !vouches && h.restarted(f.control, f.interval):
 			// One that starts with a wrong clock, and reaches no storage node, has no way to know.
@@ -37,7 +41,7 @@ func (h *history) earliestStart(dated api.Time) api.Time {
 	return dated - h.skew
 }
 
-func (f *fault) skews() bool { return f.what == truth.SkewClock }
+func (f *fault) skews() bool { return f.what == truth.SkewClock || f.what == truth.CreepClock }
 
 // judging reports whether a control process was bound to judge subregion s throughout an interval.
 // That is as for recovered, except that no wrong clock is an excuse but its own, for a moment.

@@ -181,6 +181,9 @@ func (p *Process) settle(ctx context.Context) error {
 	for _, f := range p.troubles {
 		p.recordFault(f)
 	}
+	if p.Who.Role == message.Control && p.troubles.creeps() {
+		p.recordOpen(truth.CreepClock, scenario.Heal)
+	}
 	return nil
 }
 
@@ -189,15 +192,18 @@ func (p *Process) recordFault(f scenario.Fault) {
 		p.recordFault(scenario.Fault{What: f.What, From: scenario.ControlLinks})
 		f.From = scenario.BackupLinks
 	}
-	name := Name(f)
+	repair, _ := f.Repair()
+	p.recordOpen(Name(f), repair.What)
+}
+
+func (p *Process) recordOpen(name string, repair scenario.Action) {
 	if _, known := p.open[name]; known {
 		return
 	}
 	if p.open == nil {
 		p.open = map[string]scenario.Action{}
 	}
-	repair, _ := f.Repair()
-	p.open[name] = repair.What
+	p.open[name] = repair
 	p.record(truth.Fault, name)
 }
 

@@ -54,6 +54,13 @@ func (t Troubles) ClockOffset() time.Duration {
 	return 0
 }
 
+// creeps reports whether the clock's last error has followed another by a step of no more than 2 s.
+func (t Troubles) creeps() bool {
+	skews := slices.DeleteFunc(slices.Clone(t), func(f scenario.Fault) bool { return f.What != scenario.SkewClock })
+	n := len(skews)
+	return n > 1 && (skews[n-1].Offset-skews[n-2].Offset).Abs() <= 2*time.Second
+}
+
 // DiskFull reports whether every write fails.
 func (t Troubles) DiskFull() bool {
 	_, full := t.latest(scenario.FillDisk)

@@ -75,6 +75,9 @@ func LosesDisk(what string) bool { return what == Wipe || what == Rollback || wh
 // SkewClock is the fault of a process whose clock is wrong.
 const SkewClock = "skew-clock"
 
+// CreepClock goes with SkewClock for a control process whose clock is moved by steps too small to be jumps.
+const CreepClock = "creep-clock"
+
 // Dead is the fault of a sensor that has stopped for good, or until its repair.
 const Dead = "dead"
 

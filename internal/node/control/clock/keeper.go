@@ -59,6 +59,7 @@ type Keeper struct {
 	// voters is how many of those nodes are asked.
 	voters  int
 	sensors poll
+	creep   creep
 }
 
 type opinion struct {
@@ -141,22 +142,28 @@ func (k *Keeper) Read(wall roster.Time) (jumped bool) {
 func (k *Keeper) doubt() {
 	clear(k.storage)
 	k.doubted, k.verdict, k.votes = k.now, Unchecked, [verdicts]int{Unchecked: k.voters}
-	k.sensors = poll{began: k.wall, compared: k.wall}
+	k.sensors, k.creep = poll{began: k.wall}, creep{}
 }
 
 // Compare takes a storage node's clock, as it read in reply to a probe that
 // was sent at a time given by Now.
 func (k *Keeper) Compare(node int, sent, theirs roster.Time) {
 	trip := k.now.Sub(sent)
-	if sent < k.doubted || trip > Tolerance {
+	if sent < k.doubted {
 		return
+	}
+	doubt := trip
+	if trip <= Tolerance && k.creep.marked() {
+		doubt = 0 // by the next reply it will be further off
 	}
 	o := opinion{InStep, theirs.Sub(k.wall)}
 	switch {
 	case o.lead > Tolerance:
 		o.verdict = Slow
-	case o.lead < -Tolerance-trip:
+	case o.lead < -Tolerance-doubt:
 		o.verdict = Fast
+	case trip > Tolerance:
+		return // so slow a reply can show the clock to be wrong, but not to be right
 	}
 	k.votes[k.storage[node].verdict]--
 	k.votes[o.verdict]++
@@ -180,13 +187,16 @@ type Sensors interface {
 func (k *Keeper) Review(plan *roster.Plan, s Sensors) {
 	if k.wall.Sub(k.sensors.began) >= plan.Period+timelyWithin {
 		k.sensors.close(k.wall, s.Roster())
+		k.creep.nextRound()
 	}
 	if k.verdict != InStep {
 		early, timely := k.sensors.count()
 		k.sensors.mostlyTimely = timely > timelyPerEarly*len(early)
 	}
 	lead, known := k.storageLead()
-	k.sensors.drift(k.wall, lead)
+	if k.creep.follow(k.wall, lead, known); k.creep.outdates(&k.sensors) {
+		k.sensors.verdict = Unchecked
+	}
 	k.decide()
 	if k.reported = 0; k.now.Sub(k.vouched()) > Tolerance {
 		// Sensors report in turn, so most have reported within half a period.

@@ -238,3 +238,35 @@ func TestAClockThatGainsInLargeStepsLosesTheSensorsWord(t *testing.T) {
 		t.Errorf("it is %v", s.Verdict())
 	}
 }
+
+func TestAClockThatCreepsAheadIsFoundWithinThreeSeconds(t *testing.T) {
+	for _, each := range []time.Duration{5 * time.Millisecond, 50 * time.Millisecond, 400 * time.Millisecond} {
+		s := newSite(t, 0)
+		s.run(35, InStep)
+		for s.Verdict() == InStep {
+			s.own += each
+			s.Hear(roster.SensorID(s.time/1e9%sensorCount), s.time.Add(-100*time.Millisecond))
+			s.pass(time.Second)
+		}
+		if s.own > 5*Tolerance/4 {
+			t.Errorf("gaining %v a second, it is found at %v", each, s.own)
+		}
+	}
+}
+
+func TestASlowReplyCanShowAClockWrongButNotRight(t *testing.T) {
+	for ahead, want := range map[time.Duration]Verdict{0: Unchecked, 10 * time.Second: Fast} {
+		s := newSite(t, ahead)
+		sent := s.Now()
+		for range 3 {
+			s.time = s.time.Add(time.Second)
+			s.Read(s.time.Add(ahead))
+		}
+		for node := range s.storage {
+			s.Compare(node, sent, s.time)
+		}
+		if s.Verdict() != want {
+			t.Errorf("%v ahead, it is %v", ahead, s.Verdict())
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package clock
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -29,24 +30,8 @@ type poll struct {
 	verdict Verdict
 	lead    time.Duration
 
-	// storage is the storage nodes' latest lead, and crept how far that has moved
-	// by small steps since the last round.
-	storage, crept time.Duration
-	// compared is the wall clock's reading when storage was taken.
-	compared roster.Time
-}
-
-// drift voids the sensors' word for a clock that may have crept away since they
-// gave it. A large step is storage's own, since the wall clock's would be a jump. But
-// it can have gained as much as it has advanced, in this review's time and the last's.
-func (p *poll) drift(wall roster.Time, storage time.Duration) {
-	if step := storage - p.storage; -Tolerance-2*wall.Sub(p.compared) <= step && step <= Tolerance {
-		p.crept += step
-	}
-	p.storage, p.compared = storage, wall
-	if p.verdict == InStep && p.crept.Abs() > Tolerance {
-		*p = poll{began: wall, compared: wall, storage: storage}
-	}
+	// behind is how long after their dates most of the roster's reports arrived, if InStep. The clock was no faster than that.
+	behind time.Duration
 }
 
 func (p *poll) vote(id roster.SensorID, lead time.Duration) {
@@ -74,13 +59,14 @@ func (p *poll) count() (early []time.Duration, timely int) {
 // close ends a round and begins the next.
 func (p *poll) close(wall roster.Time, sensorCount int) {
 	early, timely := p.count()
+	leads := slices.Sorted(maps.Values(p.leads))
 	clear(p.leads)
-	*p = poll{began: wall, leads: p.leads, storage: p.storage, compared: p.compared}
+	*p = poll{began: wall, leads: p.leads}
 	switch {
 	case 2*len(early) > sensorCount:
 		slices.Sort(early)
 		p.verdict, p.lead = Slow, early[len(early)-1-sensorCount/2]
 	case 2*timely > sensorCount:
-		p.verdict = InStep
+		p.verdict, p.behind = InStep, -leads[len(leads)-1-sensorCount/2]
 	}
 }
