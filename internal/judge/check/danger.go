@@ -1,6 +1,7 @@
 package check
 
 import (
+	"math"
 	"reflect"
 	"slices"
 	"time"
@@ -194,6 +195,22 @@ func (j *judge) mayHaveAlarmed(s int, during interval) bool {
 	return h.attackerNear(s) || slices.ContainsFunc(j.dangers.rulesIn(s), func(r *api.Rule) bool { return h.mayHaveMet(s, r, during) })
 }
 
+// beyondBorder counts the readings past the limit just across one of subregion s's borders: the one with more.
+func (h *history) beyondBorder(s int, r *api.Rule, during interval) (most int) {
+	for next, border := range map[int]int{s - 1: s, s + 1: s + 1} {
+		if next < 0 || next >= len(h.subregions) {
+			continue
+		}
+		// A band is placed where its sensor last was, which can be a period's walk away.
+		reach := r.Within + h.options.Length*between(0, h.period).Seconds()/max(1, h.options.Crossing.Seconds())
+		far := func(x *reading) bool {
+			return math.Abs(1000*x.km-float64(border)*h.options.Length) > reach && h.options.Length > 0
+		}
+		most = max(most, h.beyond(r, slices.DeleteFunc(slices.Clone(h.taken(next, r, during)), far), forever))
+	}
+	return most
+}
+
 // mayHaveMet reports whether what had arrived can have met a rule at some moment of an interval.
 func (h *history) mayHaveMet(s int, r *api.Rule, during interval) bool {
 	over := millis(time.Duration(r.Over))
@@ -208,7 +225,11 @@ func (h *history) mayHaveMet(s int, r *api.Rule, during interval) bool {
 				heard += count(h.counts(x, t-spreadTime))
 			}
 		}
-		if meets(r, h.beyond(r, h.taken(s, r, interval{t - over, t + second}), forever), heard) {
+		beyond := h.beyond(r, h.taken(s, r, interval{t - over, t + second}), forever)
+		if r.Within > 0 {
+			beyond += min(beyond, h.beyondBorder(s, r, interval{t - over, t + second}))
+		}
+		if meets(r, beyond, heard) {
 			return true
 		}
 	}

@@ -64,7 +64,9 @@ func (e *Episode) shown(level int) (spans []Span) {
 			spans = append(spans, ev.During.widen(lateSlack))
 		case grave && !stands:
 			standing[ev.Cause], renewed = len(spans), ev.Judged()
-			spans = append(spans, Span{ev.Judged().Add(-hindsight), roster.Never})
+			// It was shown from when it was recorded, which a wrong clock may have put far ahead.
+			shown := max(renewed, min(ev.At, renewed.Add(hindsight)))
+			spans = append(spans, Span{shown.Add(-hindsight), roster.Never})
 		case grave:
 			renewed = ev.Judged()
 		case stands && (ev.Step == End || ev.Step == Raise):

@@ -117,10 +117,20 @@ func (o *dangerMonitor) read(s int, r *danger.Rule, window time.Duration, end ro
 	return o.heard
 }
 
+// neighbour reads the window that ends at a given time in the subregions beside s.
+func (o *dangerMonitor) neighbour(s int, r *danger.Rule, end roster.Time) danger.Neighbour {
+	return func(side int) []danger.Reading {
+		if !o.ledger.Covers(s + side) {
+			return nil
+		}
+		return o.ledger.AppendHeard(nil, s+side, r.Measures, end.Add(-r.Window()), end)
+	}
+}
+
 // judge raises, renews or ends one rule. Open is the episode in which it stands, or nil.
 func (o *dangerMonitor) judge(l evaluation, r *danger.Rule, open *alarm.Episode) {
 	key := standingRule{l.subregion, r.Name}
-	met := r.Met(o.read(l.subregion, r, r.Window(), l.present))
+	met := r.MetWith(o.read(l.subregion, r, r.Window(), l.present), o.neighbour(l.subregion, r, l.present))
 	if open == nil {
 		delete(o.calmSince, key)
 		if met && !l.checking {

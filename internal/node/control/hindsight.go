@@ -116,7 +116,7 @@ func (o *dangerMonitor) rejudgeRule(l evaluation, e *edition, r *danger.Rule, en
 	}
 	// Recording an alarm reads the ledger again, so these cannot be in the scratch space.
 	o.reviewed = o.ledger.AppendHeard(o.reviewed[:0], l.subregion, r.Measures, from.Add(-r.Window()), ends.To)
-	spells, unsure := r.Spells(o.reviewed, from, ends.To, atLeast)
+	spells, unsure := r.Spells(o.reviewed, from, ends.To, atLeast, func(end roster.Time) danger.Neighbour { return o.neighbour(l.subregion, r, end) })
 	for i := range spells {
 		if spells[i].Last > ends.From {
 			o.tell(l, e, r, &spells[i])

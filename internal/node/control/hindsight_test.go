@@ -116,3 +116,80 @@ func TestTheSensorsTellThePresentWhenEveryClockIsSlow(t *testing.T) {
 		}
 	}
 }
+
+// secondsUntilAlarmed has the monitor look once a second as told, and returns when it first raises a late alarm.
+func (r *rig) secondsUntilAlarmed(l evaluation, each func(second int)) (second int) {
+	for ; second < 1000 && r.sub.alarms.Latest(alarm.LateDanger) == nil; second++ {
+		r.after(time.Second)
+		each(second)
+		l.subregion, l.now, l.date = 2, r.now(), r.now()
+		r.dangerMonitor.watch(l, 0)
+	}
+	return second - 1
+}
+
+func TestNothingHoldsABacklogUpForLong(t *testing.T) {
+	half := floodRule("half", api.LevelAction)
+	half.Share = 0.5
+	for name, c := range map[string]struct {
+		rule api.Rule
+		look evaluation
+		// trickle has an old reading arrive every second.
+		trickle bool
+		want    int
+	}{
+		"other replicas' records":           {floodRule("high", api.LevelWarning), evaluation{}, false, 3},
+		"a holder that claims more of them": {floodRule("high", api.LevelWarning), evaluation{recordsUnread: true}, false, 15},
+		"calm readings that may come":       {half, evaluation{clear: true}, false, 34},
+		"a node that stays away":            {half, evaluation{}, false, 304},
+		"a backlog that never stops":        {half, evaluation{clear: true}, true, 306},
+	} {
+		r := newFloodRig(t)
+		r.setRules(c.rule)
+		r.lookFor(time.Minute)
+		r.logReadings(10, 1000, 21)
+		got := r.secondsUntilAlarmed(c.look, func(second int) {
+			if c.trickle {
+				r.logReadings(0, roster.Value(100+second/10), roster.SensorID(20+second%10))
+			}
+		})
+		if got < c.want-2 || got > c.want+2 {
+			t.Errorf("%s: the alarm comes after %d s", name, got)
+		}
+	}
+}
+
+func TestAWindowIsJudgedEvenIfItEndsAfterTheLastReadingAndNobodyLooks(t *testing.T) {
+	r := newFloodRig(t)
+	most := floodRule("most", api.LevelAction)
+	most.Share, most.Over = 0.9, api.Duration(time.Minute)
+	r.setRules(most)
+	// The rule is met once the calm readings have left its window.
+	r.water(21, 23, 25, 27, 29)
+	if alarms := r.lookFor(35 * time.Second); len(alarms) > 0 {
+		t.Fatalf("%+v", alarms)
+	}
+	r.after(10 * time.Minute)
+	if alarms := r.lookFor(time.Minute); len(alarms) != 1 || !alarms[0].Late {
+		t.Errorf("%+v", alarms)
+	}
+}
+
+func TestAFloodThatEbbsAndReturnsWithinABacklogIsOneAlarm(t *testing.T) {
+	r := newFloodRig(t)
+	two := floodRule("two", api.LevelWarning)
+	two.Count, two.Over = 2, api.Duration(r.Plan.Period)
+	r.setRules(two)
+	r.lookFor(time.Minute)
+	// One high sensor is half way to the rule, which then stands. Each period comes on its own.
+	for p := roster.Period(10); p < 30; p++ {
+		r.logReadings(p, 1000, 21)
+		if r.logReadings(p, 500, 25, 27); p == 10 || p == 29 {
+			r.logReadings(p, 1000, 23, 29)
+		}
+		r.lookFor(5 * time.Second)
+	}
+	if alarms := r.lookFor(time.Minute); len(alarms) != 1 {
+		t.Errorf("%+v", alarms)
+	}
+}

@@ -76,7 +76,7 @@ func fit(plan *roster.Plan, s int, kind roster.Kind, t api.Threshold) (count int
 	for stretches := t.Within == 0 && over == defaultOver; ; over += defaultOver {
 		usual := Usual(plan, s, kind, over) * part
 		count = unlikelyCount(calmShare*usual, byChance*part)
-		if !stretches || float64(count) <= reachable*usual || over >= MaxOver {
+		if !stretches || float64(count) <= reachable*usual {
 			return count, api.Duration(over)
 		}
 	}

@@ -21,13 +21,13 @@ type Spell struct {
 }
 
 // Spells tries the rule on the windows that end in from < time <= to, and sorts the readings
-// to do so. A spell lasts until a window shows the rule to have ceased.
+// to do so. A spell lasts until a window shows the rule to have ceased. neighbour is for the window with a given end.
 //
 // A backlog brings its alarming readings first, and those alone meet any share. So a window counts
 // only if it meets the rule when filled up with calm readings to atLeast, which may be 0.
 // unsure reports that some other window would have met it as it is.
-func (r *Rule) Spells(readings []Reading, from, to roster.Time, atLeast int) (spells []Spell, unsure bool) {
-	if r.Rise == nil && int(r.tally(readings).beyond) < r.Count {
+func (r *Rule) Spells(readings []Reading, from, to roster.Time, atLeast int, neighbour func(end roster.Time) Neighbour) (spells []Spell, unsure bool) {
+	if !r.reachable(r.tally(readings).beyond) {
 		return nil, false
 	}
 	slices.SortStableFunc(readings, func(a, b Reading) int { return cmp.Compare(a.Taken, b.Taken) })
@@ -47,7 +47,7 @@ func (r *Rule) Spells(readings []Reading, from, to roster.Time, atLeast int) (sp
 		}
 		window := readings[first:end]
 		switch {
-		case int(beyond) < r.Count || !r.Met(window):
+		case !r.reachable(beyond) || !r.MetWith(window, neighbour(t)):
 			standing = standing && len(window) > 0 && !r.Ceased(window, 0)
 		case len(window) < atLeast && !r.metAmong(window, atLeast):
 			unsure = true

@@ -183,9 +183,7 @@ func (n *note) addWitness(by roster.SensorID) {
 // silent, and if it was heard before, the two may disagree.
 func (w *writer) added(c report.Claim, f fix) {
 	w.ledger.noteNews(c)
-	if w.ledger.owned.Contains(c.Subregion) {
-		w.ledger.List(Arrived, c.Subregion, c.Period, c.Period)
-	}
+	w.ledger.arrived(c)
 	w.markHeard(c, f)
 }
 

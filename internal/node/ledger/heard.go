@@ -25,8 +25,12 @@ func (l *Ledger) AppendHeard(all []danger.Reading, s int, kind roster.Kind, from
 			if l.plan.Kind(id) != kind || taken <= from || taken > to || len(rs.at(at)) > 0 || i > 0 && p.Notes[i-1].Key == at {
 				continue
 			}
+			slot := roster.Slot{Sensor: id, Period: period}
+			if !l.concerns(slot) {
+				continue // a segment of a subregion next door has sensors that the ledger does not follow
+			}
 			reading := danger.Reading{Taken: taken, Sensor: id, Value: l.plan.Scales[kind].Range(p.Notes[i].Band)}
-			if km := l.lastKnown(roster.Slot{Sensor: id, Period: period}); km != nil {
+			if km := l.lastKnown(slot); km != nil {
 				reading.X, reading.Placed = l.plan.Cell(s, *km), true
 			}
 			all = append(all, reading)

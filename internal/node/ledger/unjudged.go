@@ -3,6 +3,7 @@ package ledger
 import (
 	"slices"
 
+	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
 )
 
@@ -13,12 +14,19 @@ import (
 // Docket is one of those lists.
 type Docket int
 
-// Arrived has the periods that have gained a reading or a band. Postponed is for the caller's own use.
+// Arrived has the periods that have gained a reading or a band, here or next door. Postponed is for the caller's own use.
 const (
 	Arrived Docket = iota
 	Postponed
 	dockets
 )
+
+// arrived lists a new reading's period. The subregions beside its own judge the borders with it.
+func (l *Ledger) arrived(c report.Claim) {
+	for s := max(c.Subregion-1, l.owned.First); s <= min(c.Subregion+1, l.owned.Last); s++ {
+		l.List(Arrived, s, c.Period, c.Period)
+	}
+}
 
 // List puts periods of an owned subregion on a docket.
 func (l *Ledger) List(d Docket, s int, first, last roster.Period) {

@@ -2,6 +2,7 @@ package sim_test
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -108,6 +109,18 @@ func TestABoilIsPlacedAndASpikeAlarmsOnlyUnderARuleForIt(t *testing.T) {
 			t.Errorf("%+v", a)
 		}
 	})
+}
+
+func TestABoilOnABorderIsJudgedWhole(t *testing.T) {
+	// Subregions 2 and 3 are of different shards. Neither half of the boil has enough readings.
+	const boil = "values: {boils: [{km: 0.6, width: 60, at: 20s, for: 2m}]}\ndanger: [{above: 80, count: 24, share: 0.25, within: 60}]"
+	for late, faults := range map[bool]string{false: "", true: controlsOut("what: cut, at: 10s, for: 5m")} {
+		t.Run(fmt.Sprint(late), func(t *testing.T) {
+			if a := calmUntil(t, boil+faults).danger(6*time.Minute + 30*time.Second); a.Late != late || a.KM.From < 0.55 || a.KM.To > 0.65 {
+				t.Errorf("%+v", a)
+			}
+		})
+	}
 }
 
 func TestARiseAlarmsBeforeAnyLimit(t *testing.T) {

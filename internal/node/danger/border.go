@@ -1,0 +1,54 @@
+package danger
+
+import "slices"
+
+// Neighbour returns the readings of a window in the next subregion: west for a side of -1, east for +1.
+type Neighbour func(side int) []Reading
+
+// MetWith is Met, but also tries the lengths that lie across the subregion's borders, so that
+// a boil there is judged whole. Such a length counts for the side that has at least half
+// of its readings beyond the limit, so a flood next door does not spread its alarm.
+func (r *Rule) MetWith(readings []Reading, neighbour Neighbour) bool {
+	if r.Met(readings) {
+		return true
+	}
+	if r.cells == cells || !r.reachable(r.tally(readings).beyond) {
+		return false
+	}
+	return r.across(readings, neighbour, -1) || r.across(readings, neighbour, +1)
+}
+
+// reachable reports whether so many of a subregion's own readings beyond the limit can meet the rule.
+func (r *Rule) reachable(beyond int32) bool {
+	if r.cells < cells {
+		beyond *= 2
+	}
+	return int(beyond) >= r.Count
+}
+
+func (r *Rule) across(readings []Reading, neighbour Neighbour, side int) bool {
+	own := r.fromBorder(readings, side)
+	if !r.reachable(own[r.cells-1].beyond) {
+		return false
+	}
+	other := r.fromBorder(neighbour(side), -side)
+	for n := range r.cells {
+		here, there := own[n], other[r.cells-n]
+		if both := here.plus(there); here.beyond >= there.beyond && r.enough(both.beyond, both.heard) {
+			return true
+		}
+	}
+	return false
+}
+
+// fromBorder returns the tally of the n cells nearest to one border, for each n.
+func (r *Rule) fromBorder(readings []Reading, side int) (nearest [cells + 1]tally) {
+	placed, _ := r.byCell(readings)
+	if side > 0 {
+		slices.Reverse(placed[:])
+	}
+	for n, t := range placed {
+		nearest[n+1] = nearest[n].plus(t)
+	}
+	return nearest
+}

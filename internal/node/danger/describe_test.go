@@ -1,0 +1,122 @@
+package danger_test
+
+import (
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/node/danger"
+	"example.com/levee/internal/proto/roster"
+)
+
+// line has so many readings, evenly over a time, that gain so much a minute.
+func line(count int, over time.Duration, perMinute float64) []danger.Reading {
+	readings := make([]danger.Reading, count)
+	for i := range readings {
+		at := over * time.Duration(i) / time.Duration(count)
+		readings[i] = danger.Reading{Taken: roster.Time(at), Value: exactly(50 + perMinute*at.Minutes()), Placed: true}
+	}
+	return readings
+}
+
+func TestThePeakIsTheFirstThatIsCertainlyFurthest(t *testing.T) {
+	plan, high, low := planOf(t, 200), rule(t, api.Threshold{Above: new(80.0)}), rule(t, api.Threshold{Below: new(10.0)})
+	readings := window(7, exactly(6), exactly(88), roster.Range{Min: 851, Max: 900}, exactly(88), roster.Range{Min: 1, Max: 50}, exactly(5))
+	readings[4].Placed = false
+	for r, want := range map[*danger.Rule]*api.Peak{
+		high: {Kind: "pressure", Value: 88, Sensor: 1, Subregion: 3, Time: readings[1].Taken.Stamp(), KM: new(plan.KM(3, readings[1].X))},
+		low:  {Kind: "pressure", Value: 5, Low: true, ByBand: true, Sensor: 4, Subregion: 3, Time: readings[4].Taken.Stamp()},
+	} {
+		if got := r.Peak(plan, 3, readings); !reflect.DeepEqual(got, want) || r.Peak(plan, 3, nil) != nil {
+			t.Errorf("%v: %+v", r.Threshold, *got)
+		}
+	}
+}
+
+func TestATrendTakesEnoughReadingsOverEnoughTime(t *testing.T) {
+	r := rule(t, api.Threshold{Rise: new(5.0)})
+	for name, c := range map[string]struct {
+		readings []danger.Reading
+		rise     float64
+	}{
+		"enough":      {line(20, 2*time.Minute, 10), 10},
+		"one too few": {line(19, 2*time.Minute, 10), 0},
+		"too brief":   {line(100, 30*time.Second, 60), 0},
+	} {
+		if rise := danger.Rise(c.readings); rise != c.rise || r.Met(c.readings) != (rise > 0) {
+			t.Errorf("%s: it rises by %v, and met is %v", name, rise, r.Met(c.readings))
+		}
+	}
+	few := rule(t, api.Threshold{Rise: new(5.0), Count: 1})
+	if few.Met(line(2, 2*time.Minute, 10)) || !few.Met(line(3, 2*time.Minute, 10)) {
+		t.Error("a line takes three readings")
+	}
+	if got := few.Explain(1, at(50, 1, 2, 3)); got != "Mean pressure in subregion 1 changed by +0.0 kPa a minute over 2m." {
+		t.Errorf("of readings at one instant: %s", got)
+	}
+}
+
+func TestABandCountsInATrendByItsMiddleOrItsOnlyEdge(t *testing.T) {
+	r := rule(t, api.Threshold{Rise: new(5.0)})
+	for kPa, band := range map[float64]roster.Range{92: {Min: 900, Max: 940}, 150: {Min: 1500, Max: roster.MaxValue}, 3: {Min: roster.MinValue, Max: 30}} {
+		banded, exact := line(4, 2*time.Minute, 0), line(4, 2*time.Minute, 0)
+		if banded[3].Value, exact[3].Value = band, exactly(kPa); r.Explain(0, banded) != r.Explain(0, exact) {
+			t.Errorf("%v: %s", band, r.Explain(0, banded))
+		}
+	}
+}
+
+func TestStirringIsHalfWayToARuleOrAThirdInAShortWindow(t *testing.T) {
+	for over, least := range map[time.Duration]int{30 * time.Second: 4, 31 * time.Second: 6} {
+		r := rule(t, api.Threshold{Above: new(80.0), Count: 12, Over: api.Duration(over)})
+		if !r.Stirring(window(50, times(least, exactly(90))...)) || r.Stirring(window(50, times(least-1, exactly(90))...)) {
+			t.Errorf("over %v, it does not begin at %d readings", over, least)
+		}
+	}
+	if r := rule(t, api.Threshold{Rise: new(10.0)}); !r.Stirring(line(40, 2*time.Minute, 6)) || r.Stirring(line(40, 2*time.Minute, 4)) {
+		t.Error("a rise does not stir at half its rate")
+	}
+}
+
+func TestWhereADangerIs(t *testing.T) {
+	plan, above := planOf(t, 200), rule(t, api.Threshold{Above: new(80.0)})
+	run := func(kPa float64, from, to int) (readings []danger.Reading) {
+		for x := from; x <= to; x++ {
+			readings = append(readings, at(kPa, x)...)
+		}
+		return readings
+	}
+	for name, c := range map[string]struct {
+		rule     *danger.Rule
+		readings []danger.Reading
+		from, to uint8
+	}{
+		"nothing is beyond": {above, run(50, 10, 20), 0, 255},
+		"a rise":            {rule(t, api.Threshold{Rise: new(5.0)}), run(50, 10, 20), 0, 255},
+		"two strays":        {above, slices.Concat(run(50, 0, 50), at(90, 10, 40)), 10, 40},
+		"all in one place":  {above, slices.Concat(run(50, 0, 99), run(90, 100, 120), run(50, 121, 255), at(90, 3)), 100, 120},
+		"and nowhere else":  {above, slices.Concat(run(50, 0, 99), run(90, 100, 120), run(50, 121, 255)), 100, 120},
+		"not the dry part":  {above, slices.Concat(run(90, 0, 49), run(50, 50, 150), run(90, 151, 255)), 151, 255},
+		"only the placed":   {above, append(at(90, 10, 40), danger.Reading{Value: exactly(90), X: 200}), 10, 40},
+	} {
+		if got := c.rule.Where(plan, 2, c.readings); got != (api.KMRange{From: plan.KM(2, c.from), To: plan.KM(2, c.to)}) {
+			t.Errorf("%s: at km %v", name, &got)
+		}
+	}
+	if got := above.Explain(2, window(9, exactly(90))); got != "1 of 9 pressure readings in subregion 2 were above 80 kPa over 2m." {
+		t.Error(got)
+	}
+}
+
+func TestARiseAtAPlaceIsOfTheReadingsKnownToLieThere(t *testing.T) {
+	plan, unplaced, elsewhere := planOf(t, 200), line(40, 2*time.Minute, -20), line(40, 2*time.Minute, -20)
+	for i := range unplaced {
+		unplaced[i].Placed, elsewhere[i].X = false, 100
+	}
+	here := api.KMRange{From: plan.KM(2, 0), To: plan.KM(2, 10)}
+	if rise := danger.RiseAt(plan, 2, here, slices.Concat(line(20, 2*time.Minute, 10), unplaced, elsewhere)); rise != 10 {
+		t.Errorf("it is %v", rise)
+	}
+}
