@@ -228,7 +228,7 @@ func (c *Catalog) choose(now roster.Time, l *link) *job {
 
 // chooseAtLeisure returns a new task that can wait for those of choose, or nil.
 func (c *Catalog) chooseAtLeisure(now roster.Time, l *link) *job {
-	if l.settled || l.window.full() {
+	if l.settled || l.window.halfFull() {
 		return nil
 	}
 	if h, found := l.toFetch(now); found {

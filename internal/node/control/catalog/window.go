@@ -29,6 +29,9 @@ type job struct {
 
 func (w *window) full() bool { return len(w.jobs) >= segment.MaxAtOnce }
 
+// halfFull ends what can wait, so that there is always room for a new segment.
+func (w *window) halfFull() bool { return 2*len(w.jobs) >= segment.MaxAtOnce }
+
 // busyWith reports whether a task is about this item, or for nil, whether one is a listing.
 func (w *window) busyWith(it *item) bool {
 	return slices.ContainsFunc(w.jobs, func(j *job) bool { return j.item == it })
