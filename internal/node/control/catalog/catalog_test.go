@@ -195,7 +195,7 @@ func TestAHoldersWordIsNoProof(t *testing.T) {
 				s.run(step)
 			}
 			s.tamper = nil
-			s.run(2 * patience)
+			s.run(replyTimeout + patience)
 			s.expectSafe(e, true)
 		})
 	}

@@ -30,15 +30,15 @@ func TestAnEmptyNodeGetsSeveralSegmentsARoundTrip(t *testing.T) {
 	}
 }
 
-func TestANodeThatIsSilentIsSentOnlyOnePortion(t *testing.T) {
+func TestANodeThatIsSilentIsSentOnlyOneWindow(t *testing.T) {
 	s := newSite(t)
 	s.tamper = func(int, *segment.Request, *segment.Reply) *segment.Reply { return nil }
-	for hour := range 5 {
+	for hour := range 2 * segment.MaxAtOnce {
 		e, signed := s.segment(hour, 1)
 		s.Offer(s.now, e, signed)
 	}
-	s.run(patience)
-	if len(s.sent) != nodes {
+	s.run(replyTimeout)
+	if len(s.sent) != nodes*segment.MaxAtOnce {
 		t.Errorf("%d requests", len(s.sent))
 	}
 }
@@ -75,9 +75,6 @@ func TestOnlySoManyTasksRunOnALinkAndOnlyOneListing(t *testing.T) {
 			t.Fatalf("%d tasks, of which %d are listings", len(jobs), listings)
 		}
 		return r
-	}
-	for _, l := range s.links {
-		l.window.portion.Took(time.Millisecond, 0)
 	}
 	s.small(200, false)
 	s.run(10 * time.Second)
