@@ -135,13 +135,18 @@ func (j *judge) counted(p *part) {
 	}
 	s := &j.history.subregions[p.Subregion].series[p.kind]
 	first := s.after(p.answer.From)
-	taken := max(0, s.after(min(p.answer.To, p.answer.Watermark))-first)
-	if len(p.query.Sensors) > 0 {
-		for _, r := range s.readings[first:][:taken] {
-			taken -= count(!p.wantsSensor(r.sensor.id))
+	all := s.readings[first:max(first, s.after(min(p.answer.To, p.answer.Watermark)))]
+	if len(p.query.Sensors) == 0 && len(all) == p.Expected {
+		return
+	}
+	// The ledger cannot count a spare's first reading until it has heard of it.
+	taken, unowed := 0, 0
+	for _, r := range all {
+		if p.wantsSensor(r.sensor.id) {
+			taken, unowed = taken+1, unowed+count(!before(r.acknowledged, p.flight.from) && !before(r.shown, p.flight.from) && j.ofUnheardSpare(r, p))
 		}
 	}
-	if taken != p.Expected && p.healthy && !j.history.attackerNear(p.Subregion) {
+	if (p.Expected > taken || p.Expected < taken-unowed) && p.healthy && !j.history.attackerNear(p.Subregion) {
 		j.broke(countsAreTrue, p, "it expected %d readings, but %d were taken", p.Expected, taken)
 	}
 }

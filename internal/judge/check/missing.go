@@ -74,10 +74,13 @@ func (j *judge) owed(r *reading, sent api.Time) bool {
 // mayGoUnnoticed reports whether the roster does not owe a slot of which no
 // answer has shown anything: its sensor is retired, or a spare that was never heard.
 func (j *judge) mayGoUnnoticed(r *reading, p *part) bool {
+	return !before(r.shown, p.flight.from) && (j.ofUnheardSpare(r, p) || j.excused(r.sensor, r.time, p))
+}
+
+func (j *judge) ofUnheardSpare(r *reading, p *part) bool {
 	s := r.sensor
-	spare := s.began > j.history.first+j.history.period
 	heard := s.heard != nil && s.heard.time < r.time && before(s.heard.acknowledged, p.flight.from)
-	return !before(r.shown, p.flight.from) && (spare && !heard || j.excused(s, r.time, p))
+	return s.began > j.history.first+j.history.period && !heard
 }
 
 // excused reports whether a slot that the part does not list may be excused,

@@ -39,7 +39,7 @@ func (n *Node) assemble(detector *detect.Detector, rules *danger.Book) {
 		n.peers.all = append(n.peers.all, newPeer(plan, index))
 	}
 	n.replicator = replicator{out: n.Out, clock: &n.clock, layout: &n.layout}
-	n.records = recordSharer{out: n.Out, clock: &n.clock, layout: &n.layout, intake: &n.intake, reader: &n.reader, office: &n.office, replicator: &n.replicator}
+	n.sharer = sharer{pinner: &n.pinner, out: n.Out, clock: &n.clock, layout: &n.layout, intake: &n.intake, reader: &n.reader, office: &n.office, replicator: &n.replicator}
 	n.intake = intake{clock: &n.clock, peers: &n.peers, replicator: &n.replicator, gossip: n.gossip, startup: &n.startup, reader: &n.reader, auditor: &n.auditor, follower: &n.follower,
 		assessor: &n.assessor, expirer: &n.expirer, pinner: &n.pinner}
 	n.reader = reader{plan: plan, disk: n.Disk, clock: &n.clock, layout: &n.layout, ledger: n.ledger, detector: detector,

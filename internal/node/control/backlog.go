@@ -32,6 +32,13 @@ type turn struct {
 // aim gives a holder a chain that no other has been asked for, since both would send the same batches.
 // It reports whether there is one. A holder that stalls keeps its chain for only so long.
 func (f *follower) aim(t turn) bool {
+	for _, h := range t.holder.node.holders {
+		for _, s := range h.sources() {
+			if s.FarAhead() && s.Awaited(f.clock.Steady(), progressWindow) {
+				return false // its link is busy with one
+			}
+		}
+	}
 	return t.source.Sidestep(func(chain signedlog.Incarnation) bool {
 		return slices.ContainsFunc(t.holder.sub.holders, func(other *holder) bool {
 			s, _ := other.node.source(t.source.Archive.Log)

@@ -104,15 +104,12 @@ func (h *holder) lacksEarlierStarts() bool {
 // owedAfter lets a batch reach a backup over any link, if need be at the second try.
 const owedAfter = 3 * time.Second
 
-// offer invites a holder that this process leads to fetch what it has lacked for owedAfter.
+// offer invites a holder to fetch what it has lacked for owedAfter, or else its leader, which may lack that too.
 // That is how a node gets what only the audit saw, such as a rival branch, and
 // how batches and records reach a node that was down when they were written.
 func (f *follower) offer(h *holder) {
 	if now := f.clock.Steady(); now.Sub(h.owedAt) >= owedAfter {
 		h.owed, h.owedNext, h.owedAt = h.owedNext, [2]signedlog.Vector{h.sub.data.Vector(), h.sub.office.Vector()}, now
-	}
-	if !h.node.led() {
-		return
 	}
 	var lacking []message.Holding
 	for i, s := range h.sources() {
@@ -120,11 +117,15 @@ func (f *follower) offer(h *holder) {
 			lacking = append(lacking, catchup.Holding(s.Archive))
 		}
 	}
+	to := h.node.addr
+	if h.node.leader != nil {
+		to = h.node.leader.addr
+	}
 	if horizon, signed := h.sub.data.Horizon(); h.horizon < horizon.Time {
-		f.out.Send(h.node.addr, &message.Message{Horizon: signed})
+		f.out.Send(to, &message.Message{Horizon: signed})
 	}
 	if lacking != nil {
-		f.out.Send(h.node.addr, &message.Message{Offer: lacking})
+		f.out.Send(to, &message.Message{Offer: lacking})
 	}
 }
 

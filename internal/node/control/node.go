@@ -73,7 +73,7 @@ type Node struct {
 
 	// Passing them on.
 	replicator replicator
-	records    recordSharer
+	sharer     sharer
 
 	// Judging what they say.
 	assessor      assessor

@@ -7,6 +7,7 @@ import (
 	"example.com/levee/internal/proto/catchup"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/signedlog"
 	"example.com/levee/internal/proto/steady"
 )
 
@@ -30,8 +31,8 @@ type peer struct {
 	heardAt         steady.Time
 	// said is its latest word, or the zero Leading if it is silent.
 	said message.Leading
-	// office has its claims to the office logs, by subregion.
-	office map[int]*catchup.Source
+	// sources are its claims to hold logs.
+	sources map[signedlog.Log]*catchup.Source
 }
 
 // peers chooses each storage node's leader.
@@ -50,7 +51,7 @@ type peers struct {
 }
 
 func newPeer(plan *roster.Plan, index int) *peer {
-	return &peer{addr: message.ControlAddr(index), owned: plan.Owned(index), followed: plan.Followed(index)}
+	return &peer{addr: message.ControlAddr(index), owned: plan.Owned(index), followed: plan.Followed(index), sources: map[signedlog.Log]*catchup.Source{}}
 }
 
 // find returns nil for a process that is no peer. Which they are is fixed, so it needs no lock.

@@ -66,6 +66,13 @@ func (p *pinner) guard(h *holder) {
 	}
 }
 
+// guardPeer judges what another control process sends. One that has let in a batch under an old key pins it.
+func (p *pinner) guardPeer(sub *subregion) func(*signedlog.Batch) bool {
+	return func(b *signedlog.Batch) bool {
+		return !b.Superseded(p.public) || leadsToPin(p.gossip.Book().State().Pinned(sub.index), sub.data, b.Head)
+	}
+}
+
 // admits judges a batch under an old key. The primary has shown its new
 // certificate, and takes such batches only from the control center.
 func (p *pinner) admits(h *holder, b *signedlog.Batch) bool {

@@ -29,7 +29,7 @@ func (n *Node) Receive(now roster.Time, from message.Addr, m *message.Message) {
 	current := n.screen(from, m)
 	switch {
 	case about.Role == message.Control:
-		n.receiveFromPeer(p, m)
+		n.receiveFromPeer(p, m, current)
 	case node == nil:
 	case m.Fetch != nil:
 		n.serveFetch(p, node, *m.Fetch, current)
@@ -38,19 +38,21 @@ func (n *Node) Receive(now roster.Time, from message.Addr, m *message.Message) {
 	}
 }
 
-// receiveFromPeer takes what needs no revisions: none of it rests on a storage node's key.
-func (n *Node) receiveFromPeer(p *peer, m *message.Message) {
+// receiveFromPeer takes another control process's message. Only readings need the revisions to be current.
+func (n *Node) receiveFromPeer(p *peer, m *message.Message, current bool) {
 	switch {
 	case m.Leading != nil:
 		n.peers.hear(p, *m.Leading)
 	case m.Push != nil:
-		n.records.takePush(p, m.Push)
+		n.sharer.takePush(p, m.Push)
 	case m.Offer != nil:
-		n.records.takeOffer(p, m.Offer)
+		n.sharer.takeOffer(p, m.Offer)
 	case m.Fetch != nil:
-		n.records.serve(p, *m.Fetch)
+		n.sharer.serve(p, *m.Fetch)
+	case m.Batches != nil && !m.Batches.Fetch.Log.Office && (!current || n.clock.Checking()):
+		n.sharer.takeBatches(p, catchup.Decline(m.Batches.Fetch, message.NotYet))
 	case m.Batches != nil:
-		n.records.takeBatches(p, m.Batches)
+		n.sharer.takeBatches(p, m.Batches)
 	case m.Stored != nil:
 		n.office.stored(nil, m.Stored)
 	case m.Horizon != nil:
@@ -134,7 +136,7 @@ func (n *Node) Connected(now roster.Time, who message.Addr) {
 	if node := n.layout.find(who); node != nil {
 		n.links.connected(node)
 	} else if p := n.peers.find(who); p != nil {
-		n.records.connected(p)
+		n.sharer.connected(p)
 		n.watcher.shareVitals(n.Out, p)
 	}
 }

@@ -69,6 +69,34 @@ func (n *Node) takeOffer(from message.Addr, offer []message.Holding) {
 }
 
 func (n *Node) pull(from message.Addr, c *logCopy) {
+	if c.source(from).FarAhead() {
+		n.pullBacklog(from)
+	} else {
+		n.fetch(from, c)
+	}
+}
+
+// pullBacklog keeps one long fetch going at a time, and the node's own logs go first: its
+// subregion is available once it has those, while its copies of its neighbours' are refilled.
+func (n *Node) pullBacklog(from message.Addr) {
+	var next *logCopy
+	for _, c := range n.copies {
+		for _, s := range c.sources {
+			if s.FarAhead() && s.Awaited(n.now, catchup.FetchTimeout) {
+				return
+			}
+		}
+		own := c.Log.Subregion == n.Index
+		if s := c.source(from); s.FarAhead() && s.Idle(n.now) && (next == nil || own && next.Log.Subregion != n.Index) {
+			next = c
+		}
+	}
+	if next != nil {
+		n.fetch(from, next)
+	}
+}
+
+func (n *Node) fetch(from message.Addr, c *logCopy) {
 	if n.stalled(c) {
 		return // the next offer asks again
 	}
@@ -98,6 +126,7 @@ func (n *Node) takeBatches(from message.Addr, reply *message.Batches) {
 		n.confirm(from, c, last)
 	}
 	n.pull(from, c)
+	n.pullBacklog(from)
 }
 
 // takePush stores a neighbour's new batch, or a record of the control center's.

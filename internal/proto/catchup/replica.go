@@ -15,9 +15,9 @@ import (
 const (
 	// Portion is about how many bytes one fetch brings. The link paces them.
 	Portion = 96 << 10
-	// A link loses no reply without breaking, so a fetch is asked again only after fetchTimeout,
+	// A link loses no reply without breaking, so a fetch is asked again only after FetchTimeout,
 	// which outlasts any queue. If the reply brought nothing, it is asked again after fetchPause.
-	fetchTimeout = 20 * time.Second
+	FetchTimeout = 20 * time.Second
 	fetchPause   = 200 * time.Millisecond
 	// A chain that a copy lacks more than LongRun batches of has a backlog.
 	LongRun = 16
@@ -158,7 +158,7 @@ func (s *Source) Idle(now steady.Time) bool { return now >= s.askFrom && s.Ratio
 
 // Awaited reports whether a fetch sent less than so long ago is unanswered.
 func (s *Source) Awaited(now steady.Time, within time.Duration) bool {
-	return s.asked != nil && now.Sub(s.askFrom)+fetchTimeout < within
+	return s.asked != nil && now.Sub(s.askFrom)+FetchTimeout < within
 }
 
 // Reset forgets a fetch that a broken link may have lost.
@@ -174,7 +174,7 @@ func (s *Source) Pull(now steady.Time) *message.Fetch {
 		s.aimAt(want)
 		f.Tips, f.After, s.pushed = false, s.next, signedlog.Head{}
 	}
-	s.asked, s.askFrom = &f, now.Add(fetchTimeout)
+	s.asked, s.askFrom = &f, now.Add(FetchTimeout)
 	return &f
 }
 

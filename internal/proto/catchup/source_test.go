@@ -47,7 +47,7 @@ func tipsOf(batches ...*signedlog.Batch) (tips signedlog.Vector) {
 
 // fetch returns the next one.
 func (f *fetching) fetch() message.Fetch {
-	f.now = f.now.Add(fetchTimeout)
+	f.now = f.now.Add(FetchTimeout)
 	return *f.Pull(f.now)
 }
 
@@ -334,7 +334,7 @@ func TestAFetchIsRepeatedOnlyAfterADeclineATimeoutOrABreak(t *testing.T) {
 		then func(*fetching, message.Fetch)
 		wait time.Duration
 	}{
-		"silence":        {func(*fetching, message.Fetch) {}, fetchTimeout},
+		"silence":        {func(*fetching, message.Fetch) {}, FetchTimeout},
 		"not yet":        {decline(message.NotYet), fetchPause},
 		"ask the holder": {decline(message.AskHolder), 0},
 		"a break":        {func(f *fetching, _ message.Fetch) { f.Reset() }, 0},

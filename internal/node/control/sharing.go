@@ -1,0 +1,111 @@
+package control
+
+import (
+	"example.com/levee/internal/proto/catchup"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/signedlog"
+)
+
+// sharer follows the peers' logs. Their office logs are pushed, so that replicas show the same alarms,
+// and operators' actions reach two disks, while storage is out. Readings are offered only where a
+// holder lacks them, so that a batch that any one process has seen ends up on all three nodes.
+type sharer struct {
+	out        message.Sender
+	clock      *timekeeping
+	layout     *layout
+	intake     *intake
+	reader     *reader
+	pinner     *pinner
+	office     *office
+	replicator *replicator
+}
+
+// source returns a peer's claim to a log, or nil unless the process follows that.
+func (sh *sharer) source(p *peer, log signedlog.Log) (*catchup.Source, *subregion) {
+	if !sh.layout.followed.Contains(log.Subregion) {
+		return nil, nil
+	}
+	sub := sh.layout.subregion(log.Subregion)
+	if p.sources[log] == nil {
+		p.sources[log] = &catchup.Source{Archive: sub.office}
+		if !log.Office {
+			p.sources[log] = &catchup.Source{Archive: sub.data, Admit: sh.pinner.guardPeer(sub)}
+		}
+	}
+	return p.sources[log], sub
+}
+
+// connected offers a peer all the records that it may have missed.
+func (sh *sharer) connected(p *peer) {
+	clear(p.sources)
+	var offer []message.Holding
+	for _, sub := range sh.layout.subregions {
+		if p.followed.Contains(sub.index) && len(sub.office.Vector()) > 0 {
+			offer = append(offer, catchup.Holding(sub.office))
+		}
+	}
+	if offer != nil {
+		sh.out.Send(p.addr, &message.Message{Offer: offer})
+	}
+}
+
+func (sh *sharer) pull(p *peer, source *catchup.Source) {
+	if fetch := source.Pull(sh.clock.Steady()); fetch != nil {
+		sh.out.Send(p.addr, &message.Message{Fetch: fetch})
+	}
+}
+
+func (sh *sharer) takeOffer(p *peer, offer []message.Holding) {
+	for _, h := range offer {
+		if source, _ := sh.source(p, h.Log); source != nil {
+			source.Claim(h)
+			source.Reconsider() // the peer may have pinned more
+			sh.pull(p, source)
+		}
+	}
+}
+
+func (sh *sharer) serve(p *peer, f message.Fetch) {
+	if source, _ := sh.source(p, f.Log); source != nil {
+		sh.out.Send(p.addr, &message.Message{Batches: catchup.Serve(source.Archive, f)})
+	}
+}
+
+// takePush takes a record that a peer has just written.
+func (sh *sharer) takePush(p *peer, b *signedlog.Batch) {
+	source, sub := sh.source(p, b.Log)
+	if source == nil || !b.Log.Office {
+		return
+	}
+	switch outcome := source.Add(sh.clock.Steady(), b); {
+	case outcome == signedlog.Orphan:
+		source.Expect(b.Head)
+		sh.pull(p, source)
+	case outcome.New():
+		sh.reader.enter(sub, b)
+		sh.replicator.push(sub, b)
+		sh.confirm(p, b)
+		sh.intake.grown(sub)
+	}
+}
+
+func (sh *sharer) takeBatches(p *peer, reply *message.Batches) {
+	source, sub := sh.source(p, reply.Fetch.Log)
+	if source == nil {
+		return
+	}
+	var last *signedlog.Batch
+	source.Take(sh.clock.Steady(), reply, func(b *signedlog.Batch, outcome signedlog.Outcome) {
+		sh.intake.enter(sub.holders[0], b, outcome, false)
+		last = b
+	})
+	if last != nil && last.Log.Office {
+		sh.confirm(p, last)
+	}
+	sh.intake.grown(sub)
+	sh.pull(p, source)
+}
+
+func (sh *sharer) confirm(p *peer, b *signedlog.Batch) {
+	sh.office.afterSync(func() { sh.out.Send(p.addr, &message.Message{Stored: &message.Stored{Log: b.Log, Head: b.Head}}) })
+}
