@@ -107,8 +107,9 @@ func (in *intake) takeBatches(leader *peer, node *storageNode, reply *message.Ba
 	now, progress := in.clock.Steady(), false
 	switch {
 	case source.Asked(reply):
-		source.direct = source.direct || reply.Declined == message.AskHolder
 		progress = source.Take(now, reply, kept)
+		// A leader may have only a rival of what is claimed. That says nothing of what the node holds.
+		source.direct = leader != nil && source.Pardon() || source.direct || reply.Declined == message.AskHolder
 		in.follower.endTurn(h)
 	case leader != nil && in.mayShow(leader, node):
 		for _, b := range reply.Batches {

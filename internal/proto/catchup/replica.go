@@ -98,6 +98,12 @@ func (s *Source) Matched() bool {
 // has not been asked for it in vain.
 func (s *Source) Credible() bool { return !s.Matched() && !s.refuted }
 
+// Pardon takes back a refutation that was not the peer's own word, and reports whether there was one.
+func (s *Source) Pardon() (refuted bool) {
+	refuted, s.refuted = s.refuted, false
+	return refuted
+}
+
 // Lacks reports whether the peer's claim leaves out any of these held batches.
 func (s *Source) Lacks(heads signedlog.Vector) bool {
 	tips := s.barred.cutBack(s.claim.tips)
