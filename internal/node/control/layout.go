@@ -57,9 +57,12 @@ func newLayout(plan *roster.Plan, control int, start signedlog.Incarnation) layo
 	l := layout{owned: plan.Owned(control), followed: plan.Followed(control)}
 	l.reached = plan.Widen(l.followed, 1)
 	for index := range l.reached.All {
-		l.nodes = append(l.nodes, &storageNode{addr: message.StorageAddr(index), probing: probing{Probes: fresh.NewProbes(uint32(start))},
-			served: catchup.Ration{PerSecond: servedPerSecond, Saved: savedFor},
-			passed: catchup.Ration{PerSecond: catchup.WriteRation(plan, index).PerSecond, Saved: savedFor}})
+		node := &storageNode{addr: message.StorageAddr(index), probing: probing{Probes: fresh.NewProbes(uint32(start))},
+			served: catchup.Ration{PerSecond: servedPerSecond, Saved: savedFor}}
+		for i := range node.passed {
+			node.passed[i] = catchup.Ration{PerSecond: catchup.WriteRation(plan, index).PerSecond, Saved: savedFor}
+		}
+		l.nodes = append(l.nodes, node)
 	}
 	return l
 }

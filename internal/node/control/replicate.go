@@ -52,8 +52,8 @@ func (r *replicator) passReceipts(from *storageNode, m *message.Receipts, relaye
 
 // pass sends a node a neighbour's message, or gives the original to that node's leader. It is rationed, since the neighbour may be captured.
 func (r *replicator) pass(from, to *storageNode, cost int, relayed bool, passed, original *message.Message) {
-	switch {
-	case cost > receiptCost*signedlog.MaxEntries+passedCost || !from.passed.Take(r.clock.Steady(), cost):
+	switch ration := &from.passed[to.addr.Index-from.addr.Index+roster.StorageReach]; {
+	case cost > receiptCost*signedlog.MaxEntries+passedCost || !ration.Take(r.clock.Steady(), cost):
 	case to.leader == nil:
 		r.out.Send(to.addr, passed)
 	case !relayed:

@@ -3,6 +3,7 @@ package control
 import (
 	"example.com/levee/internal/proto/catchup"
 	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/signedlog"
 	"example.com/levee/internal/proto/steady"
 
@@ -36,8 +37,11 @@ type storageNode struct {
 	// faltered is set if it has been down, restarted or in trouble since the detector last asked.
 	faltered bool
 
-	// served rations the bytes that it may fetch, and passed those of its shares and receipts for its neighbours.
-	served, passed catchup.Ration
+	// served rations the bytes that it may fetch.
+	served catchup.Ration
+	// passed rations its shares and receipts for each neighbour, by distance. They answer
+	// what that neighbour has logged, so a captured one could otherwise spend the others' part.
+	passed [2*roster.StorageReach + 1]catchup.Ration
 
 	asked, challenged int
 }
