@@ -62,11 +62,14 @@ func (n *Node) receiveFromPeer(p *peer, m *message.Message) {
 	}
 }
 
+// maxShared bounds a node's message that goes to the peers unchecked, ahead of their probes' replies.
+const maxShared = 512
+
 // receiveFromNode takes a storage node's message, which has come through its leader unless that is nil.
 func (n *Node) receiveFromNode(leader *peer, node *storageNode, m *message.Message) {
 	relayed := leader != nil
 	shared := func(s int) {
-		if !relayed {
+		if !relayed && len(message.Encode(m)) <= maxShared {
 			n.peers.tell(s, node.relay(m))
 		}
 	}
@@ -91,7 +94,6 @@ func (n *Node) receiveFromNode(leader *peer, node *storageNode, m *message.Messa
 	case m.SegmentReply != nil:
 		n.history.catalog.Take(n.clock.Now(), node.addr.Index, m.SegmentReply)
 	case m.Horizon != nil:
-		shared(node.addr.Index)
 		n.expirer.takeHorizon(m.Horizon)
 	case m.Vitals != nil:
 		shared(node.addr.Index)
