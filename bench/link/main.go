@@ -140,7 +140,7 @@ func (s *site) changeAddresses(ctx context.Context) error {
 	if err := s.network.ChangeAddresses(); err != nil {
 		return err
 	}
-	// A node may answer at once, and only later find that its simulated radio is gone.
+	// A session that is given up would show only some seconds later.
 	took, err := s.awaitAvailable(ctx, began, settle)
 	after, failure := s.sample()
 	if err = errors.Join(err, failure); err != nil {

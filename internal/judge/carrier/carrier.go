@@ -2,8 +2,10 @@
 
 // Package carrier builds a cellular carrier's network out of network namespaces.
 // Each storage machine is behind its NAT, where it takes no calls, cannot reach
-// another, and loses without a word every packet of over 1,280 bytes. Nothing
-// connects these namespaces to the real network, and they end with this process.
+// another, and loses without a word every packet of over 1,280 bytes. Its
+// simulated radio has a cable of its own, since a real one does not use the backhaul.
+//
+// Nothing connects these namespaces to the real network, and they end with this process.
 package carrier
 
 import (
@@ -19,9 +21,9 @@ const (
 	// MaxNodes is how many storage machines the addresses allow.
 	MaxNodes = 250
 
-	siteAddress = "10.0.0.1"
-	// The simulated field's ports come first. Each control machine then has portsEach.
-	fieldPort, controlPort, portsEach = 6000, 7000, 500
+	siteAddress, fieldAddress = "10.0.0.1", "10.2.0.1"
+	// The machines of a hosts file that share the site have portsEach, from firstPort.
+	firstPort, portsEach = 7000, 500
 )
 
 // Network is the control site, the carrier and the storage machines.
@@ -81,14 +83,10 @@ func Build(nodes int) (_ *Network, err error) {
 	if n.nat, err = newMachine(); err != nil {
 		return nil, err
 	}
-	err = cmp.Or(n.nat.cable("site", n.Site), n.nat.run("", "sh", "-c", "echo 1 >/proc/sys/net/ipv4/ip_forward"), n.nat.nft(natRules),
-		n.Site.ip("address add %s/24 dev wan", siteAddress))
+	err = cmp.Or(n.nat.cable("site", n.Site, "wan"), n.nat.run("", "sh", "-c", "echo 1 >/proc/sys/net/ipv4/ip_forward"), n.nat.nft(natRules),
+		n.Site.ip("address add %s/24 dev wan\naddress add %s/32 dev lo", siteAddress, fieldAddress))
 	for i := 0; i < nodes && err == nil; i++ {
-		var m *Machine
-		if m, err = newMachine(); err == nil {
-			n.Nodes = append(n.Nodes, m)
-			err = cmp.Or(n.nat.cable(NodeName(i), m), n.nat.ip("address add 10.1.%d.1/24 dev %s", i, NodeName(i)), m.nft(counterRules))
-		}
+		err = n.addNode(i)
 	}
 	if err == nil {
 		err = n.ChangeAddresses()
@@ -96,8 +94,21 @@ func Build(nodes int) (_ *Network, err error) {
 	return n, err
 }
 
-// NodeName is storage machine i's name in Hosts.
-func NodeName(i int) string { return fmt.Sprint("node", i) }
+func (n *Network) addNode(i int) error {
+	m, err := newMachine()
+	if err != nil {
+		return err
+	}
+	n.Nodes = append(n.Nodes, m)
+	name := nodeName(i)
+	return cmp.Or(
+		n.nat.cable(name, m, "wan"), n.nat.ip("address add 10.1.%d.1/24 dev %s", i, name), m.nft(counterRules),
+		n.Site.cable(name, m, "air"), n.Site.ip("route add 10.3.%d.2 dev %s", i, name),
+		m.ip("address add 10.3.%d.2/32 dev air\nroute add %s dev air", i, fieldAddress),
+	)
+}
+
+func nodeName(i int) string { return fmt.Sprint("node", i) }
 
 // Hosts returns the text of a hosts file, and the machine that each name in it stands for.
 func (n *Network) Hosts(replicas int) (text string, machines map[string]*Machine) {
@@ -107,12 +118,12 @@ func (n *Network) Hosts(replicas int) (text string, machines map[string]*Machine
 		fmt.Fprintf(&lines, "%s %s:%d %s\n", name, address, port, roles)
 		machines[name] = m
 	}
-	add(n.Site, "field", siteAddress, fieldPort, "radio,sensors")
+	add(n.Site, "field", fieldAddress, firstPort, "radio,sensors")
 	for i := range replicas {
-		add(n.Site, fmt.Sprint("hq", i), siteAddress, controlPort+i*portsEach, "control")
+		add(n.Site, fmt.Sprint("hq", i), siteAddress, firstPort+(i+1)*portsEach, "control")
 	}
 	for i, m := range n.Nodes {
-		add(m, NodeName(i), fmt.Sprintf("10.1.%d.2", i), controlPort, "storage")
+		add(m, nodeName(i), fmt.Sprintf("10.1.%d.2", i), firstPort, "storage")
 	}
 	return lines.String(), machines
 }
@@ -131,7 +142,7 @@ func (n *Network) ChangeAddresses() error {
 
 // BlockUDP lets only TCP through for one storage machine.
 func (n *Network) BlockUDP(node int) error {
-	return n.nat.nft(fmt.Sprintf("insert rule ip carrier forward iifname %q meta l4proto udp drop", NodeName(node)))
+	return n.nat.nft(fmt.Sprintf("insert rule ip carrier forward iifname %q meta l4proto udp drop", nodeName(node)))
 }
 
 // Close ends each namespace once no program runs in it.

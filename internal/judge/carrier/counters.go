@@ -7,26 +7,25 @@ import (
 	"fmt"
 )
 
-// The simulated radio's traffic crosses the carrier too, but a real radio's would not, so it is left out.
-var counterRules = fmt.Sprintf(`table ip traffic {
+const counterRules = `table ip traffic {
 	counter sent {}
 	counter received {}
 	counter calls {}
 	chain output {
 		type filter hook output priority filter
-		oifname "wan" meta l4proto { tcp, udp } th dport >= %[1]d counter name sent
-		oifname "wan" tcp dport >= %[1]d tcp flags syn counter name calls
+		oifname "wan" counter name sent
+		oifname "wan" tcp flags syn counter name calls
 	}
 	chain input {
 		type filter hook input priority filter
-		iifname "wan" meta l4proto { tcp, udp } th sport >= %[1]d counter name received
+		iifname "wan" counter name received
 	}
-}`, controlPort)
+}`
 
 // Count is some packets, and their IP bytes.
 type Count struct{ Packets, Bytes int64 }
 
-// Traffic is what the kernel has counted between a storage machine and the control processes.
+// Traffic is what the kernel has counted on a storage machine's backhaul.
 type Traffic struct {
 	Sent, Received Count
 	// Calls is the attempts at a connection.

@@ -60,9 +60,9 @@ func (m *Machine) ip(format string, args ...any) error {
 
 func (m *Machine) nft(rules string) error { return m.run(rules, "nft", "--file", "-") }
 
-// cable joins a new device here to one called wan there. Neither bundles TCP's
+// cable joins a new device here to one there. Neither bundles TCP's
 // packets, so that rules see each as it would be on a wire.
-func (m *Machine) cable(device string, far *Machine) error {
+func (m *Machine) cable(device string, far *Machine, farDevice string) error {
 	const up = "link set %s gso_max_segs 1 up"
-	return cmp.Or(m.ip("link add %s type veth peer name wan netns %d", device, far.keeper.Process.Pid), m.ip(up, device), far.ip(up, "wan"))
+	return cmp.Or(m.ip("link add %s type veth peer name %s netns %d", device, farDevice, far.keeper.Process.Pid), m.ip(up, device), far.ip(up, farDevice))
 }

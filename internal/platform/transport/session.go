@@ -66,8 +66,8 @@ type session struct {
 func openSession(c *Conn, atNode bool) (_ *session, err error) {
 	s := &session{conn: c, atNode: atNode, hailGap: firstHailGap, headers: ipHeader(c.wire.remote()) + udpHeader}
 	s.id, s.sealer, s.opener, err = deriveKeys(c.secured, atNode)
-	// The packets show whether the peer is there, and each of TCP's own would be paid for.
-	if err = errors.Join(err, c.wire.SetKeepAlive(false)); err != nil {
+	// TCP's keep-alives would be paid for. It gives up only if it has packets to carry, and cannot.
+	if err = errors.Join(err, c.wire.SetKeepAlive(false), limitRetransmission(c.wire.in.raw)); err != nil {
 		return nil, err
 	}
 	switch {
