@@ -95,6 +95,11 @@ func (n *Node) step() {
 
 func (n *Node) everyHeartbeat() {
 	n.probes.survey()
+	for i, node := range n.layout.nodes {
+		if node.down {
+			n.clock.Forget(i)
+		}
+	}
 	n.clock.Review(n.Plan, n.ledger)
 	n.clock.publish()
 	n.watcher.watchClock()
