@@ -14,6 +14,7 @@ func studyCommand() *cobra.Command {
 		Example: "  levee study radio --plots charts",
 	}
 	cmd.AddCommand(
+		studyFloodsCommand(),
 		studyMaskingCommand(),
 		studyRadioCommand(),
 		studySleepCommand(),

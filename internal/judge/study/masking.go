@@ -33,7 +33,9 @@ const fewDrops, enoughDrops = 15, 25
 type Outcome struct {
 	Job
 	// Hours is the simulated time of all its subregions together.
-	Hours          float64 `json:"hours"`
+	Hours float64 `json:"hours"`
+	// FloodedHours is the part of that which was under water, in the flood study.
+	FloodedHours   float64 `json:"flooded_hours,omitempty"`
 	BrokenPromises int     `json:"broken_promises,omitempty"`
 
 	// Drops counts the sendings of alarming readings that the attacker dropped.
@@ -135,7 +137,7 @@ func (j Job) run(ctx context.Context, attack time.Duration) (Outcome, error) {
 	options := sim.Options{Truth: w, Observation: w.observe}
 	// The rivals double the cost of a run, and alarm falsely so often that a
 	// tenth of the weather measures them well.
-	compared := slices.Contains(headline, j.Case) || j.Attacker == "" && j.Seed%10 == 0
+	compared := slices.Contains(headline, j.Case) || j.Case == Case{} && j.Seed%10 == 0
 	if compared {
 		options.Logged = w.logged
 	}
@@ -171,6 +173,8 @@ func (j Job) run(ctx context.Context, attack time.Duration) (Outcome, error) {
 	w.Hours, w.BrokenPromises, w.Drops = s.Elapsed().Hours()*float64(s.Plan.Subregions()), result.BrokenPromises, len(w.drops)
 	if j.Attacker != "" {
 		w.Surface = &result.Surface
+	} else if j.Water != "" {
+		w.FloodedHours = floodedHours(sc)
 	}
 	return w.Outcome, nil
 }

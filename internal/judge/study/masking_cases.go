@@ -1,6 +1,7 @@
 package study
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -14,8 +15,8 @@ import (
 	"example.com/levee/internal/world/values"
 )
 
-// Job is one simulation of the masking study. With no attacker it is a
-// run of bad weather, drawn from the seed, in which every alarm is false.
+// Job is one simulation of the masking study or the flood study. With no attacker it is
+// a kind of flood or a run of bad weather, drawn from the seed, in which every alarm is false.
 type Job struct {
 	Case
 	Seed uint64 `json:"seed"`
@@ -30,7 +31,7 @@ type Case struct {
 
 func (c Case) String() string {
 	if c.Attacker == "" {
-		return "weather"
+		return cmp.Or(c.Water, "weather")
 	}
 	return c.Attacker + "; " + c.Water + "; " + c.Storm
 }
@@ -173,6 +174,14 @@ func (j Job) scenario(lasting time.Duration) (*scenario.Scenario, time.Duration,
 	load := func(subregions int, set ...string) (*scenario.Scenario, error) {
 		set = append([]string{"queries.rate=0", "queries.census=0", "queries.max_window=1m", "replicas=1"}, set...)
 		return scenario.Load("storm", scenario.Overrides{Subregions: subregions, Seed: &j.Seed, Set: set})
+	}
+	if kind := floodKinds[j.Water]; j.Attacker == "" && kind != nil {
+		sc, err := load(floodSubregions, "queries.watch=0")
+		if err != nil {
+			return nil, 0, err
+		}
+		limit := confounders{random, sc}.drawFlood(kind)
+		return sc, limit, sc.Check()
 	}
 	if j.Attacker == "" {
 		sc, err := load(quietSubregions, "queries.watch=0")

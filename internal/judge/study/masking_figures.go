@@ -97,7 +97,7 @@ type rate struct {
 }
 
 func (m Masking) falseAlarms(detector string) (r rate) {
-	for _, o := range m {
+	for _, o := range m.of(Case{}) {
 		if n, watched := o.FalseAlarms[detector]; watched {
 			r.alarms, r.days = r.alarms+n, r.days+o.Hours/networkDay
 		}
@@ -105,12 +105,14 @@ func (m Masking) falseAlarms(detector string) (r rate) {
 	return r
 }
 
-// interval returns the exact 95% confidence interval of a Poisson rate.
-func (r rate) interval() (low, high float64) {
-	if r.alarms > 0 {
-		low = distuv.Gamma{Alpha: float64(r.alarms), Beta: r.days}.Quantile(0.025)
+func (r rate) interval() (low, high float64) { return poissonInterval(r.alarms, r.days) }
+
+// poissonInterval returns the exact 95% confidence interval of the events in one unit of exposure.
+func poissonInterval(events int, exposure float64) (low, high float64) {
+	if events > 0 {
+		low = distuv.Gamma{Alpha: float64(events), Beta: exposure}.Quantile(0.025)
 	}
-	return low, distuv.Gamma{Alpha: float64(r.alarms + 1), Beta: r.days}.Quantile(0.975)
+	return low, distuv.Gamma{Alpha: float64(events + 1), Beta: exposure}.Quantile(0.975)
 }
 
 func (r rate) String() string {
