@@ -51,6 +51,7 @@ func (f confounders) drawFlood(kind func(confounders)) time.Duration {
 	f.Mobility.MaxSpeed = min(5, 3*f.Mobility.MinSpeed)
 	f.Radio.Loss, f.Radio.ReportLoss = f.pick(0.05, 0.12, 0.12, 0.15), f.pick(0, 0, 0, 0.12)
 	f.Radio.Burst = time.Duration(f.pick(3, 3, 10, 30)) * time.Second
+	f.Deployment.Backhaul.Link = backhaul.Named[[]string{"LAN", "LAN", "cellular", "storm-cellular", "satellite"}[f.IntN(5)]]
 	kind(f)
 	// The last notes about a loss come within two minutes.
 	return floodAt + floodLength(f.Scenario) + 2*time.Minute
@@ -90,7 +91,6 @@ func (f confounders) soak() {
 
 // outage takes out a run of flooded neighbours' storage nodes, and brings them back with a backlog.
 func (f confounders) outage() {
-	f.Deployment.Backhaul.Link = backhaul.Named[[]string{"none", "cellular", "storm-cellular", "satellite"}[f.IntN(4)]]
 	flood := f.Values.Floods[0]
 	at, lasting := floodAt+f.between(0, flood.For/4), f.between(time.Minute, flood.For/2)
 	what := []scenario.Action{scenario.PowerLoss, scenario.PowerLoss, scenario.Cut}[f.IntN(3)]

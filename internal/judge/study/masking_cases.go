@@ -41,6 +41,7 @@ const (
 	feigning                       = "primary, feigning cut links"
 
 	usual, seepage, flood, front = "usual", "seepage", "flood", "front"
+	third, deep, boil            = "a third", "deep", "boil"
 	frames, endToEnd             = "frames", "end-to-end"
 	// late is a storm that has had an hour in which to use up the detector's savings.
 	late = "frames, an hour in"
@@ -80,15 +81,16 @@ var attackers = map[string]attack.Config{
 
 // storms is as for --set.
 var storms = map[string][]string{
-	frames:             nil,
-	late:               nil,
-	"frames, long":     {"layout=long"},
-	"frames, 15%":      {"radio.loss=0.15"},
-	"frames, slow":     {"mobility.min_speed=0.1", "mobility.max_speed=0.3"},
-	"frames, fast":     {"mobility.min_speed=2", "mobility.max_speed=5"},
-	endToEnd:           {"storm=end-to-end"},
-	"end-to-end, long": {"storm=end-to-end", "layout=long"},
-	"end-to-end, 15%":  {"storm=end-to-end", "radio.report_loss=0.15"},
+	frames:              nil,
+	late:                nil,
+	"frames, long":      {"layout=long"},
+	"frames, 15%":       {"radio.loss=0.15"},
+	"frames, slow":      {"mobility.min_speed=0.1", "mobility.max_speed=0.3"},
+	"frames, fast":      {"mobility.min_speed=2", "mobility.max_speed=5"},
+	"frames, satellite": {"backhaul=satellite"},
+	endToEnd:            {"storm=end-to-end"},
+	"end-to-end, long":  {"storm=end-to-end", "layout=long"},
+	"end-to-end, 15%":   {"storm=end-to-end", "radio.report_loss=0.15"},
 }
 
 // table is cases that are reported together.
@@ -124,6 +126,11 @@ var tables = []table{
 		cross(of(masking3, masking40), of(seepage, flood), of(late, "frames, long", "frames, 15%", "frames, slow", "frames, fast")),
 		cross(of(masking3, masking40), of(flood), of(endToEnd)),
 		cross(of(masking3, masking40), of(seepage), of("end-to-end, long", "end-to-end, 15%")),
+	)},
+	{"Other waters", 1, slices.Concat(
+		cross(of(masking3, masking12, masking40), of(third, deep, boil), of(frames)),
+		cross(of(masking3, masking40), of(seepage, flood), of("frames, satellite")),
+		cross(of("primary, before acknowledging"), of(flood, deep), of(frames)),
 	)},
 	{"Attackers that rove, lie and keep quiet", 1, slices.Concat(
 		cross(of("lying, 3 relays", "lying, 12 relays", "lying, 40 relays"), of(seepage, flood), of(frames, endToEnd)),
@@ -213,6 +220,12 @@ func (j Job) scenario(lasting time.Duration) (*scenario.Scenario, time.Duration,
 		sc.Values.Seepage = []values.Surge{{Subregions: here, Share: 0.1}}
 	case flood:
 		sc.Values.Seepage = []values.Surge{{Subregions: here, Share: 0.5}}
+	case third:
+		sc.Values.Seepage = []values.Surge{{Subregions: here, Share: 0.33}}
+	case deep:
+		sc.Values.Seepage = []values.Surge{{Subregions: here, Share: 0.95}}
+	case boil:
+		sc.Values.Boils = []values.Boil{{KM: (attacked + 0.1 + 0.8*random.Float64()) * sc.Layout.Length / 1000, Width: 60, Lift: 50}}
 	case front:
 		// The relays are ready as it comes in, and it brings loss of its own.
 		sc.Values.Floods = []values.Surge{{Subregions: here, At: at, Rise: 2 * time.Minute, Speed: 2, Share: 0.5}}
