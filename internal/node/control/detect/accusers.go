@@ -97,7 +97,7 @@ const (
 	oneReading = 4.5
 	// Paces are in nats a minute, and crowds in readings a minute.
 	usualPace, usualCrowd = 40, 20
-	leastPace             = 12
+	leastPace             = 16
 )
 
 func (t *trial) pace() float64 {

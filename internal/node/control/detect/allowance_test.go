@@ -40,7 +40,7 @@ func TestAComparisonStakesAFifthAsItComesAndSavesTheRestForASurge(t *testing.T) 
 func TestAStakeOnASurgeWinsWhatItsRoundsWon(t *testing.T) {
 	var c comparison
 	for n := range roster.Time(3) {
-		c.recent[recentRounds-3+n] = round{facts{Targets: sample{5, 2}, First: 1 + n, Latest: 2 + n}, [3]float64{1, 1, 1}}
+		c.recent[recentRounds-3+n] = round{facts: facts{Targets: sample{5, 2}, First: 1 + n, Latest: 2 + n}, nats: [3]float64{1, 1, 1}}
 	}
 	c.Bets[1] = bet{Wealth: 1, Facts: facts{First: 1}}
 	c.Bets[2] = bet{Wealth: 100, Facts: facts{First: 1}}

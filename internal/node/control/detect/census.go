@@ -1,6 +1,7 @@
 package detect
 
 import (
+	"iter"
 	"math"
 	"time"
 
@@ -19,6 +20,11 @@ type censusRow struct {
 	// number is the row's start in units of rowTime.
 	number int64
 	counts [strips][classes]count
+	// spots counts the readings more finely by place.
+	spots [strips * spotsPerStrip]struct{ readings, alarming uint16 }
+	// strips counts ordinary readings: those that arrived at the first try and those of them that were
+	// sent again, both as Strain wants them, and those that only a resend brought.
+	strips [strips]struct{ arrived, echoed, rescued uint16 }
 }
 
 type count struct{ sent, lost uint16 }
@@ -100,6 +106,11 @@ func (c *census) add(s sending, times int) {
 		if s.lost {
 			n.lost += uint16(times)
 		}
+		if spot := &r.spots[s.from.spot()]; s.class == alarming || s.class == erraticAlarming {
+			spot.readings, spot.alarming = spot.readings+uint16(times), spot.alarming+uint16(times)
+		} else if s.class != courier {
+			spot.readings += uint16(times)
+		}
 	}
 }
 
@@ -108,11 +119,21 @@ type sample struct{ Sent, Lost int }
 
 func (s sample) plus(o sample) sample { return sample{s.Sent + o.Sent, s.Lost + o.Lost} }
 
+// between yields the whole rows between two times.
+func (c *census) between(from, until roster.Time) iter.Seq[*censusRow] {
+	return func(yield func(*censusRow) bool) {
+		for t := from; t.Add(rowTime) <= until; t = t.Add(rowTime) {
+			if r := c.row(t); r != nil && !yield(r) {
+				return
+			}
+		}
+	}
+}
+
 // sum counts the whole rows between two times, in the strips from first to last.
 func (c *census) sum(from, until roster.Time, first, last int, of []class) (s sample) {
-	for t := from; t.Add(rowTime) <= until; t = t.Add(rowTime) {
-		r := c.row(t)
-		for strip := first; r != nil && strip <= last; strip++ {
+	for r := range c.between(from, until) {
+		for strip := first; strip <= last; strip++ {
 			for _, class := range of {
 				n := r.counts[strip][class]
 				s = s.plus(sample{int(n.sent), int(n.lost)})

@@ -48,6 +48,7 @@ func (c *comparison) play(r round, income allowance) {
 	c.recent[recentRounds-1] = r
 	for i := range c.Bets {
 		c.Bets[i].settle(&r, i)
+		c.Bets[i].Wealth *= math.Exp(-r.toll)
 	}
 	c.stake(steadyShare*income.over(cellTime), r)
 	c.Savings.save(cellTime)

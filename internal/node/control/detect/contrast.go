@@ -67,6 +67,8 @@ func (f *facts) all() sample { return f.Targets.plus(f.Controls) }
 type round struct {
 	facts
 	nats [len(dropRates)]float64
+	// toll is what the bets that were staked before the round pay for it, in nats.
+	toll float64
 }
 
 // round compares the cells that begin at the given time.
@@ -77,13 +79,17 @@ func (k *contrast) round(plan *roster.Plan, c *census, from roster.Time) (r roun
 		sent := c.sum(from.Add(cellTime-back), from.Add(cellTime), first, first+width-1, of).Sent
 		return float64(max(0, sent-1)) * plan.Period.Seconds() / back.Seconds() * Puddle / (plan.Length * float64(width) / strips)
 	}
-	readings := []class{alarming, erraticAlarming}
-	usual, ordinary := perPuddle(readings, lookBack, 0, strips), perPuddle(gauged, lookBack, 0, strips)
+	strain := c.strain(from.Add(cellTime))
+	usual, ordinary := perPuddle(alarmingReadings, lookBack, 0, strips), perPuddle(gauged, lookBack, 0, strips)
 	for first := 0; first < strips; first += cellStrips {
-		luck := Luck{Loss: loss, Alarming: max(usual, perPuddle(readings, lookBack/4, first, cellStrips)), Ordinary: ordinary}
+		luck := Luck{
+			Loss: loss, Alarming: max(usual, perPuddle(alarmingReadings, lookBack/4, first, cellStrips)), Ordinary: ordinary,
+			Strain: strain.worse(c.cellStrain(from.Add(cellTime), first)), Patchiness: c.patchiness(from.Add(cellTime), first),
+		}
 		cell := func(of []class) sample { return c.sum(from, from.Add(cellTime), first, first+cellStrips-1, of) }
 		targets, controls := cell(k.targets), cell(k.controls)
 		r.Targets, r.Controls = r.Targets.plus(targets), r.Controls.plus(controls)
+		r.toll += luck.toll() * float64(targets.Sent)
 		honest := surprise(targets, controls, luck.odds(0))
 		for i, g := range dropRates {
 			r.nats[i] += honest - surprise(targets, controls, luck.odds(g.share))

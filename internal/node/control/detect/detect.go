@@ -68,6 +68,9 @@ type subregion struct {
 	// logged is the time of the newest reading in its storage node's log, and
 	// troubled is when that node was last not known to be well.
 	logged, troubled roster.Time
+	lag              lag
+	// voidUntil is how long a relay's losses may be due to a void ahead of it.
+	voidUntil roster.Time
 
 	census     census
 	comparator comparator
@@ -155,7 +158,8 @@ func (d *Detector) Report(now roster.Time, logger int, r *report.Report, witness
 }
 
 func (d *Detector) takeReading(now roster.Time, log, home *subregion, s *sensor, r *report.Report) {
-	if r.Period >= s.heard {
+	news := r.Period >= s.heard
+	if news {
 		d.hear(s, home, &r.Header)
 	}
 	content := plain
@@ -165,11 +169,20 @@ func (d *Detector) takeReading(now roster.Time, log, home *subregion, s *sensor,
 		content = witnessing
 	}
 	if first := s.owed(r.Period); first != nil {
+		if content != alarming {
+			s.gaugeEcho(&home.census, first, r.Period, r.Attempt)
+		}
 		d.learn(first, content, positionOf(&r.Header), r.Attempt == 0)
+		if row := home.census.row(first.at); row != nil && news && first.lost && content != alarming {
+			row.strips[first.from.strip()].rescued++
+		}
 	}
 	switch {
 	case log == home:
 		s.inPrimary |= 1 << (s.heard - 1 - r.Period)
+		if content == alarming {
+			home.refusals.accepted = max(home.refusals.accepted, d.plan.TimeOf(r.Slot))
+		}
 	case d.owned.Contains(home.index) && now.Sub(d.plan.TimeOf(r.Slot)) < traceFor && slices.Contains(d.plan.Backups(log.index), home.index):
 		// A primary may be after the carriers of alarming digests too, so
 		// those say nothing about the link.
@@ -208,11 +221,13 @@ func (d *Detector) Findings(now roster.Time, well func(subregion int) bool) []Fi
 	}
 	for i := range d.subregions {
 		s := &d.subregions[i]
-		if now == d.began || !well(s.index) {
+		isWell := well(s.index)
+		if s.lag.observe(now, isWell); now == d.began || !isWell {
 			s.troubled = now
 		}
 		// A clock that was fast must not blind the tests until its time has come.
 		s.dismissed = min(s.dismissed, now)
+		s.voidUntil = min(s.voidUntil, now.Add(voidFor))
 		s.comparator.rewind(now)
 	}
 	d.savings.save(max(0, now.Sub(d.asked)))

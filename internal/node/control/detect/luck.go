@@ -15,6 +15,9 @@ type Luck struct {
 	Loss float64
 	// Alarming and Ordinary are how many sensors have such readings in one Puddle.
 	Alarming, Ordinary float64
+	Strain
+	// Patchiness is how much more the alarming readings' own spots are under water: see census.patchiness.
+	Patchiness float64
 }
 
 const (
@@ -26,6 +29,8 @@ const (
 	// leeway is the least excess allowed, since urgent reports pick other relays
 	// than ordinary ones and retry less.
 	leeway = 0.1
+	// inPatch weighs Patchiness. It is over 1, since urgent reports suffer more from a patch's water.
+	inPatch = 1.5
 	// leastLoss keeps the odds finite in a calm.
 	leastLoss = 0.005
 )
@@ -34,12 +39,12 @@ const (
 func (l Luck) odds(share float64) float64 {
 	loss := max(leastLoss, l.Loss)
 	ownWater := underWater * 2 / max(2, l.Alarming+l.Ordinary)
-	return 1 + max(leeway, min(1/l.Alarming, ownWater/loss)) + share/(loss*(1-share))
+	return 1 + max(leeway, min(1/l.Alarming, ownWater/loss)) + inPatch*l.Patchiness + (l.excess()+share/(1-share))/loss
 }
 
 // Tolerated returns how many times as often as ordinary readings alarming ones
 // can be lost without any bet gaining in the long run.
 func (l Luck) Tolerated() float64 {
 	honest, mildest := l.odds(0), l.odds(dropRates[0].share)
-	return (mildest - honest) / math.Log(mildest/honest)
+	return (mildest - honest + l.toll()/max(leastLoss, l.Loss)) / math.Log(mildest/honest)
 }

@@ -12,13 +12,15 @@ import (
 
 // refusals watches the readings that reached a neighbouring storage node. A
 // healthy primary adopts them within seconds over a wired link, so no radio
-// loss excuses one that it lacks. A broken link does, and that shows as
-// ordinary readings left behind as well.
+// loss excuses one that it lacks. A link that is broken or behind does. That is
+// expected after an outage, and otherwise shows as other readings left behind.
 type refusals struct {
 	// overheard waits for the primary: ordinary readings, then alarming ones.
 	overheard [2][]overheardReport
-	// linkDoubted is when an ordinary reading was last left behind.
+	// linkDoubted is when a reading was last left behind that a link could explain.
 	linkDoubted roster.Time
+	// accepted is the time of the newest alarming reading in the primary's log.
+	accepted roster.Time
 	// count is the refusals of the present verdict, and others is the nodes that
 	// could each have staged some of them.
 	count  int
@@ -60,20 +62,56 @@ func (d *Detector) sift(s *subregion, list *[]overheardReport, patience time.Dur
 	})
 }
 
+// lagging reports whether an outage of either node may still hold the report up.
+func (y overheardReport) lagging(now roster.Time, primary *subregion) bool {
+	return now < max(primary.lag.Until, y.logger.lag.Until)
+}
+
+// floodRate is the alarming readings a second from which a flood may fill a narrow link. Nothing
+// need show that: nearly all ordinary readings then carry an alarming digest, and are not watched.
+const floodRate = 0.75
+
+// linkInDoubt reports whether the link could explain why the primary lacks the report.
+func (s *subregion) linkInDoubt(now roster.Time, y overheardReport) bool {
+	return s.census.strain(s.logged).Urgent >= floodRate || y.lagging(now, s) || s.refusals.linkDoubted != 0 && now.Sub(s.refusals.linkDoubted) < linkDoubtFor
+}
+
+// doubtLink notes a report that is left behind. One that lags shows that the catching up is not over.
+func (s *subregion) doubtLink(now roster.Time, y overheardReport) {
+	s.refusals.linkDoubted = now
+	if y.lagging(now, s) {
+		s.lag.Until = max(s.lag.Until, now.Add(linkDoubtFor))
+	}
+}
+
+// unluckyRun is the greatest chance at which a run of lost readings is not put down to the weather.
+const unluckyRun = 0.02
+
+// refusesAll reports whether the primary has logged no alarming reading since this one. With no
+// link to fall back on, it lacks whatever the radio loses, so some missing among many prove nothing.
+// Where the link is expected to lag, the run must also be too long for the weather.
+func (d *Detector) refusesAll(now roster.Time, s *subregion, y overheardReport) bool {
+	taken, known := d.plan.TimeOf(y.slot), s.logged.Add(-settle)
+	run := max(1, s.census.sum(taken, known, 0, strips-1, alarmingReadings).Sent)
+	return s.refusals.accepted < taken &&
+		(!y.lagging(now, s) || math.Pow(s.census.weather(taken, known, d.sensors[y.slot.Sensor].strip()), float64(run)) < unluckyRun)
+}
+
 func (d *Detector) checkRefusals(now roster.Time, s *subregion) {
 	f := &s.refusals
-	d.sift(s, &f.overheard[0], ordinaryPatience, func(overheardReport) bool {
-		f.linkDoubted = now
+	d.sift(s, &f.overheard[0], ordinaryPatience, func(y overheardReport) bool {
+		s.doubtLink(now, y)
 		return true
 	})
 	d.sift(s, &f.overheard[1], alarmingPatience, func(y overheardReport) bool {
 		other := transceiver.OfStorage(y.logger.index)
 		detail := fmt.Sprintf("The other explanation is that storage %d kept it back.", y.logger.index)
-		if f.linkDoubted != 0 && now.Sub(f.linkDoubted) < linkDoubtFor {
+		if s.linkInDoubt(now, y) {
+			s.doubtLink(now, y)
 			// A primary can feign a broken link, but its radio has acknowledged
 			// the reading's other copies.
 			r := d.traceOf[traceID{Slot: y.slot}]
-			if r == nil || r.handedToPrimaryBy() < 2 {
+			if r == nil || r.handedToPrimaryBy() < 2 || !d.refusesAll(now, s, y) {
 				return r == nil
 			}
 			other = transceiver.OfSensor(y.slot.Sensor)

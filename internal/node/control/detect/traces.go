@@ -165,7 +165,7 @@ const (
 // open puts a trace in the trial window.
 func (d *Detector) open(r *reportTrace) {
 	s := r.home
-	crowd := s.census.sum(r.at.Add(-time.Minute), r.at, 0, strips-1, []class{alarming, erraticAlarming}).Sent
+	crowd := s.census.sum(r.at.Add(-time.Minute), r.at, 0, strips-1, alarmingReadings).Sent
 	r.trial = &trial{At: r.at, Origin: transceiver.OfSensor(r.Sensor), Courier: r.courier, Crowd: int32(1 + crowd)}
 	if !r.courier {
 		if origin := d.sensors[r.Sensor]; origin != nil {
@@ -175,8 +175,21 @@ func (d *Detector) open(r *reportTrace) {
 		r.trial.Bar = float32(-math.Log(d.income.over(r.stake) * float64(d.owned.Len()) * relayShare))
 	}
 	r.origin = r.origin.within(s.index)
-	r.loss = s.census.weather(r.at, s.logged.Add(-settle), r.origin.strip())
+	r.loss = s.honestLoss(r.at, r.origin.strip())
 	s.drops.add(r.trial)
+}
+
+// honestLoss bounds the loss of an urgent report that set out from the strip at t.
+func (s *subregion) honestLoss(t roster.Time, strip int) float64 {
+	known := s.logged.Add(-settle)
+	if s.census.void(t, known, strip) {
+		s.voidUntil = max(s.voidUntil, t.Add(voidFor))
+	}
+	if t < s.voidUntil {
+		return 1
+	}
+	strain := s.census.strain(min(known, t.Add(gaugeFor))).worse(s.census.cellStrain(t, strip-strip%cellStrips))
+	return min(1, s.census.weather(t, known, strip)+strain.excess())
 }
 
 // updateTrial turns what is known of a trace into its trial.

@@ -11,6 +11,9 @@ import (
 // others must not pass for it.
 var gauged = []class{plain, witnessing, erraticOrdinary}
 
+// alarmingReadings is all of them, whatever their sensors' records.
+var alarmingReadings = []class{alarming, erraticAlarming}
+
 // weather estimates the honest loss of a sending made at t from the strip. The
 // log is complete up to known. The estimate is the whole subregion's over a
 // minute, unless a sudden trouble or a local one stands out from that by more
@@ -22,6 +25,28 @@ func (c *census) weather(t, known roster.Time, strip int) float64 {
 	sudden, suddenNoise := c.sum(t.Add(-8*time.Second), until, 0, strips-1, gauged).share()
 	nearby, nearbyNoise := c.sum(t.Add(-30*time.Second), until, max(0, strip-1), min(strip+1, strips-1), gauged).share()
 	return max(steady, sudden-suddenNoise, nearby-nearbyNoise)
+}
+
+// An honest relay can lead into a void, where no neighbour is nearer to storage or none has budget
+// left. It then loses all that it takes. The weather does not show that for long, since sensors that
+// are not heard owe nothing. It shows at the start, as ordinary readings that no resend brings either.
+const (
+	// A void cuts off at least voidReadings of them, and voidShare of those nearby.
+	voidReadings, voidShare = 3, 0.2
+	// voidFor is how long it is taken to last.
+	voidFor = 5 * time.Minute
+)
+
+// void reports whether sensors near the strip were cut off around t. The log is complete up to known.
+func (c *census) void(t, known roster.Time, strip int) bool {
+	from, until, first, last := t.Add(-30*time.Second), min(known, t.Add(4*time.Second)), max(0, strip-1), min(strip+1, strips-1)
+	unheard := c.sum(from, until, first, last, gauged)
+	for row := range c.between(from, until) {
+		for _, n := range row.strips[first : last+1] {
+			unheard.Lost -= int(n.rescued)
+		}
+	}
+	return unheard.Lost >= voidReadings && float64(unheard.Lost) >= voidShare*float64(unheard.Sent)
 }
 
 // share returns the fraction lost and its standard error. It counts one more loss than it saw.
