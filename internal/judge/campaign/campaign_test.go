@@ -82,7 +82,7 @@ func TestShrinkKeepsOnlyWhatTheFailureNeeds(t *testing.T) {
 		t.Fatal(err)
 	}
 	sc.Layout, sc.Attackers = scenario.Layout{Subregions: 2, Sensors: 10, Length: 100, Width: 60, Range: 100}, nil
-	sc.Mobility.Roam = 10
+	sc.Mobility.Roam, sc.Values.Floods = 10, nil
 	node := scenario.Target{Role: scenario.Storage}
 	forGood := scenario.Fault{What: scenario.Kill, Who: node, At: 2 * time.Minute}
 	sc.Faults = []scenario.Fault{{What: scenario.Pause, Who: node, At: time.Minute, For: time.Second}, forGood}

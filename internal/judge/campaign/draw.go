@@ -54,6 +54,7 @@ func Draw(seed uint64) (*scenario.Scenario, error) {
 	d.Name, d.Seed = fmt.Sprint("campaign-", seed), seed
 	d.network()
 	d.unevenLayout()
+	d.deepWater()
 	var err error
 	d.plan, err = d.Plan(0)
 	if err != nil {

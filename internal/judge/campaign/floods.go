@@ -33,10 +33,30 @@ func (d dice) water() {
 			{Name: "wet", Threshold: api.Threshold{Kind: "moisture", Above: new(55.0), Share: 0.2, Count: 5, Over: over}},
 		}
 		// Neighbours stand in for a storage node, so only a dead radio hides a flood altogether.
-		if len(d.Values.Floods) > 0 {
-			flood := &d.Values.Floods[0]
+		if n := len(d.Values.Floods); n > 0 {
+			flood := &d.Values.Floods[n-1]
 			flood.At, flood.For = min(flood.At, stormUntil-3*time.Minute), 3*time.Minute
 			d.Faults = append(d.Faults, scenario.Fault{What: scenario.Kill, Who: scenario.Target{Role: scenario.Radio}, At: flood.At + time.Minute, For: 2 * time.Minute})
 		}
+	}
+}
+
+// deepWater adds the weather that passes for an attack: water that makes the radio worse, and a
+// flood that strains it for as long as faults strike. It has dice of its own, and may change the layout.
+func (d dice) deepWater() {
+	d.Rand = rand.New(rand.NewPCG(d.Seed, uint64(chance.From(d.Seed, "deep water"))))
+	if d.oneIn(6) {
+		d.Radio.FloodLoss, d.Radio.FloodReportLoss = pick(&d, 0.1, 0.2), pick(&d, 0, 0.1)
+	}
+	if !d.oneIn(6) {
+		return
+	}
+	first := d.IntN(d.Layout.Subregions - 1)
+	d.Values.Floods = append(d.Values.Floods, values.Surge{Subregions: field.ListOf(first, first+1), Share: pick(&d, 0.66, 0.8, 0.95), For: stormUntil + time.Minute})
+	// Urgent reports suffer most on long paths through fast sensors. Those are costly, so only small networks get them.
+	if l := &d.Layout; l.Subregions <= 4 && d.oneIn(2) {
+		l.Length, l.Sensors, l.Sizes, d.Mobility.MinSpeed, d.Mobility.MaxSpeed = 500, 140, nil, 2, 5
+		// Such a radio cannot keep up with many alarming readings, so they must end with the flood for it to recover.
+		d.Values.Pressure = values.DefaultConfig().Pressure
 	}
 }

@@ -40,6 +40,7 @@ func (j *judge) alarm(looks interval, alarm *api.Alarm) {
 	if !slices.ContainsFunc(covered(alarm), h.scope.Contains) {
 		return
 	}
+	j.accusation(looks.to, alarm)
 	for _, who := range alarm.Proven {
 		if !before(h.captured[message.Name(who)], looks.to+h.skew+1) && !j.framed[who] {
 			j.framed[who] = true

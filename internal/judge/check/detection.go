@@ -81,6 +81,29 @@ func (d *detection) observe(o *loadgen.Observation) {
 	}
 }
 
+// NoFalseAccusation is the rule that a false alarm breaks. The studies that count those leave it out of their broken promises.
+const NoFalseAccusation Rule = "no accusation without an attacker"
+
+// unfounded reports whether an alarm is of misbehaviour, with no captured node near enough to have caused it.
+func (h *history) unfounded(alarm *api.Alarm) bool {
+	return alarm.Kind == api.Misbehaviour && !slices.ContainsFunc(covered(alarm), h.attackerNear)
+}
+
+// seesAround reports whether the truth about every node that could cause an alarm in the subregion is this Checker's.
+func (h *history) seesAround(s int) bool {
+	return h.options.Covers == nil || h.scope.Contains(max(0, s-attackReach)) && h.scope.Contains(min(len(h.subregions)-1, s+attackReach))
+}
+
+// accusation checks an alarm, once. One that calls an honest node proven breaks noFalseProof instead.
+func (j *judge) accusation(at api.Time, alarm *api.Alarm) {
+	h := j.history
+	if len(alarm.Proven) > 0 || j.accused[alarm.ID] || !h.unfounded(alarm) || slices.ContainsFunc(covered(alarm), func(s int) bool { return !h.seesAround(s) }) {
+		return
+	}
+	j.accused[alarm.ID] = true
+	j.breach(NoFalseAccusation, at, "alarm %s: %s", alarm.ID, alarm.Reason)
+}
+
 // sum counts each alarm once, in the scope of its first subregion.
 func (d *detection) sum(r *Result) {
 	h, counted := d.history, map[string]bool{}
@@ -94,10 +117,8 @@ func (d *detection) sum(r *Result) {
 		}
 		counted[alarm.ID] = true
 		r.Alarms[alarm.Kind]++
-		if alarm.Kind == api.Misbehaviour {
-			r.MisbehaviourAlarms++
-			r.FalseAlarms += count(!slices.ContainsFunc(alarm.Subregions, h.attackerNear))
-		}
+		r.MisbehaviourAlarms += count(alarm.Kind == api.Misbehaviour)
+		r.FalseAlarms += count(h.unfounded(&alarm))
 	}
 	for s := range h.scope.All {
 		if liar := d.liars[s]; liar != nil {

@@ -26,7 +26,9 @@ type judge struct {
 	// alarmed holds the moment at which each subregion's first misbehaviour alarm appeared.
 	alarmed map[int]interval
 	// framed holds the honest nodes that have been called proven cheats.
-	framed   map[string]bool
+	framed map[string]bool
+	// accused holds the ids of the misbehaviour alarms that had no attacker.
+	accused  map[string]bool
 	dangers  dangers
 	silences silences
 }
@@ -34,7 +36,7 @@ type judge struct {
 func newJudge(h *history) *judge {
 	return &judge{
 		history: h, verdict: newVerdict(), sums: map[string]*api.Answer{}, views: map[roster.Span]*view{},
-		aboutProcess: map[string]api.AlarmKind{}, alarmed: map[int]interval{}, framed: map[string]bool{},
+		aboutProcess: map[string]api.AlarmKind{}, alarmed: map[int]interval{}, framed: map[string]bool{}, accused: map[string]bool{},
 		dangers:  dangers{judged: map[any]bool{}, owed: map[dangerDue]api.Time{}, past: map[dangerDue]*hindsight{}},
 		silences: silences{judged: map[alarmPlace]bool{}, inSight: map[nodeView]api.Time{}},
 	}

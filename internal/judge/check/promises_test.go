@@ -283,6 +283,7 @@ var plants = []struct {
 		w.observations[0].Stretch, w.observations[1].Stretch = &roster.Span{Last: 3}, &roster.Span{First: 4, Last: 7}
 	}},
 	{"an alarm that leaves its subregion's label alone", alarmIsSuspect, func(w *world) {
+		w.capture("sensor 7", 1)
 		w.observe(timeOf(20), nil)
 		w.observe(timeOf(21), []api.Alarm{{Kind: api.Misbehaviour, Subregions: []int{1}}})
 	}},

@@ -171,6 +171,7 @@ func (j Job) run(ctx context.Context, attack time.Duration) (Outcome, error) {
 	result := s.Result()
 	w.Readings = len(w.firstDrops)
 	w.Hours, w.BrokenPromises, w.Drops = s.Elapsed().Hours()*float64(s.Plan.Subregions()), result.BrokenPromises, len(w.drops)
+	w.BrokenPromises -= result.Broken[check.NoFalseAccusation] // the studies measure these
 	if j.Attacker != "" {
 		w.Surface = &result.Surface
 	} else if j.Water != "" {
