@@ -68,9 +68,9 @@ type subregion struct {
 	// logged is the time of the newest reading in its storage node's log, and
 	// troubled is when that node was last not known to be well.
 	logged, troubled roster.Time
-	lag              lag
-	// voidUntil is how long a relay's losses may be due to a void ahead of it.
-	voidUntil roster.Time
+	arrears          arrears
+	// deadEndUntil is how long a relay's losses may be due to a dead end ahead of it.
+	deadEndUntil roster.Time
 
 	census     census
 	comparator comparator
@@ -222,12 +222,12 @@ func (d *Detector) Findings(now roster.Time, well func(subregion int) bool) []Fi
 	for i := range d.subregions {
 		s := &d.subregions[i]
 		isWell := well(s.index)
-		if s.lag.observe(now, isWell); now == d.began || !isWell {
+		if s.arrears.observe(now, isWell); now == d.began || !isWell {
 			s.troubled = now
 		}
 		// A clock that was fast must not blind the tests until its time has come.
 		s.dismissed = min(s.dismissed, now)
-		s.voidUntil = min(s.voidUntil, now.Add(voidFor))
+		s.deadEndUntil = min(s.deadEndUntil, now.Add(deadEndFor))
 		s.comparator.rewind(now)
 	}
 	d.savings.save(max(0, now.Sub(d.asked)))

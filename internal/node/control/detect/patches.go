@@ -1,10 +1,6 @@
 package detect
 
-import (
-	"math"
-
-	"example.com/levee/internal/proto/roster"
-)
+import "example.com/levee/internal/proto/roster"
 
 // A boil is narrower than a cell. Its alarming readings set out from one spot, with its
 // water and its path, and most of the cell's ordinary ones do not. So the census also
@@ -34,7 +30,8 @@ func (c *census) patchiness(until roster.Time, firstStrip int) float64 {
 	}
 	share, pearson := wet/all, 0.0
 	for _, s := range spots {
-		pearson += math.Pow(s.wet-share*s.all, 2) / (max(1, s.all) * share * (1 - share))
+		off := s.wet - share*s.all
+		pearson += off * off / (max(1, s.all) * share * (1 - share))
 	}
 	// The statistic over the number of readings is the difference in wetness, and the
 	// ordinary readings' spots are as wet as share*(1-wetter).

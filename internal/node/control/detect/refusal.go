@@ -11,7 +11,7 @@ import (
 )
 
 // refusals watches the readings that reached a neighbouring storage node. A
-// healthy primary adopts them within seconds over a wired link, so no radio
+// healthy primary adopts them within seconds, so no radio
 // loss excuses one that it lacks. A link that is broken or behind does. That is
 // expected after an outage, and otherwise shows as other readings left behind.
 type refusals struct {
@@ -62,9 +62,9 @@ func (d *Detector) sift(s *subregion, list *[]overheardReport, patience time.Dur
 	})
 }
 
-// lagging reports whether an outage of either node may still hold the report up.
-func (y overheardReport) lagging(now roster.Time, primary *subregion) bool {
-	return now < max(primary.lag.Until, y.logger.lag.Until)
+// inArrears reports whether an outage of either node may still hold the report up.
+func (y overheardReport) inArrears(now roster.Time, primary *subregion) bool {
+	return now < max(primary.arrears.Until, y.logger.arrears.Until)
 }
 
 // floodRate is the alarming readings a second from which a flood may fill a narrow link. Nothing
@@ -73,14 +73,14 @@ const floodRate = 0.75
 
 // linkInDoubt reports whether the link could explain why the primary lacks the report.
 func (s *subregion) linkInDoubt(now roster.Time, y overheardReport) bool {
-	return s.census.strain(s.logged).Urgent >= floodRate || y.lagging(now, s) || s.refusals.linkDoubted != 0 && now.Sub(s.refusals.linkDoubted) < linkDoubtFor
+	return s.census.strain(s.logged).Urgent >= floodRate || y.inArrears(now, s) || s.refusals.linkDoubted != 0 && now.Sub(s.refusals.linkDoubted) < linkDoubtFor
 }
 
-// doubtLink notes a report that is left behind. One that lags shows that the catching up is not over.
+// doubtLink notes a report that is left behind. One in arrears shows that the catching up is not over.
 func (s *subregion) doubtLink(now roster.Time, y overheardReport) {
 	s.refusals.linkDoubted = now
-	if y.lagging(now, s) {
-		s.lag.Until = max(s.lag.Until, now.Add(linkDoubtFor))
+	if y.inArrears(now, s) {
+		s.arrears.Until = max(s.arrears.Until, now.Add(linkDoubtFor))
 	}
 }
 
@@ -89,12 +89,12 @@ const unluckyRun = 0.02
 
 // refusesAll reports whether the primary has logged no alarming reading since this one. With no
 // link to fall back on, it lacks whatever the radio loses, so some missing among many prove nothing.
-// Where the link is expected to lag, the run must also be too long for the weather.
+// In arrears, where that is expected, the run must also be too long for the weather.
 func (d *Detector) refusesAll(now roster.Time, s *subregion, y overheardReport) bool {
 	taken, known := d.plan.TimeOf(y.slot), s.logged.Add(-settle)
 	run := max(1, s.census.sum(taken, known, 0, strips-1, alarmingReadings).Sent)
 	return s.refusals.accepted < taken &&
-		(!y.lagging(now, s) || math.Pow(s.census.weather(taken, known, d.sensors[y.slot.Sensor].strip()), float64(run)) < unluckyRun)
+		(!y.inArrears(now, s) || math.Pow(s.census.weather(taken, known, d.sensors[y.slot.Sensor].strip()), float64(run)) < unluckyRun)
 }
 
 func (d *Detector) checkRefusals(now roster.Time, s *subregion) {

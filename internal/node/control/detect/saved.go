@@ -34,7 +34,7 @@ type savedEvidence struct {
 	Savings  budget             `cbor:"4,keyasint"`
 	Refusals int                `cbor:"5,keyasint"`
 	Stagers  []transceiver.Addr `cbor:"6,keyasint"`
-	Lag      lag                `cbor:"7,keyasint"`
+	Arrears  arrears            `cbor:"7,keyasint"`
 }
 
 func pageKey(subregion int, page int64) []byte {
@@ -51,7 +51,7 @@ func (d *Detector) saveDue(now roster.Time, subregion int) bool {
 
 func (d *Detector) save(s *subregion) {
 	changes := []disk.Change{{Key: pageKey(s.index, 0), Value: codec.Encode(savedEvidence{
-		s.comparator.ahead, s.verdicts, s.dismissed, d.savings, s.refusals.count, s.refusals.others, s.lag,
+		s.comparator.ahead, s.verdicts, s.dismissed, d.savings, s.refusals.count, s.refusals.others, s.arrears,
 	})}}
 	for trials := s.drops.since(s.unsaved - s.unsaved%roster.Time(pageTime)); len(trials) > 0; {
 		number := trials[0].At / roster.Time(pageTime)
@@ -85,7 +85,7 @@ func (d *Detector) loadCase(s *subregion, value []byte) error {
 	var c savedEvidence
 	err := codec.DecodeOwn(value, &c)
 	s.comparator.ahead, s.verdicts, s.dismissed = c.Comparisons, c.Verdicts, c.Dismissed
-	s.refusals.count, s.refusals.others, s.lag = c.Refusals, c.Stagers, c.Lag
+	s.refusals.count, s.refusals.others, s.arrears = c.Refusals, c.Stagers, c.Arrears
 	d.savings.Spent = max(d.savings.Spent, c.Savings.Spent)
 	return err
 }

@@ -182,10 +182,10 @@ func (d *Detector) open(r *reportTrace) {
 // honestLoss bounds the loss of an urgent report that set out from the strip at t.
 func (s *subregion) honestLoss(t roster.Time, strip int) float64 {
 	known := s.logged.Add(-settle)
-	if s.census.void(t, known, strip) {
-		s.voidUntil = max(s.voidUntil, t.Add(voidFor))
+	if s.census.deadEnd(t, known, strip) {
+		s.deadEndUntil = max(s.deadEndUntil, t.Add(deadEndFor))
 	}
-	if t < s.voidUntil {
+	if t < s.deadEndUntil {
 		return 1
 	}
 	strain := s.census.strain(min(known, t.Add(gaugeFor))).worse(s.census.cellStrain(t, strip-strip%cellStrips))

@@ -27,18 +27,18 @@ func (c *census) weather(t, known roster.Time, strip int) float64 {
 	return max(steady, sudden-suddenNoise, nearby-nearbyNoise)
 }
 
-// An honest relay can lead into a void, where no neighbour is nearer to storage or none has budget
+// An honest relay can lead into a dead end, where no neighbour is nearer to storage or none has budget
 // left. It then loses all that it takes. The weather does not show that for long, since sensors that
 // are not heard owe nothing. It shows at the start, as ordinary readings that no resend brings either.
 const (
-	// A void cuts off at least voidReadings of them, and voidShare of those nearby.
-	voidReadings, voidShare = 3, 0.2
-	// voidFor is how long it is taken to last.
-	voidFor = 5 * time.Minute
+	// A dead end cuts off at least cutOffReadings of them, and cutOffShare of those nearby.
+	cutOffReadings, cutOffShare = 3, 0.2
+	// deadEndFor is how long it is taken to last.
+	deadEndFor = 5 * time.Minute
 )
 
-// void reports whether sensors near the strip were cut off around t. The log is complete up to known.
-func (c *census) void(t, known roster.Time, strip int) bool {
+// deadEnd reports whether sensors near the strip were cut off around t. The log is complete up to known.
+func (c *census) deadEnd(t, known roster.Time, strip int) bool {
 	from, until, first, last := t.Add(-30*time.Second), min(known, t.Add(4*time.Second)), max(0, strip-1), min(strip+1, strips-1)
 	unheard := c.sum(from, until, first, last, gauged)
 	for row := range c.between(from, until) {
@@ -46,7 +46,7 @@ func (c *census) void(t, known roster.Time, strip int) bool {
 			unheard.Lost -= int(n.rescued)
 		}
 	}
-	return unheard.Lost >= voidReadings && float64(unheard.Lost) >= voidShare*float64(unheard.Sent)
+	return unheard.Lost >= cutOffReadings && float64(unheard.Lost) >= cutOffShare*float64(unheard.Sent)
 }
 
 // share returns the fraction lost and its standard error. It counts one more loss than it saw.

@@ -1,0 +1,101 @@
+package detect
+
+import (
+	"testing"
+	"time"
+
+	"example.com/levee/internal/proto/report"
+	"example.com/levee/internal/proto/roster"
+)
+
+// echo has the chosen ordinary readings sent again after they have arrived.
+func (l *levee) echo(chosen func(*report.Report) bool) {
+	deliver := l.deliver
+	l.deliver = func(r *report.Report) {
+		if deliver(r); !r.Alarming(l.plan) && chosen(r) {
+			again := *r
+			again.Attempt++
+			deliver(&again)
+		}
+	}
+}
+
+func (l *levee) wantAlarm(t *testing.T, within time.Duration) {
+	t.Helper()
+	if l.run(within); len(l.alarms()) == 0 {
+		t.Errorf("no alarm after %d drops", l.dropped)
+	}
+}
+
+func TestADeepFloodsOwnLossesRaiseNoAlarmAndHideNoDropper(t *testing.T) {
+	l := newLevee(t, 40)
+	l.loss, l.alarming = 0.004, 0.95
+	l.dropEverywhere(0.013)
+	l.run(time.Hour)
+	l.wantQuiet(t)
+	l.dropEverywhere(0.15)
+	l.wantAlarm(t, 5*time.Minute)
+}
+
+func TestOnlyEchoesFromManySensorsExcuseLosses(t *testing.T) {
+	for name, tc := range map[string]struct {
+		echoes  func(*levee, *report.Report) bool
+		alarmed bool
+	}{
+		"a strained radio":         {func(l *levee, _ *report.Report) bool { return l.random.Float64() < 0.08 }, false},
+		"a healthy radio":          {func(*levee, *report.Report) bool { return false }, true},
+		"twelve that feign strain": {func(_ *levee, r *report.Report) bool { return r.Sensor%2 == 0 && r.Sensor < first+24 }, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := newLevee(t, 41)
+			l.loss, l.alarming = 0.015, 0.66
+			l.echo(func(r *report.Report) bool { return tc.echoes(l, r) })
+			l.run(3 * time.Minute)
+			l.dropEverywhere(0.06)
+			if l.run(30 * time.Minute); len(l.alarms()) > 0 != tc.alarmed {
+				t.Errorf("got %+v", l.alarms())
+			}
+		})
+	}
+}
+
+// The boil is 30 m wide, and loses a tenth of all that sets out from it.
+func TestAWetBoilRaisesNoAlarmAndHidesNoDropper(t *testing.T) {
+	l := newLevee(t, 42)
+	l.loss, l.alarming = 0.003, 0.01
+	inBoil := func(r *report.Report) bool { return r.X >= 72 && r.X < 88 }
+	l.edit = func(r *report.Report) {
+		if r.X = uint8(l.random.Uint32()); inBoil(r) && l.plan.Kind(r.Sensor) == roster.Pressure {
+			r.Value = high
+		}
+	}
+	l.drops = func(_ roster.SensorID, r *report.Report) bool { return inBoil(r) && l.random.Float64() < 0.1 }
+	l.run(time.Hour)
+	l.wantQuiet(t)
+	l.dropEverywhere(0.5)
+	l.wantAlarm(t, 10*time.Minute)
+}
+
+// The sensors at one end have a single relay, which runs out of budget or is captured.
+func TestADeadEndIsToldFromADropperByTheOrdinaryReadings(t *testing.T) {
+	for _, captured := range []bool{false, true} {
+		l := newLevee(t, 43)
+		l.loss, l.alarming = 0.005, 0.5
+		l.run(3 * time.Minute)
+		deliver := l.deliver
+		l.deliver = func(r *report.Report) {
+			if r.X >= 32 || captured && !r.Alarming(l.plan) {
+				deliver(r)
+			} else if r.Alarming(l.plan) {
+				// A witness and a relay further on tell of it.
+				l.detector.claim(l.now, r.Claim(l.plan))
+				l.detector.trace(l.now, traceID{Slot: r.Slot}).made = 1
+				by := report.Header{Slot: roster.Slot{Sensor: first + 100 + r.Sensor%16}, Subregion: watched}
+				l.detector.note(l.now, l.now, &by, report.Note{Slot: r.Slot, To: first + 150})
+			}
+		}
+		if l.run(4 * time.Minute); len(l.alarms()) > 0 != captured {
+			t.Errorf("captured is %v, and got %+v", captured, l.alarms())
+		}
+	}
+}
