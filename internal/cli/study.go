@@ -16,6 +16,7 @@ func studyCommand() *cobra.Command {
 	cmd.AddCommand(
 		studyFloodsCommand(),
 		studyMaskingCommand(),
+		studyOutagesCommand(),
 		studyRadioCommand(),
 		studySleepCommand(),
 	)

@@ -274,6 +274,11 @@ func (m *figures) surfaced(surface *Surface, r *reading, shown api.Time) {
 	if r.attacked != 0 {
 		surface.Attacked.Add(took)
 	}
+	if slices.ContainsFunc(m.history.subregions[r.subregion].node, func(f *fault) bool {
+		return f.down() && f.to <= r.time-10*second && r.time-5*minute <= f.to
+	}) {
+		surface.Repaired.Add(took)
+	}
 }
 
 // recoveries adds the time from each repair of a node until it answered again.

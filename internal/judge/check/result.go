@@ -68,11 +68,13 @@ type Guard struct {
 }
 
 // Surface is the time from taking an alarming reading until a client saw it.
-// All includes Attacked; neither includes NodeDown.
+// All includes Attacked and Repaired, and none of them includes NodeDown.
 type Surface struct {
 	All      Spread `json:"all"`
 	Attacked Spread `json:"attacked"`
 	NodeDown Spread `json:"node_down"`
+	// Repaired is for readings taken from 10 s to 5 min after their storage node was repaired.
+	Repaired Spread `json:"repaired"`
 }
 
 // Waits count from when each query was due. An error is Infinite.
@@ -187,7 +189,7 @@ func addCounts[K comparable](to, from map[K]int) {
 func (r *Result) spreads() []*Spread {
 	return []*Spread{
 		&r.Surface.All, &r.Surface.Attacked, &r.Surface.NodeDown, &r.WatermarkLag, &r.HealthyWatermarkLag,
-		&r.StreamSurface.All, &r.StreamSurface.Attacked, &r.StreamSurface.NodeDown,
+		&r.StreamSurface.All, &r.StreamSurface.Attacked, &r.StreamSurface.NodeDown, &r.Surface.Repaired, &r.StreamSurface.Repaired,
 		&r.Waits.All, &r.Waits.Starved, &r.Waits.Elsewhere, &r.Waits.Late, &r.Recovery,
 	}
 }

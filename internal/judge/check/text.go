@@ -66,6 +66,7 @@ func (r *Result) Summary() string {
 	spread("  by stream", &r.StreamSurface.All)
 	spread("    attacked", &r.StreamSurface.Attacked)
 	spread("    node down", &r.StreamSurface.NodeDown)
+	spread("    repaired", &r.StreamSurface.Repaired)
 	b.WriteString(r.Streams.String())
 	spread("watermark lag", &r.WatermarkLag)
 	spread("  healthy", &r.HealthyWatermarkLag)

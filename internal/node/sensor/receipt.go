@@ -21,10 +21,25 @@ func (s *Sensor) genuine(subregion int, id report.ID, stub routing.Stub) bool {
 func (s *Sensor) answered(now roster.Time, stub routing.Stub) {
 	for _, e := range slices.Backward(s.entries) {
 		for _, sent := range e.sendings {
-			if routing.RefOf(sent.id) == stub.Ref && s.genuine(e.header.Subregion, sent.id, stub) {
+			switch {
+			case routing.RefOf(sent.id) != stub.Ref:
+			case s.genuine(e.header.Subregion, sent.id, stub):
 				s.settle(now, e, sent, stub.Custody)
+				return
+			case stub.Custody && s.receipts.Single(stub.Tag, []int{e.header.Subregion}, sent.id.CustodyTag):
+				s.leaveWithPrimary(now, e)
 				return
 			}
 		}
+	}
+}
+
+// leaveWithPrimary acts on a primary's own custody note, which says that it is cut off and has logged the
+// reading. A captured one could use that to keep a reading from the backups, so it counts only for
+// an ordinary reading, and only while no backup answers either. The reading still awaits its receipt.
+func (s *Sensor) leaveWithPrimary(now roster.Time, e *entry) {
+	if s.unheard > quietAfter && e.header.HasReading && !e.alarming && !e.custody {
+		e.custody, e.steps = true, nil
+		e.due = now.Add(s.backoff(e))
 	}
 }

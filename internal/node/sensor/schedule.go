@@ -31,7 +31,7 @@ type step struct {
 	wait time.Duration
 }
 
-// Storage releases receipts about once a second, after two disks have synced.
+// receiptWait is the least wait for a receipt. The first sendings of an ordinary reading wait for its batch too.
 const receiptWait = 2 * time.Second
 
 // Every schedule ends before the default watermark passes the reading.
@@ -52,7 +52,12 @@ var (
 	// allQuiet is for a sensor that nobody answers. Insisting would jam the
 	// air for those who can still get through.
 	allQuiet = []step{{to: primary, wait: 2 * receiptWait}, {to: nearBackup, plead: true, wait: 3 * receiptWait}, {to: farBackup, plead: true, wait: receiptWait}}
+	// backupsFirst takes its place every backupsEvery periods, since a primary's custody note ends it before a backup is tried.
+	backupsFirst = []step{allQuiet[1], allQuiet[2], allQuiet[0]}
 )
+
+// Nobody answers a sensor once quietAfter readings in a row have gone unanswered.
+const quietAfter, backupsEvery = 2, 4
 
 func (s *Sensor) schedule(e *entry) []step {
 	// The period's own reading is in the count while its receipt is on the way.
@@ -66,7 +71,9 @@ func (s *Sensor) schedule(e *entry) []step {
 		return hurriedRound
 	case e.alarming:
 		return hurried
-	case s.unheard >= 2:
+	case s.unheard >= quietAfter && (int(e.header.Period)+int(s.id))%backupsEvery == 0:
+		return backupsFirst
+	case s.unheard >= quietAfter:
 		return allQuiet
 	case quiet:
 		return primaryQuiet

@@ -119,7 +119,7 @@ func (n *Node) accept(h report.Header, encoded []byte, via int) {
 			return
 		}
 	}
-	if !n.accepting() || n.cutOff() && !n.worthLogging(&h) {
+	if !n.accepting() || n.cutOff() && !n.takeWhileCutOff(e) {
 		return
 	}
 	if h.HasReading {

@@ -15,6 +15,9 @@ import (
 // before its subregion is available. So it logs each reading once, a neighbour's
 // only if that is alarming, and no courier's report. A sensor keeps a reading until it has a
 // receipt, so a forgery that takes the true report's place only delays it.
+//
+// The node answers each ordinary reading of its own with a custody note. A sensor that reaches no
+// backup either then stops sending it, and after the repair sends first those that had no note.
 const (
 	// maxRemembered is about four hours of a subregion's readings.
 	maxRemembered = 1 << 17
@@ -25,8 +28,12 @@ const (
 // outage is what the node has logged since it was cut off.
 type outage struct{ remembered map[signedlog.Row]bool }
 
-// worthLogging judges a report that comes while the node is cut off, and remembers it.
-func (n *Node) worthLogging(h *report.Header) bool {
+// takeWhileCutOff reports whether a report is worth logging.
+func (n *Node) takeWhileCutOff(e *entry) bool {
+	h := &e.Header
+	if h.HasReading && h.Subregion == n.Index && e.via == n.Index && !h.Alarming(n.Plan) {
+		n.Air(n.hostNow, []report.Receipt{{Report: e.id, Slot: h.Slot, Tag: e.id.CustodyTag(n.ring.For(h.Sensor)), Custody: true}})
+	}
 	key := signedlog.Row{Slot: h.Slot, Value: h.Value}
 	if !h.HasReading || n.remembered[key] || h.Subregion != n.Index && !h.Alarming(n.Plan) {
 		return false

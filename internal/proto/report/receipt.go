@@ -24,7 +24,7 @@ type Receipt struct {
 	// Tag is Share by the primary XOR Share by one of its backups: a primary
 	// cannot make it alone. If Custody is set it is CustodyTag instead.
 	Tag keys.Tag
-	// Custody marks a note from a node that logged another subregion's report.
+	// Custody marks a note from a node that logged another subregion's report, or its own while cut off.
 	// It is no acknowledgement, but the sensor may resend less often.
 	Custody bool
 }

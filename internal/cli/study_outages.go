@@ -1,0 +1,59 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"example.com/levee/internal/judge/check"
+	"example.com/levee/internal/judge/study"
+	"example.com/levee/internal/world/scenario"
+)
+
+func studyOutagesCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "outages",
+		Short: "Time the recovery after neighbours lose their backhaul or their power in a flood",
+		Long: `Outages simulates the scenario tower-down on each backhaul, with the storage nodes
+cut off and with them switched off, for each length of outage. It prints a table.
+An hour's outage takes about five core-minutes.`,
+		Example: "  levee study outages --for 10m --backhaul satellite",
+		Args:    cobra.NoArgs,
+	}
+	lengths := cmd.Flags().DurationSlice("for", []time.Duration{10 * time.Minute, time.Hour}, "the `lengths` of the outages")
+	backhauls := cmd.Flags().StringSlice("backhaul", []string{"cellular", "storm-cellular", "satellite"}, "the `names` of the links")
+	seed := cmd.Flags().Uint64("seed", 1, "the first seed")
+	seeds := cmd.Flags().Uint64("seeds", 1, "run `N` seeds, from --seed upwards")
+	workers := cmd.Flags().Uint("workers", 0, "run `N` simulations side by side (default: one a core)")
+	asJSON := cmd.Flags().Bool("json", false, "print JSON")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
+		var runs study.Outages
+		for _, length := range *lengths {
+			if length <= 0 {
+				return usagef("--for %v: use positive lengths, such as 10m", length)
+			}
+			for _, what := range []scenario.Action{scenario.Cut, scenario.PowerLoss} {
+				for _, backhaul := range *backhauls {
+					for i := range *seeds {
+						runs = append(runs, study.Outage{Backhaul: backhaul, What: what, For: check.Took(length), Seed: *seed + i})
+					}
+				}
+			}
+		}
+		if err := runs.Run(cmd.Context(), int(*workers)); err != nil {
+			return err
+		}
+		if *asJSON {
+			err = printJSON(cmd, runs)
+		} else {
+			_, err = fmt.Fprint(cmd.OutOrStdout(), runs)
+		}
+		if err == nil && runs.Broken() {
+			return errors.New("a promise was broken: run that case with `levee sim tower-down`")
+		}
+		return err
+	}
+	return cmd
+}
