@@ -53,14 +53,20 @@ I thought that replying to the newest datagram was all there was to it. In the n
 showed the new address only to its leader. The other replica went on writing to the old one until it gave the session up. A keep-alive every 2 s would have cost about 5 MB a day for each replica. Instead the
 first control process to see a new address sets a bit in its next three datagrams, and the node then sends an empty one to each of the others. No session has been lost to a change since.
 
-Nodes answer again within about 3 s. They are available after 7, because the simulated radio's TCP connection crosses the same carrier, and takes 5 s to be given up. A real radio would not notice.
+At first the simulated radio's TCP connection crossed the same carrier. Nodes were then available only after 7 s, since that takes 5 s to be given up, and sensors spent a minute on resends. A real radio would
+not notice, so it now has a cable of its own. With `go run ./bench/link -subregions 20 -for 90s -changes 5`, in `storm` at `f89b474`:
+
+| Imitated link | MB a day by the kernel: most nodes; the two that hold a fourth log | All 20 available after a change of address |
+|---|---|---|
+| `cellular`, `-rate 30` | 263 to 285; 325 | 3.0 to 3.5 s |
+| `satellite`, `-rate 0` | 200 to 235; 289 | 0.8 to 2.5 s |
 
 ## Without UDP
 
 The old rule sent everything twice unless a datagram had come in the last 3 s, which would have doubled every keep-alive. Now a session begins on TCP and moves once, when an empty datagram
-has been echoed. No timer can move it back. If UDP dies later the session is silent, the link drops it, and the next one stays on TCP. So the transport has no timeout of its own and sends nothing when idle: 24 idle seconds moved no counter.
+has been echoed. No timer can move it back. If UDP dies later the session is silent, the link drops it, and the next one stays on TCP. So the transport sends nothing when idle: 24 idle seconds moved no counter.
 
-My first version lost a packet on TCP whenever the kernel's buffer was full, as a modem would. With small segments that buffer starts at about 40 KB, and a burst of 50 packets lost 16. Up to 1 MiB now waits.
+My first version lost a packet on TCP whenever the kernel's buffer was full, as a modem would. With small segments that buffer starts at about 40 KB, and a burst of 50 packets lost 16. Up to 1 MiB now waits. Such a session does not survive a change of address. It was back after 11 s, so TCP now gives up what is unanswered after 5 s, before the link would.
 
 ## The handshake
 
