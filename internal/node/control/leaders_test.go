@@ -335,3 +335,32 @@ func TestACapturedNodeCannotCrowdOutItsBackupsSharesForAnother(t *testing.T) {
 		t.Error("the honest node's reading has no receipt")
 	}
 }
+
+// Storage 1 is captured. It breaks its link to the leader, which drops the follower's probe, and
+// answers only the leader's first on the next link. So the follower keeps changing its way to it.
+func TestABackupCannotHoldAFollowersQueryByComingAndGoing(t *testing.T) {
+	b, answers, ready := running(t), false, false
+	b.tamper = func(from, _ message.Addr, m *message.Message) *message.Message {
+		if from == store(1) && m.Status != nil && !answers {
+			return nil
+		}
+		return m
+	}
+	q := b.above80(2)
+	q.Watermark = b.control(1).Watermark(b.now)
+	pending := b.control(1).Begin(b.now, q, func() { ready = true })
+	for limit := b.now.Add(3 * b.plan.Deadline); !ready; {
+		if b.now > limit {
+			t.Fatal("the query still waits")
+		}
+		b.drain()
+		b.control(0).Disconnected(b.now, store(1))
+		b.run(2 * step)
+		answers = true
+		b.control(0).Connected(b.now, store(1))
+		b.drain()
+		answers = false
+		b.run(2 * step)
+	}
+	b.expect(pending.Answer(), api.Complete, 0, 0)
+}

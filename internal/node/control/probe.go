@@ -93,16 +93,19 @@ func (p *probing) allowed() time.Duration {
 // expected returns when a reply could have come to the probes that a query needs, or Never.
 //
 // A leader gives a silent node up after half the deadline. Each other process then has the rest of
-// it to try for itself, so none calls a node down only because its leader has lost it.
+// it to try for itself, so none calls a node down only because its leader has lost it. A node can
+// make its leader change at will, so changes add only so much to one wait.
 func (p *prober) expected(node *storageNode) steady.Time {
 	since := node.probing.WaitingSince()
-	switch {
-	case since == 0:
+	if since == 0 {
 		return steady.Never
-	case node.leader != nil:
+	}
+	allowed := node.probing.allowed()
+	rerouted := min(node.routedAt.Add(-p.deadline.length/2), since.Add(allowed+p.deadline.length))
+	if node.leader != nil {
 		since = since.Add(p.deadline.length)
 	}
-	return max(since, node.routedAt.Add(-p.deadline.length/2)).Add(node.probing.allowed())
+	return max(since, rerouted).Add(allowed)
 }
 
 // doubts reports whether a reply that a query needs is half the deadline late.
