@@ -265,14 +265,15 @@ func TestAPrimaryIsAskedToLeaveItsChainOnlyIfNoReceiptCouldComeSoon(t *testing.T
 		for range catchup.LongRun + 1 {
 			chain = append(chain, r.child(chain[len(chain)-1].Head))
 		}
-		fresh := len(chain) - 1
-		for _, b := range chain[:fresh-tc.behind[0]] {
+		newest := len(chain) - 1
+		for _, b := range chain[:newest-tc.behind[0]] {
 			r.sub.data.Add(b)
 		}
 		for rank := 1; rank < 3; rank++ {
-			r.claims(rank, chain[fresh-1-tc.behind[rank]]).node.down = tc.behind[rank] < 0
+			r.claims(rank, chain[newest-1-tc.behind[rank]]).node.down = tc.behind[rank] < 0
 		}
-		if r.sends(func(m *message.Message) bool { return m.Leave != nil && *m.Leave == live }, func() { r.push(chain[fresh]) }) == 1 != tc.asked {
+		isLeave := func(m *message.Message) bool { return m.Leave != nil && *m.Leave == live }
+		if sent := r.sends(isLeave, func() { r.push(chain[newest]) }); (sent == 1) != tc.asked {
 			t.Errorf("%s: asked is not %v", name, tc.asked)
 		}
 	}

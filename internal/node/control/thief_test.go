@@ -9,7 +9,7 @@ import (
 	"example.com/levee/internal/proto/signedlog"
 )
 
-// Storage 2 has been rekeyed, and its captured backup, storage 3, passes on what the thief signs.
+// Storage 2 has been rekeyed, and its captured backup, storage 3, offers what the thief signs.
 func TestAStolenKeyHoldsUpNoAnswer(t *testing.T) {
 	pass := func(b *bench, parent signedlog.Head) signedlog.Head {
 		forged := b.signedBy2(parent)
