@@ -176,7 +176,7 @@ func (f *filler) open(dir *cluster.Directory, sc *scenario.Scenario) error {
 		}
 		f.disks = append(f.disks, disk)
 		// A node marks its disk as its own when it first opens it.
-		if _, err := storage.Open(f.plan.Start, storage.Options{Plan: f.plan, Index: n, Public: public, Disk: disk}); err != nil {
+		if _, err := storage.Open(f.plan.Start, storage.Options{Plan: f.plan, Index: n, Keys: first[n], Public: public, Disk: disk}); err != nil {
 			return err
 		}
 	}
