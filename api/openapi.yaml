@@ -722,6 +722,8 @@ components:
         disk_free_bytes: &diskFree {type: integer, description: Space left for its store.}
         disk_size_bytes: &diskSize {type: integer, description: Size of the file system that holds its store.}
         damaged_stores: &damagedStores {type: integer, description: "Damaged stores that it has set aside, and nobody has removed."}
+        backhaul_sent_bytes: &noBackhaul {type: integer, description: "Absent, since a control process has no backhaul. Each of `nodes` has its own."}
+        backhaul_received_bytes: *noBackhaul
         role: {type: string, enum: [operator, viewer]}
         token_name: {type: string, description: "The name of the request's token, if it has one."}
         now: {$ref: "#/components/schemas/Time"}
