@@ -29,7 +29,8 @@ func sights() map[attack.Kind]sight {
 		attack.ForgeRows: {labels: suspect, proven: "storage"},
 		attack.Collude:   {labels: []api.Label{api.GapsExplained, api.Suspect}, strikes: true},
 
-		attack.Swamp: {labels: []api.Label{api.Complete, api.Unavailable}},
+		attack.Swamp:       {labels: []api.Label{api.Complete, api.Unavailable}},
+		attack.HideBatches: {labels: []api.Label{api.Unavailable}, strikes: true},
 
 		attack.Contradict: {labels: suspect, proven: "sensor"},
 		attack.DigestOnly: {labels: []api.Label{api.GapsExplained, api.Suspect}},

@@ -232,7 +232,11 @@ func (t *capturedStorage) censor(m *message.Message) *message.Message {
 	telling := func(b *signedlog.Batch) bool {
 		return b.Log == signedlog.Log{Subregion: t.index} && slices.ContainsFunc(b.Entries, func(encoded []byte) bool {
 			h, err := report.ParseHeader(t.Plan, encoded)
-			return err == nil && h.HasReading && h.Subregion == t.index && t.hides(p, signedlog.Row{Slot: h.Slot, Value: h.Value})
+			hidden := err == nil && h.HasReading && h.Subregion == t.index && t.hides(p, signedlog.Row{Slot: h.Slot, Value: h.Value})
+			if hidden && p.Kind == HideBatches {
+				t.attackedOnce(h.Slot)
+			}
+			return hidden
 		})
 	}
 	if m.Push != nil && p.Kind == HideBatches && telling(m.Push) {
