@@ -69,7 +69,7 @@ type world struct {
 	killed   [4]atomic.Bool
 	// dead has the storage nodes that are cut off.
 	dead [subregions]atomic.Bool
-	// cut has the control processes that reach no storage node.
+	// cut has the control processes that reach no storage node and no peer.
 	cut [4]atomic.Bool
 	// skew is how far each control process's clock is ahead.
 	skew [4]atomic.Int64
@@ -99,7 +99,7 @@ type port struct {
 }
 
 func (p port) Send(to message.Addr, m *message.Message) {
-	counted := m.Inquiry != nil && p.from.Index == 0 && to.Index == 0
+	counted := m.Inquiry != nil && p.from.Index == 0 && to == message.StorageAddr(0)
 	if counted { // control 0 sends under its lock
 		p.mostInquiries.Store(max(p.mostInquiries.Load(), p.inquiries.Add(1)))
 	}
@@ -107,23 +107,56 @@ func (p port) Send(to message.Addr, m *message.Message) {
 		if counted {
 			p.inquiries.Add(-1)
 		}
-		switch {
-		case p.from.Role == message.Storage && p.dead[p.from.Index].Load():
-		case to.Role == message.Control && p.cut[to.Index].Load():
-		case p.from.Role == message.Control && p.cut[p.from.Index].Load():
-			p.controls[p.from.Index].Disconnected(p.clockOf(p.from.Index), to.Index)
-		case to.Role == message.Control:
-			p.controls[to.Index].Receive(p.clockOf(to.Index), p.from, p.tamper(m))
-		case !p.dead[to.Index].Load():
-			p.storage[to.Index].Receive(p.now(), p.from, m)
-		case p.from.Role == message.Control:
-			p.controls[p.from.Index].Disconnected(p.clockOf(p.from.Index), to.Index)
+		if p.reachable(p.from) && p.reachable(to) {
+			p.node(to).Receive(p.timeAt(to), p.from, p.tamper(to, m))
+		} else {
+			p.node(p.from).Disconnected(p.timeAt(p.from), to)
 		}
 	})
 }
 
-func (p port) tamper(m *message.Message) *message.Message {
-	if p.from.Index != 3 || m.Answer == nil || m.Answer.Statement == nil {
+func (w *world) reachable(a message.Addr) bool {
+	if a.Role == message.Control {
+		return !w.cut[a.Index].Load()
+	}
+	return !w.dead[a.Index].Load()
+}
+
+func (w *world) node(a message.Addr) message.Node {
+	if a.Role == message.Control {
+		return w.controls[a.Index]
+	}
+	return w.storage[a.Index]
+}
+
+func (w *world) timeAt(a message.Addr) roster.Time {
+	if a.Role == message.Control {
+		return w.clockOf(a.Index)
+	}
+	return w.now()
+}
+
+// connect brings up a control process's links.
+func (w *world) connect(control int) {
+	addr := message.ControlAddr(control)
+	for i, n := range w.storage {
+		if w.plan.Reaches(control, i) {
+			n.Connected(start, addr)
+			w.controls[control].Connected(start, message.StorageAddr(i))
+		}
+	}
+	for _, peer := range w.plan.PeersOf(control) {
+		w.controls[control].Connected(start, message.ControlAddr(peer))
+	}
+}
+
+// tamper has storage 3 write its statements out in full, without hiddenSensor's rows.
+func (p port) tamper(to message.Addr, m *message.Message) *message.Message {
+	liar := message.StorageAddr(3)
+	if to == liar && m.Inquiry != nil {
+		return &message.Message{Inquiry: &message.Inquiry{Inquiry: m.Inquiry.Inquiry}}
+	}
+	if p.from != liar || m.Answer == nil || m.Answer.Statement == nil {
 		return m
 	}
 	s := must(signedlog.OpenStatement(m.Answer.Statement, p.storage[3].Public))
@@ -164,6 +197,9 @@ func newWorld(t testing.TB, age time.Duration, adjust ...func(*Options)) *world 
 		})))
 		w.web = append(w.web, httptest.NewUnstartedServer(nil))
 		urls = append(urls, "http://"+w.web[i].Listener.Addr().String())
+	}
+	for i := range w.controls {
+		w.connect(i)
 	}
 	for w.now().Sub(start) < age {
 		w.step(100 * time.Millisecond)

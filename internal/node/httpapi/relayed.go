@@ -12,8 +12,8 @@ import (
 	"example.com/levee/internal/proto/codec"
 )
 
-// A shard's replicas learn of each other's alarms and actions through storage,
-// so in a partition each has some that the other lacks. A process that relays
+// A shard's replicas copy each other's alarms and actions, but in
+// a partition each has some that the other lacks. A process that relays
 // them remembers what each replica gave, and shows the union: changing replicas
 // then hides nothing.
 

@@ -13,8 +13,6 @@ import (
 	"example.com/levee/internal/node/alarm"
 )
 
-const isolationAlarm = "isolation-4-1"
-
 // loneRecords has control 2 raise an alarm and take a note that its replica cannot learn of, and control 0 show both.
 func loneRecords(t *testing.T) (w *world, shows func() (alarm *api.Alarm, note bool)) {
 	t.Helper()
@@ -33,7 +31,7 @@ func loneRecords(t *testing.T) (w *world, shows func() (alarm *api.Alarm, note b
 	c := w.client(0)
 	shows = func() (alarm *api.Alarm, note bool) {
 		alarms := must(c.Alarms(t.Context())).Alarms
-		if i := slices.IndexFunc(alarms, func(a api.Alarm) bool { return a.ID == isolationAlarm }); i >= 0 {
+		if i := slices.IndexFunc(alarms, func(a api.Alarm) bool { return strings.HasPrefix(a.ID, "isolation-") }); i >= 0 {
 			alarm = &alarms[i]
 		}
 		return alarm, slices.ContainsFunc(must(c.Actions(t.Context())).Actions, func(a api.Action) bool { return a.Comment == "lone" })
@@ -56,10 +54,11 @@ func TestChangingReplicasHidesNoRecordThatWasShown(t *testing.T) {
 	t.Parallel()
 	w, shows := loneRecords(t)
 	w.kill(2)
-	if alarm, note := shows(); alarm == nil || !note {
-		t.Fatalf("through the other replica: alarm %+v, note %v", alarm, note)
+	shown, note := shows()
+	if shown == nil || !note {
+		t.Fatalf("through the other replica: alarm %+v, note %v", shown, note)
 	}
-	done := must(w.client(0).ActOnAlarm(t.Context(), isolationAlarm, api.VerbAck, api.Note{By: "ana"}))
+	done := must(w.client(0).ActOnAlarm(t.Context(), shown.ID, api.VerbAck, api.Note{By: "ana"}))
 	if alarm, _ := shows(); alarm.Acknowledged == nil || *alarm.Acknowledged != *done {
 		t.Errorf("after an acknowledgement: %+v", alarm)
 	}

@@ -11,6 +11,7 @@ import (
 func TestMetricsShowEachBackhaulsBytes(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 0)
+	w.step(0) // a process takes nothing until it has heard of revisions
 	for subregion, v := range []api.Vitals{{BackhaulSent: 700, BackhaulReceived: 300}, {BackhaulSent: -1}} {
 		w.controls[0].Receive(w.now(), message.Addr{Role: message.Storage, Index: subregion}, &message.Message{Vitals: &v})
 	}
