@@ -65,20 +65,21 @@ faults:
 
 func TestWhatACutOffBackupConfirmedUnderTheOldKeyIsKept(t *testing.T) {
 	t.Parallel()
-	// Storage 0 can hear of the rekey only from storage 1 and 2, so it goes on confirming.
+	// From 20 s to 50 s only storage 0 confirms. It is cut off at the rekey, and every other copy is gone by then.
 	late := map[api.Reading]bool{}
 	s := tellWith(t, small(t, `
 faults:
+  - {what: cut, who: storage 2, from: control, at: 20s, for: 35s}
   - {what: cut, who: storage 0, from: control, at: 50s, for: 70s}
-  - {what: cut, who: storage 2, from: backup, at: 50s, for: 70s}
-  - {what: cut, who: storage 1, from: control, at: 50s, for: 40s}
-  - {what: rekey, who: storage 1, at: 60s}
-  - {what: wipe, who: storage 1, at: 89s, for: 40s}
+  - {what: wipe, who: storage 1, at: 50s, for: 5s}
+  - {what: wipe, who: control 0, at: 50s, for: 5s}
+  - {what: wipe, who: control 1, at: 50s, for: 5s}
+  - {what: rekey, who: storage 1, at: 70s, for: 1s}
 `), sim.Options{Truth: sinkFunc(func(e truth.Event) {
 		r := api.Reading{Sensor: e.Sensor, Time: e.Time}
-		if e.Event == truth.Produced && e.Kind == "pressure" && e.Subregion == 1 && e.Time > sim.Start.Add(time.Minute).Stamp() {
+		if e.Event == truth.Produced && e.Kind == "pressure" && e.Subregion == 1 && e.Time > sim.Start.Add(20*time.Second).Stamp() {
 			late[r] = false
-		} else if _, wanted := late[r]; wanted && e.Event == truth.Acknowledged && e.At < sim.Start.Add(89*time.Second).Stamp() {
+		} else if _, wanted := late[r]; wanted && e.Event == truth.Acknowledged && e.At < sim.Start.Add(50*time.Second).Stamp() {
 			late[r] = true
 		}
 	})})
@@ -93,7 +94,7 @@ faults:
 		}
 	}
 	if confirmed == 0 {
-		t.Error("nothing was confirmed after the rekey")
+		t.Error("storage 0 confirmed nothing alone")
 	}
 }
 
