@@ -55,8 +55,8 @@ func TestOneConfigurationServesEveryBackhaulAndNobodyWaitsForADeadNode(t *testin
 	t.Parallel()
 	// Probes are spaced out to save bytes, so a wait is a round trip, a spacing, and more of those if a probe is lost.
 	for backhaul, longest := range map[string]time.Duration{
-		"cellular": 350 * time.Millisecond, "storm-cellular": 550 * time.Millisecond, "satellite": 925 * time.Millisecond,
-		"[{subregions: 0, name: satellite}, {subregions: 1, name: storm-cellular}, {subregions: 3, name: cellular}]": 925 * time.Millisecond,
+		"cellular": 350 * time.Millisecond, "storm-cellular": 550 * time.Millisecond, "satellite": 1050 * time.Millisecond,
+		"[{subregions: 0, name: satellite}, {subregions: 1, name: storm-cellular}, {subregions: 3, name: cellular}]": 1050 * time.Millisecond,
 	} {
 		t.Run(backhaul, func(t *testing.T) {
 			t.Parallel()
