@@ -29,7 +29,7 @@ func (n *Node) Receive(now roster.Time, from message.Addr, m *message.Message) {
 	current := n.screen(from, m)
 	switch {
 	case about.Role == message.Control:
-		n.receiveFromPeer(p, m)
+		n.receiveFromPeer(p, m, current)
 	case node == nil:
 	case m.Fetch != nil:
 		n.serveFetch(p, node, *m.Fetch, current)
@@ -38,19 +38,21 @@ func (n *Node) Receive(now roster.Time, from message.Addr, m *message.Message) {
 	}
 }
 
-// receiveFromPeer takes what needs no revisions: none of it rests on a storage node's key.
-func (n *Node) receiveFromPeer(p *peer, m *message.Message) {
+// receiveFromPeer takes another control process's message. Only readings need the revisions to be current.
+func (n *Node) receiveFromPeer(p *peer, m *message.Message, current bool) {
 	switch {
 	case m.Leading != nil:
 		n.peers.hear(p, *m.Leading)
 	case m.Push != nil:
-		n.records.takePush(p, m.Push)
+		n.sharer.takePush(p, m.Push)
 	case m.Offer != nil:
-		n.records.takeOffer(p, m.Offer)
+		n.sharer.takeOffer(p, m.Offer)
 	case m.Fetch != nil:
-		n.records.serve(p, *m.Fetch)
+		n.sharer.serve(p, *m.Fetch)
+	case m.Batches != nil && !m.Batches.Fetch.Log.Office && (!current || n.clock.Checking()):
+		n.sharer.takeBatches(p, catchup.Decline(m.Batches.Fetch, message.NotYet))
 	case m.Batches != nil:
-		n.records.takeBatches(p, m.Batches)
+		n.sharer.takeBatches(p, m.Batches)
 	case m.Stored != nil:
 		n.office.stored(nil, m.Stored)
 	case m.Horizon != nil:
@@ -62,11 +64,14 @@ func (n *Node) receiveFromPeer(p *peer, m *message.Message) {
 	}
 }
 
+// maxShared bounds a node's message that goes to the peers unchecked, ahead of their probes' replies.
+const maxShared = 512
+
 // receiveFromNode takes a storage node's message, which has come through its leader unless that is nil.
 func (n *Node) receiveFromNode(leader *peer, node *storageNode, m *message.Message) {
 	relayed := leader != nil
 	shared := func(s int) {
-		if !relayed {
+		if !relayed && len(message.Encode(m)) <= maxShared {
 			n.peers.tell(s, node.relay(m))
 		}
 	}
@@ -91,7 +96,6 @@ func (n *Node) receiveFromNode(leader *peer, node *storageNode, m *message.Messa
 	case m.SegmentReply != nil:
 		n.history.catalog.Take(n.clock.Now(), node.addr.Index, m.SegmentReply)
 	case m.Horizon != nil:
-		shared(node.addr.Index)
 		n.expirer.takeHorizon(m.Horizon)
 	case m.Vitals != nil:
 		shared(node.addr.Index)
@@ -134,7 +138,7 @@ func (n *Node) Connected(now roster.Time, who message.Addr) {
 	if node := n.layout.find(who); node != nil {
 		n.links.connected(node)
 	} else if p := n.peers.find(who); p != nil {
-		n.records.connected(p)
+		n.sharer.connected(p)
 		n.watcher.shareVitals(n.Out, p)
 	}
 }
