@@ -14,7 +14,7 @@ ask sensors retire 27 29 --by ada --comment 'washed away'
 ask alarms ack "$(ask alarms --json | jq -r '[.alarms[] | select(.kind == "misbehaviour")][0].id')" --by ada --comment 'patrol sent'
 sleep 10
 ask sensors enroll 29 --by bo --comment 'found again'
-sleep 16
+sleep "${MORE:-16}"
 
 window="--from 2020-01-01T00:00:00Z --to $(date -u -d '8 seconds ago' +%FT%TZ)"
 query pressure $window --gaps all --json >pressure.json

@@ -1,6 +1,7 @@
 package control_test
 
 import (
+	"cmp"
 	"encoding/json"
 	"os"
 	"os/exec"
@@ -20,14 +21,17 @@ import (
 	"example.com/levee/internal/run/cluster"
 )
 
-const format1 = "../../../testdata/format-1"
+// released is the directory of what a release stored.
+type released string
+
+const format1, format2 released = "../../../testdata/format-1", "../../../testdata/format-2"
 
 // format1Dead are the sensors that died in that run.
 var format1Dead = []int{1, 27, 29}
 
-func readFormat1[T any](t *testing.T, name string) (v T) {
+func readStored[T any](t *testing.T, from released, name string) (v T) {
 	t.Helper()
-	text, err := os.ReadFile(filepath.Join(format1, name))
+	text, err := os.ReadFile(filepath.Join(string(from), name))
 	if err == nil {
 		err = json.Unmarshal(text, &v)
 	}
@@ -53,10 +57,10 @@ func inMemory(t *testing.T, dir string) *disk.Memory {
 	return d
 }
 
-// loadFormat1 returns a maker of benches that have the stored disks, and no node running yet.
-func loadFormat1(t *testing.T) func() *bench {
+// loadStored returns a maker of benches that have the stored disks, and no node running yet.
+func loadStored(t *testing.T, from released) func() *bench {
 	path := t.TempDir()
-	if out, err := exec.Command("tar", "-xjf", filepath.Join(format1, "data.tar.bz2"), "-C", path).CombinedOutput(); err != nil {
+	if out, err := exec.Command("tar", "-xjf", filepath.Join(string(from), "data.tar.bz2"), "-C", path).CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}
 	dir, err := cluster.Open(path)
@@ -67,7 +71,7 @@ func loadFormat1(t *testing.T) func() *bench {
 	if err != nil {
 		t.Fatal(err)
 	}
-	lastAsked := readFormat1[struct{ To api.Time }](t, "proof-retired.json").To
+	lastAsked := readStored[struct{ To api.Time }](t, from, "proof-retired.json").To
 	order, stored := []message.Addr{store(0), store(1), store(2), store(3), center(0), center(1)}, map[message.Addr]*disk.Memory{}
 	for _, who := range order {
 		stored[who] = inMemory(t, dir.DataDir(who))
@@ -95,26 +99,32 @@ func (b *bench) resume() {
 	b.run(10 * time.Second)
 }
 
-func TestFormat1OpensWhole(t *testing.T) {
+func TestReleasedFormatsOpenWhole(t *testing.T) {
+	for _, from := range []released{format1, format2} {
+		t.Run(filepath.Base(string(from)), from.opensWhole)
+	}
+}
+
+func (from released) opensWhole(t *testing.T) {
 	for name, wiped := range map[string][]message.Addr{
 		"every disk":         nil,
 		"storage disks only": {center(0), center(1)},
 		"without storage 1":  {store(1)},
 	} {
 		t.Run(name, func(t *testing.T) {
-			b := loadFormat1(t)()
+			b := loadStored(t, from)()
 			for _, who := range wiped {
 				b.disks[who] = disk.NewMemory()
 			}
 			b.resume()
 			for c := range 2 {
 				for kind := range roster.Kind(roster.Kinds) {
-					was := readFormat1[api.Answer](t, kind.String()+".json")
+					was := readStored[api.Answer](t, from, kind.String()+".json")
 					sameAnswer(t, &was, b.askAt(c, query.Query{Kind: kind, Values: roster.AllValues, Subregions: api.Span(0, 3), AllGaps: true,
 						From: roster.TimeOf(was.From.UTC()), To: roster.TimeOf(was.To.UTC())}))
 				}
-				sameAlarms(t, readFormat1[api.Alarms](t, "alarms.json").Alarms, b.alarms(c))
-				if was, got := readFormat1[api.Actions](t, "actions.json").Actions, b.control(c).Actions(); !reflect.DeepEqual(was, got) {
+				sameAlarms(t, readStored[api.Alarms](t, from, "alarms.json").Alarms, b.alarms(c))
+				if was, got := readStored[api.Actions](t, from, "actions.json").Actions, b.control(c).Actions(); !reflect.DeepEqual(was, got) {
 					t.Errorf("the operator log was %+v, and is %+v", was, got)
 				}
 			}
@@ -127,7 +137,7 @@ func sameAnswer(t *testing.T, was, got *api.Answer) {
 	t.Helper()
 	// Format 1's answers gave no position, though its reports hold one.
 	samePlaced := func(was, got api.Reading) bool {
-		was.KM = got.KM
+		was.KM = cmp.Or(was.KM, got.KM)
 		return was == got && got.KM > 0
 	}
 	if len(was.Readings) == 0 || !slices.EqualFunc(was.Readings, got.Readings, samePlaced) {

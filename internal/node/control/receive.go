@@ -33,7 +33,7 @@ func (n *Node) Receive(now roster.Time, from message.Addr, m *message.Message) {
 	case node == nil:
 	case m.Fetch != nil:
 		n.serveFetch(p, node, *m.Fetch, current)
-	case current:
+	case current, m.Vitals != nil:
 		n.receiveFromNode(p, node, m)
 	}
 }

@@ -15,7 +15,7 @@ import (
 
 // format1Query is the pressure query whose answer was recorded.
 func format1Query(t *testing.T) (query.Query, api.Answer) {
-	was := readFormat1[api.Answer](t, "pressure.json")
+	was := readStored[api.Answer](t, format1, "pressure.json")
 	return query.Query{Kind: roster.Pressure, Values: roster.AllValues, Subregions: api.Span(0, 3), AllGaps: true,
 		From: roster.TimeOf(was.From.UTC()), To: roster.TimeOf(was.To.UTC())}, was
 }
@@ -37,7 +37,7 @@ func withHole(d *disk.Memory, table byte) *disk.Memory {
 func TestNothingDerivedInAFormat1StoreIsTrusted(t *testing.T) {
 	t.Parallel()
 	q, was := format1Query(t)
-	stored := loadFormat1(t)
+	stored := loadStored(t, format1)
 	for _, hole := range []struct {
 		who   message.Addr
 		table byte
@@ -51,7 +51,7 @@ func TestNothingDerivedInAFormat1StoreIsTrusted(t *testing.T) {
 
 func TestAFormat1StoreThatLacksABatchIsSetAside(t *testing.T) {
 	t.Parallel()
-	b := loadFormat1(t)()
+	b := loadStored(t, format1)()
 	for _, who := range []message.Addr{center(0), store(1)} {
 		b.requireStop("lacks batch", func() { b.start(who, withHole(b.disks[who], 'b')) })
 	}
@@ -60,7 +60,7 @@ func TestAFormat1StoreThatLacksABatchIsSetAside(t *testing.T) {
 func TestFormat1KeepsItsCausesWithoutAnotherChallenge(t *testing.T) {
 	t.Parallel()
 	q, was := format1Query(t)
-	b := loadFormat1(t)()
+	b := loadStored(t, format1)()
 	b.tamper = func(_, _ message.Addr, m *message.Message) *message.Message {
 		if m.Inquiry != nil && len(m.Inquiry.Slots) > 0 {
 			return nil
@@ -79,7 +79,7 @@ func TestFormat1KeepsItsCausesWithoutAnotherChallenge(t *testing.T) {
 func TestFormat1SurvivesAPowerCutAtAnyWriteOfItsMigration(t *testing.T) {
 	t.Parallel()
 	q, was := format1Query(t)
-	stored := loadFormat1(t)
+	stored := loadStored(t, format1)
 	for _, who := range []message.Addr{center(0), store(1)} {
 		migrated := stored()
 		migrated.start(who, migrated.disks[who])
@@ -95,7 +95,7 @@ func TestFormat1SurvivesAPowerCutAtAnyWriteOfItsMigration(t *testing.T) {
 func TestFormat1IsSealedWhole(t *testing.T) {
 	t.Parallel()
 	q, was := format1Query(t)
-	b := loadFormat1(t)()
+	b := loadStored(t, format1)()
 	b.plan.SealAfter = 2 * time.Minute
 	b.resume()
 	b.run(sealedWithin)

@@ -29,13 +29,12 @@ type received struct {
 	// The highest came at highestAt, and was a repeat if highestRepeat is set.
 	highestAt     steady.Time
 	highestRepeat bool
-	// owedAt is when an acknowledgement must go, or 0 if none is owed. It would cover owed bytes.
+	// owedAt is when an acknowledgement must go, or 0 if none is owed.
 	owedAt steady.Time
-	owed   int
 }
 
 // add reports whether the packet is new. A repeat is acknowledged again, since the last ack may have been lost.
-func (r *received) add(now steady.Time, p *packet, size int) (fresh bool) {
+func (r *received) add(now steady.Time, p *packet) (fresh bool) {
 	ahead := p.number - r.next
 	fresh = ahead < span && r.beyond>>ahead&1 == 0
 	if fresh {
@@ -50,7 +49,7 @@ func (r *received) add(now steady.Time, p *packet, size int) (fresh bool) {
 		r.owedAt = now.Add(ackWait)
 	}
 	// The sender is waiting, for room in its window or for news of a loss.
-	if r.owed += size; r.owed > MaxPacket || !fresh || ahead > 0 {
+	if p.hurry || !fresh || ahead > 0 {
 		r.owedAt = now
 	}
 	return fresh
@@ -66,7 +65,7 @@ func (r *received) ackAt() steady.Time {
 // ack returns the acknowledgement, if one is owed.
 func (r *received) ack(now steady.Time) (_ ack, owed bool) {
 	owed = r.owedAt != 0
-	r.owedAt, r.owed = 0, 0
+	r.owedAt = 0
 	return ack{r.next, r.beyond, now.Sub(r.highestAt), millis(r.highestAt), r.highestRepeat}, owed
 }
 

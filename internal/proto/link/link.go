@@ -108,7 +108,7 @@ func (e *End) Receive(now steady.Time, from message.Addr, encoded []byte) (messa
 		s.sent.takeAck(now, p.ack, &e.window)
 	}
 	var frames [][]byte
-	if p.numbered && s.received.add(now, &p, len(encoded)) {
+	if p.numbered && s.received.add(now, &p) {
 		frames, ok = s.in.add(p.chunks)
 		s.broken = s.broken || !ok
 	}
@@ -162,20 +162,31 @@ func (e *End) Due() steady.Time {
 	return due
 }
 
-// next returns the session whose turn it is, or nil if none has a packet that the window allows.
-// Each may always have one on its way, so that a peer that has just died holds up no other.
-func (e *End) next() (best *session) {
-	var first int64
-	flying := 0
-	for _, s := range e.sessions {
-		flying += s.sent.flying
+// next returns the session whose turn it is, if the window allows it a packet. It does if that
+// session has none on its way, so that a peer that has just died holds up no other.
+func (e *End) next() *session {
+	if s := e.first(); s != nil && (s.sent.flying == 0 || e.flying() < e.window.bytes) {
+		return s
 	}
+	return nil
+}
+
+// first returns the session with the earliest turn, or nil if none has anything to send.
+func (e *End) first() (best *session) {
+	var first int64
 	for _, s := range e.sessions {
-		if turn, ok := s.turn(); ok && (flying < e.window.bytes || s.sent.flying == 0) && (best == nil || turn < first) {
+		if turn, ok := s.turn(); ok && (best == nil || turn < first) {
 			best, first = s, turn
 		}
 	}
 	return best
+}
+
+func (e *End) flying() (bytes int) {
+	for _, s := range e.sessions {
+		bytes += s.sent.flying
+	}
+	return bytes
 }
 
 // pingAt returns when to send an empty packet, whose acknowledgement shows that the session still works.
@@ -200,6 +211,7 @@ func (e *End) transmit(now steady.Time, s *session, numbered *sentPacket) {
 	var p packet
 	if numbered != nil {
 		p.numbered, p.number, p.chunks, p.repeat = true, numbered.number, numbered.chunks, numbered.repeated
+		p.hurry = e.first() != nil && 2*e.flying() >= e.window.bytes
 	}
 	p.ack, p.acks = s.received.ack(now)
 	if len(s.signs) > 0 && len(p.chunks)+len(s.signs[0]) <= maxSign {

@@ -13,12 +13,14 @@ import (
 //	              the rest, if any, is a sign of life
 //
 // flagRepeat marks a packet that has gone before, and flagAckOfRepeat an ack whose highest number first came so.
+// flagHurry asks for the ack at once, since more is waiting to be sent.
 // A chunk is a stream, its place in that stream modulo 256, a varint length, and that many bytes.
 const (
 	flagAck = 1 << iota
 	flagNumbered
 	flagRepeat
 	flagAckOfRepeat
+	flagHurry
 
 	waitUnit = 2 * time.Millisecond
 	maxWait  = 255 * waitUnit
@@ -28,10 +30,10 @@ const (
 )
 
 type packet struct {
-	acks, numbered, repeat bool
-	ack                    ack
-	number                 uint16
-	chunks, sign           []byte
+	acks, numbered, repeat, hurry bool
+	ack                           ack
+	number                        uint16
+	chunks, sign                  []byte
 }
 
 // ack says which numbered packets have come.
@@ -50,6 +52,9 @@ func (p *packet) appendTo(b []byte) []byte {
 	b = append(b, 0)
 	if p.repeat {
 		b[flags] |= flagRepeat
+	}
+	if p.hurry {
+		b[flags] |= flagHurry
 	}
 	if p.ack.ofRepeat {
 		b[flags] |= flagAckOfRepeat
@@ -73,6 +78,7 @@ func parse(b []byte) (p packet, ok bool) {
 	}
 	flags, b := b[0], b[1:]
 	p.acks, p.numbered, p.repeat = flags&flagAck != 0, flags&flagNumbered != 0, flags&flagRepeat != 0
+	p.hurry = flags&flagHurry != 0
 	if p.acks {
 		if len(b) < 5 {
 			return p, false

@@ -17,8 +17,8 @@ func (a Addr) Process() revision.Process {
 // reads Due again after each call, and calls Tick once that time has come.
 type Node interface {
 	Receive(now roster.Time, from Addr, m *Message)
-	// Connected says that a link to a peer has come up, and Disconnected that it has broken, or
-	// could not be made. What was on its way in either direction is then lost.
+	// Connected says that a link to a peer has come up, and Disconnected that it has since
+	// broken. What was on its way in either direction is then lost.
 	Connected(now roster.Time, peer Addr)
 	Disconnected(now roster.Time, peer Addr)
 	// Synced says that the writes before the disk's Sync(ticket) are durable.

@@ -11,6 +11,7 @@ import (
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/world/scenario"
 )
 
 const (
@@ -130,7 +131,8 @@ func (s *Simulation) act(subregion int, what, subject string, call func(*control
 		s.after(actAgainAfter, try)
 		s.turn++
 		h := s.replica(s.Plan.ShardOf(subregion))
-		if h == nil {
+		// The API refuses a change at a process that reaches no other.
+		if h == nil || h.faults.Troubles().Cut(scenario.Inbound) || h.faults.Troubles().Cut(scenario.Outbound) {
 			return
 		}
 		h.do(func() {
