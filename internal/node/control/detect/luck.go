@@ -31,6 +31,8 @@ const (
 	leeway = 0.1
 	// inPatch weighs Patchiness. It is over 1, since urgent reports suffer more from a patch's water.
 	inPatch = 1.5
+	// fullToll is the toll, in nats, under a full load with no more than lightLoss.
+	fullToll, lightLoss = 0.008, 0.025
 	// leastLoss keeps the odds finite in a calm.
 	leastLoss = 0.005
 )
@@ -41,6 +43,10 @@ func (l Luck) odds(share float64) float64 {
 	ownWater := underWater * 2 / max(2, l.Alarming+l.Ordinary)
 	return 1 + max(leeway, min(1/l.Alarming, ownWater/loss)) + inPatch*l.Patchiness + (l.excess()+share/(1-share))/loss
 }
+
+// toll returns what a standing bet pays for each target sent, in nats. No gauge is exact, and over an
+// hour of flood a small error would add up to an alarm. Among heavy losses the same error wins less.
+func (l Luck) toll() float64 { return fullToll * l.load() * lightLoss / max(lightLoss, l.Loss) }
 
 // Tolerated returns how many times as often as ordinary readings alarming ones
 // can be lost without any bet gaining in the long run.

@@ -25,8 +25,6 @@ const (
 	fullLoad, overload = 2, 0.005
 	// usualEchoes is the share that a healthy radio stays under.
 	usualEchoes = 0.025
-	// fullToll is the toll at fullLoad and over, in nats.
-	fullToll = 0.008
 
 	// echoEvery is how many periods a sensor is left out after an echo, so that
 	// captured ones cannot feign much strain.
@@ -42,10 +40,6 @@ func (s Strain) load() float64 { return min(1, s.Urgent/fullLoad) }
 func (s Strain) excess() float64 {
 	return overload*max(0, s.Urgent-fullLoad) + s.load()*s.load()*max(0, s.Echoes-usualEchoes)
 }
-
-// toll returns what a standing bet pays for each target sent, in nats. No gauge is
-// exact, and over an hour of flood a small error would add up to an alarm.
-func (s Strain) toll() float64 { return fullToll * s.load() }
 
 func (s Strain) worse(o Strain) Strain {
 	return Strain{max(s.Urgent, o.Urgent), max(s.Echoes, o.Echoes)}
