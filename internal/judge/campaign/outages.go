@@ -13,7 +13,10 @@ import (
 func (d dice) outage() (faults []scenario.Fault) {
 	d.Rand = rand.New(rand.NewPCG(d.Seed, uint64(chance.From(d.Seed, "outage"))))
 	if !d.oneIn(4) {
-		return nil
+		if d.oneIn(6) { // with no outage to put it off, an alarm is due before the storm ends
+			faults = append(faults, d.drowning(time.Minute))
+		}
+		return faults
 	}
 	nodes := 2 + d.IntN(d.Layout.Subregions-1)
 	run := scenario.Target{Role: scenario.Storage, Index: d.IntN(d.Layout.Subregions - nodes + 1), More: nodes - 1}
@@ -24,10 +27,15 @@ func (d dice) outage() (faults []scenario.Fault) {
 		out.What, out.From = scenario.Cut, scenario.BackhaulLinks
 	}
 	if d.oneIn(4) { // sensors really drown, under it or elsewhere
-		drown := scenario.Fault{What: scenario.Kill, Who: scenario.Target{Role: scenario.Subregion, Index: d.IntN(d.Layout.Subregions)},
-			Share: pick(&d, 0.5, 1), At: d.between(stormFrom, out.At+time.Minute)}
-		drown.For = stormUntil - drown.At
-		faults = append(faults, drown)
+		faults = append(faults, d.drowning(out.At+time.Minute))
 	}
 	return append(faults, out)
+}
+
+// drowning kills half of a subregion's sensors or all, from before a given time until the storm's end.
+func (d *dice) drowning(by time.Duration) scenario.Fault {
+	f := scenario.Fault{What: scenario.Kill, Who: scenario.Target{Role: scenario.Subregion, Index: d.IntN(d.Layout.Subregions)},
+		Share: pick(d, 0.5, 1), At: d.between(stormFrom, by)}
+	f.For = stormUntil - f.At
+	return f
 }
