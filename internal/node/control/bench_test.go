@@ -32,7 +32,9 @@ type bench struct {
 	order []message.Addr
 	disks map[message.Addr]*disk.Memory
 	work  []func()
-	// signers has the keys of storage nodes that have been rekeyed.
+	// firstKeys is nil if the storage nodes' follow from the authority's.
+	firstKeys *keys.Public
+	// signers has the keys of storage nodes that have been rekeyed, or that have firstKeys.
 	signers map[message.Addr]ed25519.PrivateKey
 
 	// tamper may change or drop (nil) each message.
@@ -121,7 +123,7 @@ func (b *bench) start(who message.Addr, d *disk.Memory) {
 		})
 	}
 	if who.Role == message.Control {
-		node, err = control.Open(b.now, control.Options{Plan: b.plan, Index: who.Index, Authority: b.authority,
+		node, err = control.Open(b.now, control.Options{Plan: b.plan, Index: who.Index, Authority: b.authority, Public: b.firstKeys,
 			Incarnation: b.starts, Disk: d, Out: outlet{b, who}, Wall: b.wall, Grace: b.grace})
 	} else {
 		own := b.authority.Storage(who.Index)
@@ -169,6 +171,9 @@ func (b *bench) heal() {
 }
 
 func (b *bench) public() *keys.Public {
+	if b.firstKeys != nil {
+		return b.firstKeys
+	}
 	return b.authority.Public(roster.Span{Last: b.plan.Subregions() - 1})
 }
 

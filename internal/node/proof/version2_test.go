@@ -15,7 +15,7 @@ func TestVersion2StillVerifies(t *testing.T) {
 	if err := json.Unmarshal(stored(t, "../format-2/authority.json"), &secret); err != nil {
 		t.Fatal(err)
 	}
-	for name, label := range map[string]api.Label{"proof-all.json": api.Suspect, "proof-retired.json": api.Complete} {
+	for name, label := range map[string]api.Label{"proof-all.json": api.Suspect, "proof-retired.json": api.GapsExplained} {
 		v, err := proof.Verify(stored(t, "../format-2/"+name), secret.Public(roster.Span{}).Authority, &secret)
 		if err != nil || !v.Recomputed || v.Label != label {
 			t.Errorf("%s: %+v, %v", name, v, err)

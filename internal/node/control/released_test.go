@@ -2,6 +2,7 @@ package control_test
 
 import (
 	"cmp"
+	"crypto/ed25519"
 	"encoding/json"
 	"os"
 	"os/exec"
@@ -71,13 +72,21 @@ func loadStored(t *testing.T, from released) func() *bench {
 	if err != nil {
 		t.Fatal(err)
 	}
+	own, public, err := dir.FirstKeys()
+	if err != nil {
+		t.Fatal(err)
+	}
+	signers := map[message.Addr]ed25519.PrivateKey{}
+	for i, k := range own {
+		signers[store(i)] = k.Signer
+	}
 	lastAsked := readStored[struct{ To api.Time }](t, from, "proof-retired.json").To
 	order, stored := []message.Addr{store(0), store(1), store(2), store(3), center(0), center(1)}, map[message.Addr]*disk.Memory{}
 	for _, who := range order {
 		stored[who] = inMemory(t, dir.DataDir(who))
 	}
 	return func() *bench {
-		b := &bench{t: t, plan: dir.Plan, authority: authority, ring: authority.Ring(), now: roster.TimeOf(lastAsked.UTC().Add(time.Second)),
+		b := &bench{t: t, plan: dir.Plan, authority: authority, ring: authority.Ring(), firstKeys: public, signers: signers, now: roster.TimeOf(lastAsked.UTC().Add(time.Second)),
 			order: order, nodes: map[message.Addr]message.Node{}, disks: map[message.Addr]*disk.Memory{},
 			mute: map[roster.SensorID]bool{}, receipts: map[report.ID]report.Receipt{}}
 		for _, id := range format1Dead {
