@@ -13,6 +13,8 @@ type Battery struct {
 	// Receive is drawn whenever the radio is on and not sending.
 	Receive float64 `yaml:"receive_ma" json:"receive_ma"`
 	Sleep   float64 `yaml:"sleep_ma" json:"sleep_ma"`
+	// Other is drawn all the time, by GNSS and the processor.
+	Other float64 `yaml:"other" json:"other"`
 	// Mains says that sensors have mains power, and never run out.
 	Mains bool `yaml:"mains" json:"mains"`
 	// Listen has no effect. Stored scenarios hold it.
@@ -24,10 +26,10 @@ type use struct{ charge, seconds float64 }
 
 func (u *use) add(o use) { u.charge, u.seconds = u.charge+o.charge, u.seconds+o.seconds }
 
-// drawn returns what a radio uses in a given number of seconds, of which it is on for some and
+// drawn returns what a sensor uses in a given number of seconds, of which its radio is on for some and
 // sends for some of those.
 func (b *Battery) drawn(seconds, on, sending float64) use {
-	return use{sending*b.Send + (on-sending)*b.Receive + (seconds-on)*b.Sleep, seconds}
+	return use{sending*b.Send + (on-sending)*b.Receive + (seconds-on)*b.Sleep + seconds*b.Other, seconds}
 }
 
 func (b *Battery) flat(u use) bool { return !b.Mains && u.charge >= b.Capacity*time.Hour.Seconds() }

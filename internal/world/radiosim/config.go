@@ -3,6 +3,7 @@ package radiosim
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 )
@@ -11,6 +12,9 @@ import (
 type Config struct {
 	// Loss is the mean share of attempts lost on a link, link acks included.
 	Loss float64 `yaml:"loss" json:"loss"`
+	// Fringe is a further loss of single attempts, which rises evenly from 0 at
+	// half the range to this share at its edge.
+	Fringe float64 `yaml:"fringe" json:"fringe"`
 	// ReportLoss is the share of reports that vanish on the way, whatever the
 	// link retries achieve and whatever their values.
 	ReportLoss float64 `yaml:"report_loss" json:"report_loss"`
@@ -70,7 +74,7 @@ func (c *Config) Check() error {
 	err := errors.Join(
 		checkShare("loss", c.Loss), checkShare("report_loss", c.ReportLoss), checkShare("burst_share", c.BurstShare),
 		checkShare("one_way", c.OneWay), checkShare("unevenness", c.Unevenness), checkShare("flood_loss", c.FloodLoss),
-		checkShare("flood_report_loss", c.FloodReportLoss))
+		checkShare("flood_report_loss", c.FloodReportLoss), checkShare("fringe", c.Fringe))
 	switch b := c.Battery; {
 	case err != nil:
 		return err
@@ -84,6 +88,8 @@ func (c *Config) Check() error {
 		return fmt.Errorf("clock_error %v: use 0 to 1s", c.ClockError)
 	case !(b.Capacity > 0 && b.Send > 0 && b.Receive > 0 && b.Sleep > 0):
 		return errors.New("the battery's capacity and currents must be positive")
+	case !(b.Other >= 0) || math.IsInf(b.Other, 0):
+		return fmt.Errorf("battery.other %v: use a current in mA, of 0 or more", b.Other)
 	}
 	for i, s := range c.Squalls {
 		err := errors.Join(checkShare("loss", s.Loss), checkShare("report_loss", s.ReportLoss))

@@ -169,6 +169,14 @@ func TestFiguresByHopAndBattery(t *testing.T) {
 	}
 }
 
+func TestAnotherDrawShortensTheBatterysLife(t *testing.T) {
+	o := clearSky(t, 2, field.Mobility{}, nil)
+	o.Config.Battery.Other = 8
+	w := newWorld(t, o)
+	w.wait(10 * time.Second)
+	about(t, "first death", w.Figures().FirstDeathDays, 2500/(18.8+8)/24, 0.01)
+}
+
 // chatter makes every sensor broadcast once, and send one frame to each of a few others.
 func chatter(worlds ...*world) {
 	for id := range transceiver.Addr(worlds[0].plan.Enrolled()) {
@@ -263,6 +271,8 @@ func TestBadConfigIsNamed(t *testing.T) {
 		"queue 0":   func(c *Config) { c.Queue = 0 },
 		"squall 1":  func(c *Config) { c.Squalls = []Squall{{First: 3, Last: 2}} },
 		"battery":   func(c *Config) { c.Battery.Capacity = 0 },
+		"fringe 50": func(c *Config) { c.Fringe = 50 },
+		"other -1":  func(c *Config) { c.Battery.Other = -1 },
 	} {
 		c := DefaultConfig()
 		change(&c)

@@ -20,9 +20,11 @@ const (
 // link and the time, so there is no state to keep for each of a million links.
 type weather struct {
 	links, reports, levels chance.Draw
-	oneWay                 float64
-	start                  roster.Time
-	trace                  *Trace
+	oneWay, fringe         float64
+	// reach is the range, in the line's units.
+	reach float64
+	start roster.Time
+	trace *Trace
 	// patches begin at the patch that holds the line's origin.
 	patches    []patch
 	firstPatch int
@@ -72,7 +74,7 @@ func newWeather(m *Medium) weather {
 	first := int(west / patchMetres)
 	return weather{
 		links: chance.From(m.Seed, "links"), reports: chance.From(m.Seed, "reports"), levels: chance.From(m.Seed, "levels"),
-		oneWay: m.Config.OneWay, start: m.plan.Start, trace: m.Trace,
+		oneWay: m.Config.OneWay, fringe: m.Config.Fringe, reach: m.plan.Range * perMetre, start: m.plan.Start, trace: m.Trace,
 		patches: make([]patch, int(east/patchMetres)-first+2), firstPatch: first,
 		offset: int32((west - float64(first)*patchMetres) * perMetre),
 	}
@@ -91,8 +93,8 @@ const (
 	blocked
 )
 
-// fade decides an attempt on a link. Bursts and a trace's losses block it, and
-// the independent losses between bursts garble it.
+// fade decides an attempt on a link. Bursts, the fringe and a trace's losses block it,
+// and the independent losses between bursts garble it.
 func (w *weather) fade(now roster.Time, from, to *receiver) fading {
 	t := now - w.start
 	b := &w.at(from.x + (to.x-from.x)/2).frames
@@ -108,10 +110,17 @@ func (w *weather) fade(now roster.Time, from, to *receiver) fading {
 	switch {
 	case level < b.share, w.trace != nil && attempt.With(0).Unit() >= w.trace.delivery(link, back, time.Duration(t)):
 		return blocked
+	case w.fringe > 0 && attempt.With(1).Unit() < w.fringeLoss(from, to):
+		return blocked
 	case attempt.Unit() < b.between:
 		return garbled
 	}
 	return unfaded
+}
+
+// fringeLoss returns the share of attempts that a link loses for its length. It is negative within half the range.
+func (w *weather) fringeLoss(from, to *receiver) float64 {
+	return w.fringe * (2*math.Sqrt(float64(from.distance2(to.position)))/w.reach - 1)
 }
 
 // swallows decides whether a report vanishes after crossing a link. Whether

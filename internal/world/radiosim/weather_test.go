@@ -1,9 +1,11 @@
 package radiosim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/transceiver"
 	"example.com/levee/internal/world/field"
 )
@@ -54,6 +56,23 @@ func TestFrameLossHasItsMeanAndBursts(t *testing.T) {
 			about(t, "loss just after a loss", afterLoss, c.afterLoss, 0.03)
 			about(t, "loss during a loss the other way", bothWays, c.bothWays, 0.03)
 		})
+	}
+}
+
+func TestTheFringeRisesFromHalfTheRange(t *testing.T) {
+	o := clearSky(t, 2, field.Mobility{}, nil)
+	o.Config.Loss, o.Config.Fringe, o.Config.Unevenness, o.Config.BurstShare = 0.1, 0.5, 0, 0
+	w := newWorld(t, o)
+	for away, further := range map[float64]float64{0.1: 0, 0.5: 0, 0.75: 0.25, 1: 0.5} {
+		const tries = 20000
+		a, b := &receiver{addr: 1}, &receiver{addr: 2, position: position{x: int32(away * w.plan.Range * perMetre)}}
+		lost := 0.0
+		for i := range tries {
+			if a, b = b, a; w.weather.fade(w.now+roster.Time(i), a, b) != unfaded {
+				lost++
+			}
+		}
+		about(t, fmt.Sprint("loss at ", away, " ranges"), lost/tries, 1-0.9*(1-further), 0.012)
 	}
 }
 
