@@ -14,7 +14,9 @@ func studyCommand() *cobra.Command {
 		Example: "  levee study radio --plots charts",
 	}
 	cmd.AddCommand(
+		studyFloodsCommand(),
 		studyMaskingCommand(),
+		studyOutagesCommand(),
 		studyRadioCommand(),
 		studySleepCommand(),
 	)
