@@ -37,6 +37,8 @@ type queue struct {
 	// bytes is what has yet to be put in packets: messages, each after its length.
 	bytes []byte
 	place uint8
+	// reply is the last of those messages, if that is a reply to a fetch.
+	reply []byte
 	// turn is its place in the fair queue. The lowest goes next.
 	turn int64
 }
@@ -47,8 +49,12 @@ func (qs *queues) add(s stream, frame []byte, turn int64) {
 	if !found {
 		qs.all = slices.Insert(qs.all, i, &queue{stream: s})
 	}
-	if q := qs.all[i]; len(q.bytes) < maxQueued && len(frame) <= message.MaxMessage {
+	// A fetch that is asked again, because its reply is slow, must not slow it further. One reply answers both.
+	if q := qs.all[i]; len(q.bytes) < maxQueued && len(frame) <= message.MaxMessage && (q.reply == nil || !bytes.Equal(frame, q.reply)) {
 		q.bytes, q.turn = appendSized(q.bytes, frame), max(q.turn, turn)
+		if message.Class(s/lanes) == message.Backlog {
+			q.reply = frame
+		}
 	}
 }
 
@@ -72,7 +78,7 @@ func (qs *queues) fill(turn *int64) (chunks []byte) {
 		if len(q.bytes) > 0 {
 			break
 		}
-		q.bytes = nil
+		q.bytes, q.reply = nil, nil
 	}
 	return chunks
 }
