@@ -125,7 +125,8 @@ func (node *storageNode) forgetFetches() {
 
 // connected and broken take the news of this process's own link to a node. No query has to wait to find that out.
 func (l *links) connected(node *storageNode) {
-	node.disconnected, node.probing.wholeAt = false, 0
+	node.disconnected, node.probing.wholeAt, node.connectedIn = false, 0, l.probes.nextRound()
+	l.catalog.Tend(l.clock.Now(), node.addr.Index, false)
 	l.forgetRequests(node)
 	if node.leader == nil {
 		l.probes.probe(node)

@@ -170,7 +170,7 @@ func (hist *history) unreadHistory(sub *subregion) (from, until roster.Time) {
 // tendCopies must be called once a heartbeat. Segments wait until recent windows can be answered.
 func (hist *history) tendCopies(node *storageNode) {
 	index := node.addr.Index
-	hist.catalog.Tend(hist.clock.Now(), index, hist.startup.ready.Load() && !node.down && node.replied != 0 && !hist.clock.Checking())
+	hist.catalog.Tend(hist.clock.Now(), index, hist.startup.ready.Load() && !node.down && node.replied > node.connectedIn && !hist.clock.Checking())
 	// The cause names this process, since another replica has not seen what it has.
 	keeper := hist.layout.subregion(max(hist.layout.owned.First, min(index, hist.layout.owned.Last)))
 	cause := fmt.Sprintf("%s segments at control %d", node.addr, hist.index)

@@ -21,6 +21,9 @@ type storageNode struct {
 	holdings           []message.Holding
 	trouble            message.Trouble
 	replied            fresh.Round
+	// connectedIn is the round in which this process's own link last came up. Only a later reply
+	// shows whether the node has restarted, and so which of its segments it can be blamed for.
+	connectedIn fresh.Round
 
 	// leader is the process through which this one deals with the node, since routedAt. It is nil
 	// if this one does so itself, and answering is then set once the node has replied to it.
