@@ -133,7 +133,8 @@ func Open(now roster.Time, o Options) (*Node, error) {
 	n.clock.start(now, plan, n.ledger, &n.layout) // the replay may show that it is later
 	began := n.clock.Now()
 	n.startup.began = n.clock.Steady()
-	n.schedule = schedule{beatAt: began, lastBeat: began, checkpointAt: n.clock.Steady().Add(checkpointEvery)}
+	// Replicas that start together take different beats. In step, each would write the same records before it heard of the others'.
+	n.schedule = schedule{beat: o.Index % plan.Replicas, beatAt: began, lastBeat: began, checkpointAt: n.clock.Steady().Add(checkpointEvery)}
 	return n, nil
 }
 
