@@ -42,12 +42,17 @@ func tellWith(t *testing.T, sc *scenario.Scenario, o sim.Options) story {
 	return story{t, s}
 }
 
-// ask returns the alarming readings of one subregion, since the network began.
-func (s story) ask(at time.Duration, subregion int) *api.Answer {
+func (s story) runUntil(at time.Duration) {
 	s.Helper()
 	if err := s.RunUntil(s.Context(), at); err != nil {
 		s.Fatal(err)
 	}
+}
+
+// ask returns the alarming readings of one subregion, since the network began.
+func (s story) ask(at time.Duration, subregion int) *api.Answer {
+	s.Helper()
+	s.runUntil(at)
 	a, err := s.Ask(s.Context(), api.Query{Kind: "pressure", Above: new(80.0), Subregions: []int{subregion}, Last: time.Hour})
 	if err != nil {
 		s.Fatal(err)

@@ -1,0 +1,110 @@
+package sim_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/judge/loadgen"
+	"example.com/levee/internal/proto/report"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/signedlog"
+	"example.com/levee/internal/run/sim"
+	"example.com/levee/internal/world/truth"
+)
+
+// Queries come faster than probes go, at each replica in turn. The start is left out, since it has a handshake for each.
+func TestALinksBytesDoNotGrowWithReplicasOrAtAShardsBorder(t *testing.T) {
+	t.Parallel()
+	bytes := func(deployment string) float64 {
+		s := tell(t, "deployment: {backhaul: cellular, "+deployment+"}")
+		soFar := func() float64 {
+			b := s.Result().Backhaul
+			return (b.Sent + b.Received) * s.Elapsed().Hours() / 24
+		}
+		s.runUntil(20 * time.Second)
+		before := soFar()
+		for s.Elapsed() < 50*time.Second {
+			s.Send(api.Query{Kind: "pressure", Above: new(80.0), Last: time.Second})
+			s.runUntil(s.Elapsed() + 25*time.Millisecond)
+		}
+		return soFar() - before
+	}
+	usual := bytes("replicas: 1")
+	for _, deployment := range []string{"replicas: 8", "shard_size: 2"} {
+		if got := bytes(deployment); got > 1.1*usual {
+			t.Errorf("with %s a node moves %.0f bytes, against %.0f", deployment, got, usual)
+		}
+	}
+}
+
+// Each replica is struck in turn, so one of the faults strikes the leader.
+func TestLosingTheLeaderMakesNothingUnavailableAtAnotherReplica(t *testing.T) {
+	t.Parallel()
+	for _, what := range []string{"kill", "power-loss", "pause", "cut"} {
+		t.Run(what, func(t *testing.T) {
+			t.Parallel()
+			s := tell(t, fmt.Sprintf(`
+deployment: {backhaul: storm-cellular}
+faults: [{what: %s, who: control 0, at: 20s, for: 10s}, {what: %[1]s, who: control 1, at: 50s, for: 10s}]`, what))
+			sent, answered := 0, 0
+			for i, survivor := range []int{1, 0} {
+				from := 19*time.Second + time.Duration(i)*30*time.Second
+				for at := from; at < from+16*time.Second; at += 100 * time.Millisecond {
+					s.runUntil(at)
+					sent++
+					s.SendTo(survivor, api.Query{Kind: "pressure", Above: new(80.0), Last: time.Minute}, func(x *loadgen.Exchange) {
+						answered++
+						expectAvailable(t, []loadgen.Exchange{*x}, -1)
+					})
+				}
+			}
+			if s.runUntil(s.Elapsed() + time.Second); answered != sent {
+				t.Errorf("%d of %d queries were answered", answered, sent)
+			}
+		})
+	}
+}
+
+// The link is so narrow that one reply to a fetch outlasts the fetch's timeout.
+func TestFreshReadingsPassABacklog(t *testing.T) {
+	t.Parallel()
+	const repair = 10 * time.Minute
+	sc := small(t, `
+deployment: {backhaul: {round_trip: 150ms, mbits: 0.048}}
+faults: [{what: cut, who: storage 0-3, from: backhaul, at: 20s, for: 580s}]`)
+	sc.Queries = loadgen.Mix{}
+	var s story
+	// old has the readings of the outage that have reached the control center. receipt and row
+	// are how many had when the first later reading got its receipt, and was shown.
+	repaired, old, receipt, row := sim.Start.Add(repair), map[roster.Slot]bool{}, -1, -1
+	s = tellWith(t, sc, sim.Options{
+		Logged: func(now roster.Time, b *signedlog.Batch) {
+			for _, entry := range b.Entries {
+				h, err := report.ParseHeader(s.Plan, entry)
+				if err == nil && b.Log == (signedlog.Log{Subregion: struck}) && s.Plan.TimeOf(h.Slot) < repaired && now > repaired {
+					old[h.Slot] = true
+				}
+			}
+		},
+		Truth: sinkFunc(func(e truth.Event) {
+			if e.Event == truth.Acknowledged && receipt < 0 && e.Time > repaired.Stamp() {
+				if home, _ := s.Plan.Home(roster.SensorID(e.Sensor)); home == struck {
+					receipt = len(old)
+				}
+			}
+		}),
+	})
+	fresh := func(r api.Reading) bool { return r.Time > repaired.Stamp() }
+	for at := repair + time.Second; at < repair+time.Minute && row < 0; at += time.Second {
+		if slices.ContainsFunc(s.ask(at, struck).Readings, fresh) {
+			row = len(old)
+		}
+	}
+	s.expect(repair+12*time.Minute, struck, api.Complete, api.GapsExplained)
+	if min(receipt, row) < 0 || max(receipt, row) > len(old)/2 {
+		t.Errorf("of %d old readings, %d cross before a fresh one gets its receipt, and %d before one is shown", len(old), receipt, row)
+	}
+}
