@@ -13,6 +13,7 @@ import (
 	"example.com/levee/internal/node/danger"
 	"example.com/levee/internal/proto/catchup"
 	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/segment"
@@ -44,6 +45,7 @@ func (n *Node) assemble(detector *detect.Detector, rules *danger.Book) {
 		assessor: &n.assessor, expirer: &n.expirer, pinner: &n.pinner}
 	n.reader = reader{plan: plan, disk: n.Disk, clock: &n.clock, layout: &n.layout, ledger: n.ledger, detector: detector,
 		office: &n.office, auditor: &n.auditor, history: &n.history, revoker: &n.revoker}
+	n.terminus = terminus{plan: plan, clock: &n.clock, ledger: n.ledger, peers: &n.peers, repeats: report.Repeats{Size: 1 << 14}}
 
 	n.assessor = assessor{plan: plan, clock: &n.clock, follower: &n.follower, history: &n.history}
 	n.inquiries = inquirer{out: n.Out, clock: &n.clock, public: n.public, serial: serial, open: map[uint64]*inquiry{}}

@@ -58,7 +58,7 @@ func newLayout(plan *roster.Plan, control int, start signedlog.Incarnation) layo
 	l.reached = plan.Widen(l.followed, 1)
 	for index := range l.reached.All {
 		node := &storageNode{addr: message.StorageAddr(index), probing: probing{Probes: fresh.NewProbes(uint32(start))},
-			served: catchup.Ration{PerSecond: servedPerSecond, Saved: savedFor}}
+			served: catchup.Ration{PerSecond: servedPerSecond, Saved: savedFor}, carried: catchup.Ration{PerSecond: carriedPerSecond, Saved: carriedSaved}}
 		for i := range node.passed {
 			node.passed[i] = catchup.Ration{PerSecond: catchup.WriteRation(plan, index).PerSecond, Saved: savedFor}
 		}

@@ -70,6 +70,7 @@ type Node struct {
 	follower follower
 	intake   intake
 	reader   reader
+	terminus terminus
 
 	// Passing them on.
 	replicator replicator

@@ -69,6 +69,7 @@ func (t *PendingQuery) Prove(a *api.Answer) ledger.Section {
 	}
 	var refs []ledger.Reference
 	section.Orders, refs = n.ledger.Basis(asked, section.Span())
+	section.Carried = n.ledger.CarriedFor(asked, section.Span())
 	section.Sightings = n.ledger.ExpiredSightings(asked, section.Span())
 	section.Revocations = n.revoker.cutToHeld(n.ledger.RevocationsNear(section.Span()))
 	sealed, kept := n.ledger.SegmentsFor(asked, section.Span(), refs, witnessPeriods)

@@ -59,6 +59,8 @@ func (n *Node) receiveFromPeer(p *peer, m *message.Message, current bool) {
 		n.expirer.takeHorizon(m.Horizon)
 	case m.Audited != nil:
 		n.auditor.takeAudited(m.Audited)
+	case m.Carried != nil:
+		n.terminus.take(p, m.Carried)
 	case m.Denied != nil:
 		n.auditor.takeDenied(m.Denied)
 	}
@@ -97,6 +99,8 @@ func (n *Node) receiveFromNode(leader *peer, node *storageNode, m *message.Messa
 		n.history.catalog.Take(n.clock.Now(), node.addr.Index, m.SegmentReply)
 	case m.Horizon != nil:
 		n.expirer.takeHorizon(m.Horizon)
+	case m.Carried != nil:
+		n.terminus.takeFromNode(node, m.Carried)
 	case m.Vitals != nil:
 		shared(node.addr.Index)
 		n.watcher.takeVitals(node.addr, *m.Vitals)

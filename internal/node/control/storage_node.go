@@ -42,6 +42,8 @@ type storageNode struct {
 
 	// served rations the bytes that it may fetch.
 	served catchup.Ration
+	// carried rations the digests that it may bring from along the levee.
+	carried catchup.Ration
 	// passed rations its shares and receipts for each neighbour, by distance. They answer
 	// what that neighbour has logged, so a captured one could otherwise spend the others' part.
 	passed [2*roster.StorageReach + 1]catchup.Ration

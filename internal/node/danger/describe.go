@@ -68,7 +68,7 @@ func (r *Rule) Stirring(readings []Reading) bool {
 	if r.Rise != nil {
 		return trendOf(readings).slope >= *r.Rise/float64(parts)
 	}
-	return r.anywhere(readings, func(here, _ tally) bool { return r.enough(parts*here.beyond, here.heard) })
+	return r.anywhere(readings, func(here, _ tally) bool { return r.enough(parts*here.beyond, here.heard+here.among) })
 }
 
 // clustered is the log of the likelihood ratio above which one length of levee
@@ -122,5 +122,9 @@ func (r *Rule) Explain(s int, readings []Reading) string {
 		return fmt.Sprintf("Mean %s in subregion %d changed by %+.1f %s a minute over %v.", r.Kind, s, trendOf(readings).slope, api.Units[r.Kind], r.Over)
 	}
 	t := r.tally(readings)
+	if t.among > 0 {
+		return fmt.Sprintf("At least %d of about %d %s readings in subregion %d were %s over %v. Only alarming ones are heard from there, carried along the levee.",
+			t.beyond, t.heard+t.among, r.Kind, s, r.Limit(), r.Over)
+	}
 	return fmt.Sprintf("%d of %d %s readings in subregion %d were %s over %v.", t.beyond, t.heard, r.Kind, s, r.Limit(), r.Over)
 }

@@ -2,6 +2,7 @@ package danger
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"example.com/levee/internal/proto/roster"
@@ -19,25 +20,29 @@ type Reading struct {
 	// X is its cell, if Placed. For a band, that is where the sensor was last known to be.
 	X      uint8
 	Placed bool
+	// Carried says that it came along the levee from an outage, as only alarming readings do. Those
+	// alone would meet any share, so it brings with it the Among others that nobody has heard.
+	Carried bool
+	Among   int32
 }
 
-// tally counts readings: all, those that are beyond a limit, and those that may be.
-type tally struct{ heard, beyond, maybe int32 }
+// tally counts readings: all, those that are beyond a limit, those that may be, and those that carried ones are among.
+type tally struct{ heard, beyond, maybe, among int32 }
 
 func (t tally) plus(o tally) tally {
-	return tally{t.heard + o.heard, t.beyond + o.beyond, t.maybe + o.maybe}
+	return tally{t.heard + o.heard, t.beyond + o.beyond, t.maybe + o.maybe, t.among + o.among}
 }
 
-func (t tally) minus(o tally) tally { return t.plus(tally{-o.heard, -o.beyond, -o.maybe}) }
+func (t tally) minus(o tally) tally { return t.plus(tally{-o.heard, -o.beyond, -o.maybe, -o.among}) }
 
 func (r *Rule) tallyOf(reading *Reading) tally {
 	switch v := reading.Value; {
 	case !r.beyond.Overlaps(v):
-		return tally{heard: 1}
+		return tally{heard: 1, among: reading.Among}
 	case r.beyond.Contains(v.Min) && r.beyond.Contains(v.Max):
-		return tally{1, 1, 1}
+		return tally{1, 1, 1, reading.Among}
 	}
-	return tally{heard: 1, maybe: 1}
+	return tally{heard: 1, maybe: 1, among: reading.Among}
 }
 
 func (r *Rule) tally(readings []Reading) (all tally) {
@@ -93,7 +98,7 @@ func (r *Rule) Met(readings []Reading) bool {
 	if r.cells < cells && int(r.tally(readings).beyond) < r.Count {
 		return false
 	}
-	return r.anywhere(readings, func(here, _ tally) bool { return r.enough(here.beyond, here.heard) })
+	return r.anywhere(readings, func(here, _ tally) bool { return r.enough(here.beyond, here.heard+here.among) })
 }
 
 // riseBlindness is the share of a window that may be silent when a rise is
@@ -129,6 +134,9 @@ func (r *Rule) judgeable(t trend) bool { return t.count >= r.Count && t.spread >
 
 func trendOf(readings []Reading) trend {
 	var sumT, sumV, sumTT, sumTV, sumVV float64
+	if slices.ContainsFunc(readings, isCarried) { // they are the high ones alone, and would fake a rise
+		readings = slices.DeleteFunc(slices.Clone(readings), isCarried)
+	}
 	for i := range readings {
 		t, v := readings[i].Taken.Sub(readings[0].Taken).Minutes(), middle(readings[i].Value)
 		sumT, sumV, sumTT, sumTV, sumVV = sumT+t, sumV+v, sumTT+t*t, sumTV+t*v, sumVV+v*v
@@ -141,6 +149,8 @@ func trendOf(readings []Reading) trend {
 	return trend{count: len(readings), slope: tv / tt, doubt: math.Sqrt(max(0, vv-tv*tv/tt) / (n - 2) / tt),
 		spread: time.Duration(math.Sqrt(tt/n) * float64(time.Minute))}
 }
+
+func isCarried(r Reading) bool { return r.Carried }
 
 // middle stands for a band. One with an open end has only its edge.
 func middle(v roster.Range) float64 {

@@ -26,6 +26,8 @@ type Section struct {
 	Rivals map[roster.SensorID][]signedlog.Hash `cbor:",omitempty"`
 	// Sightings are the control center's word too. They stand in for reports that have expired.
 	Sightings []Sighting `cbor:",omitempty"`
+	// Carried are the digests that came along the levee, and are in no log.
+	Carried []report.Digest `cbor:",omitempty"`
 	// Batches are the storage nodes' signed logs of the sensors' reports.
 	Batches []codec.Signed
 	// Segments stand in for the batches that have been deleted. The Authority signed them.

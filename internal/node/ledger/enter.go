@@ -182,6 +182,7 @@ func (n *note) addWitness(by roster.SensorID) {
 // added follows up a version just put in its page: the slot is no longer
 // silent, and if it was heard before, the two may disagree.
 func (w *writer) added(c report.Claim, f fix) {
+	w.ledger.dropCarried(c)
 	w.ledger.noteNews(c)
 	w.ledger.arrived(c)
 	w.markHeard(c, f)

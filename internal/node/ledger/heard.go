@@ -36,7 +36,7 @@ func (l *Ledger) AppendHeard(all []danger.Reading, s int, kind roster.Kind, from
 			all = append(all, reading)
 		}
 	}
-	return all
+	return l.appendCarried(all, s, kind, from, to)
 }
 
 // SilentSlots counts those of one kind, in from < time <= to, that may have been taken in subregion s.

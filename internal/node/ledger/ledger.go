@@ -33,6 +33,7 @@ const Recent = 65 * time.Minute
 // Tables on disk. Every key is a table, a subregion, and then:
 const (
 	tablePage      = 'P' // period: a page
+	tableCarried   = 'Y' // period: the digests of a carriedPage
 	tableSubregion = 'D' // the tracks and open periods
 )
 
@@ -85,6 +86,8 @@ type subregionState struct {
 	// pages holds the recent pages. Every dirty page is here too, however old, so a page that
 	// is absent is current on the disk or in a segment.
 	pages map[roster.Period]*page
+	// carried is in order of period.
+	carried []carriedPage
 	// segments and evidence list the adopted segments that hold readings, and those that hold
 	// original batches.
 	segments, evidence intervalSegments
@@ -144,6 +147,9 @@ func Open(now roster.Time, plan *roster.Plan, d disk.Disk, authority keys.Author
 			}
 		}
 		l.loadSegments(s)
+		if err := l.loadCarried(s); err != nil {
+			return nil, err
+		}
 		if l.homes.Contains(s) {
 			l.indexMembers(s)
 		}
@@ -190,6 +196,7 @@ func (l *Ledger) Checkpoint(now roster.Time, changes ...disk.Change) {
 			changes = append(changes, disk.Change{Key: key(tableSubregion, s), Value: codec.Encode(&sub.saved)})
 			sub.dirty = false
 		}
+		changes = l.saveCarried(changes, s)
 		first := len(changes)
 		for period, p := range sub.pages {
 			if p.dirty {

@@ -33,6 +33,8 @@ type partBuilder struct {
 	// equivocator is a sensor that gave two versions of a slot in the window.
 	equivocator *roster.SensorID
 	silent      []silence
+	// carried are the slots that are gaps with a band only because their digests were carried.
+	carried []roster.Slot
 	// excused are the retired sensors, some more than once.
 	excused []roster.SensorID
 	// found is scratch space for the rows of an excerpt.
@@ -56,7 +58,7 @@ func (l *Ledger) AppendLongPart(a *api.Answer, shared *excerpt.List, q query.Que
 		partBuilders.Put(t)
 	}()
 	t.ledger, t.Query, t.Standing, t.answer, t.shared, t.part.Subregion = l, q, standing, a, shared, s
-	firstGap := len(a.Gaps)
+	firstGap, firstPending := len(a.Gaps), len(a.Pending)
 	last := l.lastPeriod(&q)
 	for first := max(0, l.plan.PeriodAt(q.From)); first <= last; {
 		first = t.readChunk(run{first, last})
@@ -68,6 +70,11 @@ func (l *Ledger) AppendLongPart(a *api.Answer, shared *excerpt.List, q query.Que
 	t.part.Retired = t.countExcused()
 	if gaps := a.Gaps[firstGap:]; len(gaps) > 1 {
 		slices.SortStableFunc(gaps, func(a, b api.Gap) int { return cmp.Compare(a.From, b.From) })
+	}
+	if pending := a.Pending[firstPending:]; len(pending) > 1 {
+		slices.SortStableFunc(pending, func(a, b api.Pending) int {
+			return cmp.Or(cmp.Compare(a.Time, b.Time), cmp.Compare(a.Sensor, b.Sensor))
+		})
 	}
 	t.part.Expected = t.part.Delivered + t.part.WitnessedOnly + t.part.Silent
 	t.part.Label, t.part.Reason = t.label()
@@ -101,6 +108,7 @@ func (t *partBuilder) readChunk(periods run) (next roster.Period) {
 		next = t.readPeriods(periods)
 	}
 	periods.Last = next - 1
+	t.readCarried(periods)
 	from := max(t.From, t.ledger.plan.PeriodStart(periods.First)-1)
 	to := min(t.To, t.Watermark, t.ledger.plan.PeriodStart(periods.Last+1)-1)
 	if from < to {
@@ -279,6 +287,7 @@ func (t *partBuilder) listSilences() {
 	t.ledger.mu.RLock()
 	defer t.ledger.mu.RUnlock()
 	slices.SortStableFunc(t.silent, func(a, b silence) int { return cmp.Compare(a.sensor, b.sensor) })
+	t.cutCarried()
 	for i := 0; i < len(t.silent); {
 		s := t.silent[i]
 		for i++; i < len(t.silent) && t.silent[i].sensor == s.sensor && t.silent[i].First == s.Last+1; i++ {

@@ -102,6 +102,12 @@ func (v *verifier) rebuild(secret keys.Authority, section int, e evidence, withh
 		l.Enter(reports)
 		v.verdict.Reports += len(reports)
 	}
+	for _, d := range s.Carried {
+		if !l.Vouched(d) {
+			return nil, fmt.Errorf("a digest said to have been carried along the levee was not made by sensor %d", d.Sensor)
+		}
+	}
+	l.EnterCarried(s.Carried)
 	for _, o := range s.Orders {
 		l.Obey(o)
 	}

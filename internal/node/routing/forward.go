@@ -57,12 +57,15 @@ func (r *Router) Send(now roster.Time, h *report.Header, id report.ID, p Parcel)
 	r.accept(now, &job{parcel: p, header: *h, report: fingerprintOf(id), from: r.self})
 }
 
-func (r *Router) relay(now roster.Time, from transceiver.Addr, p Parcel) {
-	// Neighbours go by the last beacon, so a relay that fills up between
-	// readings says so.
+// tellSurge has a relay that fills up between readings say so, since neighbours go by its last beacon.
+func (r *Router) tellSurge(now roster.Time) {
 	if int(r.load(now)) > int(r.toldLoad)+loadSurge && now.Sub(r.beaconed) >= beaconGap {
 		r.Introduce(now)
 	}
+}
+
+func (r *Router) relay(now roster.Time, from transceiver.Addr, p Parcel) {
+	r.tellSurge(now)
 	h, err := report.ParseHeader(r.plan, p.Encoded)
 	if _, fromSensor := from.Sensor(); err == nil && fromSensor && r.willRelay(now, from, &h, p.Holder) {
 		r.accept(now, &job{parcel: p, header: h, report: fingerprintOf(report.IDOf(p.Encoded)), from: from})

@@ -16,9 +16,11 @@ const (
 	KindBeacon
 	KindReport
 	KindReceipts
+	// KindWagon has 0 in those bits, and wagonLead in the next three.
+	KindWagon
 )
 
-const kindShift = 6
+const kindShift, wagonLead, wagonMask = 6, 0x10, 0xf8
 
 // ErrMalformed means that a payload is not a frame of the expected kind.
 var ErrMalformed = errors.New("malformed frame")
@@ -27,6 +29,9 @@ var ErrMalformed = errors.New("malformed frame")
 func KindOf(payload []byte) Kind {
 	if len(payload) == 0 {
 		return KindUnknown
+	}
+	if payload[0]&wagonMask == wagonLead {
+		return KindWagon
 	}
 	return Kind(payload[0] >> kindShift)
 }

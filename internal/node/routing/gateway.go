@@ -14,6 +14,9 @@ type Gateway struct {
 	here    point
 	port    transceiver.Port
 	deliver func(now roster.Time, encoded []byte)
+	// Unload, if set, is given the digests of each wagon.
+	Unload     func(now roster.Time, load []report.Carried)
+	allowances allowances
 
 	parts      Assembler
 	paths      paths
@@ -58,6 +61,13 @@ func (g *Gateway) Hear(now roster.Time, f transceiver.Frame) {
 		return
 	}
 	if _, fromSensor := f.From.Sensor(); !fromSensor || f.To != g.self {
+		return
+	}
+	if load := loadOf(f.Payload); load != nil && g.Unload != nil {
+		for i, c := range load {
+			load[i] = c.Marked(c.Spare() || !g.allowances.take(now, f.From, stopAllowance))
+		}
+		g.Unload(now, load)
 		return
 	}
 	p, ok := g.parts.Add(now, f)

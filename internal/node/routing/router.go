@@ -16,6 +16,8 @@ type Owner interface {
 	Handed(now roster.Time, h *report.Header, next transceiver.Addr, forPrimary bool)
 	// Answered brings an unchecked receipt for one of the sensor's own reports.
 	Answered(now roster.Time, s Stub)
+	// Receipted reports whether the sensor's latest reading has had a genuine receipt.
+	Receipted() bool
 }
 
 // Router is one sensor's part in the mesh. It keeps no routes: each report
@@ -42,6 +44,9 @@ type Router struct {
 	meter   meter
 	jam     jamGauge
 
+	timetable Timetable
+	carrier   carrier
+
 	// beaconDue is when a bare beacon is to go out, and the other two are when
 	// one last did and when one last solicited.
 	beaconDue, beaconed, solicited roster.Time
@@ -60,13 +65,13 @@ const (
 func NewRouter(plan *roster.Plan, id roster.SensorID, port transceiver.Port, owner Owner, random *rand.Rand) *Router {
 	return &Router{
 		plan: plan, schedule: transceiver.ScheduleOf(plan), self: transceiver.OfSensor(id), port: port, owner: owner, random: random,
-		spread: plan.Routing == roster.RoutingSpread, paths: paths{limit: maxRelayPaths}, beaconDue: roster.Never,
+		spread: plan.Routing == roster.RoutingSpread, paths: paths{limit: maxRelayPaths}, beaconDue: roster.Never, timetable: TimetableOf(plan),
 	}
 }
 
 // Due returns when Wake has work to do.
 func (r *Router) Due() roster.Time {
-	due := r.beaconDue
+	due := min(r.beaconDue, r.carrier.due())
 	for i := range r.jobs {
 		if r.jobs[i].unsent == 0 {
 			due = min(due, r.jobs[i].due)
@@ -81,6 +86,7 @@ func (r *Router) Wake(now roster.Time) {
 		r.Broadcast(now, Beacon{})
 	}
 	r.resume(now)
+	r.runTrains(now)
 }
 
 // Introduce has a bare beacon go out by the given time.
@@ -130,6 +136,8 @@ func (r *Router) Hear(now roster.Time, f transceiver.Frame) {
 	r.chargeLinkAck(now)
 	if KindOf(f.Payload) == KindReceipts {
 		r.hearReceipts(now, f)
+	} else if KindOf(f.Payload) == KindWagon {
+		r.hearWagon(now, f)
 	} else if p, ok := r.parts.Add(now, f); ok {
 		r.relay(now, f.From, p)
 	}
@@ -141,6 +149,8 @@ func (r *Router) Sent(now roster.Time, f transceiver.Frame, acknowledged bool) {
 	r.jam.note(now, !acknowledged && f.Airtime == 0)
 	if KindOf(f.Payload) == KindReport {
 		r.sentReport(now, f, acknowledged)
+	} else if KindOf(f.Payload) == KindWagon {
+		r.sentWagon(now, f, acknowledged)
 	} else if !acknowledged {
 		if again, ok := r.neighbours.detour(now, r.plan, r.here(now), f); ok {
 			r.port.Transmit(again)

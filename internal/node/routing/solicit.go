@@ -31,9 +31,13 @@ func (r *Router) Hello(now roster.Time) {
 
 // solicit asks for the beacons of neighbours on the way to a storage node.
 func (r *Router) solicit(now roster.Time, destination int) {
+	r.solicitTowards(now, storagePoint(r.plan, destination).x > r.here(now).x)
+}
+
+func (r *Router) solicitTowards(now roster.Time, eastward bool) {
 	if now.Sub(r.solicited) >= beaconGap && r.Affords(now, Routine) {
 		r.solicited = now
-		r.Broadcast(now, Beacon{Solicit: true, Eastward: storagePoint(r.plan, destination).x > r.here(now).x})
+		r.Broadcast(now, Beacon{Solicit: true, Eastward: eastward})
 	}
 }
 

@@ -35,6 +35,9 @@ var (
 		{to: primary, wait: 0}, {to: nearBackup, wait: alarmWait},
 		{to: nearBackup, plead: true, couriers: routing.Lanes, wait: 2 * alarmWait}, {to: farBackup, wait: receiptWait},
 	}, primaryQuiet[2:])
+	// carriedInstead is for a sensor that nobody answers. Trains take the digest, and
+	// these few sendings only find out whether storage is back.
+	carriedInstead = []step{{to: primary, wait: alarmWait}, {to: primary, wait: 2 * alarmWait}, {to: primary, wait: receiptWait}, {to: nearBackup, wait: receiptWait}}
 
 	// A courier gives up early. The origin names others for as long as it needs them.
 	asCourier    = []step{{to: primary, wait: 2 * alarmWait}, {to: nearBackup, wait: receiptWait}}

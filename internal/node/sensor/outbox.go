@@ -32,6 +32,10 @@ type entry struct {
 	due     roster.Time
 	// refused says that the last of those went to the primary.
 	refused bool
+
+	// trains has the times at which its digest is yet to be carried along the levee, and carried says that it has been.
+	trains  []roster.Time
+	carried bool
 }
 
 type sending struct {
@@ -52,6 +56,9 @@ type outbox struct {
 	// unanswered counts the latest readings in a row that the primary did not
 	// answer directly, and unheard those that no storage node answered.
 	unanswered, unheard int
+	// unreceipted counts the readings since the last receipt, if there has been any.
+	unreceipted   int
+	everReceipted bool
 	// standIn is the backup that has answered last, if any has since a primary did.
 	standIn struct {
 		node  int
@@ -77,7 +84,9 @@ func (s *Sensor) post(now roster.Time, e *entry) {
 		s.evict()
 	}
 	e.steps, e.due = s.schedule(e), now
+	s.bookTrains(now, e)
 	if e.header.HasReading {
+		s.unreceipted++
 		s.unanswered++
 		s.unheard++
 	}
@@ -109,6 +118,9 @@ func (e *entry) worth() int {
 func (o *outbox) due() roster.Time {
 	quick, backlog := roster.Never, roster.Never
 	for _, e := range o.entries {
+		if len(e.trains) > 0 {
+			quick = min(quick, e.trains[0])
+		}
 		if len(e.steps) > 0 {
 			quick = min(quick, e.due)
 		} else {
@@ -126,6 +138,7 @@ func (s *Sensor) resend(now roster.Time) {
 		for len(e.steps) > 0 && e.due <= now {
 			s.takeStep(now, e)
 		}
+		s.boardTrain(now, e)
 		if e.due <= now && (old == nil || e.worth() >= old.worth()) {
 			old = e
 		}
@@ -200,6 +213,9 @@ func (s *Sensor) settle(now roster.Time, e *entry, sent sending, custody bool) {
 		e.custody, e.block, e.steps = true, report.Block{}, nil
 		e.due = now.Add(s.backoff(e))
 		return
+	}
+	if !custody {
+		s.unreceipted, s.everReceipted = 0, true
 	}
 	s.entries = slices.DeleteFunc(s.entries, func(o *entry) bool { return o == e })
 }

@@ -67,6 +67,8 @@ func (s *Sensor) schedule(e *entry) []step {
 		return courierRound
 	case e.asCourier:
 		return asCourier
+	case s.carries(e) && s.unheard >= quietAfter:
+		return carriedInstead
 	case e.alarming && quiet:
 		return hurriedRound
 	case e.alarming:

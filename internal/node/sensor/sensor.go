@@ -87,7 +87,7 @@ func (s *Sensor) Hear(now roster.Time, f transceiver.Frame) {
 	case routing.KindBeacon:
 		s.readInbox()
 		s.readBeacon(now, f)
-	case routing.KindReport:
+	case routing.KindReport, routing.KindWagon:
 		s.readInbox()
 		fallthrough
 	default:
@@ -102,7 +102,7 @@ func (s *Sensor) Sent(now roster.Time, f transceiver.Frame, acknowledged bool) {
 		s.readInbox()
 	}
 	s.router.Sent(now, f, acknowledged)
-	if routing.KindOf(f.Payload) == routing.KindReport { // no other frame has a timer
+	if kind := routing.KindOf(f.Payload); kind == routing.KindReport || kind == routing.KindWagon { // no other frame has a timer
 		s.arm()
 	}
 }
@@ -134,7 +134,7 @@ func (s *Sensor) takeReading(now roster.Time, period roster.Period) {
 	e.header.Value, e.header.HasReading = s.instruments.Measure(period)
 	e.alarming = e.header.Alarming(s.plan)
 	switch b := s.announcement(now, e); {
-	case e.alarming && !s.gauge.flood():
+	case e.alarming && !s.gauge.flood() && s.unheard < quietAfter:
 		s.announce(now, e, b, firstCouriers)
 	case e.alarming || s.router.Affords(now, routing.Own):
 		s.announce(now, e, b, 0)

@@ -80,7 +80,8 @@ type Node struct {
 	unsynced      []pendingSync
 
 	intake
-	radio radioContact
+	radio   radioContact
+	carried carriedDigests
 	// Just after the node has been held up, what it reads may have waited all that time. So
 	// input read before backlogUntil counts as having arrived at backlogDated.
 	backlogDated, backlogUntil steady.Time
@@ -116,6 +117,7 @@ func Open(now roster.Time, o Options) (*Node, error) {
 	news := o.followRevisions()
 	n := &Node{Options: o, gossip: news, ring: o.Keys.Ring(), backups: o.Plan.Backups(o.Index),
 		now: steady.Start, hostNow: now, chain: o.Incarnation, holdings: newHoldings(o.Incarnation), radio: newRadioContact(steady.Start, o.Plan, o.Index)}
+	n.carried = newCarriedDigests()
 	n.segments = segment.NewHolder(segment.Store{Disk: o.Disk})
 	n.forget()
 	for _, s := range o.Plan.Held(o.Index) {
@@ -161,7 +163,7 @@ func (n *Node) arrival() steady.Time {
 
 // Due returns when Tick must next be called.
 func (n *Node) Due() roster.Time {
-	return n.hostNow.Add(max(0, min(n.upkeep.due, n.gossip.Due(), n.intakeDue(), n.hailDue()).Sub(n.now)))
+	return n.hostNow.Add(max(0, min(n.upkeep.due, n.gossip.Due(), n.intakeDue(), n.hailDue(), n.carried.sendAt).Sub(n.now)))
 }
 
 // Tick does the work that has come due.
@@ -169,6 +171,7 @@ func (n *Node) Tick(now roster.Time) {
 	n.advance(now)
 	n.gossip.Tick(n.now)
 	n.tickIntake()
+	n.passOnCarried()
 	n.keepContact()
 	n.tickUpkeep()
 }

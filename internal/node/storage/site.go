@@ -4,6 +4,7 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/node/routing"
 	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/transceiver"
 )
@@ -18,6 +19,7 @@ type Peer interface {
 type Machine interface {
 	Peer
 	Hear(now roster.Time, encoded []byte)
+	Carry(now roster.Time, load []report.Carried)
 	Reached(now roster.Time)
 }
 
@@ -39,6 +41,7 @@ func OpenSite(now roster.Time, o Options, port transceiver.Port, open Opener) (*
 	}
 	var node Machine
 	gateway := routing.NewGateway(o.Plan, o.Index, port, func(now roster.Time, encoded []byte) { node.Hear(now, encoded) })
+	gateway.Unload = func(now roster.Time, load []report.Carried) { node.Carry(now, load) }
 	hailer := routing.NewHailer(gateway, func(now roster.Time) { node.Reached(now) })
 	o.Air, o.Hail = hailer.Acknowledge, hailer.Hail
 	node, err := open(now, o)

@@ -7,6 +7,7 @@ package message
 import (
 	"example.com/levee/api"
 	"example.com/levee/internal/proto/codec"
+	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/segment"
 	"example.com/levee/internal/proto/signedlog"
@@ -54,9 +55,11 @@ type Message struct {
 	Horizon  codec.Signed     `cbor:"10,keyasint,omitempty"`
 	Offer    []Holding        `cbor:"11,keyasint,omitempty"`
 	// Leave asks a primary to begin a new chain, since this one has a backlog that fresh batches would wait behind.
-	Leave     *signedlog.Incarnation `cbor:"12,keyasint,omitempty"`
-	Vitals    *api.Vitals            `cbor:"22,keyasint,omitempty"`
-	Revisions *revision.Note         `cbor:"40,keyasint,omitempty"`
+	Leave *signedlog.Incarnation `cbor:"12,keyasint,omitempty"`
+	// Carried is digests that sensors have brought along the levee, from a node or from a peer.
+	Carried   []report.Carried `cbor:"17,keyasint,omitempty"`
+	Vitals    *api.Vitals      `cbor:"22,keyasint,omitempty"`
+	Revisions *revision.Note   `cbor:"40,keyasint,omitempty"`
 	// The control center moves and checks segments.
 	SegmentRequest *segment.Request `cbor:"30,keyasint,omitempty"`
 	SegmentReply   *segment.Reply   `cbor:"31,keyasint,omitempty"`

@@ -42,6 +42,11 @@ func (s *Storage) Open(now roster.Time, o storage.Options) (_ storage.Machine, e
 // Reached goes past any attacker.
 func (s *Storage) Reached(now roster.Time) { s.honest.node.Reached(now.Add(s.honest.offset)) }
 
+// Carry goes past any attacker, which sees what the node then sends.
+func (s *Storage) Carry(now roster.Time, load []report.Carried) {
+	s.honest.node.Carry(now.Add(s.honest.offset), load)
+}
+
 // SetVitals goes past any attacker.
 func (s *Storage) SetVitals(v api.Vitals) { s.honest.node.SetVitals(v) }
 

@@ -1,0 +1,68 @@
+package control
+
+import (
+	"slices"
+	"time"
+
+	"example.com/levee/internal/node/ledger"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/report"
+	"example.com/levee/internal/proto/roster"
+)
+
+// A digest that has been carried along the levee may come out at any storage node, even in another shard. The first
+// process to see it checks its tag, so junk goes no further. It then goes from peer to peer towards its own shard.
+
+// A node may have so many checked, which is more than an honest one sends.
+const carriedPerSecond, carriedSaved = 128, 10 * time.Second
+
+// terminus takes those digests.
+type terminus struct {
+	plan    *roster.Plan
+	clock   *timekeeping
+	ledger  *ledger.Ledger
+	peers   *peers
+	repeats report.Repeats
+}
+
+func (t *terminus) takeFromNode(node *storageNode, load []report.Carried) {
+	allowed := 0
+	for allowed < len(load) && node.carried.Take(t.clock.Steady(), 1) {
+		allowed++
+	}
+	t.take(nil, load[:allowed])
+}
+
+// take is given the peer that passed them on, or nil.
+func (t *terminus) take(from *peer, load []report.Carried) {
+	now := t.clock.Date()
+	var news []report.Digest
+	for _, c := range load {
+		if d, ok := c.Digest(t.plan, now); ok && !t.repeats.Has(c) && now.Sub(t.plan.TimeOf(d.Slot)).Abs() < ledger.Recent && t.ledger.Vouched(d) {
+			t.repeats.Note(c)
+			news = append(news, d)
+		}
+	}
+	t.ledger.EnterCarried(news)
+	for _, p := range t.peers.all {
+		var onward []report.Carried
+		for _, d := range news {
+			if t.goesTo(p, from, d.Subregion) {
+				onward = append(onward, d.Carried(t.plan))
+			}
+		}
+		for some := range slices.Chunk(onward, carriedPerSecond) {
+			t.peers.out.Send(p.addr, &message.Message{Carried: some})
+		}
+	}
+}
+
+// goesTo reports whether a peer is to be sent a digest from subregion s: if it has a use for it, or is nearer to there.
+// A replica of the sender's own shard has been told with all the others.
+func (t *terminus) goesTo(p, from *peer, s int) bool {
+	distance := func(p *peer) int { return max(0, p.owned.First-s, s-p.owned.Last) }
+	if from != nil && (p.owned == from.owned || p.owned == t.peers.me.owned) {
+		return false
+	}
+	return p.followed.Contains(s) || distance(p) < distance(&t.peers.me)
+}

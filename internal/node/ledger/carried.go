@@ -1,0 +1,265 @@
+package ledger
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/node/danger"
+	"example.com/levee/internal/node/query"
+	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/proto/codec"
+	"example.com/levee/internal/proto/report"
+	"example.com/levee/internal/proto/roster"
+)
+
+// A digest that was carried along the levee is in no log, so it only adds. It is kept apart from the
+// pages and tracks, and never accounts for a slot: where its band is in range it is a gap or a pending entry,
+// and anywhere else the slot stays silent. It is dropped once a log tells the same.
+
+// maxCarriedVersions is enough to show that a sensor gave two.
+const maxCarriedVersions = 2
+
+const reasonCarried = "its digest was carried along the levee, and no storage node is known to hold the reading"
+
+// carriedPage is one subregion's carried digests of one period, in order of time.
+type carriedPage struct {
+	period  roster.Period
+	digests []report.Digest
+	dirty   bool
+}
+
+func carriedKey(s int, p roster.Period) []byte {
+	return binary.BigEndian.AppendUint32(key(tableCarried, s), uint32(p))
+}
+
+// carriedIn returns a subregion's pages of some periods.
+func (d *subregionState) carriedIn(periods run) []carriedPage {
+	from := func(p roster.Period) int {
+		i, _ := slices.BinarySearchFunc(d.carried, p, func(c carriedPage, p roster.Period) int { return cmp.Compare(c.period, p) })
+		return i
+	}
+	first := from(periods.First)
+	return d.carried[first:max(first, from(periods.Last+1))]
+}
+
+// Vouched reports whether a digest bears its sensor's tag.
+func (l *Ledger) Vouched(d report.Digest) bool {
+	return d.Possible(l.plan) && d.Digest(l.ring.For(d.Sensor)) == d
+}
+
+// EnterCarried records carried digests that are Vouched.
+func (l *Ledger) EnterCarried(all []report.Digest) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, d := range all {
+		if !l.concerns(d.Slot) || l.logged(d.Claim) || l.Revoked(d.Sensor) {
+			continue
+		}
+		if versions := l.carriedVersions(d.Slot); len(versions) >= maxCarriedVersions || slices.Contains(versions, d) {
+			continue
+		}
+		sub := l.subregion(d.Subregion)
+		at := len(sub.carriedIn(run{0, d.Period - 1}))
+		if len(sub.carriedIn(run{d.Period, d.Period})) == 0 {
+			sub.carried = slices.Insert(sub.carried, at, carriedPage{period: d.Period})
+		}
+		p := &sub.carried[at]
+		i, _ := slices.BinarySearchFunc(p.digests, d, func(a, b report.Digest) int {
+			return cmp.Or(cmp.Compare(slotKeyOf(l.plan, a.Sensor), slotKeyOf(l.plan, b.Sensor)), cmp.Compare(a.Band, b.Band))
+		})
+		p.digests, p.dirty = slices.Insert(p.digests, i, d), true
+		l.noteNews(d.Claim)
+		l.arrived(d.Claim)
+	}
+	l.listener.flush()
+}
+
+// logged reports whether the logs tell of this version of a slot.
+func (l *Ledger) logged(c report.Claim) bool {
+	p, at, band := l.read(c.Subregion, c.Period), slotKeyOf(l.plan, c.Sensor), l.plan.Scale(c.Sensor).Range(c.Band)
+	return p.missingAt(at, c.Band) >= 0 || slices.ContainsFunc(p.Rows[l.plan.Kind(c.Sensor)].at(at), func(r row) bool { return band.Contains(r.value()) })
+}
+
+// heardOf reports whether the logs tell of any version of a slot that concerns the ledger.
+func (l *Ledger) heardOf(slot roster.Slot) bool {
+	home, member := l.plan.Home(slot.Sensor)
+	return l.subregion(home).Tracks[member].heardIn(run{slot.Period, slot.Period})
+}
+
+// carriedVersions returns those of a slot that concerns the ledger.
+func (l *Ledger) carriedVersions(slot roster.Slot) (versions []report.Digest) {
+	home, _ := l.plan.Home(slot.Sensor)
+	for s := range l.plan.Around(home).All {
+		for _, p := range l.subregion(s).carriedIn(run{slot.Period, slot.Period}) {
+			for _, d := range p.digests {
+				if d.Sensor == slot.Sensor {
+					versions = append(versions, d)
+				}
+			}
+		}
+	}
+	return versions
+}
+
+// eachCarried visits those of a subregion and kind, taken in from < time <= to, that still add something.
+func (l *Ledger) eachCarried(s int, kind roster.Kind, from, to roster.Time, visit func(d report.Digest, taken roster.Time)) {
+	for _, p := range l.subregion(s).carriedIn(run{max(l.floor, l.plan.PeriodAt(from)), l.plan.PeriodAt(to)}) {
+		for _, d := range p.digests {
+			if taken := l.plan.TimeOf(d.Slot); l.plan.Kind(d.Sensor) == kind && from < taken && taken <= to && !l.Revoked(d.Sensor) && !(l.heardOf(d.Slot) && l.logged(d.Claim)) {
+				visit(d, taken)
+			}
+		}
+	}
+}
+
+// readCarried adds to a part what was carried of some periods.
+func (t *partBuilder) readCarried(periods run) {
+	l, s := t.ledger, t.part.Subregion
+	from, to := max(t.From, l.plan.PeriodStart(periods.First)-1), min(t.To, l.plan.PeriodStart(periods.Last+1)-1)
+	for near := range l.plan.Widen(roster.Span{First: s, Last: s}, 2*l.plan.Reach).All {
+		if len(l.subregion(near).carried) == 0 {
+			continue
+		}
+		l.eachCarried(near, t.Kind, from, to, func(d report.Digest, taken roster.Time) {
+			if !t.Filter.Wants(d.Sensor) {
+				return
+			}
+			heard := l.heardOf(d.Slot)
+			if near == s && (heard || len(l.carriedVersions(d.Slot)) > 1) || heard && l.read(s, d.Period).versions(t.Kind, slotKeyOf(l.plan, d.Sensor)) > 0 {
+				t.equivocator = new(d.Sensor)
+			}
+			if band := l.plan.Scales[t.Kind].Range(d.Band); near == s && band.Overlaps(t.Values) {
+				t.listCarried(d, taken, edges(band))
+			}
+		})
+	}
+}
+
+func (t *partBuilder) listCarried(d report.Digest, taken roster.Time, band api.Band) {
+	sensor, at, km := int(d.Sensor), taken.Stamp(), t.ledger.lastKnown(d.Slot)
+	if taken > t.gapsUpTo() {
+		t.answer.Pending = append(t.answer.Pending, api.Pending{Sensor: sensor, Subregion: d.Subregion, Time: at, Band: band, KM: km})
+		return
+	}
+	t.part.WitnessedOnly++
+	t.gaps++
+	t.carried = append(t.carried, d.Slot)
+	t.answer.Gaps = append(t.answer.Gaps, api.Gap{Sensor: sensor, Subregion: d.Subregion, From: at, To: at, Band: &band, KM: km,
+		Cause: api.Undetermined, Reason: reasonCarried})
+}
+
+// cutCarried takes the slots that are listed with their bands out of the part's silences, which are in order of sensor.
+func (t *partBuilder) cutCarried() {
+	if len(t.carried) == 0 {
+		return
+	}
+	slices.SortFunc(t.carried, func(a, b roster.Slot) int {
+		return cmp.Or(cmp.Compare(a.Sensor, b.Sensor), cmp.Compare(a.Period, b.Period))
+	})
+	var left []silence
+	for _, s := range t.silent {
+		i, _ := slices.BinarySearchFunc(t.carried, s.sensor, func(slot roster.Slot, id roster.SensorID) int { return cmp.Compare(slot.Sensor, id) })
+		for ; i < len(t.carried) && t.carried[i].Sensor == s.sensor; i++ {
+			if p := t.carried[i].Period; s.First <= p && p <= s.Last {
+				left, s.First = append(left, silence{s.sensor, run{s.First, p - 1}}), p+1
+			}
+		}
+		left = append(left, s)
+	}
+	t.silent = slices.DeleteFunc(left, func(s silence) bool { return s.First > s.Last })
+}
+
+// appendCarried is AppendHeard for the slots that were only carried. Their sensors have been
+// out of sight, so they are not placed. The subregion's other unheard slots are shared out among them.
+func (l *Ledger) appendCarried(all []danger.Reading, s int, kind roster.Kind, from, to roster.Time) []danger.Reading {
+	first := len(all)
+	l.eachCarried(s, kind, from, to, func(d report.Digest, taken roster.Time) {
+		if !l.heardOf(d.Slot) && (len(all) == first || all[len(all)-1].Taken != taken || all[len(all)-1].Sensor != d.Sensor) {
+			all = append(all, danger.Reading{Taken: taken, Sensor: d.Sensor, Value: l.plan.Scales[kind].Range(d.Band), Carried: true})
+		}
+	})
+	carried := all[first:]
+	if len(carried) == 0 {
+		return all
+	}
+	// Digests are still on their way for the time after the newest.
+	usual, logged := danger.Usual(l.plan, s, kind, carried[len(carried)-1].Taken.Sub(max(from, l.plan.Start))), 0
+	for i := range all[:first] {
+		if r := &all[i]; from < r.Taken && r.Taken <= carried[len(carried)-1].Taken {
+			logged++
+		}
+	}
+	unheard := max(0, int(usual)-logged-len(carried))
+	for i := range carried {
+		carried[i].Among = int32((i+1)*unheard/len(carried) - i*unheard/len(carried))
+	}
+	return all
+}
+
+// LastCarried returns when the newest reading was taken that is known of a subregion only by being carried, or 0.
+func (l *Ledger) LastCarried(s int) roster.Time {
+	for _, p := range slices.Backward(l.subregion(s).carried) {
+		if len(p.digests) > 0 {
+			return l.plan.TimeOf(p.digests[len(p.digests)-1].Slot)
+		}
+	}
+	return 0
+}
+
+// CarriedFor returns the carried digests that bear on an answer about a span.
+func (l *Ledger) CarriedFor(q query.Query, span roster.Span) (all []report.Digest) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	for s := range l.plan.Widen(span, 2*l.plan.Reach).All {
+		l.eachCarried(s, q.Kind, q.From, q.To, func(d report.Digest, _ roster.Time) { all = append(all, d) })
+	}
+	return all
+}
+
+// dropCarried forgets a carried digest, now that a log has told the same.
+func (l *Ledger) dropCarried(c report.Claim) {
+	pages := l.subregion(c.Subregion).carriedIn(run{c.Period, c.Period})
+	for i := range pages {
+		p := &pages[i]
+		before := len(p.digests)
+		p.digests = slices.DeleteFunc(p.digests, func(d report.Digest) bool { return d.Claim == c })
+		p.dirty = p.dirty || len(p.digests) < before
+	}
+}
+
+// saveCarried appends the changes of a subregion's pages, and forgets those that are empty or have expired.
+func (l *Ledger) saveCarried(changes []disk.Change, s int) []disk.Change {
+	sub := l.subregion(s)
+	if len(sub.carried) == 0 {
+		return changes
+	}
+	gone := func(p carriedPage) bool { return len(p.digests) == 0 || p.period < l.floor }
+	for i := range sub.carried {
+		switch p := &sub.carried[i]; {
+		case gone(*p):
+			changes = append(changes, disk.Change{Key: carriedKey(s, p.period), End: carriedKey(s, p.period+1)})
+		case p.dirty:
+			changes, p.dirty = append(changes, disk.Change{Key: carriedKey(s, p.period), Value: codec.Encode(p.digests)}), false
+		}
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	sub.carried = slices.DeleteFunc(sub.carried, gone)
+	return changes
+}
+
+func (l *Ledger) loadCarried(s int) (err error) {
+	sub := l.subregion(s)
+	l.disk.Scan(carriedKey(s, 0), carriedKey(s, roster.MaxPeriods), func(k, blob []byte) bool {
+		p := carriedPage{period: roster.Period(binary.BigEndian.Uint32(k[3:]))}
+		if err = codec.DecodeOwn(blob, &p.digests); err != nil {
+			err = fmt.Errorf("the carried digests of subregion %d are damaged: %w", s, err)
+		}
+		sub.carried = append(sub.carried, p)
+		return err == nil
+	})
+	return err
+}

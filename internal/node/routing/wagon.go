@@ -1,0 +1,111 @@
+package routing
+
+import (
+	"time"
+
+	"example.com/levee/internal/proto/report"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/transceiver"
+)
+
+// Wagon is one frame of a train: digests of alarming readings on their way along the levee.
+type Wagon struct {
+	Train Train
+	Itinerary
+	Load []report.Carried
+}
+
+// Train names a departure. All its wagons pass a place at one time and pick the same relays, so
+// digests gather into full frames, and a copy that a lost link ack has made meets its original.
+type Train struct {
+	Eastward bool
+	Number   int64
+}
+
+// Itinerary is how far digests have got.
+type Itinerary struct {
+	// Stop is the storage node that they are to be shown to next.
+	Stop int
+	// Deliveries counts the connected nodes that have taken them.
+	Deliveries uint8
+}
+
+const (
+	wagonEastward = 1 << 0
+	wagonHeader   = 3
+
+	// WagonLoad is how many digests fit in a frame.
+	WagonLoad = (transceiver.MaxPayload - wagonHeader) / report.CarriedSize
+	// enoughDeliveries ends a journey. With one, a captured node could end it by itself.
+	enoughDeliveries = 2
+	// TrainEvery is the time between trains in each direction.
+	TrainEvery = 4 * time.Second
+)
+
+func (t Train) step() int {
+	if t.Eastward {
+		return 1
+	}
+	return -1
+}
+
+// Timetable says when trains pass. It follows from the plan and GNSS time, so nobody negotiates it.
+type Timetable struct {
+	plan *roster.Plan
+	// perMetre is a little slower than frames travel, so that a late one catches up.
+	perMetre float64
+}
+
+// TimetableOf returns a plan's.
+func TimetableOf(plan *roster.Plan) Timetable {
+	schedule := transceiver.ScheduleOf(plan)
+	return Timetable{plan, (1.5*float64(schedule.WakeTime()) + float64(3*hopTime)) / plan.Range}
+}
+
+// Passes returns when a train leaves the place x metres along the levee.
+func (t Timetable) Passes(train Train, x float64) roster.Time {
+	return t.plan.Start.Add(time.Duration(train.Number)*TrainEvery + time.Duration(float64(train.step())*x*t.perMetre))
+}
+
+// Next returns the first train in a direction that has yet to leave a place.
+func (t Timetable) Next(now roster.Time, eastward bool, x float64) Train {
+	train := Train{Eastward: eastward}
+	train.Number = int64(now.Sub(t.Passes(train, x)) / TrainEvery)
+	if t.Passes(train, x) < now {
+		train.Number++
+	}
+	return train
+}
+
+// Encode returns the payload for at most WagonLoad digests. The train's number and the stop go as their low bytes.
+func (w *Wagon) Encode() []byte {
+	out := make([]byte, 0, wagonHeader+len(w.Load)*report.CarriedSize)
+	out = append(out, wagonLead|flag(wagonEastward, w.Train.Eastward)|w.Deliveries<<1, byte(w.Train.Number), byte(w.Stop))
+	for _, c := range w.Load {
+		out = append(out, c[:]...)
+	}
+	return out
+}
+
+// loadOf returns the digests in a wagon's payload, or none if it is malformed.
+func loadOf(payload []byte) (load []report.Carried) {
+	if KindOf(payload) != KindWagon || len(payload)%report.CarriedSize != wagonHeader || len(payload) > transceiver.MaxPayload {
+		return nil
+	}
+	for rest := payload[wagonHeader:]; len(rest) > 0; rest = rest[report.CarriedSize:] {
+		load = append(load, report.Carried(rest))
+	}
+	return load
+}
+
+// parse reads a wagon that is heard at a time and place.
+func (t Timetable) parse(now roster.Time, x float64, payload []byte) (w Wagon, ok bool) {
+	if w.Load = loadOf(payload); w.Load == nil {
+		return w, false
+	}
+	w.Train, w.Stop = t.Next(now, payload[0]&wagonEastward != 0, x), t.plan.SubregionAt(x)
+	w.Train.Number += int64(int8(payload[1] - byte(w.Train.Number)))
+	w.Stop += int(int8(payload[2] - byte(w.Stop)))
+	w.Deliveries = payload[0] >> 1 & 3
+	return w, true
+}
