@@ -10,8 +10,9 @@ import (
 func (l *Ledger) AppendHeard(all []danger.Reading, s int, kind roster.Kind, from, to roster.Time) []danger.Reading {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
+	places := locator{Ledger: l}
 	for period := max(l.floor, l.plan.PeriodAt(from)); period <= l.plan.PeriodAt(to); period++ {
-		p, start := l.read(s, period), l.plan.PeriodStart(period)
+		p, start := places.page(s, period), l.plan.PeriodStart(period)
 		rs := p.Rows[kind]
 		for i, r := range rs {
 			taken := r.key().taken(start)
@@ -30,7 +31,7 @@ func (l *Ledger) AppendHeard(all []danger.Reading, s int, kind roster.Kind, from
 				continue // a segment of a subregion next door has sensors that the ledger does not follow
 			}
 			reading := danger.Reading{Taken: taken, Sensor: id, Value: l.plan.Scales[kind].Range(p.Notes[i].Band)}
-			if km := l.lastKnown(slot); km != nil {
+			if km := places.lastKnown(slot); km != nil {
 				reading.X, reading.Placed = l.plan.Cell(s, *km), true
 			}
 			all = append(all, reading)

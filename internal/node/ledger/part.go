@@ -19,6 +19,8 @@ const chunkPeriods = 128
 
 // partBuilder gathers one subregion's part of an answer.
 type partBuilder struct {
+	// places is made anew each time that the lock is taken.
+	places locator
 	ledger *Ledger
 	query.Query
 	Standing
@@ -92,6 +94,7 @@ func (l *Ledger) lastPeriod(q *query.Query) roster.Period {
 func (t *partBuilder) readChunk(periods run) (next roster.Period) {
 	t.ledger.mu.RLock()
 	defer t.ledger.mu.RUnlock()
+	t.places = locator{Ledger: t.ledger}
 	t.Facts.Expired = max(t.Facts.Expired, t.ledger.plan.PeriodStart(t.ledger.floor))
 	next = t.readExcerpts(periods)
 	if next == periods.First {
@@ -233,7 +236,7 @@ func (t *partBuilder) readNote(n *note, taken roster.Time) {
 	slot := roster.Slot{Sensor: n.Key.sensor(), Period: t.ledger.plan.PeriodAt(taken)}
 	if taken > t.gapsUpTo() {
 		if inRange && n.missing() {
-			t.answer.Pending = append(t.answer.Pending, api.Pending{Sensor: sensor, Subregion: t.part.Subregion, Time: at, Band: edges(band), KM: t.ledger.lastKnown(slot)})
+			t.answer.Pending = append(t.answer.Pending, api.Pending{Sensor: sensor, Subregion: t.part.Subregion, Time: at, Band: edges(band), KM: t.places.lastKnown(slot)})
 		}
 		return
 	}
@@ -249,7 +252,7 @@ func (t *partBuilder) readNote(n *note, taken roster.Time) {
 		t.gaps++
 	}
 	if inRange || t.AllGaps {
-		gap := api.Gap{Sensor: sensor, Subregion: t.part.Subregion, From: at, To: at, Band: new(edges(band)), KM: t.ledger.lastKnown(slot),
+		gap := api.Gap{Sensor: sensor, Subregion: t.part.Subregion, From: at, To: at, Band: new(edges(band)), KM: t.places.lastKnown(slot),
 			Witnesses: len(n.Witnesses), Recovered: !n.missing(), OutOfRange: !inRange}
 		if gap.Recovered {
 			gap.Value = new(n.Value.Float())
@@ -278,6 +281,7 @@ func (t *partBuilder) listSilences() {
 	}
 	t.ledger.mu.RLock()
 	defer t.ledger.mu.RUnlock()
+	t.places = locator{Ledger: t.ledger}
 	slices.SortStableFunc(t.silent, func(a, b silence) int { return cmp.Compare(a.sensor, b.sensor) })
 	for i := 0; i < len(t.silent); {
 		s := t.silent[i]
@@ -290,6 +294,6 @@ func (t *partBuilder) listSilences() {
 		t.part.Silent += int(s.Last-s.First) + 1
 		t.answer.Gaps = append(t.answer.Gaps, api.Gap{Sensor: int(s.sensor), Subregion: t.part.Subregion,
 			From: at(s.First), To: at(s.Last), Cause: api.Undetermined, Reason: reasonSilent,
-			KM: t.ledger.lastKnown(roster.Slot{Sensor: s.sensor, Period: s.First})})
+			KM: t.places.lastKnown(roster.Slot{Sensor: s.sensor, Period: s.First})})
 	}
 }

@@ -9,9 +9,30 @@ import (
 // lookBack is how many periods known only by their digests are searched for a reading.
 const lookBack = 8
 
+// locator finds where sensors were. It keeps the pages that it has read, since an old one must be decoded, and
+// an outage leaves hundreds of slots that need the same few. So it is good only while its caller holds a lock.
+type locator struct {
+	*Ledger
+	pages map[[2]int]*page
+}
+
+func (l *locator) page(s int, period roster.Period) *page {
+	if p := l.subregion(s).pages[period]; p != nil {
+		return p
+	}
+	key := [2]int{s, int(period)}
+	if l.pages == nil {
+		l.pages = map[[2]int]*page{}
+	}
+	if l.pages[key] == nil {
+		l.pages[key] = l.read(s, period)
+	}
+	return l.pages[key]
+}
+
 // lastKnown returns the km of the sensor's newest delivered reading at or
-// before a slot, or nil if none is near. The caller holds a lock.
-func (l *Ledger) lastKnown(slot roster.Slot) *float64 {
+// before a slot, or nil if none is near.
+func (l *locator) lastKnown(slot roster.Slot) *float64 {
 	home, member := l.plan.Home(slot.Sensor)
 	t := l.subregion(home).Tracks[member]
 	i := sort.Search(len(t), func(i int) bool { return t[i].First.Period > slot.Period }) - 1
@@ -24,7 +45,7 @@ func (l *Ledger) lastKnown(slot roster.Slot) *float64 {
 	newest, at := min(slot.Period, t[i].Last.Period), slotKeyOf(l.plan, slot.Sensor)
 	for period := newest; period >= max(l.floor, newest-lookBack); period-- {
 		for s := range l.plan.Around(home).All {
-			if found := l.read(s, period).Rows[l.plan.Kind(slot.Sensor)].at(at); len(found) > 0 {
+			if found := l.page(s, period).Rows[l.plan.Kind(slot.Sensor)].at(at); len(found) > 0 {
 				return new(l.plan.KM(s, found[0].x()))
 			}
 		}
