@@ -155,6 +155,18 @@ func TestAnEmptyReplicaCatchesUpFromTheLeaderAndLeavesItInPlace(t *testing.T) {
 	}
 }
 
+func TestABatchThatOnlyAFollowerHasGetsThreeCopies(t *testing.T) {
+	b := running(t)
+	r := b.skip(21)
+	b.kill(center(1))
+	b.logOn(center(1), 2).Add(b.signedBy2(signedlog.Head{Incarnation: 1}, b.seal(r)))
+	b.start(center(1), b.disks[center(1)])
+	b.run(b.plan.Lag)
+	if b.expect(b.ask(2), api.Complete, 1, 0); len(b.holding(r)) != 3 {
+		t.Errorf("the reading is on storage %v", b.holding(r))
+	}
+}
+
 func TestANodeThatOneReplicaCannotReachIsLedByTheOther(t *testing.T) {
 	for c := range 2 {
 		b := running(t)

@@ -10,6 +10,7 @@ import (
 	"example.com/levee/internal/proto/catchup"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/report"
+	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/signedlog"
 )
@@ -276,5 +277,123 @@ func TestAPrimaryIsAskedToLeaveItsChainOnlyIfNoReceiptCouldComeSoon(t *testing.T
 		if sent := r.sends(isLeave, func() { r.push(chain[newest]) }); (sent == 1) != tc.asked {
 			t.Errorf("%s: asked is not %v", name, tc.asked)
 		}
+	}
+}
+
+func TestAProcessStopsClaimingANodeHalfADeadlineBeforeItGivesUp(t *testing.T) {
+	r := newRig(t)
+	leads := func() bool {
+		r.peers.tick()
+		return r.peers.me.leads(r.primary)
+	}
+	unheard := leads()
+	r.status(2, message.Status{})
+	r.Begin(r.now(), r.pressure(50, 50), func() {})
+	r.after(r.Plan.Deadline/2 - tellEvery)
+	early := leads()
+	if r.after(tellEvery + ms); unheard || !early || leads() {
+		t.Errorf("it leads before any reply: %v, while one is a little late: %v, and then: %v", unheard, early, leads())
+	}
+}
+
+func TestAFollowerThatLosesItsLeaderWaitsForNothingThatWentWithIt(t *testing.T) {
+	r := newRig(t)
+	r.follow(1, 2)
+	r.Disconnected(r.now(), r.primary.addr)
+	backup := r.claims(1, r.child(root))
+	r.intake.catchUp(backup)
+	early := r.primary.down
+	r.follow()
+	if fetches := r.fetches(func() { r.intake.catchUp(backup) }); early || !r.primary.down || fetches != 1 {
+		t.Errorf("a node with no link is down before: %v, and after: %v; %d fetches go again", early, r.primary.down, fetches)
+	}
+}
+
+// Two processes may each take the other for a node's leader, for a moment.
+func TestNothingThatAPeerHasRelayedIsRelayedAgain(t *testing.T) {
+	r := newRig(t)
+	r.follow(1, 2, 3)
+	r.fromPeer(r.primary.relay(&message.Message{Push: r.child(root)}))
+	for _, m := range []*message.Message{{Probe: &message.Probe{}}, {Stored: &message.Stored{Log: r.sub.data.Log}},
+		{Receipts: &message.Receipts{Peer: 2}}, {Vitals: &api.Vitals{}}} {
+		r.fromPeer(r.layout.node(1).relay(m))
+	}
+	r.after(usualSpacing)
+	if r.probes.tick(); len(r.sent)+len(r.told) > 0 || len(r.sub.data.Vector()) != 1 {
+		t.Errorf("it sends %+v and %+v, and holds %v", r.sent, r.told, r.sub.data.Vector())
+	}
+}
+
+func TestAFollowerTakesAPushOnlyFromTheLeader(t *testing.T) {
+	r := newRig(t)
+	r.follow(2)
+	if r.push(r.child(root)); len(r.sub.data.Vector())+len(r.sent)+len(r.told) > 0 {
+		t.Error("it takes the node's own, or passes that on")
+	}
+}
+
+func TestWhatALeaderPassesToItsPeers(t *testing.T) {
+	r := newRig(t)
+	pushed := r.child(root)
+	for i, step := range []struct {
+		do     func()
+		passed int
+	}{
+		{func() { r.push(pushed) }, 1},
+		{func() { r.push(pushed) }, 1}, // the last leader may not have passed it on
+		{func() { r.brings(1, r.child(pushed.Head)) }, 1},
+		{func() { r.tell(2, message.Message{Stored: &message.Stored{Log: r.sub.office.Log}}) }, 1},
+		{func() { r.tell(2, message.Message{Vitals: &api.Vitals{}}) }, 1},
+		{func() { r.Connected(r.now(), message.ControlAddr(1)) }, 1}, // the vitals again
+		{func() { r.sub.holders[0].data.Ration.Spend(r.steady(), 1<<30); r.push(pushed) }, 0},
+	} {
+		if step.do(); len(r.relayed()) != step.passed {
+			t.Errorf("step %d: it does not pass on %d messages", i, step.passed)
+		}
+	}
+}
+
+func TestAFollowerPutsOffBatchesFromALeaderThatHasOtherRevisions(t *testing.T) {
+	r := newRevisedRig(t)
+	r.agree(0, 2)
+	r.follow(2)
+	b := r.child(root)
+	for _, agreed := range []bool{false, true} {
+		if r.fromPeer(r.primary.relay(&message.Message{Push: b})); r.sub.data.Has(b.Head) != agreed {
+			t.Errorf("taken is not %v", agreed)
+		}
+		r.fromPeer(&message.Message{Revisions: &revision.Note{Digest: r.Revisions.State().Digest}})
+	}
+}
+
+func TestAnAuditIsSharedWithItsRecordsAndWhatItLeftButNotByAWrongClock(t *testing.T) {
+	r := newRig(t)
+	shared := func() (all []*message.Audited) {
+		for _, m := range r.told {
+			if m.Audited != nil {
+				all = append(all, m.Audited)
+			}
+		}
+		return all
+	}
+	late := readingOf(21, 7)
+	r.log(readingOf(21, 59))
+	r.auditor.audit(r.sub)
+	r.log(late)
+	r.answerAll(hideAll)
+	want := message.Audited{Subregion: 2, To: r.now(), Late: r.Plan.TimeOf(late.Slot), Records: r.sub.office.Vector()[0]}
+	r.setClock(r.now().Add(r.Plan.Lag), time.Hour)
+	r.auditor.audit(r.sub)
+	if asked := r.answerAll(); len(asked) == 0 || len(shared()) != 1 || *shared()[0] != want {
+		t.Errorf("it tells of %d audits, the first as %+v", len(shared()), shared()[0])
+	}
+}
+
+func TestAPeersRecordIsConfirmedOnlyOnceItIsOnThisDisk(t *testing.T) {
+	r := newRig(t)
+	r.fromPeer(&message.Message{Push: r.record(root)})
+	early := len(r.told)
+	if r.Synced(r.now(), r.office.syncs); early > 0 || len(r.told) != 1 || !slices.Equal(r.pushedTo(), []int{1, 2, 3}) {
+		t.Errorf("it says %d things before the sync and %d after, or leaves a holder out", early, len(r.told))
 	}
 }
