@@ -19,6 +19,7 @@ import (
 
 // The outage study varies the scenario tower-down, and times the recovery.
 const (
+	outageSubregions = 11
 	// It asks about the outage's own window every askEvery, for up to giveUpAfter.
 	askEvery    = 10 * time.Second
 	giveUpAfter = 45 * time.Minute
@@ -56,7 +57,7 @@ func (all Outages) Run(ctx context.Context, workers int) error {
 }
 
 func (o *Outage) run(ctx context.Context) error {
-	sc, err := scenario.Load("tower-down", scenario.Overrides{Seed: &o.Seed, Set: []string{"backhaul=" + o.Backhaul, "queries.rate=0"}})
+	sc, err := scenario.Load("tower-down", scenario.Overrides{Subregions: outageSubregions, Seed: &o.Seed, Set: []string{"backhaul=" + o.Backhaul, "queries.rate=0"}})
 	if err != nil {
 		return err
 	}

@@ -55,9 +55,6 @@ func (in *intake) takePush(leader *peer, node *storageNode, b *signedlog.Batch) 
 	if source == nil || b.Log.Office || h != h.sub.holders[0] {
 		return
 	}
-	if leader == nil && node.leader != nil {
-		return // its leader has been sent it too, and a cheat must not use its ration at each replica
-	}
 	if leader == nil {
 		in.replicator.clearWay(h.sub, b)
 	}

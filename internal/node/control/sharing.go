@@ -29,7 +29,8 @@ func (sh *sharer) source(p *peer, log signedlog.Log) (*catchup.Source, *subregio
 	if p.sources[log] == nil {
 		p.sources[log] = &catchup.Source{Archive: sub.office}
 		if !log.Office {
-			p.sources[log] = &catchup.Source{Archive: sub.data, Admit: sh.pinner.guardPeer(sub)}
+			// It shares the primary's ration, or a cheat could spend one at each replica.
+			p.sources[log] = &catchup.Source{Archive: sub.data, Ration: sub.holders[0].data.Ration, Admit: sh.pinner.guardPeer(sub)}
 		}
 	}
 	return p.sources[log], sub

@@ -1,6 +1,7 @@
 package storage_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -42,8 +43,8 @@ func TestANodeThatIsCutOffLogsEachReadingOnceAndGivesNoReceipt(t *testing.T) {
 		r.wait(time.Minute)
 		r.sync()
 	}
-	if r.requireAll(r.backlog(), want); len(r.receipts) > 0 {
-		t.Errorf("it gave receipts: %v", r.receipts)
+	if r.requireAll(r.backlog(), want); len(r.receipts) != 10 || slices.ContainsFunc(r.receipts, func(x report.Receipt) bool { return !x.Custody || x.Slot != own.Slot }) {
+		t.Errorf("each sending of its own ordinary readings should have a custody note, and nothing else: %v", r.receipts)
 	}
 	if r.confirm(r.log(own)); r.backupOf(own) < 0 {
 		t.Error("sent again after the outage, the reading gets no receipt")

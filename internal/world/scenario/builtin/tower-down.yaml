@@ -1,6 +1,5 @@
 extends: storm
 description: In a storm, five neighbouring storage nodes lose their backhaul for ten minutes, and a flood rises among them.
-layout: {subregions: 11}
 deployment: {backhaul: storm-cellular}
 values:
   floods:

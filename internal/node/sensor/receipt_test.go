@@ -1,0 +1,54 @@
+package sensor_test
+
+import (
+	"testing"
+
+	"example.com/levee/internal/node/routing"
+	"example.com/levee/internal/node/sensor"
+	"example.com/levee/internal/proto/keys"
+	"example.com/levee/internal/proto/report"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/transceiver"
+)
+
+// A primary answers every sending that it hears with its own custody note, and no backup answers at all.
+func TestAPrimarysCustodyNoteQuietsOnlyASensorThatNobodyElseAnswers(t *testing.T) {
+	plan, err := roster.NewPlan(roster.DefaultConfig(start, 4))
+	if err != nil {
+		t.Fatal(err)
+	}
+	const id, periods = roster.SensorID(5), 12
+	authority := keys.Authority{}
+	// unsettled says which readings a later report lists as held by no storage node.
+	unsettled := func(noteBy int) (listed [periods + 1]bool) {
+		b := &bench{}
+		s := sensor.New(plan, id, authority.Sensor(plan, id), b, b, 1)
+		s.Wake(start)
+		for read := 0; b.wake < plan.PeriodStart(periods); {
+			now := b.wake
+			for s.Wake(now); read < len(b.sent); read++ {
+				encoded, _ := routing.ReportStart(b.sent[read].Payload)
+				r, err := report.Parse(plan, encoded)
+				if err != nil {
+					continue
+				}
+				for _, claim := range r.Earlier {
+					listed[claim.Period] = true
+				}
+				sent := report.IDOf(encoded)
+				note := routing.Stub{Ref: routing.RefOf(sent), Custody: true, Tag: sent.CustodyTag(authority.Storage(noteBy).Ring().For(id))}
+				s.Hear(now, transceiver.Frame{From: transceiver.OfStorage(0), To: transceiver.OfSensor(id), Payload: routing.Receipts{Stubs: []routing.Stub{note}}.Encode()})
+			}
+		}
+		return listed
+	}
+	noted, forged := unsettled(0), unsettled(3)
+	if !noted[0] {
+		t.Error("the first reading was left with the primary, though a backup might have taken it")
+	}
+	for p := 3; p < periods-1; p++ {
+		if noted[p] || !forged[p] {
+			t.Errorf("reading %d is unsettled with its primary's note: %v, and with a stranger's: %v", p, noted[p], forged[p])
+		}
+	}
+}
