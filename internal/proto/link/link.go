@@ -201,7 +201,7 @@ func (e *End) pingAt(s *session) steady.Time {
 }
 
 func (e *End) launch(now steady.Time, s *session, p *sentPacket) {
-	s.sent.launch(now, p, 2*(s.sent.flying+p.size()) >= e.window.bytes)
+	s.sent.launch(now, p, 2*(e.flying()+p.size()) >= e.window.bytes)
 	e.window.pace(now, p.size(), s.sent.trip.mean)
 	e.transmit(now, s, p)
 }
