@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -72,13 +73,16 @@ var plants = []plant{
 	}},
 	{"clock/nothing-is-agreed", "old readings expire", []edit{{"node/control/expiry.go", "x.plan.PeriodAt(x.agreement.time.Add(", "x.plan.PeriodAt(x.plan.Start.Add("}}},
 
-	{"replication/rival-branch-refused", "recovery", []edit{
-		{"proto/signedlog/archive.go", "case !b.Genuine(a.public):", "case !b.Genuine(a.public), b.Head.Seq <= a.Vector().Of(b.Head.Incarnation).Seq:"},
-	}},
 	{"replication/receipt-before-own-sync", "follows syncs", []edit{{"node/storage/receipts.go", "f.ticket <= n.synced && ", ""}}},
 	{"replication/backup-replies-before-sync", "follows syncs", []edit{
-		{"node/storage/copies.go", "n.sync(from, confirm)", "confirm()\nn.sync(from, nil)"},
+		{"node/storage/copies.go", "n.sync(c, func() { n.Out.Send(to, &message.Message{Stored: stored}) })", "n.Out.Send(to, &message.Message{Stored: stored})\nn.sync(c, nil)"},
 	}},
+
+	{"link/follower-gets-the-last-reply", "down or cut off", []edit{
+		{"node/control/links.go", "l.probes.asked(1)", "l.probes.asked(1)\nif node.answering && !node.down {\nl.answerAsk(node, fresh.Ask{Who: from.addr.Index, Token: uint64(p.Serial) << 32}, l.clock.Now())\n}"},
+	}},
+	{"link/leader-passes-on-no-claims", "promise", []edit{{"node/control/links.go", "node.chain, node.holdings\n", "node.chain, nil\n"}}},
+	{"link/leader-hides-trouble", "down or cut off", []edit{{"node/control/links.go", "Trouble: node.trouble, ", ""}}},
 
 	{"sealing/deleted-unchecked", "recovery", []edit{{"node/control/sealing.go", "return need == ledger.Unsealed", "return need == ledger.Unsealed && len(b.Entries) > 1"}}},
 	{"sealing/missing-readings-dropped", "promise", []edit{
@@ -92,10 +96,10 @@ var plants = []plant{
 	{"recovery/incarnation-reused", "honest node", []edit{{"node/storage/node.go", "n := &Node{Options: o,", "o.Incarnation = 1\nn := &Node{Options: o,"}}},
 	// Storage and control each guard against this one, so both guards must go.
 	{"recovery/signs-before-catching-up", "honest node", []edit{
-		{"node/storage/answer.go", "if !c.Agrees(q, n.Incarnation) {", "if false {"},
-		{"node/control/holder.go", "return tip.Incarnation != h.node.incarnation &&", "return false &&"},
+		{"node/storage/answer.go", "if !c.Agrees(q, n.chain) {", "if false {"},
+		{"node/control/holder.go", "return tip.Incarnation != h.node.chain &&", "return false &&"},
 	}},
-	{"recovery/backups-never-catch-up", "recovery", []edit{{"node/storage/copies.go", "if n.stalled(from) {", "if n.stalled(from) || c.Log.Subregion != n.Index {"}}},
+	{"recovery/backups-never-catch-up", "recovery", []edit{{"node/storage/copies.go", "if n.stalled(c) {", "if n.stalled(c) || c.Log.Subregion != n.Index {"}}},
 	{"recovery/holes-go-unseen", "a whole store", []edit{
 		{"platform/disk/pebbledisk/numbering.go", "case !began:", "case len(numbers) > 0:\nreturn numbers[len(numbers)-1], nil\ncase !began:"},
 	}},
@@ -103,25 +107,57 @@ var plants = []plant{
 	{"recovery/records-not-replayed", "are kept", []edit{{"node/control/checkpoint.go", "sub.office.Since(nil)", "sub.office.Since(sub.office.Vector())"}}},
 }
 
+// narrowPlants show only within one round trip, or once a second guard has gone too, so the
+// campaign does not find them. Their caughtBy is the package and the name of a test that must fail.
+var narrowPlants = []plant{
+	{"replication/rival-branch-refused", "node/control TestEveryBranchOutlivesARollingReplacementOfDisks", []edit{
+		{"proto/signedlog/archive.go", "case !b.Genuine(a.public):", "case !b.Genuine(a.public), b.Head.Seq <= a.Vector().Of(b.Head.Incarnation).Seq:"},
+	}},
+	{"link/follower-joins-a-probe-on-its-way", "run/sim TestNoReplicaReliesOnAReplyThatWasAlreadyOnItsWay", []edit{
+		{"node/control/fresh/probes.go", "return answered.round,", "for _, a := range p.asks {\nif a.Who >= 0 {\nserved = append(served, a.Ask)\n}\n}\nreturn answered.round,"},
+	}},
+	{"link/receipt-before-naming", "node/storage TestABatchIsNamedOnceABackupConfirmsItOrAfterTwoSeconds", []edit{
+		{"node/storage/receipts.go", "n.now.Add(secondShareWait), 0\n\t\t\tn.name(n.flights[:i+1])", "n.now.Add(secondShareWait), 0\n_ = i"},
+	}},
+}
+
 // TestPlantedBugsAreCaught runs the campaign on each bug, until a seed breaks
 // the expected rule that passes without the bug.
 func TestPlantedBugsAreCaught(t *testing.T) {
+	const seeds = 200
 	for _, p := range plants {
 		t.Run(p.name, func(t *testing.T) {
-			out, err := exec.CommandContext(t.Context(), p.build(t), "campaign", "--seeds", "200", "--stop-after", "3", "--json").Output()
-			var report Report
-			if json.Unmarshal(out, &report) != nil {
-				t.Fatalf("%v: %s", err, out)
-			}
-			for _, failed := range report.Failed {
-				for _, v := range failed.Violations {
-					if strings.Contains(string(v.Rule), p.caughtBy) && passesUnplanted(t, failed.Seed) {
-						t.Logf("seed %d breaks %q", failed.Seed, v.Rule)
-						return
+			binary := p.build(t, "../../../cmd/levee", "build")
+			for next := 1; next <= seeds; {
+				out, err := exec.CommandContext(t.Context(), binary, "campaign", "--seed", fmt.Sprint(next), "--seeds", fmt.Sprint(seeds+1-next), "--stop-after", "1", "--json").Output()
+				var report Report
+				if json.Unmarshal(out, &report) != nil {
+					t.Fatalf("%v: %s", err, out)
+				}
+				for _, failed := range report.Failed {
+					for _, v := range failed.Violations {
+						caught := strings.Contains(string(v.Rule), p.caughtBy) && passesUnplanted(t, failed.Seed)
+						if t.Logf("seed %d breaks %q", failed.Seed, v.Rule); caught {
+							return
+						}
 					}
 				}
+				next += report.Seeds
 			}
-			t.Errorf("no seed broke %q:\n%v", p.caughtBy, &report)
+			t.Errorf("no seed broke %q", p.caughtBy)
+		})
+	}
+}
+
+func TestPlantedBugsThatNeedTheirMomentAreCaught(t *testing.T) {
+	for _, p := range narrowPlants {
+		t.Run(p.name, func(t *testing.T) {
+			pkg, name, _ := strings.Cut(p.caughtBy, " ")
+			test := exec.CommandContext(t.Context(), p.build(t, "../../"+pkg, "test", "-c"), "-test.run", "^"+name+"$")
+			test.Dir = t.TempDir() // a property test saves its counterexample there
+			if out, _ := test.CombinedOutput(); !strings.Contains(string(out), "--- FAIL: "+name) {
+				t.Errorf("%s did not fail: %s", name, out)
+			}
 		})
 	}
 }
@@ -149,15 +185,15 @@ func (e edit) apply(t *testing.T) (string, []byte) {
 }
 
 func TestPlantsFitTheCode(t *testing.T) {
-	for _, p := range plants {
+	for _, p := range slices.Concat(plants, narrowPlants) {
 		for _, e := range p.edits {
 			e.apply(t)
 		}
 	}
 }
 
-// build returns the path of a levee with the bug in it.
-func (p plant) build(t *testing.T) string {
+// build returns the path of what a go command makes of a package, with the bug in it.
+func (p plant) build(t *testing.T, pkg string, command ...string) string {
 	must := func(err error) {
 		t.Helper()
 		if err != nil {
@@ -170,11 +206,11 @@ func (p plant) build(t *testing.T) string {
 		patches[source] = filepath.Join(dir, fmt.Sprint(i, ".go"))
 		must(os.WriteFile(patches[source], text, 0o600))
 	}
-	overlay, binary := filepath.Join(dir, "overlay.json"), filepath.Join(dir, "levee")
+	overlay, binary := filepath.Join(dir, "overlay.json"), filepath.Join(dir, "planted")
 	replace, err := json.Marshal(map[string]any{"Replace": patches})
 	must(err)
 	must(os.WriteFile(overlay, replace, 0o600))
-	if out, err := exec.CommandContext(t.Context(), "go", "build", "-overlay", overlay, "-o", binary, "../../../cmd/levee").CombinedOutput(); err != nil {
+	if out, err := exec.CommandContext(t.Context(), "go", append(command, "-overlay", overlay, "-o", binary, pkg)...).CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}
 	return binary

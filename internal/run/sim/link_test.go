@@ -68,6 +68,29 @@ faults: [{what: %s, who: control 0, at: 20s, for: 10s}, {what: %[1]s, who: contr
 	}
 }
 
+// Queries keep probes on their way. For 300 ms after the pause, replies that left before it are still arriving.
+func TestNoReplicaReliesOnAReplyThatWasAlreadyOnItsWay(t *testing.T) {
+	t.Parallel()
+	const pause = 20 * time.Second
+	for replica := range 2 {
+		s, answered := tell(t, "deployment: {backhaul: satellite}\nfaults: [{what: pause, who: storage 1, at: 20s}]"), 0
+		for at := pause - 2*time.Second + time.Millisecond; at < pause+300*time.Millisecond; at += 50 * time.Millisecond {
+			s.runUntil(at)
+			s.SendTo(replica, api.Query{Kind: "pressure", Subregions: []int{struck}, Last: time.Minute}, func(x *loadgen.Exchange) {
+				if at > pause {
+					answered++
+				}
+				if unavailable := x.Answer.Label == api.Unavailable; at > pause && !unavailable || at < pause-time.Second && unavailable {
+					t.Errorf("replica %d, asked at %v: %s", replica, at, x.Answer.Label)
+				}
+			})
+		}
+		if s.runUntil(pause + 5*time.Second); answered == 0 {
+			t.Error("no query was answered after the pause")
+		}
+	}
+}
+
 // The link is so narrow that one reply to a fetch outlasts the fetch's timeout.
 func TestFreshReadingsPassABacklog(t *testing.T) {
 	t.Parallel()
