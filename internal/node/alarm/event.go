@@ -32,6 +32,8 @@ type Finding struct {
 	KM api.KMRange `cbor:",omitzero"`
 	// Sequel marks the aftermath of what an open episode has shown. It keeps that open, and asks nothing.
 	Sequel bool `cbor:",omitempty"`
+	// Carried says that alarming readings of a subregion whose node is out still come along the levee.
+	Carried bool `cbor:",omitempty"`
 	Extent
 }
 

@@ -179,10 +179,22 @@ func (in Incident) Alarm() api.Alarm {
 	if len(a.Subregions) > 1 {
 		a.Reason += fmt.Sprintf(" In all, %d subregions are affected.", len(a.Subregions))
 	}
-	if in.neighboursDown() {
+	if heard := in.carried(); len(heard) > 0 {
+		a.Reason += fmt.Sprintf(" Alarming readings from subregions %v are still heard, carried along the levee by radio. Other readings are not.", heard)
+	} else if in.neighboursDown() {
 		a.Reason += " Where neighbours are down together, it is not known whether their sensors still report."
 	}
 	return a
+}
+
+// carried returns the subregions whose nodes are out, and whose alarming readings come along the levee.
+func (in Incident) carried() (subregions api.Subregions) {
+	for i := range in {
+		if slices.ContainsFunc(in[i].Standing, func(f Finding) bool { return f.Carried }) {
+			subregions = append(subregions, in[i].Subregion)
+		}
+	}
+	return sortedSet(subregions)
 }
 
 // neighboursDown reports whether two storage nodes side by side are down now.

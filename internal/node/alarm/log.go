@@ -114,7 +114,7 @@ func (l *Log) Raise(now roster.Time, f Finding) *Event {
 		l.said[key] = said
 	case now.Sub(said.at).Abs() < restateAfter:
 		return nil
-	case f.exceeds(said.Extent) || open != nil && f != said.Finding && open.outgrownBy(f):
+	case f.exceeds(said.Extent) || f.Carried != said.Carried || open != nil && f != said.Finding && open.outgrownBy(f):
 		said.wait = restateAfter
 	case open != nil && f != said.Finding && now.Sub(said.at).Abs() >= said.wait:
 		said.wait = min(2*said.wait, maxRestateWait)

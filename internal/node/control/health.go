@@ -58,6 +58,9 @@ type watcher struct {
 	controls map[int]*health
 }
 
+// stillHeardFor outlasts a digest's longest journey along the levee.
+const stillHeardFor = 5 * time.Minute
+
 // watchNode raises an alarm while a subregion's storage node is down or impaired.
 func (w *watcher) watchNode(sub *subregion) {
 	now, facts := w.clock.Now(), w.assessor.facts(sub)
@@ -76,7 +79,7 @@ func (w *watcher) watchNode(sub *subregion) {
 	case sub.health.well:
 		w.closeOutage(sub)
 	case sub.health.outFor(now, patience) && (state == availability.Down || state == availability.Impaired):
-		w.office.raise(sub, alarm.Finding{Kind: api.NodeDown, Extent: alarm.Extent{Level: level},
+		w.office.raise(sub, alarm.Finding{Kind: api.NodeDown, Extent: alarm.Extent{Level: level}, Carried: now.Sub(w.ledger.LastCarried(sub.index)) < stillHeardFor,
 			Reason: fmt.Sprintf("Subregion %d is unavailable: %s.", sub.index, facts.Explain(cause, sub.index))})
 	}
 }

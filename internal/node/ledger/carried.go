@@ -139,7 +139,7 @@ func (t *partBuilder) readCarried(periods run) {
 }
 
 func (t *partBuilder) listCarried(d report.Digest, taken roster.Time, band api.Band) {
-	sensor, at, km := int(d.Sensor), taken.Stamp(), t.ledger.lastKnown(d.Slot)
+	sensor, at, km := int(d.Sensor), taken.Stamp(), t.places.lastKnown(d.Slot)
 	if taken > t.gapsUpTo() {
 		t.answer.Pending = append(t.answer.Pending, api.Pending{Sensor: sensor, Subregion: d.Subregion, Time: at, Band: band, KM: km})
 		return

@@ -151,7 +151,7 @@ func (m *capturedSensor) courierReport(subregion int) report.Report {
 }
 
 // flood sends the next burst if one is due: an authentic report, a spoofed
-// one, a solicitation or noise.
+// one, a solicitation or noise. A wagon of junk goes with each.
 func (m *capturedSensor) flood() {
 	i := slices.IndexFunc(m.attacks, func(p *activeAttack) bool { return p.Kind == Flood && p.From <= m.now && m.now < p.Until })
 	if i < 0 {
@@ -166,6 +166,7 @@ func (m *capturedSensor) flood() {
 	if !p.active(m.now) {
 		return
 	}
+	m.floodTrain()
 	switch pick := m.draw() % 4; {
 	case pick == 0:
 		r := m.courierReport(p.Subregion)

@@ -88,6 +88,8 @@ func (m *capturedSensor) Hear(now roster.Time, f transceiver.Frame) {
 		if parcel, whole := m.parts.Add(now, f); whole && m.passes(f.From, &parcel) {
 			m.forward(f.From, parcel)
 		}
+	case routing.KindWagon:
+		m.hearWagon(f)
 	case routing.KindBeacon:
 		if b, err := routing.ParseBeacon(m.Plan, now, f); err == nil && b.HasDigest && m.overhear(&b) {
 			f.Payload = b.Encode(m.Plan)

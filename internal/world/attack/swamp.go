@@ -63,8 +63,13 @@ func (t *capturedStorage) flood() {
 
 	shares, receipts := slices.Repeat([]keys.Tag{1 << 63}, junkReports), make([]report.Receipt, junkReports)
 	empty := signedlog.Sign(t.own.Signer, signedlog.Contents{Log: junk.Log, Parent: signedlog.Head{Incarnation: batch.Head.Incarnation + 1}})
+	var carried []report.Carried
+	for i := range junkReports {
+		carried = append(carried, junkDigest(t.Plan, t.now, backups[i%len(backups)], luck.With(uint64(i))))
+	}
 	for _, to := range message.Controls(t.Plan.ControlsOf(t.index)) {
 		t.outlets.Out.Send(to, &message.Message{Push: batch})
+		t.outlets.Out.Send(to, &message.Message{Carried: carried})
 		for _, s := range backups {
 			t.outlets.Out.Send(to, &message.Message{Stored: &message.Stored{Log: signedlog.Log{Subregion: s}, Peer: s, Shares: shares}})
 			t.outlets.Out.Send(to, &message.Message{Receipts: &message.Receipts{Peer: s, List: receipts}})
