@@ -1,0 +1,103 @@
+package ledger_test
+
+import (
+	"testing"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/node/availability"
+	"example.com/levee/internal/node/ledger"
+	"example.com/levee/internal/node/query"
+	"example.com/levee/internal/proto/keys"
+	"example.com/levee/internal/proto/report"
+	"example.com/levee/internal/proto/roster"
+)
+
+func (a *account) carry(of ledger.Verified) report.Digest {
+	d := of.Claim(a.plan).Digest(keys.Authority{}.Ring().For(of.Sensor))
+	a.EnterCarried([]report.Digest{d})
+	return d
+}
+
+// allBut enters every pressure reading of the first ten periods, as calm, but one sensor's of period 5.
+func (a *account) allBut(missing roster.SensorID) {
+	for home := 1; home <= 4; home++ {
+		for _, id := range a.plan.Members(home)[:50] {
+			for p := range roster.Period(10) {
+				if id != missing || p != 5 {
+					a.enter(reading(id, p, home, 400))
+				}
+			}
+		}
+	}
+}
+
+func (a *account) pressures(s int, values roster.Range) *api.Answer {
+	answer := new(api.Answer)
+	a.AppendPart(answer, query.Query{Kind: roster.Pressure, Values: values, To: a.plan.PeriodStart(10) - 1, Watermark: a.now}, s, ledger.Standing{Facts: availability.Sound()})
+	return answer
+}
+
+func TestACarriedDigestOnlyAdds(t *testing.T) {
+	a := newAccount(t)
+	id, high, low := a.id+1, roster.Range{Min: 801, Max: roster.MaxValue}, roster.Range{Max: 500}
+	a.allBut(id)
+	d := a.carry(reading(id, 5, 2, 900))
+	if d.Band++; a.Vouched(d) {
+		t.Error("a digest whose band was changed is vouched for")
+	}
+	for range 2 {
+		if got := a.pressures(2, high); got.Label != api.GapsExplained || len(got.Gaps) != 1 || got.Gaps[0].Band == nil || got.Subregions[0].Silent != 0 {
+			t.Errorf("in range, it is not one gap with its band: %+v", got)
+		}
+		// A logged digest would settle both of these.
+		for _, got := range []*api.Answer{a.pressures(2, low), a.pressures(3, high)} {
+			if got.Label != api.GapsExplained || got.Subregions[0].Silent != 1 {
+				t.Errorf("its slot is no longer silent: %+v", got.Subregions)
+			}
+		}
+		a.restart()
+	}
+	a.enter(reading(id, 5, 2, 900))
+	for range 2 {
+		if got := a.pressures(2, high); got.Label != api.Complete || len(got.Readings) != 1 || a.LastCarried(2) != 0 {
+			t.Errorf("once the reading is logged: %+v", got)
+		}
+		a.restart()
+	}
+}
+
+func TestACarriedSecondVersionIsSuspect(t *testing.T) {
+	for _, loggedIn := range []int{2, 3} {
+		for _, carriedFirst := range []bool{true, false} {
+			a := newAccount(t)
+			id := a.id + 1
+			a.allBut(id)
+			if carriedFirst {
+				a.carry(reading(id, 5, 2, 900))
+			}
+			a.enter(reading(id, 5, loggedIn, 400))
+			a.carry(reading(id, 5, 2, 900))
+			for _, s := range []int{2, loggedIn} {
+				if got := a.pressures(s, roster.Range{Max: 500}); got.Label != api.Suspect {
+					t.Errorf("logged in %d, carried first %v: subregion %d is %s", loggedIn, carriedFirst, s, got.Label)
+				}
+			}
+		}
+	}
+}
+
+// Counted alone, a few carried readings would be all of their subregion's.
+func TestCarriedReadingsBringTheUnheardWithThem(t *testing.T) {
+	a := newAccount(t)
+	for i := range roster.SensorID(5) {
+		a.carry(reading(a.id+1+2*i, 5, 2, 900))
+		a.carry(reading(a.id+1+2*i, 6, 2, 900))
+	}
+	heard, among := a.AppendHeard(nil, 2, roster.Pressure, a.plan.PeriodStart(5)-1, a.plan.PeriodStart(7)-1), 0
+	for _, r := range heard {
+		among += int(r.Among)
+	}
+	if len(heard) != 10 || among < 30 || among > 40 {
+		t.Errorf("%d of the 50 readings are heard, among %d others", len(heard), among)
+	}
+}
