@@ -1,9 +1,12 @@
 package control
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
+	"example.com/levee/api"
+	"example.com/levee/internal/node/alarm"
 	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/report"
@@ -65,4 +68,24 @@ func (t *terminus) goesTo(p, from *peer, s int) bool {
 		return false
 	}
 	return p.followed.Contains(s) || distance(p) < distance(&t.peers.me)
+}
+
+// stillHeardFor outlasts a digest's longest journey.
+const stillHeardFor = 5 * time.Minute
+
+// stillHeard reports whether a subregion's alarming readings have lately come along the levee.
+func (w *watcher) stillHeard(sub *subregion) bool {
+	return w.clock.Now().Sub(w.ledger.LastCarried(sub.index)) < stillHeardFor
+}
+
+// restateHeard keeps that up to date in an outage's alarm, while the process reaches too few nodes to judge them.
+func (w *watcher) restateHeard(sub *subregion) {
+	open := cmp.Or(sub.alarms.Standing(api.NodeDown, ""), sub.alarms.Standing(alarm.Isolation, ""))
+	if open == nil || w.ledger.LastCarried(sub.index) == 0 {
+		return
+	}
+	if f := open.LastRaise("").Finding; f.Carried != w.stillHeard(sub) {
+		f.Carried = !f.Carried
+		w.office.raise(sub, f)
+	}
 }

@@ -58,9 +58,6 @@ type watcher struct {
 	controls map[int]*health
 }
 
-// stillHeardFor outlasts a digest's longest journey along the levee.
-const stillHeardFor = 5 * time.Minute
-
 // watchNode raises an alarm while a subregion's storage node is down or impaired.
 func (w *watcher) watchNode(sub *subregion) {
 	now, facts := w.clock.Now(), w.assessor.facts(sub)
@@ -79,7 +76,7 @@ func (w *watcher) watchNode(sub *subregion) {
 	case sub.health.well:
 		w.closeOutage(sub)
 	case sub.health.outFor(now, patience) && (state == availability.Down || state == availability.Impaired):
-		w.office.raise(sub, alarm.Finding{Kind: api.NodeDown, Extent: alarm.Extent{Level: level}, Carried: now.Sub(w.ledger.LastCarried(sub.index)) < stillHeardFor,
+		w.office.raise(sub, alarm.Finding{Kind: api.NodeDown, Extent: alarm.Extent{Level: level}, Carried: w.stillHeard(sub),
 			Reason: fmt.Sprintf("Subregion %d is unavailable: %s.", sub.index, facts.Explain(cause, sub.index))})
 	}
 }
@@ -96,6 +93,8 @@ func (w *watcher) watchIsolation(sub *subregion) {
 		sub.alarms.Standing(api.NodeDown, "") == nil && sub.alarms.Standing(alarm.Isolation, "") == nil:
 		w.office.raise(sub, alarm.Finding{Kind: alarm.Isolation, Extent: alarm.Extent{Level: levelImpaired},
 			Reason: fmt.Sprintf("Control process %d cannot reach most of its storage nodes. It may be the one that is cut off.", w.index)})
+	default:
+		w.restateHeard(sub)
 	}
 }
 

@@ -9,12 +9,12 @@ import (
 )
 
 // Nobody on the way can check a digest's tag, so junk can claim the highest band. But trains take ever new
-// relays, so an honest neighbour seldom brings one, while a captured one must bring junk all the time.
-// What a neighbour brings beyond its allowance is marked as spare, and stays so.
+// relays, so an honest neighbour seldom brings one, while a flooder must bring junk all the time.
+// What is refused counts too, so one that keeps on has nothing carried.
 const (
-	// allowedPerSecond is for each neighbour. A flooder's thirty neighbours together allow less than half of what trains can take.
-	allowedPerSecond = 0.5
-	allowanceSaved   = time.Duration(trainLoad / allowedPerSecond * float64(time.Second))
+	// allowedPerSecond is for each neighbour of a sensor that has usualCrowd of them.
+	allowedPerSecond, usualCrowd = 1.5, 30
+	allowanceSaved               = 3 * time.Minute
 	// stopAllowance is how many times that a storage node allows, since every train comes to it.
 	stopAllowance = 16
 	maxBringers   = 64
@@ -29,8 +29,8 @@ type allowance struct {
 	fullAt roster.Time
 }
 
-// take reports whether a neighbour may bring one more digest. Its allowance grows at so many times the usual rate.
-func (all *allowances) take(now roster.Time, from transceiver.Addr, times float64) bool {
+// take reports whether a neighbour may bring a wagon of n digests, on so many times the usual allowance.
+func (all *allowances) take(now roster.Time, from transceiver.Addr, n int, times float64) bool {
 	i := slices.IndexFunc(*all, func(a allowance) bool { return a.of == from })
 	if i < 0 {
 		if len(*all) == maxBringers {
@@ -40,9 +40,14 @@ func (all *allowances) take(now roster.Time, from transceiver.Addr, times float6
 		i, *all = len(*all), append(*all, allowance{of: from})
 	}
 	a := &(*all)[i]
-	if a.fullAt.Sub(now) >= time.Duration(float64(allowanceSaved)/times) {
-		return false
-	}
-	a.fullAt = max(a.fullAt, now).Add(time.Duration(float64(time.Second) / allowedPerSecond / times))
-	return true
+	allowed := a.fullAt.Sub(now) < allowanceSaved
+	price := time.Duration(float64(n) * float64(time.Second) / allowedPerSecond / times)
+	a.fullAt = min(max(a.fullAt, now).Add(price), now.Add(allowanceSaved+5*TrainEvery))
+	return allowed
+}
+
+// allows applies that at a relay. Where sensors are few, the same pairs must pass on most trains.
+func (r *Router) allows(now roster.Time, from transceiver.Addr, n int) bool {
+	fewer := max(1, usualCrowd/float64(1+len(r.neighbours.addrs)))
+	return r.carrier.allowances.take(now, from, n, fewer*fewer)
 }

@@ -19,9 +19,13 @@ const (
 	// maxUnderway is how many of a train's wagons may wait in the radio, which one wake-up of a neighbour takes.
 	maxUnderway = 4
 	// A train's next relay should be between longHop ranges nearer to the next stop, and surelyInRange away.
-	longHop, surelyInRange = 0.45, 0.9
+	longHop, surelyInRange = 0.55, 0.9
+	// Those that have used less than restedShare of their budget go first.
+	restedShare = 0.62
 	// stuckWait is how long a train that has no next relay waits before it tries them all again.
 	stuckWait = 700 * time.Millisecond
+	// runsOn is longer than most relays wait for their next turn, while trains run.
+	runsOn = 3 * time.Minute
 	// maxCarriedAge outlasts the longest journey, at the slowest schedule.
 	maxCarriedAge = 20 * time.Minute
 )
@@ -30,7 +34,12 @@ const (
 type carrier struct {
 	passages   []*passage
 	allowances allowances
+	// busyUntil is runsOn after the last wagon came that no connected node had taken.
+	busyUntil roster.Time
 }
+
+// TrainsRun reports whether the sensor has lately had a part in carrying digests.
+func (r *Router) TrainsRun(now roster.Time) bool { return now < r.carrier.busyUntil }
 
 // Carry puts the digest of the sensor's own alarming reading on the next train in each direction.
 func (r *Router) Carry(now roster.Time, d report.Digest, spare bool) {
@@ -44,7 +53,7 @@ func (r *Router) Carry(now roster.Time, d report.Digest, spare bool) {
 
 func (r *Router) hearWagon(now roster.Time, f transceiver.Frame) {
 	r.tellSurge(now)
-	if w, ok := r.timetable.parse(now, r.here(now).x, f.Payload); ok {
+	if w, ok := r.timetable.parse(now, r.here(now).x, f.Payload); ok && r.allows(now, f.From, len(w.Load)) {
 		r.admit(now, f.From, &w)
 	}
 }
@@ -53,12 +62,16 @@ func (r *Router) hearWagon(now roster.Time, f transceiver.Frame) {
 func (r *Router) admit(now roster.Time, from transceiver.Addr, w *Wagon) {
 	x := r.here(now).x
 	departs, here := r.timetable.Passes(w.Train, x), r.plan.SubregionAt(x)
-	if departs.Sub(now) > mostEarly || now.Sub(departs) > mostLate || max(w.Stop-here, here-w.Stop) > 2+int(r.plan.Range/r.plan.Length) {
+	if departs.Sub(now) > mostEarly || now.Sub(departs) > mostLate || max(w.Stop-here, here-w.Stop) > 1+int(r.plan.Range/r.plan.Length) {
 		return
+	}
+	if w.Deliveries == 0 {
+		r.carrier.busyUntil = now.Add(runsOn)
 	}
 	p := r.passageOf(w.Train)
 	if p == nil {
-		p = &passage{Train: w.Train, departs: departs, due: departs, boarded: map[report.Carried]bool{}, turns: map[int]int{}}
+		p = &passage{Train: w.Train, departs: departs, due: departs, boarded: map[report.Carried]bool{},
+			brought: map[consignment]int{}, ofSubregion: map[int]int{}, ofBringer: map[transceiver.Addr]int{}}
 		r.carrier.passages = append(r.carrier.passages, p)
 	}
 	for _, c := range w.Load {
@@ -68,8 +81,7 @@ func (r *Router) admit(now roster.Time, from transceiver.Addr, w *Wagon) {
 		}
 		taken := r.plan.TimeOf(d.Slot)
 		if age := now.Sub(taken); age > -TrainEvery && age < maxCarriedAge {
-			spare := c.Spare() || from != r.self && !r.carrier.allowances.take(now, from, 1)
-			p.board(passenger{carried: c.Marked(spare), Itinerary: w.Itinerary, subregion: d.Subregion, severity: severity(r.plan, d.Claim), taken: taken})
+			p.board(passenger{carried: c, from: from, Itinerary: w.Itinerary, subregion: d.Subregion, severity: severity(r.plan, d.Claim), taken: taken})
 		}
 	}
 	r.dispatch(now, p)
@@ -108,14 +120,17 @@ func (r *Router) dispatch(now roster.Time, p *passage) {
 	here := r.here(now)
 	r.review(now, p, here)
 	p.rank()
+	room := r.room(now)
 	for len(p.waiting) > 0 && len(p.underway) < maxUnderway && (len(p.underway) == 0 || len(p.waiting) >= WagonLoad) {
-		if p.passed >= trainLoad {
+		first := &p.waiting[0]
+		if p.passed >= room || first.carried.Spare() && p.passed >= room*3/8 {
 			p.waiting = nil
 			return
 		}
-		first := &p.waiting[0]
 		to := transceiver.OfStorage(first.Stop)
-		if !r.atStop(p, first, here) {
+		if r.atStop(p, first, here) && !p.stopAnswers && len(p.underway) > 0 {
+			return // one wagon finds out whether the node has power
+		} else if !r.atStop(p, first, here) {
 			var ok bool
 			if to, ok = r.nextRelay(now, p, here, first); !ok {
 				r.solicitTowards(now, p.Eastward)
@@ -128,10 +143,21 @@ func (r *Router) dispatch(now roster.Time, p *passage) {
 		for _, x := range passengers {
 			w.Load = append(w.Load, x.carried)
 		}
+		p.count(to, passengers, 1)
 		d := dispatched{to, w.Encode(), passengers}
 		p.underway = append(p.underway, d)
 		r.port.Transmit(transceiver.Frame{From: r.self, To: to, Payload: d.payload, Brief: true})
 	}
+}
+
+// room returns how many of a train's digests the relay will pass on. Spares ride only in a train that is far from full.
+// It shrinks as the budget runs out, so that rank decides who is left.
+func (r *Router) room(now roster.Time) int {
+	if r.plan.TransmitBudget <= 0 {
+		return trainLoad
+	}
+	left := float64(Own) - r.meter.share(now)/r.plan.TransmitBudget
+	return int(trainLoad * min(1, left/float64(Own-Routine)))
 }
 
 // review moves on the digests that have passed their stop, and drops those that are to go no further.
@@ -142,10 +168,12 @@ func (r *Router) review(now roster.Time, p *passage, here point) {
 			x.Stop += p.step()
 		}
 	}
-	spares, others := r.Affords(now, Spare), r.Affords(now, Urgent)
+	enough := uint8(enoughDeliveries)
+	if !r.Affords(now, Spare) {
+		enough = 1 // or junk would crowd out the reports of subregions that are well
+	}
 	p.waiting = slices.DeleteFunc(p.waiting, func(x passenger) bool {
-		return x.Deliveries >= enoughDeliveries || x.Stop < 0 || x.Stop >= r.plan.Subregions() || (x.Stop-x.subregion)*p.step() > report.CarryReach ||
-			!others || x.carried.Spare() && !spares
+		return x.Deliveries >= enough || x.Stop < 0 || x.Stop >= r.plan.Subregions() || (x.Stop-x.subregion)*p.step() > report.CarryReach
 	})
 }
 
@@ -155,7 +183,7 @@ func (r *Router) atStop(p *passage, x *passenger, here point) bool {
 }
 
 // nextRelay picks, of the neighbours that are well ahead, the one that the train favours. Every sender favours
-// the same, and no claim in a beacon can win a relay more trains. Failing those, it takes the one furthest ahead.
+// the same, so a false position wins a relay little. Failing those, it takes the one furthest ahead.
 func (r *Router) nextRelay(now roster.Time, p *passage, here point, x *passenger) (transceiver.Addr, bool) {
 	goal := storagePoint(r.plan, x.Stop)
 	if here.distance(goal) <= r.plan.Range {
@@ -175,6 +203,9 @@ func (r *Router) nextRelay(now roster.Time, p *passage, here point, x *passenger
 			merit -= lastResortPrice
 		case gain >= longHop && away <= surelyInRange:
 			merit = 1 + p.favour(addr)
+			if float64(n.load)/255*fullLoad < restedShare*r.plan.TransmitBudget {
+				merit++
+			}
 		}
 		if merit > highest {
 			best, highest = addr, merit
@@ -202,6 +233,7 @@ func (r *Router) sentWagon(now roster.Time, f transceiver.Frame, acknowledged bo
 		passengers := p.underway[i].passengers
 		p.underway = slices.Delete(p.underway, i, i+1)
 		_, toStorage := f.To.Storage()
+		p.stopAnswers = p.stopAnswers || toStorage && acknowledged
 		for _, x := range passengers {
 			switch {
 			case !acknowledged:
@@ -209,13 +241,12 @@ func (r *Router) sentWagon(now roster.Time, f transceiver.Frame, acknowledged bo
 				// A node that is cut off acknowledges frames too. The relay's own receipts show that this one is not.
 				x.Stop, x.Deliveries = x.Stop+p.step(), x.Deliveries+flag(1, r.owner.Receipted())
 			default:
-				p.passed++
-				p.turns[x.subregion]++
 				continue
 			}
 			p.waiting = append(p.waiting, x)
 		}
 		if !acknowledged {
+			p.count(f.To, passengers, -1)
 			p.failed = append(p.failed, f.To)
 		}
 		r.dispatch(now, p)

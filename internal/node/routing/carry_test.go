@@ -25,6 +25,7 @@ type relay struct {
 func (r *relay) Locate(roster.Time) transceiver.Fix                         { return transceiver.Fix{X: r.x, Y: 30} }
 func (r *relay) Handed(roster.Time, *report.Header, transceiver.Addr, bool) {}
 func (r *relay) Answered(roster.Time, Stub)                                 {}
+func (r *relay) Unheard() bool                                              { return false }
 func (r *relay) Receipted() bool                                            { return true }
 
 func newRelay(t testing.TB) *relay {
@@ -40,7 +41,7 @@ func newRelay(t testing.TB) *relay {
 func (r *relay) bring(from transceiver.Addr, n, subregion int, band roster.Band, period roster.Period) {
 	for i := range n {
 		id := r.plan.Members(subregion)[0] | 1
-		d := report.Digest{Claim: report.Claim{Slot: roster.Slot{Sensor: id, Period: period}, Band: band, Subregion: subregion}, Tag: keys.Tag(from)<<20 | keys.Tag(i)}
+		d := report.Digest{Claim: report.Claim{Slot: roster.Slot{Sensor: id, Period: period}, Band: band, Subregion: subregion}, Tag: keys.Tag(from)<<20 | keys.Tag(period)<<32 | keys.Tag(i)}
 		w := Wagon{Train: r.train, Itinerary: Itinerary{Stop: 40}, Load: []report.Carried{d.Carried(r.plan)}}
 		r.Hear(r.now, transceiver.Frame{From: from, To: 0, Payload: w.Encode()})
 	}
@@ -68,17 +69,17 @@ func countOf(all []report.Digest, subregion int) int {
 
 func TestAFullTrainGivesEachSubregionAShareHighestAndNewestFirst(t *testing.T) {
 	r := newRelay(t)
-	r.bring(2, 150, 39, 30, 99)
-	r.bring(3, 150, 38, 30, 99)
-	r.bring(4, 80, 37, 17, 98)
-	r.bring(5, 5, 37, 17, 99)
-	r.bring(6, 5, 37, 18, 98)
+	r.bring(2, 140, 39, 30, 99)
+	r.bring(2, 140, 38, 30, 99)
+	r.bring(2, 80, 37, 17, 98)
+	r.bring(3, 1, 37, 17, 99)
+	r.bring(4, 1, 37, 18, 98)
 	passed := r.depart()
 	if len(passed) != 192 || countOf(passed, 37) != 64 || countOf(passed, 38) != 64 {
 		t.Fatalf("of %d, subregion 37 has %d and 38 has %d", len(passed), countOf(passed, 37), countOf(passed, 38))
 	}
 	low := slices.DeleteFunc(passed, func(d report.Digest) bool { return d.Subregion != 37 })
-	if low[4].Band != 18 || low[9].Period != 99 {
+	if low[0].Band != 18 || low[1].Period != 99 {
 		t.Errorf("subregion 37 began with %+v", low[:10])
 	}
 }
@@ -86,12 +87,24 @@ func TestAFullTrainGivesEachSubregionAShareHighestAndNewestFirst(t *testing.T) {
 func TestJunkOfTheHighestBandGoesAfterWhatOthersBring(t *testing.T) {
 	r := newRelay(t)
 	r.bring(2, 1000, 39, 30, 99)
-	r.depart()
-	r.train.Number++
-	r.bring(2, 1000, 39, 30, 99)
-	r.bring(3, 100, 39, 17, 99)
-	if honest := slices.DeleteFunc(r.depart(), func(d report.Digest) bool { return d.Band != 17 }); len(honest) != 100 {
-		t.Errorf("%d of 100 went", len(honest))
+	r.bring(3, 90, 39, 17, 99)
+	if honest := slices.DeleteFunc(r.depart(), func(d report.Digest) bool { return d.Band != 17 }); len(honest) != 90 {
+		t.Errorf("%d of 90 went", len(honest))
+	}
+}
+
+func TestANeighbourThatKeepsOnHasNothingCarried(t *testing.T) {
+	r := newRelay(t)
+	for id := range transceiver.Addr(usualCrowd) {
+		r.Learn(r.now, 10+id, &Beacon{Fix: transceiver.Fix{X: r.x - 30, Y: 30}})
+	}
+	for train := range 10 {
+		r.bring(2, 100, 39, 30, 99)
+		r.bring(3, 1, 38, 17, 99)
+		if passed := r.depart(); countOf(passed, 38) != 1 || train >= 3 && len(passed) != 1 {
+			t.Errorf("train %d took %d", train, len(passed))
+		}
+		r.train.Number++
 	}
 }
 

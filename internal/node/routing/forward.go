@@ -90,6 +90,8 @@ func (r *Router) willRelay(now roster.Time, from transceiver.Addr, h *report.Hea
 		return false
 	case !urgent && h.Attempt > 0 && r.pressed(now) && r.paths.futile(now, r.Destination(h, holder)):
 		return false
+	case holder != 0 && r.TrainsRun(now) && r.owner.Unheard() && !r.Affords(now, futileFailover):
+		return false
 	case !urgent && holder != 0 && r.overspending(now):
 		// Failover that works is the costliest traffic. Unpaced, it leaves no
 		// budget for the readings that follow the repair.

@@ -64,10 +64,9 @@ func (g *Gateway) Hear(now roster.Time, f transceiver.Frame) {
 		return
 	}
 	if load := loadOf(f.Payload); load != nil && g.Unload != nil {
-		for i, c := range load {
-			load[i] = c.Marked(c.Spare() || !g.allowances.take(now, f.From, stopAllowance))
+		if g.allowances.take(now, f.From, len(load), stopAllowance) {
+			g.Unload(now, load)
 		}
-		g.Unload(now, load)
 		return
 	}
 	p, ok := g.parts.Add(now, f)

@@ -18,6 +18,8 @@ type Owner interface {
 	Answered(now roster.Time, s Stub)
 	// Receipted reports whether the sensor's latest reading has had a genuine receipt.
 	Receipted() bool
+	// Unheard reports whether no storage node has answered for its latest readings.
+	Unheard() bool
 }
 
 // Router is one sensor's part in the mesh. It keeps no routes: each report

@@ -2,6 +2,7 @@ package routing
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -12,7 +13,8 @@ import (
 
 const (
 	// trainLoad is the most digests of one train that a relay passes on, and holds.
-	trainLoad = 24 * WagonLoad
+	trainLoad  = 24 * WagonLoad
+	maxBoarded = 4 * trainLoad
 	// A relay deals with a train from mostEarly before its time until mostLate after.
 	mostEarly, mostLate = 2 * TrainEvery, 40 * time.Second
 )
@@ -20,7 +22,10 @@ const (
 // passenger is a digest that waits at a relay.
 type passenger struct {
 	carried report.Carried
+	from    transceiver.Addr
 	Itinerary
+	// place is how many of its consignment came before it.
+	place int
 	// subregion, severity and taken are the reading's, and give it its turn.
 	subregion, severity, turn int
 	taken                     roster.Time
@@ -35,11 +40,21 @@ type passage struct {
 	underway     []dispatched
 	// boarded has every digest that has come, so that its copies go no further.
 	boarded map[report.Carried]bool
-	// passed counts the digests handed on, and turns does so for each subregion.
-	passed int
-	turns  map[int]int
+	brought map[consignment]int
+	// passed counts the digests handed on, and the other two those of each subregion and of each neighbour.
+	passed      int
+	ofSubregion map[int]int
+	ofBringer   map[transceiver.Addr]int
 	// failed is the neighbours, and the storage nodes, that have not acknowledged one of its wagons.
 	failed []transceiver.Addr
+	// stopAnswers says that a storage node has acknowledged one.
+	stopAnswers bool
+}
+
+// consignment is one neighbour's digests of one subregion.
+type consignment struct {
+	from      transceiver.Addr
+	subregion int
 }
 
 // dispatched is a wagon that the radio has yet to report on.
@@ -55,29 +70,51 @@ func (p *passage) board(in passenger) {
 	if p.boarded[key] {
 		return
 	}
-	if len(p.boarded) < 4*trainLoad {
+	if len(p.boarded) < maxBoarded {
 		p.boarded[key] = true
 	}
+	in.place = p.brought[consignment{in.from, in.subregion}]
+	p.brought[consignment{in.from, in.subregion}]++
 	if p.waiting = append(p.waiting, in); len(p.waiting) >= 2*trainLoad {
 		p.rank()
 		p.waiting = p.waiting[:trainLoad]
 	}
 }
 
-// rank puts the waiting digests in the order of leaving. Spares go last. Subregions take turns, and
-// each sends its highest band first, and then its newest.
+// rank puts the waiting digests in the order of leaving. Spares go last. The neighbours that brought them take turns,
+// and so do the subregions. A band decides only between equal turns, and nothing overtakes what its own bringer put
+// first. So junk that claims the highest band gains nothing by having mixed with true digests at an earlier relay.
 func (p *passage) rank() {
-	spare := func(x *passenger) int { return int(flag(1, x.carried.Spare())) }
 	slices.SortStableFunc(p.waiting, func(a, b passenger) int {
-		return cmp.Or(spare(&a)-spare(&b), cmp.Compare(b.severity, a.severity), cmp.Compare(b.taken, a.taken))
+		return cmp.Or(spare(&a)-spare(&b), a.place-b.place, b.severity-a.severity, cmp.Compare(b.taken, a.taken))
 	})
-	counts := map[int]int{}
-	for i := range p.waiting {
-		x := &p.waiting[i]
-		x.turn = p.turns[x.subregion] + counts[x.subregion]
-		counts[x.subregion]++
+	takeTurns(p.waiting, p.ofSubregion, func(x *passenger) int { return x.subregion })
+	takeTurns(p.waiting, p.ofBringer, func(x *passenger) transceiver.Addr { return x.from })
+}
+
+func spare(x *passenger) int { return int(flag(1, x.carried.Spare())) }
+
+// takeTurns interleaves groups of passengers, which have had some turns already. Each keeps its own order.
+func takeTurns[Group comparable](all []passenger, had map[Group]int, groupOf func(*passenger) Group) {
+	turns := maps.Clone(had)
+	for i := range all {
+		group := groupOf(&all[i])
+		all[i].turn = turns[group]
+		turns[group]++
 	}
-	slices.SortStableFunc(p.waiting, func(a, b passenger) int { return cmp.Or(spare(&a)-spare(&b), a.turn-b.turn) })
+	slices.SortStableFunc(all, func(a, b passenger) int { return cmp.Or(spare(&a)-spare(&b), a.turn-b.turn) })
+}
+
+// count adds passengers to those handed to the next relay, or takes them off again.
+func (p *passage) count(to transceiver.Addr, passengers []passenger, by int) {
+	if _, toStorage := to.Storage(); toStorage {
+		return
+	}
+	for _, x := range passengers {
+		p.passed += by
+		p.ofSubregion[x.subregion] += by
+		p.ofBringer[x.from] += by
+	}
 }
 
 // fill takes off the first digest, and those that can share its wagon.

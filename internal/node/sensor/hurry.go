@@ -35,9 +35,6 @@ var (
 		{to: primary, wait: 0}, {to: nearBackup, wait: alarmWait},
 		{to: nearBackup, plead: true, couriers: routing.Lanes, wait: 2 * alarmWait}, {to: farBackup, wait: receiptWait},
 	}, primaryQuiet[2:])
-	// carriedInstead is for a sensor that nobody answers. Trains take the digest, and
-	// these few sendings only find out whether storage is back.
-	carriedInstead = []step{{to: primary, wait: alarmWait}, {to: primary, wait: 2 * alarmWait}, {to: primary, wait: receiptWait}, {to: nearBackup, wait: receiptWait}}
 
 	// A courier gives up early. The origin names others for as long as it needs them.
 	asCourier    = []step{{to: primary, wait: 2 * alarmWait}, {to: nearBackup, wait: receiptWait}}
@@ -73,7 +70,7 @@ func (s *Sensor) announce(now roster.Time, e *entry, b routing.Beacon, couriers 
 // sendAsCourier sends at once the digest that a neighbour has asked this sensor to take.
 func (s *Sensor) sendAsCourier(now roster.Time, b *routing.Beacon) {
 	if !s.plan.Scale(b.Digest.Sensor).Alarming(b.Digest.Band) ||
-		s.courierTurns >= maxCourierTurns || !s.router.Affords(now, routing.Urgent) {
+		s.courierTurns >= maxCourierTurns || s.unheard >= quietAfter && s.stranded(now) || !s.router.Affords(now, routing.Urgent) {
 		return
 	}
 	e := &entry{header: s.header(now, max(0, s.next-1)), block: report.Block{Plain: []report.Digest{b.Digest}}, asCourier: true}

@@ -83,7 +83,7 @@ func (s *Sensor) post(now roster.Time, e *entry) {
 	if len(s.entries) >= int(bufferFor/s.plan.Period)+maxCourierTurns {
 		s.evict()
 	}
-	e.steps, e.due = s.schedule(e), now
+	e.steps, e.due = s.schedule(now, e), now
 	s.bookTrains(now, e)
 	if e.header.HasReading {
 		s.unreceipted++

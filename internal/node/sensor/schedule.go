@@ -59,16 +59,16 @@ var (
 // Nobody answers a sensor once quietAfter readings in a row have gone unanswered.
 const quietAfter, backupsEvery = 2, 4
 
-func (s *Sensor) schedule(e *entry) []step {
+func (s *Sensor) schedule(now roster.Time, e *entry) []step {
 	// The period's own reading is in the count while its receipt is on the way.
 	quiet := s.unanswered >= 1 && (!e.asCourier || s.unanswered >= 2)
 	switch {
+	case e.header.HasReading && (s.stranded(now) || s.carries(e) && s.unheard >= quietAfter):
+		return s.sparingSchedule(e)
 	case e.asCourier && quiet:
 		return courierRound
 	case e.asCourier:
 		return asCourier
-	case s.carries(e) && s.unheard >= quietAfter:
-		return carriedInstead
 	case e.alarming && quiet:
 		return hurriedRound
 	case e.alarming:
@@ -100,7 +100,9 @@ func (s *Sensor) takeStep(now roster.Time, e *entry) {
 		need = routing.Own
 	}
 	futile := e.header.Attempt >= trusted && s.router.Jammed(now) // the backlog keeps it for when the air has cleared
-	if e.alarming || !futile && s.router.Affords(now, need) {
+	if !e.alarming && e.header.Attempt >= enoughTries && s.stranded(now) {
+		e.steps = e.steps[:1]
+	} else if e.alarming || !futile && s.router.Affords(now, need) {
 		// In an outage the witnesses' reports fare no better, and pleas only lengthen them.
 		if next.plead && (e.alarming || !s.gauge.outage()) {
 			s.plead(now, e, next.couriers)
@@ -197,7 +199,8 @@ func (s *Sensor) retry(now roster.Time, e *entry) {
 	if !e.custody && (quiet || e.refused) {
 		to = nearBackup + route(e.retries/2%2)
 	}
-	if e.alarming && !e.custody || s.router.Affords(now, routing.Spare) && (!e.custody || !quiet) {
+	wanted := e.alarming && !e.custody || s.router.Affords(now, routing.Spare) && (!e.custody || !quiet)
+	if wanted && (s.unheard < quietAfter || !s.stranded(now)) {
 		s.send(now, e, to, s.lane(e))
 		e.retries, e.refused = e.retries+1, to == primary
 		e.due = now.Add(s.backoff(e))
