@@ -7,6 +7,7 @@ import (
 
 	"example.com/levee/internal/judge/campaign"
 	"example.com/levee/internal/run/sim"
+	"example.com/levee/internal/world/scenario"
 )
 
 func campaignCommand() *cobra.Command {
@@ -15,15 +16,17 @@ func campaignCommand() *cobra.Command {
 		show, shrink bool
 	)
 	cmd := &cobra.Command{
-		Use:   "campaign",
+		Use:   "campaign [FILE...]",
 		Short: "Simulate random mixes of faults and attackers, and check promises and recovery",
 		Long: `Each seed draws a small network with faults and attackers, and simulates nine
 minutes of it. It passes if no promise is broken and the network recovers in
-full once the faults stop. The command exits with status 1 if a seed fails.`,
+full once the faults stop. The command exits with status 1 if a seed fails.
+
+Given files that --show or --shrink printed, it runs those in place of seeds.`,
 		Example: `  levee campaign --seeds 2000
   levee campaign --seed 1234 --seeds 1
-  levee campaign --seed 1234 --shrink > case.yaml`,
-		Args: cobra.NoArgs,
+  levee campaign --seed 1234 --shrink > case.yaml
+  levee campaign case.yaml`,
 	}
 	asJSON := addJSONFlag(cmd)
 	cmd.Flags().Uint64Var(&options.First, "seed", 1, "the first seed")
@@ -35,9 +38,23 @@ full once the faults stop. The command exits with status 1 if a seed fails.`,
 		cmd.MarkFlagsMutuallyExclusive(single, "seeds")
 		cmd.MarkFlagsMutuallyExclusive(single, "json")
 	}
-	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+	cmd.RunE = func(cmd *cobra.Command, files []string) error {
+		if len(files) > 0 && (cmd.Flags().Changed("seed") || cmd.Flags().Changed("seeds")) {
+			return usagef("give either files or --seed and --seeds")
+		}
+		for _, path := range files {
+			sc, err := campaign.Load(path)
+			if err != nil {
+				return err
+			}
+			options.Saved, options.Seeds = append(options.Saved, sc), len(files)
+		}
 		if show || shrink {
-			return printSeed(cmd, options.First, shrink)
+			sc, err := onlyScenario(options)
+			if err != nil {
+				return err
+			}
+			return printSeed(cmd, sc, shrink)
 		}
 		if err := checkSeedsFlags(options.Seeds, options.Workers); err != nil {
 			return err
@@ -60,26 +77,35 @@ full once the faults stop. The command exits with status 1 if a seed fails.`,
 		} else {
 			fmt.Fprint(cmd.OutOrStdout(), report)
 		}
-		if err == nil && len(report.Failed) > 0 {
-			err = fmt.Errorf("%d seeds failed; replay one with: levee campaign --seed %d --seeds 1", len(report.Failed), report.Failed[0].Seed)
+		switch {
+		case err != nil || len(report.Failed) == 0:
+			return err
+		case len(files) > 0:
+			return fmt.Errorf("%d of %d files failed", len(report.Failed), len(files))
 		}
-		return err
+		return fmt.Errorf("%d seeds failed; replay one with: levee campaign --seed %d --seeds 1", len(report.Failed), report.Failed[0].Seed)
 	}
 	return cmd
 }
 
-func printSeed(cmd *cobra.Command, seed uint64, shrink bool) error {
-	sc, err := campaign.Draw(seed)
-	if err != nil {
-		return err
+func onlyScenario(o campaign.Options) (*scenario.Scenario, error) {
+	switch len(o.Saved) {
+	case 0:
+		return campaign.Draw(o.First)
+	case 1:
+		return o.Saved[0], nil
 	}
+	return nil, usagef("--show and --shrink take one file, not %d", len(o.Saved))
+}
+
+func printSeed(cmd *cobra.Command, sc *scenario.Scenario, shrink bool) error {
 	if shrink {
 		outcome, err := campaign.Shrink(cmd.Context(), sc)
 		if err != nil {
 			return err
 		}
 		if len(outcome.Violations) == 0 {
-			return fmt.Errorf("seed %d passes, so there is nothing to shrink", seed)
+			return fmt.Errorf("seed %d passes, so there is nothing to shrink", sc.Seed)
 		}
 		fmt.Fprint(cmd.ErrOrStderr(), outcome)
 	}

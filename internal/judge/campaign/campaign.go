@@ -25,6 +25,8 @@ import (
 type Options struct {
 	First uint64
 	Seeds int
+	// Saved scenarios, if there are any, are run in place of the seeds. See Load.
+	Saved []*scenario.Scenario
 	// Workers is how many seeds run side by side: one a core if 0.
 	Workers int
 	// StopAfter ends the campaign once so many seeds have failed, unless it is 0.
@@ -52,6 +54,25 @@ type Report struct {
 	FalseAlarms []uint64 `json:"seeds_with_false_alarms"`
 }
 
+// Load reads a seed's scenario from a file. A seed draws another scenario once the
+// campaign has changed, so only the file keeps a failure for later.
+func Load(path string) (*scenario.Scenario, error) {
+	sc, err := scenario.Load(path, scenario.Overrides{})
+	if err != nil {
+		return nil, err
+	}
+	for _, step := range scenario.Timeline(sc.Faults) {
+		if step.At > endOf(sc)-clearBefore {
+			return nil, fmt.Errorf("%s: the run lasts for queries.max_window (%v), and its last %v must have no fault, but one comes at %v",
+				path, endOf(sc), clearBefore, step.At)
+		}
+	}
+	if endOf(sc) < end {
+		return nil, fmt.Errorf("%s: the run lasts for queries.max_window (%v): use %v or more", path, endOf(sc), end)
+	}
+	return sc, nil
+}
+
 // Run tries each seed.
 func Run(ctx context.Context, o Options) (*Report, error) {
 	r := &Report{Failed: []Outcome{}, Drawn: map[string]int{}, Parts: map[api.Label]int{}, FalseAlarms: []uint64{}}
@@ -61,11 +82,15 @@ func Run(ctx context.Context, o Options) (*Report, error) {
 		defer mu.Unlock()
 		return o.StopAfter > 0 && len(r.Failed) >= o.StopAfter
 	}
+	draw := func(i int) (*scenario.Scenario, error) { return Draw(o.First + uint64(i)) }
+	if len(o.Saved) > 0 {
+		o.Seeds, draw = len(o.Saved), func(i int) (*scenario.Scenario, error) { return o.Saved[i], nil }
+	}
 	group, running := errgroup.WithContext(ctx)
 	group.SetLimit(cmp.Or(o.Workers, runtime.GOMAXPROCS(0)))
 	for i := 0; i < o.Seeds && running.Err() == nil && !enough(); i++ {
 		group.Go(func() error {
-			sc, err := Draw(o.First + uint64(i))
+			sc, err := draw(i)
 			if err != nil {
 				return err
 			}
