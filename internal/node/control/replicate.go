@@ -27,7 +27,7 @@ type replicator struct {
 // push sends a batch that the process holds to the holders that it leads, but for its writer.
 func (r *replicator) push(sub *subregion, b *signedlog.Batch) {
 	for i, h := range sub.holders {
-		if h.node.led() && (i > 0 || b.Log.Office) {
+		if h.node.led() && i >= 0 && b.Log.Office {
 			r.out.Send(h.node.addr, &message.Message{Push: b})
 		}
 	}

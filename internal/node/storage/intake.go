@@ -206,4 +206,5 @@ func (n *Node) flush() {
 	n.unconfirmed = cmp.Or(n.unconfirmed, n.now)
 	n.flights = append(n.flights, f)
 	n.tellLeaders(&message.Message{Push: batch})
+	n.pushToBackups(&message.Message{Push: batch})
 }

@@ -47,7 +47,7 @@ func (n *Node) tellLeaders(m *message.Message) {
 
 // cutOff reports whether no control process has probed lately. A node that has just started gives them time to.
 func (n *Node) cutOff() bool {
-	return n.now.Sub(steady.Start) >= leadsFor && !slices.ContainsFunc(n.leaders, func(l leader) bool { return n.now < l.until })
+	return n.unconfirmed != 0 && n.now.Sub(n.unconfirmed) >= leadsFor && !slices.ContainsFunc(n.leaders, func(l leader) bool { return n.now < l.until })
 }
 
 // Connected implements message.Node.

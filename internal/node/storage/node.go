@@ -177,6 +177,8 @@ func (n *Node) Tick(now roster.Time) {
 func (n *Node) Receive(now roster.Time, from message.Addr, m *message.Message) {
 	n.advance(now)
 	switch {
+	case from.Role == message.Storage:
+		n.receiveFromNeighbour(from, m)
 	case from.Role != message.Control || !n.screen(from, m):
 	case m.Probe != nil:
 		n.answerProbe(from, m.Probe)

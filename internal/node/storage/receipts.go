@@ -183,7 +183,7 @@ func (n *Node) sendReceipts(entries []*entry) {
 		case via == n.Index:
 			n.Air(n.hostNow, receipts)
 		default:
-			n.tellLeaders(&message.Message{Receipts: &message.Receipts{Peer: via, List: receipts}})
+			n.Out.Send(message.StorageAddr(via), &message.Message{Receipts: &message.Receipts{Peer: via, List: receipts}})
 		}
 	}
 }

@@ -44,6 +44,9 @@ func (p *process) dialAll() {
 	case message.Control:
 		called = slices.DeleteFunc(p.sim.Plan.PeersOf(p.addr.Index), func(c int) bool { return c < p.addr.Index })
 	}
+	for s := p.addr.Index + 1; p.addr.Role == message.Storage && s < min(p.addr.Index+3, p.sim.Plan.Subregions()); s++ {
+		p.dial(p.sim.processes[message.Storage][s], 0)
+	}
 	for _, c := range called {
 		p.dial(p.sim.processes[message.Control][c], 0)
 	}

@@ -139,8 +139,14 @@ func (p *process) carry(to *process, size int, arrive func()) bool {
 	}
 	life := p.life
 	p.sim.at(at.Add(p.sim.transit()), func() {
-		if !p.cutFrom(to) && (p.life == life || !p.unplugged) {
+		switch {
+		case p.cutFrom(to) || p.life != life && p.unplugged:
+		case p.backhaul == nil || to.backhaul == nil:
 			arrive()
+		default:
+			if at, arrives := to.backhaul.Datagram(p.sim.now, backhaul.Down, size); arrives {
+				p.sim.at(at, arrive)
+			}
 		}
 	})
 	return true
