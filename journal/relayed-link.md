@@ -39,9 +39,17 @@ Steps 3 to 5 are package `fresh`, which has a model test with lost, doubled and 
 | The primary leaves its newest batch out of its replies until a backup confirms it | Repeat each batch with the next replies, as before | By calculation, with 18 nodes at 3% loss, one query in twelve would wait for a lost batch. No receipt rests on it, so none need |
 | The inquiry carries a digest of the rows, and a matching answer is only a signature | The signature first, and rows on a second request | A liar could refuse the second. This way a lie arrives whole, in one round trip |
 
-**Direct or through the control center.** I built only the second on the new link, so the comparison is with `99ce283` and by calculation. Direct copies would send each batch up
-three times, not once: 68 MB a day more, which alone misses the target. They would also keep the partners' quotas, pings, offers and held confirmations, which were most of the old node's constants.
-What they buy is receipts while the whole control site is out. Without them, sensors keep their readings for four hours, and the primary has them on its disk too.
+**Direct or through the control center.** The direct side is `92dbade`, for the simulator only. It is that design's best case, with none of the quotas and pings that it would need against a captured neighbour.
+
+| Seed 41 | Through the control center | Direct |
+|---|---|---|
+| `storm` on `cellular`, 20 subregions, 30 queries a second: MB a day; wait, p99 | 277; 303 ms | 368; 303 ms |
+| … on `satellite` | 292; 946 ms | 750; 1.8 s. I did not trace or tune this. A batch there crosses two satellite links |
+| The control site cut off for 10 of 20 minutes, in a flood: readings acknowledged by the watermark | 46% | 100% |
+| … the busiest sensor's transmit time; first battery at that rate | 1.0%; 229 days | 0.35%; 472 days |
+
+So direct is plainly better while the whole control site is out, and worse on every other day. It misses the target by bytes alone, does not work behind a carrier's NAT, and brings back the partners' quotas, which were
+most of the old node's constants. A site outage loses nothing without it: sensors keep their readings for four hours, and the primary has them on its disk too.
 
 **The ids of further chains** were at first the start's id with a counter in the top bits, so that nothing had to be told. Meanwhile rekeyed nodes' ids had come to name their key, which left 12 random
 bits to tell two starts apart. An honest node could then have been asked to sign for an earlier start's rival branch. A reply now names the live chain.
