@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/levee/internal/node/availability"
+	"example.com/levee/internal/proto/link"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/steady"
 )
@@ -19,7 +20,7 @@ const (
 	// its subregions, since a captured node could feed it for ever. Those
 	// subregions are unavailable meanwhile in any case.
 	stragglerWait = 15 * time.Second
-	// redialWait is how long after a start, or a cut that has healed, its last links may still be down.
+	// redialWait is how long after its first link has come up, or a cut has healed, its last links may still be down.
 	redialWait = 5 * time.Second
 )
 
@@ -37,6 +38,9 @@ type startup struct {
 	// rejoining is set from a cut until it has caught up again. It too is read without the lock.
 	rejoining atomic.Bool
 	began     steady.Time
+	// calledAt is when the first of its own nodes replied, or should have. After a power cut
+	// they keep to their dead sessions for a while, and the process cannot call them.
+	calledAt steady.Time
 	// blindAt is when the process was last held up or cut off.
 	blindAt roster.Time
 	// halfReady is when half the subregions had caught up.
@@ -75,6 +79,10 @@ func (su *startup) watchIsolation() {
 }
 
 func (su *startup) checkReady() {
+	replied := func(sub *subregion) bool { return sub.holders[0].reading.Round() != 0 || sub.holders[0].node.replied != 0 }
+	if now := su.clock.Steady(); su.calledAt == 0 && (now.Sub(su.began) >= link.NoticedWithin || slices.ContainsFunc(su.layout.ownedSubregions(), replied)) {
+		su.calledAt = now
+	}
 	behind := 0
 	for _, sub := range su.layout.subregions {
 		if su.layout.owned.Contains(sub.index) && su.assessor.condition(sub) == availability.Available && sub.audit.audited() == 0 || slices.ContainsFunc(sub.holders, su.unread) {
@@ -103,7 +111,7 @@ func (su *startup) recordsComing() bool {
 // not read since it started. Links take a moment to come up, so a node counts
 // as down only after redialWait.
 func (su *startup) unread(h *holder) bool {
-	givenUp := h.node.down && su.clock.Steady().Sub(su.began) > redialWait+4*su.probes.roundTrip() ||
+	givenUp := h.node.down && su.calledAt != 0 && su.clock.Steady().Sub(su.calledAt) > redialWait+4*su.probes.roundTrip() ||
 		h.lagging && h.queuedAt() == 0 && su.clock.Steady().Sub(max(h.progressAt, h.reading.BehindSince().Add(h.waited))) > progressWindow
 	return h.reading.Round() == 0 && !givenUp
 }

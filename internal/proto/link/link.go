@@ -32,6 +32,10 @@ const (
 	lonelyAfter = 2500 * time.Millisecond
 )
 
+// NoticedWithin is how long a node takes to drop its session with a control process whose machine has
+// stopped without a word, if no other probes it. Only then does it call again.
+const NoticedWithin = lonelyAfter + giveUpAfter
+
 // Options is all that an End is given. Neither function may call the End.
 type Options struct {
 	// Dials is set at a storage node.

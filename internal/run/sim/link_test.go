@@ -131,3 +131,22 @@ faults: [{what: cut, who: storage 0-3, from: backhaul, at: 20s, for: 580s}]`)
 		t.Errorf("of %d old readings, %d cross before a fresh one gets its receipt, and %d before one is shown", len(old), receipt, row)
 	}
 }
+
+// After a power cut the nodes keep to their dead sessions for a while, and no control process can call them.
+func TestAnEmptyProcessIsNotReadyBeforeItsNodesHaveMissedIt(t *testing.T) {
+	t.Parallel()
+	s := tell(t, `
+deployment: {backhaul: cellular, replicas: 1}
+faults: [{what: power-loss, who: control 0, at: 30s, for: 1s}, {what: wipe, who: control 0, at: 31001ms, for: 1ms}]`)
+	s.runUntil(20 * time.Second)
+	s.ActOnSensor(3, api.VerbRetire)
+	for s.runUntil(31500 * time.Millisecond); s.Elapsed() < 50*time.Second; s.runUntil(s.Elapsed() + 100*time.Millisecond) {
+		if o, serving := s.Observe(0); serving {
+			if len(o.Actions) != 1 {
+				t.Errorf("at %v it serves with the actions %v", s.Elapsed(), o.Actions)
+			}
+			return
+		}
+	}
+	t.Error("it never serves")
+}
