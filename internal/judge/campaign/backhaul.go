@@ -12,7 +12,9 @@ import (
 func (d *dice) backhaul() {
 	link := func() backhaul.Link {
 		return pick(d, backhaul.Named["cellular"], backhaul.Named["storm-cellular"], backhaul.Named["satellite"],
-			backhaul.Link{RoundTrip: 40 * time.Millisecond, Mbits: pick(d, 0.0, 10)})
+			backhaul.Link{RoundTrip: 40 * time.Millisecond, Mbits: pick(d, 0.0, 10)},
+			// A short link that is narrow has queues far longer than its round trip.
+			backhaul.Link{RoundTrip: pick[time.Duration](d, 1, 5, 20) * time.Millisecond, Loss: pick(d, 0, 0.01), Mbits: pick(d, 0.256, 0.256, 0.512)})
 	}
 	b := &d.Deployment.Backhaul
 	switch d.IntN(6) {

@@ -1,11 +1,15 @@
 package campaign
 
 import (
+	"os"
+	"path/filepath"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"example.com/levee/internal/platform/backhaul"
 	"example.com/levee/internal/world/attack"
 	"example.com/levee/internal/world/scenario"
 )
@@ -39,6 +43,10 @@ func TestSeedsDrawEveryFaultAndAttackerAndEndThemInTime(t *testing.T) {
 		for _, a := range sc.Attackers {
 			drawn[a.Kind] = true
 		}
+		drawn[sc.Deployment.Replicas], drawn[sc.Deployment.Backhaul.Link] = true, true
+	}
+	if !drawn[8] || !drawn[backhaul.Link{RoundTrip: 5 * time.Millisecond, Mbits: 0.256}] {
+		t.Error("no seed has 8 replicas, or none a short narrow link")
 	}
 	for _, kind := range slices.Concat(attack.SensorKinds, attack.StorageKinds) {
 		if !drawn[kind] {
@@ -65,7 +73,7 @@ func TestAShownScenarioReplaysItsSeed(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	read, err := scenario.Parse("shown", text)
+	read, err := Load(saved(t, string(text)))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -73,6 +81,25 @@ func TestAShownScenarioReplaysItsSeed(t *testing.T) {
 	second, _ := Try(t.Context(), read)
 	if first.Verdict == nil || second.Verdict == nil || first.Verdict.String() != second.Verdict.String() || first.Receipts != second.Receipts {
 		t.Errorf("drawn:\n%v\nread back:\n%v", first.Verdict, second.Verdict)
+	}
+}
+
+func saved(t *testing.T, text string) (path string) {
+	path = filepath.Join(t.TempDir(), "case.yaml")
+	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
+func TestASavedScenarioMustLeaveTimeToRecover(t *testing.T) {
+	for text, cause := range map[string]string{
+		"queries: {max_window: 5m}": "use 9m0s or more",
+		"queries: {max_window: 9m}\nfaults: [{what: kill, who: storage 0, at: 6m, for: 2m}]": "one comes at 8m0s",
+	} {
+		if _, err := Load(saved(t, "version: 1\n"+text)); err == nil || !strings.Contains(err.Error(), cause) {
+			t.Errorf("%s: got %v", text, err)
+		}
 	}
 }
 

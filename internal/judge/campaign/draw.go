@@ -55,6 +55,7 @@ func Draw(seed uint64) (*scenario.Scenario, error) {
 	d.network()
 	d.unevenLayout()
 	d.deepWater()
+	d.manyReplicas()
 	var err error
 	d.plan, err = d.Plan(0)
 	if err != nil {
@@ -83,6 +84,7 @@ func Draw(seed uint64) (*scenario.Scenario, error) {
 	d.water()
 	d.creepingClock()
 	d.blackout()
+	d.changesOfLeader()
 	if l := d.Layout; l.Subregions*l.Sensors < 200 && d.oneIn(12) {
 		d.age()
 	}

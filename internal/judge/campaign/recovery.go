@@ -141,18 +141,21 @@ func (t *trial) checkAgreement(ctx context.Context) error {
 	t.checkAdopted(earlier)
 
 	// A record takes a moment to spread, so alarms need only agree at some time.
-	var first, last loadgen.Observation
+	var first, other loadgen.Observation
 	for range 20 {
 		first, _ = t.Observe(0)
-		last, _ = t.Observe(t.Plan.Replicas - 1)
-		if reflect.DeepEqual(first.Alarms, last.Alarms) {
+		other = first
+		for replica := 1; replica < t.Plan.Replicas && reflect.DeepEqual(first.Alarms, other.Alarms); replica++ {
+			other, _ = t.Observe(replica)
+		}
+		if reflect.DeepEqual(first.Alarms, other.Alarms) {
 			return nil
 		}
 		if err := t.RunUntil(ctx, t.Elapsed()+time.Second); err != nil {
 			return err
 		}
 	}
-	t.breach(ReplicasAgree, "one has the alarms %+v, another %+v", first.Alarms, last.Alarms)
+	t.breach(ReplicasAgree, "one has the alarms %+v, another %+v", first.Alarms, other.Alarms)
 	return nil
 }
 

@@ -19,9 +19,10 @@ func (d *dice) replaceEveryDisk() {
 	for n := range d.plan.Subregions() {
 		d.replaceDisk(storage(n), stormUntil+time.Duration(1+order[n%rounds])*replacePause)
 	}
+	// The replicas go half at a time.
 	order = d.Perm(d.plan.Replicas)
 	for c := range d.plan.Controls() {
-		at := stormUntil + time.Duration(1+order[c%d.plan.Replicas])*replacePause + replacePause/2
+		at := stormUntil + time.Duration(1+order[c%d.plan.Replicas]%2)*replacePause + replacePause/2
 		d.replaceDisk(scenario.Target{Role: scenario.Control, Index: c}, at)
 	}
 	d.Queries.MaxWindow += rounds * replacePause

@@ -105,6 +105,12 @@ func (t *trial) run(ctx context.Context, sc *scenario.Scenario) error {
 			lastFault = t.When(step.At)
 		}
 		t.answerAlarms(false)
+		recent := api.Query{Kind: "pressure", Last: min(endOf(sc)-end+2*time.Minute, t.Plan.Retention)}
+		if step.Who.Role == scenario.Control && slices.Contains(unseatings, step.What) {
+			for range t.Plan.Replicas { // each has a query that waits for the leader's probe
+				t.Send(recent)
+			}
+		}
 		if step.What == scenario.Revoke { // a receipt no longer binds the system to keep its reading
 			t.capturedSensors[step.Who.Name()] = true
 		}
@@ -112,7 +118,7 @@ func (t *trial) run(ctx context.Context, sc *scenario.Scenario) error {
 			return err
 		}
 		t.checkStore(sc, step.Who)
-		t.Send(api.Query{Kind: "pressure", Last: min(endOf(sc)-end+2*time.Minute, t.Plan.Retention)})
+		t.Send(recent)
 	}
 	if err := t.RunUntil(ctx, t.When(endOf(sc)-clearBefore)); err != nil {
 		return err
