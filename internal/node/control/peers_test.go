@@ -169,6 +169,17 @@ func TestAFollowerFetchesFromTheHolderOnlyWhatItsLeaderCannotSupply(t *testing.T
 	}
 }
 
+// A leader's own tips are not the holder's.
+func TestAFollowerAsksTheHolderItselfToListItsTips(t *testing.T) {
+	r := newRig(t)
+	r.follow(1)
+	h := r.sub.holders[1]
+	h.claim([]message.Holding{{Log: r.sub.data.Log, Digest: &signedlog.Hash{1}}})
+	if r.fetches(func() { r.intake.catchUp(h) }) != 1 || len(r.told) > 0 {
+		t.Errorf("it sends %+v and %+v", r.sent, r.told)
+	}
+}
+
 func TestAPeersAuditCountsOnlyWithItsRecordsAndByACheckedClock(t *testing.T) {
 	for name, spoil := range map[string]func(*rig, *message.Audited){
 		"":                       func(*rig, *message.Audited) {},

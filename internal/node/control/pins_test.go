@@ -56,14 +56,15 @@ func TestNothingIsTakenBeforeTwoNodesHaveToldOfRevisionsNorReportsFromOneThatDif
 	}
 	r.agree(0, 4)
 	record := r.record(root)
+	r.sent = nil
 	r.push(b)
-	early := r.sub.data.Has(b.Head)
+	early, fetch := r.sub.data.Has(b.Head), r.sent[len(r.sent)-1].Fetch
 	if r.brings(1, record); early || !r.sub.office.Has(record.Head) {
 		t.Fatal("it takes the reports, or not the record")
 	}
 	r.agree(2)
-	if h := r.sub.holders[0]; !h.data.Claimed().Contains(b.Head) {
-		t.Error("the reports that were put off are forgotten")
+	if r.tell(2, message.Message{Batches: &message.Batches{Fetch: *fetch, Batches: []*signedlog.Batch{b}}}); !r.sub.data.Has(b.Head) {
+		t.Error("the reports that were put off are lost")
 	}
 }
 
