@@ -16,6 +16,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"example.com/levee/api"
 )
 
 // rereadEvery is how long a client goes by what cluster.json said. It cannot wait to be
@@ -68,7 +70,7 @@ func trustIn(ca string) (*tls.Config, error) {
 	if !roots.AppendCertsFromPEM([]byte(ca)) {
 		return nil, errors.New("the CA is not a PEM certificate")
 	}
-	return &tls.Config{RootCAs: roots, MinVersion: tls.VersionTLS12}, nil
+	return &tls.Config{RootCAs: roots, MinVersion: tls.VersionTLS12, NextProtos: []string{"http/1.1", api.TrustProtocol(ca)}}, nil
 }
 
 func newCredentials(config Config, trust *tls.Config) *credentials {

@@ -40,3 +40,7 @@ stops only if that fails or the process dies twice in a minute. Restarting witho
 `--tls-cert` was read once, so a network served an expired certificate with a good one on its disk. Restarting the replicas in turn would have taken it up, but
 ends every stream, and on one machine the certificate is also what the replicas and `cluster.json`'s clients trust, so they would refuse each other meanwhile.
 The supervisor now publishes both certificates as trusted, and half a second later tells each control process to show the new one.
+
+On several machines `--tls-cert` had never worked: each replica showed its owner's certificate to a twin that trusts only the network's CA, and on real processes they did not
+see each other in two minutes. Trusting the owners' certificates would mean carrying them between machines, and would lose the check that a rekey ends a certificate. A server name
+cannot tell callers apart, since addresses have none. So a Go client names the CA that it trusts among its TLS application protocols, and one that names the network's is shown the process's own certificate.

@@ -43,7 +43,9 @@ func (s *site) list(entries ...string) string {
 	return path
 }
 
-func (s *site) start(hosts ...string) {
+func (s *site) start(hosts ...string) { s.startWith(nil, hosts...) }
+
+func (s *site) startWith(flags []string, hosts ...string) {
 	for _, host := range hosts {
 		if s.shares[host] == "" {
 			s.shares[host] = filepath.Join(s.TempDir(), host)
@@ -51,7 +53,7 @@ func (s *site) start(hosts ...string) {
 				s.Fatal(err)
 			}
 		}
-		s.ups[host] = begin(s.T, "up", "--host", host, "--dir", s.shares[host])
+		s.ups[host] = begin(s.T, append([]string{"up", "--host", host, "--dir", s.shares[host]}, flags...)...)
 	}
 	for _, host := range hosts {
 		eventually(s.T, host+" running", func() bool {

@@ -1,6 +1,11 @@
 package httpapi
 
-import "crypto/tls"
+import (
+	"crypto/tls"
+	"slices"
+
+	"example.com/levee/api"
+)
 
 // RenewCertificate shows new connections another certificate, and has the other control processes checked against ca.
 func (s *Server) RenewCertificate(certificate *tls.Certificate, ca string) error {
@@ -11,8 +16,17 @@ func (s *Server) RenewCertificate(certificate *tls.Certificate, ca string) error
 	return s.redial(s.Node.Revisions.State())
 }
 
-// showCertificate returns a tls.Config's GetCertificate, which shows first until it is renewed.
+// showCertificate returns a tls.Config's GetCertificate, which shows first until it is renewed. That may be
+// from a CA that the network does not know, so a caller that trusts the network's gets the process's own.
 func (s *Server) showCertificate(first *tls.Certificate) func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
 	s.certificate.CompareAndSwap(nil, first)
-	return func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return s.certificate.Load(), nil }
+	s.peerClients.mu.Lock()
+	defer s.peerClients.mu.Unlock()
+	insider := api.TrustProtocol(s.CA)
+	return func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+		if s.OwnCertificate != nil && slices.Contains(hello.SupportedProtos, insider) {
+			return s.OwnCertificate, nil
+		}
+		return s.certificate.Load(), nil
+	}
 }

@@ -72,7 +72,7 @@ func (s *Server) newClients(config client.Config, epoch int) (_ *clients, err er
 		some := client.Config{Token: config.Token, CA: config.CA, Patience: patience}
 		for _, i := range indexes {
 			some.Servers = append(some.Servers, config.Servers[i])
-			if s.OwnCertificates {
+			if s.OwnCertificate != nil {
 				some.Generations = append(some.Generations, config.Generations[i])
 			}
 		}

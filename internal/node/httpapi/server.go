@@ -39,8 +39,8 @@ type Options struct {
 	// Relocate, if set, gives Controls afresh after each revision, since that may move them.
 	Relocate func() []string
 	CA       string
-	// OwnCertificates says that each has a certificate of its own, which a rekey replaces.
-	OwnCertificates bool
+	// OwnCertificate is this process's from CA, where each has its own, which a rekey replaces.
+	OwnCertificate *tls.Certificate
 	// Identity is what the process shows the others. Without one it uses Token.
 	Identity *transport.Identity
 	// Token may do everything. ViewerToken, if set, may only read. Both count until they are rotated.

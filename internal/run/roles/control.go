@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"errors"
 	"os"
 
 	"example.com/levee/internal/node/daemon"
 	"example.com/levee/internal/node/httpapi"
+	"example.com/levee/internal/platform/transport"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/run/cluster"
 	"example.com/levee/internal/world/radiohost"
@@ -38,16 +40,23 @@ func runControl(ctx context.Context, p *cluster.Process) error {
 	return p.Serve(ctx, cluster.Hooks{Snapshot: d.Snapshot, Renew: renew, AwaitReady: d.AwaitReady}, serve)
 }
 
+// keyPair returns nil for no identity.
+func keyPair(id *transport.Identity) (*tls.Certificate, error) {
+	if id == nil {
+		return nil, nil
+	}
+	return id.KeyPair()
+}
+
 func openAPI(p *cluster.Process, d *daemon.Control, radios radiohost.Client) (_ *httpapi.Server, serve func(context.Context) error, err error) {
-	var certificate *tls.Certificate
-	if id := cmp.Or(p.Launch.API, p.Keys.API); id != nil {
-		if certificate, err = id.KeyPair(); err != nil {
-			return nil, nil, err
-		}
+	given, givenErr := keyPair(p.Launch.API)
+	own, ownErr := keyPair(p.Keys.API)
+	if err := errors.Join(givenErr, ownErr); err != nil {
+		return nil, nil, err
 	}
 	s, err := d.API(httpapi.Options{
 		Controls: p.Controls(), Relocate: p.Controls, Token: p.Keys.Access.Token, ViewerToken: p.Keys.Access.ViewerToken,
-		Identity: &p.Keys.Identity, OwnCertificates: p.Keys.API != nil,
+		Identity: &p.Keys.Identity, OwnCertificate: own,
 		CA: p.Launch.CA, Webhook: p.Launch.Webhook,
 		CopyStore: func() (string, error) {
 			dir := p.BackupDir(p.Self)
@@ -62,5 +71,5 @@ func openAPI(p *cluster.Process, d *daemon.Control, radios radiohost.Client) (_ 
 		return nil, nil, err
 	}
 	listener, err := p.APIListener()
-	return s, func(ctx context.Context) error { return s.Serve(ctx, listener, certificate) }, err
+	return s, func(ctx context.Context) error { return s.Serve(ctx, listener, cmp.Or(given, own)) }, err
 }
