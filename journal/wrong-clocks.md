@@ -43,3 +43,33 @@ captured sensor with a captured primary can add pages for future periods, as it 
   and got watermarks years ahead. After a jump it now refuses.
 - A tie went to "in step". With two subregions, one control clock and one storage clock both 6.7 s slow passed for a whole period. After a jump
   a tie now settles nothing.
+
+## When every server is wrong together
+
+With all servers an hour fast for 10 s, storage vouched for the jump, and `levee sim` counted 211 broken promises: future watermarks, and future slots as gaps.
+The table above says that sensors cannot prove a clock fast. That is true only of silence and of backlogs. A batch that its primary has just pushed,
+to a process that has read the log before it, has waited nowhere but on the radio and 3 s in the node.
+
+| Option | Why not, or why |
+|---|---|
+| Tell a pause from a step by the monotonic clock | A suspended machine stops that too, and it says nothing of a start among wrong clocks |
+| Wait for the sensors' round after every jump | A paused process would refuse for 33 s, and for ever with a silent radio |
+| Hold back at a start as after a jump | Logs would be read by a time that is far behind, which misdated an accusation before |
+| After a leap, wait for one report that fits, or 6 s without a live one; and let a round of late live reports say `fast` | Chosen |
+
+Six simulated minutes of three subregions, before and after:
+
+| Case | Broken promises | Queries refused |
+|---|---|---|
+| All 1 h fast for 3 minutes, with or without a restart meanwhile | 3,762 and 0 | 0 and 1,611 |
+| All 1 h slow for 3 minutes | 580 and 0 | 1,304 and 1,611 |
+| All 10 s fast for 2 minutes | 1,322 and 0 | 0 and 1,072 |
+| All 1 h fast for 2 minutes, by satellite | 2,467 and 0 | 13 and 1,071 |
+| The only replica paused for a minute | 0 and 0 | 569 and 569 |
+| The same with a dead radio | 0 and 0 | 576 and 599 |
+
+One report is enough to end the wait, so a captured sensor can end it early for a time source that is wrong. The round then needs one in 16 of the roster to stay fooled.
+
+Trying sparse networks showed two faults that came with letting readings wait 3 s for their batch. Too few reports came within 3 s to overrule storage, so with ten sensors
+a subregion and only the storage clocks wrong, 1,555 queries were refused. And the wait hid a slow clock: one replica 3.3 s slow passed on the sensors' word, and broke 791 promises.
+Reports now vote within 6 s, and cannot overrule storage about an error that their delay can hide. Both figures are 0.

@@ -97,7 +97,8 @@ func (a *auditor) audit(sub *subregion) {
 	if !sub.audit.brokenOff {
 		sub.audit.reaudit(sub.audit.audited() + 1)
 	}
-	from, to := max(sub.audit.late-1, a.clock.Now().Add(-ledger.Recent), a.plan.Start-1), a.clock.Now()
+	began, to := a.clock.Now(), a.clock.Date()
+	from := max(min(sub.audit.late, to)-1, to.Add(-ledger.Recent), a.plan.Start-1)
 	sub.audit.auditing, sub.audit.late = true, 0
 	a.auditWindow(sub, from, to, func(left []signedlog.Scope) {
 		sub.audit.auditing, sub.audit.brokenOff = false, len(left) > 0
@@ -108,7 +109,7 @@ func (a *auditor) audit(sub *subregion) {
 			return
 		}
 		sub.audit.signedTo.Store(int64(to))
-		sub.audit.auditAt = to.Add(a.auditEvery())
+		sub.audit.auditAt = began.Add(a.auditEvery())
 		sub.audit.audits++
 		if a.clock.Verdict() == clock.InStep {
 			a.peers.tell(sub.index, &message.Message{Audited: &message.Audited{Subregion: sub.index, To: to, Late: sub.audit.late, Records: a.office.written(sub)}})
@@ -144,7 +145,7 @@ func (a *auditor) auditWindow(sub *subregion, from, to roster.Time, done func(le
 // newest begins again, so that tampering with any of them comes to light. It
 // starts anywhere, or a process that often restarts would see only the oldest.
 func (a *auditor) review(sub *subregion) {
-	oldest, now, state := a.plan.PeriodStart(sub.data.FirstPeriod())-1, a.clock.Now(), &sub.audit
+	oldest, now, state := a.plan.PeriodStart(sub.data.FirstPeriod())-1, a.clock.Date(), &sub.audit
 	switch {
 	case oldest >= now:
 		return

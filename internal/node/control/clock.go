@@ -67,6 +67,15 @@ func (t *timekeeping) wallAt(at steady.Time) roster.Time {
 	return t.steadyAt.Add(min(max(at, t.steady).Sub(t.steady), heartbeat))
 }
 
+// tellTimes gives the keeper the dates of the readings by the shard's own sensors.
+func (rd *reader) tellTimes(reports []ledger.Verified, hear func(roster.SensorID, roster.Time)) {
+	for _, t := range reports {
+		if home, _ := rd.plan.Home(t.Sensor); t.HasReading && rd.layout.owned.Contains(home) {
+			hear(t.Sensor, rd.plan.TimeOf(t.Slot))
+		}
+	}
+}
+
 // lock takes the lock and moves the clock on. After a jump it asks every node for the time.
 func (n *Node) lock(wall roster.Time) {
 	n.mu.Lock()
@@ -115,7 +124,7 @@ func (n *Node) ClockTrouble(v clock.Verdict, by time.Duration) string {
 	case clock.InStep:
 		return ""
 	case clock.Unchecked:
-		return fmt.Sprintf("the clock of control %d has not been checked against the storage nodes' since it started or jumped", n.Index)
+		return fmt.Sprintf("the clock of control %d has not been checked against the storage nodes' and the sensors' since it started or jumped", n.Index)
 	}
 	return fmt.Sprintf("the clock of control %d is wrong: %s", n.Index, offBy(v, by))
 }

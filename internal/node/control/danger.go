@@ -75,7 +75,7 @@ func (w *watcher) watchDanger(sub *subregion, turn int) {
 	if !w.startup.ready.Load() && !unchecked {
 		return
 	}
-	w.dangerMonitor.watch(evaluation{subregion: sub.index, now: w.clock.Now(), date: w.clock.Date(), checking: w.clock.Checking(),
+	w.dangerMonitor.watch(evaluation{subregion: sub.index, now: w.clock.Now(), date: w.clock.Date(), checking: w.clock.Checking() || w.clock.Listening(),
 		clear:         w.startup.settled() && w.assessor.condition(sub) == availability.Available && w.clock.Verdict() == clock.InStep,
 		recordsUnread: slices.ContainsFunc(sub.holders, func(h *holder) bool { return h.office.Credible() })}, turn)
 }

@@ -90,7 +90,9 @@ func (in *intake) enter(h *holder, b *signedlog.Batch, outcome signedlog.Outcome
 		source, _ := h.node.source(b.Log)
 		in.auditor.noteFork(h.sub, source.Archive.Rivals(b), justSent)
 	}
-	in.reader.enter(h.sub, b)
+	if reports := in.reader.enter(h.sub, b); justSent && !h.lagging {
+		in.reader.tellTimes(reports, in.clock.HearLive)
+	}
 }
 
 // takeBatches takes the reply to a fetch: this process's own, or one of the node's leader's that brought it news.

@@ -237,7 +237,7 @@ func (p *prober) probe(node *storageNode) {
 	probe := &message.Probe{Serial: probing.Send(now, p.nextRound()), Version: node.version}
 	probe.Lazy = inStep && !node.down && node.replied != 0 && probing.WaitingSince() == 0
 	if inStep && node.leader == nil && now >= probing.timeAt {
-		probe.Now, probing.timeAt = p.clock.Now(), now.Add(heartbeat)
+		probe.Now, probing.timeAt = p.clock.Date(), now.Add(heartbeat)
 	}
 	if now >= probing.wholeAt {
 		probe.Version, probing.wholeAt = 0, now.Add(wholeEvery)

@@ -24,11 +24,11 @@ type reader struct {
 	revoker  *revoker
 }
 
-// enter takes a batch that is new to the archive into the ledger.
-func (rd *reader) enter(sub *subregion, b *signedlog.Batch) {
+// enter takes a batch that is new to the archive into the ledger, and returns its authentic reports.
+func (rd *reader) enter(sub *subregion, b *signedlog.Batch) []ledger.Verified {
 	if b.Log.Office {
 		rd.readRecords(sub, b)
-		return
+		return nil
 	}
 	reports := rd.ledger.Verify(b)
 	for _, t := range reports {
@@ -38,6 +38,7 @@ func (rd *reader) enter(sub *subregion, b *signedlog.Batch) {
 	}
 	rd.enterVerified(sub, reports)
 	rd.revoker.noteRead(sub, b)
+	return reports
 }
 
 // enterAgain takes in the claims of a revoked sensor that have come to count.
@@ -59,10 +60,8 @@ func (rd *reader) readProofsAgain(sub *subregion) {
 // enterVerified may be given the same again.
 func (rd *reader) enterVerified(sub *subregion, reports []ledger.Verified) {
 	conflicts := rd.ledger.Enter(reports)
+	rd.tellTimes(reports, rd.clock.Hear)
 	for _, t := range reports {
-		if home, _ := rd.plan.Home(t.Sensor); t.HasReading && rd.layout.owned.Contains(home) {
-			rd.clock.Hear(t.Sensor, rd.plan.TimeOf(t.Slot))
-		}
 		if t.HasReading && t.Subregion == sub.index {
 			sub.audit.reaudit(rd.plan.TimeOf(t.Slot))
 		}

@@ -73,7 +73,7 @@ faults: [{what: cut, who: control 1, at: 10s, for: 5m}, {what: wipe, who: contro
 	}
 }
 
-// hushed is a story without queries, since answers are promised only with one wrong clock, which keeps to a sane rate.
+// hushed is a story without queries, since answers are promised only while clocks keep to a sane rate.
 func hushed(t *testing.T, settings string) story {
 	t.Helper()
 	t.Parallel()

@@ -34,7 +34,7 @@ func (c *creep) gained() time.Duration { return c.lastRound + c.thisRound }
 func (c *creep) marked() bool { return c.gained().Abs() > Tolerance/2 }
 
 // outdates reports whether the sensors' word for the wall clock must give way to storage's. Either the
-// clock has crept since they gave it, or storage calls it fast by no more than their reports allow.
+// clock has crept since they gave it, or storage calls it wrong by no more than the delay of their reports can hide.
 func (c *creep) outdates(p *poll) bool {
-	return p.verdict == InStep && (c.marked() || Tolerance < -c.lead && -c.lead <= p.behind+Tolerance/2)
+	return p.verdict == InStep && (c.marked() || Tolerance < c.lead.Abs() && -p.behind-Tolerance/2 <= c.lead && c.lead <= promptWithin)
 }

@@ -59,6 +59,7 @@ type Keeper struct {
 	// voters is how many of those nodes are asked.
 	voters  int
 	sensors poll
+	arrears arrears
 	creep   creep
 }
 
@@ -83,12 +84,12 @@ func (k *Keeper) Now() roster.Time { return k.now }
 // servers' clocks: then it is theirs, or the sensors' if that is later. So it may go back.
 func (k *Keeper) Date() roster.Time { return max(min(k.now, k.vouched()), k.reported) }
 
-// vouched returns the time by the wall clock if that is InStep, or else by the storage nodes that have answered.
+// vouched returns the time by the wall clock if that is InStep, or else by the others.
 func (k *Keeper) vouched() roster.Time {
 	if k.verdict == InStep {
 		return k.wall
 	}
-	if lead, known := k.storageLead(); known {
+	if lead, known := k.othersLead(); known {
 		return k.wall.Add(lead)
 	}
 	return k.now
@@ -99,6 +100,11 @@ func (k *Keeper) Verdict() Verdict { return k.verdict }
 
 // Checking reports whether a verdict is still to be expected at any moment.
 func (k *Keeper) Checking() bool { return k.verdict == Unchecked && k.now.Sub(k.doubted) < quorumWait }
+
+// Listening reports whether, since a leap, the first live report is still to be expected at any moment.
+func (k *Keeper) Listening() bool {
+	return k.verdict == Unchecked && k.arrears.contests(k.wall) && k.arrears.leads == nil
+}
 
 // Jumped reports whether the wall clock has jumped, and not been found InStep since.
 func (k *Keeper) Jumped() bool { return k.jumped }
@@ -112,7 +118,7 @@ func (k *Keeper) Offset() time.Duration {
 	if k.sensors.verdict == Slow {
 		return -k.sensors.lead
 	}
-	lead, _ := k.storageLead()
+	lead, _ := k.othersLead()
 	return -lead
 }
 
@@ -125,7 +131,7 @@ func (k *Keeper) Read(wall roster.Time) (jumped bool) {
 	passed := wall.Sub(k.wall)
 	switch {
 	case passed.Abs() > Tolerance:
-		k.wall, k.jumped = wall, true
+		k.wall, k.jumped, k.arrears = wall, true, afterJump(wall, wall.Sub(k.now))
 		k.now++ // what is sent from here on can be told from what was sent before
 		k.doubt()
 		return true
@@ -172,7 +178,21 @@ func (k *Keeper) Compare(node int, sent, theirs roster.Time) {
 }
 
 // Hear takes the time of an authentic report that has just arrived.
-func (k *Keeper) Hear(id roster.SensorID, taken roster.Time) { k.sensors.vote(id, taken.Sub(k.wall)) }
+func (k *Keeper) Hear(id roster.SensorID, taken roster.Time) {
+	k.sensors.vote(id, taken.Sub(k.wall))
+	if k.arrears.confirms(taken.Sub(k.wall)) {
+		k.decide()
+	}
+	if k.verdict == Unchecked && 2*k.votes[InStep] > k.voters {
+		// Storage and the sensor have both reached that time, and what comes with the report must not be dated before it.
+		k.now = max(k.now, min(taken, k.wall))
+	}
+}
+
+// HearLive follows Hear for a report that no backlog has held up between its storage node and this process.
+func (k *Keeper) HearLive(id roster.SensorID, taken roster.Time) {
+	k.arrears.hearLive(id, k.wall, taken.Sub(k.wall))
+}
 
 // Sensors is what the keeper needs to know of the sensors.
 type Sensors interface {
@@ -187,10 +207,16 @@ type Sensors interface {
 func (k *Keeper) Review(plan *roster.Plan, s Sensors) {
 	if k.wall.Sub(k.sensors.began) >= plan.Period+timelyWithin {
 		k.sensors.close(k.wall, s.Roster())
+		if lead, fast := k.arrears.close(s.Roster()); fast && k.sensors.verdict == Unchecked {
+			k.sensors.verdict, k.sensors.lead = Fast, lead
+		}
 		k.creep.nextRound()
 	}
+	if k.sensors.verdict == Fast && k.arrears.clears(s.Roster()) {
+		k.sensors.verdict = Unchecked
+	}
 	if k.verdict != InStep {
-		early, timely := k.sensors.count()
+		early, timely := k.sensors.count(timelyWithin)
 		k.sensors.mostlyTimely = timely > timelyPerEarly*len(early)
 	}
 	lead, known := k.storageLead()
@@ -202,14 +228,14 @@ func (k *Keeper) Review(plan *roster.Plan, s Sensors) {
 		// Sensors report in turn, so most have reported within half a period.
 		k.reported = s.Reported().Add(plan.Period / 2)
 	}
-	if k.verdict.Wrong() && known && k.wall.Add(lead).Sub(k.now) > Tolerance {
+	if lead, known := k.othersLead(); k.verdict.Wrong() && known && k.wall.Add(lead).Sub(k.now) > Tolerance {
 		k.now = max(k.now, min(k.wall.Add(lead), max(s.Reported(), plan.Start).Add(plan.Period)))
 	}
 }
 
 // decide lets the sensors overrule the storage nodes, which may share one wrong
-// source of time. But silent sensors look just like a fast clock, and sensors
-// take a period to speak, so storage is the usual judge.
+// source of time. But sensors may be silent, and take a period to speak,
+// so storage is the usual judge.
 func (k *Keeper) decide() {
 	quorum, waited := k.voters, k.now.Sub(k.doubted) >= quorumWait
 	if waited {
@@ -222,6 +248,8 @@ func (k *Keeper) decide() {
 		k.verdict = Slow
 	case 2*k.votes[Fast] > quorum:
 		k.verdict = Fast
+	case k.arrears.contests(k.wall):
+		k.verdict = Unchecked
 	case 2*k.votes[InStep] > k.voters, k.votes[InStep] > 0 && k.votes[InStep] == quorum && !k.jumped:
 		k.verdict = InStep
 	case waited && k.votes[InStep] > 0 && k.sensors.mostlyTimely:
@@ -231,6 +259,14 @@ func (k *Keeper) decide() {
 	if k.verdict == InStep {
 		k.now, k.jumped = max(k.now, k.wall), false
 	}
+}
+
+// othersLead returns the storage nodes' lead, unless only the sensors have found the wall clock fast.
+func (k *Keeper) othersLead() (lead time.Duration, known bool) {
+	if lead, known = k.storageLead(); k.sensors.verdict == Fast && lead >= -Tolerance {
+		return k.sensors.lead, true
+	}
+	return lead, known
 }
 
 // storageLead returns a lead that most of the nodes that answered have reached.

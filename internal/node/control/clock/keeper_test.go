@@ -203,7 +203,9 @@ func TestTheDateIsRightThoughTheTimeHasRunAhead(t *testing.T) {
 		},
 		"every clock is fast": func(s *site) {
 			s.own, s.storage = time.Hour, [3]time.Duration{time.Hour, time.Hour, time.Hour}
-			s.pass(time.Second)
+			for range 1 + promptWithin/time.Second { // and no sensor is heard to say so
+				s.pass(time.Second)
+			}
 		},
 	} {
 		s := newSite(t, 0)

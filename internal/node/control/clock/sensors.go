@@ -8,10 +8,11 @@ import (
 	"example.com/levee/internal/proto/roster"
 )
 
-// A report is timely if it arrives within timelyWithin of its date, or before
-// it by no more than earlyWithin. Later ones say nothing about any clock.
+// A report is timely if it arrives within timelyWithin of its date, or before it by no more than
+// earlyWithin. It is prompt if it has also had to wait for its batch. Later ones have no vote.
 const (
 	timelyWithin = 3 * time.Second
+	promptWithin = timelyWithin + roster.BatchWait
 	earlyWithin  = 500 * time.Millisecond
 	// To a slow clock older reports look timely too, so one early report outweighs several.
 	timelyPerEarly = 8
@@ -26,7 +27,7 @@ type poll struct {
 
 	// mostlyTimely is set if, at the last review, hardly any of those were early.
 	mostlyTimely bool
-	// verdict is that of the last round. If Slow, most of the roster reached lead.
+	// verdict is that of the last round. If Slow, most of the roster reached lead. If Fast, hardly any passed it.
 	verdict Verdict
 	lead    time.Duration
 
@@ -35,7 +36,7 @@ type poll struct {
 }
 
 func (p *poll) vote(id roster.SensorID, lead time.Duration) {
-	if earlier, voted := p.leads[id]; lead < -timelyWithin || voted && lead <= earlier {
+	if earlier, voted := p.leads[id]; lead < -promptWithin || voted && lead <= earlier {
 		return
 	}
 	if p.leads == nil {
@@ -44,21 +45,21 @@ func (p *poll) vote(id roster.SensorID, lead time.Duration) {
 	p.leads[id] = lead
 }
 
-// count returns the leads of the sensors that were early in this round so far, and how many were timely.
-func (p *poll) count() (early []time.Duration, timely int) {
+// count returns the leads of the sensors that were early in this round so far, and how many were on time, within so long.
+func (p *poll) count(within time.Duration) (early []time.Duration, onTime int) {
 	for _, lead := range p.leads {
 		if lead > Tolerance {
 			early = append(early, lead)
-		} else if lead <= earlyWithin {
-			timely++
+		} else if -within <= lead && lead <= earlyWithin {
+			onTime++
 		}
 	}
-	return early, timely
+	return early, onTime
 }
 
 // close ends a round and begins the next.
 func (p *poll) close(wall roster.Time, sensorCount int) {
-	early, timely := p.count()
+	early, prompt := p.count(promptWithin)
 	leads := slices.Sorted(maps.Values(p.leads))
 	clear(p.leads)
 	*p = poll{began: wall, leads: p.leads}
@@ -66,7 +67,7 @@ func (p *poll) close(wall roster.Time, sensorCount int) {
 	case 2*len(early) > sensorCount:
 		slices.Sort(early)
 		p.verdict, p.lead = Slow, early[len(early)-1-sensorCount/2]
-	case 2*timely > sensorCount:
+	case 2*prompt > sensorCount:
 		p.verdict, p.behind = InStep, -leads[len(leads)-1-sensorCount/2]
 	}
 }

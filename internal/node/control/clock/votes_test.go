@@ -220,3 +220,17 @@ func TestSensorsAloneMoveNoTime(t *testing.T) {
 		t.Errorf("it is %v, at %v", s.Verdict(), s.Now())
 	}
 }
+
+func TestReportsThatWaitForTheirBatchOverruleOnlyWhatTheyCanTell(t *testing.T) {
+	const waited = roster.BatchWait + time.Second
+	for _, tc := range []struct {
+		own, storage, age time.Duration
+		want              Verdict
+	}{{0, time.Hour, waited, InStep}, {0, -time.Hour, waited, InStep}, {-waited, 0, waited, Slow}, {waited, 0, time.Second, Fast}} {
+		s := newSite(t, tc.own)
+		s.storage = [3]time.Duration{tc.storage, tc.storage, tc.storage}
+		if s.round(sensorCount, -tc.age); s.Verdict() != tc.want {
+			t.Errorf("%+v: it is %v", tc, s.Verdict())
+		}
+	}
+}

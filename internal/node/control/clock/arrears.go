@@ -1,0 +1,87 @@
+package clock
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"example.com/levee/internal/proto/roster"
+)
+
+// A fast clock makes every report look late. So does a backlog, but not for a live report: one that
+// its storage node has just sent, with nothing waiting before it. Some of those are always prompt.
+
+const (
+	// overdueAfter allows a live report a crowded radio too.
+	overdueAfter = 15 * time.Second
+	// latePerInTime keeps a few captured sensors from vouching for a fast clock.
+	latePerInTime = 16
+)
+
+// arrears follows how late live reports arrive.
+type arrears struct {
+	// confirmed is set once a report has fitted the wall clock, since it started or jumped. Until then a
+	// report is late if it is so by the leap, which makes it fit the time from before.
+	confirmed bool
+	leap      time.Duration
+	// contestedUntil is when, by the wall clock, the leap or the last live report that did not fit ceases to count.
+	contestedUntil roster.Time
+	// leads has, for each sensor with a live report in this round, the furthest that one was ahead of the wall clock.
+	leads map[roster.SensorID]time.Duration
+}
+
+// afterJump begins again, with the wall clock so far from the time that was kept.
+func afterJump(wall roster.Time, leap time.Duration) arrears {
+	if leap = leap.Abs() - time.Second; leap < promptWithin {
+		return arrears{} // reports cannot tell the two times apart
+	}
+	return arrears{leap: leap, contestedUntil: wall.Add(promptWithin)}
+}
+
+func (a *arrears) late(lead time.Duration) bool {
+	if a.confirmed || a.leap == 0 {
+		return lead < -overdueAfter
+	}
+	return lead < -min(a.leap, overdueAfter)
+}
+
+// confirms takes the lead of any report, and reports whether it is the first to fit.
+func (a *arrears) confirms(lead time.Duration) bool {
+	first := !a.confirmed && !a.late(lead) && lead <= Tolerance
+	a.confirmed = a.confirmed || first
+	return first
+}
+
+func (a *arrears) hearLive(id roster.SensorID, wall roster.Time, lead time.Duration) {
+	a.contestedUntil = wall.Add(promptWithin)
+	if a.leads == nil {
+		a.leads = map[roster.SensorID]time.Duration{}
+	}
+	if earlier, heard := a.leads[id]; !heard || lead > earlier {
+		a.leads[id] = lead
+	}
+}
+
+// contests reports whether the storage nodes' word for the wall clock must wait for the sensors'.
+func (a *arrears) contests(wall roster.Time) bool { return !a.confirmed && wall < a.contestedUntil }
+
+// clears reports whether too many sensors have been in time in this round for the clock to be fast.
+func (a *arrears) clears(sensorCount int) bool {
+	inTime := 0
+	for _, lead := range a.leads {
+		if !a.late(lead) {
+			inTime++
+		}
+	}
+	return inTime*latePerInTime > sensorCount
+}
+
+// close ends a round. The clock is fast if most of the roster was heard, and hardly any of it in time.
+func (a *arrears) close(sensorCount int) (lead time.Duration, fast bool) {
+	defer clear(a.leads)
+	if 2*len(a.leads) <= sensorCount || a.clears(sensorCount) {
+		return 0, false
+	}
+	leads := slices.Sorted(maps.Values(a.leads))
+	return leads[len(leads)-1-sensorCount/latePerInTime], true
+}
