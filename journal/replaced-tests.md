@@ -69,3 +69,30 @@ A test that its own author replaces may have been bent to pass. A model that wro
 | One pass of the runbooks on machines was judged with `--skew 70ms`, after 50 had failed | The flag states a fact, and the clocks were then measured at up to 58 ms apart. The same recording was judged again. Only the two rules that compare clocks had broken, by 1 to 7 ms in the printed cases that were read. The reader did not repeat the measurement |
 | The second judge allows a pending entry newer than `lag` in an `unavailable` part (`8c79c8e`) | The watermark does not hold there. The rule had not failed. Two other readers gave this verdict |
 | The relay's tests pin it to the cut-off replica at first (`41f1d98`) | They failed once on two busy cores, for a cause that was not reproduced. A relay that has left that replica before seeing its alarm does not show it until the heal, as the promises' limits say. Reading this change found that a cut-off replica's later records were not relayed; that is fixed, with a test |
+
+## Since `99ce283`
+
+Another model, which wrote none of them, read these. The link's tests in control, storage, catchup, httpapi and the simulator were left to a later reading.
+
+| Change | Verdict |
+|---|---|
+| Checker: a creeping clock excuses any time on an answer with an `unavailable` part | **Tightened.** The other parts could be `complete` for a wrong window. Now every part must be `unavailable` |
+| Checker: readings across a border count for `within` | **Tightened.** The subregion's own counted with them from anywhere in it. Now both sides must be near that border |
+| Checker: a rule may be met up to 58 s before its alarm opened | Looser, and stands. Readings up to that late open an ordinary alarm by design. The rule must still have been met, and an alarm that is owed is still due in 5 s |
+| Checker: an unheard spare's unacknowledged reading need not be counted | **Tightened.** Not once the spare is enrolled, or an answer has shown an earlier reading of it |
+| Checker: an alarm is owed although some clock is wrong; a late alarm stands only by its last stage | Stricter |
+| `TestTheWatermarkStopsJustBeforeTheNextGap` may stop at the second slot of a silence | **Tightened** to slots of the query's kind. The leave is needed, since a digest can make that slot a gap, and the test now checks that |
+| `TestTheRulesShownAreTheNewestThatFit` | Stricter. It had expected rules to outlive their revision, which a rekey must be able to void |
+| `TestAStolenKeyCannotFrameTheRekeyedNode` | As strict. The old key's batch is now refused in the live chain, and the old case follows in an earlier chain |
+| `TestABackupOfAProcessThatLacksASegmentIsUnsure` | **Tightened.** Its replacement restores the backup, but had dropped the check of `Unsure`, which still holds |
+| `TestABackupIsUnsureOfAnotherShardsSegment…`; the catalog's `WholeSince` | Looser, and stands. The backup waits for the segment, and is still unsure of an owned subregion that needs one whose originals are gone |
+| The webhook's `TestARefusalIsNotRepeated…` | **Tightened.** It had pinned the loss of an event, but nothing bounded the retries that replace it. Now the attempts are counted |
+| `--stop-on-death` | As strict for the new rule: a restart that stops nothing else, and status 1 at the second death |
+| `hide` and `hide-batches` | **Tightened.** Together they cover the old `hide`, but the campaign always wiped a node after `hide-batches`. In odd seeds it must again recover unwiped |
+| `rewrite-log` | **Tightened.** It pushed both histories, which handed over the proof. It now pushes the first, and gives the second only when asked |
+| `swamp` | As strong as it can be. It sends the same to each control process, reaches the backups through them, and adds false shares and receipts |
+| A cut from the backups also cuts control | It is one cable now |
+| `TestAReplicaLeavesADangerToOneThatHasJudgedLater` | It had pinned the fault that muted a replica. Its replacements demand the opposite |
+| The plant `holes-go-unseen` names another rule; `TestShrinkKeeps…` has no floods | As strict. The first is now caught before a segment can fill the hole, and the second keeps its assertion |
+| The console's held rows are scrolled at a set width, not on a small screen | As strict. The same selection, focus and scroll must last |
+| The certificate's warning, the token's name, the rules' revision, `tools/audit`, and the other edits of tests | Moved, renamed or added to, with the same assertions |

@@ -287,7 +287,7 @@ func (d *dice) attacker() {
 	}
 }
 
-var keepOneHistory = []attack.Kind{attack.Hide, attack.ForgeRows, attack.AlterRows, attack.ReplayRows, attack.DuplicateRows,
+var keepOneHistory = []attack.Kind{attack.Hide, attack.HideBatches, attack.ForgeRows, attack.AlterRows, attack.ReplayRows, attack.DuplicateRows,
 	attack.TwoFaced, attack.LyingBackup, attack.RefusingBackup}
 
 // reimage has an operator wipe the captured nodes after the attack. A node

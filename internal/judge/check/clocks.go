@@ -14,10 +14,9 @@ const clockError = 3 * second
 func (h *history) controlClock(a *asked) interval {
 	reads := a.flight
 	vouches := slices.ContainsFunc(a.answer.Subregions, func(p api.Part) bool { return p.Label != api.Unavailable })
-	blind := slices.ContainsFunc(a.answer.Subregions, func(p api.Part) bool { return p.Label == api.Unavailable })
 	for _, f := range h.controls {
 		switch {
-		case f.what == truth.CreepClock && f.overlaps(a.flight) && blind:
+		case f.what == truth.CreepClock && f.overlaps(a.flight) && !vouches:
 			// One whose clock creeps while it hears from no storage node has no way to know.
 			return interval{-forever, forever}
 		case f.what != truth.SkewClock || !f.overlaps(a.flight):

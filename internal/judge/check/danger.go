@@ -195,18 +195,21 @@ func (j *judge) mayHaveAlarmed(s int, during interval) bool {
 	return h.attackerNear(s) || slices.ContainsFunc(j.dangers.rulesIn(s), func(r *api.Rule) bool { return h.mayHaveMet(s, r, during) })
 }
 
-// beyondBorder counts the readings past the limit just across one of subregion s's borders: the one with more.
-func (h *history) beyondBorder(s int, r *api.Rule, during interval) (most int) {
-	for next, border := range map[int]int{s - 1: s, s + 1: s + 1} {
-		if next < 0 || next >= len(h.subregions) {
-			continue
-		}
-		// A band is placed where its sensor last was, which can be a period's walk away.
-		reach := r.Within + h.options.Length*between(0, h.period).Seconds()/max(1, h.options.Crossing.Seconds())
-		far := func(x *reading) bool {
+// beyondOnBorder counts the readings past the limit that one of subregion s's borders can have for it:
+// its own that are near, and no more again from the other side.
+func (h *history) beyondOnBorder(s int, r *api.Rule, during interval) (most int) {
+	// A band is placed where its sensor last was, which can be a period's walk away.
+	reach := r.Within + h.options.Length*between(0, h.period).Seconds()/max(1, h.options.Crossing.Seconds())
+	near := func(side, border int) int {
+		return h.beyond(r, slices.DeleteFunc(slices.Clone(h.taken(side, r, during)), func(x *reading) bool {
 			return math.Abs(1000*x.km-float64(border)*h.options.Length) > reach && h.options.Length > 0
+		}), forever)
+	}
+	for next, border := range map[int]int{s - 1: s, s + 1: s + 1} {
+		if next >= 0 && next < len(h.subregions) {
+			own := near(s, border)
+			most = max(most, own+min(own, near(next, border)))
 		}
-		most = max(most, h.beyond(r, slices.DeleteFunc(slices.Clone(h.taken(next, r, during)), far), forever))
 	}
 	return most
 }
@@ -227,7 +230,7 @@ func (h *history) mayHaveMet(s int, r *api.Rule, during interval) bool {
 		}
 		beyond := h.beyond(r, h.taken(s, r, interval{t - over, t + second}), forever)
 		if r.Within > 0 {
-			beyond += min(beyond, h.beyondBorder(s, r, interval{t - over, t + second}))
+			beyond = max(beyond, h.beyondOnBorder(s, r, interval{t - over, t + second}))
 		}
 		if meets(r, beyond, heard) {
 			return true

@@ -3,6 +3,7 @@ package check
 import (
 	"fmt"
 	"math"
+	"slices"
 
 	"example.com/levee/api"
 )
@@ -139,16 +140,29 @@ func (j *judge) counted(p *part) {
 	if len(p.query.Sensors) == 0 && len(all) == p.Expected {
 		return
 	}
-	// The ledger cannot count a spare's first reading until it has heard of it.
+	// The ledger cannot count a spare's readings until it has heard of one, or of an order to enrol it.
 	taken, unowed := 0, 0
 	for _, r := range all {
 		if p.wantsSensor(r.sensor.id) {
-			taken, unowed = taken+1, unowed+count(!before(r.acknowledged, p.flight.from) && !before(r.shown, p.flight.from) && j.ofUnheardSpare(r, p))
+			taken, unowed = taken+1, unowed+count(j.unknownSpare(r, p))
 		}
 	}
 	if (p.Expected > taken || p.Expected < taken-unowed) && p.healthy && !j.history.attackerNear(p.Subregion) {
 		j.broke(countsAreTrue, p, "it expected %d readings, but %d were taken", p.Expected, taken)
 	}
+}
+
+// unknownSpare reports whether a reading is by a spare of which the ledger need not know.
+func (j *judge) unknownSpare(r *reading, p *part) bool {
+	if !j.ofUnheardSpare(r, p) || before(r.acknowledged, p.flight.from) {
+		return false
+	}
+	for _, given := range r.sensor.orders.enrolled {
+		if given+clockError < r.time && given+spreadTime < p.flight.from && !j.history.stranded(p.Subregion, given, p.flight) {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(r.sensor.from(0), func(x *reading) bool { return x.time <= r.time && before(x.shown, p.flight.from) })
 }
 
 type gapText struct{ *api.Gap }

@@ -204,6 +204,17 @@ var plants = []struct {
 		w.fault(truth.Kill, "control 0", 0, timeOf(1))
 		w.label(api.Unavailable)
 	}},
+	{"an answer by a creeping clock that vouches for nothing", allowed, func(w *world) {
+		w.slowClock(4 * second)
+		w.fault(truth.CreepClock, "control 0", 0, start)
+		w.Answer.Subregions[0].Label, w.Answer.Subregions[0].Reason = api.Unavailable, "down"
+		w.label(api.Unavailable)
+	}},
+	{"an answer by a creeping clock that vouches for a part", answersTheQuery, func(w *world) {
+		w.slowClock(4 * second)
+		w.fault(truth.CreepClock, "control 0", 0, start)
+		w.label(api.Unavailable)
+	}},
 	{"a row twice", rowsBelong, func(w *world) { w.Answer.Readings = slices.Repeat(w.Answer.Readings, 2) }},
 	{"a row at a strict bound", rowsBelong, func(w *world) {
 		w.Answer.Readings = append(w.Answer.Readings, api.Reading{Sensor: ordinary, Subregion: 1, Time: timeOf(ordinary), Value: 80})
@@ -326,6 +337,35 @@ func TestAnUncountedReadingIsCaught(t *testing.T) {
 	w.add(store(20, timeOf(20), 50, 1)...)
 	if r := w.check(Options{}); r.BrokenPromises != 1 || r.Broken[countsAreTrue] != 1 {
 		t.Error(r.Details())
+	}
+}
+
+func TestASpareGoesUncountedOnlyUntilItIsEnrolled(t *testing.T) {
+	for enrolled, broken := range map[bool]int{false: 0, true: 1} {
+		w := newWorld()
+		w.completed()
+		w.add(produce(700, timeOf(41), 50, 1)) // over a period after the first reading
+		c := w.checker(Options{})
+		if enrolled {
+			c.Action(api.Action{At: start, What: api.VerbEnroll, Subject: "sensor 700"})
+		}
+		c.Exchange(&w.Exchange)
+		if r := c.Result(); r.Broken[countsAreTrue] != broken {
+			t.Errorf("enrolled: %v. %s", enrolled, r.Details())
+		}
+	}
+}
+
+func TestOnlyReadingsNearABorderCountWithThoseAcrossIt(t *testing.T) {
+	rule := &api.Rule{Threshold: api.Threshold{Kind: "pressure", Above: new(80.0), Count: 2, Within: 50, Over: api.Duration(time.Minute)}}
+	for km, want := range map[float64]bool{1.49: true, 1.1: false} {
+		own, other := produce(20, timeOf(20), 90, 2), produce(22, timeOf(22), 90, 3)
+		own.KM, other.KM = km, 1.51
+		w := world{events: []truth.Event{own, other}}
+		h := w.checker(Options{Network: Network{Length: 500, Crossing: time.Hour}}).history
+		if got := h.mayHaveMet(2, rule, interval{timeOf(30), timeOf(31)}); got != want {
+			t.Errorf("with its own at km %v, the rule may have been met: %v", km, got)
+		}
 	}
 }
 

@@ -370,6 +370,10 @@ func TestABackupThatLacksASegmentIsWholeIfItHasReadTheOriginals(t *testing.T) {
 	if len(b.segments(center(1), 2, r.Period)) > 0 || !ticket.CatchingUp() {
 		t.Fatalf("it has %v, or does not wait for it", b.segments(center(1), 2, r.Period))
 	}
+	// It lacks an earlier segment too, whose originals have been deleted.
+	if unsure := ticket.Unsure(); !slices.Equal(unsure, []int{2}) {
+		t.Errorf("it is unsure of %v", unsure)
+	}
 	b.control(1).Checkpoint()
 	saved := b.disks[center(1)].Copy(0)
 	b.work, b.tamper = nil, nil

@@ -34,7 +34,7 @@ func TestTheWatermarkStopsJustBeforeTheNextGap(t *testing.T) {
 		witness := func(h report.Header) {
 			l.Enter([]Verified{{Report: &report.Report{}, Witnessed: []report.Claim{h.Claim(plan)}}})
 		}
-		// overdue has the silent slots that are older than lag, and runs the times of those that follow a silent one.
+		// overdue has the silent slots that are older than lag, and runs the times of the pressures that follow a silent one.
 		var overdue []report.Header
 		runs := map[roster.Time]bool{}
 		for home := range 3 {
@@ -50,7 +50,7 @@ func TestTheWatermarkStopsJustBeforeTheNextGap(t *testing.T) {
 					case "witnessed":
 						witness(h)
 					case "silent":
-						if runs[plan.TimeOf(h.Slot)] = silentBefore; plan.TimeOf(h.Slot) <= now.Add(-plan.Lag) {
+						if runs[plan.TimeOf(h.Slot)] = silentBefore && plan.Kind(id) == roster.Pressure; plan.TimeOf(h.Slot) <= now.Add(-plan.Lag) {
 							overdue = append(overdue, h)
 						}
 					}

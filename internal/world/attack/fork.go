@@ -13,9 +13,9 @@ import (
 // The honest node inside keeps the first, and never learns of the second: the
 // fork translates every position that passes. Batches keep their numbers.
 //
-// RewriteLog pushes both histories, and claims only the second. The attackers
-// that refuse reports show only the second, which is how they refuse
-// those that the honest node adopts from its neighbours.
+// RewriteLog pushes the first history, since its receipts rest on that, but claims the second and
+// gives it up only when asked. The attackers that refuse reports show only the second, which is
+// how they refuse those that the honest node adopts from its neighbours.
 type fork struct {
 	t   *capturedStorage
 	log signedlog.Log
@@ -138,7 +138,7 @@ func (f *fork) outward(m *message.Message) *message.Message {
 	}
 	switch {
 	case len(f.twins) == 0:
-	case m.Push != nil:
+	case m.Push != nil && f.alone:
 		return &message.Message{Push: f.batch(m.Push)}
 	case m.Status != nil:
 		status := *m.Status

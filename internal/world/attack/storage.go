@@ -201,10 +201,7 @@ func (t *capturedStorage) forBackup(m *message.Message) bool {
 
 // Send implements message.Sender for the honest node.
 func (t *capturedStorage) Send(to message.Addr, m *message.Message) {
-	first := m
-	if m = t.fork.outward(m); m.Push != nil && m.Push != first.Push && !t.fork.alone {
-		t.outlets.Out.Send(to, first) // its receipts rest on this one
-	}
+	m = t.fork.outward(m)
 	switch {
 	case m.Answer != nil && m.Answer.Statement != nil:
 		m = &message.Message{Answer: t.falsify(m.Answer)}

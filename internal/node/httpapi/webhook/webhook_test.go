@@ -168,6 +168,9 @@ func TestARefusedEventIsTriedUntilALaterOneIsTaken(t *testing.T) {
 			rc.Errorf("the state is %+v", state)
 		}
 		rc.expect("a2", "b1")
+		if dropped, kept := len(rc.attempts["a1"]), len(rc.attempts["b1"]); dropped > 20 || kept > 8*60 {
+			rc.Errorf("%d attempts at one that is dropped after 2 minutes, and %d at one that waits an hour", dropped, kept)
+		}
 		rc.run(time.Minute, "a1 a2", "b1")
 		rc.expect("a2", "b1") // a1 would now come out of order
 	})
