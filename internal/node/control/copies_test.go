@@ -49,7 +49,7 @@ func (b *bench) holding(r *report.Report) (nodes []int) {
 // threeStories has storage 2 sign three branches of one chain, each with its
 // own reading, and show each to a different peer.
 func threeStories(b *bench) (readings []*report.Report) {
-	for i, who := range []message.Addr{store(1), store(3), center(0)} {
+	for i, who := range []message.Addr{store(1), store(3), center(1)} {
 		r := b.skip(b.plan.Members(2)[2*i+1])
 		b.push(b.signedBy2(signedlog.Head{Incarnation: 1}, b.seal(r)), who)
 		readings = append(readings, r)

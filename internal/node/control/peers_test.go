@@ -335,11 +335,19 @@ func TestNothingThatAPeerHasRelayedIsRelayedAgain(t *testing.T) {
 	}
 }
 
-func TestAFollowerTakesAPushOnlyFromTheLeader(t *testing.T) {
-	r := newRig(t)
-	r.follow(2)
-	if r.push(r.child(root)); len(r.sub.data.Vector())+len(r.sent)+len(r.told) > 0 {
-		t.Error("it takes the node's own, or passes that on")
+func TestAPrimaryHasNoSecondRationByWayOfAPeer(t *testing.T) {
+	for _, spent := range []bool{false, true} {
+		r := newRig(t)
+		relayed, offered := r.child(root), r.child(signedlog.Head{Incarnation: 9})
+		r.fromPeer(&message.Message{Offer: holding(offered)})
+		reply := &message.Batches{Fetch: *r.told[0].Fetch, Batches: []*signedlog.Batch{offered}}
+		if spent {
+			r.sub.holders[0].data.Ration.Spend(r.steady(), 1<<30)
+		}
+		r.fromPeer(r.primary.relay(&message.Message{Push: relayed}))
+		if r.fromPeer(&message.Message{Batches: reply}); r.sub.data.Has(relayed.Head) == spent || r.sub.data.Has(offered.Head) == spent {
+			t.Errorf("with its ration spent: %v, the process holds %v", spent, r.sub.data.Vector())
+		}
 	}
 }
 
