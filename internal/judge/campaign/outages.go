@@ -4,8 +4,11 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"example.com/levee/api"
 	"example.com/levee/internal/world/chance"
+	"example.com/levee/internal/world/field"
 	"example.com/levee/internal/world/scenario"
+	"example.com/levee/internal/world/values"
 )
 
 // outage has a run of neighbours lose their cell tower or their power together, in one seed
@@ -28,6 +31,9 @@ func (d dice) outage() (faults []scenario.Fault) {
 	}
 	if d.oneIn(4) { // sensors really drown, under it or elsewhere
 		faults = append(faults, d.drowning(out.At+time.Minute))
+	}
+	if d.oneIn(2) { // its alarming readings are carried along the levee
+		d.Values.Floods = append(d.Values.Floods, values.Surge{Subregions: field.ListOf(api.Span(run.Index, run.Index+run.More)...), Share: 0.33, At: out.At, For: out.For})
 	}
 	return append(faults, out)
 }

@@ -33,6 +33,7 @@ func (j *judge) part(p *part) {
 	}
 	if p.Label == api.Unavailable {
 		j.retained(p)
+		j.carried(p)
 	} else {
 		j.missing(p)
 		j.silence(p)

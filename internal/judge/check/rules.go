@@ -30,6 +30,7 @@ const (
 	dangerIsReal      Rule = "a danger alarm's readings met a rule, and its peak was read"
 	dangerIsShown     Rule = "readings that meet a rule raise a danger alarm, and missing ones neither close nor lower it"
 	dangerIsJudged    Rule = "readings that meet a rule get an alarm for their time, however late they arrive"
+	alarmingComesOut  Rule = "most alarming readings are shown from inside an outage"
 	silenceIsReal     Rule = "no silence alarm without silent sensors"
 	silenceIsShown    Rule = "sensors that die together raise a silence alarm, once that can be known"
 	gapsBelong        Rule = "gaps and pending entries match the query"

@@ -13,10 +13,10 @@ import (
 // What is refused counts too, so one that keeps on has nothing carried.
 const (
 	// allowedPerSecond is for each neighbour of a sensor that has usualCrowd of them.
-	allowedPerSecond, usualCrowd = 1.5, 30
-	allowanceSaved               = 3 * time.Minute
+	allowedPerSecond, usualCrowd = 3.0, 30
+	allowanceSaved               = 100 * time.Second
 	// stopAllowance is how many times that a storage node allows, since every train comes to it.
-	stopAllowance = 16
+	stopAllowance = 8
 	maxBringers   = 64
 )
 

@@ -128,9 +128,9 @@ func (r *Router) dispatch(now roster.Time, p *passage) {
 			return
 		}
 		to := transceiver.OfStorage(first.Stop)
-		if r.atStop(p, first, here) && !p.stopAnswers && len(p.underway) > 0 {
+		if r.atStop(now, p, first, here) && !p.stopAnswers && len(p.underway) > 0 {
 			return // one wagon finds out whether the node has power
-		} else if !r.atStop(p, first, here) {
+		} else if !r.atStop(now, p, first, here) {
 			var ok bool
 			if to, ok = r.nextRelay(now, p, here, first); !ok {
 				r.solicitTowards(now, p.Eastward)
@@ -164,7 +164,7 @@ func (r *Router) room(now roster.Time) int {
 func (r *Router) review(now roster.Time, p *passage, here point) {
 	for i := range p.waiting {
 		x := &p.waiting[i]
-		if past := (here.x - storagePoint(r.plan, x.Stop).x) * float64(p.step()); past > 0 && !r.atStop(p, x, here) {
+		if past := (here.x - storagePoint(r.plan, x.Stop).x) * float64(p.step()); past > 0 && !r.atStop(now, p, x, here) {
 			x.Stop += p.step()
 		}
 	}
@@ -178,8 +178,8 @@ func (r *Router) review(now roster.Time, p *passage, here point) {
 }
 
 // atStop reports whether this relay is to show a digest to its storage node.
-func (r *Router) atStop(p *passage, x *passenger, here point) bool {
-	return here.distance(storagePoint(r.plan, x.Stop)) <= r.plan.Range && !slices.Contains(p.failed, transceiver.OfStorage(x.Stop))
+func (r *Router) atStop(now roster.Time, p *passage, x *passenger, here point) bool {
+	return here.distance(storagePoint(r.plan, x.Stop)) <= r.plan.Range && !slices.Contains(p.failed, transceiver.OfStorage(x.Stop)) && !r.calls.off(now, x.Stop)
 }
 
 // nextRelay picks, of the neighbours that are well ahead, the one that the train favours. Every sender favours

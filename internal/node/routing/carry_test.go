@@ -101,7 +101,7 @@ func TestANeighbourThatKeepsOnHasNothingCarried(t *testing.T) {
 	for train := range 10 {
 		r.bring(2, 100, 39, 30, 99)
 		r.bring(3, 1, 38, 17, 99)
-		if passed := r.depart(); countOf(passed, 38) != 1 || train >= 3 && len(passed) != 1 {
+		if passed := r.depart(); countOf(passed, 38) != 1 || train >= 4 && len(passed) != 1 {
 			t.Errorf("train %d took %d", train, len(passed))
 		}
 		r.train.Number++

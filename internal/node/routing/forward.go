@@ -90,7 +90,7 @@ func (r *Router) willRelay(now roster.Time, from transceiver.Addr, h *report.Hea
 		return false
 	case !urgent && h.Attempt > 0 && r.pressed(now) && r.paths.futile(now, r.Destination(h, holder)):
 		return false
-	case holder != 0 && r.TrainsRun(now) && r.owner.Unheard() && !r.Affords(now, futileFailover):
+	case r.givesWay(now, r.Destination(h, holder), holder):
 		return false
 	case !urgent && holder != 0 && r.overspending(now):
 		// Failover that works is the costliest traffic. Unpaced, it leaves no

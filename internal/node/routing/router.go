@@ -48,6 +48,7 @@ type Router struct {
 
 	timetable Timetable
 	carrier   carrier
+	calls     callsToStorage
 
 	// beaconDue is when a bare beacon is to go out, and the other two are when
 	// one last did and when one last solicited.
@@ -148,6 +149,7 @@ func (r *Router) Hear(now roster.Time, f transceiver.Frame) {
 // Sent takes the outcome of a unicast.
 func (r *Router) Sent(now roster.Time, f transceiver.Frame, acknowledged bool) {
 	r.meter.charge(now, int(f.Airtime/transceiver.ByteTime))
+	r.calls.note(now, f.To, acknowledged)
 	r.jam.note(now, !acknowledged && f.Airtime == 0)
 	if KindOf(f.Payload) == KindReport {
 		r.sentReport(now, f, acknowledged)
