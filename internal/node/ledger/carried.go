@@ -108,7 +108,7 @@ func (l *Ledger) carriedVersions(slot roster.Slot) (versions []report.Digest) {
 func (l *Ledger) eachCarried(s int, kind roster.Kind, from, to roster.Time, visit func(d report.Digest, taken roster.Time)) {
 	for _, p := range l.subregion(s).carriedIn(run{max(l.floor, l.plan.PeriodAt(from)), l.plan.PeriodAt(to)}) {
 		for _, d := range p.digests {
-			if taken := l.plan.TimeOf(d.Slot); l.plan.Kind(d.Sensor) == kind && from < taken && taken <= to && !l.Revoked(d.Sensor) && !(l.heardOf(d.Slot) && l.logged(d.Claim)) {
+			if taken := l.plan.TimeOf(d.Slot); l.plan.Kind(d.Sensor) == kind && from < taken && taken <= to && !l.Revoked(d.Sensor) && (!l.heardOf(d.Slot) || !l.logged(d.Claim)) {
 				visit(d, taken)
 			}
 		}

@@ -42,10 +42,10 @@ type carrier struct {
 func (r *Router) TrainsRun(now roster.Time) bool { return now < r.carrier.busyUntil }
 
 // Carry puts the digest of the sensor's own alarming reading on the next train in each direction.
-func (r *Router) Carry(now roster.Time, d report.Digest, spare bool) {
+func (r *Router) Carry(now roster.Time, d report.Digest, standby bool) {
 	x := r.here(now).x
 	for _, eastward := range [...]bool{false, true} {
-		w := Wagon{Train: r.timetable.Next(now, eastward, x), Load: []report.Carried{d.Carried(r.plan).Marked(spare)}}
+		w := Wagon{Train: r.timetable.Next(now, eastward, x), Load: []report.Carried{d.Carried(r.plan).Marked(standby)}}
 		w.Stop = r.plan.SubregionAt(x)
 		r.admit(now, r.self, &w)
 	}
@@ -123,7 +123,7 @@ func (r *Router) dispatch(now roster.Time, p *passage) {
 	room := r.room(now)
 	for len(p.waiting) > 0 && len(p.underway) < maxUnderway && (len(p.underway) == 0 || len(p.waiting) >= WagonLoad) {
 		first := &p.waiting[0]
-		if p.passed >= room || first.carried.Spare() && p.passed >= room*3/8 {
+		if p.passed >= room || first.carried.Standby() && (p.passed >= standbyLoad || !r.Affords(now, carryStandby)) {
 			p.waiting = nil
 			return
 		}
@@ -150,8 +150,7 @@ func (r *Router) dispatch(now roster.Time, p *passage) {
 	}
 }
 
-// room returns how many of a train's digests the relay will pass on. Spares ride only in a train that is far from full.
-// It shrinks as the budget runs out, so that rank decides who is left.
+// room returns how many of a train's digests the relay will pass on. It shrinks as the budget runs out, so that rank decides who is left.
 func (r *Router) room(now roster.Time) int {
 	if r.plan.TransmitBudget <= 0 {
 		return trainLoad

@@ -13,8 +13,10 @@ import (
 
 const (
 	// trainLoad is the most digests of one train that a relay passes on, and holds.
-	trainLoad  = 24 * WagonLoad
-	maxBoarded = 4 * trainLoad
+	trainLoad = 24 * WagonLoad
+	// Standbys ride only in a train that is far from full.
+	standbyLoad = 9 * WagonLoad
+	maxBoarded  = 4 * trainLoad
 	// A relay deals with a train from mostEarly before its time until mostLate after.
 	mostEarly, mostLate = 2 * TrainEvery, 40 * time.Second
 )
@@ -81,18 +83,18 @@ func (p *passage) board(in passenger) {
 	}
 }
 
-// rank puts the waiting digests in the order of leaving. Spares go last. The neighbours that brought them take turns,
+// rank puts the waiting digests in the order of leaving. Standbys go last. The neighbours that brought them take turns,
 // and so do the subregions. A band decides only between equal turns, and nothing overtakes what its own bringer put
 // first. So junk that claims the highest band gains nothing by having mixed with true digests at an earlier relay.
 func (p *passage) rank() {
 	slices.SortStableFunc(p.waiting, func(a, b passenger) int {
-		return cmp.Or(spare(&a)-spare(&b), a.place-b.place, b.severity-a.severity, cmp.Compare(b.taken, a.taken))
+		return cmp.Or(standby(&a)-standby(&b), a.place-b.place, b.severity-a.severity, cmp.Compare(b.taken, a.taken))
 	})
 	takeTurns(p.waiting, p.ofSubregion, func(x *passenger) int { return x.subregion })
 	takeTurns(p.waiting, p.ofBringer, func(x *passenger) transceiver.Addr { return x.from })
 }
 
-func spare(x *passenger) int { return int(flag(1, x.carried.Spare())) }
+func standby(x *passenger) int { return int(flag(1, x.carried.Standby())) }
 
 // takeTurns interleaves groups of passengers, which have had some turns already. Each keeps its own order.
 func takeTurns[Group comparable](all []passenger, had map[Group]int, groupOf func(*passenger) Group) {
@@ -102,7 +104,7 @@ func takeTurns[Group comparable](all []passenger, had map[Group]int, groupOf fun
 		all[i].turn = turns[group]
 		turns[group]++
 	}
-	slices.SortStableFunc(all, func(a, b passenger) int { return cmp.Or(spare(&a)-spare(&b), a.turn-b.turn) })
+	slices.SortStableFunc(all, func(a, b passenger) int { return cmp.Or(standby(&a)-standby(&b), a.turn-b.turn) })
 }
 
 // count adds passengers to those handed to the next relay, or takes them off again.

@@ -10,7 +10,7 @@ import (
 // An alarming reading that gets no receipt has its digest carried along the levee. Only a receipt
 // stops that: a custody note takes just one node, which may be captured or cut off.
 
-// These are the ages at which the digest boards a train. All but the first are spares, for
+// These are the ages at which the digest boards a train. All but the first are standbys, for
 // which trains take other relays, in case a captured one has dropped it.
 var (
 	// carriedAtOnce is for a sensor whose last reading had no receipt either.

@@ -15,21 +15,21 @@ import (
 const (
 	// gatherFor lets a train's wagons share a message.
 	gatherFor = 250 * time.Millisecond
-	// Spares have a ration of their own, so that they cannot use up the others'.
-	carriedPerSecond, sparesPerSecond, carriedSaved = 64, 24, 8 * time.Second
+	// Standbys have a ration of their own, so that they cannot use up the others'.
+	carriedPerSecond, standbysPerSecond, carriedSaved = 64, 24, 8 * time.Second
 )
 
 // carriedDigests is those on their way to the control center.
 type carriedDigests struct {
-	gathered       []report.Carried
-	sendAt         steady.Time
-	repeats        report.Repeats
-	ration, spares catchup.Ration
+	gathered         []report.Carried
+	sendAt           steady.Time
+	repeats          report.Repeats
+	ration, standbys catchup.Ration
 }
 
 func newCarriedDigests() carriedDigests {
 	return carriedDigests{sendAt: steady.Never, repeats: report.Repeats{Size: 2048},
-		ration: catchup.Ration{PerSecond: carriedPerSecond, Saved: carriedSaved}, spares: catchup.Ration{PerSecond: sparesPerSecond, Saved: carriedSaved}}
+		ration: catchup.Ration{PerSecond: carriedPerSecond, Saved: carriedSaved}, standbys: catchup.Ration{PerSecond: standbysPerSecond, Saved: carriedSaved}}
 }
 
 // Carry takes a wagon's digests from the node's gateway.
@@ -38,8 +38,8 @@ func (n *Node) Carry(now roster.Time, load []report.Carried) {
 	d := &n.carried
 	for _, c := range load {
 		ration := &d.ration
-		if c.Spare() {
-			ration = &d.spares
+		if c.Standby() {
+			ration = &d.standbys
 		}
 		if !n.cutOff() && !d.repeats.Has(c) && ration.Take(n.now, 1) {
 			d.repeats.Note(c)

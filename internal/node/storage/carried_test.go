@@ -7,7 +7,7 @@ import (
 	"example.com/levee/internal/proto/report"
 )
 
-func TestCarriedDigestsCrossTheLinkOnceAndSparesCannotCrowdThemOut(t *testing.T) {
+func TestCarriedDigestsCrossTheLinkOnceAndStandbysCannotCrowdThemOut(t *testing.T) {
 	r := newRig(t)
 	r.lead()
 	first := report.Carried{1}
@@ -17,17 +17,17 @@ func TestCarriedDigestsCrossTheLinkOnceAndSparesCannotCrowdThemOut(t *testing.T)
 	r.node.Carry(r.now, []report.Carried{first, first, first.Marked(true)})
 	r.sent, r.now = nil, r.now.Add(300*time.Millisecond)
 	r.node.Tick(r.now)
-	spares, firsts := 0, 0
+	standbys, firsts := 0, 0
 	for _, s := range r.sent {
 		for _, c := range s.Carried {
 			if c.Marked(false) == first {
 				firsts++
 			} else {
-				spares++
+				standbys++
 			}
 		}
 	}
-	if firsts != 1 || spares == 0 || spares > 200 {
-		t.Errorf("the digest went %d times, with %d spares", firsts, spares)
+	if firsts != 1 || standbys == 0 || standbys > 200 {
+		t.Errorf("the digest went %d times, with %d standbys", firsts, standbys)
 	}
 }

@@ -15,7 +15,7 @@ const CarriedSize = 6 + keys.TagSize
 
 // Carried is an alarming reading's digest as it travels along the levee. It has the sensor (24 bits), the low
 // bits of the period (12), the band (5), the subregion as a step from the sensor's first (6), the mark of a
-// spare (1), and the tag. Storage passes it on unread, so a wrong clock there cannot spoil it.
+// standby (1), and the tag. Storage passes it on unread, so a wrong clock there cannot spoil it.
 type Carried [CarriedSize]byte
 
 const carriedPeriods = 1 << 12
@@ -44,12 +44,12 @@ func (c Carried) Digest(plan *roster.Plan, now roster.Time) (d Digest, ok bool) 
 	return d, d.Possible(plan) && plan.Scale(d.Sensor).Alarming(d.Band)
 }
 
-// Spare reports whether it goes only where there is room.
-func (c Carried) Spare() bool { return c[5]&1 != 0 }
+// Standby reports whether it goes only where there is room.
+func (c Carried) Standby() bool { return c[5]&1 != 0 }
 
-// Marked returns it with the mark of a spare set or cleared.
-func (c Carried) Marked(spare bool) Carried {
-	c[5] = c[5]&^1 | flag(1, spare)
+// Marked returns it with the mark of a standby set or cleared.
+func (c Carried) Marked(standby bool) Carried {
+	c[5] = c[5]&^1 | flag(1, standby)
 	return c
 }
 

@@ -1,0 +1,43 @@
+# Carrying alarms along the levee
+
+## The problem
+
+In `tower-down`, before this, alarming readings of the five cut-off subregions surfaced after 95 s at the median and 550 s at p99, and a stream never showed half of them.
+The busiest sensor spent its whole budget on resends that nobody could answer.
+
+## Sensors alone, or node to node
+
+Relaying from node to node would let each storage node gather and rank its subregion's digests. But nodes are 500 m apart and the radio reaches 50,
+so sensors would still make every hop, and a second mechanism would be needed for nodes without power. A captured node would also hold every digest that passes it.
+Only relaying by sensors was built. Node to node was weighed and not tried.
+
+Two things that a node would have given for free had to come from elsewhere:
+
+- **Full frames.** Twenty flooded subregions make 22 digests a second. One to a frame, that alone is 0.4% of each sensor's time, by calculation.
+- **No doubling.** A lost link ack makes a copy at about one hop in forty. Over the 450 hops of 30 subregions, copies that never meet would multiply without bound.
+
+A timetable gives both. Everything on one train is in one place at one time, and picks its relays by one hash.
+
+## Where carried digests are kept
+
+Logging them at the node that hears them would have needed logs to tell of subregions 30 away, and every proof and shard to read that far. Entering them in the ledger as
+witness records would have let a band account for a slot, and so earn `complete` with no log behind it. They are kept beside the pages, and are only ever added to an answer.
+
+Only alarming readings are carried, so by themselves they are 100% of what is heard, and a seepage would have raised an `action` alarm. Each now brings its share of the unheard slots into the denominator.
+
+## What went wrong
+
+The figures are the shares of alarming readings seen, from `levee study sight --one-end`, seed 1.
+
+| Step | Result |
+|---|---|
+| First version, 9 nodes out between two links | 99.8%, p99 24 s. I took it for done |
+| The same with 30 out and one way out, at 21 to 30 subregions | 69% cut off, 40% without power. Futile reports took four to six times the trains' airtime, mostly on the way to backups |
+| Stranded sensors stop resending | No better in a deep flood: 62% before and after. Honest digests were now being demoted to standbys by a tight allowance for each neighbour, and standbys were shed |
+| A wider allowance that drops and does not demote; room that shrinks with the budget; rested relays first | 91% in that flood, and 62% at 21 to 30 without power |
+| Standbys only in light trains; one wagon to find out whether a node has power | 84% cut off, 79% without power |
+LATER
+
+**Junk.** Three flooders at the only way out left 25% of the nearest readings and 2% of the farthest. I expected the allowance for each neighbour to stop that. It does not, because sensors move: a flooder
+meets a new neighbour, with a whole allowance, every few seconds. What helped was the order. Each relay had sorted by band afresh, so junk that had once mixed with true digests beat them at
+every later relay. Keeping each bringer's own order gave 62% with one way out, and 98% with two.
