@@ -1,0 +1,123 @@
+# The journal
+
+Each file records one design decision: the problem, the options with their numbers, the choice, and the wrong guesses. The files describe the code as it was
+when they were written. The [manual](../README.md#documentation) describes it as it is.
+
+## Ten to read first
+
+1. [One hash chain for each start of a storage node](one-chain-per-start.md). How a node can return with an old disk and never be taken for a cheat.
+2. [One crossing for each thing](relayed-link.md). The argument for `complete`, and how a node's bytes fell to a seventh.
+3. [Witnesses by window, in a bitmap over the roster](witness-encoding.md). What makes eight witnesses affordable on a battery.
+4. [A watermark that follows the evidence](moving-watermark.md). Why an all-clear is seconds old instead of 18 s.
+5. [Who pays for the guard](sleeping-radio.md). What it takes to last a year and still raise an alarm in a second.
+6. [Asking whether anything is dropped, before asking who](whether-before-who.md). How relays that drop readings are found, however many share the work.
+7. [Twelve false alarms that the bound did not prevent](false-alarms.md). A proven bound that failed in real weather, and why.
+8. [One wrong control clock](wrong-clocks.md). Why no process trusts its own clock.
+9. [Sealing history](sealing.md). How history shrinks thirtyfold and stays verifiable.
+10. [A third search for wrong answers](third-search.md). Why directed reading finds the faults that random ones miss.
+
+## The link and replication
+
+- [One crossing for each thing](relayed-link.md)
+- [Dialling out](dialling-out.md)
+- [A resent reading waits only a second for its batch](resends-and-batches.md)
+- [One hash chain for each start of a storage node](one-chain-per-start.md)
+- [Replicating to both candidate backups](both-backups.md)
+- [Every holder keeps every branch](rival-branches.md)
+- [Rations in place of caps](no-dead-ends.md)
+- [Finding a hole in a store](damaged-stores.md)
+- [Seeing a cut from the radio or the backups](seeing-a-cut.md). **Partly replaced** by [One crossing for each thing](relayed-link.md)
+- [When the control center is the one in trouble](control-blind-spots.md)
+- [Challenge storms](challenge-storms.md)
+- [Links between processes](links.md). **Replaced** by [Dialling out](dialling-out.md)
+- [Answering over a backhaul](backhaul.md). **Replaced** by [One crossing for each thing](relayed-link.md)
+- [Recovering over a full backhaul](full-backhaul.md). **Replaced** by [One crossing for each thing](relayed-link.md)
+
+## Answers and their speed
+
+- [The shape of the ledger](ledger-shape.md)
+- [A watermark that follows the evidence](moving-watermark.md)
+- [Windows before the network began](windows-before-the-start.md)
+- [What goes into a proof](proofs.md)
+- [Standing queries](streams.md)
+- [Arrow, with the label inside](arrow.md)
+- [Making verified queries fast](query-speed.md)
+- [Making a probe cheap](cheap-probes.md)
+- [What an answer costs the control process](cheap-answers.md)
+- [Sharing a control process between clients](fair-admission.md)
+- [One wrong control clock](wrong-clocks.md)
+- [Sealing history](sealing.md)
+- [Lost segments, and backups that were unsure](lost-segments.md)
+
+## The radio
+
+- [A radio with no state for a link](radio-model.md)
+- [A radio that charges for being on](honest-radio.md)
+- [Who pays for the guard](sleeping-radio.md)
+- [Routing by position, priced by relative load](geographic-routing.md)
+- [Witnesses by window, in a bitmap over the roster](witness-encoding.md)
+- [Couriers and lanes for alarming readings](hurrying-alarms.md)
+- [Resends, couriers and outages when receipts are slow](resends-asleep.md)
+- [Jammed air](jammed-air.md)
+
+## Finding attackers
+
+- [What counts as evidence that a relay drops](evidence-of-drops.md)
+- [A CUSUM over sets of relays, and getting it under 25 drops](sequential-test.md). **Partly replaced** by [Asking whether anything is dropped, before asking who](whether-before-who.md)
+- [Twelve false alarms that the bound did not prevent](false-alarms.md)
+- [Asking whether anything is dropped, before asking who](whether-before-who.md)
+- [Weights for suspects](naming-suspects.md)
+- [The attackers that the detector should fear](quiet-attackers.md)
+- [Telling water from an attacker](water-or-attacker.md)
+
+## Alarms and the console
+
+- [Danger alarms](danger-alarms.md). **Partly replaced** by [Danger that is found late](late-danger.md)
+- [Danger that is found late](late-danger.md)
+- [Which silence is an alarm](crying-wolf.md). **Partly replaced** by [Silence during an outage, and one alarm for it](silence-in-outages.md)
+- [Silence during an outage, and one alarm for it](silence-in-outages.md)
+- [An acknowledgement covers what was shown](acknowledgements.md)
+- [One id, one body, from either replica](webhook.md)
+- [The console](console.md)
+- [A console that stays still](console-live.md)
+- [A console that outlives its server, in any number of tabs](console-failover.md)
+- [A console that does not mislead](console-truth.md)
+
+## Operating a network
+
+- [Changing a network, and locking out a node](revisions.md)
+- [Revisions that must not count](void-revisions.md)
+- [What retiring a sensor excuses](retiring.md)
+- [The supervisor and the directory](supervisor.md)
+- [Ordinary accidents](accidents.md)
+- [Following the runbooks on separate machines](runbooks.md)
+- [Scenario files](scenario-files.md)
+- [Real data](real-data.md)
+- [Logger files that were misread](logger-layouts.md)
+
+## Checking
+
+- [The checker](checker.md)
+- [One assembly for the cluster and the simulation, and where truth comes from](simulation.md)
+- [How fast the whole network simulates](simulation-speed.md)
+- [One meaning for each fault](one-meaning-of-faults.md)
+- [The fault campaign, and every bug that it found](campaign.md)
+- [Directing the campaign](directed-campaign.md)
+- [Drills on real processes](drills.md)
+- [Mutating the code](mutation.md)
+- [A second reading for safety](safety-review.md)
+- [Final independent check](final-check.md)
+- [A second judge, and a search for losses](second-judge.md)
+- [A third search for wrong answers](third-search.md)
+- [Running the faults that had only been read](known-but-unrun.md)
+- [Replaced tests, read a second time](replaced-tests.md)
+- [A new user's trial, and a review of the design](new-user-trial.md)
+
+## Measurements and the code's shape
+
+- [The baseline](baseline.md)
+- [Measuring everything at one commit](measuring.md)
+- [Runs on many machines](machines.md)
+- [A million sensors again](million-again.md)
+- [Where the packages lie](layout.md)
+- [One meaning for each word](vocabulary.md)
