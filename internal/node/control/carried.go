@@ -46,7 +46,8 @@ func (t *terminus) take(from *peer, load []report.Carried) {
 			news = append(news, d)
 		}
 	}
-	t.ledger.EnterCarried(news)
+	// A replica that misses a digest has its slot as silent. If that were not owed, it would have nothing in its place.
+	t.ledger.EnterCarried(slices.DeleteFunc(slices.Clone(news), func(d report.Digest) bool { return !t.ledger.Owes(d.Slot) }))
 	for _, p := range t.peers.all {
 		var onward []report.Carried
 		for _, d := range news {

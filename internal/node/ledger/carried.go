@@ -50,6 +50,20 @@ func (l *Ledger) Vouched(d report.Digest) bool {
 	return d.Possible(l.plan) && d.Digest(l.ring.For(d.Sensor)) == d
 }
 
+// Owes reports whether the ledger accounts for a slot, and it has been heard of or is owed.
+func (l *Ledger) Owes(slot roster.Slot) (owed bool) {
+	if l.concerns(slot) {
+		home, member := l.plan.Home(slot.Sensor)
+		sub, one := l.subregion(home), run{slot.Period, slot.Period}
+		book := sub.orders[slot.Sensor]
+		for q := range sub.Tracks[member].silentRunsIn(one) {
+			book.owed(l.inService(book, slot.Sensor, q.run).within(one), func(run) { owed = true })
+		}
+		owed = owed || l.heardOf(slot)
+	}
+	return owed
+}
+
 // EnterCarried records carried digests that are Vouched.
 func (l *Ledger) EnterCarried(all []report.Digest) {
 	l.mu.Lock()

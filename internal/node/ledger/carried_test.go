@@ -86,6 +86,16 @@ func TestACarriedSecondVersionIsSuspect(t *testing.T) {
 	}
 }
 
+func TestOnlyOwedSlotsAreOwed(t *testing.T) {
+	a := newAccount(t)
+	a.Obey(ledger.Order{Sensor: a.id, Verb: ledger.Retire, First: 5})
+	for slot, want := range map[roster.Slot]bool{{Sensor: a.id, Period: 4}: true, {Sensor: a.id, Period: 5}: false, {Sensor: a.spare, Period: 4}: false} {
+		if a.Owes(slot) != want {
+			t.Errorf("%+v: want %v", slot, want)
+		}
+	}
+}
+
 // Counted alone, a few carried readings would be all of their subregion's.
 func TestCarriedReadingsBringTheUnheardWithThem(t *testing.T) {
 	a := newAccount(t)

@@ -22,7 +22,7 @@ const (
 	longHop, surelyInRange = 0.55, 0.9
 	// Those that have used less than restedShare of their budget go first.
 	restedShare = 0.62
-	// stuckWait is how long a train that has no next relay waits before it tries them all again.
+	// stuckWait is how long a train that has no next relay waits before it tries them all again. A later one waits as long as it is late.
 	stuckWait = 700 * time.Millisecond
 	// runsOn is longer than most relays wait for their next turn, while trains run.
 	runsOn = 3 * time.Minute
@@ -36,10 +36,14 @@ type carrier struct {
 	allowances allowances
 	// busyUntil is runsOn after the last wagon came that no connected node had taken.
 	busyUntil roster.Time
+	// wellUntil is a period after the last receipt came by.
+	wellUntil roster.Time
 }
 
-// TrainsRun reports whether the sensor has lately had a part in carrying digests.
-func (r *Router) TrainsRun(now roster.Time) bool { return now < r.carrier.busyUntil }
+// TrainsRun reports whether the sensor has lately relayed digests along the levee, and no receipt.
+func (r *Router) TrainsRun(now roster.Time) bool {
+	return r.carrier.wellUntil <= now && now < r.carrier.busyUntil
+}
 
 // Carry puts the digest of the sensor's own alarming reading on the next train in each direction.
 func (r *Router) Carry(now roster.Time, d report.Digest, standby bool) {
@@ -65,7 +69,7 @@ func (r *Router) admit(now roster.Time, from transceiver.Addr, w *Wagon) {
 	if departs.Sub(now) > mostEarly || now.Sub(departs) > mostLate || max(w.Stop-here, here-w.Stop) > 1+int(r.plan.Range/r.plan.Length) {
 		return
 	}
-	if w.Deliveries == 0 {
+	if w.Deliveries == 0 && from != r.self {
 		r.carrier.busyUntil = now.Add(runsOn)
 	}
 	p := r.passageOf(w.Train)
@@ -134,7 +138,7 @@ func (r *Router) dispatch(now roster.Time, p *passage) {
 			var ok bool
 			if to, ok = r.nextRelay(now, p, here, first); !ok {
 				r.solicitTowards(now, p.Eastward)
-				p.failed, p.due = nil, now.Add(stuckWait)
+				p.failed, p.due = nil, now.Add(max(stuckWait, now.Sub(p.departs)))
 				return
 			}
 		}

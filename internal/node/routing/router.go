@@ -178,6 +178,9 @@ func (r *Router) hearReceipts(now roster.Time, f transceiver.Frame) {
 		r.strikes.add(now, f.From, receiptReturned)
 	}
 	r.paths.answer(f.From, in.Stubs, func(to transceiver.Addr, stubs []Stub) {
+		if !stubs[0].Custody {
+			r.carrier.wellUntil = now.Add(r.plan.Period)
+		}
 		if to == r.self {
 			for _, s := range stubs {
 				r.owner.Answered(now, s)

@@ -63,7 +63,7 @@ func (s *Sensor) schedule(now roster.Time, e *entry) []step {
 	// The period's own reading is in the count while its receipt is on the way.
 	quiet := s.unanswered >= 1 && (!e.asCourier || s.unanswered >= 2)
 	switch {
-	case e.header.HasReading && (s.stranded(now) || s.carries(e) && s.unheard >= quietAfter):
+	case e.header.HasReading && s.stranded(now):
 		return s.sparingSchedule(e)
 	case e.asCourier && quiet:
 		return courierRound
@@ -196,11 +196,10 @@ func (s *Sensor) retry(now roster.Time, e *entry) {
 	// A backup can at least take custody, while the primary is quiet or answers
 	// for other readings and not for this one.
 	quiet := s.unanswered > 1
-	if !e.custody && (quiet || e.refused) {
+	if !e.custody && (quiet || e.refused) && (s.unheard < quietAfter || !s.stranded(now)) {
 		to = nearBackup + route(e.retries/2%2)
 	}
-	wanted := e.alarming && !e.custody || s.router.Affords(now, routing.Spare) && (!e.custody || !quiet)
-	if wanted && (s.unheard < quietAfter || !s.stranded(now)) {
+	if e.alarming && !e.custody || s.router.Affords(now, routing.Spare) && (!e.custody || !quiet) {
 		s.send(now, e, to, s.lane(e))
 		e.retries, e.refused = e.retries+1, to == primary
 		e.due = now.Add(s.backoff(e))
