@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"time"
@@ -28,7 +29,7 @@ An hour's outage takes about five core-minutes.`,
 	seeds := cmd.Flags().Uint64("seeds", 1, "run `N` seeds, from --seed upwards")
 	workers := cmd.Flags().Uint("workers", 0, "run `N` simulations side by side (default: one a core)")
 	asJSON := cmd.Flags().Bool("json", false, "print JSON")
-	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		var runs study.Outages
 		for _, length := range *lengths {
 			if length <= 0 {
@@ -42,18 +43,28 @@ An hour's outage takes about five core-minutes.`,
 				}
 			}
 		}
-		if err := runs.Run(cmd.Context(), int(*workers)); err != nil {
-			return err
-		}
-		if *asJSON {
-			err = printJSON(cmd, runs)
-		} else {
-			_, err = fmt.Fprint(cmd.OutOrStdout(), runs)
-		}
-		if err == nil && runs.Broken() {
-			return errors.New("a promise was broken: run that case with `levee sim tower-down`")
-		}
-		return err
+		return runStudy(cmd, runs, *workers, *asJSON)
 	}
 	return cmd
+}
+
+// outageStudy is the runs of a study that varies tower-down.
+type outageStudy interface {
+	Run(ctx context.Context, workers int) error
+	Broken() bool
+}
+
+func runStudy(cmd *cobra.Command, runs outageStudy, workers uint, asJSON bool) (err error) {
+	if err := runs.Run(cmd.Context(), int(workers)); err != nil {
+		return err
+	}
+	if asJSON {
+		err = printJSON(cmd, runs)
+	} else {
+		_, err = fmt.Fprint(cmd.OutOrStdout(), runs)
+	}
+	if err == nil && runs.Broken() {
+		return errors.New("a promise was broken: run that case with `levee sim tower-down`")
+	}
+	return err
 }

@@ -1,9 +1,6 @@
 package cli
 
 import (
-	"errors"
-	"fmt"
-
 	"github.com/spf13/cobra"
 
 	"example.com/levee/internal/judge/study"
@@ -31,7 +28,7 @@ and when the danger alarms are raised. Each run takes about two core-seconds for
 	cmd.Flags().Uint64Var(&base.Seed, "seed", 1, "the seed")
 	workers := cmd.Flags().Uint("workers", 0, "run `N` simulations side by side (default: one a core)")
 	asJSON := cmd.Flags().Bool("json", false, "print JSON")
-	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		var runs study.Sights
 		for _, apart := range *spacings {
 			if apart < 2 {
@@ -48,18 +45,7 @@ and when the danger alarms are raised. Each run takes about two core-seconds for
 				}
 			}
 		}
-		if err := runs.Run(cmd.Context(), int(*workers)); err != nil {
-			return err
-		}
-		if *asJSON {
-			err = printJSON(cmd, runs)
-		} else {
-			_, err = fmt.Fprint(cmd.OutOrStdout(), runs)
-		}
-		if err == nil && runs.Broken() {
-			return errors.New("a promise was broken")
-		}
-		return err
+		return runStudy(cmd, runs, *workers, *asJSON)
 	}
 	return cmd
 }

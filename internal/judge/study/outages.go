@@ -48,10 +48,14 @@ type Outages []Outage
 
 // Run fills in the outcomes.
 func (all Outages) Run(ctx context.Context, workers int) error {
+	return inParallel(ctx, all, workers, (*Outage).run)
+}
+
+func inParallel[T any](ctx context.Context, all []T, workers int, run func(*T, context.Context) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(cmp.Or(workers, runtime.GOMAXPROCS(0)))
 	for i := range all {
-		group.Go(func() error { return all[i].run(ctx) })
+		group.Go(func() error { return run(&all[i], ctx) })
 	}
 	return group.Wait()
 }

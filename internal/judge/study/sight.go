@@ -4,12 +4,9 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"runtime"
 	"slices"
 	"strings"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/judge/check"
@@ -67,12 +64,7 @@ type Sights []Sight
 
 // Run fills in the outcomes.
 func (all Sights) Run(ctx context.Context, workers int) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(cmp.Or(workers, runtime.GOMAXPROCS(0)))
-	for i := range all {
-		group.Go(func() error { return all[i].run(ctx) })
-	}
-	return group.Wait()
+	return inParallel(ctx, all, workers, (*Sight).run)
 }
 
 func (o *Sight) scenario() (*scenario.Scenario, error) {

@@ -74,13 +74,13 @@ func (r *Router) admit(now roster.Time, from transceiver.Addr, w *Wagon) {
 	}
 	p := r.passageOf(w.Train)
 	if p == nil {
-		p = &passage{Train: w.Train, departs: departs, due: departs, boarded: map[report.Carried]bool{},
+		p = &passage{Train: w.Train, departs: departs, due: departs, boarded: map[ticket]bool{},
 			brought: map[consignment]int{}, ofSubregion: map[int]int{}, ofBringer: map[transceiver.Addr]int{}}
 		r.carrier.passages = append(r.carrier.passages, p)
 	}
 	for _, c := range w.Load {
 		d, ok := c.Digest(r.plan, now)
-		if !ok || (d.Subregion-here)*w.Train.step() > 1 || p.boarded[c.Marked(false)] {
+		if !ok || (d.Subregion-here)*w.Train.step() > 1 {
 			continue
 		}
 		taken := r.plan.TimeOf(d.Slot)

@@ -121,6 +121,18 @@ func TestWhatARelayDoesNotCarry(t *testing.T) {
 	}
 }
 
+func TestACopyMarkedAsDeliveredCannotStopItsOriginal(t *testing.T) {
+	r := newRelay(t)
+	d := report.Digest{Claim: report.Claim{Slot: roster.Slot{Sensor: r.plan.Members(39)[0] | 1, Period: 99}, Band: 20, Subregion: 39}}
+	for _, deliveries := range []uint8{enoughDeliveries, 0} {
+		w := Wagon{Train: r.train, Itinerary: Itinerary{Stop: 40, Deliveries: deliveries}, Load: []report.Carried{d.Carried(r.plan)}}
+		r.Hear(r.now, transceiver.Frame{From: 2, To: 0, Payload: w.Encode()})
+	}
+	if passed := r.depart(); len(passed) != 1 {
+		t.Errorf("it carried %+v", passed)
+	}
+}
+
 func TestAJourneyEndsAtTheSecondConnectedNode(t *testing.T) {
 	for before, onward := range []bool{true, false} {
 		r := newRelay(t)

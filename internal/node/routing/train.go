@@ -41,7 +41,7 @@ type passage struct {
 	waiting      []passenger
 	underway     []dispatched
 	// boarded has every digest that has come, so that its copies go no further.
-	boarded map[report.Carried]bool
+	boarded map[ticket]bool
 	brought map[consignment]int
 	// passed counts the digests handed on, and the other two those of each subregion and of each neighbour.
 	passed      int
@@ -51,6 +51,13 @@ type passage struct {
 	failed []transceiver.Addr
 	// stopAnswers says that a storage node has acknowledged one.
 	stopAnswers bool
+}
+
+// ticket is all that a copy shares with its original. If it were the digest alone, a captured sensor could
+// send an overheard one ahead, marked as delivered, and have the true one dropped.
+type ticket struct {
+	carried report.Carried
+	Itinerary
 }
 
 // consignment is one neighbour's digests of one subregion.
@@ -68,7 +75,7 @@ type dispatched struct {
 
 // board takes a digest, unless it has come before. A full train leaves behind whoever would go last.
 func (p *passage) board(in passenger) {
-	key := in.carried.Marked(false)
+	key := ticket{in.carried, in.Itinerary}
 	if p.boarded[key] {
 		return
 	}
