@@ -36,7 +36,12 @@ The figures are the shares of alarming readings seen, from `levee study sight --
 | Stranded sensors stop resending | No better in a deep flood: 62% before and after. Honest digests were now being demoted to standbys by a tight allowance for each neighbour, and standbys were shed |
 | A wider allowance that drops and does not demote; room that shrinks with the budget; rested relays first | 91% in that flood, and 62% at 21 to 30 without power |
 | Standbys only in light trains; one wagon to find out whether a node has power | 84% cut off, 79% without power |
-LATER
+| Relays stop calling a node without power | 95% without power |
+
+**Being stranded.** At first a sensor cut its resends as soon as it had boarded a train of its own. After a dead radio, where no train ever ran, that doubled the gaps 20 s after the repair, and `TestFault/radio-killed` failed.
+It now takes a wagon from a neighbour, and a passing receipt ends it. In `levee study outages --for 10m --backhaul storm-cellular`, the outage's own window is now complete after 120 s and 550 s, against 290 s and 690 s before.
+
+**Retired sensors.** The campaign found a replica that had shown a retired sensor's carried digest, and another that had missed it and excused the slot without a gap. Digests of slots that are not owed are no longer shown.
 
 **Junk.** Three flooders at the only way out left 25% of the nearest readings and 2% of the farthest. I expected the allowance for each neighbour to stop that. It does not, because sensors move: a flooder
 meets a new neighbour, with a whole allowance, every few seconds. What helped was the order. Each relay had sorted by band afresh, so junk that had once mixed with true digests beat them at
