@@ -85,7 +85,11 @@ var plants = []plant{
 		{"node/ledger/union.go", "return n.missing() && p.delivered(plan, n.Key, n.Band)\n", "return true\n"},
 	}},
 	{"sealing/unread-history-is-answered", "promise", []edit{{"node/availability/availability.go", "case f.UnreadIn(w.From, w.To):", "case false:"}}},
-	{"sealing/any-fingerprint-will-do", "altered segment", []edit{{"node/control/catalog/tasks.go", " && *reply.Fingerprint == t.question.Fingerprint(own)", ""}}},
+	// An honest holder looks at its own copy too, so both guards must go.
+	{"sealing/any-fingerprint-will-do", "altered segment", []edit{
+		{"node/control/catalog/tasks.go", " && *reply.Fingerprint == question.Fingerprint(own)", ""},
+		{"proto/segment/holder.go", "if q.Check.ID.Names(signed) {", "if signed != nil {"},
+	}},
 	{"sealing/nothing-is-deleted", "are sealed", []edit{{"node/control/sealing.go", "if len(moved) == 0 {", "if true {"}}},
 
 	{"recovery/incarnation-reused", "honest node", []edit{{"node/storage/node.go", "n := &Node{Options: o,", "o.Incarnation = 1\nn := &Node{Options: o,"}}},

@@ -68,9 +68,7 @@ func (n *Node) assembleHistory(signer ed25519.PrivateKey, random *rand.ChaCha8) 
 	// Otherwise a restore could spread an entry whose segment is in no shard's store.
 	segments := catalog.New(catalog.Options{
 		Plan: plan, Subregions: n.layout.followed, Store: segment.Store{Disk: n.Disk}, Random: random,
-		Send: func(node int, q *segment.Request) {
-			n.Out.Send(n.layout.node(node).addr, &message.Message{SegmentRequest: q})
-		},
+		Out: n.Out, Peers: n.peers.alive,
 		Stored: n.office.fileEntry, Arrived: n.history.adopt, Expiring: n.history.expiring,
 	})
 	n.expirer = expirer{plan: plan, peers: &n.peers, disk: n.Disk, out: n.Out, public: n.public, signer: signer, clock: &n.clock,

@@ -81,13 +81,13 @@ func TestAStatusReplacesAClaimUnlessItTellsOnlyWhatHasMoved(t *testing.T) {
 		{message.Status{Version: 3, Holdings: []message.Holding{{Log: data, Vector: tip(2), Horizon: 6}}}, 2, 6},
 		{message.Status{Version: 4, Whole: true}, 0, 0},
 	} {
-		if r.answerProbe(1, step.status); len(h.data.Claimed()) != step.chains || h.horizon != step.horizon {
-			t.Errorf("step %d: it claims %v, expired to %d", i, h.data.Claimed(), h.horizon)
+		if r.answerProbe(1, step.status); len(h.data.Claimed()) != step.chains || h.data.reminders.claimed.Time != step.horizon {
+			t.Errorf("step %d: it claims %v, expired to %d", i, h.data.Claimed(), h.data.reminders.claimed.Time)
 		}
 	}
 }
 
-func TestAHolderIsOfferedWhatItHasLackedForAWhileAndToldOfTheHorizon(t *testing.T) {
+func TestAHolderIsOfferedWhatItHasLackedForAWhile(t *testing.T) {
 	r := newRig(t)
 	h, began := r.sub.holders[1], r.now()
 	b := r.log(readingOf(21, 59))
@@ -99,11 +99,8 @@ func TestAHolderIsOfferedWhatItHasLackedForAWhileAndToldOfTheHorizon(t *testing.
 		t.Errorf("it is offered after %v", r.now().Sub(began))
 	}
 	r.claims(1, b)
-	r.expireTo(signedlog.Horizon{Time: 5})
-	for h.horizon = 4; h.horizon <= 5; h.horizon++ {
-		if sent := r.sends(func(*message.Message) bool { return true }, offer); sent != int(5-h.horizon) {
-			t.Errorf("with its horizon at %d, it is sent %d messages", h.horizon, sent)
-		}
+	if sent := r.sends(func(*message.Message) bool { return true }, offer); sent != 0 {
+		t.Errorf("once it has the batch, it is sent %d messages", sent)
 	}
 }
 

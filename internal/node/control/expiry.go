@@ -11,11 +11,11 @@ import (
 	"example.com/levee/internal/node/control/clock"
 	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/platform/disk"
-	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/signedlog"
+	"example.com/levee/internal/proto/steady"
 )
 
 // One step of expiry reads at most expiryBytes of each chain. If that was not
@@ -38,7 +38,8 @@ type agreement struct {
 	// reports of most of the roster. It is 0 while they do not agree.
 	time roster.Time
 	// reported is the ledger's Reported, as of soughtAt.
-	reported, soughtAt roster.Time
+	reported roster.Time
+	soughtAt steady.Time
 }
 
 // expirer signs and passes on the horizons by which old batches are deleted.
@@ -70,8 +71,8 @@ func (x *expirer) watchAgreement() {
 	if x.clock.Now().Add(-min(x.plan.Retention, x.plan.SealAfter)) <= x.plan.Start || !x.startup.ready.Load() {
 		return // nothing is due to be deleted
 	}
-	if x.clock.Now().Sub(a.soughtAt) >= x.plan.Period/3 {
-		a.reported, a.soughtAt = x.ledger.Reported(), x.clock.Now()
+	if x.clock.Steady().Sub(a.soughtAt) >= x.plan.Period/3 {
+		a.reported, a.soughtAt = x.ledger.Reported(), x.clock.Steady()
 	}
 	a.time = 0
 	sub, inStep := x.layout.keeper(), x.clock.Verdict() == clock.InStep
@@ -93,7 +94,7 @@ type expiry struct {
 	// ripe is a position in the log that has been held for ripeAfter at least. ripening was
 	// the position at ripenedAt, and becomes the next ripe.
 	ripe, ripening signedlog.Vector
-	ripenedAt      roster.Time
+	ripenedAt      steady.Time
 	// arrivals are oldest first.
 	arrivals []arrival
 }
@@ -103,7 +104,7 @@ type expiry struct {
 func (x *expirer) expire(sub *subregion) {
 	x.noteArrivals(sub)
 	if x.ripened(sub) {
-		sub.expiry.ripe, sub.expiry.ripening, sub.expiry.ripenedAt = sub.expiry.ripening, sub.data.Vector(), x.clock.Now()
+		sub.expiry.ripe, sub.expiry.ripening, sub.expiry.ripenedAt = sub.expiry.ripening, sub.data.Vector(), x.clock.Steady()
 	}
 	period := x.plan.PeriodAt(x.agreement.time.Add(-x.plan.Retention)) - 1
 	if period <= 0 || period == sub.expiry.expired || !x.startup.ready.Load() {
@@ -133,7 +134,7 @@ func (x *expirer) expire(sub *subregion) {
 
 // ripened reports whether the ripening position has been held for long enough.
 func (x *expirer) ripened(sub *subregion) bool {
-	held := x.clock.Now().Sub(sub.expiry.ripenedAt)
+	held := x.clock.Steady().Sub(sub.expiry.ripenedAt)
 	behind := func(h *holder) bool { return !h.isCopy() }
 	return held >= ripeAfter && (held >= min(ripeWithoutCopies, x.plan.Retention/2) || !slices.ContainsFunc(sub.holders, behind))
 }
@@ -146,25 +147,6 @@ func (x *expirer) stillNeeded(b *signedlog.Batch, first, last roster.Period) boo
 		}
 		return x.ledger.Authentic(entry) != nil
 	})
-}
-
-func (x *expirer) grant(sub *subregion, signed codec.Signed) {
-	if sub.data.Expire(signed) || sub.office.Expire(signed) {
-		x.peers.tell(sub.index, &message.Message{Horizon: signed})
-		for _, h := range sub.holders {
-			if h.node.led() {
-				x.out.Send(h.node.addr, &message.Message{Horizon: signed})
-			}
-		}
-	}
-}
-
-// takeHorizon learns what another replica has allowed to expire.
-func (x *expirer) takeHorizon(signed codec.Signed) {
-	theirs, err := signedlog.OpenHorizon(signed, x.public)
-	if err == nil && x.layout.followed.Contains(theirs.Log.Subregion) {
-		x.grant(x.layout.subregion(theirs.Log.Subregion), signed)
-	}
 }
 
 // expireEntries lets go of the entries of segments that ended before a period.

@@ -7,7 +7,6 @@ import (
 	"example.com/levee/internal/node/control/fresh"
 	"example.com/levee/internal/proto/catchup"
 	"example.com/levee/internal/proto/message"
-	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/signedlog"
 	"example.com/levee/internal/proto/steady"
 )
@@ -16,10 +15,8 @@ import (
 type holder struct {
 	node *storageNode
 	sub  *subregion
-	// data and office are what the node claims to hold of the two logs, and horizon how far it
-	// says that data has expired.
+	// data and office are what the node claims to hold of the two logs.
 	data, office source
-	horizon      roster.Time
 
 	// reading says which queries may rely on the holder. lagging is set once the ledger has been
 	// behind one of its replies for longer than the deadline, and queries then stop waiting.
@@ -48,7 +45,8 @@ type source struct {
 	// direct is set if the node's leader cannot supply what is claimed.
 	direct bool
 	// queuedAt is when it began to wait for a turn in the backlog, or 0.
-	queuedAt steady.Time
+	queuedAt  steady.Time
+	reminders reminders
 }
 
 // position is what a reply named of the two logs. It is partial while some tips are still being listed.
@@ -67,9 +65,7 @@ func (h *holder) claim(all []message.Holding) {
 			held = all[i]
 		}
 		s.Claim(held)
-		if s == &h.data {
-			h.horizon = held.Horizon
-		}
+		s.reminders.claimed = held.Expired()
 	}
 }
 
@@ -120,9 +116,6 @@ func (f *follower) offer(h *holder) {
 	to := h.node.addr
 	if h.node.leader != nil {
 		to = h.node.leader.addr
-	}
-	if horizon, signed := h.sub.data.Horizon(); h.horizon < horizon.Time {
-		f.out.Send(to, &message.Message{Horizon: signed})
 	}
 	if lacking != nil {
 		f.out.Send(to, &message.Message{Offer: lacking})

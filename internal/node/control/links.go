@@ -87,7 +87,7 @@ func (l *links) takeClaims(node *storageNode, s *message.Status) {
 	if restarted {
 		node.incarnation, node.faltered = s.Incarnation, true
 		l.forgetRequests(node)
-		l.catalog.Restarted(node.addr.Index)
+		l.catalog.Restarted(node.addr.Index, s.Incarnation)
 	}
 	if restarted && l.layout.owned.Contains(node.addr.Index) {
 		// Its disk may be another one, so what it signed for before proves nothing.
@@ -111,6 +111,7 @@ func (l *links) takeClaims(node *storageNode, s *message.Status) {
 // forgetRequests drops what a broken link or a restart may have lost.
 func (l *links) forgetRequests(node *storageNode) {
 	node.forgetFetches()
+	l.catalog.Reconnected(node.addr.Index)
 	l.inquiries.fail(func(q *inquiry) bool { return q.holder.node == node })
 }
 

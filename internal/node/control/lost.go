@@ -34,7 +34,7 @@ func (hist *history) doubts(sub *subregion) []alarm.Doubt {
 // watchLost gives up the segments that no holder has, and tells the operator.
 // The cause names this process, since another replica may still have them.
 func (hist *history) watchLost(sub *subregion) {
-	now, state := hist.clock.Now(), &sub.sealing
+	now, state := hist.clock.Steady(), &sub.sealing
 	if slices.ContainsFunc(hist.catalog.GiveUp(now, sub.index), func(e catalog.Entry) bool { return !hist.expiring(e.ID) }) {
 		state.lostAt = now
 	}

@@ -71,6 +71,16 @@ func (ps *peers) tell(s int, m *message.Message) {
 	}
 }
 
+// alive returns the peers that follow a subregion's logs, and are not silent.
+func (ps *peers) alive(s int) (addrs []message.Addr) {
+	for _, p := range ps.all {
+		if p.followed.Contains(s) && p.said.Nodes != nil {
+			addrs = append(addrs, p.addr)
+		}
+	}
+	return addrs
+}
+
 func (p *peer) leads(node *storageNode) bool {
 	bit := node.addr.Index - p.owned.First
 	return p.owned.Contains(node.addr.Index) && bit/8 < len(p.said.Nodes) && p.said.Nodes[bit/8]>>(bit%8)&1 != 0

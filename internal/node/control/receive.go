@@ -57,6 +57,12 @@ func (n *Node) receiveFromPeer(p *peer, m *message.Message, current bool) {
 		n.office.stored(nil, m.Stored)
 	case m.Horizon != nil:
 		n.expirer.takeHorizon(m.Horizon)
+	case m.SegmentRequest != nil:
+		n.history.catalog.Serve(p.addr, m.SegmentRequest)
+	case m.SegmentReply != nil:
+		n.history.catalog.Take(n.clock.Steady(), p.addr, m.SegmentReply)
+	case m.Copies != nil:
+		n.history.catalog.TakeCopies(n.clock.Steady(), p.addr, m.Copies)
 	case m.Audited != nil:
 		n.auditor.takeAudited(m.Audited)
 	case m.Denied != nil:
@@ -94,9 +100,11 @@ func (n *Node) receiveFromNode(leader *peer, node *storageNode, m *message.Messa
 	case m.Answer != nil:
 		n.inquiries.takeAnswer(node, m.Answer)
 	case m.SegmentReply != nil:
-		n.history.catalog.Take(n.clock.Now(), node.addr.Index, m.SegmentReply)
+		n.history.catalog.Take(n.clock.Steady(), node.addr, m.SegmentReply)
 	case m.Horizon != nil:
 		n.expirer.takeHorizon(m.Horizon)
+	case m.Remind != nil && relayed:
+		n.expirer.remind(leader, node, m.Remind)
 	case m.Vitals != nil:
 		shared(node.addr.Index)
 		n.watcher.takeVitals(node.addr, *m.Vitals)

@@ -119,6 +119,7 @@ func (n *Node) tendNode(node *storageNode) {
 		for _, h := range node.holders {
 			n.intake.catchUp(h)
 			n.follower.offer(h)
+			n.expirer.compareHorizons(h)
 		}
 	}
 	n.probes.beat(node)

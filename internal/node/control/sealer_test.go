@@ -17,6 +17,7 @@ import (
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/segment"
 	"example.com/levee/internal/proto/signedlog"
+	"example.com/levee/internal/proto/steady"
 )
 
 // sealing is a rig whose storage nodes hold every log, and keep the segments that they are sent.
@@ -54,7 +55,7 @@ func (s *sealing) run(seconds int) {
 		}
 		for ; len(s.sent) > 0; s.sent = s.sent[1:] {
 			if m := s.sent[0]; m.SegmentRequest != nil {
-				s.tell(m.to, message.Message{SegmentReply: s.holders[m.to].Serve(0, m.SegmentRequest)})
+				s.tell(m.to, message.Message{SegmentReply: s.holders[m.to].Serve(m.SegmentRequest)})
 			}
 		}
 	}
@@ -130,9 +131,9 @@ func TestADeletionWaitsForTheSegmentsOfItsEvidenceToo(t *testing.T) {
 		check: ledger.DeletionCheck{Relied: map[segment.Interval]bool{}}}
 	s.sealer.keepEvidence(d)
 	s.sub.sealing.due = roster.MaxPeriods // so that it begins no round of its own
-	s.sub.sealing.deleteAt = roster.Never
+	s.sub.sealing.deleteAt = steady.Never
 	s.run(2)
-	s.history.catalog.Restarted(1)
+	s.history.catalog.Restarted(1, live+1)
 	if s.after(time.Minute); s.sealer.delete(s.sub, d) {
 		t.Error("it deletes what one holder may lack")
 	}
@@ -241,7 +242,7 @@ func TestTheAlarmAboutALostCopyEndsAWhileAfterItsRepair(t *testing.T) {
 	for i := 0; i < 60 && !standing(); i++ {
 		s.run(1)
 	}
-	s.at(s.history.catalog.FaultAt(2).Add(reportFor))
+	s.after(s.history.catalog.FaultAt(2).Add(reportFor).Sub(s.steady()))
 	for i, blindAt := range []roster.Time{0, s.now(), 0} {
 		s.startup.blindAt = blindAt
 		if s.history.tendCopies(s.primary); standing() != (i < 2) {

@@ -13,6 +13,7 @@ import (
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/segment"
 	"example.com/levee/internal/proto/signedlog"
+	"example.com/levee/internal/proto/steady"
 )
 
 // Each time an interval comes of age, a round seals whatever the subregion's pages say
@@ -60,15 +61,16 @@ type sealState struct {
 	// deletion is nil between deletions. The next begins at deleteAt, and
 	// the pause after it grows, since it soon waits only for the next round.
 	deletion *deletion
-	deleteAt roster.Time
+	deleteAt steady.Time
 	pause    time.Duration
 	// originalsFrom is when the oldest original report left was taken, or 0 while the
 	// network is too young to seal. It last moved on at deletedAt.
-	originalsFrom, deletedAt roster.Time
+	originalsFrom roster.Time
+	deletedAt     steady.Time
 	// entriesFrom is the period before which the entries of segments have been let go.
 	entriesFrom roster.Period
 	// lostAt is when a segment was last found to be lost.
-	lostAt roster.Time
+	lostAt steady.Time
 }
 
 // deletion is the oldest batches of a log, while they are checked against the segments. They
@@ -121,7 +123,7 @@ func (s *sealer) beginRound(sub *subregion, due roster.Period) {
 
 // advance does a subregion's next piece of work, and returns its cost.
 func (s *sealer) advance(sub *subregion, budget int) (cost int) {
-	state, now := &sub.sealing, s.clock.Now()
+	state, now := &sub.sealing, s.clock.Steady()
 	switch d := state.deletion; {
 	case state.due == 0, len(state.intervals) == 0 && d == nil && now < state.deleteAt: // nothing to do
 	case s.catalog.Drafting(sub.index) || !allCopies(sub): // it must wait
@@ -169,7 +171,7 @@ func (s *sealer) seal(interval segment.Interval) (cost int) {
 func (s *sealer) offer(seg *segment.Segment) {
 	id, signed := seg.Sign(s.signer)
 	entry := catalog.Entry{ID: id, Size: len(signed), Made: s.clock.Now(), Spare: s.ledger.TellsOfSpare(seg), Evidence: len(seg.Batches) > 0, Disputed: disputed(seg)}
-	s.catalog.Offer(s.clock.Now(), entry, signed)
+	s.catalog.Offer(s.clock.Steady(), entry, signed)
 }
 
 // check holds the next batches against the segments, up to the first that is still needed.
@@ -219,7 +221,7 @@ func (s *sealer) delete(sub *subregion, d *deletion) bool {
 	sealed := s.plan.Start
 	for interval := range d.check.Relied {
 		// By then each holder has the entry, and the other replica has read the segment.
-		made, safe := s.catalog.Safe(interval, s.clock.Now().Add(-ripeAfter))
+		made, safe := s.catalog.Safe(interval, s.clock.Steady().Add(-ripeAfter))
 		if !safe || !allCopies(s.layout.subregion(interval.Subregion)) {
 			return false
 		}

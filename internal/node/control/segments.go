@@ -49,7 +49,7 @@ func (hist *history) readEntry(e catalog.Entry) {
 	if hist.ledger.Covers(e.ID.Subregion) {
 		arrived = hist.ledger.Adopted
 	}
-	hist.catalog.Add(hist.clock.Now(), e, arrived(e.ID))
+	hist.catalog.Add(hist.clock.Steady(), e, arrived(e.ID))
 }
 
 // tend must be called once a heartbeat.
@@ -75,7 +75,7 @@ func (hist *history) tend(sub *subregion) {
 func (hist *history) watchSealing(sub *subregion) {
 	state, from := &sub.sealing, min(hist.clock.Now(), hist.plan.PeriodStart(sub.data.FirstPeriod()))
 	if from > state.originalsFrom {
-		state.deletedAt = hist.clock.Now()
+		state.deletedAt = hist.clock.Steady()
 	}
 	state.originalsFrom = from
 	patience := stalledAges * hist.plan.SealAfter
@@ -83,7 +83,7 @@ func (hist *history) watchSealing(sub *subregion) {
 	case !hist.startup.settled() || patience >= hist.plan.Retention:
 	case hist.clock.Now().Sub(from) < patience:
 		hist.office.end(sub, api.Disk, sealingCause)
-	case hist.clock.Now().Sub(state.deletedAt) >= patience:
+	case hist.clock.Steady().Sub(state.deletedAt) >= patience:
 		hist.office.raise(sub, alarm.Finding{Kind: api.Disk, Cause: sealingCause, Reason: fmt.Sprintf(
 			"Old readings of subregion %d are not being sealed, so its disks fill some thirty times as fast. That takes all the copies of it "+
 				"and of its neighbours, and most sensors reporting: see `levee status`.", sub.index)})
@@ -170,11 +170,15 @@ func (hist *history) unreadHistory(sub *subregion) (from, until roster.Time) {
 // tendCopies must be called once a heartbeat. Segments wait until recent windows can be answered.
 func (hist *history) tendCopies(node *storageNode) {
 	index := node.addr.Index
-	hist.catalog.Tend(hist.clock.Now(), index, hist.startup.ready.Load() && !node.down && node.replied != 0 && !hist.clock.Checking())
+	route := catalog.Route{Working: hist.startup.ready.Load() && !hist.clock.Checking(), Up: !node.down && node.replied != 0}
+	if node.leader != nil {
+		route.Leader = &node.leader.addr
+	}
+	hist.catalog.Tend(hist.clock.Steady(), index, route)
 	// The cause names this process, since another replica has not seen what it has.
 	keeper := hist.layout.subregion(max(hist.layout.owned.First, min(index, hist.layout.owned.Last)))
 	cause := fmt.Sprintf("%s segments at control %d", node.addr, hist.index)
-	if at := hist.catalog.FaultAt(index); at == 0 || hist.clock.Now().Sub(at) > reportFor {
+	if at := hist.catalog.FaultAt(index); at == 0 || hist.clock.Steady().Sub(at) > reportFor {
 		if hist.startup.settled() {
 			hist.office.end(keeper, api.Disk, cause)
 		}

@@ -185,9 +185,16 @@ func (n *Node) expire(signed codec.Signed) {
 	}
 }
 
+// remind tells a control process that was away what has been deleted.
+func (n *Node) remind(from message.Addr, m *message.Remind) {
+	if c := n.copyOf(m.Log); c != nil {
+		n.Out.Send(from, &message.Message{Horizon: c.Reminder(m.Turn)})
+	}
+}
+
 // serveSegments shows a fingerprint only of what is on disk: the originals are deleted on its strength.
 func (n *Node) serveSegments(from message.Addr, q *segment.Request) {
-	reply := &message.Message{SegmentReply: n.segments.Serve(from.Index, q)}
+	reply := &message.Message{SegmentReply: n.segments.Serve(q)}
 	if reply.SegmentReply.Fingerprint != nil {
 		n.sync(n.copyOf(n.own.Log), func() { n.Out.Send(from, reply) })
 	} else {

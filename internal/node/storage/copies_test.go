@@ -59,15 +59,21 @@ func TestWhatChangesNothingMovesNoVersion(t *testing.T) {
 	}
 }
 
-func TestAPrimaryRemindsItsLeaderOfItsOwnHorizonsNowAndThen(t *testing.T) {
+func TestANodeTellsOfAHorizonOnlyWhenAsked(t *testing.T) {
 	r := newRig(t)
 	r.status()
 	r.expire(signedlog.Log{Subregion: self}, 5)
-	r.expire(signedlog.Log{Subregion: 2}, 5)
 	r.sent = nil
 	r.wait(41 * time.Second)
-	if sent := r.count(func(s sent) bool { return s.to == center }); sent != 3 {
+	if sent := r.count(func(s sent) bool { return s.Horizon != nil }); sent != 0 {
 		t.Errorf("it sends %d reminders", sent)
+	}
+	replies := r.tell(message.Message{Remind: &message.Remind{Log: signedlog.Log{Subregion: self}}})
+	if h, err := signedlog.OpenHorizon(replies[0].Horizon, authority.Public(roster.Span{})); err != nil || h.Time != 5 {
+		t.Errorf("it tells of %+v: %v", h, err)
+	}
+	if replies := r.tell(message.Message{Remind: &message.Remind{Log: signedlog.Log{Subregion: 99}, Turn: -1}}); len(replies) > 0 {
+		t.Errorf("of a log that it does not hold, it sends %+v", replies)
 	}
 }
 

@@ -184,6 +184,8 @@ func (n *Node) Receive(now roster.Time, from message.Addr, m *message.Message) {
 		n.answerInquiry(from, m.Inquiry)
 	case m.Horizon != nil:
 		n.expire(m.Horizon)
+	case m.Remind != nil:
+		n.remind(from, m.Remind)
 	case m.SegmentRequest != nil:
 		n.serveSegments(from, m.SegmentRequest)
 	case m.Push != nil:

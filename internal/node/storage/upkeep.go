@@ -26,8 +26,6 @@ func (n *Node) SetVitals(v api.Vitals) {
 	n.upkeep.vitals = &v
 }
 
-// tickUpkeep also reminds the control processes of what has been deleted. Only one grants it, and
-// one that was away would keep the originals, and miss the deleted branches in every holder's claim.
 func (n *Node) tickUpkeep() {
 	if n.now < n.upkeep.due {
 		return
@@ -35,10 +33,5 @@ func (n *Node) tickUpkeep() {
 	n.upkeep.due = n.now.Add(upkeepEvery)
 	if n.upkeep.vitals != nil {
 		n.tellLeaders(&message.Message{Vitals: n.upkeep.vitals})
-	}
-	for _, c := range n.copies {
-		if _, signed := c.Horizon(); signed != nil && c.Log.Subregion == n.Index {
-			n.tellLeaders(&message.Message{Horizon: signed})
-		}
 	}
 }

@@ -22,13 +22,23 @@ func HoldingBefore(a *signedlog.Archive, newest []*signedlog.Batch) message.Hold
 		}
 		return tips
 	}
-	horizon, _ := a.Horizon()
+	expired := Expired(a)
 	recent, all := a.Recent()
-	h := message.Holding{Log: a.Log, Vector: stepBack(recent), Horizon: horizon.Time}
+	h := message.Holding{Log: a.Log, Vector: stepBack(recent), Horizon: expired.Time, Deleted: expired.Batches}
 	if !all {
 		h.Digest = new(stepBack(a.Vector()).Digest())
 	}
 	return h
+}
+
+// Expired returns how far a copy has expired.
+func Expired(a *signedlog.Archive) message.Expired {
+	horizon, _ := a.Horizon()
+	e := message.Expired{Time: horizon.Time}
+	for _, floor := range horizon.Floor {
+		e.Batches += floor.Seq
+	}
+	return e
 }
 
 // Moved returns what must be told of some holdings to a peer that knows earlier
@@ -51,7 +61,7 @@ func Moved(earlier, later []message.Holding) (moved []message.Holding, ok bool) 
 		switch {
 		case h.Log != old.Log, h.Digest == nil && old.Digest != nil, stale:
 			return nil, false
-		case tips != nil, h.Horizon != old.Horizon, h.Digest != nil && (old.Digest == nil || *h.Digest != *old.Digest):
+		case tips != nil, h.Expired() != old.Expired(), h.Digest != nil && (old.Digest == nil || *h.Digest != *old.Digest):
 			h.Vector = tips
 			moved = append(moved, h)
 		}

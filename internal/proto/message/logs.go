@@ -76,6 +76,13 @@ const (
 	AskHolder
 )
 
+// Remind asks for a horizon that the sender may have missed: see Archive.Reminder.
+type Remind struct {
+	_    struct{} `cbor:",toarray"`
+	Log  signedlog.Log
+	Turn int
+}
+
 // Inquiry asks a storage node to sign for some rows.
 type Inquiry struct {
 	signedlog.Inquiry

@@ -53,6 +53,7 @@ type Message struct {
 	Receipts *Receipts        `cbor:"9,keyasint,omitempty"`
 	Horizon  codec.Signed     `cbor:"10,keyasint,omitempty"`
 	Offer    []Holding        `cbor:"11,keyasint,omitempty"`
+	Remind   *Remind          `cbor:"19,keyasint,omitempty"`
 	// Leave asks a primary to begin a new chain, since this one has a backlog that fresh batches would wait behind.
 	Leave     *signedlog.Incarnation `cbor:"12,keyasint,omitempty"`
 	Vitals    *api.Vitals            `cbor:"22,keyasint,omitempty"`
@@ -66,6 +67,7 @@ type Message struct {
 	Leading *Leading `cbor:"50,keyasint,omitempty"`
 	Audited *Audited `cbor:"51,keyasint,omitempty"`
 	Denied  *Denied  `cbor:"52,keyasint,omitempty"`
+	Copies  *Copies  `cbor:"59,keyasint,omitempty"`
 }
 
 // Class is a message's rank on a backhaul.

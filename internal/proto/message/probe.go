@@ -53,7 +53,21 @@ type Holding struct {
 	Log signedlog.Log
 	// Vector has every tip, unless Digest is set: it then has those that moved
 	// last, and Digest stands for all.
-	Vector  signedlog.Vector
-	Digest  *signedlog.Hash
+	Vector signedlog.Vector
+	Digest *signedlog.Hash
+	// Horizon and Deleted say how far the copy has expired.
 	Horizon roster.Time
+	Deleted uint64
 }
+
+// Expired returns how far the copy has expired.
+func (h Holding) Expired() Expired { return Expired{h.Horizon, h.Deleted} }
+
+// Expired sums up the horizons that a copy has obeyed: the latest time, and the number of batches up to the floors.
+type Expired struct {
+	Time    roster.Time
+	Batches uint64
+}
+
+// Behind reports whether the other copy must have obeyed a horizon that this one has not.
+func (e Expired) Behind(other Expired) bool { return e.Time < other.Time || e.Batches < other.Batches }

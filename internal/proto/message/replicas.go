@@ -3,6 +3,7 @@ package message
 import (
 	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/segment"
 	"example.com/levee/internal/proto/signedlog"
 )
 
@@ -39,4 +40,14 @@ type Denied struct {
 	ID        uint64
 	Slots     []roster.Slot
 	Replies   []codec.Signed
+}
+
+// Copies says what one start of a storage node has shown of some segments, in package catalog's
+// terms. Without States it asks the node's leader for that.
+type Copies struct {
+	_           struct{} `cbor:",toarray"`
+	Node        int
+	Incarnation signedlog.Incarnation
+	IDs         []segment.ID
+	States      []uint8
 }

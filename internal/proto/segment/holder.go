@@ -1,63 +1,65 @@
 package segment
 
-import (
-	"bytes"
-	"slices"
-)
+import "slices"
 
-// Holder is a storage node's side of keeping segments. It does as the control
-// center asks, and never reads what is in one.
+// Holder answers requests about the segments in a store. It never reads what is in one.
 type Holder struct {
 	Store
-	// arriving has the segments that each control process is sending, the longest untouched first.
-	arriving map[int][]*Piece
+	// arriving has what has come of some segments, the longest untouched first. Any control
+	// process may go on where another stopped, so no piece need cross the link twice.
+	arriving []*Piece
 }
 
 // NewHolder returns the holder of a store.
-func NewHolder(s Store) *Holder { return &Holder{s, map[int][]*Piece{}} }
+func NewHolder(s Store) *Holder { return &Holder{Store: s} }
 
-// Serve answers a control process. The reply to a Check must wait for a sync.
-func (h *Holder) Serve(control int, q *Request) *Reply {
+// Serve answers a control process. A reply with a Fingerprint must wait for a sync.
+func (h *Holder) Serve(q *Request) *Reply {
 	reply := &Reply{Serial: q.Serial}
 	for _, id := range q.List {
 		reply.Held = append(reply.Held, h.Has(id))
 	}
+	if q.Put != nil {
+		h.take(q.Put)
+	}
 	switch {
 	case q.Check != nil:
-		if signed := h.Get(q.Check.ID); signed != nil {
+		signed := h.Get(q.Check.ID)
+		if q.Check.ID.Names(signed) {
 			reply.Fingerprint = new(q.Check.Fingerprint(signed))
+			break
+		}
+		reply.Altered = signed != nil
+		if i := h.begun(q.Check.ID); i >= 0 {
+			reply.Want = len(h.arriving[i].Bytes)
 		}
 	case q.Get != nil:
-		signed := h.Get(q.Get.ID)
-		rest := signed[min(max(0, q.Get.Offset), len(signed)):]
-		reply.Bytes = rest[:min(max(0, q.Get.Size), len(rest))]
-	case q.Put != nil:
-		reply.Mended = h.take(control, q.Put)
+		// An altered copy is not worth sending.
+		if signed := h.Get(q.Get.ID); q.Get.Offset > 0 || q.Get.ID.Names(signed) {
+			reply.Bytes = PieceOf(q.Get.ID, signed, q.Get.Offset).Bytes
+		}
 	}
 	return reply
 }
 
-// take writes a segment once all of it has come. One that lost a piece is
-// dropped, and the check that follows finds that out. It reports whether it wrote over an altered copy.
-func (h *Holder) take(control int, p *Piece) (mended bool) {
-	whole, arriving := &Piece{ID: p.ID}, h.arriving[control]
-	if i := slices.IndexFunc(arriving, func(begun *Piece) bool { return begun.ID == p.ID }); i >= 0 {
-		if len(arriving[i].Bytes) == p.Offset {
-			whole = arriving[i]
-		}
-		arriving = slices.Delete(arriving, i, i+1)
+func (h *Holder) begun(id ID) int {
+	return slices.IndexFunc(h.arriving, func(p *Piece) bool { return p.ID == id })
+}
+
+// take adds what is new in a piece, unless it leaves a hole, and writes the segment once all of it has come.
+func (h *Holder) take(p *Piece) {
+	const maxArriving = 4 * MaxAtOnce // several processes may lead at once
+	whole := &Piece{ID: p.ID}
+	if i := h.begun(p.ID); i >= 0 {
+		whole = h.arriving[i]
+		h.arriving = slices.Delete(h.arriving, i, i+1)
 	}
-	whole.Bytes = append(whole.Bytes, p.Bytes...)
-	if p.Offset+len(p.Bytes) < p.Size {
-		h.arriving[control] = append(slices.Delete(arriving, 0, max(0, len(arriving)+1-MaxAtOnce)), whole)
-		return false
+	if had := len(whole.Bytes) - p.Offset; 0 <= had && had < len(p.Bytes) {
+		whole.Bytes = append(whole.Bytes, p.Bytes[had:]...)
 	}
-	h.arriving[control] = arriving
-	if !p.ID.Names(whole.Bytes) {
-		return false
+	if len(whole.Bytes) < p.Size {
+		h.arriving = append(slices.Delete(h.arriving, 0, max(0, len(h.arriving)+1-maxArriving)), whole)
+	} else if p.ID.Names(whole.Bytes) {
+		h.Put(p.ID, whole.Bytes)
 	}
-	old := h.Get(p.ID)
-	mended = old != nil && !bytes.Equal(old, whole.Bytes)
-	h.Put(p.ID, whole.Bytes)
-	return mended
 }

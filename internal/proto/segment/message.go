@@ -6,21 +6,25 @@ import (
 	"example.com/levee/internal/proto/signedlog"
 )
 
-// MaxListed bounds the ids in one request.
-const MaxListed = 64
+const (
+	// MaxListed bounds the ids in one request.
+	MaxListed = 64
+	// MaxAtOnce bounds the segments that one control process works on with one node.
+	MaxAtOnce = 16
+	// PieceSize is the bytes of each piece but a segment's last. MaxAtOnce of them fit in a link's queue.
+	PieceSize = 16 << 10
+)
 
-// MaxAtOnce bounds the segments that one control process works on with one node.
-const MaxAtOnce = 16
-
-// Request is from a control process to a storage node. Serial and one other field are set.
+// Request is from a control process to a storage node or, if it is a Get, to a peer.
 type Request struct {
 	Serial uint64 `cbor:"1,keyasint"`
 	// List asks which of these the node holds.
 	List []ID `cbor:"2,keyasint,omitempty"`
-	// Check asks for the Fingerprint of the node's copy.
+	// Check offers a segment. The node shows its copy, or else says which piece it wants.
 	Check *Check `cbor:"3,keyasint,omitempty"`
-	// Get asks for up to Size bytes from Offset. Put brings Bytes of a segment of that Size.
+	// Get asks for the piece at an offset.
 	Get *Piece `cbor:"4,keyasint,omitempty"`
+	// Put brings the piece that the node has asked for, and comes with the next Check.
 	Put *Piece `cbor:"5,keyasint,omitempty"`
 }
 
@@ -38,11 +42,17 @@ func (c *Check) Fingerprint(signed []byte) signedlog.Hash {
 	return signedlog.Hash(sum.Sum(nil))
 }
 
-// Piece is part of a segment. Segments travel in pieces, so that a probe never waits long behind one.
+// Piece is part of a segment of some Size.
 type Piece struct {
 	ID           ID
 	Offset, Size int
 	Bytes        []byte `cbor:",omitempty"`
+}
+
+// PieceOf returns the piece of a segment that begins at an offset. It is empty if there is none.
+func PieceOf(id ID, signed []byte, offset int) *Piece {
+	rest := signed[min(max(0, offset), len(signed)):]
+	return &Piece{ID: id, Offset: offset, Size: len(signed), Bytes: rest[:min(PieceSize, len(rest))]}
 }
 
 // Reply answers the Request with the same Serial.
@@ -50,10 +60,11 @@ type Reply struct {
 	Serial uint64 `cbor:"1,keyasint"`
 	// Held has an entry for each id of a List.
 	Held []bool `cbor:"2,keyasint,omitempty"`
-	// Fingerprint is nil if the node has no copy. It is sent once the copy is synced.
+	// Fingerprint answers a Check, once the copy is synced. A node without a whole copy
+	// says instead from which offset it wants the segment, and whether it has an altered one.
 	Fingerprint *signedlog.Hash `cbor:"3,keyasint,omitempty"`
-	// Bytes answers a Get.
+	Want        int             `cbor:"6,keyasint,omitempty"`
+	Altered     bool            `cbor:"5,keyasint,omitempty"`
+	// Bytes answers a Get. It is empty if the sender has no whole copy.
 	Bytes []byte `cbor:"4,keyasint,omitempty"`
-	// Mended is set if a Put took the place of an altered copy. No check would find that out afterwards.
-	Mended bool `cbor:"5,keyasint,omitempty"`
 }

@@ -39,11 +39,11 @@ func TestUnevenOrBrokenColumnsAreRefused(t *testing.T) {
 func TestOnlyTheWholeCopyAnswersAFreshCheck(t *testing.T) {
 	signed, h := []byte("whole"), NewHolder(Store{disk.NewMemory()})
 	check := &Check{ID: Interval{1, 0, 9}.IDOf(signed), Nonce: [16]byte{1}}
-	if h.Serve(0, &Request{Check: check}).Fingerprint != nil {
+	if h.Serve(&Request{Check: check}).Fingerprint != nil {
 		t.Error("a holder without it answers")
 	}
 	h.Put(check.ID, signed)
-	got := *h.Serve(0, &Request{Check: check}).Fingerprint
+	got := *h.Serve(&Request{Check: check}).Fingerprint
 	if got != check.Fingerprint(signed) || got == check.Fingerprint(signed[1:]) || got == (&Check{ID: check.ID}).Fingerprint(signed) {
 		t.Error("the fingerprint does not rest on both the nonce and the bytes")
 	}
@@ -56,7 +56,7 @@ func TestAHolderTakesASegmentThatIsBegunAgain(t *testing.T) {
 	signed, h := []byte("whole"), NewHolder(Store{disk.NewMemory()})
 	id := Interval{1, 0, 9}.IDOf(signed)
 	for _, piece := range [][]byte{signed[:2], signed} {
-		h.Serve(0, &Request{Put: &Piece{ID: id, Size: len(signed), Bytes: piece}})
+		h.Serve(&Request{Put: &Piece{ID: id, Size: len(signed), Bytes: piece}})
 	}
 	if !h.Has(id) {
 		t.Error("it was dropped")
@@ -68,7 +68,7 @@ func TestAHolderTakesTwoSegmentsSideBySide(t *testing.T) {
 	for offset := range both[0] {
 		for i := range both {
 			signed := both[(i+offset)%2]
-			h.Serve(0, &Request{Put: &Piece{ID: Interval{}.IDOf(signed), Offset: offset, Size: len(signed), Bytes: signed[offset:][:1]}})
+			h.Serve(&Request{Put: &Piece{ID: Interval{}.IDOf(signed), Offset: offset, Size: len(signed), Bytes: signed[offset:][:1]}})
 		}
 	}
 	if kept := h.In(Interval{}); len(kept) != 2 {

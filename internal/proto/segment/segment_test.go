@@ -45,8 +45,8 @@ func TestAHolderKeepsOnlyWholeSegments(t *testing.T) {
 	id, signed := (&Segment{Interval: Interval{1, 0, 9}, Readings: Readings{{Value: 900}}}).Sign(authority.Signer())
 	h := NewHolder(Store{disk.NewMemory()})
 	put := func(from, to int) bool {
-		h.Serve(0, &Request{Put: &Piece{ID: id, Offset: from, Size: len(signed), Bytes: signed[from:to]}})
-		return h.Serve(0, &Request{List: []ID{id}}).Held[0]
+		h.Serve(&Request{Put: &Piece{ID: id, Offset: from, Size: len(signed), Bytes: signed[from:to]}})
+		return h.Serve(&Request{List: []ID{id}}).Held[0]
 	}
 	if put(0, 20) || put(40, len(signed)) {
 		t.Fatal("a segment that lacks a piece is listed")
@@ -54,7 +54,7 @@ func TestAHolderKeepsOnlyWholeSegments(t *testing.T) {
 	if put(0, 40) || !put(40, len(signed)) {
 		t.Fatal("a segment is not listed exactly when it is whole")
 	}
-	if got := h.Serve(0, &Request{Get: &Piece{ID: id, Offset: 30, Size: 1 << 30}}).Bytes; !slices.Equal(got, signed[30:]) {
+	if got := h.Serve(&Request{Get: &Piece{ID: id, Offset: 30, Size: 1 << 30}}).Bytes; !slices.Equal(got, signed[30:]) {
 		t.Errorf("its end is %x", got)
 	}
 	if h.Expire(1, 9); !h.Has(id) {

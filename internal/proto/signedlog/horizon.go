@@ -73,6 +73,15 @@ func (a *Archive) GrantFor(inc Incarnation) codec.Signed {
 	return a.disk.Get(a.key(tableHorizon))
 }
 
+// Reminder returns a signed horizon for a copy that has missed some, or nil. The latest, which comes
+// at turn 0, mostly covers them all. Later turns go round the chains, so that none is left out.
+func (a *Archive) Reminder(turn int) codec.Signed {
+	if i := turn % (len(a.horizon.Floor) + 1); i > 0 {
+		return a.GrantFor(a.horizon.Floor[i-1].Incarnation)
+	}
+	return a.signedHorizon
+}
+
 func (a *Archive) loadHorizon() (err error) {
 	a.disk.Scan(a.key(tableHorizon), disk.End(a.key(tableHorizon)), func(_, value []byte) bool {
 		var h Horizon

@@ -1,7 +1,8 @@
 // Package catalog is a control process's account of segments: which exist, which
-// it has read, and which storage nodes hold them. It brings each new segment to
+// it has read, and which storage nodes hold them. It offers each new segment to
 // all its holders, fetches those that the process lacks, newest first, and
-// checks and repairs the copies. It is a state machine that reads no clock.
+// checks and repairs the copies of the nodes that it leads.
+// It is a state machine that reads no clock.
 package catalog
 
 import (
@@ -11,8 +12,10 @@ import (
 
 	"example.com/levee/internal/proto/catchup"
 	"example.com/levee/internal/proto/codec"
+	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/segment"
+	"example.com/levee/internal/proto/steady"
 )
 
 // Entry says that a segment exists. It is filed in the subregion's office log
@@ -36,7 +39,9 @@ type Options struct {
 	// Subregions are those whose segments the process needs.
 	Subregions roster.Span
 	Store      segment.Store
-	Send       func(node int, q *segment.Request)
+	Out        message.Sender
+	// Peers returns the other control processes that follow a subregion, and are alive.
+	Peers func(subregion int) []message.Addr
 	// Random must not be foreseeable by storage nodes.
 	Random *rand.ChaCha8
 	// Stored is called once an offered segment is on all its holders, to file its entry and Add it.
@@ -54,7 +59,9 @@ type Catalog struct {
 	// of them.
 	lists []list
 	links map[int]*link
-	turns turns
+	// awaited has the link of each request that is out, by its serial.
+	awaited map[uint64]*link
+	turns   turns
 	// firstChecks rations the checks of copies that are only listed so far.
 	firstChecks catchup.Ration
 }
@@ -68,18 +75,18 @@ type list struct {
 	// count has the number of items at each stage. Only itemFor and move change an item's
 	// stage, and they keep it true.
 	count [stages]int
+	// peers is what Peers said at the latest Tend.
+	peers []message.Addr
 }
 
 // item is what the process knows of one segment.
 type item struct {
 	Entry
 	stage stage
-	// learnt is when the process learnt of the entry; fetchedAt when it last began to fetch it.
-	learnt, fetchedAt roster.Time
+	// learnt is when the process learnt of the entry. No other fetch of it begins before fetchAt.
+	learnt, fetchAt steady.Time
 	// copies is in the order of Plan.Holders.
-	copies [3]copyState
-	// missed is when each holder first failed to supply it, or 0. None is asked about it before askAgain.
-	missed, askAgain [3]roster.Time
+	copies [3]copyOf
 	// givenUp is set once all have failed for long enough: see lost.
 	givenUp bool
 }
@@ -95,6 +102,13 @@ const (
 	stages
 )
 
+// copyOf is what the process knows of one holder's copy.
+type copyOf struct {
+	state copyState
+	// missedAt is when the holder first failed to supply it, or 0. It is not sought that way again before retryAt.
+	missedAt, retryAt steady.Time
+}
+
 // copyState is what a holder has shown of a segment since the holder last started.
 type copyState uint8
 
@@ -107,14 +121,14 @@ const (
 
 // New returns an empty catalog.
 func New(o Options) *Catalog {
-	c := &Catalog{Options: o, lists: make([]list, o.Subregions.Len()), links: map[int]*link{},
+	c := &Catalog{Options: o, lists: make([]list, o.Subregions.Len()), links: map[int]*link{}, awaited: map[uint64]*link{},
 		firstChecks: catchup.Ration{PerSecond: firstChecksPerSecond, Saved: time.Second}}
 	for s := range o.Subregions.All {
 		for rank, node := range o.Plan.Holders(s) {
 			if c.links[node] == nil {
-				c.links[node] = &link{node: node}
+				c.links[node] = &link{node: message.StorageAddr(node)}
 			}
-			c.links[node].holds = append(c.links[node].holds, holding{c.list(s), rank})
+			c.links[node].holds = append(c.links[node].holds, holding{c.list(s), s, rank})
 		}
 	}
 	return c
@@ -163,7 +177,7 @@ func (c *Catalog) arrive(it *item) {
 }
 
 // Add takes an entry from an office log. Adopted says that it has arrived before.
-func (c *Catalog) Add(now roster.Time, e Entry, adopted bool) {
+func (c *Catalog) Add(now steady.Time, e Entry, adopted bool) {
 	if e.ID.Last < c.list(e.ID.Subregion).floor {
 		return
 	}
@@ -181,7 +195,7 @@ func (c *Catalog) Add(now roster.Time, e Entry, adopted bool) {
 }
 
 // Offer stores a new segment, and begins to bring it to its holders.
-func (c *Catalog) Offer(now roster.Time, e Entry, signed codec.Signed) {
+func (c *Catalog) Offer(now steady.Time, e Entry, signed codec.Signed) {
 	c.Store.Put(e.ID, signed)
 	it := c.itemFor(e, drafted)
 	if it.stage == unread {
@@ -247,7 +261,7 @@ func (c *Catalog) Unread(subregions roster.Span, madeBy roster.Time) (from, unti
 // Safe reports whether an interval's original batches may be deleted: each of its segments
 // that has arrived is proven on every holder, and its entry was known by the given time. It
 // also returns when the last of them was made.
-func (c *Catalog) Safe(interval segment.Interval, knownBy roster.Time) (made roster.Time, safe bool) {
+func (c *Catalog) Safe(interval segment.Interval, knownBy steady.Time) (made roster.Time, safe bool) {
 	holders := len(c.Plan.Holders(interval.Subregion))
 	for _, it := range c.list(interval.Subregion).in(interval) {
 		if it.stage != read {
@@ -262,13 +276,13 @@ func (c *Catalog) Safe(interval segment.Interval, knownBy roster.Time) (made ros
 }
 
 func (it *item) provenBy(holders int) bool {
-	return !slices.ContainsFunc(it.copies[:holders], func(s copyState) bool { return s != proven })
+	return !slices.ContainsFunc(it.copies[:holders], func(c copyOf) bool { return c.state != proven })
 }
 
 // Holds reports whether a subregion's holder, by its index in Plan.Holders, is known to have
 // every segment of it that was made by a given time, and is not lost.
 func (c *Catalog) Holds(s, rank int, madeBy roster.Time) bool {
 	return c.links[c.Plan.Holders(s)[rank]].settled || !slices.ContainsFunc(c.list(s).items, func(it *item) bool {
-		return it.stage != drafted && !it.lost() && it.Made <= madeBy && it.copies[rank] < listed
+		return it.stage != drafted && !it.lost() && it.Made <= madeBy && it.copies[rank].state < listed
 	})
 }

@@ -8,8 +8,10 @@ import (
 
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/codec"
+	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/segment"
+	"example.com/levee/internal/proto/steady"
 )
 
 const (
@@ -17,26 +19,36 @@ const (
 	nodes = 3
 )
 
-// site is a catalog of three subregions, and their storage nodes. Each node holds subregion 1.
-type site struct {
+// network is three storage nodes, which all hold subregion 1, and some control processes.
+type network struct {
 	*testing.T
-	*Catalog
-	now     roster.Time
+	now     steady.Time
+	sites   []*site
 	holders [nodes]*segment.Holder
 	down    [nodes]bool
-	// tamper may change or drop (nil) each reply.
+	// leader leads every node.
+	leader int
+	// tamper may change or drop (nil) each reply of a node.
 	tamper   func(node int, q *segment.Request, reply *segment.Reply) *segment.Reply
 	expiring bool
+	// sent has gone to the nodes, and mail is on its way to anyone.
+	sent []sent
+	mail []func()
+}
 
-	sent    []sent
-	taken   int
+// site is one process's catalog of the three subregions.
+type site struct {
+	*network
+	*Catalog
+	addr    message.Addr
+	dead    bool
 	stored  []Entry
 	arrived []segment.ID
 	damage  error
 }
 
 type sent struct {
-	node int
+	from, node int
 	*segment.Request
 }
 
@@ -48,44 +60,87 @@ type watched struct {
 
 func (w watched) Damaged(cause error) { *w.damage = cause }
 
+// newSite returns the first process of a network.
 func newSite(t *testing.T) *site {
+	n := &network{T: t, now: steady.Start}
+	for node := range nodes {
+		n.wipe(node)
+	}
+	return n.join()
+}
+
+func (n *network) join() *site {
 	plan, err := roster.NewPlan(roster.DefaultConfig(1.8e18, nodes))
 	if err != nil {
-		t.Fatal(err)
+		n.Fatal(err)
 	}
-	s := &site{T: t, now: plan.Start.Add(24 * time.Hour)}
-	s.Catalog = New(Options{Plan: plan, Subregions: roster.Span{Last: nodes - 1}, Random: rand.NewChaCha8([32]byte{}),
-		Store:    segment.Store{Disk: watched{disk.NewMemory(), &s.damage}},
-		Send:     func(node int, q *segment.Request) { s.sent = append(s.sent, sent{node, q}) },
+	s := &site{network: n, addr: message.ControlAddr(len(n.sites))}
+	s.Catalog = New(Options{Plan: plan, Subregions: roster.Span{Last: nodes - 1}, Random: rand.NewChaCha8([32]byte{byte(len(n.sites))}),
+		Store: segment.Store{Disk: watched{disk.NewMemory(), &s.damage}}, Out: s, Peers: s.others,
 		Stored:   func(e Entry) { s.stored = append(s.stored, e) },
 		Arrived:  func(id segment.ID) { s.arrived = append(s.arrived, id) },
-		Expiring: func(segment.ID) bool { return s.expiring }})
-	for node := range nodes {
-		s.wipe(node)
-	}
+		Expiring: func(segment.ID) bool { return n.expiring }})
+	n.sites = append(n.sites, s)
 	return s
 }
 
-func (s *site) wipe(node int) {
-	s.holders[node] = segment.NewHolder(segment.Store{Disk: disk.NewMemory()})
+func (s *site) others(int) (alive []message.Addr) {
+	for _, other := range s.sites {
+		if other != s && !other.dead {
+			alive = append(alive, other.addr)
+		}
+	}
+	return alive
 }
 
-// run lets time pass. Each request is answered a step after it was sent.
-func (s *site) run(d time.Duration) {
-	for end := s.now.Add(d); s.now < end; {
-		s.now = s.now.Add(step)
-		for _, q := range s.sent[s.taken:] {
-			s.taken++
-			reply := s.holders[q.node].Serve(0, q.Request)
+func (s *site) date() roster.Time { return s.Plan.Start.Add(24*time.Hour + s.now.Sub(steady.Start)) }
+
+func (n *network) wipe(node int) {
+	n.holders[node] = segment.NewHolder(segment.Store{Disk: disk.NewMemory()})
+}
+
+func (s *site) Send(to message.Addr, m *message.Message) {
+	if to.Role == message.Storage {
+		s.sent = append(s.sent, sent{s.addr.Index, to.Index, m.SegmentRequest})
+	}
+	s.mail = append(s.mail, func() {
+		switch {
+		case s.dead:
+		case to.Role == message.Storage:
+			reply := s.holders[to.Index].Serve(m.SegmentRequest)
 			if s.tamper != nil {
-				reply = s.tamper(q.node, q.Request, reply)
+				reply = s.tamper(to.Index, m.SegmentRequest, reply)
 			}
 			if reply != nil {
-				s.Take(s.now, q.node, reply)
+				s.Take(s.now, to, reply)
 			}
+		case m.SegmentRequest != nil:
+			s.sites[to.Index].Serve(s.addr, m.SegmentRequest)
+		case m.SegmentReply != nil:
+			s.sites[to.Index].Take(s.now, s.addr, m.SegmentReply)
+		default:
+			s.sites[to.Index].TakeCopies(s.now, s.addr, m.Copies)
 		}
-		for node := range nodes + 1 {
-			s.Tend(s.now, node, node < nodes && !s.down[node])
+	})
+}
+
+// run lets time pass. Each request to a node is answered a step after it was sent.
+func (n *network) run(d time.Duration) {
+	for end := n.now.Add(d); n.now < end; {
+		n.now = n.now.Add(step)
+		mail := n.mail
+		n.mail = nil
+		for _, deliver := range mail {
+			deliver()
+		}
+		for i, s := range n.sites {
+			for node := range nodes + 1 {
+				route := Route{Working: !s.dead, Up: node < nodes && !n.down[node]}
+				if i != n.leader {
+					route.Leader = &n.sites[n.leader].addr
+				}
+				s.Tend(n.now, node, route)
+			}
 		}
 	}
 }
@@ -94,7 +149,7 @@ func (s *site) run(d time.Duration) {
 func (s *site) segment(hour int, content byte) (Entry, codec.Signed) {
 	signed := slices.Repeat([]byte{content}, 150_000)
 	interval := segment.IntervalAt(s.Plan, 1, roster.Period(hour)*s.Plan.IntervalPeriods())
-	return Entry{ID: interval.IDOf(signed), Size: len(signed), Made: s.now}, signed
+	return Entry{ID: interval.IDOf(signed), Size: len(signed), Made: s.date()}, signed
 }
 
 // elsewhere returns the entry of a segment that another process has brought to the holders.
@@ -144,7 +199,7 @@ func TestASegmentIsStoredOnlyOnceEveryHolderHasShownIt(t *testing.T) {
 	e, signed := s.segment(1, 1)
 	s.Offer(s.now, e, signed)
 	s.run(30 * time.Second)
-	if s.stored != nil || !s.Drafting(1) || s.Drafting(0) || !s.has(0, e) || !s.has(1, e) || s.has(2, e) || !s.Holds(1, 2, s.now) {
+	if s.stored != nil || !s.Drafting(1) || s.Drafting(0) || !s.has(0, e) || !s.has(1, e) || s.has(2, e) || !s.Holds(1, 2, s.date()) {
 		t.Fatalf("with a holder down, it has stored %v", s.stored)
 	}
 	s.down[2] = false
@@ -189,7 +244,7 @@ func TestAHoldersWordIsNoProof(t *testing.T) {
 				}
 				return r
 			}
-			s.Restarted(2)
+			s.Restarted(2, 0)
 			for range 300 {
 				s.expectSafe(e, false)
 				s.run(step)
@@ -201,17 +256,15 @@ func TestAHoldersWordIsNoProof(t *testing.T) {
 	}
 }
 
-func TestAHolderThatKeepsNothingIsBlamedAtTheThirdTry(t *testing.T) {
+func TestAHolderThatKeepsNothingIsBlamedAndRested(t *testing.T) {
 	s := newSite(t)
 	s.tamper = func(_ int, _ *segment.Request, r *segment.Reply) *segment.Reply { s.wipe(2); return r }
 	e, signed := s.segment(1, 1)
 	s.Offer(s.now, e, signed)
-	for limit := s.now.Add(time.Minute); s.blamed() == nil && s.now < limit; {
-		s.run(step)
-	}
+	s.run(2*patience + time.Second)
 	tries := s.count(func(q sent) bool { return q.node == 2 && q.Put != nil && q.Put.Offset == 0 })
-	if tries != maxFailedPuts || s.now.Sub(e.Made) < 2*patience || !slices.Equal(s.blamed(), []int{2}) || s.stored != nil {
-		t.Errorf("after %d tries in %v it blames %v", tries, s.now.Sub(e.Made), s.blamed())
+	if tries != 3 || !slices.Equal(s.blamed(), []int{2}) || s.stored != nil {
+		t.Errorf("after %d tries it blames %v", tries, s.blamed())
 	}
 	s.tamper = nil
 	s.run(2 * patience)
@@ -227,7 +280,7 @@ func TestALostCopyIsRepairedAndBlamedUnlessItHasAnExcuse(t *testing.T) {
 	}{
 		"lost":     {func(s *site, _ Entry) { s.wipe(0) }, []int{0}},
 		"altered":  {func(s *site, e Entry) { s.holders[0].Put(e.ID, []byte{1}) }, []int{0}},
-		"new disk": {func(s *site, _ Entry) { s.wipe(0); s.Restarted(0); s.Restarted(nodes) }, nil},
+		"new disk": {func(s *site, _ Entry) { s.wipe(0); s.Restarted(0, 0); s.Restarted(nodes, 0) }, nil},
 		"expiring": {func(s *site, _ Entry) { s.wipe(0); s.expiring = true }, nil},
 	} {
 		t.Run(name, func(t *testing.T) {

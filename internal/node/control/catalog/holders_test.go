@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/segment"
 )
@@ -12,12 +13,12 @@ func TestAHolderCountsOnlyForWhatItHasSaidSinceItStarted(t *testing.T) {
 	s, first := settled(t)
 	s.down[1] = true
 	s.run(time.Second)
-	s.Restarted(1)
-	if s.Holds(1, 0, s.now) || !s.Holds(1, 1, s.now) {
+	s.Restarted(1, 0)
+	if s.Holds(1, 0, s.date()) || !s.Holds(1, 1, s.date()) {
 		t.Error("a restarted holder counts, or another does not")
 	}
 	second := s.elsewhere(2, 1)
-	if s.Add(s.now, second, false); s.Holds(1, 1, s.now) || !s.Holds(1, 1, first.Made) {
+	if s.Add(s.now, second, false); s.Holds(1, 1, s.date()) || !s.Holds(1, 1, first.Made) {
 		t.Error("it counts for a segment that it has not been asked about")
 	}
 	s.tamper = func(_ int, q *segment.Request, r *segment.Reply) *segment.Reply {
@@ -26,15 +27,15 @@ func TestAHolderCountsOnlyForWhatItHasSaidSinceItStarted(t *testing.T) {
 		}
 		return r
 	}
-	if s.run(time.Second); !s.Holds(1, 1, s.now) {
+	if s.run(time.Second); !s.Holds(1, 1, s.date()) {
 		t.Error("a listed copy does not count")
 	}
 }
 
 func TestAReplyThatWasNotAskedForOrIsCutShortProvesNothing(t *testing.T) {
 	s := newSite(t)
-	s.Take(s.now, nodes, &segment.Reply{})
-	s.Take(s.now, 0, &segment.Reply{})
+	s.Take(s.now, message.StorageAddr(nodes), &segment.Reply{})
+	s.Take(s.now, message.StorageAddr(0), &segment.Reply{})
 	s.tamper = func(_ int, q *segment.Request, r *segment.Reply) *segment.Reply {
 		if len(q.List) > segment.MaxListed {
 			t.Errorf("it asks about %d at once", len(q.List))
@@ -44,7 +45,7 @@ func TestAReplyThatWasNotAskedForOrIsCutShortProvesNothing(t *testing.T) {
 	for hour := range 2 * segment.MaxListed {
 		s.Add(s.now, Entry{ID: segment.ID{Interval: segment.Interval{Subregion: 1, Last: s.Plan.IntervalPeriods() * roster.Period(hour)}}}, false)
 	}
-	if s.run(3 * time.Second); s.Holds(1, 0, s.now) {
+	if s.run(3 * time.Second); s.Holds(1, 0, s.date()) {
 		t.Error("the holder counts")
 	}
 }
@@ -69,7 +70,7 @@ func TestOneEntryThatTellsOfASpareIsEnough(t *testing.T) {
 	for _, e.Spare = range []bool{true, false} {
 		s.Add(s.now, e, false)
 	}
-	if _, until := s.Unread(s.Subregions, s.now); until != roster.Never {
+	if _, until := s.Unread(s.Subregions, s.date()); until != roster.Never {
 		t.Errorf("it is unread until %v", until)
 	}
 }

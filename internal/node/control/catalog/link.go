@@ -1,12 +1,12 @@
 package catalog
 
 import (
-	"math/rand/v2"
 	"slices"
 	"time"
 
-	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/segment"
+	"example.com/levee/internal/proto/signedlog"
 	"example.com/levee/internal/proto/steady"
 )
 
@@ -21,262 +21,284 @@ const (
 	slowestReview        = 10 * time.Second
 )
 
-// link is the work with one storage node.
+// Route says how the process stands to a storage node.
+type Route struct {
+	// Working is set once the process has time for segments, and Up while the node answers too.
+	Working, Up bool
+	// Leader is the peer that leads the node, or nil if this process does.
+	Leader *message.Addr
+}
+
+// link is the work on one storage node's copies.
 type link struct {
-	node  int
-	holds []holding
-	up    bool
-	// window is the tasks under way.
-	window window
-	// restUntil is when requests may start again after a failure.
-	restUntil roster.Time
+	Route
+	node        message.Addr
+	incarnation signedlog.Incarnation
+	holds       []holding
+	// requests await their replies. They run side by side, or each would cost a round trip.
+	requests  []*request
+	restUntil steady.Time
 	// settled is set while the node has proven all its copies, and the process has read them.
 	settled bool
 
 	// reviewed is the last segment of the round, or nil. The round goes on at reviewAt.
 	reviewed *item
-	reviewAt roster.Time
+	reviewAt steady.Time
+	// polled is how many of the copies the leader has been asked about in this pass.
+	polled int
 	// faultAt is when a copy was last found lost or altered, or could not be stored.
-	faultAt roster.Time
-	// failedPuts counts the puts that have failed since the last that worked.
-	failedPuts int
+	faultAt steady.Time
 }
 
-// rest gives up all that is under way.
-func (l *link) rest(now roster.Time) { l.window, l.restUntil = window{}, now.Add(patience) }
+func (l *link) led() bool { return l.Up && l.Leader == nil }
 
 // holding is a list that the node holds, with the node's index in Plan.Holders.
 type holding struct {
-	list *list
-	rank int
+	list            *list
+	subregion, rank int
 }
 
-// held is a segment, and the state of one node's copy.
+// held is a segment, and one node's copy of it.
 type held struct {
 	*item
-	state *copyState
-	rank  int
-}
-
-// A task is one job on a link, in one or more requests.
-type task interface {
-	// request returns the next one, which should move about so many bytes.
-	request(bytes int) *segment.Request
-	// take returns the task that follows the reply, if any.
-	take(now roster.Time, reply *segment.Reply) task
+	*copyOf
+	link *link
 }
 
 // copies yields all that the node should hold.
 func (l *link) copies(yield func(held) bool) {
 	for _, h := range l.holds {
 		for _, it := range h.list.items {
-			if !yield(held{it, &it.copies[h.rank], h.rank}) {
+			if !yield(held{it, &it.copies[h.rank], l}) {
 				return
 			}
 		}
 	}
 }
 
+// request is one that has been sent.
+type request struct {
+	to     message.Addr
+	serial uint64
+	sentAt steady.Time
+	// item is nil for a listing.
+	item *item
+	then outcome
+}
+
+// outcome takes a reply, and reports whether new work is worth seeking before the next Tend.
+type outcome func(steady.Time, *segment.Reply) (goOn bool)
+
+func (c *Catalog) ask(now steady.Time, l *link, to message.Addr, it *item, q *segment.Request, then outcome) {
+	q.Serial = c.Random.Uint64()
+	r := &request{to, q.Serial, now, it, then}
+	l.requests, c.awaited[r.serial] = append(l.requests, r), l
+	c.Out.Send(to, &message.Message{SegmentRequest: q})
+}
+
+// withdraw returns some of a link's requests, whose replies then count for nothing.
+func (c *Catalog) withdraw(l *link, which func(*request) bool) (gone []*request) {
+	l.requests = slices.DeleteFunc(l.requests, func(r *request) bool {
+		if !which(r) {
+			return false
+		}
+		delete(c.awaited, r.serial)
+		gone = append(gone, r)
+		return true
+	})
+	return gone
+}
+
+// busyWith reports whether a request is about this item, or for nil, whether one is a listing.
+func (l *link) busyWith(it *item) bool {
+	return slices.ContainsFunc(l.requests, func(r *request) bool { return r.item == it })
+}
+
 // Tend must be called about once a second for each storage node.
-func (c *Catalog) Tend(now roster.Time, node int, up bool) {
+func (c *Catalog) Tend(now steady.Time, node int, route Route) {
 	l := c.links[node]
 	if l == nil {
 		return
 	}
-	l.up = up
-	if l.window.overdue(now, replyTimeout) {
-		l.rest(now)
+	l.Route = route
+	for _, h := range l.holds {
+		h.list.peers = c.Peers(h.subregion)
+	}
+	for _, r := range c.withdraw(l, func(r *request) bool {
+		return now.Sub(r.sentAt) > replyTimeout || r.to != l.node && !slices.Contains(c.peersFor(r.item), r.to)
+	}) {
+		if r.to != l.node {
+			r.then(now, new(segment.Reply)) // a silent peer is as good as one that lacks the segment
+		}
 	}
 	c.step(now, l)
+	c.poll(l)
+}
+
+// Reconnected forgets the requests that a broken link may have lost.
+func (c *Catalog) Reconnected(node int) {
+	if l := c.links[node]; l != nil {
+		c.withdraw(l, func(r *request) bool { return r.to == l.node })
+	}
 }
 
 // Restarted forgets what a node has shown, since its disk may be another one.
-func (c *Catalog) Restarted(node int) {
+func (c *Catalog) Restarted(node int, incarnation signedlog.Incarnation) {
+	c.Reconnected(node)
 	if l := c.links[node]; l != nil {
-		l.window.jobs, l.failedPuts, l.settled = nil, 0, false
+		l.incarnation, l.settled = incarnation, false
 		for h := range l.copies {
-			*h.state = unasked
+			h.state = unasked
 		}
 	}
 }
 
-// Take handles a reply from a node, which may be captured.
-func (c *Catalog) Take(now roster.Time, node int, reply *segment.Reply) {
-	l := c.links[node]
-	if l == nil || reply.Serial == 0 {
+// Take handles a reply from a peer, or from a node, which may be captured.
+func (c *Catalog) Take(now steady.Time, from message.Addr, reply *segment.Reply) {
+	l := c.awaited[reply.Serial]
+	if l == nil {
 		return
 	}
-	j := l.window.find(reply.Serial)
-	if j == nil {
-		return
+	for _, r := range c.withdraw(l, func(r *request) bool { return r.serial == reply.Serial && r.to == from }) {
+		goOn := r.then(now, reply)
+		for waiting := c.turns.next(now); waiting != nil; waiting = c.turns.next(now) {
+			c.step(now, waiting)
+		}
+		if goOn {
+			c.step(now, l)
+		}
 	}
-	l.window.take(now, j, reply)
-	for waiting := c.turns.next(now); waiting != nil; waiting = c.turns.next(now) {
-		c.step(now, waiting)
-	}
-	c.step(now, l)
 }
 
 // FaultAt returns when a node's copy was last found lost or altered, or could not be stored, or 0.
-func (c *Catalog) FaultAt(node int) roster.Time {
+func (c *Catalog) FaultAt(node int) steady.Time {
 	if l := c.links[node]; l != nil {
 		return l.faultAt
 	}
 	return 0
 }
 
-// step sends as many requests as there is room for.
-func (c *Catalog) step(now roster.Time, l *link) {
-	for w := &l.window; l.up && now >= l.restUntil; {
-		j := c.next(now, l)
-		if j == nil {
-			return
-		}
-		c.Send(l.node, w.send(now, j, c.Random.Uint64()|1))
+// need is what a copy calls for. The most pressing come first.
+type need uint8
+
+const (
+	delivery need = iota // of a draft
+	listing
+	fetching
+	refilling
+	// Evidence is large, and on a backhaul it can take minutes.
+	refillingEvidence
+	fetchingEvidence
+	seeking // among the peers, since the node is not known to have it
+	firstCheck
+	seekingLost
+	nothing
+)
+
+func (c *Catalog) needOf(now steady.Time, h held) need {
+	l := h.link
+	switch {
+	case h.stage == drafted && l.Up && h.state != proven:
+		return delivery
+	case h.state == unasked && l.led():
+		return listing
+	case h.stage == unread:
+		return c.needToFetch(now, h)
+	case !l.led():
+	case h.state == lacking && h.Evidence:
+		return refillingEvidence
+	case h.state == lacking:
+		return refilling
+	case h.state == listed && c.firstChecks.Left(now):
+		return firstCheck
 	}
+	return nothing
 }
 
-// next returns the job that goes next, or nil. Tasks that have begun come before new ones, except that
-// fetching evidence gives way to all that brings a node its copies: on a backhaul it can take minutes.
-func (c *Catalog) next(now roster.Time, l *link) *job {
-	w := &l.window
-	if j := w.waiting(false); j != nil {
-		return j
+func (c *Catalog) needToFetch(now steady.Time, h held) need {
+	switch {
+	case now < h.fetchAt || now < h.retryAt, !h.obtainable() && len(c.peersFor(h.item)) == 0:
+		return nothing
+	case h.state < listed && h.lost():
+		return seekingLost
+	case h.state < listed:
+		return seeking
+	case h.Evidence:
+		return fetchingEvidence
 	}
-	j := c.choose(now, l)
-	if j == nil {
-		if begun := w.waiting(true); begun != nil {
-			return begun
-		}
-		j = c.chooseAtLeisure(now, l)
-	}
-	if j != nil {
-		w.jobs = append(w.jobs, j)
-	}
-	return j
+	return fetching
 }
 
-// idle returns the wanted copies that no task is about.
-func (l *link) idle(wanted func(held) bool) (all []held) {
-	for h := range l.copies {
-		if wanted(h) && !l.window.busyWith(h.item) {
-			all = append(all, h)
-		}
-	}
-	return all
-}
+// obtainable reports whether it falls to this process to fetch the copy across the link.
+func (h held) obtainable() bool { return h.link.led() && h.state >= listed }
 
-// firstOf returns the most pressing of the wanted copies that no task is about, if any.
-func (l *link) firstOf(wanted func(held) bool) (first held, found bool) {
-	for h := range l.copies {
-		if wanted(h) && (!found || !first.precedes(h.item)) && !l.window.busyWith(h.item) {
-			first, found = h, true
-		}
+// step begins as much work as there is room for. Half of the room is kept for drafts, which sealing waits for.
+func (c *Catalog) step(now steady.Time, l *link) {
+	if !l.Working || now < l.restUntil {
+		return
 	}
-	return first, found
-}
-
-// precedes puts readings before evidence, and then the newer first.
-func (it *item) precedes(other *item) bool {
-	if it.Evidence != other.Evidence {
-		return other.Evidence
-	}
-	return it.ID.Last > other.ID.Last
-}
-
-// allProven reports whether the link can count as settled.
-func (l *link) allProven() bool {
-	for h := range l.copies {
-		if h.stage == unread || *h.state != proven {
-			return false
-		}
-	}
-	return true
-}
-
-// choose returns the link's most pressing new task, or nil.
-func (c *Catalog) choose(now roster.Time, l *link) *job {
-	l.settled = l.settled || l.allProven()
-	if l.window.full() {
-		return nil
-	}
-	// The round goes on whatever else there is to do, but then one copy at a time.
-	if l.settled || !l.window.busyWith(l.reviewed) {
-		if j := c.review(now, l); j != nil || l.settled {
-			return j
-		}
-	}
-	if h, found := l.firstOf(func(h held) bool { return h.stage == drafted && *h.state <= lacking }); found {
-		return &job{task: c.newPut(l, h), item: h.item}
-	}
-	if unasked := l.idle(func(h held) bool { return *h.state == unasked }); len(unasked) > 0 && !l.window.busyWith(nil) {
-		return &job{task: c.newListing(unasked)}
-	}
-	if h, found := l.toFetch(now); found && !h.Evidence {
-		return c.beginFetch(now, l, h)
-	}
-	// Several processes refill an empty node. Each goes in an order of its own, readings first, and looks before it sends.
-	if lost := l.idle(func(h held) bool { return h.stage == read && *h.state == lacking }); len(lost) > 0 {
-		if slices.ContainsFunc(lost, func(h held) bool { return !h.Evidence }) {
-			lost = slices.DeleteFunc(lost, func(h held) bool { return h.Evidence })
-		}
-		h := lost[rand.New(c.Random).IntN(len(lost))]
-		return &job{task: c.newCheck(l, h), item: h.item}
-	}
-	return nil
-}
-
-// chooseAtLeisure returns a new task that can wait for those of choose, or nil.
-func (c *Catalog) chooseAtLeisure(now roster.Time, l *link) *job {
-	if l.settled || l.window.halfFull() {
-		return nil
-	}
-	if h, found := l.toFetch(now); found {
-		return c.beginFetch(now, l, h)
-	}
-	h, found := l.firstOf(func(h held) bool { return h.stage != unread && *h.state == listed })
-	if found && c.firstChecks.Take(steady.Time(now), 1) {
-		return &job{task: c.newCheck(l, h), item: h.item}
-	}
-	return nil
-}
-
-// toFetch returns the most pressing segment that can be had from the node. One that is slow on purpose holds it up only for so long.
-func (l *link) toFetch(now roster.Time) (_ held, found bool) {
-	return l.firstOf(func(h held) bool { return h.stage == unread && *h.state >= listed && now.Sub(h.fetchedAt) > patience })
-}
-
-// beginFetch returns nil if the link must wait for a turn.
-func (c *Catalog) beginFetch(now roster.Time, l *link, h held) *job {
-	if !c.turns.take(now, l) {
-		return nil
-	}
-	h.fetchedAt = now
-	return &job{task: &fetch{catalog: c, link: l, held: h}, item: h.item, yields: h.Evidence}
-}
-
-// review goes on with the round of all the node's copies. It goes back in time,
-// so that new segments cannot keep it from ending.
-func (c *Catalog) review(now roster.Time, l *link) *job {
-	if now < l.reviewAt {
-		return nil
-	}
-	var next held
-	count := time.Duration(1)
-	for h := range l.copies {
-		count++
+	c.review(now, l)
+	for !l.settled && len(l.requests) < segment.MaxAtOnce {
+		h, most := c.mostPressing(now, l)
 		switch {
-		case h.stage == unread && *h.state == lacking && now >= h.askAgain[h.rank]:
-			*h.state = unasked // another process may have repaired it
-		case h.stage == read && (l.reviewed == nil || segment.Compare(h.ID, l.reviewed.ID) < 0) && (next.item == nil || segment.Compare(h.ID, next.ID) > 0):
-			next = h
+		case most == nothing, most != delivery && len(l.requests) >= segment.MaxAtOnce/2:
+			return
+		case most == listing:
+			c.listCopies(now, l)
+		case h.stage == unread && !c.turns.take(now, l):
+			return
+		case h.stage == unread:
+			h.fetchAt = now.Add(patience) // a node that is slow on purpose holds the segment up only for so long
+			c.fetch(now, h, c.peersFor(h.item), nil)
+		case most == firstCheck:
+			c.firstChecks.Spend(now, 1)
+			fallthrough
+		default:
+			c.check(now, h, nil)
 		}
 	}
-	// Tend is called only once a second, so up to a second of missed reviews is made up.
-	l.reviewAt = max(l.reviewAt, now.Add(-time.Second)).Add(max(fastestReview, min(2*c.Plan.SealAfter/count, slowestReview)))
-	l.reviewed = next.item
-	if next.item == nil || l.window.busyWith(next.item) {
-		return nil
+}
+
+// mostPressing returns the newest copy with the greatest need that no request is about. It notes if the link has settled.
+func (c *Catalog) mostPressing(now steady.Time, l *link) (first held, most need) {
+	most, l.settled = nothing, true
+	asking := l.busyWith(nil)
+	for h := range l.copies {
+		l.settled = l.settled && h.stage != unread && h.state == proven
+		need := c.needOf(now, h)
+		if need == nothing || need > most || need == listing && asking {
+			continue
+		}
+		if (need < most || h.ID.Last > first.ID.Last) && !l.busyWith(h.item) {
+			first, most = h, need
+		}
 	}
-	return &job{task: c.newCheck(l, next), item: next.item}
+	return first, most
+}
+
+// review goes on with the round of all the node's copies. It goes back in time, so that new segments
+// cannot keep it from ending. A process that does not lead the node looks only at its own copies.
+func (c *Catalog) review(now steady.Time, l *link) {
+	for now >= l.reviewAt && len(l.requests) < segment.MaxAtOnce {
+		var next held
+		count := time.Duration(1)
+		for h := range l.copies {
+			count++
+			switch {
+			case h.stage == unread && h.state == lacking && l.led():
+				h.state = unasked // a copy may have turned up
+			case h.stage == read && (l.reviewed == nil || segment.Compare(h.ID, l.reviewed.ID) < 0) && (next.item == nil || segment.Compare(h.ID, next.ID) > 0):
+				next = h
+			}
+		}
+		// Tend is called only once a second, so up to a second of missed reviews is made up.
+		l.reviewAt = max(l.reviewAt, now.Add(-time.Second)).Add(max(fastestReview, min(2*c.Plan.SealAfter/count, slowestReview)))
+		switch l.reviewed = next.item; {
+		case next.item == nil:
+		case !l.led():
+			c.own(next.item)
+		case !l.busyWith(next.item):
+			c.check(now, next, nil)
+		}
+	}
 }

@@ -5,169 +5,148 @@ import (
 	"slices"
 
 	"example.com/levee/internal/proto/codec"
-	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/segment"
+	"example.com/levee/internal/proto/steady"
 )
 
-// listing asks which of some segments a node holds.
-type listing struct {
-	catalog *Catalog
-	copies  []held
-}
-
-// idSize is about the bytes of an id on the wire.
-const idSize = 64
-
-// newListing asks about the newest of some copies.
-func (c *Catalog) newListing(all []held) task {
-	slices.SortFunc(all, func(a, b held) int { return segment.Compare(b.ID, a.ID) })
-	return &listing{c, all}
-}
-
-func (t *listing) request(bytes int) *segment.Request {
-	t.copies = t.copies[:min(len(t.copies), bytes/idSize, segment.MaxListed)]
-	q := new(segment.Request)
-	for _, h := range t.copies {
-		q.List = append(q.List, h.ID)
-	}
-	return q
-}
-
-func (t *listing) take(now roster.Time, reply *segment.Reply) task {
-	for i, h := range t.copies {
-		*h.state = lacking
-		if i < len(reply.Held) && reply.Held[i] {
-			*h.state = listed
-		} else if h.stage == unread && t.catalog.Store.Has(h.ID) {
-			// It came just before a crash or a backup, and this may be the only copy.
-			t.catalog.arrive(h.item)
-		} else {
-			h.missedAt(now)
+// listCopies asks a node about the newest of the copies that it has not been asked about.
+func (c *Catalog) listCopies(now steady.Time, l *link) {
+	page := slices.DeleteFunc(slices.Collect(l.copies), func(h held) bool { return h.state != unasked })
+	slices.SortFunc(page, func(a, b held) int { return segment.Compare(b.ID, a.ID) })
+	page = page[:min(len(page), segment.MaxListed)]
+	c.ask(now, l, l.node, nil, &segment.Request{List: idsOf(page)}, func(now steady.Time, reply *segment.Reply) bool {
+		for i, h := range page {
+			switch {
+			case h.state != unasked: // it has been checked meanwhile
+			case i < len(reply.Held) && reply.Held[i]:
+				c.note(now, h, listed)
+			default:
+				c.note(now, h, lacking)
+			}
 		}
+		c.share(page...)
+		return true
+	})
+}
+
+func idsOf(copies []held) (ids []segment.ID) {
+	for _, h := range copies {
+		ids = append(ids, h.ID)
+	}
+	return ids
+}
+
+// fetch asks for the piece that follows some bytes. It asks the peers in turn, since their network is fast, and the node last.
+func (c *Catalog) fetch(now steady.Time, h held, peers []message.Addr, bytes []byte) (asked bool) {
+	l, from := h.link, h.link.node
+	if len(peers) > 0 {
+		from = peers[0]
+	} else if !h.obtainable() {
+		c.failFetch(now, h)
+		return false
+	}
+	c.ask(now, l, from, h.item, &segment.Request{Get: &segment.Piece{ID: h.ID, Offset: len(bytes)}}, func(now steady.Time, reply *segment.Reply) bool {
+		bytes = append(bytes, reply.Bytes...)
+		switch {
+		case h.stage != unread:
+		case len(reply.Bytes) == segment.PieceSize && len(bytes) < h.Size:
+			return c.fetch(now, h, peers, bytes)
+		case h.ID.Names(bytes):
+			c.Store.Put(h.ID, bytes)
+			c.arrive(h.item)
+			if from == l.node {
+				c.note(now, h, proven)
+				c.share(h)
+			}
+		case from != l.node:
+			return c.fetch(now, h, peers[1:], nil)
+		default:
+			c.fault(now, h)
+			c.failFetch(now, h)
+			if !h.lost() {
+				l.restUntil = now.Add(patience)
+			}
+		}
+		c.turns.end(l)
+		return true
+	})
+	return true
+}
+
+// failFetch leaves the segment to the other holders for a while.
+func (c *Catalog) failFetch(now steady.Time, h held) {
+	h.fetchAt, h.retryAt = 0, now.Add(patience)
+	c.turns.end(h.link)
+}
+
+// check has a node show that it has every byte of a segment. One that lacks it
+// asks for a piece instead, which goes with the next check.
+func (c *Catalog) check(now steady.Time, h held, put *segment.Piece) {
+	question := &segment.Check{ID: h.ID}
+	_, _ = c.Random.Read(question.Nonce[:]) // a generator cannot fail
+	c.ask(now, h.link, h.link.node, h.item, &segment.Request{Check: question, Put: put}, func(now steady.Time, reply *segment.Reply) bool {
+		own := c.own(h.item)
+		switch {
+		case own == nil:
+			h.link.restUntil = now.Add(patience)
+		case reply.Fingerprint != nil && *reply.Fingerprint == question.Fingerprint(own):
+			// A review that changes nothing is no news.
+			if c.note(now, h, proven) {
+				c.share(h)
+			}
+		case reply.Want < 0 || reply.Want >= len(own) || put != nil && reply.Want < put.Offset+len(put.Bytes):
+			c.fault(now, h) // it does not keep what it is sent
+			h.link.restUntil = now.Add(patience)
+		default:
+			if put == nil && (h.state >= listed || reply.Altered || reply.Fingerprint != nil) {
+				c.fault(now, h)
+			}
+			c.check(now, h, segment.PieceOf(h.ID, own, reply.Want))
+		}
+		return true
+	})
+}
+
+// own returns the process's copy of a segment that it has had, or nil if that has expired or is damaged.
+func (c *Catalog) own(it *item) codec.Signed {
+	if signed := c.Store.Get(it.ID); it.stage != expired && it.ID.Names(signed) {
+		return signed
+	}
+	// The ledger expires segments a moment before the catalog does.
+	if it.stage != expired && !c.Expiring(it.ID) {
+		c.Store.Disk.Damaged(fmt.Errorf("its segment of subregion %d and period %d is lost or altered", it.ID.Subregion, it.ID.First))
 	}
 	return nil
 }
 
-// fetch reads a segment from a node that has listed it.
-type fetch struct {
-	catalog *Catalog
-	link    *link
-	held
-	bytes []byte
-	// asked is the size of the piece that is awaited.
-	asked int
+// fault notes that a node has lost or altered its copy. A segment that is lost altogether has its own alarm.
+func (c *Catalog) fault(now steady.Time, h held) {
+	if !c.Expiring(h.ID) && !h.lost() {
+		h.link.faultAt = now
+	}
+	c.note(now, h, lacking)
+	c.share(h)
 }
 
-func (t *fetch) request(bytes int) *segment.Request {
-	t.asked = min(bytes, t.Size-len(t.bytes))
-	return &segment.Request{Get: &segment.Piece{ID: t.ID, Offset: len(t.bytes), Size: t.asked}}
-}
-
-func (t *fetch) take(now roster.Time, reply *segment.Reply) task {
-	t.bytes = append(t.bytes, reply.Bytes...)
+// note takes what a node has shown of a copy, to this process or to a peer, and reports whether that is news.
+func (c *Catalog) note(now steady.Time, h held, state copyState) (news bool) {
+	news, h.state = h.state != state, state
+	h.link.settled = h.link.settled && state == proven
 	switch {
-	case t.stage != unread:
-	case len(reply.Bytes) == t.asked && len(t.bytes) < t.Size:
-		return t
-	case t.ID.Names(t.bytes):
-		t.catalog.Store.Put(t.ID, t.bytes)
-		*t.state = proven
-		t.catalog.arrive(t.item)
-	case t.givenUp:
-		*t.state, t.askAgain[t.rank] = lacking, now.Add(rottenPause)
-	default:
-		t.catalog.fault(now, t.link, t.held)
-		t.missedAt(now)
-		t.fetchedAt = 0
-		t.link.rest(now)
-	}
-	t.catalog.turns.end(t.link)
-	return nil
-}
-
-// check has a node show that it has every byte of a segment, and sends it the segment if not.
-type check struct {
-	catalog *Catalog
-	link    *link
-	held
-	question segment.Check
-	// sent is set if the node has just been sent the segment.
-	sent bool
-}
-
-func (c *Catalog) newCheck(l *link, h held) *check {
-	t := &check{catalog: c, link: l, held: h, question: segment.Check{ID: h.ID}}
-	_, _ = c.Random.Read(t.question.Nonce[:]) // a generator cannot fail
-	return t
-}
-
-func (t *check) request(int) *segment.Request { return &segment.Request{Check: new(t.question)} }
-
-// maxFailedPuts allows for a link that breaks now and then.
-const maxFailedPuts = 3
-
-func (t *check) take(now roster.Time, reply *segment.Reply) task {
-	own := t.catalog.Store.Get(t.ID)
-	switch {
-	case t.stage == expired:
-	case !t.ID.Names(own):
-		// The ledger expires segments a moment before the catalog does.
-		if !t.catalog.Expiring(t.ID) {
-			t.catalog.Store.Disk.Damaged(fmt.Errorf("its segment of subregion %d and period %d is lost or altered", t.ID.Subregion, t.ID.First))
+	case h.stage == drafted && news && h.provenBy(len(c.Plan.Holders(h.ID.Subregion))):
+		c.Stored(h.Entry)
+		// The peers have just learnt of the segment, and need not ask about it again.
+		for rank, node := range c.Plan.Holders(h.ID.Subregion) {
+			c.share(held{h.item, &h.copies[rank], c.links[node]})
 		}
-		t.link.rest(now)
-	case reply.Fingerprint != nil && *reply.Fingerprint == t.question.Fingerprint(own):
-		*t.state, t.link.failedPuts = proven, 0
-		if t.stage == drafted && t.provenBy(len(t.catalog.Plan.Holders(t.ID.Subregion))) {
-			t.catalog.Stored(t.Entry)
-		}
-	case t.sent:
-		t.link.failedPuts++
-		if t.link.failedPuts >= maxFailedPuts {
-			t.catalog.fault(now, t.link, t.held)
-		}
-		t.link.rest(now)
-	default:
-		if *t.state >= listed || reply.Fingerprint != nil {
-			t.catalog.fault(now, t.link, t.held)
-		}
-		return t.catalog.newPut(t.link, t.held)
+	case h.stage != unread:
+	case state == proven:
+		h.retryAt = 0 // whoever had it proven has the bytes
+	case state == lacking && c.Store.Has(h.ID):
+		c.arrive(h.item) // it came just before a crash or a backup, and this may be the only copy
+	case state == lacking && h.missedAt == 0:
+		h.missedAt = now
 	}
-	return nil
-}
-
-// fault notes that a node has lost or altered its copy.
-func (c *Catalog) fault(now roster.Time, l *link, h held) {
-	*h.state, l.settled = lacking, false
-	if !c.Expiring(h.ID) {
-		l.faultAt = now
-	}
-}
-
-// put sends a node a segment, and then checks it.
-type put struct {
-	then   *check
-	signed codec.Signed
-	offset int
-}
-
-func (c *Catalog) newPut(l *link, h held) *put {
-	return &put{then: c.newCheck(l, h), signed: c.Store.Get(h.ID)}
-}
-
-func (t *put) request(bytes int) *segment.Request {
-	piece := &segment.Piece{ID: t.then.ID, Offset: t.offset, Size: len(t.signed), Bytes: t.signed[t.offset:min(t.offset+bytes, len(t.signed))]}
-	t.offset += len(piece.Bytes)
-	return &segment.Request{Put: piece}
-}
-
-func (t *put) take(now roster.Time, reply *segment.Reply) task {
-	if reply.Mended {
-		t.then.catalog.fault(now, t.then.link, t.then.held)
-	}
-	if t.offset < len(t.signed) {
-		return t
-	}
-	t.then.sent = true
-	return t.then
+	return news
 }

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/steady"
 )
 
 // Reading a segment takes milliseconds under the process's lock. If every node
@@ -22,16 +22,16 @@ type turns struct {
 
 type turn struct {
 	link  *link
-	began roster.Time
+	began steady.Time
 }
 
-func (t *turns) left(now roster.Time) bool {
+func (t *turns) left(now steady.Time) bool {
 	t.taken = slices.DeleteFunc(t.taken, func(held turn) bool { return now.Sub(held.began) >= turnLength })
 	return len(t.taken) < maxTurns
 }
 
 // take gives a link a turn, which covers its whole window, or else a place in the queue.
-func (t *turns) take(now roster.Time, l *link) bool {
+func (t *turns) take(now steady.Time, l *link) bool {
 	left := t.left(now)
 	if slices.ContainsFunc(t.taken, func(held turn) bool { return held.link == l }) {
 		return true
@@ -51,7 +51,7 @@ func (t *turns) end(l *link) {
 }
 
 // next returns the link that has waited longest, if a turn is free.
-func (t *turns) next(now roster.Time) (l *link) {
+func (t *turns) next(now steady.Time) (l *link) {
 	if len(t.waiting) > 0 && t.left(now) {
 		l, t.waiting = t.waiting[0], t.waiting[1:]
 	}

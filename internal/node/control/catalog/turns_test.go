@@ -3,12 +3,12 @@ package catalog
 import (
 	"testing"
 
-	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/steady"
 )
 
 func TestTurnsGoInOrderAndAStalledOneEnds(t *testing.T) {
 	var turns turns
-	links, now := [maxTurns + 2]link{}, roster.Time(1)
+	links, now := [maxTurns + 2]link{}, steady.Time(1)
 	for range 2 {
 		for i := range links {
 			if turns.take(now, &links[i]) != (i < maxTurns) {

@@ -5,8 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/segment"
+	"example.com/levee/internal/proto/steady"
 )
 
 func TestAnEmptyNodeGetsSeveralSegmentsARoundTrip(t *testing.T) {
@@ -15,7 +17,7 @@ func TestAnEmptyNodeGetsSeveralSegmentsARoundTrip(t *testing.T) {
 	var entries []Entry
 	for hour := range segments {
 		signed := slices.Repeat([]byte{byte(hour)}, 100*(1+hour))
-		e := Entry{ID: segment.IntervalAt(s.Plan, 1, roster.Period(hour)*s.Plan.IntervalPeriods()).IDOf(signed), Size: len(signed), Made: s.now}
+		e := Entry{ID: segment.IntervalAt(s.Plan, 1, roster.Period(hour)*s.Plan.IntervalPeriods()).IDOf(signed), Size: len(signed), Made: s.date()}
 		s.Store.Put(e.ID, signed)
 		s.Add(s.now, e, true)
 		entries = append(entries, e)
@@ -47,7 +49,7 @@ func TestANodeThatIsSilentIsSentOnlyOneWindow(t *testing.T) {
 func (s *site) small(count int, own bool) (entries []Entry) {
 	for hour := range count {
 		signed := []byte{byte(hour), byte(hour >> 8)}
-		e := Entry{ID: segment.IntervalAt(s.Plan, (1+hour)%nodes, roster.Period(hour)*s.Plan.IntervalPeriods()).IDOf(signed), Size: len(signed), Made: s.now}
+		e := Entry{ID: segment.IntervalAt(s.Plan, (1+hour)%nodes, roster.Period(hour)*s.Plan.IntervalPeriods()).IDOf(signed), Size: len(signed), Made: s.date()}
 		for _, h := range s.holders {
 			h.Put(e.ID, signed)
 		}
@@ -63,11 +65,11 @@ func (s *site) small(count int, own bool) (entries []Entry) {
 func TestOnlySoManyTasksRunOnALinkAndOnlyOneListing(t *testing.T) {
 	s := newSite(t)
 	s.tamper = func(node int, _ *segment.Request, r *segment.Reply) *segment.Reply {
-		jobs, listings := s.links[node].window.jobs, 0
+		jobs, listings := s.links[node].requests, 0
 		for i, j := range jobs {
 			if j.item == nil {
 				listings++
-			} else if slices.ContainsFunc(jobs[:i], func(other *job) bool { return other.item == j.item }) {
+			} else if slices.ContainsFunc(jobs[:i], func(other *request) bool { return other.item == j.item }) {
 				t.Fatal("two tasks are about one segment")
 			}
 		}
@@ -106,7 +108,7 @@ func TestTheRoundComesToEachCopyInTurnWithinTwiceTheSealingAge(t *testing.T) {
 			s.Add(s.now, lost, false)
 		}
 		s.run(5 * time.Second)
-		s.sent, s.taken = s.sent[s.taken:], 0
+		s.sent = nil
 		s.run(2*s.Plan.SealAfter + time.Second)
 		for _, e := range entries {
 			if checks := s.count(func(q sent) bool { return q.node == 0 && q.Check != nil && q.Check.ID == e.ID }); checks == 0 || checks > 2 {
@@ -116,12 +118,16 @@ func TestTheRoundComesToEachCopyInTurnWithinTwiceTheSealingAge(t *testing.T) {
 	}
 }
 
-func TestAReplyWithoutASerialOrFromAStrangerIsNoReply(t *testing.T) {
+func TestAReplyWithoutItsSerialOrFromAnotherNodeIsNoReply(t *testing.T) {
 	s, e := settled(t)
-	l := s.links[0]
-	l.window.jobs = append(l.window.jobs, &job{task: s.newListing([]held{{s.list(1).items[0], &s.list(1).items[0].copies[1], 1}})}) // not yet sent
-	s.Take(s.now, 0, new(segment.Reply))
-	s.Take(s.now, nodes, &segment.Reply{Serial: 1})
+	s.tamper = func(node int, _ *segment.Request, r *segment.Reply) *segment.Reply {
+		s.Take(s.now, message.StorageAddr(node), new(segment.Reply))
+		s.Take(s.now, message.StorageAddr(node+1), &segment.Reply{Serial: r.Serial})
+		return r
+	}
+	if s.run(time.Minute); s.blamed() != nil {
+		t.Errorf("it blames %v", s.blamed())
+	}
 	s.expectSafe(e, true)
 }
 
@@ -134,7 +140,7 @@ func TestANodeIsBlamedForACopyThatItOnlyListsOrThatItAltersUnasked(t *testing.T)
 				}
 				return r
 			}
-			s.links[0].reviewAt = roster.Never
+			s.links[0].reviewAt = steady.Never
 		},
 		"altered": func(s *site, e Entry) { s.holders[0].Put(e.ID, []byte{1}) },
 	} {
@@ -193,7 +199,7 @@ func TestANewSegmentDoesNotWaitForEvidenceThatIsBeingFetched(t *testing.T) {
 	}
 	s.run(5 * step)
 	signed := []byte{1}
-	s.Offer(s.now, Entry{ID: segment.IntervalAt(s.Plan, 1, 0).IDOf(signed), Size: len(signed), Made: s.now}, signed)
+	s.Offer(s.now, Entry{ID: segment.IntervalAt(s.Plan, 1, 0).IDOf(signed), Size: len(signed), Made: s.date()}, signed)
 	if s.run(3 * step); len(s.stored) != 1 || len(s.arrived) > 0 {
 		t.Errorf("%d are stored, and %d have arrived", len(s.stored), len(s.arrived))
 	}
@@ -206,7 +212,7 @@ func TestAnEmptyNodeIsSentReadingsBeforeEvidence(t *testing.T) {
 		signed := []byte{byte(hour)}
 		id := segment.IntervalAt(s.Plan, 1, roster.Period(hour)*s.Plan.IntervalPeriods()).IDOf(signed)
 		s.Store.Put(id, signed)
-		s.Add(s.now, Entry{ID: id, Size: 1, Made: s.now, Evidence: hour < each}, true)
+		s.Add(s.now, Entry{ID: id, Size: 1, Made: s.date(), Evidence: hour < each}, true)
 	}
 	s.run(patience)
 	puts := slices.DeleteFunc(slices.Clone(s.sent), func(q sent) bool { return q.node != 0 || q.Put == nil })

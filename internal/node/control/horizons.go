@@ -1,0 +1,73 @@
+package control
+
+import (
+	"example.com/levee/internal/proto/catchup"
+	"example.com/levee/internal/proto/codec"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/signedlog"
+	"example.com/levee/internal/proto/steady"
+)
+
+// A horizon goes once to each peer, and to each holder by its leader. Whoever misses it shows
+// that: a holder's claim says how far each log has expired. The leader then reminds a holder
+// that is behind, and a process that is behind a holder asks for a reminder.
+
+// reminders is the state of that exchange, for one holder's copy of one log.
+type reminders struct {
+	// claimed is the holder's word. owed is how far the process's copy had expired at comparedAt.
+	claimed, owed message.Expired
+	comparedAt    steady.Time
+	// turn counts the comparisons since the two last agreed.
+	turn int
+}
+
+// grant obeys a horizon, and passes it on if it is news.
+func (x *expirer) grant(sub *subregion, signed codec.Signed) {
+	for i, log := range [...]*signedlog.Archive{sub.data, sub.office} {
+		if !log.Expire(signed) {
+			continue
+		}
+		x.peers.tell(sub.index, &message.Message{Horizon: signed})
+		for _, h := range sub.holders {
+			if h.node.led() && h.sources()[i].reminders.claimed.Behind(catchup.Expired(log)) {
+				x.out.Send(h.node.addr, &message.Message{Horizon: signed})
+			}
+		}
+	}
+}
+
+// takeHorizon learns what another process has allowed to expire.
+func (x *expirer) takeHorizon(signed codec.Signed) {
+	theirs, err := signedlog.OpenHorizon(signed, x.public)
+	if err == nil && x.layout.followed.Contains(theirs.Log.Subregion) {
+		x.grant(x.layout.subregion(theirs.Log.Subregion), signed)
+	}
+}
+
+// compareHorizons must be called once a heartbeat for each holder that is up.
+func (x *expirer) compareHorizons(h *holder) {
+	for _, s := range h.sources() {
+		r, now, own := &s.reminders, x.clock.Steady(), catchup.Expired(s.Archive)
+		if now.Sub(r.comparedAt) < owedAfter {
+			continue
+		}
+		behind, ahead := r.claimed.Behind(r.owed) && h.node.led(), own.Behind(r.claimed)
+		if behind {
+			x.out.Send(h.node.addr, &message.Message{Horizon: s.Archive.Reminder(r.turn)})
+		}
+		if ahead {
+			h.node.send(x.out, &message.Message{Remind: &message.Remind{Log: s.Archive.Log, Turn: r.turn}})
+		}
+		if r.turn++; !behind && !ahead {
+			r.turn = 0
+		}
+		r.owed, r.comparedAt = own, now
+	}
+}
+
+// remind answers a peer for a node that this process leads, from its own copy.
+func (x *expirer) remind(p *peer, node *storageNode, m *message.Remind) {
+	if source, _ := node.source(m.Log); source != nil {
+		x.out.Send(p.addr, &message.Message{Horizon: source.Archive.Reminder(m.Turn)})
+	}
+}
