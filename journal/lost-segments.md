@@ -36,4 +36,18 @@ always had one within reach. Expiry had the same hole.
 
 Refusing them in storage by its own clock would stop a node with a slow clock from acknowledging anything while the control center is out, and does nothing against a captured primary. Sealing their intervals early
 would let one sensor make 140,000 segments. So the control process notes what each log held, 16 times in the time that an honest report can wait, and judges a batch by the first note that has it.
-The notes are in memory, so a restart begins the wait again. Such a reading stays in the ledgers that read it. Once its batch has gone, and until its interval is sealed, a proof that has it as a row cannot be worked out again.
+The notes are in memory, so a restart begins the wait again. Such a reading stays in the ledgers that read it.
+
+Once its batch had gone, and until its interval was sealed, a proof that had it as a row could not be worked out again. An honest node logs one too, if it hears it before its first probe has told it the time.
+
+| Way | Why not, or why |
+|---|---|
+| Keep it out of the ledger | A wrong clock could then keep a true reading out |
+| Keep its batch as evidence | That would be in the interval of its date: the 140,000 segments again |
+| Seal each interval as it comes within reach of queries | It fails whenever sealing waits for a node that is down |
+| **The proof signs, as a segment, what its ledger knows and its batches and segments do not show** | Chosen. It holds whichever replica deleted the batch, and whenever this one read it |
+
+Doing that in every proof would cost a second check of each tag, and would hide a proof that left out a batch by mistake. So a horizon says when it has let such a report go, and only then is it done.
+Horizons of earlier releases do not say so, and proofs with the readings that they let go still fail until those are sealed.
+
+Testing that showed one more. A reading dated ahead can narrow an earlier silence, and a proof stopped seeking such readings after the first whose date had not come. It now seeks them all.

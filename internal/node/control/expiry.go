@@ -114,11 +114,16 @@ func (x *expirer) expire(sub *subregion) {
 	x.ledger.Expire(limit)
 	sub.expiry.expired = period
 	var moved signedlog.Vector
+	var ahead roster.Period
 	for _, tip := range sub.expiry.ripe.Highest() {
 		if sub.data.Expired(tip) {
 			continue
 		}
-		floor, more := sub.data.Spent(tip, expiryBytes, func(b *signedlog.Batch) bool { return x.stillNeeded(b, period, x.ceilingFor(sub, b)) })
+		floor, more := sub.data.Spent(tip, expiryBytes, func(b *signedlog.Batch) bool {
+			needed, ignored := x.stillNeeded(b, period, x.ceilingFor(sub, b))
+			ahead = max(ahead, ignored)
+			return needed
+		})
 		if !sub.data.Expired(floor) {
 			moved = append(moved, floor)
 		}
@@ -127,6 +132,7 @@ func (x *expirer) expire(sub *subregion) {
 		}
 	}
 	for _, h := range sub.data.Grant(limit, moved, int(period)) {
+		h.Ahead = max(h.Ahead, ahead)
 		x.grant(sub, h.Sign(x.signer))
 	}
 	x.disk.Write(disk.Change{Key: denialKey(sub.index, ledger.Denial{}), End: denialKey(sub.index, ledger.Denial{Period: period})})
@@ -140,13 +146,17 @@ func (x *expirer) ripened(sub *subregion) bool {
 }
 
 // stillNeeded reports whether a batch has an authentic report from the periods first to last.
-func (x *expirer) stillNeeded(b *signedlog.Batch, first, last roster.Period) bool {
-	return slices.ContainsFunc(b.Entries, func(entry []byte) bool {
-		if row, _ := b.RowOf(x.plan, entry); row.Period < first || row.Period > last {
-			return false
+// If not, it returns the latest period after those that a report has, or 0.
+func (x *expirer) stillNeeded(b *signedlog.Batch, first, last roster.Period) (needed bool, ahead roster.Period) {
+	for _, entry := range b.Entries {
+		switch row, _ := b.RowOf(x.plan, entry); {
+		case row.Period > last:
+			ahead = max(ahead, row.Period)
+		case row.Period >= first && x.ledger.Authentic(entry) != nil:
+			return true, 0
 		}
-		return x.ledger.Authentic(entry) != nil
-	})
+	}
+	return false, ahead
 }
 
 // expireEntries lets go of the entries of segments that ended before a period.

@@ -72,6 +72,10 @@ func (t *PendingQuery) Prove(a *api.Answer) ledger.Section {
 	section.Sightings = n.ledger.ExpiredSightings(asked, section.Span())
 	section.Revocations = n.revoker.cutToHeld(n.ledger.RevocationsNear(section.Span()))
 	sealed, kept := n.ledger.SegmentsFor(asked, section.Span(), refs, witnessPeriods)
+	var drafts []*segment.Segment
+	if n.history.deletedAhead(c.logs) {
+		drafts = n.ledger.DraftsFor(asked, section.Span(), refs)
+	}
 	latest := n.Plan.PeriodAt(n.clock.Date())
 	n.mu.Unlock()
 
@@ -89,6 +93,7 @@ func (t *PendingQuery) Prove(a *api.Answer) ledger.Section {
 		c.takeKept(kept, n.Plan.PeriodAt(q.From), n.Plan.PeriodAt(q.To))
 	}
 	c.follow(refs, latest)
+	section.Segments = append(section.Segments, n.vouch(drafts, c.batches)...)
 	section.Rivals = n.rivalsAmong(c.batches, section.Revocations)
 	told := map[roster.Slot]bool{}
 	for _, g := range a.Gaps {
@@ -153,7 +158,7 @@ func (c *collector) follow(refs []ledger.Reference, latest roster.Period) {
 	slices.SortFunc(refs, func(a, b ledger.Reference) int { return int(a.Period - b.Period) })
 	var open []ledger.Reference
 	told := map[ledger.Reference]bool{}
-	for period, next := roster.Period(0), 0; period <= latest && (len(open) > 0 || next < len(refs)); period++ {
+	for period, next := roster.Period(0), 0; period <= latest && len(open) > 0 || next < len(refs); period++ {
 		if len(open) == 0 {
 			period = refs[next].Period
 		}
@@ -196,11 +201,15 @@ func (c *collector) seek(refs []ledger.Reference, first, last roster.Period, tol
 	}
 }
 
-// genuineClaims returns what the ledger takes from a batch. It takes the lock.
-func (n *Node) genuineClaims(b *signedlog.Batch) (claims []report.Claim) {
+// verify returns what the ledger takes from a batch. It takes the lock.
+func (n *Node) verify(b *signedlog.Batch) []ledger.Verified {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	for _, t := range n.ledger.Verify(b) {
+	return n.ledger.Verify(b)
+}
+
+func (n *Node) genuineClaims(b *signedlog.Batch) (claims []report.Claim) {
+	for _, t := range n.verify(b) {
 		if t.HasReading {
 			claims = append(claims, t.Claim(n.Plan))
 		}

@@ -216,3 +216,49 @@ func TestAProofHoldsThoughADistantCapturedNodeLogsAReading(t *testing.T) {
 		})
 	}
 }
+
+// A report that is dated absurdly far ahead keeps no batch, but the ledgers that have read it keep it.
+func TestAProofHoldsWithAReadingWhoseBatchWasDeletedUnsealed(t *testing.T) {
+	for name, config := range map[string]func(*roster.Config){"sealing": sealsSoon, "expiry": keepsOneMinute} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			b := running(t, config, oneReplica)
+			b.run(3 * time.Minute)
+			ahead := b.reading(21, b.plan.PeriodAt(b.now.Add(2*time.Hour+time.Minute)), alarming)
+			carrier := b.reading(22, ahead.Period, ordinary)
+			carrier.Block.Plain = []report.Digest{b.reading(23, ahead.Period, alarming).Claim(b.plan).Digest(b.ring.For(23))}
+			spent := b.signedBy2(signedlog.Head{Incarnation: 7}, b.seal(ahead), b.seal(carrier))
+			b.pushToAll(spent)
+			if b.run(2 * time.Minute); !b.logOn(center(0), 2).Expired(spent.Head) {
+				t.Fatal("its batch has not been deleted")
+			}
+			// A second version in the same band, whose batch stays, must not stand in for it.
+			b.pushToAll(b.signedBy2(signedlog.Head{Incarnation: 8}, b.seal(b.reading(21, ahead.Period, alarming+1))))
+			b.run(time.Second)
+			a, section := b.proven(b.now.Add(-40*time.Second), b.plan.PeriodStart(ahead.Period+1))
+			if len(a.Readings) != 2 || len(section.Segments) != 1 {
+				t.Fatalf("%d segments prove %+v", len(section.Segments), a)
+			}
+			if seg, _ := segment.Decode(section.Segments[0]); len(seg.Readings) != 1 || len(seg.Notes) != 1 {
+				t.Errorf("the Authority vouches for more than has been deleted: %+v", seg)
+			}
+		})
+	}
+}
+
+// Where the sensor is next heard bears on where its silence is listed.
+func TestAProofHoldsWhenOnlyAReportDatedAheadEndsASilence(t *testing.T) {
+	b := running(t, oneReplica)
+	b.run(time.Minute)
+	for i, id := range []roster.SensorID{21, 23} {
+		// To be there by then, it must leave subregion 2 within four minutes.
+		ahead := b.reading(id, b.plan.PeriodAt(b.now.Add(520*time.Second))+roster.Period(i), ordinary)
+		ahead.Subregion, ahead.X, b.mute[id] = 3, 255, true
+		b.hear(3, ahead)
+		b.run(4 * time.Second)
+	}
+	b.run(5 * time.Minute)
+	if a, _ := b.proven(b.now.Add(-time.Minute), b.now); len(a.Gaps) > 0 {
+		t.Errorf("gaps: %+v", a.Gaps)
+	}
+}

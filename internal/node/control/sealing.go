@@ -228,7 +228,7 @@ func (s *sealer) delete(sub *subregion, d *deletion) bool {
 		sealed = max(sealed, made)
 	}
 	for _, h := range sub.data.Grant(0, moved, int(moved[0].Seq)) {
-		h.Sealed = max(h.Sealed, sealed)
+		h.Sealed, h.Ahead = max(h.Sealed, sealed), max(h.Ahead, d.check.Ahead)
 		s.grant(sub, h.Sign(s.signer))
 	}
 	return true

@@ -110,6 +110,41 @@ func (l *Ledger) SegmentsFor(q query.Query, span roster.Span, refs []Reference, 
 	return slices.Compact(ids), evidence
 }
 
+// DraftsFor returns what the ledger knows beyond its segments: of the query's kind and periods in the
+// subregions that bear on span, and of the references.
+func (l *Ledger) DraftsFor(q query.Query, span roster.Span, refs []Reference) (drafts []*segment.Segment) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	of := map[segment.Interval]*segment.Segment{}
+	add := func(s int, period roster.Period, wanted func(roster.SensorID) bool) {
+		if !l.subregion(s).hasPage(period) {
+			return
+		}
+		interval := l.intervalAt(s, period)
+		if of[interval] == nil {
+			of[interval] = &segment.Segment{Interval: interval}
+			drafts = append(drafts, of[interval])
+		}
+		var news segment.Segment
+		l.read(s, period).without(l.plan, l.sealedPage(s, period)).appendTo(&news, period)
+		seg := of[interval]
+		seg.Readings = append(seg.Readings, slices.DeleteFunc(news.Readings, func(r segment.Reading) bool { return !wanted(r.Sensor) })...)
+		seg.Notes = append(seg.Notes, slices.DeleteFunc(news.Notes, func(n segment.Note) bool { return !wanted(n.Slot.Sensor) })...)
+	}
+	window := run{max(l.floor, l.plan.PeriodAt(q.From)), l.lastPeriod(&q)}
+	for s := range l.plan.Widen(span, 2*l.plan.Reach).All {
+		for period := window.First; period <= window.Last; period++ {
+			add(s, period, func(id roster.SensorID) bool { return l.plan.Kind(id) == q.Kind })
+		}
+	}
+	for _, ref := range refs {
+		if ref.Period < window.First || ref.Period > window.Last {
+			add(ref.Subregion, ref.Period, func(id roster.SensorID) bool { return id == ref.Sensor })
+		}
+	}
+	return drafts
+}
+
 // nearest returns the fixes outside a window that bound a silence reaching into it.
 func (t track) nearest(window run) (fixes []fix) {
 	heard := func(p roster.Period) bool { return t.heardIn(run{p, p}) }

@@ -29,6 +29,8 @@ type DeletionCheck struct {
 	// A batch with a report from period Due or later is Unsealed, whatever it says, unless
 	// that is after Ceiling too. Such a report cannot be honest, and is ignored.
 	Due, Ceiling roster.Period
+	// Ahead is the latest period of a report that has been ignored, or 0.
+	Ahead roster.Period
 	// Alarmed reports whether an alarm rests on the reports of some time.
 	Alarmed func(roster.Time) bool
 	// Relied collects the intervals whose segments stand in for a batch.
@@ -39,7 +41,14 @@ type DeletionCheck struct {
 	keptInterval segment.Interval
 }
 
-func (on *DeletionCheck) absurd(p roster.Period) bool { return p > on.Ceiling && p >= on.Due }
+// ignores reports whether a period is too far ahead to keep a batch, and notes it if so.
+func (on *DeletionCheck) ignores(p roster.Period) bool {
+	if p <= on.Ceiling || p < on.Due {
+		return false
+	}
+	on.Ahead = max(on.Ahead, p)
+	return true
+}
 
 // NeedOf compares a batch with the segments as they decode from the disk. If the batch is
 // Evidence, it also returns the interval whose segment should keep it. It must not overlap a call
@@ -86,7 +95,7 @@ func (l *Ledger) needOfReports(all []Verified, near roster.Span, on *DeletionChe
 	// judge assesses what is said of one slot.
 	judge := func(c report.Claim, says func(*page, slotKey) Need) {
 		switch {
-		case c.Period < l.floor || on.absurd(c.Period) || !c.Possible(l.plan):
+		case c.Period < l.floor || on.ignores(c.Period) || !c.Possible(l.plan):
 			return
 		case c.Period >= on.Due:
 			need = Unsealed
@@ -129,7 +138,7 @@ func (l *Ledger) needOfReports(all []Verified, near roster.Span, on *DeletionChe
 			witnessed(c, t.Sensor)
 		}
 		switch {
-		case t.Period < l.floor || on.absurd(t.Period):
+		case t.Period < l.floor || on.ignores(t.Period):
 		case t.Period >= on.Due:
 			need = Unsealed
 		case on.Alarmed(l.plan.TimeOf(t.Slot)):

@@ -22,6 +22,8 @@ type Horizon struct {
 	// those batches that is newer than Time is in a segment, made no later than Sealed.
 	Floor  Vector
 	Sealed roster.Time `cbor:",omitzero"`
+	// Ahead is the latest period of the exceptions: reports that were dated too far ahead to be honest.
+	Ahead roster.Period `cbor:",omitzero"`
 }
 
 // Sign signs the horizon with the Authority's key.
@@ -41,7 +43,7 @@ func (h Horizon) Covers(o Horizon) bool { return h.Time >= o.Time && h.Floor.Cov
 
 // Merge returns the least horizon that covers both.
 func (h Horizon) Merge(o Horizon) Horizon {
-	h.Time, h.Sealed = max(h.Time, o.Time), max(h.Sealed, o.Sealed)
+	h.Time, h.Sealed, h.Ahead = max(h.Time, o.Time), max(h.Sealed, o.Sealed), max(h.Ahead, o.Ahead)
 	for _, head := range o.Floor {
 		if head.Seq > h.Floor.Of(head.Incarnation).Seq {
 			h.Floor = h.Floor.With(head)
@@ -107,7 +109,7 @@ func (a *Archive) Grant(time roster.Time, moved Vector, turn int) (all []Horizon
 	}
 	for more := true; more; more = len(floors) > 0 {
 		count := min(len(floors), maxChains)
-		all = append(all, Horizon{Log: a.Log, Time: max(time, a.horizon.Time), Floor: Ordered(floors[:count]), Sealed: a.horizon.Sealed})
+		all = append(all, Horizon{Log: a.Log, Time: max(time, a.horizon.Time), Floor: Ordered(floors[:count]), Sealed: a.horizon.Sealed, Ahead: a.horizon.Ahead})
 		floors = floors[count:]
 	}
 	return all
