@@ -170,7 +170,7 @@ func (hist *history) unreadHistory(sub *subregion) (from, until roster.Time) {
 // tendCopies must be called once a heartbeat. Segments wait until recent windows can be answered.
 func (hist *history) tendCopies(node *storageNode) {
 	index := node.addr.Index
-	route := catalog.Route{Working: hist.startup.ready.Load() && !hist.clock.Checking(), Up: !node.down && node.replied != 0}
+	route := catalog.Route{Working: hist.startup.ready.Load() && !hist.clock.Checking(), Up: !node.down && node.replied > node.connectedIn}
 	if node.leader != nil {
 		route.Leader = &node.leader.addr
 	}

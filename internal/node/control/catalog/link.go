@@ -135,9 +135,10 @@ func (c *Catalog) Tend(now steady.Time, node int, route Route) {
 	c.poll(l)
 }
 
-// Reconnected forgets the requests that a broken link may have lost.
+// Reconnected forgets the requests that a broken link may have lost. The node is asked nothing until Tend says that it is up.
 func (c *Catalog) Reconnected(node int) {
 	if l := c.links[node]; l != nil {
+		l.Up = false
 		c.withdraw(l, func(r *request) bool { return r.to == l.node })
 	}
 }
