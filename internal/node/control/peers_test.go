@@ -169,6 +169,17 @@ func TestAFollowerFetchesFromTheHolderOnlyWhatItsLeaderCannotSupply(t *testing.T
 	}
 }
 
+// A leader's own tips are not the holder's.
+func TestAFollowerAsksTheHolderItselfToListItsTips(t *testing.T) {
+	r := newRig(t)
+	r.follow(1)
+	h := r.sub.holders[1]
+	h.claim([]message.Holding{{Log: r.sub.data.Log, Digest: &signedlog.Hash{1}}})
+	if r.fetches(func() { r.intake.catchUp(h) }) != 1 || len(r.told) > 0 {
+		t.Errorf("it sends %+v and %+v", r.sent, r.told)
+	}
+}
+
 func TestAPeersAuditCountsOnlyWithItsRecordsAndByACheckedClock(t *testing.T) {
 	for name, spoil := range map[string]func(*rig, *message.Audited){
 		"":                       func(*rig, *message.Audited) {},
@@ -324,11 +335,19 @@ func TestNothingThatAPeerHasRelayedIsRelayedAgain(t *testing.T) {
 	}
 }
 
-func TestAFollowerTakesAPushOnlyFromTheLeader(t *testing.T) {
-	r := newRig(t)
-	r.follow(2)
-	if r.push(r.child(root)); len(r.sub.data.Vector())+len(r.sent)+len(r.told) > 0 {
-		t.Error("it takes the node's own, or passes that on")
+func TestAPrimaryHasNoSecondRationByWayOfAPeer(t *testing.T) {
+	for _, spent := range []bool{false, true} {
+		r := newRig(t)
+		relayed, offered := r.child(root), r.child(signedlog.Head{Incarnation: 9})
+		r.fromPeer(&message.Message{Offer: holding(offered)})
+		reply := &message.Batches{Fetch: *r.told[0].Fetch, Batches: []*signedlog.Batch{offered}}
+		if spent {
+			r.sub.holders[0].data.Ration.Spend(r.steady(), 1<<30)
+		}
+		r.fromPeer(r.primary.relay(&message.Message{Push: relayed}))
+		if r.fromPeer(&message.Message{Batches: reply}); r.sub.data.Has(relayed.Head) == spent || r.sub.data.Has(offered.Head) == spent {
+			t.Errorf("with its ration spent: %v, the process holds %v", spent, r.sub.data.Vector())
+		}
 	}
 }
 
