@@ -48,6 +48,7 @@ when they were written. The [manual](../README.md#documentation) describes it as
 - [One wrong control clock](wrong-clocks.md)
 - [Sealing history](sealing.md)
 - [Lost segments, and backups that were unsure](lost-segments.md)
+- [Each segment and horizon crosses a link once](segments-once.md)
 
 ## The radio
 
