@@ -41,8 +41,10 @@ func (h *history) excused(s *sensor, t api.Time, subregion int, flight interval)
 	if len(s.orders.retired) == 0 {
 		return false
 	}
-	// The replica that answers may or may not know of an enrolment that was stranded.
-	spread := slices.DeleteFunc(slices.Clone(s.orders.enrolled), func(given api.Time) bool { return h.stranded(subregion, given, flight) })
+	// The replica that answers may or may not know of an enrolment that was stranded or lost.
+	spread := slices.DeleteFunc(slices.Clone(s.orders.enrolled), func(given api.Time) bool {
+		return h.stranded(subregion, given, flight) || h.lostUnconfirmed(subregion, given, flight)
+	})
 	return h.retiredAt(s, t, s.orders.enrolled, flight) || h.retiredAt(s, t, spread, flight)
 }
 
@@ -71,6 +73,23 @@ func (h *history) stranded(subregion int, given api.Time, flight interval) bool 
 		}
 	}
 	return true
+}
+
+// lostUnconfirmed reports whether an order may have gone with the only disk that had it. That takes a lone
+// replica that lost its disk, and every holder out of its reach from before the order could cross until then.
+func (h *history) lostUnconfirmed(subregion int, given api.Time, flight interval) bool {
+	crossed := given + api.Time(h.options.RoundTrip.Milliseconds())
+	return h.options.OneReplica && slices.ContainsFunc(h.controls, func(lost *fault) bool {
+		if !lost.destroys() || lost.from < given || lost.from > flight.to {
+			return false
+		}
+		for n := range h.holders(subregion).All {
+			if !h.subregions[n].nodeFault(interval{lost.from, lost.from}, func(f *fault) bool { return f.down() && !f.onRadio() && f.from <= crossed }) {
+				return false
+			}
+		}
+		return true
+	})
 }
 
 func (h *history) revokedBy(s *sensor, t api.Time) bool {

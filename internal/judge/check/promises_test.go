@@ -442,6 +442,27 @@ func TestAnActionOnAWideAlarmMustSpreadOnlyIfAllItsSubregionsCanPassItOn(t *test
 	}
 }
 
+func TestAnEnrolmentMayBeLostOnlyWithItsOnlyDisk(t *testing.T) {
+	for _, tc := range []struct {
+		cut, broken int
+		back        api.Time
+		control     string
+		alone       bool
+	}{{3, 0, 20, truth.Wipe, true}, {2, 1, 20, truth.Wipe, true}, {3, 1, 5, truth.Wipe, true}, {3, 1, 20, truth.Kill, true}, {3, 1, 20, truth.Wipe, false}} {
+		w := newWorld()
+		w.excuse(start, api.Action{At: timeOf(1), What: "enroll", Subject: "sensor 14"})
+		for n := range tc.cut {
+			w.fault(truth.CutControl, string(message.StorageName(n)), n, start)
+			w.repair(string(message.StorageName(n)), n, start+tc.back*second)
+		}
+		w.fault(tc.control, "control 0", 0, start+10*second)
+		w.repair("control 0", 0, start+11*second)
+		if r := w.check(Options{Network: Network{OneReplica: tc.alone}}); r.Broken[slotsAccounted] != tc.broken {
+			t.Errorf("%+v: %s", tc, r.Details())
+		}
+	}
+}
+
 func TestAReadingAfterAStrandedEnrolmentLeavesTheExcuseBeforeIt(t *testing.T) {
 	w := newWorld()
 	w.excuse(start, api.Action{At: timeOf(unheard + 10), What: "enroll", Subject: "sensor 14"})
