@@ -44,7 +44,10 @@ func (d *dice) add(f scenario.Fault) {
 func (d *dice) twoHistories() {
 	a := scenario.Attacker{Subregions: field.ListOf(d.focus), At: d.between(stormFrom, time.Minute)}
 	a.Kind, a.Share, a.For = attack.RewriteLog, 1, d.between(30*time.Second, 2*time.Minute)
-	d.Attackers, d.Values.Pressure.Mean = append(d.Attackers, a), 70
+	d.Attackers = append(d.Attackers, a)
+	if d.Layout.Length < longPaths {
+		d.Values.Pressure.Mean = 70
+	}
 	wipeAt := a.At + a.For + d.between(0, time.Minute)
 	if !d.oneIn(4) {
 		from := min(a.At+d.between(a.For/2, 2*a.For), a.At+a.For)

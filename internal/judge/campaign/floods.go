@@ -41,6 +41,9 @@ func (d dice) water() {
 	}
 }
 
+// longPaths is the length of a subregion whose radio cannot carry a high share of alarming readings for good.
+const longPaths = 500
+
 // deepWater adds the weather that passes for an attack: water that makes the radio worse, and a
 // flood that strains it for as long as faults strike. It has dice of its own, and may change the layout.
 func (d dice) deepWater() {
@@ -55,7 +58,7 @@ func (d dice) deepWater() {
 	d.Values.Floods = append(d.Values.Floods, values.Surge{Subregions: field.ListOf(first, first+1), Share: pick(&d, 0.66, 0.8, 0.95), For: stormUntil + time.Minute})
 	// Urgent reports suffer most on long paths through fast sensors. Those are costly, so only small networks get them.
 	if l := &d.Layout; l.Subregions <= 4 && d.oneIn(2) {
-		l.Length, l.Sensors, l.Sizes, d.Mobility.MinSpeed, d.Mobility.MaxSpeed = 500, 140, nil, 2, 5
+		l.Length, l.Sensors, l.Sizes, d.Mobility.MinSpeed, d.Mobility.MaxSpeed = longPaths, 140, nil, 2, 5
 		// Such a radio cannot keep up with many alarming readings, so they must end with the flood for it to recover.
 		d.Values.Pressure = values.DefaultConfig().Pressure
 	}
