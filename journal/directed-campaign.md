@@ -96,6 +96,41 @@ Every run found a kind of fault that those before had not, so 4,000 more seeds w
 
 The four minutes were not lengthened for slow links, though that would pass most of these.
 
+## With one leader for each node
+
+The campaign gained short narrow links, up to 8 replicas, and runs of faults at whichever replica leads. Two samples were aimed at those: the 130 of seeds 900001 to 900500
+that draw any of them, and the 260 that destroy or unplug a control process, each forced onto a narrow link and without sealing. Five failed.
+
+| Seed | Seen as | Cause | Fix |
+|---|---|---|---|
+| 900417 | A replica showed no acknowledgement that it had shown before | After its power cut the nodes kept to their dead sessions for up to 10.5 s. It gave up on them after 5 s, and served from its old disk | The 5 s count from the first reply. `TestAnEmptyProcessIsNotReadyBeforeItsNodesHaveMissedIt` |
+| 900308, forced | No recovery with 16 processes on 5 ms at 256 kbit/s | Once a node was late, all 16 led it: each pushed, fetched and was sent every unconfirmed batch, which kept it late | See below |
+| 900006, forced | An enrolled sensor was still excused | The check was wrong. The enrolment was never confirmed: the cable was cut before it could cross, and the only replica then lost its disk | An exception for just that. `TestAnEnrolmentMayBeLostOnlyWithItsOnlyDisk` |
+| 900117, 900228 | Copies and a danger alarm came late after a long outage | Not traced. Both passed on a later commit | |
+
+| For a node that nobody leads | Seed 900308, after the repair |
+|---|---|
+| Every process takes it on | Three of five subregions unavailable or short of copies after 4 minutes. One node was asked for up to 5 MB in 15 s |
+| Two contend; the others probe as before, but neither push, fetch nor count as leaders | One subregion still unavailable after 3 minutes. Replies to probes pass the window, and alone came to as much as 720 KB in 15 s |
+| The same, and the others probe every 3 s (kept) | All up, with three copies, in 15 s |
+
+Two contend, so that a shard of two replicas behaves as before. The price is up to 3 s more for a takeover, if both can be heard by their peers but cannot reach the node.
+
+### Long paths through fast sensors
+
+Four seeds lacked 7 to 17% of their recent readings at the end. All had 500 m subregions and sensors at 2 to 5 m/s. This is the share missing at the time of the check, with one thing changed at a time.
+
+| Seed | As drawn | No faults | No faults or floods | No transmit budget | Only first sendings are relayed beyond 72% of the budget, up to 95% |
+|---|---|---|---|---|---|
+| 3740 | 16% | 8 to 9% | 7 to 9% | 0 to 1% | |
+| 3574 | 8% | 0% | 1% | 2% | 3% |
+| 3879 | 10% | 0% | 0% | 0% | 0% |
+| 4119 | 17% | 12% | 1% | 6% | 7% |
+
+In 3740 the draw was wrong. The sequence for two histories made a fifth of the readings alarming for good, on the one layout that is known not to carry that, and it no longer does.
+In the others the radio can carry the load, so the rule stands. Urgent resends, failover and couriers may use 95% of five minutes' budget, and in a flood or an outage they do so in two. Relays then refuse
+ordinary first sendings, which stop at 80%, until the window has passed. Refusing only the futile urgent resends left 3574 as it was and 3879 at 38% a minute before the check.
+
 ## Planted bugs that were not caught
 
 "Retiring excuses the last five minutes" passed 200 seeds, because an excuse is void if the sensor was heard during it: the plant undid itself. It now

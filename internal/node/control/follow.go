@@ -58,6 +58,9 @@ func (f *follower) beginsToLag(h *holder) bool {
 
 // pull asks the node's leader for batches, but the node itself for its tips.
 func (f *follower) pull(h *holder, s *source) {
+	if h.node.standby && h.node.leader == nil {
+		return
+	}
 	switch fetch := s.Pull(f.clock.Steady()); {
 	case fetch == nil:
 	case s.direct || fetch.Tips:

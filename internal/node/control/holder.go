@@ -120,6 +120,8 @@ func (f *follower) offer(h *holder) {
 	to := h.node.addr
 	if h.node.leader != nil {
 		to = h.node.leader.addr
+	} else if h.node.standby {
+		return
 	}
 	if horizon, signed := h.sub.data.Horizon(); h.horizon < horizon.Time {
 		f.out.Send(to, &message.Message{Horizon: signed})

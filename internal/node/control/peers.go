@@ -22,6 +22,11 @@ const (
 	tellEvery = 50 * time.Millisecond
 	// A peer that has been silent for silentAfter leads nothing.
 	silentAfter = 3*tellEvery + tellEvery/2
+	// If every process took on a node that is late, their probes, batches and fetches would keep
+	// a narrow link full, and the node late. So only the first few of its shard contend for it. The
+	// others stand by: each sends it only a probe every standbyEvery, until one is answered in time.
+	contenders   = 2
+	standbyEvery = 3 * time.Second
 )
 
 // peer is another control process that shares storage nodes with this one.
@@ -107,6 +112,17 @@ func (ps *peers) hear(from *peer, said message.Leading) {
 	}
 }
 
+// ahead counts the live processes of a node's shard that come before this one.
+func (ps *peers) ahead(node *storageNode) (count int) {
+	for _, p := range ps.all {
+		live := ps.clock.Steady().Sub(p.heardAt) < silentAfter
+		if s := node.addr.Index; live && p.owned.Contains(s) && (!ps.me.owned.Contains(s) || p.precedes(&ps.me)) {
+			count++
+		}
+	}
+	return count
+}
+
 func (ps *peers) due() steady.Time {
 	if len(ps.all) == 0 {
 		return steady.Never
@@ -122,9 +138,14 @@ func (ps *peers) tick() {
 	heldUp := now.Sub(ps.tellAt) > tellEvery // their words may then be waiting to be read
 	ps.tellAt = now.Add(tellEvery)
 	said := message.Leading{Ready: ps.startup.ready.Load(), Nodes: make([]byte, (ps.me.owned.Len()+7)/8)}
-	for s := range ps.me.owned.All {
-		if node, bit := ps.layout.node(s), s-ps.me.owned.First; node.answering && node.led() && !ps.probes.doubts(node) {
+	for _, node := range ps.layout.nodes {
+		timely := node.leader == nil && node.answering && !node.down && !ps.probes.doubts(node)
+		if bit := node.addr.Index - ps.me.owned.First; timely && ps.me.owned.Contains(node.addr.Index) {
 			said.Nodes[bit/8] |= 1 << (bit % 8)
+		}
+		stoodBy := node.standby
+		if node.standby = !timely && ps.ahead(node) >= contenders; stoodBy && !node.standby && node.leader == nil {
+			ps.probes.probe(node) // so that it sends its batches here
 		}
 	}
 	ps.hear(&ps.me, said)

@@ -235,6 +235,7 @@ func (p *prober) probeAgain(node *storageNode) {
 func (p *prober) probe(node *storageNode) {
 	now, probing, inStep := p.clock.Steady(), &node.probing, p.clock.Verdict() == clock.InStep
 	probe := &message.Probe{Serial: probing.Send(now, p.nextRound()), Version: node.version}
+	probe.Standby = node.standby
 	probe.Lazy = inStep && !node.down && node.replied != 0 && probing.WaitingSince() == 0
 	if inStep && node.leader == nil && now >= probing.timeAt {
 		probe.Now, probing.timeAt = p.clock.Date(), now.Add(heartbeat)
@@ -245,6 +246,10 @@ func (p *prober) probe(node *storageNode) {
 	probing.sentAt = now
 	p.deadline.watch(p.expected(node))
 	p.nextAt = min(p.nextAt, p.dueAt(node))
+	if node.standby && node.leader == nil && now < node.triesAt {
+		return // it counts as lost
+	}
+	node.triesAt = now.Add(standbyEvery)
 	node.send(p.out, &message.Message{Probe: probe})
 }
 

@@ -79,7 +79,9 @@ func (su *startup) watchIsolation() {
 }
 
 func (su *startup) checkReady() {
-	replied := func(sub *subregion) bool { return sub.holders[0].reading.Round() != 0 || sub.holders[0].node.replied != 0 }
+	replied := func(sub *subregion) bool {
+		return sub.holders[0].reading.Round() != 0 || sub.holders[0].node.replied != 0
+	}
 	if now := su.clock.Steady(); su.calledAt == 0 && (now.Sub(su.began) >= link.NoticedWithin || slices.ContainsFunc(su.layout.ownedSubregions(), replied)) {
 		su.calledAt = now
 	}

@@ -30,6 +30,9 @@ type storageNode struct {
 	leader    *peer
 	routedAt  steady.Time
 	answering bool
+	// standby is set while the node, if it has no leader, is left to others but for a probe at triesAt. See contenders.
+	standby bool
+	triesAt steady.Time
 
 	probing probing
 	// down is set by the prober once a reply is overdue, until one comes in
@@ -63,7 +66,7 @@ func (node *storageNode) relay(m *message.Message) *message.Message {
 }
 
 // led reports whether it falls to this process to send the node what every replica has.
-func (node *storageNode) led() bool { return node.leader == nil && !node.down }
+func (node *storageNode) led() bool { return node.leader == nil && !node.down && !node.standby }
 
 // source returns the node's claim to a log, if it is one of the log's holders.
 func (node *storageNode) source(log signedlog.Log) (*source, *holder) {

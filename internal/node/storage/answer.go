@@ -15,7 +15,9 @@ func (n *Node) answerProbe(from message.Addr, p *message.Probe) {
 		status.Incarnation, status.Chain = n.Incarnation, n.chain
 	}
 	n.Out.Send(from, &message.Message{Status: status})
-	n.probedBy(from)
+	if !p.Standby {
+		n.probedBy(from)
+	}
 }
 
 func (n *Node) trouble() message.Trouble {

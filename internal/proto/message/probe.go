@@ -7,7 +7,7 @@ import (
 	"example.com/levee/internal/proto/signedlog"
 )
 
-// Probe asks a storage node for its Status, now. It also makes its sender the node's leader for a while.
+// Probe asks a storage node for its Status, now. It also makes its sender, unless that stands by, the node's leader for a while.
 type Probe struct {
 	Serial uint32
 	// Version is that of the holdings that the sender knows, or 0 to ask for all of them.
@@ -16,6 +16,8 @@ type Probe struct {
 	Now roster.Time
 	// Lazy tells a leader that no query waits, so its own next probe will do.
 	Lazy bool
+	// Standby tells the node that the sender does not lead it.
+	Standby bool
 }
 
 // Status is the reply to a Probe.

@@ -19,8 +19,9 @@ import (
 //	        relayed; and the holdings in CBOR, unless there are none
 //	Relay   the node as a varint, and the frame of the message
 const (
-	leadProbe = 0x00
-	flagLazy  = 0x01
+	leadProbe   = 0x00
+	flagLazy    = 0x01
+	flagStandby = 0x02
 
 	leadStatus  = 0x10
 	maskTrouble = 0x03
@@ -71,7 +72,7 @@ func appendTime(frame []byte, t roster.Time) []byte {
 }
 
 func (p *Probe) appendFrame(frame []byte) []byte {
-	frame = appendHeader(frame, leadProbe|flag(flagLazy, p.Lazy), p.Serial, p.Version)
+	frame = appendHeader(frame, leadProbe|flag(flagLazy, p.Lazy)|flag(flagStandby, p.Standby), p.Serial, p.Version)
 	if p.Now != 0 {
 		frame = appendTime(frame, p.Now)
 	}
@@ -124,7 +125,7 @@ func (r *reader) varint() int64 {
 func (r *reader) time() roster.Time { return roster.Time(r.varint() * int64(time.Millisecond)) }
 
 func (r *reader) probe(lead byte) *Probe {
-	p := &Probe{Serial: uint32(r.word(4)), Version: uint32(r.word(4)), Lazy: lead&flagLazy != 0}
+	p := &Probe{Serial: uint32(r.word(4)), Version: uint32(r.word(4)), Lazy: lead&flagLazy != 0, Standby: lead&flagStandby != 0}
 	if len(r.rest) > 0 {
 		p.Now = r.time()
 	}

@@ -20,17 +20,13 @@ func TestALinksBytesDoNotGrowWithReplicasOrAtAShardsBorder(t *testing.T) {
 	t.Parallel()
 	bytes := func(deployment string) float64 {
 		s := tell(t, "deployment: {backhaul: cellular, "+deployment+"}")
-		soFar := func() float64 {
-			b := s.Result().Backhaul
-			return (b.Sent + b.Received) * s.Elapsed().Hours() / 24
-		}
 		s.runUntil(20 * time.Second)
-		before := soFar()
+		before := s.bytesSoFar()
 		for s.Elapsed() < 50*time.Second {
 			s.Send(api.Query{Kind: "pressure", Above: new(80.0), Last: time.Second})
 			s.runUntil(s.Elapsed() + 25*time.Millisecond)
 		}
-		return soFar() - before
+		return s.bytesSoFar() - before
 	}
 	usual := bytes("replicas: 1")
 	for _, deployment := range []string{"replicas: 8", "shard_size: 2"} {
@@ -149,4 +145,29 @@ faults: [{what: power-loss, who: control 0, at: 30s, for: 1s}, {what: wipe, who:
 		}
 	}
 	t.Error("it never serves")
+}
+
+// After an outage nobody leads, and the link is full of backlog.
+func TestManyProcessesDoNotCrowdANarrowLinkThatNobodyLeads(t *testing.T) {
+	t.Parallel()
+	bytes := func(deployment string) float64 {
+		s := tell(t, `
+deployment: {backhaul: {round_trip: 5ms, mbits: 0.256}, `+deployment+`}
+faults: [{what: cut, who: storage 0-3, from: backhaul, at: 10s, for: 40s}]`)
+		s.runUntil(50 * time.Second)
+		before := s.bytesSoFar()
+		s.runUntil(70 * time.Second)
+		return s.bytesSoFar() - before
+	}
+	// Each process costs a handshake, of 2.4 KB and its headers.
+	const handshakes = 14 * 5000
+	if few, many := bytes("replicas: 2"), bytes("replicas: 8, shard_size: 2"); many > 1.5*few+handshakes {
+		t.Errorf("a node moves %.0f bytes with 16 control processes, against %.0f with 2", many, few)
+	}
+}
+
+// bytesSoFar returns what a storage node's link has carried, on average.
+func (s story) bytesSoFar() float64 {
+	b := s.Result().Backhaul
+	return (b.Sent + b.Received) * s.Elapsed().Hours() / 24
 }
