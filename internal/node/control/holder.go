@@ -116,6 +116,8 @@ func (f *follower) offer(h *holder) {
 	to := h.node.addr
 	if h.node.leader != nil {
 		to = h.node.leader.addr
+	} else if h.node.standby {
+		return
 	}
 	if lacking != nil {
 		f.out.Send(to, &message.Message{Offer: lacking})
