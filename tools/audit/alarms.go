@@ -12,16 +12,33 @@ import (
 const (
 	plainDanger  = 12
 	dangerWindow = time.Minute
+	// backlogSettles is how long after a backlog has stopped its readings are judged as they are.
+	backlogSettles = 30 * time.Second
 )
 
 type alarm struct {
-	Kind                 string
+	ID, Kind             string
+	Opened               time.Time
+	Closed               *time.Time
+	Late                 bool
+	During               *struct{ From time.Time }
 	Subregions, Affected []int
 	Proven               []string
 	Peak                 *struct {
 		reading
 		ByBand bool `json:"by_band"`
 	}
+}
+
+// covers reports whether it is a danger alarm for a subregion, at about some time.
+func (a alarm) covers(subregion int, t time.Time) bool {
+	began := a.Opened
+	if a.During != nil && a.During.From.Before(began) {
+		began = a.During.From
+	}
+	// Readings that are less than a minute late open an ordinary alarm, which is dated by their arrival.
+	return a.Kind == "danger" && slices.Contains(a.Affected, subregion) &&
+		began.Before(t.Add(time.Minute+spreadsIn)) && (a.Closed == nil || a.Closed.After(t.Add(-dangerWindow)))
 }
 
 type trouble struct {
@@ -59,9 +76,24 @@ func (v *verdict) judgeAlarms(w *world, entries []entry) {
 				v.hold(alarmsKept, listed[t], &e, t)
 			}
 		}
-		for _, s := range w.inPlainDanger(e.Sent.Add(-spreadsIn)) {
+		for _, s := range w.inPlainDanger(e.Sent.Add(-spreadsIn), e.Sent.Add(-spreadsIn)) {
 			open := slices.ContainsFunc(list.Alarms, func(a alarm) bool { return a.Kind == "danger" && slices.Contains(a.Subregions, s) })
 			v.hold(dangerShown, open, &e, fmt.Sprint("subregion ", s))
+		}
+		v.judgePastDanger(w, &e, list.Alarms)
+	}
+}
+
+// judgePastDanger demands an alarm for each time of plain danger, however late its readings came.
+func (v *verdict) judgePastDanger(w *world, e *entry, alarms []alarm) {
+	if slices.ContainsFunc(alarms, func(a alarm) bool { return a.Late }) {
+		v.seen["last lists with a late alarm"]++
+	}
+	known := e.Sent.Add(-backlogSettles - spreadsIn)
+	for t := w.started(); t.Before(known); t = t.Add(dangerWindow / 4) {
+		for _, s := range w.inPlainDanger(t, known) {
+			covered := slices.ContainsFunc(alarms, func(a alarm) bool { return a.covers(s, t) })
+			v.hold(dangerPast, covered, e, fmt.Sprint("subregion ", s, " at ", t.UTC().Format(milliseconds)))
 		}
 	}
 }
@@ -77,15 +109,15 @@ func (v *verdict) judgeAlarm(w *world, e *entry, a alarm) {
 	}
 }
 
-// inPlainDanger returns the subregions that were so at a time.
-func (w *world) inPlainDanger(at time.Time) (subregions []int) {
+// inPlainDanger returns the subregions that were so at a time, by what had been acknowledged when known.
+func (w *world) inPlainDanger(at, known time.Time) (subregions []int) {
 	all, high := make([]int, len(w.Sensors)), make([]int, len(w.Sensors))
 	for _, e := range w.between(at.Add(-dangerWindow), at) {
 		if e.Kind != "pressure" {
 			continue
 		}
 		all[e.Subregion]++
-		if e.Value > 80 && w.kept(e.slot(), interval{at, never}) {
+		if e.Value > 80 && w.kept(e.slot(), interval{known, never}) {
 			high[e.Subregion]++
 		}
 	}

@@ -49,6 +49,7 @@ type clients struct {
 	record      *recorder
 	http        http.Client
 	connections atomic.Int64
+	leaders     leaders
 }
 
 func newClients(c *cluster, record *recorder) (*clients, error) {
@@ -59,13 +60,17 @@ func newClients(c *cluster, record *recorder) (*clients, error) {
 	roots := x509.NewCertPool()
 	roots.AppendCertsFromPEM([]byte(a.CA))
 	transport := &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, MaxIdleConnsPerHost: 64}
-	return &clients{cluster: c, plan: p, record: record, http: http.Client{Transport: transport}}, errors.Join(errPlan, errAccess, errKey)
+	return &clients{cluster: c, plan: p, record: record, http: http.Client{Transport: transport},
+		leaders: leaders{inquiries: map[controlOf]int{}, auditedAt: map[controlOf]time.Time{}}}, errors.Join(errPlan, errAccess, errKey)
 }
 
 // run sends requests on time, whether or not earlier ones have been answered.
 func (c *clients) run(ctx context.Context) {
 	var all sync.WaitGroup
 	defer all.Wait()
+	for control := range c.plan.controls() {
+		all.Go(func() { c.watchLeaders(ctx, control) })
+	}
 	for range streams {
 		all.Go(func() {
 			for sleep(ctx, 300*time.Millisecond) {
@@ -135,14 +140,13 @@ func (c *clients) draw(fixed bool) url.Values {
 
 const milliseconds = "2006-01-02T15:04:05.000Z"
 
-// open sends e's request to any control process, and notes which and when.
+// open sends e's request to its control process, and notes when.
 func (c *clients) open(ctx context.Context, e *entry) (io.ReadCloser, error) {
 	e.Sent = time.Now()
 	a, err := readAccess(c.cluster.dir())
 	if err != nil {
 		return nil, err
 	}
-	e.Control = rand.N(len(a.Control))
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, a.Control[e.Control]+e.target(), nil)
 	if err != nil {
 		return nil, err
@@ -170,6 +174,7 @@ func (c *clients) ask(ctx context.Context, e entry) {
 		c.record.add(e, err)
 		return
 	}
+	e.Control = rand.N(c.plan.controls())
 	body, err := c.open(ctx, &e)
 	if err == nil {
 		defer body.Close()
@@ -190,7 +195,7 @@ func (c *clients) ask(ctx context.Context, e entry) {
 func (c *clients) follow(ctx context.Context, path string) {
 	ctx, cancel := context.WithTimeout(ctx, patience+rand.N(streamLife-patience))
 	defer cancel()
-	e := entry{Path: path, Stream: c.connections.Add(1)}
+	e := entry{Path: path, Control: rand.N(c.plan.controls()), Stream: c.connections.Add(1)}
 	body, err := c.open(ctx, &e)
 	if err != nil {
 		c.record.add(e, err)

@@ -53,6 +53,13 @@ func (c *cluster) do(ctx context.Context, command []string) error {
 		err = errors.Join(err, json.Unmarshal(out, &added))
 		c.guestToken.Store(&added.Token)
 		return err
+	case "acknowledge":
+		var list struct{ Alarms []alarm }
+		out, err := c.command(ctx, "alarms", "--open", "--json").Output()
+		if err := errors.Join(err, json.Unmarshal(out, &list)); err != nil || len(list.Alarms) == 0 {
+			return errors.Join(err, errors.New("no open alarm was listed"))
+		}
+		return c.levee(ctx, "alarms", "ack", list.Alarms[0].ID, "--comment", command[1])
 	case "backup":
 		return c.levee(ctx, "backup", backup)
 	case "restore":

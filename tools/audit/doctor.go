@@ -19,6 +19,11 @@ var doctorings = []doctoring{
 	{"drop a row from complete", noneMissing, func(w *world, r *reply) bool { return dropRow(w, r, complete) }},
 	{"drop a row from gaps-explained", gapsListed, func(w *world, r *reply) bool { return dropRow(w, r, gapsExplained) }},
 	{"drop an acknowledged row from suspect", survives, func(w *world, r *reply) bool { return dropRow(w, r, suspect) }},
+	{"drop a row that is newer than the watermark", freshShown, func(w *world, r *reply) bool {
+		return dropKept(w, r, func(row reading) bool {
+			return r.part(row.Subregion).Label != unavailable && row.Time.After(r.Watermark)
+		})
+	}},
 	{"alter a value", noneForged, func(_ *world, r *reply) bool { return alterRow(r, func(row *reading) { row.Value += 0.05 }) }},
 	{"move a row", noneForged, func(_ *world, r *reply) bool { return alterRow(r, func(row *reading) { row.Subregion++ }) }},
 	{"repeat a row", fitsQuery, func(_ *world, r *reply) bool {
@@ -77,12 +82,16 @@ func alterRow(r *reply, alter func(*reading)) bool {
 	return len(r.Readings) > 0
 }
 
-// dropRow takes an honest sensor's acknowledged reading out of a part with the given label.
+// dropRow takes a reading that is accounted for out of a part with the given label.
 func dropRow(w *world, r *reply, label string) bool {
+	return dropKept(w, r, func(row reading) bool { return r.part(row.Subregion).Label == label && r.accounted(row.Time) })
+}
+
+// dropKept takes out an honest sensor's acknowledged reading, if one is fit.
+func dropKept(w *world, r *reply, fit func(reading) bool) bool {
 	i := slices.IndexFunc(r.Readings, func(row reading) bool {
 		_, ordered := w.excused[row.Sensor]
-		return r.part(row.Subregion).Label == label && r.accounted(row.Time) && w.kept(row.slot(), r.during) &&
-			r.km == unbounded && !ordered && !w.capturedSensor(row.Sensor)
+		return fit(row) && w.kept(row.slot(), r.during) && r.km == unbounded && !ordered && !w.capturedSensor(row.Sensor)
 	})
 	if i >= 0 {
 		r.Readings = slices.Delete(r.Readings, i, i+1)

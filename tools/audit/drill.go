@@ -26,9 +26,14 @@ var drillFiles embed.FS
 //	lose NAME                kills a machine
 //	backup, restore          saves the cluster, and later replaces it with that
 //	guest                    adds a token of that name, which a client then tries each second
+//	acknowledge COMMENT      acknowledges the first open alarm
 //	end                      does nothing
 //
-// The first step starts the cluster, and the load begins after it.
+// In place of a control process's number, leader:N and follower:N are those of storage
+// node N at that moment, and same is the last that was so named.
+//
+// The first step starts the cluster, and the load begins after it. The one line
+// "as in DRILL" stands for all the steps of that drill.
 type drill struct {
 	name, scenario string
 	steps          []step
@@ -52,6 +57,13 @@ func readDrills(names []string) (drills []drill, _ error) {
 		}
 		var script string
 		d.scenario, script, _ = strings.Cut(string(text), "\n---\n")
+		if other, borrowed := strings.CutPrefix(strings.TrimSpace(script), "as in "); borrowed {
+			lender, err := readDrills([]string{other})
+			if err != nil {
+				return nil, err
+			}
+			d.steps, script = lender[0].steps, ""
+		}
 		for line := range strings.Lines(script) {
 			words := strings.Fields(line)
 			if len(words) < 2 || words[0] == "#" {
@@ -96,9 +108,9 @@ func (d *drill) run(ctx context.Context, program, home string) (err error) {
 		if !sleep(ctx, s.after) {
 			return ctx.Err()
 		}
-		sent := time.Now()
-		failure := c.do(ctx, s.command)
-		record.add(entry{Sent: sent, Command: s.command}, failure)
+		sent, command := time.Now(), users.leaders.resolve(users.plan, s.command)
+		failure := c.do(ctx, command)
+		record.add(entry{Sent: sent, Command: command}, failure)
 		err = errors.Join(err, failure)
 	}
 	return err

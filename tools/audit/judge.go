@@ -19,6 +19,7 @@ const (
 	gapsListed    rule = "3: what is missing is a gap"
 	gapsTrue      rule = "3: causes and bands are true"
 	survives      rule = "4: acknowledged readings survive"
+	freshShown    rule = "4: what was acknowledged since the watermark is a row"
 	downShows     rule = "4: a node that is down is unavailable"
 	watermarkTrue rule = "5: the watermark is stated and recent"
 	fitsQuery     rule = "the answer fits the query"
@@ -32,10 +33,13 @@ const (
 	keptInFull    rule = "nothing expires early"
 	proofsHold    rule = "a proof verifies"
 	tokensEnd     rule = "a revoked token is refused"
+	tokensKept    rule = "a token that was added is taken"
 	dangerReal    rule = "a danger's peak was taken"
 	dangerShown   rule = "plain danger has an alarm"
+	dangerPast    rule = "danger that has passed had an alarm"
 	alarmsKept    rule = "danger and misbehaviour stay in the list"
 	recovers      rule = "every subregion ends available"
+	copiesMade    rule = "every log ends with three copies"
 )
 
 // spreadsIn is how long a confirmed action may take to reach every control process.
@@ -58,6 +62,20 @@ func (v *verdict) hold(r rule, kept bool, e *entry, about any) {
 	if !kept {
 		v.broken[r] = append(v.broken[r], fmt.Sprintf("%+v in %s, control %d, got %s", about, e.Path, e.Control, e.Got.UTC().Format(milliseconds)))
 	}
+}
+
+func total(verdicts []*verdict) *verdict {
+	sum := newVerdict()
+	for _, v := range verdicts {
+		for what, n := range v.seen {
+			sum.seen[what] += n
+		}
+		for r, n := range v.applied {
+			sum.applied[r] += n
+			sum.broken[r] = append(sum.broken[r], v.broken[r]...)
+		}
+	}
+	return sum
 }
 
 func (v *verdict) String() string {
@@ -83,6 +101,9 @@ func judge(w *world, entries []entry) (v *verdict, replies []reply) {
 		switch {
 		case e.Command != nil:
 			v.seen["commands"]++
+			if e.Command[0] == "fault" && !slices.Contains([]string{"restart", "resume", "heal", "snapshot"}, e.Command[1]) {
+				v.seen["faults"]++
+			}
 		case e.Guest:
 			v.judgeGuest(w, &e)
 		case e.Failure != "":
@@ -114,20 +135,25 @@ func judge(w *world, entries []entry) (v *verdict, replies []reply) {
 	}
 	v.judgeAlarms(w, entries)
 	v.judgeEnd(w, replies)
+	v.judgeCopies(w, entries)
 	return v, replies
 }
 
-// nodeStatus shows whether a drill has got as far as deleting originals.
 type nodeStatus struct {
+	Subregion, Copies, Inquiries int
+	// OriginalsFrom shows whether a drill has got as far as deleting originals.
 	OriginalsFrom time.Time `json:"originals_from"`
 }
 
-// judgeGuest holds a request with the guest's token. Drills revoke it while every control process can be reached.
+// judgeGuest holds a request with the guest's token. Drills revoke it while every control process that runs can be reached.
 func (v *verdict) judgeGuest(w *world, e *entry) {
 	if e.Failure == "" {
 		v.seen["replies to the guest"]++
 	}
-	if e.Sent.After(w.tokenRevoked) {
+	if w.mustKnow(w.tokenAdded, e) && e.Got.Before(w.tokenRevoking.from) {
+		v.hold(tokensKept, !strings.HasPrefix(e.Failure, "401"), e, e.Failure)
+	}
+	if e.Sent.After(w.tokenRevoking.to) {
 		v.hold(tokensEnd, e.Failure != "", e, "a reply")
 	}
 }
@@ -147,7 +173,7 @@ func (v *verdict) judgeList(w *world, e *entry) {
 		return
 	}
 	for note, at := range w.notes {
-		if e.Sent.Sub(at) > spreadsIn && !w.unsavedAt(at, interval{e.Sent, e.Got}) {
+		if w.mustKnow(at, e) {
 			v.hold(notesKept, slices.Contains(list.Actions, struct{ Comment string }{note}), e, note)
 		}
 	}
@@ -164,5 +190,21 @@ func (v *verdict) judgeEnd(w *world, replies []reply) {
 			p := r.part(s)
 			return w.end.Sub(r.during.from) < spreadsIn && r.last >= long && p != nil && p.Label != unavailable
 		}), &entry{Got: w.end}, s)
+	}
+}
+
+// judgeCopies demands that a status of the last moments has each log on all its holders.
+func (v *verdict) judgeCopies(w *world, entries []entry) {
+	most := map[int]int{}
+	for _, e := range entries {
+		var status struct{ Nodes []nodeStatus }
+		if e.Path == "/v1/status" && w.end.Sub(e.Sent) < spreadsIn && json.Unmarshal(e.Body, &status) == nil {
+			for _, n := range status.Nodes {
+				most[n.Subregion] = max(most[n.Subregion], n.Copies)
+			}
+		}
+	}
+	for s, copies := range most {
+		v.hold(copiesMade, copies == 3, &entry{Got: w.end}, fmt.Sprint(copies, " of subregion ", s))
 	}
 }

@@ -3,6 +3,7 @@ package main
 import (
 	"encoding/json"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 )
@@ -22,10 +23,15 @@ func story(t *testing.T) (*world, []entry) {
 		rows, silence = append(rows, row), append(silence, gap{Sensor: s, Subregion: s, From: at(40), To: at(40), Cause: "undetermined"})
 		events = append(events, truthEvent{reading: row, Event: "produced", Kind: "pressure"}, truthEvent{reading: row, Event: "acknowledged", At: at(11)})
 	}
+	fresh := reading{Sensor: 4, Time: at(68), Value: 83.4} // after the last answer's watermark
+	events = append(events, truthEvent{reading: fresh, Event: "produced", Kind: "pressure"}, truthEvent{reading: fresh, Event: "acknowledged", At: at(69)})
 	exchange := func(path string, now int, gaps []gap, labels ...string) entry {
 		a := answer{Label: labels[3], Watermark: at(now - 5), From: at(now - 600), To: at(now), Asked: at(now), Readings: rows, Gaps: gaps}
 		for s, label := range labels {
 			a.Subregions = append(a.Subregions, part{Subregion: s, Label: label, Steps: []seriesStep{{From: start, To: at(15), Label: label, Count: 1, Highest: 83.4}}})
+		}
+		if a.To.After(fresh.Time) {
+			a.Readings = append(slices.Clone(rows), fresh)
 		}
 		if path == "/v1/series" {
 			a.Readings = nil
@@ -83,8 +89,24 @@ func TestRulesAboutTheWholeRecord(t *testing.T) {
 			return all
 		},
 		tokensEnd: func(w *world, all []entry) []entry {
-			w.tokenRevoked = at(20)
+			w.tokenRevoking = interval{at(20), at(20)}
 			return append(all, entry{Sent: at(21), Guest: true})
+		},
+		tokensKept: func(w *world, all []entry) []entry {
+			w.tokenAdded = at(20)
+			return append(all, entry{Sent: at(40), Got: at(40), Guest: true, Failure: "401 Unauthorized"})
+		},
+		copiesMade: func(_ *world, all []entry) []entry {
+			return append(all, list("/v1/status", `{"nodes": [{"subregion": 1, "copies": 2}]}`))
+		},
+		dangerPast: func(w *world, all []entry) []entry {
+			for id := range plainDanger {
+				row := reading{Sensor: 10 + id, Time: at(70), Value: 90}
+				w.produced, w.acknowledged[row.slot()] = append(w.produced, truthEvent{reading: row, Kind: "pressure"}), at(200)
+			}
+			late := list("/v1/alarms", `{}`)
+			late.Sent, late.Got = at(300), at(300)
+			return append(all, late)
 		},
 		dangerReal: func(_ *world, all []entry) []entry {
 			return append(all, list("/v1/alarms", `{"alarms": [{"peak": {"sensor": 1, "subregion": 1, "time": "2027-01-04T10:00:10Z", "value": 90}}]}`))
@@ -92,7 +114,7 @@ func TestRulesAboutTheWholeRecord(t *testing.T) {
 		dangerShown: func(w *world, all []entry) []entry {
 			for id := range plainDanger {
 				row := reading{Sensor: 10 + id, Time: at(70), Value: 90}
-				w.produced, w.acknowledged[row.slot()] = append(w.produced, truthEvent{reading: row, Kind: "pressure"}), at(70)
+				w.produced, w.acknowledged[row.slot()] = append(w.produced, truthEvent{reading: row, Kind: "pressure"}), at(80)
 			}
 			late := list("/v1/alarms", `{}`)
 			late.Sent, late.Got = at(110), at(110)
@@ -114,6 +136,28 @@ func TestRulesAboutTheWholeRecord(t *testing.T) {
 				t.Errorf("got\n%s", v)
 			}
 		})
+	}
+}
+
+func TestAFaultOfARunStrikesEachNode(t *testing.T) {
+	cut := entry{Sent: at(5), Got: at(5), Command: strings.Fields("fault cut storage 1-2 --from backup")}
+	w := newWorld(&plan{}, nil, []entry{cut})
+	for node, want := range []bool{false, true, true, false} {
+		if got := w.wasDown(node, interval{at(5), at(6)}); got != want {
+			t.Errorf("storage %d: down is %v", node, got)
+		}
+	}
+}
+
+func TestTheLeaderIsTheReplicaThatAuditedLast(t *testing.T) {
+	l := leaders{inquiries: map[controlOf]int{}, auditedAt: map[controlOf]time.Time{}}
+	l.note(2, []nodeStatus{{Subregion: 4, Inquiries: 9}}, at(1))
+	l.note(3, []nodeStatus{{Subregion: 4, Inquiries: 1}}, at(2))
+	l.note(2, []nodeStatus{{Subregion: 4, Inquiries: 9}}, at(3))
+	l.note(0, []nodeStatus{{Subregion: 4, Inquiries: 2}}, at(4)) // another shard's
+	got := l.resolve(&plan{Replicas: 2, ShardSize: 3}, strings.Fields("kill leader:4 same follower:4 same"))
+	if want := strings.Fields("kill 3 3 2 2"); !slices.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
 	}
 }
 

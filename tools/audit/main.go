@@ -58,6 +58,7 @@ func audit(program, dir string, judgeOnly bool, names []string) (err error) {
 		}
 	}
 	failures := make([]error, len(drills))
+	verdicts := make([]*verdict, len(drills))
 	var running sync.WaitGroup
 	for i, d := range drills {
 		running.Go(func() {
@@ -66,33 +67,36 @@ func audit(program, dir string, judgeOnly bool, names []string) (err error) {
 			if !judgeOnly {
 				err = d.run(ctx, program, home)
 			}
-			if err := errors.Join(err, report(d.name, home)); err != nil {
+			v, failure := report(d.name, home)
+			verdicts[i] = v
+			if err := errors.Join(err, failure); err != nil {
 				failures[i] = fmt.Errorf("%s: %w", d.name, err)
 			}
 		})
 	}
 	running.Wait()
+	fmt.Printf("all drills\n%s", total(verdicts))
 	return errors.Join(failures...)
 }
 
 // report judges one drill's record, and then doctored copies of its answers.
-func report(name, home string) error {
+func report(name, home string) (*verdict, error) {
 	entries, err := readLines[entry](filepath.Join(home, recordFile))
 	if err != nil {
-		return err
+		return newVerdict(), err
 	}
 	w, err := readWorld(home, entries)
 	if err != nil {
-		return err
+		return newVerdict(), err
 	}
 	v, replies := judge(w, entries)
 	doctored := doctor(w, replies)
 	fmt.Printf("%s\n%s%s", name, v, doctored)
 	switch {
 	case len(v.broken) > 0:
-		return errors.New("promises were broken")
+		return v, errors.New("promises were broken")
 	case doctored.missed():
-		return errors.New("the judge passed a doctored answer")
+		return v, errors.New("the judge passed a doctored answer")
 	}
-	return nil
+	return v, nil
 }

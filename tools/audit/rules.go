@@ -32,6 +32,7 @@ func (v *verdict) judgeReply(w *world, r *reply) {
 	t.judgeGaps()
 	t.judgePending()
 	t.judgeMissing()
+	t.judgeFresh()
 	t.judgeUntaken()
 }
 
@@ -175,6 +176,17 @@ func (t *trial) judgeMissing() {
 			t.hold(noneMissing, row, e.reading)
 		case !row:
 			t.hold(gapsListed, t.listed(e, func(s int) bool { return s == e.Subregion }), e.reading)
+		}
+	}
+}
+
+// judgeFresh holds the system to its argument for complete: the replies that a query waits for
+// name all that was acknowledged before it, so the watermark is no excuse for lacking that.
+func (t *trial) judgeFresh() {
+	for _, e := range t.between(t.From, t.To) {
+		if p := t.part(e.Subregion); e.Time.After(t.Watermark) && p != nil && p.Label != unavailable &&
+			t.wants(e, -1.1*t.grain()) && t.owed(e) && t.kept(e.slot(), t.during) {
+			t.hold(freshShown, slices.Contains(t.rows[e.slot()], e.Value), e.reading)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -15,7 +16,11 @@ type plan struct {
 	Period, Lag, Retention time.Duration
 	Sensors                []int
 	Length                 float64
+	Replicas               int
+	ShardSize              int `json:"shard_size"`
 }
+
+func (p *plan) controls() int { return (len(p.Sensors) + p.ShardSize - 1) / p.ShardSize * p.Replicas }
 
 func (p *plan) started() time.Time { return time.Unix(0, p.Start) }
 
@@ -57,6 +62,8 @@ type world struct {
 
 	// down is, for each storage node, from when a fault must show until its repair began.
 	down map[int][]interval
+	// cutOff is, for each control process, from its cut until the heal.
+	cutOff map[int][]interval
 	// excused is from a sensor's retirement or revocation until its enrolment.
 	excused map[int]interval
 	// revoking is when the command began and ended.
@@ -64,9 +71,11 @@ type world struct {
 	// unsaved is from the start of a backup until the cluster was restored from it, which began at restoring.
 	unsaved   interval
 	restoring time.Time
-	notes     map[string]time.Time
-	// tokenRevoked is when the guest's token was, or never.
-	tokenRevoked time.Time
+	// notes has when each note, or action with a comment, was confirmed.
+	notes map[string]time.Time
+	// tokenAdded is when the guest's token was, and tokenRevoking when that command began and ended. Each may be never.
+	tokenAdded    time.Time
+	tokenRevoking interval
 	// skewed is set if a control clock is ever wrong.
 	skewed bool
 	end    time.Time
@@ -91,7 +100,8 @@ func readWorld(home string, entries []entry) (*world, error) {
 
 func newWorld(p *plan, events []truthEvent, entries []entry) *world {
 	w := &world{plan: p, versions: map[slot][]truthEvent{}, acknowledged: map[slot]time.Time{}, captured: map[string]bool{},
-		down: map[int][]interval{}, excused: map[int]interval{}, revoking: map[int]interval{}, notes: map[string]time.Time{}, restoring: never, tokenRevoked: never}
+		down: map[int][]interval{}, cutOff: map[int][]interval{},
+		excused: map[int]interval{}, revoking: map[int]interval{}, notes: map[string]time.Time{}, restoring: never, tokenAdded: never, tokenRevoking: interval{never, never}}
 	for _, e := range events {
 		switch at, known := w.acknowledged[e.slot()]; e.Event {
 		case "produced":
@@ -124,37 +134,55 @@ func newWorld(p *plan, events []truthEvent, entries []entry) *world {
 
 func (w *world) capturedSensor(id int) bool { return w.captured[fmt.Sprint("sensor ", id)] }
 
-// cutShows is the time in which a cut from only the radio or the backups must
+// cutShows is the time in which a cut from only the radio must
 // show: 3 s, and two round trips of the slowest backhaul on which a drill makes one.
 const cutShows = 3*time.Second + 2*100*time.Millisecond
 
 // obey notes what a command that succeeded means for later answers.
 func (w *world) obey(e entry) {
 	words := slices.Concat(e.Command, make([]string, 4))
+	if i := slices.Index(words, "--comment"); i >= 0 {
+		w.notes[words[i+1]] = e.Got
+	}
 	switch words[0] {
 	case "backup":
 		w.unsaved.from = e.Sent
 	case "restore":
 		w.restoring, w.unsaved.to = e.Sent, e.Got
-	case "note":
+	case "guest":
+		w.tokenAdded = e.Got
+	case "note", "acknowledge":
 		w.notes[words[1]] = e.Got
 	case "tokens":
 		if words[1] == "revoke" {
-			w.tokenRevoked = e.Got
+			w.tokenRevoking = interval{e.Sent, e.Got}
 		}
 	case "sensors":
 		w.order(e, words[1], e.Command[2:])
 	case "fault":
 		w.skewed = w.skewed || words[1] == "skew-clock" && words[2] == "control"
-		if node, _ := strconv.Atoi(words[3]); words[2] == "storage" {
-			w.strike(e, words[1], node)
+		from, to, _ := strings.Cut(words[3], "-")
+		first, _ := strconv.Atoi(from) // the command has accepted them
+		last, _ := strconv.Atoi(cmp.Or(to, from))
+		for n := first; n <= last; n++ {
+			switch {
+			case words[2] == "storage":
+				w.strike(e, words[1], n)
+			case words[2] == "control" && words[1] == "cut":
+				w.cutOff[n] = append(w.cutOff[n], interval{e.Sent, never})
+			case words[2] == "control" && words[1] == "heal":
+				endAll(w.cutOff[n], e.Got)
+			}
 		}
 	}
 }
 
 func (w *world) order(e entry, verb string, sensors []string) {
 	for _, word := range sensors {
-		id, _ := strconv.Atoi(word) // the command has accepted it
+		id, err := strconv.Atoi(word)
+		if err != nil {
+			return // the flags begin
+		}
 		switch verb {
 		case "enroll":
 			w.excused[id] = interval{w.excused[id].from, e.Got}
@@ -170,18 +198,31 @@ func (w *world) order(e entry, verb string, sensors []string) {
 func (w *world) strike(e entry, what string, node int) {
 	switch line := strings.Join(e.Command, " "); what {
 	case "restart", "resume", "heal":
-		for i := range w.down[node] {
-			if fault := &w.down[node][i]; fault.to.Equal(never) {
-				fault.to = e.Sent
-			}
-		}
+		endAll(w.down[node], e.Sent)
 	case "kill", "pause", "wipe", "power-loss", "rollback", "corrupt", "cut":
 		shows := e.Got
-		if strings.Contains(line, "--from radio") || strings.Contains(line, "--from backup") {
+		if strings.Contains(line, "--from radio") {
 			shows = shows.Add(cutShows)
 		}
 		w.down[node] = append(w.down[node], interval{shows, never})
 	}
+}
+
+func endAll(faults []interval, at time.Time) {
+	for i := range faults {
+		if faults[i].to.Equal(never) {
+			faults[i].to = at
+		}
+	}
+}
+
+// mustKnow reports whether what was confirmed at some time must have reached the control process
+// of an exchange. Only one that has been cut off meanwhile goes by what it knew.
+func (w *world) mustKnow(confirmed time.Time, e *entry) bool {
+	missed := slices.ContainsFunc(w.cutOff[e.Control], func(cut interval) bool {
+		return cut.holds(confirmed) && e.Sent.Sub(cut.to) <= spreadsIn
+	})
+	return e.Sent.Sub(confirmed) > spreadsIn && !missed && !w.unsavedAt(confirmed, interval{e.Sent, e.Got})
 }
 
 // wasDown reports whether a storage node was down for the whole of an exchange.
