@@ -12,6 +12,8 @@ import (
 const (
 	plainDanger  = 12
 	dangerWindow = time.Minute
+	// ruleWindow is how far back the default rules look.
+	ruleWindow = 2 * time.Minute
 	// backlogSettles is how long after a backlog has stopped its readings are judged as they are.
 	backlogSettles = 30 * time.Second
 )
@@ -36,9 +38,9 @@ func (a alarm) covers(subregion int, t time.Time) bool {
 	if a.During != nil && a.During.From.Before(began) {
 		began = a.During.From
 	}
-	// Readings that are less than a minute late open an ordinary alarm, which is dated by their arrival.
+	// Readings that a rule's present window still holds open an ordinary alarm, which is dated by their arrival.
 	return a.Kind == "danger" && slices.Contains(a.Affected, subregion) &&
-		began.Before(t.Add(time.Minute+spreadsIn)) && (a.Closed == nil || a.Closed.After(t.Add(-dangerWindow)))
+		began.Before(t.Add(ruleWindow)) && (a.Closed == nil || a.Closed.After(t.Add(-dangerWindow)))
 }
 
 type trouble struct {
