@@ -71,7 +71,7 @@ func (a *assessor) settle(sub *subregion) {
 	if sub.waiting[0].query.round > served {
 		return
 	}
-	standing := ledger.Standing{Facts: a.facts(sub), Doubts: a.history.doubts(sub), Overdue: watermarkAt(a.plan, a.clock.Date())}
+	standing := ledger.Standing{Facts: a.facts(sub), Doubts: a.history.doubts(sub)}
 	released := 0
 	for _, w := range sub.waiting {
 		if w.query.round > served {
@@ -80,6 +80,8 @@ func (a *assessor) settle(sub *subregion) {
 		released++
 		w.query.parts[w.part] = standing
 		w.query.parts[w.part].Facts.Audited = a.auditedFor(&w.query.query, standing.Facts.Audited)
+		// After a start the date is late until the clock has been checked, but the query's watermark is not.
+		w.query.parts[w.part].Overdue = watermarkAt(a.plan, max(a.clock.Date(), w.query.arrived))
 		w.query.done()
 	}
 	sub.waiting = slices.Delete(sub.waiting, 0, released)

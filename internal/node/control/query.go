@@ -15,6 +15,8 @@ type PendingQuery struct {
 	query query.Query
 	// round is its place in the order of arrival.
 	round fresh.Round
+	// arrived is by the wall clock.
+	arrived roster.Time
 	// parts[i] is fixed when the query's i-th subregion is released. All are set before ready
 	// is called.
 	parts []ledger.Standing
@@ -33,7 +35,7 @@ type waiter struct {
 // Begin admits a query. It calls ready, perhaps at once, when each subregion
 // has fresh replies or has passed its deadline.
 func (n *Node) Begin(now roster.Time, q query.Query, ready func()) *PendingQuery {
-	t := &PendingQuery{node: n, query: q, parts: make([]ledger.Standing, len(q.Subregions)), awaiting: len(q.Subregions) + 1, ready: ready}
+	t := &PendingQuery{node: n, query: q, arrived: now, parts: make([]ledger.Standing, len(q.Subregions)), awaiting: len(q.Subregions) + 1, ready: ready}
 	n.lock(now)
 	defer n.mu.Unlock()
 	t.round = n.probes.nextRound()

@@ -1,6 +1,7 @@
 package control_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -64,5 +65,27 @@ func TestAReplicaThatIsCutOffMakesNoRecentSlotAGapForAnothersWatermark(t *testin
 	b.run(time.Second)
 	if a := b.expect(ticket.Answer(), api.Unavailable, 0, 0); len(a.Pending) != 1 {
 		t.Errorf("the witnessed reading is not pending: %+v", a.Pending)
+	}
+}
+
+// Such a process's own date goes on from the last time that its disk shows, and so is late.
+func TestAProcessThatStartsWithoutStorageStillListsTheGapsThatItKnows(t *testing.T) {
+	b := running(t)
+	b.witness(b.skip(21), 22, 23)
+	b.run(4 * time.Second)
+	for s := range b.plan.Subregions() {
+		b.kill(store(s))
+	}
+	b.kill(center(0))
+	b.run(2 * b.plan.Lag)
+	b.start(center(0), b.disks[center(0)])
+	b.run(3 * time.Second)
+	q := b.above80(2)
+	q.Watermark = b.now.Add(-b.plan.Lag)
+	ticket := b.control(0).Begin(b.now, q, func() {})
+	b.run(time.Second)
+	a := ticket.Answer()
+	if banded := slices.ContainsFunc(a.Gaps, func(g api.Gap) bool { return g.Sensor == 21 && g.Band != nil }); !banded || len(a.Pending) > 0 {
+		t.Errorf("the witnessed reading is no gap; pending: %+v", a.Pending)
 	}
 }
