@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"example.com/levee/api"
@@ -14,6 +15,7 @@ import (
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/revision"
+	"example.com/levee/internal/proto/roster"
 )
 
 var (
@@ -195,5 +197,27 @@ func TestAProcessThatIsStartingGivesAnOperatorNoSecrets(t *testing.T) {
 		if head, _ := w.request(tc.method, tc.path, tc.token, ""); head.StatusCode != tc.status {
 			t.Errorf("%s %s: %s", tc.method, tc.path, head.Status)
 		}
+	}
+}
+
+// After a pause, a request waits for the clock to be checked, and the revisions that were missed arrive meanwhile.
+func TestATokenThatIsRevokedWhileItsRequestWaitsForTheClockIsRefused(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, settled)
+	w.grantAt(0, "dana", "her-secret")
+	o := w.servers[0].Options
+	var waiting atomic.Bool
+	o.Now = func() roster.Time {
+		if waiting.Swap(false) {
+			w.revokeAt(0, "dana")
+		}
+		return w.now()
+	}
+	server, reply := must(New(o)), httptest.NewRecorder()
+	request := httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/v1/actions?subregions=0", nil)
+	request.Header.Set("Authorization", "Bearer her-secret")
+	waiting.Store(true)
+	if server.ServeHTTP(reply, request); reply.Code != http.StatusUnauthorized {
+		t.Errorf("got %d", reply.Code)
 	}
 }

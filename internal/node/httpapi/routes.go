@@ -170,6 +170,10 @@ func (s *Server) dispatch(r route, c *call) (err error) {
 	if err := s.refuseOnWrongClock(c, r.path); err != nil {
 		return err
 	}
+	// After a pause, the wait for the clock is also when the revisions that were missed arrive.
+	if err := s.checkAgain(c); err != nil {
+		return err
+	}
 	c.client = c.clientOf(r.path)
 	c.permit, err = s.gate.Enter(c.client)
 	if err != nil {
