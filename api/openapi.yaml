@@ -516,7 +516,7 @@ components:
     Label: {type: string, enum: [complete, gaps-explained, suspect, unavailable]}
     Numbers: {type: array, items: {type: integer}}
     Unreachable:
-      description: Subregions that the list may lack, because no control process of theirs answered.
+      description: Subregions that the list may lack, because no control process of theirs answered, or the one that did has reached nobody since it started.
       type: array
       items: {type: integer}
     Band:

@@ -98,7 +98,7 @@ type Actions struct {
 
 // Coverage says what a list may lack.
 type Coverage struct {
-	// Unreachable is the subregions whose control processes did not answer.
+	// Unreachable is the subregions whose control processes did not answer, or have reached nobody since they started.
 	Unreachable []int `json:"unreachable,omitempty"`
 }
 

@@ -115,5 +115,5 @@ func partial(c api.Coverage) error {
 	if len(c.Unreachable) == 0 {
 		return nil
 	}
-	return fmt.Errorf("the list lacks subregions %v: no control process of theirs answered", api.Subregions(c.Unreachable))
+	return fmt.Errorf("the list lacks subregions %v: no control process that is sure to have their records answered", api.Subregions(c.Unreachable))
 }

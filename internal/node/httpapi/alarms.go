@@ -45,8 +45,13 @@ func (s *Server) alarmsIn(c *call, subregions []int, window api.Window) *api.Ala
 			list.Alarms = append(list.Alarms, a)
 		}
 	}
-	list.Unreachable = slices.DeleteFunc(unreachable, func(n int) bool { return !asked(n) })
+	list.Unreachable = s.mayLack(subregions, slices.DeleteFunc(unreachable, func(n int) bool { return !asked(n) }))
 	return list
+}
+
+// mayLack adds to the subregions of shards that did not answer those whose records this process cannot vouch for.
+func (s *Server) mayLack(asked, unreachable []int) []int {
+	return slices.Sorted(slices.Values(slices.Concat(unreachable, s.Node.RecordsInDoubt(asked))))
 }
 
 // touches reports whether an alarm has covered a wanted subregion, or is about a control process.

@@ -166,3 +166,35 @@ func TestOnlyALaterStartReplacesRelayedRecords(t *testing.T) {
 		}
 	}
 }
+
+// Its disk may be old or empty, and it cannot tell.
+func TestAProcessThatHasReachedNobodySaysThatItsListsMayBeShort(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 0)
+	lacks := func(control int) []int {
+		c := w.client(control)
+		alarms, actions := must(c.Alarms(t.Context(), 1, 2)).Unreachable, must(c.Actions(t.Context(), 1, 2)).Unreachable
+		if !slices.Equal(alarms, actions) {
+			t.Errorf("control %d may lack the alarms of %v, but the actions of %v", control, alarms, actions)
+		}
+		return alarms
+	}
+	run := func(d time.Duration) {
+		for range d / (100 * time.Millisecond) {
+			w.step(100 * time.Millisecond)
+		}
+	}
+	w.cut[0].Store(true)
+	run(30 * time.Second)
+	if alone, twin := lacks(0), lacks(1); !slices.Equal(alone, []int{1, 2}) || twin != nil {
+		t.Errorf("the lone process may lack %v, and its twin %v", alone, twin)
+	}
+	for s := range w.dead {
+		w.dead[s].Store(true)
+	}
+	w.cut[0].Store(false)
+	run(5 * time.Second)
+	if got := lacks(0); got != nil {
+		t.Errorf("having heard its twin, it may lack %v", got)
+	}
+}
