@@ -38,6 +38,10 @@ These were weighed on paper, and only the last was built.
 A backlog brings alarming readings first, and a share is of the readings heard. Seepage of 10% would then look like 100%, and an alarm cannot be taken back. Waiting for the whole backlog could take half an hour. So a
 window counts at once if it is met even among the usual number of readings, and otherwise waits until the backlog stops. A flood of a third meets the warning that way; only its level may wait.
 
+Each late reading at first set off a look at up to 20 minutes of windows, and in a wet flood they trickle in all the time. That took 11.1 s of the 39.4 s of CPU in the first
+half hour of seed 600038 of the flood study. A docket now rests after each pass, for 10 s a look and 30 s at most, and the same run takes 3.3 s of 31.2 s. Periods stay listed while it rests, so none goes unjudged.
+A rest after every look would have slowed a long backlog tenfold.
+
 ## A time that has run ahead
 
 I first tried to keep the keeper's time from ever being early. It cannot be done: from inside one process, every server stepping an hour ahead looks exactly like a pause of an hour. Letting that time go back would

@@ -20,6 +20,9 @@ const (
 	// One look at a subregion's backlog covers so long a time. It begins as much earlier again,
 	// to know whether a rule was standing.
 	reviewAtOnce = 10 * time.Minute
+	// After a pass through a docket, it rests so long for each look that it took, and at most restLongest.
+	// Readings that trickle in are then judged many at a time, and the work does not grow with their number.
+	restEach, restLongest = 10 * time.Second, 30 * time.Second
 	// A backlog waits so long for the records of other replicas, which may have raised its alarms.
 	// The longer wait holds while a holder says that there are more of them.
 	recordsSoonest, recordsLatest = 3 * time.Second, 15 * time.Second
@@ -32,10 +35,19 @@ const (
 
 // review is how far the monitor has got with one subregion's backlog.
 type review struct {
-	// next is where the next look begins. Taking the periods in turn lets none starve the others.
-	next roster.Period
+	ofArrived, ofPostponed pass
 	// waiting and postponed are since when those dockets have had old periods, or 0. arrived is when one last came.
 	waiting, postponed, arrived roster.Time
+}
+
+// pass goes through a docket from its oldest period to its newest, so that none starves the others.
+type pass struct {
+	// next is where the next look begins, and looks is how many came before it.
+	next  roster.Period
+	looks int
+	// The last pass ended at ended, and earned this rest.
+	ended roster.Time
+	rest  time.Duration
 }
 
 // lateAfter is how old a window must be for its alarm to be late.
@@ -53,10 +65,10 @@ func (o *dangerMonitor) lookBack(l evaluation) {
 	state.waiting, state.postponed = sinceWhen(arrived, state.waiting, l.now), sinceWhen(postponed, state.postponed, l.now)
 	if waited := l.now.Sub(state.waiting); arrived && (waited >= recordsLatest || waited >= recordsSoonest && !l.recordsUnread) {
 		state.arrived = l.now
-		o.rejudgeNext(l, ledger.Arrived, state, due)
+		o.rejudgeNext(l, ledger.Arrived, &state.ofArrived, due)
 	}
 	if postponed && (l.clear && !arrived && l.now.Sub(state.arrived) >= settledAfter || l.now.Sub(state.postponed) >= postponeAtMost) {
-		o.rejudgeNext(l, ledger.Postponed, state, due)
+		o.rejudgeNext(l, ledger.Postponed, &state.ofPostponed, due)
 	}
 }
 
@@ -67,15 +79,19 @@ func sinceWhen(holds bool, since, now roster.Time) roster.Time {
 	return cmp.Or(since, now)
 }
 
-// rejudgeNext takes the next periods of a docket that has some up to due.
-func (o *dangerMonitor) rejudgeNext(l evaluation, d ledger.Docket, state *review, due roster.Period) {
-	first, _, found := o.ledger.Listed(d, l.subregion, state.next, due)
-	if !found {
-		first, _, _ = o.ledger.Listed(d, l.subregion, 0, due)
+// rejudgeNext takes the next periods of a docket, up to due, unless it is resting. They stay listed until then.
+func (o *dangerMonitor) rejudgeNext(l evaluation, d ledger.Docket, p *pass, due roster.Period) {
+	if l.now.Sub(p.ended).Abs() < p.rest {
+		return
 	}
-	_, last, _ := o.ledger.Listed(d, l.subregion, first, min(due, first+roster.Period(reviewAtOnce/o.plan.Period)))
-	state.next = last + 1
-	o.rejudge(l, d, first, last)
+	if first, _, found := o.ledger.Listed(d, l.subregion, p.next, due); found {
+		_, last, _ := o.ledger.Listed(d, l.subregion, first, min(due, first+roster.Period(reviewAtOnce/o.plan.Period)))
+		p.next, p.looks = last+1, p.looks+1
+		o.rejudge(l, d, first, last)
+	}
+	if _, _, more := o.ledger.Listed(d, l.subregion, p.next, due-1); !more {
+		*p = pass{ended: l.now, rest: min(time.Duration(p.looks)*restEach, restLongest)}
+	}
 }
 
 // rejudge takes periods off a docket, and tries the rules of their time on every window that holds part of them.

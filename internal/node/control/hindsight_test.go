@@ -6,6 +6,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/alarm"
+	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
 )
@@ -191,5 +192,25 @@ func TestAFloodThatEbbsAndReturnsWithinABacklogIsOneAlarm(t *testing.T) {
 	}
 	if alarms := r.lookFor(time.Minute); len(alarms) != 1 {
 		t.Errorf("%+v", alarms)
+	}
+}
+
+func TestReadingsThatTrickleInAreJudgedManyAtATime(t *testing.T) {
+	r := newFloodRig(t)
+	r.lookFor(time.Minute)
+	looks := 0
+	for second := range 100 {
+		r.logReadings(roster.Period(second/10), 500, roster.SensorID(20+second%10))
+		r.lookFor(time.Second)
+		if _, _, listed := r.dangerMonitor.ledger.Listed(ledger.Arrived, 2, 0, 10); !listed {
+			looks++
+		}
+	}
+	if looks == 0 || looks > 10 {
+		t.Errorf("100 late readings took %d looks", looks)
+	}
+	r.logReadings(10, 1000, 21)
+	if alarms := r.lookFor(restEach); len(alarms) != 1 || !alarms[0].Late {
+		t.Errorf("one that arrives during a rest gives %+v", alarms)
 	}
 }
