@@ -41,6 +41,34 @@ Wear was first taken to reach one subregion from the outage. On `satellite` it r
 
 What a process has found to be lost stays lost, and an alarm ends only if there is no cluster even among the unheard. So an outage cannot close a real alarm.
 
+## A detour that relays cannot carry
+
+The bars of a third and two thirds did not hold. In the large study, 12 floods and 19 runs of weather broke a rule. Seven of those floods and three runs of weather were replayed, and in each a node at an end of the levee was out alone.
+I had dismissed the ends on one row of one layout. The code also took a neighbour that does not exist for one that listens.
+
+But the ends were only the first case. Relays shed ordinary reports on a detour before anything else, so what matters is its load. These are the most living sensors, of about 200, that were silent at once
+while one node was out for 9 minutes in a flood, over 3 to 7 seeds for each row:
+
+| The node that is out | Load | Silent for 78 s | For 318 s |
+|---|--:|--:|--:|
+| In the middle, 500 m | 0.83 | 28 | 0 |
+| At the end, 500 m | 1.25 | 163 | 7 |
+| In the middle, 1,000 m | 1.67 | 189 | 2 |
+| At the end, 1,000 m | 2.5 | 205 | 154 |
+
+The load is the reports that each relay beside the neighbour's node must carry, against its budget. Density cancels out, unless the two subregions differ. The 25 ms that a report is taken to cost was fitted to this table,
+so that 1 and 2 fall between its rows. On short subregions with a small budget it errs towards waiting.
+
+| Option | Verdict |
+|---|---|
+| A higher bar | No count is high enough, since every sensor can be unheard |
+| No silence alarm while a subregion's own node is out | Simple, but a breach that takes the node would never raise one |
+| Count a sensor only if others as far away are heard | Not built. Alarming readings pass where ordinary ones are shed, so a flood would look like a partial drowning |
+| Let the load decide | Chosen. Up to 1 nothing changes. Up to 2 a third must be silent for five minutes. Beyond that the subregion is out of earshot |
+
+A flood or a squall can also wear relays out with every node working, above all in long subregions and when nearly every reading is alarming. Those sensors are really unheard, and still raise the alarm.
+Waiting five minutes in every flood would delay it just when a breach is likeliest.
+
 ## One node-down alarm
 
 One outage asked again for each replica's "catching up", and each time that a node went from impaired back to down. It closed between being down and being behind, and opened anew.

@@ -35,9 +35,12 @@ func listens(r availability.Reason) bool {
 	return r == availability.Available || r == availability.RadioCut
 }
 
-// withinEarshot reports whether a followed subregion is, as of the latest replies. A node's
-// neighbours stand in for it only all together, since each is too far for half of its sensors.
-func (w *watcher) withinEarshot(sub *subregion) bool {
+// withinEarshot reports whether a followed subregion is, as of the latest replies.
+func (w *watcher) withinEarshot(sub *subregion) bool { return w.heardUpTo(sub, promptLoad) }
+
+// heardUpTo reports whether a subregion's own node listens, or else its neighbours do, by a detour with
+// at most this load. They stand in for it only all together, since each is too far for half of its sensors.
+func (w *watcher) heardUpTo(sub *subregion, load float64) bool {
 	if own := w.assessor.condition(sub); listens(own) || own == availability.LogUnread {
 		return listens(own) // sensors that have their receipts try no neighbour
 	}
@@ -46,7 +49,7 @@ func (w *watcher) withinEarshot(sub *subregion) bool {
 			return false
 		}
 	}
-	return true
+	return detourLoad(w.plan, sub.index) <= load
 }
 
 // watchEarshot must be called once a heartbeat for each followed subregion.
@@ -62,10 +65,14 @@ func (w *watcher) watchEarshot(sub *subregion) {
 }
 
 // strained reports whether a followed subregion's sensors may be resending what an outage held
-// up. Their backlog takes about as long to drain as it took to fill.
+// up. Their backlog takes about as long to drain as it took to fill, or three times that after an overloaded detour.
 func (w *watcher) strained(sub *subregion) bool {
+	times := time.Duration(1)
+	if detourLoad(w.plan, sub.index) > promptLoad {
+		times = 3
+	}
 	return sub.health.outFor(w.clock.Now(), downAfter) || slices.ContainsFunc(sub.alarms.Episodes(), func(e alarm.Episode) bool {
-		return e.Kind == api.NodeDown && (e.Open() || w.clock.Date().Sub(e.Closed) < min(e.Closed.Sub(e.Opened), longestBacklog))
+		return e.Kind == api.NodeDown && (e.Open() || w.clock.Date().Sub(e.Closed) < times*min(e.Closed.Sub(e.Opened), longestBacklog))
 	})
 }
 
@@ -126,6 +133,21 @@ func (h *hearing) judge(sensor api.Sensor) certainty {
 		return doubtful
 	}
 	return certain
+}
+
+// outlasts reports whether a sensor has been silent for longer than an overloaded detour explains.
+// That counts from when the neighbours of its subregion were last out of earshot.
+func (h *hearing) outlasts(sensor api.Sensor) bool {
+	since := h.plan.Start
+	if sensor.LastHeard != nil {
+		since = roster.TimeOf(sensor.LastHeard.UTC())
+	}
+	for s := range h.plan.Widen(roster.Span{First: sensor.Subregion, Last: sensor.Subregion}, 1).All {
+		if s != sensor.Subregion {
+			since = max(since, h.regained[s-h.around.First])
+		}
+	}
+	return h.now.Sub(since) >= relayRecovery+h.plan.Lag
 }
 
 // walk returns the subregions that a sensor can reach in some time, and enter by more than so many metres.

@@ -34,7 +34,7 @@ func (w *watcher) watchSilence(sub *subregion) {
 	}
 	state.clustered = now
 	beside := w.beside(sub.index, func(s int) []api.Sensor { return w.layout.subregion(s).silence.lost })
-	if !w.withinEarshot(sub) || !alarm.Clustered(w.plan, date, sub.index, state.lost, beside) {
+	if !w.heardUpTo(sub, patientLoad) || !alarm.Clustered(w.plan, date, sub.index, state.lost, beside) {
 		return
 	}
 	// Sensors report in turn, so of those lost at one moment most have missed only one slot yet.
@@ -47,24 +47,27 @@ func (w *watcher) watchSilence(sub *subregion) {
 const wearTime = 2 * time.Minute
 
 // lostAmong returns those of a subregion's silent sensors for which no outage accounts. Worn
-// relays account for a third of them at most, or two thirds if they have long had no node of their own.
+// relays account for a third of them at most, or two thirds if they have long had no node of their own, or
+// have little budget to spare. An overloaded detour accounts for all of them, but for few for long.
 func (w *watcher) lostAmong(sub *subregion, silent []api.Sensor) []api.Sensor {
 	if len(silent) == 0 {
 		return nil
 	}
 	hearing, before := w.hearing(sub.index), sub.silence.lost
+	overloaded := !w.withinEarshot(sub) && w.heardUpTo(sub, patientLoad)
 	var lost, doubted []api.Sensor
 	for _, sensor := range silent {
 		known := slices.IndexFunc(before, func(o api.Sensor) bool { return o.Sensor == sensor.Sensor })
 		switch c := hearing.judge(sensor); {
 		case c == certain || known >= 0 && reflect.DeepEqual(before[known].LastHeard, sensor.LastHeard):
 			lost = append(lost, sensor)
-		case c == doubtful:
+		case c == doubtful || overloaded && hearing.outlasts(sensor):
 			doubted = append(doubted, sensor)
 		}
 	}
 	thirds := 1
-	if !listens(w.assessor.condition(sub)) && sub.health.outFor(w.clock.Now(), wearTime) {
+	longOut := !listens(w.assessor.condition(sub)) && sub.health.outFor(w.clock.Now(), wearTime)
+	if !overloaded && (longOut || detourLoad(w.plan, sub.index) > promptLoad) {
 		thirds = 2
 	}
 	if 3*(len(lost)+len(doubted)) >= thirds*w.plan.Sensors[sub.index] {

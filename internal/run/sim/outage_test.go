@@ -97,3 +97,54 @@ func TestARestartedNodesAlarmDoesNotBlameTheRadio(t *testing.T) {
 		}
 	}
 }
+
+// detour is a flooded levee whose relays have a third of the usual budget, so that short subregions overload them.
+func detour(t *testing.T, length int, faults string) story {
+	sc, err := scenario.Parse(t.Name(), fmt.Appendf(nil, `
+extends: storm
+layout: {subregions: 3, sensors: 90, length: %d}
+mobility: {roam: 60}
+protocol: {transmit_budget: 0.0034}
+queries: {rate: 0, watch: 0, census: 0}
+values: {floods: [{subregions: all, at: 30s, share: 0.8}]}
+faults: [`+faults+`]`, length))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return tellWith(t, sc, sim.Options{})
+}
+
+func TestAnOverloadedDetourDrownsNobody(t *testing.T) {
+	t.Parallel()
+	for name, length := range map[string]int{"slow": 200, "hopeless": 400} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := detour(t, length, "{what: power-loss, who: storage 0, at: 1m, for: 7m}")
+			if silence := s.alarmsAt(10*time.Minute, api.Silence); len(silence) > 0 {
+				t.Errorf("got %+v", silence)
+			}
+		})
+	}
+}
+
+func TestSensorsThatDrownBehindAnOverloadedDetourAlarm(t *testing.T) {
+	t.Parallel()
+	for name, tc := range map[string]struct {
+		length int
+		share  float64
+		repair string
+		by     time.Duration
+	}{
+		"half, with no repair":   {200, 0.5, "1h", time.Minute + 330*time.Second},
+		"all, after the repair":  {400, 1, "1m", 2*time.Minute + 100*time.Second},
+		"some, after the repair": {200, 0.15, "1m", 2*time.Minute + 330*time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := detour(t, tc.length, fmt.Sprintf("{what: power-loss, who: storage 0, at: 1m, for: %s}, {what: kill, who: subregion 0, share: %v, at: 1m}", tc.repair, tc.share))
+			if alarms := s.alarmsAt(tc.by, api.Silence); len(alarms) != 1 || !slices.Contains(alarms[0].Subregions, 0) {
+				t.Errorf("got %+v", alarms)
+			}
+		})
+	}
+}
