@@ -5,15 +5,25 @@ package transport
 type Conditions struct {
 	// Mute loses what this process sends, Deaf what it is sent.
 	Mute, Deaf bool
+	// SessionsOnly spares a control process's links to other control processes.
+	SessionsOnly bool
 }
 
-func (c *Conditions) cut() bool { return c.Mute || c.Deaf }
+func (c Conditions) cut() bool { return c.Mute || c.Deaf }
+
+// on returns the conditions of a session, or else of a link between control processes.
+func (c Conditions) on(session bool) Conditions {
+	if c.SessionsOnly && !session {
+		return Conditions{}
+	}
+	return c
+}
 
 // Impair replaces the conditions of every link, present and future.
 func (l *Links) Impair(next Conditions) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if old := l.conditions.Load(); old.Mute && !next.Mute || old.Deaf && !next.Deaf {
+	if was, is := l.conditions.Load().on(false), next.on(false); was.Mute && !is.Mute || was.Deaf && !is.Deaf {
 		for _, c := range l.conns {
 			if !c.isSession() {
 				c.Close() // it has lost frames, so it must not carry later ones

@@ -50,7 +50,7 @@ func (c *Conn) Close() { _ = c.wire.Close() }
 // SendFrames copies frames to another control process in one write, without
 // blocking. A peer that falls maxBacklog behind is dropped.
 func (c *Conn) SendFrames(frames ...[]byte) {
-	if !c.links.conditions.Load().Mute {
+	if !c.links.conditions.Load().on(false).Mute {
 		c.write(frames)
 	}
 }
@@ -126,7 +126,7 @@ func (c *Conn) end() {
 
 // takeFrame delivers none after the end of a cut, which closes the wire first.
 func (c *Conn) takeFrame(frame []byte) {
-	if !c.links.conditions.Load().Deaf && !c.wire.closed.Load() {
+	if !c.links.conditions.Load().on(c.isSession()).Deaf && !c.wire.closed.Load() {
 		c.deliver(frame)
 	}
 }

@@ -75,7 +75,7 @@ func (l *Links) answer(socket net.Conn) (*Conn, error) {
 		return nil, err
 	case !l.options.Accept(c.Peer):
 		return nil, fmt.Errorf("%s may not call", c.Peer)
-	case l.conditions.Load().cut():
+	case l.conditions.Load().on(c.isSession()).cut():
 		return nil, errCut
 	}
 	return c, nil
@@ -98,7 +98,7 @@ func (l *Links) keepDialing(to message.Addr) {
 
 // call returns once the peer has accepted this process, which TLS alone does not show.
 func (l *Links) call(to message.Addr) (*Conn, error) {
-	if l.conditions.Load().cut() {
+	if l.conditions.Load().on(l.isNode).cut() {
 		return nil, errCut
 	}
 	c, err := l.dial(l.ctx, to)

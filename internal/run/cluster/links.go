@@ -75,5 +75,6 @@ func bindAddress(address string) string {
 func isLoopback(host string) bool { return host == "localhost" || net.ParseIP(host).IsLoopback() }
 
 func (p *Process) impair() {
-	p.links.Impair(transport.Conditions{Mute: p.Troubles().Cut(scenario.Outbound), Deaf: p.Troubles().Cut(scenario.Inbound)})
+	t := p.Troubles()
+	p.links.Impair(transport.Conditions{Mute: t.Cut(scenario.Outbound), Deaf: t.Cut(scenario.Inbound), SessionsOnly: t.SparesPeers()})
 }

@@ -144,6 +144,7 @@ func TestFault(t *testing.T) {
 		{"backup-down", "what: kill, who: storage 2", late, complete, "node-down", complete},
 		{"control-killed", "what: kill, who: control 0", atOnce, complete, "control-down", complete},
 		{"control-paused", "what: pause, who: control 0", atOnce, complete, "control-down", complete},
+		{"control-cut-backhaul", "what: cut, who: control 0, from: backhaul", atOnce, complete, "", complete},
 		{"control-clock-ahead", "what: skew-clock, who: control 0, offset: 1000h", atOnce, complete, "clock", complete},
 		{"control-clock-behind", "what: skew-clock, who: control 1, offset: -5s", atOnce, complete, "clock", complete},
 		{"control-wiped", "what: wipe, who: control 1", atOnce, complete, "control-down", complete},

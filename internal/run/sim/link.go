@@ -11,6 +11,7 @@ import (
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/steady"
 	"example.com/levee/internal/world/attack"
+	"example.com/levee/internal/world/fault"
 	"example.com/levee/internal/world/scenario"
 )
 
@@ -155,5 +156,7 @@ func (s *Simulation) transit() time.Duration {
 }
 
 func (p *process) cutFrom(to *process) bool {
-	return p.faults.Troubles().Cut(scenario.Outbound) || to.faults.Troubles().Cut(scenario.Inbound)
+	peers := p.addr.Role == message.Control && to.addr.Role == message.Control
+	cut := func(t fault.Troubles, d scenario.Direction) bool { return t.Cut(d) && (!peers || !t.SparesPeers()) }
+	return cut(p.faults.Troubles(), scenario.Outbound) || cut(to.faults.Troubles(), scenario.Inbound)
 }

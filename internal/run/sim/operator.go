@@ -11,7 +11,6 @@ import (
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
-	"example.com/levee/internal/world/scenario"
 )
 
 const (
@@ -132,7 +131,7 @@ func (s *Simulation) act(subregion int, what, subject string, call func(*control
 		s.turn++
 		h := s.replica(s.Plan.ShardOf(subregion))
 		// The API refuses a change at a process that reaches no other.
-		if h == nil || h.faults.Troubles().Cut(scenario.Inbound) || h.faults.Troubles().Cut(scenario.Outbound) {
+		if h == nil || !h.faults.Troubles().SparesPeers() {
 			return
 		}
 		h.do(func() {

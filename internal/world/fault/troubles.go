@@ -32,6 +32,11 @@ func (t Troubles) Cut(d scenario.Direction) bool {
 	return t.block(scenario.ControlLinks, d) || t.block(scenario.BackupLinks, d)
 }
 
+// SparesPeers reports whether a control process keeps its links to the others, whatever Cut says of those to storage.
+func (t Troubles) SparesPeers() bool {
+	return !slices.ContainsFunc(t, func(f scenario.Fault) bool { return f.What == scenario.Cut && f.From != scenario.BackhaulLinks })
+}
+
 // RadioCut returns how a storage node is cut from the air.
 func (t Troubles) RadioCut() (cut radiosim.Cut) {
 	if t.block(scenario.RadioLink, scenario.Inbound) {

@@ -220,8 +220,8 @@ func (f Fault) checkOptions() error {
 		return errors.New("only cut takes from and direction")
 	case !slices.Contains([]Links{"", AllLinks, ControlLinks, BackupLinks, BackhaulLinks, RadioLink}, f.From):
 		return fmt.Errorf("unknown links %q: use all, control, backup, backhaul or radio", f.From)
-	case f.Who.Role == Control && f.From != "" && f.From != AllLinks:
-		return errors.New("a control process can only be cut from all")
+	case f.Who.Role == Control && f.From != "" && f.From != AllLinks && f.From != BackhaulLinks:
+		return errors.New("a control process can only be cut from all, or from the backhaul")
 	case !slices.Contains([]Direction{"", Both, Inbound, Outbound}, f.Direction):
 		return fmt.Errorf("unknown direction %q: use both, in or out", f.Direction)
 	case (f.CPU != 0 || f.Delay != 0) && f.What != Slow:
