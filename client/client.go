@@ -15,6 +15,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 	"unicode"
@@ -39,7 +40,8 @@ type Config struct {
 	Spread bool `json:"-"`
 	// Patience is how long a server may send nothing before the next is asked
 	// as well. The default is just over the servers' 400 ms wait for a storage node.
-	// Across a backhaul, one and a half times RoundTrip is added.
+	// Across a backhaul, one and a half times RoundTrip is added. A query waits only two
+	// fifths of it, beyond the quickest answer so far, for a server that answers no other.
 	Patience time.Duration `json:"-"`
 
 	source source
@@ -60,6 +62,8 @@ type Client struct {
 	patience  time.Duration
 	roundTrip atomic.Int64
 	turn      atomic.Uint64
+	// quickest has, for each kind of query, the least time in which an answer has begun.
+	quickest sync.Map
 }
 
 // ReadConfig reads the cluster.json that `levee up` keeps in dir. A client

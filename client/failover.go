@@ -31,6 +31,8 @@ type server struct {
 	// recheckAt is zero unless the server has failed. Others then go first, and
 	// from this time, in Unix nanoseconds, it may be asked whether it is well.
 	recheckAt atomic.Int64
+	// answers counts its answers to queries.
+	answers atomic.Uint64
 }
 
 func (s *server) shun() { s.recheckAt.Store(time.Now().Add(recheckEvery).UnixNano()) }
@@ -76,7 +78,8 @@ func (c *Client) order(subregions []int) []*server {
 
 // Reply is the whole body of a response that is not a problem.
 type Reply struct {
-	// Status is 200, or 409 for an answer that is not complete as required.
+	// Status is 200, or 409 for an answer that is not complete as required, or 503 for
+	// an unavailable one from a process that is cut off, if no other had a better one.
 	Status int
 	Header http.Header
 	Body   []byte
@@ -109,14 +112,17 @@ type request struct {
 
 // first returns the first whole reply of any of the servers.
 func (c *Client) first(ctx context.Context, servers []*server, patience time.Duration, req request) (*Reply, error) {
+	stallAfter, answers := c.stallAfter(req, patience), servers[0].answers.Load()
 	patience += c.RoundTrip() * 3 / 2
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	r := race{waiting: servers, outcomes: make(chan outcome, len(servers)), progress: newProgress()}
 	r.ask = func(s *server) (*Reply, error) { return c.attempt(ctx, s, req, r.progress) }
-	timer := time.NewTimer(patience)
+	r.askNext()
+	timer, stall := time.NewTimer(patience), time.NewTimer(stallAfter)
 	defer timer.Stop()
-	for r.askNext(); len(r.running) > 0; {
+	defer stall.Stop()
+	for len(r.running) > 0 {
 		select {
 		case o := <-r.outcomes:
 			if ctx.Err() != nil {
@@ -124,6 +130,10 @@ func (c *Client) first(ctx context.Context, servers []*server, patience time.Dur
 			}
 			if r.settle(o) {
 				return o.reply, o.err
+			}
+		case <-stall.C:
+			if r.progress.quiet() >= stallAfter && servers[0].answers.Load() == answers {
+				r.askNext()
 			}
 		case <-timer.C:
 			quiet := r.progress.quiet()
@@ -235,11 +245,15 @@ func (c *Client) send(ctx context.Context, base string, r request) (*http.Respon
 }
 
 func (c *Client) attempt(ctx context.Context, s *server, r request, p *progress) (*Reply, error) {
+	sent := time.Now()
 	resp, err := c.send(ctx, s.base, r)
 	if err != nil {
 		return nil, err
 	}
 	defer resp.Body.Close()
+	if resp.Header.Get(api.LabelHeader) != "" {
+		c.noteAnswer(s, r, time.Since(sent))
+	}
 	c.noteRoundTrip(resp.Header)
 
 	size := min(resp.ContentLength, 64<<20)
