@@ -14,7 +14,7 @@ import (
 )
 
 // maxReplicas bounds the control processes that every storage node serves.
-const maxReplicas = 8
+const maxReplicas = 16
 
 // Check says what is wrong with the Scenario, if anything. Load calls it.
 func (s *Scenario) Check() error {
