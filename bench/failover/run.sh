@@ -1,0 +1,63 @@
+#!/usr/bin/env bash
+# Strikes each control process of a running network in turn, under the queries of peak, and
+# prints the slowest wait by the Go client and through a proxy. Then it checks every answer.
+#
+#   bench/failover/run.sh LEVEE [nginx|haproxy] [PORT]
+#
+# The proxy runs the recipe in docs/proxies.md. PORT and the next two must be free. It needs jq.
+set -euo pipefail
+levee=$(realpath "$1") proxy=${2:-nginx} port=${3:-17070}
+docs=$(dirname "$(realpath "$0")")/../../docs
+work=$(mktemp -d) && dir=$work/data
+trap 'kill $(jobs -p); wait; [ -n "${KEEP:-}" ] || rm -r "$work"' EXIT
+
+# Peak's own faults are left out: a starved storage node makes queries wait too.
+"$levee" up peak --subregions "${SUBREGIONS:-40}" --set 'faults=[]' --set 'queries.bursts=[]' --set 'hints=[]' \
+	--dir "$dir" --listen "127.0.0.1:$((port + 1))" --record >"$work/up.log" 2>&1 &
+until "$levee" status --dir "$dir" >/dev/null 2>&1; do kill -0 $! && sleep 1; done
+
+read -r first second < <(jq -r '.control | map(ltrimstr("http://")) | join(" ")' "$dir/cluster.json")
+recipe=$(sed -n "/^\`\`\`$proxy/,/^\`\`\`\$/p" "$docs/proxies.md" |
+	sed "/^\`/d; s/127.0.0.1:7070/$first/; s/127.0.0.1:7071/$second/; s/:8080/:$port/")
+if [ "$proxy" = nginx ]; then
+	chmod o+x "$work" # for the workers' temporary files
+	echo "daemon off; pid $work/pid; events { worker_connections 4096; }
+		http { access_log off; proxy_temp_path $work/spool; $recipe }" >"$work/proxy.conf"
+	nginx -e "$work/proxy.log" -c "$work/proxy.conf" &
+else
+	echo "$recipe" >"$work/proxy.conf"
+	haproxy -db -f "$work/proxy.conf" >"$work/proxy.log" 2>&1 &
+fi
+LEVEE_TOKEN=$(jq -r .viewer_token "$dir/cluster.json") && export LEVEE_TOKEN
+sleep 25
+
+# phase NAME [FAULT REPAIR] sends both loads for 12 s. The fault lasts from the 2nd second to the 6th.
+phase() {
+	local load=("$levee" load --dir "$dir" --for 12s --seed "$RANDOM" --set streams=4 --json)
+	"${load[@]}" >"$work/client" &
+	local direct=$!
+	"${load[@]}" --server "http://127.0.0.1:$port" >"$work/$proxy" &
+	if [ $# -gt 1 ]; then
+		sleep 2 && eval "'$levee' fault $2 --dir '$dir'" >/dev/null
+		sleep 4 && eval "'$levee' fault $3 --dir '$dir'" >/dev/null
+	fi
+	wait "$direct" $!
+	for way in client "$proxy"; do
+		jq -c --arg phase "$1" --arg way "$way" \
+			'{$phase, $way, answers, wait: (.query_wait | {p50_ms, p99_ms, worst_ms, never}), unavailable: (.labels.unavailable // 0), last_error}' "$work/$way"
+	done
+}
+
+# Control 0 leads every node once control 1 has been struck.
+phase usual
+for fault in ${FAULTS:-kill pause cut backhaul}; do
+	for n in 1 0; do
+		case $fault in
+		kill) phase "kill $n" "kill control $n" "restart control $n" ;;
+		pause) phase "pause $n" "pause control $n" "resume control $n" ;;
+		cut) phase "cut $n" "cut control $n" "heal control $n" ;;
+		backhaul) phase "backhaul $n" "cut control $n --from backhaul" "heal control $n" ;;
+		esac
+	done
+done
+"$levee" check "$dir"
