@@ -33,6 +33,7 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Answer"}
         "409": {$ref: "#/components/responses/Answer"}
+        "503": {$ref: "#/components/responses/StrandedAnswer"}
         default: {$ref: "#/components/responses/Problem"}
   /v1/readings/stream:
     get:
@@ -80,6 +81,7 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Overview"}
         "409": {$ref: "#/components/responses/Overview"}
+        "503": {$ref: "#/components/responses/StrandedOverview"}
         default: {$ref: "#/components/responses/Problem"}
   /v1/series:
     get:
@@ -105,6 +107,7 @@ paths:
             Levee-Degraded: {$ref: "#/components/headers/Degraded"}
             Levee-Round-Trip: {$ref: "#/components/headers/RoundTrip"}
           content: {application/json: {schema: {$ref: "#/components/schemas/Series"}}}
+        "503": {$ref: "#/components/responses/StrandedSeries"}
         default: {$ref: "#/components/responses/Problem"}
   /v1/proof:
     get:
@@ -127,6 +130,7 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Proof"}
         "409": {$ref: "#/components/responses/Proof"}
+        "503": {$ref: "#/components/responses/StrandedProof"}
         default: {$ref: "#/components/responses/Problem"}
   /v1/evidence:
     get:
@@ -441,7 +445,7 @@ components:
       description: The longest round trip to a storage node in milliseconds, if that is across a backhaul. Every answer takes about so long.
       schema: {type: integer}
     Degraded:
-      description: The answer is unavailable, and this process cannot vouch for most of its subregions. Another replica may do better.
+      description: The answer is unavailable, and this process is cut off or cannot vouch for most of its subregions. Another replica may do better.
       schema: {type: boolean}
   requestBodies:
     AlarmNote:
@@ -499,6 +503,39 @@ components:
         Levee-Degraded: {$ref: "#/components/headers/Degraded"}
         Levee-Round-Trip: {$ref: "#/components/headers/RoundTrip"}
       content: {application/json: {schema: {$ref: "#/components/schemas/Proof"}}}
+    StrandedAnswer:
+      description: &stranded >-
+        Ask another process. If `Levee-Label` is set, this one reaches no replica and no storage node, and the body is its
+        `unavailable` answer, which stands if no other process has a better one. Otherwise the body is a problem.
+      headers: &strandedHeaders
+        Retry-After: {schema: {type: integer}}
+        Levee-Label: {schema: {$ref: "#/components/schemas/Label"}}
+        Levee-Watermark: {schema: {$ref: "#/components/schemas/Time"}}
+        Levee-Degraded: {$ref: "#/components/headers/Degraded"}
+        Levee-Round-Trip: {$ref: "#/components/headers/RoundTrip"}
+      content:
+        application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}
+        application/json: {schema: {$ref: "#/components/schemas/Answer"}}
+        text/csv: {schema: {type: string}}
+        application/vnd.apache.arrow.stream: {schema: {type: string, format: binary}}
+    StrandedOverview:
+      description: *stranded
+      headers: *strandedHeaders
+      content:
+        application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}
+        application/json: {schema: {$ref: "#/components/schemas/Overview"}}
+    StrandedSeries:
+      description: *stranded
+      headers: *strandedHeaders
+      content:
+        application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}
+        application/json: {schema: {$ref: "#/components/schemas/Series"}}
+    StrandedProof:
+      description: *stranded
+      headers: *strandedHeaders
+      content:
+        application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}
+        application/json: {schema: {$ref: "#/components/schemas/Proof"}}
     Action:
       description: The action is on two disks.
       content: {application/json: {schema: {$ref: "#/components/schemas/Action"}}}

@@ -14,7 +14,7 @@ const (
 // UnsureHeader lists the subregions that were unavailable as a backup began.
 const UnsureHeader = "Levee-Unsure"
 
-// DegradedHeader marks an unavailable answer from a control process that cannot
+// DegradedHeader marks an unavailable answer from a control process that is cut off or cannot
 // vouch for most of its subregions, and any reply from one whose clock is wrong.
 // The fault may be its own, so another replica may have a better answer.
 const DegradedHeader = "Levee-Degraded"

@@ -71,6 +71,14 @@ func serversFail(p page, r running) {
 	p.see("#alarms", "Misbehaviour in subregion 1")
 	p.see("#verdict .badge", "complete")
 
+	// The last process gives its answer with 503, and there is no better one.
+	r.fault("cut control 1")
+	p.visit("?kind=pressure&above=80&subregions=9&last=1m")
+	p.see("#verdict", "unavailable", "subregion 9")
+	p.visit("?kind=pressure&above=80&subregions=8&last=5m&live=on")
+	r.fault("heal control 1")
+	p.see("#verdict .badge", "complete")
+
 	r.fault("pause control 1")
 	p.see("#lost", "No contact with the control center")
 	for _, signal := range []string{"#danger", "#trust", "#freshness"} {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"iter"
 	"math"
+	"net/http"
 	"slices"
 
 	"example.com/levee/api"
@@ -99,7 +100,8 @@ func (j *judge) open(x *loadgen.Exchange) *asked {
 	if !j.envelope(a) {
 		return nil
 	}
-	if h := x.Headers; h != nil && (h.Label != string(x.Answer.Label) || h.Watermark != x.Answer.Watermark.String()) {
+	if h := x.Headers; h != nil && (h.Label != string(x.Answer.Label) || h.Watermark != x.Answer.Watermark.String() ||
+		h.Status == http.StatusServiceUnavailable && x.Answer.Label != api.Unavailable) {
 		j.breach(oneLabel, a.received, "the headers say %+v, but the body is %s: %v", *h, x.Answer.Label, a)
 	}
 	own := j.history.owns(&x.Query)

@@ -49,6 +49,9 @@ var plants = []struct {
 	{"a row at the window's open end left out", allowed, func(w *world) { w.completed(); w.add(store(20, w.Answer.From, 81, 1)...) }},
 	{"a better label than a part's", oneLabel, func(w *world) { w.Answer.Label = api.Complete }},
 	{"an unknown label", oneLabel, func(w *world) { w.label("fine") }},
+	{"status 503 with an available answer", oneLabel, func(w *world) {
+		w.Headers = &loadgen.Headers{Label: string(w.Answer.Label), Watermark: w.Answer.Watermark.String(), Status: 503}
+	}},
 	{"a header that differs", oneLabel, func(w *world) {
 		w.Headers = &loadgen.Headers{Label: "complete", Watermark: w.Answer.Watermark.String()}
 	}},

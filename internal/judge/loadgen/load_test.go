@@ -119,7 +119,7 @@ func replay(data []byte) (entries []Entry, err error) {
 var sample = []Entry{
 	{Exchange: &Exchange{
 		Query: Query{Varied, api.Query{Kind: "pressure", Above: new(0.0), Subregions: api.Span(0, 1), Last: time.Minute}},
-		Due:   1, Sent: 2, Received: 3, Headers: &Headers{"suspect", "then"},
+		Due:   1, Sent: 2, Received: 3, Headers: &Headers{"suspect", "then", 200},
 		Answer: &api.Answer{
 			Label: api.Suspect, Subregions: []api.Part{{Label: api.Suspect}}, Readings: []api.Reading{{Time: 5, Value: 83.4}},
 			Gaps: []api.Gap{{Band: &api.Band{nil, new(0.0)}}}, Pending: []api.Pending{{Band: api.Band{new(0.0), nil}}},

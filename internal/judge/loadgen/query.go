@@ -39,8 +39,11 @@ type Exchange struct {
 	Label *api.Labeling
 }
 
-// Headers are an answer's Levee-Label and Levee-Watermark.
-type Headers struct{ Label, Watermark string }
+// Headers are an answer's Levee-Label and Levee-Watermark, and its status.
+type Headers struct {
+	Label, Watermark string
+	Status           int
+}
 
 // Observation is what one control process showed an operator.
 type Observation struct {

@@ -170,7 +170,7 @@ func ask(ctx context.Context, c *client.Client, x *Exchange) {
 		x.Error = err.Error()
 		return
 	}
-	x.Answer, x.Headers = answer, &Headers{reply.Header.Get(api.LabelHeader), reply.Header.Get(api.WatermarkHeader)}
+	x.Answer, x.Headers = answer, &Headers{reply.Header.Get(api.LabelHeader), reply.Header.Get(api.WatermarkHeader), reply.Status}
 }
 
 func (r *runner) finish(x *Exchange, out chan<- Entry) {

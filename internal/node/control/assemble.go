@@ -28,9 +28,10 @@ func (n *Node) assemble(detector *detect.Detector, rules *danger.Book) {
 	n.assembleRevisions(signer)
 	segments := n.assembleHistory(signer, random)
 	n.startup = startup{plan: plan, log: n.Log, clock: &n.clock, layout: &n.layout, probes: &n.probes, assessor: &n.assessor}
+	n.stranding = stranding{clock: &n.clock, layout: &n.layout, peers: &n.peers, startup: &n.startup}
 
 	n.links = links{plan: plan, out: n.Out, clock: &n.clock, layout: &n.layout, catalog: segments, probes: &n.probes, inquiries: &n.inquiries,
-		intake: &n.intake, follower: &n.follower, assessor: &n.assessor,
+		intake: &n.intake, follower: &n.follower, assessor: &n.assessor, stranding: &n.stranding,
 		deadline: deadline{length: plan.Deadline, grace: n.Grace}}
 	n.probes = prober{out: n.Out, log: n.Log, clock: &n.clock, deadline: &n.links.deadline, nodes: n.layout.nodes, pace: pacer{swamped: n.Swamped}}
 	n.follower = follower{out: n.Out, clock: &n.clock, deadline: &n.links.deadline}

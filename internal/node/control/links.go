@@ -23,6 +23,7 @@ type links struct {
 	intake    *intake
 	follower  *follower
 	assessor  *assessor
+	stranding *stranding
 
 	deadline deadline
 	// served is room for the asks that a reply serves.
@@ -156,6 +157,7 @@ func (l *links) markDown(node *storageNode) {
 		return
 	}
 	l.probes.giveUp(node)
+	l.stranding.gaveUp()
 	node.faltered = true
 	for _, h := range node.holders {
 		l.assessor.settle(h.sub)

@@ -58,10 +58,11 @@ type Node struct {
 	ledger *ledger.Ledger
 	layout layout
 
-	mu       sync.Mutex
-	clock    timekeeping
-	schedule schedule
-	startup  startup
+	mu        sync.Mutex
+	clock     timekeeping
+	schedule  schedule
+	startup   startup
+	stranding stranding
 
 	// Reading the logs.
 	peers    peers

@@ -20,8 +20,9 @@ import (
 // by union, so two leaders at once, or a change of leader, cost only bytes.
 const (
 	tellEvery = 50 * time.Millisecond
-	// A peer that has been silent for silentAfter leads nothing.
-	silentAfter = 3*tellEvery + tellEvery/2
+	// A peer that has been silent for silentAfter leads nothing. Clients leave a silent process a
+	// little later, and must find that its replica has taken over.
+	silentAfter = 2*tellEvery + tellEvery/2
 	// If every process took on a node that is late, their probes, batches and fetches would keep
 	// a narrow link full, and the node late. So only the first few of its shard contend for it. The
 	// others stand by: each sends it only a probe every standbyEvery, until one is answered in time.
@@ -53,6 +54,8 @@ type peers struct {
 	all    []*peer
 	me     peer
 	tellAt steady.Time
+	// No peer counts as silent before listenUntil.
+	listenUntil steady.Time
 }
 
 func newPeer(plan *roster.Plan, index int) *peer {
@@ -137,7 +140,13 @@ func (ps *peers) due() steady.Time {
 	if len(ps.all) == 0 {
 		return steady.Never
 	}
-	return ps.tellAt
+	due := ps.tellAt
+	for _, p := range ps.all {
+		if len(p.said.Nodes) > 0 {
+			due = min(due, max(p.heardAt.Add(silentAfter), ps.listenUntil))
+		}
+	}
+	return due
 }
 
 func (ps *peers) tick() {
@@ -145,8 +154,22 @@ func (ps *peers) tick() {
 	if now < ps.due() {
 		return
 	}
-	heldUp := now.Sub(ps.tellAt) > tellEvery // their words may then be waiting to be read
-	ps.tellAt = now.Add(tellEvery)
+	if now.Sub(ps.tellAt) > tellEvery {
+		ps.listenUntil = now.Add(tellEvery / 2) // it was held up, so their words may be waiting to be read
+	}
+	for _, p := range ps.all {
+		if now.Sub(p.heardAt) >= silentAfter && now >= ps.listenUntil {
+			ps.hear(p, message.Leading{})
+		}
+	}
+	if now >= ps.tellAt {
+		ps.tellAt = now.Add(tellEvery)
+		ps.announce()
+	}
+}
+
+// announce tells the peers which nodes are answering this process.
+func (ps *peers) announce() {
 	said := message.Leading{Ready: ps.startup.ready.Load(), Nodes: make([]byte, (ps.me.owned.Len()+7)/8)}
 	for _, node := range ps.layout.nodes {
 		timely := node.leader == nil && node.answering && !node.down && !ps.probes.doubts(node)
@@ -161,8 +184,5 @@ func (ps *peers) tick() {
 	ps.hear(&ps.me, said)
 	for _, p := range ps.all {
 		ps.out.Send(p.addr, &message.Message{Leading: &said})
-		if now.Sub(p.heardAt) >= silentAfter && !heldUp {
-			ps.hear(p, message.Leading{})
-		}
 	}
 }

@@ -26,6 +26,9 @@ func (n *Node) Receive(now roster.Time, from message.Addr, m *message.Message) {
 	if p != nil {
 		p.heardAt = n.clock.Steady()
 	}
+	if node != nil {
+		n.stranding.heardNode()
+	}
 	current := n.screen(from, m)
 	switch {
 	case about.Role == message.Control:

@@ -70,6 +70,7 @@ func (n *Node) Tick(now roster.Time) {
 	n.office.confirm()
 	n.follower.renewTurns()
 	n.startup.watchIsolation()
+	n.stranding.review()
 	if n.Ready() {
 		n.sealer.work(n.layout.ownedSubregions(), n.expirer.agreement.time)
 	} else {

@@ -39,6 +39,7 @@ var shardAnswer = shardCall[shardQuery, *api.Answer]{"answer", func(s *Server, c
 	if err != nil {
 		return nil, err
 	}
+	c.header().Set(api.LabelHeader, string(a.Label))
 	s.markDegraded(c, a)
 	return a, nil
 }}

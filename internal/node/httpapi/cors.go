@@ -1,6 +1,10 @@
 package httpapi
 
-import "net/http"
+import (
+	"net/http"
+
+	"example.com/levee/api"
+)
 
 // allowOtherOrigins lets a page from another server call this one, as the console does once
 // its own server has failed. That gives a stranger's page nothing: only a token opens the API,
@@ -13,6 +17,7 @@ func allowOtherOrigins(w http.ResponseWriter, r *http.Request) (answered bool) {
 	h := w.Header()
 	h.Set("Access-Control-Allow-Origin", "*")
 	if r.Method != http.MethodOptions {
+		h.Set("Access-Control-Expose-Headers", api.LabelHeader)
 		return false
 	}
 	h.Set("Access-Control-Allow-Headers", "Authorization, Content-Type")

@@ -49,9 +49,22 @@ func (s *Server) markDegraded(c *call, a *api.Answer) {
 	}
 }
 
+// statusOf returns the status of an answer that has been through markDegraded. A
+// proxy reads nothing else, and asks another replica on 503.
+func (s *Server) statusOf(c *call) int {
+	if c.header().Get(api.DegradedHeader) == "" || !s.Node.Stranded() {
+		return http.StatusOK
+	}
+	c.header().Set("Retry-After", "1")
+	return http.StatusServiceUnavailable
+}
+
 func (s *Server) degraded(a *api.Answer) bool {
 	if a.Label != api.Unavailable {
 		return false
+	}
+	if s.Node.Stranded() {
+		return true
 	}
 	h := &s.health
 	h.mu.Lock()

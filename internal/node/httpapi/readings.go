@@ -70,9 +70,9 @@ func (s *Server) announce(c *call, q *asked, a *api.Answer) (status int) {
 	s.markDegraded(c, a)
 	markRoundTrip(c, s.roundTrip())
 	if q.RequireComplete && a.Label != api.Complete {
-		return http.StatusConflict
+		return http.StatusConflict // even if stranded: clients tell by this alone that their requirement failed
 	}
-	return http.StatusOK
+	return s.statusOf(c)
 }
 
 // takeFormat removes the parameter of that name. Without one, a client that accepts Arrow first gets it.

@@ -55,7 +55,7 @@ export async function send(path, init, from = server) {
   const headers = { Authorization: `Bearer ${token()}`, ...init.headers };
   const response = await fetch(from ? `${from}/${path}` : path, { ...init, cache: 'no-store', headers }).catch(() => null);
   if (!response) throw new Problem(0, 'The server did not answer.');
-  if (response.ok) return response;
+  if (response.ok || (response.status === 503 && response.headers.has('Levee-Label'))) return response;
   throw new Problem(response.status, reworded((await response.json().catch(() => null))?.detail ?? unexplained(response.status)));
 }
 
@@ -85,12 +85,17 @@ export async function request(path, timeout, init = {}, received = () => {}, fro
   const end = AbortSignal.any([AbortSignal.timeout(timeout), init.signal ?? []].flat());
   for (;;) {
     const signal = from === undefined ? AbortSignal.any([end, untilMoved()]) : end;
+    const moves = async () => {
+      if (from === undefined) await Promise.race([aborted(signal), new Promise((resolve) => setTimeout(resolve, moveWithin))]);
+      return signal.aborted && !end.aborted;
+    };
     try {
-      return await bodyOf(await send(path, { ...init, signal }, from), received);
+      const response = await send(path, { ...init, signal }, from);
+      const body = await bodyOf(response, received);
+      // A process that is cut off gives its answer with 503. That stands unless the page finds a better process.
+      if (response.ok || !(await moves())) return body;
     } catch (error) {
-      if (from !== undefined || (error instanceof Problem && error.final)) throw error;
-      await Promise.race([aborted(signal), new Promise((resolve) => setTimeout(resolve, moveWithin))]);
-      if (end.aborted || !signal.aborted) throw error;
+      if ((error instanceof Problem && error.final) || !(await moves())) throw error;
     }
   }
 }

@@ -1,0 +1,63 @@
+package control
+
+import (
+	"slices"
+	"sync/atomic"
+
+	"example.com/levee/internal/proto/steady"
+)
+
+// stranding knows whether the process reaches no replica and no storage node. It must know
+// by the time that it gives up the first node, long before most are down: the queries that
+// this releases are unavailable here, and would not be at another replica.
+//
+// It decides no label, only whether a client is sent elsewhere.
+type stranding struct {
+	clock   *timekeeping
+	layout  *layout
+	peers   *peers
+	startup *startup
+
+	// heardAt is when anything last came from a storage node, by any way.
+	heardAt steady.Time
+	// deaf is set if a node has been given up since, while others that were asked were silent too.
+	deaf bool
+	// foundAt is when the process was last found to be stranded.
+	foundAt steady.Time
+	// stranded lasts until it has caught up again. It is read without the lock.
+	stranded atomic.Bool
+}
+
+func (st *stranding) heardNode() { st.heardAt, st.deaf = st.clock.Steady(), false }
+
+// gaveUp takes the news that a node is down.
+func (st *stranding) gaveUp() {
+	unanswered := func(node *storageNode) bool {
+		return !node.down && node.probing.sentAt >= st.heardAt && node.probing.Awaited() > 0
+	}
+	// This is a guess, so it is made only where there is a replica to turn to.
+	st.deaf = st.deaf || st.clock.Steady().Sub(st.heardAt) >= silentAfter &&
+		slices.ContainsFunc(st.layout.nodes, unanswered) && slices.ContainsFunc(st.peers.all, st.isReplica)
+	st.review()
+}
+
+func (st *stranding) isReplica(p *peer) bool { return p.owned == st.layout.owned }
+
+// review must also be called once a beat.
+func (st *stranding) review() {
+	now := st.clock.Steady()
+	speaks := func(p *peer) bool { return st.isReplica(p) && now.Sub(p.heardAt) < silentAfter }
+	answers := func(node *storageNode) bool { return len(node.holders) > 0 && !node.down }
+	if (st.deaf || !slices.ContainsFunc(st.layout.nodes, answers)) && !slices.ContainsFunc(st.peers.all, speaks) {
+		st.foundAt = now
+		st.stranded.Store(true)
+		return
+	}
+	// A node that is down is probed again within a heartbeat.
+	if since := now.Sub(st.foundAt); since > stragglerWait || since > 2*heartbeat && !st.startup.rejoining.Load() {
+		st.stranded.Store(false)
+	}
+}
+
+// Stranded reports whether the process reaches no replica and no storage node, or has yet to catch up after that.
+func (n *Node) Stranded() bool { return n.stranding.stranded.Load() }

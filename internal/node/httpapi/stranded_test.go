@@ -1,0 +1,47 @@
+package httpapi
+
+import (
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+
+	"github.com/getkin/kin-openapi/openapi3filter"
+	"github.com/getkin/kin-openapi/routers/legacy"
+
+	"example.com/levee/api"
+	"example.com/levee/client"
+)
+
+func TestAStrandedReplicaGivesItsAnswerWith503(t *testing.T) {
+	t.Parallel()
+	w, router := newWorld(t, settled), must(legacy.NewRouter(specification(t)))
+	w.cut[0].Store(true)
+	w.eventually("control 0 knows it", w.controls[0].Stranded)
+	q := alarming(0, 0)
+	params := "?" + q.Values().Encode()
+	for _, path := range []string{"/v1/readings" + params, "/v1/overview" + params, "/v1/proof" + params, "/v1/series?kind=pressure&subregions=0&last=1m"} {
+		resp, body := w.request("GET", path, viewerToken, "")
+		var a struct{ Label api.Label }
+		if err := client.Decode([]byte(body), &a); err != nil || a.Label != api.Unavailable || resp.StatusCode != http.StatusServiceUnavailable ||
+			resp.Header.Get(api.LabelHeader) != string(a.Label) || resp.Header.Get("Retry-After") == "" {
+			t.Errorf("%s: %s %v %.200s", path, resp.Status, resp.Header, body)
+		}
+		in := &openapi3filter.RequestValidationInput{Request: httptest.NewRequestWithContext(t.Context(), "GET", path, http.NoBody)}
+		in.Route, _, _ = router.FindRoute(in.Request)
+		out := &openapi3filter.ResponseValidationInput{RequestValidationInput: in, Status: resp.StatusCode, Header: resp.Header}
+		if err := openapi3filter.ValidateResponse(t.Context(), out.SetBodyBytes([]byte(body))); err != nil {
+			t.Errorf("%s: %.600v", path, err)
+		}
+	}
+	if a := must(w.client(0, 1).Query(t.Context(), q)); a.Label != api.Complete {
+		t.Errorf("with a replica: %+v", a.Subregions)
+	}
+	if a := must(w.client(0).Query(t.Context(), q)); a.Label != api.Unavailable || len(a.Readings) == 0 {
+		t.Errorf("alone: %+v", a)
+	}
+	q.RequireComplete = true
+	if _, err := w.client(0).Query(t.Context(), q); !errors.Is(err, client.ErrNotComplete) {
+		t.Errorf("a query that requires complete gives %v", err)
+	}
+}
