@@ -90,6 +90,15 @@ func (c *Checker) Observe(o loadgen.Observation) {
 // since answers reflect it at once.
 func (c *Checker) Action(a api.Action) { c.history.act(a) }
 
+// Taken is Action for a caller that will also tell when the action is Confirmed.
+func (c *Checker) Taken(a api.Action) {
+	c.Action(a)
+	c.history.confirm(a, forever)
+}
+
+// Confirmed tells when an action's operator heard that it was on two disks.
+func (c *Checker) Confirmed(a api.Action, at api.Time) { c.history.confirm(a, at) }
+
 // Tolerated reports whether the faults since a moment stay within what the
 // promises allow, so that no reading of the subregion taken then may be lost.
 func (c *Checker) Tolerated(subregion int, since api.Time) bool {

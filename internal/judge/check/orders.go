@@ -11,6 +11,8 @@ import (
 type orders struct {
 	retired, enrolled []api.Time
 	revoked           api.Time
+	// confirmed has, for each enrolment that the checker saw taken, when its operator was told that it was safe.
+	confirmed map[api.Time]api.Time
 }
 
 func (h *history) act(a api.Action) {
@@ -43,7 +45,7 @@ func (h *history) excused(s *sensor, t api.Time, subregion int, flight interval)
 	}
 	// The replica that answers may or may not know of an enrolment that was stranded or lost.
 	spread := slices.DeleteFunc(slices.Clone(s.orders.enrolled), func(given api.Time) bool {
-		return h.stranded(subregion, given, flight) || h.lostUnconfirmed(subregion, given, flight)
+		return h.stranded(subregion, given, flight) || h.lostUnconfirmed(subregion, given, flight) || h.diedUnconfirmed(s, given, flight)
 	})
 	return h.retiredAt(s, t, s.orders.enrolled, flight) || h.retiredAt(s, t, spread, flight)
 }
@@ -90,6 +92,28 @@ func (h *history) lostUnconfirmed(subregion int, given api.Time, flight interval
 		}
 		return true
 	})
+}
+
+// diedUnconfirmed reports whether an enrolment was still unconfirmed when a query was sent,
+// and a control process was stopped within a second of taking it.
+func (h *history) diedUnconfirmed(s *sensor, given api.Time, flight interval) bool {
+	confirmed, seen := s.orders.confirmed[given]
+	return seen && confirmed > flight.from && slices.ContainsFunc(h.controls, func(f *fault) bool {
+		return f.stops() && f.from >= given && f.from <= given+second && f.from <= flight.to
+	})
+}
+
+// confirm notes when an action was confirmed. Until then that is forever.
+func (h *history) confirm(a api.Action, at api.Time) {
+	if role, id := message.Name(a.Subject).Split(); role == message.Sensor && a.What == api.VerbEnroll {
+		o := &h.sensor(id).orders
+		if o.confirmed == nil {
+			o.confirmed = map[api.Time]api.Time{}
+		}
+		if known, seen := o.confirmed[a.At]; !seen || at < known {
+			o.confirmed[a.At] = at
+		}
+	}
 }
 
 func (h *history) revokedBy(s *sensor, t api.Time) bool {

@@ -485,3 +485,28 @@ func TestAReadingAfterAStrandedEnrolmentLeavesTheExcuseBeforeIt(t *testing.T) {
 		t.Error(r.Details())
 	}
 }
+
+func TestAnEnrolmentCountsUnlessItsProcessDiedBeforeConfirmingIt(t *testing.T) {
+	enrolment := api.Action{At: timeOf(unheard) - 3*second, What: "enroll", Subject: "sensor 14"}
+	for _, c := range []struct {
+		name             string
+		dies             api.Time
+		confirmed, binds bool
+	}{
+		{"it died at once", enrolment.At + 100, false, false},
+		{"it had confirmed", enrolment.At + 100, true, true},
+		{"it died later", enrolment.At + 2*second, false, true},
+	} {
+		w := newWorld()
+		w.excuse(start - minute)
+		w.fault(truth.PowerLoss, "control 1", 0, c.dies)
+		checker := w.checker(Options{})
+		if checker.Taken(enrolment); c.confirmed {
+			checker.Confirmed(enrolment, enrolment.At+50)
+		}
+		checker.Exchange(&w.Exchange)
+		if r := checker.Result(); (r.Broken[slotsAccounted] > 0) != c.binds {
+			t.Errorf("%s: %s", c.name, r.Details())
+		}
+	}
+}

@@ -138,12 +138,13 @@ func (s *Simulation) act(subregion int, what, subject string, call func(*control
 			a := api.Action{At: h.time().Stamp(), What: what, Subject: subject, By: operatorName}
 			err := call(h, a, func() {
 				settled = true
+				s.checker.Confirmed(a, s.now.Stamp())
 				if s.options.Confirmed != nil {
 					s.options.Confirmed(subregion, a)
 				}
 			})
 			if err == nil {
-				s.checker.Action(a)
+				s.checker.Taken(a)
 			} else if !errors.Is(err, control.ErrNoTime) {
 				settled = true
 			}
