@@ -118,6 +118,14 @@ func (n *Node) MayAnswer(wall roster.Time) bool {
 	return !n.clock.Jumped() && n.Isolated() && n.Plan.Shards() == 1
 }
 
+// Unchecked returns the wall clock's reading if other shards must check it for this process, and otherwise 0.
+func (n *Node) Unchecked(wall roster.Time) roster.Time {
+	if n.Isolated() {
+		return wall
+	}
+	return 0
+}
+
 // ClockTrouble puts what Clock returns into words. It is empty for a clock that is in step.
 func (n *Node) ClockTrouble(v clock.Verdict, by time.Duration) string {
 	switch v {

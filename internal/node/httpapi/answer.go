@@ -7,6 +7,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/control"
+	"example.com/levee/internal/node/control/clock"
 	"example.com/levee/internal/node/excerpt"
 	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/proto/roster"
@@ -21,7 +22,7 @@ type shardQuery struct {
 
 // checkOwned refuses a query that another process should not have sent here.
 func (s *Server) checkOwned(q *query.Query) error {
-	if len(q.Subregions) == 0 || q.Kind >= roster.Kinds || q.From < 0 || q.From >= q.To || q.Watermark > s.Now() {
+	if len(q.Subregions) == 0 || q.Kind >= roster.Kinds || q.From < 0 || q.From >= q.To || q.DatedWrongly(s.Now(), clock.Tolerance) {
 		return problem(http.StatusUnprocessableEntity, "control %d cannot answer for this window and watermark; do the clocks agree?", s.Index)
 	}
 	return s.owns(q.Subregions...)
@@ -59,7 +60,7 @@ func (s *Server) answerSharing(c *call, q query.Query, shared *excerpt.List) (*a
 	if err != nil {
 		return nil, err
 	}
-	q.Watermark = s.watermarkFor(c, &q)
+	s.date(c, &q)
 	if s.ownsAll(q.Subregions) {
 		return s.gather(c, q, shared, maxEntries)
 	}

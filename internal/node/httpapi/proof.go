@@ -74,7 +74,7 @@ func (s *Server) proof(c *call) error {
 	if err := s.reserveProof(c, &q.resolved); err != nil {
 		return err
 	}
-	q.resolved.Watermark = s.watermarkFor(c, &q.resolved)
+	s.date(c, &q.resolved)
 	statement := proof.Attestation{
 		Query: q.Values().Encode(), Answer: *emptyAnswer(&q.resolved), Control: s.Index, Network: s.Plan.Config,
 	}

@@ -89,7 +89,7 @@ func (s *Server) seriesOf(c *call, asked api.SeriesQuery) (*api.Series, error) {
 		return nil, err
 	}
 	q := query.SeriesOf(s.Plan, resolved)
-	q.Watermark = s.watermarkFor(c, &q.Query)
+	s.date(c, &q.Query)
 	if err := q.Divide(s.Plan, asked.Step); err != nil {
 		return nil, badRequest(err)
 	}

@@ -18,6 +18,12 @@ var shardWatermark = shardCall[query.Query, roster.Time]{"watermark", func(s *Se
 	return s.Node.WatermarkFor(s.Now(), &q), nil
 }}
 
+// date readies a query for its shards.
+func (s *Server) date(c *call, q *query.Query) {
+	q.Watermark = s.watermarkFor(c, q)
+	q.Unchecked = s.Node.Unchecked(s.Now())
+}
+
 // watermarkFor returns the one watermark that suits all of a query's shards. A
 // shard that does not say leaves it where the query has it.
 func (s *Server) watermarkFor(c *call, q *query.Query) roster.Time {

@@ -9,6 +9,7 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/judge/loadgen"
 	"example.com/levee/internal/node/control"
+	"example.com/levee/internal/node/control/clock"
 	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/proto/roster"
 )
@@ -126,7 +127,7 @@ func (s *Simulation) askAt(entry *controlHost, q loadgen.Query, done func(*loadg
 	for _, share := range query.Split(s.Plan, x.whole.Subregions) {
 		x.requests = append(x.requests, &request{exchange: x, ShardSplit: share})
 	}
-	x.whole.Watermark = x.watermark(now)
+	x.whole.Watermark, x.whole.Unchecked = x.watermark(now), entry.control.Unchecked(now)
 	x.unanswered = len(x.requests)
 	for _, r := range x.requests {
 		r.send()
@@ -166,7 +167,7 @@ func (s *Simulation) entry() *controlHost {
 // send gives the request to a replica. If that one dies first, it is sent again.
 func (r *request) send() {
 	h := r.exchange.sim.replicaFor(r.exchange.entry, r.Shard)
-	if h == nil || r.exchange.whole.Watermark > h.time() { // no process vouches for its own future
+	if h == nil || r.exchange.whole.DatedWrongly(h.time(), clock.Tolerance) {
 		r.exchange.answered()
 		return
 	}

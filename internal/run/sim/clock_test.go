@@ -25,3 +25,21 @@ func TestATimeServerThatAllServersShareShiftsNoAnswer(t *testing.T) {
 		})
 	}
 }
+
+// The one replica of shard 0 hears no storage node, so only the other shard can find that its clock creeps.
+func TestAClockThatCreepsOutOfStoragesReachDatesNoOtherShardsParts(t *testing.T) {
+	t.Parallel()
+	settings := "deployment: {shard_size: 2, replicas: 1}\nfaults:\n  - {what: cut, who: control 0, at: 50s, for: 1m}"
+	for step := 1; step <= 20; step++ {
+		settings += fmt.Sprintf("\n  - {what: skew-clock, who: control 0, offset: -%dms, at: %ds}", 400*step, 60+step)
+	}
+	s := tell(t, settings)
+	s.runUntil(85 * time.Second)
+	labels := map[api.Label]int{}
+	for range 4 { // the processes take turns
+		labels[s.ask(s.Elapsed()+time.Second, 3).Label]++
+	}
+	if labels[api.Unavailable] == 0 || labels[api.Unavailable] == 4 {
+		t.Errorf("only the process with the wrong clock should get no part: %v", labels)
+	}
+}
