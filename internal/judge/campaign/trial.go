@@ -107,7 +107,11 @@ func (t *trial) run(ctx context.Context, sc *scenario.Scenario) error {
 		t.answerAlarms(false)
 		recent := api.Query{Kind: "pressure", Last: min(endOf(sc)-end+2*time.Minute, t.Plan.Retention)}
 		if step.Who.Role == scenario.Control && slices.Contains(unseatings, step.What) {
-			for range t.Plan.Replicas { // each has a query that waits for the leader's probe
+			// Each replica gets a query so late that even on a LAN it still waits for the leader's probe.
+			if err := t.RunUntil(ctx, t.When(step.At)-150*time.Microsecond); err != nil {
+				return err
+			}
+			for range t.Plan.Replicas {
 				t.Send(recent)
 			}
 		}
