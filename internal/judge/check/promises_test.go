@@ -49,6 +49,9 @@ var plants = []struct {
 	{"a row at the window's open end left out", allowed, func(w *world) { w.completed(); w.add(store(20, w.Answer.From, 81, 1)...) }},
 	{"a better label than a part's", oneLabel, func(w *world) { w.Answer.Label = api.Complete }},
 	{"an unknown label", oneLabel, func(w *world) { w.label("fine") }},
+	{"status 503 with an available answer", oneLabel, func(w *world) {
+		w.Headers = &loadgen.Headers{Label: string(w.Answer.Label), Watermark: w.Answer.Watermark.String(), Status: 503}
+	}},
 	{"a header that differs", oneLabel, func(w *world) {
 		w.Headers = &loadgen.Headers{Label: "complete", Watermark: w.Answer.Watermark.String()}
 	}},
@@ -442,6 +445,27 @@ func TestAnActionOnAWideAlarmMustSpreadOnlyIfAllItsSubregionsCanPassItOn(t *test
 	}
 }
 
+func TestAnEnrolmentMayBeLostOnlyWithItsOnlyDisk(t *testing.T) {
+	for _, tc := range []struct {
+		cut, broken int
+		back        api.Time
+		control     string
+		alone       bool
+	}{{3, 0, 20, truth.Wipe, true}, {2, 1, 20, truth.Wipe, true}, {3, 1, 5, truth.Wipe, true}, {3, 1, 20, truth.Kill, true}, {3, 1, 20, truth.Wipe, false}} {
+		w := newWorld()
+		w.excuse(start, api.Action{At: timeOf(1), What: "enroll", Subject: "sensor 14"})
+		for n := range tc.cut {
+			w.fault(truth.CutControl, string(message.StorageName(n)), n, start)
+			w.repair(string(message.StorageName(n)), n, start+tc.back*second)
+		}
+		w.fault(tc.control, "control 0", 0, start+10*second)
+		w.repair("control 0", 0, start+11*second)
+		if r := w.check(Options{Network: Network{OneReplica: tc.alone}}); r.Broken[slotsAccounted] != tc.broken {
+			t.Errorf("%+v: %s", tc, r.Details())
+		}
+	}
+}
+
 func TestAReadingAfterAStrandedEnrolmentLeavesTheExcuseBeforeIt(t *testing.T) {
 	w := newWorld()
 	w.excuse(start, api.Action{At: timeOf(unheard + 10), What: "enroll", Subject: "sensor 14"})
@@ -459,5 +483,30 @@ func TestAReadingAfterAStrandedEnrolmentLeavesTheExcuseBeforeIt(t *testing.T) {
 	c.Exchange(&w.Exchange)
 	if r := c.Result(); r.Broken[slotsAccounted] != 0 {
 		t.Error(r.Details())
+	}
+}
+
+func TestAnEnrolmentCountsUnlessItsProcessDiedBeforeConfirmingIt(t *testing.T) {
+	enrolment := api.Action{At: timeOf(unheard) - 3*second, What: "enroll", Subject: "sensor 14"}
+	for _, c := range []struct {
+		name             string
+		dies             api.Time
+		confirmed, binds bool
+	}{
+		{"it died at once", enrolment.At + 100, false, false},
+		{"it had confirmed", enrolment.At + 100, true, true},
+		{"it died later", enrolment.At + 2*second, false, true},
+	} {
+		w := newWorld()
+		w.excuse(start - minute)
+		w.fault(truth.PowerLoss, "control 1", 0, c.dies)
+		checker := w.checker(Options{})
+		if checker.Taken(enrolment); c.confirmed {
+			checker.Confirmed(enrolment, enrolment.At+50)
+		}
+		checker.Exchange(&w.Exchange)
+		if r := checker.Result(); (r.Broken[slotsAccounted] > 0) != c.binds {
+			t.Errorf("%s: %s", c.name, r.Details())
+		}
 	}
 }

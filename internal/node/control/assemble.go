@@ -29,9 +29,10 @@ func (n *Node) assemble(detector *detect.Detector, rules *danger.Book) {
 	n.assembleRevisions(signer)
 	segments := n.assembleHistory(signer, random)
 	n.startup = startup{plan: plan, log: n.Log, clock: &n.clock, layout: &n.layout, probes: &n.probes, assessor: &n.assessor}
+	n.stranding = stranding{clock: &n.clock, layout: &n.layout, peers: &n.peers, startup: &n.startup}
 
 	n.links = links{plan: plan, out: n.Out, clock: &n.clock, layout: &n.layout, catalog: segments, probes: &n.probes, inquiries: &n.inquiries,
-		intake: &n.intake, follower: &n.follower, assessor: &n.assessor,
+		intake: &n.intake, follower: &n.follower, assessor: &n.assessor, stranding: &n.stranding,
 		deadline: deadline{length: plan.Deadline, grace: n.Grace}}
 	n.probes = prober{out: n.Out, log: n.Log, clock: &n.clock, deadline: &n.links.deadline, nodes: n.layout.nodes, pace: pacer{swamped: n.Swamped}}
 	n.follower = follower{out: n.Out, clock: &n.clock, deadline: &n.links.deadline}
@@ -70,9 +71,7 @@ func (n *Node) assembleHistory(signer ed25519.PrivateKey, random *rand.ChaCha8) 
 	// Otherwise a restore could spread an entry whose segment is in no shard's store.
 	segments := catalog.New(catalog.Options{
 		Plan: plan, Subregions: n.layout.followed, Store: segment.Store{Disk: n.Disk}, Random: random,
-		Send: func(node int, q *segment.Request) {
-			n.Out.Send(n.layout.node(node).addr, &message.Message{SegmentRequest: q})
-		},
+		Out: n.Out, Peers: n.peers.alive,
 		Stored: n.office.fileEntry, Arrived: n.history.adopt, Expiring: n.history.expiring,
 	})
 	n.expirer = expirer{plan: plan, peers: &n.peers, disk: n.Disk, out: n.Out, public: n.public, signer: signer, clock: &n.clock,

@@ -23,6 +23,7 @@ type links struct {
 	intake    *intake
 	follower  *follower
 	assessor  *assessor
+	stranding *stranding
 
 	deadline deadline
 	// served is room for the asks that a reply serves.
@@ -87,7 +88,7 @@ func (l *links) takeClaims(node *storageNode, s *message.Status) {
 	if restarted {
 		node.incarnation, node.faltered = s.Incarnation, true
 		l.forgetRequests(node)
-		l.catalog.Restarted(node.addr.Index)
+		l.catalog.Restarted(node.addr.Index, s.Incarnation)
 	}
 	if restarted && l.layout.owned.Contains(node.addr.Index) {
 		// Its disk may be another one, so what it signed for before proves nothing.
@@ -111,6 +112,7 @@ func (l *links) takeClaims(node *storageNode, s *message.Status) {
 // forgetRequests drops what a broken link or a restart may have lost.
 func (l *links) forgetRequests(node *storageNode) {
 	node.forgetFetches()
+	l.catalog.Reconnected(node.addr.Index)
 	l.inquiries.fail(func(q *inquiry) bool { return q.holder.node == node })
 }
 
@@ -126,7 +128,6 @@ func (node *storageNode) forgetFetches() {
 // connected and broken take the news of this process's own link to a node. No query has to wait to find that out.
 func (l *links) connected(node *storageNode) {
 	node.disconnected, node.probing.wholeAt, node.connectedIn = false, 0, l.probes.nextRound()
-	l.catalog.Tend(l.clock.Now(), node.addr.Index, false)
 	l.forgetRequests(node)
 	if node.leader == nil {
 		l.probes.probe(node)
@@ -156,6 +157,7 @@ func (l *links) markDown(node *storageNode) {
 		return
 	}
 	l.probes.giveUp(node)
+	l.stranding.gaveUp()
 	node.faltered = true
 	for _, h := range node.holders {
 		l.assessor.settle(h.sub)

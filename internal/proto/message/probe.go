@@ -7,7 +7,7 @@ import (
 	"example.com/levee/internal/proto/signedlog"
 )
 
-// Probe asks a storage node for its Status, now. It also makes its sender the node's leader for a while.
+// Probe asks a storage node for its Status, now. It also makes its sender, unless that stands by, the node's leader for a while.
 type Probe struct {
 	Serial uint32
 	// Version is that of the holdings that the sender knows, or 0 to ask for all of them.
@@ -16,6 +16,8 @@ type Probe struct {
 	Now roster.Time
 	// Lazy tells a leader that no query waits, so its own next probe will do.
 	Lazy bool
+	// Standby tells the node that the sender does not lead it.
+	Standby bool
 }
 
 // Status is the reply to a Probe.
@@ -53,7 +55,21 @@ type Holding struct {
 	Log signedlog.Log
 	// Vector has every tip, unless Digest is set: it then has those that moved
 	// last, and Digest stands for all.
-	Vector  signedlog.Vector
-	Digest  *signedlog.Hash
+	Vector signedlog.Vector
+	Digest *signedlog.Hash
+	// Horizon and Deleted say how far the copy has expired.
 	Horizon roster.Time
+	Deleted uint64
 }
+
+// Expired returns how far the copy has expired.
+func (h Holding) Expired() Expired { return Expired{h.Horizon, h.Deleted} }
+
+// Expired sums up the horizons that a copy has obeyed: the latest time, and the number of batches up to the floors.
+type Expired struct {
+	Time    roster.Time
+	Batches uint64
+}
+
+// Behind reports whether the other copy must have obeyed a horizon that this one has not.
+func (e Expired) Behind(other Expired) bool { return e.Time < other.Time || e.Batches < other.Batches }

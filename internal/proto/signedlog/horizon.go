@@ -22,6 +22,8 @@ type Horizon struct {
 	// those batches that is newer than Time is in a segment, made no later than Sealed.
 	Floor  Vector
 	Sealed roster.Time `cbor:",omitzero"`
+	// Ahead is the latest period of the exceptions: reports that were dated too far ahead to be honest.
+	Ahead roster.Period `cbor:",omitzero"`
 }
 
 // Sign signs the horizon with the Authority's key.
@@ -41,7 +43,7 @@ func (h Horizon) Covers(o Horizon) bool { return h.Time >= o.Time && h.Floor.Cov
 
 // Merge returns the least horizon that covers both.
 func (h Horizon) Merge(o Horizon) Horizon {
-	h.Time, h.Sealed = max(h.Time, o.Time), max(h.Sealed, o.Sealed)
+	h.Time, h.Sealed, h.Ahead = max(h.Time, o.Time), max(h.Sealed, o.Sealed), max(h.Ahead, o.Ahead)
 	for _, head := range o.Floor {
 		if head.Seq > h.Floor.Of(head.Incarnation).Seq {
 			h.Floor = h.Floor.With(head)
@@ -73,6 +75,15 @@ func (a *Archive) GrantFor(inc Incarnation) codec.Signed {
 	return a.disk.Get(a.key(tableHorizon))
 }
 
+// Reminder returns a signed horizon for a copy that has missed some, or nil. The latest, which comes
+// at turn 0, mostly covers them all. Later turns go round the chains, so that none is left out.
+func (a *Archive) Reminder(turn int) codec.Signed {
+	if i := turn % (len(a.horizon.Floor) + 1); i > 0 {
+		return a.GrantFor(a.horizon.Floor[i-1].Incarnation)
+	}
+	return a.signedHorizon
+}
+
 func (a *Archive) loadHorizon() (err error) {
 	a.disk.Scan(a.key(tableHorizon), disk.End(a.key(tableHorizon)), func(_, value []byte) bool {
 		var h Horizon
@@ -98,7 +109,7 @@ func (a *Archive) Grant(time roster.Time, moved Vector, turn int) (all []Horizon
 	}
 	for more := true; more; more = len(floors) > 0 {
 		count := min(len(floors), maxChains)
-		all = append(all, Horizon{Log: a.Log, Time: max(time, a.horizon.Time), Floor: Ordered(floors[:count]), Sealed: a.horizon.Sealed})
+		all = append(all, Horizon{Log: a.Log, Time: max(time, a.horizon.Time), Floor: Ordered(floors[:count]), Sealed: a.horizon.Sealed, Ahead: a.horizon.Ahead})
 		floors = floors[count:]
 	}
 	return all

@@ -11,7 +11,6 @@ import (
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
-	"example.com/levee/internal/world/scenario"
 )
 
 const (
@@ -132,19 +131,20 @@ func (s *Simulation) act(subregion int, what, subject string, call func(*control
 		s.turn++
 		h := s.replica(s.Plan.ShardOf(subregion))
 		// The API refuses a change at a process that reaches no other.
-		if h == nil || h.faults.Troubles().Cut(scenario.Inbound) || h.faults.Troubles().Cut(scenario.Outbound) {
+		if h == nil || !h.faults.Troubles().SparesPeers() {
 			return
 		}
 		h.do(func() {
 			a := api.Action{At: h.time().Stamp(), What: what, Subject: subject, By: operatorName}
 			err := call(h, a, func() {
 				settled = true
+				s.checker.Confirmed(a, s.now.Stamp())
 				if s.options.Confirmed != nil {
 					s.options.Confirmed(subregion, a)
 				}
 			})
 			if err == nil {
-				s.checker.Action(a)
+				s.checker.Taken(a)
 			} else if !errors.Is(err, control.ErrNoTime) {
 				settled = true
 			}
