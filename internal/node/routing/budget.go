@@ -16,6 +16,8 @@ type Need float64
 const (
 	// futileFailover is relaying to a backup that has not answered this sensor either, while trains need the budget.
 	futileFailover Need = 0.3
+	// secondDelivery is carrying digests on from a connected node to the next.
+	secondDelivery Need = 0.4
 	// carryStandby is a digest's second journey along the levee.
 	carryStandby Need = 0.6
 	// Spare is witness records beyond the first few, extra copies, the backlog,

@@ -172,7 +172,7 @@ func (r *Router) review(now roster.Time, p *passage, here point) {
 		}
 	}
 	enough := uint8(enoughDeliveries)
-	if !r.Affords(now, Spare) {
+	if !r.Affords(now, secondDelivery) {
 		enough = 1 // or junk would crowd out the reports of subregions that are well
 	}
 	p.waiting = slices.DeleteFunc(p.waiting, func(x passenger) bool {
