@@ -21,18 +21,19 @@ import (
 
 // The rules that a campaign adds to the checker's.
 const (
-	RunsOn         check.Rule = "no node panics, spins or fails to start"
-	SyncedFirst    check.Rule = "a receipt follows syncs on the primary and a backup"
-	StoresAreWhole check.Rule = "a node starts on a whole store or a new one"
-	LabelsReturn   check.Rule = "recovery: labels return"
-	SensorsReturn  check.Rule = "recovery: readings arrive again"
-	CopiesReturn   check.Rule = "recovery: every acknowledged reading is on all its holders"
-	ExpiryGoesOn   check.Rule = "recovery: old readings expire"
-	SealingGoesOn  check.Rule = "recovery: settled readings are sealed"
-	RotIsReported  check.Rule = "recovery: an altered segment is reported"
-	PrimaryAdopts  check.Rule = "recovery: what a neighbour logged ends up at the primary"
-	ActionsSurvive check.Rule = "recovery: confirmed operator actions are kept"
-	ReplicasAgree  check.Rule = "recovery: replicas show the same rows and alarms"
+	RunsOn          check.Rule = "no node panics, spins or fails to start"
+	SyncedFirst     check.Rule = "a receipt follows syncs on the primary and a backup"
+	StoresAreWhole  check.Rule = "a node starts on a whole store or a new one"
+	RulesAreInReach check.Rule = "a flood can meet the default danger rules in a subregion of any size"
+	LabelsReturn    check.Rule = "recovery: labels return"
+	SensorsReturn   check.Rule = "recovery: readings arrive again"
+	CopiesReturn    check.Rule = "recovery: every acknowledged reading is on all its holders"
+	ExpiryGoesOn    check.Rule = "recovery: old readings expire"
+	SealingGoesOn   check.Rule = "recovery: settled readings are sealed"
+	RotIsReported   check.Rule = "recovery: an altered segment is reported"
+	PrimaryAdopts   check.Rule = "recovery: what a neighbour logged ends up at the primary"
+	ActionsSurvive  check.Rule = "recovery: confirmed operator actions are kept"
+	ReplicasAgree   check.Rule = "recovery: replicas show the same rows and alarms"
 )
 
 // Outcome is how one scenario went.
@@ -132,6 +133,7 @@ func (t *trial) run(ctx context.Context, sc *scenario.Scenario) error {
 		return err
 	}
 	t.checkNodes()
+	t.checkDefaultRules(sc)
 	t.checkActions()
 	t.checkExpiry()
 	t.checkSealing()

@@ -2,8 +2,12 @@ package campaign
 
 import (
 	"math/rand/v2"
+	"slices"
+	"strings"
 	"time"
 
+	"example.com/levee/api"
+	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/world/chance"
 	"example.com/levee/internal/world/field"
 	"example.com/levee/internal/world/scenario"
@@ -29,6 +33,29 @@ func (d *dice) unevenLayout() {
 		l.Length, l.Sensors, l.Uneven, d.Mobility.Roam = 100, pick(d, 80, 120), 0, pick(d, 1.0, 10)
 		l.Sizes = []scenario.Size{{Subregions: small, Sensors: pick(d, 6, 12, 16)}}
 		d.Values.Floods = append(d.Values.Floods, values.Surge{Subregions: small, Share: pick(d, 0.6, 0.8), At: stormFrom, For: stormUntil - stormFrom})
+	}
+}
+
+// checkDefaultRules demands that a third of any subregion's readings can meet the default rules that
+// judge it as a whole. The checker takes the rules as they are given, and a flood seldom shows that
+// one is out of reach, since wet weather or a neighbour raises some alarm there anyway.
+func (t *trial) checkDefaultRules(sc *scenario.Scenario) {
+	if len(sc.Danger) > 0 {
+		return
+	}
+	o, _ := t.Observe(0) // checkNodes reports a replica that cannot be asked
+	for _, r := range o.Rules {
+		if name, _, _ := strings.Cut(r.Name, " "); name != "widespread" && name != "severe" {
+			continue
+		}
+		kind, _ := roster.ParseKind(r.Kind)
+		where, _ := api.ParseSubregions(r.Subregions)
+		for s := range t.Plan.Subregions() {
+			usual := t.Plan.SensorsOf(s, kind) * int(time.Duration(r.Over)/t.Plan.Period)
+			if (r.Subregions == "" || slices.Contains(where, s)) && 3*r.Count > usual {
+				t.breach(RulesAreInReach, "the rule %q needs %d of subregion %d's %d readings", r.Name, r.Count, s, usual)
+			}
+		}
 	}
 }
 
