@@ -31,6 +31,11 @@ func TestWhatASwampedBackupHasVouchedForIsInTheLedger(t *testing.T) {
 			if vouched == orphan {
 				t.Fatalf("a backup has given shares: %v", vouched)
 			}
+			for c := 0; c < 2 && vouched; c++ {
+				if a := b.askAt(c, b.above80(2)); len(a.Readings) != 1 || a.Label != api.Suspect && a.Label != api.Unavailable {
+					t.Errorf("control %d at once answers %+v", c, a)
+				}
+			}
 			for range 3 { // for longer than a backup's word alone is believed
 				b.run(10 * time.Second)
 				for c := 0; c < 2 && vouched; c++ {

@@ -6,7 +6,6 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/platform/disk"
-	"example.com/levee/internal/proto/catchup"
 	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/report"
@@ -165,8 +164,8 @@ func TestACapturedNodeCannotFillOrStopItsNeighbour(t *testing.T) {
 		return taken
 	}
 	// A primary may have saved its ration up, for the backlog of an outage.
-	ration := catchup.WriteRation(b.plan, 2)
-	for saved := ration.PerSecond * int(ration.Saved/time.Second); flood(); saved -= len(entries) * report.MaxSize {
+	const perSecond, seconds = 10 << 10, 30 * 60
+	for saved := perSecond * seconds; flood(); saved -= len(entries) * report.MaxSize {
 		if saved < 0 {
 			t.Fatal("it takes more than can be saved up")
 		}

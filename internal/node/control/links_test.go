@@ -166,8 +166,8 @@ func TestAReplyThatNamesOnlySomeTipsIsNoWordOnTheRest(t *testing.T) {
 			r.status(1, message.Status{Version: version + 1, Holdings: some})
 		}
 		r.push(b)
-		if r.sub.holders[1].reading.Round() > full {
-			t.Errorf("office: %v; the holder is fresh as of such a reply", office)
+		if got := r.sub.holders[1].reading.Round(); got != full {
+			t.Errorf("office: %v; the holder is fresh as of round %d, and its last whole reply was to %d", office, got, full)
 		}
 	}
 }

@@ -29,19 +29,21 @@ func TestNoGracePeriodAfterADeath(t *testing.T) {
 }
 
 func TestReplyToAnEarlierProbeIsNotFresh(t *testing.T) {
-	b := running(t, oneReplica)
-	var last *message.Message
-	b.tamper = func(from, to message.Addr, m *message.Message) *message.Message {
-		if from == store(2) && to == center(0) && m.Status != nil {
-			if last == nil {
-				last = m
+	for c := range 2 { // one leads the node, and the other follows
+		b := running(t)
+		var last *message.Message
+		b.tamper = func(from, _ message.Addr, m *message.Message) *message.Message {
+			if from == store(2) && m.Status != nil {
+				if last == nil {
+					last = m
+				}
+				return last
 			}
-			return last
+			return m
 		}
-		return m
+		b.expect(b.askAt(c, b.above80(2)), api.Complete, 0, 0)
+		b.expect(b.askAt(c, b.above80(2)), api.Unavailable, 0, 0)
 	}
-	b.expect(b.ask(2), api.Complete, 0, 0)
-	b.expect(b.ask(2), api.Unavailable, 0, 0)
 }
 
 func TestNoReceiptUntilBothDisksHaveSynced(t *testing.T) {

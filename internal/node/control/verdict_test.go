@@ -121,7 +121,12 @@ func TestAForkPutsTheTimeOfItsReadingsInDoubtWhateverElseHasHappened(t *testing.
 			b.expect(b.askAt(0, q), api.Complete, 0, 0)
 			b.push(b.signedBy2(signedlog.Head{Incarnation: 1}, b.seal(old)), store(1))
 			b.push(b.signedBy2(signedlog.Head{Incarnation: 1}), store(3))
-			b.run(8 * time.Second) // the primary is offered them once they are owed
+			// The primary is offered them once they are owed.
+			for pushed := b.now; b.now < pushed.Add(7*time.Second); b.run(250 * time.Millisecond) {
+				if a := b.askAt(0, q); a.Label != api.Suspect && a.Label != api.Unavailable {
+					t.Fatalf("%v after the fork it is %s", b.now.Sub(pushed), a.Label)
+				}
+			}
 			b.expect(b.askAt(0, q), api.Suspect, 0, 0)
 		})
 	}

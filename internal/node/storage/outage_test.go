@@ -33,10 +33,11 @@ func TestANodeThatIsCutOffLogsEachReadingOnceAndGivesNoReceipt(t *testing.T) {
 	r.cutOff()
 	own, otherValue, courier, neighbours, alarming := r.reading(self, 0), r.reading(self, 0), r.reading(self, 1), r.reading(2, 0), r.alarming(2)
 	otherValue.Value++
+	ownAlarming := r.alarming(self) // it gets no note, so its sensor goes on looking for a way out
 	courier.HasReading = false
-	want := [][]byte{r.seal(own), r.seal(otherValue), r.seal(alarming)}
+	want := [][]byte{r.seal(own), r.seal(otherValue), r.seal(alarming), r.seal(ownAlarming)}
 	for range 5 {
-		for _, x := range []*report.Report{own, otherValue, courier, neighbours, alarming} {
+		for _, x := range []*report.Report{own, otherValue, courier, neighbours, alarming, ownAlarming} {
 			r.node.Hear(r.now, r.seal(x))
 			x.Attempt++
 		}

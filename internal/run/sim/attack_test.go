@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/run/sim"
@@ -74,6 +75,13 @@ func TestAttack(t *testing.T) {
 						produced = append(produced, r)
 					}
 				})})
+			// A lie shows within 10 s, and so does a batch that is kept back.
+			if want.strikes && (want.proven != "" || kind == attack.HideBatches) {
+				for len(attacked) == 0 && s.Elapsed() < repairAt {
+					s.runUntil(s.Elapsed() + time.Second)
+				}
+				s.expect(s.Elapsed()+9*time.Second, struck, want.labels...)
+			}
 			a := s.expect(wellAt, struck, want.labels...)
 			s.expect(wellAt, 3, api.Complete)
 			if _, proven := s.alarms(); !strings.HasPrefix(proven, want.proven) {

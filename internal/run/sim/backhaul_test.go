@@ -75,7 +75,11 @@ func TestOneConfigurationServesEveryBackhaulAndNobodyWaitsForADeadNode(t *testin
 
 func TestACapturedNodeCannotSwampItsNeighboursBackhauls(t *testing.T) {
 	t.Parallel()
-	for _, backhaul := range []string{"storm-cellular", "{round_trip: 5ms, mbits: 0.256}"} {
+	for _, backhaul := range []string{
+		"storm-cellular", "{round_trip: 5ms, mbits: 0.256}",
+		// Here the cheat's own link does not hold back the ration that it has saved up.
+		"[{subregions: all, name: storm-cellular}, {subregions: 2, name: cellular, mbits: 1000}]",
+	} {
 		t.Run(backhaul, func(t *testing.T) {
 			t.Parallel()
 			_, late := overBackhaul(t, "deployment: {backhaul: "+backhaul+"}\nattackers: [{kind: swamp, subregions: 2, at: 30s}]")

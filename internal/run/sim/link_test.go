@@ -122,7 +122,7 @@ faults: [{what: cut, who: storage 0-3, from: backhaul, at: 20s, for: 580s}]`)
 			row = len(old)
 		}
 	}
-	s.expect(repair+12*time.Minute, struck, api.Complete, api.GapsExplained)
+	s.expect(repair+3*time.Minute, struck, api.Complete, api.GapsExplained)
 	if min(receipt, row) < 0 || max(receipt, row) > len(old)/2 {
 		t.Errorf("of %d old readings, %d cross before a fresh one gets its receipt, and %d before one is shown", len(old), receipt, row)
 	}
