@@ -27,8 +27,9 @@ const (
 	// One neighbour can use 1/adoptionDivisor of the node's own write ration. A node has at
 	// most four neighbours whose logs it copies.
 	adoptionDivisor = 6
-	// Little of that can be saved up, or a burst of forgeries would fill the node's link, ahead of its own readings.
-	adoptionSaved = 20 * time.Second
+	// Little more than one batch's worth can be saved up. A larger burst of forgeries would take seconds
+	// to cross a narrow link, ahead of the node's own readings, and leave its subregion unavailable meanwhile.
+	adoptionSaved = roster.BatchWait + time.Second
 
 	markEvery = 10 * time.Second
 )

@@ -115,16 +115,18 @@ func TestAStrayWaitsWhileTheNodeCannotLog(t *testing.T) {
 	r.requireAll(r.idle(3*time.Second), r.strays(0, 1))
 }
 
-func TestANeighboursForgeriesTakeOnlyAPartOfTheLog(t *testing.T) {
-	const most = 80 << 10
+func TestANeighboursForgeriesTakeOnlyAPartOfTheLogAndTheLink(t *testing.T) {
+	// A burst crosses 256 kbit/s in a quarter of a second.
+	const burst, most = 8 << 10, 20 << 10
 	r := newRig(t)
 	forged := r.strays(0, 500)
 	for i := range forged {
 		forged[i] = append(forged[i], make([]byte, 400)...)
 	}
 	r.fetched(r.batchOf(2, forged...))
-	if bytes := len(slices.Concat(r.idle(10 * time.Second)...)); bytes < most/2 || bytes > most {
-		t.Errorf("it adopts %d bytes", bytes)
+	first := len(slices.Concat(r.idle(roster.BatchWait)...))
+	if bytes := first + len(slices.Concat(r.idle(10*time.Second-roster.BatchWait)...)); first == 0 || first > burst || bytes < most/2 || bytes > most {
+		t.Errorf("it adopts %d bytes at once, and %d in all", first, bytes)
 	}
 }
 

@@ -14,7 +14,7 @@ import (
 const (
 	// A burst is sent each swampEvery: about 20 times the write ration.
 	swampEvery = 150 * time.Millisecond
-	// junkReports of the largest size make a batch about as large as a backup takes.
+	// junkReports of the largest size make a batch about as large as an honest node ever writes.
 	junkReports = 60
 	// Each burst repeats its pushes and fetches so many times.
 	swampRepeats = 30
