@@ -45,7 +45,7 @@ func (h *history) excused(s *sensor, t api.Time, subregion int, flight interval)
 	}
 	// The replica that answers may or may not know of an enrolment that was stranded or lost.
 	spread := slices.DeleteFunc(slices.Clone(s.orders.enrolled), func(given api.Time) bool {
-		return h.stranded(subregion, given, flight) || h.lostUnconfirmed(subregion, given, flight) || h.diedUnconfirmed(s, given, flight)
+		return h.stranded(subregion, given, flight) || h.lostUnconfirmed(s, subregion, given, flight) || h.diedUnconfirmed(s, given, flight)
 	})
 	return h.retiredAt(s, t, s.orders.enrolled, flight) || h.retiredAt(s, t, spread, flight)
 }
@@ -79,7 +79,10 @@ func (h *history) stranded(subregion int, given api.Time, flight interval) bool 
 
 // lostUnconfirmed reports whether an order may have gone with the only disk that had it. That takes a lone
 // replica that lost its disk, and every holder out of its reach from before the order could cross until then.
-func (h *history) lostUnconfirmed(subregion int, given api.Time, flight interval) bool {
+func (h *history) lostUnconfirmed(s *sensor, subregion int, given api.Time, flight interval) bool {
+	if confirmed, seen := s.orders.confirmed[given]; seen && confirmed <= flight.from {
+		return false
+	}
 	crossed := given + api.Time(h.options.RoundTrip.Milliseconds())
 	return h.options.OneReplica && slices.ContainsFunc(h.controls, func(lost *fault) bool {
 		if !lost.destroys() || lost.from < given || lost.from > flight.to {

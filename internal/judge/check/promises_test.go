@@ -453,7 +453,8 @@ func TestAnEnrolmentMayBeLostOnlyWithItsOnlyDisk(t *testing.T) {
 		alone       bool
 	}{{3, 0, 20, truth.Wipe, true}, {2, 1, 20, truth.Wipe, true}, {3, 1, 5, truth.Wipe, true}, {3, 1, 20, truth.Kill, true}, {3, 1, 20, truth.Wipe, false}} {
 		w := newWorld()
-		w.excuse(start, api.Action{At: timeOf(1), What: "enroll", Subject: "sensor 14"})
+		enrolment := api.Action{At: timeOf(1), What: "enroll", Subject: "sensor 14"}
+		w.excuse(start, enrolment)
 		for n := range tc.cut {
 			w.fault(truth.CutControl, string(message.StorageName(n)), n, start)
 			w.repair(string(message.StorageName(n)), n, start+tc.back*second)
@@ -462,6 +463,11 @@ func TestAnEnrolmentMayBeLostOnlyWithItsOnlyDisk(t *testing.T) {
 		w.repair("control 0", 0, start+11*second)
 		if r := w.check(Options{Network: Network{OneReplica: tc.alone}}); r.Broken[slotsAccounted] != tc.broken {
 			t.Errorf("%+v: %s", tc, r.Details())
+		}
+		checker := w.checker(Options{Network: Network{OneReplica: tc.alone}})
+		checker.Confirmed(enrolment, enrolment.At+50)
+		if checker.Exchange(&w.Exchange); checker.Result().Broken[slotsAccounted] != 1 {
+			t.Errorf("%+v: an enrolment that was confirmed may be lost", tc)
 		}
 	}
 }
