@@ -72,7 +72,7 @@ A test that its own author replaces may have been bent to pass. A model that wro
 
 ## Since `99ce283`
 
-Another model, which wrote none of them, read these. The link's tests in control, storage, catchup, httpapi and the simulator were left to a later reading.
+Another model, which wrote none of them, read these. The link's tests in control, storage, catchup, httpapi and the simulator are in [the next section](#the-relayed-link).
 
 | Change | Verdict |
 |---|---|
@@ -96,3 +96,51 @@ Another model, which wrote none of them, read these. The link's tests in control
 | The plant `holes-go-unseen` names another rule; `TestShrinkKeeps…` has no floods | As strict. The first is now caught before a segment can fill the hole, and the second keeps its assertion |
 | The console's held rows are scrolled at a set width, not on a small screen | As strict. The same selection, focus and scroll must last |
 | The certificate's warning, the token's name, the rules' revision, `tools/audit`, and the other edits of tests | Moved, renamed or added to, with the same assertions |
+
+## The relayed link
+
+A third model, which wrote none of them, read these.
+
+**One lost case had hidden a fault.** `TestANeighboursForgeries…` had held adoption to 8 KiB on a narrow link, and that case went with the old link, as did the backup's limit of 32 KiB a batch.
+The attacker `swamp` still sent 30 KiB batches without a pause, which kept its neighbours' ration for adoption spent. With 512 reports a batch, the ration refilled between batches, and 34 KB went into an honest
+node's chain at once. On `storm-cellular` that made a neighbour `unavailable` for 17 to 39 of 1,396 queries, in 3 seeds of 3. The ration is now saved for 4 s, not 20, and none of 12 runs on three links had such an answer.
+The test again bounds the burst at 8 KiB. Those runs set `junkReports` to 512 through an overlay; `swamp` itself is unchanged.
+
+| Change | Verdict |
+|---|---|
+| A backup's limit of 32 KiB is gone | Looser, and stands with that fix. A batch is bounded at 260 KiB and by the ration, and an honest one still at 32 KiB |
+| `TestFreshReadingsPassABacklog` allows 12 minutes | **Tightened** to the 3 that it first had. The subregion is now `complete` after 75 s |
+| `TestAttack` | **Tightened.** It looked only after 170 s. A lie must now be `suspect` within 10 s, and `hide` is after half a second |
+| `TestAttack/hide-batches` expects `unavailable` | Looser, and **a miss of the target**, which wants `suspect`. The batch never leaves the node, so it earns no receipt and there is no signature to hold against it. **Tightened** to `unavailable` within 10 s. The node-down alarm does not tell it from a broken node |
+| `TestReplyToAnEarlierProbeIsNotFresh` has one replica | **Tightened.** It runs at the leader and at its follower |
+| `TestAReplyThatNamesOnlySomeTips…` | **Tightened.** The earlier whole reply does count for its own round, once read. The test now demands just that round |
+| `TestAForkPutsTheTime…` waits 8 s, not 5 | **Tightened.** The target allows 10 s, but nothing looked meanwhile. Every answer until then must be `unavailable` or `suspect` |
+| `TestWhatASwampedBackup…` | **Tightened.** It first asked after 10 s, where the old test asked at once. It again demands the row at once, now at both replicas |
+| `TestACapturedNodeCannotFill…` allows the saved burst | **Tightened.** It took its bound from the code under test, and now has the documented 30 minutes of 10 KiB/s. The simulator's test adds a cheat on a fast link, which can spend all that at once |
+| The outage test expects custody notes | **Tightened.** They are no receipts, and the test says so. It adds the node's own alarming reading, which must get none |
+| The simulated operator skips a replica that is cut off | Stands. Seed 3415 was replayed at `188a257` without it. The cut-off replica took an enrolment that it could never confirm, and the checker held the other replica to it. The API refuses that request, and `TestAProcessThatReachesNoOther…` shows so. An action just before a cut is still taken |
+| `TestOneConfigurationServesEveryBackhaul…` | Looser by just what the targets concede: 350, 550 and 1,050 ms, against 301, 468 and 937 measured. It adds that a dead node does not move the p75 |
+| A far node is given up after 700 ms, not 500; a start waits 6 s for a node, not 4 | As exact. The first is the documented allowance for jitter. The second only puts off being ready |
+| `TestWhatACutOffBackupConfirmed…` | As strict for what can still happen. A backup now hears of a rekey on the link that brings its batches. The readings are on its disk alone, where before the control disks were kept |
+| `TestABackupCannotAddToALog…`; `TestABatchUnderAReplacedKey…`; `TestAReceiptNeeds…` | Stricter. The first shows that the batch was fetched, the second that an old key earns no shares, and the third has two more forgeries |
+| `TestANodeLogsNoMore…`; `TestOnePeersUnsynced…`; `TestUntil…SignsOfLife` | As strict. They follow the ration to the control center, the queue to each log, and the word on revisions from two peers to one current control process, which is trusted |
+| `forked`; `TestAReplyCountsOnlyOnce…`; the revocation's and the thief's stories | As strict. They reach the same state by the new route, with the same assertions. The old `forked` killed its second replica too |
+| `TestTheDateIsRightThough…` holds the wrong clocks for longer | As strict. The keeper now waits for the sensors before it follows, and the test still demands that its time has run ahead |
+| httpapi's cut also severs peers | As strict. That is what leaves a replica alone now. `TestANodeThatOneReplicaCannotReach…` has the other case |
+| A plant of the checker gains a captured sensor; `TestShrinkKeeps…` | As strict. Without the sensor the plant would break the new rule against false accusations too |
+| The studies count that rule as false alarms | As strict. The rule is new, a run without an attacker counts each such alarm, and one with an attacker has only three subregions. A false proof is still a broken promise |
+| Checker: an enrolment may be lost with its only disk | **Tightened.** Not once it was confirmed |
+| Checker: an enrolment binds nobody if a process died before confirming it | Stands. Its operator has been told nothing yet |
+| The sequence for two histories leaves long paths in calm weather | Looser, and stands. By its author's measurement that radio lacks 7 to 9% with no fault, so the seed tested its capacity. That was not measured again |
+| `TestCutOffControlsAlarm…` lifts the transmit budget | Looser, and stands. Its assertions are the same, but at the default budget a silence behind that detour no longer raises its alarm as soon |
+| The catalog's tests; reminders of horizons; the second judge's samples | As strict. They follow requests to their new route, and `TestWhoeverHasMissedHorizons…` takes the place of the periodic reminder |
+
+### Two planted bugs
+
+**Counts that follow the largest subregion** survived 200 seeds. The checker takes the rules as they are given, so only a flood that raises no alarm at all could show it. That takes about six sensors, calm weather and the default rules.
+Of 19 seeds with a small subregion, two had six sensors: one in wet weather, and one with rules of its own. Drawing smaller subregions in calm weather caught it in only 1 of the 19, and was not kept.
+The campaign now holds the default rules themselves against each subregion's size.
+
+**A copy that refuses a rival branch** loses nothing in the campaign any more. Nodes used to push to their backups, so holders could be left on different branches. Now all get the control center's, and `rewrite-log`
+pushes the history that its receipts rest on. The rival only lacks readings, so with the bug the cheat is `unavailable` until it is wiped, and is never proven. No rule of the campaign demands a proof, since faults can rightly prevent one.
+`TestAttack/rewrite-log` fails on the bug, as well as the directed test. To lose readings, a cheat would have to give two leaders different histories, each with receipts, and no attacker does that yet.
