@@ -49,22 +49,26 @@ I had dismissed the ends on one row of one layout. The code also took a neighbou
 But the ends were only the first case. Relays shed ordinary reports on a detour before anything else, so what matters is its load. These are the most living sensors, of about 200, that were silent at once
 while one node was out for 9 minutes in a flood, over 3 to 7 seeds for each row:
 
-| The node that is out | Load | Silent for 78 s | For 318 s |
-|---|--:|--:|--:|
-| In the middle, 500 m | 0.83 | 28 | 0 |
-| At the end, 500 m | 1.25 | 163 | 7 |
-| In the middle, 1,000 m | 1.67 | 189 | 2 |
-| At the end, 1,000 m | 2.5 | 205 | 154 |
+| The node that is out | Load | Silent for 78 s | For 318 s | The same two, with alarms carried along the levee |
+|---|--:|--:|--:|--:|
+| In the middle, 500 m | 0.83 | 28 | 0 | 108, 13 |
+| At the end, 500 m | 1.25 | 163 | 7 | 182, 53 |
+| In the middle, 1,000 m | 1.67 | 189 | 2 | 197, 136 |
+| At the end, 1,000 m | 2.5 | 205 | 154 | 199, 185 |
 
 The load is the reports that each relay beside the neighbour's node must carry, against its budget. Density cancels out, unless the two subregions differ. The 25 ms that a report is taken to cost was fitted to this table,
-so that 1 and 2 fall between its rows. On short subregions with a small budget it errs towards waiting.
+so that 1 and 1.5 fall between its rows. On short subregions with a small budget it errs towards waiting.
 
 | Option | Verdict |
 |---|---|
 | A higher bar | No count is high enough, since every sensor can be unheard |
 | No silence alarm while a subregion's own node is out | Simple, but a breach that takes the node would never raise one |
 | Count a sensor only if others as far away are heard | Not built. Alarming readings pass where ordinary ones are shed, so a flood would look like a partial drowning |
-| Let the load decide | Chosen. Up to 1 nothing changes. Up to 2 a third must be silent for five minutes. Beyond that the subregion is out of earshot |
+| Let the load decide | Chosen. Up to 1 the bars stay. Up to 1.5, half must be silent for five minutes. Beyond that nothing counts until the repair |
+
+The first version kept a lightly loaded detour within earshot, and trusted a third at five minutes up to a load of 2. It passed every replay. Then relays began to give way to carried alarms, as in the last column, and 5 of 7
+runs in the first row alarmed. In three, a patch stayed unheard for over five minutes. In two, the bar fell to a third at the repair, before anyone could be heard again. So no subregion is within earshot without its own node,
+and a detour can show only a mass silence. The cost is that a small patch that drowns there alarms five minutes after the repair.
 
 A flood or a squall can also wear relays out with every node working, above all in long subregions and when nearly every reading is alarming. Those sensors are really unheard, and still raise the alarm.
 Waiting five minutes in every flood would delay it just when a breach is likeliest.

@@ -4,19 +4,48 @@ import (
 	"math"
 	"time"
 
+	"example.com/levee/api"
+	"example.com/levee/internal/node/availability"
 	"example.com/levee/internal/proto/roster"
 )
 
-// While a storage node is out, its sensors' reports take a detour to its neighbours. Relays shed those
-// first when their transmit budget runs short, so the detour's load decides what a silence there can mean.
+// While a storage node is out, its sensors' reports take a detour to its neighbours. Relays shed those first
+// when their transmit budget runs short. So only a mass silence means anything there, and the load decides how large.
 
 const (
 	// relayingTime is what one report costs the busiest relays in a storm, with its repeats and its receipt.
 	relayingTime = 25 * time.Millisecond
-	// Up to promptLoad, most reports take the detour on time. Up to patientLoad, nearly every
-	// sensor gets one through within relayRecovery. Beyond that, most may be unheard until the repair.
-	promptLoad, patientLoad = 1, 2
+	// Up to promptLoad, most reports take the detour on time. Up to patientLoad, most sensors
+	// get one through within relayRecovery. Beyond that, most may be unheard until the repair.
+	promptLoad, patientLoad = 1, 1.5
+	// wearTime is how long relays that are not overloaded can carry all of a flood's reports that way.
+	wearTime = 2 * time.Minute
 )
+
+// detoured reports whether a subregion is out of earshot, but its neighbours hear enough of it to notice a mass silence.
+func (w *watcher) detoured(sub *subregion) bool {
+	// With an unread log the node works, and sensors that have their receipts try no neighbour.
+	return !w.withinEarshot(sub) && w.assessor.condition(sub) != availability.LogUnread &&
+		w.neighboursListen(sub) && detourLoad(w.plan, sub.index) <= patientLoad
+}
+
+// detourFallsShort reports whether more of a detoured subregion's sensors are silent than the detour explains.
+func (w *watcher) detourFallsShort(sub *subregion, h *hearing, silent []api.Sensor) bool {
+	all, listened, long := w.plan.Sensors[sub.index], h.now.Sub(h.regainedBeside(sub.index)), 0
+	for _, sensor := range silent {
+		if min(listened, h.now.Sub(h.lastHeard(sensor))) >= relayRecovery+w.plan.Lag {
+			long++
+		}
+	}
+	if detourLoad(w.plan, sub.index) > promptLoad {
+		return 2*long >= all
+	}
+	thirds := 1
+	if sub.health.outFor(w.clock.Now(), wearTime) {
+		thirds = 2
+	}
+	return 3*long >= all || listened >= h.twoSlots() && 3*len(silent) >= thirds*all
+}
 
 // detourLoad returns how many transmit budgets the sensors beside a neighbour's node need to stand in
 // for node s. They carry half of their own subregion and half of s, or all of s at an end of the levee.

@@ -11,7 +11,7 @@ import (
 )
 
 // A missed slot says something about a sensor only if this process would have
-// heard it. A subregion is within earshot while its sensors' reports have a way here.
+// heard it. A subregion is within earshot while its own node listens.
 
 const (
 	// relayRecovery is the window of a sensor's transmit budget. One that has spent it relays again by then.
@@ -36,20 +36,16 @@ func listens(r availability.Reason) bool {
 }
 
 // withinEarshot reports whether a followed subregion is, as of the latest replies.
-func (w *watcher) withinEarshot(sub *subregion) bool { return w.heardUpTo(sub, promptLoad) }
+func (w *watcher) withinEarshot(sub *subregion) bool { return listens(w.assessor.condition(sub)) }
 
-// heardUpTo reports whether a subregion's own node listens, or else its neighbours do, by a detour with
-// at most this load. They stand in for it only all together, since each is too far for half of its sensors.
-func (w *watcher) heardUpTo(sub *subregion, load float64) bool {
-	if own := w.assessor.condition(sub); listens(own) || own == availability.LogUnread {
-		return listens(own) // sensors that have their receipts try no neighbour
-	}
+// neighboursListen asks for all of them, since each is too far for half of a subregion's sensors.
+func (w *watcher) neighboursListen(sub *subregion) bool {
 	for s := range w.plan.Widen(roster.Span{First: sub.index, Last: sub.index}, 1).All {
 		if s != sub.index && w.layout.followed.Contains(s) && !listens(w.assessor.condition(w.layout.subregion(s))) {
 			return false
 		}
 	}
-	return detourLoad(w.plan, sub.index) <= load
+	return true
 }
 
 // watchEarshot must be called once a heartbeat for each followed subregion.
@@ -112,10 +108,8 @@ func (w *watcher) hearing(s int) *hearing {
 
 // judge says what the silence of a sensor, last heard in that subregion, means.
 func (h *hearing) judge(sensor api.Sensor) certainty {
-	twoSlots := 2*h.plan.Period + h.plan.Lag
-	places, heard := h.plan.Around(sensor.Home), h.plan.Start
+	places, heard := h.plan.Around(sensor.Home), h.lastHeard(sensor)
 	if sensor.LastHeard != nil {
-		heard = roster.TimeOf(sensor.LastHeard.UTC())
 		// A node also hears the nearer half of each neighbour's subregion. So a sensor that walks
 		// towards an outage is heard until it is well inside, unless it was unheard from the first.
 		places = h.walk(sensor, 2*h.plan.Period, h.plan.Length/2)
@@ -127,7 +121,7 @@ func (h *hearing) judge(sensor api.Sensor) certainty {
 	// Reports for a node that is out are relayed through its backups' subregions, where others roam.
 	relays := h.plan.Widen(places, roster.StorageReach)
 	switch {
-	case h.now.Sub(since) < twoSlots:
+	case h.now.Sub(since) < h.twoSlots():
 		return unheard
 	case h.now.Sub(max(since, heard)) < relayRecovery+h.plan.Lag && slices.Contains(cover(h.strained, h.around, relays), true):
 		return doubtful
@@ -135,19 +129,24 @@ func (h *hearing) judge(sensor api.Sensor) certainty {
 	return certain
 }
 
-// outlasts reports whether a sensor has been silent for longer than an overloaded detour explains.
-// That counts from when the neighbours of its subregion were last out of earshot.
-func (h *hearing) outlasts(sensor api.Sensor) bool {
-	since := h.plan.Start
-	if sensor.LastHeard != nil {
-		since = roster.TimeOf(sensor.LastHeard.UTC())
+func (h *hearing) twoSlots() time.Duration { return 2*h.plan.Period + h.plan.Lag }
+
+// lastHeard gives the network's start for a sensor that has never been heard.
+func (h *hearing) lastHeard(sensor api.Sensor) roster.Time {
+	if sensor.LastHeard == nil {
+		return h.plan.Start
 	}
-	for s := range h.plan.Widen(roster.Span{First: sensor.Subregion, Last: sensor.Subregion}, 1).All {
-		if s != sensor.Subregion {
-			since = max(since, h.regained[s-h.around.First])
+	return roster.TimeOf(sensor.LastHeard.UTC())
+}
+
+// regainedBeside returns when a neighbour of subregion s was last out of earshot.
+func (h *hearing) regainedBeside(s int) (since roster.Time) {
+	for other := range h.plan.Widen(roster.Span{First: s, Last: s}, 1).All {
+		if other != s {
+			since = max(since, h.regained[other-h.around.First])
 		}
 	}
-	return h.now.Sub(since) >= relayRecovery+h.plan.Lag
+	return since
 }
 
 // walk returns the subregions that a sensor can reach in some time, and enter by more than so many metres.

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
-	"time"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/alarm"
@@ -34,7 +33,7 @@ func (w *watcher) watchSilence(sub *subregion) {
 	}
 	state.clustered = now
 	beside := w.beside(sub.index, func(s int) []api.Sensor { return w.layout.subregion(s).silence.lost })
-	if !w.heardUpTo(sub, patientLoad) || !alarm.Clustered(w.plan, date, sub.index, state.lost, beside) {
+	if !w.withinEarshot(sub) && !w.detoured(sub) || !alarm.Clustered(w.plan, date, sub.index, state.lost, beside) {
 		return
 	}
 	// Sensors report in turn, so of those lost at one moment most have missed only one slot yet.
@@ -43,31 +42,28 @@ func (w *watcher) watchSilence(sub *subregion) {
 		Reason: fmt.Sprintf("At least %d of the sensors last heard in subregion %d stopped reporting. Drowned sensors can mean a breach.", count, sub.index)})
 }
 
-// wearTime is how long relays can carry a flood's reports to the neighbours of a node that is out.
-const wearTime = 2 * time.Minute
-
 // lostAmong returns those of a subregion's silent sensors for which no outage accounts. Worn
-// relays account for a third of them at most, or two thirds if they have long had no node of their own, or
-// have little budget to spare. An overloaded detour accounts for all of them, but for few for long.
+// relays account for a third of them at most, or two thirds if they have little budget to spare.
 func (w *watcher) lostAmong(sub *subregion, silent []api.Sensor) []api.Sensor {
 	if len(silent) == 0 {
 		return nil
 	}
 	hearing, before := w.hearing(sub.index), sub.silence.lost
-	overloaded := !w.withinEarshot(sub) && w.heardUpTo(sub, patientLoad)
+	if w.detoured(sub) && w.detourFallsShort(sub, hearing, silent) {
+		return silent
+	}
 	var lost, doubted []api.Sensor
 	for _, sensor := range silent {
 		known := slices.IndexFunc(before, func(o api.Sensor) bool { return o.Sensor == sensor.Sensor })
 		switch c := hearing.judge(sensor); {
 		case c == certain || known >= 0 && reflect.DeepEqual(before[known].LastHeard, sensor.LastHeard):
 			lost = append(lost, sensor)
-		case c == doubtful || overloaded && hearing.outlasts(sensor):
+		case c == doubtful:
 			doubted = append(doubted, sensor)
 		}
 	}
 	thirds := 1
-	longOut := !listens(w.assessor.condition(sub)) && sub.health.outFor(w.clock.Now(), wearTime)
-	if !overloaded && (longOut || detourLoad(w.plan, sub.index) > promptLoad) {
+	if detourLoad(w.plan, sub.index) > promptLoad {
 		thirds = 2
 	}
 	if 3*(len(lost)+len(doubted)) >= thirds*w.plan.Sensors[sub.index] {

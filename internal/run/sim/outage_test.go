@@ -114,12 +114,12 @@ faults: [`+faults+`]`, length))
 	return tellWith(t, sc, sim.Options{})
 }
 
-func TestAnOverloadedDetourDrownsNobody(t *testing.T) {
+func TestADetourDrownsNobody(t *testing.T) {
 	t.Parallel()
-	for name, length := range map[string]int{"slow": 200, "hopeless": 400} {
+	for name, tc := range map[string]struct{ length, node int }{"light": {200, 1}, "heavy": {200, 0}, "too heavy": {400, 0}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			s := detour(t, length, "{what: power-loss, who: storage 0, at: 1m, for: 7m}")
+			s := detour(t, tc.length, fmt.Sprintf("{what: power-loss, who: storage %d, at: 1m, for: 7m}", tc.node))
 			if silence := s.alarmsAt(10*time.Minute, api.Silence); len(silence) > 0 {
 				t.Errorf("got %+v", silence)
 			}
@@ -135,7 +135,7 @@ func TestSensorsThatDrownBehindAnOverloadedDetourAlarm(t *testing.T) {
 		repair string
 		by     time.Duration
 	}{
-		"half, with no repair":   {200, 0.5, "1h", time.Minute + 330*time.Second},
+		"most, with no repair":   {200, 0.6, "1h", time.Minute + 330*time.Second},
 		"all, after the repair":  {400, 1, "1m", 2*time.Minute + 100*time.Second},
 		"some, after the repair": {200, 0.15, "1m", 2*time.Minute + 330*time.Second},
 	} {
