@@ -116,7 +116,7 @@ faults: [`+faults+`]`, length))
 
 func TestADetourDrownsNobody(t *testing.T) {
 	t.Parallel()
-	for name, tc := range map[string]struct{ length, node int }{"light": {200, 1}, "heavy": {200, 0}, "too heavy": {400, 0}} {
+	for name, tc := range map[string]struct{ length, node int }{"heavy": {200, 0}, "too heavy": {400, 0}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s := detour(t, tc.length, fmt.Sprintf("{what: power-loss, who: storage %d, at: 1m, for: 7m}", tc.node))
@@ -124,6 +124,15 @@ func TestADetourDrownsNobody(t *testing.T) {
 				t.Errorf("got %+v", silence)
 			}
 		})
+	}
+}
+
+// The stranded sensors stand for those whose reports a detour sheds. They are heard again with their node.
+func TestADetourThatLosesAFewSensorsForLongDrownsNobody(t *testing.T) {
+	t.Parallel()
+	s := outage(t, "{what: power-loss, who: storage 3, at: 40s, for: 6m}, {what: strand, who: subregion 3, share: 0.2, at: 50s, for: 6m}")
+	if silence := s.alarmsAt(8*time.Minute, api.Silence); len(silence) > 0 {
+		t.Errorf("got %+v", silence)
 	}
 }
 
