@@ -39,8 +39,8 @@ type sending struct {
 	to route
 	// node is the storage node that it was aimed at.
 	node int
-	// back is when the radio alone would usually have brought its receipt.
-	back roster.Time
+	// at is when it left, and back when the radio alone would usually have brought its receipt.
+	at, back roster.Time
 	// again is set for all but the first.
 	again bool
 }
@@ -149,7 +149,7 @@ func (s *Sensor) send(now roster.Time, e *entry, to route, lane uint8) {
 		e.sendings = slices.Delete(e.sendings, 0, 1)
 	}
 	holder := s.holder(&e.header, to)
-	e.sendings = append(e.sendings, sending{id, to, s.router.Destination(&e.header, holder), now.Add(s.router.RoundTrip(now, &e.header, holder)), e.header.Attempt > 0})
+	e.sendings = append(e.sendings, sending{id, to, s.router.Destination(&e.header, holder), now, now.Add(s.router.RoundTrip(now, &e.header, holder)), e.header.Attempt > 0})
 	s.router.Send(now, &r.Header, id, routing.Parcel{Holder: holder, Lane: lane, Encoded: encoded})
 	if e.header.Attempt < 255 {
 		e.header.Attempt++

@@ -69,6 +69,11 @@ func (s *Sensor) overdue(e *entry, routes ...route) (due roster.Time) {
 		if e.alarming || e.asCourier {
 			batch = urgentBatch
 		}
+		if e.asCourier {
+			// Its next step is the long way to a backup. When a flood begins, couriers
+			// that took it at the first delay would cause the next ones.
+			batch += sent.back.Sub(sent.at)
+		}
 		if slices.Contains(routes, sent.to) {
 			due = max(due, sent.back.Add(batch+s.backhaul.delay()))
 		}
