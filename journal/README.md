@@ -60,6 +60,7 @@ when they were written. The [manual](../README.md#documentation) describes it as
 - [Couriers and lanes for alarming readings](hurrying-alarms.md)
 - [Resends, couriers and outages when receipts are slow](resends-asleep.md)
 - [Jammed air](jammed-air.md)
+- [Routing in a fringe](fringe.md)
 
 ## Finding attackers
 

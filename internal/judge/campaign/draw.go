@@ -140,6 +140,9 @@ func (d *dice) radio() {
 		d.Protocol.WakeInterval = time.Duration(luck.With(0).Between(50, 300)) * time.Millisecond
 		d.Radio.ClockError = time.Duration(luck.With(1).Between(0, 350)) * time.Microsecond
 	}
+	if fringe := chance.From(d.Seed, "fringe"); fringe%4 == 0 {
+		d.Radio.Fringe = math.Round(fringe.With(0).Between(10, 50)) / 100
+	}
 }
 
 func (d *dice) network() {

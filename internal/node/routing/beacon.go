@@ -18,6 +18,9 @@ type Beacon struct {
 	Fix transceiver.Fix
 	// Load is the share of recent time that the sender spent sending: 255 is 1%.
 	Load uint8
+	// Fringe is the sender's own measure of the further loss at the edge of range:
+	// 1 for none, up to 255 for all. It is 0 while the sender cannot tell.
+	Fringe uint8
 	// Solicit asks neighbours for their beacons: most of all those to the east,
 	// if Eastward is set, and otherwise those to the west.
 	Solicit, Eastward bool
@@ -42,7 +45,7 @@ const (
 	beaconPleads   = 1 << 1
 	beaconEastward = 1 << 2
 
-	beaconSize = 7
+	beaconSize = 8
 	digestSize = 2 + keys.TagSize
 
 	// X goes in 1,024ths of a subregion, modulo 64 subregions. The sender's
@@ -66,7 +69,7 @@ func (b *Beacon) Encode(plan *roster.Plan) []byte {
 	x := int(math.Round(b.Fix.X / plan.Length * xSteps))
 	out = binary.BigEndian.AppendUint16(out, uint16(x))
 	out = append(out, byte(max(0, min(255, math.Round(b.Fix.Y/plan.Width*255)))),
-		packSpeed(plan, b.Fix.VX), packSpeed(plan, b.Fix.VY), b.Load)
+		packSpeed(plan, b.Fix.VX), packSpeed(plan, b.Fix.VY), b.Load, b.Fringe)
 	if !b.HasDigest {
 		return out
 	}
@@ -103,7 +106,7 @@ func (b *Beacon) Read(plan *roster.Plan, now roster.Time, from transceiver.Addr,
 	speed := plan.TopSpeed * (1.0 / 127)
 	b.Fix.X, b.Fix.Y = float64(x)*plan.Length*(1.0/xSteps), float64(in[3])*plan.Width*(1.0/255)
 	b.Fix.VX, b.Fix.VY = float64(int8(in[4]))*speed, float64(int8(in[5]))*speed
-	b.Load, b.Solicit, b.Eastward = in[6], in[0]&beaconSolicits != 0, in[0]&beaconEastward != 0
+	b.Load, b.Fringe, b.Solicit, b.Eastward = in[6], in[7], in[0]&beaconSolicits != 0, in[0]&beaconEastward != 0
 	rest := in[beaconSize:]
 	if len(rest) == 0 {
 		return true

@@ -60,7 +60,7 @@ func (r *Router) Send(now roster.Time, h *report.Header, id report.ID, p Parcel)
 func (r *Router) relay(now roster.Time, from transceiver.Addr, p Parcel) {
 	// Neighbours go by the last beacon, so a relay that fills up between
 	// readings says so.
-	if int(r.load(now)) > int(r.toldLoad)+loadSurge && now.Sub(r.beaconed) >= beaconGap {
+	if int(r.load(now)) > int(r.told.load)+loadSurge && now.Sub(r.beaconed) >= beaconGap {
 		r.Introduce(now)
 	}
 	h, err := report.ParseHeader(r.plan, p.Encoded)
@@ -186,6 +186,12 @@ func (r *Router) nextHop(now roster.Time, j *job) (transceiver.Addr, bool) {
 	here, goal, storage := r.here(now), storagePoint(r.plan, j.destination), transceiver.OfStorage(j.destination)
 	left := here.distance(goal)
 	within := left
+	if reach := r.reach(); reach < left && left <= r.plan.Range && j.tries == 0 && j.header.Attempt == 0 {
+		// Two good hops come before one poor one, except for a resend: the relay may be what lost it.
+		if next, ok := r.choose(now, j, here, goal, left-shortHop*reach); ok {
+			return next, true
+		}
+	}
 	if left <= r.plan.Range {
 		if !slices.Contains(j.tried[:j.tries], storage) {
 			return storage, true
@@ -245,7 +251,7 @@ func (r *Router) sentReport(now roster.Time, f transceiver.Frame, acknowledged b
 	r.jobs = slices.Delete(r.jobs, i, i+1)
 }
 
-// A hop gains hopGain radio ranges. A report and its receipt take hopTime over
+// A hop gains hopGain reaches. A report and its receipt take hopTime over
 // it, besides waiting for sleepers.
 const (
 	hopGain = 0.75
@@ -254,7 +260,10 @@ const (
 
 // RoundTrip returns the usual time on the radio of a report from here and its receipt.
 func (r *Router) RoundTrip(now roster.Time, h *report.Header, holder uint8) time.Duration {
-	hops := r.here(now).distance(storagePoint(r.plan, r.Destination(h, holder))) / (hopGain * r.plan.Range)
+	reach := r.reach()
+	hops := r.here(now).distance(storagePoint(r.plan, r.Destination(h, holder))) / (hopGain * reach)
+	// A fringe also leaves each hop fewer relays to choose from, and more retries.
+	hops *= r.plan.Range / reach
 	// Each way waits half an interval and sometimes retries, except that an
 	// urgent report picks a relay that wakes soon.
 	intervals := 1.2

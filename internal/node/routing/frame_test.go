@@ -29,7 +29,7 @@ func TestBeaconSurvivesTheAirAnywhereOnTheLevee(t *testing.T) {
 		for _, step := range []int{-1, 0, 1} {
 			id := plan.Members(home)[3]
 			sent := Beacon{
-				Fix: transceiver.Fix{X: float64(home+step)*plan.Length + 499.9, Y: 41, VX: -1.2, VY: 0.3}, Load: 17,
+				Fix: transceiver.Fix{X: float64(home+step)*plan.Length + 499.9, Y: 41, VX: -1.2, VY: 0.3}, Load: 17, Fringe: 130,
 				HasDigest: true, Plea: true, Window: plan.Period / 4,
 				Digest: report.Digest{Claim: report.Claim{Slot: roster.Slot{Sensor: id, Period: 999}, Band: 17, Subregion: home}, Tag: 1<<63 + 5},
 			}

@@ -28,6 +28,10 @@ type neighbour struct {
 	load      uint8
 }
 
+func neighbourAt(now roster.Time, b *Beacon) neighbour {
+	return neighbour{heard: now, x: b.Fix.X, y: float32(b.Fix.Y), vx: float32(b.Fix.VX), vy: float32(b.Fix.VY), load: b.Load}
+}
+
 // at dead-reckons the neighbour's position.
 func (n *neighbour) at(now roster.Time) point {
 	age := float64(now-n.heard) * 1e-9
@@ -46,12 +50,13 @@ type neighbours struct {
 // The table starts with room for usualNeighbours and grows slowly, since it is much of a sensor's memory.
 const usualNeighbours, maxNeighbours = 56, 160
 
-func (t *neighbours) learn(now roster.Time, from transceiver.Addr, b *Beacon) {
-	n := neighbour{heard: now, x: b.Fix.X, y: float32(b.Fix.Y), vx: float32(b.Fix.VX), vy: float32(b.Fix.VY), load: b.Load}
+// learn returns when the sender was heard before, or 0 if it was not in the table.
+func (t *neighbours) learn(now roster.Time, from transceiver.Addr, b *Beacon) (before roster.Time) {
+	n := neighbourAt(now, b)
 	i := slices.Index(t.addrs, from)
 	switch {
 	case i >= 0:
-		t.last[i] = n
+		before, t.last[i] = t.last[i].heard, n
 	case len(t.addrs) < maxNeighbours:
 		if len(t.addrs) == cap(t.addrs) {
 			room := max(usualNeighbours, len(t.addrs)*5/4)
@@ -62,6 +67,7 @@ func (t *neighbours) learn(now roster.Time, from transceiver.Addr, b *Beacon) {
 		t.victim = (t.victim + 1) % maxNeighbours
 		t.addrs[t.victim], t.last[t.victim] = from, n
 	}
+	return before
 }
 
 func (t *neighbours) find(addr transceiver.Addr) *neighbour {

@@ -9,10 +9,11 @@ import (
 	"example.com/levee/internal/proto/transceiver"
 )
 
-// The price of a next hop is in radio ranges of distance still to go. These
-// are what else adds to it.
+// The price of a next hop is the distance still to go, in reaches: see
+// Router.reach. These are what else adds to it.
 const (
-	// edgePrice is for a neighbour at the very edge of range, which may have left.
+	// edgePrice is for a neighbour at the very edge of reach, which may have left.
+	// It goes on rising beyond, where links are poor.
 	edgePrice = 0.5
 	// loadPrice is for a neighbour as loaded as the other candidates, and grows
 	// with the fourth power of that ratio. An absolute price would, where all
@@ -21,7 +22,7 @@ const (
 	// lightLoad, in the units of Beacon.Load, keeps small differences among idle
 	// neighbours from counting.
 	lightLoad = 15
-	// extraHopPrice is for a neighbour out of storage's range.
+	// extraHopPrice is for a neighbour out of storage's reach.
 	extraHopPrice = 0.15
 	// noisePrice breaks ties differently at each sender, or all would pick one relay.
 	noisePrice = 0.15
@@ -46,23 +47,24 @@ const (
 // radioLead is how long a frame may take to reach the sensor's own radio.
 const radioLead = 3 * time.Millisecond
 
-// In radio ranges.
+// In reaches.
 const (
 	// lastHop is how near storage a relay must seem, to be trusted to reach it.
 	lastHop = 0.96
 	// shortHop is the least progress that is worth a hop.
 	shortHop = 0.2
-	// sidestep is how much ground a parcel may lose to get round a void.
-	sidestep = 0.4
-	// Dead reckoning drifts, so the rim of the range is in doubt: this much
+	// Dead reckoning drifts, so the rim of the reach is in doubt: this much
 	// when a beacon is new, and more for each period of its age.
 	newDoubt, periodDoubt = 0.04, 0.08
 )
 
+// sidestep is how much ground, in radio ranges, a parcel may lose to get round a void.
+const sidestep = 0.4
+
 // LaneOf returns the lane, from 1 to Lanes, that a sensor relays for by choice.
 func LaneOf(a transceiver.Addr) uint8 { return uint8(a%Lanes) + 1 }
 
-// candidate is a neighbour in range, with its distances in radio ranges.
+// candidate is a neighbour in range, with its distances in reaches.
 type candidate struct {
 	index      int
 	left, away float64
@@ -71,11 +73,11 @@ type candidate struct {
 // choose returns the cheapest relay that is nearer to goal than within metres.
 func (r *Router) choose(now roster.Time, j *job, here, goal point, within float64) (transceiver.Addr, bool) {
 	var buf [48]candidate
-	candidates, reach, loads := buf[:0], r.plan.Range, 0
+	candidates, reach, loads := buf[:0], r.reach(), 0
 	for i := range r.neighbours.last {
 		n := &r.neighbours.last[i]
 		p := n.at(now)
-		if left2, away2 := p.distance2(goal), p.distance2(here); left2 < within*within && away2 < reach*reach {
+		if left2, away2 := p.distance2(goal), p.distance2(here); left2 < within*within && away2 < r.plan.Range*r.plan.Range {
 			candidates = append(candidates, candidate{i, math.Sqrt(left2) / reach, math.Sqrt(away2) / reach})
 			loads += int(n.load)
 		}
@@ -126,14 +128,17 @@ func (r *Router) price(now roster.Time, j *job, c candidate, usualLoad float64) 
 	n := &r.neighbours.last[c.index]
 	price := c.left
 	if r.spread {
-		// Every relay in range of storage is one hop from it.
+		// Every relay in reach of storage is one hop from it.
 		price = lastHop
 		if c.left > lastHop {
 			price = c.left + extraHopPrice
 		}
 		load := (lightLoad + float64(n.load)) / usualLoad
-		if j.urgent || j.header.Attempt > 0 {
-			// A relay that drops reports is idle. That must not win it these.
+		// A relay that drops reports is idle. That must not win it these. Resends to
+		// the primary are few enough to ignore load, but failover must still be spread.
+		if resend := j.header.Attempt > 0; resend && j.parcel.Holder == 0 {
+			load = 1
+		} else if resend || j.urgent {
 			load = max(1, load)
 		}
 		price += loadPrice*load*load*load*load + noisePrice*r.random.Float64()
@@ -166,16 +171,16 @@ func (r *Router) historyPrice(now roster.Time, j *job, relay transceiver.Addr) f
 	return price
 }
 
-// Nearby picks a neighbour that is well within range and has not failed this
+// Nearby picks a neighbour that is well within reach and has not failed this
 // sensor, of the given lane if there is one. The pick is random, so a captured
 // neighbour cannot arrange to be it every time.
 func (r *Router) Nearby(now roster.Time, lane uint8) (roster.SensorID, bool) {
 	here, j, wait := r.here(now), job{parcel: Parcel{Lane: lane}}, r.waitPrices(now, true)
-	best, cheapest := transceiver.Broadcast, math.Inf(1)
+	best, cheapest, reach := transceiver.Broadcast, math.Inf(1), r.reach()
 	for i, addr := range r.neighbours.addrs {
 		n := &r.neighbours.last[i]
-		if away := n.at(now).distance(here) / r.plan.Range; away < 1 && n.load != overloaded {
-			price := 4*max(0, away-0.75) + r.historyPrice(now, &j, addr) + r.random.Float64()/2
+		if away := n.at(now).distance(here); away < r.plan.Range && n.load != overloaded {
+			price := 4*max(0, away/reach-0.75) + r.historyPrice(now, &j, addr) + r.random.Float64()/2
 			price += wait(addr)
 			if price < cheapest {
 				best, cheapest = addr, price

@@ -39,14 +39,17 @@ type Router struct {
 	paths   paths
 	strikes strikes
 	faded   fades
+	fringe  fringe
 	meter   meter
 	jam     jamGauge
 
 	// beaconDue is when a bare beacon is to go out, and the other two are when
 	// one last did and when one last solicited.
 	beaconDue, beaconed, solicited roster.Time
-	// toldLoad is the load in the last beacon.
-	toldLoad uint8
+	// told is what the last beacon said.
+	told neighbour
+	// switchedOn is when the sensor began to listen.
+	switchedOn roster.Time
 }
 
 const (
@@ -61,6 +64,7 @@ func NewRouter(plan *roster.Plan, id roster.SensorID, port transceiver.Port, own
 	return &Router{
 		plan: plan, schedule: transceiver.ScheduleOf(plan), self: transceiver.OfSensor(id), port: port, owner: owner, random: random,
 		spread: plan.Routing == roster.RoutingSpread, paths: paths{limit: maxRelayPaths}, beaconDue: roster.Never,
+		fringe: fringe{opinion: assumedFringe},
 	}
 }
 
@@ -86,10 +90,10 @@ func (r *Router) Wake(now roster.Time) {
 // Introduce has a bare beacon go out by the given time.
 func (r *Router) Introduce(at roster.Time) { r.beaconDue = min(r.beaconDue, at) }
 
-// Broadcast sends a beacon, filling in the position and load.
+// Broadcast sends a beacon, filling in the position, load and fringe.
 func (r *Router) Broadcast(now roster.Time, b Beacon) {
-	b.Fix, b.Load = r.owner.Locate(now), r.load(now)
-	r.beaconDue, r.beaconed, r.toldLoad = roster.Never, now, b.Load
+	b.Fix, b.Load, b.Fringe = r.owner.Locate(now), r.load(now), r.fringe.measure()
+	r.beaconDue, r.beaconed, r.told = roster.Never, now, neighbourAt(now, &b)
 	payload := b.Encode(r.plan)
 	r.chargeBroadcast(now, payload)
 	r.port.Transmit(transceiver.Frame{From: r.self, To: transceiver.Broadcast, Payload: payload})
@@ -103,21 +107,22 @@ func (r *Router) Ask(now roster.Time, courier roster.SensorID, b Beacon) {
 
 // Learn takes a neighbour's beacon.
 func (r *Router) Learn(now roster.Time, from transceiver.Addr, b *Beacon) {
-	r.neighbours.learn(now, from, b)
+	before := r.neighbours.learn(now, from, b)
+	r.survey(now, from, b, now.Sub(before))
 	if b.Solicit {
 		r.answer(now, b)
 	}
 }
 
 // Neighbours calls visit for each sensor heard in the last period, and says
-// whether it should still be in range. It also forgets those long unheard.
+// whether it should still be within reach. It also forgets those long unheard.
 func (r *Router) Neighbours(now roster.Time, visit func(id roster.SensorID, inRange bool)) {
-	here := r.here(now)
+	here, reach := r.here(now), r.reach()
 	r.neighbours.prune(now, r.plan, here)
 	for i, addr := range r.neighbours.addrs {
 		if n := &r.neighbours.last[i]; now.Sub(n.heard) <= r.plan.Period {
 			id, _ := addr.Sensor()
-			visit(id, n.at(now).distance2(here) < r.plan.Range*r.plan.Range)
+			visit(id, n.at(now).distance2(here) < reach*reach)
 		}
 	}
 }

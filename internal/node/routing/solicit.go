@@ -21,6 +21,7 @@ const helloJitter = 800 * time.Millisecond
 // nearly fill the shared slots, and any faster they would jam them. Before the
 // network's start it waits, so that all have been heard just in time.
 func (r *Router) Hello(now roster.Time) {
+	r.switchedOn = now
 	spread := helloJitter
 	if r.schedule.Sleeps() {
 		spread = r.plan.Period / 4
