@@ -82,7 +82,7 @@ func (t *trial) checkReceipt(slot roster.Slot) {
 // each of its faults, since a segment can later fill the hole and hide that it counted as a copy.
 func (t *trial) checkStore(sc *scenario.Scenario, who scenario.Target) {
 	harms := func(f scenario.Fault) bool { return f.What == scenario.Corrupt && f.Who == who }
-	if who.Role != scenario.Storage || !slices.ContainsFunc(sc.Faults, harms) {
+	if who.Role != scenario.Storage || !slices.ContainsFunc(sc.Faults, harms) || t.AwaitsScrub(who.Index) {
 		return
 	}
 	for s := range t.Plan.Subregions() {

@@ -29,6 +29,8 @@ type engine struct {
 	store *pebbledisk.Stepped
 	// foundDamaged is when the process last stopped to rebuild its store, or 0.
 	foundDamaged roster.Time
+	// unscrubbed is set while the store has a bad checksum that the scrub after its start has yet to meet.
+	unscrubbed bool
 }
 
 // storeFailure is the panic that ends a call into a node whose store has
@@ -78,7 +80,7 @@ func (e *engine) contents() (*disk.Memory, error) {
 			})
 		}
 	})
-	if failure != nil {
+	if e.unscrubbed = failure != nil; e.unscrubbed {
 		return disk.NewMemory(), nil
 	}
 	return found.Copy(0), err
@@ -127,7 +129,12 @@ func (p *process) mountEngine() disk.Disk {
 	if err != nil {
 		panic(storeFailure{err})
 	}
-	p.later(pebbledisk.ScrubDelay, p.life, func() { p.do(p.engine.store.Scrub) })
+	p.later(pebbledisk.ScrubDelay, p.life, func() {
+		p.do(func() {
+			p.engine.store.Scrub()
+			p.engine.unscrubbed = false
+		})
+	})
 	return mirrored{p.engine.store, mirror}
 }
 

@@ -170,6 +170,13 @@ func (s *Simulation) RebuiltSince(n int, since roster.Time) bool {
 	return e != nil && e.foundDamaged >= since
 }
 
+// AwaitsScrub reports whether a storage node's store has a bad checksum that its first scrub has yet to meet.
+// Disk then shows only what has been written since the start.
+func (s *Simulation) AwaitsScrub(n int) bool {
+	e := s.storage[n].engine
+	return e != nil && e.unscrubbed
+}
+
 // Meddle changes a storage node's store behind its back, at a time of the scenario, if it is running then.
 func (s *Simulation) Meddle(at time.Duration, n int, change func(disk.Disk)) {
 	s.onSchedule(at, func() {
