@@ -111,6 +111,7 @@ when they were written. The [manual](../README.md#documentation) describes it as
 - [Final independent check](final-check.md)
 - [A second judge, and a search for losses](second-judge.md)
 - [A third search for wrong answers](third-search.md)
+- [An independent check of the relayed link](independent-check.md)
 - [Running the faults that had only been read](known-but-unrun.md)
 - [Replaced tests, read a second time](replaced-tests.md)
 - [A new user's trial, and a review of the design](new-user-trial.md)

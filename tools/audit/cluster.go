@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -29,15 +28,19 @@ type cluster struct {
 	guestToken atomic.Pointer[string]
 }
 
-func newCluster(program, home string) *cluster {
-	return &cluster{program: program, home: home, running: map[string]*exec.Cmd{}, ports: map[string]int{}, nextPort: 20000 + rand.N(10000)}
+// Each cluster has portsEach ports, all below those that the kernel hands out. Otherwise
+// any connection on the machine could take that of a control process while it is dead.
+const lowestPort, highestPort, portsEach = 10000, 32767, 250
+
+func newCluster(program, home string, firstPort int) *cluster {
+	return &cluster{program: program, home: home, running: map[string]*exec.Cmd{}, ports: map[string]int{}, nextPort: firstPort}
 }
 
 func (c *cluster) dir() string      { return filepath.Join(c.home, "cluster") }
 func (c *cluster) scenario() string { return filepath.Join(c.home, "scenario.yaml") }
 
 func (c *cluster) do(ctx context.Context, command []string) error {
-	backup, alone := filepath.Join(c.home, "backup"), []string{"--record", "--listen", "127.0.0.1:0"}
+	backup, alone := filepath.Join(c.home, "backup"), []string{"--record", "--listen", fmt.Sprint("127.0.0.1:", c.nextPort)}
 	switch command[0] {
 	case "end":
 		return nil

@@ -81,8 +81,8 @@ func readDrills(names []string) (drills []drill, _ error) {
 }
 
 // run takes a new cluster through the drill, under load, and leaves the record in home.
-func (d *drill) run(ctx context.Context, program, home string) (err error) {
-	c := newCluster(program, home)
+func (d *drill) run(ctx context.Context, program, home string, firstPort int) (err error) {
+	c := newCluster(program, home, firstPort)
 	if err := errors.Join(os.MkdirAll(home, 0o700), os.WriteFile(c.scenario(), []byte(d.scenario), 0o600)); err != nil {
 		return err
 	}

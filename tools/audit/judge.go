@@ -193,7 +193,8 @@ func (v *verdict) judgeEnd(w *world, replies []reply) {
 	}
 }
 
-// judgeCopies demands that a status of the last moments has each log on all its holders.
+// judgeCopies demands that a status of the last moments has each log on all its holders,
+// but for a captured primary, which may disown what it signed.
 func (v *verdict) judgeCopies(w *world, entries []entry) {
 	most := map[int]int{}
 	for _, e := range entries {
@@ -205,6 +206,6 @@ func (v *verdict) judgeCopies(w *world, entries []entry) {
 		}
 	}
 	for s, copies := range most {
-		v.hold(copiesMade, copies == 3, &entry{Got: w.end}, fmt.Sprint(copies, " of subregion ", s))
+		v.hold(copiesMade, copies == 3 || copies == 2 && w.captured[fmt.Sprint("storage ", s)], &entry{Got: w.end}, fmt.Sprint(copies, " of subregion ", s))
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"flag"
 	"fmt"
 	"log"
+	"math/rand/v2"
 	"os"
 	"os/exec"
 	"os/signal"
@@ -59,13 +60,14 @@ func audit(program, dir string, judgeOnly bool, names []string) (err error) {
 	}
 	failures := make([]error, len(drills))
 	verdicts := make([]*verdict, len(drills))
+	firstPort := lowestPort + rand.N(highestPort-lowestPort-len(drills)*portsEach)
 	var running sync.WaitGroup
 	for i, d := range drills {
 		running.Go(func() {
 			var err error
 			home := filepath.Join(dir, d.name)
 			if !judgeOnly {
-				err = d.run(ctx, program, home)
+				err = d.run(ctx, program, home, firstPort+i*portsEach)
 			}
 			v, failure := report(d.name, home)
 			verdicts[i] = v
