@@ -44,8 +44,11 @@ The watermark had excused those readings, so the earlier judge would have passed
 
 ## Runs
 
-`go run ./tools/audit` runs all 16 drills side by side. The machine had 32 cores, and a load average of 100 to 190.
+`go run ./tools/audit` runs every drill side by side, in 6 minutes and 20 s. The machine had 32 cores, and a load average of 40 to 190. Refused requests are not judged,
+and those include the `unavailable` answers that a replica which reaches nobody gives with a 503.
 
 | Commit | Faults | Answers | Labels of streams | Checks that a dead node shows | … of readings newer than the watermark | Broken |
 |---|--:|--:|--:|--:|--:|---|
 | `cfee222` | 172 | 110,947 | 44,683 | 54,725 | 972,691 | Only the rule about copies, above |
+| `04eeebe`, with the rule about copies and the ports corrected | 172 | 137,976 | 44,034 | 62,244 | 1,029,857 | None |
+| The same, only `relayed`, which was written afterwards | 10 | 6,065 | 1,775 | 403 | 26,124 | None |
