@@ -15,7 +15,8 @@ const (
 const UnsureHeader = "Levee-Unsure"
 
 // DegradedHeader marks an unavailable answer from a control process that is cut off or cannot
-// vouch for most of its subregions, and any reply from one whose clock is wrong.
+// vouch for most of its subregions, the alarms and actions of one that is cut off, and any reply
+// from one whose clock is wrong.
 // The fault may be its own, so another replica may have a better answer.
 const DegradedHeader = "Levee-Degraded"
 

@@ -42,6 +42,8 @@ phase() {
 		sleep 4 && eval "'$levee' fault $3 --dir '$dir'" >/dev/null
 	fi
 	wait "$direct" $!
+	# Through a proxy, a load cannot tell which process showed which alarms. The direct one has watched each.
+	rm "$dir"/load/*-$!.alarms
 	for way in client "$proxy"; do
 		jq -c --arg phase "$1" --arg way "$way" \
 			'{$phase, $way, answers, wait: (.query_wait | {p50_ms, p99_ms, worst_ms, never}), unavailable: (.labels.unavailable // 0), last_error}' "$work/$way"

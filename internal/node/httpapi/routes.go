@@ -174,6 +174,9 @@ func (s *Server) dispatch(r route, c *call) (err error) {
 	if err := s.checkAgain(c); err != nil {
 		return err
 	}
+	if (r.path == "/v1/alarms" || r.path == "/v1/actions") && s.Node.Stranded() {
+		c.header().Set(api.DegradedHeader, "true") // a replica may have newer ones
+	}
 	c.client = c.clientOf(r.path)
 	c.permit, err = s.gate.Enter(c.client)
 	if err != nil {

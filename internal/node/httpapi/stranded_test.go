@@ -34,6 +34,9 @@ func TestAStrandedReplicaGivesItsAnswerWith503(t *testing.T) {
 			t.Errorf("%s: %.600v", path, err)
 		}
 	}
+	if resp, _ := w.request("GET", "/v1/alarms", viewerToken, ""); resp.StatusCode != http.StatusOK || resp.Header.Get(api.DegradedHeader) == "" {
+		t.Errorf("its alarms pass for the latest: %s %v", resp.Status, resp.Header)
+	}
 	if a := must(w.client(0, 1).Query(t.Context(), q)); a.Label != api.Complete {
 		t.Errorf("with a replica: %+v", a.Subregions)
 	}
