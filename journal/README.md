@@ -45,6 +45,7 @@ when they were written. The [manual](../README.md#documentation) describes it as
 - [Making a probe cheap](cheap-probes.md)
 - [What an answer costs the control process](cheap-answers.md)
 - [Sharing a control process between clients](fair-admission.md)
+- [Any replica is a good one](any-replica.md)
 - [One wrong control clock](wrong-clocks.md)
 - [Sealing history](sealing.md)
 - [Lost segments, and backups that were unsure](lost-segments.md)
