@@ -45,6 +45,7 @@ when they were written. The [manual](../README.md#documentation) describes it as
 - [Making a probe cheap](cheap-probes.md)
 - [What an answer costs the control process](cheap-answers.md)
 - [Sharing a control process between clients](fair-admission.md)
+- [Any replica is a good one](any-replica.md)
 - [One wrong control clock](wrong-clocks.md)
 - [Sealing history](sealing.md)
 - [Lost segments, and backups that were unsure](lost-segments.md)
@@ -60,6 +61,7 @@ when they were written. The [manual](../README.md#documentation) describes it as
 - [Couriers and lanes for alarming readings](hurrying-alarms.md)
 - [Resends, couriers and outages when receipts are slow](resends-asleep.md)
 - [Jammed air](jammed-air.md)
+- [Routing in a fringe](fringe.md)
 
 ## Finding attackers
 
@@ -110,6 +112,7 @@ when they were written. The [manual](../README.md#documentation) describes it as
 - [Final independent check](final-check.md)
 - [A second judge, and a search for losses](second-judge.md)
 - [A third search for wrong answers](third-search.md)
+- [An independent check of the relayed link](independent-check.md)
 - [Running the faults that had only been read](known-but-unrun.md)
 - [Replaced tests, read a second time](replaced-tests.md)
 - [A new user's trial, and a review of the design](new-user-trial.md)
