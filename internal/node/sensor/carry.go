@@ -13,7 +13,7 @@ import (
 // These are the ages at which the digest boards a train. All but the first are standbys, for
 // which trains take other relays, in case a captured one has dropped it.
 var (
-	// carriedAtOnce is for a sensor whose last reading had no receipt either.
+	// carriedAtOnce is for a sensor whose last reading no storage node answered either.
 	carriedAtOnce = []time.Duration{0, 2 * routing.TrainEvery}
 	// carriedLater lets the quick attempts go first. As an outage begins, relays
 	// still take their nodes for connected, so the last waits until they know better.
@@ -28,7 +28,7 @@ func (s *Sensor) bookTrains(now roster.Time, e *entry) {
 		return
 	}
 	ages := carriedLater
-	if s.unreceipted > 0 {
+	if s.unheard > 0 {
 		ages = carriedAtOnce
 	}
 	for _, age := range ages {

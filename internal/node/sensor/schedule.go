@@ -63,7 +63,7 @@ func (s *Sensor) schedule(now roster.Time, e *entry) []step {
 	// The period's own reading is in the count while its receipt is on the way.
 	quiet := s.unanswered >= 1 && (!e.asCourier || s.unanswered >= 2)
 	switch {
-	case e.header.HasReading && s.stranded(now):
+	case e.header.HasReading && s.stranded(now) && (!e.alarming || s.unheard >= quietAfter):
 		return s.sparingSchedule(e)
 	case e.asCourier && quiet:
 		return courierRound
