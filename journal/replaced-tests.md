@@ -134,6 +134,9 @@ The test again bounds the burst at 8 KiB. Those runs set `junkReports` to 512 th
 | The sequence for two histories leaves long paths in calm weather | Looser, and stands. By its author's measurement that radio lacks 7 to 9% with no fault, so the seed tested its capacity. That was not measured again |
 | `TestCutOffControlsAlarm…` lifts the transmit budget | Looser, and stands. Its assertions are the same, but at the default budget a silence behind that detour no longer raises its alarm as soon |
 | The catalog's tests; reminders of horizons; the second judge's samples | As strict. They follow requests to their new route, and `TestWhoeverHasMissedHorizons…` takes the place of the periodic reminder |
+| `TestSensorsThatDrownBehind…` drowns 60%, not half | **Looser, because the system now sees less.** With half, the test fails: no alarm opens in 330 s while the node is out. That is the price of fewer false alarms on detours, and [the manual](../docs/alarms.md) gives the shares |
+| The campaign looks for no hole in a store that awaits its scrub | Looser, and stands. The judge cannot read such a store. The plant `holes-go-unseen` is still caught |
+| The second judge accepts two copies of a captured primary's log | Stands. Nothing makes a cheat keep its own copy. It does not check that the missing one is the cheat's |
 
 ### Two planted bugs
 
