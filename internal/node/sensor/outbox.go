@@ -199,6 +199,9 @@ func (s *Sensor) settle(now roster.Time, e *entry, sent sending, custody bool) {
 	if custody && (e.custody || sent.to == primary) {
 		return
 	}
+	if s.unheard > quietAfter {
+		s.endSilence(now)
+	}
 	s.unheard = 0
 	s.timeReceipt(now, e, sent)
 	s.standIn.node, s.standIn.known = sent.node, sent.to != primary

@@ -1,6 +1,7 @@
 package sensor_test
 
 import (
+	"cmp"
 	"testing"
 
 	"example.com/levee/internal/node/routing"
@@ -49,6 +50,46 @@ func TestAPrimarysCustodyNoteQuietsOnlyASensorThatNobodyElseAnswers(t *testing.T
 	for p := 3; p < periods-1; p++ {
 		if noted[p] || !forged[p] {
 			t.Errorf("reading %d is unsettled with its primary's note: %v, and with a stranger's: %v", p, noted[p], forged[p])
+		}
+	}
+}
+
+// For 20 periods the primary is cut off, and gives custody notes for all readings but one. Then it gives receipts.
+func TestAfterAnOutageReadingsInCustodyMakeWayForThoseThatNoNodeHas(t *testing.T) {
+	plan, err := roster.NewPlan(roster.DefaultConfig(start, 4))
+	if err != nil {
+		t.Fatal(err)
+	}
+	const id, unheard, repair = roster.SensorID(5), 8, 20
+	authority, b := keys.Authority{}, &bench{}
+	s := sensor.New(plan, id, authority.Sensor(plan, id), b, b, 1)
+	s.Wake(start)
+	resent := map[roster.Period]roster.Period{} // when each reading was first sent after the repair
+	for read := 0; b.wake < plan.PeriodStart(3*repair); {
+		now := b.wake
+		for s.Wake(now); read < len(b.sent); read++ {
+			encoded, _ := routing.ReportStart(b.sent[read].Payload)
+			r, err := report.Parse(plan, encoded)
+			if err != nil {
+				continue
+			}
+			sent, primary := report.IDOf(encoded), authority.Storage(0).Ring().For(id)
+			stub := routing.Stub{Ref: routing.RefOf(sent), Custody: true, Tag: sent.CustodyTag(primary)}
+			if plan.PeriodAt(now) >= repair {
+				stub.Custody, stub.Tag = false, sent.Share(primary)^sent.Share(authority.Storage(1).Ring().For(id))
+				resent[r.Period] = cmp.Or(resent[r.Period], plan.PeriodAt(now))
+			} else if r.Period == unheard {
+				continue
+			}
+			s.Hear(now, transceiver.Frame{From: transceiver.OfStorage(0), To: transceiver.OfSensor(id), Payload: routing.Receipts{Stubs: []routing.Stub{stub}}.Encode()})
+		}
+	}
+	if at := resent[unheard]; at == 0 || at > repair+1 {
+		t.Errorf("the reading that no node has was sent again in period %d", at)
+	}
+	for p := roster.Period(unheard + 1); p < repair-1; p++ {
+		if resent[p] < repair+10 {
+			t.Errorf("reading %d is in custody, and was sent again in period %d", p, resent[p])
 		}
 	}
 }

@@ -215,3 +215,21 @@ func (s *Sensor) quickenBacklog(now roster.Time) {
 	}
 	s.backlogMisses = 0
 }
+
+// longestRest bounds how long readings in custody make way after an outage.
+const longestRest = 6 * time.Minute
+
+// endSilence orders the backlog when storage answers again. All sensors then resend at once, through the same few relays,
+// and most of their readings lack only a receipt. Those rest for as long as the silence lasted, so that the ones that no node has get through.
+func (s *Sensor) endSilence(now roster.Time) {
+	rest := min(longestRest, time.Duration(s.unheard)*s.plan.Period)
+	for _, e := range s.entries {
+		switch {
+		case len(e.steps) > 0:
+		case e.custody:
+			e.due = now.Add(rest)
+		default:
+			e.due, e.retries, e.refused = now, 0, false
+		}
+	}
+}
