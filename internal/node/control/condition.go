@@ -61,10 +61,12 @@ func (a *assessor) settle(sub *subregion) {
 	if len(sub.waiting) == 0 {
 		return
 	}
+	// While the primary lags the part is unavailable, and its backups may be as slow to read.
+	hopeless := sub.holders[0].lagging && !sub.holders[0].node.down &&
+		!slices.ContainsFunc(sub.waiting, func(w waiter) bool { return w.query.everyHolder })
 	served := ^fresh.Round(0)
 	for _, h := range sub.holders {
-		// While the primary lags the part is unavailable, and its backups may be as slow to read.
-		if !h.node.down && !h.lagging && (!sub.holders[0].lagging || sub.holders[0].node.down) {
+		if !h.node.down && !h.lagging && !hopeless {
 			served = min(served, h.reading.Round())
 		}
 	}

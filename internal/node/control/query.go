@@ -15,6 +15,8 @@ type PendingQuery struct {
 	query query.Query
 	// round is its place in the order of arrival.
 	round fresh.Round
+	// everyHolder is set if the backups must be waited for even where the part will be unavailable.
+	everyHolder bool
 	// arrived is by the wall clock.
 	arrived roster.Time
 	// parts[i] is fixed when the query's i-th subregion is released. All are set before ready
@@ -35,7 +37,11 @@ type waiter struct {
 // Begin admits a query. It calls ready, perhaps at once, when each subregion
 // has fresh replies or has passed its deadline.
 func (n *Node) Begin(now roster.Time, q query.Query, ready func()) *PendingQuery {
-	t := &PendingQuery{node: n, query: q, arrived: now, parts: make([]ledger.Standing, len(q.Subregions)), awaiting: len(q.Subregions) + 1, ready: ready}
+	return n.begin(now, q, false, ready)
+}
+
+func (n *Node) begin(now roster.Time, q query.Query, everyHolder bool, ready func()) *PendingQuery {
+	t := &PendingQuery{node: n, query: q, everyHolder: everyHolder, arrived: now, parts: make([]ledger.Standing, len(q.Subregions)), awaiting: len(q.Subregions) + 1, ready: ready}
 	n.lock(now)
 	defer n.mu.Unlock()
 	t.round = n.probes.nextRound()

@@ -164,11 +164,12 @@ var ErrUnread = errors.New("this control process cannot read the log of every su
 func (n *Node) RevokeSensor(now roster.Time, id roster.SensorID, a api.Action, done func(api.Action, error)) {
 	home, _ := n.Plan.Home(id)
 	near := slices.DeleteFunc(slices.Collect(n.Plan.Around(home).All), func(s int) bool { return !n.layout.followed.Contains(s) })
-	n.Begin(now, query.Query{Subregions: near}, func() { done(n.revoker.revoke(id, near, a)) })
+	n.begin(now, query.Query{Subregions: near}, true, func() { done(n.revoker.revoke(id, near, a)) })
 }
 
 // mayHideReceipts reports whether a subregion may have acknowledged readings that
 // have not been read. Each is on either backup, and on the primary unless that hides or has lost it.
+// Every holder that is neither down nor lagging must just have been read.
 func (f *follower) mayHideReceipts(sub *subregion) bool {
 	unread := func(h *holder) bool { return h.node.down || h.lagging }
 	backups := sub.holders[1:]

@@ -104,6 +104,23 @@ func TestRevokingDropsNoReadingThatOnlyASlowBackupHas(t *testing.T) {
 	b.expect(b.ask(2), api.Complete, 1, 0)
 }
 
+// A query does not wait for the backups of a primary that lags, but a revocation must.
+func TestRevokingWaitsForTheBackupsOfAPrimaryThatLags(t *testing.T) {
+	b := running(t)
+	b.tamper = func(from, _ message.Addr, m *message.Message) *message.Message {
+		if from == store(2) && m.Push != nil || (from == store(2) || from == store(3)) && m.Batches != nil {
+			return nil
+		}
+		return m
+	}
+	b.hear(2, b.skip(22))
+	b.run(8 * time.Second)
+	b.push(b.signedBy2(signedlog.Head{Incarnation: 1}, b.seal(b.skip(21))), store(3))
+	if err := b.revoke(21); !errors.Is(err, control.ErrUnread) {
+		t.Errorf("while the primary and a backup are unread: %v", err)
+	}
+}
+
 // Its revisions are in a file beside the store, which may be damaged, or older after a move.
 func TestAProcessThatHasLostItsRevisionsReplaysNoRevokedClaim(t *testing.T) {
 	b := running(t, oneReplica)
