@@ -37,10 +37,26 @@ type queue struct {
 	// bytes is what has yet to be put in packets: messages, each after its length.
 	bytes []byte
 	place uint8
-	// reply is the last of those messages, if that is a reply to a fetch.
-	reply []byte
+	// waiting is those messages, oldest first, and gone how many bytes the stream has ever put in packets.
+	waiting []waiting
+	gone    int64
 	// turn is its place in the fair queue. The lowest goes next.
 	turn int64
+}
+
+// waiting is a message that is wholly in packets once its stream's gone has reached end.
+type waiting struct {
+	frame []byte
+	end   int64
+}
+
+// repeats reports whether a frame would add nothing to one that is still waiting. Batches and replies are
+// sent again when they are slow, so on a full link the repeats would otherwise crowd out what they repeat.
+// Records are left alone, since a later one may undo an earlier.
+func (q *queue) repeats(frame []byte) bool {
+	class := message.Class(q.stream / lanes)
+	return (class == message.Fresh || class == message.Backlog) &&
+		slices.ContainsFunc(q.waiting, func(w waiting) bool { return bytes.Equal(w.frame, frame) })
 }
 
 // add queues a frame. A stream that was idle has saved nothing up: it joins at the present turn.
@@ -49,12 +65,9 @@ func (qs *queues) add(s stream, frame []byte, turn int64) {
 	if !found {
 		qs.all = slices.Insert(qs.all, i, &queue{stream: s})
 	}
-	// A fetch that is asked again, because its reply is slow, must not slow it further. One reply answers both.
-	if q := qs.all[i]; len(q.bytes) < maxQueued && len(frame) <= message.MaxMessage && (q.reply == nil || !bytes.Equal(frame, q.reply)) {
+	if q := qs.all[i]; len(q.bytes) < maxQueued && len(frame) <= message.MaxMessage && !q.repeats(frame) {
 		q.bytes, q.turn = appendSized(q.bytes, frame), max(q.turn, turn)
-		if message.Class(s/lanes) == message.Backlog {
-			q.reply = frame
-		}
+		q.waiting = append(q.waiting, waiting{frame, q.gone + int64(len(q.bytes))})
 	}
 }
 
@@ -75,10 +88,13 @@ func (qs *queues) fill(turn *int64) (chunks []byte) {
 		chunks = appendSized(append(chunks, byte(q.stream), q.place), q.bytes[:size])
 		*turn = max(*turn, q.turn)
 		q.bytes, q.place, q.turn = q.bytes[size:], q.place+1, q.turn+int64(size)*q.stream.price()
+		for q.gone += int64(size); len(q.waiting) > 0 && q.waiting[0].end <= q.gone; {
+			q.waiting[0], q.waiting = waiting{}, q.waiting[1:]
+		}
 		if len(q.bytes) > 0 {
 			break
 		}
-		q.bytes, q.reply = nil, nil
+		q.bytes, q.waiting = nil, nil
 	}
 	return chunks
 }
