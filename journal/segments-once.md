@@ -44,4 +44,4 @@ An honest holder hashes its copy before it sends it, so a rotten copy of a lost 
 
 The review expected 350 lines fewer. The catalog grew from 916 lines to 943, and horizons took 50 more. The tasks shrank, but telling peers is new work, and the pacing had already gone with the new link.
 
-Only the leader now finds an altered copy. If its own clock is in doubt it repairs the copy and raises no alarm, since the segment may just have expired. Another replica used to report it.
+Only the leader now finds an altered copy. If its own clock is in doubt it raises no alarm about a copy that is missing, since the segment may just have expired. Another replica used to report it. An altered copy is reported whatever the clock says.

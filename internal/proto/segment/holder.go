@@ -20,6 +20,7 @@ func (h *Holder) Serve(q *Request) *Reply {
 		reply.Held = append(reply.Held, h.Has(id))
 	}
 	if q.Put != nil {
+		reply.Altered = h.altered(q.Put.ID) // the piece may repair it, and leave no trace
 		h.take(q.Put)
 	}
 	switch {
@@ -29,7 +30,7 @@ func (h *Holder) Serve(q *Request) *Reply {
 			reply.Fingerprint = new(q.Check.Fingerprint(signed))
 			break
 		}
-		reply.Altered = signed != nil
+		reply.Altered = reply.Altered || signed != nil
 		if i := h.begun(q.Check.ID); i >= 0 {
 			reply.Want = len(h.arriving[i].Bytes)
 		}
@@ -37,9 +38,16 @@ func (h *Holder) Serve(q *Request) *Reply {
 		// An altered copy is not worth sending.
 		if signed := h.Get(q.Get.ID); q.Get.Offset > 0 || q.Get.ID.Names(signed) {
 			reply.Bytes = PieceOf(q.Get.ID, signed, q.Get.Offset).Bytes
+		} else {
+			reply.Altered = signed != nil
 		}
 	}
 	return reply
+}
+
+func (h *Holder) altered(id ID) bool {
+	signed := h.Get(id)
+	return signed != nil && !id.Names(signed)
 }
 
 func (h *Holder) begun(id ID) int {

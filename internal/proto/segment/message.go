@@ -61,7 +61,7 @@ type Reply struct {
 	// Held has an entry for each id of a List.
 	Held []bool `cbor:"2,keyasint,omitempty"`
 	// Fingerprint answers a Check, once the copy is synced. A node without a whole copy
-	// says instead from which offset it wants the segment, and whether it has an altered one.
+	// says instead from which offset it wants the segment. Altered says that it had an altered one when the request came.
 	Fingerprint *signedlog.Hash `cbor:"3,keyasint,omitempty"`
 	Want        int             `cbor:"6,keyasint,omitempty"`
 	Altered     bool            `cbor:"5,keyasint,omitempty"`

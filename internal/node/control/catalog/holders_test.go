@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -72,5 +73,37 @@ func TestOneEntryThatTellsOfASpareIsEnough(t *testing.T) {
 	}
 	if _, until := s.Unread(s.Subregions, s.date()); until != roster.Never {
 		t.Errorf("it is unread until %v", until)
+	}
+}
+
+func TestAnAlteredCopyIsBlamedEvenWhileTheClockIsInDoubt(t *testing.T) {
+	for name, known := range map[string]func(*site, Entry){
+		"checked": func(s *site, e Entry) { s.Add(s.now, e, false); s.run(3 * time.Second) },
+		"fetched": func(s *site, e Entry) { s.down[1], s.down[2] = true, true; s.Add(s.now, e, false) },
+	} {
+		s := newSite(t)
+		e := s.elsewhere(1, 1)
+		known(s, e)
+		s.holders[0].Put(e.ID, []byte{1})
+		s.expiring = true
+		if s.run(30 * time.Second); !slices.Equal(s.blamed(), []int{0}) {
+			t.Errorf("%s: %v are blamed", name, s.blamed())
+		}
+	}
+}
+
+// Two processes may deliver one segment, and the slower one's last piece then finds a copy there.
+func TestAnAlteredCopyIsBlamedEvenIfAPieceOnItsWayRepairsIt(t *testing.T) {
+	s := newSite(t)
+	e, signed := s.segment(1, 1)
+	signed = signed[:100]
+	e.ID, e.Size = e.ID.IDOf(signed), len(signed)
+	s.Offer(s.now, e, signed)
+	for put := 0; put == 0; put, _ = s.crossed(0) {
+		s.run(step)
+	}
+	s.holders[0].Put(e.ID, []byte{1})
+	if s.run(time.Minute); !s.has(0, e) || !slices.Equal(s.blamed(), []int{0}) {
+		t.Errorf("repaired: %v; blamed: %v", s.has(0, e), s.blamed())
 	}
 }

@@ -161,6 +161,10 @@ func (c *Catalog) Take(now steady.Time, from message.Addr, reply *segment.Reply)
 		return
 	}
 	for _, r := range c.withdraw(l, func(r *request) bool { return r.serial == reply.Serial && r.to == from }) {
+		// Expiry deletes a copy and never alters one, so no doubt about the time excuses this.
+		if reply.Altered && from == l.node && r.item != nil && !r.item.lost() {
+			l.faultAt = now
+		}
 		goOn := r.then(now, reply)
 		for waiting := c.turns.next(now); waiting != nil; waiting = c.turns.next(now) {
 			c.step(now, waiting)
