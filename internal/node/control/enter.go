@@ -138,6 +138,9 @@ func (in *intake) passOnFetched(leader *peer, h *holder, reply *message.Batches,
 	switch {
 	case reply.Fetch.Log.Office:
 		in.startup.recordsAt = in.clock.Steady()
+		if !h.office.FarAhead() {
+			in.replicator.pushFetched(h.sub, added)
+		}
 	case h == h.sub.holders[0] && len(added) <= catchup.LongRun && !h.data.FarAhead():
 		for _, b := range added {
 			in.replicator.push(h.sub, b)

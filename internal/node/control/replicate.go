@@ -33,6 +33,21 @@ func (r *replicator) push(sub *subregion, b *signedlog.Batch) {
 	}
 }
 
+// pushFetched sends records that the process has fetched to the holders that it leads and that lack them. Their
+// writer's push may yet come, but is then no news and goes no further. A long run is left to the holders to fetch.
+func (r *replicator) pushFetched(sub *subregion, records []*signedlog.Batch) {
+	if len(records) > catchup.LongRun {
+		return
+	}
+	for _, h := range sub.holders {
+		for _, b := range records {
+			if h.node.led() && h.node.replied != 0 && h.office.Lacks(signedlog.Vector{b.Head}) {
+				r.out.Send(h.node.addr, &message.Message{Push: b})
+			}
+		}
+	}
+}
+
 // passShares takes what a backup has said of a batch to its primary.
 func (r *replicator) passShares(backup *storageNode, s *message.Stored, relayed bool) {
 	if _, h := backup.source(s.Log); h != nil && h != h.sub.holders[0] {

@@ -2,11 +2,16 @@ package control
 
 import (
 	"slices"
+	"time"
 
 	"example.com/levee/internal/proto/catchup"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/signedlog"
 )
+
+// primarysReserve is the part of a log's ration that batches from peers leave alone. A peer may hold half an
+// hour's ration of a former cheat's junk, which must not keep out the readings that the node logs now.
+const primarysReserve = time.Minute
 
 // sharer follows the peers' logs. Their office logs are pushed, so that replicas show the same alarms,
 // and operators' actions reach two disks, while storage is out. Readings are offered only where a
@@ -32,7 +37,7 @@ func (sh *sharer) source(p *peer, log signedlog.Log) (*catchup.Source, *subregio
 		p.sources[log] = &catchup.Source{Archive: sub.office}
 		if !log.Office {
 			// It shares the primary's ration, or a cheat could spend one at each replica.
-			p.sources[log] = &catchup.Source{Archive: sub.data, Ration: sub.holders[0].data.Ration, Admit: sh.pinner.guardPeer(sub)}
+			p.sources[log] = &catchup.Source{Archive: sub.data, Ration: sub.holders[0].data.Ration, Reserve: primarysReserve, Admit: sh.pinner.guardPeer(sub)}
 		}
 	}
 	return p.sources[log], sub
@@ -97,13 +102,16 @@ func (sh *sharer) takeBatches(p *peer, reply *message.Batches) {
 	if source == nil {
 		return
 	}
-	var last *signedlog.Batch
+	var added []*signedlog.Batch
 	source.Take(sh.clock.Steady(), reply, func(b *signedlog.Batch, outcome signedlog.Outcome) {
 		sh.intake.enter(sub.holders[0], b, outcome, false)
-		last = b
+		added = append(added, b)
 	})
-	if last != nil && last.Log.Office {
-		sh.confirm(p, last)
+	if added != nil && reply.Fetch.Log.Office {
+		sh.confirm(p, added[len(added)-1])
+		if !source.FarAhead() {
+			sh.replicator.pushFetched(sub, added)
+		}
 	}
 	sh.intake.grown(sub)
 	sh.pull(p, source)

@@ -21,7 +21,12 @@ type Ration struct {
 }
 
 // Left reports whether more work may begin.
-func (r *Ration) Left(now steady.Time) bool { return r == nil || r.paidAt <= now }
+func (r *Ration) Left(now steady.Time) bool { return r.Spares(now, 0) }
+
+// Spares reports whether at least so long a time's worth is saved up. It must be less than Saved.
+func (r *Ration) Spares(now steady.Time, reserve time.Duration) bool {
+	return r == nil || r.paidAt == 0 || r.paidAt.Add(reserve) <= now
+}
 
 // Spend counts work that has been done.
 func (r *Ration) Spend(now steady.Time, cost int) {

@@ -54,6 +54,8 @@ type Source struct {
 	Archive *signedlog.Archive
 	// Ration, if not nil, limits what the peer can have written. Sources may share one.
 	Ration *Ration
+	// Reserve is how much of the ration's savings this source leaves to the others that share it.
+	Reserve time.Duration
 	// Admit, if not nil, says whether the peer may be the first to bring a batch.
 	Admit func(*signedlog.Batch) bool
 
@@ -160,7 +162,9 @@ func (s *Source) FarAhead() bool {
 }
 
 // Idle reports whether Pull would fetch now, if anything is lacking.
-func (s *Source) Idle(now steady.Time) bool { return now >= s.askFrom && s.Ration.Left(now) }
+func (s *Source) Idle(now steady.Time) bool { return now >= s.askFrom && s.mayWrite(now) }
+
+func (s *Source) mayWrite(now steady.Time) bool { return s.Ration.Spares(now, s.Reserve) }
 
 // Awaited reports whether a fetch sent less than so long ago is unanswered.
 func (s *Source) Awaited(now steady.Time, within time.Duration) bool {
@@ -204,7 +208,7 @@ func (s *Source) aimAt(want signedlog.Head) {
 
 // Add writes a batch from the peer, within its ration.
 func (s *Source) Add(now steady.Time, b *signedlog.Batch) signedlog.Outcome {
-	if !s.Ration.Left(now) && !s.Archive.Has(b.Head) || s.bars(b) {
+	if !s.mayWrite(now) && !s.Archive.Has(b.Head) || s.bars(b) {
 		return signedlog.Refused
 	}
 	tips := len(s.Archive.Vector())
