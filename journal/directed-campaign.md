@@ -131,6 +131,27 @@ In 3740 the draw was wrong. The sequence for two histories made a fifth of the r
 In the others the radio can carry the load, so the rule stands. Urgent resends, failover and couriers may use 95% of five minutes' budget, and in a flood or an outage they do so in two. Relays then refuse
 ordinary first sendings, which stop at 80%, until the window has passed. Refusing only the futile urgent resends left 3574 as it was and 3879 at 38% a minute before the check.
 
+## Copies that came back late
+
+Six fresh seeds broke recovery rules at `f451cab`. Printing every holder's claim, and every message on the links, showed five causes. No copy was left unrepaired for good.
+
+| Seed | Seen as | Cause | Fix |
+|---|---|---|---|
+| 1205013 | Two copies, four minutes after the last fault | A node sends its unconfirmed batches to each new leader, and each repeat went on to the backups. Leaders changed every second or two on the full link. In 55 s one backup was sent 1,545 batches, of which 280 were distinct: 25 kB/s of a link's 32. Shares came over 20 s late, so sensors sent again, and that kept the link full | A stream drops a batch or a reply that is still waiting in it. The rule had covered only the last reply to a fetch |
+| 1211112 | Two copies, for two seconds | A leader fetched two records from a near holder, and only records that came by push went on to its other holders. They waited for the offer, which goes at the moment that a holder stops counting | A short run of fetched records is pushed too |
+| 1208094 | No alarm about an altered segment | Both replicas delivered the segment. The slower one's piece arrived just after the copy was altered, and replaced it | A holder looks at its copy before it takes a piece. Its word that a copy was altered always raises the alarm |
+| 1209093, 1210023 | An early reading's original is still there | The rule was wrong. The slots held 111 and 587 forgeries of a captured neighbour's, adopted at their rationed pace, and any row in the slot counted as the reading | The rules go by the value too. That also stops a forgery from passing for a copy |
+| 1205129 | Catching up, five minutes after a `swamp` attack | One slow process held junk that the others had refused. They fetched it from the primary's ration, which left nothing for true batches | In part: batches from peers leave a minute of the ration alone |
+
+Two guesses were wrong. The missing alarm was put down to a leader's clock being in doubt. That gap was real, and is closed, but it was not this seed's.
+The early readings were thought to have been sent or adopted again.
+
+For the repeats, the leader could have remembered which pushes each backup has yet to answer. But a backup does not answer them all, and a repeat is needed once
+an answer has been lost with a leader. Only the stream knows that the first has not left. A node still sends each new leader its own copy, since those are separate sessions.
+
+1205129 still fails. Each process keeps its own ration, and one that has spent less takes junk that the others must then read at 10 KiB/s. The scenario's second replica
+caught up at about 8 min 55 s, too late for its alarm to close. Not rationing what comes through a leader would end that, but would let a cheat spend a ration at every process. It was not tried.
+
 ## Planted bugs that were not caught
 
 "Retiring excuses the last five minutes" passed 200 seeds, because an excuse is void if the sensor was heard during it: the plant undid itself. It now

@@ -40,9 +40,10 @@ func (t *trial) has(h *holding, slot roster.Slot) bool {
 	return t.hasOriginal(h, slot) || t.hasSealed(h, slot)
 }
 
+// hasOriginal goes by the value too, since a captured neighbour's forgeries fill the same slot.
 func (t *trial) hasOriginal(h *holding, slot roster.Slot) bool {
 	rows, _ := h.log.Rows(t.about(slot, h.log))
-	return len(rows) > 0
+	return slices.ContainsFunc(rows, func(r signedlog.Row) bool { return slices.Contains(t.values[slot], r.Value) })
 }
 
 // checkExpiry shows that no fault has stopped deletion for good. A reading

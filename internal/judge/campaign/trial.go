@@ -55,6 +55,8 @@ type trial struct {
 	// produced has every reading's subregion; stored is those with a receipt.
 	produced map[roster.Slot]int
 	stored   []roster.Slot
+	// values has what was read for each slot. A captured sensor may have several versions.
+	values map[roster.Slot][]roster.Value
 	// storedEarly counts those that had their receipt before any fault.
 	storedEarly     int
 	capturedSensors map[message.Name]bool
@@ -69,7 +71,7 @@ type trial struct {
 // The error is only ever the context's.
 func Try(ctx context.Context, sc *scenario.Scenario) (Outcome, error) {
 	t := &trial{
-		Outcome: Outcome{Seed: sc.Seed}, produced: map[roster.Slot]int{},
+		Outcome: Outcome{Seed: sc.Seed}, produced: map[roster.Slot]int{}, values: map[roster.Slot][]roster.Value{},
 		capturedSensors: map[message.Name]bool{}, confirmed: map[int][]api.Action{},
 	}
 	var err error
@@ -163,6 +165,7 @@ func (t *trial) Record(e truth.Event) {
 	switch {
 	case e.Event == truth.Produced:
 		t.produced[t.slot(e)] = e.Subregion
+		t.values[t.slot(e)] = append(t.values[t.slot(e)], roster.ValueOf(e.Value))
 	case e.Event == truth.Acknowledged && !t.capturedSensors[message.SensorName(roster.SensorID(e.Sensor))]:
 		t.stored = append(t.stored, t.slot(e))
 		if t.Elapsed() < stormFrom {
