@@ -32,6 +32,7 @@ when they were written. The [manual](../README.md#documentation) describes it as
 - [Links between processes](links.md). **Replaced** by [Dialling out](dialling-out.md)
 - [Answering over a backhaul](backhaul.md). **Replaced** by [One crossing for each thing](relayed-link.md)
 - [Recovering over a full backhaul](full-backhaul.md). **Replaced** by [One crossing for each thing](relayed-link.md)
+- [Each segment and horizon crosses a link once](segments-once.md)
 
 ## Answers and their speed
 
@@ -49,7 +50,6 @@ when they were written. The [manual](../README.md#documentation) describes it as
 - [One wrong control clock](wrong-clocks.md)
 - [Sealing history](sealing.md)
 - [Lost segments, and backups that were unsure](lost-segments.md)
-- [Each segment and horizon crosses a link once](segments-once.md)
 
 ## The radio
 
@@ -62,6 +62,7 @@ when they were written. The [manual](../README.md#documentation) describes it as
 - [Resends, couriers and outages when receipts are slow](resends-asleep.md)
 - [Jammed air](jammed-air.md)
 - [Routing in a fringe](fringe.md)
+- [Carrying alarms along the levee](trains.md)
 
 ## Finding attackers
 
@@ -112,10 +113,10 @@ when they were written. The [manual](../README.md#documentation) describes it as
 - [Final independent check](final-check.md)
 - [A second judge, and a search for losses](second-judge.md)
 - [A third search for wrong answers](third-search.md)
-- [An independent check of the relayed link](independent-check.md)
 - [Running the faults that had only been read](known-but-unrun.md)
 - [Replaced tests, read a second time](replaced-tests.md)
 - [A new user's trial, and a review of the design](new-user-trial.md)
+- [An independent check of the relayed link](independent-check.md)
 
 ## Measurements and the code's shape
 

@@ -100,7 +100,24 @@ fresh batches, and each lone packet waited 200 ms for its ack. The link carried 
 The first run of `tower-down` was available 44 s after the repair on `storm-cellular`, against a target of 30. The node had logged each reading once, but also its neighbours' alarming ones and a courier's
 report from each sensor each period. Without the couriers' reports it took 30 s.
 
-OUTAGE
+Being available was the easy part. The outage's own window became `complete` far later, and each guess at why was only partly right. On `storm-cellular`, after being cut off:
+
+| Change | After 10 minutes | After an hour | Readings that no node had at the repair, after an hour |
+|---|---|---|---|
+| The node logs each reading once | 390 s | | |
+| It gives custody notes | 290 s | over 43 min | 1,895 gaps |
+| Sensors that nobody answers send less, and retry at the primary ([trains](trains.md)) | 120 s | 18 gaps left at 12 min | 43 |
+| Readings in custody rest after the repair | 120 s | 10 min 40 s | 49 |
+
+I had expected custody notes to be enough. But a sensor retried an unanswered reading only at the backups, which were cut off too, so one loss on the air left it missing. And after the repair the count of gaps stood
+nearly still for ten minutes: every sensor was sending its noted readings for their receipts, and the relays had no budget for the others. Resting those helped less than I hoped, and I did not find what holds up the last few dozen.
+After a power cut all 120 readings of each sensor must cross the air, one to a report. Several to a report, or one receipt for many, is the design to try next.
+
+## A revocation that dropped readings
+
+To keep queries quick during a backlog, a query stopped waiting for the backups of a primary that lags. Its part is `unavailable` anyway. But a revocation waits as a query does, and then takes every backup that is not marked as lagging for read.
+Four seconds after a repair, at a wiped replica, it pinned a log at its first batch, and a sensor's acknowledged readings became gaps. One campaign seed showed it at one commit, and passed at the next. It was traced
+only by going back to that commit. A broken promise that goes away by itself has not been fixed.
 
 ## What it cost
 

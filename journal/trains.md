@@ -46,3 +46,17 @@ It now takes a wagon from a neighbour, and a passing receipt ends it. In `levee 
 **Junk.** Three flooders at the only way out left 25% of the nearest readings and 2% of the farthest. I expected the allowance for each neighbour to stop that. It does not, because sensors move: a flooder
 meets a new neighbour, with a whole allowance, every few seconds. What helped was the order. Each relay had sorted by band afresh, so junk that had once mixed with true digests beat them at
 every later relay. Keeping each bringer's own order gave 62% with one way out, and 98% with two.
+
+## What it costs a lone dead node
+
+In `peak` with 18 subregions, readings under the one dead node surfaced within 3.6 s at p99 before the trains, with seed 53, and 11.5 s after. Seeds 54 to 56 stay under 5 s. Sensors whose detour is shed take themselves for stranded, and trains take their relays' budget.
+
+| Tried on seed 53 | p99 |
+|---|---|
+| No trains | 4.1 s |
+| An alarming reading always tries the near backup | 8.5 s |
+| A sensor that a backup has answered is never stranded | 7.1 s |
+| A backup's custody note cancels the trains | 6.5 s |
+| Reports never give way to trains | 4.9 s |
+
+None was kept. One seed cannot choose among them, and the last two give up a guard: against a captured backup, and for the trains' budget in a long outage.
