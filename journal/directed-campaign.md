@@ -173,3 +173,14 @@ let through showed three causes, none of them a change:
 So the one catch had been luck. Giving the plant a seed that shows it would have passed the test and left the campaign as blind. Now the sequence for damaged
 stores also tears a storage node's manifest whenever its other harm goes to a control process, and a rule of its own looks for a missing batch as the node starts.
 The plant breaks it in 6 of the first 200 seeds, and those pass without the plant.
+
+## Two promises that broke once, and then passed
+
+Each showed in one seed, and was gone a commit later because the dice had moved. Both were traced at the commit that showed them.
+
+| Seed | What it showed | Cause |
+|---|---|---|
+| 810390 at `87e68e8` | A slot was excused though its sensor had been enrolled | The checker was wrong. The process that took the enrolment lost power 139 ms later, and its operator had no confirmation |
+| 90 at `df2b137` | An acknowledged reading became a gap | The product was wrong: [a revocation](relayed-link.md#a-revocation-that-dropped-readings) took an unread backup for a read one |
+
+A third, 1314119 at `0aa6bd7`, is open. It also excuses a slot after an enrolment, which was given while the primary and a backup were cut off. [The independent check](independent-check.md) looked at it.
