@@ -22,7 +22,7 @@ var sealAges = [...]time.Duration{roster.DefaultSealAfter, time.Minute, 90 * tim
 type holding struct {
 	log   *signedlog.Archive
 	store segment.Store
-	// sealed has the slots of the spans looked at so far, from segments that are whole.
+	// sealed has the slots of the spans looked at so far, from segments that are whole and have a true value for them.
 	sealed map[segment.Interval]map[roster.Slot]bool
 }
 
@@ -34,7 +34,9 @@ func (t *trial) hasSealed(h *holding, slot roster.Slot) bool {
 			signed := h.store.Get(id)
 			if seg, err := segment.Decode(signed); err == nil && id.Names(signed) {
 				for _, r := range seg.Readings {
-					h.sealed[span][r.Slot] = true
+					if slices.Contains(t.values[r.Slot], r.Value) {
+						h.sealed[span][r.Slot] = true
+					}
 				}
 			}
 		}
