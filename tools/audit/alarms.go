@@ -34,13 +34,11 @@ type alarm struct {
 
 // covers reports whether it is a danger alarm for a subregion, at about some time.
 func (a alarm) covers(subregion int, t time.Time) bool {
-	began := a.Opened
-	if a.During != nil && a.During.From.Before(began) {
-		began = a.During.From
-	}
 	// Readings that a rule's present window still holds open an ordinary alarm, which is dated by their arrival.
+	// A late alarm is dated by the readings, so it gets no such leave.
+	begun := a.Opened.Before(t.Add(ruleWindow)) || a.During != nil && a.During.From.Before(t.Add(dangerWindow+spreadsIn))
 	return a.Kind == "danger" && slices.Contains(a.Affected, subregion) &&
-		began.Before(t.Add(ruleWindow)) && (a.Closed == nil || a.Closed.After(t.Add(-dangerWindow)))
+		begun && (a.Closed == nil || a.Closed.After(t.Add(-dangerWindow)))
 }
 
 type trouble struct {
