@@ -52,3 +52,35 @@ and those include the `unavailable` answers that a replica which reaches nobody 
 | `cfee222` | 172 | 110,947 | 44,683 | 54,725 | 972,691 | Only the rule about copies, above |
 | `04eeebe`, with the rule about copies and the ports corrected | 172 | 137,976 | 44,034 | 62,244 | 1,029,857 | None |
 | The same, only `relayed`, which was written afterwards | 10 | 6,065 | 1,775 | 403 | 26,124 | None |
+| `37f517c`, all 17 drills, run once, at a load average of about 20 | 182 | 141,674 | 45,519 | 66,856 | 1,196,499 | None |
+
+The rule on late alarms was [tightened](replaced-tests.md#the-relayed-link) during that last run, and held in 8,009 checks on a copy of its records. For `operator` and `shards` that copy lacked the truth
+from after their restore, so their later readings looked invented, and only the first verdict on those two counts.
+
+## A confirmed enrolment that no process in reach knows
+
+Campaign seed 1314119 breaks "every missing reading is a gap", also at `37f517c`. A trace of orders, disks and answers showed why. Sensor 121 had been retired, and was enrolled while control 0 was down and storage 0 and 1 were cut off.
+The order was confirmed on control 1 and storage 2. Both were out when control 0 answered from storage 0 and 1, so it still excused the sensor. Each part did count it in `retired`.
+
+The label was `gaps-explained` only because of other gaps. This smaller case, with 3 subregions of 75 sensors, shows that:
+
+```yaml
+faults:
+- {what: retire, who: sensor 121, at: 52.9s, order_only: true}
+- {what: kill, who: sensor 121, at: 53s, for: 5m}
+- {what: kill, who: control 0, at: 2m0s, for: 15s}
+- {what: cut, who: storage 0-1, from: backhaul, at: 2m5s, for: 10s}
+- {what: enroll, who: sensor 121, at: 2m10s, order_only: true}
+- {what: kill, who: control 1, at: 2m13s, for: 2m}
+- {what: kill, who: storage 2, at: 2m13s, for: 2m}
+```
+
+| Case | Subregion 1's label for the sensor's next slot, from 3m10s to 3m50s |
+|---|---|
+| As above | **`complete`**, with `retired: 1`. After the repairs it is `gaps-explained` |
+| Only the primary is cut off | `gaps-explained` |
+| Storage 2 stays up | `gaps-explained` |
+
+That is beyond the promises twice over: a primary and a backup fail together, and so do both control processes. Within them, the order reaches the primary or both backups, and an answer needs the primary and one backup.
+That argument leaves out a holder that is up but too slow for the confirmation's deadline, which was not tried. The case does go against the rule that losing evidence only moves an answer away from `complete`.
+It is not fixed, and the checker was left as it is, so the seed still fails.

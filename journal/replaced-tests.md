@@ -137,6 +137,9 @@ The test again bounds the burst at 8 KiB. Those runs set `junkReports` to 512 th
 | `TestSensorsThatDrownBehind…` drowns 60%, not half | **Looser, because the system now sees less.** With half, the test fails: no alarm opens in 330 s while the node is out. That is the price of fewer false alarms on detours, and [the manual](../docs/alarms.md) gives the shares |
 | The campaign looks for no hole in a store that awaits its scrub | Looser, and stands. The judge cannot read such a store. The plant `holes-go-unseen` is still caught |
 | The second judge accepts two copies of a captured primary's log | Stands. Nothing makes a cheat keep its own copy. It does not check that the missing one is the cheat's |
+| The campaign finds a reading on a disk by its value, not only its slot | Stricter for copies and receipts, where a forgery had passed for the reading. **Tightened** to do the same in segments. The rules on sealing and expiry no longer see a forgery that stays in a slot, and were never about those |
+| The second judge lets an alarm begin 2 minutes after a danger, not 75 s | **Tightened.** That fits an ordinary alarm, which is dated by the readings' arrival. A late alarm's `during` is dated by the readings, and is again held to 75 s |
+| The failover benchmark drops the alarms seen through the proxy | Looser, and stands. Their status and their list can come from different replicas. The direct load watches each replica meanwhile, and the proxy's answers and streams are still checked. Nothing checks its lists of alarms. The script was read, not run |
 
 ### Two planted bugs
 
