@@ -73,3 +73,21 @@ The last rows are the price: there an honest radio gives the same counts. The in
 - That the relay test's pace in a flood could double, from 12 nats a minute to 24. It raised no more false alarms in tuning, but a test of a 40 s jam failed, and the test was right. It is 16.
 - That one toll would do for all weather. It hid 40 relays in a flood of the end-to-end storm, 3 alarms in 14 attacks where there had been 14. It now falls as loss rises.
 - That the campaign would find these faults once it drew deep floods. Its networks are too small to strain: 400 seeds raised nothing on the old logic, until some got long paths and fast sensors.
+
+## The routing changed, and the figure did not hold
+
+The 0.69 was measured before the new link, [the fringe](fringe.md) and [the trains](trains.md). Each of those was checked against masking attacks, and none against floods without an attacker. Then 11 of 4,000 campaign seeds
+accused somebody, and the study was run again at `37f517c`: 20 false alarms in 593 flooded subregion-hours, or 6.75 in 200.
+
+Its twelve failing seeds were replayed at earlier commits. They were picked at the last one, so the first row is flattered, but so is the second.
+
+| Commit | Has | False alarms |
+|---|---|--:|
+| `04eeebe` | The new link | 6 |
+| `f451cab` | Routing for a fringe too | 20 |
+| `37f517c` | The trains too | 20 |
+
+So the routing brought most of it. Which of its three changes did, and why first sendings of alarming readings now fare worse than ordinary ones, was not traced. It stays because without it a flood in which every pressure is alarming
+takes 61 s to surface. Any change to routing needs this study beside it.
+
+Seeds 650519 and 650627, both outages, still raise a silence alarm about subregion 0 while its sensors are reporting.
