@@ -115,9 +115,11 @@ After a power cut all 120 readings of each sensor must cross the air, one to a r
 
 ## A revocation that dropped readings
 
-To keep queries quick during a backlog, a query stopped waiting for the backups of a primary that lags. Its part is `unavailable` anyway. But a revocation waits as a query does, and then takes every backup that is not marked as lagging for read.
+A query does not wait for the backups of a primary that lags. Its part is `unavailable` anyway. But a revocation waits as a query does, and then takes every backup that is not marked as lagging for read.
 Four seconds after a repair, at a wiped replica, it pinned a log at its first batch, and a sensor's acknowledged readings became gaps. One campaign seed showed it at one commit, and passed at the next. It was traced
 only by going back to that commit. A broken promise that goes away by itself has not been fixed.
+
+I first blamed the new link. But both rules stand unchanged in `99ce283`, so by reading, 0.2.0 has the fault too. It was not run there.
 
 ## What it cost
 
