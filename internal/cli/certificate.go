@@ -7,7 +7,7 @@ import (
 	"os"
 	"time"
 
-	"example.com/levee/internal/platform/transport"
+	"example.com/levee/internal/node/transport"
 )
 
 const (

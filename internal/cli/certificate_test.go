@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/levee/internal/platform/transport"
+	"example.com/levee/internal/node/transport"
 )
 
 func TestACertificateOutOfDateIsRefused(t *testing.T) {

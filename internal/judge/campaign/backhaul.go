@@ -3,7 +3,7 @@ package campaign
 import (
 	"time"
 
-	"example.com/levee/internal/platform/backhaul"
+	"example.com/levee/internal/world/backhaul"
 	"example.com/levee/internal/world/field"
 	"example.com/levee/internal/world/scenario"
 )

@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"example.com/levee/internal/platform/backhaul"
 	"example.com/levee/internal/world/attack"
+	"example.com/levee/internal/world/backhaul"
 	"example.com/levee/internal/world/scenario"
 )
 

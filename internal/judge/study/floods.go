@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"example.com/levee/internal/platform/backhaul"
+	"example.com/levee/internal/world/backhaul"
 	"example.com/levee/internal/world/field"
 	"example.com/levee/internal/world/scenario"
 	"example.com/levee/internal/world/values"

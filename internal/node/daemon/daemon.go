@@ -6,8 +6,8 @@ import (
 	"log/slog"
 	"math/rand/v2"
 
+	"example.com/levee/internal/node/transport"
 	"example.com/levee/internal/platform/disk/pebbledisk"
-	"example.com/levee/internal/platform/transport"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"

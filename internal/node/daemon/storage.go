@@ -8,8 +8,8 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/storage"
+	"example.com/levee/internal/node/transport"
 	"example.com/levee/internal/platform/disk/pebbledisk"
-	"example.com/levee/internal/platform/transport"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/link"
 	"example.com/levee/internal/proto/message"

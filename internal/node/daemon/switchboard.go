@@ -3,7 +3,7 @@ package daemon
 import (
 	"sync"
 
-	"example.com/levee/internal/platform/transport"
+	"example.com/levee/internal/node/transport"
 	"example.com/levee/internal/proto/link"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/steady"

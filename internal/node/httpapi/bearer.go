@@ -5,7 +5,7 @@ import (
 	"strings"
 	"sync"
 
-	"example.com/levee/internal/platform/transport"
+	"example.com/levee/internal/node/transport"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/revision"
 )

@@ -4,7 +4,7 @@ import (
 	"sync"
 	"time"
 
-	"example.com/levee/internal/platform/transport"
+	"example.com/levee/internal/node/transport"
 )
 
 // How long a write takes says little of its reader. The kernel wakes a writer only once a third

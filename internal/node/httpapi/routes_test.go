@@ -15,7 +15,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/client"
-	"example.com/levee/internal/platform/transport"
+	"example.com/levee/internal/node/transport"
 )
 
 func TestRefusalsAreProblemsThatNameTheCause(t *testing.T) {

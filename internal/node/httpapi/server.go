@@ -21,7 +21,7 @@ import (
 	"example.com/levee/internal/node/control"
 	"example.com/levee/internal/node/httpapi/admit"
 	"example.com/levee/internal/node/httpapi/webhook"
-	"example.com/levee/internal/platform/transport"
+	"example.com/levee/internal/node/transport"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"

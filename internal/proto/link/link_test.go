@@ -8,12 +8,12 @@ import (
 	"testing"
 	"time"
 
-	"example.com/levee/internal/platform/backhaul"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/segment"
 	"example.com/levee/internal/proto/steady"
+	"example.com/levee/internal/world/backhaul"
 )
 
 var node, control = message.StorageAddr(3), message.ControlAddr(0)

@@ -6,10 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"example.com/levee/internal/platform/backhaul"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/steady"
+	"example.com/levee/internal/world/backhaul"
 )
 
 // No one session ever fills half of the window, and yet it must widen.

@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"example.com/levee/internal/platform/backhaul"
 	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/world/backhaul"
 )
 
 // Every packet then times out before its ack comes, and must still tell how long the trip has become.

@@ -17,7 +17,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"example.com/levee/internal/platform/transport"
+	"example.com/levee/internal/node/transport"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/world/scenario"
 )

@@ -5,8 +5,9 @@ import (
 	"net"
 	"os"
 
-	"example.com/levee/internal/platform/transport"
+	"example.com/levee/internal/node/transport"
 	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/world/backhaul"
 	"example.com/levee/internal/world/scenario"
 )
 
@@ -25,7 +26,10 @@ func (p *Process) APIListener() (net.Listener, error) {
 
 // Links prepares the process's links, and listens if the handler takes calls.
 func (p *Process) Links(h transport.Handler) (_ *transport.Links, err error) {
-	o := transport.Options{Handler: h, Identity: p.Keys.Identity, Resolve: p.Resolve, Backhaul: p.Launch.Backhaul, Log: p.Log}
+	o := transport.Options{Handler: h, Identity: p.Keys.Identity, Resolve: p.Resolve, Log: p.Log}
+	if p.Launch.Backhaul != (backhaul.Link{}) {
+		o.Detour = backhaul.Imitate(p.Launch.Backhaul)
+	}
 	if h.Accept != nil {
 		o.Listener, o.Datagrams, err = p.listen()
 		if err != nil {

@@ -9,7 +9,7 @@ import (
 	"strconv"
 	"sync"
 
-	"example.com/levee/internal/platform/transport"
+	"example.com/levee/internal/node/transport"
 )
 
 // apiPorts are the control processes' listeners. The supervisor opens them,

@@ -5,7 +5,7 @@ import (
 	"log/slog"
 	"net"
 
-	"example.com/levee/internal/platform/transport"
+	"example.com/levee/internal/node/transport"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/world/radiohost"
 )

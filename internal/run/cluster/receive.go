@@ -15,8 +15,8 @@ import (
 	"strconv"
 	"time"
 
+	"example.com/levee/internal/node/transport"
 	"example.com/levee/internal/platform/disk/pebbledisk"
-	"example.com/levee/internal/platform/transport"
 	"example.com/levee/internal/proto/message"
 )
 

@@ -14,7 +14,7 @@ import (
 	"strings"
 	"time"
 
-	"example.com/levee/internal/platform/transport"
+	"example.com/levee/internal/node/transport"
 	"example.com/levee/internal/proto/message"
 )
 

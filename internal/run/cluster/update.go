@@ -10,7 +10,7 @@ import (
 	"slices"
 	"strconv"
 
-	"example.com/levee/internal/platform/transport"
+	"example.com/levee/internal/node/transport"
 	"example.com/levee/internal/proto/message"
 )
 

@@ -9,7 +9,7 @@ import (
 
 	"example.com/levee/internal/node/daemon"
 	"example.com/levee/internal/node/httpapi"
-	"example.com/levee/internal/platform/transport"
+	"example.com/levee/internal/node/transport"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/run/cluster"
 	"example.com/levee/internal/world/radiohost"

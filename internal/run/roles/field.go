@@ -6,7 +6,7 @@ import (
 	"runtime/debug"
 
 	"example.com/levee/internal/node/daemon"
-	"example.com/levee/internal/platform/transport"
+	"example.com/levee/internal/node/transport"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"

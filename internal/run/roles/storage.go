@@ -5,7 +5,7 @@ import (
 	"sync"
 
 	"example.com/levee/internal/node/daemon"
-	"example.com/levee/internal/platform/transport"
+	"example.com/levee/internal/node/transport"
 	"example.com/levee/internal/run/cluster"
 	"example.com/levee/internal/world/radiohost"
 )

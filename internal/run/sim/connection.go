@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"example.com/levee/internal/platform/backhaul"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/world/backhaul"
 )
 
 // A storage node calls each control process that reaches it, and a control process

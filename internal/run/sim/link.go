@@ -5,12 +5,12 @@ import (
 	"slices"
 	"time"
 
-	"example.com/levee/internal/platform/backhaul"
 	"example.com/levee/internal/proto/link"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/steady"
 	"example.com/levee/internal/world/attack"
+	"example.com/levee/internal/world/backhaul"
 	"example.com/levee/internal/world/fault"
 	"example.com/levee/internal/world/scenario"
 )

@@ -4,12 +4,12 @@ import (
 	"fmt"
 	"time"
 
-	"example.com/levee/internal/platform/backhaul"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/signedlog"
 	"example.com/levee/internal/proto/transceiver"
+	"example.com/levee/internal/world/backhaul"
 	"example.com/levee/internal/world/fault"
 )
 

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"example.com/levee/internal/platform/backhaul"
+	"example.com/levee/internal/world/backhaul"
 )
 
 // Traffic is the bytes a day, headers included, on the storage nodes' backhauls.

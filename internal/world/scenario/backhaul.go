@@ -9,7 +9,7 @@ import (
 
 	"github.com/goccy/go-yaml/ast"
 
-	"example.com/levee/internal/platform/backhaul"
+	"example.com/levee/internal/world/backhaul"
 	"example.com/levee/internal/world/field"
 )
 

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/levee/internal/platform/backhaul"
+	"example.com/levee/internal/world/backhaul"
 )
 
 func TestEveryWayToWriteABackhaul(t *testing.T) {

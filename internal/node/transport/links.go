@@ -17,7 +17,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/levee/internal/platform/backhaul"
 	"example.com/levee/internal/proto/message"
 )
 
@@ -35,6 +34,16 @@ type Handler struct {
 	Up, Down func(c *Conn)
 }
 
+// A Detour may delay or lose packets. The simulator imitates a slow link with one.
+type Detour interface {
+	// Send and Receive copy the packet, and have Run pass it to next unless it is lost.
+	Send(packet []byte, next func([]byte)) (arrives bool)
+	Receive(packet []byte, next func([]byte))
+	// Handshake sleeps for as long as a new session's handshake takes.
+	Handshake(sleep func(time.Duration))
+	Run(ctx context.Context)
+}
+
 // Options configure a process's links.
 type Options struct {
 	Handler
@@ -45,9 +54,9 @@ type Options struct {
 	Datagrams *net.UDPConn
 	// Resolve finds a peer's host and port. It is asked before every dial.
 	Resolve func(message.Addr) (string, error)
-	// Backhaul is imitated on a storage node's sessions.
-	Backhaul backhaul.Link
-	Log      *slog.Logger
+	// Detour, if set, is passed by every packet of a storage node's sessions.
+	Detour Detour
+	Log    *slog.Logger
 }
 
 // Links is all of one process's connections. It is safe for concurrent use.
@@ -62,9 +71,8 @@ type Links struct {
 	generations generations
 	conditions  atomic.Pointer[Conditions]
 	meter       meter
-	// These are nil where Options have no Backhaul and no Datagrams.
-	imitation *imitation
-	port      *port
+	// port is nil where Options have no Datagrams.
+	port *port
 
 	mu    sync.Mutex
 	conns map[message.Addr]*Conn
@@ -77,7 +85,7 @@ func New(o Options) (*Links, error) {
 		return nil, err
 	}
 	self, _ := named(config.Certificates[0].Leaf) // peers refuse a certificate that names no process
-	l := &Links{options: o, isNode: self.Role == message.Storage, tls: config, imitation: imitate(o.Backhaul), conns: map[message.Addr]*Conn{}}
+	l := &Links{options: o, isNode: self.Role == message.Storage, tls: config, conns: map[message.Addr]*Conn{}}
 	l.conditions.Store(new(Conditions))
 	if l.isNode {
 		// The default, a hybrid with ML-KEM, would double the handshake's bytes.
@@ -101,8 +109,8 @@ func (l *Links) Start(dial ...message.Addr) {
 	if l.port != nil {
 		l.port.start(&l.running, l.drained)
 	}
-	if l.imitation != nil {
-		l.running.Go(func() { l.imitation.run(l.ctx) })
+	if l.options.Detour != nil {
+		l.running.Go(func() { l.options.Detour.Run(l.ctx) })
 	}
 	for _, to := range dial {
 		l.running.Go(func() { l.keepDialing(to) })

@@ -135,7 +135,9 @@ func (l *Links) dial(ctx context.Context, to message.Addr) (*Conn, error) {
 	}
 	if forSession {
 		l.meter.watch(w)
-		l.imitation.handshake(l.sleep)
+		if l.options.Detour != nil {
+			l.options.Detour.Handshake(l.sleep)
+		}
 	}
 	defer w.allow(ctx, handshakeTimeout)()
 	w.lead = []byte{preface}

@@ -1,4 +1,4 @@
-package transport
+package backhaul
 
 import (
 	"bytes"
@@ -8,18 +8,17 @@ import (
 	"sync"
 	"time"
 
-	"example.com/levee/internal/platform/backhaul"
 	"example.com/levee/internal/proto/roster"
 )
 
-// imitation puts a modelled backhaul between a storage node and all its sessions.
-type imitation struct {
+// Imitation is a Line on the real clock. It is the transport.Detour of a storage node in a cluster.
+type Imitation struct {
 	began time.Time
 	// timer rings for the first of held.
 	timer *time.Timer
 
 	mu   sync.Mutex
-	line backhaul.Line
+	line Line
 	// held is in order of arrival. A timer for each would swap packets that are due together.
 	held []heldPacket
 }
@@ -30,16 +29,21 @@ type heldPacket struct {
 	next   func(packet []byte)
 }
 
-// imitate returns nil for a link that slows nothing.
-func imitate(l backhaul.Link) *imitation {
-	if l == (backhaul.Link{}) {
-		return nil
-	}
-	return &imitation{began: time.Now(), timer: time.NewTimer(0), line: backhaul.Line{Link: l, Random: rand.New(rand.NewPCG(rand.Uint64(), 0))}}
+// Imitate puts a link in use. Nothing crosses it until Run is called.
+func Imitate(l Link) *Imitation {
+	return &Imitation{began: time.Now(), timer: time.NewTimer(0), line: Line{Link: l, Random: rand.New(rand.NewPCG(rand.Uint64(), 0))}}
 }
 
-// cross has run call next when the packet has crossed, unless it is lost.
-func (i *imitation) cross(way backhaul.Direction, packet []byte, next func([]byte)) (arrives bool) {
+// Send takes a packet away from the storage node.
+func (i *Imitation) Send(packet []byte, next func([]byte)) (arrives bool) {
+	return i.cross(Up, packet, next)
+}
+
+// Receive takes a packet to the storage node.
+func (i *Imitation) Receive(packet []byte, next func([]byte)) { i.cross(Down, packet, next) }
+
+// cross has Run call next when the packet has crossed, unless it is lost.
+func (i *Imitation) cross(way Direction, packet []byte, next func([]byte)) (arrives bool) {
 	i.mu.Lock()
 	defer i.mu.Unlock()
 	until, arrives := i.arrival(way, len(packet))
@@ -57,13 +61,14 @@ func (i *imitation) cross(way backhaul.Direction, packet []byte, next func([]byt
 	return true
 }
 
-// arrival needs i.mu.
-func (i *imitation) arrival(way backhaul.Direction, size int) (_ time.Time, arrives bool) {
+// arrival returns when a packet that is sent now comes out. The caller holds i.mu.
+func (i *Imitation) arrival(way Direction, size int) (_ time.Time, arrives bool) {
 	at, arrives := i.line.Datagram(roster.Time(time.Since(i.began)), way, size)
 	return i.began.Add(time.Duration(at)), arrives
 }
 
-func (i *imitation) run(ctx context.Context) {
+// Run hands on each packet when it is due, until ctx ends.
+func (i *Imitation) Run(ctx context.Context) {
 	for {
 		select {
 		case <-ctx.Done():
@@ -76,7 +81,7 @@ func (i *imitation) run(ctx context.Context) {
 	}
 }
 
-func (i *imitation) takeDue() (h heldPacket, ok bool) {
+func (i *Imitation) takeDue() (h heldPacket, ok bool) {
 	i.mu.Lock()
 	defer i.mu.Unlock()
 	if len(i.held) == 0 {
@@ -91,16 +96,13 @@ func (i *imitation) takeDue() (h heldPacket, ok bool) {
 	return h, true
 }
 
-// handshake takes as long, and as much of the line, as a real one would. A nil imitation takes nothing.
-func (i *imitation) handshake(sleep func(time.Duration)) {
+// Handshake takes as long, and as much of the line, as a real one would.
+func (i *Imitation) Handshake(sleep func(time.Duration)) {
 	const resendAfter = time.Second
-	if i == nil {
-		return
-	}
-	for _, flight := range backhaul.Handshake {
+	for _, flight := range Handshake {
 		for way, size := range flight {
 			i.mu.Lock()
-			at, arrives := i.arrival(backhaul.Direction(way), size)
+			at, arrives := i.arrival(Direction(way), size)
 			i.mu.Unlock()
 			if sleep(time.Until(at)); !arrives {
 				sleep(resendAfter)

@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"example.com/levee/internal/platform/backhaul"
 	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/world/backhaul"
 )
 
 func (e *end) session() *session { return e.conn.Load().session.Load() }
@@ -250,7 +250,7 @@ func TestAFloodLosesNoneOfAnotherNodesPacketsAndTakesOnlyItsTurn(t *testing.T) {
 }
 
 func TestAnImitatedBackhaulWithoutJitterKeepsTheOrder(t *testing.T) {
-	node, control := datagramSession(t, func(o *Options) { o.Backhaul = backhaul.Link{RoundTrip: 10 * time.Millisecond} })
+	node, control := datagramSession(t, func(o *Options) { o.Detour = backhaul.Imitate(backhaul.Link{RoundTrip: 10 * time.Millisecond}) })
 	for i := range 50 {
 		node.send(fmt.Sprintf("%03d", i))
 		control.send(fmt.Sprintf("%03d", i))

@@ -10,8 +10,6 @@ import (
 	"sync"
 	"syscall"
 	"time"
-
-	"example.com/levee/internal/platform/backhaul"
 )
 
 // A session's packets begin on its TCP connection, and move to datagrams once those
@@ -129,9 +127,9 @@ func (s *session) send(packet []byte) {
 	case len(packet) == 0 || len(packet) > MaxPacket:
 		l.options.Log.Error("a packet of this size cannot be sent", "to", s.conn.Peer.String(), "bytes", len(packet))
 	case l.conditions.Load().Mute:
-	case l.imitation == nil:
+	case l.options.Detour == nil:
 		s.transmit(packet)
-	case !l.imitation.cross(backhaul.Up, packet, s.transmit):
+	case !l.options.Detour.Send(packet, s.transmit):
 		l.meter.sent.Add(int64(s.headers + idSize + numberSize + len(packet) + tagSize)) // a lost packet is paid for too
 	}
 }
@@ -259,10 +257,10 @@ func (s *session) hailOthers() {
 func (s *session) take(packet []byte) {
 	switch l := s.conn.links; {
 	case len(packet) == 0 || l.conditions.Load().Deaf:
-	case l.imitation == nil:
+	case l.options.Detour == nil:
 		s.conn.deliver(packet)
 	default:
-		l.imitation.cross(backhaul.Down, packet, func(packet []byte) {
+		l.options.Detour.Receive(packet, func(packet []byte) {
 			s.conn.deliver(packet)
 			l.drained()
 		})
