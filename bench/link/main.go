@@ -19,7 +19,7 @@ import (
 	"text/tabwriter"
 	"time"
 
-	"example.com/levee/internal/judge/carrier"
+	"example.com/levee/internal/lab/carrier"
 )
 
 type options struct {

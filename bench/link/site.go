@@ -13,7 +13,7 @@ import (
 	"syscall"
 	"time"
 
-	"example.com/levee/internal/judge/carrier"
+	"example.com/levee/internal/lab/carrier"
 )
 
 // site is a running network of levee processes on a carrier.

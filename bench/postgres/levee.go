@@ -18,7 +18,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/client"
-	"example.com/levee/internal/judge/bench/backfill"
+	"example.com/levee/internal/lab/bench/backfill"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/run/cluster"

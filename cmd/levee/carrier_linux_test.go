@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/judge/carrier"
+	"example.com/levee/internal/lab/carrier"
 )
 
 // Storage machines take no calls and cannot reach each other, large packets vanish, and one has no UDP.

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"example.com/levee/internal/judge/bench"
+	"example.com/levee/internal/lab/bench"
 )
 
 func benchCommand() *cobra.Command {

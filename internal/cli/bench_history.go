@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"example.com/levee/internal/judge/bench/backfill"
+	"example.com/levee/internal/lab/bench/backfill"
 )
 
 func benchHistoryCommand(asJSON *bool) *cobra.Command {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"example.com/levee/internal/judge/bench/backfill"
+	"example.com/levee/internal/lab/bench/backfill"
 )
 
 func benchRecoveryCommand(asJSON *bool) *cobra.Command {

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"example.com/levee/internal/judge/campaign"
+	"example.com/levee/internal/lab/campaign"
 	"example.com/levee/internal/run/sim"
 	"example.com/levee/internal/world/scenario"
 )

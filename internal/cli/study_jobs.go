@@ -11,7 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"example.com/levee/internal/judge/study"
+	"example.com/levee/internal/lab/study"
 	"example.com/levee/internal/run/sim"
 )
 

@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/levee/internal/judge/check"
-	"example.com/levee/internal/judge/study"
+	"example.com/levee/internal/lab/study"
 	"example.com/levee/internal/world/scenario"
 )
 

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"example.com/levee/internal/judge/study"
+	"example.com/levee/internal/lab/study"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/run/sim"
 	"example.com/levee/internal/world/scenario"

@@ -3,7 +3,7 @@ package cli
 import (
 	"github.com/spf13/cobra"
 
-	"example.com/levee/internal/judge/study"
+	"example.com/levee/internal/lab/study"
 	"example.com/levee/internal/world/attack"
 	"example.com/levee/internal/world/scenario"
 )

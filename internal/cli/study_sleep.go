@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"example.com/levee/internal/judge/study"
+	"example.com/levee/internal/lab/study"
 )
 
 func studySleepCommand() *cobra.Command {

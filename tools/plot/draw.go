@@ -10,7 +10,7 @@ import (
 	"gonum.org/v1/plot/plotutil"
 	"gonum.org/v1/plot/vg"
 
-	"example.com/levee/internal/judge/study"
+	"example.com/levee/internal/lab/study"
 )
 
 // palette is Okabe and Ito's, which colour-blind readers can tell apart.

@@ -13,7 +13,7 @@ import (
 	"path/filepath"
 	"strings"
 
-	"example.com/levee/internal/judge/study"
+	"example.com/levee/internal/lab/study"
 )
 
 func main() {

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/levee/internal/judge/study"
+	"example.com/levee/internal/lab/study"
 )
 
 func TestASavedChartIsDrawn(t *testing.T) {

@@ -1,3 +1,5 @@
+// Package loadgen makes the engineers' queries, sends them on a schedule that
+// does not wait for answers, and records what was sent and what came back.
 package loadgen
 
 import (
@@ -8,18 +10,15 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/world/scenario"
 )
 
 // AlarmLimit is the pressure in kPa above which a reading is alarming.
 const AlarmLimit = 80.0
 
 const (
-	exampleWidth  = 16
-	exampleWindow = 10 * time.Minute
-	watchWindow   = 2 * time.Minute
-	// shortestWindow is well over the watermark's lag: a window wholly after
-	// the watermark is unavailable by definition.
-	shortestWindow = time.Minute
+	exampleWidth = 16
+	watchWindow  = 2 * time.Minute
 )
 
 // Never is the After of a Generator that has no more queries.
@@ -33,7 +32,7 @@ type Planned struct {
 
 // Generator makes a Mix's queries in order. The same seed gives the same ones.
 type Generator struct {
-	mix    Mix
+	mix    scenario.Mix
 	seed   uint64
 	random *rand.Rand
 	scope  roster.Span
@@ -57,7 +56,7 @@ type source struct {
 }
 
 // NewGenerator returns a Generator for a valid Mix.
-func NewGenerator(mix Mix, subregions int, seed uint64) *Generator {
+func NewGenerator(mix scenario.Mix, subregions int, seed uint64) *Generator {
 	g := NewScopedGenerator(mix, roster.Span{Last: subregions - 1}, seed)
 	g.watched = nil
 	return g
@@ -65,7 +64,7 @@ func NewGenerator(mix Mix, subregions int, seed uint64) *Generator {
 
 // NewScopedGenerator returns a Generator whose queries stay within a scope
 // of the levee, but for the share that ask about everywhere.
-func NewScopedGenerator(mix Mix, scope roster.Span, seed uint64) *Generator {
+func NewScopedGenerator(mix scenario.Mix, scope roster.Span, seed uint64) *Generator {
 	g := &Generator{
 		mix: mix, seed: seed, scope: scope, watched: slices.Collect(scope.All),
 		random: rand.New(rand.NewPCG(seed, uint64(scope.First))), dates: rand.New(rand.NewPCG(^seed, uint64(scope.First))),
@@ -122,7 +121,7 @@ func (g *Generator) steady(rate float64, query func() Query, spacing func() floa
 	}})
 }
 
-func (g *Generator) burst(b Burst) {
+func (g *Generator) burst(b scenario.Burst) {
 	sent := 0
 	g.sources = append(g.sources, source{due: b.At, draw: func() (Query, time.Duration) {
 		query := g.engineer(b.Subregion)
@@ -145,8 +144,8 @@ func (g *Generator) census() Query {
 		Kind:       roster.Kind(g.random.IntN(roster.Kinds)).String(),
 		Subregions: []int{g.place()}, Last: g.window(), AllGaps: true,
 	}}
-	if reach := min(g.now, g.mix.MaxWindow); g.began != 0 && reach >= shortestWindow && g.dates.IntN(2) == 0 {
-		back := shortestWindow.Milliseconds() + g.dates.Int64N((reach-shortestWindow).Milliseconds()+1)
+	if reach := min(g.now, g.mix.MaxWindow); g.began != 0 && reach >= scenario.ShortestWindow && g.dates.IntN(2) == 0 {
+		back := scenario.ShortestWindow.Milliseconds() + g.dates.Int64N((reach-scenario.ShortestWindow).Milliseconds()+1)
 		q.Last, q.From = 0, g.began+api.Time(g.now.Milliseconds()-back)
 		q.To = q.From + api.Time(1+g.dates.Int64N(back))
 	}
@@ -155,7 +154,7 @@ func (g *Generator) census() Query {
 
 // engineer makes a query that covers subregion s.
 func (g *Generator) engineer(s int) Query {
-	q := Query{Example, api.Query{Kind: "pressure", Above: new(AlarmLimit), Last: exampleWindow}}
+	q := Query{Example, api.Query{Kind: "pressure", Above: new(AlarmLimit), Last: scenario.ExampleWindow}}
 	width := exampleWidth
 	switch {
 	case g.chance(g.mix.Everywhere):
@@ -200,7 +199,7 @@ func (g *Generator) place() int {
 func (g *Generator) anywhere() int { return g.scope.First + g.random.IntN(g.scope.Len()) }
 
 func (g *Generator) window() time.Duration {
-	return time.Duration(g.logUniform(float64(shortestWindow), float64(g.mix.MaxWindow))).Round(time.Second)
+	return time.Duration(g.logUniform(float64(scenario.ShortestWindow), float64(g.mix.MaxWindow))).Round(time.Second)
 }
 
 func (g *Generator) chance(share float64) bool { return g.random.Float64() < share }

@@ -10,7 +10,6 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -18,6 +17,7 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/client"
 	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/world/scenario"
 )
 
 func plan(g *Generator, until time.Duration) (all []Planned) {
@@ -28,8 +28,8 @@ func plan(g *Generator, until time.Duration) (all []Planned) {
 }
 
 func TestTheMixIsSeededSkewedAndValid(t *testing.T) {
-	mix := DefaultMix()
-	mix.Hot, mix.Flood, mix.Bursts = []int{40}, 0.1, []Burst{{At: time.Second, Queries: 500, Subregion: 199, Every: 40 * time.Second}}
+	mix := scenario.DefaultMix()
+	mix.Hot, mix.Flood, mix.Bursts = []int{40}, 0.1, []scenario.Burst{{At: time.Second, Queries: 500, Subregion: 199, Every: 40 * time.Second}}
 	all := plan(NewGenerator(mix, 200, 1), time.Minute)
 	if !reflect.DeepEqual(all, plan(NewGenerator(mix, 200, 1), time.Minute)) || reflect.DeepEqual(all, plan(NewGenerator(mix, 200, 2), time.Minute)) {
 		t.Error("the queries do not follow the seed")
@@ -54,7 +54,7 @@ func TestTheMixIsSeededSkewedAndValid(t *testing.T) {
 }
 
 func TestDatedWindowsLieWithinTheLoad(t *testing.T) {
-	mix, dated := DefaultMix(), 0
+	mix, dated := scenario.DefaultMix(), 0
 	mix.Rate = 1
 	const began = 1e12
 	plain := plan(NewGenerator(mix, 4, 1), time.Hour)
@@ -78,26 +78,9 @@ func TestDatedWindowsLieWithinTheLoad(t *testing.T) {
 
 func TestAScopedLoadKeepsItsQueriesToItself(t *testing.T) {
 	scope := roster.Span{First: 10, Last: 14}
-	for _, p := range plan(NewScopedGenerator(DefaultMix(), scope, 1), 10*time.Second) {
+	for _, p := range plan(NewScopedGenerator(scenario.DefaultMix(), scope, 1), 10*time.Second) {
 		if s := p.Query.Subregions; p.Query.Class != Everywhere && (s[0] < scope.First || s[len(s)-1] > scope.Last) {
 			t.Fatalf("%+v", p)
-		}
-	}
-}
-
-func TestABadMixNamesItsCause(t *testing.T) {
-	for cause, spoil := range map[string]func(*Mix){
-		"rate":          func(m *Mix) { m.Rate = -1 },
-		"hot_share":     func(m *Mix) { m.HotShare = 2 },
-		"max_width":     func(m *Mix) { m.MaxWidth = 0 },
-		"max_window":    func(m *Mix) { m.MaxWindow = time.Second },
-		"subregion 200": func(m *Mix) { m.Hot = []int{200} },
-		"burst":         func(m *Mix) { m.Bursts = []Burst{{}} },
-	} {
-		mix := DefaultMix()
-		spoil(&mix)
-		if err := mix.Validate(200); err == nil || !strings.Contains(err.Error(), cause) {
-			t.Errorf("bad %s: %v", cause, err)
 		}
 	}
 }
@@ -170,7 +153,7 @@ func FuzzPlayback(f *testing.F) {
 // The server answers nothing until every query has arrived, which a load that
 // waited for answers would never reach.
 func TestTheLoadIsOpenLoopAndRecordsEverything(t *testing.T) {
-	mix := DefaultMix()
+	mix := scenario.DefaultMix()
 	const length = 200 * time.Millisecond
 	want := len(plan(NewGenerator(mix, 4, 7).Narrowing(Levee{Subregions: 4, Sensors: 800, Length: 500}), length))
 	var arrived atomic.Int64

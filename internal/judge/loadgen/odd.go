@@ -5,6 +5,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/world/scenario"
 )
 
 const year = 365 * 24 * time.Hour
@@ -20,7 +21,7 @@ func (g *Generator) odd() Query {
 	now := g.began + api.Time(g.now.Milliseconds())
 	switch kind := g.random.IntN(7); {
 	case kind == 0 || g.began == 0: // often wholly after the watermark
-		q.Last = time.Duration(span(shortestWindow)) * time.Millisecond
+		q.Last = time.Duration(span(scenario.ShortestWindow)) * time.Millisecond
 	case kind == 1: // before the load, and mostly before the network
 		q.To = g.began - span(20*year)
 		q.From = q.To - span(year)

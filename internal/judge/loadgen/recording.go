@@ -10,9 +10,10 @@ import (
 	"os"
 	"time"
 
+	"github.com/klauspost/compress/zstd"
+
 	"example.com/levee/api"
 	"example.com/levee/internal/proto/roster"
-	"github.com/klauspost/compress/zstd"
 )
 
 // A recording is a zstd stream of gobs: a Header, then entries. Successive

@@ -15,6 +15,7 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/client"
 	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/world/scenario"
 )
 
 const (
@@ -31,7 +32,7 @@ const (
 // Options describe one run of the load.
 type Options struct {
 	Config client.Config
-	Mix    Mix
+	Mix    scenario.Mix
 	Seed   uint64
 	For    time.Duration
 	// Scope, if set, keeps the queries to these subregions.

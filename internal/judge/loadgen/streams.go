@@ -13,8 +13,6 @@ import (
 )
 
 const (
-	// MaxStreams is the most that a Mix may hold.
-	MaxStreams = 100_000
 	// recordedStreams are recorded for the checker. The others read the same
 	// feeds, and are only measured.
 	recordedStreams = 16

@@ -12,6 +12,7 @@ import (
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/signedlog"
 	"example.com/levee/internal/run/sim"
+	"example.com/levee/internal/world/scenario"
 	"example.com/levee/internal/world/truth"
 )
 
@@ -94,7 +95,7 @@ func TestFreshReadingsPassABacklog(t *testing.T) {
 	sc := small(t, `
 deployment: {backhaul: {round_trip: 150ms, mbits: 0.048}}
 faults: [{what: cut, who: storage 0-3, from: backhaul, at: 20s, for: 580s}]`)
-	sc.Queries = loadgen.Mix{}
+	sc.Queries = scenario.Mix{}
 	var s story
 	// old has the readings of the outage that have reached the control center. receipt and row
 	// are how many had when the first later reading got its receipt, and was shown.

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/judge/campaign"
+	"example.com/levee/internal/lab/campaign"
 	"example.com/levee/internal/run/sim"
 )
 

@@ -6,7 +6,6 @@ package scenario
 import (
 	"time"
 
-	"example.com/levee/internal/judge/loadgen"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/world/attack"
 	"example.com/levee/internal/world/field"
@@ -34,11 +33,11 @@ type Scenario struct {
 	// Danger is the rules of danger alarms. None means the default ones.
 	Danger []Rule `yaml:"danger"`
 
-	Attackers []Attacker  `yaml:"attackers"`
-	Faults    []Fault     `yaml:"faults"`
-	Wear      Wear        `yaml:"wear"`
-	Queries   loadgen.Mix `yaml:"queries"`
-	Hints     []Hint      `yaml:"hints"`
+	Attackers []Attacker `yaml:"attackers"`
+	Faults    []Fault    `yaml:"faults"`
+	Wear      Wear       `yaml:"wear"`
+	Queries   Mix        `yaml:"queries"`
+	Hints     []Hint     `yaml:"hints"`
 }
 
 // Layout is the levee and its sensors. Lengths are in metres.
@@ -126,7 +125,7 @@ func Default() *Scenario {
 		},
 		Deployment: Deployment{ShardSize: c.ShardSize, Replicas: c.Replicas},
 		Wear:       defaultWear(),
-		Queries:    loadgen.DefaultMix(),
+		Queries:    DefaultMix(),
 	}
 }
 

@@ -1,6 +1,4 @@
-// Package loadgen makes the engineers' queries, sends them on a schedule that
-// does not wait for answers, and records what was sent and what came back.
-package loadgen
+package scenario
 
 import (
 	"errors"
@@ -9,8 +7,18 @@ import (
 	"time"
 )
 
-// MaxRate is the most queries a second, or in one burst, that a Mix may ask for.
-const MaxRate = 1_000_000
+const (
+	// maxRate is the most queries a second, or in one burst, that a Mix may ask for.
+	maxRate = 1_000_000
+	// maxStreams is the most streams that a Mix may hold.
+	maxStreams = 100_000
+
+	// ExampleWindow is how far back the example query reaches.
+	ExampleWindow = 10 * time.Minute
+	// ShortestWindow is well over the watermark's lag: a window wholly after
+	// the watermark is unavailable by definition.
+	ShortestWindow = time.Minute
+)
 
 // Mix describes the queries. Shares are from 0 to 1, and times count from the
 // start of the load.
@@ -78,23 +86,23 @@ func (m *Mix) Validate(subregions int) error {
 		return !slices.ContainsFunc(xs, func(x float64) bool { return !(0 <= x && x <= most) })
 	}
 	switch {
-	case !within(MaxRate, m.Rate, m.Watch, m.Census, m.Odd):
-		return fmt.Errorf("rate, watch, census and odd must be 0 to %d a second", MaxRate)
-	case m.Streams < 0 || m.Streams > MaxStreams:
-		return fmt.Errorf("streams must be 0 to %d", MaxStreams)
+	case !within(maxRate, m.Rate, m.Watch, m.Census, m.Odd):
+		return fmt.Errorf("rate, watch, census and odd must be 0 to %d a second", maxRate)
+	case m.Streams < 0 || m.Streams > maxStreams:
+		return fmt.Errorf("streams must be 0 to %d", maxStreams)
 	case !within(1, m.HotShare, m.Example, m.Flood, m.Everywhere):
 		return errors.New("hot_share, example, flood and everywhere must be 0 to 1")
 	case !(m.MinAbove <= m.MaxAbove):
 		return fmt.Errorf("min_above %v is over max_above %v", m.MinAbove, m.MaxAbove)
 	case m.MaxWidth < 1:
 		return errors.New("max_width must be at least 1 subregion")
-	case m.MaxWindow < shortestWindow:
-		return fmt.Errorf("max_window must be at least %v", shortestWindow)
+	case m.MaxWindow < ShortestWindow:
+		return fmt.Errorf("max_window must be at least %v", ShortestWindow)
 	}
 	places := slices.Clone(m.Hot)
 	for _, b := range m.Bursts {
-		if b.At < 0 || b.Queries < 1 || b.Queries > MaxRate || b.Every != 0 && b.Every < time.Second {
-			return fmt.Errorf("the burst at %v needs 1 to %d queries, no negative time, and at least 1s between repeats", b.At, MaxRate)
+		if b.At < 0 || b.Queries < 1 || b.Queries > maxRate || b.Every != 0 && b.Every < time.Second {
+			return fmt.Errorf("the burst at %v needs 1 to %d queries, no negative time, and at least 1s between repeats", b.At, maxRate)
 		}
 		places = append(places, b.Subregion)
 	}
@@ -118,4 +126,4 @@ func (m *Mix) Rescale(place func(int) int) {
 }
 
 // LongestWindow returns how far back any of the queries reaches.
-func (m *Mix) LongestWindow() time.Duration { return max(m.MaxWindow, exampleWindow) }
+func (m *Mix) LongestWindow() time.Duration { return max(m.MaxWindow, ExampleWindow) }
