@@ -92,6 +92,7 @@ when they were written. The [manual](../README.md#documentation) describes it as
 - [Changing a network, and locking out a node](revisions.md)
 - [Revisions that must not count](void-revisions.md)
 - [What retiring a sensor excuses](retiring.md)
+- [Two disks are not enough for an enrolment](enrolment-quorum.md)
 - [The supervisor and the directory](supervisor.md)
 - [Ordinary accidents](accidents.md)
 - [Following the runbooks on separate machines](runbooks.md)

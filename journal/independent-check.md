@@ -83,7 +83,4 @@ faults:
 
 That is beyond the promises twice over: a primary and a backup fail together, and so do both control processes. Within them, the order reaches the primary or both backups, and an answer needs the primary and one backup.
 That argument leaves out a holder that is up but too slow for the confirmation's deadline, which was not tried. The case does go against the rule that losing evidence only moves an answer away from `complete`.
-It is not fixed, and the checker was left as it is, so the seed still fails.
-
-The fix to try is a quorum. An enrolment would be confirmed only once the primary or both backups have it, in every subregion where the sensor can be. An answer needs the primary and one backup, so it would meet the order.
-The price is that no enrolment is confirmed near an outage, and the checker must then stop holding replicas to orders that were never confirmed.
+It is fixed by [a quorum](enrolment-quorum.md).

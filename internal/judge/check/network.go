@@ -33,8 +33,6 @@ type Network struct {
 	Reach int
 	// Sharded says that answers and observations merge those of several control processes.
 	Sharded bool
-	// OneReplica says that no control process has a twin to keep its records.
-	OneReplica bool
 }
 
 // NetworkOf describes a scenario's network.
@@ -42,7 +40,7 @@ func NetworkOf(sc *scenario.Scenario, plan *roster.Plan) Network {
 	n := Network{
 		Carries: carries(plan),
 		Calm:    sc.Calm(), Crossing: plan.Crossing(), Length: plan.Length, Sensors: plan.Sensors, Lag: plan.Lag, Retention: plan.Retention,
-		RoundTrip: sc.Deployment.Backhaul.Longest(plan.Subregions()), Sharded: plan.Shards() > 1, Reach: plan.Reach, OneReplica: plan.Replicas == 1,
+		RoundTrip: sc.Deployment.Backhaul.Longest(plan.Subregions()), Sharded: plan.Shards() > 1, Reach: plan.Reach,
 	}
 	for s := range plan.Subregions() {
 		n.RadioCutShows = append(n.RadioCutShows, radioCutShows(plan, s))

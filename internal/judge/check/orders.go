@@ -43,10 +43,7 @@ func (h *history) excused(s *sensor, t api.Time, subregion int, flight interval)
 	if len(s.orders.retired) == 0 {
 		return false
 	}
-	// The replica that answers may or may not know of an enrolment that was stranded or lost.
-	spread := slices.DeleteFunc(slices.Clone(s.orders.enrolled), func(given api.Time) bool {
-		return h.stranded(subregion, given, flight) || h.lostUnconfirmed(s, subregion, given, flight) || h.diedUnconfirmed(s, given, flight)
-	})
+	spread := slices.DeleteFunc(slices.Clone(s.orders.enrolled), func(given api.Time) bool { return h.mayBeUnknown(s, subregion, given, flight) })
 	return h.retiredAt(s, t, s.orders.enrolled, flight) || h.retiredAt(s, t, spread, flight)
 }
 
@@ -77,33 +74,16 @@ func (h *history) stranded(subregion int, given api.Time, flight interval) bool 
 	return true
 }
 
-// lostUnconfirmed reports whether an order may have gone with the only disk that had it. That takes a lone
-// replica that lost its disk, and every holder out of its reach from before the order could cross until then.
-func (h *history) lostUnconfirmed(s *sensor, subregion int, given api.Time, flight interval) bool {
-	if confirmed, seen := s.orders.confirmed[given]; seen && confirmed <= flight.from {
+// mayBeUnknown reports whether the replica that answers need not know of an enrolment. One that was
+// confirmed binds whatever has failed. One that was not binds too, unless it is stranded, or its operator
+// is known to be still waiting and a control process has been out since it was given.
+func (h *history) mayBeUnknown(s *sensor, subregion int, given api.Time, flight interval) bool {
+	confirmed, seen := s.orders.confirmed[given]
+	if seen && confirmed <= flight.from {
 		return false
 	}
-	crossed := given + api.Time(h.options.RoundTrip.Milliseconds())
-	return h.options.OneReplica && slices.ContainsFunc(h.controls, func(lost *fault) bool {
-		if !lost.destroys() || lost.from < given || lost.from > flight.to {
-			return false
-		}
-		for n := range h.holders(subregion).All {
-			if !h.subregions[n].nodeFault(interval{lost.from, lost.from}, func(f *fault) bool { return f.down() && !f.onRadio() && f.from <= crossed }) {
-				return false
-			}
-		}
-		return true
-	})
-}
-
-// diedUnconfirmed reports whether an enrolment was still unconfirmed when a query was sent,
-// and a control process was stopped within a second of taking it.
-func (h *history) diedUnconfirmed(s *sensor, given api.Time, flight interval) bool {
-	confirmed, seen := s.orders.confirmed[given]
-	return seen && confirmed > flight.from && slices.ContainsFunc(h.controls, func(f *fault) bool {
-		return f.stops() && f.from >= given && f.from <= given+second && f.from <= flight.to
-	})
+	return h.stranded(subregion, given, flight) ||
+		seen && slices.ContainsFunc(h.controls, func(f *fault) bool { return f.down() && f.overlaps(interval{given, flight.to}) })
 }
 
 // confirm notes when an action was confirmed. Until then that is forever.

@@ -445,33 +445,6 @@ func TestAnActionOnAWideAlarmMustSpreadOnlyIfAllItsSubregionsCanPassItOn(t *test
 	}
 }
 
-func TestAnEnrolmentMayBeLostOnlyWithItsOnlyDisk(t *testing.T) {
-	for _, tc := range []struct {
-		cut, broken int
-		back        api.Time
-		control     string
-		alone       bool
-	}{{3, 0, 20, truth.Wipe, true}, {2, 1, 20, truth.Wipe, true}, {3, 1, 5, truth.Wipe, true}, {3, 1, 20, truth.Kill, true}, {3, 1, 20, truth.Wipe, false}} {
-		w := newWorld()
-		enrolment := api.Action{At: timeOf(1), What: "enroll", Subject: "sensor 14"}
-		w.excuse(start, enrolment)
-		for n := range tc.cut {
-			w.fault(truth.CutControl, string(message.StorageName(n)), n, start)
-			w.repair(string(message.StorageName(n)), n, start+tc.back*second)
-		}
-		w.fault(tc.control, "control 0", 0, start+10*second)
-		w.repair("control 0", 0, start+11*second)
-		if r := w.check(Options{Network: Network{OneReplica: tc.alone}}); r.Broken[slotsAccounted] != tc.broken {
-			t.Errorf("%+v: %s", tc, r.Details())
-		}
-		checker := w.checker(Options{Network: Network{OneReplica: tc.alone}})
-		checker.Confirmed(enrolment, enrolment.At+50)
-		if checker.Exchange(&w.Exchange); checker.Result().Broken[slotsAccounted] != 1 {
-			t.Errorf("%+v: an enrolment that was confirmed may be lost", tc)
-		}
-	}
-}
-
 func TestAReadingAfterAStrandedEnrolmentLeavesTheExcuseBeforeIt(t *testing.T) {
 	w := newWorld()
 	w.excuse(start, api.Action{At: timeOf(unheard + 10), What: "enroll", Subject: "sensor 14"})
@@ -492,20 +465,30 @@ func TestAReadingAfterAStrandedEnrolmentLeavesTheExcuseBeforeIt(t *testing.T) {
 	}
 }
 
-func TestAnEnrolmentCountsUnlessItsProcessDiedBeforeConfirmingIt(t *testing.T) {
+func TestAnEnrolmentBindsUnlessItIsUnconfirmedAndAControlProcessHasBeenOut(t *testing.T) {
 	enrolment := api.Action{At: timeOf(unheard) - 3*second, What: "enroll", Subject: "sensor 14"}
 	for _, c := range []struct {
 		name             string
-		dies             api.Time
+		fault            string
+		from, to         api.Time
+		holdersOut       int
 		confirmed, binds bool
 	}{
-		{"it died at once", enrolment.At + 100, false, false},
-		{"it had confirmed", enrolment.At + 100, true, true},
-		{"it died later", enrolment.At + 2*second, false, true},
+		{"it died at once", truth.PowerLoss, 100, minute, 0, false, false},
+		{"it had confirmed", truth.PowerLoss, 100, minute, 0, true, true},
+		{"it lost its disk later", truth.Wipe, 9 * second, 10 * second, 2, false, false},
+		{"it had confirmed, and lost its disk", truth.Wipe, 9 * second, 10 * second, 2, true, true},
+		{"it had confirmed as every holder died", truth.Kill, 100, minute, 3, true, true},
+		{"it was back before", truth.Kill, -9 * second, -second, 2, false, true},
 	} {
 		w := newWorld()
 		w.excuse(start - minute)
-		w.fault(truth.PowerLoss, "control 1", 0, c.dies)
+		w.fault(c.fault, "control 1", 0, enrolment.At+c.from)
+		w.repair("control 1", 0, enrolment.At+c.to)
+		for n := range c.holdersOut {
+			w.fault(truth.Kill, string(message.StorageName(n)), n, enrolment.At)
+			w.repair(string(message.StorageName(n)), n, start+50*second)
+		}
 		checker := w.checker(Options{})
 		if checker.Taken(enrolment); c.confirmed {
 			checker.Confirmed(enrolment, enrolment.At+50)

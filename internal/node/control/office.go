@@ -75,7 +75,9 @@ type pendingRecord struct {
 	filed    steady.Time
 	storedBy []*storageNode
 	// byPeer is set once another control process has it on its disk.
-	byPeer    bool
+	byPeer bool
+	// enrols is set if the record is an enrolment.
+	enrols    bool
 	confirmed func()
 }
 
@@ -109,9 +111,9 @@ func (o *office) takeSync(ticket uint64) {
 	o.confirm()
 }
 
-// record files a record, and calls confirmed, if not nil, once it is on this
-// disk and a storage node's; or a peer's, while none of the subregion's is up.
+// record files a record, and calls confirmed, if not nil, once it is on this disk and enough others.
 func (o *office) record(sub *subregion, r record, confirmed func()) {
+	enrols := r.Order != nil && r.Order.Verb == ledger.Enroll
 	// An operator's action keeps the time at which it was given.
 	if r.Event != nil && r.Action == nil {
 		sub.alarms.Order(r.Event)
@@ -127,9 +129,9 @@ func (o *office) record(sub *subregion, r record, confirmed func()) {
 		o.afterSync(func() { o.read(sub, b) })
 	}
 	if confirmed != nil {
-		o.unconfirmed = append(o.unconfirmed, &pendingRecord{sub: sub, batch: b, ticket: o.syncs, filed: o.clock.Steady(), confirmed: confirmed})
+		o.unconfirmed = append(o.unconfirmed, &pendingRecord{sub: sub, batch: b, ticket: o.syncs, filed: o.clock.Steady(), enrols: enrols, confirmed: confirmed})
 	}
-	if r.Order != nil && r.Order.Verb == ledger.Enroll {
+	if enrols {
 		o.ledger.Obey(*r.Order) // it only ends an excuse, so it need not wait for the disk
 	}
 	o.file(sub, b)
@@ -168,12 +170,23 @@ func (o *office) confirm() {
 	o.unconfirmed = slices.DeleteFunc(o.unconfirmed, func(f *pendingRecord) bool {
 		awaited := slices.ContainsFunc(f.sub.holders, func(h *holder) bool { return !h.node.down && !slices.Contains(f.storedBy, h.node) })
 		waited := now.Sub(f.filed)
-		if f.ticket <= o.synced && (len(f.storedBy) > 0 && (!awaited || waited > deadline) || f.byPeer && !awaited) {
+		if f.ticket <= o.synced && f.safe(awaited) && (!awaited || waited > deadline) {
 			f.confirmed()
 			return true
 		}
 		return waited > abandonAfter
 	})
+}
+
+// safe reports whether enough other disks have the record. One holder will do, or a peer if no holder is awaited.
+//
+// An enrolment needs most of the holders, because a replica that does not know of it goes on excusing the sensor,
+// and may call a part complete. Every available answer has read the primary and a backup, so it meets any majority.
+func (f *pendingRecord) safe(awaited bool) bool {
+	if f.enrols {
+		return 2*len(f.storedBy) > len(f.sub.holders)
+	}
+	return len(f.storedBy) > 0 || f.byPeer && !awaited
 }
 
 func recordsOf(b *signedlog.Batch) []record {

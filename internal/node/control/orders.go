@@ -30,7 +30,8 @@ var verbs = map[string]ledger.Verb{api.VerbRetire: ledger.Retire, api.VerbEnroll
 // process's time may then be late, and an order dated by it would change the past.
 var ErrNoTime = errors.New("this control process cannot tell the time, so it takes no order: ask again, or ask another")
 
-// ActOnSensor retires or enrolls a sensor. It calls confirmed once the action is on two disks.
+// ActOnSensor retires or enrolls a sensor. It calls confirmed once the action is on two disks,
+// and an enrolment on most holders of every subregion where the sensor can be.
 func (n *Node) ActOnSensor(now roster.Time, id roster.SensorID, a api.Action, confirmed func()) error {
 	verb, known := verbs[a.What]
 	if !known {
@@ -61,13 +62,25 @@ func (n *Node) ActOnSensor(now roster.Time, id roster.SensorID, a api.Action, co
 
 // recordOrder files an order at its sensor's home. A query waits only for its own subregion's
 // logs, so an order that ends an excuse goes in that of every subregion where the sensor can be.
-// The home's goes last: a node that confirms it has been sent the others.
+// It is confirmed once each of them has confirmed it.
 func (o *office) recordOrder(order ledger.Order, a *api.Action, confirmed func()) {
 	home, _ := o.plan.Home(order.Sensor)
-	for s := range o.plan.Around(home).All {
-		if s != home && order.Verb != ledger.Retire {
-			o.record(o.layout.subregion(s), record{Order: &order}, nil)
+	logs := o.plan.Around(home)
+	if order.Verb == ledger.Retire {
+		logs = roster.Span{First: home, Last: home}
+	}
+	var each func()
+	if awaited := logs.Len(); confirmed != nil {
+		each = func() {
+			if awaited--; awaited == 0 {
+				confirmed()
+			}
 		}
 	}
-	o.record(o.layout.subregion(home), record{Action: a, Order: &order}, confirmed)
+	for s := range logs.All {
+		if s != home {
+			o.record(o.layout.subregion(s), record{Order: &order}, each)
+		}
+	}
+	o.record(o.layout.subregion(home), record{Action: a, Order: &order}, each)
 }

@@ -136,3 +136,50 @@ func TestAReplicaThatHearsASensorBeforeItsEnrolmentVoidsNoExcuse(t *testing.T) {
 		b.expect(b.askAt(c, retired), api.Complete, 0, 0)
 	}
 }
+
+// Whichever disks had an enrolment when it was confirmed, a replica that missed it cannot answer without one of them.
+func TestAConfirmedEnrolmentIsMetByEveryAvailableAnswer(t *testing.T) {
+	for _, c := range []struct {
+		out, later []int
+		confirmed  bool
+	}{
+		{[]int{2}, []int{1}, true}, {[]int{2}, []int{3}, true}, {[]int{1}, []int{3}, true},
+		{[]int{2, 1}, []int{3}, false}, {[]int{1, 2, 3}, nil, false},
+		{[]int{3, 4}, []int{2}, false}, // the sensor can be in subregion 3 too
+	} {
+		b := running(t)
+		b.mute[21] = true
+		b.order21(0, "retire")
+		disks := map[int]*disk.Memory{}
+		for _, s := range c.out {
+			disks[s] = b.afterPowerCut(store(s))
+			b.kill(store(s))
+		}
+		missed := b.afterPowerCut(center(0))
+		b.kill(center(0))
+		b.run(5 * time.Second)
+		confirmed, since := false, b.above80(2)
+		since.From, since.To = b.now, b.now.Add(time.Minute)
+		if err := b.control(1).ActOnSensor(b.now, 21, api.Action{At: b.now.Stamp(), What: "enroll"}, func() { confirmed = true }); err != nil {
+			t.Fatal(err)
+		}
+		if b.run(2 * time.Second); confirmed != c.confirmed {
+			t.Errorf("with %v out, confirmed is %t", c.out, confirmed)
+		}
+		if !confirmed {
+			continue
+		}
+		b.kill(center(1))
+		for _, s := range c.later {
+			b.kill(store(s))
+		}
+		for _, s := range c.out {
+			b.start(store(s), disks[s])
+		}
+		b.start(center(0), missed)
+		b.run(time.Minute)
+		if a := b.askAt(0, since); a.Label == api.Complete {
+			t.Errorf("with %v out and then %v, the sensor is still excused", c.out, c.later)
+		}
+	}
+}

@@ -79,8 +79,17 @@ func (s *Server) confirm(c *call, a api.Action) error {
 	return c.writeJSON(http.StatusOK, &a)
 }
 
-// record starts an action and waits until it is on two disks.
-func (s *Server) record(c *call, act func(now roster.Time, confirmed func()) error) (struct{}, error) {
+// unconfirmed says what an action lacks that was not confirmed in time.
+func unconfirmed(what string) error {
+	lacks := "no storage node there has confirmed the action, so it is on one disk only"
+	if what == api.VerbEnroll {
+		lacks = "an enrolment needs two of the three storage nodes of each subregion where the sensor can be, and they have not confirmed it"
+	}
+	return problem(http.StatusServiceUnavailable, "%s; it may still take effect, and is safe to repeat", lacks)
+}
+
+// record starts an action and waits until it is confirmed.
+func (s *Server) record(c *call, what string, act func(now roster.Time, confirmed func()) error) (struct{}, error) {
 	done := make(chan struct{})
 	if err := act(s.Now(), func() { close(done) }); errors.Is(err, control.ErrNoTime) {
 		return struct{}{}, problem(http.StatusServiceUnavailable, "%v", err)
@@ -94,8 +103,7 @@ func (s *Server) record(c *call, act func(now roster.Time, confirmed func()) err
 	case <-c.Context().Done():
 		return struct{}{}, c.Context().Err()
 	case <-time.After(confirmPatience):
-		return struct{}{}, problem(http.StatusServiceUnavailable,
-			"no storage node there has confirmed the action, so it is on one disk only; it may still take effect, and is safe to repeat")
+		return struct{}{}, unconfirmed(what)
 	}
 }
 
@@ -108,7 +116,7 @@ var shardAlarmAction = shardCall[alarmAction, struct{}]{"alarm-action", func(s *
 	if err := s.owns(in.Episode.Subregion); err != nil {
 		return struct{}{}, err
 	}
-	return s.record(c, func(now roster.Time, confirmed func()) error {
+	return s.record(c, in.Action.What, func(now roster.Time, confirmed func()) error {
 		return s.Node.ActOnAlarm(now, in.Episode, in.Action, confirmed)
 	})
 }}
@@ -174,7 +182,7 @@ type sensorAction struct {
 }
 
 var shardSensorAction = shardCall[sensorAction, struct{}]{"sensor-action", func(s *Server, c *call, in sensorAction) (struct{}, error) {
-	return s.record(c, func(now roster.Time, confirmed func()) error {
+	return s.record(c, in.Action.What, func(now roster.Time, confirmed func()) error {
 		return s.Node.ActOnSensor(now, in.Sensor, in.Action, confirmed)
 	})
 }}

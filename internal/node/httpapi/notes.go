@@ -9,7 +9,7 @@ import (
 )
 
 var shardNote = shardCall[api.Action, struct{}]{"note", func(s *Server, c *call, a api.Action) (struct{}, error) {
-	return s.record(c, func(now roster.Time, confirmed func()) error {
+	return s.record(c, api.VerbNote, func(now roster.Time, confirmed func()) error {
 		s.Node.Note(now, a, confirmed)
 		return nil
 	})
