@@ -10,14 +10,7 @@ linters:
   settings:
     depguard:
       rules:
-        # The simulator's truth never reaches the system under test.
-        nodes-know-no-truth:
-          files: ["**/internal/{proto,node,platform}/**", "!$test"]
-          deny:
-            - {pkg: example.com/levee/internal/world, desc: nodes must not know of the simulator}
-            - {pkg: example.com/levee/internal/run, desc: nodes must not know of the simulator}
-            - {pkg: example.com/levee/internal/judge, desc: nodes must not know of the judges}
-            - {pkg: example.com/levee/internal/cli, desc: it imports the simulator}
+        # internal/layers_test.go holds the order of the folders.
         # What a control process and the offline verifier share.
         verifier-needs-no-control-center:
           files: ["**/internal/node/{proof,query,export,ledger,availability,alarm,danger}/**", "!$test"]

@@ -19,9 +19,9 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/client"
 	"example.com/levee/internal/lab/bench/backfill"
+	"example.com/levee/internal/ops/deploy"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
-	"example.com/levee/internal/run/cluster"
 	"example.com/levee/internal/world/scenario"
 )
 
@@ -29,7 +29,7 @@ const leveeName = "Levee"
 
 type levee struct {
 	client     *client.Client
-	info       *cluster.Info
+	info       *deploy.Info
 	subregions int
 	// nodes is the processes that are measured. field is the rest: the simulated sensors and radio, unless -alone is given.
 	nodes, field []int
@@ -77,7 +77,7 @@ func (l *levee) start(ctx context.Context, o options, scratch string) error {
 		return err
 	}
 	err = await(ctx, "levee up", ended, func() error {
-		_, err := cluster.ReadInfo(o.dir)
+		_, err := deploy.ReadInfo(o.dir)
 		return err
 	})
 	if err != nil {
@@ -131,7 +131,7 @@ func await(ctx context.Context, name string, ended <-chan struct{}, ready func()
 }
 
 func (l *levee) connect(ctx context.Context, o options) error {
-	info, err := cluster.ReadInfo(o.dir)
+	info, err := deploy.ReadInfo(o.dir)
 	if err != nil {
 		return err
 	}

@@ -13,8 +13,8 @@ import (
 	"testing"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/ops/deploy"
 	"example.com/levee/internal/proto/message"
-	"example.com/levee/internal/run/cluster"
 )
 
 // The clusters mostly wait for the clock, so all run at once however few the cores.
@@ -121,7 +121,7 @@ func storedReadingsOutliveADisk(t *testing.T) {
 
 func aBusyDefaultPortGivesWay(t *testing.T) {
 	// If this fails, something else keeps the port busy.
-	if taken, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", cluster.DefaultPort)); err == nil {
+	if taken, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", deploy.DefaultPort)); err == nil {
 		defer taken.Close()
 	}
 	dir := filepath.Join(t.TempDir(), "ana's levee")
@@ -155,7 +155,7 @@ func noProcessOutlivesUpAndTheNextResumes(t *testing.T) {
 		processes := r.info().Processes
 		up.end(signal)
 		eventually(t, "every process gone", func() bool {
-			return !slices.ContainsFunc(processes, func(p cluster.ProcessInfo) bool { return alive(p.PID) })
+			return !slices.ContainsFunc(processes, func(p deploy.ProcessInfo) bool { return alive(p.PID) })
 		})
 	}
 	requireGone(first, r, syscall.SIGKILL)
@@ -188,7 +188,7 @@ func noProcessOutlivesUpAndTheNextResumes(t *testing.T) {
 		t.Fatalf("the ruined store was not kept: %v", err)
 	}
 	requireGone(second, r, syscall.SIGTERM)
-	if _, err := cluster.ReadInfo(dir); err == nil || second.ProcessState.ExitCode() != 0 {
+	if _, err := deploy.ReadInfo(dir); err == nil || second.ProcessState.ExitCode() != 0 {
 		t.Fatalf("up ended with %v; reading cluster.json then gave the error %v", second.ProcessState, err)
 	}
 

@@ -14,8 +14,8 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/client"
+	"example.com/levee/internal/ops/deploy"
 	"example.com/levee/internal/proto/message"
-	"example.com/levee/internal/run/cluster"
 )
 
 // asLevee makes the test binary, and so the processes it supervises, be levee.
@@ -99,7 +99,7 @@ func awaitReady(t *testing.T, up *command, dir string) {
 			t.Fatal("levee up ended")
 		default:
 		}
-		info, err := cluster.ReadInfo(dir)
+		info, err := deploy.ReadInfo(dir)
 		return err == nil && alive(info.Processes[0].PID)
 	})
 }
@@ -126,9 +126,9 @@ func (r running) fault(words string) {
 	levee(r.T, 0, append(strings.Fields("fault "+words), "--dir", r.dir)...)
 }
 
-func (r running) info() *cluster.Info {
+func (r running) info() *deploy.Info {
 	r.Helper()
-	info, err := cluster.ReadInfo(r.dir)
+	info, err := deploy.ReadInfo(r.dir)
 	if err != nil {
 		r.Fatal(err)
 	}

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/ops/deploy"
 	"example.com/levee/internal/run/cluster"
 )
 
@@ -57,7 +58,7 @@ func (s *site) startWith(flags []string, hosts ...string) {
 	}
 	for _, host := range hosts {
 		eventually(s.T, host+" running", func() bool {
-			_, err := cluster.ReadInfo(s.shares[host])
+			_, err := deploy.ReadInfo(s.shares[host])
 			return err == nil
 		})
 	}
@@ -205,10 +206,11 @@ func TestAMoveToAMachineThatHasJustFailedStopsNothing(t *testing.T) {
 	s.start("d")
 
 	// d takes the store, and fails once the move is signed.
-	change := cluster.HostChange{
+	change := deploy.HostChange{
+		Field:   cluster.ReadField,
 		Dir:     s.dir,
 		Action:  func(what, subject string) *api.Action { return &api.Action{What: what, Subject: subject, By: "dana"} },
-		Publish: func(context.Context, *cluster.Root) error { return nil },
+		Publish: func(context.Context, *deploy.Root) error { return nil },
 		Report: func(format string, _ ...any) {
 			if strings.Contains(format, "move") {
 				s.ups["d"].end(syscall.SIGTERM)
@@ -219,7 +221,7 @@ func TestAMoveToAMachineThatHasJustFailedStopsNothing(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if change.Wanted, err = cluster.ParseHosts(bytes.NewReader(text)); err != nil {
+	if change.Wanted, err = deploy.ParseHosts(bytes.NewReader(text)); err != nil {
 		t.Fatal(err)
 	}
 	if change.Apply(t.Context()) == nil {

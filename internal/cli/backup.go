@@ -7,7 +7,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/levee/client"
-	"example.com/levee/internal/run/backup"
+	"example.com/levee/internal/ops/backup"
+	"example.com/levee/internal/ops/deploy"
 	"example.com/levee/internal/run/cluster"
 )
 
@@ -25,12 +26,12 @@ Exit status: 0 whole, 3 saved while some subregions were unavailable, 1 error, 2
 	}
 	dirFlag(cmd, &dir)
 	cmd.RunE = withClient(func() (client.Config, error) { return client.ReadConfig(dir) }, func(cmd *cobra.Command, args []string, c *client.Client) error {
-		d, err := cluster.Open(dir)
+		d, err := deploy.Open(dir)
 		if err != nil {
 			return err
 		}
 		// Revisions made through the API, such as new tokens, are not in the directory until it learns them.
-		learn := func(root *cluster.Root) error { return learnRevisions(cmd.Context(), root) }
+		learn := func(root *deploy.Root) error { return learnRevisions(cmd.Context(), root) }
 		contents, err := backup.Make(cmd.Context(), d, c, learn, args[0])
 		if err != nil {
 			return err
@@ -54,7 +55,7 @@ Stop what is left of the old network first. Slots since the backup become gaps.`
 		Example: "  levee restore /mnt/backups/monday --dir restored\n  levee up --dir restored",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			contents, d, err := backup.Restore(cmd.Context(), args[0], dir)
+			contents, d, err := backup.Restore(cmd.Context(), args[0], dir, cluster.ReadField)
 			if err != nil {
 				return err
 			}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"example.com/levee/internal/ops/deploy"
 	"example.com/levee/internal/run/cluster"
 	"example.com/levee/internal/world/scenario"
 )
@@ -60,14 +61,14 @@ whose home it is (see --share):
 			if err != nil {
 				return usageError(err)
 			}
-			d, err := cluster.Open(dir)
+			d, err := deploy.Open(dir)
 			if err != nil {
 				return err
 			}
-			if err := d.CheckCommand(f); err != nil {
+			if err := cluster.CheckCommand(d.Layout, f); err != nil {
 				return usageError(err)
 			}
-			elsewhere, err := d.InjectEach(cmd.Context(), f)
+			elsewhere, err := cluster.InjectEach(cmd.Context(), d, f)
 			if err != nil {
 				return err
 			}

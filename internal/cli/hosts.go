@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/ops/deploy"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/run/cluster"
 )
@@ -29,7 +30,7 @@ func hostsCommand() *cobra.Command {
 }
 
 func listHosts(out io.Writer, dir string) error {
-	d, err := cluster.Open(dir)
+	d, err := deploy.Open(dir)
 	if err != nil {
 		return err
 	}
@@ -49,13 +50,13 @@ func listHosts(out io.Writer, dir string) error {
 	return t.flush()
 }
 
-func readHosts(path string) ([]cluster.Host, error) {
+func readHosts(path string) ([]deploy.Host, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
 	defer func() { _ = file.Close() }()
-	hosts, err := cluster.ParseHosts(file)
+	hosts, err := deploy.ParseHosts(file)
 	if err != nil {
 		return nil, usagef("%s: %w", path, err)
 	}
@@ -66,7 +67,7 @@ func readHosts(path string) ([]cluster.Host, error) {
 }
 
 func applyHostsCommand() *cobra.Command {
-	var change cluster.HostChange
+	change := deploy.HostChange{Field: cluster.ReadField}
 	cmd := &cobra.Command{
 		Use:   "apply FILE",
 		Short: "Add, remove and re-address machines while the network runs",
@@ -88,7 +89,7 @@ Exit status: 0 done, 3 a listed machine does not answer yet, 1 error, 2 usage.`,
 		if change.Wanted, err = readHosts(args[0]); err != nil {
 			return err
 		}
-		d, err := cluster.Open(change.Dir)
+		d, err := deploy.Open(change.Dir)
 		if err != nil {
 			return err
 		}
@@ -102,7 +103,7 @@ Exit status: 0 done, 3 a listed machine does not answer yet, 1 error, 2 usage.`,
 			return action
 		}
 		change.Publish = levelRevisions
-		if err := change.Apply(cmd.Context()); errors.Is(err, cluster.ErrUnfinished) {
+		if err := change.Apply(cmd.Context()); errors.Is(err, deploy.ErrUnfinished) {
 			change.Report("%v.", err)
 			return exitError{status: 3}
 		} else if err != nil {
@@ -114,7 +115,7 @@ Exit status: 0 done, 3 a listed machine does not answer yet, 1 error, 2 usage.`,
 }
 
 // levelRevisions gives the root and the network each what the other knows.
-func levelRevisions(ctx context.Context, root *cluster.Root) error {
+func levelRevisions(ctx context.Context, root *deploy.Root) error {
 	if err := learnRevisions(ctx, root); err != nil || len(root.Own()) == 0 {
 		return err
 	}

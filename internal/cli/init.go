@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"example.com/levee/internal/ops/deploy"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/run/cluster"
 )
@@ -73,12 +74,12 @@ func (f *initFlags) plan(cmd *cobra.Command, args []string) error {
 	if err != nil {
 		return err
 	}
-	d, err := cluster.Create(f.dir, sc, cluster.Deployment{Hosts: hosts, Record: f.record, Start: time.Now().Add(f.startIn)})
+	d, err := cluster.Create(f.dir, sc, deploy.Options{Hosts: hosts, Record: f.record, Start: time.Now().Add(f.startIn)})
 	if err != nil {
 		return err
 	}
 	if f.shares {
-		if err := d.WriteShares(cmd.Context()); err != nil {
+		if err := d.WriteShares(cmd.Context(), cluster.ReadField); err != nil {
 			return err
 		}
 	}
@@ -102,8 +103,8 @@ func (f *initFlags) plan(cmd *cobra.Command, args []string) error {
 }
 
 // idleNotes names the machines that were listed for a role and given no process of it, or none at all.
-func idleNotes(hosts []cluster.Host, processes map[string][]message.Addr) (notes []string) {
-	note := func(what, advice string, idle func(cluster.Host) bool) {
+func idleNotes(hosts []deploy.Host, processes map[string][]message.Addr) (notes []string) {
+	note := func(what, advice string, idle func(deploy.Host) bool) {
 		var names []string
 		for _, h := range hosts {
 			if idle(h) {
@@ -115,22 +116,22 @@ func idleNotes(hosts []cluster.Host, processes map[string][]message.Addr) (notes
 		}
 	}
 	advice := map[message.Role]string{message.Control: " To use them, raise deployment.replicas."}
-	for _, role := range cluster.Roles {
-		note(string(role)+" process", advice[role], func(h cluster.Host) bool {
+	for _, role := range deploy.Roles {
+		note(string(role)+" process", advice[role], func(h deploy.Host) bool {
 			return slices.Contains(h.Roles, role) && !slices.ContainsFunc(processes[h.Name], func(who message.Addr) bool { return who.Role == role })
 		})
 	}
-	note("process", "", func(h cluster.Host) bool { return len(h.Roles) == 0 && len(processes[h.Name]) == 0 })
+	note("process", "", func(h deploy.Host) bool { return len(h.Roles) == 0 && len(processes[h.Name]) == 0 })
 	return notes
 }
 
 func (f *initFlags) share(cmd *cobra.Command) error {
-	d, err := cluster.Open(f.dir)
+	d, err := deploy.Open(f.dir)
 	if err != nil {
 		return err
 	}
 	out := cmp.Or(f.out, d.SharePath(f.host))
-	if err := d.WriteShare(f.host, out); err != nil {
+	if err := d.WriteShare(f.host, out, cluster.ReadField); err != nil {
 		return err
 	}
 	fmt.Fprintf(cmd.OutOrStdout(), "Wrote %s. On its machine, run 'levee up --host %s' with that as --dir.\n", out, f.host)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"example.com/levee/internal/ops/deploy"
 	"example.com/levee/internal/run/cluster"
 )
 
@@ -21,11 +22,11 @@ It needs the directory that has operator.json, and fails if a radio does not ans
 	dirFlag(cmd, &dir)
 	asJSON := addJSONFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		d, err := cluster.Open(dir)
+		d, err := deploy.Open(dir)
 		if err != nil {
 			return err
 		}
-		radios, err := d.RadioClient()
+		radios, err := cluster.RadioClient(d)
 		if err != nil {
 			return err
 		}

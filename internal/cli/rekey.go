@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/ops/deploy"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/run/cluster"
 )
@@ -40,7 +41,7 @@ Rekeying a control process also replaces both built-in tokens.`,
 			processes = append(processes, message.Addr{Role: message.Role(args[0]), Index: index})
 		}
 		r := rekeying{cmd: cmd, note: note, folders: map[message.Addr]string{}}
-		err := reviseAtRoot(cmd, dir, func(root *cluster.Root) error { return r.rekey(root, processes) })
+		err := reviseAtRoot(cmd, dir, func(root *deploy.Root) error { return r.rekey(root, processes) })
 		if len(r.done) == 0 {
 			return err
 		}
@@ -58,7 +59,7 @@ type rekeying struct {
 	folders map[message.Addr]string
 }
 
-func (r *rekeying) rekey(root *cluster.Root, processes []message.Addr) error {
+func (r *rekeying) rekey(root *deploy.Root, processes []message.Addr) error {
 	for _, who := range processes {
 		if err := root.CheckRekey(who); err != nil {
 			return usageError(err)

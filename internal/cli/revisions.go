@@ -12,15 +12,15 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/client"
+	"example.com/levee/internal/ops/deploy"
 	"example.com/levee/internal/proto/roster"
-	"example.com/levee/internal/run/cluster"
 )
 
 // reviseAtRoot makes changes that only the root key may sign. It first learns what
 // the network knows, and afterwards publishes all that the root has ever signed, so
 // it also finishes a change that was interrupted. A network that is stopped is told later.
-func reviseAtRoot(cmd *cobra.Command, dir string, change func(*cluster.Root) error) (err error) {
-	d, err := cluster.Open(dir)
+func reviseAtRoot(cmd *cobra.Command, dir string, change func(*deploy.Root) error) (err error) {
+	d, err := deploy.Open(dir)
 	if err != nil {
 		return err
 	}
@@ -52,7 +52,7 @@ func reviseAtRoot(cmd *cobra.Command, dir string, change func(*cluster.Root) err
 }
 
 // rootClient shows the root's pass, and tries each control process, not only those of one shard.
-func rootClient(root *cluster.Root) (*client.Client, error) {
+func rootClient(root *deploy.Root) (*client.Client, error) {
 	config, err := client.ReadConfig(root.Path)
 	if err != nil {
 		return nil, err
@@ -65,7 +65,7 @@ func rootClient(root *cluster.Root) (*client.Client, error) {
 	return client.New(config)
 }
 
-func learnRevisions(ctx context.Context, root *cluster.Root) error {
+func learnRevisions(ctx context.Context, root *deploy.Root) error {
 	c, err := rootClient(root)
 	if err != nil {
 		return err
@@ -78,7 +78,7 @@ func learnRevisions(ctx context.Context, root *cluster.Root) error {
 	return root.Learn(known.Revisions)
 }
 
-func publishRevisions(ctx context.Context, root *cluster.Root) (*api.Reach, error) {
+func publishRevisions(ctx context.Context, root *deploy.Root) (*api.Reach, error) {
 	c, err := rootClient(root)
 	if err != nil {
 		return nil, err
@@ -131,7 +131,7 @@ func revisionsCommand() *cobra.Command {
 		Short:   "Send the network the changes that were signed in --dir and may not have reached it",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			return reviseAtRoot(cmd, dirOf(cmd), func(root *cluster.Root) error {
+			return reviseAtRoot(cmd, dirOf(cmd), func(root *deploy.Root) error {
 				if len(root.Own()) == 0 {
 					return errors.New("no change has been signed here")
 				}

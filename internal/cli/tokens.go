@@ -7,8 +7,8 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/client"
+	"example.com/levee/internal/ops/deploy"
 	"example.com/levee/internal/proto/revision"
-	"example.com/levee/internal/run/cluster"
 )
 
 func tokensCommand() *cobra.Command {
@@ -132,8 +132,8 @@ func rotateToken(cmd *cobra.Command, name string, note *api.Note, asJSON bool) e
 	if cmd.Flag("server").Changed {
 		return usagef("a built-in token is rotated with --dir, in the directory that has operator.json")
 	}
-	var access cluster.Access
-	err = reviseAtRoot(cmd, dirOf(cmd), func(root *cluster.Root) (err error) {
+	var access deploy.Access
+	err = reviseAtRoot(cmd, dirOf(cmd), func(root *deploy.Root) (err error) {
 		access, err = root.Rotate(action, name)
 		return err
 	})

@@ -12,8 +12,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/levee/internal/node/proof"
+	"example.com/levee/internal/ops/deploy"
 	"example.com/levee/internal/proto/keys"
-	"example.com/levee/internal/run/cluster"
 )
 
 func verifyCommand() *cobra.Command {
@@ -42,7 +42,7 @@ Exit status: 0 if the proof holds, whatever its label; 1 if not.`,
 			return err
 		}
 		if keyFile == "" {
-			keyFile = cluster.VerifyingKeyFile(dir)
+			keyFile = deploy.VerifyingKeyFile(dir)
 		}
 		public, secret, err := readVerifyingKey(keyFile)
 		if err != nil {

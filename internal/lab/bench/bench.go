@@ -108,7 +108,7 @@ func (r *Report) load(ctx context.Context, c *cluster.Cluster, o Options, since 
 func radioFigures(ctx context.Context, c *cluster.Cluster) (*radiohost.Figures, error) {
 	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
 	defer cancel()
-	radios, err := c.Directory().RadioClient()
+	radios, err := cluster.RadioClient(c.Directory())
 	if err != nil {
 		return nil, err
 	}

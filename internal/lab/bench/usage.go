@@ -8,7 +8,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"example.com/levee/internal/run/cluster"
+	"example.com/levee/internal/ops/deploy"
 )
 
 const (
@@ -65,7 +65,7 @@ func measure(ctx context.Context, dir string, from time.Time) map[string]Usage {
 
 func (m *meter) sample(memory bool) {
 	pids := map[string][]int{loadRole: {os.Getpid()}}
-	if info, err := cluster.ReadInfo(m.dir); err == nil {
+	if info, err := deploy.ReadInfo(m.dir); err == nil {
 		for _, p := range info.Processes {
 			if p.PID != 0 {
 				pids[string(p.Role)] = append(pids[string(p.Role)], p.PID)

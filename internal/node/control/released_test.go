@@ -14,12 +14,12 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/query"
+	"example.com/levee/internal/ops/deploy"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/platform/disk/pebbledisk"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
-	"example.com/levee/internal/run/cluster"
 )
 
 // released is the directory of what a release stored.
@@ -64,7 +64,7 @@ func loadStored(t *testing.T, from released) func() *bench {
 	if out, err := exec.Command("tar", "-xjf", filepath.Join(string(from), "data.tar.bz2"), "-C", path).CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}
-	dir, err := cluster.Open(path)
+	dir, err := deploy.Open(path)
 	if err != nil {
 		t.Fatal(err)
 	}

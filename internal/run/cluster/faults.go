@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"example.com/levee/internal/ops/deploy"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/world/fault"
@@ -24,33 +25,32 @@ func wallClock() roster.Time { return roster.TimeOf(time.Now()) }
 func (c *Cluster) newMember(who message.Addr) *member {
 	m := &member{who: who}
 	m.faults = fault.Process{Who: who, Serves: c.dir.Served(who), Machine: machine{c, m}, Now: wallClock}
-	if c.dir.spread() {
+	if c.dir.Spread() {
 		m.faults.Seat = func() int {
-			seat, _ := c.dir.changes.seat(who)
-			return seat.Moves + 1
+			return c.dir.Changes().Seats[who.String()].Moves + 1
 		}
 	}
 	return m
 }
 
-// CheckFault reports why a fault makes no sense in this cluster.
-func (d *Directory) CheckFault(f scenario.Fault) error {
+// checkFault reports why a fault makes no sense in this cluster.
+func checkFault(l deploy.Layout, f scenario.Fault) error {
 	if f.What == scenario.Rekey || f.What == scenario.Move {
 		return fmt.Errorf("only the simulator takes %s as a fault: on real processes, use 'levee rekey' or 'levee hosts apply'", f.What)
 	}
-	return f.CheckAmong(d.Plan, d.Count(f.Who.Role))
+	return f.CheckAmong(l.Plan, l.Count(f.Who.Role))
 }
 
-// CheckCommand is CheckFault for one that is given outside the scenario.
-func (d *Directory) CheckCommand(f scenario.Fault) error {
+// CheckCommand is checkFault for one that is given outside the scenario.
+func CheckCommand(l deploy.Layout, f scenario.Fault) error {
 	if f.IsOrder() {
 		return fmt.Errorf("%s is an operator's order, not a fault: use 'levee sensors %[1]s'", f.What)
 	}
-	return d.CheckFault(f)
+	return checkFault(l, f)
 }
 
 // struckBy returns the processes that a fault is given to, unless it strikes the whole cluster.
-func (l Layout) struckBy(f scenario.Fault) (runners []message.Addr) {
+func struckBy(l deploy.Layout, f scenario.Fault) (runners []message.Addr) {
 	if !f.Who.InField() {
 		for _, one := range f.Each() {
 			runners = append(runners, one.Who.Process())
@@ -58,7 +58,7 @@ func (l Layout) struckBy(f scenario.Fault) (runners []message.Addr) {
 		return runners
 	}
 	for _, id := range f.Victims(l.Plan) {
-		runners = append(runners, l.runnerOf(id))
+		runners = append(runners, l.RunnerOf(id))
 	}
 	return slices.Compact(runners)
 }
@@ -66,7 +66,7 @@ func (l Layout) struckBy(f scenario.Fault) (runners []message.Addr) {
 // Apply does a fault to this machine's processes or sensors, and returns once
 // it has taken effect.
 func (c *Cluster) Apply(f scenario.Fault) error {
-	if err := c.dir.CheckCommand(f); err != nil {
+	if err := CheckCommand(c.dir.Layout, f); err != nil {
 		return err
 	}
 	targets, err := c.targets(f)
@@ -97,7 +97,7 @@ func (c *Cluster) targets(f scenario.Fault) (targets []*member, _ error) {
 	if f.Who.Role == scenario.Cluster {
 		return c.members(), nil
 	}
-	for _, who := range c.dir.struckBy(f) {
+	for _, who := range struckBy(c.dir.Layout, f) {
 		m := c.member(who)
 		if m == nil {
 			return nil, fmt.Errorf("%s runs on %s: give the command there", f.Who, c.dir.HostOf(who))

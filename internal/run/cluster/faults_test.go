@@ -4,6 +4,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"example.com/levee/internal/ops/deploy"
 	"example.com/levee/internal/world/scenario"
 )
 
@@ -15,7 +16,7 @@ func TestEveryDrillMakesACluster(t *testing.T) {
 	for _, drill := range drills {
 		sc, err := scenario.Load(drill, scenario.Overrides{})
 		if err == nil {
-			_, err = Create(t.TempDir(), sc, Deployment{})
+			_, err = Create(t.TempDir(), sc, deploy.Options{})
 		}
 		if err != nil {
 			t.Errorf("%s: %v", drill, err)

@@ -6,8 +6,9 @@ import (
 	"io/fs"
 	"time"
 
+	"example.com/levee/internal/ops/deploy"
+	"example.com/levee/internal/platform/files"
 	"example.com/levee/internal/proto/message"
-	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/world/scenario"
 )
 
@@ -18,31 +19,24 @@ const fieldFile = "field-faults.json"
 
 // FieldFaults returns the faults that the process's sensors have been given,
 // beyond the scenario's.
-func (d *Directory) FieldFaults(who message.Addr) (faults []scenario.Fault, err error) {
-	if err := readJSON(d.fileOf(who, fieldFile), &faults); !errors.Is(err, fs.ErrNotExist) {
+func (p *Process) FieldFaults() ([]scenario.Fault, error) { return fieldFaults(p.Directory, p.Self) }
+
+func fieldFaults(d *deploy.Directory, who message.Addr) (faults []scenario.Fault, err error) {
+	if err := files.ReadJSON(d.FileOf(who, fieldFile), &faults); !errors.Is(err, fs.ErrNotExist) {
 		return faults, err
 	}
 	return nil, nil
 }
 
-// runnerOf returns the process that runs a sensor.
-func (l Layout) runnerOf(id roster.SensorID) message.Addr {
-	if l.ProcessPerSensor {
-		return message.Addr{Role: message.Sensors, Index: int(id)}
-	}
-	home, _ := l.Plan.Home(id)
-	return message.Addr{Role: message.Sensors, Index: l.Radios().ZoneOf(home)}
-}
-
 // strikeSensors gives a fault in the field to the process that runs its victims.
 // One that is stopped or paused finds it when it next runs. The caller holds m.mu.
 func (c *Cluster) strikeSensors(ctx context.Context, m *member, f scenario.Fault) error {
-	faults, err := c.dir.FieldFaults(m.who)
+	faults, err := fieldFaults(c.dir, m.who)
 	if err != nil {
 		return err
 	}
 	f.At = time.Since(c.dir.Plan.Start.UTC())
-	if err := writeJSON(c.dir.fileOf(m.who, fieldFile), append(faults, f)); err != nil {
+	if err := files.WriteJSON(c.dir.FileOf(m.who, fieldFile), append(faults, f)); err != nil {
 		return err
 	}
 	if !m.child.running() {

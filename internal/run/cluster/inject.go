@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/levee/internal/node/transport"
+	"example.com/levee/internal/ops/deploy"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/world/scenario"
 )
@@ -56,16 +57,16 @@ func (c *Cluster) serveFaults() (url string, err error) {
 
 // RestartIfHere restarts a process if it runs from dir, or from a share that is kept in dir.
 func RestartIfHere(ctx context.Context, dir string, who message.Addr) (restarted bool, err error) {
-	d, err := Open(dir)
+	d, err := deploy.Open(dir)
 	if err != nil {
 		return false, err
 	}
-	info, err := ReadInfo(d.homeOf(who))
-	runs := func(p ProcessInfo) bool { return p.Role == who.Role && p.Index == who.Index && p.PID != 0 }
+	info, err := deploy.ReadInfo(d.HomeOf(who))
+	runs := func(p deploy.ProcessInfo) bool { return p.Role == who.Role && p.Index == who.Index && p.PID != 0 }
 	if err != nil || !slices.ContainsFunc(info.Processes, runs) {
 		return false, nil //nolint:nilerr // no supervisor runs here
 	}
-	err = Inject(ctx, d.homeOf(who), scenario.Fault{What: scenario.Restart, Who: scenario.Target{Role: who.Role, Index: who.Index}})
+	err = Inject(ctx, d.HomeOf(who), scenario.Fault{What: scenario.Restart, Who: scenario.Target{Role: who.Role, Index: who.Index}})
 	if errors.Is(err, syscall.ECONNREFUSED) {
 		return false, nil // its cluster.json was left by a crash
 	}
@@ -75,14 +76,14 @@ func RestartIfHere(ctx context.Context, dir string, who message.Addr) (restarted
 // InjectEach is Inject for a fault that may strike a run of nodes. Neighbours
 // are placed on different machines, so there it strikes those that run on this
 // one, and returns the others. It fails if none does.
-func (d *Directory) InjectEach(ctx context.Context, f scenario.Fault) (elsewhere []scenario.Target, _ error) {
+func InjectEach(ctx context.Context, d *deploy.Directory, f scenario.Fault) (elsewhere []scenario.Target, _ error) {
 	if f.Who.More == 0 || len(d.Hosts()) == 0 {
 		return nil, Inject(ctx, d.Path, f)
 	}
 	var group errgroup.Group
 	group.SetLimit(maxFaultCallers / 2)
 	for _, one := range f.Each() {
-		if d.runsHere(one.Who.Process()) {
+		if runsHere(d, one.Who.Process()) {
 			group.Go(func() error { return Inject(ctx, d.Path, one) })
 		} else {
 			elsewhere = append(elsewhere, one.Who)
@@ -95,31 +96,31 @@ func (d *Directory) InjectEach(ctx context.Context, f scenario.Fault) (elsewhere
 }
 
 // runsHere reports whether the supervisor of this directory, or of a share that is kept in it, lists the process.
-func (d *Directory) runsHere(who message.Addr) bool {
+func runsHere(d *deploy.Directory, who message.Addr) bool {
 	home := d.Path
-	if d.manifest.Share == "" {
-		home = d.homeOf(who)
+	if d.Share() == "" {
+		home = d.HomeOf(who)
 	}
-	info, err := ReadInfo(home)
-	return err == nil && slices.ContainsFunc(info.Processes, func(p ProcessInfo) bool { return p.Role == who.Role && p.Index == who.Index })
+	info, err := deploy.ReadInfo(home)
+	return err == nil && slices.ContainsFunc(info.Processes, func(p deploy.ProcessInfo) bool { return p.Role == who.Role && p.Index == who.Index })
 }
 
 // Inject has the supervisor of the cluster in dir apply a fault.
 func Inject(ctx context.Context, dir string, f scenario.Fault) error {
-	if d, err := Open(dir); err == nil && len(d.Hosts()) > 0 && d.manifest.Share == "" {
+	if d, err := deploy.Open(dir); err == nil && len(d.Hosts()) > 0 && d.Share() == "" {
 		if f.Who.Role == scenario.Cluster {
 			return fmt.Errorf("%s is no process: name one, or give the command in one machine's share", f.Who)
 		}
-		if err := d.CheckCommand(f); err != nil {
+		if err := CheckCommand(d.Layout, f); err != nil {
 			return err
 		}
-		host := d.HostOf(d.struckBy(f)[0])
-		if _, err := ReadInfo(d.SharePath(host)); err != nil {
+		host := d.HostOf(struckBy(d.Layout, f)[0])
+		if _, err := deploy.ReadInfo(d.SharePath(host)); err != nil {
 			return fmt.Errorf("%s runs on %s: give the command there", f.Who, host)
 		}
 		dir = d.SharePath(host)
 	}
-	info, err := ReadInfo(dir)
+	info, err := deploy.ReadInfo(dir)
 	if err != nil {
 		return err
 	}

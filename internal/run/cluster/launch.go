@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"time"
 
+	"example.com/levee/internal/ops/deploy"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/message"
 )
@@ -76,8 +77,8 @@ func (c *Cluster) launchOnce(ctx context.Context, m *member) (err error) {
 	case message.Control:
 		info, sc := c.Info(), c.scenario
 		if c.options.Host != "" { // it may have moved here, with the webhook's secret
-			c.api.assign(m.who.Index, c.dir.listensAt(m.who))
-			if sc, err = c.dir.Scenario(); err != nil {
+			c.api.assign(m.who.Index, c.listensAt(m.who))
+			if sc, err = readScenario(c.dir); err != nil {
 				return err
 			}
 		}
@@ -90,7 +91,7 @@ func (c *Cluster) launchOnce(ctx context.Context, m *member) (err error) {
 		}
 	}
 	if err == nil {
-		m.child, err = spawn(cmd, c.dir.fileOf(m.who, logFile), launch, manner,
+		m.child, err = spawn(cmd, c.dir.FileOf(m.who, deploy.LogFile), launch, manner,
 			func(notice string) { c.notify("%s %s", m.who, notice) }, func(gone *child) { c.exited(m, gone) })
 	}
 	if err == nil {

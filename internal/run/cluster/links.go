@@ -6,13 +6,12 @@ import (
 	"os"
 
 	"example.com/levee/internal/node/transport"
+	"example.com/levee/internal/ops/deploy"
+	"example.com/levee/internal/platform/files"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/world/backhaul"
 	"example.com/levee/internal/world/scenario"
 )
-
-// listens reports whether processes of a role have a port. The others only dial.
-func listens(role message.Role) bool { return role == message.Control || role == message.Radio }
 
 // APIListener returns a control process's listener, once it has its Links.
 func (p *Process) APIListener() (net.Listener, error) {
@@ -48,20 +47,20 @@ func (p *Process) Links(h transport.Handler) (_ *transport.Links, err error) {
 // listen gives a control process a UDP port too. Among several machines its links share the API's number.
 func (p *Process) listen() (listener net.Listener, datagrams *net.UDPConn, err error) {
 	switch control := p.Self.Role == message.Control; {
-	case p.spread() && control:
+	case p.Spread() && control:
 		if listener, err = p.APIListener(); err == nil {
 			listener, p.api = transport.Split(listener)
 			datagrams, err = transport.ListenBeside(listener)
 		}
-	case p.spread():
-		listener, err = net.Listen("tcp", bindAddress(p.address(p.Self)))
+	case p.Spread():
+		listener, err = net.Listen("tcp", bindAddress(p.Address(p.Self)))
 	case control:
 		listener, datagrams, err = transport.ListenOnLoopback()
 	default:
 		listener, err = net.Listen("tcp", "127.0.0.1:0")
 	}
-	if err == nil && !p.spread() {
-		err = writeFile(p.fileOf(p.Self, addressFile), []byte(listener.Addr().String()))
+	if err == nil && !p.Spread() {
+		err = files.Write(p.FileOf(p.Self, deploy.AddressFile), []byte(listener.Addr().String()))
 	}
 	return listener, datagrams, err
 }
@@ -81,4 +80,12 @@ func isLoopback(host string) bool { return host == "localhost" || net.ParseIP(ho
 func (p *Process) impair() {
 	t := p.Troubles()
 	p.links.Impair(transport.Conditions{Mute: t.Cut(scenario.Outbound), Deaf: t.Cut(scenario.Inbound), SessionsOnly: t.SparesPeers()})
+}
+
+// listensAt returns the address that a process binds, if it does.
+func (c *Cluster) listensAt(who message.Addr) string {
+	if !deploy.HasPort(who.Role) {
+		return ""
+	}
+	return bindAddress(c.dir.Address(who))
 }

@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"example.com/levee/internal/node/transport"
+	"example.com/levee/internal/ops/deploy"
 )
 
 // apiPorts are the control processes' listeners. The supervisor opens them,
@@ -67,12 +68,12 @@ func (c *Cluster) openAPI() error {
 }
 
 func (c *Cluster) openLocalAPI() error {
-	listen := cmp.Or(c.options.Listen, net.JoinHostPort("127.0.0.1", strconv.Itoa(DefaultPort)))
+	listen := cmp.Or(c.options.Listen, net.JoinHostPort("127.0.0.1", strconv.Itoa(deploy.DefaultPort)))
 	host, port, err := net.SplitHostPort(listen)
 	if err != nil {
 		return fmt.Errorf("--listen: %w; use an address such as 127.0.0.1:7070", err)
 	}
-	o, err := c.dir.operator()
+	o, err := c.dir.Operator()
 	if err != nil {
 		return err
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/levee/internal/ops/deploy"
 	"example.com/levee/internal/world/fault"
 	"example.com/levee/internal/world/scenario"
 )
@@ -20,7 +21,7 @@ type machine struct {
 	member  *member
 }
 
-func (m machine) path(name string) string { return m.cluster.dir.fileOf(m.member.who, name) }
+func (m machine) path(name string) string { return m.cluster.dir.FileOf(m.member.who, name) }
 
 func (m machine) Running() bool { return m.member.child.running() }
 
@@ -48,7 +49,7 @@ func (m machine) Settle(ctx context.Context) error {
 	return m.member.give(ctx, order{})
 }
 
-func (m machine) Snapshot(ctx context.Context) error { return m.copyStore(ctx, snapshotDir) }
+func (m machine) Snapshot(ctx context.Context) error { return m.copyStore(ctx, deploy.SnapshotDir) }
 
 func (m machine) copyStore(ctx context.Context, name string) error {
 	dir, err := filepath.Abs(m.path(name))
@@ -59,28 +60,28 @@ func (m machine) copyStore(ctx context.Context, name string) error {
 		return m.member.give(ctx, order{Snapshot: dir})
 	}
 	// Nothing writes to the files now.
-	if _, err := os.Stat(m.path(dataDir)); errors.Is(err, fs.ErrNotExist) {
+	if _, err := os.Stat(m.path(deploy.StoreDir)); errors.Is(err, fs.ErrNotExist) {
 		return os.Mkdir(dir, 0o700)
 	}
-	return os.CopyFS(dir, os.DirFS(m.path(dataDir)))
+	return os.CopyFS(dir, os.DirFS(m.path(deploy.StoreDir)))
 }
 
 func (m machine) HasSnapshot() bool {
-	_, err := os.Stat(m.path(snapshotDir))
+	_, err := os.Stat(m.path(deploy.SnapshotDir))
 	return err == nil
 }
 
-func (m machine) Wipe() error { return os.RemoveAll(m.path(dataDir)) }
+func (m machine) Wipe() error { return os.RemoveAll(m.path(deploy.StoreDir)) }
 
 func (m machine) Rollback() error {
 	if err := m.Wipe(); err != nil {
 		return err
 	}
-	return os.CopyFS(m.path(dataDir), os.DirFS(m.path(snapshotDir)))
+	return os.CopyFS(m.path(deploy.StoreDir), os.DirFS(m.path(deploy.SnapshotDir)))
 }
 
 func (m machine) Corrupt(f scenario.Fault) error {
-	harm, err := fault.Corrupt(f, vfs.Default, m.path(dataDir), rand.New(rand.NewPCG(rand.Uint64(), 0)))
+	harm, err := fault.Corrupt(f, vfs.Default, m.path(deploy.StoreDir), rand.New(rand.NewPCG(rand.Uint64(), 0)))
 	if err == nil {
 		m.cluster.notify("the store of %s is harmed: %s", m.member.who, harm)
 	}

@@ -2,7 +2,6 @@ package cluster
 
 import (
 	"errors"
-	"os"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -30,20 +29,4 @@ func awaitStop(pid int) {
 	for errors.Is(unix.Waitid(unix.P_PID, pid, new(unix.Siginfo), unix.WSTOPPED|unix.WEXITED|unix.WNOWAIT, nil), unix.EINTR) {
 		continue
 	}
-}
-
-// giveUpUnacknowledged ends a connection that is cut while it sends. No keep-alive
-// probe goes out then, and the kernel would go on sending for a quarter of an hour.
-func giveUpUnacknowledged(_, _ string, conn syscall.RawConn) error {
-	return conn.Control(func(fd uintptr) {
-		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(cutTimeout.Milliseconds()))
-	})
-}
-
-func syncFilesystem(dir string) error {
-	file, err := os.Open(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(unix.Syncfs(int(file.Fd())), file.Close())
 }

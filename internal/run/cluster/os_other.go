@@ -14,10 +14,3 @@ func childAttributes() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setpgi
 func (scheduling) adopt() (restore func()) { return func() {} }
 
 func awaitStop(int) { time.Sleep(50 * time.Millisecond) }
-
-func giveUpUnacknowledged(string, string, syscall.RawConn) error { return nil }
-
-func syncFilesystem(string) error {
-	syscall.Sync()
-	return nil
-}

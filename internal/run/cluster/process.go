@@ -15,6 +15,7 @@ import (
 	"syscall"
 
 	"example.com/levee/internal/node/transport"
+	"example.com/levee/internal/ops/deploy"
 	"example.com/levee/internal/platform/disk/pebbledisk"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/message"
@@ -79,9 +80,9 @@ type exitReason struct {
 
 // Process is a supervised process as it sees itself.
 type Process struct {
-	*Directory
+	*deploy.Directory
 	Self message.Addr
-	Keys Keys
+	Keys deploy.Keys
 	// Revisions is nil for radio and sensors processes.
 	Revisions *revision.Book
 	Launch    Launch
@@ -107,9 +108,9 @@ func Be(dir string, self message.Addr, orders io.Reader, signs io.Writer, log *s
 	}
 	p.troubles.Store(&p.Launch.Troubles)
 	var err error
-	p.Directory, err = Open(dir)
+	p.Directory, err = deploy.Open(dir)
 	if err == nil {
-		p.Keys, err = p.readKeys(self)
+		p.Keys, err = p.ReadKeys(self)
 	}
 	if err == nil {
 		err = p.openRevisions()
@@ -144,7 +145,7 @@ func (p *Process) Notify(format string, args ...any) {
 }
 
 // DataDir returns where the process keeps its store.
-func (p *Process) DataDir() string { return p.fileOf(p.Self, dataDir) }
+func (p *Process) DataDir() string { return p.FileOf(p.Self, deploy.StoreDir) }
 
 // Troubles returns the faults in force.
 func (p *Process) Troubles() fault.Troubles { return *p.troubles.Load() }

@@ -8,11 +8,13 @@ import (
 	"reflect"
 	"time"
 
+	"example.com/levee/internal/ops/deploy"
+	"example.com/levee/internal/platform/files"
 	"example.com/levee/internal/proto/message"
 )
 
 // Info returns what cluster.json says.
-func (c *Cluster) Info() Info {
+func (c *Cluster) Info() deploy.Info {
 	info := c.info
 	if r := c.renewal.Load(); r != nil {
 		info.CA = r.CA
@@ -22,24 +24,24 @@ func (c *Cluster) Info() Info {
 		info.CA = cmp.Or(info.CA, access.CA)
 	}
 	if c.options.Host != "" {
-		info.Control = c.dir.controlURLs()
+		info.Control = c.dir.ControlURLs()
 	}
 	members := c.members()
-	info.Processes = make([]ProcessInfo, len(members))
+	info.Processes = make([]deploy.ProcessInfo, len(members))
 	for i, m := range members {
-		info.Processes[i] = ProcessInfo{m.who.Role, m.who.Index, int(m.pid.Load()), processDir(m.who)}
+		info.Processes[i] = deploy.ProcessInfo{Role: m.who.Role, Index: m.who.Index, PID: int(m.pid.Load()), Dir: deploy.ProcessDir(m.who)}
 	}
 	return info
 }
 
 // readAccess returns the tokens as they are on disk now, since a rotation rewrites them.
-func (c *Cluster) readAccess() *Access {
-	if o, err := c.dir.operator(); err == nil {
+func (c *Cluster) readAccess() *deploy.Access {
+	if o, err := c.dir.Operator(); err == nil {
 		return &o.Access
 	}
 	for _, m := range c.members() {
 		if m.who.Role == message.Control {
-			if k, err := c.dir.readKeys(m.who); err == nil {
+			if k, err := c.dir.ReadKeys(m.who); err == nil {
 				return k.Access
 			}
 		}
@@ -59,7 +61,7 @@ func (c *Cluster) publish() error {
 	if !c.published {
 		return nil
 	}
-	return writeJSON(c.dir.file(infoFile), c.Info())
+	return files.WriteJSON(c.dir.File(deploy.InfoFile), c.Info())
 }
 
 func (c *Cluster) unpublish() error {
@@ -69,7 +71,7 @@ func (c *Cluster) unpublish() error {
 		return nil
 	}
 	c.published = false
-	if err := os.Remove(c.dir.file(infoFile)); !errors.Is(err, fs.ErrNotExist) {
+	if err := os.Remove(c.dir.File(deploy.InfoFile)); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return nil
@@ -87,7 +89,7 @@ func (c *Cluster) keepPublished() {
 		if _, err := os.Stat(c.dir.Path); err != nil {
 			continue
 		}
-		if found, err := ReadInfo(c.dir.Path); err != nil || !reflect.DeepEqual(*found, c.Info()) {
+		if found, err := deploy.ReadInfo(c.dir.Path); err != nil || !reflect.DeepEqual(*found, c.Info()) {
 			_ = c.publish() // or at the next turn
 		}
 	}

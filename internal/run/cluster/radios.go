@@ -6,12 +6,15 @@ import (
 	"net"
 
 	"example.com/levee/internal/node/transport"
+	"example.com/levee/internal/ops/deploy"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/world/radiohost"
 )
 
 // Radios returns how the levee is divided among radio processes.
-func (l Layout) Radios() radiohost.Layout {
+func (p *Process) Radios() radiohost.Layout { return radios(p.Layout) }
+
+func radios(l deploy.Layout) radiohost.Layout {
 	return radiohost.Layout{Plan: l.Plan, ZoneSize: l.RadioSize}
 }
 
@@ -23,8 +26,8 @@ func RadioDialer(links *transport.Links) radiohost.Dial {
 }
 
 // RadioClient reads the meters and maps of the running cluster's radios.
-func (d *Directory) RadioClient() (radiohost.Client, error) {
-	o, err := d.operator()
+func RadioClient(d *deploy.Directory) (radiohost.Client, error) {
+	o, err := d.Operator()
 	if err != nil {
 		return radiohost.Client{}, err
 	}
@@ -33,5 +36,5 @@ func (d *Directory) RadioClient() (radiohost.Client, error) {
 		return radiohost.Client{}, err
 	}
 	links, err := transport.New(transport.Options{Identity: id, Resolve: d.Resolve, Log: slog.New(slog.DiscardHandler)})
-	return radiohost.Client{Layout: d.Radios(), Dial: RadioDialer(links)}, err
+	return radiohost.Client{Layout: radios(d.Layout), Dial: RadioDialer(links)}, err
 }

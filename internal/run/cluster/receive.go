@@ -16,7 +16,9 @@ import (
 	"time"
 
 	"example.com/levee/internal/node/transport"
+	"example.com/levee/internal/ops/deploy"
 	"example.com/levee/internal/platform/disk/pebbledisk"
+	"example.com/levee/internal/platform/files"
 	"example.com/levee/internal/proto/message"
 )
 
@@ -32,11 +34,11 @@ const (
 
 // listenForRoot opens the machine's port, in place of any that it had.
 func (c *Cluster) listenForRoot() error {
-	h, err := c.dir.host(c.options.Host)
+	h, err := c.dir.Host(c.options.Host)
 	if err != nil {
 		return err
 	}
-	address := bindAddress(h.port(c.dir.supervisorOffset()))
+	address := bindAddress(c.dir.SupervisorAddress(h))
 	if c.rootServer != nil && c.rootServer.Addr == address {
 		return nil
 	}
@@ -54,7 +56,7 @@ func (c *Cluster) listenForRoot() error {
 		ErrorLog: slog.NewLogLogger(slog.DiscardHandler, slog.LevelError),
 	}
 	go func() {
-		_ = server.Serve(tls.NewListener(listener, &tls.Config{GetConfigForClient: c.dir.proveMachine}))
+		_ = server.Serve(tls.NewListener(listener, &tls.Config{GetConfigForClient: c.dir.ProveMachine}))
 	}() // ends with the next line
 	context.AfterFunc(c.ctx, func() { _ = server.Close() })
 	if old := c.rootServer; old != nil {
@@ -62,20 +64,6 @@ func (c *Cluster) listenForRoot() error {
 	}
 	c.rootServer = server
 	return nil
-}
-
-// proveMachine shows the certificate that the caller asks for: a process's, or else the machine's own.
-func (d *Directory) proveMachine(hello *tls.ClientHelloInfo) (_ *tls.Config, err error) {
-	var k Keys
-	if who, ok := transport.Addressee(hello.ServerName); ok && slices.Contains(Roles, who.Role) {
-		k, err = d.readKeys(who)
-	} else {
-		err = readChecked(d.file(machineFile), &k.Identity)
-	}
-	if err != nil {
-		return nil, err
-	}
-	return k.Identity.Admitting(message.Addr{Role: message.Operator})
 }
 
 func (c *Cluster) answerRoot(handle func(http.ResponseWriter, *http.Request) error) http.HandlerFunc {
@@ -87,26 +75,16 @@ func (c *Cluster) answerRoot(handle func(http.ResponseWriter, *http.Request) err
 }
 
 func (c *Cluster) listRunning(w http.ResponseWriter, _ *http.Request) error {
-	var running []message.Addr
-	for _, m := range c.members() {
-		if m.pid.Load() != 0 {
-			running = append(running, m.who)
-		}
-	}
-	return json.NewEncoder(w).Encode(running)
+	return json.NewEncoder(w).Encode(c.runningProcesses())
 }
 
 func (c *Cluster) processIn(r *http.Request) (message.Addr, error) {
 	index, err := strconv.Atoi(r.PathValue("index"))
 	who := message.Addr{Role: message.Role(r.PathValue("role")), Index: index}
-	if err != nil || !hasStore(who) || index < 0 || index >= c.dir.Count(who.Role) {
+	if err != nil || !deploy.HasStore(who) || index < 0 || index >= c.dir.Count(who.Role) {
 		return who, fmt.Errorf("%s has no store", who)
 	}
 	return who, nil
-}
-
-func hasStore(who message.Addr) bool {
-	return who.Role == message.Storage || who.Role == message.Control
 }
 
 // giveStore sends a copy of a process's store, while that goes on running.
@@ -122,7 +100,7 @@ func (c *Cluster) giveStore(w http.ResponseWriter, r *http.Request) error {
 	m.mu.Lock()
 	err = machine{c, m}.copyStore(r.Context(), transitDir)
 	m.mu.Unlock()
-	copied := c.dir.fileOf(who, transitDir)
+	copied := c.dir.FileOf(who, transitDir)
 	defer func() { _ = os.RemoveAll(copied) }()
 	if err == nil && pebbledisk.Pack(w, copied) != nil {
 		panic(http.ErrAbortHandler) // so that the part that was sent cannot pass for the whole
@@ -139,7 +117,7 @@ func (c *Cluster) takeStore(_ http.ResponseWriter, r *http.Request) error {
 	if c.member(who) != nil {
 		return fmt.Errorf("%s already runs here", who)
 	}
-	arriving, store := c.dir.fileOf(who, transitDir), c.dir.DataDir(who)
+	arriving, store := c.dir.FileOf(who, transitDir), c.dir.DataDir(who)
 	defer func() { _ = os.RemoveAll(arriving) }()
 	if err := errors.Join(os.RemoveAll(arriving), os.MkdirAll(filepath.Dir(arriving), 0o700), pebbledisk.Unpack(r.Body, arriving)); err != nil {
 		return err
@@ -147,15 +125,15 @@ func (c *Cluster) takeStore(_ http.ResponseWriter, r *http.Request) error {
 	if files, _ := os.ReadDir(arriving); len(files) == 0 {
 		return nil // it had none
 	}
-	if err := errors.Join(pebbledisk.Verify(arriving), syncFilesystem(arriving)); err != nil {
+	if err := errors.Join(pebbledisk.Verify(arriving), files.SyncFilesystem(arriving)); err != nil {
 		return err
 	}
-	return errors.Join(os.RemoveAll(store), os.Rename(arriving, store), syncFile(filepath.Dir(store)))
+	return errors.Join(os.RemoveAll(store), os.Rename(arriving, store), files.Sync(filepath.Dir(store)))
 }
 
 // takeUpdate installs a share, runs what that says, and replies with the processes that have left data here.
 func (c *Cluster) takeUpdate(w http.ResponseWriter, r *http.Request) error {
-	var u update
+	var u deploy.Update
 	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxUpdate)).Decode(&u); err != nil {
 		return err
 	}
@@ -164,28 +142,28 @@ func (c *Cluster) takeUpdate(w http.ResponseWriter, r *http.Request) error {
 	if err := c.ctx.Err(); err != nil {
 		return err
 	}
-	rekeyed, err := c.dir.install(u)
+	rekeyed, err := c.dir.Install(u)
 	if err != nil {
 		return err
 	}
 	err = c.obeyPlacement(u, rekeyed)
-	if err = errors.Join(err, c.listenForRoot(), c.publish(), c.dir.discardFolders(u.Discard)); err != nil {
+	if err = errors.Join(err, c.listenForRoot(), c.publish(), c.dir.DiscardFolders(u.Discard)); err != nil {
 		return err
 	}
-	return json.NewEncoder(w).Encode(c.dir.leftBehind())
+	return json.NewEncoder(w).Encode(c.dir.LeftBehind())
 }
 
 // obeyPlacement stops the processes that have left, starts those that have come,
 // restarts those with a new port or certificate, and tells the rest where their peers are.
-func (c *Cluster) obeyPlacement(u update, rekeyed []message.Addr) (err error) {
-	ctx, cancel := context.WithTimeout(c.ctx, faultTimeout)
+func (c *Cluster) obeyPlacement(u deploy.Update, rekeyed []message.Addr) (err error) {
+	ctx, cancel := context.WithTimeout(c.ctx, deploy.StartTimeout)
 	defer cancel()
 	host, bound := c.options.Host, map[message.Addr]string{}
 	for _, m := range c.members() {
-		bound[m.who] = c.dir.listensAt(m.who)
+		bound[m.who] = c.listensAt(m.who)
 	}
-	wasRemoved := c.dir.removed(host)
-	c.dir.changes.learn(u.Manifest.Changes)
+	wasRemoved := c.dir.Removed(host)
+	c.dir.LearnChanges(u.Manifest.Changes)
 	var members []*member
 	for _, m := range c.members() {
 		if to := c.dir.HostOf(m.who); to != host {
@@ -204,9 +182,9 @@ func (c *Cluster) obeyPlacement(u update, rekeyed []message.Addr) (err error) {
 	c.running.Store(&members)
 	for _, m := range members {
 		address, wasHere := bound[m.who]
-		err = errors.Join(err, c.reseat(ctx, m, wasHere, address != c.dir.listensAt(m.who) || slices.Contains(rekeyed, m.who)))
+		err = errors.Join(err, c.reseat(ctx, m, wasHere, address != c.listensAt(m.who) || slices.Contains(rekeyed, m.who)))
 	}
-	if c.dir.removed(host) && !wasRemoved {
+	if c.dir.Removed(host) && !wasRemoved {
 		c.notify("%s is no longer in the network, and can be switched off", host)
 	}
 	return err
@@ -234,7 +212,7 @@ func (c *Cluster) reseat(ctx context.Context, m *member, wasHere, changed bool) 
 	case !m.child.running():
 		return nil // it reads the new share when it is next started
 	case !changed:
-		m.child.tell(order{Troubles: m.faults.Troubles(), Placement: new(c.dir.changes.get())})
+		m.child.tell(order{Troubles: m.faults.Troubles(), Placement: new(c.dir.Changes())})
 		return nil
 	default:
 		m.child.stop()
@@ -245,12 +223,4 @@ func (c *Cluster) reseat(ctx context.Context, m *member, wasHere, changed bool) 
 		c.mourn(m, err)
 	}
 	return err
-}
-
-// listensAt returns the address that a process binds, if it does.
-func (p Placement) listensAt(who message.Addr) string {
-	if !listens(who.Role) {
-		return ""
-	}
-	return bindAddress(p.address(who))
 }

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"example.com/levee/internal/ops/deploy"
 	"example.com/levee/internal/proto/message"
 )
 
@@ -74,7 +75,7 @@ func (c *Cluster) checkSurvivors() error {
 		}
 		m.mu.Unlock()
 	}
-	for _, role := range Roles {
+	for _, role := range deploy.Roles {
 		if failures[role] != nil && (!c.toleratesFailure() || !survived[role]) {
 			return failures[role]
 		}
@@ -149,3 +150,15 @@ func (c *Cluster) mourn(m *member, cause error) {
 
 // Deaths yields the first death of a process that no fault explains.
 func (c *Cluster) Deaths() <-chan error { return c.deaths }
+
+// addChecksums covers only the keys with which a process has started, since those are known to be whole.
+func (c *Cluster) addChecksums() { c.dir.AddChecksums(c.runningProcesses()) }
+
+func (c *Cluster) runningProcesses() (running []message.Addr) {
+	for _, m := range c.members() {
+		if m.pid.Load() != 0 {
+			running = append(running, m.who)
+		}
+	}
+	return running
+}

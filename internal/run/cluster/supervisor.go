@@ -1,3 +1,5 @@
+// Package cluster runs a network as real processes: the supervisor of one machine's
+// share, each process's side of that, and the faults done to them.
 package cluster
 
 import (
@@ -15,6 +17,7 @@ import (
 	"time"
 
 	"example.com/levee/internal/node/transport"
+	"example.com/levee/internal/ops/deploy"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/world/fault"
@@ -52,7 +55,7 @@ type Options struct {
 // Cluster supervises one machine's processes.
 type Cluster struct {
 	options  Options
-	dir      *Directory
+	dir      *deploy.Directory
 	scenario *scenario.Scenario
 	// resumed is set if the directory held the network, abandoned if a new one failed to start.
 	resumed, abandoned bool
@@ -75,7 +78,7 @@ type Cluster struct {
 	deaths     chan error
 
 	mu        sync.Mutex
-	info      Info
+	info      deploy.Info
 	published bool
 }
 
@@ -125,7 +128,7 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 		members = append(members, c.newMember(who))
 	}
 	c.running.Store(&members)
-	c.info = c.dir.blankInfo()
+	c.info = c.dir.BlankInfo()
 	if err := c.openAPI(); err != nil {
 		return err
 	}
@@ -182,17 +185,17 @@ func (c *Cluster) awaitWatermark(ctx context.Context) error {
 func (c *Cluster) openDirectory() (err error) {
 	o := &c.options
 	if o.Host != "" {
-		o.Dir, err = findShare(o.Dir, o.Host)
+		o.Dir, err = deploy.FindShare(o.Dir, o.Host)
 		if err != nil {
 			return err
 		}
 	}
-	c.lock, err = lock(o.Dir)
+	c.lock, err = deploy.Lock(o.Dir)
 	if err != nil {
 		return err
 	}
-	c.dir, err = Open(o.Dir)
-	c.resumed = !errors.Is(err, errNoNetwork)
+	c.dir, err = deploy.Open(o.Dir)
+	c.resumed = !errors.Is(err, deploy.ErrNoNetwork)
 	if !c.resumed {
 		if o.Scenario == nil {
 			o.Scenario, err = scenario.Load("demo", scenario.Overrides{})
@@ -200,12 +203,12 @@ func (c *Cluster) openDirectory() (err error) {
 				return err
 			}
 		}
-		c.dir, err = Create(o.Dir, o.Scenario, Deployment{})
+		c.dir, err = Create(o.Dir, o.Scenario, deploy.Options{})
 	}
 	if err != nil {
 		return err
 	}
-	c.scenario, err = c.dir.Scenario()
+	c.scenario, err = readScenario(c.dir)
 	if err != nil {
 		return err
 	}
@@ -215,7 +218,7 @@ func (c *Cluster) openDirectory() (err error) {
 	case o.Scenario != nil && !sameSettings(o.Scenario, c.scenario):
 		return fmt.Errorf("%s holds a network of %d subregions with other settings: resume it with 'levee up --dir %[1]s' alone, or use another --dir",
 			o.Dir, c.dir.Plan.Subregions())
-	case o.Record && o.Host != "" && !c.dir.manifest.Record:
+	case o.Record && o.Host != "" && !c.dir.Records():
 		return errors.New("to keep a truth log on several machines, give --record to 'levee init'")
 	}
 	if o.Scenario != nil && c.resumed { // a new network has it in its own scenario
@@ -224,7 +227,7 @@ func (c *Cluster) openDirectory() (err error) {
 	if err := c.keepWebhook(); err != nil {
 		return err
 	}
-	o.Record = o.Record || c.dir.manifest.Record
+	o.Record = o.Record || c.dir.Records()
 	c.published = true // a cluster.json left by a crash names dead processes
 	return c.unpublish()
 }
@@ -242,7 +245,7 @@ func (c *Cluster) notify(format string, args ...any) {
 }
 
 // Directory returns where the cluster lives.
-func (c *Cluster) Directory() *Directory { return c.dir }
+func (c *Cluster) Directory() *deploy.Directory { return c.dir }
 
 // Plan returns the network's roster.
 func (c *Cluster) Plan() *roster.Plan { return c.dir.Plan }
@@ -289,7 +292,7 @@ func (c *Cluster) shutDown() error {
 		err = errors.Join(err, c.truth.Close())
 	}
 	if c.abandoned {
-		err = errors.Join(err, c.dir.discard())
+		err = errors.Join(err, c.dir.Discard())
 	}
 	if c.lock != nil {
 		err = errors.Join(err, c.lock.Close())

@@ -6,16 +6,15 @@ import (
 	"io/fs"
 
 	"example.com/levee/internal/node/httpapi/webhook"
+	"example.com/levee/internal/ops/deploy"
+	"example.com/levee/internal/platform/files"
 )
-
-// webhookFile has the webhook that `levee up` was last given. It is part of the plan, so backups have it.
-const webhookFile = "webhook.json"
 
 // keepWebhook saves a webhook that this start was given, or else takes up the one that was saved.
 func (c *Cluster) keepWebhook() error {
-	path, given := c.dir.file(webhookFile), c.options.Webhook
+	path, given := c.dir.File(deploy.WebhookFile), c.options.Webhook
 	var kept string
-	err := readChecked(path, &kept)
+	err := files.ReadChecked(path, &kept)
 	switch {
 	case given == "" && errors.Is(err, fs.ErrNotExist):
 		return nil
@@ -35,5 +34,5 @@ func (c *Cluster) keepWebhook() error {
 			return err
 		}
 	}
-	return rewriteChecked(path, given)
+	return files.RewriteChecked(path, given)
 }

@@ -3,15 +3,25 @@ package cluster
 import (
 	"path/filepath"
 	"testing"
+
+	"example.com/levee/internal/ops/deploy"
+	"example.com/levee/internal/world/scenario"
 )
 
 func TestAWebhookStaysWithTheNetworkAndItsBackups(t *testing.T) {
-	start := func(d *Directory, given string) (string, error) {
+	start := func(d *deploy.Directory, given string) (string, error) {
 		c := &Cluster{dir: d, options: Options{Webhook: given}}
 		err := c.keepWebhook()
 		return c.options.Webhook, err
 	}
-	d := planned(t, t.TempDir(), 2, nil)
+	sc := scenario.Default()
+	if err := sc.Resize(2); err != nil {
+		t.Fatal(err)
+	}
+	d, err := Create(t.TempDir(), sc, deploy.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
 	for _, given := range []string{"https://alarms.invalid/first", "none", "https://alarms.invalid/second"} {
 		if _, err := start(d, given); err != nil {
 			t.Fatal(err)
@@ -23,11 +33,11 @@ func TestAWebhookStaysWithTheNetworkAndItsBackups(t *testing.T) {
 		if err := d.SavePlan(saved); err != nil {
 			t.Fatal(err)
 		}
-		backup, err := Open(saved)
+		backup, err := deploy.Open(saved)
 		if err != nil {
 			t.Fatal(err)
 		}
-		for _, later := range []*Directory{d, backup} {
+		for _, later := range []*deploy.Directory{d, backup} {
 			if got, err := start(later, ""); got != given {
 				t.Errorf("%s starts with %q, %v; want %q", later.Path, got, err, given)
 			}

@@ -64,7 +64,7 @@ func runSensors(ctx context.Context, p *cluster.Process) error {
 	if err != nil {
 		return err
 	}
-	given, err := p.FieldFaults(p.Self)
+	given, err := p.FieldFaults()
 	if err != nil {
 		return err
 	}

@@ -19,6 +19,7 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/node/sensor"
 	"example.com/levee/internal/node/storage"
+	"example.com/levee/internal/ops/deploy"
 	"example.com/levee/internal/platform/disk/pebbledisk"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/message"
@@ -60,7 +61,7 @@ func Create(ctx context.Context, o Options, progress func(reached roster.Time)) 
 	if len(sc.Faults) > 0 || len(sc.Attackers) > 0 {
 		return nil, errors.New("a scenario with faults or attackers cannot be given a history: their times count from the network's start")
 	}
-	dir, err := cluster.Create(o.Dir, sc, cluster.Deployment{Start: time.Now().Add(-o.Age)})
+	dir, err := cluster.Create(o.Dir, sc, deploy.Options{Start: time.Now().Add(-o.Age)})
 	if err != nil {
 		return nil, err
 	}
@@ -149,13 +150,13 @@ type reading struct {
 	digest report.Digest
 }
 
-func openDisk(dir *cluster.Directory, n int) (*pebbledisk.Disk, error) {
+func openDisk(dir *deploy.Directory, n int) (*pebbledisk.Disk, error) {
 	return pebbledisk.Open(dir.DataDir(message.Addr{Role: message.Storage, Index: n}), pebbledisk.Options{
 		Synced: func(uint64) {}, Fail: func(err error) { panic(fmt.Errorf("the disk of storage %d: %w", n, err)) },
 	})
 }
 
-func (f *filler) open(dir *cluster.Directory, sc *scenario.Scenario) error {
+func (f *filler) open(dir *deploy.Directory, sc *scenario.Scenario) error {
 	authority, err := dir.Authority()
 	if err != nil {
 		return err

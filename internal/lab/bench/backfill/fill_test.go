@@ -9,10 +9,10 @@ import (
 	"example.com/levee/internal/node/availability"
 	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/node/query"
+	"example.com/levee/internal/ops/deploy"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/signedlog"
-	"example.com/levee/internal/run/cluster"
 	"example.com/levee/internal/world/scenario"
 )
 
@@ -28,7 +28,7 @@ func TestEveryCopyOfAHistoryAccountsForEverySlot(t *testing.T) {
 		path := t.TempDir()
 		sc := must(scenario.Load("calm", scenario.Overrides{Subregions: 3, Set: []string{"encoding=" + encoding}}))
 		must(Create(t.Context(), Options{Dir: path, Scenario: sc, Age: 2 * time.Minute}, func(roster.Time) {}))
-		dir, now := must(cluster.Open(path)), roster.TimeOf(time.Now())
+		dir, now := must(deploy.Open(path)), roster.TimeOf(time.Now())
 		plan, authority, all := dir.Plan, must(dir.Authority()), roster.Span{Last: 2}
 		_, public, _ := dir.FirstKeys()
 		for n := range all.All { // with three subregions, each node holds every log

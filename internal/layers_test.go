@@ -1,0 +1,43 @@
+package internal
+
+import (
+	"go/build"
+	"io/fs"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// layers are the folders of docs/architecture.md, from the bottom up.
+var layers = []string{"platform", "proto", "node", "ops", "world", "judge", "run", "lab", "cli"}
+
+func layerOf(path string) int {
+	folder, _, _ := strings.Cut(path, "/")
+	return slices.Index(layers, folder)
+}
+
+// Among other things, this keeps the simulator's truth from whatever would run on a levee. Tests may import anything.
+func TestAFolderImportsOnlyThoseBelowIt(t *testing.T) {
+	everyPlatform := build.Default
+	everyPlatform.UseAllFiles = true
+	err := fs.WalkDir(os.DirFS("."), ".", func(dir string, entry fs.DirEntry, err error) error {
+		if err != nil || !entry.IsDir() || dir == "." {
+			return err
+		}
+		if layerOf(dir) < 0 {
+			t.Errorf("%s has no place among the layers", dir)
+			return fs.SkipDir
+		}
+		pkg, _ := everyPlatform.ImportDir(dir, 0) // a folder without Go files has no imports, and the compiler reports the rest
+		for _, imported := range pkg.Imports {
+			if path, own := strings.CutPrefix(imported, "example.com/levee/internal/"); own && layerOf(path) > layerOf(dir) {
+				t.Errorf("%s imports %s, which is above it", dir, path)
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+}

@@ -1,0 +1,32 @@
+package deploy
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+)
+
+func TestAPlanIsSavedThroughLinksToOtherDisks(t *testing.T) {
+	d, other, saved := planned(t, t.TempDir(), 3, nil), t.TempDir(), t.TempDir()
+	for _, name := range []string{"storage/1", "control", operatorFile} {
+		moved := filepath.Join(other, filepath.Base(name))
+		if err := errors.Join(os.Rename(d.File(name), moved), os.Symlink(moved, d.File(name))); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := errors.Join(os.Symlink(other, d.File("load")), d.SavePlan(saved)); err != nil {
+		t.Fatal(err)
+	}
+	for name, want := range map[string]bool{"storage/1/" + keysFile: true, "control/0/" + keysFile: true, operatorFile: true, "load": false} {
+		if _, err := os.Stat(filepath.Join(saved, name)); want != (err == nil) {
+			t.Errorf("%s: want it saved %v, got %v", name, want, err)
+		}
+	}
+	if err := os.RemoveAll(filepath.Join(other, "control")); err != nil {
+		t.Fatal(err)
+	}
+	if d.SavePlan(t.TempDir()) == nil {
+		t.Error("a plan was saved without the keys on a disk that is away")
+	}
+}

@@ -1,0 +1,104 @@
+package deploy
+
+import (
+	"crypto/ed25519"
+	"errors"
+
+	"example.com/levee/internal/node/transport"
+	"example.com/levee/internal/proto/keys"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/revision"
+	"example.com/levee/internal/proto/roster"
+)
+
+// issuer is all that every process's keys are made from.
+type issuer struct {
+	authority keys.Authority
+	operator  Operator
+	root      keys.Root
+	book      *revision.Book
+	// public has every storage node's first key.
+	public *keys.Public
+}
+
+// issuer refuses damaged revisions, since it would then hand out keys that have been replaced.
+func (d *Directory) issuer() (issuer, error) {
+	var damage error
+	i, err := d.issuerTelling(func(err error) { damage = err })
+	return i, errors.Join(err, damage)
+}
+
+// issuerTelling has trouble told if the revisions cannot be read or kept.
+func (d *Directory) issuerTelling(trouble func(error)) (issuer, error) {
+	o, err := d.Operator()
+	if err != nil {
+		return issuer{}, err
+	}
+	authority, err := d.Authority()
+	if err != nil {
+		return issuer{}, err
+	}
+	return d.newIssuer(authority, o, trouble)
+}
+
+func (d *Directory) newIssuer(authority keys.Authority, o Operator, trouble func(error)) (i issuer, err error) {
+	i = issuer{authority: authority, operator: o, root: keys.RootOf([]byte(o.CA.Key))}
+	if all := (roster.Span{Last: d.Plan.Subregions() - 1}); d.manifest.RootKeys {
+		i.public = i.root.Public(authority, all)
+	} else {
+		i.public = authority.Public(all)
+	}
+	i.book, err = openBook(d.File(revisionsFile), transport.Identity(o.CA), authority.Key(), trouble)
+	return i, err
+}
+
+// FirstKeys returns the keys that the storage nodes had when the network began, by index, and their public halves.
+func (d *Directory) FirstKeys() (all []keys.Storage, _ *keys.Public, err error) {
+	from, err := d.issuer()
+	for n := 0; err == nil && n < d.Plan.Subregions(); n++ {
+		all = append(all, d.storageKeys(from, n, 0))
+	}
+	return all, from.public, err
+}
+
+func (d *Directory) storageKeys(from issuer, n, generation int) keys.Storage {
+	if generation == 0 && !d.manifest.RootKeys {
+		return from.authority.Storage(n)
+	}
+	return from.root.Storage(from.authority, d.Plan, n, generation)
+}
+
+// keysOf makes a process's keys of the present generation.
+func (d *Directory) keysOf(who message.Addr, from issuer) (k Keys, err error) {
+	state, ca := from.book.State(), from.operator.CA
+	k.Generation = state.Generation(who.Process())
+	k.Identity, err = ca.Reissue(who, k.Generation)
+	if err != nil {
+		return k, err
+	}
+	switch who.Role {
+	case message.Storage:
+		k.Storage, k.Revisions = new(d.storageKeys(from, who.Index, state.Rekeys(who.Process()))), state.Signed()
+		k.Public = &keys.Public{Authority: from.public.Authority, Storage: map[int]ed25519.PublicKey{}}
+		for n := range d.Plan.Widen(d.Served(who), 2*roster.StorageReach).All {
+			k.Public.Storage[n] = from.public.Storage[n]
+		}
+	case message.Sensors:
+		k.Sensors = map[roster.SensorID]keys.Sensor{}
+		for _, id := range d.SensorsOf(who.Index) {
+			k.Sensors[id] = from.authority.Sensor(d.Plan, id)
+		}
+	case message.Radio:
+		if d.manifest.Record {
+			k.Observer = &from.authority
+		}
+	case message.Control:
+		k.Authority, k.Public, k.Access, k.Revisions = &from.authority, from.public, &from.operator.Access, state.Signed()
+		if d.Spread() {
+			h, _ := d.locate(who)
+			k.API = new(transport.Identity)
+			*k.API, err = ca.ReissueServer(k.Generation, h.Address, h.Name, "localhost", "127.0.0.1")
+		}
+	}
+	return k, err
+}

@@ -1,0 +1,78 @@
+package deploy
+
+import (
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/roster"
+)
+
+// Layout divides the field among processes. It is computed, not listed, so
+// that no process holds a table of the whole network.
+type Layout struct {
+	Plan *roster.Plan
+	// RadioSize is the subregions of one radio process.
+	RadioSize int
+	// ProcessPerSensor gives each sensor a process, numbered by its id.
+	// Otherwise sensors process i runs those whose home is in radio i's zone.
+	ProcessPerSensor bool
+}
+
+// Count returns the number of processes in a role.
+func (l Layout) Count(role message.Role) int {
+	p := l.Plan
+	switch {
+	case role == message.Storage:
+		return p.Subregions()
+	case role == message.Control:
+		return p.Controls()
+	case role == message.Sensors && l.ProcessPerSensor:
+		return p.Enrolled() + p.Spares*p.Subregions()
+	case role == message.Sensors || role == message.Radio:
+		return divideUp(p.Subregions(), l.RadioSize)
+	}
+	return 0
+}
+
+// Served returns the subregions that a process serves, or that are home to
+// its sensors.
+func (l Layout) Served(who message.Addr) roster.Span {
+	switch {
+	case who.Role == message.Storage:
+		return roster.Span{First: who.Index, Last: who.Index}
+	case who.Role == message.Control:
+		return l.Plan.Owned(who.Index)
+	case who.Role == message.Sensors && l.ProcessPerSensor:
+		home, _ := l.Plan.Home(roster.SensorID(who.Index))
+		return roster.Span{First: home, Last: home}
+	}
+	first := who.Index * l.RadioSize
+	return roster.Span{First: first, Last: min(first+l.RadioSize, l.Plan.Subregions()) - 1}
+}
+
+// SensorsOf returns the sensors that sensors process i runs, spares included.
+func (l Layout) SensorsOf(i int) []roster.SensorID {
+	if l.ProcessPerSensor {
+		return []roster.SensorID{roster.SensorID(i)}
+	}
+	var ids []roster.SensorID
+	for s := range l.Served(message.Addr{Role: message.Sensors, Index: i}).All {
+		ids = append(ids, l.Plan.Members(s)...)
+	}
+	return ids
+}
+
+// RadioOf returns the radio process that serves a subregion.
+func (l Layout) RadioOf(subregion int) int { return subregion / l.RadioSize }
+
+// RunnerOf returns the process that runs a sensor.
+func (l Layout) RunnerOf(id roster.SensorID) message.Addr {
+	if l.ProcessPerSensor {
+		return message.Addr{Role: message.Sensors, Index: int(id)}
+	}
+	home, _ := l.Plan.Home(id)
+	return message.Addr{Role: message.Sensors, Index: l.RadioOf(home)}
+}
+
+// HasStore reports whether a process keeps data.
+func HasStore(who message.Addr) bool {
+	return who.Role == message.Storage || who.Role == message.Control
+}

@@ -1,0 +1,230 @@
+package deploy
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/levee/api"
+	"example.com/levee/client"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/revision"
+)
+
+// A move has four steps, and can stop for ever after any:
+//
+//  1. The store is copied to the new machine, while the process goes on.
+//  2. The root signs the move. No node knows of it yet.
+//  3. The new machine starts the process with a new certificate, which makes its
+//     peers refuse the old. It has an old disk, and catches up before it answers.
+//  4. The old machine stops it, and keeps the store until HostChange.finish.
+
+// move makes one round of moves, and returns the network as it then is.
+func (c *HostChange) move(ctx context.Context, w shareWriter, round []Move) (_ shareWriter, err error) {
+	var moving, neighbours []message.Addr
+	for _, m := range round {
+		if err := c.checkLoss(ctx, w, m); err != nil {
+			return w, err
+		}
+		moving = append(moving, m.Who)
+		for _, i := range w.apartFrom(m.Who) {
+			if who := (message.Addr{Role: m.Who.Role, Index: i}); c.answers(m.From) && c.answers(w.HostOf(who)) {
+				neighbours = append(neighbours, who)
+			}
+		}
+	}
+	if err := c.awaitCopies(ctx, w, neighbours); err != nil {
+		return w, err
+	}
+	if err := c.copyStores(ctx, w, round); err != nil {
+		return w, err
+	}
+	if w, err = c.revise(func(r *Root) error { return c.signMoves(r, round) }); err != nil {
+		return w, err
+	}
+	if err := c.cutOver(ctx, w, round); err != nil {
+		return w, err
+	}
+	return w, c.awaitCopies(ctx, w, moving)
+}
+
+// checkLoss refuses to leave a storage node's store behind if that may hold the only copy of a reading.
+func (c *HostChange) checkLoss(ctx context.Context, w shareWriter, m Move) error {
+	if c.answers(m.From) || m.Who.Role != message.Storage || c.Force {
+		return nil
+	}
+	const advice = "Bring a machine back, or give --force to go on without the store"
+	for _, i := range w.apartFrom(m.Who) {
+		if host := w.HostOf(message.Addr{Role: message.Storage, Index: i}); !c.answers(host) {
+			return fmt.Errorf("neither %s nor %s answers, and %s and storage %d there may hold the only copies of some readings. %s", m.From, host, m.Who, i, advice)
+		}
+	}
+	nodes, err := c.nodes(ctx, []int{m.Who.Index})
+	if err == nil && nodes[m.Who.Index].State == api.StateUp {
+		err = fmt.Errorf("%s is up, but its store cannot be copied: %w. %s", m.Who, c.silent[m.From], advice)
+	}
+	return err
+}
+
+func (c *HostChange) copyStores(ctx context.Context, w shareWriter, round []Move) error {
+	remote := func(name string) (remote, error) {
+		h, err := w.Host(name)
+		if err != nil {
+			return remote{}, err
+		}
+		return w.remote(h)
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	for _, m := range round {
+		if !HasStore(m.Who) || !c.answers(m.From) {
+			continue
+		}
+		group.Go(func() error {
+			from, errFrom := remote(m.From)
+			to, errTo := remote(m.To)
+			if err := errors.Join(errFrom, errTo); err != nil {
+				return err
+			}
+			if err := from.copyStore(ctx, m.Who, to); err != nil {
+				return fmt.Errorf("cannot copy the store of %s: %w", m.Who, err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+func (c *HostChange) signMoves(r *Root, round []Move) error {
+	for _, m := range round {
+		to, err := r.Host(m.To)
+		if err != nil {
+			return err
+		}
+		offset := r.freeOffset(m.To, m.Who.Role)
+		counts := r.PortCounts(c.Wanted)
+		counts[m.To] = max(counts[m.To], offset+1)
+		if err := checkPorts(c.Wanted, counts); err != nil {
+			return err
+		}
+		action := c.Action(api.VerbMove, m.String())
+		if err := r.Revise(action, revision.NewMove(r.State(), m.Who.Process(), m.To, r.changes.line(to, false), offset)); err != nil {
+			return err
+		}
+		if !HasPort(m.Who.Role) {
+			c.Report("Revision %d: move %s.", action.Revision, m)
+		} else {
+			c.Report("Revision %d: move %s, at %s.", action.Revision, m, to.port(offset))
+		}
+	}
+	return nil
+}
+
+// cutOver starts the processes on their new machines, and only then stops them on the old.
+func (c *HostChange) cutOver(ctx context.Context, w shareWriter, round []Move) (err error) {
+	among := func(wanted func(host string) bool) []Host {
+		return slices.DeleteFunc(w.Hosts(), func(h Host) bool { return !wanted(h.Name) || !c.answers(h.Name) })
+	}
+	c.tell(ctx, w, among(func(host string) bool { return slices.ContainsFunc(round, func(m Move) bool { return m.To == host }) }), nil)
+	for _, m := range round {
+		if !c.answers(m.To) {
+			return c.silent[m.To]
+		}
+	}
+	// Radio and sensors processes have no revisions, and a control process that has moved may have no peer that knows.
+	everyone := round[0].Who.Role != message.Storage
+	c.tell(ctx, w, among(func(host string) bool {
+		return everyone || slices.ContainsFunc(round, func(m Move) bool { return m.From == host })
+	}), nil)
+	if err := c.publish(ctx); err != nil && !everyone {
+		return err
+	}
+	return nil
+}
+
+// awaitCopies waits until each control process is ready, and each storage node and
+// the logs that it holds have a copy on every machine that answers.
+func (c *HostChange) awaitCopies(ctx context.Context, w shareWriter, processes []message.Addr) error {
+	const reportEvery = 10 * time.Second
+	for reported := time.Now(); ; {
+		err := errors.Join(c.checkControls(ctx, w, processes), c.checkCopies(ctx, w, processes))
+		if err == nil {
+			return nil
+		}
+		if time.Since(reported) > reportEvery {
+			reported = time.Now()
+			c.Report("Waiting: %v", err)
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(250 * time.Millisecond):
+		}
+	}
+}
+
+func (c *HostChange) checkControls(ctx context.Context, w shareWriter, processes []message.Addr) error {
+	for _, who := range processes {
+		if who.Role != message.Control {
+			continue
+		}
+		one, err := client.New(client.Config{Servers: w.ControlURLs()[who.Index:][:1], CA: w.issuer.operator.Access.CA})
+		if err != nil {
+			return err
+		}
+		_, err = one.Do(ctx, http.MethodGet, "/readyz", nil)
+		if one.Close(); err != nil {
+			return fmt.Errorf("%s is not ready: %w", who, err)
+		}
+	}
+	return nil
+}
+
+func (c *HostChange) checkCopies(ctx context.Context, w shareWriter, processes []message.Addr) error {
+	var logs []int
+	for _, who := range processes {
+		if who.Role == message.Storage {
+			logs = append(logs, w.Plan.Held(who.Index)...)
+		}
+	}
+	slices.Sort(logs)
+	logs = slices.Compact(logs)
+	nodes, err := c.nodes(ctx, logs)
+	if err != nil {
+		return err
+	}
+	for _, s := range logs {
+		holders := slices.DeleteFunc(append([]int{s}, w.Plan.Backups(s)...), func(i int) bool {
+			return !c.answers(w.HostOf(message.Addr{Role: message.Storage, Index: i}))
+		})
+		if nodes[s].Copies < len(holders) {
+			return fmt.Errorf("subregion %d has %d of %d copies, and its node is %s", s, nodes[s].Copies, len(holders), nodes[s].State)
+		}
+	}
+	return nil
+}
+
+// nodes asks the control center about storage nodes, wherever it now runs.
+func (c *HostChange) nodes(ctx context.Context, subregions []int) (map[int]api.Node, error) {
+	if len(subregions) == 0 {
+		return nil, nil
+	}
+	control, err := client.Open(c.Dir)
+	if err != nil {
+		return nil, err
+	}
+	defer control.Close()
+	status, err := control.Status(ctx, subregions...)
+	if err != nil {
+		return nil, err
+	}
+	nodes := map[int]api.Node{}
+	for _, n := range status.Nodes {
+		nodes[n.Subregion] = n
+	}
+	return nodes, nil
+}

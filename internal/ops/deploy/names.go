@@ -1,0 +1,70 @@
+package deploy
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+	"syscall"
+
+	"example.com/levee/internal/proto/message"
+)
+
+// Names in a cluster's directory.
+const (
+	InfoFile      = "cluster.json"
+	ManifestFile  = "network.json"
+	ScenarioFile  = "scenario.yaml"
+	publicFile    = "public.json"
+	authorityFile = "authority.json"
+	operatorFile  = "operator.json"
+	machineFile   = "machine.json"
+	// WebhookFile has the webhook that `levee up` was last given. It is part of the plan, so backups have it.
+	WebhookFile = "webhook.json"
+	lockFile    = "lock"
+	truthDir    = "truth"
+	sharesDir   = "hosts"
+)
+
+// Names in a process's directory.
+const (
+	keysFile    = "keys.json"
+	AddressFile = "address"
+	LogFile     = "log"
+	StoreDir    = "data"
+	SnapshotDir = "snapshot"
+)
+
+// ProcessDir returns a process's folder, relative to the cluster's directory.
+func ProcessDir(who message.Addr) string {
+	return filepath.Join(string(who.Role), strconv.Itoa(who.Index))
+}
+
+// Lock takes the directory for this process, until the result is closed or
+// the process dies.
+func Lock(dir string) (*os.File, error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	file, err := os.OpenFile(filepath.Join(dir, lockFile), os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		if errors.Is(err, syscall.EWOULDBLOCK) {
+			err = fmt.Errorf("another levee is already running in %s: stop it, or use another --dir", dir)
+		}
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
+// VerifyingKeyFile returns the best file in dir for checking a proof: the
+// Authority's secret if this machine has it, or else the public keys.
+func VerifyingKeyFile(dir string) string {
+	if _, err := os.Stat(filepath.Join(dir, authorityFile)); err == nil {
+		return filepath.Join(dir, authorityFile)
+	}
+	return filepath.Join(dir, publicFile)
+}

@@ -1,0 +1,183 @@
+package deploy
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"runtime"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/levee/internal/node/transport"
+	"example.com/levee/internal/platform/files"
+	"example.com/levee/internal/proto/keys"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/revision"
+	"example.com/levee/internal/proto/roster"
+)
+
+// Keys is a process's keys.json. Only its own role's fields are set.
+type Keys struct {
+	Identity transport.Identity `json:"identity"`
+	// Generation counts its rekeys and moves. Revisions are those known when the keys were made.
+	Generation int               `json:"generation,omitempty"`
+	Revisions  []revision.Signed `json:"revisions,omitempty"`
+
+	Storage *keys.Storage `json:"storage,omitempty"`
+	// Public has the first keys of a storage node's neighbours or, for a control process, of all.
+	Public *keys.Public `json:"public,omitempty"`
+
+	Sensors map[roster.SensorID]keys.Sensor `json:"sensors,omitempty"`
+	// Observer lets a radio tell real readings from forged ones in the truth log.
+	Observer *keys.Authority `json:"observer,omitempty"`
+
+	Authority *keys.Authority `json:"authority,omitempty"`
+	Access    *Access         `json:"access,omitempty"`
+	// API is a control process's certificate among several machines.
+	API *transport.Identity `json:"api,omitempty"`
+}
+
+// Operator is operator.json: the secrets that no process is given.
+type Operator struct {
+	CA     transport.CA `json:"ca"`
+	Access Access       `json:"access"`
+}
+
+// Operator reads the secrets, which no machine's share holds.
+func (d *Directory) Operator() (o Operator, err error) {
+	err = files.ReadChecked(d.File(operatorFile), &o)
+	if d.manifest.Share != "" && errors.Is(err, fs.ErrNotExist) {
+		err = fmt.Errorf("%s is one machine's share; this needs the directory that 'levee init' made", d.Path)
+	}
+	return o, err
+}
+
+// Create plans a new network in a directory that holds none, and makes the
+// Authority's keys. WriteShares then makes each machine's.
+func Create(path string, n Network, dep Options) (*Directory, error) {
+	d, err := dep.manifest(n).at(path)
+	if err != nil {
+		return nil, err
+	}
+	if err := checkPorts(dep.Hosts, d.PortCounts(dep.Hosts)); err != nil {
+		return nil, err
+	}
+	if err := n.Check(d.Layout); err != nil {
+		return nil, err
+	}
+	if err := requireUnused(path); err != nil {
+		return nil, err
+	}
+	var authority keys.Authority
+	_, _ = rand.Read(authority.Secret[:]) // never fails
+	o := Operator{Access: Access{Token: rand.Text(), ViewerToken: rand.Text()}}
+	o.CA, err = transport.NewCA()
+	if err != nil {
+		return nil, err
+	}
+	if len(dep.Hosts) > 0 {
+		o.Access.CA = o.CA.Certificate
+	}
+	from, err := d.newIssuer(authority, o, func(error) {})
+	if err != nil {
+		return nil, err
+	}
+	err = errors.Join(
+		files.WriteChecked(d.File(authorityFile), authority),
+		files.WriteChecked(d.File(operatorFile), o),
+		files.WriteJSON(d.File(publicFile), from.public),
+		files.Write(d.File(ScenarioFile), n.Scenario),
+	)
+	if err != nil {
+		return nil, err
+	}
+	if len(dep.Hosts) > 0 {
+		info := d.BlankInfo()
+		info.Control, info.Access = d.ControlURLs(), o.Access
+		err = files.WriteJSON(d.File(InfoFile), info)
+	} else {
+		err = d.writeKeys(from, d.On(""))
+	}
+	if err != nil {
+		return nil, err
+	}
+	return d, d.commit()
+}
+
+// requireUnused refuses to write over a network, or over what is left of one:
+// new keys would make its stored data unreadable.
+func requireUnused(path string) error {
+	stores, _ := filepath.Glob(filepath.Join(path, "*", "*", StoreDir+"*", "*[0-9]*"))
+	if _, err := os.Stat(filepath.Join(path, ManifestFile)); err == nil {
+		return fmt.Errorf("%s already holds a network: use another directory", path)
+	}
+	if len(stores) > 0 {
+		return fmt.Errorf("%s holds a network's data but not its %s: restore that from a backup, or use another directory", path, ManifestFile)
+	}
+	// An attempt that was given up leaves its keys beside the scenario.
+	keyFiles, _ := filepath.Glob(filepath.Join(path, "*", "*", keysFile))
+	for _, name := range []string{ScenarioFile, InfoFile, publicFile, authorityFile, operatorFile, revisionsFile, truthDir} {
+		if _, err := os.Stat(filepath.Join(path, name)); err == nil && len(keyFiles) == 0 {
+			return fmt.Errorf("%s already has a %s, which a new network would replace: use another directory", path, name)
+		}
+	}
+	return nil
+}
+
+// commit makes the keys durable, and then the manifest that says they exist.
+// The first can take seconds on a busy disk, so the start is set after it.
+func (d *Directory) commit() error {
+	if err := files.SyncFilesystem(d.Path); err != nil {
+		return err
+	}
+	if d.Plan.Start == 0 {
+		d.startSoon()
+	}
+	return errors.Join(files.RewriteChecked(d.File(ManifestFile), d.manifest), files.Sync(d.Path))
+}
+
+// Discard forgets a new network that never became ready, so that the next
+// attempt does not resume it and owe readings for the time between. Logs stay.
+func (d *Directory) Discard() error {
+	err := errors.Join(os.Remove(d.File(ManifestFile)), os.RemoveAll(d.TruthDir()), os.RemoveAll(d.File(WebhookFile)))
+	for _, who := range d.On("") {
+		err = errors.Join(err, os.RemoveAll(d.FileOf(who, StoreDir)), os.RemoveAll(d.FileOf(who, revisionsFile)))
+	}
+	return err
+}
+
+// ReadKeys refuses a file that was made for another process.
+func (d *Directory) ReadKeys(who message.Addr) (k Keys, err error) {
+	path := d.FileOf(who, keysFile)
+	if err := files.ReadChecked(path, &k); err != nil {
+		return k, err
+	}
+	switch named, err := k.Identity.Names(); {
+	case err != nil:
+		return k, fmt.Errorf("%s is damaged: %w", path, err)
+	case named != who:
+		return k, fmt.Errorf("%s holds the keys of %s", path, named)
+	case who.Role == message.Storage && (k.Storage == nil || k.Public == nil),
+		who.Role == message.Control && (k.Authority == nil || k.Access == nil):
+		return k, fmt.Errorf("%s is damaged: a key is missing", path)
+	}
+	return k, nil
+}
+
+func (d *Directory) writeKeys(from issuer, processes []message.Addr) error {
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for _, who := range processes {
+		group.Go(func() error {
+			k, err := d.keysOf(who, from)
+			if err != nil {
+				return err
+			}
+			return files.WriteChecked(d.FileOf(who, keysFile), k)
+		})
+	}
+	return group.Wait()
+}

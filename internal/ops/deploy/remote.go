@@ -1,0 +1,142 @@
+package deploy
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"time"
+
+	"example.com/levee/internal/node/transport"
+	"example.com/levee/internal/proto/message"
+)
+
+const (
+	// maxRefusal is how much of a machine's error is read.
+	maxRefusal = 4 << 10
+	// reachTimeout is how long a machine has to take a call.
+	reachTimeout = 5 * time.Second
+	// cutTimeout is how long a call outlives a cut: as long as the keep-alive probes take.
+	cutTimeout = 4 * reachTimeout
+	// updateTimeout leaves it the time to start its processes.
+	updateTimeout = StartTimeout + 10*time.Second
+)
+
+// remote is a machine's supervisor, as the holder of the CA's key calls it.
+type remote struct {
+	name string
+	// addresses are tried in turn: a machine that is given a new one has yet to hear of it.
+	addresses []string
+	tls       *tls.Config
+}
+
+// machineName is the name in a machine's own certificate.
+func machineName(host string) string { return host + ".machine.invalid" }
+
+// remote returns the way to a machine, which a thief of it cannot answer.
+func (w shareWriter) remote(h Host) (r remote, err error) {
+	r = remote{name: h.Name, addresses: []string{h.port(w.supervisorOffset())}}
+	for _, at := range w.changes.get().Machines[h.Name].Earlier {
+		r.addresses = append(r.addresses, Host{Address: at.Address, Port: at.Port}.port(w.supervisorOffset()))
+	}
+	r.tls, err = w.caller.Calling(w.certificateOf(h.Name))
+	return r, err
+}
+
+// certificateOf returns the one that a machine must show: the newest that it is sure to hold.
+// That is its own, unless a process has been rekeyed there, whose keys may be all that
+// it was given since. A share of format 1 has none of its own, and shows a process's.
+func (w shareWriter) certificateOf(host string) (name string, generation int) {
+	line, state := w.changes.get().Machines[host], w.issuer.book.State()
+	name, generation = machineName(host), line.Generation
+	for _, who := range w.processes[host] {
+		seat, moved := w.changes.seat(who)
+		rekeyed := state.Rekeys(who.Process()) > seat.Rekeys
+		if rekeyed && (line.Generation == 0 || who.String() == line.Rekeyed) || !moved && generation == 0 {
+			name, generation = transport.ServerName(who), state.Generation(who.Process())
+		}
+	}
+	return name, generation
+}
+
+func (r remote) dial(ctx context.Context, network, _ string) (conn net.Conn, err error) {
+	dialer := tls.Dialer{Config: r.tls, NetDialer: &net.Dialer{
+		Timeout: reachTimeout, KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: reachTimeout, Interval: reachTimeout, Count: 3},
+		Control: giveUpUnacknowledged,
+	}}
+	for _, address := range r.addresses {
+		conn, failure := dialer.DialContext(ctx, network, address)
+		if failure == nil {
+			return conn, nil
+		}
+		err = cmp.Or(err, failure)
+	}
+	return nil, err
+}
+
+// errSilent means that a machine could not be called, or could not show that it is the one meant.
+var errSilent = errors.New("does not answer")
+
+// call returns the body of the reply, which the caller closes.
+func (r remote) call(ctx context.Context, method, path string, body io.Reader) (io.ReadCloser, error) {
+	request, err := http.NewRequestWithContext(ctx, method, "https://"+r.addresses[0]+path, body)
+	if err != nil {
+		return nil, err
+	}
+	response, err := (&http.Transport{DialTLSContext: r.dial, DisableKeepAlives: true}).RoundTrip(request)
+	if err != nil {
+		return nil, fmt.Errorf("%s %w: %w", r.name, errSilent, err)
+	}
+	if response.StatusCode != http.StatusOK {
+		refusal, _ := io.ReadAll(io.LimitReader(response.Body, maxRefusal))
+		return nil, errors.Join(fmt.Errorf("%s: %s", r.name, strings.TrimSpace(string(refusal))), response.Body.Close())
+	}
+	return response.Body, nil
+}
+
+// send gives the machine its share, and returns the processes that have left data there.
+func (r remote) send(ctx context.Context, u Update) ([]message.Addr, error) {
+	body, err := json.Marshal(u)
+	if err != nil {
+		return nil, err
+	}
+	return r.askForProcesses(ctx, http.MethodPut, "/share", bytes.NewReader(body))
+}
+
+// running returns the processes that the machine runs, whatever the revisions say.
+func (r remote) running(ctx context.Context) ([]message.Addr, error) {
+	return r.askForProcesses(ctx, http.MethodGet, "/processes", nil)
+}
+
+func (r remote) askForProcesses(ctx context.Context, method, path string, body io.Reader) (processes []message.Addr, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, updateTimeout)
+	defer cancel()
+	reply, err := r.call(ctx, method, path, body)
+	if err != nil {
+		return nil, err
+	}
+	err = json.NewDecoder(reply).Decode(&processes)
+	return processes, errors.Join(err, reply.Close())
+}
+
+// copyStore returns once a copy of a process's store is on the other machine's disk.
+func (r remote) copyStore(ctx context.Context, who message.Addr, to remote) error {
+	path := fmt.Sprintf("/stores/%s/%d", who.Role, who.Index)
+	store, err := r.call(ctx, http.MethodGet, path, nil)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = store.Close() }()
+	reply, err := to.call(ctx, http.MethodPut, path, store)
+	if err != nil {
+		return err
+	}
+	return reply.Close()
+}

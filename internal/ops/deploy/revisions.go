@@ -1,0 +1,63 @@
+package deploy
+
+import (
+	"crypto/ed25519"
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"path/filepath"
+
+	"example.com/levee/internal/node/transport"
+	"example.com/levee/internal/platform/files"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/revision"
+)
+
+// revisionsFile is in the folder of each storage and control process, outside
+// the store so that it outlasts that, and in the directory that has the root.
+const revisionsFile = "revisions.json"
+
+// openBook reads the revisions kept at path, and keeps later ones there. A file
+// that is damaged costs only what must be learnt again, and one that cannot be
+// written confirms nothing, so trouble is told of it and the book still works.
+func openBook(path string, id transport.Identity, authority ed25519.PublicKey, trouble func(error)) (*revision.Book, error) {
+	root, err := id.CAKey()
+	if err != nil {
+		return nil, err
+	}
+	book := revision.NewBook(revision.Signers{Root: root, Authority: authority})
+	var kept []revision.Signed
+	if err = files.ReadJSON(path, &kept); err == nil {
+		err = book.Adopt(kept...)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		trouble(err)
+	}
+	book.SaveBy(func(s *revision.State) error {
+		text, _ := json.Marshal(s.Signed()) // bytes cannot fail
+		err := errors.Join(files.WriteDurably(path, text), files.Sync(filepath.Dir(path)))
+		if err != nil {
+			trouble(err)
+		}
+		return err
+	})
+	return book, nil
+}
+
+// addKept takes what it can from another's file. If that is damaged, it is its owner's to mend.
+func addKept(book *revision.Book, path string) {
+	var kept []revision.Signed
+	if files.ReadJSON(path, &kept) == nil {
+		_ = book.Adopt(kept...)
+	}
+}
+
+// OpenBook reads the revisions that a process has kept, and any that the root in
+// the same directory has signed while the process was stopped.
+func (d *Directory) OpenBook(who message.Addr, id transport.Identity, authority ed25519.PublicKey, trouble func(error)) (*revision.Book, error) {
+	book, err := openBook(d.FileOf(who, revisionsFile), id, authority, trouble)
+	if err == nil {
+		addKept(book, d.File(revisionsFile))
+	}
+	return book, err
+}

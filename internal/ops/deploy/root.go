@@ -1,0 +1,234 @@
+package deploy
+
+import (
+	"crypto"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/node/transport"
+	"example.com/levee/internal/platform/files"
+	"example.com/levee/internal/proto/keys"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/revision"
+)
+
+// rootLockFile makes operators who share a directory take turns.
+const rootLockFile = "revisions.lock"
+
+// Root is the directory that has the CA's key, open for changes that only that
+// key may sign. Each is durable here before it leaves, and can be made again
+// after a crash at any point.
+type Root struct {
+	*Directory
+	issuer issuer
+	lock   *os.File
+	// unsaved is why the revisions on disk are behind.
+	unsaved error
+}
+
+// OpenRoot waits until no other command has the root open.
+func (d *Directory) OpenRoot() (r *Root, err error) {
+	r = &Root{Directory: d}
+	if _, err := d.Operator(); err != nil {
+		return nil, err
+	}
+	r.lock, err = os.OpenFile(d.File(rootLockFile), os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	if err = syscall.Flock(int(r.lock.Fd()), syscall.LOCK_EX); err == nil {
+		r.issuer, err = d.issuerTelling(func(err error) { r.unsaved = err })
+	}
+	if err = errors.Join(err, r.unsaved); err == nil {
+		err = r.learnFromControls()
+	}
+	if err != nil {
+		return nil, errors.Join(err, r.Close())
+	}
+	return r, nil
+}
+
+// Close lets the next command in.
+func (r *Root) Close() error { return r.lock.Close() }
+
+// learnFromControls reads the revisions of the control processes that keep their
+// files here, which is all that there is to ask while the network is stopped.
+func (r *Root) learnFromControls() error {
+	for i := range r.Count(message.Control) {
+		addKept(r.issuer.book, r.FileOf(message.Addr{Role: message.Control, Index: i}, revisionsFile))
+	}
+	return r.Learn(nil)
+}
+
+// State returns what is in force, as far as this directory knows.
+func (r *Root) State() *revision.State { return r.issuer.book.State() }
+
+// Own returns the revisions that the root has signed, for the control center.
+func (r *Root) Own() []revision.Signed {
+	return slices.DeleteFunc(r.State().Signed(), func(s revision.Signed) bool { return !r.issuer.book.Signers.ByRoot(s) })
+}
+
+// Token returns a token that shows the control center that the caller has the root,
+// whatever has become of the built-in tokens. It opens only the revisions.
+func (r *Root) Token() (string, error) {
+	id, err := r.issuer.operator.CA.Issue(message.Addr{Role: message.Operator})
+	if err != nil {
+		return "", err
+	}
+	return id.Token(0)
+}
+
+// Learn takes the revisions that the network knows.
+func (r *Root) Learn(revisions []revision.Signed) error {
+	if err := errors.Join(r.issuer.book.Adopt(revisions...), r.unsaved); err != nil {
+		return err
+	}
+	return errors.Join(r.updateAccess(), r.updatePlacement())
+}
+
+// Revise signs a change with the root's key. It takes effect once it reaches any node.
+func (r *Root) Revise(action *api.Action, change revision.Change) error {
+	pair, err := transport.Identity(r.issuer.operator.CA).KeyPair()
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(r.issuer.book.Revise(pair.PrivateKey.(crypto.Signer), action, change), r.unsaved); err != nil {
+		return err
+	}
+	return errors.Join(r.updateAccess(), r.updatePlacement())
+}
+
+// beginEra sets a restored network apart from what the lost one did after its backup.
+func (d *Directory) beginEra() error {
+	r, err := d.OpenRoot()
+	if err != nil {
+		return err
+	}
+	return errors.Join(r.Revise(nil, revision.NewRestore(r.State(), api.TimeOf(time.Now()))), r.Close())
+}
+
+// Rotate replaces built-in tokens, and returns what a client needs from now on.
+func (r *Root) Rotate(action *api.Action, names ...string) (Access, error) {
+	err := r.Revise(action, revision.Change{Rotate: r.rotations(names...)})
+	return r.issuer.operator.Access, err
+}
+
+func (r *Root) rotations(names ...string) (all []revision.Rotate) {
+	for _, name := range names {
+		all = append(all, revision.NewRotate(r.State(), r.issuer.root, name))
+	}
+	return all
+}
+
+// CheckRekey reports why a process cannot be rekeyed.
+func (r *Root) CheckRekey(who message.Addr) error {
+	switch {
+	case who.Role != message.Storage && who.Role != message.Control:
+		return fmt.Errorf("cannot rekey a %q: use storage or control; a sensor is locked out with 'levee sensors revoke'", who.Role)
+	case who.Index < 0 || who.Index >= r.Count(who.Role):
+		return fmt.Errorf("there is no %s: the network has 0-%d", who, r.Count(who.Role)-1)
+	case who.Role == message.Storage && r.State().Rekeys(who.Process()) >= keys.MaxGeneration:
+		return fmt.Errorf("%s has been rekeyed %d times, which is the limit", who, keys.MaxGeneration)
+	}
+	return nil
+}
+
+// Rekey refuses a process's keys from now on, and writes its new ones in the folder that it returns.
+func (r *Root) Rekey(action *api.Action, who message.Addr) (folder string, err error) {
+	if err := r.CheckRekey(who); err != nil {
+		return "", err
+	}
+	next := r.State().Rekeys(who.Process()) + 1
+	change := revision.NewRekey(r.issuer.root, who.Process(), next)
+	if who.Role == message.Control { // its machine had both tokens
+		change.Rotate = r.rotations(revision.OperatorToken, revision.ViewerToken)
+	}
+	if r.Spread() {
+		h, _ := r.locate(who)
+		line := r.changes.line(h, false)
+		line.Generation, line.Rekeyed = r.State().Era.After(line.Generation), who.String()
+		change.Place = &revision.Placement{Machines: map[string]revision.Machine{h.Name: line}}
+	}
+	if err := r.Revise(action, change); err != nil {
+		return "", err
+	}
+	path := filepath.Join(r.HomeOf(who), ProcessDir(who), keysFile)
+	k, err := r.keysOf(who, r.issuer)
+	if err != nil {
+		return "", err
+	}
+	return filepath.Dir(path), files.RewriteChecked(path, k)
+}
+
+// HomeOf returns the directory, here, from which a process is run or copied to its machine.
+func (d *Directory) HomeOf(who message.Addr) string {
+	if !d.Spread() {
+		return d.Path
+	}
+	return d.SharePath(d.HostOf(who))
+}
+
+// updateAccess brings the files that tell clients how to connect in line with the revisions.
+func (r *Root) updateAccess() error {
+	o, state := &r.issuer.operator, r.State()
+	access := o.Access
+	for name, token := range map[string]*string{revision.OperatorToken: &access.Token, revision.ViewerToken: &access.ViewerToken} {
+		if rotated, found := state.Rotated[name]; found {
+			*token = r.issuer.root.Token(name, rotated.Generation)
+		}
+	}
+	if r.Spread() {
+		access.Generations = state.GenerationsOf(string(message.Control))
+	}
+	if access.equal(o.Access) {
+		return nil
+	}
+	// operator.json goes last, so that a crash before it has all this done again.
+	err := updateInfo(r.Path, access)
+	for i := 0; r.Spread() && i < r.Count(message.Control); i++ {
+		err = errors.Join(err, r.updateShare(message.Addr{Role: message.Control, Index: i}, access))
+	}
+	o.Access = access
+	if err != nil {
+		return err
+	}
+	return files.RewriteChecked(r.File(operatorFile), o)
+}
+
+// updateShare gives a control process's keys the tokens, if its share is here and it has not been locked out.
+func (r *Root) updateShare(who message.Addr, access Access) error {
+	var k Keys
+	path := filepath.Join(r.HomeOf(who), ProcessDir(who), keysFile)
+	if files.ReadChecked(path, &k) != nil || k.Generation < r.State().Generation(who.Process()) {
+		return nil //nolint:nilerr // a share that is made again has the new tokens
+	}
+	k.Access, k.Revisions = &access, r.State().Signed()
+	return errors.Join(files.RewriteChecked(path, k), updateInfo(r.HomeOf(who), access))
+}
+
+// updateInfo puts new tokens in a directory's cluster.json, if it has one.
+func updateInfo(dir string, access Access) error {
+	return editInfo(dir, func(info *Info) {
+		info.Token, info.ViewerToken, info.Generations = access.Token, access.ViewerToken, access.Generations
+	})
+}
+
+func editInfo(dir string, edit func(*Info)) error {
+	info := new(Info)
+	if files.ReadJSON(filepath.Join(dir, InfoFile), info) != nil {
+		return nil //nolint:nilerr // its supervisor writes a new one
+	}
+	edit(info)
+	// Under a name of its own, since the supervisor may be writing too.
+	path := filepath.Join(dir, InfoFile)
+	if err := errors.Join(files.WriteJSON(path+".tokens", info), files.Sync(path+".tokens")); err != nil {
+		return err
+	}
+	return os.Rename(path+".tokens", path)
+}

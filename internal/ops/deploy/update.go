@@ -1,0 +1,143 @@
+package deploy
+
+import (
+	"bytes"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"time"
+
+	"example.com/levee/internal/node/transport"
+	"example.com/levee/internal/platform/files"
+	"example.com/levee/internal/proto/message"
+)
+
+// Update is a machine's share, for a directory that holds an earlier one.
+type Update struct {
+	Manifest manifest
+	Scenario []byte
+	Machine  transport.Identity
+	Keys     []Keys
+	// Discard names processes that have all their copies elsewhere.
+	Discard []message.Addr
+}
+
+// Install writes what is new in an update, and returns the processes whose keys it
+// has replaced. The manifest goes last, so a power cut leaves the old share or the new.
+func (d *Directory) Install(u Update) (rekeyed []message.Addr, err error) {
+	if u.Manifest.Share != d.manifest.Share {
+		return nil, fmt.Errorf("this is the share of %s, not of %s", d.manifest.Share, u.Manifest.Share)
+	}
+	for _, k := range u.Keys {
+		who, err := k.Identity.Names()
+		if err != nil {
+			return nil, err
+		}
+		if held, err := d.ReadKeys(who); err == nil && !k.replaces(held) {
+			continue
+		}
+		if err := files.RewriteChecked(d.FileOf(who, keysFile), k); err != nil {
+			return nil, err
+		}
+		rekeyed = append(rekeyed, who)
+	}
+	if own := new(transport.Identity); files.ReadChecked(d.File(machineFile), own) != nil || own.Generation() < u.Machine.Generation() {
+		err = files.RewriteChecked(d.File(machineFile), u.Machine)
+	}
+	if text, _ := os.ReadFile(d.File(ScenarioFile)); rekeyed != nil && !bytes.Equal(text, u.Scenario) {
+		err = errors.Join(err, files.WriteDurably(d.File(ScenarioFile), u.Scenario))
+	}
+	var held manifest
+	u.Manifest.Changes = d.changes.get().With(u.Manifest.Changes)
+	if err != nil || files.ReadChecked(d.File(ManifestFile), &held) == nil && sameJSON(held, u.Manifest) {
+		return rekeyed, err
+	}
+	if err := files.SyncFilesystem(d.Path); err != nil {
+		return nil, err
+	}
+	return rekeyed, files.RewriteChecked(d.File(ManifestFile), u.Manifest)
+}
+
+// replaces reports whether the keys are of a later generation, or for another address.
+func (k Keys) replaces(held Keys) bool {
+	return k.Generation > held.Generation ||
+		k.Generation == held.Generation && k.API != nil && (held.API == nil || !slices.Equal(k.API.Servers(), held.API.Servers()))
+}
+
+func sameJSON(a, b any) bool {
+	textA, errA := json.Marshal(a)
+	textB, errB := json.Marshal(b)
+	return errA == nil && errB == nil && bytes.Equal(textA, textB)
+}
+
+// LeftBehind returns the processes that have a folder in this share, and run elsewhere.
+func (d *Directory) LeftBehind() (left []message.Addr) {
+	for _, role := range Roles {
+		folders, _ := os.ReadDir(filepath.Join(d.Path, string(role)))
+		for _, folder := range folders {
+			index, err := strconv.Atoi(folder.Name())
+			if who := (message.Addr{Role: role, Index: index}); err == nil && index >= 0 && index < d.Count(role) && d.HostOf(who) != d.manifest.Share {
+				left = append(left, who)
+			}
+		}
+	}
+	return left
+}
+
+// DiscardFolders removes the keys and stores of those of the processes that run elsewhere.
+func (d *Directory) DiscardFolders(processes []message.Addr) (err error) {
+	for _, who := range d.LeftBehind() {
+		if slices.Contains(processes, who) {
+			err = errors.Join(err, os.RemoveAll(d.File(ProcessDir(who))))
+		}
+	}
+	return err
+}
+
+// refreshShare keeps the copy of a machine's share in this directory up to date,
+// unless a supervisor runs from it. It deletes no store: one may have run from it.
+func (w shareWriter) refreshShare(host string) error {
+	share, err := Open(w.SharePath(host))
+	if err != nil {
+		return nil //nolint:nilerr // no copy is kept here
+	}
+	held, err := Lock(share.Path)
+	if err != nil {
+		return nil //nolint:nilerr // its supervisor is told instead
+	}
+	defer func() { _ = held.Close() }()
+	u, err := w.update(host)
+	if err != nil {
+		return err
+	}
+	if _, err := share.Install(u); err != nil {
+		return err
+	}
+	share.changes.learn(u.Manifest.Changes)
+	return share.DiscardFolders(slices.DeleteFunc(share.LeftBehind(), func(who message.Addr) bool {
+		_, err := os.Stat(share.DataDir(who))
+		return err == nil
+	}))
+}
+
+// ProveMachine shows the certificate that the caller asks for: a process's, or else the machine's own.
+func (d *Directory) ProveMachine(hello *tls.ClientHelloInfo) (_ *tls.Config, err error) {
+	var k Keys
+	if who, ok := transport.Addressee(hello.ServerName); ok && slices.Contains(Roles, who.Role) {
+		k, err = d.ReadKeys(who)
+	} else {
+		err = files.ReadChecked(d.File(machineFile), &k.Identity)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return k.Identity.Admitting(message.Addr{Role: message.Operator})
+}
+
+// StartTimeout is how long a machine may take to start the processes of an Update.
+const StartTimeout = time.Minute

@@ -1,0 +1,52 @@
+package cluster
+
+import (
+	"fmt"
+	"slices"
+
+	"example.com/levee/internal/ops/deploy"
+	"example.com/levee/internal/world/scenario"
+)
+
+// Create makes a scenario's network in a directory that holds none.
+func Create(path string, sc *scenario.Scenario, o deploy.Options) (*deploy.Directory, error) {
+	text, err := sc.YAML()
+	if err != nil {
+		return nil, err
+	}
+	n := deploy.Network{Config: sc.Config(0), ProcessPerSensor: sc.Deployment.SensorsPerProcess == 1, Scenario: text}
+	n.Check = func(l deploy.Layout) error {
+		for _, f := range sc.Faults {
+			if err := checkFault(l, f); err != nil {
+				return fmt.Errorf("the fault %q: %w", f, err)
+			}
+		}
+		return nil
+	}
+	return deploy.Create(path, n, o)
+}
+
+// readScenario reads what the simulated field does.
+func readScenario(d *deploy.Directory) (*scenario.Scenario, error) {
+	sc, err := scenario.Load(d.File(deploy.ScenarioFile), scenario.Overrides{})
+	if err == nil && !slices.Equal(sc.Config(0).Sensors, d.Plan.Sensors) {
+		err = fmt.Errorf("%s has other sensors than %s: restore it from a backup", d.File(deploy.ScenarioFile), deploy.ManifestFile)
+	}
+	return sc, err
+}
+
+// Scenario reads what the simulated field does.
+func (p *Process) Scenario() (*scenario.Scenario, error) { return readScenario(p.Directory) }
+
+// ReadField is the deploy.FieldReader of a cluster.
+func ReadField(d *deploy.Directory) (f deploy.Field, err error) {
+	sc, err := readScenario(d)
+	if err != nil {
+		return f, err
+	}
+	f.Neighbours = radios(d.Layout).Neighbours
+	if f.Scenario, err = sc.YAML(); err == nil {
+		f.WithoutSecrets, err = sc.WithoutSecrets().YAML()
+	}
+	return f, err
+}
