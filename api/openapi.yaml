@@ -822,7 +822,7 @@ components:
       required: &actionRequired [at, what, subject, by, comment]
       properties: &actionProperties
         at: {$ref: "#/components/schemas/Time"}
-        what: {type: string, enum: [ack, clear, retire, enroll, revoke, rules, note, add-token, revoke-token, rotate-token, rekey, add-host, change-host, remove-host, move]}
+        what: {type: string, enum: [ack, clear, retire, enroll, revoke, withdraw, rules, note, add-token, revoke-token, rotate-token, rekey, add-host, change-host, remove-host, move]}
         subject: {type: string}
         by: {type: string}
         comment: {type: string}

@@ -9,6 +9,8 @@ const (
 	VerbRetire = "retire"
 	VerbEnroll = "enroll"
 	VerbRevoke = "revoke"
+	// VerbWithdraw undoes an ack, a clear or a retirement whose token had been revoked elsewhere.
+	VerbWithdraw = "withdraw"
 	// These are done to a process.
 	VerbRekey = "rekey"
 	VerbMove  = "move"

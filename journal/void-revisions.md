@@ -37,7 +37,12 @@ Two processes that have both missed the revocation can still confirm a change, s
 | Void what is dated later than all that the revocation knew of that token, and than 5 s before it | Chosen. A slow clock at the root voids nothing that it knew, and control clocks are checked to 2 s |
 
 Lock-outs count even when void. Otherwise two tokens that revoke each other would both come back, and a ledger cannot take a sensor's revocation back.
-Notes, acknowledgements and orders are in the office logs and name no token, so those of a split network stay.
+
+Notes, acknowledgements and orders are in the office logs. At first they named no token, so a thief's retirement in a split network went on excusing a drowned sensor after the parts had met.
+Those that can hide something now name their token. Leaving them out when the log is read would have been simplest, but a ledger cannot take an order back, and a restore changes which endings count.
+So a process that finds one files its undoing: the `Void` order that hearing the sensor would have given, or a `Withdraw` event. The margin runs the other way than for revisions. An ending spares the revisions that its
+author knew of, but cannot name office records, so with the same margin an acknowledgement given just before an orderly revocation would have been lost. A rotation on a machine whose clock is slow can still withdraw
+honest actions. That errs towards gaps and alarms, and the log says so.
 
 I first forgot that rules can now go *back*. The process kept void rules when nothing came before them, and an alarm that was raised under them would have waited for ever for rules of that number.
 

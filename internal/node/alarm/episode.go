@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"iter"
 	"maps"
 	"slices"
 
@@ -52,7 +53,7 @@ func (e *Episode) Open() bool { return e.Closed == roster.Never }
 
 // Episodes replays one subregion's events.
 func Episodes(subregion int, events []Event) []Episode {
-	events = slices.SortedStableFunc(slices.Values(events), func(a, b Event) int {
+	events = slices.SortedStableFunc(standing(events), func(a, b Event) int {
 		if order := cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.At, b.At), cmp.Compare(a.Step, b.Step)); order != 0 {
 			return order
 		}
@@ -84,6 +85,23 @@ func Episodes(subregion int, events []Event) []Episode {
 		}
 	}
 	return all
+}
+
+// standing yields the events that have not been withdrawn.
+func standing(events []Event) iter.Seq[Event] {
+	withdrawn := map[api.Action]bool{}
+	for i := range events {
+		if events[i].Step == Withdraw {
+			withdrawn[*events[i].Action] = true
+		}
+	}
+	return func(yield func(Event) bool) {
+		for _, ev := range events {
+			if (ev.Action == nil || !withdrawn[*ev.Action]) && !yield(ev) {
+				return
+			}
+		}
+	}
 }
 
 // cleared reports whether an operator has cleared a cheat since the given act of cheating.

@@ -76,6 +76,8 @@ const (
 	Clear
 	// Amend gives a danger a graver peak, which arrived late. It changes nothing else.
 	Amend
+	// Withdraw undoes the Acknowledge or Clear that has the same Action.
+	Withdraw
 )
 
 // Event is one thing that happened to a subregion's alarm of one kind. It is a

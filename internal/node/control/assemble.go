@@ -45,7 +45,7 @@ func (n *Node) assemble(detector *detect.Detector, rules *danger.Book) {
 	n.intake = intake{clock: &n.clock, peers: &n.peers, replicator: &n.replicator, gossip: n.gossip, startup: &n.startup, reader: &n.reader, auditor: &n.auditor, follower: &n.follower,
 		assessor: &n.assessor, expirer: &n.expirer, pinner: &n.pinner}
 	n.reader = reader{plan: plan, disk: n.Disk, clock: &n.clock, layout: &n.layout, ledger: n.ledger, detector: detector,
-		office: &n.office, auditor: &n.auditor, history: &n.history, revoker: &n.revoker}
+		office: &n.office, auditor: &n.auditor, history: &n.history, revoker: &n.revoker, withdrawer: &n.withdrawer}
 	n.terminus = terminus{plan: plan, clock: &n.clock, ledger: n.ledger, peers: &n.peers, repeats: report.Repeats{Size: 1 << 14}}
 
 	n.assessor = assessor{plan: plan, clock: &n.clock, follower: &n.follower, history: &n.history}
@@ -98,6 +98,7 @@ func (n *Node) assembleRevisions(signer ed25519.PrivateKey) {
 	n.revoker = revoker{book: n.Revisions, signer: signer, ledger: n.ledger, disk: n.Disk, log: n.Log, plan: n.Plan, clock: &n.clock, layout: &n.layout,
 		follower: &n.follower, obeyed: map[revision.ID]bool{}, first: map[roster.SensorID]revision.Revocation{},
 		awaited: map[int]signedlog.Vector{}, ancestors: map[ancestor]bool{}, reader: &n.reader}
+	n.withdrawer = withdrawer{book: n.Revisions, office: &n.office}
 	n.ledger.TellBranches(n.revoker.leadsTo)
 	for _, sub := range n.layout.subregions {
 		for _, h := range sub.holders {

@@ -105,7 +105,7 @@ func TestAWipedReplicaAgreesWithItsTwinAboutAFork(t *testing.T) {
 			want = api.Complete
 			b.start(store(2), disk.NewMemory())
 			b.run(5 * time.Second)
-			if err := b.control(0).ActOnAlarm(b.now, b.control(0).Episodes()[0], api.Action{What: "clear", At: b.now.Stamp()}, func() {}); err != nil {
+			if err := b.control(0).ActOnAlarm(b.now, b.control(0).Episodes()[0], api.Action{What: "clear", At: b.now.Stamp()}, nil, func() {}); err != nil {
 				t.Fatal(err)
 			}
 			b.run(time.Second)

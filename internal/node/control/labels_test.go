@@ -113,7 +113,7 @@ func TestSilenceBlocksCompleteUntilRetired(t *testing.T) {
 	}
 
 	before, confirmed := b.above80(2), false
-	if err := b.control(0).ActOnSensor(b.now, 21, api.Action{At: b.now.Stamp(), What: "retire"}, func() { confirmed = true }); err != nil || confirmed {
+	if err := b.control(0).ActOnSensor(b.now, 21, api.Action{At: b.now.Stamp(), What: "retire"}, nil, func() { confirmed = true }); err != nil || confirmed {
 		t.Fatalf("confirmed before it was on two disks, or %v", err)
 	}
 	if b.drain(); !confirmed {
@@ -163,7 +163,7 @@ func TestWithheldReadingIsProvenAndOutlivesBothControlDisks(t *testing.T) {
 	later := b.above80(2)
 	later.From = b.plan.TimeOf(r.Slot)
 	b.expect(b.askAt(0, later), api.Suspect, 0, 0)
-	if err := b.control(0).ActOnAlarm(b.now, b.control(0).Episodes()[0], api.Action{What: "clear"}, func() {}); err != nil {
+	if err := b.control(0).ActOnAlarm(b.now, b.control(0).Episodes()[0], api.Action{What: "clear"}, nil, func() {}); err != nil {
 		t.Fatal(err)
 	}
 	b.expect(b.askAt(0, later), api.Complete, 0, 0)
@@ -306,7 +306,7 @@ func TestProofCarriesARivalBranchThatIsTheLongerOne(t *testing.T) {
 
 func TestAWipedCheatGetsBothBranchesAndIsNotFlaggedAgain(t *testing.T) {
 	b := forked(t)
-	if err := b.control(0).ActOnAlarm(b.now, b.control(0).Episodes()[0], api.Action{What: "clear"}, func() {}); err != nil {
+	if err := b.control(0).ActOnAlarm(b.now, b.control(0).Episodes()[0], api.Action{What: "clear"}, nil, func() {}); err != nil {
 		t.Fatal(err)
 	}
 	b.heal()

@@ -281,7 +281,7 @@ func TestReplicasShareRecordsWhileNoStorageNodeIsUp(t *testing.T) {
 	b.run(2 * time.Second)
 	confirmed := 0
 	order := func() {
-		if err := b.control(1).ActOnSensor(b.now, 21, api.Action{At: b.now.Stamp(), What: "retire"}, func() { confirmed++ }); err != nil {
+		if err := b.control(1).ActOnSensor(b.now, 21, api.Action{At: b.now.Stamp(), What: "retire"}, nil, func() { confirmed++ }); err != nil {
 			t.Fatal(err)
 		}
 		b.run(time.Second)

@@ -84,7 +84,7 @@ func TestLosingASecondVersionMakesNoPartComplete(t *testing.T) {
 		if e.Kind != api.Misbehaviour {
 			continue
 		}
-		if err := b.control(0).ActOnAlarm(b.now, e, api.Action{What: "clear"}, func() {}); err != nil {
+		if err := b.control(0).ActOnAlarm(b.now, e, api.Action{What: "clear"}, nil, func() {}); err != nil {
 			t.Fatal(err)
 		}
 	}

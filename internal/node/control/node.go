@@ -91,9 +91,10 @@ type Node struct {
 	sealer  sealer
 
 	// Changes to the network.
-	gossip  *catchup.Gossip
-	pinner  pinner
-	revoker revoker
+	gossip     *catchup.Gossip
+	pinner     pinner
+	revoker    revoker
+	withdrawer withdrawer
 }
 
 // Open starts a new incarnation on whatever the disk holds.

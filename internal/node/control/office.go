@@ -30,7 +30,9 @@ type record struct {
 	Action  *api.Action     `cbor:"3,keyasint,omitempty"`
 	Proof   *proof          `cbor:"4,keyasint,omitempty"`
 	Order   *ledger.Order   `cbor:"5,keyasint,omitempty"`
-	Segment *catalog.Entry  `cbor:"20,keyasint,omitempty"`
+	// Asker is set if the action must be withdrawn should its token turn out to have been ended.
+	Asker   *asker         `cbor:"6,keyasint,omitempty"`
+	Segment *catalog.Entry `cbor:"20,keyasint,omitempty"`
 }
 
 // proof is signed evidence against a primary: a statement with the batches

@@ -11,7 +11,7 @@ import (
 func TestAnActionIsShownOnlyOnceItIsOnDisk(t *testing.T) {
 	b := newBench(t)
 	b.run(5 * time.Second)
-	if err := b.control(0).ActOnSensor(b.now, 0, api.Action{At: b.now.Stamp(), What: "retire", Subject: "sensor 0"}, func() {}); err != nil {
+	if err := b.control(0).ActOnSensor(b.now, 0, api.Action{At: b.now.Stamp(), What: "retire", Subject: "sensor 0"}, nil, func() {}); err != nil {
 		t.Fatal(err)
 	}
 	if shown := b.control(0).Actions(); len(shown) != 0 {
@@ -27,7 +27,7 @@ func TestAnEnrolmentDoesNotWaitForTheDisk(t *testing.T) {
 	b := newBench(t, func(c *roster.Config) { c.Spares = 1 })
 	b.run(5 * time.Second)
 	spare := roster.SensorID(b.plan.Enrolled())
-	if err := b.control(0).ActOnSensor(b.now, spare, api.Action{At: b.now.Stamp(), What: "enroll"}, func() {}); err != nil {
+	if err := b.control(0).ActOnSensor(b.now, spare, api.Action{At: b.now.Stamp(), What: "enroll"}, nil, func() {}); err != nil {
 		t.Fatal(err)
 	}
 	if len(b.control(0).EnrolledSpares()) != 1 {

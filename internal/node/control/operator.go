@@ -8,13 +8,14 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/node/alarm"
 	"example.com/levee/internal/node/availability"
+	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/signedlog"
 )
 
 // ActOnAlarm acknowledges or clears one episode of an alarm, as it was shown. It calls
 // confirmed once the action is on two disks.
-func (n *Node) ActOnAlarm(now roster.Time, e alarm.Episode, a api.Action, confirmed func()) error {
+func (n *Node) ActOnAlarm(now roster.Time, e alarm.Episode, a api.Action, by *revision.Bearer, confirmed func()) error {
 	step, known := map[string]alarm.Step{api.VerbAck: alarm.Acknowledge, api.VerbClear: alarm.Clear}[a.What]
 	if !known {
 		return fmt.Errorf("cannot %q an alarm: use ack or clear", a.What)
@@ -31,7 +32,7 @@ func (n *Node) ActOnAlarm(now roster.Time, e alarm.Episode, a api.Action, confir
 	if given < n.clock.Date() && slices.ContainsFunc(e.Events, func(ev alarm.Event) bool { return ev.Step == alarm.Raise && ev.At > given }) {
 		return fmt.Errorf("alarm %s has had news while this action waited, so the action is dropped", e.ID())
 	}
-	n.office.record(n.layout.subregion(e.Subregion), record{Action: &a, Event: e.Answer(given, step, a)}, confirmed)
+	n.office.record(n.layout.subregion(e.Subregion), record{Action: &a, Event: e.Answer(given, step, a), Asker: n.withdrawer.asker(by)}, confirmed)
 	return nil
 }
 

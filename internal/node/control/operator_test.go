@@ -45,7 +45,7 @@ func TestAnActionOnAnAlarmIsDroppedOnlyForNewsThatItsOperatorDidNotSee(t *testin
 		if tc.edit != nil {
 			tc.edit(&e, &a)
 		}
-		err := r.ActOnAlarm(r.now(), e, a, nil)
+		err := r.ActOnAlarm(r.now(), e, a, nil, nil)
 		r.Synced(r.now(), r.office.syncs)
 		switch {
 		case tc.refusal == "" && (err != nil || len(r.Actions()) != 1 || len(r.AlarmEvents()) != 2):

@@ -8,6 +8,7 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/node/control/clock"
 	"example.com/levee/internal/node/ledger"
+	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
 )
 
@@ -32,7 +33,7 @@ var ErrNoTime = errors.New("this control process cannot tell the time, so it tak
 
 // ActOnSensor retires or enrolls a sensor. It calls confirmed once the action is on two disks,
 // and an enrolment on most holders of every subregion where the sensor can be.
-func (n *Node) ActOnSensor(now roster.Time, id roster.SensorID, a api.Action, confirmed func()) error {
+func (n *Node) ActOnSensor(now roster.Time, id roster.SensorID, a api.Action, by *revision.Bearer, confirmed func()) error {
 	verb, known := verbs[a.What]
 	if !known {
 		return fmt.Errorf("cannot %q a sensor: use retire or enroll", a.What)
@@ -56,17 +57,21 @@ func (n *Node) ActOnSensor(now roster.Time, id roster.SensorID, a api.Action, co
 	if n.ledger.Overtaken(order) {
 		return fmt.Errorf("sensor %d has had another order while this one waited, so this one is dropped", id)
 	}
-	n.office.recordOrder(order, &a, confirmed)
+	r := record{Action: &a, Order: &order}
+	if verb == ledger.Retire {
+		r.Asker = n.withdrawer.asker(by)
+	}
+	n.office.recordOrder(r, confirmed)
 	return nil
 }
 
 // recordOrder files an order at its sensor's home. A query waits only for its own subregion's
 // logs, so an order that ends an excuse goes in that of every subregion where the sensor can be.
 // It is confirmed once each of them has confirmed it.
-func (o *office) recordOrder(order ledger.Order, a *api.Action, confirmed func()) {
-	home, _ := o.plan.Home(order.Sensor)
+func (o *office) recordOrder(r record, confirmed func()) {
+	home, _ := o.plan.Home(r.Order.Sensor)
 	logs := o.plan.Around(home)
-	if order.Verb == ledger.Retire {
+	if r.Order.Verb == ledger.Retire {
 		logs = roster.Span{First: home, Last: home}
 	}
 	var each func()
@@ -79,8 +84,8 @@ func (o *office) recordOrder(order ledger.Order, a *api.Action, confirmed func()
 	}
 	for s := range logs.All {
 		if s != home {
-			o.record(o.layout.subregion(s), record{Order: &order}, each)
+			o.record(o.layout.subregion(s), record{Order: r.Order}, each)
 		}
 	}
-	o.record(o.layout.subregion(home), record{Action: a, Order: &order}, each)
+	o.record(o.layout.subregion(home), r, each)
 }

@@ -17,7 +17,7 @@ import (
 // order21 gives an order about sensor 21, and returns a query about its home from then on.
 func (b *bench) order21(c int, what string) query.Query {
 	b.t.Helper()
-	if err := b.control(c).ActOnSensor(b.now, 21, api.Action{At: b.now.Stamp(), What: what}, func() {}); err != nil {
+	if err := b.control(c).ActOnSensor(b.now, 21, api.Action{At: b.now.Stamp(), What: what}, nil, func() {}); err != nil {
 		b.t.Fatal(err)
 	}
 	b.drain()
@@ -33,7 +33,7 @@ func TestAnOrderThatWaitedIsDroppedAfterALaterOne(t *testing.T) {
 	b.run(2 * time.Second)
 	since := b.order21(1, "enroll")
 	b.run(2 * time.Second)
-	if err := b.control(0).ActOnSensor(b.now, 21, waiting, func() {}); err == nil {
+	if err := b.control(0).ActOnSensor(b.now, 21, waiting, nil, func() {}); err == nil {
 		t.Error("the stale order was taken")
 	}
 	b.run(time.Minute)
@@ -73,7 +73,7 @@ func TestAClearThatWaitedLiftsNoLaterFlag(t *testing.T) {
 	b.lie(2, hideAlarming)
 	b.hear(2, b.skip(21))
 	b.run(b.plan.Lag)
-	if err := b.control(0).ActOnAlarm(b.now, b.control(0).Episodes()[0], waiting, func() {}); err == nil {
+	if err := b.control(0).ActOnAlarm(b.now, b.control(0).Episodes()[0], waiting, nil, func() {}); err == nil {
 		t.Error("the stale action was taken")
 	}
 }
@@ -86,7 +86,7 @@ func TestAReplicaThatCannotTellTheTimeTakesNoOrder(t *testing.T) {
 	}
 	b.start(center(0), disk.NewMemory())
 	b.run(5 * time.Second)
-	err := b.control(0).ActOnSensor(b.now, 0, api.Action{At: b.now.Stamp(), What: "retire"}, func() {})
+	err := b.control(0).ActOnSensor(b.now, 0, api.Action{At: b.now.Stamp(), What: "retire"}, nil, func() {})
 	if !errors.Is(err, control.ErrNoTime) {
 		t.Errorf("got %v", err)
 	}
@@ -160,7 +160,7 @@ func TestAConfirmedEnrolmentIsMetByEveryAvailableAnswer(t *testing.T) {
 		b.run(5 * time.Second)
 		confirmed, since := false, b.above80(2)
 		since.From, since.To = b.now, b.now.Add(time.Minute)
-		if err := b.control(1).ActOnSensor(b.now, 21, api.Action{At: b.now.Stamp(), What: "enroll"}, func() { confirmed = true }); err != nil {
+		if err := b.control(1).ActOnSensor(b.now, 21, api.Action{At: b.now.Stamp(), What: "enroll"}, nil, func() { confirmed = true }); err != nil {
 			t.Fatal(err)
 		}
 		if b.run(2 * time.Second); confirmed != c.confirmed {

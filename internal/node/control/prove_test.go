@@ -56,7 +56,7 @@ func TestAProofReachesOutsideItsWindowForWhatItNeedsAndNoMore(t *testing.T) {
 	b.hear(1, far)
 	b.mute[11], b.mute[31], b.mute[25] = true, true, true
 	b.run(b.plan.Period)
-	if err := b.control(0).ActOnSensor(b.now, 25, api.Action{What: "retire", At: b.now.Stamp()}, func() {}); err != nil {
+	if err := b.control(0).ActOnSensor(b.now, 25, api.Action{What: "retire", At: b.now.Stamp()}, nil, func() {}); err != nil {
 		t.Fatal(err)
 	}
 	b.run(3 * time.Minute)

@@ -12,16 +12,17 @@ import (
 
 // reader takes the batches of the logs into the ledger, and saves how far it has got.
 type reader struct {
-	plan     *roster.Plan
-	disk     disk.Disk
-	clock    *timekeeping
-	layout   *layout
-	ledger   *ledger.Ledger
-	detector *detect.Detector
-	office   *office
-	auditor  *auditor
-	history  *history
-	revoker  *revoker
+	plan       *roster.Plan
+	disk       disk.Disk
+	clock      *timekeeping
+	layout     *layout
+	ledger     *ledger.Ledger
+	detector   *detect.Detector
+	office     *office
+	auditor    *auditor
+	history    *history
+	revoker    *revoker
+	withdrawer *withdrawer
 }
 
 // enter takes a batch that is new to the archive into the ledger, and returns its authentic reports.
@@ -75,7 +76,7 @@ func (rd *reader) enterVerified(sub *subregion, reports []ledger.Verified) {
 // recordReturns files the end of each retirement whose sensor has been heard.
 func (rd *reader) recordReturns(reports []ledger.Verified) {
 	for _, o := range rd.ledger.Voids(reports) {
-		rd.office.recordOrder(o, nil, nil)
+		rd.office.recordOrder(record{Order: &o}, nil)
 	}
 }
 
@@ -96,6 +97,9 @@ func (rd *reader) readRecords(sub *subregion, b *signedlog.Batch) {
 		}
 		if r.Action != nil {
 			sub.actions = append(sub.actions, *r.Action)
+		}
+		if r.Asker != nil && rd.layout.owned.Contains(sub.index) {
+			rd.withdrawer.note(sub, r)
 		}
 		if r.Segment != nil {
 			rd.history.readEntry(*r.Segment)

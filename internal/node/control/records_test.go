@@ -21,7 +21,7 @@ type filing struct {
 
 func (r *rig) order(id roster.SensorID, verb string) *filing {
 	f := &filing{rig: r}
-	if err := r.ActOnSensor(r.now(), id, api.Action{What: verb}, func() { f.confirmed++ }); err != nil {
+	if err := r.ActOnSensor(r.now(), id, api.Action{What: verb}, nil, func() { f.confirmed++ }); err != nil {
 		r.t.Fatal(err)
 	}
 	b := r.sent[len(r.sent)-1].Push

@@ -44,6 +44,7 @@ func (n *Node) screen(from message.Addr, m *message.Message) bool {
 func (n *Node) tickRevisions() {
 	n.revoker.follow()
 	n.revoker.enterWidenings()
+	n.withdrawer.review()
 	n.gossip.Tick(n.clock.Steady())
 }
 

@@ -60,7 +60,7 @@ func TestOrdersThatCannotBeCarriedOutAreRefused(t *testing.T) {
 		t.Fatal(err)
 	}
 	for id, what := range map[roster.SensorID]string{1: "repair", 21: "enroll", 41: "retire", roster.MaxSensors - 1: "retire"} {
-		if b.control(0).ActOnSensor(b.now, id, api.Action{What: what}, func() {}) == nil {
+		if b.control(0).ActOnSensor(b.now, id, api.Action{What: what}, nil, func() {}) == nil {
 			t.Errorf("it would %s sensor %d", what, id)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/node/alarm"
 	"example.com/levee/internal/node/control"
+	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
 )
 
@@ -110,6 +111,7 @@ func (s *Server) record(c *call, what string, act func(now roster.Time, confirme
 type alarmAction struct {
 	Episode alarm.Episode
 	Action  api.Action
+	By      *revision.Bearer
 }
 
 var shardAlarmAction = shardCall[alarmAction, struct{}]{"alarm-action", func(s *Server, c *call, in alarmAction) (struct{}, error) {
@@ -117,7 +119,7 @@ var shardAlarmAction = shardCall[alarmAction, struct{}]{"alarm-action", func(s *
 		return struct{}{}, err
 	}
 	return s.record(c, in.Action.What, func(now roster.Time, confirmed func()) error {
-		return s.Node.ActOnAlarm(now, in.Episode, in.Action, confirmed)
+		return s.Node.ActOnAlarm(now, in.Episode, in.Action, in.By, confirmed)
 	})
 }}
 
@@ -149,7 +151,7 @@ func actOnAlarm(what string) func(*Server, *call) error {
 		failures := make(chan error, len(members))
 		for _, e := range members {
 			go func() {
-				_, err := shardAlarmAction.on(s, c, s.Plan.ShardOf(e.Subregion), s.shardPatience()+confirmPatience, alarmAction{e, action})
+				_, err := shardAlarmAction.on(s, c, s.Plan.ShardOf(e.Subregion), s.shardPatience()+confirmPatience, alarmAction{e, action, c.by})
 				failures <- err
 			}()
 		}
@@ -179,11 +181,12 @@ func asShown(members alarm.Incident, what string, shown api.Shown) (alarm.Incide
 type sensorAction struct {
 	Sensor roster.SensorID
 	Action api.Action
+	By     *revision.Bearer
 }
 
 var shardSensorAction = shardCall[sensorAction, struct{}]{"sensor-action", func(s *Server, c *call, in sensorAction) (struct{}, error) {
 	return s.record(c, in.Action.What, func(now roster.Time, confirmed func()) error {
-		return s.Node.ActOnSensor(now, in.Sensor, in.Action, confirmed)
+		return s.Node.ActOnSensor(now, in.Sensor, in.Action, in.By, confirmed)
 	})
 }}
 
@@ -193,6 +196,7 @@ func actOnSensor(what string) func(*Server, *call) error {
 		if err != nil {
 			return err
 		}
+		in.By = c.by
 		home, _ := s.Plan.Home(in.Sensor)
 		if _, err := shardSensorAction.on(s, c, s.Plan.ShardOf(home), s.shardPatience()+confirmPatience, in); err != nil {
 			return err

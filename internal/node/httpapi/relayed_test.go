@@ -24,7 +24,7 @@ func loneRecords(t *testing.T) (w *world, shows func() (alarm *api.Alarm, note b
 			w.step(100 * time.Millisecond)
 		}
 		retire := api.Note{Comment: "lone"}.Action(w.now().Stamp(), api.VerbRetire, "sensor 261")
-		if err := w.controls[2].ActOnSensor(w.now(), deadSensor, retire, func() {}); err != nil {
+		if err := w.controls[2].ActOnSensor(w.now(), deadSensor, retire, nil, func() {}); err != nil {
 			t.Error(err)
 		}
 	})
@@ -104,7 +104,7 @@ func TestARelayKeepsUpWithAReplicaThatIsCutOff(t *testing.T) {
 	relay.peerClients.current.Store(&other)
 	w.later(func() {
 		retire := api.Note{Comment: "later"}.Action(w.now().Stamp(), api.VerbRetire, "sensor 262")
-		if err := w.controls[2].ActOnSensor(w.now(), deadSensor+1, retire, func() {}); err != nil {
+		if err := w.controls[2].ActOnSensor(w.now(), deadSensor+1, retire, nil, func() {}); err != nil {
 			t.Error(err)
 		}
 	})

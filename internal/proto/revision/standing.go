@@ -109,6 +109,12 @@ func (s *State) Honours(by *Bearer, at api.Time) bool {
 	return !slices.ContainsFunc(s.endings[by.Name], func(e *entry) bool { return e.Era == s.Era && at > e.Until && s.ends(e, *by) })
 }
 
+// Disowns reports whether a token had surely been ended when it acted, at that time of this era. An
+// ending does not name the actions in office logs that its author knew of, so those get the benefit of the doubt.
+func (s *State) Disowns(by Bearer, at api.Time) bool {
+	return (by.Grant == ID{} || s.known[by.Grant]) && !s.Honours(&by, at-2*api.Time(clockSlack.Milliseconds()))
+}
+
 // good reports whether a token can be used now.
 func (s *State) good(by Bearer) bool {
 	if by.Grant == (ID{}) {

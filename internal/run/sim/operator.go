@@ -97,7 +97,7 @@ func (s *Simulation) Observe(replica int) (loadgen.Observation, bool) {
 func (s *Simulation) ActOnSensor(id roster.SensorID, what string) {
 	home, _ := s.Plan.Home(id)
 	s.act(home, what, string(message.SensorName(id)), func(h *controlHost, a api.Action, confirmed func()) error {
-		return h.control.ActOnSensor(h.time(), id, a, confirmed)
+		return h.control.ActOnSensor(h.time(), id, a, nil, confirmed)
 	})
 }
 
@@ -111,7 +111,7 @@ func (s *Simulation) ActOnAlarm(id, what string) {
 	}
 	for _, e := range alarm.Members(episodes, id) {
 		s.act(e.Subregion, what, id, func(h *controlHost, a api.Action, confirmed func()) error {
-			return h.control.ActOnAlarm(h.time(), e, a, confirmed)
+			return h.control.ActOnAlarm(h.time(), e, a, nil, confirmed)
 		})
 	}
 }

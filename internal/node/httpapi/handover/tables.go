@@ -15,7 +15,7 @@ type Entry struct {
 }
 
 var verbs = map[string]string{api.VerbAck: "Acknowledged", api.VerbClear: "Cleared", api.VerbRetire: "Retired", api.VerbEnroll: "Enrolled",
-	api.VerbRevoke: "Revoked", api.VerbRules: "Changed the", api.VerbNote: "Note on"}
+	api.VerbRevoke: "Revoked", api.VerbWithdraw: "Withdrew an action on", api.VerbRules: "Changed the", api.VerbNote: "Note on"}
 
 // Timeline returns what happened in the window, oldest first.
 func (s *Shift) Timeline() (entries []Entry) {

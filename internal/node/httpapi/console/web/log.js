@@ -10,7 +10,7 @@ import { actionButton, showFailure } from './operator.js';
 /** @import {Action} from './types.js' */
 
 /** @type {Record<string, string>} */
-const verbs = { ack: 'acknowledged alarm', clear: 'cleared alarm', retire: 'retired', enroll: 'enrolled', revoke: 'revoked', note: 'noted on', rules: 'applied' };
+const verbs = { ack: 'acknowledged alarm', clear: 'cleared alarm', retire: 'retired', enroll: 'enrolled', revoke: 'revoked', withdraw: 'withdrew an action on', note: 'noted on', rules: 'applied' };
 
 /** So many entries of a list are in sight, and so many more can be unfolded. */
 const [shown, folded] = [8, 200];
