@@ -43,7 +43,7 @@ func (l *Ledger) Authentic(entry []byte) *report.Report {
 // or other shard looks so far. Such a slot stays a gap until a nearer log tells of it.
 func (l *Ledger) Verify(b *signedlog.Batch) []Verified {
 	all := l.genuine(b)
-	if l.version1 != nil {
+	if l.overrides.AnyDistance {
 		return all
 	}
 	near := l.hearingOf(b)

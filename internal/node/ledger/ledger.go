@@ -76,8 +76,7 @@ type Ledger struct {
 	// unless an order or a load has changed a sensor's index.
 	heardStale []*subregionState
 	listener   listener
-	// version1 is nil unless the ledger checks a proof of that version.
-	version1 map[roster.SensorID][]OrderV1
+	overrides  Overrides
 }
 
 // subregionState is what the ledger knows of one subregion: the readings taken there, and the

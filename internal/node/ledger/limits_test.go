@@ -9,6 +9,7 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/node/availability"
 	"example.com/levee/internal/node/ledger"
+	"example.com/levee/internal/node/proof/oldrules"
 	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/keys"
@@ -231,7 +232,7 @@ func TestSilenceUnderTheRulesOfVersion1(t *testing.T) {
 		if tc.orders != nil {
 			orders = append(orders, tc.orders(a)...)
 		}
-		a.UseVersion1(orders)
+		oldrules.Version1(a.Ledger, a.plan, orders)
 		if got := a.silent(a.id, tc.subregion); got != tc.want || a.silent(a.spare, 2) != "[5-9]" || a.silent(a.spare+1, 2) != "[]" {
 			t.Errorf("%s: got %s, want %s; the spares %s and %s", name, got, tc.want, a.silent(a.spare, 2), a.silent(a.spare+1, 2))
 		}

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"example.com/levee/internal/node/ledger"
+	"example.com/levee/internal/node/proof/oldrules"
 	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/report"
@@ -118,7 +119,7 @@ func TestALogTellsOnlyOfWhatItCanHaveHeardButInVersion1(t *testing.T) {
 	}{{5, false, 3}, {6, false, 0}, {6, true, 3}} {
 		a := accountOf(t, sealingPlan(t))
 		if tc.version1 {
-			a.UseVersion1(nil)
+			oldrules.Version1(a.Ledger, a.plan, nil)
 		}
 		row, claims := reading(a.id, 2, 2, 400), 0
 		b := batchOf(a.sealed(row), a.carrying(a.id+1, 2, row), a.recalling(3, row))

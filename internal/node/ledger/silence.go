@@ -55,11 +55,12 @@ func (l *Ledger) silencesOf(found []silence, where charge, sub *subregionState, 
 	book := sub.orders[w.id]
 	for q := range sub.Tracks[w.member].silentRunsIn(window) {
 		charged := where(w.id, q, s).within(window)
-		if l.version1 != nil {
-			found = l.silencesV1(found, w.id, q, s, charged)
-			continue
+		if l.overrides.Excused != nil {
+			book = l.overrides.book(l.plan, w.id, q, s)
+		} else {
+			charged = l.inService(book, w.id, q.run).within(charged)
 		}
-		book.owed(l.inService(book, w.id, q.run).within(charged), func(r run) { found = append(found, silence{w.id, r}) })
+		book.owed(charged, func(r run) { found = append(found, silence{w.id, r}) })
 	}
 	return found
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"example.com/levee/internal/node/ledger"
+	"example.com/levee/internal/node/proof/oldrules"
 	"example.com/levee/internal/proto/roster"
 )
 
@@ -14,7 +15,7 @@ func TestSeveralOrdersUnderTheRulesOfVersion1(t *testing.T) {
 	}
 	later, twice, east := a.id+1, a.id+2, a.plan.Members(3)[0]
 	a.enter(reading(later, 0, 2, 1), reading(later, 4, 2, 1), reading(twice, 0, 2, 1), reading(twice, 5, 2, 1), reading(a.spare, 2, 2, 1), reading(east, 0, 4, 1))
-	a.UseVersion1([]ledger.OrderV1{order(later, 6, true, 3), order(twice, 2, true, 0), order(twice, 2, true, 4), order(twice, 3, true, 7)})
+	oldrules.Version1(a.Ledger, a.plan, []ledger.OrderV1{order(later, 6, true, 3), order(twice, 2, true, 0), order(twice, 2, true, 4), order(twice, 3, true, 7)})
 	for id, want := range map[roster.SensorID]string{
 		later:   "[1-3 5-9]", // it was retired as of a reading that the proof lacks
 		twice:   "[6-7]",

@@ -8,6 +8,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/ledger"
+	"example.com/levee/internal/node/proof/oldrules"
 	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/revision"
@@ -95,7 +96,7 @@ func (v *verifier) rebuild(secret keys.Authority, section int, e evidence, withh
 		return !slices.Contains(s.Rivals[r.Sensor], b.Head.Hash)
 	})
 	if v.Version == 1 {
-		l.UseVersion1(v.ordersV1[section])
+		oldrules.Version1(l, v.plan, v.ordersV1[section])
 	}
 	for _, b := range e.batches {
 		reports := l.Verify(b)

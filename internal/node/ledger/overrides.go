@@ -1,0 +1,35 @@
+package ledger
+
+import "example.com/levee/internal/proto/roster"
+
+// Overrides replace two of the ledger's rules, so that the offline verifier can
+// recompute an answer that was given under older ones. A control process has none.
+type Overrides struct {
+	// AnyDistance has Verify keep what a batch says of subregions beyond its log's hearing.
+	AnyDistance bool
+	// Excused returns the periods of a silence that are not owed in subregion s. It replaces the orders.
+	Excused func(q Silence, s int) (first, last roster.Period)
+}
+
+// Silence is a sensor's periods between two in which it was heard.
+type Silence struct {
+	Sensor      roster.SensorID
+	First, Last roster.Period
+	// Origin is the subregion where the sensor was heard before, or else its home.
+	Origin int
+	// Ended is set if the sensor has been heard since.
+	Ended bool
+}
+
+// Override must be called before anything is entered.
+func (l *Ledger) Override(o Overrides) { l.overrides = o }
+
+// book returns orders that excuse just what Excused does.
+func (o Overrides) book(plan *roster.Plan, id roster.SensorID, q silentRun, s int) *orderBook {
+	origin, _ := plan.Home(id)
+	if q.before != nil {
+		origin = int(q.before.Subregion)
+	}
+	first, last := o.Excused(Silence{id, q.First, q.Last, origin, q.after != nil}, s)
+	return &orderBook{excused: []run{{first, last}}}
+}
