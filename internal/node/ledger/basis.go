@@ -82,7 +82,7 @@ func (l *Ledger) Basis(q query.Query, span roster.Span) (orders []Order, refs []
 		for period := window.First; period <= window.Last; period++ {
 			for _, n := range l.read(s, period).Notes {
 				id := n.Key.sensor()
-				if n.missing() && l.plan.Kind(id) == q.Kind && !l.sealedPage(s, period).hasNote(l.plan, &note{Key: n.Key, Band: n.Band}) {
+				if n.missing() && l.plan.Kind(id) == q.Kind && !l.history.sealedPage(s, period).hasNote(l.plan, &note{Key: n.Key, Band: n.Band}) {
 					refs = append(refs, Reference{Slot: roster.Slot{Sensor: id, Period: period}, Subregion: s, Missing: true, Band: n.Band})
 				}
 			}
@@ -98,15 +98,15 @@ func (l *Ledger) SegmentsFor(q query.Query, span roster.Span, refs []Reference, 
 	defer l.mu.RUnlock()
 	last := l.lastPeriod(&q)
 	for s := range l.plan.Widen(span, 2*l.plan.Reach).All {
-		for in := l.intervalAt(s, max(l.floor, l.plan.PeriodAt(q.From))); in.First <= last+more; in = l.intervalAt(s, in.Last+1) {
-			evidence = append(evidence, l.evidenceIn(in)...)
+		for in := l.history.intervalAt(s, max(l.floor, l.plan.PeriodAt(q.From))); in.First <= last+more; in = l.history.intervalAt(s, in.Last+1) {
+			evidence = append(evidence, l.history.evidenceIn(in)...)
 			if in.First <= last {
-				ids = append(ids, l.segmentsIn(in)...)
+				ids = append(ids, l.history.segmentsIn(in)...)
 			}
 		}
 	}
 	for _, lead := range refs {
-		ids = append(ids, l.segmentsIn(l.intervalAt(lead.Subregion, lead.Period))...)
+		ids = append(ids, l.history.segmentsIn(l.history.intervalAt(lead.Subregion, lead.Period))...)
 	}
 	slices.SortFunc(ids, segment.Compare)
 	return slices.Compact(ids), evidence
@@ -122,13 +122,13 @@ func (l *Ledger) DraftsFor(q query.Query, span roster.Span, refs []Reference) (d
 		if !l.subregion(s).hasPage(period) {
 			return
 		}
-		interval := l.intervalAt(s, period)
+		interval := l.history.intervalAt(s, period)
 		if of[interval] == nil {
 			of[interval] = &segment.Segment{Interval: interval}
 			drafts = append(drafts, of[interval])
 		}
 		var news segment.Segment
-		l.read(s, period).without(l.plan, l.sealedPage(s, period)).appendTo(&news, period)
+		l.read(s, period).without(l.plan, l.history.sealedPage(s, period)).appendTo(&news, period)
 		seg := of[interval]
 		seg.Readings = append(seg.Readings, slices.DeleteFunc(news.Readings, func(r segment.Reading) bool { return !wanted(r.Sensor) })...)
 		seg.Notes = append(seg.Notes, slices.DeleteFunc(news.Notes, func(n segment.Note) bool { return !wanted(n.Slot.Sensor) })...)

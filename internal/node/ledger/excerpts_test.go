@@ -224,9 +224,9 @@ func TestAnExcerptAnswersOnlyForItsOwnBlockToTheMillisecond(t *testing.T) {
 func TestAnExcerptDoesNotOutliveTheArrivalOfASegment(t *testing.T) {
 	l := filled(t, rand.New(rand.NewPCG(1, 2)), 2, 1, 0, 0)
 	before, _ := l.rowsIn(0, l.plan.PeriodStart(9))
-	seg := segment.Segment{Interval: l.intervalAt(0, 0), Readings: segment.Readings{{Slot: roster.Slot{Period: 3}}}}
+	seg := segment.Segment{Interval: l.history.intervalAt(0, 0), Readings: segment.Readings{{Slot: roster.Slot{Period: 3}}}}
 	id, signed := seg.Sign(keys.Authority{}.Signer())
-	l.store().Put(id, signed)
+	l.history.store().Put(id, signed)
 	l.Adopt(id)
 	if after, _ := l.rowsIn(0, l.plan.PeriodStart(9)); before != 0 || after != 1 {
 		t.Errorf("%d rows, and then %d", before, after)
@@ -250,13 +250,13 @@ func TestARangeWithNoValueMatchesNoRow(t *testing.T) {
 
 func TestDamagedSummariesStopTheProcessAndDamagedTotalsAreNotUsed(t *testing.T) {
 	l := filled(t, rand.New(rand.NewPCG(1, 2)), 2, 1, 120, 0)
-	interval := l.intervalAt(0, 0)
+	interval := l.history.intervalAt(0, 0)
 	id, signed := l.Draft(interval).Sign(keys.Authority{}.Signer())
-	l.store().Put(id, signed)
+	l.history.store().Put(id, signed)
 	l.Adopt(id)
 	for _, periods := range []any{periodTotals{{}}, []byte{2, 2}, append(bytes.Repeat([]byte{2}, 5*120-1), 0x80)} {
 		l.disk.Write(disk.Change{Key: totalsKey(roster.Moisture, interval), Value: codec.Encode([]any{periods, nil})})
-		if l.readTotals(new(intervalTotals), roster.Moisture, interval) {
+		if l.history.readTotals(new(intervalTotals), roster.Moisture, interval) {
 			t.Errorf("the totals %v are used", periods)
 		}
 	}

@@ -68,8 +68,8 @@ type Ledger struct {
 	// dirtyPages counts the pages changed since the last checkpoint.
 	dirtyPages int
 	// staged are changes that must reach the disk with the next checkpoint.
-	staged    []disk.Change
-	intervals intervalCache
+	staged  []disk.Change
+	history *history
 	// excerptBytes is the size of all the excerpts on the shelves.
 	excerptBytes atomic.Int64
 	// heardStale lists the homes with heardStale set. It is empty between calls of Enter,
@@ -87,9 +87,6 @@ type subregionState struct {
 	pages map[roster.Period]*page
 	// carried is in order of period.
 	carried []carriedPage
-	// segments and evidence list the adopted segments that hold readings, and those that hold
-	// original batches.
-	segments, evidence intervalSegments
 	// shelves is a ring, indexed by block modulo its length.
 	shelves *[shelvedBlocks]shelf
 	// km has Plan.KM for each X.
@@ -133,6 +130,7 @@ func Open(now roster.Time, plan *roster.Plan, d disk.Disk, authority keys.Author
 	if blob := d.Get(floorKey); blob != nil {
 		l.floor = roster.Period(binary.BigEndian.Uint32(blob))
 	}
+	l.history = openHistory(plan, d, l.paged, l.floor)
 	for s := range l.paged.All {
 		sub := l.subregion(s)
 		sub.pages, sub.shelves = map[roster.Period]*page{}, new([shelvedBlocks]shelf)
@@ -145,7 +143,6 @@ func Open(now roster.Time, plan *roster.Plan, d disk.Disk, authority keys.Author
 				return nil, fmt.Errorf("the ledger of subregion %d is damaged: %w", s, err)
 			}
 		}
-		l.loadSegments(s)
 		if err := l.loadCarried(s); err != nil {
 			return nil, err
 		}
@@ -243,6 +240,6 @@ func (l *Ledger) Expire(horizon roster.Time) {
 	}
 	l.disk.Write(changes...)
 	if intervalEnded {
-		l.expireSegments()
+		l.history.expire(floor)
 	}
 }

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"crypto/sha256"
 	"slices"
 
 	"example.com/levee/internal/proto/report"
@@ -68,24 +67,14 @@ func (l *Ledger) NeedOf(b *signedlog.Batch, on *DeletionCheck) (Need, segment.In
 	if need != Evidence {
 		return need, segment.Interval{}
 	}
-	interval := l.intervalAt(b.Log.Subregion, newest)
+	interval := l.history.intervalAt(b.Log.Subregion, newest)
 	if on.kept == nil || on.keptInterval != interval {
-		on.kept, on.keptInterval = l.keptIn(interval), interval
+		on.kept, on.keptInterval = l.history.keptIn(interval), interval
 	}
 	if on.kept[b.Head.Hash] {
 		on.Relied[interval], need = true, Spent
 	}
 	return need, interval
-}
-
-func (l *Ledger) keptIn(interval segment.Interval) map[signedlog.Hash]bool {
-	kept := map[signedlog.Hash]bool{}
-	for _, id := range l.evidenceIn(interval) {
-		for _, signed := range l.load(id).Batches {
-			kept[sha256.Sum256(signed)] = true
-		}
-	}
-	return kept
 }
 
 // needOfReports returns the highest need of any claim in the reports, and the newest period
@@ -107,7 +96,7 @@ func (l *Ledger) needOfReports(all []Verified, near roster.Span, on *DeletionChe
 			return
 		}
 		if sealed == nil || sealed.Subregion != c.Subregion || c.Period < sealed.First || c.Period > sealed.Last {
-			sealed = l.sealed(l.intervalAt(c.Subregion, c.Period))
+			sealed = l.history.sealed(l.history.intervalAt(c.Subregion, c.Period))
 			if sealed == nil {
 				need = Unsealed
 				return

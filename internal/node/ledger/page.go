@@ -153,7 +153,7 @@ func (l *Ledger) read(s int, period roster.Period) *page {
 		return p
 	}
 	if period >= l.floor && !l.subregion(s).hasPage(period) {
-		if all := l.sealed(l.intervalAt(s, period)); all != nil {
+		if all := l.history.sealed(l.history.intervalAt(s, period)); all != nil {
 			return all.page(period)
 		}
 	}

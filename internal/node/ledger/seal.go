@@ -4,7 +4,6 @@ import (
 	"maps"
 	"slices"
 
-	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/segment"
@@ -15,7 +14,7 @@ func (l *Ledger) Unsealed(s int, before roster.Period) (intervals []segment.Inte
 	next := l.floor
 	for _, paged := range l.subregion(s).Paged {
 		for period := max(next, paged.First.Period); period <= paged.Last.Period && period < before; period = next {
-			interval := l.intervalAt(s, period)
+			interval := l.history.intervalAt(s, period)
 			intervals, next = append(intervals, interval), interval.Last+1
 		}
 	}
@@ -30,7 +29,7 @@ func (l *Ledger) Draft(interval segment.Interval) *segment.Segment {
 		if !l.subregion(interval.Subregion).hasPage(period) {
 			continue
 		}
-		news := l.read(interval.Subregion, period).without(l.plan, l.sealedPage(interval.Subregion, period))
+		news := l.read(interval.Subregion, period).without(l.plan, l.history.sealedPage(interval.Subregion, period))
 		if news.empty() {
 			l.mu.Lock()
 			l.dropPage(interval.Subregion, period)
@@ -97,17 +96,16 @@ func (l *Ledger) Adopt(id segment.ID) (_ *segment.Segment, conflicts []report.Cl
 	if !l.paged.Contains(s) || id.Last < l.floor || l.Adopted(id) {
 		return nil, nil
 	}
-	seg := l.load(id)
+	seg := l.history.load(id)
 	if len(seg.Batches) > 0 {
 		l.mu.Lock()
 		defer l.mu.Unlock()
-		l.subregion(s).evidence.add(id)
-		l.staged = append(l.staged, disk.Change{Key: id.Key(tableAdopted), Value: []byte{1}})
+		l.staged = append(l.staged, l.history.addEvidence(id))
 		return seg, nil
 	}
-	brought := l.unpack(seg)
-	all := l.joined(l.sealed(id.Interval), brought)
-	summaries := l.summarise(all)
+	brought := l.history.unpack(seg)
+	all := l.history.joined(l.history.sealed(id.Interval), brought)
+	summaries := l.history.summarise(all)
 
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -116,10 +114,8 @@ func (l *Ledger) Adopt(id segment.ID) (_ *segment.Segment, conflicts []report.Cl
 	for period := first; period <= id.Last; period++ {
 		news = append(news, l.adoptPage(s, period, brought.page(period), all.page(period)))
 	}
-	l.subregion(s).segments.add(id)
-	l.intervals.put(all)
+	l.staged = append(l.staged, l.history.addReadings(id, all))
 	l.disk.Write(summaries...)
-	l.staged = append(l.staged, disk.Change{Key: id.Key(tableAdopted), Value: []byte{}})
 
 	w := writer{ledger: l}
 	for i, p := range news {
@@ -163,4 +159,16 @@ func (w *writer) addedPage(s int, period roster.Period, p *page) {
 			w.ledger.reopen(s, period)
 		}
 	}
+}
+
+// Covers reports whether the ledger has a use for a subregion's segments.
+func (l *Ledger) Covers(s int) bool { return l.paged.Contains(s) }
+
+// Adopted reports whether the ledger has taken a segment in.
+func (l *Ledger) Adopted(id segment.ID) bool { return l.history.holds(id) }
+
+// whollySealed reports whether an interval's segments say all of it, so that its summaries
+// and totals can stand in for its pages. The caller holds a lock.
+func (l *Ledger) whollySealed(interval segment.Interval) bool {
+	return len(l.history.segmentsIn(interval)) > 0 && !l.subregion(interval.Subregion).Paged.heardIn(run{interval.First, interval.Last})
 }

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 	"maps"
@@ -26,6 +27,39 @@ const tableAdopted = 'H'
 // cachedIntervals is how many decoded intervals stay in memory: enough for all that the batches of one
 // log can mention at a time.
 const cachedIntervals = 16
+
+// history is the sealed part of the ledger: which segments it has adopted, what they say,
+// and their summaries and totals. It knows nothing of pages that can still change, or of tracks.
+//
+// It has no lock but its cache's. The ledger's lock guards it, as it does the pages.
+type history struct {
+	plan *roster.Plan
+	disk disk.Disk
+	span roster.Span
+	// segments and evidence list, for each subregion of span, the adopted segments that hold
+	// readings, and those that hold original batches.
+	segments, evidence []intervalSegments
+	cache              intervalCache
+}
+
+// openHistory reads which segments the last checkpoint includes.
+func openHistory(plan *roster.Plan, d disk.Disk, span roster.Span, floor roster.Period) *history {
+	h := &history{plan: plan, disk: d, span: span}
+	for s := range span.All {
+		segments, evidence := intervalSegments{}, intervalSegments{}
+		d.Scan(segment.IntervalKey(tableAdopted, s, floor), disk.End(key(tableAdopted, s)), func(k, value []byte) bool {
+			id := segment.ID{Interval: h.intervalAt(s, roster.Period(binary.BigEndian.Uint32(k[3:]))), Hash: signedlog.Hash(k[7:])}
+			if len(value) == 0 {
+				segments.add(id)
+			} else {
+				evidence.add(id)
+			}
+			return true
+		})
+		h.segments, h.evidence = append(h.segments, segments), append(h.evidence, evidence)
+	}
+	return h
+}
 
 // intervalSegments has a subregion's segments by their interval's last period.
 type intervalSegments map[roster.Period][]segment.ID
@@ -70,66 +104,76 @@ func (c *intervalCache) put(s *sealedInterval) {
 	c.intervals = slices.Insert(others[:min(len(others), cachedIntervals-1)], 0, s)
 }
 
-func (l *Ledger) store() segment.Store { return segment.Store{Disk: l.disk} }
+func (h *history) store() segment.Store { return segment.Store{Disk: h.disk} }
 
-func (l *Ledger) intervalAt(s int, period roster.Period) segment.Interval {
-	return segment.IntervalAt(l.plan, s, period)
+func (h *history) intervalAt(s int, period roster.Period) segment.Interval {
+	return segment.IntervalAt(h.plan, s, period)
 }
 
 // segmentsIn returns the segments of readings that the ledger has adopted for an interval.
-func (l *Ledger) segmentsIn(interval segment.Interval) []segment.ID {
-	return l.subregion(interval.Subregion).segments[interval.Last]
+func (h *history) segmentsIn(interval segment.Interval) []segment.ID {
+	return h.segments[interval.Subregion-h.span.First][interval.Last]
 }
 
 // evidenceIn returns the segments of original batches that the ledger has adopted for an interval.
-func (l *Ledger) evidenceIn(interval segment.Interval) []segment.ID {
-	return l.subregion(interval.Subregion).evidence[interval.Last]
+func (h *history) evidenceIn(interval segment.Interval) []segment.ID {
+	return h.evidence[interval.Subregion-h.span.First][interval.Last]
 }
 
-// Covers reports whether the ledger has a use for a subregion's segments.
-func (l *Ledger) Covers(s int) bool { return l.paged.Contains(s) }
+func (h *history) holds(id segment.ID) bool {
+	return slices.Contains(h.segmentsIn(id.Interval), id) || slices.Contains(h.evidenceIn(id.Interval), id)
+}
 
-// Adopted reports whether the ledger has taken a segment in.
-func (l *Ledger) Adopted(id segment.ID) bool {
-	return slices.Contains(l.segmentsIn(id.Interval), id) || slices.Contains(l.evidenceIn(id.Interval), id)
+// addReadings lists a segment of readings, given all that its interval says with it.
+// It returns the write that must go with the next checkpoint.
+func (h *history) addReadings(id segment.ID, all *sealedInterval) disk.Change {
+	h.segments[id.Subregion-h.span.First].add(id)
+	h.cache.put(all)
+	return disk.Change{Key: id.Key(tableAdopted), Value: []byte{}}
+}
+
+// addEvidence is addReadings for a segment of original batches.
+func (h *history) addEvidence(id segment.ID) disk.Change {
+	h.evidence[id.Subregion-h.span.First].add(id)
+	return disk.Change{Key: id.Key(tableAdopted), Value: []byte{1}}
 }
 
 // sealed returns what an interval's segments say, or nil if it has none. The caller holds a lock.
-func (l *Ledger) sealed(interval segment.Interval) *sealedInterval {
-	ids := l.segmentsIn(interval)
+func (h *history) sealed(interval segment.Interval) *sealedInterval {
+	ids := h.segmentsIn(interval)
 	if len(ids) == 0 {
 		return nil
 	}
-	all := l.intervals.get(interval)
+	all := h.cache.get(interval)
 	if all != nil {
 		return all
 	}
 	for _, id := range ids {
-		all = l.joined(all, l.unpack(l.load(id)))
+		all = h.joined(all, h.unpack(h.load(id)))
 	}
-	l.intervals.put(all)
+	h.cache.put(all)
 	return all
 }
 
 // sealedPage returns what the segments say of a period. The caller holds a lock.
-func (l *Ledger) sealedPage(s int, period roster.Period) *page {
-	if all := l.sealed(l.intervalAt(s, period)); all != nil {
+func (h *history) sealedPage(s int, period roster.Period) *page {
+	if all := h.sealed(h.intervalAt(s, period)); all != nil {
 		return all.page(period)
 	}
 	return &emptyPage
 }
 
 // load stops the process as damaged unless the disk has the very segment.
-func (l *Ledger) load(id segment.ID) *segment.Segment {
-	signed := l.store().Get(id)
+func (h *history) load(id segment.ID) *segment.Segment {
+	signed := h.store().Get(id)
 	seg, err := segment.Decode(signed)
 	if err != nil || !id.Names(signed) {
-		l.disk.Damaged(fmt.Errorf("the ledger of subregion %d lacks its segment of period %d", id.Subregion, id.First))
+		h.disk.Damaged(fmt.Errorf("the ledger of subregion %d lacks its segment of period %d", id.Subregion, id.First))
 	}
 	return seg
 }
 
-func (l *Ledger) unpack(seg *segment.Segment) *sealedInterval {
+func (h *history) unpack(seg *segment.Segment) *sealedInterval {
 	s := &sealedInterval{Interval: seg.Interval, pages: make([]page, seg.Last-seg.First+1)}
 	for i := range s.pages {
 		s.pages[i].shared = true
@@ -137,12 +181,12 @@ func (l *Ledger) unpack(seg *segment.Segment) *sealedInterval {
 			s.pages[i].Rows[kind] = make(rows, 0, len(seg.Readings)/len(s.pages)*6/10)
 		}
 	}
-	at := slotKeyOf(l.plan, 0)
+	at := slotKeyOf(h.plan, 0)
 	for _, r := range seg.Readings {
 		if r.Sensor != at.sensor() {
-			at = slotKeyOf(l.plan, r.Sensor)
+			at = slotKeyOf(h.plan, r.Sensor)
 		}
-		rs := &s.page(r.Period).Rows[l.plan.Kind(r.Sensor)]
+		rs := &s.page(r.Period).Rows[h.plan.Kind(r.Sensor)]
 		*rs = append(*rs, rowOf(at, r.X, r.Value))
 	}
 	for i := range s.pages {
@@ -151,7 +195,7 @@ func (l *Ledger) unpack(seg *segment.Segment) *sealedInterval {
 		}
 	}
 	for _, n := range seg.Notes {
-		p, at := s.page(n.Slot.Period), slotKeyOf(l.plan, n.Slot.Sensor)
+		p, at := s.page(n.Slot.Period), slotKeyOf(h.plan, n.Slot.Sensor)
 		_, end := p.notesAt(at)
 		p.Notes = slices.Insert(p.Notes, end, note{at, n.Band, n.Witnesses, n.Denial, n.Proof, n.Value})
 	}
@@ -162,7 +206,7 @@ func (l *Ledger) unpack(seg *segment.Segment) *sealedInterval {
 }
 
 // joined returns the union of an interval so far, which may be nil, and one more segment.
-func (l *Ledger) joined(all, more *sealedInterval) *sealedInterval {
+func (h *history) joined(all, more *sealedInterval) *sealedInterval {
 	if all == nil {
 		return more
 	}
@@ -170,37 +214,33 @@ func (l *Ledger) joined(all, more *sealedInterval) *sealedInterval {
 	for i := range both.pages {
 		if !more.pages[i].empty() {
 			p := all.pages[i].clone()
-			p.add(l.plan, &more.pages[i])
+			p.add(h.plan, &more.pages[i])
 			both.pages[i], both.pages[i].shared = *p, true
 		}
 	}
 	return both
 }
 
-// loadSegments reads which segments the last checkpoint includes.
-func (l *Ledger) loadSegments(s int) {
-	sub := l.subregion(s)
-	sub.segments, sub.evidence = intervalSegments{}, intervalSegments{}
-	l.disk.Scan(segment.IntervalKey(tableAdopted, s, l.floor), disk.End(key(tableAdopted, s)), func(k, value []byte) bool {
-		id := segment.ID{Interval: l.intervalAt(s, roster.Period(binary.BigEndian.Uint32(k[3:]))), Hash: signedlog.Hash(k[7:])}
-		if len(value) == 0 {
-			sub.segments.add(id)
-		} else {
-			sub.evidence.add(id)
+// keptIn returns the hashes of the batches in an interval's segments of evidence.
+func (h *history) keptIn(interval segment.Interval) map[signedlog.Hash]bool {
+	kept := map[signedlog.Hash]bool{}
+	for _, id := range h.evidenceIn(interval) {
+		for _, signed := range h.load(id).Batches {
+			kept[sha256.Sum256(signed)] = true
 		}
-		return true
-	})
+	}
+	return kept
 }
 
-// expireSegments forgets the intervals that ended before the floor.
-func (l *Ledger) expireSegments() {
-	for s := range l.paged.All {
-		l.subregion(s).segments.expire(l.floor)
-		l.subregion(s).evidence.expire(l.floor)
+// expire forgets the intervals that ended before the floor.
+func (h *history) expire(floor roster.Period) {
+	for s := range h.span.All {
+		h.segments[s-h.span.First].expire(floor)
+		h.evidence[s-h.span.First].expire(floor)
 		for _, table := range [...]byte{tableAdopted, tableSummary + byte(roster.Pressure), tableSummary + byte(roster.Moisture),
 			tableTotals + byte(roster.Pressure), tableTotals + byte(roster.Moisture)} {
-			disk.Clear(l.disk, segment.IntervalKey(table, s, 0), segment.IntervalKey(table, s, l.floor))
+			disk.Clear(h.disk, segment.IntervalKey(table, s, 0), segment.IntervalKey(table, s, floor))
 		}
-		l.store().Expire(s, l.floor)
+		h.store().Expire(s, floor)
 	}
 }

@@ -55,7 +55,7 @@ func (tt *trendBuilder) readChunk(periods run) (next roster.Period) {
 	t.Facts.Expired = max(t.Facts.Expired, t.ledger.plan.PeriodStart(t.ledger.floor))
 	next = max(periods.First, t.ledger.floor)
 	for intervals, pages := 0, 0; next <= periods.Last && intervals < chunkIntervals && pages < chunkPeriods/2; intervals++ {
-		span := run{next, min(periods.Last, t.ledger.intervalAt(t.part.Subregion, next).Last)}
+		span := run{next, min(periods.Last, t.ledger.history.intervalAt(t.part.Subregion, next).Last)}
 		pages += tt.readInterval(span)
 		next = span.Last + 1
 	}
@@ -81,8 +81,8 @@ func (tt *trendBuilder) addSilence(s silence) {
 // readInterval reads periods of one interval, and returns how many of them took their page.
 func (tt *trendBuilder) readInterval(periods run) (pages int) {
 	t := &tt.tally
-	interval := t.ledger.intervalAt(t.part.Subregion, periods.First)
-	sealed := t.Filter.IsZero() && t.ledger.readTotals(&tt.sealed, t.Kind, interval)
+	interval := t.ledger.history.intervalAt(t.part.Subregion, periods.First)
+	sealed := t.Filter.IsZero() && t.ledger.whollySealed(interval) && t.ledger.history.readTotals(&tt.sealed, t.Kind, interval)
 	for period := periods.First; period <= periods.Last; period++ {
 		if !sealed || !tt.addSealed(period, tt.sealed.Periods[period-interval.First]) {
 			tt.addPage(period, t.ledger.read(interval.Subregion, period))

@@ -47,7 +47,7 @@ func summaryKey(kind roster.Kind, interval segment.Interval) []byte {
 }
 
 // summarise returns the writes that store an interval's summaries and totals.
-func (l *Ledger) summarise(all *sealedInterval) (changes []disk.Change) {
+func (h *history) summarise(all *sealedInterval) (changes []disk.Change) {
 	for kind := range roster.Kind(roster.Kinds) {
 		s, cut := summary{RestRange: roster.Range{Min: roster.MaxValue, Max: roster.MinValue}}, all.cut(kind)
 		for i := range all.pages {
@@ -59,7 +59,7 @@ func (l *Ledger) summarise(all *sealedInterval) (changes []disk.Change) {
 					s.Rest, s.RestRange = s.Rest+1, roster.Range{Min: min(s.RestRange.Min, v), Max: max(s.RestRange.Max, v)}
 				}
 			}
-			notes := slices.DeleteFunc(slices.Clone(p.Notes), func(n note) bool { return l.plan.Kind(n.Key.sensor()) != kind })
+			notes := slices.DeleteFunc(slices.Clone(p.Notes), func(n note) bool { return h.plan.Kind(n.Key.sensor()) != kind })
 			if slices.ContainsFunc(notes, func(n note) bool { return !n.missing() }) {
 				s.RestRange = roster.AllValues // a withheld reading is listed with its row
 			}
@@ -67,7 +67,7 @@ func (l *Ledger) summarise(all *sealedInterval) (changes []disk.Change) {
 				s.Noted = append(s.Noted, notedPage{Period: all.First + roster.Period(i), Page: page{Notes: notes, Conflicts: p.Conflicts}})
 			}
 		}
-		changes = append(changes, disk.Change{Key: summaryKey(kind, all.Interval), Value: codec.Encode(&s)}, l.total(all, kind, s.Noted))
+		changes = append(changes, disk.Change{Key: summaryKey(kind, all.Interval), Value: codec.Encode(&s)}, h.total(all, kind, s.Noted))
 	}
 	return changes
 }
@@ -94,6 +94,24 @@ func (rs rows) rank(highest []roster.Value) {
 	}
 }
 
+// summaries returns those of consecutive sealed intervals, up to the first that does not list every row in range.
+func (h *history) summaries(kind roster.Kind, intervals []segment.Interval, values roster.Range) (summaries []summary) {
+	sound, lacking := true, false
+	h.disk.Scan(summaryKey(kind, intervals[0]), append(summaryKey(kind, intervals[len(intervals)-1]), 0), func(key, blob []byte) bool {
+		var s summary
+		sound = bytes.Equal(key, summaryKey(kind, intervals[len(summaries)])) && codec.DecodeOwn(blob, &s) == nil
+		lacking = values.Overlaps(s.RestRange)
+		if !lacking {
+			summaries = append(summaries, s)
+		}
+		return sound && !lacking
+	})
+	if !sound || !lacking && len(summaries) < len(intervals) {
+		h.disk.Damaged(fmt.Errorf("the ledger of subregion %d lacks a summary after period %d", intervals[0].Subregion, intervals[0].First))
+	}
+	return summaries
+}
+
 // readSummaries reads the intervals from a period on, for as long as their
 // summaries have every row in range. It returns the period after them.
 func (t *partBuilder) readSummaries(first roster.Period) (next roster.Period) {
@@ -101,20 +119,7 @@ func (t *partBuilder) readSummaries(first roster.Period) (next roster.Period) {
 	if len(intervals) == 0 {
 		return first
 	}
-	var summaries []summary
-	sound, enough := true, false
-	t.ledger.disk.Scan(summaryKey(t.Kind, intervals[0]), append(summaryKey(t.Kind, intervals[len(intervals)-1]), 0), func(key, blob []byte) bool {
-		var s summary
-		sound = bytes.Equal(key, summaryKey(t.Kind, intervals[len(summaries)])) && codec.DecodeOwn(blob, &s) == nil
-		enough = t.Values.Overlaps(s.RestRange)
-		if !enough {
-			summaries = append(summaries, s)
-		}
-		return sound && !enough
-	})
-	if !sound || !enough && len(summaries) < len(intervals) {
-		t.ledger.disk.Damaged(fmt.Errorf("the ledger of subregion %d lacks a summary after period %d", t.part.Subregion, first))
-	}
+	summaries := t.ledger.history.summaries(t.Kind, intervals, t.Values)
 	for i := range summaries {
 		t.readSummary(&summaries[i], intervals[i])
 	}
@@ -128,9 +133,9 @@ func (t *partBuilder) summarised(first roster.Period) (intervals []segment.Inter
 		return nil
 	}
 	s := t.part.Subregion
-	for interval := t.ledger.intervalAt(s, first); interval.First == first && first >= t.ledger.floor && len(intervals) < chunkIntervals; interval = t.ledger.intervalAt(s, first) {
+	for interval := t.ledger.history.intervalAt(s, first); interval.First == first && first >= t.ledger.floor && len(intervals) < chunkIntervals; interval = t.ledger.history.intervalAt(s, first) {
 		from, until := interval.Times(t.ledger.plan)
-		if from <= t.From || until-1 > min(t.To, t.Watermark) || len(t.ledger.segmentsIn(interval)) == 0 || t.ledger.subregion(s).Paged.heardIn(run{interval.First, interval.Last}) {
+		if from <= t.From || until-1 > min(t.To, t.Watermark) || !t.ledger.whollySealed(interval) {
 			break
 		}
 		intervals, first = append(intervals, interval), interval.Last+1

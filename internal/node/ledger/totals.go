@@ -96,20 +96,16 @@ func totalsKey(kind roster.Kind, interval segment.Interval) []byte {
 }
 
 // total returns the write that stores one kind's totals of an interval.
-func (l *Ledger) total(all *sealedInterval, kind roster.Kind, noted []notedPage) disk.Change {
+func (h *history) total(all *sealedInterval, kind roster.Kind, noted []notedPage) disk.Change {
 	t := intervalTotals{Noted: noted}
 	for i := range all.pages {
-		t.Periods = append(t.Periods, totalsOf(all.pages[i].Rows[kind], l.plan.Scales[kind].Normal))
+		t.Periods = append(t.Periods, totalsOf(all.pages[i].Rows[kind], h.plan.Scales[kind].Normal))
 	}
 	return disk.Change{Key: totalsKey(kind, all.Interval), Value: codec.Encode(&t)}
 }
 
-// readTotals fills in an interval's totals, if it is sealed and its segments say all
-// of it. Otherwise its pages must be read. The caller holds a lock.
-func (l *Ledger) readTotals(t *intervalTotals, kind roster.Kind, interval segment.Interval) bool {
-	if len(l.segmentsIn(interval)) == 0 || l.subregion(interval.Subregion).Paged.heardIn(run{interval.First, interval.Last}) {
-		return false
-	}
+// readTotals fills in a sealed interval's totals, and reports whether they could be read.
+func (h *history) readTotals(t *intervalTotals, kind roster.Kind, interval segment.Interval) bool {
 	t.Noted = nil
-	return codec.DecodeOwn(l.disk.Get(totalsKey(kind, interval)), t) == nil && len(t.Periods) == int(interval.Last-interval.First)+1
+	return codec.DecodeOwn(h.disk.Get(totalsKey(kind, interval)), t) == nil && len(t.Periods) == int(interval.Last-interval.First)+1
 }
