@@ -151,7 +151,7 @@ func actOnAlarm(what string) func(*Server, *call) error {
 		failures := make(chan error, len(members))
 		for _, e := range members {
 			go func() {
-				_, err := shardAlarmAction.on(s, c, s.Plan.ShardOf(e.Subregion), s.shardPatience()+confirmPatience, alarmAction{e, action, c.by})
+				_, err := shardAlarmAction.on(s, c, s.Plan.ShardOf(e.Subregion), s.peers.patience+confirmPatience, alarmAction{e, action, c.by})
 				failures <- err
 			}()
 		}
@@ -198,7 +198,7 @@ func actOnSensor(what string) func(*Server, *call) error {
 		}
 		in.By = c.by
 		home, _ := s.Plan.Home(in.Sensor)
-		if _, err := shardSensorAction.on(s, c, s.Plan.ShardOf(home), s.shardPatience()+confirmPatience, in); err != nil {
+		if _, err := shardSensorAction.on(s, c, s.Plan.ShardOf(home), s.peers.patience+confirmPatience, in); err != nil {
 			return err
 		}
 		return s.confirm(c, in.Action)

@@ -51,7 +51,7 @@ func (s *Server) followAlarms(ctx context.Context, shard int) {
 	notes := 0
 	for {
 		asked := s.relayedAlarms.ask()
-		news, err := shardAlarmNews.remote(ctx, s, admit.Client{Name: "alarms", Duty: true}, shard, s.shardPatience(), known)
+		news, err := shardAlarmNews.remote(ctx, s.peers, admit.Client{Name: "alarms", Duty: true}, shard, s.peers.patience, known)
 		if err == nil {
 			if news.List.Life != known.Life {
 				notes = 0

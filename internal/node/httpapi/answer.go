@@ -64,7 +64,7 @@ func (s *Server) answerSharing(c *call, q query.Query, shared *excerpt.List) (*a
 	if s.ownsAll(q.Subregions) {
 		return s.gather(c, q, shared, maxEntries)
 	}
-	shares := shardAnswer.across(s, c, q.Subregions, s.shardPatience()+slowestSplit*cost, func(subregions []int) shardQuery {
+	shares := shardAnswer.across(s, c, q.Subregions, s.peers.patience+slowestSplit*cost, func(subregions []int) shardQuery {
 		// A reply is read before it can be charged to the client, so each has a size limit of
 		// its own.
 		part := shardQuery{q, min(maxEntries, 4*maxEntries*len(subregions)/len(q.Subregions))}

@@ -142,7 +142,7 @@ func TestCallsToAnotherShard(t *testing.T) {
 	defer other.Close()
 	w := newWorld(t, 0, func(o *Options) { o.Controls = slices.Repeat([]string{other.URL}, 4) })
 	s, c, failures := w.servers[0], callWith(t.Context(), plenty), new(counter)
-	s.metrics.shardFailures = failures
+	s.peers.failures = failures
 
 	for name, want := range map[string]int{"missing": http.StatusNotFound, "broken": http.StatusServiceUnavailable, "empty": http.StatusServiceUnavailable} {
 		if _, err := (shardCall[int, int]{name: name}).on(s, c, 1, time.Minute, 0); statusOf(err) != want {
@@ -157,13 +157,12 @@ func TestCallsToAnotherShard(t *testing.T) {
 	w.eventually("the least of the shards' watermarks is taken", func() bool { return s.watermarkFor(c, &q) == theirs })
 
 	// Only a call that may wait for storage nodes is given their round trips, which here are all the time that it has.
-	s.Plan = new(*s.Plan)
-	s.Plan.Deadline, q.Subregions = 1, []int{4}
+	s.peers.patience, q.Subregions = 3, []int{4}
 	ask := func(patience time.Duration) error {
 		_, err := shardWatermark.on(s, c, 1, patience, q)
 		return err
 	}
-	w.eventually("a far shard is waited for", func() bool { return ask(s.shardPatience()) == nil })
+	w.eventually("a far shard is waited for", func() bool { return ask(s.peers.patience) == nil })
 	if ask(0) == nil {
 		t.Error("a call with no time is answered")
 	}

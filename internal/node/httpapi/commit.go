@@ -15,12 +15,12 @@ import (
 // token is judged by that, and a revision is numbered after theirs. A process that reaches
 // no other cannot know that a token is good, and could not put the change on a second disk.
 func (s *Server) authorize(c *call) error {
-	controls := s.controls.all()
-	ended := s.syncWithEach(c, func(index int) bool { return controls[index].State != api.ControlIsDown })
+	controls := s.peers.states.all()
+	ended := s.revisionSync.withEach(c.Context(), func(index int) bool { return controls[index].State != api.ControlIsDown })
 	heard := slices.ContainsFunc(slices.Collect(maps.Values(ended)), func(err error) bool { return err == nil || errors.Is(err, errUnsaved) })
 	if !heard {
 		answered := s.Node.Poll(s.Now())
-		heard = c.await(s.shardPatience()+3*s.Node.RoundTrip(), func() bool { return answered(s.Now()) })
+		heard = c.await(s.peers.patience+3*s.Node.RoundTrip(), func() bool { return answered(s.Now()) })
 	}
 	if err := s.checkAgain(c); err != nil || heard {
 		return err
@@ -56,12 +56,12 @@ func (s *Server) publish(c *call) (api.Reach, error) {
 	book := s.Node.Revisions
 	state := book.State()
 	s.Wake()
-	reach := api.Reach{Unreached: s.syncWithAll(c)}
+	reach := api.Reach{Unreached: s.revisionSync.withAll(c.Context())}
 	if book.SaveAgain(); !book.Saved(state) {
 		return reach, problem(http.StatusServiceUnavailable,
 			"control %d cannot write the change to its disk, which may be full; it is in force for now, but a restart may lose it, so repeat it", s.Index)
 	}
-	if len(reach.Unreached)+1 >= len(s.clients().byIndex) && !c.await(confirmPatience, func() bool { return s.Node.Spread(state) }) {
+	if len(reach.Unreached) >= len(s.peers.others()) && !c.await(confirmPatience, func() bool { return s.Node.Spread(state) }) {
 		return reach, problem(http.StatusServiceUnavailable,
 			"no other process has confirmed the change, so it is on one disk only; it may still take effect, and is safe to repeat")
 	}

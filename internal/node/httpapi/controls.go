@@ -58,10 +58,8 @@ func (w *controlStates) ask(ctx context.Context, c *client.Client, index int, pa
 // watchControls keeps asking the other control processes, until ctx ends.
 func (s *Server) watchControls(ctx context.Context) {
 	var watchers sync.WaitGroup
-	for index := range s.clients().byIndex {
-		if index != s.Index {
-			watchers.Go(func() { s.watchControl(ctx, index) })
-		}
+	for _, index := range s.peers.others() {
+		watchers.Go(func() { s.watchControl(ctx, index) })
 	}
 	for shard := range s.Plan.Shards() {
 		if shard != s.shard {
@@ -69,7 +67,7 @@ func (s *Server) watchControls(ctx context.Context) {
 		}
 	}
 	watchers.Wait()
-	s.clients().close()
+	s.peers.clients().close()
 }
 
 // watchControl has the node raise an alarm for a dead replica of its own shard.
@@ -82,9 +80,9 @@ func (s *Server) watchControl(ctx context.Context, index int) {
 	alive := func(c api.Control) bool { return c.State != api.ControlIsDown }
 	var shared *revision.State
 	for {
-		answers := s.controls.ask(ctx, s.clients().byIndex[index], index, s.shardPatience())
+		answers := s.peers.check(ctx, index)
 		if answers && shared != s.Node.Revisions.State() {
-			shared, _ = s.syncWith(ctx, index) // or at the next turn
+			shared, _ = s.revisionSync.with(ctx, index) // or at the next turn
 		}
 		switch {
 		case ctx.Err() != nil:
@@ -92,7 +90,7 @@ func (s *Server) watchControl(ctx context.Context, index int) {
 		case shard == s.shard:
 			s.Node.SawControl(s.Now(), index, answers)
 		case shard == (s.shard+1)%s.Plan.Shards():
-			s.Node.SawControl(s.Now(), index, slices.ContainsFunc(s.controls.all()[shard*replicas:][:replicas], alive))
+			s.Node.SawControl(s.Now(), index, slices.ContainsFunc(s.peers.states.all()[shard*replicas:][:replicas], alive))
 		}
 		select {
 		case <-ctx.Done():
@@ -103,12 +101,12 @@ func (s *Server) watchControl(ctx context.Context, index int) {
 
 // controlStates returns the state of every control process, this one included.
 func (s *Server) controlStates() []api.Control {
-	states := s.controls.all()
+	states := s.peers.states.all()
 	states[s.Index] = api.Control{Control: s.Index, State: api.ControlUp}
 	if p := asProblem(s.unready()); p != nil {
 		states[s.Index].State, states[s.Index].Reason = api.ControlNotReady, p.Detail
 	}
-	for i, address := range s.clients().config.Servers {
+	for i, address := range s.peers.clients().config.Servers {
 		states[i].URL = address
 	}
 	return states

@@ -80,7 +80,7 @@ func (s *Server) latest() []api.Trend {
 		case <-ready:
 			trends, _ := pending.Trends(q.Stepping, func() error { return nil }) // only that could fail
 			return trends
-		case <-time.After(s.shardPatience() + confirmPatience):
+		case <-time.After(s.peers.patience + confirmPatience):
 		}
 	}
 	return q.Unanswered(s.Plan, query.ShardSplit{Shard: s.shard, Subregions: q.Subregions}, "")

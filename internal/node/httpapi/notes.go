@@ -37,7 +37,7 @@ func (s *Server) note(c *call) error {
 	if err != nil {
 		return err
 	}
-	if _, err := shardNote.on(s, c, shard, s.shardPatience()+confirmPatience, action); err != nil {
+	if _, err := shardNote.on(s, c, shard, s.peers.patience+confirmPatience, action); err != nil {
 		return err
 	}
 	return s.confirm(c, action)

@@ -3,8 +3,10 @@ package httpapi
 import (
 	"net/http"
 	"net/url"
+	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/excerpt"
@@ -68,7 +70,7 @@ func (s *Server) announce(c *call, q *asked, a *api.Answer) (status int) {
 	c.header().Set(api.WatermarkHeader, a.Watermark.String())
 	s.metrics.answers[a.Label].Inc()
 	s.markDegraded(c, a)
-	markRoundTrip(c, s.roundTrip())
+	markRoundTrip(c, max(s.Node.RoundTrip(), s.peers.roundTrip()))
 	if q.RequireComplete && a.Label != api.Complete {
 		return http.StatusConflict // even if stranded: clients tell by this alone that their requirement failed
 	}
@@ -208,4 +210,13 @@ func summarise(a *api.Answer) *api.Overview {
 		}
 	}
 	return o
+}
+
+// markRoundTrip tells the client how long to wait for an answer. Another shard
+// is told of this one's nodes alone, or a long round trip would pass to and fro for ever.
+func markRoundTrip(c *call, trip time.Duration) {
+	const worthTelling = 20 * time.Millisecond
+	if trip >= worthTelling {
+		c.header().Set(api.RoundTripHeader, strconv.FormatInt(trip.Milliseconds(), 10))
+	}
 }

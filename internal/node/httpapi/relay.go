@@ -21,16 +21,16 @@ func (f *feed) followOtherShards(ctx context.Context) <-chan api.Entries {
 		}
 		q := api.StreamQuery{Query: f.query.Query}
 		q.Subregions = share.Subregions
-		go s.relay(ctx, share.Shard, shardStreamPath+"?"+q.Values().Encode()+"&"+onBehalfOf(f.creator.client), relayed)
+		go s.peers.relay(ctx, share.Shard, shardStreamPath+"?"+q.Values().Encode()+"&"+onBehalfOf(f.creator.client), relayed)
 	}
 	return relayed
 }
 
 // relay passes on a shard's new readings and pending entries until ctx ends.
 // After any trouble it takes the current client, since keys and addresses change.
-func (s *Server) relay(ctx context.Context, shard int, path string, relayed chan<- api.Entries) {
+func (p *peers) relay(ctx context.Context, shard int, path string, relayed chan<- api.Entries) {
 	for ctx.Err() == nil {
-		for e, err := range s.clients().byShard[shard].client.EventsAt(ctx, path) {
+		for e, err := range p.clients().byShard[shard].client.EventsAt(ctx, path) {
 			if err != nil {
 				break
 			}

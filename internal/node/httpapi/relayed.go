@@ -3,12 +3,10 @@ package httpapi
 import (
 	"context"
 	"maps"
-	"net/http"
 	"slices"
 	"sync"
 
 	"example.com/levee/api"
-	"example.com/levee/client"
 	"example.com/levee/internal/proto/codec"
 )
 
@@ -54,7 +52,7 @@ type givenRecords[T any] struct {
 // the subregions of those that did not answer. What those gave before is included.
 func (r *relayedRecords[T]) collect(s *Server, c *call, op recordCall[T], subregions []int) (all []T, unreachable []int) {
 	all, asked := []T{}, r.ask()
-	for _, sh := range op.across(s, c, subregions, s.shardPatience(), func([]int) struct{} { return struct{}{} }) {
+	for _, sh := range op.across(s, c, subregions, s.peers.patience, func([]int) struct{} { return struct{}{} }) {
 		replicas := api.Span(sh.Shard*s.Plan.Replicas, (sh.Shard+1)*s.Plan.Replicas-1)
 		switch {
 		case sh.err != nil:
@@ -66,7 +64,7 @@ func (r *relayedRecords[T]) collect(s *Server, c *call, op recordCall[T], subreg
 			r.take(sh.out)
 			for _, other := range replicas {
 				// One that is cut off from storage is not ready, but still answers.
-				state := s.controls.all()[other].State
+				state := s.peers.states.all()[other].State
 				if other != sh.out.Control && (state == api.ControlUp || state == api.ControlNotReady) && r.exceeds(other, sh.out.Control) {
 					r.refresh(s, c, op, other)
 				}
@@ -131,8 +129,7 @@ func (r *relayedRecords[T]) refresh(s *Server, c *call, op recordCall[T], contro
 	ctx, cancel := context.WithTimeout(c.Context(), s.Plan.Deadline)
 	defer cancel()
 	list := recordList[T]{asked: r.ask()}
-	reply, err := s.clients().byIndex[control].Do(ctx, http.MethodPost, op.path(c.client), []byte("{}"))
-	if err == nil && client.Decode(reply.Body, &list) == nil {
+	if s.peers.askProcess(ctx, control, op.path(c.client), struct{}{}, &list) == nil {
 		r.take(list)
 	}
 }

@@ -38,11 +38,11 @@ func loneRecords(t *testing.T) (w *world, shows func() (alarm *api.Alarm, note b
 	}
 	// One slow reply would send control 0 to the other replica for as long as the cut lasts, so at first it has no choice.
 	relay := w.servers[0]
-	both := relay.clients()
+	both := relay.peers.clients()
 	only := *both
-	only.byShard = []*peerShard{nil, {client: both.byIndex[2], patience: relay.shardPatience()}}
-	relay.peerClients.current.Store(&only)
-	defer relay.peerClients.current.Store(both)
+	only.byShard = []*peerShard{nil, {client: both.byIndex[2], patience: relay.peers.patience}}
+	relay.peers.current.Store(&only)
+	defer relay.peers.current.Store(both)
 	w.eventually("control 0 shows what control 2 alone has", func() bool {
 		alarm, note := shows()
 		return alarm != nil && note
@@ -84,11 +84,11 @@ func TestARelayedRecordGoesOnceItsOnlyHolderIsBackWithoutIt(t *testing.T) {
 	back := httptest.NewServer(must(New(o)))
 	defer back.Close()
 	relay := w.servers[0]
-	relay.clients().byIndex[2] = must(client.New(client.Config{Servers: []string{back.URL}, Token: operatorToken}))
+	relay.peers.clients().byIndex[2] = must(client.New(client.Config{Servers: []string{back.URL}, Token: operatorToken}))
 	if alarm, note := shows(); alarm == nil || !note {
 		t.Fatalf("before it is known to be back: alarm %+v, note %v", alarm, note)
 	}
-	relay.controls.ask(t.Context(), relay.clients().byIndex[2], 2, relay.shardPatience())
+	relay.peers.states.ask(t.Context(), relay.peers.clients().byIndex[2], 2, relay.peers.patience)
 	if alarm, note := shows(); alarm != nil || note {
 		t.Errorf("still shown: alarm %+v, note %v", alarm, note)
 	}
@@ -99,9 +99,9 @@ func TestARelayKeepsUpWithAReplicaThatIsCutOff(t *testing.T) {
 	t.Parallel()
 	w, _ := loneRecords(t)
 	relay := w.servers[0]
-	other := *relay.clients()
-	other.byShard = []*peerShard{nil, {client: other.byIndex[3], patience: relay.shardPatience()}}
-	relay.peerClients.current.Store(&other)
+	other := *relay.peers.clients()
+	other.byShard = []*peerShard{nil, {client: other.byIndex[3], patience: relay.peers.patience}}
+	relay.peers.current.Store(&other)
 	w.later(func() {
 		retire := api.Note{Comment: "later"}.Action(w.now().Stamp(), api.VerbRetire, "sensor 262")
 		if err := w.controls[2].ActOnSensor(w.now(), deadSensor+1, retire, nil, func() {}); err != nil {
@@ -110,7 +110,7 @@ func TestARelayKeepsUpWithAReplicaThatIsCutOff(t *testing.T) {
 	})
 	c := w.client(0)
 	w.eventually("control 0 shows control 2's later action", func() bool {
-		relay.controls.ask(t.Context(), other.byIndex[2], 2, relay.shardPatience())
+		relay.peers.states.ask(t.Context(), other.byIndex[2], 2, relay.peers.patience)
 		return slices.ContainsFunc(must(c.Actions(t.Context())).Actions, func(a api.Action) bool { return a.Comment == "later" })
 	})
 }

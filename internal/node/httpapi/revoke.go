@@ -15,7 +15,7 @@ var shardRevoke = shardCall[sensorAction, api.Revised]{"revoke", func(s *Server,
 	if err := s.owns(home); err != nil {
 		return revised, err
 	}
-	s.syncWithAll(c)
+	s.revisionSync.withAll(c.Context())
 	type outcome struct {
 		action api.Action
 		err    error
@@ -42,7 +42,7 @@ func (s *Server) revokeSensor(c *call) error {
 		return err
 	}
 	home, _ := s.Plan.Home(in.Sensor)
-	revised, err := shardRevoke.on(s, c, s.Plan.ShardOf(home), 3*s.shardPatience()+confirmPatience, in)
+	revised, err := shardRevoke.on(s, c, s.Plan.ShardOf(home), 3*s.peers.patience+confirmPatience, in)
 	if err != nil {
 		return err
 	}

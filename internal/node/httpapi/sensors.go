@@ -69,7 +69,7 @@ func (s *Server) sensors(c *call) error {
 		return problem(http.StatusBadRequest, "that is %d sensors, and the limit is %d: ask for fewer subregions", total, maxListed)
 	}
 	list := api.Sensors{Sensors: []api.Sensor{}}
-	for _, sh := range shardSensors.across(s, c, homes, s.shardPatience(), func(homes []int) sensorFilter { return sensorFilter{homes, state} }) {
+	for _, sh := range shardSensors.across(s, c, homes, s.peers.patience, func(homes []int) sensorFilter { return sensorFilter{homes, state} }) {
 		if sh.err != nil {
 			list.Unreachable = append(list.Unreachable, sh.Subregions...)
 		}
@@ -121,7 +121,7 @@ func (s *Server) evidence(c *call) error {
 			return problem(http.StatusBadRequest, "subregion=%s: use one that sensor %d can reach", params.Get("subregion"), id)
 		}
 	}
-	versions, err := shardEvidence.on(s, c, s.Plan.ShardOf(subregion), s.shardPatience(), slot)
+	versions, err := shardEvidence.on(s, c, s.Plan.ShardOf(subregion), s.peers.patience, slot)
 	if err != nil {
 		return err
 	}

@@ -98,7 +98,7 @@ func (s *Server) seriesOf(c *call, asked api.SeriesQuery) (*api.Series, error) {
 		return nil, err
 	}
 	var trends []api.Trend
-	for _, sh := range shardTrends.across(s, c, q.Subregions, s.shardPatience()+slowestSplit*cost, func(subregions []int) query.Series {
+	for _, sh := range shardTrends.across(s, c, q.Subregions, s.peers.patience+slowestSplit*cost, func(subregions []int) query.Series {
 		part := q
 		part.Subregions = subregions
 		return part

@@ -71,20 +71,20 @@ type Options struct {
 // Server is an http.Handler.
 type Server struct {
 	Options
-	shard       int
-	peerClients peerClients
-	peerTokens  peerTokens
-	gate        *admit.Gate
-	refusals    refusalPace
-	sockets     *transport.SocketTable
-	feeds       *feeds
-	metrics     *metrics
-	health      health
-	mux         *http.ServeMux
-	controls    *controlStates
-	certificate atomic.Pointer[tls.Certificate]
-	webhook     *webhook.Sender // nil if there is none
-	stalls      *stallDetector  // nil until Serve
+	shard        int
+	peers        *peers
+	revisionSync revisionSync
+	peerTokens   peerTokens
+	gate         *admit.Gate
+	refusals     refusalPace
+	sockets      *transport.SocketTable
+	feeds        *feeds
+	metrics      *metrics
+	health       health
+	mux          *http.ServeMux
+	certificate  atomic.Pointer[tls.Certificate]
+	webhook      *webhook.Sender // nil if there is none
+	stalls       *stallDetector  // nil until Serve
 	// life tells this start of the process from its others.
 	life           uint64
 	relayedAlarms  relayedRecords[alarm.PlacedEvent]
@@ -106,21 +106,23 @@ func New(o Options) (*Server, error) {
 	o.setDefaults()
 	s := &Server{Options: o, shard: o.Index / o.Plan.Replicas, gate: admit.New(o.Limits), refusals: newRefusalPace(&o), peerTokens: peerTokens{identity: o.Identity}}
 	s.life = rand.Uint64()
+	s.peers = newPeers(&s.Options)
+	s.revisionSync = revisionSync{s.peers, o.Node.Revisions, o.Wake}
 	o.Node.Revisions.Watch(func(state *revision.State) {
-		if err := s.redial(state); err != nil {
+		if err := s.peers.redial(state); err != nil {
 			s.Log.Error("cannot call the other control processes as the revisions say", "error", err)
 		}
 	})
-	err := s.redial(o.Node.Revisions.State())
+	err := s.peers.redial(o.Node.Revisions.State())
 	if err != nil {
 		return nil, err
 	}
 	s.sockets = transport.NewSocketTable(transport.SocketShare(o.Plan.Followed(o.Index).Len()))
 	s.feeds = newFeeds(s, s.sockets.MostStreams())
 	s.metrics = newMetrics(s)
+	s.peers.failures = s.metrics.shardFailures
 	s.mux = s.newMux()
 	s.recallAlarms()
-	s.controls = newControlStates(o.Plan.Controls())
 	s.webhook, err = s.newWebhook()
 	return s, err
 }
@@ -192,4 +194,12 @@ func (s *Server) Serve(ctx context.Context, l net.Listener, certificate *tls.Cer
 		return err
 	}
 	return nil
+}
+
+// ControlURLs returns where the control processes are now.
+func (o *Options) ControlURLs() []string {
+	if o.Relocate != nil {
+		return o.Relocate()
+	}
+	return o.Controls
 }

@@ -3,13 +3,11 @@ package httpapi
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"fmt"
 	"net/http"
 	"sync"
 	"time"
 
-	"example.com/levee/client"
 	"example.com/levee/internal/node/httpapi/admit"
 	"example.com/levee/internal/node/query"
 )
@@ -41,31 +39,10 @@ func (op shardCall[In, Out]) path(who admit.Client) string {
 	return shardPrefix + op.name + "?" + onBehalfOf(who)
 }
 
-// shardPatience is how long a shard's replicas together may take over a small
-// request: enough for one to hang and the next to wait out a storage node.
-func (s *Server) shardPatience() time.Duration {
-	return time.Duration(s.Plan.Replicas+1) * s.Plan.Deadline
-}
-
 // remote asks another shard's replicas.
-func (op shardCall[In, Out]) remote(ctx context.Context, s *Server, who admit.Client, shard int, patience time.Duration, in In) (out Out, err error) {
-	other := s.clients().byShard[shard]
-	if patience >= s.shardPatience() { // the call may wait for that shard's storage nodes
-		patience += 3 * other.client.RoundTrip()
-	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	body, err := json.Marshal(in)
-	if err != nil {
-		return out, err
-	}
-	reply, err := other.post(ctx, op.path(who), body)
-	if err != nil {
-		s.metrics.shardFailures.Inc()
-		s.Log.Debug("shard did not answer", "shard", shard, "call", op.name, "error", err)
-		return out, err
-	}
-	return out, client.Decode(reply.Body, &out)
+func (op shardCall[In, Out]) remote(ctx context.Context, p *peers, who admit.Client, shard int, patience time.Duration, in In) (out Out, err error) {
+	err = p.askShard(ctx, shard, op.path(who), patience, in, &out)
+	return out, err
 }
 
 // on asks one shard, this or another.
@@ -73,7 +50,7 @@ func (op shardCall[In, Out]) on(s *Server, c *call, shard int, patience time.Dur
 	if shard == s.shard {
 		return op.run(s, c, in)
 	}
-	out, err := op.remote(c.Context(), s, c.client, shard, patience, in)
+	out, err := op.remote(c.Context(), s.peers, c.client, shard, patience, in)
 	if p := asProblem(err); err != nil && (p == nil || p.Temporary()) {
 		err = problem(http.StatusServiceUnavailable, "no control process of shard %d could do this: %v", shard, err)
 	}
@@ -97,7 +74,9 @@ func (op shardCall[In, Out]) across(s *Server, c *call, subregions []int, patien
 	var others sync.WaitGroup
 	for i := range shares {
 		if sh := &shares[i]; sh.Shard != s.shard {
-			others.Go(func() { sh.out, sh.err = op.remote(c.Context(), s, c.client, sh.Shard, patience, in(sh.Subregions)) })
+			others.Go(func() {
+				sh.out, sh.err = op.remote(c.Context(), s.peers, c.client, sh.Shard, patience, in(sh.Subregions))
+			})
 		}
 	}
 	for i := range shares {
@@ -113,7 +92,7 @@ func (op shardCall[In, Out]) across(s *Server, c *call, subregions []int, patien
 // the subregions of those that gave none.
 func collect[T any](s *Server, c *call, op shardCall[[]int, []T], subregions []int) (all []T, unreachable []int) {
 	all = []T{}
-	for _, sh := range op.across(s, c, subregions, s.shardPatience(), func(subregions []int) []int { return subregions }) {
+	for _, sh := range op.across(s, c, subregions, s.peers.patience, func(subregions []int) []int { return subregions }) {
 		if sh.err != nil {
 			unreachable = append(unreachable, sh.Subregions...)
 		} else {

@@ -106,7 +106,7 @@ func (st *incidentNotices) refresh(ctx context.Context) (news bool) {
 		if shard != s.shard {
 			// A shard out of reach must not hold up this one's alarms.
 			others.Go(func() {
-				heard[shard], _ = shardHistory.remote(ctx, s, admit.Client{Name: "webhook", Duty: true}, shard, s.shardPatience(), st.shards[shard].Events)
+				heard[shard], _ = shardHistory.remote(ctx, s.peers, admit.Client{Name: "webhook", Duty: true}, shard, s.peers.patience, st.shards[shard].Events)
 			})
 		}
 	}

@@ -1,0 +1,93 @@
+package httpapi
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+
+	"example.com/levee/internal/proto/revision"
+)
+
+// revisionSync exchanges revisions with the other control processes. They also spread by way of
+// the storage nodes' links, but this has a revoked token refused everywhere by the time that the
+// operator is answered, whatever storage is down.
+//
+// Each side only ever adds signed revisions to its book, so an exchange may be repeated,
+// interrupted or overtaken without harm.
+type revisionSync struct {
+	peers *peers
+	book  *revision.Book
+	// wake is called after the book may have changed.
+	wake func()
+}
+
+func (r revisionSync) add(signed []revision.Signed) error {
+	defer r.wake()
+	return r.book.Add(signed...)
+}
+
+// errUnsaved means that a control process has the revisions, but not on its disk.
+var errUnsaved = errors.New("it cannot save the revisions")
+
+// with exchanges revisions with another control process, until each has all that the
+// other had at first. It returns what this one had.
+func (r revisionSync) with(ctx context.Context, index int) (*revision.State, error) {
+	ctx, cancel := context.WithTimeout(ctx, r.peers.patience)
+	defer cancel()
+	var note revision.Note
+	mine := note.Stamp(r.book) // mostly the digests show that there is nothing to list
+	theirs, err := r.sendNote(ctx, index, &note)
+	for wanted := theirs.Have; err == nil && theirs.Digest != note.Digest; {
+		note = revision.Note{List: true}
+		note.Revisions, _ = mine.Beyond(theirs.Have, maxRevisions/4)
+		state := note.Stamp(r.book)
+		if note.Revisions == nil && !state.Lacks(wanted) {
+			break
+		}
+		note.Have = state.IDs()
+		theirs, err = r.sendNote(ctx, index, &note)
+	}
+	if err == nil && theirs.Unsaved {
+		err = errUnsaved
+	}
+	if err != nil {
+		return nil, err
+	}
+	return mine, nil
+}
+
+// sendNote returns another control process's reply, whose revisions it has taken.
+func (r revisionSync) sendNote(ctx context.Context, index int, note *revision.Note) (theirs revision.Note, err error) {
+	if err := r.peers.askProcess(ctx, index, exchangePath, note, &theirs); err != nil {
+		return theirs, err
+	}
+	return theirs, r.add(theirs.Revisions)
+}
+
+// withEach calls with for the other control processes that are wanted, and returns how each call ended.
+func (r revisionSync) withEach(ctx context.Context, wanted func(index int) bool) map[int]error {
+	ended := map[int]error{}
+	var mu sync.Mutex
+	var asking sync.WaitGroup
+	for _, index := range r.peers.others() {
+		if wanted(index) {
+			asking.Go(func() {
+				_, err := r.with(ctx, index)
+				mu.Lock()
+				defer mu.Unlock()
+				ended[index] = err
+			})
+		}
+	}
+	asking.Wait()
+	return ended
+}
+
+// withAll returns the other control processes that do not have the revisions on disk.
+func (r revisionSync) withAll(ctx context.Context) (unreached []int) {
+	ended := r.withEach(ctx, func(int) bool { return true })
+	maps.DeleteFunc(ended, func(_ int, err error) bool { return err == nil })
+	return slices.Sorted(maps.Keys(ended))
+}
