@@ -20,6 +20,7 @@ func studyCommand() *cobra.Command {
 		studySightCommand(),
 		studyRadioCommand(),
 		studySleepCommand(),
+		studyDangerCommand(),
 	)
 	return cmd
 }

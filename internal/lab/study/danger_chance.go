@@ -1,9 +1,8 @@
-package main
+package study
 
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
 	"time"
 
@@ -13,24 +12,24 @@ import (
 	"example.com/levee/internal/world/scenario"
 )
 
-// byChance leaves out the radio, so that weeks take minutes. Every reading
-// counts at once, and the rules are tried at each one that is over the limit.
-func byChance(ctx context.Context, o options) error {
+// ByChance counts the alarms in a day of the storm scenario for each seed, by the rule that opened them.
+// It leaves out the radio, so that weeks take minutes. Every reading counts at once, and the
+// rules are tried at each one that is over the limit.
+func (o Danger) ByChance(ctx context.Context) (map[string]int, error) {
 	alarms := map[string]int{}
-	for day := range uint64(o.days) {
-		sc, err := scenario.Load("storm", scenario.Overrides{Subregions: o.subregions, Seed: new(o.seed + day)})
+	for day := range uint64(o.Seeds) {
+		sc, err := scenario.Load("storm", scenario.Overrides{Subregions: o.Subregions, Seed: new(o.Seed + day)})
 		if err != nil {
-			return err
+			return nil, err
 		}
-		if err := cmp.Or(oneDay(sc, alarms), ctx.Err()); err != nil {
-			return err
+		if err := cmp.Or(countDay(sc, alarms), ctx.Err()); err != nil {
+			return nil, err
 		}
 	}
-	fmt.Printf("%d days of %d subregions; alarms, by the rule that opened them: %v\n", o.days, o.subregions, alarms)
-	return nil
+	return alarms, nil
 }
 
-func oneDay(sc *scenario.Scenario, alarms map[string]int) error {
+func countDay(sc *scenario.Scenario, alarms map[string]int) error {
 	plan, err := sc.Plan(0)
 	if err != nil {
 		return err
@@ -62,8 +61,8 @@ func oneDay(sc *scenario.Scenario, alarms map[string]int) error {
 			if plan.Scales[roster.Pressure].Normal.Contains(v) || now < alarmedUntil[s] {
 				continue
 			}
-			recent[s] = after(recent[s], now.Add(-danger.TrendWindow))
-			if i := slices.IndexFunc(book.In(s), func(r *danger.Rule) bool { return r.Met(after(recent[s], now.Add(-r.Window()))) }); i >= 0 {
+			recent[s] = takenAfter(recent[s], now.Add(-danger.TrendWindow))
+			if i := slices.IndexFunc(book.In(s), func(r *danger.Rule) bool { return r.Met(takenAfter(recent[s], now.Add(-r.Window()))) }); i >= 0 {
 				alarms[book.In(s)[i].Name]++
 				alarmedUntil[s] = now.Add(danger.TrendWindow)
 			}
@@ -72,7 +71,7 @@ func oneDay(sc *scenario.Scenario, alarms map[string]int) error {
 	return nil
 }
 
-func after(readings []danger.Reading, t roster.Time) []danger.Reading {
+func takenAfter(readings []danger.Reading, t roster.Time) []danger.Reading {
 	i, _ := slices.BinarySearchFunc(readings, t+1, func(r danger.Reading, t roster.Time) int { return cmp.Compare(r.Taken, t) })
 	return readings[i:]
 }
