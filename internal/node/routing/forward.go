@@ -139,7 +139,8 @@ func (r *Router) accept(now roster.Time, j *job) {
 		report: j.report, at: now, slot: j.header.Slot, destination: int32(j.destination), from: j.from,
 		hasReading: j.header.HasReading, urgent: j.urgent,
 	}
-	if r.paths.add(passage) && r.forward(now, j) {
+	looped := r.looped(j)
+	if (r.paths.add(passage) || looped) && r.forward(now, j) {
 		r.jobs = append(r.jobs, *j)
 	}
 }
@@ -167,6 +168,11 @@ func (r *Router) resume(now roster.Time) {
 
 // forward hands the job to the radio or has it wait. It returns false to give up.
 func (r *Router) forward(now roster.Time, j *job) bool {
+	return r.tryHop(now, j) || j.slowDown() && r.tryHop(now, j)
+}
+
+// tryHop is forward for as long as the job has tries and waits left.
+func (r *Router) tryHop(now roster.Time, j *job) bool {
 	if j.tries == maxTries || j.tries >= jammedTries && r.Jammed(now) {
 		return false
 	}

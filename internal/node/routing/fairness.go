@@ -1,0 +1,31 @@
+package routing
+
+// The control center takes it for an attack if alarming readings are lost at the first try more often
+// than ordinary ones. So a sensor must never give up an urgent first sending that it would have carried
+// had it been ordinary. Haste works against that: it has fewer retries on each link, and its lanes and
+// short hops lead into loops. Where haste fails, the sending therefore starts again as an ordinary one.
+
+// slowDown turns an urgent first sending into an ordinary one with all its tries ahead. It reports false for any other job.
+func (j *job) slowDown() bool {
+	if !j.urgent || j.header.Attempt > 0 {
+		return false
+	}
+	j.urgent, j.parcel.Lane, j.tries, j.waits = false, 0, 0, 0
+	return true
+}
+
+// looped reports whether the job is an urgent first sending that its lane has brought back, by
+// another neighbour than before. If so, it slows the job down and rules out the hop that it took then.
+func (r *Router) looped(j *job) bool {
+	if j.parcel.Lane == 0 || r.paths.find(j.report, j.from) != nil {
+		return false
+	}
+	for i := range r.paths.list {
+		p := &r.paths.list[i]
+		if _, toRelay := p.to.Sensor(); p.report == j.report && toRelay && j.slowDown() {
+			j.tried[0], j.tries = p.to, 1
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,80 @@
+package routing
+
+import (
+	"testing"
+	"time"
+
+	"example.com/levee/internal/proto/keys"
+	"example.com/levee/internal/proto/report"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/transceiver"
+)
+
+const calmValue, highValue roster.Value = 400, 900
+
+// amongMany returns a relay with twelve more neighbours nearer to storage.
+func amongMany(t *testing.T) *relay {
+	r := newRelay(t)
+	for id := range transceiver.Addr(12) {
+		r.Learn(r.now, 2+id, &Beacon{Fix: transceiver.Fix{X: r.x + 20 + float64(id), Y: 30}})
+	}
+	return r
+}
+
+// take has a neighbour bring the first sending of a reading.
+func (r *relay) take(from transceiver.Addr, value roster.Value, lane uint8) {
+	id := r.plan.Members(40)[0] | 1
+	reading := report.Report{Header: report.Header{Slot: roster.Slot{Sensor: id, Period: r.plan.LastDue(id, r.now)}, Subregion: 40, HasReading: true, Value: value}}
+	r.now = max(r.now, r.plan.TimeOf(reading.Slot))
+	encoded := reading.Encode(r.plan, keys.Authority{}.Sensor(r.plan, id).MAC())
+	r.Hear(r.now, transceiver.Frame{From: from, To: 0, Payload: Parcel{Lane: lane, Encoded: encoded}.Frames(0)[0]})
+}
+
+// finishHops gives every report that the relay sends the same outcome, and returns the frames.
+func (r *relay) finishHops(acknowledged bool, airtime time.Duration) (hops []transceiver.Frame) {
+	for ; len(r.sent) > 0; r.sent = r.sent[1:] {
+		if f := r.sent[0]; KindOf(f.Payload) == KindReport {
+			f.Airtime, hops = airtime, append(hops, f)
+			r.Sent(r.now, f, acknowledged)
+		}
+	}
+	return hops
+}
+
+func TestAnAlarmingFirstSendingGetsEveryTryThatAnOrdinaryOneGets(t *testing.T) {
+	for air, airtime := range map[string]time.Duration{"fading": time.Millisecond, "jammed": 0} {
+		patientTries := func(value roster.Value) (tries int) {
+			r := amongMany(t)
+			r.take(100, value, 0)
+			for _, f := range r.finishHops(false, airtime) {
+				if !f.Brief {
+					tries++
+				}
+			}
+			return tries
+		}
+		if ordinary, alarming := patientTries(calmValue), patientTries(highValue); ordinary == 0 || alarming < ordinary {
+			t.Errorf("in %s air an ordinary reading gets %d hops with full retries, and an alarming one %d", air, ordinary, alarming)
+		}
+	}
+}
+
+func TestAnAlarmingFirstSendingLeavesALoopOnce(t *testing.T) {
+	r := amongMany(t)
+	hopsFrom := func(from transceiver.Addr, lane uint8) []transceiver.Frame {
+		r.take(from, highValue, lane)
+		return r.finishHops(true, time.Millisecond)
+	}
+	into := hopsFrom(100, 1)
+	if repeat := hopsFrom(100, 1); len(into) != 1 || len(repeat) != 0 {
+		t.Fatalf("%d hops, and %d more when the same neighbour repeats itself", len(into), len(repeat))
+	}
+	out := hopsFrom(101, 1)
+	if len(out) != 1 || out[0].To == into[0].To {
+		t.Fatalf("it went to %d, came back, and went on as %+v", into[0].To, out)
+	}
+	parcel, _ := new(Assembler).Add(r.now, out[0])
+	if again := hopsFrom(102, parcel.Lane); len(again) != 0 {
+		t.Errorf("it went round a second loop: %+v", again)
+	}
+}
