@@ -38,10 +38,12 @@ type Config struct {
 	Replicas  int `json:"replicas,omitempty"`
 	// Spread sends requests to a shard's replicas in turn, not all to one.
 	Spread bool `json:"-"`
-	// Patience is how long a server may send nothing before the next is asked
-	// as well. The default is just over the servers' 400 ms wait for a storage node.
-	// Across a backhaul, one and a half times RoundTrip is added. A query waits only two
-	// fifths of it, beyond the quickest answer so far, for a server that answers no other.
+	// Patience is how long a server may send nothing before the next is asked as well. The default is just
+	// over the servers' 400 ms wait for a storage node. Across a backhaul, one and a half times RoundTrip
+	// is added.
+	//
+	// A query moves on sooner if its server has answered no other query meanwhile: after the quickest
+	// answer so far, plus two fifths of Patience.
 	Patience time.Duration `json:"-"`
 
 	source source

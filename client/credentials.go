@@ -46,10 +46,11 @@ type credentials struct {
 	rereadAt atomic.Int64
 }
 
-// access has connections of its own, so a new token never goes to a process that was checked by the old rules.
+// access is one reading of the credentials, with its own connections. A new token is thus never sent
+// over a connection whose certificate was checked by the old rules.
 type access struct {
 	token string
-	// seats is by the address that each server first had.
+	// seats is keyed by the address that each server had when the client was made.
 	seats map[string]seat
 	// streams has small buffers, since a program may hold thousands.
 	calls, streams *http.Client
@@ -140,8 +141,9 @@ func (c *credentials) renew(failed *access) bool {
 	return c.current.Load() != failed
 }
 
-// reread keeps what it has while the file is away. It keeps its token until that is
-// refused, since the file has the new one a moment before the servers do.
+// reread reads cluster.json again, and changes nothing while the file is missing. It takes a new token
+// only once the old one has been refused, since the file has the new one a moment before the servers
+// do.
 func (c *credentials) reread(refused bool) {
 	defer func() { c.rereadAt.Store(int64(time.Since(c.began) + rereadEvery)) }()
 	config, err := ReadConfig(c.source.dir)

@@ -28,8 +28,8 @@ const (
 
 type server struct {
 	base string
-	// recheckAt is zero unless the server has failed. Others then go first, and
-	// from this time, in Unix nanoseconds, it may be asked whether it is well.
+	// recheckAt is zero unless the server has failed, in which case the others are asked first. It is then
+	// the time, in Unix nanoseconds, from which the server's health may be checked again.
 	recheckAt atomic.Int64
 	// answers counts its answers to queries.
 	answers atomic.Uint64

@@ -80,7 +80,7 @@ func (s *Server) confirm(c *call, a api.Action) error {
 	return c.writeJSON(http.StatusOK, &a)
 }
 
-// unconfirmed says what an action lacks that was not confirmed in time.
+// unconfirmed returns the error for an action that did not reach two disks in time.
 func unconfirmed(what string) error {
 	lacks := "no storage node there has confirmed the action, so it is on one disk only"
 	if what == api.VerbEnroll {

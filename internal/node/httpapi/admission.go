@@ -92,7 +92,8 @@ func newRefusalPace(o *Options) refusalPace {
 	return refusalPace{rate.NewLimiter(refusalsPerCore, o.Limits.Seats/4), o.Overload}
 }
 
-// after sends the refusal now. If there have been too many, the connection is then left unread until there is time for another.
+// after flushes a refusal to the client. If refusals are over their rate, it then waits, which keeps
+// the next request on this connection from being read.
 func (p refusalPace) after(c *call) {
 	p.limiter.SetLimit(rate.Limit(float64(refusalsPerCore*runtime.GOMAXPROCS(0)) / min(p.overload(), mostSlowing)))
 	if http.NewResponseController(c.ResponseWriter).Flush() == nil {

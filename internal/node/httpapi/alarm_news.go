@@ -12,7 +12,8 @@ import (
 // A shard's alarms must outlast it, even if nobody asked this process for them
 // while it lived. So each process keeps up with every other shard's events, on its disk too.
 
-// alarmCursor is how many events of each of its subregions one start of a process has given.
+// alarmCursor marks how far a caller has read another process's alarm events: a count for each
+// subregion. The counts are valid only for the start of that process that Life names.
 type alarmCursor struct {
 	Life   uint64
 	Counts []int

@@ -49,7 +49,8 @@ func (s *Server) alarmsIn(c *call, subregions []int, window api.Window) *api.Ala
 	return list
 }
 
-// mayLack adds to the subregions of shards that did not answer those whose records this process cannot vouch for.
+// mayLack returns the subregions whose records may be missing from a reply: those of shards that did
+// not answer, and those of its own that this process cannot vouch for.
 func (s *Server) mayLack(asked, unreachable []int) []int {
 	return slices.Sorted(slices.Values(slices.Concat(unreachable, s.Node.RecordsInDoubt(asked))))
 }

@@ -63,7 +63,7 @@ func (c *call) unauthorized() error {
 	return problem(http.StatusUnauthorized, "the token is missing or wrong, or has been revoked: send 'Authorization: Bearer TOKEN' with the token in cluster.json")
 }
 
-// checkAgain refuses a call whose token has been ended since its head arrived.
+// checkAgain refuses a call whose token has been revoked or rotated since its headers arrived.
 func (s *Server) checkAgain(c *call) error {
 	if s.bearerOf(s.Node.Revisions.State(), tokenOf(c.Request)).role < c.role {
 		return c.unauthorized()

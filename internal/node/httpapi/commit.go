@@ -28,7 +28,8 @@ func (s *Server) authorize(c *call) error {
 	return problem(http.StatusServiceUnavailable, "control %d reaches no other process, so it cannot tell whether the token has been revoked: nothing was done, so ask another", s.Index)
 }
 
-// await reports whether something comes about in time, and while the caller waits.
+// await polls done until it is true. It reports false if patience runs out or the caller hangs up
+// first.
 func (c *call) await(patience time.Duration, done func() bool) bool {
 	for giveUp := time.Now().Add(patience); !done(); time.Sleep(5 * time.Millisecond) {
 		if time.Now().After(giveUp) || c.Context().Err() != nil {
@@ -38,8 +39,9 @@ func (c *call) await(patience time.Duration, done func() bool) bool {
 	return true
 }
 
-// commit makes a change in the control center's name, unless the caller's token has been ended. It dates
-// the action anew, since other processes hold that time against a revocation that this one has missed.
+// commit makes a change in the control center's name, unless the caller's token has been revoked. It
+// stamps the action with the present time. If this process has missed a revocation, the others compare
+// the two times to decide whether the change counts.
 func (s *Server) commit(c *call, a *api.Action, change revision.Change) error {
 	a.At, change.By = s.Now().Stamp(), c.by
 	err := s.Node.Revise(a, change)
@@ -68,7 +70,8 @@ func (s *Server) publish(c *call) (api.Reach, error) {
 	return reach, nil
 }
 
-// confirmRevision publishes what the caller has committed. The second holder may know that its token had been ended.
+// confirmRevision publishes what the caller has committed. It then checks the token again, since the
+// process that took the second copy may have told of its revocation.
 func (s *Server) confirmRevision(c *call, a api.Action) (api.Reach, error) {
 	reach, err := s.publish(c)
 	if !s.Node.Revisions.State().Honours(c.by, a.At) {

@@ -10,13 +10,14 @@ import (
 // write crosses the network stack and wakes the client, which costs as much as gathering an
 // answer. So while a piece is being sent, its writes are kept back until the last.
 
-// corkedListener gives its TCP connections a cork.
+// corkedListener accepts TCP connections that can be corked: told to buffer their writes for a while.
 type corkedListener struct {
 	net.Listener
 	room int
 }
 
-// What a cork keeps at the most. A write that does not fit goes at once, behind what is kept, and is not copied.
+// These are the most bytes that a corked connection buffers. A write that does not fit flushes the
+// buffer and is then sent without being copied.
 const plainRoom, tlsRoom = 8 << 10, 64 << 10
 
 func (l corkedListener) Accept() (net.Conn, error) {

@@ -19,8 +19,8 @@ const (
 	maxEntries = 1_000_000
 )
 
-// About what a query takes of a core. These only put queries in order, and what
-// one really takes is charged to its client as it goes.
+// These estimate the CPU time of a query. They are used only to order the waiting queries. A client is
+// charged for the time that its query really takes.
 const (
 	queryCost = 30 * time.Microsecond
 	// The rest are for each subregion.

@@ -13,7 +13,7 @@ func (s *Server) notReady() error {
 	return problem(http.StatusServiceUnavailable, "control %d is catching up after a start: ask another, or try again shortly", s.Index)
 }
 
-// unready says why another control process had better be asked, or is nil.
+// unready returns why a client should ask another control process, or nil if this one can serve.
 func (s *Server) unready() error {
 	switch {
 	case !s.Node.Ready():
@@ -34,7 +34,7 @@ func (s *Server) readiness(c *call) error {
 	return c.text("text/plain", "ready\n")
 }
 
-// health remembers for a moment whether most of the shard's nodes are not up.
+// health caches for 20 ms whether fewer than half of the shard's storage nodes are up.
 type health struct {
 	mu       sync.Mutex
 	checked  roster.Time

@@ -65,7 +65,8 @@ func (w *writeWatch) interrupt() {
 	_ = w.setDeadline(time.Now())
 }
 
-// whileRead calls write, without holding a core, and has it fail once the client stops reading or latest comes.
+// whileRead gives up the call's core and calls write. The write fails once the client has stopped
+// reading, or at the time latest if that is not zero.
 func (c *call) whileRead(setDeadline func(time.Time) error, latest time.Time, write func() error) error {
 	if conn := c.connection(); conn != nil && c.multiplexed() {
 		transport.LimitUnsent(conn.TCPConn, mostUnsent) // HTTP/2 times each write to its connection as well

@@ -14,14 +14,15 @@ import (
 
 var errSilent = errors.New("its replicas have stopped answering")
 
-// peerShard is the way to another shard's replicas. While they all hang,
-// requests do not wait for them.
+// peerShard calls another shard's replicas. Once a request and then a health check have both timed out,
+// further requests fail at once, until a check gets an answer or nobody is asking any more.
 type peerShard struct {
 	client   *client.Client
 	patience time.Duration
 
 	mu sync.Mutex
-	// silent is set only while a check is under way, so it ends when they wake.
+	// checking is set while check runs. silent makes requests fail at once. It is set only while checking
+	// is, so something is always there to clear it.
 	checking, silent bool
 	// wanted says that a request came during the current check.
 	wanted bool

@@ -17,8 +17,9 @@ import (
 var excerptLists = sync.Pool{New: func() any { return new(excerpt.List) }}
 
 const (
-	// An answer with shared rows is written at once, so that it keeps no excerpt in memory while its
-	// client reads. If its text would be over mostWhole bytes it gets its own rows, which take less.
+	// mostWhole bounds the text of an answer whose rows are shared with the ledger's excerpts. Such an
+	// answer is encoded in one piece, so that a slow client keeps no excerpt in memory. A longer one gets a
+	// copy of its rows, which is smaller than their text.
 	mostWhole = 2 << 20
 	// An answer of mostShared rows is over that in any format.
 	mostShared = 60_000
@@ -212,8 +213,9 @@ func summarise(a *api.Answer) *api.Overview {
 	return o
 }
 
-// markRoundTrip tells the client how long to wait for an answer. Another shard
-// is told of this one's nodes alone, or a long round trip would pass to and fro for ever.
+// markRoundTrip tells the caller the round trip to storage, so that it knows how long to wait. Another
+// shard is told only of this shard's own nodes. Otherwise two shards would repeat a long round trip to
+// each other for ever.
 func markRoundTrip(c *call, trip time.Duration) {
 	const worthTelling = 20 * time.Millisecond
 	if trip >= worthTelling {

@@ -18,7 +18,7 @@ import (
 // recordList is all the records of one sort that a control process has.
 type recordList[T any] struct {
 	Control int
-	// Life differs between the process's starts. Within one, its list only grows.
+	// Life identifies one start of the process. Within one start, its list only grows.
 	Life    uint64
 	Records []T
 	// asked is how many replies the relay had taken when it sent the request.
@@ -75,16 +75,18 @@ func (r *relayedRecords[T]) collect(s *Server, c *call, op recordCall[T], subreg
 	return all, unreachable
 }
 
-// ask returns the asked of the reply to a request that is about to be sent.
+// ask must be called before a request is sent. Its result goes in the reply's asked field.
 func (r *relayedRecords[T]) ask() uint64 {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.replies
 }
 
-// take adds a reply. One from a later start replaces the earlier start's: what the process
-// has lost, nobody could ever close or undo. Replies overtake each other, so a start counts
-// as earlier only if it had answered before this request was sent.
+// take adds a reply's records. A reply from a later start of a process replaces what its earlier starts
+// gave: if the process has lost a record, nobody could ever close or undo that record.
+//
+// Lives are random and replies can overtake each other. So another start counts as earlier only if it
+// had already answered when this request was sent.
 func (r *relayedRecords[T]) take(list recordList[T]) {
 	records := make(map[string]T, len(list.Records))
 	for _, record := range list.Records {

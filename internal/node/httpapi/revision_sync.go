@@ -31,8 +31,8 @@ func (r revisionSync) add(signed []revision.Signed) error {
 // errUnsaved means that a control process has the revisions, but not on its disk.
 var errUnsaved = errors.New("it cannot save the revisions")
 
-// with exchanges revisions with another control process, until each has all that the
-// other had at first. It returns what this one had.
+// with exchanges revisions with another control process, until each has all that the other had at the
+// start. It returns this process's state at the start, which the other now has on disk.
 func (r revisionSync) with(ctx context.Context, index int) (*revision.State, error) {
 	ctx, cancel := context.WithTimeout(ctx, r.peers.patience)
 	defer cancel()
@@ -66,7 +66,8 @@ func (r revisionSync) sendNote(ctx context.Context, index int, note *revision.No
 	return theirs, r.add(theirs.Revisions)
 }
 
-// withEach calls with for the other control processes that are wanted, and returns how each call ended.
+// withEach runs an exchange with each wanted process, all at once, and returns each one's error by
+// index.
 func (r revisionSync) withEach(ctx context.Context, wanted func(index int) bool) map[int]error {
 	ended := map[int]error{}
 	var mu sync.Mutex
@@ -85,7 +86,8 @@ func (r revisionSync) withEach(ctx context.Context, wanted func(index int) bool)
 	return ended
 }
 
-// withAll returns the other control processes that do not have the revisions on disk.
+// withAll runs an exchange with every other process, and returns those that did not put the revisions
+// on disk.
 func (r revisionSync) withAll(ctx context.Context) (unreached []int) {
 	ended := r.withEach(ctx, func(int) bool { return true })
 	maps.DeleteFunc(ended, func(_ int, err error) bool { return err == nil })

@@ -14,8 +14,9 @@ const (
 	maxRevisions = 4 << 20
 )
 
-// exchange takes another control process's note about its revisions, and replies with
-// one about its own. If they differ, that lists them, and brings those that the other asked for.
+// exchange is the serving side of revisionSync. It takes the revisions in the caller's note and replies
+// with a digest of its own. If the digests differ, the reply also lists its revisions' ids and, if
+// asked, carries those that the caller lacks.
 func (s *Server) exchange(c *call) error {
 	var note, reply revision.Note
 	if err := cmp.Or(c.readJSON(maxRevisions, &note), s.checkAgain(c)); err != nil {

@@ -40,7 +40,8 @@ type call struct {
 type route struct {
 	method, path string
 	needs        role
-	// ledger routes wait their turn, and are refused until the process has caught up.
+	// ledger marks a route that reads the ledger. Its calls queue for a core, and are refused until the
+	// process has caught up.
 	ledger bool
 	// serve returns an *api.Problem to refuse the request.
 	serve func(*Server, *call) error

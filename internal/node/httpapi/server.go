@@ -1,6 +1,13 @@
-// Package httpapi is a control process's HTTP API. Any control process takes
-// any request: it answers for its own shard and asks a replica of each other
-// shard concerned.
+// Package httpapi is a control process's HTTP API. Any control process takes any request: it answers
+// for its own shard and asks a replica of each other shard concerned.
+//
+// Invariants:
+//   - All parts of an answer have one window and one watermark, which the process that took the request
+//     sets.
+//   - A shard that does not answer makes its own subregions unavailable, and no others.
+//   - Overload refuses a whole request. It never changes a label.
+//   - A response that breaks off ends its connection, so a client cannot take a part for the whole.
+//   - A change is reported as done only once it is on two disks.
 package httpapi
 
 import (
@@ -56,12 +63,14 @@ type Options struct {
 	Webhook string
 	// Wake is called after anything that may have moved Node.Due.
 	Wake func()
-	// Released is given 1 under the node's lock when a query has its replies, and -1 when it
-	// gets a core or gives up, which may come first. It may be nil.
+	// Released counts the queries that have their replies from storage and wait for a core. It is called
+	// with 1, under the node's lock, when the replies are in, and with -1 when the query gets a core or
+	// gives up. The -1 may come first. It may be nil.
 	Released func(change int)
 	// Now is the clock, by default the system's.
 	Now func() roster.Time
-	// Overload, if set, says how many times too long the process takes to read what reaches it, and at least 1.
+	// Overload, if set, returns how slowly the process reads its incoming messages, as a multiple of the
+	// acceptable delay. It is at least 1.
 	Overload func() float64
 	// Limits defaults to DefaultLimits.
 	Limits admit.Limits
@@ -85,7 +94,7 @@ type Server struct {
 	certificate  atomic.Pointer[tls.Certificate]
 	webhook      *webhook.Sender // nil if there is none
 	stalls       *stallDetector  // nil until Serve
-	// life tells this start of the process from its others.
+	// life is a random id of this start of the process.
 	life           uint64
 	relayedAlarms  relayedRecords[alarm.PlacedEvent]
 	relayedActions relayedRecords[api.Action]

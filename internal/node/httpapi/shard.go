@@ -45,7 +45,8 @@ func (op shardCall[In, Out]) remote(ctx context.Context, p *peers, who admit.Cli
 	return out, err
 }
 
-// on asks one shard, this or another.
+// on runs the call on one shard: directly if that is this process's own, and otherwise at one of its
+// replicas.
 func (op shardCall[In, Out]) on(s *Server, c *call, shard int, patience time.Duration, in In) (Out, error) {
 	if shard == s.shard {
 		return op.run(s, c, in)

@@ -2,9 +2,8 @@ package httpapi
 
 import "example.com/levee/internal/node/httpapi/admit"
 
-// streamSeats counts the open streams. One client may hold three quarters of
-// them, since a gateway may stand for thousands of people, and the last eighth
-// is for those on duty.
+// streamSeats counts the open streams. One client may hold up to three quarters of the limit, since a
+// gateway may serve thousands of people. The last eighth is kept for duty tokens.
 type streamSeats struct {
 	limit, taken int
 	byClient     map[admit.Client]int

@@ -18,14 +18,15 @@ var shardWatermark = shardCall[query.Query, roster.Time]{"watermark", func(s *Se
 	return s.Node.WatermarkFor(s.Now(), &q), nil
 }}
 
-// date readies a query for its shards.
+// date gives a query the watermark that all its shards will use. If this process could not check its
+// clock, the query also carries that clock's reading, for the other shards to check.
 func (s *Server) date(c *call, q *query.Query) {
 	q.Watermark = s.watermarkFor(c, q)
 	q.Unchecked = s.Node.Unchecked(s.Now())
 }
 
-// watermarkFor returns the one watermark that suits all of a query's shards. A
-// shard that does not say leaves it where the query has it.
+// watermarkFor returns the earliest of the watermarks that the query's shards offer. If any shard does
+// not answer in time, the query keeps the watermark that it came with.
 func (s *Server) watermarkFor(c *call, q *query.Query) roster.Time {
 	if s.ownsAll(q.Subregions) {
 		return s.Node.WatermarkFor(s.Now(), q)

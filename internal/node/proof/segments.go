@@ -9,7 +9,7 @@ import (
 	"example.com/levee/internal/proto/signedlog"
 )
 
-// evidence is one section's, with every signature checked.
+// evidence is one section's batches and segments, with every signature checked.
 type evidence struct {
 	batches []*signedlog.Batch
 	// segments names those in store.

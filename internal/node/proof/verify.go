@@ -36,8 +36,8 @@ type Verdict struct {
 	// Withheld counts the gaps proven against the storage nodes in Proven.
 	Withheld int      `json:"withheld"`
 	Proven   []string `json:"proven"`
-	// Recomputed says that rows, gaps and labels were worked out again from so
-	// many authentic Reports.
+	// Recomputed is set if the rows, gaps and labels were worked out again from the sensors' own reports.
+	// Reports counts the authentic ones.
 	Recomputed bool `json:"recomputed"`
 	Reports    int  `json:"reports"`
 }

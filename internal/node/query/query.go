@@ -25,12 +25,14 @@ type Query struct {
 	AllGaps bool
 	// Started is when the network began. A window may begin sooner, and the answer says so.
 	Started roster.Time
-	// Unchecked is the clock of the process that set the window, if that process has no storage to check it against.
+	// Unchecked is the time by the clock of the process that set the window, if that process could reach no
+	// storage node to check its clock against. Otherwise it is zero.
 	Unchecked roster.Time `json:",omitempty"`
 }
 
-// DatedWrongly reports whether a process whose checked clock reads now must not answer. None vouches for its own
-// future, or for a window that comes from a clock which may have crept, and is further from its own than tolerance.
+// DatedWrongly reports whether a process whose checked clock reads now must refuse the query. It must
+// if the query would have it vouch for a time still in its future. It must also if the window was set
+// by an unchecked clock that differs from its own by more than tolerance.
 func (q *Query) DatedWrongly(now roster.Time, tolerance time.Duration) bool {
 	return q.Watermark > now || q.Unchecked != 0 && now.Sub(q.Unchecked).Abs() > tolerance
 }

@@ -23,7 +23,8 @@ type Series struct {
 	Stepping Stepping
 }
 
-// SeriesOf makes a series of a resolved query, whose bound becomes the limit.
+// SeriesOf makes a series of a resolved query. A series reads all values, and the query's bound sets
+// only which of them count as over the limit.
 func SeriesOf(plan *roster.Plan, q Query) Series {
 	s := Series{Query: q, Stepping: Stepping{Periods: roster.MaxPeriods, Normal: plan.Scales[q.Kind].Normal}}
 	if q.Values.Min > roster.MinValue {

@@ -124,14 +124,15 @@ func (c *Conn) end() {
 	c.links.options.Down(c)
 }
 
-// takeFrame delivers none after the end of a cut, which closes the wire first.
+// takeFrame passes a frame to the Handler unless the connection is closed. The end of a cut closes it,
+// so no frame is delivered after one that was lost.
 func (c *Conn) takeFrame(frame []byte) {
 	if !c.links.conditions.Load().on(c.isSession()).Deaf && !c.wire.closed.Load() {
 		c.deliver(frame)
 	}
 }
 
-// deliver leaves the call of Handler.Drained to its caller.
+// deliver passes data to the Handler. The caller must call Handler.Drained afterwards.
 func (c *Conn) deliver(data []byte) {
 	c.handling.Lock()
 	defer c.handling.Unlock()

@@ -9,7 +9,8 @@ import (
 	"example.com/levee/internal/proto/message"
 )
 
-// These secure connections that are not links, with the same certificates.
+// This file uses a process's certificates for plain TLS connections outside Links, such as those of
+// `levee hosts apply`.
 
 // Admitting returns the settings of a server that takes calls from one peer only.
 func (id Identity) Admitting(caller message.Addr) (*tls.Config, error) {

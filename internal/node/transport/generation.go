@@ -18,7 +18,7 @@ func generationOf(cert *x509.Certificate) int {
 	return generation
 }
 
-// Generation returns that of the certificate, or 0 if it cannot be read.
+// Generation returns the certificate's generation, or 0 if the certificate cannot be read.
 func (id Identity) Generation() int {
 	pair, err := id.KeyPair()
 	if err != nil {
@@ -34,7 +34,9 @@ func serialOf(generation int) string {
 	return strconv.Itoa(generation)
 }
 
-// generations is the oldest that each peer's certificate may be. They only rise.
+// generations has the lowest generation that each peer's certificate may have.
+//
+// Invariant: an entry never falls, so a certificate that has been refused once stays refused.
 type generations struct {
 	mu     sync.Mutex
 	oldest atomic.Pointer[map[message.Addr]int]

@@ -23,7 +23,8 @@ const (
 	firstRedial      = 20 * time.Millisecond
 	// LongestRedial is the most that passes between one attempt's failure and the next attempt.
 	LongestRedial = 2 * time.Second
-	// maxHandshakes bounds what callers who have proved nothing can hold. The oldest gives way.
+	// maxHandshakes bounds the connections whose callers have not yet been authenticated. Past it, the
+	// oldest is closed.
 	maxHandshakes = 1024
 
 	// nodeSegment keeps a storage node's TCP packets within 1,280 bytes, since some

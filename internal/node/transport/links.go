@@ -29,7 +29,8 @@ type Handler struct {
 	// Receive gets each packet or frame, which is valid only during the call. A control
 	// process reads all datagrams on one goroutine, so a call that blocks holds back everyone's.
 	Receive func(c *Conn, data []byte)
-	// Drained, if set, follows each run of Receives, and does what they can share.
+	// Drained, if set, is called after each batch of calls to Receive. Work that need not be done for every
+	// packet belongs here.
 	Drained  func()
 	Up, Down func(c *Conn)
 }

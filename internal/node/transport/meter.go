@@ -24,7 +24,7 @@ func ipHeader(peer netip.AddrPort) int {
 
 // meter counts the IP bytes of a storage node's sessions.
 type meter struct {
-	// These have all but what the kernel counts for the open TCP connections.
+	// sent and received leave out the TCP connections that are still open, which the kernel counts.
 	sent, received atomic.Int64
 
 	mu   sync.Mutex

@@ -12,6 +12,10 @@ import (
 //	4 bytes  the session's id, only from the storage node
 //	4 bytes  its number, from 1, and in the top bit flagNewAddress
 //	         the packet under AES-GCM, with those four bytes as the nonce, and a tag of 16 bytes
+//
+// Invariants:
+//   - No nonce is used twice with one key: each direction has its own key, and a sealer stops at maxNumber.
+//   - No datagram is delivered twice: a number that has been seen, or is too old to tell, is dropped.
 const (
 	// MaxPacket bounds a packet. Sealed, and with IPv6's headers, it fits in 1,280 bytes.
 	MaxPacket = 1200

@@ -21,7 +21,8 @@ import (
 // From then on the TCP connection carries nothing. It stays open so that each end
 // learns at once if the other's process dies.
 const (
-	// Hails go only with packets, and ever more seldom.
+	// A hail is sent only along with a packet. The gap between hails grows from the first of these to the
+	// last.
 	firstHailGap, lastHailGap = 100 * time.Millisecond, time.Minute
 	// addressNotices is how often a node is told of its new address, since any datagram may be lost.
 	addressNotices = 3
@@ -161,7 +162,7 @@ func (s *session) hail() {
 	}
 }
 
-// writeDatagram needs s.mu.
+// writeDatagram seals a packet and sends it over UDP. The caller holds s.mu.
 func (s *session) writeDatagram(packet []byte) {
 	var flags uint32
 	if s.notices > 0 {
@@ -192,8 +193,8 @@ func (s *session) read() {
 	}
 }
 
-// takeDatagram is given the source of a datagram that the session's own socket
-// did not get. It leaves the call of Handler.Drained to its caller.
+// takeDatagram opens a datagram and delivers its packet. The sender's address is given only if the
+// datagram did not come to the session's own socket. The caller must call Handler.Drained afterwards.
 func (s *session) takeDatagram(datagram []byte, from netip.AddrPort) {
 	o, ok := s.open(datagram, from)
 	if !ok {

@@ -11,7 +11,8 @@ import (
 // one goroutine at a time.
 type reader struct {
 	raw syscall.RawConn
-	// The call in progress, and attempt, which is bound to it once.
+	// These are the argument and results of the call in progress. attempt is made once, so that no call
+	// allocates a closure.
 	into    []byte
 	n       int
 	err     error

@@ -80,8 +80,8 @@ func (t *SocketTable) Track(c net.Conn, state http.ConnState) {
 // MostStreams returns how many streams leave a quarter of the table for other callers.
 func (t *SocketTable) MostStreams() int { return t.limit * 3 / 2 }
 
-// AddStreams counts hijacked connections that stay open, or with a negative n
-// their ends. They cause no call to another process, so two take one seat.
+// AddStreams counts n more hijacked connections that stay open. A negative n counts their ends. A
+// stream causes no call to another process, so it counts as half a connection.
 func (t *SocketTable) AddStreams(n int) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -116,7 +116,7 @@ func (t *SocketTable) makeRoom() bool {
 	return true
 }
 
-// hangUp skips TLS's farewell, which can block.
+// hangUp closes a connection without sending TLS's close_notify, which can block.
 func hangUp(c net.Conn) {
 	if secured, ok := c.(*tls.Conn); ok {
 		c = secured.NetConn()

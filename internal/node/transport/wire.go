@@ -60,7 +60,8 @@ func (w *wire) limitSilence() error {
 	return errors.Join(w.SetKeepAliveConfig(keepAlive), limitRetransmission(w.in.raw))
 }
 
-// allow closes the connection if ctx ends or the time passes before done is called.
+// allow puts a time limit on a step, such as a handshake. It closes the connection if ctx ends, or the
+// time passes, before done is called.
 func (w *wire) allow(ctx context.Context, limit time.Duration) (done func()) {
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	stop := context.AfterFunc(ctx, func() { _ = w.Close() })
@@ -95,7 +96,8 @@ func (w *wire) Read(b []byte) (int, error) {
 	return n, err
 }
 
-// Write leaves what the kernel will not take to drain, which meets any error again.
+// Write gives the kernel what it will take now, and queues the rest for drain. If the socket has
+// failed, drain finds that out.
 func (w *wire) Write(b []byte) (_ int, err error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()

@@ -12,8 +12,10 @@ import (
 	"example.com/levee/internal/proto/revision"
 )
 
-// changes is what `levee hosts apply` has made of the first placement, as far as
-// is known here. It only moves forward, and is safe for concurrent use.
+// changes is how `levee hosts apply` has changed the first placement, as far as this process knows. It
+// is safe for concurrent use.
+//
+// Invariant: it only moves forward, so changes may be learnt in any order and more than once.
 type changes struct {
 	mu    sync.Mutex
 	known atomic.Pointer[revision.Placement]
@@ -42,7 +44,7 @@ func (c *changes) seat(who message.Addr) (revision.Seat, bool) {
 	return seat, moved
 }
 
-// present returns a machine's line as it is now, given its first.
+// present applies the changes to a machine as it was first listed.
 func (c *changes) present(h Host) Host {
 	if m, changed := c.get().Machines[h.Name]; changed {
 		h.Address, h.Port, h.Roles = m.Address, m.Port, nil
@@ -53,7 +55,8 @@ func (c *changes) present(h Host) Host {
 	return h
 }
 
-// line returns a machine's entry in a revision. With changed it replaces the one in force.
+// line returns a machine's entry for a revision. If changed is set, the entry has the next version, and
+// so replaces the one in force.
 func (c *changes) line(h Host, changed bool) revision.Machine {
 	m := c.get().Machines[h.Name]
 	m.Address, m.Port, m.Roles, m.Removed = h.Address, h.Port, nil, false
@@ -66,8 +69,8 @@ func (c *changes) line(h Host, changed bool) revision.Machine {
 	return m
 }
 
-// Hosts returns the machines, or nothing if one runs everything. A share knows
-// only those that it calls, and those that have changed.
+// Hosts returns the machines, or nothing if one runs everything. A share lists only the machines that
+// it calls, and those that have changed.
 func (d *Directory) Hosts() (hosts []Host) {
 	return slices.DeleteFunc(d.hostsEver(), func(h Host) bool { return d.Removed(h.Name) })
 }

@@ -149,7 +149,7 @@ func (d *Directory) Discard() error {
 	return err
 }
 
-// ReadKeys refuses a file that was made for another process.
+// ReadKeys reads a process's keys, and refuses a file that was made for another process.
 func (d *Directory) ReadKeys(who message.Addr) (k Keys, err error) {
 	path := d.FileOf(who, keysFile)
 	if err := files.ReadChecked(path, &k); err != nil {

@@ -25,7 +25,7 @@ const (
 	reachTimeout = 5 * time.Second
 	// cutTimeout is how long a call outlives a cut: as long as the keep-alive probes take.
 	cutTimeout = 4 * reachTimeout
-	// updateTimeout leaves it the time to start its processes.
+	// updateTimeout leaves a machine the time to start its processes.
 	updateTimeout = StartTimeout + 10*time.Second
 )
 
@@ -40,7 +40,8 @@ type remote struct {
 // machineName is the name in a machine's own certificate.
 func machineName(host string) string { return host + ".machine.invalid" }
 
-// remote returns the way to a machine, which a thief of it cannot answer.
+// remote returns a client of a machine's supervisor. It requires the machine's newest certificate, so a
+// stolen copy that has since been rekeyed cannot answer.
 func (w shareWriter) remote(h Host) (r remote, err error) {
 	r = remote{name: h.Name, addresses: []string{h.port(w.supervisorOffset())}}
 	for _, at := range w.changes.get().Machines[h.Name].Earlier {
@@ -50,9 +51,10 @@ func (w shareWriter) remote(h Host) (r remote, err error) {
 	return r, err
 }
 
-// certificateOf returns the one that a machine must show: the newest that it is sure to hold.
-// That is its own, unless a process has been rekeyed there, whose keys may be all that
-// it was given since. A share of format 1 has none of its own, and shows a process's.
+// certificateOf returns the name and generation of the certificate that a machine must show: the newest
+// that it is sure to hold. That is the machine's own, unless one of its processes has been rekeyed,
+// since that process's keys may be all that it has been given since. A share of format 1 has no
+// certificate of its own, and shows a process's.
 func (w shareWriter) certificateOf(host string) (name string, generation int) {
 	line, state := w.changes.get().Machines[host], w.issuer.book.State()
 	name, generation = machineName(host), line.Generation

@@ -22,7 +22,8 @@ func (m Move) String() string { return fmt.Sprintf("%s from %s to %s", m.Who, m.
 // and that even out their storage and control processes. It gives nothing to a
 // machine that does not answer, and takes nothing from one that is still wanted.
 func (p Placement) replan(wanted []Host, answers func(host string) bool) (moves []Move, _ error) {
-	// A storage node cannot be up without its radio, nor be seen to be without a control process.
+	// Storage moves last: a node is up only once its radio runs, and only a control process can tell that
+	// it is.
 	for _, role := range []message.Role{message.Radio, message.Sensors, message.Control, message.Storage} {
 		s := p.newSeating(role, wanted, answers)
 		if role == message.Sensors {

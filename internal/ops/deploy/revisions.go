@@ -17,9 +17,9 @@ import (
 // the store so that it outlasts that, and in the directory that has the root.
 const revisionsFile = "revisions.json"
 
-// openBook reads the revisions kept at path, and keeps later ones there. A file
-// that is damaged costs only what must be learnt again, and one that cannot be
-// written confirms nothing, so trouble is told of it and the book still works.
+// openBook reads the revisions kept at path, and has later ones saved there. If the file is damaged or
+// cannot be written, it calls trouble and the book still works: lost revisions are learnt again from
+// peers, and unsaved ones are not confirmed.
 func openBook(path string, id transport.Identity, authority ed25519.PublicKey, trouble func(error)) (*revision.Book, error) {
 	root, err := id.CAKey()
 	if err != nil {
@@ -44,7 +44,8 @@ func openBook(path string, id transport.Identity, authority ed25519.PublicKey, t
 	return book, nil
 }
 
-// addKept takes what it can from another's file. If that is damaged, it is its owner's to mend.
+// addKept adds the revisions in another book's file. It ignores a damaged file, which that book's owner
+// will replace.
 func addKept(book *revision.Book, path string) {
 	var kept []revision.Signed
 	if files.ReadJSON(path, &kept) == nil {

@@ -104,7 +104,8 @@ func (r *Root) Revise(action *api.Action, change revision.Change) error {
 	return errors.Join(r.updateAccess(), r.updatePlacement())
 }
 
-// beginEra sets a restored network apart from what the lost one did after its backup.
+// beginEra marks a restored network as a new era, so that its revisions cannot be confused with those
+// that the lost network made after the backup.
 func (d *Directory) beginEra() error {
 	r, err := d.OpenRoot()
 	if err != nil {
@@ -225,7 +226,7 @@ func editInfo(dir string, edit func(*Info)) error {
 		return nil //nolint:nilerr // its supervisor writes a new one
 	}
 	edit(info)
-	// Under a name of its own, since the supervisor may be writing too.
+	// The new text gets a temporary name of its own, since the supervisor may be writing this file too.
 	path := filepath.Join(dir, InfoFile)
 	if err := errors.Join(files.WriteJSON(path+".tokens", info), files.Sync(path+".tokens")); err != nil {
 		return err

@@ -27,7 +27,8 @@ func (d *Directory) checkHost(host string) error {
 	return nil
 }
 
-// FindShare takes a machine's share, or the directory that holds all shares.
+// FindShare returns the path of a machine's share. dir may be that share, or the directory that holds
+// all of them.
 func FindShare(dir, host string) (string, error) {
 	d, err := Open(dir)
 	switch {

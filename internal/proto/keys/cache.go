@@ -1,10 +1,10 @@
 package keys
 
-// cache lets all who hold a key in one process share one MAC, and so the tags that it
-// remembers. A nil cache shares nothing.
+// cache gives every holder of a key in one process the same MAC, so that a tag that one has computed is
+// not computed again by the next. A nil cache shares nothing.
 type cache struct {
 	macs map[Secret]*MAC
-	// own is the one Ring of the Authority whose secret is of.
+	// own is the shared Ring of sensors' keys, and of is the Authority's secret from which it was derived.
 	own *Ring
 	of  Secret
 }

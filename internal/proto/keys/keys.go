@@ -47,7 +47,8 @@ func (s Sensor) MAC() *MAC { return s.cache.mac(s.Own) }
 // Storage is one storage node's keys.
 type Storage struct {
 	Signer ed25519.PrivateKey `json:"signer"`
-	// Receipt yields the key that the node shares with each sensor. After a rekey Pairs has those.
+	// Receipt is the secret from which the node derives the key that it shares with each sensor. A node
+	// that has been rekeyed is given those keys ready made, in Pairs.
 	Receipt Secret                     `json:"receipt"`
 	Pairs   map[roster.SensorID]Secret `json:"pairs,omitempty"`
 	cache   *cache

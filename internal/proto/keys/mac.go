@@ -31,12 +31,13 @@ const (
 
 // MAC makes tags under one key. It is not safe for concurrent use.
 type MAC struct {
-	// short is the last message that fitted there, such as a digest, which each of its witnesses
-	// brings again. A shared MAC also keeps the last long one, which is a report.
+	// short is the last short message that was tagged, kept with its tag. That is usually a digest, which
+	// is checked once for each of its witnesses. A shared MAC also keeps the last long message, which is a
+	// report.
 	short     [16]byte
 	shortSize uint8
 	shared    bool
-	// The purposes are zero until there is such a message.
+	// shortFor and longFor are the purposes of the kept messages, or zero while there is none.
 	shortFor, longFor Purpose
 	shortTag, longTag Tag
 	long              []byte

@@ -9,9 +9,9 @@ import (
 // usual pace, a quarter of an hour on either side of the row.
 const absenceWalk = 2048
 
-// ConfirmAbsence checks the signed batches when the index lacks a row that q should give. It
-// returns if they lack the row too. If a batch has the row or is itself missing, this node's
-// disk is at fault, and the node stops as damaged.
+// ConfirmAbsence is called when the index lacks a row that q should give, to rule out a damaged index.
+// It reads the signed batches, and returns normally if they lack the row too. If a batch has the row or
+// is itself missing, this node's disk is at fault, and the node stops as damaged.
 func (a *Archive) ConfirmAbsence(q *Inquiry, row Row) {
 	for _, tip := range q.AsOf.Highest() {
 		inc := tip.Incarnation

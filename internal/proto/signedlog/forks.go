@@ -58,8 +58,8 @@ func (a *Archive) Includes(v Vector, h Head) bool {
 	})
 }
 
-// arrival is a link in the list of rival batches, in the order of their
-// coming. The archive keeps only the last, so the list lives as long as a Snapshot does.
+// arrival is a node in the linked list of rival batches, oldest first. The archive points only to the
+// last node. Earlier ones stay in memory only while a Snapshot points to them.
 type arrival struct {
 	head Head
 	next atomic.Pointer[arrival]

@@ -22,7 +22,8 @@ type Horizon struct {
 	// those batches that is newer than Time is in a segment, made no later than Sealed.
 	Floor  Vector
 	Sealed roster.Time `cbor:",omitzero"`
-	// Ahead is the latest period of the exceptions: reports that were dated too far ahead to be honest.
+	// Ahead is the latest period of any report that was let go without being sealed, because it was dated
+	// too far ahead to be honest.
 	Ahead roster.Period `cbor:",omitzero"`
 }
 
@@ -38,7 +39,7 @@ func OpenHorizon(signed codec.Signed, public *keys.Public) (h Horizon, err error
 	return h, err
 }
 
-// Covers reports whether h lets go of all that o does.
+// Covers reports whether h allows the deletion of everything that o does.
 func (h Horizon) Covers(o Horizon) bool { return h.Time >= o.Time && h.Floor.Covers(o.Floor) }
 
 // Merge returns the least horizon that covers both.
@@ -75,8 +76,9 @@ func (a *Archive) GrantFor(inc Incarnation) codec.Signed {
 	return a.disk.Get(a.key(tableHorizon))
 }
 
-// Reminder returns a signed horizon for a copy that has missed some, or nil. The latest, which comes
-// at turn 0, mostly covers them all. Later turns go round the chains, so that none is left out.
+// Reminder returns a signed horizon to send to a copy that has missed some, or nil. Turn 0 gives the
+// latest, which usually covers all the others. Later turns give each chain's grant in rotation, so that
+// none is left out.
 func (a *Archive) Reminder(turn int) codec.Signed {
 	if i := turn % (len(a.horizon.Floor) + 1); i > 0 {
 		return a.GrantFor(a.horizon.Floor[i-1].Incarnation)

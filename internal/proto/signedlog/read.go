@@ -116,7 +116,8 @@ func (a *Archive) Spent(limit Head, maxBytes int, needed func(*Batch) bool) (flo
 	return a.SpentFrom(a.horizon.Floor.Of(limit.Incarnation), limit, maxBytes, needed)
 }
 
-// SpentFrom goes on from a floor that Spent has returned and that is yet to be granted.
+// SpentFrom is Spent, starting from a floor that Spent has returned and that no horizon has granted
+// yet.
 func (a *Archive) SpentFrom(floor, limit Head, maxBytes int, needed func(*Batch) bool) (_ Head, more bool) {
 	// lowest is the first batch of the number being read, so that replicas choose alike.
 	lowest := floor

@@ -49,9 +49,9 @@ func (s Scope) Halves() []Scope {
 // Nothing is the Values of an inquiry that wants no row.
 var Nothing = [roster.Kinds]roster.Range{{Min: 1}, {Min: 1}}
 
-// Ask returns the inquiry about a scope as of all that this copy holds, for a
-// primary whose own chain is live. If one inquiry cannot name every chain that
-// matters, rest is what it leaves out. It never names the chains of the excused heads, which are in order.
+// Ask makes the inquiry about a scope, as of all that this copy holds. live is the chain that the
+// primary is writing now. An inquiry names at most maxChains chains: if more matter, rest is the scope
+// of the others. The chains of the excused heads, which must be sorted, are never named.
 func (a *Archive) Ask(s Scope, live Incarnation, excused ...Head) (q *Inquiry, rest []Scope) {
 	q = &Inquiry{Subregion: a.Log.Subregion, AsOf: a.Vector().Highest(), From: max(s.From, a.horizon.Time), To: s.To, Values: s.Values}
 	q.AsOf = slices.DeleteFunc(q.AsOf, func(h Head) bool { return len(Vector(excused).Tips(h.Incarnation)) > 0 })
@@ -73,9 +73,9 @@ func (a *Archive) Ask(s Scope, live Incarnation, excused ...Head) (q *Inquiry, r
 	return q, rest
 }
 
-// branches returns the digest of the tips of the forked chains among those
-// named, or zero. It leaves out the live chain: if that has forked, it is the
-// doing of the node that answers, which owes the rows of every branch.
+// branches returns a digest of the tips of those named chains that have forked, or zero if none has. It
+// leaves out the live chain. Only the node that answers can have forked that one, so it owes the rows
+// of every branch.
 func (a *Archive) branches(named Vector, live Incarnation) Hash {
 	var tips Vector
 	for _, h := range named {

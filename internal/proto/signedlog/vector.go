@@ -87,7 +87,7 @@ func (v Vector) With(tips ...Head) Vector {
 	return slices.Concat(v[:first], tips, v[end:])
 }
 
-// Digest stands for the whole Vector.
+// Digest returns a hash of the whole Vector.
 func (v Vector) Digest() Hash {
 	sum := sha256.New()
 	for i := range v {

@@ -41,7 +41,7 @@ func checkFault(l deploy.Layout, f scenario.Fault) error {
 	return f.CheckAmong(l.Plan, l.Count(f.Who.Role))
 }
 
-// CheckCommand is checkFault for one that is given outside the scenario.
+// CheckCommand reports why a fault cannot be given from the command line.
 func CheckCommand(l deploy.Layout, f scenario.Fault) error {
 	if f.IsOrder() {
 		return fmt.Errorf("%s is an operator's order, not a fault: use 'levee sensors %[1]s'", f.What)

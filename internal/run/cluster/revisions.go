@@ -11,8 +11,8 @@ import (
 // saveAgainEvery is how soon revisions reach a disk that was full.
 const saveAgainEvery = 2 * time.Second
 
-// openRevisions gives a storage or control process those that it has kept, those that came
-// with its keys, and any that the root in the same directory has signed while it was stopped.
+// openRevisions gives a storage or control process the revisions on its disk, and those that came with
+// its keys.
 func (p *Process) openRevisions() (err error) {
 	var authority ed25519.PublicKey
 	switch p.Self.Role {
