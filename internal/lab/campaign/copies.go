@@ -26,23 +26,20 @@ func (t *trial) synced(n, s int) *holding {
 	return &holding{a, segment.Store{Disk: d}, map[segment.Interval]map[roster.Slot]bool{}}
 }
 
-func (t *trial) about(slot roster.Slot, log *signedlog.Archive) *signedlog.Inquiry {
-	taken := t.Plan.TimeOf(slot)
-	return &signedlog.Inquiry{AsOf: log.Vector(), From: taken - 1, To: taken, Values: signedlog.Everything, Slots: []roster.Slot{slot}}
-}
-
 // keeps reports whether a node has the slot's reading, or may have let it expire.
 func (t *trial) keeps(h *holding, slot roster.Slot) bool {
 	return t.has(h, slot) || t.Plan.TimeOf(slot) <= t.Now().Add(-t.Plan.Retention)
 }
 
 func (t *trial) has(h *holding, slot roster.Slot) bool {
-	return t.hasOriginal(h, slot) || t.hasSealed(h, slot)
+	return t.logged(h.log, h.log.Vector(), slot) || t.hasSealed(h, slot)
 }
 
-// hasOriginal goes by the value too, since a captured neighbour's forgeries fill the same slot.
-func (t *trial) hasOriginal(h *holding, slot roster.Slot) bool {
-	rows, _ := h.log.Rows(t.about(slot, h.log))
+// logged reports whether a log has a slot's original up to a position. It goes by the
+// value too, since a captured neighbour's forgeries fill the same slot.
+func (t *trial) logged(log *signedlog.Archive, asOf signedlog.Vector, slot roster.Slot) bool {
+	taken := t.Plan.TimeOf(slot)
+	rows, _ := log.Rows(&signedlog.Inquiry{AsOf: asOf, From: taken - 1, To: taken, Values: signedlog.Everything, Slots: []roster.Slot{slot}})
 	return slices.ContainsFunc(rows, func(r signedlog.Row) bool { return slices.Contains(t.values[slot], r.Value) })
 }
 

@@ -11,6 +11,8 @@ import (
 	"example.com/levee/internal/judge/loadgen"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/run/sim"
+	"example.com/levee/internal/world/scenario"
 )
 
 // unrecovered returns the first thing that status shows to be amiss, or "".
@@ -48,7 +50,7 @@ func (t *trial) checkNodes() {
 const mostMissing = 0.05
 
 // checkLabels asks each replica in turn about recent readings and about all that are kept.
-func (t *trial) checkLabels(ctx context.Context) error {
+func (t *trial) checkLabels(ctx context.Context, sc *scenario.Scenario) error {
 	const recent = clearBefore - 30*time.Second
 	for _, last := range []time.Duration{recent, t.kept()} {
 		for i := range roster.Kinds * t.Plan.Replicas {
@@ -61,7 +63,7 @@ func (t *trial) checkLabels(ctx context.Context) error {
 			expected := 0
 			for _, p := range answer.Subregions {
 				expected += p.Expected
-				if p.Label == api.Unavailable || p.Label == api.Suspect && last == recent {
+				if p.Label == api.Unavailable || p.Label == api.Suspect && last == recent && !t.foundOutLate(ctx, sc, q.Kind, p) {
 					t.breach(LabelsReturn, "subregion %d is %s over the last %v: %s", p.Subregion, p.Label, last, p.Reason)
 				}
 			}
@@ -74,6 +76,20 @@ func (t *trial) checkLabels(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// foundOutLate reports whether a part is suspect for an attack of the storm's that came to light only after the
+// operator had cleared the alarms. The evidence against a quiet attacker grows with each honest minute that follows.
+func (t *trial) foundOutLate(ctx context.Context, sc *scenario.Scenario, kind string, p api.Part) bool {
+	o, _ := t.Observe(0)
+	alarms := slices.DeleteFunc(o.Alarms, func(a api.Alarm) bool { return a.Kind != api.Misbehaviour || !slices.Contains(a.Affected, p.Subregion) })
+	cleared := sim.Start.Add(t.When(endOf(sc) - clearBefore)).Stamp()
+	if len(alarms) != 1 || alarms[0].Opened < cleared || len(alarms[0].Proven) > 0 {
+		return false
+	}
+	calm := sim.Start.Add(stormEnd(sc))
+	storm, err := t.Ask(ctx, api.Query{Kind: kind, Subregions: []int{p.Subregion}, From: calm.Add(-t.Plan.Period).Stamp(), To: calm.Stamp()})
+	return err == nil && storm.Label == api.Suspect && storm.Subregions[0].Reason == p.Reason
 }
 
 // missing counts the slots that honest sensors lack, and apart from them those

@@ -82,8 +82,23 @@ func (t *trial) filed(d disk.Disk, id segment.ID) bool {
 	return false
 }
 
+// noteLogs notes how far each log has got, on any of its holders.
+func (t *trial) noteLogs() {
+	t.settled = make([]signedlog.Vector, t.Plan.Subregions())
+	for s := range t.settled {
+		var tips signedlog.Vector
+		for _, n := range t.Plan.Holders(s) {
+			tips = append(tips, t.synced(n, s).log.Vector()...)
+		}
+		t.settled[s] = signedlog.Ordered(tips).Highest()
+	}
+}
+
 // checkSealing shows that no fault has stopped sealing for good, and that an
 // altered copy was reported. That it was repaired is for checkCopies.
+//
+// A sensor that missed its receipt sends the reading again, perhaps minutes later, and that copy
+// stays until its whole batch is old. So only the batches that noteLogs saw must be rid of it.
 func (t *trial) checkSealing() {
 	o, _ := t.Observe(0)
 	if t.mustReport && !slices.ContainsFunc(o.Alarms, func(a api.Alarm) bool { return a.Kind == api.Disk }) {
@@ -95,7 +110,7 @@ func (t *trial) checkSealing() {
 			continue
 		}
 		for _, n := range t.Plan.Holders(s) {
-			if t.hasOriginal(t.synced(n, s), slot) {
+			if t.logged(t.synced(n, s).log, t.settled[s], slot) {
 				t.breach(SealingGoesOn, "storage %d still has the original of sensor %d's reading at %v", n, slot.Sensor, taken)
 				return
 			}

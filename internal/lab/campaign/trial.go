@@ -13,6 +13,7 @@ import (
 	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/signedlog"
 	"example.com/levee/internal/run/sim"
 	"example.com/levee/internal/world/field"
 	"example.com/levee/internal/world/scenario"
@@ -65,6 +66,8 @@ type trial struct {
 	controlLost bool
 	// mustReport is set once a segment has been altered that the control center has to find.
 	mustReport bool
+	// settled is how far each subregion's log had got in time to be sealed by the end.
+	settled []signedlog.Vector
 }
 
 // Try runs a scenario that Draw made, and checks it.
@@ -127,6 +130,10 @@ func (t *trial) run(ctx context.Context, sc *scenario.Scenario) error {
 		t.checkStore(sc, step.Who)
 		t.Send(recent)
 	}
+	if err := t.RunUntil(ctx, t.When(endOf(sc)-clearBefore-t.Plan.SealAfter)); err != nil {
+		return err
+	}
+	t.noteLogs()
 	if err := t.RunUntil(ctx, t.When(endOf(sc)-clearBefore)); err != nil {
 		return err
 	}
@@ -139,7 +146,7 @@ func (t *trial) run(ctx context.Context, sc *scenario.Scenario) error {
 	t.checkActions()
 	t.checkExpiry()
 	t.checkSealing()
-	if err := cmp.Or(t.checkLabels(ctx), t.checkAgreement(ctx), t.checkCopies(ctx)); err != nil {
+	if err := cmp.Or(t.checkLabels(ctx, sc), t.checkAgreement(ctx), t.checkCopies(ctx)); err != nil {
 		return err
 	}
 	t.Verdict, t.Receipts = t.Result().Result, len(t.stored)
