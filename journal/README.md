@@ -25,6 +25,7 @@ when they were written. The [manual](../README.md#documentation) describes it as
 - [Replicating to both candidate backups](both-backups.md)
 - [Every holder keeps every branch](rival-branches.md)
 - [Rations in place of caps](no-dead-ends.md)
+- [One ration, however many processes](one-ration.md)
 - [Finding a hole in a store](damaged-stores.md)
 - [Seeing a cut from the radio or the backups](seeing-a-cut.md). **Partly replaced** by [One crossing for each thing](relayed-link.md)
 - [When the control center is the one in trouble](control-blind-spots.md)

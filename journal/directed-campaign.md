@@ -149,7 +149,7 @@ The early readings were thought to have been sent or adopted again.
 For the repeats, the leader could have remembered which pushes each backup has yet to answer. But a backup does not answer them all, and a repeat is needed once
 an answer has been lost with a leader. Only the stream knows that the first has not left. A node still sends each new leader its own copy, since those are separate sessions.
 
-1205129 still fails. Each process keeps its own ration, and one that has spent less takes junk that the others must then read at 10 KiB/s. The scenario's second replica
+1205129 failed until there was [one ration](one-ration.md). Each process keeps its own ration, and one that has spent less takes junk that the others must then read at 10 KiB/s. The scenario's second replica
 caught up at about 8 min 55 s, too late for its alarm to close. Not rationing what comes through a leader would end that, but would let a cheat spend a ration at every process. It was not tried.
 
 ## Planted bugs that were not caught

@@ -48,7 +48,7 @@ func (f *follower) aim(t turn) bool {
 }
 
 func (f *follower) awaitTurn(h *holder, s *source) {
-	if s.queuedAt == 0 && s.Idle(f.clock.Steady()) {
+	if s.queuedAt == 0 && s.Idle(f.clock.Steady()) && !f.overdrawn(h, s) {
 		s.queuedAt, f.backlog.queued = f.clock.Steady(), append(f.backlog.queued, turn{h, s})
 		f.takeTurns()
 	}

@@ -49,6 +49,14 @@ func (in *intake) mayShow(leader *peer, node *storageNode) bool {
 	return !in.gossip.OutOfStep(node.addr)
 }
 
+// bearer returns who has brought a node's message.
+func bearer(leader *peer) message.Role {
+	if leader != nil {
+		return message.Control
+	}
+	return message.Storage
+}
+
 // takePush takes a primary's new batch, which has come through its leader unless that is nil.
 func (in *intake) takePush(leader *peer, node *storageNode, b *signedlog.Batch) {
 	source, h := node.source(b.Log)
@@ -60,7 +68,7 @@ func (in *intake) takePush(leader *peer, node *storageNode, b *signedlog.Batch) 
 	}
 	outcome := signedlog.Orphan
 	if in.mayShow(leader, node) {
-		outcome = source.Add(in.clock.Steady(), b)
+		outcome = source.Add(in.clock.Steady(), bearer(leader), b)
 	}
 	switch {
 	case outcome == signedlog.Orphan:
@@ -70,7 +78,7 @@ func (in *intake) takePush(leader *peer, node *storageNode, b *signedlog.Batch) 
 		in.passOn(leader, h, b)
 		in.enter(h, b, outcome, true)
 		in.grown(h.sub)
-	case outcome == signedlog.Known && (leader == nil || node.leader != nil) && source.Ration.Take(in.clock.Steady(), catchup.Cost(b)):
+	case outcome == signedlog.Known && (leader == nil || node.leader != nil) && h.sub.repeats.Take(in.clock.Steady(), catchup.Cost(b)):
 		in.passOn(leader, h, b) // the node has a new leader, and the last one may not have done so
 	}
 }
@@ -109,13 +117,14 @@ func (in *intake) takeBatches(leader *peer, node *storageNode, reply *message.Ba
 	now, progress := in.clock.Steady(), false
 	switch {
 	case source.Asked(reply):
-		progress = source.Take(now, reply, kept)
+		progress = source.Take(now, bearer(leader), reply, kept)
 		// A leader may have only a rival of what is claimed. That says nothing of what the node holds.
-		source.direct = leader != nil && source.Pardon() || source.direct || reply.Declined == message.AskHolder
+		// After the node has supplied something, the leader may well have the rest.
+		source.direct = leader != nil && source.Pardon() || source.direct && !progress || reply.Declined == message.AskHolder
 		in.follower.endTurn(h)
 	case leader != nil && in.mayShow(leader, node):
 		for _, b := range reply.Batches {
-			if outcome := source.Add(now, b); outcome.New() {
+			if outcome := source.Add(now, message.Control, b); outcome.New() {
 				kept(b, outcome)
 			}
 		}

@@ -56,9 +56,14 @@ func (f *follower) beginsToLag(h *holder) bool {
 	return true
 }
 
+// overdrawn reports whether a fetch would go to the node itself, and what it brought be refused.
+func (f *follower) overdrawn(h *holder, s *source) bool {
+	return (h.node.leader == nil || s.direct) && !s.Ration.Left(f.clock.Steady())
+}
+
 // pull asks the node's leader for batches, but the node itself for its tips.
 func (f *follower) pull(h *holder, s *source) {
-	if h.node.standby && h.node.leader == nil {
+	if h.node.standby && h.node.leader == nil || f.overdrawn(h, s) {
 		return
 	}
 	switch fetch := s.Pull(f.clock.Steady()); {

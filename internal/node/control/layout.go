@@ -38,8 +38,9 @@ type subregion struct {
 	catchingUp catchingUp
 	earshot    earshot
 	silence    silence
-	// proofs rations the records of a primary that stands accused.
-	proofs  *catchup.Ration
+	// proofs rations the records of a primary that stands accused, and repeats the batches that are passed on again.
+	proofs, repeats *catchup.Ration
+
 	expiry  expiry
 	sealing sealState
 	pinning pinning
@@ -83,7 +84,8 @@ func (l *layout) follow(plan *roster.Plan, public *keys.Public, d disk.Disk, s i
 		h.data.Archive, h.office.Archive = sub.data, sub.office
 		sub.holders, h.node.holders = append(sub.holders, h), append(h.node.holders, h)
 	}
-	sub.proofs = catchup.WriteRation(plan, s)
+	sub.proofs, sub.repeats = catchup.WriteRation(plan, s), catchup.WriteRation(plan, s)
+	sub.repeats.Saved = catchup.Slack
 	// The backups hold only what has passed this ration.
 	sub.holders[0].data.Ration = catchup.WriteRation(plan, s)
 	l.subregions = append(l.subregions, sub)

@@ -53,6 +53,7 @@ func (l *links) takeStatus(node *storageNode, s *message.Status, relayed bool) {
 	if !s.Whole && node.replied == 0 {
 		return
 	}
+	node.takeRecount(s)
 	round, sent, served, ok := node.probing.Answer(s.Serial, l.served[:0])
 	if l.served = served; !ok {
 		return
@@ -77,6 +78,9 @@ func (l *links) takeStatus(node *storageNode, s *message.Status, relayed bool) {
 	}
 	for _, h := range node.holders {
 		h.noteReply(now, round)
+		if h.data.Matched() {
+			h.data.Ration.Forfeit(now)
+		}
 		l.intake.catchUp(h)
 		l.assessor.settle(h.sub)
 	}
@@ -86,7 +90,7 @@ func (l *links) takeStatus(node *storageNode, s *message.Status, relayed bool) {
 func (l *links) takeClaims(node *storageNode, s *message.Status) {
 	restarted := s.Whole && (s.Incarnation != node.incarnation || node.replied == 0)
 	if restarted {
-		node.incarnation, node.faltered = s.Incarnation, true
+		node.incarnation, node.faltered, node.recount = s.Incarnation, true, nil
 		l.forgetRequests(node)
 		l.catalog.Restarted(node.addr.Index, s.Incarnation)
 	}

@@ -335,22 +335,6 @@ func TestNothingThatAPeerHasRelayedIsRelayedAgain(t *testing.T) {
 	}
 }
 
-func TestAPrimaryHasNoSecondRationByWayOfAPeer(t *testing.T) {
-	for _, spent := range []bool{false, true} {
-		r := newRig(t)
-		relayed, offered := r.child(root), r.child(signedlog.Head{Incarnation: 9})
-		r.fromPeer(&message.Message{Offer: holding(offered)})
-		reply := &message.Batches{Fetch: *r.told[0].Fetch, Batches: []*signedlog.Batch{offered}}
-		if spent {
-			r.sub.holders[0].data.Ration.Spend(r.steady(), 1<<30)
-		}
-		r.fromPeer(r.primary.relay(&message.Message{Push: relayed}))
-		if r.fromPeer(&message.Message{Batches: reply}); r.sub.data.Has(relayed.Head) == spent || r.sub.data.Has(offered.Head) == spent {
-			t.Errorf("with its ration spent: %v, the process holds %v", spent, r.sub.data.Vector())
-		}
-	}
-}
-
 func TestWhatALeaderPassesToItsPeers(t *testing.T) {
 	r := newRig(t)
 	pushed := r.child(root)
@@ -364,7 +348,7 @@ func TestWhatALeaderPassesToItsPeers(t *testing.T) {
 		{func() { r.tell(2, message.Message{Stored: &message.Stored{Log: r.sub.office.Log}}) }, 1},
 		{func() { r.tell(2, message.Message{Vitals: &api.Vitals{}}) }, 1},
 		{func() { r.Connected(r.now(), message.ControlAddr(1)) }, 1}, // the vitals again
-		{func() { r.sub.holders[0].data.Ration.Spend(r.steady(), 1<<30); r.push(pushed) }, 0},
+		{func() { r.sub.repeats.Spend(r.steady(), 1<<30); r.push(pushed) }, 0},
 	} {
 		if step.do(); len(r.relayed()) != step.passed {
 			t.Errorf("step %d: it does not pass on %d messages", i, step.passed)

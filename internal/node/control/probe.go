@@ -242,6 +242,7 @@ func (p *prober) probe(node *storageNode) {
 	}
 	if now >= probing.wholeAt {
 		probe.Version, probing.wholeAt = 0, now.Add(wholeEvery)
+		node.recount = &recount{probe.Serial, node.version, node.holdings}
 	}
 	probing.sentAt = now
 	p.deadline.watch(p.expected(node))

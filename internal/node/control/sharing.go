@@ -2,16 +2,11 @@ package control
 
 import (
 	"slices"
-	"time"
 
 	"example.com/levee/internal/proto/catchup"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/signedlog"
 )
-
-// primarysReserve is the part of a log's ration that batches from peers leave alone. A peer may hold half an
-// hour's ration of a former cheat's junk, which must not keep out the readings that the node logs now.
-const primarysReserve = time.Minute
 
 // sharer follows the peers' logs. Their office logs are pushed, so that replicas show the same alarms,
 // and operators' actions reach two disks, while storage is out. Readings are offered only where a
@@ -36,8 +31,8 @@ func (sh *sharer) source(p *peer, log signedlog.Log) (*catchup.Source, *subregio
 	if p.sources[log] == nil {
 		p.sources[log] = &catchup.Source{Archive: sub.office}
 		if !log.Office {
-			// It shares the primary's ration, or a cheat could spend one at each replica.
-			p.sources[log] = &catchup.Source{Archive: sub.data, Ration: sub.holders[0].data.Ration, Reserve: primarysReserve, Admit: sh.pinner.guardPeer(sub)}
+			// The primary pays for these too, or a cheat could spend one at each replica.
+			p.sources[log] = &catchup.Source{Archive: sub.data, Ration: sub.holders[0].data.Ration, Admit: sh.pinner.guardPeer(sub)}
 		}
 	}
 	return p.sources[log], sub
@@ -85,7 +80,7 @@ func (sh *sharer) takePush(p *peer, b *signedlog.Batch) {
 	if source == nil || !b.Log.Office {
 		return
 	}
-	switch outcome := source.Add(sh.clock.Steady(), b); {
+	switch outcome := source.Add(sh.clock.Steady(), p.addr.Role, b); {
 	case outcome == signedlog.Orphan:
 		source.Expect(b.Head)
 		sh.pull(p, source)
@@ -103,7 +98,7 @@ func (sh *sharer) takeBatches(p *peer, reply *message.Batches) {
 		return
 	}
 	var added []*signedlog.Batch
-	source.Take(sh.clock.Steady(), reply, func(b *signedlog.Batch, outcome signedlog.Outcome) {
+	source.Take(sh.clock.Steady(), p.addr.Role, reply, func(b *signedlog.Batch, outcome signedlog.Outcome) {
 		sh.intake.enter(sub.holders[0], b, outcome, false)
 		added = append(added, b)
 	})

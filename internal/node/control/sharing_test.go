@@ -3,7 +3,9 @@ package control
 import (
 	"slices"
 	"testing"
+	"time"
 
+	"example.com/levee/internal/proto/catchup"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/signedlog"
 )
@@ -35,24 +37,86 @@ func TestARecordThatIsFetchedGoesAtOnceToTheHoldersThatLackIt(t *testing.T) {
 	}
 }
 
-func TestWhatAPeerHoldsCannotUseUpThePrimarysRation(t *testing.T) {
-	r := newRig(t)
-	ration := r.sub.holders[0].data.Ration
-	ration.Spend(r.steady(), int((ration.Saved-2*primarysReserve).Seconds())*ration.PerSecond)
-	taken := 0
-	for chain := range signedlog.Incarnation(50) {
-		junk := r.child(signedlog.Head{Incarnation: 100 + chain})
-		if r.peerBrings(junk); r.sub.data.Has(junk.Head) {
+// junk begins so many new chains, each of which costs over six seconds of the ration, and counts those that are taken.
+func (r *rig) junk(chains int, bring func(*signedlog.Batch)) (taken int) {
+	for range chains {
+		b := r.child(signedlog.Head{Incarnation: signedlog.Incarnation(r.probes.nextRound() + 100)})
+		if bring(b); r.sub.data.Has(b.Head) {
 			taken++
 		}
 	}
-	fresh := r.child(root, readingOf(20, 0))
-	if r.push(fresh); taken == 0 || !r.sub.data.Has(fresh.Head) {
-		t.Errorf("after %d batches of the peer's, the primary's is held: %v", taken, r.sub.data.Has(fresh.Head))
+	return taken
+}
+
+func (r *rig) pushOne(b *signedlog.Batch) { r.push(b) }
+
+// byWayOfAPeer lists the ways in which a batch that another process has let in can come.
+var byWayOfAPeer = map[string]func(*rig, *signedlog.Batch){
+	"offered": (*rig).peerBrings,
+	"pushed":  func(r *rig, b *signedlog.Batch) { r.fromPeer(r.primary.relay(&message.Message{Push: b})) },
+	"fetched by the leader": func(r *rig, b *signedlog.Batch) {
+		r.fromPeer(r.primary.relay(&message.Message{Batches: &message.Batches{Fetch: message.Fetch{Log: b.Log}, Batches: []*signedlog.Batch{b}}}))
+	},
+	"fetched from the leader": func(r *rig, b *signedlog.Batch) {
+		r.follow(2)
+		r.told = nil
+		r.intake.catchUp(r.claims(0, b))
+		for _, m := range r.relayed() {
+			r.fromPeer(r.primary.relay(&message.Message{Batches: &message.Batches{Fetch: *m.Fetch, Batches: []*signedlog.Batch{b}}}))
+		}
+	},
+}
+
+// Each process has a ration of its own. If it could refuse its peers, it might stay half an hour behind one that had spent less.
+func TestWhatAPeerHasLetInIsReadAtOnceAndThePrimaryPaysForIt(t *testing.T) {
+	for name, bring := range byWayOfAPeer {
+		r := newRig(t)
+		if taken := r.junk(400, func(b *signedlog.Batch) { bring(r, b) }); taken != 400 {
+			t.Errorf("%s: %d of 400 are read", name, taken)
+		}
+		if r.after(catchup.Slack - time.Second); r.junk(1, r.pushOne) != 0 {
+			t.Errorf("%s: the primary has a second ration", name)
+		}
+		if r.after(time.Second); r.junk(2, r.pushOne) != 1 {
+			t.Errorf("%s: the primary's debt does not end after just %v", name, catchup.Slack)
+		}
 	}
-	r.after(primarysReserve)
-	later := r.child(signedlog.Head{Incarnation: 99})
-	if r.peerBrings(later); !r.sub.data.Has(later.Head) {
-		t.Error("the peer's batches do not go on once there is enough")
+}
+
+func TestOnlyAPrimaryWithABacklogKeepsItsSavings(t *testing.T) {
+	for backlog, want := range map[bool]int{false: 10, true: 50} {
+		r := newRig(t)
+		var status message.Status
+		if backlog {
+			status.Holdings = holding(r.child(root))
+		}
+		if r.status(2, status); r.junk(50, r.pushOne) != want {
+			t.Errorf("with a backlog: %v, it may begin %d chains", backlog, len(r.sub.data.Vector()))
+		}
+	}
+}
+
+func TestAPrimaryIsAskedForNothingBeyondItsRation(t *testing.T) {
+	r := newRig(t)
+	r.junk(400, r.pushOne)
+	h := r.claims(0, r.child(root))
+	ask := func() { r.intake.catchUp(h) }
+	if r.fetches(ask) != 0 {
+		t.Error("it is asked at once")
+	}
+	if r.after(catchup.Slack); r.fetches(ask) != 1 {
+		t.Error("it is not asked later")
+	}
+}
+
+func TestRepeatsDoNotUseUpThePrimarysRation(t *testing.T) {
+	r := newRig(t)
+	r.status(2, message.Status{})
+	first := r.child(root)
+	for range 2000 {
+		r.push(first)
+	}
+	if r.junk(1, r.pushOne) != 1 {
+		t.Error("a new batch is refused")
 	}
 }

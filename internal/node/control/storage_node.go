@@ -21,6 +21,8 @@ type storageNode struct {
 	holdings           []message.Holding
 	trouble            message.Trouble
 	replied            fresh.Round
+	// recount is nil unless all the holdings have been asked for, and have yet to come.
+	recount *recount
 	// connectedIn is the round in which this process's own link last came up. Only a later reply
 	// shows whether the node has restarted, and so which of its segments it can be blamed for.
 	connectedIn fresh.Round

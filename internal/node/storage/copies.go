@@ -121,7 +121,7 @@ func (n *Node) takeBatches(from message.Addr, reply *message.Batches) {
 		n.adopt(c, b, false)
 		last = b
 	}
-	if c.source(from).Take(n.now, reply, kept) {
+	if c.source(from).Take(n.now, from.Role, reply, kept) {
 		n.changed()
 		n.confirm(from, c, last)
 	}
@@ -136,7 +136,7 @@ func (n *Node) takePush(from message.Addr, b *signedlog.Batch) {
 		return
 	}
 	source := c.source(from)
-	outcome := source.Add(n.now, b)
+	outcome := source.Add(n.now, from.Role, b)
 	if outcome.New() {
 		n.changed()
 		n.adopt(c, b, true)

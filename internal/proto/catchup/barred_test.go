@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/signedlog"
 	"example.com/levee/internal/proto/steady"
 )
@@ -50,7 +51,7 @@ func TestATipThatOnlyFollowsARefusedBatchIsNotLetGo(t *testing.T) {
 	theirs.Add(child(refused.Head, 0, 10))
 	source := Source{Archive: open(t, disk.NewMemory()), Admit: func(b *signedlog.Batch) bool { return b.Head != refused.Head }}
 	source.Claim(Holding(theirs))
-	source.Take(steady.Start, Serve(theirs, *source.Pull(steady.Start)), nil)
+	source.Take(steady.Start, message.Storage, Serve(theirs, *source.Pull(steady.Start)), nil)
 	if source.Matched() {
 		t.Error("it counts as matched")
 	}

@@ -52,7 +52,7 @@ func TestASourceIsMatchedOnlyWithAllThatThePeerLastHeld(t *testing.T) {
 			known, told = tell(known, told, Holding(theirs)), Holding(theirs)
 			source.Claim(known)
 			for fetches := 1 << dice.IntN(8); fetches > 0 && !source.Matched(); fetches-- {
-				source.Take(steady.Start, Serve(theirs, *source.Pull(steady.Start)), ignore)
+				source.Take(steady.Start, message.Storage, Serve(theirs, *source.Pull(steady.Start)), ignore)
 				source.Reset()
 			}
 			lacked := slices.ContainsFunc(theirs.Vector(), func(h signedlog.Head) bool { return !source.Archive.Has(h) })
@@ -75,7 +75,7 @@ func TestAPeerThatDeliversIsCredibleAgain(t *testing.T) {
 			now = now.Add(time.Second)
 			reply := Serve(theirs, *source.Pull(now))
 			reply.Batches = reply.Batches[:batches]
-			source.Take(now, reply, ignore)
+			source.Take(now, message.Storage, reply, ignore)
 			return source.Credible()
 		}
 		if fetch(0) || !fetch(1) {
@@ -90,18 +90,18 @@ func TestOnlyTheReplyToItsOwnFetchIsTakenAndOnlyWhatIsAdmitted(t *testing.T) {
 	source := Source{Archive: open(t, disk.NewMemory()), Admit: func(*signedlog.Batch) bool { return admitted }}
 	source.Claim(Holding(theirs))
 	reply := Serve(theirs, message.Fetch{After: signedlog.Head{Incarnation: 1}})
-	if source.Add(steady.Start, batch).Held() {
+	if source.Add(steady.Start, message.Storage, batch).Held() {
 		t.Error("it took a batch that was not admitted")
 	}
 	admitted = true
-	unasked := source.Take(steady.Start, reply, ignore)
-	if source.Pull(steady.Start); unasked || source.Take(steady.Start, reply, ignore) || source.Pull(steady.Start) != nil {
+	unasked := source.Take(steady.Start, message.Storage, reply, ignore)
+	if source.Pull(steady.Start); unasked || source.Take(steady.Start, message.Storage, reply, ignore) || source.Pull(steady.Start) != nil {
 		t.Error("it took a reply that it had not asked for, or asks twice at once")
 	}
-	if !source.Add(steady.Start, batch).New() {
+	if !source.Add(steady.Start, message.Storage, batch).New() {
 		t.Error("it refused a batch that was admitted")
 	}
-	if admitted = false; !source.Add(steady.Start, batch).Held() || source.Pull(steady.Never-1) != nil {
+	if admitted = false; !source.Add(steady.Start, message.Storage, batch).Held() || source.Pull(steady.Never-1) != nil {
 		t.Error("it refuses or fetches what it holds")
 	}
 }

@@ -113,7 +113,7 @@ func TestAChainThatMovedUnseenIsListedOnlyOnce(t *testing.T) {
 		known, told = tell(known, told, Holding(theirs)), Holding(theirs)
 		source.Claim(known)
 		for listed = source.Listing(); source.Listing(); {
-			source.Take(steady.Start, Serve(theirs, *source.Pull(steady.Start)), ignore)
+			source.Take(steady.Start, message.Storage, Serve(theirs, *source.Pull(steady.Start)), ignore)
 		}
 		return listed
 	}

@@ -21,12 +21,7 @@ type Ration struct {
 }
 
 // Left reports whether more work may begin.
-func (r *Ration) Left(now steady.Time) bool { return r.Spares(now, 0) }
-
-// Spares reports whether at least so long a time's worth is saved up. It must be less than Saved.
-func (r *Ration) Spares(now steady.Time, reserve time.Duration) bool {
-	return r == nil || r.paidAt == 0 || r.paidAt.Add(reserve) <= now
-}
+func (r *Ration) Left(now steady.Time) bool { return r == nil || r.paidAt <= now }
 
 // Spend counts work that has been done.
 func (r *Ration) Spend(now steady.Time, cost int) {
@@ -44,6 +39,26 @@ func (r *Ration) Take(now steady.Time, cost int) bool {
 	}
 	r.Spend(now, cost)
 	return true
+}
+
+// Slack is how far a primary may run ahead of its WriteRation while its log is being read. It is
+// also the most that a control process lets it owe, so that a cheat's debt does not outlast the cheat.
+const Slack = time.Minute
+
+// Forfeit gives up what has been saved beyond Slack. The rest of a WriteRation's
+// savings are for the backlog of an outage, and a primary that has been read to its end has none.
+func (r *Ration) Forfeit(now steady.Time) {
+	if r != nil {
+		r.paidAt = max(r.paidAt, now.Add(-Slack))
+	}
+}
+
+// charge is Spend, but forgives a debt beyond Slack.
+func (r *Ration) charge(now steady.Time, cost int) {
+	if r != nil {
+		r.Spend(now, cost)
+		r.paidAt = min(r.paidAt, now.Add(Slack))
+	}
 }
 
 // What a batch costs beyond its bytes: a signature, an index entry and a sync;

@@ -52,10 +52,9 @@ func Backlogged(at signedlog.Vector, h signedlog.Head) bool {
 // peer has its own, so one that lies or stalls delays no other.
 type Source struct {
 	Archive *signedlog.Archive
-	// Ration, if not nil, limits what the peer can have written. Sources may share one.
+	// Ration, if not nil, is charged for each new batch. Sources may share one. Only a storage node is refused
+	// once it is spent: what one control process has let in, every other must be able to read.
 	Ration *Ration
-	// Reserve is how much of the ration's savings this source leaves to the others that share it.
-	Reserve time.Duration
 	// Admit, if not nil, says whether the peer may be the first to bring a batch.
 	Admit func(*signedlog.Batch) bool
 
@@ -162,9 +161,7 @@ func (s *Source) FarAhead() bool {
 }
 
 // Idle reports whether Pull would fetch now, if anything is lacking.
-func (s *Source) Idle(now steady.Time) bool { return now >= s.askFrom && s.mayWrite(now) }
-
-func (s *Source) mayWrite(now steady.Time) bool { return s.Ration.Spares(now, s.Reserve) }
+func (s *Source) Idle(now steady.Time) bool { return now >= s.askFrom }
 
 // Awaited reports whether a fetch sent less than so long ago is unanswered.
 func (s *Source) Awaited(now steady.Time, within time.Duration) bool {
@@ -206,15 +203,15 @@ func (s *Source) aimAt(want signedlog.Head) {
 	s.wanted = want
 }
 
-// Add writes a batch from the peer, within its ration.
-func (s *Source) Add(now steady.Time, b *signedlog.Batch) signedlog.Outcome {
-	if !s.mayWrite(now) && !s.Archive.Has(b.Head) || s.bars(b) {
+// Add writes a batch that the peer holds. It has come from a storage node, or from a control process.
+func (s *Source) Add(now steady.Time, from message.Role, b *signedlog.Batch) signedlog.Outcome {
+	if from == message.Storage && !s.Ration.Left(now) && !s.Archive.Has(b.Head) || s.bars(b) {
 		return signedlog.Refused
 	}
 	tips := len(s.Archive.Vector())
 	outcome := s.Archive.Add(b)
 	if outcome.New() {
-		s.Ration.Spend(now, Cost(b)+tipCost*(len(s.Archive.Vector())-tips))
+		s.Ration.charge(now, Cost(b)+tipCost*(len(s.Archive.Vector())-tips))
 	}
 	return outcome
 }
@@ -228,7 +225,7 @@ func (s *Source) Expect(h signedlog.Head) {
 
 // Take adds the batches that a Fetch brought, calling kept for each new one.
 // It reports whether the peer showed something that the copy lacked.
-func (s *Source) Take(now steady.Time, reply *message.Batches, kept func(*signedlog.Batch, signedlog.Outcome)) (progress bool) {
+func (s *Source) Take(now steady.Time, from message.Role, reply *message.Batches, kept func(*signedlog.Batch, signedlog.Outcome)) (progress bool) {
 	if !s.Asked(reply) {
 		return false
 	}
@@ -243,7 +240,7 @@ func (s *Source) Take(now steady.Time, reply *message.Batches, kept func(*signed
 		return s.claim.listing && s.claim.listed == reply.Fetch.After && s.claim.takePage(reply.Tips)
 	}
 	progress = reply.Horizon != nil && s.Archive.Expire(reply.Horizon)
-	progress = s.takeBatches(now, reply.Batches, kept) || progress
+	progress = s.takeBatches(now, from, reply.Batches, kept) || progress
 	onTheWay := s.next != reply.Fetch.After && signedlog.CompareHeads(s.next, s.wanted) < 0
 	switch {
 	case s.settled(s.wanted):
@@ -258,7 +255,7 @@ func (s *Source) Take(now steady.Time, reply *message.Batches, kept func(*signed
 	return progress
 }
 
-func (s *Source) takeBatches(now steady.Time, batches []*signedlog.Batch, kept func(*signedlog.Batch, signedlog.Outcome)) (progress bool) {
+func (s *Source) takeBatches(now steady.Time, from message.Role, batches []*signedlog.Batch, kept func(*signedlog.Batch, signedlog.Outcome)) (progress bool) {
 	for _, b := range batches {
 		if b == nil || b.Head.Incarnation != s.next.Incarnation || signedlog.CompareHeads(b.Head, s.next) <= 0 {
 			break
@@ -272,7 +269,7 @@ func (s *Source) takeBatches(now steady.Time, batches []*signedlog.Batch, kept f
 			s.noteBarred(b)
 			continue
 		}
-		outcome := s.Add(now, b)
+		outcome := s.Add(now, from, b)
 		// A parent that is not held, at a number that is, proves a fork further back.
 		if outcome == signedlog.Orphan && b.Parent.Seq > 0 && b.Parent.Seq <= s.Archive.Vector().Of(b.Head.Incarnation).Seq {
 			s.stride = min(b.Parent.Seq, 4*s.stride+4)

@@ -44,7 +44,7 @@ func copyAll(t *testing.T, s *Source, from *signedlog.Archive) {
 		if fetches > 5000 || !s.Credible() {
 			t.Fatalf("stuck after %d fetches", fetches)
 		}
-		s.Take(steady.Start, Serve(from, *s.Pull(steady.Start)), func(*signedlog.Batch, signedlog.Outcome) {})
+		s.Take(steady.Start, message.Storage, Serve(from, *s.Pull(steady.Start)), func(*signedlog.Batch, signedlog.Outcome) {})
 	}
 }
 
@@ -122,7 +122,7 @@ func TestFalseTipIsRefutedAndHoldsUpNoOther(t *testing.T) {
 	source.Claim(message.Holding{Vector: theirs.Vector().With(signedlog.Head{Incarnation: 2, Seq: 9}).With(signedlog.Head{Incarnation: 4, Seq: 1})})
 	for range 10 {
 		now = now.Add(time.Second)
-		source.Take(now, Serve(theirs, *source.Pull(now)), func(*signedlog.Batch, signedlog.Outcome) {})
+		source.Take(now, message.Storage, Serve(theirs, *source.Pull(now)), func(*signedlog.Batch, signedlog.Outcome) {})
 	}
 	if !slices.Equal(source.Archive.Vector(), theirs.Vector()) || source.Credible() {
 		t.Errorf("copied %v; credible: %v", source.Archive.Vector(), source.Credible())
@@ -138,7 +138,7 @@ func TestAWriterGetsItsRationAndNoMore(t *testing.T) {
 				if newChains {
 					head = signedlog.Head{Incarnation: head.Incarnation + 1}
 				}
-				if b := child(head, 0, 8<<10); source.Add(steady.Start.Add(time.Duration(second)*time.Second), b).New() {
+				if b := child(head, 0, 8<<10); source.Add(steady.Start.Add(time.Duration(second)*time.Second), message.Storage, b).New() {
 					head, cost = b.Head, cost+Cost(b)
 				}
 			}

@@ -54,7 +54,7 @@ func (f *fetching) fetch() message.Fetch {
 // answer replies to the next fetch, and reports whether that was progress.
 func (f *fetching) answer(reply message.Batches) bool {
 	reply.Fetch = f.fetch()
-	return f.Take(f.now, &reply, func(b *signedlog.Batch, _ signedlog.Outcome) { f.kept = append(f.kept, b) })
+	return f.Take(f.now, message.Storage, &reply, func(b *signedlog.Batch, _ signedlog.Outcome) { f.kept = append(f.kept, b) })
 }
 
 func (f *fetching) bring(batches ...*signedlog.Batch) bool {
@@ -100,7 +100,7 @@ func TestARefutedPeerStaysSoUntilItBringsSomethingOrIsMatched(t *testing.T) {
 		f.refuted = refuted
 		reply := &message.Batches{Fetch: f.fetch(), Batches: []*signedlog.Batch{one}}
 		f.Archive.Add(one) // from another peer
-		if f.Take(f.now, reply, ignore); f.Credible() == refuted {
+		if f.Take(f.now, message.Storage, reply, ignore); f.Credible() == refuted {
 			t.Errorf("a batch that was held changes its credit from %v", !refuted)
 		}
 		f.Archive.Add(two)
@@ -162,21 +162,24 @@ func TestWhatAPeerLacksAndHowFarItIsAhead(t *testing.T) {
 	}
 }
 
-func TestAFetchIsAwaitedUntilItsReplyAndNoneGoesBeyondTheRation(t *testing.T) {
+func TestAFetchIsAwaitedUntilItsReplyAndOnlyNewBatchesAreRationed(t *testing.T) {
 	all := chain(first, 0, 3)
 	f := newFetching(t, all[:1], all[2])
 	f.Ration = &Ration{PerSecond: 1}
-	if f.Add(f.now, all[0]); !f.Ration.Left(f.now) {
+	if f.Add(f.now, message.Storage, all[0]); !f.Ration.Left(f.now) {
 		t.Error("a batch that was held is paid for")
 	}
 	f.fetch()
 	if later := f.now.Add(time.Second); f.Awaited(later, time.Second) || !f.Awaited(later, time.Second+1) {
 		t.Error("it is not awaited for just a second")
 	}
-	if f.bring(all[1]); f.Awaited(f.now, time.Hour) || f.Pull(f.now) != nil {
-		t.Error("it is awaited after its reply, or the next goes beyond the ration")
+	if f.bring(all[1]); f.Awaited(f.now, time.Hour) {
+		t.Error("it is awaited after its reply")
 	}
-	if !f.Add(f.now, all[1]).Held() {
+	if f.Add(f.now, message.Storage, all[2]).Held() {
+		t.Error("a batch goes beyond the ration")
+	}
+	if !f.Add(f.now, message.Storage, all[1]).Held() {
 		t.Error("a batch that is held is refused for want of ration")
 	}
 }
@@ -233,7 +236,7 @@ func TestAPageIsIgnoredOnceTheListingHasEnded(t *testing.T) {
 	f.Claim(message.Holding{Digest: &signedlog.Hash{1}})
 	page := &message.Batches{Fetch: f.fetch()}
 	f.Claim(message.Holding{Vector: tips(1, 2), Digest: new(tips(1, 2).Digest())})
-	if listing := f.Listing(); listing || f.Take(f.now, page, ignore) || len(f.Claimed()) != 2 {
+	if listing := f.Listing(); listing || f.Take(f.now, message.Storage, page, ignore) || len(f.Claimed()) != 2 {
 		t.Errorf("it lists: %v, and claims %v", listing, f.Claimed())
 	}
 }
@@ -245,7 +248,7 @@ func TestALatePageOfAnEarlierListingIsIgnored(t *testing.T) {
 	page := &message.Batches{Fetch: f.fetch()}
 	f.Claim(message.Holding{})
 	f.Claim(message.Holding{Digest: &signedlog.Hash{2}})
-	if f.Take(f.now, page, ignore); f.Matched() {
+	if f.Take(f.now, message.Storage, page, ignore); f.Matched() {
 		t.Error("the peer is matched with tips that were never listed")
 	}
 }
@@ -328,7 +331,7 @@ func TestASourceSidestepsAChainThatAnotherIsFetching(t *testing.T) {
 
 func TestAFetchIsRepeatedOnlyAfterADeclineATimeoutOrABreak(t *testing.T) {
 	decline := func(why message.Declined) func(*fetching, message.Fetch) {
-		return func(f *fetching, asked message.Fetch) { f.Take(f.now, Decline(asked, why), ignore) }
+		return func(f *fetching, asked message.Fetch) { f.Take(f.now, message.Storage, Decline(asked, why), ignore) }
 	}
 	for name, tc := range map[string]struct {
 		then func(*fetching, message.Fetch)
