@@ -601,6 +601,7 @@ components:
           required: [gone]
           properties:
             gone: {$ref: "#/components/schemas/Entries"}
+            late: {allOf: [{$ref: "#/components/schemas/Entries"}], description: "Readings, and as `pending` their bands, that arrived after the window had passed them. They are no part of the answer, and one may come twice."}
     Labeling:
       description: A stream's events so far add up to an answer that keeps every promise for a query sent at `asked`.
       type: object
@@ -615,6 +616,14 @@ components:
         retired: {type: object, description: "By subregion, the `retired` count of each complete part that has one and is not listed.", additionalProperties: {type: integer}}
         totals: {$ref: "#/components/schemas/Totals"}
         degraded: {type: boolean, description: "This control process has lost most of its storage nodes, so another may know better."}
+        missed:
+          description: Readings of these subregions and times may have left the window unsent. Ask `/v1/readings` for them.
+          type: object
+          required: [subregions, from, to]
+          properties:
+            subregions: {type: array, items: {type: integer}}
+            from: {$ref: "#/components/schemas/Time"}
+            to: {$ref: "#/components/schemas/Time"}
     Question:
       description: The kind and the bounds that were asked for.
       type: object

@@ -91,6 +91,9 @@ func (e *Entries) Len() int { return len(e.Gaps) + len(e.Pending) + len(e.Readin
 type Change struct {
 	Entries
 	Gone Entries `json:"gone"`
+	// Late has the readings, and as Pending the bands, that arrived after the window had passed
+	// them. They are no part of the answer, and one may come twice.
+	Late *Entries `json:"late,omitempty"`
 }
 
 // Labeling says that the events so far add up to an answer that keeps every
@@ -111,4 +114,6 @@ type Labeling struct {
 	// Degraded says that this control process has lost most of its storage
 	// nodes, so another may know better.
 	Degraded bool `json:"degraded,omitempty"`
+	// Missed, if set, is what the reader must query, since the stream cannot vouch for having sent it.
+	Missed *Missed `json:"missed,omitempty"`
 }

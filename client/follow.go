@@ -88,7 +88,7 @@ func (f *follower) follow(ctx context.Context, s *server) error {
 			unlabelled.Reset(giveUpAfter + 2*time.Since(lag.began)) // a slow first answer leaves more to catch up on
 		}
 		if e.Label != nil {
-			f.failures = 0
+			f.failures, f.missed = 0, f.missed.Join(e.Label.Missed)
 			switch late := lag.of(e.Label); {
 			case late > mostLate+lag.backlog && lag.backlog > mostLate: // behind from the start, and losing ground
 				return errTooLarge
@@ -98,6 +98,7 @@ func (f *follower) follow(ctx context.Context, s *server) error {
 				continue
 			}
 			unlabelled.Reset(stay)
+			e.Label.Missed, f.missed = f.missed, nil
 		}
 		if !f.hand(ctx, arrival{event: e}) {
 			return ctx.Err()

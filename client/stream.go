@@ -27,6 +27,9 @@ type Update struct {
 // after each event. An alarming reading comes the moment that the control
 // center has it; after each label, the answer keeps all five promises.
 //
+// What arrives too late for the window is in a change's Late. If the window has passed over
+// an outage or a break, a label's Missed says what to query.
+//
 // With ErrNoLabel the answer and all its parts become unavailable, and the
 // stream goes on. Any other error is the last, and comes with an empty Update.
 func (c *Client) Stream(ctx context.Context, q api.StreamQuery) iter.Seq2[Update, error] {
@@ -73,6 +76,7 @@ func (c *Client) events(ctx context.Context, subregions []int, path string) iter
 		expiry := time.NewTimer(api.LabelPatience)
 		defer expiry.Stop()
 		var trouble error // the latest since the last label
+		var lapses api.Lapses
 		for more := true; more; {
 			select {
 			case <-ctx.Done():
@@ -82,6 +86,7 @@ func (c *Client) events(ctx context.Context, subregions []int, path string) iter
 			case a := <-f.arrivals:
 				switch {
 				case a.err == nil:
+					lapses.Note(a.event) // a server knows nothing of the breaks
 					more = yield(a.event, nil)
 				case final(a.err):
 					yield(api.Event{}, a.err)
@@ -123,6 +128,8 @@ type follower struct {
 	failures int
 	// These are when it last moved on from a server that had lost its storage nodes, or gone quiet.
 	leftDegraded, leftQuiet time.Time
+	// missed is from the labels that were passed over.
+	missed *api.Missed
 }
 
 // retryPause, and up to as much again, passes once every server has failed in

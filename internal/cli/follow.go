@@ -30,6 +30,8 @@ func (f *queryFlags) follow(cmd *cobra.Command, c *client.Client) error {
 			continue
 		case u.Event.Change != nil && f.format == "text":
 			err = watcher.add(u.Event.Change)
+		case u.Event.Change != nil && u.Event.Change.Late != nil:
+			printLate(cmd.ErrOrStderr(), f.query.Kind, u.Event.Change.Late)
 		case u.Event.Label == nil:
 		case f.format == "text":
 			status, err = labelStatus(u.Answer.Label), watcher.update(u.Answer)
@@ -40,6 +42,9 @@ func (f *queryFlags) follow(cmd *cobra.Command, c *client.Client) error {
 		}
 		if err != nil {
 			return err
+		}
+		if l := u.Event.Label; l != nil && l.Missed != nil {
+			printMissed(cmd.ErrOrStderr(), l.Missed)
 		}
 	}
 	return status

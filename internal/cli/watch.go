@@ -67,6 +67,9 @@ func (w *watcher) add(c *api.Change) error {
 		w.shown[key] = true
 		return !shown
 	})
+	if c.Late != nil {
+		printLate(out, w.kind, c.Late)
+	}
 	return out.Flush()
 }
 
@@ -81,6 +84,20 @@ func (w *watcher) printNew(out io.Writer, pending []api.Pending, readings []api.
 			fmt.Fprintf(out, "reading  %v  subregion %d  sensor %d  %s\n", r.Time, r.Subregion, r.Sensor, valueText(r.Value, w.kind))
 		}
 	}
+}
+
+// printLate prints what arrived after the window had passed it.
+func printLate(out io.Writer, kind string, late *api.Entries) {
+	for _, p := range late.Pending {
+		fmt.Fprintf(out, "late     %v  subregion %d  sensor %d  %s\n", p.Time, p.Subregion, p.Sensor, bandText(&p.Band, kind))
+	}
+	for _, r := range late.Readings {
+		fmt.Fprintf(out, "late     %v  subregion %d  sensor %d  %s\n", r.Time, r.Subregion, r.Sensor, valueText(r.Value, kind))
+	}
+}
+
+func printMissed(stderr io.Writer, m *api.Missed) {
+	fmt.Fprintf(stderr, "MISSED: the window has passed over a time with no answer. Ask for it with --subregions %v --from %v --to %v\n", api.Subregions(m.Subregions), m.From, m.To)
 }
 
 func (w *watcher) lost(stderr io.Writer, err error) {

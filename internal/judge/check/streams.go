@@ -33,6 +33,9 @@ func (c *Checker) Streamed(e *loadgen.Streamed) {
 		j.pushed(e, sum, &api.Entries{Gaps: sum.Gaps, Pending: sum.Pending, Readings: sum.Readings})
 	case event.Change != nil:
 		j.pushed(e, sum, &event.Change.Entries)
+		if event.Change.Late != nil {
+			j.pushed(e, sum, event.Change.Late)
+		}
 	default:
 		x := &loadgen.Exchange{Query: e.Query, Sent: j.asked(e), Received: e.Received, Answer: sum, Label: event.Label}
 		for p := range j.parts(x) {

@@ -21,6 +21,10 @@ func Event(buf []byte, e api.Event) ([]byte, error) {
 		p.entries(&e.Change.Entries)
 		p.text(`,"gone":{`)
 		p.entries(&e.Change.Gone)
+		if e.Change.Late != nil {
+			p.text(`},"late":{`)
+			p.entries(e.Change.Late)
+		}
 		p.text("}}")
 	default:
 		begin(api.LabelEvent)

@@ -113,7 +113,7 @@ func (f *feed) serve(ctx context.Context) (err error) {
 		case r := <-f.answers:
 			err = f.finish(r)
 		case news := <-relayed:
-			err = f.post(f.events.Hear(news), nil)
+			err = cmp.Or(f.post(f.events.HearLate(news.late), nil), f.post(f.events.Hear(news.Entries), nil))
 		case <-f.woken:
 			var joining bool
 			joining, err = f.readNews()
@@ -130,10 +130,11 @@ func (f *feed) readNews() (joining bool, err error) {
 	s := f.feeds.server
 	now := s.Now()
 	f.feeds.mu.Lock()
-	q, joining := f.unread.Take(f.resolved, now), len(f.joining) > 0
+	q, late := f.unread.Take(f.resolved, now)
+	joining = len(f.joining) > 0
 	f.feeds.mu.Unlock()
-	if len(q.Subregions) == 0 {
-		return joining, nil
+	if err := f.post(f.events.HearLate(late), nil); err != nil || len(q.Subregions) == 0 {
+		return joining, err
 	}
 	return joining, f.post(f.events.Hear(s.Node.Known(q)), nil)
 }

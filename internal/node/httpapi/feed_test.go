@@ -160,7 +160,7 @@ func newsIsPostedBetweenRounds(t *testing.T, w *world) {
 	q.Above = nil
 	f := newIdleFeed(w.servers[0], q)
 	alone := &feeds{bySubregion: map[int][]*feed{0: {f.feed}}}
-	if alone.hear([]query.News{{Kind: roster.Moisture}}); len(f.woken) > 0 {
+	if alone.hear(0, []query.News{{Kind: roster.Moisture}}); len(f.woken) > 0 {
 		t.Error("news of another kind wakes it")
 	}
 	f.events.Confirm(f.events.Begin(), w.answerNow())

@@ -10,6 +10,7 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/node/httpapi/admit"
 	"example.com/levee/internal/node/query"
+	"example.com/levee/internal/proto/roster"
 )
 
 const (
@@ -47,7 +48,7 @@ func newFeeds(s *Server, mostStreams int) *feeds {
 	limits.Seats, limits.Bytes = mostFeeds, feedBytes
 	fs := &feeds{server: s, gate: admit.New(limits), byQuery: map[feedName]*feed{}, bySubregion: map[int][]*feed{},
 		places: streamSeats{limit: mostStreams, byClient: map[admit.Client]int{}}}
-	s.Node.Listen(fs.hear)
+	s.Node.Listen(func(news []query.News) { fs.hear(s.Now(), news) })
 	return fs
 }
 
@@ -138,12 +139,12 @@ func (fs *feeds) close() {
 
 // hear wakes the feeds that the ledger's news may concern. It runs under the
 // control node's lock, so nothing that holds this lock may call the node.
-func (fs *feeds) hear(news []query.News) {
+func (fs *feeds) hear(now roster.Time, news []query.News) {
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
 	for _, n := range news {
 		for _, f := range fs.bySubregion[n.Subregion] {
-			if f.unread.Note(&f.resolved, n) {
+			if f.unread.Note(&f.resolved, now, n) {
 				f.wake()
 			}
 		}

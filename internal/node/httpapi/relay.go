@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -11,10 +12,16 @@ import (
 // relayPause passes before a stream at another shard is begun again.
 const relayPause = 500 * time.Millisecond
 
+// relayedNews is what another shard's stream has brought.
+type relayedNews struct {
+	api.Entries
+	late query.Late
+}
+
 // followOtherShards returns the news of the subregions that this process does
 // not own. It is only news: each round asks those shards for itself.
-func (f *feed) followOtherShards(ctx context.Context) <-chan api.Entries {
-	s, relayed := f.feeds.server, make(chan api.Entries)
+func (f *feed) followOtherShards(ctx context.Context) <-chan relayedNews {
+	s, relayed := f.feeds.server, make(chan relayedNews)
 	for _, share := range query.Split(s.Plan, f.resolved.Subregions) {
 		if share.Shard == s.shard {
 			continue
@@ -28,17 +35,24 @@ func (f *feed) followOtherShards(ctx context.Context) <-chan api.Entries {
 
 // relay passes on a shard's new readings and pending entries until ctx ends.
 // After any trouble it takes the current client, since keys and addresses change.
-func (p *peers) relay(ctx context.Context, shard int, path string, relayed chan<- api.Entries) {
+func (p *peers) relay(ctx context.Context, shard int, path string, relayed chan<- relayedNews) {
 	for ctx.Err() == nil {
 		for e, err := range p.clients().byShard[shard].client.EventsAt(ctx, path) {
 			if err != nil {
 				break
 			}
-			if e.Change == nil {
+			var news relayedNews
+			switch {
+			case e.Change != nil:
+				news.Pending, news.Readings = e.Change.Pending, e.Change.Readings
+				news.late.Entries = *cmp.Or(e.Change.Late, new(api.Entries))
+			case e.Label != nil && e.Label.Missed != nil:
+				news.late.Missed = e.Label.Missed
+			default:
 				continue
 			}
 			select {
-			case relayed <- api.Entries{Pending: e.Change.Pending, Readings: e.Change.Readings}:
+			case relayed <- news:
 			case <-ctx.Done():
 			}
 		}

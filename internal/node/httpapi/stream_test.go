@@ -17,6 +17,8 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/client"
 	"example.com/levee/internal/node/httpapi/admit"
+	"example.com/levee/internal/proto/report"
+	"example.com/levee/internal/proto/roster"
 )
 
 func standing(first, last int) api.StreamQuery {
@@ -226,5 +228,28 @@ func TestOneClientCannotTakeEveryStreamsPlace(t *testing.T) {
 	places.free(greedy)
 	if fill(admit.Client{Name: "duty", Duty: true}) != 1 {
 		t.Error("a place that was freed is not free")
+	}
+}
+
+func TestAReadingTooLateForTheWindowIsSentFromAnyShard(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, settled)
+	q := standing(0, 7)
+	q.Above, q.Last = nil, 3*time.Second
+	// The dead sensor's subregion is in the second shard.
+	for period, control := range map[roster.Period]int{2: 0, 3: 2} {
+		until, slot := w.follow(w.client(control), q), roster.Slot{Sensor: deadSensor, Period: period}
+		home, _ := w.plan.Home(deadSensor)
+		until("news of that shard", func(u client.Update) bool {
+			return u.Event.Change != nil && w.now().Sub(w.plan.TimeOf(slot)) > 2*q.Last &&
+				slices.ContainsFunc(u.Event.Change.Readings, func(r api.Reading) bool { return r.Subregion == home })
+		})
+		r := report.Report{Header: report.Header{Slot: slot, Subregion: home, X: 128, HasReading: true, Value: 912}}
+		w.later(func() { w.storage[home].Hear(w.now(), r.Encode(w.plan, w.ring.For(deadSensor))) })
+		late := until("the late reading", func(u client.Update) bool { return u.Event.Change != nil && u.Event.Change.Late != nil }).Event.Change.Late
+		want := api.Reading{Sensor: deadSensor, Subregion: home, Time: w.plan.TimeOf(slot).Stamp(), Value: 91.2, KM: w.plan.KM(home, 128)}
+		if !slices.Equal(late.Readings, []api.Reading{want}) {
+			t.Errorf("control %d sent %+v", control, late)
+		}
 	}
 }

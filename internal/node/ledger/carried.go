@@ -85,7 +85,7 @@ func (l *Ledger) EnterCarried(all []report.Digest) {
 			return cmp.Or(cmp.Compare(slotKeyOf(l.plan, a.Sensor), slotKeyOf(l.plan, b.Sensor)), cmp.Compare(a.Band, b.Band))
 		})
 		p.digests, p.dirty = slices.Insert(p.digests, i, d), true
-		l.noteNews(d.Claim)
+		l.noteNews(d.Claim, nil)
 		l.arrived(d.Claim)
 	}
 	l.listener.flush()
@@ -146,7 +146,7 @@ func (t *partBuilder) readCarried(periods run) {
 				t.equivocator = new(d.Sensor)
 			}
 			if band := l.plan.Scales[t.Kind].Range(d.Band); near == s && band.Overlaps(t.Values) {
-				t.listCarried(d, taken, edges(band))
+				t.listCarried(d, taken, query.Edges(band))
 			}
 		})
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/signedlog"
@@ -137,7 +138,7 @@ func (l *Ledger) EvidenceFor(slot roster.Slot) (all []GapEvidence) {
 		first, end := p.notesAt(slotKeyOf(l.plan, slot.Sensor))
 		for _, n := range p.Notes[first:end] {
 			if l.owned.Contains(s) {
-				all = append(all, GapEvidence{s, edges(l.plan.Scale(slot.Sensor).Range(n.Band)), n.Value, slices.Clone(n.Witnesses), n.Denial, n.Proof})
+				all = append(all, GapEvidence{s, query.Edges(l.plan.Scale(slot.Sensor).Range(n.Band)), n.Value, slices.Clone(n.Witnesses), n.Denial, n.Proof})
 			}
 		}
 	}

@@ -139,6 +139,7 @@ func (w *writer) deliver(h *report.Header) {
 	if n := p.missingAt(at, claim.Band); n >= 0 {
 		p.Notes = slices.Delete(p.Notes, n, n+1)
 	}
+	w.ledger.noteNews(claim, h)
 	w.added(claim, fix{Period: h.Period, Subregion: uint16(h.Subregion), X: h.X, Y: h.Y, Exact: true})
 }
 
@@ -163,6 +164,7 @@ func (w *writer) witness(c report.Claim, by roster.SensorID) {
 		_, i = p.notesAt(at)
 		p.Notes = slices.Insert(p.Notes, i, note{Key: at, Band: c.Band})
 		w.ledger.reopen(c.Subregion, c.Period)
+		w.ledger.noteNews(c, nil)
 		w.added(c, fix{Period: c.Period, Subregion: uint16(c.Subregion)})
 	}
 	p.Notes[i].addWitness(by)
@@ -183,14 +185,12 @@ func (n *note) addWitness(by roster.SensorID) {
 // silent, and if it was heard before, the two may disagree.
 func (w *writer) added(c report.Claim, f fix) {
 	w.ledger.dropCarried(c)
-	w.ledger.noteNews(c)
 	w.ledger.arrived(c)
 	w.markHeard(c, f)
 }
 
 // markHeard adds the version's slot to the sensor's track. If the slot was heard before and
-// now has two versions, it records a conflict in each page that has one. Unlike added, it
-// tells no listener.
+// now has two versions, it records a conflict in each page that has one.
 func (w *writer) markHeard(c report.Claim, f fix) {
 	if !w.ledger.hear(c.Sensor, f) {
 		return

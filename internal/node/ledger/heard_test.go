@@ -56,9 +56,11 @@ func TestAListenerIsToldEachNewVersionOfItsOwnSubregionsOnce(t *testing.T) {
 	a.enter(first)
 	a.enter(a.digest(second, a.id+1))
 	news := func(p roster.Period) []query.News {
-		return []query.News{{Subregion: 2, Kind: a.plan.Kind(a.id), Taken: a.at(a.id, p), Band: a.plan.Scale(a.id).Range(first.Claim(a.plan).Band)}}
+		return []query.News{{Sensor: a.id, Subregion: 2, Kind: a.plan.Kind(a.id), Taken: a.at(a.id, p), Band: a.plan.Scale(a.id).Range(first.Claim(a.plan).Band)}}
 	}
-	if !reflect.DeepEqual(told, [][]query.News{news(0), news(1)}) {
+	delivered := news(0)
+	delivered[0].Delivered, delivered[0].Value, delivered[0].KM = true, 834, a.plan.KM(2, first.X)
+	if !reflect.DeepEqual(told, [][]query.News{delivered, news(1)}) {
 		t.Errorf("it was told %+v", told)
 	}
 }

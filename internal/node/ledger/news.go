@@ -15,11 +15,16 @@ type listener struct {
 // if there is any. The slice is used again afterwards.
 func (l *Ledger) Listen(tell func([]query.News)) { l.listener.tell = tell }
 
-func (l *Ledger) noteNews(c report.Claim) {
-	if l.listener.tell != nil && l.owned.Contains(c.Subregion) {
-		l.listener.gathered = append(l.listener.gathered, query.News{Subregion: c.Subregion, Kind: l.plan.Kind(c.Sensor),
-			Taken: l.plan.TimeOf(c.Slot), Band: l.plan.Scale(c.Sensor).Range(c.Band)})
+// noteNews is given the report too, if the reading itself has come.
+func (l *Ledger) noteNews(c report.Claim, delivered *report.Header) {
+	if l.listener.tell == nil || !l.owned.Contains(c.Subregion) {
+		return
 	}
+	n := query.News{Sensor: c.Sensor, Subregion: c.Subregion, Kind: l.plan.Kind(c.Sensor), Taken: l.plan.TimeOf(c.Slot), Band: l.plan.Scale(c.Sensor).Range(c.Band)}
+	if delivered != nil {
+		n.Delivered, n.Value, n.KM = true, delivered.Value, l.subregion(c.Subregion).km[delivered.X]
+	}
+	l.listener.gathered = append(l.listener.gathered, n)
 }
 
 func (l *listener) flush() {

@@ -244,7 +244,7 @@ func (t *partBuilder) readNote(n *note, taken roster.Time) {
 	slot := roster.Slot{Sensor: n.Key.sensor(), Period: t.ledger.plan.PeriodAt(taken)}
 	if taken > t.gapsUpTo() {
 		if inRange && n.missing() {
-			t.answer.Pending = append(t.answer.Pending, api.Pending{Sensor: sensor, Subregion: t.part.Subregion, Time: at, Band: edges(band), KM: t.places.lastKnown(slot)})
+			t.answer.Pending = append(t.answer.Pending, api.Pending{Sensor: sensor, Subregion: t.part.Subregion, Time: at, Band: query.Edges(band), KM: t.places.lastKnown(slot)})
 		}
 		return
 	}
@@ -260,7 +260,7 @@ func (t *partBuilder) readNote(n *note, taken roster.Time) {
 		t.gaps++
 	}
 	if inRange || t.AllGaps {
-		gap := api.Gap{Sensor: sensor, Subregion: t.part.Subregion, From: at, To: at, Band: new(edges(band)), KM: t.places.lastKnown(slot),
+		gap := api.Gap{Sensor: sensor, Subregion: t.part.Subregion, From: at, To: at, Band: new(query.Edges(band)), KM: t.places.lastKnown(slot),
 			Witnesses: len(n.Witnesses), Recovered: !n.missing(), OutOfRange: !inRange}
 		if gap.Recovered {
 			gap.Value = new(n.Value.Float())
@@ -268,17 +268,6 @@ func (t *partBuilder) readNote(n *note, taken roster.Time) {
 		gap.Cause, gap.Reason = t.cause(n, taken)
 		t.answer.Gaps = append(t.answer.Gaps, gap)
 	}
-}
-
-// edges converts a range of values to the API's band, whose open ends are nil.
-func edges(r roster.Range) (band api.Band) {
-	if r.Min > roster.MinValue {
-		band[0] = new((r.Min - 1).Float())
-	}
-	if r.Max < roster.MaxValue {
-		band[1] = new(r.Max.Float())
-	}
-	return band
 }
 
 // listSilences makes one gap of each run, joining those that chunks cut in two.

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -31,6 +32,9 @@ type Feed struct {
 	begun, confirmed Round
 	// recent is the news that the answer of a round under way may lack.
 	recent []news
+	// missed goes with the next label.
+	missed *api.Missed
+	lapses api.Lapses
 }
 
 type news struct {
@@ -56,7 +60,13 @@ func (f *Feed) Hear(e api.Entries) *api.Change {
 	if f.confirmed == 0 {
 		return nil
 	}
-	return add(&f.standing, e, f.standing.From)
+	change := add(&f.standing, e, f.standing.From)
+	// The window has moved on since these were noted.
+	if passed := slices.DeleteFunc(slices.Clone(e.Readings), func(r api.Reading) bool { return r.Time > f.standing.From }); len(passed) > 0 {
+		change = cmp.Or(change, new(api.Change))
+		change.Late = &api.Entries{Readings: passed}
+	}
+	return change
 }
 
 // Confirm takes a round's answer, of which it keeps nothing. It returns the
@@ -78,7 +88,11 @@ func (f *Feed) Confirm(r Round, a *api.Answer) (*api.Change, *api.Labeling) {
 	}
 	change := f.standing.ChangeTo(&next)
 	f.standing = next
-	return unlessEmpty(change), f.label(a.To)
+	label := f.label(a.To)
+	label.Missed, f.missed = f.missed, nil
+	f.lapses.Note(api.Event{Answer: &next})
+	f.lapses.Note(api.Event{Label: label})
+	return unlessEmpty(change), label
 }
 
 // add puts into an answer the entries newer than after that it lacks, and

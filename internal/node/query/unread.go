@@ -8,27 +8,37 @@ import (
 
 // News is a reading, or a digest of one, that the ledger has just come to know.
 type News struct {
+	Sensor    roster.SensorID
 	Subregion int
 	Kind      roster.Kind
 	Taken     roster.Time
 	// Band holds its value.
 	Band roster.Range
+	// Value and KM are known if the reading is Delivered.
+	Delivered bool
+	Value     roster.Value
+	KM        float64
 }
 
 // Unread is where the ledger has news for one query. However much comes before
-// it is read, it takes no more room. The zero Unread has none.
+// it is read, the room that it takes is bounded. The zero Unread has none.
 type Unread struct {
 	subregions  []int
 	first, last roster.Time
+	late        Late
 }
 
 // Note reports whether the news may concern the query, and if so remembers where it is.
-func (u *Unread) Note(q *Query, n News) bool {
+func (u *Unread) Note(q *Query, now roster.Time, n News) bool {
 	if n.Kind != q.Kind || !n.Band.Overlaps(q.Values) {
 		return false
 	}
 	if _, asked := slices.BinarySearch(q.Subregions, n.Subregion); !asked {
 		return false
+	}
+	if now.Sub(n.Taken) >= q.To.Sub(q.From) {
+		u.late.keep(q, n)
+		return true
 	}
 	if len(u.subregions) == 0 {
 		u.first, u.last = n.Taken, n.Taken
@@ -40,10 +50,11 @@ func (u *Unread) Note(q *Query, n News) bool {
 	return true
 }
 
-// Take forgets the news, and returns the query narrowed down to where it was.
-// The window keeps its length and ends now.
-func (u *Unread) Take(q Query, now roster.Time) Query {
-	q.Subregions, q.From, q.To = u.subregions, max(u.first-1, now.Add(-q.To.Sub(q.From))), min(u.last, now)
+// Take forgets the news. It returns the query narrowed down to where the news
+// within its window was, and the news that came too late for that.
+func (u *Unread) Take(q Query, now roster.Time) (Query, Late) {
+	late := u.late
+	q.Subregions, q.From, q.To = u.subregions, u.first-1, min(u.last, now)
 	*u = Unread{}
-	return q
+	return q, late
 }

@@ -19,6 +19,7 @@ type streamClient struct {
 	next int
 	// labelled is when it last had a label, or Never once that has been reported as too long ago.
 	labelled roster.Time
+	lapses   api.Lapses
 }
 
 // connection is a stream's feed in one life of one control process.
@@ -108,7 +109,7 @@ func (st *streamClient) hear(h *controlHost, news []query.News) {
 	var unread query.Unread
 	wanted := false
 	for _, n := range news {
-		wanted = unread.Note(&c.query, n) || wanted
+		wanted = unread.Note(&c.query, h.time(), n) || wanted
 	}
 	if !wanted {
 		return
@@ -119,8 +120,11 @@ func (st *streamClient) hear(h *controlHost, news []query.News) {
 			if st.connection != c || !c.alive() {
 				return
 			}
-			if change := c.feed.Hear(h.control.Known(unread.Take(c.query, h.time()))); change != nil {
-				st.receive(loadgen.Streamed{Event: api.Event{Change: change}})
+			q, late := unread.Take(c.query, h.time())
+			for _, change := range []*api.Change{c.feed.HearLate(late), c.feed.Hear(h.control.Known(q))} {
+				if change != nil {
+					st.receive(loadgen.Streamed{Event: api.Event{Change: change}})
+				}
 			}
 		})
 	})
@@ -128,6 +132,7 @@ func (st *streamClient) hear(h *controlHost, news []query.News) {
 
 func (st *streamClient) receive(e loadgen.Streamed) {
 	e.Stream, e.Received = st.Stream, st.sim.now
+	st.lapses.Note(e.Event)
 	if st.sim.options.Streamed != nil {
 		st.sim.options.Streamed(&e)
 	}

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/judge/check"
+	"example.com/levee/internal/judge/loadgen"
 	"example.com/levee/internal/run/sim"
 	"example.com/levee/internal/world/scenario"
 )
@@ -30,5 +32,34 @@ func TestStreamsKeepThePromisesAcrossShardsAndFaults(t *testing.T) {
 	// These are virtual times. Without pushes, half the readings would wait a further 250 ms for a label.
 	if surface.Count() == 0 || surface.Quantile(0.5) > r.Surface.All.Quantile(0.5)+20*time.Millisecond || streams.Spacing.Quantile(1) > time.Second {
 		t.Errorf("%v", r)
+	}
+}
+
+func TestAStreamGetsWhatArrivesAfterItsWindowHasPassed(t *testing.T) {
+	t.Parallel()
+	sc, err := scenario.Parse(t.Name(), []byte(`
+extends: calm
+layout: {subregions: 3, sensors: 40, length: 150}
+protocol: {witnesses: 0}
+queries: {rate: 0, census: 0, watch: 1}
+values: {floods: [{subregions: 1, at: 60s, for: 30s, share: 0.5}]}
+faults: [{what: cut, who: storage 0-2, from: control, at: 50s, for: 3m}]`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	var missed *api.Missed
+	r, err := sim.Run(t.Context(), sc, sim.Options{For: 8 * time.Minute, Streamed: func(e *loadgen.Streamed) {
+		if e.Event.Label != nil {
+			missed = missed.Join(e.Event.Label.Missed)
+		}
+	}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if down := &r.StreamSurface.NodeDown; r.BrokenPromises > 0 || down.Count() < 5 || down.Quantile(1) == check.Infinite {
+		t.Errorf("%v", r)
+	}
+	if missed == nil || len(missed.Subregions) != 3 || missed.From > sim.Start.Add(50*time.Second).Stamp() || missed.To < sim.Start.Add(110*time.Second).Stamp() {
+		t.Errorf("it was told to query %+v", missed)
 	}
 }

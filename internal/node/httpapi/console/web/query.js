@@ -6,6 +6,7 @@ import { get, messageOf } from './api.js';
 import { byId, fill, html } from './dom.js';
 import { field, fillForm, form, readForm, startForm } from './form.js';
 import { status } from './link.js';
+import { showMissed } from './missed.js';
 import { alarming, askFor, given } from './navigate.js';
 import { stream } from './stream.js';
 
@@ -55,6 +56,7 @@ async function ask(occasion) {
   const query = current();
   const live = setLive(params().has('live') && query.has('last'));
   if (shown !== String(query)) occasion = 'new';
+  if (occasion !== 'renewed') fill(byId('missed'));
   asked = wanted();
   byId('answer').hidden ||= occasion === 'new';
   byId('query-error').textContent = '';
@@ -71,7 +73,7 @@ async function ask(occasion) {
   };
   try {
     // A hidden tab keeps no stream: it would take a connection from those in sight, for nobody to read.
-    if (live && !document.hidden) return await stream(query, signal, paced(draw, signal), (why) => (byId('query-error').textContent = `No answer yet, still asking: ${why}`));
+    if (live && !document.hidden) return await stream(query, signal, paced(draw, signal), (why) => (byId('query-error').textContent = `No answer yet, still asking: ${why}`), showMissed);
     const answer = await get('v1/readings', query, 60000);
     if (!signal.aborted) draw(answer);
   } catch (error) {

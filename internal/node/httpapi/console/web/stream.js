@@ -1,7 +1,9 @@
 // @ts-check
 // A standing query: its events, added up to an answer.
 import { aborted, get, maxJSON, messageOf, Problem, send, tooLarge, untilMoved } from './api.js';
+import { Lapses } from './missed.js';
 
+/** @import {Missed} from './missed.js' */
 /** @import {Answer, Gap, Label, Pending, Reading} from './types.js' */
 
 /** A label stands for this many milliseconds. After that, nobody vouches for the answer. */
@@ -88,8 +90,10 @@ async function takeSeat(signal) {
  * A tab that gets no seat asks for the whole answer again and again instead.
  * @param {URLSearchParams} query @param {AbortSignal} signal @param {(answer: () => Answer) => void} changed
  * @param {(why: string) => void} delayed is told of each failure before the first answer
+ * @param {(all: Missed) => void} missed is told whenever more has left the window unseen
  */
-export async function stream(query, signal, changed, delayed) {
+export async function stream(query, signal, changed, delayed, missed) {
+  const lapses = new Lapses((all) => signal.aborted || missed(all));
   /** @type {Sum | undefined} */
   let sum;
   const tell = () => sum && !signal.aborted && changed(() => /** @type {Sum} */ (sum).answer());
@@ -101,6 +105,8 @@ export async function stream(query, signal, changed, delayed) {
       if (name === 'answer') sum = new Sum(data);
       else if (name === 'change') sum?.add(data);
       else if (name === 'label' && sum) sum.heading = { ...sum.heading, ...data };
+      if (name === 'change') lapses.noteLate(data.late);
+      else if (sum) lapses.noteLabel(sum.heading, name === 'label' ? data.missed : undefined);
       if (name !== 'change') expect(labelPatience);
       tell();
     }
@@ -117,7 +123,10 @@ export async function stream(query, signal, changed, delayed) {
           clearTimeout(timer);
           timer = setTimeout(() => attempt.abort(new Problem(0, `No label has come for ${patience / 1000} s.`)), patience);
         });
-      } else [sum, pause] = [new Sum(await get('v1/readings', query, 10000)), 1000];
+      } else {
+        [sum, pause] = [new Sum(await get('v1/readings', query, 10000)), 1000];
+        lapses.noteLabel(sum.heading);
+      }
     } catch (error) {
       if (signal.aborted) return;
       if (error instanceof Problem && error.final) throw error;

@@ -1,0 +1,65 @@
+package api
+
+import "slices"
+
+// Missed tells a stream's reader that readings of some subregions, taken after From and up to To,
+// may have left the window unsent. An ordinary query has them, and its label says whether more are to come.
+type Missed struct {
+	Subregions []int `json:"subregions"`
+	From       Time  `json:"from"`
+	To         Time  `json:"to"`
+}
+
+// Join returns the least that covers both. Either may be nil.
+func (m *Missed) Join(o *Missed) *Missed {
+	if m == nil {
+		return o
+	}
+	if o == nil {
+		return m
+	}
+	subregions := slices.Concat(m.Subregions, o.Subregions)
+	slices.Sort(subregions)
+	return &Missed{slices.Compact(subregions), min(m.From, o.From), max(m.To, o.To)}
+}
+
+// Lapses follows a stream's events, across breaks too, and notices when the window has
+// passed over a time for which no label vouched. The zero value has seen no event.
+type Lapses struct{ parts []vouched }
+
+// vouched has the watermark and the time of the latest label in which a part was available.
+type vouched struct {
+	subregion     int
+	watermark, at Time
+}
+
+// Note takes the next event. It adds to a label's Missed, once for each lapse, as soon as the part is available again.
+func (c *Lapses) Note(e Event) {
+	if a := e.Answer; a != nil {
+		for _, p := range a.Subregions[min(len(c.parts), len(a.Subregions)):] {
+			c.parts = append(c.parts, vouched{p.Subregion, a.From, a.To})
+		}
+	}
+	l := e.Label
+	if l == nil {
+		return
+	}
+	missed, listed := Missed{From: l.From, To: l.From}, l.Subregions
+	for i := range c.parts {
+		p := &c.parts[i]
+		if len(listed) > 0 && listed[0].Subregion == p.subregion {
+			unavailable := listed[0].Label == Unavailable
+			if listed = listed[1:]; unavailable {
+				continue
+			}
+		}
+		// While labels keep coming, whatever is too late for even the shortest window is sent as late.
+		if p.watermark < l.From && l.Asked.UTC().Sub(p.at.UTC()) > LabelPatience {
+			missed.Subregions, missed.From = append(missed.Subregions, p.subregion), min(missed.From, p.watermark)
+		}
+		p.watermark, p.at = l.Watermark, l.Asked
+	}
+	if len(missed.Subregions) > 0 {
+		l.Missed = l.Missed.Join(&missed)
+	}
+}
