@@ -60,3 +60,24 @@ In `peak` with 18 subregions, readings under the one dead node surfaced within 3
 | Reports never give way to trains | 4.9 s |
 
 None was kept. One seed cannot choose among them, and the last two give up a guard: against a captured backup, and for the trains' budget in a long outage.
+
+## Rules about a length or a mean
+
+A network whose only rule had `within` or `rise` saw no flood inside an outage until the repair. A digest has a band, a slot and a subregion, and nothing else.
+
+| Option | Verdict |
+|---|---|
+| Carry the position | The tag does not cover it, so a captured relay could move a boil. A wagon would also hold seven digests for eight |
+| Use where the sensor was last heard | Built for sensors that cannot have gone half a radio range. At walking speed that is none |
+| Count only what must lie in one length | Ten lengths of 50 m need 90 readings, for a rule that asks for 9 |
+| Count whatever may lie in one length | Calm weather gives 3.8 alarming readings in a window, and 9 in one window of sixty |
+| That, but only beyond what chance gives | Built. It takes 20, and fewer for a higher limit |
+| Bound the mean by what lies above the limit | A flood of a third lifts the mean by 19 kPa, and that bound by 2 |
+| Fit a normal distribution to the share above the limit | A boil then looks like a rise of 90 kPa |
+| Follow the mean of the 20 highest | Built. For that flood it gives about 12 kPa a minute, where the true slope is 14 |
+
+The figures in that table are by calculation. The first test of a rise failed for another reason: alarms opened in calm subregions, a minute after the start.
+Half a window slopes by chance nearly three times as much as a whole one, and an outage empties a window just as the start does. A thin window must now also rise by four standard errors.
+A whole one is not held to that, since on real sites the spread between sensors would pass for noise and hide a true rise.
+
+Unheard slots had been shared evenly among the carried readings. A late review reads ten minutes at once, so a short flood was given ten minutes' calm. Each now brings those since the one before.

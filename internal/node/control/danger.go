@@ -130,7 +130,8 @@ func (o *dangerMonitor) neighbour(s int, r *danger.Rule, end roster.Time) danger
 // judge raises, renews or ends one rule. Open is the episode in which it stands, or nil.
 func (o *dangerMonitor) judge(l evaluation, r *danger.Rule, open *alarm.Episode) {
 	key := standingRule{l.subregion, r.Name}
-	met := r.MetWith(o.read(l.subregion, r, r.Window(), l.present), o.neighbour(l.subregion, r, l.present))
+	heard := o.read(l.subregion, r, r.Window(), l.present)
+	met := r.MetWith(heard, o.neighbour(l.subregion, r, l.present)) || r.MayRise(heard, l.present)
 	if open == nil {
 		delete(o.calmSince, key)
 		if met && !l.checking {

@@ -34,7 +34,7 @@ func (r *Rule) across(readings []Reading, neighbour Neighbour, side int) bool {
 	other := r.fromBorder(neighbour(side), -side)
 	for n := range r.cells {
 		here, there := own[n], other[r.cells-n]
-		if both := here.plus(there); here.beyond >= there.beyond && r.enough(both.beyond, both.heard) {
+		if both := here.plus(there); here.beyond >= there.beyond && r.enough(both.beyond, both.all()) {
 			return true
 		}
 	}

@@ -68,7 +68,7 @@ func (r *Rule) Stirring(readings []Reading) bool {
 	if r.Rise != nil {
 		return trendOf(readings).slope >= *r.Rise/float64(parts)
 	}
-	return r.anywhere(readings, func(here, _ tally) bool { return r.enough(parts*here.beyond, here.heard+here.among) })
+	return r.anywhere(readings, func(here, _ tally) bool { return r.enough(parts*here.beyond, here.all()) })
 }
 
 // clustered is the log of the likelihood ratio above which one length of levee
@@ -88,7 +88,7 @@ func (r *Rule) Where(plan *roster.Plan, s int, readings []Reading) api.KMRange {
 			ends = append(ends, x)
 		}
 	}
-	if r.Rise != nil || len(ends) == 0 {
+	if r.Rise != nil || len(ends) == 0 || !r.shown(readings) && r.mayCrowd(readings) {
 		return api.KMRange{From: plan.KM(s, 0), To: plan.KM(s, cells-1)}
 	}
 	all := before[cells]
@@ -107,21 +107,29 @@ func (r *Rule) Where(plan *roster.Plan, s int, readings []Reading) api.KMRange {
 	return api.KMRange{From: plan.KM(s, uint8(first)), To: plan.KM(s, uint8(last))}
 }
 
-func (t tally) share() float64 { return float64(t.beyond) / float64(t.heard) }
+func (t tally) share() float64 { return float64(t.beyond) / float64(t.all()) }
 
 func (t tally) logLikelihood() float64 {
-	if t.beyond == 0 || t.beyond == t.heard {
+	if t.beyond == 0 || t.beyond == t.all() {
 		return 0
 	}
-	return float64(t.beyond)*math.Log(t.share()) + float64(t.heard-t.beyond)*math.Log(1-t.share())
+	return float64(t.beyond)*math.Log(t.share()) + float64(t.all()-t.beyond)*math.Log(1-t.share())
 }
 
 // Explain says what one window of subregion s held. It has nothing that an operator wrote.
 func (r *Rule) Explain(s int, readings []Reading) string {
+	if r.Rise != nil && !r.Met(readings) && slices.ContainsFunc(readings, isCarried) {
+		return fmt.Sprintf("The highest %s readings in subregion %d have risen by %v %s a minute or more. Only alarming ones are heard from there, carried along the levee, so the mean is not known.",
+			r.Kind, s, *r.Rise, api.Units[r.Kind])
+	}
 	if r.Rise != nil {
 		return fmt.Sprintf("Mean %s in subregion %d changed by %+.1f %s a minute over %v.", r.Kind, s, trendOf(readings).slope, api.Units[r.Kind], r.Over)
 	}
 	t := r.tally(readings)
+	if !r.shown(readings) && r.mayCrowd(readings) {
+		return fmt.Sprintf("At least %d %s readings in subregion %d were %s over %v. They were carried along the levee without their places, and may lie within %v m.",
+			t.beyond, r.Kind, s, r.Limit(), r.Over, r.Within)
+	}
 	if t.among > 0 {
 		return fmt.Sprintf("At least %d of about %d %s readings in subregion %d were %s over %v. Only alarming ones are heard from there, carried along the levee.",
 			t.beyond, t.heard+t.among, r.Kind, s, r.Limit(), r.Over)

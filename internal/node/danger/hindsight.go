@@ -46,10 +46,11 @@ func (r *Rule) Spells(readings []Reading, from, to roster.Time, atLeast int, nei
 			beyond -= r.tallyOf(&readings[first]).beyond
 		}
 		window := readings[first:end]
+		rising := r.MayRise(window, t)
 		switch {
-		case !r.reachable(beyond) || !r.MetWith(window, neighbour(t)):
+		case !rising && (!r.reachable(beyond) || !r.MetWith(window, neighbour(t))):
 			standing = standing && len(window) > 0 && !r.Ceased(window, 0)
-		case len(window) < atLeast && !r.metAmong(window, atLeast):
+		case !rising && len(window) < atLeast && !r.metAmong(window, atLeast):
 			unsure = true
 		default:
 			if !standing {
@@ -68,7 +69,7 @@ func (r *Rule) Spells(readings []Reading, from, to roster.Time, atLeast int, nei
 // metAmong reports whether the rule would be met if the subregion had so many
 // readings in all, evenly spread, and the others were calm.
 func (r *Rule) metAmong(readings []Reading, all int) bool {
-	return r.Rise == nil && r.anywhere(readings, func(here, _ tally) bool {
+	return r.Rise == nil && (r.mayCrowd(readings) || r.anywhere(readings, func(here, _ tally) bool {
 		return r.enough(here.beyond, max(here.heard, int32(all*r.cells/cells)))
-	})
+	}))
 }

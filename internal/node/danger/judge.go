@@ -33,6 +33,9 @@ func (t tally) plus(o tally) tally {
 	return tally{t.heard + o.heard, t.beyond + o.beyond, t.maybe + o.maybe, t.among + o.among}
 }
 
+// all returns how many readings there were, heard or not.
+func (t tally) all() int32 { return t.heard + max(0, t.among) }
+
 func (t tally) minus(o tally) tally { return t.plus(tally{-o.heard, -o.beyond, -o.maybe, -o.among}) }
 
 func (r *Rule) tallyOf(reading *Reading) tally {
@@ -58,6 +61,13 @@ func (r *Rule) byCell(readings []Reading) (placed [cells]tally, unplaced tally) 
 			placed[reading.X] = placed[reading.X].plus(r.tallyOf(reading))
 		} else {
 			unplaced = unplaced.plus(r.tallyOf(reading))
+		}
+	}
+	// Those that nobody has heard are taken to fill the subregion evenly. A cell may have more than its share, and so fewer than none.
+	if slices.ContainsFunc(readings, isCarried) {
+		all := int(r.tally(readings).all())
+		for x := range placed {
+			placed[x].among = int32((x+1)*all/cells-x*all/cells) - placed[x].heard
 		}
 	}
 	return placed, unplaced
@@ -88,17 +98,26 @@ func (r *Rule) enough(beyond, of int32) bool {
 	return int(beyond) >= r.Count && float64(beyond)+rounding >= r.Share*float64(of)
 }
 
+// A window with under thinWindow of its usual readings, as at the start or in an outage, slopes by
+// chance far more than its rule's author allowed for. Its rise must also be thinErrors standard errors.
+const thinWindow, thinErrors = 0.75, 4
+
 // Met reports whether the readings of one subregion and window meet the rule.
 // A silent slot is no calm one, so it does not thin a share.
 func (r *Rule) Met(readings []Reading) bool {
 	if r.Rise != nil {
 		t := trendOf(readings)
-		return r.judgeable(t) && t.slope >= *r.Rise
+		return r.judgeable(t) && t.slope >= *r.Rise && (float64(t.count) >= thinWindow*r.usual || t.slope >= thinErrors*t.doubt)
 	}
 	if r.cells < cells && int(r.tally(readings).beyond) < r.Count {
 		return false
 	}
-	return r.anywhere(readings, func(here, _ tally) bool { return r.enough(here.beyond, here.heard+here.among) })
+	return r.shown(readings) || r.mayCrowd(readings)
+}
+
+// shown reports whether the readings whose places are known, as far as the rule needs them, meet it.
+func (r *Rule) shown(readings []Reading) bool {
+	return r.anywhere(readings, func(here, _ tally) bool { return r.enough(here.beyond, here.all()) })
 }
 
 // riseBlindness is the share of a window that may be silent when a rise is

@@ -41,6 +41,11 @@ type Rule struct {
 	beyond roster.Range
 	// cells is how many of a subregion's cells are judged together.
 	cells int
+	// normal is the values that are not carried from an outage, and strays the share of readings that are beyond in calm weather.
+	normal roster.Range
+	strays float64
+	// usual is how many readings a window holds in the rule's subregion. Only a rise has it.
+	usual float64
 }
 
 // Window returns how far back readings count.
@@ -91,7 +96,12 @@ func (b *Book) add(plan *roster.Plan, given api.Rule) error {
 		if s >= len(b.in) {
 			return fmt.Errorf("there is no subregion %d: the last is %d", s, len(b.in)-1)
 		}
-		b.in[s] = append(slices.DeleteFunc(b.in[s], func(o *Rule) bool { return o.Name == r.Name }), r)
+		here := r
+		if r.Rise != nil && r.Count >= defaultRiseCount { // an author who asks for fewer means thin windows to count
+			here = new(*r)
+			here.usual = Usual(plan, s, r.Measures, r.Window())
+		}
+		b.in[s] = append(slices.DeleteFunc(b.in[s], func(o *Rule) bool { return o.Name == r.Name }), here)
 		if len(b.in[s]) > maxPerSubregion {
 			return fmt.Errorf("subregion %d has more than %d rules", s, maxPerSubregion)
 		}
@@ -122,6 +132,7 @@ func newRule(plan *roster.Plan, given api.Rule) (r *Rule, err error) {
 	if r.Below != nil {
 		r.beyond.Max = roster.ValueOf(*r.Below) - 1
 	}
+	r.normal, r.strays = plan.Scales[r.Measures].Normal, strayShare(&plan.Scales[r.Measures], r.beyond)
 	if r.Within > 0 {
 		r.cells = int(min(cells, math.Ceil(r.Within/plan.Length*cells)))
 	}

@@ -186,29 +186,36 @@ func (t *partBuilder) cutCarried() {
 	t.silent = slices.DeleteFunc(left, func(s silence) bool { return s.First > s.Last })
 }
 
-// appendCarried is AppendHeard for the slots that were only carried. Their sensors have been
-// out of sight, so they are not placed. The subregion's other unheard slots are shared out among them.
+// appendCarried is AppendHeard for the slots that were only carried. Their sensors have been out of sight,
+// so they are placed only if they cannot have gone far. The subregion's other unheard slots are shared out among them.
 func (l *Ledger) appendCarried(all []danger.Reading, s int, kind roster.Kind, from, to roster.Time) []danger.Reading {
-	first := len(all)
+	first, places := len(all), locator{Ledger: l}
 	l.eachCarried(s, kind, from, to, func(d report.Digest, taken roster.Time) {
 		if !l.heardOf(d.Slot) && (len(all) == first || all[len(all)-1].Taken != taken || all[len(all)-1].Sensor != d.Sensor) {
-			all = append(all, danger.Reading{Taken: taken, Sensor: d.Sensor, Value: l.plan.Scales[kind].Range(d.Band), Carried: true})
+			reading := danger.Reading{Taken: taken, Sensor: d.Sensor, Value: l.plan.Scales[kind].Range(d.Band), Carried: true}
+			if km := places.stillNear(d.Slot); km != nil {
+				reading.X, reading.Placed = l.plan.Cell(s, *km), true
+			}
+			all = append(all, reading)
 		}
 	})
 	carried := all[first:]
 	if len(carried) == 0 {
 		return all
 	}
-	// Digests are still on their way for the time after the newest.
-	usual, logged := danger.Usual(l.plan, s, kind, carried[len(carried)-1].Taken.Sub(max(from, l.plan.Start))), 0
+	// Each brings those since the one before, so any part of a long window has its own. Digests are still on their way for the time after the newest.
+	var logged []roster.Time
 	for i := range all[:first] {
-		if r := &all[i]; from < r.Taken && r.Taken <= carried[len(carried)-1].Taken {
-			logged++
+		if all[i].Taken > from {
+			logged = append(logged, all[i].Taken)
 		}
 	}
-	unheard := max(0, int(usual)-logged-len(carried))
+	slices.Sort(logged)
+	unheard := 0
 	for i := range carried {
-		carried[i].Among = int32((i+1)*unheard/len(carried) - i*unheard/len(carried))
+		heard, _ := slices.BinarySearch(logged, carried[i].Taken+1)
+		sofar := max(0, int(danger.Usual(l.plan, s, kind, carried[i].Taken.Sub(max(from, l.plan.Start))))-heard-i-1)
+		carried[i].Among, unheard = int32(sofar-unheard), sofar
 	}
 	return all
 }

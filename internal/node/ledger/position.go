@@ -30,19 +30,45 @@ func (l *locator) page(s int, period roster.Period) *page {
 	return l.pages[key]
 }
 
-// lastKnown returns the km of the sensor's newest delivered reading at or
-// before a slot, or nil if none is near.
-func (l *locator) lastKnown(slot roster.Slot) *float64 {
+// runBefore returns a sensor's latest run that begins at or before a slot, or nil.
+func (l *locator) runBefore(slot roster.Slot) *heardRun {
 	home, member := l.plan.Home(slot.Sensor)
 	t := l.subregion(home).Tracks[member]
 	i := sort.Search(len(t), func(i int) bool { return t[i].First.Period > slot.Period }) - 1
 	if i < 0 {
 		return nil
 	}
-	if last := t[i].Last; last.Exact && last.Period <= slot.Period {
+	return &t[i]
+}
+
+// stillNear is lastKnown for a slot that no log tells of, unless the sensor can have gone half a radio range since.
+func (l *locator) stillNear(slot roster.Slot) *float64 {
+	before := l.runBefore(slot)
+	if before == nil {
+		return nil
+	}
+	periods := slot.Period - before.Last.Period
+	if !before.Last.Exact {
+		periods += lookBack
+	}
+	if l.plan.TopSpeed*float64(periods)*l.plan.Period.Seconds() > l.plan.Range/2 {
+		return nil
+	}
+	return l.lastKnown(slot)
+}
+
+// lastKnown returns the km of the sensor's newest delivered reading at or
+// before a slot, or nil if none is near.
+func (l *locator) lastKnown(slot roster.Slot) *float64 {
+	home, _ := l.plan.Home(slot.Sensor)
+	before := l.runBefore(slot)
+	if before == nil {
+		return nil
+	}
+	if last := before.Last; last.Exact && last.Period <= slot.Period {
 		return new(l.plan.KM(int(last.Subregion), last.X))
 	}
-	newest, at := min(slot.Period, t[i].Last.Period), slotKeyOf(l.plan, slot.Sensor)
+	newest, at := min(slot.Period, before.Last.Period), slotKeyOf(l.plan, slot.Sensor)
 	for period := newest; period >= max(l.floor, newest-lookBack); period-- {
 		for s := range l.plan.Around(home).All {
 			if found := l.page(s, period).Rows[l.plan.Kind(slot.Sensor)].at(at); len(found) > 0 {

@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -81,6 +82,33 @@ queries: {rate: 0, watch: 0.2, census: 0}
 				t.Error("the outage's alarm does not say what is still heard")
 			}
 			s.requireProof(flooded)
+		})
+	}
+}
+
+func TestRulesForALengthOrARiseSeeInsideAnOutage(t *testing.T) {
+	t.Parallel()
+	const boil = "values: {boils: [{km: 0.52, width: 50, lift: 60, at: 100s}]}\ndanger: [{above: 80, share: 0.25, count: 9, within: 50}]"
+	for name, tc := range map[string]struct{ more, says string }{
+		"sensors that move":  {boil + "\nmobility: {roam: 40}", "may lie within 50 m"},
+		"sensors that stand": {boil + "\nmobility: {min_speed: 0, max_speed: 0, roam: 40}", "carried along the levee"},
+		"a rise":             {"values: {floods: [{subregions: 3, at: 100s, share: 0.6}]}\ndanger: [{rise: 10}]\nmobility: {roam: 40}", "have risen by 10 kPa"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			sc, err := scenario.Parse(name, []byte(`
+extends: storm
+layout: {subregions: 7, sensors: 60, length: 150}
+queries: {rate: 0, watch: 0, census: 0}
+faults: [{what: cut, who: storage 1-5, from: backhaul, at: 40s}]
+`+tc.more))
+			if err != nil {
+				t.Fatal(err)
+			}
+			danger := tellWith(t, sc, sim.Options{}).alarmsAt(200*time.Second, api.Danger)
+			if len(danger) != 1 || !slices.Equal(danger[0].Subregions, []int{3}) || !strings.Contains(danger[0].Reason, tc.says) {
+				t.Errorf("got %+v", danger)
+			}
 		})
 	}
 }
