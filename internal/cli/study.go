@@ -18,6 +18,7 @@ func studyCommand() *cobra.Command {
 		studyMaskingCommand(),
 		studyOutagesCommand(),
 		studySightCommand(),
+		studyDrowningCommand(),
 		studyRadioCommand(),
 		studySleepCommand(),
 		studyDangerCommand(),

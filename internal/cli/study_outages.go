@@ -48,7 +48,7 @@ An hour's outage takes about five core-minutes.`,
 	return cmd
 }
 
-// outageStudy is the runs of a study that varies tower-down.
+// outageStudy is the runs of a study of outages.
 type outageStudy interface {
 	Run(ctx context.Context, workers int) error
 	Broken() bool
@@ -64,7 +64,7 @@ func runStudy(cmd *cobra.Command, runs outageStudy, workers uint, asJSON bool) (
 		_, err = fmt.Fprint(cmd.OutOrStdout(), runs)
 	}
 	if err == nil && runs.Broken() {
-		return errors.New("a promise was broken: run that case with `levee sim tower-down`")
+		return errors.New("a promise was broken: run that case with `levee sim`")
 	}
 	return err
 }

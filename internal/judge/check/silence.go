@@ -3,6 +3,7 @@ package check
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/judge/loadgen"
@@ -46,6 +47,7 @@ func (j *judge) silenceAlarms(o *loadgen.Observation, scope roster.Span) {
 	for i := range o.Alarms {
 		if a := &o.Alarms[i]; a.Kind == api.Silence {
 			j.realSilence(a, at)
+			j.realStop(a, at)
 		}
 	}
 	for _, node := range o.Nodes {
@@ -76,6 +78,19 @@ func (j *judge) realSilence(a *api.Alarm, at api.Time) {
 		if !h.attackerNear(s) && !h.fieldFailed(s, during) && !h.radioFailed(s, during) {
 			j.breach(silenceIsReal, at, "alarm %s covers subregion %d, whose sensors were all reporting when it opened at %v: %s", a.ID, s, a.Opened, a.Reason)
 		}
+	}
+}
+
+// realStop checks, once, that an alarm which says that sensors have stopped does not mean ones that merely could not get through.
+func (j *judge) realStop(a *api.Alarm, at api.Time) {
+	h, whole := j.history, alarmPlace{a.ID, -1}
+	during := interval{a.Opened - h.period - h.twoSlots(), at}
+	if !SaysStopped(a) || j.silences.judged[whole] || during.from <= h.forgotten {
+		return
+	}
+	j.silences.judged[whole] = true
+	if !slices.ContainsFunc(a.Affected, func(s int) bool { return !h.scope.Contains(s) || h.attackerNear(s) || h.fieldFailed(s, during) }) {
+		j.breach(silenceIsReal, at, "no sensor around alarm %s has stopped, but it says: %s", a.ID, a.Reason)
 	}
 }
 
@@ -169,3 +184,6 @@ func (j *judge) dueSilence(o *loadgen.Observation, scope roster.Span, where int)
 		j.breach(silenceIsShown, at, "%d sensors in subregion %d were dead by %v, but control %d shows no silence alarm", dead, where, deadline, o.Control)
 	}
 }
+
+// SaysStopped reports whether a silence alarm says that sensors have stopped, and not just that they are unheard.
+func SaysStopped(a *api.Alarm) bool { return strings.Contains(a.Reason, "stopped reporting") }

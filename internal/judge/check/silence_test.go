@@ -91,3 +91,17 @@ func TestDrownedSensorsMustAlarmOnceTheirNodesAreBack(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyStoppedSensorsMayBeSaidToHaveStopped(t *testing.T) {
+	const struck = start + 5*minute
+	for _, dead := range []bool{false, true} {
+		w := new(world)
+		if w.reporting(1, struck); dead {
+			w.fault(truth.Dead, "sensor 2", 3, struck)
+		}
+		w.observe(struck+90*second, []api.Alarm{{ID: "silence-3-1", Kind: api.Silence, Opened: struck + 80*second, Affected: []int{3}, Reason: "3 stopped reporting."}})
+		if r := w.checker(Options{}).Result(); r.Broken[silenceIsReal] != count(!dead) {
+			t.Errorf("dead is %v: %s", dead, r.Details())
+		}
+	}
+}

@@ -2,6 +2,7 @@ package alarm
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -55,11 +56,38 @@ func Clustered(plan *roster.Plan, now roster.Time, s int, silent, beside []api.S
 	})
 }
 
+// levelStopped is a silence that is known to be the sensors' own. One that becomes so asks again.
+const levelStopped = 1
+
+// SilenceFinding says what is known of a cluster of sensors in subregion s. So many are unheard, and
+// of those so many stayed silent while others' reports were getting through.
+func SilenceFinding(plan *roster.Plan, s, unheard, stopped int) Finding {
+	const either = "At least %d of the sensors last heard in subregion %d are unheard. %s, so it is not known whether they have drowned or cannot get through."
+	f := Finding{Kind: api.Silence, Extent: Extent{Size: unheard}}
+	switch {
+	case mayDrift(plan, s, unheard):
+		f.Reason = fmt.Sprintf(either, unheard, s, "Sensors there are sparse")
+	case stopped == 0:
+		f.Reason = fmt.Sprintf(either, unheard, s, "The radio there is losing living sensors' reports too")
+	default:
+		f.Level = levelStopped
+		f.Reason = fmt.Sprintf("At least %d of the sensors last heard in subregion %d stopped reporting. Drowned sensors can mean a breach.", stopped, s)
+		if stopped < unheard {
+			f.Reason += fmt.Sprintf(" Another %d are unheard, and may only be unable to get through.", unheard-stopped)
+		}
+	}
+	return f
+}
+
+// mayDrift reports whether so many of a subregion's sensors can have walked out of contact. Nearly all cannot.
+func mayDrift(plan *roster.Plan, s, silent int) bool {
+	return inRange(plan, s) < enoughInRange && 4*silent < 3*plan.Sensors[s]
+}
+
 // SilenceHold returns the least time for which a silence episode, which may be nil, stays
 // open. Where sensors are sparse, groups come and go, and each would otherwise be a new alarm.
-// The loss of nearly all of them is no such drift.
 func SilenceHold(plan *roster.Plan, e *Episode) time.Duration {
-	if e != nil && inRange(plan, e.Subregion) < enoughInRange && 4*e.lastAsk().Size < 3*plan.Sensors[e.Subregion] {
+	if e != nil && mayDrift(plan, e.Subregion, e.lastAsk().Size) {
 		return 2 * driftTime
 	}
 	return 0

@@ -18,26 +18,34 @@ const (
 	// Up to promptLoad, most reports take the detour on time. Up to patientLoad, most sensors
 	// get one through within relayRecovery. Beyond that, most may be unheard until the repair.
 	promptLoad, patientLoad = 1, 1.5
+	// carryingLoad is what it would add if every reading were carried along the levee. Those
+	// go first, and sensors that nobody answers then seldom try the detour.
+	carryingLoad = 2
 	// wearTime is how long relays that are not overloaded can carry all of a flood's reports that way.
 	wearTime = 2 * time.Minute
 )
 
 // detoured reports whether a subregion is out of earshot, but its neighbours hear enough of it to notice a mass silence.
-func (w *watcher) detoured(sub *subregion) bool {
+func (w *watcher) detoured(sub *subregion, path *passages) bool {
 	// With an unread log the node works, and sensors that have their receipts try no neighbour.
 	return !w.withinEarshot(sub) && w.assessor.condition(sub) != availability.LogUnread &&
-		w.neighboursListen(sub) && detourLoad(w.plan, sub.index) <= patientLoad
+		w.neighboursListen(sub) && path.besideClear && w.presentLoad(sub, path) <= patientLoad
+}
+
+// presentLoad is the detourLoad, and what the digests that are being carried along the levee add to it.
+func (w *watcher) presentLoad(sub *subregion, path *passages) float64 {
+	return detourLoad(w.plan, sub.index) + carryingLoad*float64(path.own.carried)/float64(2*w.plan.Sensors[sub.index])
 }
 
 // detourFallsShort reports whether more of a detoured subregion's sensors are silent than the detour explains.
-func (w *watcher) detourFallsShort(sub *subregion, h *hearing, silent []api.Sensor) bool {
+func (w *watcher) detourFallsShort(sub *subregion, h *hearing, silent []api.Sensor, path *passages) bool {
 	all, listened, long := w.plan.Sensors[sub.index], h.now.Sub(h.regainedBeside(sub.index)), 0
 	for _, sensor := range silent {
 		if min(listened, h.now.Sub(h.lastHeard(sensor))) >= relayRecovery+w.plan.Lag {
 			long++
 		}
 	}
-	if detourLoad(w.plan, sub.index) > promptLoad {
+	if w.presentLoad(sub, path) > promptLoad {
 		return 2*long >= all
 	}
 	thirds := 1

@@ -1,7 +1,6 @@
 package control
 
 import (
-	"fmt"
 	"reflect"
 	"slices"
 
@@ -14,8 +13,11 @@ import (
 type silence struct {
 	// lost are those for which no outage accounted. A later one does not excuse them.
 	lost []api.Sensor
-	// clustered is when the silent ones, within earshot or not, last made a cluster.
-	clustered roster.Time
+	// stopped are those of them that stayed silent while the path was clear.
+	stopped []api.Sensor
+	// clustered is when the silent ones, within earshot or not, last made a cluster, and obstructed
+	// when they did so while the path was not clear.
+	clustered, obstructed roster.Time
 }
 
 // watchSilence raises one alarm for a cluster of lost sensors. Only hearing
@@ -23,40 +25,70 @@ type silence struct {
 func (w *watcher) watchSilence(sub *subregion) {
 	now, date, state := w.clock.Now(), w.clock.Date(), &sub.silence
 	silent, clustered := w.silentIn(date, sub.index)
-	state.lost = w.lostAmong(sub, silent)
 	if !clustered {
+		state.lost, state.stopped = among(silent, state.lost), among(silent, state.stopped)
 		// While sensors come back one by one, a cluster can break up and form again.
 		if now.Sub(state.clustered) >= upAfter {
 			w.office.endAfter(sub, api.Silence, "", max(upAfter, alarm.SilenceHold(w.plan, sub.alarms.Standing(api.Silence, ""))))
 		}
 		return
 	}
-	state.clustered = now
-	beside := w.beside(sub.index, func(s int) []api.Sensor { return w.layout.subregion(s).silence.lost })
-	if !w.withinEarshot(sub) && !w.detoured(sub) || !alarm.Clustered(w.plan, date, sub.index, state.lost, beside) {
+	path := w.passages(date, sub.index)
+	if state.clustered = now; !path.clear() {
+		state.obstructed = now
+	}
+	state.lost = w.lostAmong(sub, silent, path)
+	if state.stopped = among(state.lost, state.stopped); w.stayedClear(sub) {
+		state.stopped = state.lost
+	}
+	makeCluster := func(of func(*silence) []api.Sensor) bool {
+		return alarm.Clustered(w.plan, date, sub.index, of(state), w.beside(sub.index, func(s int) []api.Sensor { return of(&w.layout.subregion(s).silence) }))
+	}
+	if !w.withinEarshot(sub) && !w.detoured(sub, path) || !makeCluster(func(s *silence) []api.Sensor { return s.lost }) {
 		return
 	}
 	// Sensors report in turn, so of those lost at one moment most have missed only one slot yet.
-	count := len(w.lostAmong(sub, w.ledger.SilentIn(sub.index, watermarkAt(w.plan, date))))
-	w.office.raise(sub, alarm.Finding{Kind: api.Silence, Extent: alarm.Extent{Size: count}, KM: lastHeardAt(state.lost),
-		Reason: fmt.Sprintf("At least %d of the sensors last heard in subregion %d stopped reporting. Drowned sensors can mean a breach.", count, sub.index)})
+	count := len(w.lostAmong(sub, w.ledger.SilentIn(sub.index, watermarkAt(w.plan, date)), path))
+	stopped := 0
+	if makeCluster(func(s *silence) []api.Sensor { return s.stopped }) {
+		stopped = len(state.stopped)
+		if stopped == len(state.lost) && path.clear() {
+			stopped = count
+		}
+	}
+	f := alarm.SilenceFinding(w.plan, sub.index, count, stopped)
+	f.KM = lastHeardAt(state.lost)
+	w.office.raise(sub, f)
 }
 
-// lostAmong returns those of a subregion's silent sensors for which no outage accounts. Worn
-// relays account for a third of them at most, or two thirds if they have little budget to spare.
-func (w *watcher) lostAmong(sub *subregion, silent []api.Sensor) []api.Sensor {
-	if len(silent) == 0 {
-		return nil
-	}
-	hearing, before := w.hearing(sub.index), sub.silence.lost
-	if w.detoured(sub) && w.detourFallsShort(sub, hearing, silent) {
+// stayedClear reports whether the path has been clear for long enough that the living have been heard again.
+func (w *watcher) stayedClear(sub *subregion) bool {
+	return w.clock.Now().Sub(sub.silence.obstructed) >= 2*w.plan.Period
+}
+
+// among returns the sensors that are also in an earlier list, and have not been heard since.
+func among(sensors, earlier []api.Sensor) []api.Sensor {
+	return slices.DeleteFunc(slices.Clone(sensors), func(s api.Sensor) bool { return !listed(s, earlier) })
+}
+
+func listed(sensor api.Sensor, earlier []api.Sensor) bool {
+	return slices.ContainsFunc(earlier, func(o api.Sensor) bool {
+		return o.Sensor == sensor.Sensor && reflect.DeepEqual(o.LastHeard, sensor.LastHeard)
+	})
+}
+
+// lostAmong returns those of a subregion's silent sensors for which no outage accounts. Worn relays account for
+// none once the path is clear. Until then they account for a third at most, or two thirds if they have little budget to spare.
+func (w *watcher) lostAmong(sub *subregion, silent []api.Sensor, path *passages) []api.Sensor {
+	silent = slices.DeleteFunc(slices.Clone(silent), func(s api.Sensor) bool { return path.alive[roster.SensorID(s.Sensor)] })
+	hearing := w.hearing(sub.index)
+	if w.detoured(sub, path) && w.detourFallsShort(sub, hearing, silent, path) {
 		return silent
 	}
 	var lost, doubted []api.Sensor
 	for _, sensor := range silent {
-		known := slices.IndexFunc(before, func(o api.Sensor) bool { return o.Sensor == sensor.Sensor })
 		switch c := hearing.judge(sensor); {
-		case c == certain || known >= 0 && reflect.DeepEqual(before[known].LastHeard, sensor.LastHeard):
+		case c == certain || c == doubtful && w.stayedClear(sub) || listed(sensor, sub.silence.lost):
 			lost = append(lost, sensor)
 		case c == doubtful:
 			doubted = append(doubted, sensor)

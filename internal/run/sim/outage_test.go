@@ -157,3 +157,31 @@ func TestSensorsThatDrownBehindAnOverloadedDetourAlarm(t *testing.T) {
 		})
 	}
 }
+
+// The flood's own reports use up the relays' budget, with every node working.
+func TestSensorsBehindAFullPathAreOnlyUnheard(t *testing.T) {
+	t.Parallel()
+	silence := detour(t, 600, "").alarmsAt(5*time.Minute, api.Silence)
+	if len(silence) == 0 || slices.ContainsFunc(silence, func(a api.Alarm) bool { return !strings.Contains(a.Reason, "not known whether they have drowned") }) {
+		t.Errorf("got %+v", silence)
+	}
+}
+
+// Sensors that stand still never walk to where a neighbour's node would hear them.
+func TestADetourThatGivesWayToCarriedAlarmsDrownsNobody(t *testing.T) {
+	t.Parallel()
+	sc, err := scenario.Parse(t.Name(), []byte(`
+extends: storm
+layout: {subregions: 3}
+mobility: {min_speed: 0, max_speed: 0}
+deployment: {replicas: 1}
+queries: {rate: 0, watch: 0, census: 0}
+values: {floods: [{subregions: 0, at: 30s, share: 0.5}]}
+faults: [{what: power-loss, who: storage 0, at: 1m}]`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if silence := tellWith(t, sc, sim.Options{}).alarmsAt(8*time.Minute, api.Silence); len(silence) > 0 {
+		t.Errorf("got %+v", silence)
+	}
+}
