@@ -49,7 +49,7 @@ func beginBy(t *testing.T, prepare func(program string, args ...string) *exec.Cm
 		t.Fatal(err)
 	}
 	c := &command{Cmd: prepare(self, args...), exited: make(chan struct{})}
-	c.Env, c.Stdout, c.Stderr = append(os.Environ(), asLevee+"=1"), &c.output, &c.output
+	c.Env, c.Stdout, c.Stderr = append(os.Environ(), asLevee+"=1", "GOGC="), &c.output, &c.output // GOGC as on a levee
 	if err := c.Start(); err != nil {
 		t.Fatal(err)
 	}
