@@ -101,7 +101,7 @@ func (f *follower) follow(ctx context.Context, s *server) error {
 			e.Label.Missed, f.missed = f.missed, nil
 		}
 		if !f.hand(ctx, arrival{event: e}) {
-			return ctx.Err()
+			return context.Cause(ctx)
 		}
 		if e.Label != nil && e.Label.Degraded && !alone && time.Since(f.leftDegraded) > degradedStay {
 			f.leftDegraded = time.Now()
