@@ -122,6 +122,9 @@ func TestTheSecondHolderOfAChangeChecksItsTokenToo(t *testing.T) {
 		}
 	})
 	for _, path := range []string{"/v1/tokens/add", "/v1/rules/apply"} {
+		// A revocation spares all up to the millisecond of the last change that its author knew.
+		before := w.now().Stamp()
+		w.eventually("the clock moves on", func() bool { return w.now().Stamp() > before })
 		if status, reply := w.post(path, w.operator("eve"), changes[path], func() { armed.Store(true) }); status != http.StatusUnauthorized {
 			t.Errorf("%s: %d %s", path, status, reply)
 		}
