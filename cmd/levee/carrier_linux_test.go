@@ -5,11 +5,13 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/lab/carrier"
+	"example.com/levee/internal/ops/deploy"
 )
 
 // Storage machines take no calls and cannot reach each other, large packets vanish, and one has no UDP.
@@ -18,25 +20,36 @@ func TestNodesWorkFromBehindACarriersNAT(t *testing.T) {
 	if err := carrier.Check(); err != nil {
 		t.Skip(err)
 	}
-	const withoutUDP = 2
-	network, err := carrier.Build(4)
+	const nodes, withoutUDP = 4, 2
+	network, err := carrier.Build(nodes + 1)
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(network.Close)
-	dir, hosts := t.TempDir(), filepath.Join(t.TempDir(), "hosts")
-	text, machines := network.Hosts(2)
-	if err := os.WriteFile(hosts, []byte(text), 0o600); err != nil {
-		t.Fatal(err)
+	dir := t.TempDir()
+	text, machines := network.Hosts(3)
+	listWithout := func(names ...string) string {
+		lines := slices.DeleteFunc(slices.Collect(strings.Lines(text)), func(line string) bool { return slices.Contains(names, strings.Fields(line)[0]) })
+		path := filepath.Join(t.TempDir(), "hosts")
+		if err := os.WriteFile(path, []byte(strings.Join(lines, "")), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		return path
 	}
+	spares := []string{"hq2", "node4"}
 	if err := network.BlockUDP(withoutUDP); err != nil {
 		t.Fatal(err)
 	}
-	levee(t, 0, "init", small, "--hosts", hosts, "--dir", dir, "--record", "--start-in", "5s")
+	levee(t, 0, "init", small, "--hosts", listWithout(spares...), "--dir", dir, "--record", "--start-in", "5s")
 	dirs := []string{dir}
-	for name, m := range machines {
-		beginBy(t, m.Command, "up", "--host", name, "--dir", dir)
+	start := func(name string) {
+		beginBy(t, machines[name].Command, "up", "--host", name, "--dir", dir)
 		dirs = append(dirs, filepath.Join(dir, "hosts", name))
+	}
+	for name := range machines {
+		if !slices.Contains(spares, name) {
+			start(name)
+		}
 	}
 	ask := func(result any, args ...string) bool {
 		time.Sleep(500 * time.Millisecond) // each is a process
@@ -53,7 +66,7 @@ func TestNodesWorkFromBehindACarriersNAT(t *testing.T) {
 		})
 		eventually(t, "three copies of every log", func() bool {
 			var s api.Status
-			return ask(&s, "status") && len(s.Nodes) == len(network.Nodes) &&
+			return ask(&s, "status") && len(s.Nodes) == nodes &&
 				!slices.ContainsFunc(s.Nodes, func(n api.Node) bool { return n.State != api.StateUp || n.Copies < 3 || n.BackhaulSent == 0 })
 		})
 	}
@@ -63,6 +76,28 @@ func TestNodesWorkFromBehindACarriersNAT(t *testing.T) {
 	})
 	awaitWhole(time.Now())
 	load := beginBy(t, network.Site.Command, "load", "--dir", dir, "--for", "1h")
+
+	// A storage machine is replaced, and so is the control machine at which they all keep their lines.
+	apply := func(status int) {
+		t.Helper()
+		c := beginBy(t, network.Site.Command, "hosts", "apply", listWithout("hq0", "node3"), "--dir", dir)
+		if <-c.exited; c.ProcessState.ExitCode() != status {
+			t.Fatalf("levee hosts apply: %v", c.ProcessState)
+		}
+	}
+	apply(3)
+	for _, name := range spares {
+		start(name)
+		eventually(t, name+" running", func() bool {
+			_, err := deploy.ReadInfo(filepath.Join(dir, "hosts", name))
+			return err == nil
+		})
+	}
+	apply(0)
+	if left, _ := filepath.Glob(filepath.Join(dir, "hosts", "node3", "storage", "*")); len(left) > 0 {
+		t.Errorf("the storage machine that was removed still has %q", left)
+	}
+	apply(0) // hq0 is no longer called
 
 	if err := network.ChangeAddresses(); err != nil {
 		t.Fatal(err)

@@ -73,6 +73,8 @@ func applyHostsCommand() *cobra.Command {
 		Short: "Add, remove and re-address machines while the network runs",
 		Long: `Apply takes the network to the machines in FILE, which has the form that 'levee init'
 reads. It needs the directory that has operator.json, and must reach every machine.
+One whose roles are only storage or sensors may be behind NAT: it is called through a
+control machine, whose last port it must be able to reach.
 It moves processes off machines that are no longer listed, and onto emptier ones.
 
 For a new machine it first only writes the share. Start that, and give the command again.

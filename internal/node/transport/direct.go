@@ -2,6 +2,7 @@ package transport
 
 import (
 	"crypto/tls"
+	"crypto/x509"
 	"fmt"
 	"strconv"
 	"strings"
@@ -12,12 +13,13 @@ import (
 // This file uses a process's certificates for plain TLS connections outside Links, such as those of
 // `levee hosts apply`.
 
-// Admitting returns the settings of a server that takes calls from one peer only.
-func (id Identity) Admitting(caller message.Addr) (*tls.Config, error) {
+// Admitting returns the settings of a server that takes calls from one peer only. That may name one of the protocols.
+func (id Identity) Admitting(caller message.Addr, protocols ...string) (*tls.Config, error) {
 	config, err := id.config()
 	if err != nil {
 		return nil, err
 	}
+	config.NextProtos = protocols
 	config.VerifyConnection = func(s tls.ConnectionState) error {
 		who, err := named(s.PeerCertificates[0])
 		if err == nil && who != caller {
@@ -26,6 +28,28 @@ func (id Identity) Admitting(caller message.Addr) (*tls.Config, error) {
 		return err
 	}
 	return config, nil
+}
+
+// AdmittingServers returns the settings of a server for one protocol, whose callers show a certificate from IssueServer.
+func (id Identity) AdmittingServers(protocol string) (*tls.Config, error) {
+	config, err := id.config()
+	if err != nil {
+		return nil, err
+	}
+	config.NextProtos, config.ClientAuth = []string{protocol}, tls.RequireAnyClientCert
+	config.VerifyConnection = func(s tls.ConnectionState) error {
+		if s.NegotiatedProtocol != protocol {
+			return fmt.Errorf("the caller does not speak %s", protocol)
+		}
+		_, err := s.PeerCertificates[0].Verify(x509.VerifyOptions{Roots: config.RootCAs})
+		return err
+	}
+	return config, nil
+}
+
+// ServerShown returns the host names and the generation of the certificate that a peer has shown.
+func ServerShown(s tls.ConnectionState) (names []string, generation int) {
+	return s.PeerCertificates[0].DNSNames, generationOf(s.PeerCertificates[0])
 }
 
 // Calling returns the settings of a client that requires a certificate with that name, and of that generation or a later.

@@ -155,8 +155,11 @@ func (l *Links) limitSegments(_, _ string, raw syscall.RawConn) error {
 	if !l.isNode {
 		return nil
 	}
-	return limitSegments(raw, nodeSegment)
+	return FitCarrier(raw)
 }
+
+// FitCarrier keeps both ends of a TCP connection that is about to be dialled within nodeSegment.
+func FitCarrier(raw syscall.RawConn) error { return limitSegments(raw, nodeSegment) }
 
 func (l *Links) handshake(w *wire, secured *tls.Conn) (*Conn, error) {
 	if err := secured.Handshake(); err != nil {

@@ -43,6 +43,8 @@ type HostChange struct {
 
 	// restarted is the processes whose machines have been given new addresses.
 	restarted []message.Addr
+	// switchboards put calls through to the machines that only dial.
+	switchboards []Host
 
 	mu sync.Mutex
 	// silent has why each machine did not take its share. left has what has moved off each that did.
@@ -73,6 +75,7 @@ func (c *HostChange) Apply(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	c.switchboards = w.switchboards()
 	if err := c.survey(ctx, w); err != nil {
 		return err
 	}
@@ -223,7 +226,7 @@ func (c *HostChange) callEach(w shareWriter, hosts []Host, replies map[string][]
 	for _, h := range hosts {
 		group.Go(func() error {
 			var reply []message.Addr
-			machine, err := w.remote(h)
+			machine, err := c.remote(w, h)
 			if err == nil {
 				reply, err = call(machine)
 			}

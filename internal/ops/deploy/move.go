@@ -77,7 +77,7 @@ func (c *HostChange) copyStores(ctx context.Context, w shareWriter, round []Move
 		if err != nil {
 			return remote{}, err
 		}
-		return w.remote(h)
+		return c.remote(w, h)
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	for _, m := range round {

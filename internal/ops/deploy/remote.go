@@ -2,14 +2,12 @@ package deploy
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"strings"
 	"time"
@@ -32,9 +30,11 @@ const (
 // remote is a machine's supervisor, as the holder of the CA's key calls it.
 type remote struct {
 	name string
-	// addresses are tried in turn: a machine that is given a new one has yet to hear of it.
+	// addresses are tried in turn.
 	addresses []string
 	tls       *tls.Config
+	// switchboards may put a call through, if the machine only dials.
+	switchboards []remote
 }
 
 // machineName is the name in a machine's own certificate.
@@ -43,11 +43,20 @@ func machineName(host string) string { return host + ".machine.invalid" }
 // remote returns a client of a machine's supervisor. It requires the machine's newest certificate, so a
 // stolen copy that has since been rekeyed cannot answer.
 func (w shareWriter) remote(h Host) (r remote, err error) {
-	r = remote{name: h.Name, addresses: []string{h.port(w.supervisorOffset())}}
-	for _, at := range w.changes.get().Machines[h.Name].Earlier {
-		r.addresses = append(r.addresses, Host{Address: at.Address, Port: at.Port}.port(w.supervisorOffset()))
-	}
+	r = remote{name: h.Name, addresses: w.supervisorAddresses(h)}
 	r.tls, err = w.caller.Calling(w.certificateOf(h.Name))
+	return r, err
+}
+
+// remote adds the switchboards that the network had when the change began. A machine keeps its line there until it is told otherwise.
+func (c *HostChange) remote(w shareWriter, h Host) (remote, error) {
+	r, err := w.remote(h)
+	for _, at := range c.switchboards {
+		if h.onlyDials() && at.Name != h.Name {
+			switchboard, failure := w.remote(at)
+			r.switchboards, err = append(r.switchboards, switchboard), errors.Join(err, failure)
+		}
+	}
 	return r, err
 }
 
@@ -66,21 +75,6 @@ func (w shareWriter) certificateOf(host string) (name string, generation int) {
 		}
 	}
 	return name, generation
-}
-
-func (r remote) dial(ctx context.Context, network, _ string) (conn net.Conn, err error) {
-	dialer := tls.Dialer{Config: r.tls, NetDialer: &net.Dialer{
-		Timeout: reachTimeout, KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: reachTimeout, Interval: reachTimeout, Count: 3},
-		Control: giveUpUnacknowledged,
-	}}
-	for _, address := range r.addresses {
-		conn, failure := dialer.DialContext(ctx, network, address)
-		if failure == nil {
-			return conn, nil
-		}
-		err = cmp.Or(err, failure)
-	}
-	return nil, err
 }
 
 // errSilent means that a machine could not be called, or could not show that it is the one meant.

@@ -127,6 +127,9 @@ func (w shareWriter) refreshShare(host string) error {
 
 // ProveMachine shows the certificate that the caller asks for: a process's, or else the machine's own.
 func (d *Directory) ProveMachine(hello *tls.ClientHelloInfo) (_ *tls.Config, err error) {
+	if slices.Contains(hello.SupportedProtos, lineProtocol) {
+		return d.proveSwitchboard()
+	}
 	var k Keys
 	if who, ok := transport.Addressee(hello.ServerName); ok && slices.Contains(Roles, who.Role) {
 		k, err = d.ReadKeys(who)
@@ -136,7 +139,7 @@ func (d *Directory) ProveMachine(hello *tls.ClientHelloInfo) (_ *tls.Config, err
 	if err != nil {
 		return nil, err
 	}
-	return k.Identity.Admitting(message.Addr{Role: message.Operator})
+	return k.Identity.Admitting(message.Addr{Role: message.Operator}, callProtocol)
 }
 
 // StartTimeout is how long a machine may take to start the processes of an Update.

@@ -23,7 +23,8 @@ import (
 )
 
 // Each machine's supervisor listens for `levee hosts apply`, and for nobody who
-// lacks the CA's key. It takes a new share, and gives and takes stores.
+// lacks the CA's key. It takes a new share, and gives and takes stores. A machine
+// that only dials takes the same calls on its line: see deploy.Switchboard.
 
 const (
 	maxUpdate      = 256 << 20
@@ -46,6 +47,16 @@ func (c *Cluster) listenForRoot() error {
 	if err != nil {
 		return fmt.Errorf("'levee hosts apply' cannot reach this machine: %w", err)
 	}
+	server := c.serveRoot(listener, address)
+	if old := c.rootServer; old != nil {
+		go func() { _ = old.Shutdown(c.ctx) }() // it may be answering the call that led here
+	}
+	c.rootServer = server
+	return nil
+}
+
+// serveRoot takes calls until the cluster stops.
+func (c *Cluster) serveRoot(listener net.Listener, address string) *http.Server {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /processes", c.answerRoot(c.listRunning))
 	mux.HandleFunc("PUT /share", c.answerRoot(c.takeUpdate))
@@ -55,15 +66,12 @@ func (c *Cluster) listenForRoot() error {
 		Addr: address, Handler: mux, ReadHeaderTimeout: 5 * time.Second, ConnState: transport.NewSocketTable(maxRootCallers).Track,
 		ErrorLog: slog.NewLogLogger(slog.DiscardHandler, slog.LevelError),
 	}
+	c.switchboard.Attach(c.ctx, server)
 	go func() {
 		_ = server.Serve(tls.NewListener(listener, &tls.Config{GetConfigForClient: c.dir.ProveMachine}))
 	}() // ends with the next line
 	context.AfterFunc(c.ctx, func() { _ = server.Close() })
-	if old := c.rootServer; old != nil {
-		go func() { _ = old.Shutdown(c.ctx) }() // it may be answering the call that led here
-	}
-	c.rootServer = server
-	return nil
+	return server
 }
 
 func (c *Cluster) answerRoot(handle func(http.ResponseWriter, *http.Request) error) http.HandlerFunc {
@@ -147,6 +155,7 @@ func (c *Cluster) takeUpdate(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	err = c.obeyPlacement(u, rekeyed)
+	c.line.Review()
 	if err = errors.Join(err, c.listenForRoot(), c.publish(), c.dir.DiscardFolders(u.Discard)); err != nil {
 		return err
 	}

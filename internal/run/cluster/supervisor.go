@@ -70,6 +70,10 @@ type Cluster struct {
 	updating   sync.Mutex
 	rootServer *http.Server
 
+	// line is nil on a single machine.
+	line        *deploy.Line
+	switchboard deploy.Switchboard
+
 	// ctx ends when the cluster is told to stop.
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -140,6 +144,8 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 		c.recordStart()
 	}
 	if c.options.Host != "" {
+		c.line = c.dir.Line(c.ctx)
+		c.serveRoot(c.line, "")
 		if err := c.listenForRoot(); err != nil {
 			c.notify("%v", err)
 		}

@@ -1,0 +1,145 @@
+package deploy
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"example.com/levee/internal/node/transport"
+	"example.com/levee/internal/platform/files"
+	"example.com/levee/internal/proto/message"
+)
+
+// whileIdle keeps a line's place in a carrier's NAT, and finds out when the machine has a new address.
+var whileIdle = net.KeepAliveConfig{Enable: true, Idle: cutTimeout, Interval: reachTimeout, Count: duringCalls.Count}
+
+// onlyDials reports whether a machine may be behind NAT, since none of its roles takes calls.
+func (h Host) onlyDials() bool {
+	return !slices.ContainsFunc(Roles, func(role message.Role) bool { return h.takes(role) && HasPort(role) })
+}
+
+// switchboards returns the machines at which lines are kept, in the order in which they are tried:
+// those that may run a control process, and then any that still does.
+func (d *Directory) switchboards() []Host {
+	hosts := d.Hosts()
+	all := hostsByRole(hosts)[message.Control]
+	for _, h := range hosts {
+		if !h.takes(message.Control) && slices.ContainsFunc(d.On(h.Name), func(who message.Addr) bool { return who.Role == message.Control }) {
+			all = append(all, h)
+		}
+	}
+	return all
+}
+
+// Line is a net.Listener for the calls that a switchboard puts through to this machine. It keeps a line open
+// while Accept is being called, if the machine only dials. The calls have yet to have their TLS handshake.
+type Line struct {
+	dir    *Directory
+	ctx    context.Context
+	cancel context.CancelFunc
+
+	mu sync.Mutex
+	// at names the switchboard that is being tried. leave ends the present round of them.
+	at    string
+	leave context.CancelFunc
+}
+
+// Line returns the line of the machine whose share this is.
+func (d *Directory) Line(ctx context.Context) *Line {
+	l := &Line{dir: d, leave: func() {}}
+	l.ctx, l.cancel = context.WithCancel(ctx)
+	return l
+}
+
+// Review must be called when the machines have changed. It leaves a switchboard that the root will stop calling.
+func (l *Line) Review() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !slices.ContainsFunc(l.choices(), func(h Host) bool { return h.Name == l.at && h.takes(message.Control) }) {
+		l.leave()
+	}
+}
+
+func (l *Line) choices() []Host {
+	if own, err := l.dir.Host(l.dir.manifest.Share); err != nil || !own.onlyDials() || l.dir.Removed(own.Name) {
+		return nil
+	}
+	return l.dir.switchboards()
+}
+
+// Accept goes round the switchboards ever more slowly, since the machine may pay for each byte.
+func (l *Line) Accept() (net.Conn, error) {
+	for pause := routeStagger; l.ctx.Err() == nil; pause = min(2*pause, cutTimeout) {
+		round := l.newRound()
+		for _, at := range l.choices() {
+			began := time.Now()
+			if conn, err := l.await(round, at); err == nil {
+				return conn, nil
+			}
+			if time.Since(began) > cutTimeout {
+				pause = routeStagger // it was a good line
+			}
+		}
+		sleep(round, pause)
+	}
+	return nil, net.ErrClosed
+}
+
+func (l *Line) newRound() (round context.Context) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.leave()
+	round, l.leave = context.WithCancel(l.ctx)
+	l.at = ""
+	return round
+}
+
+// await opens a line, and returns it once it has rung.
+func (l *Line) await(ctx context.Context, at Host) (net.Conn, error) {
+	l.mu.Lock()
+	l.at = at.Name
+	l.mu.Unlock()
+	conn, err := l.open(ctx, at)
+	if err != nil {
+		return nil, err
+	}
+	return conn, exchange(ctx, conn, func() error {
+		if err := awaitRing(conn); err != nil {
+			return err
+		}
+		_, err := io.WriteString(conn, ring)
+		return err
+	})
+}
+
+func (l *Line) open(ctx context.Context, at Host) (net.Conn, error) {
+	var own transport.Identity
+	if err := files.ReadChecked(l.dir.File(machineFile), &own); err != nil {
+		return nil, err
+	}
+	config, err := own.Calling(machineName(at.Name), 0) // a call proves itself, whoever puts it through
+	if err != nil {
+		return nil, err
+	}
+	// The default, a hybrid with ML-KEM, would double the handshake's bytes.
+	config.NextProtos, config.CurvePreferences = []string{lineProtocol}, []tls.CurveID{tls.X25519}
+	socket := &net.Dialer{Timeout: routeTimeout, KeepAliveConfig: whileIdle, Control: func(_, _ string, raw syscall.RawConn) error {
+		return errors.Join(transport.FitCarrier(raw), giveUpUnacknowledged("", "", raw))
+	}}
+	return dialInTurn(ctx, &tls.Dialer{Config: config, NetDialer: socket}, l.dir.supervisorAddresses(at))
+}
+
+// Close implements net.Listener. Calls that have been accepted go on.
+func (l *Line) Close() error {
+	l.cancel()
+	return nil
+}
+
+// Addr implements net.Listener.
+func (l *Line) Addr() net.Addr { return new(net.TCPAddr) }
