@@ -20,6 +20,7 @@ when they were written. The [manual](../README.md#documentation) describes it as
 
 - [One crossing for each thing](relayed-link.md)
 - [Dialling out](dialling-out.md)
+- [A primary that keeps a batch back](kept-back.md)
 - [Calling a machine that takes no calls](switchboard.md)
 - [A resent reading waits only a second for its batch](resends-and-batches.md)
 - [One hash chain for each start of a storage node](one-chain-per-start.md)

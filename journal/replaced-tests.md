@@ -111,7 +111,7 @@ The test again bounds the burst at 8 KiB. Those runs set `junkReports` to 512 th
 | A backup's limit of 32 KiB is gone | Looser, and stands with that fix. A batch is bounded at 260 KiB and by the ration, and an honest one still at 32 KiB |
 | `TestFreshReadingsPassABacklog` allows 12 minutes | **Tightened** to the 3 that it first had. The subregion is now `complete` after 75 s |
 | `TestAttack` | **Tightened.** It looked only after 170 s. A lie must now be `suspect` within 10 s, and `hide` is after half a second |
-| `TestAttack/hide-batches` expects `unavailable` | Looser, and **a miss of the target**, which wants `suspect`. The batch never leaves the node, so it earns no receipt and there is no signature to hold against it. **Tightened** to `unavailable` within 10 s. The node-down alarm does not tell it from a broken node |
+| `TestAttack/hide-batches` expects `unavailable` | Looser, and **a miss of the target**, which wants `suspect`. The batch never leaves the node, so it earns no receipt and there is no signature to hold against it. **Tightened** to `unavailable` within 10 s. The node-down alarm did not tell it from a broken node. It is [now named](kept-back.md) within 10 s |
 | `TestReplyToAnEarlierProbeIsNotFresh` has one replica | **Tightened.** It runs at the leader and at its follower |
 | `TestAReplyThatNamesOnlySomeTips…` | **Tightened.** The earlier whole reply does count for its own round, once read. The test now demands just that round |
 | `TestAForkPutsTheTime…` waits 8 s, not 5 | **Tightened.** The target allows 10 s, but nothing looked meanwhile. Every answer until then must be `unavailable` or `suspect` |

@@ -117,6 +117,9 @@ func (in *intake) takeBatches(leader *peer, node *storageNode, reply *message.Ba
 	now, progress := in.clock.Steady(), false
 	switch {
 	case source.Asked(reply):
+		if leader == nil && source.disowns(reply) {
+			in.auditor.accuseOfDisowning(h.sub)
+		}
 		progress = source.Take(now, bearer(leader), reply, kept)
 		// A leader may have only a rival of what is claimed. That says nothing of what the node holds.
 		// After the node has supplied something, the leader may well have the rest.

@@ -66,11 +66,14 @@ func (f *follower) pull(h *holder, s *source) {
 	if h.node.standby && h.node.leader == nil || f.overdrawn(h, s) {
 		return
 	}
-	switch fetch := s.Pull(f.clock.Steady()); {
-	case fetch == nil:
-	case s.direct || fetch.Tips:
+	fetch := s.Pull(f.clock.Steady())
+	if fetch == nil {
+		return
+	}
+	s.owed = h.node.owes(fetch)
+	if s.direct || fetch.Tips {
 		f.out.Send(h.node.addr, &message.Message{Fetch: fetch})
-	default:
+	} else {
 		h.node.send(f.out, &message.Message{Fetch: fetch})
 	}
 }

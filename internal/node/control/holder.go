@@ -44,6 +44,8 @@ type source struct {
 	catchup.Source
 	// direct is set if the node's leader cannot supply what is claimed.
 	direct bool
+	// owed is set if the latest fetch was for something that the node had itself named.
+	owed bool
 	// queuedAt is when it began to wait for a turn in the backlog, or 0.
 	queuedAt  steady.Time
 	reminders reminders

@@ -53,7 +53,9 @@ func (l *links) takeStatus(node *storageNode, s *message.Status, relayed bool) {
 	if !s.Whole && node.replied == 0 {
 		return
 	}
-	node.takeRecount(s)
+	if node.takeRecount(s); !relayed {
+		node.noteNamed(s)
+	}
 	round, sent, served, ok := node.probing.Answer(s.Serial, l.served[:0])
 	if l.served = served; !ok {
 		return
@@ -132,6 +134,7 @@ func (node *storageNode) forgetFetches() {
 // connected and broken take the news of this process's own link to a node. No query has to wait to find that out.
 func (l *links) connected(node *storageNode) {
 	node.disconnected, node.probing.wholeAt, node.connectedIn = false, 0, l.probes.nextRound()
+	node.named = nil
 	l.forgetRequests(node)
 	if node.leader == nil {
 		l.probes.probe(node)

@@ -21,6 +21,8 @@ type storageNode struct {
 	holdings           []message.Holding
 	trouble            message.Trouble
 	replied            fresh.Round
+	// named is the tips of its own log that it last named to this process, in their present session.
+	named signedlog.Vector
 	// recount is nil unless all the holdings have been asked for, and have yet to come.
 	recount *recount
 	// connectedIn is the round in which this process's own link last came up. Only a later reply

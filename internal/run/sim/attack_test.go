@@ -81,6 +81,10 @@ func TestAttack(t *testing.T) {
 					s.runUntil(s.Elapsed() + time.Second)
 				}
 				s.expect(s.Elapsed()+9*time.Second, struck, want.labels...)
+				named := func(a api.Alarm) bool { return a.Kind == api.Misbehaviour && slices.Contains(a.Suspects, "storage 1") }
+				if !slices.ContainsFunc(s.troubles(s.Plan.Replicas-1), named) {
+					t.Error("no alarm names the node within 10 s")
+				}
 			}
 			a := s.expect(wellAt, struck, want.labels...)
 			s.expect(wellAt, 3, api.Complete)

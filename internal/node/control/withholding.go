@@ -1,0 +1,50 @@
+package control
+
+import (
+	"fmt"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/node/alarm"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/signedlog"
+)
+
+// A session is with one start of a node, and a start loses no batch but by a horizon. So a primary
+// that names a batch, and later in that session says that it has none, has contradicted itself.
+// This rests only on what it has said, and never on how long it took, or on a peer's word.
+//
+// Replies are not signed, so the node is named but not proven. One that does not reply at
+// all cannot be told from one behind a full link, and is only unavailable.
+
+// noteNamed takes a status that has come straight from the node.
+func (node *storageNode) noteNamed(s *message.Status) {
+	for _, held := range s.Holdings {
+		if held.Log == (signedlog.Log{Subregion: node.addr.Index}) {
+			node.named = signedlog.Ordered(held.Vector)
+		}
+	}
+}
+
+// owes reports whether a fetch that is sent now asks the node for something that it has named, of the chain that it
+// is writing. Another chain may have been claimed by an earlier start, and a true denial of it still be on its way.
+func (node *storageNode) owes(f *message.Fetch) bool {
+	return f.Log == signedlog.Log{Subregion: node.addr.Index} && !f.Tips && f.After.Incarnation == node.chain &&
+		signedlog.CompareHeads(f.After, node.named.Of(node.chain)) < 0
+}
+
+// disowns reports whether the node's own reply to the fetch that is awaited contradicts it.
+func (s *source) disowns(reply *message.Batches) bool {
+	return s.owed && len(reply.Batches) == 0 && reply.Horizon == nil
+}
+
+// accuseOfDisowning puts the subregion in doubt until an operator clears it.
+func (a *auditor) accuseOfDisowning(sub *subregion) {
+	who, now := sub.holders[0].node.addr.Name(), a.clock.Date()
+	cause := fmt.Sprintf("%s keeps batches back", who) // not the cause of a proof, which it must not take the place of
+	if !a.layout.owned.Contains(sub.index) || sub.alarms.Standing(api.Misbehaviour, cause) != nil {
+		return
+	}
+	a.office.record(sub, record{Event: &alarm.Event{At: now, Step: alarm.Raise, Since: now.Add(-a.plan.Lag), Suspects: []message.Name{who},
+		Finding: alarm.Finding{Kind: api.Misbehaviour, Cause: cause, Reason: fmt.Sprintf(
+			"Storage %d is keeping readings back. It said that it had logged a batch, and then that it has none. No fault of its link or disk explains that.", sub.index)}}}, nil)
+}
