@@ -39,6 +39,7 @@ type Outage struct {
 	Complete  check.Took `json:"complete"`
 	// SurfaceP99 is for the readings taken there from 10 s to 5 min after the repair.
 	SurfaceP99     check.Took `json:"surface_p99"`
+	Asks           Asks       `json:"asks"`
 	TransmitShare  float64    `json:"transmit_share"`
 	BrokenPromises int        `json:"broken_promises"`
 }
@@ -69,7 +70,8 @@ func (o *Outage) run(ctx context.Context) error {
 	if fault.What, fault.For = o.What, time.Duration(o.For); o.What != scenario.Cut {
 		fault.From = ""
 	}
-	s, err := sim.New(sc, sim.Options{})
+	o.Asks = Asks{}
+	s, err := sim.New(sc, sim.Options{Observation: o.Asks.observe})
 	if err != nil {
 		return err
 	}
@@ -104,10 +106,10 @@ func (all Outages) Broken() bool {
 // String returns a Markdown table.
 func (all Outages) String() string {
 	var b strings.Builder
-	b.WriteString("| Backhaul | Fault | For | Seed | Available | Own window complete | Time to surface afterwards, p99 | Transmit time | Broken promises |\n|---|---|--:|--:|--:|--:|--:|--:|--:|\n")
+	b.WriteString("| Backhaul | Fault | For | Seed | Available | Own window complete | Time to surface afterwards, p99 | Alarms (times asked) | Transmit time | Broken promises |\n|---|---|--:|--:|--:|--:|--:|---|--:|--:|\n")
 	for _, o := range all {
-		fmt.Fprintf(&b, "| %s | %s | %v | %d | %v | %v | %v | %.2f%% | %d |\n", o.Backhaul, o.What, time.Duration(o.For), o.Seed,
-			o.Available, o.Complete, o.SurfaceP99, 100*o.TransmitShare, o.BrokenPromises)
+		fmt.Fprintf(&b, "| %s | %s | %v | %d | %v | %v | %v | %v | %.2f%% | %d |\n", o.Backhaul, o.What, time.Duration(o.For), o.Seed,
+			o.Available, o.Complete, o.SurfaceP99, o.Asks, 100*o.TransmitShare, o.BrokenPromises)
 	}
 	return b.String()
 }

@@ -176,7 +176,8 @@ layout: {subregions: 3}
 mobility: {min_speed: 0, max_speed: 0}
 deployment: {replicas: 1}
 queries: {rate: 0, watch: 0, census: 0}
-values: {floods: [{subregions: 0, at: 30s, share: 0.5}]}
+values: {floods: [{subregions: 0-1, at: 30s, share: 0.5}]}
+radio: {loss: 0.15}
 faults: [{what: power-loss, who: storage 0, at: 1m}]`))
 	if err != nil {
 		t.Fatal(err)
