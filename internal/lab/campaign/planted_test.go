@@ -55,7 +55,7 @@ var plants = []plant{
 		{"node/danger/defaults.go", "fit(plan, s, kind, rule.Threshold)", "fit(plan, slices.Index(plan.Sensors, slices.Max(plan.Sensors)), kind, rule.Threshold)"},
 	}},
 	{"silence/unheard-is-drowned", "without silent sensors", []edit{
-		{"node/control/silence.go", "case c == certain ||", "case true ||"},
+		{"node/control/silence.go", "return c == certain ||", "return true ||"},
 		{"node/control/earshot.go", "return r == availability.Available || r == availability.RadioCut", "return true"},
 	}},
 	{"silence/never-within-earshot", "die together", []edit{{"node/control/earshot.go", "e.looked == 0 ||", "true ||"}}},

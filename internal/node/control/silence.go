@@ -16,7 +16,7 @@ type silence struct {
 	// stopped are those of them that stayed silent while the path was clear.
 	stopped []api.Sensor
 	// clustered is when the silent ones, within earshot or not, last made a cluster, and obstructed
-	// when they did so while the path was not clear.
+	// when they did so while the path was out or not clear.
 	clustered, obstructed roster.Time
 }
 
@@ -34,7 +34,8 @@ func (w *watcher) watchSilence(sub *subregion) {
 		return
 	}
 	path := w.passages(date, sub.index)
-	if state.clustered = now; !path.clear() {
+	audible := w.withinEarshot(sub) || w.detoured(sub, path)
+	if state.clustered = now; !audible || !path.clear() {
 		state.obstructed = now
 	}
 	state.lost = w.lostAmong(sub, silent, path)
@@ -42,9 +43,9 @@ func (w *watcher) watchSilence(sub *subregion) {
 		state.stopped = state.lost
 	}
 	makeCluster := func(of func(*silence) []api.Sensor) bool {
-		return alarm.Clustered(w.plan, date, sub.index, of(state), w.beside(sub.index, func(s int) []api.Sensor { return of(&w.layout.subregion(s).silence) }))
+		return alarm.Clustered(w.plan, date, sub.index, of(state), w.beside(sub.index, func(s int) []api.Sensor { return of(w.silenceBeside(sub, s)) }))
 	}
-	if !w.withinEarshot(sub) && !w.detoured(sub, path) || !makeCluster(func(s *silence) []api.Sensor { return s.lost }) {
+	if !audible || !makeCluster(func(s *silence) []api.Sensor { return s.lost }) {
 		return
 	}
 	// Sensors report in turn, so of those lost at one moment most have missed only one slot yet.
@@ -63,7 +64,29 @@ func (w *watcher) watchSilence(sub *subregion) {
 
 // stayedClear reports whether the path has been clear for long enough that the living have been heard again.
 func (w *watcher) stayedClear(sub *subregion) bool {
-	return w.clock.Now().Sub(sub.silence.obstructed) >= 2*w.plan.Period
+	since := sub.silence.obstructed
+	if w.withinEarshot(sub) {
+		since = max(since, sub.earshot.regained)
+	}
+	return w.clock.Now().Sub(since) >= 2*w.plan.Period
+}
+
+// silenceBeside returns a neighbour's. One in another shard is not watched here, so it is judged as of now.
+func (w *watcher) silenceBeside(sub *subregion, s int) *silence {
+	if w.layout.owned.Contains(s) {
+		return &w.layout.subregion(s).silence
+	}
+	hearing, beside := w.hearing(sub.index), new(silence)
+	beside.lost = slices.DeleteFunc(w.ledger.SilentIn(s, w.twoSlotsAgo(hearing.now)), func(sensor api.Sensor) bool { return !w.unexcused(sub, hearing.judge(sensor)) })
+	if w.stayedClear(sub) {
+		beside.stopped = beside.lost
+	}
+	return beside
+}
+
+// unexcused reports whether neither an outage nor worn relays account for a silence in or beside a subregion.
+func (w *watcher) unexcused(sub *subregion, c certainty) bool {
+	return c == certain || c == doubtful && w.stayedClear(sub)
 }
 
 // among returns the sensors that are also in an earlier list, and have not been heard since.
@@ -88,7 +111,7 @@ func (w *watcher) lostAmong(sub *subregion, silent []api.Sensor, path *passages)
 	var lost, doubted []api.Sensor
 	for _, sensor := range silent {
 		switch c := hearing.judge(sensor); {
-		case c == certain || c == doubtful && w.stayedClear(sub) || listed(sensor, sub.silence.lost):
+		case w.unexcused(sub, c) || listed(sensor, sub.silence.lost):
 			lost = append(lost, sensor)
 		case c == doubtful:
 			doubted = append(doubted, sensor)
@@ -104,10 +127,14 @@ func (w *watcher) lostAmong(sub *subregion, silent []api.Sensor, path *passages)
 	return lost
 }
 
-// silentIn returns the sensors, last heard in an owned subregion, that have
-// missed two slots in a row: one may still be on its way.
+// twoSlotsAgo returns since when a sensor must have owed a slot to have missed two in a row: one may still be on its way.
+func (w *watcher) twoSlotsAgo(now roster.Time) roster.Time {
+	return watermarkAt(w.plan, now).Add(-w.plan.Period)
+}
+
+// silentIn returns those that were last heard in an owned subregion.
 func (w *watcher) silentIn(now roster.Time, s int) (silent []api.Sensor, clustered bool) {
-	since := watermarkAt(w.plan, now).Add(-w.plan.Period)
+	since := w.twoSlotsAgo(now)
 	silent = w.ledger.SilentIn(s, since)
 	if len(silent) == 0 {
 		return nil, false
@@ -119,8 +146,7 @@ func (w *watcher) silentIn(now roster.Time, s int) (silent []api.Sensor, cluster
 // beside joins some sensors of each neighbour of subregion s.
 func (w *watcher) beside(s int, in func(subregion int) []api.Sensor) (beside []api.Sensor) {
 	for other := range w.plan.Widen(roster.Span{First: s, Last: s}, 1).All {
-		// The ledger knows all who can be in a subregion only if that is its own.
-		if other != s && w.layout.owned.Contains(other) {
+		if other != s {
 			beside = append(beside, in(other)...)
 		}
 	}

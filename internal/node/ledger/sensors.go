@@ -46,11 +46,14 @@ func (l *Ledger) describe(sub *subregionState, id roster.SensorID, watermark ros
 }
 
 // SilentIn returns the sensors last heard in subregion s that have owed a slot
-// since a given time or longer.
+// since a given time or longer. Outside the owned subregions, it knows only those that can walk into one.
 func (l *Ledger) SilentIn(s int, since roster.Time) (silent []api.Sensor) {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	for home := range l.plan.Around(s).All {
+		if !l.homes.Contains(home) {
+			continue
+		}
 		sub := l.subregion(home)
 		for _, watches := range sub.index {
 			for _, w := range watches {

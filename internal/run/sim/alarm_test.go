@@ -1,12 +1,15 @@
 package sim_test
 
 import (
+	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/run/sim"
 	"example.com/levee/internal/world/scenario"
 )
@@ -88,5 +91,37 @@ func TestASparseStretchDoesNotCryWolf(t *testing.T) {
 	s := tellWith(t, sc, sim.Options{})
 	if down, silence := s.alarmsAt(20*time.Minute, api.NodeDown), s.alarmsAt(20*time.Minute, api.Silence); len(down) > 0 || len(silence) > 2 {
 		t.Errorf("got %+v and %+v", down, silence)
+	}
+}
+
+func TestAPatchThatDrownsOnAShardsBorderAlarms(t *testing.T) {
+	t.Parallel()
+	sc, err := scenario.Parse(t.Name(), []byte(`
+extends: calm
+layout: {subregions: 4, sensors: 50, length: 150}
+mobility: {min_speed: 0, max_speed: 0}
+deployment: {shard_size: 2}
+queries: {rate: 0, watch: 0, census: 0}`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	plan, err := sc.Plan(sim.Start)
+	if err != nil {
+		t.Fatal(err)
+	}
+	field, err := sc.Field(plan)
+	if err != nil {
+		t.Fatal(err)
+	}
+	// The two nearest on each side are too few for an alarm by themselves.
+	for _, side := range []int{1, 2} {
+		away := func(id roster.SensorID) float64 { return math.Abs(field.Locate(id, sim.Start).X - 2*plan.Length) }
+		for _, id := range slices.SortedFunc(slices.Values(plan.Members(side)[:50]), func(a, b roster.SensorID) int { return cmp.Compare(away(a), away(b)) })[:2] {
+			sc.Faults = append(sc.Faults, scenario.Fault{What: scenario.Kill, Who: scenario.Target{Role: scenario.Sensor, Index: int(id)}, At: strikeAt})
+		}
+	}
+	alarms := tellWith(t, sc, sim.Options{}).alarmsAt(strikeAt+90*time.Second, api.Silence)
+	if len(alarms) != 1 || !slices.Equal(alarms[0].Subregions, []int{1, 2}) {
+		t.Errorf("got %+v", alarms)
 	}
 }
