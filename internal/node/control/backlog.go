@@ -3,7 +3,6 @@ package control
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"example.com/levee/internal/proto/signedlog"
 	"example.com/levee/internal/proto/steady"
@@ -14,8 +13,6 @@ import (
 // probes, and every node would seem to be down. So long fetches take turns.
 const (
 	maxTurns = 4
-	// progressWindow is how long after its last batch a holder counts as still delivering.
-	progressWindow = 4 * time.Second
 )
 
 type backlog struct {
@@ -34,7 +31,7 @@ type turn struct {
 func (f *follower) aim(t turn) bool {
 	for _, h := range t.holder.node.holders {
 		for _, s := range h.sources() {
-			if s.FarAhead() && s.Awaited(f.clock.Steady(), progressWindow) {
+			if s.FarAhead() && s.Awaited(f.clock.Steady(), steady.Patience) {
 				return false // its link is busy with one
 			}
 		}
@@ -42,7 +39,7 @@ func (f *follower) aim(t turn) bool {
 	return t.source.Sidestep(func(chain signedlog.Incarnation) bool {
 		return slices.ContainsFunc(t.holder.sub.holders, func(other *holder) bool {
 			s, _ := other.node.source(t.source.Archive.Log)
-			return s != t.source && s.Chain() == chain && s.Awaited(f.clock.Steady(), min(f.deadline.length+8*other.node.probing.allowed(), progressWindow))
+			return s != t.source && s.Chain() == chain && s.Awaited(f.clock.Steady(), min(f.deadline.length+8*other.node.probing.allowed(), steady.Patience))
 		})
 	})
 }
@@ -88,5 +85,5 @@ func (h *holder) queuedAt() steady.Time { return cmp.Or(h.data.queuedAt, h.offic
 
 // delivering reports whether a holder's fetches have lately brought something new.
 func (f *follower) delivering(h *holder) bool {
-	return cmp.Or(h.queuedAt(), f.clock.Steady()).Sub(h.progressAt) < progressWindow
+	return cmp.Or(h.queuedAt(), f.clock.Steady()).Sub(h.progressAt) < steady.Patience
 }

@@ -7,6 +7,7 @@ import (
 
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/signedlog"
+	"example.com/levee/internal/proto/steady"
 )
 
 // farAhead has a holder of a subregion name a long run of one chain.
@@ -55,7 +56,7 @@ func TestLongFetchesTakeTurns(t *testing.T) {
 }
 
 func TestNoTwoHoldersSendOneChainAtOnce(t *testing.T) {
-	for trip, kept := range map[time.Duration]time.Duration{ms: 424 * ms, 100 * ms: 2800 * ms, time.Second: progressWindow} {
+	for trip, kept := range map[time.Duration]time.Duration{ms: 424 * ms, 100 * ms: 2800 * ms, time.Second: steady.Patience} {
 		r := newRig(t)
 		r.link(r.primary, trip)
 		if sent := r.awaitTurns(r.farAhead(2, 0, live), r.farAhead(2, 1, live), r.farAhead(2, 2, live+1)); sent != 2 {

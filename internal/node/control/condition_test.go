@@ -9,6 +9,7 @@ import (
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/signedlog"
+	"example.com/levee/internal/proto/steady"
 )
 
 func (r *rig) pressure(first, last roster.Period) query.Query {
@@ -95,7 +96,7 @@ func TestAHolderIsOfferedWhatItHasLackedForAWhile(t *testing.T) {
 	for r.sends(func(*message.Message) bool { return true }, offer) == 0 && r.now().Sub(began) < time.Minute {
 		r.after(heartbeat)
 	}
-	if r.now().Sub(began) != owedAfter || r.sent[0].Offer == nil {
+	if r.now().Sub(began) != steady.Lapse || r.sent[0].Offer == nil {
 		t.Errorf("it is offered after %v", r.now().Sub(began))
 	}
 	r.claims(1, b)

@@ -27,7 +27,7 @@ type holder struct {
 	// waited is the total time that it has waited for turns.
 	waited time.Duration
 
-	// A holder is expected to have only what the control center has had for owedAfter.
+	// A holder is expected to have only what the control center has had for a Lapse.
 	// Each of these is a position in the data log and one in the office log. owedNext was
 	// taken at owedAt, and owed the time before. judged is what owed was at the holder's
 	// latest reply, so an old claim is never compared with newer batches.
@@ -86,7 +86,7 @@ func (h *holder) holds(p position) bool {
 }
 
 // isCopy reports whether the holder has every batch, of every branch, that the
-// control center has had for owedAfter. One that claims what it has not shown does not count.
+// control center has had for a Lapse. One that claims what it has not shown does not count.
 func (h *holder) isCopy() bool {
 	return !h.node.down && h.node.replied != 0 && !h.lagging && !h.data.Lacks(h.judged[0]) && !h.office.Lacks(h.judged[1])
 }
@@ -99,14 +99,11 @@ func (h *holder) lacksEarlierStarts() bool {
 	})
 }
 
-// owedAfter lets a batch reach a backup over any link, if need be at the second try.
-const owedAfter = 3 * time.Second
-
-// offer invites a holder to fetch what it has lacked for owedAfter, or else its leader, which may lack that too.
+// offer invites a holder to fetch what it has lacked for a Lapse, or else its leader, which may lack that too.
 // That is how a node gets what only the audit saw, such as a rival branch, and
 // how batches and records reach a node that was down when they were written.
 func (f *follower) offer(h *holder) {
-	if now := f.clock.Steady(); now.Sub(h.owedAt) >= owedAfter {
+	if now := f.clock.Steady(); now.Sub(h.owedAt) >= steady.Lapse {
 		h.owed, h.owedNext, h.owedAt = h.owedNext, [2]signedlog.Vector{h.sub.data.Vector(), h.sub.office.Vector()}, now
 	}
 	var lacking []message.Holding

@@ -48,7 +48,7 @@ func (x *expirer) takeHorizon(signed codec.Signed) {
 func (x *expirer) compareHorizons(h *holder) {
 	for _, s := range h.sources() {
 		r, now, own := &s.reminders, x.clock.Steady(), catchup.Expired(s.Archive)
-		if now.Sub(r.comparedAt) < owedAfter {
+		if now.Sub(r.comparedAt) < steady.Lapse {
 			continue
 		}
 		behind, ahead := r.claimed.Behind(r.owed) && h.node.led(), own.Behind(r.claimed)

@@ -2,7 +2,6 @@ package control
 
 import (
 	"slices"
-	"time"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/alarm"
@@ -13,6 +12,7 @@ import (
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/signedlog"
+	"example.com/levee/internal/proto/steady"
 )
 
 // layout is the subregions and storage nodes that a process deals with. Which
@@ -51,17 +51,17 @@ type subregion struct {
 	actions []api.Action
 }
 
-// servedPerSecond is the bytes that one storage node may fetch. Its rations may be saved up for savedFor.
-const servedPerSecond, savedFor = 4 << 20, 4 * time.Second
+// servedPerSecond is the bytes that one storage node may fetch.
+const servedPerSecond = 4 << 20
 
 func newLayout(plan *roster.Plan, control int, start signedlog.Incarnation) layout {
 	l := layout{owned: plan.Owned(control), followed: plan.Followed(control)}
 	l.reached = plan.Widen(l.followed, 1)
 	for index := range l.reached.All {
 		node := &storageNode{addr: message.StorageAddr(index), probing: probing{Probes: fresh.NewProbes(uint32(start))},
-			served: catchup.Ration{PerSecond: servedPerSecond, Saved: savedFor}, carried: catchup.Ration{PerSecond: carriedPerSecond, Saved: carriedSaved}}
+			served: catchup.Ration{PerSecond: servedPerSecond, Saved: steady.Patience}, carried: catchup.Ration{PerSecond: carriedPerSecond, Saved: carriedSaved}}
 		for i := range node.passed {
-			node.passed[i] = catchup.Ration{PerSecond: catchup.WriteRation(plan, index).PerSecond, Saved: savedFor}
+			node.passed[i] = catchup.Ration{PerSecond: catchup.WriteRation(plan, index).PerSecond, Saved: steady.Patience}
 		}
 		l.nodes = append(l.nodes, node)
 	}

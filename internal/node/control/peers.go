@@ -25,9 +25,8 @@ const (
 	silentAfter = 2*tellEvery + tellEvery/2
 	// If every process took on a node that is late, their probes, batches and fetches would keep
 	// a narrow link full, and the node late. So only the first few of its shard contend for it. The
-	// others stand by: each sends it only a probe every standbyEvery, until one is answered in time.
-	contenders   = 2
-	standbyEvery = 3 * time.Second
+	// others stand by: each sends it only a probe each Lapse, until one is answered in time.
+	contenders = 2
 )
 
 // peer is another control process that shares storage nodes with this one.

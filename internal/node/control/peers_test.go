@@ -13,6 +13,7 @@ import (
 	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/signedlog"
+	"example.com/levee/internal/proto/steady"
 )
 
 // fromPeer delivers a message from control 1.
@@ -253,7 +254,7 @@ func TestANodeCannotHaveMuchPassedOn(t *testing.T) {
 		for _, passed := range slices.Concat(r.sent, r.told) {
 			bytes += len(message.Encode(passed.Message))
 		}
-		if ration := catchup.WriteRation(r.Plan, 1).PerSecond; bytes > 2*ration*int(savedFor/time.Second) {
+		if ration := catchup.WriteRation(r.Plan, 1).PerSecond; bytes > 2*ration*int(steady.Patience/time.Second) {
 			t.Errorf("%s: %d bytes are passed on at once", name, bytes)
 		}
 	}

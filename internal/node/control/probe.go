@@ -21,23 +21,12 @@ const (
 	// Probes go usualSpacing and an eighth of the round trip apart. That trades a query's
 	// wait against bytes: at this pace they are a third of a node's traffic.
 	usualSpacing = 95 * time.Millisecond
-	// jitterAllowed is the most that a reply may take beyond the round trip before the deadline begins to run.
-	jitterAllowed = 250 * time.Millisecond
 	// leastRepeat is how soon a probe is repeated on the quickest link.
 	leastRepeat = 20 * time.Millisecond
 	// Where probes need no spacing, maxUnspaced may await a reply before only repeats are sent.
 	maxUnspaced = 8
 	// timerGrain lets the probes that are due at about one time share a pass over the nodes.
 	timerGrain = 2 * time.Millisecond
-
-	// A link's round trip is its quickest reply for tripMemory, and longestTrip
-	// at most: that bounds what a captured node gains by being slow on purpose.
-	tripMemory  = 10 * time.Second
-	longestTrip = time.Second
-
-	// Every wholeEvery a probe asks for all the holdings, or a lie about a chain
-	// that never moves again would outlast the liar's capture.
-	wholeEvery = time.Minute
 )
 
 // self is who asks, for this process's own queries.
@@ -68,7 +57,8 @@ type prober struct {
 // probing is the prober's record of one storage node.
 type probing struct {
 	fresh.Probes
-	// trip is the link's round trip: quickest, or else what the node's leader has measured.
+	// trip is the link's round trip: the quickest of late, or else what the node's leader has measured. It is
+	// a heartbeat at most, which bounds what a captured node gains by being slow on purpose.
 	trip     time.Duration
 	quickest steady.Least
 	sentAt   steady.Time
@@ -87,7 +77,7 @@ func (p *probing) spacing() time.Duration {
 
 // allowed returns how long a reply may take, with jitter and the link's queue, before the deadline begins to run.
 func (p *probing) allowed() time.Duration {
-	return min(p.trip+min(2*p.trip, jitterAllowed), longestTrip)
+	return min(p.trip+min(2*p.trip, steady.Moment), heartbeat)
 }
 
 // expected returns when a reply could have come to the probes that a query needs, or Never.
@@ -240,8 +230,9 @@ func (p *prober) probe(node *storageNode) {
 	if inStep && node.leader == nil && now >= probing.timeAt {
 		probe.Now, probing.timeAt = p.clock.Date(), now.Add(heartbeat)
 	}
+	// Without a whole reply now and then, a lie about a chain that never moves again would outlast the liar's capture.
 	if now >= probing.wholeAt {
-		probe.Version, probing.wholeAt = 0, now.Add(wholeEvery)
+		probe.Version, probing.wholeAt = 0, now.Add(steady.Seldom)
 		node.recount = &recount{probe.Serial, node.version, node.holdings}
 	}
 	probing.sentAt = now
@@ -250,7 +241,7 @@ func (p *prober) probe(node *storageNode) {
 	if node.standby && node.leader == nil && now < node.triesAt {
 		return // it counts as lost
 	}
-	node.triesAt = now.Add(standbyEvery)
+	node.triesAt = now.Add(steady.Lapse)
 	node.send(p.out, &message.Message{Probe: probe})
 }
 
@@ -259,9 +250,9 @@ func (p *prober) probe(node *storageNode) {
 func (p *prober) answered(node *storageNode, took, relayed time.Duration) (revived bool) {
 	probing := &node.probing
 	if relayed == 0 {
-		probing.quickest.Add(p.clock.Steady(), took, tripMemory)
+		probing.quickest.Add(p.clock.Steady(), took, steady.Stall)
 	}
-	probing.trip = min(max(cmp.Or(relayed, probing.quickest.Value()), time.Microsecond), longestTrip)
+	probing.trip = min(max(cmp.Or(relayed, probing.quickest.Value()), time.Microsecond), heartbeat)
 	p.deadline.watch(p.expected(node))
 	p.pace.answered(node.addr.Index)
 	revived = node.down && took < probing.allowed()+p.deadline.length

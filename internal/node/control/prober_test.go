@@ -155,7 +155,7 @@ func TestWhatAProbeTellsTheNode(t *testing.T) {
 		{func() {}, true, true},
 		{func() {}, false, false},
 		{func() { r.after(heartbeat) }, false, true},
-		{func() { r.doubtClock(r.now().Add(wholeEvery)) }, true, false},
+		{func() { r.doubtClock(r.now().Add(steady.Seldom)) }, true, false},
 	} {
 		step.before()
 		r.probes.probe(r.primary)

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"example.com/levee/internal/proto/catchup"
+	"example.com/levee/internal/proto/link"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/signedlog"
@@ -75,14 +76,12 @@ func (n *Node) receiveFromPeer(p *peer, m *message.Message, current bool) {
 	}
 }
 
-// maxShared bounds a node's message that goes to the peers unchecked, ahead of their probes' replies.
-const maxShared = 512
-
 // receiveFromNode takes a storage node's message, which has come through its leader unless that is nil.
 func (n *Node) receiveFromNode(leader *peer, node *storageNode, m *message.Message) {
 	relayed := leader != nil
+	// What goes to the peers unchecked, ahead of their probes' replies, must fit one packet.
 	shared := func(s int) {
-		if !relayed && len(message.Encode(m)) <= maxShared {
+		if !relayed && len(message.Encode(m)) <= link.MaxPacket {
 			n.peers.tell(s, node.relay(m))
 		}
 	}

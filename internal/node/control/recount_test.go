@@ -6,6 +6,7 @@ import (
 
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/signedlog"
+	"example.com/levee/internal/proto/steady"
 )
 
 // A node has lied about one chain, which never moves again. It is honest by the time of the recount.
@@ -25,7 +26,7 @@ func TestARecountEndsAnOldLieAndUndoesNothingNewer(t *testing.T) {
 			return []message.Holding{{Log: first.Log, Vector: tips}}
 		}
 		r.status(1, message.Status{Version: tc.liedIn, Holdings: claiming(first.Head, lie.Head)})
-		r.after(wholeEvery)
+		r.after(steady.Seldom)
 		r.probes.probe(r.layout.node(1))
 		reply := r.statusFor(r.sent[len(r.sent)-1].Probe, message.Status{Version: 5, Whole: true, Holdings: claiming(first.Head)})
 		later := func() { r.answerProbe(1, message.Status{Version: 6, Holdings: claiming(second.Head)}) }

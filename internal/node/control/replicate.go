@@ -14,8 +14,8 @@ import (
 // backups, and their shares back. It can make no share itself: a receipt still takes the disks
 // and the keys of the primary and a backup. Each node is sent these by its own leader.
 
-// About the bytes of a message of shares or receipts, of one share, and of one receipt.
-const passedCost, shareCost, receiptCost = 100, keys.TagSize, 64
+// receiptCost is about the bytes of one receipt, and of the message around receipts or shares.
+const receiptCost = 64
 
 // replicator carries messages between storage nodes.
 type replicator struct {
@@ -53,7 +53,7 @@ func (r *replicator) passShares(backup *storageNode, s *message.Stored, relayed 
 	if _, h := backup.source(s.Log); h != nil && h != h.sub.holders[0] {
 		passed := *s
 		passed.Peer = backup.addr.Index
-		r.pass(backup, h.sub.holders[0].node, passedCost+shareCost*len(s.Shares), relayed, &message.Message{Stored: &passed}, &message.Message{Stored: s})
+		r.pass(backup, h.sub.holders[0].node, receiptCost+keys.TagSize*len(s.Shares), relayed, &message.Message{Stored: &passed}, &message.Message{Stored: s})
 	}
 }
 
@@ -61,14 +61,14 @@ func (r *replicator) passShares(backup *storageNode, s *message.Stored, relayed 
 func (r *replicator) passReceipts(from *storageNode, m *message.Receipts, relayed bool) {
 	if distance := m.Peer - from.addr.Index; distance != 0 && max(distance, -distance) <= roster.StorageReach && r.layout.reached.Contains(m.Peer) {
 		passed := &message.Receipts{Peer: from.addr.Index, List: m.List}
-		r.pass(from, r.layout.node(m.Peer), passedCost+receiptCost*len(m.List), relayed, &message.Message{Receipts: passed}, &message.Message{Receipts: m})
+		r.pass(from, r.layout.node(m.Peer), receiptCost*(1+len(m.List)), relayed, &message.Message{Receipts: passed}, &message.Message{Receipts: m})
 	}
 }
 
 // pass sends a node a neighbour's message, or gives the original to that node's leader. It is rationed, since the neighbour may be captured.
 func (r *replicator) pass(from, to *storageNode, cost int, relayed bool, passed, original *message.Message) {
 	switch ration := &from.passed[to.addr.Index-from.addr.Index+roster.StorageReach]; {
-	case cost > receiptCost*signedlog.MaxEntries+passedCost || !ration.Take(r.clock.Steady(), cost):
+	case cost > receiptCost*(1+signedlog.MaxEntries) || !ration.Take(r.clock.Steady(), cost):
 	case to.leader == nil:
 		r.out.Send(to.addr, passed)
 	case !relayed:

@@ -25,8 +25,6 @@ const (
 	// backlog, such as an upgrade leaves, gets backlogSpeed times as much.
 	sealingBytes = 32 << 10
 	backlogSpeed = 8
-	// draftBytes is what a reading in a draft counts as.
-	draftBytes = 4
 	// One deletion covers about so much of a log, and so much evidence.
 	deletionBytes = 32 << 20
 	evidenceBytes = 256 << 10
@@ -164,14 +162,14 @@ func (s *sealer) seal(interval segment.Interval) (cost int) {
 		return 0
 	}
 	seg.Replies = repliesFor(s.disk, seg)
-	s.offer(seg)
-	return len(seg.Readings) * draftBytes
+	return s.offer(seg)
 }
 
-func (s *sealer) offer(seg *segment.Segment) {
+func (s *sealer) offer(seg *segment.Segment) (size int) {
 	id, signed := seg.Sign(s.signer)
 	entry := catalog.Entry{ID: id, Size: len(signed), Made: s.clock.Now(), Spare: s.ledger.TellsOfSpare(seg), Evidence: len(seg.Batches) > 0, Disputed: disputed(seg)}
 	s.catalog.Offer(s.clock.Steady(), entry, signed)
+	return len(signed)
 }
 
 // check holds the next batches against the segments, up to the first that is still needed.

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"example.com/levee/internal/node/availability"
-	"example.com/levee/internal/proto/link"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/steady"
 )
@@ -82,7 +81,8 @@ func (su *startup) checkReady() {
 	replied := func(sub *subregion) bool {
 		return sub.holders[0].reading.Round() != 0 || sub.holders[0].node.replied != 0
 	}
-	if now := su.clock.Steady(); su.calledAt == 0 && (now.Sub(su.began) >= link.NoticedWithin || slices.ContainsFunc(su.layout.ownedSubregions(), replied)) {
+	// A node takes a Lapse and a Stall to drop its session with a machine that stopped without a word. Only then does it call again.
+	if now := su.clock.Steady(); su.calledAt == 0 && (now.Sub(su.began) >= steady.Lapse+steady.Stall || slices.ContainsFunc(su.layout.ownedSubregions(), replied)) {
 		su.calledAt = now
 	}
 	behind := 0
@@ -114,6 +114,6 @@ func (su *startup) recordsComing() bool {
 // as down only after redialWait.
 func (su *startup) unread(h *holder) bool {
 	givenUp := h.node.down && su.calledAt != 0 && su.clock.Steady().Sub(su.calledAt) > redialWait+4*su.probes.roundTrip() ||
-		h.lagging && h.queuedAt() == 0 && su.clock.Steady().Sub(max(h.progressAt, h.reading.BehindSince().Add(h.waited))) > progressWindow
+		h.lagging && h.queuedAt() == 0 && su.clock.Steady().Sub(max(h.progressAt, h.reading.BehindSince().Add(h.waited))) > steady.Patience
 	return h.reading.Round() == 0 && !givenUp
 }

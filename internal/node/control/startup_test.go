@@ -8,6 +8,7 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/steady"
 )
 
 // starting returns a process that has just started, and has read and audited all but subregion 2 and so many more.
@@ -57,7 +58,7 @@ func TestAProcessIsReadyOnceItHasReadAndAuditedAllThatItCan(t *testing.T) {
 		"it has stopped delivering": {func(r *rig) {
 			read(r, 1, 2)
 			r.sub.holders[0].lagging, r.sub.holders[0].progressAt = true, r.steady()
-		}, progressWindow + time.Second},
+		}, steady.Patience + time.Second},
 		"it waits for its turn": {func(r *rig) {
 			read(r, 1, 2)
 			r.sub.holders[0].lagging, r.sub.holders[0].data.queuedAt = true, r.steady()

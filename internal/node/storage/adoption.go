@@ -3,13 +3,14 @@ package storage
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/proto/catchup"
 	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/signedlog"
+	"example.com/levee/internal/proto/steady"
 )
 
 // A storage node logs any report that it hears, even a neighbour's. The report's own primary
@@ -19,19 +20,12 @@ import (
 // dropped for that: what does not fit in the queue waits on the disk. The newest go first, or
 // the junk of a neighbour that was once captured would hold up true readings for hours.
 const (
+	// maxQueued bounds each queue of reports that the node keeps in memory.
 	maxQueued = 4096
-	// At each flush, the node looks at up to adoptedPerFlush reports from each neighbour, and
-	// reads up to readPerFlush bytes of its log for more.
-	adoptedPerFlush = 256
-	readPerFlush    = 256 << 10
-	// One neighbour can use 1/adoptionDivisor of the node's own write ration. A node has at
-	// most four neighbours whose logs it copies.
+	// One neighbour can use 1/adoptionDivisor of the node's own write ration. A node has at most four
+	// neighbours whose logs it copies. Little more than one batch's worth can be saved up: a larger burst of
+	// forgeries would take seconds to cross a narrow link, ahead of the node's own readings.
 	adoptionDivisor = 6
-	// Little more than one batch's worth can be saved up. A larger burst of forgeries would take seconds
-	// to cross a narrow link, ahead of the node's own readings, and leave its subregion unavailable meanwhile.
-	adoptionSaved = roster.BatchWait + time.Second
-
-	markEvery = 10 * time.Second
 )
 
 // adoptedKey holds a position in each copy, up to which every overheard report is in the node's own log.
@@ -65,7 +59,7 @@ func (n *Node) adopt(c *logCopy, b *signedlog.Batch, live bool) {
 		if len(c.overheard) < maxQueued {
 			c.overheard = n.appendOverheard(c.overheard, b, live)
 		}
-	case b.Parent == read && len(c.overheard) < adoptedPerFlush && !c.unread:
+	case b.Parent == read && len(c.overheard) < signedlog.MaxEntries && !c.unread:
 		c.overheard = n.appendOverheard(c.overheard, b, live)
 		c.read = c.read.With(b.Head)
 	default:
@@ -94,7 +88,7 @@ func (n *Node) appendOverheard(overheard []overheardReport, b *signedlog.Batch, 
 
 // readOverheard queues the overheard reports of batches that adopt passed over.
 func (n *Node) readOverheard(c *logCopy) {
-	budget := readPerFlush
+	budget := catchup.Portion
 	for _, tip := range c.Vector().Highest() {
 		read := c.read.Of(tip.Incarnation)
 		if read == tip {
@@ -126,7 +120,7 @@ func (n *Node) takeOverheard() {
 		if c.unread {
 			n.readOverheard(c)
 		}
-		for range adoptedPerFlush {
+		for range signedlog.MaxEntries {
 			if len(c.overheard)+len(c.latest) == 0 || !c.adopted.Left(n.now) || !n.accepting() {
 				break
 			}
@@ -165,7 +159,7 @@ func (n *Node) markAdopted() {
 		marks[i] = c.mark
 	}
 	n.Disk.Write(disk.Change{Key: adoptedKey, Value: codec.Encode(marks)})
-	n.markAt = n.now.Add(markEvery)
+	n.markAt = n.now.Add(steady.Stall)
 }
 
 // resumeAdoption goes back to the overheard reports that the last incarnation may have

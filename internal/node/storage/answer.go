@@ -3,6 +3,7 @@ package storage
 import (
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/signedlog"
+	"example.com/levee/internal/proto/steady"
 )
 
 // answerProbe touches no disk, so that a busy node still answers at once.
@@ -22,11 +23,11 @@ func (n *Node) answerProbe(from message.Addr, p *message.Probe) {
 
 func (n *Node) trouble() message.Trouble {
 	switch {
-	case len(n.unsynced) > 0 && n.now.Sub(n.unsynced[0].began) > stallLimit:
+	case len(n.unsynced) > 0 && n.now.Sub(n.unsynced[0].began) > steady.Stall:
 		return message.DiskStalled
 	case n.radio.lost(n.now):
 		return message.RadioQuiet
-	case n.unconfirmed != 0 && n.now.Sub(n.unconfirmed) > stallLimit:
+	case n.unconfirmed != 0 && n.now.Sub(n.unconfirmed) > steady.Stall:
 		return message.NoBackup
 	}
 	return message.Well

@@ -1,8 +1,6 @@
 package storage
 
 import (
-	"time"
-
 	"example.com/levee/internal/proto/catchup"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/report"
@@ -13,10 +11,8 @@ import (
 // A node passes on the digests that sensors have carried to it from an outage. It neither logs nor
 // acknowledges them, and cannot check them, so it rations them: junk can take 1.3 kB a second of its link.
 const (
-	// gatherFor lets a train's wagons share a message.
-	gatherFor = 250 * time.Millisecond
 	// Standbys have a ration of their own, so that they cannot use up the others'.
-	carriedPerSecond, standbysPerSecond, carriedSaved = 64, 24, 8 * time.Second
+	carriedPerSecond, standbysPerSecond = 64, 24
 )
 
 // carriedDigests is those on their way to the control center.
@@ -29,7 +25,7 @@ type carriedDigests struct {
 
 func newCarriedDigests() carriedDigests {
 	return carriedDigests{sendAt: steady.Never, repeats: report.Repeats{Size: 2048},
-		ration: catchup.Ration{PerSecond: carriedPerSecond, Saved: carriedSaved}, standbys: catchup.Ration{PerSecond: standbysPerSecond, Saved: carriedSaved}}
+		ration: catchup.Ration{PerSecond: carriedPerSecond, Saved: steady.Stall}, standbys: catchup.Ration{PerSecond: standbysPerSecond, Saved: steady.Stall}}
 }
 
 // Carry takes a wagon's digests from the node's gateway.
@@ -43,7 +39,7 @@ func (n *Node) Carry(now roster.Time, load []report.Carried) {
 		}
 		if !n.cutOff() && !d.repeats.Has(c) && ration.Take(n.now, 1) {
 			d.repeats.Note(c)
-			d.gathered, d.sendAt = append(d.gathered, c), min(d.sendAt, n.now.Add(gatherFor))
+			d.gathered, d.sendAt = append(d.gathered, c), min(d.sendAt, n.now.Add(steady.Moment))
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/segment"
 	"example.com/levee/internal/proto/signedlog"
+	"example.com/levee/internal/proto/steady"
 )
 
 // logCopy is a log that the node holds, with the control processes that have offered it.
@@ -36,7 +37,7 @@ func (n *Node) newCopy(a *signedlog.Archive) *logCopy {
 	c := &logCopy{Archive: a, sources: map[message.Addr]*catchup.Source{}}
 	if n.adopts(c) {
 		c.adopted = catchup.WriteRation(n.Plan, n.Index)
-		c.adopted.PerSecond, c.adopted.Saved = c.adopted.PerSecond/adoptionDivisor, adoptionSaved
+		c.adopted.PerSecond, c.adopted.Saved = c.adopted.PerSecond/adoptionDivisor, steady.Patience
 	}
 	return c
 }
@@ -82,7 +83,7 @@ func (n *Node) pullBacklog(from message.Addr) {
 	var next *logCopy
 	for _, c := range n.copies {
 		for _, s := range c.sources {
-			if s.FarAhead() && s.Awaited(n.now, catchup.FetchTimeout) {
+			if s.FarAhead() && s.Awaited(n.now, steady.Timeout) {
 				return
 			}
 		}

@@ -22,7 +22,7 @@ func named(holdings []message.Holding) signedlog.Vector {
 	return nil
 }
 
-func TestABatchIsNamedOnceABackupConfirmsItOrAfterTwoSeconds(t *testing.T) {
+func TestABatchIsNamedOnceABackupConfirmsItOrAfterThreeSeconds(t *testing.T) {
 	r := newRig(t)
 	last := r.status()
 	news := func() signedlog.Vector {
@@ -35,7 +35,7 @@ func TestABatchIsNamedOnceABackupConfirmsItOrAfterTwoSeconds(t *testing.T) {
 		t.Error("a confirmed batch must be told of then, and once")
 	}
 	unconfirmed := r.log(r.reading(self, 1))
-	if r.wait(2*time.Second - 1); news() != nil || !named(r.status().Holdings).Contains(confirmed.Head) {
+	if r.wait(3*time.Second - 1); news() != nil || !named(r.status().Holdings).Contains(confirmed.Head) {
 		t.Error("a batch is named too soon")
 	}
 	if r.wait(1); !news().Contains(unconfirmed.Head) {

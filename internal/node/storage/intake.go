@@ -17,19 +17,12 @@ const (
 	// roster.BatchWait to be batched with others. An alarming reading does not wait. Its digests
 	// come from several witnesses together, so they wait only for flushDigestsAfter.
 	flushDigestsAfter = 50 * time.Millisecond
-	// When a flood makes every report urgent, batches keep to flushesPerSecond, of
-	// which flushesSaved's worth may be saved up.
+	// When a flood makes every report urgent, batches keep to flushesPerSecond.
 	flushesPerSecond = 4
-	flushesSaved     = 5 * time.Second
-	// A batch is flushed once it has flushBytes of reports, or it would hold up the links.
-	flushBytes = 24 << 10
 
 	// maxLead is how far ahead a report may be dated. It takes both this node's
 	// clock and the control center's to refuse one.
 	maxLead = time.Hour
-
-	rememberFor = 40 * time.Second
-	maxRecent   = 1 << 13
 )
 
 // intake takes reports from the air to a receipt.
@@ -137,7 +130,8 @@ func (n *Node) accept(h report.Header, encoded []byte, via int) {
 	}
 	n.flushAt = min(n.flushAt, n.flushBy(&h))
 	n.open, n.openBytes = append(n.open, e), n.openBytes+len(encoded)
-	if len(n.open) == signedlog.MaxEntries || n.openBytes >= flushBytes {
+	// A batch of a quarter of a portion already holds up a narrow link for most of a second.
+	if len(n.open) == signedlog.MaxEntries || n.openBytes >= catchup.Portion/4 {
 		n.flush()
 	}
 }
@@ -180,9 +174,9 @@ func (n *Node) tickIntake() {
 		}
 	}
 	n.release()
-	if n.now >= n.forgetAt || len(n.recent[0].byID) > maxRecent {
+	if n.now >= n.forgetAt || len(n.recent[0].byID) > 2*maxQueued {
 		n.forget()
-		n.forgetAt = n.now.Add(rememberFor)
+		n.forgetAt = n.now.Add(2 * steady.Timeout)
 	}
 }
 
@@ -201,7 +195,7 @@ func (n *Node) flush() {
 	batch := n.own.Append(n.Keys.Signer, n.chain, entries)
 	n.ration.Spend(n.now, catchup.Cost(batch))
 	n.flushes.Take(n.now, 1)
-	f := &flight{batch: batch, entries: n.open, flushedAt: n.now, ticket: n.sync(nil, nil), due: n.now.Add(nameAfter)}
+	f := &flight{batch: batch, entries: n.open, flushedAt: n.now, ticket: n.sync(nil, nil), due: n.now.Add(steady.Lapse)}
 	n.open, n.openBytes, n.lastFlush = nil, 0, n.now
 	n.unconfirmed = cmp.Or(n.unconfirmed, n.now)
 	n.flights = append(n.flights, f)

@@ -29,8 +29,8 @@ func TestAlarmingReadingsAreSealedAtOnceUntilAFloodSpendsTheRation(t *testing.T)
 		}
 		r.wait(10 * time.Millisecond)
 	}
-	// Twenty are saved up, and two seconds bring eight more.
-	if atOnce < 20 || sealed() > 30 {
+	// Sixteen are saved up, and two seconds bring eight more.
+	if atOnce < 16 || sealed() > 26 {
 		t.Errorf("the first %d were sealed at once, and there were %d batches", atOnce, sealed())
 	}
 }

@@ -2,7 +2,6 @@ package storage
 
 import (
 	"slices"
-	"time"
 
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
@@ -13,22 +12,20 @@ import (
 // node sends. They settle that among themselves. If two lead at once, as when
 // they cannot reach each other, that costs bytes and nothing else.
 
-// leadsFor is how long a probe makes its sender a leader. One that leads probes each second.
-const leadsFor = 3 * time.Second
-
 type leader struct {
 	addr  message.Addr
 	until steady.Time
 }
 
-// probedBy sends a new leader the batches that await confirmation, since the last one may have lost them.
+// probedBy makes a process a leader for a Lapse, and one that leads probes each second. It sends
+// a new leader the batches that await confirmation, since the last one may have lost them.
 func (n *Node) probedBy(from message.Addr) {
 	n.leaders = slices.DeleteFunc(n.leaders, func(l leader) bool { return n.now >= l.until })
 	if i := slices.IndexFunc(n.leaders, func(l leader) bool { return l.addr == from }); i >= 0 {
-		n.leaders[i].until = n.now.Add(leadsFor)
+		n.leaders[i].until = n.now.Add(steady.Lapse)
 		return
 	}
-	n.leaders, n.outage, n.upkeep.due = append(n.leaders, leader{from, n.now.Add(leadsFor)}), outage{}, 0
+	n.leaders, n.outage, n.upkeep.due = append(n.leaders, leader{from, n.now.Add(steady.Lapse)}), outage{}, 0
 	for _, f := range n.flights {
 		n.Out.Send(from, &message.Message{Push: f.batch})
 	}
@@ -47,7 +44,7 @@ func (n *Node) tellLeaders(m *message.Message) {
 
 // cutOff reports whether no control process has probed lately. A node that has just started gives them time to.
 func (n *Node) cutOff() bool {
-	return n.now.Sub(steady.Start) >= leadsFor && !slices.ContainsFunc(n.leaders, func(l leader) bool { return n.now < l.until })
+	return n.now.Sub(steady.Start) >= steady.Lapse && !slices.ContainsFunc(n.leaders, func(l leader) bool { return n.now < l.until })
 }
 
 // Connected implements message.Node.

@@ -98,10 +98,8 @@ type pendingSync struct {
 const (
 	// queuedFor is how long input may wait, while the node is held up, and still count as fresh.
 	queuedFor = 400 * time.Millisecond
-	drainTime = 200 * time.Millisecond
 	// longestPause outlasts every timer. Steps of decades could otherwise add up to an overflow.
 	longestPause = time.Hour
-	stallLimit   = 8 * time.Second
 	// maxUnsynced bounds the syncs that the node's own batches may have waiting, and those for
 	// each copy. So one neighbour's junk cannot keep another from its backup.
 	maxUnsynced = 64
@@ -132,7 +130,7 @@ func Open(now roster.Time, o Options) (*Node, error) {
 	// Saving up less than the control center allows, an honest node is never refused.
 	n.ration = catchup.WriteRation(o.Plan, o.Index)
 	n.ration.Saved = catchup.Slack * 3 / 4
-	n.flushes = catchup.Ration{PerSecond: flushesPerSecond, Saved: flushesSaved}
+	n.flushes = catchup.Ration{PerSecond: flushesPerSecond, Saved: steady.Patience}
 	n.own = n.copyOf(signedlog.Log{Subregion: o.Index}).Archive
 	if err := n.resumeAdoption(); err != nil {
 		return nil, err
@@ -147,7 +145,7 @@ func (n *Node) advance(hostNow roster.Time) {
 	}
 	n.now = n.now.Add(min(max(0, passed), longestPause))
 	if n.now.Sub(before) > queuedFor {
-		n.backlogDated, n.backlogUntil = before.Add(queuedFor), n.now.Add(drainTime)
+		n.backlogDated, n.backlogUntil = before.Add(queuedFor), n.now.Add(steady.Moment)
 	}
 	n.hostNow = hostNow
 }

@@ -3,11 +3,11 @@ package storage
 import (
 	"crypto/sha256"
 	"encoding/binary"
-	"time"
 
 	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/signedlog"
+	"example.com/levee/internal/proto/steady"
 )
 
 // A node that is cut off gives no receipts, so each report comes again and again,
@@ -21,8 +21,6 @@ import (
 const (
 	// maxRemembered is about four hours of a subregion's readings.
 	maxRemembered = 1 << 17
-	// leaveEvery bounds how often a chain is begun, since every holder keeps each one's tip.
-	leaveEvery = time.Minute
 )
 
 // outage is what the node has logged since it was cut off.
@@ -47,8 +45,9 @@ func (n *Node) takeWhileCutOff(e *entry) bool {
 
 // leaveChain begins a new chain. A batch counts only after its parent, so this is
 // how fresh readings pass a backlog, on their way to answers and to receipts alike.
+// It does so seldom, since every holder keeps each chain's tip.
 func (n *Node) leaveChain(chain signedlog.Incarnation) {
-	if chain != n.chain || n.chainAt != 0 && n.now.Sub(n.chainAt) < leaveEvery {
+	if chain != n.chain || n.chainAt != 0 && n.now.Sub(n.chainAt) < steady.Seldom {
 		return
 	}
 	random := sha256.Sum256(codec.Encode(n.chain))

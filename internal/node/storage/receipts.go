@@ -12,11 +12,8 @@ import (
 )
 
 const (
-	// A batch is named in replies to probes once a backup has confirmed it, or else after nameAfter.
-	nameAfter = 2 * time.Second
 	// secondShareWait is how long the first backup's shares wait for the other's.
 	secondShareWait = 100 * time.Millisecond
-	abandonAfter    = 20 * time.Second
 )
 
 // flight is a flushed batch whose receipts are not yet out. They go once it is
@@ -29,7 +26,8 @@ type flight struct {
 	ticket uint64
 	// shares has each backup's halves of the receipts, once it has synced.
 	shares [2][]keys.Tag
-	// named is set once replies to probes name it, which is before any receipt goes.
+	// named is set once replies to probes name it, which is once a backup has
+	// confirmed it, and so before any receipt goes, or else after a Lapse.
 	named bool
 	// due is when to name it, to stop waiting for a second backup's shares, or to abandon it.
 	due steady.Time
@@ -130,13 +128,13 @@ func (n *Node) release() {
 			n.acknowledge(f)
 			return true
 		case !overdue:
-		case n.now.Sub(f.flushedAt) >= abandonAfter:
+		case n.now.Sub(f.flushedAt) >= steady.Timeout:
 			for _, e := range f.entries {
 				e.abandoned = true
 			}
 			return true
 		case confirmed == 0:
-			f.due = f.flushedAt.Add(abandonAfter)
+			f.due = f.flushedAt.Add(steady.Timeout)
 		default:
 			f.due = n.now.Add(secondShareWait)
 		}

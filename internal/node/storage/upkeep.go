@@ -1,15 +1,10 @@
 package storage
 
 import (
-	"time"
-
 	"example.com/levee/api"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/steady"
 )
-
-// upkeepEvery is how often the node repeats what changes slowly.
-const upkeepEvery = 20 * time.Second
 
 // upkeep is what the node tells its leaders unasked, and seldom.
 type upkeep struct {
@@ -30,7 +25,7 @@ func (n *Node) tickUpkeep() {
 	if n.now < n.upkeep.due {
 		return
 	}
-	n.upkeep.due = n.now.Add(upkeepEvery)
+	n.upkeep.due = n.now.Add(steady.Timeout)
 	if n.upkeep.vitals != nil {
 		n.tellLeaders(&message.Message{Vitals: n.upkeep.vitals})
 	}

@@ -9,16 +9,6 @@ import (
 	"example.com/levee/internal/proto/steady"
 )
 
-const (
-	// A peer that is not known to agree is asked again after firstWait, and then ever more rarely.
-	firstWait = 250 * time.Millisecond
-	lastWait  = 8 * time.Second
-	// replyBytes is about the most that one reply brings.
-	replyBytes = 32 << 10
-	// servedAhead is how far a storage node may run ahead of its pace.
-	servedAhead = 2 * time.Second
-)
-
 // Gossip keeps a node's revisions level with its peers'. Nothing is sent while
 // they agree. Its owner serialises the calls.
 type Gossip struct {
@@ -46,7 +36,8 @@ type contact struct {
 	heard bool
 	// met says that any other message has come from it.
 	met bool
-	// askedAt is when it was last asked, and wait how long until it is asked again.
+	// askedAt is when it was last asked, and wait how long until it is asked again. That
+	// doubles for as long as the peer is not known to agree.
 	askedAt steady.Time
 	wait    time.Duration
 	// paidUntil is when the pace will have covered what it has been sent.
@@ -106,7 +97,7 @@ func (g *Gossip) LevelSince(now, since steady.Time) bool {
 	switch {
 	case g.vouched != nil && g.levelAt == g.polledAt:
 		asked = []*contact{g.vouched} // the links are paid for by the byte
-	case now.Sub(g.polledAt) < firstWait:
+	case now.Sub(g.polledAt) < steady.Moment:
 		return false
 	}
 	g.polledAt = now
@@ -160,7 +151,7 @@ func (g *Gossip) Tick(now steady.Time) {
 }
 
 func (g *Gossip) ask(now steady.Time, c *contact) {
-	c.askedAt, c.wait = now, min(max(firstWait, 2*c.wait), lastWait)
+	c.askedAt, c.wait = now, min(max(steady.Moment, 2*c.wait), steady.Stall)
 	g.send(now, c, &revision.Note{Ask: true})
 }
 
@@ -171,7 +162,7 @@ func (g *Gossip) Met(now steady.Time, from message.Addr) {
 		return
 	}
 	c := g.contact(from)
-	if c != nil && (c.agreed != g.book.State() || !g.Current() && !c.heard) && (!c.met || now.Sub(c.askedAt) >= 2*firstWait) {
+	if c != nil && (c.agreed != g.book.State() || !g.Current() && !c.heard) && (!c.met || now.Sub(c.askedAt) >= 2*steady.Moment) {
 		c.met = true
 		g.ask(now, c)
 	}
@@ -203,7 +194,7 @@ func (g *Gossip) Take(now steady.Time, from message.Addr, note *revision.Note) {
 	if level && !note.Unsaved {
 		c.saved = state
 	} else if c.saved == state {
-		c.saved, c.wait, g.due = nil, firstWait, min(g.due, now.Add(firstWait))
+		c.saved, c.wait, g.due = nil, steady.Moment, min(g.due, now.Add(steady.Moment))
 	}
 	if level && g.levelAt < note.Echo && note.Echo <= g.polledAt {
 		g.levelAt, g.vouched = note.Echo, c
@@ -211,13 +202,13 @@ func (g *Gossip) Take(now steady.Time, from message.Addr, note *revision.Note) {
 	if !c.heard && (level || note.All && genuine || note.List && !behind) {
 		g.hear(now, c, note)
 	}
-	if c.paidUntil.Sub(now) > servedAhead {
+	if c.paidUntil.Sub(now) > steady.Patience {
 		return
 	}
 	reply := revision.Note{Echo: note.Poll}
 	switch {
 	case note.List:
-		reply.Revisions, reply.All = state.Beyond(note.Have, replyBytes)
+		reply.Revisions, reply.All = state.Beyond(note.Have, Portion/4)
 		reply.List = behind && !note.All && note.Revisions == nil // never in reply to a reply
 	case note.Ask:
 		reply.List = !level

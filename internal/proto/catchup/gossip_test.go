@@ -196,7 +196,7 @@ func TestASilentPeerIsAskedEverMoreRarelyUntilThereIsNews(t *testing.T) {
 	k, now := newTalk(t), epoch
 	k.Take(now, addr(0), k.level())
 	k.Tick(now)
-	for _, wait := range []time.Duration{firstWait, 2 * firstWait, 4 * firstWait} {
+	for _, wait := range []time.Duration{steady.Moment, 2 * steady.Moment, 4 * steady.Moment} {
 		if k.notes() != 2 || k.Due() != now.Add(wait) {
 			t.Fatalf("it is due after %v, not %v", k.Due().Sub(now), wait)
 		}
@@ -206,11 +206,11 @@ func TestASilentPeerIsAskedEverMoreRarelyUntilThereIsNews(t *testing.T) {
 	// The first peer's wait is its own.
 	k.Take(now, addr(0), new(revision.Note))
 	k.notes()
-	if k.Tick(now.Add(firstWait)); k.notes() != 1 {
+	if k.Tick(now.Add(steady.Moment)); k.notes() != 1 {
 		t.Error("a peer that has fallen out of step is not asked alone")
 	}
 	revise(t, k.Gossip, "second")
-	if k.Tick(now.Add(firstWait + 1)); k.notes() != 3 {
+	if k.Tick(now.Add(steady.Moment + 1)); k.notes() != 3 {
 		t.Error("news waits")
 	}
 }
@@ -223,7 +223,7 @@ func TestAPeerThatSpeaksIsAskedAtOnceButNotAtEveryWord(t *testing.T) {
 	for i, step := range []struct {
 		from, asked int
 		after       time.Duration
-	}{{9, 0, 0}, {0, 0, 0}, {1, 1, 0}, {1, 0, 2*firstWait - 1}, {1, 1, 2 * firstWait}} {
+	}{{9, 0, 0}, {0, 0, 0}, {1, 1, 0}, {1, 0, 2*steady.Moment - 1}, {1, 1, 2 * steady.Moment}} {
 		if k.Met(epoch.Add(step.after), addr(step.from)); k.notes() != step.asked {
 			t.Errorf("step %d: it does not ask %d times", i, step.asked)
 		}
@@ -270,7 +270,7 @@ func TestOnlyAFreshReplyFromALevelPeerAnswersAPoll(t *testing.T) {
 		n.Echo = at
 		return n
 	}
-	later := epoch.Add(firstWait)
+	later := epoch.Add(steady.Moment)
 	for i, step := range []struct {
 		reply      *revision.Note
 		now, since steady.Time
@@ -283,7 +283,7 @@ func TestOnlyAFreshReplyFromALevelPeerAnswersAPoll(t *testing.T) {
 		{echo(new(revision.Note), epoch), later, epoch - 1, false, 3},
 		{echo(k.level(), later), later, later - 1, true, 0},
 		{echo(k.level(), epoch), later + 1, later, false, 1}, // only the peer that answered last
-		{k.level(), later.Add(firstWait) + 1, later, false, 3},
+		{k.level(), later.Add(steady.Moment) + 1, later, false, 3},
 	} {
 		k.Take(step.now, addr(0), step.reply)
 		if level := k.LevelSince(step.now, step.since); level != step.level || len(k.sent) > 0 && k.sent[0].Poll != step.now || k.notes() != step.asked {

@@ -84,12 +84,11 @@ func WriteRation(plan *roster.Plan, subregion int) *Ration {
 	return &Ration{PerSecond: max(least, int(float64(sensors*report.MaxSize)/plan.Period.Seconds())), Saved: saved}
 }
 
-// ServeCost returns about how many bytes a reply has, and something for one that brings nothing.
+// ServeCost returns what a reply takes of a ration. Each tip that it lists costs as much as an empty batch, and so does the reply itself.
 func ServeCost(reply *message.Batches) int {
-	const least, headSize = 2 << 10, 48
-	bytes := least + len(reply.Horizon) + headSize*len(reply.Tips)
+	bytes := len(reply.Horizon) + batchCost*(1+len(reply.Tips))
 	for _, b := range reply.Batches {
-		bytes += len(b.Signed)
+		bytes += Cost(b)
 	}
 	return bytes
 }

@@ -15,10 +15,6 @@ import (
 const (
 	// Portion is about how many bytes one fetch brings. The link paces them.
 	Portion = 96 << 10
-	// A link loses no reply without breaking, so a fetch is asked again only after FetchTimeout,
-	// which outlasts any queue. If the reply brought nothing, it is asked again after fetchPause.
-	FetchTimeout = 20 * time.Second
-	fetchPause   = 200 * time.Millisecond
 	// A chain that a copy lacks more than LongRun batches of has a backlog.
 	LongRun = 16
 )
@@ -165,7 +161,7 @@ func (s *Source) Idle(now steady.Time) bool { return now >= s.askFrom }
 
 // Awaited reports whether a fetch sent less than so long ago is unanswered.
 func (s *Source) Awaited(now steady.Time, within time.Duration) bool {
-	return s.asked != nil && now.Sub(s.askFrom)+FetchTimeout < within
+	return s.asked != nil && now.Sub(s.askFrom)+steady.Timeout < within
 }
 
 // Reset forgets a fetch that a broken link may have lost.
@@ -181,7 +177,7 @@ func (s *Source) Pull(now steady.Time) *message.Fetch {
 		s.aimAt(want)
 		f.Tips, f.After, s.pushed = false, s.next, signedlog.Head{}
 	}
-	s.asked, s.askFrom = &f, now.Add(FetchTimeout)
+	s.asked, s.askFrom = &f, now.Add(steady.Timeout)
 	return &f
 }
 
@@ -231,7 +227,7 @@ func (s *Source) Take(now steady.Time, from message.Role, reply *message.Batches
 	}
 	s.asked, s.askFrom = nil, now
 	if reply.Declined == message.NotYet {
-		s.askFrom = now.Add(fetchPause)
+		s.askFrom = now.Add(steady.Moment)
 	}
 	if reply.Declined != message.Served {
 		return false
@@ -249,7 +245,7 @@ func (s *Source) Take(now steady.Time, from message.Role, reply *message.Batches
 	case progress:
 		s.refuted = false
 	case !onTheWay:
-		s.refuted, s.next, s.askFrom = true, signedlog.Head{}, now.Add(fetchPause)
+		s.refuted, s.next, s.askFrom = true, signedlog.Head{}, now.Add(steady.Moment)
 		s.wanted.Seq++
 	}
 	return progress

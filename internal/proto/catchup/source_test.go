@@ -47,7 +47,7 @@ func tipsOf(batches ...*signedlog.Batch) (tips signedlog.Vector) {
 
 // fetch returns the next one.
 func (f *fetching) fetch() message.Fetch {
-	f.now = f.now.Add(FetchTimeout)
+	f.now = f.now.Add(steady.Timeout)
 	return *f.Pull(f.now)
 }
 
@@ -337,8 +337,8 @@ func TestAFetchIsRepeatedOnlyAfterADeclineATimeoutOrABreak(t *testing.T) {
 		then func(*fetching, message.Fetch)
 		wait time.Duration
 	}{
-		"silence":        {func(*fetching, message.Fetch) {}, FetchTimeout},
-		"not yet":        {decline(message.NotYet), fetchPause},
+		"silence":        {func(*fetching, message.Fetch) {}, steady.Timeout},
+		"not yet":        {decline(message.NotYet), steady.Moment},
 		"ask the holder": {decline(message.AskHolder), 0},
 		"a break":        {func(f *fetching, _ message.Fetch) { f.Reset() }, 0},
 	} {

@@ -4,20 +4,17 @@ import (
 	"cmp"
 	"math/bits"
 	"slices"
-	"time"
 
 	"example.com/levee/internal/proto/steady"
 )
 
-// Numbered packets are sent again, unchanged, until they are acknowledged.
+// Numbered packets are sent again, unchanged, until they are acknowledged. An
+// acknowledgement waits a Moment for a packet that is going its way anyway.
 const (
 	// span is how many may follow the oldest that is unacknowledged: as many as one ack can name.
 	span = 64
-	// An acknowledgement waits up to ackWait for a packet that is going its way anyway.
-	ackWait = 200 * time.Millisecond
-	// A session ends once its packets have gone unacknowledged for giveUpAfter, and
-	// through giveUpSilences timeouts. A process that was itself paused has seen only one.
-	giveUpAfter    = 8 * time.Second
+	// A session ends once its packets have gone unacknowledged for a Stall, and through
+	// giveUpSilences timeouts. A process that was itself paused has seen only one.
 	giveUpSilences = 4
 )
 
@@ -46,7 +43,7 @@ func (r *received) add(now steady.Time, p *packet) (fresh bool) {
 		r.next, r.beyond = r.next+uint16(run), r.beyond>>run
 	}
 	if r.owedAt == 0 {
-		r.owedAt = now.Add(ackWait)
+		r.owedAt = now.Add(steady.Moment)
 	}
 	// The sender is waiting, for room in its window or for news of a loss.
 	if p.hurry || !fresh || ahead > 0 {
@@ -144,7 +141,7 @@ func (s *sent) takeAck(now steady.Time, a ack, w *window) {
 		}
 		// A packet that was repeated needlessly is timed too. If the link has become slower, all of them are.
 		if p.number == highest && !a.ofRepeat && a.wait < maxWait {
-			s.trip.add(min(now.Sub(p.firstAt)-a.wait, 2*s.trip.longest()+ackWait)) // a peer's pause must not pass for a slow link
+			s.trip.add(min(now.Sub(p.firstAt)-a.wait, 2*s.trip.longest()+steady.Moment)) // a peer's pause must not pass for a slow link
 			s.delay.add(now, a.arrival-millis(p.firstAt))
 		}
 		w.acked(p.size(), s.delay.queued(), p.pressing)
@@ -160,7 +157,7 @@ func (s *sent) overdueAt(p *sentPacket) steady.Time {
 	if p.at < s.overtakenAt {
 		return p.at.Add(s.trip.longest())
 	}
-	return p.at.Add(s.trip.longest() + ackWait<<min(s.silences, 3))
+	return p.at.Add(s.trip.longest() + steady.Moment<<min(s.silences, 3))
 }
 
 func (s *sent) lossAt() steady.Time {
@@ -191,5 +188,5 @@ func (s *sent) findLosses(now steady.Time, w *window) {
 
 // unanswered reports whether it is time to give the session up.
 func (s *sent) unanswered(now steady.Time) bool {
-	return s.silences >= giveUpSilences && now.Sub(s.waitingSince) >= giveUpAfter
+	return s.silences >= giveUpSilences && now.Sub(s.waitingSince) >= steady.Stall
 }

@@ -15,7 +15,6 @@ package link
 
 import (
 	"slices"
-	"time"
 
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/steady"
@@ -23,18 +22,6 @@ import (
 
 // MaxPacket, with the seal and the headers of UDP and IPv6, fits a path MTU of 1,280.
 const MaxPacket = 1200
-
-const (
-	// A node keeps each session's place in a carrier's NAT open with a packet every keepAlive.
-	keepAlive = 20 * time.Second
-	// A control process probes once a second. A node that has heard from none for lonelyAfter may
-	// have a new address, which they learn only from its packets.
-	lonelyAfter = 2500 * time.Millisecond
-)
-
-// NoticedWithin is how long a node takes to drop its session with a control process whose machine has
-// stopped without a word, if no other probes it. Only then does it call again.
-const NoticedWithin = lonelyAfter + giveUpAfter
 
 // Options is all that an End is given. Neither function may call the End.
 type Options struct {
@@ -199,9 +186,11 @@ func (e *End) pingAt(s *session) steady.Time {
 	case len(s.sent.packets) > 0:
 		return steady.Never
 	case e.Dials:
-		return min(s.heard.Add(keepAlive), e.heard.Add(lonelyAfter))
+		// A node keeps each session's place in a carrier's NAT open. If it hears from no control process,
+		// it may have a new address, which they learn only from its packets.
+		return min(s.heard.Add(steady.Timeout), e.heard.Add(steady.Lapse))
 	}
-	return s.heard.Add(2 * keepAlive)
+	return s.heard.Add(2 * steady.Timeout)
 }
 
 func (e *End) launch(now steady.Time, s *session, p *sentPacket) {

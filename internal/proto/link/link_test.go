@@ -249,7 +249,7 @@ func TestAnIdleSessionCostsLittleAndAnnouncesANewAddress(t *testing.T) {
 	if sum := idle[0] + idle[1]; sum == 0 || sum > 600*6 || c.dropped != [2]bool{} {
 		t.Fatalf("ten idle minutes took %d bytes; dropped: %v", sum, c.dropped)
 	}
-	if c.run(lonelyAfter); c.line.Bytes[backhaul.Up] == idle[backhaul.Up] {
+	if c.run(steady.Lapse); c.line.Bytes[backhaul.Up] == idle[backhaul.Up] {
 		t.Fatal("a node that nobody probes sends nothing")
 	}
 }

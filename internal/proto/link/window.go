@@ -53,10 +53,6 @@ type delay struct {
 	empty  steady.Least
 }
 
-// emptyMemory is how long a delay counts as that of the empty link. It outlasts most
-// backlogs, and a link that really has become slower is used only in part for that long.
-const emptyMemory = 2 * time.Minute
-
 // millis is a time as an ack gives it.
 func millis(t steady.Time) uint16 { return uint16(time.Duration(t).Milliseconds()) }
 
@@ -67,7 +63,8 @@ func (d *delay) add(now steady.Time, took uint16) {
 		d.latest = [...]time.Duration{sample, sample, sample}
 	}
 	d.latest = [...]time.Duration{sample, d.latest[0], d.latest[1]}
-	d.empty.Add(now, sample, emptyMemory)
+	// The memory outlasts most backlogs, and a link that really has become slower is used only in part for that long.
+	d.empty.Add(now, sample, 2*steady.Seldom)
 }
 
 func (d *delay) queued() time.Duration { return max(0, slices.Min(d.latest[:])-d.empty.Value()) }

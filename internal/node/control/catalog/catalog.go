@@ -122,7 +122,7 @@ const (
 // New returns an empty catalog.
 func New(o Options) *Catalog {
 	c := &Catalog{Options: o, lists: make([]list, o.Subregions.Len()), links: map[int]*link{}, awaited: map[uint64]*link{},
-		firstChecks: catchup.Ration{PerSecond: firstChecksPerSecond, Saved: time.Second}}
+		firstChecks: catchup.Ration{PerSecond: checksPerSecond, Saved: time.Second}}
 	for s := range o.Subregions.All {
 		for rank, node := range o.Plan.Holders(s) {
 			if c.links[node] == nil {

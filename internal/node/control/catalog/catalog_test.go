@@ -250,7 +250,7 @@ func TestAHoldersWordIsNoProof(t *testing.T) {
 				s.run(step)
 			}
 			s.tamper = nil
-			s.run(replyTimeout + patience)
+			s.run(steady.Timeout + steady.Patience)
 			s.expectSafe(e, true)
 		})
 	}
@@ -261,13 +261,13 @@ func TestAHolderThatKeepsNothingIsBlamedAndRested(t *testing.T) {
 	s.tamper = func(_ int, _ *segment.Request, r *segment.Reply) *segment.Reply { s.wipe(2); return r }
 	e, signed := s.segment(1, 1)
 	s.Offer(s.now, e, signed)
-	s.run(2*patience + time.Second)
+	s.run(2*steady.Patience + time.Second)
 	tries := s.count(func(q sent) bool { return q.node == 2 && q.Put != nil && q.Put.Offset == 0 })
 	if tries != 3 || !slices.Equal(s.blamed(), []int{2}) || s.stored != nil {
 		t.Errorf("after %d tries it blames %v", tries, s.blamed())
 	}
 	s.tamper = nil
-	s.run(2 * patience)
+	s.run(2 * steady.Patience)
 	if others := s.count(func(q sent) bool { return q.node != 2 && q.Put != nil && q.Put.Offset == 0 }); len(s.stored) != 1 || others != 2 {
 		t.Errorf("once it keeps them, %v is stored, and the others have been sent %d", s.stored, others)
 	}
@@ -357,7 +357,7 @@ func TestAStalledFetchHoldsASegmentUpOnlyForAWhile(t *testing.T) {
 		return r
 	}
 	s.Add(s.now, s.elsewhere(1, 1), false)
-	s.run(patience)
+	s.run(steady.Patience)
 	if fetches := s.count(func(q sent) bool { return q.Get != nil }); fetches != 1 {
 		t.Errorf("%d fetches at once", fetches)
 	}
@@ -493,7 +493,7 @@ func TestASegmentMayExpireDuringItsCheck(t *testing.T) {
 func TestASettledCatalogAsksLittle(t *testing.T) {
 	s, _ := settled(t)
 	before := len(s.sent)
-	s.run(10 * slowestReview)
+	s.run(10 * steady.Stall)
 	if asked := len(s.sent) - before; asked == 0 || asked > 10*nodes {
 		t.Errorf("%d requests", asked)
 	}
@@ -505,14 +505,14 @@ func TestASegmentIsLostOnlyOnceEveryHolderHasFailedToSupplyIt(t *testing.T) {
 	s.holders[0].Put(e.ID, signed[1:]) // rotten
 	s.down[2] = true
 	s.Add(s.now, e, false)
-	if s.run(2 * lostAfter); s.GiveUp(s.now, 1) != nil {
+	if s.run(2 * steady.Seldom); s.GiveUp(s.now, 1) != nil {
 		t.Fatal("it is lost while a holder is down")
 	}
 	s.down[2] = false
-	if s.run(lostAfter / 2); s.GiveUp(s.now, 1) != nil || s.Lost(1) != nil {
+	if s.run(steady.Seldom / 2); s.GiveUp(s.now, 1) != nil || s.Lost(1) != nil {
 		t.Fatal("it is lost at once")
 	}
-	s.run(lostAfter)
+	s.run(steady.Seldom)
 	if len(s.GiveUp(s.now, 1)) != 1 || s.GiveUp(s.now, 1) != nil || len(s.Lost(1)) != 1 || !s.IntervalRead(e.ID.Interval) {
 		t.Fatalf("lost are %v", s.Lost(1))
 	}

@@ -10,16 +10,9 @@ import (
 	"example.com/levee/internal/proto/steady"
 )
 
-const (
-	// patience is the rest after a failure. The wait for a reply ends after replyTimeout, which outlasts a link's queue.
-	patience     = 5 * time.Second
-	replyTimeout = 4 * patience
-	// A copy that a node has only listed is checked soon. After that each node is asked
-	// about one copy at a time, often enough to go round them all in twice the sealing age.
-	firstChecksPerSecond = 40
-	fastestReview        = 50 * time.Millisecond
-	slowestReview        = 10 * time.Second
-)
+// A copy that a node has only listed is checked soon, at checksPerSecond in all. After that each node is
+// asked about one copy at a time, often enough to go round them all in twice the sealing age, but at half that pace at most.
+const checksPerSecond = 40
 
 // Route says how the process stands to a storage node.
 type Route struct {
@@ -125,7 +118,7 @@ func (c *Catalog) Tend(now steady.Time, node int, route Route) {
 		h.list.peers = c.Peers(h.subregion)
 	}
 	for _, r := range c.withdraw(l, func(r *request) bool {
-		return now.Sub(r.sentAt) > replyTimeout || r.to != l.node && !slices.Contains(c.peersFor(r.item), r.to)
+		return now.Sub(r.sentAt) > steady.Timeout || r.to != l.node && !slices.Contains(c.peersFor(r.item), r.to)
 	}) {
 		if r.to != l.node {
 			r.then(now, new(segment.Reply)) // a silent peer is as good as one that lacks the segment
@@ -253,7 +246,7 @@ func (c *Catalog) step(now steady.Time, l *link) {
 		case h.stage == unread && !c.turns.take(now, l):
 			return
 		case h.stage == unread:
-			h.fetchAt = now.Add(patience) // a node that is slow on purpose holds the segment up only for so long
+			h.fetchAt = now.Add(steady.Patience) // a node that is slow on purpose holds the segment up only for so long
 			c.fetch(now, h, c.peersFor(h.item), nil)
 		case most == firstCheck:
 			c.firstChecks.Spend(now, 1)
@@ -297,7 +290,7 @@ func (c *Catalog) review(now steady.Time, l *link) {
 			}
 		}
 		// Tend is called only once a second, so up to a second of missed reviews is made up.
-		l.reviewAt = max(l.reviewAt, now.Add(-time.Second)).Add(max(fastestReview, min(2*c.Plan.SealAfter/count, slowestReview)))
+		l.reviewAt = max(l.reviewAt, now.Add(-time.Second)).Add(max(2*time.Second/checksPerSecond, min(2*c.Plan.SealAfter/count, steady.Stall)))
 		switch l.reviewed = next.item; {
 		case next.item == nil:
 		case !l.led():

@@ -39,7 +39,7 @@ func TestANodeThatIsSilentIsSentOnlyOneWindow(t *testing.T) {
 		e, signed := s.segment(hour, 1)
 		s.Offer(s.now, e, signed)
 	}
-	s.run(replyTimeout)
+	s.run(steady.Timeout)
 	if len(s.sent) != nodes*segment.MaxAtOnce {
 		t.Errorf("%d requests", len(s.sent))
 	}
@@ -90,7 +90,7 @@ func TestListedCopiesAreCheckedAtALimitedPaceAndOnce(t *testing.T) {
 	s.small(200, true)
 	s.run(3 * time.Second)
 	checks := func() int { return s.count(func(q sent) bool { return q.Check != nil }) }
-	if checks() > 4*firstChecksPerSecond+nodes {
+	if checks() > 4*checksPerSecond+nodes {
 		t.Errorf("%d checks in 3 s", checks())
 	}
 	if s.run(30 * time.Second); checks() < 200*nodes || checks() > 205*nodes {
@@ -168,7 +168,7 @@ func TestReadingsAreFetchedBeforeNewerEvidence(t *testing.T) {
 	evidence.Evidence, s.down[1], s.down[2] = true, true, true
 	s.Add(s.now, readings, false)
 	s.Add(s.now, evidence, false)
-	s.run(patience)
+	s.run(steady.Patience)
 	if !slices.Equal(s.arrived, []segment.ID{readings.ID, evidence.ID}) {
 		t.Errorf("arrived %v", s.arrived)
 	}
@@ -214,7 +214,7 @@ func TestAnEmptyNodeIsSentReadingsBeforeEvidence(t *testing.T) {
 		s.Store.Put(id, signed)
 		s.Add(s.now, Entry{ID: id, Size: 1, Made: s.date(), Evidence: hour < each}, true)
 	}
-	s.run(patience)
+	s.run(steady.Patience)
 	puts := slices.DeleteFunc(slices.Clone(s.sent), func(q sent) bool { return q.node != 0 || q.Put == nil })
 	if len(puts) != 2*each || slices.ContainsFunc(puts[:each], func(q sent) bool { return q.Put.Bytes[0] < each }) {
 		t.Errorf("%d were sent, or evidence came among the first", len(puts))
@@ -227,7 +227,7 @@ func TestACopyThatIsMendedInPassingIsStillReported(t *testing.T) {
 	s.holders[0].Put(e.ID, signed)
 	s.holders[1].Put(e.ID, signed[1:])
 	s.Offer(s.now, e, signed)
-	s.run(patience)
+	s.run(steady.Patience)
 	if len(s.stored) != 1 || !slices.Equal(s.blamed(), []int{1}) {
 		t.Errorf("%d are stored, and it blames %v", len(s.stored), s.blamed())
 	}

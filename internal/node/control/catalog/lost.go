@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"slices"
-	"time"
 
 	"example.com/levee/internal/proto/steady"
 )
@@ -10,9 +9,6 @@ import (
 // A segment is lost once each of its holders has failed to supply it. Nothing then waits for it, so
 // its slots become gaps. The verdict is this process's own and is not stored: the holders are still
 // asked, and the segment counts again if it turns up.
-
-// lostAfter leaves another process time to bring its own copy back to a holder.
-const lostAfter = time.Minute
 
 func (it *item) lost() bool { return it.stage == unread && it.givenUp }
 
@@ -23,7 +19,8 @@ func (c *Catalog) GiveUp(now steady.Time, s int) (lost []Entry) {
 	if c.list(s).count[unread] == 0 {
 		return nil
 	}
-	hope := func(c copyOf) bool { return c.missedAt == 0 || now.Sub(c.missedAt) < lostAfter }
+	// The wait leaves another process time to bring its own copy back to a holder.
+	hope := func(c copyOf) bool { return c.missedAt == 0 || now.Sub(c.missedAt) < steady.Seldom }
 	for _, it := range c.list(s).items {
 		if it.awaited() && !slices.ContainsFunc(it.copies[:len(c.Plan.Holders(s))], hope) {
 			it.givenUp, lost = true, append(lost, it.Entry)

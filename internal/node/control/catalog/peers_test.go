@@ -7,6 +7,7 @@ import (
 
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/segment"
+	"example.com/levee/internal/proto/steady"
 )
 
 // replicas returns the first of eight processes, which leads.
@@ -75,7 +76,7 @@ func TestEmptyReplicasFetchASegmentOnceBetweenThem(t *testing.T) {
 	s := replicas(t)
 	e := s.elsewhere(1, 1)
 	s.file(e)
-	s.run(2 * patience)
+	s.run(2 * steady.Patience)
 	s.expectSafeEverywhere(e)
 	if gets := s.count(func(q sent) bool { return q.Get != nil }); gets != e.Size/segment.PieceSize+1 {
 		t.Errorf("%d pieces were fetched", gets)
@@ -90,7 +91,7 @@ func TestAnEmptyLeaderGetsSegmentsFromAPeerAndRefillsAnEmptyNodeOnce(t *testing.
 	s.sites[7].Add(s.now, e, true)
 	s.file(e)
 	s.sites[7].arrived = append(s.sites[7].arrived, e.ID)
-	s.run(2 * patience)
+	s.run(2 * steady.Patience)
 	s.expectSafeEverywhere(e)
 	for node, want := range []int{0, e.Size, e.Size} {
 		if put, gets := s.crossed(node); put != want || gets != 0 {
@@ -103,7 +104,7 @@ func TestANewLeaderGoesOnWhereTheLastStopped(t *testing.T) {
 	s := replicas(t)
 	e := s.elsewhere(1, 1)
 	s.file(e)
-	s.run(2 * patience)
+	s.run(2 * steady.Patience)
 	s.wipe(2)
 	for put := 0; put < e.Size/2; put, _ = s.crossed(2) {
 		s.run(step)
@@ -121,10 +122,10 @@ func TestAPeersWordCountsOnlyForTheStartOfTheNodeThatItIsAbout(t *testing.T) {
 	s := newSite(t)
 	follower, e := s.join(), s.elsewhere(1, 1)
 	s.file(e)
-	s.run(2 * patience)
+	s.run(2 * steady.Patience)
 	follower.Restarted(2, 7)
 	follower.TakeCopies(s.now, s.addr, &message.Copies{Node: 2, IDs: []segment.ID{e.ID}, States: []uint8{uint8(proven)}})
-	s.run(patience)
+	s.run(steady.Patience)
 	follower.expectSafe(e, false)
 	s.Restarted(2, 7)
 	s.run(time.Second)
@@ -154,14 +155,14 @@ func TestEveryReplicaGivesUpALostSegmentAndTakesItBack(t *testing.T) {
 	e, signed := s.segment(1, 1)
 	s.holders[0].Put(e.ID, signed[1:])
 	s.file(e)
-	s.run(lostAfter + patience)
+	s.run(steady.Seldom + steady.Patience)
 	for _, each := range s.sites {
 		if len(each.GiveUp(s.now, 1)) != 1 {
 			t.Errorf("%v still waits for it", each.addr)
 		}
 	}
 	s.holders[2].Put(e.ID, signed)
-	s.run(slowestReview + 3*patience)
+	s.run(steady.Stall + 3*steady.Patience)
 	s.expectSafeEverywhere(e)
 }
 
@@ -169,7 +170,7 @@ func TestAFollowerFindsItsOwnAlteredCopy(t *testing.T) {
 	s := newSite(t)
 	follower, e := s.join(), s.elsewhere(1, 1)
 	s.file(e)
-	s.run(2 * patience)
+	s.run(2 * steady.Patience)
 	follower.Store.Put(e.ID, []byte{1})
 	if s.run(time.Minute); follower.damage == nil || s.damage != nil {
 		t.Errorf("the follower's damage is %v, and the leader's %v", follower.damage, s.damage)
@@ -184,7 +185,7 @@ func TestANodeCannotDrawMoreThanTheSegmentFromOneOffer(t *testing.T) {
 		}
 		e, signed := s.segment(1, 1)
 		s.Offer(s.now, e, signed)
-		s.run(patience)
+		s.run(steady.Patience)
 		if put, _ := s.crossed(0); put > segment.PieceSize || len(s.blamed()) != nodes || s.stored != nil {
 			t.Errorf("by wanting %d it draws %d bytes, and %v are blamed", want, put, s.blamed())
 		}

@@ -65,7 +65,7 @@ func (c *Catalog) fetch(now steady.Time, h held, peers []message.Addr, bytes []b
 			c.fault(now, h)
 			c.failFetch(now, h)
 			if !h.lost() {
-				l.restUntil = now.Add(patience)
+				l.restUntil = now.Add(steady.Patience)
 			}
 		}
 		c.turns.end(l)
@@ -76,7 +76,7 @@ func (c *Catalog) fetch(now steady.Time, h held, peers []message.Addr, bytes []b
 
 // failFetch leaves the segment to the other holders for a while.
 func (c *Catalog) failFetch(now steady.Time, h held) {
-	h.fetchAt, h.retryAt = 0, now.Add(patience)
+	h.fetchAt, h.retryAt = 0, now.Add(steady.Patience)
 	c.turns.end(h.link)
 }
 
@@ -89,7 +89,7 @@ func (c *Catalog) check(now steady.Time, h held, put *segment.Piece) {
 		own := c.own(h.item)
 		switch {
 		case own == nil:
-			h.link.restUntil = now.Add(patience)
+			h.link.restUntil = now.Add(steady.Patience)
 		case reply.Fingerprint != nil && *reply.Fingerprint == question.Fingerprint(own):
 			// A review that changes nothing is no news.
 			if c.note(now, h, proven) {
@@ -97,7 +97,7 @@ func (c *Catalog) check(now steady.Time, h held, put *segment.Piece) {
 			}
 		case reply.Want < 0 || reply.Want >= len(own) || put != nil && reply.Want < put.Offset+len(put.Bytes):
 			c.fault(now, h) // it does not keep what it is sent
-			h.link.restUntil = now.Add(patience)
+			h.link.restUntil = now.Add(steady.Patience)
 		default:
 			if put == nil && (h.state >= listed || reply.Altered || reply.Fingerprint != nil) {
 				c.fault(now, h)

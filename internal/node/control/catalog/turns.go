@@ -2,18 +2,14 @@ package catalog
 
 import (
 	"slices"
-	"time"
 
 	"example.com/levee/internal/proto/steady"
 )
 
 // Reading a segment takes milliseconds under the process's lock. If every node
 // sent one at once, replies to probes would queue behind them. So fetches take turns.
-const (
-	maxTurns = 2
-	// turnLength frees the turn of a node that is slow, or stalls on purpose.
-	turnLength = 200 * time.Millisecond
-)
+// A turn lasts only a Moment, since its node may be slow, or stall on purpose.
+const maxTurns = 2
 
 type turns struct {
 	taken   []turn
@@ -26,7 +22,7 @@ type turn struct {
 }
 
 func (t *turns) left(now steady.Time) bool {
-	t.taken = slices.DeleteFunc(t.taken, func(held turn) bool { return now.Sub(held.began) >= turnLength })
+	t.taken = slices.DeleteFunc(t.taken, func(held turn) bool { return now.Sub(held.began) >= steady.Moment })
 	return len(t.taken) < maxTurns
 }
 

@@ -21,7 +21,7 @@ func TestTurnsGoInOrderAndAStalledOneEnds(t *testing.T) {
 	if busy != nil || turns.next(now) != &links[maxTurns] || !turns.take(now, &links[maxTurns]) || turns.next(now) != nil {
 		t.Error("a turn that has ended does not go to the first in the queue alone")
 	}
-	if now = now.Add(turnLength); turns.next(now) != &links[maxTurns+1] || turns.next(now) != nil {
+	if now = now.Add(steady.Moment); turns.next(now) != &links[maxTurns+1] || turns.next(now) != nil {
 		t.Error("a stalled turn does not go to the next")
 	}
 }
