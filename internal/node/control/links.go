@@ -35,7 +35,7 @@ type links struct {
 func (l *links) takeAsk(from *peer, node *storageNode, p *message.Probe) {
 	if node.leader == nil {
 		l.probes.ask(node, fresh.Ask{Who: from.addr.Index, Token: uint64(p.Serial)<<32 | uint64(p.Version), Urgent: !p.Lazy})
-		l.probes.asked(1)
+		l.probes.sendQueued()
 	}
 }
 

@@ -23,8 +23,6 @@ const (
 	usualSpacing = 95 * time.Millisecond
 	// leastRepeat is how soon a probe is repeated on the quickest link.
 	leastRepeat = 20 * time.Millisecond
-	// Where probes need no spacing, maxUnspaced may await a reply before only repeats are sent.
-	maxUnspaced = 8
 	// timerGrain lets the probes that are due at about one time share a pass over the nodes.
 	timerGrain = 2 * time.Millisecond
 )
@@ -110,11 +108,11 @@ func (p *prober) dueAt(node *storageNode) steady.Time {
 	repeat, lost := max(spacing, leastRepeat), probing.allowed()+p.deadline.length/2
 	if node.leader != nil {
 		// The way to a leader is free and loses nothing, and the leader repeats its own.
-		spacing, repeat = spacing/maxUnspaced, lost
+		spacing, repeat = spacing/probeBurst, lost
 	}
 	switch {
 	case node.down:
-	case probing.Wanted() && (spacing > 0 || probing.Awaited() < maxUnspaced):
+	case probing.Wanted() && (spacing > 0 || probing.Awaited() < probeBurst): // beyond that, only repeats are sent
 		return probing.sentAt.Add(spacing)
 	case probing.Wanted(), probing.WaitingSince() != 0:
 		return probing.sentAt.Add(repeat)
@@ -130,7 +128,7 @@ func (p *prober) nextRound() fresh.Round {
 	return p.round
 }
 
-// want asks for a probe of the node, for this process. The caller then calls asked or sendQueued.
+// want asks for a probe of the node, for this process. The caller then calls sendQueued.
 func (p *prober) want(node *storageNode) { p.ask(node, fresh.Ask{Who: self, Urgent: true}) }
 
 func (p *prober) ask(node *storageNode, a fresh.Ask) {
@@ -149,12 +147,6 @@ func (p *prober) schedule(node *storageNode) {
 	}
 }
 
-// asked counts a query about a given number of subregions, and sends the probes that are due.
-func (p *prober) asked(subregions int) {
-	p.pace.asked(p.clock.Steady(), subregions)
-	p.sendQueued()
-}
-
 func (p *prober) sendQueued() {
 	for len(p.queue) > 0 && p.clock.Steady() >= p.pace.due() {
 		p.sendBurst()
@@ -163,11 +155,11 @@ func (p *prober) sendQueued() {
 
 func (p *prober) sendBurst() {
 	now, burst := p.clock.Steady(), p.queue
-	if now < p.pace.calmAt() && len(burst) > probeBurstSize {
+	if len(burst) > probeBurst {
 		ahead := func(node *storageNode) uint { return uint(node.addr.Index - p.pace.next) } // those behind wrap round
 		slices.SortFunc(burst, func(a, b *storageNode) int { return cmp.Compare(ahead(a), ahead(b)) })
-		burst = burst[:probeBurstSize]
-		p.pace.next = burst[probeBurstSize-1].addr.Index + 1
+		burst = burst[:probeBurst]
+		p.pace.next = burst[probeBurst-1].addr.Index + 1
 	}
 	for _, node := range burst {
 		node.probing.queued = false
@@ -177,7 +169,6 @@ func (p *prober) sendBurst() {
 		}
 		p.nextAt = min(p.nextAt, p.dueAt(node))
 	}
-	p.pace.burstEnded(now, len(burst))
 	p.queue = slices.Delete(p.queue, 0, len(burst))
 }
 

@@ -66,7 +66,7 @@ func (r *proberRun) far() *proberRun {
 func (r *proberRun) ask(queries int) *proberRun {
 	for range queries {
 		r.probes.want(r.primary)
-		r.probes.asked(1)
+		r.probes.sendQueued()
 	}
 	return r
 }
@@ -103,7 +103,7 @@ func TestWhenProbesGoAndWhenANodeIsGivenUp(t *testing.T) {
 		"the link is not yet known": {func(r run) { r.ask(1) }, []int{0, 95, 190}, 400},
 		"nobody waits":              {func(r run) { r.near().beat().until(50).beat() }, []int{0, 203, 223}, 606},
 		"a repeat is answered":      {func(r run) { r.near().ask(1).until(21).answer(1) }, []int{0, 20}, 0},
-		"a crowd":                   {func(r run) { r.near().ask(maxUnspaced + 2) }, []int{0, 0, 0, 0, 0, 0, 0, 0, 20, 40}, 403},
+		"a crowd":                   {func(r run) { r.near().ask(probeBurst + 2) }, []int{0, 0, 0, 0, 0, 0, 0, 0, 20, 40}, 403},
 
 		"only the earlier query is answered": {func(r run) { r.near().ask(1).until(5).ask(1).until(10).answer(0) }, []int{0, 5, 25}, 408},
 		"the same, and the link proves near": {func(r run) { r.ask(1).until(5).ask(1).until(10).answer(0) }, []int{0, 18, 38}, 448},
@@ -165,57 +165,41 @@ func TestWhatAProbeTellsTheNode(t *testing.T) {
 	}
 }
 
-func TestABusyProcessSweepsAlongTheLevee(t *testing.T) {
-	const nodes = 4 * probeBurstSize
-	r := newProberRun(t, nodes).until(0)
-	ask := func(subregions, first, end int) (probed []int) {
-		before := len(r.sent)
+func TestProbesSweepAlongTheLeveeAsFastAsTheyAreAnswered(t *testing.T) {
+	const nodes = 7 * probeBurst
+	r, swamped := newProberRun(t, nodes).until(0), false
+	r.probes.pace.swamped = func() bool { return swamped }
+	want := func(first, end int) {
 		for i := end - 1; i >= first; i-- {
 			r.probes.want(r.layout.node(i))
 		}
-		r.probes.asked(subregions)
-		for _, m := range r.sent[before:] {
-			probed = append(probed, m.to)
-		}
-		return probed
+		r.probes.sendQueued()
 	}
-	if probed := ask(nodes, 0, nodes); len(probed) != nodes || probed[0] != nodes-1 {
-		t.Fatalf("a calm process probes %v", probed)
-	}
-	r.until(1)
-	for i := range nodes {
-		r.answer(i)
-	}
-	r.until(100)
-	r.sent, r.times, r.began = nil, nil, r.steady()
-
-	ask(2*demandBurst, 0, nodes)
-	ask(0, 0, 2) // these are behind the sweep, and wait for the next
-	r.links.broken(r.layout.node(30))
-	if r.probes.nextAt = 0; len(r.until(0).sent) != probeBurstSize {
-		t.Fatalf("a busy one sends %d at once", len(r.sent))
-	}
-	r.until(10)
-	var to, want []int
-	for _, m := range r.sent {
-		to = append(to, m.to)
-	}
-	for i := range nodes + 2 {
-		if i != 30 {
-			want = append(want, i%nodes)
+	answer := func(first, end int) {
+		for i := first; i < end; i++ {
+			r.answer(i)
 		}
 	}
-	if !slices.Equal(to, want) || r.times[3*probeBurstSize] != 1 {
-		t.Errorf("it probes %v at %v", to, r.times)
+	for _, step := range []struct {
+		name string
+		do   func()
+		sent int
+	}{
+		{"three bursts go at once", func() { want(0, nodes) }, 3 * probeBurst},
+		{"too few have answered", func() { answer(1, probeBurst) }, 3 * probeBurst},
+		{"a slow node holds up nothing", func() { answer(probeBurst, probeBurst+1) }, 4 * probeBurst},
+		{"answers wait for a core", func() { swamped = true; answer(probeBurst+1, 4*probeBurst); want(1, 3) }, 4 * probeBurst},
+		{"but only for so long", func() { r.until(2) }, 5 * probeBurst},
+		{"nor do silent nodes stop it", func() { swamped = false; r.until(6) }, nodes + 2},
+	} {
+		if step.do(); len(r.sent) != step.sent {
+			t.Fatalf("%s: %d probes have gone", step.name, len(r.sent))
+		}
 	}
-}
-
-func TestRepliesLetASweepGoOn(t *testing.T) {
-	r := newProberRun(t, 5).near()
-	r.probes.asked(2 * demandBurst)
-	before := len(r.ask(1).probes.pace.awaited)
-	if after := len(r.answer(0).probes.pace.awaited); before != 1 || after != 0 {
-		t.Errorf("the pacer awaits %d probes, and %d after the reply", before, after)
+	for i, m := range r.sent[:nodes] {
+		if m.to != i {
+			t.Fatalf("probe %d went to node %d, though those behind the sweep must wait for the next", i, m.to)
+		}
 	}
 }
 

@@ -53,7 +53,7 @@ func (n *Node) begin(now roster.Time, q query.Query, everyHolder bool, ready fun
 		}
 		n.assessor.settle(sub)
 	}
-	n.probes.asked(len(q.Subregions))
+	n.probes.sendQueued()
 	t.done()
 	return t
 }
