@@ -22,6 +22,7 @@ when they were written. The [manual](../README.md#documentation) describes it as
 - [Dialling out](dialling-out.md)
 - [A primary that keeps a batch back](kept-back.md)
 - [Calling a machine that takes no calls](switchboard.md)
+- [Halving the link's constants](fewer-constants.md)
 - [A resent reading waits only a second for its batch](resends-and-batches.md)
 - [One hash chain for each start of a storage node](one-chain-per-start.md)
 - [Replicating to both candidate backups](both-backups.md)
