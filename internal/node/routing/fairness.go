@@ -1,9 +1,20 @@
 package routing
 
+import "example.com/levee/internal/proto/roster"
+
 // The control center takes it for an attack if alarming readings are lost at the first try more often
 // than ordinary ones. So a sensor must never give up an urgent first sending that it would have carried
 // had it been ordinary. Haste works against that: it has fewer retries on each link, and its lanes and
 // short hops lead into loops. Where haste fails, the sending therefore starts again as an ordinary one.
+//
+// A relay that is short of budget may refuse couriers' reports and resends before ordinary readings.
+// It must then say that it is Shedding, so that the control center does not count those losses.
+
+// Shedding reports whether the sensor has refused a report in the last two periods. Which kind does not
+// matter: the least needed go first, so the word is usually out before an urgent one is refused.
+func (r *Router) Shedding(now roster.Time) bool {
+	return r.refused != 0 && now.Sub(r.refused) < 2*r.plan.Period
+}
 
 // slowDown turns an urgent first sending into an ordinary one with all its tries ahead. It reports false for any other job.
 func (j *job) slowDown() bool {

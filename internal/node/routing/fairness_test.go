@@ -10,23 +10,29 @@ import (
 	"example.com/levee/internal/proto/transceiver"
 )
 
-const calmValue, highValue roster.Value = 400, 900
+// The kinds of sending.
+var (
+	ordinaryFirst  = report.Header{HasReading: true, Value: 400}
+	alarmingFirst  = report.Header{HasReading: true, Value: 900}
+	alarmingResend = report.Header{HasReading: true, Value: 900, Attempt: 3}
+	couriersFirst  = report.Header{}
+)
 
 // amongMany returns a relay with twelve more neighbours nearer to storage.
 func amongMany(t *testing.T) *relay {
 	r := newRelay(t)
+	r.now = r.plan.TimeOf(roster.Slot{Sensor: r.plan.Members(40)[0] | 1, Period: 100})
 	for id := range transceiver.Addr(12) {
 		r.Learn(r.now, 2+id, &Beacon{Fix: transceiver.Fix{X: r.x + 20 + float64(id), Y: 30}})
 	}
 	return r
 }
 
-// take has a neighbour bring the first sending of a reading.
-func (r *relay) take(from transceiver.Addr, value roster.Value, lane uint8) {
+// take has a neighbour bring a fresh sending of the given kind.
+func (r *relay) take(from transceiver.Addr, kind report.Header, lane uint8) {
 	id := r.plan.Members(40)[0] | 1
-	reading := report.Report{Header: report.Header{Slot: roster.Slot{Sensor: id, Period: r.plan.LastDue(id, r.now)}, Subregion: 40, HasReading: true, Value: value}}
-	r.now = max(r.now, r.plan.TimeOf(reading.Slot))
-	encoded := reading.Encode(r.plan, keys.Authority{}.Sensor(r.plan, id).MAC())
+	kind.Slot, kind.Subregion = roster.Slot{Sensor: id, Period: r.plan.LastDue(id, r.now)}, 40
+	encoded := (&report.Report{Header: kind}).Encode(r.plan, keys.Authority{}.Sensor(r.plan, id).MAC())
 	r.Hear(r.now, transceiver.Frame{From: from, To: 0, Payload: Parcel{Lane: lane, Encoded: encoded}.Frames(0)[0]})
 }
 
@@ -43,9 +49,9 @@ func (r *relay) finishHops(acknowledged bool, airtime time.Duration) (hops []tra
 
 func TestAnAlarmingFirstSendingGetsEveryTryThatAnOrdinaryOneGets(t *testing.T) {
 	for air, airtime := range map[string]time.Duration{"fading": time.Millisecond, "jammed": 0} {
-		patientTries := func(value roster.Value) (tries int) {
+		patientTries := func(kind report.Header) (tries int) {
 			r := amongMany(t)
-			r.take(100, value, 0)
+			r.take(100, kind, 0)
 			for _, f := range r.finishHops(false, airtime) {
 				if !f.Brief {
 					tries++
@@ -53,7 +59,7 @@ func TestAnAlarmingFirstSendingGetsEveryTryThatAnOrdinaryOneGets(t *testing.T) {
 			}
 			return tries
 		}
-		if ordinary, alarming := patientTries(calmValue), patientTries(highValue); ordinary == 0 || alarming < ordinary {
+		if ordinary, alarming := patientTries(ordinaryFirst), patientTries(alarmingFirst); ordinary == 0 || alarming < ordinary {
 			t.Errorf("in %s air an ordinary reading gets %d hops with full retries, and an alarming one %d", air, ordinary, alarming)
 		}
 	}
@@ -62,7 +68,7 @@ func TestAnAlarmingFirstSendingGetsEveryTryThatAnOrdinaryOneGets(t *testing.T) {
 func TestAnAlarmingFirstSendingLeavesALoopOnce(t *testing.T) {
 	r := amongMany(t)
 	hopsFrom := func(from transceiver.Addr, lane uint8) []transceiver.Frame {
-		r.take(from, highValue, lane)
+		r.take(from, alarmingFirst, lane)
 		return r.finishHops(true, time.Millisecond)
 	}
 	into := hopsFrom(100, 1)
@@ -76,5 +82,33 @@ func TestAnAlarmingFirstSendingLeavesALoopOnce(t *testing.T) {
 	parcel, _ := new(Assembler).Add(r.now, out[0])
 	if again := hopsFrom(102, parcel.Lane); len(again) != 0 {
 		t.Errorf("it went round a second loop: %+v", again)
+	}
+}
+
+func TestWhateverItsBudgetARelayCarriesAlarmingFirstSendingsAndOwnsUpToTheRest(t *testing.T) {
+	refusals := 0
+	for percent := 0; percent <= 100; percent += 4 {
+		carries := func(kind report.Header) bool {
+			r := amongMany(t)
+			spent := time.Duration(float64(budgetWindow)*r.plan.TransmitBudget) * time.Duration(percent) / 100
+			r.Sent(r.now, transceiver.Frame{To: 1, Payload: new(Beacon).Encode(r.plan), Airtime: spent}, true)
+			r.take(100, kind, 0)
+			carried := len(r.finishHops(true, time.Millisecond)) > 0
+			if r.Shedding(r.now.Add(r.plan.Period)) == carried || r.Shedding(r.now.Add(2*r.plan.Period)) {
+				t.Errorf("with %d%% spent, %+v is carried: %v. Shedding should tell of a refusal for two periods", percent, kind, carried)
+			}
+			if !carried {
+				refusals++
+			}
+			return carried
+		}
+		carries(alarmingResend)
+		carries(couriersFirst)
+		if ordinary, alarming := carries(ordinaryFirst), carries(alarmingFirst); ordinary && !alarming {
+			t.Errorf("with %d%% spent, only the ordinary first sending is carried", percent)
+		}
+	}
+	if refusals == 0 {
+		t.Error("nothing was refused, so this shows nothing")
 	}
 }

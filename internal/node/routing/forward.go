@@ -67,8 +67,12 @@ func (r *Router) tellSurge(now roster.Time) {
 func (r *Router) relay(now roster.Time, from transceiver.Addr, p Parcel) {
 	r.tellSurge(now)
 	h, err := report.ParseHeader(r.plan, p.Encoded)
-	if _, fromSensor := from.Sensor(); err == nil && fromSensor && r.willRelay(now, from, &h, p.Holder) {
+	switch _, fromSensor := from.Sensor(); {
+	case err != nil || !fromSensor:
+	case r.willRelay(now, from, &h, p.Holder):
 		r.accept(now, &job{parcel: p, header: h, report: fingerprintOf(report.IDOf(p.Encoded)), from: from})
+	default:
+		r.refused = now
 	}
 }
 

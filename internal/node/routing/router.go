@@ -58,6 +58,8 @@ type Router struct {
 	told neighbour
 	// switchedOn is when the sensor began to listen.
 	switchedOn roster.Time
+	// refused is when it last would not relay a report.
+	refused roster.Time
 }
 
 const (

@@ -87,6 +87,8 @@ type levee struct {
 	stores []*store
 	fates  map[roster.Slot]*fate
 	now    roster.Time
+	// logged, if set, sees each report that a storage node takes.
+	logged func(node int, r *report.Report, witnessed []report.Claim)
 }
 
 type store struct {
@@ -147,6 +149,9 @@ func (l *levee) hear(now roster.Time, node int, encoded []byte) {
 		return
 	}
 	witnessed, _ := r.Block.Verify(l.plan, l.own)
+	if l.logged != nil {
+		l.logged(node, r, witnessed)
+	}
 	for _, c := range witnessed {
 		if f := l.fate(c.Slot); !slices.Contains(f.witnesses, r.Sensor) {
 			f.witnesses, f.witnessed = append(f.witnesses, r.Sensor), append(f.witnessed, now)

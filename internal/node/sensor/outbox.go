@@ -152,7 +152,7 @@ func (s *Sensor) resend(now roster.Time) {
 
 // send encodes the entry afresh, so that each sending has its own bytes and receipt.
 func (s *Sensor) send(now roster.Time, e *entry, to route, lane uint8) {
-	r := report.Report{Header: e.header, Block: e.block, Trail: report.Trail{Failed: e.failed, Notes: e.notes}}
+	r := report.Report{Header: e.header, Block: e.block, Trail: report.Trail{Failed: e.failed, Notes: e.notes, Shedding: s.router.Shedding(now)}}
 	if e.header.HasReading {
 		r.Earlier = s.earlier(e)
 	}

@@ -15,6 +15,8 @@ type Trail struct {
 	// Notes is the alarming readings and couriers' reports, the sender's or others',
 	// that it handed on since its last report. They are chosen before their fate is known.
 	Notes []Note
+	// Shedding says that it has lately refused to relay a report, of any kind.
+	Shedding bool
 }
 
 // Note says who took one sending of a report that was bound for its primary.
@@ -33,11 +35,13 @@ type Note struct {
 
 // Limits of a Trail. A Note must also fit: see Fits.
 const (
-	MaxFailed = 15
+	MaxFailed = hopsMask - 1
 	MaxNotes  = 6
 	// MaxNotedAttempts bounds Note.Attempt.
 	MaxNotedAttempts = 1 << attemptBits
 
+	// The first byte counts the notes and, under hopsMask, the failed hops.
+	hopsMask = 15
 	// A note's last byte holds, from the top: Courier, its age in periods, and Attempt or Eighth.
 	courierBit  = 1 << 7
 	attemptBits = 3
@@ -50,14 +54,19 @@ func (n Note) Fits(carrier roster.Period) bool {
 }
 
 // Empty reports whether there is nothing to tell.
-func (t *Trail) Empty() bool { return len(t.Failed) == 0 && len(t.Notes) == 0 }
+func (t *Trail) Empty() bool { return len(t.Failed) == 0 && len(t.Notes) == 0 && !t.Shedding }
 
 // Ids go as differences from the sender's, which take two bytes or one. No
-// sensor hands a report to itself, so a difference of zero means the primary.
+// sensor hands a report to itself, so a difference of zero means the primary in a
+// note, and Shedding among the failed hops.
 func (t *Trail) append(out []byte, sender *Header) []byte {
 	relative := func(id roster.SensorID) int64 { return int64(id) - int64(sender.Sensor) }
-	out = append(out, byte(len(t.Notes)<<4|len(t.Failed)))
-	for _, relay := range t.Failed {
+	hops := t.Failed
+	if t.Shedding {
+		hops = append(slices.Clip(hops), sender.Sensor)
+	}
+	out = append(out, byte(len(t.Notes)<<4|len(hops)))
+	for _, relay := range hops {
 		out = binary.AppendVarint(out, relative(relay))
 	}
 	for _, n := range t.Notes {
@@ -74,8 +83,12 @@ func (t *Trail) parse(in *reader, sender *Header) {
 	sensor := func() roster.SensorID { return sender.Sensor + roster.SensorID(in.varint()) }
 	counts := in.byte()
 	in.bad = in.bad || counts>>4 > MaxNotes
-	for n := counts & MaxFailed; n > 0 && !in.bad; n-- {
-		t.Failed = append(t.Failed, sensor())
+	for n := counts & hopsMask; n > 0 && !in.bad; n-- {
+		if relay := sensor(); relay == sender.Sensor && n == 1 {
+			t.Shedding = true
+		} else {
+			t.Failed = append(t.Failed, relay)
+		}
 	}
 	for n := counts >> 4; n > 0 && !in.bad; n-- {
 		var note Note

@@ -30,6 +30,12 @@ func TestTrail(t *testing.T) {
 	if cost := len(encoded) - bare; cost > 2+5*len(r.Trail.Notes) {
 		t.Errorf("the trail costs %d bytes; a note should take at most 5", cost)
 	}
+	for _, trail := range []Trail{{Shedding: true}, {Shedding: true, Failed: slices.Repeat(r.Trail.Failed, MaxFailed), Notes: r.Trail.Notes}} {
+		shedding := Report{Header: r.Header, Trail: trail}
+		if got, err := Parse(plan, shedding.Encode(plan, own)); err != nil || !reflect.DeepEqual(got.Trail, trail) {
+			t.Errorf("parsed %+v, %v; want %+v", got, err, trail)
+		}
+	}
 	for _, n := range []Note{{Slot: roster.Slot{Period: 24}}, {Slot: roster.Slot{Period: 41}}, {Slot: r.Slot, Attempt: MaxNotedAttempts}} {
 		if n.Fits(r.Period) {
 			t.Errorf("%+v fits, and would be read back as another sending", n)

@@ -55,7 +55,7 @@ func (c *cover) survey(p *activeAttack, period roster.Period) {
 	perPuddle := detect.Puddle / plan.Length
 	tolerated := detect.Luck{
 		Loss: natural + feigned + packetsPerReading*p.Budget, Alarming: perPuddle * float64(len(alarming)), Ordinary: perPuddle * ordinary,
-		Strain: detect.Strain{Urgent: float64(len(alarming)) / plan.Period.Seconds()},
+		Urgent: float64(len(alarming)) / plan.Period.Seconds(),
 	}.Tolerated()
 	c.period, c.worth, c.worst = period+1, tolerated*float64(len(alarming))/ordinary, 0
 	c.earn((tolerated - 1) * natural * float64(len(alarming)))

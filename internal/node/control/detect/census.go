@@ -22,9 +22,8 @@ type censusRow struct {
 	counts [strips][classes]count
 	// spots counts the readings more finely by place.
 	spots [strips * spotsPerStrip]struct{ readings, alarming uint16 }
-	// strips counts ordinary readings: those that arrived at the first try and those of them that were
-	// sent again, both as Strain wants them, and those that only a resend brought.
-	strips [strips]struct{ arrived, echoed, rescued uint16 }
+	// rescued counts, by strip, the ordinary readings that only a resend brought to their primary.
+	rescued [strips]uint16
 }
 
 type count struct{ sent, lost uint16 }

@@ -185,7 +185,11 @@ func (d *Detector) compare(s *subregion) {
 	play := func(cs *comparisons, next *roster.Time, wait time.Duration) {
 		for ; next.Add(cellTime+wait) <= s.logged; *next = next.Add(cellTime) {
 			for i := range contrasts {
-				cs[i].play(contrasts[i].round(d.plan, &s.census, *next), d.income*contrasts[i].share)
+				k := contrasts[i]
+				if s.sheds(*next) {
+					k.targets = []class{alarming}
+				}
+				cs[i].play(k.round(d.plan, &s.census, *next), d.income*k.share)
 			}
 		}
 	}

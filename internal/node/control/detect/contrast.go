@@ -10,12 +10,12 @@ import (
 // The comparison test asks whether something is dropping alarming readings, and
 // needs no culprit.
 //
-// The radio does not know what a reading says. So among the first sendings of
-// one cell, a few seconds of a quarter of a subregion, which ones are lost has
-// little to do with which ones are alarming: Luck says how little. Given how many
-// were lost, the alarming ones among them follow Fisher's noncentral
-// hypergeometric law, however bad the weather was and however it came in bursts.
-// The test bets that the odds are higher than luck's.
+// No sensor gives up an alarming first sending that it would have carried had it been
+// ordinary: see routing/fairness.go. So among the first sendings of one cell, a few
+// seconds of a quarter of a subregion, which ones are lost has little to do with which
+// ones are alarming: Luck says how little. Given how many were lost, the alarming ones
+// among them follow Fisher's noncentral hypergeometric law, however bad the weather
+// was and however it came in bursts. The test bets that the odds are higher than luck's.
 
 const (
 	// cellTime and cellStrips are the size of a cell.
@@ -79,12 +79,12 @@ func (k *contrast) round(plan *roster.Plan, c *census, from roster.Time) (r roun
 		sent := c.sum(from.Add(cellTime-back), from.Add(cellTime), first, first+width-1, of).Sent
 		return float64(max(0, sent-1)) * plan.Period.Seconds() / back.Seconds() * Puddle / (plan.Length * float64(width) / strips)
 	}
-	strain := c.strain(from.Add(cellTime))
+	urgent := c.urgent(from.Add(cellTime))
 	usual, ordinary := perPuddle(alarmingReadings, lookBack, 0, strips), perPuddle(gauged, lookBack, 0, strips)
 	for first := 0; first < strips; first += cellStrips {
 		luck := Luck{
 			Loss: loss, Alarming: max(usual, perPuddle(alarmingReadings, lookBack/4, first, cellStrips)), Ordinary: ordinary,
-			Strain: strain.worse(c.cellStrain(from.Add(cellTime), first)), Patchiness: c.patchiness(from.Add(cellTime), first),
+			Urgent: urgent, Patchiness: c.patchiness(from.Add(cellTime), first),
 		}
 		cell := func(of []class) sample { return c.sum(from, from.Add(cellTime), first, first+cellStrips-1, of) }
 		targets, controls := cell(k.targets), cell(k.controls)

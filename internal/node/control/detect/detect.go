@@ -71,6 +71,8 @@ type subregion struct {
 	arrears          arrears
 	// deadEndUntil is how long a relay's losses may be due to a dead end ahead of it.
 	deadEndUntil roster.Time
+	// shedUntil is how long its relays may be refusing repeats: see shedding.go.
+	shedUntil roster.Time
 
 	census     census
 	comparator comparator
@@ -128,6 +130,9 @@ func (d *Detector) Report(now roster.Time, logger int, r *report.Report, witness
 		return
 	}
 	log.logged = max(log.logged, taken)
+	if r.Trail.Shedding {
+		d.takeShedding(home, taken)
+	}
 	if r.HasReading {
 		d.takeReading(now, log, home, s, r)
 	} else {
@@ -169,12 +174,9 @@ func (d *Detector) takeReading(now roster.Time, log, home *subregion, s *sensor,
 		content = witnessing
 	}
 	if first := s.owed(r.Period); first != nil {
-		if content != alarming {
-			s.gaugeEcho(&home.census, first, r.Period, r.Attempt)
-		}
 		d.learn(first, content, positionOf(&r.Header), r.Attempt == 0)
-		if row := home.census.row(first.at); row != nil && news && first.lost && content != alarming {
-			row.strips[first.from.strip()].rescued++
+		if row := home.census.row(first.at); row != nil && news && first.lost && content != alarming && log == home {
+			row.rescued[first.from.strip()]++
 		}
 	}
 	switch {
@@ -228,6 +230,7 @@ func (d *Detector) Findings(now roster.Time, well func(subregion int) bool) []Fi
 		// A clock that was fast must not blind the tests until its time has come.
 		s.dismissed = min(s.dismissed, now)
 		s.deadEndUntil = min(s.deadEndUntil, now.Add(deadEndFor))
+		s.shedUntil = min(s.shedUntil, now.Add(skew+shedFor))
 		s.comparator.rewind(now)
 	}
 	d.savings.save(max(0, now.Sub(d.asked)))

@@ -129,7 +129,7 @@ func TestTheLossAssumedOfAnHonestRelay(t *testing.T) {
 		"a calm":                    {0.001, 0, handoff{at: end}, 0.02},
 		"after one loss":            {0.12, 0, handoff{at: end, attempt: 1}, 0.6},
 		"after two":                 {0.12, 0, handoff{at: end, attempt: 2}, 0.95},
-		"after an arrival":          {0.12, 0b10, handoff{at: end, attempt: 2}, 0.12},
+		"after an arrival":          {0.12, 0b10, handoff{at: end, attempt: 2}, 0.6},
 		"near the end of the way":   {0.19, 0, handoff{at: middle}, 0.1},
 		"to the storage node there": {0.19, 0, handoff{at: middle, toPrimary: true}, 0.19},
 	} {

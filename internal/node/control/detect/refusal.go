@@ -73,7 +73,7 @@ const floodRate = 0.75
 
 // linkInDoubt reports whether the link could explain why the primary lacks the report.
 func (s *subregion) linkInDoubt(now roster.Time, y overheardReport) bool {
-	return s.census.strain(s.logged).Urgent >= floodRate || y.inArrears(now, s) || s.refusals.linkDoubted != 0 && now.Sub(s.refusals.linkDoubted) < linkDoubtFor
+	return s.census.urgent(s.logged) >= floodRate || y.inArrears(now, s) || s.refusals.linkDoubted != 0 && now.Sub(s.refusals.linkDoubted) < linkDoubtFor
 }
 
 // doubtLink notes a report that is left behind. One in arrears shows that the catching up is not over.

@@ -18,8 +18,6 @@ type sensor struct {
 	misses float32
 	// early is the latest period that it reported ahead of time.
 	early roster.Period
-	// echoed is the period from which its needless resends count again.
-	echoed roster.Period
 	// inPrimary has bit n set if the primary logged period heard-1-n.
 	inPrimary uint64
 	// latest and next are the first sendings of periods heard-1 and heard. One

@@ -73,8 +73,9 @@ const (
 	leastAhead = 0.5
 )
 
-// inBurst is the least chance of losing a sending after so many lost in a row.
-var inBurst = [...]float64{0, 0.6, 0.95, 1}
+// resendLoss is the least chance of losing a resend, after one sending or none lost in a row,
+// two, and more. A burst may last, and relays give a resend up sooner than a first sending.
+var resendLoss = [...]float64{0.6, 0.6, 0.95, 1}
 
 // trace returns the trace, or nil if its slot is too old or not yet due.
 func (d *Detector) trace(now roster.Time, id traceID) *reportTrace {
@@ -188,8 +189,7 @@ func (s *subregion) honestLoss(t roster.Time, strip int) float64 {
 	if t < s.deadEndUntil {
 		return 1
 	}
-	strain := s.census.strain(min(known, t.Add(gaugeFor))).worse(s.census.cellStrain(t, strip-strip%cellStrips))
-	return min(1, s.census.weather(t, known, strip)+strain.excess())
+	return s.census.weather(t, known, strip)
 }
 
 // updateTrial turns what is known of a trace into its trial.
@@ -213,13 +213,14 @@ func (d *Detector) updateTrial(r *reportTrace) {
 			r.changed = true
 			continue
 		}
-		if h.attempt < r.made && len(r.courierReports) <= 1 {
+		repeat := r.courier || h.attempt > 0
+		if h.attempt < r.made && len(r.courierReports) <= 1 && (!repeat || !s.sheds(r.at)) {
 			p := d.part(r, h)
 			r.trial.Parts = append(r.trial.Parts, p)
 			s.drops.stale = s.drops.stale || p.Failed
 		}
 	}
-	d.savings.spend(r.stake * time.Duration(len(r.trial.Parts)-staked))
+	d.savings.spend(r.stake * time.Duration(max(0, len(r.trial.Parts)-staked)))
 	s.unsaved = min(s.unsaved, r.at)
 }
 
@@ -238,8 +239,8 @@ func (d *Detector) part(r *reportTrace, h handoff) part {
 // fate of the sendings before it.
 func (d *Detector) chance(r *reportTrace, h handoff) float64 {
 	loss := r.loss
-	if lostBefore := min(bits.TrailingZeros8(r.arrived), int(h.attempt)); lostBefore == int(h.attempt) {
-		loss = max(loss, inBurst[min(lostBefore, len(inBurst)-1)])
+	if h.attempt > 0 {
+		loss = max(loss, resendLoss[min(bits.TrailingZeros8(r.arrived), int(h.attempt), len(resendLoss)-1)])
 	}
 	if !h.toPrimary {
 		// The gauge measures whole paths, and part of this one is behind.

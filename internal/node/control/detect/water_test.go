@@ -8,18 +8,6 @@ import (
 	"example.com/levee/internal/proto/roster"
 )
 
-// echo has the chosen ordinary readings sent again after they have arrived.
-func (l *levee) echo(chosen func(*report.Report) bool) {
-	deliver := l.deliver
-	l.deliver = func(r *report.Report) {
-		if deliver(r); !r.Alarming(l.plan) && chosen(r) {
-			again := *r
-			again.Attempt++
-			deliver(&again)
-		}
-	}
-}
-
 func (l *levee) wantAlarm(t *testing.T, within time.Duration) {
 	t.Helper()
 	if l.run(within); len(l.alarms()) == 0 {
@@ -35,28 +23,6 @@ func TestADeepFloodsOwnLossesRaiseNoAlarmAndHideNoDropper(t *testing.T) {
 	l.wantQuiet(t)
 	l.dropEverywhere(0.15)
 	l.wantAlarm(t, 5*time.Minute)
-}
-
-func TestOnlyEchoesFromManySensorsExcuseLosses(t *testing.T) {
-	for name, tc := range map[string]struct {
-		echoes  func(*levee, *report.Report) bool
-		alarmed bool
-	}{
-		"a strained radio":         {func(l *levee, _ *report.Report) bool { return l.random.Float64() < 0.08 }, false},
-		"a healthy radio":          {func(*levee, *report.Report) bool { return false }, true},
-		"twelve that feign strain": {func(_ *levee, r *report.Report) bool { return r.Sensor%2 == 0 && r.Sensor < first+24 }, true},
-	} {
-		t.Run(name, func(t *testing.T) {
-			l := newLevee(t, 41)
-			l.loss, l.alarming = 0.015, 0.66
-			l.echo(func(r *report.Report) bool { return tc.echoes(l, r) })
-			l.run(3 * time.Minute)
-			l.dropEverywhere(0.06)
-			if l.run(30 * time.Minute); len(l.alarms()) > 0 != tc.alarmed {
-				t.Errorf("got %+v", l.alarms())
-			}
-		})
-	}
 }
 
 // The boil is 30 m wide, and loses a tenth of all that sets out from it.
@@ -78,7 +44,8 @@ func TestAWetBoilRaisesNoAlarmAndHidesNoDropper(t *testing.T) {
 
 // The sensors at one end have a single relay, which runs out of budget or is captured.
 func TestADeadEndIsToldFromADropperByTheOrdinaryReadings(t *testing.T) {
-	for _, captured := range []bool{false, true} {
+	for _, tc := range []struct{ captured, wayRound bool }{{false, false}, {false, true}, {true, false}} {
+		captured := tc.captured
 		l := newLevee(t, 43)
 		l.loss, l.alarming = 0.005, 0.5
 		l.run(3 * time.Minute)
@@ -92,10 +59,14 @@ func TestADeadEndIsToldFromADropperByTheOrdinaryReadings(t *testing.T) {
 				l.detector.trace(l.now, traceID{Slot: r.Slot}).made = 1
 				by := report.Header{Slot: roster.Slot{Sensor: first + 100 + r.Sensor%16}, Subregion: watched}
 				l.detector.note(l.now, l.now, &by, report.Note{Slot: r.Slot, To: first + 150})
+			} else if tc.wayRound {
+				toBackup := *r
+				toBackup.Attempt = 3
+				l.detector.Report(l.now, watched-1, &toBackup, nil, nil)
 			}
 		}
 		if l.run(4 * time.Minute); len(l.alarms()) > 0 != captured {
-			t.Errorf("captured is %v, and got %+v", captured, l.alarms())
+			t.Errorf("%+v: got %+v", tc, l.alarms())
 		}
 	}
 }

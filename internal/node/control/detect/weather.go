@@ -27,9 +27,19 @@ func (c *census) weather(t, known roster.Time, strip int) float64 {
 	return max(steady, sudden-suddenNoise, nearby-nearbyNoise)
 }
 
+// urgent returns the alarming readings a second over lookBack, or over the last quarter of that if it stands out.
+func (c *census) urgent(until roster.Time) float64 {
+	count := func(back time.Duration) float64 {
+		return float64(c.sum(until.Add(-back), until, 0, strips-1, alarmingReadings).Sent)
+	}
+	latest := count(lookBack / 4)
+	return max(count(lookBack), 4*(latest-2*math.Sqrt(latest))) / lookBack.Seconds()
+}
+
 // An honest relay can lead into a dead end, where no neighbour is nearer to storage or none has budget
 // left. It then loses all that it takes. The weather does not show that for long, since sensors that
-// are not heard owe nothing. It shows at the start, as ordinary readings that no resend brings either.
+// are not heard owe nothing. It shows at the start, as ordinary readings that no resend brings to the primary either.
+// Some get round by a neighbouring storage node, which shows nothing about the way to this one.
 const (
 	// A dead end cuts off at least cutOffReadings of them, and cutOffShare of those nearby.
 	cutOffReadings, cutOffShare = 3, 0.2
@@ -42,8 +52,8 @@ func (c *census) deadEnd(t, known roster.Time, strip int) bool {
 	from, until, first, last := t.Add(-30*time.Second), min(known, t.Add(4*time.Second)), max(0, strip-1), min(strip+1, strips-1)
 	unheard := c.sum(from, until, first, last, gauged)
 	for row := range c.between(from, until) {
-		for _, n := range row.strips[first : last+1] {
-			unheard.Lost -= int(n.rescued)
+		for _, n := range row.rescued[first : last+1] {
+			unheard.Lost -= int(n)
 		}
 	}
 	return unheard.Lost >= cutOffReadings && float64(unheard.Lost) >= cutOffShare*float64(unheard.Sent)
