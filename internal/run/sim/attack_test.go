@@ -59,7 +59,8 @@ func TestAttack(t *testing.T) {
 			if !known {
 				t.Fatal("say here and in docs/faults.md what the engineer sees of this attacker")
 			}
-			attacked := map[api.Reading]bool{}
+			const far = 3
+			attacked, takenFar := map[api.Reading]bool{}, map[api.Reading]bool{}
 			var produced []api.Reading
 			sc := small(t, fmt.Sprintf("attackers: [{kind: %s, subregions: 1, at: %v, sensors: 10, budget: 1}]", kind, strikeAt))
 			if kind == attack.DropVictim || kind == attack.DropInTurns || kind == attack.DropInBadWeather {
@@ -73,6 +74,8 @@ func TestAttack(t *testing.T) {
 						attacked[r] = true
 					case e.Event == truth.Produced && e.Subregion == struck && e.Kind == "pressure" && e.Value > 80:
 						produced = append(produced, r)
+					case e.Event == truth.Produced && e.Subregion == far:
+						takenFar[r] = true
 					}
 				})})
 			// A lie shows within 10 s, and so does a batch that is kept back.
@@ -87,7 +90,19 @@ func TestAttack(t *testing.T) {
 				}
 			}
 			a := s.expect(wellAt, struck, want.labels...)
-			s.expect(wellAt, 3, api.Complete)
+			if kind != attack.Flood {
+				s.expect(wellAt, far, api.Complete)
+			} else {
+				// The jam reaches the next subregion, and a sensor that it silences for long could have
+				// walked on. The far one must own to that, but lack nothing that was really taken there.
+				for _, g := range s.expect(wellAt, far, api.Complete, api.GapsExplained).Gaps {
+					for r := range takenFar {
+						if r.Sensor == g.Sensor && g.From <= r.Time && r.Time <= g.To {
+							t.Errorf("the attack cost a reading two subregions away: %+v", g)
+						}
+					}
+				}
+			}
 			if _, proven := s.alarms(); !strings.HasPrefix(proven, want.proven) {
 				t.Errorf("proven: %q; want a %s", proven, want.proven)
 			}
