@@ -32,9 +32,10 @@ func (node *storageNode) owes(f *message.Fetch) bool {
 		signedlog.CompareHeads(f.After, node.named.Of(node.chain)) < 0
 }
 
-// disowns reports whether the node's own reply to the fetch that is awaited contradicts it.
+// disowns reports whether the node's own reply to the fetch that is awaited contradicts it. One that
+// declines says nothing of what it holds, and an honest node does so until it has heard of the latest revisions.
 func (s *source) disowns(reply *message.Batches) bool {
-	return s.owed && len(reply.Batches) == 0 && reply.Horizon == nil
+	return s.owed && reply.Declined == message.Served && len(reply.Batches) == 0 && reply.Horizon == nil
 }
 
 // accuseOfDisowning puts the subregion in doubt until an operator clears it.

@@ -42,6 +42,10 @@ func TestOnlyAPrimaryThatContradictsItselfIsAccusedOfKeepingABatchBack(t *testin
 			}
 			reply(r, message.Batches{Batches: []*signedlog.Batch{b}})
 		}},
+		"it is not ready to say": {story: func(r *rig, b *signedlog.Batch) {
+			names(r, 2, b)
+			reply(r, message.Batches{Declined: message.NotYet})
+		}},
 		"it has expired": {story: func(r *rig, b *signedlog.Batch) {
 			names(r, 2, b)
 			reply(r, message.Batches{Horizon: signedlog.Horizon{Log: b.Log, Floor: signedlog.Vector{b.Head}}.Sign(r.Authority.Signer())})
