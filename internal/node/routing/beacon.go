@@ -18,6 +18,8 @@ type Beacon struct {
 	Fix transceiver.Fix
 	// Load is the share of recent time that the sender spent sending: 255 is 1%.
 	Load uint8
+	// Pressure says which repeats the sender refuses.
+	Pressure Pressure
 	// Fringe is the sender's own measure of the further loss at the edge of range:
 	// 1 for none, up to 255 for all. It is 0 while the sender cannot tell.
 	Fringe uint8
@@ -44,6 +46,7 @@ const (
 	beaconSolicits = 1 << 0
 	beaconPleads   = 1 << 1
 	beaconEastward = 1 << 2
+	pressureShift  = 3
 
 	beaconSize = 8
 	digestSize = 2 + keys.TagSize
@@ -65,7 +68,7 @@ func CanWait(f transceiver.Frame) bool {
 // Encode returns the beacon's payload.
 func (b *Beacon) Encode(plan *roster.Plan) []byte {
 	out := make([]byte, 0, MaxBeaconSize)
-	out = append(out, KindBeacon.lead()|flag(beaconSolicits, b.Solicit)|flag(beaconPleads, b.Plea)|flag(beaconEastward, b.Eastward))
+	out = append(out, KindBeacon.lead()|flag(beaconSolicits, b.Solicit)|flag(beaconPleads, b.Plea)|flag(beaconEastward, b.Eastward)|byte(b.Pressure&7)<<pressureShift)
 	x := int(math.Round(b.Fix.X / plan.Length * xSteps))
 	out = binary.BigEndian.AppendUint16(out, uint16(x))
 	out = append(out, byte(max(0, min(255, math.Round(b.Fix.Y/plan.Width*255)))),
@@ -107,6 +110,7 @@ func (b *Beacon) Read(plan *roster.Plan, now roster.Time, from transceiver.Addr,
 	b.Fix.X, b.Fix.Y = float64(x)*plan.Length*(1.0/xSteps), float64(in[3])*plan.Width*(1.0/255)
 	b.Fix.VX, b.Fix.VY = float64(int8(in[4]))*speed, float64(int8(in[5]))*speed
 	b.Load, b.Fringe, b.Solicit, b.Eastward = in[6], in[7], in[0]&beaconSolicits != 0, in[0]&beaconEastward != 0
+	b.Pressure = min(maxPressure, Pressure(in[0]>>pressureShift&7))
 	rest := in[beaconSize:]
 	if len(rest) == 0 {
 		return true

@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"iter"
 	"time"
 
 	"example.com/levee/internal/proto/roster"
@@ -9,7 +10,7 @@ import (
 
 // Need ranks what a sensor sends. It is the share of the transmit budget up
 // to which such traffic goes out, so the least needed is shed first and the
-// rest of the budget is kept for the sensor's own readings.
+// rest of the budget is kept for the sensor's own readings. Repeats must also keep to a pace: see limits.
 type Need float64
 
 // The shedding order.
@@ -20,11 +21,12 @@ const (
 	secondDelivery Need = 0.4
 	// carryStandby is a digest's second journey along the levee.
 	carryStandby Need = 0.6
-	// Spare is witness records beyond the first few, extra copies, the backlog,
-	// and relaying repeated resends or for a neighbour that sends too much.
+	// Spare is witness records beyond the first few, and relaying for a neighbour that sends too much.
 	Spare Need = 0.72
 	// Routine is relaying ordinary readings, resending its own, and answering solicitations.
 	Routine Need = 0.8
+	// routineInFlood takes its place in a flood, when urgent repeats keep to their limit.
+	routineInFlood Need = 0.92
 	// Urgent is relaying alarming readings and hurried digests, and receipts.
 	Urgent Need = 0.95
 	// Own is the first sending of an ordinary reading, and its digest. An
@@ -39,10 +41,8 @@ const (
 
 	frameOverhead = transceiver.PHYHeader + transceiver.MACHeader
 
-	// futilePace is the share of the budget, by the last minute's rate, that may go
-	// on resends that nobody answers. In an outage they would spend five minutes'
-	// budget in one, and leave none for the readings that follow the repair.
-	futilePace = 0.25
+	// floodShare is the share of the budget that urgent frames use, at least, in a flood.
+	floodShare = 0.25
 
 	// fullLoad is the share of time that Beacon.Load calls 255.
 	fullLoad = 0.01
@@ -78,18 +78,27 @@ func (m *meter) charge(now roster.Time, bytes int) {
 // share returns the part of the last five minutes spent sending.
 func (m *meter) share(now roster.Time) float64 {
 	m.advance(now)
-	return float64(m.total) * float64(transceiver.ByteTime) / float64(budgetWindow)
+	return shareOf(m.total)
 }
 
-// pace returns the part of the last minute, at least, spent sending.
-func (m *meter) pace(now roster.Time) float64 {
-	m.advance(now)
-	const slices = 3
-	var bytes int32
-	for i := range int64(slices) {
-		bytes += m.bytes[(m.newest+int64(len(m.bytes))-i)%int64(len(m.bytes))]
+// stretches yields ever longer stretches of time that end now, up to all that the meter keeps: the
+// length of each and the time spent sending in it, both as parts of the window.
+func (m *meter) stretches(now roster.Time) iter.Seq2[float64, float64] {
+	return func(yield func(length, share float64) bool) {
+		m.advance(now)
+		length, bytes := time.Duration(now)%budgetSlice, int32(0)
+		for i := range int64(len(m.bytes)) {
+			bytes += m.bytes[(m.newest+int64(len(m.bytes))-i)%int64(len(m.bytes))]
+			if !yield(float64(length)/float64(budgetWindow), shareOf(bytes)) {
+				return
+			}
+			length += budgetSlice
+		}
 	}
-	return float64(bytes) * float64(transceiver.ByteTime) / float64((slices-1)*budgetSlice+time.Duration(now)%budgetSlice)
+}
+
+func shareOf(bytes int32) float64 {
+	return float64(bytes) * float64(transceiver.ByteTime) / float64(budgetWindow)
 }
 
 // The radio reports the airtime of each unicast. These estimate the rest.
@@ -107,19 +116,15 @@ func (r *Router) Affords(now roster.Time, need Need) bool {
 	if need == Spare && r.Jammed(now) {
 		return false
 	}
+	if need == Routine && r.flooded(now) {
+		need = routineInFlood
+	}
 	return r.plan.TransmitBudget <= 0 || r.meter.share(now) < float64(need)*r.plan.TransmitBudget
 }
 
-// overspending reports whether the last minute's rate of sending would exceed the budget if it
-// went on.
-func (r *Router) overspending(now roster.Time) bool {
-	return r.plan.TransmitBudget > 0 && r.meter.pace(now) > r.plan.TransmitBudget
-}
-
-// pressed reports whether the last minute has used the budget at more than
-// futilePace times the rate that it allows.
-func (r *Router) pressed(now roster.Time) bool {
-	return r.plan.TransmitBudget > 0 && r.meter.pace(now) > futilePace*r.plan.TransmitBudget
+// flooded reports whether urgent frames are too many to go before everything else.
+func (r *Router) flooded(now roster.Time) bool {
+	return r.urgentMeter.share(now) >= floodShare*r.plan.TransmitBudget
 }
 
 func (r *Router) load(now roster.Time) uint8 {

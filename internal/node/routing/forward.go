@@ -18,6 +18,7 @@ type job struct {
 	from        transceiver.Addr
 	destination int
 	urgent      bool
+	rank        rank
 
 	// tried is the next hops tried so far. unsent counts the frames for the last of them that
 	// the radio has not yet reported on.
@@ -59,7 +60,7 @@ func (r *Router) Send(now roster.Time, h *report.Header, id report.ID, p Parcel)
 
 // tellSurge has a relay that fills up between readings say so, since neighbours go by its last beacon.
 func (r *Router) tellSurge(now roster.Time) {
-	if int(r.load(now)) > int(r.told.load)+loadSurge && now.Sub(r.beaconed) >= beaconGap {
+	if (int(r.load(now)) > int(r.told.load)+loadSurge || r.pressure(now) > r.told.pressure) && now.Sub(r.beaconed) >= beaconGap {
 		r.Introduce(now)
 	}
 }
@@ -76,7 +77,7 @@ func (r *Router) relay(now roster.Time, from transceiver.Addr, p Parcel) {
 	}
 }
 
-// willRelay applies the shedding order. Relays cannot check tags, so against a
+// willRelay reports whether to take a neighbour's report. Relays cannot check tags, so against a
 // flood they can only cap what each neighbour brings.
 func (r *Router) willRelay(now roster.Time, from transceiver.Addr, h *report.Header, holder uint8) bool {
 	// Ordinary reports do not use up a neighbour's allowance of urgent ones.
@@ -89,26 +90,12 @@ func (r *Router) willRelay(now roster.Time, from transceiver.Addr, h *report.Hea
 			}
 		}
 	}
-	switch {
-	case brought >= maxBrought || ofOrigin >= maxOfOrigin:
+	if brought >= maxBrought || ofOrigin >= maxOfOrigin || brought >= greedy && !r.Affords(now, Spare) {
 		return false
-	case !urgent && h.Attempt > 0 && r.pressed(now) && r.paths.futile(now, r.Destination(h, holder)):
-		return false
-	case r.givesWay(now, r.Destination(h, holder), holder):
-		return false
-	case !urgent && holder != 0 && r.overspending(now):
-		// Failover that works is the costliest traffic. Unpaced, it leaves no
-		// budget for the readings that follow the repair.
-		return false
-	case r.Affords(now, Spare):
-		return true
-	case brought >= greedy:
-		return false
-	case urgent:
-		return r.Affords(now, Urgent)
 	}
-	// Resends and failover grow with congestion. Carrying them would feed it.
-	return h.Attempt < 2 && holder == 0 && r.Affords(now, Routine)
+	destination := r.Destination(h, holder)
+	futile := !urgent && h.Attempt > 0 && r.paths.futile(now, destination)
+	return !futile && r.Admits(now, h, holder) && !r.givesWay(now, destination, holder)
 }
 
 // urgent reports whether the report brings an alarming reading or hurries a digest.
@@ -125,6 +112,7 @@ func (r *Router) Destination(h *report.Header, holder uint8) int {
 
 func (r *Router) accept(now roster.Time, j *job) {
 	j.destination, j.urgent = r.Destination(&j.header, j.parcel.Holder), r.urgent(&j.header)
+	j.rank = r.rankOf(now, &j.header)
 	r.paths.expire(now, func(p *path) {
 		switch {
 		case p.answers > 0 || p.to == transceiver.Broadcast:

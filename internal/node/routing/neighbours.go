@@ -26,10 +26,11 @@ type neighbour struct {
 	x         float64
 	y, vx, vy float32
 	load      uint8
+	pressure  Pressure
 }
 
 func neighbourAt(now roster.Time, b *Beacon) neighbour {
-	return neighbour{heard: now, x: b.Fix.X, y: float32(b.Fix.Y), vx: float32(b.Fix.VX), vy: float32(b.Fix.VY), load: b.Load}
+	return neighbour{heard: now, x: b.Fix.X, y: float32(b.Fix.Y), vx: float32(b.Fix.VX), vy: float32(b.Fix.VY), load: b.Load, pressure: b.Pressure}
 }
 
 // at dead-reckons the neighbour's position.

@@ -87,14 +87,15 @@ func (r *Router) choose(now roster.Time, j *job, here, goal point, within float6
 
 	wait := r.waitPrices(now, j.urgent)
 
-	best, cheapest := transceiver.Broadcast, math.Inf(1)
+	best, cheapest, shunned := transceiver.Broadcast, math.Inf(1), false
 	for _, c := range candidates {
 		price := r.price(now, j, c, usualLoad)
 		if c.left > shortOf {
 			price += shortHopPrice
 		}
 		addr := r.neighbours.addrs[c.index]
-		if r.neighbours.last[c.index].load == overloaded && !j.urgent {
+		if n := &r.neighbours.last[c.index]; n.load == overloaded && !j.urgent || n.pressure.refuses(j.rank) {
+			shunned = true
 			continue // it would only spend a link acknowledgement on dropping the report
 		}
 		price += wait(addr)
@@ -105,6 +106,9 @@ func (r *Router) choose(now roster.Time, j *job, here, goal point, within float6
 		if price < cheapest {
 			best, cheapest = addr, price
 		}
+	}
+	if shunned && best == transceiver.Broadcast {
+		r.refused = now // on the neighbours' behalf, who never see the report
 	}
 	return best, best != transceiver.Broadcast
 }
@@ -179,7 +183,7 @@ func (r *Router) Nearby(now roster.Time, lane uint8) (roster.SensorID, bool) {
 	best, cheapest, reach := transceiver.Broadcast, math.Inf(1), r.reach()
 	for i, addr := range r.neighbours.addrs {
 		n := &r.neighbours.last[i]
-		if away := n.at(now).distance(here); away < r.plan.Range && n.load != overloaded {
+		if away := n.at(now).distance(here); away < r.plan.Range && n.load != overloaded && !n.pressure.refuses(hurry) {
 			price := 4*max(0, away/reach-0.75) + r.historyPrice(now, &j, addr) + r.random.Float64()/2
 			price += wait(addr)
 			if price < cheapest {

@@ -44,8 +44,9 @@ type Router struct {
 	strikes strikes
 	faded   fades
 	fringe  fringe
-	meter   meter
 	jam     jamGauge
+	// meter counts all that is sent, and urgentMeter the urgent reports and wagons among it.
+	meter, urgentMeter meter
 
 	timetable Timetable
 	carrier   carrier
@@ -103,7 +104,7 @@ func (r *Router) Introduce(at roster.Time) { r.beaconDue = min(r.beaconDue, at) 
 
 // Broadcast sends a beacon, filling in the position, load and fringe.
 func (r *Router) Broadcast(now roster.Time, b Beacon) {
-	b.Fix, b.Load, b.Fringe = r.owner.Locate(now), r.load(now), r.fringe.measure()
+	b.Fix, b.Load, b.Pressure, b.Fringe = r.owner.Locate(now), r.load(now), r.pressure(now), r.fringe.measure()
 	r.beaconDue, r.beaconed, r.told = roster.Never, now, neighbourAt(now, &b)
 	payload := b.Encode(r.plan)
 	r.chargeBroadcast(now, payload)
@@ -112,7 +113,7 @@ func (r *Router) Broadcast(now roster.Time, b Beacon) {
 
 // Ask sends a beacon with a digest to one neighbour, which so becomes its courier.
 func (r *Router) Ask(now roster.Time, courier roster.SensorID, b Beacon) {
-	b.Fix, b.Load = r.owner.Locate(now), r.load(now)
+	b.Fix, b.Load, b.Pressure = r.owner.Locate(now), r.load(now), r.pressure(now)
 	r.port.Transmit(transceiver.Frame{From: r.self, To: transceiver.OfSensor(courier), Payload: b.Encode(r.plan)})
 }
 
@@ -156,6 +157,9 @@ func (r *Router) Hear(now roster.Time, f transceiver.Frame) {
 // Sent takes the outcome of a unicast.
 func (r *Router) Sent(now roster.Time, f transceiver.Frame, acknowledged bool) {
 	r.meter.charge(now, int(f.Airtime/transceiver.ByteTime))
+	if f.Brief {
+		r.urgentMeter.charge(now, int(f.Airtime/transceiver.ByteTime))
+	}
 	r.calls.note(now, f.To, acknowledged)
 	r.jam.note(now, !acknowledged && f.Airtime == 0)
 	if KindOf(f.Payload) == KindReport {

@@ -43,31 +43,6 @@ func (s *Sensor) boardTrain(now roster.Time, e *entry) {
 	}
 }
 
-// Resends that nobody answers would take five times the trains' airtime, and leave no budget for them.
-// Those to a backup cost most, since it is four times as far away.
-
-// enoughTries is how many sendings a stranded sensor gives the ordinary reading with which its outage began.
-const enoughTries = 5
-
-// It tries a backup with one reading in strandedBackupsEvery.
-const strandedBackupsEvery = 8
-
-// stranded reports whether no storage node has answered for the sensor's last reading, and trains are running.
-func (s *Sensor) stranded(now roster.Time) bool { return s.unheard > 0 && s.router.TrainsRun(now) }
-
-// sparingSchedule has only the sendings that find out whether storage is back.
-func (s *Sensor) sparingSchedule(e *entry) (steps []step) {
-	steps = []step{{to: primary, wait: 2 * alarmWait}}
-	if turn := int(e.header.Period) + int(s.id); s.unheard < quietAfter || turn%strandedBackupsEvery == 0 {
-		// It goes first, since a primary's custody note would end the schedule.
-		steps = []step{{to: nearBackup + route(turn/strandedBackupsEvery%2*min(1, s.unheard-1))}, steps[0]}
-	}
-	if e.alarming {
-		steps = append(steps, step{to: primary, wait: receiptWait})
-	}
-	return steps
-}
-
 func (r *routed) Unheard() bool { return r.unheard >= quietAfter }
 
 func (r *routed) Receipted() bool { return r.everReceipted && r.unreceipted == 0 }

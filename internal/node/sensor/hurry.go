@@ -56,6 +56,9 @@ const (
 // broadcast is too easily missed to ask them in.
 func (s *Sensor) announce(now roster.Time, e *entry, b routing.Beacon, couriers int) {
 	s.router.Broadcast(now, b)
+	if couriers == 0 || !s.router.CanHurry(now) {
+		return
+	}
 	var named []roster.SensorID
 	lane := s.lane(e)
 	for range min(couriers, s.plan.Witnesses) {
@@ -70,7 +73,7 @@ func (s *Sensor) announce(now roster.Time, e *entry, b routing.Beacon, couriers 
 // sendAsCourier sends at once the digest that a neighbour has asked this sensor to take.
 func (s *Sensor) sendAsCourier(now roster.Time, b *routing.Beacon) {
 	if !s.plan.Scale(b.Digest.Sensor).Alarming(b.Digest.Band) ||
-		s.courierTurns >= maxCourierTurns || s.unheard >= quietAfter && s.stranded(now) || !s.router.Affords(now, routing.Urgent) {
+		s.courierTurns >= maxCourierTurns || s.onlyProbes(now, true) || !s.router.CanHurry(now) {
 		return
 	}
 	e := &entry{header: s.header(now, max(0, s.next-1)), block: report.Block{Plain: []report.Digest{b.Digest}}, asCourier: true}

@@ -17,6 +17,8 @@ const (
 	primary route = iota
 	nearBackup
 	farBackup
+	// nowhere is for a step that only pleads.
+	nowhere
 )
 
 // step is one of a report's quick attempts.
@@ -49,22 +51,14 @@ var (
 		{to: primary, plead: true, wait: receiptWait}, {to: nearBackup, wait: receiptWait}, {to: farBackup, wait: receiptWait},
 		{to: nearBackup, wait: receiptWait},
 	}
-	// allQuiet is for a sensor that nobody answers. Insisting would jam the
-	// air for those who can still get through.
-	allQuiet = []step{{to: primary, wait: 2 * receiptWait}, {to: nearBackup, plead: true, wait: 3 * receiptWait}, {to: farBackup, plead: true, wait: receiptWait}}
-	// backupsFirst takes its place every backupsEvery periods, since a primary's custody note ends it before a backup is tried.
-	backupsFirst = []step{allQuiet[1], allQuiet[2], allQuiet[0]}
 )
-
-// Nobody answers a sensor once quietAfter readings in a row have gone unanswered.
-const quietAfter, backupsEvery = 2, 4
 
 func (s *Sensor) schedule(now roster.Time, e *entry) []step {
 	// The period's own reading is in the count while its receipt is on the way.
 	quiet := s.unanswered >= 1 && (!e.asCourier || s.unanswered >= 2)
 	switch {
-	case e.header.HasReading && s.stranded(now) && (!e.alarming || s.unheard >= quietAfter):
-		return s.sparingSchedule(e)
+	case e.header.HasReading && s.onlyProbes(now, e.alarming):
+		return s.probes(e)
 	case e.asCourier && quiet:
 		return courierRound
 	case e.asCourier:
@@ -73,10 +67,6 @@ func (s *Sensor) schedule(now roster.Time, e *entry) []step {
 		return hurriedRound
 	case e.alarming:
 		return hurried
-	case s.unheard >= quietAfter && (int(e.header.Period)+int(s.id))%backupsEvery == 0:
-		return backupsFirst
-	case s.unheard >= quietAfter:
-		return allQuiet
 	case quiet:
 		return primaryQuiet
 	}
@@ -93,23 +83,16 @@ func (s *Sensor) pleaCarriers() int {
 }
 
 func (s *Sensor) takeStep(now roster.Time, e *entry) {
-	next, need := e.steps[0], routing.Routine
-	if e.asCourier {
-		need = routing.Urgent
-	} else if e.header.Attempt == 0 {
-		need = routing.Own
-	}
-	futile := e.header.Attempt >= trusted && s.router.Jammed(now) // the backlog keeps it for when the air has cleared
-	if !e.alarming && e.header.Attempt >= enoughTries && s.stranded(now) {
-		e.steps = e.steps[:1]
-	} else if e.alarming || !futile && s.router.Affords(now, need) {
+	next := e.steps[0]
+	if e.alarming || s.affords(now, e, next.to) {
 		// In an outage the witnesses' reports fare no better, and pleas only lengthen them.
-		if next.plead && (e.alarming || !s.gauge.outage()) {
+		if next.plead && (e.alarming || !s.gauge.outage() && !s.router.TrainsRun(now)) {
 			s.plead(now, e, next.couriers)
 		}
 		// The way to a backup is too long for a second sending while one is on it.
 		// A primary that answered for the last reading gets the turn instead.
 		switch {
+		case next.to == nowhere:
 		case next.to == primary || now >= s.overdue(e, next.to):
 			s.send(now, e, next.to, s.lane(e))
 		case s.unanswered <= 1:
@@ -123,6 +106,14 @@ func (s *Sensor) takeStep(now roster.Time, e *entry) {
 	case next.wait > 0 && e.header.Attempt <= trusted:
 		e.due = max(e.due, s.overdue(e, primary, nearBackup, farBackup))
 	}
+}
+
+// affords reports whether the budget has room to send the entry by the given route.
+func (s *Sensor) affords(now roster.Time, e *entry, to route) bool {
+	if e.header.Attempt == 0 && e.header.HasReading && len(e.steps) > 0 {
+		return s.router.Affords(now, routing.Own)
+	}
+	return s.router.Admits(now, &e.header, s.holder(&e.header, to))
 }
 
 // plead broadcasts the entry's digest again, if a beacon can still name it.
@@ -172,22 +163,25 @@ func (s *Sensor) holder(h *report.Header, to route) uint8 {
 const (
 	backlogPace = 12 * time.Second
 	custodyPace = 20 * time.Second
+	// pacedCrowd is the most sensors of a subregion that can keep those without jamming its storage node. More share the same rate.
+	pacedCrowd = 200
 	// An entry's own waits, and the pace while nothing is answered, double up
 	// to this many times.
 	maxDoublings = 3
 )
 
-func (e *entry) pace() time.Duration {
+func (s *Sensor) pace(e *entry) time.Duration {
+	pace := backlogPace
 	if e.custody && !e.alarming {
-		return custodyPace
+		pace = custodyPace
 	}
-	return backlogPace
+	return pace * time.Duration(max(pacedCrowd, s.plan.Sensors[e.header.Subregion])) / pacedCrowd
 }
 
 func (s *Sensor) spread(d time.Duration) time.Duration { return d*3/4 + s.jitter(d/2) }
 
 func (s *Sensor) backoff(e *entry) time.Duration {
-	return s.spread(e.pace() << min(e.retries, maxDoublings))
+	return s.spread(s.pace(e) << min(e.retries, maxDoublings))
 }
 
 // retry sends an entry from the backlog.
@@ -196,15 +190,15 @@ func (s *Sensor) retry(now roster.Time, e *entry) {
 	// A backup can at least take custody, while the primary is quiet or answers
 	// for other readings and not for this one.
 	quiet := s.unanswered > 1
-	if !e.custody && (quiet || e.refused) && (s.unheard < quietAfter || !s.stranded(now)) {
+	if !e.custody && (quiet || e.refused) && s.unheard <= quietAfter {
 		to = nearBackup + route(e.retries/2%2)
 	}
-	if e.alarming && !e.custody || s.router.Affords(now, routing.Spare) && (!e.custody || !quiet) {
+	if e.alarming && !e.custody || s.affords(now, e, to) && (!e.custody || !quiet) {
 		s.send(now, e, to, s.lane(e))
 		e.retries, e.refused = e.retries+1, to == primary
 		e.due = now.Add(s.backoff(e))
 	}
-	s.backlogDue = now.Add(s.spread(e.pace() << min(s.backlogMisses, maxDoublings)))
+	s.backlogDue = now.Add(s.spread(s.pace(e) << min(s.backlogMisses, maxDoublings)))
 	s.backlogMisses++
 }
 

@@ -134,7 +134,7 @@ func (s *Sensor) takeReading(now roster.Time, period roster.Period) {
 	e.header.Value, e.header.HasReading = s.instruments.Measure(period)
 	e.alarming = e.header.Alarming(s.plan)
 	switch b := s.announcement(now, e); {
-	case e.alarming && !s.gauge.flood() && !s.stranded(now):
+	case e.alarming && !s.gauge.flood() && !s.onlyProbes(now, true):
 		s.announce(now, e, b, firstCouriers)
 	case e.alarming || s.router.Affords(now, routing.Own):
 		s.announce(now, e, b, 0)

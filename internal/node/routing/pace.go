@@ -1,0 +1,103 @@
+package routing
+
+import (
+	"example.com/levee/internal/proto/report"
+	"example.com/levee/internal/proto/roster"
+)
+
+// Fresh readings come at a fixed rate, but repeats grow with every loss. Left to the five minutes' budget,
+// they would spend it in one, and the relay would refuse fresh readings for the other four. So a sensor
+// sends a repeat only if that leaves it a steady pace for the rest of every window that has begun.
+
+// rank orders the sendings of reports by how much is likely to depend on them.
+type rank uint8
+
+const (
+	// firstTry is the first sending of a fresh reading or a courier's report. All other ranks are repeats.
+	firstTry rank = iota
+	// hurry is any other sending of a fresh alarming reading or a courier's report.
+	hurry
+	// retry is any other sending of a fresh ordinary reading.
+	retry
+	// lateAlarm and backlog are alarming and ordinary readings that the watermark has passed.
+	lateAlarm
+	backlog
+)
+
+func (r *Router) rankOf(now roster.Time, h *report.Header) rank {
+	late := h.HasReading && now.Sub(r.plan.TimeOf(h.Slot)) > r.plan.Lag
+	switch {
+	case late && r.urgent(h):
+		return lateAlarm
+	case late:
+		return backlog
+	case h.Attempt == 0:
+		return firstTry
+	case r.urgent(h):
+		return hurry
+	}
+	return retry
+}
+
+// limits has, for each rank of repeats, how much the sensor may have sent of all kinds in any stretch of
+// the last five minutes: a pace, as a share of the budget's rate, and a burst, as a share of the budget.
+// Over the meter's 1.1 windows each comes to less than where first tries are shed.
+// Late readings are in no hurry, so their bursts are small.
+var limits = [...]struct{ pace, burst float64 }{
+	hurry:     {0.55, 0.3},
+	retry:     {0.46, 0.28},
+	lateAlarm: {0.55, 0.15},
+	backlog:   {0.6, 0.05},
+}
+
+// Pressure is how many ranks a sensor refuses, from the last. It never reaches firstTry.
+type Pressure uint8
+
+const (
+	maxPressure = Pressure(backlog)
+	// jamPressure is the least while the air is jammed.
+	jamPressure Pressure = 2
+)
+
+func (p Pressure) refuses(k rank) bool { return k+rank(p) > backlog }
+
+func (r *Router) pressure(now roster.Time) (p Pressure) {
+	if r.Jammed(now) {
+		p = jamPressure
+	}
+	if r.plan.TransmitBudget <= 0 {
+		return p
+	}
+	most := maxPressure
+	if !r.flooded(now) {
+		most-- // a few alarming readings go before everything
+	}
+	for length, share := range r.meter.stretches(now) {
+		for ; p < most; p++ {
+			if l := limits[backlog-rank(p)]; share < (l.pace*length+l.burst)*r.plan.TransmitBudget {
+				break
+			}
+		}
+	}
+	return p
+}
+
+// Admits reports whether the sensor has room to send a report, its own or another's, to the given Parcel.Holder.
+func (r *Router) Admits(now roster.Time, h *report.Header, holder uint8) bool {
+	k := r.rankOf(now, h)
+	switch {
+	case r.pressure(now).refuses(k):
+		return false
+	case k != firstTry && r.Jammed(now) && !h.Alarming(r.plan) && (h.Attempt > 1 || holder != 0):
+		return false // later resends and failover grow with a jam, and keep it going
+	case r.urgent(h):
+		return r.Affords(now, Urgent)
+	}
+	return r.Affords(now, Routine)
+}
+
+// CanHurry reports whether there is room around the sensor for couriers' reports. They are shed before they
+// start, since the control center would take the loss of their first tries for an attack.
+func (r *Router) CanHurry(now roster.Time) bool {
+	return !r.Jammed(now) && !r.pressure(now).refuses(hurry) && r.Affords(now, Urgent)
+}
