@@ -23,13 +23,16 @@ import (
 // all that lies between, and times what comes out along the levee.
 const (
 	sightOutAt = 75 * time.Second
-	// It times the readings of the outage's first sightFor, and waits for each for sightPatience.
-	sightFor, sightPatience = 150 * time.Second, 200 * time.Second
-	sightEvery              = 2 * time.Second
+	// It waits for each reading for sightPatience.
+	sightPatience = 200 * time.Second
+	sightEvery    = 2 * time.Second
 )
 
 // sightDepths are the upper ends of the table's rows, in subregions from a connected node.
 var sightDepths = []int{5, 20, 30, roster.MaxSubregions}
+
+// SightMix is the fault that cuts off one node and switches off the next, by turns.
+const SightMix scenario.Action = "mix"
 
 // Sight is one run of the study and its outcome.
 type Sight struct {
@@ -42,6 +45,10 @@ type Sight struct {
 	Share  float64     `json:"share"`
 	Attack attack.Kind `json:"attack,omitempty"`
 	Seed   uint64      `json:"seed"`
+	// For is how much of the outage is timed, from its start.
+	For time.Duration `json:"for"`
+	// Set has further scenario settings, as KEY=VALUE.
+	Set []string `json:"set,omitempty"`
 
 	Depths         []Depth `json:"depths"`
 	TransmitShare  float64 `json:"transmit_share"`
@@ -72,19 +79,23 @@ func (o *Sight) scenario() (*scenario.Scenario, error) {
 	if o.OneEnd {
 		subregions--
 	}
-	fault := fmt.Sprintf("what: %s, who: storage 1-%d, at: %v", o.What, last, sightOutAt)
-	if o.What == scenario.Cut {
-		fault += ", from: backhaul"
+	var faults []string
+	for s := 1; s <= last; s++ {
+		what := fmt.Sprintf("%s, from: backhaul", scenario.Cut)
+		if o.What == scenario.PowerLoss || o.What == SightMix && s%2 == 0 {
+			what = string(scenario.PowerLoss)
+		}
+		faults = append(faults, fmt.Sprintf("{what: %s, who: storage %d, at: %v}", what, s, sightOutAt))
 	}
 	var attackers []string
 	for s := 1; s <= last && o.Attack != ""; s += 5 {
 		attackers = append(attackers, fmt.Sprintf("{kind: %s, subregions: %d, at: %v}", o.Attack, s, sightOutAt))
 	}
-	return scenario.Load("tower-down", scenario.Overrides{Seed: &o.Seed, Set: []string{
+	return scenario.Load("tower-down", scenario.Overrides{Seed: &o.Seed, Set: append([]string{
 		fmt.Sprint("layout.subregions=", subregions), "backhaul=" + o.Backhaul, "queries.rate=0", "queries.watch=0", "queries.census=0",
 		fmt.Sprintf("values.floods=[{subregions: 1-%d, at: %v, rise: 30s, share: %v}]", last, sightOutAt, o.Share),
-		"faults=[{" + fault + "}]", "attackers=[" + strings.Join(attackers, ", ") + "]",
-	}})
+		"faults=[" + strings.Join(faults, ", ") + "]", "attackers=[" + strings.Join(attackers, ", ") + "]",
+	}, o.Set...)})
 }
 
 // sighting is what a run's watcher has seen, and what there was to see.
@@ -133,7 +144,7 @@ func (o *Sight) run(ctx context.Context) error {
 		return err
 	}
 	defer s.Close()
-	for at := sightOutAt; at <= sightOutAt+sightFor+sightPatience; at += sightEvery {
+	for at := sightOutAt; at <= sightOutAt+o.For+sightPatience; at += sightEvery {
 		if err := s.RunUntil(ctx, at); err != nil {
 			return err
 		}
@@ -179,7 +190,7 @@ func (o *Sight) measure(plan *roster.Plan, w *sighting) error {
 		return to.Sub(from)
 	}
 	from := sim.Start.Add(sightOutAt)
-	to := from.Add(sightFor)
+	to := from.Add(o.For)
 	for s := 1; s < o.Apart; s++ {
 		var readings []danger.Reading
 		depth := o.depthOf(s)

@@ -11,7 +11,7 @@ import (
 )
 
 func TestSightCountsWhatNeverSurfacedByItsDistanceFromALink(t *testing.T) {
-	o := Sight{Apart: 14, Backhaul: "satellite", What: scenario.Cut, Share: 0.33}
+	o := Sight{Apart: 14, Backhaul: "satellite", What: scenario.Cut, Share: 0.33, For: 150 * time.Second}
 	sc, err := o.scenario()
 	if err != nil {
 		t.Fatal(err)
