@@ -8,16 +8,18 @@ import (
 	"example.com/levee/internal/proto/transceiver"
 )
 
-// Nobody on the way can check a digest's tag, so junk can claim the highest band. But trains take ever new
-// relays, so an honest neighbour seldom brings one, while a flooder must bring junk all the time.
-// What is refused counts too, so one that keeps on has nothing carried.
+// Stamps stop junk within a few hops. Allowances spare the flooder's own neighbours, and hold when many
+// captured sensors have pooled their keys. Trains take ever new relays, so an honest neighbour seldom brings
+// one, while a flooder must bring junk all the time. What is refused counts too, so one that keeps on has nothing carried.
 const (
-	// allowedPerSecond is for each neighbour of a sensor that has usualCrowd of them.
-	allowedPerSecond, usualCrowd = 3.0, 30
-	allowanceSaved               = 100 * time.Second
-	// stopAllowance is how many times that a storage node allows, since every train comes to it.
-	stopAllowance = 8
-	maxBringers   = 64
+	// A neighbour may bring one train in each trainPrice, where sensors have usualCrowd neighbours.
+	trainPrice, usualCrowd = 30 * time.Second, 30
+	// Every train comes to a storage node, which counts digests instead.
+	digestPrice    = time.Second / 24
+	allowanceSaved = 100 * time.Second
+	// A neighbour that brings patience more trains than that is no longer told that they are refused.
+	patience    = 5
+	maxBringers = 64
 )
 
 // allowances has the neighbours that have used some of theirs.
@@ -29,8 +31,19 @@ type allowance struct {
 	fullAt roster.Time
 }
 
-// take reports whether a neighbour may bring a wagon of n digests, on so many times the usual allowance.
-func (all *allowances) take(now roster.Time, from transceiver.Addr, n int, times float64) bool {
+// spent reports whether a neighbour has none left.
+func (all allowances) spent(now roster.Time, of transceiver.Addr) bool {
+	return slices.ContainsFunc(all, func(a allowance) bool { return a.of == of && a.fullAt.Sub(now) >= allowanceSaved })
+}
+
+// keepsOn reports whether a neighbour has gone on bringing trains well past its allowance.
+func (all allowances) keepsOn(now roster.Time, of transceiver.Addr) bool {
+	return all.spent(now.Add(patience*trainPrice), of)
+}
+
+// take charges a neighbour, and reports whether it had any left.
+func (all *allowances) take(now roster.Time, from transceiver.Addr, price time.Duration) bool {
+	allowed := !all.spent(now, from)
 	i := slices.IndexFunc(*all, func(a allowance) bool { return a.of == from })
 	if i < 0 {
 		if len(*all) == maxBringers {
@@ -40,14 +53,13 @@ func (all *allowances) take(now roster.Time, from transceiver.Addr, n int, times
 		i, *all = len(*all), append(*all, allowance{of: from})
 	}
 	a := &(*all)[i]
-	allowed := a.fullAt.Sub(now) < allowanceSaved
-	price := time.Duration(float64(n) * float64(time.Second) / allowedPerSecond / times)
-	a.fullAt = min(max(a.fullAt, now).Add(price), now.Add(allowanceSaved+5*TrainEvery))
+	a.fullAt = min(max(a.fullAt, now).Add(price), now.Add(allowanceSaved+(patience+1)*trainPrice))
 	return allowed
 }
 
-// allows applies that at a relay. Where sensors are few, the same pairs must pass on most trains.
-func (r *Router) allows(now roster.Time, from transceiver.Addr, n int) bool {
-	fewer := max(1, usualCrowd/float64(1+len(r.neighbours.addrs)))
-	return r.carrier.allowances.take(now, from, n, fewer*fewer)
+// fare returns what a train costs between this relay and a neighbour. Where few sensors are in reach, the same pairs must pass on most trains.
+func (r *Router) fare() time.Duration {
+	reach := r.reach() / r.plan.Range
+	crowd := min(1, float64(1+len(r.neighbours.addrs))*reach*reach/usualCrowd)
+	return time.Duration(float64(trainPrice) * crowd * crowd * crowd)
 }

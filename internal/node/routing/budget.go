@@ -19,13 +19,13 @@ const (
 	futileFailover Need = 0.3
 	// secondDelivery is carrying digests on from a connected node to the next.
 	secondDelivery Need = 0.4
-	// carryStandby is a digest's second journey along the levee.
-	carryStandby Need = 0.6
 	// Spare is witness records beyond the first few, and relaying for a neighbour that sends too much.
 	Spare Need = 0.72
 	// Routine is relaying ordinary readings, resending its own, and answering solicitations.
 	Routine Need = 0.8
-	// routineInFlood takes its place in a flood, when urgent repeats keep to their limit.
+	// wholeTrain is taking on a train of any size.
+	wholeTrain Need = 0.85
+	// routineInFlood takes Routine's place in a flood, when urgent repeats keep to their limit.
 	routineInFlood Need = 0.92
 	// Urgent is relaying alarming readings and hurried digests, and receipts.
 	Urgent Need = 0.95

@@ -20,6 +20,9 @@ type relay struct {
 	x     float64
 	train Train
 	sent  recorder
+	// hops is where the last departure's wagons went, and turnedAway whom it refused. deaf acknowledges nothing.
+	hops, turnedAway []transceiver.Addr
+	deaf             transceiver.Addr
 }
 
 func (r *relay) Locate(roster.Time) transceiver.Fix                         { return transceiver.Fix{X: r.x, Y: 30} }
@@ -27,6 +30,14 @@ func (r *relay) Handed(roster.Time, *report.Header, transceiver.Addr, bool) {}
 func (r *relay) Answered(roster.Time, Stub)                                 {}
 func (r *relay) Unheard() bool                                              { return false }
 func (r *relay) Receipted() bool                                            { return true }
+
+func (r *relay) Stamper() *keys.Stamper { return stamperOf(r.plan, 0) }
+
+var authority = keys.Authority{Secret: keys.Secret{1}}
+
+func stamperOf(plan *roster.Plan, id roster.SensorID) *keys.Stamper {
+	return new(authority.Cached().Sensor(plan, id).Stamper(id))
+}
 
 func newRelay(t testing.TB) *relay {
 	r := &relay{plan: testPlan(t, 50)}
@@ -37,13 +48,23 @@ func newRelay(t testing.TB) *relay {
 	return r
 }
 
+// ticket returns a pressure sensor's, with its true stamp.
+func (r *relay) ticket(sensor, subregion int, band roster.Band, period roster.Period, tag keys.Tag) Ticket {
+	members := r.plan.Members(subregion)
+	id := members[2*sensor%len(members)] | 1
+	c := report.Digest{Claim: report.Claim{Slot: roster.Slot{Sensor: id, Period: period}, Band: band, Subregion: subregion}, Tag: tag}.Carried(r.plan)
+	return Ticket{c, stamperOf(r.plan, id).Stamp(r.train.Stamped(c))}
+}
+
+func (r *relay) hear(from transceiver.Addr, w Wagon) {
+	w.Train, w.Stop = r.train, 40
+	r.Hear(r.now, transceiver.Frame{From: from, To: 0, Payload: w.Encode()})
+}
+
 // bring has a neighbour bring n digests of a subregion, band and period.
 func (r *relay) bring(from transceiver.Addr, n, subregion int, band roster.Band, period roster.Period) {
 	for i := range n {
-		id := r.plan.Members(subregion)[0] | 1
-		d := report.Digest{Claim: report.Claim{Slot: roster.Slot{Sensor: id, Period: period}, Band: band, Subregion: subregion}, Tag: keys.Tag(from)<<20 | keys.Tag(period)<<32 | keys.Tag(i)}
-		w := Wagon{Train: r.train, Itinerary: Itinerary{Stop: 40}, Load: []report.Carried{d.Carried(r.plan)}}
-		r.Hear(r.now, transceiver.Frame{From: from, To: 0, Payload: w.Encode()})
+		r.hear(from, Wagon{Load: []Ticket{r.ticket(i, subregion, band, period, keys.Tag(from)<<20|keys.Tag(period)<<32|keys.Tag(i))}})
 	}
 }
 
@@ -51,16 +72,28 @@ func (r *relay) bring(from transceiver.Addr, n, subregion int, band roster.Band,
 func (r *relay) depart() (passed []report.Digest) {
 	r.now = max(r.now, TimetableOf(r.plan).Passes(r.train, r.x))
 	r.Wake(r.now)
+	r.hops, r.turnedAway = nil, nil
 	for ; len(r.sent) > 0; r.sent = r.sent[1:] {
 		if f := r.sent[0]; KindOf(f.Payload) == KindWagon {
-			for c := range slices.Chunk(f.Payload[3:], report.CarriedSize) {
-				d, _ := report.Carried(c).Digest(r.plan, r.now)
+			load := loadOf(f.Payload)
+			for _, t := range load {
+				d, _ := t.Digest(r.plan, r.now)
 				passed = append(passed, d)
 			}
-			r.Sent(r.now, f, true)
+			if load == nil {
+				r.turnedAway = append(r.turnedAway, f.To)
+			} else {
+				r.hops = append(r.hops, f.To)
+			}
+			r.Sent(r.now, f, f.To != r.deaf)
 		}
 	}
 	return passed
+}
+
+// spend uses up that share of the relay's budget.
+func (r *relay) spend(share Need) {
+	r.meter.charge(r.now, 1+int(float64(share)*r.plan.TransmitBudget*float64(budgetWindow/transceiver.ByteTime)))
 }
 
 func countOf(all []report.Digest, subregion int) int {
@@ -75,7 +108,7 @@ func TestAFullTrainGivesEachSubregionAShareHighestAndNewestFirst(t *testing.T) {
 	r.bring(3, 1, 37, 17, 99)
 	r.bring(4, 1, 37, 18, 98)
 	passed := r.depart()
-	if len(passed) != 192 || countOf(passed, 37) != 64 || countOf(passed, 38) != 64 {
+	if len(passed) != 196 || countOf(passed, 37) != 66 || countOf(passed, 38) != 65 {
 		t.Fatalf("of %d, subregion 37 has %d and 38 has %d", len(passed), countOf(passed, 37), countOf(passed, 38))
 	}
 	low := slices.DeleteFunc(passed, func(d report.Digest) bool { return d.Subregion != 37 })
@@ -95,12 +128,13 @@ func TestJunkOfTheHighestBandGoesAfterWhatOthersBring(t *testing.T) {
 
 func TestANeighbourThatKeepsOnHasNothingCarried(t *testing.T) {
 	r := newRelay(t)
+	r.fringe.opinion = 0
 	for id := range transceiver.Addr(usualCrowd) {
 		r.Learn(r.now, 10+id, &Beacon{Fix: transceiver.Fix{X: r.x - 30, Y: 30}})
 	}
 	for train := range 10 {
 		r.bring(2, 100, 39, 30, 99)
-		r.bring(3, 1, 38, 17, 99)
+		r.bring(10+transceiver.Addr(train), 1, 38, 17, 99)
 		if passed := r.depart(); countOf(passed, 38) != 1 || train >= 4 && len(passed) != 1 {
 			t.Errorf("train %d took %d", train, len(passed))
 		}
@@ -123,10 +157,9 @@ func TestWhatARelayDoesNotCarry(t *testing.T) {
 
 func TestACopyMarkedAsDeliveredCannotStopItsOriginal(t *testing.T) {
 	r := newRelay(t)
-	d := report.Digest{Claim: report.Claim{Slot: roster.Slot{Sensor: r.plan.Members(39)[0] | 1, Period: 99}, Band: 20, Subregion: 39}}
-	for _, deliveries := range []uint8{enoughDeliveries, 0} {
-		w := Wagon{Train: r.train, Itinerary: Itinerary{Stop: 40, Deliveries: deliveries}, Load: []report.Carried{d.Carried(r.plan)}}
-		r.Hear(r.now, transceiver.Frame{From: 2, To: 0, Payload: w.Encode()})
+	r.spend(secondDelivery) // so that one delivery is enough
+	for _, deliveries := range []uint8{1, 0} {
+		r.hear(2, Wagon{Itinerary: Itinerary{Deliveries: deliveries}, Load: []Ticket{r.ticket(0, 39, 20, 99, 0)}})
 	}
 	if passed := r.depart(); len(passed) != 1 {
 		t.Errorf("it carried %+v", passed)
@@ -139,17 +172,130 @@ func TestAJourneyEndsAtTheSecondConnectedNode(t *testing.T) {
 		r.x, _ = r.plan.StorageAt(40)
 		r.Learn(r.now, 1, &Beacon{Fix: transceiver.Fix{X: r.x + 30, Y: 30}})
 		r.train = TimetableOf(r.plan).Next(r.now, true, r.x)
-		d := report.Digest{Claim: report.Claim{Slot: roster.Slot{Sensor: r.plan.Members(39)[0] | 1, Period: 99}, Band: 20, Subregion: 39}}
-		w := Wagon{Train: r.train, Itinerary: Itinerary{Stop: 40, Deliveries: uint8(before)}, Load: []report.Carried{d.Carried(r.plan)}}
-		r.Hear(r.now, transceiver.Frame{From: 2, To: 0, Payload: w.Encode()})
+		r.hear(2, Wagon{Itinerary: Itinerary{Deliveries: uint8(before)}, Load: []Ticket{r.ticket(0, 39, 20, 99, 0)}})
 		if hops := len(r.depart()); hops == 0 || hops == 2 != onward {
 			t.Errorf("after %d deliveries it was sent %d times", before, hops)
 		}
 	}
 }
 
+func TestARelayDropsWhatHasItsBitOfTheStampWrong(t *testing.T) {
+	r := newRelay(t)
+	forged := r.ticket(0, 39, 20, 99, 0)
+	forged.Stamp ^= 1
+	r.hear(2, Wagon{Load: []Ticket{forged}})
+	if passed := r.depart(); len(passed) != 0 {
+		t.Errorf("it carried %+v", passed)
+	}
+	var overheard []Ticket
+	for sensor := range 100 {
+		overheard = append(overheard, r.ticket(sensor, 39, 20, 99, 0))
+	}
+	r.train.Number++
+	for load := range slices.Chunk(overheard, WagonLoad) {
+		r.hear(3, Wagon{Load: load})
+	}
+	if replayed := len(r.depart()); replayed > 65 {
+		t.Errorf("it carried %d of 100 tickets for another train", replayed)
+	}
+}
+
+func TestACapturedSensorCannotFillATrainInItsOwnName(t *testing.T) {
+	r := newRelay(t)
+	for tag := range keys.Tag(100) {
+		r.hear(2, Wagon{Load: []Ticket{r.ticket(0, 39, 20, 99, tag)}})
+	}
+	if passed := r.depart(); len(passed) != boardings {
+		t.Errorf("it carried %d", len(passed))
+	}
+}
+
+func TestATiredRelayTurnsATrainAwayUnlessTheSenderInsists(t *testing.T) {
+	r := newRelay(t)
+	r.spend(wholeTrain)
+	r.bring(2, 20, 39, 20, 99)
+	r.hear(3, Wagon{Insists: true, Load: []Ticket{r.ticket(0, 38, 20, 99, 0)}})
+	if passed := r.depart(); len(passed) != 1 || !slices.Equal(r.turnedAway, []transceiver.Addr{2}) {
+		t.Errorf("it carried %d, and turned away %v", len(passed), r.turnedAway)
+	}
+}
+
+func TestATrainThatIsTurnedAwayOrComesBackTakesAnotherRelay(t *testing.T) {
+	for name, digests := range map[string]int{"turned away": 0, "comes back": 1} {
+		r := newRelay(t)
+		r.Learn(r.now, 5, &Beacon{Fix: transceiver.Fix{X: r.x + 35, Y: 30}})
+		load := []Ticket{r.ticket(0, 39, 20, 99, 0)}
+		r.hear(2, Wagon{Load: load})
+		r.depart()
+		first := r.hops[0]
+		r.hear(first, Wagon{Load: load[:digests]})
+		if passed := r.depart(); len(passed) != 1 || r.hops[0] == first {
+			t.Errorf("%s: after %v, %d digests went to %v", name, first, len(passed), r.hops)
+		}
+	}
+}
+
+func TestATrainDoesNotPassAStopForOneLostFrame(t *testing.T) {
+	r := newRelay(t)
+	x, _ := r.plan.StorageAt(40)
+	r.x, r.deaf = x+20, transceiver.OfStorage(40)
+	r.Learn(r.now, 1, &Beacon{Fix: transceiver.Fix{X: r.x + 40, Y: 30}})
+	r.train = TimetableOf(r.plan).Next(r.now, true, r.x)
+	r.bring(2, 1, 39, 20, 99)
+	var hops []transceiver.Addr
+	for range 10 {
+		r.depart()
+		hops, r.now = append(hops, r.hops...), r.now.Add(stuckWait)
+	}
+	if want := append(slices.Repeat([]transceiver.Addr{r.deaf}, offAfter), 1); !slices.Equal(hops, want) {
+		t.Errorf("it went to %v", hops)
+	}
+}
+
+func TestATrainPassesANodeThatKeepsSayingItIsCutOff(t *testing.T) {
+	for notes, first := range []transceiver.Addr{transceiver.OfStorage(40), transceiver.OfStorage(40), 1} {
+		r := newRelay(t)
+		r.x, _ = r.plan.StorageAt(40)
+		r.Learn(r.now, 1, &Beacon{Fix: transceiver.Fix{X: r.x + 30, Y: 30}})
+		r.train = TimetableOf(r.plan).Next(r.now, true, r.x)
+		for ago := notes - 1; ago >= 0; ago-- {
+			r.ToldCutOff(r.now.Add(-time.Duration(ago)*r.plan.Period), 40)
+		}
+		r.bring(2, 1, 39, 20, 99)
+		if r.depart(); r.hops[0] != first {
+			t.Errorf("after %d notes it went to %v", notes, r.hops)
+		}
+	}
+}
+
+func TestTrainsKeepWithinTheLearnedReach(t *testing.T) {
+	r := newRelay(t)
+	r.fringe.opinion = 0.5
+	r.Learn(r.now, 5, &Beacon{Fix: transceiver.Fix{X: r.x + 44, Y: 30}})
+	for range 4 {
+		r.bring(2, 1, 39, 20, 99)
+		if r.depart(); !slices.Equal(r.hops, []transceiver.Addr{1}) {
+			t.Errorf("it went to %v", r.hops)
+		}
+		r.train.Number++
+	}
+}
+
+func TestNoSensorIsStrandedWhileABackupAnswers(t *testing.T) {
+	for holder, stranded := range []bool{true, false} {
+		r := newRelay(t)
+		r.bring(2, 1, 39, 20, 99)
+		id := report.ID{1}
+		r.Send(r.now, &report.Header{Subregion: 40, HasReading: true}, id, Parcel{Holder: uint8(holder), Encoded: []byte{1}})
+		r.Hear(r.now, transceiver.Frame{From: 1, To: 0, Payload: Receipts{Stubs: []Stub{{Ref: RefOf(id), Custody: true}}}.Encode()})
+		if r.TrainsRun(r.now) != stranded {
+			t.Errorf("after a custody note from holder %d, trains run: %v", holder, !stranded)
+		}
+	}
+}
+
 func FuzzWagon(f *testing.F) {
-	f.Add((&Wagon{Load: make([]report.Carried, 2)}).Encode())
+	f.Add((&Wagon{Load: make([]Ticket, 2)}).Encode())
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		r := newRelay(t)
 		r.Hear(r.now, transceiver.Frame{From: 2, To: 0, Payload: payload})

@@ -129,7 +129,7 @@ func (r *Router) accept(now roster.Time, j *job) {
 	}
 	passage := path{
 		report: j.report, at: now, slot: j.header.Slot, destination: int32(j.destination), from: j.from,
-		hasReading: j.header.HasReading, urgent: j.urgent,
+		hasReading: j.header.HasReading, urgent: j.urgent, toBackup: j.parcel.Holder != 0,
 	}
 	looped := r.looped(j)
 	if (r.paths.add(passage) || looped) && r.forward(now, j) {

@@ -16,16 +16,20 @@ type callsToStorage struct {
 	node     transceiver.Addr
 	failures int
 	last     roster.Time
+	// answered is when it last acknowledged one.
+	answered roster.Time
 }
 
 func (c *callsToStorage) note(now roster.Time, to transceiver.Addr, acknowledged bool) {
 	if _, toStorage := to.Storage(); !toStorage {
 		return
 	}
-	if acknowledged || to != c.node {
+	if to != c.node {
 		*c = callsToStorage{node: to}
 	}
-	if !acknowledged {
+	if acknowledged {
+		c.failures, c.answered = 0, now
+	} else {
 		c.failures, c.last = c.failures+1, now
 	}
 }
@@ -34,7 +38,29 @@ func (c *callsToStorage) off(now roster.Time, node int) bool {
 	return c.node == transceiver.OfStorage(node) && c.failures >= offAfter && now.Sub(c.last) < offFor
 }
 
-// givesWay reports whether a report would only take the budget that trains need.
+// cutOffNotes is a run of custody notes in which a primary has told this sensor that it has no backhaul.
+type cutOffNotes struct {
+	node        int
+	first, last roster.Time
+}
+
+// ToldCutOff takes such a note, for a report sent at the given time. Its tag has been checked, so a node can speak only for itself.
+func (r *Router) ToldCutOff(sent roster.Time, node int) {
+	if n := &r.carrier.cutOff; n.node == node && sent.Sub(n.last) < 2*r.plan.Period {
+		n.last = max(n.last, sent)
+	} else {
+		*n = cutOffNotes{node, sent, sent}
+	}
+}
+
+// knownCutOff reports whether it is of no use to show a train to a node. One note is too few, since links drop out for seconds.
+func (r *Router) knownCutOff(now roster.Time, node int) bool {
+	n := &r.carrier.cutOff
+	return n.node == node && n.last.Sub(n.first) > r.plan.Period/2 && now.Sub(n.last) < r.plan.Period+TrainEvery && r.TrainsRun(now)
+}
+
+// givesWay reports whether a report would only take the budget that trains need. Nobody is likely to answer it, so it has the backlog's rank.
 func (r *Router) givesWay(now roster.Time, destination int, holder uint8) bool {
-	return r.TrainsRun(now) && r.owner.Unheard() && (r.calls.off(now, destination) || holder != 0 && !r.Affords(now, futileFailover))
+	return r.TrainsRun(now) && r.owner.Unheard() &&
+		(r.calls.off(now, destination) || holder != 0 && !r.Affords(now, futileFailover) || r.pressure(now).refuses(backlog))
 }

@@ -1,6 +1,8 @@
 package routing
 
 import (
+	"time"
+
 	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/transceiver"
@@ -64,9 +66,7 @@ func (g *Gateway) Hear(now roster.Time, f transceiver.Frame) {
 		return
 	}
 	if load := loadOf(f.Payload); load != nil && g.Unload != nil {
-		if g.allowances.take(now, f.From, len(load), stopAllowance) {
-			g.Unload(now, load)
-		}
+		g.unload(now, f.From, load)
 		return
 	}
 	p, ok := g.parts.Add(now, f)
@@ -77,6 +77,17 @@ func (g *Gateway) Hear(now roster.Time, f transceiver.Frame) {
 	g.paths.expire(now, func(*path) {})
 	g.paths.add(path{report: fingerprintOf(report.IDOf(p.Encoded)), at: now, from: f.From})
 	g.deliver(now, p.Encoded)
+}
+
+func (g *Gateway) unload(now roster.Time, from transceiver.Addr, load []Ticket) {
+	if !g.allowances.take(now, from, time.Duration(len(load))*digestPrice) {
+		return
+	}
+	digests := make([]report.Carried, len(load))
+	for i, t := range load {
+		digests[i] = t.Carried
+	}
+	g.Unload(now, digests)
 }
 
 func (g *Gateway) hearBeacon(now roster.Time, f transceiver.Frame) {

@@ -32,8 +32,8 @@ type path struct {
 	// from a real one, so the first does not close the path.
 	answers uint8
 	// last is the tag of the latest. A copy of it, which a lost link ack makes, goes no further.
-	last               keys.Tag
-	hasReading, urgent bool
+	last                         keys.Tag
+	hasReading, urgent, toBackup bool
 	// blamed says that to has had its strike for a false answer.
 	blamed bool
 }
@@ -108,6 +108,11 @@ func (t *paths) futile(now roster.Time, destination int) bool {
 		}
 	}
 	return unanswered >= futileAfter
+}
+
+// failsOver reports whether a stub is for a report that went to a backup.
+func (t *paths) failsOver(s Stub) bool {
+	return slices.ContainsFunc(t.list, func(p path) bool { return p.toBackup && p.report.ref() == s.Ref })
 }
 
 // answer sends each stub to those who brought its report, other than the

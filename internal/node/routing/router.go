@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/transceiver"
@@ -20,6 +21,8 @@ type Owner interface {
 	Receipted() bool
 	// Unheard reports whether no storage node has answered for its latest readings.
 	Unheard() bool
+	// Stamper returns the sensor's own.
+	Stamper() *keys.Stamper
 }
 
 // Router is one sensor's part in the mesh. It keeps no routes: each report
@@ -189,7 +192,7 @@ func (r *Router) hearReceipts(now roster.Time, f transceiver.Frame) {
 		r.strikes.add(now, f.From, receiptReturned)
 	}
 	r.paths.answer(f.From, in.Stubs, func(to transceiver.Addr, stubs []Stub) {
-		if !stubs[0].Custody {
+		if !stubs[0].Custody || r.paths.failsOver(stubs[0]) {
 			r.carrier.wellUntil = now.Add(r.plan.Period)
 		}
 		if to == r.self {

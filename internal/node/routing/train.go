@@ -13,9 +13,9 @@ import (
 
 const (
 	// trainLoad is the most digests of one train that a relay passes on, and holds.
-	trainLoad = 24 * WagonLoad
+	trainLoad = 28 * WagonLoad
 	// Standbys ride only in a train that is far from full.
-	standbyLoad = 9 * WagonLoad
+	standbyLoad = 16 * WagonLoad
 	maxBoarded  = 4 * trainLoad
 	// A relay deals with a train from mostEarly before its time until mostLate after.
 	mostEarly, mostLate = 2 * TrainEvery, 40 * time.Second
@@ -23,8 +23,8 @@ const (
 
 // passenger is a digest that waits at a relay.
 type passenger struct {
-	carried report.Carried
-	from    transceiver.Addr
+	Ticket
+	from transceiver.Addr
 	Itinerary
 	// place is how many of its consignment came before it.
 	place int
@@ -41,22 +41,37 @@ type passage struct {
 	waiting      []passenger
 	underway     []dispatched
 	// boarded has every digest that has come, so that its copies go no further.
-	boarded map[ticket]bool
-	brought map[consignment]int
+	boarded  map[journey]bool
+	bringers map[transceiver.Addr]standing
+	// These count the digests that have come.
+	brought  map[consignment]int
+	ofOrigin map[origin]int
 	// passed counts the digests handed on, and the other two those of each subregion and of each neighbour.
 	passed      int
 	ofSubregion map[int]int
 	ofBringer   map[transceiver.Addr]int
-	// failed is the neighbours, and the storage nodes, that have not acknowledged one of its wagons.
+	// handed has each relay that a wagon was sent to, with the digests that it has acknowledged and may yet turn away.
+	handed map[transceiver.Addr][]passenger
+	// failed is the neighbours, and the storage nodes, that have not taken one of its wagons.
 	failed []transceiver.Addr
-	// stopAnswers says that a storage node has acknowledged one.
+	// setbacks counts the refusals, and the times that there was no next relay.
+	setbacks int
+	// stopAnswers says that a storage node has acknowledged a wagon.
 	stopAnswers bool
 }
 
-// ticket is all that a copy shares with its original. If it were the digest alone, a captured sensor could
+func newPassage(t Train, departs roster.Time) *passage {
+	return &passage{
+		Train: t, departs: departs, due: departs, boarded: map[journey]bool{}, bringers: map[transceiver.Addr]standing{},
+		brought: map[consignment]int{}, ofOrigin: map[origin]int{}, ofSubregion: map[int]int{}, ofBringer: map[transceiver.Addr]int{},
+		handed: map[transceiver.Addr][]passenger{},
+	}
+}
+
+// journey is all that a copy shares with its original. If it were the digest alone, a captured sensor could
 // send an overheard one ahead, marked as delivered, and have the true one dropped.
-type ticket struct {
-	carried report.Carried
+type journey struct {
+	Ticket
 	Itinerary
 }
 
@@ -66,17 +81,25 @@ type consignment struct {
 	subregion int
 }
 
+// origin is one neighbour's digests of one sensor.
+type origin struct {
+	from   transceiver.Addr
+	sensor roster.SensorID
+}
+
 // dispatched is a wagon that the radio has yet to report on.
 type dispatched struct {
 	to         transceiver.Addr
 	payload    []byte
 	passengers []passenger
+	// refused says that the next relay has turned the train away meanwhile.
+	refused bool
 }
 
-// board takes a digest, unless it has come before. A full train leaves behind whoever would go last.
-func (p *passage) board(in passenger) {
-	key := ticket{in.carried, in.Itinerary}
-	if p.boarded[key] {
+// board takes a digest, unless it is a copy of one that has come before. A full train leaves behind whoever would go last.
+func (p *passage) board(in passenger, cameBack bool) {
+	key := journey{in.Ticket, in.Itinerary}
+	if p.boarded[key] && !cameBack {
 		return
 	}
 	if len(p.boarded) < maxBoarded {
@@ -101,7 +124,7 @@ func (p *passage) rank() {
 	takeTurns(p.waiting, p.ofBringer, func(x *passenger) transceiver.Addr { return x.from })
 }
 
-func standby(x *passenger) int { return int(flag(1, x.carried.Standby())) }
+func standby(x *passenger) int { return int(flag(1, x.Standby())) }
 
 // takeTurns interleaves groups of passengers, which have had some turns already. Each keeps its own order.
 func takeTurns[Group comparable](all []passenger, had map[Group]int, groupOf func(*passenger) Group) {
@@ -124,6 +147,24 @@ func (p *passage) count(to transceiver.Addr, passengers []passenger, by int) {
 		p.ofSubregion[x.subregion] += by
 		p.ofBringer[x.from] += by
 	}
+}
+
+func (p *passage) sentTo(relay transceiver.Addr) bool {
+	_, sent := p.handed[relay]
+	return sent
+}
+
+func (p *passage) avoid(next transceiver.Addr) {
+	if !slices.Contains(p.failed, next) {
+		p.failed = append(p.failed, next)
+	}
+}
+
+// recall has passengers wait again, for another way than the one that they were sent.
+func (p *passage) recall(from transceiver.Addr, passengers []passenger) {
+	p.count(from, passengers, -1)
+	p.waiting = append(p.waiting, passengers...)
+	p.avoid(from)
 }
 
 // fill takes off the first digest, and those that can share its wagon.

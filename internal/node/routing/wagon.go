@@ -1,8 +1,10 @@
 package routing
 
 import (
+	"encoding/binary"
 	"time"
 
+	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/transceiver"
@@ -12,7 +14,22 @@ import (
 type Wagon struct {
 	Train Train
 	Itinerary
-	Load []report.Carried
+	// Insists says that the sender has no better relay, so that even a tired one should take what it can.
+	Insists bool
+	// Load is empty in the answer of a relay that turns the train away.
+	Load []Ticket
+}
+
+// Ticket is a digest with its origin's stamp. That is good for one train, so an overheard ticket cannot fill others.
+type Ticket struct {
+	report.Carried
+	Stamp keys.Stamp
+}
+
+// Stamped returns what the stamp of a digest on this train is over.
+func (t Train) Stamped(c report.Carried) (message keys.Stamped) {
+	binary.BigEndian.PutUint16(message[copy(message[:], c[:]):], uint16(t.Number)<<1|uint16(flag(1, t.Eastward)))
+	return message
 }
 
 // Train names a departure. All its wagons pass a place at one time and pick the same relays, so
@@ -31,11 +48,14 @@ type Itinerary struct {
 }
 
 const (
-	wagonEastward = 1 << 0
-	wagonHeader   = 3
+	wagonEastward  = 1 << 0
+	wagonDelivered = 1 << 1
+	wagonInsists   = 1 << 2
+	wagonHeader    = 3
+	ticketSize     = report.CarriedSize + keys.StampSize
 
 	// WagonLoad is how many digests fit in a frame.
-	WagonLoad = (transceiver.MaxPayload - wagonHeader) / report.CarriedSize
+	WagonLoad = (transceiver.MaxPayload - wagonHeader) / ticketSize
 	// enoughDeliveries ends a journey. With one, a captured node could end it by itself.
 	enoughDeliveries = 2
 	// TrainEvery is the time between trains in each direction.
@@ -59,7 +79,7 @@ type Timetable struct {
 // TimetableOf returns a plan's.
 func TimetableOf(plan *roster.Plan) Timetable {
 	schedule := transceiver.ScheduleOf(plan)
-	return Timetable{plan, (1.5*float64(schedule.WakeTime()) + float64(3*hopTime)) / plan.Range}
+	return Timetable{plan, (1.9*float64(schedule.WakeTime()) + float64(3*hopTime)) / plan.Range}
 }
 
 // Passes returns when a train leaves the place x metres along the levee.
@@ -79,33 +99,33 @@ func (t Timetable) Next(now roster.Time, eastward bool, x float64) Train {
 
 // Encode returns the payload for at most WagonLoad digests. The train's number and the stop go as their low bytes.
 func (w *Wagon) Encode() []byte {
-	out := make([]byte, 0, wagonHeader+len(w.Load)*report.CarriedSize)
-	out = append(out, wagonLead|flag(wagonEastward, w.Train.Eastward)|w.Deliveries<<1, byte(w.Train.Number), byte(w.Stop))
+	out := make([]byte, 0, wagonHeader+len(w.Load)*ticketSize)
+	out = append(out, wagonLead|flag(wagonEastward, w.Train.Eastward)|flag(wagonDelivered, w.Deliveries > 0)|flag(wagonInsists, w.Insists), byte(w.Train.Number), byte(w.Stop))
 	for _, c := range w.Load {
-		out = append(out, c[:]...)
+		out = binary.BigEndian.AppendUint16(append(out, c.Carried[:]...), uint16(c.Stamp))
 	}
 	return out
 }
 
 // loadOf returns the digests in a wagon's payload, or none if it is malformed.
-func loadOf(payload []byte) (load []report.Carried) {
-	if KindOf(payload) != KindWagon || len(payload)%report.CarriedSize != wagonHeader || len(payload) > transceiver.MaxPayload {
+func loadOf(payload []byte) (load []Ticket) {
+	if KindOf(payload) != KindWagon || len(payload)%ticketSize != wagonHeader || len(payload) > transceiver.MaxPayload {
 		return nil
 	}
-	for rest := payload[wagonHeader:]; len(rest) > 0; rest = rest[report.CarriedSize:] {
-		load = append(load, report.Carried(rest))
+	for rest := payload[wagonHeader:]; len(rest) > 0; rest = rest[ticketSize:] {
+		load = append(load, Ticket{report.Carried(rest), keys.Stamp(binary.BigEndian.Uint16(rest[report.CarriedSize:]))})
 	}
 	return load
 }
 
 // parse reads a wagon that is heard at a time and place.
 func (t Timetable) parse(now roster.Time, x float64, payload []byte) (w Wagon, ok bool) {
-	if w.Load = loadOf(payload); w.Load == nil {
+	if w.Load = loadOf(payload); w.Load == nil && len(payload) != wagonHeader {
 		return w, false
 	}
 	w.Train, w.Stop = t.Next(now, payload[0]&wagonEastward != 0, x), t.plan.SubregionAt(x)
 	w.Train.Number += int64(int8(payload[1] - byte(w.Train.Number)))
 	w.Stop += int(int8(payload[2] - byte(w.Stop)))
-	w.Deliveries = payload[0] >> 1 & 3
+	w.Deliveries, w.Insists = flag(1, payload[0]&wagonDelivered != 0), payload[0]&wagonInsists != 0
 	return w, true
 }

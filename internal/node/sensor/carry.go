@@ -10,14 +10,19 @@ import (
 // An alarming reading that gets no receipt has its digest carried along the levee. Only a receipt
 // stops that: a custody note takes just one node, which may be captured or cut off.
 
-// These are the ages at which the digest boards a train. All but the first are standbys, for
-// which trains take other relays, in case a captured one has dropped it.
+// boarding is a time after a reading at which its digest takes a train. A standby is there in
+// case a captured relay has dropped the digest, since each train takes other relays.
+type boarding struct {
+	after   time.Duration
+	standby bool
+}
+
 var (
 	// carriedAtOnce is for a sensor whose last reading no storage node answered either.
-	carriedAtOnce = []time.Duration{0, 2 * routing.TrainEvery}
+	carriedAtOnce = []boarding{{0, false}, {2 * routing.TrainEvery, true}}
 	// carriedLater lets the quick attempts go first. As an outage begins, relays
 	// still take their nodes for connected, so the last waits until they know better.
-	carriedLater = []time.Duration{8 * time.Second, 16 * time.Second, 40 * time.Second}
+	carriedLater = []boarding{{8 * time.Second, false}, {16 * time.Second, true}, {40 * time.Second, false}}
 )
 
 // carries reports whether the entry's digest is one to carry.
@@ -27,19 +32,24 @@ func (s *Sensor) bookTrains(now roster.Time, e *entry) {
 	if !s.carries(e) {
 		return
 	}
-	ages := carriedLater
+	e.booked, e.trains = now, carriedLater
 	if s.unheard > 0 {
-		ages = carriedAtOnce
-	}
-	for _, age := range ages {
-		e.trains = append(e.trains, now.Add(age))
+		e.trains = carriedAtOnce
 	}
 }
 
+// nextTrain returns when the entry's digest is next to be carried.
+func (e *entry) nextTrain() roster.Time {
+	if len(e.trains) == 0 {
+		return roster.Never
+	}
+	return e.booked.Add(e.trains[0].after)
+}
+
 func (s *Sensor) boardTrain(now roster.Time, e *entry) {
-	if len(e.trains) > 0 && e.trains[0] <= now {
-		s.router.Carry(now, e.header.Claim(s.plan).Digest(s.own), e.carried)
-		e.trains, e.carried = e.trains[1:], true
+	if e.nextTrain() <= now {
+		s.router.Carry(now, e.header.Claim(s.plan).Digest(s.own), e.trains[0].standby)
+		e.trains = e.trains[1:]
 	}
 }
 

@@ -33,9 +33,9 @@ type entry struct {
 	// refused says that the last of those went to the primary.
 	refused bool
 
-	// trains has the times at which its digest is yet to be carried along the levee, and carried says that it has been.
-	trains  []roster.Time
-	carried bool
+	// trains has those that its digest is yet to take along the levee, counted from when they were booked.
+	trains []boarding
+	booked roster.Time
 }
 
 type sending struct {
@@ -118,9 +118,7 @@ func (e *entry) worth() int {
 func (o *outbox) due() roster.Time {
 	quick, backlog := roster.Never, roster.Never
 	for _, e := range o.entries {
-		if len(e.trains) > 0 {
-			quick = min(quick, e.trains[0])
-		}
+		quick = min(quick, e.nextTrain())
 		if len(e.steps) > 0 {
 			quick = min(quick, e.due)
 		} else {

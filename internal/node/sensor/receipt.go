@@ -27,6 +27,7 @@ func (s *Sensor) answered(now roster.Time, stub routing.Stub) {
 				s.settle(now, e, sent, stub.Custody)
 				return
 			case stub.Custody && s.receipts.Single(stub.Tag, []int{e.header.Subregion}, sent.id.CustodyTag):
+				s.router.ToldCutOff(sent.at, e.header.Subregion)
 				s.leaveWithPrimary(now, e)
 				return
 			}

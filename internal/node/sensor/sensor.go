@@ -38,6 +38,7 @@ type Sensor struct {
 	random      *rand.Rand
 	own         *keys.MAC
 	receipts    keys.Pairs
+	stamper     keys.Stamper
 	armed       roster.Time
 
 	custody  custodyNotes
@@ -49,7 +50,7 @@ type Sensor struct {
 func New(plan *roster.Plan, id roster.SensorID, k keys.Sensor, port transceiver.Port, instruments transceiver.Instruments, seed uint64) *Sensor {
 	s := &Sensor{
 		plan: plan, id: id, port: port, instruments: instruments, source: *rand.NewPCG(seed, uint64(id)),
-		own: k.MAC(), receipts: keys.NewPairs(k),
+		own: k.MAC(), receipts: keys.NewPairs(k), stamper: k.Stamper(id),
 	}
 	s.random = rand.New(&s.source)
 	s.router = *routing.NewRouter(plan, id, port, (*routed)(s), s.random)
@@ -164,6 +165,8 @@ func HeaderAt(plan *roster.Plan, slot roster.Slot, fix transceiver.Fix) report.H
 type routed Sensor
 
 func (r *routed) Locate(now roster.Time) transceiver.Fix { return r.instruments.Locate(now) }
+
+func (r *routed) Stamper() *keys.Stamper { return &r.stamper }
 
 func (r *routed) Handed(now roster.Time, h *report.Header, next transceiver.Addr, forPrimary bool) {
 	if forPrimary {

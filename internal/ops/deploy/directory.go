@@ -31,6 +31,8 @@ type manifest struct {
 	Hosts            []Host        `json:"hosts,omitempty"`
 	// RootKeys says that storage nodes' first signing keys follow from the root, which no process has.
 	RootKeys bool `json:"root_keys,omitempty"`
+	// StampKeys says that sensors have keys for stamps. All have them or none, since a relay drops what has a wrong stamp.
+	StampKeys bool `json:"stamp_keys,omitempty"`
 	// Record keeps a truth log on every machine.
 	Record bool `json:"record,omitempty"`
 	// Share names the machine whose keys the directory holds, if only one's.
@@ -105,7 +107,7 @@ type Options struct {
 const maxRadioSize = 50
 
 func (dep Options) manifest(n Network) manifest {
-	m := manifest{Format: format, RootKeys: true, Network: n.Config, RadioSize: maxRadioSize, ProcessPerSensor: n.ProcessPerSensor, Hosts: dep.Hosts}
+	m := manifest{Format: format, RootKeys: true, StampKeys: true, Network: n.Config, RadioSize: maxRadioSize, ProcessPerSensor: n.ProcessPerSensor, Hosts: dep.Hosts}
 	m.Record = dep.Record && len(dep.Hosts) > 0
 	subregions := len(m.Network.Sensors)
 	if m.ProcessPerSensor {

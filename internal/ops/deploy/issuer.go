@@ -86,7 +86,11 @@ func (d *Directory) keysOf(who message.Addr, from issuer) (k Keys, err error) {
 	case message.Sensors:
 		k.Sensors = map[roster.SensorID]keys.Sensor{}
 		for _, id := range d.SensorsOf(who.Index) {
-			k.Sensors[id] = from.authority.Sensor(d.Plan, id)
+			own := from.authority.Sensor(d.Plan, id)
+			if !d.manifest.StampKeys {
+				own.Stamps = nil
+			}
+			k.Sensors[id] = own
 		}
 	case message.Radio:
 		if d.manifest.Record {

@@ -29,6 +29,8 @@ type Sensor struct {
 	Own Secret `json:"own"`
 	// Receipt has a key for each storage node that may acknowledge the sensor.
 	Receipt map[int]Secret `json:"receipt"`
+	// Stamps has the keys of its Stamper. They are derived on first use where there is a cache.
+	Stamps []byte `json:"stamps,omitempty"`
 	// derive stands in for Receipt where there is a cache.
 	derive func(node int) Secret
 	cache  *cache
@@ -105,7 +107,7 @@ func (a Authority) Sensor(plan *roster.Plan, id roster.SensorID) Sensor {
 		}
 		return k
 	}
-	k.Receipt = map[int]Secret{}
+	k.Receipt, k.Stamps = map[int]Secret{}, a.stampKeys(id)
 	for _, n := range acknowledgers(plan, id) {
 		k.Receipt[n] = a.cache.pair(a.receipts(n), id)
 	}

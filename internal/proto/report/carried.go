@@ -44,6 +44,12 @@ func (c Carried) Digest(plan *roster.Plan, now roster.Time) (d Digest, ok bool) 
 	return d, d.Possible(plan) && plan.Scale(d.Sensor).Alarming(d.Band)
 }
 
+// Sensor returns the digest's origin, which need not exist.
+func (c Carried) Sensor() roster.SensorID {
+	in := reader{rest: c[:]}
+	return roster.SensorID(in.uint(3))
+}
+
 // Standby reports whether it goes only where there is room.
 func (c Carried) Standby() bool { return c[5]&1 != 0 }
 

@@ -38,6 +38,7 @@ type World struct {
 type Adversary struct {
 	World
 	attacks []*activeAttack
+	loot    loot
 }
 
 // New prepares the attacks.

@@ -53,6 +53,7 @@ func (g *Adversary) Sensor(id roster.SensorID, own keys.Sensor, port transceiver
 		capturedNode: newCapturedNode(g, message.SensorName(id), attacks, func(p *activeAttack) roster.Time { return p.capturedAt(id) }),
 		id:           id, own: own.MAC(), radio: port, luck: attacks[0].luck.With(uint64(id)), uplink: transceiver.Broadcast, floodDue: roster.Never,
 	}
+	g.loot.add(m, own)
 	m.inner = build(m)
 	return m
 }

@@ -2,6 +2,7 @@ package attack
 
 import (
 	"slices"
+	"sync"
 
 	"example.com/levee/internal/node/routing"
 	"example.com/levee/internal/proto/keys"
@@ -14,7 +15,7 @@ import (
 // What attackers do to the digests that are carried along the levee. No budget holds them back there.
 
 // robsTrains are the kinds of relay that drop every wagon.
-var robsTrains = []Kind{Masking, MaskAndLie, MaskQuietly, DropAlarming, DropInTurns, DropAndVouch, DropBlind, AttractRoutes, SpoofReceipts}
+var robsTrains = []Kind{Masking, MaskAndLie, MaskQuietly, DropAlarming, DropInTurns, DropAndVouch, DropBlind, AttractRoutes, SpoofReceipts, Flood}
 
 func (m *capturedSensor) hearWagon(f transceiver.Frame) {
 	if m.doing(robsTrains...) != nil {
@@ -22,8 +23,9 @@ func (m *capturedSensor) hearWagon(f transceiver.Frame) {
 	}
 	if m.doing(AlterDigests) != nil {
 		f.Payload = slices.Clone(f.Payload)
-		for end := len(f.Payload); end > report.CarriedSize; end -= report.CarriedSize {
-			f.Payload[end-keys.TagSize-1] ^= 1 << 7 // the lowest bit of the band
+		const ticketSize = report.CarriedSize + keys.StampSize
+		for end := len(f.Payload); end > ticketSize; end -= ticketSize {
+			f.Payload[end-keys.StampSize-keys.TagSize-1] ^= 1 << 7 // the lowest bit of the band
 		}
 	}
 	m.inner.Hear(m.now, f)
@@ -42,9 +44,50 @@ func (m *capturedSensor) floodTrain() {
 	}
 	for range routing.WagonLoad {
 		s := max(0, min(m.Plan.Subregions()-1, here+back*int(m.draw()%report.CarryReach)))
-		w.Load = append(w.Load, junkDigest(m.Plan, m.now, s, m.draw()))
+		w.Load = append(w.Load, m.forgeTicket(w.Train, s))
 	}
 	m.send(transceiver.OfSensor(m.heard[int(m.draw()>>1)%len(m.heard)].Sensor), w.Encode())
+}
+
+// loot is the keys for stamps of all the captured sensors in a process, which they share.
+type loot struct {
+	sync.Mutex
+	all []looted
+}
+
+type looted struct {
+	id      roster.SensorID
+	since   roster.Time
+	stamper keys.Stamper
+}
+
+func (l *loot) add(m *capturedSensor, own keys.Sensor) {
+	l.Lock()
+	defer l.Unlock()
+	if !slices.ContainsFunc(l.all, func(k looted) bool { return k.id == m.id }) {
+		l.all = append(l.all, looted{m.id, m.nextCapture(), own.Stamper(m.id)})
+	}
+}
+
+// forgeTicket returns junk from subregion s, with as much of its stamp right as the pooled keys allow.
+// One in eight is in a captured sensor's own name instead, and has all of it right.
+func (m *capturedSensor) forgeTicket(train routing.Train, s int) routing.Ticket {
+	m.loot.Lock()
+	defer m.loot.Unlock()
+	luck := m.draw()
+	if k := &m.loot.all[int(luck>>8)%len(m.loot.all)]; luck%8 == 0 && k.since <= m.now {
+		home, _ := m.Plan.Home(k.id)
+		c := junkOf(m.Plan, m.now, k.id, home, luck)
+		return routing.Ticket{Carried: c, Stamp: k.stamper.Stamp(train.Stamped(c))}
+	}
+	t := routing.Ticket{Carried: junkDigest(m.Plan, m.now, s, luck), Stamp: keys.Stamp(m.draw())}
+	d, _ := t.Digest(m.Plan, m.now)
+	for i := range m.loot.all {
+		if k := &m.loot.all[i]; k.since <= m.now {
+			t.Stamp = k.stamper.Mend(t.Stamp, d.Sensor, train.Stamped(t.Carried))
+		}
+	}
+	return t
 }
 
 // junkDigest returns a forged one of a subregion's newest and highest reading.
@@ -54,6 +97,10 @@ func junkDigest(plan *roster.Plan, now roster.Time, s int, luck chance.Draw) rep
 	if !plan.CanBeIn(id, s) {
 		id = members[0]
 	}
+	return junkOf(plan, now, id, s, luck)
+}
+
+func junkOf(plan *roster.Plan, now roster.Time, id roster.SensorID, s int, luck chance.Draw) report.Carried {
 	claim := report.Claim{Slot: roster.Slot{Sensor: id, Period: max(0, plan.LastDue(id, now))}, Band: roster.Band(plan.Scale(id).Bands() - 1), Subregion: s}
 	return report.Digest{Claim: claim, Tag: keys.Tag(luck)}.Carried(plan)
 }
