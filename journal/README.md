@@ -48,6 +48,7 @@ when they were written. The [manual](../README.md#documentation) describes it as
 - [Arrow, with the label inside](arrow.md)
 - [Making verified queries fast](query-speed.md)
 - [Making a probe cheap](cheap-probes.md)
+- [What wakes a storage process](wake-ups.md)
 - [What an answer costs the control process](cheap-answers.md)
 - [Sharing a control process between clients](fair-admission.md)
 - [Any replica is a good one](any-replica.md)
