@@ -15,7 +15,7 @@ import (
 )
 
 // Isolation is the kind of episode in which a control process cannot reach most of its
-// storage nodes. Operators see it as node-down, but it never takes in a node's own outage.
+// storage nodes. Operators see it as node-down, but it never takes in the outage of one of those nodes.
 const Isolation api.AlarmKind = "isolation"
 
 // Finding is trouble that a process sees now.
@@ -34,6 +34,8 @@ type Finding struct {
 	Sequel bool `cbor:",omitempty"`
 	// Carried says that alarming readings of a subregion whose node is out still come along the levee.
 	Carried bool `cbor:",omitempty"`
+	// First and Last say that an isolation is in that subregion of its shard.
+	First, Last bool `cbor:",omitempty"`
 	Extent
 }
 

@@ -27,6 +27,9 @@ func related(a, b *Episode) bool {
 	if a.machineTrouble() != "" && a.machineTrouble() == b.machineTrouble() && a.Opened.Sub(b.Opened).Abs() <= together {
 		return true
 	}
+	if a.continuedBy(b) || b.continuedBy(a) {
+		return true
+	}
 	// Sensors that fall silent together may have roamed to either side of one
 	// subregion, and a flood may have put one out of sight, so those reach further.
 	reach := 1
@@ -35,6 +38,15 @@ func related(a, b *Episode) bool {
 	}
 	touching := max(a.touched().First-b.touched().Last, b.touched().First-a.touched().Last) <= 1
 	return shownAs(a.Kind) == shownAs(b.Kind) && (touching || max(a.Subregion-b.Subregion, b.Subregion-a.Subregion) <= reach)
+}
+
+// continuedBy reports whether an isolation began together with an outage just across its shard's
+// border. One lost tower does that, if it has most of one shard's nodes and a few of the next.
+func (e *Episode) continuedBy(o *Episode) bool {
+	if e.Kind != Isolation || o.Kind != api.NodeDown || e.Opened.Sub(o.Opened).Abs() > together {
+		return false
+	}
+	return e.Events[0].First && o.Subregion == e.Subregion-1 || e.Events[0].Last && o.Subregion == e.Subregion+1
 }
 
 // machineTrouble returns the kind of trouble that would strike all of the episode's

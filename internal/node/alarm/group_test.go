@@ -128,3 +128,16 @@ func TestAProvenCheatIsAnnouncedOnceAndKeepsItsWeight(t *testing.T) {
 		t.Errorf("told %q, with the weights %v", told, st.only(t).Weights)
 	}
 }
+
+func TestAnIsolationJoinsOnlyAnOutageAcrossItsShardsBorder(t *testing.T) {
+	for name, tc := range map[string]struct{ subregion, at, alarms int }{
+		"across it": {5, 12, 1}, "inside": {7, 12, 2}, "further off": {4, 12, 2}, "later": {5, 30, 2},
+	} {
+		st := story{}
+		st.raise(6, 10, Finding{Kind: Isolation, First: true})
+		st.raise(tc.subregion, tc.at, Finding{Kind: api.NodeDown})
+		if alarms := Group(st.episodes()); len(alarms) != tc.alarms {
+			t.Errorf("%s: %+v", name, alarms)
+		}
+	}
+}

@@ -92,6 +92,7 @@ func (w *watcher) watchIsolation(sub *subregion) {
 	case sub.health.outFor(w.clock.Now(), downAfter) && w.startup.age() >= settleAfter &&
 		sub.alarms.Standing(api.NodeDown, "") == nil && sub.alarms.Standing(alarm.Isolation, "") == nil:
 		w.office.raise(sub, alarm.Finding{Kind: alarm.Isolation, Extent: alarm.Extent{Level: levelImpaired},
+			First: sub.index == w.layout.owned.First, Last: sub.index == w.layout.owned.Last,
 			Reason: fmt.Sprintf("Control process %d cannot reach most of its storage nodes. It may be the one that is cut off.", w.index)})
 	default:
 		w.restateHeard(sub)
