@@ -61,12 +61,14 @@ const levelStopped = 1
 
 // SilenceFinding says what is known of a cluster of sensors in subregion s. So many are unheard, and
 // of those so many stayed silent while others' reports were getting through.
-func SilenceFinding(plan *roster.Plan, s, unheard, stopped int) Finding {
+func SilenceFinding(plan *roster.Plan, s, unheard, stopped int, clearPath bool) Finding {
 	const either = "At least %d of the sensors last heard in subregion %d are unheard. %s, so it is not known whether they have drowned or cannot get through."
 	f := Finding{Kind: api.Silence, Extent: Extent{Size: unheard}}
 	switch {
 	case mayDrift(plan, s, unheard):
 		f.Reason = fmt.Sprintf(either, unheard, s, "Sensors there are sparse")
+	case stopped == 0 && clearPath:
+		f.Reason = fmt.Sprintf(either, unheard, s, "No radio path to them is known to work")
 	case stopped == 0:
 		f.Reason = fmt.Sprintf(either, unheard, s, "The radio there is losing living sensors' reports too")
 	default:

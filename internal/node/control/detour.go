@@ -34,7 +34,7 @@ func (w *watcher) detoured(sub *subregion, path *passages) bool {
 
 // presentLoad is the detourLoad, and what the digests that are being carried along the levee add to it.
 func (w *watcher) presentLoad(sub *subregion, path *passages) float64 {
-	return detourLoad(w.plan, sub.index) + carryingLoad*float64(path.own.carried)/float64(2*w.plan.Sensors[sub.index])
+	return detourLoad(w.plan, sub.index) + carryingLoad*float64(path.carried)/float64(2*w.plan.Sensors[sub.index])
 }
 
 // detourFallsShort reports whether more of a detoured subregion's sensors are silent than the detour explains.

@@ -13,11 +13,12 @@ import (
 type silence struct {
 	// lost are those for which no outage accounted. A later one does not excuse them.
 	lost []api.Sensor
-	// stopped are those of them that stayed silent while the path was clear.
+	// stopped are those of them that stayed silent while they had a clear path.
 	stopped []api.Sensor
-	// clustered is when the silent ones, within earshot or not, last made a cluster, and obstructed
-	// when they did so while the path was out or not clear.
-	clustered, obstructed roster.Time
+	// clustered is when the silent ones, within earshot or not, last made a cluster.
+	clustered roster.Time
+	// clearFrom is when a path that was out or not clear will count as clear, if it stays so.
+	clearFrom roster.Time
 }
 
 // watchSilence raises one alarm for a cluster of lost sensors. Only hearing
@@ -35,15 +36,17 @@ func (w *watcher) watchSilence(sub *subregion) {
 	}
 	path := w.passages(date, sub.index)
 	audible := w.withinEarshot(sub) || w.detoured(sub, path)
+	// The living need two slots to be heard again. Where most are silent, too few are left to show that relays have recovered.
 	if state.clustered = now; !audible || !path.clear() {
-		state.obstructed = now
+		state.clearFrom = now.Add(2 * w.plan.Period)
+		if 2*len(silent) > w.plan.Sensors[sub.index] && !path.clear() {
+			state.clearFrom = now.Add(relayRecovery)
+		}
 	}
 	state.lost = w.lostAmong(sub, silent, path)
-	if state.stopped = among(state.lost, state.stopped); w.stayedClear(sub) {
-		state.stopped = state.lost
-	}
+	state.stopped = slices.DeleteFunc(slices.Clone(state.lost), func(s api.Sensor) bool { return !w.hasPath(sub, path, s) && !listed(s, state.stopped) })
 	makeCluster := func(of func(*silence) []api.Sensor) bool {
-		return alarm.Clustered(w.plan, date, sub.index, of(state), w.beside(sub.index, func(s int) []api.Sensor { return of(w.silenceBeside(sub, s)) }))
+		return alarm.Clustered(w.plan, date, sub.index, of(state), w.beside(sub.index, func(s int) []api.Sensor { return of(w.silenceBeside(sub, s, path)) }))
 	}
 	if !audible || !makeCluster(func(s *silence) []api.Sensor { return s.lost }) {
 		return
@@ -57,37 +60,35 @@ func (w *watcher) watchSilence(sub *subregion) {
 			stopped = count
 		}
 	}
-	f := alarm.SilenceFinding(w.plan, sub.index, count, stopped)
+	f := alarm.SilenceFinding(w.plan, sub.index, count, stopped, w.stayedClear(sub))
 	f.KM = lastHeardAt(state.lost)
 	w.office.raise(sub, f)
 }
 
 // stayedClear reports whether the path has been clear for long enough that the living have been heard again.
 func (w *watcher) stayedClear(sub *subregion) bool {
-	since := sub.silence.obstructed
-	if w.withinEarshot(sub) {
-		since = max(since, sub.earshot.regained)
-	}
-	return w.clock.Now().Sub(since) >= 2*w.plan.Period
+	now := w.clock.Now()
+	return now >= sub.silence.clearFrom && (!w.withinEarshot(sub) || now.Sub(sub.earshot.regained) >= 2*w.plan.Period)
 }
 
 // silenceBeside returns a neighbour's. One in another shard is not watched here, so it is judged as of now.
-func (w *watcher) silenceBeside(sub *subregion, s int) *silence {
+func (w *watcher) silenceBeside(sub *subregion, s int, path *passages) *silence {
 	if w.layout.owned.Contains(s) {
 		return &w.layout.subregion(s).silence
 	}
 	hearing, beside := w.hearing(sub.index), new(silence)
-	beside.lost = slices.DeleteFunc(w.ledger.SilentIn(s, w.twoSlotsAgo(hearing.now)), func(sensor api.Sensor) bool { return !w.unexcused(sub, hearing.judge(sensor)) })
-	if w.stayedClear(sub) {
-		beside.stopped = beside.lost
-	}
+	beside.lost = slices.DeleteFunc(w.ledger.SilentIn(s, w.twoSlotsAgo(hearing.now)), func(sensor api.Sensor) bool { return !unexcused(hearing.judge(sensor), w.hasPath(sub, path, sensor)) })
+	beside.stopped = slices.DeleteFunc(slices.Clone(beside.lost), func(sensor api.Sensor) bool { return !w.hasPath(sub, path, sensor) })
 	return beside
 }
 
-// unexcused reports whether neither an outage nor worn relays account for a silence in or beside a subregion.
-func (w *watcher) unexcused(sub *subregion, c certainty) bool {
-	return c == certain || c == doubtful && w.stayedClear(sub)
+// hasPath reports whether a sensor in or beside a subregion would be heard if it lived.
+func (w *watcher) hasPath(sub *subregion, path *passages, sensor api.Sensor) bool {
+	return w.stayedClear(sub) && path.reaches(sensor)
 }
+
+// unexcused reports whether neither an outage nor worn relays account for a silence.
+func unexcused(c certainty, hasPath bool) bool { return c == certain || c == doubtful && hasPath }
 
 // among returns the sensors that are also in an earlier list, and have not been heard since.
 func among(sensors, earlier []api.Sensor) []api.Sensor {
@@ -111,7 +112,7 @@ func (w *watcher) lostAmong(sub *subregion, silent []api.Sensor, path *passages)
 	var lost, doubted []api.Sensor
 	for _, sensor := range silent {
 		switch c := hearing.judge(sensor); {
-		case w.unexcused(sub, c) || listed(sensor, sub.silence.lost):
+		case unexcused(c, w.hasPath(sub, path, sensor)) || listed(sensor, sub.silence.lost):
 			lost = append(lost, sensor)
 		case c == doubtful:
 			doubted = append(doubted, sensor)

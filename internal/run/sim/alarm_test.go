@@ -3,8 +3,8 @@ package sim_test
 import (
 	"cmp"
 	"fmt"
-	"math"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -94,14 +94,9 @@ func TestASparseStretchDoesNotCryWolf(t *testing.T) {
 	}
 }
 
-func TestAPatchThatDrownsOnAShardsBorderAlarms(t *testing.T) {
-	t.Parallel()
-	sc, err := scenario.Parse(t.Name(), []byte(`
-extends: calm
-layout: {subregions: 4, sensors: 50, length: 150}
-mobility: {min_speed: 0, max_speed: 0}
-deployment: {shard_size: 2}
-queries: {rate: 0, watch: 0, census: 0}`))
+// standingStill is a calm levee on which sensors drown that are picked by their places.
+func standingStill(t *testing.T, layout string, pick func(plan *roster.Plan, x func(roster.SensorID) float64) []roster.SensorID) story {
+	sc, err := scenario.Parse(t.Name(), []byte("extends: calm\nmobility: {min_speed: 0, max_speed: 0}\nqueries: {rate: 0, watch: 0, census: 0}\n"+layout))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -113,15 +108,33 @@ queries: {rate: 0, watch: 0, census: 0}`))
 	if err != nil {
 		t.Fatal(err)
 	}
-	// The two nearest on each side are too few for an alarm by themselves.
-	for _, side := range []int{1, 2} {
-		away := func(id roster.SensorID) float64 { return math.Abs(field.Locate(id, sim.Start).X - 2*plan.Length) }
-		for _, id := range slices.SortedFunc(slices.Values(plan.Members(side)[:50]), func(a, b roster.SensorID) int { return cmp.Compare(away(a), away(b)) })[:2] {
-			sc.Faults = append(sc.Faults, scenario.Fault{What: scenario.Kill, Who: scenario.Target{Role: scenario.Sensor, Index: int(id)}, At: strikeAt})
-		}
+	for _, id := range pick(plan, func(id roster.SensorID) float64 { return field.Locate(id, sim.Start).X }) {
+		sc.Faults = append(sc.Faults, scenario.Fault{What: scenario.Kill, Who: scenario.Target{Role: scenario.Sensor, Index: int(id)}, At: strikeAt})
 	}
-	alarms := tellWith(t, sc, sim.Options{}).alarmsAt(strikeAt+90*time.Second, api.Silence)
-	if len(alarms) != 1 || !slices.Equal(alarms[0].Subregions, []int{1, 2}) {
+	return tellWith(t, sc, sim.Options{})
+}
+
+func TestAPatchThatDrownsOnAShardsBorderAlarms(t *testing.T) {
+	t.Parallel()
+	// The two nearest on each side are too few for an alarm by themselves.
+	s := standingStill(t, "layout: {subregions: 4, sensors: 50, length: 150}\ndeployment: {shard_size: 2}", func(plan *roster.Plan, x func(roster.SensorID) float64) []roster.SensorID {
+		eastward := func(s int) []roster.SensorID {
+			return slices.SortedFunc(slices.Values(plan.Members(s)[:50]), func(a, b roster.SensorID) int { return cmp.Compare(x(a), x(b)) })
+		}
+		return append(eastward(1)[48:], eastward(2)[:2]...)
+	})
+	if alarms := s.alarmsAt(strikeAt+90*time.Second, api.Silence); len(alarms) != 1 || !slices.Equal(alarms[0].Subregions, []int{1, 2}) {
+		t.Errorf("got %+v", alarms)
+	}
+}
+
+// The sensors in the way are dead, and those beyond them alive. The control center sees no difference.
+func TestSensorsBeyondABreakAtTheLeveesEndAreOnlyUnheard(t *testing.T) {
+	t.Parallel()
+	s := standingStill(t, "layout: {subregions: 2, sensors: 100, length: 400}", func(plan *roster.Plan, x func(roster.SensorID) float64) []roster.SensorID {
+		return slices.DeleteFunc(slices.Clone(plan.Members(0)[:100]), func(id roster.SensorID) bool { return x(id) < 80 || x(id) > 140 })
+	})
+	if alarms := s.alarmsAt(strikeAt+90*time.Second, api.Silence); len(alarms) != 1 || !strings.Contains(alarms[0].Reason, "No radio path to them is known") {
 		t.Errorf("got %+v", alarms)
 	}
 }
