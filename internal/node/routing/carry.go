@@ -75,7 +75,7 @@ func (r *Router) admit(now roster.Time, from transceiver.Addr, w *Wagon) {
 		p = newPassage(w.Train, departs)
 		r.carrier.passages = append(r.carrier.passages, p)
 	}
-	if from != r.self && !isStorage(r.self) && !r.takesOn(now, p, from, w) {
+	if from != r.self && !r.takesOn(now, p, from, w) {
 		return
 	}
 	cameBack := r.cameBack(now, p, from, x)

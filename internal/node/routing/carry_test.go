@@ -166,6 +166,19 @@ func TestACopyMarkedAsDeliveredCannotStopItsOriginal(t *testing.T) {
 	}
 }
 
+func TestAJourneyEndsAtTheSecondConnectedNode(t *testing.T) {
+	for before, onward := range []bool{true, false} {
+		r := newRelay(t)
+		r.x, _ = r.plan.StorageAt(40)
+		r.Learn(r.now, 1, &Beacon{Fix: transceiver.Fix{X: r.x + 30, Y: 30}})
+		r.train = TimetableOf(r.plan).Next(r.now, true, r.x)
+		r.hear(2, Wagon{Itinerary: Itinerary{Deliveries: uint8(before)}, Load: []Ticket{r.ticket(0, 39, 20, 99, 0)}})
+		if hops := len(r.depart()); hops == 0 || hops == 2 != onward {
+			t.Errorf("after %d deliveries it was sent %d times", before, hops)
+		}
+	}
+}
+
 func TestARelayDropsWhatHasItsBitOfTheStampWrong(t *testing.T) {
 	r := newRelay(t)
 	forged := r.ticket(0, 39, 20, 99, 0)
@@ -236,6 +249,22 @@ func TestATrainDoesNotPassAStopForOneLostFrame(t *testing.T) {
 	}
 	if want := append(slices.Repeat([]transceiver.Addr{r.deaf}, offAfter), 1); !slices.Equal(hops, want) {
 		t.Errorf("it went to %v", hops)
+	}
+}
+
+func TestATrainPassesANodeThatKeepsSayingItIsCutOff(t *testing.T) {
+	for notes, first := range []transceiver.Addr{transceiver.OfStorage(40), transceiver.OfStorage(40), 1} {
+		r := newRelay(t)
+		r.x, _ = r.plan.StorageAt(40)
+		r.Learn(r.now, 1, &Beacon{Fix: transceiver.Fix{X: r.x + 30, Y: 30}})
+		r.train = TimetableOf(r.plan).Next(r.now, true, r.x)
+		for ago := notes - 1; ago >= 0; ago-- {
+			r.ToldCutOff(r.now.Add(-time.Duration(ago)*r.plan.Period), 40)
+		}
+		r.bring(2, 1, 39, 20, 99)
+		if r.depart(); r.hops[0] != first {
+			t.Errorf("after %d notes it went to %v", notes, r.hops)
+		}
 	}
 }
 

@@ -55,9 +55,7 @@ func (r *Router) dispatch(now roster.Time, p *passage) {
 		}
 		if !p.sentTo(next) {
 			p.handed[next] = nil
-			if !isStorage(r.self) {
-				r.carrier.ours.take(now, next, r.fare()*3/2) // on the safe side of the neighbour's own count
-			}
+			r.carrier.ours.take(now, next, r.fare()*3/2) // on the safe side of the neighbour's own count
 		}
 		r.sendWagon(p, next, p.setbacks >= insistAfter || r.hasUsed(r.neighbours.find(next), wholeTrain))
 	}
@@ -90,7 +88,7 @@ func (r *Router) review(now roster.Time, p *passage, here point) {
 		x := &p.waiting[i]
 		stop := storagePoint(r.plan, x.Stop)
 		past, inRange := (here.x-stop.x)*float64(p.step()) > 0, here.distance(stop) <= r.plan.Range
-		if past && (!inRange || r.givesUp(now, p, x.Stop)) {
+		if inRange && r.knownCutOff(now, x.Stop) || past && (!inRange || r.givesUp(now, p, x.Stop)) {
 			x.Stop += p.step()
 		}
 	}
@@ -179,7 +177,12 @@ func (r *Router) sentWagon(now roster.Time, f transceiver.Frame, acknowledged bo
 		case !acknowledged || d.refused:
 			p.recall(f.To, d.passengers)
 		case toStorage:
-			p.stopAnswers = true // and its depot takes the digests on
+			p.stopAnswers = true
+			for _, x := range d.passengers {
+				// A node that is cut off acknowledges frames too. The relay's own receipts show that this one is not.
+				x.Stop, x.Deliveries = x.Stop+p.step(), x.Deliveries+flag(1, r.owner.Receipted())
+				p.waiting = append(p.waiting, x)
+			}
 		default:
 			p.handed[f.To] = append(p.handed[f.To], d.passengers...)
 		}

@@ -19,9 +19,6 @@ type Gateway struct {
 	// Unload, if set, is given the digests of each wagon.
 	Unload     func(now roster.Time, load []report.Carried)
 	allowances allowances
-	depot      *depot
-	// Withholds, if set, says that the node is not sending trains on.
-	Withholds func() bool
 
 	parts      Assembler
 	paths      paths
@@ -38,7 +35,7 @@ const maxGatewayPaths = 2048
 func NewGateway(plan *roster.Plan, subregion int, port transceiver.Port, deliver func(now roster.Time, encoded []byte)) *Gateway {
 	return &Gateway{
 		plan: plan, self: transceiver.OfStorage(subregion), here: storagePoint(plan, subregion), port: port, deliver: deliver,
-		paths: paths{limit: maxGatewayPaths}, depot: newDepot(plan, subregion, port),
+		paths: paths{limit: maxGatewayPaths},
 	}
 }
 
@@ -50,20 +47,14 @@ func (g *Gateway) Acknowledge(now roster.Time, receipts []report.Receipt) {
 	stubs := make([]Stub, len(receipts))
 	for i, r := range receipts {
 		stubs[i] = StubOf(r)
-		if !r.Custody {
-			g.depot.connectedUntil = now.Add(g.plan.Period)
-		}
 	}
 	g.paths.answer(g.self, stubs, func(to transceiver.Addr, stubs []Stub) {
 		g.port.Transmit(transceiver.Frame{From: g.self, To: to, Payload: Receipts{Stubs: stubs}.Encode()})
 	})
 }
 
-// Wake implements transceiver.Station.
-func (g *Gateway) Wake(now roster.Time) {
-	g.depot.router.runTrains(now)
-	g.depot.arm()
-}
+// Wake implements transceiver.Station. A gateway sets no timer.
+func (g *Gateway) Wake(roster.Time) {}
 
 // Hear implements transceiver.Station.
 func (g *Gateway) Hear(now roster.Time, f transceiver.Frame) {
@@ -73,9 +64,6 @@ func (g *Gateway) Hear(now roster.Time, f transceiver.Frame) {
 	}
 	if _, fromSensor := f.From.Sensor(); !fromSensor || f.To != g.self {
 		return
-	}
-	if KindOf(f.Payload) == KindWagon && (g.Withholds == nil || !g.Withholds()) {
-		g.depot.take(now, f)
 	}
 	if load := loadOf(f.Payload); load != nil && g.Unload != nil {
 		g.unload(now, f.From, load)
@@ -105,22 +93,15 @@ func (g *Gateway) unload(now roster.Time, from transceiver.Addr, load []Ticket) 
 func (g *Gateway) hearBeacon(now roster.Time, f transceiver.Frame) {
 	if now.Sub(g.pruned) > g.plan.Period {
 		g.neighbours.prune(now, g.plan, g.here)
-		g.depot.router.neighbours.prune(now, g.plan, g.here)
 		g.pruned = now
 	}
 	if b, err := ParseBeacon(g.plan, now, f); err == nil {
 		g.neighbours.learn(now, f.From, &b)
-		g.depot.router.Learn(now, f.From, &b)
 	}
 }
 
 // Sent implements transceiver.Station.
 func (g *Gateway) Sent(now roster.Time, f transceiver.Frame, acknowledged bool) {
-	if KindOf(f.Payload) == KindWagon {
-		g.depot.router.sentWagon(now, f, acknowledged)
-		g.depot.arm()
-		return
-	}
 	if acknowledged {
 		return
 	}

@@ -29,7 +29,7 @@ type standing struct {
 // takesOn reports whether the relay takes a neighbour's wagon, and turns the train away if not.
 func (r *Router) takesOn(now roster.Time, p *passage, from transceiver.Addr, w *Wagon) bool {
 	s := p.bringers[from]
-	if !s.charged && !isStorage(from) && slices.ContainsFunc(w.Load, func(t Ticket) bool { return transceiver.OfSensor(t.Sensor()) != from }) {
+	if !s.charged && slices.ContainsFunc(w.Load, func(t Ticket) bool { return transceiver.OfSensor(t.Sensor()) != from }) {
 		s.charged, s.over = true, !r.carrier.allowances.take(now, from, r.fare())
 	}
 	s.taken = !s.over && (s.taken || w.Insists || r.Affords(now, wholeTrain))

@@ -48,8 +48,5 @@ func OpenSite(now roster.Time, o Options, port transceiver.Port, open Opener) (*
 	if err != nil {
 		return nil, err
 	}
-	if w, ok := node.(interface{ Withholds() bool }); ok {
-		gateway.Withholds = w.Withholds
-	}
 	return &Site{Station: hailer, Peer: node}, nil
 }

@@ -104,8 +104,3 @@ func junkOf(plan *roster.Plan, now roster.Time, id roster.SensorID, s int, luck 
 	claim := report.Claim{Slot: roster.Slot{Sensor: id, Period: max(0, plan.LastDue(id, now))}, Band: roster.Band(plan.Scale(id).Bands() - 1), Subregion: s}
 	return report.Digest{Claim: claim, Tag: keys.Tag(luck)}.Carried(plan)
 }
-
-// Withholds reports whether the node drops the trains that are handed to it.
-func (t *capturedStorage) Withholds() bool {
-	return t.doing(Hide, HideBatches, DropBeforeAck, DropWithWitnesses, StallChallenges, Collude) != nil
-}

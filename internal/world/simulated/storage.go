@@ -47,12 +47,6 @@ func (s *Storage) Carry(now roster.Time, load []report.Carried) {
 	s.honest.node.Carry(now.Add(s.honest.offset), load)
 }
 
-// Withholds asks any attacker whether it drops the trains that are handed to the node.
-func (s *Storage) Withholds() bool {
-	w, captured := s.Node.(interface{ Withholds() bool })
-	return captured && w.Withholds()
-}
-
 // SetVitals goes past any attacker.
 func (s *Storage) SetVitals(v api.Vitals) { s.honest.node.SetVitals(v) }
 
