@@ -131,4 +131,5 @@ when they were written. The [manual](../README.md#documentation) describes it as
 - [Runs on many machines](machines.md)
 - [A million sensors again](million-again.md)
 - [Where the packages lie](layout.md)
+- [Where CI's time went](ci-time.md)
 - [One meaning for each word](vocabulary.md)

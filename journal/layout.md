@@ -49,3 +49,20 @@ A model that had seen only `docs/architecture.md` placed five changes, and then 
 
 So the page said where things are, and not what follows by itself. It now has a paragraph on that. The reader also found that the page claimed more than the code did: state machines
 do use a disk, which they are handed, and the linter let a node import `cli`. Both were mended. The trial was not repeated on the new text.
+
+## Nine folders
+
+A later review found that the folders no longer said what they held. `run`, called simulator, had the certificate authority, placement, moves and backups, so no rule kept those from the truth.
+`platform` and `proto` imported each other, and so did `run` and `judge`. The lint rule had only separated two groups of folders, so it saw none of this. `internal/layers_test.go` now holds all nine in one order.
+
+| Knot | Chosen | Not chosen |
+|---|---|---|
+| The transport knows roles and messages | It moved to `node`, and is handed the imitated link as a `Detour` | Putting `proto` below `platform`: signed logs and segments use the disk |
+| The simulator uses the checker, and the campaign uses the simulator | `judge` keeps the checker and the load. What drives `run` moved to `lab` | Moving the checker to `world`, beside the truth that it judges by |
+| A machine's share holds the scenario, less its secrets | `ops` is handed both texts as a `deploy.Field` | Letting `ops` import the scenario, and with it the attackers |
+
+The cuts that a fault makes in a cable stayed in the transport, since they close its connections from inside. `proto/catchup` stayed too, although it is mostly policy.
+
+Sealed history left `Ledger` for a type of its own, and calls to other control processes left `Server`. That took them from 128 methods to 113, and from 111 to 100. Both are still large.
+
+With only these changes applied to 5eafead, the campaign's report on seeds 1 to 8 was identical.
