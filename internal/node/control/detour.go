@@ -29,12 +29,7 @@ const (
 func (w *watcher) detoured(sub *subregion, path *passages) bool {
 	// With an unread log the node works, and sensors that have their receipts try no neighbour.
 	return !w.withinEarshot(sub) && w.assessor.condition(sub) != availability.LogUnread &&
-		w.neighboursListen(sub) && path.besideClear && w.presentLoad(sub, path) <= patientLoad
-}
-
-// presentLoad is the detourLoad, and what the digests that are being carried along the levee add to it.
-func (w *watcher) presentLoad(sub *subregion, path *passages) float64 {
-	return detourLoad(w.plan, sub.index) + carryingLoad*float64(path.carried)/float64(2*w.plan.Sensors[sub.index])
+		w.neighboursListen(sub) && path.besideClear && detourLoad(w.plan, sub.index) <= patientLoad
 }
 
 // detourFallsShort reports whether more of a detoured subregion's sensors are silent than the detour explains.
@@ -45,8 +40,9 @@ func (w *watcher) detourFallsShort(sub *subregion, h *hearing, silent []api.Sens
 			long++
 		}
 	}
-	if w.presentLoad(sub, path) > promptLoad {
-		return 2*long >= all
+	// Carried digests add to the load. Each is also a living sensor whose report did not get through, and so stands for others that had nothing to carry.
+	if detourLoad(w.plan, sub.index)+carryingLoad*float64(path.carried)/float64(2*all) > promptLoad {
+		return 2*long >= all+path.carried
 	}
 	thirds := 1
 	if sub.health.outFor(w.clock.Now(), wearTime) {
