@@ -22,7 +22,7 @@ About half was building and vetting. Vet ran four times: alone, in the linter, a
 
 | Change | Effect | Kept |
 |---|---|---|
-| Vet only in the linter | Its `govet` has every analyzer of `go vet`; the two lists were compared | Yes |
+| Vet only in the linter | Its `govet` has every analyzer of `go vet`; the two lists were compared | In part. `go test` no longer vets, but `go vet` runs once beside the linter, so that CI does not depend on the linter's settings |
 | `GOGC=400`, no debug information, and one thread for each compiler | Compiling `net/http` fell from 41 s to 31 s | Yes. Real processes in tests keep the default `GOGC` |
 | No optimisation as well | 22 s | No. The tests would not run the code that ships |
 | Pebble's Go zstd in place of the C library | The library took 39 s to compile, and was compiled again for the race detector. No store uses either | Yes |
@@ -34,7 +34,7 @@ Everything is compiled before the background jobs begin. Two `go` commands that 
 
 ## The result
 
-At 4b56b0f, with more tests than before, a cold run took 1,514 CPU seconds, which is 12.6 minutes of two cores. The load average was up to 77, which inflates CPU time.
+At 4b56b0f, with more tests than before and without that run of `go vet`, a cold run took 1,514 CPU seconds, which is 12.6 minutes of two cores. The load average was up to 77, which inflates CPU time.
 The wall time on two quiet cores was not measured.
 
 ## Two tests that failed by chance
