@@ -12,14 +12,8 @@ import (
 // When storage is out, sensors carry the digests of alarming readings along the levee in trains, and
 // show them to each storage node on the way. This file has what a relay takes on, and dispatch.go how it passes that on.
 
-const (
-	// runsOn is longer than most relays wait for their next turn, while trains run.
-	runsOn = 3 * time.Minute
-	// maxCarriedAge outlasts the longest journey, at the slowest schedule.
-	maxCarriedAge = 20 * time.Minute
-	// boardings is more than the trains in one direction that one reading takes.
-	boardings = 4
-)
+// runsOn is longer than most relays wait for their next turn, while trains run.
+const runsOn = 3 * time.Minute
 
 // carrier is a router's part in that. It is empty while links are up.
 type carrier struct {
@@ -88,21 +82,6 @@ func (r *Router) admit(now roster.Time, from transceiver.Addr, w *Wagon) {
 		}
 	}
 	r.dispatch(now, p)
-}
-
-// inspect reports whether a ticket is for a recent digest from behind, and has its origin's stamp as far as this relay can tell.
-// A captured sensor can stamp any number of its own, so one neighbour may bring only a few of each sensor's.
-func (r *Router) inspect(now roster.Time, p *passage, from transceiver.Addr, here int, t Ticket) (report.Digest, bool) {
-	d, ok := t.Digest(r.plan, now)
-	if !ok || (d.Subregion-here)*p.step() > 1 {
-		return d, false
-	}
-	if age := now.Sub(r.plan.TimeOf(d.Slot)); age <= -TrainEvery || age >= maxCarriedAge ||
-		r.owner.Stamper().Mend(t.Stamp, d.Sensor, p.Stamped(t.Carried)) != t.Stamp {
-		return d, false
-	}
-	p.ofOrigin[origin{from, d.Sensor}]++
-	return d, p.ofOrigin[origin{from, d.Sensor}] <= boardings*(1+int(TrainEvery/r.plan.Period))
 }
 
 // cameBack reports whether a wagon may have been here before. Stale positions can lead one in a

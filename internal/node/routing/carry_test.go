@@ -200,6 +200,18 @@ func TestARelayDropsWhatHasItsBitOfTheStampWrong(t *testing.T) {
 	}
 }
 
+func TestATrainOfGuessedStampsIsCutShort(t *testing.T) {
+	r := newRelay(t)
+	for sensor := range 2 * trainLoad {
+		forged := r.ticket(sensor, 39, 30, 99, keys.Tag(sensor))
+		forged.Stamp = 0
+		r.hear(2, Wagon{Load: []Ticket{forged}})
+	}
+	if passed := r.depart(); len(passed) > trainLoad/4 {
+		t.Errorf("it carried %d", len(passed))
+	}
+}
+
 func TestACapturedSensorCannotFillATrainInItsOwnName(t *testing.T) {
 	r := newRelay(t)
 	for tag := range keys.Tag(100) {

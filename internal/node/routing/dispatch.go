@@ -20,6 +20,8 @@ const (
 	surelyInRange, longHop = 0.9, 0.61
 	// Relays that have used less than restedShare of their budget go first.
 	restedShare = 0.62
+	// fullTrain is the airtime that it takes to pass on trainLoad, with retries.
+	fullTrain = 180 * time.Millisecond
 	// stuckWait is how long a train that has no next relay waits before it tries them all again. A later one waits as long as it is late.
 	stuckWait = 700 * time.Millisecond
 )
@@ -35,7 +37,7 @@ func (r *Router) dispatch(now roster.Time, p *passage) {
 	room := r.room(now)
 	for len(p.waiting) > 0 && len(p.underway) < maxUnderway && (len(p.underway) == 0 || len(p.waiting) >= WagonLoad) {
 		first := &p.waiting[0]
-		if p.passed >= room || first.Standby() && (p.passed >= standbyLoad || r.pressure(now).refuses(retry)) {
+		if p.passed >= room || first.Standby() && !r.hasRoomForStandbys(now, p) {
 			p.waiting = nil
 			return
 		}
@@ -78,9 +80,23 @@ func (r *Router) room(now roster.Time) int {
 	if r.plan.TransmitBudget <= 0 {
 		return trainLoad
 	}
-	left := float64(Own) - r.meter.share(now)/r.plan.TransmitBudget
-	return int(trainLoad * min(1, left/float64(Own-wholeTrain)))
+	left := (float64(Own)*r.plan.TransmitBudget - r.meter.share(now)) * float64(budgetWindow)
+	return int(trainLoad * min(1, left/float64(fullTrain)))
 }
+
+// hasRoomForStandbys reports whether the train is far from full, and the relay would still take a resend.
+// Where hops are shorter, each relay has more trains to carry, so the limit is lower.
+func (r *Router) hasRoomForStandbys(now roster.Time, p *passage) bool {
+	worth := retry
+	if r.TrainsRun(now) {
+		worth = hurry // there is no other way out
+	}
+	shorter := r.trainHop() / (surelyInRange * r.plan.Range)
+	return float64(p.passed) < standbyLoad*shorter*shorter && !r.pressure(now).refuses(worth)
+}
+
+// trainHop returns the longest hop that a train takes by choice, in metres.
+func (r *Router) trainHop() float64 { return min(r.reach(), surelyInRange*r.plan.Range) }
 
 // review moves on the digests that are not to be shown to their stop, and drops those that are to go no further.
 func (r *Router) review(now roster.Time, p *passage, here point) {
@@ -119,7 +135,7 @@ func (r *Router) nextRelay(now roster.Time, p *passage, here point, stop int) (t
 	if here.distance(goal) <= r.plan.Range && r.givesUp(now, p, stop) {
 		goal.x += float64(p.step()) * 2 * r.plan.Range
 	}
-	left, hop := here.distance(goal), min(r.reach(), surelyInRange*r.plan.Range)
+	left, hop := here.distance(goal), r.trainHop()
 	best, highest := transceiver.Broadcast, math.Inf(-1)
 	for i, addr := range r.neighbours.addrs {
 		n := &r.neighbours.last[i]

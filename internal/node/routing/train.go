@@ -43,6 +43,8 @@ type passage struct {
 	// boarded has every digest that has come, so that its copies go no further.
 	boarded  map[journey]bool
 	bringers map[transceiver.Addr]standing
+	// doubt grows with the wrong stamps that a neighbour brings.
+	doubt map[transceiver.Addr]int
 	// These count the digests that have come.
 	brought  map[consignment]int
 	ofOrigin map[origin]int
@@ -64,7 +66,7 @@ func newPassage(t Train, departs roster.Time) *passage {
 	return &passage{
 		Train: t, departs: departs, due: departs, boarded: map[journey]bool{}, bringers: map[transceiver.Addr]standing{},
 		brought: map[consignment]int{}, ofOrigin: map[origin]int{}, ofSubregion: map[int]int{}, ofBringer: map[transceiver.Addr]int{},
-		handed: map[transceiver.Addr][]passenger{},
+		doubt: map[transceiver.Addr]int{}, handed: map[transceiver.Addr][]passenger{},
 	}
 }
 

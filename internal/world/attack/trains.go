@@ -1,6 +1,7 @@
 package attack
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 
@@ -32,13 +33,14 @@ func (m *capturedSensor) hearWagon(f transceiver.Frame) {
 }
 
 // floodTrain sends a neighbour a wagon of junk that would outrank every true digest.
+// It fills each train through one neighbour, and the next through another, so as to keep within its allowances.
 func (m *capturedSensor) floodTrain() {
 	if len(m.heard) == 0 {
 		return
 	}
 	x := m.Locate(m.id, m.now).X
 	here, back := m.Plan.SubregionAt(x), 1
-	w := routing.Wagon{Train: routing.TimetableOf(m.Plan).Next(m.now, m.draw()%2 == 0, x), Itinerary: routing.Itinerary{Stop: here}}
+	w := routing.Wagon{Train: routing.TimetableOf(m.Plan).Next(m.now, m.draw()%2 == 0, x), Itinerary: routing.Itinerary{Stop: here}, Insists: true}
 	if w.Train.Eastward {
 		back = -1
 	}
@@ -46,7 +48,9 @@ func (m *capturedSensor) floodTrain() {
 		s := max(0, min(m.Plan.Subregions()-1, here+back*int(m.draw()%report.CarryReach)))
 		w.Load = append(w.Load, m.forgeTicket(w.Train, s))
 	}
-	m.send(transceiver.OfSensor(m.heard[int(m.draw()>>1)%len(m.heard)].Sensor), w.Encode())
+	turn := chance.From(uint64(w.Train.Number), "turn").With(uint64(back)).With(uint64(m.id))
+	to := slices.MaxFunc(m.heard, func(a, b overheard) int { return cmp.Compare(turn.With(uint64(a.Sensor)), turn.With(uint64(b.Sensor))) })
+	m.send(transceiver.OfSensor(to.Sensor), w.Encode())
 }
 
 // loot is the keys for stamps of all the captured sensors in a process, which they share.

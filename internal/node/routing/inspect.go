@@ -1,0 +1,46 @@
+package routing
+
+import (
+	"time"
+
+	"example.com/levee/internal/proto/report"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/transceiver"
+)
+
+const (
+	// maxCarriedAge outlasts the longest journey, at the slowest schedule.
+	maxCarriedAge = 20 * time.Minute
+	// boardings is more than the trains in one direction that one reading takes.
+	boardings = 4
+	// Doubt of a neighbour's train moves by these with each stamp, and mostDoubt ends it.
+	wrongStamp, rightStamp, mostDoubt = 5, -3, 30
+)
+
+// inspect reports whether a ticket is for a recent digest from behind, and has its origin's stamp as far as this relay can tell.
+// A captured sensor can stamp any number of its own, so one neighbour may bring only a few of each sensor's.
+func (r *Router) inspect(now roster.Time, p *passage, from transceiver.Addr, here int, t Ticket) (report.Digest, bool) {
+	d, ok := t.Digest(r.plan, now)
+	if !ok || (d.Subregion-here)*p.step() > 1 {
+		return d, false
+	}
+	if age := now.Sub(r.plan.TimeOf(d.Slot)); age <= -TrainEvery || age >= maxCarriedAge || !r.trustsStamp(p, from, d.Sensor, t) {
+		return d, false
+	}
+	p.ofOrigin[origin{from, d.Sensor}]++
+	return d, p.ofOrigin[origin{from, d.Sensor}] <= boardings*(1+int(TrainEvery/r.plan.Period))
+}
+
+// trustsStamp checks this relay's bit. Half of all junk has that wrong, so once over three in eight of a neighbour's latest tickets
+// do, the rest of its train is taken for junk too. An honest one that was given junk has put its other bringers' digests before that point.
+func (r *Router) trustsStamp(p *passage, from transceiver.Addr, origin roster.SensorID, t Ticket) bool {
+	if p.doubt[from] >= mostDoubt {
+		return false
+	}
+	if r.owner.Stamper().Mend(t.Stamp, origin, p.Stamped(t.Carried)) != t.Stamp {
+		p.doubt[from] += wrongStamp
+		return false
+	}
+	p.doubt[from] = max(0, p.doubt[from]+rightStamp)
+	return true
+}
