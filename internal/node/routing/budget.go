@@ -122,7 +122,7 @@ func (r *Router) Affords(now roster.Time, need Need) bool {
 	return r.plan.TransmitBudget <= 0 || r.meter.share(now) < float64(need)*r.plan.TransmitBudget
 }
 
-// flooded reports whether urgent frames are too many to go before everything else.
+// flooded reports whether urgent frames have been too many to go before everything else.
 func (r *Router) flooded(now roster.Time) bool {
 	return r.urgentMeter.share(now) >= floodShare*r.plan.TransmitBudget
 }

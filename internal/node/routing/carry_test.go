@@ -29,6 +29,7 @@ func (r *relay) Locate(roster.Time) transceiver.Fix                         { re
 func (r *relay) Handed(roster.Time, *report.Header, transceiver.Addr, bool) {}
 func (r *relay) Answered(roster.Time, Stub)                                 {}
 func (r *relay) Unheard() bool                                              { return false }
+func (r *relay) InFlood() bool                                              { return false }
 func (r *relay) Receipted() bool                                            { return true }
 
 func (r *relay) Stamper() *keys.Stamper { return stamperOf(r.plan, 0) }

@@ -80,10 +80,11 @@ func (r *Router) relay(now roster.Time, from transceiver.Addr, p Parcel) {
 // willRelay reports whether to take a neighbour's report. Relays cannot check tags, so against a
 // flood they can only cap what each neighbour brings.
 func (r *Router) willRelay(now roster.Time, from transceiver.Addr, h *report.Header, holder uint8) bool {
-	// Ordinary reports do not use up a neighbour's allowance of urgent ones.
-	urgent, brought, ofOrigin := r.urgent(h), 0, 0
+	// A neighbour has one allowance for urgent reports, one for ordinary ones, and one for old ones.
+	late := r.rankOf(now, h).late()
+	urgent, brought, ofOrigin := r.urgent(h) && !late, 0, 0
 	for i := range r.paths.list {
-		if p := &r.paths.list[i]; p.from == from && p.urgent == urgent && now.Sub(p.at) < min(pathLife, r.plan.Period/3) {
+		if p := &r.paths.list[i]; p.from == from && p.urgent == urgent && p.late == late && now.Sub(p.at) < min(pathLife, r.plan.Period/3) {
 			brought++
 			if p.slot.Sensor == h.Sensor {
 				ofOrigin++
@@ -93,9 +94,8 @@ func (r *Router) willRelay(now roster.Time, from transceiver.Addr, h *report.Hea
 	if brought >= maxBrought || ofOrigin >= maxOfOrigin || brought >= greedy && !r.Affords(now, Spare) {
 		return false
 	}
-	destination := r.Destination(h, holder)
-	futile := !urgent && h.Attempt > 0 && r.paths.futile(now, destination)
-	return !futile && r.Admits(now, h, holder) && !r.givesWay(now, destination, holder)
+	futile := !urgent && h.Attempt > 0 && r.paths.futile(now, r.Destination(h, holder))
+	return !futile && r.Admits(now, h, holder) && !r.givesWay(now, h, holder)
 }
 
 // urgent reports whether the report brings an alarming reading or hurries a digest.
@@ -111,8 +111,8 @@ func (r *Router) Destination(h *report.Header, holder uint8) int {
 }
 
 func (r *Router) accept(now roster.Time, j *job) {
-	j.destination, j.urgent = r.Destination(&j.header, j.parcel.Holder), r.urgent(&j.header)
-	j.rank = r.rankOf(now, &j.header)
+	j.destination, j.rank = r.Destination(&j.header, j.parcel.Holder), r.rankOf(now, &j.header)
+	j.urgent = r.urgent(&j.header) && !j.rank.late()
 	r.paths.expire(now, func(p *path) {
 		switch {
 		case p.answers > 0 || p.to == transceiver.Broadcast:
@@ -124,12 +124,16 @@ func (r *Router) accept(now roster.Time, j *job) {
 	})
 	r.blameForResend(now, &j.header)
 	r.resume(now)
-	if len(r.jobs) >= maxJobs && j.from != r.self {
+	room := maxJobs
+	if j.rank.late() {
+		room /= 2
+	}
+	if len(r.jobs) >= room && j.from != r.self {
 		return
 	}
 	passage := path{
 		report: j.report, at: now, slot: j.header.Slot, destination: int32(j.destination), from: j.from,
-		hasReading: j.header.HasReading, urgent: j.urgent, toBackup: j.parcel.Holder != 0,
+		hasReading: j.header.HasReading, urgent: j.urgent, late: j.rank.late(), toBackup: j.parcel.Holder != 0,
 	}
 	looped := r.looped(j)
 	if (r.paths.add(passage) || looped) && r.forward(now, j) {

@@ -3,6 +3,7 @@ package routing
 import (
 	"time"
 
+	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/transceiver"
 )
@@ -59,8 +60,9 @@ func (r *Router) knownCutOff(now roster.Time, node int) bool {
 	return n.node == node && n.last.Sub(n.first) > r.plan.Period/2 && now.Sub(n.last) < r.plan.Period+TrainEvery && r.TrainsRun(now)
 }
 
-// givesWay reports whether a report would only take the budget that trains need. Nobody is likely to answer it, so it has the backlog's rank.
-func (r *Router) givesWay(now roster.Time, destination int, holder uint8) bool {
-	return r.TrainsRun(now) && r.owner.Unheard() &&
-		(r.calls.off(now, destination) || holder != 0 && !r.Affords(now, futileFailover) || r.pressure(now).refuses(backlog))
+// givesWay reports whether a report would only take the budget that trains need. Nobody is likely to
+// answer it, so it has the backlog's rank, unless it is one of a few alarming ones.
+func (r *Router) givesWay(now roster.Time, h *report.Header, holder uint8) bool {
+	return r.TrainsRun(now) && r.owner.Unheard() && (r.calls.off(now, r.Destination(h, holder)) ||
+		holder != 0 && !r.Affords(now, futileFailover) || r.pressure(now).refuses(backlog) && (r.owner.InFlood() || !r.urgent(h)))
 }

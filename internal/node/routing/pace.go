@@ -24,6 +24,8 @@ const (
 	backlog
 )
 
+func (k rank) late() bool { return k >= lateAlarm }
+
 func (r *Router) rankOf(now roster.Time, h *report.Header) rank {
 	late := h.HasReading && now.Sub(r.plan.TimeOf(h.Slot)) > r.plan.Lag
 	switch {
@@ -90,7 +92,7 @@ func (r *Router) Admits(now roster.Time, h *report.Header, holder uint8) bool {
 		return false
 	case k != firstTry && r.Jammed(now) && !h.Alarming(r.plan) && (h.Attempt > 1 || holder != 0):
 		return false // later resends and failover grow with a jam, and keep it going
-	case r.urgent(h):
+	case r.urgent(h) && !k.late():
 		return r.Affords(now, Urgent)
 	}
 	return r.Affords(now, Routine)

@@ -32,8 +32,8 @@ type path struct {
 	// from a real one, so the first does not close the path.
 	answers uint8
 	// last is the tag of the latest. A copy of it, which a lost link ack makes, goes no further.
-	last                         keys.Tag
-	hasReading, urgent, toBackup bool
+	last                               keys.Tag
+	hasReading, urgent, late, toBackup bool
 	// blamed says that to has had its strike for a false answer.
 	blamed bool
 }

@@ -35,11 +35,15 @@ const (
 	// resendNoisePrice keeps resends from converging on the best-placed relay,
 	// which may be what lost the first sending.
 	resendNoisePrice = 0.8
+	// lateNoisePrice does that for old readings, which are many and must take good hops.
+	lateNoisePrice = 0.3
 	// shortHopPrice keeps a lane from being followed in steps so short that an
 	// error in a position turns them into a loop.
 	shortHopPrice = 0.8
 	// fadePrice is for a link that has just failed.
 	fadePrice = 1
+	// convoyDiscount is for the relay that has taken the report ahead in a convoy.
+	convoyDiscount = 1
 	// waitPrice is for each second that an urgent report would wait for a neighbour to wake.
 	waitPrice = 2
 )
@@ -85,7 +89,7 @@ func (r *Router) choose(now roster.Time, j *job, here, goal point, within float6
 	usualLoad := lightLoad + float64(loads)/float64(len(candidates))
 	shortOf := max(lastHop, here.distance(goal)/reach-shortHop)
 
-	wait := r.waitPrices(now, j.urgent)
+	wait, convoyHop := r.waitPrices(now, j.urgent), r.convoyHop(now, j)
 
 	best, cheapest, shunned := transceiver.Broadcast, math.Inf(1), false
 	for _, c := range candidates {
@@ -97,6 +101,9 @@ func (r *Router) choose(now roster.Time, j *job, here, goal point, within float6
 		if n := &r.neighbours.last[c.index]; n.load == overloaded && !j.urgent || n.pressure.refuses(j.rank) {
 			shunned = true
 			continue // it would only spend a link acknowledgement on dropping the report
+		}
+		if addr == convoyHop {
+			price -= convoyDiscount
 		}
 		price += wait(addr)
 		if price >= cheapest || addr == j.from || slices.Contains(j.tried[:j.tries], addr) {
@@ -138,16 +145,18 @@ func (r *Router) price(now roster.Time, j *job, c candidate, usualLoad float64) 
 			price = c.left + extraHopPrice
 		}
 		load := (lightLoad + float64(n.load)) / usualLoad
-		// A relay that drops reports is idle. That must not win it these. Resends to
-		// the primary are few enough to ignore load, but failover must still be spread.
-		if resend := j.header.Attempt > 0; resend && j.parcel.Holder == 0 {
+		// A relay that drops reports is idle. That must not win it these. Fresh resends to
+		// the primary are few enough to ignore load, but failover and backlogs must still be spread.
+		if resend := j.header.Attempt > 0; resend && j.parcel.Holder == 0 && !j.rank.late() {
 			load = 1
 		} else if resend || j.urgent {
 			load = max(1, load)
 		}
 		price += loadPrice*load*load*load*load + noisePrice*r.random.Float64()
 	}
-	if j.header.Attempt > 0 {
+	if j.rank.late() {
+		price += lateNoisePrice * r.random.Float64()
+	} else if j.header.Attempt > 0 {
 		price += resendNoisePrice * r.random.Float64()
 	}
 	if n.load == overloaded {

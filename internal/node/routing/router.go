@@ -21,6 +21,8 @@ type Owner interface {
 	Receipted() bool
 	// Unheard reports whether no storage node has answered for its latest readings.
 	Unheard() bool
+	// InFlood reports whether many of its neighbours' readings are alarming.
+	InFlood() bool
 	// Stamper returns the sensor's own.
 	Stamper() *keys.Stamper
 }

@@ -24,14 +24,16 @@ type entry struct {
 	failed []roster.SensorID
 	// custody says that a neighbouring storage node has logged the report.
 	custody bool
+	// noted says that the primary has logged an alarming reading while cut off. That only puts it last in the backlog.
+	noted bool
+	// told says that a node has logged its band, as listed in another report.
+	told bool
 
 	// steps is what is left of the entry's first, quick attempts. After them
 	// it is in the backlog, and has been sent from there retries times.
 	steps   []step
 	retries int
 	due     roster.Time
-	// refused says that the last of those went to the primary.
-	refused bool
 
 	// trains has those that its digest is yet to take along the levee, counted from when they were booked.
 	trains []boarding
@@ -47,6 +49,8 @@ type sending struct {
 	at, back roster.Time
 	// again is set for all but the first.
 	again bool
+	// lists is the earlier readings whose bands it tells.
+	lists []*entry
 }
 
 // outbox is the reports that wait for a receipt.
@@ -64,8 +68,7 @@ type outbox struct {
 		node  int
 		known bool
 	}
-	// The backlog shares one pace, so that its size does not set the load on
-	// the air. backlogMisses counts its sendings since the last answer.
+	// backlogDue is when the next convoy may leave, and backlogMisses counts those since the last answer.
 	backlogDue    roster.Time
 	backlogMisses int
 }
@@ -128,31 +131,27 @@ func (o *outbox) due() roster.Time {
 	return min(quick, max(backlog, o.backlogDue))
 }
 
-// resend makes every quick attempt that is due, and one from the backlog if
-// its pace allows: the newest of those that matter most.
+// resend makes every quick attempt that is due, and sends from the backlog if its pace allows.
 func (s *Sensor) resend(now roster.Time) {
-	var old *entry
 	for _, e := range s.entries {
 		for len(e.steps) > 0 && e.due <= now {
 			s.takeStep(now, e)
 		}
 		s.boardTrain(now, e)
-		if e.due <= now && (old == nil || e.worth() >= old.worth()) {
-			old = e
-		}
-	}
-	if old != nil && s.backlogDue <= now {
-		s.retry(now, old)
 	}
 	// Witness records alone are not worth a place in the backlog.
 	s.entries = slices.DeleteFunc(s.entries, func(e *entry) bool { return !e.header.HasReading && len(e.steps) == 0 })
+	s.drain(now)
 }
 
 // send encodes the entry afresh, so that each sending has its own bytes and receipt.
-func (s *Sensor) send(now roster.Time, e *entry, to route, lane uint8) {
-	r := report.Report{Header: e.header, Block: e.block, Trail: report.Trail{Failed: e.failed, Notes: e.notes, Shedding: s.router.Shedding(now)}}
-	if e.header.HasReading {
-		r.Earlier = s.earlier(e)
+func (s *Sensor) send(now roster.Time, e *entry, to route, lane uint8, lists []*entry) {
+	r := report.Report{Header: e.header, Block: e.block, Trail: report.Trail{Notes: e.notes, Shedding: s.router.Shedding(now)}}
+	if len(e.steps) > 0 {
+		r.Trail.Failed = e.failed
+	}
+	for _, o := range lists {
+		r.Earlier = append(r.Earlier, o.header.Claim(s.plan))
 	}
 	encoded := r.Encode(s.plan, s.own)
 	id := report.IDOf(encoded)
@@ -160,25 +159,27 @@ func (s *Sensor) send(now roster.Time, e *entry, to route, lane uint8) {
 		e.sendings = slices.Delete(e.sendings, 0, 1)
 	}
 	holder := s.holder(&e.header, to)
-	e.sendings = append(e.sendings, sending{id, to, s.router.Destination(&e.header, holder), now, now.Add(s.router.RoundTrip(now, &e.header, holder)), e.header.Attempt > 0})
+	e.sendings = append(e.sendings, sending{id, to, s.router.Destination(&e.header, holder), now, now.Add(s.router.RoundTrip(now, &e.header, holder)), e.header.Attempt > 0, lists})
 	s.router.Send(now, &r.Header, id, routing.Parcel{Holder: holder, Lane: lane, Encoded: encoded})
 	if e.header.Attempt < 255 {
 		e.header.Attempt++
 	}
 }
 
-// earlier returns the claims of the latest readings before e's that no storage
-// node is known to hold, alarming ones first.
-func (s *Sensor) earlier(e *entry) []report.Claim {
-	var claims []report.Claim
+// earlier returns the latest readings before e's that no storage node is known to hold, alarming ones first.
+func (s *Sensor) earlier(e *entry) (lists []*entry) {
 	for _, alarming := range [...]bool{true, false} {
 		for _, o := range slices.Backward(s.entries) {
-			if o.alarming == alarming && o.header.HasReading && !o.custody && o.header.Period < e.header.Period && len(claims) < maxEarlier {
-				claims = append(claims, o.header.Claim(s.plan))
+			if o.alarming == alarming && !o.custody && e.canList(o) && len(lists) < maxEarlier {
+				lists = append(lists, o)
 			}
 		}
 	}
-	return claims
+	return lists
+}
+
+func (e *entry) canList(o *entry) bool {
+	return e.header.HasReading && o.header.HasReading && o.header.Period < e.header.Period
 }
 
 func (s *Sensor) noteFirstHop(h *report.Header, relay roster.SensorID) {
@@ -197,11 +198,14 @@ func (s *Sensor) settle(now roster.Time, e *entry, sent sending, custody bool) {
 	if custody && (e.custody || sent.to == primary) {
 		return
 	}
-	if s.unheard > quietAfter {
+	if s.silent() {
 		s.endSilence(now)
 	}
 	s.unheard = 0
 	s.timeReceipt(now, e, sent)
+	for _, o := range sent.lists {
+		o.told = true
+	}
 	s.standIn.node, s.standIn.known = sent.node, sent.to != primary
 	if sent.to == primary {
 		s.unanswered = 0
@@ -213,6 +217,9 @@ func (s *Sensor) settle(now roster.Time, e *entry, sent sending, custody bool) {
 		// The witness records are in a log now, and need not travel again.
 		e.custody, e.block, e.steps = true, report.Block{}, nil
 		e.due = now.Add(s.backoff(e))
+		if e.retries > 0 {
+			e.due = now.Add(longestRest) // the neighbours have backlogs too
+		}
 		return
 	}
 	if !custody {

@@ -12,14 +12,17 @@ const (
 	rarestProbe = 8
 )
 
+// silent reports whether nobody answers the sensor, between readings. Its latest is then in the count, and may yet be answered.
+func (s *Sensor) silent() bool { return s.unheard > quietAfter }
+
 // onlyProbes reports whether a new reading gets nothing but probes. Trains show that the neighbours go unanswered
 // too, so an ordinary reading goes quiet sooner while they run. An alarming one does only then, since they give it another way out.
 func (s *Sensor) onlyProbes(now roster.Time, alarming bool) bool {
-	silent, trains := s.unheard >= quietAfter, s.unheard > 0 && s.router.TrainsRun(now)
+	long, trains := s.unheard >= quietAfter, s.unheard > 0 && s.router.TrainsRun(now)
 	if alarming {
-		return silent && trains
+		return long && trains
 	}
-	return silent || trains
+	return long || trains
 }
 
 // probes sends each reading to the primary, and some to the backups in turn: fewer, the longer the silence has lasted.

@@ -35,12 +35,15 @@ func (s *Sensor) answered(now roster.Time, stub routing.Stub) {
 	}
 }
 
-// leaveWithPrimary acts on a primary's own custody note, which says that it is cut off and has logged the
-// reading. A captured one could use that to keep a reading from the backups, so it counts only for
-// an ordinary reading, and only while no backup answers either. The reading still awaits its receipt.
+// leaveWithPrimary acts on a primary's own custody note, which says that it is cut off and has logged the reading. A captured
+// one could use that to keep a reading from the backups, so it counts only while no backup answers either, and it
+// ends only probes: an alarming reading goes on looking for a way out. The reading still awaits its receipt.
 func (s *Sensor) leaveWithPrimary(now roster.Time, e *entry) {
-	if s.unheard > quietAfter && e.header.HasReading && !e.alarming && !e.custody {
-		e.custody, e.steps = true, nil
-		e.due = now.Add(s.backoff(e))
+	if !s.silent() || !e.header.HasReading || e.logged() {
+		return
+	}
+	e.custody, e.noted = !e.alarming, e.alarming
+	if s.onlyProbes(now, e.alarming) {
+		e.steps, e.due = nil, now.Add(s.backoff(e))
 	}
 }

@@ -94,9 +94,9 @@ func (s *Sensor) takeStep(now roster.Time, e *entry) {
 		switch {
 		case next.to == nowhere:
 		case next.to == primary || now >= s.overdue(e, next.to):
-			s.send(now, e, next.to, s.lane(e))
+			s.send(now, e, next.to, s.lane(e), s.earlier(e))
 		case s.unanswered <= 1:
-			s.send(now, e, primary, s.lane(e))
+			s.send(now, e, primary, s.lane(e), s.earlier(e))
 		}
 	}
 	e.steps, e.due = e.steps[1:], now.Add(next.wait)
@@ -156,74 +156,4 @@ func (s *Sensor) holder(h *report.Header, to route) uint8 {
 		return 2
 	}
 	return 1
-}
-
-// The backlog's pace. Readings that a backup holds are already in answers, so
-// they can wait a little longer.
-const (
-	backlogPace = 12 * time.Second
-	custodyPace = 20 * time.Second
-	// pacedCrowd is the most sensors of a subregion that can keep those without jamming its storage node. More share the same rate.
-	pacedCrowd = 200
-	// An entry's own waits, and the pace while nothing is answered, double up
-	// to this many times.
-	maxDoublings = 3
-)
-
-func (s *Sensor) pace(e *entry) time.Duration {
-	pace := backlogPace
-	if e.custody && !e.alarming {
-		pace = custodyPace
-	}
-	return pace * time.Duration(max(pacedCrowd, s.plan.Sensors[e.header.Subregion])) / pacedCrowd
-}
-
-func (s *Sensor) spread(d time.Duration) time.Duration { return d*3/4 + s.jitter(d/2) }
-
-func (s *Sensor) backoff(e *entry) time.Duration {
-	return s.spread(s.pace(e) << min(e.retries, maxDoublings))
-}
-
-// retry sends an entry from the backlog.
-func (s *Sensor) retry(now roster.Time, e *entry) {
-	to := primary
-	// A backup can at least take custody, while the primary is quiet or answers
-	// for other readings and not for this one.
-	quiet := s.unanswered > 1
-	if !e.custody && (quiet || e.refused) && s.unheard <= quietAfter {
-		to = nearBackup + route(e.retries/2%2)
-	}
-	if e.alarming && !e.custody || s.affords(now, e, to) && (!e.custody || !quiet) {
-		s.send(now, e, to, s.lane(e))
-		e.retries, e.refused = e.retries+1, to == primary
-		e.due = now.Add(s.backoff(e))
-	}
-	s.backlogDue = now.Add(s.spread(s.pace(e) << min(s.backlogMisses, maxDoublings)))
-	s.backlogMisses++
-}
-
-// quickenBacklog ends the backlog's backoff, since storage is answering.
-func (s *Sensor) quickenBacklog(now roster.Time) {
-	if s.backlogMisses > 1 {
-		s.backlogDue = min(s.backlogDue, now.Add(s.spread(backlogPace)))
-	}
-	s.backlogMisses = 0
-}
-
-// longestRest bounds how long readings in custody make way after an outage.
-const longestRest = 6 * time.Minute
-
-// endSilence orders the backlog when storage answers again. All sensors then resend at once, through the same few relays,
-// and most of their readings lack only a receipt. Those rest for as long as the silence lasted, so that the ones that no node has get through.
-func (s *Sensor) endSilence(now roster.Time) {
-	rest := min(longestRest, time.Duration(s.unheard)*s.plan.Period)
-	for _, e := range s.entries {
-		switch {
-		case len(e.steps) > 0:
-		case e.custody:
-			e.due = now.Add(rest)
-		default:
-			e.due, e.retries, e.refused = now, 0, false
-		}
-	}
 }

@@ -177,4 +177,6 @@ func (r *routed) Handed(now roster.Time, h *report.Header, next transceiver.Addr
 	}
 }
 
+func (r *routed) InFlood() bool { return r.gauge.flood() }
+
 func (r *routed) Answered(now roster.Time, stub routing.Stub) { (*Sensor)(r).answered(now, stub) }

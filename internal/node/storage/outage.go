@@ -16,8 +16,8 @@ import (
 // only if that is alarming, and no courier's report. A sensor keeps a reading until it has a
 // receipt, so a forgery that takes the true report's place only delays it.
 //
-// The node answers each ordinary reading of its own with a custody note. A sensor that reaches no
-// backup either then stops sending it, and after the repair sends first those that had no note.
+// The node answers each reading of its own with a custody note. A sensor that reaches no
+// backup either then stops sending an ordinary one, and after the repair sends first those that had no note.
 const (
 	// maxRemembered is about four hours of a subregion's readings.
 	maxRemembered = 1 << 17
@@ -29,7 +29,7 @@ type outage struct{ remembered map[signedlog.Row]bool }
 // takeWhileCutOff reports whether a report is worth logging.
 func (n *Node) takeWhileCutOff(e *entry) bool {
 	h := &e.Header
-	if h.HasReading && h.Subregion == n.Index && e.via == n.Index && !h.Alarming(n.Plan) {
+	if h.HasReading && h.Subregion == n.Index && e.via == n.Index {
 		n.Air(n.hostNow, []report.Receipt{{Report: e.id, Slot: h.Slot, Tag: e.id.CustodyTag(n.ring.For(h.Sensor)), Custody: true}})
 	}
 	key := signedlog.Row{Slot: h.Slot, Value: h.Value}

@@ -33,7 +33,7 @@ func TestANodeThatIsCutOffLogsEachReadingOnceAndGivesNoReceipt(t *testing.T) {
 	r.cutOff()
 	own, otherValue, courier, neighbours, alarming := r.reading(self, 0), r.reading(self, 0), r.reading(self, 1), r.reading(2, 0), r.alarming(2)
 	otherValue.Value++
-	ownAlarming := r.alarming(self) // it gets no note, so its sensor goes on looking for a way out
+	ownAlarming := r.alarming(self)
 	courier.HasReading = false
 	want := [][]byte{r.seal(own), r.seal(otherValue), r.seal(alarming), r.seal(ownAlarming)}
 	for range 5 {
@@ -44,8 +44,10 @@ func TestANodeThatIsCutOffLogsEachReadingOnceAndGivesNoReceipt(t *testing.T) {
 		r.wait(time.Minute)
 		r.sync()
 	}
-	if r.requireAll(r.backlog(), want); len(r.receipts) != 10 || slices.ContainsFunc(r.receipts, func(x report.Receipt) bool { return !x.Custody || x.Slot != own.Slot }) {
-		t.Errorf("each sending of its own ordinary readings should have a custody note, and nothing else: %v", r.receipts)
+	r.requireAll(r.backlog(), want)
+	noted := func(x report.Receipt) bool { return x.Custody && (x.Slot == own.Slot || x.Slot == ownAlarming.Slot) }
+	if len(r.receipts) != 15 || slices.ContainsFunc(r.receipts, func(x report.Receipt) bool { return !noted(x) }) {
+		t.Errorf("each sending of its own readings should have a custody note, and nothing else: %v", r.receipts)
 	}
 	if r.confirm(r.log(own)); r.backupOf(own) < 0 {
 		t.Error("sent again after the outage, the reading gets no receipt")
