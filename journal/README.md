@@ -84,7 +84,8 @@ when they were written. The [manual](../README.md#documentation) describes it as
 - [Danger alarms](danger-alarms.md). **Partly replaced** by [Danger that is found late](late-danger.md)
 - [Danger that is found late](late-danger.md)
 - [Which silence is an alarm](crying-wolf.md). **Partly replaced** by [Silence during an outage, and one alarm for it](silence-in-outages.md)
-- [Silence during an outage, and one alarm for it](silence-in-outages.md)
+- [Silence during an outage, and one alarm for it](silence-in-outages.md). **Partly replaced** by [Drowned, or only unheard](drowned-or-unheard.md)
+- [Drowned, or only unheard](drowned-or-unheard.md)
 - [An acknowledgement covers what was shown](acknowledgements.md)
 - [One id, one body, from either replica](webhook.md)
 - [The console](console.md)
