@@ -72,9 +72,9 @@ A network whose only rule had `within` or `rise` saw no flood inside an outage u
 | Count only what must lie in one length | Ten lengths of 50 m need 90 readings, for a rule that asks for 9 |
 | Count whatever may lie in one length | Calm weather gives 3.8 alarming readings in a window, and 9 in one window of sixty |
 | That, but only beyond what chance gives | Built. It takes 20, and fewer for a higher limit |
-| Bound the mean by what lies above the limit | A flood of a third lifts the mean by 19 kPa, and that bound by 2 |
+| Bound the mean by what lies above the limit | A flood of a third lifts the mean by 24 kPa, and that bound by 3 |
 | Fit a normal distribution to the share above the limit | A boil then looks like a rise of 90 kPa |
-| Follow the mean of the 20 highest | Built. For that flood it gives about 12 kPa a minute, where the true slope is 14 |
+| Follow the mean of the 20 highest | Built. For that flood it gives about 17 kPa a minute, where the true slope is 18 |
 
 The figures in that table are by calculation. The first test of a rise failed for another reason: alarms opened in calm subregions, a minute after the start.
 Half a window slopes by chance nearly three times as much as a whole one, and an outage empties a window just as the start does. A thin window must now also rise by four standard errors.
