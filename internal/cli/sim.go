@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/run/sim"
+	"example.com/levee/internal/world/scenario"
 )
 
 // maxSeeds bounds --seeds.
@@ -25,6 +27,7 @@ func simCommand() *cobra.Command {
 		seeds, workers int
 		verbose        bool
 		record         string
+		compare        []string
 	)
 	cmd := &cobra.Command{
 		Use:   "sim [SCENARIO]",
@@ -35,6 +38,7 @@ It exits with status 1 if a promise is broken.`,
 		Example: `  levee sim storm --subregions 10 --for 1h
   levee sim masking --subregions 10 --seeds 8 --json
   levee sim storm --subregions 10 --set witnesses=0
+  levee sim storm --subregions 6 --compare witnesses=4,8 --compare backhaul=cellular,satellite
   levee sim peak --subregions 10 --record run && levee check run --warmup 1m`,
 		Args: cobra.MaximumNArgs(1),
 	}
@@ -42,14 +46,27 @@ It exits with status 1 if a promise is broken.`,
 	cmd.Flags().DurationVar(&options.For, "for", sim.DefaultFor, "how much virtual time to run")
 	cmd.Flags().BoolVar(&verbose, "verbose", false, "print the control processes' logs")
 	cmd.Flags().StringVar(&record, "record", "", "write the truth, answers and alarms into a new `DIR`, for levee check")
+	cmd.Flags().StringArrayVar(&compare, "compare", nil, "run each of a setting's values, as `KEY=A,B,C`, and print one table; repeatable")
+	cmd.MarkFlagsMutuallyExclusive("compare", "record")
 	addSeedsFlags(cmd, &seeds, 1, &workers)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		sc, err := flags.load(args)
+		variants, err := combinations(compare)
 		if err != nil {
 			return err
 		}
-		if longest := sc.Protocol.Period * (roster.MaxPeriods - 1); options.For < time.Second || options.For > longest {
-			return usagef("--for %v: use 1s to %v", options.For, longest)
+		var scenarios []*scenario.Scenario
+		subregions := 0
+		for _, variant := range variants {
+			varied := *flags
+			varied.set = slices.Concat(flags.set, variant)
+			sc, err := varied.load(args)
+			if err != nil {
+				return err
+			}
+			if longest := sc.Protocol.Period * (roster.MaxPeriods - 1); options.For < time.Second || options.For > longest {
+				return usagef("--for %v: use 1s to %v", options.For, longest)
+			}
+			scenarios, subregions = append(scenarios, sc), subregions+sc.Layout.Subregions
 		}
 		if err := checkSeedsFlags(seeds, workers); err != nil {
 			return err
@@ -60,23 +77,26 @@ It exits with status 1 if a promise is broken.`,
 		if verbose {
 			options.Log = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
 		}
-		if float64(sc.Layout.Subregions*seeds)*options.For.Minutes() >= longRun {
+		if float64(subregions*seeds)*options.For.Minutes() >= longRun {
 			sim.PreferHugePages()
 		}
-		meter := newMeter(cmd.ErrOrStderr(), float64(seeds)*options.For.Seconds())
+		meter := newMeter(cmd.ErrOrStderr(), float64(len(scenarios)*seeds)*options.For.Seconds())
 		options.Progress = func(step time.Duration) { meter.add(step.Seconds()) }
-		results := make([]*sim.Result, 1)
+		results := [][]*sim.Result{{nil}}
 		if record != "" {
-			results[0], err = sim.Record(cmd.Context(), sc, options, record)
+			results[0][0], err = sim.Record(cmd.Context(), scenarios[0], options, record)
 		} else {
-			results, err = sim.Seeds(cmd.Context(), sc, options, seeds, workers)
+			results, err = sim.SideBySide(cmd.Context(), scenarios, options, seeds, workers)
 		}
 		if err != nil {
 			return err
 		}
 		took := time.Since(meter.began)
 		fmt.Fprintf(cmd.ErrOrStderr(), "took %v: %.1f times real time\n", took.Round(100*time.Millisecond), meter.total/took.Seconds())
-		return printSim(cmd, results, *asJSON)
+		if compare != nil {
+			return printComparison(cmd, variants, results, *asJSON)
+		}
+		return printSim(cmd, results[0], *asJSON)
 	}
 	return cmd
 }

@@ -23,6 +23,8 @@ type Result struct {
 	radiosim.Figures
 	// Backhaul is left out if no storage node has one.
 	Backhaul Traffic `json:"backhaul_bytes_a_day,omitzero"`
+	// Bills has each kind of link, by name.
+	Bills map[string]Bill `json:"backhaul_by_link,omitempty"`
 }
 
 // Result returns the figures so far.
@@ -30,7 +32,7 @@ func (s *Simulation) Result() *Result {
 	s.look()
 	return &Result{
 		Scenario: s.scenario.Name, Seeds: []uint64{s.scenario.Seed}, Subregions: s.Plan.Subregions(),
-		Result: s.checker.Result(), Figures: s.medium.Figures(), Backhaul: s.traffic(),
+		Result: s.checker.Result(), Figures: s.medium.Figures(), Backhaul: s.traffic(), Bills: s.bills(),
 	}
 }
 
@@ -63,6 +65,12 @@ func Merged(results []*Result) *Result {
 		all.Seeds = append(all.Seeds, r.Seeds...)
 		all.Merge(r.Figures)
 		all.Backhaul.add(r.Backhaul, len(results))
+		for kind, bill := range r.Bills {
+			if all.Bills == nil {
+				all.Bills = map[string]Bill{}
+			}
+			all.Bills[kind] = Bill{bill.Nodes, all.Bills[kind].GBAMonth + bill.GBAMonth/float64(len(results))}
+		}
 	}
 	all.Result = check.Merged(verdicts...)
 	return all
@@ -71,19 +79,28 @@ func Merged(results []*Result) *Result {
 // Seeds runs a scenario with count seeds, from its own upwards, on so many
 // goroutines: one a core if that is 0. The hooks in o are called from all of them.
 func Seeds(ctx context.Context, sc *scenario.Scenario, o Options, count, workers int) ([]*Result, error) {
+	results, err := SideBySide(ctx, []*scenario.Scenario{sc}, o, count, workers)
+	return results[0], err
+}
+
+// SideBySide is Seeds for several scenarios, which share the goroutines.
+func SideBySide(ctx context.Context, scenarios []*scenario.Scenario, o Options, count, workers int) ([][]*Result, error) {
 	if workers == 0 {
 		workers = runtime.GOMAXPROCS(0)
 	}
-	results := make([]*Result, count)
+	results := make([][]*Result, len(scenarios))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(workers)
-	for i := range results {
-		seeded := *sc
-		seeded.Seed += uint64(i)
-		group.Go(func() (err error) {
-			results[i], err = Run(ctx, &seeded, o)
-			return err
-		})
+	for n, sc := range scenarios {
+		results[n] = make([]*Result, count)
+		for i := range count {
+			seeded := *sc
+			seeded.Seed += uint64(i)
+			group.Go(func() (err error) {
+				results[n][i], err = Run(ctx, &seeded, o)
+				return err
+			})
+		}
 	}
 	return results, group.Wait()
 }

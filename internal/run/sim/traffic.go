@@ -37,3 +37,25 @@ func (t *Traffic) add(one Traffic, of int) {
 func (t Traffic) String() string {
 	return fmt.Sprintf("a storage node sends %.0f MB a day and receives %.0f; the busiest %.0f in all", t.Sent/1e6, t.Received/1e6, t.Busiest/1e6)
 }
+
+// Bill is what the storage nodes on one kind of link pay for.
+type Bill struct {
+	Nodes int `json:"nodes"`
+	// GBAMonth is one node's mean, sent and received together, in 30 days at the run's pace.
+	GBAMonth float64 `json:"gb_a_month"`
+}
+
+func (s *Simulation) bills() map[string]Bill {
+	months := max(s.Elapsed(), time.Second).Hours() / 24 / 30
+	byKind := map[string]Bill{}
+	for _, h := range s.storage {
+		if line := h.backhaul; line != nil {
+			sum := byKind[line.Name()]
+			byKind[line.Name()] = Bill{sum.Nodes + 1, sum.GBAMonth + float64(line.Bytes[backhaul.Up]+line.Bytes[backhaul.Down])/1e9/months}
+		}
+	}
+	for kind, sum := range byKind {
+		byKind[kind] = Bill{sum.Nodes, sum.GBAMonth / float64(sum.Nodes)}
+	}
+	return byKind
+}

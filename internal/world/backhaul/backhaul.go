@@ -5,6 +5,7 @@ package backhaul
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"time"
 
@@ -27,6 +28,16 @@ var Named = map[string]Link{
 	"cellular":       {RoundTrip: 80 * time.Millisecond, Jitter: 20 * time.Millisecond, Loss: 0.01, Mbits: 2},
 	"storm-cellular": {RoundTrip: 150 * time.Millisecond, Jitter: 60 * time.Millisecond, Loss: 0.03, Mbits: 0.256},
 	"satellite":      {RoundTrip: 600 * time.Millisecond, Loss: 0.01, Mbits: 0.512},
+}
+
+// Name returns the link's among Named, or else its settings.
+func (l Link) Name() string {
+	for name, named := range Named {
+		if l == named {
+			return name
+		}
+	}
+	return fmt.Sprintf("%v+%v, %g%% loss, %g Mbit/s", l.RoundTrip, l.Jitter, 100*l.Loss, l.Mbits)
 }
 
 // Check says what is wrong with the link.
