@@ -144,6 +144,8 @@ type Part struct {
 	// Retired counts the sensors with slots that would be silent here, but are
 	// excused because an operator had retired them. Those slots are not Expected.
 	Retired int `json:"retired"`
+	// Started is set if the subregion was added to the network after the window began. It has no slot before then.
+	Started Time `json:"started,omitempty"`
 }
 
 // Band is the values above its first edge, up to and including its second.

@@ -218,6 +218,15 @@ paths:
           description: The rules are on two disks. Control processes that were not reached get them when they are back.
           content: {application/json: {schema: {$ref: "#/components/schemas/Rules"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/settings:
+    get:
+      operationId: settings
+      summary: The part of the plan that can change. A change is signed with the root key, and sent to /v1/revisions/add.
+      responses:
+        "200":
+          description: What this control process runs with.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Settings"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/webhook/secret:
     get:
       operationId: webhookSecret
@@ -661,6 +670,7 @@ components:
         silent: {type: integer}
         out_of_range: {type: integer, description: Missing readings whose band proves that they do not belong.}
         retired: {type: integer, description: Sensors with slots that would be silent here but are excused by an operator's order. Those slots are not expected.}
+        started: {type: string, format: date-time, description: Present if the subregion was added after the window began. It has no slot before then.}
     Gap:
       description: A missing or withheld reading, or a run of silence from `from` to `to` inclusive.
       type: object
@@ -831,7 +841,7 @@ components:
       required: &actionRequired [at, what, subject, by, comment]
       properties: &actionProperties
         at: {$ref: "#/components/schemas/Time"}
-        what: {type: string, enum: [ack, clear, retire, enroll, revoke, withdraw, rules, note, add-token, revoke-token, rotate-token, rekey, add-host, change-host, remove-host, move]}
+        what: {type: string, enum: [ack, clear, retire, enroll, revoke, withdraw, rules, note, add-token, revoke-token, rotate-token, rekey, add-host, change-host, remove-host, move, settings, grow]}
         subject: {type: string}
         by: {type: string}
         comment: {type: string}
@@ -1028,6 +1038,29 @@ components:
         over: {type: integer, description: Those that are beyond the limit.}
         missing: {type: integer, description: Slots that have no reading.}
         over_by_band: {type: integer, description: Missing readings whose band is beyond the limit.}
+    Settings:
+      type: object
+      required: [control, edition, retention, seal_after, stretches, webhook, subregions, spares, replicas, growth]
+      properties:
+        control: {type: integer}
+        edition: {type: integer, description: Counts the changes so far. It is lower at a process that has yet to take up the last.}
+        retention: {type: string}
+        seal_after: {type: string}
+        stretches: {type: array, items: {$ref: "#/components/schemas/Stretch"}}
+        webhook: {type: boolean, description: Whether there is one. Its address may be a secret.}
+        subregions: {type: integer, description: Includes those that have yet to begin.}
+        spares: {type: integer, description: Of each subregion.}
+        replicas: {type: integer, description: Of each shard.}
+        growth: {type: array, items: {$ref: "#/components/schemas/Growth"}}
+    Growth:
+      description: Subregions or spares that were added, when they begin, and the ids that were given out.
+      type: object
+      required: [from, subregions, first_sensor, last_sensor]
+      properties:
+        from: {$ref: "#/components/schemas/Time"}
+        subregions: {$ref: "#/components/schemas/Numbers"}
+        first_sensor: {type: integer}
+        last_sensor: {type: integer}
     Stretch:
       type: object
       required: [name, subregions]

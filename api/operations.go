@@ -19,6 +19,9 @@ const (
 	VerbChangeHost = "change-host"
 	VerbRemoveHost = "remove-host"
 	// These are done to a token.
+	VerbSettings = "settings"
+	VerbGrow     = "grow"
+
 	VerbAddToken    = "add-token"
 	VerbRevokeToken = "revoke-token"
 	VerbRotateToken = "rotate-token"

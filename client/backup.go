@@ -15,14 +15,15 @@ import (
 // store as a tar archive, which read must consume. It returns the subregions
 // whose copy may lack readings. It needs an operator's token.
 func (c *Client) Backup(ctx context.Context, control int, read func(io.Reader) error) (unsure api.Subregions, err error) {
-	if control < 0 || control >= len(c.servers) {
+	servers := c.fleet.Load().servers
+	if control < 0 || control >= len(servers) {
 		return nil, fmt.Errorf("there is no control process %d", control)
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	stall := time.AfterFunc(giveUpAfter, func() { cancel(fmt.Errorf("it sent nothing for %v", giveUpAfter)) })
 	defer stall.Stop()
-	resp, err := c.send(ctx, c.servers[control].base, request{method: http.MethodGet, path: "/v1/backup"})
+	resp, err := c.send(ctx, servers[control].base, request{method: http.MethodGet, path: "/v1/backup"})
 	if err != nil {
 		return nil, cmp.Or(context.Cause(ctx), err)
 	}

@@ -53,10 +53,7 @@ const defaultPatience = 450 * time.Millisecond
 
 // Client is safe for concurrent use. It connects only when it has a request.
 type Client struct {
-	servers             []*server
-	shardSize, replicas int
-	// home is the shard that takes requests about no subregion in particular.
-	home        int
+	fleet       atomic.Pointer[fleet]
 	credentials *credentials
 	// agent tells this client from others at its address, for the server's fair shares.
 	agent     string
@@ -69,7 +66,7 @@ type Client struct {
 }
 
 // ReadConfig reads the cluster.json that `levee up` keeps in dir. A client
-// follows the file as tokens are rotated, certificates renewed, and control processes move or are rekeyed.
+// follows the file as tokens are rotated, certificates renewed, and control processes move, are rekeyed, come or go.
 func ReadConfig(dir string) (Config, error) {
 	path := filepath.Join(dir, "cluster.json")
 	text, err := os.ReadFile(path)
@@ -82,7 +79,7 @@ func ReadConfig(dir string) (Config, error) {
 	if err := json.Unmarshal(text, &c); err != nil {
 		return Config{}, fmt.Errorf("%s: %w", path, err)
 	}
-	c.source = source{dir, c.Token, c.CA, slices.Clone(c.Servers)}
+	c.source = source{dir, c.Token, c.CA, slices.Clone(c.Servers), c.Replicas}
 	return c, nil
 }
 
@@ -113,18 +110,37 @@ func New(config Config) (*Client, error) {
 		patience: cmp.Or(config.Patience, defaultPatience),
 	}
 	c.turn.Store(uint64(rand.Uint32())) // or every new client would begin at the same replica
-	c.shardSize, c.replicas = math.MaxInt, len(config.Servers)
+	if err := c.useServers(config); err != nil {
+		return nil, err
+	}
+	if slices.Equal(config.Servers, config.source.servers) {
+		c.credentials.resized = c.useServers
+	}
+	return c, nil
+}
+
+// fleet is the servers, and which subregions each answers for.
+type fleet struct {
+	servers             []*server
+	shardSize, replicas int
+	// home is the shard that takes requests about no subregion in particular.
+	home int
+}
+
+func (c *Client) useServers(config Config) error {
+	f := &fleet{shardSize: math.MaxInt, replicas: len(config.Servers)}
 	if config.ShardSize > 0 && config.Replicas > 0 && len(config.Servers)%config.Replicas == 0 {
-		c.shardSize, c.replicas = config.ShardSize, config.Replicas
-		c.home = rand.IntN(len(config.Servers) / config.Replicas)
+		f.shardSize, f.replicas = config.ShardSize, config.Replicas
+		f.home = rand.IntN(len(config.Servers) / config.Replicas)
 	}
 	for _, base := range config.Servers {
 		if u, err := url.Parse(base); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
-			return nil, fmt.Errorf("server %q: use a URL such as http://127.0.0.1:7070", base)
+			return fmt.Errorf("server %q: use a URL such as http://127.0.0.1:7070", base)
 		}
-		c.servers = append(c.servers, &server{base: strings.TrimSuffix(base, "/")})
+		f.servers = append(f.servers, &server{base: strings.TrimSuffix(base, "/")})
 	}
-	return c, nil
+	c.fleet.Store(f)
+	return nil
 }
 
 // Close drops idle connections.

@@ -28,6 +28,7 @@ const rereadEvery = 250 * time.Millisecond
 type source struct {
 	dir, token, ca string
 	servers        []string
+	replicas       int
 }
 
 // credentials is what a client shows the servers, and what it requires of them. Both change in a rekey.
@@ -35,6 +36,8 @@ type credentials struct {
 	source source
 	// rotates is set if the token is that of the cluster.json, and renews if the CA is.
 	rotates, renews bool
+	// resized is set if the servers are those of the cluster.json, and is given that when their number changes.
+	resized func(Config) error
 	// tls trusts ca, and is nil for the system's roots.
 	ca  string
 	tls *tls.Config
@@ -155,8 +158,16 @@ func (c *credentials) reread(refused bool) {
 	if c.rotates && refused {
 		token = config.Token
 	}
-	if len(config.Servers) == len(c.source.servers) {
+	if len(config.Servers) == len(c.source.servers) && config.Replicas == c.source.replicas {
 		maps.Copy(seats, seatsOf(c.source.servers, config))
+	} else if c.resized != nil && len(config.Servers) > 0 {
+		// Their seats must be known first.
+		maps.Copy(seats, seatsOf(config.Servers, config))
+		defer func() {
+			if c.resized(config) == nil {
+				c.source.servers, c.source.replicas = config.Servers, config.Replicas
+			}
+		}()
 	}
 	renewed := c.renews && config.CA != c.ca
 	if renewed {

@@ -57,17 +57,18 @@ func (c *Client) shunned(s *server) bool {
 // order returns the servers to try for a request about the subregions: the
 // replicas of one shard, then two of the next, which can answer for the rest.
 func (c *Client) order(subregions []int) []*server {
-	shard, turn := c.home, 0
+	f := c.fleet.Load()
+	shard, turn := f.home, 0
 	if len(subregions) > 0 {
-		shard = max(0, subregions[0]) / c.shardSize
+		shard = max(0, subregions[0]) / f.shardSize
 	}
 	if c.spread {
-		turn = int(c.turn.Add(1) % uint64(c.replicas))
+		turn = int(c.turn.Add(1) % uint64(f.replicas))
 	}
 	var well, shunned []*server
-	for i := range min(len(c.servers), c.replicas+2) {
-		index := (shard+i/c.replicas)*c.replicas + (turn+i)%c.replicas
-		if s := c.servers[index%len(c.servers)]; c.shunned(s) {
+	for i := range min(len(f.servers), f.replicas+2) {
+		index := (shard+i/f.replicas)*f.replicas + (turn+i)%f.replicas
+		if s := f.servers[index%len(f.servers)]; c.shunned(s) {
 			shunned = append(shunned, s)
 		} else {
 			well = append(well, s)

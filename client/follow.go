@@ -55,7 +55,7 @@ func (f *follower) follow(ctx context.Context, s *server) error {
 	}
 	defer body.Close()
 
-	alone := len(f.client.servers) == 1
+	alone := len(f.client.fleet.Load().servers) == 1
 	patience := func() time.Duration {
 		if alone || time.Since(f.leftQuiet) < longestQuiet {
 			return longestQuiet

@@ -124,6 +124,7 @@ when they were written. The [manual](../README.md#documentation) describes it as
 - [Replaced tests, read a second time](replaced-tests.md)
 - [A new user's trial, and a review of the design](new-user-trial.md)
 - [An independent check of the relayed link](independent-check.md)
+- [Growing a running network](growth.md)
 
 ## Measurements and the code's shape
 

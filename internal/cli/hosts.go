@@ -98,22 +98,33 @@ Exit status: 0 done, 3 a listed machine does not answer yet, 1 error, 2 usage.`,
 		if err := errors.Join(note.Check(), d.CheckHosts(change.Wanted)); err != nil {
 			return usageError(err)
 		}
-		out := cmd.OutOrStdout()
-		change.Report = func(format string, args ...any) { fmt.Fprintln(out, plainLines(fmt.Sprintf(format, args...))) }
+		change.Report = reporter(cmd)
 		change.Action = func(what, subject string) *api.Action {
 			action, _ := rootAction(note, what, subject) // the note is checked
 			return action
 		}
 		change.Publish = levelRevisions
-		if err := change.Apply(cmd.Context()); errors.Is(err, deploy.ErrUnfinished) {
-			change.Report("%v.", err)
-			return exitError{status: 3}
-		} else if err != nil {
-			return err
+		if err := change.Apply(cmd.Context()); err != nil {
+			return unfinished(cmd, err)
 		}
-		return listHosts(out, change.Dir)
+		return listHosts(cmd.OutOrStdout(), change.Dir)
 	}
 	return cmd
+}
+
+func reporter(cmd *cobra.Command) func(format string, args ...any) {
+	return func(format string, args ...any) {
+		fmt.Fprintln(cmd.OutOrStdout(), plainLines(fmt.Sprintf(format, args...)))
+	}
+}
+
+// unfinished gives a change that must be made again its exit status.
+func unfinished(cmd *cobra.Command, err error) error {
+	if !errors.Is(err, deploy.ErrUnfinished) {
+		return err
+	}
+	reporter(cmd)("%v.", err)
+	return exitError{status: 3}
 }
 
 // levelRevisions gives the root and the network each what the other knows.

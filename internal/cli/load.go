@@ -14,7 +14,9 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/judge/check"
 	"example.com/levee/internal/judge/loadgen"
+	"example.com/levee/internal/ops/deploy"
 	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/run/sim"
 	"example.com/levee/internal/world/scenario"
 )
 
@@ -68,7 +70,8 @@ directory's load folder. Ctrl-C ends it early and keeps the recording.`,
 		}
 		o.Mix = sc.Queries
 		if plan != nil && !cmd.Flag("server").Changed {
-			o.Owned = plan.Owned
+			controls := plan.ActiveControls()
+			o.Owned = func(place int) roster.Span { return plan.Owned(controls[min(place, len(controls)-1)]) }
 		}
 		tally := newLoadTally(cmd.ErrOrStderr())
 		o.Each, o.EachStreamed = tally.add, tally.Streams.Add
@@ -99,7 +102,10 @@ func scenarioIn(dir string, set []string) (*scenario.Scenario, *roster.Plan, err
 	} else if missing {
 		return sc, nil, nil
 	}
-	plan, err := sc.Plan(0)
+	if d, err := deploy.Open(dir); err == nil && d.Plan.Edition() > 0 {
+		return sc, d.Plan, nil
+	}
+	plan, err := sc.LastPlan(sim.Start) // only the simulator makes a scenario's changes
 	return sc, plan, err
 }
 

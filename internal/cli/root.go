@@ -44,6 +44,8 @@ func rootCommand() *cobra.Command {
 		tokensCommand,
 		rekeyCommand,
 		hostsCommand,
+		growCommand,
+		settingsCommand,
 		revisionsCommand,
 		noteCommand,
 		reportCommand,

@@ -70,6 +70,7 @@ func (j *judge) parts(x *loadgen.Exchange) iter.Seq[*part] {
 			p.pending = take(&pending, func(e *api.Pending) bool { return e.Subregion == p.Subregion })
 			p.own = j.history.scope.Contains(p.Subregion)
 			p.healthy = j.history.healthy(p.Subregion, interval{a.answer.From, a.answer.To}) && j.history.healthy(p.Subregion, a.flight)
+			p.healthy = p.healthy && p.Subregion < j.history.existing(min(a.answer.To, a.answer.Watermark)-j.history.period)
 			// A Checker that covers some sensors follows them out of its scope.
 			if (p.own || j.history.options.Covers != nil) && !yield(&p) {
 				return
@@ -142,7 +143,11 @@ func (j *judge) envelope(a *asked) bool {
 
 	want := []int(q.Subregions)
 	if len(want) == 0 {
-		want = api.Span(0, len(j.history.subregions)-1)
+		want = api.Span(0, j.history.existing(min(answer.To, a.flight.to))-1)
+		// An added subregion may be left out until its first reading: its sensors wait for every control process to know of it.
+		for last := len(want) - 1; last >= max(len(answer.Subregions), j.history.existing(0)) && !a.filtered() && !j.history.measuredBy(last, a.flight.from); last-- {
+			want = want[:last]
+		}
 	}
 	if a.filtered() {
 		want = j.leftOut(a, want)

@@ -79,6 +79,9 @@ func (j *judge) mayGoUnnoticed(r *reading, p *part) bool {
 
 func (j *judge) ofUnheardSpare(r *reading, p *part) bool {
 	s := r.sensor
+	if owes := j.history.options.Owes; owes != nil && owes(s.id) {
+		return false
+	}
 	heard := s.heard != nil && s.heard.time < r.time && before(s.heard.acknowledged, p.flight.from)
 	return s.began > j.history.first+j.history.period && !heard
 }

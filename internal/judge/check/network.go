@@ -1,9 +1,11 @@
 package check
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
+	"example.com/levee/api"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/world/scenario"
 )
@@ -23,7 +25,7 @@ type Network struct {
 	Sensors []int
 	// Lag is how old a watermark may be.
 	Lag time.Duration
-	// Retention is how long readings are kept.
+	// Retention is how long readings are kept: the shortest, if that has changed.
 	Retention time.Duration
 	// RoundTrip is the backhaul's longest.
 	RoundTrip time.Duration
@@ -33,17 +35,66 @@ type Network struct {
 	Reach int
 	// Sharded says that answers and observations merge those of several control processes.
 	Sharded bool
+
+	// Added has the runs of subregions that were added while the network ran, in order.
+	Added []Addition
+	// Owes, if set, tells whether a sensor that was added is no spare.
+	Owes func(sensor int) bool
+}
+
+// Addition is some subregions, and when they began.
+type Addition struct {
+	roster.Span
+	Began api.Time
+}
+
+// existing returns how many of a run's subregions had begun by a time.
+func (h *history) existing(at api.Time) int {
+	for _, a := range h.options.Added {
+		if at < a.Began {
+			return a.First
+		}
+	}
+	return len(h.subregions)
+}
+
+// measuredBy reports whether a reading is known to have been taken in subregion s by a time.
+func (h *history) measuredBy(s int, at api.Time) bool {
+	return slices.ContainsFunc(h.subregions[s].series[:], func(all series) bool { return all.after(at) > 0 })
+}
+
+// addedWith returns the subregions that began together with s.
+func (h *history) addedWith(s int) roster.Span {
+	for _, a := range h.options.Added {
+		if a.Contains(s) {
+			return a.Span
+		}
+	}
+	return roster.Span{Last: h.existing(0) - 1}
 }
 
 // NetworkOf describes a scenario's network.
 func NetworkOf(sc *scenario.Scenario, plan *roster.Plan) Network {
 	n := Network{
 		Carries: carries(plan),
-		Calm:    sc.Calm(), Crossing: plan.Crossing(), Length: plan.Length, Sensors: plan.Sensors, Lag: plan.Lag, Retention: plan.Retention,
+		Calm:    sc.Calm(), Crossing: plan.Crossing(), Length: plan.Length, Sensors: plan.Sensors, Lag: plan.Lag,
 		RoundTrip: sc.Deployment.Backhaul.Longest(plan.Subregions()), Sharded: plan.Shards() > 1, Reach: plan.Reach,
 	}
 	for s := range plan.Subregions() {
 		n.RadioCutShows = append(n.RadioCutShows, radioCutShows(plan, s))
+	}
+	first := plan.Origin()
+	n.Owes = func(id int) bool { return id >= first.IDs() && id < plan.IDs() && !plan.Spare(roster.SensorID(id)) }
+	next := first.Subregions()
+	for _, g := range plan.Growth {
+		if g.Subregions > 0 {
+			n.Added = append(n.Added, Addition{roster.Span{First: next, Last: next + g.Subregions - 1}, plan.PeriodStart(g.From).Stamp()})
+			next += g.Subregions
+		}
+	}
+	n.Retention = first.Retention
+	for _, a := range plan.Amendments() {
+		n.Retention = min(n.Retention, cmp.Or(a.Retention, n.Retention))
 	}
 	return n
 }

@@ -140,6 +140,9 @@ func (j *judge) availability(p *part) {
 	if h := j.history; p.answer.To < h.first-h.period {
 		j.broke(canBeMet, p, "the window lies wholly before the first reading, at %v", h.first)
 	}
+	if p.Subregion >= j.history.existing(min(p.answer.To, p.answer.Watermark)) {
+		j.broke(canBeMet, p, "the subregion had not begun by the window's end, or by the watermark")
+	}
 	if tenth := math.Floor(p.least * 10); !p.wants(tenth/10) && !p.wants((tenth+1)/10) {
 		j.broke(canBeMet, p, "values are kept to a tenth, so none is within the bounds")
 	}

@@ -67,6 +67,9 @@ func Recorded(ctx context.Context, files Files, o Options) (*Result, error) {
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", path, err)
 		}
+		if slices.ContainsFunc(o.Added, func(a Addition) bool { return a.First == h.Subregions }) { // it has grown since
+			h.Subregions = o.Added[len(o.Added)-1].Last + 1
+		}
 		if o.Subregions != 0 && o.Subregions != h.Subregions {
 			return nil, fmt.Errorf("%s is of a network of %d subregions, not %d", path, h.Subregions, o.Subregions)
 		}

@@ -56,10 +56,12 @@ func (p *subregionHistory) capturedDuring(during interval) bool {
 	return p.nodeFault(during, func(f *fault) bool { return f.what == capturedFault })
 }
 
-// holders returns primary s and its candidate backups, the two nearest nodes.
+// holders returns primary s and its candidate backups, the two nearest among the nodes that it
+// was added with. If those are fewer than three, older ones make up the number.
 func (h *history) holders(s int) roster.Span {
-	first := max(0, min(s-1, len(h.subregions)-3))
-	return roster.Span{First: first, Last: min(first+3, len(h.subregions)) - 1}
+	added := h.addedWith(s)
+	first := max(0, min(max(s-1, added.First), added.Last-2))
+	return roster.Span{First: first, Last: min(first+2, added.Last)}
 }
 
 // disables reports whether the fault keeps a storage node from holding or serving its copies.

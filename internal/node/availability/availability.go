@@ -36,22 +36,25 @@ func (f Facts) UnreadIn(from, to roster.Time) bool { return from < f.UnreadUntil
 // Window is the times From < t <= To, accounted for up to Watermark.
 type Window struct{ From, To, Watermark roster.Time }
 
-// Of returns Available if a part can be vouched for, or else the first reason against it.
-func Of(plan *roster.Plan, f Facts, w Window) Reason {
+// Of returns Available if subregion s can be vouched for, or else the first reason against it.
+func Of(plan *roster.Plan, s int, f Facts, w Window) Reason {
+	start := plan.StartOf(s)
 	switch {
+	case w.To < start && start > plan.Start:
+		return BeforeAdded
 	case f.Storage != Available:
 		return f.Storage
 	case !f.InStep:
 		return ClockWrong
 	case w.To < plan.Start:
 		return BeforeStart
-	case max(w.From, plan.Start) < f.Expired:
+	case max(w.From, start) < f.Expired:
 		return Expired
 	case f.Audited < w.Watermark:
 		return AuditBehind
 	case f.UnreadIn(w.From, w.To):
 		return HistoryUnread
-	case max(w.From, plan.Start-1) >= w.Watermark:
+	case max(w.From, start-1) >= w.Watermark:
 		return NoSlot
 	case min(w.To, w.Watermark) >= plan.PeriodStart(roster.MaxPeriods):
 		return AfterEnd

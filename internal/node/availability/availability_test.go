@@ -34,7 +34,7 @@ func TestOf(t *testing.T) {
 	} {
 		f, w := Sound(), Window{From: at(10), To: at(20), Watermark: at(19)}
 		c.change(&f, &w)
-		got := Of(plan, f, w)
+		got := Of(plan, 0, f, w)
 		if got != c.want {
 			t.Errorf("%s: reason %d, want %d", name, got, c.want)
 		}

@@ -27,6 +27,7 @@ const (
 	NoSlot
 	BeforeStart
 	AfterEnd
+	BeforeAdded
 )
 
 // State is how status shows a storage node.
@@ -61,6 +62,7 @@ var reasons = map[Reason]struct {
 	HistoryUnread: {Up, "this control process has not yet read all the sealed history that bears on the window"},
 	NoSlot:        {Up, "the window has no slot at or before the watermark, so nothing in it is accounted for yet"},
 	BeforeStart:   {Up, "the window ends before the network began: check its dates"},
+	BeforeAdded:   {Unknown, "subregion {n} was added to the network later, and had not begun by then"},
 	AfterEnd:      {Up, "the window reaches past the last period that this network can number"},
 }
 

@@ -28,7 +28,7 @@ func (n *Node) assemble(detector *detect.Detector, rules *danger.Book) {
 	serial := uint64(n.Incarnation) >> 2
 	n.assembleRevisions(signer)
 	segments := n.assembleHistory(signer, random)
-	n.startup = startup{plan: plan, log: n.Log, clock: &n.clock, layout: &n.layout, probes: &n.probes, assessor: &n.assessor}
+	n.startup = startup{plan: plan, log: n.Log, clock: &n.clock, layout: &n.layout, probes: &n.probes, assessor: &n.assessor, reopening: &n.reopening}
 	n.stranding = stranding{clock: &n.clock, layout: &n.layout, peers: &n.peers, startup: &n.startup}
 
 	n.links = links{plan: plan, out: n.Out, clock: &n.clock, layout: &n.layout, catalog: segments, probes: &n.probes, inquiries: &n.inquiries,
@@ -40,6 +40,8 @@ func (n *Node) assemble(detector *detect.Detector, rules *danger.Book) {
 	for _, index := range plan.PeersOf(n.Index) {
 		n.peers.all = append(n.peers.all, newPeer(plan, index))
 	}
+	n.reopening = reopening{plan: plan, index: n.Index, clock: &n.clock, peers: &n.peers, startup: &n.startup, gossip: n.gossip,
+		newcomer: !plan.Origin().HasControl(n.Index) && len(n.layout.subregions[0].data.Vector()) == 0}
 	n.replicator = replicator{out: n.Out, clock: &n.clock, layout: &n.layout}
 	n.sharer = sharer{pinner: &n.pinner, out: n.Out, clock: &n.clock, layout: &n.layout, intake: &n.intake, reader: &n.reader, office: &n.office, replicator: &n.replicator}
 	n.intake = intake{clock: &n.clock, peers: &n.peers, replicator: &n.replicator, gossip: n.gossip, startup: &n.startup, reader: &n.reader, auditor: &n.auditor, follower: &n.follower,
@@ -66,7 +68,7 @@ func (n *Node) assemble(detector *detect.Detector, rules *danger.Book) {
 
 // assembleHistory makes the parts that seal and delete old readings, and returns their catalog.
 func (n *Node) assembleHistory(signer ed25519.PrivateKey, random *rand.ChaCha8) *catalog.Catalog {
-	plan, rank := n.Plan, n.Index%n.Plan.Replicas
+	plan, rank := n.Plan, n.Plan.Rank(n.Index)
 	// The process keeps the segment of every entry that it holds, even if the ledger has no use for it.
 	// Otherwise a restore could spread an entry whose segment is in no shard's store.
 	segments := catalog.New(catalog.Options{

@@ -45,8 +45,12 @@ func (a *assessor) condition(sub *subregion) availability.Reason {
 func (a *assessor) facts(sub *subregion) availability.Facts {
 	horizon, _ := sub.data.Horizon()
 	unreadFrom, unreadUntil := a.history.unreadHistory(sub)
+	expired := max(horizon.Time, a.clock.Date().Add(-a.keptFor()))
+	if floor := a.history.ledger.Floor(); floor > 0 { // the retention may have been shorter
+		expired = max(expired, a.plan.PeriodStart(floor))
+	}
 	return availability.Facts{Storage: a.condition(sub), InStep: a.clock.Verdict() == clock.InStep, Audited: sub.audit.audited(),
-		Expired: max(horizon.Time, a.clock.Date().Add(-a.keptFor())), UnreadFrom: unreadFrom, UnreadUntil: unreadUntil}
+		Expired: expired, UnreadFrom: unreadFrom, UnreadUntil: unreadUntil}
 }
 
 // keptFor is how long readings are sure to be kept. A horizon spares a period

@@ -131,10 +131,10 @@ func (h *hearing) judge(sensor api.Sensor) certainty {
 
 func (h *hearing) twoSlots() time.Duration { return 2*h.plan.Period + h.plan.Lag }
 
-// lastHeard gives the network's start for a sensor that has never been heard.
+// lastHeard gives the start of its first period for a sensor that has never been heard.
 func (h *hearing) lastHeard(sensor api.Sensor) roster.Time {
 	if sensor.LastHeard == nil {
-		return h.plan.Start
+		return h.plan.PeriodStart(h.plan.FirstPeriod(roster.SensorID(sensor.Sensor)))
 	}
 	return roster.TimeOf(sensor.LastHeard.UTC())
 }

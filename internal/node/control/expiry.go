@@ -80,6 +80,7 @@ func (x *expirer) watchAgreement() {
 	case inStep && recent:
 		a.time = min(x.clock.Date(), a.reported)
 		x.office.end(sub, api.Clock, expiryCause)
+	case x.plan.SubregionsAt(x.clock.Date().Add(-recentPeriods*x.plan.Period)) < x.plan.Subregions(): // added sensors get time to report too
 	case inStep && x.startup.settled() && x.startup.age() > recentPeriods*x.plan.Period && x.clock.Date().Sub(x.plan.Start) > x.plan.Retention:
 		// A wrong clock has its own alarm, and after a start the sensors get time to report.
 		x.office.raise(sub, alarm.Finding{Kind: api.Clock, Cause: expiryCause, Reason: fmt.Sprintf(

@@ -115,7 +115,7 @@ func (w *watcher) watchControl(index int, answers bool) {
 	other.observe(w.clock.Now(), answers)
 	switch keeper := w.layout.keeper(); {
 	case !w.startup.settled():
-	case other.wellFor(w.clock.Now(), upAfter):
+	case !w.plan.HasControl(index), other.wellFor(w.clock.Now(), upAfter):
 		w.office.end(keeper, api.ControlDown, who)
 	case other.outFor(w.clock.Now(), downAfter):
 		owned := w.plan.Owned(index)

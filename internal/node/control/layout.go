@@ -57,8 +57,11 @@ const servedPerSecond = 4 << 20
 func newLayout(plan *roster.Plan, control int, start signedlog.Incarnation) layout {
 	l := layout{owned: plan.Owned(control), followed: plan.Followed(control)}
 	l.reached = plan.Widen(l.followed, 1)
+	// Where subregions were added, both backups can be on one side.
+	l.reached.First = min(l.reached.First, slices.Min(plan.Backups(l.followed.First)))
+	l.reached.Last = max(l.reached.Last, slices.Max(plan.Backups(l.followed.Last)))
 	for index := range l.reached.All {
-		node := &storageNode{addr: message.StorageAddr(index), probing: probing{Probes: fresh.NewProbes(uint32(start))},
+		node := &storageNode{addr: message.StorageAddr(index), added: addedAt(plan, index), probing: probing{Probes: fresh.NewProbes(uint32(start))},
 			served: catchup.Ration{PerSecond: servedPerSecond, Saved: steady.Patience}, carried: catchup.Ration{PerSecond: carriedPerSecond, Saved: carriedSaved}}
 		for i := range node.passed {
 			node.passed[i] = catchup.Ration{PerSecond: catchup.WriteRation(plan, index).PerSecond, Saved: steady.Patience}

@@ -95,6 +95,7 @@ type Node struct {
 	pinner     pinner
 	revoker    revoker
 	withdrawer withdrawer
+	reopening  reopening
 }
 
 // Open starts a new incarnation on whatever the disk holds.
@@ -102,10 +103,13 @@ func Open(now roster.Time, o Options) (*Node, error) {
 	plan := o.Plan
 	o.Log = cmp.Or(o.Log, slog.New(slog.DiscardHandler))
 	n := &Node{Options: o, layout: newLayout(plan, o.Index, o.Incarnation)}
-	owned, followed := n.layout.owned, n.layout.followed
-	err := disk.Claim(o.Disk, fmt.Sprintf("the control center of subregions %d-%d of the network begun at %v", owned.First, owned.Last, plan.Start),
+	owned, followed, named := n.layout.owned, n.layout.followed, plan.FirstOwned(o.Index)
+	err := disk.Claim(o.Disk, fmt.Sprintf("the control center of subregions %d-%d of the network begun at %v", named.First, named.Last, plan.Start),
 		migrations(plan, followed)...)
 	if err != nil {
+		return nil, err
+	}
+	if err := markGrowth(o.Disk, plan); err != nil {
 		return nil, err
 	}
 	n.public = o.firstKeys(n.layout.reached)
@@ -137,7 +141,7 @@ func Open(now roster.Time, o Options) (*Node, error) {
 	began := n.clock.Now()
 	n.startup.began = n.clock.Steady()
 	// Replicas that start together take different beats. In step, each would write the same records before it heard of the others'.
-	n.schedule = schedule{beat: o.Index % plan.Replicas, beatAt: began, lastBeat: began, checkpointAt: n.clock.Steady().Add(checkpointEvery)}
+	n.schedule = schedule{beat: plan.Rank(o.Index), beatAt: began, lastBeat: began, checkpointAt: n.clock.Steady().Add(checkpointEvery)}
 	return n, nil
 }
 

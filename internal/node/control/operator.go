@@ -57,9 +57,9 @@ func (n *Node) Nodes(now roster.Time) (all []api.Node) {
 		node := api.Node{Subregion: sub.index, Incarnation: incarnationName(primary.incarnation),
 			Audited: sub.audit.audited().Stamp(), Challenges: primary.challenged, Inquiries: primary.asked}
 		facts := n.assessor.facts(sub)
-		reason := availability.Of(n.Plan, facts, availability.Window{From: now, To: now, Watermark: n.Watermark(now)})
+		reason := availability.Of(n.Plan, sub.index, facts, availability.Window{From: now, To: now, Watermark: n.Watermark(now)})
 		node.State = string(reason.State())
-		if reason.State() != availability.Up {
+		if reason.State() != availability.Up || reason == availability.BeforeAdded {
 			node.Reason = facts.Explain(reason, sub.index)
 		}
 		sealedBy := n.history.sealedBy(sub)

@@ -34,6 +34,8 @@ type peer struct {
 	addr            message.Addr
 	owned, followed roster.Span
 	heardAt         steady.Time
+	// edition is that of its plan.
+	edition int
 	// said is its latest word, or the zero Leading if it is silent.
 	said message.Leading
 	// sources are its claims to hold logs.

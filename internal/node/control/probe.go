@@ -280,7 +280,7 @@ func (p *prober) countDown() {
 	lead := 0 // of the nodes that are down over those that are up
 	for _, node := range p.nodes {
 		switch {
-		case len(node.holders) == 0:
+		case len(node.holders) == 0, p.clock.Now() < node.added:
 		case node.down:
 			lead++
 		default:

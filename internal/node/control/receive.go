@@ -47,6 +47,8 @@ func (n *Node) receiveFromPeer(p *peer, m *message.Message, current bool) {
 	switch {
 	case m.Leading != nil:
 		n.peers.hear(p, *m.Leading)
+	case m.Edition != 0:
+		p.edition = m.Edition
 	case m.Push != nil:
 		n.sharer.takePush(p, m.Push)
 	case m.Offer != nil:
@@ -152,6 +154,9 @@ func (n *Node) Connected(now roster.Time, who message.Addr) {
 	if node := n.layout.find(who); node != nil {
 		n.links.connected(node)
 	} else if p := n.peers.find(who); p != nil {
+		if edition := n.Plan.Edition(); edition > 0 {
+			n.Out.Send(who, &message.Message{Edition: edition})
+		}
 		n.sharer.connected(p)
 		n.watcher.shareVitals(n.Out, p)
 	}

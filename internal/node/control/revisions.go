@@ -18,7 +18,7 @@ func (o *Options) firstKeys(nodes roster.Span) *keys.Public {
 	if o.Public == nil {
 		return o.Authority.Public(nodes)
 	}
-	return new(*o.Public)
+	return o.Public.Under(o.Plan)
 }
 
 // StorageKeys returns every key that a storage node has had, the present one last.
@@ -29,7 +29,8 @@ func (n *Node) StorageKeys(node int) []ed25519.PublicKey {
 }
 
 // screen takes a note about revisions, and reports whether a message is another
-// kind that may be acted on. None may until the process knows who has been locked out.
+// kind that may be acted on. None may until the process knows who has been locked out,
+// and which sensors there are.
 func (n *Node) screen(from message.Addr, m *message.Message) bool {
 	if m.Revisions != nil {
 		n.gossip.Take(n.clock.Steady(), from, m.Revisions)
@@ -37,7 +38,7 @@ func (n *Node) screen(from message.Addr, m *message.Message) bool {
 	}
 	n.gossip.Met(n.clock.Steady(), from)
 	n.revoker.follow()
-	return n.gossip.Current()
+	return n.reopening.mayRead()
 }
 
 // tickRevisions passes on new revisions, and has the ledger obey them.

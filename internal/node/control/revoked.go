@@ -73,7 +73,7 @@ func (r *revoker) follow() {
 	for r.seen != r.book.State() {
 		r.seen = r.book.State()
 		for id, revocation := range r.seen.Revocations() {
-			if !r.obeyed[id] {
+			if !r.obeyed[id] && r.plan.Exists(revocation.Sensor) { // or else once the process has reopened
 				r.obeyed[id] = true
 				r.obey(revocation)
 			}

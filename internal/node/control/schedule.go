@@ -106,6 +106,9 @@ func (n *Node) everyHeartbeat() {
 	n.watcher.watchClock()
 	n.expirer.watchAgreement()
 	n.watcher.watchDisks()
+	for _, removed := range n.Plan.EverIn(n.Plan.Serves(n.Index))[n.Plan.Replicas:] {
+		n.watcher.watchControl(removed, false) // which ends its alarm
+	}
 	if n.Ready() {
 		n.watcher.watchLosses()
 	}
@@ -128,7 +131,11 @@ func (n *Node) tendNode(node *storageNode) {
 }
 
 func (n *Node) tendSubregion(sub *subregion) {
-	n.watcher.watchNode(sub)
+	// An added subregion gets as long to settle as a new network.
+	begun := n.clock.Now().Add(-settleAfter) >= sub.holders[0].node.added
+	if begun {
+		n.watcher.watchNode(sub)
+	}
 	n.watcher.watchEarshot(sub)
 	n.expirer.expire(sub)
 	n.history.tend(sub)
@@ -139,8 +146,10 @@ func (n *Node) tendSubregion(sub *subregion) {
 	if !n.layout.owned.Contains(sub.index) {
 		return
 	}
-	n.watcher.watchStuck(sub)
-	n.watcher.watchIsolation(sub)
+	if begun {
+		n.watcher.watchStuck(sub)
+		n.watcher.watchIsolation(sub)
+	}
 	n.watcher.watchDanger(sub, n.schedule.beat/beats)
 	// An impaired node is audited too, so that it is fit the moment it recovers.
 	state := n.assessor.condition(sub).State()

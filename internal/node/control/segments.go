@@ -122,7 +122,8 @@ func repliesFor(d disk.Disk, seg *segment.Segment) (all []segment.Replies) {
 // expiring says yes when in doubt, since a no can bring an alarm or a rebuild.
 func (hist *history) expiring(id segment.ID) bool {
 	_, until := id.Times(hist.plan)
-	return hist.clock.Verdict() != clock.InStep || until <= hist.clock.Date().Add(clock.Tolerance-hist.plan.Retention)
+	horizon, _ := hist.layout.subregion(id.Subregion).data.Horizon() // the retention may have been shorter
+	return hist.clock.Verdict() != clock.InStep || until <= horizon.Time || until <= hist.clock.Date().Add(clock.Tolerance-hist.plan.Retention)
 }
 
 // alarmed returns the times whose reports an alarm rests on: one of danger in the

@@ -25,12 +25,13 @@ const (
 
 // startup knows whether the process has caught up, and for how long it has had a clear view.
 type startup struct {
-	plan     *roster.Plan
-	log      *slog.Logger
-	clock    *timekeeping
-	layout   *layout
-	probes   *prober
-	assessor *assessor
+	plan      *roster.Plan
+	log       *slog.Logger
+	clock     *timekeeping
+	layout    *layout
+	probes    *prober
+	assessor  *assessor
+	reopening *reopening
 
 	// ready is set once it has caught up. It is read without the lock.
 	ready atomic.Bool
@@ -72,7 +73,7 @@ func (su *startup) watchIsolation() {
 	}
 	since := now.Sub(su.blindAt)
 	su.rejoining.Store(since < stragglerWait && slices.ContainsFunc(su.layout.ownedSubregions(), func(sub *subregion) bool {
-		state := availability.Of(su.plan, su.assessor.facts(sub), availability.Window{From: now, To: now, Watermark: watermarkAt(su.plan, now)}).State()
+		state := availability.Of(su.plan, sub.index, su.assessor.facts(sub), availability.Window{From: now, To: now, Watermark: watermarkAt(su.plan, now)}).State()
 		return state == availability.CatchingUp || state == availability.Down && since < redialWait
 	}))
 }
@@ -95,7 +96,7 @@ func (su *startup) checkReady() {
 		su.halfReady = su.clock.Steady()
 	}
 	caughtUp := behind == 0 || su.halfReady != 0 && su.clock.Steady().Sub(su.halfReady) > stragglerWait
-	if caughtUp && !su.recordsComing() {
+	if caughtUp && !su.recordsComing() && !su.reopening.awaitsNetwork() {
 		su.ready.Store(true)
 		su.log.Info("caught up", "after", su.clock.Steady().Sub(su.began))
 	}

@@ -12,6 +12,8 @@ import (
 
 // storageNode is what the process knows of one storage node.
 type storageNode struct {
+	// added is when its subregion begins, or 0 if it began with the network.
+	added   roster.Time
 	addr    message.Addr
 	holders []*holder
 

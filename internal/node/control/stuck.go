@@ -24,7 +24,7 @@ func stuckCause(control int) string { return fmt.Sprintf("catching up at control
 func (w *watcher) watchStuck(sub *subregion) {
 	now, facts, spell := w.clock.Now(), w.assessor.facts(sub), &sub.catchingUp
 	date := w.clock.Date()
-	reason := availability.Of(w.plan, facts, availability.Window{From: date, To: date, Watermark: watermarkAt(w.plan, date)})
+	reason := availability.Of(w.plan, sub.index, facts, availability.Window{From: date, To: date, Watermark: watermarkAt(w.plan, date)})
 	open, cause := openOutage(sub), stuckCause(w.index)
 	if !w.startup.ready.Load() || !w.startup.settled() && open == nil {
 		return
@@ -48,12 +48,11 @@ func (w *watcher) watchStuck(sub *subregion) {
 	}
 }
 
-// endStuck ends this process's cause once it has caught up, and that of a replica which is down.
+// endStuck ends this process's cause once it has caught up, and that of a replica which is down or removed.
 func (w *watcher) endStuck(sub *subregion, open *alarm.Episode) {
-	first := w.index - w.index%w.plan.Replicas
-	for control := first; control < first+w.plan.Replicas; control++ {
+	for _, control := range w.plan.EverIn(w.plan.Serves(w.index)) {
 		other := w.controls[control]
-		if control == w.index && w.clock.Now().Sub(sub.catchingUp.last) >= w.steadyAfter(open) || other != nil && other.outFor(w.clock.Now(), downAfter) {
+		if !w.plan.HasControl(control) || control == w.index && w.clock.Now().Sub(sub.catchingUp.last) >= w.steadyAfter(open) || other != nil && other.outFor(w.clock.Now(), downAfter) {
 			w.office.end(sub, api.NodeDown, stuckCause(control))
 			w.office.end(sub, alarm.Isolation, stuckCause(control))
 		}

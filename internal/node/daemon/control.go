@@ -97,6 +97,12 @@ func (d *Control) Start(ctx context.Context) {
 		d.node.TakeVitals(d.now(), self, v)
 		d.followUp()
 	})
+	d.process.followPlan(ctx, func(*roster.Plan) {
+		for !d.node.MustReopen(d.now()) {
+			time.Sleep(100 * time.Millisecond)
+		}
+		d.process.Reopen(d.process.Plan.Under(d.process.Revisions.State().Amendments))
+	})
 	d.followUp()
 }
 

@@ -3,6 +3,7 @@
 package daemon
 
 import (
+	"context"
 	"log/slog"
 	"math/rand/v2"
 
@@ -26,6 +27,38 @@ type Process struct {
 	Links func(transport.Handler) (*transport.Links, error)
 	// OpenDisk opens the store, which calls synced as pebbledisk.Options.Synced.
 	OpenDisk func(synced func(ticket uint64)) (*pebbledisk.Disk, error)
+	// Reopen has the program started again, under the plan that the revisions now give. It does not return.
+	Reopen func(next *roster.Plan)
+}
+
+// followPlan calls see with each later plan, on a goroutine of its own, until ctx ends. It may skip some.
+func (p Process) followPlan(ctx context.Context, see func(next *roster.Plan)) {
+	if p.Revisions == nil {
+		return
+	}
+	// A watcher is called just before its state comes into force, so the state is handed on.
+	latest := make(chan *revision.State, 1)
+	latest <- p.Revisions.State()
+	p.Revisions.Watch(func(s *revision.State) {
+		select {
+		case <-latest:
+		default:
+		}
+		latest <- s
+	})
+	go func() {
+		for plan := p.Plan; ; {
+			select {
+			case <-ctx.Done():
+				return
+			case s := <-latest:
+				if next := plan.Under(s.Amendments); next != plan {
+					plan = next
+					see(next)
+				}
+			}
+		}
+	}()
 }
 
 // newIncarnation draws from a generator that the kernel seeds at each start.

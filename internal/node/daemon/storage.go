@@ -87,6 +87,12 @@ func StartStorage(ctx context.Context, o StorageOptions) (*Storage, error) {
 		d.site.SetVitals(v)
 	})
 	links.Start(message.Controls(o.Plan.ControlsOf(o.Index))...)
+	o.followPlan(ctx, func(next *roster.Plan) {
+		if storage.MustReopen(o.Index, o.Plan, next) {
+			o.Reopen(next)
+		}
+		links.DialOnly(message.Controls(next.ControlsOf(o.Index))...)
+	})
 	return d, nil
 }
 

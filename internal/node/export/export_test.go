@@ -208,7 +208,7 @@ func BenchmarkFormats(b *testing.B) {
 
 // These are written field by field, so a new field must be added there too.
 func TestPartsAndReadingsHaveOnlyTheFieldsThatAreWritten(t *testing.T) {
-	if parts, readings := reflect.TypeFor[api.Part]().NumField(), reflect.TypeFor[api.Reading]().NumField(); parts != 9 || readings != 5 {
+	if parts, readings := reflect.TypeFor[api.Part]().NumField(), reflect.TypeFor[api.Reading]().NumField(); parts != 10 || readings != 5 {
 		t.Errorf("a part has %d fields and a reading %d: see appendPart and appendRow", parts, readings)
 	}
 }

@@ -85,7 +85,7 @@ func (p *pieces) endList() { p.buf = bytes.TrimSuffix(p.buf, []byte(",")) }
 // appendPart does what json.Marshal would. An answer has a part for every twenty
 // rows, and reflection would take longer over those than sharing does over the rows.
 func appendPart(buf []byte, p *api.Part) []byte {
-	if p.Label != api.Complete || p.Reason != "" {
+	if p.Label != api.Complete || p.Reason != "" || p.Started != 0 {
 		text, _ := json.Marshal(p) // strings and whole numbers cannot fail
 		return append(buf, text...)
 	}

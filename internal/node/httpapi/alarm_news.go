@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"example.com/levee/internal/node/alarm"
@@ -38,8 +39,8 @@ func (s *Server) recallAlarms() {
 	for shard := range s.Plan.Shards() {
 		s.Node.Relayed(shard).Each(func(note []byte) {
 			var list recordList[alarm.PlacedEvent]
-			// The processes may have been numbered otherwise then.
-			if codec.DecodeOwn(note, &list) == nil && list.Control/s.Plan.Replicas == shard {
+			// The processes may have been numbered otherwise then, or removed since.
+			if codec.DecodeOwn(note, &list) == nil && slices.Contains(s.Plan.ReplicasOf(shard), list.Control) {
 				s.relayedAlarms.take(list)
 			}
 		})

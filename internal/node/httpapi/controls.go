@@ -73,11 +73,11 @@ func (s *Server) watchControls(ctx context.Context) {
 // watchControl has the node raise an alarm for a dead replica of its own shard.
 // The next shard's are its business only once none of them is left to raise it.
 func (s *Server) watchControl(ctx context.Context, index int) {
-	replicas, shard, every := s.Plan.Replicas, index/s.Plan.Replicas, askOtherEvery
+	shard, every := s.Plan.Serves(index), askOtherEvery
 	if shard == s.shard {
 		every = askReplicaEvery
 	}
-	alive := func(c api.Control) bool { return c.State != api.ControlIsDown }
+	alive := func(c int) bool { return s.peers.states.all()[c].State != api.ControlIsDown }
 	var shared *revision.State
 	for {
 		answers := s.peers.check(ctx, index)
@@ -90,7 +90,7 @@ func (s *Server) watchControl(ctx context.Context, index int) {
 		case shard == s.shard:
 			s.Node.SawControl(s.Now(), index, answers)
 		case shard == (s.shard+1)%s.Plan.Shards():
-			s.Node.SawControl(s.Now(), index, slices.ContainsFunc(s.peers.states.all()[shard*replicas:][:replicas], alive))
+			s.Node.SawControl(s.Now(), index, slices.ContainsFunc(s.Plan.ReplicasOf(shard), alive))
 		}
 		select {
 		case <-ctx.Done():
@@ -106,8 +106,8 @@ func (s *Server) controlStates() []api.Control {
 	if p := asProblem(s.unready()); p != nil {
 		states[s.Index].State, states[s.Index].Reason = api.ControlNotReady, p.Detail
 	}
-	for i, address := range s.peers.clients().config.Servers {
+	for i, address := range s.peers.clients().config.Servers[:min(len(states), len(s.peers.clients().byIndex))] {
 		states[i].URL = address
 	}
-	return states
+	return slices.DeleteFunc(states, func(c api.Control) bool { return !s.Plan.HasControl(c.Control) })
 }

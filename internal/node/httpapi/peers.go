@@ -48,7 +48,7 @@ type peers struct {
 // newPeers can call nobody until redial.
 func newPeers(o *Options) *peers {
 	return &peers{
-		plan: o.Plan, index: o.Index, shard: o.Index / o.Plan.Replicas, patience: time.Duration(o.Plan.Replicas+1) * o.Plan.Deadline,
+		plan: o.Plan, index: o.Index, shard: o.Plan.Serves(o.Index), patience: time.Duration(o.Plan.Replicas+1) * o.Plan.Deadline,
 		addresses: o.ControlURLs, identity: o.Identity, token: o.Token, certified: o.OwnCertificate != nil, ca: o.CA,
 		states: newControlStates(o.Plan.Controls()), log: o.Log,
 	}
@@ -59,7 +59,7 @@ type clients struct {
 	// config is what they were made from, for all processes.
 	config client.Config
 	epoch  int
-	// byShard is nil for the process's own. byIndex has one for each whose address is known.
+	// byShard is nil for the process's own. byIndex has one for each whose address is known, and nil for one that has been removed.
 	byShard []*peerShard
 	byIndex []*client.Client
 }
@@ -109,6 +109,9 @@ func (p *peers) newClients(config client.Config, epoch int) (_ *clients, err err
 	}
 	all := &clients{config: config, epoch: epoch, byShard: make([]*peerShard, p.plan.Shards()), byIndex: make([]*client.Client, len(config.Servers))}
 	for i := range all.byIndex {
+		if !p.plan.HasControl(i) {
+			continue
+		}
 		all.byIndex[i], err = dial(0, i)
 		if err != nil {
 			return nil, err
@@ -121,7 +124,7 @@ func (p *peers) newClients(config client.Config, epoch int) (_ *clients, err err
 		// Each replica prefers its opposite number, which spreads the load.
 		var replicas []int
 		for r := range p.plan.Replicas {
-			replicas = append(replicas, shard*p.plan.Replicas+(p.index+r)%p.plan.Replicas)
+			replicas = append(replicas, p.plan.ReplicasOf(shard)[(p.plan.Rank(p.index)+r)%p.plan.Replicas])
 		}
 		c, err := dial(p.plan.Deadline+25*time.Millisecond, replicas...)
 		if err != nil {
@@ -134,7 +137,9 @@ func (p *peers) newClients(config client.Config, epoch int) (_ *clients, err err
 
 func (all *clients) close() {
 	for _, c := range all.byIndex {
-		c.Close()
+		if c != nil {
+			c.Close()
+		}
 	}
 	for _, shard := range all.byShard {
 		if shard != nil {
@@ -159,7 +164,7 @@ func (p *peers) trusted() (ca string) {
 // others returns the indexes of the other processes whose addresses are known.
 func (p *peers) others() (indexes []int) {
 	for index := range p.clients().byIndex {
-		if index != p.index {
+		if index != p.index && p.plan.HasControl(index) {
 			indexes = append(indexes, index)
 		}
 	}

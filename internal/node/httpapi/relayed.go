@@ -53,7 +53,7 @@ type givenRecords[T any] struct {
 func (r *relayedRecords[T]) collect(s *Server, c *call, op recordCall[T], subregions []int) (all []T, unreachable []int) {
 	all, asked := []T{}, r.ask()
 	for _, sh := range op.across(s, c, subregions, s.peers.patience, func([]int) struct{} { return struct{}{} }) {
-		replicas := api.Span(sh.Shard*s.Plan.Replicas, (sh.Shard+1)*s.Plan.Replicas-1)
+		replicas := s.Plan.ReplicasOf(sh.Shard)
 		switch {
 		case sh.err != nil:
 			unreachable = append(unreachable, sh.Subregions...)

@@ -61,6 +61,7 @@ var routes = []route{
 	{"POST", "/v1/alarms/{id}/clear", operator, true, actOnAlarm(api.VerbClear)},
 	{"GET", "/v1/rules", viewer, true, (*Server).rules},
 	{"POST", "/v1/rules/apply", operator, true, (*Server).applyRules},
+	{"GET", "/v1/settings", viewer, false, (*Server).settings},
 	{"GET", "/v1/webhook/secret", operator, false, (*Server).webhookSecret},
 	{"GET", "/v1/backup", operator, false, (*Server).backup},
 	{"GET", "/v1/maintenance", viewer, true, (*Server).maintenance},

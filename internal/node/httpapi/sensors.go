@@ -85,7 +85,7 @@ func (s *Server) sensor(text string) (roster.SensorID, error) {
 		return 0, problem(http.StatusBadRequest, "%q is not a sensor's number", text)
 	}
 	if !s.Plan.Exists(roster.SensorID(id)) {
-		return 0, problem(http.StatusNotFound, "there is no sensor %d: the roster has 0-%d, spares included", id, s.Plan.Enrolled()+s.Plan.Spares*s.Plan.Subregions()-1)
+		return 0, problem(http.StatusNotFound, "there is no sensor %d: the roster has 0-%d, spares included", id, s.Plan.IDs()-1)
 	}
 	return roster.SensorID(id), nil
 }

@@ -60,6 +60,7 @@ type Options struct {
 	// CopyStore, if set, copies the node's store into a folder that the caller then removes.
 	CopyStore func() (dir string, err error)
 	// Webhook is the URL that is told about alarms, or webhook.None. If empty, the one in the store stands.
+	// One that an amendment has set comes first.
 	Webhook string
 	// Wake is called after anything that may have moved Node.Due.
 	Wake func()
@@ -109,11 +110,11 @@ func New(o Options) (*Server, error) {
 	switch {
 	case o.Token == "" || o.Token == o.ViewerToken:
 		return nil, errors.New("the API needs an operator token that differs from the viewer token")
-	case o.Plan.Shards() > 1 && len(o.Controls) != o.Plan.Controls():
+	case o.Plan.Shards() > 1 && len(o.Controls) < o.Plan.Controls():
 		return nil, fmt.Errorf("the plan has %d control processes, but %d addresses are given", o.Plan.Controls(), len(o.Controls))
 	}
 	o.setDefaults()
-	s := &Server{Options: o, shard: o.Index / o.Plan.Replicas, gate: admit.New(o.Limits), refusals: newRefusalPace(&o), peerTokens: peerTokens{identity: o.Identity}}
+	s := &Server{Options: o, shard: o.Plan.Serves(o.Index), gate: admit.New(o.Limits), refusals: newRefusalPace(&o), peerTokens: peerTokens{identity: o.Identity}}
 	s.life = rand.Uint64()
 	s.peers = newPeers(&s.Options)
 	s.revisionSync = revisionSync{s.peers, o.Node.Revisions, o.Wake}

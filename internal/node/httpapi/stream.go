@@ -37,11 +37,16 @@ func (s *Server) stream(c *call) error {
 	if err != nil {
 		return badRequest(err)
 	}
+	existing := s.Plan.SubregionsAt(s.Now())
 	r, err := s.feeds.join(c, q)
 	if err != nil {
 		return err
 	}
-	allowed := s.stillAllowed(c)
+	// One that names no subregions ends when more begin, so that its client asks again and gets those too.
+	tokenIsGood := s.stillAllowed(c)
+	allowed := func() bool {
+		return tokenIsGood() && (len(q.Subregions) > 0 || s.Plan.SubregionsAt(s.Now()) == existing)
+	}
 	conn, next, err := r.begin(c, allowed)
 	if conn == nil {
 		r.leave()

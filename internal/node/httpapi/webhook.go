@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"slices"
 	"sync"
@@ -15,7 +16,14 @@ import (
 
 // newWebhook returns nil if the network has no webhook.
 func (s *Server) newWebhook() (*webhook.Sender, error) {
-	address := s.Node.Deliveries().Address(s.Webhook)
+	given := s.Webhook
+	if sealed := s.Plan.Webhook(); sealed != nil {
+		var err error
+		if given, err = s.Authority.OpenWebhook(sealed); err != nil {
+			return nil, fmt.Errorf("the webhook in the revisions: %w", err)
+		}
+	}
+	address := s.Node.Deliveries().Address(given)
 	if address == "" || address == webhook.None {
 		return nil, nil
 	}

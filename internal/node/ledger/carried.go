@@ -214,7 +214,7 @@ func (l *Ledger) appendCarried(all []danger.Reading, s int, kind roster.Kind, fr
 	unheard := 0
 	for i := range carried {
 		heard, _ := slices.BinarySearch(logged, carried[i].Taken+1)
-		sofar := max(0, int(danger.Usual(l.plan, s, kind, carried[i].Taken.Sub(max(from, l.plan.Start))))-heard-i-1)
+		sofar := max(0, int(danger.Usual(l.plan, s, kind, carried[i].Taken.Sub(max(from, l.plan.StartOf(s)))))-heard-i-1)
 		carried[i].Among, unheard = int32(sofar-unheard), sofar
 	}
 	return all

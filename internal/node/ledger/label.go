@@ -46,7 +46,7 @@ func (t *partBuilder) cause(n *note, taken roster.Time) (api.Cause, string) {
 // code calls a part complete.
 func (t *partBuilder) label() (api.Label, string) {
 	doubt := t.doubt(t.From+1, t.To)
-	reason := availability.Of(t.ledger.plan, t.Facts, availability.Window{From: t.From, To: t.To, Watermark: t.Watermark})
+	reason := availability.Of(t.ledger.plan, t.part.Subregion, t.Facts, availability.Window{From: t.From, To: t.To, Watermark: t.Watermark})
 	switch {
 	case reason != availability.Available:
 		return api.Unavailable, t.Facts.Explain(reason, t.part.Subregion)

@@ -144,7 +144,7 @@ func (l *Ledger) Overtaken(o Order) bool {
 // Obey applies an order. Orders are not checkpointed: the caller keeps them.
 func (l *Ledger) Obey(o Order) {
 	home, member := l.plan.Home(o.Sensor)
-	if !l.homes.Contains(home) {
+	if !l.plan.Exists(o.Sensor) || !l.homes.Contains(home) { // one of a later plan is obeyed once the process has reopened
 		return
 	}
 	l.mu.Lock()
@@ -192,8 +192,8 @@ func (l *Ledger) Voids(all []Verified) (orders []Order) {
 	return orders
 }
 
-// inService returns a whole run of silence without the time in which a spare
-// had been neither enrolled nor heard.
+// inService returns a whole run of silence without the time before the sensor was added,
+// or in which a spare had been neither enrolled nor heard.
 func (l *Ledger) inService(book *orderBook, id roster.SensorID, quiet run) run {
 	if l.plan.Spare(id) && quiet.First == 0 {
 		quiet.First = roster.MaxPeriods
@@ -201,6 +201,7 @@ func (l *Ledger) inService(book *orderBook, id roster.SensorID, quiet run) run {
 			quiet.First = book.enrolled
 		}
 	}
+	quiet.First = max(quiet.First, l.plan.FirstPeriod(id))
 	return quiet
 }
 

@@ -149,7 +149,7 @@ func (l *Ledger) travel(a, b sighting) time.Duration {
 // speed, can have been in subregion s.
 func (l *Ledger) reachable(id roster.SensorID, q silentRun, s int) run {
 	home, _ := l.plan.Home(id)
-	left := l.wholeOf(home, l.plan.Start)
+	left := l.wholeOf(home, l.plan.PeriodStart(l.plan.FirstPeriod(id)))
 	if q.before != nil {
 		left = l.sightingOf(id, q.before)
 	}

@@ -28,8 +28,8 @@ func narrow(plan *roster.Plan, q api.Query, kind roster.Kind, subregions []int) 
 	visited := make([]bool, plan.Subregions())
 	for _, r := range q.Sensors {
 		for id := roster.SensorID(r[0]); int(id) <= r[1]; id++ {
-			if home, _ := plan.Home(id); plan.Kind(id) == kind {
-				for s := range plan.Around(home).All {
+			if plan.Kind(id) == kind {
+				for s := range plan.Territory(id).All {
 					visited[s] = true
 				}
 			}

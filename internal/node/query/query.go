@@ -4,6 +4,7 @@
 package query
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"sort"
@@ -50,6 +51,9 @@ func Resolve(plan *roster.Plan, q api.Query, now, watermark roster.Time) (Query,
 	subregions, err := Subregions(plan, q.Subregions)
 	if err != nil {
 		return Query{}, err
+	}
+	if len(q.Subregions) == 0 {
+		subregions = subregions[:plan.SubregionsAt(min(now, cmp.Or(Instant(q.To), now)))]
 	}
 	subregions, err = narrow(plan, q, kind, subregions)
 	if err != nil {

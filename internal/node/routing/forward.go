@@ -69,7 +69,11 @@ func (r *Router) relay(now roster.Time, from transceiver.Addr, p Parcel) {
 	r.tellSurge(now)
 	h, err := report.ParseHeader(r.plan, p.Encoded)
 	switch _, fromSensor := from.Sensor(); {
-	case err != nil || !fromSensor:
+	case !fromSensor:
+	case err != nil:
+		if id, ok := report.SenderOf(p.Encoded); ok {
+			r.Stranger(now, from, id)
+		}
 	case r.willRelay(now, from, &h, p.Holder):
 		r.accept(now, &job{parcel: p, header: h, report: fingerprintOf(report.IDOf(p.Encoded)), from: from})
 	default:

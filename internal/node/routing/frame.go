@@ -18,7 +18,11 @@ const (
 	KindReceipts
 	// KindWagon has 0 in those bits, and wagonLead in the next three.
 	KindWagon
+	// KindNotice is a step of the roster's growth, or a request for one. Its first byte is noticeLead.
+	KindNotice
 )
+
+const noticeLead = 0x08
 
 const kindShift, wagonLead, wagonMask = 6, 0x10, 0xf8
 
@@ -32,6 +36,9 @@ func KindOf(payload []byte) Kind {
 	}
 	if payload[0]&wagonMask == wagonLead {
 		return KindWagon
+	}
+	if payload[0] == noticeLead {
+		return KindNotice
 	}
 	return Kind(payload[0] >> kindShift)
 }

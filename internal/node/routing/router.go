@@ -56,6 +56,8 @@ type Router struct {
 	timetable Timetable
 	carrier   carrier
 	calls     callsToStorage
+	// growth is nil for a sensor that does not follow it.
+	growth *growth
 
 	// beaconDue is when a bare beacon is to go out, and the other two are when
 	// one last did and when one last solicited.
@@ -86,7 +88,7 @@ func NewRouter(plan *roster.Plan, id roster.SensorID, port transceiver.Port, own
 
 // Due returns when Wake has work to do.
 func (r *Router) Due() roster.Time {
-	due := min(r.beaconDue, r.carrier.due())
+	due := min(r.beaconDue, r.carrier.due(), r.growth.nextDue())
 	for i := range r.jobs {
 		if r.jobs[i].unsent == 0 {
 			due = min(due, r.jobs[i].due)
@@ -102,6 +104,7 @@ func (r *Router) Wake(now roster.Time) {
 	}
 	r.resume(now)
 	r.runTrains(now)
+	r.sendNotice(now)
 }
 
 // Introduce has a bare beacon go out by the given time.
@@ -146,6 +149,10 @@ func (r *Router) Neighbours(now roster.Time, visit func(id roster.SensorID, inRa
 
 // Hear takes a frame other than a beacon.
 func (r *Router) Hear(now roster.Time, f transceiver.Frame) {
+	if KindOf(f.Payload) == KindNotice {
+		r.hearNotice(now, f)
+		return
+	}
 	if f.To != r.self || f.From == r.self || f.From == transceiver.Broadcast {
 		return
 	}

@@ -19,14 +19,19 @@ const helloJitter = 800 * time.Millisecond
 // Hello has a first beacon go out soon after power-on. Where radios sleep, that
 // is within a quarter of a period: at four times their routine rate beacons
 // nearly fill the shared slots, and any faster they would jam them. Before the
-// network's start it waits, so that all have been heard just in time.
+// sensor's first period it waits, so that all have been heard just in time.
 func (r *Router) Hello(now roster.Time) {
 	r.switchedOn = now
 	spread := helloJitter
 	if r.schedule.Sleeps() {
 		spread = r.plan.Period / 4
 	}
-	from := max(now, r.plan.Start.Add(-spread-time.Second))
+	id, _ := r.self.Sensor()
+	begins := r.plan.PeriodStart(r.plan.FirstPeriod(id))
+	if g := r.growth; g != nil && len(g.Signed) > 0 && now < begins {
+		r.tell(now, len(g.Signed)-1) // so that its neighbours know it by then
+	}
+	from := max(now, begins.Add(-spread-time.Second))
 	r.Introduce(from.Add(time.Duration(r.random.Int64N(int64(spread)))))
 }
 

@@ -46,6 +46,9 @@ func (s *Sensor) readInbox() {
 func (s *Sensor) readBeacon(at roster.Time, f transceiver.Frame) {
 	var b routing.Beacon
 	if !b.Read(s.plan, at, f.From, f.Payload) || f.From == transceiver.OfSensor(s.id) {
+		if id, ok := f.From.Sensor(); ok {
+			s.router.Stranger(at, f.From, id)
+		}
 		return
 	}
 	s.router.Learn(at, f.From, &b)

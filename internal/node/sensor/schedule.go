@@ -148,7 +148,7 @@ func (s *Sensor) holder(h *report.Header, to route) uint8 {
 	}
 	// Backups come lower neighbour first; at an end of the levee, nearer first.
 	// One that has answered counts as the nearer, since the other may be down too.
-	secondIsNear := h.Subregion > 0 && h.Subregion < s.plan.Subregions()-1 && h.X >= 128
+	secondIsNear := s.plan.BetweenBackups(h.Subregion) && h.X >= 128
 	if i := slices.Index(s.plan.Backups(h.Subregion), s.standIn.node); s.standIn.known && i >= 0 {
 		secondIsNear = i == 1
 	}

@@ -54,13 +54,16 @@ func New(plan *roster.Plan, id roster.SensorID, k keys.Sensor, port transceiver.
 	}
 	s.random = rand.New(&s.source)
 	s.router = *routing.NewRouter(plan, id, port, (*routed)(s), s.random)
+	if k.Growth != nil {
+		s.router.Follow(k.Growth, func(next *roster.Plan) { s.plan = next })
+	}
 	return s
 }
 
 // Wake implements transceiver.Station.
 func (s *Sensor) Wake(now roster.Time) {
 	if s.nextAt == 0 {
-		s.await(s.plan.LastDue(s.id, now-1) + 1)
+		s.await(max(s.plan.LastDue(s.id, now-1)+1, s.plan.FirstPeriod(s.id)))
 		s.router.Hello(now)
 	}
 	s.readInbox()
@@ -154,8 +157,7 @@ func (s *Sensor) header(at roster.Time, period roster.Period) report.Header {
 
 // HeaderAt returns the header of a report made at a position, without a reading.
 func HeaderAt(plan *roster.Plan, slot roster.Slot, fix transceiver.Fix) report.Header {
-	home, _ := plan.Home(slot.Sensor)
-	reach := plan.Around(home)
+	reach := plan.Territory(slot.Sensor)
 	subregion := max(reach.First, min(reach.Last, plan.SubregionAt(fix.X)))
 	in256ths := func(share float64) uint8 { return uint8(max(0, min(255, share*256))) }
 	return report.Header{Slot: slot, Subregion: subregion, X: in256ths(fix.X/plan.Length - float64(subregion)), Y: in256ths(fix.Y / plan.Width)}

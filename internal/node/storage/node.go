@@ -29,6 +29,7 @@ import (
 
 // Options is all that a node is given.
 type Options struct {
+	// Plan is overwritten when it is amended.
 	Plan   *roster.Plan
 	Index  int
 	Keys   keys.Storage
@@ -52,6 +53,8 @@ type Node struct {
 	ring    *keys.Ring
 	backups []int
 	gossip  *catchup.Gossip
+	// outdated is set while the host has yet to reopen the node under a later plan. It passes for down meanwhile.
+	outdated bool
 
 	// now only moves forward, by as much as the host's clock does, so a wrong
 	// clock disturbs nothing and a step ahead counts as a pause. hostNow is the
@@ -111,8 +114,8 @@ func Open(now roster.Time, o Options) (*Node, error) {
 		signedlog.Recheck(o.Plan, slices.Values(o.Plan.Held(o.Index)))); err != nil {
 		return nil, err
 	}
-	o.Incarnation = signedlog.ChainFor(o.Incarnation, o.Keys.Signer, o.Public.Storage[o.Index])
 	news := o.followRevisions()
+	o.Incarnation = signedlog.ChainFor(o.Incarnation, o.Keys.Signer, o.Public.Storage[o.Index])
 	n := &Node{Options: o, gossip: news, ring: o.Keys.Ring(), backups: o.Plan.Backups(o.Index),
 		now: steady.Start, hostNow: now, chain: o.Incarnation, holdings: newHoldings(o.Incarnation), radio: newRadioContact(steady.Start, o.Plan, o.Index)}
 	n.carried = newCarriedDigests()

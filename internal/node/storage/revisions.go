@@ -2,10 +2,12 @@ package storage
 
 import (
 	"crypto/ed25519"
+	"slices"
 
 	"example.com/levee/internal/proto/catchup"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/revision"
+	"example.com/levee/internal/proto/roster"
 )
 
 // followRevisions has the node learn of changes from every control process, and check signatures by them.
@@ -15,7 +17,7 @@ func (o *Options) followRevisions() *catchup.Gossip {
 		o.Revisions, peers = revision.NewBook(revision.Signers{}), nil
 	}
 	g := catchup.NewGossip(o.Revisions, o.Out, peers, 0)
-	o.Public = new(*o.Public)
+	o.Public = o.Public.Under(o.Plan)
 	o.Public.Later = func(node int) []ed25519.PublicKey { return g.Book().State().LaterKeys(node) }
 	return g
 }
@@ -28,6 +30,10 @@ func (n *Node) screen(from message.Addr, m *message.Message) bool {
 			_ = n.Revisions.Adopt(m.Revisions.Revisions...) // the gossip sees what is wrong with them
 		}
 		n.gossip.Take(n.now, from, m.Revisions)
+		n.followPlan()
+		return false
+	}
+	if n.outdated {
 		return false
 	}
 	n.gossip.Met(n.now, from)
@@ -35,6 +41,20 @@ func (n *Node) screen(from message.Addr, m *message.Message) bool {
 		n.Out.Send(from, &message.Message{Batches: catchup.Decline(*m.Fetch, message.NotYet)})
 	}
 	return n.gossip.Current() || m.Probe != nil
+}
+
+// MustReopen reports whether storage node n has other logs to keep under the next plan. It follows any other change as it runs.
+func MustReopen(n int, plan, next *roster.Plan) bool {
+	return !slices.Equal(plan.Held(n), next.Held(n))
+}
+
+// followPlan overwrites the plan, which the node shares with its gateway and its logs and nobody else.
+func (n *Node) followPlan() {
+	next := n.Plan.Under(n.Revisions.State().Amendments)
+	if n.outdated = MustReopen(n.Index, n.Plan, next); next != n.Plan && !n.outdated {
+		*n.Plan = *next
+		n.gossip.SetPeers(message.Controls(next.ControlsOf(n.Index)))
+	}
 }
 
 // preferRekeyed turns to the shares of a backup that has new keys. That is how sensors learn to refuse its old ones.

@@ -39,6 +39,7 @@ func OpenSite(now roster.Time, o Options, port transceiver.Port, open Opener) (*
 	if open == nil {
 		open = func(now roster.Time, o Options) (Machine, error) { return Open(now, o) }
 	}
+	o.Plan = o.Plan.Copy()
 	var node Machine
 	gateway := routing.NewGateway(o.Plan, o.Index, port, func(now roster.Time, encoded []byte) { node.Hear(now, encoded) })
 	gateway.Unload = func(now roster.Time, load []report.Carried) { node.Carry(now, load) }

@@ -82,11 +82,12 @@ func (l *Links) answer(socket net.Conn) (*Conn, error) {
 	return c, nil
 }
 
-func (l *Links) keepDialing(to message.Addr) {
-	for wait := firstRedial; l.ctx.Err() == nil; wait = min(2*wait, LongestRedial) {
+func (l *Links) keepDialing(ctx context.Context, to message.Addr) {
+	for wait := firstRedial; ctx.Err() == nil; wait = min(2*wait, LongestRedial) {
 		if c, err := l.call(to); err == nil {
-			began := time.Now()
+			began, stop := time.Now(), context.AfterFunc(ctx, c.Close)
 			l.serve(c, true)
+			stop()
 			if time.Since(began) > LongestRedial {
 				wait = firstRedial
 			}

@@ -13,6 +13,7 @@ import (
 	"crypto/tls"
 	"log/slog"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -75,8 +76,9 @@ type Links struct {
 	// port is nil where Options have no Datagrams.
 	port *port
 
-	mu    sync.Mutex
-	conns map[message.Addr]*Conn
+	mu      sync.Mutex
+	conns   map[message.Addr]*Conn
+	dialing map[message.Addr]context.CancelFunc
 }
 
 // New prepares a process's links. Nothing reaches the Handler before Start.
@@ -86,7 +88,7 @@ func New(o Options) (*Links, error) {
 		return nil, err
 	}
 	self, _ := named(config.Certificates[0].Leaf) // peers refuse a certificate that names no process
-	l := &Links{options: o, isNode: self.Role == message.Storage, tls: config, conns: map[message.Addr]*Conn{}}
+	l := &Links{options: o, isNode: self.Role == message.Storage, tls: config, conns: map[message.Addr]*Conn{}, dialing: map[message.Addr]context.CancelFunc{}}
 	l.conditions.Store(new(Conditions))
 	if l.isNode {
 		// The default, a hybrid with ML-KEM, would double the handshake's bytes.
@@ -113,8 +115,31 @@ func (l *Links) Start(dial ...message.Addr) {
 	if l.options.Detour != nil {
 		l.running.Go(func() { l.options.Detour.Run(l.ctx) })
 	}
-	for _, to := range dial {
-		l.running.Go(func() { l.keepDialing(to) })
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.dialMore(dial)
+}
+
+// DialOnly replaces the peers that it keeps a connection to.
+func (l *Links) DialOnly(peers ...message.Addr) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for to, hangUp := range l.dialing {
+		if !slices.Contains(peers, to) {
+			hangUp()
+			delete(l.dialing, to)
+		}
+	}
+	l.dialMore(peers)
+}
+
+func (l *Links) dialMore(peers []message.Addr) {
+	for _, to := range peers {
+		if l.dialing[to] == nil {
+			ctx, hangUp := context.WithCancel(l.ctx)
+			l.dialing[to] = hangUp
+			l.running.Go(func() { l.keepDialing(ctx, to) })
+		}
 	}
 }
 

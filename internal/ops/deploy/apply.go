@@ -199,7 +199,7 @@ func (c *HostChange) checkArrivals(ctx context.Context, w shareWriter) error {
 	c.callEach(w, w.Hosts(), running, func(machine remote) ([]message.Addr, error) { return machine.running(ctx) })
 	for _, h := range w.Hosts() {
 		for _, who := range running[h.Name] {
-			if to := w.HostOf(who); !c.answers(to) && c.wants(to) {
+			if to := w.HostOf(who); w.Has(who) && !c.answers(to) && c.wants(to) {
 				return fmt.Errorf("%w\n%s was about to move there, and goes on running on %s. Once %s answers, or is off the list, %w", c.silent[to], who, h.Name, to, ErrUnfinished)
 			}
 		}
@@ -250,8 +250,10 @@ func (c *HostChange) wants(host string) bool {
 }
 
 // silence says which of the wanted machines did not take their shares.
-func (c *HostChange) silence() (err error) {
-	for _, h := range c.Wanted {
+func (c *HostChange) silence() error { return c.silenceOf(c.Wanted) }
+
+func (c *HostChange) silenceOf(hosts []Host) (err error) {
+	for _, h := range hosts {
 		err = errors.Join(err, c.silent[h.Name])
 	}
 	return err
@@ -261,7 +263,7 @@ func (c *HostChange) silence() (err error) {
 // been left behind once their processes have all their copies, and tells everyone.
 func (c *HostChange) finish(ctx context.Context, w shareWriter) error {
 	settled := slices.Concat(slices.Concat(slices.Collect(maps.Values(c.left))...), c.restarted)
-	settled = slices.DeleteFunc(settled, func(who message.Addr) bool { return !c.answers(w.HostOf(who)) })
+	settled = slices.DeleteFunc(settled, func(who message.Addr) bool { return !w.Has(who) || !c.answers(w.HostOf(who)) })
 	if err := c.awaitCopies(ctx, w, settled); err != nil {
 		return err
 	}

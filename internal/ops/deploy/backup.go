@@ -112,12 +112,12 @@ func (d *Directory) Restore(ctx context.Context, path string, field FieldReader,
 			return nil, err
 		}
 	}
-	for index := range d.Plan.Controls() {
+	for _, index := range d.Plan.ActiveControls() {
 		who, root := message.Addr{Role: message.Control, Index: index}, path
 		if len(d.Hosts()) > 0 {
 			root = restored.SharePath(d.HostOf(who))
 		}
-		if err := errors.Join(ctx.Err(), fill(index/d.Plan.Replicas, filepath.Join(root, ProcessDir(who), StoreDir))); err != nil {
+		if err := errors.Join(ctx.Err(), fill(d.Plan.Serves(index), filepath.Join(root, ProcessDir(who), StoreDir))); err != nil {
 			return nil, err
 		}
 	}

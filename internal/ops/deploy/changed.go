@@ -104,15 +104,23 @@ func (d *Directory) Host(name string) (Host, error) {
 
 // updatePlacement brings the directory's plan in line with the revisions.
 func (r *Root) updatePlacement() error {
-	r.changes.learn(r.State().Placement)
-	if !r.Spread() || sameJSON(r.manifest.Changes, r.changes.get()) {
+	before := r.manifest
+	*r.Directory = *r.Under(r.State())
+	if r.Spread() {
+		r.manifest.Changes = r.changes.get()
+	}
+	if sameJSON(before, r.manifest) {
 		return nil
 	}
-	// The manifest goes last, so that a crash before it has all this done again.
-	if err := editInfo(r.Path, func(info *Info) { info.Control = r.ControlURLs() }); err != nil {
-		return err
+	// The manifest goes last, so that a crash before it has all this done again. On one machine, cluster.json is the supervisor's.
+	if r.Spread() {
+		if err := editInfo(r.Path, func(info *Info) {
+			*info = info.Under(r.Plan, r.ControlURLs())
+			info.Generations = r.generations()
+		}); err != nil {
+			return err
+		}
 	}
-	r.manifest.Changes = r.changes.get()
 	return files.RewriteChecked(r.File(ManifestFile), r.manifest)
 }
 

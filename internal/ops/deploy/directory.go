@@ -19,7 +19,8 @@ import (
 
 // format numbers the layout of a cluster's directory. Format 1 differs only in
 // having no checksums and no RootKeys, and in that each share lists every machine.
-const format = 2
+// An amended network is in format 3, so that no earlier release runs it under its first plan.
+const format, amendedFormat = 2, 3
 
 // manifest is network.json: what every process may know. It is written last,
 // so a directory that has one is whole.
@@ -41,6 +42,10 @@ type manifest struct {
 	HostCounts map[message.Role]int `json:"host_counts,omitempty"`
 	// Changes is what the revisions have since made of Hosts.
 	Changes revision.Placement `json:"changes,omitzero"`
+	// Amendments is what they have since made of Network.
+	Amendments []roster.Amendment `json:"amendments,omitempty"`
+	// Keyed counts the steps of growth whose sensors may be given keys: see PlanChange.
+	Keyed int `json:"keyed,omitempty"`
 }
 
 // Directory is a cluster's directory, or one machine's share of it.
@@ -61,8 +66,8 @@ func Open(path string) (*Directory, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	if m.Format < 1 || m.Format > format || m.RadioSize < 1 {
-		return nil, fmt.Errorf("%s is in format %d; this version of levee reads formats 1 to %d", path, m.Format, format)
+	if m.Format < 1 || m.Format > amendedFormat || m.RadioSize < 1 {
+		return nil, fmt.Errorf("%s is in format %d; this version of levee reads formats 1 to %d", path, m.Format, amendedFormat)
 	}
 	return m.at(path)
 }
@@ -72,14 +77,31 @@ func (m manifest) at(path string) (*Directory, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := &Directory{path, Placement{Layout{plan, m.RadioSize, m.ProcessPerSensor}, hostsByRole(m.Hosts), newChanges(m.Changes)}, m}
+	d := &Directory{path, Placement{Layout{plan.Under(m.Amendments), m.RadioSize, m.ProcessPerSensor}, hostsByRole(m.Hosts), newChanges(m.Changes)}, m}
 	switch {
 	case m.HostCounts != nil:
 		d.hosts, err = someHostsByRole(m.Hosts, m.HostCounts)
 	case len(m.Hosts) > 0:
-		err = d.checkRoles(d.hosts)
+		err = d.origin().checkRoles(d.hosts)
 	}
 	return d, err
+}
+
+// Under returns the directory with the plan that the revisions give, unless it knows a later one.
+func (d *Directory) Under(s *revision.State) *Directory { return d.with(s.Placement, s.Amendments) }
+
+// After is Under for an Update that has been installed.
+func (d *Directory) After(u Update) *Directory {
+	return d.with(u.Manifest.Changes, u.Manifest.Amendments)
+}
+
+func (d *Directory) with(changes revision.Placement, amendments []roster.Amendment) *Directory {
+	d.changes.learn(changes)
+	amended := *d
+	if amended.Plan = d.Plan.Under(amendments); amended.Plan != d.Plan {
+		amended.manifest.Format, amended.manifest.Amendments = amendedFormat, amended.Plan.Amendments()
+	}
+	return &amended
 }
 
 // Network describes a new network.
@@ -164,7 +186,7 @@ func (d *Directory) Resolve(who message.Addr) (string, error) {
 	return string(address), err
 }
 
-// ControlURLs lists the API's addresses among several machines.
+// ControlURLs lists the API's addresses among several machines, by number. Those of removed processes are there too.
 func (d *Directory) ControlURLs() []string {
 	urls := make([]string, d.Plan.Controls())
 	for i := range urls {

@@ -10,15 +10,17 @@ import (
 
 	"example.com/levee/internal/platform/files"
 	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/roster"
 )
 
 // Info is cluster.json: how to reach a running cluster.
 type Info struct {
-	// Control has each control process's URL, by index.
+	// Control has each control process's URL, shard by shard. That is by index, unless Numbers gives the indexes.
 	Control []string `json:"control"`
+	Numbers []int    `json:"control_numbers,omitempty"`
 	Access
 	Subregions int `json:"subregions"`
-	// Control process c answers for ShardSize subregions, from c/Replicas*ShardSize.
+	// The control process at place c answers for ShardSize subregions, from c/Replicas*ShardSize.
 	ShardSize int `json:"shard_size"`
 	Replicas  int `json:"replicas"`
 	// Processes are this machine's.
@@ -36,7 +38,7 @@ type Access struct {
 	ViewerToken string `json:"viewer_token"`
 	// CA is the PEM certificate that signed the API's, if that uses TLS.
 	CA string `json:"ca,omitempty"`
-	// Generations says how often each control process has been rekeyed, among several machines.
+	// Generations says how often each control process has been rekeyed, among several machines, in the order of Info.Control.
 	Generations []int `json:"generations,omitempty"`
 }
 
@@ -66,7 +68,23 @@ func (p ProcessInfo) MarshalJSON() ([]byte, error) {
 
 // BlankInfo returns the part of Info that follows from the plan.
 func (d *Directory) BlankInfo() Info {
-	return Info{Subregions: d.Plan.Subregions(), ShardSize: d.Plan.ShardSize, Replicas: d.Plan.Replicas, Processes: []ProcessInfo{}}
+	return Info{Processes: []ProcessInfo{}}.Under(d.Plan, nil)
+}
+
+// Under returns the Info with a plan's size, and the URLs of its control processes, which are given by number.
+func (info Info) Under(plan *roster.Plan, urls []string) Info {
+	info.Subregions, info.ShardSize, info.Replicas = plan.Subregions(), plan.ShardSize, plan.Replicas
+	active := plan.ActiveControls()
+	info.Control, info.Numbers = nil, nil
+	for place, c := range active {
+		if c < len(urls) {
+			info.Control = append(info.Control, urls[c])
+		}
+		if c != place {
+			info.Numbers = active
+		}
+	}
+	return info
 }
 
 // ReadInfo reads the cluster.json in dir.

@@ -84,8 +84,11 @@ func (d *Directory) keysOf(who message.Addr, from issuer) (k Keys, err error) {
 			k.Public.Storage[n] = from.public.Storage[n]
 		}
 	case message.Sensors:
-		k.Sensors = map[roster.SensorID]keys.Sensor{}
+		k.Sensors, k.Growth = map[roster.SensorID]keys.Sensor{}, from.authority.Notices(d.Plan.Growth[:d.manifest.Keyed])
 		for _, id := range d.SensorsOf(who.Index) {
+			if len(d.Plan.Knowing(id).Growth) > d.manifest.Keyed {
+				continue
+			}
 			own := from.authority.Sensor(d.Plan, id)
 			if !d.manifest.StampKeys {
 				own.Stamps = nil

@@ -16,7 +16,12 @@ type Layout struct {
 	ProcessPerSensor bool
 }
 
-// Count returns the number of processes in a role.
+// Has reports whether the network has a process. Unlike Count, it leaves out those that have been removed.
+func (l Layout) Has(who message.Addr) bool {
+	return who.Index >= 0 && who.Index < l.Count(who.Role) && (who.Role != message.Control || l.Plan.HasControl(who.Index))
+}
+
+// Count returns how many numbers the processes of a role have.
 func (l Layout) Count(role message.Role) int {
 	p := l.Plan
 	switch {
@@ -25,7 +30,7 @@ func (l Layout) Count(role message.Role) int {
 	case role == message.Control:
 		return p.Controls()
 	case role == message.Sensors && l.ProcessPerSensor:
-		return p.Enrolled() + p.Spares*p.Subregions()
+		return p.IDs()
 	case role == message.Sensors || role == message.Radio:
 		return divideUp(p.Subregions(), l.RadioSize)
 	}

@@ -169,8 +169,17 @@ func (p Placement) locate(who message.Addr) (Host, int) {
 	if seat, moved := p.changes.seat(who); moved {
 		return p.changes.present(Host{Name: seat.Machine}), seat.Offset
 	}
-	h, rank := p.firstPlace(who)
+	if who.Index >= p.origin().Count(who.Role) {
+		return Host{}, 0 // it has yet to be seated
+	}
+	h, rank := p.origin().firstPlace(who)
 	return p.changes.present(h), p.portsBefore(who.Role) + rank
+}
+
+// origin returns the placement under the first plan. Every process that has been added since has a seat.
+func (p Placement) origin() Placement {
+	p.Plan = p.Plan.Origin()
+	return p
 }
 
 // firstPlace returns a process's first machine, and its rank among those of its role there.
@@ -219,9 +228,10 @@ func (p Placement) ByHost() map[string][]message.Addr {
 	all := map[string][]message.Addr{}
 	for _, role := range Roles {
 		for i := range p.Count(role) {
-			who := message.Addr{Role: role, Index: i}
-			host := p.HostOf(who)
-			all[host] = append(all[host], who)
+			if who := (message.Addr{Role: role, Index: i}); p.Has(who) {
+				host := p.HostOf(who)
+				all[host] = append(all[host], who)
+			}
 		}
 	}
 	return all

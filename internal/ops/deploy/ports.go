@@ -23,7 +23,7 @@ func (p Placement) portsBefore(role message.Role) (ports int) {
 		if r == role {
 			break
 		}
-		ports += divideUp(p.Count(r), len(p.hosts[r]))
+		ports += divideUp(p.origin().Count(r), len(p.hosts[r]))
 	}
 	return ports
 }

@@ -31,6 +31,7 @@ type Keys struct {
 	Public *keys.Public `json:"public,omitempty"`
 
 	Sensors map[roster.SensorID]keys.Sensor `json:"sensors,omitempty"`
+	Growth  *keys.Notices                   `json:"growth,omitempty"`
 	// Observer lets a radio tell real readings from forged ones in the truth log.
 	Observer *keys.Authority `json:"observer,omitempty"`
 
@@ -95,8 +96,8 @@ func Create(path string, n Network, dep Options) (*Directory, error) {
 		return nil, err
 	}
 	if len(dep.Hosts) > 0 {
-		info := d.BlankInfo()
-		info.Control, info.Access = d.ControlURLs(), o.Access
+		info := d.BlankInfo().Under(d.Plan, d.ControlURLs())
+		info.Access = o.Access
 		err = files.WriteJSON(d.File(InfoFile), info)
 	} else {
 		err = d.writeKeys(from, d.On(""))

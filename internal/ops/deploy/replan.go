@@ -36,7 +36,7 @@ func (p Placement) replan(wanted []Host, answers func(host string) bool) (moves 
 			continue
 		}
 		for i, h := range s.seats {
-			if who := (message.Addr{Role: role, Index: i}); s.hosts[h].Name != p.HostOf(who) {
+			if who := (message.Addr{Role: role, Index: i}); p.Has(who) && s.hosts[h].Name != p.HostOf(who) {
 				moves = append(moves, Move{who, p.HostOf(who), s.hosts[h].Name})
 			}
 		}
@@ -50,9 +50,7 @@ func (l Layout) apartFrom(who message.Addr) (indexes []int) {
 	case message.Storage:
 		indexes = slices.Collect(l.Plan.Widen(l.Served(who), roster.StorageReach).All)
 	case message.Control:
-		for replica := range l.Plan.Replicas {
-			indexes = append(indexes, who.Index-who.Index%l.Plan.Replicas+replica)
-		}
+		indexes = slices.Clone(l.Plan.ReplicasOf(l.Plan.Serves(who.Index)))
 	}
 	return slices.DeleteFunc(indexes, func(i int) bool { return i == who.Index })
 }
@@ -79,7 +77,8 @@ func (p Placement) newSeating(role message.Role, wanted []Host, answers func(str
 		places[host.Name], s.answers = h, append(s.answers, answers(host.Name))
 	}
 	for i := range s.seats {
-		if h, stays := places[p.HostOf(message.Addr{Role: role, Index: i})]; stays {
+		who := message.Addr{Role: role, Index: i}
+		if h, stays := places[p.HostOf(who)]; stays && p.Has(who) {
 			s.put(i, h)
 		}
 	}
@@ -135,7 +134,7 @@ func (s *seating) followRadios(moves []Move) {
 // five machines that answer are always enough, since a node has four neighbours.
 func (s *seating) fill() bool {
 	for i := range s.seats {
-		if s.seats[i] != unseated {
+		if s.seats[i] != unseated || !s.Has(message.Addr{Role: s.role, Index: i}) {
 			continue
 		}
 		h := s.emptiest(i, math.MaxInt)
@@ -193,10 +192,14 @@ func (s *seating) reseat() bool {
 // even moves processes, from the fullest machines first, to those that have
 // less than their share. It reports whether it moved any.
 func (s *seating) even() (moved bool) {
-	fair := len(s.seats) / len(s.hosts)
+	seated := 0
+	for _, load := range s.load {
+		seated += load
+	}
+	fair := seated / len(s.hosts)
 	for level := slices.Max(s.load); level > fair && slices.Min(s.load) < fair; level-- {
 		for i, from := range s.seats {
-			if s.load[from] != level || !s.answers[from] {
+			if from == unseated || s.load[from] != level || !s.answers[from] {
 				continue
 			}
 			if to := s.emptiest(i, min(level-1, fair)); to != unseated {

@@ -89,7 +89,7 @@ func (r *Root) Learn(revisions []revision.Signed) error {
 	if err := errors.Join(r.issuer.book.Adopt(revisions...), r.unsaved); err != nil {
 		return err
 	}
-	return errors.Join(r.updateAccess(), r.updatePlacement())
+	return errors.Join(r.updatePlacement(), r.updateAccess())
 }
 
 // Revise signs a change with the root's key. It takes effect once it reaches any node.
@@ -101,7 +101,7 @@ func (r *Root) Revise(action *api.Action, change revision.Change) error {
 	if err := errors.Join(r.issuer.book.Revise(pair.PrivateKey.(crypto.Signer), action, change), r.unsaved); err != nil {
 		return err
 	}
-	return errors.Join(r.updateAccess(), r.updatePlacement())
+	return errors.Join(r.updatePlacement(), r.updateAccess())
 }
 
 // beginEra marks a restored network as a new era, so that its revisions cannot be confused with those
@@ -134,6 +134,8 @@ func (r *Root) CheckRekey(who message.Addr) error {
 		return fmt.Errorf("cannot rekey a %q: use storage or control; a sensor is locked out with 'levee sensors revoke'", who.Role)
 	case who.Index < 0 || who.Index >= r.Count(who.Role):
 		return fmt.Errorf("there is no %s: the network has 0-%d", who, r.Count(who.Role)-1)
+	case !r.Has(who):
+		return fmt.Errorf("%s has been removed", who)
 	case who.Role == message.Storage && r.State().Rekeys(who.Process()) >= keys.MaxGeneration:
 		return fmt.Errorf("%s has been rekeyed %d times, which is the limit", who, keys.MaxGeneration)
 	}
@@ -160,6 +162,7 @@ func (r *Root) Rekey(action *api.Action, who message.Addr) (folder string, err e
 		return "", err
 	}
 	path := filepath.Join(r.HomeOf(who), ProcessDir(who), keysFile)
+	r.issuer.public = r.issuer.public.Under(r.Plan)
 	k, err := r.keysOf(who, r.issuer)
 	if err != nil {
 		return "", err
@@ -185,7 +188,7 @@ func (r *Root) updateAccess() error {
 		}
 	}
 	if r.Spread() {
-		access.Generations = state.GenerationsOf(string(message.Control))
+		access.Generations = r.generations()
 	}
 	if access.equal(o.Access) {
 		return nil
@@ -200,6 +203,17 @@ func (r *Root) updateAccess() error {
 		return err
 	}
 	return files.RewriteChecked(r.File(operatorFile), o)
+}
+
+// generations returns Access.Generations.
+func (r *Root) generations() (byPlace []int) {
+	byIndex := r.State().GenerationsOf(string(message.Control))
+	for place, c := range r.Plan.ActiveControls() {
+		if c < len(byIndex) && byIndex[c] > 0 {
+			byPlace = append(append(byPlace, make([]int, place-len(byPlace))...), byIndex[c])
+		}
+	}
+	return byPlace
 }
 
 // updateShare gives a control process's keys the tokens, if its share is here and it has not been locked out.

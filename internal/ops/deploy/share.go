@@ -131,12 +131,12 @@ func (d *Directory) newShareWriter(field FieldReader) (w shareWriter, err error)
 	if w.issuer, err = d.issuer(); err != nil {
 		return w, err
 	}
-	d.changes.learn(w.issuer.book.State().Placement) // a crash may have left the manifest behind
-	w.processes = d.ByHost()
+	w.Directory = d.Under(w.issuer.book.State()) // a crash may have left the manifest behind
+	w.issuer.public, w.processes = w.issuer.public.Under(w.Plan), w.ByHost()
 	if w.caller, err = w.issuer.operator.CA.Issue(message.Addr{Role: message.Operator}); err != nil {
 		return w, err
 	}
-	w.field, err = field(d)
+	w.field, err = field(w.Directory)
 	return w, err
 }
 
@@ -168,13 +168,14 @@ func (w shareWriter) update(host string) (Update, error) {
 }
 
 func (w shareWriter) withoutKeys(host string) (u Update, err error) {
-	u.Manifest = w.manifest
+	if u.Manifest, u.Scenario = w.manifest, w.field.Scenario; !w.Spread() {
+		return u, nil
+	}
 	u.Manifest.Share, u.Manifest.Changes = host, w.changes.get()
 	u.Manifest.Hosts, u.Manifest.HostCounts = w.knownTo(host), map[message.Role]int{}
 	for role, hosts := range w.hosts {
 		u.Manifest.HostCounts[role] = len(hosts)
 	}
-	u.Scenario = w.field.Scenario
 	if !slices.ContainsFunc(w.processes[host], func(who message.Addr) bool { return who.Role == message.Control }) {
 		u.Scenario = w.field.WithoutSecrets
 	}
@@ -186,7 +187,7 @@ func (w shareWriter) withoutKeys(host string) (u Update, err error) {
 // share, the shares would grow with the square of their number.
 func (w shareWriter) knownTo(host string) (known []Host) {
 	names := []string{host}
-	for i := range w.Count(message.Control) { // for cluster.json, and for links
+	for _, i := range w.Plan.ActiveControls() { // for cluster.json, and for links
 		names = append(names, w.HostOf(message.Addr{Role: message.Control, Index: i}))
 	}
 	for _, who := range w.processes[host] {

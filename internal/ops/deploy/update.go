@@ -46,7 +46,7 @@ func (d *Directory) Install(u Update) (rekeyed []message.Addr, err error) {
 		}
 		rekeyed = append(rekeyed, who)
 	}
-	if own := new(transport.Identity); files.ReadChecked(d.File(machineFile), own) != nil || own.Generation() < u.Machine.Generation() {
+	if own := new(transport.Identity); d.Spread() && (files.ReadChecked(d.File(machineFile), own) != nil || own.Generation() < u.Machine.Generation()) {
 		err = files.RewriteChecked(d.File(machineFile), u.Machine)
 	}
 	if text, _ := os.ReadFile(d.File(ScenarioFile)); rekeyed != nil && !bytes.Equal(text, u.Scenario) {
@@ -54,7 +54,8 @@ func (d *Directory) Install(u Update) (rekeyed []message.Addr, err error) {
 	}
 	var held manifest
 	u.Manifest.Changes = d.changes.get().With(u.Manifest.Changes)
-	if err != nil || files.ReadChecked(d.File(ManifestFile), &held) == nil && sameJSON(held, u.Manifest) {
+	// On one machine the manifest is the root's, which has written it.
+	if err != nil || !d.Spread() || files.ReadChecked(d.File(ManifestFile), &held) == nil && sameJSON(held, u.Manifest) {
 		return rekeyed, err
 	}
 	if err := files.SyncFilesystem(d.Path); err != nil {
@@ -63,10 +64,14 @@ func (d *Directory) Install(u Update) (rekeyed []message.Addr, err error) {
 	return rekeyed, files.RewriteChecked(d.File(ManifestFile), u.Manifest)
 }
 
-// replaces reports whether the keys are of a later generation, or for another address.
+// replaces reports whether the keys are of a later generation, for another address, or for a roster that has grown.
 func (k Keys) replaces(held Keys) bool {
-	return k.Generation > held.Generation ||
-		k.Generation == held.Generation && k.API != nil && (held.API == nil || !slices.Equal(k.API.Servers(), held.API.Servers()))
+	if k.Generation != held.Generation {
+		return k.Generation > held.Generation
+	}
+	return k.API != nil && (held.API == nil || !slices.Equal(k.API.Servers(), held.API.Servers())) ||
+		k.Storage != nil && len(k.Storage.Pairs) > len(held.Storage.Pairs) ||
+		k.Growth != nil && len(k.Growth.Signed) > 0 && (held.Growth == nil || len(k.Growth.Signed) > len(held.Growth.Signed))
 }
 
 func sameJSON(a, b any) bool {
@@ -75,13 +80,13 @@ func sameJSON(a, b any) bool {
 	return errA == nil && errB == nil && bytes.Equal(textA, textB)
 }
 
-// LeftBehind returns the processes that have a folder in this share, and run elsewhere.
+// LeftBehind returns the processes that have a folder in this share, and run elsewhere or have been removed.
 func (d *Directory) LeftBehind() (left []message.Addr) {
 	for _, role := range Roles {
 		folders, _ := os.ReadDir(filepath.Join(d.Path, string(role)))
 		for _, folder := range folders {
 			index, err := strconv.Atoi(folder.Name())
-			if who := (message.Addr{Role: role, Index: index}); err == nil && index >= 0 && index < d.Count(role) && d.HostOf(who) != d.manifest.Share {
+			if who := (message.Addr{Role: role, Index: index}); err == nil && index >= 0 && index < d.Count(role) && (!d.Has(who) || d.HostOf(who) != d.manifest.Share) {
 				left = append(left, who)
 			}
 		}
@@ -118,7 +123,7 @@ func (w shareWriter) refreshShare(host string) error {
 	if _, err := share.Install(u); err != nil {
 		return err
 	}
-	share.changes.learn(u.Manifest.Changes)
+	share = share.After(u)
 	return share.DiscardFolders(slices.DeleteFunc(share.LeftBehind(), func(who message.Addr) bool {
 		_, err := os.Stat(share.DataDir(who))
 		return err == nil

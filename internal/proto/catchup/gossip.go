@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -61,6 +62,15 @@ func NewGossip(book *revision.Book, out message.Sender, peers []message.Addr, se
 		g.needed = 1 // one may be down
 	}
 	return g
+}
+
+// SetPeers changes whom it talks with, and keeps what it knows of those that stay.
+func (g *Gossip) SetPeers(peers []message.Addr) {
+	contacts := make([]*contact, len(peers))
+	for i, addr := range peers {
+		contacts[i] = cmp.Or(g.contact(addr), &contact{addr: addr})
+	}
+	g.peers, g.due = contacts, 0
 }
 
 // Book returns the node's revisions.

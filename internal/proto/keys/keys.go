@@ -5,6 +5,7 @@ package keys
 
 import (
 	"crypto/ed25519"
+	"maps"
 	"slices"
 
 	"example.com/levee/internal/proto/roster"
@@ -31,6 +32,8 @@ type Sensor struct {
 	Receipt map[int]Secret `json:"receipt"`
 	// Stamps has the keys of its Stamper. They are derived on first use where there is a cache.
 	Stamps []byte `json:"stamps,omitempty"`
+	// Growth is the same for all the sensors of a process, so its keys have it once.
+	Growth *Notices `json:"-"`
 	// derive stands in for Receipt where there is a cache.
 	derive func(node int) Secret
 	cache  *cache
@@ -72,6 +75,17 @@ func (p *Public) Of(node int) []ed25519.PublicKey {
 		all = append(all, p.Later(node)...)
 	}
 	return all
+}
+
+// Under returns a copy that has the first keys of the storage nodes that amendments have added, too.
+func (p Public) Under(plan *roster.Plan) *Public {
+	for _, a := range plan.Amendments() {
+		if a.Keys != nil {
+			p.Storage = maps.Clone(p.Storage)
+			maps.Copy(p.Storage, a.Keys)
+		}
+	}
+	return &p
 }
 
 // Key returns the public half of Signer.
@@ -116,9 +130,8 @@ func (a Authority) Sensor(plan *roster.Plan, id roster.SensorID) Sensor {
 
 // acknowledgers returns the storage nodes that hold the subregions within a sensor's reach.
 func acknowledgers(plan *roster.Plan, id roster.SensorID) []int {
-	home, _ := plan.Home(id)
 	nodes := make([]int, 0, 8)
-	for s := range plan.Around(home).All {
+	for s := range plan.Territory(id).All {
 		nodes = append(append(nodes, s), plan.Backups(s)...)
 	}
 	slices.Sort(nodes)

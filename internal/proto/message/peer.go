@@ -70,7 +70,9 @@ type Message struct {
 	Leading *Leading `cbor:"50,keyasint,omitempty"`
 	Audited *Audited `cbor:"51,keyasint,omitempty"`
 	Denied  *Denied  `cbor:"52,keyasint,omitempty"`
-	Copies  *Copies  `cbor:"59,keyasint,omitempty"`
+	// Edition is that of the sender's plan. It is sent when a link comes up, once there is an amendment.
+	Edition int     `cbor:"58,keyasint,omitempty"`
+	Copies  *Copies `cbor:"59,keyasint,omitempty"`
 }
 
 // Class is a message's rank on a backhaul.

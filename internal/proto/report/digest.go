@@ -23,7 +23,7 @@ type Digest struct {
 // Possible reports whether the roster allows the claim.
 func (c Claim) Possible(plan *roster.Plan) bool {
 	return c.Period >= 0 && c.Period < roster.MaxPeriods &&
-		plan.CanBeIn(c.Sensor, c.Subregion) && int(c.Band) < plan.Scale(c.Sensor).Bands()
+		plan.Allows(c.Slot, c.Subregion) && int(c.Band) < plan.Scale(c.Sensor).Bands()
 }
 
 // Digest tags the claim with its origin's key.

@@ -123,7 +123,7 @@ func parseHeader(plan *roster.Plan, encoded []byte) (h Header, flags byte, in re
 	if flags&isResend != 0 {
 		h.Attempt = in.byte()
 	}
-	if in.bad || flags&versionMask != version || !plan.CanBeIn(h.Sensor, h.Subregion) {
+	if in.bad || flags&versionMask != version || !plan.Allows(h.Slot, h.Subregion) {
 		return Header{}, 0, in, ErrMalformed
 	}
 	return h, flags, in, nil

@@ -17,6 +17,8 @@ type Change struct {
 	Rotate  []Rotate   `cbor:"2,keyasint,omitempty"`
 	Place   *Placement `cbor:"3,keyasint,omitempty"`
 	Restore *Restore   `cbor:"4,keyasint,omitempty"`
+	// Amend needs the root, since it can have data deleted, and says who belongs to the network.
+	Amend *roster.Amendment `cbor:"5,keyasint,omitempty"`
 
 	Pin      *Pin   `cbor:"10,keyasint,omitempty"`
 	AddToken *Token `cbor:"11,keyasint,omitempty"`
@@ -30,7 +32,7 @@ type Change struct {
 }
 
 func (c *Change) needsRoot() bool {
-	return c.Rekey != nil || c.Rotate != nil || c.Place != nil || c.Restore != nil
+	return c.Rekey != nil || c.Rotate != nil || c.Place != nil || c.Restore != nil || c.Amend != nil
 }
 
 // Process names a storage node or a control process.

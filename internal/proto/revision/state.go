@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/signedlog"
 )
 
@@ -30,6 +31,8 @@ type State struct {
 	LastRules api.Action
 	// Placement is the changes to the machines.
 	Placement Placement
+	// Amendments are the changes to the plan, by edition and with none missing.
+	Amendments []roster.Amendment
 
 	entries []entry
 	known   map[ID]bool
@@ -99,6 +102,9 @@ func (s *State) apply(r entry) {
 		for _, seat := range c.Place.Seats {
 			s.reissued[seat.Who] = max(s.reissued[seat.Who], r.Era)
 		}
+	}
+	if a := c.Amend; a != nil && a.Edition == len(s.Amendments)+1 {
+		s.Amendments = append(s.Amendments, *a)
 	}
 	if c.Pin != nil {
 		s.pins[c.Pin.Subregion] = append(s.pins[c.Pin.Subregion], *c.Pin)

@@ -7,10 +7,10 @@ import (
 )
 
 // ID tells this network from others, in answers and webhook events. It follows
-// from the millisecond of the start and the size of the roster, which never change.
+// from the millisecond of the start and the size of the first roster, which never change.
 func (p *Plan) ID() string {
 	b := binary.BigEndian.AppendUint64(make([]byte, 0, 16), uint64(p.Start))
-	b = binary.BigEndian.AppendUint64(b, uint64(p.Enrolled()))
+	b = binary.BigEndian.AppendUint64(b, uint64(p.first[len(p.first)-1]))
 	sum := sha256.Sum256(b)
 	return hex.EncodeToString(sum[:8])
 }

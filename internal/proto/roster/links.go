@@ -17,7 +17,7 @@ func (p *Plan) Reaches(c, n int) bool { return slices.ContainsFunc(p.Held(n), p.
 
 // ControlsOf returns the control processes that storage node n calls.
 func (p *Plan) ControlsOf(n int) (controls []int) {
-	for c := range p.Controls() {
+	for _, c := range p.ActiveControls() {
 		if p.Reaches(c, n) {
 			controls = append(controls, c)
 		}
@@ -28,7 +28,7 @@ func (p *Plan) ControlsOf(n int) (controls []int) {
 // PeersOf returns the other control processes that may have a storage node in common with c.
 func (p *Plan) PeersOf(c int) (peers []int) {
 	near := p.Widen(p.Followed(c), 2*StorageReach)
-	for other := range p.Controls() {
+	for _, other := range p.ActiveControls() {
 		if followed := p.Followed(other); other != c && followed.First <= near.Last && near.First <= followed.Last {
 			peers = append(peers, other)
 		}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"example.com/levee/api"
@@ -66,6 +67,15 @@ type Config struct {
 	// ShardSize is the subregions of one control shard, Replicas its processes.
 	ShardSize int `json:"shard_size"`
 	Replicas  int `json:"replicas"`
+
+	// Amendments set the rest.
+
+	// Growth is the steps by which Sensors and Spares came to be what they are, oldest first.
+	Growth []Growth `json:"growth,omitempty"`
+	// Numbers has the number of every control process that there has been, by shard and rank.
+	Numbers [][]int `json:"numbers,omitempty"`
+	// Interval is the periods of a segment, once SealAfter has changed: stored segments keep their length.
+	Interval Period `json:"interval,omitempty"`
 }
 
 // DefaultConfig returns the Authority's settings for a given number of subregions.
@@ -87,8 +97,18 @@ func DefaultConfig(start Time, subregions int) Config {
 // Plan is a checked Config with its roster. It is immutable.
 type Plan struct {
 	Config
-	// first[s] is the lowest id of subregion s; the last entry is where spares begin.
+	// first[s] is the lowest id of subregion s, for those that the network began with. The last entry is where lots begin.
 	first []SensorID
+	// lots has all other ids, in order.
+	lots []lot
+	// shardOf is by a control process's number.
+	shardOf []int
+
+	// origin is the plan before amendments, or nil if that is this one.
+	origin     *Plan
+	amendments []Amendment
+	// grown spares each of a process's sensors a plan of its own.
+	grown *atomic.Pointer[Plan]
 }
 
 // NewPlan checks a Config.
@@ -97,14 +117,13 @@ func NewPlan(c Config) (*Plan, error) {
 	if err := checkSleep(c.Sleep); err != nil {
 		return nil, err
 	}
-	p := &Plan{Config: c, first: make([]SensorID, len(c.Sensors)+1)}
+	p := &Plan{Config: c, grown: new(atomic.Pointer[Plan])}
 	total := 0
 	for s, n := range c.Sensors {
 		if n < 1 || n > MaxSensors {
 			return nil, fmt.Errorf("subregion %d has %d sensors; it needs at least one", s, n)
 		}
 		total += n
-		p.first[s+1] = SensorID(total)
 	}
 	switch {
 	case len(c.Sensors) < 2 || len(c.Sensors) > MaxSubregions:
@@ -132,14 +151,19 @@ func NewPlan(c Config) (*Plan, error) {
 	case c.ShardSize < 1 || c.Replicas < 1:
 		return nil, errors.New("a control shard needs at least one subregion and one replica")
 	}
-	return p, nil
+	return p, cmp.Or(p.numberSensors(), p.numberControls())
 }
 
 // Subregions returns their number.
 func (p *Plan) Subregions() int { return len(p.Sensors) }
 
 // IntervalPeriods returns how many periods one segment covers: an hour's, by default.
-func (p *Plan) IntervalPeriods() Period { return Period(max(1, min(p.SealAfter/4/p.Period, 120))) }
+func (p *Plan) IntervalPeriods() Period {
+	if p.Interval > 0 {
+		return p.Interval
+	}
+	return Period(max(1, min(p.SealAfter/4/p.Period, 120)))
+}
 
 // Span is the subregions First to Last inclusive.
 type Span struct{ First, Last int }
@@ -180,18 +204,30 @@ func (p *Plan) StorageAt(s int) (x, y float64) { return (float64(s) + 0.5) * p.L
 // StorageReach is how many subregions apart a primary and its backup can be.
 const StorageReach = 2
 
-// Backups returns the candidate backups of primary s: its nearest neighbours.
+// Backups returns the candidate backups of primary s: its nearest neighbours among the subregions that it was added with.
+// They never change, so no growth moves a log, or needs a new key in an old sensor.
 func (p *Plan) Backups(s int) []int {
-	last := p.Subregions() - 1
-	switch {
-	case last == 1:
+	switch among := p.backedAmong(s); {
+	case among.Last == 1:
 		return []int{1 - s}
-	case s == 0:
-		return []int{1, 2}
-	case s == last:
-		return []int{last - 1, last - 2}
+	case s == among.First:
+		return []int{s + 1, s + 2}
+	case s == among.Last:
+		return []int{s - 1, s - 2}
 	}
 	return []int{s - 1, s + 1}
+}
+
+// backedAmong returns the subregions that were added with s, and older ones if those are too few for three copies.
+func (p *Plan) backedAmong(s int) Span {
+	_, added := p.growthOf(s)
+	return Span{max(0, min(added.First, added.Last-2)), added.Last}
+}
+
+// BetweenBackups reports whether subregion s has a backup on each side.
+func (p *Plan) BetweenBackups(s int) bool {
+	among := p.backedAmong(s)
+	return among.First < s && s < among.Last
 }
 
 // Holders returns the storage nodes that keep subregion s, the primary first.
@@ -208,24 +244,6 @@ func (p *Plan) Held(n int) []int {
 	return held
 }
 
-// Shards returns the number of control shards.
-func (p *Plan) Shards() int { return (p.Subregions() + p.ShardSize - 1) / p.ShardSize }
-
-// Controls returns the number of control processes. Process c serves shard c/Replicas.
-func (p *Plan) Controls() int { return p.Shards() * p.Replicas }
-
-// ShardOf returns the shard that answers for subregion s.
-func (p *Plan) ShardOf(s int) int { return s / p.ShardSize }
-
-// Owned returns the subregions that control process c answers for.
-func (p *Plan) Owned(c int) Span {
-	first := c / p.Replicas * p.ShardSize
-	return Span{first, min(first+p.ShardSize, p.Subregions()) - 1}
-}
-
 // LogsOf returns the storage nodes whose logs can tell of a span's subregions: far
 // enough out to hear every sensor that could enter them.
 func (p *Plan) LogsOf(sp Span) Span { return p.Widen(sp, max(2, 2*p.Reach+1)) }
-
-// Followed returns the storage nodes whose logs control process c reads.
-func (p *Plan) Followed(c int) Span { return p.LogsOf(p.Owned(c)) }

@@ -24,10 +24,10 @@ func wallClock() roster.Time { return roster.TimeOf(time.Now()) }
 
 func (c *Cluster) newMember(who message.Addr) *member {
 	m := &member{who: who}
-	m.faults = fault.Process{Who: who, Serves: c.dir.Served(who), Machine: machine{c, m}, Now: wallClock}
-	if c.dir.Spread() {
+	m.faults = fault.Process{Who: who, Serves: c.Directory().Served(who), Machine: machine{c, m}, Now: wallClock}
+	if c.Directory().Spread() {
 		m.faults.Seat = func() int {
-			return c.dir.Changes().Seats[who.String()].Moves + 1
+			return c.Directory().Changes().Seats[who.String()].Moves + 1
 		}
 	}
 	return m
@@ -66,7 +66,7 @@ func struckBy(l deploy.Layout, f scenario.Fault) (runners []message.Addr) {
 // Apply does a fault to this machine's processes or sensors, and returns once
 // it has taken effect.
 func (c *Cluster) Apply(f scenario.Fault) error {
-	if err := CheckCommand(c.dir.Layout, f); err != nil {
+	if err := CheckCommand(c.Directory().Layout, f); err != nil {
 		return err
 	}
 	targets, err := c.targets(f)
@@ -97,10 +97,10 @@ func (c *Cluster) targets(f scenario.Fault) (targets []*member, _ error) {
 	if f.Who.Role == scenario.Cluster {
 		return c.members(), nil
 	}
-	for _, who := range struckBy(c.dir.Layout, f) {
+	for _, who := range struckBy(c.Directory().Layout, f) {
 		m := c.member(who)
 		if m == nil {
-			return nil, fmt.Errorf("%s runs on %s: give the command there", f.Who, c.dir.HostOf(who))
+			return nil, fmt.Errorf("%s runs on %s: give the command there", f.Who, c.Directory().HostOf(who))
 		}
 		targets = append(targets, m)
 	}

@@ -31,12 +31,12 @@ func fieldFaults(d *deploy.Directory, who message.Addr) (faults []scenario.Fault
 // strikeSensors gives a fault in the field to the process that runs its victims.
 // One that is stopped or paused finds it when it next runs. The caller holds m.mu.
 func (c *Cluster) strikeSensors(ctx context.Context, m *member, f scenario.Fault) error {
-	faults, err := fieldFaults(c.dir, m.who)
+	faults, err := fieldFaults(c.Directory(), m.who)
 	if err != nil {
 		return err
 	}
-	f.At = time.Since(c.dir.Plan.Start.UTC())
-	if err := files.WriteJSON(c.dir.FileOf(m.who, fieldFile), append(faults, f)); err != nil {
+	f.At = time.Since(c.Directory().Plan.Start.UTC())
+	if err := files.WriteJSON(c.Directory().FileOf(m.who, fieldFile), append(faults, f)); err != nil {
 		return err
 	}
 	if !m.child.running() {

@@ -28,28 +28,31 @@ const (
 	maxFaultCallers = 128
 )
 
-// serveFaults takes faults on loopback, from whoever can read cluster.json.
+// serveFaults takes faults on loopback, and on one machine a new plan, from whoever can read cluster.json.
 func (c *Cluster) serveFaults() (url string, err error) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		return "", err
 	}
 	mux := http.NewServeMux()
-	mux.HandleFunc("POST /faults", func(w http.ResponseWriter, r *http.Request) {
+	mux.HandleFunc("POST /faults", c.answerRoot(func(w http.ResponseWriter, r *http.Request) error {
+		var f scenario.Fault
+		if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxFaultRequest)).Decode(&f); err != nil {
+			return err
+		}
+		return c.Apply(f)
+	}))
+	if c.options.Host == "" {
+		mux.HandleFunc("POST /share", c.answerRoot(c.takeUpdate))
+	}
+	guarded := func(w http.ResponseWriter, r *http.Request) {
 		if subtle.ConstantTimeCompare([]byte(r.Header.Get("Authorization")), []byte("Bearer "+c.info.SupervisorToken)) != 1 {
 			http.Error(w, "the supervisor refused the token in cluster.json", http.StatusUnauthorized)
 			return
 		}
-		var f scenario.Fault
-		err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxFaultRequest)).Decode(&f)
-		if err == nil {
-			err = c.Apply(f)
-		}
-		if err != nil {
-			http.Error(w, err.Error(), http.StatusUnprocessableEntity)
-		}
-	})
-	server := &http.Server{Handler: mux, ReadTimeout: 5 * time.Second, ConnState: transport.NewSocketTable(maxFaultCallers).Track}
+		mux.ServeHTTP(w, r)
+	}
+	server := &http.Server{Handler: http.HandlerFunc(guarded), ReadTimeout: 5 * time.Second, ConnState: transport.NewSocketTable(maxFaultCallers).Track}
 	c.background.Go(func() { _ = server.Serve(listener) }) // ends with the next line
 	context.AfterFunc(c.ctx, func() { _ = server.Close() })
 	return "http://" + listener.Addr().String(), nil
@@ -120,15 +123,24 @@ func Inject(ctx context.Context, dir string, f scenario.Fault) error {
 		}
 		dir = d.SharePath(host)
 	}
+	return postToSupervisor(ctx, dir, "/faults", f)
+}
+
+// SendShare gives a network on one machine its new plan and keys.
+func SendShare(ctx context.Context, dir string, u deploy.Update) error {
+	return postToSupervisor(ctx, dir, "/share", u)
+}
+
+func postToSupervisor(ctx context.Context, dir, path string, what any) error {
 	info, err := deploy.ReadInfo(dir)
 	if err != nil {
 		return err
 	}
-	body, err := json.Marshal(f)
+	body, err := json.Marshal(what)
 	if err != nil {
 		return err
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, info.Supervisor+"/faults", bytes.NewReader(body))
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, info.Supervisor+path, bytes.NewReader(body))
 	if err != nil {
 		return err
 	}

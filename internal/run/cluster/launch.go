@@ -59,7 +59,7 @@ func (c *Cluster) launchOnce(ctx context.Context, m *member) (err error) {
 	if err := cmp.Or(ctx.Err(), c.ctx.Err()); err != nil {
 		return err
 	}
-	cmd := exec.Command(c.options.Executable, "run", string(m.who.Role), strconv.Itoa(m.who.Index), "--dir", c.dir.Path)
+	cmd := exec.Command(c.options.Executable, "run", string(m.who.Role), strconv.Itoa(m.who.Index), "--dir", c.Directory().Path)
 	launch := Launch{Record: c.options.Record, Troubles: m.faults.Troubles()}
 	var manner scheduling
 	if m.who.Role != message.Control { // the others work under one lock, and idle threads would only spin
@@ -68,21 +68,23 @@ func (c *Cluster) launchOnce(ctx context.Context, m *member) (err error) {
 	}
 	switch m.who.Role {
 	case message.Storage:
-		launch.Backhaul = c.scenario.Deployment.Backhaul.Links(c.scenario.Layout.Subregions)[m.who.Index]
+		launch.Backhaul = c.scenario.Deployment.Backhaul.Links(c.Plan().Subregions())[m.who.Index]
 	case message.Radio:
 		if launch.Record && c.options.Host == "" {
 			launch.Observer = new(keys.Authority)
-			*launch.Observer, err = c.dir.Authority()
+			*launch.Observer, err = c.Directory().Authority()
 		}
 	case message.Control:
 		info, sc := c.Info(), c.scenario
 		if c.options.Host != "" { // it may have moved here, with the webhook's secret
 			c.api.assign(m.who.Index, c.listensAt(m.who))
-			if sc, err = readScenario(c.dir); err != nil {
+			if sc, err = ReadScenario(c.Directory()); err != nil {
 				return err
 			}
+		} else if err := c.openPortsOnDisk(); err != nil {
+			return err
 		}
-		launch.Controls, launch.CA, launch.API = info.Control, info.CA, c.certificate()
+		launch.Controls, launch.CA, launch.API = c.controlURLs(), info.CA, c.certificate()
 		launch.Webhook = cmp.Or(c.options.Webhook, sc.Deployment.Webhook)
 		var listener *os.File
 		if listener, err = c.api.take(m.who.Index); err == nil {
@@ -91,7 +93,7 @@ func (c *Cluster) launchOnce(ctx context.Context, m *member) (err error) {
 		}
 	}
 	if err == nil {
-		m.child, err = spawn(cmd, c.dir.FileOf(m.who, deploy.LogFile), launch, manner,
+		m.child, err = spawn(cmd, c.Directory().FileOf(m.who, deploy.LogFile), launch, manner,
 			func(notice string) { c.notify("%s %s", m.who, notice) }, func(gone *child) { c.exited(m, gone) })
 	}
 	if err == nil {
@@ -104,8 +106,17 @@ func (c *Cluster) launchOnce(ctx context.Context, m *member) (err error) {
 	return nil
 }
 
+// openPortsOnDisk goes by the plan in the directory, as the process will. This supervisor may have yet to be told of it.
+func (c *Cluster) openPortsOnDisk() error {
+	d, err := deploy.Open(c.Directory().Path)
+	if err != nil {
+		return err
+	}
+	return c.api.openUpTo(d.Plan.Controls())
+}
+
 // exited notes a death that the supervisor did not cause. It restarts a
-// process that has stopped to rebuild its store, or that grantRevival allows.
+// process that has stopped to rebuild its store or take up a new plan, or that grantRevival allows.
 func (c *Cluster) exited(m *member, gone *child) {
 	if gone.expected.Load() {
 		return
@@ -116,7 +127,10 @@ func (c *Cluster) exited(m *member, gone *child) {
 		return
 	}
 	err := fmt.Errorf("%s has stopped (%s)", m.who, gone.describeExit())
-	if c.grantRebuild(m) || c.grantRevival(m, err) {
+	if gone.exitReason.Removed {
+		m.pid.Store(0)
+		err = nil
+	} else if gone.exitReason.Amended || c.grantRebuild(m) || c.grantRevival(m, err) {
 		m.faults.Died()
 		err = m.faults.Revive(c.ctx)
 	}

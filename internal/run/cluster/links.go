@@ -82,10 +82,10 @@ func (p *Process) impair() {
 	p.links.Impair(transport.Conditions{Mute: t.Cut(scenario.Outbound), Deaf: t.Cut(scenario.Inbound), SessionsOnly: t.SparesPeers()})
 }
 
-// listensAt returns the address that a process binds, if it does.
+// listensAt returns the address that a process binds, if it does and the network has several machines.
 func (c *Cluster) listensAt(who message.Addr) string {
-	if !deploy.HasPort(who.Role) {
+	if !deploy.HasPort(who.Role) || c.options.Host == "" {
 		return ""
 	}
-	return bindAddress(c.dir.Address(who))
+	return bindAddress(c.Directory().Address(who))
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"slices"
 	"strconv"
 	"sync"
 
@@ -22,6 +23,34 @@ type apiPorts struct {
 	mu        sync.Mutex
 	addresses map[int]string
 	unused    map[int]net.Listener
+
+	// On one machine, control i listens on host, at port first+i if it can. urls is by number, and each begins with base.
+	host, base string
+	first      int
+	urls       []string
+}
+
+// openUpTo gives so many control processes of one machine their URLs.
+func (a *apiPorts) openUpTo(controls int) error {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for i := len(a.urls); i < controls; i++ {
+		// A port that the user did not name gives way to any free one.
+		if a.addresses[i] == "" && (a.first == 0 || a.open(i, net.JoinHostPort(a.host, strconv.Itoa(a.first+i))) != nil) {
+			if err := a.open(i, net.JoinHostPort(a.host, "0")); err != nil {
+				return err
+			}
+		}
+		_, port, _ := net.SplitHostPort(a.addresses[i])
+		a.urls = append(a.urls, a.base+port)
+	}
+	return nil
+}
+
+func (a *apiPorts) listURLs() []string {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return slices.Clip(a.urls)
 }
 
 func (a *apiPorts) open(control int, address string) error {
@@ -73,7 +102,7 @@ func (c *Cluster) openLocalAPI() error {
 	if err != nil {
 		return fmt.Errorf("--listen: %w; use an address such as 127.0.0.1:7070", err)
 	}
-	o, err := c.dir.Operator()
+	o, err := c.Directory().Operator()
 	if err != nil {
 		return err
 	}
@@ -99,18 +128,9 @@ func (c *Cluster) openLocalAPI() error {
 			return fmt.Errorf("%w; choose another address with --listen", err)
 		}
 	}
-	first, _ := strconv.Atoi(port)
-	for i := range c.dir.Plan.Controls() {
-		// A port that the user did not name gives way to any free one.
-		if c.api.addresses[i] == "" && (first == 0 || c.api.open(i, net.JoinHostPort(host, strconv.Itoa(first+i))) != nil) {
-			if err := c.api.open(i, net.JoinHostPort(host, "0")); err != nil {
-				return err
-			}
-		}
-		_, port, _ := net.SplitHostPort(c.api.addresses[i])
-		c.info.Control = append(c.info.Control, scheme+"://"+net.JoinHostPort(name, port))
-	}
-	return nil
+	c.api.first, _ = strconv.Atoi(port)
+	c.api.host, c.api.base = host, scheme+"://"+net.JoinHostPort(name, "")
+	return c.api.openUpTo(c.Plan().Controls())
 }
 
 // ownNames lists what clients may call this machine.

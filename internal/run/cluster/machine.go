@@ -21,7 +21,7 @@ type machine struct {
 	member  *member
 }
 
-func (m machine) path(name string) string { return m.cluster.dir.FileOf(m.member.who, name) }
+func (m machine) path(name string) string { return m.cluster.Directory().FileOf(m.member.who, name) }
 
 func (m machine) Running() bool { return m.member.child.running() }
 

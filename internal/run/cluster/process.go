@@ -20,6 +20,7 @@ import (
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/revision"
+	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/world/backhaul"
 	"example.com/levee/internal/world/fault"
 	"example.com/levee/internal/world/scenario"
@@ -57,6 +58,8 @@ type order struct {
 	Field *scenario.Fault `json:",omitempty"`
 	// Placement says where its peers now run.
 	Placement *revision.Placement `json:",omitempty"`
+	// Grown has a sensors process switch on those that it has since been given keys for.
+	Grown bool `json:",omitempty"`
 	// Renewal replaces a control process's Launch.API and Launch.CA.
 	Renewal *Renewal `json:",omitempty"`
 }
@@ -76,6 +79,8 @@ type exitReason struct {
 	Cause string
 	// Damaged asks for a restart, which rebuilds the store.
 	Damaged bool
+	// Amended asks for a restart under a new plan, unless that has Removed the process.
+	Amended, Removed bool
 }
 
 // Process is a supervised process as it sees itself.
@@ -115,6 +120,9 @@ func Be(dir string, self message.Addr, orders io.Reader, signs io.Writer, log *s
 	if err == nil {
 		err = p.openRevisions()
 	}
+	if err == nil && !p.Has(self) {
+		err = fmt.Errorf("the network has no %s any more", self)
+	}
 	if err == nil {
 		err = run(p)
 	}
@@ -131,12 +139,24 @@ func (p *Process) Abort(cause error) {
 	os.Exit(1)
 }
 
+// Reopen ends the process at once, from any goroutine, so that it is started again under a later plan.
+func (p *Process) Reopen(next *roster.Plan) {
+	layout := p.Layout
+	layout.Plan = next
+	p.Log.Info("the plan has been amended", "edition", next.Edition())
+	p.say(sign{LastWords: &exitReason{Cause: "the plan has been amended", Amended: true, Removed: !layout.Has(p.Self)}})
+	if p.truth != nil {
+		_ = p.truth.Close()
+	}
+	os.Exit(0)
+}
+
 func (p *Process) sayLastWords(cause error) {
 	text, _, _ := strings.Cut(cause.Error(), "\n")
 	if errors.Is(cause, syscall.ENOSPC) || errors.Is(cause, syscall.EDQUOT) {
 		text = "its disk is full, so free some space first: " + text
 	}
-	p.say(sign{LastWords: &exitReason{text, errors.Is(cause, pebbledisk.ErrDamaged)}})
+	p.say(sign{LastWords: &exitReason{Cause: text, Damaged: errors.Is(cause, pebbledisk.ErrDamaged)}})
 }
 
 // Notify has the supervisor tell the operator what the process has done.
@@ -156,7 +176,9 @@ func (p *Process) Truth() (truth.Sink, error) {
 		return nil, nil
 	}
 	var err error
-	p.truth, err = truth.Create(p.TruthDir(), fmt.Sprintf("%s-%d", p.Self.Role, p.Self.Index))
+	if p.truth == nil {
+		p.truth, err = truth.Create(p.TruthDir(), fmt.Sprintf("%s-%d", p.Self.Role, p.Self.Index))
+	}
 	return p.truth, err
 }
 
@@ -167,6 +189,7 @@ type Hooks struct {
 	Snapshot func(dir string) error
 	// Strike does a fault to sensors in the field.
 	Strike func(scenario.Fault)
+	Grow   func() error
 	Renew  func(Renewal) error
 	// AwaitReady returns once the process can do its work.
 	AwaitReady func(context.Context)
@@ -216,6 +239,11 @@ func (p *Process) follow(o *order, hooks Hooks) sign {
 	}
 	if o.Field != nil {
 		hooks.Strike(*o.Field)
+	}
+	if o.Grown {
+		if err := hooks.Grow(); err != nil {
+			return sign{Done: o.ID, Error: err.Error()}
+		}
 	}
 	if o.Renewal != nil {
 		if err := hooks.Renew(*o.Renewal); err != nil {

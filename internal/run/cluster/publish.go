@@ -15,16 +15,13 @@ import (
 
 // Info returns what cluster.json says.
 func (c *Cluster) Info() deploy.Info {
-	info := c.info
+	info := c.info.Under(c.Plan(), c.controlURLs())
 	if r := c.renewal.Load(); r != nil {
 		info.CA = r.CA
 	}
 	if access := c.readAccess(); access != nil {
 		info.Token, info.ViewerToken, info.Generations = access.Token, access.ViewerToken, access.Generations
 		info.CA = cmp.Or(info.CA, access.CA)
-	}
-	if c.options.Host != "" {
-		info.Control = c.dir.ControlURLs()
 	}
 	members := c.members()
 	info.Processes = make([]deploy.ProcessInfo, len(members))
@@ -34,14 +31,22 @@ func (c *Cluster) Info() deploy.Info {
 	return info
 }
 
+// controlURLs returns every control process's, by number.
+func (c *Cluster) controlURLs() []string {
+	if c.options.Host != "" {
+		return c.Directory().ControlURLs()
+	}
+	return c.api.listURLs()
+}
+
 // readAccess returns the tokens as they are on disk now, since a rotation rewrites them.
 func (c *Cluster) readAccess() *deploy.Access {
-	if o, err := c.dir.Operator(); err == nil {
+	if o, err := c.Directory().Operator(); err == nil {
 		return &o.Access
 	}
 	for _, m := range c.members() {
 		if m.who.Role == message.Control {
-			if k, err := c.dir.ReadKeys(m.who); err == nil {
+			if k, err := c.Directory().ReadKeys(m.who); err == nil {
 				return k.Access
 			}
 		}
@@ -61,7 +66,7 @@ func (c *Cluster) publish() error {
 	if !c.published {
 		return nil
 	}
-	return files.WriteJSON(c.dir.File(deploy.InfoFile), c.Info())
+	return files.WriteJSON(c.Directory().File(deploy.InfoFile), c.Info())
 }
 
 func (c *Cluster) unpublish() error {
@@ -71,7 +76,7 @@ func (c *Cluster) unpublish() error {
 		return nil
 	}
 	c.published = false
-	if err := os.Remove(c.dir.File(deploy.InfoFile)); !errors.Is(err, fs.ErrNotExist) {
+	if err := os.Remove(c.Directory().File(deploy.InfoFile)); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return nil
@@ -86,10 +91,10 @@ func (c *Cluster) keepPublished() {
 			return
 		case <-time.After(5 * time.Second):
 		}
-		if _, err := os.Stat(c.dir.Path); err != nil {
+		if _, err := os.Stat(c.Directory().Path); err != nil {
 			continue
 		}
-		if found, err := deploy.ReadInfo(c.dir.Path); err != nil || !reflect.DeepEqual(*found, c.Info()) {
+		if found, err := deploy.ReadInfo(c.Directory().Path); err != nil || !reflect.DeepEqual(*found, c.Info()) {
 			_ = c.publish() // or at the next turn
 		}
 	}

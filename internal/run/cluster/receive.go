@@ -11,7 +11,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"time"
 
@@ -35,11 +34,11 @@ const (
 
 // listenForRoot opens the machine's port, in place of any that it had.
 func (c *Cluster) listenForRoot() error {
-	h, err := c.dir.Host(c.options.Host)
+	h, err := c.Directory().Host(c.options.Host)
 	if err != nil {
 		return err
 	}
-	address := bindAddress(c.dir.SupervisorAddress(h))
+	address := bindAddress(c.Directory().SupervisorAddress(h))
 	if c.rootServer != nil && c.rootServer.Addr == address {
 		return nil
 	}
@@ -68,7 +67,7 @@ func (c *Cluster) serveRoot(listener net.Listener, address string) *http.Server 
 	}
 	c.switchboard.Attach(c.ctx, server)
 	go func() {
-		_ = server.Serve(tls.NewListener(listener, &tls.Config{GetConfigForClient: c.dir.ProveMachine}))
+		_ = server.Serve(tls.NewListener(listener, &tls.Config{GetConfigForClient: c.Directory().ProveMachine}))
 	}() // ends with the next line
 	context.AfterFunc(c.ctx, func() { _ = server.Close() })
 	return server
@@ -89,7 +88,7 @@ func (c *Cluster) listRunning(w http.ResponseWriter, _ *http.Request) error {
 func (c *Cluster) processIn(r *http.Request) (message.Addr, error) {
 	index, err := strconv.Atoi(r.PathValue("index"))
 	who := message.Addr{Role: message.Role(r.PathValue("role")), Index: index}
-	if err != nil || !deploy.HasStore(who) || index < 0 || index >= c.dir.Count(who.Role) {
+	if err != nil || !deploy.HasStore(who) || index < 0 || index >= c.Directory().Count(who.Role) {
 		return who, fmt.Errorf("%s has no store", who)
 	}
 	return who, nil
@@ -108,7 +107,7 @@ func (c *Cluster) giveStore(w http.ResponseWriter, r *http.Request) error {
 	m.mu.Lock()
 	err = machine{c, m}.copyStore(r.Context(), transitDir)
 	m.mu.Unlock()
-	copied := c.dir.FileOf(who, transitDir)
+	copied := c.Directory().FileOf(who, transitDir)
 	defer func() { _ = os.RemoveAll(copied) }()
 	if err == nil && pebbledisk.Pack(w, copied) != nil {
 		panic(http.ErrAbortHandler) // so that the part that was sent cannot pass for the whole
@@ -125,7 +124,7 @@ func (c *Cluster) takeStore(_ http.ResponseWriter, r *http.Request) error {
 	if c.member(who) != nil {
 		return fmt.Errorf("%s already runs here", who)
 	}
-	arriving, store := c.dir.FileOf(who, transitDir), c.dir.DataDir(who)
+	arriving, store := c.Directory().FileOf(who, transitDir), c.Directory().DataDir(who)
 	defer func() { _ = os.RemoveAll(arriving) }()
 	if err := errors.Join(os.RemoveAll(arriving), os.MkdirAll(filepath.Dir(arriving), 0o700), pebbledisk.Unpack(r.Body, arriving)); err != nil {
 		return err
@@ -150,86 +149,17 @@ func (c *Cluster) takeUpdate(w http.ResponseWriter, r *http.Request) error {
 	if err := c.ctx.Err(); err != nil {
 		return err
 	}
-	rekeyed, err := c.dir.Install(u)
+	rekeyed, err := c.Directory().Install(u)
 	if err != nil {
 		return err
 	}
 	err = c.obeyPlacement(u, rekeyed)
-	c.line.Review()
-	if err = errors.Join(err, c.listenForRoot(), c.publish(), c.dir.DiscardFolders(u.Discard)); err != nil {
+	if c.options.Host != "" {
+		c.line.Review()
+		err = errors.Join(err, c.listenForRoot())
+	}
+	if err = errors.Join(err, c.publish(), c.Directory().DiscardFolders(u.Discard)); err != nil {
 		return err
 	}
-	return json.NewEncoder(w).Encode(c.dir.LeftBehind())
-}
-
-// obeyPlacement stops the processes that have left, starts those that have come,
-// restarts those with a new port or certificate, and tells the rest where their peers are.
-func (c *Cluster) obeyPlacement(u deploy.Update, rekeyed []message.Addr) (err error) {
-	ctx, cancel := context.WithTimeout(c.ctx, deploy.StartTimeout)
-	defer cancel()
-	host, bound := c.options.Host, map[message.Addr]string{}
-	for _, m := range c.members() {
-		bound[m.who] = c.listensAt(m.who)
-	}
-	wasRemoved := c.dir.Removed(host)
-	c.dir.LearnChanges(u.Manifest.Changes)
-	var members []*member
-	for _, m := range c.members() {
-		if to := c.dir.HostOf(m.who); to != host {
-			c.dismiss(m)
-			c.notify("%s has moved to %s", m.who, to)
-		}
-	}
-	for _, who := range c.dir.On(host) {
-		m := c.member(who)
-		if m == nil {
-			m = c.newMember(who)
-			c.notify("%s has moved here", who)
-		}
-		members = append(members, m)
-	}
-	c.running.Store(&members)
-	for _, m := range members {
-		address, wasHere := bound[m.who]
-		err = errors.Join(err, c.reseat(ctx, m, wasHere, address != c.listensAt(m.who) || slices.Contains(rekeyed, m.who)))
-	}
-	if c.dir.Removed(host) && !wasRemoved {
-		c.notify("%s is no longer in the network, and can be switched off", host)
-	}
-	return err
-}
-
-// dismiss stops a process for good. The truth log is not told, since its fault would never end.
-func (c *Cluster) dismiss(m *member) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if m.child.running() {
-		m.child.stop()
-	}
-	m.pid.Store(0)
-}
-
-func (c *Cluster) reseat(ctx context.Context, m *member, wasHere, changed bool) error {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	switch {
-	case !wasHere:
-		if c.truth != nil {
-			m.faults.Truth = c.truth
-		}
-		m.faults.Reset()
-	case !m.child.running():
-		return nil // it reads the new share when it is next started
-	case !changed:
-		m.child.tell(order{Troubles: m.faults.Troubles(), Placement: new(c.dir.Changes())})
-		return nil
-	default:
-		m.child.stop()
-		m.faults.Died()
-	}
-	err := m.faults.Revive(ctx)
-	if err != nil {
-		c.mourn(m, err)
-	}
-	return err
+	return json.NewEncoder(w).Encode(c.Directory().LeftBehind())
 }

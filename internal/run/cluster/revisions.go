@@ -12,7 +12,7 @@ import (
 const saveAgainEvery = 2 * time.Second
 
 // openRevisions gives a storage or control process the revisions on its disk, and those that came with
-// its keys.
+// its keys, and the plan that they make.
 func (p *Process) openRevisions() (err error) {
 	var authority ed25519.PublicKey
 	switch p.Self.Role {
@@ -34,7 +34,9 @@ func (p *Process) openRevisions() (err error) {
 			p.Revisions.SaveAgain()
 		}
 	}()
-	return p.Revisions.Adopt(p.Keys.Revisions...)
+	err = p.Revisions.Adopt(p.Keys.Revisions...)
+	p.Directory = p.Under(p.Revisions.State())
+	return err
 }
 
 // followRevisions has the links follow the rekeys and moves.

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -10,6 +11,9 @@ import (
 
 // Create makes a scenario's network in a directory that holds none.
 func Create(path string, sc *scenario.Scenario, o deploy.Options) (*deploy.Directory, error) {
+	if len(sc.Changes) > 0 {
+		return nil, errors.New("only the simulator takes a scenario's changes: on real processes, use 'levee grow' or 'levee settings set'")
+	}
 	text, err := sc.YAML()
 	if err != nil {
 		return nil, err
@@ -26,21 +30,18 @@ func Create(path string, sc *scenario.Scenario, o deploy.Options) (*deploy.Direc
 	return deploy.Create(path, n, o)
 }
 
-// readScenario reads what the simulated field does.
-func readScenario(d *deploy.Directory) (*scenario.Scenario, error) {
+// ReadScenario reads what the simulated field does.
+func ReadScenario(d *deploy.Directory) (*scenario.Scenario, error) {
 	sc, err := scenario.Load(d.File(deploy.ScenarioFile), scenario.Overrides{})
-	if err == nil && !slices.Equal(sc.Config(0).Sensors, d.Plan.Sensors) {
+	if err == nil && !slices.Equal(sc.Config(0).Sensors, d.Plan.Origin().Sensors) {
 		err = fmt.Errorf("%s has other sensors than %s: restore it from a backup", d.File(deploy.ScenarioFile), deploy.ManifestFile)
 	}
 	return sc, err
 }
 
-// Scenario reads what the simulated field does.
-func (p *Process) Scenario() (*scenario.Scenario, error) { return readScenario(p.Directory) }
-
 // ReadField is the deploy.FieldReader of a cluster.
 func ReadField(d *deploy.Directory) (f deploy.Field, err error) {
-	sc, err := readScenario(d)
+	sc, err := ReadScenario(d)
 	if err != nil {
 		return f, err
 	}

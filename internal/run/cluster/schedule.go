@@ -16,8 +16,8 @@ func (c *Cluster) followSchedule() {
 	began := time.Now()
 	// Steps on one target stay in order, and a slow one delays no other target.
 	previous := map[scenario.Target]chan struct{}{}
-	for _, f := range c.scenario.Timeline(c.dir.Plan) {
-		at := c.dir.Plan.Start.Add(f.At).UTC()
+	for _, f := range c.scenario.Timeline(c.Directory().Plan) {
+		at := c.Directory().Plan.Start.Add(f.At).UTC()
 		do := c.doer(f)
 		if do == nil || c.resumed && at.Before(began) {
 			continue
@@ -62,7 +62,7 @@ func (c *Cluster) operate(f scenario.Fault) error {
 	defer control.Close()
 	ctx, cancel := context.WithTimeout(c.ctx, faultTimeout)
 	defer cancel()
-	for _, id := range f.Victims(c.dir.Plan) {
+	for _, id := range f.Victims(c.Directory().Plan) {
 		if _, err := control.ActOnSensor(ctx, int(id), string(f.What), api.Note{By: "scenario", Comment: "as scheduled"}); err != nil {
 			return err
 		}

@@ -103,7 +103,7 @@ func (m *member) state() (ready, failed bool) {
 	return m.child.running() && reached(m.child.ready), m.failure != nil
 }
 
-func (c *Cluster) shardOf(control *member) int { return control.who.Index / c.dir.Plan.Replicas }
+func (c *Cluster) shardOf(control *member) int { return c.Directory().Plan.Serves(control.who.Index) }
 
 func (c *Cluster) mustAwait(m *member, began time.Time, firstReady map[int]time.Time) bool {
 	if !c.resumed || m.who.Role != message.Control {
@@ -112,7 +112,7 @@ func (c *Cluster) mustAwait(m *member, began time.Time, firstReady map[int]time.
 	if at, covered := firstReady[c.shardOf(m)]; covered {
 		return time.Since(at) < waitAfterReplica
 	}
-	return c.options.Host == "" || c.dir.Plan.Replicas == 1 || time.Since(began) < waitForLoneReplica
+	return c.options.Host == "" || c.Directory().Plan.Replicas == 1 || time.Since(began) < waitForLoneReplica
 }
 
 // ConsoleURL returns the address of a control process of this machine, a ready one if there is any.
@@ -121,10 +121,10 @@ func (c *Cluster) ConsoleURL() (url string) {
 		if m.who.Role != message.Control {
 			continue
 		}
+		url = c.controlURLs()[m.who.Index]
 		if ready, _ := m.state(); ready {
-			return c.Info().Control[m.who.Index]
+			break
 		}
-		url = c.Info().Control[m.who.Index]
 	}
 	return url
 }
@@ -152,7 +152,7 @@ func (c *Cluster) mourn(m *member, cause error) {
 func (c *Cluster) Deaths() <-chan error { return c.deaths }
 
 // addChecksums covers only the keys with which a process has started, since those are known to be whole.
-func (c *Cluster) addChecksums() { c.dir.AddChecksums(c.runningProcesses()) }
+func (c *Cluster) addChecksums() { c.Directory().AddChecksums(c.runningProcesses()) }
 
 func (c *Cluster) runningProcesses() (running []message.Addr) {
 	for _, m := range c.members() {

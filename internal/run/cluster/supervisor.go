@@ -54,8 +54,9 @@ type Options struct {
 
 // Cluster supervises one machine's processes.
 type Cluster struct {
-	options  Options
-	dir      *deploy.Directory
+	options Options
+	// dir is replaced when the plan or the placement changes.
+	dir      atomic.Pointer[deploy.Directory]
 	scenario *scenario.Scenario
 	// resumed is set if the directory held the network, abandoned if a new one failed to start.
 	resumed, abandoned bool
@@ -109,7 +110,7 @@ func Start(ctx context.Context, o Options) (*Cluster, error) {
 	c.stop = sync.OnceValue(c.shutDown)
 	c.running.Store(new([]*member))
 	if err := c.start(ctx); err != nil {
-		c.abandoned = c.dir != nil && !c.resumed
+		c.abandoned = c.Directory() != nil && !c.resumed
 		return nil, errors.Join(err, c.Stop())
 	}
 	return c, nil
@@ -128,23 +129,23 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 		return err
 	}
 	var members []*member
-	for _, who := range c.dir.On(c.options.Host) {
+	for _, who := range c.Directory().On(c.options.Host) {
 		members = append(members, c.newMember(who))
 	}
 	c.running.Store(&members)
-	c.info = c.dir.BlankInfo()
+	c.info = c.Directory().BlankInfo()
 	if err := c.openAPI(); err != nil {
 		return err
 	}
 	if c.options.Record {
-		c.truth, err = truth.Create(c.dir.TruthDir(), "supervisor-"+cmp.Or(c.options.Host, "0"))
+		c.truth, err = truth.Create(c.Directory().TruthDir(), "supervisor-"+cmp.Or(c.options.Host, "0"))
 		if err != nil {
 			return err
 		}
 		c.recordStart()
 	}
 	if c.options.Host != "" {
-		c.line = c.dir.Line(c.ctx)
+		c.line = c.Directory().Line(c.ctx)
 		c.serveRoot(c.line, "")
 		if err := c.listenForRoot(); err != nil {
 			c.notify("%v", err)
@@ -173,7 +174,7 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 // awaitWatermark lets a new network on one machine account for its first
 // readings. Until then every answer would be unavailable.
 func (c *Cluster) awaitWatermark(ctx context.Context) error {
-	plan := c.dir.Plan
+	plan := c.Directory().Plan
 	wait := time.Until(plan.Start.Add(plan.Lag + time.Second).UTC())
 	if wait <= 0 || c.options.Host != "" {
 		return nil
@@ -200,7 +201,7 @@ func (c *Cluster) openDirectory() (err error) {
 	if err != nil {
 		return err
 	}
-	c.dir, err = deploy.Open(o.Dir)
+	dir, err := deploy.Open(o.Dir)
 	c.resumed = !errors.Is(err, deploy.ErrNoNetwork)
 	if !c.resumed {
 		if o.Scenario == nil {
@@ -209,22 +210,23 @@ func (c *Cluster) openDirectory() (err error) {
 				return err
 			}
 		}
-		c.dir, err = Create(o.Dir, o.Scenario, deploy.Options{})
+		dir, err = Create(o.Dir, o.Scenario, deploy.Options{})
 	}
 	if err != nil {
 		return err
 	}
-	c.scenario, err = readScenario(c.dir)
+	c.dir.Store(dir)
+	c.scenario, err = ReadScenario(dir)
 	if err != nil {
 		return err
 	}
 	switch {
-	case len(c.dir.Hosts()) > 0 && o.Host == "":
+	case len(c.Directory().Hosts()) > 0 && o.Host == "":
 		return fmt.Errorf("%s was made for several machines: name this one with --host", o.Dir)
 	case o.Scenario != nil && !sameSettings(o.Scenario, c.scenario):
 		return fmt.Errorf("%s holds a network of %d subregions with other settings: resume it with 'levee up --dir %[1]s' alone, or use another --dir",
-			o.Dir, c.dir.Plan.Subregions())
-	case o.Record && o.Host != "" && !c.dir.Records():
+			o.Dir, c.Directory().Plan.Subregions())
+	case o.Record && o.Host != "" && !c.Directory().Records():
 		return errors.New("to keep a truth log on several machines, give --record to 'levee init'")
 	}
 	if o.Scenario != nil && c.resumed { // a new network has it in its own scenario
@@ -233,7 +235,7 @@ func (c *Cluster) openDirectory() (err error) {
 	if err := c.keepWebhook(); err != nil {
 		return err
 	}
-	o.Record = o.Record || c.dir.Records()
+	o.Record = o.Record || c.Directory().Records()
 	c.published = true // a cluster.json left by a crash names dead processes
 	return c.unpublish()
 }
@@ -251,10 +253,10 @@ func (c *Cluster) notify(format string, args ...any) {
 }
 
 // Directory returns where the cluster lives.
-func (c *Cluster) Directory() *deploy.Directory { return c.dir }
+func (c *Cluster) Directory() *deploy.Directory { return c.dir.Load() }
 
 // Plan returns the network's roster.
-func (c *Cluster) Plan() *roster.Plan { return c.dir.Plan }
+func (c *Cluster) Plan() *roster.Plan { return c.Directory().Plan }
 
 // Scenario returns what the cluster runs.
 func (c *Cluster) Scenario() *scenario.Scenario { return c.scenario }
@@ -298,7 +300,7 @@ func (c *Cluster) shutDown() error {
 		err = errors.Join(err, c.truth.Close())
 	}
 	if c.abandoned {
-		err = errors.Join(err, c.dir.Discard())
+		err = errors.Join(err, c.Directory().Discard())
 	}
 	if c.lock != nil {
 		err = errors.Join(err, c.lock.Close())

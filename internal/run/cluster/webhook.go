@@ -12,7 +12,7 @@ import (
 
 // keepWebhook saves a webhook that this start was given, or else takes up the one that was saved.
 func (c *Cluster) keepWebhook() error {
-	path, given := c.dir.File(deploy.WebhookFile), c.options.Webhook
+	path, given := c.Directory().File(deploy.WebhookFile), c.options.Webhook
 	var kept string
 	err := files.ReadChecked(path, &kept)
 	switch {
@@ -20,6 +20,10 @@ func (c *Cluster) keepWebhook() error {
 		return nil
 	case given == "" && err != nil:
 		return fmt.Errorf("%w, or give --webhook again", err)
+	case c.Plan().Webhook() != nil && (given == "" || given == kept):
+		return nil
+	case c.Plan().Webhook() != nil:
+		return errors.New("this network's webhook has been set by 'levee settings set': change it there, and start without one")
 	case given == "":
 		if kept != webhook.None {
 			c.notify("alarms go to the webhook that this network was given earlier; --webhook %s ends that", webhook.None)

@@ -10,7 +10,8 @@ import (
 
 func TestAWebhookStaysWithTheNetworkAndItsBackups(t *testing.T) {
 	start := func(d *deploy.Directory, given string) (string, error) {
-		c := &Cluster{dir: d, options: Options{Webhook: given}}
+		c := &Cluster{options: Options{Webhook: given}}
+		c.dir.Store(d)
 		err := c.keepWebhook()
 		return c.options.Webhook, err
 	}

@@ -11,7 +11,7 @@ import (
 )
 
 func runStorage(ctx context.Context, p *cluster.Process) error {
-	world, err := openWorld(p)
+	world, err := openWorld(p, p.Directory)
 	if err != nil {
 		return err
 	}

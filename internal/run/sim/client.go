@@ -16,7 +16,7 @@ import (
 
 // startLoad begins the scenario's queries once every shard can answer.
 func (s *Simulation) startLoad() {
-	for shard := range s.Plan.Shards() {
+	for shard := range s.signed.Shards() {
 		if s.replica(shard) == nil {
 			s.after(100*time.Millisecond, s.startLoad)
 			return
@@ -28,7 +28,9 @@ func (s *Simulation) startLoad() {
 	schedule = func() {
 		if next := queries.Next(); next.After != loadgen.Never {
 			s.at(began.Add(next.After), func() {
-				s.ask(next.Query, nil)
+				if s.hasBegun(next.Query.Query) {
+					s.ask(next.Query, nil)
+				}
 				schedule()
 			})
 		}
@@ -41,8 +43,12 @@ func (s *Simulation) startLoad() {
 
 // replica returns a process that serves the shard, or nil.
 func (s *Simulation) replica(shard int) *controlHost {
-	for i := range s.Plan.Replicas {
-		if h := s.controls[shard*s.Plan.Replicas+(s.turn+i)%s.Plan.Replicas]; h.serving() {
+	if shard >= s.signed.Shards() {
+		return nil
+	}
+	replicas := s.signed.ReplicasOf(shard)
+	for i := range replicas {
+		if h := s.controls[replicas[(s.turn+i)%len(replicas)]]; h.serving() {
 			return h
 		}
 	}
@@ -118,7 +124,7 @@ func (s *Simulation) askAt(entry *controlHost, q loadgen.Query, done func(*loadg
 	}
 	now := entry.time()
 	var err error
-	x.whole, err = query.Resolve(s.Plan, q.Query, now, entry.control.Watermark(now))
+	x.whole, err = query.Resolve(entry.plan, q.Query, now, entry.control.Watermark(now))
 	if err != nil {
 		x.Error = err.Error()
 		x.finish()
@@ -139,7 +145,7 @@ func (x *exchange) watermark(now roster.Time) roster.Time {
 	watermark := query.Instant(now.Stamp())
 	for _, r := range x.requests {
 		h := x.sim.replicaFor(x.entry, r.Shard)
-		if h == nil {
+		if h == nil || !h.owns(r.Subregions) {
 			return x.whole.Watermark
 		}
 		watermark = min(watermark, h.control.WatermarkFor(h.time(), new(r.query())))
@@ -156,8 +162,8 @@ func (r *request) query() query.Query {
 // entry returns the process whose turn it is to take a query, or nil. It is
 // the one that replica gives for its shard.
 func (s *Simulation) entry() *controlHost {
-	for i := range s.Plan.Shards() {
-		if h := s.replica((s.turn/s.Plan.Replicas + i) % s.Plan.Shards()); h != nil {
+	for i := range s.signed.Shards() {
+		if h := s.replica((s.turn/s.signed.Replicas + i) % s.signed.Shards()); h != nil {
 			return h
 		}
 	}
@@ -167,7 +173,7 @@ func (s *Simulation) entry() *controlHost {
 // send gives the request to a replica. If that one dies first, it is sent again.
 func (r *request) send() {
 	h := r.exchange.sim.replicaFor(r.exchange.entry, r.Shard)
-	if h == nil || r.exchange.whole.DatedWrongly(h.time(), clock.Tolerance) {
+	if h == nil || !h.owns(r.Subregions) || r.exchange.whole.DatedWrongly(h.time(), clock.Tolerance) {
 		r.exchange.answered()
 		return
 	}

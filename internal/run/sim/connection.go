@@ -37,23 +37,34 @@ type side struct {
 
 // dialAll begins a life's calls.
 func (p *process) dialAll() {
-	var called []int
-	switch p.addr.Role {
-	case message.Storage:
-		called = p.sim.Plan.ControlsOf(p.addr.Index)
-	case message.Control:
-		called = slices.DeleteFunc(p.sim.Plan.PeersOf(p.addr.Index), func(c int) bool { return c < p.addr.Index })
-	}
-	for _, c := range called {
+	for _, c := range p.called() {
 		p.dial(p.sim.processes[message.Control][c], 0)
 	}
+}
+
+func (p *process) called() []int {
+	switch p.addr.Role {
+	case message.Storage:
+		return p.plan.ControlsOf(p.addr.Index)
+	case message.Control:
+		return slices.DeleteFunc(p.plan.PeersOf(p.addr.Index), func(c int) bool { return c < p.addr.Index })
+	}
+	return nil
+}
+
+// expects reports whether a control process's plan has it take a call.
+func (p *process) expects(from message.Addr) bool {
+	if from.Role == message.Storage {
+		return from.Index < p.plan.Subregions() && p.plan.Reaches(p.addr.Index, from.Index)
+	}
+	return p.plan.HasControl(from.Index) && slices.Contains(p.plan.PeersOf(p.addr.Index), from.Index)
 }
 
 // dial calls after a wait, and again until that succeeds.
 func (p *process) dial(to *process, wait time.Duration) {
 	life := p.life
 	again := func() {
-		if p.life == life {
+		if p.life == life && p.plan.HasControl(to.addr.Index) {
 			p.dial(to, min(max(2*wait, firstRedial), lastRedial))
 		}
 	}
@@ -94,7 +105,7 @@ func (p *process) dial(to *process, wait time.Duration) {
 
 // connect ends a handshake, and reports whether each has accepted the other's certificate.
 func (p *process) connect(to *process) bool {
-	if !to.running || !p.admits(to.addr, to.credentials.running) || !to.admits(p.addr, p.credentials.running) {
+	if !to.running || !to.expects(p.addr) || !p.admits(to.addr, to.credentials.running) || !to.admits(p.addr, p.credentials.running) {
 		return false
 	}
 	near, far := &side{process: p, dialled: true}, &side{process: to}

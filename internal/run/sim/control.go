@@ -26,7 +26,7 @@ func (h *controlHost) open() (_ message.Node, err error) {
 		log = h.sim.options.Log.With("control", h.addr.Index)
 	}
 	h.control, err = control.Open(h.time(), control.Options{
-		Plan: h.sim.Plan, Index: h.addr.Index, Authority: h.sim.authority, Public: h.sim.public, Revisions: h.openBook(),
+		Plan: h.plan, Index: h.addr.Index, Authority: h.sim.authority, Public: h.sim.public, Revisions: h.credentials.book,
 		Incarnation: h.incarnation(), Disk: h.mount(), Out: h.process, Log: log,
 	})
 	if err != nil {
@@ -40,7 +40,12 @@ func (h *controlHost) open() (_ message.Node, err error) {
 	return h, nil
 }
 
-func (h *controlHost) shard() int { return h.addr.Index / h.sim.Plan.Replicas }
+func (h *controlHost) shard() int { return h.sim.Plan.Serves(h.addr.Index) }
+
+// owns reports whether the process's plan has all these subregions of its shard, which ascend.
+func (h *controlHost) owns(subregions []int) bool {
+	return subregions[len(subregions)-1] < h.plan.Subregions()
+}
 
 func (h *controlHost) close() {
 	for _, r := range h.waiting {

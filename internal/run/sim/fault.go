@@ -11,6 +11,7 @@ import (
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/world/fault"
 	"example.com/levee/internal/world/scenario"
+	"example.com/levee/internal/world/simulated"
 )
 
 // targets returns the processes that a fault strikes, in the order in which they start.
@@ -44,6 +45,9 @@ func (s *Simulation) apply(f scenario.Fault) {
 		return
 	}
 	for _, p := range s.targets(f.Who) {
+		if p.absent {
+			continue
+		}
 		switch f.What {
 		case scenario.Rekey:
 			p.rekey()
@@ -64,9 +68,7 @@ func (s *Simulation) mustSuffer(err error) {
 func (p *process) revive() { p.sim.mustSuffer(p.faults.Revive(context.Background())) }
 
 func (s *Simulation) applyInField(f scenario.Fault) {
-	for _, h := range s.sensors {
-		h.change(func() { h.sensors.Tick(s.now) })
-	}
+	s.changeSensors(func(some *simulated.Sensors) { some.Tick(s.now) })
 	if f.What == scenario.Revoke {
 		s.RevokeSensor(roster.SensorID(f.Who.Index))
 	} else if f.IsOrder() {

@@ -25,7 +25,7 @@ func (s *Simulation) placeProcesses() {
 	add := func(role message.Role, serves roster.Span) *process {
 		p := &process{
 			sim: s, addr: message.Addr{Role: role, Index: len(s.processes[role])},
-			disk: disk.NewMemory(), cpu: 1,
+			disk: disk.NewMemory(), cpu: 1, plan: s.signed, credentials: credentials{shared: s.signed},
 		}
 		p.faults = fault.Process{Who: p.addr, Serves: serves, Machine: machine{p}, Truth: recorder{s}, Now: s.Now}
 		if slices.ContainsFunc(s.scenario.Faults, func(f scenario.Fault) bool { return f.What == scenario.Corrupt && f.Who.Includes(p.addr) }) {
@@ -80,13 +80,16 @@ type storageHost struct {
 	*process
 	// opened is nil while the process is down.
 	opened *simulated.Storage
+	// keyedFor is the plan that its keys were made for.
+	keyedFor *roster.Plan
 }
 
 func (h *storageHost) open() (message.Node, error) {
 	n := h.addr.Index
+	h.keyedFor = h.sim.signed
 	node := h.sim.world.Storage()
 	site, err := storage.OpenSite(h.sim.now, storage.Options{
-		Plan: h.sim.Plan, Index: n, Keys: h.sim.root.Storage(h.sim.authority, h.sim.Plan, n, h.credentials.rekeys), Public: h.sim.public, Revisions: h.openBook(),
+		Plan: h.plan, Index: n, Keys: h.sim.root.Storage(h.sim.authority, h.keyedFor, n, h.credentials.rekeys), Public: h.sim.public, Revisions: h.credentials.book,
 		Incarnation: h.incarnation(), Disk: h.mount(), Out: h.process,
 	}, h.sim.medium.Port(transceiver.OfStorage(n)), node.Open)
 	if err != nil {

@@ -11,6 +11,7 @@ import (
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/world/simulated"
 )
 
 const (
@@ -36,9 +37,7 @@ func (s *Simulation) installSpares() {
 			continue
 		}
 		for _, id := range c.control.EnrolledSpares() {
-			for _, h := range s.sensors {
-				h.change(func() { h.sensors.Install(s.now, id) })
-			}
+			s.changeSensors(func(some *simulated.Sensors) { some.Install(s.now, id) })
 		}
 	}
 }
@@ -47,8 +46,11 @@ func (s *Simulation) installSpares() {
 func (s *Simulation) watchReplicas() {
 	answers := func(h *controlHost) bool { return h.running && !h.faults.Paused() }
 	for i, h := range s.controls {
-		for other := i - i%s.Plan.Replicas; other/s.Plan.Replicas == i/s.Plan.Replicas; other++ {
-			if other != i && answers(h) {
+		if !answers(h) {
+			continue
+		}
+		for _, other := range h.plan.ReplicasOf(h.shard()) {
+			if other != i {
 				h.do(func() { h.control.SawControl(h.time(), other, answers(s.controls[other])) })
 			}
 		}
@@ -58,8 +60,8 @@ func (s *Simulation) watchReplicas() {
 // look shows the checker what one replica of each shard shows an operator.
 func (s *Simulation) look() {
 	first := int(s.Elapsed() / observeEvery)
-	for i := range s.Plan.Replicas {
-		if o, ok := s.Observe((first + i) % s.Plan.Replicas); ok {
+	for i := range s.signed.Replicas {
+		if o, ok := s.Observe((first + i) % s.signed.Replicas); ok {
 			if s.options.Observation != nil {
 				s.options.Observation(o)
 			}
@@ -74,9 +76,9 @@ func (s *Simulation) look() {
 func (s *Simulation) Observe(replica int) (loadgen.Observation, bool) {
 	o := loadgen.Observation{At: s.now, Control: replica}
 	var episodes []alarm.Episode
-	for shard := range s.Plan.Shards() {
-		h := s.controls[shard*s.Plan.Replicas+replica]
-		if !h.serving() {
+	for shard := range s.signed.Shards() {
+		h := s.controls[s.signed.ReplicasOf(shard)[replica%s.signed.Replicas]]
+		if !h.serving() || h.plan.Subregions() < s.signed.Subregions() {
 			return o, false
 		}
 		episodes = append(episodes, h.control.Episodes()...)
@@ -131,7 +133,7 @@ func (s *Simulation) act(subregion int, what, subject string, call func(*control
 		s.turn++
 		h := s.replica(s.Plan.ShardOf(subregion))
 		// The API refuses a change at a process that reaches no other.
-		if h == nil || !h.faults.Troubles().SparesPeers() {
+		if h == nil || h.plan.IDs() < s.signed.IDs() || !h.faults.Troubles().SparesPeers() {
 			return
 		}
 		h.do(func() {

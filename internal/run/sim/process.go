@@ -40,6 +40,10 @@ type process struct {
 	tickAt    roster.Time
 	spins     int
 
+	// plan is the one that it runs under, or that its share has. absent is set while the root's plan does not have the process.
+	plan   *roster.Plan
+	absent bool
+
 	credentials    credentials
 	disk, snapshot *disk.Memory
 	lastSync       roster.Time
@@ -69,8 +73,11 @@ const (
 )
 
 func (p *process) start() {
-	if p.running {
+	if p.running || p.absent {
 		return
+	}
+	if p.addr.Role == message.Storage || p.addr.Role == message.Control {
+		p.openBook()
 	}
 	p.running, p.unplugged, p.tickAt = true, false, roster.Never
 	p.life++

@@ -10,6 +10,7 @@ import (
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/revision"
+	"example.com/levee/internal/proto/roster"
 )
 
 // root is the operator's directory: the secret that no process holds, and the revisions known there.
@@ -37,13 +38,15 @@ type credentials struct {
 	issued                      []revision.Signed
 	kept, snapshot              []revision.Signed
 	book                        *revision.Book
+	// shared is the plan in its machine's share.
+	shared *roster.Plan
 }
 
 // reissue has the root sign a change that gives the process new keys or a new
 // certificate. The command talks to one control process, if any answers.
 func (p *process) reissue(what string, change func(*revision.State) (_ revision.Change, possible bool)) {
 	p.sim.turn++
-	h := p.sim.replica(p.sim.turn % p.sim.Plan.Shards())
+	h := p.sim.replica(p.sim.turn % p.sim.signed.Shards())
 	book, who, c := p.sim.root.book, p.addr.Process(), &p.credentials
 	if h != nil {
 		p.sim.mustSuffer(book.Add(h.credentials.book.State().Signed()...))
@@ -66,15 +69,16 @@ func (p *process) move() {
 	})
 }
 
-// openBook returns the process's revisions for a new life.
-func (p *process) openBook() *revision.Book {
+// openBook reads the process's revisions for a new life, and the plan that they make.
+func (p *process) openBook() {
 	c := &p.credentials
 	c.running, c.book = c.generation, revision.NewBook(p.sim.root.book.Signers)
 	c.book.Watch(func(s *revision.State) { c.kept = s.Signed() })
 	if err := c.book.Add(slices.Concat(c.kept, c.issued)...); err != nil {
 		p.sim.fail(err)
 	}
-	return c.book
+	p.plan = c.shared.Under(c.book.State().Amendments)
+	c.book.Watch(p.notePlan)
 }
 
 // admits reports whether the process would take a peer's certificate of that generation.

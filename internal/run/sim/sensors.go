@@ -16,7 +16,9 @@ import (
 // their memory when it stops.
 type sensorsHost struct {
 	*process
-	sensors *simulated.Sensors
+	// groups has the sensors that it began with, and then each lot that was given keys later. keyed counts the steps of growth among them.
+	groups []*simulated.Sensors
+	keyed  int
 	// cuts is what faults in the field add to the radio process's.
 	cuts map[transceiver.Addr]radiosim.Cut
 	// pausable is set if the process can ever hold its sensors up. Only then do
@@ -37,9 +39,26 @@ func (h *sensorsHost) open() (message.Node, error) {
 	})
 	h.cuts = map[transceiver.Addr]radiosim.Cut{}
 	h.retuneRadios()
-	h.sensors = h.sim.world.Sensors(h.ids(), func(id roster.SensorID) keys.Sensor { return h.sim.authority.Sensor(h.sim.Plan, id) }, h)
-	h.sensors.Start(h.sim.now)
+	h.groups, h.keyed = nil, -1
+	h.addKeyed()
 	return nil, nil
+}
+
+// addKeyed switches on the sensors that have been given keys since it last looked.
+func (h *sensorsHost) addKeyed() {
+	s, before := h.sim, h.keyed
+	h.keyed = s.keyed()
+	ids := slices.DeleteFunc(h.ids(), func(id roster.SensorID) bool {
+		steps := len(s.Plan.Knowing(id).Growth)
+		return steps <= before || steps > h.keyed
+	})
+	group := s.world.Sensors(ids, func(id roster.SensorID) keys.Sensor {
+		own := s.authority.Sensor(s.Plan, id)
+		own.Growth = s.notices
+		return own
+	}, h)
+	h.groups = append(h.groups, group)
+	group.Start(s.now)
 }
 
 func (h *sensorsHost) close() {
@@ -48,10 +67,16 @@ func (h *sensorsHost) close() {
 	}
 }
 
-// change does something to the sensors, if the process runs.
-func (h *sensorsHost) change(do func()) {
-	if h.running {
-		h.do(do)
+// changeSensors does something to the sensors of each process that runs.
+func (s *Simulation) changeSensors(do func(*simulated.Sensors)) {
+	for _, h := range s.sensors {
+		if h.running {
+			h.do(func() {
+				for _, group := range h.groups {
+					do(group)
+				}
+			})
+		}
 	}
 }
 
@@ -83,9 +108,5 @@ func (h *sensorsHost) SetCut(addr transceiver.Addr, cut radiosim.Cut) {
 
 // runOut tells a sensor's process that its battery is flat.
 func (s *Simulation) runOut(_ roster.Time, id roster.SensorID) {
-	s.after(0, func() {
-		for _, h := range s.sensors {
-			h.change(func() { h.sensors.RunOut(s.now, id) })
-		}
-	})
+	s.after(0, func() { s.changeSensors(func(some *simulated.Sensors) { some.RunOut(s.now, id) }) })
 }

@@ -86,7 +86,10 @@ func Run(ctx context.Context, sc *scenario.Scenario, o Options) (*Result, error)
 // Simulation is a run in progress. It is not safe for concurrent use, but any
 // number of them can run side by side.
 type Simulation struct {
-	Plan *roster.Plan
+	// Plan is the last that the network will have, which the field has from the start. signed is the root's, so far.
+	Plan, signed *roster.Plan
+	// notices has those of the steps of growth whose sensors have keys. It is nil if the roster never grows.
+	notices *keys.Notices
 
 	scenario  *scenario.Scenario
 	options   Options
@@ -118,7 +121,7 @@ type Simulation struct {
 
 // New starts every process of a scenario, at time zero.
 func New(sc *scenario.Scenario, o Options) (*Simulation, error) {
-	plan, err := sc.Plan(Start)
+	plan, err := sc.LastPlan(Start)
 	if err != nil {
 		return nil, err
 	}
@@ -129,7 +132,7 @@ func New(sc *scenario.Scenario, o Options) (*Simulation, error) {
 		keep = 0
 	}
 	s := &Simulation{
-		Plan: plan, scenario: sc, options: o, now: Start, actionCounts: map[actionSubject]int{},
+		Plan: plan, signed: plan.Origin(), scenario: sc, options: o, now: Start, actionCounts: map[actionSubject]int{},
 		random: rand.New(rand.NewPCG(sc.Seed, uint64(chance.From(sc.Seed, "simulation")))),
 		// The keys follow from the seed because tags steer the run: a report's ID is their hash.
 		authority: keys.Authority{Secret: sha256.Sum256(fmt.Append(nil, "simulated authority ", sc.Seed))}.Cached(),
@@ -157,8 +160,10 @@ func New(sc *scenario.Scenario, o Options) (*Simulation, error) {
 		return nil, err
 	}
 	s.placeProcesses()
+	s.scheduleChanges()
 	for _, f := range sc.Timeline(plan) {
-		if err := f.CheckAmong(plan, len(s.processes[f.Who.Role])); err != nil {
+		among := len(s.processes[f.Who.Role])
+		if err := f.CheckAmong(plan, among); err != nil && f.CheckAmong(plan.Origin(), among) != nil {
 			return nil, err
 		}
 		s.onSchedule(f.At, func() { s.apply(f) })

@@ -73,10 +73,10 @@ func (st *streamClient) connect() {
 	for range st.sim.controls {
 		h := st.sim.controls[st.next%len(st.sim.controls)]
 		st.next++
-		if !h.serving() {
+		if !h.serving() || !st.sim.hasBegun(st.Query.Query) {
 			continue
 		}
-		q, err := query.Resolve(st.sim.Plan, st.Query.Query, h.time(), 0)
+		q, err := query.Resolve(h.plan, st.Query.Query, h.time(), 0)
 		if err != nil {
 			st.sim.fail(err)
 		}
@@ -87,6 +87,10 @@ func (st *streamClient) connect() {
 
 func (st *streamClient) confirm(round query.Round, a *api.Answer) {
 	c := st.connection
+	if len(a.Subregions) != len(c.query.Subregions) { // more have begun
+		st.connection = nil
+		return
+	}
 	change, label := c.feed.Confirm(round, a)
 	switch {
 	case label == nil:

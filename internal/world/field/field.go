@@ -48,8 +48,6 @@ type Field struct {
 	mobility Mobility
 	seed     chance.Draw
 	probe    Probe
-	// east is the levee's far end, in metres.
-	east float64
 }
 
 // New returns the field of one seed.
@@ -63,7 +61,7 @@ func New(plan *roster.Plan, seed uint64, m Mobility, probe Probe) (*Field, error
 	if m.MaxSpeed > plan.TopSpeed {
 		return nil, fmt.Errorf("max_speed %v m/s is above the roster's top speed of %v m/s", m.MaxSpeed, plan.TopSpeed)
 	}
-	return &Field{plan: plan, mobility: m, seed: chance.From(seed, "mobility"), probe: probe, east: float64(plan.Subregions()) * plan.Length}, nil
+	return &Field{plan: plan, mobility: m, seed: chance.From(seed, "mobility"), probe: probe}, nil
 }
 
 // Plan returns the deployment that the field lies under.
@@ -81,19 +79,28 @@ type Sensor struct {
 	leg   leg
 	field *Field
 	id    roster.SensorID
+	// began is its first period's start, and east where the levee then ended, in metres.
+	began roster.Time
+	east  float64
 }
 
 // Sensor returns an existing sensor's instruments.
-func (f *Field) Sensor(id roster.SensorID) *Sensor { return &Sensor{field: f, id: id} }
+func (f *Field) Sensor(id roster.SensorID) *Sensor {
+	return &Sensor{field: f, id: id, began: f.plan.PeriodStart(f.plan.FirstPeriod(id)), east: f.eastFor(id)}
+}
 
-// Locate returns the sensor's position and velocity. Before the network's
-// start it is at home.
+func (f *Field) eastFor(id roster.SensorID) float64 {
+	return float64(f.plan.EndFor(id)+1) * f.plan.Length
+}
+
+// Locate returns the sensor's position and velocity. Before its first
+// period it is at home.
 func (s *Sensor) Locate(now roster.Time) transceiver.Fix {
-	t := max(0, float64(now-s.field.plan.Start)/1e9)
+	t := max(0, float64(now-s.began)/1e9)
 	if t < s.leg.from || t >= s.leg.until {
 		s.leg = s.field.territory(s.id).legAt(t, s.leg)
 	}
-	return s.field.turnBack(s.leg.at(t))
+	return turnBack(s.leg.at(t), s.east)
 }
 
 // Measure returns the true value where the sensor is when the slot falls due.

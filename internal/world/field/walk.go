@@ -39,11 +39,11 @@ func (l *leg) at(t float64) transceiver.Fix {
 
 // turnBack mirrors a walk at the levee's ends. Merely keeping waypoints
 // inside them would leave the last 100 m nearly empty.
-func (f *Field) turnBack(fix transceiver.Fix) transceiver.Fix {
+func turnBack(fix transceiver.Fix, east float64) transceiver.Fix {
 	if fix.X < 0 {
 		fix.X, fix.VX = -fix.X, -fix.VX
-	} else if fix.X > f.east {
-		fix.X, fix.VX = 2*f.east-fix.X, -fix.VX
+	} else if fix.X > east {
+		fix.X, fix.VX = 2*east-fix.X, -fix.VX
 	}
 	return fix
 }
@@ -61,7 +61,7 @@ type territory struct {
 func (f *Field) territory(id roster.SensorID) *territory {
 	plan := f.plan
 	subregion, _ := plan.Home(id)
-	reach := plan.Around(subregion)
+	reach := plan.Territory(id)
 	r := territory{Mobility: f.mobility, seed: f.seed.With(uint64(id)), width: plan.Width}
 	margin := min(inset, plan.Length/4)
 	own := r.seed.With(math.MaxUint32)
@@ -71,8 +71,8 @@ func (f *Field) territory(id roster.SensorID) *territory {
 	if reach.First == 0 {
 		r.west = -east
 	}
-	if reach.Last == plan.Subregions()-1 {
-		r.east = 2*f.east - west
+	if reach.Last == plan.EndFor(id) {
+		r.east = 2*f.eastFor(id) - west
 	}
 	r.west, r.east = max(r.west, r.home.x-r.Roam), min(r.east, r.home.x+r.Roam)
 	r.tourTime = crossingsPerTour * math.Hypot(r.east-r.west, r.width) / r.MinSpeed
@@ -158,7 +158,7 @@ func (f *Field) Haunts(id roster.SensorID) iter.Seq2[float64, float64] {
 	return func(yield func(x, share float64) bool) {
 		for i := range places {
 			along := (float64(i) + 0.5) / places
-			if !yield(f.turnBack(transceiver.Fix{X: r.west + along*(r.east-r.west)}).X, 6*along*(1-along)/places) {
+			if !yield(turnBack(transceiver.Fix{X: r.west + along*(r.east-r.west)}, f.eastFor(id)).X, 6*along*(1-along)/places) {
 				return
 			}
 		}

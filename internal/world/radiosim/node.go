@@ -47,22 +47,25 @@ type node struct {
 	walk        field.Sensor
 }
 
-// nodeIndex finds a node by its address. Nodes are enrolled sensors, then spares,
-// then storage nodes, each a run of addresses.
-type nodeIndex [3]struct {
+// nodeIndex finds a node by its address. Nodes are sensors and spares, and
+// then storage nodes, in runs of addresses.
+type nodeIndex []struct {
 	first         transceiver.Addr
 	count, offset uint32
 }
 
 func (m *Medium) enrol() {
 	plan, known := m.plan, m.known
-	first, last := plan.Members(known.First), plan.Members(known.Last)
-	runs := [...][2]int{
-		{int(first[0]), int(last[plan.Sensors[known.Last]-1]-first[0]) + 1},
-		{plan.Enrolled() + known.First*plan.Spares, known.Len() * plan.Spares},
-		{int(transceiver.OfStorage(known.First)), known.Len()},
+	var runs [][2]int
+	for first, count := range plan.Runs(known) {
+		runs = append(runs, [2]int{int(first), count})
 	}
-	m.nodes = make([]node, 0, runs[0][1]+runs[1][1]+runs[2][1])
+	runs = append(runs, [2]int{int(transceiver.OfStorage(known.First)), known.Len()})
+	total := 0
+	for _, run := range runs {
+		total += run[1]
+	}
+	m.nodes, m.roll = make([]node, 0, total), make(nodeIndex, len(runs))
 	for i, run := range runs {
 		r := &m.roll[i]
 		r.first, r.count, r.offset = transceiver.Addr(run[0]), uint32(run[1]), uint32(len(m.nodes))

@@ -13,9 +13,6 @@ import (
 	"example.com/levee/internal/world/radiosim"
 )
 
-// maxReplicas bounds the control processes that every storage node serves.
-const maxReplicas = 16
-
 // Check says what is wrong with the Scenario, if anything. Load calls it.
 func (s *Scenario) Check() error {
 	if s.Version != Version {
@@ -44,8 +41,12 @@ func (s *Scenario) Check() error {
 	for _, a := range s.Attackers {
 		err = cmp.Or(err, a.check(n))
 	}
+	last, unfit := s.LastPlan(0)
+	err = cmp.Or(err, unfit)
 	for _, f := range s.Faults {
-		err = cmp.Or(err, f.Check(plan))
+		if err == nil && f.Check(plan) != nil { // it may strike what a change adds
+			err = f.Check(last)
+		}
 	}
 	if err == nil { // so no run is longer than the levee
 		err = cmp.Or(checkRollbacks(s.Faults), s.Wear.check(plan))
@@ -136,8 +137,8 @@ func (p *Protocol) check() error {
 
 func (d *Deployment) check() error {
 	switch {
-	case d.Replicas > maxReplicas:
-		return fmt.Errorf("%d replicas: use 1 to %d", d.Replicas, maxReplicas)
+	case d.Replicas > roster.MaxReplicas:
+		return fmt.Errorf("%d replicas: use 1 to %d", d.Replicas, roster.MaxReplicas)
 	case d.ShardSize > roster.MaxSubregions:
 		return fmt.Errorf("shard_size %d: use 1 to %d", d.ShardSize, roster.MaxSubregions)
 	case d.SensorsPerProcess != 0 && d.SensorsPerProcess != 1:

@@ -196,7 +196,7 @@ func (f Fault) CheckAmong(plan *roster.Plan, processes int) error {
 	_, lasting := repairs[f.What]
 	count := map[Role]int{
 		Storage: plan.Subregions(), Subregion: plan.Subregions(), Control: plan.Controls(), Radio: processes, Sensors: processes,
-		Sensor: plan.Enrolled() + plan.Spares*plan.Subregions(),
+		Sensor: plan.IDs(),
 	}[f.Who.Role]
 	switch {
 	case !known:
@@ -205,6 +205,8 @@ func (f Fault) CheckAmong(plan *roster.Plan, processes int) error {
 		return fmt.Errorf("%q cannot be done to %s: use one of %v", f.What, f.Who, allowed)
 	case f.Who.Index < 0 || count > 0 && f.Who.Last() >= count:
 		return fmt.Errorf("there is no %s %d: the last is %[1]s %[3]d", f.Who.Role, f.Who.Last(), count-1)
+	case f.Who.Role == Control && !plan.HasControl(f.Who.Index):
+		return fmt.Errorf("control %d has been removed", f.Who.Index)
 	case f.At < 0 || f.For < 0 || f.Delay < 0 || f.Age < 0:
 		return errors.New("at, for, delay and age cannot be negative")
 	case f.For > 0 && !lasting:

@@ -35,6 +35,7 @@ type Scenario struct {
 
 	Attackers []Attacker `yaml:"attackers"`
 	Faults    []Fault    `yaml:"faults"`
+	Changes   []Change   `yaml:"changes,omitempty"`
 	Wear      Wear       `yaml:"wear"`
 	Queries   Mix        `yaml:"queries"`
 	Hints     []Hint     `yaml:"hints"`

@@ -51,7 +51,7 @@ func (w Wear) check(plan *roster.Plan) error {
 
 // Timeline returns the scenario's faults and wear as single steps, in order.
 func (s *Scenario) Timeline(plan *roster.Plan) []Fault {
-	return Timeline(slices.Concat(s.Faults, s.Wear.draw(s.Seed, plan)))
+	return Timeline(slices.Concat(s.Faults, s.Wear.draw(s.Seed, plan.Origin())))
 }
 
 // draw returns the same faults in every process that has the seed.

@@ -17,7 +17,7 @@ func (w *World) sensor(id roster.SensorID, own keys.Sensor, port transceiver.Por
 	probe := &instruments{Sensor: w.Field.Sensor(id), world: w, id: id, recorded: -1}
 	seed := chance.From(w.seed, "sensor").With(uint64(id)).With(uint64(boots))
 	return w.adversary.Sensor(id, own, port, func(port transceiver.Port) transceiver.Station {
-		return sensor.New(w.Plan, id, own, port, probe, uint64(seed))
+		return sensor.New(w.Plan.Knowing(id), id, own, port, probe, uint64(seed))
 	})
 }
 

@@ -1,0 +1,58 @@
+package main
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"example.com/levee/api"
+)
+
+func TestANetworkGrowsUnderLoadAndItsBackupRestores(t *testing.T) {
+	t.Parallel()
+	s := &site{running{T: t, dir: t.TempDir()}, freePorts(t, 90), map[string]string{}, map[string]*command{}}
+	const all = "control,radio,sensors,storage"
+	levee(t, 0, "init", small, "--set", "shard_size=5", "--dir", s.dir, "--record", "--start-in", "5s", "--hosts", s.list("a 0 "+all, "b 3 "+all, "c 6 "+all))
+	s.start("a", "b", "c")
+	s.running = open(t, s.dir)
+	before := s.awaitComplete()
+	load := begin(t, "load", "--dir", s.dir, "--for", "1h", "--rate", "5")
+
+	levee(t, 0, "grow", "--dir", s.dir, "--subregions", "7", "--spares", "5")
+	levee(t, 0, "grow", "--dir", s.dir, "--replicas", "3")
+	levee(t, 2, "settings", "set", "--dir", s.dir, "period=5s")
+	levee(t, 1, "settings", "set", "--dir", s.dir, "retention=1d")
+	levee(t, 0, "settings", "set", "--dir", s.dir, "retention=1d", "--yes", "layout.stretches=[{name: East, subregions: 4-6}]", "webhook=http://127.0.0.1:1/a-secret")
+	levee(t, 0, "grow", "--dir", s.dir, "--replicas", "2")
+	if out := levee(t, 0, "grow", "--dir", s.dir, "--subregions", "7"); strings.Contains(out, "Revision") {
+		t.Errorf("the same number again changed something: %s", out)
+	}
+	if kept, err := os.ReadFile(filepath.Join(s.shares["a"], "network.json")); err != nil || bytes.Contains(kept, []byte("a-secret")) {
+		t.Errorf("the plan shows the webhook (%v)", err)
+	}
+	settings, err := s.client.Settings(t.Context())
+	if err != nil || !settings.Webhook || settings.Retention != api.Duration(24*time.Hour) || len(settings.Stretches) != 1 || len(settings.Growth) != 1 {
+		t.Fatalf("the settings are %+v (%v)", settings, err)
+	}
+	time.Sleep(time.Until(settings.Growth[0].From.UTC()))
+	s.awaitComplete(4, 5, 6)
+	s.requireRows(before)
+	before = s.awaitComplete()
+	requirePromisesKept(t, load, append([]string{s.dir}, s.shares["a"], s.shares["b"], s.shares["c"])...)
+
+	backup, restored := filepath.Join(t.TempDir(), "backup"), t.TempDir()
+	levee(t, 0, "backup", backup, "--dir", s.dir)
+	for _, up := range s.ups {
+		up.end(syscall.SIGTERM)
+	}
+	levee(t, 0, "restore", backup, "--dir", restored)
+	s.dir, s.shares = restored, map[string]string{}
+	s.start("a", "b", "c")
+	s.running = open(t, s.dir)
+	s.requireRows(before)
+	s.awaitComplete(0, 6)
+}

@@ -1,0 +1,119 @@
+package cli
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"example.com/levee/api"
+	"example.com/levee/client"
+	"example.com/levee/internal/ops/deploy"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/run/cluster"
+	"example.com/levee/internal/world/scenario"
+)
+
+func growCommand() *cobra.Command {
+	var (
+		dir     string
+		wanted  scenario.Change
+		sensors int
+	)
+	cmd := &cobra.Command{
+		Use:   "grow",
+		Short: "Add subregions, spares or replicas while the network runs",
+		Long: `Grow raises a number to N, and can lower that of the replicas too. It needs the
+directory that has operator.json. Subregions are added at the end of the levee, with
+their storage nodes and sensors, and begin a minute or two later. No past answer changes.
+
+It is safe to interrupt and to repeat.
+
+Exit status: 0 done, 3 a machine or control process is not ready yet, 1 error, 2 usage.`,
+		Example: "  levee grow --subregions 30 --comment 'the east reach'\n  levee grow --replicas 8\n  levee grow --spares 6",
+		Args:    cobra.NoArgs,
+	}
+	dirFlag(cmd, &dir)
+	flags, note := cmd.Flags(), noteFlags(cmd)
+	flags.IntVar(&wanted.Subregions, "subregions", 0, "have `N` subregions")
+	flags.IntVar(&wanted.Spares, "spares", 0, "have `N` spares in each subregion")
+	flags.IntVar(&wanted.Replicas, "replicas", 0, "have `N` control processes in each shard")
+	flags.IntVar(&sensors, "sensors", 0, "start `N` sensors in each added subregion (default: the scenario's layout.sensors)")
+	cmd.MarkFlagsOneRequired("subregions", "spares", "replicas")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		for name, n := range map[string]int{"subregions": wanted.Subregions, "spares": wanted.Spares, "replicas": wanted.Replicas, "sensors": sensors} {
+			if flags.Changed(name) && n < 1 {
+				return usagef("--%s %d: use 1 or more", name, n)
+			}
+		}
+		if flags.Changed("sensors") && !flags.Changed("subregions") {
+			return usagef("--sensors is for the subregions that --subregions adds; to add sensors to the others, use --spares")
+		}
+		return amend(cmd, dir, func(r *deploy.Root, now roster.Time) (a roster.Amendment, _ *api.Action, _ error) {
+			sc, err := cluster.ReadScenario(r.Directory)
+			if err != nil {
+				return a, nil, err
+			}
+			a = wanted.Amendment(r.Plan, now, cmp.Or(sensors, sc.Layout.Sensors))
+			next, err := r.Plan.Amended(a)
+			if err == nil {
+				_, err = sc.Field(next) // or the simulated field could not start
+			}
+			if err != nil {
+				return a, nil, usageError(err)
+			}
+			action, err := amendmentAction(note, api.VerbGrow, r.Plan, next)
+			return a, action, err
+		})
+	}
+	return cmd
+}
+
+// amend carries out a change of the plan, and prints the settings.
+func amend(cmd *cobra.Command, dir string, draft func(*deploy.Root, roster.Time) (roster.Amendment, *api.Action, error)) error {
+	d, err := deploy.Open(dir)
+	if err == nil {
+		err = d.CheckRoot()
+	}
+	if err != nil {
+		return err
+	}
+	change := deploy.PlanChange{
+		HostChange: deploy.HostChange{Dir: dir, Field: cluster.ReadField, Publish: levelRevisions, Report: reporter(cmd)},
+		Draft:      draft,
+		Local:      func(ctx context.Context, u deploy.Update) error { return cluster.SendShare(ctx, dir, u) },
+	}
+	if err := change.Apply(cmd.Context()); err != nil {
+		return unfinished(cmd, err)
+	}
+	return withClient(func() (client.Config, error) { return client.ReadConfig(dir) }, showSettings(new(bool)))(cmd, nil)
+}
+
+// amendmentAction returns the entry in the operator log, or nil if the plans do not differ.
+func amendmentAction(note *api.Note, verb string, before, after *roster.Plan) (*api.Action, error) {
+	var changes []string
+	for _, c := range []struct {
+		name     string
+		from, to any
+	}{
+		{"subregions", before.Subregions(), after.Subregions()}, {"spares", before.Spares, after.Spares}, {"replicas", before.Replicas, after.Replicas},
+		{"retention", api.Duration(before.Retention), api.Duration(after.Retention)}, {"seal_after", api.Duration(before.SealAfter), api.Duration(after.SealAfter)},
+	} {
+		if c.from != c.to {
+			changes = append(changes, fmt.Sprintf("%s from %v to %v", c.name, c.from, c.to))
+		}
+	}
+	if stretchesText(before.Stretches) != stretchesText(after.Stretches) {
+		changes = append(changes, fmt.Sprintf("stretches (%d)", len(after.Stretches)))
+	}
+	if !bytes.Equal(before.Webhook(), after.Webhook()) {
+		changes = append(changes, "the webhook")
+	}
+	if changes == nil {
+		return nil, nil //nolint:nilnil // nothing is to be logged
+	}
+	return rootAction(note, verb, strings.Join(changes, ", "))
+}

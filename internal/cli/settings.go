@@ -1,0 +1,183 @@
+package cli
+
+import (
+	"bufio"
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"example.com/levee/api"
+	"example.com/levee/client"
+	"example.com/levee/internal/node/httpapi/webhook"
+	"example.com/levee/internal/ops/deploy"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/world/scenario"
+)
+
+func settingsCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "settings",
+		Short:   "Show the settings that can change while the network runs, or change them",
+		Example: "  levee settings\n  levee settings set retention=60d",
+		Args:    cobra.NoArgs,
+	}
+	asJSON := cmd.Flags().Bool("json", false, "print JSON")
+	cmd.RunE = withClient(clusterFlags(cmd), showSettings(asJSON))
+	cmd.AddCommand(setSettingsCommand())
+	return cmd
+}
+
+func showSettings(asJSON *bool) clientRun {
+	return func(cmd *cobra.Command, _ []string, c *client.Client) error {
+		s, err := c.Settings(cmd.Context())
+		if err != nil {
+			return err
+		}
+		if *asJSON {
+			return printJSON(cmd, s)
+		}
+		t := newTable(cmd.OutOrStdout(), "SETTING", "VALUE")
+		t.row("retention", s.Retention)
+		t.row("seal_after", s.SealAfter)
+		t.row("layout.stretches", cmp.Or(stretchesText(s.Stretches), "none"))
+		t.row("webhook", map[bool]string{true: "set", false: "none"}[s.Webhook])
+		t.row("subregions", s.Subregions)
+		t.row("spares", s.Spares)
+		t.row("replicas", s.Replicas)
+		for _, g := range s.Growth {
+			added := fmt.Sprintf("sensors %d-%d from %v", g.FirstSensor, g.LastSensor, g.From)
+			if len(g.Subregions) > 0 {
+				added = g.Subregions.Named(nil) + " and " + added
+			}
+			t.row("added", added)
+		}
+		return t.flush()
+	}
+}
+
+func stretchesText(stretches api.Stretches) string {
+	var all []string
+	for _, s := range stretches {
+		all = append(all, fmt.Sprintf("%s: %v", s.Name, s.Subregions))
+	}
+	return strings.Join(all, "; ")
+}
+
+func setSettingsCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "set KEY=VALUE...",
+		Short: "Change retention, seal_after, layout.stretches or the webhook",
+		Long: `Set needs the directory that has operator.json. The control processes restart in
+turn. Shortening the retention says what it will delete, and asks first.
+
+The webhook is a URL, or none. If it is a secret, give webhook=- and set LEVEE_WEBHOOK,
+since any user can list a command line.
+
+Exit status: 0 done, 3 a control process is not ready yet, 1 error, 2 usage.`,
+		Example: `  levee settings set retention=60d seal_after=8h
+  levee settings set 'layout.stretches=[{name: Pump house, subregions: 12-13}]'
+  levee settings set webhook=none`,
+		Args: cobra.MinimumNArgs(1),
+	}
+	note := noteFlags(cmd)
+	yes := cmd.Flags().Bool("yes", false, "shorten the retention without asking")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if cmd.Flag("server").Changed {
+			return usagef("a change of settings is signed with the root key, so it needs --dir and not --server")
+		}
+		return amend(cmd, dirOf(cmd), func(r *deploy.Root, now roster.Time) (roster.Amendment, *api.Action, error) {
+			a := roster.Amendment{Edition: r.Plan.Edition() + 1}
+			for _, pair := range args {
+				if err := readSetting(&a, r, pair); err != nil {
+					return a, nil, usageError(err)
+				}
+			}
+			next, err := r.Plan.Amended(a)
+			if err != nil {
+				return a, nil, usageError(err)
+			}
+			if next.Retention < r.Plan.Retention {
+				if err := confirmDeletion(cmd, *yes, r.Plan, next, now); err != nil {
+					return a, nil, err
+				}
+			}
+			action, err := amendmentAction(note, api.VerbSettings, r.Plan, next)
+			return a, action, err
+		})
+	}
+	return cmd
+}
+
+// readSetting takes a key by its name in a scenario, with or without the section.
+func readSetting(a *roster.Amendment, r *deploy.Root, pair string) (err error) {
+	key, value, found := strings.Cut(pair, "=")
+	if !found {
+		return errors.New("use KEY=VALUE, such as retention=60d") // the argument may be a secret
+	}
+	switch key = strings.ReplaceAll(strings.TrimSpace(key), "-", "_"); key {
+	case "retention", "protocol.retention":
+		a.Retention, err = positiveDuration(value)
+	case "seal_after", "protocol.seal_after":
+		a.SealAfter, err = positiveDuration(value)
+	case "stretches", "layout.stretches":
+		a.Stretches = new(api.Stretches)
+		*a.Stretches, err = scenario.ParseStretches(value, r.Plan.Subregions())
+	case "webhook", "deployment.webhook":
+		if value == "-" {
+			value = os.Getenv("LEVEE_WEBHOOK")
+		}
+		if value != webhook.None {
+			err = webhook.CheckURL(value)
+		}
+		if value != r.Webhook() {
+			a.Webhook = r.SealWebhook(value)
+		}
+	case "subregions", "layout.subregions", "spares", "layout.spares", "replicas", "deployment.replicas":
+		err = errors.New("change that with 'levee grow'")
+	case "danger":
+		err = errors.New("change that with 'levee rules apply'")
+	default:
+		err = errors.New("only retention, seal_after, layout.stretches and webhook can change on a running network. " +
+			"The rest, such as the period, is fixed in the sensors and in what has been stored, and takes a new network")
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", key, err)
+	}
+	return nil
+}
+
+func positiveDuration(text string) (time.Duration, error) {
+	d, err := scenario.ParseDuration(text)
+	if err == nil && d <= 0 {
+		err = errors.New("use a positive time, such as 60d")
+	}
+	return d, err
+}
+
+func confirmDeletion(cmd *cobra.Command, yes bool, before, after *roster.Plan, now roster.Time) error {
+	from, to := max(before.Start, now.Add(-before.Retention)), now.Add(-after.Retention)
+	if from < to {
+		readings := 0
+		for s, sensors := range before.Sensors {
+			readings += sensors * int(max(0, to.Sub(max(from, before.StartOf(s))))/before.Period)
+		}
+		cmd.PrintErrf("This deletes the readings from %v to %v, about %d, from every disk and for good. Only a backup would still have them.\n", from, to, readings)
+	} else {
+		cmd.PrintErrf("No reading is that old yet. From %v on, each is deleted %v after it was taken.\n", before.Start.Add(after.Retention), api.Duration(after.Retention))
+	}
+	if yes {
+		return nil
+	}
+	cmd.PrintErr("Shorten the retention? [y/N] ")
+	answer, _ := bufio.NewReader(cmd.InOrStdin()).ReadString('\n') // no answer is a no
+	if !slices.Contains([]string{"y", "yes"}, strings.ToLower(strings.TrimSpace(answer))) {
+		return errors.New("nothing was changed: answer y, or give --yes")
+	}
+	return nil
+}

@@ -1,0 +1,116 @@
+package control
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+	"time"
+
+	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/proto/catchup"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/steady"
+)
+
+// A process has one plan for life. When an amendment replaces that, its host reopens it.
+// Replicas go in turn, by rank, so that one always answers.
+//
+// It may go on reading logs while it waits, because no added sensor is given its keys until
+// every control process runs under the plan that has it. That does not cover a process that
+// has since started from an old disk, so one that is outdated from the start reads nothing.
+
+const (
+	// turnPatience is how long a process waits for each replica that goes before it.
+	turnPatience = 20 * time.Second
+	// reopenAhead is how long before added subregions begin it stops waiting, since a query that names none covers them.
+	reopenAhead = 10 * time.Second
+)
+
+// reopening knows whether the process's plan is the latest, and when to give it up.
+type reopening struct {
+	plan    *roster.Plan
+	index   int
+	clock   *timekeeping
+	peers   *peers
+	startup *startup
+	gossip  *catchup.Gossip
+
+	// newcomer is set for a process that has been added, and has started with an empty disk.
+	newcomer bool
+	// upToDate is set once the process has known all revisions, and had their plan.
+	upToDate bool
+	// since is when it first saw a later plan.
+	since steady.Time
+}
+
+func (r *reopening) latest() *roster.Plan { return r.plan.Under(r.gossip.Book().State().Amendments) }
+
+func (r *reopening) mayRead() bool {
+	r.upToDate = r.upToDate || r.gossip.Current() && r.latest() == r.plan
+	return r.upToDate
+}
+
+// awaitsNetwork keeps a newcomer from being ready before anybody has called it. They may have yet to hear of it.
+func (r *reopening) awaitsNetwork() bool { return r.newcomer && !r.upToDate }
+
+// MustReopen reports whether the plan has been amended, and it is this process's turn to stop.
+// Once the revisions have an amendment, the host asks a few times a second.
+func (n *Node) MustReopen(now roster.Time) bool {
+	n.lock(now)
+	defer n.mu.Unlock()
+	return n.reopening.due()
+}
+
+func (r *reopening) due() bool {
+	next := r.latest()
+	if next == r.plan {
+		return false
+	}
+	if r.since == 0 {
+		r.since = r.clock.Steady()
+	}
+	rank := r.plan.Rank(r.index)
+	if !r.upToDate || !r.startup.ready.Load() || !next.HasControl(r.index) || min(r.plan.Replicas, next.Replicas) == 1 ||
+		r.clock.Steady().Sub(r.since) >= time.Duration(rank+1)*turnPatience || next.SubregionsAt(r.clock.Now().Add(reopenAhead)) > r.plan.Subregions() {
+		return true
+	}
+	covered := false
+	for other, c := range r.plan.ReplicasOf(r.plan.Serves(r.index)) {
+		i := slices.IndexFunc(r.peers.all, func(p *peer) bool { return p.addr.Index == c })
+		if i < 0 || !next.HasControl(c) {
+			continue
+		}
+		p := r.peers.all[i]
+		wasDown := r.since.Sub(p.heardAt) > heartbeat
+		if other < rank && !wasDown && (!p.said.Ready || p.edition < next.Edition()) {
+			return false
+		}
+		covered = covered || p.said.Ready
+	}
+	return covered
+}
+
+// growthKey holds the most steps of growth that the store has been opened under.
+var growthKey = []byte("Growth")
+
+// markGrowth refuses a plan that lacks sensors whose readings the store may have. They would be passed over for good.
+func markGrowth(d disk.Disk, plan *roster.Plan) error {
+	held := 0
+	if blob := d.Get(growthKey); blob != nil {
+		held = int(binary.BigEndian.Uint32(blob))
+	}
+	if len(plan.Growth) < held {
+		return errors.New("the store is of a network that has grown since its plan and keys were written: give this machine its share again")
+	} else if len(plan.Growth) > held {
+		d.Write(disk.Change{Key: growthKey, Value: binary.BigEndian.AppendUint32(nil, uint32(len(plan.Growth)))})
+	}
+	return nil
+}
+
+// addedAt returns when a subregion begins, or 0 if it began with the network.
+func addedAt(plan *roster.Plan, s int) roster.Time {
+	if start := plan.StartOf(s); start > plan.Start {
+		return start
+	}
+	return 0
+}

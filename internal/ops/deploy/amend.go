@@ -1,0 +1,266 @@
+package deploy
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"net/http"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/client"
+	"example.com/levee/internal/platform/files"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/revision"
+	"example.com/levee/internal/proto/roster"
+)
+
+// An amendment has four steps, and can stop for ever after any:
+//
+//  1. The root signs it, with seats for the processes that it adds. No node knows of it yet.
+//  2. The machines start those processes, but no added sensor has keys.
+//  3. It is published, and the control processes reopen under it in turn.
+//  4. Once every one has, the added sensors get their keys. Once all are ready, removed replicas lose their stores.
+//
+// Step 4 is why `complete` stays true: no reading of an added sensor can exist while a control
+// process that would pass over it still reads logs.
+
+// reopenPatience is how long the control processes may go without any more of them taking up a plan.
+const reopenPatience = 90 * time.Second
+
+// PlanChange amends the plan of a running network. It keeps no record of its
+// progress but the revisions and manifest.Keyed, so after any failure it is simply made again.
+type PlanChange struct {
+	HostChange
+	// Draft returns the amendment and its entry in the operator log, or no entry if the plan is as wanted.
+	// now is by the control center's checked clock.
+	Draft func(r *Root, now roster.Time) (roster.Amendment, *api.Action, error)
+	// Local gives a network on one machine its Update.
+	Local func(context.Context, Update) error
+}
+
+// Apply returns once every process has what it needs of the plan.
+func (c *PlanChange) Apply(ctx context.Context) error {
+	held, err := Lock(filepath.Join(c.Dir, applyLockDir))
+	if err != nil {
+		return fmt.Errorf("the network is being changed already: %w", err)
+	}
+	defer func() { _ = held.Close() }()
+	c.silent, c.left = map[string]error{}, map[string][]message.Addr{}
+	w, err := c.revise(func(r *Root) error { return c.Publish(ctx, r) })
+	if err != nil {
+		return err
+	}
+	c.switchboards = w.switchboards()
+	now, err := checkedTime(ctx, c.Dir)
+	if err != nil {
+		return err
+	}
+	asked := time.Now()
+	if w, err = c.revise(func(r *Root) error {
+		return c.sign(ctx, w, r, func() roster.Time { return now.Add(time.Since(asked)) })
+	}); err != nil {
+		return err
+	}
+	return c.carryOut(ctx, w)
+}
+
+// checkedTime keeps a slow clock on this machine from dating growth in the past.
+func checkedTime(ctx context.Context, dir string) (roster.Time, error) {
+	control, err := client.Open(dir)
+	if err != nil {
+		return 0, err
+	}
+	defer control.Close()
+	status, err := control.Status(ctx, 0)
+	if err != nil {
+		return 0, err
+	}
+	if status.Clock.Reason != "" {
+		return 0, fmt.Errorf("nothing was changed, since %s: %w", status.Clock.Reason, ErrUnfinished)
+	}
+	return roster.TimeOf(status.Now.UTC()), nil
+}
+
+func (c *PlanChange) sign(ctx context.Context, w shareWriter, r *Root, now func() roster.Time) error {
+	c.callEach(w, r.Hosts(), map[string][]message.Addr{}, func(machine remote) ([]message.Addr, error) { return machine.running(ctx) })
+	a, action, err := c.Draft(r, now())
+	if action == nil || err != nil {
+		return err
+	}
+	next := *r.Directory
+	if next.Plan, err = r.Plan.Amended(a); err != nil {
+		return err
+	}
+	// Growth waits for every control process, and its first period does not. To lower the replicas, those that stay must do.
+	if a.Growth != nil || next.Plan.Replicas < r.Plan.Replicas {
+		staying := slices.DeleteFunc(r.Plan.ActiveControls(), func(i int) bool { return !next.Plan.HasControl(i) })
+		if _, err := c.askControls(ctx, r.Plan, staying, onlyReady); err != nil {
+			return fmt.Errorf("nothing was changed, since %w\nOnce it is ready, %w", err, ErrUnfinished)
+		}
+	}
+	for n := r.Plan.Subregions(); n < next.Plan.Subregions(); n++ {
+		if a.Keys == nil {
+			a.Keys = map[int]ed25519.PublicKey{}
+		}
+		a.Keys[n] = r.storageKeys(r.issuer, n, 0).Signer.Public().(ed25519.PublicKey)
+	}
+	change := revision.Change{Amend: &a}
+	if r.Spread() {
+		if change.Place, err = next.seatAdded(r.Layout, r.State(), c.answers); err != nil {
+			return errors.Join(err, c.silenceOf(r.Hosts()))
+		}
+	}
+	if err := r.Revise(action, change); err != nil {
+		return err
+	}
+	c.Report("Revision %d: %s %s.", action.Revision, action.What, action.Subject)
+	return nil
+}
+
+func (c *PlanChange) carryOut(ctx context.Context, w shareWriter) (err error) {
+	// A machine that is needed and silent is tried again below.
+	if err := c.tellNeedy(ctx, w, nil); err != nil && !w.Spread() {
+		return err
+	}
+	if err := c.publish(ctx); err != nil {
+		return fmt.Errorf("the change is signed, but no control process has confirmed it: %w\nOnce one answers, %w", err, ErrUnfinished)
+	}
+	if steps := len(w.Plan.Growth); w.manifest.Keyed < steps {
+		if err := c.awaitControls(ctx, w.Plan, anyState); err != nil {
+			return err
+		}
+		if w, err = c.revise(func(r *Root) error { return r.release(steps) }); err != nil {
+			return err
+		}
+		_ = c.tellNeedy(ctx, w, nil) // it is tried again below
+	}
+	if err := c.awaitControls(ctx, w.Plan, onlyReady); err != nil {
+		return err
+	}
+	var removed []message.Addr
+	for i := range w.Plan.Controls() {
+		if !w.Plan.HasControl(i) {
+			removed = append(removed, message.ControlAddr(i))
+		}
+	}
+	err = c.tellNeedy(ctx, w, removed)
+	for _, h := range w.Hosts() {
+		err = errors.Join(err, w.refreshShare(h.Name))
+	}
+	return errors.Join(err, files.WriteJSON(w.File(publicFile), w.issuer.public))
+}
+
+// release lets the sensors of so many steps of growth have their keys.
+func (r *Root) release(steps int) error {
+	r.manifest.Keyed = steps
+	return files.RewriteChecked(r.File(ManifestFile), r.manifest)
+}
+
+// tellNeedy sends shares to the machines that answer. It fails for a silent one only if the revisions
+// cannot tell it enough, since a storage machine may take no calls at all.
+func (c *PlanChange) tellNeedy(ctx context.Context, w shareWriter, discard []message.Addr) error {
+	if !w.Spread() {
+		u, err := w.update("")
+		if err != nil {
+			return err
+		}
+		u.Discard = discard
+		return c.Local(ctx, u)
+	}
+	grown, state := len(w.Plan.Growth) > 0, w.issuer.book.State()
+	needsShare := func(who message.Addr) bool {
+		return !w.origin().Has(who) || grown && (!HasStore(who) || who.Role == message.Storage && state.Rekeys(who.Process()) > 0)
+	}
+	needy := slices.DeleteFunc(w.Hosts(), func(h Host) bool { return !slices.ContainsFunc(w.processes[h.Name], needsShare) })
+	c.tell(ctx, w, slices.DeleteFunc(w.Hosts(), func(h Host) bool {
+		return !c.answers(h.Name) && !slices.ContainsFunc(needy, func(n Host) bool { return n.Name == h.Name })
+	}), discard)
+	if err := c.silenceOf(needy); err != nil {
+		return fmt.Errorf("%w\nThe rest is done. Once these machines answer, or are off the list, %w", err, ErrUnfinished)
+	}
+	return nil
+}
+
+// A control process that runs under a plan is enough for its sensors' keys, even while an outage keeps it from being ready.
+const anyState, onlyReady = "/healthz", "/readyz"
+
+// awaitControls waits until every control process runs under the plan, and passes a check.
+func (c *PlanChange) awaitControls(ctx context.Context, plan *roster.Plan, check string) error {
+	const reportEvery = 10 * time.Second
+	for most, progressAt, reported := 0, time.Now(), time.Now(); ; {
+		ready, err := c.askControls(ctx, plan, plan.ActiveControls(), check)
+		switch {
+		case err == nil:
+			return nil
+		case ready > most:
+			most, progressAt = ready, time.Now()
+		case time.Since(progressAt) > reopenPatience:
+			return fmt.Errorf("the change is signed and published, but %w\nOnce it is ready, or is off the list, %w", err, ErrUnfinished)
+		case time.Since(reported) > reportEvery:
+			reported = time.Now()
+			c.Report("Waiting: %v", err)
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(250 * time.Millisecond):
+		}
+	}
+}
+
+// askControls counts those of the control processes that pass a check under a plan, and says why the first of the others is not.
+func (c *PlanChange) askControls(ctx context.Context, plan *roster.Plan, controls []int, check string) (ready int, _ error) {
+	config, err := client.ReadConfig(c.Dir)
+	if err != nil {
+		return 0, err
+	}
+	active, failures := plan.ActiveControls(), make([]error, len(controls))
+	if len(config.Servers) != len(active) {
+		return 0, fmt.Errorf("%s lists %d control processes of %d", InfoFile, len(config.Servers), len(active))
+	}
+	var asking sync.WaitGroup
+	for i, control := range controls {
+		asking.Go(func() {
+			if err := askControl(ctx, config, slices.Index(active, control), control, plan.Edition(), check); err != nil {
+				failures[i] = fmt.Errorf("control %d is not ready: %w", control, err)
+			}
+		})
+	}
+	asking.Wait()
+	failures = slices.DeleteFunc(failures, func(err error) bool { return err == nil })
+	return len(controls) - len(failures), cmp.Or(failures...)
+}
+
+func askControl(ctx context.Context, all client.Config, place, control, edition int, check string) error {
+	ctx, cancel := context.WithTimeout(ctx, reachTimeout)
+	defer cancel()
+	one, err := client.New(client.Config{Servers: all.Servers[place:][:1], Token: all.Token, CA: all.CA, Generations: all.Generations[min(place, len(all.Generations)):]})
+	if err != nil {
+		return err
+	}
+	defer one.Close()
+	settings, err := one.Settings(ctx)
+	if err != nil {
+		return err
+	}
+	if settings.Control != control || settings.Edition < edition {
+		return errors.New("it has yet to take up the new plan")
+	}
+	_, err = one.Do(ctx, http.MethodGet, check, nil)
+	return err
+}
+
+// SealWebhook returns Amendment.Webhook.
+func (r *Root) SealWebhook(address string) []byte { return r.issuer.authority.SealWebhook(address) }
+
+// Webhook returns the address that an amendment has set, or "".
+func (r *Root) Webhook() string {
+	address, _ := r.issuer.authority.OpenWebhook(r.Plan.Webhook()) // with none there is none
+	return address
+}

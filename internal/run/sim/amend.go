@@ -1,0 +1,182 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/node/query"
+	"example.com/levee/internal/node/storage"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/revision"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/world/fault"
+	"example.com/levee/internal/world/truth"
+)
+
+// A scenario's changes take the steps of deploy.PlanChange. The operator gives the command again until it is done.
+
+// amendAgainAfter is how often the operator looks, and reopenEvery how often a control process is asked whether it is its turn.
+const amendAgainAfter, reopenEvery = time.Second, 100 * time.Millisecond
+
+func (s *Simulation) scheduleChanges() {
+	if len(s.Plan.Growth) > 0 {
+		s.notices = s.authority.Notices(nil)
+	}
+	s.seat()
+	s.awaitChange()
+}
+
+// awaitChange makes the next one at its time. Replicas are removed only once those that stay are ready.
+func (s *Simulation) awaitChange() {
+	done := s.signed.Edition()
+	if done == s.Plan.Edition() {
+		return
+	}
+	s.at(Start.Add(s.scenario.Changes[done].At), func() {
+		next := s.signed.Under(s.Plan.Amendments()[:done+1])
+		if next.Replicas < s.signed.Replicas && !s.readyUnder(done, slices.DeleteFunc(s.signed.ActiveControls(), func(c int) bool { return !next.HasControl(c) })) {
+			s.after(amendAgainAfter, s.awaitChange)
+			return
+		}
+		s.amend(next.Amendments()[done])
+		s.awaitChange()
+	})
+}
+
+func (s *Simulation) readyUnder(edition int, controls []int) bool {
+	return !slices.ContainsFunc(controls, func(c int) bool {
+		h := s.controls[c]
+		return !h.serving() || h.control.Isolated() || h.plan.Edition() < edition
+	})
+}
+
+func (s *Simulation) keyed() int {
+	if s.notices == nil {
+		return 0
+	}
+	return len(s.notices.Signed)
+}
+
+// seat starts the processes that the root's plan has added, and stops those that it has removed.
+func (s *Simulation) seat() {
+	for _, p := range slices.Concat(s.processes[message.Storage], s.processes[message.Control]) {
+		has := p.addr.Role == message.Storage && p.addr.Index < s.signed.Subregions() || p.addr.Role == message.Control && s.signed.HasControl(p.addr.Index)
+		switch was := !p.absent; {
+		case has && !was:
+			p.absent, p.credentials.shared, p.credentials.issued = false, s.signed, s.root.book.State().Signed()
+			p.faults = fault.Process{Who: p.addr, Serves: p.faults.Serves, Machine: machine{p}, Truth: recorder{s}, Now: s.Now}
+			p.start()
+		case !has && was:
+			p.absent = true
+			p.stop(0)
+			s.mustSuffer(machine{p}.Wipe())
+		}
+	}
+}
+
+func (s *Simulation) amend(a roster.Amendment) {
+	s.mustSuffer(s.root.book.Revise(s.root.key, &api.Action{At: s.now.Stamp(), What: api.VerbGrow, Subject: fmt.Sprint("edition ", a.Edition), By: operatorName}, revision.Change{Amend: &a}))
+	plan := s.signed.Under(s.root.book.State().Amendments)
+	s.signed = plan
+	s.seat()
+	if g := a.Growth; g != nil {
+		s.at(plan.PeriodStart(g.From), func() { s.noteUnkeyed(truth.Fault, s.keyed(), plan) })
+	}
+	behind := func(c int) bool {
+		h := s.controls[c]
+		return !h.running || h.faults.Paused() || h.plan.Edition() < a.Edition
+	}
+	var finish func()
+	finish = func() {
+		if !slices.ContainsFunc(s.signed.ActiveControls(), behind) {
+			s.release(plan)
+			return
+		}
+		s.turn++
+		if h := s.entry(); h != nil {
+			h.do(func() { s.mustSuffer(h.credentials.book.Add(s.root.book.State().Signed()...)) })
+		}
+		s.after(amendAgainAfter, finish)
+	}
+	finish()
+}
+
+// release gives a plan's added sensors their keys. A storage node that has been rekeyed needs theirs too.
+func (s *Simulation) release(plan *roster.Plan) {
+	if len(plan.Growth) <= s.keyed() {
+		return
+	}
+	s.noteUnkeyed(truth.Repair, s.keyed(), plan)
+	*s.notices = *s.authority.Notices(plan.Growth)
+	for _, h := range s.sensors {
+		if h.running {
+			h.do(h.addKeyed)
+		}
+	}
+	for _, h := range s.controls {
+		h.credentials.shared = h.credentials.shared.Under(plan.Amendments())
+	}
+	for _, h := range s.storage {
+		if c := &h.credentials; h.running && c.rekeys > 0 && c.running == c.generation && h.keyedFor.IDs() < plan.IDs() {
+			h.reopen()
+		}
+	}
+}
+
+// noteUnkeyed tells the truth log of added sensors that are still switched off after their first period has begun.
+func (s *Simulation) noteUnkeyed(event string, keyed int, plan *roster.Plan) {
+	if keyed >= len(plan.Growth) {
+		return
+	}
+	for n := plan.SubregionsAt(plan.PeriodStart(plan.Growth[keyed].From) - 1); n < plan.SubregionsAt(s.now); n++ {
+		recorder{s}.Record(truth.Event{Event: event, What: "unkeyed", Who: s.sensors[n/zoneSize].addr.Name(), Subregion: n, At: s.now.Stamp()})
+	}
+}
+
+// notePlan has a process do what its daemon does when the revisions bring a later plan.
+func (p *process) notePlan(state *revision.State) {
+	if p.plan.Under(state.Amendments) != p.plan {
+		p.later(0, p.life, func() { p.do(p.followPlan) })
+	}
+}
+
+func (p *process) followPlan() {
+	next := p.plan.Under(p.credentials.book.State().Amendments)
+	h, isControl := p.host.(*controlHost)
+	switch {
+	case next == p.plan:
+	case isControl && !h.control.MustReopen(h.time()):
+		p.later(reopenEvery, p.life, func() { p.do(p.followPlan) })
+	case isControl || storage.MustReopen(p.addr.Index, p.plan, next):
+		p.later(0, p.life, p.reopen)
+	default:
+		before := p.called()
+		p.plan = next
+		for _, c := range p.called() {
+			if !slices.Contains(before, c) {
+				p.dial(p.sim.processes[message.Control][c], 0)
+			}
+		}
+	}
+}
+
+func (p *process) reopen() {
+	p.die()
+	p.revive()
+}
+
+// hasBegun reports whether a query names only subregions and sensors that every client would know of by now.
+func (s *Simulation) hasBegun(q api.Query) bool {
+	if s.Plan.Edition() == 0 {
+		return true
+	}
+	known := s.Plan.Origin()
+	for _, g := range s.Plan.Growth[:s.keyed()] {
+		known, _ = known.Grown(g) // it has been applied before
+	}
+	_, err := query.Resolve(known, q, s.now, 0)
+	_, never := query.Resolve(s.Plan, q, s.now.Add(24*time.Hour), 0)
+	return err == nil || never != nil
+}
