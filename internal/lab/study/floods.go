@@ -147,6 +147,9 @@ func (all Floods) String() string {
 		for _, reason := range o.Reasons {
 			fmt.Fprintf(&b, "False alarm with seed %d (%s): %s\n", o.Seed, o.Water, reason)
 		}
+		if o.Breaches != "" {
+			fmt.Fprintf(&b, "With seed %d (%s):\n%s", o.Seed, o.Water, o.Breaches)
+		}
 	}
 	return b.String()
 }

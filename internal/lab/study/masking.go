@@ -37,6 +37,8 @@ type Outcome struct {
 	// FloodedHours is the part of that which was under water, in the flood study.
 	FloodedHours   float64 `json:"flooded_hours,omitempty"`
 	BrokenPromises int     `json:"broken_promises,omitempty"`
+	// Breaches says what was broken, if anything was.
+	Breaches string `json:"breaches,omitempty"`
 
 	// Drops counts the sendings of alarming readings that the attacker dropped.
 	// Readings counts those readings, and Alarming all that were taken there meanwhile.
@@ -172,6 +174,9 @@ func (j Job) run(ctx context.Context, attack time.Duration) (Outcome, error) {
 	w.Readings = len(w.firstDrops)
 	w.Hours, w.BrokenPromises, w.Drops = s.Elapsed().Hours()*float64(s.Plan.Subregions()), result.BrokenPromises, len(w.drops)
 	w.BrokenPromises -= result.Broken[check.NoFalseAccusation] // the studies measure these
+	if w.BrokenPromises > 0 {
+		w.Breaches = result.Details()
+	}
 	if j.Attacker != "" {
 		w.Surface = &result.Surface
 	} else if j.Water != "" {
