@@ -24,7 +24,9 @@ type carrier struct {
 	busyUntil roster.Time
 	// wellUntil is a period after the last receipt came by, or a backup's custody note.
 	wellUntil roster.Time
-	cutOff    cutOffNotes
+	// misses counts the wagons in a row that went on the air for a relay in vain.
+	misses int
+	cutOff cutOffNotes
 }
 
 // TrainsRun reports whether the sensor has lately relayed digests along the levee, and seen no other way out work.

@@ -281,6 +281,26 @@ func TestATrainPassesANodeThatKeepsSayingItIsCutOff(t *testing.T) {
 	}
 }
 
+func TestASensorThatNobodyHearsDoesNotSpendItsBudgetOnTrains(t *testing.T) {
+	r := newRelay(t)
+	for id := range transceiver.Addr(usualCrowd) {
+		r.Learn(r.now, 10+id, &Beacon{Fix: transceiver.Fix{X: r.x + 30, Y: 30}})
+	}
+	r.bring(2, 1, 39, 20, 99)
+	tries := 0
+	for end := r.now.Add(mostLate); r.now < end; r.now = r.now.Add(stuckWait) {
+		for r.Wake(r.now); len(r.sent) > 0; r.sent = r.sent[1:] {
+			if f := r.sent[0]; KindOf(f.Payload) == KindWagon {
+				tries, f.Airtime = tries+1, time.Millisecond
+				r.Sent(r.now, f, false)
+			}
+		}
+	}
+	if tries <= aloneAfter || tries > aloneAfter+3 {
+		t.Errorf("it tried %d times", tries)
+	}
+}
+
 func TestTrainsKeepWithinTheLearnedReach(t *testing.T) {
 	r := newRelay(t)
 	r.fringe.opinion = 0.5

@@ -20,6 +20,8 @@ const (
 	surelyInRange, longHop = 0.9, 0.61
 	// Relays that have used less than restedShare of their budget go first.
 	restedShare = 0.62
+	// After aloneAfter misses in a row, a sensor gives a train one try in aloneWait.
+	aloneAfter, aloneWait = 10, 15 * time.Second
 	// fullTrain is the airtime that it takes to pass on trainLoad, with retries.
 	fullTrain = 180 * time.Millisecond
 	// stuckWait is how long a train that has no next relay waits before it tries them all again. A later one waits as long as it is late.
@@ -177,6 +179,17 @@ func (t Train) favour(relay transceiver.Addr) float64 {
 	return float64(n>>11) / (1 << 53)
 }
 
+// unreachable notes a hop's outcome, and reports whether no neighbour seems to hear this sensor.
+// Trying each of them for every train would leave it no budget for its own readings, for minutes after it is heard again.
+func (r *Router) unreachable(f transceiver.Frame, acknowledged bool) bool {
+	if acknowledged {
+		r.carrier.misses = 0
+	} else if f.Airtime > 0 {
+		r.carrier.misses++
+	}
+	return r.carrier.misses >= aloneAfter
+}
+
 // sentWagon takes the outcome of a wagon's hop.
 func (r *Router) sentWagon(now roster.Time, f transceiver.Frame, acknowledged bool) {
 	if len(f.Payload) == wagonHeader && !acknowledged {
@@ -189,7 +202,11 @@ func (r *Router) sentWagon(now roster.Time, f transceiver.Frame, acknowledged bo
 		}
 		d := p.underway[i]
 		p.underway = slices.Delete(p.underway, i, i+1)
-		switch _, toStorage := f.To.Storage(); {
+		_, toStorage := f.To.Storage()
+		if !toStorage && r.unreachable(f, acknowledged) {
+			p.due = now.Add(aloneWait)
+		}
+		switch {
 		case !acknowledged || d.refused:
 			p.recall(f.To, d.passengers)
 		case toStorage:
