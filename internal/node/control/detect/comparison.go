@@ -40,6 +40,9 @@ const (
 	surgeChance, surgeStake = 5e-5, 0.25
 )
 
+// tollFree is how many targets a bet may see before it pays the toll, which is against errors that take long to add up.
+const tollFree = 600
+
 // play stakes on a round and settles the bets.
 func (c *comparison) play(r round, income allowance) {
 	oldest, fade := c.recent[0].all(), 1-float64(cellTime)/float64(usualFor)
@@ -47,8 +50,10 @@ func (c *comparison) play(r round, income allowance) {
 	copy(c.recent[:], c.recent[1:])
 	c.recent[recentRounds-1] = r
 	for i := range c.Bets {
-		c.Bets[i].settle(&r, i)
-		c.Bets[i].Wealth *= math.Exp(-r.toll)
+		b := &c.Bets[i]
+		if b.settle(&r, i); b.Facts.Targets.Sent > tollFree {
+			b.Wealth *= math.Exp(-r.toll)
+		}
 	}
 	c.stake(steadyShare*income.over(cellTime), r)
 	c.Savings.save(cellTime)
