@@ -18,7 +18,7 @@ The target is that a node that hides is `suspect` within 10 s. But a slow link m
 My first version took any claim about the live chain. But claims also come through peers, and a peer may have met a thief. So only the node's own word in the present session counts, as it stood when the fetch left.
 
 I also took any reply without a batch for a denial, believing that a storage node never declines. It does, just after a start, until it has heard of the latest revisions.
-Campaign seed 2800051 had an honest node accused for that after a rollback. A reply that declines now counts as silence.
+Campaign seeds 2800051 and 2802549 had an honest node accused for that, after a rollback and a wipe. A reply that declines now counts as silence, and 1,530 fresh seeds then accused no honest node.
 
 The attacker is now named within 10 s (`TestAttack/hide-batches`). The replies are not signed, and a cheat would not sign a denial, so it is a suspect and not proven.
 

@@ -11,7 +11,7 @@ At `5eafead`, twelve campaign seeds did not recover on the side of storage or co
 | 1402186, 1402894, 1402997 | An early reading's original is still there | The rule was wrong |
 | 1403077 | `suspect` at the end | The rule was wrong |
 
-1210023 and 1210137 pass at that commit. The first is [already explained](directed-campaign.md). The second was not traced.
+1210023 and 1210137 pass at that commit. The first is [already explained](directed-campaign.md). The second fails at `f451cab` for an altered segment that nobody reported, and passes there with only `161e9a4` added.
 
 ## Rations that drift
 
@@ -56,3 +56,8 @@ The rule now looks in the batches that any holder had `seal_after` and two minut
 
 In 1403077 a primary dropped eight alarming readings, in bursts of 9 s, and then stopped. The odds against it grew with each ordinary reading that arrived, and the alarm opened four minutes later,
 after the operator's one round of clearing. The alarm was true, though late. The rule now excuses a subregion's first alarm, if that also puts the end of the storm in doubt.
+
+## Afterwards
+
+All twelve pass those rules. At `f365ea2`, `levee campaign` with 1,200 seeds from 2900000 and 330 from 2910000 broke none of them. Four seeds failed "readings arrive again", and one raised a false silence alarm.
+Nor did the 218 seeds from 2800000 to 2802999 that draw `swamp`, `lying-backup` or `hide-batches`, at `15539b0`.
