@@ -29,6 +29,7 @@ Only its nearest sensors still had witnesses: 4 to 6% of the subregion's slots, 
 The rule for the levee's ends stayed, since a test shows that case as well.
 
 In one more, so few were heard that the path looked clear. Where most are silent, a path that was not clear now has to stay clear for five minutes.
+In a sparse subregion I had trusted the loss of three quarters. In seed 660013 of the flood study, 55 of 60 living sensors were unheard, so there the alarm never says "stopped".
 
 ## Detours
 

@@ -65,7 +65,7 @@ func SilenceFinding(plan *roster.Plan, s, unheard, stopped int, clearPath bool) 
 	const either = "At least %d of the sensors last heard in subregion %d are unheard. %s, so it is not known whether they have drowned or cannot get through."
 	f := Finding{Kind: api.Silence, Extent: Extent{Size: unheard}}
 	switch {
-	case mayDrift(plan, s, unheard):
+	case inRange(plan, s) < enoughInRange:
 		f.Reason = fmt.Sprintf(either, unheard, s, "Sensors there are sparse")
 	case stopped == 0 && clearPath:
 		f.Reason = fmt.Sprintf(either, unheard, s, "No radio path to them is known to work")
@@ -81,15 +81,11 @@ func SilenceFinding(plan *roster.Plan, s, unheard, stopped int, clearPath bool) 
 	return f
 }
 
-// mayDrift reports whether so many of a subregion's sensors can have walked out of contact. Nearly all cannot.
-func mayDrift(plan *roster.Plan, s, silent int) bool {
-	return inRange(plan, s) < enoughInRange && 4*silent < 3*plan.Sensors[s]
-}
-
 // SilenceHold returns the least time for which a silence episode, which may be nil, stays
 // open. Where sensors are sparse, groups come and go, and each would otherwise be a new alarm.
+// The loss of nearly all of them is no such drift.
 func SilenceHold(plan *roster.Plan, e *Episode) time.Duration {
-	if e != nil && mayDrift(plan, e.Subregion, e.lastAsk().Size) {
+	if e != nil && inRange(plan, e.Subregion) < enoughInRange && 4*e.lastAsk().Size < 3*plan.Sensors[e.Subregion] {
 		return 2 * driftTime
 	}
 	return 0
