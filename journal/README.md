@@ -66,6 +66,8 @@ when they were written. The [manual](../README.md#documentation) describes it as
 - [Couriers and lanes for alarming readings](hurrying-alarms.md)
 - [Resends, couriers and outages when receipts are slow](resends-asleep.md)
 - [Jammed air](jammed-air.md)
+- [Room for first tries](pacing-repeats.md)
+- [Draining an outage's backlog](draining-a-backlog.md)
 - [Routing in a fringe](fringe.md)
 - [Carrying alarms along the levee](trains.md)
 

@@ -56,3 +56,20 @@ Receipts' detours cost nearly as much as the receipts, so I guessed that stale p
 ## Going quiet
 
 There were three schedules for a sensor that nobody answers, and a limit on the reading with which the outage began. They are now one, in which backups are probed less often the longer the silence lasts.
+
+Trains later had every report give way to them at a pressed relay that nobody answers. Under a tight budget that left 90% of alarming readings known, over 16 runs. Sparing all first tries mended that, but
+in a deep flood the trains then starved: 93% came out from 6 to 19 subregions away, where 99.9% had, and a promise was broken. Alarming readings are now spared only outside a flood, which gives both.
+
+## The result
+
+Of the 27 seeds, 23 pass, and the mean missing fell from 7.5% to 1.3%. In the deep flood of seed 600227, with every node up, 95% of readings reach a node within 18 s, against 79%.
+
+The other four lose readings with no fault and no flood too, so they are not this problem:
+
+| Seeds | Network | In time without faults: before; after |
+|---|---|--:|
+| 1400357, 1403885 | Fast sensors, `tree` routing and `plain` records. The busiest relays are near their budget in calm weather | 85 and 91%; 91 and 95% |
+| 1403160, 1403316 | 20 or 30 sensors in a subregion, and a third of the budget used. I suspect voids that greedy routing cannot get round, but did not trace them | 98.4 and 97.8%; 98.3 and 97.5% |
+
+The small loss in the last row comes from refusing futile resends at idle relays too. Refusing them only under pressure gave 98.3 and 97.8%, and kept the gain in failover.
+It was not committed, since the test in which a tenth of the relays drop alarms then failed: two readings met a dropper on each of 18 sendings. The old code has two such readings in another of eight seeds, so that weakness is still to be mended.
