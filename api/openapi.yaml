@@ -1106,7 +1106,7 @@ components:
         unreachable: {$ref: "#/components/schemas/Unreachable"}
     Sensor:
       type: object
-      required: [sensor, kind, state, home, subregion, last_heard, x, "y"]
+      required: [sensor, kind, state, home, subregion, last_heard, x, "y", placed]
       properties:
         sensor: {type: integer}
         kind: {$ref: "#/components/schemas/Kind"}
@@ -1116,6 +1116,7 @@ components:
         last_heard: {type: string, format: date-time, nullable: true}
         x: {type: number, description: Metres along the levee.}
         "y": {type: number, description: Metres across it.}
+        placed: {type: boolean, description: "False if it was last heard only by a digest, or never. Then x and y are guesses."}
     Actions:
       type: object
       required: [actions]

@@ -101,6 +101,8 @@ type Sensor struct {
 	// X is in metres along the levee and Y across it.
 	X float64 `json:"x"`
 	Y float64 `json:"y"`
+	// Placed is false if the sensor was last heard only by a digest, which gives no place, or never. X and Y are then guesses.
+	Placed bool `json:"placed"`
 }
 
 // Evidence is what the control center holds about one missing or withheld reading.

@@ -31,6 +31,17 @@ The rule for the levee's ends stayed, since a test shows that case as well.
 In one more, so few were heard that the path looked clear. Where most are silent, a path that was not clear now has to stay clear for five minutes.
 In a sparse subregion I had trusted the loss of three quarters. In seed 660013 of the flood study, 55 of 60 living sensors were unheard, so there the alarm never says "stopped".
 
+## What 240 more floods showed
+
+The flood study at `5f92b0d` still said "stopped" with nobody dead in 7 of 240 runs, and campaign seed 1601840 did too. There were two causes.
+
+- **Two breaks.** The rule took any place between two storage nodes to have a path, since one break leaves each side one. In sparse subregions there are often two.
+- **A place that was a guess.** A sensor that was last heard by its digest has no position, and was listed at the middle of its subregion. That is where the storage node stands, so it always seemed to have a path.
+  In seed 660031 those were 27 of the sensors behind a break near the levee's end.
+
+The rule had reasoned from the absence of known trouble. It now asks for evidence: a sensor has stopped only if its own last report placed it, and reports have just got through from both sides of that place.
+The price is in the words alone. A stretch that drowns whole, and is wider than a radio range, is "unheard", since that is all that can be known of it. The alarm opens as soon as before.
+
 ## Detours
 
 The two seeds came from trains: sensors that nobody answers seldom try the detour, and their carried digests did not count as a sign of life. They now do.

@@ -1,6 +1,8 @@
 package control
 
 import (
+	"slices"
+
 	"example.com/levee/api"
 	"example.com/levee/internal/node/danger"
 	"example.com/levee/internal/proto/roster"
@@ -68,11 +70,23 @@ type passages struct {
 	alive map[roster.SensorID]bool
 	// From west to east, in metres, the path is known to be unbroken.
 	west, east float64
+	// through has the places, in metres, from which reports have just got through.
+	through []float64
 }
 
 // reaches reports whether a sensor has had a path, and was last heard where there still is one.
 func (p *passages) reaches(sensor api.Sensor) bool {
 	return sensor.LastHeard != nil && p.west <= sensor.X && sensor.X <= p.east
+}
+
+// surrounds reports whether reports get through from both sides of where a sensor was last heard, within its range.
+// Otherwise it may be alive behind a break, for a place that nobody hears from looks the same as one that has drowned.
+// So may one whose last sign was only a digest, since its path was failing already.
+func (p *passages) surrounds(plan *roster.Plan, sensor api.Sensor) bool {
+	from := func(west, east float64) bool {
+		return slices.ContainsFunc(p.through, func(x float64) bool { return west <= x && x <= east })
+	}
+	return sensor.Placed && from(sensor.X-plan.Range, sensor.X) && from(sensor.X, sensor.X+plan.Range)
 }
 
 func (p *passages) clear() bool { return p.ownClear && p.besideClear }
@@ -99,6 +113,7 @@ func (w *watcher) passages(now roster.Time, s int) *passages {
 				// Older reports may be from before a break. A sensor that walks out of contact was last heard within range of the others.
 				if delivered(&r) && r.Taken > min(watermark, now.Add(-w.plan.Period)) {
 					x := 1000 * w.plan.KM(other, r.X)
+					all.through = append(all.through, x)
 					all.west, all.east = min(all.west, x+w.plan.Range), max(all.east, x-w.plan.Range)
 				}
 			}

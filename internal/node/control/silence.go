@@ -44,7 +44,7 @@ func (w *watcher) watchSilence(sub *subregion) {
 		}
 	}
 	state.lost = w.lostAmong(sub, silent, path)
-	state.stopped = slices.DeleteFunc(slices.Clone(state.lost), func(s api.Sensor) bool { return !w.hasPath(sub, path, s) && !listed(s, state.stopped) })
+	state.stopped = slices.DeleteFunc(slices.Clone(state.lost), func(s api.Sensor) bool { return !w.hasStopped(sub, path, s) && !listed(s, state.stopped) })
 	makeCluster := func(of func(*silence) []api.Sensor) bool {
 		return alarm.Clustered(w.plan, date, sub.index, of(state), w.beside(sub.index, func(s int) []api.Sensor { return of(w.silenceBeside(sub, s, path)) }))
 	}
@@ -78,13 +78,18 @@ func (w *watcher) silenceBeside(sub *subregion, s int, path *passages) *silence 
 	}
 	hearing, beside := w.hearing(sub.index), new(silence)
 	beside.lost = slices.DeleteFunc(w.ledger.SilentIn(s, w.twoSlotsAgo(hearing.now)), func(sensor api.Sensor) bool { return !unexcused(hearing.judge(sensor), w.hasPath(sub, path, sensor)) })
-	beside.stopped = slices.DeleteFunc(slices.Clone(beside.lost), func(sensor api.Sensor) bool { return !w.hasPath(sub, path, sensor) })
+	beside.stopped = slices.DeleteFunc(slices.Clone(beside.lost), func(sensor api.Sensor) bool { return !w.hasStopped(sub, path, sensor) })
 	return beside
 }
 
 // hasPath reports whether a sensor in or beside a subregion would be heard if it lived.
 func (w *watcher) hasPath(sub *subregion, path *passages, sensor api.Sensor) bool {
 	return w.stayedClear(sub) && path.reaches(sensor)
+}
+
+// hasStopped reports whether a silent sensor's neighbours show that its silence is its own.
+func (w *watcher) hasStopped(sub *subregion, path *passages, sensor api.Sensor) bool {
+	return w.stayedClear(sub) && path.surrounds(w.plan, sensor)
 }
 
 // unexcused reports whether neither an outage nor worn relays account for a silence.

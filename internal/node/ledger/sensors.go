@@ -27,7 +27,7 @@ func (l *Ledger) describe(sub *subregionState, id roster.SensorID, watermark ros
 	if last != nil {
 		seen, s.Subregion = l.sightingOf(id, last), int(last.Subregion)
 		s.LastHeard = new(seen.at.Stamp())
-		if last.Exact {
+		if s.Placed = last.Exact; s.Placed {
 			across = (float64(last.Y) + 0.5) / 256
 		}
 	}
