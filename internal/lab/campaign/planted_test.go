@@ -79,7 +79,7 @@ var plants = []plant{
 	}},
 
 	{"link/follower-gets-the-last-reply", "down or cut off", []edit{
-		{"node/control/links.go", "l.probes.sendQueued()", "l.probes.sendQueued()\nif node.answering && !node.down {\nl.answerAsk(node, fresh.Ask{Who: from.addr.Index, Token: uint64(p.Serial) << 32}, l.clock.Now())\n}"},
+		{"node/control/links.go", "Urgent: !a.Lazy})", "Urgent: !a.Lazy})\nif node.answering && !node.down {\nl.answerAsk(node, fresh.Ask{Who: from.addr.Index, Token: uint64(a.Serial) << 32}, l.clock.Now())\n}"},
 	}},
 	{"link/leader-passes-on-no-claims", "promise", []edit{{"node/control/links.go", "node.chain, node.holdings\n", "node.chain, nil\n"}}},
 	{"link/leader-hides-trouble", "down or cut off", []edit{{"node/control/links.go", "Trouble: node.trouble, ", ""}}},

@@ -29,6 +29,8 @@ func FuzzCapturedStorage(f *testing.F) {
 		{Receipts: &message.Receipts{Peer: -1 << 63, List: []report.Receipt{{}}}},
 		{Receipts: &message.Receipts{Peer: 2, List: []report.Receipt{{}}}},
 		{Relay: &message.Relay{Node: 2, Message: &message.Message{Status: &message.Status{Whole: true}}}},
+		{Asks: []message.Ask{{Node: -1}, {Node: 2}}},
+		{Replies: []message.Reply{{Node: 2, Status: message.Status{Whole: true}}}},
 		{Leading: &message.Leading{Ready: true, Nodes: []byte{0xff}}},
 		{Denied: &message.Denied{Subregion: 2, Slots: []roster.Slot{{Sensor: 21}}}},
 		{Horizon: make([]byte, 80)},

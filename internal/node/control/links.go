@@ -30,26 +30,46 @@ type links struct {
 	served []fresh.Ask
 }
 
-// takeAsk takes another process's probe of a node. It is answered from a probe that this one
-// sends afterwards, so the reply is as fresh as if it had gone to the node itself.
-func (l *links) takeAsk(from *peer, node *storageNode, p *message.Probe) {
-	if node.leader == nil {
-		l.probes.ask(node, fresh.Ask{Who: from.addr.Index, Token: uint64(p.Serial)<<32 | uint64(p.Version), Urgent: !p.Lazy})
-		l.probes.sendQueued()
+// takeAsks takes a follower's probes. Each is answered from a probe that this process
+// sends afterwards, so the reply is as fresh as if it had come from the node itself.
+func (l *links) takeAsks(from *peer, asks []message.Ask) {
+	for _, a := range asks {
+		if node := l.layout.find(message.StorageAddr(a.Node)); node != nil && node.leader == nil {
+			l.probes.ask(node, fresh.Ask{Who: from.addr.Index, Token: uint64(a.Serial)<<32 | uint64(a.Version), Urgent: !a.Lazy})
+		}
 	}
+	l.probes.sendQueued()
 }
 
 // answerAsk passes on all that the node has claimed, unless the asker knows it.
 func (l *links) answerAsk(node *storageNode, a fresh.Ask, theirs roster.Time) {
-	s := &message.Status{Serial: uint32(a.Token >> 32), Version: node.version, Trouble: node.trouble, Now: theirs, Trip: node.probing.trip}
+	s := message.Status{Serial: uint32(a.Token >> 32), Version: node.version, Trouble: node.trouble, Now: theirs, Trip: node.probing.trip}
 	if s.Whole = uint32(a.Token) != node.version; s.Whole {
 		s.Incarnation, s.Chain, s.Holdings = node.incarnation, node.chain, node.holdings
 	}
-	l.out.Send(message.ControlAddr(a.Who), node.relay(&message.Message{Status: s}))
+	l.probes.replies.hold(l.clock.Steady(), a.Who, message.Reply{Node: node.addr.Index, Status: s})
 }
 
-// takeStatus takes a reply that has come from the node, or from a leader if relayed is set.
-func (l *links) takeStatus(node *storageNode, s *message.Status, relayed bool) {
+// takeReplies takes a leader's answers to this process's asks.
+func (l *links) takeReplies(from *peer, replies []message.Reply) {
+	for i := range replies {
+		if node := l.layout.find(message.StorageAddr(replies[i].Node)); node != nil {
+			l.stranding.heardNode()
+			l.takeReply(node, &replies[i].Status, true)
+		}
+	}
+	l.probes.asks.answered(from)
+	l.probes.sendQueued()
+}
+
+// takeStatus takes the node's own reply, and sends the probes that it has made room for.
+func (l *links) takeStatus(node *storageNode, s *message.Status) {
+	l.takeReply(node, s, false)
+	l.probes.sendQueued()
+}
+
+// takeReply takes one that has come from the node, or from a leader if relayed is set.
+func (l *links) takeReply(node *storageNode, s *message.Status, relayed bool) {
 	if !s.Whole && node.replied == 0 {
 		return
 	}

@@ -56,6 +56,11 @@ func (p *pacer) sent(now steady.Time, node int) {
 	p.paidAt = max(p.paidAt, now.Add(-timerGrain)).Add(probeCost)
 }
 
+// idle reports whether no reply is likely to come within a timer's grain.
+func (p *pacer) idle(now steady.Time) bool {
+	return len(p.awaited) == 0 || now.Sub(p.awaited[len(p.awaited)-1].at) >= timerGrain
+}
+
 func (p *pacer) answered(node int) {
 	if i := slices.IndexFunc(p.awaited, func(s sentProbe) bool { return s.node == node }); i >= 0 {
 		p.awaited = slices.Delete(p.awaited, i, i+1)

@@ -98,26 +98,26 @@ func TestAFollowersProbeIsAnsweredOnlyFromOneThatLeftLater(t *testing.T) {
 	r := newRig(t)
 	claim := holding(r.log())
 	r.probes.probe(r.primary)
-	r.fromPeer(r.primary.relay(&message.Message{Probe: &message.Probe{Serial: 77, Version: 4}}))
+	r.askedFor(2, message.Probe{Serial: 77, Version: 4})
 	r.after(usualSpacing)
 	r.probes.tick()
 	earlier, later := r.sent[0].Probe, r.sent[1].Probe
-	if r.tell(2, r.statusFor(earlier, message.Status{Version: 5, Whole: true, Holdings: claim})); len(r.relayed()) > 0 {
+	if r.tell(2, r.statusFor(earlier, message.Status{Version: 5, Whole: true, Holdings: claim})); len(r.replies()) > 0 {
 		t.Fatal("it is answered from an earlier one")
 	}
 	// The node has nothing new to tell the leader, but the follower lacks version 5.
 	r.tell(2, r.statusFor(later, message.Status{Version: 5, Trouble: message.RadioQuiet}))
-	if s := r.relayed()[0].Status; s.Serial != 77 || !s.Whole || s.Chain != live || s.Trouble != message.RadioQuiet || !slices.Equal(s.Holdings[0].Vector, claim[0].Vector) {
+	if s := r.replies()[0][0]; s.Serial != 77 || !s.Whole || s.Chain != live || s.Trouble != message.RadioQuiet || !slices.Equal(s.Holdings[0].Vector, claim[0].Vector) {
 		t.Errorf("the follower is told %+v", s)
 	}
 
-	r.fromPeer(r.primary.relay(&message.Message{Probe: &message.Probe{Serial: 78, Version: 5, Lazy: true}}))
+	r.askedFor(2, message.Probe{Serial: 78, Version: 5, Lazy: true})
 	r.after(heartbeat / 2)
 	if r.probes.tick(); len(r.sent) != 2 {
 		t.Error("a probe for which no query waits causes another")
 	}
 	r.answerProbe(2, message.Status{Version: 5})
-	if s := r.relayed()[0].Status; s.Serial != 78 || s.Whole || s.Holdings != nil {
+	if s := r.replies()[0][0]; s.Serial != 78 || s.Whole || s.Holdings != nil {
 		t.Errorf("a follower that knows the version is told %+v", s)
 	}
 }
@@ -129,7 +129,8 @@ func TestANodeCannotSpeakAsAPeerOrForAnotherNode(t *testing.T) {
 	i := slices.IndexFunc(r.sent, func(m sentMessage) bool { return m.to == 2 })
 	reply := r.statusFor(r.sent[i].Probe, message.Status{})
 	for _, m := range []*message.Message{r.primary.relay(&reply), &reply, {Audited: &message.Audited{Subregion: 2, To: r.now()}},
-		{Leading: &message.Leading{Ready: true, Nodes: []byte{0xff}}}, {Probe: &message.Probe{}}} {
+		{Leading: &message.Leading{Ready: true, Nodes: []byte{0xff}}}, {Probe: &message.Probe{}},
+		{Replies: []message.Reply{{Node: 2, Status: *reply.Status}}}} {
 		r.tell(1, *m)
 	}
 	if ready || r.sub.audit.audited() != 0 || r.primary.leader != nil {
@@ -330,6 +331,7 @@ func TestNothingThatAPeerHasRelayedIsRelayedAgain(t *testing.T) {
 		{Receipts: &message.Receipts{Peer: 2}}, {Vitals: &api.Vitals{}}} {
 		r.fromPeer(r.layout.node(1).relay(m))
 	}
+	r.askedFor(1, message.Probe{})
 	r.after(usualSpacing)
 	if r.probes.tick(); len(r.sent)+len(r.told) > 0 || len(r.sub.data.Vector()) != 1 {
 		t.Errorf("it sends %+v and %+v, and holds %v", r.sent, r.told, r.sub.data.Vector())

@@ -43,6 +43,9 @@ type prober struct {
 	// queue is the nodes whose probes are due, and wait for the pacer.
 	queue []*storageNode
 	pace  pacer
+	// asks has those that wait to go to their leaders instead, and replies what waits to go to followers.
+	asks    heldAsks
+	replies heldReplies
 	// nextAt is no later than the time at which any other node's is due.
 	nextAt steady.Time
 
@@ -105,14 +108,14 @@ func (p *prober) doubts(node *storageNode) bool {
 func (p *prober) dueAt(node *storageNode) steady.Time {
 	probing := &node.probing
 	spacing := probing.spacing()
-	repeat, lost := max(spacing, leastRepeat), probing.allowed()+p.deadline.length/2
+	repeat, lost, most := max(spacing, leastRepeat), probing.allowed()+p.deadline.length/2, probeBurst
 	if node.leader != nil {
 		// The way to a leader is free and loses nothing, and the leader repeats its own.
-		spacing, repeat = spacing/probeBurst, lost
+		spacing, repeat, most = spacing/probeBurst, lost, most*probeBurst
 	}
 	switch {
 	case node.down:
-	case probing.Wanted() && (spacing > 0 || probing.Awaited() < probeBurst): // beyond that, only repeats are sent
+	case probing.Wanted() && (spacing > 0 || probing.Awaited() < most): // beyond that, only repeats are sent
 		return probing.sentAt.Add(spacing)
 	case probing.Wanted(), probing.WaitingSince() != 0:
 		return probing.sentAt.Add(repeat)
@@ -139,18 +142,43 @@ func (p *prober) ask(node *storageNode, a fresh.Ask) {
 }
 
 func (p *prober) schedule(node *storageNode) {
+	if node.probing.queued {
+		return
+	}
 	switch at := p.dueAt(node); {
 	case at > p.clock.Steady():
 		p.nextAt = min(p.nextAt, at)
-	case !node.probing.queued:
+	case node.leader != nil:
+		node.probing.queued = true
+		p.asks.hold(node)
+	default:
 		node.probing.queued, p.queue = true, append(p.queue, node)
 	}
 }
 
+// sendQueued sends all that has waited long enough: probes, asks and replies.
 func (p *prober) sendQueued() {
-	for len(p.queue) > 0 && p.clock.Steady() >= p.pace.due() {
+	now := p.clock.Steady()
+	for node := range p.asks.release(now) {
+		p.sendIfDue(node, now)
+	}
+	for len(p.queue) > 0 && now >= p.pace.due() {
 		p.sendBurst()
 	}
+	p.asks.send(p.out, now)
+	if now >= p.replies.due() || len(p.queue) == 0 && p.pace.idle(now) {
+		p.replies.send(p.out)
+	}
+}
+
+// sendIfDue takes a node out of its queue, and probes it if that is due by a given time.
+func (p *prober) sendIfDue(node *storageNode, by steady.Time) (sent bool) {
+	node.probing.queued = false
+	if sent = p.dueAt(node) <= by; sent {
+		p.probeAgain(node)
+	}
+	p.nextAt = min(p.nextAt, p.dueAt(node))
+	return sent
 }
 
 func (p *prober) sendBurst() {
@@ -162,21 +190,19 @@ func (p *prober) sendBurst() {
 		p.pace.next = burst[probeBurst-1].addr.Index + 1
 	}
 	for _, node := range burst {
-		node.probing.queued = false
-		if p.dueAt(node) <= now {
-			p.probeAgain(node)
+		if p.sendIfDue(node, now) {
 			p.pace.sent(now, node.addr.Index)
 		}
-		p.nextAt = min(p.nextAt, p.dueAt(node))
 	}
 	p.queue = slices.Delete(p.queue, 0, len(burst))
 }
 
 func (p *prober) due() steady.Time {
+	due := min(p.nextAt, p.asks.due(), p.replies.due())
 	if len(p.queue) == 0 {
-		return p.nextAt
+		return due
 	}
-	return min(p.nextAt, p.pace.due())
+	return min(due, p.pace.due())
 }
 
 func (p *prober) tick() {
@@ -187,14 +213,11 @@ func (p *prober) tick() {
 	}
 	p.nextAt = steady.Never
 	for _, node := range p.nodes {
-		if node.probing.queued {
-			continue
+		if !node.probing.queued {
+			p.sendIfDue(node, now.Add(timerGrain))
 		}
-		if p.dueAt(node) <= now.Add(timerGrain) {
-			p.probeAgain(node)
-		}
-		p.nextAt = min(p.nextAt, p.dueAt(node))
 	}
+	p.asks.send(p.out, now)
 }
 
 // beat must be called for each node once a heartbeat.
@@ -205,17 +228,24 @@ func (p *prober) beat(node *storageNode) {
 	}
 }
 
-// probeAgain sends a probe that is due. If that is because a heartbeat's was lost, the deadline begins to run.
+// probeAgain makes a probe that is due. If that is because a heartbeat's was lost, the deadline begins to run.
 func (p *prober) probeAgain(node *storageNode) {
 	if !node.probing.Wanted() && node.probing.WaitingSince() == 0 {
 		node.probing.Ask(fresh.Ask{Who: self, Urgent: true})
 	}
-	p.probe(node)
+	p.makeProbe(node)
 }
 
+// probe sends one at once.
 func (p *prober) probe(node *storageNode) {
+	p.makeProbe(node)
+	p.asks.send(p.out, p.clock.Steady())
+}
+
+// makeProbe sends a probe to the node, or else adds it to the next message for the node's leader.
+func (p *prober) makeProbe(node *storageNode) {
 	now, probing, inStep := p.clock.Steady(), &node.probing, p.clock.Verdict() == clock.InStep
-	probe := &message.Probe{Serial: probing.Send(now, p.nextRound()), Version: node.version}
+	probe := message.Probe{Serial: probing.Send(now, p.nextRound()), Version: node.version}
 	probe.Standby = node.standby
 	probe.Lazy = inStep && !node.down && node.replied != 0 && probing.WaitingSince() == 0
 	if inStep && node.leader == nil && now >= probing.timeAt {
@@ -233,7 +263,11 @@ func (p *prober) probe(node *storageNode) {
 		return // it counts as lost
 	}
 	node.triesAt = now.Add(steady.Lapse)
-	node.send(p.out, &message.Message{Probe: probe})
+	if node.leader != nil {
+		p.asks.add(node.leader, message.Ask{Node: node.addr.Index, Probe: probe})
+	} else {
+		p.out.Send(node.addr, &message.Message{Probe: new(probe)})
+	}
 }
 
 // answered takes the time that a reply took, and the round trip that a leader has added to it, if any.
@@ -255,13 +289,12 @@ func (p *prober) answered(node *storageNode, took, relayed time.Duration) (reviv
 	return revived
 }
 
-// followUp sends the probes that a reply has made room for.
+// followUp schedules the next probe of a node that has replied. The caller then calls sendQueued.
 func (p *prober) followUp(node *storageNode) {
 	if node.down && node.probing.Awaited() == 0 {
 		p.probe(node) // it is alive, so see at once whether it is still slow
 	}
 	p.schedule(node)
-	p.sendQueued()
 }
 
 func (p *prober) overdue(node *storageNode) bool {

@@ -84,7 +84,7 @@ func (r *proberRun) cut() *proberRun {
 // answer replies to the i-th probe.
 func (r *proberRun) answer(i int) *proberRun {
 	m := r.sent[i]
-	r.links.takeStatus(r.layout.node(m.to), r.statusFor(m.Probe, message.Status{Version: 3}).Status, false)
+	r.links.takeStatus(r.layout.node(m.to), r.statusFor(m.Probe, message.Status{Version: 3}).Status)
 	return r
 }
 

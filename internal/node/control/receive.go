@@ -49,6 +49,10 @@ func (n *Node) receiveFromPeer(p *peer, m *message.Message, current bool) {
 		n.peers.hear(p, *m.Leading)
 	case m.Edition != 0:
 		p.edition = m.Edition
+	case m.Asks != nil && current:
+		n.links.takeAsks(p, m.Asks)
+	case m.Replies != nil && current:
+		n.links.takeReplies(p, m.Replies)
 	case m.Push != nil:
 		n.sharer.takePush(p, m.Push)
 	case m.Offer != nil:
@@ -88,10 +92,8 @@ func (n *Node) receiveFromNode(leader *peer, node *storageNode, m *message.Messa
 		}
 	}
 	switch {
-	case m.Status != nil:
-		n.links.takeStatus(node, m.Status, relayed)
-	case m.Probe != nil && relayed:
-		n.links.takeAsk(leader, node, m.Probe)
+	case m.Status != nil && !relayed:
+		n.links.takeStatus(node, m.Status)
 	case m.Push != nil:
 		n.intake.takePush(leader, node, m.Push)
 	case m.Batches != nil:

@@ -60,7 +60,7 @@ type storageNode struct {
 	asked, challenged int
 }
 
-// send has a probe or a fetch go through the node's leader.
+// send has a message go through the node's leader.
 func (node *storageNode) send(out message.Sender, m *message.Message) {
 	if node.leader == nil {
 		out.Send(node.addr, m)

@@ -62,7 +62,8 @@ func TestOnlyAPrimaryThatContradictsItselfIsAccusedOfKeepingABatchBack(t *testin
 		}},
 		"only a peer had named it when it was asked": {story: func(r *rig, b *signedlog.Batch) {
 			r.probes.probe(r.primary)
-			r.fromPeer(r.primary.relay(new(r.statusFor(r.sent[0].Probe, message.Status{Whole: true, Holdings: holding(b)}))))
+			passed := r.statusFor(r.sent[0].Probe, message.Status{Whole: true, Holdings: holding(b)}).Status
+			r.fromPeer(&message.Message{Replies: []message.Reply{{Node: 2, Status: *passed}}})
 			names(r, 2, b)
 			reply(r, message.Batches{})
 		}},

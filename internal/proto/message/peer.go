@@ -67,6 +67,8 @@ type Message struct {
 
 	// These go only between control processes.
 	Relay   *Relay   `cbor:"-"`
+	Asks    []Ask    `cbor:"-"`
+	Replies []Reply  `cbor:"-"`
 	Leading *Leading `cbor:"50,keyasint,omitempty"`
 	Audited *Audited `cbor:"51,keyasint,omitempty"`
 	Denied  *Denied  `cbor:"52,keyasint,omitempty"`

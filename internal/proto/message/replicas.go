@@ -14,6 +14,18 @@ type Relay struct {
 	Message *Message
 }
 
+// Ask is a follower's probe of a storage node, which it sends to that node's leader.
+type Ask struct {
+	Node int
+	Probe
+}
+
+// Reply is a leader's answer to an Ask, from a probe that it sent afterwards.
+type Reply struct {
+	Node int
+	Status
+}
+
 // Leading is a control process's sign of life to its peers.
 type Leading struct {
 	_ struct{} `cbor:",toarray"`

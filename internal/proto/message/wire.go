@@ -11,13 +11,15 @@ import (
 )
 
 // Under load nearly every frame is a Probe or a Status, and a backhaul is paid
-// for by the byte. So those, and a Relay, skip CBOR. Each is a lead byte, which
-// no CBOR map begins with and which holds its flags, and then:
+// for by the byte. So those, and what carries them, skip CBOR. Each is a lead byte,
+// which no CBOR map begins with and which holds its flags, and then:
 //
 //	Probe   serial (4 bytes), version (4), and the time in ms as a varint, unless it is 0
 //	Status  serial, version, the time; the incarnation and chain (8 each) if whole; the trip in µs if
 //	        relayed; and the holdings in CBOR, unless there are none
 //	Relay   the node as a varint, and the frame of the message
+//	Asks    for each: the node as a varint, the length of its Probe's frame (4), and that frame
+//	Replies the same, with a Status
 const (
 	leadProbe   = 0x00
 	flagLazy    = 0x01
@@ -28,8 +30,10 @@ const (
 	flagWhole   = 0x04
 	flagTrip    = 0x08
 
-	leadRelay = 0x20
-	maskLead  = 0xf0
+	leadRelay   = 0x20
+	leadAsks    = 0x21
+	leadReplies = 0x22
+	maskLead    = 0xf0
 
 	// Any other frame is a CBOR map of one pair, or of none. Receivers check a message by its kind
 	// and then act on it, so one of two kinds could pass the checks as one and be acted on as the other.
@@ -52,8 +56,28 @@ func Encode(m *Message) []byte {
 		return m.Status.appendFrame(make([]byte, 0, usualSize))
 	case m.Relay != nil:
 		return append(binary.AppendVarint(append(make([]byte, 0, usualSize), leadRelay), int64(m.Relay.Node)), Encode(m.Relay.Message)...)
+	case m.Asks != nil:
+		frame := append(make([]byte, 0, usualSize*len(m.Asks)), leadAsks)
+		for i := range m.Asks {
+			frame = appendEntry(frame, m.Asks[i].Node, m.Asks[i].appendFrame)
+		}
+		return frame
+	case m.Replies != nil:
+		frame := append(make([]byte, 0, usualSize*len(m.Replies)), leadReplies)
+		for i := range m.Replies {
+			frame = appendEntry(frame, m.Replies[i].Node, m.Replies[i].appendFrame)
+		}
+		return frame
 	}
 	return codec.Encode(m)
+}
+
+func appendEntry(frame []byte, node int, appendInner func([]byte) []byte) []byte {
+	frame = append(binary.AppendVarint(frame, int64(node)), 0, 0, 0, 0)
+	start := len(frame)
+	frame = appendInner(frame)
+	binary.BigEndian.PutUint32(frame[start-4:], uint32(len(frame)-start))
+	return frame
 }
 
 func flag(bit byte, set bool) byte {
@@ -124,16 +148,16 @@ func (r *reader) varint() int64 {
 
 func (r *reader) time() roster.Time { return roster.Time(r.varint() * int64(time.Millisecond)) }
 
-func (r *reader) probe(lead byte) *Probe {
-	p := &Probe{Serial: uint32(r.word(4)), Version: uint32(r.word(4)), Lazy: lead&flagLazy != 0, Standby: lead&flagStandby != 0}
+func (r *reader) probe(lead byte) Probe {
+	p := Probe{Serial: uint32(r.word(4)), Version: uint32(r.word(4)), Lazy: lead&flagLazy != 0, Standby: lead&flagStandby != 0}
 	if len(r.rest) > 0 {
 		p.Now = r.time()
 	}
 	return p
 }
 
-func (r *reader) status(lead byte) *Status {
-	s := &Status{Serial: uint32(r.word(4)), Version: uint32(r.word(4)), Now: r.time(), Whole: lead&flagWhole != 0, Trouble: Trouble(lead & maskTrouble)}
+func (r *reader) status(lead byte) Status {
+	s := Status{Serial: uint32(r.word(4)), Version: uint32(r.word(4)), Now: r.time(), Whole: lead&flagWhole != 0, Trouble: Trouble(lead & maskTrouble)}
 	if s.Whole {
 		s.Incarnation, s.Chain = signedlog.Incarnation(r.word(8)), signedlog.Incarnation(r.word(8))
 	}
@@ -141,7 +165,9 @@ func (r *reader) status(lead byte) *Status {
 		s.Trip = time.Duration(r.varint()) * time.Microsecond
 	}
 	if len(r.rest) > 0 {
-		r.err = codec.Decode(r.rest, &s.Holdings)
+		var holdings []Holding // so that s stays off the heap
+		r.err = codec.Decode(r.rest, &holdings)
+		s.Holdings = holdings
 	}
 	return s
 }
@@ -156,6 +182,26 @@ func (r *reader) relay() (relay *Relay) {
 	return relay
 }
 
+// entries reads one or more, whose frames must be of one kind. It calls read with r cut to each frame, after its lead.
+func entries[T any](r *reader, kind byte, read func(node int, lead byte) T) []T {
+	const leastSize, usualMost = 14, 256
+	all := make([]T, 0, min(len(r.rest)/leastSize, usualMost))
+	for r.err == nil && (len(all) == 0 || len(r.rest) > 0) {
+		switch node, size := r.varint(), r.word(4); {
+		case size == 0 || size > uint64(len(r.rest)):
+			r.err = errShort
+		case r.rest[0]&maskLead != kind:
+			r.err = errKinds
+		default:
+			lead, after := r.rest[0], r.rest[size:]
+			r.rest = r.rest[1:size]
+			all = append(all, read(int(node), lead))
+			r.rest = after
+		}
+	}
+	return all
+}
+
 // Decode reads an untrusted frame.
 func Decode(frame []byte) (*Message, error) {
 	if len(frame) == 0 {
@@ -164,11 +210,15 @@ func Decode(frame []byte) (*Message, error) {
 	m, r := new(Message), reader{rest: frame[1:]}
 	switch lead := frame[0]; {
 	case lead&maskLead == leadProbe:
-		m.Probe = r.probe(lead)
+		m.Probe = new(r.probe(lead))
 	case lead&maskLead == leadStatus:
-		m.Status = r.status(lead)
+		m.Status = new(r.status(lead))
 	case lead == leadRelay:
 		m.Relay = r.relay()
+	case lead == leadAsks:
+		m.Asks = entries(&r, leadProbe, func(node int, lead byte) Ask { return Ask{node, r.probe(lead)} })
+	case lead == leadReplies:
+		m.Replies = entries(&r, leadStatus, func(node int, lead byte) Reply { return Reply{node, r.status(lead)} })
 	case lead == leadOneField || lead == leadNoField:
 		r.err = codec.Decode(frame, m)
 	default:

@@ -32,7 +32,15 @@ func TestShortFormsKeepEveryField(t *testing.T) {
 				t.Errorf("%s is not covered", field.Name)
 			}
 		}
-		for _, m := range []*Message{m, {Relay: &Relay{Node: 4321, Message: m}}} {
+		many := new(Message)
+		for _, node := range []int{0, 4321} {
+			if m.Probe != nil {
+				many.Asks = append(many.Asks, Ask{node, *m.Probe})
+			} else {
+				many.Replies = append(many.Replies, Reply{node, *m.Status})
+			}
+		}
+		for _, m := range []*Message{m, {Relay: &Relay{Node: 4321, Message: m}}, many} {
 			if got, err := Decode(Encode(m)); err != nil || !reflect.DeepEqual(got, m) {
 				t.Errorf("%+v came back as %+v, %v", body, got, err)
 			}
@@ -52,7 +60,8 @@ func TestAMessageOfTwoKindsIsRefused(t *testing.T) {
 }
 
 func FuzzDecode(f *testing.F) {
-	for _, m := range []*Message{{Probe: &Probe{Serial: 1}}, {Status: &Status{Trouble: NoBackup}}, {Fetch: &Fetch{Tips: true}}} {
+	for _, m := range []*Message{{Probe: &Probe{Serial: 1}}, {Status: &Status{Trouble: NoBackup}}, {Fetch: &Fetch{Tips: true}},
+		{Asks: make([]Ask, 2)}, {Replies: make([]Reply, 2)}} {
 		f.Add(Encode(m))
 		f.Add(codec.Encode(m))
 	}
@@ -66,7 +75,8 @@ func FuzzDecode(f *testing.F) {
 }
 
 func TestShortFormsAreShortAndRefusedIfCutOff(t *testing.T) {
-	for size, m := range map[int]*Message{9: {Probe: new(Probe)}, 10: {Status: new(Status)}, 11: {Relay: &Relay{Message: &Message{Probe: new(Probe)}}}} {
+	for size, m := range map[int]*Message{9: {Probe: new(Probe)}, 10: {Status: new(Status)}, 11: {Relay: &Relay{Message: &Message{Probe: new(Probe)}}},
+		15: {Asks: make([]Ask, 1)}, 16: {Replies: make([]Reply, 1)}} {
 		frame := Encode(m)
 		if len(frame) != size {
 			t.Errorf("%x should have %d bytes", frame, size)

@@ -12,6 +12,9 @@ import (
 // leader. Messages are lost, doubled and overtaken at will. Whatever happens, a query that is released
 // must find in its own process's ledger all that the node held when the query arrived, and the
 // node must have replied since then.
+//
+// Asks and replies about many nodes share a message, and are held for it. To one node's, that is
+// only more delay, or loss.
 
 type process struct {
 	probes  Probes
