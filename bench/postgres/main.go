@@ -50,7 +50,7 @@ func main() {
 		return nil
 	})
 	flag.StringVar(&o.cores, "cores", "0-3", "the `cores` that each system gets in turn; clients and sensors get the rest")
-	flag.BoolVar(&o.alone, "alone", false, "give the cores to the control process that is asked, and count only its CPU; no fair comparison")
+	flag.BoolVar(&o.alone, "alone", false, "give the cores to the control process that is asked, with storage elsewhere as on a levee, and count only its CPU")
 	flag.StringVar(&o.workloads, "workloads", workloadNames(), "which to run")
 	flag.Func("clients", "the `numbers` of clients to try, such as 8,64 (default: each workload's own)", func(s string) (err error) {
 		o.clients, err = api.ParseSubregions(s) // the same notation
@@ -71,9 +71,6 @@ func main() {
 }
 
 func run(ctx context.Context, o options) (err error) {
-	if o.alone && o.postgres != "" {
-		return errors.New("-alone leaves most of Levee uncounted, so it cannot go with -postgres")
-	}
 	chosen, err := chooseWorkloads(strings.Split(o.workloads, ","))
 	if err != nil {
 		return err
@@ -111,7 +108,16 @@ func run(ctx context.Context, o options) (err error) {
 			}
 		}
 	}
+	fmt.Println(o.comparison())
 	return b.results.print(os.Stdout)
+}
+
+// comparison says what had the measured cores.
+func (o options) comparison() string {
+	if o.alone {
+		return fmt.Sprintf("Storage elsewhere: one control process had cores %s. The storage nodes and the other replicas had others, and are not counted.", o.cores)
+	}
+	return fmt.Sprintf("Storage on the same cores: every storage and control process had cores %s.", o.cores)
 }
 
 type bench struct {
