@@ -141,7 +141,8 @@ func (r *runner) send(ctx context.Context, generator *Generator, pool []*client.
 		if !sleepUntil(ctx, due) || planned.After >= r.For {
 			return
 		}
-		x := &Exchange{Query: planned.Query, Due: roster.TimeOf(due)}
+		// Due is by the wall clock as it is now, or a step of it would be added to every later wait.
+		x := &Exchange{Query: planned.Query, Due: now().Add(-time.Since(due))}
 		if inFlight.Add(1) > mostInFlight {
 			x.Sent, x.Received, x.Error = now(), now(), "not sent: too many queries are waiting"
 			r.finish(x, out)

@@ -23,7 +23,8 @@ type timekeeping struct {
 	*clock.Keeper
 	// inStepAt is the latest reading if the clock is in step, or else 0.
 	inStepAt atomic.Int64
-	// steady is the time for timeouts, as of the wall clock's reading steadyAt. A jump does not move it.
+	// steady is the time for timeouts, as of the wall clock's reading steadyAt. A jump does not move it,
+	// and it goes on after a step back that is too small to be one.
 	steady   steady.Time
 	steadyAt roster.Time
 }
@@ -55,8 +56,8 @@ func (t *timekeeping) Steady() steady.Time { return t.steady }
 func (t *timekeeping) read(wall roster.Time) (jumped bool) {
 	if jumped = t.Read(wall); jumped {
 		t.steady, t.steadyAt = t.steady+1, wall
-	} else if wall > t.steadyAt {
-		t.steady, t.steadyAt = t.steady.Add(wall.Sub(t.steadyAt)), wall
+	} else {
+		t.steady, t.steadyAt = t.steady.Add(max(0, wall.Sub(t.steadyAt))), wall
 	}
 	t.publish()
 	return jumped
@@ -79,8 +80,8 @@ func (rd *reader) tellTimes(reports []ledger.Verified, hear func(roster.SensorID
 // lock takes the lock and moves the clock on. After a jump it asks every node for the time.
 func (n *Node) lock(wall roster.Time) {
 	n.mu.Lock()
-	if n.Wall != nil && n.clock.WallAt(n.clock.Now()).Sub(wall) > clock.Tolerance {
-		// Under load a caller may have waited that long since it read the clock, which is no jump.
+	if n.Wall != nil {
+		// Callers get the lock in any order, and may wait long for it. Neither is a step of the clock.
 		wall = n.Wall()
 	}
 	if n.clock.read(wall) {

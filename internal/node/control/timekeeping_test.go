@@ -7,6 +7,7 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/node/alarm"
 	"example.com/levee/internal/node/control/clock"
+	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/signedlog"
 )
 
@@ -105,6 +106,23 @@ func TestAnActionCountsFromNowUnlessItHasWaited(t *testing.T) {
 	for waited, want := range map[time.Duration]time.Duration{promptWithin: 0, 2 * promptWithin: 2 * promptWithin} {
 		if got := r.now().Sub(r.clock.given(api.Action{At: r.now().Add(-waited).Stamp()})); got != want {
 			t.Errorf("after %v, it counts from %v ago", waited, got)
+		}
+	}
+}
+
+// Probes are paced by the time for timeouts, so queries would wait for as long as that stood still.
+func TestProbesGoOnAfterASmallStepBackOfTheClock(t *testing.T) {
+	r := newRig(t)
+	wall := r.now().Add(-clock.Tolerance * 3 / 4)
+	for i := range 200 {
+		released := false
+		r.sent, wall = nil, wall.Add(5*ms)
+		r.Begin(wall, r.pressure(50, 50), func() { released = true })
+		for _, m := range r.sent {
+			r.Receive(wall, message.StorageAddr(m.to), new(r.statusFor(m.Probe, message.Status{Whole: true})))
+		}
+		if !released && i > 0 {
+			t.Fatalf("query %d waits", i)
 		}
 	}
 }
