@@ -87,9 +87,6 @@ func (c *call) writeJSON(status int, v any) error {
 }
 
 func jsonLine(v any) ([]byte, error) {
-	if a, ok := v.(*api.Answer); ok && a != nil { // for another shard
-		return export.JSON(make([]byte, 0, export.SharingFormats["json"].Size(a, nil)), a, nil)
-	}
 	body, err := json.Marshal(v)
 	return append(body, '\n'), err
 }

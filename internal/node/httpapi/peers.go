@@ -13,6 +13,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"example.com/levee/api"
 	"example.com/levee/client"
 	"example.com/levee/internal/node/transport"
 	"example.com/levee/internal/proto/message"
@@ -189,6 +190,10 @@ func (p *peers) askShard(ctx context.Context, shard int, path string, patience t
 		call, _, _ := strings.Cut(strings.TrimPrefix(path, shardPrefix), "?")
 		p.log.Debug("shard did not answer", "shard", shard, "call", call, "error", err)
 		return err
+	}
+	if a, ok := out.(**api.Answer); ok {
+		*a = new(api.Answer)
+		return reply.Answer(*a)
 	}
 	return client.Decode(reply.Body, out)
 }

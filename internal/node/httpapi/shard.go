@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"example.com/levee/api"
 	"example.com/levee/internal/node/httpapi/admit"
 	"example.com/levee/internal/node/query"
 )
@@ -30,6 +31,10 @@ func (op shardCall[In, Out]) route() route {
 		out, err := op.run(s, c, in)
 		if err != nil {
 			return err
+		}
+		if a, ok := any(out).(*api.Answer); ok {
+			defer recycle(a)
+			return c.writeInPieces(http.StatusOK, "arrow", a) // the caller reads that five times as fast as JSON
 		}
 		return c.writeJSON(http.StatusOK, out)
 	}}
