@@ -233,20 +233,27 @@ func (p *prober) probeAgain(node *storageNode) {
 	if !node.probing.Wanted() && node.probing.WaitingSince() == 0 {
 		node.probing.Ask(fresh.Ask{Who: self, Urgent: true})
 	}
-	p.makeProbe(node)
+	p.makeProbe(node, false)
+}
+
+// hurry lets a probe that is due pass those that wait for their turn. The caller then calls sendQueued.
+func (p *prober) hurry(node *storageNode) {
+	if p.dueAt(node) <= p.clock.Steady() {
+		p.makeProbe(node, true)
+	}
 }
 
 // probe sends one at once.
 func (p *prober) probe(node *storageNode) {
-	p.makeProbe(node)
+	p.makeProbe(node, false)
 	p.asks.send(p.out, p.clock.Steady())
 }
 
 // makeProbe sends a probe to the node, or else adds it to the next message for the node's leader.
-func (p *prober) makeProbe(node *storageNode) {
+func (p *prober) makeProbe(node *storageNode, hurried bool) {
 	now, probing, inStep := p.clock.Steady(), &node.probing, p.clock.Verdict() == clock.InStep
 	probe := message.Probe{Serial: probing.Send(now, p.nextRound()), Version: node.version}
-	probe.Standby = node.standby
+	probe.Standby, probe.Hurried = node.standby, hurried && node.leader != nil
 	probe.Lazy = inStep && !node.down && node.replied != 0 && probing.WaitingSince() == 0
 	if inStep && node.leader == nil && now >= probing.timeAt {
 		probe.Now, probing.timeAt = p.clock.Date(), now.Add(heartbeat)

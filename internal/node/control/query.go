@@ -17,6 +17,7 @@ type PendingQuery struct {
 	round fresh.Round
 	// everyHolder is set if the backups must be waited for even where the part will be unavailable.
 	everyHolder bool
+	hurried     bool
 	// arrived is by the wall clock.
 	arrived roster.Time
 	// parts[i] is fixed when the query's i-th subregion is released. All are set before ready
@@ -37,21 +38,33 @@ type waiter struct {
 // Begin admits a query. It calls ready, perhaps at once, when each subregion
 // has fresh replies or has passed its deadline.
 func (n *Node) Begin(now roster.Time, q query.Query, ready func()) *PendingQuery {
-	return n.begin(now, q, false, ready)
+	return n.begin(now, &PendingQuery{query: q, ready: ready})
 }
 
-func (n *Node) begin(now roster.Time, q query.Query, everyHolder bool, ready func()) *PendingQuery {
-	t := &PendingQuery{node: n, query: q, everyHolder: everyHolder, arrived: now, parts: make([]ledger.Standing, len(q.Subregions)), awaiting: len(q.Subregions) + 1, ready: ready}
+// BeginHurried is Begin for one of a few queries among many. Its probes pass theirs, so it shares fewer.
+func (n *Node) BeginHurried(now roster.Time, q query.Query, ready func()) *PendingQuery {
+	return n.begin(now, &PendingQuery{query: q, hurried: true, ready: ready})
+}
+
+func (n *Node) begin(now roster.Time, t *PendingQuery) *PendingQuery {
+	q := &t.query
+	t.node, t.arrived, t.parts, t.awaiting = n, now, make([]ledger.Standing, len(q.Subregions)), len(q.Subregions)+1
 	n.lock(now)
 	defer n.mu.Unlock()
 	t.round = n.probes.nextRound()
+	var hurried []*storageNode
 	for i, s := range q.Subregions {
 		sub := n.layout.subregion(s)
 		sub.waiting = append(sub.waiting, waiter{t, i})
 		for _, h := range sub.holders {
-			n.probes.want(h.node)
+			if n.probes.want(h.node); t.hurried {
+				hurried = append(hurried, h.node) // probed only once all its subregions have asked, so that one probe serves them
+			}
 		}
 		n.assessor.settle(sub)
+	}
+	for _, node := range hurried {
+		n.probes.hurry(node)
 	}
 	n.probes.sendQueued()
 	t.done()

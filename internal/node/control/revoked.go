@@ -164,7 +164,7 @@ var ErrUnread = errors.New("this control process cannot read the log of every su
 func (n *Node) RevokeSensor(now roster.Time, id roster.SensorID, a api.Action, done func(api.Action, error)) {
 	home, _ := n.Plan.Home(id)
 	near := slices.DeleteFunc(slices.Collect(n.Plan.Around(home).All), func(s int) bool { return !n.layout.followed.Contains(s) })
-	n.begin(now, query.Query{Subregions: near}, true, func() { done(n.revoker.revoke(id, near, a)) })
+	n.begin(now, &PendingQuery{query: query.Query{Subregions: near}, everyHolder: true, ready: func() { done(n.revoker.revoke(id, near, a)) }})
 }
 
 // mayHideReceipts reports whether a subregion may have acknowledged readings that

@@ -51,6 +51,28 @@ func onBehalfOf(who admit.Client) string {
 	return url.Values{"client": {who.Name[:min(len(who.Name), longest)]}, "duty": {strconv.FormatBool(who.Duty)}}.Encode()
 }
 
+// awaiting counts the queries that wait for storage nodes or for a core.
+type awaiting struct{ duty, rest atomic.Int64 }
+
+// enter reports whether a query's probes should pass the others'. In a crowd they wait for a slow
+// sweep. A query on duty need not, unless such queries are a crowd themselves and must share probes too.
+func (w *awaiting) enter(who admit.Client) (hurried bool) {
+	const outnumbered = 4
+	if !who.Duty {
+		w.rest.Add(1)
+		return false
+	}
+	return outnumbered*w.duty.Add(1) <= w.rest.Load()
+}
+
+func (w *awaiting) leave(who admit.Client) {
+	if who.Duty {
+		w.duty.Add(-1)
+	} else {
+		w.rest.Add(-1)
+	}
+}
+
 // overloadProblem blames the client only if it is the cause.
 func overloadProblem(r *admit.Refusal) *api.Problem {
 	p := problem(http.StatusServiceUnavailable, "%v: ask another control process, or try again shortly", r)

@@ -122,7 +122,12 @@ func (s *Server) shardFailure(shard int, failure error) (detail string, err erro
 // deadlines, and the request has a core.
 func (s *Server) await(c *call, q query.Query) (*control.PendingQuery, error) {
 	ctx, ready := c.Context(), make(chan struct{})
-	pending := s.Node.Begin(s.Now(), q, func() {
+	begin := s.Node.Begin
+	if s.awaiting.enter(c.client) {
+		begin = s.Node.BeginHurried
+	}
+	defer s.awaiting.leave(c.client)
+	pending := begin(s.Now(), q, func() {
 		s.Released(1)
 		close(ready)
 	})

@@ -87,6 +87,7 @@ type Server struct {
 	peerTokens   peerTokens
 	gate         *admit.Gate
 	refusals     refusalPace
+	awaiting     awaiting
 	sockets      *transport.SocketTable
 	feeds        *feeds
 	metrics      *metrics

@@ -16,6 +16,8 @@ type Probe struct {
 	Now roster.Time
 	// Lazy tells a leader that no query waits, so its own next probe will do.
 	Lazy bool
+	// Hurried tells a leader that a query on duty waits, so its probe should not wait for the sweep.
+	Hurried bool
 	// Standby tells the node that the sender does not lead it.
 	Standby bool
 }

@@ -24,6 +24,7 @@ const (
 	leadProbe   = 0x00
 	flagLazy    = 0x01
 	flagStandby = 0x02
+	flagHurried = 0x04
 
 	leadStatus  = 0x10
 	maskTrouble = 0x03
@@ -96,7 +97,7 @@ func appendTime(frame []byte, t roster.Time) []byte {
 }
 
 func (p *Probe) appendFrame(frame []byte) []byte {
-	frame = appendHeader(frame, leadProbe|flag(flagLazy, p.Lazy)|flag(flagStandby, p.Standby), p.Serial, p.Version)
+	frame = appendHeader(frame, leadProbe|flag(flagLazy, p.Lazy)|flag(flagStandby, p.Standby)|flag(flagHurried, p.Hurried), p.Serial, p.Version)
 	if p.Now != 0 {
 		frame = appendTime(frame, p.Now)
 	}
@@ -149,7 +150,8 @@ func (r *reader) varint() int64 {
 func (r *reader) time() roster.Time { return roster.Time(r.varint() * int64(time.Millisecond)) }
 
 func (r *reader) probe(lead byte) Probe {
-	p := Probe{Serial: uint32(r.word(4)), Version: uint32(r.word(4)), Lazy: lead&flagLazy != 0, Standby: lead&flagStandby != 0}
+	p := Probe{Serial: uint32(r.word(4)), Version: uint32(r.word(4)), Lazy: lead&flagLazy != 0,
+		Standby: lead&flagStandby != 0, Hurried: lead&flagHurried != 0}
 	if len(r.rest) > 0 {
 		p.Now = r.time()
 	}
