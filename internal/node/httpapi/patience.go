@@ -69,7 +69,7 @@ func (w *writeWatch) interrupt() {
 // reading, or at the time latest if that is not zero.
 func (c *call) whileRead(setDeadline func(time.Time) error, latest time.Time, write func() error) error {
 	if conn := c.connection(); conn != nil && c.multiplexed() {
-		transport.LimitUnsent(conn.TCPConn, mostUnsent) // HTTP/2 times each write to its connection as well
+		transport.LimitUnsent(conn, mostUnsent) // HTTP/2 times each write to its connection as well
 	}
 	w := &writeWatch{setDeadline: setDeadline, taken: c.taken, latest: latest}
 	w.start()
@@ -83,7 +83,7 @@ func (c *call) whileRead(setDeadline func(time.Time) error, latest time.Time, wr
 // taken returns how many bytes of the call's connection its client has acknowledged.
 func (c *call) taken() uint64 {
 	if conn := c.connection(); conn != nil {
-		return transport.Acknowledged(conn.TCPConn)
+		return transport.Acknowledged(conn)
 	}
 	return 0
 }

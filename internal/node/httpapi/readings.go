@@ -129,7 +129,7 @@ func (s *Server) readings(c *call) error {
 		shared.MoveTo(a)
 		return c.writeInPieces(status, format, a)
 	}
-	if err := c.permit.Hold(footprint(a) + int64(bufferSize(size)) + tlsRoom); err != nil {
+	if err := c.permit.Hold(footprint(a) + int64(bufferSize(size))); err != nil {
 		return err
 	}
 	buf := takeBuffer(size)

@@ -206,13 +206,11 @@ func (c *call) begin(status int, contentType string) {
 // send writes a piece of the body, without holding a core or waiting for ever.
 func (c *call) send(piece []byte) error {
 	write := func() error {
-		return c.cork().together(func() error {
-			_, err := c.ResponseWriter.Write(piece)
-			if flusher, ok := c.ResponseWriter.(interface{ FlushError() error }); ok && err == nil {
-				return flusher.FlushError()
-			}
-			return err
-		})
+		_, err := c.ResponseWriter.Write(piece)
+		if flusher, ok := c.ResponseWriter.(interface{ FlushError() error }); ok && err == nil {
+			return flusher.FlushError()
+		}
+		return err
 	}
 	return c.whileRead(http.NewResponseController(c.ResponseWriter).SetWriteDeadline, time.Time{}, write)
 }

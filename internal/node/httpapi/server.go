@@ -168,17 +168,15 @@ var protocols = []string{"h2", "http/1.1"}
 // certificate may be nil only on loopback: tokens must not cross a network in the clear.
 func (s *Server) Serve(ctx context.Context, l net.Listener, certificate *tls.Certificate) error {
 	if certificate != nil {
-		l = tls.NewListener(corkedListener{l, tlsRoom}, &tls.Config{GetCertificate: s.showCertificate(certificate), MinVersion: tls.VersionTLS12, NextProtos: protocols})
+		l = tls.NewListener(l, &tls.Config{GetCertificate: s.showCertificate(certificate), MinVersion: tls.VersionTLS12, NextProtos: protocols})
 	} else if addr, ok := l.Addr().(*net.TCPAddr); ok && !addr.IP.IsLoopback() {
 		return errors.Join(fmt.Errorf("the API at %v is not on loopback, so it needs a TLS certificate", addr), l.Close())
-	} else {
-		l = corkedListener{l, plainRoom}
 	}
 	web := &http.Server{
 		// net/http reads a body that the handler ignores, and only ReadTimeout bounds that.
 		Handler: s, ReadTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 64 << 10,
 		HTTP2:     &http.HTTP2Config{WriteByteTimeout: writePatience},
-		ConnState: s.sockets.Track, ConnContext: withCork,
+		ConnState: s.sockets.Track, ConnContext: withConnection,
 		ErrorLog: slog.NewLogLogger(s.Log.Handler(), slog.LevelDebug),
 	}
 	var background sync.WaitGroup
