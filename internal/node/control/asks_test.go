@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/proto/message"
 )
 
@@ -103,5 +104,58 @@ func TestALeaderRepliesForManyNodesAtOnce(t *testing.T) {
 		if soon, later := sizes(r.repliesSent()), sizes(r.replies()); !slices.Equal(soon, tc.soon) || !slices.Equal(later, tc.later) {
 			t.Errorf("%s: it sends %v and then %v", name, soon, later)
 		}
+	}
+}
+
+func TestAnOverloadedLeaderSlowsItsSweepLessForFollowersAndNotForDuty(t *testing.T) {
+	const nodes = 20 * probeBurst
+	last := func(p message.Probe) func(*proberRun) { return func(r *proberRun) { r.askedFor(nodes-1, p) } }
+	for name, tc := range map[string]struct {
+		then func(*proberRun)
+		// sent is how many probes go in the next four grains, and passed whether the sweep's last node has had one.
+		sent   int
+		passed bool
+	}{
+		"alone":                      {func(*proberRun) {}, 4 * probeBurst, false},
+		"a follower's beat":          {last(message.Probe{Lazy: true}), 4 * probeBurst, false},
+		"a follower's query":         {last(message.Probe{}), 16 * probeBurst, false},
+		"a follower's query on duty": {last(message.Probe{Hurried: true}), 16*probeBurst + 1, true},
+		"its own query on duty": {func(r *proberRun) {
+			r.BeginHurried(r.now(), query.Query{Subregions: []int{nodes - 2}}, func() {})
+		}, 4*probeBurst + 3, true},
+	} {
+		r := newProberRun(t, nodes).until(0)
+		r.probes.pace.swamped = func() bool { return true }
+		for _, node := range r.layout.nodes {
+			r.link(node, ms/10)
+			r.probes.want(node)
+		}
+		r.probes.sendQueued()
+		before, answered := len(r.sent), 0
+		tc.then(r)
+		for range 16 {
+			for ; answered < len(r.sent); answered++ {
+				r.answer(answered)
+			}
+			r.after(timerGrain / 4)
+			r.probes.sendQueued()
+		}
+		passed := slices.ContainsFunc(r.sent, func(m sentMessage) bool { return m.to == nodes-1 })
+		if len(r.sent)-before != tc.sent || passed != tc.passed {
+			t.Errorf("%s: %d probes have gone, and one has passed the sweep: %v", name, len(r.sent)-before, passed)
+		}
+	}
+}
+
+func TestAFollowerAsksAtOnceForAQueryOnDuty(t *testing.T) {
+	r := newRig(t)
+	r.follow(1, 2, 3)
+	for _, h := range r.sub.holders {
+		r.link(h.node, ms/10)
+	}
+	r.Begin(r.now(), r.pressure(50, 50), func() {})
+	r.BeginHurried(r.now(), r.pressure(50, 50), func() {})
+	if len(r.told) != 2 || r.told[0].Asks[0].Hurried || len(r.told[1].Asks) != 3 || !r.told[1].Asks[0].Hurried {
+		t.Errorf("it sends %+v", r.told)
 	}
 }

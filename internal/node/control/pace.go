@@ -30,6 +30,8 @@ type pacer struct {
 	sentAt  steady.Time
 	// paidAt is when the probes so far will have been paid for.
 	paidAt steady.Time
+	// askedAt is when a follower's query last wanted a probe.
+	askedAt steady.Time
 	// next is the storage node that the sweep has reached.
 	next int
 }
@@ -41,10 +43,14 @@ type sentProbe struct {
 
 // due returns when the next burst may go.
 func (p *pacer) due() steady.Time {
-	if len(p.awaited) > 2*probeBurst || p.swamped != nil && p.swamped() {
-		return p.sentAt.Add(timerGrain)
+	switch {
+	case len(p.awaited) > 2*probeBurst:
+	case p.swamped == nil || !p.swamped():
+		return p.paidAt
+	case p.askedAt != 0 && p.sentAt.Sub(p.askedAt) < leastRepeat:
+		return p.sentAt.Add(timerGrain / 4) // the followers have cores of their own, and must not wait for this one's
 	}
-	return p.paidAt
+	return p.sentAt.Add(timerGrain)
 }
 
 // sent takes one probe. Those that have been away for a timer's grain hold up no other.

@@ -18,8 +18,8 @@ import (
 )
 
 // DefaultLimits is what all clients together may use. Answers are computed on
-// three quarters of the cores. The rest is for the audit, and keeps requests
-// waiting at the gate, where the order is fair, not in Go's run queue.
+// three quarters of the cores, to the nearest. The rest is for the audit, and keeps
+// requests waiting at the gate, where the order is fair, not in Go's run queue.
 func DefaultLimits() admit.Limits {
 	// Asking the runtime takes the scheduler's lock, and the answer seldom changes.
 	const askEvery = 64
@@ -28,7 +28,7 @@ func DefaultLimits() admit.Limits {
 		if calls.Add(1)%askEvery == 1 {
 			known.Store(int64(runtime.GOMAXPROCS(0)))
 		}
-		return max(1, int(known.Load())*3/4)
+		return max(1, (int(known.Load())*3+2)/4)
 	}
 	return admit.Limits{Cores: cores, Seats: 4096, Bytes: 160 << 20, Backlog: 250 * time.Millisecond}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -50,5 +51,20 @@ func TestAnAnswerIsCountedByTheMemoryThatItKeeps(t *testing.T) {
 	t.Parallel()
 	if bytes := footprint(&api.Answer{Readings: make([]api.Reading, 0, 1000)}); bytes < 32_000 {
 		t.Errorf("room for 1,000 rows counts as %d bytes", bytes)
+	}
+}
+
+func TestOnlyAFewQueriesOnDutyAmongManyAreHurried(t *testing.T) {
+	var w awaiting
+	duty, viewer := admit.Client{Duty: true}, admit.Client{}
+	alone := w.enter(duty)
+	w.leave(duty)
+	for range 8 {
+		if w.enter(viewer) {
+			t.Error("a viewer's is hurried")
+		}
+	}
+	if got := []bool{alone, w.enter(duty), w.enter(duty), w.enter(duty)}; !slices.Equal(got, []bool{false, true, true, false}) {
+		t.Errorf("alone, and then three among eight: %v", got)
 	}
 }
