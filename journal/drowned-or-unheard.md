@@ -30,6 +30,7 @@ The rule for the levee's ends stayed, since a test shows that case as well.
 
 In one more, so few were heard that the path looked clear. Where most are silent, a path that was not clear now has to stay clear for five minutes.
 In a sparse subregion I had trusted the loss of three quarters. In seed 660013 of the flood study, 55 of 60 living sensors were unheard, so there the alarm never says "stopped".
+Three of the next twelve seeds did the same with 10 to 14 sensors in range, which does not count as sparse. The word now needs 20, at which a gap wider than the range is twenty times rarer than at 14.
 
 ## What 240 more floods showed
 

@@ -56,6 +56,9 @@ func Clustered(plan *roster.Plan, now roster.Time, s int, silent, beside []api.S
 	})
 }
 
+// With unbrokenInRange, the next sensor is out of range for one in 20,000. With 14 it is for one in 1,000, and groups are cut off now and then.
+const unbrokenInRange = 20
+
 // levelStopped is a silence that is known to be the sensors' own. One that becomes so asks again.
 const levelStopped = 1
 
@@ -65,12 +68,12 @@ func SilenceFinding(plan *roster.Plan, s, unheard, stopped int, clearPath bool) 
 	const either = "At least %d of the sensors last heard in subregion %d are unheard. %s, so it is not known whether they have drowned or cannot get through."
 	f := Finding{Kind: api.Silence, Extent: Extent{Size: unheard}}
 	switch {
-	case inRange(plan, s) < enoughInRange:
-		f.Reason = fmt.Sprintf(either, unheard, s, "Sensors there are sparse")
-	case stopped == 0 && clearPath:
-		f.Reason = fmt.Sprintf(either, unheard, s, "No radio path to them is known to work")
-	case stopped == 0:
+	case stopped == 0 && !clearPath:
 		f.Reason = fmt.Sprintf(either, unheard, s, "The radio there is losing living sensors' reports too")
+	case inRange(plan, s) < unbrokenInRange:
+		f.Reason = fmt.Sprintf(either, unheard, s, "Sensors there are few enough to walk out of contact")
+	case stopped == 0:
+		f.Reason = fmt.Sprintf(either, unheard, s, "No radio path to them is known to work")
 	default:
 		f.Level = levelStopped
 		f.Reason = fmt.Sprintf("At least %d of the sensors last heard in subregion %d stopped reporting. Drowned sensors can mean a breach.", stopped, s)

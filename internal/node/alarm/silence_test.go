@@ -80,7 +80,7 @@ func TestOnlyDriftInASparseStretchHoldsASilenceOpen(t *testing.T) {
 
 func TestSparseSensorsAreNeverSaidToHaveStopped(t *testing.T) {
 	c := roster.DefaultConfig(1, 2)
-	c.Sensors = []int{30, 200}
+	c.Sensors = []int{70, 200}
 	plan := &roster.Plan{Config: c}
 	if sparse, dense := SilenceFinding(plan, 0, 28, 28, true), SilenceFinding(plan, 1, 28, 28, true); sparse.Level != 0 || dense.Level != levelStopped {
 		t.Errorf("got %+v and %+v", sparse, dense)

@@ -162,7 +162,9 @@ func TestSensorsThatDrownBehindAnOverloadedDetourAlarm(t *testing.T) {
 func TestSensorsBehindAFullPathAreOnlyUnheard(t *testing.T) {
 	t.Parallel()
 	silence := detour(t, 600, "").alarmsAt(5*time.Minute, api.Silence)
-	if len(silence) == 0 || slices.ContainsFunc(silence, func(a api.Alarm) bool { return !strings.Contains(a.Reason, "not known whether they have drowned") }) {
+	if len(silence) == 0 || slices.ContainsFunc(silence, func(a api.Alarm) bool {
+		return !strings.Contains(a.Reason, "losing living sensors' reports too, so it is not known")
+	}) {
 		t.Errorf("got %+v", silence)
 	}
 }
