@@ -30,7 +30,7 @@ All 120 readings of each sensor must cross the air. I weighed three ways to make
 
 Dropping the witness records would have halved either. But they are all that is known of a sensor that drowned in the outage.
 
-| | Gaps left of about 120,000, after 19 minutes | Complete after |
+| | Gaps left after 19 minutes | Complete after |
 |---|--:|--:|
 | As it was | | 2,610 s |
 | One at a time, to the nearest holder | 25,200 | |
@@ -44,4 +44,4 @@ I had expected convoys to be the whole answer. The destination mattered as much,
 Most of the gain came from sending less first. A query for pressures above 80 kPa needs the alarming readings, and only the bands of the rest. Every report already listed four earlier bands, but always the
 newest four. An old report now lists the oldest that no node has, at no further cost.
 
-That does not bring the values sooner. They still take about 35 minutes, and a query that needs them all, such as one with no threshold, is `complete` only then. The relays' budget is the limit.
+That does not bring the values sooner. By the row without bands they take about 35 minutes, and a query that needs them all, such as one with no threshold, is `complete` only then. The relays' budget is the limit.

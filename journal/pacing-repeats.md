@@ -69,7 +69,7 @@ The other four lose readings with no fault and no flood too, so they are not thi
 | Seeds | Network | In time without faults: before; after |
 |---|---|--:|
 | 1400357, 1403885 | Fast sensors, `tree` routing and `plain` records. The busiest relays are near their budget in calm weather | 85 and 91%; 91 and 95% |
-| 1403160, 1403316 | 20 or 30 sensors in a subregion, and a third of the budget used. I suspect voids that greedy routing cannot get round, but did not trace them | 98.4 and 97.8%; 98.3 and 97.5% |
+| 1403160, 1403316 | 20 or 30 sensors in a subregion, and under a third of the budget used. I suspect voids that greedy routing cannot get round, but did not trace them | 98.4 and 97.8%; 98.3 and 97.5% |
 
 The small loss in the last row comes from refusing futile resends at idle relays too. Refusing them only under pressure gave 98.3 and 97.8%, and kept the gain in failover.
 It was not committed, since the test in which a tenth of the relays drop alarms then failed: two readings met a dropper on each of 18 sendings. The old code has two such readings in another of eight seeds, so that weakness is still to be mended.
