@@ -2,7 +2,10 @@
 // and the Go client reads them.
 package api
 
-import "time"
+import (
+	"strings"
+	"time"
+)
 
 // Time is an instant in milliseconds since the Unix epoch. In JSON it is
 // RFC 3339 in UTC with milliseconds.
@@ -87,12 +90,25 @@ type Answer struct {
 	Readings   []Reading `json:"readings"`
 }
 
-// Caveat says in words that the window begins before the network did, or is empty.
+// Caveat says in words that the window begins before the network did, or before some of its subregions were added, or is empty.
 func (a *Answer) Caveat() string {
-	if a.From+1 >= a.Started {
+	var began []string
+	if a.From+1 < a.Started {
+		began = append(began, "the network began at "+a.Started.String())
+	}
+	var added Subregions
+	for i, p := range a.Subregions {
+		if p.Started == 0 {
+			continue
+		}
+		if added = append(added, p.Subregion); i+1 == len(a.Subregions) || a.Subregions[i+1].Started != p.Started {
+			began, added = append(began, added.Named(nil)+" began at "+p.Started.String()), nil
+		}
+	}
+	if began == nil {
 		return ""
 	}
-	return "the network began at " + a.Started.String() + ", and nothing is known of earlier times"
+	return strings.Join(began, ", ") + ", and nothing is known of earlier times"
 }
 
 // Heading lets an answer that has been saved be understood on its own.

@@ -27,7 +27,8 @@ is reopened under it, replicas in turn. So none of those 200 places had to learn
 4. **A process that starts later** takes nothing from others until it knows all revisions, as it already did for rekeys. If those then show that its plan is old, it goes on taking nothing, and reopens.
    Its store records how far the roster had grown, and refuses an earlier plan.
 5. **A new shard** is a set of empty disks. It follows the last old subregions' logs like any neighbour.
-6. **A longer retention** must not make deleted periods look empty. A part is `unavailable` below the ledger's floor, whatever the retention is now.
+6. **Most of the roster** vouches for the time. Ten times as many sensors that have yet to report would leave no majority, so added ones vote once they have been heard.
+7. **A longer retention** must not make deleted periods look empty. A part is `unavailable` below the ledger's floor, whatever the retention is now.
 
 ## Backups stay where they are
 

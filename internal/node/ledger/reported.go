@@ -38,12 +38,16 @@ func (l *Ledger) Roster() (count int) {
 	return count
 }
 
-// owing yields the sensors of the owned homes that are neither retired nor spare.
+// owing yields the sensors of the owned homes that are neither retired nor spare. Those that were added to a
+// running shard count once they have been heard, or a large addition would leave it with no majority.
 func (l *Ledger) owing(yield func(*subregionState, *sensorIndex) bool) {
 	for home := range l.owned.All {
-		sub := l.subregion(home)
+		sub, added := l.subregion(home), l.plan.StartOf(home) > l.plan.StartOf(l.owned.First)
 		for _, watches := range sub.index {
 			for i := range watches {
+				if added && len(sub.Tracks[watches[i].member]) == 0 {
+					continue
+				}
 				if watches[i].nextDue != roster.Never && !yield(sub, &watches[i]) {
 					return
 				}

@@ -40,3 +40,24 @@ func TestReportedTakesMostOfTheRoster(t *testing.T) {
 		}
 	}
 }
+
+func TestAddedSensorsVoteOnceTheyAreHeard(t *testing.T) {
+	config := roster.DefaultConfig(1e15, 2)
+	config.Sensors = []int{1, 1}
+	first, _ := roster.NewPlan(config)
+	plan, err := first.Amended(roster.Amendment{Edition: 1, Growth: &roster.Growth{Subregions: 5, Sensors: 1, From: 9}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	l, err := Open(plan.Start, plan, disk.NewMemory(), keys.Authority{}, roster.Span{Last: 6})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for i, slot := range []roster.Slot{{Sensor: 0, Period: 3}, {Sensor: 1, Period: 3}, {Sensor: plan.Members(6)[0], Period: 90_000}} {
+		home, _ := plan.Home(slot.Sensor)
+		l.Enter([]Verified{{Report: &report.Report{Header: report.Header{Slot: slot, Subregion: home, HasReading: true}}}})
+		if i > 0 && (plan.PeriodAt(l.Reported()) != 3 || l.Roster() != i+1) {
+			t.Fatalf("after %+v, %d sensors have reported up to %v", slot, l.Roster(), l.Reported())
+		}
+	}
+}

@@ -20,10 +20,11 @@ func (c *Cluster) keepWebhook() error {
 		return nil
 	case given == "" && err != nil:
 		return fmt.Errorf("%w, or give --webhook again", err)
-	case c.Plan().Webhook() != nil && (given == "" || given == kept):
+	case c.Plan().Webhook() != nil && given != "": // a service's old setting must not keep it from starting
+		c.notify("the webhook that was given is not used: this network's is the one from 'levee settings set'")
 		return nil
 	case c.Plan().Webhook() != nil:
-		return errors.New("this network's webhook has been set by 'levee settings set': change it there, and start without one")
+		return nil
 	case given == "":
 		if kept != webhook.None {
 			c.notify("alarms go to the webhook that this network was given earlier; --webhook %s ends that", webhook.None)

@@ -3,6 +3,7 @@ package sim_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -61,6 +62,9 @@ faults: [{what: rollback, who: control 1, at: 170s, age: 120s, for: 1s}, {what: 
 			if len(now.Subregions) != subregions || now.Label != api.Complete || !slices.ContainsFunc(now.Readings, walkedIn) ||
 				!slices.ContainsFunc(now.Readings, func(r api.Reading) bool { return r.Sensor == int(spare) }) {
 				t.Errorf("want every subregion complete, with the added spare and a sensor that has walked west; got %+v", now.Subregions)
+			}
+			if caveat := s.mustAsk(api.Query{From: since(time.Minute), To: since(4 * time.Minute), Subregions: []int{3, 4}}).Caveat(); !strings.HasPrefix(caveat, "subregion 4 began at") {
+				t.Errorf("a window that begins before a subregion did says %q", caveat)
 			}
 			if v, err := s.ProveAndVerify(t.Context(), api.Query{Kind: "pressure", Subregions: []int{3, 4}, Last: time.Hour}); err != nil || v == nil || v.Label != api.Complete {
 				t.Errorf("the proof across the joint: %+v (%v)", v, err)
