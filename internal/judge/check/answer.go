@@ -143,7 +143,7 @@ func (j *judge) envelope(a *asked) bool {
 
 	want := []int(q.Subregions)
 	if len(want) == 0 {
-		want = api.Span(0, j.history.existing(min(answer.To, a.flight.to))-1)
+		want = api.Span(0, j.history.existing(min(answer.To, now.to))-1)
 		// An added subregion may be left out until its first reading: its sensors wait for every control process to know of it.
 		for last := len(want) - 1; last >= max(len(answer.Subregions), j.history.existing(0)) && !a.filtered() && !j.history.measuredBy(last, a.flight.from); last-- {
 			want = want[:last]

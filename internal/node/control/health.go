@@ -104,7 +104,7 @@ func (w *watcher) watchIsolation(sub *subregion) {
 func (n *Node) SawControl(now roster.Time, index int, answers bool) {
 	n.lock(now)
 	defer n.mu.Unlock()
-	n.watcher.watchControl(index, answers)
+	n.watcher.watchControl(index, answers || !n.reopening.latest().HasControl(index))
 }
 
 func (w *watcher) watchControl(index int, answers bool) {

@@ -143,8 +143,11 @@ func (l *Ledger) Overtaken(o Order) bool {
 
 // Obey applies an order. Orders are not checkpointed: the caller keeps them.
 func (l *Ledger) Obey(o Order) {
+	if !l.plan.Exists(o.Sensor) {
+		return // it is of a later plan, and is obeyed once the process has reopened
+	}
 	home, member := l.plan.Home(o.Sensor)
-	if !l.plan.Exists(o.Sensor) || !l.homes.Contains(home) { // one of a later plan is obeyed once the process has reopened
+	if !l.homes.Contains(home) {
 		return
 	}
 	l.mu.Lock()

@@ -97,6 +97,10 @@ func (l *Ledger) Adopt(id segment.ID) (_ *segment.Segment, conflicts []report.Cl
 		return nil, nil
 	}
 	seg := l.history.load(id)
+	if slices.ContainsFunc(seg.Readings, func(r segment.Reading) bool { return !l.plan.Exists(r.Sensor) }) ||
+		slices.ContainsFunc(seg.Notes, func(n segment.Note) bool { return !l.plan.Exists(n.Slot.Sensor) }) {
+		return nil, nil // it is of a later plan, and stays unread until the process has reopened
+	}
 	if len(seg.Batches) > 0 {
 		l.mu.Lock()
 		defer l.mu.Unlock()
