@@ -69,7 +69,7 @@ func TestANodeThatHasRestartedMustShowEverythingAgain(t *testing.T) {
 		s.run(3)
 		s.audit()
 		s.status(2, message.Status{Incarnation: incarnation})
-		_, safe := s.history.catalog.Safe(segment.IntervalAt(s.Plan, 2, 5), s.steady())
+		_, safe := s.history.catalog.Safe(segment.IntervalAt(s.Plan, 2, 5), s.history.catalog.Arrivals(), s.steady())
 		if from := s.audit()[0].From; safe != (incarnation == live) || (from < s.Plan.Start) == safe {
 			t.Errorf("as start %d, its segment is safe: %v, and it is audited from %v", incarnation, safe, from)
 		}

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"maps"
 	"slices"
@@ -81,6 +82,9 @@ type deletion struct {
 	// evidence is the batches that must first go into segments.
 	evidence                map[segment.Interval][]codec.Signed
 	bytes, bytesForEvidence int
+	// arrivals is how many segments had been read when the check ended, or 0 until then. It rests on no
+	// later one. While late readings trickle in, every round adds some, and it would never see them all ripe.
+	arrivals uint64
 }
 
 func (d *deletion) full() bool {
@@ -217,9 +221,10 @@ func (s *sealer) delete(sub *subregion, d *deletion) bool {
 		return true
 	}
 	sealed := s.plan.Start
+	d.arrivals = cmp.Or(d.arrivals, s.catalog.Arrivals())
 	for interval := range d.check.Relied {
 		// By then each holder has the entry, and the other replica has read the segment.
-		made, safe := s.catalog.Safe(interval, s.clock.Steady().Add(-ripeAfter))
+		made, safe := s.catalog.Safe(interval, d.arrivals, s.clock.Steady().Add(-ripeAfter))
 		if !safe || !allCopies(s.layout.subregion(interval.Subregion)) {
 			return false
 		}

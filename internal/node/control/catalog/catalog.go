@@ -55,6 +55,7 @@ type Options struct {
 // Catalog is not safe for concurrent use.
 type Catalog struct {
 	Options
+	arrivals uint64
 	// lists has one entry for each of Subregions, and links one for each node that holds any
 	// of them.
 	lists []list
@@ -85,6 +86,8 @@ type item struct {
 	stage stage
 	// learnt is when the process learnt of the entry. No other fetch of it begins before fetchAt.
 	learnt, fetchAt steady.Time
+	// arrival counts the segments that had been read once this one first was, or is 0.
+	arrival uint64
 	// copies is in the order of Plan.Holders.
 	copies [3]copyOf
 	// givenUp is set once all have failed for long enough: see lost.
@@ -168,7 +171,10 @@ func (c *Catalog) move(it *item, to stage) {
 	l := c.list(it.ID.Subregion)
 	l.count[it.stage]--
 	l.count[to]++
-	it.stage = to
+	if it.stage = to; to == read && it.arrival == 0 {
+		c.arrivals++
+		it.arrival = c.arrivals
+	}
 }
 
 func (c *Catalog) arrive(it *item) {
@@ -258,13 +264,16 @@ func (c *Catalog) Unread(subregions roster.Span, madeBy roster.Time) (from, unti
 	return min(from, until), until
 }
 
-// Safe reports whether an interval's original batches may be deleted: each of its segments
-// that has arrived is proven on every holder, and its entry was known by the given time. It
+// Arrivals returns how many segments have been read so far.
+func (c *Catalog) Arrivals() uint64 { return c.arrivals }
+
+// Safe reports whether an interval's original batches may be deleted: each of its segments that was
+// among so many arrivals is proven on every holder, and its entry was known by the given time. It
 // also returns when the last of them was made.
-func (c *Catalog) Safe(interval segment.Interval, knownBy steady.Time) (made roster.Time, safe bool) {
+func (c *Catalog) Safe(interval segment.Interval, arrivals uint64, knownBy steady.Time) (made roster.Time, safe bool) {
 	holders := len(c.Plan.Holders(interval.Subregion))
 	for _, it := range c.list(interval.Subregion).in(interval) {
-		if it.stage != read {
+		if it.stage != read || it.arrival > arrivals {
 			continue
 		}
 		if it.learnt > knownBy || !it.provenBy(holders) {

@@ -173,7 +173,7 @@ func settled(t *testing.T) (*site, Entry) {
 
 func (s *site) expectSafe(e Entry, want bool) {
 	s.Helper()
-	if made, safe := s.Safe(e.ID.Interval, s.now); safe != want || safe && made != e.Made {
+	if made, safe := s.Safe(e.ID.Interval, s.Arrivals(), s.now); safe != want || safe && made != e.Made {
 		s.Fatalf("safe: %v, as of %v", safe, made)
 	}
 }
@@ -208,7 +208,7 @@ func TestASegmentIsStoredOnlyOnceEveryHolderHasShownIt(t *testing.T) {
 		t.Fatalf("stored %v, arrived %v", s.stored, s.arrived)
 	}
 	s.Add(s.now, e, false)
-	if _, safe := s.Safe(e.ID.Interval, s.now-1); safe {
+	if _, safe := s.Safe(e.ID.Interval, s.Arrivals(), s.now-1); safe {
 		t.Error("it is safe before its entry was known")
 	}
 	s.expectSafe(e, true)
@@ -518,5 +518,24 @@ func TestASegmentIsLostOnlyOnceEveryHolderHasFailedToSupplyIt(t *testing.T) {
 	}
 	if s.Offer(s.now, e, signed); s.Lost(1) != nil || len(s.arrived) != 1 {
 		t.Error("sealing the same again does not bring it back")
+	}
+}
+
+// Late readings can add a segment to an old interval in every round.
+func TestADeletionWaitsOnlyForTheSegmentsThatItsCheckHadRead(t *testing.T) {
+	s, e := settled(t)
+	checked, ripe := s.Arrivals(), s.now
+	s.run(time.Second)
+	s.Add(s.now, s.elsewhere(1, 2), false)
+	s.run(3 * time.Second)
+	if _, safe := s.Safe(e.ID.Interval, checked, ripe); !safe {
+		t.Error("it waits for a later segment")
+	}
+	if _, safe := s.Safe(e.ID.Interval, s.Arrivals(), ripe); safe {
+		t.Error("a later check does not wait for it")
+	}
+	s.Add(s.now, e, false)
+	if _, safe := s.Safe(e.ID.Interval, checked, ripe); safe {
+		t.Error("an entry that is filed again is passed over")
 	}
 }
