@@ -130,6 +130,7 @@ func (n *Node) takeOverheard() {
 				n.accept(h, s.encoded, s.via)
 			}
 		}
+		c.unread = c.unread || len(c.overheard) > 0 // so that what comes next passes what is left
 	}
 }
 

@@ -31,6 +31,25 @@ func TestANewStrayDoesNotWaitBehindABacklog(t *testing.T) {
 	}
 }
 
+func TestANewStrayPassesEvenTheTailOfABacklog(t *testing.T) {
+	r := newRig(t)
+	junk := r.strays(0, 500)
+	for i := range junk {
+		junk[i] = append(junk[i], make([]byte, 40)...)
+	}
+	r.tell(message.Message{Push: r.batchOf(2, junk...)})
+	r.sync()
+	r.next()
+	if left := r.node.LongestQueue(); left == 0 {
+		t.Fatal("no backlog is left")
+	}
+	genuine := r.seal(r.reading(self, 1))
+	r.tell(message.Message{Push: r.batchOf(2, genuine)})
+	if b := r.next(); b == nil || !slices.ContainsFunc(b.Entries, func(e []byte) bool { return slices.Equal(e, genuine) }) {
+		t.Error("the next batch lacks the newest stray")
+	}
+}
+
 // strays returns distinct reports of the node's own subregion.
 func (r *rig) strays(first, count int) (entries [][]byte) {
 	for i := range count {
