@@ -61,3 +61,17 @@ after the operator's one round of clearing. The alarm was true, though late. The
 
 All twelve pass those rules. At `f365ea2`, `levee campaign` with 1,200 seeds from 2900000 and 330 from 2910000 broke none of them. Four seeds failed "readings arrive again", and one raised a false silence alarm.
 Nor did the 218 seeds from 2800000 to 2802999 that draw `swamp`, `lying-backup` or `hide-batches`, at `15539b0`.
+
+## What 3,000 more seeds found
+
+`levee campaign --seed 1600001 --seeds 3000` at `5f92b0d` failed 12. Five of them were in storage and control.
+
+- **A deletion that never went ahead**, in four. It waited for every segment of the intervals that it rested on to be 10 s old and on all holders, at one moment. While a backlog trickled in, each round added a
+  segment to some of those intervals, in three subregions and out of step. I first took these for more late repeats. A deletion now waits only for the segments that had been read when its check ended.
+  The time at which an entry was learnt would not do for telling those, since a second replica's filing moves it.
+- **A true report behind the tail of a neighbour's junk**, in 1602072. New reports passed a long queue but joined a short one, which at the neighbour's ration was still over a minute's wait.
+
+In 1601935 a captured sensor's second version came with a backlog, after the operator's clearing. That is the late alarm above, with a proof. Widening the excuse would have left nothing checked, so the
+operator now clears once more in either case, and the labels must then return with no excuse.
+
+1600888 also misses a limit honestly. A wiped node on 256 kbit/s had 800 small segments to take back, and needed about 4 min 20 s where the rule allows four minutes.

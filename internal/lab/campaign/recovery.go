@@ -63,7 +63,7 @@ func (t *trial) checkLabels(ctx context.Context, sc *scenario.Scenario) error {
 			expected := 0
 			for _, p := range answer.Subregions {
 				expected += p.Expected
-				if p.Label == api.Unavailable || p.Label == api.Suspect && last == recent && !t.foundOutLate(ctx, sc, q.Kind, p) {
+				if p.Label == api.Unavailable || p.Label == api.Suspect && last == recent && !t.clearsAgain(ctx, sc, q.Kind, p) {
 					t.breach(LabelsReturn, "subregion %d is %s over the last %v: %s", p.Subregion, p.Label, last, p.Reason)
 				}
 			}
@@ -78,18 +78,33 @@ func (t *trial) checkLabels(ctx context.Context, sc *scenario.Scenario) error {
 	return nil
 }
 
-// foundOutLate reports whether a part is suspect for an attack of the storm's that came to light only after the
-// operator had cleared the alarms. The evidence against a quiet attacker grows with each honest minute that follows.
-func (t *trial) foundOutLate(ctx context.Context, sc *scenario.Scenario, kind string, p api.Part) bool {
+// clearsAgain reports whether a part is suspect for an attack of the storm's that came to light only after the operator had
+// cleared the alarms. The evidence against a quiet attacker grows with each honest minute that follows, and a second version
+// of a reading can come with a backlog. The operator then clears once more, after which nothing is excused.
+func (t *trial) clearsAgain(ctx context.Context, sc *scenario.Scenario, kind string, p api.Part) bool {
 	o, _ := t.Observe(0)
 	alarms := slices.DeleteFunc(o.Alarms, func(a api.Alarm) bool { return a.Kind != api.Misbehaviour || !slices.Contains(a.Affected, p.Subregion) })
 	cleared := sim.Start.Add(t.When(endOf(sc) - clearBefore)).Stamp()
-	if len(alarms) != 1 || alarms[0].Opened < cleared || len(alarms[0].Proven) > 0 {
+	if t.clearedAgain || len(alarms) != 1 || alarms[0].Opened < cleared {
 		return false
 	}
 	calm := sim.Start.Add(stormEnd(sc))
 	storm, err := t.Ask(ctx, api.Query{Kind: kind, Subregions: []int{p.Subregion}, From: calm.Add(-t.Plan.Period).Stamp(), To: calm.Stamp()})
-	return err == nil && storm.Label == api.Suspect && storm.Subregions[0].Reason == p.Reason
+	late := err == nil && storm.Label == api.Suspect && storm.Subregions[0].Reason == p.Reason
+	t.mustClearAgain = t.mustClearAgain || late
+	return late
+}
+
+func (t *trial) clearAgain(ctx context.Context, sc *scenario.Scenario) error {
+	if !t.mustClearAgain {
+		return nil
+	}
+	t.clearedAgain = true
+	t.answerAlarms(true)
+	if err := t.RunUntil(ctx, t.Elapsed()+clearBefore); err != nil {
+		return err
+	}
+	return t.checkLabels(ctx, sc)
 }
 
 // missing counts the slots that honest sensors lack, and apart from them those

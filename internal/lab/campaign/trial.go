@@ -66,6 +66,8 @@ type trial struct {
 	controlLost bool
 	// mustReport is set once a segment has been altered that the control center has to find.
 	mustReport bool
+	// mustClearAgain is set if an attack came to light after the operator had cleared the alarms.
+	mustClearAgain, clearedAgain bool
 	// settled is how far each subregion's log had got in time to be sealed by the end.
 	settled []signedlog.Vector
 }
@@ -146,7 +148,7 @@ func (t *trial) run(ctx context.Context, sc *scenario.Scenario) error {
 	t.checkActions()
 	t.checkExpiry()
 	t.checkSealing()
-	if err := cmp.Or(t.checkLabels(ctx, sc), t.checkAgreement(ctx), t.checkCopies(ctx)); err != nil {
+	if err := cmp.Or(t.checkLabels(ctx, sc), t.checkAgreement(ctx), t.checkCopies(ctx), t.clearAgain(ctx, sc)); err != nil {
 		return err
 	}
 	t.Verdict, t.Receipts = t.Result().Result, len(t.stored)
