@@ -80,6 +80,7 @@ when they were written. The [manual](../README.md#documentation) describes it as
 - [Weights for suspects](naming-suspects.md)
 - [The attackers that the detector should fear](quiet-attackers.md)
 - [Telling water from an attacker](water-or-attacker.md)
+- [Evidence that is fair by construction](fair-evidence.md)
 
 ## Alarms and the console
 

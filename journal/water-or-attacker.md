@@ -87,7 +87,7 @@ Its twelve failing seeds were replayed at earlier commits. They were picked at t
 | `f451cab` | Routing for a fringe too | 20 |
 | `37f517c` | The trains too | 20 |
 
-So the routing brought most of it. Which of its three changes did, and why first sendings of alarming readings now fare worse than ordinary ones, was not traced. It stays because without it a flood in which every pressure is alarming
+So the routing brought most of it. Which of its three changes did, and why first sendings of alarming readings now fare worse than ordinary ones, was [traced later](fair-evidence.md). It stays because without it a flood in which every pressure is alarming
 takes 61 s to surface. Any change to routing needs this study beside it.
 
 Seeds 650519 and 650627, both outages, still raise a silence alarm about subregion 0 while its sensors are reporting.
