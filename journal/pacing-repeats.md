@@ -73,3 +73,8 @@ The other four lose readings with no fault and no flood too, so they are not thi
 
 The small loss in the last row comes from refusing futile resends at idle relays too. Refusing them only under pressure gave 98.3 and 97.8%, and kept the gain in failover.
 It was not committed, since the test in which a tenth of the relays drop alarms then failed: two readings met a dropper on each of 18 sendings. The old code has two such readings in another of eight seeds, so that weakness is still to be mended.
+
+These seeds lie near the 5% line, and any change reshuffles them: a few commits later 1402675 failed too.
+
+Of 900 fresh seeds, one failed this rule, and it is worse than before. Seed 1700126 lacks 10 to 23% of its readings, where the old code lacked 5%. Over a tenth of its sensors reach the radio's own limit, though they shed at 98%,
+and then acknowledge nothing, so their neighbours spend more on retries and trains. I did not find what takes them there. Pacing a sensor's own alarming resends did not help, and nor did removing the seed's restarts.
