@@ -7,9 +7,22 @@ The busiest sensor spent its whole budget on resends that nobody could answer.
 
 ## Sensors alone, or node to node
 
-Relaying from node to node would let each storage node gather and rank its subregion's digests. But nodes are 500 m apart and the radio reaches 50,
-so sensors would still make every hop, and a second mechanism would be needed for nodes without power. A captured node would also hold every digest that passes it.
-Only relaying by sensors was built. Node to node was weighed and not tried.
+Nodes are 500 m apart and the radio reaches 50, so sensors make nearly every hop either way. From node to node, a storage node that has power takes each train over at its stop,
+drops the copies, and sends full wagons on. Sensors go round one that has no power. That is commit ff1d27c, and 32c7e5c takes it out again.
+
+These are from `levee study sight --seed 7 --apart 20 --fault cut,power-loss,mix`. Each cell has the share seen and the p99 for 1 to 5 subregions from a link, and then for 6 to 10.
+
+| Nodes | Node to node | Sensors alone |
+|---|---|---|
+| Cut off | 100%, 30 s; 99.9%, 70 s | 100%, 28 s; 100%, 42 s |
+| Without power | 100%, 27 s; 100%, 42 s | 100%, 27 s; 100%, 41 s |
+| A mix | 100%, 47 s; 100%, 66 s | 100%, 27 s; 100%, 42 s |
+| Cut off, and every fifth captured (`--attack drop-before-ack`) | 37%; 0% | 100%, 27 s; 100%, 41 s |
+| Busiest sensor's transmit time, cut off | 0.77% | 0.84% |
+
+I had expected node to node to gain nothing, and it gains where it matters most. The node's free hop takes more than half of the trains' load off the sensors within range of it, who are the busiest.
+But one captured node stops every train, and nothing on the air shows that it has. Standbys could go round the nodes, but they are the first to be shed. So sensors alone were kept.
+They got a part of the gain without the trust, by no longer showing trains to a node that says it is cut off.
 
 Two things that a node would have given for free had to come from elsewhere:
 
@@ -47,37 +60,53 @@ It now takes a wagon from a neighbour, and a passing receipt ends it. In `levee 
 meets a new neighbour, with a whole allowance, every few seconds. What helped was the order. Each relay had sorted by band afresh, so junk that had once mixed with true digests beat them at
 every later relay. Keeping each bringer's own order gave 62% with one way out, and 98% with two.
 
+## Junk that relays can tell
+
+Turns and allowances still let two groups of three flooders hide half of the readings, with `--apart 10 --attack flood`. Counting airtime by kind showed why. Each junk frame was relayed about seven times,
+trains took 0.56% of the time of sensors far from any flooder, where true ones took 0.11%, and true digests died at relays that had no budget left. A flooder's neighbours launder its junk, so nothing that goes by the bringer can stop it after the first hop.
+
+| Option | Why not, or the result |
+|---|---|
+| A rota, so that only some sensors may bring each train | By calculation three flooders would still fill 70% of trains, and addresses can be forged |
+| A powered node filters | It has no keys for far sensors, is of no use without power, and one with all the keys could forge everything |
+| Signatures | 64 bytes on a digest of 14 |
+| A stamp of 16 bits, of which each relay checks one | Kept. It costs one digest in eight. With an allowance counted in trains, 49% seen became 98% |
+
+The flooder was then made stronger three times. It pools the keys of all captured sensors, and stamps some junk truly in their names. It drops the trains that reach it. And it fills each train through
+one neighbour, which keeps it within its allowances: at 20 apart, that took the share seen in the middle from 96% to 85%. Giving up a neighbour's train once over three in eight of its stamps are wrong brought back 89%.
+A flooder that also picked the neighbours whose bit it knows was not built. It would gain about one hop.
+
+## Whole trains that vanished
+
+With no attacker, 1 to 10% of readings never came out, and I put that down to the budget. Tracing each missing digest to its last relay showed other causes, each of which lost a whole train at once.
+
+- **Circles.** Stale positions led a train back to a relay that had passed it on, which dropped it as a copy.
+- **The only way out.** One or two lost frames, and the train went past the satellite link. Three in a row, in a fade, made a relay take the node for unpowered.
+- **Silent refusals.** The radio acknowledges a wagon that the relay has no budget or allowance for. Relays now say so.
+
+Refusals alone, with a tight allowance, were far worse than silence: 25% seen. Honest pairs of relays meet much more often than I had calculated, and soon counted as flooders. A sender now keeps its own count, and refusals are the exception.
+
+Under a fringe of 0.5, 47% of wagons failed. With hops within the learned reach, 27% do. A slower timetable, 3.3 s a subregion in place of 2.7, saved a further eighth of the frames, since fewer wagons run late and alone.
+
+**Standbys** are the only defence against a relay that drops trains, and any one relay on the way can shed them. The shares are for the middle of the stretch.
+
+| Standbys are shed | 20 apart, `--attack drop-blind` | 60 apart, no attacker |
+|---|--:|--:|
+| With ordinary resends | 84% | 99.2% |
+| With alarming resends (kept, where no other way out works) | 89% | 99.7 to 99.9% |
+| Only at 85% of the budget | 92 to 97% | 97.9 to 99.0% |
+| The same, or by a relay that has seen a crowded train | 92% | 97.6 to 99.8% |
+
+**A dead radio.** The campaign's seed 733086 had sensors try every neighbour for every train while their radio was down. That spent their budgets, so they held back their readings for three minutes
+after the repair, and a silence alarm called them drowned. After ten misses in a row a train now gets one try in 15 s.
+
+**Not built.** Most of the load in the middle of a wide stretch is digests that head for the farther link. Trains could tell where the nearest links are, but a captured node could then claim to be one, and turn digests away from the true one.
+
 ## What it costs a lone dead node
 
-In `peak` with 18 subregions, readings under the one dead node surfaced within 3.6 s at p99 before the trains, with seed 53, and 11.5 s after. Seeds 54 to 56 stay under 5 s. Sensors whose detour is shed take themselves for stranded, and trains take their relays' budget.
+In `peak` with 18 subregions and seed 53, the trains took the p99 under the one dead node from 3.6 s to 11.5 s. Sensors whose detour was shed took themselves for stranded, and then shed their neighbours' detours.
+Four patches were tried on that seed and none was kept: each helped a little, or gave up a guard.
 
-| Tried on seed 53 | p99 |
-|---|---|
-| No trains | 4.1 s |
-| An alarming reading always tries the near backup | 8.5 s |
-| A sensor that a backup has answered is never stranded | 7.1 s |
-| A backup's custody note cancels the trains | 6.5 s |
-| Reports never give way to trains | 4.9 s |
-
-None was kept. One seed cannot choose among them, and the last two give up a guard: against a captured backup, and for the trains' budget in a long outage.
-
-## Rules about a length or a mean
-
-A network whose only rule had `within` or `rise` saw no flood inside an outage until the repair. A digest has a band, a slot and a subregion, and nothing else.
-
-| Option | Verdict |
-|---|---|
-| Carry the position | The tag does not cover it, so a captured relay could move a boil. A wagon would also hold seven digests for eight |
-| Use where the sensor was last heard | Built for sensors that cannot have gone half a radio range. At walking speed that is none |
-| Count only what must lie in one length | Ten lengths of 50 m need 90 readings, for a rule that asks for 9 |
-| Count whatever may lie in one length | Calm weather gives 3.8 alarming readings in a window, and 9 in one window of sixty |
-| That, but only beyond what chance gives | Built. It takes 20, and fewer for a higher limit |
-| Bound the mean by what lies above the limit | A flood of a third lifts the mean by 24 kPa, and that bound by 3 |
-| Fit a normal distribution to the share above the limit | A boil then looks like a rise of 90 kPa |
-| Follow the mean of the 20 highest | Built. For that flood it gives about 17 kPa a minute, where the true slope is 18 |
-
-The figures in that table are by calculation. The first test of a rise failed for another reason: alarms opened in calm subregions, a minute after the start.
-Half a window slopes by chance nearly three times as much as a whole one, and an outage empties a window just as the start does. A thin window must now also rise by four standard errors.
-A whole one is not held to that, since on real sites the spread between sensors would pass for noise and hide a true rise.
-
-Unheard slots had been shared evenly among the carried readings. A late review reads ten minutes at once, so a short flood was given ten minutes' calm. Each now brings those since the one before.
+The fault was in what counted as an outage. Trains leave from under a lone dead node too, and only a receipt showed that all was well, where there are only custody notes. Now a backup's note that passes a relay shows it too.
+With `--for 5m30s --set queries.rate=2 --set 'queries.bursts=[]'` and seeds 53 to 62, the p99 was 3.2 to 6.0 s before, with a mean of 4.5 s. It is 3.2 to 4.8 s after, with a mean of 3.8 s. The pacing of resends came in between:
+with that alone seed 53 took 6.6 s, with both 4.3 s, and with no trains at all 4.0 s.
