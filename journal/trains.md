@@ -100,6 +100,9 @@ Under a fringe of 0.5, 47% of wagons failed. With hops within the learned reach,
 **A dead radio.** The campaign's seed 733086 had sensors try every neighbour for every train while their radio was down. That spent their budgets, so they held back their readings for three minutes
 after the repair, and a silence alarm called them drowned. After ten misses in a row a train now gets one try in 15 s.
 
+**What the campaign covers.** It floods outages and checks every answer, but its rule that most readings come out needs two quiet minutes. With carrying switched off, none of 17 seeds with a flooded outage failed.
+`drills/carrying.yaml` does fail then, and so does `tower-down`.
+
 **Not built.** Most of the load in the middle of a wide stretch is digests that head for the farther link. Trains could tell where the nearest links are, but a captured node could then claim to be one, and turn digests away from the true one.
 
 ## What it costs a lone dead node

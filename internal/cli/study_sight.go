@@ -16,7 +16,7 @@ func studySightCommand() *cobra.Command {
 		Short: "Show how far apart satellite links may be, to keep a flood in sight when the towers fail",
 		Long: `Sight takes out every storage node between two that keep their links, and floods all
 that lies between. It prints how many alarming readings come out along the levee, how soon,
-and when the danger alarms are raised. Each run takes about two core-seconds for each subregion.`,
+and when the danger alarms are raised. Each run takes about four core-seconds for each subregion.`,
 		Example: "  levee study sight --apart 20,40 --share 0.6",
 		Args:    cobra.NoArgs,
 	}
