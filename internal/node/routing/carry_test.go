@@ -23,12 +23,14 @@ type relay struct {
 	// hops is where the last departure's wagons went, and turnedAway whom it refused. deaf acknowledges nothing.
 	hops, turnedAway []transceiver.Addr
 	deaf             transceiver.Addr
+	// unheard says that nobody answers its own readings.
+	unheard bool
 }
 
 func (r *relay) Locate(roster.Time) transceiver.Fix                         { return transceiver.Fix{X: r.x, Y: 30} }
 func (r *relay) Handed(roster.Time, *report.Header, transceiver.Addr, bool) {}
 func (r *relay) Answered(roster.Time, Stub)                                 {}
-func (r *relay) Unheard() bool                                              { return false }
+func (r *relay) Unheard() bool                                              { return r.unheard }
 func (r *relay) InFlood() bool                                              { return false }
 func (r *relay) Receipted() bool                                            { return true }
 

@@ -61,8 +61,10 @@ func (r *Router) knownCutOff(now roster.Time, node int) bool {
 }
 
 // givesWay reports whether a report would only take the budget that trains need. Nobody is likely to
-// answer it, so it has the backlog's rank, unless it is one of a few alarming ones.
+// answer it, so it has the backlog's rank. Outside a flood, alarming readings and first tries keep theirs. Only a
+// receipt shows that an outage is over, so sensors that refused each other's first tries would stay unheard after it.
 func (r *Router) givesWay(now roster.Time, h *report.Header, holder uint8) bool {
+	keepsRank := !r.owner.InFlood() && (r.urgent(h) || r.rankOf(now, h) == firstTry)
 	return r.TrainsRun(now) && r.owner.Unheard() && (r.calls.off(now, r.Destination(h, holder)) ||
-		holder != 0 && !r.Affords(now, futileFailover) || r.pressure(now).refuses(backlog) && (r.owner.InFlood() || !r.urgent(h)))
+		holder != 0 && !r.Affords(now, futileFailover) || !keepsRank && r.pressure(now).refuses(backlog))
 }
