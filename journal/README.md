@@ -69,6 +69,7 @@ when they were written. The [manual](../README.md#documentation) describes it as
 - [Room for first tries](pacing-repeats.md)
 - [Draining an outage's backlog](draining-a-backlog.md)
 - [Routing in a fringe](fringe.md)
+- [The last readings that did not come back](stale-courses.md)
 - [Carrying alarms along the levee](trains.md)
 
 ## Finding attackers

@@ -263,6 +263,11 @@ func (f *fades) add(now roster.Time, to transceiver.Addr) {
 	f[0].to, f[0].at = to, now
 }
 
+// within reports whether any link has failed in the last d.
+func (f *fades) within(now roster.Time, d time.Duration) bool {
+	return f[0].at != 0 && now.Sub(f[0].at) < d
+}
+
 func (f *fades) has(now roster.Time, to transceiver.Addr) bool {
 	for _, link := range f {
 		if link.to == to && now.Sub(link.at) < fadeLasts {

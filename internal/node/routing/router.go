@@ -64,6 +64,8 @@ type Router struct {
 	beaconDue, beaconed, solicited roster.Time
 	// told is what the last beacon said.
 	told neighbour
+	// courseDue is when the sensor next checks that it has kept to that course.
+	courseDue roster.Time
 	// switchedOn is when the sensor began to listen.
 	switchedOn roster.Time
 	// refused is when it last would not relay a report.
@@ -81,14 +83,14 @@ const (
 func NewRouter(plan *roster.Plan, id roster.SensorID, port transceiver.Port, owner Owner, random *rand.Rand) *Router {
 	return &Router{
 		plan: plan, schedule: transceiver.ScheduleOf(plan), self: transceiver.OfSensor(id), port: port, owner: owner, random: random,
-		spread: plan.Routing == roster.RoutingSpread, paths: paths{limit: maxRelayPaths}, beaconDue: roster.Never,
+		spread: plan.Routing == roster.RoutingSpread, paths: paths{limit: maxRelayPaths}, beaconDue: roster.Never, courseDue: roster.Never,
 		fringe: fringe{opinion: assumedFringe}, timetable: TimetableOf(plan),
 	}
 }
 
 // Due returns when Wake has work to do.
 func (r *Router) Due() roster.Time {
-	due := min(r.beaconDue, r.carrier.due(), r.growth.nextDue())
+	due := min(r.beaconDue, r.courseDue, r.carrier.due(), r.growth.nextDue())
 	for i := range r.jobs {
 		if r.jobs[i].unsent == 0 {
 			due = min(due, r.jobs[i].due)
@@ -99,6 +101,7 @@ func (r *Router) Due() roster.Time {
 
 // Wake does what is due.
 func (r *Router) Wake(now roster.Time) {
+	r.keepCourse(now)
 	if r.beaconDue <= now {
 		r.Broadcast(now, Beacon{})
 	}
@@ -114,6 +117,7 @@ func (r *Router) Introduce(at roster.Time) { r.beaconDue = min(r.beaconDue, at) 
 func (r *Router) Broadcast(now roster.Time, b Beacon) {
 	b.Fix, b.Load, b.Pressure, b.Fringe = r.owner.Locate(now), r.load(now), r.pressure(now), r.fringe.measure()
 	r.beaconDue, r.beaconed, r.told = roster.Never, now, neighbourAt(now, &b)
+	r.courseDue = r.nextCourseCheck(now)
 	payload := b.Encode(r.plan)
 	r.chargeBroadcast(now, payload)
 	r.port.Transmit(transceiver.Frame{From: r.self, To: transceiver.Broadcast, Payload: payload})
