@@ -25,8 +25,10 @@ func apart(f *field.Field, id roster.SensorID, from roster.Time) bool {
 func connected(f *field.Field, id roster.SensorID, t roster.Time) bool {
 	plan := f.Plan()
 	var rest []transceiver.Fix
-	for other := range roster.SensorID(plan.Enrolled()) {
-		rest = append(rest, f.Locate(other, t))
+	for other := range roster.SensorID(plan.IDs()) {
+		if !plan.Spare(other) {
+			rest = append(rest, f.Locate(other, t))
+		}
 	}
 	for reached := []transceiver.Fix{f.Locate(id, t)}; len(reached) > 0; reached = reached[1:] {
 		here := reached[0]

@@ -106,6 +106,10 @@ func (t *trial) checkAdopted(rows []api.Reading) {
 	logs := map[int]*holding{}
 	for _, r := range rows {
 		lost := func(n int) bool { return !t.Checker().Intact(n, r.Time) }
+		older := func(n int) bool { return t.Plan.StartOf(n) < t.Plan.StartOf(r.Subregion) }
+		if slices.ContainsFunc(t.Plan.Backups(r.Subregion), older) {
+			continue // a node has no copy of an older backup's log to adopt from
+		}
 		if slices.ContainsFunc(t.Plan.Holders(r.Subregion), lost) || t.capturedSensors[message.SensorName(roster.SensorID(r.Sensor))] {
 			continue
 		}

@@ -85,6 +85,7 @@ func Draw(seed uint64) (*scenario.Scenario, error) {
 	d.creepingClock()
 	d.blackout()
 	d.changesOfLeader()
+	d.growth()
 	if l := d.Layout; l.Subregions*l.Sensors < 200 && d.oneIn(12) {
 		d.age()
 	}
@@ -94,6 +95,10 @@ func Draw(seed uint64) (*scenario.Scenario, error) {
 func (d *dice) age() {
 	for i := range d.Faults {
 		d.Faults[i].At += oldAge
+	}
+	for i := range d.Changes {
+		d.Changes[i].At += oldAge
+		d.Changes[i].Retention = 0 // its queries reach too far back for that
 	}
 	for i := range d.Attackers {
 		d.Attackers[i].At += oldAge
