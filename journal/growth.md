@@ -55,4 +55,14 @@ The first 50 seeds with growth had five failures.
 | 1 | Keys waited for every control process to be *ready*, so a tower outage kept added sensors off | Running under the plan is enough |
 | 3 | The simulator signs at a fixed time, even with every control process dead, which the command refuses. The keys came late | The truth log now says that those sensors were off. The checker lets a default query leave out an added subregion until its first reading |
 
+The next 200 had seven.
+
+| Seeds | Cause | Change |
+|---|---|---|
+| 3 | A replica that waited for its turn read the enrolment of an added spare, and panicked | Orders and segments about unknown sensors wait for the reopening |
+| 1 | After a restart the first node to call had the same wrong clock as the process, and passed for a quorum. Any slow start allowed that, and growth makes many starts | The wait for other votes also counts from the first |
+| 1 | A new replica took carried digests before it had read that their sensors were retired, and listed what the others excused | It lists only slots that are owed. I first blamed the restarts, which do drop carried digests, so a process now also saves its ledger before it reopens |
+| 1 | The checker dated an answer by the client's clock, and the control center's was 1.4 s ahead | It allows for that, as it does elsewhere |
+| 1 | Open. Some followers kept a backup's claim to three office batches after the leader had seen it withdrawn, and went on counting two copies. That backup had been lying | None. It cost no label, and I did not find a way to it without growth |
+
 Two stored lists went by position, the ledger's cursors and a node's adoption marks, and refused to open with more logs. Added logs always come last, so both are padded.

@@ -41,6 +41,8 @@ type reopening struct {
 	upToDate bool
 	// since is when it first saw a later plan.
 	since steady.Time
+	// leaving is set once its turn has come, and saved once its ledger is then on disk.
+	leaving, saved bool
 }
 
 func (r *reopening) latest() *roster.Plan { return r.plan.Under(r.gossip.Book().State().Amendments) }
@@ -58,7 +60,13 @@ func (r *reopening) awaitsNetwork() bool { return r.newcomer && !r.upToDate }
 func (n *Node) MustReopen(now roster.Time) bool {
 	n.lock(now)
 	defer n.mu.Unlock()
-	return n.reopening.due()
+	if r := &n.reopening; !r.leaving && r.due() {
+		// Carried digests are in no log, and every replica is about to go.
+		r.leaving = true
+		n.reader.checkpoint()
+		n.office.afterSync(func() { r.saved = true })
+	}
+	return n.reopening.saved
 }
 
 func (r *reopening) due() bool {

@@ -138,7 +138,8 @@ func (t *partBuilder) readCarried(periods run) {
 			continue
 		}
 		l.eachCarried(near, t.Kind, from, to, func(d report.Digest, taken roster.Time) {
-			if !t.Filter.Wants(d.Sensor) {
+			// A process that is catching up may take a digest before it reads the order that excuses its slot.
+			if !t.Filter.Wants(d.Sensor) || l.concerns(d.Slot) && !l.Owes(d.Slot) {
 				return
 			}
 			heard := l.heardOf(d.Slot)

@@ -57,10 +57,12 @@ type Keeper struct {
 	storage []opinion
 	votes   [verdicts]int
 	// voters is how many of those nodes are asked.
-	voters  int
-	sensors poll
-	arrears arrears
-	creep   creep
+	voters int
+	// firstVote is when the first of them answered. After a start all may be slow to call, and the first is then no quorum.
+	firstVote roster.Time
+	sensors   poll
+	arrears   arrears
+	creep     creep
 }
 
 type opinion struct {
@@ -171,6 +173,9 @@ func (k *Keeper) Compare(node int, sent, theirs roster.Time) {
 	case trip > Tolerance:
 		return // so slow a reply can show the clock to be wrong, but not to be right
 	}
+	if k.votes[Unchecked] == k.voters {
+		k.firstVote = k.now
+	}
 	k.votes[k.storage[node].verdict]--
 	k.votes[o.verdict]++
 	k.storage[node] = o
@@ -250,7 +255,7 @@ func (k *Keeper) decide() {
 		k.verdict = Fast
 	case k.arrears.contests(k.wall):
 		k.verdict = Unchecked
-	case 2*k.votes[InStep] > k.voters, k.votes[InStep] > 0 && k.votes[InStep] == quorum && !k.jumped:
+	case 2*k.votes[InStep] > k.voters, k.votes[InStep] > 0 && k.votes[InStep] == quorum && !k.jumped && k.now.Sub(k.firstVote) >= quorumWait/2:
 		k.verdict = InStep
 	case waited && k.votes[InStep] > 0 && k.sensors.mostlyTimely:
 		// So few nodes may have been set wrong with this one, so the sensors heard so far must agree.

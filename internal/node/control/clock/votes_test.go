@@ -234,3 +234,16 @@ func TestReportsThatWaitForTheirBatchOverruleOnlyWhatTheyCanTell(t *testing.T) {
 		}
 	}
 }
+
+func TestTheFirstNodeToCallAfterALongWaitIsNoQuorum(t *testing.T) {
+	s := newSite(t, time.Hour)
+	for range 3 {
+		s.second()
+	}
+	if s.second(time.Hour); s.Verdict() == InStep {
+		t.Error("one node with the same wrong clock was enough")
+	}
+	if s.second(time.Hour, 0, 0); s.Verdict() != Fast {
+		t.Errorf("the clock is %v", s.Verdict())
+	}
+}
