@@ -65,4 +65,6 @@ The next 200 had seven.
 | 1 | The checker dated an answer by the client's clock, and the control center's was 1.4 s ahead | It allows for that, as it does elsewhere |
 | 1 | Open. Some followers kept a backup's claim to three office batches after the leader had seen it withdrawn, and went on counting two copies. That backup had been lying | None. It cost no label, and I did not find a way to it without growth |
 
+A third lot of 200, the seeds with growth from 1100000 on, then passed.
+
 Two stored lists went by position, the ledger's cursors and a node's adoption marks, and refused to open with more logs. Added logs always come last, so both are padded.
