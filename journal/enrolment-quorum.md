@@ -29,3 +29,14 @@ The old code also confirmed on the home subregion's record alone, on the argumen
 
 It had three excuses for a replica that did not know of an enrolment, each added for one seed. Two are now one rule: an enrolment that is still unconfirmed need not count if a control process has been out since.
 That is looser for unconfirmed orders, whose operator is told to repeat them, as the simulated one does. It is stricter for confirmed ones, which used to be excused when all three holders had been stopped.
+
+## What a majority does not cover
+
+A disk that is lost takes its vote along. If one of the two holders loses its disk while the other is out of reach, and the third and the answering replica never had the order, nothing in reach shows it.
+That takes all three holders failing with no recovery between, and every replica that had the order as well. A reading would be a gap then, but an enrolment leaves no slot to account for.
+Campaign seed 1700152 at `02ca12a` did that to an acknowledgement, with one replica. It was missing for 50 s, until the last copy came back. The checker counts a wiped node as sound at once, and fails the seed. I left the rule as it is.
+
+## A spare that is revoked on the shelf
+
+Seed 1700124 at the same commit said that a `complete` part had expected 15 readings where 17 were taken. The two were by a spare that had been revoked first and switched on afterwards. It owed nothing, and its claims
+were rightly ignored. The checker took its receipts to mean that it had been heard. Counting it in `retired` would have changed what old proofs recompute to, so the checker now knows that such a spare is never in service.
