@@ -50,8 +50,12 @@ Each row is one run. With a share of 0.6 and links 10 apart, even the widest exe
 
 ## A broken chain
 
-In 1602253 there are 30 sensors in 300 m. For 45 of the 90 s that the rule looks at, those at the levee's end had no chain to storage. The rule excuses a slot only if there was none in any second of its lag.
+In 1602253 there are 30 sensors in 300 m. For over 40 of the 90 s that the rule looks at, those at the levee's end had no chain to storage. The rule excuses a slot only if there was none in any second of its lag.
 Five of the six that it counted had one for under half of that time, over a link of nearly 50 m. With no fault the layout lacks 3 of 134, and with faults between 3 and 6, by the random stream.
 
 Relays there refused resends as futile just as the link came back. Letting an idle relay pass them took one run from 9 missing readings to 4. But in 2 of 16 runs among relays that drop alarms,
 over 1% of the dropped readings were then late, against none before, so it was not kept.
+
+## After
+
+At `6ce18d8` the six seeds pass, 1602253 only by its random stream. So do 55 others with 140 fast sensors in 500 m. Four of those had helped to choose among the options.
