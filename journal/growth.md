@@ -68,3 +68,11 @@ The next 200 had seven.
 A third lot of 200, the seeds with growth from 1100000 on, then passed.
 
 Two stored lists went by position, the ledger's cursors and a node's adoption marks, and refused to open with more logs. Added logs always come last, so both are padded.
+
+## The run from 20 subregions to 220
+
+The first try shared the machine with simulations that used some 22 of its 32 cores. Once the 40,000 added sensors began, under 16 control processes, the load average passed 200.
+A third of the parts were `unavailable`, the command refused to lower the replicas because none was ready, and I stopped the run. `levee check` found no broken promise in its 38,753 answers.
+The same script on a quieter machine gave the figures in the manual.
+
+A replica's turn takes about 5 s. That is why the first period of a growth is further off with more replicas.

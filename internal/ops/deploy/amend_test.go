@@ -45,6 +45,10 @@ func TestAddedProcessesGetSeatsAndAddedSensorsWaitForTheirKeys(t *testing.T) {
 			}
 		}
 	}
+	moves, err := d.replan(d.Hosts()[1:], func(string) bool { return true })
+	if err != nil || len(moves) < len(d.On(d.Hosts()[0].Name)) || slices.ContainsFunc(moves, func(m Move) bool { return !d.Has(m.Who) }) {
+		t.Errorf("to remove a machine it would make the moves %v (%v)", moves, err)
+	}
 	for steps, want := range []int{d.Plan.Origin().IDs(), d.Plan.IDs()} {
 		keyed := 0
 		if err := r.release(steps); err != nil {
