@@ -359,6 +359,20 @@ func TestASpareGoesUncountedOnlyUntilItIsEnrolled(t *testing.T) {
 	}
 }
 
+func TestASparesReceiptsPutItInServiceUnlessItWasRevokedBeforeThem(t *testing.T) {
+	for revoked, broken := range map[api.Time]bool{timeOf(35): false, timeOf(41) + 5*minute: true} {
+		w := newWorld()
+		w.completed()
+		w.add(store(700, timeOf(41), 50, 1)...)
+		c := w.checker(Options{})
+		c.Action(api.Action{At: revoked, What: api.VerbRevoke, Subject: "sensor 700"})
+		c.Exchange(&w.Exchange)
+		if r := c.Result(); (r.Broken[countsAreTrue] > 0) != broken {
+			t.Errorf("revoked at %v: %s", revoked, r.Details())
+		}
+	}
+}
+
 func TestOnlyReadingsNearABorderCountWithThoseAcrossIt(t *testing.T) {
 	rule := &api.Rule{Threshold: api.Threshold{Kind: "pressure", Above: new(80.0), Count: 2, Within: 50, Over: api.Duration(time.Minute)}}
 	for km, want := range map[float64]bool{1.49: true, 1.1: false} {
