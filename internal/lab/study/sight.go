@@ -53,6 +53,8 @@ type Sight struct {
 	Depths         []Depth `json:"depths"`
 	TransmitShare  float64 `json:"transmit_share"`
 	BrokenPromises int     `json:"broken_promises"`
+	// Breaches says what was broken, if anything was.
+	Breaches string `json:"breaches,omitempty"`
 }
 
 // Depth is the outcome for the subregions From to To away from the nearest connected node.
@@ -160,6 +162,9 @@ func (o *Sight) run(ctx context.Context) error {
 	}
 	r := s.Result()
 	o.TransmitShare, o.BrokenPromises = r.Busiest.TransmitShare, r.BrokenPromises
+	if r.BrokenPromises > 0 {
+		o.Breaches = r.Details()
+	}
 	return o.measure(s.Plan, w)
 }
 
@@ -235,6 +240,9 @@ func (all Sights) String() string {
 			fmt.Fprintf(&b, "| %d | %s | %s | %d to %d | %.1f%% | %v | %v | %v | %.2f%% | %d |\n", o.Apart, o.Backhaul, o.What, d.From, d.To, 100*d.Seen.Value(),
 				check.Took(d.Surface.Quantile(0.5)), check.Took(d.Surface.Quantile(0.99)), check.Took(d.Danger.Quantile(1)), 100*o.TransmitShare, o.BrokenPromises)
 		}
+	}
+	for _, o := range all {
+		b.WriteString(o.Breaches)
 	}
 	return b.String()
 }
