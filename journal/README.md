@@ -52,6 +52,7 @@ when they were written. The [manual](../README.md#documentation) describes it as
 - [What an answer costs the control process](cheap-answers.md)
 - [Sharing a control process between clients](fair-admission.md)
 - [Any replica is a good one](any-replica.md)
+- [Making replicas add up](replicas-add-up.md)
 - [One wrong control clock](wrong-clocks.md)
 - [Sealing history](sealing.md)
 - [Lost segments, and backups that were unsure](lost-segments.md)

@@ -8,7 +8,7 @@ import (
 	"example.com/levee/internal/proto/steady"
 )
 
-// A message between processes costs as much as fifty of the asks or replies in it. So a follower
+// A message between processes costs far more than an ask or a reply in it. So a follower
 // asks its leader about many nodes at once, and a leader replies about many at once. Neither holds
 // anything back while the other is idle, and under load each sends about once in a timer's grain.
 // So what a follower costs its leader is bounded, however many queries it has.

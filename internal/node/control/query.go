@@ -17,7 +17,8 @@ type PendingQuery struct {
 	round fresh.Round
 	// everyHolder is set if the backups must be waited for even where the part will be unavailable.
 	everyHolder bool
-	hurried     bool
+	// hurried is set if its probes pass those that wait for their turn.
+	hurried bool
 	// arrived is by the wall clock.
 	arrived roster.Time
 	// parts[i] is fixed when the query's i-th subregion is released. All are set before ready

@@ -34,7 +34,7 @@ func (op shardCall[In, Out]) route() route {
 		}
 		if a, ok := any(out).(*api.Answer); ok {
 			defer recycle(a)
-			return c.writeInPieces(http.StatusOK, "arrow", a) // the caller reads that five times as fast as JSON
+			return c.writeInPieces(http.StatusOK, "arrow", a) // the caller reads that several times as fast as JSON
 		}
 		return c.writeJSON(http.StatusOK, out)
 	}}
