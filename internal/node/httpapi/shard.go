@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/node/export"
 	"example.com/levee/internal/node/httpapi/admit"
 	"example.com/levee/internal/node/query"
 )
@@ -33,11 +34,24 @@ func (op shardCall[In, Out]) route() route {
 			return err
 		}
 		if a, ok := any(out).(*api.Answer); ok {
-			defer recycle(a)
-			return c.writeInPieces(http.StatusOK, "arrow", a) // the caller reads that several times as fast as JSON
+			return c.writeParts(a)
 		}
 		return c.writeJSON(http.StatusOK, out)
 	}}
+}
+
+// writeParts sends an answer as Arrow, which the caller reads several times as fast as JSON. It is made in one
+// piece: one that waited for a core halfway could be cut off, and load would then make its parts unavailable.
+func (c *call) writeParts(a *api.Answer) error {
+	arrow := export.SharingFormats["arrow"]
+	body, err := arrow.Append(make([]byte, 0, arrow.Size(a, nil)), a, nil)
+	if recycle(a); err != nil {
+		return err
+	}
+	if err := c.permit.Hold(int64(cap(body))); err != nil {
+		return err
+	}
+	return c.writeWhole(http.StatusOK, export.ContentTypes["arrow"], body)
 }
 
 func (op shardCall[In, Out]) path(who admit.Client) string {
