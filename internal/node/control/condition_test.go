@@ -182,3 +182,13 @@ func TestAHolderAfarIsGivenTimeForAFetch(t *testing.T) {
 		t.Errorf("it is expected after %v, and from afar after %v", near.Sub(r.steady()), h.expected().Sub(r.steady()))
 	}
 }
+
+// No horizon or retention need tell of it: the retention may have been shorter then.
+func TestWhatTheLedgerHasLetGoIsExpired(t *testing.T) {
+	r := newRig(t)
+	floor := r.Plan.PeriodStart(40)
+	before := r.assessor.facts(r.sub).Expired
+	if r.ledger.Expire(floor); before >= floor || r.assessor.facts(r.sub).Expired != floor {
+		t.Errorf("readings had expired up to %v, and then up to %v", before, r.assessor.facts(r.sub).Expired)
+	}
+}
