@@ -76,14 +76,30 @@ func (h *history) stranded(subregion int, given api.Time, flight interval) bool 
 
 // mayBeUnknown reports whether the replica that answers need not know of an enrolment. One that was
 // confirmed binds whatever has failed. One that was not binds too, unless it is stranded, or its operator
-// is known to be still waiting and a control process has been out since it was given.
+// is known to be still waiting and faults may have kept it from that replica.
 func (h *history) mayBeUnknown(s *sensor, subregion int, given api.Time, flight interval) bool {
 	confirmed, seen := s.orders.confirmed[given]
 	if seen && confirmed <= flight.from {
 		return false
 	}
-	return h.stranded(subregion, given, flight) ||
-		seen && slices.ContainsFunc(h.controls, func(f *fault) bool { return f.down() && f.overlaps(interval{given, flight.to}) })
+	return h.stranded(subregion, given, flight) || seen && h.mayHaveMissed(subregion, interval{given, flight.to})
+}
+
+// mayHaveMissed reports whether a replica may lack an order that was given at an interval's start. A control process must
+// have been out: before the order could leave it, or else as well as every holder, since an answer reads all that are sound.
+func (h *history) mayHaveMissed(subregion int, since interval) bool {
+	controlOut := func(during interval) bool {
+		return slices.ContainsFunc(h.controls, func(f *fault) bool { return f.down() && f.overlaps(during) })
+	}
+	if controlOut(interval{since.from, min(since.from+second, since.to)}) {
+		return true
+	}
+	for n := range h.holders(subregion).All {
+		if !h.subregions[n].nodeFault(since, (*fault).disables) {
+			return false
+		}
+	}
+	return controlOut(since)
 }
 
 // confirm notes when an action was confirmed. Until then that is forever.

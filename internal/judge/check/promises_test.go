@@ -479,7 +479,7 @@ func TestAReadingAfterAStrandedEnrolmentLeavesTheExcuseBeforeIt(t *testing.T) {
 	}
 }
 
-func TestAnEnrolmentBindsUnlessItIsUnconfirmedAndAControlProcessHasBeenOut(t *testing.T) {
+func TestAnEnrolmentBindsUnlessItIsUnconfirmedAndMayHaveBeenMissed(t *testing.T) {
 	enrolment := api.Action{At: timeOf(unheard) - 3*second, What: "enroll", Subject: "sensor 14"}
 	for _, c := range []struct {
 		name             string
@@ -490,17 +490,23 @@ func TestAnEnrolmentBindsUnlessItIsUnconfirmedAndAControlProcessHasBeenOut(t *te
 	}{
 		{"it died at once", truth.PowerLoss, 100, minute, 0, false, false},
 		{"it had confirmed", truth.PowerLoss, 100, minute, 0, true, true},
-		{"it lost its disk later", truth.Wipe, 9 * second, 10 * second, 2, false, false},
-		{"it had confirmed, and lost its disk", truth.Wipe, 9 * second, 10 * second, 2, true, true},
+		{"it died later", truth.PowerLoss, 2 * second, minute, 0, false, true},
+		{"it lost its disk later, but one holder had it", truth.Wipe, 9 * second, 10 * second, 2, false, true},
+		{"it lost its disk later, and no holder had it", truth.Wipe, 9 * second, 10 * second, 3, false, false},
+		{"it had confirmed, and lost its disk", truth.Wipe, 9 * second, 10 * second, 3, true, true},
 		{"it had confirmed as every holder died", truth.Kill, 100, minute, 3, true, true},
-		{"it was back before", truth.Kill, -9 * second, -second, 2, false, true},
+		{"it was back before", truth.Kill, -9 * second, -second, 3, false, true},
 	} {
 		w := newWorld()
 		w.excuse(start - minute)
 		w.fault(c.fault, "control 1", 0, enrolment.At+c.from)
 		w.repair("control 1", 0, enrolment.At+c.to)
 		for n := range c.holdersOut {
-			w.fault(truth.Kill, string(message.StorageName(n)), n, enrolment.At)
+			how := truth.CutControl
+			if c.confirmed {
+				how = truth.Kill // which would strand an order that was not
+			}
+			w.fault(how, string(message.StorageName(n)), n, enrolment.At)
 			w.repair(string(message.StorageName(n)), n, start+50*second)
 		}
 		checker := w.checker(Options{})

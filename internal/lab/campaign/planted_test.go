@@ -120,7 +120,7 @@ var narrowPlants = []plant{
 	{"link/follower-joins-a-probe-on-its-way", "run/sim TestNoReplicaReliesOnAReplyThatWasAlreadyOnItsWay", []edit{
 		{"node/control/fresh/probes.go", "return answered.round,", "for _, a := range p.asks {\nif a.Who >= 0 {\nserved = append(served, a.Ask)\n}\n}\nreturn answered.round,"},
 	}},
-	{"link/receipt-before-naming", "node/storage TestABatchIsNamedOnceABackupConfirmsItOrAfterTwoSeconds", []edit{
+	{"link/receipt-before-naming", "node/storage TestABatchIsNamedOnceABackupConfirmsItOrAfterThreeSeconds", []edit{
 		{"node/storage/receipts.go", "n.now.Add(secondShareWait), 0\n\t\t\tn.name(n.flights[:i+1])", "n.now.Add(secondShareWait), 0\n_ = i"},
 	}},
 }
@@ -192,6 +192,16 @@ func TestPlantsFitTheCode(t *testing.T) {
 	for _, p := range slices.Concat(plants, narrowPlants) {
 		for _, e := range p.edits {
 			e.apply(t)
+		}
+	}
+	for _, p := range narrowPlants {
+		pkg, name, _ := strings.Cut(p.caughtBy, " ")
+		files, _ := filepath.Glob(filepath.Join("..", "..", pkg, "*_test.go"))
+		if !slices.ContainsFunc(files, func(file string) bool {
+			text, _ := os.ReadFile(file)
+			return strings.Contains(string(text), "func "+name+"(")
+		}) {
+			t.Errorf("%s has no %s, which is to catch %s", pkg, name, p.name)
 		}
 	}
 }

@@ -274,6 +274,11 @@ func TestAFollowerAuditsAndChallengesForItselfIfItsLeaderDoesNot(t *testing.T) {
 }
 
 func TestReplicasShareRecordsWhileNoStorageNodeIsUp(t *testing.T) {
+	t.Run("a retirement is confirmed", func(t *testing.T) { shareWithoutStorage(t, api.VerbRetire, true) })
+	t.Run("an enrolment is not", func(t *testing.T) { shareWithoutStorage(t, api.VerbEnroll, false) })
+}
+
+func shareWithoutStorage(t *testing.T, verb string, confirms bool) {
 	b := running(t)
 	for s := range b.plan.Subregions() {
 		b.kill(store(s))
@@ -281,7 +286,7 @@ func TestReplicasShareRecordsWhileNoStorageNodeIsUp(t *testing.T) {
 	b.run(2 * time.Second)
 	confirmed := 0
 	order := func() {
-		if err := b.control(1).ActOnSensor(b.now, 21, api.Action{At: b.now.Stamp(), What: "retire"}, nil, func() { confirmed++ }); err != nil {
+		if err := b.control(1).ActOnSensor(b.now, 21, api.Action{At: b.now.Stamp(), What: verb}, nil, func() { confirmed++ }); err != nil {
 			t.Fatal(err)
 		}
 		b.run(time.Second)
@@ -298,7 +303,7 @@ func TestReplicasShareRecordsWhileNoStorageNodeIsUp(t *testing.T) {
 		{func() { b.start(center(0), disk.NewMemory()); b.drain() }, 4},
 	} {
 		step.do()
-		if shown := len(b.control(0).Actions()); shown != step.shared || confirmed != step.shared {
+		if shown := len(b.control(0).Actions()); shown != step.shared || confirms && confirmed != shown || !confirms && confirmed > 0 {
 			t.Fatalf("step %d: the peer shows %d actions, and %d are confirmed", i, shown, confirmed)
 		}
 	}

@@ -203,6 +203,33 @@ func TestProbesSweepAlongTheLeveeAsFastAsTheyAreAnswered(t *testing.T) {
 	}
 }
 
+func TestASweepPassesOverANodeWhoseLinkHasBrokenAndThenBeginsAgain(t *testing.T) {
+	const nodes, broken = 4 * probeBurst, 4*probeBurst - 2
+	r := newProberRun(t, nodes).until(0)
+	ask := func(end int) {
+		for i := end - 1; i >= 0; i-- {
+			r.probes.want(r.layout.node(i))
+		}
+		r.probes.sendQueued()
+	}
+	ask(nodes)
+	r.answer(0).answer(1)
+	ask(2) // these are behind the sweep
+	r.links.broken(r.layout.node(broken))
+	var to, want []int
+	for _, m := range r.until(10).sent {
+		to = append(to, m.to)
+	}
+	for i := range nodes + 2 {
+		if i != broken {
+			want = append(want, i%nodes)
+		}
+	}
+	if !slices.Equal(to, want) {
+		t.Errorf("it probes %v", to)
+	}
+}
+
 func TestAProcessIsIsolatedOnlyFromMostOfTheNodesThatItNeeds(t *testing.T) {
 	r := newRig(t)
 	r.layout.node(4).holders = nil

@@ -145,6 +145,25 @@ func TestANeighbourThatKeepsOnHasNothingCarried(t *testing.T) {
 	}
 }
 
+func TestANeighbourThatBringsTwoTrainsAMinuteHasAllCarriedBesideAFlooder(t *testing.T) {
+	r := newRelay(t)
+	r.fringe.opinion = 0
+	for end := r.now.Add(10 * time.Minute); r.now < end; {
+		for id := range transceiver.Addr(usualCrowd) {
+			r.Learn(r.now, 10+id, &Beacon{Fix: transceiver.Fix{X: r.x - 30, Y: 30}})
+		}
+		r.Learn(r.now, 1, &Beacon{Fix: transceiver.Fix{X: r.x + 30, Y: 30}})
+		began, period := r.now, r.plan.PeriodAt(r.now)-1
+		r.bring(2, 100, 39, 30, period)
+		r.bring(3, 1, 38, 17, period)
+		if passed := r.depart(); countOf(passed, 38) != 1 {
+			t.Fatalf("train %d took %d, but not that neighbour's", r.train.Number, len(passed))
+		}
+		r.now = began.Add(30 * time.Second)
+		r.train = TimetableOf(r.plan).Next(r.now.Add(time.Second), true, r.x)
+	}
+}
+
 func TestWhatARelayDoesNotCarry(t *testing.T) {
 	r := newRelay(t)
 	r.bring(2, 1, 10, 20, 99)

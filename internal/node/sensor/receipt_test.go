@@ -21,9 +21,12 @@ func TestAPrimarysCustodyNoteQuietsOnlyASensorThatNobodyElseAnswers(t *testing.T
 	const id, periods = roster.SensorID(5), 12
 	authority := keys.Authority{}
 	// unsettled says which readings a later report lists as held by no storage node.
-	unsettled := func(noteBy int) (listed [periods + 1]bool) {
+	unsettled := func(noteBy int, alarms bool) (listed [periods + 1]bool) {
 		b := &bench{}
 		s := sensor.New(plan, id, authority.Sensor(plan, id), b, b, 1)
+		if alarms {
+			s = sensor.New(plan, id, authority.Sensor(plan, id), b, measuring{b, alarming}, 1)
+		}
 		s.Wake(start)
 		for read := 0; b.wake < plan.PeriodStart(periods); {
 			now := b.wake
@@ -43,13 +46,16 @@ func TestAPrimarysCustodyNoteQuietsOnlyASensorThatNobodyElseAnswers(t *testing.T
 		}
 		return listed
 	}
-	noted, forged := unsettled(0), unsettled(3)
+	noted, forged, alarmed := unsettled(0, false), unsettled(3, false), unsettled(0, true)
 	if !noted[0] {
 		t.Error("the first reading was left with the primary, though a backup might have taken it")
 	}
 	for p := 3; p < periods-1; p++ {
 		if noted[p] || !forged[p] {
 			t.Errorf("reading %d is unsettled with its primary's note: %v, and with a stranger's: %v", p, noted[p], forged[p])
+		}
+		if !alarmed[p] {
+			t.Errorf("alarming reading %d was left to its primary, which may be captured", p)
 		}
 	}
 }

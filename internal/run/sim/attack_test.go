@@ -94,8 +94,11 @@ func TestAttack(t *testing.T) {
 				s.expect(wellAt, far, api.Complete)
 			} else {
 				// The jam reaches the next subregion, and a sensor that it silences for long could have
-				// walked on. The far one must own to that, but lack nothing that was really taken there.
+				// walked on. The far one must own to that silence, but lack nothing that was really taken there.
 				for _, g := range s.expect(wellAt, far, api.Complete, api.GapsExplained).Gaps {
+					if g.Cause != api.SensorSilent {
+						t.Errorf("a gap two subregions away is no silence: %+v", g)
+					}
 					for r := range takenFar {
 						if r.Sensor == g.Sensor && g.From <= r.Time && r.Time <= g.To {
 							t.Errorf("the attack cost a reading two subregions away: %+v", g)

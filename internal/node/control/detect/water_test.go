@@ -25,6 +25,32 @@ func TestADeepFloodsOwnLossesRaiseNoAlarmAndHideNoDropper(t *testing.T) {
 	l.wantAlarm(t, 5*time.Minute)
 }
 
+// A sensor that misses its receipt sends again. Captured ones can feign that, so it excuses no loss.
+func TestNeedlessResendsHideNoDropper(t *testing.T) {
+	for name, resent := range map[string]func(*levee, *report.Report) bool{
+		"a healthy radio":          func(*levee, *report.Report) bool { return false },
+		"a strained radio":         func(l *levee, _ *report.Report) bool { return l.random.Float64() < 0.08 },
+		"twelve that feign strain": func(_ *levee, r *report.Report) bool { return r.Sensor%2 == 0 && r.Sensor < first+24 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := newLevee(t, 41)
+			l.loss, l.alarming = 0.015, 0.66
+			deliver := l.deliver
+			l.deliver = func(r *report.Report) {
+				if deliver(r); !r.Alarming(l.plan) && resent(l, r) {
+					again := *r
+					again.Attempt++
+					deliver(&again)
+				}
+			}
+			l.run(3 * time.Minute)
+			l.wantQuiet(t)
+			l.dropEverywhere(0.06)
+			l.wantAlarm(t, 30*time.Minute)
+		})
+	}
+}
+
 // The boil is 30 m wide, and loses a tenth of all that sets out from it.
 func TestAWetBoilRaisesNoAlarmAndHidesNoDropper(t *testing.T) {
 	l := newLevee(t, 42)
