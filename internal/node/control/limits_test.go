@@ -186,3 +186,24 @@ func TestACapturedNodeCannotFillOrStopItsNeighbour(t *testing.T) {
 		t.Errorf("the neighbour wrote %d bytes of the %d sent", written, sent)
 	}
 }
+
+// Each replica has a ration of its own, and reads whatever the other has let in.
+func TestACheatGainsNoRationByTurningToAnotherReplica(t *testing.T) {
+	t.Parallel()
+	b := running(t)
+	// A new chain costs 64 KiB of 10 KiB a second. A minute's worth can be saved up, and each replica lets in one on credit.
+	const price, saved, lasts = 6400 * time.Millisecond, time.Minute, 3 * time.Minute
+	taken := 0
+	for i := range int(lasts / time.Second) {
+		for c := range 2 {
+			batch := b.signedBy2(signedlog.Head{Incarnation: signedlog.Incarnation(2*i + c + 1)})
+			if b.push(batch, center(c)); b.logOn(center(c), 2).Has(batch.Head) {
+				taken++
+			}
+		}
+		b.run(time.Second)
+	}
+	if least, most := int(lasts/price)/2, int((saved+lasts)/price)+2; taken < least || taken > most {
+		t.Errorf("it began %d chains, not %d to %d", taken, least, most)
+	}
+}
