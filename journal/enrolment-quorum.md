@@ -29,6 +29,7 @@ The old code also confirmed on the home subregion's record alone, on the argumen
 
 It had three excuses for a replica that did not know of an enrolment, each added for one seed. Two are now one rule: an enrolment that is still unconfirmed need not count if a control process has been out since.
 That is looser for unconfirmed orders, whose operator is told to repeat them, as the simulated one does. It is stricter for confirmed ones, which used to be excused when all three holders had been stopped.
+A second reader [narrowed the rule](replaced-tests.md#since-5eafead) to orders that no sound holder can have passed on.
 
 ## What a majority does not cover
 

@@ -150,3 +150,43 @@ The campaign now holds the default rules themselves against each subregion's siz
 **A copy that refuses a rival branch** loses nothing in the campaign any more. Nodes used to push to their backups, so holders could be left on different branches. Now all get the control center's, and `rewrite-log`
 pushes the history that its receipts rest on. The rival only lacks readings, so with the bug the cheat is `unavailable` until it is wiped, and is never proven. No rule of the campaign demands a proof, since faults can rightly prevent one.
 `TestAttack/rewrite-log` fails on the bug, as well as the directed test. To lose readings, a cheat would have to give two leaders different histories, each with receipts, and no attacker does that yet.
+
+## Since `5eafead`
+
+A fourth model, which wrote none of them, read these. Main passed every tightened form as it stood.
+
+| Change | Verdict |
+|---|---|
+| Checker: an unconfirmed enrolment need not bind once any control process has been out | **Tightened.** That excused an order which all three holders had, and the case "it died later" had gone from the test. A control process must now have been out within a second of the order, or else every holder too. Seeds 1314119 and 3415 pass, and 12 that draw an enrolment among faults of both tiers |
+| Checker: a confirmed enrolment binds though all its holders had stopped | Stricter |
+| `TestReplicasShareRecords…` retires where it enrolled | **Tightened.** It runs with both. The enrolment must spread as before, and must never be confirmed |
+| `TestOnlyEchoesFromManySensors…` is gone with the gauge | **Tightened.** Two of its three cases demanded an alarm for a dropper of 6% in a flood, and went with it. `TestNeedlessResendsHideNoDropper` has the same seed and limit, and demands the alarm in all three |
+| A primary that is cut off gives custody notes for alarming readings too | **Tightened.** The storage test is as exact, but nothing took over its reason. A sensor that left such a reading to its primary passed the sensor's tests of custody and outages, and now fails one |
+| The pacer's three tests | **Tightened.** They pinned a tuning that is gone, and the new test is as exact. It had lost the node whose link breaks during a sweep, and the order in which the sweep begins again |
+| `TestANeighbourThatKeepsOn…` has a new honest neighbour for each train | **Tightened.** The old form fails, since allowances now count trains. Nothing showed that a steady neighbour gets through. One that brings the allowed two trains a minute must now, beside a flooder |
+| `TestAttack/flood` lets the far subregion be `gaps-explained` | **Tightened** to silent gaps. The old test was wrong, since a jammed sensor could have walked there. The new one already wants every reading that was taken there |
+| The plant `receipt-before-naming` | **Mended.** It named a test that had been renamed, so it could not be caught. CI now checks those names |
+| `TestABatchIsNamed…` waits 3 s, not 2; 16 urgent batches are saved up, not 20 | As exact. Both pin a tuning, and no receipt goes before its batch is named. The tests that only name a span of the ladder follow it, as they followed their own constants |
+| The sealing rule looks only in batches that were logged `seal_after` and two minutes before the end | Looser, and stands. A late repeat rightly stays with its new batch, and the first copy is still held to the rule. `nothing-is-deleted` is caught at seed 1 |
+| "Labels return" lets the operator clear a late first alarm | Looser, and stands. The alarm must be the subregion's only one and cover the storm's end, and the labels must then return with no excuse. One with no attacker near still breaks the rule against false accusations |
+| `TestTheLossAssumed…`: 0.6 for a resend after an arrival, not 0.12 | As exact, but the detector takes less from such a loss. No test of how soon it alarms was eased |
+| The ration: a peer's batches are read even when it is spent | **Looser, because the system allows more.** Refusing them kept replicas apart for minutes. The primary still pays, by four routes, but its debt ends after a minute, so with the largest batches a cheat can [gain half a ration for each replica](one-ration.md). **Tightened** by a test with two whole replicas, which holds one that begins new chains at both to one ration |
+| `TestAFetchIsAwaited…`; `TestANodeLogsNoMore…` | As strict, and stricter. The fetch beyond the ration moved to `TestAPrimaryIsAskedForNothing…`, and a node's burst is held to a minute's worth, not half an hour's |
+| A full train has 196 digests, not 192; the other tests of carrying | As exact. Their digests now have true stamps |
+| `TestTheSecondHolderOfAChange…` waits for the clock to move | As strict. A change in the same millisecond as one that the revoker knew was made before the revocation |
+| The layers test, for a rule of the linter | Stricter. It orders all nine folders. An import of `world` that was put into `node` failed it |
+| `.ci/run` | As strict. The same packages are vetted, linted, tested and raced, and a failed job in the background fails the run. Tests are built with Pebble's Go version of a compression that no store uses |
+| Checker: a network that grows | As strict for one that does not. After a change of retention the shortest holds for the whole run, which is more leave than it needs. An added subregion that has an older backup is not checked for adoption, since it [adopts nothing from that one](growth.md) |
+| Checker: a spare that was revoked before its first report is never heard | Stands. Its receipts bind nobody, and the test has a later revocation that excuses nothing |
+| Checker: an alarm may say "stopped" only of stopped sensors; a stream's late entries are judged; `TestAttack` wants the cheat named in 10 s | Stricter |
+| The campaign draws growth in one seed of six | It has dice of its own, so every seed keeps its other faults. A seed that gains growth no longer replays as it did |
+| PostgreSQL may be compared with one control process alone | Looser, and stands while such a figure says that storage is not counted, as the benchmark's output does |
+| The cork's test; `TestABadMix…`; the measure of danger alarms | The cork is gone, and the others have moved |
+| The last reader's own two: sealed readings by value, and 75 s for a late alarm | Both hold. A late alarm that opens within 2 minutes still passes by that, but its readings are at least 58 s older, so they lie within the 75 s |
+
+### Attackers and the radio
+
+The radio's and the backhaul's models are the same, but for moved files and room for added sensors. The flooder of trains is stronger, by [its author's figures](trains.md#junk-that-relays-can-tell).
+`mask-quietly` drops less in a deep flood, because it keeps just under what the detector tolerates, and that has fallen.
+
+The protocol has one new lie, that a relay is shedding. No simulated attacker tells it, so the campaign and the studies do not meet it. Only the detector's own tests do.
