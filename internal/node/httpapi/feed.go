@@ -113,6 +113,7 @@ func (f *feed) serve(ctx context.Context) (err error) {
 		case r := <-f.answers:
 			err = f.finish(r)
 		case news := <-relayed:
+			f.events.Resume(news.resumed)
 			err = cmp.Or(f.post(f.events.HearLate(news.late), nil), f.post(f.events.Hear(news.Entries), nil))
 		case <-f.woken:
 			var joining bool

@@ -16,6 +16,8 @@ const relayPause = 500 * time.Millisecond
 type relayedNews struct {
 	api.Entries
 	late query.Late
+	// resumed has its subregions, if it has just begun again.
+	resumed []int
 }
 
 // followOtherShards returns the news of the subregions that this process does
@@ -43,6 +45,10 @@ func (p *peers) relay(ctx context.Context, shard int, path string, relayed chan<
 			}
 			var news relayedNews
 			switch {
+			case e.Answer != nil:
+				for _, part := range e.Answer.Subregions {
+					news.resumed = append(news.resumed, part.Subregion)
+				}
 			case e.Change != nil:
 				news.Pending, news.Readings = e.Change.Pending, e.Change.Readings
 				news.late.Entries = *cmp.Or(e.Change.Late, new(api.Entries))

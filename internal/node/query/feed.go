@@ -35,6 +35,7 @@ type Feed struct {
 	// missed goes with the next label.
 	missed *api.Missed
 	lapses api.Lapses
+	breaks breaks
 }
 
 type news struct {
@@ -89,7 +90,7 @@ func (f *Feed) Confirm(r Round, a *api.Answer) (*api.Change, *api.Labeling) {
 	change := f.standing.ChangeTo(&next)
 	f.standing = next
 	label := f.label(a.To)
-	label.Missed, f.missed = f.missed, nil
+	label.Missed, f.missed = f.missed.Join(f.breaks.missed(r, &next)), nil
 	f.lapses.Note(api.Event{Answer: &next})
 	f.lapses.Note(api.Event{Label: label})
 	return unlessEmpty(change), label

@@ -1,0 +1,46 @@
+package query
+
+import "example.com/levee/api"
+
+// breaks covers for the stream that brings a feed another shard's news. Readers cannot see
+// it break, and a gap that their window had passed may be filled before it resumes.
+type breaks struct {
+	// gapsFrom has, by subregion, the earliest gap that readers have not been told to query.
+	gapsFrom map[int]api.Time
+	// resumed has the latest round that had begun when a subregion's news resumed.
+	resumed map[int]Round
+}
+
+// Resume says that the news of some subregions comes again, after a break.
+func (f *Feed) Resume(subregions []int) {
+	for _, s := range subregions {
+		if f.breaks.resumed == nil {
+			f.breaks.resumed = map[int]Round{}
+		}
+		f.breaks.resumed[s] = f.begun
+	}
+}
+
+// missed takes a round's answer. One that was asked after a break has all that came
+// during it, so only the gaps before its window are in doubt.
+func (b *breaks) missed(r Round, a *api.Answer) (all *api.Missed) {
+	for s, before := range b.resumed {
+		if r <= before {
+			continue
+		}
+		delete(b.resumed, s)
+		if from, noted := b.gapsFrom[s]; noted && from <= a.From {
+			all = all.Join(&api.Missed{Subregions: []int{s}, From: from - 1, To: a.From})
+			delete(b.gapsFrom, s)
+		}
+	}
+	for _, g := range a.Gaps {
+		if b.gapsFrom == nil {
+			b.gapsFrom = map[int]api.Time{}
+		}
+		if from, noted := b.gapsFrom[g.Subregion]; !noted || g.From < from {
+			b.gapsFrom[g.Subregion] = g.From
+		}
+	}
+	return all
+}

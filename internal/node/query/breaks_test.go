@@ -1,0 +1,30 @@
+package query
+
+import (
+	"reflect"
+	"testing"
+
+	"example.com/levee/api"
+)
+
+func TestABreakInAnotherShardsNewsSaysToQueryTheGapsThatHavePassed(t *testing.T) {
+	l := &levee{witnessed: map[slot]bool{{1, 90}: true}}
+	var feed Feed
+	missedAt := func(r Round, to api.Time) *api.Missed {
+		_, label := feed.Confirm(r, l.answer(to, to))
+		return label.Missed
+	}
+	missedAt(feed.Begin(), 100)
+	early := feed.Begin()
+	feed.Resume([]int{0, 1})
+	if m := missedAt(early, 115); m != nil {
+		t.Errorf("a round from before the news resumed gave %+v", m)
+	}
+	if m, want := missedAt(feed.Begin(), 120), (&api.Missed{Subregions: []int{1}, From: 89, To: 100}); !reflect.DeepEqual(m, want) {
+		t.Errorf("got %+v, want %+v", m, want)
+	}
+	feed.Resume([]int{0, 1})
+	if m := missedAt(feed.Begin(), 125); m != nil {
+		t.Errorf("with no new gap, a second break gave %+v", m)
+	}
+}
