@@ -49,7 +49,16 @@ func (r *reopening) latest() *roster.Plan { return r.plan.Under(r.gossip.Book().
 
 func (r *reopening) mayRead() bool {
 	r.upToDate = r.upToDate || r.gossip.Current() && r.latest() == r.plan
-	return r.upToDate
+	return r.upToDate && !r.outgrown()
+}
+
+// outgrown reports whether sensors that the plan lacks have begun. The process may have been misled
+// at its start, by nodes that had missed the growth too, and so cannot count on their having no keys.
+func (r *reopening) outgrown() bool {
+	all := r.gossip.Book().State().Amendments
+	return slices.ContainsFunc(all[min(len(all), r.plan.Edition()):], func(a roster.Amendment) bool {
+		return a.Growth != nil && r.plan.PeriodStart(a.Growth.From) <= r.clock.Now()
+	})
 }
 
 // awaitsNetwork keeps a newcomer from being ready before anybody has called it. They may have yet to hear of it.
@@ -78,7 +87,7 @@ func (r *reopening) due() bool {
 		r.since = r.clock.Steady()
 	}
 	rank := r.plan.Rank(r.index)
-	if !r.upToDate || !r.startup.ready.Load() || !next.HasControl(r.index) || min(r.plan.Replicas, next.Replicas) == 1 ||
+	if !r.upToDate || r.outgrown() || !r.startup.ready.Load() || !next.HasControl(r.index) || min(r.plan.Replicas, next.Replicas) == 1 ||
 		r.clock.Steady().Sub(r.since) >= time.Duration(rank+1)*turnPatience || next.SubregionsAt(r.clock.Now().Add(reopenAhead)) > r.plan.Subregions() {
 		return true
 	}
