@@ -118,12 +118,16 @@ func answerRecord(a *api.Answer) record {
 }
 
 func partRecord(p api.Part) record {
-	return record{
+	r := record{
 		colRecord: "subregion", colLabel: string(p.Label), colSubregion: strconv.Itoa(p.Subregion), colReason: p.Reason,
 		colExpected: strconv.Itoa(p.Expected), colDelivered: strconv.Itoa(p.Delivered),
 		colWitnessedOnly: strconv.Itoa(p.WitnessedOnly), colSilent: strconv.Itoa(p.Silent), colOutOfRange: strconv.Itoa(p.OutOfRange),
 		colRetired: strconv.Itoa(p.Retired),
 	}
+	if p.Started != 0 {
+		r[colStarted] = p.Started.String()
+	}
+	return r
 }
 
 func gapRecord(r record, g api.Gap) record {

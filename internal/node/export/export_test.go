@@ -129,7 +129,9 @@ func TestEventsAreTheStandardEncoding(t *testing.T) {
 
 func TestCSV(t *testing.T) {
 	var text bytes.Buffer
-	if err := Format(CSV).To(&text, sample(2)); err != nil {
+	a := sample(2)
+	a.Subregions[0].Started = noon
+	if err := Format(CSV).To(&text, a); err != nil {
 		t.Fatal(err)
 	}
 	if strings.Count(text.String(), "\n") != strings.Count(text.String(), "\r\n") {
@@ -142,8 +144,8 @@ func TestCSV(t *testing.T) {
 	want := [][]string{
 		header[:],
 		{"answer", "suspect", "2027-01-04T12:00:00.005Z", "2027-01-04T11:50:00.000Z", "2027-01-04T12:00:18.050Z", "9", "4", "3", "2", "1",
-			"moisture", "%", "-6", "35.5", "0a1b", "2027-01-04T11:00:00.000Z"},
-		{"subregion", "complete", "0", "0", "0", "0", "0", "0", "3"},
+			"subregion 0 began at 2027-01-04T12:00:00.000Z, and nothing is known of earlier times", "moisture", "%", "-6", "35.5", "0a1b", "2027-01-04T11:00:00.000Z"},
+		{"subregion", "complete", "0", "0", "0", "0", "0", "0", "3", "2027-01-04T12:00:00.000Z"},
 		{"subregion", "suspect", "1", "0", "0", "0", "0", "0", "'=HYPERLINK(\"x\")\n<é>", "0"},
 		{"gap", "suspect", "1", "7", "-5.5", "2027-01-04T12:00:00.000Z", "2027-01-04T12:00:00.000Z", "withheld", "-5", "0", "true", "false", "' @SUM(1)"},
 		{"pending", "complete", "0", "9", "2027-01-04T12:00:00.009Z", "150"},
