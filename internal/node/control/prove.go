@@ -42,6 +42,17 @@ func Provable(plan *roster.Plan, q *query.Query, now roster.Time) error {
 	return nil
 }
 
+// Provable is for a pending query that is ready. It also refuses what was deleted under a shorter retention.
+func (t *PendingQuery) Provable() error {
+	plan := t.node.Plan
+	for _, s := range t.parts {
+		if max(t.query.From, plan.Start) < s.Facts.Expired {
+			return fmt.Errorf("the reports up to %v have expired, so nothing about them can be proven: ask for a later window", s.Facts.Expired)
+		}
+	}
+	return nil
+}
+
 // LacksEvidence reports whether batches of the window of a pending query that is ready have
 // been deleted, and their segments not read. The ledger may then have rows that nothing proves.
 func (t *PendingQuery) LacksEvidence() bool {

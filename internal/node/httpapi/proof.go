@@ -38,6 +38,9 @@ var shardProof = shardCall[query.Query, provenSplit]{"proof", func(s *Server, c 
 	if err != nil {
 		return provenSplit{}, err
 	}
+	if err := pending.Provable(); err != nil {
+		return provenSplit{}, badRequest(err)
+	}
 	if pending.LacksEvidence() {
 		return provenSplit{}, problem(http.StatusServiceUnavailable, "control %d has yet to read the sealed history of this window, so it cannot prove it: ask another, or try again shortly", s.Index)
 	}

@@ -77,6 +77,11 @@ func (v *verifier) question() (asked api.Query, q query.Query, err error) {
 	if err == nil && (q.From != query.Instant(v.Answer.From) || q.To != query.Instant(v.Answer.To)) {
 		err = errors.New("its window is not the answer's")
 	}
+	// A window can end in the future. An added subregion is owed only if it had begun by the watermark.
+	q.Subregions = slices.DeleteFunc(q.Subregions, func(s int) bool {
+		answered := slices.ContainsFunc(v.Answer.Subregions, func(p api.Part) bool { return p.Subregion == s })
+		return len(asked.Subregions) == 0 && s >= v.plan.SubregionsAt(q.Watermark) && !answered
+	})
 	return asked, q, err
 }
 

@@ -42,6 +42,11 @@ faults: [{what: rollback, who: control 1, at: 170s, age: 120s, for: 1s}, {what: 
 			past := api.Query{From: since(0), To: since(35 * time.Second), AllGaps: true}
 			before := s.mustAsk(past)
 
+			s.runUntil(80 * time.Second)
+			if v, err := s.ProveAndVerify(t.Context(), api.Query{Kind: "pressure", From: since(time.Minute), To: since(5 * time.Minute)}); err != nil || v == nil {
+				t.Errorf("the proof of a window that ends after subregions which have yet to begin: %+v (%v)", v, err)
+			}
+
 			s.runUntil(125 * time.Second)
 			s.ActOnSensor(spare, api.VerbEnroll)
 			s.runUntil(5 * time.Minute)
@@ -98,6 +103,11 @@ func TestALongerRetentionBringsNothingBack(t *testing.T) {
 		}
 		if kept := s.mustAsk(api.Query{From: since(60 * time.Second), To: since(90 * time.Second)}); kept.Label == api.Unavailable || len(kept.Readings) == 0 {
 			t.Errorf("a window that only the old retention would have deleted has %+v", kept.Subregions)
+		}
+	}
+	for from, provable := range map[time.Duration]bool{0: false, time.Minute: true} {
+		if v, err := s.ProveAndVerify(t.Context(), api.Query{Kind: "pressure", From: since(from), To: since(90 * time.Second)}); err != nil || (v != nil) != provable {
+			t.Errorf("the proof from %v: %+v (%v)", from, v, err)
 		}
 	}
 }

@@ -14,7 +14,11 @@ import (
 // and checks the proof with the Authority's keys. It returns no verdict if the
 // server would refuse the query, or no replica lasts until the answer.
 func (s *Simulation) ProveAndVerify(ctx context.Context, asked api.Query) (*proof.Verdict, error) {
-	h := s.replica(s.Plan.ShardOf(asked.Subregions[0]))
+	shard := 0
+	if len(asked.Subregions) > 0 {
+		shard = s.Plan.ShardOf(asked.Subregions[0])
+	}
+	h := s.replica(shard)
 	if h == nil {
 		return nil, nil
 	}
@@ -24,7 +28,7 @@ func (s *Simulation) ProveAndVerify(ctx context.Context, asked api.Query) (*proo
 		return nil, err
 	}
 	pending := node.Begin(s.now, q, func() { ready = true })
-	if err := s.RunUntil(ctx, s.Elapsed()+3*time.Second); err != nil || !ready || h.control != node {
+	if err := s.RunUntil(ctx, s.Elapsed()+3*time.Second); err != nil || !ready || h.control != node || pending.Provable() != nil {
 		return nil, err
 	}
 	statement := proof.Attestation{Query: asked.Values().Encode(), Issued: s.now, Network: s.Plan.Config, Answer: *q.EmptyAnswer()}
