@@ -33,6 +33,8 @@ import (
 // reopenPatience is how long the control processes may go without any more of them taking up a plan.
 const reopenPatience = 90 * time.Second
 
+const publishPatience, askEvery = 15 * time.Second, 250 * time.Millisecond
+
 // PlanChange amends the plan of a running network. It keeps no record of its
 // progress but the revisions and manifest.Keyed, so after any failure it is simply made again.
 type PlanChange struct {
@@ -128,7 +130,7 @@ func (c *PlanChange) carryOut(ctx context.Context, w shareWriter) (err error) {
 	if err := c.tellNeedy(ctx, w, nil); err != nil && !w.Spread() {
 		return err
 	}
-	if err := c.publish(ctx); err != nil {
+	if err := c.publishPatiently(ctx); err != nil {
 		return fmt.Errorf("the change is signed, but no control process has confirmed it: %w\nOnce one answers, %w", err, ErrUnfinished)
 	}
 	if steps := len(w.Plan.Growth); w.manifest.Keyed < steps {
@@ -154,6 +156,21 @@ func (c *PlanChange) carryOut(ctx context.Context, w shareWriter) (err error) {
 		err = errors.Join(err, w.refreshShare(h.Name))
 	}
 	return errors.Join(err, files.WriteJSON(w.File(publicFile), w.issuer.public))
+}
+
+// publishPatiently tries for a while, since a process with no replica reopens at once, and may do so before it has replied.
+func (c *PlanChange) publishPatiently(ctx context.Context) error {
+	for began := time.Now(); ; {
+		err := c.publish(ctx)
+		if err == nil || time.Since(began) > publishPatience {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(askEvery):
+		}
+	}
 }
 
 // release lets the sensors of so many steps of growth have their keys.
@@ -209,7 +226,7 @@ func (c *PlanChange) awaitControls(ctx context.Context, plan *roster.Plan, check
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
-		case <-time.After(250 * time.Millisecond):
+		case <-time.After(askEvery):
 		}
 	}
 }
