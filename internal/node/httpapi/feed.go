@@ -239,6 +239,7 @@ func (f *feed) open(confirmed query.Round, label *api.Labeling) error {
 	if len(f.waiting) == 0 || f.waiting[0].first > confirmed {
 		return nil
 	}
+	f.events.Joined()
 	text, err := encode(api.Event{Answer: f.events.Standing()}, api.Event{Label: label})
 	for ; err == nil && len(f.waiting) > 0 && f.waiting[0].first <= confirmed; f.waiting = f.waiting[1:] {
 		for _, r := range f.waiting[0].readers {

@@ -21,11 +21,32 @@ func (f *Feed) Resume(subregions []int) {
 	}
 }
 
+// Joined says that readers have been given the standing answer as their first. They
+// lack the rows of a shard that did not answer, which the window may pass before it does.
+func (f *Feed) Joined() {
+	for _, p := range f.standing.Subregions {
+		if p.Label == api.Unavailable && p.Expected == 0 {
+			f.breaks.note(p.Subregion, f.standing.From+1)
+			f.Resume([]int{p.Subregion})
+		}
+	}
+}
+
+func (b *breaks) note(subregion int, gap api.Time) {
+	if b.gapsFrom == nil {
+		b.gapsFrom = map[int]api.Time{}
+	}
+	if from, noted := b.gapsFrom[subregion]; !noted || gap < from {
+		b.gapsFrom[subregion] = gap
+	}
+}
+
 // missed takes a round's answer. One that was asked after a break has all that came
 // during it, so only the gaps before its window are in doubt.
 func (b *breaks) missed(r Round, a *api.Answer) (all *api.Missed) {
-	for s, before := range b.resumed {
-		if r <= before {
+	for _, p := range a.Subregions {
+		s := p.Subregion
+		if before, resumed := b.resumed[s]; !resumed || r <= before || p.Label == api.Unavailable {
 			continue
 		}
 		delete(b.resumed, s)
@@ -35,12 +56,7 @@ func (b *breaks) missed(r Round, a *api.Answer) (all *api.Missed) {
 		}
 	}
 	for _, g := range a.Gaps {
-		if b.gapsFrom == nil {
-			b.gapsFrom = map[int]api.Time{}
-		}
-		if from, noted := b.gapsFrom[g.Subregion]; !noted || g.From < from {
-			b.gapsFrom[g.Subregion] = g.From
-		}
+		b.note(g.Subregion, g.From)
 	}
 	return all
 }
