@@ -140,3 +140,18 @@ when they were written. The [manual](../README.md#documentation) describes it as
 - [Where the packages lie](layout.md)
 - [Where CI's time went](ci-time.md)
 - [One meaning for each word](vocabulary.md)
+- [Halving the manual](short-manual.md)
+
+## Runs and rules that are too detailed for the manual
+
+- [Background: the published work](background.md)
+- [The figures of the first releases, side by side](figures-0.2.0.md)
+- [Measuring query speed](query-figures.md)
+- [Measuring the link, outages, failover and growth](link-figures.md)
+- [The figures of a million sensors](million-figures.md)
+- [What the radio costs](radio-cost.md)
+- [The detector's odds, and its study](detector-study.md)
+- [The radio's timings and thresholds](radio-rules.md)
+- [The servers' timings, rations and rare cases](storage-rules.md)
+- [The thresholds of alarms](alarm-rules.md)
+- [Each rule of the checker and the campaign](checking-rules.md)

@@ -86,7 +86,7 @@ I also weighed having a backup name only the batches that it has given shares fo
 
 ### Measured again
 
-The figures at `46beffd` are in `docs/backhaul.md`. At `peak` the p99 went from 541 ms, 1.2 s, 2.3 s and 1.1 s to 301 ms, 848 ms, 1.1 s and 819 ms: only the mixed network meets the bound, and queries
+The figures at `46beffd` are in `docs/backhaul.md` of that release. At `peak` the p99 went from 541 ms, 1.2 s, 2.3 s and 1.1 s to 301 ms, 848 ms, 1.1 s and 819 ms: only the mixed network meets the bound, and queries
 that avoid the starved node meet it everywhere but on 256 kbit/s. The runs are not quite alike: these were a minute longer, so the killed node returned within them.
 
 - `storm` with faults on `storm-cellular` reads worse than before, 721 ms against 487. The earlier run had 1 Mbit/s and this one 256 kbit/s. The slow queries fall in the 45 s in which one node returns and the other is

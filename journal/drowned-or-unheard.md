@@ -59,7 +59,7 @@ At first those digests also added to the load that rules a detour out. A dozen f
 | Outage | 0, now 0 | 0, now 0 | 583 s, now 433 s | 797 s, now 709 s |
 | Outage in a flood | 8, now 0 | 8, now 5 | 247 s, now 314 s | never, now 628 s |
 
-Later changes to the rule and the radio have moved these a little: the [manual](../docs/alarms.md#drowned-or-only-unheard) has the present figures.
+Later changes to the rule and the radio have moved these a little: [the thresholds of alarms](alarm-rules.md#drowned-or-only-unheard) has later figures.
 The last row's median is the cost. A detour now says nothing while its neighbour's path is full, and some of the earlier rule's prompt alarms may have been ones that it would have raised anyway.
 
 ## Two alarms for one tower

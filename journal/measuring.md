@@ -1,7 +1,7 @@
 # Measuring everything at one commit
 
 The first release's table drew on several commits and single runs. This one is of `46beffd`, three runs of everything, with `7cfea8b` and the baseline `2130b6e` in turn.
-[Figures](../docs/figures.md) has the medians and the commands. The machine was a virtual one with 32 AMD EPYC cores.
+[Figures](figures-0.2.0.md) has the medians and the commands. The machine was a virtual one with 32 AMD EPYC cores.
 
 ## Choices
 
@@ -208,16 +208,16 @@ was missed once, at 10.9%. `drills/faults.yaml`, which kills sensor and radio pr
 | A | `levee bench peak --seed N --for 210s`, seeds 901 to 903 | `7405c78` and `2130b6e` in turn, on an idle machine. Only "now" counts a query that asks the starved node as a backup as asking it, so compare "all queries". |
 | B | `levee bench peak --seed 811 --for 12m --acknowledge` | `7405c78`, one run, beside other work |
 | C | `levee bench calm --seed 812 --for 10m` | `7405c78`, one run, beside other work |
-| D | `go run ./bench/postgres -postgres BIN -rounds 3 -each 3s` | `4307b8f`, beside other work: 10,269 a second (3,850 to 10,962) against 2,264 (2,194 to 2,432). Idle runs and the baseline are in [query speed](../docs/query-speed.md). |
-| E | `go run ./bench/postgres -cores 0-13 -clients 64,128 -each 5s` | See [query speed](../docs/query-speed.md) |
+| D | `go run ./bench/postgres -postgres BIN -rounds 3 -each 3s` | `4307b8f`, beside other work: 10,269 a second (3,850 to 10,962) against 2,264 (2,194 to 2,432). Idle runs and the baseline are in [query speed](query-figures.md#against-postgresql-18). |
+| E | `go run ./bench/postgres -cores 0-13 -clients 64,128 -each 5s` | See [query speed](query-figures.md#against-postgresql-18) |
 | F | `levee bench history --days 30` | `139d60a`, two subregions, one run on a crowded machine. A reading takes 72 B in each storage copy and 80 B in each control replica. Control restarts in 2.4 s with 55 MB, and takes 637 s from an empty disk. |
 | G | `levee up outage --subregions 40 --seed 831`, `levee load --rate 300` and `3000`, counts from `/v1/status` | `7405c78`, one run each |
-| H | `levee study masking` | See [detection](../docs/detection.md) |
-| I | `levee sim storm --seed 821 --for 10m --set queries.rate=0`, with `--set witnesses=0`, `layout=long` or `storm=end-to-end` | `7405c78`. Both ratios are over today's protocol with no witnesses. See [radio cost](../docs/radio-cost.md). |
+| H | `levee study masking` | See [detection](detector-study.md#the-study) |
+| I | `levee sim storm --seed 821 --for 10m --set queries.rate=0`, with `--set witnesses=0`, `layout=long` or `storm=end-to-end` | `7405c78`. Both ratios are over today's protocol with no witnesses. See [radio cost](../docs/planning.md#2-batteries). |
 | J | `levee bench recovery` | `4307b8f`, six subregions |
 | K | `levee bench storm --seed 813 --rate 0 --set queries.watch=0 --set queries.census=0.2 --for 90s` | `4307b8f`, one run |
 | L | `GOMAXPROCS=1 levee sim storm --for 2m`, also with `--set queries.rate=0` | `4307b8f` and `2130b6e` (1 minute) in turn, on an idle machine |
-| M | See [scaling](../docs/scaling.md) | |
+| M | See [scaling](million-figures.md) | |
 | N | `levee bench peak --seed 814 --for 180s --set 'faults+={what: pause, who: storage 4, at: 100s, for: 40s}'` | `4307b8f`, one run. With a busy node paused too, p99 was 7.0 ms away from the starved node and 165 ms where it is asked. |
 
 The commits after `7405c78` change proofs, merged alarms, retiring, and what is fetched and audited after a restart.

@@ -1,7 +1,7 @@
 # A million sensors again
 
 The [first large run](machines.md) failed the rule that alarms are kept, had no lying storage node, and did not measure the simulator's lag. This one, at `8c79c8e`,
-was to repeat it on 1,000 machines. It ran on 225. The figures are in `docs/scaling.md`.
+was to repeat it on 1,000 machines. It ran on 225. The figures are [on a page of their own](million-figures.md).
 
 ## 1,000 machines could not be had
 

@@ -1,6 +1,6 @@
 # Following the runbooks on separate machines
 
-The runbooks in `docs/operations.md` had only been followed by tests on loopback. Here each was typed as written, on ten small virtual machines with an MTU of 1,500:
+The runbooks in the manual had only been followed by tests on loopback. Here each was typed as written, on ten small virtual machines with an MTU of 1,500:
 an office with the authority and the load, two control machines, three storage machines, a field machine and three spares. Shares went as tar archives, not by `rsync`, and there was no systemd.
 
 One network went through all of them in turn, so each began with what the last had left. It had 12 subregions in `storm`, a sensor that contradicts itself and a storage node that hides readings.

@@ -4,7 +4,7 @@
 #
 #   bench/failover/run.sh LEVEE [nginx|haproxy] [PORT]
 #
-# The proxy runs the recipe in docs/proxies.md. PORT and the next two must be free. It needs jq.
+# The proxy runs the recipe in docs/operations.md. PORT and the next two must be free. It needs jq.
 set -euo pipefail
 levee=$(realpath "$1") proxy=${2:-nginx} port=${3:-17070}
 docs=$(dirname "$(realpath "$0")")/../../docs
@@ -17,7 +17,7 @@ trap 'kill $(jobs -p); wait; [ -n "${KEEP:-}" ] || rm -r "$work"' EXIT
 until "$levee" status --dir "$dir" >/dev/null 2>&1; do kill -0 $! && sleep 1; done
 
 read -r first second < <(jq -r '.control | map(ltrimstr("http://")) | join(" ")' "$dir/cluster.json")
-recipe=$(sed -n "/^\`\`\`$proxy/,/^\`\`\`\$/p" "$docs/proxies.md" |
+recipe=$(sed -n "/^\`\`\`$proxy/,/^\`\`\`\$/p" "$docs/operations.md" |
 	sed "/^\`/d; s/127.0.0.1:7070/$first/; s/127.0.0.1:7071/$second/; s/:8080/:$port/")
 if [ "$proxy" = nginx ]; then
 	chmod o+x "$work" # for the workers' temporary files

@@ -1,7 +1,7 @@
 // Command plot draws the charts that "levee study --plots DIR" saves. Each
 // NAME.json becomes NAME.svg, beside it or in the directory that -o names.
 //
-//	go run ./tools/plot -o docs charts/*.json
+//	go run ./tools/plot -o journal/charts charts/*.json
 package main
 
 import (

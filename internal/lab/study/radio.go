@@ -1,4 +1,4 @@
-// Package study runs the comparisons behind the figures and plots in docs/.
+// Package study runs the comparisons behind the figures and plots in docs/ and journal/.
 package study
 
 import (

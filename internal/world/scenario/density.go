@@ -8,7 +8,7 @@ import (
 // The readings a second that one storage node's radio can take: in any weather,
 // and while there is no flood and no neighbour is down. Beyond them, senders
 // hidden from each other collide there, and their resends keep it jammed.
-// docs/radio.md has the measurements.
+// journal/radio-cost.md has the measurements.
 const safeReadings, mostReadings = 10, 20
 
 // DensityWarning says that the fullest subregion is too dense for its radio, or returns "".

@@ -1,4 +1,4 @@
-# Background
+# Background: the published work
 
 Levee descends from work on verifiable range queries in two-tier sensor networks: weak sensors hand their data to a
 storage node, which answers the owner's queries and may have been captured. We found no publication that combines moving
@@ -39,7 +39,7 @@ independent, and near storage many do.
 
 A Levee sensor takes one reading a period, so its bucket bitmap has one bit set and shrinks to that bucket's number, the
 *band*. Presence bitmaps have catches: movement changes the table that the bits refer to, one bad tag spoils a combined
-one, and a bitmap that relays merge on the way is no longer authentic. [The protocol](protocol.md) gives Levee's encodings.
+one, and a bitmap that relays merge on the way is no longer authentic. [The protocol](../docs/protocol.md) gives Levee's encodings.
 
 ## What the scheme assumes, and what Levee does instead
 

@@ -1,4 +1,6 @@
-# Query speed
+# Measuring query speed
+
+These are the runs behind the [figures](../docs/figures.md#query-speed) of query speed, as they stood at `fea7ed1`.
 
 ```sh
 go run ./bench/postgres -postgres /usr/lib/postgresql/18/bin
@@ -35,7 +37,7 @@ with 32 AMD EPYC cores. Its speed varies, so compare only within a line. Bold ra
 | | `varied` | 256 | 19,083 | 11,631 | **1.64** | 2 |
 | | | 32 | 7,000 | 14,524 | **0.48** | 1 |
 
-The next figures are older, from the commit and the shared machine of [figures](figures.md#methods), with storage on the same cores. They are the median of three runs.
+The next figures are older, from the commit and the shared machine of [figures](../docs/figures.md#methods), with storage on the same cores. They are the median of three runs.
 
 | Workload | Clients | Levee | PostgreSQL | Ratio |
 |---|---|---|---|---|
@@ -45,11 +47,11 @@ The next figures are older, from the commit and the shared machine of [figures](
 | | 256 | 4,826 | 764 | 5.77 |
 | `flood-json` | 32 | 1,486 | | |
 
-`steady` is `example` at 300 a second, timed from when each was due. Its wait is in [figures](figures.md#to-reach).
+`steady` is `example` at 300 a second, timed from when each was due. Its wait is in [figures](../docs/figures.md).
 
 ## Adding replicas
 
-A replica costs storage nothing, and costs its [leader](backhaul.md#each-thing-crosses-once) about one message each way every 2 ms. These figures are for `example` in the full `calm` network, on the same machine and commit.
+A replica costs storage nothing, and costs its [leader](../docs/storage.md#each-thing-crosses-once) about one message each way every 2 ms. These figures are for `example` in the full `calm` network, on the same machine and commit.
 Each of 8 replicas had 2 cores, storage 6 and the clients 10. The client, which is not in the repository, had 256 connections to each replica and checked only statuses and labels.
 
 | | Answers a second | p99 |
@@ -72,9 +74,9 @@ These are single runs on the same machine, with storage on the same 4 cores and 
 | `downloads` | 40 ask for proofs and read nothing, and one reads a proof each second | **109 ms** | | 2, 10 ms | 520 MB |
 
 The goal is 100 ms. With `-alone` the first two were 43 and 38 ms. Nobody was told that a subregion was `unavailable`, or blamed with a 429.
-Clients that never pause are [paced](api.md#overload), which their next refusal's time includes. A query for every row may wait for a core and then be refused for memory: p99 4.7 s.
+Clients that never pause are [paced](../docs/api.md#overload), which their next refusal's time includes. A query for every row may wait for a core and then be refused for memory: p99 4.7 s.
 
-A control process whose disk stalls stops answering, as if it were paused, and clients [turn to a replica](proxies.md). With 13 s added to each sync of the leader, `levee load` at 300 a second
+A control process whose disk stalls stops answering, as if it were paused, and clients [turn to a replica](../docs/operations.md#behind-nginx-or-haproxy). With 13 s added to each sync of the leader, `levee load` at 300 a second
 had a median wait of 1.9 ms, a p99 of 183 ms and a worst of 453 ms. Every answer was `complete`.
 
 ## Each interface
@@ -111,4 +113,4 @@ and writing the answer and `net/http` about a tenth each. With 32 clients it cos
 
 ## History
 
-Old windows are read from segments: see [history](history.md#queries), which also says how they are measured.
+Old windows are read from segments: see [history](../docs/storage.md#sealed-history), which also says how they are measured.

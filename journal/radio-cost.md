@@ -1,7 +1,9 @@
 # What the radio costs
 
-This page compares [wake intervals](radio.md#sleeping), and the [encodings and routings](protocol.md#settings) of witness records, on the same seeds.
-Figures for the full network are in [figures](figures.md).
+These runs are as they stood at `fea7ed1`.
+
+This page compares [wake intervals](../docs/protocol.md#the-simulated-radio), and the [encodings and routings](../docs/scenarios.md#protocol) of witness records, on the same seeds.
+Figures for the full network are in [figures](../docs/figures.md).
 
 ```sh
 levee study sleep --seed 31 --plots charts              # the first table and plot: about 2 core-minutes
@@ -9,7 +11,7 @@ levee study radio --seed 31 --plots charts              # the second table and t
 levee study radio --seed 31 --witnesses 8 --set layout=long
 levee study radio --seed 31 --witnesses 8 --set storm=end-to-end
 levee study radio --seed 31 --witnesses 8 --set mac=always-on
-go run ./tools/plot -o docs charts/*.json        # draws the charts that were saved
+go run ./tools/plot -o journal/charts charts/*.json        # draws the charts that were saved
 ```
 
 Each row is two 15-minute runs on 10 subregions with 12% of frames lost, in virtual time, so the hardware does not matter. Every figure in a row is from the same runs.
@@ -17,7 +19,7 @@ The busiest sensor and the first battery are those of the worse seed, and get a 
 
 | Column | Meaning |
 |---|---|
-| Radio on, first battery | By the [meter](radio.md#meter-budget-and-battery), which leaves out GNSS and the processor |
+| Radio on, first battery | By the [meter](../docs/protocol.md#the-simulated-radio), which leaves out GNSS and the processor |
 | Time to surface | From taking an alarming reading until a client has it, over a LAN |
 | Transmit time | Highest share of five minutes that one sensor spent sending. The target is 0.5% asleep and 0.25% always on; the budget is 1% |
 | Delivered | Readings at a storage node by the watermark |
@@ -28,7 +30,7 @@ The busiest sensor and the first battery are those of the worse seed, and get a 
 
 The scenario is `masking`: a storm, with seepage and captured relays in one subregion. Times are through a stream.
 
-![Time to surface against days of battery, for each wake interval](radio-sleep.svg)
+![Time to surface against days of battery, for each wake interval](../docs/radio-sleep.svg)
 
 | Wake interval | Radio on, mean | Busiest | First battery, days | Time to surface, p50 | p99 | Transmit time | Delivered | Two witnesses |
 |---|--:|--:|--:|--:|--:|--:|--:|--:|
@@ -49,19 +51,19 @@ The scenario is `masking`: a storm, with seepage and captured relays in one subr
 
 Sensors next to storage relay everyone's witness records. With no witnesses, sensors still send beacons, without a digest. The scenario is `storm`.
 
-![Days until the first battery is flat](radio-battery.svg)
+![Days until the first battery is flat](charts/radio-battery.svg)
 
 Eight witnesses in a bitmap cost 8% of the battery, mostly for its two tags, one in the beacon and one in the block. Plain digests cost 28%.
 Witnessing by exception saves only the further members, so the default is `bitmap`, whose eight records do not depend on the origin living to plead.
 Two witnesses are too few: one of them often misses the digest.
 
-![The busiest sensor's transmit time against the number of witnesses](radio-transmit.svg)
+![The busiest sensor's transmit time against the number of witnesses](charts/radio-transmit.svg)
 
 Spreading the last hop cuts the worst transmit time. It costs 3% of the steady battery life, since some reports take one hop more.
 
-![The busiest sensor's bytes against the number of witnesses](radio-bytes.svg)
+![The busiest sensor's bytes against the number of witnesses](charts/radio-bytes.svg)
 
-![Mean bytes a second by hops from storage](radio-hops.svg)
+![Mean bytes a second by hops from storage](charts/radio-hops.svg)
 
 | Routing | Encoding | Witnesses | Busiest radio on | First battery, days | Energy against none | Bytes against none | Transmit time | Delivered | Two witnesses | Time to surface, p99 |
 |---|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
@@ -129,3 +131,32 @@ A receiver that is always on uses the same energy whatever it hears, so here the
 | spread | plain | 8 | 100.00% | 6 | 1.00 | 2.43 | 0.399% | 100.000% | 99.59% | 208.9 ms |
 | spread | bitmap | 8 | 100.00% | 6 | 1.00 | 1.30 | 0.269% | 100.000% | 99.77% | 150.5 ms |
 | spread | exception | 8 | 100.00% | 6 | 1.00 | 1.26 | 0.215% | 100.000% | 99.61% | 159.7 ms |
+
+## Density
+
+All of a subregion's reports and receipts pass one radio, its storage node's. Senders on opposite sides cannot hear each other, so past a point they collide there, and their resends keep it jammed.
+Readings then become gaps. No promise is broken.
+
+| Sensors in a subregion, each reporting every 30 s | With either `mac` |
+|---|---|
+| Up to 300 (10 readings a second) | Keeps up in `peak`: a flood, an attack and a neighbour's outage at once. At 300 it delivers 100% in time asleep, and 99.6% always on |
+| Up to 600 | Keeps up in `storm`. At 400, `peak` delivers 96% in time asleep and 83% always on |
+| More | Can jam in any weather, from about 700 |
+
+Every command that loads a scenario warns above 10 readings a second. Use more, shorter subregions or a longer `period`.
+Density also costs battery, since each sensor hears more beacons: the first one lasts 350 days with 400 sensors, and 255 with 600.
+To repeat: `levee sim peak --subregions 20 --for 6m --set layout.sensors=400`.
+
+## A fringe
+
+Real links get worse towards the edge of range. Sensors [learn this by themselves](../docs/protocol.md#routing) and take shorter hops, so no other setting has to change.
+
+| `radio.fringe` | 0 | 0.5 |
+|---|--:|--:|
+| Time to surface in `peak`, p99 | 0.8 s | 1.6 s |
+| Delivered by the watermark there | 100% | 99.99% |
+| First battery in `storm` | 490 days | 409 days |
+| Busiest sensor's transmit time there | 0.31% | 0.55% |
+
+To repeat: `levee sim peak --for 6m --seed 101 --set queries.rate=10` and `levee sim storm --subregions 10 --seed 101 --set queries.rate=2`, each with `--set radio.fringe=0.5`.
+More hops need more of the transmit budget. The long layout delivers 99% in time with a fringe of 0.25, but only 70% with one of 0.5: use shorter subregions there.

@@ -1,4 +1,6 @@
-# Scaling
+# The figures of a million sensors
+
+These are the results and commands of [the second run](million-again.md), with release 0.2.0.
 
 Levee has run with 1,000,000 sensors on 225 machines, under load, attack, lost machines and a partition. No promise was broken and every guard held.
 Against 40,000 sensors, a reading cost 0.98 times the CPU and 1.246 times the bytes. The bound for both is 1.25, so bytes have no margin.
@@ -74,13 +76,13 @@ The second load asks about every subregion, 0.6 times a second in all at either 
 
 `extra/truth` has the lying nodes' truth logs, copied from their machines, and the machine faults, written from their recorded times.
 Each zone also checks its share of its two neighbours' answers and of all answers over every subregion. Of the 25,100 shares of those, 8 were lost in copying and went unchecked.
-In the zones around the destroyed control machine, the [checker](checking.md) excuses a forgotten alarm from then on.
+In the zones around the destroyed control machine, the [checker](../docs/checking.md) excuses a forgotten alarm from then on.
 
 ## Limits
 
 | Limit | Why |
 |---|---|
 | 16,777,216 sensors, 65,536 subregions, 10,000 machines | Field widths, and the list of machines |
-| Queries over every subregion | One process gathers every shard's parts, and an answer has at most [1,000,000 entries](api.md#whole-or-an-error) |
+| Queries over every subregion | One process gathers every shard's parts, and an answer has at most [1,000,000 entries](../docs/api.md#whole-or-an-error) |
 | Whole-network status, alarms and the console | They ask every shard, and status lists every node |
 | Control processes | Each asks every other how it is, once in 3 s, which grows with the square of their number |
