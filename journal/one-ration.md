@@ -75,3 +75,14 @@ In 1601935 a captured sensor's second version came with a backlog, after the ope
 operator now clears once more in either case, and the labels must then return with no excuse.
 
 1600888 also misses a limit honestly. A wiped node on 256 kbit/s had 800 small segments to take back, and needed about 4 min 20 s where the rule allows four minutes.
+
+## A revocation that dropped the only copy
+
+Seed 882075 at `9675626` lost an acknowledged reading. A backup and the only control process lost their disks while the primary restarted, and in those seconds its sensor was revoked. The empty backup passed for a whole one,
+so the revocation named no position, and the primary's batches counted as later. The faults are beyond the promises, but the reading was safe on a disk until we dropped it. Refusing whenever a primary is down would keep a
+captured sensor in for the length of any one node's outage. So a process now refuses only while one of the holders has never answered it.
+
+## Small segments over a satellite
+
+Seed 1803008 at `1376a8c` needed over four minutes to refill a wiped node with 800 segments of under 3 kB. Each took two round trips, one to ask what the node wanted and one to send it. A copy that is known to be lacking,
+and fits one piece, now goes with the first question.

@@ -169,11 +169,13 @@ func (n *Node) RevokeSensor(now roster.Time, id roster.SensorID, a api.Action, d
 
 // mayHideReceipts reports whether a subregion may have acknowledged readings that
 // have not been read. Each is on either backup, and on the primary unless that hides or has lost it.
-// Every holder that is neither down nor lagging must just have been read.
+// Every holder that is neither down nor lagging must just have been read. One that has never been
+// read may have the only copy, since nothing shows whether the others have lost their disks.
 func (f *follower) mayHideReceipts(sub *subregion) bool {
 	unread := func(h *holder) bool { return h.node.down || h.lagging }
 	backups := sub.holders[1:]
-	return unread(sub.holders[0]) && slices.ContainsFunc(backups, unread) || slices.ContainsFunc(backups, f.holdsMore)
+	unknown := func(h *holder) bool { return h.node.down && h.node.replied == 0 }
+	return slices.ContainsFunc(sub.holders, unknown) || unread(sub.holders[0]) && slices.ContainsFunc(backups, unread) || slices.ContainsFunc(backups, f.holdsMore)
 }
 
 func (r *revoker) revoke(id roster.SensorID, near []int, a api.Action) (api.Action, error) {

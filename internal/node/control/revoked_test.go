@@ -178,3 +178,24 @@ func TestAWithheldReadingOfARevokedSensorIsStillWithheldAtAnEmptyProcess(t *test
 	b.run(b.plan.Lag)
 	b.expect(b.ask(2), api.Suspect, 1, 1)
 }
+
+// The primary has the only copy, and the backups look as whole as ever.
+func TestAProcessThatHasNeverReadAHolderRevokesNothingThere(t *testing.T) {
+	b := running(t, oneReplica)
+	b.hear(2, b.skip(21))
+	b.run(5 * time.Second)
+	kept := b.afterPowerCut(store(2))
+	b.kill(store(2))
+	for _, who := range []message.Addr{store(1), store(3), center(0)} {
+		b.start(who, disk.NewMemory())
+	}
+	b.run(20 * time.Second)
+	if err := b.revoke(21); !errors.Is(err, control.ErrUnread) {
+		t.Fatalf("got %v", err)
+	}
+	b.start(store(2), kept)
+	b.run(20 * time.Second)
+	if err := b.revoke(21); err != nil || len(b.ask(2).Readings) != 1 {
+		t.Errorf("after the repair: %v, and %+v", err, b.ask(2).Readings)
+	}
+}
