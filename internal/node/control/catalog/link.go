@@ -248,6 +248,8 @@ func (c *Catalog) step(now steady.Time, l *link) {
 		case h.stage == unread:
 			h.fetchAt = now.Add(steady.Patience) // a node that is slow on purpose holds the segment up only for so long
 			c.fetch(now, h, c.peersFor(h.item), nil)
+		case h.state == lacking && h.Size <= segment.PieceSize:
+			c.refill(now, h)
 		case most == firstCheck:
 			c.firstChecks.Spend(now, 1)
 			fallthrough

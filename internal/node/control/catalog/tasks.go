@@ -108,6 +108,15 @@ func (c *Catalog) check(now steady.Time, h held, put *segment.Piece) {
 	})
 }
 
+// refill sends a segment of one piece with its check, which saves a round trip.
+func (c *Catalog) refill(now steady.Time, h held) {
+	var piece *segment.Piece
+	if own := c.own(h.item); own != nil {
+		piece = segment.PieceOf(h.ID, own, 0)
+	}
+	c.check(now, h, piece)
+}
+
 // own returns the process's copy of a segment that it has had, or nil if that has expired or is damaged.
 func (c *Catalog) own(it *item) codec.Signed {
 	if signed := c.Store.Get(it.ID); it.stage != expired && it.ID.Names(signed) {
