@@ -191,3 +191,21 @@ func TestANodeCannotDrawMoreThanTheSegmentFromOneOffer(t *testing.T) {
 		}
 	}
 }
+
+// After an outage both replicas seal the same readings at once.
+func TestANodeIsNotBlamedForAReplyThatAPeersDeliveryOvertook(t *testing.T) {
+	s := replicas(t)
+	e, signed := s.segment(1, 1)
+	s.run(step)
+	s.tamper = func(node int, q *segment.Request, reply *segment.Reply) *segment.Reply {
+		if q.Check != nil && q.Put == nil && !s.has(node, e) {
+			s.holders[node].Put(e.ID, signed)
+			s.TakeCopies(s.now, s.sites[1].addr, &message.Copies{Node: node, IDs: []segment.ID{e.ID}, States: []uint8{uint8(proven)}})
+		}
+		return reply
+	}
+	s.Offer(s.now, e, signed)
+	if s.run(5 * time.Second); s.blamed() != nil || len(s.stored) != 1 {
+		t.Errorf("it blames %v, and has stored %v", s.blamed(), s.stored)
+	}
+}

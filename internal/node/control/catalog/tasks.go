@@ -83,7 +83,8 @@ func (c *Catalog) failFetch(now steady.Time, h held) {
 // check has a node show that it has every byte of a segment. One that lacks it
 // asks for a piece instead, which goes with the next check.
 func (c *Catalog) check(now steady.Time, h held, put *segment.Piece) {
-	question := &segment.Check{ID: h.ID}
+	// A peer may deliver the same segment while this reply is on its way, so only an earlier claim counts against the node.
+	question, claimed := &segment.Check{ID: h.ID}, h.state >= listed
 	_, _ = c.Random.Read(question.Nonce[:]) // a generator cannot fail
 	c.ask(now, h.link, h.link.node, h.item, &segment.Request{Check: question, Put: put}, func(now steady.Time, reply *segment.Reply) bool {
 		own := c.own(h.item)
@@ -99,7 +100,7 @@ func (c *Catalog) check(now steady.Time, h held, put *segment.Piece) {
 			c.fault(now, h) // it does not keep what it is sent
 			h.link.restUntil = now.Add(steady.Patience)
 		default:
-			if put == nil && (h.state >= listed || reply.Altered || reply.Fingerprint != nil) {
+			if put == nil && (claimed && h.state >= listed || reply.Altered || reply.Fingerprint != nil) {
 				c.fault(now, h)
 			}
 			c.check(now, h, segment.PieceOf(h.ID, own, reply.Want))
