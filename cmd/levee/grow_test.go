@@ -22,6 +22,15 @@ func TestANetworkGrowsUnderLoadAndItsBackupRestores(t *testing.T) {
 	before := s.awaitComplete()
 	load := begin(t, "load", "--dir", s.dir, "--for", "1h", "--rate", "5")
 
+	// Growth that has been signed is published before the command heeds an interruption.
+	grow := begin(t, "grow", "--dir", s.dir, "--subregions", "7", "--spares", "5")
+	eventually(t, "the signed growth", func() bool {
+		plan, _ := os.ReadFile(filepath.Join(s.dir, "network.json"))
+		return bytes.Contains(plan, []byte(`"growth"`))
+	})
+	if grow.end(syscall.SIGINT); !strings.Contains(levee(t, 0, "actions", "--dir", s.dir), "subregions from 4 to 7") {
+		t.Fatal("the network has not heard of the growth")
+	}
 	levee(t, 0, "grow", "--dir", s.dir, "--subregions", "7", "--spares", "5")
 	levee(t, 0, "grow", "--dir", s.dir, "--replicas", "3")
 	levee(t, 2, "settings", "set", "--dir", s.dir, "period=5s")

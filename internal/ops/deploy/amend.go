@@ -20,7 +20,7 @@ import (
 	"example.com/levee/internal/proto/roster"
 )
 
-// An amendment has four steps, and can stop for ever after any:
+// An amendment has four steps, and no failure after any of them makes a label wrong:
 //
 //  1. The root signs it, with seats for the processes that it adds. No node knows of it yet.
 //  2. The machines start those processes, but no added sensor has keys.
@@ -126,11 +126,14 @@ func (c *PlanChange) sign(ctx context.Context, w shareWriter, r *Root, now func(
 }
 
 func (c *PlanChange) carryOut(ctx context.Context, w shareWriter) (err error) {
+	// Growth that is published after its first period turns slots that were answered for into gaps.
+	// So no interruption stops these two steps, which have time limits of their own.
+	steadfast := context.WithoutCancel(ctx)
 	// A machine that is needed and silent is tried again below.
-	if err := c.tellNeedy(ctx, w, nil); err != nil && !w.Spread() {
+	if err := c.tellNeedy(steadfast, w, nil); err != nil && !w.Spread() {
 		return err
 	}
-	if err := c.publishPatiently(ctx); err != nil {
+	if err := c.publishPatiently(steadfast); err != nil {
 		return fmt.Errorf("the change is signed, but no control process has confirmed it: %w\nOnce one answers, %w", err, ErrUnfinished)
 	}
 	if steps := len(w.Plan.Growth); w.manifest.Keyed < steps {
@@ -165,11 +168,7 @@ func (c *PlanChange) publishPatiently(ctx context.Context) error {
 		if err == nil || time.Since(began) > publishPatience {
 			return err
 		}
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-time.After(askEvery):
-		}
+		time.Sleep(askEvery)
 	}
 }
 
