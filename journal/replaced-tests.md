@@ -181,6 +181,8 @@ A fourth model, which wrote none of them, read these. Main passed every tightene
 | Checker: an alarm may say "stopped" only of stopped sensors; a stream's late entries are judged; `TestAttack` wants the cheat named in 10 s | Stricter |
 | The campaign draws growth in one seed of six | It has dice of its own, so every seed keeps its other faults. A seed that gains growth no longer replays as it did |
 | PostgreSQL may be compared with one control process alone | Looser, and stands while such a figure says that storage is not counted, as the benchmark's output does |
+| The simulator's `ProveAndVerify` gives no verdict for an expired window | As strict. The server refuses that proof too, and a test demands the refusal there and a proof just after |
+| `TestCSV`; `TestANetworkGrowsUnderLoad…` | As exact, with a part's start; and stricter, with an interrupted command |
 | The cork's test; `TestABadMix…`; the measure of danger alarms | The cork is gone, and the others have moved |
 | The last reader's own two: sealed readings by value, and 75 s for a late alarm | Both hold. A late alarm that opens within 2 minutes still passes by that, but its readings are at least 58 s older, so they lie within the 75 s |
 
@@ -190,3 +192,11 @@ The radio's and the backhaul's models are the same, but for moved files and room
 `mask-quietly` drops less in a deep flood, because it keeps just under what the detector tolerates, and that has fallen.
 
 The protocol has one new lie, that a relay is shedding. No simulated attacker tells it, so the campaign and the studies do not meet it. Only the detector's own tests do.
+
+### The planted bugs
+
+All 45 are caught: the 11 of sealing and recovery at `712d2d7`, and the rest at `e507fd6` with the tightened checker. The slowest took 84 seeds.
+
+One run showed a fault that its plant does not explain, and it is **open**. With `danger/share-is-ignored`, which only adds alarms, seed 48 breaks "every acknowledged reading is on all its holders".
+A filed segment on storage 1 was altered at 9m30s, and its reading was still missing there 4 min 12 s later. The round of checks is meant to take twice `seal_after`, which is 4 minutes in that seed, so it leaves no room.
+That the round ran long is a guess, and was not traced. The seed passes without the plant.
