@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -19,7 +20,7 @@ const (
 )
 
 type alarm struct {
-	ID, Kind             string
+	ID, Kind, Reason     string
 	Opened               time.Time
 	Closed               *time.Time
 	Late                 bool
@@ -101,6 +102,9 @@ func (v *verdict) judgePastDanger(w *world, e *entry, alarms []alarm) {
 func (v *verdict) judgeAlarm(w *world, e *entry, a alarm) {
 	for _, who := range a.Proven {
 		v.hold(noneFramed, w.captured[who], e, who)
+	}
+	if a.Kind == "disk" && strings.Contains(a.Reason, "lost or altered") && len(w.captured) == 0 {
+		v.hold(noneFramed, w.diskHarmed.Before(e.Got), e, a.Reason)
 	}
 	if p := a.Peak; p != nil && !w.capturedSensor(p.Sensor) {
 		v.hold(dangerReal, slices.ContainsFunc(w.versions[p.slot()], func(taken truthEvent) bool {

@@ -61,6 +61,7 @@ func inBand(band [2]*float64, value float64) bool {
 type part struct {
 	Subregion, Retired int
 	Label, Reason      string
+	Started            time.Time
 	// Steps are in a series only.
 	Steps []seriesStep
 }
@@ -80,7 +81,8 @@ type answer struct {
 	Readings                   []reading
 	Gaps                       []gap
 	Pending                    []pending
-	Gone                       *answer
+	Gone, Late                 *answer
+	Missed                     *missed
 	Retired                    map[int]int
 }
 

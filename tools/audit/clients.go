@@ -13,6 +13,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -26,6 +27,10 @@ const (
 	streams    = 6
 	// streamLife is the longest that a stream is held, so that many first answers are seen too.
 	streamLife = time.Minute
+	// lastingStreams are held for as long as they last, and have a window that outages outlast.
+	lastingStreams = 2
+	// pastWindow is the length of the windows that are asked for again and again.
+	pastWindow = 20 * time.Second
 )
 
 // keyFile checks proofs. The clients copy it, since a restore takes the directory away for a while.
@@ -33,13 +38,27 @@ const keyFile = "authority.json"
 
 // access is cluster.json. It is read for each request, since a rekey or a restore changes it.
 type access struct {
-	Control   []string
-	Token, CA string
+	Control    []string
+	Numbers    []int `json:"control_numbers"`
+	Subregions int
+	Token, CA  string
+}
+
+// url returns "" for a control process that has been removed.
+func (a *access) url(control int) string {
+	if place := slices.Index(a.Numbers, control); place >= 0 {
+		return a.Control[place]
+	}
+	return ""
 }
 
 func readAccess(dir string) (*access, error) {
 	a := new(access)
-	return a, readJSON(filepath.Join(dir, "cluster.json"), a)
+	err := readJSON(filepath.Join(dir, "cluster.json"), a)
+	for len(a.Numbers) < len(a.Control) {
+		a.Numbers = append(a.Numbers, len(a.Numbers))
+	}
+	return a, err
 }
 
 // clients ask every control process, and never fail over: each must be right on its own.
@@ -50,6 +69,13 @@ type clients struct {
 	http        http.Client
 	connections atomic.Int64
 	leaders     leaders
+	// known is the last access that could be read.
+	known atomic.Pointer[access]
+}
+
+func (c *clients) anyControl() int {
+	numbers := c.known.Load().Numbers
+	return numbers[rand.N(len(numbers))]
 }
 
 func newClients(c *cluster, record *recorder) (*clients, error) {
@@ -60,8 +86,10 @@ func newClients(c *cluster, record *recorder) (*clients, error) {
 	roots := x509.NewCertPool()
 	roots.AppendCertsFromPEM([]byte(a.CA))
 	transport := &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, MaxIdleConnsPerHost: 64}
-	return &clients{cluster: c, plan: p, record: record, http: http.Client{Transport: transport},
-		leaders: leaders{inquiries: map[controlOf]int{}, auditedAt: map[controlOf]time.Time{}}}, errors.Join(errPlan, errAccess, errKey)
+	users := &clients{cluster: c, plan: p, record: record, http: http.Client{Transport: transport},
+		leaders: leaders{inquiries: map[controlOf]int{}, auditedAt: map[controlOf]time.Time{}}}
+	users.known.Store(a)
+	return users, errors.Join(errPlan, errAccess, errKey)
 }
 
 // run sends requests on time, whether or not earlier ones have been answered.
@@ -74,17 +102,27 @@ func (c *clients) run(ctx context.Context) {
 	for range streams {
 		all.Go(func() {
 			for sleep(ctx, 300*time.Millisecond) {
-				c.follow(ctx, "/v1/readings/stream?"+c.draw(false).Encode())
+				c.follow(ctx, "/v1/readings/stream?"+c.draw(false).Encode(), patience+rand.N(streamLife-patience))
+			}
+		})
+	}
+	for range lastingStreams {
+		all.Go(func() {
+			for sleep(ctx, 300*time.Millisecond) {
+				c.follow(ctx, "/v1/readings/stream?kind=pressure&above=80&last=20s", time.Hour)
 			}
 		})
 	}
 	all.Go(func() {
 		for sleep(ctx, listEvery) {
-			for _, path := range []string{"/v1/alarms", "/v1/actions", "/v1/status"} {
+			for _, path := range []string{"/v1/alarms", "/v1/actions", "/v1/status", "/v1/settings"} {
 				all.Go(func() { c.ask(ctx, entry{Path: path}) })
 			}
 			for _, form := range []string{asCSV, asProof, byCommand} {
 				all.Go(func() { c.ask(ctx, entry{Path: "/v1/readings?" + c.draw(true).Encode(), Form: form}) })
+			}
+			for range 3 {
+				all.Go(func() { c.ask(ctx, entry{Path: "/v1/readings?" + c.drawPast().Encode()}) })
 			}
 			if c.cluster.guestToken.Load() != nil {
 				all.Go(func() { c.ask(ctx, entry{Path: "/v1/status", Guest: true}) })
@@ -105,7 +143,7 @@ func oneOf(choices ...string) string { return choices[rand.N(len(choices))] }
 
 // draw returns a random query. If fixed is set, it may have a window that does not move.
 func (c *clients) draw(fixed bool) url.Values {
-	subregions := len(c.plan.Sensors)
+	subregions := c.known.Load().Subregions
 	q := url.Values{"kind": {"pressure"}, "last": {oneOf("20s", "45s", "2m", "10m")}}
 	switch rand.N(6) {
 	case 0:
@@ -138,6 +176,12 @@ func (c *clients) draw(fixed bool) url.Values {
 	return q
 }
 
+// drawPast returns one of a few queries, so that each has answers from before and after a change.
+func (c *clients) drawPast() url.Values {
+	from := c.plan.started().Add(rand.N(time.Since(c.plan.started())).Truncate(pastWindow))
+	return url.Values{"kind": {"pressure"}, "above": {"80"}, "from": {from.UTC().Format(milliseconds)}, "to": {from.Add(pastWindow).UTC().Format(milliseconds)}}
+}
+
 const milliseconds = "2006-01-02T15:04:05.000Z"
 
 // open sends e's request to its control process, and notes when.
@@ -147,14 +191,16 @@ func (c *clients) open(ctx context.Context, e *entry) (io.ReadCloser, error) {
 	if err != nil {
 		return nil, err
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, a.Control[e.Control]+e.target(), nil)
+	c.known.Store(a)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, a.url(e.Control)+e.target(), nil)
 	if err != nil {
 		return nil, err
 	}
+	token := a.Token
 	if e.Guest {
-		a.Token = *c.cluster.guestToken.Load()
+		token = *c.cluster.guestToken.Load()
 	}
-	request.Header.Set("Authorization", "Bearer "+a.Token)
+	request.Header.Set("Authorization", "Bearer "+token)
 	response, err := c.http.Do(request)
 	if err != nil {
 		return nil, err
@@ -174,7 +220,7 @@ func (c *clients) ask(ctx context.Context, e entry) {
 		c.record.add(e, err)
 		return
 	}
-	e.Control = rand.N(c.plan.controls())
+	e.Control = c.anyControl()
 	body, err := c.open(ctx, &e)
 	if err == nil {
 		defer body.Close()
@@ -192,10 +238,10 @@ func (c *clients) ask(ctx context.Context, e entry) {
 }
 
 // follow records the events of one connection.
-func (c *clients) follow(ctx context.Context, path string) {
-	ctx, cancel := context.WithTimeout(ctx, patience+rand.N(streamLife-patience))
+func (c *clients) follow(ctx context.Context, path string, life time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, life)
 	defer cancel()
-	e := entry{Path: path, Control: rand.N(c.plan.controls()), Stream: c.connections.Add(1)}
+	e := entry{Path: path, Control: c.anyControl(), Stream: c.connections.Add(1)}
 	body, err := c.open(ctx, &e)
 	if err != nil {
 		c.record.add(e, err)

@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -26,6 +27,7 @@ type cluster struct {
 	nextPort int
 	// guestToken is nil until the drill has added it.
 	guestToken atomic.Pointer[string]
+	thiefToken string
 }
 
 // Each cluster has portsEach ports, all below those that the kernel hands out. Otherwise
@@ -51,11 +53,11 @@ func (c *cluster) do(ctx context.Context, command []string) error {
 	case "lose":
 		return c.end(filepath.Join(c.home, command[1]), syscall.SIGKILL)
 	case "guest":
-		var added struct{ Token string }
-		out, err := c.command(ctx, "tokens", "add", "guest", "--json").Output()
-		err = errors.Join(err, json.Unmarshal(out, &added))
-		c.guestToken.Store(&added.Token)
+		token, err := c.addToken(ctx, "guest")
+		c.guestToken.Store(&token)
 		return err
+	case "thief":
+		return c.asThief(ctx, command[1:])
 	case "acknowledge":
 		var list struct{ Alarms []alarm }
 		out, err := c.command(ctx, "alarms", "--open", "--json").Output()
@@ -69,6 +71,32 @@ func (c *cluster) do(ctx context.Context, command []string) error {
 		return errors.Join(c.stop(), os.Rename(c.dir(), filepath.Join(c.home, "lost")), c.levee(ctx, "restore", backup), c.start(c.dir(), alone...), c.await(ctx))
 	}
 	return c.levee(ctx, command...)
+}
+
+func (c *cluster) addToken(ctx context.Context, name string, flags ...string) (string, error) {
+	var added struct{ Token string }
+	out, err := c.command(ctx, append([]string{"tokens", "add", name, "--json"}, flags...)...).Output()
+	err = errors.Join(err, json.Unmarshal(out, &added))
+	return added.Token, err
+}
+
+// asThief adds the thief's token or, given a control process and a sensor, has that process retire the sensor with it.
+func (c *cluster) asThief(ctx context.Context, args []string) (err error) {
+	if len(args) == 0 {
+		c.thiefToken, err = c.addToken(ctx, "thief", "--role", "operator")
+		return err
+	}
+	a, err := readAccess(c.dir())
+	if err != nil {
+		return err
+	}
+	control, _ := strconv.Atoi(args[0])
+	retire := exec.CommandContext(ctx, c.program, "sensors", "retire", args[1], "--server", a.url(control))
+	retire.Env = append(os.Environ(), "LEVEE_TOKEN="+c.thiefToken)
+	if out, err := retire.CombinedOutput(); err != nil {
+		return fmt.Errorf("retiring as the thief: %w: %s", err, out)
+	}
+	return nil
 }
 
 func (c *cluster) command(ctx context.Context, args ...string) *exec.Cmd {

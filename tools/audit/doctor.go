@@ -65,7 +65,7 @@ var doctorings = []doctoring{
 	}},
 	{"expire a recent window", keptInFull, func(w *world, r *reply) bool {
 		r.Subregions[0].Reason = "the window reaches into expired data"
-		return r.during.to.Sub(r.From) < w.Retention-w.slack()
+		return r.From.After(w.expiredAt(r.during.to))
 	}},
 	{"inflate a step", seriesTrue, func(_ *world, r *reply) bool {
 		if r.series && r.km == unbounded {

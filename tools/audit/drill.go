@@ -27,6 +27,10 @@ var drillFiles embed.FS
 //	backup, restore          saves the cluster, and later replaces it with that
 //	guest                    adds a token of that name, which a client then tries each second
 //	acknowledge COMMENT      acknowledges the first open alarm
+//	thief                    adds an operator's token of that name
+//	thief CONTROL SENSOR     retires a sensor with it, which must be withdrawn after the next heal of a control process
+//	try COMMAND              gives a command that may fail
+//	meanwhile COMMAND, wait  begins such a command, and later waits for its end
 //	end                      does nothing
 //
 // In place of a control process's number, leader:N and follower:N are those of storage
@@ -104,14 +108,28 @@ func (d *drill) run(ctx context.Context, program, home string, firstPort int) (e
 	defer load.Wait()
 	defer stop()
 	load.Go(func() { users.run(ctx) })
+	give := func(command []string) error {
+		sent, command := time.Now(), users.leaders.resolve(users.plan, command)
+		failure := c.do(ctx, command)
+		record.add(entry{Sent: sent, Command: command}, failure)
+		return failure
+	}
+	var begun sync.WaitGroup
+	defer begun.Wait()
 	for _, s := range d.steps[1:] {
 		if !sleep(ctx, s.after) {
 			return ctx.Err()
 		}
-		sent, command := time.Now(), users.leaders.resolve(users.plan, s.command)
-		failure := c.do(ctx, command)
-		record.add(entry{Sent: sent, Command: command}, failure)
-		err = errors.Join(err, failure)
+		switch s.command[0] {
+		case "try":
+			_ = give(s.command[1:]) // the record has it
+		case "meanwhile":
+			begun.Go(func() { _ = give(s.command[1:]) })
+		case "wait":
+			begun.Wait()
+		default:
+			err = errors.Join(err, give(s.command))
+		}
 	}
 	return err
 }

@@ -94,7 +94,8 @@ func fromCSV(text []byte) json.RawMessage {
 		case "answer":
 			a.Label, a.Watermark, a.From, a.To = l.text("label"), l.time("watermark"), l.time("from"), l.time("to")
 		case "subregion":
-			a.Subregions = append(a.Subregions, part{Subregion: l.whole("subregion"), Retired: l.whole("retired"), Label: l.text("label"), Reason: l.text("reason")})
+			a.Subregions = append(a.Subregions, part{Subregion: l.whole("subregion"), Retired: l.whole("retired"), Label: l.text("label"), Reason: l.text("reason"),
+				Started: l.time("started")})
 		case "gap":
 			a.Gaps = append(a.Gaps, l.gap())
 		case "pending":

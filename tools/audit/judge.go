@@ -13,33 +13,37 @@ import (
 type rule string
 
 const (
-	oneLabel      rule = "1: the label is the worst of the parts"
-	noneMissing   rule = "1: complete lacks no reading"
-	noneForged    rule = "2: every row was produced"
-	gapsListed    rule = "3: what is missing is a gap"
-	gapsTrue      rule = "3: causes and bands are true"
-	survives      rule = "4: acknowledged readings survive"
-	freshShown    rule = "4: what was acknowledged since the watermark is a row"
-	downShows     rule = "4: a node that is down is unavailable"
-	watermarkTrue rule = "5: the watermark is stated and recent"
-	fitsQuery     rule = "the answer fits the query"
-	silenceListed rule = "a slot that was not taken is a gap"
-	revokedStay   rule = "a revoked sensor stays out"
-	seriesTrue    rule = "a series counts what was taken"
-	streamsAddUp  rule = "streams add up, from a new probe"
-	noneFramed    rule = "nobody is framed"
-	notesKept     rule = "the operator log is kept"
-	pendingTrue   rule = "what is pending was taken, after the watermark"
-	keptInFull    rule = "nothing expires early"
-	proofsHold    rule = "a proof verifies"
-	tokensEnd     rule = "a revoked token is refused"
-	tokensKept    rule = "a token that was added is taken"
-	dangerReal    rule = "a danger's peak was taken"
-	dangerShown   rule = "plain danger has an alarm"
-	dangerPast    rule = "danger that has passed had an alarm"
-	alarmsKept    rule = "danger and misbehaviour stay in the list"
-	recovers      rule = "every subregion ends available"
-	copiesMade    rule = "every log ends with three copies"
+	oneLabel       rule = "1: the label is the worst of the parts"
+	noneMissing    rule = "1: complete lacks no reading"
+	noneForged     rule = "2: every row was produced"
+	gapsListed     rule = "3: what is missing is a gap"
+	gapsTrue       rule = "3: causes and bands are true"
+	survives       rule = "4: acknowledged readings survive"
+	freshShown     rule = "4: what was acknowledged since the watermark is a row"
+	downShows      rule = "4: a node that is down is unavailable"
+	watermarkTrue  rule = "5: the watermark is stated and recent"
+	fitsQuery      rule = "the answer fits the query"
+	silenceListed  rule = "a slot that was not taken is a gap"
+	revokedStay    rule = "a revoked sensor stays out"
+	seriesTrue     rule = "a series counts what was taken"
+	streamsAddUp   rule = "streams add up, from a new probe"
+	noneFramed     rule = "nobody is framed"
+	notesKept      rule = "the operator log is kept"
+	pendingTrue    rule = "what is pending was taken, after the watermark"
+	keptInFull     rule = "nothing expires early"
+	proofsHold     rule = "a proof verifies"
+	tokensEnd      rule = "a revoked token is refused"
+	tokensKept     rule = "a token that was added is taken"
+	dangerReal     rule = "a danger's peak was taken"
+	dangerShown    rule = "plain danger has an alarm"
+	dangerPast     rule = "danger that has passed had an alarm"
+	alarmsKept     rule = "danger and misbehaviour stay in the list"
+	notBeforeAdded rule = "an added subregion vouches for no earlier time"
+	pastStays      rule = "a change of the plan changes no past answer"
+	lateShown      rule = "a stream sends what its window has passed, or says so"
+	theftUndone    rule = "a revoked token's retirement is withdrawn"
+	recovers       rule = "every subregion ends available"
+	copiesMade     rule = "every log ends with three copies"
 )
 
 // spreadsIn is how long a confirmed action may take to reach every control process.
@@ -95,12 +99,15 @@ func (v *verdict) String() string {
 // judge holds a record against every rule, and returns the replies in it too.
 func judge(w *world, entries []entry) (v *verdict, replies []reply) {
 	v = newVerdict()
-	streams := map[int64]*answer{}
+	streams := map[int64]*stream{}
 	for _, e := range entries {
 		var data answer
 		switch {
 		case e.Command != nil:
 			v.seen["commands"]++
+			if e.Failure != "" {
+				v.seen["commands that failed"]++
+			}
 			if e.Command[0] == "fault" && !slices.Contains([]string{"restart", "resume", "heal", "snapshot"}, e.Command[1]) {
 				v.seen["faults"]++
 			}
@@ -120,24 +127,37 @@ func judge(w *world, entries []entry) (v *verdict, replies []reply) {
 			replies = append(replies, reply{data, parseQuery(e.Path), e, interval{e.Sent, e.Got}})
 		default:
 			if streams[e.Stream] == nil {
-				streams[e.Stream] = new(answer)
+				streams[e.Stream] = newStream(data)
 			}
-			sum := streams[e.Stream]
+			s := streams[e.Stream]
+			sum := &s.sum
+			v.noteLate(w, s, &e, data)
 			v.hold(streamsAddUp, sum.apply(e.Event, data), &e, "an entry that did not stand is gone")
 			if e.Event == "label" {
 				v.seen["labels of streams"]++
 				replies = append(replies, reply{sum.clone(), parseQuery(e.Path), e, interval{sum.Asked.Add(1 - w.slack()), e.Got}})
+				for _, p := range sum.Subregions {
+					if p.Label != unavailable {
+						s.vouched[p.Subregion] = replies[len(replies)-1]
+					}
+				}
 			}
 		}
 	}
 	for i := range replies {
 		v.judgeReply(w, &replies[i])
 	}
+	for _, id := range slices.Sorted(maps.Keys(streams)) {
+		v.judgeLate(w, streams[id])
+	}
+	v.judgePast(w, replies)
 	v.judgeAlarms(w, entries)
 	v.judgeEnd(w, replies)
 	v.judgeCopies(w, entries)
 	return v, replies
 }
+
+type action struct{ What, Subject, Comment string }
 
 type nodeStatus struct {
 	Subregion, Copies, Inquiries int
@@ -161,7 +181,7 @@ func (v *verdict) judgeGuest(w *world, e *entry) {
 // judgeList judges the operator log or the status.
 func (v *verdict) judgeList(w *world, e *entry) {
 	var list struct {
-		Actions     []struct{ Comment string }
+		Actions     []action
 		Unreachable []int
 		Nodes       []nodeStatus
 	}
@@ -174,7 +194,12 @@ func (v *verdict) judgeList(w *world, e *entry) {
 	}
 	for note, at := range w.notes {
 		if w.mustKnow(at, e) {
-			v.hold(notesKept, slices.Contains(list.Actions, struct{ Comment string }{note}), e, note)
+			v.hold(notesKept, slices.ContainsFunc(list.Actions, func(a action) bool { return a.Comment == note }), e, note)
+		}
+	}
+	for id, at := range w.withdrawn {
+		if e.Sent.After(at) {
+			v.hold(theftUndone, slices.ContainsFunc(list.Actions, func(a action) bool { return a.What == "withdraw" && strings.HasSuffix(a.Subject, fmt.Sprint(id)) }), e, id)
 		}
 	}
 }
@@ -182,7 +207,7 @@ func (v *verdict) judgeList(w *world, e *entry) {
 // judgeEnd keeps a system from passing by answering nothing. Every drill ends with all repaired.
 func (v *verdict) judgeEnd(w *world, replies []reply) {
 	long := 10 * time.Minute
-	if w.Retention <= long {
+	if w.expiredAt(w.end).After(w.end.Add(-long)) {
 		long = 2 * time.Minute
 	}
 	for s := range w.Sensors {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"encoding/json"
 	"slices"
 	"strings"
@@ -124,6 +125,30 @@ func TestRulesAboutTheWholeRecord(t *testing.T) {
 			early := list("/v1/alarms", `{"alarms": [{"kind": "danger", "affected": [2]}]}`)
 			early.Sent, early.Got = at(20), at(20)
 			return append(all, early, list("/v1/alarms", `{}`))
+		},
+		notBeforeAdded: func(w *world, all []entry) []entry {
+			w.added[0] = at(5)
+			return all
+		},
+		pastStays: func(w *world, all []entry) []entry {
+			w.amended = []interval{{at(30), at(31)}}
+			fixed := func(now int, label string) entry {
+				body, _ := json.Marshal(answer{Label: label, Watermark: at(now), From: at(1), To: at(2), Subregions: []part{{Label: label}}})
+				return entry{Sent: at(now), Got: at(now), Body: body,
+					Path: "?kind=pressure&subregions=0-0&from=" + at(1).Format(milliseconds) + "&to=" + at(2).Format(milliseconds)}
+			}
+			return append([]entry{fixed(20, complete), fixed(40, gapsExplained)}, all...)
+		},
+		lateShown: func(w *world, all []entry) []entry {
+			row := reading{Sensor: 9, Time: at(-599), Value: 90}
+			w.produced, w.acknowledged[row.slot()] = slices.Insert(w.produced, 0, truthEvent{reading: row, Kind: "pressure"}), at(11)
+			first := all[1]
+			first.Body = bytes.Replace(first.Body, []byte(at(-580).Format(time.RFC3339)), []byte(at(-600).Format(time.RFC3339)), 1)
+			return slices.Replace(all, 1, 2, first)
+		},
+		theftUndone: func(w *world, all []entry) []entry {
+			w.withdrawn[9] = at(50)
+			return append(all, list("/v1/actions", `{"actions": []}`))
 		},
 		revokedStay: func(w *world, all []entry) []entry {
 			w.revoking[1] = interval{at(-20), at(-20)}

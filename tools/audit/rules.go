@@ -59,8 +59,9 @@ func (t *trial) judgeLabels() {
 		t.hold(oneLabel, slices.Contains(labels, p.Label), p)
 		worst = max(worst, slices.Index(labels, p.Label))
 		if strings.Contains(p.Reason, "expired") {
-			t.hold(keptInFull, t.during.to.Sub(t.From) > t.Retention-t.slack(), p)
+			t.hold(keptInFull, t.From.Before(t.expiredAt(t.during.to)), p)
 		}
+		t.judgeAdded(p)
 		if t.wasDown(p.Subregion, t.during) {
 			t.hold(downShows, p.Label == unavailable && !slices.ContainsFunc(p.Steps, func(s seriesStep) bool { return s.Label != unavailable }), p)
 		}
@@ -68,7 +69,7 @@ func (t *trial) judgeLabels() {
 	t.hold(oneLabel, t.Label == labels[worst], t.Label)
 	for s := range t.Sensors {
 		// A filter may leave out subregions. If it leaves out too many, readings are missing.
-		if asked := t.subregions.has(float64(s)); !asked || t.sensors == unbounded && t.km == unbounded {
+		if asked := t.subregions.has(float64(s)); !asked || t.sensors == unbounded && t.km == unbounded && !t.mayOmit(s) {
 			t.hold(fitsQuery, asked == (t.part(s) != nil), fmt.Sprint("subregion ", s))
 		}
 	}
@@ -150,6 +151,9 @@ func (t *trial) owed(e truthEvent) bool {
 
 // excuses reports whether an order may excuse a slot.
 func (t *trial) excuses(e truthEvent) bool {
+	if at, withdrawn := t.withdrawn[e.Sensor]; withdrawn && t.during.from.After(at) {
+		return false
+	}
 	return t.excused[e.Sensor].holds(e.Time.Add(t.slack())) || t.excused[e.Sensor].holds(e.Time)
 }
 
@@ -192,13 +196,18 @@ func (t *trial) judgeFresh() {
 }
 
 // judgeUntaken needs an answer about the whole levee, since it cannot tell where such a sensor was.
+// One that never measures again, though, can have stayed where it last did.
 func (t *trial) judgeUntaken() {
-	if t.Label == unavailable || len(t.Subregions) < len(t.Sensors) {
-		return
-	}
+	whole := t.Label != unavailable && len(t.Subregions) == len(t.Sensors)
 	for _, e := range t.untaken {
-		if t.accounted(e.Time) && t.asksOf(e) && !t.excuses(e) && !t.capturedSensor(e.Sensor) {
+		if !t.accounted(e.Time) || !t.asksOf(e) || t.excuses(e) || t.capturedSensor(e.Sensor) {
+			continue
+		}
+		if whole {
 			t.hold(silenceListed, t.listed(e, func(int) bool { return true }), e.slot())
+		}
+		if p := t.part(e.Subregion); p != nil && p.Label != unavailable && t.km == unbounded && e.Time.After(t.lastTaken[e.Sensor]) {
+			t.hold(silenceListed, t.listed(e, func(s int) bool { return s == e.Subregion }), e.slot())
 		}
 	}
 }

@@ -55,10 +55,20 @@ type world struct {
 	// produced is in order of time, and versions has the same by slot.
 	produced []truthEvent
 	versions map[slot][]truthEvent
-	// untaken is the slots in which a sensor that had measured before did not. They have no value or place.
+	// untaken is the slots in which a sensor that had measured before did not. Their value and place are those of its reading before.
 	untaken      []truthEvent
 	acknowledged map[slot]time.Time
 	captured     map[string]bool
+	// firstTaken is by subregion, and lastTaken by sensor.
+	firstTaken, lastTaken map[int]time.Time
+
+	// added has when each added subregion began. Sensors counts them too.
+	added map[int]time.Time
+	// amended has when each command that changes the plan began and ended.
+	amended  []interval
+	settings []setting
+	// withdrawn has, for each sensor that the thief retired, from when that must be undone everywhere.
+	withdrawn map[int]time.Time
 
 	// down is, for each storage node, from when a fault must show until its repair began.
 	down map[int][]interval
@@ -76,6 +86,8 @@ type world struct {
 	// tokenAdded is when the guest's token was, and tokenRevoking when that command began and ended. Each may be never.
 	tokenAdded    time.Time
 	tokenRevoking interval
+	// diskHarmed is when a disk was first lost, damaged or replaced, or never.
+	diskHarmed time.Time
 	// skewed is set if a control clock is ever wrong.
 	skewed bool
 	end    time.Time
@@ -100,8 +112,10 @@ func readWorld(home string, entries []entry) (*world, error) {
 
 func newWorld(p *plan, events []truthEvent, entries []entry) *world {
 	w := &world{plan: p, versions: map[slot][]truthEvent{}, acknowledged: map[slot]time.Time{}, captured: map[string]bool{},
-		down: map[int][]interval{}, cutOff: map[int][]interval{},
-		excused: map[int]interval{}, revoking: map[int]interval{}, notes: map[string]time.Time{}, restoring: never, tokenAdded: never, tokenRevoking: interval{never, never}}
+		firstTaken: map[int]time.Time{}, lastTaken: map[int]time.Time{}, added: map[int]time.Time{}, withdrawn: map[int]time.Time{},
+		settings: []setting{{interval{to: never}, p.Retention}},
+		down:     map[int][]interval{}, cutOff: map[int][]interval{},
+		excused: map[int]interval{}, revoking: map[int]interval{}, notes: map[string]time.Time{}, diskHarmed: never, restoring: never, tokenAdded: never, tokenRevoking: interval{never, never}}
 	for _, e := range events {
 		switch at, known := w.acknowledged[e.slot()]; e.Event {
 		case "produced":
@@ -118,13 +132,25 @@ func newWorld(p *plan, events []truthEvent, entries []entry) *world {
 		}
 	}
 	for _, e := range entries {
-		if e.Command != nil && e.Failure == "" {
-			w.obey(e)
+		switch {
+		case e.Path == "/v1/settings":
+			w.learnGrowth(e.Body)
+		case e.Command == nil:
+		case e.Command[0] == "grow" || e.Command[0] == "settings":
+			w.amend(e)
+			fallthrough
+		default:
+			if e.Failure == "" {
+				w.obey(e)
+			}
 		}
 		w.end = e.Got
 	}
 	slices.SortFunc(w.produced, func(a, b truthEvent) int { return a.Time.Compare(b.Time) })
 	for _, e := range w.produced {
+		if w.lastTaken[e.Sensor] = e.Time; w.firstTaken[e.Subregion].IsZero() {
+			w.firstTaken[e.Subregion] = e.Time
+		}
 		for e.Time = e.Time.Add(p.Period); w.versions[e.slot()] == nil && e.Time.Before(w.end); e.Time = e.Time.Add(p.Period) {
 			w.untaken = append(w.untaken, e)
 		}
@@ -144,6 +170,12 @@ func (w *world) obey(e entry) {
 	if i := slices.Index(words, "--comment"); i >= 0 {
 		w.notes[words[i+1]] = e.Got
 	}
+	harms := func(word string) bool {
+		return slices.Contains([]string{"wipe", "rollback", "corrupt", "restore", "machines"}, word)
+	}
+	if slices.ContainsFunc(words[:2], harms) && e.Sent.Before(w.diskHarmed) {
+		w.diskHarmed = e.Sent
+	}
 	switch words[0] {
 	case "backup":
 		w.unsaved.from = e.Sent
@@ -154,8 +186,12 @@ func (w *world) obey(e entry) {
 	case "note", "acknowledge":
 		w.notes[words[1]] = e.Got
 	case "tokens":
-		if words[1] == "revoke" {
+		if words[1] == "revoke" && words[2] == "guest" {
 			w.tokenRevoking = interval{e.Sent, e.Got}
+		}
+	case "thief":
+		if id, err := strconv.Atoi(words[2]); err == nil {
+			w.excused[id], w.withdrawn[id] = interval{e.Sent, never}, never
 		}
 	case "sensors":
 		w.order(e, words[1], e.Command[2:])
@@ -172,6 +208,11 @@ func (w *world) obey(e entry) {
 				w.cutOff[n] = append(w.cutOff[n], interval{e.Sent, never})
 			case words[2] == "control" && words[1] == "heal":
 				endAll(w.cutOff[n], e.Got)
+				for id, at := range w.withdrawn {
+					if at.Equal(never) {
+						w.withdrawn[id] = e.Got.Add(spreadsIn)
+					}
+				}
 			}
 		}
 	}
