@@ -150,6 +150,9 @@ func (n *Node) tendSubregion(sub *subregion) {
 		n.watcher.watchStuck(sub)
 		n.watcher.watchIsolation(sub)
 	}
+	if sub == n.layout.keeper() && n.Plan.Replicas == 1 {
+		n.watcher.watchControl(n.Index, true) // a replica that has been removed may have left an alarm about this one
+	}
 	n.watcher.watchDanger(sub, n.schedule.beat/beats)
 	// An impaired node is audited too, so that it is fit the moment it recovers.
 	state := n.assessor.condition(sub).State()
