@@ -226,7 +226,9 @@ func (w *world) order(e entry, verb string, sensors []string) {
 		}
 		switch verb {
 		case "enroll":
-			w.excused[id] = interval{w.excused[id].from, e.Got}
+			if was := w.excused[id]; was.to.Equal(never) { // to repeat the order excuses no more
+				w.excused[id] = interval{was.from, e.Got}
+			}
 		case "revoke":
 			w.revoking[id] = interval{e.Sent, e.Got}
 			fallthrough
