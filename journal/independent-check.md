@@ -84,3 +84,65 @@ faults:
 That is beyond the promises twice over: a primary and a backup fail together, and so do both control processes. Within them, the order reaches the primary or both backups, and an answer needs the primary and one backup.
 That argument leaves out a holder that is up but too slow for the confirmation's deadline, which was not tried. The case does go against the rule that losing evidence only moves an answer away from `complete`.
 It is fixed by [a quorum](enrolment-quorum.md).
+
+## Growth, settings, orders and late readings
+
+Another model that had written none of Levee listed the promises again, and held them against what had changed since `5eafead`.
+
+| Promise | Held to | Drills |
+|---|---|---|
+| Growth changes no past answer | A part of a fixed window that was `complete` has the same label and rows after the change, unless it is `unavailable` | `growth`, `growth-small`, `growth-attacks` |
+| A window before a subregion began is not "nothing expected" | It is `unavailable`, and one that only begins before has `started`. No answer leaves out a subregion that has readings | The same |
+| A longer retention brings nothing back, and a shorter one deletes no more than it says | Expiry goes by each retention for as long as it was in force | `settings` |
+| A confirmed enrolment is known to every available answer | A dead sensor's slots are gaps where it last measured, even while other parts are `unavailable` | `orders` |
+| What a revoked token hid is withdrawn | The log has `withdraw`, and the slots are gaps | `theft` |
+| A stream sends late readings, or says what to query | Each acknowledged reading that its window has passed was a row, `late` or in `missed` | All; `streams`, `backlog` |
+| An honest node is not accused | No alarm about a lost copy before a disk has been harmed | All |
+
+The older rules cover the rest: convoys and deletion in `backlog`, `settings` and `sealing`, and shared probes in every drill. Reading those three changes found no fault.
+On the program of `5eafead`, `orders` breaks its rule 560 times, with a wrong `complete` among them, and `theft` 7,727 times.
+
+Not judged: withdrawn acknowledgements and clears, faults during growth on several machines, changes of the webhook or the stretches, and how fast a backlog drains.
+
+### What was found
+
+No drill had a wrong `complete`, a forged row, a lost reading or a missed flood. Each fault below is fixed. All but the lone replica's have a test in their package, and `growth-small` covers that one.
+
+| Fault | Seen in | Cause | Fix |
+|---|---|---|---|
+| A stream never showed 13 readings, and said nothing | `streams` | They filled gaps behind the window while the feed's own stream from another shard was broken | The next label has `missed`, from the earliest such gap |
+| The same for 4 readings, at a reader who joined while a shard was out | `settings` | The feed had vouched for them, but to earlier readers | `missed` covers that reader's first window |
+| A `disk` alarm about a node that had lost nothing | `backlog`, in both runs | After an outage both replicas seal the same segment. One heard of the other's delivery before the node's older "I lack it" came | Only a claim from before the question counts. Two more runs had no such alarm |
+| An honest proof failed to verify, 4 of 270 | `growth-small` | Its window ended after subregions that had yet to begin, and the verifier wanted their parts | Those are owed only from the watermark |
+| The same, 18 of 294 | `settings` | The window had been deleted under a shorter retention | Such a proof is refused |
+| A past `complete` became `gaps-explained` | By hand | `levee grow` was interrupted after signing, and given again after the first period | The first interruption waits until the change is published |
+| `levee grow --replicas 1` ended with status 3 | `growth-small` | The lone replica reopened before it had replied | The command publishes again |
+| A part's line in CSV lacked `started` | `growth` | | It has it |
+| A process could pass over added spares' readings for good | Reading, and a unit test | It has an old disk and an old plan, its replica is dead, and the first two nodes to call had missed the growth too. It then read on for 20 s | It stops on learning of sensors that have begun |
+
+Two of these leave something open.
+
+- A command that is killed, or whose machine fails, between signing and publishing still dates growth in the past. Labels then move only away from `complete`. Closing it takes a first period that is set at publication.
+- The misled process can still fetch a batch in the round trip or two before the revision reaches it. Closing that takes reading the logs again after the reopening. It was not tried on real processes.
+
+### Where the new check was wrong
+
+Nobody else has reviewed these corrections yet.
+
+| Drill or rule | Mistake | Now |
+|---|---|---|
+| `backlog` | It left a wiped node 90 s to get its copies back. Its link was full throughout, at 26 of 32 KB/s, and it needs about 105 s | 150 s |
+| `growth-attacks` | It ended with a `hide` node still captured. That refused a fetch, was named for it, and rightly stayed `unavailable` | The node is rekeyed, as in `attacks` |
+| `growth`, `settings` | They put a comment on a repeated command, which logs nothing | The first command has it |
+| Subregions of an answer | The rule wanted those that begin after the query, if the window ends later still | Only those that had taken a reading by the query |
+| `orders`, the rule on excuses | Both passed the old program. Enrolling revives a simulated sensor, and a repeated enrolment moved the end of the excuse | The sensor is killed again, and the first enrolment counts |
+| `theft` | Three earlier scripts did not split the network: a cut leaves the control processes' HTTP alone, and one process takes no change by itself | Two replicas are paused, and the other two then killed |
+
+### The last run
+
+All 25 drills ran once, side by side, in under 8 minutes. The program was that of `173c6c1`, and the judge that commit's with the correction about repeated enrolments.
+The machine had 32 cores and little else to do. Two commands were refused, as their drills allow: an enrolment without its quorum, and fewer replicas while storage was out.
+
+| Faults | Answers | … proofs | Labels of streams | Requests refused or failed | Checks that a dead node shows | Broken | Doctored answers missed |
+|--:|--:|--:|--:|--:|--:|--:|--:|
+| 256 | 254,888 | 5,484 | 95,208 | 38,823 | 131,908 | 0 | 0 of 161,746 |
