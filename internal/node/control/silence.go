@@ -6,6 +6,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/alarm"
+	"example.com/levee/internal/node/control/clock"
 	"example.com/levee/internal/proto/roster"
 )
 
@@ -19,6 +20,11 @@ type silence struct {
 	clustered roster.Time
 	// clearFrom is when a path that was out or not clear will count as clear, if it stays so.
 	clearFrom roster.Time
+}
+
+// aheadOfSensors reports whether a clock that is out of step has taken the date past what most sensors have reported. All would then seem silent.
+func (w *watcher) aheadOfSensors() bool {
+	return w.clock.Verdict() != clock.InStep && w.clock.Date().Sub(w.ledger.Reported()) > w.plan.Period
 }
 
 // watchSilence raises one alarm for a cluster of lost sensors. Only hearing
