@@ -88,7 +88,7 @@ func (l *layout) follow(plan *roster.Plan, public *keys.Public, d disk.Disk, s i
 		sub.holders, h.node.holders = append(sub.holders, h), append(h.node.holders, h)
 	}
 	sub.proofs, sub.repeats = catchup.WriteRation(plan, s), catchup.WriteRation(plan, s)
-	sub.repeats.Saved = catchup.Slack
+	sub.repeats.Saved = steady.Seldom
 	// The backups hold only what has passed this ration.
 	sub.holders[0].data.Ration = catchup.WriteRation(plan, s)
 	l.subregions = append(l.subregions, sub)

@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"example.com/levee/internal/proto/catchup"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/signedlog"
+	"example.com/levee/internal/proto/steady"
 )
 
 // peerBrings has a peer offer a batch, and deliver it if it is asked to.
@@ -74,11 +74,11 @@ func TestWhatAPeerHasLetInIsReadAtOnceAndThePrimaryPaysForIt(t *testing.T) {
 		if taken := r.junk(400, func(b *signedlog.Batch) { bring(r, b) }); taken != 400 {
 			t.Errorf("%s: %d of 400 are read", name, taken)
 		}
-		if r.after(catchup.Slack - time.Second); r.junk(1, r.pushOne) != 0 {
+		if r.after(steady.Seldom - time.Second); r.junk(1, r.pushOne) != 0 {
 			t.Errorf("%s: the primary has a second ration", name)
 		}
 		if r.after(time.Second); r.junk(2, r.pushOne) != 1 {
-			t.Errorf("%s: the primary's debt does not end after just %v", name, catchup.Slack)
+			t.Errorf("%s: the primary's debt does not end after just %v", name, steady.Seldom)
 		}
 	}
 }
@@ -104,7 +104,7 @@ func TestAPrimaryIsAskedForNothingBeyondItsRation(t *testing.T) {
 	if r.fetches(ask) != 0 {
 		t.Error("it is asked at once")
 	}
-	if r.after(catchup.Slack); r.fetches(ask) != 1 {
+	if r.after(steady.Seldom); r.fetches(ask) != 1 {
 		t.Error("it is not asked later")
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/segment"
 	"example.com/levee/internal/proto/signedlog"
+	"example.com/levee/internal/proto/steady"
 )
 
 func offerOf(b *signedlog.Batch) message.Message {
@@ -170,7 +171,7 @@ func TestEveryRequestAboutASegmentIsAnswered(t *testing.T) {
 func TestANodeLogsNoMoreThanTheControlCenterWillTake(t *testing.T) {
 	r := newRig(t)
 	theirs := catchup.WriteRation(r.plan, self)
-	header, allowed := r.seal(r.reading(self, 0)), theirs.PerSecond*int(catchup.Slack/time.Second)
+	header, allowed := r.seal(r.reading(self, 0)), theirs.PerSecond*int(steady.Seldom/time.Second)
 	for i := range allowed / report.MaxSize {
 		r.node.Hear(r.now, binary.BigEndian.AppendUint32(append(header, make([]byte, report.MaxSize-len(header)-4)...), uint32(i)))
 		r.sync()

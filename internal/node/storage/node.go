@@ -132,7 +132,7 @@ func Open(now roster.Time, o Options) (*Node, error) {
 	}
 	// Saving up less than the control center allows, an honest node is never refused.
 	n.ration = catchup.WriteRation(o.Plan, o.Index)
-	n.ration.Saved = catchup.Slack * 3 / 4
+	n.ration.Saved = steady.Seldom * 3 / 4
 	n.flushes = catchup.Ration{PerSecond: flushesPerSecond, Saved: steady.Patience}
 	n.own = n.copyOf(signedlog.Log{Subregion: o.Index}).Archive
 	if err := n.resumeAdoption(); err != nil {

@@ -41,23 +41,19 @@ func (r *Ration) Take(now steady.Time, cost int) bool {
 	return true
 }
 
-// Slack is how far a primary may run ahead of its WriteRation while its log is being read. It is
-// also the most that a control process lets it owe, so that a cheat's debt does not outlast the cheat.
-const Slack = time.Minute
-
-// Forfeit gives up what has been saved beyond Slack. The rest of a WriteRation's
+// Forfeit gives up what has been saved beyond a minute's worth. The rest of a WriteRation's
 // savings are for the backlog of an outage, and a primary that has been read to its end has none.
 func (r *Ration) Forfeit(now steady.Time) {
 	if r != nil {
-		r.paidAt = max(r.paidAt, now.Add(-Slack))
+		r.paidAt = max(r.paidAt, now.Add(-steady.Seldom))
 	}
 }
 
-// charge is Spend, but forgives a debt beyond Slack.
+// charge is Spend, but forgives a debt beyond a minute's worth, so that a cheat's debt does not outlast the cheat.
 func (r *Ration) charge(now steady.Time, cost int) {
 	if r != nil {
 		r.Spend(now, cost)
-		r.paidAt = min(r.paidAt, now.Add(Slack))
+		r.paidAt = min(r.paidAt, now.Add(steady.Seldom))
 	}
 }
 
