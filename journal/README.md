@@ -119,6 +119,7 @@ when they were written. The [manual](../README.md#documentation) describes it as
 - [One meaning for each fault](one-meaning-of-faults.md)
 - [The fault campaign, and every bug that it found](campaign.md)
 - [Directing the campaign](directed-campaign.md)
+- [What 4,000 seeds still find](last-campaign.md)
 - [Drills on real processes](drills.md)
 - [Mutating the code](mutation.md)
 - [A second reading for safety](safety-review.md)

@@ -16,7 +16,7 @@ Listing them showed why. Each new wait had been given a name and a value of its 
 | The pacer lost its busy mode, and its estimate of what a query costs | 10 became 2 |
 | Sizes follow from a portion, a packet or a full batch, and sealing counts real bytes | 12 went |
 
-That leaves 65, the six included. It is fair to say that most of the fall is merging, not machinery removed. What it buys is that a failing seed can no longer be met by nudging one wait:
+That leaves 65, the six included, against the script's 131. It is fair to say that most of the fall is merging, not machinery removed. What it buys is that a failing seed can no longer be met by nudging one wait:
 moving a span moves all that share its reason, so the reason has to be wrong.
 
 Eleven waits and a few sizes moved, most by a quarter or less. At 20 subregions of `storm`, with seed 52:

@@ -120,3 +120,28 @@ Meanwhile storage and control processes were killed, cut, wiped and given old di
 | From 8 replicas to 2, in two shards | 17 s |
 | `levee check` | No broken promise and no failed query in 45,109 answers |
 | A window from before the growth | The same rows, gaps and parts afterwards, and again after a backup and restore |
+
+## A second time on machines, and a rig that was too small
+
+The set-up was as before: each link's storage nodes on one virtual machine of 2 cores, and a network with an MTU of 1,280 that made the delay and loss. That network was a tunnel, served by one process on each machine.
+I ran up to twenty networks on it at once to save time, and that spoilt most of the runs.
+
+| At `f9292f0`, 18 subregions | `cellular` | `storm-cellular` | `satellite` |
+|---|---|---|---|
+| MB a day in `storm`, with 27 queries a second | 267 | 277 | 263 |
+| … with none | 180 | 195 | 208 |
+| … with 8 replicas and 900 streams | 270 | | |
+| Query wait, p99, ms | 315 | 549 | 950 |
+
+The rows with queries are of a second load. In the first, 10,000 streams on those 18 subregions overloaded the control machine: the same networks moved 313 to 336 MB, or 429 with the 8 replicas, and waited up to 4.8 s.
+Neither load was held against the truth. At `d1d0859`, with the field's machine overloaded, `storm` gave 287 to 308 MB, two shards 303 on `storm-cellular`, and `peak` 440 to 468.
+
+**The outages on machines gave no usable figure.** There were three sets: an hour at `3f9b3c4`, and ten minutes at `d1d0859` and at `f9292f0`, each cut off and without power on all three links.
+
+- None had a wrong `complete`, a forged row or a lost reading. The ten-minute sets broke the rule that a stream's label is fresh, up to four times a run. The first of them also broke the rule that readings come out of an outage.
+- In that first set the field's machine had a load of 50 on 4 cores. In the others, a quarter to three quarters of healthy parts were `unavailable` after the repair. Nodes that had been cut off for ten minutes took up to 380 s to be available,
+  and those cut off for an hour were not within six minutes. Ten-minute windows were `complete` after 7 to 12 minutes, and no hour's window within 23.
+- I blame the rig, but have not proved it. Answers about an outage list thousands of gaps, and six loads of them shared the control machine's tunnel, whose process had used four times the CPU of the busiest control process. Waits had doubled before the repair.
+  On one machine with the imitated link, a shorter outage under the same load gave a p99 of 301 ms afterwards.
+
+They must be run again, one network at a time, with the clients on the control machine.

@@ -1,0 +1,40 @@
+# What 4,000 seeds still find
+
+Each run is of fresh seeds, after the fixes that the one before led to.
+
+| Commit | Seeds | Failed |
+|---|---|--:|
+| `37f517c` | 4,000 from 1400001 | 43 |
+| `5f92b0d` | 3,000 from 1600001 | 12 |
+| `1376a8c` | 3,600: from 1800001 to 1804200, less 1801201 to 1801800 | 5 |
+| `1ffe959` | 800 from 1900001 | 5 |
+| `173c6c1` | 4,002 from 2000001 | 11 |
+
+The last checked 5.5 million answers. None had a wrong `complete`, a forged row or a lost reading. The rate has stopped falling, and each run still brings a kind that the others lacked.
+
+| Seeds of the last two runs | Rule | What is known |
+|---|---|---|
+| 2000485, 2000495, 2003006, 2003936, 1900079, 1900170, 1900176, 1900593 | Readings arrive again | Not traced. Earlier ones were long subregions with fast sensors after a flood, or sparse ones whose chain had broken. 1900176 still lacks a quarter of its readings |
+| 2000889, 2001975 | The answer covers the query's window, and in 2001975 its watermark is within `lag` | Both have a wrong control clock and a wrong storage clock. The window, which the answer states, was 3 s ahead or 8 s behind. Not traced further |
+| 2000904 | No silence alarm without silent sensors | A slow clock that was slewed right took the date 90 s ahead. Fixed: no silence is judged by a date that neither storage nor the sensors vouch for |
+| 1900583 | Labels return | A replica raised an alarm about the other and was then removed, so nobody could end it. Fixed |
+| 2001392 | Confirmed actions are kept | Both control disks were wiped within a second, while the subregion's three holders were cut off. By its faults those were the only two disks with the action, so the rule is probably what is wrong. It was left |
+| 2002371 | Labels return | A sensor's second version leaves a part `suspect` at the end. Not traced |
+| 2000930 | Labels return | A node has two copies at the end, after three attackers. Not traced |
+| 2002197 | Old readings expire | Not traced. Both control processes had been dead for most of the storm |
+
+Of the run before, 1802737 refills a narrow link too slowly, and in 1803338 a stream's label was 2.7 s old. Both remain.
+
+## Old against new
+
+`99ce283` and `1ffe959` ran in turn, three times each, on a quiet machine. The commands are the methods Peak and Speed of the [figures](../docs/figures.md#methods). No promise broke and no guard was missed.
+
+| Median (worst) | `99ce283` | `1ffe959` |
+|---|---|---|
+| Time to surface by stream, p99, s | 0.75 (0.77) | 0.73 (0.76) |
+| Wait in `calm`, p99, ms | 6.0 (6.1) | 8.3 (8.3) |
+| Watermark lag of healthy parts, median, s | 2.3 (2.4) | 3.3 (3.3) |
+| Cores | 2.41 (2.53) | 2.48 (2.57) |
+| … of which storage; control | 1.05; 0.80 | 0.94; 0.96 |
+| Memory, GB | 2.77 | 2.79 |
+| The simulator, times real time | 3.5 (2.8) | 3.1 (2.9) |
