@@ -60,8 +60,9 @@ type Options struct {
 	// CopyStore, if set, copies the node's store into a folder that the caller then removes.
 	CopyStore func() (dir string, err error)
 	// Webhook is the URL that is told about alarms, or webhook.None. If empty, the one in the store stands.
-	// One that an amendment has set comes first.
+	// One that an amendment has set comes first, unless Muted is set.
 	Webhook string
+	Muted   bool
 	// Wake is called after anything that may have moved Node.Due.
 	Wake func()
 	// Released counts the queries that have their replies from storage and wait for a core. It is called

@@ -17,7 +17,7 @@ import (
 // newWebhook returns nil if the network has no webhook.
 func (s *Server) newWebhook() (*webhook.Sender, error) {
 	given := s.Webhook
-	if sealed := s.Plan.Webhook(); sealed != nil {
+	if sealed := s.Plan.Webhook(); sealed != nil && !s.Muted {
 		var err error
 		if given, err = s.Authority.OpenWebhook(sealed); err != nil {
 			return nil, fmt.Errorf("the webhook in the revisions: %w", err)

@@ -45,6 +45,7 @@ type Launch struct {
 	CA       string              `json:",omitempty"`
 	API      *transport.Identity `json:",omitempty"`
 	Webhook  string              `json:",omitempty"`
+	Muted    bool                `json:",omitempty"`
 }
 
 const apiDescriptor = 3

@@ -55,6 +55,8 @@ type Options struct {
 // Cluster supervises one machine's processes.
 type Cluster struct {
 	options Options
+	// muted turns off, for this run, a webhook that was set as a setting.
+	muted bool
 	// dir is replaced when the plan or the placement changes.
 	dir      atomic.Pointer[deploy.Directory]
 	scenario *scenario.Scenario

@@ -20,6 +20,10 @@ func (c *Cluster) keepWebhook() error {
 		return nil
 	case given == "" && err != nil:
 		return fmt.Errorf("%w, or give --webhook again", err)
+	case c.Plan().Webhook() != nil && given == webhook.None: // a copy that is restored for practice must page nobody
+		c.muted = true
+		c.notify("no alarm is posted during this run; 'levee settings set webhook=%s' ends the webhook for good", webhook.None)
+		return nil
 	case c.Plan().Webhook() != nil && given != "": // a service's old setting must not keep it from starting
 		c.notify("the webhook that was given is not used: this network's is the one from 'levee settings set'")
 		return nil

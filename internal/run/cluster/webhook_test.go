@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"example.com/levee/internal/ops/deploy"
+	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/world/scenario"
 )
 
@@ -42,6 +43,26 @@ func TestAWebhookStaysWithTheNetworkAndItsBackups(t *testing.T) {
 			if got, err := start(later, ""); got != given {
 				t.Errorf("%s starts with %q, %v; want %q", later.Path, got, err, given)
 			}
+		}
+	}
+}
+
+func TestOnlyNoneOverridesAWebhookThatIsASetting(t *testing.T) {
+	plan, err := roster.NewPlan(roster.DefaultConfig(0, 2))
+	if err == nil {
+		plan, err = plan.Amended(roster.Amendment{Webhook: []byte("sealed")})
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	dir := t.TempDir()
+	for _, given := range []string{"none", "", "https://alarms.invalid/other"} {
+		c := &Cluster{options: Options{Webhook: given}}
+		d := &deploy.Directory{Path: dir}
+		d.Plan = plan
+		c.dir.Store(d)
+		if err := c.keepWebhook(); err != nil || c.muted != (given == "none") {
+			t.Errorf("given %q, muted is %t: %v", given, c.muted, err)
 		}
 	}
 }
