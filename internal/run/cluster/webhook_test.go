@@ -50,7 +50,7 @@ func TestAWebhookStaysWithTheNetworkAndItsBackups(t *testing.T) {
 func TestOnlyNoneOverridesAWebhookThatIsASetting(t *testing.T) {
 	plan, err := roster.NewPlan(roster.DefaultConfig(0, 2))
 	if err == nil {
-		plan, err = plan.Amended(roster.Amendment{Webhook: []byte("sealed")})
+		plan, err = plan.Amended(roster.Amendment{Edition: 1, Webhook: []byte("sealed")})
 	}
 	if err != nil {
 		t.Fatal(err)
