@@ -127,8 +127,6 @@ Two of these leave something open.
 
 ### Where the new check was wrong
 
-Nobody else has reviewed these corrections yet.
-
 | Drill or rule | Mistake | Now |
 |---|---|---|
 | `backlog` | It left a wiped node 90 s to get its copies back. Its link was full throughout, at 26 of 32 KB/s, and it needs about 105 s | 150 s |
@@ -138,7 +136,7 @@ Nobody else has reviewed these corrections yet.
 | `orders`, the rule on excuses | Both passed the old program. Enrolling revives a simulated sensor, and a repeated enrolment moved the end of the excuse | The sensor is killed again, and the first enrolment counts |
 | `theft` | Three earlier scripts did not split the network: a cut leaves the control processes' HTTP alone, and one process takes no change by itself | Two replicas are paused, and the other two then killed |
 
-### The last run
+### The run after those corrections
 
 All 25 drills ran once, side by side, in under 8 minutes. The program was that of `173c6c1`, and the judge that commit's with the correction about repeated enrolments.
 The machine had 32 cores and little else to do. Two commands were refused, as their drills allow: an enrolment without its quorum, and fewer replicas while storage was out.
@@ -146,3 +144,12 @@ The machine had 32 cores and little else to do. Two commands were refused, as th
 | Faults | Answers | … proofs | Labels of streams | Requests refused or failed | Checks that a dead node shows | Broken | Doctored answers missed |
 |--:|--:|--:|--:|--:|--:|--:|--:|
 | 256 | 254,888 | 5,484 | 95,208 | 38,823 | 131,908 | 0 | 0 of 161,746 |
+
+### The run after the last fixes
+
+Another model ran `go run ./tools/audit` once at `acc98f5`, on 32 cores. All 25 drills passed, in under 8 minutes, and the judge missed no doctored answer. Two commands failed, which their drills allow.
+That model also [read the corrections above](replaced-tests.md#the-last-tightenings-and-corrections).
+
+| Commit | Faults | Answers | … proofs | Labels of streams | Requests refused or failed | Checks that a dead node shows | Broken promises |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| `acc98f5` | 256 | 238,254 | 5,550 | 95,473 | 39,011 | 134,164 | 0 |

@@ -200,3 +200,19 @@ All 45 are caught: the 11 of sealing and recovery at `712d2d7`, and the rest at 
 One run showed a fault that its plant does not explain, and it is **open**. With `danger/share-is-ignored`, which only adds alarms, seed 48 breaks "every acknowledged reading is on all its holders".
 A filed segment on storage 1 was altered at 9m30s, and its reading was still missing there 4 min 12 s later. The round of checks is meant to take twice `seal_after`, which is 4 minutes in that seed, so it leaves no room.
 That the round ran long is a guess, and was not traced. The seed passes without the plant.
+
+## The last tightenings and corrections
+
+A fifth model, which wrote none of them, read these at `acc98f5`. The first forms of the second judge's new drills and rules were never committed, so it judged those by [their author's account](independent-check.md#where-the-new-check-was-wrong).
+
+| Change | Verdict |
+|---|---|
+| Checker: the narrower excuse for an unconfirmed enrolment (`c673bd0`) | It is stricter. Whatever it excuses was excused before, and its test has cases on both sides |
+| The other tightenings above (`c673bd0`, `0e11a8f`) | They are stricter, since they add cases or assertions and remove none. The dropper's test has its old seed, share and limit. All of them pass |
+| `backlog` waits 150 s after a wipe, not 90 | It is looser, and stands. No page promises a time for the copies, and in the run at `acc98f5` a status last showed one missing after 114 s. Three copies are still demanded, but a refill that is 30% slower would pass |
+| `growth-attacks` rekeys its `hide` node | It is looser, and stands. Nothing can make a captured node answer, so the old drill was wrong to want its subregion available. The rekey comes before the last two wipes, which no longer meet that attacker |
+| `growth` and `settings` put the comment on the first command | It is as strict while that command succeeds. The command is allowed to fail, and its comment is then not demanded |
+| An answer may leave out an added subregion that has taken no reading | **It is looser than it needs to be, and that is open.** The old rule was wrong to want a subregion that had not begun. The new one also excuses a subregion that has begun and whose sensors are all silent. A form that goes by the subregion's start passed on that run's records of `growth-small` and `growth-attacks`, but is not in the judge |
+| `orders` kills the sensor again, and the first enrolment counts (`ee10a06`) | It is stricter. An enrolment can now only end an excuse, and no longer excuses the past of a sensor that was never retired |
+| `theft` pauses two replicas and kills the others | It is stricter, since the earlier scripts never split the network. The rule on withdrawal was checked 63 times in that run |
+| Checker: a spare that was revoked before its first report is never heard (`11ce5bc`) | It is looser, and stands. The old rule was wrong, since a revoked sensor's claims are ignored and a spare owes nothing. A later revocation excuses nothing, as its test shows. A spare that was enrolled and then revoked before any report also need not be counted in `retired`, which is more leave than it needs |
