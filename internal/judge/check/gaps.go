@@ -154,7 +154,7 @@ func (j *judge) counted(p *part) {
 
 // unknownSpare reports whether a reading is by a spare of which the ledger need not know.
 func (j *judge) unknownSpare(r *reading, p *part) bool {
-	if !j.ofUnheardSpare(r, p) || before(r.acknowledged, p.flight.from) && !j.history.revokedBy(r.sensor, r.sensor.began) {
+	if !j.ofUnheardSpare(r, p) || before(r.acknowledged, p.flight.from) && !j.history.revokedUnheard(r.sensor) {
 		return false
 	}
 	for _, given := range r.sensor.orders.enrolled {

@@ -82,8 +82,7 @@ func (j *judge) ofUnheardSpare(r *reading, p *part) bool {
 	if owes := j.history.options.Owes; owes != nil && owes(s.id) {
 		return false
 	}
-	// A spare that was revoked before its first report is never heard, whatever receipts it gets.
-	heard := s.heard != nil && s.heard.time < r.time && before(s.heard.acknowledged, p.flight.from) && !j.history.revokedBy(s, s.began)
+	heard := s.heard != nil && s.heard.time < r.time && before(s.heard.acknowledged, p.flight.from) && !j.history.revokedUnheard(s)
 	return s.began > j.history.first+j.history.period && !heard
 }
 

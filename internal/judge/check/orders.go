@@ -119,6 +119,9 @@ func (h *history) revokedBy(s *sensor, t api.Time) bool {
 	return s.orders.revoked != 0 && h.earliestStart(s.orders.revoked) <= t
 }
 
+// revokedUnheard reports whether a sensor was revoked before its first report. It is then never heard, whatever receipts it gets.
+func (h *history) revokedUnheard(s *sensor) bool { return h.revokedBy(s, s.began) }
+
 // ignored reports whether a reading may have been logged only after its sensor was revoked.
 // Its receipt then does not make it stored, though its slot must still be accounted for.
 func (h *history) ignored(r *reading, flight interval) bool {
