@@ -77,11 +77,11 @@ func (n *Node) assembleHistory(signer ed25519.PrivateKey, random *rand.ChaCha8) 
 		Stored: n.office.fileEntry, Arrived: n.history.adopt, Expiring: n.history.expiring,
 	})
 	n.expirer = expirer{plan: plan, peers: &n.peers, disk: n.Disk, out: n.Out, public: n.public, signer: signer, clock: &n.clock,
-		layout: &n.layout, ledger: n.ledger, startup: &n.startup, office: &n.office}
+		layout: &n.layout, ledger: n.ledger, startup: &n.startup, office: &n.office, reopening: &n.reopening}
 	n.history = history{plan: plan, index: n.Index, disk: n.Disk, clock: &n.clock, layout: &n.layout, ledger: n.ledger,
 		catalog: segments, startup: &n.startup, office: &n.office, auditor: &n.auditor, expirer: &n.expirer}
 	n.sealer = sealer{plan: plan, clock: &n.clock, ledger: n.ledger, catalog: segments, disk: n.Disk, signer: signer,
-		rank: rank, layout: &n.layout, alarmed: n.history.alarmed, ceilingFor: n.expirer.ceilingFor, grant: n.expirer.grant}
+		rank: rank, layout: &n.layout, alarmed: n.history.alarmed, ceilingFor: n.expirer.ceilingFor, authorise: n.expirer.authorise}
 	return segments
 }
 

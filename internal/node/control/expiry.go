@@ -2,13 +2,9 @@ package control
 
 import (
 	"crypto/ed25519"
-	"fmt"
 	"slices"
 	"time"
 
-	"example.com/levee/api"
-	"example.com/levee/internal/node/alarm"
-	"example.com/levee/internal/node/control/clock"
 	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/keys"
@@ -31,17 +27,6 @@ const ripeAfter = 10 * time.Second
 // wait for that holder for ever would let one that lies fill the disks.
 const ripeWithoutCopies = time.Hour
 
-// agreement is the time on which deleting rests. A horizon deletes every copy
-// for good, so no one clock, process or sensor may bring it about.
-type agreement struct {
-	// time has been reached both by a clock that is in step and by the recent
-	// reports of most of the roster. It is 0 while they do not agree.
-	time roster.Time
-	// reported is the ledger's Reported, as of soughtAt.
-	reported roster.Time
-	soughtAt steady.Time
-}
-
 // expirer signs and passes on the horizons by which old batches are deleted.
 type expirer struct {
 	plan    *roster.Plan
@@ -55,38 +40,10 @@ type expirer struct {
 	ledger  *ledger.Ledger
 	startup *startup
 	office  *office
+	// reopening knows whether plan is the latest.
+	reopening *reopening
 
 	agreement agreement
-}
-
-// recentPeriods is how old the reports of most of the roster may be, beyond the lag.
-const recentPeriods = 3
-
-// expiryCause is the cause of the alarm that nothing can expire.
-const expiryCause = "expiry"
-
-// watchAgreement must be called once a heartbeat.
-func (x *expirer) watchAgreement() {
-	a := &x.agreement
-	if x.clock.Now().Add(-min(x.plan.Retention, x.plan.SealAfter)) <= x.plan.Start || !x.startup.ready.Load() {
-		return // nothing is due to be deleted
-	}
-	if x.clock.Steady().Sub(a.soughtAt) >= x.plan.Period/3 {
-		a.reported, a.soughtAt = x.ledger.Reported(), x.clock.Steady()
-	}
-	a.time = 0
-	sub, inStep := x.layout.keeper(), x.clock.Verdict() == clock.InStep
-	switch recent := x.clock.Date().Sub(a.reported) <= recentPeriods*x.plan.Period+x.plan.Lag; {
-	case inStep && recent:
-		a.time = min(x.clock.Date(), a.reported)
-		x.office.end(sub, api.Clock, expiryCause)
-	case x.plan.SubregionsAt(x.clock.Date().Add(-recentPeriods*x.plan.Period)) < x.plan.Subregions(): // added sensors get time to report too
-	case inStep && x.startup.settled() && x.startup.age() > recentPeriods*x.plan.Period && x.clock.Date().Sub(x.plan.Start) > x.plan.Retention:
-		// A wrong clock has its own alarm, and after a start the sensors get time to report.
-		x.office.raise(sub, alarm.Finding{Kind: api.Clock, Cause: expiryCause, Reason: fmt.Sprintf(
-			"Old readings of subregions %d-%d are being kept, since most of their sensors have not lately confirmed the time. Disks will fill.",
-			x.layout.owned.First, x.layout.owned.Last)})
-	}
 }
 
 type expiry struct {
@@ -107,7 +64,7 @@ func (x *expirer) expire(sub *subregion) {
 	if x.ripened(sub) {
 		sub.expiry.ripe, sub.expiry.ripening, sub.expiry.ripenedAt = sub.expiry.ripening, sub.data.Vector(), x.clock.Steady()
 	}
-	period := x.plan.PeriodAt(x.agreement.time.Add(-x.plan.Retention)) - 1
+	period := x.plan.PeriodAt(x.agreed().Add(-x.plan.Retention)) - 1
 	if period <= 0 || period == sub.expiry.expired || !x.startup.ready.Load() {
 		return
 	}
@@ -134,7 +91,7 @@ func (x *expirer) expire(sub *subregion) {
 	}
 	for _, h := range sub.data.Grant(limit, moved, int(period)) {
 		h.Ahead = max(h.Ahead, ahead)
-		x.grant(sub, h.Sign(x.signer))
+		x.authorise(sub, h)
 	}
 	x.disk.Write(disk.Change{Key: denialKey(sub.index, ledger.Denial{}), End: denialKey(sub.index, ledger.Denial{Period: period})})
 }
@@ -172,6 +129,6 @@ func (x *expirer) expireEntries(sub *subregion, floor roster.Period) {
 		}
 	}
 	for _, h := range sub.office.Grant(0, moved, int(floor)) {
-		x.grant(sub, h.Sign(x.signer))
+		x.authorise(sub, h)
 	}
 }

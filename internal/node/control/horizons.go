@@ -21,6 +21,9 @@ type reminders struct {
 	turn int
 }
 
+// authorise signs a horizon, and has it obeyed.
+func (x *expirer) authorise(sub *subregion, h signedlog.Horizon) { x.grant(sub, h.Sign(x.signer)) }
+
 // grant obeys a horizon, and passes it on if it is news.
 func (x *expirer) grant(sub *subregion, signed codec.Signed) {
 	for i, log := range [...]*signedlog.Archive{sub.data, sub.office} {

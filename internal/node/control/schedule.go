@@ -72,7 +72,7 @@ func (n *Node) Tick(now roster.Time) {
 	n.startup.watchIsolation()
 	n.stranding.review()
 	if n.Ready() {
-		n.sealer.work(n.layout.ownedSubregions(), n.expirer.agreement.time)
+		n.sealer.work(n.layout.ownedSubregions(), n.expirer.agreed())
 	} else {
 		n.startup.checkReady()
 	}

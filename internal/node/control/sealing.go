@@ -42,10 +42,10 @@ type sealer struct {
 	// rank is the process's index among its shard's replicas.
 	rank   int
 	layout *layout
-	// alarmed and ceilingFor are for ledger.DeletionCheck, and grant has a horizon obeyed.
+	// alarmed and ceilingFor are for ledger.DeletionCheck, and authorise has a horizon signed and obeyed.
 	ceilingFor func(*subregion, *signedlog.Batch) roster.Period
 	alarmed    func(s int) func(roster.Time) bool
-	grant      func(*subregion, codec.Signed)
+	authorise  func(*subregion, signedlog.Horizon)
 	// turn is the index, among the owned subregions, of the one to work on first.
 	turn int
 }
@@ -93,6 +93,9 @@ func (d *deletion) full() bool {
 
 // work must be called once a beat. Agreed is the time on which deleting may rest, or 0.
 func (s *sealer) work(owned []*subregion, agreed roster.Time) {
+	if agreed == 0 {
+		return
+	}
 	// Later replicas wait, and so mostly find nothing left to do.
 	wait := s.plan.SealAfter + time.Duration(s.rank)*max(2*ripeAfter, s.plan.SealAfter/8)
 	due := segment.IntervalAt(s.plan, 0, max(0, s.plan.PeriodAt(agreed.Add(-wait)))).First
@@ -232,7 +235,7 @@ func (s *sealer) delete(sub *subregion, d *deletion) bool {
 	}
 	for _, h := range sub.data.Grant(0, moved, int(moved[0].Seq)) {
 		h.Sealed, h.Ahead = max(h.Sealed, sealed), max(h.Ahead, d.check.Ahead)
-		s.grant(sub, h.Sign(s.signer))
+		s.authorise(sub, h)
 	}
 	return true
 }

@@ -43,6 +43,8 @@ type contact struct {
 	wait    time.Duration
 	// paidUntil is when the pace will have covered what it has been sent.
 	paidUntil steady.Time
+	// canvassedAt is when Canvassed last asked it. levelAt is when the last poll was sent that found it with just this node's revisions.
+	canvassedAt, levelAt steady.Time
 }
 
 // NewGossip starts with nothing known of the peers.
@@ -205,6 +207,9 @@ func (g *Gossip) Take(now steady.Time, from message.Addr, note *revision.Note) {
 		c.saved = state
 	} else if c.saved == state {
 		c.saved, c.wait, g.due = nil, steady.Moment, min(g.due, now.Add(steady.Moment))
+	}
+	if level && note.Echo <= now {
+		c.levelAt = max(c.levelAt, note.Echo)
 	}
 	if level && g.levelAt < note.Echo && note.Echo <= g.polledAt {
 		g.levelAt, g.vouched = note.Echo, c

@@ -1,0 +1,103 @@
+package control
+
+import (
+	"fmt"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/node/alarm"
+	"example.com/levee/internal/node/control/clock"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/steady"
+)
+
+// Deleting cannot be undone, so no one clock, process or sensor may bring it about. All that a
+// process deletes or seals of its own accord goes by the time that agreed returns. All else that
+// is deleted anywhere follows from a horizon, which only authorise signs.
+
+// agreement is the time on which deleting rests.
+type agreement struct {
+	// time has been reached both by a clock that is in step and by the recent reports of most
+	// of the roster, and the plan was still the latest then. It is 0 while they do not agree.
+	time roster.Time
+	// reported is the ledger's Reported, as of soughtAt.
+	reported roster.Time
+	soughtAt steady.Time
+	// The peers knew of no other revision once confirmed had come. They have been asked
+	// the same for proposed since proposedAt, unless that is 0.
+	confirmed, proposed roster.Time
+	proposedAt          steady.Time
+}
+
+// recentPeriods is how old the reports of most of the roster may be, beyond the lag.
+const recentPeriods = 3
+
+// confirmPatience is how long the peers may take to confirm the plan before an alarm says so.
+const confirmPatience = 10 * steady.Seldom
+
+// expiryCause is the cause of the alarm that nothing can expire.
+const expiryCause = "expiry"
+
+// agreed returns the time by which readings may be deleted under the process's plan, or 0.
+func (x *expirer) agreed() roster.Time {
+	if x.reopening.latest() != x.plan {
+		return 0
+	}
+	return x.agreement.time
+}
+
+// watchAgreement must be called once a heartbeat.
+func (x *expirer) watchAgreement() {
+	a := &x.agreement
+	a.time = 0
+	if x.clock.Now().Add(-min(x.plan.Retention, x.plan.SealAfter)) <= x.plan.Start || !x.startup.ready.Load() {
+		return // nothing is due to be deleted
+	}
+	if x.clock.Steady().Sub(a.soughtAt) >= x.plan.Period/3 {
+		a.reported, a.soughtAt = x.ledger.Reported(), x.clock.Steady()
+	}
+	sub, inStep := x.layout.keeper(), x.clock.Verdict() == clock.InStep
+	switch recent := x.clock.Date().Sub(a.reported) <= recentPeriods*x.plan.Period+x.plan.Lag; {
+	case inStep && recent:
+		a.time = x.confirm(min(x.clock.Date(), a.reported))
+		if a.proposed == 0 {
+			x.office.end(sub, api.Clock, expiryCause)
+		} else if x.clock.Steady().Sub(a.proposedAt) > confirmPatience {
+			x.warnOfKeeping("storage nodes have not confirmed that the settings are the latest")
+		}
+	case x.plan.SubregionsAt(x.clock.Date().Add(-recentPeriods*x.plan.Period)) < x.plan.Subregions(): // added sensors get time to report too
+	case inStep && x.startup.settled() && x.startup.age() > recentPeriods*x.plan.Period && x.clock.Date().Sub(x.plan.Start) > x.plan.Retention:
+		// A wrong clock has its own alarm, and after a start the sensors get time to report.
+		x.warnOfKeeping("sensors have not lately confirmed the time")
+	}
+}
+
+func (x *expirer) warnOfKeeping(why string) {
+	x.office.raise(x.layout.keeper(), alarm.Finding{Kind: api.Clock, Cause: expiryCause, Reason: fmt.Sprintf(
+		"Old readings of subregions %d-%d are being kept, since most of their %s. Disks will fill.", x.layout.owned.First, x.layout.owned.Last, why)})
+}
+
+// confirm holds a time back until the peers, asked after it came, know of no other revision: the
+// retention may have been lengthened while the process was paused or cut off. It asks once for each period that expires.
+func (x *expirer) confirm(t roster.Time) roster.Time {
+	a := &x.agreement
+	asGood := func() bool {
+		return a.confirmed != 0 && x.plan.PeriodAt(t.Add(-x.plan.Retention)) <= x.plan.PeriodAt(a.confirmed.Add(-x.plan.Retention))
+	}
+	if a.proposed == 0 && !asGood() {
+		a.proposed, a.proposedAt = t, x.clock.Steady()
+	}
+	var alive []message.Addr
+	for _, p := range x.peers.all {
+		if p.said.Nodes != nil {
+			alive = append(alive, p.addr)
+		}
+	}
+	if a.proposed != 0 && x.reopening.gossip.Canvassed(x.clock.Steady(), a.proposedAt, alive) {
+		a.confirmed, a.proposed = a.proposed, 0
+	}
+	if asGood() {
+		return t
+	}
+	return a.confirmed
+}

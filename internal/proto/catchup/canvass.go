@@ -1,0 +1,36 @@
+package catchup
+
+import (
+	"slices"
+
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/revision"
+	"example.com/levee/internal/proto/steady"
+)
+
+// Canvassed is LevelSince for a step that cannot be undone, where one peer may be lying or as far behind
+// as this node. It reports whether most of the storage nodes, and all of the given control processes, had just
+// this node's revisions when asked at a given time or later. If not it asks the rest, so the caller calls again.
+func (g *Gossip) Canvassed(now, since steady.Time, controls []message.Addr) bool {
+	nodes, level, awaited := 0, 0, false
+	for _, c := range g.peers {
+		switch answered := c.levelAt >= since; {
+		case c.addr.Role != message.Storage:
+			awaited = awaited || !answered && slices.Contains(controls, c.addr)
+		case answered:
+			nodes, level = nodes+1, level+1
+		default:
+			nodes++
+		}
+	}
+	if !awaited && (nodes == 0 || 2*level > nodes) {
+		return true
+	}
+	for _, c := range g.peers {
+		if c.levelAt < since && (c.canvassedAt < since || now.Sub(c.canvassedAt) >= steady.Lapse) {
+			c.canvassedAt = now
+			g.send(now, c, &revision.Note{Ask: true, Poll: now})
+		}
+	}
+	return false
+}
