@@ -15,7 +15,7 @@ import (
 
 const (
 	// The pace is for one reading, and each further one in its convoy adds half. Readings
-	// that a node has logged are already in answers, so they can wait a little longer.
+	// that a node has logged lack only a receipt, so they can wait a little longer.
 	backlogPace, loggedPace = 12 * time.Second, 20 * time.Second
 	// pacedCrowd is the most sensors of a subregion that can keep those without jamming its storage node. More share the same rate.
 	pacedCrowd = 200
@@ -112,6 +112,9 @@ func (s *Sensor) untold(convoy []*entry) []*entry {
 func (s *Sensor) backlogRoute(now roster.Time, e *entry) route {
 	if e.custody || s.silent() {
 		return primary // only it can add to a custody note, or give one while cut off
+	}
+	if e.noted && !e.alarming && s.unanswered <= 1 && e.retries%3 < 2 {
+		return primary // it is back, and has only the receipt left to give
 	}
 	routes, here := []route{primary, nearBackup, farBackup}, s.instruments.Locate(now).X
 	if s.unanswered > 1 {

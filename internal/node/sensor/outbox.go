@@ -24,7 +24,7 @@ type entry struct {
 	failed []roster.SensorID
 	// custody says that a neighbouring storage node has logged the report.
 	custody bool
-	// noted says that the primary has logged an alarming reading while cut off. That only puts it last in the backlog.
+	// noted says that the primary has logged the reading while cut off. That only puts it last in the backlog.
 	noted bool
 	// told says that a node has logged its band, as listed in another report.
 	told bool
@@ -170,7 +170,7 @@ func (s *Sensor) send(now roster.Time, e *entry, to route, lane uint8, lists []*
 func (s *Sensor) earlier(e *entry) (lists []*entry) {
 	for _, alarming := range [...]bool{true, false} {
 		for _, o := range slices.Backward(s.entries) {
-			if o.alarming == alarming && !o.custody && e.canList(o) && len(lists) < maxEarlier {
+			if o.alarming == alarming && !o.custody && (alarming || !o.noted || !s.silent()) && e.canList(o) && len(lists) < maxEarlier {
 				lists = append(lists, o)
 			}
 		}

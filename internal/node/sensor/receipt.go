@@ -37,12 +37,13 @@ func (s *Sensor) answered(now roster.Time, stub routing.Stub) {
 
 // leaveWithPrimary acts on a primary's own custody note, which says that it is cut off and has logged the reading. A captured
 // one could use that to keep a reading from the backups, so it counts only while no backup answers either, and it
-// ends only probes: an alarming reading goes on looking for a way out. The reading still awaits its receipt.
+// ends only probes: an alarming reading goes on looking for a way out. The reading is then on one disk and in no answer,
+// so it still goes to a backup if one of those answers first.
 func (s *Sensor) leaveWithPrimary(now roster.Time, e *entry) {
 	if !s.silent() || !e.header.HasReading || e.logged() {
 		return
 	}
-	e.custody, e.noted = !e.alarming, e.alarming
+	e.noted = true
 	if s.onlyProbes(now, e.alarming) {
 		e.steps, e.due = nil, now.Add(s.backoff(e))
 	}
