@@ -66,6 +66,7 @@ func (rd *reader) replay() error {
 			}
 		}
 	}
+	rd.readAgain()
 	rd.auditor.restoreDenials(rd.checkpoint)
 	return nil
 }

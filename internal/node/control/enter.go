@@ -43,10 +43,24 @@ func (in *intake) grown(sub *subregion) {
 // A process that nobody hears cannot ask what a new revision is. If it is a
 // revocation, the process would show rows that the others ignore.
 func (in *intake) mayShow(leader *peer, node *storageNode) bool {
-	if leader != nil {
-		return !in.gossip.OutOfStep(leader.addr)
+	return !in.gossip.MayReadOtherwise(sender(leader, node))
+}
+
+// legible returns a reply as it may be taken. Readings are put off while their sender may have
+// a later plan, since this process would pass over those of the sensors that it does not know.
+func (in *intake) legible(from message.Addr, reply *message.Batches) *message.Batches {
+	if len(reply.Batches) > 0 && !reply.Fetch.Log.Office && in.gossip.MayHaveLaterPlan(from) {
+		return catchup.Decline(reply.Fetch, message.NotYet)
 	}
-	return !in.gossip.OutOfStep(node.addr)
+	return reply
+}
+
+// sender returns the process that has brought a node's message.
+func sender(leader *peer, node *storageNode) message.Addr {
+	if leader != nil {
+		return leader.addr
+	}
+	return node.addr
 }
 
 // bearer returns who has brought a node's message.
@@ -106,7 +120,7 @@ func (in *intake) takeBatches(leader *peer, node *storageNode, reply *message.Ba
 	if source == nil {
 		return
 	}
-	if reply.Horizon != nil {
+	if reply = in.legible(sender(leader, node), reply); reply.Horizon != nil {
 		in.expirer.takeHorizon(reply.Horizon)
 	}
 	var added []*signedlog.Batch
@@ -145,7 +159,12 @@ func (in *intake) takeBatches(leader *peer, node *storageNode, reply *message.Ba
 // way, and still await their shares. More are a backlog, which backups fetch at their own pace.
 func (in *intake) passOnFetched(leader *peer, h *holder, reply *message.Batches, added []*signedlog.Batch) {
 	if leader == nil {
-		in.peers.tell(h.sub.index, h.node.relay(&message.Message{Batches: reply}))
+		// Peers ration nothing that a control process brings, so they get only what this one has let in.
+		source, _ := h.node.source(reply.Fetch.Log)
+		held := slices.DeleteFunc(slices.Clone(reply.Batches), func(b *signedlog.Batch) bool {
+			return !source.Archive.Has(b.Head) || b.Log != reply.Fetch.Log || source.Archive.Expired(b.Head)
+		})
+		in.peers.tell(h.sub.index, h.node.relay(&message.Message{Batches: &message.Batches{Fetch: reply.Fetch, Horizon: reply.Horizon, Batches: held}}))
 	}
 	switch {
 	case reply.Fetch.Log.Office:

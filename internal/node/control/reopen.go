@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/levee/internal/node/control/clock"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/catchup"
 	"example.com/levee/internal/proto/roster"
@@ -17,7 +18,8 @@ import (
 //
 // It may go on reading logs while it waits, because no added sensor is given its keys until
 // every control process runs under the plan that has it. That does not cover a process that
-// has since started from an old disk, so one that is outdated from the start reads nothing.
+// has since started from an old disk. So one that is outdated from the start reads nothing, none takes
+// readings from a process with a later plan, and what it may have passed over is read again: see readAgain.
 
 const (
 	// turnPatience is how long a process waits for each replica that goes before it.
@@ -52,12 +54,12 @@ func (r *reopening) mayRead() bool {
 	return r.upToDate && !r.outgrown()
 }
 
-// outgrown reports whether sensors that the plan lacks have begun. The process may have been misled
+// outgrown reports whether sensors that the plan lacks may have begun. The process may have been misled
 // at its start, by nodes that had missed the growth too, and so cannot count on their having no keys.
 func (r *reopening) outgrown() bool {
 	all := r.gossip.Book().State().Amendments
 	return slices.ContainsFunc(all[min(len(all), r.plan.Edition()):], func(a roster.Amendment) bool {
-		return a.Growth != nil && r.plan.PeriodStart(a.Growth.From) <= r.clock.Now()
+		return a.Growth != nil && (r.clock.Verdict() != clock.InStep || r.plan.PeriodStart(a.Growth.From) <= r.clock.Now())
 	})
 }
 

@@ -98,7 +98,7 @@ func (sh *sharer) takeBatches(p *peer, reply *message.Batches) {
 		return
 	}
 	var added []*signedlog.Batch
-	source.Take(sh.clock.Steady(), p.addr.Role, reply, func(b *signedlog.Batch, outcome signedlog.Outcome) {
+	source.Take(sh.clock.Steady(), p.addr.Role, sh.intake.legible(p.addr, reply), func(b *signedlog.Batch, outcome signedlog.Outcome) {
 		sh.intake.enter(sub.holders[0], b, outcome, false)
 		added = append(added, b)
 	})

@@ -130,6 +130,9 @@ func Open(now roster.Time, o Options) (*Node, error) {
 			n.copies = append(n.copies, n.newCopy(a))
 		}
 	}
+	if len(o.Plan.Growth) > 0 {
+		n.indexAgain()
+	}
 	// Saving up less than the control center allows, an honest node is never refused.
 	n.ration = catchup.WriteRation(o.Plan, o.Index)
 	n.ration.Saved = steady.Seldom * 3 / 4

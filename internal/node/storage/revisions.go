@@ -52,8 +52,18 @@ func MustReopen(n int, plan, next *roster.Plan) bool {
 func (n *Node) followPlan() {
 	next := n.Plan.Under(n.Revisions.State().Amendments)
 	if n.outdated = MustReopen(n.Index, n.Plan, next); next != n.Plan && !n.outdated {
-		*n.Plan = *next
+		grown := len(next.Growth) > len(n.Plan.Growth)
+		if *n.Plan = *next; grown {
+			n.indexAgain()
+		}
 		n.gossip.SetPeers(message.Controls(next.ControlsOf(n.Index)))
+	}
+}
+
+// indexAgain finds the rows of added sensors in what the node copied before it knew of them. It would not sign for those otherwise.
+func (n *Node) indexAgain() {
+	for _, c := range n.copies {
+		c.IndexAgain()
 	}
 }
 

@@ -33,6 +33,14 @@ type contact struct {
 	addr message.Addr
 	// agreed is the last state that it was seen to share, and saved the last that it also had on disk.
 	agreed, saved *revision.State
+	// kept is what it last had on disk: the first keptCount revisions of that state.
+	kept      *revision.State
+	keptCount int
+	// said is what its latest note told of its book. It is nil until one has come over the present link.
+	said *summary
+	// sentUpTo is how many revisions it will have once those that went at sentAt arrive.
+	sentUpTo int
+	sentAt   steady.Time
 	// heard says that it has told all it knew.
 	heard bool
 	// met says that any other message has come from it.
@@ -45,6 +53,14 @@ type contact struct {
 	paidUntil steady.Time
 	// canvassedAt is when Canvassed last asked it. levelAt is when the last poll was sent that found it with just this node's revisions.
 	canvassedAt, levelAt steady.Time
+}
+
+// summary is what a peer has told of its book.
+type summary struct {
+	edition int
+	bearing uint64
+	// covered is set if this node then had every revision of the peer's that bears on reading.
+	covered bool
 }
 
 // NewGossip starts with nothing known of the peers.
@@ -94,8 +110,17 @@ func (g *Gossip) Agreed(with message.Addr) *revision.State {
 
 // Spread reports whether any storage node was seen to have a state's revisions on its disk.
 func (g *Gossip) Spread(s *revision.State) bool {
-	ids := s.IDs()
-	return slices.ContainsFunc(g.peers, func(c *contact) bool { return c.addr.Role == message.Storage && c.saved != nil && !c.saved.Lacks(ids) })
+	return slices.ContainsFunc(g.peers, func(c *contact) bool { return c.addr.Role == message.Storage && c.keeps(s) })
+}
+
+// Keeps reports whether a peer was seen to have a state's revisions on its disk.
+func (g *Gossip) Keeps(who message.Addr, s *revision.State) bool {
+	c := g.contact(who)
+	return c != nil && c.keeps(s)
+}
+
+func (c *contact) keeps(s *revision.State) bool {
+	return c.kept != nil && c.kept.FirstInclude(c.keptCount, s)
 }
 
 // LevelSince reports whether a peer that was asked after a given time had just this node's
@@ -123,6 +148,18 @@ func (g *Gossip) LevelSince(now, since steady.Time) bool {
 func (g *Gossip) OutOfStep(with message.Addr) bool {
 	c := g.contact(with)
 	return c != nil && c.agreed != g.book.State()
+}
+
+// MayHaveLaterPlan reports whether a peer has amendments that this node lacks, or has not said since it was last away.
+func (g *Gossip) MayHaveLaterPlan(who message.Addr) bool {
+	c := g.contact(who)
+	return c != nil && (c.said == nil || c.said.edition > len(g.book.State().Amendments))
+}
+
+// MayReadOtherwise reports whether a peer may have a revision that this node lacks, and that bears on what the logs mean.
+func (g *Gossip) MayReadOtherwise(who message.Addr) bool {
+	c := g.contact(who)
+	return c != nil && (c.said == nil || !c.said.covered && c.said.bearing != g.book.State().Bearing())
 }
 
 func (g *Gossip) contact(addr message.Addr) *contact {
@@ -174,7 +211,7 @@ func (g *Gossip) Met(now steady.Time, from message.Addr) {
 		return
 	}
 	c := g.contact(from)
-	if c != nil && (c.agreed != g.book.State() || !g.Current() && !c.heard) && (!c.met || now.Sub(c.askedAt) >= 2*steady.Moment) {
+	if c != nil && (g.OutOfStep(from) || !g.Current() && !c.heard) && (!c.met || now.Sub(c.askedAt) >= 2*steady.Moment) {
 		c.met = true
 		g.ask(now, c)
 	}
@@ -183,7 +220,7 @@ func (g *Gossip) Met(now steady.Time, from message.Addr) {
 // Connected says that a link to a peer has come up. It may have another disk, or have missed a note.
 func (g *Gossip) Connected(now steady.Time, with message.Addr) {
 	if c := g.contact(with); c != nil {
-		c.saved, c.wait = nil, 0
+		c.saved, c.kept, c.said, c.wait, c.sentUpTo = nil, nil, nil, 0, 0
 		g.ask(now, c)
 		g.due = min(g.due, now.Add(c.wait))
 	}
@@ -198,6 +235,17 @@ func (g *Gossip) Take(now steady.Time, from message.Addr, note *revision.Note) {
 	genuine := g.book.Add(note.Revisions...) == nil
 	state := g.book.State()
 	level, behind := note.Digest == state.Digest, state.Lacks(note.Have)
+	extends := state.Extends(note)
+	toldAll := extends || note.All && genuine || note.List && !behind
+	c.said = &summary{note.Edition, note.Bearing, toldAll || note.Bearing == state.Bearing()}
+	if extends && !note.Unsaved {
+		c.kept, c.keptCount = state, note.Count
+		if level {
+			c.keptCount = state.Len()
+		}
+	} else if note.Count > 0 && note.Count < c.keptCount || c.saved == state {
+		c.kept = nil
+	}
 	if level {
 		c.agreed = state
 	} else if c.agreed == state {
@@ -214,7 +262,7 @@ func (g *Gossip) Take(now steady.Time, from message.Addr, note *revision.Note) {
 	if level && g.levelAt < note.Echo && note.Echo <= g.polledAt {
 		g.levelAt, g.vouched = note.Echo, c
 	}
-	if !c.heard && (level || note.All && genuine || note.List && !behind) {
+	if !c.heard && toldAll {
 		g.hear(now, c, note)
 	}
 	if c.paidUntil.Sub(now) > steady.Patience {
@@ -225,10 +273,17 @@ func (g *Gossip) Take(now steady.Time, from message.Addr, note *revision.Note) {
 	case note.List:
 		reply.Revisions, reply.All = state.Beyond(note.Have, Portion/4)
 		reply.List = behind && !note.All && note.Revisions == nil // never in reply to a reply
-	case note.Ask:
-		reply.List = !level
-	default:
+	case !note.Ask:
 		return
+	case level:
+	case extends && (note.Count >= c.sentUpTo || now.Sub(c.sentAt) >= steady.Lapse):
+		reply.Revisions, reply.All = state.Beyond(state.IDs()[:note.Count], Portion/4)
+		c.sentUpTo, c.sentAt = note.Count+len(reply.Revisions), now
+	case extends: // they are on their way
+	case note.Count > state.Len():
+		reply.Ask = true // the peer can probably tell what is lacking, without a list
+	default:
+		reply.List = true
 	}
 	if reply.List {
 		reply.Have = state.IDs()

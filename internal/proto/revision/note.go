@@ -1,6 +1,8 @@
 package revision
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"slices"
 
 	"example.com/levee/internal/proto/steady"
@@ -24,18 +26,26 @@ type Note struct {
 	Echo steady.Time `cbor:"9,keyasint,omitempty"`
 	// Current says that the sender has heard enough since it started to know of every revision.
 	Current bool `cbor:"10,keyasint,omitempty"`
+	// Count is how many revisions the sender has. A receiver whose first so many have that Digest needs no list.
+	Count int `cbor:"11,keyasint,omitempty"`
+	// Edition counts the sender's amendments, and Bearing stands for all its revisions that bear on how logs are read.
+	Edition int    `cbor:"12,keyasint,omitempty"`
+	Bearing uint64 `cbor:"13,keyasint,omitempty"`
+	// InStorage says that the sender, a control process, has seen its book reach the storage nodes' disks.
+	InStorage bool `cbor:"14,keyasint,omitempty"`
 }
 
 // Stamp has the note describe the sender's book, and returns the state that it describes.
 func (n *Note) Stamp(b *Book) *State {
 	state := b.State()
 	n.Digest, n.Unsaved = state.Digest, !b.Saved(state)
+	n.Count, n.Edition, n.Bearing = state.Len(), len(state.Amendments), state.Bearing()
 	return state
 }
 
 // Size returns about how many bytes the note takes.
 func (n *Note) Size() int {
-	size := 64 + len(n.Have)*len(ID{})
+	size := 80 + len(n.Have)*len(ID{})
 	for _, s := range n.Revisions {
 		size += len(s.Body) + len(s.Signature)
 	}
@@ -45,6 +55,41 @@ func (n *Note) Size() int {
 // Lacks reports whether any of these revisions is not in the set.
 func (s *State) Lacks(ids []ID) bool {
 	return slices.ContainsFunc(ids, func(id ID) bool { return !s.known[id] })
+}
+
+// Len returns how many revisions there are.
+func (s *State) Len() int { return len(s.entries) }
+
+// Bearing stands for the revisions that say what the logs mean: all but those about tokens, rules and machines.
+func (s *State) Bearing() (sum uint64) {
+	for i := range s.entries {
+		if e, c := &s.entries[i], &s.entries[i].Change; c.RevokeSensor != nil || c.Rekey != nil || c.Pin != nil || c.Amend != nil || c.Restore != nil {
+			sum += binary.BigEndian.Uint64(e.id[:])
+		}
+	}
+	return sum
+}
+
+// Extends reports whether the sender of a note has just the first of these revisions, or all of them.
+func (s *State) Extends(n *Note) bool {
+	if n.Digest == s.Digest || n.Count < 0 || n.Count >= len(s.entries) {
+		return n.Digest == s.Digest
+	}
+	digest := sha256.New()
+	for i := range n.Count {
+		digest.Write(s.entries[i].id[:])
+	}
+	var first ID
+	copy(first[:], digest.Sum(nil))
+	return first == n.Digest
+}
+
+// FirstInclude reports whether the first so many revisions include all those of another state.
+func (s *State) FirstInclude(count int, other *State) bool {
+	if other.Len() == 0 {
+		return true
+	}
+	return count > 0 && compareEntries(other.entries[other.Len()-1], s.entries[count-1]) <= 0 && !s.Lacks(other.IDs())
 }
 
 // IDs names the revisions, in order.

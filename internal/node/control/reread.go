@@ -1,0 +1,34 @@
+package control
+
+import (
+	"encoding/binary"
+
+	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/proto/roster"
+)
+
+// readUnderKey holds how many steps of growth the plan had under which every held batch has been read.
+var readUnderKey = []byte("Read under")
+
+// readAgain takes in what was passed over in the batches that were read under a plan with fewer sensors.
+// There are mostly none, since a process reopens before added sensors begin.
+func (rd *reader) readAgain() {
+	read := 0
+	if blob := rd.disk.Get(readUnderKey); blob != nil {
+		read = int(binary.BigEndian.Uint32(blob))
+	}
+	if read >= len(rd.plan.Growth) {
+		return
+	}
+	// A report can carry a digest of the period after its own.
+	from := rd.plan.PeriodStart(rd.plan.Growth[read].From - 1)
+	for _, sub := range rd.layout.subregions {
+		sub.data.IndexAgain()
+		for b := range sub.data.Touching(from, rd.plan.PeriodStart(roster.MaxPeriods-1)) {
+			rd.enterAgain(sub, b)
+			rd.checkpointIfFull()
+		}
+	}
+	rd.checkpoint()
+	rd.disk.Write(disk.Change{Key: readUnderKey, Value: binary.BigEndian.AppendUint32(nil, uint32(len(rd.plan.Growth)))})
+}
