@@ -16,6 +16,7 @@ type follower struct {
 // catchUp fetches what the holder claims and the ledger lacks. It reports
 // whether nothing is lacking any more, so that the holder's latest reply is good for queries.
 func (f *follower) catchUp(h *holder) (caughtUp bool) {
+	defer h.compare()
 	if h.data.Matched() && h.office.Matched() {
 		h.lagging, h.data.direct, h.office.direct = false, false, false
 		return h.reading.CatchUp()

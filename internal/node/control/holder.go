@@ -27,12 +27,8 @@ type holder struct {
 	// waited is the total time that it has waited for turns.
 	waited time.Duration
 
-	// A holder is expected to have only what the control center has had for a Lapse.
-	// Each of these is a position in the data log and one in the office log. owedNext was
-	// taken at owedAt, and owed the time before. judged is what owed was at the holder's
-	// latest reply, so an old claim is never compared with newer batches.
-	owedNext, owed, judged [2]signedlog.Vector
-	owedAt                 steady.Time
+	debt debt
+
 	// stalled is how long the holder's unproven claim alone has kept the subregion
 	// unavailable. It last grew at stalledAt.
 	stalled   time.Duration
@@ -73,7 +69,7 @@ func (h *holder) claim(all []message.Holding) {
 
 // noteReply keeps the holder's latest reply until the ledger has read what it names.
 func (h *holder) noteReply(now steady.Time, round fresh.Round) {
-	h.judged = h.owed
+	h.debt.judged = h.debt.owed
 	h.reading.Replied(now, round, position{h.data.Claimed(), h.office.Claimed(), h.data.Listing() || h.office.Listing()})
 }
 
@@ -85,42 +81,12 @@ func (h *holder) holds(p position) bool {
 	return !p.partial && !lacks(h.sub.data, p.data) && !lacks(h.sub.office, p.office)
 }
 
-// isCopy reports whether the holder has every batch, of every branch, that the
-// control center has had for a Lapse. One that claims what it has not shown does not count.
-func (h *holder) isCopy() bool {
-	return !h.node.down && h.node.replied != 0 && !h.lagging && !h.data.Lacks(h.judged[0]) && !h.office.Lacks(h.judged[1])
-}
-
 // lacksEarlierStarts reports whether a primary has yet to copy back something
 // that it wrote, under its present key, before it last started or began a chain.
 func (h *holder) lacksEarlierStarts() bool {
 	return slices.ContainsFunc(h.sub.data.Vector(), func(tip signedlog.Head) bool {
 		return tip.Incarnation != h.node.chain && !h.sub.data.Includes(h.data.Claimed(), tip) && !h.sub.data.Former(tip.Incarnation)
 	})
-}
-
-// offer invites a holder to fetch what it has lacked for a Lapse, or else its leader, which may lack that too.
-// That is how a node gets what only the audit saw, such as a rival branch, and
-// how batches and records reach a node that was down when they were written.
-func (f *follower) offer(h *holder) {
-	if now := f.clock.Steady(); now.Sub(h.owedAt) >= steady.Lapse {
-		h.owed, h.owedNext, h.owedAt = h.owedNext, [2]signedlog.Vector{h.sub.data.Vector(), h.sub.office.Vector()}, now
-	}
-	var lacking []message.Holding
-	for i, s := range h.sources() {
-		if s.Lacks(h.owed[i]) {
-			lacking = append(lacking, catchup.Holding(s.Archive))
-		}
-	}
-	to := h.node.addr
-	if h.node.leader != nil {
-		to = h.node.leader.addr
-	} else if h.node.standby {
-		return
-	}
-	if lacking != nil {
-		f.out.Send(to, &message.Message{Offer: lacking})
-	}
 }
 
 // A backup that claims more than its primary has shown may hold stored readings

@@ -119,6 +119,11 @@ func (l *links) takeClaims(node *storageNode, s *message.Status) {
 	restarted := s.Whole && (s.Incarnation != node.incarnation || node.replied == 0)
 	if restarted {
 		node.incarnation, node.faltered, node.recount = s.Incarnation, true, nil
+		node.wasAway(node.replied)
+		for _, h := range node.holders {
+			h.data.Forget()
+			h.office.Forget()
+		}
 		l.forgetRequests(node)
 		l.catalog.Restarted(node.addr.Index, s.Incarnation)
 	}
@@ -161,6 +166,7 @@ func (node *storageNode) forgetFetches() {
 func (l *links) connected(node *storageNode) {
 	node.disconnected, node.probing.wholeAt, node.connectedIn = false, 0, l.probes.nextRound()
 	node.named = nil
+	node.wasAway(node.connectedIn)
 	l.forgetRequests(node)
 	if node.leader == nil {
 		l.probes.probe(node)
@@ -190,10 +196,19 @@ func (l *links) markDown(node *storageNode) {
 		return
 	}
 	l.probes.giveUp(node)
+	node.wasAway(l.probes.nextRound())
 	l.stranding.gaveUp()
 	node.faltered = true
 	for _, h := range node.holders {
 		l.assessor.settle(h.sub)
+	}
+}
+
+// heldUp takes the news that this process has seen no node for a while.
+func (l *links) heldUp() {
+	in := l.probes.nextRound()
+	for _, node := range l.layout.nodes {
+		node.wasAway(in)
 	}
 }
 

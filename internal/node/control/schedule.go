@@ -55,6 +55,7 @@ func (n *Node) Tick(now roster.Time) {
 	if n.clock.Now().Sub(n.schedule.lastBeat) > downAfter/2 {
 		// This process was held up, so what it missed is no one else's fault.
 		n.startup.blindAt = n.clock.Now()
+		n.links.heldUp()
 	}
 	for n.schedule.stepped < n.schedule.steps && n.clock.Now() >= n.schedule.stepAt() {
 		n.step()

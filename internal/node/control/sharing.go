@@ -102,6 +102,9 @@ func (sh *sharer) takeBatches(p *peer, reply *message.Batches) {
 		sh.intake.enter(sub.holders[0], b, outcome, false)
 		added = append(added, b)
 	})
+	if added != nil {
+		sub.callInDebts() // these may be of any age
+	}
 	if added != nil && reply.Fetch.Log.Office {
 		sh.confirm(p, added[len(added)-1])
 		if !source.FarAhead() {

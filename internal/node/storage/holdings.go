@@ -54,7 +54,7 @@ func (n *Node) changed() { n.holdings.version++ }
 // can rest on those, and a query would otherwise wait whenever one was lost on the link.
 func (n *Node) describe() (all []message.Holding) {
 	for _, c := range n.copies {
-		if held := catchup.HoldingBefore(c.Archive, n.unnamed()); len(held.Vector) > 0 || held.Expired() != (message.Expired{}) {
+		if held := catchup.HoldingBefore(c.Archive, n.unnamed()); !held.Empty() {
 			all = append(all, held)
 		}
 	}

@@ -24,15 +24,19 @@ type claim struct {
 	// While listing, only the tips up to listed are known to be the peer's.
 	listing bool
 	listed  signedlog.Head
-	// changed is set if the digest is newer than the first page.
+	// changed is set if the digest may be newer than the first page.
 	changed bool
+	// listings counts those that have begun. A page is at least as new as the word that began its listing.
+	listings uint32
+	// again is set while a listing follows straight on another, whose tips are the peer's too.
+	again bool
 }
 
 // update takes the peer's word. With a digest it is about some chains only, and its earlier
 // word is kept while that names at most limit tips, so that lies cannot pile up.
 func (c *claim) update(h message.Holding, limit int) {
 	if h.Digest == nil || len(c.tips) > limit {
-		*c = claim{}
+		c.forget()
 	}
 	c.tips, c.matched = withChains(c.tips, h.Vector), 0
 	if h.Digest == nil {
@@ -49,7 +53,17 @@ func (c *claim) update(h message.Holding, limit int) {
 	}
 }
 
-func (c *claim) list() { c.listing, c.listed, c.changed = true, signedlog.Head{}, false }
+func (c *claim) forget() { *c = claim{listings: c.listings} }
+
+func (c *claim) list() {
+	c.listing, c.listed, c.changed, c.again = true, signedlog.Head{}, false, false
+	c.listings++
+}
+
+// awaits reports whether the reply to a fetch is the listing's next page.
+func (c *claim) awaits(f message.Fetch) bool {
+	return c.listing && f.Listing == c.listings && f.After == c.listed
+}
 
 // after returns the place of the first tip past h.
 func after(tips signedlog.Vector, h signedlog.Head) int {
@@ -75,6 +89,7 @@ func (c *claim) takePage(heads []signedlog.Head) (more bool) {
 	c.tips, c.listing = slices.Concat(before, page), false
 	if c.changed && c.tips.Digest() != c.digest {
 		c.list()
+		c.again = true
 	}
 	return false
 }
@@ -82,7 +97,7 @@ func (c *claim) takePage(heads []signedlog.Head) (more bool) {
 // unmatched returns the peer's tips from the first that is not settled.
 func (c *claim) unmatched(settled func(signedlog.Head) bool) signedlog.Vector {
 	known := c.tips
-	if c.listing {
+	if c.listing && !c.again {
 		known = known[:after(known, c.listed)]
 	}
 	for c.matched < len(known) && settled(known[c.matched]) {

@@ -78,6 +78,9 @@ type Source struct {
 // Claim takes what the peer says it holds.
 func (s *Source) Claim(h message.Holding) { s.claim.update(h, len(s.Archive.Vector())+2*pageSize) }
 
+// Forget drops what the peer has said, since it may now have another disk.
+func (s *Source) Forget() { s.claim.forget() }
+
 // Claimed returns what the peer says it holds.
 func (s *Source) Claimed() signedlog.Vector { return s.claim.tips }
 
@@ -172,10 +175,10 @@ func (s *Source) Pull(now steady.Time) *message.Fetch {
 	if s.Matched() || !s.Idle(now) {
 		return nil
 	}
-	f := message.Fetch{Log: s.Archive.Log, Tips: true, After: s.claim.listed}
+	f := message.Fetch{Log: s.Archive.Log, Tips: true, After: s.claim.listed, Listing: s.claim.listings}
 	if want, found := s.choose(); found {
 		s.aimAt(want)
-		f.Tips, f.After, s.pushed = false, s.next, signedlog.Head{}
+		f, s.pushed = message.Fetch{Log: f.Log, After: s.next}, signedlog.Head{}
 	}
 	s.asked, s.askFrom = &f, now.Add(steady.Timeout)
 	return &f
@@ -233,7 +236,7 @@ func (s *Source) Take(now steady.Time, from message.Role, reply *message.Batches
 		return false
 	}
 	if reply.Fetch.Tips {
-		return s.claim.listing && s.claim.listed == reply.Fetch.After && s.claim.takePage(reply.Tips)
+		return s.claim.awaits(reply.Fetch) && s.claim.takePage(reply.Tips)
 	}
 	progress = reply.Horizon != nil && s.Archive.Expire(reply.Horizon)
 	progress = s.takeBatches(now, from, reply.Batches, kept) || progress

@@ -50,6 +50,8 @@ type Fetch struct {
 	Log   signedlog.Log
 	After signedlog.Head
 	Tips  bool
+	// Listing numbers the asker's walks through the tips, so that a late page of one is not taken for the next.
+	Listing uint32
 }
 
 // Batches is the reply to a Fetch: the next batches or tips, in order, if any.

@@ -64,6 +64,11 @@ type Holding struct {
 	Deleted uint64
 }
 
+// Empty reports whether the copy has nothing. One with many tips may name none of them, and give only their digest.
+func (h Holding) Empty() bool {
+	return len(h.Vector) == 0 && h.Digest == nil && h.Expired() == Expired{}
+}
+
 // Expired returns how far the copy has expired.
 func (h Holding) Expired() Expired { return Expired{h.Horizon, h.Deleted} }
 
