@@ -61,6 +61,21 @@ func (n *Node) Spread(s *revision.State) bool {
 	return n.gossip.Spread(s)
 }
 
+// Copies returns how many storage nodes are known to have the revisions of a state on their disks, and how many more are up and could.
+func (n *Node) Copies(s *revision.State) (kept, awaited int) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, node := range n.layout.holding() {
+		switch {
+		case n.gossip.Keeps(node.addr, s):
+			kept++
+		case !node.down && node.trouble != message.DiskStalled && !n.gossip.CannotSave(node.addr):
+			awaited++
+		}
+	}
+	return kept, awaited
+}
+
 // Poll returns a test of whether a storage node has been asked since now, and had no
 // revision that this process lacks. The test also does the asking.
 func (n *Node) Poll(now roster.Time) (answered func(now roster.Time) bool) {

@@ -53,7 +53,8 @@ func (s *Server) commit(c *call, a *api.Action, change revision.Change) error {
 	return err
 }
 
-// publish spreads the revisions that this process has, and waits until they are on its disk and a second.
+// publish spreads the revisions that this process has, and waits until they are on its disk and in storage.
+// Another control process's disk will do only while storage is out, since both may be in one room.
 func (s *Server) publish(c *call) (api.Reach, error) {
 	book := s.Node.Revisions
 	state := book.State()
@@ -63,11 +64,31 @@ func (s *Server) publish(c *call) (api.Reach, error) {
 		return reach, problem(http.StatusServiceUnavailable,
 			"control %d cannot write the change to its disk, which may be full; it is in force for now, but a restart may lose it, so repeat it", s.Index)
 	}
-	if len(reach.Unreached) >= len(s.peers.others()) && !c.await(confirmPatience, func() bool { return s.Node.Spread(state) }) {
+	byPeer := len(reach.Unreached) < len(s.peers.others())
+	switch {
+	case s.awaitStorage(c, state, byPeer):
+		return reach, nil
+	case byPeer:
 		return reach, problem(http.StatusServiceUnavailable,
-			"no other process has confirmed the change, so it is on one disk only; it may still take effect, and is safe to repeat")
+			"storage nodes are up, but none has confirmed the change, so only the control center has it; it is in force, and is safe to repeat")
 	}
-	return reach, nil
+	return reach, problem(http.StatusServiceUnavailable,
+		"no other process has confirmed the change, so it is on one disk only; it may still take effect, and is safe to repeat")
+}
+
+// awaitStorage reports whether storage comes to have a state's revisions, or is out while a peer has them.
+// It waits a while for a second node, since the first may be lying.
+func (s *Server) awaitStorage(c *call, state *revision.State, byPeer bool) bool {
+	prompt := min(confirmPatience, s.peers.patience+3*s.Node.RoundTrip())
+	if c.await(prompt, func() bool {
+		kept, awaited := s.Node.Copies(state)
+		return kept > 1 || awaited == 0 && (kept > 0 || byPeer)
+	}) {
+		return true
+	}
+	// This process's own links may be broken, and the nodes up only through a peer.
+	stored := func() bool { return s.Node.Spread(state) || byPeer && s.Node.Isolated() }
+	return stored() || s.revisionSync.storedByAny(c.Context(), state) || c.await(confirmPatience-prompt, stored)
 }
 
 // confirmRevision publishes what the caller has committed. It then checks the token again, since the

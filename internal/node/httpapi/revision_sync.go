@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"example.com/levee/internal/proto/revision"
 )
@@ -84,6 +85,26 @@ func (r revisionSync) withEach(ctx context.Context, wanted func(index int) bool)
 	}
 	asking.Wait()
 	return ended
+}
+
+// storedByAny reports whether another process that has a state's revisions has seen them reach a storage node.
+func (r revisionSync) storedByAny(ctx context.Context, state *revision.State) bool {
+	ctx, cancel := context.WithTimeout(ctx, r.peers.patience)
+	defer cancel()
+	var stored atomic.Bool
+	var asking sync.WaitGroup
+	for _, index := range r.peers.others() {
+		asking.Go(func() {
+			// The note matches no book, so the reply lists all that the other has.
+			theirs, err := r.sendNote(ctx, index, new(revision.Note))
+			if missing, _ := state.Beyond(theirs.Have, 0); err == nil && theirs.InStorage && missing == nil {
+				stored.Store(true)
+				cancel()
+			}
+		})
+	}
+	asking.Wait()
+	return stored.Load()
 }
 
 // withAll runs an exchange with every other process, and returns those that did not put the revisions

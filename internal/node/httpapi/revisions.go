@@ -26,7 +26,7 @@ func (s *Server) exchange(c *call) error {
 		return badRequest(err)
 	}
 	if state := reply.Stamp(s.Node.Revisions); reply.Digest != note.Digest {
-		reply.Have = state.IDs()
+		reply.Have, reply.InStorage = state.IDs(), s.Node.Spread(state)
 		if note.List {
 			reply.Revisions, _ = state.Beyond(note.Have, maxRevisions/4)
 		}

@@ -59,6 +59,7 @@ type contact struct {
 type summary struct {
 	edition int
 	bearing uint64
+	unsaved bool
 	// covered is set if this node then had every revision of the peer's that bears on reading.
 	covered bool
 }
@@ -117,6 +118,12 @@ func (g *Gossip) Spread(s *revision.State) bool {
 func (g *Gossip) Keeps(who message.Addr, s *revision.State) bool {
 	c := g.contact(who)
 	return c != nil && c.keeps(s)
+}
+
+// CannotSave reports whether a peer has said that its revisions are not all on its disk.
+func (g *Gossip) CannotSave(who message.Addr) bool {
+	c := g.contact(who)
+	return c != nil && c.said != nil && c.said.unsaved
 }
 
 func (c *contact) keeps(s *revision.State) bool {
@@ -237,7 +244,7 @@ func (g *Gossip) Take(now steady.Time, from message.Addr, note *revision.Note) {
 	level, behind := note.Digest == state.Digest, state.Lacks(note.Have)
 	extends := state.Extends(note)
 	toldAll := extends || note.All && genuine || note.List && !behind
-	c.said = &summary{note.Edition, note.Bearing, toldAll || note.Bearing == state.Bearing()}
+	c.said = &summary{note.Edition, note.Bearing, note.Unsaved, toldAll || note.Bearing == state.Bearing()}
 	if extends && !note.Unsaved {
 		c.kept, c.keptCount = state, note.Count
 		if level {
