@@ -20,7 +20,8 @@ const (
 type Rule struct {
 	// Name tells rules apart. In its subregions, a rule takes the place of earlier ones of that name.
 	Name string `json:"name"`
-	// Subregions is numbers, ranges and names of stretches, or empty for all. The server gives only numbers.
+	// Subregions is numbers, ranges and names of stretches, or a pattern such as "every 10 from 5", or empty
+	// for all. The server gives numbers in place of names.
 	Subregions string `json:"subregions,omitempty"`
 	Threshold
 }
@@ -64,6 +65,9 @@ func (t Threshold) String() string {
 	return text
 }
 
+// Description is the name of a rule that was given none.
+func (t Threshold) Description() string { return fmt.Sprintf("%s at %v", t.Level, t) }
+
 // Limit is as in "above 80 kPa", or empty for a rise.
 func (t Threshold) Limit() string {
 	switch {
@@ -106,6 +110,10 @@ type Rules struct {
 	Rules []Rule `json:"rules"`
 	// Applied is the action that put them in force, or nil for the scenario's.
 	Applied *Action `json:"applied"`
+	// Unwatched has the subregions that no rule covers, where no reading raises an alarm.
+	Unwatched []int `json:"unwatched,omitempty"`
+	// Unreadable says why later rules than these are not in force, if there are any.
+	Unreadable string `json:"unreadable,omitempty"`
 	// Reach is set only in the reply to a change.
 	Reach
 }

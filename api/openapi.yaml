@@ -977,8 +977,8 @@ components:
       description: When a subregion is in danger. It has one of `above`, `below` and `rise`.
       type: object
       properties:
-        name: {type: string, maxLength: 100, description: "In its subregions, a rule takes the place of earlier ones of its name."}
-        subregions: {type: string, description: By default all., example: "3,Pump house"}
+        name: {type: string, description: "Up to 100 bytes, or by default its description, which may be longer. In its subregions, a rule takes the place of earlier ones of its name."}
+        subregions: {type: string, description: "A list, or a pattern such as `every 10 from 5`. By default all.", example: "3,Pump house"}
         kind: {allOf: [{$ref: "#/components/schemas/Kind"}], default: pressure}
         level: {allOf: [{$ref: "#/components/schemas/Level"}], default: warning}
         above: {type: number}
@@ -993,6 +993,8 @@ components:
       required: [rules, applied]
       properties:
         rules: {type: array, items: {$ref: "#/components/schemas/Rule"}}
+        unwatched: {allOf: [{$ref: "#/components/schemas/Numbers"}], description: The subregions that no rule covers.}
+        unreadable: {type: string, description: "Why later rules than these are not in force, if there are any."}
         applied:
           description: The action that put them in force, or null for the scenario's.
           type: object

@@ -89,7 +89,8 @@ func amend(cmd *cobra.Command, dir string, draft func(*deploy.Root, roster.Time)
 	if err := change.Apply(cmd.Context()); err != nil {
 		return unfinished(cmd, err)
 	}
-	return withClient(func() (client.Config, error) { return client.ReadConfig(dir) }, showSettings(new(bool)))(cmd, nil)
+	find := func() (client.Config, error) { return client.ReadConfig(dir) }
+	return cmp.Or(withClient(find, showSettings(new(bool)))(cmd, nil), withClient(find, checkRules)(cmd, nil))
 }
 
 // amendmentAction returns the entry in the operator log, or nil if the plans do not differ.

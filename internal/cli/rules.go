@@ -29,6 +29,7 @@ func rulesCommand() *cobra.Command {
 		if !*asYAML {
 			return printRules(cmd, c, *asJSON, rules)
 		}
+		warnOfRules(cmd, rules)
 		text, err := scenario.RulesYAML(rules.Rules)
 		if err == nil {
 			_, err = cmd.OutOrStdout().Write(text)
@@ -73,6 +74,7 @@ may be a scenario. 'danger: []' brings back the default rules.`,
 }
 
 func printRules(cmd *cobra.Command, c *client.Client, asJSON bool, rules *api.Rules) error {
+	defer warnOfRules(cmd, rules)
 	if asJSON {
 		return printJSON(cmd, rules)
 	}
@@ -94,4 +96,23 @@ func printRules(cmd *cobra.Command, c *client.Client, asJSON bool, rules *api.Ru
 		t.row(r.Name, r.Level, where, r.Threshold)
 	}
 	return t.flush()
+}
+
+// warnOfRules says where the rules in force are not what an operator may take them for.
+func warnOfRules(cmd *cobra.Command, rules *api.Rules) {
+	if rules.Unreadable != "" {
+		fmt.Fprintf(cmd.ErrOrStderr(), "Apply the rules again: %s.\n", plain(rules.Unreadable))
+	}
+	if len(rules.Unwatched) > 0 {
+		fmt.Fprintf(cmd.ErrOrStderr(), "No rule covers %s, so no reading there raises an alarm.\n", api.Subregions(rules.Unwatched).Named(nil))
+	}
+}
+
+// checkRules is warnOfRules for those in force.
+func checkRules(cmd *cobra.Command, _ []string, c *client.Client) error {
+	rules, err := c.Rules(cmd.Context())
+	if err == nil {
+		warnOfRules(cmd, rules)
+	}
+	return err
 }

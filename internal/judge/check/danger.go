@@ -40,7 +40,11 @@ type dangerDue struct {
 func (d *dangers) rulesIn(s int) (rules []*api.Rule) {
 	for i := range d.rules {
 		r := &d.rules[i]
-		if where, _ := api.ParseSubregions(r.Subregions); r.Subregions == "" || slices.Contains(where, s) {
+		where, _ := api.ParseSubregions(r.Subregions)
+		if pattern, _ := roster.ParsePattern(r.Subregions); pattern.Every > 0 {
+			where = pattern.In(s + 1)
+		}
+		if r.Subregions == "" || slices.Contains(where, s) {
 			rules = append(slices.DeleteFunc(rules, func(o *api.Rule) bool { return o.Name == r.Name }), r)
 		}
 	}

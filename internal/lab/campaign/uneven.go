@@ -44,15 +44,17 @@ func (t *trial) checkDefaultRules(sc *scenario.Scenario) {
 		return
 	}
 	o, _ := t.Observe(0) // checkNodes reports a replica that cannot be asked
-	for _, r := range o.Rules {
-		if name, _, _ := strings.Cut(r.Name, " "); name != "widespread" && name != "severe" {
-			continue
-		}
-		kind, _ := roster.ParseKind(r.Kind)
-		where, _ := api.ParseSubregions(r.Subregions)
-		for s := range t.Plan.Subregions() {
+	for s := range t.Plan.Subregions() {
+		// Of each name, the last that covers the subregion is in force.
+		replaced := map[string]bool{}
+		for _, r := range slices.Backward(o.Rules) {
+			if where, _ := api.ParseSubregions(r.Subregions); replaced[r.Name] || r.Subregions != "" && !slices.Contains(where, s) {
+				continue
+			}
+			replaced[r.Name] = true
+			kind, _ := roster.ParseKind(r.Kind)
 			usual := t.Plan.SensorsOf(s, kind) * int(time.Duration(r.Over)/t.Plan.Period)
-			if (r.Subregions == "" || slices.Contains(where, s)) && 3*r.Count > usual {
+			if name, _, _ := strings.Cut(r.Name, " "); (name == "widespread" || name == "severe") && 3*r.Count > usual {
 				t.breach(RulesAreInReach, "the rule %q needs %d of subregion %d's %d readings", r.Name, r.Count, s, usual)
 			}
 		}

@@ -55,6 +55,7 @@ func (o *dangerMonitor) lateAfter() time.Duration { return o.plan.Lag + o.plan.P
 
 // lookBack judges the periods that have just come due, and some of any older ones.
 func (o *dangerMonitor) lookBack(l evaluation) {
+	o.retry(l)
 	s, state := l.subregion, &o.reviews[l.subregion-o.owned.First]
 	due := o.plan.PeriodAt(watermarkAt(o.plan, l.present)) - 1
 	if first, last, found := o.ledger.Listed(ledger.Arrived, s, due, due); found {

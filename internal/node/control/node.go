@@ -121,7 +121,7 @@ func Open(now roster.Time, o Options) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	rules, err := danger.NewBook(plan, plan.Danger)
+	rules, err := danger.First(plan)
 	if err != nil {
 		return nil, err
 	}
@@ -131,6 +131,7 @@ func Open(now roster.Time, o Options) (*Node, error) {
 		}
 	}
 	n.assemble(detector, rules)
+	n.dangerMonitor.rules.retrials = retrials{disk: n.Disk, checkpoint: n.reader.checkpoint}
 	n.revoker.recall()
 	n.revoker.follow()
 	n.clock.start(now, plan, n.ledger, &n.layout)

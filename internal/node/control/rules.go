@@ -1,6 +1,8 @@
 package control
 
 import (
+	"fmt"
+
 	"example.com/levee/api"
 	"example.com/levee/internal/node/danger"
 	"example.com/levee/internal/proto/revision"
@@ -14,6 +16,9 @@ type rulebook struct {
 	// editions is oldest first, as of state. The first is the scenario's.
 	editions []edition
 	state    *revision.State
+	// unreadable says why the last rules that were applied are not in force, if they are not.
+	unreadable string
+	retrials   retrials
 }
 
 // edition is one set of rules. applied is zero for the scenario's.
@@ -23,19 +28,22 @@ type edition struct {
 }
 
 // follow takes the newest revisions. Whoever signed some rules has checked them, so ones
-// that do not fit are not from an honest process, and change nothing.
+// that cannot be read are not from an honest process of this release, and leave the earlier ones in force.
 func (b *rulebook) follow() {
 	state := b.revisions.State()
 	if state == b.state {
 		return
 	}
-	b.state = state
+	b.state, b.unreadable = state, ""
 	next := 1
 	for applied, rules := range state.RuleChanges() {
+		b.unreadable = ""
 		if next < len(b.editions) && b.editions[next].applied == applied {
 			next++
-		} else if book, err := danger.NewBook(b.plan, rules.List); err == nil {
+		} else if book, err := danger.Read(b.plan, rules, roster.TimeOf(applied.At.UTC())); err == nil {
 			b.editions, next = append(b.editions[:next], edition{book, applied}), next+1
+		} else {
+			b.unreadable = fmt.Sprintf("the rules of revision %d cannot be read, and are not in force: %v", applied.Revision, err)
 		}
 	}
 	b.editions = b.editions[:next]
@@ -60,9 +68,10 @@ func (b *rulebook) during(from, to roster.Time, see func(e *edition, from, to ro
 func (n *Node) Rules() *api.Rules {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.dangerMonitor.rules.follow()
-	e := n.dangerMonitor.rules.current()
-	rules := &api.Rules{Rules: e.Rules()}
+	book := &n.dangerMonitor.rules
+	book.follow()
+	e := book.current()
+	rules := &api.Rules{Rules: e.Rules(), Unwatched: e.Unwatched(), Unreadable: book.unreadable}
 	if e.applied.Revision != 0 {
 		rules.Applied = new(e.applied)
 	}

@@ -48,7 +48,8 @@ func defaultsFor(plan *roster.Plan, kind roster.Kind, side string, limit api.Thr
 		rules("severe", api.LevelAction, 0.2, defaultOver, 0))
 }
 
-// fitted returns a rule once for each count and window that some subregions need.
+// fitted returns a rule once for each count and window that some subregions need. The commonest
+// comes first and names none, so that a list that is written from these also covers subregions that are added.
 func fitted(plan *roster.Plan, kind roster.Kind, rule api.Rule) (rules []api.Rule) {
 	var where []api.Subregions
 	for s := range plan.Subregions() {
@@ -60,9 +61,15 @@ func fitted(plan *roster.Plan, kind roster.Kind, rule api.Rule) (rules []api.Rul
 		}
 		where[i] = append(where[i], s)
 	}
-	for i := 0; i < len(rules) && len(rules) > 1; i++ {
+	commonest := 0
+	for i := range rules {
 		rules[i].Subregions = where[i].String()
+		if len(where[i]) > len(where[commonest]) {
+			commonest = i
+		}
 	}
+	rules[0], rules[commonest] = rules[commonest], rules[0]
+	rules[0].Subregions = ""
 	return rules
 }
 

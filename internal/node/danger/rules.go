@@ -51,65 +51,6 @@ type Rule struct {
 // Window returns how far back readings count.
 func (r *Rule) Window() time.Duration { return time.Duration(r.Over) }
 
-// Book is the rules in force. It is immutable.
-type Book struct {
-	rules []api.Rule
-	in    [][]*Rule
-}
-
-// NewBook checks some rules. Given none, it has the Defaults.
-func NewBook(plan *roster.Plan, rules []api.Rule) (*Book, error) {
-	if len(rules) > api.MaxRules {
-		return nil, fmt.Errorf("%d danger rules: at most %d are allowed", len(rules), api.MaxRules)
-	}
-	if len(rules) == 0 {
-		rules = Defaults(plan)
-	}
-	b := &Book{rules: []api.Rule{}, in: make([][]*Rule, plan.Subregions())}
-	for i, given := range rules {
-		if err := b.add(plan, given); err != nil {
-			return nil, fmt.Errorf("danger rule %d: %w", i+1, err)
-		}
-	}
-	return b, nil
-}
-
-// Rules returns them all, in order.
-func (b *Book) Rules() []api.Rule { return b.rules }
-
-// In returns the rules of one subregion.
-func (b *Book) In(s int) []*Rule { return b.in[s] }
-
-func (b *Book) add(plan *roster.Plan, given api.Rule) error {
-	r, err := newRule(plan, given)
-	if err != nil {
-		return err
-	}
-	subregions := api.Span(0, plan.Subregions()-1)
-	if r.Subregions != "" {
-		if subregions, err = plan.Stretches.Parse(r.Subregions); err != nil {
-			return err
-		}
-		r.Subregions = subregions.String()
-	}
-	for _, s := range subregions {
-		if s >= len(b.in) {
-			return fmt.Errorf("there is no subregion %d: the last is %d", s, len(b.in)-1)
-		}
-		here := r
-		if r.Rise != nil && r.Count >= defaultRiseCount { // an author who asks for fewer means thin windows to count
-			here = new(*r)
-			here.usual = Usual(plan, s, r.Measures, r.Window())
-		}
-		b.in[s] = append(slices.DeleteFunc(b.in[s], func(o *Rule) bool { return o.Name == r.Name }), here)
-		if len(b.in[s]) > maxPerSubregion {
-			return fmt.Errorf("subregion %d has more than %d rules", s, maxPerSubregion)
-		}
-	}
-	b.rules = append(b.rules, r.Rule)
-	return nil
-}
-
 func newRule(plan *roster.Plan, given api.Rule) (r *Rule, err error) {
 	r = &Rule{Rule: given, beyond: roster.AllValues, cells: cells}
 	r.Kind, r.Level = cmp.Or(r.Kind, roster.Pressure.String()), cmp.Or(r.Level, api.LevelWarning)
@@ -125,7 +66,7 @@ func newRule(plan *roster.Plan, given api.Rule) (r *Rule, err error) {
 	if err := r.check(); err != nil {
 		return nil, err
 	}
-	r.Name = cmp.Or(r.Name, fmt.Sprintf("%s at %v", r.Level, r.Threshold))
+	r.Name = cmp.Or(r.Name, r.Description())
 	if r.Above != nil {
 		r.beyond.Min = roster.ValueOf(*r.Above) + 1
 	}
@@ -134,7 +75,7 @@ func newRule(plan *roster.Plan, given api.Rule) (r *Rule, err error) {
 	}
 	r.normal, r.strays = plan.Scales[r.Measures].Normal, strayShare(&plan.Scales[r.Measures], r.beyond)
 	if r.Within > 0 {
-		r.cells = int(min(cells, math.Ceil(r.Within/plan.Length*cells)))
+		r.cells = int(max(1, min(cells, math.Ceil(r.Within/plan.Length*cells))))
 	}
 	return r, nil
 }
@@ -142,7 +83,7 @@ func newRule(plan *roster.Plan, given api.Rule) (r *Rule, err error) {
 func (r *Rule) check() error {
 	given := slices.DeleteFunc([]*float64{r.Above, r.Below, r.Rise}, func(x *float64) bool { return x == nil })
 	switch {
-	case len(r.Name) > maxName || strings.ContainsFunc(r.Name, unicode.IsControl):
+	case len(r.Name) > maxName && r.Name != r.Description() || strings.ContainsFunc(r.Name, unicode.IsControl):
 		return fmt.Errorf("a name is one line of at most %d bytes", maxName)
 	case r.Level != api.LevelWarning && r.Level != api.LevelAction:
 		return fmt.Errorf("unknown level %q: use warning or action", r.Level)
@@ -154,6 +95,8 @@ func (r *Rule) check() error {
 		return fmt.Errorf("share %v: use 0 to 1, such as 0.05 for 5%% of the readings", r.Share)
 	case r.Count < 0 || !(r.Within >= 0):
 		return errors.New("count and within cannot be negative")
+	case math.IsInf(r.Within, 0) || math.IsInf(*given[0], 0):
+		return errors.New("limits and lengths cannot be infinite")
 	case r.Rise != nil && (r.Share > 0 || r.Within > 0):
 		return errors.New("a rise is that of a whole subregion's mean, so it takes no share or within")
 	case r.Rise != nil && !(*r.Rise > 0):

@@ -35,7 +35,7 @@ func TestTheDefaultsFitEachSubregion(t *testing.T) {
 			t.Errorf("subregion %d has %v", s, got)
 		}
 	}
-	if first, last := book.In(0)[0], book.In(0)[7]; first.Subregions != "0,2" || last.Name != "severe low moisture" || last.Measures != roster.Moisture || *last.Below != 10 {
+	if first, last := book.In(0)[0], book.In(0)[7]; first.Subregions != "" || book.In(1)[0].Subregions != "1" || last.Name != "severe low moisture" || last.Measures != roster.Moisture || *last.Below != 10 {
 		t.Errorf("the first is %+v, and the last %+v", first.Rule, last.Rule)
 	}
 	if even := danger.Defaults(planOf(t, 200)); even[0].Subregions != "" {

@@ -36,9 +36,9 @@ func (s *Server) applyRules(c *call) error {
 	if err != nil {
 		return err
 	}
-	revised, err := s.revise(c, action, revision.Change{Rules: &revision.Rules{List: book.Rules()}})
+	revised, err := s.revise(c, action, revision.Change{Rules: book.Stored()})
 	if err != nil {
 		return err
 	}
-	return c.writeJSON(http.StatusOK, &api.Rules{Rules: book.Rules(), Applied: &revised.Action, Reach: revised.Reach})
+	return c.writeJSON(http.StatusOK, &api.Rules{Rules: book.Rules(), Applied: &revised.Action, Unwatched: book.Unwatched(), Reach: revised.Reach})
 }

@@ -116,4 +116,9 @@ type Revocation struct {
 }
 
 // Rules replaces all the danger rules. The last in the revisions' order counts.
-type Rules struct{ List []api.Rule }
+type Rules struct {
+	// List is empty for the default rules.
+	List []api.Rule
+	// Literal says that a list of subregions means just those. Without it, one may stand for all that there were.
+	Literal bool `cbor:",omitempty"`
+}

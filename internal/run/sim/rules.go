@@ -20,7 +20,7 @@ func (s *Simulation) ApplyRules(rules []api.Rule) error {
 	}
 	h.do(func() {
 		err = h.control.Revise(&api.Action{At: s.now.Stamp(), What: api.VerbRules, Subject: "danger rules", By: "operator"},
-			revision.Change{Rules: &revision.Rules{List: book.Rules()}})
+			revision.Change{Rules: book.Stored()})
 	})
 	return err
 }

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/proto/roster"
 )
 
 // Subregions is where on the levee an event happens: a list
@@ -13,9 +14,9 @@ import (
 // of any size ("all", "every 10 from 5"). The zero value names none. A list may
 // name stretches ("3,Pump house"), and then has no members until it is resolved.
 type Subregions struct {
-	list         api.Subregions
-	every, first int
-	named        string
+	list    api.Subregions
+	pattern roster.Pattern
+	named   string
 }
 
 // ListOf returns the set of those subregions.
@@ -24,10 +25,12 @@ func ListOf(subregions ...int) Subregions {
 }
 
 // Every returns the set of every n-th subregion from first on.
-func Every(n, first int) Subregions { return Subregions{every: n, first: first} }
+func Every(n, first int) Subregions {
+	return Subregions{pattern: roster.Pattern{Every: n, First: first}}
+}
 
 // IsZero reports whether the set was left out.
-func (s Subregions) IsZero() bool { return s.every == 0 && len(s.list) == 0 && !s.Named() }
+func (s Subregions) IsZero() bool { return s.pattern.Every == 0 && len(s.list) == 0 && !s.Named() }
 
 // Named reports whether the set has names that are yet to be resolved.
 func (s Subregions) Named() bool { return s.named != "" }
@@ -42,17 +45,16 @@ func (s *Subregions) Resolve(stretches api.Stretches) {
 // Listed returns the subregions that are named one by one: none for a pattern.
 func (s Subregions) Listed() []int { return s.list }
 
+// Pattern returns the set's pattern, which is zero for a list.
+func (s Subregions) Pattern() roster.Pattern { return s.pattern }
+
 // In returns the members in a network of n subregions, ascending. A pattern
 // that would begin past the end has the last subregion as its one member.
 func (s Subregions) In(n int) []int {
-	if s.every == 0 {
+	if s.pattern.Every == 0 {
 		return s.list
 	}
-	var members []int
-	for m := min(s.first, n-1); m < n; m += min(s.every, n) {
-		members = append(members, m)
-	}
-	return members
+	return roster.Pattern{Every: s.pattern.Every, First: min(s.pattern.First, n-1)}.In(n)
 }
 
 // Check says why the set does not suit a network of n subregions.
@@ -70,7 +72,7 @@ func (s Subregions) Check(n int) error {
 
 // Move returns the set with each listed subregion moved. A pattern stays.
 func (s Subregions) Move(to func(subregions []int) []int) Subregions {
-	if s.every > 0 {
+	if s.pattern.Every > 0 {
 		return s
 	}
 	return ListOf(to(s.list)...)
@@ -80,12 +82,10 @@ func (s Subregions) String() string {
 	switch {
 	case s.Named():
 		return s.named
-	case s.every == 0:
+	case s.pattern.Every == 0:
 		return s.list.String()
-	case s.every == 1 && s.first == 0:
-		return "all"
 	}
-	return fmt.Sprintf("every %d from %d", s.every, s.first)
+	return s.pattern.String()
 }
 
 // MarshalText implements encoding.TextMarshaler.
@@ -94,20 +94,10 @@ func (s Subregions) MarshalText() ([]byte, error) { return []byte(s.String()), n
 // UnmarshalText is the inverse of String. It takes a list in brackets too.
 func (s *Subregions) UnmarshalText(text []byte) (err error) {
 	*s = Subregions{}
-	words, list := strings.Fields(string(text)), strings.Trim(string(text), "[] \n")
+	list := strings.Trim(string(text), "[] \n")
+	s.pattern, err = roster.ParsePattern(string(text))
 	switch {
-	case len(words) == 0:
-	case len(words) == 1 && words[0] == "all":
-		s.every = 1
-	case words[0] == "every":
-		if len(words) == 2 {
-			words = append(words, "from", "0")
-		}
-		pattern := strings.Join(words, " ")
-		_, err = fmt.Sscanf(pattern, "every %d from %d", &s.every, &s.first)
-		if err != nil || s.every < 1 || s.first < 0 || pattern != fmt.Sprintf("every %d from %d", s.every, s.first) {
-			return fmt.Errorf(`%q is not a pattern of subregions: use the form "every 10 from 5"`, text)
-		}
+	case err != nil || s.pattern.Every > 0 || strings.TrimSpace(string(text)) == "":
 	case slices.ContainsFunc(strings.Split(list, ","), api.IsStretchName):
 		s.named = list
 	default:

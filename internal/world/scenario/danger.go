@@ -1,13 +1,15 @@
 package scenario
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
-	"slices"
+	"reflect"
 
 	"github.com/goccy/go-yaml"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/world/field"
 )
 
@@ -18,9 +20,16 @@ type Rule struct {
 	api.Threshold `yaml:",inline"`
 }
 
+// rules keeps a pattern as it is, so that it also covers subregions that are added.
 func (s *Scenario) rules() (rules []api.Rule) {
 	for _, r := range s.Danger {
-		rules = append(rules, api.Rule{Name: r.Name, Threshold: r.Threshold, Subregions: api.Subregions(r.Subregions.In(s.Layout.Subregions)).String()})
+		where := r.Subregions
+		if pattern := where.Pattern(); pattern == roster.Everywhere {
+			where = field.Subregions{}
+		} else if pattern.First >= s.Layout.Subregions {
+			where = field.ListOf(where.In(s.Layout.Subregions)...)
+		}
+		rules = append(rules, api.Rule{Name: r.Name, Threshold: r.Threshold, Subregions: where.String()})
 	}
 	return rules
 }
@@ -42,13 +51,16 @@ func (r *Rule) checkPlace(subregions int) error {
 }
 
 // ParseRules returns the danger list of a file in the form of a scenario, for a
-// running network. It takes nothing else from the file, and the network checks the rules.
+// running network. It takes nothing else from the file, but refuses what no scenario could hold, since that
+// may be part of a rule. The network checks the rules.
 func ParseRules(name string, text []byte, network *api.Status) ([]api.Rule, error) {
 	settings, err := parseFile(name, text, 0)
 	if err != nil {
 		return nil, err
 	}
-	settings = slices.DeleteFunc(settings, func(s setting) bool { return len(s.path) == 0 || s.path[0] != "danger" })
+	if settings, err = onlyRules(settings); err != nil {
+		return nil, err
+	}
 	if len(settings) == 0 {
 		return nil, errors.New(name + " has no danger list: `levee rules --yaml` prints one to start from")
 	}
@@ -63,12 +75,37 @@ func ParseRules(name string, text []byte, network *api.Status) ([]api.Rule, erro
 		if set.adds { // one rule
 			added := &s.Danger[len(s.Danger)-1]
 			added.Subregions.Resolve(network.Stretches)
-			if err := added.checkPlace(network.Subregions); err != nil {
+			// A scenario's pattern moves to suit its size. Here it would be in force where it does not say.
+			first := field.ListOf(added.Subregions.Pattern().First)
+			if err := cmp.Or(added.checkPlace(network.Subregions), first.Check(network.Subregions)); err != nil {
 				return nil, set.fail(err)
 			}
 		}
 	}
 	return s.rules(), nil
+}
+
+// onlyRules returns the settings of the danger list, if all others are a scenario's.
+func onlyRules(settings []setting) (rules []setting, _ error) {
+	var others []setting
+	for _, s := range settings {
+		key := ""
+		if len(s.path) > 0 {
+			key = s.path[0]
+		}
+		_, ofScenario := fieldOf(reflect.TypeFor[Scenario](), key)
+		switch _, ofRule := fieldOf(reflect.TypeFor[Rule](), key); {
+		case key == "danger":
+			rules = append(rules, s)
+		case ofRule && !ofScenario:
+			s.path = nil
+			return nil, s.fail(fmt.Errorf("unknown key %q: it belongs to a rule, so indent it like that rule's other keys", key))
+		default:
+			others = append(others, s)
+		}
+	}
+	_, err := apply(others)
+	return rules, err
 }
 
 // RulesYAML returns a file that ParseRules reads.
@@ -78,6 +115,9 @@ func RulesYAML(rules []api.Rule) ([]byte, error) {
 	}
 	for _, r := range rules {
 		rule := Rule{Name: r.Name, Threshold: r.Threshold}
+		if r.Name == r.Description() {
+			rule.Name = "" // it would not follow an edit
+		}
 		if err := rule.Subregions.UnmarshalText([]byte(r.Subregions)); err != nil {
 			return nil, fmt.Errorf("rule %q: %w", r.Name, err)
 		}

@@ -1,0 +1,106 @@
+package danger
+
+import (
+	"fmt"
+	"slices"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/proto/roster"
+)
+
+// Book is the rules in force. It is immutable.
+type Book struct {
+	rules []api.Rule
+	in    [][]*Rule
+	// defaults is set if no list was given.
+	defaults bool
+	// mended has the subregions in which Read has put right what was stored.
+	mended roster.Span
+}
+
+// NewBook checks the rules that somebody gives. Given none, it has the Defaults.
+func NewBook(plan *roster.Plan, rules []api.Rule) (*Book, error) {
+	if len(rules) > api.MaxRules {
+		return nil, fmt.Errorf("%d danger rules: at most %d are allowed", len(rules), api.MaxRules)
+	}
+	return newBook(plan, rules, true)
+}
+
+// newBook holds the rules against the plan's size only if it is to be strict. A list that
+// has been confirmed may be read under an earlier plan than its author's, or a later one.
+func newBook(plan *roster.Plan, rules []api.Rule, strict bool) (*Book, error) {
+	b := &Book{rules: []api.Rule{}, in: make([][]*Rule, plan.Subregions()), defaults: len(rules) == 0, mended: roster.Span{Last: -1}}
+	if b.defaults {
+		rules = Defaults(plan)
+	}
+	for i, given := range rules {
+		if err := b.add(plan, given, strict); err != nil {
+			return nil, fmt.Errorf("danger rule %d: %w", i+1, err)
+		}
+	}
+	return b, nil
+}
+
+// Rules returns them all, in order.
+func (b *Book) Rules() []api.Rule { return b.rules }
+
+// In returns the rules of one subregion.
+func (b *Book) In(s int) []*Rule { return b.in[s] }
+
+// Unwatched returns the subregions that have no rule.
+func (b *Book) Unwatched() (subregions []int) {
+	for s, rules := range b.in {
+		if len(rules) == 0 {
+			subregions = append(subregions, s)
+		}
+	}
+	return subregions
+}
+
+func (b *Book) add(plan *roster.Plan, given api.Rule, strict bool) error {
+	r, err := newRule(plan, given)
+	if err != nil {
+		return err
+	}
+	var subregions []int
+	if r.Subregions, subregions, err = place(plan, r.Subregions); err != nil {
+		return err
+	}
+	for _, s := range subregions {
+		if s >= len(b.in) {
+			if strict {
+				return fmt.Errorf("there is no subregion %d: the last is %d", s, len(b.in)-1)
+			}
+			break
+		}
+		here := r
+		if r.Rise != nil && r.Count >= defaultRiseCount { // an author who asks for fewer means thin windows to count
+			here = new(*r)
+			here.usual = Usual(plan, s, r.Measures, r.Window())
+		}
+		b.in[s] = append(slices.DeleteFunc(b.in[s], func(o *Rule) bool { return o.Name == r.Name }), here)
+		if strict && len(b.in[s]) > maxPerSubregion {
+			return fmt.Errorf("subregion %d has more than %d rules", s, maxPerSubregion)
+		}
+	}
+	b.rules = append(b.rules, r.Rule)
+	return nil
+}
+
+// place reads a rule's subregions. It returns the text to keep, which has no names of stretches, since those
+// can change, and the members, ascending. A pattern has at least its first, even if the plan lacks that.
+func place(plan *roster.Plan, text string) (kept string, members []int, err error) {
+	pattern, err := roster.ParsePattern(text)
+	switch {
+	case err != nil:
+		return "", nil, err
+	case text == "" || pattern == roster.Everywhere:
+		return "", roster.Everywhere.In(plan.Subregions()), nil
+	case pattern.First >= plan.Subregions():
+		return pattern.String(), []int{pattern.First}, nil
+	case pattern.Every > 0:
+		return pattern.String(), pattern.In(plan.Subregions()), nil
+	}
+	list, err := plan.Stretches.Parse(text)
+	return list.String(), list, err
+}

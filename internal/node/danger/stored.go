@@ -1,0 +1,86 @@
+package danger
+
+import (
+	"reflect"
+	"slices"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/proto/revision"
+	"example.com/levee/internal/proto/roster"
+)
+
+// Stored returns the revision's part that puts the book in force. It holds what was meant,
+// so the default rules, and those for all subregions or for a pattern, follow the network as it grows.
+func (b *Book) Stored() *revision.Rules {
+	if b.defaults {
+		return &revision.Rules{Literal: true}
+	}
+	return &revision.Rules{List: b.rules, Literal: true}
+}
+
+// First returns the rules that the network began with.
+func First(plan *roster.Plan) (*Book, error) {
+	return Read(plan, &revision.Rules{List: plan.Danger}, plan.Start)
+}
+
+// Read returns the rules that were stored at some time. It takes whatever Stored has given, under any edition of the plan.
+func Read(plan *roster.Plan, stored *revision.Rules, at roster.Time) (*Book, error) {
+	b, err := newBook(plan, stored.List, false)
+	if err != nil || stored.Literal || b.defaults {
+		return b, err
+	}
+	// The list may be an expansion, for the subregions of its day.
+	had := plan.SubregionsAt(at)
+	meant, err := newBook(plan, nil, false)
+	if err != nil || !b.expands(meant, had) {
+		if meant, err = newBook(plan, b.generalized(had), false); err != nil {
+			return nil, err
+		}
+	}
+	switch all := (roster.Span{Last: plan.Subregions() - 1}); {
+	case slices.ContainsFunc(stored.List, func(r api.Rule) bool { return len(r.Name) > maxName }):
+		meant.mended = all
+	case !reflect.DeepEqual(b.rules, meant.rules):
+		meant.mended = roster.Span{First: had, Last: all.Last}
+	}
+	return meant, nil
+}
+
+// Mended reports whether a subregion's readings may have gone unjudged by the release that stored the
+// rules. That passed over a list with a long description, and took an expansion literally.
+func (b *Book) Mended(s int) bool { return b.mended.Contains(s) }
+
+// expands reports whether the book is another one, as that stood in a network of at least so many subregions.
+func (b *Book) expands(other *Book, had int) bool {
+	same := func(a, b *Rule) bool { return a.Name == b.Name && reflect.DeepEqual(a.Threshold, b.Threshold) }
+	for s, rules := range b.in {
+		if s >= had {
+			rules = slices.DeleteFunc(slices.Clone(rules), func(r *Rule) bool { return r.Subregions == "" })
+			if len(rules) == 0 {
+				continue
+			}
+		}
+		if !slices.EqualFunc(b.in[s], other.in[s], same) {
+			return false
+		}
+	}
+	return true
+}
+
+// generalized returns the rules. Where those of one name between them cover the first so many subregions,
+// the first of them is for all. That changes nothing in those subregions, since the others take its place.
+func (b *Book) generalized(had int) []api.Rule {
+	covered := map[string]int{}
+	for _, here := range b.in[:had] {
+		for _, r := range here {
+			covered[r.Name]++
+		}
+	}
+	rules := slices.Clone(b.rules)
+	for i := range rules {
+		if r := &rules[i]; covered[r.Name] == had {
+			r.Subregions, covered[r.Name] = "", 0
+		}
+	}
+	return rules
+}

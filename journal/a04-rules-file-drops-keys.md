@@ -1,0 +1,11 @@
+# A4: `rules apply` dropped unknown keys
+
+**How it showed.** A `level: action` that had lost its indentation left a warning. Rules under a second, misspelt heading were never in force.
+
+**Cause.** The file may be a whole scenario, so every key outside `danger` was dropped unread.
+
+**Fix.** The other keys are read as a scenario's, and only then dropped. An unknown one is refused with its line, and a rule's key with the advice to indent it.
+
+**Cost.** A rules file with keys of its owner's own is refused.
+
+**Test.** `TestARulesFileWithAStrayKeyIsRefusedAtItsLine`.
