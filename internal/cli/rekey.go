@@ -81,6 +81,10 @@ func (r *rekeying) rekey(root *deploy.Root, processes []message.Addr) error {
 
 func (r *rekeying) restart(dir string, processes []message.Addr) error {
 	for _, who := range processes {
+		if r.folders[who] == "" {
+			fmt.Fprintf(r.cmd.ErrOrStderr(), "%s has been removed, so it gets its new keys only if it is added again.\n", who)
+			continue
+		}
 		restarted, err := cluster.RestartIfHere(r.cmd.Context(), dir, who)
 		switch {
 		case err != nil:

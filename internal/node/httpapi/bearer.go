@@ -8,6 +8,7 @@ import (
 	"example.com/levee/internal/node/transport"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/revision"
+	"example.com/levee/internal/proto/roster"
 )
 
 // bearer is who sent a request, as its token shows.
@@ -48,7 +49,7 @@ func (s *Server) bearerOf(state *revision.State, token string) bearer {
 		return bearer{role: viewer, duty: grant.Duty, name: grant.Name}
 	case builtIn(revision.OperatorToken, s.Token):
 		return bearer{role: operator, duty: true, by: &revision.Bearer{Name: revision.OperatorToken, Generation: state.Rotated[revision.OperatorToken].Generation}}
-	case s.peerTokens.good(state, token):
+	case s.peerTokens.good(s.Plan, state, token):
 		return bearer{role: operator, duty: true}
 	case builtIn(revision.ViewerToken, s.ViewerToken):
 		return bearer{role: viewer}
@@ -107,9 +108,15 @@ const maxOpened = 4096
 // process has seen the others' tokens.
 func peerTokenEpoch(state *revision.State) int { return state.Epoch(string(message.Control)) }
 
-func (p *peerTokens) good(state *revision.State, token string) bool {
+func (p *peerTokens) good(plan *roster.Plan, state *revision.State, token string) bool {
 	permit, found := p.open(token)
-	return found && permit.Who.Role == message.Control && permit.Generation >= state.Generation(permit.Who.Process()) && permit.Epoch >= peerTokenEpoch(state)
+	return found && permit.Who.Role == message.Control && !removed(plan.Under(state.Amendments), permit.Who.Index) &&
+		permit.Generation >= state.Generation(permit.Who.Process()) && permit.Epoch >= peerTokenEpoch(state)
+}
+
+// removed is false for a number that the plan has never had. That process has been added, and brings the news.
+func removed(plan *roster.Plan, control int) bool {
+	return control < plan.Controls() && !plan.HasControl(control)
 }
 
 func (p *peerTokens) open(token string) (_ transport.PeerToken, genuine bool) {

@@ -183,7 +183,7 @@ func newWorld(t testing.TB, age time.Duration, adjust ...func(*Options)) *world 
 	public := authority.Public(roster.Span{Last: subregions - 1})
 	for i := range subregions {
 		w.storage = append(w.storage, must(storage.Open(start, storage.Options{
-			Plan: w.plan, Index: i, Keys: authority.Storage(i), Public: public, Incarnation: signedlog.Incarnation(i + 1), Revisions: newBook(),
+			Plan: w.plan.Copy(), Index: i, Keys: authority.Storage(i), Public: public, Incarnation: signedlog.Incarnation(i + 1), Revisions: newBook(),
 			Disk: w.disk(func(pending uint64) { w.storage[i].Synced(w.now(), pending) }),
 			Out:  port{w, message.Addr{Role: message.Storage, Index: i}}, Air: func(roster.Time, []report.Receipt) {},
 		})))

@@ -10,6 +10,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/httpapi/admit"
+	"example.com/levee/internal/proto/revision"
 )
 
 // role is what a token may do. Each includes those before it.
@@ -90,6 +91,8 @@ var privateRoutes = []route{
 	shardHistory.route(), shardAlarmNews.route(), shardMaintenance.route(), shardTrends.route(), shardNote.route(),
 	{"GET", shardStreamPath, operator, true, (*Server).stream},
 	{"POST", exchangePath, operator, false, (*Server).exchange},
+	{"POST", revision.CanvassPath, operator, false, (*Server).vote},
+	{"POST", revision.ProposePath, operator, false, (*Server).takeProposal},
 	{"GET", "/simulator/map", viewer, true, (*Server).radioMap},
 	{"GET", "/debug/pprof/", operator, false, func(_ *Server, c *call) error { return c.delegate(pprof.Index) }},
 	{"GET", "/debug/pprof/profile", operator, false, func(_ *Server, c *call) error { return c.delegate(pprof.Profile) }},

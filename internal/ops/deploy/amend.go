@@ -6,6 +6,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"path/filepath"
 	"slices"
@@ -22,13 +23,14 @@ import (
 
 // An amendment has four steps, and no failure after any of them makes a label wrong:
 //
-//  1. The root signs it, with seats for the processes that it adds. No node knows of it yet.
-//  2. The machines start those processes, but no added sensor has keys.
-//  3. It is published, and the control processes reopen under it in turn.
-//  4. Once every one has, the added sensors get their keys. Once all are ready, removed replicas lose their stores.
+//  1. The root takes a turn, and the control processes take the amendment: see revision.Claim. It has seats for
+//     the processes that it adds. From here on it spreads by itself, and the control processes reopen under it in turn.
+//  2. The machines start the added processes, but no added sensor has keys.
+//  3. Once every control process has reopened, the root settles it, and the added sensors get their keys.
+//  4. Once all are ready, and storage has all that they have, removed replicas lose their stores.
 //
-// Step 4 is why `complete` stays true: no reading of an added sensor can exist while a control
-// process that would pass over it still reads logs.
+// Step 1 is why no past answer changes: growth is taken well before its first period, or never. Step 3 is why `complete`
+// stays true: no reading of an added sensor can exist while a control process that would pass over it still reads logs.
 
 // reopenPatience is how long the control processes may go without any more of them taking up a plan.
 const reopenPatience = 90 * time.Second
@@ -36,7 +38,7 @@ const reopenPatience = 90 * time.Second
 const publishPatience, askEvery = 15 * time.Second, 250 * time.Millisecond
 
 // PlanChange amends the plan of a running network. It keeps no record of its
-// progress but the revisions and manifest.Keyed, so after any failure it is simply made again.
+// progress but the revisions, so after any failure it is simply made again.
 type PlanChange struct {
 	HostChange
 	// Draft returns the amendment and its entry in the operator log, or no entry if the plan is as wanted.
@@ -59,6 +61,9 @@ func (c *PlanChange) Apply(ctx context.Context) error {
 		return err
 	}
 	c.switchboards = w.switchboards()
+	if !w.settled() { // the processes that an interrupted change has added must take part in the next
+		_ = c.tellNeedy(ctx, w, nil) // it is tried again
+	}
 	now, err := checkedTime(ctx, c.Dir)
 	if err != nil {
 		return err
@@ -103,7 +108,7 @@ func (c *PlanChange) sign(ctx context.Context, w shareWriter, r *Root, now func(
 	if a.Growth != nil || next.Plan.Replicas < r.Plan.Replicas {
 		staying := slices.DeleteFunc(r.Plan.ActiveControls(), func(i int) bool { return !next.Plan.HasControl(i) })
 		if _, err := c.askControls(ctx, r.Plan, staying, onlyReady); err != nil {
-			return fmt.Errorf("nothing was changed, since %w\nOnce it is ready, %w", err, ErrUnfinished)
+			return unchanged(err)
 		}
 	}
 	for n := r.Plan.Subregions(); n < next.Plan.Subregions(); n++ {
@@ -118,7 +123,7 @@ func (c *PlanChange) sign(ctx context.Context, w shareWriter, r *Root, now func(
 			return errors.Join(err, c.silenceOf(r.Hosts()))
 		}
 	}
-	if err := r.Revise(action, change); err != nil {
+	if err := r.amendInTurn(ctx, next.Plan, action, change); err != nil {
 		return err
 	}
 	c.Report("Revision %d: %s %s.", action.Revision, action.What, action.Subject)
@@ -126,56 +131,84 @@ func (c *PlanChange) sign(ctx context.Context, w shareWriter, r *Root, now func(
 }
 
 func (c *PlanChange) carryOut(ctx context.Context, w shareWriter) (err error) {
-	// Growth that is published after its first period turns slots that were answered for into gaps.
-	// So no interruption stops these two steps, which have time limits of their own.
-	steadfast := context.WithoutCancel(ctx)
-	// A machine that is needed and silent is tried again below.
-	if err := c.tellNeedy(steadfast, w, nil); err != nil && !w.Spread() {
+	// The amendment is in force, so no interruption keeps its processes from starting. This step has a time
+	// limit of its own. A machine that is needed and silent is tried again below.
+	if err := c.tellNeedy(context.WithoutCancel(ctx), w, nil); err != nil && !w.Spread() {
 		return err
 	}
-	if err := c.publishPatiently(steadfast); err != nil {
-		return fmt.Errorf("the change is signed, but no control process has confirmed it: %w\nOnce one answers, %w", err, ErrUnfinished)
-	}
-	if steps := len(w.Plan.Growth); w.manifest.Keyed < steps {
-		if err := c.awaitControls(ctx, w.Plan, anyState); err != nil {
-			return err
-		}
-		if w, err = c.revise(func(r *Root) error { return r.release(steps) }); err != nil {
-			return err
-		}
-		_ = c.tellNeedy(ctx, w, nil) // it is tried again below
+	if w, err = c.settle(ctx, w); err != nil {
+		return err
 	}
 	if err := c.awaitControls(ctx, w.Plan, onlyReady); err != nil {
 		return err
 	}
-	var removed []message.Addr
-	for i := range w.Plan.Controls() {
-		if !w.Plan.HasControl(i) {
-			removed = append(removed, message.ControlAddr(i))
-		}
-	}
-	err = c.tellNeedy(ctx, w, removed)
+	err = c.tellNeedy(ctx, w, c.spent(ctx, w))
 	for _, h := range w.Hosts() {
 		err = errors.Join(err, w.refreshShare(h.Name))
 	}
 	return errors.Join(err, files.WriteJSON(w.File(publicFile), w.issuer.public))
 }
 
-// publishPatiently tries for a while, since a process with no replica reopens at once, and may do so before it has replied.
+func (w shareWriter) settled() bool {
+	state := w.issuer.book.State()
+	return state.Settled == len(state.Amendments)
+}
+
+// settle makes the plan final, with whatever another operator has since added to it, and gives out the added sensors' keys.
+func (c *PlanChange) settle(ctx context.Context, w shareWriter) (_ shareWriter, err error) {
+	wanted := w.issuer.book.State().Editions()
+	for !w.settled() {
+		plan := w.Plan
+		if err := c.awaitControls(ctx, plan, anyState); err != nil {
+			return w, err
+		}
+		if w, err = c.revise(func(r *Root) error {
+			if err := r.settle(ctx, plan); !errors.Is(err, revision.ErrOutOfTurn) {
+				return err
+			}
+			return nil
+		}); err != nil {
+			return w, fmt.Errorf("the change is under way, but %w\nOnce that is over, %w", err, ErrUnfinished)
+		}
+		if err := c.publishPatiently(ctx); err != nil {
+			return w, fmt.Errorf("the change is under way, but no control process has confirmed it: %w\nOnce one answers, %w", err, ErrUnfinished)
+		}
+		_ = c.tellNeedy(ctx, w, nil) // it is tried again
+	}
+	if got := w.issuer.book.State().Editions(); len(got) < len(wanted) || !slices.Equal(got[:len(wanted)], wanted) {
+		return w, unchanged(revision.ErrOutOfTurn)
+	}
+	return w, nil
+}
+
+// spent returns the removed replicas whose stores can go.
+func (c *PlanChange) spent(ctx context.Context, w shareWriter) []message.Addr {
+	left := slices.Concat(slices.Collect(maps.Values(c.left))...)
+	if !w.Spread() {
+		left = w.LeftBehind()
+	}
+	if left = slices.DeleteFunc(left, w.Has); len(left) == 0 {
+		return nil
+	}
+	if _, err := c.revise(func(r *Root) error {
+		_, err := r.canvass(ctx, quorum{plan: w.Plan, next: w.Plan, edition: w.Plan.Edition(), shared: true})
+		return err
+	}); err != nil {
+		c.Report("The stores of removed replicas are kept until this command is given again, since %v.", err)
+		return nil
+	}
+	return left
+}
+
+// publishPatiently tries for a while, since a process that has just reopened has yet to reach a second disk.
 func (c *PlanChange) publishPatiently(ctx context.Context) error {
 	for began := time.Now(); ; {
 		err := c.publish(ctx)
-		if err == nil || time.Since(began) > publishPatience {
+		if err == nil || ctx.Err() != nil || time.Since(began) > publishPatience {
 			return err
 		}
 		time.Sleep(askEvery)
 	}
-}
-
-// release lets the sensors of so many steps of growth have their keys.
-func (r *Root) release(steps int) error {
-	r.manifest.Keyed = steps
-	return files.RewriteChecked(r.File(ManifestFile), r.manifest)
 }
 
 // tellNeedy sends shares to the machines that answer. It fails for a silent one only if the revisions
@@ -217,7 +250,7 @@ func (c *PlanChange) awaitControls(ctx context.Context, plan *roster.Plan, check
 		case ready > most:
 			most, progressAt = ready, time.Now()
 		case time.Since(progressAt) > reopenPatience:
-			return fmt.Errorf("the change is signed and published, but %w\nOnce it is ready, or is off the list, %w", err, ErrUnfinished)
+			return fmt.Errorf("the change is under way, but %w\nOnce it is ready, or is off the list, %w", err, ErrUnfinished)
 		case time.Since(reported) > reportEvery:
 			reported = time.Now()
 			c.Report("Waiting: %v", err)
@@ -232,18 +265,17 @@ func (c *PlanChange) awaitControls(ctx context.Context, plan *roster.Plan, check
 
 // askControls counts those of the control processes that pass a check under a plan, and says why the first of the others is not.
 func (c *PlanChange) askControls(ctx context.Context, plan *roster.Plan, controls []int, check string) (ready int, _ error) {
-	config, err := client.ReadConfig(c.Dir)
+	config, err := readControls(c.Dir, plan)
 	if err != nil {
 		return 0, err
 	}
-	active, failures := plan.ActiveControls(), make([]error, len(controls))
-	if len(config.Servers) != len(active) {
-		return 0, fmt.Errorf("%s lists %d control processes of %d", InfoFile, len(config.Servers), len(active))
-	}
+	failures := make([]error, len(controls))
 	var asking sync.WaitGroup
 	for i, control := range controls {
 		asking.Go(func() {
-			if err := askControl(ctx, config, slices.Index(active, control), control, plan.Edition(), check); err != nil {
+			if err := callControl(ctx, config, plan, control, func(ctx context.Context, one *client.Client) error {
+				return askControl(ctx, one, control, plan.Edition(), check)
+			}); err != nil {
 				failures[i] = fmt.Errorf("control %d is not ready: %w", control, err)
 			}
 		})
@@ -253,14 +285,7 @@ func (c *PlanChange) askControls(ctx context.Context, plan *roster.Plan, control
 	return len(controls) - len(failures), cmp.Or(failures...)
 }
 
-func askControl(ctx context.Context, all client.Config, place, control, edition int, check string) error {
-	ctx, cancel := context.WithTimeout(ctx, reachTimeout)
-	defer cancel()
-	one, err := client.New(client.Config{Servers: all.Servers[place:][:1], Token: all.Token, CA: all.CA, Generations: all.Generations[min(place, len(all.Generations)):]})
-	if err != nil {
-		return err
-	}
-	defer one.Close()
+func askControl(ctx context.Context, one *client.Client, control, edition int, check string) error {
 	settings, err := one.Settings(ctx)
 	if err != nil {
 		return err

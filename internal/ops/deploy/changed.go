@@ -109,7 +109,8 @@ func (r *Root) updatePlacement() error {
 	if r.Spread() {
 		r.manifest.Changes = r.changes.get()
 	}
-	if sameJSON(before, r.manifest) {
+	keyed := max(r.manifest.Keyed, settledGrowth(r.State()))
+	if keyed == before.Keyed && sameJSON(before, r.manifest) {
 		return nil
 	}
 	// The manifest goes last, so that a crash before it has all this done again. On one machine, cluster.json is the supervisor's.
@@ -121,7 +122,23 @@ func (r *Root) updatePlacement() error {
 			return err
 		}
 	}
+	return r.release(keyed)
+}
+
+// release writes the manifest, and lets the sensors of so many steps of growth have their keys.
+func (r *Root) release(steps int) error {
+	r.manifest.Keyed = steps
 	return files.RewriteChecked(r.File(ManifestFile), r.manifest)
+}
+
+// settledGrowth counts the steps of growth whose sensors may be given keys.
+func settledGrowth(s *revision.State) (steps int) {
+	for _, a := range s.Amendments[:s.Settled] {
+		if a.Growth != nil {
+			steps++
+		}
+	}
+	return steps
 }
 
 // Changes returns what the revisions have made of the first placement, as far as is known here.

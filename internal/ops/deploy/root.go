@@ -94,14 +94,22 @@ func (r *Root) Learn(revisions []revision.Signed) error {
 
 // Revise signs a change with the root's key. It takes effect once it reaches any node.
 func (r *Root) Revise(action *api.Action, change revision.Change) error {
-	pair, err := transport.Identity(r.issuer.operator.CA).KeyPair()
+	key, err := r.key()
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(r.issuer.book.Revise(pair.PrivateKey.(crypto.Signer), action, change), r.unsaved); err != nil {
+	if err := errors.Join(r.issuer.book.Revise(key, action, change), r.unsaved); err != nil {
 		return err
 	}
 	return errors.Join(r.updatePlacement(), r.updateAccess())
+}
+
+func (r *Root) key() (crypto.Signer, error) {
+	pair, err := transport.Identity(r.issuer.operator.CA).KeyPair()
+	if err != nil {
+		return nil, err
+	}
+	return pair.PrivateKey.(crypto.Signer), nil
 }
 
 // beginEra marks a restored network as a new era, so that its revisions cannot be confused with those
@@ -134,8 +142,6 @@ func (r *Root) CheckRekey(who message.Addr) error {
 		return fmt.Errorf("cannot rekey a %q: use storage or control; a sensor is locked out with 'levee sensors revoke'", who.Role)
 	case who.Index < 0 || who.Index >= r.Count(who.Role):
 		return fmt.Errorf("there is no %s: the network has 0-%d", who, r.Count(who.Role)-1)
-	case !r.Has(who):
-		return fmt.Errorf("%s has been removed", who)
 	case who.Role == message.Storage && r.State().Rekeys(who.Process()) >= keys.MaxGeneration:
 		return fmt.Errorf("%s has been rekeyed %d times, which is the limit", who, keys.MaxGeneration)
 	}
@@ -143,6 +149,7 @@ func (r *Root) CheckRekey(who message.Addr) error {
 }
 
 // Rekey refuses a process's keys from now on, and writes its new ones in the folder that it returns.
+// A replica that has been removed gets none, and no folder.
 func (r *Root) Rekey(action *api.Action, who message.Addr) (folder string, err error) {
 	if err := r.CheckRekey(who); err != nil {
 		return "", err
@@ -158,7 +165,7 @@ func (r *Root) Rekey(action *api.Action, who message.Addr) (folder string, err e
 		line.Generation, line.Rekeyed = r.State().Era.After(line.Generation), who.String()
 		change.Place = &revision.Placement{Machines: map[string]revision.Machine{h.Name: line}}
 	}
-	if err := r.Revise(action, change); err != nil {
+	if err := r.Revise(action, change); err != nil || !r.Has(who) {
 		return "", err
 	}
 	path := filepath.Join(r.HomeOf(who), ProcessDir(who), keysFile)

@@ -125,21 +125,26 @@ var ErrEnded = errors.New("the token that asks for the change has been revoked")
 func (b *Book) Revise(key crypto.Signer, action *api.Action, change Change) error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	state := b.State()
-	if change.By != nil && !state.good(*change.By) {
-		return ErrEnded
-	}
-	r := Revision{Number: min(state.Number+1, maxNumber), Action: action, Change: change, Era: state.Era}
-	r.Until = state.until(&r)
-	if action != nil {
-		action.Revision = r.Number
-	}
-	s, err := sign(key, r)
-	if len(s.Body) > maxSize {
-		err = errors.Join(err, fmt.Errorf("the change takes %d bytes, and the limit is %d", len(s.Body), maxSize))
-	}
+	s, err := b.State().Sign(key, action, change)
 	if err != nil {
 		return err
 	}
 	return b.add([]Signed{s}, true)
+}
+
+// Sign makes the revision that follows a state, and adds it to no book.
+func (s *State) Sign(key crypto.Signer, action *api.Action, change Change) (Signed, error) {
+	if change.By != nil && !s.good(*change.By) {
+		return Signed{}, ErrEnded
+	}
+	r := Revision{Number: min(s.Number+1, maxNumber), Action: action, Change: change, Era: s.Era}
+	r.Until = s.until(&r)
+	if action != nil {
+		action.Revision = r.Number
+	}
+	signed, err := sign(key, r)
+	if len(signed.Body) > maxSize {
+		err = errors.Join(err, fmt.Errorf("the change takes %d bytes, and the limit is %d", len(signed.Body), maxSize))
+	}
+	return signed, err
 }

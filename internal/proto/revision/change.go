@@ -19,6 +19,10 @@ type Change struct {
 	Restore *Restore   `cbor:"4,keyasint,omitempty"`
 	// Amend needs the root, since it can have data deleted, and says who belongs to the network.
 	Amend *roster.Amendment `cbor:"5,keyasint,omitempty"`
+	// Claim, Turn and Settle put amendments in order. Turn comes with Amend.
+	Claim  *Claim     `cbor:"6,keyasint,omitempty"`
+	Turn   *Turn      `cbor:"7,keyasint,omitempty"`
+	Settle Settlement `cbor:"8,keyasint,omitempty"`
 
 	Pin      *Pin   `cbor:"10,keyasint,omitempty"`
 	AddToken *Token `cbor:"11,keyasint,omitempty"`
@@ -32,7 +36,8 @@ type Change struct {
 }
 
 func (c *Change) needsRoot() bool {
-	return c.Rekey != nil || c.Rotate != nil || c.Place != nil || c.Restore != nil || c.Amend != nil
+	return c.Rekey != nil || c.Rotate != nil || c.Place != nil || c.Restore != nil || c.Amend != nil ||
+		c.Claim != nil || c.Turn != nil || c.Settle != nil
 }
 
 // Process names a storage node or a control process.

@@ -2,8 +2,8 @@
 // numbered change. Every node keeps all of them in a Book and passes them on,
 // and what is in force follows from the set alone, in whatever order it came.
 //
-// So no change needs agreement. Two that are made at once may share a number:
-// both count, and each kind of change says how two of its kind combine.
+// So only an amendment of the plan needs agreement: see Claim. Any two others that are made
+// at once may share a number: both count, and each kind of change says how two of its kind combine.
 package revision
 
 import (

@@ -33,9 +33,13 @@ type State struct {
 	Placement Placement
 	// Amendments are the changes to the plan, by edition and with none missing.
 	Amendments []roster.Amendment
+	// Settled counts those of them that no other can replace.
+	Settled int
 
 	entries []entry
 	known   map[ID]bool
+	// editions names the revisions that have the Amendments.
+	editions []ID
 	// standing has the revisions that are not void, and endings those that revoke or rotate each name.
 	standing map[ID]*entry
 	endings  map[string][]*entry
@@ -61,6 +65,7 @@ func newState(entries []entry) *State {
 		standing: map[ID]*entry{}, endings: map[string][]*entry{},
 		rekeys: map[Process]int{}, reissued: map[Process]Era{}, keys: map[int][]ed25519.PublicKey{}, pins: map[int][]Pin{}}
 	s.judge()
+	s.orderAmendments()
 	digest := sha256.New()
 	var rekeys []*Rekey
 	for _, e := range entries {
@@ -73,7 +78,7 @@ func newState(entries []entry) *State {
 		if e.Change.Rules != nil {
 			s.LastRules = e.action()
 		}
-		if s.standing[e.id] == nil {
+		if s.standing[e.id] == nil || s.displaced(e) {
 			e.Change = e.Change.lockOuts()
 		}
 		s.apply(e)
@@ -102,9 +107,6 @@ func (s *State) apply(r entry) {
 		for _, seat := range c.Place.Seats {
 			s.reissued[seat.Who] = max(s.reissued[seat.Who], r.Era)
 		}
-	}
-	if a := c.Amend; a != nil && a.Edition == len(s.Amendments)+1 {
-		s.Amendments = append(s.Amendments, *a)
 	}
 	if c.Pin != nil {
 		s.pins[c.Pin.Subregion] = append(s.pins[c.Pin.Subregion], *c.Pin)

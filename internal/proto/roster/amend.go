@@ -18,7 +18,7 @@ import (
 
 // Amendment changes the plan of a running network. A zero field changes nothing. It is a stored format.
 type Amendment struct {
-	// Edition counts the amendments up to this one. Of two with one number, only the first counts.
+	// Edition counts the amendments up to this one. The revisions say which of two with one number counts.
 	Edition int `json:"edition"`
 
 	Retention time.Duration  `json:"retention,omitempty"`

@@ -81,7 +81,7 @@ func (c *Cluster) launchOnce(ctx context.Context, m *member) (err error) {
 			if sc, err = ReadScenario(c.Directory()); err != nil {
 				return err
 			}
-		} else if err := c.openPortsOnDisk(); err != nil {
+		} else if err := c.openPortsOnDisk(m.who); err != nil {
 			return err
 		}
 		launch.Controls, launch.CA, launch.API = c.controlURLs(), info.CA, c.certificate()
@@ -106,13 +106,13 @@ func (c *Cluster) launchOnce(ctx context.Context, m *member) (err error) {
 	return nil
 }
 
-// openPortsOnDisk goes by the plan in the directory, as the process will. This supervisor may have yet to be told of it.
-func (c *Cluster) openPortsOnDisk() error {
+// openPortsOnDisk goes by the plan on disk, as the process will. This supervisor may have yet to be told of it.
+func (c *Cluster) openPortsOnDisk(who message.Addr) error {
 	d, err := deploy.Open(c.Directory().Path)
 	if err != nil {
 		return err
 	}
-	return c.api.openUpTo(d.Plan.Controls())
+	return c.api.openUpTo(d.AsKnownTo(who).Plan.Controls())
 }
 
 // exited notes a death that the supervisor did not cause. It restarts a

@@ -124,6 +124,9 @@ func Be(dir string, self message.Addr, orders io.Reader, signs io.Writer, log *s
 	if err == nil && !p.Has(self) {
 		err = fmt.Errorf("the network has no %s any more", self)
 	}
+	if g := p.Keys.Growth; err == nil && g != nil && len(g.Signed) > len(p.Plan.Growth) {
+		err = fmt.Errorf("the network has grown since %s was written: give this machine its share again", p.File(deploy.ManifestFile))
+	}
 	if err == nil {
 		err = run(p)
 	}

@@ -100,6 +100,8 @@ func (c *Cluster) reseat(ctx context.Context, m *member, wasHere, changed bool) 
 			m.faults.Truth = c.truth
 		}
 		m.faults.Reset()
+	case m.child != nil && !m.child.running() && m.child.exitReason.Removed: // and it has been added again
+		m.faults.Reset()
 	case !m.child.running() && (!changed || m.failure == nil):
 		return nil // it reads the new share when it is next started
 	case !m.child.running(): // it may have failed for want of these keys

@@ -132,6 +132,10 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 	}
 	var members []*member
 	for _, who := range c.Directory().On(c.options.Host) {
+		if c.Directory().AwaitsKeys(who) {
+			c.notify("%s has no keys yet: give 'levee grow' or 'levee hosts apply' again", who)
+			continue
+		}
 		members = append(members, c.newMember(who))
 	}
 	c.running.Store(&members)
@@ -213,6 +217,8 @@ func (c *Cluster) openDirectory() (err error) {
 			}
 		}
 		dir, err = Create(o.Dir, o.Scenario, deploy.Options{})
+	} else if err == nil {
+		dir, err = dir.CatchUp()
 	}
 	if err != nil {
 		return err

@@ -1,0 +1,83 @@
+package httpapi
+
+import (
+	"errors"
+	"math"
+	"net/http"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/proto/revision"
+	"example.com/levee/internal/proto/roster"
+)
+
+// These are a control process's side of a change of the plan: see revision.Claim.
+
+// leastNotice is how long before its first period growth must be taken, so that every process hears of it in time.
+const leastNotice = 20 * time.Second
+
+// readFromRoot refuses every other caller. An operator's token cannot change the plan.
+func (c *call) readFromRoot(v any) error {
+	if !c.root {
+		return problem(http.StatusForbidden, "this is for 'levee grow' and 'levee settings set', with the root key in operator.json")
+	}
+	return c.readJSON(maxRevisions, v)
+}
+
+// vote takes the root's revisions, and only then says what it knows. So an amendment
+// is either in the reply, or will be refused for the claim that is among them.
+func (s *Server) vote(c *call) error {
+	var canvass revision.Canvass
+	if err := c.readFromRoot(&canvass); err != nil {
+		return err
+	}
+	if err := s.revisionSync.add(canvass.Revisions); err != nil {
+		return badRequest(err)
+	}
+	vote := revision.Vote{Control: s.Index, Life: s.life, Storage: s.Node.LevelStorage(revision.IDsOf(canvass.Revisions)), Unshared: s.Node.Unshared(s.Now())}
+	state, err := s.savedState()
+	if err != nil {
+		return err
+	}
+	vote.Revisions, _ = state.Beyond(canvass.Have, math.MaxInt)
+	return c.writeJSON(http.StatusOK, &vote)
+}
+
+func (s *Server) savedState() (*revision.State, error) {
+	book := s.Node.Revisions
+	state := book.State()
+	if book.SaveAgain(); !book.Saved(state) {
+		return nil, problem(http.StatusServiceUnavailable, "control %d cannot write the revisions to its disk, which may be full", s.Index)
+	}
+	return state, nil
+}
+
+// takeProposal decides an amendment. The process may reopen under it before it has replied.
+func (s *Server) takeProposal(c *call) error {
+	var proposal revision.Proposal
+	if err := c.readFromRoot(&proposal); err != nil {
+		return err
+	}
+	if proposal.Life != s.life {
+		return problem(http.StatusConflict, "control %d has restarted meanwhile", s.Index)
+	}
+	if _, err := s.checkedNow(); err != nil {
+		return problem(http.StatusConflict, "%v", err)
+	}
+	err := s.Node.Revisions.AddInTurn(proposal.Amendment, s.checkNotice)
+	s.Wake()
+	if errors.Is(err, revision.ErrSignature) {
+		return badRequest(err)
+	} else if err != nil {
+		return problem(http.StatusConflict, "%v", err)
+	}
+	return c.writeJSON(http.StatusOK, &api.Reach{})
+}
+
+// checkNotice refuses growth that was held up on its way, since it would owe slots in windows that have been answered.
+func (s *Server) checkNotice(a roster.Amendment) error {
+	if a.Growth != nil && s.Plan.PeriodStart(a.Growth.From).Sub(s.Now()) < leastNotice {
+		return errors.New("the growth was held up until too near its first period")
+	}
+	return nil
+}

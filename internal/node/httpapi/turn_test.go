@@ -1,0 +1,95 @@
+package httpapi
+
+import (
+	"encoding/json"
+	"net/http"
+	"slices"
+	"testing"
+
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/revision"
+	"example.com/levee/internal/proto/roster"
+)
+
+// postAs sends control 0 a request, and decodes the reply if it is not refused.
+func (w *world) postAs(token, path string, request, reply any) int {
+	head, body := w.request(http.MethodPost, path, token, string(must(json.Marshal(request))))
+	if head.StatusCode == http.StatusOK && reply != nil {
+		if err := json.Unmarshal([]byte(body), reply); err != nil {
+			w.Fatal(err)
+		}
+	}
+	return head.StatusCode
+}
+
+func rootPass() string { return peerToken(message.Operator, 0, 0, 0) }
+
+func (w *world) canvass(root *revision.Book) (vote revision.Vote) {
+	if status := w.postAs(rootPass(), revision.CanvassPath, revision.Canvass{Revisions: root.State().Signed()}, &vote); status != http.StatusOK {
+		w.Fatalf("a canvass gets %d", status)
+	}
+	return vote
+}
+
+// proposeSpare claims a turn to add a spare from a period on.
+func (w *world) proposeSpare(root *revision.Book, from roster.Period) revision.Proposal {
+	a := roster.Amendment{Edition: 1, Growth: &roster.Growth{Spares: 1, From: from}}
+	if err := root.Revise(rootKey, nil, revision.NewClaim(must(w.plan.Amended(a)))); err != nil {
+		w.Fatal(err)
+	}
+	claim, _ := root.State().OpenClaim()
+	return revision.Proposal{Life: w.canvass(root).Life, Amendment: must(root.State().Sign(rootKey, nil, revision.Change{Amend: &a, Turn: &revision.Turn{Claim: claim}}))}
+}
+
+func TestGrowthIsTakenOnlyFromTheRootInItsTurnAndInGoodTime(t *testing.T) {
+	t.Parallel()
+	w, root := newWorld(t, settled, certified), newBook()
+	refused := func(what, token string, p revision.Proposal, want int) {
+		t.Helper()
+		if status := w.postAs(token, revision.ProposePath, p, nil); status != want || len(w.controls[0].Revisions.State().Amendments) > 0 {
+			t.Fatalf("%s gets %d", what, status)
+		}
+	}
+	now := w.plan.PeriodAt(w.now())
+	refused("growth that has been held up", rootPass(), w.proposeSpare(root, now), http.StatusConflict)
+	overtaken, last := w.proposeSpare(root, now+1000), w.proposeSpare(root, now+2000)
+	refused("growth whose turn another has taken", rootPass(), overtaken, http.StatusConflict)
+	refused("a vote from before a restart", rootPass(), revision.Proposal{Life: last.Life + 1, Amendment: last.Amendment}, http.StatusConflict)
+	refused("an operator's token", operatorToken, last, http.StatusForbidden)
+	if status := w.postAs(rootPass(), revision.ProposePath, last, nil); status != http.StatusOK {
+		t.Fatalf("the last gets %d", status)
+	}
+	w.eventually("it has spread with no more help", func() bool { return len(w.controls[3].Revisions.State().Amendments) == 1 })
+	if next := newBook(); next.Add(w.canvass(next).Revisions...) != nil || len(next.State().Amendments) != 1 {
+		t.Error("the next operator is not told of it")
+	}
+}
+
+func TestAVoteNamesTheNodesThatHaveTheClaimAndTheCopiesThatAreMissing(t *testing.T) {
+	t.Parallel()
+	w, root := newWorld(t, settled, certified), newBook()
+	w.dead[1].Store(true)
+	w.proposeSpare(root, 1000)
+	w.eventually("storage 1 alone is missed", func() bool {
+		vote := w.canvass(root)
+		if slices.Contains(vote.Storage, 1) {
+			t.Fatal("a node that is cut off counts")
+		}
+		return slices.Equal(vote.Storage, []int{0, 2, 3, 4, 5, 6}) && slices.Equal(vote.Unshared, []int{0, 1, 2})
+	})
+}
+
+func TestAReplicasPassEndsWithItsRemoval(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, settled, certified)
+	statusFor := func(control int) int {
+		return w.postAs(peerToken(message.Control, control, 0, 0), exchangePath, revision.Note{}, nil)
+	}
+	w.reviseAsRoot(revision.Change{Amend: &roster.Amendment{Edition: 1, Replicas: 1}})
+	if removed, kept, added := statusFor(1), statusFor(2), statusFor(4); removed != http.StatusUnauthorized || kept != http.StatusOK || added != http.StatusOK {
+		t.Errorf("a removed replica gets %d, one that stays %d, and one that a later plan adds %d", removed, kept, added)
+	}
+	if w.reviseAsRoot(revision.Change{Amend: &roster.Amendment{Edition: 2, Replicas: 2}}); statusFor(1) != http.StatusOK {
+		t.Errorf("once it has been added again, it gets %d", statusFor(1))
+	}
+}

@@ -1,0 +1,71 @@
+package deploy
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"slices"
+
+	"example.com/levee/internal/platform/files"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/revision"
+)
+
+// The manifest can be behind the revisions that are kept beside it. The command that made
+// them may have been killed, the machine may have been away, or the file may be from a backup.
+
+// AsKnownTo returns the directory under the revisions that it and some of its processes have kept. It changes
+// nothing, so they may be running. Like them, it passes over a damaged file.
+func (d *Directory) AsKnownTo(processes ...message.Addr) *Directory {
+	paths, signers := []string{d.File(revisionsFile)}, revision.Signers{}
+	for _, who := range processes {
+		if !HasStore(who) {
+			continue
+		}
+		paths = append(paths, d.FileOf(who, revisionsFile))
+		if signers.Root == nil {
+			k, _ := d.ReadKeys(who)
+			signers.Root, _ = k.Identity.CAKey() // or else another's will do
+		}
+	}
+	var byRoot []revision.Signed
+	seen := map[string]bool{}
+	for _, path := range paths {
+		var kept []revision.Signed
+		_ = files.ReadJSON(path, &kept)
+		for _, s := range kept {
+			if !seen[string(s.Signature)] && signers.ByRoot(s) {
+				byRoot = append(byRoot, s)
+			}
+			seen[string(s.Signature)] = true
+		}
+	}
+	book := revision.NewBook(signers)
+	_ = book.Adopt(byRoot...) // each is genuine
+	own := *d
+	own.changes = newChanges(d.changes.get())
+	return own.Under(book.State())
+}
+
+// CatchUp brings the manifest up to the revisions, if it would otherwise run an
+// earlier plan or leave out a process that has moved here. The caller has the directory's lock.
+func (d *Directory) CatchUp() (*Directory, error) {
+	left := d.LeftBehind()
+	latest := d.AsKnownTo(append(d.On(d.Share()), left...)...)
+	belongs := func(who message.Addr) bool { return latest.Has(who) && latest.HostOf(who) == d.Share() }
+	if latest.Plan.Edition() <= d.Plan.Edition() && !slices.ContainsFunc(left, belongs) {
+		return d, nil
+	}
+	latest.manifest.Changes = latest.changes.get()
+	return latest, files.RewriteChecked(d.File(ManifestFile), latest.manifest)
+}
+
+// AwaitsKeys reports whether a process has been added or moved here by a command that has yet to bring its keys.
+func (d *Directory) AwaitsKeys(who message.Addr) bool {
+	missing := func(name string) bool {
+		_, err := os.Stat(d.FileOf(who, name))
+		return errors.Is(err, fs.ErrNotExist)
+	}
+	_, moved := d.changes.seat(who)
+	return (moved || !d.origin().Has(who)) && missing(keysFile) && missing(LogFile)
+}

@@ -1,0 +1,245 @@
+package deploy
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/client"
+	"example.com/levee/internal/proto/revision"
+	"example.com/levee/internal/proto/roster"
+)
+
+// This is the root's side of a turn to amend the plan: see revision.Claim.
+
+// quorumPatience is how long a quorum may take to form. It covers a control process's restart.
+const quorumPatience = 15 * time.Second
+
+// quorum is who must have the root's revisions, and have told theirs.
+type quorum struct {
+	// plan has the control processes. All must answer, but for one that next removes.
+	plan, next *roster.Plan
+	// Most storage nodes must agree, of every edition from the last settled one to this. They
+	// remember for control processes that have lost their disks.
+	edition int
+	// shared demands that the storage nodes have all that the control processes have.
+	shared bool
+}
+
+// votes are by control process.
+type votes map[int]revision.Vote
+
+// amendInTurn returns once the network has taken an amendment. Only then does this directory
+// have it, so a command that is killed leaves none behind that could come into force late.
+func (r *Root) amendInTurn(ctx context.Context, next *roster.Plan, action *api.Action, change revision.Change) error {
+	q := quorum{plan: r.Plan, next: next, edition: r.Plan.Edition(), shared: next.Replicas < r.Plan.Replicas}
+	change.Turn = &revision.Turn{After: r.State().Editions()}
+	voted, err := r.claim(ctx, q, change.Turn)
+	if err != nil {
+		return unchanged(err)
+	}
+	key, err := r.key()
+	if err != nil {
+		return err
+	}
+	signed, err := r.State().Sign(key, action, change)
+	if err != nil {
+		return err
+	}
+	if err := r.propose(context.WithoutCancel(ctx), q.plan, voted, signed); err != nil {
+		return err
+	}
+	return r.Learn([]revision.Signed{signed})
+}
+
+func unchanged(why error) error {
+	return fmt.Errorf("nothing was changed, since %w\nOnce that is over, %w", why, ErrUnfinished)
+}
+
+// claim takes the turn, and fills in its Claim.
+func (r *Root) claim(ctx context.Context, q quorum, turn *revision.Turn) (votes, error) {
+	outdated := func() bool { return !slices.Equal(r.State().Editions(), turn.After) }
+	// A claim that is bound to fail would still end another's turn.
+	if _, err := r.canvass(ctx, q); err != nil {
+		return nil, err
+	} else if outdated() {
+		return nil, revision.ErrOutOfTurn
+	}
+	if err := r.Revise(nil, revision.NewClaim(q.next)); err != nil {
+		return nil, err
+	}
+	turn.Claim, _ = r.State().OpenClaim()
+	voted, err := r.canvass(ctx, q)
+	if last, _ := r.State().OpenClaim(); outdated() || last != turn.Claim {
+		return nil, revision.ErrOutOfTurn
+	}
+	return voted, err
+}
+
+// canvass returns once a quorum has the root's revisions, and the root has theirs. It ends early if they bring another plan.
+func (r *Root) canvass(ctx context.Context, q quorum) (votes, error) {
+	own, editions := r.Own(), r.State().Editions()
+	for began := time.Now(); ; {
+		voted, failures, err := askEach[revision.Vote](ctx, r, q.plan, q.plan.ActiveControls(), revision.CanvassPath,
+			func(int) any { return revision.Canvass{Revisions: own, Have: r.State().IDs()} })
+		for control, vote := range voted {
+			if err = errors.Join(err, r.Learn(vote.Revisions)); vote.Control != control {
+				failures[control] = fmt.Errorf("control %d answers at its address", vote.Control)
+			}
+		}
+		if err != nil {
+			return nil, err
+		}
+		if !slices.Equal(editions, r.State().Editions()) {
+			return nil, revision.ErrOutOfTurn
+		}
+		err = cmp.Or(q.checkControls(failures), q.checkStorage(voted, r.State().Settled), q.checkShared(voted))
+		if err == nil || time.Since(began) > quorumPatience {
+			return voted, err
+		}
+		if sleep(ctx, askEvery); ctx.Err() != nil {
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// checkControls excuses only one, since what two have confirmed between them may be nowhere else.
+func (q quorum) checkControls(failures map[int]error) error {
+	failed := slices.Sorted(maps.Keys(failures))
+	if len(failed) == 0 || len(failed) == 1 && !q.next.HasControl(failed[0]) {
+		return nil
+	}
+	return fmt.Errorf("a change of the plan needs every control process, but for one that it removes, and control %v cannot take part: %w", api.Subregions(failed), failures[failed[0]])
+}
+
+func (q quorum) checkStorage(voted votes, settled int) error {
+	level := map[int]bool{}
+	for _, vote := range voted {
+		for _, n := range vote.Storage {
+			level[n] = true
+		}
+	}
+	for edition := min(settled, q.edition); edition <= q.edition; edition++ {
+		nodes, count := q.plan.Origin().Under(q.plan.Amendments()[:edition]).Subregions(), 0
+		for n := range nodes {
+			if level[n] {
+				count++
+			}
+		}
+		if 2*count <= nodes {
+			return fmt.Errorf("a change of the plan needs most of storage 0-%d, and only %d of those can take part", nodes-1, count)
+		}
+	}
+	return nil
+}
+
+func (q quorum) checkShared(voted votes) error {
+	for _, control := range slices.Sorted(maps.Keys(voted)) {
+		if unshared := voted[control].Unshared; q.shared && len(unshared) > 0 {
+			return fmt.Errorf("a replica may have the only copy of something: control %d does not see all copies of %s", control, api.Subregions(unshared).Named(nil))
+		}
+	}
+	return nil
+}
+
+// propose returns nil once any control process has taken an amendment. All are asked, so that it does not rest on one disk.
+func (r *Root) propose(ctx context.Context, plan *roster.Plan, voted votes, signed revision.Signed) error {
+	taken, failures, err := askEach[api.Reach](ctx, r, plan, slices.Sorted(maps.Keys(voted)), revision.ProposePath,
+		func(control int) any { return revision.Proposal{Life: voted[control].Life, Amendment: signed} })
+	if err != nil || len(taken) > 0 {
+		return err
+	}
+	var refusal *api.Problem
+	for _, failure := range failures {
+		if !errors.As(failure, &refusal) || refusal.Temporary() {
+			err = failure
+		}
+	}
+	if err == nil {
+		return unchanged(errors.New(refusal.Detail))
+	}
+	// A process with no replica reopens at once, and may do so before it has replied.
+	_, _ = r.canvass(ctx, quorum{plan: plan, next: plan, edition: plan.Edition()})
+	if !r.State().Lacks(revision.IDsOf([]revision.Signed{signed})) {
+		return nil
+	}
+	return fmt.Errorf("no control process has said whether it took the change: %w\nOnce they answer, %w", err, ErrUnfinished)
+}
+
+// settle makes the amendments final, unless there are more than a plan has. That lets
+// their sensors have keys, so every control process must run under the plan.
+func (r *Root) settle(ctx context.Context, plan *roster.Plan) error {
+	if plan.Under(r.State().Amendments) != plan {
+		return revision.ErrOutOfTurn
+	}
+	if _, err := r.canvass(ctx, quorum{plan: plan, next: plan, edition: plan.Edition() - 1}); err != nil {
+		return err
+	}
+	return r.Revise(nil, revision.Change{Settle: r.State().Editions()})
+}
+
+// askEach posts to some of a plan's control processes at once, with the root's pass.
+func askEach[Reply any](ctx context.Context, r *Root, plan *roster.Plan, controls []int, path string, request func(control int) any) (map[int]Reply, map[int]error, error) {
+	config, err := readControls(r.Path, plan)
+	if err != nil {
+		return nil, nil, err
+	}
+	if config.Token, err = r.Token(); err != nil {
+		return nil, nil, err
+	}
+	replies, failures := map[int]Reply{}, map[int]error{}
+	var mu sync.Mutex
+	var asking sync.WaitGroup
+	for _, control := range controls {
+		asking.Go(func() {
+			var reply Reply
+			err := callControl(ctx, config, plan, control, func(ctx context.Context, one *client.Client) error {
+				body, _ := json.Marshal(request(control)) // bytes and numbers cannot fail
+				answer, err := one.Do(ctx, http.MethodPost, path, body)
+				if err != nil {
+					return err
+				}
+				return client.Decode(answer.Body, &reply)
+			})
+			mu.Lock()
+			defer mu.Unlock()
+			if err != nil {
+				failures[control] = err
+			} else {
+				replies[control] = reply
+			}
+		})
+	}
+	asking.Wait()
+	return replies, failures, nil
+}
+
+// readControls returns how to reach the control processes of a plan.
+func readControls(dir string, plan *roster.Plan) (client.Config, error) {
+	config, err := client.ReadConfig(dir)
+	if active := plan.ActiveControls(); err == nil && len(config.Servers) != len(active) {
+		err = fmt.Errorf("%s lists %d control processes of %d", InfoFile, len(config.Servers), len(active))
+	}
+	return config, err
+}
+
+// callControl lets call talk with one control process, for a short while.
+func callControl(ctx context.Context, all client.Config, plan *roster.Plan, control int, call func(context.Context, *client.Client) error) error {
+	ctx, cancel := context.WithTimeout(ctx, reachTimeout)
+	defer cancel()
+	place := slices.Index(plan.ActiveControls(), control)
+	one, err := client.New(client.Config{Servers: all.Servers[place:][:1], Token: all.Token, CA: all.CA, Generations: all.Generations[min(place, len(all.Generations)):]})
+	if err != nil {
+		return err
+	}
+	defer one.Close()
+	return call(ctx, one)
+}
