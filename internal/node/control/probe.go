@@ -255,7 +255,8 @@ func (p *prober) makeProbe(node *storageNode, hurried bool) {
 	probe := message.Probe{Serial: probing.Send(now, p.nextRound()), Version: node.version}
 	probe.Standby, probe.Hurried = node.standby, hurried && node.leader != nil
 	probe.Lazy = inStep && !node.down && node.replied != 0 && probing.WaitingSince() == 0
-	if inStep && node.leader == nil && now >= probing.timeAt {
+	// A node that is late may have stopped with its clock, and only the time can tell it so.
+	if inStep && node.leader == nil && (now >= probing.timeAt || node.down || p.doubts(node)) {
 		probe.Now, probing.timeAt = p.clock.Date(), now.Add(heartbeat)
 	}
 	// Without a whole reply now and then, a lie about a chain that never moves again would outlast the liar's capture.

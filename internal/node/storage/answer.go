@@ -9,7 +9,7 @@ import (
 // answerProbe touches no disk, so that a busy node still answers at once.
 func (n *Node) answerProbe(from message.Addr, p *message.Probe) {
 	if p.Now != 0 {
-		n.told, n.toldAt = p.Now, n.now
+		n.takeTime(p.Now)
 	}
 	status := &message.Status{Serial: p.Serial, Version: n.holdings.version, Trouble: n.trouble(), Now: n.hostNow}
 	if status.Holdings, status.Whole = n.holdings.since(p.Version, n.describe); status.Whole {

@@ -56,14 +56,16 @@ type Node struct {
 	// outdated is set while the host has yet to reopen the node under a later plan. It passes for down meanwhile.
 	outdated bool
 
-	// now only moves forward, by as much as the host's clock does, so a wrong
-	// clock disturbs nothing and a step ahead counts as a pause. hostNow is the
+	// now only moves forward, by as much as the host's clock or the control center's does,
+	// so a wrong clock disturbs nothing and a step ahead counts as a pause. hostNow is the
 	// host's last reading.
 	now     steady.Time
 	hostNow roster.Time
 	// told is the control center's time at toldAt, or 0 until a probe has given that.
 	told   roster.Time
 	toldAt steady.Time
+	// lead is how far now has lately been ahead of those times, at the least: by its offset, and the quickest probe's journey.
+	lead steady.Least
 
 	// chain is the one that the node is writing. It was begun at chainAt, unless it is the first.
 	chain   signedlog.Incarnation
@@ -145,15 +147,32 @@ func Open(now roster.Time, o Options) (*Node, error) {
 }
 
 func (n *Node) advance(hostNow roster.Time) {
-	before, passed := n.now, hostNow.Sub(n.hostNow)
+	passed := hostNow.Sub(n.hostNow)
 	if passed < -queuedFor {
 		passed = longestPause // a step back may hide a pause of any length
 	}
-	n.now = n.now.Add(min(max(0, passed), longestPause))
+	n.pass(passed)
+	n.hostNow = hostNow
+}
+
+func (n *Node) pass(d time.Duration) {
+	before := n.now
+	n.now = n.now.Add(min(max(0, d), longestPause))
 	if n.now.Sub(before) > queuedFor {
 		n.backlogDated, n.backlogUntil = before.Add(queuedFor), n.now.Add(steady.Moment)
 	}
-	n.hostNow = hostNow
+}
+
+// takeTime takes the control center's time from a probe. If that has gone on further than the node's own, the node
+// was held up while its clock stood still or was set back, and the difference counts as a pause.
+func (n *Node) takeTime(told roster.Time) {
+	lead := func() time.Duration { return time.Duration(n.now) - time.Duration(told) }
+	if hidden := n.lead.Value() - lead(); n.lead.Known() && hidden > queuedFor {
+		n.pass(hidden)
+		n.lead = steady.Least{}
+	}
+	n.lead.Add(n.now, lead(), steady.Lapse)
+	n.told, n.toldAt = told, n.now
 }
 
 // arrival returns when the input in hand shows its link to have been alive.

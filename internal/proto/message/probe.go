@@ -12,7 +12,7 @@ type Probe struct {
 	Serial uint32
 	// Version is that of the holdings that the sender knows, or 0 to ask for all of them.
 	Version uint32
-	// Now is the control center's clock, or 0. It is given now and then, if it is known to be right.
+	// Now is the control center's clock, or 0. It is given now and then, and to a node that is late, if it is known to be right.
 	Now roster.Time
 	// Lazy tells a leader that no query waits, so its own next probe will do.
 	Lazy bool
