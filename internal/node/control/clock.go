@@ -27,6 +27,8 @@ type timekeeping struct {
 	// and it goes on after a step back that is too small to be one.
 	steady   steady.Time
 	steadyAt roster.Time
+	// ahead is the latest date that mayOutdate has found still to come, and aheadSeen the Now at which it did.
+	ahead, aheadSeen roster.Time
 }
 
 // start begins at the latest time that the disk shows to have passed.
@@ -68,13 +70,16 @@ func (t *timekeeping) wallAt(at steady.Time) roster.Time {
 	return t.steadyAt.Add(min(max(at, t.steady).Sub(t.steady), heartbeat))
 }
 
-// tellTimes gives the keeper the dates of the readings by the shard's own sensors.
-func (rd *reader) tellTimes(reports []ledger.Verified, hear func(roster.SensorID, roster.Time)) {
-	for _, t := range reports {
-		if home, _ := rd.plan.Home(t.Sensor); t.HasReading && rd.layout.owned.Contains(home) {
-			hear(t.Sensor, rd.plan.TimeOf(t.Slot))
-		}
+// mayOutdate reports whether the process may put an end to a record with a given date. If that is still to come,
+// either its writer's clock was fast, or this one has stopped and all that the process knows is old.
+func (t *timekeeping) mayOutdate(dated roster.Time) bool {
+	if dated.Sub(t.Date()) <= clock.Tolerance {
+		return true
 	}
+	if dated > t.ahead {
+		t.ahead, t.aheadSeen = dated, t.Now()
+	}
+	return t.MayDate(t.aheadSeen)
 }
 
 // lock takes the lock and moves the clock on. After a jump it asks every node for the time.
@@ -108,15 +113,36 @@ func (n *Node) Clock(wall roster.Time) (_ clock.Verdict, by time.Duration) {
 }
 
 // MayAnswer reports whether requests may be served by the wall clock, which
-// reads as given. A process that has reached no storage since it started cannot
-// check it, but may say that all is unavailable, if that is all that it can say.
+// reads as given. A process that has reached too little storage since it started may be unable
+// to check it. It may then say that all is unavailable, if that is all that it can say.
 func (n *Node) MayAnswer(wall roster.Time) bool {
 	if verdict, _ := n.Clock(wall); verdict != clock.Unchecked {
 		return verdict == clock.InStep
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return !n.clock.Jumped() && n.Isolated() && n.Plan.Shards() == 1
+	return n.clock.Uncontested() && n.Isolated() && n.Plan.Shards() == 1
+}
+
+// CheckClock has other servers asked the time. What it returns reports whether, by their
+// replies, a change may be dated by the wall clock.
+func (n *Node) CheckClock(wall roster.Time) (mayDate func(wall roster.Time) bool) {
+	const enough = 3
+	n.lock(wall)
+	defer n.mu.Unlock()
+	since, asked := n.clock.Now(), 0
+	for _, node := range n.layout.holding() {
+		if !node.down && asked < enough {
+			n.probes.want(node)
+			asked++
+		}
+	}
+	n.probes.sendQueued()
+	return func(wall roster.Time) bool {
+		n.lock(wall)
+		defer n.mu.Unlock()
+		return n.clock.MayDate(since)
+	}
 }
 
 // Unchecked returns the wall clock's reading if other shards must check it for this process, and otherwise 0.

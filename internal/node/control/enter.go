@@ -110,7 +110,7 @@ func (in *intake) enter(h *holder, b *signedlog.Batch, outcome signedlog.Outcome
 		in.auditor.noteFork(h.sub, source.Archive.Rivals(b), justSent)
 	}
 	if reports := in.reader.enter(h.sub, b); justSent && !h.lagging {
-		in.reader.tellTimes(reports, in.clock.HearLive)
+		in.reader.tellTimes(reports, in.clock.hearPushed(h))
 	}
 }
 

@@ -231,15 +231,3 @@ func (l *links) passDeadlines() {
 
 // RoundTrip returns the longest of the round trips to the process's storage nodes.
 func (n *Node) RoundTrip() time.Duration { return n.probes.roundTrip() }
-
-// compareClock takes a node's time from a reply that took so long. A verdict lets catching up go on.
-func (l *links) compareClock(node *storageNode, took time.Duration, theirs roster.Time) {
-	checking := l.clock.Checking()
-	l.clock.Compare(node.addr.Index-l.layout.reached.First, l.clock.Now().Add(-took), theirs)
-	l.clock.publish()
-	if checking && !l.clock.Checking() {
-		for _, sub := range l.layout.subregions {
-			l.intake.grown(sub)
-		}
-	}
-}

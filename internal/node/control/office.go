@@ -214,6 +214,9 @@ func (o *office) end(sub *subregion, kind api.AlarmKind, cause string) {
 }
 
 func (o *office) endAfter(sub *subregion, kind api.AlarmKind, cause string, hold time.Duration) {
+	if open := sub.alarms.Standing(kind, cause); open != nil && !o.clock.mayOutdate(open.Opened) {
+		return
+	}
 	if e := sub.alarms.End(o.clock.Date(), kind, cause, hold); e != nil {
 		o.record(sub, record{Event: e}, nil)
 	}

@@ -34,6 +34,8 @@ type peer struct {
 	addr            message.Addr
 	owned, followed roster.Span
 	heardAt         steady.Time
+	// echo is the steady time of its latest word, by its own clock, or 0 if it is silent.
+	echo steady.Time
 	// edition is that of its plan.
 	edition int
 	// said is its latest word, or the zero Leading if it is silent.
@@ -105,6 +107,9 @@ func (p *peer) precedes(other *peer) bool {
 
 // hear takes a peer's word, or this process's own, and chooses leaders anew if it has changed.
 func (ps *peers) hear(from *peer, said message.Leading) {
+	if from != &ps.me {
+		ps.compareClock(from, said.Clock)
+	}
 	if from.said.Ready == said.Ready && slices.Equal(from.said.Nodes, said.Nodes) {
 		return
 	}
@@ -184,6 +189,7 @@ func (ps *peers) announce() {
 	}
 	ps.hear(&ps.me, said)
 	for _, p := range ps.all {
-		ps.out.Send(p.addr, &message.Message{Leading: &said})
+		said.Clock = ps.clock.toPeer(p)
+		ps.out.Send(p.addr, &message.Message{Leading: new(said)})
 	}
 }

@@ -61,7 +61,7 @@ func (rd *reader) readProofsAgain(sub *subregion) {
 // enterVerified may be given the same again.
 func (rd *reader) enterVerified(sub *subregion, reports []ledger.Verified) {
 	conflicts := rd.ledger.Enter(reports)
-	rd.tellTimes(reports, rd.clock.Hear)
+	rd.tellTimes(reports, rd.clock.hearAny)
 	for _, t := range reports {
 		if t.HasReading && t.Subregion == sub.index {
 			sub.audit.reaudit(rd.plan.TimeOf(t.Slot))

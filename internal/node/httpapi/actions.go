@@ -47,19 +47,22 @@ func (s *Server) actionsIn(c *call, subregions []int, window api.Window) *api.Ac
 	return log
 }
 
-// readNote dates an operator's request, reads its body, and makes sure that its token is still good.
+// readNote dates an operator's request, reads its body, and makes sure that its token is still good and the date right.
 func (s *Server) readNote(c *call, limit int64, note any) (taken roster.Time, err error) {
 	if _, err := c.only(); err != nil {
 		return 0, err
 	}
-	taken = s.Now()
+	taken, began := s.Now(), time.Now()
 	if err := s.refuseStale(c); err != nil {
 		return 0, err
 	}
 	if err := c.readJSON(limit, note); err != nil {
 		return 0, err
 	}
-	return taken, s.authorize(c)
+	if err := s.authorize(c); err != nil {
+		return 0, err
+	}
+	return taken, s.checkDate(c, taken, began)
 }
 
 // newAction returns the entry for the operator log.

@@ -41,3 +41,16 @@ func (s *Server) checkedNow() (roster.Time, error) {
 		time.Sleep(poll)
 	}
 }
+
+// checkDate refuses a change unless another server, asked now, vouches for the clock that dated it.
+// The date was taken at began, by the monotonic clock.
+func (s *Server) checkDate(c *call, taken roster.Time, began time.Time) error {
+	mayDate := s.Node.CheckClock(s.Now())
+	s.Wake()
+	if c.await(s.peers.patience+3*s.Node.RoundTrip(), func() bool { return mayDate(s.Now()) }) &&
+		(s.Now().Sub(taken)-time.Since(began)).Abs() <= clock.Tolerance {
+		return nil
+	}
+	return problem(http.StatusServiceUnavailable,
+		"no other server vouches for the clock of control %d, so it cannot date the change: nothing was done, so ask again, or ask another", s.Index)
+}

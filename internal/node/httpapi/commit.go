@@ -43,8 +43,12 @@ func (c *call) await(patience time.Duration, done func() bool) bool {
 // stamps the action with the present time. If this process has missed a revocation, the others compare
 // the two times to decide whether the change counts.
 func (s *Server) commit(c *call, a *api.Action, change revision.Change) error {
-	a.At, change.By = s.Now().Stamp(), c.by
-	err := s.Node.Revise(a, change)
+	now, err := s.checkedNow()
+	if err != nil {
+		return err
+	}
+	a.At, change.By = now.Stamp(), c.by
+	err = s.Node.Revise(a, change)
 	if errors.Is(err, revision.ErrEnded) {
 		return c.unauthorized()
 	} else if err == nil {

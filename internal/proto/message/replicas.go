@@ -5,6 +5,7 @@ import (
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/segment"
 	"example.com/levee/internal/proto/signedlog"
+	"example.com/levee/internal/proto/steady"
 )
 
 // Relay is a message for a storage node, on its way to that node's leader, or one that
@@ -33,6 +34,18 @@ type Leading struct {
 	Ready bool
 	// Nodes has a bit for each subregion that it answers for, set if it leads that storage node and the node is answering.
 	Nodes []byte
+	Clock PeerClock
+}
+
+// PeerClock lets two control processes compare their clocks, as a probe and its reply do.
+type PeerClock struct {
+	_ struct{} `cbor:",toarray"`
+	// Sent is the sender's steady time, and Echo the last Sent that it has had from the receiver, or 0.
+	Sent, Echo steady.Time
+	// Now is the sender's wall clock. Verdict and Jumped are what it knows of that.
+	Now     roster.Time
+	Verdict uint8
+	Jumped  bool
 }
 
 // Audited says that a primary has signed for its rows, so that no other replica need ask.

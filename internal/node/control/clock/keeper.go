@@ -1,25 +1,19 @@
 // Package clock keeps time for a control process whose wall clock may be wrong,
-// by any amount and in either direction. It holds that clock against two
-// others: the storage nodes', which come with every reply to a probe, and the
-// sensors', which date their reports.
+// by any amount and in either direction. It holds that clock against three
+// others: the storage nodes', which come with every reply to a probe, the other
+// control processes', and the sensors', which date their reports. The file rule.go weighs them.
 package clock
 
 import (
-	"slices"
 	"time"
 
 	"example.com/levee/internal/proto/roster"
 )
 
-const (
-	// Tolerance is how far the wall clock may be from the others. Two readings
-	// of it that are further apart than this are a jump: it was set, or the
-	// process was held up, and only the others can tell which.
-	Tolerance = 2 * time.Second
-	// quorumWait is how long after a jump it takes most of the storage nodes to
-	// give a verdict. From then on, those that have answered will do.
-	quorumWait = 2 * time.Second
-)
+// Tolerance is how far the wall clock may be from the others. Two readings
+// of it that are further apart than this are a jump: it was set, or the
+// process was held up, and only the others can tell which.
+const Tolerance = 2 * time.Second
 
 // Verdict is what the other clocks say of the wall clock.
 type Verdict uint8
@@ -50,31 +44,35 @@ type Keeper struct {
 	// reported is a time that the sensors have reached. It is kept up only while other clocks are behind now.
 	reported roster.Time
 	verdict  Verdict
-	// jumped is set from a jump until the clock is next found InStep.
-	jumped bool
+	// passed is the time that was known to have passed at the start.
+	passed roster.Time
+	// jumped is set from a jump until the clock is next found InStep, and checked from then until it jumps or is found Wrong.
+	jumped, checked bool
 
-	// storage has each node's opinion since the last jump, and votes counts them.
+	// storage has each node's opinion since the last jump, and votes counts them. Of those that say Fast, fallen fell behind by themselves.
 	storage []opinion
 	votes   [verdicts]int
+	fallen  int
 	// voters is how many of those nodes are asked.
 	voters int
 	// firstVote is when the first of them answered. After a start all may be slow to call, and the first is then no quorum.
 	firstVote roster.Time
-	sensors   poll
-	arrears   arrears
-	creep     creep
-}
+	peers     []peer
+	// lastLeap is when the last server whose clock leapt ahead was asked, and askedAgain when a leap last voided the older opinions.
+	lastLeap, askedAgain roster.Time
+	// mayHaveStopped is set from such a leap until reports come on time again.
+	mayHaveStopped bool
 
-type opinion struct {
-	verdict Verdict
-	// lead is how far the node's clock is ahead of the wall clock, at least.
-	lead time.Duration
+	sensors poll
+	heard   heard
+	arrears arrears
+	creep   creep
 }
 
 // NewKeeper starts from a time that is known to have passed. Storage nodes are
 // numbered below nodes, and voters of them are asked.
 func NewKeeper(wall, passed roster.Time, nodes, voters int) *Keeper {
-	k := &Keeper{now: min(wall, passed), wall: wall, storage: make([]opinion, nodes), voters: voters}
+	k := &Keeper{now: min(wall, passed), wall: wall, passed: passed, storage: make([]opinion, nodes), voters: voters}
 	k.doubt()
 	return k
 }
@@ -115,6 +113,11 @@ func (k *Keeper) Jumped() bool { return k.jumped }
 // and not just of those that have answered.
 func (k *Keeper) Seconded() bool { return k.verdict == InStep && 2*k.votes[InStep] > k.voters }
 
+// SensorsAgree reports whether the wall clock is InStep, and most of the roster reported on time by it in the last round.
+func (k *Keeper) SensorsAgree() bool {
+	return k.verdict == InStep && k.sensors.verdict == InStep && !k.mayHaveStopped
+}
+
 // Offset returns about how far the wall clock is ahead, when it is Wrong.
 func (k *Keeper) Offset() time.Duration {
 	if k.sensors.verdict == Slow {
@@ -150,45 +153,27 @@ func (k *Keeper) Read(wall roster.Time) (jumped bool) {
 func (k *Keeper) doubt() {
 	clear(k.storage)
 	k.doubted, k.verdict, k.votes = k.now, Unchecked, [verdicts]int{Unchecked: k.voters}
-	k.sensors, k.creep = poll{began: k.wall}, creep{}
+	k.fallen, k.peers, k.lastLeap, k.checked, k.mayHaveStopped = 0, nil, 0, false, false
+	k.sensors, k.heard, k.creep = poll{began: k.wall}, heard{}, creep{}
 }
 
-// Compare takes a storage node's clock, as it read in reply to a probe that
-// was sent at a time given by Now.
-func (k *Keeper) Compare(node int, sent, theirs roster.Time) {
-	trip := k.now.Sub(sent)
-	if sent < k.doubted {
-		return
-	}
-	doubt := trip
-	if trip <= Tolerance && k.creep.marked() {
-		doubt = 0 // by the next reply it will be further off
-	}
-	o := opinion{InStep, theirs.Sub(k.wall)}
-	switch {
-	case o.lead > Tolerance:
-		o.verdict = Slow
-	case o.lead < -Tolerance-doubt:
-		o.verdict = Fast
-	case trip > Tolerance:
-		return // so slow a reply can show the clock to be wrong, but not to be right
-	}
-	if k.votes[Unchecked] == k.voters {
-		k.firstVote = k.now
-	}
-	k.votes[k.storage[node].verdict]--
-	k.votes[o.verdict]++
-	k.storage[node] = o
-	k.decide()
-}
+// Hear takes the time of an authentic report that has just come straight from its sensor.
+func (k *Keeper) Hear(id roster.SensorID, taken roster.Time) { k.hear(id, taken, true) }
 
-// Hear takes the time of an authentic report that has just arrived.
-func (k *Keeper) Hear(id roster.SensorID, taken roster.Time) {
-	k.sensors.vote(id, taken.Sub(k.wall))
-	if k.arrears.confirms(taken.Sub(k.wall)) {
+// HearDelayed is Hear for a report that may have waited for any time, as in a backlog or to be sent again.
+// It can show the clock to be slow, but not to be right. Hear may follow for the same report.
+func (k *Keeper) HearDelayed(id roster.SensorID, taken roster.Time) { k.hear(id, taken, false) }
+
+func (k *Keeper) hear(id roster.SensorID, taken roster.Time, direct bool) {
+	lead, early := taken.Sub(k.wall), k.heard.early()
+	if direct || lead > Tolerance {
+		k.sensors.vote(id, lead)
+	}
+	k.heard.note(id, taken, k.wall, direct)
+	if k.arrears.confirms(lead) || k.heard.early() != early {
 		k.decide()
 	}
-	if k.verdict == Unchecked && 2*k.votes[InStep] > k.voters {
+	if k.verdict == Unchecked && k.mostNodes() == InStep {
 		// Storage and the sensor have both reached that time, and what comes with the report must not be dated before it.
 		k.now = max(k.now, min(taken, k.wall))
 	}
@@ -208,9 +193,10 @@ type Sensors interface {
 }
 
 // Review must be called about once a second. While the wall clock is wrong, it moves Now on to a
-// time that both the storage nodes and the sensors have reached.
+// time that the other servers have reached, and also the sensors or a peer that is in step.
 func (k *Keeper) Review(plan *roster.Plan, s Sensors) {
 	if k.wall.Sub(k.sensors.began) >= plan.Period+timelyWithin {
+		k.heard.forget(k.sensors.began)
 		k.sensors.close(k.wall, s.Roster())
 		if lead, fast := k.arrears.close(s.Roster()); fast && k.sensors.verdict == Unchecked {
 			k.sensors.verdict, k.sensors.lead = Fast, lead
@@ -220,10 +206,7 @@ func (k *Keeper) Review(plan *roster.Plan, s Sensors) {
 	if k.sensors.verdict == Fast && k.arrears.clears(s.Roster()) {
 		k.sensors.verdict = Unchecked
 	}
-	if k.verdict != InStep {
-		early, timely := k.sensors.count(timelyWithin)
-		k.sensors.mostlyTimely = timely > timelyPerEarly*len(early)
-	}
+	k.reviewHeard()
 	lead, known := k.storageLead()
 	if k.creep.follow(k.wall, lead, known); k.creep.outdates(&k.sensors) {
 		k.sensors.verdict = Unchecked
@@ -234,57 +217,33 @@ func (k *Keeper) Review(plan *roster.Plan, s Sensors) {
 		k.reported = s.Reported().Add(plan.Period / 2)
 	}
 	if lead, known := k.othersLead(); k.verdict.Wrong() && known && k.wall.Add(lead).Sub(k.now) > Tolerance {
-		k.now = max(k.now, min(k.wall.Add(lead), max(s.Reported(), plan.Start).Add(plan.Period)))
+		reached := max(s.Reported(), plan.Start).Add(plan.Period)
+		if peers, known := k.peersLead(); known {
+			reached = max(reached, k.wall.Add(peers))
+		} else if heard, known := k.heard.lead(); known && k.mostNodes() == Unchecked {
+			reached = max(reached, k.wall.Add(heard)) // in an outage, most of the roster reaches nothing
+		}
+		k.now = max(k.now, min(k.wall.Add(lead), reached))
 	}
 }
 
-// decide lets the sensors overrule the storage nodes, which may share one wrong
-// source of time. But sensors may be silent, and take a period to speak,
-// so storage is the usual judge.
-func (k *Keeper) decide() {
-	quorum, waited := k.voters, k.now.Sub(k.doubted) >= quorumWait
-	if waited {
-		quorum -= k.votes[Unchecked]
+// reviewHeard counts the reports that came on time, unless storage has settled the matter. The less a node
+// says that the clock is off, the closer they must be to their dates to say otherwise.
+func (k *Keeper) reviewHeard() {
+	if k.heard.onTime = 0; k.Seconded() && !k.mayHaveStopped {
+		return
 	}
-	switch {
-	case k.sensors.verdict != Unchecked:
-		k.verdict = k.sensors.verdict
-	case 2*k.votes[Slow] > quorum:
-		k.verdict = Slow
-	case 2*k.votes[Fast] > quorum:
-		k.verdict = Fast
-	case k.arrears.contests(k.wall):
-		k.verdict = Unchecked
-	case 2*k.votes[InStep] > k.voters, k.votes[InStep] > 0 && k.votes[InStep] == quorum && !k.jumped && k.now.Sub(k.firstVote) >= quorumWait/2:
-		k.verdict = InStep
-	case waited && k.votes[InStep] > 0 && k.sensors.mostlyTimely:
-		// So few nodes may have been set wrong with this one, so the sensors heard so far must agree.
-		k.verdict = InStep
+	within, early := timelyWithin, Tolerance
+	if k.votes[Slow]+k.votes[Fast] > 0 {
+		within = promptWithin
 	}
-	if k.verdict == InStep {
-		k.now, k.jumped = max(k.now, k.wall), false
-	}
-}
-
-// othersLead returns the storage nodes' lead, unless only the sensors have found the wall clock fast.
-func (k *Keeper) othersLead() (lead time.Duration, known bool) {
-	if lead, known = k.storageLead(); k.sensors.verdict == Fast && lead >= -Tolerance {
-		return k.sensors.lead, true
-	}
-	return lead, known
-}
-
-// storageLead returns a lead that most of the nodes that answered have reached.
-func (k *Keeper) storageLead() (_ time.Duration, known bool) {
-	var leads []time.Duration
 	for _, o := range k.storage {
-		if o.verdict != Unchecked {
-			leads = append(leads, o.lead)
+		if o.verdict == Fast && o.lead >= -overdueAfter {
+			within = timelyWithin
+		} else if o.verdict == Slow && o.lead <= overdueAfter {
+			early = earlyWithin
 		}
 	}
-	if len(leads) == 0 {
-		return 0, false
-	}
-	slices.Sort(leads)
-	return leads[(len(leads)-1)/2], true
+	k.heard.review(within, early)
+	k.mayHaveStopped = k.mayHaveStopped && k.heard.onTime == 0
 }

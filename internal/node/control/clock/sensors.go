@@ -25,8 +25,6 @@ type poll struct {
 	// clock on arrival. Anyone can delay or replay a report, but not hasten it.
 	leads map[roster.SensorID]time.Duration
 
-	// mostlyTimely is set if, at the last review, hardly any of those were early.
-	mostlyTimely bool
 	// verdict is that of the last round. If Slow, most of the roster reached lead. If Fast, hardly any passed it.
 	verdict Verdict
 	lead    time.Duration
@@ -45,21 +43,21 @@ func (p *poll) vote(id roster.SensorID, lead time.Duration) {
 	p.leads[id] = lead
 }
 
-// count returns the leads of the sensors that were early in this round so far, and how many were on time, within so long.
-func (p *poll) count(within time.Duration) (early []time.Duration, onTime int) {
+// count returns the leads of the sensors that were early in this round so far, and how many were prompt.
+func (p *poll) count() (early []time.Duration, prompt int) {
 	for _, lead := range p.leads {
 		if lead > Tolerance {
 			early = append(early, lead)
-		} else if -within <= lead && lead <= earlyWithin {
-			onTime++
+		} else if lead <= earlyWithin {
+			prompt++
 		}
 	}
-	return early, onTime
+	return early, prompt
 }
 
 // close ends a round and begins the next.
 func (p *poll) close(wall roster.Time, sensorCount int) {
-	early, prompt := p.count(promptWithin)
+	early, prompt := p.count()
 	leads := slices.Sorted(maps.Values(p.leads))
 	clear(p.leads)
 	*p = poll{began: wall, leads: p.leads}
@@ -67,7 +65,7 @@ func (p *poll) close(wall roster.Time, sensorCount int) {
 	case 2*len(early) > sensorCount:
 		slices.Sort(early)
 		p.verdict, p.lead = Slow, early[len(early)-1-sensorCount/2]
-	case 2*prompt > sensorCount:
+	case 2*prompt > sensorCount && prompt > timelyPerEarly*len(early):
 		p.verdict, p.behind = InStep, -leads[len(leads)-1-sensorCount/2]
 	}
 }

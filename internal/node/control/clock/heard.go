@@ -1,0 +1,105 @@
+package clock
+
+import (
+	"maps"
+	"time"
+
+	"example.com/levee/internal/proto/roster"
+)
+
+// enoughAlone is how many sensors must be on time to vouch for a clock with which no server agrees.
+const enoughAlone = 3
+
+// heard has the newest report of each sensor that has been heard lately, however few those are.
+// It does in an outage what a poll does for the whole roster.
+type heard struct {
+	newest map[roster.SensorID]arrival
+	// Of those, so many came before their dates by over Tolerance, and so many others were not overdue.
+	tooEarly, inTime int
+	// restarts counts the times that a server has begun to dissent. Reports from before the last say nothing for the clock.
+	restarts int
+	// onTime is how many came on time since then. It is counted at a review, and is 0 if too many others did not.
+	onTime int
+}
+
+type arrival struct {
+	taken, wall roster.Time
+	// direct is set if nothing is known to have held the report up.
+	direct   bool
+	restarts int
+}
+
+func (a arrival) lead() time.Duration { return a.taken.Sub(a.wall) }
+
+func (h *heard) note(id roster.SensorID, taken, wall roster.Time, direct bool) {
+	before, known := h.newest[id]
+	if known && (taken < before.taken || taken == before.taken && (!direct || before.direct)) {
+		return
+	}
+	if known {
+		h.count(before, -1)
+	} else if h.newest == nil {
+		h.newest = map[roster.SensorID]arrival{}
+	}
+	a := arrival{taken, wall, direct, h.restarts}
+	h.newest[id] = a
+	h.count(a, +1)
+}
+
+func (h *heard) count(a arrival, by int) {
+	if a.lead() > Tolerance {
+		h.tooEarly += by
+	} else if a.lead() >= -overdueAfter {
+		h.inTime += by
+	}
+}
+
+func (h *heard) restart() { h.restarts, h.onTime = h.restarts+1, 0 }
+
+// forget drops what arrived before the wall clock read a time.
+func (h *heard) forget(before roster.Time) {
+	maps.DeleteFunc(h.newest, func(_ roster.SensorID, a arrival) bool {
+		if a.wall < before {
+			h.count(a, -1)
+		}
+		return a.wall < before
+	})
+}
+
+// review counts the reports that came at most so long after their dates. Those that came at least so long before theirs count against them.
+func (h *heard) review(within, early time.Duration) {
+	onTime, ahead, late := 0, 0, 0
+	for _, a := range h.newest {
+		switch lead := a.lead(); {
+		case lead > early:
+			ahead++
+		case !a.direct || a.restarts != h.restarts || lead > earlyWithin:
+		case lead >= -within:
+			onTime++
+		case lead < -promptWithin:
+			late++
+		}
+	}
+	if h.onTime = 0; onTime > max(timelyPerEarly*ahead, late) {
+		h.onTime = onTime
+	}
+}
+
+// early reports whether most of the sensors heard show the clock to be slow.
+func (h *heard) early() bool { return h.tooEarly > h.inTime }
+
+// vouches reports whether the sensors heard show the clock to be right, with a server that agrees or without.
+func (h *heard) vouches(seconded bool) bool {
+	return h.onTime >= enoughAlone || h.onTime > 0 && seconded
+}
+
+// lead returns one that most of the reports had, of those that were not overdue.
+func (h *heard) lead() (_ time.Duration, known bool) {
+	var leads []time.Duration
+	for _, a := range h.newest {
+		if a.lead() >= -overdueAfter {
+			leads = append(leads, a.lead())
+		}
+	}
+	return reachedByMost(leads)
+}

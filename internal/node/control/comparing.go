@@ -1,0 +1,77 @@
+package control
+
+import (
+	"slices"
+	"time"
+
+	"example.com/levee/internal/node/control/clock"
+	"example.com/levee/internal/node/ledger"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/roster"
+)
+
+// The keeper is given every other clock that the process meets: a storage node's
+// with each reply to a probe, a peer's with each sign of life, and a sensor's with each report.
+
+// compareClock takes a node's time from a reply that took so long.
+func (l *links) compareClock(node *storageNode, took time.Duration, theirs roster.Time) {
+	l.compare(func() { l.clock.Compare(node.addr.Index-l.layout.reached.First, l.clock.Now().Add(-took), theirs) })
+}
+
+// compareClock takes a peer's time, or the zero PeerClock if it has fallen silent.
+func (ps *peers) compareClock(from *peer, c message.PeerClock) {
+	index, took := slices.Index(ps.all, from), ps.clock.Steady().Sub(c.Echo)
+	if from.echo = c.Sent; c.Echo == 0 || took < 0 {
+		ps.clock.ForgetPeer(index)
+		return
+	}
+	ps.links.compare(func() {
+		ps.clock.ComparePeer(index, ps.clock.Now().Add(-took), c.Now, clock.Standing{Verdict: clock.Verdict(c.Verdict), Jumped: c.Jumped})
+	})
+}
+
+// toPeer returns what a peer needs for its own comparison.
+func (t *timekeeping) toPeer(p *peer) message.PeerClock {
+	return message.PeerClock{Sent: t.steady, Echo: p.echo, Now: t.steadyAt, Verdict: uint8(t.Verdict()), Jumped: t.Jumped()}
+}
+
+// compare acts on what a comparison changes. A verdict lets catching up go on, and a doubt has every node asked the time.
+func (l *links) compare(tell func()) {
+	checking, asked := l.clock.Checking(), l.clock.AskedAgain()
+	tell()
+	l.clock.publish()
+	if checking && !l.clock.Checking() {
+		for _, sub := range l.layout.subregions {
+			l.intake.grown(sub)
+		}
+	}
+	if l.clock.AskedAgain() != asked {
+		for _, node := range l.layout.holding() {
+			l.probes.want(node)
+		}
+	}
+}
+
+// tellTimes gives the keeper the dates of the readings by the shard's own sensors.
+func (rd *reader) tellTimes(reports []ledger.Verified, hear func(ledger.Verified, roster.Time)) {
+	for _, t := range reports {
+		if home, _ := rd.plan.Home(t.Sensor); t.HasReading && rd.layout.owned.Contains(home) {
+			hear(t, rd.plan.TimeOf(t.Slot))
+		}
+	}
+	rd.clock.publish()
+}
+
+// hearAny takes a report that may have come in any way.
+func (t *timekeeping) hearAny(r ledger.Verified, taken roster.Time) { t.HearDelayed(r.Sensor, taken) }
+
+// hearPushed returns what follows hearAny for the reports that a holder has just sent.
+func (t *timekeeping) hearPushed(h *holder) func(ledger.Verified, roster.Time) {
+	newest := !h.data.Credible()
+	return func(r ledger.Verified, taken roster.Time) {
+		if newest && r.Attempt == 0 {
+			t.Hear(r.Sensor, taken)
+		}
+		t.HearLive(r.Sensor, taken)
+	}
+}
