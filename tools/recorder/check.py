@@ -1,0 +1,63 @@
+#!/usr/bin/env python3
+"""Holds a record against promises.md, and writes every breach into its verdict.json.
+
+The status is 1 if a promise is broken, and 2 if the rules fail to notice a doctored record.
+"""
+
+import argparse
+import json
+import os
+import sys
+
+from judging import actions, alarms, commands, danger, doctor, queries, readiness, streams, webhook
+from judging.record import Record, load
+
+# Later rules use what earlier ones have noted in the record.
+RULES = [
+    queries.answers,
+    queries.availability,
+    streams.streams,
+    streams.pace,
+    actions.actions,
+    actions.tokens,
+    danger.danger,
+    danger.carried,
+    alarms.kept,
+    alarms.real,
+    alarms.processes,
+    alarms.caused,
+    alarms.windows,
+    alarms.acknowledgements,
+    readiness.readiness,
+    readiness.degraded,
+    readiness.changes,
+    readiness.overload,
+    webhook.webhook,
+    commands.commands,
+]
+
+
+def main() -> int:
+    flags = argparse.ArgumentParser(description=__doc__)
+    flags.add_argument("folder")
+    flags.add_argument("--show", type=int, default=2, help="instances of each breach to print")
+    args = flags.parse_args()
+    entries, truth, scenario = load(args.folder)
+    rec = Record(entries, truth, scenario)
+    for rules in RULES:
+        rules(rec)
+    print(", ".join("%d %s" % (n, k) for k, n in sorted(rec.counts.items())))
+    for (promise, rule), found in sorted(rec.breaches.items()):
+        print("BROKEN %s, %s: %d times" % (promise, rule, len(found)))
+        for text in found[: args.show - 1] + found[max(args.show - 1, len(found) - 1) :]:
+            print("    " + text[:600])
+    unnoticed = doctor.unnoticed(rec, scenario)
+    for name in unnoticed:
+        print("THE CHECKER MISSED a doctored record: " + name)
+    with open(os.path.join(args.folder, "verdict.json"), "w") as f:
+        json.dump(dict(counts=rec.counts, applied=rec.applied, unnoticed=unnoticed, broken={"%s, %s" % k: v for k, v in rec.breaches.items()}), f, indent=1)
+    return 1 if rec.breaches else 2 if unnoticed else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,9 @@
+"""The drills. Each is a scenario and a function that strikes the running network.
+
+Unless a drill says so, no log ever loses two of its copies at once, so no acknowledged reading may be lost.
+"""
+
+from drills import attacks, backups, changes, clocks, history, machines, orders, outages, processes, upgrade
+from drills.kit import DRILLS
+
+__all__ = ["DRILLS", "attacks", "backups", "changes", "clocks", "history", "machines", "orders", "outages", "processes", "upgrade"]

@@ -1,0 +1,132 @@
+"""Drills with wrong clocks."""
+
+from drills.kit import drill, scenario
+from recording.run import Run
+
+
+@drill(scenario(subregions=8, flood="2-5", protocol="{seal_after: 1m}", deployment="{backhaul: cellular}"))
+def clocks(r: Run) -> None:
+    """A wrong clock on a control process and a storage node together, also as the process starts."""
+    r.at(45)
+    for i, offset in enumerate(["5s", "-8s", "40d", "-5h", "3s", "-90s", "87600h", "12s", "-20s", "2500ms"]):
+        control, node = f"control {i % 2}", f"storage {r.rng.randrange(8)}"
+        r.fault(f"skew-clock {node} --offset {offset}", f"skew-clock {control} --offset {offset}")
+        r.sleep(7)
+        then = ["restart", None, "wipe", "restart"][i % 4]
+        if then:
+            r.fault(f"{then} {control}")
+        if then == "wipe":
+            r.fault("restart " + control)
+        r.sleep(r.rng.uniform(10, 14))
+        r.fault("heal " + control, "heal " + node)
+        r.whole()
+        r.sleep(6)
+    r.finish()
+
+
+@drill(scenario(subregions=8, flood="2-5"))
+def clock_in_outage(r: Run) -> None:
+    """One wrong clock, on a control process that starts while the whole backhaul is out, and is given orders."""
+    r.at(35)
+    dead = [301, 303, 305]
+    r.fault(*[f"kill sensor {s}" for s in dead])
+    r.post("/v1/sensors/301/retire")
+    r.post("/v1/sensors/303/retire")
+    for offset in ("-5h", "40d"):
+        r.sleep(40)
+        r.fault("cut storage 0-7 --from backhaul")
+        r.sleep(5)
+        r.fault(f"skew-clock control 0 --offset {offset}", "restart control 0")
+        r.sleep(25)
+        r.post("/v1/notes", 0)
+        r.post("/v1/sensors/305/retire", 0, tries=1)
+        r.post("/v1/sensors/301/enroll", 0, tries=1)
+        r.sleep(10)
+        r.fault("heal storage 0-7")
+        r.sleep(10)
+        r.fault("heal control 0")
+        r.whole()
+        r.sleep(5)
+        for s in dead:
+            r.post(f"/v1/sensors/{s}/enroll")
+    r.finish(60)
+
+
+@drill(scenario(subregions=8, flood="2-5"))
+def clocks_in_outage(r: Run) -> None:
+    """A control process starts with a wrong clock while most nodes are out, and the first that it hears shares its error."""
+    r.at(100)
+    for offset, then, twin in [
+        ("-60s", "restart", False),
+        ("-8s", "restart", True),
+        ("-90s", "wipe", False),
+        ("5s", "restart", True),
+        ("40d", "restart", False),
+    ]:
+        r.fault("cut storage 0-2 --from backhaul", "cut storage 4-7 --from backhaul", f"skew-clock storage 3 --offset {offset}")
+        r.fault(
+            *([] if twin else ["kill control 1"]), "kill control 0", f"skew-clock control 0 --offset {offset}", *(["wipe control 0"] if then == "wipe" else [])
+        )
+        r.sleep(4)
+        r.fault("restart control 0")
+        r.sleep(12)
+        r.fault("heal storage 4")
+        r.sleep(18)
+        r.fault("heal storage 0-7")
+        r.sleep(5)
+        r.fault("heal control 0", *([] if twin else ["restart control 1"]))
+        r.whole()
+        r.sleep(10)
+    r.finish()
+
+
+@drill("""extends: storm
+layout: {subregions: 8, sensors: 100}
+values: {floods: [{subregions: 1-2, at: 100s, rise: 10s, share: 0.5}]}
+""")
+def lone_clock(r: Run) -> None:
+    """An outage leaves one node connected, and its clock is the one that is wrong. A flood then begins nearby."""
+    r.at(30)
+    r.fault("skew-clock storage 4 --offset -1h")
+    r.at(45)
+    r.fault("cut storage 0-3 --from backhaul", "cut storage 5-7 --from backhaul")
+    r.at(330)
+    r.fault("heal storage 0-7")
+    r.finish()
+
+
+@drill("""extends: storm
+layout: {subregions: 8, sensors: 100}
+values: {floods: [{subregions: 1, at: 50s, rise: 5s, share: 0.5}, {subregions: 6, at: 170s, rise: 5s, share: 0.5}]}
+""")
+def clock_alone(r: Run) -> None:
+    """A flood begins while one replica is dead and the other's clock is wrong."""
+    for at, offset in [(40, "-5h"), (160, "40d")]:
+        r.at(at)
+        r.fault("kill control 1", f"skew-clock control 0 --offset {offset}")
+        r.sleep(80)
+        r.say("paged", since=r.began + at * 1000)
+        r.fault("heal control 0", "restart control 1")
+    r.finish()
+
+
+@drill(scenario(subregions=6, flood="2-3").replace("at: 30s", "at: 100s"))
+def suspended(r: Run) -> None:
+    """A control machine sleeps with its clock while a flood begins and sensors drown. Later the other does, and wakes in an outage."""
+    r.at(70)
+    r.fault("pause control 0", "kill subregion 5 --share 0.4")
+    r.say("drowned", subregion=5)
+    r.sleep(100)
+    r.fault("skew-clock control 0 --offset -100s", "resume control 0")
+    r.sleep(35)
+    r.fault("heal control 0")
+    r.whole()
+    r.sleep(10)
+    r.fault("pause control 1")
+    r.sleep(50)
+    r.fault("cut storage 0-3 --from backhaul")
+    r.sleep(10)
+    r.fault("skew-clock control 1 --offset -60s", "resume control 1")
+    r.sleep(30)
+    r.fault("heal storage 0-3", "heal control 1")
+    r.finish()

@@ -1,0 +1,1 @@
+"""Holds a record against promises.md. Each rule is given under its promise's number."""

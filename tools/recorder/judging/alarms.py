@@ -1,0 +1,218 @@
+"""The rules for all alarms: that they are true, are raised and are kept."""
+
+import collections
+import json
+
+from common import Json, duration
+from judging.record import LAG, STOPS, Record
+from judging.truth import ms
+
+
+def kept(rec: Record) -> None:
+    """No process forgets an alarm, or what an operator did about it."""
+    on_alarms = [p for p in rec.of("post") if p["path"].startswith("/v1/alarms/") and p.get("status") == 200]
+    known: dict[int, dict[str, tuple[int, Json]]] = collections.defaultdict(dict)
+    for e, body in rec.lists("/v1/alarms"):
+        alarms, c, sent = body["alarms"], e["c"], e["s"]
+        names = {name for a in alarms for name in [a["id"]] + a.get("includes", [])}
+        lost = [(name, a) for name, (when, a) in known[c].items() if name not in names and when < sent and not rec.forgotten(when, sent)]
+        # An alarm that is only on the disk of the process that raised it is lost with that disk.
+        lost = [
+            (name, a) for name, a in lost if not rec.touched("control %d" % c, known[c][name][0], known[c][name][0] + 2000, ("wipe", "rollback", "corrupt"))
+        ]
+        rec.must(
+            "P55",
+            "a process forgets no alarm",
+            not lost,
+            lambda: "%s lacks %s, which it showed at %s; it has %s" % (rec.at(e), [x[0] for x in lost], rec.clock(known[c][lost[0][0]][0]), sorted(names)),
+        )
+        for p in on_alarms:
+            a: Json = next((a for a in alarms if p["path"].split("/")[3] in [a["id"]] + a.get("includes", [])), {})
+            if a and p["r"] + 15000 < sent and not rec.forgotten(p["r"], sent):
+                if p["path"].endswith("/ack"):
+                    rec.must(
+                        "P57",
+                        "an acknowledgement is kept",
+                        a["acknowledgements"],
+                        lambda: "%s: %s, confirmed at %s" % (rec.at(e), p["path"], rec.clock(p["r"])),
+                    )
+                else:
+                    rec.must(
+                        "P55",
+                        "a clear is not undone",
+                        a["closed"] or ms(a["raised"]) > p["s"] - 3000,
+                        lambda: "%s: %s, confirmed at %s" % (rec.at(e), p["path"], rec.clock(p["r"])),
+                    )
+        for a in alarms:
+            known[c].setdefault(a["id"], (e["r"], a))
+        if sent > rec.settled:
+            rec.final = alarms
+
+
+def real(rec: Record) -> None:
+    """What an alarm says is true."""
+    on_alarms = [p for p in rec.of("post") if p["path"].startswith("/v1/alarms/") and p.get("status") == 200]
+    for e, body in rec.lists("/v1/alarms"):
+        sent = e["s"]
+        for a in body["alarms"]:
+            times = [ms(a[k]) for k in ("opened", "raised", "closed") if a[k]]
+            rec.must(
+                "P27",
+                "an alarm is not dated in the future",
+                max(times) <= e["r"] + 3000,
+                lambda: "%s: %s %s" % (rec.at(e), a["id"], [rec.clock(t) for t in times]),
+            )
+            if a.get("late") and a["closed"]:
+                rec.must("P47", "a late alarm stays open until it is acknowledged", a["acknowledgements"] or on_alarms, lambda: "%s: %s" % (rec.at(e), a["id"]))
+            if a["kind"] == "silence" and "stopped reporting" in a["reason"]:
+                rec.must(
+                    "P48",
+                    "sensors are not called stopped for an outage",
+                    any(who.startswith(("sensor", "subregion", "radio")) for who in rec.faults) or rec.changes or rec.touched("storage 31", rec.start, sent),
+                    lambda: "%s: %s %s" % (rec.at(e), a["id"], a["reason"]),
+                )
+            rec.must("P14", "no honest node is proven", set(a["proven"]) <= set(rec.truth.captured), lambda: "%s: %s" % (rec.at(e), a))
+            rec.must(
+                "P80",
+                "no misbehaviour alarm without an attacker",
+                a["kind"] != "misbehaviour" or all(map(rec.attacked, a["affected"])),
+                lambda: "%s: %s %s" % (rec.at(e), a["id"], a["reason"]),
+            )
+            if a.get("peak") and not a["peak"].get("by_band"):
+                true = rec.truth.read.get((a["peak"]["sensor"], ms(a["peak"]["time"])))
+                rec.must("P48", "a peak is a true reading", true and true[1] == a["peak"]["value"], lambda: "%s: %s" % (rec.at(e), a["peak"]))
+
+
+def processes(rec: Record) -> None:
+    """A process that is out, or has a wrong clock, has an alarm until its repair."""
+    subregions = sorted({n for _, n in rec.truth.taken})
+    for e, body in rec.lists("/v1/alarms"):
+        alarms, c, sent = body["alarms"], e["c"], e["s"]
+        opened = [a for a in alarms if not a["closed"]]
+        calm = not rec.any_touched("control", sent - 30000, e["r"]) and not rec.changing(sent - 15000, e["r"])
+        for n in subregions:
+            out = rec.surely_out(n, sent - 12000, e["r"])
+            if out and calm and out.flags.get("--from") != "radio":
+                rec.must(
+                    "P49", "node-down opens", any(a["kind"] == "node-down" and n in a["subregions"] for a in opened), lambda: "%s: storage %d" % (rec.at(e), n)
+                )
+        for who, faults in rec.faults.items():
+            for f in faults:
+                if (
+                    who.startswith("control")
+                    and who != "control %d" % c
+                    and f.began + 10000 < sent
+                    and e["r"] < f.ending
+                    and not rec.touched("control %d" % c, sent - 20000, e["r"])
+                ):
+                    kind = (
+                        "control-down"
+                        if f.what in STOPS + ("pause",)
+                        else "clock"
+                        if f.what == "skew-clock" and abs(duration(f.flags["--offset"])) > 4000
+                        else None
+                    )
+                    # A clock cannot be judged by a process that has just started, or where storage is out or mostly wrong too.
+                    if kind == "clock" and (
+                        rec.touched(who, f.given, e["r"], ("restart",))
+                        or rec.any_touched("storage", f.given, e["r"], ("cut",))
+                        or 2 * sum(rec.touched("storage %d" % m, f.given, e["r"], ("skew-clock",)) for m in subregions) > len(subregions)
+                    ):
+                        continue
+                    if kind:
+                        fresh = (
+                            sum(rec.touched("control %d" % m, sent - 25000, e["r"]) for m in range(16)) > 1
+                            or rec.changing(sent - 10000, e["r"])
+                            or 2 * sum(rec.touched("storage %d" % m, sent - 25000, e["r"]) for m in subregions) > len(subregions)
+                        )
+                        rec.must(
+                            "P49" if kind != "clock" else "P28",
+                            kind + " opens" + " (just after its twin's own start or cut)" * fresh,
+                            any(a["kind"] == kind and who in a["processes"] for a in opened),
+                            lambda: "%s: %s" % (rec.at(e), who),
+                        )
+        for a in alarms:
+            for who in a["processes"] if a["kind"] == "control-down" and a["closed"] and ms(a["closed"]) > sent - 3000 else ():
+                rec.must(
+                    "P49",
+                    "control-down closes only when the process is back",
+                    not any(f.what in STOPS and f.began + 6000 < ms(a["closed"]) < f.ending for f in rec.faults.get(who, ())),
+                    lambda: "%s: %s, %s" % (rec.at(e), a["id"], who),
+                )
+        if sent > rec.settled:
+            stuck = [
+                (a["id"], a["reason"])
+                for a in opened
+                if a["kind"] in ("node-down", "control-down", "clock")
+                and not (a["subregions"] and all("storage %d" % n in rec.truth.captured for n in a["subregions"]))
+            ]
+            rec.must("P49", "closes after the repair", not stuck, lambda: "%s: %s" % (rec.at(e), stuck))
+
+
+def caused(rec: Record) -> None:
+    """Sensors that a drill has drowned, and segments that it has altered, have an alarm in the end."""
+    for e, body in rec.lists("/v1/alarms"):
+        alarms = body["alarms"]
+        if e["s"] > rec.settled:
+            for said in rec.said["drowned"]:
+                rec.must(
+                    "P50",
+                    "drowned sensors raise an alarm",
+                    any(
+                        a["kind"] == "silence"
+                        and said["subregion"] in a["affected"]
+                        and not a["closed"]
+                        and ms(a["opened"]) < said["s"] + 2 * rec.period + LAG + 3000
+                        for a in alarms
+                    ),
+                    rec.at(e),
+                )
+            for said in rec.said["altered"]:
+                if said["segments"]:
+                    rec.must(
+                        "P36",
+                        "an altered segment raises an alarm",
+                        any(a["kind"] == "disk" and said["storage"] in a["affected"] for a in alarms),
+                        "%s: storage %d" % (rec.at(e), said["storage"]),
+                    )
+
+
+def windows(rec: Record) -> None:
+    """A list of the last minute has every alarm that is open, and every action that is new."""
+    opened = {}
+    for e in rec.entries:
+        if e["t"] != "get" or not e["path"].startswith("/v1/alarms") or e.get("status") != 200:
+            continue
+        body = json.loads(e["body"])
+        if "?" not in e["path"]:
+            opened[e["c"]] = (e["s"], [a["id"] for a in body["alarms"] if not a["closed"]])
+        elif (
+            e["c"] in opened
+            and e["r"] - opened[e["c"]][0] < 2000
+            and not body.get("unreachable")
+            and not rec.any_touched("control", e["s"] - 3000, e["r"], STOPS)
+        ):
+            names = {name for a in body["alarms"] for name in [a["id"]] + a.get("includes", [])}
+            rec.must(
+                "P27",
+                "the last minute's alarms include the open ones",
+                names >= set(opened[e["c"]][1]),
+                lambda: "%s lacks %s" % (rec.at(e), set(opened[e["c"]][1]) - names),
+            )
+
+
+def acknowledgements(rec: Record) -> None:
+    """An alarm counts as acknowledged only if somebody was shown every subregion where it stands."""
+    acks = [p for p in rec.of("post") if p["path"].startswith("/v1/alarms/")]
+    for e, body in rec.lists("/v1/alarms"):
+        for a in body["alarms"]:
+            if a["acknowledged"] and not a["closed"]:
+                shown = [p["sent"].get("shown") for p in acks if p["s"] < e["r"] and p["path"].split("/")[3] in [a["id"]] + a.get("includes", [])]
+                if all(shown):
+                    seen = {n for s in shown for n in s["affected"]}
+                    rec.must(
+                        "P54",
+                        "an acknowledgement covers only what was shown",
+                        set(a["subregions"]) <= seen,
+                        lambda: "%s: %s is acknowledged in %s, but %s were shown" % (rec.at(e), a["id"], a["subregions"], sorted(seen)),
+                    )

@@ -1,0 +1,226 @@
+"""Shows that the checker can fail: each function spoils one true entry of a record, and names the promise that must then break."""
+
+import json
+from collections.abc import Callable, Iterator
+from typing import Any
+
+from common import INF, Json, millis, stamp
+from judging import actions, alarms, danger, queries, streams, webhook
+from judging.record import Record
+
+Spoiled = list[Json] | None
+Doctor = Callable[[Record], Spoiled]
+Rules = Callable[[Record], None]
+DOCTORS: list[tuple[Doctor, str | tuple[str, ...], Rules]] = []
+
+
+def doctor(promise: str | tuple[str, ...], step: Rules) -> Callable[[Doctor], Doctor]:
+    def register(function: Doctor) -> Doctor:
+        DOCTORS.append((function, promise, step))
+        return function
+
+    return register
+
+
+def replies(c: Record, path: str, label: str | None = None) -> Iterator[tuple[Json, Json]]:
+    for e in reversed(c.entries):
+        if (
+            e["t"] == "get"
+            and e["path"].partition("?")[0] == path
+            and e.get("status") == 200
+            and "csv" not in e["path"]
+            and "require" not in e["path"]
+            and label in (None, e["head"].get("levee-label"))
+        ):
+            yield e, json.loads(e["body"])
+
+
+def edited(e: Json, body: Json) -> Json:
+    head = dict(e["head"], **{"levee-label": body["label"], "levee-watermark": body["watermark"]}) if "label" in body else e["head"]
+    return dict(e, body=json.dumps(body), head=head)
+
+
+def stored_row(c: Record, e: Json, a: Json) -> Any:
+    for r in a["readings"]:
+        if r["time"] <= a["watermark"] and c.truth.stored((r["sensor"], millis(r["time"]))) < e["s"] and r["sensor"] not in c.orders and "km=" not in e["path"]:
+            return r
+
+
+def answers_with_a_row(c: Record, label: str = "complete") -> Iterator[tuple[Json, Json, Json]]:
+    return ((e, a, stored_row(c, e, a)) for e, a in replies(c, "/v1/readings", label) if stored_row(c, e, a))
+
+
+@doctor("P1", queries.answers)
+def a_row_is_dropped(c: Record) -> Spoiled:
+    for e, a, row in answers_with_a_row(c):
+        a["readings"].remove(row)
+        return [edited(e, a)]
+    return None
+
+
+@doctor("P2", queries.answers)
+def a_value_is_changed(c: Record) -> Spoiled:
+    for e, a, row in answers_with_a_row(c):
+        row["value"] += 0.1
+        return [edited(e, a)]
+    return None
+
+
+@doctor("P10", queries.answers)
+def a_row_comes_twice(c: Record) -> Spoiled:
+    for e, a, row in answers_with_a_row(c):
+        a["readings"].append(row)
+        return [edited(e, a)]
+    return None
+
+
+def as_gap(a: Json, row: Json, **more: Any) -> Json:
+    a["readings"].remove(row)
+    a["gaps"].append(dict({"from": row["time"]}, to=row["time"], sensor=row["sensor"], subregion=row["subregion"], cause="undetermined", **more))
+    a["label"] = "gaps-explained"
+    next(p for p in a["subregions"] if p["subregion"] == row["subregion"]).update(label="gaps-explained", reason="a gap")
+    return a
+
+
+@doctor("P4", queries.answers)
+def a_stored_row_becomes_a_gap(c: Record) -> Spoiled:
+    for e, a, row in answers_with_a_row(c):
+        if e["s"] < c.restored:
+            return [edited(e, as_gap(a, row))]
+    return None
+
+
+@doctor("P11", queries.answers)
+def a_band_is_false(c: Record) -> Spoiled:
+    for e, a, row in answers_with_a_row(c):
+        return [edited(e, as_gap(a, row, band=[row["value"], row["value"] + 5]))]
+    return None
+
+
+@doctor("P5", queries.answers)
+def a_gap_is_after_the_watermark(c: Record) -> Spoiled:
+    for e, a, row in answers_with_a_row(c):
+        a["watermark"] = stamp(millis(row["time"]) - 1)
+        return [edited(e, as_gap(a, row))]
+    return None
+
+
+@doctor("P26", queries.answers)
+def the_watermark_is_old(c: Record) -> Spoiled:
+    for e, a, _ in answers_with_a_row(c):
+        return [edited(e, dict(a, watermark=stamp(e["s"] - 25000)))]
+    return None
+
+
+@doctor("P4", queries.answers)
+def a_dead_node_is_answered_for(c: Record) -> Spoiled:
+    for e, a in replies(c, "/v1/readings", "unavailable"):
+        for p in a["subregions"]:
+            if c.surely_out(p["subregion"], e["s"], e["r"]):
+                p["label"] = "gaps-explained"
+                return [edited(e, a)]
+    return None
+
+
+@doctor(("P3", "P8", "P9", "P51", "P52"), queries.answers)
+def a_gap_is_hidden(c: Record) -> Spoiled:
+    for e, a in replies(c, "/v1/readings", "gaps-explained"):
+        if len(a["gaps"]) > 20 and not c.changes and "km=" not in e["path"]:
+            return [edited(e, dict(a, gaps=a["gaps"][:1]))]
+    return None
+
+
+@doctor(("P35", "P75"), queries.answers)
+def a_complete_window_turns_into_gaps(c: Record) -> Spoiled:
+    for e, a, row in answers_with_a_row(c):
+        if "to=" in e["path"] and a["to"] <= a["watermark"] and not any(p["retired"] for p in a["subregions"]) and e["s"] < c.backup:
+            return [e, dict(edited(e, as_gap(a, row)), s=e["r"] + 1, r=e["r"] + 2)]
+    return None
+
+
+@doctor("P1", streams.streams)
+def a_stream_is_thinned(c: Record) -> Spoiled:
+    for s in c.of("stream"):
+        events = [e for e in c.of("event") if e["id"] == s["id"]][:400]
+        if (
+            "above=80" in s["path"]
+            and sum(e["event"] == "label" and '"subregions":[]' in e["body"] for e in events) > 60
+            and sum(e["event"] == "change" for e in events[:200]) > 30
+        ):
+            return [s] + [e for e in events if e["event"] != "change"]
+    return None
+
+
+@doctor("P57", actions.actions)
+def an_action_is_forgotten(c: Record) -> Spoiled:
+    for e, body in replies(c, "/v1/actions"):
+        notes = [
+            x
+            for x in body["actions"]
+            if x["what"] == "note"
+            and any(p.get("status") == 200 and p["sent"]["request_id"] == x.get("request_id") and p["r"] < min(c.backup, e["s"] - 15000) for p in c.of("post"))
+        ]
+        if notes and "?" not in e["path"]:
+            body["actions"].remove(notes[0])
+            return [edited(e, body)]
+    return None
+
+
+@doctor("P58", actions.actions)
+def an_action_is_logged_twice(c: Record) -> Spoiled:
+    for e, body in replies(c, "/v1/actions"):
+        if "?" not in e["path"]:
+            return [edited(e, dict(body, actions=body["actions"] * 2))]
+    return None
+
+
+@doctor("P55", alarms.kept)
+def an_alarm_is_forgotten(c: Record) -> Spoiled:
+    for e, body in replies(c, "/v1/alarms"):
+        if body["alarms"] and "?" not in e["path"] and e["r"] < c.settled:
+            return [e, dict(edited(e, dict(body, alarms=body["alarms"][1:])), s=e["r"] + 1, r=e["r"] + 2)]
+    return None
+
+
+@doctor("P46", danger.danger)
+def a_flood_has_no_alarm(c: Record) -> Spoiled:
+    for e, body in replies(c, "/v1/alarms"):
+        if e["s"] > c.settled and "?" not in e["path"] and c.backup - c.start > 120000:
+            return [edited(e, dict(body, alarms=[a for a in body["alarms"] if a["kind"] != "danger"]))]
+    return None
+
+
+@doctor("P62", actions.tokens)
+def a_revoked_token_works(c: Record) -> Spoiled:
+    for e in reversed(c.of("token-use")):
+        if e.get("status") == 401 and e["s"] > c.settled > 0 and c.restored == INF:
+            return [dict(e, status=200, head={"levee-label": "complete"})]
+    return None
+
+
+@doctor("P70", webhook.webhook)
+def an_event_is_altered(c: Record) -> Spoiled:
+    for e in c.of("hook"):
+        return [dict(e, body=e["body"].replace("Levee alarm", "Levee  alarm"))]
+    return None
+
+
+def unnoticed(c: Record, scenario: str) -> list[str]:
+    """Returns the names of the doctored records in which the checker found nothing."""
+    first: dict[str, Json] = {}
+    for e in c.of("get"):
+        if e["path"] in ("/v1/status", "/v1/rules", "/v1/webhook/secret") and e.get("status") == 200:
+            first.setdefault(e["path"], e)
+    frame = list(first.values()) + [e for e in c.entries if e["t"] in ("up", "down", "command", "say", "post")]
+    missed, tried = [], 0
+    for function, promises, step in DOCTORS:
+        wanted = {promises} if isinstance(promises, str) else set(promises)
+        entries = function(c) if not c.binding or wanted <= set(c.binding) else None
+        if entries:
+            tried += 1
+            spoiled = Record(frame + entries, c.truth, scenario)
+            step(spoiled)
+            if not {promise for promise, _ in spoiled.breaches} & wanted:
+                missed.append(function.__name__)
+    print("The checker noticed %d of %d doctored records." % (tried - len(missed), tried))
+    return missed

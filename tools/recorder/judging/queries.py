@@ -1,0 +1,106 @@
+"""The rules for a drill's queries together: that they are answered, and that the past stays as it was."""
+
+import json
+
+from common import INF, Json
+from judging.answer import answer, summary
+from judging.query import Query, from_csv
+from judging.record import Record
+from judging.truth import ms
+
+
+def answers(rec: Record) -> None:
+    for e in sorted(
+        (e for e in rec.entries if e["t"] == "get" and e["path"].startswith(("/v1/readings", "/v1/proof", "/v1/overview", "/v1/series"))), key=lambda e: e["r"]
+    ):
+        if "levee-label" not in e.get("head", {}):
+            rec.counts["queries without an answer"] += 1
+            unanswered(rec, e)
+            continue
+        rec.counts["answers"] += 1
+        q = Query(e["path"])
+        if q.route in ("/v1/overview", "/v1/series"):
+            summary(rec, e, q, json.loads(e["body"]))
+        elif q.p.get("format") == "csv":
+            a = from_csv(e["body"])
+            rec.must("P20", "CSV ends with `end`", a["ended"], rec.at(e))
+            answer(rec, e, q, a)
+        else:
+            answer(rec, e, q, json.loads(e["body"]))
+        if e["s"] > rec.settled and rec.retention == INF and "from" in q.p and ms(q.p["from"]) < rec.start and "to" not in q.p:
+            rec.must("P31", "labels return", e["head"]["levee-label"] != "unavailable" or rec.truth.captured, rec.at(e))
+    for (question, n), history in rec.pinned.items():
+        completes = sorted((h for h in history if h[1]["label"] == "complete" and not h[1]["retired"]), key=lambda h: h[0]["r"])
+        for e, p, rows, gap in history:
+            # A restore undoes what was first complete after the backup began, unless the backup had to hold the whole window.
+            done = next((h for h in completes if not rec.forgotten(h[0]["r"], e["s"]) or rec.backed_up(question)), None)
+            if not done:
+                continue
+            if (
+                gap
+                and (gap[0]["sensor"], ms(gap[0]["from"])) not in rec.truth.read
+                and e["s"] - rec.retention > max(t for t in [0] + rec.truth.by_sensor[gap[0]["sensor"]] if t < ms(gap[0]["from"])) > 0
+            ):
+                continue  # Its last place has expired, so a silent sensor is charged more widely.
+            true = gap and rec.truth.read.get((gap[0]["sensor"], ms(gap[0]["from"])))
+            if true and true[2] != n and rec.touched("storage %d" % true[2], e["s"] - 60000, e["r"]) and rows == done[2]:
+                continue  # A replica that cannot read the log of the place where it was taken must count the slot next door too.
+            if e["s"] > done[0]["r"] and p["label"] != "unavailable":
+                rec.must(
+                    "P75" if rec.changes else "P35",
+                    "a window that was complete stays as it was",
+                    rows == done[2] and (p["label"] == "complete" or p["label"] == "suspect" and rec.attacked(n)),
+                    lambda: (
+                        "%s: part %d is %s with %d rows, %s; control %d had it complete with %d at %s"
+                        % (rec.at(e), n, p["label"], len(rows), gap, done[0]["c"], len(done[2]), rec.clock(done[0]["r"]))
+                    ),
+                )
+
+
+def unanswered(rec: Record, e: Json) -> None:
+    rec.must("P84", "a fair query is no server error", e.get("status") not in (500, 502), lambda: "%s: %s" % (rec.at(e), e["body"][:200]))
+    if "has not been checked" in e.get("body", "") and rec.any_touched("storage", e["s"] - 5000, e["r"]):
+        return  # It has started in an outage, and openapi.yaml (ClockStatus) says that it then answers no queries.
+    if (
+        e.get("status") not in (400, 404)
+        and e["s"] > rec.start + 30000
+        and not rec.changing(e["s"], e["r"])
+        and "/proof" not in e["path"]
+        and not rec.touched("control %d" % e["c"], e["s"] - 30000, e["r"] + 500)
+    ):
+        rec.must("P18", "a sound replica answers", False, "%s: %s %s" % (rec.at(e), e.get("status") or e.get("error"), e.get("body", "")[:250].strip()))
+
+
+def availability(rec: Record) -> None:
+    """A part whose own node and replica are sound must not stay unavailable for 10 s for the sake of one other process."""
+    since: dict[tuple[int, int], int] = {}
+    for e in rec.entries:
+        if e["t"] != "get" or not e["path"].startswith("/v1/readings?") or "levee-label" not in e.get("head", {}) or "csv" in e["path"]:
+            continue
+        a, sent = json.loads(e["body"]), e["s"]
+        if not rec.start + 5000 < min(ms(a["to"]), ms(a["watermark"])) - 30000 > ms(a["from"]) - 1:
+            continue
+        for p in a["subregions"]:
+            n, key = p["subregion"], (e["c"], p["subregion"])
+            near = [m for m in range(n - 2, n + 3) if rec.touched("storage %d" % m, sent - 30000, e["r"])]
+            sound = (
+                "storage %d" % n not in rec.truth.captured
+                and ms(a["from"]) > e["r"] - rec.retention + 5000
+                and "expired" not in p.get("reason", "")
+                and not rec.any_touched(("radio", "sensors"), sent - 30000, e["r"])
+                and n < rec.first_subregions
+                and n not in near
+                and len(near) < 2
+                and not rec.changing(sent - 15000, e["r"])
+                and sum(rec.touched("control %d" % c, sent - 30000, e["r"]) for c in range(16)) < 2
+                and not rec.touched("control %d" % e["c"], sent - 30000, e["r"])
+            )
+            if p["label"] != "unavailable" or not sound:
+                since.pop(key, None)
+            if sound:
+                rec.must(
+                    "P17",
+                    "a sound subregion is answered",
+                    p["label"] != "unavailable" or sent - since.setdefault(key, sent) < 10000,
+                    lambda: "%s: part %d since %s: %s" % (rec.at(e), n, rec.clock(since[key]), p["reason"]),
+                )

@@ -1,0 +1,219 @@
+"""A record, what its drill did and when, and the breaches that the rules find in it."""
+
+import collections
+import gzip
+import json
+import os
+import shlex
+import urllib.parse
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from typing import Any, NamedTuple
+
+from common import INF, Json, span
+from judging.truth import Slot, Truth, ms, within
+
+RANK = {"complete": 0, "gaps-explained": 1, "suspect": 2, "unavailable": 3}
+LAG = 18000
+ROUND_TRIP = {"storm-cellular": 210, "cellular": 100, "satellite": 600}
+STOPS = ("kill", "wipe", "rollback", "corrupt", "power-loss")
+
+
+class Fault(NamedTuple):
+    """A fault surely stood from `began` to `ending`, and may have from `given` to `ended`."""
+
+    what: str
+    flags: dict[str, str]
+    given: float
+    began: float
+    ending: float
+    ended: float
+
+
+class Record:
+    def __init__(self, entries: list[Json], truth: Truth, scenario: str) -> None:
+        self.entries, self.truth = entries, truth
+        self.breaches: dict[tuple[str, str], list[str]] = collections.defaultdict(list)
+        self.applied: collections.Counter[str] = collections.Counter()
+        self.counts: collections.Counter[str] = collections.Counter()
+        self.trip = next((v for k, v in ROUND_TRIP.items() if "backhaul: " + k in scenario), 0)
+        status = next(json.loads(e["body"]) for e in entries if e["t"] == "get" and e["path"] == "/v1/status" and e.get("status") == 200)
+        self.start, self.period, self.first_subregions = ms(status["start"]), int(status["period_seconds"] * 1000), status["subregions"]
+        self.untaken = truth.untaken(self.period)
+        self.sharded = "shard_size" in scenario
+        self.retention = 180000 if "retention: 3m" in scenario else INF
+        sensors = status["sensors"] / status["subregions"]
+        near = sensors / 5  # storage.md, Noticing a cut.
+        self.radio_grace = 2 * self.trip + (3000 if near >= 16 else 500 + max(9000, 9 * self.period / sensors, 45000 * (12 / near - 1)))
+        self.said: dict[str, list[Json]] = collections.defaultdict(list)
+        for e in self.of("say"):
+            self.said[e["what"]].append(e)
+        self.settled = self.said["settled"][0]["s"] if self.said["settled"] else INF
+        self.backup = self.said["backup"][0]["s"] if self.said["restored"] else INF
+        self.restored = self.said["restored"][0]["s"] if self.said["restored"] else INF
+        # Beyond the fault model, only some promises still bind.
+        self.binding: list[str] | None = self.said["beyond"][0]["promises"] if self.said["beyond"] else None
+        self.read_faults()
+        self.read_orders()
+        self.first_clear = min([e["s"] for e in self.of("post") if e["path"].endswith("/clear")], default=INF)
+        self.proven: dict[int, int] = {}
+        for e, body in self.lists("/v1/alarms") if truth.captured else ():
+            for who in [who for a in body["alarms"] for who in a["proven"] if who.startswith("storage")]:
+                self.proven.setdefault(int(who.split()[1]), e["r"])
+        # What rules note for later ones.
+        self.shown: dict[Slot, float] = {}
+        self.shown_at: dict[tuple[int, Slot], float] = {}
+        self.pinned: dict[Any, list[Any]] = collections.defaultdict(list)
+        self.stream_lives: list[tuple[Json, int]] = []
+        self.final: list[Json] | None = None
+
+    def of(self, t: str) -> list[Json]:
+        return [e for e in self.entries if e["t"] == t]
+
+    def clock(self, t: float) -> str:
+        return "%+.3fs" % ((t - self.start) / 1000)
+
+    def must(self, promise: str, rule: str, holds: object, text: str | Callable[..., str] = "") -> bool:
+        """Counts a use of a rule. `text` may be a function, so that it costs nothing while the rule holds."""
+        if self.binding and promise not in self.binding:
+            return True
+        self.applied[promise] += 1
+        if not holds:
+            self.breaches[promise, rule].append(text() if callable(text) else text)
+        return bool(holds)
+
+    def at(self, e: Json) -> str:
+        return "control %s at %s, %s" % (e.get("c"), self.clock(e["s"]), urllib.parse.unquote(e.get("path", "")))
+
+    def lists(self, path: str) -> Iterator[tuple[Json, Json]]:
+        """The replies that claim to be whole."""
+        for e in self.entries:
+            if e["t"] == "get" and e["path"] == path and e.get("status") == 200:
+                body = json.loads(e["body"])
+                if not body.get("unreachable") and "levee-degraded" not in e["head"]:
+                    yield e, body
+
+    def retention_at(self, t: float) -> float:
+        """A retention that was shortened after the backup holds until the restore."""
+        return min([e["to"] for e in self.said["shortened"] if e["s"] <= t <= self.restored] + [self.retention])
+
+    def isolated(self, control: int, after: float, until: float) -> bool:
+        """Whether a control process may have reached no other process at all, even by its API, at some time in between."""
+        return any(f.flags.get("--from") == "everything" and f.given <= until and f.ended >= after for f in self.faults.get("control %d" % control, ()))
+
+    def practising(self, t: float) -> bool:
+        """Whether commands are being given to a copy, which excuses nothing in the real network."""
+        return any(e["since"] <= t <= e["s"] for e in self.said["practised"])
+
+    def attacked(self, n: int) -> bool:
+        return any(abs(n - m) <= 2 for m in self.truth.captured.values())
+
+    def forgotten(self, made: float, asked: float) -> bool:
+        """Whether something was made after the backup began, and is asked about after the restore."""
+        return self.backup <= made <= self.restored <= asked
+
+    def backed_up(self, question: Iterable[tuple[str, str]]) -> bool:
+        """Whether every reading of a fixed window, in any subregion, was acknowledged before the backup began."""
+        p = dict(question)
+        return all(
+            self.truth.acked.get((sensor, t), INF) < self.backup
+            for (kind, _), taken in self.truth.taken.items()
+            if kind == p["kind"]
+            for t, sensor, _, _ in within(taken, ms(p["from"]), ms(p["to"]))
+        )
+
+    def read_faults(self) -> None:
+        self.faults: dict[str, list[Fault]] = collections.defaultdict(list)
+        self.changes: list[tuple[int, int]] = []
+        standing: dict[str, list[tuple[str, dict[str, str], int, int]]] = collections.defaultdict(list)
+
+        def end(who: str, kinds: Sequence[str], e: Json) -> None:
+            for f in [f for f in standing[who] if f[0] in kinds]:
+                standing[who].remove(f)
+                self.faults[who].append(Fault(*f, e["s"], e["r"]))
+
+        everyone = ["storage %d" % n for n in range(32)] + ["control %d" % n for n in range(16)]
+        for e in self.entries:
+            if e["t"] == "down":
+                for who in everyone:
+                    standing[who].append(("kill", {}, e["s"], e["r"]))
+            elif e["t"] == "up":
+                for who in everyone:
+                    end(who, STOPS + ("pause",), dict(s=e["s"], r=e["s"] + 3000))
+            elif e["t"] == "command":
+                words = shlex.split(e["line"])
+                if words[0] != "fault":
+                    if words[0] in ("grow", "settings", "rekey") or words[0] == "hosts" and not self.practising(e["s"]):
+                        self.changes.append((e["s"], e["r"]))
+                    continue
+                if e["status"] or words[1] == "snapshot":
+                    continue
+                what, role = words[1:3]
+                flags = dict(zip(words[4::2], words[5::2]))
+                whom = everyone if role == "cluster" else ["%s %d" % (role, n) for n in span(words[3])]
+                self.counts["faults"] += (what not in ("heal", "resume", "restart")) * (1 if role == "cluster" else len(whom))
+                for who in whom:
+                    if what == "heal":
+                        end(who, ("cut", "slow", "fill-disk", "skew-clock", "strand"), e)
+                    elif what == "resume":
+                        end(who, ("pause",), e)
+                    elif what == "restart":
+                        end(who, STOPS + ("pause",), e)
+                        self.faults[who].append(Fault("restart", {}, e["s"], INF, e["s"], e["r"]))
+                    else:
+                        standing[who].append((what, flags, e["s"], e["r"]))
+        for who in standing:
+            self.faults[who] += [Fault(*f, INF, INF) for f in standing[who]]
+
+    def touched(self, who: str, after: float, until: float, kinds: Sequence[str] | None = None) -> bool:
+        """Whether a process may have had a fault at some time in between."""
+        return any(f.given <= until and f.ended >= after and (kinds is None or f.what in kinds) for f in self.faults.get(who, ()))
+
+    def any_touched(self, role: str | tuple[str, ...], after: float, until: float, kinds: Sequence[str] | None = None) -> bool:
+        return any(self.touched(who, after, until, kinds) for who in self.faults if who.startswith(role))
+
+    def changing(self, after: float, until: float) -> bool:
+        return any(s <= until and r + 15000 >= after for s, r in self.changes)
+
+    def surely_out(self, subregion: int, sent: float, got: float) -> Fault | None:
+        for f in self.faults.get("radio 0", ()):  # A drill's network is one zone.
+            if f.what == "kill" and f.began + self.radio_grace < sent and got < f.ending:
+                return f._replace(flags={"--from": "radio"})
+        for f in self.faults.get("storage %d" % subregion, ()):
+            grace = self.radio_grace if f.flags.get("--from") == "radio" else 0
+            if f.what in STOPS + ("pause", "cut") and f.began + grace < sent and got < f.ending:
+                return f
+        return None
+
+    def read_orders(self) -> None:
+        self.orders: dict[int, list[tuple[str, int, float]]] = collections.defaultdict(list)
+        for e in self.of("post"):
+            words = e["path"].split("/")
+            if words[2] == "sensors":
+                ok = e.get("status") == 200
+                self.orders[int(words[3])].append((words[4], ms(json.loads(e["body"])["at"]) if ok else e["s"], e["r"] if ok else INF))
+
+    def excused(self, sensor: int, t: float, asked: float) -> str | None:
+        state, orders = None, self.orders.get(sensor, ())
+        if orders and orders[0][0] == "enroll" and self.forgotten(orders[0][1], asked) and self.truth.by_sensor[sensor][:1] > [orders[0][1]]:
+            return "spare"  # It first reported after an enrolment that the restore has undone.
+        for what, at, confirmed in orders:
+            if what in ("retire", "revoke") and t >= at and state != "revoke":
+                state = what
+                until = min([o[1] for o in orders if o[0] == "enroll" and o[1] > at], default=INF)
+                if what == "retire" and any(
+                    at + 3000 < u < until and self.truth.acked.get((sensor, u), INF) < min(asked, self.backup) for u in self.truth.by_sensor[sensor]
+                ):
+                    state = None  # It was heard, so the excuse is void.
+            elif what == "enroll" and state == "retire" and confirmed < min(t, asked) and not self.forgotten(confirmed, asked):
+                state = None
+        return state
+
+
+def load(folder: str) -> tuple[list[Json], Truth, str]:
+    entries = []
+    try:
+        for line in gzip.open(os.path.join(folder, "record.jsonl.gz"), "rt"):
+            entries.append(json.loads(line))
+    except (EOFError, ValueError):
+        pass  # A record that is still being written, or whose recorder was killed.
+    return entries, Truth(folder), open(os.path.join(folder, "scenario.yaml")).read()

@@ -1,0 +1,68 @@
+"""The rules for what the webhook's receiver gets."""
+
+import base64
+import collections
+import hashlib
+import hmac
+import json
+
+from common import INF, MARK, Json
+from judging.record import Record
+from judging.truth import ms
+
+
+def webhook(rec: Record) -> None:
+    secret = next(json.loads(e["body"])["secret"] for e in rec.of("get") if e["path"] == "/v1/webhook/secret")
+    key = base64.b64decode(secret.removeprefix("whsec_"))
+    bodies: dict[str, str] = {}
+    told: dict[str, list[Json]] = collections.defaultdict(list)
+    for e in rec.of("hook"):
+        rec.counts["webhook posts"] += 1
+        head, notice = e["head"], json.loads(e["body"])
+        signed = base64.b64encode(hmac.digest(key, ("%s.%s.%s" % (head["webhook-id"], head["webhook-timestamp"], e["body"])).encode(), hashlib.sha256)).decode()
+        rec.must(
+            "P70",
+            "signed",
+            "v1," + signed in head["webhook-signature"].split() and head["webhook-id"] == notice["id"] == head["idempotency-key"].strip('"'),
+            notice["id"],
+        )
+        rec.must(
+            "P70",
+            "webhook-timestamp is within a receiver's 5 minutes",
+            abs(int(head["webhook-timestamp"]) * 1000 - e["r"]) < 300000,
+            "at %s, %s is dated %s" % (rec.clock(e["r"]), notice["id"], rec.clock(int(head["webhook-timestamp"]) * 1000)),
+        )
+        rec.must("P70", "text is one line, and no operator's", "\n" not in notice["text"] and MARK not in notice["text"], notice["id"])
+        rec.must("P69", "one id, one body", bodies.setdefault(notice["id"], e["body"]) == e["body"], notice["id"])
+        if e["status"] == 200 and notice["id"] not in [n["id"] for n in told[notice["alarm"]["id"]]]:
+            told[notice["alarm"]["id"]].append(notice)
+    for said in rec.said["paged"]:
+        rec.must(
+            "P28",
+            "a process with a wrong clock still posts danger",
+            any(said["since"] < e["r"] < said["s"] and "/danger-" in e["head"]["webhook-id"] and "/opened/" in e["head"]["webhook-id"] for e in rec.of("hook")),
+            "by " + rec.clock(said["s"]),
+        )
+    for said in rec.said["posted"]:
+        posts = [e for e in rec.of("hook") if said["since"] < e["r"] < said["s"] and json.loads(e["body"])["alarm"]["kind"] == said["kind"]]
+        rec.must("P68", "every replica delivers", posts, "no %s from %s to %s" % (said["kind"], rec.clock(said["since"]), rec.clock(said["s"])))
+    if rec.restored < INF:
+        rec.must("P71", "the webhook outlasts a restore", any(e["r"] > rec.restored for e in rec.of("hook")))
+    for name, notices in told.items():
+        rec.must("P69", "a story begins with opened", notices[0]["event"] == "opened", lambda: "%s: %s" % (name, [n["event"] for n in notices]))
+    for a in rec.final or ():
+        if max(ms(a["raised"]), ms(a["closed"] or a["raised"])) > rec.settled:
+            continue
+        notices = told.get(a["id"], [])
+        story = lambda: (
+            "%s (%s to %s) was told as %s" % (a["id"], rec.clock(ms(a["opened"])), a["closed"] and rec.clock(ms(a["closed"])), [n["event"] for n in notices])
+        )
+        if rec.must("P68", "every alarm is announced", notices, story):
+            rec.must("P69", "the last event says how the alarm stands", bool(notices[-1]["alarm"]["closed"]) == bool(a["closed"]), story)
+    names = {name for a in rec.final or () for name in [a["id"]] + a.get("includes", [])}
+    for name, notices in told.items() if rec.final else ():
+        opened = ms(notices[0]["alarm"]["opened"])
+        if rec.restored < INF and name.startswith("isolation") and any(rec.isolated(c, opened, opened) for c in range(16)):
+            continue  # It was only on the disk of a process that reached no other.
+        if not notices[-1]["alarm"]["closed"] and opened < min(rec.settled, rec.backup):
+            rec.must("P55", "an alarm that was announced as open is still listed", name in names, "%s: %s" % (name, notices[-1]["text"]))
