@@ -82,7 +82,7 @@ func (r *rekeying) rekey(root *deploy.Root, processes []message.Addr) error {
 func (r *rekeying) restart(dir string, processes []message.Addr) error {
 	for _, who := range processes {
 		if r.folders[who] == "" {
-			fmt.Fprintf(r.cmd.ErrOrStderr(), "%s has been removed, so it gets its new keys only if it is added again.\n", who)
+			fmt.Fprintf(r.cmd.ErrOrStderr(), "%s has been removed, so it gets no new keys. A listed machine that it ran on needs a new share.\n", who)
 			continue
 		}
 		restarted, err := cluster.RestartIfHere(r.cmd.Context(), dir, who)

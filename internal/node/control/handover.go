@@ -3,7 +3,6 @@ package control
 import (
 	"slices"
 
-	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
 )
@@ -29,22 +28,23 @@ func (n *Node) Unshared(now roster.Time) (subregions []int) {
 	return subregions
 }
 
-// leavesWith reports whether both this process and a peer are being removed.
-func (n *Node) leavesWith(p *peer) bool {
+// LeavesWith reports whether both this process and another are being removed. It needs no lock.
+func (n *Node) LeavesWith(other int) bool {
 	state := n.gossip.Book().State()
 	replicas := n.Plan.Under(state.Amendments).Replicas
 	if _, claim := state.OpenClaim(); claim != nil {
 		replicas = min(replicas, claim.Replicas)
 	}
-	return n.Plan.Rank(n.Index) >= replicas && n.Plan.Rank(p.addr.Index) >= replicas
+	return n.Plan.Rank(n.Index) >= replicas && n.Plan.Rank(other) >= replicas
 }
 
-// LevelStorage returns the storage nodes that were seen to have some revisions, and at that time no others than this process.
+// LevelStorage returns the storage nodes that were seen to have some revisions on disk, and at that time no others than this process.
 func (n *Node) LevelStorage(ids []revision.ID) (nodes []int) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for s := range n.layout.followed.All {
-		if shared := n.gossip.Agreed(message.StorageAddr(s)); shared != nil && !shared.Lacks(ids) && !n.layout.find(message.StorageAddr(s)).down {
+		node := n.layout.node(s)
+		if shared := n.gossip.Agreed(node.addr); shared != nil && !shared.Lacks(ids) && n.gossip.Keeps(node.addr, shared) && !node.down {
 			nodes = append(nodes, s)
 		}
 	}

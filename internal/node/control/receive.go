@@ -63,7 +63,7 @@ func (n *Node) receiveFromPeer(p *peer, m *message.Message, current bool) {
 		n.sharer.takeBatches(p, catchup.Decline(m.Batches.Fetch, message.NotYet))
 	case m.Batches != nil:
 		n.sharer.takeBatches(p, m.Batches)
-	case m.Stored != nil && !n.leavesWith(p):
+	case m.Stored != nil && !n.LeavesWith(p.addr.Index):
 		n.office.stored(nil, m.Stored)
 	case m.Horizon != nil:
 		n.expirer.takeHorizon(m.Horizon)

@@ -68,7 +68,7 @@ func (s *Server) publish(c *call) (api.Reach, error) {
 		return reach, problem(http.StatusServiceUnavailable,
 			"control %d cannot write the change to its disk, which may be full; it is in force for now, but a restart may lose it, so repeat it", s.Index)
 	}
-	byPeer := len(reach.Unreached) < len(s.peers.others())
+	byPeer := slices.ContainsFunc(s.peers.others(), func(i int) bool { return !slices.Contains(reach.Unreached, i) && !s.Node.LeavesWith(i) })
 	switch {
 	case s.awaitStorage(c, state, byPeer):
 		return reach, nil

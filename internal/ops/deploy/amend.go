@@ -187,7 +187,14 @@ func (c *PlanChange) spent(ctx context.Context, w shareWriter) []message.Addr {
 	if !w.Spread() {
 		left = w.LeftBehind()
 	}
-	if left = slices.DeleteFunc(left, w.Has); len(left) == 0 {
+	left = slices.DeleteFunc(left, func(who message.Addr) bool {
+		unheard := !w.Has(who) && !w.handedOver(who.Index)
+		if unheard {
+			c.Report("%s took no part in its removal, so its folder is kept. Adding it again brings back whatever only it has.", who)
+		}
+		return unheard || w.Has(who)
+	})
+	if len(left) == 0 {
 		return nil
 	}
 	if _, err := c.revise(func(r *Root) error {
@@ -198,6 +205,17 @@ func (c *PlanChange) spent(ctx context.Context, w shareWriter) []message.Addr {
 		return nil
 	}
 	return left
+}
+
+// handedOver reports whether a removed replica showed, when it last had to go, that storage had all that it had.
+func (w shareWriter) handedOver(control int) bool {
+	amendments := w.Plan.Amendments()
+	for edition := len(amendments); edition > 0; edition-- {
+		if w.Plan.Origin().Under(amendments[:edition-1]).HasControl(control) {
+			return w.issuer.book.State().Voted(control, edition)
+		}
+	}
+	return false
 }
 
 // publishPatiently tries for a while, since a process that has just reopened has yet to reach a second disk.

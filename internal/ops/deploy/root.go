@@ -159,7 +159,7 @@ func (r *Root) Rekey(action *api.Action, who message.Addr) (folder string, err e
 	if who.Role == message.Control { // its machine had both tokens
 		change.Rotate = r.rotations(revision.OperatorToken, revision.ViewerToken)
 	}
-	if r.Spread() {
+	if r.Spread() && !r.Removed(r.HostOf(who)) {
 		h, _ := r.locate(who)
 		line := r.changes.line(h, false)
 		line.Generation, line.Rekeyed = r.State().Era.After(line.Generation), who.String()

@@ -46,6 +46,7 @@ func (r *Root) amendInTurn(ctx context.Context, next *roster.Plan, action *api.A
 	if err != nil {
 		return unchanged(err)
 	}
+	change.Turn.Voters = slices.Sorted(maps.Keys(voted))
 	key, err := r.key()
 	if err != nil {
 		return err
@@ -154,7 +155,12 @@ func (q quorum) checkShared(voted votes) error {
 func (r *Root) propose(ctx context.Context, plan *roster.Plan, voted votes, signed revision.Signed) error {
 	taken, failures, err := askEach[api.Reach](ctx, r, plan, slices.Sorted(maps.Keys(voted)), revision.ProposePath,
 		func(control int) any { return revision.Proposal{Life: voted[control].Life, Amendment: signed} })
-	if err != nil || len(taken) > 0 {
+	if err != nil || len(failures) == 0 {
+		return err
+	}
+	if len(taken) > 0 { // it is decided, so the others take it as any revision
+		_, _, err := askEach[revision.Vote](ctx, r, plan, slices.Sorted(maps.Keys(failures)), revision.CanvassPath,
+			func(int) any { return revision.Canvass{Revisions: append(r.Own(), signed), Have: r.State().IDs()} })
 		return err
 	}
 	var refusal *api.Problem
@@ -226,7 +232,7 @@ func askEach[Reply any](ctx context.Context, r *Root, plan *roster.Plan, control
 func readControls(dir string, plan *roster.Plan) (client.Config, error) {
 	config, err := client.ReadConfig(dir)
 	if active := plan.ActiveControls(); err == nil && len(config.Servers) != len(active) {
-		err = fmt.Errorf("%s lists %d control processes of %d", InfoFile, len(config.Servers), len(active))
+		err = fmt.Errorf("%s lists %d control processes of %d: a copy of the authority needs the present one", InfoFile, len(config.Servers), len(active))
 	}
 	return config, err
 }

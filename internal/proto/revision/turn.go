@@ -37,6 +37,8 @@ type Turn struct {
 	Claim ID
 	// After names the amendments before it.
 	After []ID
+	// Voters are the control processes that took part.
+	Voters []int `cbor:",omitempty"`
 }
 
 // Settlement names amendments, from the first on, that no others can replace. Their sensors may be given keys.
@@ -44,6 +46,15 @@ type Settlement []ID
 
 // Editions names the revisions that have the Amendments.
 func (s *State) Editions() []ID { return slices.Clip(s.editions) }
+
+// Voted reports whether a control process took part in the turn that made an edition.
+func (s *State) Voted(control, edition int) bool {
+	if edition < 1 || edition > len(s.editions) {
+		return false
+	}
+	turn := s.standing[s.editions[edition-1]].Change.Turn
+	return turn != nil && slices.Contains(turn.Voters, control)
+}
 
 // OpenClaim returns the last claim, unless there is none or its edition has been made.
 func (s *State) OpenClaim() (ID, *Claim) {

@@ -19,7 +19,7 @@ func claimIn(t *testing.T, b *Book, days int) Signed {
 	revise(t, b, rootKey, "", Change{Claim: &Claim{Edition: edition, Nonce: time.Duration(days).String()}})
 	claim, _ := b.State().OpenClaim()
 	signed, err := b.State().Sign(rootKey, nil, Change{
-		Amend: &roster.Amendment{Edition: edition, Retention: time.Duration(days)}, Turn: &Turn{claim, b.State().Editions()},
+		Amend: &roster.Amendment{Edition: edition, Retention: time.Duration(days)}, Turn: &Turn{Claim: claim, After: b.State().Editions()},
 		Place: &Placement{Machines: map[string]Machine{time.Duration(days).String(): {}}},
 	})
 	if err != nil {
