@@ -242,9 +242,9 @@ paths:
       summary: A copy of this control process's store, which holds every log of its shard. It needs an operator's token.
       responses:
         "200":
-          description: The store's files. `levee backup` fetches one for each shard.
+          description: The store's files, and the process's revisions in `revisions.json` if it knows any. `levee backup` fetches one for each shard.
           headers:
-            Levee-Unsure: {description: The subregions that were unavailable and whose copy may lack readings., schema: {type: string}}
+            Levee-Unsure: {description: The subregions of which the copy may lack something that was confirmed., schema: {type: string}}
           content: {application/x-tar: {}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/maintenance:

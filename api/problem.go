@@ -11,8 +11,11 @@ const (
 	WatermarkHeader = "Levee-Watermark"
 )
 
-// UnsureHeader lists the subregions that were unavailable as a backup began.
+// UnsureHeader lists the subregions of which a backup may lack something that was confirmed when it began.
 const UnsureHeader = "Levee-Unsure"
+
+// BackupRevisions is the file in a backup's archive that has the process's Revisions, if it knows any.
+const BackupRevisions = "revisions.json"
 
 // DegradedHeader marks an unavailable answer from a control process that is cut off or cannot
 // vouch for most of its subregions, the alarms and actions of one that is cut off, and any reply

@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"io"
 
@@ -20,12 +22,12 @@ func backupCommand() *cobra.Command {
 		Long: `Save a running network in the new folder TO. On many machines, --dir is the
 directory that 'levee init' made. The folder holds every secret of the network.
 
-Exit status: 0 whole, 3 saved while some subregions were unavailable, 1 error, 2 usage.`,
+Exit status: 0 whole, 3 saved but perhaps not whole, 1 error, 2 usage.`,
 		Example: "  levee backup /mnt/backups/monday --dir authority",
 		Args:    cobra.ExactArgs(1),
 	}
 	dirFlag(cmd, &dir)
-	cmd.RunE = withClient(func() (client.Config, error) { return client.ReadConfig(dir) }, func(cmd *cobra.Command, args []string, c *client.Client) error {
+	cmd.RunE = withClient(func() (client.Config, error) { return presentControls(cmd.Context(), dir) }, func(cmd *cobra.Command, args []string, c *client.Client) error {
 		d, err := deploy.Open(dir)
 		if err != nil {
 			return err
@@ -45,13 +47,39 @@ Exit status: 0 whole, 3 saved while some subregions were unavailable, 1 error, 2
 	return cmd
 }
 
+// presentControls returns where the control processes are now. The directory may be a copy from before they changed.
+func presentControls(ctx context.Context, dir string) (config client.Config, err error) {
+	if _, err := client.ReadConfig(dir); err != nil {
+		return config, err
+	}
+	d, err := deploy.Open(dir)
+	if err != nil {
+		return config, err
+	}
+	root, err := d.OpenRoot()
+	if err != nil {
+		return config, err
+	}
+	if err := errors.Join(learnRevisions(ctx, root), root.Close()); err != nil {
+		return config, fmt.Errorf("the network's revisions could not be read: is 'levee up' running?\n%w", err)
+	}
+	config, err = client.ReadConfig(dir)
+	if err == nil && (config.Replicas != d.Plan.Replicas || len(config.Servers) != len(d.Plan.ActiveControls())) {
+		err = errors.New("the control processes are being changed: finish 'levee grow', and give the command again")
+	}
+	return config, err
+}
+
 func restoreCommand() *cobra.Command {
 	var dir string
 	cmd := &cobra.Command{
 		Use:   "restore FROM",
 		Short: "Make a network again from a backup, in an empty directory",
 		Long: `Check the backup in FROM, and make its network in --dir, which must be empty.
-Stop what is left of the old network first. Slots since the backup become gaps.`,
+Stop what is left of the old network first. Slots since the backup become gaps.
+If the command breaks off, give it again.
+
+Exit status: 0 restored, 3 restored but for shards that the backup lacks, 1 error, 2 usage.`,
 		Example: "  levee restore /mnt/backups/monday --dir restored\n  levee up --dir restored",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -66,6 +94,10 @@ Stop what is left of the old network first. Slots since the backup become gaps.`
 			} else {
 				fmt.Fprintf(out, "Copy %s to an empty directory on each machine, and run there:\n  levee up --host NAME --dir SHARE\n", d.SharePath("NAME"))
 			}
+			if len(contents.Lacking) > 0 {
+				fmt.Fprintf(out, "The backup has no store for subregions %v, so their readings, alarms and actions are NOT restored. Use another backup if you have one.\n", contents.Lacking)
+				return exitError{status: 3}
+			}
 			return nil
 		},
 	}
@@ -76,6 +108,6 @@ Stop what is left of the old network first. Slots since the backup become gaps.`
 func printBackup(out io.Writer, verb string, c *backup.Contents, where string) {
 	fmt.Fprintf(out, "%s network %s as of %v in %s (%.1f MB).\n", verb, plain(c.Network), c.Began, where, float64(c.Bytes)/1e6)
 	if len(c.Unsure) > 0 {
-		fmt.Fprintf(out, "Subregions %v were unavailable then, so some of their readings may be gaps.\n", c.Unsure)
+		fmt.Fprintf(out, "Subregions %v were unavailable then, or two control processes were out, so some of their readings may be gaps, and the latest actions and revisions may be missing.\n", c.Unsure)
 	}
 }

@@ -5,11 +5,13 @@ import (
 	"context"
 	"net/http"
 	"os"
+	"path/filepath"
 	"time"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/control"
 	"example.com/levee/internal/node/query"
+	"example.com/levee/internal/platform/files"
 )
 
 const (
@@ -18,8 +20,8 @@ const (
 	backupPause    = 250 * time.Millisecond
 )
 
-// backup sends a copy of this process's store. That holds every log of its
-// shard, so nothing is needed from the storage nodes but a fresh reply.
+// backup sends a copy of this process's store, and its revisions. The store holds every
+// log of its shard, so nothing is needed from the storage nodes but a fresh reply.
 func (s *Server) backup(c *call) error {
 	if _, err := c.only(); err != nil {
 		return err
@@ -34,9 +36,14 @@ func (s *Server) backup(c *call) error {
 	}
 	defer s.backingUp.Unlock()
 
+	unreached := s.revisionSync.withAll(c.Context())
 	pending, err := s.catchUpForBackup(c.Context())
 	if err != nil {
 		return err
+	}
+	unsure := pending.Unsure()
+	if owned := s.Plan.Owned(s.Index); len(unreached) > 1 { // a change may be confirmed on just their two disks
+		unsure = api.Span(owned.First, owned.Last)
 	}
 	s.Node.Checkpoint()
 	dir, err := s.CopyStore()
@@ -44,7 +51,12 @@ func (s *Server) backup(c *call) error {
 		return err
 	}
 	defer func() { _ = os.RemoveAll(dir) }()
-	c.header().Set(api.UnsureHeader, api.Subregions(pending.Unsure()).String())
+	if known := s.Node.Revisions.State().Signed(); len(known) > 0 { // after the store, which may have batches under a new key
+		if err := files.WriteJSON(filepath.Join(dir, api.BackupRevisions), api.Revisions{Revisions: known}); err != nil {
+			return err
+		}
+	}
+	c.header().Set(api.UnsureHeader, api.Subregions(unsure).String())
 	c.begin(http.StatusOK, "application/x-tar")
 	archive := tar.NewWriter(bodyWriter{c})
 	if err := archive.AddFS(os.DirFS(dir)); err != nil {

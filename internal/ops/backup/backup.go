@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -15,14 +14,14 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/client"
 	"example.com/levee/internal/ops/deploy"
-	"example.com/levee/internal/platform/disk/pebbledisk"
 )
 
 // shardsAtOnce are fetched side by side.
 const shardsAtOnce = 8
 
 // Make saves the running network of a directory in a folder that does not
-// exist yet. If it fails, it leaves no folder. learn gives the root the network's revisions.
+// exist yet. If it fails, it leaves no folder. The directory and the client must have the network's
+// present plan. learn gives the root the network's revisions.
 func Make(ctx context.Context, d *deploy.Directory, c *client.Client, learn func(*deploy.Root) error, to string) (_ *Contents, err error) {
 	if err := d.CheckRoot(); err != nil {
 		return nil, err
@@ -36,21 +35,31 @@ func Make(ctx context.Context, d *deploy.Directory, c *client.Client, learn func
 		}
 	}()
 	contents := &Contents{Format: format, Network: d.Plan.ID(), Began: api.TimeOf(time.Now())}
-	unsure := make([]api.Subregions, d.Plan.Shards())
+	plan := d.Plan
+	fetched := make([]fetch, plan.Shards())
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(shardsAtOnce)
-	for shard := range unsure {
-		group.Go(func() (err error) {
-			unsure[shard], err = fetchShard(ctx, c, shard*d.Plan.Replicas, d.Plan.Replicas, filepath.Join(to, shardDir(shard)))
-			return err
+	for shard := range fetched {
+		group.Go(func() error {
+			return fetched[shard].shard(ctx, c, shard*plan.Replicas, plan.Replicas, filepath.Join(to, shardDir(shard)))
 		})
 	}
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	contents.Unsure = append(api.Subregions{}, slices.Compact(slices.Sorted(slices.Values(slices.Concat(unsure...))))...)
-	if err := savePlan(d, learn, filepath.Join(to, planDir)); err != nil {
+	var revisions []api.SignedRevision
+	contents.Unsure = api.Subregions{}
+	for _, f := range fetched {
+		contents.Unsure, revisions = append(contents.Unsure, f.unsure...), append(revisions, f.revisions...)
+	}
+	slices.Sort(contents.Unsure)
+	// The replica that learn asks may be cut off. Those that vouch for the stores vouch for their revisions too.
+	learnAll := func(root *deploy.Root) error { return errors.Join(root.Learn(revisions), learn(root)) }
+	if err := savePlan(d, learnAll, filepath.Join(to, planDir)); err != nil {
 		return nil, err
+	}
+	if d.Plan.Shards() != plan.Shards() || !slices.Equal(d.Plan.ActiveControls(), plan.ActiveControls()) {
+		return nil, errors.New("the network has other control processes than the backup began with: give the command again")
 	}
 	return contents, contents.write(to)
 }
@@ -67,31 +76,4 @@ func savePlan(d *deploy.Directory, learn func(*deploy.Root) error, to string) (e
 		return err
 	}
 	return d.SavePlan(to)
-}
-
-// fetchShard keeps the store of the replica that is sure of the most subregions.
-func fetchShard(ctx context.Context, c *client.Client, first, replicas int, dir string) (leastUnsure api.Subregions, err error) {
-	var failures []error
-	kept, candidate := false, dir+".new"
-	for control := first; control < first+replicas && (!kept || len(leastUnsure) > 0); control++ {
-		unsure, err := c.Backup(ctx, control, func(archive io.Reader) error { return pebbledisk.Unpack(archive, candidate) })
-		if err == nil {
-			err = pebbledisk.Verify(candidate)
-		}
-		if err != nil {
-			failures = append(failures, fmt.Errorf("control %d: %w", control, err))
-		} else if !kept || len(unsure) < len(leastUnsure) {
-			if err := errors.Join(os.RemoveAll(dir), os.Rename(candidate, dir)); err != nil {
-				return nil, err
-			}
-			kept, leastUnsure = true, unsure
-		}
-		if err := os.RemoveAll(candidate); err != nil {
-			return nil, err
-		}
-	}
-	if !kept {
-		return nil, errors.Join(failures...)
-	}
-	return leastUnsure, nil
 }

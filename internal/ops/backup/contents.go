@@ -33,12 +33,14 @@ type Contents struct {
 	Format  int    `json:"format"`
 	Network string `json:"network"`
 	// Began is when the backup began. It has all that was confirmed by then,
-	// except perhaps in the Unsure subregions, which were unavailable.
+	// except perhaps in the Unsure subregions.
 	Began  api.Time       `json:"began"`
 	Unsure api.Subregions `json:"unsure"`
 	Bytes  int64          `json:"bytes"`
 	// Files has each file's SHA-256, by its path in the folder.
 	Files map[string]string `json:"files"`
+	// Lacking has the subregions of the shards that a restore found no store for.
+	Lacking api.Subregions `json:"-"`
 }
 
 // list reads every file in the folder into Files, and makes it durable if asked.
@@ -82,6 +84,11 @@ func (c *Contents) write(dir string) error {
 	}
 	_, err = file.Write(append(text, '\n'))
 	return errors.Join(err, file.Sync(), file.Close())
+}
+
+// storeFiles returns the names of the files in a shard's store.
+func (c *Contents) storeFiles(shard int) []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(c.Files)), func(name string) bool { return filepath.Dir(name) != shardDir(shard) })
 }
 
 // isEmpty reports whether a file was written with nothing in it. Some copying tools and object stores leave those out.

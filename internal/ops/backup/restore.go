@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 
+	"example.com/levee/api"
 	"example.com/levee/internal/ops/deploy"
 	"example.com/levee/internal/platform/disk/pebbledisk"
 )
@@ -21,14 +22,16 @@ func Restore(ctx context.Context, from, path string, field deploy.FieldReader) (
 	if err != nil {
 		return nil, nil, err
 	}
+	for shard := range plan.Plan.Shards() {
+		if owned := plan.Plan.Owned(plan.Plan.ReplicasOf(shard)[0]); len(contents.storeFiles(shard)) == 0 {
+			contents.Lacking = append(contents.Lacking, api.Span(owned.First, owned.Last)...)
+		}
+	}
 	d, err := plan.Restore(ctx, path, field, func(shard int, dir string) error {
 		if err := os.MkdirAll(dir, 0o700); err != nil {
 			return err
 		}
-		for name := range contents.Files {
-			if filepath.Dir(name) != shardDir(shard) {
-				continue
-			}
+		for _, name := range contents.storeFiles(shard) {
 			if err := errors.Join(ctx.Err(), contents.copyFile(from, name, filepath.Join(dir, filepath.Base(name)))); err != nil {
 				return err
 			}

@@ -1,9 +1,7 @@
 package deploy
 
 import (
-	"context"
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -74,52 +72,4 @@ func holdsPlan(folder string) bool {
 func (d *Directory) definesNetwork(name string) bool {
 	base := filepath.Base(name)
 	return !slices.Contains([]string{lockFile, LogFile, AddressFile}, base) && filepath.Ext(base) != ".new" && (base != InfoFile || len(d.Hosts()) > 0)
-}
-
-// contentsOf lists a directory, but for the folder that every new ext4 volume has.
-func contentsOf(path string) []os.DirEntry {
-	entries, _ := os.ReadDir(path)
-	return slices.DeleteFunc(entries, func(e os.DirEntry) bool { return e.Name() == "lost+found" })
-}
-
-// Restore makes a network in an empty directory, from a plan that SavePlan
-// wrote. fill writes one shard's store into a folder. Every replica gets that
-// store, and the storage nodes copy their logs back from them once they run.
-func (d *Directory) Restore(ctx context.Context, path string, field FieldReader, fill func(shard int, dir string) error) (_ *Directory, err error) {
-	if len(contentsOf(path)) > 0 {
-		return nil, fmt.Errorf("%s is not empty: restore into a new directory", path)
-	}
-	restored, err := d.manifest.at(path)
-	if err != nil {
-		return nil, err
-	}
-	defer func() {
-		if err != nil {
-			for _, entry := range contentsOf(path) {
-				err = errors.Join(err, os.RemoveAll(filepath.Join(path, entry.Name())))
-			}
-		}
-	}()
-	// The manifest comes last, so that no restore that broke off can be started.
-	if err := d.copyPlan(".", path, func(name string) bool { return !strings.HasPrefix(name, ManifestFile) }); err != nil {
-		return nil, err
-	}
-	if err := restored.beginEra(); err != nil {
-		return nil, err
-	}
-	if len(d.Hosts()) > 0 {
-		if err := restored.WriteShares(ctx, field); err != nil {
-			return nil, err
-		}
-	}
-	for _, index := range d.Plan.ActiveControls() {
-		who, root := message.Addr{Role: message.Control, Index: index}, path
-		if len(d.Hosts()) > 0 {
-			root = restored.SharePath(d.HostOf(who))
-		}
-		if err := errors.Join(ctx.Err(), fill(d.Plan.Serves(index), filepath.Join(root, ProcessDir(who), StoreDir))); err != nil {
-			return nil, err
-		}
-	}
-	return restored, restored.commit()
 }

@@ -60,6 +60,9 @@ var ErrNoNetwork = errors.New("holds no network: start one with 'levee up', or n
 
 // Open reads an existing directory.
 func Open(path string) (*Directory, error) {
+	if err := checkRestored(path); err != nil {
+		return nil, err
+	}
 	var m manifest
 	if err := files.ReadChecked(filepath.Join(path, ManifestFile), &m); errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%s %w", path, ErrNoNetwork)

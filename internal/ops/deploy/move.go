@@ -12,6 +12,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/client"
+	"example.com/levee/internal/platform/disk/pebbledisk"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/revision"
 )
@@ -53,24 +54,40 @@ func (c *HostChange) move(ctx context.Context, w shareWriter, round []Move) (_ s
 	return w, c.awaitCopies(ctx, w, moving)
 }
 
-// checkLoss refuses to leave a storage node's store behind if that may hold the only copy of a reading.
+const lossAdvice = "Bring a machine back, or give --force to go on without the store"
+
+// checkLoss refuses to leave a store behind if that may hold the only copy of a reading.
 func (c *HostChange) checkLoss(ctx context.Context, w shareWriter, m Move) error {
-	if c.answers(m.From) || m.Who.Role != message.Storage || c.Force {
+	if c.answers(m.From) || !HasStore(m.Who) || c.Force {
 		return nil
 	}
-	const advice = "Bring a machine back, or give --force to go on without the store"
+	if m.Who.Role == message.Control {
+		return c.checkControlLoss(w, m)
+	}
 	for _, i := range w.apartFrom(m.Who) {
 		if host := w.HostOf(message.Addr{Role: message.Storage, Index: i}); !c.answers(host) {
-			return fmt.Errorf("neither %s nor %s answers, and %s and storage %d there may hold the only copies of some readings. %s", m.From, host, m.Who, i, advice)
+			return fmt.Errorf("neither %s nor %s answers, and %s and storage %d there may hold the only copies of some readings. %s", m.From, host, m.Who, i, lossAdvice)
 		}
 	}
 	nodes, err := c.nodes(ctx, []int{m.Who.Index})
 	if err == nil && nodes[m.Who.Index].State == api.StateUp {
-		err = fmt.Errorf("%s is up, but its store cannot be copied: %w. %s", m.Who, c.silent[m.From], advice)
+		err = fmt.Errorf("%s is up, but its store cannot be copied: %w. %s", m.Who, c.silent[m.From], lossAdvice)
 	}
 	return err
 }
 
+// checkControlLoss lets a control process start empty if it has somewhere to copy from. Storage has all
+// that it had, unless the network has been restored: then storage may have yet to be filled.
+func (c *HostChange) checkControlLoss(w shareWriter, m Move) error {
+	twinAnswers := slices.ContainsFunc(w.apartFrom(m.Who), func(i int) bool { return c.answers(w.HostOf(message.ControlAddr(i))) })
+	if w.issuer.book.State().Era == 0 || twinAnswers || w.restoredStore(m.Who) != "" {
+		return nil
+	}
+	return fmt.Errorf("%s does not answer, nor does another replica of %s. The network has been restored, so their stores may have the only copies, "+
+		"unless every node has had all its copies since. Put a restored share that has not run back in %s. Otherwise: %s", m.From, m.Who, w.SharePath(m.From), lossAdvice)
+}
+
+// copyStores takes each store from the machine that has it or, if that is silent, as it was restored.
 func (c *HostChange) copyStores(ctx context.Context, w shareWriter, round []Move) error {
 	remote := func(name string) (remote, error) {
 		h, err := w.Host(name)
@@ -81,7 +98,8 @@ func (c *HostChange) copyStores(ctx context.Context, w shareWriter, round []Move
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	for _, m := range round {
-		if !HasStore(m.Who) || !c.answers(m.From) {
+		restored := w.restoredStore(m.Who)
+		if !HasStore(m.Who) || !c.answers(m.From) && restored == "" {
 			continue
 		}
 		group.Go(func() error {
@@ -90,7 +108,13 @@ func (c *HostChange) copyStores(ctx context.Context, w shareWriter, round []Move
 			if err := errors.Join(errFrom, errTo); err != nil {
 				return err
 			}
-			if err := from.copyStore(ctx, m.Who, to); err != nil {
+			var err error
+			if c.answers(m.From) {
+				err = from.copyStore(ctx, m.Who, to)
+			} else {
+				err = to.giveStore(ctx, m.Who, pebbledisk.Packed(restored))
+			}
+			if err != nil {
 				return fmt.Errorf("cannot copy the store of %s: %w", m.Who, err)
 			}
 			return nil

@@ -111,6 +111,9 @@ func Create(path string, n Network, dep Options) (*Directory, error) {
 // requireUnused refuses to write over a network, or over what is left of one:
 // new keys would make its stored data unreadable.
 func requireUnused(path string) error {
+	if err := checkRestored(path); err != nil {
+		return err
+	}
 	stores, _ := filepath.Glob(filepath.Join(path, "*", "*", StoreDir+"*", "*[0-9]*"))
 	if _, err := os.Stat(filepath.Join(path, ManifestFile)); err == nil {
 		return fmt.Errorf("%s already holds a network: use another directory", path)

@@ -122,15 +122,21 @@ func (r remote) askForProcesses(ctx context.Context, method, path string, body i
 	return processes, errors.Join(err, reply.Close())
 }
 
+func storePath(who message.Addr) string { return fmt.Sprintf("/stores/%s/%d", who.Role, who.Index) }
+
 // copyStore returns once a copy of a process's store is on the other machine's disk.
 func (r remote) copyStore(ctx context.Context, who message.Addr, to remote) error {
-	path := fmt.Sprintf("/stores/%s/%d", who.Role, who.Index)
-	store, err := r.call(ctx, http.MethodGet, path, nil)
+	store, err := r.call(ctx, http.MethodGet, storePath(who), nil)
 	if err != nil {
 		return err
 	}
+	return to.giveStore(ctx, who, store)
+}
+
+// giveStore returns once a packed store is on the machine's disk. It closes the store.
+func (r remote) giveStore(ctx context.Context, who message.Addr, store io.ReadCloser) error {
 	defer func() { _ = store.Close() }()
-	reply, err := to.call(ctx, http.MethodPut, path, store)
+	reply, err := r.call(ctx, http.MethodPut, storePath(who), store)
 	if err != nil {
 		return err
 	}

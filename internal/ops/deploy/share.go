@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"example.com/levee/internal/node/transport"
+	"example.com/levee/internal/platform/disk/pebbledisk"
 	"example.com/levee/internal/platform/files"
 	"example.com/levee/internal/proto/message"
 )
@@ -59,6 +60,13 @@ func (d *Directory) WriteShare(host, path string, field FieldReader) error {
 	if err != nil {
 		return err
 	}
+	for _, who := range w.processes[host] {
+		if store := w.restoredStore(who); store != "" {
+			if err := pebbledisk.Copy(store, share.DataDir(who)); err != nil {
+				return err
+			}
+		}
+	}
 	return share.commit()
 }
 
@@ -71,22 +79,35 @@ func (d *Directory) WriteShares(ctx context.Context, field FieldReader) (err err
 			err = errors.Join(err, d.remove(made))
 		}
 	}()
+	for _, h := range d.Hosts() {
+		if _, err := os.Stat(d.SharePath(h.Name)); err != nil {
+			made = append(made, d.SharePath(h.Name))
+		}
+	}
+	return d.writeShares(ctx, field, func() error { return nil })
+}
+
+// writeShares gives no share its manifest until all else is durable, with whatever fill adds to them.
+func (d *Directory) writeShares(ctx context.Context, field FieldReader, fill func() error) error {
 	w, err := d.newShareWriter(field)
 	if err != nil {
 		return err
 	}
+	var shares []*Directory
 	for _, h := range d.Hosts() {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		path := d.SharePath(h.Name)
-		if _, err := os.Stat(path); err != nil {
-			made = append(made, path)
-		}
-		share, err := w.write(h.Name, path)
+		share, err := w.write(h.Name, d.SharePath(h.Name))
 		if err != nil {
 			return err
 		}
+		shares = append(shares, share)
+	}
+	if err := errors.Join(fill(), files.SyncFilesystem(d.Path)); err != nil {
+		return err
+	}
+	for _, share := range shares {
 		if err := files.WriteChecked(share.File(ManifestFile), share.manifest); err != nil {
 			return err
 		}

@@ -17,6 +17,19 @@ func Pack(w io.Writer, dir string) error {
 	return archive.Close()
 }
 
+// Packed is Pack for a reader, who closes the result.
+func Packed(dir string) io.ReadCloser {
+	archive, w := io.Pipe()
+	go func() { w.CloseWithError(Pack(w, dir)) }()
+	return archive
+}
+
+// Copy puts a store that is not open in a new folder.
+func Copy(from, to string) error {
+	archive := Packed(from)
+	return errors.Join(Unpack(archive, to), archive.Close())
+}
+
 // Unpack writes an archive's files into a new folder. A store has no folders of its own.
 func Unpack(archive io.Reader, dir string) error {
 	if err := os.Mkdir(dir, 0o700); err != nil {

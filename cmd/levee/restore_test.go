@@ -1,0 +1,91 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"example.com/levee/api"
+)
+
+// backUp waits for a whole backup, since a busy machine may have a subregion unavailable for a moment.
+func backUp(t *testing.T, dir string) string {
+	t.Helper()
+	saved := filepath.Join(t.TempDir(), "saved")
+	eventually(t, "a whole backup", func() bool {
+		_ = os.RemoveAll(saved)
+		c := begin(t, "backup", saved, "--dir", dir)
+		<-c.exited
+		return c.ProcessState.Success()
+	})
+	return saved
+}
+
+// loseAndRestore stops every machine, and makes the backup's network in a new directory.
+func (s *site) loseAndRestore(saved string) {
+	for _, up := range s.ups {
+		up.end(syscall.SIGTERM)
+	}
+	s.dir, s.shares = filepath.Join(s.TempDir(), "restored"), map[string]string{}
+	levee(s.T, 0, "restore", saved, "--dir", s.dir)
+}
+
+func TestARestoreOntoNewControlMachinesHasItsReadings(t *testing.T) {
+	t.Parallel()
+	s := &site{running{T: t, dir: t.TempDir()}, freePorts(t, 70), map[string]string{}, map[string]*command{}}
+	left := []string{"a 2 storage,radio,sensors", "b 3 storage", "c 4 storage"}
+	levee(t, 0, "init", small, "--dir", s.dir, "--start-in", "5s", "--hosts", s.list(append(left, "hq-1 0 control", "hq-2 1 control")...))
+	s.start("hq-1", "hq-2", "a", "b", "c")
+	s.running = open(t, s.dir)
+	before := s.awaitComplete()
+	s.loseAndRestore(backUp(t, s.dir))
+
+	s.start("a", "b", "c")
+	list := s.list(append(left, "hq-3 5 control", "hq-4 6 control")...)
+	s.apply(3, list)
+	s.start("hq-3", "hq-4")
+
+	// With the restored shares taken away, nothing that answers has the readings.
+	shares, away := filepath.Join(s.dir, "hosts"), filepath.Join(s.dir, "away")
+	if err := os.Rename(shares, away); err != nil {
+		t.Fatal(err)
+	}
+	if said := s.apply(1, list); !strings.Contains(said, "only copies") {
+		t.Errorf("moving both replicas without a store gave %q", said)
+	}
+	if err := os.RemoveAll(shares); err != nil {
+		t.Fatal(err)
+	}
+	if err := os.Rename(away, shares); err != nil {
+		t.Fatal(err)
+	}
+	s.apply(0, list)
+	s.running = open(t, s.dir)
+	s.requireRows(before)
+}
+
+func TestABackupFromADirectoryThatMissedAGrowthHasTheAddedShard(t *testing.T) {
+	t.Parallel()
+	s := &site{running{T: t, dir: t.TempDir()}, freePorts(t, 60), map[string]string{}, map[string]*command{}}
+	levee(t, 0, "init", small, "--set", "deployment.shard_size=4", "--dir", s.dir, "--start-in", "5s",
+		"--hosts", s.list("hq-1 0 control", "hq-2 1 control", "a 2 storage,radio,sensors", "b 3 storage", "c 4 storage"))
+	older := t.TempDir()
+	if err := os.CopyFS(older, os.DirFS(s.dir)); err != nil {
+		t.Fatal(err)
+	}
+	hosts := []string{"hq-1", "hq-2", "a", "b", "c"}
+	s.start(hosts...)
+	s.running = open(t, s.dir)
+	s.awaitComplete()
+	levee(t, 0, "grow", "--subregions", "7", "--dir", s.dir)
+	s.running = open(t, s.dir)
+	before := s.awaitComplete(api.Span(0, 6)...)
+
+	s.loseAndRestore(backUp(t, older))
+	s.start(hosts...)
+	s.running = open(t, s.dir)
+	s.awaitComplete(6) // so the added sensors are on
+	s.requireRows(before)
+}

@@ -1,0 +1,135 @@
+package deploy
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"example.com/levee/internal/platform/files"
+	"example.com/levee/internal/proto/message"
+)
+
+// restoringDir is the first thing that a restore makes and the last that it removes.
+// It has the lock that the restore holds meanwhile.
+const restoringDir = "restoring"
+
+// Restore makes a network in an empty directory, from a plan that SavePlan
+// wrote. fill writes one shard's store into a folder. Every replica gets that
+// store, and the storage nodes copy their logs back from them once they run.
+//
+// A restore that breaks off cannot be started, and is finished by making it again.
+func (d *Directory) Restore(ctx context.Context, path string, field FieldReader, fill func(shard int, dir string) error) (_ *Directory, err error) {
+	restored, err := d.manifest.at(path)
+	if err != nil {
+		return nil, err
+	}
+	held, err := beginRestore(path)
+	if err != nil {
+		return nil, err
+	}
+	defer func() {
+		var left error
+		if err != nil {
+			left = clearRestore(path)
+		}
+		if left == nil {
+			left = errors.Join(os.RemoveAll(filepath.Join(path, restoringDir)), files.Sync(path))
+		}
+		err = errors.Join(err, left, held.Close())
+	}()
+	if err := d.copyPlan(".", path, func(name string) bool { return !strings.HasPrefix(name, ManifestFile) }); err != nil {
+		return nil, err
+	}
+	if err := restored.beginEra(); err != nil {
+		return nil, err
+	}
+	fillStores := func() error {
+		for _, index := range restored.Plan.ActiveControls() {
+			who := message.ControlAddr(index)
+			if err := errors.Join(ctx.Err(), fill(restored.Plan.Serves(index), filepath.Join(restored.HomeOf(who), ProcessDir(who), StoreDir))); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	if restored.Spread() {
+		// Every control process starts under this plan, whatever the directory that was saved had seen of its growth.
+		restored.manifest.Keyed = len(restored.Plan.Growth)
+		err = restored.writeShares(ctx, field, fillStores)
+	} else {
+		err = fillStores()
+	}
+	if err != nil {
+		return nil, err
+	}
+	return restored, restored.commit()
+}
+
+// beginRestore takes a directory that is empty, or has only a restore that broke off and of which nothing has run.
+func beginRestore(path string) (*os.File, error) {
+	started, _ := filepath.Glob(filepath.Join(path, sharesDir, "*", lockFile))
+	if len(contentsOf(path)) > 0 && (checkRestored(path) == nil || len(started) > 0) {
+		return nil, fmt.Errorf("%s is not empty: restore into a new directory", path)
+	}
+	held, err := Lock(filepath.Join(path, restoringDir))
+	if err != nil {
+		return nil, err
+	}
+	if err := errors.Join(files.Sync(path), clearRestore(path)); err != nil {
+		return nil, errors.Join(err, held.Close())
+	}
+	return held, nil
+}
+
+// clearRestore removes all that a restore has written. The shares' manifests go first, so that no share outlasts its store.
+func clearRestore(path string) (err error) {
+	manifests, _ := filepath.Glob(filepath.Join(path, sharesDir, "*", ManifestFile))
+	for _, manifest := range manifests {
+		if err := errors.Join(os.Remove(manifest), files.Sync(filepath.Dir(manifest))); err != nil {
+			return err
+		}
+	}
+	for _, entry := range contentsOf(path) {
+		if entry.Name() != restoringDir {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(path, entry.Name())))
+		}
+	}
+	return err
+}
+
+// checkRestored fails for a directory that a restore has begun and not finished.
+func checkRestored(path string) error {
+	if _, err := os.Stat(filepath.Join(path, restoringDir, lockFile)); err != nil {
+		return nil //nolint:nilerr // no restore has left its mark
+	}
+	return fmt.Errorf("the restore into %s is not finished: if it has broken off, give 'levee restore' again", path)
+}
+
+// contentsOf lists a directory, but for the folder that every new ext4 volume has.
+func contentsOf(path string) []os.DirEntry {
+	entries, _ := os.ReadDir(path)
+	return slices.DeleteFunc(entries, func(e os.DirEntry) bool { return e.Name() == "lost+found" })
+}
+
+// restoredStore returns a store of a control process's shard, as a restore left it in a share that has
+// never run here, or "". Until storage has copied its logs back, such stores are the only copies.
+func (d *Directory) restoredStore(who message.Addr) string {
+	if who.Role != message.Control {
+		return ""
+	}
+	for index := range d.Plan.Controls() {
+		stores, _ := filepath.Glob(filepath.Join(d.SharePath("*"), ProcessDir(message.ControlAddr(index)), StoreDir))
+		for _, store := range stores {
+			share := filepath.Join(store, "..", "..", "..")
+			_, unused := os.Stat(filepath.Join(share, lockFile))
+			if _, err := Open(share); err == nil && unused != nil && d.Plan.Serves(index) == d.Plan.Serves(who.Index) {
+				return store
+			}
+		}
+	}
+	return ""
+}

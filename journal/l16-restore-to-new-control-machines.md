@@ -1,0 +1,12 @@
+# L16: a restore onto new control machines was empty
+
+**How it showed.** After a restore, `levee hosts apply` replaced both lost control machines and exited with 0. Every node was up, and no reading was there.
+
+**Cause.** A control process whose machine is silent starts empty, and copies from storage. Just after a restore it is storage that is empty, and the only copies are in the restored shares.
+
+**Fix.** Such a process is given its shard's store from a restored share that has not run. So is a share that is made again with `levee init --host`, which had the same fault.
+If there is no such store and no replica of the shard answers, a restored network refuses the move without `--force`.
+
+**Cost.** A network that was restored long ago, whose restored shares have been deleted, needs `--force` to replace all of a shard's control machines at once.
+
+**Tests.** `TestARestoreOntoNewControlMachinesHasItsReadings`, `TestAShareThatIsMadeAgainAfterARestoreHasItsStore`.
