@@ -154,7 +154,9 @@ func (e *Episode) apply(ev *Event) {
 	case End:
 		e.end(ev)
 	case Clear:
-		e.Standing, e.Doubts = nil, nil
+		if !ev.OnlyShown || e.Answered() {
+			e.Standing, e.Doubts = nil, nil
+		}
 	}
 	if len(e.Standing) == 0 && e.Open() {
 		e.Closed = ev.At
@@ -205,7 +207,7 @@ func (e *Episode) lastSaid(cause string) Finding {
 }
 
 func (e *Episode) raise(ev *Event) {
-	finding, asks := ev.Finding, e.outgrownBy(ev.Finding)
+	finding, asks := ev.Finding, e.outgrownBy(ev.Finding) || ev.Round > 0 && !e.hasTold(ev)
 	if i := e.standing(ev.Cause); i >= 0 {
 		if !asks && ev.Kind != api.Danger {
 			finding.Extent = ev.least(e.Standing[i].Extent)
@@ -214,7 +216,7 @@ func (e *Episode) raise(ev *Event) {
 	}
 	e.Standing = append(e.Standing, finding)
 	if asks {
-		e.Asks = append(e.Asks, Ask{ev.At, ev.Cause, ev.Extent})
+		e.Asks = append(e.Asks, ev.ask())
 	}
 	e.Proven = union(e.Proven, ev.Proven)
 	// A later finding about the same thing knows better whom to suspect.
@@ -257,7 +259,8 @@ func (e *Episode) end(ev *Event) {
 
 // Answer returns the event by which an operator acknowledges or clears the episode as it was shown.
 func (e *Episode) Answer(now roster.Time, step Step, a api.Action) *Event {
-	return &Event{At: max(now, e.Events[len(e.Events)-1].At), Step: step, Finding: Finding{Kind: e.Kind}, Of: e.Opened, During: e.During, Shown: e.Asks, Action: &a}
+	return &Event{At: max(now, e.Events[len(e.Events)-1].At), Step: step, Finding: Finding{Kind: e.Kind}, Of: e.Opened, During: e.During, Shown: e.Asks, Action: &a,
+		OnlyShown: step == Clear}
 }
 
 // acknowledgements returns the operators' actions that acknowledged the

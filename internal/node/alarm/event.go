@@ -60,10 +60,12 @@ func (e Extent) exceeds(before Extent) bool {
 // least returns the lesser of each field.
 func (e Extent) least(o Extent) Extent { return Extent{min(e.Level, o.Level), min(e.Size, o.Size)} }
 
-// Ask is one call for an operator's attention: a cause that began, or grew markedly.
+// Ask is one call for an operator's attention: a cause that began, grew markedly, or brought something new.
 type Ask struct {
 	At    roster.Time
 	Cause string `cbor:",omitempty"`
+	// Round is its Raise's.
+	Round int `cbor:",omitempty"`
 	Extent
 }
 
@@ -80,6 +82,8 @@ const (
 	Amend
 	// Withdraw undoes the Acknowledge or Clear that has the same Action.
 	Withdraw
+	// Lapse says that a danger's rule stands only because too little is known to end it. It changes nothing that is shown.
+	Lapse
 )
 
 // Event is one thing that happened to a subregion's alarm of one kind. It is a
@@ -88,6 +92,8 @@ type Event struct {
 	At   roster.Time
 	Step Step
 	Finding
+	// Round is set on a Raise that asks for attention again, though it may be no graver. It counts those of the episode from 1.
+	Round int `cbor:",omitempty"`
 
 	// A Raise puts readings from Since to Until in doubt. An Until of 0 means
 	// for as long as the cause lasts.
@@ -108,12 +114,13 @@ type Event struct {
 	Of     roster.Time `cbor:",omitempty"`
 	Shown  []Ask       `cbor:",omitempty"`
 	Action *api.Action `cbor:",omitempty"`
+	// OnlyShown says that a Clear is a mere acknowledgement if the episode has asked for more than was shown.
+	OnlyShown bool `cbor:",omitempty"`
 }
 
 // covers reports whether an operator's action answers an ask. It compares
 // contents, since the replica that took the action may not have known of every
 // earlier ask, or may have known the same one by another time.
 func (ev *Event) covers(ask Ask) bool {
-	same := func(shown Ask) bool { return shown.Cause == ask.Cause && !ask.exceeds(shown.Extent) }
-	return ask.At <= ev.At && (len(ev.Shown) == 0 || slices.ContainsFunc(ev.Shown, same))
+	return ask.At <= ev.At && (len(ev.Shown) == 0 || slices.ContainsFunc(ev.Shown, func(shown Ask) bool { return shown.tells(ask) }))
 }

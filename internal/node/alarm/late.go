@@ -69,7 +69,7 @@ func (e *Episode) applyLate(ev *Event) {
 	case Raise:
 		e.During = e.During.join(ev.During)
 		if !slices.ContainsFunc(e.Asks, func(a Ask) bool { return ev.Level <= a.Level && !MarkedlyHigher(ev.Size, a.Size) }) {
-			e.Asks, e.Closed = append(e.Asks, Ask{ev.At, ev.Cause, ev.Extent}), roster.Never
+			e.Asks, e.Closed = append(e.Asks, ev.ask()), roster.Never
 		}
 		if e.Open() {
 			e.Standing = e.findings(true)

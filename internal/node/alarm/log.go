@@ -104,7 +104,7 @@ func (l *Log) Standing(kind api.AlarmKind, cause string) *Episode {
 }
 
 // Raise takes a finding, as often as it is made. It is recorded when it is new
-// or has grown markedly, and ever more rarely when only its words have changed.
+// or has grown or shrunk markedly, and ever more rarely when only its words have changed.
 func (l *Log) Raise(now roster.Time, f Finding) *Event {
 	key, open := trouble{f.Kind, f.Cause}, l.Standing(f.Kind, f.Cause)
 	said := l.said[key]
@@ -116,6 +116,12 @@ func (l *Log) Raise(now roster.Time, f Finding) *Event {
 		return nil
 	case f.exceeds(said.Extent) || f.Carried != said.Carried || open != nil && f != said.Finding && open.outgrownBy(f):
 		said.wait = restateAfter
+	case 2*f.Size <= said.Size && said.exceeds(Extent{said.Level, f.Size}):
+		// Growth must be measured from here, or the trouble could come back to its old size unasked.
+		if open == nil {
+			said.Size = f.Size
+			return nil
+		}
 	case open != nil && f != said.Finding && now.Sub(said.at).Abs() >= said.wait:
 		said.wait = min(2*said.wait, maxRestateWait)
 	default:
@@ -125,7 +131,21 @@ func (l *Log) Raise(now roster.Time, f Finding) *Event {
 	if open != nil && open.lastSaid(f.Cause) == f {
 		return nil // another replica was first
 	}
-	return &Event{At: now, Step: Raise, Finding: f}
+	ev := &Event{At: now, Step: Raise, Finding: f}
+	if open != nil && open.outgrownBy(f) && open.hasTold(ev) {
+		ev.Round = open.NextRound() // it is back, and an acknowledgement of the last time may be on its way
+	}
+	return ev
+}
+
+// RaiseAgain takes a finding that asks for attention whatever has been said, acknowledged or cleared.
+func (l *Log) RaiseAgain(now roster.Time, f Finding) *Event {
+	l.said[trouble{f.Kind, f.Cause}] = &reportedFinding{Finding: f, at: now, wait: restateAfter}
+	ev := &Event{At: now, Step: Raise, Finding: f}
+	if open := l.Standing(f.Kind, f.Cause); open != nil {
+		ev.Round = open.NextRound()
+	}
+	return ev
 }
 
 // End takes the news that a cause is over. It leaves alone an episode that

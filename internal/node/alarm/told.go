@@ -62,6 +62,7 @@ func (e *Episode) shown(level int) (spans []Span) {
 		switch grave := ev.Step == Raise && ev.Level >= level; {
 		case grave && e.Kind == LateDanger:
 			spans = append(spans, ev.During.widen(lateSlack))
+		case grave && !stands && ev.Measure != nil && ev.Measure.Unmet: // it has lapsed
 		case grave && !stands:
 			standing[ev.Cause], renewed = len(spans), ev.Judged()
 			// It was shown from when it was recorded, which a wrong clock may have put far ahead.
@@ -69,10 +70,10 @@ func (e *Episode) shown(level int) (spans []Span) {
 			spans = append(spans, Span{shown.Add(-hindsight), roster.Never})
 		case grave:
 			renewed = ev.Judged()
-		case stands && (ev.Step == End || ev.Step == Raise):
+		case stands && (ev.Step == End || ev.Step == Lapse || ev.Step == Raise):
 			spans[at].To = ev.Judged()
 			delete(standing, ev.Cause)
-		case ev.Step == Clear:
+		case ev.Step == Clear && ev.At >= e.Closed:
 			// An operator has seen no more than the readings that had arrived.
 			for _, at := range standing {
 				spans[at].To = min(ev.At, renewed.Add(RenewLatest))

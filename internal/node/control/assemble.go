@@ -57,7 +57,7 @@ func (n *Node) assemble(detector *detect.Detector, rules *danger.Book) {
 	n.watcher = watcher{plan: plan, index: n.Index, clock: &n.clock, layout: &n.layout, ledger: n.ledger, detector: detector,
 		probes: &n.probes, dangerMonitor: &n.dangerMonitor, startup: &n.startup, office: &n.office, assessor: &n.assessor,
 		vitals: map[message.Addr]api.Vitals{}, controls: map[int]*health{}}
-	n.dangerMonitor = dangerMonitor{plan: plan, ledger: n.ledger, owned: n.layout.owned, calmSince: map[standingRule]calm{},
+	n.dangerMonitor = dangerMonitor{plan: plan, ledger: n.ledger, owned: n.layout.owned, calmSince: map[standingRule]calm{}, lapsing: map[standingRule]calm{},
 		reviews: make([]review, n.layout.owned.Len()),
 		rules:   rulebook{plan: plan, revisions: n.Revisions, editions: []edition{{Book: rules}}},
 		logOf:   func(s int) *alarm.Log { return n.layout.subregion(s).alarms },

@@ -37,6 +37,8 @@ type dangerMonitor struct {
 
 	// calmSince is when each standing rule began to look ceased, since it was last raised.
 	calmSince map[standingRule]calm
+	// lapsing is the same by the readings that are known, whatever the silent slots may hide.
+	lapsing map[standingRule]calm
 	// reviews has one entry for each owned subregion.
 	reviews []review
 	// heard is scratch space, good until the next read. reviewed is the same for looking back.
@@ -58,6 +60,8 @@ type evaluation struct {
 	// clear says that its storage is well, the clock in step, and the process not just back from
 	// a pause, when all that it knows is old. Otherwise nothing ends, and only a rule that is met is renewed.
 	clear bool
+	// awake says only the last of those.
+	awake bool
 	// checking says that a verdict on the clock is due within a moment. Until then the
 	// present may be that of before a pause, so nothing opens.
 	checking bool
@@ -76,7 +80,8 @@ func (w *watcher) watchDanger(sub *subregion, turn int) {
 		return
 	}
 	w.dangerMonitor.watch(evaluation{subregion: sub.index, now: w.clock.Now(), date: w.clock.Date(), checking: w.clock.Checking() || w.clock.Listening(),
-		clear:         w.startup.settled() && w.assessor.condition(sub) == availability.Available && w.clock.Verdict() == clock.InStep,
+		clear:         w.startup.sees(sub) && w.assessor.condition(sub) == availability.Available && w.clock.Verdict() == clock.InStep,
+		awake:         w.startup.awake(),
 		recordsUnread: slices.ContainsFunc(sub.holders, func(h *holder) bool { return h.office.Credible() })}, turn)
 }
 
@@ -134,6 +139,7 @@ func (o *dangerMonitor) judge(l evaluation, r *danger.Rule, open *alarm.Episode)
 	met := r.MetWith(heard, o.neighbour(l.subregion, r, l.present)) || r.MayRise(heard, l.present)
 	if open == nil {
 		delete(o.calmSince, key)
+		delete(o.lapsing, key)
 		if met && !l.checking {
 			o.raise(l, r, o.finding(l, r), alarm.NotHeld)
 		}
@@ -145,9 +151,19 @@ func (o *dangerMonitor) judge(l evaluation, r *danger.Rule, open *alarm.Episode)
 	silent := o.ledger.SilentSlots(l.subregion, r.Measures, watermark.Add(-r.Window()), watermark)
 	if !met && l.clear && o.ceased(l, r, last.KM, silent) {
 		o.end(l, open, r.Name)
+		if open = o.logOf(l.subregion).Standing(api.Danger, r.Name); open != nil {
+			o.watchLapse(l, r, open, false)
+		}
 		return
 	}
 	delete(o.calmSince, key)
+	o.watchLapse(l, r, open, met)
+	if met && !l.checking {
+		if news, _ := o.newsOf(l, r, open); news || open.Lapsed(r.Name) {
+			o.raise(l, r, o.finding(l, r), alarm.NotHeld)
+			return
+		}
+	}
 	// No reading at all is also what a clock sees that is fast like every other, and its record would be dated ahead.
 	if hold, news := o.holdOf(l, r, open, silent); (met || l.clear) && (news || o.renewalDue(l, r, open)) && o.peak(l, r) != nil {
 		f := o.finding(l, r)
@@ -155,7 +171,9 @@ func (o *dangerMonitor) judge(l evaluation, r *danger.Rule, open *alarm.Episode)
 			f.KM = last.KM
 		}
 		f.Reason += silenceText(silent, met, hold)
-		o.raise(l, r, f, hold)
+		ev := o.raising(l, r, f, hold)
+		ev.Measure.Unmet = !met
+		o.record(l.subregion, ev)
 	}
 }
 
@@ -212,10 +230,26 @@ func (o *dangerMonitor) peak(l evaluation, r *danger.Rule) *api.Peak {
 
 func (o *dangerMonitor) finding(l evaluation, r *danger.Rule) alarm.Finding {
 	heard := o.read(l.subregion, r, r.Window(), l.present)
-	return alarm.Finding{Kind: api.Danger, Cause: r.Name, Reason: l.asOf() + r.Explain(l.subregion, heard), KM: r.Where(o.plan, l.subregion, heard)}
+	f := alarm.Finding{Kind: api.Danger, Cause: r.Name, Reason: l.asOf() + r.Explain(l.subregion, heard), KM: r.Where(o.plan, l.subregion, heard)}
+	f.KM = o.extentOf(l, r, f.KM)
+	return f
 }
 
+// raise records a rule that is met. It asks for attention unless an open episode is showing that danger.
 func (o *dangerMonitor) raise(l evaluation, r *danger.Rule, f alarm.Finding, hold alarm.Hold) {
+	ev := o.raising(l, r, f, hold)
+	if open := o.logOf(l.subregion).Latest(api.Danger); open != nil && open.Open() {
+		if news, spread := o.newsOf(l, r, open); news {
+			ev.Round, ev.KM = open.NextRound(), ev.KM.Join(spread)
+			if spread != (api.KMRange{}) {
+				ev.Reason += fmt.Sprintf(" The danger at km %v is new.", &spread)
+			}
+		}
+	}
+	o.record(l.subregion, ev)
+}
+
+func (o *dangerMonitor) raising(l evaluation, r *danger.Rule, f alarm.Finding, hold alarm.Hold) *alarm.Event {
 	m := &alarm.Measure{Hold: hold, Peak: o.peak(l, r), Rules: o.rules.read(), Stirring: roster.Span{First: l.subregion, Last: l.subregion}}
 	m.Rise = danger.RiseAt(o.plan, l.subregion, f.KM, o.read(l.subregion, r, max(r.Window(), danger.TrendWindow), l.present))
 	if m.Rise > 0 && r.Rise == nil {
@@ -225,7 +259,7 @@ func (o *dangerMonitor) raise(l evaluation, r *danger.Rule, f alarm.Finding, hol
 		m.Stirring = roster.Span{First: o.floodExtent(l, r, -1), Last: o.floodExtent(l, r, +1)}
 	}
 	f.Extent = alarm.DangerExtent(r.Level, m.Peak)
-	o.record(l.subregion, &alarm.Event{At: l.date, Step: alarm.Raise, During: l.window(), Finding: f, Measure: m})
+	return &alarm.Event{At: l.date, Step: alarm.Raise, During: l.window(), Finding: f, Measure: m}
 }
 
 // floodExtent returns the furthest subregion in one direction that shows signs

@@ -161,7 +161,7 @@ func (n *Node) tendSubregion(sub *subregion) {
 		n.auditor.audit(sub)
 		n.auditor.challenge(sub, n.Watermark(n.clock.Date()))
 	}
-	if n.startup.settled() && !n.watcher.aheadOfSensors() {
+	if n.startup.awake() && !n.watcher.aheadOfSensors() {
 		n.watcher.watchSilence(sub)
 	}
 }

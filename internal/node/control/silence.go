@@ -1,6 +1,7 @@
 package control
 
 import (
+	"fmt"
 	"reflect"
 	"slices"
 
@@ -68,6 +69,11 @@ func (w *watcher) watchSilence(sub *subregion) {
 	}
 	f := alarm.SilenceFinding(w.plan, sub.index, count, stopped, w.stayedClear(sub))
 	f.KM = lastHeardAt(state.lost)
+	if newly := w.newlyLost(sub, path); newly != nil {
+		f.Reason += fmt.Sprintf(" At least %d have fallen silent since operators were last asked, at km %v.", len(newly), new(lastHeardAt(newly)))
+		w.office.record(sub, record{Event: sub.alarms.RaiseAgain(date, f)}, nil)
+		return
+	}
 	w.office.raise(sub, f)
 }
 

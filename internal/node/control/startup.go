@@ -41,8 +41,8 @@ type startup struct {
 	// calledAt is when the first of its own nodes replied, or should have. After a power cut
 	// they keep to their dead sessions for a while, and the process cannot call them.
 	calledAt steady.Time
-	// blindAt is when the process was last held up or cut off.
-	blindAt roster.Time
+	// blindAt is when the process was last held up, and cutOffAt when it last lacked most of its storage nodes.
+	blindAt, cutOffAt roster.Time
 	// halfReady is when half the subregions had caught up.
 	halfReady steady.Time
 	// recordsAt is when a fetch last brought something new of an office log.
@@ -51,6 +51,16 @@ type startup struct {
 
 // settled reports whether the process has had a clear view of a running network for a while.
 func (su *startup) settled() bool {
+	return su.awake() && su.clock.Now().Sub(su.cutOffAt) >= settleAfter
+}
+
+// sees is settled for one subregion. One whose storage has been well for as long is in view, whatever is out elsewhere.
+func (su *startup) sees(sub *subregion) bool {
+	return su.settled() || su.awake() && sub.health.wellFor(su.clock.Now(), settleAfter)
+}
+
+// awake reports whether the process has been watching a running network for a while, however little of that it can reach.
+func (su *startup) awake() bool {
 	return su.ready.Load() && min(su.age(), su.clock.Now().Sub(su.blindAt)) >= settleAfter
 }
 
@@ -64,14 +74,14 @@ func (su *startup) age() time.Duration {
 func (su *startup) watchIsolation() {
 	now := su.clock.Now()
 	if su.probes.isolated.Load() {
-		su.blindAt = now
+		su.cutOffAt = now
 		su.rejoining.Store(su.ready.Load() && now > su.plan.Start)
 		return
 	}
 	if !su.rejoining.Load() {
 		return
 	}
-	since := now.Sub(su.blindAt)
+	since := now.Sub(max(su.blindAt, su.cutOffAt))
 	su.rejoining.Store(since < stragglerWait && slices.ContainsFunc(su.layout.ownedSubregions(), func(sub *subregion) bool {
 		state := availability.Of(su.plan, sub.index, su.assessor.facts(sub), availability.Window{From: now, To: now, Watermark: watermarkAt(su.plan, now)}).State()
 		return state == availability.CatchingUp || state == availability.Down && since < redialWait

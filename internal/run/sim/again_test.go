@@ -1,0 +1,120 @@
+package sim_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/run/sim"
+	"example.com/levee/internal/world/scenario"
+)
+
+// calmLevee has three short subregions, whose sensors lie as close together as by default.
+func calmLevee(t *testing.T, settings string) story {
+	sc, err := scenario.Parse(t.Name(), []byte("extends: calm\nlayout: {subregions: 3, sensors: 120, length: 300}\nqueries: {rate: 0, watch: 0, census: 0}\n"+settings))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return tellWith(t, sc, sim.Options{})
+}
+
+// asking returns the open alarms of a kind that wait for an acknowledgement.
+func (s story) asking(at time.Duration, kind api.AlarmKind) []api.Alarm {
+	s.Helper()
+	return slices.DeleteFunc(s.alarmsAt(at, kind), func(a api.Alarm) bool { return a.Closed != nil || a.Acknowledged != nil })
+}
+
+// answer acts on the one alarm that asks.
+func (s story) answer(at time.Duration, kind api.AlarmKind, verb string) api.Alarm {
+	s.Helper()
+	alarms := s.asking(at, kind)
+	if len(alarms) != 1 {
+		s.Fatalf("at %v, want one %s alarm that asks, got %+v", at, kind, alarms)
+	}
+	s.ActOnAlarm(alarms[0].ID, verb)
+	return alarms[0]
+}
+
+func (s story) asksNothing(at time.Duration, kind api.AlarmKind) {
+	s.Helper()
+	if alarms := s.asking(at, kind); len(alarms) > 0 {
+		s.Fatalf("at %v, with nothing new: %+v", at, alarms)
+	}
+}
+
+// Each new danger begins at 9 minutes, and is no higher than the first.
+func TestAnAcknowledgedDangerAsksAgainForANewOne(t *testing.T) {
+	t.Parallel()
+	const secondFlood = "values: {floods: [{subregions: 1, at: 1m, for: 2m, share: 0.6}, {subregions: 1, at: 9m, for: 2m, share: 0.6}]}\n"
+	const drowned = "{what: kill, who: subregion 1, share: 0.3, at: 2m}"
+	for name, tc := range map[string]struct {
+		settings string
+		km       float64
+		by       time.Duration
+	}{
+		"a flood after dead sensors have held it open": {secondFlood + "faults: [" + drowned + "]", 0.45, 11 * time.Minute},
+		"such a flood that is found late": {secondFlood + "faults: [" + drowned +
+			", {what: cut, who: control 0, at: 8m40s, for: 6m}, {what: cut, who: control 1, at: 8m40s, for: 6m}]", 0.45, 17 * time.Minute},
+		"a boil beside one that goes on": {
+			"danger: [{name: boil, above: 80, share: 0.25, count: 9, within: 50}]\n" +
+				"values: {boils: [{km: 0.55, width: 20, lift: 80, at: 1m}, {km: 0.35, width: 20, lift: 70, at: 9m}]}", 0.35, 12 * time.Minute},
+		"a flood in soaked soil": {`
+danger:
+  - {name: soaked, kind: moisture, above: 60, share: 0.2, count: 20, level: action}
+  - {name: flood, above: 80, share: 0.2, count: 20, level: action}
+values: {moisture: {mean: 75}, floods: [{subregions: 1, at: 9m, share: 0.95}]}`, 0.45, 11 * time.Minute},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := calmLevee(t, tc.settings)
+			s.answer(4*time.Minute, api.Danger, api.VerbAck)
+			s.asksNothing(8*time.Minute+30*time.Second, api.Danger)
+			if a := s.answer(tc.by, api.Danger, api.VerbAck); !a.KM.Contains(tc.km) {
+				t.Errorf("it does not say where: %+v", a)
+			}
+			s.asksNothing(tc.by+3*time.Minute, api.Danger)
+		})
+	}
+}
+
+func TestSensorsThatDrownAfterAnAnswerAskAgain(t *testing.T) {
+	t.Parallel()
+	for name, faults := range map[string]string{
+		"a few beside many": "{what: kill, who: subregion 1, share: 0.3, at: 1m}, {what: kill, who: subregion 1, share: 0.36, at: 8m}",
+		"as many as came back": "{what: kill, who: subregion 1, share: 0.08, at: 1m}, {what: strand, who: subregion 1, share: 0.4, at: 1m, for: 4m}, " +
+			"{what: kill, who: subregion 1, share: 0.4, at: 8m}",
+	} {
+		for _, verb := range []string{api.VerbAck, api.VerbClear} {
+			t.Run(name+", "+verb, func(t *testing.T) {
+				t.Parallel()
+				s := calmLevee(t, "mobility: {min_speed: 0, max_speed: 0}\nfaults: ["+faults+"]")
+				s.answer(4*time.Minute, api.Silence, verb)
+				s.asksNothing(8*time.Minute, api.Silence)
+				s.answer(8*time.Minute+90*time.Second, api.Silence, verb)
+				s.asksNothing(13*time.Minute, api.Silence)
+			})
+		}
+	}
+}
+
+func TestAnOutageOfMostNodesHidesNothingWhereTheyWork(t *testing.T) {
+	t.Parallel()
+	sc, err := scenario.Parse(t.Name(), []byte(`
+extends: calm
+layout: {subregions: 12, sensors: 50, length: 120}
+mobility: {roam: 40}
+queries: {rate: 0, watch: 0, census: 0}
+values: {floods: [{subregions: 8, at: 40s, for: 40s, share: 0.9}]}
+faults: [{what: cut, who: storage 0-6, from: backhaul, at: 30s}, {what: kill, who: subregion 11, share: 0.7, at: 2m}]`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := tellWith(t, sc, sim.Options{})
+	if alarms := s.alarmsAt(2*time.Minute+90*time.Second, api.Silence); len(alarms) != 1 || !slices.Contains(alarms[0].Subregions, 11) || alarms[0].Subregions[0] < 10 {
+		t.Errorf("got %+v", alarms)
+	}
+	if a := s.danger(7 * time.Minute); a.Closed == nil {
+		t.Errorf("long after the flood: %+v", a)
+	}
+}
