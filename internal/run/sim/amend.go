@@ -28,7 +28,7 @@ func (s *Simulation) scheduleChanges() {
 	s.awaitChange()
 }
 
-// awaitChange makes the next one at its time. Replicas are removed only once those that stay are ready.
+// awaitChange makes the next one at its time. Replicas are removed only once those that stay are ready, and storage has all that any has.
 func (s *Simulation) awaitChange() {
 	done := s.signed.Edition()
 	if done == s.Plan.Edition() {
@@ -36,7 +36,8 @@ func (s *Simulation) awaitChange() {
 	}
 	s.at(Start.Add(s.scenario.Changes[done].At), func() {
 		next := s.signed.Under(s.Plan.Amendments()[:done+1])
-		if next.Replicas < s.signed.Replicas && !s.readyUnder(done, slices.DeleteFunc(s.signed.ActiveControls(), func(c int) bool { return !next.HasControl(c) })) {
+		staying := slices.DeleteFunc(s.signed.ActiveControls(), func(c int) bool { return !next.HasControl(c) })
+		if next.Replicas < s.signed.Replicas && (!s.readyUnder(done, staying) || !s.handedOver()) {
 			s.after(amendAgainAfter, s.awaitChange)
 			return
 		}
@@ -50,6 +51,19 @@ func (s *Simulation) readyUnder(edition int, controls []int) bool {
 		h := s.controls[c]
 		return !h.serving() || h.control.Isolated() || h.plan.Edition() < edition
 	})
+}
+
+// handedOver reports whether all control processes but one answer, and see storage with all that they have.
+func (s *Simulation) handedOver() bool {
+	silent := 0
+	for _, c := range s.signed.ActiveControls() {
+		if h := s.controls[c]; !h.running || h.faults.Paused() {
+			silent++
+		} else if len(h.control.Unshared(h.time())) > 0 {
+			return false
+		}
+	}
+	return silent <= 1
 }
 
 func (s *Simulation) keyed() int {
