@@ -58,12 +58,17 @@ func TestANetworkThatWasGrownOpensWhole(t *testing.T) {
 		b.disks[who] = inMemory(t, dir.DataDir(who))
 	}
 	b.resume()
+	for range 3 { // the bench itself runs only the lowest ids
+		id := stored.Members(settings.Subregions - 1)[0]
+		b.hear(settings.Subregions-1, b.reading(id, stored.LastDue(id, b.now), ordinary))
+		b.run(time.Second)
+	}
 	rows := slices.DeleteFunc(was.Readings, func(r api.Reading) bool { return r.Time > was.Watermark })
 	for c := range settings.Replicas {
 		got := b.askAt(c, query.Query{Kind: roster.Pressure, Values: roster.AllValues, Subregions: api.Span(0, settings.Subregions-1),
 			From: roster.TimeOf(was.From.UTC()), To: roster.TimeOf(was.Watermark.UTC())})
 		if got.Label != api.Complete || !slices.Equal(got.Readings, rows) || rows[len(rows)-1].Subregion != settings.Subregions-1 {
-			t.Errorf("control %d has %d rows of %d, in the parts %+v", c, len(got.Readings), len(rows), got.Subregions)
+			t.Errorf("control %d has the parts %+v and the rows\n%v, not\n%v", c, got.Subregions, got.Readings, rows)
 		}
 	}
 }
