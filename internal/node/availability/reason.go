@@ -28,6 +28,9 @@ const (
 	BeforeStart
 	AfterEnd
 	BeforeAdded
+
+	// OrdersUnread is a condition of storage.
+	OrdersUnread
 )
 
 // State is how status shows a storage node.
@@ -56,6 +59,7 @@ var reasons = map[Reason]struct {
 	RadioCut:      {Impaired, "storage {n} reaches no sensor by radio"},
 	NoBackup:      {Impaired, "storage {n} can reach no backup, so it acknowledges nothing"},
 	DiskStalled:   {Impaired, "storage {n} cannot write to its disk"},
+	OrdersUnread:  {Impaired, "a holder of subregion {n} has lost its disk while another and a control process are out of reach, so an enrolment may be unknown here"},
 	ClockWrong:    {Unknown, "this control process's clock is out of step with the sensors: ask another"},
 	Expired:       {Up, "the window reaches into expired data: readings up to {expired} are no longer kept"},
 	AuditBehind:   {CatchingUp, "the audit of storage {n} is behind"},

@@ -18,6 +18,7 @@ type assessor struct {
 	clock    *timekeeping
 	follower *follower
 	history  *history
+	wipes    *wipes
 }
 
 // condition returns what the latest replies say of a subregion's storage.
@@ -37,6 +38,8 @@ func (a *assessor) condition(sub *subregion) availability.Reason {
 		return availability.NoBackup
 	case node.trouble != message.Well:
 		return availability.DiskStalled
+	case a.wipes.mayHideOrders(sub):
+		return availability.OrdersUnread
 	}
 	return availability.Available
 }

@@ -21,10 +21,12 @@ type intake struct {
 	assessor   *assessor
 	expirer    *expirer
 	pinner     *pinner
+	wipes      *wipes
 }
 
 // catchUp has the follower fetch what a holder claims and the ledger lacks.
 func (in *intake) catchUp(h *holder) {
+	in.wipes.notice(h.sub)
 	if in.follower.catchUp(h) {
 		in.auditor.accuseOfFork(h.sub)
 	}

@@ -76,6 +76,8 @@ type Node struct {
 	// Passing them on.
 	replicator replicator
 	sharer     sharer
+	comparer   comparer
+	wipes      wipes
 
 	// Judging what they say.
 	assessor      assessor
@@ -132,6 +134,9 @@ func Open(now roster.Time, o Options) (*Node, error) {
 	}
 	n.assemble(detector, rules)
 	n.dangerMonitor.rules.retrials = retrials{disk: n.Disk, checkpoint: n.reader.checkpoint}
+	if err := n.assembleComparison(); err != nil {
+		return nil, err
+	}
 	n.revoker.recall()
 	n.revoker.follow()
 	n.clock.start(now, plan, n.ledger, &n.layout)

@@ -76,6 +76,8 @@ type pendingRecord struct {
 	ticket   uint64
 	filed    steady.Time
 	storedBy []*storageNode
+	// starts has the start of each of those that was known when it said so.
+	starts map[*storageNode]signedlog.Incarnation
 	// byPeer is set once another control process has it on its disk.
 	byPeer bool
 	// enrols is set if the record is an enrolment.
@@ -131,7 +133,8 @@ func (o *office) record(sub *subregion, r record, confirmed func()) {
 		o.afterSync(func() { o.read(sub, b) })
 	}
 	if confirmed != nil {
-		o.unconfirmed = append(o.unconfirmed, &pendingRecord{sub: sub, batch: b, ticket: o.syncs, filed: o.clock.Steady(), enrols: enrols, confirmed: confirmed})
+		o.unconfirmed = append(o.unconfirmed, &pendingRecord{sub: sub, batch: b, ticket: o.syncs, filed: o.clock.Steady(), enrols: enrols, confirmed: confirmed,
+			starts: map[*storageNode]signedlog.Incarnation{}})
 	}
 	if enrols {
 		o.ledger.Obey(*r.Order) // it only ends an excuse, so it need not wait for the disk
@@ -159,7 +162,7 @@ func (o *office) stored(node *storageNode, s *message.Stored) {
 		case node == nil:
 			f.byPeer = true
 		case slices.ContainsFunc(f.sub.holders, func(h *holder) bool { return h.node == node }) && !slices.Contains(f.storedBy, node):
-			f.storedBy = append(f.storedBy, node)
+			f.storedBy, f.starts[node] = append(f.storedBy, node), node.incarnation
 		}
 	}
 	o.confirm()
@@ -170,6 +173,7 @@ func (o *office) stored(node *storageNode, s *message.Stored) {
 func (o *office) confirm() {
 	now, deadline := o.clock.Steady(), o.probes.patience()
 	o.unconfirmed = slices.DeleteFunc(o.unconfirmed, func(f *pendingRecord) bool {
+		f.recount()
 		awaited := slices.ContainsFunc(f.sub.holders, func(h *holder) bool { return !h.node.down && !slices.Contains(f.storedBy, h.node) })
 		waited := now.Sub(f.filed)
 		if f.ticket <= o.synced && f.safe(awaited) && (!awaited || waited > deadline) {
@@ -178,6 +182,18 @@ func (o *office) confirm() {
 		}
 		return waited > abandonAfter
 	})
+}
+
+// recount goes by the claim of a holder that has started again since its word, perhaps on another disk.
+func (f *pendingRecord) recount() {
+	for _, h := range f.sub.holders {
+		if start, said := f.starts[h.node]; said && start != h.node.incarnation {
+			f.storedBy = slices.DeleteFunc(f.storedBy, func(node *storageNode) bool { return node == h.node })
+			if !h.office.Lacks(signedlog.Vector{f.batch.Head}) {
+				f.storedBy = append(f.storedBy, h.node)
+			}
+		}
+	}
 }
 
 // safe reports whether enough other disks have the record. One holder will do, or a peer if no holder is awaited.

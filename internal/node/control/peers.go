@@ -46,12 +46,13 @@ type peer struct {
 
 // peers chooses each storage node's leader.
 type peers struct {
-	out     message.Sender
-	clock   *timekeeping
-	layout  *layout
-	probes  *prober
-	links   *links
-	startup *startup
+	out      message.Sender
+	clock    *timekeeping
+	layout   *layout
+	probes   *prober
+	links    *links
+	startup  *startup
+	comparer *comparer
 
 	// all is in order of index, and me is this process as they see it.
 	all    []*peer
@@ -109,6 +110,7 @@ func (p *peer) precedes(other *peer) bool {
 func (ps *peers) hear(from *peer, said message.Leading) {
 	if from != &ps.me {
 		ps.compareClock(from, said.Clock)
+		ps.comparer.hear(from, said.Records)
 	}
 	if from.said.Ready == said.Ready && slices.Equal(from.said.Nodes, said.Nodes) {
 		return
@@ -188,6 +190,7 @@ func (ps *peers) announce() {
 		}
 	}
 	ps.hear(&ps.me, said)
+	said.Records = ps.comparer.tell()
 	for _, p := range ps.all {
 		said.Clock = ps.clock.toPeer(p)
 		ps.out.Send(p.addr, &message.Message{Leading: new(said)})

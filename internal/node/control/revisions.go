@@ -41,11 +41,12 @@ func (n *Node) screen(from message.Addr, m *message.Message) bool {
 	return n.reopening.mayRead()
 }
 
-// tickRevisions passes on new revisions, and has the ledger obey them.
+// tickRevisions passes on new revisions, has the ledger obey them, and reviews which records have been read.
 func (n *Node) tickRevisions() {
 	n.revoker.follow()
 	n.revoker.enterWidenings()
 	n.withdrawer.review()
+	n.comparer.tick()
 	n.gossip.Tick(n.clock.Steady())
 }
 

@@ -1,8 +1,6 @@
 package control
 
 import (
-	"slices"
-
 	"example.com/levee/internal/proto/catchup"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/signedlog"
@@ -117,22 +115,4 @@ func (sh *sharer) takeBatches(p *peer, reply *message.Batches) {
 
 func (sh *sharer) confirm(p *peer, b *signedlog.Batch) {
 	sh.office.afterSync(func() { sh.out.Send(p.addr, &message.Message{Stored: &message.Stored{Log: b.Log, Head: b.Head}}) })
-}
-
-// RecordsInDoubt returns those of the subregions whose alarms and actions this process owns, but has had
-// nobody to compare with since it started. Its disk may be old or empty, and it cannot tell.
-func (n *Node) RecordsInDoubt(subregions []int) []int {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	return slices.DeleteFunc(slices.Clone(subregions), func(s int) bool {
-		if !n.layout.owned.Contains(s) {
-			return true
-		}
-		sub := n.layout.subregion(s)
-		levelWith := func(p *peer) bool {
-			claim := p.sources[sub.office.Log]
-			return p.owned.Contains(s) && p.heardAt != 0 && (claim == nil || claim.Matched())
-		}
-		return slices.ContainsFunc(sub.holders, func(h *holder) bool { return h.node.replied != 0 }) || slices.ContainsFunc(n.peers.all, levelWith)
-	})
 }

@@ -35,6 +35,8 @@ type Leading struct {
 	// Nodes has a bit for each subregion that it answers for, set if it leads that storage node and the node is answering.
 	Nodes []byte
 	Clock PeerClock
+	// Records has an entry for each subregion that it follows, once a heartbeat.
+	Records []OfficeState
 }
 
 // PeerClock lets two control processes compare their clocks, as a probe and its reply do.
@@ -46,6 +48,14 @@ type PeerClock struct {
 	Now     roster.Time
 	Verdict uint8
 	Jumped  bool
+}
+
+// OfficeState says how a control process's copy of an office log stands.
+type OfficeState struct {
+	_      struct{} `cbor:",toarray"`
+	Digest uint64
+	// Compared is set if it has found the copy whole since it started. Stocked is set then too, or if it started with a store.
+	Compared, Stocked bool
 }
 
 // Audited says that a primary has signed for its rows, so that no other replica need ask.

@@ -1,0 +1,165 @@
+package control
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"example.com/levee/internal/node/control/clock"
+	"example.com/levee/internal/proto/catchup"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/steady"
+)
+
+// Alarms and operators' actions bear no label, and a log that has not been read looks like one with nothing
+// in it. So a process counts its records as whole only from a comparison made since it was last away.
+
+// comparer knows of which subregions the process has every record that has been confirmed.
+type comparer struct {
+	out    message.Sender
+	clock  *timekeeping
+	layout *layout
+	peers  *peers
+	wipes  *wipes
+
+	// of covers the followed subregions.
+	of []comparison
+	// tellAt is when the peers are next told how the office logs stand, and reviewAt when those are next looked at.
+	tellAt, reviewAt steady.Time
+}
+
+type comparison struct {
+	// wholeAt is when the records were last found whole, or 0 if they have not been since the start.
+	wholeAt steady.Time
+	// stocked is set unless the process started with none of the subregion's logs, and has never had them whole.
+	stocked bool
+	// level has each peer's word from when its office log was last the same.
+	level map[*peer]levelWord
+}
+
+type levelWord struct {
+	message.OfficeState
+	at steady.Time
+}
+
+// assembleComparison makes the parts that know what has been read, and gives them to those that ask.
+func (n *Node) assembleComparison() error {
+	n.comparer = comparer{out: n.Out, clock: &n.clock, layout: &n.layout, peers: &n.peers, wipes: &n.wipes}
+	for _, sub := range n.layout.subregions {
+		n.comparer.of = append(n.comparer.of, comparison{stocked: len(sub.data.Vector()) > 0, level: map[*peer]levelWord{}})
+	}
+	n.wipes = wipes{plan: n.Plan, disk: n.Disk, clock: &n.clock, layout: &n.layout, probes: &n.probes, peers: &n.peers, office: &n.office, comparer: &n.comparer}
+	n.peers.comparer, n.intake.wipes, n.assessor.wipes = &n.comparer, &n.wipes, &n.wipes
+	return n.wipes.load()
+}
+
+// tick looks at every subregion once a heartbeat.
+func (c *comparer) tick() {
+	if now := c.clock.Steady(); now >= c.reviewAt {
+		c.reviewAt = now.Add(heartbeat)
+		for _, sub := range c.layout.subregions {
+			c.whole(sub)
+		}
+		c.wipes.saveIfDue()
+	}
+}
+
+func (c *comparer) state(sub *subregion) *comparison { return &c.of[sub.index-c.layout.followed.First] }
+
+func recordsDigest(sub *subregion) uint64 {
+	digest := sub.office.Vector().Digest()
+	return binary.BigEndian.Uint64(digest[:])
+}
+
+// tell returns how the followed office logs stand, once a heartbeat, and otherwise nil.
+func (c *comparer) tell() (all []message.OfficeState) {
+	if c.clock.Steady() < c.tellAt {
+		return nil
+	}
+	c.tellAt = c.clock.Steady().Add(heartbeat)
+	for _, sub := range c.layout.subregions {
+		state := c.state(sub)
+		all = append(all, message.OfficeState{Digest: recordsDigest(sub), Compared: state.wholeAt != 0, Stocked: state.stocked})
+	}
+	return all
+}
+
+// hear takes what a peer has told, and offers it the logs that have differed for more than a moment.
+func (c *comparer) hear(p *peer, told []message.OfficeState) {
+	var offer []message.Holding
+	for i, word := range told {
+		s := p.followed.First + i
+		if !c.layout.followed.Contains(s) {
+			continue
+		}
+		sub, now := c.layout.subregion(s), c.clock.Steady()
+		if level := c.state(sub).level; word.Digest == recordsDigest(sub) {
+			level[p] = levelWord{word, now}
+		} else if now.Sub(level[p].at) > 3*heartbeat/2 {
+			offer = append(offer, catchup.Holding(sub.office))
+		}
+	}
+	if offer != nil {
+		c.out.Send(p.addr, &message.Message{Offer: offer})
+	}
+}
+
+// levelWith returns a peer's word about a subregion, and whether this process has all the records that the peer has.
+func (c *comparer) levelWith(p *peer, sub *subregion) (_ levelWord, level bool) {
+	word, claim := c.state(sub).level[p], p.sources[sub.office.Log]
+	return word, word.at != 0 && c.clock.Steady().Sub(word.at) < steady.Lapse && (claim == nil || claim.Matched())
+}
+
+// recordsRead reports whether the process has all the records that the holder has named since it was last away.
+func (h *holder) recordsRead() bool {
+	return !h.node.down && h.node.replied > h.debt.awayIn && h.office.Matched()
+}
+
+// whole reports whether the process has a subregion's records.
+//
+// A record can be confirmed by one holder, or by two replicas, so it takes all the holders or all the replicas.
+// Replicas that have all just started may all be behind. Most of the holders will do only for a process
+// that has not been away, since each record goes to all those that are up.
+func (c *comparer) whole(sub *subregion) bool {
+	state, now := c.state(sub), c.clock.Steady()
+	c.wipes.review(sub)
+	read, trusted := 0, 0
+	for place, h := range sub.holders {
+		if h.recordsRead() {
+			if read++; !c.wipes.state(sub).Holders[place].Wiped {
+				trusted++
+			}
+		}
+	}
+	most, replicas, compared := 2*trusted > len(sub.holders), true, state.wholeAt != 0
+	present := compared && now.Sub(state.wholeAt) < steady.Lapse
+	for _, p := range c.peers.all {
+		if p.owned.Contains(sub.index) {
+			word, level := c.levelWith(p, sub)
+			replicas, compared = replicas && level, compared || level && word.Compared
+		}
+	}
+	unborn := c.clock.Verdict() == clock.InStep && c.clock.Now() < sub.holders[0].node.added
+	whole := read == len(sub.holders) || replicas && (compared || most) || most && present || unborn
+	if whole {
+		state.wholeAt, state.stocked = now, true
+	}
+	return whole
+}
+
+// RecordsInDoubt returns those of the subregions whose alarms and actions this process owns, and
+// may lack some of. It must be called before the records are read.
+func (n *Node) RecordsInDoubt(subregions []int) []int {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return slices.DeleteFunc(slices.Clone(subregions), func(s int) bool {
+		return !n.layout.owned.Contains(s) || n.comparer.whole(n.layout.subregion(s))
+	})
+}
+
+// MayBeBehind reports whether the process is cut off from most of its storage nodes, and from a replica that may not be.
+func (n *Node) MayBeBehind() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	silent := func(p *peer) bool { return p.owned == n.layout.owned && n.clock.Steady().Sub(p.heardAt) > heartbeat }
+	return n.Stranded() || n.Isolated() && slices.ContainsFunc(n.peers.all, silent)
+}

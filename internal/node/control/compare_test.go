@@ -1,0 +1,81 @@
+package control_test
+
+import (
+	"testing"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/proto/message"
+)
+
+// retired21 returns a network that has confirmed one action, in subregion 2.
+func retired21(t *testing.T) *bench {
+	b := running(t)
+	if err := b.control(0).ActOnSensor(b.now, 21, api.Action{At: b.now.Stamp(), What: api.VerbRetire}, nil, func() {}); err != nil {
+		t.Fatal(err)
+	}
+	b.run(5 * time.Second)
+	return b
+}
+
+func (b *bench) requireDoubt(when string, c int, want bool) {
+	b.t.Helper()
+	doubt := len(b.control(c).RecordsInDoubt([]int{2})) > 0
+	if actions := len(b.control(c).Actions()); doubt != want || !doubt && actions != 1 {
+		b.t.Fatalf("%s, control %d has %d actions, and is in doubt: %v", when, c, actions, doubt)
+	}
+}
+
+func TestRecordsAreInDoubtUntilTheyHaveBeenRead(t *testing.T) {
+	b := retired21(t)
+	b.kill(center(1))
+	b.tamper = func(_, _ message.Addr, m *message.Message) *message.Message {
+		if m.Batches != nil && m.Batches.Fetch.Log.Office {
+			return nil
+		}
+		return m
+	}
+	b.start(center(0), disk.NewMemory())
+	b.run(5 * time.Second)
+	b.requireDoubt("with replies but no records", 0, true)
+	b.heal()
+	b.run(5 * time.Second)
+	b.requireDoubt("with the records", 0, false)
+}
+
+func TestTwoEmptyReplicasDoNotVouchForEachOther(t *testing.T) {
+	b := retired21(t)
+	b.tamper = func(from, to message.Addr, m *message.Message) *message.Message {
+		if from.Role == message.Storage || to.Role == message.Storage {
+			return nil
+		}
+		return m
+	}
+	b.run(10 * time.Second)
+	b.requireDoubt("in an outage", 0, false)
+	b.start(center(0), disk.NewMemory())
+	b.run(10 * time.Second)
+	b.requireDoubt("refilled by its twin", 0, false)
+	b.start(center(0), disk.NewMemory())
+	b.start(center(1), disk.NewMemory())
+	b.run(10 * time.Second)
+	b.requireDoubt("with both wiped", 0, true)
+	b.heal()
+	b.run(10 * time.Second)
+	b.requireDoubt("after the outage", 1, false)
+}
+
+func TestAReplicaThatIsCutOffDoubtsRecordsThatItHadRead(t *testing.T) {
+	b := retired21(t)
+	b.tamper = func(from, to message.Addr, m *message.Message) *message.Message {
+		if from == center(0) || to == center(0) {
+			return nil
+		}
+		return m
+	}
+	b.kill(store(3))
+	b.run(10 * time.Second)
+	b.requireDoubt("cut off", 0, true)
+	b.requireDoubt("with most holders", 1, false)
+}

@@ -1,0 +1,14 @@
+# L5: a wiped holder stood in for one that had an enrolment
+
+**How it showed.** An enrolment was confirmed by two holders and one replica. One holder was wiped while the other and that replica were down. The other replica then said `complete`, and still excused the dead sensor.
+
+**Cause.** An available answer reads the primary and a backup, and so meets any majority of the holders. The wiped node counted towards that as soon as it had been refilled, by a replica that lacked the order too. A holder's word that it had saved a record also outlasted its disk.
+
+**Fix.** A control process keeps on its disk one batch that each holder has claimed. A holder that starts again without it is marked as wiped. The mark ends once the other holders have been read, or every process that could have written an order.
+Until then the subregion is `unavailable` if another holder cannot be read. After a restart, a holder's word about an unconfirmed record counts only if its new claim bears it out.
+
+**Cost.** A subregion is `unavailable` while one holder is freshly wiped, another is down and so is a control process. A control store has one new key, `Holders`, and proofs can give one new reason.
+
+**Limit.** A disk that goes back to a time after this process last saved its record looks like a restart.
+
+**Tests.** `TestAWipedHolderDoesNotStandInForOneThatHasAnEnrolment` and `TestAHoldersWordThatItHasAnEnrolmentEndsWithItsDisk`.

@@ -1,0 +1,13 @@
+# W2: lists that lacked actions and alarms claimed to be whole
+
+**How it showed.** Just after an outage, a replica with a new disk listed no actions and no danger alarm, with nothing in `unreachable`. So did another shard's list, relayed from a replica that was cut off.
+
+**Cause.** One reply from any holder, or any word from a peer, ended the doubt for good, before a record had been read. Two empty replicas vouched for each other. The relay dropped what doubt there was.
+
+**Fix.** Doubt is worked out for each list, before its records are read. Records are whole if all the holders have been read since they were last away, or if every replica has the same log and one of them has been compared.
+Most of the holders will do for a process that has not been away, or together with all the replicas. Replicas tell each other a digest of each office log once a second.
+The doubt travels with a relayed list, which marks the reply as degraded so that the other replica is tried.
+
+**Cost.** About 12 bytes a subregion and second between replicas. Lists name more in `unreachable`: when a replica starts while its twin and a holder are down, and in an outage while the twin is down or both have started again.
+
+**Tests.** `TestRecordsAreInDoubtUntilTheyHaveBeenRead`, `TestTwoEmptyReplicasDoNotVouchForEachOther`, `TestAReplicaThatIsCutOffDoubtsRecordsThatItHadRead` and `TestAListThatIsRelayedFromACutOffReplicaSaysSo`.
