@@ -85,4 +85,6 @@ type Copies struct {
 	Incarnation signedlog.Incarnation
 	IDs         []segment.ID
 	States      []uint8
+	// Reviewed says that the round of checks has got as far as the one ID.
+	Reviewed bool
 }

@@ -2,17 +2,12 @@ package catalog
 
 import (
 	"slices"
-	"time"
 
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/segment"
 	"example.com/levee/internal/proto/signedlog"
 	"example.com/levee/internal/proto/steady"
 )
-
-// A copy that a node has only listed is checked soon, at checksPerSecond in all. After that each node is
-// asked about one copy at a time, often enough to go round them all in twice the sealing age, but at half that pace at most.
-const checksPerSecond = 40
 
 // Route says how the process stands to a storage node.
 type Route struct {
@@ -34,9 +29,10 @@ type link struct {
 	// settled is set while the node has proven all its copies, and the process has read them.
 	settled bool
 
-	// reviewed is the last segment of the round, or nil. The round goes on at reviewAt.
-	reviewed *item
-	reviewAt steady.Time
+	// reviewed is the last segment of the round, or nil. Only the node's leader moves it on. ownReviewed is the
+	// same for the process's own copies, which it goes round whoever leads. Both go on at reviewAt.
+	reviewed, ownReviewed *item
+	reviewAt              steady.Time
 	// polled is how many of the copies the leader has been asked about in this pass.
 	polled int
 	// faultAt is when a copy was last found lost or altered, or could not be stored.
@@ -77,6 +73,8 @@ type request struct {
 	// item is nil for a listing.
 	item *item
 	then outcome
+	// review is the copy that it checks as part of the round, if it does.
+	review *copyOf
 }
 
 // outcome takes a reply, and reports whether new work is worth seeking before the next Tend.
@@ -84,7 +82,7 @@ type outcome func(steady.Time, *segment.Reply) (goOn bool)
 
 func (c *Catalog) ask(now steady.Time, l *link, to message.Addr, it *item, q *segment.Request, then outcome) {
 	q.Serial = c.Random.Uint64()
-	r := &request{to, q.Serial, now, it, then}
+	r := &request{to: to, serial: q.Serial, sentAt: now, item: it, then: then}
 	l.requests, c.awaited[r.serial] = append(l.requests, r), l
 	c.Out.Send(to, &message.Message{SegmentRequest: q})
 }
@@ -120,7 +118,7 @@ func (c *Catalog) Tend(now steady.Time, node int, route Route) {
 	for _, r := range c.withdraw(l, func(r *request) bool {
 		return now.Sub(r.sentAt) > steady.Timeout || r.to != l.node && !slices.Contains(c.peersFor(r.item), r.to)
 	}) {
-		if r.to != l.node {
+		if l.missed(r); r.to != l.node {
 			r.then(now, new(segment.Reply)) // a silent peer is as good as one that lacks the segment
 		}
 	}
@@ -132,7 +130,9 @@ func (c *Catalog) Tend(now steady.Time, node int, route Route) {
 func (c *Catalog) Reconnected(node int) {
 	if l := c.links[node]; l != nil {
 		l.Up = false
-		c.withdraw(l, func(r *request) bool { return r.to == l.node })
+		for _, r := range c.withdraw(l, func(r *request) bool { return r.to == l.node }) {
+			l.missed(r)
+		}
 	}
 }
 
@@ -159,6 +159,9 @@ func (c *Catalog) Take(now steady.Time, from message.Addr, reply *segment.Reply)
 			l.faultAt = now
 		}
 		goOn := r.then(now, reply)
+		if r.review != nil {
+			c.shareReview(held{r.item, r.review, l})
+		}
 		for waiting := c.turns.next(now); waiting != nil; waiting = c.turns.next(now) {
 			c.step(now, waiting)
 		}
@@ -274,31 +277,4 @@ func (c *Catalog) mostPressing(now steady.Time, l *link) (first held, most need)
 		}
 	}
 	return first, most
-}
-
-// review goes on with the round of all the node's copies. It goes back in time, so that new segments
-// cannot keep it from ending. A process that does not lead the node looks only at its own copies.
-func (c *Catalog) review(now steady.Time, l *link) {
-	for now >= l.reviewAt && len(l.requests) < segment.MaxAtOnce {
-		var next held
-		count := time.Duration(1)
-		for h := range l.copies {
-			count++
-			switch {
-			case h.stage == unread && h.state == lacking && l.led():
-				h.state = unasked // a copy may have turned up
-			case h.stage == read && (l.reviewed == nil || segment.Compare(h.ID, l.reviewed.ID) < 0) && (next.item == nil || segment.Compare(h.ID, next.ID) > 0):
-				next = h
-			}
-		}
-		// Tend is called only once a second, so up to a second of missed reviews is made up.
-		l.reviewAt = max(l.reviewAt, now.Add(-time.Second)).Add(max(2*time.Second/checksPerSecond, min(2*c.Plan.SealAfter/count, steady.Stall)))
-		switch l.reviewed = next.item; {
-		case next.item == nil:
-		case !l.led():
-			c.own(next.item)
-		case !l.busyWith(next.item):
-			c.check(now, next, nil)
-		}
-	}
 }

@@ -32,6 +32,13 @@ func (c *Catalog) share(copies ...held) {
 	}
 }
 
+// shareReview tells the peers how far the round has got, so that the next leader goes on from there.
+func (c *Catalog) shareReview(h held) {
+	for _, p := range c.peersFor(h.item) {
+		c.Out.Send(p, &message.Message{Copies: &message.Copies{Node: h.link.node.Index, Incarnation: h.link.incarnation, IDs: []segment.ID{h.ID}, Reviewed: true}})
+	}
+}
+
 // poll asks the node's leader about the next page of copies that are not known to be proven.
 func (c *Catalog) poll(l *link) {
 	if l.Leader == nil || !l.Working || l.settled {
@@ -65,6 +72,10 @@ func (c *Catalog) TakeCopies(now steady.Time, from message.Addr, m *message.Copi
 	for i, id := range m.IDs {
 		switch h, found := l.find(id); {
 		case !found:
+		case m.Reviewed:
+			if !l.led() {
+				l.reviewed = h.item
+			}
 		case m.States == nil && h.state != unasked:
 			answer.IDs, answer.States = append(answer.IDs, id), append(answer.States, uint8(h.state))
 		case i < len(m.States) && (h.state != proven || copyState(m.States[i]) == lacking):
