@@ -45,8 +45,8 @@ not cause the work again and again. Then the holed store from the reproduction a
 accusations already stood, so none was new. After a `clear` it would have answered `complete` with 675 of 1,340 rows. The first audit after a
 start now checks too, and that store is rebuilt.
 
-That check reaches the last 65 minutes, and older holes only when a query or a sample of history falls in them. A full check of every chain
-at the upgrade would read the whole store, and was not built.
+That check reaches only the last 65 minutes. So the upgrade from format 1 also reads every chain once, sets aside a store that lacks a batch, and makes the index
+and the ledger again: see `TestAFormat1StoreThatLacksABatchIsSetAside` and `TestNothingDerivedInAFormat1StoreIsTrusted`.
 
 ## Not built
 

@@ -68,5 +68,5 @@ func (rd *reader) replay() error {
 	}
 	rd.readAgain()
 	rd.auditor.restoreDenials(rd.checkpoint)
-	return nil
+	return rd.history.recallUntold()
 }

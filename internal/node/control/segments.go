@@ -39,6 +39,8 @@ type history struct {
 	office  *office
 	auditor *auditor
 	expirer *expirer
+	// untold has, by subregion, the period before which a report may have been let go with no horizon saying so.
+	untold map[int]roster.Period
 }
 
 // EntryRecord returns a segment's entry as an office log holds it.

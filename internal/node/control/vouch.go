@@ -3,8 +3,10 @@ package control
 import (
 	"slices"
 
+	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/report"
+	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/segment"
 	"example.com/levee/internal/proto/signedlog"
 )
@@ -17,8 +19,31 @@ import (
 func (hist *history) deletedAhead(logs []int) bool {
 	return slices.ContainsFunc(logs, func(s int) bool {
 		horizon, _ := hist.layout.subregion(s).data.Horizon()
-		return horizon.Ahead != 0 && horizon.Ahead >= hist.ledger.Floor()
+		return horizon.Ahead != 0 && horizon.Ahead >= hist.ledger.Floor() || hist.untold[s] != 0 && hist.ledger.Unsealed(s, hist.untold[s]) != nil
 	})
+}
+
+// untoldKey holds history.untold.
+var untoldKey = []byte("Ahead")
+
+// recallUntold must be called once the ledger has been brought up to the logs. Horizons of earlier releases did not say
+// whether they let such a report go. So at the first start since, all that the ledger had not sealed may have been.
+func (hist *history) recallUntold() error {
+	if blob := hist.disk.Get(untoldKey); blob != nil {
+		return codec.DecodeOwn(blob, &hist.untold)
+	}
+	hist.untold = map[int]roster.Period{}
+	deleted := slices.ContainsFunc(hist.layout.subregions, func(sub *subregion) bool { return sub.data.Reminder(0) != nil })
+	for s := range hist.layout.followed.All {
+		if !deleted || !hist.ledger.Covers(s) {
+			continue
+		}
+		for _, interval := range hist.ledger.Unsealed(s, roster.MaxPeriods) {
+			hist.untold[s] = interval.Last + 1
+		}
+	}
+	hist.disk.Write(disk.Change{Key: untoldKey, Value: codec.Encode(hist.untold)})
+	return nil
 }
 
 // vouch signs what some drafts say and a proof's batches do not. It takes the lock.
