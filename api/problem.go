@@ -5,6 +5,9 @@ import (
 	"net/http"
 )
 
+// EraHeader, in a request, names the restore that made the client's cluster.json. The network that was backed up refuses it.
+const EraHeader = "Levee-Era"
+
 // The headers that every answer carries beside its body.
 const (
 	LabelHeader     = "Levee-Label"

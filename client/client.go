@@ -31,6 +31,8 @@ type Config struct {
 	CA string `json:"ca,omitempty"`
 	// Generations, if set, says how often each server has been rekeyed. Its earlier certificates are refused.
 	Generations []int `json:"generations,omitempty"`
+	// Era is set in a network that has been restored. The one that it was restored from then refuses the client.
+	Era int `json:"era,omitempty"`
 	// ShardSize and Replicas, if set, say that server i answers for ShardSize
 	// subregions from i/Replicas*ShardSize. A request then goes to the shard of
 	// its first subregion, which saves a hop.
@@ -58,6 +60,7 @@ type Client struct {
 	// agent tells this client from others at its address, for the server's fair shares.
 	agent     string
 	spread    bool
+	era       int
 	patience  time.Duration
 	roundTrip atomic.Int64
 	turn      atomic.Uint64
@@ -106,7 +109,7 @@ func New(config Config) (*Client, error) {
 		return nil, err
 	}
 	c := &Client{
-		credentials: newCredentials(config, trust), agent: fmt.Sprintf("levee-client/%08x", rand.Uint32()), spread: config.Spread,
+		credentials: newCredentials(config, trust), agent: fmt.Sprintf("levee-client/%08x", rand.Uint32()), spread: config.Spread, era: config.Era,
 		patience: cmp.Or(config.Patience, defaultPatience),
 	}
 	c.turn.Store(uint64(rand.Uint32())) // or every new client would begin at the same replica

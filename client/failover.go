@@ -10,6 +10,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -216,6 +217,9 @@ func (c *Client) send(ctx context.Context, base string, r request) (*http.Respon
 	shown := c.credentials.get()
 	req.Header.Set("Authorization", "Bearer "+shown.token)
 	req.Header.Set("User-Agent", c.agent)
+	if c.era != 0 {
+		req.Header.Set(api.EraHeader, strconv.Itoa(c.era))
+	}
 	if r.accept != "" {
 		req.Header.Set("Accept", r.accept)
 	}

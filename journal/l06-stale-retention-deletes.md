@@ -13,8 +13,8 @@ nodes and every live control process, asked after it came, had the same revision
 | Batches that are sealed | `sealer.delete` | The gate, segments proved by content on every holder, and a horizon |
 | Ledger pages, carried digests, replies to challenges | `expirer.expire` | The gate |
 | Segments and their entries | `history.tend`, `storage.Node.expire` | The ledger's floor or a horizon's time, so the gate |
-| Another copy's batches | `Archive.Expire` | A horizon of the present era |
-| The store of a process that has moved or been removed | `Directory.DiscardFolders` | An update of the machine's own era, once the copies are whole |
+| Another copy's batches | `Archive.Expire` | A horizon [of the present era](l10-lost-era-horizon.md) |
+| The store of a process that has moved or been removed | `Directory.DiscardFolders` | An update [of the machine's own era](l09-practice-copy-takes-the-network.md), once the copies are whole |
 
 A damaged store is set aside, not deleted.
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"time"
 
@@ -32,7 +33,9 @@ func reviseAtRoot(cmd *cobra.Command, dir string, change func(*deploy.Root) erro
 	ctx := cmd.Context()
 	_, stopped := client.ReadConfig(dir)
 	if stopped == nil {
-		if err := learnRevisions(ctx, root); err != nil {
+		if err := learnRevisions(ctx, root); errors.Is(err, deploy.ErrOtherEra) {
+			return fmt.Errorf("nothing was changed, since %w", err)
+		} else if err != nil {
 			fmt.Fprintf(cmd.ErrOrStderr(), "The network's revisions could not be read, so this builds on those in %s: %v\n", dir, plainLines(err.Error()))
 		}
 	}
@@ -72,7 +75,9 @@ func learnRevisions(ctx context.Context, root *deploy.Root) error {
 	}
 	defer c.Close()
 	known, err := c.Revisions(ctx)
-	if err != nil {
+	if p, ok := errors.AsType[*api.Problem](err); ok && p.Status == http.StatusPreconditionFailed {
+		return fmt.Errorf("%w: %w", deploy.ErrOtherEra, p)
+	} else if err != nil {
 		return err
 	}
 	return root.Learn(known.Revisions)

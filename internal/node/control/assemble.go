@@ -96,6 +96,7 @@ func (n *Node) assembleRevisions(signer ed25519.PrivateKey) {
 	}
 	n.gossip = catchup.NewGossip(n.Revisions, n.Out, peers, revisionsPerSecond)
 	n.public.Later = func(node int) []ed25519.PublicKey { return n.Revisions.State().LaterKeys(node) }
+	n.public.PresentEra = n.Revisions.PresentEra
 	n.pinner = pinner{gossip: n.gossip, signer: signer, public: n.public, probes: &n.probes, log: n.Log}
 	n.revoker = revoker{book: n.Revisions, signer: signer, ledger: n.ledger, disk: n.Disk, log: n.Log, plan: n.Plan, clock: &n.clock, layout: &n.layout,
 		follower: &n.follower, obeyed: map[revision.ID]bool{}, first: map[roster.SensorID]revision.Revocation{},
@@ -103,6 +104,8 @@ func (n *Node) assembleRevisions(signer ed25519.PrivateKey) {
 	n.withdrawer = withdrawer{book: n.Revisions, office: &n.office}
 	n.ledger.TellBranches(n.revoker.leadsTo)
 	for _, sub := range n.layout.subregions {
+		sub.data.Reissue(signer)
+		sub.office.Reissue(signer)
 		for _, h := range sub.holders {
 			n.pinner.guard(h)
 		}

@@ -22,7 +22,10 @@ type reminders struct {
 }
 
 // authorise signs a horizon, and has it obeyed.
-func (x *expirer) authorise(sub *subregion, h signedlog.Horizon) { x.grant(sub, h.Sign(x.signer)) }
+func (x *expirer) authorise(sub *subregion, h signedlog.Horizon) {
+	h.Era = x.public.Era().Number
+	x.grant(sub, h.Sign(x.signer))
+}
 
 // grant obeys a horizon, and passes it on if it is news.
 func (x *expirer) grant(sub *subregion, signed codec.Signed) {

@@ -34,7 +34,7 @@ func (rd *reader) enter(sub *subregion, b *signedlog.Batch) []ledger.Verified {
 	reports := rd.ledger.Verify(b)
 	for _, t := range reports {
 		if !t.Revoked {
-			rd.detector.Report(rd.clock.Now(), sub.index, t.Report, t.Witnessed, t.Spoiled)
+			rd.detector.Report(rd.clock.Now(), sub.index, t.Report, t.Witnessed, rd.blameable(t))
 		}
 	}
 	rd.enterVerified(sub, reports)

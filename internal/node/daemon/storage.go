@@ -13,6 +13,7 @@ import (
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/link"
 	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/steady"
 	"example.com/levee/internal/proto/transceiver"
@@ -86,6 +87,7 @@ func StartStorage(ctx context.Context, o StorageOptions) (*Storage, error) {
 		defer d.Unlock()
 		d.site.SetVitals(v)
 	})
+	o.followEra()
 	links.Start(message.Controls(o.Plan.ControlsOf(o.Index))...)
 	o.followPlan(ctx, func(next *roster.Plan) {
 		if storage.MustReopen(o.Index, o.Plan, next) {
@@ -94,6 +96,20 @@ func StartStorage(ctx context.Context, o StorageOptions) (*Storage, error) {
 		links.DialOnly(message.Controls(next.ControlsOf(o.Index))...)
 	})
 	return d, nil
+}
+
+// followEra has a node that outlived its network opened again, once it has learnt of the restore.
+func (o StorageOptions) followEra() {
+	if o.Revisions == nil {
+		return
+	}
+	era := o.Revisions.State().Era
+	o.Revisions.Watch(func(s *revision.State) {
+		if s.Era != era {
+			era = s.Era
+			go o.Reopen(o.Plan)
+		}
+	})
 }
 
 // Run keeps the node on the air until ctx ends.

@@ -71,7 +71,7 @@ func (p *peers) clients() *clients { return p.current.Load() }
 func (p *peers) redial(state *revision.State) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	config := client.Config{Servers: p.addresses(), Token: p.token, CA: p.ca}
+	config := client.Config{Servers: p.addresses(), Token: p.token, CA: p.ca, Era: int(state.Era)}
 	for i := range config.Servers {
 		config.Generations = append(config.Generations, state.Generation(message.Addr{Role: message.Control, Index: i}.Process()))
 	}
@@ -99,7 +99,7 @@ func (p *peers) newClients(config client.Config, epoch int) (_ *clients, err err
 		}
 	}
 	dial := func(patience time.Duration, indexes ...int) (*client.Client, error) {
-		some := client.Config{Token: config.Token, CA: config.CA, Patience: patience}
+		some := client.Config{Token: config.Token, CA: config.CA, Era: config.Era, Patience: patience}
 		for _, i := range indexes {
 			some.Servers = append(some.Servers, config.Servers[i])
 			if p.certified {

@@ -153,6 +153,9 @@ func (s *Server) handler(r route) http.HandlerFunc {
 var noStore, noSniff = []string{"no-store"}, []string{"nosniff"}
 
 func (s *Server) dispatch(r route, c *call) (err error) {
+	if err := s.refuseLaterEra(c); err != nil {
+		return err
+	}
 	switch {
 	case r.method != "" && c.Method != r.method && (c.Method != http.MethodHead || r.method != http.MethodGet):
 		c.header().Set("Allow", r.method)

@@ -106,9 +106,9 @@ func (n *Node) readOverheard(c *logCopy) {
 	c.unread = false
 }
 
-// adopting reports whether any overheard report may be waiting.
+// adopting reports whether any overheard or stray report may be waiting.
 func (n *Node) adopting() bool {
-	return slices.ContainsFunc(n.copies, func(c *logCopy) bool { return c.unread || len(c.overheard)+len(c.latest) > 0 })
+	return len(n.strays) > 0 || slices.ContainsFunc(n.copies, func(c *logCopy) bool { return c.unread || len(c.overheard)+len(c.latest) > 0 })
 }
 
 // takeOverheard waits out an outage, in which accept would pass over some of them for good.

@@ -40,7 +40,7 @@ func (n *Node) answerInquiry(from message.Addr, m *message.Inquiry) {
 	answer := &message.Answer{ID: q.ID}
 	defer n.Out.Send(from, &message.Message{Answer: answer})
 	c := n.copyOf(signedlog.Log{Subregion: q.Subregion})
-	if c == nil {
+	if c == nil || m.Era != n.era {
 		return
 	}
 	if leave := c.Outlived(q); leave != nil {

@@ -168,6 +168,7 @@ func (n *Node) intakeDue() steady.Time {
 func (n *Node) tickIntake() {
 	if n.now >= n.flushAt {
 		n.takeOverheard()
+		n.takeStrays()
 		n.flush()
 		if n.now >= n.markAt {
 			n.markAdopted()

@@ -85,6 +85,7 @@ type Node struct {
 	unsynced      []pendingSync
 
 	intake
+	rejoining
 	radio   radioContact
 	carried carriedDigests
 	// Just after the node has been held up, what it reads may have waited all that time. So
@@ -134,6 +135,9 @@ func Open(now roster.Time, o Options) (*Node, error) {
 	}
 	if len(o.Plan.Growth) > 0 {
 		n.indexAgain()
+	}
+	if err := n.rejoin(); err != nil {
+		return nil, err
 	}
 	// Saving up less than the control center allows, an honest node is never refused.
 	n.ration = catchup.WriteRation(o.Plan, o.Index)

@@ -18,6 +18,7 @@ func (o *Options) followRevisions() *catchup.Gossip {
 	}
 	g := catchup.NewGossip(o.Revisions, o.Out, peers, 0)
 	o.Public = o.Public.Under(o.Plan)
+	o.Public.PresentEra = g.Book().PresentEra
 	o.Public.Later = func(node int) []ed25519.PublicKey { return g.Book().State().LaterKeys(node) }
 	return g
 }
@@ -51,7 +52,7 @@ func MustReopen(n int, plan, next *roster.Plan) bool {
 // followPlan overwrites the plan, which the node shares with its gateway and its logs and nobody else.
 func (n *Node) followPlan() {
 	next := n.Plan.Under(n.Revisions.State().Amendments)
-	if n.outdated = MustReopen(n.Index, n.Plan, next); next != n.Plan && !n.outdated {
+	if n.outdated = n.leftBehind() || MustReopen(n.Index, n.Plan, next); next != n.Plan && !n.outdated {
 		grown := len(next.Growth) > len(n.Plan.Growth)
 		if *n.Plan = *next; grown {
 			n.indexAgain()

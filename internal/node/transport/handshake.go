@@ -70,7 +70,7 @@ func (l *Links) answer(socket net.Conn) (*Conn, error) {
 	if _, err := io.ReadFull(w, first[:]); err != nil || first[0] != preface {
 		return nil, errors.Join(errors.New("the caller is no levee process of this version"), err)
 	}
-	c, err := l.handshake(w, tls.Server(w, l.tls))
+	c, err := l.handshake(w, tls.Server(w, l.admittingEra()))
 	switch {
 	case err != nil:
 		return nil, err
@@ -145,6 +145,7 @@ func (l *Links) dial(ctx context.Context, to message.Addr) (*Conn, error) {
 	w.lead = []byte{preface}
 	config := l.tls.Clone()
 	config.ServerName = ServerName(to)
+	l.nameEra(config, to)
 	c, err := l.handshake(w, tls.Client(w, config))
 	if err != nil {
 		return nil, errors.Join(err, w.Close())

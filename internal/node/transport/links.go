@@ -58,7 +58,9 @@ type Options struct {
 	Resolve func(message.Addr) (string, error)
 	// Detour, if set, is passed by every packet of a storage node's sessions.
 	Detour Detour
-	Log    *slog.Logger
+	// Era, if set, returns the process's era, for the links on which a process of that role is called.
+	Era func(called message.Role) int
+	Log *slog.Logger
 }
 
 // Links is all of one process's connections. It is safe for concurrent use.
@@ -66,6 +68,7 @@ type Links struct {
 	options Options
 	// isNode says that the process is a storage node.
 	isNode      bool
+	role        message.Role
 	tls         *tls.Config
 	ctx         context.Context
 	cancel      context.CancelFunc
@@ -88,7 +91,7 @@ func New(o Options) (*Links, error) {
 		return nil, err
 	}
 	self, _ := named(config.Certificates[0].Leaf) // peers refuse a certificate that names no process
-	l := &Links{options: o, isNode: self.Role == message.Storage, tls: config, conns: map[message.Addr]*Conn{}, dialing: map[message.Addr]context.CancelFunc{}}
+	l := &Links{options: o, role: self.Role, isNode: self.Role == message.Storage, tls: config, conns: map[message.Addr]*Conn{}, dialing: map[message.Addr]context.CancelFunc{}}
 	l.conditions.Store(new(Conditions))
 	if l.isNode {
 		// The default, a hybrid with ML-KEM, would double the handshake's bytes.

@@ -71,6 +71,10 @@ func (c *HostChange) Apply(ctx context.Context) error {
 	}
 	defer func() { _ = held.Close() }()
 	c.silent, c.left = map[string]error{}, map[string][]message.Addr{}
+	// No other failure stops the change here: the control processes may be the ones to move.
+	if err := c.publish(ctx); errors.Is(err, ErrOtherEra) {
+		return fmt.Errorf("nothing was changed, since %w", err)
+	}
 	w, err := c.revise(c.signLines)
 	if err != nil {
 		return err

@@ -46,6 +46,8 @@ type manifest struct {
 	Amendments []roster.Amendment `json:"amendments,omitempty"`
 	// Keyed counts the steps of growth whose sensors may be given keys: see PlanChange.
 	Keyed int `json:"keyed,omitempty"`
+	// Era is that of the restore which made the directory. Earlier releases left it out.
+	Era revision.Era `json:"era,omitempty"`
 }
 
 // Directory is a cluster's directory, or one machine's share of it.
@@ -91,11 +93,16 @@ func (m manifest) at(path string) (*Directory, error) {
 }
 
 // Under returns the directory with the plan that the revisions give, unless it knows a later one.
-func (d *Directory) Under(s *revision.State) *Directory { return d.with(s.Placement, s.Amendments) }
+func (d *Directory) Under(s *revision.State) *Directory {
+	return d.entering(s.MarkedEra).with(s.Placement, s.Amendments)
+}
 
 // After is Under for an Update that has been installed.
 func (d *Directory) After(u Update) *Directory {
-	return d.with(u.Manifest.Changes, u.Manifest.Amendments)
+	if u.Manifest.Era > d.manifest.Era {
+		d.changes.known.Store(new(u.Manifest.Changes))
+	}
+	return d.entering(u.Manifest.Era).with(u.Manifest.Changes, u.Manifest.Amendments)
 }
 
 func (d *Directory) with(changes revision.Placement, amendments []roster.Amendment) *Directory {

@@ -40,6 +40,8 @@ type Access struct {
 	CA string `json:"ca,omitempty"`
 	// Generations says how often each control process has been rekeyed, among several machines, in the order of Info.Control.
 	Generations []int `json:"generations,omitempty"`
+	// Era is that of the last restore, among several machines.
+	Era int `json:"era,omitempty"`
 }
 
 func (a Access) equal(b Access) bool { return reflect.DeepEqual(a, b) }

@@ -1,6 +1,7 @@
 package deploy
 
 import (
+	"crypto/ed25519"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -39,6 +40,14 @@ type Keys struct {
 	Access    *Access         `json:"access,omitempty"`
 	// API is a control process's certificate among several machines.
 	API *transport.Identity `json:"api,omitempty"`
+}
+
+// authorityKey is for a storage or control process.
+func (k Keys) authorityKey() ed25519.PublicKey {
+	if k.Authority != nil {
+		return k.Authority.Key()
+	}
+	return k.Public.Authority
 }
 
 // Operator is operator.json: the secrets that no process is given.

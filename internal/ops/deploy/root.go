@@ -86,7 +86,11 @@ func (r *Root) Token() (string, error) {
 
 // Learn takes the revisions that the network knows.
 func (r *Root) Learn(revisions []revision.Signed) error {
-	if err := errors.Join(r.issuer.book.Adopt(revisions...), r.unsaved); err != nil {
+	err := r.issuer.book.Add(revisions...)
+	if errors.Is(err, revision.ErrLaterEra) {
+		return fmt.Errorf("%w: that is from a later restore, so use the directory which the restore made", ErrOtherEra)
+	}
+	if err := errors.Join(err, r.unsaved); err != nil {
 		return err
 	}
 	return errors.Join(r.updatePlacement(), r.updateAccess())
@@ -119,7 +123,9 @@ func (d *Directory) beginEra() error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(r.Revise(nil, revision.NewRestore(r.State(), api.TimeOf(time.Now()))), r.Close())
+	change := revision.NewRestore(r.State(), api.TimeOf(time.Now()))
+	d.manifest.Era = change.Restore.Era
+	return errors.Join(r.Revise(nil, change), r.Close())
 }
 
 // Rotate replaces built-in tokens, and returns what a client needs from now on.
@@ -195,7 +201,7 @@ func (r *Root) updateAccess() error {
 		}
 	}
 	if r.Spread() {
-		access.Generations = r.generations()
+		access.Generations, access.Era = r.generations(), int(state.Era)
 	}
 	if access.equal(o.Access) {
 		return nil
@@ -237,7 +243,7 @@ func (r *Root) updateShare(who message.Addr, access Access) error {
 // updateInfo puts new tokens in a directory's cluster.json, if it has one.
 func updateInfo(dir string, access Access) error {
 	return editInfo(dir, func(info *Info) {
-		info.Token, info.ViewerToken, info.Generations = access.Token, access.ViewerToken, access.Generations
+		info.Token, info.ViewerToken, info.Generations, info.Era = access.Token, access.ViewerToken, access.Generations, access.Era
 	})
 }
 

@@ -189,6 +189,7 @@ func (w shareWriter) update(host string) (Update, error) {
 }
 
 func (w shareWriter) withoutKeys(host string) (u Update, err error) {
+	u.Era = w.issuer.book.State().Era
 	if u.Manifest, u.Scenario = w.manifest, w.field.Scenario; !w.Spread() {
 		return u, nil
 	}

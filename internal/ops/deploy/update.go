@@ -15,10 +15,13 @@ import (
 	"example.com/levee/internal/node/transport"
 	"example.com/levee/internal/platform/files"
 	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/revision"
 )
 
 // Update is a machine's share, for a directory that holds an earlier one.
 type Update struct {
+	// Era is the root's.
+	Era      revision.Era
 	Manifest manifest
 	Scenario []byte
 	Machine  transport.Identity
@@ -32,6 +35,9 @@ type Update struct {
 func (d *Directory) Install(u Update) (rekeyed []message.Addr, err error) {
 	if u.Manifest.Share != d.manifest.Share {
 		return nil, fmt.Errorf("this is the share of %s, not of %s", d.manifest.Share, u.Manifest.Share)
+	}
+	if err := d.checkEra(u); err != nil {
+		return nil, err
 	}
 	for _, k := range u.Keys {
 		who, err := k.Identity.Names()
@@ -53,7 +59,9 @@ func (d *Directory) Install(u Update) (rekeyed []message.Addr, err error) {
 		err = errors.Join(err, files.WriteDurably(d.File(ScenarioFile), u.Scenario))
 	}
 	var held manifest
-	u.Manifest.Changes = d.changes.get().With(u.Manifest.Changes)
+	if u.Manifest.Era == d.manifest.Era { // or else those known here are the lost network's
+		u.Manifest.Changes = d.changes.get().With(u.Manifest.Changes)
+	}
 	// On one machine the manifest is the root's, which has written it.
 	if err != nil || !d.Spread() || files.ReadChecked(d.File(ManifestFile), &held) == nil && sameJSON(held, u.Manifest) {
 		return rekeyed, err

@@ -66,6 +66,8 @@ type Public struct {
 	// Storage has each node's first key. Later, if set, gives those that it has had since, oldest first.
 	Storage map[int]ed25519.PublicKey          `json:"storage"`
 	Later   func(node int) []ed25519.PublicKey `json:"-"`
+	// PresentEra may be nil in a network that is never restored.
+	PresentEra func() Era `json:"-"`
 }
 
 // Of returns every key that a storage node has had, the present one last.

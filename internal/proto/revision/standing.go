@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/proto/keys"
 )
 
 // A genuine revision can still be void, for one of two reasons: a restore left it
@@ -28,11 +29,19 @@ type Restore struct {
 	Era Era
 	// Kept names the revisions that stood in the backup. Others of earlier eras are void.
 	Kept []ID
+	// Marked says that all the era's horizons name it. Earlier releases began eras in which they did not.
+	Marked bool `cbor:",omitempty"`
+}
+
+// PresentEra is for keys.Public.
+func (b *Book) PresentEra() keys.Era {
+	s := b.State()
+	return keys.Era{Number: int(s.Era), Marked: s.MarkedEra != 0}
 }
 
 // NewRestore returns the change that begins a network from a backup with these revisions.
 func NewRestore(s *State, now api.Time) Change {
-	r := &Restore{Era: max(Era(now), s.Era+leastEra)}
+	r := &Restore{Era: max(Era(now), s.Era+leastEra), Marked: true}
 	for _, e := range s.entries {
 		if s.standing[e.id] != nil {
 			r.Kept = append(r.Kept, e.id)
@@ -83,7 +92,9 @@ func (s *State) judge() {
 			s.endings[name] = append(s.endings[name], &s.entries[i])
 		}
 	}
-	s.Era = restore.Era
+	if s.Era = restore.Era; restore.Marked {
+		s.MarkedEra = s.Era
+	}
 	kept := make(map[ID]bool, len(restore.Kept))
 	for _, id := range restore.Kept {
 		kept[id] = true

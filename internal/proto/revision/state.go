@@ -19,6 +19,8 @@ type State struct {
 	Number uint64
 	// Era is that of the latest restore.
 	Era Era
+	// MarkedEra is Era if that restore is Marked, and otherwise 0.
+	MarkedEra Era
 	// Digest stands for the whole set.
 	Digest ID
 	// Actions are the revisions' entries in the operator log.

@@ -3,6 +3,7 @@ package signedlog
 import (
 	"crypto/ed25519"
 	"encoding/binary"
+	"errors"
 	"slices"
 
 	"example.com/levee/internal/platform/disk"
@@ -25,17 +26,28 @@ type Horizon struct {
 	// Ahead is the latest period of any report that was let go without being sealed, because it was dated
 	// too far ahead to be honest.
 	Ahead roster.Period `cbor:",omitzero"`
+	// Era is the one in which it was signed. Earlier releases left it out.
+	Era int `cbor:",omitzero"`
+}
+
+// ErrOtherEra means that a horizon was signed on the other side of a restore.
+var ErrOtherEra = errors.New("the horizon is of another era")
+
+func (h Horizon) binds(present keys.Era) bool {
+	return h.Era == present.Number || h.Era == 0 && !present.Marked
 }
 
 // Sign signs the horizon with the Authority's key.
 func (h Horizon) Sign(key ed25519.PrivateKey) codec.Signed { return codec.Sign(key, kindHorizon, h) }
 
-// OpenHorizon decodes a horizon and checks that the Authority signed it.
+// OpenHorizon decodes a horizon and checks that the Authority signed it, in the present era.
 func OpenHorizon(signed codec.Signed, public *keys.Public) (h Horizon, err error) {
 	if !signed.By(public.Authority) {
 		return h, codec.ErrSignature
 	}
-	err = signed.Peek(kindHorizon, &h)
+	if err = signed.Peek(kindHorizon, &h); err == nil && !h.binds(public.Era()) {
+		err = ErrOtherEra
+	}
 	return h, err
 }
 

@@ -25,7 +25,7 @@ func (p *Process) APIListener() (net.Listener, error) {
 
 // Links prepares the process's links, and listens if the handler takes calls.
 func (p *Process) Links(h transport.Handler) (_ *transport.Links, err error) {
-	o := transport.Options{Handler: h, Identity: p.Keys.Identity, Resolve: p.Resolve, Log: p.Log}
+	o := transport.Options{Handler: h, Identity: p.Keys.Identity, Resolve: p.Resolve, Era: p.eraTowards, Log: p.Log}
 	if p.Launch.Backhaul != (backhaul.Link{}) {
 		o.Detour = backhaul.Imitate(p.Launch.Backhaul)
 	}
@@ -42,6 +42,14 @@ func (p *Process) Links(h transport.Handler) (_ *transport.Links, err error) {
 	p.impair()
 	p.followRevisions()
 	return p.links, nil
+}
+
+// eraTowards goes by the directory on the radio's links, since a radio keeps no revisions.
+func (p *Process) eraTowards(called message.Role) int {
+	if called == message.Radio || p.Revisions == nil {
+		return int(p.Era())
+	}
+	return int(p.Revisions.State().Era)
 }
 
 // listen gives a control process a UDP port too. Among several machines its links share the API's number.

@@ -1,0 +1,39 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"example.com/levee/internal/ops/deploy"
+)
+
+func TestACopyRestoredForPracticeCannotTouchTheRealNetwork(t *testing.T) {
+	t.Parallel()
+	s := &site{running{T: t, dir: t.TempDir()}, freePorts(t, 60), map[string]string{}, map[string]*command{}}
+	machines := s.list("hq 0 control,radio,sensors", "a 1 storage,control", "b 2 storage", "c 3 storage")
+	levee(t, 0, "init", small, "--subregions", "3", "--dir", s.dir, "--start-in", "5s", "--hosts", machines)
+	s.start("hq", "a", "b", "c")
+	s.running = open(t, s.dir)
+	before := s.awaitComplete()
+	saved, practice := filepath.Join(t.TempDir(), "saved"), filepath.Join(t.TempDir(), "practice")
+	levee(t, 0, "backup", saved, "--dir", s.dir)
+	levee(t, 0, "restore", saved, "--dir", practice)
+
+	signed, _ := os.ReadFile(filepath.Join(practice, "revisions.json"))
+	elsewhere := s.list("lab-1 4 control,radio,sensors,storage", "lab-2 5 control,storage", "b 2 storage")
+	for _, args := range [][]string{{"hosts", "apply", elsewhere}, {"rekey", "storage", "1"}, {"settings", "set", "retention=6h", "--yes"}, {"tokens", "add", "dana", "--role", "operator"}} {
+		if said := levee(t, 1, append(args, "--dir", practice)...); !strings.Contains(said, "restored") {
+			t.Errorf("%v says: %s", args, said)
+		}
+	}
+	if after, _ := os.ReadFile(filepath.Join(practice, "revisions.json")); string(after) != string(signed) {
+		t.Error("a refused command has signed something")
+	}
+	if d, err := deploy.Open(practice); err != nil || d.Era() == 0 {
+		t.Errorf("the copy does not know its era: %v", err)
+	}
+	s.requireRows(before)
+	s.apply(0, machines)
+}

@@ -1,0 +1,219 @@
+package control_test
+
+import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/node/control"
+	"example.com/levee/internal/node/query"
+	"example.com/levee/internal/node/storage"
+	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/report"
+	"example.com/levee/internal/proto/revision"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/signedlog"
+)
+
+// restoredBench is a bench whose processes start in a later era, each with a book of its own.
+type restoredBench struct {
+	*bench
+	era *revision.Book
+}
+
+// beginEra stops every process. An era that is not marked is one that an earlier release began.
+func (b *bench) beginEra(plan *roster.Plan, marked bool) restoredBench {
+	key, _ := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	era := revision.NewBook(revision.Signers{Root: &key.PublicKey, Authority: b.authority.Key()})
+	change := revision.NewRestore(era.State(), b.now.Stamp())
+	change.Restore.Marked = marked
+	if err := era.Revise(key, nil, change); err != nil {
+		b.t.Fatal(err)
+	}
+	clear(b.nodes)
+	b.plan, b.work, b.unacknowledged = plan, nil, nil
+	return restoredBench{b, era}
+}
+
+func (b restoredBench) startInEra(who message.Addr, d *disk.Memory) {
+	book := revision.NewBook(b.era.Signers)
+	err := book.Adopt(b.era.State().Signed()...)
+	var node message.Node
+	d.OnSync = func(ticket uint64) {
+		b.work = append(b.work, func() {
+			if b.nodes[who] == node {
+				d.Flush(ticket)
+				node.Synced(b.now, ticket)
+			}
+		})
+	}
+	switch b.starts += 1 << 40; {
+	case err != nil:
+	case who.Role == message.Control:
+		node, err = control.Open(b.now, control.Options{Plan: b.plan, Index: who.Index, Authority: b.authority, Revisions: book,
+			Incarnation: b.starts, Disk: d, Out: outlet{b.bench, who}})
+	default:
+		node, err = storage.Open(b.now, storage.Options{Plan: b.plan.Copy(), Index: who.Index, Keys: b.authority.Storage(who.Index), Public: b.public(), Revisions: book,
+			Incarnation: b.starts, Disk: d, Out: outlet{b.bench, who}, Air: func(_ roster.Time, receipts []report.Receipt) {
+				for _, r := range receipts {
+					b.receipts[r.Report] = r
+				}
+			}})
+	}
+	if err != nil {
+		b.t.Fatal(err)
+	}
+	b.nodes[who], b.disks[who] = node, d
+	b.connect(who)
+}
+
+// restoreBut starts both replicas from a backup, and all the storage nodes but one on empty disks.
+func (b restoredBench) restoreBut(survivor message.Addr, backup *disk.Memory) {
+	for _, who := range b.order {
+		if who.Role == message.Control {
+			b.startInEra(who, backup.Copy(0))
+		} else if who != survivor {
+			b.startInEra(who, disk.NewMemory())
+		}
+	}
+	b.run(30 * time.Second)
+}
+
+// fromStorageAlone asks once both replicas have been given empty disks.
+func (b restoredBench) fromStorageAlone(q query.Query) *api.Answer {
+	b.work = nil
+	b.startInEra(center(0), disk.NewMemory())
+	b.startInEra(center(1), disk.NewMemory())
+	b.run(30 * time.Second)
+	return b.askAt(0, q)
+}
+
+// restartUnder restarts every process under another plan.
+func (b *bench) restartUnder(a roster.Amendment) {
+	a.Edition = 1
+	b.plan, b.work = b.plan.Under([]roster.Amendment{a}), nil
+	clear(b.nodes)
+	for _, who := range b.order {
+		b.start(who, b.disks[who])
+	}
+}
+
+func TestASurvivorBringsItsReadingsAndNotItsHorizons(t *testing.T) {
+	for name, tc := range map[string]struct {
+		change roster.Amendment
+		lasts  time.Duration
+	}{
+		"it expired part of the backup":      {roster.Amendment{Retention: 7 * time.Minute}, 2 * time.Minute},
+		"it expired more than the backup":    {roster.Amendment{Retention: time.Minute}, 3 * time.Minute},
+		"it sealed more than the backup has": {roster.Amendment{}, 5 * time.Minute},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			lost := running(t, sealsSoon)
+			lost.run(6 * time.Minute)
+			saved, plan := lost.everything(), lost.plan
+			want, backup := lost.askAt(0, saved), lost.disks[center(0)].Copy(0)
+			lost.restartUnder(tc.change)
+			lost.run(tc.lasts)
+			late := lost.skip(21)
+			lost.hear(2, late)
+			lost.run(30 * time.Second)
+			since := lost.above80(2)
+			if tc.change.Retention == 0 {
+				since.Values = roster.AllValues
+			}
+			since.From, since.To = saved.To, lost.plan.TimeOf(late.Slot)
+			if tc.change.Retention != 0 {
+				since.From = since.To - 1
+			}
+			rows := len(lost.askAt(0, since).Readings)
+
+			b := lost.beginEra(plan, true)
+			b.restoreBut(store(2), backup)
+			b.startInEra(store(2), b.disks[store(2)])
+			b.run(2 * time.Minute)
+			for _, ask := range []func(query.Query) *api.Answer{func(q query.Query) *api.Answer { return b.askAt(0, q) }, b.fromStorageAlone} {
+				if got := ask(saved); got.Label != api.Complete || len(got.Readings) != len(want.Readings) {
+					t.Errorf("of the backup's %d rows it has %d, and is %s: %+v", len(want.Readings), len(got.Readings), got.Label, got.Subregions)
+				}
+				if got := b.askAt(0, since); rows == 0 || len(got.Readings) != rows {
+					t.Errorf("of the survivor's %d later rows it has %d, and is %s", rows, len(got.Readings), got.Label)
+				}
+			}
+			b.expectNoMisbehaviour()
+			b.run(sealedWithin)
+			b.requireSealed(2, late.Period)
+		})
+	}
+}
+
+func TestHorizonsThatNameNoEraStillBindInANetworkThatAnEarlierReleaseRestored(t *testing.T) {
+	earlier := running(t, sealsSoon)
+	earlier.run(6 * time.Minute)
+	q := earlier.everything()
+	want := earlier.askAt(0, q)
+	b := earlier.beginEra(earlier.plan, false)
+	for _, who := range b.order {
+		b.startInEra(who, b.disks[who])
+	}
+	b.startInEra(store(2), disk.NewMemory())
+	b.run(30 * time.Second)
+	b.requireSame(want, b.fromStorageAlone(q))
+	b.requireSealed(2, 0)
+	if copies := b.control(0).Nodes(b.now)[2].Copies; copies != 3 {
+		t.Errorf("there are %d copies", copies)
+	}
+}
+
+func TestNoNodeObeysAHorizonOfTheLostNetwork(t *testing.T) {
+	lost := running(t)
+	b := lost.beginEra(lost.plan, true)
+	b.restoreBut(message.Addr{}, lost.disks[center(0)])
+	log, err := signedlog.Open(b.plan, b.public(), b.disks[store(2)], signedlog.Log{Subregion: 2})
+	if err != nil {
+		t.Fatal(err)
+	}
+	era := int(b.era.State().Era)
+	for _, signedIn := range []int{0, era - 1, era + 1, era} {
+		m := &message.Message{Horizon: signedlog.Horizon{Log: log.Log, Floor: log.Vector(), Era: signedIn}.Sign(b.authority.Signer())}
+		b.nodes[center(0)].Receive(b.now, store(2), m)
+		b.nodes[store(1)].Receive(b.now, center(0), m)
+		for _, who := range []message.Addr{center(0), store(1)} {
+			if kept := b.original(who, 2, 0); kept == (signedIn == era) {
+				t.Errorf("given a horizon of era %d in era %d, %v keeps the batch: %v", signedIn, era, who, kept)
+			}
+		}
+	}
+}
+
+func TestNobodyIsAccusedOfTheSensorsThatASurvivorKnewAndTheBackupLacks(t *testing.T) {
+	lost := running(t)
+	plan, backup := lost.plan, lost.disks[center(0)].Copy(0)
+	lost.restartUnder(roster.Amendment{Growth: &roster.Growth{Spares: 2, From: plan.PeriodAt(lost.now) + 1}})
+	lost.run(30 * time.Second)
+	members := lost.plan.Members(2)
+	added := members[slices.IndexFunc(members, func(id roster.SensorID) bool { return !plan.Exists(id) })]
+	for range 12 {
+		theirs := lost.reading(added, lost.plan.LastDue(added, lost.now), ordinary)
+		lost.hear(2, theirs)
+		lost.witness(theirs, 22, 23, 24)
+		lost.run(plan.Period)
+	}
+	flood := lost.skip(21)
+	lost.hear(2, flood)
+	lost.run(5 * time.Second)
+
+	b := lost.beginEra(plan, true)
+	b.restoreBut(store(2), backup)
+	b.startInEra(store(2), b.disks[store(2)])
+	b.run(time.Minute)
+	b.expectNoMisbehaviour()
+	if a := b.ask(2); len(a.Readings) != 1 || a.Label == api.Unavailable {
+		t.Errorf("it is %s, with %d rows", a.Label, len(a.Readings))
+	}
+}

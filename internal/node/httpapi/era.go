@@ -1,0 +1,25 @@
+package httpapi
+
+import (
+	"net/http"
+	"strconv"
+
+	"example.com/levee/api"
+)
+
+// refuseLaterEra keeps out a copy of this network that was restored for practice, which has its addresses and
+// tokens. A client from before a restore is served, so that programs need no new cluster.json.
+func (s *Server) refuseLaterEra(c *call) error {
+	named := c.Request.Header.Get(api.EraHeader)
+	if named == "" || c.role == anyone && !c.root {
+		return nil
+	}
+	switch era, err := strconv.Atoi(named); {
+	case err != nil:
+		return problem(http.StatusBadRequest, "%s is %q: send the number that cluster.json has as era", api.EraHeader, named)
+	case era > int(s.Node.Revisions.State().Era):
+		return problem(http.StatusPreconditionFailed, "the request is for a restored copy, and this is the network that it was restored from: "+
+			"stop this one first, or run the copy where it cannot reach these machines")
+	}
+	return nil
+}

@@ -1,0 +1,134 @@
+package storage
+
+import (
+	"slices"
+
+	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/proto/catchup"
+	"example.com/levee/internal/proto/codec"
+	"example.com/levee/internal/proto/signedlog"
+	"example.com/levee/internal/proto/steady"
+)
+
+// A node that outlived its network joins the restored one with its readings, and without the lost
+// network's plan and horizons. What is left of a chain that those had cut may not fit on to what the backup
+// has. The reports in such stray batches prove themselves, so the node logs them again.
+
+// joinedKey holds the last era that the store has been fitted for.
+var joinedKey = []byte("Joined")
+
+// straysDivisor is to strays as adoptionDivisor is to one neighbour.
+const straysDivisor = 4
+
+// rejoining is the node's way into the present era.
+type rejoining struct {
+	// era is the one in which the node's copies were opened.
+	era int
+	// strays are the copies of reports that have stray batches. relogged rations the bytes taken from those.
+	strays   []*logCopy
+	relogged *catchup.Ration
+}
+
+// rejoin must be called once the copies are open, and before anything reads them.
+func (n *Node) rejoin() (err error) {
+	n.era = n.Public.Era().Number
+	joined := 0
+	if blob := n.Disk.Get(joinedKey); blob != nil {
+		err = codec.DecodeOwn(blob, &joined)
+	}
+	if err == nil && joined < n.era {
+		for i, c := range n.copies {
+			a, err := c.Rejoin()
+			if err != nil {
+				return err
+			}
+			n.copies[i] = n.newCopy(a)
+		}
+		n.Disk.Write(disk.Change{Key: adoptedKey, Value: codec.Encode(make([]signedlog.Vector, len(n.copies)))},
+			disk.Change{Key: joinedKey, Value: codec.Encode(n.era)})
+	}
+	n.relogged = catchup.WriteRation(n.Plan, n.Index)
+	n.relogged.PerSecond, n.relogged.Saved = n.relogged.PerSecond/straysDivisor, steady.Patience
+	for _, c := range n.copies {
+		for range c.Strays() {
+			if !c.Log.Office {
+				n.strays = append(n.strays, c)
+			}
+			break
+		}
+		n.refitRecords(c)
+	}
+	return err
+}
+
+// leftBehind reports whether the node has learnt of a restore, and must be opened again to be rid of the lost network's orders.
+func (n *Node) leftBehind() bool {
+	era := n.Public.Era().Number
+	if era != n.era && n.Plan.Edition() == 0 && !slices.ContainsFunc(n.copies, func(c *logCopy) bool { return c.Reminder(0) != nil }) {
+		n.era = era // it has had none
+	}
+	return era != n.era
+}
+
+// refit puts a stray back in its log if that has its parent by now, and reports whether it is needed no more.
+func (n *Node) refit(c *logCopy, b *signedlog.Batch) bool {
+	outcome := c.Add(b)
+	if outcome.New() {
+		n.changed()
+		n.adopt(c, b, false)
+	}
+	return outcome.Held() || c.Expired(b.Head)
+}
+
+// refitRecords must be called when a copy has been refilled further. Only the Authority could log an office log's strays again.
+func (n *Node) refitRecords(c *logCopy) {
+	if !c.Log.Office {
+		return
+	}
+	for b := range c.Strays() {
+		if n.refit(c, b) {
+			c.DropStray(b.Head)
+		}
+	}
+}
+
+// takeStrays goes on with the first copy that has any. It waits out an outage, as adoption does.
+func (n *Node) takeStrays() {
+	if len(n.strays) == 0 || n.cutOff() || n.outdated || !n.gossip.Current() {
+		return
+	}
+	c, budget, more := n.strays[0], catchup.Portion, false
+	var taken []signedlog.Head
+	for b := range c.Strays() {
+		if more = budget <= 0 || !n.refit(c, b) && !n.relog(c, b); more {
+			break
+		}
+		taken, budget = append(taken, b.Head), budget-len(b.Signed)
+	}
+	// The disk keeps its order, so no crash can take both a stray and the batch that has its reports.
+	n.flush()
+	for _, h := range taken {
+		c.DropStray(h)
+	}
+	if !more {
+		n.strays = n.strays[1:]
+	}
+}
+
+// relog reports whether there was room for all of a stray's reports.
+func (n *Node) relog(c *logCopy, b *signedlog.Batch) bool {
+	if !n.relogged.Left(n.now) {
+		return false
+	}
+	for _, encoded := range b.Entries {
+		if !n.accepting() {
+			return false
+		}
+		h, ok := n.admissible(encoded)
+		if ok && (!h.HasReading || !c.Contains(signedlog.Row{Slot: h.Slot, Value: h.Value})) {
+			n.relogged.Spend(n.now, len(encoded))
+			n.accept(h, encoded, n.Index)
+		}
+	}
+	return true
+}

@@ -1,0 +1,63 @@
+package deploy
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/revision"
+)
+
+// A restored network has the keys and the addresses of the one that it came from. Either may
+// be the real one, so neither's directory may change the other's machines.
+
+// ErrOtherEra means that a directory and the network at its addresses are on different sides of a restore.
+var ErrOtherEra = errors.New("this directory is not that of the network which runs at its addresses")
+
+// Era returns that of the restore which made the directory, or 0 if none did or an earlier release's did.
+func (d *Directory) Era() revision.Era { return d.manifest.Era }
+
+// joinedEra returns the era that a share's processes know of, if any of them keeps revisions. It is
+// later than the share's own if they outlived their network, and have joined the restored one.
+func (d *Directory) joinedEra() (_ revision.Era, known bool) {
+	for _, who := range slices.DeleteFunc(d.On(d.manifest.Share), func(who message.Addr) bool { return !HasStore(who) }) {
+		k, err := d.ReadKeys(who)
+		if err != nil {
+			continue
+		}
+		root, _ := k.Identity.CAKey() // without it, no revision is genuine
+		book := revision.NewBook(revision.Signers{Root: root, Authority: k.authorityKey()})
+		addKept(book, d.FileOf(who, revisionsFile))
+		addKept(book, d.File(revisionsFile))
+		_ = book.Adopt(k.Revisions...)
+		return book.State().Era, true
+	}
+	return 0, false
+}
+
+// checkEra refuses an update from the other side of a restore.
+func (d *Directory) checkEra(u Update) error {
+	joined, known := d.joinedEra()
+	own, theirs := max(d.manifest.Era, joined), u.Era
+	if !known {
+		theirs = u.Manifest.Era
+	}
+	switch {
+	case theirs > own:
+		return fmt.Errorf("%w: the machine is still part of the network that it was restored from. If that is lost, give the machine its restored share", ErrOtherEra)
+	case theirs < own:
+		return fmt.Errorf("%w: the machine is part of a later restore, so use the directory which that made", ErrOtherEra)
+	}
+	return nil
+}
+
+// entering returns the directory without the amendments of a network that was lost before the era.
+func (d *Directory) entering(era revision.Era) *Directory {
+	if era <= d.manifest.Era {
+		return d
+	}
+	entered := *d
+	entered.Plan, entered.manifest.Amendments, entered.manifest.Era = d.Plan.Origin(), nil, era
+	return &entered
+}

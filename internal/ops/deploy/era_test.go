@@ -1,0 +1,73 @@
+package deploy
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"example.com/levee/internal/platform/files"
+	"example.com/levee/internal/proto/revision"
+	"example.com/levee/internal/proto/roster"
+)
+
+// acrossARestore returns a network that has shortened its retention since a backup, and the restore of that.
+func acrossARestore(t *testing.T) (lost, restored authority) {
+	lost = newAuthority(t, planned(t, t.TempDir(), 8, machines(4)).Path)
+	saved := t.TempDir()
+	lost.must(lost.now().SavePlan(saved))
+	lost.sign(func(r *Root) error {
+		return r.Revise(nil, revision.Change{Amend: &roster.Amendment{Edition: 1, Retention: 6 * time.Hour}})
+	})
+	plan, err := Open(saved)
+	lost.must(err)
+	d, err := plan.Restore(t.Context(), t.TempDir(), ReadField, func(int, string) error { return nil })
+	lost.must(err)
+	return lost, newAuthority(t, d.Path)
+}
+
+func (a authority) installOn(share *Directory) error {
+	u, err := a.now().update(share.Share())
+	a.must(err)
+	_, err = share.Install(u)
+	return err
+}
+
+func TestAMachineTakesAShareOnlyFromItsOwnEra(t *testing.T) {
+	lost, restored := acrossARestore(t)
+	for _, h := range machines(4) {
+		for i, own := range []authority{lost, restored} {
+			share, other := own.share(h.Name), []authority{restored, lost}[i]
+			if err := other.installOn(share); !errors.Is(err, ErrOtherEra) {
+				t.Errorf("%s of network %d, given the other's share: %v", h.Name, i, err)
+			}
+			after, err := Open(share.Path)
+			if own.must(err); after.Plan.Retention != share.Plan.Retention {
+				t.Errorf("its retention has become %v", after.Plan.Retention)
+			}
+			own.must(own.installOn(share))
+		}
+	}
+}
+
+func TestASurvivorThatHasJoinedLeavesTheLostNetworksPlanAndRootBehind(t *testing.T) {
+	lost, restored := acrossARestore(t)
+	share, state := lost.share("m3"), restored.now().issuer.book.State()
+	for _, who := range share.On("m3") {
+		lost.must(files.WriteJSON(share.FileOf(who, revisionsFile), state.Signed()))
+	}
+	want := restored.now().Plan.Retention
+	if got := share.Under(state).Plan.Retention; got != want || share.Plan.Retention == want {
+		t.Errorf("it runs with a retention of %v", got)
+	}
+	if err := lost.installOn(share); !errors.Is(err, ErrOtherEra) {
+		t.Errorf("given the lost network's share: %v", err)
+	}
+	restored.must(restored.installOn(share))
+	after, err := Open(share.Path)
+	if lost.must(err); after.Plan.Retention != want || after.Era() != state.Era {
+		t.Errorf("its share has a retention of %v and era %d", after.Plan.Retention, after.Era())
+	}
+	if _, err := lost.revise(func(r *Root) error { return r.Learn(state.Signed()) }); !errors.Is(err, ErrOtherEra) {
+		t.Errorf("the lost network's root, told of the restore: %v", err)
+	}
+}

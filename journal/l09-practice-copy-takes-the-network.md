@@ -1,0 +1,20 @@
+# L9: a copy restored for practice took over the real network
+
+**How it showed.** `levee hosts apply` in the copy called the real machines, moved their processes away and deleted all 8 stores. Merely starting the copy's shares made real subregions `unavailable`.
+
+**Cause.** A restore keeps the certificates, tokens and addresses. Only a control process's revisions looked at the era, and `apply` told the machines before it asked the control center.
+
+**Fix.** Every way in names its era.
+
+| Way in | Refused |
+|---|---|
+| A link, in the TLS handshake | A later era, before it displaces a link or raises a generation. Between control processes, an earlier one too |
+| The API, in the header `Levee-Era`, which the Go client takes from `cluster.json` | A later era, with 412 |
+| A machine's share | Any other era than the machine's |
+| The root's commands | They ask the control center first, and sign nothing if that is of another era |
+
+New certificates at each restore would have shut out survivors, which may have the only copy of a reading.
+
+**Cost.** `network.json` and `cluster.json` of a restored network have an `era`. A surviving machine that runs a radio needs its restored share. `curl` with the copy's token and the real address still reaches the real network.
+
+**Tests.** `TestACopyRestoredForPracticeCannotTouchTheRealNetwork`, `TestOnlyAStorageNodeOfAnEarlierEraIsLetInAcrossARestore`, `TestAMachineTakesAShareOnlyFromItsOwnEra`.

@@ -1,0 +1,22 @@
+# L10: a survivor's horizon deleted what had been restored
+
+**How it showed.** A restore undid a mistaken `retention`. One old storage machine came back and showed its horizon, and every holder deleted the restored history again.
+
+**Cause.** A horizon had no era, and the Authority's key is the same after a restore.
+
+**Fix.** A horizon names its era, and `OpenHorizon` refuses any other. A restored control process signs the backup's horizons again when it opens. A restore says that its era's horizons are
+marked; in one that an earlier release made they are not, so those without an era stay valid there.
+
+The survivor has really deleted batches, so its chains may begin after the backup's end. On learning of the era it is opened again, takes those chains out of its logs, and is refilled like an empty disk.
+Each batch that it took out goes back if its parent turns up. Otherwise the node logs its reports again, since they prove themselves. Its segments, and the entries that name them, stay.
+
+| Other way | Why not |
+|---|---|
+| Obey the floor, and not the time | The floor alone deletes the restored batches |
+| Seal the restored batches early, and then grant that floor | The survivor's subregions would be `unavailable` until all their holders, and their neighbours', were up |
+| Allow a hole in a chain | No tip could then say what a copy holds |
+
+**Cost.** Horizons and restores have one more field, and a storage store the table `o` and the key `Joined`. Reports are logged again at a quarter of the node's ration, and are gaps until then.
+If the lost network had expired entries that were filed after the backup, the rest of that chain of an office log stays on the survivor, unread.
+
+**Tests.** `TestASurvivorBringsItsReadingsAndNotItsHorizons`, `TestNoNodeObeysAHorizonOfTheLostNetwork`, `TestHorizonsThatNameNoEraStillBindInANetworkThatAnEarlierReleaseRestored`.
