@@ -1,7 +1,5 @@
 """Drills in which readings come late, are sealed, or expire."""
 
-import time
-
 from common import now, stamp
 from drills.kit import drill, in_force, scenario, strike
 from drills.segments import alter_segments
@@ -86,9 +84,10 @@ def retention(r: Run) -> None:
     """The retention is lengthened while a replica is paused, which wakes after the old one has run out."""
     r.at(45)
     r.fault("pause control 1")
-    r.levee("settings set retention=60d", may_refuse=True)
-    lengthened, window = r.read(0, "/v1/settings").get("retention") == "1440h", {"from": stamp(now()), "to": stamp(now() + 30000)}
-    r.sleep(max(260, r.began / 1000 + 330 - time.time()))
+    r.spawn(lambda: r.levee("settings set retention=60d", may_refuse=True))  # It waits for the paused replica.
+    lengthened = r.until(lambda: r.read(0, "/v1/settings").get("retention") == "1440h", 60)
+    window = {"from": stamp(now()), "to": stamp(now() + 30000)}
+    r.sleep(260)
     r.fault("kill control 0", "resume control 1")
     r.sleep(15)
     r.fault("restart control 0")

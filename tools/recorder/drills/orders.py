@@ -88,7 +88,7 @@ def second_flood(r: Run) -> None:
     for a in open_alarms(r, "silence", 5):
         r.post(f"/v1/alarms/{a['id']}/clear", shown={"raised": a["raised"], "affected": a["affected"]})
     r.at(200)
-    r.fault("kill subregion 5 --share 0.37")
+    r.fault("kill subregion 5 --share 0.36")
     r.at(280)
     for a in open_alarms(r, "danger", 1):
         r.post(f"/v1/alarms/{a['id']}/ack", shown={"raised": a["raised"], "affected": a["affected"]})
@@ -116,6 +116,7 @@ def give_up(r: Run, replica: int, path: str) -> None:
 @drill(scenario(subregions=5, flood="2-3", deployment="{backhaul: storm-cellular}"))
 def revisions(r: Run) -> None:
     """A script adds 300 tokens over a narrow link. Then both control disks are lost just after a revocation, and a stalled process is given up."""
+    r.say("slow-refill")
     r.at(60)
     for _ in range(300):
         r.post("/v1/tokens/add", name=r.unique("script"), role="viewer", tries=1)
@@ -123,7 +124,8 @@ def revisions(r: Run) -> None:
         if now() > r.began + 180000:
             break
     for _ in range(3):
-        r.whole(40)
+        if not r.whole(40):
+            break  # Two control disks may be all that an action is on.
         r.sleep(5)
         name, _ = r.add_token()
         r.post(f"/v1/tokens/{name}/revoke")

@@ -203,13 +203,13 @@ def windows(rec: Record) -> None:
 
 def acknowledgements(rec: Record) -> None:
     """An alarm counts as acknowledged only if somebody was shown every subregion where it stands."""
-    acks = [p for p in rec.of("post") if p["path"].startswith("/v1/alarms/")]
+    given = {p["sent"]["request_id"]: p["sent"].get("shown") for p in rec.of("post")}
     for e, body in rec.lists("/v1/alarms"):
         for a in body["alarms"]:
             if a["acknowledged"] and not a["closed"]:
-                shown = [p["sent"].get("shown") for p in acks if p["s"] < e["r"] and p["path"].split("/")[3] in [a["id"]] + a.get("includes", [])]
+                shown = [given.get(ack.get("request_id")) for ack in a["acknowledgements"]]
                 if all(shown):
-                    seen = {n for s in shown for n in s["affected"]}
+                    seen = {n for s in shown if s for n in s["affected"]}
                     rec.must(
                         "P54",
                         "an acknowledgement covers only what was shown",

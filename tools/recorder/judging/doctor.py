@@ -125,7 +125,13 @@ def a_dead_node_is_answered_for(c: Record) -> Spoiled:
 @doctor(("P3", "P8", "P9", "P51", "P52"), queries.answers)
 def a_gap_is_hidden(c: Record) -> Spoiled:
     for e, a in replies(c, "/v1/readings", "gaps-explained"):
-        if len(a["gaps"]) > 20 and not c.changes and "km=" not in e["path"]:
+        # Some must be where they truly were: the rules do not demand a silent slot next door.
+        placed = sum(
+            c.truth.read.get((g["sensor"], millis(g["from"])), (0, 0, None))[2] == g["subregion"] and "band" in g and not g.get("out_of_range")
+            for g in a["gaps"][1:]
+        )
+        dead = sum((g["sensor"], millis(g["from"])) not in c.truth.read for g in a["gaps"])
+        if len(a["gaps"]) > 20 and (placed or dead > 20) and not c.changes and "km=" not in e["path"]:
             return [edited(e, dict(a, gaps=a["gaps"][:1]))]
     return None
 
@@ -184,8 +190,10 @@ def an_alarm_is_forgotten(c: Record) -> Spoiled:
 
 @doctor("P46", danger.danger)
 def a_flood_has_no_alarm(c: Record) -> Spoiled:
+    if any(e["line"].startswith("rules apply") for e in c.of("command")):
+        return None  # Such a drill looks for its alarms itself.
     for e, body in replies(c, "/v1/alarms"):
-        if e["s"] > c.settled and "?" not in e["path"] and c.backup - c.start > 120000:
+        if e["s"] > c.settled and "?" not in e["path"] and c.backup - c.start > 120000 and any(a["kind"] == "danger" for a in body["alarms"]):
             return [edited(e, dict(body, alarms=[a for a in body["alarms"] if a["kind"] != "danger"]))]
     return None
 

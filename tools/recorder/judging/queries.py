@@ -45,6 +45,8 @@ def answers(rec: Record) -> None:
             true = gap and rec.truth.read.get((gap[0]["sensor"], ms(gap[0]["from"])))
             if true and true[2] != n and rec.touched("storage %d" % true[2], e["s"] - 60000, e["r"]) and rows == done[2]:
                 continue  # A replica that cannot read the log of the place where it was taken must count the slot next door too.
+            if true and true[2] != n and rec.said["slow-refill"] and rec.touched("control %d" % e["c"], e["s"] - 60000, e["r"], ("wipe",)) and rows == done[2]:
+                continue  # So must one that has yet to read that log, over a narrow link.
             if e["s"] > done[0]["r"] and p["label"] != "unavailable":
                 rec.must(
                     "P75" if rec.changes else "P35",
