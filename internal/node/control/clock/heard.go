@@ -7,17 +7,25 @@ import (
 	"example.com/levee/internal/proto/roster"
 )
 
-// enoughAlone is how many sensors must be on time to vouch for a clock with which no server agrees.
-const enoughAlone = 3
+const (
+	// enoughAlone is how many sensors must be on time to vouch for a clock with which no server agrees.
+	enoughAlone = 3
+	// driftMemory is how long a report vouches for a clock from which another keeps drifting away.
+	driftMemory = 3 * time.Second
+)
 
 // heard has the newest report of each sensor that has been heard lately, however few those are.
 // It does in an outage what a poll does for the whole roster.
 type heard struct {
 	newest map[roster.SensorID]arrival
-	// Of those, so many came before their dates by over Tolerance, and so many others were not overdue.
+	// latest is the latest of their dates that the wall clock had reached.
+	latest roster.Time
+	// Of those reports, so many came before their dates by over Tolerance, and so many others were not overdue.
 	tooEarly, inTime int
-	// restarts counts the times that a server has begun to dissent. Reports from before the last say nothing for the clock.
+	// restarts counts the times that a server has begun to dissent. Reports from before the last say nothing for
+	// the clock, and nor do those that came before the wall clock read from.
 	restarts int
+	from     roster.Time
 	// onTime is how many came on time since then. It is counted at a review, and is 0 if too many others did not.
 	onTime int
 }
@@ -42,7 +50,7 @@ func (h *heard) note(id roster.SensorID, taken, wall roster.Time, direct bool) {
 		h.newest = map[roster.SensorID]arrival{}
 	}
 	a := arrival{taken, wall, direct, h.restarts}
-	h.newest[id] = a
+	h.newest[id], h.latest = a, max(h.latest, min(taken, wall))
 	h.count(a, +1)
 }
 
@@ -73,7 +81,7 @@ func (h *heard) review(within, early time.Duration) {
 		switch lead := a.lead(); {
 		case lead > early:
 			ahead++
-		case !a.direct || a.restarts != h.restarts || lead > earlyWithin:
+		case !a.direct || a.restarts != h.restarts || a.wall < h.from || lead > earlyWithin:
 		case lead >= -within:
 			onTime++
 		case lead < -promptWithin:

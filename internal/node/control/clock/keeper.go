@@ -89,10 +89,14 @@ func (k *Keeper) vouched() roster.Time {
 	if k.verdict == InStep {
 		return k.wall
 	}
-	if lead, known := k.othersLead(); known {
-		return k.wall.Add(lead)
+	lead, known := k.othersLead()
+	switch {
+	case !known:
+		return k.now
+	case k.mostNodes() == Unchecked && k.sensors.verdict != Fast:
+		return max(k.wall.Add(lead), k.heard.latest) // so few cannot put the date before what is being reported
 	}
-	return k.now
+	return k.wall.Add(lead)
 }
 
 // Verdict returns what is known of the wall clock.
@@ -206,7 +210,7 @@ func (k *Keeper) Review(plan *roster.Plan, s Sensors) {
 	if k.sensors.verdict == Fast && k.arrears.clears(s.Roster()) {
 		k.sensors.verdict = Unchecked
 	}
-	k.reviewHeard()
+	k.reviewHeard(plan)
 	lead, known := k.storageLead()
 	if k.creep.follow(k.wall, lead, known); k.creep.outdates(&k.sensors) {
 		k.sensors.verdict = Unchecked
@@ -221,23 +225,24 @@ func (k *Keeper) Review(plan *roster.Plan, s Sensors) {
 		if peers, known := k.peersLead(); known {
 			reached = max(reached, k.wall.Add(peers))
 		} else if heard, known := k.heard.lead(); known && k.mostNodes() == Unchecked {
-			reached = max(reached, k.wall.Add(heard)) // in an outage, most of the roster reaches nothing
+			reached = k.wall.Add(heard) // in an outage, most of the roster reaches nothing
 		}
 		k.now = max(k.now, min(k.wall.Add(lead), reached))
 	}
 }
 
-// reviewHeard counts the reports that came on time, unless storage has settled the matter. The less a node
+// reviewHeard counts the reports that came on time, unless storage has settled the matter. The less a server
 // says that the clock is off, the closer they must be to their dates to say otherwise.
-func (k *Keeper) reviewHeard() {
+func (k *Keeper) reviewHeard(plan *roster.Plan) {
 	if k.heard.onTime = 0; k.Seconded() && !k.mayHaveStopped {
 		return
 	}
+	k.heard.forget(k.wall.Add(-plan.Period - timelyWithin))
 	within, early := timelyWithin, Tolerance
 	if k.votes[Slow]+k.votes[Fast] > 0 {
 		within = promptWithin
 	}
-	for _, o := range k.storage {
+	for o := range k.opinions {
 		if o.verdict == Fast && o.lead >= -overdueAfter {
 			within = timelyWithin
 		} else if o.verdict == Slow && o.lead <= overdueAfter {

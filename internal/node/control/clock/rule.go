@@ -10,7 +10,8 @@ import "time"
 //     in the clock's favour, and not against a peer that is in step.
 //  3. Without such a majority, the nodes that answer have a vote each, and the peers have one between them.
 //     A tie is no verdict, unless the peers agree with the clock. The sensors that are heard outweigh
-//     those votes: for the clock if their reports come on time, against it if most come early.
+//     those votes: for the clock if their reports come on time and no peer finds it slow,
+//     and against it if most come early.
 //  4. When another clock leaps ahead, this one may have stopped. What was said for it until then must be said again.
 //  5. When another clock falls behind by more than this one has advanced, or a peer's does so while it is silent, that is its own fault.
 //  6. With nobody to ask, the verdict stands.
@@ -68,7 +69,7 @@ func (k *Keeper) weighFew(peers voice) Verdict {
 		return Unchecked // one of two clocks creeps, and there is no third
 	case agree+against == 0:
 		return k.verdict
-	case !contested && !peers.verdict.Wrong() && (waited || k.checked) && k.heard.vouches(k.votes[InStep] > 0 || peers.sure):
+	case !contested && peers.verdict != Slow && (waited || k.checked) && k.heard.vouches(k.votes[InStep] > 0 || peers.sure):
 		return InStep
 	case !contested && (agree > against || agree == against && peers.agree && waited) && k.mayTrustFew(peers, waited):
 		return InStep

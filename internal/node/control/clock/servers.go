@@ -80,7 +80,7 @@ func (k *Keeper) ComparePeer(index int, sent, theirs roster.Time, own Standing) 
 	before := p.opinion
 	gradual := (before.verdict == InStep || p.drifted) && (o.lead-before.lead).Abs() <= Tolerance
 	*p = peer{o, own, o.verdict.Wrong() && gradual && !own.Jumped}
-	if own.Verdict == InStep {
+	if own.Verdict == InStep && (o.verdict == Slow || p.drifted) {
 		k.noteChange(before, &p.opinion)
 	}
 	k.decide()
@@ -151,7 +151,13 @@ func (k *Keeper) noteChange(before opinion, o *opinion) {
 	if !o.verdict.Wrong() || o.settled == before.settled || o.fell || before.wall == 0 && !k.checked {
 		return
 	}
-	if k.heard.restart(); o.lead < before.lead {
+	// Reports that came on time a moment ago cannot show that the clock has not gained a few seconds since.
+	if before.settled != 0 && !apart(o.lead, before.lead, Tolerance) && (o.verdict == Slow || o.lead < -overdueAfter) {
+		k.heard.from = k.wall.Add(-driftMemory)
+	} else {
+		k.heard.restart()
+	}
+	if o.lead < before.lead {
 		return
 	}
 	k.mayHaveStopped = true
