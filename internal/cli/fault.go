@@ -37,7 +37,7 @@ For storage and control also:
   cut         sever its links; see --from and --direction
   slow        starve it of CPU and disk; see --cpu and --delay
   fill-disk   fail its writes, which stops it
-  skew-clock  set its clock wrong by --offset
+  skew-clock  set its clock wrong by --offset, or have it --stop for a time
   heal        end cut, slow, fill-disk and skew-clock
 
 ROLE may also be 'sensor', for one in the field, or 'subregion', for the sensors
@@ -93,6 +93,7 @@ whose home it is (see --share):
 		f.Offset, err = scenario.ParseDuration(text)
 		return err
 	})
+	flags.DurationVar(&f.Stop, "stop", 0, "how long a skewed clock stands still; pause the process meanwhile to suspend its machine")
 	flags.StringVar(&f.File, "file", "", "corrupt the newest file that matches this `pattern`, such as 'MANIFEST-*', '*.log' or '*.sst' (any by default)")
 	flags.StringVar((*string)(&f.Harm), "harm", "", "the `kind` of corruption: remove, empty, tear, truncate, flip or blank (any by default)")
 	flags.Float64Var(&f.Share, "share", 0, "the `part` of a subregion's sensors to strike, from 0 to 1 (all by default)")

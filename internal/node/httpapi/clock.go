@@ -47,8 +47,14 @@ func (s *Server) checkedNow() (roster.Time, error) {
 func (s *Server) checkDate(c *call, taken roster.Time, began time.Time) error {
 	mayDate := s.Node.CheckClock(s.Now())
 	s.Wake()
-	if c.await(s.peers.patience+3*s.Node.RoundTrip(), func() bool { return mayDate(s.Now()) }) &&
-		(s.Now().Sub(taken)-time.Since(began)).Abs() <= clock.Tolerance {
+	vouched := false
+	c.await(confirmPatience, func() bool {
+		verdict, _ := s.Node.Clock(s.Now())
+		vouched = mayDate(s.Now())
+		return vouched || verdict.Wrong()
+	})
+	// The clock may have been put right since.
+	if age := s.Now().Sub(taken); vouched && -clock.Tolerance <= age && age <= time.Since(began)+clock.Tolerance {
 		return nil
 	}
 	return problem(http.StatusServiceUnavailable,

@@ -18,7 +18,10 @@ import (
 func runControl(ctx context.Context, p *cluster.Process) error {
 	d, err := daemon.OpenControl(ctx, daemon.ControlOptions{
 		Process: forDaemon(p), Authority: *p.Keys.Authority,
-		Now: func() roster.Time { return daemon.Now().Add(p.Troubles().ClockOffset()) },
+		Now: func() roster.Time {
+			now := daemon.Now()
+			return now.Add(p.Troubles().ClockOffset(now))
+		},
 	})
 	if err != nil {
 		return err

@@ -32,7 +32,7 @@ func runStorage(ctx context.Context, p *cluster.Process) error {
 	troubled := func() {
 		d.Lock()
 		defer d.Unlock()
-		node.SetClock(p.Troubles().ClockOffset())
+		node.SetClock(p.Troubles())
 		gateway.SetCut(p.Troubles().RadioCut())
 	}
 	return p.Serve(ctx, cluster.Hooks{Troubled: troubled, Snapshot: d.Snapshot}, d.Run)

@@ -61,7 +61,7 @@ func (h *controlHost) serving() bool {
 
 // time reads the process's clock.
 func (h *controlHost) time() roster.Time {
-	return h.sim.now.Add(h.faults.Troubles().ClockOffset())
+	return h.sim.now.Add(h.faults.Troubles().ClockOffset(h.sim.now))
 }
 
 func (h *controlHost) Receive(_ roster.Time, from message.Addr, m *message.Message) {
@@ -77,6 +77,9 @@ func (h *controlHost) Due() roster.Time {
 	wait := h.control.Due().Sub(h.time())
 	if wait <= 0 || wait > 2*clock.Tolerance {
 		return h.sim.now
+	}
+	if h.faults.Troubles().ClockStands(h.sim.now) {
+		wait = max(wait, 10*time.Millisecond) // it gets no nearer
 	}
 	return h.sim.now.Add(max(wait, time.Microsecond))
 }

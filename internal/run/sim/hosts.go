@@ -111,6 +111,6 @@ func (h *storageHost) retune() {
 	troubles := h.faults.Troubles()
 	h.sim.medium.SetCut(transceiver.OfStorage(h.addr.Index), radioHost{h.sim.processes[message.Radio][h.addr.Index/zoneSize]}.cut()|troubles.RadioCut())
 	if h.opened != nil {
-		h.opened.SetClock(troubles.ClockOffset())
+		h.opened.SetClock(troubles)
 	}
 }

@@ -103,6 +103,9 @@ func (p *Process) Suffer(ctx context.Context, f scenario.Fault) error {
 	case scenario.Heal:
 		return p.heal(ctx)
 	default:
+		if f.Stop > 0 {
+			f.Since = p.Now()
+		}
 		p.troubles = append(slices.Clone(p.troubles), f)
 		return p.settle(ctx)
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/world/radiosim"
 	"example.com/levee/internal/world/scenario"
 )
@@ -48,19 +49,24 @@ func (t Troubles) RadioCut() (cut radiosim.Cut) {
 	return cut
 }
 
-// ClockOffset returns how far the process's wall clock is ahead.
-func (t Troubles) ClockOffset() time.Duration {
+// ClockOffset returns how far the process's wall clock is ahead at a true time.
+func (t Troubles) ClockOffset(now roster.Time) time.Duration {
 	if skew, ok := t.latest(scenario.SkewClock); ok {
-		return skew.Offset
+		return skew.Offset - min(max(0, now.Sub(skew.Since)), skew.Stop)
 	}
 	return 0
 }
 
-// creeps reports whether the clock's last error has followed another by a step of no more than 2 s.
+// ClockStands reports whether that clock stands still at a true time.
+func (t Troubles) ClockStands(now roster.Time) bool {
+	return t.ClockOffset(now+1) != t.ClockOffset(now)
+}
+
+// creeps reports whether the clock has come to its last error by a stop, or from another error by a step of no more than 2 s.
 func (t Troubles) creeps() bool {
 	skews := slices.DeleteFunc(slices.Clone(t), func(f scenario.Fault) bool { return f.What != scenario.SkewClock })
 	n := len(skews)
-	return n > 1 && (skews[n-1].Offset-skews[n-2].Offset).Abs() <= 2*time.Second
+	return n > 0 && skews[n-1].Stop > 0 || n > 1 && (skews[n-1].Offset-skews[n-2].Offset).Abs() <= 2*time.Second
 }
 
 // DiskFull reports whether every write fails.

@@ -40,7 +40,7 @@ const (
 	Slow Action = "slow"
 	// FillDisk makes every write fail.
 	FillDisk Action = "fill-disk"
-	// SkewClock sets a process's clock Fault.Offset ahead.
+	// SkewClock sets a process's clock Fault.Offset ahead, and has it stand still for Fault.Stop.
 	SkewClock Action = "skew-clock"
 	// Strand puts sensors out of everyone's radio reach. They go on measuring.
 	Strand Action = "strand"
@@ -118,6 +118,9 @@ type Fault struct {
 	CPU       float64       `yaml:"cpu,omitempty" json:"cpu,omitempty"`
 	Delay     time.Duration `yaml:"delay,omitempty" json:"delay,omitempty"`
 	Offset    time.Duration `yaml:"offset,omitempty" json:"offset,omitempty"`
+	Stop      time.Duration `yaml:"stop,omitempty" json:"stop,omitempty"`
+	// Since is when a Stop began. It is set as the fault is done.
+	Since roster.Time `yaml:"-" json:"since,omitempty"`
 	// Age makes a scenario take a Snapshot this long before its Rollback.
 	Age time.Duration `yaml:"age,omitempty" json:"age,omitempty"`
 	// File is a pattern, such as "MANIFEST-*", whose newest match Corrupt harms.
@@ -207,8 +210,8 @@ func (f Fault) CheckAmong(plan *roster.Plan, processes int) error {
 		return fmt.Errorf("there is no %s %d: the last is %[1]s %[3]d", f.Who.Role, f.Who.Last(), count-1)
 	case f.Who.Role == Control && !plan.HasControl(f.Who.Index):
 		return fmt.Errorf("control %d has been removed", f.Who.Index)
-	case f.At < 0 || f.For < 0 || f.Delay < 0 || f.Age < 0:
-		return errors.New("at, for, delay and age cannot be negative")
+	case f.At < 0 || f.For < 0 || f.Delay < 0 || f.Age < 0 || f.Stop < 0:
+		return errors.New("at, for, delay, stop and age cannot be negative")
 	case f.For > 0 && !lasting:
 		return fmt.Errorf("%s does not last, so it takes no \"for\"", f.What)
 	}
@@ -230,8 +233,8 @@ func (f Fault) checkOptions() error {
 		return errors.New("only slow takes cpu and delay")
 	case !(f.CPU >= 0 && f.CPU <= 1 && f.Share >= 0 && f.Share <= 1):
 		return errors.New("cpu and share go from 0 to 1")
-	case (f.Offset != 0) != (f.What == SkewClock):
-		return errors.New("skew-clock needs an offset, and nothing else takes one")
+	case (f.Offset != 0 || f.Stop != 0) != (f.What == SkewClock):
+		return errors.New("skew-clock needs an offset or a stop, and nothing else takes them")
 	case f.Age != 0 && f.What != Rollback:
 		return errors.New("only rollback takes an age")
 	case f.Age > f.At:

@@ -10,6 +10,7 @@ import (
 	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/world/attack"
+	"example.com/levee/internal/world/fault"
 )
 
 // Storage is one run of a storage node in the simulated world: with a clock
@@ -40,47 +41,62 @@ func (s *Storage) Open(now roster.Time, o storage.Options) (_ storage.Machine, e
 }
 
 // Reached goes past any attacker.
-func (s *Storage) Reached(now roster.Time) { s.honest.node.Reached(now.Add(s.honest.offset)) }
+func (s *Storage) Reached(now roster.Time) { s.honest.node.Reached(s.honest.read(now)) }
 
 // Carry goes past any attacker, which sees what the node then sends.
 func (s *Storage) Carry(now roster.Time, load []report.Carried) {
-	s.honest.node.Carry(now.Add(s.honest.offset), load)
+	s.honest.node.Carry(s.honest.read(now), load)
 }
 
 // SetVitals goes past any attacker.
 func (s *Storage) SetVitals(v api.Vitals) { s.honest.node.SetVitals(v) }
 
-// SetClock puts the node's clock this far ahead of its host's.
-func (s *Storage) SetClock(offset time.Duration) { s.honest.offset = offset }
+// SetClock gives the node the clock of a process with these troubles.
+func (s *Storage) SetClock(t fault.Troubles) { s.honest.troubles = t }
 
 // skewed is a storage node with a clock of its own. It stands inside any
 // attacker, which writes truth and so must keep true time.
 type skewed struct {
-	node   *storage.Node
+	node     *storage.Node
+	troubles fault.Troubles
+	// offset is how far the clock was ahead when it was last read, at readAt.
 	offset time.Duration
+	readAt roster.Time
 }
 
-func (s *skewed) Hear(now roster.Time, encoded []byte) { s.node.Hear(now.Add(s.offset), encoded) }
+// standingTick is the soonest that a node is due while its clock stands, and so never reaches that time.
+const standingTick = 10 * time.Millisecond
+
+func (s *skewed) read(now roster.Time) roster.Time {
+	s.offset, s.readAt = s.troubles.ClockOffset(now), now
+	return now.Add(s.offset)
+}
+
+func (s *skewed) Hear(now roster.Time, encoded []byte) { s.node.Hear(s.read(now), encoded) }
 
 func (s *skewed) Receive(now roster.Time, from message.Addr, m *message.Message) {
-	s.node.Receive(now.Add(s.offset), from, m)
+	s.node.Receive(s.read(now), from, m)
 }
 
 func (s *skewed) Connected(now roster.Time, peer message.Addr) {
-	s.node.Connected(now.Add(s.offset), peer)
+	s.node.Connected(s.read(now), peer)
 }
 
 func (s *skewed) Disconnected(now roster.Time, peer message.Addr) {
-	s.node.Disconnected(now.Add(s.offset), peer)
+	s.node.Disconnected(s.read(now), peer)
 }
 
-func (s *skewed) Synced(now roster.Time, ticket uint64) { s.node.Synced(now.Add(s.offset), ticket) }
+func (s *skewed) Synced(now roster.Time, ticket uint64) { s.node.Synced(s.read(now), ticket) }
 
-func (s *skewed) Tick(now roster.Time) { s.node.Tick(now.Add(s.offset)) }
+func (s *skewed) Tick(now roster.Time) { s.node.Tick(s.read(now)) }
 
 func (s *skewed) Due() roster.Time {
-	if due := s.node.Due(); due != roster.Never {
-		return due.Add(-s.offset)
+	due := s.node.Due()
+	switch {
+	case due == roster.Never:
+		return due
+	case s.troubles.ClockStands(s.readAt):
+		return max(due.Add(-s.offset), s.readAt.Add(standingTick))
 	}
-	return roster.Never
+	return due.Add(-s.troubles.ClockOffset(s.readAt))
 }

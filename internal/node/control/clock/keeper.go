@@ -117,11 +117,6 @@ func (k *Keeper) Jumped() bool { return k.jumped }
 // and not just of those that have answered.
 func (k *Keeper) Seconded() bool { return k.verdict == InStep && 2*k.votes[InStep] > k.voters }
 
-// SensorsAgree reports whether the wall clock is InStep, and most of the roster reported on time by it in the last round.
-func (k *Keeper) SensorsAgree() bool {
-	return k.verdict == InStep && k.sensors.verdict == InStep && !k.mayHaveStopped
-}
-
 // Offset returns about how far the wall clock is ahead, when it is Wrong.
 func (k *Keeper) Offset() time.Duration {
 	if k.sensors.verdict == Slow {

@@ -1,0 +1,51 @@
+package control_test
+
+import (
+	"testing"
+	"time"
+
+	"example.com/levee/internal/platform/disk"
+)
+
+func TestWhileStorageIsOutOnlyAClockThatAPeerHasCheckedDatesChanges(t *testing.T) {
+	for name, tc := range map[string]struct {
+		by                time.Duration
+		other             func(*bench)
+		restarted, steady bool
+	}{
+		"right":                     {0, func(*bench) {}, true, true},
+		"slow":                      {-time.Hour, func(*bench) {}, false, true},
+		"fast":                      {40 * day, func(*bench) {}, false, true},
+		"right, and both restarted": {0, func(b *bench) { b.start(center(0), disk.NewMemory()) }, true, true},
+		"fast, and both restarted":  {40 * day, func(b *bench) { b.start(center(0), disk.NewMemory()) }, false, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			b := running(t)
+			for s := range b.plan.Subregions() {
+				b.kill(store(s))
+			}
+			b.run(5 * time.Second)
+			tc.other(b)
+			// The other must be connected by its own clock.
+			other := b.control(0)
+			b.nodes[center(0)] = nil
+			s := b.restartSkewed(disk.NewMemory(), tc.by)
+			b.nodes[center(0)] = other
+			other.Connected(b.now, center(1))
+			s.Connected(b.now.Add(tc.by), center(0))
+			b.run(20 * time.Second)
+			restarted, steady := s.CheckClock(b.now.Add(tc.by)), b.control(0).CheckClock(b.now)
+			b.run(time.Second)
+			if got := restarted(b.now.Add(tc.by)); got != tc.restarted {
+				t.Errorf("the process that restarted may date a change: %v", got)
+			}
+			if got := steady(b.now); got != tc.steady {
+				t.Errorf("the other may date a change: %v", got)
+			}
+			if !b.control(0).MayAnswer(b.now) {
+				t.Error("the right clock may not answer")
+			}
+		})
+	}
+}
