@@ -1,0 +1,18 @@
+# C2: in an outage, one node's wrong clock stopped every query and a flood's alarm
+
+**How it showed.** The one node left connected was an hour slow. Both replicas called their own right clocks fast and refused every query until the repair. A flood whose readings were carried to that node raised no alarm.
+
+**Cause.** Whoever answered was a quorum, even one node. The process's date followed that node, and carried readings then seemed an hour early and were dropped.
+
+**Fix.** The storage nodes' votes alone cannot tell this from a machine that [wakes](c01-suspended-control.md) in an outage. Two more witnesses can. Control processes now compare clocks with each sign of life, by an echo that measures the
+round trip. And without a majority of the nodes, the sensors that are heard have a say, however small a part of the roster they are. A node that is seen to fall behind by more than the process's clock has advanced is at fault itself.
+
+A few nodes can no longer put the date before what is being reported. A replica whose clock is wrong takes its date from a peer that is in step, or from the reports, so it goes on taking and passing on carried readings.
+
+**Cost.** The sign of life between control processes has five more fields, so old and new ones cannot talk. A process keeps the newest report's time for each sensor.
+With one replica and one node, queries are refused while that node's clock drifts away through its first 15 s, and for as long as it is wrong and no sensor is heard, unless it was seen to step back.
+
+**Tests.** `TestOneWrongClockInAnOutageStopsNeitherAnswersNorAFloodsAlarm`, and the search in [C1](c01-suspended-control.md).
+
+**What failed.** The search broke the first version twice. A node whose clock kept moving voided the reports that spoke against it, again and again, so reports now count for 3 s against a drift.
+But that let a clock that gains 0.5 s a second pass at 4 s, so a small drift ahead still voids them.
