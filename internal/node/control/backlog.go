@@ -29,19 +29,30 @@ type turn struct {
 // aim gives a holder a chain that no other has been asked for, since both would send the same batches.
 // It reports whether there is one. A holder that stalls keeps its chain for only so long.
 func (f *follower) aim(t turn) bool {
-	for _, h := range t.holder.node.holders {
-		for _, s := range h.sources() {
-			if s.FarAhead() && s.Awaited(f.clock.Steady(), steady.Patience) {
-				return false // its link is busy with one
-			}
-		}
-	}
-	return t.source.Sidestep(func(chain signedlog.Incarnation) bool {
+	return !f.busy(t.holder.node) && t.source.Sidestep(func(chain signedlog.Incarnation) bool {
 		return slices.ContainsFunc(t.holder.sub.holders, func(other *holder) bool {
 			s, _ := other.node.source(t.source.Archive.Log)
 			return s != t.source && s.Chain() == chain && s.Awaited(f.clock.Steady(), min(f.deadline.length+8*other.node.probing.allowed(), steady.Patience))
 		})
 	})
+}
+
+// busy reports whether a node's link is taken up with a long fetch.
+func (f *follower) busy(node *storageNode) bool {
+	for _, h := range node.holders {
+		for _, s := range h.sources() {
+			if s.FarAhead() && s.Awaited(f.clock.Steady(), steady.Patience) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// excused reports whether a holder waits for a turn by no fault of its own. A node can
+// keep its link busy at will, so that is no excuse once a turn has brought nothing.
+func (f *follower) excused(h *holder) bool {
+	return h.queuedAt() != 0 && (!h.fruitless || !f.busy(h.node))
 }
 
 func (f *follower) awaitTurn(h *holder, s *source) {
@@ -70,11 +81,13 @@ func (f *follower) takeTurns() {
 		}
 		h, s := f.backlog.queued[i].holder, f.backlog.queued[i].source
 		f.backlog.queued = slices.Delete(f.backlog.queued, i, i+1)
-		// Time spent waiting for a turn is not the holder's fault.
+		// A holder that was delivering still is, however long it has waited for its turn.
 		wait := f.clock.Steady().Sub(s.queuedAt)
-		h.progressAt, h.waited, s.queuedAt = min(h.progressAt.Add(wait), f.clock.Steady()), h.waited+wait, 0
+		if h.waited, s.queuedAt = h.waited+wait, 0; !h.fruitless {
+			h.progressAt = min(h.progressAt.Add(wait), f.clock.Steady())
+		}
 		if !s.Matched() && !h.node.down {
-			f.backlog.taken = append(f.backlog.taken, h)
+			f.backlog.taken, h.fruitless = append(f.backlog.taken, h), true
 			f.pull(h, s)
 		}
 	}
@@ -85,5 +98,9 @@ func (h *holder) queuedAt() steady.Time { return cmp.Or(h.data.queuedAt, h.offic
 
 // delivering reports whether a holder's fetches have lately brought something new.
 func (f *follower) delivering(h *holder) bool {
-	return cmp.Or(h.queuedAt(), f.clock.Steady()).Sub(h.progressAt) < steady.Patience
+	until := f.clock.Steady()
+	if !h.fruitless {
+		until = cmp.Or(h.queuedAt(), until)
+	}
+	return until.Sub(h.progressAt) < steady.Patience
 }

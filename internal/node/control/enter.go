@@ -91,6 +91,9 @@ func (in *intake) takePush(leader *peer, node *storageNode, b *signedlog.Batch) 
 		source.Expect(b.Head)
 		in.catchUp(h)
 	case outcome.New():
+		if leader == nil {
+			node.door.brought()
+		}
 		in.passOn(leader, h, b)
 		in.enter(h, b, outcome, true)
 		in.grown(h.sub)
@@ -128,7 +131,9 @@ func (in *intake) takeBatches(leader *peer, node *storageNode, reply *message.Ba
 	var added []*signedlog.Batch
 	kept := func(b *signedlog.Batch, outcome signedlog.Outcome) {
 		in.enter(h, b, outcome, false)
-		added = append(added, b)
+		if added = append(added, b); leader == nil {
+			node.door.brought()
+		}
 	}
 	now, progress := in.clock.Steady(), false
 	switch {
@@ -148,8 +153,8 @@ func (in *intake) takeBatches(leader *peer, node *storageNode, reply *message.Ba
 			}
 		}
 	}
-	if (progress || added != nil) && !slices.ContainsFunc(reply.Batches, func(b *signedlog.Batch) bool { return in.pinner.mayBeThiefs(h, b) }) {
-		h.progressAt = now
+	if (progress && !reply.Fetch.Tips || added != nil) && !slices.ContainsFunc(reply.Batches, func(b *signedlog.Batch) bool { return in.pinner.mayBeThiefs(h, b) }) {
+		h.progressAt, h.fruitless = now, false
 	}
 	if added != nil {
 		in.passOnFetched(leader, h, reply, added)

@@ -17,7 +17,12 @@ type follower struct {
 // whether nothing is lacking any more, so that the holder's latest reply is good for queries.
 func (f *follower) catchUp(h *holder) (caughtUp bool) {
 	defer h.compare()
+	for _, s := range h.sources() {
+		s.Recognise()
+	}
 	if h.data.Matched() && h.office.Matched() {
+		f.endStall(h)
+		h.data.unlisted, h.office.unlisted = false, false
 		h.lagging, h.data.direct, h.office.direct = false, false, false
 		return h.reading.CatchUp()
 	}
@@ -53,7 +58,7 @@ func (f *follower) beginsToLag(h *holder) bool {
 	if h.lagging || !f.deadline.passed(f.clock.Steady(), h.expected()) {
 		return false
 	}
-	h.lagging = true
+	h.lagging, h.laggedAt = true, f.clock.Steady()
 	return true
 }
 
@@ -62,19 +67,28 @@ func (f *follower) overdrawn(h *holder, s *source) bool {
 	return (h.node.leader == nil || s.direct) && !s.Ration.Left(f.clock.Steady())
 }
 
-// pull asks the node's leader for batches, but the node itself for its tips.
+// pull asks the node's leader for batches, but the node itself for its tips, unless that cannot be reached.
 func (f *follower) pull(h *holder, s *source) {
 	if h.node.standby && h.node.leader == nil || f.overdrawn(h, s) {
 		return
 	}
-	fetch := s.Pull(f.clock.Steady())
+	now, node := f.clock.Steady(), h.node
+	if node.leader != nil && !s.unlisted && s.AwaitsPage() && !s.Awaited(now, steady.Patience) {
+		s.unlisted = true
+		s.Reset()
+	}
+	fetch := s.Pull(now)
 	if fetch == nil {
 		return
 	}
-	s.owed = h.node.owes(fetch)
-	if s.direct || fetch.Tips {
-		f.out.Send(h.node.addr, &message.Message{Fetch: fetch})
-	} else {
-		h.node.send(f.out, &message.Message{Fetch: fetch})
+	s.owed = node.owes(fetch)
+	switch m := (&message.Message{Fetch: fetch}); {
+	case fetch.Tips && node.leader != nil && (s.unlisted || node.disconnected):
+		s.Secondhand()
+		node.send(f.out, m)
+	case fetch.Tips || s.direct:
+		f.out.Send(node.addr, m)
+	default:
+		node.send(f.out, m)
 	}
 }

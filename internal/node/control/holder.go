@@ -26,13 +26,11 @@ type holder struct {
 	progressAt steady.Time
 	// waited is the total time that it has waited for turns.
 	waited time.Duration
+	// fruitless is set from when it is given a turn until a fetch brings something new.
+	fruitless bool
 
 	debt debt
-
-	// stalled is how long the holder's unproven claim alone has kept the subregion
-	// unavailable. It last grew at stalledAt.
-	stalled   time.Duration
-	stalledAt steady.Time
+	stall
 }
 
 // source is a holder's claim to one log, and the fetching from it.
@@ -40,6 +38,8 @@ type source struct {
 	catchup.Source
 	// direct is set if the node's leader cannot supply what is claimed.
 	direct bool
+	// unlisted is set if the node has not answered a fetch of its tips, and its leader is asked instead.
+	unlisted bool
 	// owed is set if the latest fetch was for something that the node had itself named.
 	owed bool
 	// queuedAt is when it began to wait for a turn in the backlog, or 0.
@@ -87,35 +87,4 @@ func (h *holder) lacksEarlierStarts() bool {
 	return slices.ContainsFunc(h.sub.data.Vector(), func(tip signedlog.Head) bool {
 		return tip.Incarnation != h.node.chain && !h.sub.data.Includes(h.data.Claimed(), tip) && !h.sub.data.Former(tip.Incarnation)
 	})
-}
-
-// A backup that claims more than its primary has shown may hold stored readings
-// that the primary hides, and the primary chooses how long they take to read.
-// So the backup is believed, however slow it is. But it may be the liar: its
-// word alone counts for only so long in each hour.
-const (
-	// stallPatience lets the longest reply cross a link of 256 kbit/s.
-	stallPatience = 12 * time.Second
-	stallMemory   = time.Hour
-)
-
-// holdsMore reports whether a holder that queries no longer wait for is believed
-// to have batches that the ledger has not read.
-func (f *follower) holdsMore(h *holder) bool {
-	if !h.lagging && !h.node.down || h.reading.BehindSince() == 0 {
-		return false
-	}
-	return f.delivering(h) || h.stalled < stallPatience && (h.data.Credible() || h.office.Credible())
-}
-
-// countStall must be called once a heartbeat. Time counts against a backup only while its primary
-// answers: otherwise it may be this process that is cut off.
-func (f *follower) countStall(h *holder) {
-	primary := h.sub.holders[0]
-	if f.clock.Steady().Sub(h.stalledAt) > stallMemory || f.delivering(h) {
-		h.stalled = 0
-	}
-	if f.holdsMore(h) && !f.delivering(h) && h.queuedAt() == 0 && !primary.node.down && !primary.lagging {
-		h.stalled, h.stalledAt = h.stalled+heartbeat, f.clock.Steady()
-	}
 }

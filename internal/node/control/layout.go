@@ -61,7 +61,7 @@ func newLayout(plan *roster.Plan, control int, start signedlog.Incarnation) layo
 	l.reached.First = min(l.reached.First, slices.Min(plan.Backups(l.followed.First)))
 	l.reached.Last = max(l.reached.Last, slices.Max(plan.Backups(l.followed.Last)))
 	for index := range l.reached.All {
-		node := &storageNode{addr: message.StorageAddr(index), added: addedAt(plan, index), probing: probing{Probes: fresh.NewProbes(uint32(start))},
+		node := &storageNode{addr: message.StorageAddr(index), added: addedAt(plan, index), door: newDoor(), probing: probing{Probes: fresh.NewProbes(uint32(start))},
 			served: catchup.Ration{PerSecond: servedPerSecond, Saved: steady.Patience}, carried: catchup.Ration{PerSecond: carriedPerSecond, Saved: carriedSaved}}
 		for i := range node.passed {
 			node.passed[i] = catchup.Ration{PerSecond: catchup.WriteRation(plan, index).PerSecond, Saved: steady.Patience}

@@ -96,7 +96,7 @@ func (l *links) takeReply(node *storageNode, s *message.Status, relayed bool) {
 		l.probes.want(node)
 	}
 	node.answering = node.leader == nil && (node.answering || !relayed)
-	l.takeClaims(node, s)
+	l.takeClaims(node, s, relayed)
 	node.trouble, node.replied = s.Trouble, round
 	node.faltered = node.faltered || s.Trouble != message.Well
 	for _, a := range served {
@@ -115,7 +115,7 @@ func (l *links) takeReply(node *storageNode, s *message.Status, relayed bool) {
 	l.probes.followUp(node)
 }
 
-func (l *links) takeClaims(node *storageNode, s *message.Status) {
+func (l *links) takeClaims(node *storageNode, s *message.Status, relayed bool) {
 	restarted := s.Whole && (s.Incarnation != node.incarnation || node.replied == 0)
 	if restarted {
 		node.incarnation, node.faltered, node.recount = s.Incarnation, true, nil
@@ -131,9 +131,10 @@ func (l *links) takeClaims(node *storageNode, s *message.Status) {
 		// Its disk may be another one, so what it signed for before proves nothing.
 		l.layout.subregion(node.addr.Index).audit.reaudit(l.plan.Start)
 	}
-	// Probes can overtake each other, so the reply to a later one may be the older.
+	// Probes can overtake each other, so the reply to a later one may be the older. A leader has
+	// allowed for that, and its version falls when a recount has shown a higher one to be a lie.
 	switch {
-	case restarted, s.Whole && s.Version >= node.version:
+	case restarted, s.Whole && (relayed || s.Version >= node.version):
 		node.chain, node.holdings = s.Chain, s.Holdings
 	case s.Version > node.version:
 		node.holdings = catchup.Advanced(node.holdings, s.Holdings)
@@ -157,7 +158,7 @@ func (node *storageNode) forgetFetches() {
 	for _, h := range node.holders {
 		for _, s := range h.sources() {
 			s.Reset()
-			s.direct = false
+			s.direct, s.unlisted = false, false
 		}
 	}
 }

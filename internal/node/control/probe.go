@@ -264,6 +264,9 @@ func (p *prober) makeProbe(node *storageNode, hurried bool) {
 		probe.Version, probing.wholeAt = 0, now.Add(steady.Seldom)
 		node.recount = &recount{probe.Serial, node.version, node.holdings}
 	}
+	if node.recount != nil && node.leader != nil {
+		probe.Version = 0 // a leader answers only the last of the asks that one probe serves
+	}
 	probing.sentAt = now
 	p.deadline.watch(p.expected(node))
 	p.nextAt = min(p.nextAt, p.dueAt(node))

@@ -17,9 +17,12 @@ func (n *Node) Receive(now roster.Time, from message.Addr, m *message.Message) {
 		about, m = message.StorageAddr(m.Relay.Node), m.Relay.Message
 	}
 	node := n.layout.find(about)
+	if p == nil && node != nil {
+		m = n.admit(now, node, m)
+	}
 	// Signatures are the costliest step, and need no lock. Each batch remembers its verdict.
 	forged := func(b *signedlog.Batch) bool { return b == nil || !b.Genuine(n.public) }
-	if p == nil && node == nil || slices.ContainsFunc(m.SignedBatches(), forged) {
+	if p == nil && node == nil || m == nil || slices.ContainsFunc(m.SignedBatches(), forged) {
 		return
 	}
 	n.lock(now)
@@ -131,6 +134,9 @@ func (n *Node) serveFetch(p *peer, node *storageNode, f message.Fetch, current b
 		return
 	case source == nil:
 		reply.Declined = message.AskHolder
+	case current && p != nil && f.Tips:
+		n.Out.Send(p.addr, node.relay(&message.Message{Batches: source.ServeClaim(f)}))
+		return
 	case current && (p != nil || node.served.Left(now)):
 		reply = catchup.Serve(source.Archive, f)
 	}

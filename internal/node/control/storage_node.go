@@ -49,6 +49,7 @@ type storageNode struct {
 	// faltered is set if it has been down, restarted or in trouble since the detector last asked.
 	faltered bool
 
+	door door
 	// served rations the bytes that it may fetch.
 	served catchup.Ration
 	// carried rations the digests that it may bring from along the levee.

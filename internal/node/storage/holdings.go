@@ -41,7 +41,7 @@ func (h *holdings) since(version uint32, describe func() []message.Holding) (_ [
 	}
 	current := h.announced[len(h.announced)-1].holdings
 	if i >= 0 {
-		if moved, ok := catchup.Moved(told[i].holdings, current); ok {
+		if moved, ok := catchup.Brief(told[i].holdings, current); ok {
 			return moved, false
 		}
 	}

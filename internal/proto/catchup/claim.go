@@ -7,8 +7,7 @@ import (
 	"example.com/levee/internal/proto/signedlog"
 )
 
-// pageSize is how many tips one reply lists.
-const pageSize = 1024
+const pageSize = message.PageSize
 
 // claim is the tips that a peer says it holds. A peer with many tips sends only those that
 // moved last, with a digest of them all. If the digest does not match the tips known here, the
@@ -19,8 +18,9 @@ type claim struct {
 	// len(tips).
 	matched int
 
-	// digest is the peer's latest.
+	// digest is the peer's latest, and named the tips that came with it.
 	digest signedlog.Hash
+	named  signedlog.Vector
 	// While listing, only the tips up to listed are known to be the peer's.
 	listing bool
 	listed  signedlog.Head
@@ -38,19 +38,30 @@ func (c *claim) update(h message.Holding, limit int) {
 	if h.Digest == nil || len(c.tips) > limit {
 		c.forget()
 	}
-	c.tips, c.matched = withChains(c.tips, h.Vector), 0
+	before, named := c.tips, signedlog.Ordered(h.Vector)
+	moved := movedSince(c.named, named)
+	c.tips, c.named, c.matched = withChains(before, named), named, 0
 	if h.Digest == nil {
 		return
 	}
 	c.digest = *h.Digest
 	switch {
-	case c.tips.Digest() == c.digest:
-		c.listing = false
+	// A tip that is named again unchanged may be older than one that a listing has shown since.
+	case c.try(named), c.try(c.tips), c.try(withChains(before, moved)):
 	case c.listing:
 		c.changed = true
 	default:
 		c.list()
 	}
+}
+
+// try takes some tips for the peer's if they have its digest, and reports whether they do.
+func (c *claim) try(tips signedlog.Vector) bool {
+	if tips.Digest() != c.digest {
+		return false
+	}
+	c.tips, c.matched, c.listing = tips, 0, false
+	return true
 }
 
 func (c *claim) forget() { *c = claim{listings: c.listings} }

@@ -28,8 +28,7 @@ func (r *Ration) Spend(now steady.Time, cost int) {
 	if r == nil {
 		return
 	}
-	price := time.Duration(cost) * time.Second / time.Duration(r.PerSecond)
-	r.paidAt = max(r.paidAt, now.Add(-r.Saved)).Add(price)
+	r.paidAt = max(r.paidAt, now.Add(-r.Saved)).Add(r.price(cost))
 }
 
 // Take spends, if anything is left, and reports whether it did.
@@ -39,6 +38,13 @@ func (r *Ration) Take(now steady.Time, cost int) bool {
 	}
 	r.Spend(now, cost)
 	return true
+}
+
+// Refund takes back some of what has just been spent.
+func (r *Ration) Refund(cost int) { r.paidAt = r.paidAt.Add(-r.price(cost)) }
+
+func (r *Ration) price(cost int) time.Duration {
+	return time.Duration(cost) * time.Second / time.Duration(r.PerSecond)
 }
 
 // Forfeit gives up what has been saved beyond a minute's worth. The rest of a WriteRation's

@@ -14,24 +14,26 @@ import (
 
 const (
 	// Portion is about how many bytes one fetch brings. The link paces them.
-	Portion = 96 << 10
+	Portion = message.Portion
 	// A chain that a copy lacks more than LongRun batches of has a backlog.
 	LongRun = 16
 )
 
 // Serve answers a Fetch.
 func Serve(a *signedlog.Archive, f message.Fetch) *message.Batches {
-	reply := &message.Batches{Fetch: f}
 	if f.Tips {
-		rest := a.Vector()[after(a.Vector(), f.After):]
-		reply.Tips = rest[:min(len(rest), pageSize)]
-		return reply
+		return servePage(a.Vector(), f)
 	}
-	reply.Batches = a.Next(f.After, Portion)
+	reply := &message.Batches{Fetch: f, Batches: a.Next(f.After, Portion)}
 	if a.Expired(f.After) {
 		reply.Horizon = a.GrantFor(f.After.Incarnation)
 	}
 	return reply
+}
+
+func servePage(tips signedlog.Vector, f message.Fetch) *message.Batches {
+	rest := tips[after(tips, f.After):]
+	return &message.Batches{Fetch: f, Tips: rest[:min(len(rest), pageSize)]}
 }
 
 // Decline answers a Fetch that cannot be served.
@@ -63,6 +65,8 @@ type Source struct {
 	// asked is the one fetch that awaits a reply, or nil. No other is sent before askFrom.
 	asked   *message.Fetch
 	askFrom steady.Time
+	// secondhand is set if that fetch went to another, who knows the peer's tips.
+	secondhand bool
 	// pushed is the latest batch that came before its parent, until it has been fetched towards.
 	pushed signedlog.Head
 	// wanted is the tip being fetched towards, or the first to try next. It
@@ -76,7 +80,21 @@ type Source struct {
 }
 
 // Claim takes what the peer says it holds.
-func (s *Source) Claim(h message.Holding) { s.claim.update(h, len(s.Archive.Vector())+2*pageSize) }
+func (s *Source) Claim(h message.Holding) { s.claim.update(h, s.mostTips()) }
+
+// mostTips bounds a claim. A page is asked for only once the tips before it are held or barred,
+// and each of an honest peer's is on a branch of its own.
+func (s *Source) mostTips() int { return len(s.Archive.Vector()) + len(s.barred.stems) + 2*pageSize }
+
+// Recognise ends a listing if the peer's digest shows that it holds what this copy does, but for the chains that it has named.
+func (s *Source) Recognise() {
+	if c, own := &s.claim, s.Archive.Vector(); c.listing && !c.try(own) {
+		c.try(withChains(own, c.named))
+	}
+}
+
+// Secondhand says that the page which has just been asked for will not come from the peer itself. It may then be older than the digest.
+func (s *Source) Secondhand() { s.claim.changed, s.secondhand = true, true }
 
 // Forget drops what the peer has said, since it may now have another disk.
 func (s *Source) Forget() { s.claim.forget() }
@@ -167,6 +185,9 @@ func (s *Source) Awaited(now steady.Time, within time.Duration) bool {
 	return s.asked != nil && now.Sub(s.askFrom)+steady.Timeout < within
 }
 
+// AwaitsPage reports whether a fetch of tips is unanswered.
+func (s *Source) AwaitsPage() bool { return s.asked != nil && s.asked.Tips }
+
 // Reset forgets a fetch that a broken link may have lost.
 func (s *Source) Reset() { s.asked, s.askFrom = nil, 0 }
 
@@ -180,7 +201,7 @@ func (s *Source) Pull(now steady.Time) *message.Fetch {
 		s.aimAt(want)
 		f, s.pushed = message.Fetch{Log: f.Log, After: s.next}, signedlog.Head{}
 	}
-	s.asked, s.askFrom = &f, now.Add(steady.Timeout)
+	s.asked, s.askFrom, s.secondhand = &f, now.Add(steady.Timeout), false
 	return &f
 }
 
@@ -236,7 +257,7 @@ func (s *Source) Take(now steady.Time, from message.Role, reply *message.Batches
 		return false
 	}
 	if reply.Fetch.Tips {
-		return s.claim.awaits(reply.Fetch) && s.claim.takePage(reply.Tips)
+		return s.claim.awaits(reply.Fetch) && s.takePage(now, reply.Tips)
 	}
 	progress = reply.Horizon != nil && s.Archive.Expire(reply.Horizon)
 	progress = s.takeBatches(now, from, reply.Batches, kept) || progress
@@ -252,6 +273,29 @@ func (s *Source) Take(now steady.Time, from message.Role, reply *message.Batches
 		s.wanted.Seq++
 	}
 	return progress
+}
+
+// takePage reports whether there are more pages. A listing that outgrows any
+// true one begins again after a pause, so the peer is never matched by it.
+func (s *Source) takePage(now steady.Time, tips signedlog.Vector) (more bool) {
+	more = s.claim.takePage(tips)
+	switch {
+	case more && after(s.claim.tips, s.claim.listed) > s.mostTips():
+		s.claim.tips, s.askFrom = nil, now.Add(steady.Patience)
+		s.claim.list()
+		return false
+	case !more && s.claim.listing && s.secondhand:
+		s.askFrom = now.Add(steady.Moment)
+	}
+	return more
+}
+
+// ServeClaim answers a Fetch of tips with the peer's, for a process that cannot reach the peer.
+func (s *Source) ServeClaim(f message.Fetch) *message.Batches {
+	if s.claim.listing {
+		return Decline(f, message.NotYet)
+	}
+	return servePage(s.claim.tips, f)
 }
 
 func (s *Source) takeBatches(now steady.Time, from message.Role, batches []*signedlog.Batch, kept func(*signedlog.Batch, signedlog.Outcome)) (progress bool) {

@@ -107,7 +107,7 @@ func (e *End) Receive(now steady.Time, from message.Addr, encoded []byte) (messa
 		frames = append(frames, p.sign)
 	}
 	for _, frame := range frames {
-		if m, err := message.Decode(frame); err == nil {
+		if m, err := message.DecodeFrom(from.Role, frame); err == nil {
 			messages = append(messages, m)
 		}
 	}

@@ -8,8 +8,11 @@ import (
 	"example.com/levee/internal/proto/codec"
 )
 
-// recentChains is how many chains Recent names.
-const recentChains = 16
+const (
+	// MaxRecent is how many tips Recent names. They are of the recentChains that changed last.
+	MaxRecent    = 16
+	recentChains = MaxRecent
+)
 
 // tips is a log's position, kept in memory and in tableHead. A branch keeps the same key on
 // disk for as long as it exists, so extending it overwrites one value and deletes nothing.
@@ -95,13 +98,15 @@ func (t *tips) set(chain Vector) {
 
 // Recent returns the tips of the chains that changed last, and whether those
 // are all. Peers are told only these, so that messages do not grow with the log.
+// A chain is named with all its tips or not at all. So a long log may name none, as it does after a start.
 func (a *Archive) Recent() (recent Vector, all bool) {
-	if len(a.tips.vector) <= recentChains {
+	if len(a.tips.vector) <= MaxRecent {
 		return a.tips.vector, true
 	}
-	for _, inc := range a.tips.moved {
-		chain := a.tips.vector.Tips(inc)
-		recent = append(recent, chain[max(0, len(chain)-recentChains):]...)
+	for _, inc := range slices.Backward(a.tips.moved) {
+		if chain := a.tips.vector.Tips(inc); len(recent)+len(chain) <= MaxRecent {
+			recent = append(recent, chain...)
+		}
 	}
 	return Ordered(recent), false
 }

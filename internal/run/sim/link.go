@@ -93,9 +93,9 @@ func (p *process) Send(to message.Addr, m *message.Message) {
 // recode returns the message as its receiver would read it, or nil.
 func (p *process) recode(m *message.Message) *message.Message {
 	wire := message.Encode(m)
-	read, err := message.Decode(wire)
-	if err == nil && len(wire) > message.MaxMessage {
-		err = fmt.Errorf("it has %d bytes", len(wire))
+	read, err := message.DecodeFrom(p.addr.Role, wire)
+	if err == nil && (len(wire) > message.MaxMessage || p.addr.Role == message.Storage && !read.Bounded()) {
+		err = fmt.Errorf("it is out of bounds, with %d bytes", len(wire))
 	}
 	if err != nil && !p.mayBeCaptured() {
 		p.sim.fail(fmt.Errorf("a message from %s cannot be read: %w", p.addr, err))
