@@ -121,13 +121,21 @@ func (a *auditor) audit(sub *subregion) {
 }
 
 // takeAudited relies on a peer's audit, once this process has read what that put on record.
+// It does so while one of its own is unanswered too, since its own link may be the one that is cut.
 func (a *auditor) takeAudited(m *message.Audited) {
 	if !a.layout.owned.Contains(m.Subregion) || a.clock.Verdict() != clock.InStep {
 		return
 	}
-	if sub := a.layout.subregion(m.Subregion); !sub.audit.auditing && sub.office.Has(m.Records) {
-		sub.audit.signedTo.Store(int64(min(m.To, a.clock.Date())))
-		sub.audit.late, sub.audit.brokenOff, sub.audit.sharedAt = m.Late, false, a.clock.Steady()
+	sub := a.layout.subregion(m.Subregion)
+	if !sub.office.Has(m.Records) {
+		return
+	}
+	sub.audit.signedTo.Store(int64(min(m.To, a.clock.Date())))
+	sub.audit.sharedAt = a.clock.Steady()
+	if !sub.audit.auditing {
+		sub.audit.late, sub.audit.brokenOff = m.Late, false
+	} else if m.Late != 0 {
+		sub.audit.reaudit(m.Late)
 	}
 }
 

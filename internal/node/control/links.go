@@ -87,6 +87,7 @@ func (l *links) takeReply(node *storageNode, s *message.Status, relayed bool) {
 		return
 	}
 	now := l.clock.Steady()
+	l.stranding.repliedAt = now
 	var trip time.Duration
 	if relayed {
 		trip = max(s.Trip, 1)

@@ -20,6 +20,8 @@ type stranding struct {
 
 	// heardAt is when anything last came from a storage node, by any way.
 	heardAt steady.Time
+	// repliedAt is when a probe was last answered, by any way.
+	repliedAt steady.Time
 	// deaf is set if a node has been given up since, while others that were asked were silent too.
 	deaf bool
 	// foundAt is when the process was last found to be stranded.
@@ -43,12 +45,22 @@ func (st *stranding) gaveUp() {
 
 func (st *stranding) isReplica(p *peer) bool { return p.owned == st.layout.owned }
 
+// mute reports whether the process hears a replica that does not hear it. That
+// one says that it leads a node, and yet neither it nor any other has been answered for.
+func (st *stranding) mute() bool {
+	now := st.clock.Steady()
+	return slices.ContainsFunc(st.layout.nodes, func(node *storageNode) bool {
+		return node.down && node.leader != nil && st.isReplica(node.leader) &&
+			now.Sub(max(st.repliedAt, node.routedAt)) >= node.probing.allowed()+st.peers.probes.deadline.length
+	})
+}
+
 // review must also be called once a beat.
 func (st *stranding) review() {
 	now := st.clock.Steady()
 	speaks := func(p *peer) bool { return st.isReplica(p) && now.Sub(p.heardAt) < silentAfter }
 	answers := func(node *storageNode) bool { return len(node.holders) > 0 && !node.down }
-	if (st.deaf || !slices.ContainsFunc(st.layout.nodes, answers)) && !slices.ContainsFunc(st.peers.all, speaks) {
+	if (st.deaf || !slices.ContainsFunc(st.layout.nodes, answers)) && !slices.ContainsFunc(st.peers.all, speaks) || st.mute() {
 		st.foundAt = now
 		st.stranded.Store(true)
 		return
