@@ -183,7 +183,8 @@ type Gap struct {
 	// Witnesses counts the sensors that carried its digest, up to 32.
 	Witnesses int `json:"witnesses"`
 	// Recovered marks a withheld reading whose Value is known all the same.
-	// Unless it is OutOfRange, it is among the Readings too.
+	// Unless it is OutOfRange, it is among the Readings too. One that
+	// is outside the query's KM has its Value, but not this mark.
 	Recovered bool     `json:"recovered,omitempty"`
 	Value     *float64 `json:"value,omitempty"`
 	// OutOfRange marks an entry that only gaps=all lists.

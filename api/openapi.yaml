@@ -685,7 +685,7 @@ components:
         band: {$ref: "#/components/schemas/Band"}
         witnesses: {type: integer}
         recovered: {type: boolean, description: "The withheld reading's value is known all the same. Unless it is out of range, it is among the readings too."}
-        value: {type: number, description: Present if it is recovered.}
+        value: {type: number, description: "Present if it is withheld. One that is outside the query's km is not among the readings, so it is not `recovered`."}
         km: {type: number, description: Where the sensor was last known to be.}
         out_of_range: {type: boolean, description: Only `gaps=all` lists this entry.}
     Pending:

@@ -62,6 +62,9 @@ type evaluation struct {
 	clear bool
 	// awake says only the last of those.
 	awake bool
+	// inStep says that the clock is. other is a second time that may be the present, or 0.
+	inStep bool
+	other  roster.Time
 	// checking says that a verdict on the clock is due within a moment. Until then the
 	// present may be that of before a pause, so nothing opens.
 	checking bool
@@ -82,18 +85,19 @@ func (w *watcher) watchDanger(sub *subregion, turn int) {
 	w.dangerMonitor.watch(evaluation{subregion: sub.index, now: w.clock.Now(), date: w.clock.Date(), checking: w.clock.Checking() || w.clock.Listening(),
 		clear:         w.startup.sees(sub) && w.assessor.condition(sub) == availability.Available && w.clock.Verdict() == clock.InStep,
 		awake:         w.startup.awake(),
+		inStep:        w.clock.Verdict() == clock.InStep,
 		recordsUnread: slices.ContainsFunc(sub.holders, func(h *holder) bool { return h.office.Credible() })}, turn)
 }
 
 // watch judges a subregion, for the turn-th time.
 func (o *dangerMonitor) watch(l evaluation, turn int) {
 	o.rules.follow()
-	l.present = o.present(l)
+	l.present, l.other = o.present(l)
 	log, rules := o.logOf(l.subregion), o.rules.current().In(l.subregion)
 	for _, r := range rules {
 		every := min(int(r.Step()/heartbeat), int(danger.Usual(o.plan, l.subregion, r.Measures, r.Window()))/readEachBeat)
 		if (turn+l.subregion)%max(1, every) == 0 {
-			o.judge(l, r, log.Standing(api.Danger, r.Name))
+			o.judge(o.where(l, r), r, log.Standing(api.Danger, r.Name))
 		}
 	}
 	if !l.checking {
@@ -108,12 +112,46 @@ func (o *dangerMonitor) watch(l evaluation, turn int) {
 	}
 }
 
-// present returns the date, unless the subregion's own sensors show that it is later.
-func (o *dangerMonitor) present(l evaluation) roster.Time {
-	if _, _, ahead := o.ledger.Listed(ledger.Arrived, l.subregion, o.plan.PeriodAt(l.date)+1, roster.MaxPeriods); ahead {
-		return max(l.date, o.ledger.ReportedIn(l.subregion))
+// present returns the date, and a later time if the subregion's own sensors show one. Either the clock is slow or they
+// are captured, and neither may hide a flood. The likelier comes first.
+func (o *dangerMonitor) present(l evaluation) (likelier, other roster.Time) {
+	if _, _, ahead := o.ledger.Listed(ledger.Arrived, l.subregion, o.plan.PeriodAt(l.date)+1, roster.MaxPeriods); !ahead {
+		return l.date, 0
 	}
-	return l.date
+	switch reported := o.ledger.ReportedIn(l.subregion); {
+	case reported <= l.date:
+		return l.date, 0
+	case l.inStep && !o.mostBeyond(l.subregion, l.date):
+		return l.date, reported
+	default:
+		return reported, l.date
+	}
+}
+
+// mostBeyond reports whether most of a subregion's own sensors have reported for a later time.
+func (o *dangerMonitor) mostBeyond(s int, t roster.Time) bool {
+	own := slices.Clone(o.plan.Members(s)[:o.plan.Sensors[s]])
+	return 2*len(slices.DeleteFunc(own, func(id roster.SensorID) bool { return o.ledger.Beyond(id, t) })) < o.plan.Sensors[s]
+}
+
+// where moves a look to the other time that may be the present, if the rule is met only there.
+// A sensor that has reported for a later time has no say in that: by its own word, its reading is old.
+func (o *dangerMonitor) where(l evaluation, r *danger.Rule) evaluation {
+	if l.other == 0 || o.met(l.subregion, r, o.read(l.subregion, r, r.Window(), l.present), l.present) {
+		return l
+	}
+	latest := slices.DeleteFunc(o.read(l.subregion, r, r.Window(), l.other), func(h danger.Reading) bool {
+		return o.ledger.Beyond(h.Sensor, l.other.Add(o.plan.Period))
+	})
+	if o.met(l.subregion, r, latest, l.other) {
+		l.present = l.other
+	}
+	return l
+}
+
+// met tries a rule on the readings of a window that ends at a given time.
+func (o *dangerMonitor) met(s int, r *danger.Rule, heard []danger.Reading, end roster.Time) bool {
+	return r.MetWith(heard, o.neighbour(s, r, end)) || r.MayRise(heard, end)
 }
 
 // read returns a subregion's readings in a window that ends at a given time.
@@ -135,8 +173,7 @@ func (o *dangerMonitor) neighbour(s int, r *danger.Rule, end roster.Time) danger
 // judge raises, renews or ends one rule. Open is the episode in which it stands, or nil.
 func (o *dangerMonitor) judge(l evaluation, r *danger.Rule, open *alarm.Episode) {
 	key := standingRule{l.subregion, r.Name}
-	heard := o.read(l.subregion, r, r.Window(), l.present)
-	met := r.MetWith(heard, o.neighbour(l.subregion, r, l.present)) || r.MayRise(heard, l.present)
+	met := o.met(l.subregion, r, o.read(l.subregion, r, r.Window(), l.present), l.present)
 	if open == nil {
 		delete(o.calmSince, key)
 		delete(o.lapsing, key)

@@ -85,7 +85,7 @@ func (t *PendingQuery) Prove(a *api.Answer) ledger.Section {
 	section.Revocations = n.revoker.cutToHeld(n.ledger.RevocationsNear(section.Span()))
 	sealed, kept := n.ledger.SegmentsFor(asked, section.Span(), refs, witnessPeriods)
 	var drafts []*segment.Segment
-	if n.history.deletedAhead(c.logs) {
+	if n.history.deletedAhead(c.logs) || n.ledger.Inherits(section.Span()) {
 		drafts = n.ledger.DraftsFor(asked, section.Span(), refs)
 	}
 	latest := n.Plan.PeriodAt(n.clock.Date())

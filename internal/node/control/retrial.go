@@ -48,7 +48,7 @@ func (o *dangerMonitor) retry(l evaluation) {
 		for _, a := range changed {
 			since = min(since, max(roster.TimeOf(a.At.UTC()), o.plan.StartOf(l.subregion)))
 		}
-		if present := o.present(l); since <= present {
+		if present, _ := o.present(l); since <= present {
 			o.ledger.List(ledger.Arrived, l.subregion, max(o.plan.PeriodAt(since), o.ledger.Floor()), o.plan.PeriodAt(present))
 			listed = true
 		}

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"example.com/levee/api"
@@ -41,7 +42,7 @@ func (s *Server) backup(c *call) error {
 	if err != nil {
 		return err
 	}
-	unsure := pending.Unsure()
+	unsure := slices.Sorted(slices.Values(append(pending.Unsure(), pending.Unlevel()...)))
 	if owned := s.Plan.Owned(s.Index); len(unreached) > 1 { // a change may be confirmed on just their two disks
 		unsure = api.Span(owned.First, owned.Last)
 	}
@@ -77,7 +78,7 @@ func (s *Server) catchUpForBackup(ctx context.Context) (*control.PendingQuery, e
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
-		if err := ctx.Err(); err != nil || !pending.CatchingUp() || time.Now().After(giveUpAt) {
+		if err := ctx.Err(); err != nil || !pending.CatchingUp() && len(pending.Unlevel()) == 0 || time.Now().After(giveUpAt) {
 			return pending, err
 		}
 	}

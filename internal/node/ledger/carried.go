@@ -131,8 +131,21 @@ func (l *Ledger) eachCarried(s int, kind roster.Kind, from, to roster.Time, visi
 
 // readCarried adds to a part what was carried of some periods.
 func (t *partBuilder) readCarried(periods run) {
+	plan := t.ledger.plan
+	from, to := max(t.From, plan.PeriodStart(periods.First)-1), min(t.To, plan.PeriodStart(periods.Last+1)-1)
+	t.eachCarriedNear(from, to, func(d report.Digest, taken roster.Time, contradicts bool) {
+		if contradicts {
+			t.equivocator = new(d.Sensor)
+		}
+		if band := plan.Scales[t.Kind].Range(d.Band); d.Subregion == t.part.Subregion && band.Overlaps(t.Values) {
+			t.listCarried(d, taken, query.Edges(band))
+		}
+	})
+}
+
+// eachCarriedNear visits the digests that can bear on a part, and says of each whether it is a second version of one of its slots.
+func (t *partBuilder) eachCarriedNear(from, to roster.Time, visit func(d report.Digest, taken roster.Time, contradicts bool)) {
 	l, s := t.ledger, t.part.Subregion
-	from, to := max(t.From, l.plan.PeriodStart(periods.First)-1), min(t.To, l.plan.PeriodStart(periods.Last+1)-1)
 	for near := range l.plan.Widen(roster.Span{First: s, Last: s}, 2*l.plan.Reach).All {
 		if len(l.subregion(near).carried) == 0 {
 			continue
@@ -143,12 +156,8 @@ func (t *partBuilder) readCarried(periods run) {
 				return
 			}
 			heard := l.heardOf(d.Slot)
-			if near == s && (heard || len(l.carriedVersions(d.Slot)) > 1) || heard && l.read(s, d.Period).versions(t.Kind, slotKeyOf(l.plan, d.Sensor)) > 0 {
-				t.equivocator = new(d.Sensor)
-			}
-			if band := l.plan.Scales[t.Kind].Range(d.Band); near == s && band.Overlaps(t.Values) {
-				t.listCarried(d, taken, query.Edges(band))
-			}
+			visit(d, taken, near == s && (heard || len(l.carriedVersions(d.Slot)) > 1) ||
+				heard && l.read(s, d.Period).versions(t.Kind, slotKeyOf(l.plan, d.Sensor)) > 0)
 		})
 	}
 }
@@ -166,7 +175,7 @@ func (t *partBuilder) listCarried(d report.Digest, taken roster.Time, band api.B
 		Cause: api.Undetermined, Reason: reasonCarried})
 }
 
-// cutCarried takes the slots that are listed with their bands out of the part's silences, which are in order of sensor.
+// cutCarried takes the slots that are listed with their bands out of the part's silences.
 func (t *partBuilder) cutCarried() {
 	if len(t.carried) == 0 {
 		return

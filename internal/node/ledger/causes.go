@@ -22,8 +22,10 @@ func (l *Ledger) reopen(s int, period roster.Period) {
 // challenge has settled: at most limit, within a given number of periods.
 func (l *Ledger) Unexplained(s int, by roster.Time, limit int, within roster.Period) (slots []roster.Slot) {
 	sub := l.subregion(s)
+	last := l.plan.PeriodAt(by)
 	sub.Open = slices.DeleteFunc(sub.Open, func(period roster.Period) bool {
-		if len(slots) > 0 && (len(slots) >= limit || period-slots[0].Period > within) {
+		// A captured sensor can have any number of later periods listed, so none of their pages is read.
+		if period > last || len(slots) > 0 && (len(slots) >= limit || period-slots[0].Period > within) {
 			return false
 		}
 		settled := true

@@ -13,6 +13,9 @@ const (
 	// maxLead is how far ahead of the clock a reading may be dated. It exceeds what an honest
 	// storage node accepts.
 	maxLead = 2 * time.Hour
+	// maxClaimLead is how far ahead of its own report a band may be dated. An honest one is
+	// ahead only by as long as its carrier was late in making the report.
+	maxClaimLead = time.Hour
 	// maxVersions bounds what a captured sensor can say of one slot in one
 	// subregion. The slot is suspect from the second version on.
 	maxVersions  = 32
@@ -41,15 +44,19 @@ func (l *Ledger) Authentic(entry []byte) *report.Report {
 // Verify returns what the ledger may take from a batch: its genuine reports, less what they say of
 // subregions beyond the log's hearing. Only an attacker can have carried that there, and no proof
 // or other shard looks so far. Such a slot stays a gap until a nearer log tells of it.
+// It also leaves out the bands that are dated far ahead of their report, since storage checks only the report's date.
 func (l *Ledger) Verify(b *signedlog.Batch) []Verified {
 	all := l.genuine(b)
 	if l.overrides.AnyDistance {
 		return all
 	}
 	near := l.hearingOf(b)
-	distant := func(c report.Claim) bool { return !near.Contains(c.Subregion) }
 	for i := range all {
 		t := &all[i]
+		latest := l.plan.PeriodAt(l.plan.TimeOf(t.Slot).Add(maxClaimLead)) + 1
+		distant := func(c report.Claim) bool {
+			return !near.Contains(c.Subregion) || c.Period > latest && !l.overrides.AnyDate
+		}
 		t.HasReading = t.HasReading && near.Contains(t.Subregion)
 		t.Earlier, t.Witnessed = slices.DeleteFunc(t.Earlier, distant), slices.DeleteFunc(t.Witnessed, distant)
 	}

@@ -27,8 +27,9 @@ func (l *Ledger) AppendHeard(all []danger.Reading, s int, kind roster.Kind, from
 				continue
 			}
 			slot := roster.Slot{Sensor: id, Period: period}
-			if !l.concerns(slot) {
-				continue // a segment of a subregion next door has sensors that the ledger does not follow
+			// A segment of a subregion next door has sensors that the ledger does not follow.
+			if !l.concerns(slot) || l.lockedOut(slot) {
+				continue
 			}
 			reading := danger.Reading{Taken: taken, Sensor: id, Value: l.plan.Scales[kind].Range(p.Notes[i].Band)}
 			if km := places.lastKnown(slot); km != nil {

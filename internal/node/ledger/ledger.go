@@ -124,6 +124,9 @@ type saved struct {
 	Paged track
 	// Dockets are the periods that have yet to be judged for danger.
 	Dockets [dockets]track
+	// Bound says that bands are bound by their report's date, but for those of the periods before Inherited.
+	Bound     bool
+	Inherited roster.Period `cbor:",omitempty"`
 }
 
 // Open reads the last checkpoint of a ledger that answers for owned.
@@ -147,6 +150,7 @@ func Open(now roster.Time, plan *roster.Plan, d disk.Disk, authority keys.Author
 				return nil, fmt.Errorf("the ledger of subregion %d is damaged: %w", s, err)
 			}
 		}
+		sub.noteInherited()
 		if err := l.loadCarried(s); err != nil {
 			return nil, err
 		}

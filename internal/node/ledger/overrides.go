@@ -2,11 +2,18 @@ package ledger
 
 import "example.com/levee/internal/proto/roster"
 
-// Overrides replace two of the ledger's rules, so that the offline verifier can
+// Overrides replace some of the ledger's rules, so that the offline verifier can
 // recompute an answer that was given under older ones. A control process has none.
 type Overrides struct {
 	// AnyDistance has Verify keep what a batch says of subregions beyond its log's hearing.
 	AnyDistance bool
+	// AnyDate has Verify keep a band however far ahead of its report it is dated, and has
+	// bands and second versions count for a sensor's slots after its revocation.
+	AnyDate bool
+	// AnyTerritory charges a silence to subregions that were added after its sensor.
+	AnyTerritory bool
+	// WithheldByKM leaves out the withheld gaps that are outside a query's km.
+	WithheldByKM bool
 	// Excused returns the periods of a silence that are not owed in subregion s. It replaces the orders.
 	Excused func(q Silence, s int) (first, last roster.Period)
 }

@@ -170,18 +170,42 @@ func (t *partBuilder) readPage(p *page, start roster.Time) {
 // readNotes reads all of a page but its rows. Those that pass the filter are rs.
 func (t *partBuilder) readNotes(p *page, rs rows, start roster.Time) {
 	for i := range p.Notes {
-		// A withheld reading also has a row. If the filter dropped that row, it drops the gap
-		// too.
 		n := &p.Notes[i]
-		if taken, ok := t.covers(start, n.Key); ok && (n.missing() || len(rs.at(n.Key)) > 0) {
-			t.readNote(n, taken)
+		taken, ok := t.covers(start, n.Key)
+		if !ok || !t.counts(n, taken) {
+			continue
+		}
+		// A withheld reading also has a row, unless that is outside the query's km.
+		if recovered := !n.missing() && len(rs.at(n.Key)) > 0; recovered || n.missing() || !t.ledger.overrides.WithheldByKM {
+			t.readNote(n, taken, recovered)
 		}
 	}
+	if id := t.equivocatorIn(p, start); id != nil {
+		t.equivocator = id
+	}
+}
+
+// counts reports whether a note bears on the part. If its slot is excused instead, that is counted.
+func (t *partBuilder) counts(n *note, taken roster.Time) bool {
+	slot := roster.Slot{Sensor: n.Key.sensor(), Period: t.ledger.plan.PeriodAt(taken)}
+	if !n.missing() || !t.ledger.lockedOut(slot) {
+		return true
+	}
+	if taken <= t.Watermark {
+		t.excused = append(t.excused, slot.Sensor)
+	}
+	return false
+}
+
+// equivocatorIn returns a sensor that gave two versions of a slot in a page that the query covers, or nil.
+func (t *partBuilder) equivocatorIn(p *page, start roster.Time) (found *roster.SensorID) {
 	for _, id := range p.Conflicts {
-		if _, ok := t.covers(start, slotKeyOf(t.ledger.plan, id)); ok {
-			t.equivocator = new(id)
+		taken, ok := t.covers(start, slotKeyOf(t.ledger.plan, id))
+		if ok && !t.ledger.lockedOut(roster.Slot{Sensor: id, Period: t.ledger.plan.PeriodAt(taken)}) {
+			found = new(id)
 		}
 	}
+	return found
 }
 
 func (t *partBuilder) appendRows(rs rows, startMillis int64) {
@@ -240,7 +264,7 @@ func (t *partBuilder) covers(start roster.Time, at slotKey) (roster.Time, bool) 
 	return taken, t.ledger.plan.Kind(at.sensor()) == t.Kind && t.From < taken && taken <= t.To && t.Filter.Wants(at.sensor())
 }
 
-func (t *partBuilder) readNote(n *note, taken roster.Time) {
+func (t *partBuilder) readNote(n *note, taken roster.Time, recovered bool) {
 	band := t.ledger.plan.Scales[t.Kind].Range(n.Band)
 	inRange := t.ledger.inRange(&t.Query, n)
 	sensor, at := int(n.Key.sensor()), taken.Stamp()
@@ -264,8 +288,8 @@ func (t *partBuilder) readNote(n *note, taken roster.Time) {
 	}
 	if inRange || t.AllGaps {
 		gap := api.Gap{Sensor: sensor, Subregion: t.part.Subregion, From: at, To: at, Band: new(query.Edges(band)), KM: t.places.lastKnown(slot),
-			Witnesses: len(n.Witnesses), Recovered: !n.missing(), OutOfRange: !inRange}
-		if gap.Recovered {
+			Witnesses: len(n.Witnesses), Recovered: recovered, OutOfRange: !inRange}
+		if !n.missing() {
 			gap.Value = new(n.Value.Float())
 		}
 		gap.Cause, gap.Reason = t.cause(n, taken)

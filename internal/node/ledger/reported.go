@@ -55,3 +55,10 @@ func (l *Ledger) owing(yield func(*subregionState, *sensorIndex) bool) {
 		}
 	}
 }
+
+// Beyond reports whether a sensor that has not been revoked has reported for a time after t.
+// It may be called only where the ledger may be changed.
+func (l *Ledger) Beyond(id roster.SensorID, t roster.Time) bool {
+	home, member := l.plan.Home(id)
+	return l.homes.Contains(home) && !l.Revoked(id) && l.lastReported(id, l.subregion(home).Tracks[member]) > t
+}

@@ -28,6 +28,13 @@ func (l *Ledger) Revoke(r revision.Revocation) {
 // Revoked reports whether a sensor has been revoked.
 func (l *Ledger) Revoked(id roster.SensorID) bool { return l.revoked[id] != nil }
 
+// lockedOut reports whether a revocation excuses a slot. No band or second version can make that a gap or a
+// doubt: the sensor may have dated them ahead, before it was revoked. The caller holds a lock.
+func (l *Ledger) lockedOut(slot roster.Slot) bool {
+	return len(l.revoked) > 0 && !l.overrides.AnyDate &&
+		slices.ContainsFunc(l.revoked[slot.Sensor], func(r revision.Revocation) bool { return slot.Period >= r.First })
+}
+
 // TellBranches gives the ledger a test of whether a batch, whose number is within a revocation's
 // positions, also leads to one of them. Without it, the number alone counts.
 func (l *Ledger) TellBranches(leadsTo func(*signedlog.Batch, revision.Revocation) bool) {

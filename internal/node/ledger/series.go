@@ -1,12 +1,14 @@
 package ledger
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/query"
+	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
 )
 
@@ -63,6 +65,8 @@ func (tt *trendBuilder) readChunk(periods run) (next roster.Period) {
 	if from < to {
 		t.silent = t.ledger.silences(t.silent[:0], t.part.Subregion, t.Kind, from, to)
 		t.excused = t.ledger.retired(t.excused, t.part.Subregion, t.Kind, from, to)
+		tt.addCarried(from, to)
+		t.cutCarried()
 		for _, silent := range t.silent {
 			tt.addSilence(silent)
 		}
@@ -118,21 +122,44 @@ func (tt *trendBuilder) addPage(period roster.Period, p *page) {
 	for i := range p.Notes {
 		n := &p.Notes[i]
 		switch taken, covered := t.covers(start, n.Key); {
-		case !covered || taken > t.Watermark:
+		case !covered || taken > t.Watermark || !t.counts(n, taken):
 		case n.missing():
-			step.gaps++
-			if !t.ledger.plan.Scales[t.Kind].Range(n.Band).Overlaps(tt.stepping.Normal) {
-				step.overByBand++
-			}
-		case t.Filter.IsZero() || len(rs.at(n.Key)) > 0:
+			tt.addGap(step, n.Band)
+		default:
 			step.withheld++
+			if t.Filter.KM != nil && len(rs.at(n.Key)) == 0 { // it is no row, so only its gap shows it
+				tt.addBand(step, n.Band)
+			}
 		}
 	}
-	for _, id := range p.Conflicts {
-		if _, covered := t.covers(start, slotKeyOf(t.ledger.plan, id)); covered {
-			step.equivocator = new(id)
-		}
+	step.equivocator = cmp.Or(t.equivocatorIn(p, start), step.equivocator)
+}
+
+func (tt *trendBuilder) addGap(step *stepCounts, band roster.Band) {
+	step.gaps++
+	tt.addBand(step, band)
+}
+
+func (tt *trendBuilder) addBand(step *stepCounts, band roster.Band) {
+	if !tt.tally.ledger.plan.Scales[tt.tally.Kind].Range(band).Overlaps(tt.stepping.Normal) {
+		step.overByBand++
 	}
+}
+
+// addCarried counts the digests that came along the levee in from < time <= to, as a query lists them.
+func (tt *trendBuilder) addCarried(from, to roster.Time) {
+	t := &tt.tally
+	t.carried = t.carried[:0]
+	t.eachCarriedNear(from, to, func(d report.Digest, _ roster.Time, contradicts bool) {
+		step := tt.step(d.Period)
+		if contradicts {
+			step.equivocator = new(d.Sensor)
+		}
+		if d.Subregion == t.part.Subregion {
+			tt.addGap(step, d.Band)
+			t.carried = append(t.carried, d.Slot)
+		}
+	})
 }
 
 func (tt *trendBuilder) trend() api.Trend {

@@ -148,6 +148,9 @@ func (l *Ledger) travel(a, b sighting) time.Duration {
 // reachable returns the periods of a silence in which the sensor, at its top
 // speed, can have been in subregion s.
 func (l *Ledger) reachable(id roster.SensorID, q silentRun, s int) run {
+	if !l.plan.CanBeIn(id, s) && !l.overrides.AnyTerritory {
+		return run{0, -1}
+	}
 	home, _ := l.plan.Home(id)
 	left := l.wholeOf(home, l.plan.PeriodStart(l.plan.FirstPeriod(id)))
 	if q.before != nil {

@@ -60,11 +60,16 @@ func (l *Ledger) Strike(d Docket, s int, first, last roster.Period) {
 }
 
 // ReportedIn returns the time of the newest slot that over a third of an owned subregion's own
-// sensors have reported, or 0. It is in the past whatever any clock says.
+// sensors have reported, or 0. It is in the past whatever any clock says, unless so many are captured.
 func (l *Ledger) ReportedIn(home int) roster.Time {
 	var newest []roster.Time
 	for member, id := range l.plan.Members(home)[:l.plan.Sensors[home]] {
-		newest = append(newest, l.lastReported(id, l.subregion(home).Tracks[member]))
+		if !l.Revoked(id) {
+			newest = append(newest, l.lastReported(id, l.subregion(home).Tracks[member]))
+		}
+	}
+	if len(newest) == 0 {
+		return 0
 	}
 	slices.Sort(newest)
 	return newest[len(newest)-1-len(newest)/3]

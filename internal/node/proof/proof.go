@@ -27,7 +27,7 @@ import (
 )
 
 const (
-	version = 2
+	version = 3
 	// kindStatement differs from every other kind that the Authority signs.
 	kindStatement = 'P'
 )

@@ -49,8 +49,13 @@ func (v *verifier) recompute(secret keys.Authority, checked []evidence, withheld
 		}
 	}
 	again.Heading = query.Heading(v.plan, asked, again)
-	if v.Version == 1 {
+	switch v.Version {
+	case 1:
 		v.asVersion1(again)
+	case 2: // its totals had a carried slot as silent too
+		unbanded := *again
+		unbanded.Gaps = slices.DeleteFunc(slices.Clone(again.Gaps), func(g api.Gap) bool { return g.Band != nil })
+		again.Heading = query.Heading(v.plan, asked, &unbanded)
 	}
 	if err := (comparison{"the signed answer", "the sensors' own record"}).answers(essence(&v.Answer), essence(again)); err != nil {
 		return fmt.Errorf("the signature is good, but the evidence gives another answer: %w", err)
@@ -100,8 +105,11 @@ func (v *verifier) rebuild(secret keys.Authority, section int, e evidence, withh
 	l.TellBranches(func(b *signedlog.Batch, r revision.Revocation) bool {
 		return !slices.Contains(s.Rivals[r.Sensor], b.Head.Hash)
 	})
-	if v.Version == 1 {
+	switch v.Version {
+	case 1:
 		oldrules.Version1(l, v.plan, v.ordersV1[section])
+	case 2:
+		oldrules.Version2(l)
 	}
 	for _, b := range e.batches {
 		reports := l.Verify(b)

@@ -24,12 +24,22 @@ func Heading(plan *roster.Plan, q api.Query, a *api.Answer) api.Heading {
 	}
 }
 
-// silentSlots counts each slot once, however many runs of silence hold it.
+// silentSlots counts each slot once, however many runs of silence hold it. It leaves out one that
+// is also listed with its band: a carried digest ends the silence only in its own subregion.
 func silentSlots(plan *roster.Plan, gaps []api.Gap) (count int) {
 	var runs []*api.Gap
 	for i := range gaps {
 		if gaps[i].Band == nil {
 			runs = append(runs, &gaps[i])
+		}
+	}
+	if len(runs) == 0 {
+		return 0
+	}
+	banded := map[int][]api.Time{}
+	for _, g := range gaps {
+		if g.Band != nil && !slices.Contains(banded[g.Sensor], g.From) {
+			banded[g.Sensor] = append(banded[g.Sensor], g.From)
 		}
 	}
 	slices.SortFunc(runs, func(a, b *api.Gap) int { return cmp.Or(cmp.Compare(a.Sensor, b.Sensor), cmp.Compare(a.From, b.From)) })
@@ -42,6 +52,11 @@ func silentSlots(plan *roster.Plan, gaps []api.Gap) (count int) {
 		if first := max(uncounted, r.From); first <= r.To {
 			count += int((r.To-first)/period) + 1
 			uncounted = r.To + period
+			for _, at := range banded[r.Sensor] {
+				if first <= at && at <= r.To {
+					count--
+				}
+			}
 		}
 	}
 	return count

@@ -17,7 +17,9 @@ func Version1(l *ledger.Ledger, plan *roster.Plan, orders []ledger.OrderV1) {
 			l.Obey(o.Upgrade(plan, true)) // or queries would pass over a spare
 		}
 	}
-	l.Override(ledger.Overrides{AnyDistance: true, Excused: v.excused})
+	rules := version2
+	rules.AnyDistance, rules.Excused = true, v.excused
+	l.Override(rules)
 }
 
 type version1 struct {

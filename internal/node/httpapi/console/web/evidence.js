@@ -40,7 +40,7 @@ function findingsAbout(gap, evidence) {
 /** @param {Gap} gap @param {string} unit */
 function measured(gap, unit) {
   if (gap.value === undefined) return gap.band ? `It measured ${bandText(gap.band, unit)}.` : 'What it measured is unknown.';
-  const where = gap.out_of_range ? 'It is outside the range asked for, so it is not among the rows.' : 'It is among the rows.';
+  const where = gap.out_of_range || !gap.recovered ? 'It is outside the range asked for, so it is not among the rows.' : 'It is among the rows.';
   return `The reading was recovered: ${gap.value.toFixed(1)} ${unit}. ${where}`;
 }
 
