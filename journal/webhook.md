@@ -36,6 +36,6 @@ It was a flag of one start, so a network that was resumed or restored without it
 |---|---|---|
 | The directory | A resume, a wiped control disk, a restore on one machine | A restore on many machines, whose plan comes from a directory that never saw the flag |
 | Each control store | Any restore | A wiped disk |
-| A revision | All of these | Stay secret: every storage node has every revision. Not built |
+| A revision | All of these | Stay secret, unless it is encrypted: every storage node has every revision |
 
-It is kept in both of the first two, and the directory's counts first.
+It is [kept in a revision](a13-webhook-lost-with-a-replica.md). The first two only hold what one machine was given.

@@ -3,6 +3,7 @@ package alarm
 import (
 	"crypto/sha256"
 	"fmt"
+	"hash/maphash"
 	"slices"
 	"strings"
 	"time"
@@ -43,20 +44,27 @@ func (in Incident) Notices(networkID string) (notices []api.Notice) {
 // Edition changes whenever the Notices do, and costs far less. A long flood
 // has many events that only renew its figures.
 type Edition struct {
-	first  string
 	events int
+	sum    uint64
 }
 
-// Edition counts the events up to the last notice. Events are only ever added.
-func (in Incident) Edition() Edition {
-	edition, last := Edition{first: in[0].ID()}, slices.Max(in.moments())
+// Edition counts the events up to the last notice. It has a checksum of them too, since one can be withdrawn.
+func (in Incident) Edition() (edition Edition) {
+	var sum maphash.Hash
+	sum.SetSeed(editionSeed)
+	last := slices.Max(in.moments())
 	for i := range in {
+		maphash.WriteComparable(&sum, in[i].ID())
 		for j := 0; j < len(in[i].Events) && in[i].Events[j].At <= last; j++ {
+			maphash.WriteComparable(&sum, [2]int64{int64(in[i].Events[j].At), int64(in[i].Events[j].Step)})
 			edition.events++
 		}
 	}
+	edition.sum = sum.Sum64()
 	return edition
 }
+
+var editionSeed = maphash.MakeSeed()
 
 // moments returns the end of each gathering of events.
 func (in Incident) moments() (moments []roster.Time) {
@@ -123,9 +131,12 @@ func differences(was, a *api.Alarm) (gained, lost bool) {
 	return gained, len(without(was.Subregions, a.Subregions))+len(without(was.Processes, a.Processes)) > 0
 }
 
-func (c change) text(a *api.Alarm) string {
-	line := fmt.Sprintf("Levee alarm %s %s: %s in %s.", a.ID, c.words, a.Title(), a.Place())
-	if c.event != api.Closed {
+func (c change) text(a *api.Alarm) string { return NoticeText(c.event, c.words, a) }
+
+// NoticeText returns the line for people, given the words for what has happened.
+func NoticeText(event, words string, a *api.Alarm) string {
+	line := fmt.Sprintf("Levee alarm %s %s: %s in %s.", a.ID, words, a.Title(), a.Place())
+	if event != api.Closed {
 		line += " " + a.Reason
 	}
 	return strings.Join(strings.Fields(line), " ")

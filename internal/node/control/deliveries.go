@@ -11,6 +11,8 @@ import (
 const (
 	// deliveredPrefix, followed by a notice's id, marks it as delivered.
 	deliveredPrefix = "Webhook/delivered/"
+	// wordPrefix, followed by an alarm's id, has a note of the last that was said of it.
+	wordPrefix = "Webhook/word/"
 	// firstLookBack is how far back a disk with no deliveries looks for closed alarms.
 	firstLookBack = time.Hour
 )
@@ -18,6 +20,7 @@ const (
 var (
 	deliverSinceKey = []byte("Webhook/since")
 	deliverToKey    = []byte("Webhook/address")
+	obeyedKey       = []byte("Webhook/obeyed")
 )
 
 // Deliveries is this process's record of what it has told the webhook. It is
@@ -27,8 +30,7 @@ type Deliveries struct{ node *Node }
 // Deliveries returns that record.
 func (n *Node) Deliveries() Deliveries { return Deliveries{n} }
 
-// Address records where to deliver, unless given is empty, and returns what is on record.
-// A backup has the store, so a webhook that only a lost machine was given is restored too.
+// Address records the webhook that this process was given, unless that is empty, and returns what is on record.
 func (d Deliveries) Address(given string) string {
 	n := d.node
 	n.mu.Lock()
@@ -59,10 +61,39 @@ func (d Deliveries) Delivered(id string) bool {
 }
 
 // SetDelivered records that the receiver has taken a notice.
-func (d Deliveries) SetDelivered(id string) {
+func (d Deliveries) SetDelivered(id string) { d.set([]byte(deliveredPrefix+id), []byte{1}) }
+
+// Obeyed returns the last that SetObeyed was given, or "".
+func (d Deliveries) Obeyed() string { return string(d.node.Disk.Get(obeyedKey)) }
+
+// SetObeyed records that the network's webhook has been as an order wanted.
+func (d Deliveries) SetObeyed(order string) { d.set(obeyedKey, []byte(order)) }
+
+// SetWord replaces the note about an alarm.
+func (d Deliveries) SetWord(alarm string, note []byte) { d.set([]byte(wordPrefix+alarm), note) }
+
+// EachWord visits the notes. A note is valid only during the call.
+func (d Deliveries) EachWord(visit func(note []byte)) {
+	d.node.Disk.Scan([]byte(wordPrefix), []byte(wordPrefix+"\xff"), func(_, note []byte) bool {
+		visit(note)
+		return true
+	})
+}
+
+func (d Deliveries) set(key, value []byte) {
 	n := d.node
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.Disk.Write(disk.Change{Key: []byte(deliveredPrefix + id), Value: []byte{1}})
+	n.Disk.Write(disk.Change{Key: key, Value: value})
 	n.office.sync()
+}
+
+// AlarmEventCount returns how many AlarmEvents there are. Until the process restarts, it only rises.
+func (n *Node) AlarmEventCount() (count int) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, sub := range n.layout.ownedSubregions() {
+		count += len(sub.alarms.Events())
+	}
+	return count
 }

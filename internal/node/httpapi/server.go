@@ -59,10 +59,11 @@ type Options struct {
 	RadioMap func(ctx context.Context, subregion int) (any, error)
 	// CopyStore, if set, copies the node's store into a folder that the caller then removes.
 	CopyStore func() (dir string, err error)
-	// Webhook is the URL that is told about alarms, or webhook.None. If empty, the one in the store stands.
-	// One that an amendment has set comes first, unless Muted is set.
-	Webhook string
-	Muted   bool
+	// Webhook is the URL that is told about alarms, or webhook.None. If empty, the one in the store stands. It replaces
+	// the network's once for each WebhookOrder, and without one counts only if the network has none.
+	// One that an amendment has set comes first. Muted turns any off, for this run.
+	Webhook, WebhookOrder string
+	Muted                 bool
 	// Wake is called after anything that may have moved Node.Due.
 	Wake func()
 	// Released counts the queries that have their replies from storage and wait for a core. It is called
@@ -82,21 +83,22 @@ type Options struct {
 // Server is an http.Handler.
 type Server struct {
 	Options
-	shard        int
-	peers        *peers
-	revisionSync revisionSync
-	peerTokens   peerTokens
-	gate         *admit.Gate
-	refusals     refusalPace
-	awaiting     awaiting
-	sockets      *transport.SocketTable
-	feeds        *feeds
-	metrics      *metrics
-	health       health
-	mux          *http.ServeMux
-	certificate  atomic.Pointer[tls.Certificate]
-	webhook      *webhook.Sender // nil if there is none
-	stalls       *stallDetector  // nil until Serve
+	shard          int
+	peers          *peers
+	revisionSync   revisionSync
+	peerTokens     peerTokens
+	gate           *admit.Gate
+	refusals       refusalPace
+	awaiting       awaiting
+	sockets        *transport.SocketTable
+	feeds          *feeds
+	metrics        *metrics
+	health         health
+	mux            *http.ServeMux
+	certificate    atomic.Pointer[tls.Certificate]
+	webhook        *webhook.Sender
+	webhookAddress *webhookAddress
+	stalls         *stallDetector // nil until Serve
 	// life is a random id of this start of the process.
 	life           uint64
 	relayedAlarms  relayedRecords[alarm.PlacedEvent]
@@ -186,9 +188,8 @@ func (s *Server) Serve(ctx context.Context, l net.Listener, certificate *tls.Cer
 	defer cancel()
 	s.stalls = new(stallDetector)
 	background.Go(func() { s.stalls.run(ctx) })
-	if s.webhook != nil {
-		background.Go(func() { s.webhook.Run(ctx) })
-	}
+	background.Go(func() { s.webhook.Run(ctx) })
+	background.Go(func() { s.webhookAddress.share(ctx) })
 	background.Go(func() { s.watchControls(ctx) })
 	background.Go(func() {
 		<-ctx.Done()

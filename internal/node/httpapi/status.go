@@ -40,7 +40,7 @@ func (s *Server) status(c *call) error {
 		Length: plan.Length, Width: plan.Width, Limits: map[string]api.Limits{}, Nodes: nodes, Controls: s.controlStates(),
 		Stretches: append(api.Stretches{}, plan.Stretches...),
 	}
-	if s.webhook != nil {
+	if s.webhook.Active() {
 		status.Webhook = new(s.webhook.State())
 	}
 	for kind := range roster.Kind(roster.Kinds) {

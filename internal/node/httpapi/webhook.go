@@ -2,7 +2,6 @@ package httpapi
 
 import (
 	"context"
-	"fmt"
 	"net/http"
 	"slices"
 	"sync"
@@ -14,22 +13,14 @@ import (
 	"example.com/levee/internal/node/httpapi/webhook"
 )
 
-// newWebhook returns nil if the network has no webhook.
-func (s *Server) newWebhook() (*webhook.Sender, error) {
-	given := s.Webhook
-	if sealed := s.Plan.Webhook(); sealed != nil && !s.Muted {
-		var err error
-		if given, err = s.Authority.OpenWebhook(sealed); err != nil {
-			return nil, fmt.Errorf("the webhook in the revisions: %w", err)
-		}
+// newWebhook returns a sender even if the network has no webhook, since it may be given one.
+func (s *Server) newWebhook() (_ *webhook.Sender, err error) {
+	if s.webhookAddress, err = s.newWebhookAddress(); err != nil {
+		return nil, err
 	}
-	address := s.Node.Deliveries().Address(given)
-	if address == "" || address == webhook.None {
-		return nil, nil
-	}
-	notices := &incidentNotices{server: s, shards: make([]history, s.Plan.Shards())}
+	notices, record := &incidentNotices{server: s, shards: make([]history, s.Plan.Shards()), heard: make([]bool, s.Plan.Shards())}, s.Node.Deliveries()
 	return webhook.New(webhook.Options{
-		URL: address, Secret: s.Authority.Webhook(), Stories: notices.current, Record: s.Node.Deliveries(), Log: s.Log,
+		Address: s.webhookAddress.current, Secret: s.Authority.Webhook(), Stories: notices.current, Whole: notices.whole, Record: record, Words: record, Log: s.Log,
 		// A record reaches the other replica by way of a storage node.
 		Hold:  alarm.Gather + 500*time.Millisecond + 2*s.Plan.Deadline,
 		Count: func(outcome webhook.Outcome) { s.metrics.deliveries.WithLabelValues(string(outcome)).Inc() },
@@ -43,7 +34,7 @@ func (s *Server) webhookSecret(c *call) error {
 	return c.writeJSON(http.StatusOK, &api.WebhookSecret{Secret: s.Authority.Webhook()})
 }
 
-// history is a shard's episodes. Events are only ever added, so their number says how new it is.
+// history is a shard's episodes. Events counts all that are recorded, withdrawn or not, and so says how new it is.
 type history struct {
 	Events   int
 	Episodes []alarm.Episode
@@ -51,12 +42,9 @@ type history struct {
 
 // shardHistory leaves out the episodes unless it has more events than the caller.
 var shardHistory = shardCall[int, history]{"alarm-history", func(s *Server, _ *call, known int) (history, error) {
-	h := history{Episodes: s.Node.Episodes()}
-	for i := range h.Episodes {
-		h.Events += len(h.Episodes[i].Events)
-	}
-	if h.Events <= known {
-		h.Episodes = nil
+	h := history{Events: s.Node.AlarmEventCount()}
+	if h.Events > known {
+		h.Episodes = s.Node.Episodes()
 	}
 	return h, nil
 }}
@@ -67,7 +55,10 @@ type incidentNotices struct {
 	server *Server
 	// shards has the newest history heard from each shard, so that one going out of reach
 	// changes no notice.
-	shards  []history
+	shards []history
+	// heard has the shards that have answered since the process started.
+	heard   []bool
+	ready   bool
 	notices [][]api.Notice
 	// written has the same notices, so that only an incident with news is written again.
 	written map[alarm.Edition][]api.Notice
@@ -75,7 +66,7 @@ type incidentNotices struct {
 
 func (st *incidentNotices) current(ctx context.Context) [][]api.Notice {
 	s := st.server
-	if !s.Node.Ready() {
+	if st.ready = s.Node.Ready(); !st.ready {
 		return nil
 	}
 	since := s.Node.Deliveries().Since()
@@ -87,10 +78,11 @@ func (st *incidentNotices) current(ctx context.Context) [][]api.Notice {
 		episodes = append(episodes, h.Episodes...)
 	}
 	own := func(e alarm.Episode) bool { return s.Plan.ShardOf(e.Subregion) == s.shard }
+	standing := func(e alarm.Episode) bool { return s.webhook.Standing(e.ID()) }
 	before := st.written
 	st.notices, st.written = nil, map[alarm.Edition][]api.Notice{}
 	for _, incident := range alarm.Incidents(episodes) {
-		if incident.Closed() >= since && slices.ContainsFunc(incident, own) {
+		if incident.Closed() >= since && slices.ContainsFunc(incident, own) || slices.ContainsFunc(incident, standing) {
 			edition := incident.Edition()
 			story := before[edition]
 			if story == nil {
@@ -102,11 +94,14 @@ func (st *incidentNotices) current(ctx context.Context) [][]api.Notice {
 	return st.notices
 }
 
+// whole reports whether an alarm that the notices lack is in no shard.
+func (st *incidentNotices) whole() bool { return st.ready && !slices.Contains(st.heard, false) }
+
 // refresh reports whether any shard had news.
 func (st *incidentNotices) refresh(ctx context.Context) (news bool) {
 	s, heard := st.server, make([]history, len(st.shards))
 	heard[s.shard], _ = shardHistory.run(s, nil, st.shards[s.shard].Events) // it cannot fail
-	if heard[s.shard].Events == 0 {
+	if st.heard[s.shard] = true; heard[s.shard].Events == 0 {
 		return false
 	}
 	var others sync.WaitGroup
@@ -114,7 +109,9 @@ func (st *incidentNotices) refresh(ctx context.Context) (news bool) {
 		if shard != s.shard {
 			// A shard out of reach must not hold up this one's alarms.
 			others.Go(func() {
-				heard[shard], _ = shardHistory.remote(ctx, s.peers, admit.Client{Name: "webhook", Duty: true}, shard, s.peers.patience, st.shards[shard].Events)
+				var err error
+				heard[shard], err = shardHistory.remote(ctx, s.peers, admit.Client{Name: "webhook", Duty: true}, shard, s.peers.patience, st.shards[shard].Events)
+				st.heard[shard] = st.heard[shard] || err == nil
 			})
 		}
 	}

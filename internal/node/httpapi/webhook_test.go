@@ -104,7 +104,7 @@ func TestAStoreKeepsItsWebhookUntilItIsToldOtherwise(t *testing.T) {
 		posts bool
 	}{{"", true}, {"none", false}, {"", false}} {
 		s.Webhook = start.given
-		if posts := must(s.newWebhook()) != nil; posts != start.posts {
+		if posts := must(s.newWebhook()).Active(); posts != start.posts {
 			t.Errorf("start %d, given %q: posts is %v", i, start.given, posts)
 		}
 	}

@@ -30,6 +30,7 @@ type Change struct {
 	RevokeToken  string      `cbor:"12,keyasint,omitempty"`
 	RevokeSensor *Revocation `cbor:"13,keyasint,omitempty"`
 	Rules        *Rules      `cbor:"20,keyasint,omitempty"`
+	Webhook      *Webhook    `cbor:"21,keyasint,omitempty"`
 
 	// By is the token that asked for it, if one did.
 	By *Bearer `cbor:"9,keyasint,omitempty"`

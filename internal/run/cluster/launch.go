@@ -85,7 +85,7 @@ func (c *Cluster) launchOnce(ctx context.Context, m *member) (err error) {
 			return err
 		}
 		launch.Controls, launch.CA, launch.API = c.controlURLs(), info.CA, c.certificate()
-		launch.Webhook, launch.Muted = cmp.Or(c.options.Webhook, sc.Deployment.Webhook), c.muted
+		launch.Webhook, launch.WebhookOrder, launch.Muted = cmp.Or(c.options.Webhook, sc.Deployment.Webhook), c.webhookOrder, c.muted
 		var listener *os.File
 		if listener, err = c.api.take(m.who.Index); err == nil {
 			cmd.ExtraFiles = []*os.File{listener}

@@ -41,11 +41,12 @@ type Launch struct {
 
 	// Controls has every control process's URL. A control process finds its
 	// listener at apiDescriptor.
-	Controls []string            `json:",omitempty"`
-	CA       string              `json:",omitempty"`
-	API      *transport.Identity `json:",omitempty"`
-	Webhook  string              `json:",omitempty"`
-	Muted    bool                `json:",omitempty"`
+	Controls     []string            `json:",omitempty"`
+	CA           string              `json:",omitempty"`
+	API          *transport.Identity `json:",omitempty"`
+	Webhook      string              `json:",omitempty"`
+	WebhookOrder string              `json:",omitempty"`
+	Muted        bool                `json:",omitempty"`
 }
 
 const apiDescriptor = 3

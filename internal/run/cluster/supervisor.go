@@ -55,6 +55,8 @@ type Options struct {
 // Cluster supervises one machine's processes.
 type Cluster struct {
 	options Options
+	// webhookOrder names the start at which this machine was last given a webhook.
+	webhookOrder string
 	// muted turns off, for this run, a webhook that was set as a setting.
 	muted bool
 	// dir is replaced when the plan or the placement changes.

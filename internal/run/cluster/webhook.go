@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -34,14 +35,27 @@ func (c *Cluster) keepWebhook() error {
 			c.notify("alarms go to the webhook that this network was given earlier; --webhook %s ends that", webhook.None)
 		}
 		c.options.Webhook = kept
-		return nil
-	case given == kept:
-		return nil
+		if err := files.ReadChecked(c.Directory().File(webhookOrderFile), &c.webhookOrder); err == nil {
+			return nil
+		}
+		return c.orderWebhook()
 	}
 	if given != webhook.None {
 		if err := webhook.CheckURL(given); err != nil {
 			return err
 		}
 	}
-	return files.RewriteChecked(path, given)
+	if err := files.RewriteChecked(path, given); err != nil {
+		return err
+	}
+	return c.orderWebhook()
+}
+
+// webhookOrderFile has Cluster.webhookOrder, so that a later start finishes what this one began, and repeats nothing.
+const webhookOrderFile = "webhook-order.json"
+
+// orderWebhook has this machine's control processes make its webhook the network's.
+func (c *Cluster) orderWebhook() error {
+	c.webhookOrder = rand.Text()
+	return files.RewriteChecked(c.Directory().File(webhookOrderFile), c.webhookOrder)
 }

@@ -60,7 +60,7 @@ func openAPI(p *cluster.Process, d *daemon.Control, radios radiohost.Client) (_ 
 	s, err := d.API(httpapi.Options{
 		Controls: p.Controls(), Relocate: p.Controls, Token: p.Keys.Access.Token, ViewerToken: p.Keys.Access.ViewerToken,
 		Identity: &p.Keys.Identity, OwnCertificate: own,
-		CA: p.Launch.CA, Webhook: p.Launch.Webhook, Muted: p.Launch.Muted,
+		CA: p.Launch.CA, Webhook: p.Launch.Webhook, WebhookOrder: p.Launch.WebhookOrder, Muted: p.Launch.Muted,
 		CopyStore: func() (string, error) {
 			dir := p.BackupDir(p.Self)
 			if err := os.RemoveAll(dir); err != nil { // a crash may have left one

@@ -26,7 +26,8 @@ const (
 	// maxRetryAfter keeps one reply from silencing the alarms for days.
 	maxRetryAfter = time.Hour
 	maxInFlight   = 16
-	// objectionPatience is how long a notice that the receiver objects to holds back its alarm's later ones.
+	// objectionPatience is how long a notice that the receiver objects to holds back its alarm's later ones,
+	// and how often it is tried after those.
 	objectionPatience = 2 * time.Minute
 )
 
@@ -54,12 +55,9 @@ func CheckURL(address string) error {
 	return nil
 }
 
-func newPoster(address, secret string, attempted func(string, Outcome, error)) (*poster, error) {
-	if err := CheckURL(address); err != nil {
-		return nil, err
-	}
+func newPoster(secret string, attempted func(string, Outcome, error)) (*poster, error) {
 	signer, err := standardwebhooks.NewWebhook(secret)
-	return &poster{url: address, signer: signer, attempted: attempted, inFlight: semaphore.NewWeighted(maxInFlight), client: &http.Client{
+	return &poster{signer: signer, attempted: attempted, inFlight: semaphore.NewWeighted(maxInFlight), client: &http.Client{
 		Timeout: timeout,
 		// A redirected POST would arrive as a GET, and count as delivered.
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
@@ -67,8 +65,8 @@ func newPoster(address, secret string, attempted func(string, Outcome, error)) (
 }
 
 // post tries until the notice is Delivered, or has been Refused at every attempt
-// for objectionPatience. It has Failed only if ctx ends.
-func (p *poster) post(ctx context.Context, n *api.Notice) Outcome {
+// for so long. It has Failed only if ctx ends.
+func (p *poster) post(ctx context.Context, n *api.Notice, patience time.Duration) Outcome {
 	pauses := backoff.NewExponentialBackOff()
 	pauses.MaxInterval = maxBackoff
 	refusedSince := time.Now()
@@ -79,7 +77,7 @@ func (p *poster) post(ctx context.Context, n *api.Notice) Outcome {
 		}
 		if outcome != Refused {
 			refusedSince = time.Now()
-		} else if time.Since(refusedSince) >= objectionPatience {
+		} else if time.Since(refusedSince) >= patience {
 			return Refused, nil
 		}
 		return outcome, err

@@ -4,23 +4,32 @@
 package webhook
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"log/slog"
 	"slices"
 	"sync"
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/proto/codec"
 )
 
 // Options is what a Sender needs.
 type Options struct {
-	URL string
+	// URL is where to post. If Address is set, that gives it instead, or "" while nothing is to be posted.
+	URL     string
+	Address func() string
 	// Secret is in the form "whsec_BASE64".
 	Secret string
 	// Stories returns each incident's notices, in order.
 	Stories func(context.Context) [][]api.Notice
-	Record  Record
+	// Whole reports whether the last Stories had every alarm that is Standing, if that still exists. It may be nil.
+	Whole  func() bool
+	Record Record
+	// Words may be nil, and a restart then forgets them.
+	Words WordRecord
 	// Hold is how long a notice must stand before it is sent. By then the events
 	// that it gathers are all in, the other replica's too, so both send the same.
 	Hold time.Duration
@@ -35,11 +44,17 @@ type Record interface {
 	SetDelivered(id string)
 }
 
+// WordRecord remembers, over a restart, a note of the last word about each alarm.
+type WordRecord interface {
+	EachWord(visit func(note []byte))
+	SetWord(alarm string, note []byte)
+}
+
 // Outcome is what became of an attempt to deliver a notice.
 type Outcome string
 
-// The outcomes. A notice is tried until it is delivered. One that keeps being refused lets its
-// alarm's later notices pass, and is dropped once the receiver has taken one of those.
+// The outcomes. A notice is tried until it is delivered. One that keeps being refused lets its alarm's later
+// notices pass. If it is taken after those, the alarm's last notice follows it again.
 const (
 	Delivered Outcome = "delivered"
 	Failed    Outcome = "failed"
@@ -55,33 +70,78 @@ type Sender struct {
 	mu sync.Mutex
 	// delivered and refused have the notices that the receiver has taken, or ever refused, by id.
 	delivered, refused map[string]bool
-	// firstSeen has when each notice that is waiting appeared, by id.
-	firstSeen map[string]time.Time
+	words              words
+	// dueAt has when each item that is waiting may be sent, by key.
+	dueAt map[string]time.Time
 	// busy has the ids of the alarms that have notices on their way.
 	busy    map[string]bool
 	failure string
 }
 
+// run is items to be sent in order, and the ids of all the alarms that they may be about.
+type run struct {
+	items  []item
+	alarms []string
+}
+
 // New checks the options. It sends nothing until Run.
-func New(o Options) (*Sender, error) {
-	s := &Sender{options: o, delivered: map[string]bool{}, refused: map[string]bool{}, busy: map[string]bool{}}
-	var err error
-	s.poster, err = newPoster(o.URL, o.Secret, s.attempted)
+func New(o Options) (_ *Sender, err error) {
+	if o.Address == nil {
+		o.Address = func() string { return o.URL }
+	}
+	if address := o.Address(); address != "" {
+		if err := CheckURL(address); err != nil {
+			return nil, err
+		}
+	}
+	s := &Sender{options: o, delivered: map[string]bool{}, refused: map[string]bool{}, words: words{}, busy: map[string]bool{}}
+	if o.Words != nil {
+		o.Words.EachWord(func(note []byte) {
+			var w word
+			if failure := codec.DecodeOwn(note, &w); failure != nil {
+				err = fmt.Errorf("the record of what the webhook has been told: %w", failure)
+			}
+			s.words[w.Notice.Alarm.ID] = w
+		})
+	}
+	if err == nil {
+		s.poster, err = newPoster(o.Secret, s.attempted)
+	}
 	return s, err
+}
+
+// Active reports whether there is a URL to post to.
+func (s *Sender) Active() bool { return s.options.Address() != "" }
+
+// Standing reports whether the receiver may take an alarm for open, by what this process has told it.
+func (s *Sender) Standing(alarm string) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.words[alarm].standing()
 }
 
 // State returns how deliveries are going.
 func (s *Sender) State() api.Webhook {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return api.Webhook{Waiting: len(s.firstSeen), Refused: len(s.refused), Failure: s.failure}
+	return api.Webhook{Waiting: len(s.dueAt), Refused: len(s.refused), Failure: s.failure}
 }
 
 // Run delivers until ctx ends.
 func (s *Sender) Run(ctx context.Context) {
+	for ctx.Err() == nil {
+		s.runAt(ctx, s.options.Address())
+	}
+}
+
+// runAt delivers for as long as the address stays the same.
+func (s *Sender) runAt(ctx context.Context, address string) {
 	const looksPerHold = 6
+	s.poster.url, s.poster.notBefore = address, time.Time{}
 	var deliveries sync.WaitGroup
 	defer deliveries.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	ticker := time.NewTicker(s.options.Hold / looksPerHold)
 	defer ticker.Stop()
 	for {
@@ -90,72 +150,146 @@ func (s *Sender) Run(ctx context.Context) {
 			return
 		case <-ticker.C:
 		}
-		for _, run := range s.due(s.options.Stories(ctx)) {
-			deliveries.Go(func() { s.deliver(ctx, run) })
+		if s.options.Address() != address {
+			return
+		} else if address == "" {
+			continue
+		}
+		stories := s.options.Stories(ctx)
+		for _, r := range s.due(stories, s.options.Whole != nil && s.options.Whole()) {
+			deliveries.Go(func() { s.deliver(ctx, r) })
 		}
 	}
 }
 
 // due returns, for each incident that is not busy, the notices to send now.
-func (s *Sender) due(stories [][]api.Notice) (runs [][]api.Notice) {
+func (s *Sender) due(stories [][]api.Notice, whole bool) (runs []run) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	now, firstSeen := time.Now(), map[string]time.Time{}
-	for _, story := range stories {
-		run := s.unsent(story)
-		for _, n := range run {
-			firstSeen[n.ID] = now
-			if earlier, seen := s.firstSeen[n.ID]; seen {
-				firstSeen[n.ID] = earlier
+	now, dueAt, exists := time.Now(), map[string]time.Time{}, map[string]bool{}
+	offer := func(r run) {
+		for _, it := range r.items {
+			dueAt[it.key()] = now.Add(s.options.Hold)
+			if earlier, seen := s.dueAt[it.key()]; seen {
+				dueAt[it.key()] = earlier
 			}
 		}
-		if held := slices.IndexFunc(run, func(n api.Notice) bool { return now.Sub(firstSeen[n.ID]) < s.options.Hold }); held >= 0 {
-			run = run[:held]
+		if held := slices.IndexFunc(r.items, func(it item) bool { return now.Before(dueAt[it.key()]) }); held >= 0 {
+			r.items = r.items[:held]
 		}
-		if len(run) == 0 || slices.ContainsFunc(story, func(n api.Notice) bool { return s.busy[n.Alarm.ID] }) {
-			continue
+		if len(r.items) > 0 && !slices.ContainsFunc(r.alarms, func(id string) bool { return s.busy[id] }) {
+			for _, id := range r.alarms {
+				s.busy[id] = true
+			}
+			runs = append(runs, r)
 		}
-		for _, n := range run {
-			s.busy[n.Alarm.ID] = true
-		}
-		runs = append(runs, run)
 	}
-	s.firstSeen = firstSeen
+	for _, story := range stories {
+		o := outlineOf(story)
+		for _, id := range o.alarms {
+			exists[id] = true
+		}
+		unsent, overtaken := s.unsent(story)
+		offer(run{s.words.corrected(o, unsent), o.alarms})
+		offer(run{overtaken, o.alarms})
+	}
+	for id, w := range s.words {
+		if whole && !exists[id] && w.standing() {
+			offer(run{[]item{s.words.withdrawal(id)}, []string{id}})
+		}
+	}
+	s.dueAt = dueAt
 	return runs
 }
 
-// unsent leaves out any notice whose alarm has had a later one delivered: a
-// refused "opened" must not follow its "closed".
-func (s *Sender) unsent(story []api.Notice) (run []api.Notice) {
+// unsent returns the notices that have not been delivered. Those whose alarm has had a later one delivered come apart.
+func (s *Sender) unsent(story []api.Notice) (unsent, overtaken []item) {
 	told := map[string]bool{}
 	for _, n := range slices.Backward(story) {
-		if told[n.Alarm.ID] {
-			continue
-		}
-		if s.delivered[n.ID] || s.options.Record.Delivered(n.ID) {
-			s.delivered[n.ID], told[n.Alarm.ID] = true, true
-		} else {
-			run = append(run, n)
+		switch id := n.Alarm.ID; {
+		case s.delivered[n.ID] || s.options.Record.Delivered(n.ID):
+			s.delivered[n.ID], told[id] = true, true
+			if _, found := s.words[id]; !found { // it was delivered by a release that kept no words
+				s.words[id] = word{Notice: n, Of: n.ID, Merged: mergedIn(story, id)}
+				s.keep(id)
+			}
+		case told[id]:
+			overtaken = append(overtaken, item{Notice: n, of: n.ID, overtaken: true}.salted(s.words[id].Salt))
+		default:
+			unsent = append(unsent, item{Notice: n, of: n.ID})
 		}
 	}
-	slices.Reverse(run)
-	return run
+	slices.Reverse(unsent)
+	slices.Reverse(overtaken)
+	return unsent, overtaken
 }
 
-func (s *Sender) deliver(ctx context.Context, run []api.Notice) {
-	for i := range run {
-		outcome := s.poster.post(ctx, &run[i])
+// mergedIn reports whether the story has another alarm take one in.
+func mergedIn(story []api.Notice, id string) bool {
+	return slices.ContainsFunc(story, func(n api.Notice) bool { return n.Event == api.Merged && slices.Contains(n.Alarm.Includes, id) })
+}
+
+func (s *Sender) deliver(ctx context.Context, r run) {
+	for i := range r.items {
+		it, patience := &r.items[i], objectionPatience
+		if it.overtaken {
+			patience = 0
+		}
+		if it.restates && it.Event == api.Merged && !slices.ContainsFunc(it.Alarm.Includes, s.Standing) {
+			continue // what would have announced the other alarm has been refused
+		}
+		before := s.trying(it)
+		outcome := s.poster.post(ctx, &it.Notice, patience)
 		if outcome == Failed {
-			return // the process is stopping
+			break // the process is stopping, or the address has changed
 		}
-		if outcome == Delivered {
-			s.options.Record.SetDelivered(run[i].ID)
-		}
+		s.tried(it, outcome, before)
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, n := range run {
-		delete(s.busy, n.Alarm.ID)
+	for _, id := range r.alarms {
+		delete(s.busy, id)
+	}
+}
+
+// trying notes that the receiver may get an item, since the process can stop before it hears so. It returns the words that it changed, as they were.
+func (s *Sender) trying(it *item) (before words) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	before = words{}
+	for _, id := range s.words.about(it) {
+		w := s.words.of(id, it)
+		before[id], w.Tried, w.Salt = w, it.of, cmp.Or(it.salt, w.Salt)
+		s.words[id] = w
+		s.keep(id)
+	}
+	return before
+}
+
+func (s *Sender) tried(it *item, outcome Outcome, before words) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if outcome == Delivered {
+		s.keep(s.words.take(it)...)
+		if !it.restates {
+			s.options.Record.SetDelivered(it.of)
+		}
+		return
+	}
+	for id, w := range before {
+		s.words[id] = w
+		s.keep(id)
+	}
+	if it.overtaken {
+		s.dueAt[it.key()] = time.Now().Add(objectionPatience)
+	}
+}
+
+func (s *Sender) keep(alarms ...string) {
+	for _, id := range alarms {
+		if s.options.Words != nil {
+			s.options.Words.SetWord(id, codec.Encode(s.words[id]))
+		}
 	}
 }
 

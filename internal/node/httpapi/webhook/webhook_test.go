@@ -156,7 +156,7 @@ func TestAReceiverThatIsWrongForAWhileLosesNothing(t *testing.T) {
 	}
 }
 
-func TestARefusedEventIsTriedUntilALaterOneIsTaken(t *testing.T) {
+func TestARefusedEventLetsLaterOnesPassAndIsNeverDropped(t *testing.T) {
 	inVirtualTime(t, func(rc *receiver) {
 		mended := time.Now().Add(time.Hour)
 		rc.reply = func(w http.ResponseWriter, _ *http.Request, id string, _ int) {
@@ -167,12 +167,17 @@ func TestARefusedEventIsTriedUntilALaterOneIsTaken(t *testing.T) {
 		if state := rc.run(2*time.Hour, "a1 a2", "b1"); state.Refused != 2 || state.Waiting != 0 {
 			rc.Errorf("the state is %+v", state)
 		}
-		rc.expect("a2", "b1")
-		if dropped, kept := len(rc.attempts["a1"]), len(rc.attempts["b1"]); dropped > 20 || kept > 8*60 {
-			rc.Errorf("%d attempts at one that is dropped after 2 minutes, and %d at one that waits an hour", dropped, kept)
+		// The last event of a's comes again, under a new id.
+		took := slices.Clone(rc.taken)
+		if ofA := slices.DeleteFunc(slices.Clone(took), func(id string) bool { return id == "b1" }); len(took) != 4 ||
+			len(ofA) != 3 || ofA[0] != "a2" || ofA[1] != "a1" || !strings.HasPrefix(ofA[2], "a2.") {
+			rc.Errorf("the receiver took %q", took)
+		}
+		if passed, kept := len(rc.attempts["a1"]), len(rc.attempts["b1"]); passed > 20+30 || kept > 8*60 {
+			rc.Errorf("in an hour, %d attempts at one that has been passed, and %d at one that has not", passed, kept)
 		}
 		rc.run(time.Minute, "a1 a2", "b1")
-		rc.expect("a2", "b1") // a1 would now come out of order
+		rc.expect(took...)
 	})
 }
 

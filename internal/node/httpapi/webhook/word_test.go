@@ -1,0 +1,182 @@
+package webhook
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"example.com/levee/api"
+)
+
+// duty is a receiver that drops repeats by id, and keeps its last word about each alarm.
+type duty struct {
+	*testing.T
+	mu     sync.Mutex
+	bodies map[string]string
+	events []string
+	last   map[string]string
+	// mute takes each notice, and never says so.
+	mute bool
+}
+
+func (d *duty) RoundTrip(r *http.Request) (*http.Response, error) {
+	var n api.Notice
+	if err := json.NewDecoder(r.Body).Decode(&n); err != nil {
+		return nil, err
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	body, _ := json.Marshal(n)
+	if first, repeat := d.bodies[n.ID]; repeat && first != string(body) {
+		d.Errorf("one id came with %s and %s", first, body)
+	} else if !repeat {
+		d.bodies[n.ID], d.events = string(body), append(d.events, n.Alarm.ID+" "+n.Event)
+		note(d.last, &n)
+	}
+	if d.mute {
+		return nil, context.DeadlineExceeded
+	}
+	return httptest.NewRecorder().Result(), nil
+}
+
+// note keeps the state of each alarm that is open.
+func note(open map[string]string, n *api.Notice) {
+	open[n.Alarm.ID] = fmt.Sprint(n.Alarm.Reason, n.Alarm.Acknowledged != nil)
+	if n.Alarm.Closed != nil {
+		delete(open, n.Alarm.ID)
+	}
+	for _, id := range n.Alarm.Includes {
+		if n.Event == api.Merged {
+			delete(open, id)
+		}
+	}
+}
+
+// replica is one control process's disk.
+type replica struct {
+	receiver
+	notes map[string][]byte
+}
+
+func (p *replica) EachWord(visit func([]byte)) {
+	for _, note := range p.notes {
+		visit(note)
+	}
+}
+
+func (p *replica) SetWord(alarm string, note []byte) { p.notes[alarm] = note }
+
+func onDuty(t *testing.T, test func(d *duty, replicas [2]*replica)) {
+	synctest.Test(t, func(t *testing.T) {
+		var replicas [2]*replica
+		for i := range replicas {
+			replicas[i] = &replica{receiver{delivered: map[string]bool{}}, map[string][]byte{}}
+		}
+		test(&duty{T: t, bodies: map[string]string{}, last: map[string]string{}}, replicas)
+	})
+}
+
+// storiesOf reads a text such as "a:opened b:opened a:merged+b; c:opened". An alarm such as a+b includes b.
+func storiesOf(text string) (stories [][]api.Notice) {
+	for story := range strings.SplitSeq(text, ";") {
+		var notices []api.Notice
+		last := map[string]api.Notice{}
+		for step := range strings.FieldsSeq(story) {
+			id, rest, _ := strings.Cut(step, ":")
+			event, included, _ := strings.Cut(rest, "+")
+			n := last[id]
+			n.ID, n.Event, n.Alarm.ID = n.ID+"/"+step, event, id
+			n.Alarm.Includes = append(slices.Clone(n.Alarm.Includes), strings.Split(included, "")...)
+			switch event {
+			case api.Acknowledged:
+				n.Alarm.Acknowledged = &api.Action{}
+			case api.Closed:
+				n.Alarm.Closed = new(api.Time(1))
+			default:
+				n.Alarm.Reason += event
+			}
+			notices, last[id] = append(notices, n), n
+		}
+		stories = append(stories, notices)
+	}
+	return stories
+}
+
+// hear has a process run for a minute with these stories.
+func (d *duty) hear(p *replica, text string) {
+	stories := storiesOf(text)
+	s, err := New(Options{URL: "http://127.0.0.1/hook", Secret: secret, Record: p, Words: p, Hold: 3 * time.Second, Count: func(Outcome) {},
+		Log: slog.New(slog.DiscardHandler), Stories: func(context.Context) [][]api.Notice { return stories }, Whole: func() bool { return true }})
+	if err != nil {
+		d.Fatal(err)
+	}
+	s.poster.client.Transport = d
+	ctx, cancel := context.WithTimeout(d.Context(), time.Minute)
+	defer cancel()
+	s.Run(ctx)
+}
+
+func TestWhatLateRecordsUndoIsCorrectedOnce(t *testing.T) {
+	for _, c := range []struct{ told, truth, correction string }{
+		{"a:opened", "a:opened a:spread a:closed", "a spread, a closed"},
+		{"a:opened a:eased a:closed", "a:opened a:eased", "a opened"},
+		{"a:opened a:closed", "a:opened a:eased", "a eased, a opened"},
+		{"a:opened a:acknowledged", "a:opened", "a opened"},
+		{"a:opened; b:opened", "a:opened+b", "a opened, a merged"},
+		{"a:opened+b; c:opened", "a:opened+b", "c closed"},
+		{"a:opened b:opened a:merged+b", "a:opened b:opened a:merged+b a:closed", "a closed"},
+		{"a:opened; b:opened", "a:opened b:opened a:merged+b", "a merged"},
+	} {
+		onDuty(t, func(d *duty, replicas [2]*replica) {
+			for _, p := range replicas {
+				d.hear(p, c.told)
+			}
+			d.events = nil
+			for _, p := range append(replicas[:], replicas[:]...) {
+				d.hear(p, c.truth)
+			}
+			if got := strings.Join(d.events, ", "); got != c.correction {
+				d.Errorf("from %q to %q, the receiver hears %q", c.told, c.truth, got)
+			}
+		})
+	}
+}
+
+func TestTheLastWordIsTrueWhateverEachReplicaBelievedBefore(t *testing.T) {
+	beliefs := []string{"", "a:opened", "a:opened a:closed", "a:opened a:acknowledged", "a:opened a:spread a:closed", "b:opened", "a:opened; b:opened",
+		"a:opened a:closed; b:opened b:closed", "a:opened+b", "a:opened+b a:closed", "a:opened b:opened a:merged+b", "a:opened b:opened b:grew a:merged+b a:closed", "b:opened+a"}
+	for seed := range uint64(300) {
+		onDuty(t, func(d *duty, replicas [2]*replica) {
+			dice, truth := rand.New(rand.NewPCG(seed, 0)), ""
+			var history []string
+			for range 6 {
+				who := dice.IntN(2)
+				truth, d.mute = beliefs[dice.IntN(len(beliefs))], dice.IntN(5) == 0
+				history = append(history, fmt.Sprint(who, d.mute, " ", truth))
+				d.hear(replicas[who], truth)
+			}
+			d.mute = false
+			for _, p := range replicas {
+				d.hear(p, truth)
+			}
+			want := map[string]string{}
+			for _, n := range slices.Concat(storiesOf(truth)...) {
+				note(want, &n)
+			}
+			if !maps.Equal(d.last, want) {
+				d.Errorf("after %q the receiver has %v, want %v: %q", history, d.last, want, d.events)
+			}
+		})
+	}
+}

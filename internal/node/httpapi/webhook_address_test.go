@@ -1,0 +1,100 @@
+package httpapi
+
+import (
+	"bytes"
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"sync"
+	"testing"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/node/httpapi/webhook"
+	"example.com/levee/internal/proto/revision"
+)
+
+// pager keeps the last notice about each alarm, and drops repeats by id.
+type pager struct {
+	*httptest.Server
+	mu   sync.Mutex
+	seen map[string]bool
+	last map[string]api.Notice
+}
+
+func newPager(t *testing.T) *pager {
+	p := &pager{seen: map[string]bool{}, last: map[string]api.Notice{}}
+	p.Server = httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		var n api.Notice
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		if json.NewDecoder(r.Body).Decode(&n) == nil && !p.seen[n.ID] {
+			p.seen[n.ID], p.last[n.Alarm.ID] = true, n
+		}
+	}))
+	t.Cleanup(p.Close)
+	return p
+}
+
+func (p *pager) about(alarm string) api.Notice {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.last[alarm]
+}
+
+func TestAWebhookThatOneProcessIsGivenIsTheNetworks(t *testing.T) {
+	t.Parallel()
+	receiver, w := newPager(t), newWorld(t, settled)
+	inBackground(t, w.servers[1].webhook.Run)
+	start := func(c int, given, order, want string) {
+		t.Helper()
+		s := w.servers[c]
+		s.Webhook, s.WebhookOrder = given, order
+		address := must(s.newWebhookAddress())
+		if got := address.current(); got != want {
+			t.Errorf("control %d, given %q by order %q, begins with %q", c, given, order, got)
+		}
+		address.share(t.Context())
+		w.eventually("every process has the webhook", func() bool {
+			return !slices.ContainsFunc(w.servers, func(s *Server) bool { return s.webhookAddress.current() != want })
+		})
+	}
+	start(0, receiver.URL, "", receiver.URL)
+	w.eventually("a process that was given nothing posts", func() bool { return receiver.about(cheatAlarm).Event != "" })
+	start(2, receiver.URL+"/new", "second", receiver.URL+"/new")
+	start(0, receiver.URL, "", receiver.URL+"/new")
+	start(0, webhook.None, "third", "")
+	start(2, receiver.URL+"/new", "second", "")
+	start(0, receiver.URL, "fourth", receiver.URL)
+	start(0, receiver.URL, "fifth", receiver.URL)
+	stored := w.controls[0].Revisions.State().Signed()
+	if len(stored) != 4 || slices.ContainsFunc(stored, func(r revision.Signed) bool { return bytes.Contains(r.Body, []byte(receiver.URL)) }) {
+		t.Errorf("there are %d revisions, or one shows the address", len(stored))
+	}
+}
+
+func TestAWithdrawnClearReopensTheAlarmAtTheWebhookAndHidesNoLaterOne(t *testing.T) {
+	t.Parallel()
+	receiver := newPager(t)
+	w := newWorld(t, settled, func(o *Options) { o.Webhook = receiver.URL })
+	inBackground(t, w.servers[0].webhook.Run)
+	var night api.NewToken
+	if _, reply := w.request(http.MethodPost, "/v1/tokens/add", operatorToken, `{"name": "night", "role": "operator"}`); json.Unmarshal([]byte(reply), &night) != nil {
+		t.Fatal(reply)
+	}
+	const id = "node-down-0-1"
+	// The token is revoked now, in a part of the network whose word comes only later.
+	revoked := api.Action{At: w.now().Stamp(), What: api.VerbRevokeToken, Subject: "token night", By: "operator"}
+	w.dead[0].Store(true)
+	w.eventually("the receiver hears of the dead node", func() bool { return receiver.about(id).Event == api.Opened && w.now().Stamp() > revoked.At+7000 })
+	if resp, reply := w.request(http.MethodPost, "/v1/alarms/"+id+"/clear", night.Secret, `{}`); resp.StatusCode != http.StatusOK {
+		t.Fatal(reply)
+	}
+	w.eventually("it hears of the clear", func() bool { return receiver.about(id).Event == api.Closed })
+	if err := w.controls[2].Revise(&revoked, revision.Change{RevokeToken: "night"}); err != nil {
+		t.Fatal(err)
+	}
+	w.eventually("it hears that the alarm is open", func() bool { n := receiver.about(id); return n.Event == api.Opened && n.Alarm.Closed == nil })
+	w.dead[3].Store(true)
+	w.eventually("it hears of the next alarm", func() bool { return receiver.about("node-down-3-1").Event != "" })
+}

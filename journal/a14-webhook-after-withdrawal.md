@@ -1,0 +1,16 @@
+# A14: after a withdrawn clear, the webhook's last word was `closed`
+
+**How it showed.** A revoked token's clear was withdrawn, and the alarm was open again. The receiver was not told, and did not hear of the next alarm either.
+
+**Cause.** News was noticed by a count of the events that stand, which a withdrawal lowers. And the story had only become shorter, so it had nothing that was not delivered.
+
+**Fix.** The count is of all recorded events, and a story's edition has a checksum. The sender stores its last *word* about each alarm, before and after each attempt. Where that is not the story's last, it sends a correction: here, `opened` again.
+
+**A failed try.** To send only what the new story adds is not enough. The receiver drops whatever the other replica has sent already, so a replica that was cut off kept the last word, and that was false. From a correction on, a replica
+therefore salts that alarm's ids with what it has said, so that the notice after a new one is always new. A `merged` also depends on the ids of what it ends. A random test of two replicas with changing beliefs found both needs.
+
+**Cost.** A stored note for each alarm, and two more writes for each event. After a correction, replicas that had said different things each tell that alarm's further events, under different ids.
+
+**Left.** A replica that says something false and then loses its disk cannot correct it, and nor can a restored network what was said after its backup.
+
+**Tests.** `TestAWithdrawnClearReopensTheAlarmAtTheWebhookAndHidesNoLaterOne`, `TestWhatLateRecordsUndoIsCorrectedOnce` and `TestTheLastWordIsTrueWhateverEachReplicaBelievedBefore`.
