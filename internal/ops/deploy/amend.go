@@ -60,7 +60,7 @@ func (c *PlanChange) Apply(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	c.switchboards = w.switchboards()
+	c.switchboards = w.dialled()
 	if !w.settled() { // the processes that an interrupted change has added must take part in the next
 		_ = c.tellNeedy(ctx, w, nil) // it is tried again
 	}

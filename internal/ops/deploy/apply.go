@@ -79,7 +79,7 @@ func (c *HostChange) Apply(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	c.switchboards = w.switchboards()
+	c.switchboards = w.dialled()
 	if err := c.survey(ctx, w); err != nil {
 		return err
 	}
@@ -271,11 +271,11 @@ func (c *HostChange) finish(ctx context.Context, w shareWriter) error {
 	if err := c.awaitCopies(ctx, w, settled); err != nil {
 		return err
 	}
-	hosts := w.Hosts()
+	hosts, kept := w.Hosts(), c.stillDialled()
 	w, err := c.revise(func(r *Root) error {
 		removed := map[string]revision.Machine{}
 		for _, h := range hosts {
-			if !c.wants(h.Name) {
+			if !c.wants(h.Name) && !slices.Contains(kept, h.Name) {
 				line := r.changes.line(h, true)
 				line.Removed = true
 				removed[h.Name] = line
@@ -292,6 +292,9 @@ func (c *HostChange) finish(ctx context.Context, w shareWriter) error {
 	}
 	if err = errors.Join(err, c.publish(ctx)); err != nil {
 		return err
+	}
+	if kept != nil {
+		c.Report("Leave %s running for now: a machine that is away may know no other way to be called.", listNames(kept))
 	}
 	if err := c.silence(); err != nil {
 		return fmt.Errorf("%w\nThe rest is done. Once these machines answer, or are off the list, %w", err, ErrUnfinished)

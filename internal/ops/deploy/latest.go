@@ -1,6 +1,7 @@
 package deploy
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"os"
@@ -58,6 +59,11 @@ func (d *Directory) CatchUp() (*Directory, error) {
 	}
 	latest.manifest.Changes = latest.changes.get()
 	return latest, files.RewriteChecked(d.File(ManifestFile), latest.manifest)
+}
+
+// follows reports whether a manifest has a later plan than another of its era, or the same with more sensors keyed.
+func (m manifest) follows(other manifest) bool {
+	return m.Era == other.Era && cmp.Or(cmp.Compare(len(m.Amendments), len(other.Amendments)), cmp.Compare(m.Keyed, other.Keyed)) > 0
 }
 
 // AwaitsKeys reports whether a process has been added or moved here by a command that has yet to bring its keys.

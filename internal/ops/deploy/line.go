@@ -37,6 +37,31 @@ func (d *Directory) switchboards() []Host {
 	return all
 }
 
+// dialled returns the switchboards, and the listed machines that began as one. A machine that has been away may know only those.
+func (d *Directory) dialled() []Host {
+	all := d.switchboards()
+	for _, h := range d.Hosts() {
+		same := func(other Host) bool { return other.Name == h.Name }
+		if slices.ContainsFunc(d.hosts[message.Control], same) && !slices.ContainsFunc(all, same) {
+			all = append(all, h)
+		}
+	}
+	return all
+}
+
+// stillDialled returns the switchboards that are not wanted, but must stay until every machine that only dials has heard of the new ones.
+func (c *HostChange) stillDialled() (names []string) {
+	if !slices.ContainsFunc(c.Wanted, func(h Host) bool { return h.onlyDials() && !c.answers(h.Name) }) {
+		return nil
+	}
+	for _, at := range c.switchboards {
+		if !c.wants(at.Name) {
+			names = append(names, at.Name)
+		}
+	}
+	return names
+}
+
 // Line is a net.Listener for the calls that a switchboard puts through to this machine. It keeps a line open
 // while Accept is being called, if the machine only dials. The calls have yet to have their TLS handshake.
 type Line struct {

@@ -62,8 +62,14 @@ func (d *Directory) Install(u Update) (rekeyed []message.Addr, err error) {
 	if u.Manifest.Era == d.manifest.Era { // or else those known here are the lost network's
 		u.Manifest.Changes = d.changes.get().With(u.Manifest.Changes)
 	}
-	// On one machine the manifest is the root's, which has written it.
-	if err != nil || !d.Spread() || files.ReadChecked(d.File(ManifestFile), &held) == nil && sameJSON(held, u.Manifest) {
+	whole := files.ReadChecked(d.File(ManifestFile), &held) == nil
+	if whole && held.follows(u.Manifest) { // its sender has been overtaken by another operator
+		changes := u.Manifest.Changes
+		u.Manifest = held
+		u.Manifest.Changes = changes
+	}
+	// On one machine the manifest is the root's, which has written it, unless the update is from a copy of that.
+	if err != nil || !d.Spread() && !u.Manifest.follows(held) || whole && sameJSON(held, u.Manifest) {
 		return rekeyed, err
 	}
 	if err := files.SyncFilesystem(d.Path); err != nil {

@@ -156,7 +156,10 @@ func (c *Cluster) takeUpdate(w http.ResponseWriter, r *http.Request) error {
 	err = c.obeyPlacement(u, rekeyed)
 	if c.options.Host != "" {
 		c.line.Review()
-		err = errors.Join(err, c.listenForRoot())
+		// One that has never had its port was called on its line, and can be again.
+		if unheard := c.listenForRoot(); c.rootServer != nil {
+			err = errors.Join(err, unheard)
+		}
 	}
 	if err = errors.Join(err, c.publish(), c.Directory().DiscardFolders(u.Discard)); err != nil {
 		return err

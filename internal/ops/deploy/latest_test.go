@@ -1,0 +1,58 @@
+package deploy
+
+import (
+	"os"
+	"slices"
+	"testing"
+
+	"example.com/levee/internal/platform/files"
+	"example.com/levee/internal/proto/roster"
+)
+
+func TestAnOperatorWhoHasBeenOvertakenTakesNoMachineBack(t *testing.T) {
+	a := newAuthority(t, planned(t, t.TempDir(), 8, machines(4)).Path)
+	share := a.share("m1")
+	earlier, err := a.amend(roster.Amendment{Replicas: 1}).update("m1")
+	a.must(err)
+	later, err := a.amend(roster.Amendment{Replicas: 3}).update("m1")
+	a.must(err)
+	for _, u := range []Update{later, earlier} {
+		_, err := share.Install(u)
+		a.must(err)
+		share = share.After(u)
+	}
+	if share, err = Open(share.Path); err != nil || share.Plan.Replicas != 3 {
+		t.Errorf("the share has %d replicas (%v)", share.Plan.Replicas, err)
+	}
+}
+
+func TestAnOldManifestCatchesUpWithTheRevisionsBesideIt(t *testing.T) {
+	for name, change := range map[string]func(authority){
+		"growth": func(a authority) {
+			a.amend(roster.Amendment{Growth: &roster.Growth{Subregions: 8, Sensors: 2, From: 9}})
+		},
+		"a move": func(a authority) { a.move(storage(0), "m3") },
+	} {
+		a := newAuthority(t, planned(t, t.TempDir(), 8, machines(4)).Path)
+		old := a.share("m3")
+		change(a)
+		share := a.share("m3")
+		want := share.On("m3")
+		a.must(files.WriteJSON(share.FileOf(storage(3), revisionsFile), a.now().issuer.book.State().Signed()))
+		a.must(files.RewriteChecked(share.File(ManifestFile), old.manifest))
+		share, err := Open(share.Path)
+		a.must(err)
+		_, err = share.CatchUp()
+		a.must(err)
+		if share, err = Open(share.Path); err != nil || !slices.Equal(share.On("m3"), want) || slices.Equal(old.On("m3"), want) {
+			t.Fatalf("after %s it runs %v, not %v (%v)", name, share.On("m3"), want, err)
+		}
+		for _, who := range want {
+			whole := share.AwaitsKeys(who)
+			a.must(os.RemoveAll(share.File(ProcessDir(who))))
+			if whole || share.AwaitsKeys(who) == slices.Contains(old.On("m3"), who) {
+				t.Errorf("after %s, %s awaits keys: %v, and without its folder: %v", name, who, whole, share.AwaitsKeys(who))
+			}
+		}
+	}
+}
