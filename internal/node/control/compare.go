@@ -54,13 +54,14 @@ func (n *Node) assembleComparison() error {
 
 // tick looks at every subregion once a heartbeat.
 func (c *comparer) tick() {
-	if now := c.clock.Steady(); now >= c.reviewAt {
-		c.reviewAt = now.Add(heartbeat)
-		for _, sub := range c.layout.subregions {
-			c.whole(sub)
-		}
-		c.wipes.saveIfDue()
+	if c.clock.Steady() < c.reviewAt {
+		return
 	}
+	c.reviewAt = c.clock.Steady().Add(heartbeat)
+	for _, sub := range c.layout.subregions {
+		c.whole(sub)
+	}
+	c.wipes.saveIfDue()
 }
 
 func (c *comparer) state(sub *subregion) *comparison { return &c.of[sub.index-c.layout.followed.First] }

@@ -72,6 +72,7 @@ type Node struct {
 	intake   intake
 	reader   reader
 	terminus terminus
+	savings  savings
 
 	// Passing them on.
 	replicator replicator
@@ -144,6 +145,10 @@ func Open(now roster.Time, o Options) (*Node, error) {
 		return nil, err
 	}
 	n.clock.start(now, plan, n.ledger, &n.layout) // the replay may show that it is later
+	n.savings = savings{plan: plan, disk: o.Disk, clock: &n.clock, layout: &n.layout}
+	if err := n.savings.resume(now); err != nil {
+		return nil, err
+	}
 	began := n.clock.Now()
 	n.startup.began = n.clock.Steady()
 	// Replicas that start together take different beats. In step, each would write the same records before it heard of the others'.

@@ -41,12 +41,13 @@ func (n *Node) screen(from message.Addr, m *message.Message) bool {
 	return n.reopening.mayRead()
 }
 
-// tickRevisions passes on new revisions, has the ledger obey them, and reviews which records have been read.
+// tickRevisions passes on new revisions, and has the ledger obey them. The parts that keep their own pace take their turn too.
 func (n *Node) tickRevisions() {
 	n.revoker.follow()
 	n.revoker.enterWidenings()
 	n.withdrawer.review()
 	n.comparer.tick()
+	n.savings.tick()
 	n.gossip.Tick(n.clock.Steady())
 }
 

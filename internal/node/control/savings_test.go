@@ -1,0 +1,26 @@
+package control
+
+import (
+	"testing"
+	"time"
+
+	"example.com/levee/internal/proto/steady"
+)
+
+func TestARestartAddsToARationOnlyTheTimeThatHasPassed(t *testing.T) {
+	for away, want := range map[time.Duration]time.Duration{0: steady.Seldom, 10 * time.Minute: 11 * time.Minute, 5 * time.Hour: 30 * time.Minute} {
+		r := newRig(t)
+		r.after(time.Hour)
+		r.sub.holders[0].data.Ration.Forfeit(r.steady())
+		r.savings.tick()
+		o := r.Options
+		o.Incarnation++
+		n, err := Open(r.now().Add(away), o)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got := n.layout.subregion(2).holders[0].data.Ration.Savings(n.clock.Steady()); got != want {
+			t.Errorf("after %v away it has %v saved, not %v", away, got, want)
+		}
+	}
+}

@@ -1,0 +1,11 @@
+# N9: a captured primary escaped its ration
+
+**How it showed.** One reply to a fetch began 3,002 chains on the other replica and on both backups. A control process that restarted during an attack let in half an hour's junk at once, and a backup on a narrow link was no copy for seven minutes.
+
+**Cause.** A leader that took one batch of a reply passed the whole reply on, and its peers ration nothing that a control process brings. A ration also began full at every start.
+
+**Fix.** A leader passes on only the batches that it holds. A process saves its rations every 8 s, and resumes them with only the time that has passed, or a minute's worth if that is more.
+
+**Cost.** A control store has one new key, `Rations`. A process that starts with a slow clock reads a primary's backlog no faster than the ration.
+
+**Tests.** `TestALeaderPassesOnOnlyTheBatchesThatItHasLetIn` and `TestARestartAddsToARationOnlyTheTimeThatHasPassed`.
