@@ -454,7 +454,7 @@ components:
       description: The longest round trip to a storage node in milliseconds, if that is across a backhaul. Every answer takes about so long.
       schema: {type: integer}
     Degraded:
-      description: The answer is unavailable, and this process is cut off or cannot vouch for most of its subregions. Another replica may do better.
+      description: Another replica may do better. An answer is then unavailable, and any other reply may be short or old, because this process is cut off or cannot vouch for its subregions.
       schema: {type: boolean}
   requestBodies:
     AlarmNote:
@@ -562,7 +562,7 @@ components:
     Label: {type: string, enum: [complete, gaps-explained, suspect, unavailable]}
     Numbers: {type: array, items: {type: integer}}
     Unreachable:
-      description: Subregions that the list may lack, because no control process of theirs answered, or the one that did has reached nobody since it started.
+      description: Subregions that the list may lack, because no control process of theirs answered, or the one that did is cut off, or has not read their records since it was last away.
       type: array
       items: {type: integer}
     Band:

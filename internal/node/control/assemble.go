@@ -52,7 +52,7 @@ func (n *Node) assemble(detector *detect.Detector, rules *danger.Book) {
 
 	n.assessor = assessor{plan: plan, clock: &n.clock, follower: &n.follower, history: &n.history}
 	n.inquiries = inquirer{out: n.Out, clock: &n.clock, public: n.public, serial: serial, open: map[uint64]*inquiry{}}
-	n.auditor = auditor{plan: plan, clock: &n.clock, inquiries: &n.inquiries, layout: &n.layout, startup: &n.startup, public: n.public,
+	n.auditor = auditor{history: &n.history, plan: plan, clock: &n.clock, inquiries: &n.inquiries, layout: &n.layout, startup: &n.startup, public: n.public,
 		ledger: n.ledger, disk: n.Disk, random: random, office: &n.office, peers: &n.peers}
 	n.watcher = watcher{plan: plan, index: n.Index, clock: &n.clock, layout: &n.layout, ledger: n.ledger, detector: detector,
 		probes: &n.probes, dangerMonitor: &n.dangerMonitor, startup: &n.startup, office: &n.office, assessor: &n.assessor,

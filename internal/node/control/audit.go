@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/levee/internal/node/control/catalog"
 	"example.com/levee/internal/node/control/clock"
 	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/platform/disk"
@@ -53,8 +54,9 @@ type auditor struct {
 	// random is seeded with the Authority's secret, so no node can foresee it.
 	random *rand.ChaCha8
 	// office files what has been proven.
-	office *office
-	peers  *peers
+	office  *office
+	peers   *peers
+	history *history
 }
 
 // auditState is the auditor's record of one subregion.
@@ -173,14 +175,15 @@ func (a *auditor) review(sub *subregion) {
 // challenge asks every holder about the witnessed readings that are still
 // missing, in time for the verdict to be in when the watermark reaches them.
 func (a *auditor) challenge(sub *subregion, watermark roster.Time) {
-	if sub.audit.challenging || a.clock.Now() < sub.audit.challengeAt {
+	// A denial is about the log as far as this process has read it, which is too little until the primary has been compared.
+	if sub.audit.challenging || a.clock.Now() < sub.audit.challengeAt || sub.holders[0].debt.stale {
 		return
 	}
 	lead := challengeEvery + 2*heartbeat
 	if sub.holders[0].node.leader != nil {
 		lead = -challengeEvery
 	}
-	slots := a.ledger.Unexplained(sub.index, watermark.Add(lead), maxChallenged, challengePeriods)
+	slots := a.ledger.UnexplainedBut(sub.index, watermark.Add(lead), maxChallenged, challengePeriods, a.history.unseen(sub))
 	if len(slots) == 0 {
 		return
 	}
@@ -197,6 +200,17 @@ func (a *auditor) challenge(sub *subregion, watermark roster.Time) {
 		c.awaiting++
 		h.node.challenged++
 		a.inquiries.inquire(&inquiry{holder: h, ask: ask, reply: func(signed codec.Signed) { a.takeDenial(c, h, ask, signed) }}, challengeEvery)
+	}
+}
+
+// unseen returns a test of whether a period has readings that are in no log any more, and in a segment that is
+// unread or lost. Every holder would deny those.
+func (hist *history) unseen(sub *subregion) func(roster.Period) bool {
+	from, until := hist.catalog.Unread(roster.Span{First: sub.index, Last: sub.index}, hist.sealedBy(sub))
+	lost := hist.catalog.Lost(sub.index)
+	return func(p roster.Period) bool {
+		start := hist.plan.PeriodStart(p)
+		return from <= start && start < until || slices.ContainsFunc(lost, func(e catalog.Entry) bool { return e.ID.First <= p && p <= e.ID.Last })
 	}
 }
 

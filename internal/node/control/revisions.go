@@ -78,6 +78,14 @@ func (n *Node) Copies(s *revision.State) (kept, awaited int) {
 	return kept, awaited
 }
 
+// KnowsRevisions reports whether the process has caught up with the revisions, and has not been cut off since.
+func (n *Node) KnowsRevisions() bool {
+	n.mu.Lock()
+	current := n.gossip.Current()
+	n.mu.Unlock()
+	return current && n.Ready() && !n.Stranded()
+}
+
 // Poll returns a test of whether a storage node has been asked since now, and had no
 // revision that this process lacks. The test also does the asking.
 func (n *Node) Poll(now roster.Time) (answered func(now roster.Time) bool) {

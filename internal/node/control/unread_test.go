@@ -3,8 +3,10 @@ package control
 import (
 	"testing"
 
+	"example.com/levee/internal/node/control/catalog"
 	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/segment"
 	"example.com/levee/internal/proto/signedlog"
 )
 
@@ -22,5 +24,33 @@ func TestAHoldersWordThatItHasAnEnrolmentEndsWithItsDisk(t *testing.T) {
 		if r.office.stored(r.layout.node(1), stored); confirmed == wiped {
 			t.Errorf("%s, and confirmed is %v", name, confirmed)
 		}
+	}
+}
+
+func TestNoChallengeIsMadeBeforeThePrimaryHasBeenRead(t *testing.T) {
+	r := newRig(t)
+	r.log(r.telling(readingOf(21, 5), 6))
+	primary := r.sub.holders[0]
+	primary.wasAway(r.probes.nextRound())
+	if r.auditor.challenge(r.sub, r.now()); len(r.asked()) > 0 {
+		t.Fatal("it asks as of a log that it may have read only part of")
+	}
+	primary.readAsOf(r.probes.nextRound())
+	primary.compare()
+	if r.auditor.challenge(r.sub, r.now()); len(r.asked()) != 3 {
+		t.Error("it does not ask once it has read the log")
+	}
+}
+
+func TestNoChallengeIsAboutAPeriodWhoseSegmentIsUnread(t *testing.T) {
+	r := newRig(t)
+	sealed := segment.IntervalAt(r.Plan, 2, 5)
+	later := readingOf(23, sealed.Last+1)
+	r.at(r.Plan.PeriodStart(sealed.Last + 10))
+	r.log(r.telling(readingOf(21, 5), 6), r.telling(later, later.Period+1))
+	r.history.readEntry(catalog.Entry{ID: segment.ID{Interval: sealed}})
+	r.auditor.challenge(r.sub, r.now())
+	if asked := r.asked(); len(asked) != 3 || len(asked[0].Inquiry.Slots) != 1 || asked[0].Inquiry.Slots[0] != later.Slot {
+		t.Errorf("it asks %d nodes, or not about just the slot that is still in the log", len(asked))
 	}
 }

@@ -37,7 +37,7 @@ func (s *Server) actions(c *call) error {
 func (s *Server) actionsIn(c *call, subregions []int, window api.Window) *api.Actions {
 	log := new(api.Actions)
 	log.Actions, log.Unreachable = s.relayedActions.collect(s, c, shardActions, subregions)
-	log.Unreachable = s.mayLack(subregions, log.Unreachable)
+	log.Unreachable = s.mayLack(c, log.Unreachable)
 	slices.SortFunc(log.Actions, func(a, b api.Action) int {
 		return cmp.Or(cmp.Compare(a.At, b.At), cmp.Compare(a.Subject, b.Subject), cmp.Compare(a.What, b.What), cmp.Compare(a.By, b.By))
 	})

@@ -30,8 +30,9 @@ var shardAlarmNews = shardCall[alarmCursor, alarmNews]{"alarm-news", func(s *Ser
 	if known.Life != s.life {
 		known.Counts = nil
 	}
+	doubted := s.ownDoubts()
 	events, counts := s.Node.AlarmEventsAfter(known.Counts)
-	return alarmNews{recordList[alarm.PlacedEvent]{Control: s.Index, Life: s.life, Records: events}, counts}, nil
+	return alarmNews{recordList[alarm.PlacedEvent]{Control: s.Index, Life: s.life, Records: events, Doubted: doubted}, counts}, nil
 }}
 
 // recallAlarms takes back what followAlarms stored before the process last stopped.

@@ -11,12 +11,13 @@ import (
 
 var shardAlarmEvents = newRecordCall("alarm-events", func(s *Server) []alarm.PlacedEvent { return s.Node.AlarmEvents() })
 
-// episodesIn returns the alarm history of the shards that own the subregions, and the subregions of those that did not answer.
+// episodesIn returns the alarm history of the shards that own the subregions, and the subregions of which it may lack some.
 func (s *Server) episodesIn(c *call, subregions roster.Span) (episodes []alarm.Episode, unreachable []int) {
 	others := slices.DeleteFunc(slices.Collect(subregions.All), s.Plan.Owned(s.Index).Contains)
 	events, unreachable := s.relayedAlarms.collect(s, c, shardAlarmEvents, others)
 	episodes = alarm.Replay(events)
 	if len(others) < subregions.Len() {
+		unreachable = slices.Sorted(slices.Values(append(unreachable, s.Node.RecordsInDoubt(slices.Collect(subregions.All))...)))
 		episodes = append(episodes, s.Node.Episodes()...)
 	}
 	return episodes, unreachable
@@ -45,14 +46,8 @@ func (s *Server) alarmsIn(c *call, subregions []int, window api.Window) *api.Ala
 			list.Alarms = append(list.Alarms, a)
 		}
 	}
-	list.Unreachable = s.mayLack(subregions, slices.DeleteFunc(unreachable, func(n int) bool { return !asked(n) }))
+	list.Unreachable = s.mayLack(c, among(unreachable, subregions))
 	return list
-}
-
-// mayLack returns the subregions whose records may be missing from a reply: those of shards that did
-// not answer, and those of its own that this process cannot vouch for.
-func (s *Server) mayLack(asked, unreachable []int) []int {
-	return slices.Sorted(slices.Values(slices.Concat(unreachable, s.Node.RecordsInDoubt(asked))))
 }
 
 // touches reports whether an alarm has covered a wanted subregion, or is about a control process.

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"net/http"
+	"slices"
 
 	"example.com/levee/api"
 )
@@ -22,7 +23,8 @@ func (s *Server) maintenance(c *call) error {
 	if err != nil {
 		return err
 	}
-	var list api.Sensors
-	list.Sensors, list.Unreachable = collect(s, c, shardMaintenance, subregions)
+	lone, unreachable, behind := collectNoting(s, c, shardMaintenance, subregions)
+	list := api.Sensors{Sensors: lone}
+	list.Unreachable = slices.Sorted(slices.Values(slices.Concat(unreachable, behind)))
 	return c.writeJSON(http.StatusOK, &list)
 }

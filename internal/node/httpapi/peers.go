@@ -172,6 +172,12 @@ func (p *peers) others() (indexes []int) {
 	return indexes
 }
 
+// markedReply is an out for askShard that also takes whether the reply is degraded.
+type markedReply struct {
+	out      any
+	degraded *bool
+}
+
 // askShard posts in to whichever replica of another shard answers, and decodes the reply into out.
 func (p *peers) askShard(ctx context.Context, shard int, path string, patience time.Duration, in, out any) error {
 	other := p.clients().byShard[shard]
@@ -190,6 +196,9 @@ func (p *peers) askShard(ctx context.Context, shard int, path string, patience t
 		call, _, _ := strings.Cut(strings.TrimPrefix(path, shardPrefix), "?")
 		p.log.Debug("shard did not answer", "shard", shard, "call", call, "error", err)
 		return err
+	}
+	if marked, ok := out.(markedReply); ok {
+		out, *marked.degraded = marked.out, reply.Header.Get(api.DegradedHeader) != ""
 	}
 	if a, ok := out.(**api.Answer); ok {
 		*a = new(api.Answer)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 
 	"example.com/levee/api"
@@ -21,6 +22,8 @@ type recordList[T any] struct {
 	// Life identifies one start of the process. Within one start, its list only grows.
 	Life    uint64
 	Records []T
+	// Doubted are the subregions of which it may lack some.
+	Doubted []int
 	// asked is how many replies the relay had taken when it sent the request.
 	asked uint64
 }
@@ -28,9 +31,18 @@ type recordList[T any] struct {
 type recordCall[T any] = shardCall[struct{}, recordList[T]]
 
 func newRecordCall[T any](name string, list func(*Server) []T) recordCall[T] {
-	return recordCall[T]{name, func(s *Server, _ *call, _ struct{}) (recordList[T], error) {
-		return recordList[T]{Control: s.Index, Life: s.life, Records: list(s)}, nil
+	return recordCall[T]{name, func(s *Server, c *call, _ struct{}) (recordList[T], error) {
+		doubted := s.ownDoubts()
+		if len(doubted) > 0 && strings.HasPrefix(c.URL.Path, shardPrefix) {
+			c.markDoubtful()
+		}
+		return recordList[T]{Control: s.Index, Life: s.life, Records: list(s), Doubted: doubted}, nil
 	}}
+}
+
+// ownDoubts returns the owned subregions of which the process may lack records. It must be called before those are read.
+func (s *Server) ownDoubts() []int {
+	return s.Node.RecordsInDoubt(slices.Collect(s.Plan.Owned(s.Index).All))
 }
 
 // relayedRecords is what other shards' processes have given this one. The zero value has nothing.
@@ -49,11 +61,12 @@ type givenRecords[T any] struct {
 }
 
 // collect returns, in no order, the records of the shards that own the subregions, and
-// the subregions of those that did not answer. What those gave before is included.
+// the subregions of which they did not answer, or may lack some. What they gave before is included.
 func (r *relayedRecords[T]) collect(s *Server, c *call, op recordCall[T], subregions []int) (all []T, unreachable []int) {
 	all, asked := []T{}, r.ask()
 	for _, sh := range op.across(s, c, subregions, s.peers.patience, func([]int) struct{} { return struct{}{} }) {
 		replicas := s.Plan.ReplicasOf(sh.Shard)
+		unreachable = append(unreachable, among(sh.Subregions, sh.out.Doubted)...)
 		switch {
 		case sh.err != nil:
 			unreachable = append(unreachable, sh.Subregions...)
@@ -75,6 +88,11 @@ func (r *relayedRecords[T]) collect(s *Server, c *call, op recordCall[T], subreg
 	return all, unreachable
 }
 
+// among returns those of some subregions that are also in others.
+func among(some, others []int) []int {
+	return slices.DeleteFunc(slices.Clone(some), func(n int) bool { return !slices.Contains(others, n) })
+}
+
 // ask must be called before a request is sent. Its result goes in the reply's asked field.
 func (r *relayedRecords[T]) ask() uint64 {
 	r.mu.Lock()
@@ -83,7 +101,8 @@ func (r *relayedRecords[T]) ask() uint64 {
 }
 
 // take adds a reply's records. A reply from a later start of a process replaces what its earlier starts
-// gave: if the process has lost a record, nobody could ever close or undo that record.
+// gave: if the process has lost a record, nobody could ever close or undo that record. That waits
+// until the process has read all that it can.
 //
 // Lives are random and replies can overtake each other. So another start counts as earlier only if it
 // had already answered when this request was sent.
@@ -103,7 +122,9 @@ func (r *relayedRecords[T]) take(list recordList[T]) {
 		}
 		r.byControl[list.Control] = lives
 	}
-	maps.DeleteFunc(lives, func(life uint64, given *givenRecords[T]) bool { return life != list.Life && given.first <= list.asked })
+	maps.DeleteFunc(lives, func(life uint64, given *givenRecords[T]) bool {
+		return life != list.Life && len(list.Doubted) == 0 && given.first <= list.asked
+	})
 	if given := lives[list.Life]; given != nil {
 		maps.Copy(given.records, records)
 	} else {

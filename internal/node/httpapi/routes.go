@@ -163,6 +163,9 @@ func (s *Server) dispatch(r route, c *call) (err error) {
 	case c.root && strings.HasPrefix(r.path, "/v1/revisions"):
 		return r.serve(s, c) // so the root can always replace a token that is lost or stolen
 	case c.role == anyone && r.needs > anyone:
+		if err := s.refuseUnheardOf(c); err != nil {
+			return err
+		}
 		return c.unauthorized()
 	case c.role < r.needs:
 		return problem(http.StatusForbidden, "this needs the operator token; the viewer token may only read")
@@ -171,6 +174,7 @@ func (s *Server) dispatch(r route, c *call) (err error) {
 	case r.needs == operator && strings.HasPrefix(r.path, "/v1/") && !s.Node.Ready():
 		return s.notReady() // it may not know yet that the token is revoked
 	case !r.ledger:
+		s.markIfBehind(c, r)
 		return r.serve(s, c)
 	case !s.Node.Ready():
 		return s.notReady()
@@ -182,9 +186,7 @@ func (s *Server) dispatch(r route, c *call) (err error) {
 	if err := s.checkAgain(c); err != nil {
 		return err
 	}
-	if (r.path == "/v1/alarms" || r.path == "/v1/actions") && s.Node.Stranded() {
-		c.header().Set(api.DegradedHeader, "true") // a replica may have newer ones
-	}
+	s.markIfBehind(c, r)
 	c.client = c.clientOf(r.path)
 	c.permit, err = s.gate.Enter(c.client)
 	if err != nil {

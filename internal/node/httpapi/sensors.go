@@ -69,8 +69,9 @@ func (s *Server) sensors(c *call) error {
 		return problem(http.StatusBadRequest, "that is %d sensors, and the limit is %d: ask for fewer subregions", total, maxListed)
 	}
 	list := api.Sensors{Sensors: []api.Sensor{}}
-	for _, sh := range shardSensors.across(s, c, homes, s.peers.patience, func(homes []int) sensorFilter { return sensorFilter{homes, state} }) {
-		if sh.err != nil {
+	shares, behind := shardSensors.acrossNoting(s, c, homes, s.peers.patience, func(homes []int) sensorFilter { return sensorFilter{homes, state} })
+	for _, sh := range shares {
+		if sh.err != nil || slices.Contains(behind, sh.Subregions[0]) {
 			list.Unreachable = append(list.Unreachable, sh.Subregions...)
 		}
 		list.Sensors = append(list.Sensors, sh.out...)

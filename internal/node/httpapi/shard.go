@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -87,39 +88,61 @@ type splitCall[Out any] struct {
 // across asks, all at once, each shard that owns some of the subregions, which are ascending.
 // It returns the shards' replies in order.
 func (op shardCall[In, Out]) across(s *Server, c *call, subregions []int, patience time.Duration, in func(subregions []int) In) []splitCall[Out] {
-	var shares []splitCall[Out]
+	shares, _ := op.acrossNoting(s, c, subregions, patience, in)
+	return shares
+}
+
+// acrossNoting is across, and also returns the subregions for which only a process that is cut off has answered.
+func (op shardCall[In, Out]) acrossNoting(s *Server, c *call, subregions []int, patience time.Duration, in func(subregions []int) In) (shares []splitCall[Out], behind []int) {
 	for _, sh := range query.Split(s.Plan, subregions) {
 		shares = append(shares, splitCall[Out]{ShardSplit: sh})
 	}
+	degraded := make([]bool, len(shares))
 	var others sync.WaitGroup
 	for i := range shares {
 		if sh := &shares[i]; sh.Shard != s.shard {
 			others.Go(func() {
-				sh.out, sh.err = op.remote(c.Context(), s.peers, c.client, sh.Shard, patience, in(sh.Subregions))
+				sh.err = s.peers.askShard(c.Context(), sh.Shard, op.path(c.client), patience, in(sh.Subregions), markedReply{&sh.out, &degraded[i]})
 			})
 		}
 	}
 	for i := range shares {
 		if sh := &shares[i]; sh.Shard == s.shard {
+			degraded[i] = slices.Contains(shardLists, op.name) && s.Node.MayBeBehind()
 			sh.out, sh.err = op.run(s, c, in(sh.Subregions))
 		}
 	}
 	others.Wait()
-	return shares
+	for i, sh := range shares {
+		if degraded[i] && sh.err == nil {
+			behind = append(behind, sh.Subregions...)
+		}
+	}
+	return shares, behind
 }
 
 // collect joins the lists of the shards that own the subregions, and returns
 // the subregions of those that gave none.
 func collect[T any](s *Server, c *call, op shardCall[[]int, []T], subregions []int) (all []T, unreachable []int) {
+	all, unreachable, _ = collectNoting(s, c, op, subregions)
+	return all, unreachable
+}
+
+// collectNoting is collect, and also returns the subregions for which only a process that is cut off has answered.
+func collectNoting[T any](s *Server, c *call, op shardCall[[]int, []T], subregions []int) (all []T, unreachable, behind []int) {
 	all = []T{}
-	for _, sh := range op.across(s, c, subregions, s.peers.patience, func(subregions []int) []int { return subregions }) {
+	shares, behind := op.acrossNoting(s, c, subregions, s.peers.patience, func(subregions []int) []int { return subregions })
+	for _, sh := range shares {
 		if sh.err != nil {
 			unreachable = append(unreachable, sh.Subregions...)
 		} else {
 			all = append(all, sh.out...)
 		}
 	}
-	return all, unreachable
+	if behind != nil {
+		c.markDoubtful()
+	}
+	return all, unreachable, behind
 }
 
 // owns refuses subregions that are another shard's or out of order.

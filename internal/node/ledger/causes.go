@@ -20,12 +20,17 @@ func (l *Ledger) reopen(s int, period roster.Period) {
 
 // Unexplained returns the oldest missing readings of a subregion, taken by a given time, that no
 // challenge has settled: at most limit, within a given number of periods.
-func (l *Ledger) Unexplained(s int, by roster.Time, limit int, within roster.Period) (slots []roster.Slot) {
+func (l *Ledger) Unexplained(s int, by roster.Time, limit int, within roster.Period) []roster.Slot {
+	return l.UnexplainedBut(s, by, limit, within, func(roster.Period) bool { return false })
+}
+
+// UnexplainedBut is Unexplained without some periods, which stay open.
+func (l *Ledger) UnexplainedBut(s int, by roster.Time, limit int, within roster.Period, skip func(roster.Period) bool) (slots []roster.Slot) {
 	sub := l.subregion(s)
 	last := l.plan.PeriodAt(by)
 	sub.Open = slices.DeleteFunc(sub.Open, func(period roster.Period) bool {
 		// A captured sensor can have any number of later periods listed, so none of their pages is read.
-		if period > last || len(slots) > 0 && (len(slots) >= limit || period-slots[0].Period > within) {
+		if period > last || skip(period) || len(slots) > 0 && (len(slots) >= limit || period-slots[0].Period > within) {
 			return false
 		}
 		settled := true

@@ -92,6 +92,13 @@ func (s *State) FirstInclude(count int, other *State) bool {
 	return count > 0 && compareEntries(other.entries[other.Len()-1], s.entries[count-1]) <= 0 && !s.Lacks(other.IDs())
 }
 
+// HasIssued reports whether any revision has added a token, whether or not that is still good.
+func (s *State) HasIssued(hash TokenHash) bool {
+	return slices.ContainsFunc(s.entries, func(e entry) bool {
+		return e.Change.AddToken != nil && e.Change.AddToken.Hash == hash || slices.ContainsFunc(e.Change.Rotate, func(r Rotate) bool { return r.Hash == hash })
+	})
+}
+
 // IDs names the revisions, in order.
 func (s *State) IDs() []ID {
 	ids := make([]ID, len(s.entries))

@@ -1,0 +1,52 @@
+package httpapi
+
+import (
+	"net/http"
+	"slices"
+	"strings"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/proto/revision"
+)
+
+// An answer's label says what it is worth. Every other reply has only the header and `unreachable` to say that it may be short or old.
+
+// labelledPaths are the paths whose replies are marked by what they say: see markDegraded.
+var labelledPaths = []string{"/v1/readings", "/v1/readings/stream", "/v1/overview", "/v1/series", "/v1/proof"}
+
+// shardLists are the calls between shards that another replica may answer better.
+var shardLists = []string{"nodes", "sensors", "maintenance", "alarm-events", "alarm-news", "actions", "evidence"}
+
+// markDoubtful has the client try another replica, and keep this reply if none does better.
+func (c *call) markDoubtful() { c.header().Set(api.DegradedHeader, "true") }
+
+// markIfBehind marks any reply without a label that comes from a process which is cut off.
+func (s *Server) markIfBehind(c *call, r route) {
+	name, betweenShards := strings.CutPrefix(r.path, shardPrefix)
+	public := r.method == http.MethodGet && strings.HasPrefix(r.path, "/v1/") && !slices.Contains(labelledPaths, r.path)
+	if (public || betweenShards && slices.Contains(shardLists, name)) && s.Node.MayBeBehind() {
+		c.markDoubtful()
+	}
+}
+
+// mayLack returns a list's `unreachable`, and marks the reply if that has any subregion of this process's own.
+func (s *Server) mayLack(c *call, unreachable []int) []int {
+	if len(unreachable) == 0 {
+		return nil
+	}
+	if slices.ContainsFunc(unreachable, s.Plan.Owned(s.Index).Contains) {
+		c.markDoubtful()
+	}
+	return unreachable
+}
+
+// refuseUnheardOf refuses for now a token that the process may have yet to learn of, or returns nil.
+func (s *Server) refuseUnheardOf(c *call) error {
+	token := tokenOf(c.Request)
+	hash := revision.HashOf(token)
+	ended := hash == revision.HashOf(s.Token) || hash == revision.HashOf(s.ViewerToken) || s.Node.Revisions.State().HasIssued(hash)
+	if _, peer := s.peerTokens.open(token); token == "" || ended || peer || s.Node.KnowsRevisions() {
+		return nil
+	}
+	return problem(http.StatusServiceUnavailable, "control %d does not know the token, but has just started or is cut off, and may have yet to learn of it: ask another, or try again shortly", s.Index)
+}

@@ -1,0 +1,11 @@
+# W14: a replica on an empty disk called a good token wrong
+
+**How it showed.** A named token got 401 from a replica that had just started on an empty disk. Clients take that as final, and did not ask the other replica.
+
+**Cause.** The token was judged before the process had learnt the revisions.
+
+**Fix.** A token that the process has never heard of gets 503 until it has caught up, and while it is cut off. One that it knows to have been revoked still gets 401.
+
+**Cost.** A mistyped token also gets 503 from such a process.
+
+**Test.** `TestATokenIsNotCalledWrongByAProcessThatMayNotKnowItYet`.
