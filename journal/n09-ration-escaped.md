@@ -1,11 +1,14 @@
 # N9: a captured primary escaped its ration
 
-**How it showed.** One reply to a fetch began 3,002 chains on the other replica and on both backups. A control process that restarted during an attack let in half an hour's junk at once, and a backup on a narrow link was no copy for seven minutes.
+**How it showed.** One reply to a fetch began 3,002 chains on the other replica and on both backups. A control process that restarted during an attack let in half an hour's junk at once, and a backup on a narrow link was no copy for seven minutes. Each replica beyond two gave a cheat half a ration more.
 
-**Cause.** A leader that took one batch of a reply passed the whole reply on, and its peers ration nothing that a control process brings. A ration also began full at every start.
+**Cause.** A leader that took one batch of a reply passed the whole reply on, and its peers ration nothing that a control process brings. A ration also began full at every start. And a debt beyond a minute was forgiven, though a cheat can spend a minute's savings at every replica at once.
 
 **Fix.** A leader passes on only the batches that it holds. A process saves its rations every 8 s, and resumes them with only the time that has passed, or a minute's worth if that is more.
+What comes unasked can cause a minute's debt for each other replica.
 
-**Cost.** A control store has one new key, `Rations`. A process that starts with a slow clock reads a primary's backlog no faster than the ration.
+**Cost.** A control store has one new key, `Rations`. A process that starts with a slow clock reads a primary's backlog no faster than the ration. With more than two replicas, a cheat's debt can outlast it by a minute for each other replica.
 
-**Tests.** `TestALeaderPassesOnOnlyTheBatchesThatItHasLetIn` and `TestARestartAddsToARationOnlyTheTimeThatHasPassed`.
+**Limit.** A process with an empty disk starts with half an hour's savings. A node near a shard's border also has the other shard's replicas to turn to, and can gain up to one more ration.
+
+**Tests.** `TestALeaderPassesOnOnlyTheBatchesThatItHasLetIn`, `TestACheatGainsNoRationFromMoreReplicas` and `TestARestartAddsToARationOnlyTheTimeThatHasPassed`.

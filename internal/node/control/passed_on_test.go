@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/signedlog"
 )
 
@@ -42,5 +43,25 @@ func TestALeaderPassesOnOnlyTheBatchesThatItHasLetIn(t *testing.T) {
 		if held := len(b.logOn(who, 2).Vector()); held > most {
 			t.Errorf("after one message of %d bytes, %v holds %d chains of subregion 2's log", sent, who, held)
 		}
+	}
+}
+
+// The cheat saves up, and then spends that at every replica before any has heard from another.
+func TestACheatGainsNoRationFromMoreReplicas(t *testing.T) {
+	t.Parallel()
+	const replicas, price, lasts = 5, 6400 * time.Millisecond, 10 * time.Minute
+	b := running(t, func(c *roster.Config) { c.Replicas = replicas })
+	var chain signedlog.Incarnation
+	for range lasts / (2 * time.Minute) {
+		for c := range replicas {
+			for range 12 {
+				chain++
+				b.control(c).Receive(b.now, store(2), &message.Message{Push: b.signedBy2(signedlog.Head{Incarnation: chain})})
+			}
+		}
+		b.run(2 * time.Minute)
+	}
+	if taken, most := len(b.logOn(center(0), 2).Vector()), int((lasts+replicas*time.Minute)/price); taken > most || taken < most/4 {
+		t.Errorf("it began %d chains, and the ration has room for %d", taken, most)
 	}
 }

@@ -16,6 +16,8 @@ import (
 type Ration struct {
 	PerSecond int
 	Saved     time.Duration
+	// Owed is the most debt that batches which come unasked can cause, if that is over a minute's worth.
+	Owed time.Duration
 	// paidAt is when all the work so far will have been paid for.
 	paidAt steady.Time
 }
@@ -55,12 +57,17 @@ func (r *Ration) Forfeit(now steady.Time) {
 	}
 }
 
-// charge is Spend, but forgives a debt beyond a minute's worth, so that a cheat's debt does not outlast the cheat.
-func (r *Ration) charge(now steady.Time, cost int) {
-	if r != nil {
-		r.Spend(now, cost)
-		r.paidAt = min(r.paidAt, now.Add(steady.Seldom))
+// charge is Spend, but forgives a debt beyond a minute's worth, or Owed, so that a cheat's debt does not long outlast the cheat.
+func (r *Ration) charge(now steady.Time, cost int, asked bool) {
+	if r == nil {
+		return
 	}
+	most := max(r.paidAt, now.Add(steady.Seldom))
+	if !asked {
+		most = max(most, now.Add(r.Owed))
+	}
+	r.Spend(now, cost)
+	r.paidAt = min(r.paidAt, most)
 }
 
 // What a batch costs beyond its bytes: a signature, an index entry and a sync;
@@ -83,7 +90,9 @@ func WriteRation(plan *roster.Plan, subregion int) *Ration {
 	for s := range plan.Around(subregion).All {
 		sensors += plan.Sensors[s] + plan.Spares
 	}
-	return &Ration{PerSecond: max(least, int(float64(sensors*report.MaxSize)/plan.Period.Seconds())), Saved: saved}
+	return &Ration{PerSecond: max(least, int(float64(sensors*report.MaxSize)/plan.Period.Seconds())), Saved: saved,
+		// A cheat can spend a minute's savings at every replica before any has heard of the others'.
+		Owed: time.Duration(plan.Replicas-1) * steady.Seldom}
 }
 
 // ServeCost returns what a reply takes of a ration. Each tip that it lists costs as much as an empty batch, and so does the reply itself.

@@ -225,13 +225,17 @@ func (s *Source) aimAt(want signedlog.Head) {
 
 // Add writes a batch that the peer holds. It has come from a storage node, or from a control process.
 func (s *Source) Add(now steady.Time, from message.Role, b *signedlog.Batch) signedlog.Outcome {
+	return s.add(now, from, b, false)
+}
+
+func (s *Source) add(now steady.Time, from message.Role, b *signedlog.Batch, asked bool) signedlog.Outcome {
 	if from == message.Storage && !s.Ration.Left(now) && !s.Archive.Has(b.Head) || s.bars(b) {
 		return signedlog.Refused
 	}
 	tips := len(s.Archive.Vector())
 	outcome := s.Archive.Add(b)
 	if outcome.New() {
-		s.Ration.charge(now, Cost(b)+tipCost*(len(s.Archive.Vector())-tips))
+		s.Ration.charge(now, Cost(b)+tipCost*(len(s.Archive.Vector())-tips), asked)
 	}
 	return outcome
 }
@@ -312,7 +316,7 @@ func (s *Source) takeBatches(now steady.Time, from message.Role, batches []*sign
 			s.noteBarred(b)
 			continue
 		}
-		outcome := s.Add(now, from, b)
+		outcome := s.add(now, from, b, true)
 		// A parent that is not held, at a number that is, proves a fork further back.
 		if outcome == signedlog.Orphan && b.Parent.Seq > 0 && b.Parent.Seq <= s.Archive.Vector().Of(b.Head.Incarnation).Seq {
 			s.stride = min(b.Parent.Seq, 4*s.stride+4)
