@@ -4,7 +4,8 @@
 
 **Cause.** A horizon had no era, and the Authority's key is the same after a restore.
 
-**Fix.** A horizon names its era, and `OpenHorizon` refuses any other. A restored control process signs the backup's horizons again when it opens. A restore says that its era's horizons are
+**Fix.** A horizon names its era, and `OpenHorizon` refuses any other. A restored control process signs the backup's horizons again when it opens,
+so it refuses to start in a folder that has the lost network's revisions. A restore says that its era's horizons are
 marked; in one that an earlier release made they are not, so those without an era stay valid there.
 
 The survivor has really deleted batches, so its chains may begin after the backup's end. On learning of the era it is opened again, takes those chains out of its logs, and is refilled like an empty disk.

@@ -7,6 +7,8 @@
 **Fix.** A node makes its index again when it [joins an era](l10-lost-era-horizon.md), under that era's plan, and answers only inquiries of the era that it is in. So the audit is as strict as before.
 Records that name an impossible slot are not held against a report that was taken before the restore, or in the hour after it.
 
+Testing that showed a loss. A segment with such a sensor was taken for one of a later plan, and never read, so all its other readings were gaps. Such slots from before the restore are now passed over, and the rest is read.
+
 **Cost.** A survivor restarts once, and reads its unsealed batches. An inquiry has one more field after a restore. The added sensors' readings are not restored.
 
-**Test.** `TestNobodyIsAccusedOfTheSensorsThatASurvivorKnewAndTheBackupLacks`.
+**Tests.** `TestNobodyIsAccusedOfTheSensorsThatASurvivorKnewAndTheBackupLacks`, `TestASurvivorsSegmentsCountThoughTheyTellOfSensorsThatTheBackupLacks`.

@@ -217,3 +217,29 @@ func TestNobodyIsAccusedOfTheSensorsThatASurvivorKnewAndTheBackupLacks(t *testin
 		t.Errorf("it is %s, with %d rows", a.Label, len(a.Readings))
 	}
 }
+
+func TestASurvivorsSegmentsCountThoughTheyTellOfSensorsThatTheBackupLacks(t *testing.T) {
+	t.Parallel()
+	lost := running(t, sealsSoon)
+	plan, backup := lost.plan, lost.disks[center(0)].Copy(0)
+	lost.restartUnder(roster.Amendment{Growth: &roster.Growth{Spares: 2, From: plan.PeriodAt(lost.now) + 1}})
+	lost.run(30 * time.Second)
+	flood := lost.skip(21)
+	lost.hear(2, flood)
+	members := lost.plan.Members(2)
+	for _, id := range members[len(members)-2:] {
+		lost.hear(2, lost.reading(id, flood.Period, alarming))
+		lost.witness(lost.reading(id, flood.Period-1, alarming), 22, 23)
+	}
+	lost.run(sealedWithin)
+	lost.requireSealed(2, flood.Period)
+
+	b := lost.beginEra(plan, true)
+	b.restoreBut(store(2), backup)
+	b.startInEra(store(2), b.disks[store(2)])
+	b.run(time.Minute)
+	b.expectNoMisbehaviour()
+	if a, _ := b.proven(b.plan.Start, b.plan.TimeOf(flood.Slot)); len(a.Readings) != 1 || a.Readings[0].Sensor != 21 || a.Label == api.Unavailable {
+		t.Errorf("it is %s, with the rows %+v and gaps %+v", a.Label, a.Readings, a.Gaps)
+	}
+}

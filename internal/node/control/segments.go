@@ -93,7 +93,7 @@ func (hist *history) watchSealing(sub *subregion) {
 }
 
 func (hist *history) adopt(id segment.ID) {
-	seg, conflicts := hist.ledger.Adopt(id)
+	seg, conflicts := hist.ledger.AdoptRestored(id, hist.plan.PeriodAt(restoredAt(hist.expirer.public))+1)
 	if seg == nil || !hist.layout.owned.Contains(id.Subregion) {
 		return
 	}

@@ -92,13 +92,20 @@ func (l *Ledger) TellsOfSpare(seg *segment.Segment) bool {
 // Adopt enters a segment that is in the disk's segment.Store, as Enter would the
 // reports behind it. It returns the segment, or nil if it has no use for it.
 func (l *Ledger) Adopt(id segment.ID) (_ *segment.Segment, conflicts []report.Claim) {
+	return l.AdoptRestored(id, 0)
+}
+
+// AdoptRestored is Adopt for a network that was restored just before a period. Earlier slots that
+// its plan lacks are those of sensors that only the lost network had, and are passed over.
+func (l *Ledger) AdoptRestored(id segment.ID, before roster.Period) (_ *segment.Segment, conflicts []report.Claim) {
 	s := id.Subregion
 	if !l.paged.Contains(s) || id.Last < l.floor || l.Adopted(id) {
 		return nil, nil
 	}
 	seg := l.history.load(id)
-	if slices.ContainsFunc(seg.Readings, func(r segment.Reading) bool { return !l.plan.Exists(r.Sensor) }) ||
-		slices.ContainsFunc(seg.Notes, func(n segment.Note) bool { return !l.plan.Exists(n.Slot.Sensor) }) {
+	later := func(slot roster.Slot) bool { return slot.Period >= before && !l.plan.Exists(slot.Sensor) }
+	if slices.ContainsFunc(seg.Readings, func(r segment.Reading) bool { return later(r.Slot) }) ||
+		slices.ContainsFunc(seg.Notes, func(n segment.Note) bool { return later(n.Slot) }) {
 		return nil, nil // it is of a later plan, and stays unread until the process has reopened
 	}
 	if len(seg.Batches) > 0 {

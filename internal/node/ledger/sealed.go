@@ -173,7 +173,18 @@ func (h *history) load(id segment.ID) *segment.Segment {
 	return seg
 }
 
+// dropStrangers takes out of a segment the slots that the plan lacks: see AdoptRestored.
+func (h *history) dropStrangers(seg *segment.Segment) {
+	stranger := func(slot roster.Slot) bool {
+		return !h.plan.Exists(slot.Sensor) || slot.Period < h.plan.FirstPeriod(slot.Sensor)
+	}
+	seg.Readings = slices.DeleteFunc(seg.Readings, func(r segment.Reading) bool { return stranger(r.Slot) })
+	seg.Notes = slices.DeleteFunc(seg.Notes, func(n segment.Note) bool { return stranger(n.Slot) })
+	seg.Conflicts = slices.DeleteFunc(seg.Conflicts, stranger)
+}
+
 func (h *history) unpack(seg *segment.Segment) *sealedInterval {
+	h.dropStrangers(seg)
 	s := &sealedInterval{Interval: seg.Interval, pages: make([]page, seg.Last-seg.First+1)}
 	for i := range s.pages {
 		s.pages[i].shared = true

@@ -12,6 +12,7 @@ import (
 	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/revision"
+	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/signedlog"
 )
 
@@ -97,7 +98,7 @@ func (v *verifier) rebuild(secret keys.Authority, section int, e evidence, withh
 		return nil, err
 	}
 	for _, id := range e.segments {
-		l.Adopt(id)
+		l.AdoptRestored(id, roster.MaxPeriods) // the proof has the plan under which they were read
 	}
 	for _, r := range s.Revocations {
 		l.Revoke(r)

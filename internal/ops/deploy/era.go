@@ -26,8 +26,7 @@ func (d *Directory) joinedEra() (_ revision.Era, known bool) {
 		if err != nil {
 			continue
 		}
-		root, _ := k.Identity.CAKey() // without it, no revision is genuine
-		book := revision.NewBook(revision.Signers{Root: root, Authority: k.authorityKey()})
+		book := k.emptyBook()
 		addKept(book, d.FileOf(who, revisionsFile))
 		addKept(book, d.File(revisionsFile))
 		_ = book.Adopt(k.Revisions...)
@@ -60,4 +59,18 @@ func (d *Directory) entering(era revision.Era) *Directory {
 	entered := *d
 	entered.Plan, entered.manifest.Amendments, entered.manifest.Era = d.Plan.Origin(), nil, era
 	return &entered
+}
+
+// CheckOwnStore refuses a control process's folder that has been brought over from the lost network. The
+// process would take that store's horizons for the backup's, and have all that was restored deleted again.
+func (d *Directory) CheckOwnStore(who message.Addr, k Keys) error {
+	if who.Role != message.Control {
+		return nil
+	}
+	kept := k.emptyBook()
+	addKept(kept, d.FileOf(who, revisionsFile))
+	if state := kept.State(); state.Number > 0 && state.Era < d.manifest.Era {
+		return fmt.Errorf("%s is from before this network was restored: put back the folder that 'levee restore' made", d.File(ProcessDir(who)))
+	}
+	return nil
 }

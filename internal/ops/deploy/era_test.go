@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/levee/internal/platform/files"
+	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
 )
@@ -69,5 +70,19 @@ func TestASurvivorThatHasJoinedLeavesTheLostNetworksPlanAndRootBehind(t *testing
 	}
 	if _, err := lost.revise(func(r *Root) error { return r.Learn(state.Signed()) }); !errors.Is(err, ErrOtherEra) {
 		t.Errorf("the lost network's root, told of the restore: %v", err)
+	}
+}
+
+func TestAControlProcessDoesNotStartInAFolderOfTheLostNetwork(t *testing.T) {
+	lost, restored := acrossARestore(t)
+	who := message.ControlAddr(0)
+	share := restored.share(restored.now().HostOf(who))
+	k, err := share.ReadKeys(who)
+	lost.must(errors.Join(err, share.CheckOwnStore(who, k)))
+	for _, ranIn := range []authority{lost, restored} {
+		lost.must(files.WriteJSON(share.FileOf(who, revisionsFile), ranIn.now().issuer.book.State().Signed()))
+		if err := share.CheckOwnStore(who, k); (err != nil) != (ranIn == lost) {
+			t.Errorf("in the lost network's folder: %v, it says %v", ranIn == lost, err)
+		}
 	}
 }

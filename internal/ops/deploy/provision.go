@@ -1,7 +1,6 @@
 package deploy
 
 import (
-	"crypto/ed25519"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -42,12 +41,13 @@ type Keys struct {
 	API *transport.Identity `json:"api,omitempty"`
 }
 
-// authorityKey is for a storage or control process.
-func (k Keys) authorityKey() ed25519.PublicKey {
+// emptyBook is for a storage or control process.
+func (k Keys) emptyBook() *revision.Book {
+	root, _ := k.Identity.CAKey() // without it, no revision of the root's is genuine
 	if k.Authority != nil {
-		return k.Authority.Key()
+		return revision.NewBook(revision.Signers{Root: root, Authority: k.Authority.Key()})
 	}
-	return k.Public.Authority
+	return revision.NewBook(revision.Signers{Root: root, Authority: k.Public.Authority})
 }
 
 // Operator is operator.json: the secrets that no process is given.

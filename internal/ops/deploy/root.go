@@ -125,7 +125,11 @@ func (d *Directory) beginEra() error {
 	}
 	change := revision.NewRestore(r.State(), api.TimeOf(time.Now()))
 	d.manifest.Era = change.Restore.Era
-	return errors.Join(r.Revise(nil, change), r.Close())
+	err = r.Revise(nil, change)
+	for i := 0; err == nil && i < d.Count(message.Control); i++ { // the root has all theirs: see CheckOwnStore
+		err = os.RemoveAll(d.FileOf(message.ControlAddr(i), revisionsFile))
+	}
+	return errors.Join(err, r.Close())
 }
 
 // Rotate replaces built-in tokens, and returns what a client needs from now on.

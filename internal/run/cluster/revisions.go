@@ -23,6 +23,9 @@ func (p *Process) openRevisions() (err error) {
 	default:
 		return nil
 	}
+	if err := p.CheckOwnStore(p.Self, p.Keys); err != nil {
+		return err
+	}
 	p.Revisions, err = p.OpenBook(p.Self, p.Keys.Identity, authority, func(err error) {
 		p.Log.Error("the revisions on disk are not whole", "error", err)
 	})
