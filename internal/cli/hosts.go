@@ -103,7 +103,7 @@ Exit status: 0 done, 3 a listed machine does not answer yet, 1 error, 2 usage.`,
 			action, _ := rootAction(note, what, subject) // the note is checked
 			return action
 		}
-		change.Publish = levelRevisions
+		change.Learn, change.Publish = learnRevisions, levelRevisions
 		if err := change.Apply(cmd.Context()); err != nil {
 			return unfinished(cmd, err)
 		}

@@ -36,8 +36,8 @@ type HostChange struct {
 	Force bool
 	// Action makes an entry for the operator log.
 	Action func(what, subject string) *api.Action
-	// Publish brings the root's revisions and the network's level.
-	Publish func(context.Context, *Root) error
+	// Learn, if set, gives the root the network's revisions. Publish brings the two level.
+	Learn, Publish func(context.Context, *Root) error
 	// Report is told of each step.
 	Report func(format string, args ...any)
 
@@ -71,9 +71,8 @@ func (c *HostChange) Apply(ctx context.Context) error {
 	}
 	defer func() { _ = held.Close() }()
 	c.silent, c.left = map[string]error{}, map[string][]message.Addr{}
-	// No other failure stops the change here: the control processes may be the ones to move.
-	if err := c.publish(ctx); errors.Is(err, ErrOtherEra) {
-		return fmt.Errorf("nothing was changed, since %w", err)
+	if err := c.checkEra(ctx); err != nil {
+		return err
 	}
 	w, err := c.revise(c.signLines)
 	if err != nil {

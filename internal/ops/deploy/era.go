@@ -1,6 +1,7 @@
 package deploy
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -47,6 +48,18 @@ func (d *Directory) checkEra(u Update) error {
 		return fmt.Errorf("%w: the machine is still part of the network that it was restored from. If that is lost, give the machine its restored share", ErrOtherEra)
 	case theirs < own:
 		return fmt.Errorf("%w: the machine is part of a later restore, so use the directory which that made", ErrOtherEra)
+	}
+	return nil
+}
+
+// checkEra asks the control center before anything is signed or any machine is told. No other
+// failure to ask stops the change, since the control processes may be the ones to move.
+func (c *HostChange) checkEra(ctx context.Context) error {
+	if c.Learn == nil {
+		return nil
+	}
+	if _, err := c.revise(func(r *Root) error { return c.Learn(ctx, r) }); errors.Is(err, ErrOtherEra) {
+		return fmt.Errorf("nothing was changed, since %w", err)
 	}
 	return nil
 }
