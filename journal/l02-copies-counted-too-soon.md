@@ -4,10 +4,10 @@
 
 **Cause.** A holder owed only what the process had had for 3 s. That position stood still while the holder was down, and was empty after a control start.
 
-**Fix.** `debt.go` has the one rule. A holder counts for nothing once it has been down, restarted, reconnected or unread for 3 s, or the process itself has been held up.
+**Fix.** `debt.go` has the one rule. A holder counts for nothing once it has been down, restarted, reconnected, or silent or unread for 3 s, or the process itself has been held up.
 When a later reply of its has been read, all three holders owe everything at once, since the one that was away may have brought old batches. So they do after a fetch from a peer.
 A restart also drops the tips that the node had claimed.
 
 **Cost.** `copies` is lower for up to a second longer after such an event.
 
-**Tests.** `TestAHolderIsACopyOnlyByAComparisonSinceItWasAway` and `TestRecordsMadeDuringAnOutageAreOwedAtOnceAfterIt`.
+**Tests.** `TestAHolderIsACopyOnlyByAComparisonSinceItWasAway`, `TestAFollowerThatGetsNoRepliesCountsNoCopies` and `TestRecordsMadeDuringAnOutageAreOwedAtOnceAfterIt`.

@@ -23,6 +23,8 @@ type debt struct {
 	// stale is set until the ledger has read a reply that serves a later round than awayIn.
 	stale  bool
 	awayIn fresh.Round
+	// repliedAt is when its latest reply came, or 0.
+	repliedAt steady.Time
 }
 
 func (sub *subregion) positions() [2]signedlog.Vector {
@@ -72,6 +74,10 @@ func (f *follower) offer(h *holder) {
 	}
 	if h.lagging && now.Sub(h.reading.BehindSince()) >= steady.Lapse {
 		h.wasAway(h.reading.Round())
+	}
+	// While no query waits, a follower's asks have no deadline.
+	if d.repliedAt != 0 && now.Sub(d.repliedAt) >= steady.Lapse {
+		h.wasAway(h.node.replied)
 	}
 	var lacking []message.Holding
 	for i, s := range h.sources() {

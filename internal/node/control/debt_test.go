@@ -87,6 +87,25 @@ func TestRecordsMadeDuringAnOutageAreOwedAtOnceAfterIt(t *testing.T) {
 	b.requireCopiesOnlyOnceFed()
 }
 
+func TestAFollowerThatGetsNoRepliesCountsNoCopies(t *testing.T) {
+	b := running(t)
+	b.tamper = func(_, _ message.Addr, m *message.Message) *message.Message {
+		if m.Asks != nil {
+			return nil
+		}
+		return m
+	}
+	b.run(5 * time.Second)
+	if leader, follower := b.control(0).Nodes(b.now)[2].Copies, b.control(1).Nodes(b.now)[2].Copies; leader != 3 || follower != 0 {
+		t.Errorf("the leader counts %d copies, and the follower %d", leader, follower)
+	}
+	b.tamper = nil
+	b.run(3 * time.Second)
+	if copies := b.control(1).Nodes(b.now)[2].Copies; copies != 3 {
+		t.Errorf("with replies again, it counts %d", copies)
+	}
+}
+
 // confirmedOrder gives control 0 an order about a sensor.
 func (b *bench) confirmedOrder(id roster.SensorID, what string) {
 	b.t.Helper()

@@ -69,7 +69,7 @@ func (h *holder) claim(all []message.Holding) {
 
 // noteReply keeps the holder's latest reply until the ledger has read what it names.
 func (h *holder) noteReply(now steady.Time, round fresh.Round) {
-	h.debt.judged = h.debt.owed
+	h.debt.judged, h.debt.repliedAt = h.debt.owed, now
 	h.reading.Replied(now, round, position{h.data.Claimed(), h.office.Claimed(), h.data.Listing() || h.office.Listing()})
 }
 

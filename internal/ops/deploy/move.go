@@ -45,13 +45,14 @@ func (c *HostChange) move(ctx context.Context, w shareWriter, round []Move) (_ s
 	if err := c.copyStores(ctx, w, round); err != nil {
 		return w, err
 	}
+	replaced := c.starts(ctx, moving)
 	if w, err = c.revise(func(r *Root) error { return c.signMoves(r, round) }); err != nil {
 		return w, err
 	}
 	if err := c.cutOver(ctx, w, round); err != nil {
 		return w, err
 	}
-	return w, c.awaitCopies(ctx, w, moving)
+	return w, c.awaitCopies(ctx, w, moving, replaced...)
 }
 
 const lossAdvice = "Bring a machine back, or give --force to go on without the store"
@@ -171,11 +172,11 @@ func (c *HostChange) cutOver(ctx context.Context, w shareWriter, round []Move) (
 }
 
 // awaitCopies waits until each control process is ready, and each storage node and
-// the logs that it holds have a copy on every machine that answers.
-func (c *HostChange) awaitCopies(ctx context.Context, w shareWriter, processes []message.Addr) error {
+// the logs that it holds have a copy on every machine that answers. The replaced incarnations do not count.
+func (c *HostChange) awaitCopies(ctx context.Context, w shareWriter, processes []message.Addr, replaced ...string) error {
 	const reportEvery = 10 * time.Second
 	for reported := time.Now(); ; {
-		err := errors.Join(c.checkControls(ctx, w, processes), c.checkCopies(ctx, w, processes))
+		err := errors.Join(c.checkControls(ctx, w, processes), c.checkCopies(ctx, w, processes, replaced))
 		if err == nil {
 			return nil
 		}
@@ -203,30 +204,6 @@ func (c *HostChange) checkControls(ctx context.Context, w shareWriter, processes
 		_, err = one.Do(ctx, http.MethodGet, "/readyz", nil)
 		if one.Close(); err != nil {
 			return fmt.Errorf("%s is not ready: %w", who, err)
-		}
-	}
-	return nil
-}
-
-func (c *HostChange) checkCopies(ctx context.Context, w shareWriter, processes []message.Addr) error {
-	var logs []int
-	for _, who := range processes {
-		if who.Role == message.Storage {
-			logs = append(logs, w.Plan.Held(who.Index)...)
-		}
-	}
-	slices.Sort(logs)
-	logs = slices.Compact(logs)
-	nodes, err := c.nodes(ctx, logs)
-	if err != nil {
-		return err
-	}
-	for _, s := range logs {
-		holders := slices.DeleteFunc(append([]int{s}, w.Plan.Backups(s)...), func(i int) bool {
-			return !c.answers(w.HostOf(message.Addr{Role: message.Storage, Index: i}))
-		})
-		if nodes[s].Copies < len(holders) {
-			return fmt.Errorf("subregion %d has %d of %d copies, and its node is %s", s, nodes[s].Copies, len(holders), nodes[s].State)
 		}
 	}
 	return nil

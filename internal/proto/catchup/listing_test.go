@@ -128,6 +128,12 @@ func TestWhatHasMovedFitsAPacketAndHidesNothing(t *testing.T) {
 	known := told
 	for step := range 60 {
 		for _, a := range theirs {
+			if step < 3 { // as many as a holding names, all at once
+				for inc := range signedlog.Incarnation(signedlog.MaxRecent) {
+					a.Add(child(a.Vector().Of(math.MaxUint64-inc), 0, 0))
+				}
+				continue
+			}
 			for range dice.IntN(1 << dice.IntN(6)) {
 				parent := a.Vector().Of(signedlog.Incarnation(math.MaxUint64 - dice.Uint64N(uint64(2+step/2))))
 				if dice.IntN(4) == 0 {

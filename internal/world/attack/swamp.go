@@ -74,9 +74,27 @@ func (t *capturedStorage) flood() {
 			t.outlets.Out.Send(to, &message.Message{Stored: &message.Stored{Log: signedlog.Log{Subregion: s}, Peer: s, Shares: shares}})
 			t.outlets.Out.Send(to, &message.Message{Receipts: &message.Receipts{Peer: s, List: receipts}})
 		}
+		if batch.Head.Seq == junkChain {
+			for _, m := range beyondBounds(empty) {
+				t.outlets.Out.Send(to, m)
+			}
+		}
 		for range swampRepeats {
 			t.outlets.Out.Send(to, &message.Message{Push: empty})
 			t.outlets.Out.Send(to, &message.Message{Fetch: &message.Fetch{Log: junk.Log, After: signedlog.Head{Incarnation: batch.Head.Incarnation}}})
 		}
+	}
+}
+
+// beyondBounds returns replies that nobody has asked for, and that name more than any honest one does.
+func beyondBounds(b *signedlog.Batch) []*message.Message {
+	status := &message.Status{Whole: true}
+	for s := range message.MaxHoldings + 1 {
+		status.Holdings = append(status.Holdings, message.Holding{Log: signedlog.Log{Subregion: s}})
+	}
+	return []*message.Message{
+		{Status: status},
+		{Batches: &message.Batches{Fetch: message.Fetch{Log: b.Log}, Batches: slices.Repeat([]*signedlog.Batch{b}, swampRepeats)}},
+		{Batches: &message.Batches{Fetch: message.Fetch{Log: b.Log, Tips: true}, Tips: signedlog.Vector{b.Parent}}},
 	}
 }

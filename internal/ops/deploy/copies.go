@@ -1,0 +1,135 @@
+package deploy
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/client"
+	"example.com/levee/internal/proto/message"
+)
+
+// A replica learns of a move a moment after it is made, and each at its own moment. Until then it counts the copies
+// of the process that has been replaced. So every replica that is ready must count them, and for the new process.
+
+// replicaPatience is how long a replica has to say what it sees.
+const replicaPatience = 5 * time.Second
+
+func (c *HostChange) checkCopies(ctx context.Context, w shareWriter, processes []message.Addr, replaced []string) error {
+	var logs []int
+	for _, s := range storageAmong(processes) {
+		logs = append(logs, w.Plan.Held(s)...)
+	}
+	slices.Sort(logs)
+	logs = slices.Compact(logs)
+	seen, failure := c.sightings(ctx, logs)
+	for _, s := range logs {
+		if len(seen[s]) == 0 {
+			return cmp.Or(failure, fmt.Errorf("no control process tells of subregion %d", s))
+		}
+		holders := slices.DeleteFunc(w.Plan.Holders(s), func(i int) bool { return !c.answers(w.HostOf(message.StorageAddr(i))) })
+		if err := enoughCopies(seen[s], len(holders), replaced); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// enoughCopies judges what the replicas say of one storage node.
+func enoughCopies(seen []api.Node, want int, replaced []string) error {
+	for _, n := range seen {
+		if slices.Contains(replaced, n.Incarnation) {
+			return fmt.Errorf("storage %d has yet to answer from its new machine", n.Subregion)
+		}
+		if n.Copies < want {
+			return fmt.Errorf("subregion %d has %d of %d copies, and its node is %s", n.Subregion, n.Copies, want, n.State)
+		}
+	}
+	return nil
+}
+
+// starts returns the incarnations by which the replicas know the storage nodes among some processes.
+func (c *HostChange) starts(ctx context.Context, processes []message.Addr) (incarnations []string) {
+	seen, _ := c.sightings(ctx, storageAmong(processes))
+	for _, nodes := range seen {
+		for _, n := range nodes {
+			incarnations = append(incarnations, n.Incarnation)
+		}
+	}
+	return incarnations
+}
+
+func storageAmong(processes []message.Addr) (indexes []int) {
+	for _, who := range processes {
+		if who.Role == message.Storage {
+			indexes = append(indexes, who.Index)
+		}
+	}
+	return indexes
+}
+
+// sightings returns what each replica that is ready says of its own among some storage nodes, and why one could not say.
+// If none is ready, as while most nodes are out, the others' word stands.
+func (c *HostChange) sightings(ctx context.Context, subregions []int) (seen map[int][]api.Node, failure error) {
+	if len(subregions) == 0 {
+		return nil, nil
+	}
+	config, err := client.ReadConfig(c.Dir)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, replicaPatience)
+	defer cancel()
+	var mu sync.Mutex
+	var asking sync.WaitGroup
+	seen, unready := map[int][]api.Node{}, map[int][]api.Node{}
+	for i := range config.Servers {
+		own := slices.DeleteFunc(slices.Clone(subregions), func(s int) bool {
+			return config.ShardSize > 0 && config.Replicas > 0 && s/config.ShardSize != i/config.Replicas
+		})
+		if len(own) == 0 {
+			continue
+		}
+		asking.Go(func() {
+			nodes, ready, err := nodesAt(ctx, config, i, own)
+			mu.Lock()
+			defer mu.Unlock()
+			failure = cmp.Or(failure, err)
+			into := seen
+			if !ready {
+				into = unready
+			}
+			for _, n := range nodes {
+				into[n.Subregion] = append(into[n.Subregion], n)
+			}
+		})
+	}
+	asking.Wait()
+	for s, nodes := range unready {
+		if seen[s] == nil {
+			seen[s] = nodes
+		}
+	}
+	return seen, failure
+}
+
+// nodesAt asks one of the servers.
+func nodesAt(ctx context.Context, config client.Config, server int, subregions []int) (_ []api.Node, ready bool, _ error) {
+	one, err := client.New(client.Config{Servers: config.Servers[server:][:1], CA: config.CA, Token: config.Token,
+		Generations: config.Generations[min(server, len(config.Generations)):]})
+	if err != nil {
+		return nil, false, err
+	}
+	defer one.Close()
+	_, unready := one.Do(ctx, http.MethodGet, "/readyz", nil)
+	status, err := one.Status(ctx, subregions...)
+	if err != nil {
+		return nil, false, err
+	}
+	return status.Nodes, unready == nil, nil
+}
