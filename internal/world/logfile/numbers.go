@@ -52,8 +52,11 @@ func readNumbers(t *table, spec *Spec) ([]float64, error) {
 	}
 	codes := slices.Clone(missingCodes)
 	for _, word := range spec.Missing {
-		if x, ok := parseNumber(word, point); ok {
-			codes = append(codes, x)
+		// A code may be listed as the file writes it, or as the scenario writes its other numbers.
+		for _, its := range []string{mark, point} {
+			if x, ok := parseNumber(word, its); ok {
+				codes = append(codes, x)
+			}
 		}
 	}
 	values := make([]float64, len(t.rows))

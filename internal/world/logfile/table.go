@@ -15,6 +15,7 @@ const (
 	dateCell
 	timeCell
 	zoneCell
+	unitCell
 	cellCount
 )
 
@@ -34,6 +35,9 @@ type row struct {
 	header *header
 	// filled has bit i%64 set if the row has something in column i.
 	filled uint64
+	// width counts its cells, and unended says that it is the file's last and has no line end.
+	width   int
+	unended bool
 }
 
 func (r *row) stamp() string { return strings.TrimSpace(r.cells[dateCell] + " " + r.cells[timeCell]) }
@@ -74,7 +78,9 @@ func readTable(text string, spec *Spec) (*table, error) {
 		switch h := headerOf(r, spec); {
 		case describesLogger(r):
 		case named && h != nil && len(r.cells) > 1 && (f.commented || !r.comment):
-			t.rows = append(t.rows, ownRows(s.rows)...)
+			if err := t.end(s); err != nil {
+				return nil, err
+			}
 			s, err = newSection(h, r, spec)
 		case r.comment || s.header == nil:
 			t.above.add(r)
@@ -85,8 +91,17 @@ func readTable(text string, spec *Spec) (*table, error) {
 			return nil, fmt.Errorf("line %d: %w", r.line, err)
 		}
 	}
-	t.rows = append(t.rows, ownRows(s.rows)...)
-	return t, nil
+	if last := len(s.rows) - 1; last >= 0 {
+		s.rows[last].unended = s.rows[last].line > strings.Count(text, "\n")
+	}
+	return t, t.end(s)
+}
+
+// end takes a section's rows.
+func (t *table) end(s *section) error {
+	rows := ownRows(s.rows)
+	t.rows = append(t.rows, rows...)
+	return checkTorn(rows)
 }
 
 func newSection(h *header, r *record, spec *Spec) (*section, error) {
@@ -131,6 +146,11 @@ func (t *table) add(s *section, r *record, spec *Spec) error {
 	}
 	if len(s.rows) == 0 {
 		if err := t.above.inform(h, spec); err != nil {
+			return err
+		}
+	}
+	if cell := taken.cells[unitCell]; value != "" && cell != "" {
+		if err := unitIn(cell, spec.Kind()).check(cell, spec); err != nil {
 			return err
 		}
 	}

@@ -29,8 +29,9 @@ var units = []unit{
 	{[]string{"bar"}, roster.Pressure, 100},
 	{[]string{"dbar", "decibar"}, roster.Pressure, 10},
 	{[]string{"atm"}, roster.Pressure, 101.325},
+	{[]string{"kgf/cm2", "kg/cm2"}, roster.Pressure, 98.0665},
 	{[]string{"psf"}, roster.Pressure, 0.047880259},
-	{[]string{"psi", "psig", "psia"}, roster.Pressure, 6.894757293},
+	{[]string{"psi", "lbf/in2", "lb/in2"}, roster.Pressure, 6.894757293},
 	{[]string{"mmHg", "Torr"}, roster.Pressure, 0.133322387},
 	{[]string{"inHg"}, roster.Pressure, 3.386389},
 	{[]string{"m", "metre", "meter"}, roster.Pressure, metreOfWater},
@@ -46,10 +47,16 @@ var units = []unit{
 // column is of, as in "ft H2O", or what it is measured from, as in "cm t.o.v. NAP".
 var afterLength = regexp.MustCompile(`(?i) ?(h2o|w\.?[cgsk]\.?|(of )?water|([+-]|t\.?o\.?v\.?|[uü]\.?)? ?(nap|taw|n?hn|(?-i:NN|A?OD)|ngf|ahd|a?[ms]sl|asl|bg[ls]|n[ag]vd ?\d*))$`)
 
+// reference says after a pressure's unit that it is gauge, absolute or differential: "barg", "psia", "kPa(g)", "bar abs.".
+var reference = regexp.MustCompile(`(?i)^(.*(?:pa|bar|psi|psf)) ?[(\[-]?(g|a|d|gauge|abs\.?|absolute)[)\]]?$`)
+
+// absolute matches the ways in which a heading says so: "Abs. Pres", "AbsPres", "P_abs", "Pabs", "kPa (a)".
+var absolute = regexp.MustCompile(`(?:^|[^\pL])(?i:p?abs)(?:$|[^\p{Ll}]|(?i:olu|pres))|\p{Ll}Abs(?:$|[^\p{Ll}]|olu)|(?i:(?:pa|bar|psi) ?[(\[]a[)\]])`)
+
 // lookUp finds a unit however its name is spaced, raised or lowered: "mm Hg", "m³/m³", "ft H₂O", "Meters".
 func lookUp(name string) (unit, bool) {
 	name = norm.NFKC.String(name)
-	for _, bare := range []string{name, afterLength.ReplaceAllString(name, "")} {
+	for _, bare := range []string{name, afterLength.ReplaceAllString(name, ""), reference.ReplaceAllString(name, "$1")} {
 		bare = strings.ReplaceAll(strings.TrimSuffix(bare, "."), " ", "")
 		for _, u := range units {
 			if slices.ContainsFunc(u.names, func(n string) bool {
@@ -87,12 +94,13 @@ func (m mention) contradicts(spec *Spec) bool {
 
 // check refuses a column whose unit contradicts the Spec. The text is where the file says so.
 func (m mention) check(text string, spec *Spec) error {
-	absolute := strings.EqualFold(m.written, "psia") || spec.Kind() == roster.Pressure && index(words(text), "abs", "absolute") >= 0
+	from := reference.FindStringSubmatch(m.written)
+	withAir := spec.Kind() == roster.Pressure && (absolute.MatchString(text) || from != nil && strings.EqualFold(from[2][:1], "a"))
 	switch {
 	case spec.Scale != 0: // a scaled column is in the file's unit no longer
 	case m.contradicts(spec):
 		return fmt.Errorf("the file gives %q in %s, but the scenario says %s: correct the unit or, if the file is wrong, set scale to 1", spec.Column, m.written, spec.Unit)
-	case absolute && spec.Barometer == "" && spec.Offset == 0:
+	case withAir && spec.Barometer == "" && spec.Offset == 0:
 		return fmt.Errorf("the file gives %q as absolute pressure: name a barometer, or subtract the air with offset", spec.Column)
 	}
 	return nil

@@ -1,0 +1,51 @@
+package logfile
+
+import (
+	"strings"
+	"testing"
+)
+
+func TestAFileIsReadRightOrRefused(t *testing.T) {
+	const first, second, third = "2024-01-01 00:00", "2024-01-01 00:15", "2024-01-01 00:30"
+	const both, holed = "01-01 00:00=50.1 01-01 00:15=51.2", "01-01 00:00=50.1 01-01 00:15=NaN 01-01 00:30=51.2"
+	under := func(name string) string { return "time," + name + "\n" + first + ",50.1\n" + second + ",51.2\n" }
+	coded := func(code string) string {
+		return "time;P\n" + first + ";50,1\n" + second + ";" + code + "\n" + third + ";51,2\n"
+	}
+	beside := func(names, cells string) string {
+		return "time," + names + "\n" + first + ",50.1," + cells + "\n" + second + ",51.2," + cells + "\n"
+	}
+	for name, c := range map[string]struct{ text, column, missing, want string }{
+		"a code as the file has it":      {coded("999,9"), "P", "999,9", holed},
+		"a code with more decimals":      {coded("999,90"), "P", "999,9", holed},
+		"a code with a point":            {coded("999,9"), "P", "999.9", holed},
+		"a row torn among others":        {"time,P,V\n" + first + ",85.1,12\n" + second + ",8\n" + third + ",85.3,12\n", "P", "", "line 3: the row seems cut short"},
+		"a torn last row":                {under("P") + third + ",5", "P", "", "line 4: the row seems cut short"},
+		"a whole last row with no end":   {strings.TrimSpace(under("P")), "P", "", both},
+		"a note on one row":              {"time,P,note\n" + first + ",50.1,visit\n" + second + ",\n" + third + ",51.2\n", "P", "", holed},
+		"a column of other units":        {beside("value,unit_of_measure", "ft"), "value", "", `line 2: the file gives "value" in ft`},
+		"a column of its units":          {beside("value,Units", "kPa"), "value", "", both},
+		"a column of its units, by name": {beside("P,T,T unit,P unit", "9,C,psi"), "P", "", `gives "P" in psi`},
+		"another column's units":         {beside("P,Level,Level unit", "2,m"), "P", "", both},
+		"units after each column":        {beside("P,Unit,Level,Unit", "kPa,2,m"), "P", "", both},
+		"units that change":              {beside("P,unit", "kPa") + third + ",7.4,psi\n", "P", "", "line 4: the file gives"},
+		"barg":                           {under("P [barg]"), "P [barg]", "", "in barg"},
+		"kPag":                           {under("P [kPag]"), "P [kPag]", "", both},
+		"kg/cm2":                         {under("P (kg/cm²)"), "P (kg/cm²)", "", "in kg/cm²"},
+		"kPaA":                           {under("P (kPaA)"), "P (kPaA)", "", "absolute"},
+		"kPa(a)":                         {under("P kPa(a)"), "P kPa(a)", "", "absolute"},
+		"Abs.":                           {under("Abs. Pres (kPa)"), "Abs. Pres (kPa)", "", "absolute"},
+		"AbsPres":                        {under("AbsPres"), "AbsPres", "", "absolute"},
+		"Pabs":                           {under("Pabs"), "Pabs", "", "absolute"},
+		"a place called Slabs":           {under("Slabs (kPa)"), "Slabs (kPa)", "", both},
+	} {
+		spec := Spec{Column: c.column, Unit: "kPa", Zone: "UTC"}
+		if c.missing != "" {
+			spec.Missing = []string{c.missing}
+		}
+		got, err := read(t, c.text, spec)
+		if err != nil && !strings.Contains(err.Error(), c.want) || err == nil && got != c.want {
+			t.Errorf("%s: got %q, %v; want %q", name, got, err, c.want)
+		}
+	}
+}
