@@ -51,11 +51,13 @@ func (v *timeValue) upTo(latest time.Time) time.Time {
 
 // windowEnds returns in RFC 3339 those that were given. A time of day alone is, for the start, the last such
 // up to now. For the end it is the first after the start, unless that is over half a day ahead: then it
-// was meant for the past, and the window is refused as backwards.
+// was meant for the past, and the window is refused as backwards. An end without a start is the last such
+// up to an hour from now.
 func windowEnds(from, to timeValue, now time.Time) (start, end string) {
-	latest := now.Add(day / 2)
+	latest := now.Add(time.Hour)
 	if from.text != "" {
 		at := from.upTo(now)
+		latest = now.Add(day / 2)
 		if start = at.UTC().Format(time.RFC3339Nano); at.Add(day).Before(latest) {
 			latest = at.Add(day)
 		}

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"example.com/levee/api"
@@ -16,10 +17,15 @@ type watcher struct {
 	failing bool
 	// shown is the last answer's lines, so memory does not grow with time.
 	shown map[any]bool
-	label api.Label
+	// silences is its runs of silence.
+	silences map[silent][]api.Gap
+	label    api.Label
 	// stamped is the watermark last printed.
 	stamped api.Time
 }
+
+// silent is a sensor, and a subregion in which its silence is charged.
+type silent struct{ sensor, subregion int }
 
 // heartbeat is how often the label and watermark are repeated, so that a
 // quiet levee can be told from a stuck program.
@@ -43,12 +49,16 @@ func (w *watcher) update(a *api.Answer) error {
 			fmt.Fprintf(out, "part     subregion %d is %s  %s\n", p.Subregion, plain(string(p.Label)), plain(p.Reason))
 		}
 	}
+	earlier := w.silences
+	w.silences = map[silent][]api.Gap{}
+	// A run of silence grows, shrinks and moves with the window. It is the same gap while it keeps a slot.
+	isNewSilence := func(g api.Gap) bool {
+		who := silent{g.Sensor, g.Subregion}
+		w.silences[who] = append(w.silences[who], g)
+		return !slices.ContainsFunc(earlier[who], func(e api.Gap) bool { return e.From <= g.To && g.From <= e.To })
+	}
 	for _, g := range a.Gaps {
-		key := api.Gap{Sensor: g.Sensor, Subregion: g.Subregion, Cause: g.Cause, Recovered: g.Recovered}
-		if g.Band != nil { // a run of silence moves with the window, and is still one gap
-			key.From = g.From
-		}
-		if isNew(key) {
+		if g.Band == nil && isNewSilence(g) || g.Band != nil && isNew(api.Gap{Sensor: g.Sensor, Subregion: g.Subregion, From: g.From, Cause: g.Cause, Recovered: g.Recovered}) {
 			fmt.Fprintf(out, "gap      %s  subregion %d  sensor %d  %s  %s: %s\n", gapTime(g), g.Subregion, g.Sensor, bandText(g.Band, w.kind), plain(gapCause(g, w.kind)), plain(g.Reason))
 		}
 	}

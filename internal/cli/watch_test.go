@@ -19,3 +19,27 @@ func TestAChangeBeforeTheFirstLabelIsShownOnce(t *testing.T) {
 		t.Errorf("it printed %s", &out)
 	}
 }
+
+func TestWatchPrintsEachRunOfSilenceOnce(t *testing.T) {
+	var out strings.Builder
+	w := watcher{out: &out, kind: "pressure"}
+	run := func(from, to api.Time) api.Gap {
+		return api.Gap{Sensor: 7, From: from, To: to, Cause: api.Undetermined}
+	}
+	for i, step := range []struct {
+		gaps    []api.Gap
+		printed int
+	}{
+		{[]api.Gap{run(0, 0)}, 1},
+		{[]api.Gap{run(0, 30_000)}, 1},
+		{[]api.Gap{run(30_000, 30_000), run(90_000, 90_000)}, 2},
+		{[]api.Gap{run(90_000, 120_000)}, 2},
+	} {
+		if err := w.update(&api.Answer{Gaps: step.gaps}); err != nil {
+			t.Fatal(err)
+		}
+		if got := strings.Count(out.String(), "gap  "); got != step.printed {
+			t.Fatalf("after answer %d it has printed %d gaps:\n%s", i, got, &out)
+		}
+	}
+}
