@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"example.com/levee/api"
@@ -229,7 +230,14 @@ func (f *feed) finish(r round) error {
 // checkFresh refuses an answer that was held up, so that a label has most of its life left when it is sent.
 func (f *feed) checkFresh(a *api.Answer) error {
 	s := f.feeds.server
-	if a != nil && s.Now().Sub(query.Instant(a.To)) > s.Plan.Deadline+2*s.Node.RoundTrip()+mostHeldUp {
+	if a == nil {
+		return nil
+	}
+	trip := s.Node.RoundTrip()
+	if slices.ContainsFunc(a.Subregions, func(p api.Part) bool { return s.Plan.ShardOf(p.Subregion) != s.shard }) {
+		trip = max(trip, s.peers.roundTrip())
+	}
+	if s.Now().Sub(query.Instant(a.To)) > s.Plan.Deadline+2*trip+mostHeldUp {
 		return admit.ErrBusy
 	}
 	return nil

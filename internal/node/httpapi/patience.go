@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"net/http"
 	"sync"
 	"time"
 
@@ -86,4 +87,18 @@ func (c *call) taken() uint64 {
 		return transport.Acknowledged(conn)
 	}
 	return 0
+}
+
+// sendingWriter holds another package's handler to the same patience.
+type sendingWriter struct {
+	http.ResponseWriter
+	call *call
+}
+
+func (w sendingWriter) Write(piece []byte) (int, error) { return len(piece), w.call.send(piece) }
+
+// ServeHTTP bounds the last write of every response, which net/http makes once the handler has returned.
+func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	s.mux.ServeHTTP(w, r)
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(writePatience)) // a test's recorder has no deadline
 }

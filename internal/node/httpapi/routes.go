@@ -2,7 +2,6 @@ package httpapi
 
 import (
 	"fmt"
-	"io"
 	"net/http"
 	"net/http/pprof"
 	"strings"
@@ -110,7 +109,9 @@ func (s *Server) newMux() *http.ServeMux {
 	}})
 	mux.Handle("/v1/", unknown)
 	if s.Console != nil {
-		mux.Handle("/", s.Console)
+		mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
+			_ = (&call{ResponseWriter: w, Request: r}).delegate(s.Console.ServeHTTP) // cannot fail
+		})
 	} else {
 		mux.Handle("/", unknown)
 	}
@@ -225,13 +226,12 @@ func (c *call) send(piece []byte) error {
 
 func (c *call) text(contentType, body string) error {
 	c.begin(http.StatusOK, contentType)
-	_, err := io.WriteString(c.ResponseWriter, body)
-	return err
+	return c.send([]byte(body))
 }
 
 func (c *call) delegate(h http.HandlerFunc) error {
 	c.status = http.StatusOK
-	h(c.ResponseWriter, c.Request)
+	h(sendingWriter{c.ResponseWriter, c}, c.Request)
 	return nil
 }
 

@@ -162,8 +162,6 @@ func (o *Options) setDefaults() {
 	}
 }
 
-func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) { s.mux.ServeHTTP(w, r) }
-
 // protocols has HTTP/2, over which a browser's tabs can keep more than six streams between them.
 var protocols = []string{"h2", "http/1.1"}
 
@@ -179,7 +177,7 @@ func (s *Server) Serve(ctx context.Context, l net.Listener, certificate *tls.Cer
 		// net/http reads a body that the handler ignores, and only ReadTimeout bounds that.
 		Handler: s, ReadTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 64 << 10,
 		HTTP2:     &http.HTTP2Config{WriteByteTimeout: writePatience},
-		ConnState: s.sockets.Track, ConnContext: withConnection,
+		ConnState: s.sockets.Track, ConnContext: withConnection, DisableGeneralOptionsHandler: true,
 		ErrorLog: slog.NewLogLogger(s.Log.Handler(), slog.LevelDebug),
 	}
 	var background sync.WaitGroup

@@ -35,6 +35,7 @@ func (op shardCall[In, Out]) route() route {
 			return err
 		}
 		if a, ok := any(out).(*api.Answer); ok {
+			markRoundTrip(c, s.Node.RoundTrip())
 			return c.writeParts(a)
 		}
 		return c.writeJSON(http.StatusOK, out)
