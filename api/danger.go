@@ -173,8 +173,9 @@ type Severity struct {
 	Peak  *Peak    `json:"peak,omitempty"`
 	// Rise is the most that the mean at the alarm's KM, within one subregion, was seen to gain in a minute, in the unit of the Peak.
 	Rise float64 `json:"rise,omitempty"`
-	// Late is set if some of the danger was found only after its time, from readings that arrived late.
-	// During is when that was. Such an alarm stays open until it is acknowledged, even if the danger is over.
+	// Late is set if the danger's beginning, or a peak half as high again, was found only after its time, from readings that arrived late. During is when the danger was.
+	// An alarm that was raised on time has a During if it took in such a finding, and that is then the finding's own.
+	// One with a During stays open until it is acknowledged, even if the danger is over.
 	Late   bool      `json:"late,omitempty"`
 	During *Interval `json:"during,omitempty"`
 	// History is oldest first, by when the danger was. The webhook leaves it out.

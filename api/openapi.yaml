@@ -943,9 +943,9 @@ components:
         rules: {type: array, items: {type: string}, description: "The names of the rules that stand; once closed, all that did."}
         peak: {$ref: "#/components/schemas/Peak"}
         rise: {type: number, description: "The most that the mean at the alarm's `km`, within one subregion, was seen to gain in a minute, in the peak's unit."}
-        late: {type: boolean, description: "Some of the danger was found only after its time, from readings that arrived late. The alarm stays open until it is acknowledged, even if the danger is over."}
+        late: {type: boolean, description: "The danger's beginning, or a peak half as high again, was found only after its time, from readings that arrived late."}
         during:
-          description: When the danger was that was found late.
+          description: When the danger of a `late` alarm was. In one that was raised on time, when the part was that was found late. An alarm that has this stays open until it is acknowledged, even if the danger is over.
           type: object
           required: [from, to]
           properties: {from: {$ref: "#/components/schemas/Time"}, to: {$ref: "#/components/schemas/Time"}}

@@ -96,7 +96,7 @@ func standing(a *api.Alarm) ([]int, api.Level) {
 	switch {
 	case a.Closed != nil:
 		return nil, ""
-	case a.Late && len(a.History) > 0:
+	case a.During != nil && len(a.History) > 0:
 		last := a.History[len(a.History)-1]
 		subregions, _ := api.ParseSubregions(last.Subregions) // a closed stage has none
 		return subregions, last.Level
@@ -176,7 +176,7 @@ func (j *judge) realDanger(a *api.Alarm, at api.Time) {
 	}
 	// Readings that are no more than a period overdue still open an ordinary alarm.
 	began := min(a.Opened, at) - millis(h.options.Lag) - h.period - 10*second
-	if a.Late {
+	if a.Late || a.During != nil {
 		j.lateIsDated(a, at)
 	}
 	if a.During != nil {

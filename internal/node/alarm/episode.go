@@ -83,6 +83,12 @@ func Episodes(subregion int, events []Event) []Episode {
 		if i >= first {
 			all[i].apply(&ev)
 		}
+		// Two replicas can open late episodes at one instant, and an action then names both.
+		for j := first; j < i && ev.Kind == LateDanger && ev.Action != nil; j++ {
+			if all[j].Opened == ev.Of && all[j].concerns(&ev) {
+				all[j].apply(&ev)
+			}
+		}
 	}
 	return all
 }

@@ -27,7 +27,7 @@ func related(a, b *Episode) bool {
 	if a.machineTrouble() != "" && a.machineTrouble() == b.machineTrouble() && a.Opened.Sub(b.Opened).Abs() <= together {
 		return true
 	}
-	if a.continuedBy(b) || b.continuedBy(a) {
+	if a.sharesProcess(b) || a.continuedBy(b) || b.continuedBy(a) {
 		return true
 	}
 	// Sensors that fall silent together may have roamed to either side of one
@@ -38,6 +38,16 @@ func related(a, b *Episode) bool {
 	}
 	touching := max(a.touched().First-b.touched().Last, b.touched().First-a.touched().Last) <= 1
 	return shownAs(a.Kind) == shownAs(b.Kind) && (touching || max(a.Subregion-b.Subregion, b.Subregion-a.Subregion) <= reach)
+}
+
+// sharesProcess reports whether two episodes are of one control process being down. Two shards can each record that.
+func (e *Episode) sharesProcess(o *Episode) bool {
+	if e.Kind != api.ControlDown || o.Kind != api.ControlDown {
+		return false
+	}
+	_, own := e.places(true)
+	_, others := o.places(true)
+	return len(without(own, others)) < len(own)
 }
 
 // continuedBy reports whether an isolation began together with an outage just across its shard's
@@ -72,8 +82,12 @@ func Incidents(episodes []Episode) []Incident {
 	bySubregion := map[int][]int{}
 	// inTurn links each episode to those of the same machine trouble that opened just before and after it.
 	inTurn, latest := map[int][]int{}, map[api.AlarmKind]int{}
+	var controlsDown []int
 	for i := range episodes {
 		e := &episodes[i]
+		if e.Kind == api.ControlDown {
+			controlsDown = append(controlsDown, i)
+		}
 		for s := range e.touched().All {
 			bySubregion[s] = append(bySubregion[s], i)
 		}
@@ -93,6 +107,9 @@ func Incidents(episodes []Episode) []Incident {
 		for next := 0; next < len(members); next++ {
 			e := &episodes[members[next]]
 			candidates := slices.Clone(inTurn[members[next]])
+			if e.Kind == api.ControlDown {
+				candidates = append(candidates, controlsDown...)
+			}
 			for s := e.touched().First - Reach; s <= e.touched().Last+Reach; s++ {
 				candidates = append(candidates, bySubregion[s]...)
 			}

@@ -56,8 +56,8 @@ func (e *Episode) Lasted() Span {
 // concerns reports whether an event of its kind can be for this episode, if it is for no later one.
 func (e *Episode) concerns(ev *Event) bool {
 	switch {
-	case e.Kind == LateDanger:
-		return e.Lasted().overlaps(ev.During)
+	case e.Kind == LateDanger: // a later one may have grown to overlap the one that is meant
+		return e.Lasted().overlaps(ev.During) && (ev.Step == Raise || e.Opened <= ev.Of)
 	case ev.Step == Raise:
 		return e.Open()
 	}
@@ -81,19 +81,43 @@ func (e *Episode) applyLate(ev *Event) {
 	}
 }
 
-// describeLate says when the danger was, if any of it was found late.
+// describeLate says what was found late, if anything. The alarm as a whole is late only
+// if that came before all that was raised on time, or is markedly higher.
 func (in Incident) describeLate(a *api.Alarm) {
-	var during Span
+	var found Span
+	var where api.Subregions
+	onTime, foundSize, shownSize := Span{From: roster.Never}, 0, 0
 	for i := range in {
-		if in[i].Kind == LateDanger {
-			a.Late, during = true, during.join(in[i].During)
+		e := &in[i]
+		if size := DangerExtent("", e.Peak()).Size; e.Kind == LateDanger {
+			found, where, foundSize = found.join(e.During), append(where, e.Subregion), max(foundSize, size)
+		} else {
+			onTime, shownSize = onTime.join(e.met()), max(shownSize, size)
 		}
 	}
-	if a.Late {
-		a.During = &api.Interval{From: during.From.Stamp(), To: during.To.Stamp()}
-		a.Reason = fmt.Sprintf("Readings that arrived late show danger from %s to %s. %s",
-			a.During.From.UTC().Format(time.RFC3339), a.During.To.UTC().Format(time.RFC3339), a.Reason)
+	if where == nil {
+		return
 	}
+	when := fmt.Sprintf("from %s to %s", found.From.Stamp().UTC().Format(time.RFC3339), found.To.Stamp().UTC().Format(time.RFC3339))
+	if len(where) == len(in) {
+		a.Reason = fmt.Sprintf("Readings that arrived late show danger %s. %s", when, a.Reason)
+	} else {
+		a.Reason += fmt.Sprintf(" Readings that arrived late also show danger in subregions %v, %s.", api.Subregions(sortedSet(where)), when)
+	}
+	if a.Late = found.From < onTime.From || MarkedlyHigher(foundSize, shownSize); a.Late {
+		found = found.join(onTime)
+	}
+	a.During = &api.Interval{From: found.From.Stamp(), To: found.To.Stamp()}
+}
+
+// met returns the ends of the first and the last window in which an episode that was raised on time has recorded a rule as met.
+func (e *Episode) met() (during Span) {
+	for i := range e.Events {
+		if ev := &e.Events[i]; ev.Step == Raise && (ev.Measure == nil || !ev.Measure.Unmet && ev.Measure.Hold == NotHeld || i == 0) {
+			during = during.join(Span{ev.Judged(), ev.Judged()})
+		}
+	}
+	return during
 }
 
 // asItHappened returns the episode's events. Those of a late one are made

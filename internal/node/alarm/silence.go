@@ -62,10 +62,17 @@ const unbrokenInRange = 20
 // levelStopped is a silence that is known to be the sensors' own. One that becomes so asks again.
 const levelStopped = 1
 
+// either is what is said of sensors that may be alive.
+const either = "At least %d of the sensors last heard in subregion %d are unheard. %s, so it is not known whether they have drowned or cannot get through."
+
+// CrowdedOutFinding is SilenceFinding for sensors whose node is out, and whose detour cannot take all their reports.
+func CrowdedOutFinding(s, unheard int) Finding {
+	return Finding{Kind: api.Silence, Extent: Extent{Size: unheard}, Reason: fmt.Sprintf(either, unheard, s, "Their storage node is out and the way to its neighbours is crowded")}
+}
+
 // SilenceFinding says what is known of a cluster of sensors in subregion s. So many are unheard, and
 // of those so many stayed silent while others' reports were getting through.
 func SilenceFinding(plan *roster.Plan, s, unheard, stopped int, clearPath bool) Finding {
-	const either = "At least %d of the sensors last heard in subregion %d are unheard. %s, so it is not known whether they have drowned or cannot get through."
 	f := Finding{Kind: api.Silence, Extent: Extent{Size: unheard}}
 	switch {
 	case stopped == 0 && !clearPath:

@@ -40,33 +40,33 @@ func (o *dangerMonitor) newsOf(l evaluation, r *danger.Rule, open *alarm.Episode
 	if len(shown) == 0 {
 		return true, api.KMRange{}
 	}
-	away := o.awayFrom(l, r, shown...)
+	if r.Rise != nil {
+		return false, api.KMRange{} // it is of the whole subregion
+	}
+	away := o.read(l.subregion, r, r.Window(), l.present)
+	r.Discount(away, o.near(l.subregion, r, shown...))
 	if !r.MetWith(away, o.neighbour(l.subregion, r, l.present)) {
 		return false, api.KMRange{}
 	}
 	return true, r.Where(o.plan, l.subregion, away)
 }
 
-// extentOf widens the place that stands out most, for as long as the readings away from it are half way to meeting the rule.
+// extentOf widens the place that stands out most, for as long as the readings away from it are, among themselves, half way to meeting the rule.
 func (o *dangerMonitor) extentOf(l evaluation, r *danger.Rule, km api.KMRange) api.KMRange {
-	for before := (api.KMRange{}); km != before; {
+	for before := (api.KMRange{}); km != before && r.Rise == nil; {
 		before = km
-		if away := o.awayFrom(l, r, km); r.HalfMet(away) {
+		if away := slices.DeleteFunc(o.read(l.subregion, r, r.Window(), l.present), o.near(l.subregion, r, km)); r.HalfMet(away) {
 			km = km.Join(r.Where(o.plan, l.subregion, away))
 		}
 	}
 	return km
 }
 
-// awayFrom returns a rule's window, in which only the readings that lie well away from some places count against it.
-func (o *dangerMonitor) awayFrom(l evaluation, r *danger.Rule, places ...api.KMRange) []danger.Reading {
-	if r.Rise != nil {
-		return nil // it is of the whole subregion
-	}
-	margin, heard := max(r.Within, o.plan.Range)/1000, o.read(l.subregion, r, r.Window(), l.present)
-	r.Discount(heard, func(h *danger.Reading) bool {
-		km := o.plan.KM(l.subregion, h.X)
+// near returns a test for the readings that may belong to the danger in some places.
+func (o *dangerMonitor) near(s int, r *danger.Rule, places ...api.KMRange) func(danger.Reading) bool {
+	margin := max(r.Within, o.plan.Range) / 1000
+	return func(h danger.Reading) bool {
+		km := o.plan.KM(s, h.X)
 		return !h.Placed || slices.ContainsFunc(places, func(p api.KMRange) bool { return p.From-margin <= km && km <= p.To+margin })
-	})
-	return heard
+	}
 }

@@ -16,7 +16,7 @@ const (
 	// relayingTime is what one report costs the busiest relays in a storm, with its repeats and its receipt.
 	relayingTime = 25 * time.Millisecond
 	// Up to promptLoad, most reports take the detour on time. Up to patientLoad, most sensors
-	// get one through within relayRecovery. Beyond that, most may be unheard until the repair.
+	// get one through within relayRecovery. Beyond that, most may be unheard until the repair, and the alarm says no more than that.
 	promptLoad, patientLoad = 1, 1.5
 	// carryingLoad is what it would add if every reading were carried along the levee. Those
 	// go first, and sensors that nobody answers then seldom try the detour.
@@ -29,7 +29,12 @@ const (
 func (w *watcher) detoured(sub *subregion, path *passages) bool {
 	// With an unread log the node works, and sensors that have their receipts try no neighbour.
 	return !w.withinEarshot(sub) && w.assessor.condition(sub) != availability.LogUnread &&
-		w.neighboursListen(sub) && path.besideClear && detourLoad(w.plan, sub.index) <= patientLoad
+		w.neighboursListen(sub) && path.besideClear && w.plan.Subregions() > 1
+}
+
+// crowdedOut reports whether a subregion's node is out, and its detour so overloaded that any living sensor may stay unheard.
+func (w *watcher) crowdedOut(sub *subregion) bool {
+	return !w.withinEarshot(sub) && detourLoad(w.plan, sub.index) > patientLoad
 }
 
 // detourFallsShort reports whether more of a detoured subregion's sensors are silent than the detour explains.
@@ -40,9 +45,16 @@ func (w *watcher) detourFallsShort(sub *subregion, h *hearing, silent []api.Sens
 			long++
 		}
 	}
+	// However full the detour, those near a border have witnesses next door.
+	if listened >= h.twoSlots() && 10*len(silent) >= 9*all {
+		return true
+	}
 	// Carried digests add to the load. Each is also a living sensor whose report did not get through, and so stands for others that had nothing to carry.
-	if detourLoad(w.plan, sub.index)+carryingLoad*float64(path.carried)/float64(2*all) > promptLoad {
+	switch {
+	case w.crowdedOut(sub):
 		return 2*long >= all+path.carried
+	case detourLoad(w.plan, sub.index)+carryingLoad*float64(path.carried)/float64(2*all) > promptLoad:
+		return 3*long >= all+path.carried
 	}
 	thirds := 1
 	if sub.health.outFor(w.clock.Now(), wearTime) {

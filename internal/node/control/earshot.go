@@ -18,15 +18,43 @@ const (
 	relayRecovery = 5 * time.Minute
 	// longestBacklog is how much a sensor's buffer holds.
 	longestBacklog = 4 * time.Hour
+	// Spells within earshot, however short, are as good as an unbroken one if they add up to brokenListening times as long.
+	// Otherwise a captured node could mute every silence around it, by failing for a moment in each minute.
+	brokenListening = 2
 )
 
 // earshot is when a subregion was last out of it.
 type earshot struct {
 	health
-	// looked is when it was last observed.
-	looked roster.Time
+	// looked is when it was last observed, and lookedOn the date then.
+	looked, lookedOn roster.Time
 	// regained is the end of the latest spell in which whole reports can have been lost.
 	regained roster.Time
+	// deaf is when the node last did not listen at all, as opposed to having a log that is not read yet.
+	deaf roster.Time
+	// listening is the latest spells within earshot, the oldest first. They add up to little more than enough to judge by.
+	listening []alarm.Span
+}
+
+// listen adds the time between two looks.
+func (e *earshot) listen(from, to roster.Time, enough time.Duration) {
+	if n := len(e.listening); n > 0 && e.listening[n-1].To == from {
+		e.listening[n-1].To = to
+	} else {
+		e.listening = append(e.listening, alarm.Span{From: from, To: to})
+	}
+	since := e.listenedSince(enough)
+	e.listening = slices.DeleteFunc(e.listening, func(s alarm.Span) bool { return s.To < since })
+}
+
+// listenedSince returns the latest time since which the spells within earshot add up to so long, or 0.
+func (e *earshot) listenedSince(enough time.Duration) roster.Time {
+	for _, s := range slices.Backward(e.listening) {
+		if enough -= s.To.Sub(s.From); enough <= 0 {
+			return s.From.Add(-enough)
+		}
+	}
+	return 0
 }
 
 // listens reports whether what a storage node hears has been read. One that hears
@@ -51,10 +79,18 @@ func (w *watcher) neighboursListen(sub *subregion) bool {
 // watchEarshot must be called once a heartbeat for each followed subregion.
 func (w *watcher) watchEarshot(sub *subregion) {
 	now, e := w.clock.Now(), &sub.earshot
-	// Sensors resend for longer than downAfter. While this process was held up, anything may have happened.
-	if e.outFor(now, downAfter) || e.looked == 0 || now.Sub(e.looked) > w.plan.Period {
-		e.regained = now
+	if condition := w.assessor.condition(sub); !listens(condition) && condition != availability.LogUnread {
+		e.deaf = now
 	}
+	switch {
+	// Sensors resend for longer than downAfter, and a log that is soon read has lost nothing. While this process was held up, anything may have happened.
+	case e.outFor(now, downAfter) && e.deaf >= e.since, e.outFor(now, stuckAfter), e.looked == 0, now.Sub(e.looked) > w.plan.Period:
+		e.regained = now
+	case e.well:
+		date := w.clock.Date()
+		e.listen(min(e.lookedOn, date), date, brokenListening*(max(relayRecovery, 2*w.plan.Period)+w.plan.Lag))
+	}
+	e.lookedOn = w.clock.Date()
 	e.regained = min(e.regained, w.clock.Date()) // it is held against the readings' dates
 	e.observe(now, w.withinEarshot(sub))
 	e.looked = now
@@ -88,9 +124,10 @@ type hearing struct {
 	plan   *roster.Plan
 	now    roster.Time
 	around roster.Span
-	// regained and strained cover around. A subregion that is out of earshot has regained it just now.
+	// regained, strained and earshots cover around. A subregion that is out of earshot has regained it just now.
 	regained []roster.Time
 	strained []bool
+	earshots []*earshot
 }
 
 func (w *watcher) hearing(s int) *hearing {
@@ -102,6 +139,7 @@ func (w *watcher) hearing(s int) *hearing {
 			regained = h.now
 		}
 		h.regained, h.strained = append(h.regained, regained), append(h.strained, w.strained(sub))
+		h.earshots = append(h.earshots, &sub.earshot)
 	}
 	return h
 }
@@ -118,12 +156,15 @@ func (h *hearing) judge(sensor api.Sensor) certainty {
 		}
 	}
 	since := h.regainedIn(places)
+	inSpells := func(d time.Duration) bool {
+		return !slices.ContainsFunc(cover(h.earshots, h.around, places), func(e *earshot) bool { return e.listenedSince(brokenListening*d) <= heard })
+	}
 	// Reports for a node that is out are relayed through its backups' subregions, where others roam.
 	relays := h.plan.Widen(places, roster.StorageReach)
 	switch {
-	case h.now.Sub(since) < h.twoSlots():
+	case h.now.Sub(since) < h.twoSlots() && !inSpells(h.twoSlots()):
 		return unheard
-	case h.now.Sub(max(since, heard)) < relayRecovery+h.plan.Lag && slices.Contains(cover(h.strained, h.around, relays), true):
+	case h.now.Sub(max(since, heard)) < relayRecovery+h.plan.Lag && slices.Contains(cover(h.strained, h.around, relays), true) && !inSpells(relayRecovery+h.plan.Lag):
 		return doubtful
 	}
 	return certain

@@ -2,6 +2,7 @@ package control
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"example.com/levee/api"
@@ -114,12 +115,28 @@ func (w *watcher) watchControl(index int, answers bool) {
 	other, who := w.controls[index], message.Addr{Role: message.Control, Index: index}.String()
 	other.observe(w.clock.Now(), answers)
 	switch keeper := w.layout.keeper(); {
-	case !w.startup.settled():
+	case !w.watchesControls():
 	case !w.plan.HasControl(index), other.wellFor(w.clock.Now(), upAfter):
 		w.office.end(keeper, api.ControlDown, who)
 	case other.outFor(w.clock.Now(), downAfter):
 		owned := w.plan.Owned(index)
-		w.office.raise(keeper, alarm.Finding{Kind: api.ControlDown, Cause: who, Process: who,
-			Reason: fmt.Sprintf("Control %d, a replica for subregions %v, is down or cut off.", index, api.Span(owned.First, owned.Last))})
+		reason := fmt.Sprintf("Control %d, a replica for subregions %v, is down or cut off.", index, api.Span(owned.First, owned.Last))
+		if w.probes.isolated.Load() {
+			reason += fmt.Sprintf(" Or else control %d is, which says so: it cannot reach most of its storage nodes either.", w.index)
+		}
+		w.office.raise(keeper, alarm.Finding{Kind: api.ControlDown, Cause: who, Process: who, Reason: reason})
 	}
+}
+
+// watchesControls reports whether another control process is to blame if it does not answer. That needs no storage,
+// and no wait after this one's own start, unless others are starting too: with the network, or under a new plan.
+func (w *watcher) watchesControls() bool {
+	su, date := w.startup, w.clock.Date()
+	amended := func(a api.Action) bool {
+		return (a.What == api.VerbGrow || a.What == api.VerbSettings) && date.Sub(roster.TimeOf(a.At.UTC())) < settleAfter+time.Duration(w.plan.Replicas)*turnPatience
+	}
+	// The first check of its clock moves its time on, as a pause would.
+	justStarted := su.ready.Load() && su.blindAt <= su.readyAt && w.clock.Now().Sub(su.blindAt) >= downAfter
+	return su.awake() || justStarted && date.Sub(w.plan.Start) >= settleAfter &&
+		!slices.ContainsFunc(su.reopening.gossip.Book().State().Actions, amended)
 }

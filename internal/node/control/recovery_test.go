@@ -337,7 +337,7 @@ func TestOwnStallIsNotBlamedOnStorage(t *testing.T) {
 }
 
 func TestCutOffControlsAlarmClosesAndHidesNoOutage(t *testing.T) {
-	b := running(t, func(c *roster.Config) { c.TransmitBudget = 1 }) // no relay's budget explains a silence
+	b := running(t)
 	b.tamper = func(from, to message.Addr, m *message.Message) *message.Message {
 		if from == center(1) || to == center(1) {
 			return nil

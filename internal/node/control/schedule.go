@@ -107,8 +107,10 @@ func (n *Node) everyHeartbeat() {
 	n.watcher.watchClock()
 	n.expirer.watchAgreement()
 	n.watcher.watchDisks()
-	for _, removed := range n.Plan.EverIn(n.Plan.Serves(n.Index))[n.Plan.Replicas:] {
-		n.watcher.watchControl(removed, false) // which ends its alarm
+	for shard := range n.Plan.Shards() {
+		for _, removed := range n.Plan.EverIn(shard)[n.Plan.Replicas:] {
+			n.watcher.watchControl(removed, false) // which ends its alarm
+		}
 	}
 	if n.Ready() {
 		n.watcher.watchLosses()

@@ -7,6 +7,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/alarm"
+	"example.com/levee/internal/node/availability"
 	"example.com/levee/internal/node/control/clock"
 	"example.com/levee/internal/proto/roster"
 )
@@ -41,10 +42,14 @@ func (w *watcher) watchSilence(sub *subregion) {
 		}
 		return
 	}
+	if w.assessor.condition(sub) == availability.LogUnread {
+		state.clustered = now
+		return // what the log holds is judged once it has been read
+	}
 	path := w.passages(date, sub.index)
 	audible := w.withinEarshot(sub) || w.detoured(sub, path)
 	// The living need two slots to be heard again. Where most are silent, too few are left to show that relays have recovered.
-	if state.clustered = now; !audible || !path.clear() {
+	if state.clustered = now; !audible || w.crowdedOut(sub) || !path.clear() {
 		state.clearFrom = now.Add(2 * w.plan.Period)
 		if 2*len(silent) > w.plan.Sensors[sub.index] && !path.clear() {
 			state.clearFrom = now.Add(relayRecovery)
@@ -68,6 +73,9 @@ func (w *watcher) watchSilence(sub *subregion) {
 		}
 	}
 	f := alarm.SilenceFinding(w.plan, sub.index, count, stopped, w.stayedClear(sub))
+	if stopped == 0 && w.crowdedOut(sub) {
+		f = alarm.CrowdedOutFinding(sub.index, count)
+	}
 	f.KM = lastHeardAt(state.lost)
 	if newly := w.newlyLost(sub, path); newly != nil {
 		f.Reason += fmt.Sprintf(" At least %d have fallen silent since operators were last asked, at km %v.", len(newly), new(lastHeardAt(newly)))

@@ -2,6 +2,7 @@ package control
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"example.com/levee/api"
@@ -10,11 +11,33 @@ import (
 	"example.com/levee/internal/proto/roster"
 )
 
-// stuckAfter is how long a subregion may be catching up before that is an incident.
-const stuckAfter = time.Minute
+// A subregion may be catching up for stuckAfter out of stuckWithin before that is an incident.
+const stuckAfter, stuckWithin = time.Minute, 10 * time.Minute
 
 // catchingUp is a spell in which a subregion has not caught up for long at a time.
-type catchingUp struct{ first, last roster.Time }
+type catchingUp struct {
+	first, last roster.Time
+	// earlier has the spells before it that ended within stuckWithin, and that no alarm has told of.
+	earlier []alarm.Span
+	// told is when an alarm was last open. fitful says that it was raised for several spells, so that a short break does not end it.
+	told   roster.Time
+	fitful bool
+}
+
+// begin starts a new spell.
+func (c *catchingUp) begin(now roster.Time) {
+	c.earlier = slices.DeleteFunc(append(c.earlier, alarm.Span{From: c.first, To: c.last}), func(s alarm.Span) bool { return s.To <= c.told || now.Sub(s.To) > stuckWithin })
+	c.first = now
+}
+
+// inAll returns how long all the spells have lasted.
+func (c *catchingUp) inAll() time.Duration {
+	all := c.last.Sub(c.first)
+	for _, s := range c.earlier {
+		all += s.To.Sub(s.From)
+	}
+	return all
+}
 
 // stuckCause names the process, since another replica may have caught up and must not end it.
 func stuckCause(control int) string { return fmt.Sprintf("catching up at control %d", control) }
@@ -29,12 +52,15 @@ func (w *watcher) watchStuck(sub *subregion) {
 	if !w.startup.ready.Load() || !w.startup.settled() && open == nil {
 		return
 	}
+	if spell.fitful = spell.fitful && open != nil; open != nil {
+		spell.told, spell.earlier = now, nil
+	}
 	if reason.State() != availability.CatchingUp {
 		w.endStuck(sub, open)
 		return
 	}
 	if now.Sub(spell.last) >= upAfter {
-		spell.first = now
+		spell.begin(now)
 	}
 	spell.last = now
 	why, lasted := facts.Explain(reason, sub.index), now.Sub(spell.first)
@@ -42,6 +68,10 @@ func (w *watcher) watchStuck(sub *subregion) {
 	case lasted >= stuckAfter && (open == nil || open.Asks[0].Cause == cause):
 		w.office.raise(sub, alarm.Finding{Kind: api.NodeDown, Cause: cause, Extent: alarm.Extent{Level: levelImpaired},
 			Reason: fmt.Sprintf("Subregion %d has been unavailable for over a minute: %s.", sub.index, why)})
+	case open == nil && spell.inAll() >= max(stuckAfter, lasted+stuckAfter/2): // a long spell after a moment's lag is no pattern
+		spell.fitful = true
+		w.office.raise(sub, alarm.Finding{Kind: api.NodeDown, Cause: cause, Extent: alarm.Extent{Level: levelImpaired},
+			Reason: fmt.Sprintf("Subregion %d keeps becoming unavailable, for over a minute in all: %s.", sub.index, why)})
 	case open != nil && (lasted >= downAfter || open.Kind == alarm.Isolation):
 		w.office.raise(sub, alarm.Finding{Kind: open.Kind, Cause: cause, Sequel: true,
 			Reason: fmt.Sprintf("Subregion %d is still unavailable: %s.", sub.index, why)})
@@ -50,9 +80,13 @@ func (w *watcher) watchStuck(sub *subregion) {
 
 // endStuck ends this process's cause once it has caught up, and that of a replica which is down or removed.
 func (w *watcher) endStuck(sub *subregion, open *alarm.Episode) {
+	steady := w.steadyAfter(open)
+	if sub.catchingUp.fitful {
+		steady = steadyMost
+	}
 	for _, control := range w.plan.EverIn(w.plan.Serves(w.index)) {
 		other := w.controls[control]
-		if !w.plan.HasControl(control) || control == w.index && w.clock.Now().Sub(sub.catchingUp.last) >= w.steadyAfter(open) || other != nil && other.outFor(w.clock.Now(), downAfter) {
+		if !w.plan.HasControl(control) || control == w.index && w.clock.Now().Sub(sub.catchingUp.last) >= steady || other != nil && other.outFor(w.clock.Now(), downAfter) {
 			w.office.end(sub, api.NodeDown, stuckCause(control))
 			w.office.end(sub, alarm.Isolation, stuckCause(control))
 		}

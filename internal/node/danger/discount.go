@@ -4,13 +4,13 @@ import "example.com/levee/internal/proto/roster"
 
 // Discount changes some readings to calm ones, so that the rule can be tried on what the others show.
 // To leave them out instead would swell the others' share.
-func (r *Rule) Discount(readings []Reading, which func(*Reading) bool) {
+func (r *Rule) Discount(readings []Reading, which func(Reading) bool) {
 	calm := roster.Range{Min: roster.MinValue, Max: roster.MinValue}
 	if r.Below != nil {
 		calm = roster.Range{Min: roster.MaxValue, Max: roster.MaxValue}
 	}
 	for i := range readings {
-		if which(&readings[i]) {
+		if which(readings[i]) {
 			readings[i].Value = calm
 		}
 	}

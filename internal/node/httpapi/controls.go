@@ -71,7 +71,7 @@ func (s *Server) watchControls(ctx context.Context) {
 }
 
 // watchControl has the node raise an alarm for a dead replica of its own shard.
-// The next shard's are its business only once none of them is left to raise it.
+// The next shard's are its business only once none of them is left to raise it. Only a process's own answer ends its alarm.
 func (s *Server) watchControl(ctx context.Context, index int) {
 	shard, every := s.Plan.Serves(index), askOtherEvery
 	if shard == s.shard {
@@ -87,10 +87,8 @@ func (s *Server) watchControl(ctx context.Context, index int) {
 		switch {
 		case ctx.Err() != nil:
 			return
-		case shard == s.shard:
+		case answers, shard == s.shard, shard == (s.shard+1)%s.Plan.Shards() && !slices.ContainsFunc(s.Plan.ReplicasOf(shard), alive):
 			s.Node.SawControl(s.Now(), index, answers)
-		case shard == (s.shard+1)%s.Plan.Shards():
-			s.Node.SawControl(s.Now(), index, slices.ContainsFunc(s.Plan.ReplicasOf(shard), alive))
 		}
 		select {
 		case <-ctx.Done():

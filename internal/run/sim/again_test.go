@@ -63,7 +63,7 @@ func TestAnAcknowledgedDangerAsksAgainForANewOne(t *testing.T) {
 danger:
   - {name: soaked, kind: moisture, above: 60, share: 0.2, count: 20, level: action}
   - {name: flood, above: 80, share: 0.2, count: 20, level: action}
-values: {moisture: {mean: 75}, floods: [{subregions: 1, at: 9m, share: 0.95}]}`, 0.45, 11 * time.Minute},
+values: {moisture: {mean: 75}, floods: [{subregions: 1, at: 9m, share: 0.6}]}`, 0.45, 11 * time.Minute},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -24,6 +24,8 @@ func (s *Shift) Timeline() (entries []Entry) {
 			entries = append(entries, s.dangerEntries(a)...)
 			if a.Late {
 				entries = append(entries, Entry{At: a.Raised, Tone: string(a.Level), What: a.ID + " was raised late", Detail: a.Reason})
+			} else if a.During != nil {
+				entries = append(entries, Entry{At: a.Raised, Tone: string(a.Level), What: a.ID + " took in danger that was found late", Detail: a.Reason})
 			}
 		} else {
 			entries = append(entries, Entry{At: a.Opened, Tone: "trouble", What: fmt.Sprintf("%s opened in %s", a.ID, s.everPlace(a)), Detail: a.Reason})

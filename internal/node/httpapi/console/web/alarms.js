@@ -35,7 +35,7 @@ export const peakText = (peak, rise) =>
   (rise ? ` Fastest rise ${signed(rise)} ${unitOf(peak.kind)} a minute.` : '');
 
 /** When the danger was, if it was found only afterwards. Later readings may be missing still, so it is never called over. @param {Alarm} alarm */
-export const lateText = (alarm) => alarm.during &&
+export const lateText = (alarm) => alarm.late && alarm.during &&
   `Found late: danger from ${dated(alarm.during.from)} to ${dated(alarm.during.to)} UTC${endOf(alarm) ? '' : ', and it stands now'}. `;
 
 /** The query that shows what raised an alarm, where it did. @param {Alarm} alarm @returns {Record<string, string>} */
@@ -84,7 +84,7 @@ function card(alarm) {
       html('h3', {}, `${title}${alarm.level ? ` (${alarm.level}${alarm.late ? ', late' : ''})` : ''} in ${placeOf(alarm)}`),
       html('small', { title: `Alarm ${alarm.id}, opened ${dated(alarm.opened)} UTC` }, closed ? 'closed ' : '', age(closed ?? alarm.opened), ' ago')),
     stretchOf(alarm) !== '' && html('p', {}, html('b', {}, stretchOf(alarm))),
-    alarm.during && html('p', {}, html('b', {}, lateText(alarm))),
+    alarm.late && html('p', {}, html('b', {}, lateText(alarm))),
     html('p', {}, alarm.reason),
     alarm.peak && html('p', {}, peakText(alarm.peak, alarm.rise)),
     historyOf(alarm),

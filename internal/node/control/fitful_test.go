@@ -1,0 +1,111 @@
+package control_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/signedlog"
+)
+
+// failInSpells has storage 2 fail for part of each minute. It either says nothing, or names a batch and keeps it back.
+func (b *bench) failInSpells(spell time.Duration, playsDead bool) {
+	const phantom = 7
+	began := b.now
+	b.tamper = func(from, to message.Addr, m *message.Message) *message.Message {
+		failing := b.now.Sub(began)%time.Minute < spell
+		switch {
+		case playsDead && failing && from == store(2), to == store(2) && m.Fetch != nil && m.Fetch.After.Incarnation == phantom:
+			return nil
+		case to == store(2) && m.Probe != nil:
+			m.Probe.Version = 0
+		case from == store(2) && m.Status != nil && failing:
+			for i, h := range m.Status.Holdings {
+				if h.Log == (signedlog.Log{Subregion: 2}) {
+					m.Status.Holdings[i].Vector = h.Vector.With(signedlog.Head{Incarnation: phantom, Seq: 1})
+				}
+			}
+		}
+		return m
+	}
+}
+
+func (b *bench) alarmsOfKind(kind api.AlarmKind) []api.Alarm {
+	return slices.DeleteFunc(b.alarms(0), func(a api.Alarm) bool { return a.Kind != kind })
+}
+
+func TestANodeThatFailsInSpellsMutesNoSilence(t *testing.T) {
+	for name, tc := range map[string]struct {
+		spell     time.Duration
+		playsDead bool
+		drowned   int
+		within    time.Duration
+	}{
+		"short stalls":                 {7 * time.Second, false, 6, 90 * time.Second},
+		"long stalls":                  {50 * time.Second, false, 18, 130 * time.Second},
+		"dead spells, and many drown":  {10 * time.Second, true, 18, 4 * time.Minute},
+		"dead spells, and a few drown": {10 * time.Second, true, 6, 14 * time.Minute},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			b := newBench(t, func(c *roster.Config) { c.Period, c.Length, c.Sensors = 30*time.Second, 120, slices.Repeat([]int{30}, 5) })
+			b.run(2 * time.Minute)
+			b.failInSpells(tc.spell, tc.playsDead)
+			b.run(2 * time.Minute)
+			if alarms := b.alarmsOfKind(api.Silence); len(alarms) > 0 {
+				t.Fatalf("with nobody drowned: %+v", alarms)
+			}
+			for _, id := range b.plan.Members(2)[:tc.drowned] {
+				b.mute[id] = true
+			}
+			b.run(tc.within)
+			if alarms := b.alarmsOfKind(api.Silence); len(alarms) != 1 || !slices.Equal(alarms[0].Subregions, []int{2}) {
+				t.Errorf("got %+v", alarms)
+			}
+		})
+	}
+}
+
+func TestANodeThatKeepsStallingRaisesOneAlarm(t *testing.T) {
+	t.Parallel()
+	b := running(t)
+	b.failInSpells(25*time.Second, false)
+	b.run(7 * time.Minute)
+	if alarms := b.alarms(0); len(alarms) != 1 || alarms[0].Kind != api.NodeDown || alarms[0].Closed != nil {
+		t.Fatalf("got %+v", alarms)
+	}
+	b.tamper = nil
+	b.run(150 * time.Second)
+	if alarms := b.alarms(0); len(alarms) != 1 || alarms[0].Closed == nil {
+		t.Errorf("once it has stopped: %+v", alarms)
+	}
+}
+
+func TestADeadReplicaAlarmsWhateverElseHasHappened(t *testing.T) {
+	for name, event := range map[string]func(*bench){
+		"most storage is down": func(b *bench) {
+			for s := range 4 {
+				b.kill(store(s))
+			}
+			b.run(20 * time.Second)
+		},
+		"this one has just started": func(b *bench) { b.start(center(0), disk.NewMemory()) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := running(t)
+			b.kill(center(1))
+			event(b)
+			for range 8 {
+				b.run(time.Second)
+				b.control(0).SawControl(b.now, 1, false)
+			}
+			if !slices.ContainsFunc(b.alarms(0), func(a api.Alarm) bool { return a.Closed == nil && slices.Contains(a.Processes, "control 1") }) {
+				t.Errorf("got %+v", b.alarms(0))
+			}
+		})
+	}
+}

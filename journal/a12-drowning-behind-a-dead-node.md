@@ -1,0 +1,12 @@
+# A12: Half of a subregion drowned behind a dead node, with no alarm
+
+**How it showed.** With an end node out, the death of half its sensors raised no silence alarm. Behind a still more crowded detour, nor did the death of all. Two tests had been eased to allow it.
+
+**Cause.** The bar was half of the sensors, plus the carried readings, and some of the dead are always last heard next door. A very crowded detour was not judged at all, for fear of saying "drowned".
+
+**Fix.** A third that stay unheard for 5 minutes alarm, or half where the detour is most crowded. Nine tenths alarm after two slots, however crowded it is.
+Behind the most crowded detours the alarm says only that they are unheard, and why. Both tests are as they were.
+
+**Cost.** In subregions of over 900 m, a long outage can raise a silence alarm with nobody dead. It says that this is not known.
+
+**Tests.** `TestSensorsThatDrownBehindAnOverloadedDetourAlarm`, `TestCutOffControlsAlarmClosesAndHidesNoOutage`. `TestADetourDrownsNobody` is unchanged.
