@@ -52,7 +52,9 @@ func TestANodeThatFailsInSpellsMutesNoSilence(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			b := newBench(t, func(c *roster.Config) { c.Period, c.Length, c.Sensors = 30*time.Second, 120, slices.Repeat([]int{30}, 5) })
+			b := newBench(t, func(c *roster.Config) {
+				c.Period, c.Length, c.Sensors = 30*time.Second, 120, slices.Repeat([]int{30}, 5)
+			})
 			b.run(2 * time.Minute)
 			b.failInSpells(tc.spell, tc.playsDead)
 			b.run(2 * time.Minute)

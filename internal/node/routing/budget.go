@@ -17,7 +17,7 @@ type Need float64
 const (
 	// futileFailover is relaying to a backup that has not answered this sensor either, while trains need the budget.
 	futileFailover Need = 0.3
-	// secondDelivery is carrying digests on from a connected node to the next.
+	// secondDelivery is carrying standbys on from a connected node to the next.
 	secondDelivery Need = 0.4
 	// Spare is witness records beyond the first few, and relaying for a neighbour that sends too much.
 	Spare Need = 0.72

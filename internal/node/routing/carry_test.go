@@ -179,12 +179,34 @@ func TestWhatARelayDoesNotCarry(t *testing.T) {
 
 func TestACopyMarkedAsDeliveredCannotStopItsOriginal(t *testing.T) {
 	r := newRelay(t)
-	r.spend(secondDelivery) // so that one delivery is enough
 	for _, deliveries := range []uint8{1, 0} {
 		r.hear(2, Wagon{Itinerary: Itinerary{Deliveries: deliveries}, Load: []Ticket{r.ticket(0, 39, 20, 99, 0)}})
 	}
-	if passed := r.depart(); len(passed) != 1 {
-		t.Errorf("it carried %+v", passed)
+	r.now = TimetableOf(r.plan).Passes(r.train, r.x)
+	r.Wake(r.now)
+	var deliveries []uint8
+	for ; len(r.sent) > 0; r.sent = r.sent[1:] {
+		if w, ok := r.timetable.parse(r.now, r.x, r.sent[0].Payload); KindOf(r.sent[0].Payload) == KindWagon && ok {
+			deliveries = append(deliveries, w.Deliveries)
+			r.Sent(r.now, r.sent[0], true)
+		}
+	}
+	if slices.Sort(deliveries); !slices.Equal(deliveries, []uint8{0, 1}) {
+		t.Errorf("it carried wagons with %v deliveries", deliveries)
+	}
+}
+
+func TestATiredRelayCarriesOnToTheSecondNodeAllButStandbys(t *testing.T) {
+	for standby, want := range map[bool]int{false: 1, true: 0} {
+		r := newRelay(t)
+		r.spend(secondDelivery)
+		ticket := r.ticket(0, 39, 20, 99, 0)
+		ticket.Carried = ticket.Marked(standby)
+		ticket.Stamp = stamperOf(r.plan, ticket.Sensor()).Stamp(r.train.Stamped(ticket.Carried))
+		r.hear(2, Wagon{Itinerary: Itinerary{Deliveries: 1}, Load: []Ticket{ticket}})
+		if passed := r.depart(); len(passed) != want {
+			t.Errorf("with standby %v, it carried %+v", standby, passed)
+		}
 	}
 }
 

@@ -110,12 +110,11 @@ func (r *Router) review(now roster.Time, p *passage, here point) {
 			x.Stop += p.step()
 		}
 	}
-	enough := uint8(enoughDeliveries)
-	if !r.Affords(now, secondDelivery) {
-		enough = 1 // or junk would crowd out the reports of subregions that are well
-	}
+	// The first node may be captured, and can tire the relays around it. So a tired one spares itself only the standbys.
+	tired := !r.Affords(now, secondDelivery)
 	p.waiting = slices.DeleteFunc(p.waiting, func(x passenger) bool {
-		return x.Deliveries >= enough || x.Stop < 0 || x.Stop >= r.plan.Subregions() || (x.Stop-x.subregion)*p.step() > report.CarryReach
+		return x.Deliveries >= enoughDeliveries || x.Deliveries > 0 && tired && x.Standby() ||
+			x.Stop < 0 || x.Stop >= r.plan.Subregions() || (x.Stop-x.subregion)*p.step() > report.CarryReach
 	})
 }
 

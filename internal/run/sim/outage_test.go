@@ -144,10 +144,10 @@ func TestSensorsThatDrownBehindAnOverloadedDetourAlarm(t *testing.T) {
 		repair string
 		by     time.Duration
 	}{
-		"half, with no repair":   {200, 0.5, "1h", time.Minute + 330*time.Second},
+		"half, with no repair":    {200, 0.5, "1h", time.Minute + 330*time.Second},
 		"half, with no way round": {400, 0.5, "1h", 8 * time.Minute},
-		"all, after the repair":  {400, 1, "1m", 2*time.Minute + 100*time.Second},
-		"some, after the repair": {200, 0.15, "1m", 2*time.Minute + 330*time.Second},
+		"all, after the repair":   {400, 1, "1m", 2*time.Minute + 100*time.Second},
+		"some, after the repair":  {200, 0.15, "1m", 2*time.Minute + 330*time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
