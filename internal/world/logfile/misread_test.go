@@ -22,6 +22,8 @@ func TestAFileIsReadRightOrRefused(t *testing.T) {
 		"a row torn among others":        {"time,P,V\n" + first + ",85.1,12\n" + second + ",8\n" + third + ",85.3,12\n", "P", "", "line 3: the row seems cut short"},
 		"a torn last row":                {under("P") + third + ",5", "P", "", "line 4: the row seems cut short"},
 		"a whole last row with no end":   {strings.TrimSpace(under("P")), "P", "", both},
+		"a typed last row with no end":   {"time,P\n" + first + ",50.1\n" + second + ",51.25\n" + third + ",53", "P", "", "01-01 00:00=50.1 01-01 00:15=51.25 01-01 00:30=53"},
+		"notes on most rows":             {"time,P,note\n" + first + ",50.1,a\n" + second + ",50.5\n" + third + ",51.2,b\n", "P", "", "01-01 00:00=50.1 01-01 00:15=50.5 01-01 00:30=51.2"},
 		"a note on one row":              {"time,P,note\n" + first + ",50.1,visit\n" + second + ",\n" + third + ",51.2\n", "P", "", holed},
 		"a column of other units":        {beside("value,unit_of_measure", "ft"), "value", "", `line 2: the file gives "value" in ft`},
 		"a column of its units":          {beside("value,Units", "kPa"), "value", "", both},

@@ -6,25 +6,26 @@ import (
 )
 
 // checkTorn refuses a row that a power cut may have ended within its measurement: 85.1 would read as 8.
-// That is one which ends there although most rows go on, or the file's last, if it lacks both
-// its line end and decimals that all the others have.
+// That is one which ends there although most rows go on, unless it has as many decimals as any. It is also
+// the file's last, if that has no line end, and fewer decimals than the fixed number of all the others.
 func checkTorn(rows []row) error {
 	var measured []*row
-	longer := 0
+	longer, most := 0, 0
 	for i := range rows {
 		if r := &rows[i]; startsNumber(r.cells[valueCell]) {
-			measured = append(measured, r)
+			measured, most = append(measured, r), max(most, decimals(r))
 			if !r.endsInValue() {
 				longer++
 			}
 		}
 	}
-	fewest := len(digits)
+	fixed := true
 	for i, r := range measured {
-		if r.endsInValue() && 2*longer > len(measured) || r.unended && r.endsInValue() && i > 1 && decimals(r) < fewest {
+		short := decimals(r) < most
+		if r.endsInValue() && (2*longer > len(measured) && (short || most == 0) || r.unended && i > 1 && fixed && short) {
 			return fmt.Errorf("line %d: the row seems cut short at %.40q: complete or remove it", r.line, r.cells[valueCell])
 		}
-		fewest = min(fewest, decimals(r))
+		fixed = fixed && !short
 	}
 	return nil
 }
