@@ -4,9 +4,10 @@
 
 **Cause.** It had read a witness record, but not yet the segment that held the reading, and challenged the holders. Their logs no longer had the sealed batch, so they signed a denial.
 A challenge is also about the log only as far as the asker has read it, so one made early in catching up was denied too.
+So was one about expired readings, from a replica that had been paused for longer than the retention.
 
-**Fix.** No challenge is made until the primary has been read since it was last away, and none about a period whose segment is unread or lost.
+**Fix.** No challenge is made until the primary has been read since it was last away, and none about a period that has expired, or whose segment is unread or lost.
 
 **Cost.** Such gaps stay `undetermined` for longer, and for good if their segment is lost.
 
-**Tests.** `TestNoChallengeIsMadeBeforeThePrimaryHasBeenRead` and `TestNoChallengeIsAboutAPeriodWhoseSegmentIsUnread`.
+**Tests.** `TestNoChallengeIsMadeBeforeThePrimaryHasBeenRead`, `TestNoChallengeIsAboutAPeriodThatHasExpired` and `TestNoChallengeIsAboutAPeriodWhoseSegmentIsUnread`.

@@ -203,14 +203,16 @@ func (a *auditor) challenge(sub *subregion, watermark roster.Time) {
 	}
 }
 
-// unseen returns a test of whether a period has readings that are in no log any more, and in a segment that is
-// unread or lost. Every holder would deny those.
+// unseen returns a test of whether a period may have had readings that are in no log any more, and that the ledger
+// lacks: they have expired, or are in a segment that is unread or lost. Every holder would deny those.
 func (hist *history) unseen(sub *subregion) func(roster.Period) bool {
-	from, until := hist.catalog.Unread(roster.Span{First: sub.index, Last: sub.index}, hist.sealedBy(sub))
+	from, until := hist.catalog.Unread(roster.Span{First: sub.index, Last: sub.index}, roster.Never)
+	horizon, _ := sub.data.Horizon()
+	expired := max(horizon.Time, hist.clock.Date().Add(-hist.plan.Retention))
 	lost := hist.catalog.Lost(sub.index)
 	return func(p roster.Period) bool {
 		start := hist.plan.PeriodStart(p)
-		return from <= start && start < until || slices.ContainsFunc(lost, func(e catalog.Entry) bool { return e.ID.First <= p && p <= e.ID.Last })
+		return start < expired || from <= start && start < until || slices.ContainsFunc(lost, func(e catalog.Entry) bool { return e.ID.First <= p && p <= e.ID.Last })
 	}
 }
 

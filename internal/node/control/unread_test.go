@@ -54,3 +54,14 @@ func TestNoChallengeIsAboutAPeriodWhoseSegmentIsUnread(t *testing.T) {
 		t.Errorf("it asks %d nodes, or not about just the slot that is still in the log", len(asked))
 	}
 }
+
+func TestNoChallengeIsAboutAPeriodThatHasExpired(t *testing.T) {
+	r := newRig(t)
+	later := readingOf(23, 40)
+	r.log(r.telling(readingOf(21, 5), 41), r.telling(later, 41))
+	r.expireTo(signedlog.Horizon{Time: r.Plan.PeriodStart(20)})
+	r.auditor.challenge(r.sub, r.now())
+	if asked := r.asked(); len(asked) != 3 || len(asked[0].Inquiry.Slots) != 1 || asked[0].Inquiry.Slots[0] != later.Slot {
+		t.Errorf("it asks %d nodes, or not about just the slot that is still kept", len(asked))
+	}
+}
