@@ -6,11 +6,11 @@
 
 **Fix.** C1 to C4 pull against each other, so they share [one rule](../docs/storage.md#clocks), in `internal/node/control/clock/rule.go`. Its part here: when another clock leaps ahead, this one may have stopped.
 The sensors' word is suspended until new reports come on time. Once two servers have leapt, or one in an outage, the older opinions are dropped and every node is asked again.
-A `complete` part rests on at least two fresh replies, so the first query already finds out. An alarm that is dated in the process's future ends only after another server has vouched for its clock.
+A `complete` part rests on at least two fresh replies, so the first query already finds out. Parts of other shards rest on none of its own replies, so those shards refuse a query whose sender's clock is over 3 s behind theirs. An alarm that is dated in the process's future ends only after another server has vouched for its clock.
 
-**Cost.** When the storage clocks step ahead together, queries wait or are `unavailable` until the next reports: about a second at the default density. A captured node can force the asking once in ten minutes.
+**Cost.** A part is `unavailable` if its query took 3 s to be taken up by another shard. When the storage clocks step ahead together, queries wait or are `unavailable` until the next reports: about a second at the default density. A captured node can force the asking once in ten minutes.
 
-**Tests.** `TestASuspendedReplicaAnswersForNoOldWindow`, `TestASuspendedReplicaEndsNoAlarmThatOpenedWhileItSlept`, and `TestTheRuleHoldsForEveryWrongClockInEverySmallNetwork`. That one plays 6,480 combinations of
+**Tests.** `TestASuspendedReplicaAnswersForNoOldWindow`, `TestAReplicaThatHasJustWokenDatesNoOtherShardsParts`, `TestASuspendedReplicaEndsNoAlarmThatOpenedWhileItSlept`, and `TestTheRuleHoldsForEveryWrongClockInEverySmallNetwork`. That one plays 6,480 combinations of
 replicas, nodes, outage, radio, and a clock that steps, stops, creeps or starts wrong, with and without a node that shares the error. `skew-clock --stop` now makes this fault.
 
 **What failed.** With only the rule, the answers were right and the alarm still closed: the process ended it by a date before it had opened.

@@ -67,9 +67,7 @@ func (s *Server) answerSharing(c *call, q query.Query, shared *excerpt.List) (*a
 	shares := shardAnswer.across(s, c, q.Subregions, s.peers.patience+slowestSplit*cost, func(subregions []int) shardQuery {
 		// A reply is read before it can be charged to the client, so each has a size limit of
 		// its own.
-		part := shardQuery{q, min(maxEntries, 4*maxEntries*len(subregions)/len(q.Subregions))}
-		part.Subregions = subregions
-		return part
+		return shardQuery{s.partOf(q, subregions), min(maxEntries, 4*maxEntries*len(subregions)/len(q.Subregions))}
 	})
 	if err := c.permit.Work(c.Context()); err != nil {
 		return nil, err

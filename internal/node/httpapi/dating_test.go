@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 )
 
 // For all that it knows, the process has been suspended since it was last in step.
@@ -23,4 +24,17 @@ func TestAChangeIsRefusedUntilAnotherServerVouchesForItsDate(t *testing.T) {
 		status, _ := add()
 		return status == http.StatusOK
 	})
+}
+
+func TestAnotherShardRefusesAWindowFromAClockThatHasStopped(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, settled)
+	q := must(w.servers[0].resolve(alarming(7, 7)))
+	for behind, refused := range map[time.Duration]bool{0: false, time.Minute: true} {
+		part := w.servers[0].partOf(q, q.Subregions)
+		part.Sent = part.Sent.Add(-behind)
+		if err := w.servers[2].checkOwned(&part); (err != nil) != refused {
+			t.Errorf("%v behind: %v", behind, err)
+		}
+	}
 }

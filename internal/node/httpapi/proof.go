@@ -82,9 +82,7 @@ func (s *Server) proof(c *call) error {
 		Query: q.Values().Encode(), Answer: *emptyAnswer(&q.resolved), Control: s.Index, Network: s.Plan.Config,
 	}
 	for _, sh := range shardProof.across(s, c, q.resolved.Subregions, proofPatience, func(subregions []int) query.Query {
-		part := q.resolved
-		part.Subregions = subregions
-		return part
+		return s.partOf(q.resolved, subregions)
 	}) {
 		if err := s.merge(&statement.Answer, splitCall[*api.Answer]{sh.ShardSplit, sh.out.Answer, sh.err}); err != nil {
 			return err

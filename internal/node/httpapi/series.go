@@ -100,7 +100,7 @@ func (s *Server) seriesOf(c *call, asked api.SeriesQuery) (*api.Series, error) {
 	var trends []api.Trend
 	for _, sh := range shardTrends.across(s, c, q.Subregions, s.peers.patience+slowestSplit*cost, func(subregions []int) query.Series {
 		part := q
-		part.Subregions = subregions
+		part.Query = s.partOf(q.Query, subregions)
 		return part
 	}) {
 		detail, err := s.shardFailure(sh.Shard, sh.err)

@@ -25,6 +25,14 @@ func (s *Server) date(c *call, q *query.Query) {
 	q.Unchecked = s.Node.Unchecked(s.Now())
 }
 
+// partOf returns what one shard is asked of a query, at the moment when it is sent.
+func (s *Server) partOf(q query.Query, subregions []int) query.Query {
+	if q.Subregions = subregions; !s.ownsAll(subregions) {
+		q.Sent = s.Now()
+	}
+	return q
+}
+
 // watermarkFor returns the earliest of the watermarks that the query's shards offer. If any shard does
 // not answer in time, the query keeps the watermark that it came with.
 func (s *Server) watermarkFor(c *call, q *query.Query) roster.Time {

@@ -29,13 +29,16 @@ type Query struct {
 	// Unchecked is the time by the clock of the process that set the window, if that process could reach no
 	// storage node to check its clock against. Otherwise it is zero.
 	Unchecked roster.Time `json:",omitempty"`
+	// Sent is the time by that clock, checked or not, at which the query went to another shard. Otherwise it is zero.
+	Sent roster.Time `json:",omitempty"`
 }
 
 // DatedWrongly reports whether a process whose checked clock reads now must refuse the query. It must
 // if the query would have it vouch for a time still in its future. It must also if the window was set
-// by an unchecked clock that differs from its own by more than tolerance.
+// by an unchecked clock that differs from its own by more than tolerance, or by one that is further behind than
+// that and the journey explain. That machine has just woken, and has yet to find out.
 func (q *Query) DatedWrongly(now roster.Time, tolerance time.Duration) bool {
-	return q.Watermark > now || q.Unchecked != 0 && now.Sub(q.Unchecked).Abs() > tolerance
+	return q.Watermark > now || q.Unchecked != 0 && now.Sub(q.Unchecked).Abs() > tolerance || q.Sent != 0 && now.Sub(q.Sent) > tolerance+time.Second
 }
 
 // Resolve fixes a query against the plan and the clock. Its times are whole

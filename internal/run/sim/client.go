@@ -134,6 +134,7 @@ func (s *Simulation) askAt(entry *controlHost, q loadgen.Query, done func(*loadg
 		x.requests = append(x.requests, &request{exchange: x, ShardSplit: share})
 	}
 	x.whole.Watermark, x.whole.Unchecked = x.watermark(now), entry.control.Unchecked(now)
+	x.whole.Sent = now
 	x.unanswered = len(x.requests)
 	for _, r := range x.requests {
 		r.send()

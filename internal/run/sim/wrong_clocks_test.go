@@ -182,3 +182,16 @@ func TestAClockThatStandsStillUnderARunningServerBreaksNoPromise(t *testing.T) {
 		})
 	}
 }
+
+// A query that has waited for the machine is taken before any other server has been heard.
+func TestAReplicaThatHasJustWokenDatesNoOtherShardsParts(t *testing.T) {
+	t.Parallel()
+	s := calmStory(t, `layout: {subregions: 8, sensors: 30, length: 100}
+deployment: {shard_size: 4, replicas: 1, backhaul: {round_trip: 600ms}}
+queries: {rate: 0, watch: 0, census: 0}
+faults:
+`+suspended("control 0"))
+	if got := s.presentAnswers(wakes, wakes+10*time.Second, 7); got == 0 {
+		t.Error("no answer had rows")
+	}
+}
