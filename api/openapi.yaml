@@ -797,7 +797,7 @@ components:
         controls: {type: array, items: {$ref: "#/components/schemas/Control"}}
         webhook: {$ref: "#/components/schemas/Webhook"}
     ClockStatus:
-      description: How this control process's clock compares with the sensors' and the storage nodes'. Unless it is in step, the process answers no queries.
+      description: How this control process's clock compares with the sensors' and the other servers'. Unless it is in step, the process answers no queries.
       type: object
       required: [state, offset_seconds]
       properties:

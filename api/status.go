@@ -36,7 +36,7 @@ type Status struct {
 }
 
 // ClockStatus is how a control process's clock compares with the sensors' and
-// the storage nodes'. Unless it is in step, the process answers no queries.
+// the other servers'. Unless it is in step, the process answers no queries.
 type ClockStatus struct {
 	// State is "in-step", "slow", "fast" or "unchecked". Reason explains all but the first.
 	State  string `json:"state"`
