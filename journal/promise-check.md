@@ -1,0 +1,52 @@
+# Holding real processes against every promise
+
+[The list of promises](../tools/recorder/promises.md) was taken from the brief and the manual at 2a44dd6. It had 88, and a second reading added P89 to P104.
+[The recorder](../tools/recorder/README.md) played its drills against that commit, on a machine of 32 cores that was overloaded by other work. Each broken promise is a bug, and has its own file here.
+
+## The first 25 drills, with seed 4460
+
+They made 666 faults, and recorded 121,967 answers, 140,052 stream labels, 2,231 confirmed actions, 1,788 proofs and 5,263 webhook posts. 19 drills broke a promise.
+The rule for P89 was written afterwards, and applied to the same records. A breach is put down to a bug by its symptom.
+
+| Promise | Breach | Drills | Bug |
+|---|---|---|---|
+| P3 | A stored reading is called `lost-in-transit` | attacks, damage, expiry, mixed, rolling, sealing | W4 |
+| P18, P56 | One wrong storage clock makes both replicas refuse, and a flood raises no alarm | lone-clock | C2 |
+| P18, P27 | Two wrong clocks shift the window and the watermark | clocks-in-outage | C3 |
+| P27 | An action is dated by a wrong clock | clock-in-outage, clocks-in-outage | C5 |
+| P47, P55, P57 | A list that claims to be whole lacks alarms and actions | grow-spares | W2 |
+| P49 | `control-down` is late, or never opens | attacks, grow-faults, grow-spares, operator, outages, partitions | A18 |
+| P55 | An alarm is lost for good with both control disks, just after the status showed three copies | records | L2 |
+| P62 | A good token gets 401 while a replica with a new or old disk starts | ten drills | W14 |
+| P69 | The story of a closed alarm ends with `opened` | clocks-in-outage, partitions | A17 |
+| P75 | A killed `grow` gives a `complete` window gaps | grow-killed | L18 |
+| P89 | A cut-off replica calls every node down, with no mark | backup, flapping, late, leaders, outages | W3 |
+
+## 16 further drills, with seeds 4460 and 4461
+
+These add the faults behind bugs that the first 25 could not see.
+
+| Drill | Broke | Bug |
+|---|---|---|
+| restarts | P31, P57: no copies after a restart, and then 20 orders lost | L1 |
+| retention | P38: a paused replica expires readings by the old retention | L6 |
+| fewer-replicas | P57: two confirmed retirements lost | L8 |
+| practice | P91: every store of the real network deleted | L9 |
+| survivor | P38, P72, P75: restored readings expire. P13, P14, P80: an honest node is proven, and honest sensors are suspected | L10, L12 |
+| backup-apart | P57, P62: a revoked token works after the restore | L13 |
+| replaced | P94: a killed restore starts empty. P68, P71: no webhook | L15, A13 |
+| two-operators | P90: a setting is dropped, and then no control process starts | L17 |
+| grow-killed-early | P75 | L18 |
+| suspended | P27: an old window is answered for 10 s, when a replica wakes in an outage | C1, C3 |
+| rules | P92, three times. P18: a rule crashes both replicas | A1 to A4 |
+| second-flood | P54: nobody is asked about a worse flood | A6 |
+| revisions | P17, P31: 300 tokens leave the network unavailable for minutes | W9 |
+| beyond | P72: once a segment is lost everywhere, proofs of its hour fail with `authority.json` | New |
+| crowd, upgrade | Nothing of their own | |
+
+## What is still not checked
+
+- Of the 17 promises that had no check, 16 now have a rule for at least a part. P79 is checked from 2a44dd6 only, and P85 for scenarios but not logger files. P20's Arrow and P64 have none.
+- Of the added promises, P95, P96 and P98 to P104 have no rule. P93 and P97 show under P31, P57 and P48.
+- A real process's clock can be stepped but not stopped, so `suspended` is milder than a machine that sleeps.
+- No drill sends the messages of a captured node that the simulated attackers do not send.
