@@ -30,9 +30,11 @@ func growCommand() *cobra.Command {
 directory that has operator.json. Subregions are added at the end of the levee, with
 their storage nodes and sensors, and begin a minute or two later. No past answer changes.
 
-It is safe to interrupt and to repeat.
+It needs every control process and most storage nodes. Lowering the replicas needs
+all storage nodes, and one of those that go may be out. It is safe to interrupt and to repeat.
 
-Exit status: 0 done, 3 a machine or control process is not ready yet, 1 error, 2 usage.`,
+Exit status: 0 done, 3 something is not ready or another operator came first, so
+give it again, 1 error, 2 usage.`,
 		Example: "  levee grow --subregions 30 --comment 'the east reach'\n  levee grow --replicas 8\n  levee grow --spares 6",
 		Args:    cobra.NoArgs,
 	}

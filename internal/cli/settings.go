@@ -79,7 +79,8 @@ turn. Shortening the retention says what it will delete, and asks first.
 The webhook is a URL, or none. If it is a secret, give webhook=- and set LEVEE_WEBHOOK,
 since any user can list a command line.
 
-Exit status: 0 done, 3 a control process is not ready yet, 1 error, 2 usage.`,
+Exit status: 0 done, 3 a control process or half of the storage nodes are out, or
+another operator came first, so give it again, 1 error, 2 usage.`,
 		Example: `  levee settings set retention=60d seal_after=8h
   levee settings set 'layout.stretches=[{name: Pump house, subregions: 12-13}]'
   levee settings set webhook=none`,

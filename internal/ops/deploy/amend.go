@@ -68,13 +68,20 @@ func (c *PlanChange) Apply(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	asked := time.Now()
+	asked, known := time.Now(), w.Plan.Edition()
 	if w, err = c.revise(func(r *Root) error {
 		return c.sign(ctx, w, r, func() roster.Time { return now.Add(time.Since(asked)) })
 	}); err != nil {
 		return err
 	}
-	return c.carryOut(ctx, w)
+	if err := c.carryOut(ctx, w); err != nil || w.Plan.Edition() > known {
+		return err
+	}
+	// The plan seemed to be as wanted, but the process that said so may have been cut off.
+	if w, err = c.revise(func(r *Root) error { return c.Publish(ctx, r) }); err == nil && w.Plan.Edition() > known {
+		return unchanged(revision.ErrOutOfTurn)
+	}
+	return err
 }
 
 // checkedTime keeps a slow clock on this machine from dating growth in the past.
