@@ -20,8 +20,12 @@ import (
 
 // This is the root's side of a turn to amend the plan: see revision.Claim.
 
-// quorumPatience is how long a quorum may take to form. It covers a control process's restart.
-const quorumPatience = 15 * time.Second
+const (
+	// quorumPatience is how long a quorum may take to form. It covers a control process's restart.
+	quorumPatience = 15 * time.Second
+	// absencePatience is how long it waits for the one that it can do without. Two such waits must leave growth its notice.
+	absencePatience = 8 * time.Second
+)
 
 // quorum is who must have the root's revisions, and have told theirs.
 type quorum struct {
@@ -103,7 +107,7 @@ func (r *Root) canvass(ctx context.Context, q quorum) (votes, error) {
 			return nil, revision.ErrOutOfTurn
 		}
 		err = cmp.Or(q.checkControls(failures), q.checkStorage(voted, r.State().Settled), q.checkShared(voted))
-		if err == nil || time.Since(began) > quorumPatience {
+		if waited := time.Since(began); err == nil && (len(failures) == 0 || waited > absencePatience) || waited > quorumPatience {
 			return voted, err
 		}
 		if sleep(ctx, askEvery); ctx.Err() != nil {
