@@ -5,7 +5,7 @@
 **Cause.** One reply from any holder, or any word from a peer, ended the doubt for good, before a record had been read. Two empty replicas vouched for each other. The relay dropped what doubt there was.
 
 **Fix.** Doubt is worked out for each list, before its records are read. Records are whole if all the holders have been read since they were last away, or if every replica has the same log and one of them has been compared.
-Most of the holders will do for a process that has not been away, or together with all the replicas. Replicas tell each other a digest of each office log once a second.
+Most of the holders will do for a process that has not been away, or together with all the replicas. A holder or replica with more revisions does not count, since those have entries in the operator log. Replicas tell each other a digest of each office log once a second.
 The doubt travels with a relayed list, which marks the reply as degraded so that the other replica is tried.
 
 **Cost.** About 12 bytes a subregion and second between replicas. Lists name more in `unreachable`: when a replica starts while its twin and a holder are down, and in an outage while the twin is down or both have started again.

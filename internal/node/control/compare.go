@@ -20,6 +20,7 @@ type comparer struct {
 	layout *layout
 	peers  *peers
 	wipes  *wipes
+	gossip *catchup.Gossip
 
 	// of covers the followed subregions.
 	of []comparison
@@ -43,7 +44,7 @@ type levelWord struct {
 
 // assembleComparison makes the parts that know what has been read, and gives them to those that ask.
 func (n *Node) assembleComparison() error {
-	n.comparer = comparer{out: n.Out, clock: &n.clock, layout: &n.layout, peers: &n.peers, wipes: &n.wipes}
+	n.comparer = comparer{out: n.Out, clock: &n.clock, layout: &n.layout, peers: &n.peers, wipes: &n.wipes, gossip: n.gossip}
 	for _, sub := range n.layout.subregions {
 		n.comparer.of = append(n.comparer.of, comparison{stocked: len(sub.data.Vector()) > 0, level: map[*peer]levelWord{}})
 	}
@@ -111,8 +112,9 @@ func (c *comparer) levelWith(p *peer, sub *subregion) (_ levelWord, level bool) 
 }
 
 // recordsRead reports whether the process has all the records that the holder has named since it was last away.
-func (h *holder) recordsRead() bool {
-	return !h.node.down && h.node.replied > h.debt.awayIn && h.office.Matched()
+// Revisions count too, since they have entries in the operator log.
+func (c *comparer) recordsRead(h *holder) bool {
+	return !h.node.down && h.node.replied > h.debt.awayIn && h.office.Matched() && !c.gossip.MayHaveMore(sender(h.node.leader, h.node))
 }
 
 // whole reports whether the process has a subregion's records.
@@ -125,7 +127,7 @@ func (c *comparer) whole(sub *subregion) bool {
 	c.wipes.review(sub)
 	read, trusted := 0, 0
 	for place, h := range sub.holders {
-		if h.recordsRead() {
+		if c.recordsRead(h) {
 			if read++; !c.wipes.state(sub).Holders[place].Wiped {
 				trusted++
 			}
@@ -136,7 +138,7 @@ func (c *comparer) whole(sub *subregion) bool {
 	for _, p := range c.peers.all {
 		if p.owned.Contains(sub.index) {
 			word, level := c.levelWith(p, sub)
-			replicas, compared = replicas && level, compared || level && word.Compared
+			replicas, compared = replicas && level && !c.gossip.MayHaveMore(p.addr), compared || level && word.Compared
 		}
 	}
 	unborn := c.clock.Verdict() == clock.InStep && c.clock.Now() < sub.holders[0].node.added

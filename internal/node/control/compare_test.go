@@ -57,6 +57,7 @@ func TestTwoEmptyReplicasDoNotVouchForEachOther(t *testing.T) {
 	b.start(center(0), disk.NewMemory())
 	b.run(10 * time.Second)
 	b.requireDoubt("refilled by its twin", 0, false)
+	b.kill(center(1))
 	b.start(center(0), disk.NewMemory())
 	b.start(center(1), disk.NewMemory())
 	b.run(10 * time.Second)

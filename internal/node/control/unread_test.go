@@ -6,6 +6,7 @@ import (
 	"example.com/levee/internal/node/control/catalog"
 	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/segment"
 	"example.com/levee/internal/proto/signedlog"
 )
@@ -63,5 +64,17 @@ func TestNoChallengeIsAboutAPeriodThatHasExpired(t *testing.T) {
 	r.auditor.challenge(r.sub, r.now())
 	if asked := r.asked(); len(asked) != 3 || len(asked[0].Inquiry.Slots) != 1 || asked[0].Inquiry.Slots[0] != later.Slot {
 		t.Errorf("it asks %d nodes, or not about just the slot that is still kept", len(asked))
+	}
+}
+
+func TestTheOperatorLogIsInDoubtWhileAHolderHasMoreRevisions(t *testing.T) {
+	r := newRevisedRig(t)
+	r.agree(1, 3)
+	r.tell(2, message.Message{Revisions: &revision.Note{Count: 1}})
+	if len(r.RecordsInDoubt([]int{2})) == 0 {
+		t.Error("the log passes for whole")
+	}
+	if r.agree(2); len(r.RecordsInDoubt([]int{2})) > 0 {
+		t.Error("the doubt stays")
 	}
 }

@@ -128,7 +128,7 @@ func (w *wipes) writersRead(sub *subregion, since steady.Time) bool {
 			}
 		}
 	}
-	return true
+	return w.comparer.state(sub).stocked
 }
 
 // mayHideOrders reports whether an answer would rest on a wiped holder, in place of one that cannot be read.

@@ -57,9 +57,9 @@ type contact struct {
 
 // summary is what a peer has told of its book.
 type summary struct {
-	edition int
-	bearing uint64
-	unsaved bool
+	count, edition int
+	bearing        uint64
+	unsaved        bool
 	// covered is set if this node then had every revision of the peer's that bears on reading.
 	covered bool
 }
@@ -157,6 +157,12 @@ func (g *Gossip) OutOfStep(with message.Addr) bool {
 	return c != nil && c.agreed != g.book.State()
 }
 
+// MayHaveMore reports whether a peer has more revisions than this node, or has not said since it was last away.
+func (g *Gossip) MayHaveMore(who message.Addr) bool {
+	c := g.contact(who)
+	return c != nil && (c.said == nil || c.said.count > g.book.State().Len())
+}
+
 // MayHaveLaterPlan reports whether a peer has amendments that this node lacks, or has not said since it was last away.
 func (g *Gossip) MayHaveLaterPlan(who message.Addr) bool {
 	c := g.contact(who)
@@ -244,7 +250,7 @@ func (g *Gossip) Take(now steady.Time, from message.Addr, note *revision.Note) {
 	level, behind := note.Digest == state.Digest, state.Lacks(note.Have)
 	extends := state.Extends(note)
 	toldAll := extends || note.All && genuine || note.List && !behind
-	c.said = &summary{note.Edition, note.Bearing, note.Unsaved, toldAll || note.Bearing == state.Bearing()}
+	c.said = &summary{note.Count, note.Edition, note.Bearing, note.Unsaved, toldAll || note.Bearing == state.Bearing()}
 	if extends && !note.Unsaved {
 		c.kept, c.keptCount = state, note.Count
 		if level {
