@@ -3,7 +3,6 @@ package alarm
 import (
 	"bytes"
 	"cmp"
-	"fmt"
 	"iter"
 	"maps"
 	"slices"
@@ -26,8 +25,9 @@ type Doubt struct {
 type Episode struct {
 	Kind      api.AlarmKind
 	Subregion int
-	// Number counts the subregion's episodes of this kind from 1.
-	Number int
+	// Number tells it from the subregion's other episodes of this kind. Aliases are those that processes gave it which took it for a new one.
+	Number  int
+	Aliases []int `cbor:",omitempty"`
 	// Events is what happened, in order. All else follows from it.
 	Events []Event
 	// Closed is roster.Never while the episode is open.
@@ -46,7 +46,7 @@ type Episode struct {
 }
 
 // ID names the episode, and the alarm that it begins.
-func (e *Episode) ID() string { return fmt.Sprintf("%s-%d-%d", e.Kind, e.Subregion, e.Number) }
+func (e *Episode) ID() string { return e.idOf(e.Number) }
 
 // Open reports whether the episode still stands.
 func (e *Episode) Open() bool { return e.Closed == roster.Never }
@@ -78,7 +78,7 @@ func Episodes(subregion int, events []Event) []Episode {
 			if ev.Sequel {
 				continue // another replica had just ended it
 			}
-			i, all = len(all), append(all, Episode{Kind: ev.Kind, Subregion: subregion, Number: len(all) - first + 1, Opened: ev.At, Closed: roster.Never})
+			i, all = len(all), append(all, Episode{Kind: ev.Kind, Subregion: subregion, Opened: ev.At, Closed: roster.Never})
 		}
 		if i >= first {
 			all[i].apply(&ev)
@@ -90,6 +90,7 @@ func Episodes(subregion int, events []Event) []Episode {
 			}
 		}
 	}
+	number(all)
 	return all
 }
 
@@ -139,13 +140,23 @@ func AsOf(episodes []Episode, t roster.Time) (then []Episode) {
 		if e.Opened > t {
 			continue
 		}
-		past := Episode{Kind: e.Kind, Subregion: e.Subregion, Number: e.Number, Opened: e.Opened, Closed: roster.Never}
-		for i := 0; i < len(e.Events) && e.Events[i].At <= t; i++ {
-			past.apply(&e.Events[i])
-		}
+		past := e.unopened()
+		past.advance(e.Events, t)
 		then = append(then, past)
 	}
 	return then
+}
+
+// unopened returns the episode as it was before its first event.
+func (e *Episode) unopened() Episode {
+	return Episode{Kind: e.Kind, Subregion: e.Subregion, Number: e.Number, Aliases: e.Aliases, Opened: e.Opened, Closed: roster.Never}
+}
+
+// advance applies those of all its events that it lacks, up to a time.
+func (e *Episode) advance(all []Event, t roster.Time) {
+	for len(e.Events) < len(all) && all[len(e.Events)].At <= t {
+		e.apply(&all[len(e.Events)])
+	}
 }
 
 func (e *Episode) apply(ev *Event) {

@@ -92,6 +92,8 @@ type Event struct {
 	At   roster.Time
 	Step Step
 	Finding
+	// Number is set on a Raise that opened an episode, as far as its writer knew.
+	Number int `cbor:",omitempty"`
 	// Round is set on a Raise that asks for attention again, though it may be no graver. It counts those of the episode from 1.
 	Round int `cbor:",omitempty"`
 

@@ -133,7 +133,7 @@ func Incidents(episodes []Episode) []Incident {
 // after its alarm has merged into an older one.
 func Members(episodes []Episode, id string) Incident {
 	for _, incident := range Incidents(episodes) {
-		if slices.ContainsFunc(incident, func(e Episode) bool { return e.ID() == id }) {
+		if slices.ContainsFunc(incident, func(e Episode) bool { return e.Named(id) }) {
 			return incident
 		}
 	}
@@ -179,6 +179,7 @@ func (in Incident) Alarm() api.Alarm {
 		if i > 0 {
 			a.Includes = append(a.Includes, e.ID())
 		}
+		a.Includes = append(a.Includes, e.IDs()[1:]...)
 		if e.Kind == Isolation || e.Kind == api.NodeDown {
 			a.Kind = api.NodeDown
 		}

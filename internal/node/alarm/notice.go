@@ -25,9 +25,16 @@ const Gather = 1500 * time.Millisecond
 // from there under new ids, and the last that a receiver hears is the present.
 func (in Incident) Notices(networkID string) (notices []api.Notice) {
 	before, lastID := map[string]api.Alarm{}, map[string]string{}
+	var then []Episode
 	for _, moment := range in.moments() {
+		for len(then) < len(in) && in[len(then)].Opened <= moment {
+			then = append(then, in[len(then)].unopened())
+		}
+		for i := range then {
+			then[i].advance(in[i].Events, moment)
+		}
 		now := map[string]api.Alarm{}
-		for _, a := range Group(AsOf(in, moment)) {
+		for _, a := range Group(then) {
 			for _, c := range changes(before, &a) {
 				n := api.Notice{Network: networkID, Event: c.event, Text: c.text(&a), Alarm: a}
 				sum := sha256.Sum256(append(codec.Encode(n), lastID[a.ID]...))
@@ -54,7 +61,7 @@ func (in Incident) Edition() (edition Edition) {
 	sum.SetSeed(editionSeed)
 	last := slices.Max(in.moments())
 	for i := range in {
-		maphash.WriteComparable(&sum, in[i].ID())
+		maphash.WriteComparable(&sum, strings.Join(in[i].IDs(), " "))
 		for j := 0; j < len(in[i].Events) && in[i].Events[j].At <= last; j++ {
 			maphash.WriteComparable(&sum, [2]int64{int64(in[i].Events[j].At), int64(in[i].Events[j].Step)})
 			edition.events++

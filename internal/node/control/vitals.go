@@ -3,6 +3,7 @@ package control
 import (
 	"fmt"
 	"regexp"
+	"time"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/alarm"
@@ -70,7 +71,7 @@ func (w *watcher) watchDisk(keeper *subregion, who message.Addr) {
 		switch {
 		case raised:
 			w.office.raise(keeper, f)
-		case over:
+		case over && w.steadied(keeper.alarms, f):
 			w.office.end(keeper, f.Kind, f.Cause)
 		}
 	}
@@ -79,4 +80,23 @@ func (w *watcher) watchDisk(keeper *subregion, who message.Addr) {
 		"The disk of %s is nearly full, and the process stops when it is: free some space.")
 	watch("damage", v.DamagedStores > 0, v.DamagedStores <= 0,
 		"A damaged store of %s was set aside and is rebuilt from the other copies: check its disk, then remove its data.damaged folder.")
+}
+
+// A trouble that has ended once within relapseMemory next stands for at least relapseHold, and
+// twice as long for each further time. So a node whose vitals flap gets about two records an hour.
+const relapseMemory, relapseHold, longestRelapseHold = 24 * time.Hour, 15 * time.Second, time.Hour
+
+// steadied reports whether a trouble has stood long enough to end. It goes by the log, so restarts and other replicas change nothing.
+func (w *watcher) steadied(log *alarm.Log, f alarm.Finding) bool {
+	open := log.Standing(f.Kind, f.Cause)
+	if open == nil {
+		return true
+	}
+	now, hold := w.clock.Date(), time.Duration(0)
+	for _, e := range log.Events() {
+		if e.Step == alarm.End && e.Kind == f.Kind && e.Cause == f.Cause && now.Sub(e.At).Abs() < relapseMemory {
+			hold = min(max(2*hold, relapseHold), longestRelapseHold)
+		}
+	}
+	return now.Sub(open.LastRaise(f.Cause).At).Abs() >= hold
 }

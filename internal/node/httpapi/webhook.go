@@ -78,7 +78,7 @@ func (st *incidentNotices) current(ctx context.Context) [][]api.Notice {
 		episodes = append(episodes, h.Episodes...)
 	}
 	own := func(e alarm.Episode) bool { return s.Plan.ShardOf(e.Subregion) == s.shard }
-	standing := func(e alarm.Episode) bool { return s.webhook.Standing(e.ID()) }
+	standing := func(e alarm.Episode) bool { return slices.ContainsFunc(e.IDs(), s.webhook.Standing) }
 	before := st.written
 	st.notices, st.written = nil, map[alarm.Edition][]api.Notice{}
 	for _, incident := range alarm.Incidents(episodes) {

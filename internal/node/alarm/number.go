@@ -1,0 +1,96 @@
+package alarm
+
+import (
+	"fmt"
+	"slices"
+
+	"example.com/levee/api"
+)
+
+// An episode's number is in its id, so it must not depend on which other records have been read. The Raise
+// that opens an episode therefore gives it. A process that may lack some records cannot know which
+// number is next, and takes the time instead.
+
+// firstDated is above any count of episodes.
+const firstDated = 1_000_000_000
+
+// datedNumber returns a number that is free, from the seconds of an event's time.
+func datedNumber(ev *Event, taken map[int]bool) int {
+	number := max(firstDated, int(ev.At.Stamp().UTC().Unix()))
+	for taken[number] {
+		number++
+	}
+	return number
+}
+
+// Number gives a new event its Number, if it opens an episode. current says that the log
+// lacks no records that others may have written.
+func (l *Log) Number(ev *Event, current bool) {
+	if ev.Number = 0; ev.Step != Raise || ev.Sequel {
+		return
+	}
+	taken, last := map[int]bool{}, 0
+	for _, e := range l.Episodes() {
+		if e.Kind != ev.Kind {
+			continue
+		}
+		if e.concerns(ev) {
+			return
+		}
+		for _, number := range append([]int{e.Number}, e.Aliases...) {
+			if taken[number] = true; number < firstDated {
+				last = max(last, number)
+			}
+		}
+	}
+	if ev.Number = last + 1; !current {
+		ev.Number = datedNumber(ev, taken)
+	}
+}
+
+// number sets the Number and the Aliases of one subregion's episodes. Of two that were given one number, the
+// earlier keeps it. Those that were given none count on from the one before.
+func number(episodes []Episode) {
+	taken, last := map[api.AlarmKind]map[int]bool{}, map[api.AlarmKind]int{}
+	for i := range episodes {
+		e := &episodes[i]
+		if taken[e.Kind] == nil {
+			taken[e.Kind] = map[int]bool{0: true}
+		}
+		for j := range e.Events {
+			if given := e.Events[j].Number; !taken[e.Kind][given] {
+				e.Aliases, taken[e.Kind][given] = append(e.Aliases, given), true
+			}
+		}
+	}
+	for i := range episodes {
+		e := &episodes[i]
+		switch first := &e.Events[0]; {
+		case first.Number == 0 && !taken[e.Kind][last[e.Kind]+1]:
+			e.Number = last[e.Kind] + 1
+		case len(e.Aliases) > 0:
+			e.Number, e.Aliases = e.Aliases[0], e.Aliases[1:]
+		default:
+			e.Number = datedNumber(first, taken[e.Kind])
+		}
+		if taken[e.Kind][e.Number] = true; e.Number < firstDated {
+			last[e.Kind] = max(last[e.Kind], e.Number)
+		}
+	}
+}
+
+// IDs returns the episode's id, and then any others under which it has been shown.
+func (e *Episode) IDs() []string {
+	ids := []string{e.ID()}
+	for _, number := range e.Aliases {
+		ids = append(ids, e.idOf(number))
+	}
+	return ids
+}
+
+func (e *Episode) idOf(number int) string {
+	return fmt.Sprintf("%s-%d-%d", e.Kind, e.Subregion, number)
+}
+
+// Named reports whether an id is one of the episode's.
+func (e *Episode) Named(id string) bool { return slices.Contains(e.IDs(), id) }

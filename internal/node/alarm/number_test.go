@@ -1,0 +1,91 @@
+package alarm
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/proto/roster"
+)
+
+// scribe writes one replica's log of subregion 2, a minute to each event.
+type scribe struct {
+	*Log
+	current bool
+}
+
+func atMinute(m int) roster.Time { return roster.TimeOf(time.Unix(1_800_000_000+60*int64(m), 0)) }
+
+func (s scribe) write(minute int, step Step) {
+	ev := Event{At: atMinute(minute), Step: step, Finding: Finding{Kind: api.NodeDown}}
+	s.Number(&ev, s.current)
+	s.Add(ev)
+}
+
+// outage writes one from a minute to the next.
+func (s scribe) outage(minute int) {
+	s.write(minute, Raise)
+	s.write(minute+1, End)
+}
+
+func shownIDs(events ...[]Event) string {
+	var ids [][]string
+	for _, a := range Group(Episodes(2, slices.Concat(events...))) {
+		ids = append(ids, append([]string{a.ID}, a.Includes...))
+	}
+	return fmt.Sprint(ids)
+}
+
+func TestAnIDStaysWithItsAlarmWhenOlderRecordsComeIn(t *testing.T) {
+	old, wiped := scribe{NewLog(2), true}, scribe{NewLog(2), false}
+	old.outage(0)
+	wiped.outage(10)
+	const dated = "node-down-2-1800000600"
+	if alone, both := shownIDs(wiped.Events()), shownIDs(old.Events(), wiped.Events()); alone != "[["+dated+"]]" || both != "[[node-down-2-1] ["+dated+"]]" {
+		t.Errorf("alone %s, and together %s", alone, both)
+	}
+	old.outage(20)
+	if got := shownIDs(old.Events(), wiped.Events()); got != "[[node-down-2-1] ["+dated+"] [node-down-2-2]]" {
+		t.Errorf("with a later one of the other replica's: %s", got)
+	}
+}
+
+func TestAnAlarmThatReplicasNamedApartAnswersToBothIDs(t *testing.T) {
+	one, other := scribe{NewLog(2), true}, scribe{NewLog(2), false}
+	one.write(0, Raise)
+	other.write(1, Raise)
+	all := slices.Concat(one.Events(), other.Events())
+	if got := shownIDs(all); got != "[[node-down-2-1 node-down-2-1800000060]]" || len(Members(Episodes(2, all), "node-down-2-1800000060")) != 1 {
+		t.Error(got)
+	}
+}
+
+func TestAWithdrawnClearPassesNoIDOn(t *testing.T) {
+	s := scribe{NewLog(2), true}
+	s.write(0, Raise)
+	cleared := *s.Episodes()[0].Answer(atMinute(1), Clear, api.Action{What: api.VerbClear})
+	s.Add(cleared)
+	s.outage(2)
+	s.outage(10)
+	cleared.Step = Withdraw
+	s.Add(cleared)
+	s.outage(20)
+	if got := shownIDs(s.Events()); got != "[[node-down-2-1 node-down-2-2] [node-down-2-3] [node-down-2-4]]" {
+		t.Error(got)
+	}
+}
+
+func TestEpisodesThatWereStoredWithoutNumbersKeepTheirIDs(t *testing.T) {
+	s := scribe{NewLog(2), true}
+	for minute, step := range []Step{Raise, End, Raise, End, Raise} {
+		s.Add(Event{At: atMinute(minute), Step: step, Finding: Finding{Kind: api.NodeDown}})
+	}
+	s.write(5, Raise)
+	s.write(6, End)
+	s.outage(10)
+	if got := shownIDs(s.Events()); got != "[[node-down-2-1] [node-down-2-2] [node-down-2-3] [node-down-2-4]]" {
+		t.Error(got)
+	}
+}

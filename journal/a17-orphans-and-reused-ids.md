@@ -1,0 +1,16 @@
+# A17: an announced alarm never ended, and an id passed to another alarm
+
+**How it showed.** Two shards that were out of touch each announced half of an outage. Afterwards one half got no `closed` and no `merged`. And a replica with a new disk gave a new alarm the id of an old one, and renamed it later.
+
+**Cause.** The story is replayed from the records as if all had been known in time, so it had never announced the second half. An episode's number was its position among those that had been read.
+
+**Fix.** The sender [remembers its last word](a14-webhook-after-withdrawal.md). An alarm that it has announced gets a `merged` if another now includes it, and a `closed` if every shard has answered and none has it.
+
+The record that opens an episode gives its number. A process that can read none of the subregion's holders, and is not level with every replica, takes the time in seconds instead of the next number.
+An episode that was opened under two numbers has the second in `includes`, and answers to both. Records with no number count by position, so stored alarms keep their ids.
+
+**Cost.** A new optional field in a record. Some ids end in ten digits.
+
+**Left.** A replica that is cut off takes some seconds to notice. If it opens an episode in that time, and the other opens a separate one of that kind and subregion before they meet, the later is renamed. The webhook is then corrected.
+
+**Tests.** `TestWhatLateRecordsUndoIsCorrectedOnce`, `TestAReplicaThatCannotReadTheRecordsReusesNoID` and those in `alarm/number_test.go`.
