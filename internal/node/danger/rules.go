@@ -53,7 +53,7 @@ func (r *Rule) Window() time.Duration { return time.Duration(r.Over) }
 
 func newRule(plan *roster.Plan, given api.Rule) (r *Rule, err error) {
 	r = &Rule{Rule: given, beyond: roster.AllValues, cells: cells}
-	r.Kind, r.Level = cmp.Or(r.Kind, roster.Pressure.String()), cmp.Or(r.Level, api.LevelWarning)
+	r.Kind, r.Level = cmp.Or(strings.ToLower(r.Kind), roster.Pressure.String()), cmp.Or(api.Level(strings.ToLower(string(r.Level))), api.LevelWarning)
 	r.Over = cmp.Or(r.Over, api.Duration(defaultOver))
 	if r.Rise != nil {
 		r.Count = cmp.Or(r.Count, defaultRiseCount)

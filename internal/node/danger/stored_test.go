@@ -156,3 +156,9 @@ func TestALengthOfAnySizeIsJudged(t *testing.T) {
 		}
 	}
 }
+
+func TestALevelAndAKindMayBeInAnyCase(t *testing.T) {
+	if r := rule(t, api.Threshold{Kind: "Moisture", Level: "ACTION", Above: new(80.0)}); r.Level != api.LevelAction || r.Kind != "moisture" || r.Measures != roster.Moisture {
+		t.Errorf("%+v", r.Rule)
+	}
+}
