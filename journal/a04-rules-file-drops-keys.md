@@ -5,6 +5,7 @@
 **Cause.** The file may be a whole scenario, so every key outside `danger` was dropped unread.
 
 **Fix.** The other keys are read as a scenario's, and only then dropped. An unknown one is refused with its line, and a rule's key with the advice to indent it.
+A `danger:` with nothing under it, as in a file that was cut short, brought back the default rules. That now takes `danger: []`.
 
 **Cost.** A rules file with keys of its owner's own is refused.
 

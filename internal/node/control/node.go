@@ -134,7 +134,6 @@ func Open(now roster.Time, o Options) (*Node, error) {
 		}
 	}
 	n.assemble(detector, rules)
-	n.dangerMonitor.rules.retrials = retrials{disk: n.Disk, checkpoint: n.reader.checkpoint}
 	if err := n.assembleComparison(); err != nil {
 		return nil, err
 	}

@@ -7,6 +7,7 @@ import (
 	"reflect"
 
 	"github.com/goccy/go-yaml"
+	"github.com/goccy/go-yaml/ast"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/proto/roster"
@@ -95,6 +96,8 @@ func onlyRules(settings []setting) (rules []setting, _ error) {
 		}
 		_, ofScenario := fieldOf(reflect.TypeFor[Scenario](), key)
 		switch _, ofRule := fieldOf(reflect.TypeFor[Rule](), key); {
+		case key == "danger" && !s.adds && s.value != nil && s.value.Type() == ast.NullType: // as in a file that was cut short
+			return nil, s.fail(errors.New("the list is missing: for the default rules, write []"))
 		case key == "danger":
 			rules = append(rules, s)
 		case ofRule && !ofScenario:
