@@ -11,6 +11,6 @@ An episode that was opened under two numbers has the second in `includes`, and a
 
 **Cost.** A new optional field in a record. Some ids end in ten digits.
 
-**Left.** A replica that is cut off takes some seconds to notice. If it opens an episode in that time, and the other opens a separate one of that kind and subregion before they meet, the later is renamed. The webhook is then corrected.
+**Left.** A replica that is cut off counts on for 30 s. If it opens an episode in that time, and the other opens a separate one of that kind and subregion before they meet, the later is renamed. The webhook is then corrected.
 
 **Tests.** `TestWhatLateRecordsUndoIsCorrectedOnce`, `TestAReplicaThatCannotReadTheRecordsReusesNoID` and those in `alarm/number_test.go`.
