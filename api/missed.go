@@ -63,3 +63,29 @@ func (c *Lapses) Note(e Event) {
 		l.Missed = l.Missed.Join(&missed)
 	}
 }
+
+// Unfilled remembers, by subregion, the earliest gap that a stream's reader has not been told to query.
+// Its reading may arrive during a break, once the window has passed it. The zero value has none.
+type Unfilled struct{ from map[int]Time }
+
+// Note takes gaps that the reader has been sent.
+func (u *Unfilled) Note(gaps ...Gap) {
+	for _, g := range gaps {
+		if u.from == nil {
+			u.from = map[int]Time{}
+		}
+		if from, noted := u.from[g.Subregion]; !noted || g.From < from {
+			u.from[g.Subregion] = g.From
+		}
+	}
+}
+
+// Take returns what to query of a subregion after a break, or nil. The window now begins at start.
+func (u *Unfilled) Take(subregion int, start Time) *Missed {
+	from, noted := u.from[subregion]
+	if !noted || from > start {
+		return nil
+	}
+	delete(u.from, subregion)
+	return &Missed{Subregions: []int{subregion}, From: from - 1, To: start}
+}

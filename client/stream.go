@@ -77,6 +77,7 @@ func (c *Client) events(ctx context.Context, subregions []int, path string) iter
 		defer expiry.Stop()
 		var trouble error // the latest since the last label
 		var lapses api.Lapses
+		var breaks breaks
 		for more := true; more; {
 			select {
 			case <-ctx.Done():
@@ -87,6 +88,7 @@ func (c *Client) events(ctx context.Context, subregions []int, path string) iter
 				switch {
 				case a.err == nil:
 					lapses.Note(a.event) // a server knows nothing of the breaks
+					breaks.note(a.event)
 					more = yield(a.event, nil)
 				case final(a.err):
 					yield(api.Event{}, a.err)

@@ -97,8 +97,9 @@ func (t *PendingQuery) Prove(a *api.Answer) ledger.Section {
 			section.Segments = append(section.Segments, signed)
 		}
 	}
-	for _, log := range c.logs {
-		c.take(log, n.Plan.PeriodAt(q.From), n.Plan.PeriodAt(q.To)+witnessPeriods, func(*signedlog.Batch) bool { return true })
+	window := tellings{verify: n.verify, first: n.Plan.PeriodAt(q.From), last: n.Plan.PeriodAt(q.To), seen: map[telling]bool{}}
+	for _, log := range nearestFirst(c.logs, section.Span()) {
+		c.take(log, window.first, window.last+witnessPeriods, window.adds)
 	}
 	// A kept batch also has readings that the ledger knows only once it has read their segments.
 	if !slices.ContainsFunc(t.parts, func(s ledger.Standing) bool { return s.Facts.UnreadIn(0, roster.Never) }) {

@@ -85,7 +85,7 @@ func (l *Ledger) EnterCarried(all []report.Digest) {
 			return cmp.Or(cmp.Compare(slotKeyOf(l.plan, a.Sensor), slotKeyOf(l.plan, b.Sensor)), cmp.Compare(a.Band, b.Band))
 		})
 		p.digests, p.dirty = slices.Insert(p.digests, i, d), true
-		l.noteNews(d.Claim, nil)
+		(&writer{ledger: l}).noteNews(d.Claim, nil)
 		l.arrived(d.Claim)
 	}
 	l.listener.flush()

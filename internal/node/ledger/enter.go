@@ -17,7 +17,8 @@ const (
 	// ahead only by as long as its carrier was late in making the report.
 	maxClaimLead = time.Hour
 	// maxVersions bounds what a captured sensor can say of one slot in one
-	// subregion. The slot is suspect from the second version on.
+	// subregion. The slot is suspect from the second version on. The lowest rows are
+	// kept, and then no band, so that the order of arrival does not matter.
 	maxVersions  = 32
 	maxWitnesses = 32
 )
@@ -122,6 +123,8 @@ func (l *Ledger) Ceiling(now roster.Time) roster.Period { return l.plan.PeriodAt
 type writer struct {
 	ledger    *Ledger
 	conflicts []report.Claim
+	// sealed says that the change is a segment's.
+	sealed bool
 }
 
 // concerns reports whether the ledger accounts for the slot.
@@ -136,17 +139,20 @@ func (w *writer) deliver(h *report.Header) {
 	}
 	kind, at := w.ledger.plan.Kind(h.Sensor), slotKeyOf(w.ledger.plan, h.Sensor)
 	p := w.ledger.read(h.Subregion, h.Period)
-	i, known := slices.BinarySearch(p.Rows[kind], rowOf(at, h.X, h.Value))
-	if known || len(p.Rows[kind].at(at)) >= maxVersions {
+	r := rowOf(at, h.X, h.Value)
+	if p.Rows[kind].has(r) || w.ledger.overrides.FirstStands && p.Rows[kind].full(at) {
 		return
 	}
 	p = w.ledger.edit(h.Subregion, h.Period)
-	p.Rows[kind] = slices.Insert(p.Rows[kind], i, rowOf(at, h.X, h.Value))
+	i, _ := slices.BinarySearch(p.Rows[kind], r)
+	if p.Rows[kind] = slices.Insert(p.Rows[kind], i, r); p.Rows[kind].full(at) && !w.ledger.overrides.FirstStands {
+		p.trim(w.ledger.plan)
+	}
 	claim := h.Claim(w.ledger.plan)
 	if n := p.missingAt(at, claim.Band); n >= 0 {
 		p.Notes = slices.Delete(p.Notes, n, n+1)
 	}
-	w.ledger.noteNews(claim, h)
+	w.noteNews(claim, h)
 	w.added(claim, fix{Period: h.Period, Subregion: uint16(h.Subregion), X: h.X, Y: h.Y, Exact: true})
 }
 
@@ -165,13 +171,16 @@ func (w *writer) witness(c report.Claim, by roster.SensorID) {
 			return
 		}
 	}
+	if p.Rows[w.ledger.plan.Kind(c.Sensor)].full(at) && !w.ledger.overrides.FirstStands {
+		return
+	}
 	p = w.ledger.edit(c.Subregion, c.Period)
 	i := p.missingAt(at, c.Band)
 	if i < 0 {
 		_, i = p.notesAt(at)
 		p.Notes = slices.Insert(p.Notes, i, note{Key: at, Band: c.Band})
 		w.ledger.reopen(c.Subregion, c.Period)
-		w.ledger.noteNews(c, nil)
+		w.noteNews(c, nil)
 		w.added(c, fix{Period: c.Period, Subregion: uint16(c.Subregion)})
 	}
 	p.Notes[i].addWitness(by)

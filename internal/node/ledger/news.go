@@ -11,16 +11,17 @@ type listener struct {
 	gathered []query.News
 }
 
-// Listen has Enter end by calling tell with the news of the owned subregions,
+// Listen has Enter and Adopt end by calling tell with the news of the owned subregions,
 // if there is any. The slice is used again afterwards.
 func (l *Ledger) Listen(tell func([]query.News)) { l.listener.tell = tell }
 
 // noteNews is given the report too, if the reading itself has come.
-func (l *Ledger) noteNews(c report.Claim, delivered *report.Header) {
+func (w *writer) noteNews(c report.Claim, delivered *report.Header) {
+	l := w.ledger
 	if l.listener.tell == nil || !l.owned.Contains(c.Subregion) {
 		return
 	}
-	n := query.News{Sensor: c.Sensor, Subregion: c.Subregion, Kind: l.plan.Kind(c.Sensor), Taken: l.plan.TimeOf(c.Slot), Band: l.plan.Scale(c.Sensor).Range(c.Band)}
+	n := query.News{Sensor: c.Sensor, Subregion: c.Subregion, Kind: l.plan.Kind(c.Sensor), Taken: l.plan.TimeOf(c.Slot), Band: l.plan.Scale(c.Sensor).Range(c.Band), Sealed: w.sealed}
 	if delivered != nil {
 		n.Delivered, n.Value, n.KM = true, delivered.Value, l.subregion(c.Subregion).km[delivered.X]
 	}

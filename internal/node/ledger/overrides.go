@@ -14,6 +14,8 @@ type Overrides struct {
 	AnyTerritory bool
 	// WithheldByKM leaves out the withheld gaps that are outside a query's km.
 	WithheldByKM bool
+	// FirstStands keeps the first versions of a slot that arrive, and places its sensor by the first.
+	FirstStands bool
 	// Excused returns the periods of a silence that are not owed in subregion s. It replaces the orders.
 	Excused func(q Silence, s int) (first, last roster.Period)
 }

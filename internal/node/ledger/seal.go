@@ -128,7 +128,7 @@ func (l *Ledger) AdoptRestored(id segment.ID, before roster.Period) (_ *segment.
 	l.staged = append(l.staged, l.history.addReadings(id, all))
 	l.disk.Write(summaries...)
 
-	w := writer{ledger: l}
+	w := writer{ledger: l, sealed: true}
 	for i, p := range news {
 		w.addedPage(s, first+roster.Period(i), p)
 	}
@@ -153,19 +153,21 @@ func (l *Ledger) adoptPage(s int, period roster.Period, brought, all *page) (new
 
 // addedPage follows up each version in a page that has just been added.
 func (w *writer) addedPage(s int, period roster.Period, p *page) {
-	heard := func(at slotKey, band roster.Band, f fix) {
-		if slot := (roster.Slot{Sensor: at.sensor(), Period: period}); w.ledger.concerns(slot) {
-			w.markHeard(report.Claim{Slot: slot, Band: band, Subregion: s}, f)
+	heard := func(at slotKey, band roster.Band, f fix, delivered *report.Header) {
+		if c := (report.Claim{Slot: roster.Slot{Sensor: at.sensor(), Period: period}, Band: band, Subregion: s}); w.ledger.concerns(c.Slot) {
+			w.noteNews(c, delivered)
+			w.markHeard(c, f)
 		}
 	}
 	for kind, rs := range p.Rows {
 		for _, r := range rs {
 			// Segments do not say where across the levee a reading was taken.
-			heard(r.key(), w.ledger.plan.Scales[kind].Band(r.value()), fix{Period: period, Subregion: uint16(s), X: r.x(), Y: 128, Exact: true})
+			heard(r.key(), w.ledger.plan.Scales[kind].Band(r.value()), fix{Period: period, Subregion: uint16(s), X: r.x(), Y: 128, Exact: true},
+				&report.Header{X: r.x(), Value: r.value()})
 		}
 	}
 	for _, n := range p.Notes {
-		heard(n.Key, n.Band, fix{Period: period, Subregion: uint16(s)})
+		heard(n.Key, n.Band, fix{Period: period, Subregion: uint16(s)}, nil)
 		if n.missing() && n.Denial == nil {
 			w.ledger.reopen(s, period)
 		}

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
 	"slices"
@@ -59,7 +60,18 @@ func (t *track) UnmarshalBinary(b []byte) error {
 }
 
 // hear adds a fix, and reports whether its period had been heard of already.
-func (t *track) hear(f fix) (before bool) {
+func (t *track) hear(f fix) (before bool) { return t.hearBy(f, false) }
+
+// precedes chooses between two fixes of one slot, so that their order of arrival does not.
+func (f fix) precedes(o fix) bool {
+	if f.Exact != o.Exact {
+		return f.Exact
+	}
+	return cmp.Or(cmp.Compare(f.Subregion, o.Subregion), cmp.Compare(f.X, o.X)) < 0
+}
+
+// hearBy is hear, with firstStands as in Overrides.
+func (t *track) hearBy(f fix, firstStands bool) (before bool) {
 	all := *t
 	i := all.from(f.Period - 1)
 	switch {
@@ -75,7 +87,7 @@ func (t *track) hear(f fix) (before bool) {
 		}
 	default:
 		for _, end := range []*fix{&all[i].First, &all[i].Last} {
-			if end.Period == f.Period && !end.Exact {
+			if end.Period == f.Period && (f.precedes(*end) && !firstStands || !end.Exact && firstStands) {
 				*end = f
 			}
 		}
@@ -196,7 +208,7 @@ func (l *Ledger) reindex(sub *subregionState, id roster.SensorID, member int) {
 func (l *Ledger) hear(id roster.SensorID, f fix) (before bool) {
 	home, member := l.plan.Home(id)
 	sub := l.subregion(home)
-	before = sub.Tracks[member].hear(f)
+	before = sub.Tracks[member].hearBy(f, l.overrides.FirstStands)
 	sub.dirty = true
 	l.reindex(sub, id, member)
 	return before

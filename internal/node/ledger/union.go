@@ -28,13 +28,30 @@ func (p *page) clone() *page {
 // has reports whether the rows would not change if r were delivered.
 func (rs rows) has(r row) bool {
 	versions := rs.at(r.key())
-	return len(versions) >= maxVersions || slices.Contains(versions, r)
+	return len(versions) >= maxVersions && r > versions[maxVersions-1] || slices.Contains(versions, r)
 }
 
-// delivered reports whether a slot has a row in a band.
+// full reports whether a slot has as many rows as are kept.
+func (rs rows) full(at slotKey) bool { return len(rs.at(at)) >= maxVersions }
+
+// trim drops the rows beyond maxVersions, and the missing readings that rows now stand for.
+func (p *page) trim(plan *roster.Plan) {
+	for kind, rs := range p.Rows {
+		kept := rs[:0]
+		for _, r := range rs {
+			if n := len(kept); n < maxVersions || kept[n-maxVersions].key() != r.key() {
+				kept = append(kept, r)
+			}
+		}
+		p.Rows[kind] = kept
+	}
+	p.Notes = slices.DeleteFunc(p.Notes, func(n note) bool { return n.missing() && p.delivered(plan, n.Key, n.Band) })
+}
+
+// delivered reports whether a slot has a row in a band, or so many that no band matters.
 func (p *page) delivered(plan *roster.Plan, at slotKey, band roster.Band) bool {
-	values := plan.Scale(at.sensor()).Range(band)
-	return slices.ContainsFunc(p.Rows[plan.Kind(at.sensor())].at(at), func(r row) bool { return values.Contains(r.value()) })
+	values, rs := plan.Scale(at.sensor()).Range(band), p.Rows[plan.Kind(at.sensor())]
+	return rs.full(at) || slices.ContainsFunc(rs.at(at), func(r row) bool { return values.Contains(r.value()) })
 }
 
 // noteLike returns the page's note about the same version of a slot, or nil.
@@ -96,7 +113,7 @@ func (p *page) add(plan *roster.Plan, o *page) {
 			own.addWitness(by)
 		}
 	}
-	p.Notes = slices.DeleteFunc(p.Notes, func(n note) bool { return n.missing() && p.delivered(plan, n.Key, n.Band) })
+	p.trim(plan)
 	for _, id := range o.Conflicts {
 		if !slices.Contains(p.Conflicts, id) {
 			p.Conflicts = append(p.Conflicts, id)

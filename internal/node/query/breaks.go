@@ -5,8 +5,7 @@ import "example.com/levee/api"
 // breaks covers for the stream that brings a feed another shard's news. Readers cannot see
 // it break, and a gap that their window had passed may be filled before it resumes.
 type breaks struct {
-	// gapsFrom has, by subregion, the earliest gap that readers have not been told to query.
-	gapsFrom map[int]api.Time
+	gaps api.Unfilled
 	// resumed has the latest round that had begun when a subregion's news resumed.
 	resumed map[int]Round
 }
@@ -26,18 +25,9 @@ func (f *Feed) Resume(subregions []int) {
 func (f *Feed) Joined() {
 	for _, p := range f.standing.Subregions {
 		if p.Label == api.Unavailable && p.Expected == 0 {
-			f.breaks.note(p.Subregion, f.standing.From+1)
+			f.breaks.gaps.Note(api.Gap{Subregion: p.Subregion, From: f.standing.From + 1})
 			f.Resume([]int{p.Subregion})
 		}
-	}
-}
-
-func (b *breaks) note(subregion int, gap api.Time) {
-	if b.gapsFrom == nil {
-		b.gapsFrom = map[int]api.Time{}
-	}
-	if from, noted := b.gapsFrom[subregion]; !noted || gap < from {
-		b.gapsFrom[subregion] = gap
 	}
 }
 
@@ -50,13 +40,8 @@ func (b *breaks) missed(r Round, a *api.Answer) (all *api.Missed) {
 			continue
 		}
 		delete(b.resumed, s)
-		if from, noted := b.gapsFrom[s]; noted && from <= a.From {
-			all = all.Join(&api.Missed{Subregions: []int{s}, From: from - 1, To: a.From})
-			delete(b.gapsFrom, s)
-		}
+		all = all.Join(b.gaps.Take(s, a.From))
 	}
-	for _, g := range a.Gaps {
-		b.note(g.Subregion, g.From)
-	}
+	b.gaps.Note(a.Gaps...)
 	return all
 }

@@ -11,7 +11,7 @@ const mostLate = 1024
 // Late is the news for one standing query that its window has passed already. No answer will have it.
 type Late struct {
 	api.Entries
-	// Missed covers what there was no room for.
+	// Missed covers what there was no room for, and what came sealed.
 	Missed *api.Missed
 }
 
@@ -21,7 +21,7 @@ func (l *Late) keep(q *Query, n News) {
 	switch {
 	case !q.Filter.Wants(n.Sensor):
 	case n.Delivered && (!q.Values.Contains(n.Value) || q.Filter.KM != nil && !q.Filter.KM.Contains(n.KM)):
-	case l.Len() >= mostLate:
+	case l.Len() >= mostLate || n.Sealed:
 		l.Missed = l.Missed.Join(&api.Missed{Subregions: []int{n.Subregion}, From: taken - 1, To: taken})
 	case n.Delivered:
 		l.Readings = append(l.Readings, api.Reading{Sensor: int(n.Sensor), Subregion: n.Subregion, Time: taken, Value: n.Value.Float(), KM: n.KM})

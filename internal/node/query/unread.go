@@ -18,6 +18,8 @@ type News struct {
 	Delivered bool
 	Value     roster.Value
 	KM        float64
+	// Sealed says that it came in a segment. A process that is refilled gets all history so, and none of that is late.
+	Sealed bool
 }
 
 // Unread is where the ledger has news for one query. However much comes before

@@ -1,0 +1,34 @@
+package client
+
+import (
+	"reflect"
+	"testing"
+
+	"example.com/levee/api"
+)
+
+func TestAGapThatLeftTheWindowIsQueriedAgainAfterABreak(t *testing.T) {
+	var b breaks
+	begin := func() { b.note(api.Event{Answer: &api.Answer{Subregions: []api.Part{{Subregion: 1}, {Subregion: 2}}}}) }
+	label := func(from api.Time, parts ...api.Part) *api.Missed {
+		l := &api.Labeling{From: from, Subregions: parts}
+		b.note(api.Event{Label: l})
+		return l.Missed
+	}
+	begin()
+	label(0)
+	b.note(api.Event{Change: &api.Change{Entries: api.Entries{Gaps: []api.Gap{{Subregion: 2, From: 50, To: 50}}}}})
+	if m := label(100); m != nil {
+		t.Errorf("with no break it has missed %+v", m)
+	}
+	begin()
+	if m := label(110, api.Part{Subregion: 2, Label: api.Unavailable}); m != nil {
+		t.Errorf("while the subregion is unavailable it has missed %+v", m)
+	}
+	if m := label(120); !reflect.DeepEqual(m, &api.Missed{Subregions: []int{2}, From: 49, To: 120}) {
+		t.Errorf("after the break it has missed %+v", m)
+	}
+	if begin(); label(130) != nil {
+		t.Error("it is told of the same gap twice")
+	}
+}
