@@ -22,7 +22,10 @@ If the command dies once the growth is taken, the added sensors owe their slots 
 ## What is left
 
 If only one control process gets the amendment, and stops between saving it and passing it on, and the command dies too, the growth surfaces when that process returns. That can be after its first period.
-The amendment goes to all of them at once to make this rare. To rule it out, the others would have to withhold `complete` for as long as a claim is open.
+The amendment goes to all of them at once to make this rare. No reading is hidden, since those sensors had no keys, but windows that were `complete` gain gaps.
+
+More rounds do not help: whichever message decides can be the one that is lost. The others would have to withhold `complete` from the claimed date until that process returns. A dead command and a dead replica would then blind the network, which is worse.
+`TestGrowthThatOneProcessAloneHasTakenDoesNotSurfaceLate` shows it, and is expected to fail.
 
 ## Tests
 

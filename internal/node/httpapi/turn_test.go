@@ -93,3 +93,23 @@ func TestAReplicasPassEndsWithItsRemoval(t *testing.T) {
 		t.Errorf("once it has been added again, it gets %d", statusFor(1))
 	}
 }
+
+// This is a known issue, and is expected to fail: it skips while the fault is there, and fails once that has gone.
+func TestGrowthThatOneProcessAloneHasTakenDoesNotSurfaceLate(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, settled, certified)
+	from := w.plan.PeriodAt(w.now()) + 1000
+	proposal := w.proposeSpare(newBook(), from)
+	w.cut[0].Store(true)
+	if err := w.controls[0].Revisions.AddInTurn(proposal.Amendment, w.servers[0].checkNotice); err != nil {
+		t.Fatal(err)
+	}
+	w.skew[1].Store(int64(w.plan.PeriodStart(from + 1).Sub(w.now()))) // for control 1, its first period has passed
+	if err := w.controls[1].Revisions.Add(w.controls[0].Revisions.State().Signed()...); err != nil {
+		t.Fatal(err)
+	}
+	if len(w.controls[1].Revisions.State().Amendments) > 0 {
+		t.Skip("expected to fail: the growth comes into force after its first period")
+	}
+	t.Error("the known issue has gone: make this an ordinary test")
+}
