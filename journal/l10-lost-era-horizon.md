@@ -9,7 +9,8 @@ so it refuses to start in a folder that has the lost network's revisions. A rest
 marked; in one that an earlier release made they are not, so those without an era stay valid there.
 
 The survivor has really deleted batches, so its chains may begin after the backup's end. On learning of the era it is opened again, takes those chains out of its logs, and is refilled like an empty disk.
-Each batch that it took out goes back if its parent turns up. Otherwise the node logs its reports again, since they prove themselves. Its segments, and the entries that name them, stay.
+Each batch that it took out goes back if its parent turns up. Otherwise the node logs its reports again, since they prove themselves. Its segments stay.
+My first version left their entries unread if earlier ones had expired. The node now shows those to the control center, which files them again.
 
 | Other way | Why not |
 |---|---|
@@ -18,6 +19,5 @@ Each batch that it took out goes back if its parent turns up. Otherwise the node
 | Allow a hole in a chain | No tip could then say what a copy holds |
 
 **Cost.** Horizons and restores have one more field, and a storage store the table `o` and the key `Joined`. Reports are logged again at a quarter of the node's ration, and are gaps until then.
-If the lost network had expired entries that were filed after the backup, the rest of that chain of an office log stays on the survivor, unread.
 
-**Tests.** `TestASurvivorBringsItsReadingsAndNotItsHorizons`, `TestNoNodeObeysAHorizonOfTheLostNetwork`, `TestHorizonsThatNameNoEraStillBindInANetworkThatAnEarlierReleaseRestored`.
+**Tests.** `TestASurvivorBringsItsReadingsAndNotItsHorizons`, `TestASurvivorsSegmentsCountThoughTheLostNetworkExpiredTheEntriesBeforeTheirs`, `TestNoNodeObeysAHorizonOfTheLostNetwork`, `TestHorizonsThatNameNoEraStillBindInANetworkThatAnEarlierReleaseRestored`.

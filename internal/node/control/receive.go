@@ -114,6 +114,8 @@ func (n *Node) receiveFromNode(leader *peer, node *storageNode, m *message.Messa
 		n.history.catalog.Take(n.clock.Steady(), node.addr, m.SegmentReply)
 	case m.Horizon != nil:
 		n.expirer.takeHorizon(m.Horizon)
+	case m.Stray != nil && !relayed:
+		n.history.takeStray(n.Out, node, m.Stray)
 	case m.Carried != nil:
 		n.terminus.takeFromNode(node, m.Carried)
 	case m.Remind != nil && relayed:

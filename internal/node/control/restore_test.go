@@ -243,3 +243,32 @@ func TestASurvivorsSegmentsCountThoughTheyTellOfSensorsThatTheBackupLacks(t *tes
 		t.Errorf("it is %s, with the rows %+v and gaps %+v", a.Label, a.Readings, a.Gaps)
 	}
 }
+
+func TestASurvivorsSegmentsCountThoughTheLostNetworkExpiredTheEntriesBeforeTheirs(t *testing.T) {
+	t.Parallel()
+	lost := running(t, sealsSoon)
+	plan, backup := lost.plan, lost.disks[center(0)].Copy(0)
+	lost.restartUnder(roster.Amendment{Retention: 6 * time.Minute})
+	lost.run(6 * time.Minute)
+	flood := lost.skip(21)
+	lost.hear(2, flood)
+	lost.run(sealedWithin)
+	lost.requireSealed(2, flood.Period)
+
+	b := lost.beginEra(plan, true)
+	b.restoreBut(store(2), backup)
+	b.startInEra(store(2), b.disks[store(2)])
+	b.run(2 * time.Minute)
+	if a := b.fromStorageAlone(b.above80(2)); len(a.Readings) != 1 {
+		t.Errorf("it is %s, with %d rows", a.Label, len(a.Readings))
+	}
+	for _, office := range []bool{false, true} {
+		log, err := signedlog.Open(b.plan, b.public(), b.disks[store(2)], signedlog.Log{Subregion: 2, Office: office})
+		if err != nil {
+			t.Fatal(err)
+		}
+		for stray := range log.Strays() {
+			t.Fatalf("the survivor still keeps %v of %v aside", stray.Head, stray.Log)
+		}
+	}
+}

@@ -124,7 +124,6 @@ func (n *Node) takeBatches(from message.Addr, reply *message.Batches) {
 	}
 	if c.source(from).Take(n.now, from.Role, reply, kept) {
 		n.changed()
-		n.refitRecords(c)
 		n.confirm(from, c, last)
 	}
 	n.pull(from, c)

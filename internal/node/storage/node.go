@@ -230,6 +230,8 @@ func (n *Node) Receive(now roster.Time, from message.Addr, m *message.Message) {
 		n.takeShares(m.Stored)
 	case m.Receipts != nil:
 		n.Air(n.hostNow, m.Receipts.List)
+	case m.Stray != nil:
+		n.dropStrayRecord(m.Stray)
 	case m.Leave != nil:
 		n.leaveChain(*m.Leave)
 	}

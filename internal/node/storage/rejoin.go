@@ -6,6 +6,7 @@ import (
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/catchup"
 	"example.com/levee/internal/proto/codec"
+	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/signedlog"
 	"example.com/levee/internal/proto/steady"
 )
@@ -56,7 +57,6 @@ func (n *Node) rejoin() (err error) {
 			}
 			break
 		}
-		n.refitRecords(c)
 	}
 	return err
 }
@@ -80,15 +80,26 @@ func (n *Node) refit(c *logCopy, b *signedlog.Batch) bool {
 	return outcome.Held() || c.Expired(b.Head)
 }
 
-// refitRecords must be called when a copy has been refilled further. Only the Authority could log an office log's strays again.
-func (n *Node) refitRecords(c *logCopy) {
-	if !c.Log.Office {
-		return
-	}
-	for b := range c.Strays() {
-		if n.refit(c, b) {
-			c.DropStray(b.Head)
+// tellStrayRecords shows the control center some of the office logs' strays. Those name segments, and only it can file them again.
+func (n *Node) tellStrayRecords() {
+	const atOnce = 32
+	for _, c := range n.copies {
+		if !c.Log.Office || n.era == 0 || n.cutOff() {
+			continue
 		}
+		told := 0
+		for b := range c.Strays() {
+			if n.tellLeaders(&message.Message{Stray: b}); told == atOnce {
+				break
+			}
+			told++
+		}
+	}
+}
+
+func (n *Node) dropStrayRecord(b *signedlog.Batch) {
+	if c := n.copyOf(b.Log); c != nil && c.Log.Office {
+		c.DropStray(b.Head)
 	}
 }
 

@@ -26,6 +26,7 @@ func (n *Node) tickUpkeep() {
 		return
 	}
 	n.upkeep.due = n.now.Add(steady.Timeout)
+	n.tellStrayRecords()
 	if n.upkeep.vitals != nil {
 		n.tellLeaders(&message.Message{Vitals: n.upkeep.vitals})
 	}

@@ -212,6 +212,15 @@ func (c *Catalog) Offer(now steady.Time, e Entry, signed codec.Signed) {
 	}
 }
 
+// Learnt returns when the process learnt of a segment's entry, if it has. One that has expired counts as long known.
+func (c *Catalog) Learnt(id segment.ID) (_ steady.Time, known bool) {
+	l := c.list(id.Subregion)
+	if i, found := l.search(id); found {
+		return l.items[i].learnt, l.items[i].stage != drafted
+	}
+	return 0, id.Last < l.floor
+}
+
 // Drafting reports whether a segment that was offered for a subregion is still on its way.
 func (c *Catalog) Drafting(s int) bool { return c.list(s).count[drafted] > 0 }
 
