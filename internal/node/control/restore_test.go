@@ -272,3 +272,16 @@ func TestASurvivorsSegmentsCountThoughTheLostNetworkExpiredTheEntriesBeforeTheir
 		}
 	}
 }
+
+// Expected to fail: such a horizon cannot be told from the restored network's own.
+func TestALostNetworksHorizonBindsNobodyAfterAnEarlierReleasesRestore(t *testing.T) {
+	lost := running(t)
+	b := lost.beginEra(lost.plan, false)
+	b.restoreBut(message.Addr{}, lost.disks[center(0)])
+	log := b.logOn(center(0), 2)
+	b.nodes[center(0)].Receive(b.now, store(2), &message.Message{Horizon: signedlog.Horizon{Log: log.Log, Floor: log.Vector()}.Sign(b.authority.Signer())})
+	if b.original(center(0), 2, 0) {
+		t.Fatal("the restored batch is kept: make this an ordinary test")
+	}
+	t.Skip("known issue: the restored batch is deleted")
+}
