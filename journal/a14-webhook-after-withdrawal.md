@@ -5,6 +5,7 @@
 **Cause.** News was noticed by a count of the events that stand, which a withdrawal lowers. And the story had only become shorter, so it had nothing that was not delivered.
 
 **Fix.** The count is of all recorded events, and a story's edition has a checksum. The sender stores its last *word* about each alarm, before and after each attempt. Where that is not the story's last, it sends a correction: here, `opened` again.
+A process that starts while another shard is down tells its stories with what that shard had given, and not its own half alone.
 
 **A failed try.** To send only what the new story adds is not enough. The receiver drops whatever the other replica has sent already, so a replica that was cut off kept the last word, and that was false. From a correction on, a replica
 therefore salts that alarm's ids with what it has said, so that the notice after a new one is always new. A `merged` also depends on the ids of what it ends. A random test of two replicas with changing beliefs found both needs.

@@ -89,3 +89,14 @@ func TestEpisodesThatWereStoredWithoutNumbersKeepTheirIDs(t *testing.T) {
 		t.Error(got)
 	}
 }
+
+// This is expected to fail. Each replica still takes its records for current, as in the first seconds of a cut.
+func TestKnownIssueReplicasGiveTwoAlarmsOneID(t *testing.T) {
+	one, other := scribe{NewLog(2), true}, scribe{NewLog(2), true}
+	one.outage(0)
+	other.outage(10)
+	if one.Episodes()[0].ID() == other.Episodes()[0].ID() {
+		t.Skipf("known issue: they become %s", shownIDs(one.Events(), other.Events()))
+	}
+	t.Error("this is fixed, so it is no longer a known issue")
+}

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"context"
+	"maps"
 	"net/http"
 	"slices"
 	"sync"
@@ -18,7 +19,7 @@ func (s *Server) newWebhook() (_ *webhook.Sender, err error) {
 	if s.webhookAddress, err = s.newWebhookAddress(); err != nil {
 		return nil, err
 	}
-	notices, record := &incidentNotices{server: s, shards: make([]history, s.Plan.Shards()), heard: make([]bool, s.Plan.Shards())}, s.Node.Deliveries()
+	notices, record := s.newIncidentNotices(), s.Node.Deliveries()
 	return webhook.New(webhook.Options{
 		Address: s.webhookAddress.current, Secret: s.Authority.Webhook(), Stories: notices.current, Whole: notices.whole, Record: record, Words: record, Log: s.Log,
 		// A record reaches the other replica by way of a storage node.
@@ -62,6 +63,16 @@ type incidentNotices struct {
 	notices [][]api.Notice
 	// written has the same notices, so that only an incident with news is written again.
 	written map[alarm.Edition][]api.Notice
+}
+
+// newIncidentNotices begins with what the other shards had given before this start. If one of them is
+// down, an alarm that spans both would otherwise be told as closed once this shard's part of it is.
+func (s *Server) newIncidentNotices() *incidentNotices {
+	st := &incidentNotices{server: s, shards: make([]history, s.Plan.Shards()), heard: make([]bool, s.Plan.Shards())}
+	for shard := range st.shards {
+		st.shards[shard].Episodes = alarm.Replay(slices.Collect(maps.Values(s.relayedAlarms.union(s.Plan.ReplicasOf(shard)))))
+	}
+	return st
 }
 
 func (st *incidentNotices) current(ctx context.Context) [][]api.Notice {

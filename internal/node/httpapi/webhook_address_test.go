@@ -2,7 +2,9 @@ package httpapi
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -10,6 +12,7 @@ import (
 	"testing"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/node/alarm"
 	"example.com/levee/internal/node/httpapi/webhook"
 	"example.com/levee/internal/proto/revision"
 )
@@ -97,4 +100,26 @@ func TestAWithdrawnClearReopensTheAlarmAtTheWebhookAndHidesNoLaterOne(t *testing
 	w.eventually("it hears that the alarm is open", func() bool { n := receiver.about(id); return n.Event == api.Opened && n.Alarm.Closed == nil })
 	w.dead[3].Store(true)
 	w.eventually("it hears of the next alarm", func() bool { return receiver.about("node-down-3-1").Event != "" })
+}
+
+func TestAProcessThatStartsWhileAShardIsDownStillTellsAllOfAnAlarm(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, settled)
+	s := w.servers[0]
+	inBackground(t, func(ctx context.Context) { s.followAlarms(ctx, 1) })
+	w.dead[3].Store(true)
+	w.dead[4].Store(true)
+	spans := func(a api.Alarm) bool { return slices.Contains(a.Subregions, 3) && slices.Contains(a.Subregions, 4) }
+	w.eventually("both halves are known", func() bool {
+		given := slices.Collect(maps.Values(s.relayedAlarms.union(w.plan.ReplicasOf(1))))
+		return slices.ContainsFunc(alarm.Group(append(alarm.Replay(given), s.Node.Episodes()...)), spans)
+	})
+	for _, c := range w.plan.ReplicasOf(1) {
+		w.kill(c)
+	}
+	notices := s.newIncidentNotices()
+	stories := notices.current(t.Context())
+	if !slices.ContainsFunc(stories, func(story []api.Notice) bool { return spans(story[len(story)-1].Alarm) }) || notices.whole() {
+		t.Errorf("it tells %+v, and takes that for all there is: %t", stories, notices.whole())
+	}
 }

@@ -180,3 +180,17 @@ func TestTheLastWordIsTrueWhateverEachReplicaBelievedBefore(t *testing.T) {
 		})
 	}
 }
+
+// This is expected to fail. Only the disk that is lost knew what the receiver had been told.
+func TestKnownIssueAWordIsNotCorrectedOnceItsDiskIsLost(t *testing.T) {
+	corrected := false
+	onDuty(t, func(d *duty, replicas [2]*replica) {
+		d.hear(replicas[0], "a:opened")
+		d.hear(replicas[1], "")
+		corrected = len(d.last) == 0
+	})
+	if !corrected {
+		t.Skip("known issue: the receiver takes an alarm for open that the network does not have")
+	}
+	t.Error("this is fixed, so it is no longer a known issue")
+}
