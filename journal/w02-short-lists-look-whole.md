@@ -8,6 +8,8 @@
 Most of the holders will do for a process that has not been away, or together with all the replicas. A holder or replica with more revisions does not count, since those have entries in the operator log. Replicas tell each other a digest of each office log once a second.
 The doubt travels with a relayed list, which marks the reply as degraded so that the other replica is tried.
 
+**A failed try.** At first a replica that resumed after a pause took the old words in its sockets for a comparison. A word now counts only if it echoes something sent since.
+
 **Cost.** About 12 bytes a subregion and second between replicas. Lists name more in `unreachable`: when a replica starts while its twin and a holder are down, and in an outage while the twin is down or both have started again.
 
-**Tests.** `TestRecordsAreInDoubtUntilTheyHaveBeenRead`, `TestTwoEmptyReplicasDoNotVouchForEachOther`, `TestAReplicaThatIsCutOffDoubtsRecordsThatItHadRead` and `TestAListThatIsRelayedFromACutOffReplicaSaysSo`.
+**Tests.** `TestRecordsAreInDoubtUntilTheyHaveBeenRead`, `TestTwoEmptyReplicasDoNotVouchForEachOther`, `TestAReplicaThatIsCutOffDoubtsRecordsThatItHadRead`, `TestAReplicaThatResumesTakesNoOldWordForAComparison` and `TestAListThatIsRelayedFromACutOffReplicaSaysSo`.

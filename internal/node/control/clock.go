@@ -90,6 +90,7 @@ func (n *Node) lock(wall roster.Time) {
 		wall = n.Wall()
 	}
 	if n.clock.read(wall) {
+		n.comparer.wasAway(n.probes.nextRound())
 		for _, node := range n.layout.holding() {
 			node.answering = false // the process may have been paused, and lost its links
 			n.probes.want(node)

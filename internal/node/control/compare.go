@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"example.com/levee/internal/node/control/clock"
+	"example.com/levee/internal/node/control/fresh"
 	"example.com/levee/internal/proto/catchup"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/steady"
@@ -26,6 +27,9 @@ type comparer struct {
 	of []comparison
 	// tellAt is when the peers are next told how the office logs stand, and reviewAt when those are next looked at.
 	tellAt, reviewAt steady.Time
+	// awayIn and awayAt are when the process last found that it may have been paused.
+	awayIn fresh.Round
+	awayAt steady.Time
 }
 
 type comparison struct {
@@ -65,6 +69,9 @@ func (c *comparer) tick() {
 	c.wipes.saveIfDue()
 }
 
+// wasAway voids every comparison so far. After a pause, old replies and peers' words may still be waiting to be read.
+func (c *comparer) wasAway(in fresh.Round) { c.awayIn, c.awayAt = in, c.clock.Steady() }
+
 func (c *comparer) state(sub *subregion) *comparison { return &c.of[sub.index-c.layout.followed.First] }
 
 func recordsDigest(sub *subregion) uint64 {
@@ -85,8 +92,8 @@ func (c *comparer) tell() (all []message.OfficeState) {
 	return all
 }
 
-// hear takes what a peer has told, and offers it the logs that have differed for more than a moment.
-func (c *comparer) hear(p *peer, told []message.OfficeState) {
+// hear takes what a peer has told since a given time, and offers it the logs that have differed for more than a moment.
+func (c *comparer) hear(p *peer, told []message.OfficeState, since steady.Time) {
 	var offer []message.Holding
 	for i, word := range told {
 		s := p.followed.First + i
@@ -95,7 +102,7 @@ func (c *comparer) hear(p *peer, told []message.OfficeState) {
 		}
 		sub, now := c.layout.subregion(s), c.clock.Steady()
 		if level := c.state(sub).level; word.Digest == recordsDigest(sub) {
-			level[p] = levelWord{word, now}
+			level[p] = levelWord{word, min(since, now)}
 		} else if now.Sub(level[p].at) > 3*heartbeat/2 {
 			offer = append(offer, catchup.Holding(sub.office))
 		}
@@ -108,13 +115,13 @@ func (c *comparer) hear(p *peer, told []message.OfficeState) {
 // levelWith returns a peer's word about a subregion, and whether this process has all the records that the peer has.
 func (c *comparer) levelWith(p *peer, sub *subregion) (_ levelWord, level bool) {
 	word, claim := c.state(sub).level[p], p.sources[sub.office.Log]
-	return word, word.at != 0 && c.clock.Steady().Sub(word.at) < steady.Lapse && (claim == nil || claim.Matched())
+	return word, word.at > c.awayAt && c.clock.Steady().Sub(word.at) < steady.Lapse && (claim == nil || claim.Matched())
 }
 
 // recordsRead reports whether the process has all the records that the holder has named since it was last away.
 // Revisions count too, since they have entries in the operator log.
 func (c *comparer) recordsRead(h *holder) bool {
-	return !h.node.down && h.node.replied > h.debt.awayIn && h.office.Matched() && !c.gossip.MayHaveMore(sender(h.node.leader, h.node))
+	return !h.node.down && h.node.replied > max(h.debt.awayIn, c.awayIn) && h.office.Matched() && !c.gossip.MayHaveMore(sender(h.node.leader, h.node))
 }
 
 // whole reports whether the process has a subregion's records.
@@ -134,7 +141,7 @@ func (c *comparer) whole(sub *subregion) bool {
 		}
 	}
 	most, replicas, compared := 2*trusted > len(sub.holders), true, state.wholeAt != 0
-	present := compared && now.Sub(state.wholeAt) < steady.Lapse
+	present := state.wholeAt > c.awayAt && now.Sub(state.wholeAt) < steady.Lapse
 	for _, p := range c.peers.all {
 		if p.owned.Contains(sub.index) {
 			word, level := c.levelWith(p, sub)

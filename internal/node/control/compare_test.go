@@ -80,3 +80,30 @@ func TestAReplicaThatIsCutOffDoubtsRecordsThatItHadRead(t *testing.T) {
 	b.requireDoubt("cut off", 0, true)
 	b.requireDoubt("with most holders", 1, false)
 }
+
+func TestAReplicaThatResumesTakesNoOldWordForAComparison(t *testing.T) {
+	b := running(t)
+	paused := b.control(1)
+	var waiting []func()
+	b.kill(center(1))
+	b.tamper = func(from, to message.Addr, m *message.Message) *message.Message {
+		if to == center(1) {
+			waiting = append(waiting, func() { paused.Receive(b.now, from, m) })
+		}
+		return m
+	}
+	b.run(2 * time.Second)
+	b.tamper = nil // its buffers are full
+	if err := b.control(0).ActOnSensor(b.now, 21, api.Action{At: b.now.Stamp(), What: api.VerbRetire}, nil, func() {}); err != nil {
+		t.Fatal(err)
+	}
+	b.run(time.Minute)
+	b.nodes[center(1)] = paused
+	for _, arrive := range waiting {
+		arrive()
+	}
+	b.requireDoubt("on resuming", 1, true)
+	b.heal()
+	b.run(5 * time.Second)
+	b.requireDoubt("later", 1, false)
+}

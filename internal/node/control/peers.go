@@ -110,7 +110,7 @@ func (p *peer) precedes(other *peer) bool {
 func (ps *peers) hear(from *peer, said message.Leading) {
 	if from != &ps.me {
 		ps.compareClock(from, said.Clock)
-		ps.comparer.hear(from, said.Records)
+		ps.comparer.hear(from, said.Records, said.Clock.Echo)
 	}
 	if from.said.Ready == said.Ready && slices.Equal(from.said.Nodes, said.Nodes) {
 		return

@@ -41,12 +41,19 @@ func (s *Server) mayLack(c *call, unreachable []int) []int {
 }
 
 // refuseUnheardOf refuses for now a token that the process may have yet to learn of, or returns nil.
+// Another process that has caught up can settle that.
 func (s *Server) refuseUnheardOf(c *call) error {
 	token := tokenOf(c.Request)
 	hash := revision.HashOf(token)
 	ended := hash == revision.HashOf(s.Token) || hash == revision.HashOf(s.ViewerToken) || s.Node.Revisions.State().HasIssued(hash)
 	if _, peer := s.peerTokens.open(token); token == "" || ended || peer || s.Node.KnowsRevisions() {
 		return nil
+	}
+	if s.askingAboutToken.TryLock() {
+		defer s.askingAboutToken.Unlock()
+		if s.revisionSync.vouched(c.Context()) && s.bearerOf(s.Node.Revisions.State(), token).role == anyone {
+			return nil
+		}
 	}
 	return problem(http.StatusServiceUnavailable, "control %d does not know the token, but has just started or is cut off, and may have yet to learn of it: ask another, or try again shortly", s.Index)
 }

@@ -73,3 +73,17 @@ func TestATokenIsNotCalledWrongByAProcessThatMayNotKnowItYet(t *testing.T) {
 	}
 	expect("once caught up", map[string]int{"good": http.StatusOK, "wrong": http.StatusUnauthorized})
 }
+
+func TestAProcessThatIsBehindAsksAnotherAboutAToken(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, settled)
+	w.cut[0].Store(true)
+	w.eventually("control 0 knows it", w.controls[0].Stranded)
+	w.grantAt(1, "dana", "good")
+	if resp, _ := w.request(http.MethodGet, "/v1/rules", "good", ""); resp.StatusCode == http.StatusUnauthorized {
+		t.Error("a good token is called wrong")
+	}
+	if resp, _ := w.request(http.MethodGet, "/v1/rules", "wrong", ""); resp.StatusCode != http.StatusUnauthorized {
+		t.Errorf("a wrong token gets %s", resp.Status)
+	}
+}

@@ -89,22 +89,34 @@ func (r revisionSync) withEach(ctx context.Context, wanted func(index int) bool)
 
 // storedByAny reports whether another process that has a state's revisions has seen them reach a storage node.
 func (r revisionSync) storedByAny(ctx context.Context, state *revision.State) bool {
+	return r.anySays(ctx, func(theirs *revision.Note) bool {
+		missing, _ := state.Beyond(theirs.Have, 0)
+		return theirs.InStorage && missing == nil
+	})
+}
+
+// vouched reports whether another process that has caught up has no revision that this one then lacks.
+func (r revisionSync) vouched(ctx context.Context) bool {
+	return r.anySays(ctx, func(theirs *revision.Note) bool { return theirs.Current && !r.book.State().Lacks(theirs.Have) })
+}
+
+// anySays has every other process list its revisions, and send those that this one lacks. It reports whether any reply passes a test.
+func (r revisionSync) anySays(ctx context.Context, test func(theirs *revision.Note) bool) bool {
 	ctx, cancel := context.WithTimeout(ctx, r.peers.patience)
 	defer cancel()
-	var stored atomic.Bool
+	note := revision.Note{List: true, Have: r.book.State().IDs()} // it has no digest, so every reply has a list
+	var passed atomic.Bool
 	var asking sync.WaitGroup
 	for _, index := range r.peers.others() {
 		asking.Go(func() {
-			// The note matches no book, so the reply lists all that the other has.
-			theirs, err := r.sendNote(ctx, index, new(revision.Note))
-			if missing, _ := state.Beyond(theirs.Have, 0); err == nil && theirs.InStorage && missing == nil {
-				stored.Store(true)
+			if theirs, err := r.sendNote(ctx, index, &note); err == nil && test(&theirs) {
+				passed.Store(true)
 				cancel()
 			}
 		})
 	}
 	asking.Wait()
-	return stored.Load()
+	return passed.Load()
 }
 
 // withAll runs an exchange with every other process, and returns those that did not put the revisions

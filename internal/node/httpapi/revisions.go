@@ -25,6 +25,7 @@ func (s *Server) exchange(c *call) error {
 	if err := s.revisionSync.add(note.Revisions); err != nil {
 		return badRequest(err)
 	}
+	reply.Current = s.Node.KnowsRevisions()
 	if state := reply.Stamp(s.Node.Revisions); reply.Digest != note.Digest {
 		reply.Have, reply.InStorage = state.IDs(), s.Node.Spread(state)
 		if note.List {

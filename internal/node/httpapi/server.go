@@ -83,22 +83,24 @@ type Options struct {
 // Server is an http.Handler.
 type Server struct {
 	Options
-	shard          int
-	peers          *peers
-	revisionSync   revisionSync
-	peerTokens     peerTokens
-	gate           *admit.Gate
-	refusals       refusalPace
-	awaiting       awaiting
-	sockets        *transport.SocketTable
-	feeds          *feeds
-	metrics        *metrics
-	health         health
-	mux            *http.ServeMux
-	certificate    atomic.Pointer[tls.Certificate]
-	webhook        *webhook.Sender
-	webhookAddress *webhookAddress
-	stalls         *stallDetector // nil until Serve
+	shard        int
+	peers        *peers
+	revisionSync revisionSync
+	// askingAboutToken is held while other processes are asked about a token, so that strangers can cause one such round at a time.
+	askingAboutToken sync.Mutex
+	peerTokens       peerTokens
+	gate             *admit.Gate
+	refusals         refusalPace
+	awaiting         awaiting
+	sockets          *transport.SocketTable
+	feeds            *feeds
+	metrics          *metrics
+	health           health
+	mux              *http.ServeMux
+	certificate      atomic.Pointer[tls.Certificate]
+	webhook          *webhook.Sender
+	webhookAddress   *webhookAddress
+	stalls           *stallDetector // nil until Serve
 	// life is a random id of this start of the process.
 	life           uint64
 	relayedAlarms  relayedRecords[alarm.PlacedEvent]
