@@ -27,6 +27,8 @@ type dangers struct {
 	judged map[any]bool
 	// owed is since when a control process must show an alarm.
 	owed map[dangerDue]api.Time
+	// calm is when its readings were last far from the rule, with an alarm open.
+	calm map[dangerDue]api.Time
 	// past has an entry for each control process and subregion.
 	past map[dangerDue]*hindsight
 }
@@ -56,6 +58,7 @@ func (j *judge) danger(o *loadgen.Observation, scope roster.Span) {
 	if d.rules != nil && !reflect.DeepEqual(d.rules, o.Rules) {
 		d.changed = at
 		clear(d.owed)
+		clear(d.calm)
 	}
 	d.rules = o.Rules
 	earliest(&d.began, at)
@@ -84,7 +87,13 @@ func (j *judge) danger(o *loadgen.Observation, scope roster.Span) {
 	for _, node := range o.Nodes {
 		if s := node.Subregion; scope.Contains(s) && h.scope.Contains(s) {
 			for _, r := range d.rulesIn(s) {
-				j.dueDanger(dangerDue{o.Control, s, r.Name}, r, at, max(acted, d.changed), node.State == api.StateUp, levels[s])
+				due := dangerDue{o.Control, s, r.Name}
+				j.dueDanger(due, r, at, max(acted, d.changed), node.State == api.StateUp, levels[s])
+				if _, owed := d.owed[due]; owed {
+					j.dueAsk(due, o)
+				} else if levels[s] != "" && node.State == api.StateUp {
+					j.noteCalm(due, r, at)
+				}
 			}
 			j.pastDanger(o, node)
 		}

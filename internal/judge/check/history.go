@@ -29,8 +29,8 @@ type history struct {
 	captured map[message.Name]api.Time
 	// seats has the latest truth.Event.Seat of each process.
 	seats map[message.Name]int
-	// cleared is when an operator first cleared an alarm.
-	cleared api.Time
+	// cleared is when an operator first cleared an alarm, and lastCleared when one last did.
+	cleared, lastCleared api.Time
 	// first and latest are the times of the oldest and newest reading.
 	first, latest api.Time
 	// Readings up to forgotten are gone. More are forgotten at forgetAt.

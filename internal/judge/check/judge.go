@@ -37,7 +37,7 @@ func newJudge(h *history) *judge {
 	return &judge{
 		history: h, verdict: newVerdict(), sums: map[string]*api.Answer{}, views: map[roster.Span]*view{},
 		aboutProcess: map[string]api.AlarmKind{}, alarmed: map[int]interval{}, framed: map[string]bool{}, accused: map[string]bool{},
-		dangers:  dangers{judged: map[any]bool{}, owed: map[dangerDue]api.Time{}, past: map[dangerDue]*hindsight{}},
+		dangers:  dangers{judged: map[any]bool{}, owed: map[dangerDue]api.Time{}, calm: map[dangerDue]api.Time{}, past: map[dangerDue]*hindsight{}},
 		silences: silences{judged: map[alarmPlace]bool{}, inSight: map[nodeView]api.Time{}},
 	}
 }

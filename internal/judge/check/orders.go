@@ -19,6 +19,7 @@ func (h *history) act(a api.Action) {
 	switch role, id := message.Name(a.Subject).Split(); {
 	case a.What == api.VerbClear:
 		earliest(&h.cleared, a.At)
+		h.lastCleared = max(h.lastCleared, a.At)
 	case role == message.Sensor && a.What == api.VerbRevoke:
 		earliest(&h.sensor(id).orders.revoked, a.At)
 	case role == message.Sensor:

@@ -60,7 +60,7 @@ func (j *judge) silenceAlarms(o *loadgen.Observation, scope roster.Span) {
 		}
 	}
 	for s := range h.options.Sensors {
-		if len(h.subregions[s].dead) > 0 && h.scope.Contains(s) && h.cleared == 0 {
+		if len(h.subregions[s].dead) > 0 && h.scope.Contains(s) {
 			j.dueSilence(o, scope, s)
 		}
 	}
@@ -147,7 +147,7 @@ func (h *history) sparse(s int) bool {
 }
 
 // dueSilence demands an alarm once so many sensors have died in one subregion that, wherever they were
-// last heard, some subregion has lost a tenth, and all the nodes around have been in sight.
+// last heard, some subregion has lost a tenth, and all the nodes around have been in sight. A clear covers only earlier deaths.
 func (j *judge) dueSilence(o *loadgen.Observation, scope roster.Span, where int) {
 	h, at, reach := j.history, o.At.Stamp(), j.history.options.Reach
 	around := func(by int) roster.Span {
@@ -178,7 +178,7 @@ func (j *judge) dueSilence(o *loadgen.Observation, scope roster.Span, where int)
 	deadline, dead := at-wait-silenceGrace-4*millis(h.options.RoundTrip), 0
 	for _, f := range h.subregions[where].dead {
 		owes := len(f.sensor.orders.retired) == 0 && f.sensor.orders.revoked == 0 && f.sensor.captured == 0 && f.sensor.began != 0
-		dead += count(owes && f.from < deadline && f.to == forever)
+		dead += count(owes && h.lastCleared < f.from && f.from < deadline && f.to == forever)
 	}
 	if since < deadline && dead >= enough && !h.attackerNear(where) {
 		j.breach(silenceIsShown, at, "%d sensors in subregion %d were dead by %v, but control %d shows no silence alarm", dead, where, deadline, o.Control)
