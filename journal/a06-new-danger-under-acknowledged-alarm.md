@@ -3,11 +3,11 @@
 **How it showed.** A few dead sensors, or a moisture rule, held an acknowledged alarm open. A second flood, or a boil 360 m from the first, then changed only its words.
 
 **Cause.** An open danger asked again only for a higher level or a peak half as high again. A rule that stood only for want of readings counted as a danger that was being shown.
-For the same reason a second flood that was found in a backlog raised no late alarm.
+A danger that was found in a backlog likewise raised no late alarm if any rule of its level had stood, of whatever measure or place.
 
 **Fix.** The monitor records a `Lapse` once a standing rule's known readings have been calm for 30 s. A rule that is met asks again unless the episode is showing a present danger of
 the same measure, at that level or above, in that place. The Raise says so with a new `Round`, and an acknowledgement covers only the rounds that it was shown.
-A lapse needs no clear view, only a third of the usual readings, so a node that stalls now and then cannot prevent it. A clear that had not been shown every ask now counts as an acknowledgement.
+A backlog is held to the same rule. A lapse needs no clear view, only a third of the usual readings, so a node that stalls now and then cannot prevent it. A clear that had not been shown every ask now counts as an acknowledgement.
 
 **Cost.** Office logs gain a step and three optional fields. Older events have none, and replay as before. A flood that spreads within a subregion may ask once more. Each standing rule reads its window once more a second.
 

@@ -11,7 +11,7 @@ import (
 )
 
 // A silence alarm says that sensors have stopped. Storage nodes that are out, and
-// links that are slow, are no reason for one; they may only put one off.
+// links that are slow, are no reason for one; they may only put one off. The exception is an alarm that itself blames a dead node's crowded detour.
 
 const (
 	// worn is how long relays may refuse reports during an outage nearby, or after one.
@@ -75,10 +75,18 @@ func (j *judge) realSilence(a *api.Alarm, at api.Time) {
 			continue
 		}
 		j.silences.judged[alarmPlace{a.ID, s}] = true
-		if !h.attackerNear(s) && !h.fieldFailed(s, during) && !h.radioFailed(s, during) {
+		if !h.attackerNear(s) && !h.fieldFailed(s, during) && !h.radioFailed(s, during) && !h.crowdedOut(a, s) {
 			j.breach(silenceIsReal, at, "alarm %s covers subregion %d, whose sensors were all reporting when it opened at %v: %s", a.ID, s, a.Opened, a.Reason)
 		}
 	}
+}
+
+// crowdedOut reports whether an alarm says only that sensors cannot get round their dead node, and that node had been out for two slots.
+// The truth does not record which reports took a detour.
+func (h *history) crowdedOut(a *api.Alarm, s int) bool {
+	return strings.Contains(a.Reason, "storage node is out") && h.subregions[s].nodeFault(interval{a.Opened, a.Raised}, func(f *fault) bool {
+		return f.disables() && f.from <= a.Raised-2*h.period
+	})
 }
 
 // realStop checks, once, that an alarm which says that sensors have stopped does not mean ones that merely could not get through.

@@ -105,3 +105,18 @@ func TestOnlyStoppedSensorsMayBeSaidToHaveStopped(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAlarmMayBlameADetourOnlyIfTheNodeHasBeenOut(t *testing.T) {
+	const opened = start + 8*minute
+	for struck, broken := range map[api.Time]int{start + minute: 0, opened - 10*second: 1, forever: 1} {
+		w := new(world)
+		w.reporting(1, struck)
+		if struck != forever {
+			w.storageFault(truth.PowerLoss, 3, 3, struck)
+		}
+		w.observe(opened+second, []api.Alarm{{ID: "silence-3-1", Kind: api.Silence, Opened: opened, Raised: opened, Affected: []int{3}, Reason: "Their storage node is out."}})
+		if r := w.checker(Options{}).Result(); r.Broken[silenceIsReal] != broken {
+			t.Errorf("struck at %v: %s", struck, r.Details())
+		}
+	}
+}

@@ -58,7 +58,7 @@ var plants = []plant{
 		{"node/control/silence.go", "return c == certain ||", "return true ||"},
 		{"node/control/earshot.go", "return r == availability.Available || r == availability.RadioCut", "return true"},
 	}},
-	{"silence/never-within-earshot", "die together", []edit{{"node/control/earshot.go", "e.looked == 0 ||", "true ||"}}},
+	{"silence/never-within-earshot", "die together", []edit{{"node/control/earshot.go", "e.looked == 0,", "true,"}}},
 	{"place/km-is-off", "where the sensor was", []edit{{"proto/roster/km.go", "float64(x)+0.5", "float64(x)+4.5"}}},
 	{"place/filter-drops-silence", "gap", []edit{{"node/ledger/part.go", "return !t.Filter.Wants(s.sensor) }", "return !t.Filter.IsZero() }"}}},
 

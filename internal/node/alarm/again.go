@@ -78,6 +78,34 @@ func (l live) follow(ev *Event) {
 	}
 }
 
+// shows reports whether an event raises a danger of at least a level, and of the same measure and direction as a peak. A nil peak is like any.
+func (ev *Event) shows(level int, like *api.Peak) bool {
+	if ev.Step != Raise || ev.Level < level {
+		return false
+	}
+	m := ev.Measure
+	return like == nil || m == nil || m.Peak == nil || m.Peak.Kind == like.Kind && m.Peak.Low == like.Low
+}
+
+// PlacesTold returns where the episodes of some time have shown such a danger. If a late one is among
+// them, round is the Round with which a late finding asks again.
+func (l *Log) PlacesTold(level int, like *api.Peak, during Span) (places []api.KMRange, round int) {
+	for _, e := range l.Episodes() {
+		if shownAs(e.Kind) != api.Danger || !e.Lasted().overlaps(during.widen(hindsight)) {
+			continue
+		}
+		if e.Kind == LateDanger && e.Lasted().overlaps(during) {
+			round = e.NextRound()
+		}
+		for i := range e.Events {
+			if ev := &e.Events[i]; ev.shows(level, like) {
+				places = append(places, ev.KM)
+			}
+		}
+	}
+	return places, round
+}
+
 // Lapsed reports whether a rule has lapsed or ended since it was last met.
 func (e *Episode) Lapsed(rule string) bool {
 	present := live{}
@@ -90,22 +118,18 @@ func (e *Episode) Lapsed(rule string) bool {
 // Showing returns the places for which the episode has asked for attention to a danger that is still present. Only one
 // counts that is of at least a level, and of the same measure and direction as a peak. Without such a danger, there are none.
 func (e *Episode) Showing(level int, like *api.Peak) (places []api.KMRange) {
-	alike := func(ev *Event) bool {
-		peak := ev.Measure.Peak
-		return ev.Level >= level && (peak == nil || like == nil || peak.Kind == like.Kind && peak.Low == like.Low)
-	}
 	present := live{}
 	for i := range e.Events {
 		ev := &e.Events[i]
 		present.follow(ev)
 		remains := false
 		for _, met := range present {
-			remains = remains || alike(met)
+			remains = remains || met.shows(level, like)
 		}
 		switch {
 		case !remains:
 			places = nil
-		case present[ev.Cause] == ev && alike(ev) && (places == nil || ev.Round > 0 || slices.Contains(e.Asks, ev.ask())):
+		case present[ev.Cause] == ev && ev.shows(level, like) && (places == nil || ev.Round > 0 || slices.Contains(e.Asks, ev.ask())):
 			places = append(places, ev.KM)
 		}
 	}

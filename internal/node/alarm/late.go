@@ -68,7 +68,8 @@ func (e *Episode) applyLate(ev *Event) {
 	switch ev.Step {
 	case Raise:
 		e.During = e.During.join(ev.During)
-		if !slices.ContainsFunc(e.Asks, func(a Ask) bool { return ev.Level <= a.Level && !MarkedlyHigher(ev.Size, a.Size) }) {
+		graver := !slices.ContainsFunc(e.Asks, func(a Ask) bool { return ev.Level <= a.Level && !MarkedlyHigher(ev.Size, a.Size) })
+		if graver || ev.Round > 0 && !e.hasTold(ev) {
 			e.Asks, e.Closed = append(e.Asks, ev.ask()), roster.Never
 		}
 		if e.Open() {

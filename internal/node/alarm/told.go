@@ -25,11 +25,14 @@ type telling struct {
 
 // Told returns the episodes that between them have shown a danger of at least some
 // level, throughout a time. It returns none if they leave any of that time out.
-func (l *Log) Told(level api.Level, during Span) (by Incident) {
+func (l *Log) Told(level api.Level, during Span) Incident { return l.ToldOf(level, nil, during) }
+
+// ToldOf is Told for the dangers of the same measure and direction as a peak.
+func (l *Log) ToldOf(level api.Level, like *api.Peak, during Span) (by Incident) {
 	var all []telling
 	episodes := l.Episodes()
 	for i := range episodes {
-		for _, span := range episodes[i].shown(slices.Index(levels, level)) {
+		for _, span := range episodes[i].shown(slices.Index(levels, level), like) {
 			if span.overlaps(during) {
 				all = append(all, telling{span, &episodes[i]})
 			}
@@ -50,7 +53,7 @@ func (l *Log) Told(level api.Level, during Span) (by Incident) {
 }
 
 // shown returns the times for which the episode has shown a danger of at least a level.
-func (e *Episode) shown(level int) (spans []Span) {
+func (e *Episode) shown(level int, like *api.Peak) (spans []Span) {
 	if shownAs(e.Kind) != api.Danger {
 		return nil
 	}
@@ -59,7 +62,7 @@ func (e *Episode) shown(level int) (spans []Span) {
 	for i := range e.Events {
 		ev := &e.Events[i]
 		at, stands := standing[ev.Cause]
-		switch grave := ev.Step == Raise && ev.Level >= level; {
+		switch grave := ev.shows(level, like); {
 		case grave && e.Kind == LateDanger:
 			spans = append(spans, ev.During.widen(lateSlack))
 		case grave && !stands && ev.Measure != nil && ev.Measure.Unmet: // it has lapsed

@@ -267,9 +267,7 @@ func (o *dangerMonitor) peak(l evaluation, r *danger.Rule) *api.Peak {
 
 func (o *dangerMonitor) finding(l evaluation, r *danger.Rule) alarm.Finding {
 	heard := o.read(l.subregion, r, r.Window(), l.present)
-	f := alarm.Finding{Kind: api.Danger, Cause: r.Name, Reason: l.asOf() + r.Explain(l.subregion, heard), KM: r.Where(o.plan, l.subregion, heard)}
-	f.KM = o.extentOf(l, r, f.KM)
-	return f
+	return alarm.Finding{Kind: api.Danger, Cause: r.Name, Reason: l.asOf() + r.Explain(l.subregion, heard), KM: o.extent(l.subregion, r, heard)}
 }
 
 // raise records a rule that is met. It asks for attention unless an open episode is showing that danger.
@@ -279,7 +277,7 @@ func (o *dangerMonitor) raise(l evaluation, r *danger.Rule, f alarm.Finding, hol
 		if news, spread := o.newsOf(l, r, open); news {
 			ev.Round, ev.KM = open.NextRound(), ev.KM.Join(spread)
 			if spread != (api.KMRange{}) {
-				ev.Reason += fmt.Sprintf(" The danger at km %v is new.", &spread)
+				ev.Reason += newAt(spread)
 			}
 		}
 	}

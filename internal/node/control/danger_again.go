@@ -1,11 +1,13 @@
 package control
 
 import (
+	"fmt"
 	"slices"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/alarm"
 	"example.com/levee/internal/node/danger"
+	"example.com/levee/internal/proto/roster"
 )
 
 // An alarm can stay open long after its water has gone, and one rule can be met in two places.
@@ -33,30 +35,60 @@ func (o *dangerMonitor) looksCalm(l evaluation, r *danger.Rule) bool {
 	return r.Ceased(heard, 0) && (l.clear || l.awake && float64(len(heard)) >= danger.Usual(o.plan, l.subregion, r.Measures, r.Window())/3)
 }
 
+// likeOf returns a peak of the measure and direction that a rule is about.
+func likeOf(r *danger.Rule) *api.Peak { return &api.Peak{Kind: r.Kind, Low: r.Below != nil} }
+
 // newsOf says whether a rule that is met shows a danger which an open episode is not showing. If the episode
 // is showing one like it, that takes readings which meet the rule by themselves in another place, which is spread.
 func (o *dangerMonitor) newsOf(l evaluation, r *danger.Rule, open *alarm.Episode) (news bool, spread api.KMRange) {
-	shown := open.Showing(levelOf(r), &api.Peak{Kind: r.Kind, Low: r.Below != nil})
+	shown := open.Showing(levelOf(r), likeOf(r))
 	if len(shown) == 0 {
 		return true, api.KMRange{}
 	}
-	if r.Rise != nil {
-		return false, api.KMRange{} // it is of the whole subregion
-	}
 	away := o.read(l.subregion, r, r.Window(), l.present)
-	r.Discount(away, o.near(l.subregion, r, shown...))
-	if !r.MetWith(away, o.neighbour(l.subregion, r, l.present)) {
+	if !o.discount(l.subregion, r, away, shown) || !r.MetWith(away, o.neighbour(l.subregion, r, l.present)) {
 		return false, api.KMRange{}
 	}
 	return true, r.Where(o.plan, l.subregion, away)
 }
 
-// extentOf widens the place that stands out most, for as long as the readings away from it are, among themselves, half way to meeting the rule.
-func (o *dangerMonitor) extentOf(l evaluation, r *danger.Rule, km api.KMRange) api.KMRange {
+// tellSpread records each part of a backlog's spell in which the rule was met away from the places that have been told of.
+func (o *dangerMonitor) tellSpread(l evaluation, e *edition, r *danger.Rule, spell *danger.Spell) {
+	s, log := l.subregion, o.logOf(l.subregion)
+	if l.present.Sub(spell.First) <= o.lateAfter()+o.plan.Period {
+		return // it was judged as it came
+	}
+	shown, _ := log.PlacesTold(levelOf(r), likeOf(r), alarm.Span{From: spell.First, To: spell.Last})
+	away := slices.Clone(spell.All)
+	if len(shown) == 0 || !o.discount(s, r, away, shown) {
+		return
+	}
+	others, _ := r.Spells(away, spell.First-1, spell.Last, 0, func(end roster.Time) danger.Neighbour { return o.neighbour(s, r, end) })
+	for _, other := range others {
+		during, km := alarm.Span{From: other.First, To: other.Last}, o.extent(s, r, other.Worst)
+		_, round := log.PlacesTold(levelOf(r), likeOf(r), during)
+		m := &alarm.Measure{Peak: r.Peak(o.plan, s, other.All), Rules: e.applied.Revision, Stirring: roster.Span{First: s, Last: s}}
+		o.record(s, &alarm.Event{At: l.date, Step: alarm.Raise, Round: round, During: during, Measure: m, Finding: alarm.Finding{
+			Kind: alarm.LateDanger, Cause: r.Name, Reason: r.Explain(s, other.Worst) + newAt(km), KM: km, Extent: alarm.DangerExtent(r.Level, m.Peak)}})
+	}
+}
+
+func newAt(km api.KMRange) string { return fmt.Sprintf(" The danger at km %v is new.", &km) }
+
+// discount makes the readings near some places calm. It reports false for a rule that has no place, but is of the whole subregion.
+func (o *dangerMonitor) discount(s int, r *danger.Rule, readings []danger.Reading, places []api.KMRange) bool {
+	r.Discount(readings, o.near(s, r, places...))
+	return r.Rise == nil
+}
+
+// extent returns the place that stands out most in a window. It widens that for
+// as long as the readings away from it are, among themselves, half way to meeting the rule.
+func (o *dangerMonitor) extent(s int, r *danger.Rule, window []danger.Reading) api.KMRange {
+	km := r.Where(o.plan, s, window)
 	for before := (api.KMRange{}); km != before && r.Rise == nil; {
 		before = km
-		if away := slices.DeleteFunc(o.read(l.subregion, r, r.Window(), l.present), o.near(l.subregion, r, km)); r.HalfMet(away) {
-			km = km.Join(r.Where(o.plan, l.subregion, away))
+		if away := slices.DeleteFunc(slices.Clone(window), o.near(s, r, km)); r.HalfMet(away) {
+			km = km.Join(r.Where(o.plan, s, away))
 		}
 	}
 	return km

@@ -137,6 +137,7 @@ func (o *dangerMonitor) rejudgeRule(l evaluation, e *edition, r *danger.Rule, en
 	for i := range spells {
 		if spells[i].Last > ends.From {
 			o.tell(l, e, r, &spells[i])
+			o.tellSpread(l, e, r, &spells[i])
 		}
 	}
 	return unsure
@@ -145,18 +146,22 @@ func (o *dangerMonitor) rejudgeRule(l evaluation, e *edition, r *danger.Rule, en
 // tell records what a spell adds to the subregion's alarms.
 func (o *dangerMonitor) tell(l evaluation, e *edition, r *danger.Rule, spell *danger.Spell) {
 	s, log, during := l.subregion, o.logOf(l.subregion), alarm.Span{From: spell.First, To: spell.Last}
-	if l.present.Sub(spell.Last) <= o.lateAfter() && e == o.rules.current() && log.Told(r.Level, alarm.Span{From: spell.Last, To: spell.Last}) == nil {
+	if l.present.Sub(spell.Last) <= o.lateAfter() && e == o.rules.current() && log.ToldOf(r.Level, likeOf(r), alarm.Span{From: spell.Last, To: spell.Last}) == nil {
 		then := l
 		then.present = spell.Last
 		o.raise(then, r, o.finding(then, r), alarm.NotHeld) // it is recent enough to stand
 	}
 	m := &alarm.Measure{Peak: r.Peak(o.plan, s, spell.All), Rules: e.applied.Revision, Stirring: roster.Span{First: s, Last: s}}
-	extent, told := alarm.DangerExtent(r.Level, m.Peak), log.Told(r.Level, during)
+	extent, told := alarm.DangerExtent(r.Level, m.Peak), log.ToldOf(r.Level, likeOf(r), during)
 	switch known := told.Peak(); {
 	case told == nil || m.Peak.Beats(known) && alarm.MarkedlyHigher(extent.Size, alarm.DangerExtent(r.Level, known).Size):
-		km := r.Where(o.plan, s, spell.Worst)
+		km := o.extent(s, r, spell.Worst)
+		shown, round := log.PlacesTold(levelOf(r), likeOf(r), during)
+		if len(shown) > 0 {
+			round = 0 // it asks only if it is graver
+		}
 		m.Rise = danger.RiseAt(o.plan, s, km, spell.Worst)
-		o.record(s, &alarm.Event{At: l.date, Step: alarm.Raise, During: during, Measure: m, Finding: alarm.Finding{
+		o.record(s, &alarm.Event{At: l.date, Step: alarm.Raise, Round: round, During: during, Measure: m, Finding: alarm.Finding{
 			Kind: alarm.LateDanger, Cause: r.Name, Reason: r.Explain(s, spell.Worst), KM: km, Extent: extent}})
 	case m.Peak.Beats(known):
 		o.record(s, told[0].Amendment(l.date, m))

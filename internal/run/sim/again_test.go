@@ -48,22 +48,27 @@ func TestAnAcknowledgedDangerAsksAgainForANewOne(t *testing.T) {
 	t.Parallel()
 	const secondFlood = "values: {floods: [{subregions: 1, at: 1m, for: 2m, share: 0.6}, {subregions: 1, at: 9m, for: 2m, share: 0.6}]}\n"
 	const drowned = "{what: kill, who: subregion 1, share: 0.3, at: 2m}"
+	const unseen = "{what: cut, who: control 0, at: 8m40s, for: 6m}, {what: cut, who: control 1, at: 8m40s, for: 6m}"
+	const boilRule = "danger: [{name: boil, above: 80, share: 0.25, count: 9, within: 50}]\n"
+	const soakedRules = `
+danger:
+  - {name: soaked, kind: moisture, above: 60, share: 0.2, count: 20, level: action}
+  - {name: flood, above: 80, share: 0.2, count: 20, level: action}
+`
 	for name, tc := range map[string]struct {
 		settings string
 		km       float64
 		by       time.Duration
 	}{
 		"a flood after dead sensors have held it open": {secondFlood + "faults: [" + drowned + "]", 0.45, 11 * time.Minute},
-		"such a flood that is found late": {secondFlood + "faults: [" + drowned +
-			", {what: cut, who: control 0, at: 8m40s, for: 6m}, {what: cut, who: control 1, at: 8m40s, for: 6m}]", 0.45, 17 * time.Minute},
-		"a boil beside one that goes on": {
-			"danger: [{name: boil, above: 80, share: 0.25, count: 9, within: 50}]\n" +
-				"values: {boils: [{km: 0.55, width: 20, lift: 80, at: 1m}, {km: 0.35, width: 20, lift: 70, at: 9m}]}", 0.35, 12 * time.Minute},
-		"a flood in soaked soil": {`
-danger:
-  - {name: soaked, kind: moisture, above: 60, share: 0.2, count: 20, level: action}
-  - {name: flood, above: 80, share: 0.2, count: 20, level: action}
-values: {moisture: {mean: 75}, floods: [{subregions: 1, at: 9m, share: 0.6}]}`, 0.45, 11 * time.Minute},
+		"such a flood that is found late":              {secondFlood + "faults: [" + drowned + ", " + unseen + "]", 0.45, 17 * time.Minute},
+		"a boil beside one that goes on": {boilRule +
+			"values: {boils: [{km: 0.55, width: 20, lift: 80, at: 1m}, {km: 0.35, width: 20, lift: 70, at: 9m}]}", 0.35, 12 * time.Minute},
+		"such a boil that is found late": {boilRule +
+			"values: {boils: [{km: 0.55, width: 20, lift: 80, at: 1m}, {km: 0.35, width: 20, lift: 70, at: 9m, for: 3m}]}\nfaults: [" + unseen + "]", 0.35, 18 * time.Minute},
+		"a flood in soaked soil": {soakedRules + "values: {moisture: {mean: 75}, floods: [{subregions: 1, at: 9m, share: 0.6}]}", 0.45, 11 * time.Minute},
+		"a flood in soaked soil that is found late": {soakedRules +
+			"values: {moisture: {mean: 85}, floods: [{subregions: 1, at: 9m, for: 1m, share: 0.6}]}\nfaults: [" + unseen + "]", 0.45, 17 * time.Minute},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
