@@ -9,3 +9,5 @@
 **Cost.** A move may take a second longer.
 
 **Test.** `TestAMoveIsDoneOnlyOnceEveryReplicaCountsTheNewProcess`. The test of real processes is unchanged.
+
+That test fails too seldom to show much: on a loaded machine it passed 15 runs of 15 before the fix, and 25 of 25 after. A trial copy that asked both replicas for 4 s after each command failed 5 runs of 8 before, and none of 8 after.
