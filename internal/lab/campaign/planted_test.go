@@ -69,9 +69,9 @@ var plants = []plant{
 	{"clock/own-clock-is-trusted", "window", []edit{{"node/control/clock.go", "at != 0 && wall.Sub(at).Abs() <= clock.Tolerance", "at != 0 || n.Ready()"}}},
 	{"clock/one-clock-deletes", "expires", []edit{
 		{"node/control/clock/keeper.go", "k.now++ //", "k.now = max(k.now+1, wall) //"},
-		{"node/control/expiry.go", "x.plan.PeriodAt(x.agreement.time.Add(", "x.plan.PeriodAt(x.clock.Now().Add("},
+		{"node/control/expiry.go", "x.plan.PeriodAt(x.agreed().Add(", "x.plan.PeriodAt(x.clock.Now().Add("},
 	}},
-	{"clock/nothing-is-agreed", "old readings expire", []edit{{"node/control/expiry.go", "x.plan.PeriodAt(x.agreement.time.Add(", "x.plan.PeriodAt(x.plan.Start.Add("}}},
+	{"clock/nothing-is-agreed", "old readings expire", []edit{{"node/control/expiry.go", "x.plan.PeriodAt(x.agreed().Add(", "x.plan.PeriodAt(x.plan.Start.Add("}}},
 
 	{"replication/receipt-before-own-sync", "follows syncs", []edit{{"node/storage/receipts.go", "f.ticket <= n.synced && ", ""}}},
 	{"replication/backup-replies-before-sync", "follows syncs", []edit{
