@@ -1,0 +1,15 @@
+// Package known marks a test that is expected to fail, because it shows one of the README's known issues.
+package known
+
+import "testing"
+
+// Issue takes what the test found, or "" if the product behaved. The test passes while
+// the issue shows, and fails once it has gone, so that the README's list stays true.
+func Issue(t testing.TB, found string) {
+	t.Helper()
+	if found == "" {
+		t.Error("the known issue has gone: make this an ordinary test, and take the issue out of the README")
+	} else {
+		t.Log("expected failure: " + found)
+	}
+}
