@@ -6,7 +6,7 @@ from common import INF, Json
 from judging.answer import answer, summary
 from judging.query import Query, from_csv
 from judging.record import Record
-from judging.truth import ms
+from judging.truth import ms, within
 
 
 def answers(rec: Record) -> None:
@@ -28,7 +28,7 @@ def answers(rec: Record) -> None:
         else:
             answer(rec, e, q, json.loads(e["body"]))
         if e["s"] > rec.settled and rec.retention == INF and "from" in q.p and ms(q.p["from"]) < rec.start and "to" not in q.p:
-            rec.must("P31", "labels return", e["head"]["levee-label"] != "unavailable" or rec.truth.captured, rec.at(e))
+            rec.must("P31", "labels return", e["head"]["levee-label"] != "unavailable" or rec.truth.captured or only_before_growth(rec, q, e), rec.at(e))
     for (question, n), history in rec.pinned.items():
         completes = sorted((h for h in history if h[1]["label"] == "complete" and not h[1]["retired"]), key=lambda h: h[0]["r"])
         for e, p, rows, gap in history:
@@ -57,6 +57,14 @@ def answers(rec: Record) -> None:
                         % (rec.at(e), n, p["label"], len(rows), gap, done[0]["c"], len(done[2]), rec.clock(done[0]["r"]))
                     ),
                 )
+
+
+def only_before_growth(rec: Record, q: Query, e: Json) -> bool:
+    """Whether a series is unavailable only in steps that end before an added subregion's first reading, as P15 demands."""
+    if q.route != "/v1/series":
+        return False
+    steps = [(p["subregion"], ms(step["to"])) for p in json.loads(e["body"])["subregions"] for step in p["steps"] if step["label"] == "unavailable"]
+    return bool(steps) and all(n >= rec.first_subregions and not within(rec.truth.taken[q.kind, n], 0, end) for n, end in steps)
 
 
 def unanswered(rec: Record, e: Json) -> None:

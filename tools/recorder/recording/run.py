@@ -1,5 +1,6 @@
 """One network with its clients, as a drill sees it."""
 
+import concurrent.futures
 import json
 import os
 import pathlib
@@ -114,19 +115,22 @@ class Run(Api):
                 return not lacking
             time.sleep(0.5)
 
+    def ask_everything(self, n: int) -> None:
+        for kind in ("pressure", "moisture"):
+            self.get(n, "/v1/readings", kind=kind, gaps="all", **{"from": stamp(self.began - 1)})
+        for pin in self.pins:
+            self.get(n, "/v1/readings", **pin)
+        for path in ("/v1/alarms", "/v1/actions", "/v1/status", "/v1/tokens", "/v1/rules", "/v1/settings"):
+            self.get(n, path)
+
     def finish(self, settle: float = 30, limit: float = 180) -> None:
         """Every fault has been repaired. Lets things settle, and asks each replica for everything."""
         self.whole(limit)
         self.operating = False
         time.sleep(settle)
         self.say("settled")
-        for n in list(self.ports):
-            for kind in ("pressure", "moisture"):
-                self.get(n, "/v1/readings", kind=kind, gaps="all", **{"from": stamp(self.began - 1)})
-            for pin in self.pins:
-                self.get(n, "/v1/readings", **pin)
-            for path in ("/v1/alarms", "/v1/actions", "/v1/status", "/v1/tokens", "/v1/rules", "/v1/settings"):
-                self.get(n, path)
+        with concurrent.futures.ThreadPoolExecutor(len(self.ports)) as pool:
+            list(pool.map(self.ask_everything, list(self.ports)))
         self.put("roster", **self.call(0, "/v1/sensors"))
         for text in BAD_QUERIES:
             self.put("bad", **self.call(0, "/v1/readings?" + text))
