@@ -14,6 +14,8 @@ import (
 const (
 	targetQueue = 80 * time.Millisecond
 	leastWindow = 2 * MaxPacket
+	// mostJitter keeps a pause, or a peer's false times, from excusing a long queue.
+	mostJitter = 400 * time.Millisecond
 )
 
 // window is how many bytes may be on their way.
@@ -51,6 +53,8 @@ type delay struct {
 	// latest is the last few samples, newest first. Their least shows a queue that stands, and not jitter.
 	latest [3]time.Duration
 	empty  steady.Least
+	// jitter is the mean step from one sample to the next, as in RFC 3550. A queue changes slowly, so it adds little to that.
+	jitter time.Duration
 }
 
 // millis is a time as an ack gives it.
@@ -62,12 +66,16 @@ func (d *delay) add(now steady.Time, took uint16) {
 	if !d.empty.Known() {
 		d.latest = [...]time.Duration{sample, sample, sample}
 	}
+	d.jitter += (min((sample-d.latest[0]).Abs(), mostJitter) - d.jitter) / 16
 	d.latest = [...]time.Duration{sample, d.latest[0], d.latest[1]}
 	// The memory outlasts most backlogs, and a link that really has become slower is used only in part for that long.
 	d.empty.Add(now, sample, 2*steady.Seldom)
 }
 
-func (d *delay) queued() time.Duration { return max(0, slices.Min(d.latest[:])-d.empty.Value()) }
+// queued leaves out what jitter explains: even the least of a few samples is later than the least of all by about that much.
+func (d *delay) queued() time.Duration {
+	return max(0, slices.Min(d.latest[:])-d.empty.Value()-d.jitter)
+}
 
 // roundTrip is smoothed as in RFC 6298. mean is 0 before the first sample.
 type roundTrip struct{ mean, deviation time.Duration }
