@@ -62,7 +62,9 @@ def webhook(rec: Record) -> None:
     names = {name for a in rec.final or () for name in [a["id"]] + a.get("includes", [])}
     for name, notices in told.items() if rec.final else ():
         opened = ms(notices[0]["alarm"]["opened"])
-        if rec.restored < INF and name.startswith("isolation") and any(rec.isolated(c, opened, opened + 10000) for c in range(16)):
+        apart = {"control %d" % c for c in range(16) if rec.isolated(c, opened, opened + 10000)}
+        about_others = notices[0]["alarm"]["kind"] == "control-down" and apart.isdisjoint(notices[0]["alarm"]["processes"])
+        if rec.restored < INF and apart and (name.startswith("isolation") or about_others):
             continue  # It was only on the disk of a process that reached no other, and is dated from the last contact.
         if not notices[-1]["alarm"]["closed"] and opened < min(rec.settled, rec.backup):
             rec.must("P55", "an alarm that was announced as open is still listed", name in names, "%s: %s" % (name, notices[-1]["text"]))
