@@ -9,7 +9,7 @@ A danger that was found in a backlog likewise raised no late alarm if any rule o
 the same measure, at that level or above, in that place. The Raise says so with a new `Round`, and an acknowledgement covers only the rounds that it was shown.
 A backlog is held to the same rule. A lapse needs no clear view, only a third of the usual readings, so a node that stalls now and then cannot prevent it. A clear that had not been shown every ask now counts as an acknowledgement.
 
-**Cost.** Office logs gain a step and three optional fields. Older events have none, and replay as before. A flood that spreads within a subregion may ask once more. Each standing rule reads its window once more a second.
+**Cost.** Office logs gain a step and three optional fields. Older events have none, and replay as before. A front that moves along a subregion asks as it spreads: four times in each at 3 m/s, where it was two. Even floods, seepage and single boils ask as often as before. Each standing rule reads its window once more a second.
 
 **Tests.** `TestAnAcknowledgedDangerAsksAgainForANewOne`, `TestAnAnswerCoversOnlyTheRoundsThatWereShown`, `TestAStoredClearStillClosesAllThatCameBeforeIt`.
 

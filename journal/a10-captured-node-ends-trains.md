@@ -7,6 +7,6 @@ That limit was against junk, and is older than the stamps that now stop junk wit
 
 **Fix.** Every digest goes on to the second connected node, under the limits that hold on the rest of its way. A tired relay drops only standbys there.
 
-**Cost.** Relays between the first two connected nodes carry more during an outage.
+**Cost.** Relays between the first two connected nodes carry more during an outage. In `levee study sight --seed 82 --apart 10`, the transmit time went from 0.75% to 0.80% with the power out, and stayed at 0.78% with the links cut. As many readings came out.
 
 **Tests.** `TestATiredRelayCarriesOnToTheSecondNodeAllButStandbys`. `TestACopyMarkedAsDeliveredCannotStopItsOriginal` had relied on the limit, and now looks for the original itself.

@@ -8,7 +8,9 @@
 Behind the most crowded detours the alarm says only that they are unheard, and why. Both tests are as they were.
 
 **Cost.** In subregions of over 900 m, a long outage can raise a silence alarm with nobody dead. It says that this is not known.
-One of two runs of `levee study drowning --only 'outage, nobody'` did: at the end of a levee of 1,000 m subregions, half the living were unheard for 5 minutes.
+Two of six runs of `levee study drowning --only 'outage, nobody' --seeds 6` did, and none before: at the end of a levee of 1,000 m subregions, half the living were unheard for 5 minutes.
 The checker allows that alarm only in those words, and only while the node is out.
 
 **Tests.** `TestSensorsThatDrownBehindAnOverloadedDetourAlarm`, `TestCutOffControlsAlarmClosesAndHidesNoOutage`. `TestADetourDrownsNobody` is unchanged.
+
+**Failed try.** At first those unheard sensors made a cluster with one straggler next door, and the alarm spread there at the repair. `TestACrowdedDetoursSilenceDoesNotSpreadAtTheRepair` shows it.

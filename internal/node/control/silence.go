@@ -94,7 +94,12 @@ func (w *watcher) stayedClear(sub *subregion) bool {
 // silenceBeside returns a neighbour's. One in another shard is not watched here, so it is judged as of now.
 func (w *watcher) silenceBeside(sub *subregion, s int, path *passages) *silence {
 	if w.layout.owned.Contains(s) {
-		return &w.layout.subregion(s).silence
+		other := w.layout.subregion(s)
+		// Those that were lost behind a crowded detour may all be alive, so they make no cluster here until they have had time to be heard.
+		if detourLoad(w.plan, s) > patientLoad && w.clock.Date().Sub(other.earshot.regained) < 2*w.plan.Period+w.plan.Lag {
+			return &silence{lost: other.silence.stopped, stopped: other.silence.stopped}
+		}
+		return &other.silence
 	}
 	hearing, beside := w.hearing(sub.index), new(silence)
 	beside.lost = slices.DeleteFunc(w.ledger.SilentIn(s, w.twoSlotsAgo(hearing.now)), func(sensor api.Sensor) bool { return !unexcused(hearing.judge(sensor), w.hasPath(sub, path, sensor)) })
