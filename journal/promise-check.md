@@ -41,8 +41,18 @@ These add the faults behind bugs that the first 25 could not see.
 | rules | P92, three times. P18: a rule crashes both replicas | A1 to A4 |
 | second-flood | P54: nobody is asked about a worse flood | A6 |
 | revisions | P17, P31: 300 tokens leave the network unavailable for minutes | W9 |
-| beyond | P72: once a segment is lost everywhere, proofs of its hour fail with `authority.json` | New |
+| beyond | P72: once a segment is lost everywhere, proofs of its hour fail with `authority.json` | [New](x-proofs-after-a-lost-segment.md) |
 | crowd, upgrade | Nothing of their own | |
+
+## While the fixes were made
+
+Each of the 41 drills also ran at least once on a commit with some of the fixes, with seeds 4461 to 4464. At 3460b1a5, 20 of 22 passed, and two fixes turned out to be partial:
+
+- A18: if a dead replica's twin was paused for 3 s, `control-down` had not opened 17 s after the death (`attacks`, seed 4463).
+- W14: a replica on an old disk that heard only two nodes as old gave a good token 401 for 15 s, while it called itself degraded (`grow-spares`, seed 4463).
+
+Three rules were wrong about a correct system. A series that starts before an added subregion must be `unavailable` there. A backup cannot have an alarm that only a replica which reached nobody had raised.
+And a replica that is still refilling over a narrow link must charge a silent slot next door too. Each exception is as narrow as its case.
 
 ## What is still not checked
 
