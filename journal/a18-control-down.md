@@ -1,12 +1,13 @@
 # A18: `control-down` closed for a dead process, or opened late or never
 
-**How it showed.** With both replicas of a shard down and one back, the alarm closed for the other too. After a start it opened in 15 s, not 5. While most storage was down it never opened.
+**How it showed.** With both replicas of a shard down and one back, the alarm closed for the other too. After a start or a pause it opened in 15 s, not 5. While most storage was down it never opened.
 
 **Cause.** The shard before was told that a process answered if any of its replicas did. And the watch waited for a clear view of storage, which it does not need.
 
-**Fix.** Only a process's own answer, or its removal, ends its alarm. Two shards' episodes about one process are one alarm. The watch waits only after a pause, or while others may be
+**Fix.** Only a process's own answer, or its removal, ends its alarm. Two shards' episodes about one process are one alarm. The 5 s count from the watcher's own start or pause. It waits longer only while others may be
 starting too: with the network, or under a new plan. A process that also lacks most of its storage says that it may be the one that is cut off.
 
 **Cost.** A replica that is cut off from everything now records that its peer did not answer. That shows, closed, after the repair.
 
 **Tests.** `TestADeadReplicaAlarmsWhateverElseHasHappened`, `TestTwoShardsWordsOfOneDeadProcessAreOneAlarm`, `TestOnlyItsOwnAnswerEndsAnotherShardsControlAlarm`.
+`TestAProcessJustBackFromAPauseAccusesNobody` had pinned the 15 s, and now pins the 5 s that the manual gives.

@@ -129,14 +129,13 @@ func (w *watcher) watchControl(index int, answers bool) {
 }
 
 // watchesControls reports whether another control process is to blame if it does not answer. That needs no storage,
-// and no wait after this one's own start, unless others are starting too: with the network, or under a new plan.
+// and only downAfter since this one's own start or pause, unless others are starting too: with the network, or under a new plan.
 func (w *watcher) watchesControls() bool {
 	su, date := w.startup, w.clock.Date()
 	amended := func(a api.Action) bool {
 		return (a.What == api.VerbGrow || a.What == api.VerbSettings) && date.Sub(roster.TimeOf(a.At.UTC())) < settleAfter+time.Duration(w.plan.Replicas)*turnPatience
 	}
-	// The first check of its clock moves its time on, as a pause would.
-	justStarted := su.ready.Load() && su.blindAt <= su.readyAt && w.clock.Now().Sub(su.blindAt) >= downAfter
-	return su.awake() || justStarted && date.Sub(w.plan.Start) >= settleAfter &&
+	watching := su.ready.Load() && w.clock.Now().Sub(su.blindAt) >= downAfter
+	return su.awake() || watching && date.Sub(w.plan.Start) >= settleAfter &&
 		!slices.ContainsFunc(su.reopening.gossip.Book().State().Actions, amended)
 }

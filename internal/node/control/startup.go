@@ -43,8 +43,6 @@ type startup struct {
 	calledAt steady.Time
 	// blindAt is when the process was last held up, and cutOffAt when it last lacked most of its storage nodes.
 	blindAt, cutOffAt roster.Time
-	// readyAt is when it had caught up.
-	readyAt roster.Time
 	// halfReady is when half the subregions had caught up.
 	halfReady steady.Time
 	// recordsAt is when a fetch last brought something new of an office log.
@@ -110,7 +108,6 @@ func (su *startup) checkReady() {
 	caughtUp := behind == 0 || su.halfReady != 0 && su.clock.Steady().Sub(su.halfReady) > stragglerWait
 	if caughtUp && !su.recordsComing() && !su.reopening.awaitsNetwork() {
 		su.ready.Store(true)
-		su.readyAt = su.clock.Now()
 		su.log.Info("caught up", "after", su.clock.Steady().Sub(su.began))
 	}
 }

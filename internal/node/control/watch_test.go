@@ -84,10 +84,12 @@ func TestOnlyAnUnbrokenMinuteOfCatchingUpIsAnIncident(t *testing.T) {
 
 func TestAProcessJustBackFromAPauseAccusesNobody(t *testing.T) {
 	r := newRig(t)
+	r.SawControl(r.now(), 1, false)
+	r.after(time.Minute) // that it was not heard meanwhile counts for nothing
 	r.startup.blindAt = r.now()
 	for seconds := range 16 {
 		r.SawControl(r.now(), 1, false)
-		if raised := len(r.Episodes()) > 0; raised != (seconds == 15) {
+		if raised := len(r.Episodes()) > 0; raised != (seconds >= 5) {
 			t.Fatalf("after %d s: %+v", seconds, r.Episodes())
 		}
 		r.after(time.Second)
