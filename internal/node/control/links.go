@@ -136,7 +136,8 @@ func (l *links) takeClaims(node *storageNode, s *message.Status, relayed bool) {
 	// allowed for that, and its version falls when a recount has shown a higher one to be a lie.
 	switch {
 	case restarted, s.Whole && (relayed || s.Version >= node.version):
-		node.chain, node.holdings = s.Chain, s.Holdings
+		node.takeChain(s.Chain, restarted)
+		node.holdings = s.Holdings
 	case s.Version > node.version:
 		node.holdings = catchup.Advanced(node.holdings, s.Holdings)
 	default:

@@ -21,7 +21,8 @@ func (node *storageNode) takeRecount(s *message.Status) {
 	node.recount = nil
 	// Versions only rise, so one from before the recount that is higher than its reply's was itself a lie.
 	if s.Version >= node.version || s.Version < r.version {
-		node.version, node.chain, node.holdings = s.Version, s.Chain, s.Holdings
+		node.takeChain(s.Chain, false)
+		node.version, node.holdings = s.Version, s.Holdings
 	} else if moved, ok := catchup.Moved(r.holdings, node.holdings); ok {
 		node.holdings = catchup.Advanced(s.Holdings, moved)
 	}

@@ -25,6 +25,8 @@ type storageNode struct {
 	replied            fresh.Round
 	// named is the tips of its own log that it last named to this process, in their present session.
 	named signedlog.Vector
+	// left is the latest chains that its present start has written and left.
+	left []signedlog.Incarnation
 	// recount is nil unless all the holdings have been asked for, and have yet to come.
 	recount *recount
 	// connectedIn is the round in which this process's own link last came up. Only a later reply

@@ -2,6 +2,7 @@ package control
 
 import (
 	"fmt"
+	"slices"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/alarm"
@@ -25,11 +26,26 @@ func (node *storageNode) noteNamed(s *message.Status) {
 	}
 }
 
-// owes reports whether a fetch that is sent now asks the node for something that it has named, of the chain that it
-// is writing. Another chain may have been claimed by an earlier start, and a true denial of it still be on its way.
+// chainsRemembered bounds what a captured node can make this process keep. An honest one seldom leaves a chain.
+const chainsRemembered = 16
+
+// takeChain takes the chain that a node says it is writing. It leaves one after each outage, with the backlog on it.
+func (node *storageNode) takeChain(chain signedlog.Incarnation, restarted bool) {
+	switch {
+	case restarted:
+		node.left = nil
+	case chain != node.chain:
+		node.left = append(node.left[max(0, len(node.left)+1-chainsRemembered):], node.chain)
+	}
+	node.chain = chain
+}
+
+// owes reports whether a fetch that is sent now asks the node for something that it has named, of a chain that this
+// start of it has written. Another chain may have been claimed by an earlier start, and a true denial of it still be on its way.
 func (node *storageNode) owes(f *message.Fetch) bool {
-	return f.Log == signedlog.Log{Subregion: node.addr.Index} && !f.Tips && f.After.Incarnation == node.chain &&
-		signedlog.CompareHeads(f.After, node.named.Of(node.chain)) < 0
+	chain := f.After.Incarnation
+	return f.Log == signedlog.Log{Subregion: node.addr.Index} && !f.Tips && (chain == node.chain || slices.Contains(node.left, chain)) &&
+		signedlog.CompareHeads(f.After, node.named.Of(chain)) < 0
 }
 
 // disowns reports whether the node's own reply to the fetch that is awaited contradicts it. One that
