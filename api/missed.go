@@ -37,7 +37,7 @@ type vouched struct {
 func (c *Lapses) Note(e Event) {
 	if a := e.Answer; a != nil {
 		for _, p := range a.Subregions[min(len(c.parts), len(a.Subregions)):] {
-			c.parts = append(c.parts, vouched{p.Subregion, a.From, a.To})
+			c.parts = append(c.parts, vouched{p.Subregion, max(a.From, a.Started-1), a.To})
 		}
 	}
 	l := e.Label

@@ -40,3 +40,18 @@ func TestALabelSaysWhatTheWindowHasPassedOver(t *testing.T) {
 		}
 	}
 }
+
+func TestNothingIsMissedFromBeforeTheNetworkBegan(t *testing.T) {
+	const second, started = Time(1000), Time(1000_000)
+	for available, want := range map[Time]*Missed{
+		started + 500*second: nil,
+		started + 700*second: {[]int{2}, started - 1, started + 100*second},
+	} {
+		var c Lapses
+		c.Note(Event{Answer: &Answer{Started: started, From: started - 500*second, To: started + 100*second, Subregions: []Part{{Subregion: 2, Label: Unavailable}}}})
+		l := &Labeling{Watermark: available - 5*second, From: available - 600*second, Asked: available}
+		if c.Note(Event{Label: l}); !reflect.DeepEqual(l.Missed, want) {
+			t.Errorf("got %+v, want %+v", l.Missed, want)
+		}
+	}
+}

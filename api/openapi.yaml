@@ -1113,6 +1113,7 @@ components:
         sensor: {type: integer}
         kind: {$ref: "#/components/schemas/Kind"}
         state: {type: string, enum: [reporting, silent, retired, revoked, spare]}
+        unheard: {type: boolean, description: "Set on a silent sensor that may well work: storage near it is out, or was until lately."}
         home: {type: integer}
         subregion: {type: integer}
         last_heard: {type: string, format: date-time, nullable: true}

@@ -94,10 +94,12 @@ type Sensor struct {
 	Sensor int    `json:"sensor"`
 	Kind   string `json:"kind"`
 	// State is one of the states above.
-	State     string `json:"state"`
-	Home      int    `json:"home"`
-	Subregion int    `json:"subregion"`
-	LastHeard *Time  `json:"last_heard"`
+	State string `json:"state"`
+	// Unheard marks a silent sensor that may well work: storage near it is out, or was until lately.
+	Unheard   bool  `json:"unheard,omitempty"`
+	Home      int   `json:"home"`
+	Subregion int   `json:"subregion"`
+	LastHeard *Time `json:"last_heard"`
 	// X is in metres along the levee and Y across it.
 	X float64 `json:"x"`
 	Y float64 `json:"y"`

@@ -32,10 +32,11 @@ func findBrowser(t *testing.T) string {
 	return ""
 }
 
-func openPage(t *testing.T, browser string) page {
+func openPage(t *testing.T, browser string, more ...chromedp.ExecAllocatorOption) page {
 	t.Helper()
 	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(browser), chromedp.WindowSize(1600, 1200),
 		chromedp.DisableGPU, chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true))
+	options = append(options, more...)
 	if os.Geteuid() == 0 {
 		options = append(options, chromedp.NoSandbox) // it will not start as root otherwise
 	}

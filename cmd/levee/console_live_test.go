@@ -161,9 +161,6 @@ func (r running) streams() (sum int) {
 // sevenTabsAreLive is about plain HTTP, where the browser has six connections for them all.
 func sevenTabsAreLive(p page, r running) {
 	const query = "?kind=pressure&above=80&subregions=8&last=4s&live=on"
-	setHidden := func(tab page, hidden bool) {
-		tab.eval(fmt.Sprintf("Object.defineProperty(document, 'hidden', {value: %t, configurable: true}), document.dispatchEvent(new Event('visibilitychange'))", hidden))
-	}
 	p.visit(query)
 	tabs := []page{p}
 	for range 6 {
@@ -175,7 +172,7 @@ func sevenTabsAreLive(p page, r running) {
 	}
 	for _, tab := range tabs {
 		tab.see("#verdict", "in subregion 8.")
-		setHidden(tab, false)
+		tab.setHidden(false)
 	}
 	for _, tab := range tabs {
 		renewed(tab)
@@ -184,10 +181,10 @@ func sevenTabsAreLive(p page, r running) {
 		}
 	}
 	for _, tab := range tabs {
-		setHidden(tab, true)
+		tab.setHidden(true)
 	}
 	eventually(p.T, "the hidden tabs' streams end", func() bool { return r.streams() == 0 })
-	setHidden(p, false)
+	p.setHidden(false)
 	eventually(p.T, "a stream for the tab in sight", func() bool { return r.streams() == 1 })
 }
 

@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 
 	"github.com/spf13/cobra"
@@ -49,9 +50,16 @@ func printSensors(cmd *cobra.Command, asJSON bool, list *api.Sensors, noun strin
 	if asJSON {
 		return errors.Join(printJSON(cmd, list), partial(list.Coverage))
 	}
-	fmt.Fprintln(cmd.OutOrStdout(), count(len(list.Sensors), noun))
+	heading := count(len(list.Sensors), noun)
+	if unheard := slices.DeleteFunc(slices.Clone(list.Sensors), func(s api.Sensor) bool { return !s.Unheard }); len(unheard) > 0 {
+		heading += fmt.Sprintf(", %d of them unheard and perhaps working: storage near them is out, or was until lately", len(unheard))
+	}
+	fmt.Fprintln(cmd.OutOrStdout(), heading)
 	t := newTable(cmd.OutOrStdout(), "SENSOR", "KIND", "STATE", "HOME", "LAST HEARD", "IN SUBREGION", "METRES ALONG")
 	for _, s := range list.Sensors {
+		if s.Unheard {
+			s.State = "unheard"
+		}
 		t.row(s.Sensor, s.Kind, s.State, s.Home, timeOrNever(s.LastHeard), s.Subregion, int(s.X))
 	}
 	return errors.Join(t.flush(), partial(list.Coverage))

@@ -83,7 +83,7 @@ func incarnationName(inc signedlog.Incarnation) string { return fmt.Sprintf("%01
 
 // Sensors describes the sensors of an owned home subregion.
 func (n *Node) Sensors(now roster.Time, home int) []api.Sensor {
-	return n.ledger.Sensors(home, n.Watermark(now))
+	return n.markUnheard(home, n.ledger.Sensors(home, n.Watermark(now)))
 }
 
 // Batches returns the signed batches, of one followed log, that hold a report

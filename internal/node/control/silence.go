@@ -187,7 +187,7 @@ func (w *watcher) beside(s int, in func(subregion int) []api.Sensor) (beside []a
 // Maintenance returns the silent sensors, last heard in an owned subregion, that raise no alarm.
 func (n *Node) Maintenance(now roster.Time, s int) []api.Sensor {
 	if silent, clustered := n.watcher.silentIn(now, s); !clustered {
-		return silent
+		return n.markUnheard(s, silent)
 	}
 	return nil
 }

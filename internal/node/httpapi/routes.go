@@ -87,7 +87,7 @@ var routes = []route{
 var privateRoutes = []route{
 	shardAnswer.route(), shardWatermark.route(), shardNodes.route(), shardAlarmEvents.route(), shardSensors.route(), shardActions.route(),
 	shardEvidence.route(), shardProof.route(), shardAlarmAction.route(), shardSensorAction.route(), shardRevoke.route(),
-	shardHistory.route(), shardAlarmNews.route(), shardMaintenance.route(), shardTrends.route(), shardNote.route(),
+	shardHistory.route(), shardAlarmNews.route(), shardMaintenance.route(), shardTrends.route(), shardNote.route(), shardAttended.route(),
 	{"GET", shardStreamPath, operator, true, (*Server).stream},
 	{"POST", exchangePath, operator, false, (*Server).exchange},
 	{"POST", revision.CanvassPath, operator, false, (*Server).vote},

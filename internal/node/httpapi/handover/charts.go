@@ -182,7 +182,7 @@ func (s *Shift) grid(classOf func(*api.Step) string) *Chart {
 	const textHeight = 13
 	for i, trend := range trends {
 		top := chartTop + row*float64(i)
-		for steps := trend.Steps; len(steps) > 0; {
+		for steps := s.stepsOf(&trend); len(steps) > 0; {
 			class, n := classOf(&steps[0]), 1
 			for n < len(steps) && classOf(&steps[n]) == class {
 				n++

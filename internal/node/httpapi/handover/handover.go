@@ -28,6 +28,7 @@ type Shift struct {
 	Alarms  *api.Alarms
 	Actions *api.Actions
 	Rules   *api.Rules
+	Watches []Watch
 }
 
 //go:embed report.html
@@ -143,6 +144,8 @@ func (s *Shift) Verdict() Verdict {
 		return Verdict{"warning", "There was danger before this window." + late}
 	case trust.Steps[api.Unavailable]+trust.Steps[api.Suspect] > 0 || len(s.Unreachable()) > 0:
 		return Verdict{"unknown", "No danger alarm, but part of the levee was out of sight or suspect for some of the time."}
+	case len(s.unwatched()) > 0:
+		return Verdict{"unknown", "No danger alarm, but for some of the time nobody was watching."}
 	case trust.Missing > 0:
 		return Verdict{"calm", fmt.Sprintf("No danger alarm. Of the pressure readings, %d are missing.", trust.Missing)}
 	}
@@ -157,12 +160,41 @@ type Trust struct {
 	Retired                 int
 }
 
+// stepsOf leaves out the steps from before a subregion was added.
+func (s *Shift) stepsOf(trend *api.Trend) []api.Step {
+	steps, start := trend.Steps, s.Plan.StartOf(trend.Subregion)
+	for start > s.Plan.Start && len(steps) > 0 && steps[0].To < start.Stamp() {
+		steps = steps[1:]
+	}
+	return steps
+}
+
+// Addition is some subregions that began together.
+type Addition struct {
+	Subregions api.Subregions
+	At         api.Time
+}
+
+// Added returns those that began after the window did.
+func (s *Shift) Added() (added []Addition) {
+	for _, n := range s.Subregions {
+		switch start := s.Plan.StartOf(n); {
+		case start == s.Plan.Start || start.Stamp() <= s.Window.From:
+		case len(added) > 0 && added[len(added)-1].At == start.Stamp():
+			added[len(added)-1].Subregions = append(added[len(added)-1].Subregions, n)
+		default:
+			added = append(added, Addition{[]int{n}, start.Stamp()})
+		}
+	}
+	return added
+}
+
 // Trust counts the steps of all subregions.
 func (s *Shift) Trust() Trust {
 	t := Trust{Steps: map[api.Label]int{}}
 	for _, trend := range s.Series.Subregions {
 		t.Retired += trend.Retired
-		for _, step := range trend.Steps {
+		for _, step := range s.stepsOf(&trend) {
 			t.Steps[step.Label]++
 			t.All, t.Readings, t.Over, t.Missing = t.All+1, t.Readings+step.Count, t.Over+step.Over+step.OverByBand, t.Missing+step.Missing
 		}

@@ -34,6 +34,9 @@ func (s *Shift) Timeline() (entries []Entry) {
 			entries = append(entries, Entry{At: *a.Closed, Tone: "calm", What: a.ID + " closed"})
 		}
 	}
+	for _, b := range s.unwatched() {
+		entries = append(entries, Entry{At: b.From, Tone: "trouble", What: s.Tell(b)})
+	}
 	var last *api.Action
 	for i, a := range s.Actions.Actions {
 		// A patrol's worth of sensors is one line.
@@ -113,7 +116,7 @@ func (s *Shift) Doubts() Doubts {
 	for _, label := range []api.Label{api.Unavailable, api.Suspect, api.GapsExplained} {
 		first := len(all)
 		for _, trend := range s.Series.Subregions {
-			d, last := doubtOf(&trend, label), len(all)-1
+			d, last := s.doubtOf(&trend, label), len(all)-1
 			switch {
 			case d.Steps == 0:
 			case last >= first && all[last].From == d.From && all[last].To == d.To && all[last].Steps == d.Steps && slices.Max(all[last].Subregions) == trend.Subregion-1:
@@ -128,9 +131,9 @@ func (s *Shift) Doubts() Doubts {
 	return Doubts{all[:listed], len(all) - listed}
 }
 
-func doubtOf(trend *api.Trend, label api.Label) Doubt {
+func (s *Shift) doubtOf(trend *api.Trend, label api.Label) Doubt {
 	d, worst := Doubt{Label: label, Subregions: []int{trend.Subregion}}, -1
-	for _, step := range trend.Steps {
+	for _, step := range s.stepsOf(trend) {
 		if step.Label != label {
 			continue
 		}

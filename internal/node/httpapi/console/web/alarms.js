@@ -2,13 +2,13 @@
 // Alarms, those that need someone first.
 import { get, poll } from './api.js';
 import { byId, focusOn, html, reveal, update } from './dom.js';
-import { clock, count, coverage, dated, measure, places, signed, unitOf, whereText } from './format.js';
+import { clock, count, coverage, dated, doubtOf, measure, none, places, signed, unitOf, whereText } from './format.js';
 import { age, status } from './link.js';
 import { askAbout, openMap } from './navigate.js';
 import { actionButton, showFailure } from './operator.js';
 import { descending, endOf, gravity, situation, worstOf } from './situation.js';
 
-/** @import {Action, Alarm, Peak} from './types.js' */
+/** @import {Action, Alarm, Coverage, Peak} from './types.js' */
 
 /** @type {Record<string, [string, string]>} */
 const kinds = {
@@ -60,7 +60,8 @@ const historyOf = ({ id, history = [], peak }) => history.length > 1 && html('de
   history.map((s) => html('p', {}, html('small', {}, clock(s.at)), s.level ? ` ${s.level} in ${s.subregions}, peak ${measure(s.peak, unitOf(peak?.kind ?? null))}` : ' over')));
 
 /** @param {Alarm[] | null} open */
-function setDangers(open) {
+function setDangers(open, doubt = '') {
+  situation.doubt = doubt;
   situation.dangers = open?.filter((a) => a.kind === 'danger').sort(descending(gravity)) ?? null;
   dispatchEvent(new Event('dangers'));
 }
@@ -110,18 +111,18 @@ export function watchAlarms() {
     focusOn(first.querySelector('[data-key=Acknowledge]') ?? first);
   });
   poll(1000, async () => {
-    /** @type {{alarms: Alarm[], unreachable?: number[]}} */
+    /** @type {{alarms: Alarm[]} & Coverage} */
     const list = await get('v1/alarms');
     const alarms = list.alarms.toSorted(descending((a) => [Number(!a.acknowledged), ...gravity(a), Date.parse(a.raised)]));
     const [open, closed] = [alarms.filter((a) => !a.closed), alarms.filter((a) => a.closed)];
-    setDangers(open);
+    setDangers(open, doubtOf(list));
     const unseen = closed.filter((a) => !a.acknowledged).length;
     const waiting = open.filter((a) => !a.acknowledged).length;
     byId('unseen').hidden = waiting === 0;
     byId('unseen').textContent = `${count(waiting, 'alarm')} to acknowledge`;
     update(byId('alarms'), list, () => [
       coverage(list),
-      open.length ? open.map(card) : html('p', { class: 'quiet' }, 'No alarm is open.'),
+      open.length ? open.map(card) : none(list, 'No alarm is open.'),
       closed.length > 0 && html('details', { id: 'closed-alarms' },
         html('summary', {}, count(closed.length, 'closed alarm'), unseen > 0 && `, ${unseen} never acknowledged`),
         closed.slice(0, closedShown).map(card),

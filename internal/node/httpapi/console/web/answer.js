@@ -128,9 +128,12 @@ function drawFigures(query, answer) {
 fill(byId('doubts'), parts.element, gaps.element);
 fill(byId('findings'), rows.element, pending.element);
 
-/** While an answer is renewed, nothing above its rows shrinks. So they move only to make room for more than there has been. @param {boolean} keep */
+/**
+ * While an answer is renewed, no part of it shrinks. So its rows move only to make room for more than there has been,
+ * and a page that is scrolled to its foot stays where it is. @param {boolean} keep
+ */
 function keepHeights(keep) {
-  const blocks = ['verdict', 'figure', 'trend', 'doubts'].map((id) => byId(id));
+  const blocks = ['verdict', 'figure', 'trend', 'doubts', 'findings'].map((id) => byId(id));
   const heights = blocks.map((block) => (keep ? `${block.getBoundingClientRect().height}px` : ''));
   blocks.forEach((block, i) => (block.style.minHeight = heights[i]));
 }

@@ -78,7 +78,7 @@ async function bodyOf(response, received) {
 const moveWithin = 1500;
 
 /**
- * Returns a reply's whole body. Unless it is for one given process, the request follows the page to another.
+ * Returns a reply's whole body, and whether it is marked as degraded. Unless it is for one given process, the request follows the page to another.
  * @param {string} path @param {number} timeout in milliseconds @param {RequestInit} [init] @param {Progress} [received] @param {string} [from]
  */
 export async function request(path, timeout, init = {}, received = () => {}, from) {
@@ -93,20 +93,23 @@ export async function request(path, timeout, init = {}, received = () => {}, fro
       const response = await send(path, { ...init, signal }, from);
       const body = await bodyOf(response, received);
       // A process that is cut off gives its answer with 503. That stands unless the page finds a better process.
-      if (response.ok || !(await moves())) return body;
+      if (response.ok || !(await moves())) return { body, degraded: response.headers.has('Levee-Degraded') };
     } catch (error) {
       if ((error instanceof Problem && error.final) || !(await moves())) throw error;
     }
   }
 }
 
-/** @param {string} path @param {URLSearchParams | Record<string, string>} [params] @param {number} [timeout] @param {string} [from] @returns {Promise<any>} */
+/**
+ * Returns a reply's JSON, with `degraded` set if the server has marked the reply so.
+ * @param {string} path @param {URLSearchParams | Record<string, string>} [params] @param {number} [timeout] @param {string} [from] @returns {Promise<any>}
+ */
 export async function get(path, params = {}, timeout = 5000, from) {
-  const body = await request(`${path}?${new URLSearchParams(params)}`, timeout, {}, (size) => {
+  const { body, degraded } = await request(`${path}?${new URLSearchParams(params)}`, timeout, {}, (size) => {
     if (size > maxJSON) throw tooLarge();
   }, from);
   if (!body.type.includes('json')) throw new Problem(0, unexplained(200));
-  return JSON.parse(await body.text());
+  return Object.assign(JSON.parse(await body.text()), degraded && { degraded });
 }
 
 /** The body must have a request_id, since it may be sent to several processes. @param {string} path @param {unknown} body @param {AbortSignal} signal */

@@ -1,22 +1,24 @@
 // @ts-check
 import { messageOf, request } from './api.js';
-import { html } from './dom.js';
+import { fill, html } from './dom.js';
 
-/** Saves what the server sends as a file, and tells how it is going. @param {string} path @param {string} name @param {HTMLElement} progress */
+/** Saves what the server sends as a file. Each file that is on its way has a line that tells how it is going. @param {string} path @param {string} name @param {HTMLElement} progress */
 export async function download(path, name, progress) {
-  if (progress.ariaBusy === 'true') return;
-  progress.ariaBusy = 'true';
-  progress.textContent = 'Fetching…';
+  const busy = [...progress.querySelectorAll('[aria-busy=true]')];
+  if (busy.some((other) => other.getAttribute('data-key') === path)) return; // its line says so
+  const line = html('span', { 'aria-busy': 'true', 'data-key': path }, `Fetching ${name}…`);
+  fill(progress, busy, line);
   try {
-    const file = await request(path, 300000, {}, (bytes) => (progress.textContent = `Fetching… ${(bytes / 1e6).toFixed(1)} MB`));
-    const href = URL.createObjectURL(file);
+    const { body } = await request(path, 300000, {}, (bytes) => (line.textContent = `Fetching ${name}… ${(bytes / 1e6).toFixed(1)} MB`));
+    const href = URL.createObjectURL(body);
     html('a', { href, download: name }).click();
     setTimeout(() => URL.revokeObjectURL(href), 60000);
-    progress.textContent = `Saved ${name}.`;
+    line.textContent = `Saved ${name}.`;
   } catch (error) {
-    progress.textContent = `Nothing was saved: ${messageOf(error)}`;
+    line.textContent = `Nothing was saved of ${name}: ${messageOf(error)}`;
   }
-  progress.ariaBusy = 'false';
+  line.ariaBusy = 'false';
+  if (!line.isConnected) progress.append(line); // another query has been asked since
 }
 
 /** A time, as part of a file's name. @param {string} time */

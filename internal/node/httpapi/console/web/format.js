@@ -2,7 +2,7 @@
 // The console's words, numbers and signs.
 import { html } from './dom.js';
 
-/** @import {Band, Label, Reading} from './types.js' */
+/** @import {Band, Coverage, Label, Reading, Sensor} from './types.js' */
 
 /** Each label has a sign and a word as well as a colour. Worst first. @type {Record<Label, string>} */
 export const signs = { unavailable: '✕', suspect: '!', 'gaps-explained': '≈', complete: '✓' };
@@ -47,6 +47,9 @@ export const highestOf = (readings) => readings.reduce((a, b) => (b.value > a.va
 /** @param {{subregion: number, km?: number}} entry */
 export const whereText = ({ subregion, km }) => `${km === undefined ? '' : `km ${km.toFixed(3)} in `}subregion ${subregion}`;
 
+/** A silent sensor that an outage may hide is called unheard. @param {Sensor} sensor */
+export const stateOf = ({ state, unheard }) => (unheard ? 'unheard' : state);
+
 /** @param {Band} band @param {string} unit */
 export function bandText([low, high], unit) {
   if (low === null) return `up to ${high} ${unit}`;
@@ -70,6 +73,13 @@ export function runs(numbers, most = 8) {
 /** @param {number[]} numbers @param {number} [most] */
 export const places = (numbers, most) => `subregion${numbers.length === 1 ? '' : 's'} ${runs(numbers, most)}`;
 
-/** Says which subregions a list may lack. @param {{unreachable?: number[]}} list */
-export const coverage = ({ unreachable }) =>
-  unreachable && html('p', { class: 'error' }, `No control process answers for ${places(unreachable)}, so this list may be short.`);
+/** Why a list may be short or old, or nothing if it is whole. @param {Coverage} list */
+export const doubtOf = ({ unreachable, degraded }) => (unreachable
+  ? `No control process that is up to date answers for ${places(unreachable)}`
+  : degraded ? 'The control process that answers is cut off or behind' : '');
+
+/** @param {Coverage} list */
+export const coverage = (list) => doubtOf(list) !== '' && html('p', { class: 'error' }, `${doubtOf(list)}, so this list may be short or old.`);
+
+/** Says that a list is empty, if that is known. @param {Coverage} list @param {string} text */
+export const none = (list, text) => doubtOf(list) === '' && html('p', { class: 'quiet' }, text);

@@ -10,7 +10,7 @@ import { situation } from './situation.js';
 import { drawStrip } from './strip.js';
 
 /** @import {Cell} from './situation.js' */
-/** @import {Alarm, Overview, StorageNode} from './types.js' */
+/** @import {Alarm, Overview, Status, StorageNode} from './types.js' */
 
 /** One query for each alarm limit that is set. */
 function alarmLimits() {
@@ -77,49 +77,74 @@ function showDanger(cells, limits) {
   const dark = where(cells, (s) => s.dark);
   const total = cells.reduce((sum, s) => sum + s.alarming, 0);
   const peak = cells.reduce((a, b) => ((b.highest ?? -Infinity) > (a.highest ?? -Infinity) ? b : a));
-  const hidden = blind.length ? `More could be hidden in ${places(blind)}.` : '';
+  const { dangers, doubt } = situation;
+  const hidden = [blind.length && `More could be hidden in ${places(blind)}.`, doubt && `${doubt}, so the alarms may be short or old.`].filter(Boolean).join(' ');
   const detail = [
     `${count(total, 'reading')} of ${limits} in the last 2 min.`,
     peak.highest === null ? '' : `Highest ${peak.highest.toFixed(1)} kPa, in subregion ${peak.subregion}.`,
     hidden,
   ].join(' ');
-  const { dangers } = situation;
   if (dangers?.length) nameDangers(dangers, hidden);
   else if (!dangers) signal('danger', 'unknown', '? The alarms cannot be read', detail);
   else if (!limits) signal('danger', 'unknown', '? No danger alarm', 'No alarm limit is set.');
   else if (dark.length) signal('danger', 'unknown', `? Out of sight: ${places(dark, 3)}`, detail);
+  else if (doubt) signal('danger', 'unknown', '? A danger alarm may be missing', detail);
   else if (total) signal('danger', '', `△ Isolated alarming readings in ${count(where(cells, (s) => s.alarming).length, 'subregion')}`, detail);
   else if (blind.length) signal('danger', '', '? None seen, but part of the levee is out of sight', detail);
   else signal('danger', '', 'No alarming reading', detail);
 }
 
-/** @param {Cell[]} cells */
-function showTrust(cells) {
+/** Added subregions are in no answer until they begin, but their nodes should be up by then. @param {StorageNode[]} nodes */
+function addedText(nodes) {
+  const down = nodes.filter((n) => n.state === 'down').map((n) => n.subregion);
+  return nodes.length > 0 && `Not begun yet: ${places(nodes.map((n) => n.subregion), 3)}.${down.length ? ` ✕ Storage is down in ${places(down, 3)}.` : ''}`;
+}
+
+/** @param {Cell[]} cells @param {string | false} added */
+function showTrust(cells, added) {
   const groups = labels.map((label) => ({ label, members: where(cells, (s) => s.label === label) }));
   const complete = groups[groups.length - 1].members.length;
   const rest = groups.filter((g) => g.label !== 'complete' && g.members.length);
-  update(byId('trust'), groups, () => [
+  update(byId('trust'), [groups, added], () => [
     html('p', { class: 'headline' }, `${number(complete)} of ${number(cells.length)} subregions are complete`),
     html('p', { class: 'labels' }, rest.length
       ? rest.map((g) => html('span', {}, badge(g.label), ` ${places(g.members, 4)}`))
       : [badge('complete'), ' No reading that could be alarming is missing.']),
+    added && html('p', {}, added),
   ]);
 }
 
+/** By subregion, the watermark of the latest overview in which it was available. @type {Map<number, string>} */
+const accounted = new Map();
+
+/** Says for how long some subregions have been unavailable, at most. A node that is down signs for nothing more. @param {StorageNode[]} nodes */
+function unaccountedText(nodes) {
+  const times = nodes.map((n) => accounted.get(n.subregion) ?? (n.state === 'down' && n.audited > status.start ? n.audited : ''));
+  const [oldest, where] = [times.sort()[0], places(nodes.map((n) => n.subregion), 3)];
+  return oldest ? ['? Up to ', age(oldest), ` not accounted for in ${where}`] : `? Not accounted for: ${where}`;
+}
+
+/** @param {StorageNode[]} nodes */
+function unheardText(nodes) {
+  const [stalest, where] = [nodes.map((n) => n.newest ?? '').sort()[0], places(nodes.map((n) => n.subregion), 3)];
+  return stalest ? ['? Up to ', age(stalest), ` without a reading from ${where}`] : `? No recent reading from ${where}`;
+}
+
 /**
- * The watermark moves on whether or not anything arrives, so it is the data's age only while readings do.
- * @param {Overview} overview @param {StorageNode[]} nodes
+ * The watermark moves on whether or not anything arrives, so it is the data's age only where readings do, and a label vouches for them.
+ * @param {Overview} overview @param {Cell[]} cells @param {StorageNode[]} nodes those of the cells
  */
-function showAge({ watermark, to }, nodes) {
+function showAge({ watermark, to }, cells, nodes) {
+  for (const { subregion, label } of cells) if (label !== 'unavailable') accounted.set(subregion, watermark);
   const overdue = Date.parse(watermark) - status.period_seconds * 1000;
   const stale = nodes.filter((n) => !n.newest || Date.parse(n.newest) < overdue);
-  const stalest = stale.map((n) => n.newest ?? '').sort()[0];
-  const where = places(stale.map((n) => n.subregion), 3);
+  const out = nodes.filter((n) => cells[n.subregion].label === 'unavailable');
+  const doubts = [...(out.length ? [unaccountedText(out)] : []), ...(stale.length ? [unheardText(stale)] : [])];
   patch(byId('freshness'),
-    stale.length
-      ? html('p', { class: 'headline unknown' }, stalest ? ['? Up to ', age(stalest), ` without a reading from ${where}`] : `? No recent reading from ${where}`)
+    doubts.length
+      ? doubts.map((text, i) => html('p', { class: i === 0 && 'headline unknown' }, text))
       : html('p', { class: 'headline' }, age(watermark), ' to the watermark'),
-    stale.length < nodes.length && html('p', {}, `${stale.length ? 'The rest is accounted' : 'Accounted'} for up to ${clock(watermark)}.`),
+    new Set([...out, ...stale]).size < nodes.length && html('p', {}, `${doubts.length ? 'The rest is accounted' : 'Accounted'} for up to ${clock(watermark)}.`),
     html('p', {}, 'Asked ', age(to), ' ago.'));
 }
 
@@ -137,12 +162,12 @@ function showUnknown(why) {
 async function look() {
   const limits = alarmLimits();
   const asked = limits.length ? limits : [{ isHighPressure: false, params: { kind: 'pressure', last: '2m' } }];
-  /** @type {Overview[]} */
-  const overviews = await Promise.all(asked.map((limit) => get('v1/overview', limit.params)));
+  /** @type {[Overview[], Status]} */
+  const [overviews, { nodes }] = await Promise.all([Promise.all(asked.map((limit) => get('v1/overview', limit.params))), get('v1/status')]);
   if (lost) return;
   const cells = overviews
     .map((overview, i) => cellsOf(overview, asked[i].isHighPressure))
-    .reduce((all, more) => all.map((s, i) => merge(s, more[i])))
+    .reduce((all, more) => all.slice(0, more.length).map((s, i) => merge(s, more[i]))) // more subregions may begin between two replies
     .map((s) => (limits.length ? s : { ...s, alarming: 0, share: 0 }));
   situation.cells = cells;
   showLatest = () => {
@@ -150,8 +175,8 @@ async function look() {
     drawStrip(cells, new Set(situation.dangers?.flatMap((alarm) => alarm.subregions)));
   };
   showLatest();
-  showTrust(cells);
-  showAge(overviews[0], (await get('v1/status')).nodes);
+  showTrust(cells, addedText(nodes.slice(cells.length)));
+  showAge(overviews[0], cells, nodes.slice(0, cells.length));
 }
 
 export function watchLevee() {

@@ -52,6 +52,7 @@ function setLost(why) {
   document.title = why ? 'NO SERVER · Levee' : 'Levee';
   update(byId('link'), [why, server, status?.control], () => (why ? '✕ No server' : ['● Live', server && `, from control ${status.control} at `, server && addressLink(server)]));
   byId('lost').hidden = !why;
+  if (status) showFitness();
   if (!changed) return;
   const since = status ? ` Nothing on this page is newer than ${clock(status.now)} UTC.` : '';
   byId('lost').textContent = `✕ No contact with the control center. ${why}${since}`;
@@ -67,12 +68,22 @@ function tick() {
   }
 }
 
+/** What the process that answered says of itself. The list leaves out replicas that have been removed. @param {Status} found */
+const ownEntry = ({ control, controls }) => controls.find((c) => c.control === control) ?? { state: 'removed', reason: `control ${control} has been removed` };
+
+/** Warns while the process in use is unfit, and the page has found no better. */
+function showFitness() {
+  const { state, reason } = ownEntry(status);
+  byId('unfit').hidden = state === 'up' || lost !== '';
+  update(byId('unfit'), [state, reason], () => `? What this page shows may be short or old: ${reason ?? state}.`);
+}
+
 /** @param {string} from @returns {Promise<Status>} */
 async function statusOf(from) {
   /** @type {Status} */
   const found = await get('v1/status', { subregions: '0' }, patience, from);
   // A process that is cut off or has a wrong clock says so of itself.
-  const { state, reason } = found.controls[found.control];
+  const { state, reason } = ownEntry(found);
   return state === 'up' ? found : Promise.reject(Object.assign(new Problem(503, reason ?? state), { found }));
 }
 

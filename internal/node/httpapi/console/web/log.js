@@ -3,11 +3,11 @@
 import { get, poll } from './api.js';
 import { byId, fill, html, update } from './dom.js';
 import { download, stamp } from './download.js';
-import { count, coverage, dated, number } from './format.js';
+import { count, coverage, dated, none, number } from './format.js';
 import { status } from './link.js';
 import { actionButton, showFailure } from './operator.js';
 
-/** @import {Action} from './types.js' */
+/** @import {Action, Coverage} from './types.js' */
 
 /** @type {Record<string, string>} */
 const verbs = { ack: 'acknowledged alarm', clear: 'cleared alarm', retire: 'retired', enroll: 'enrolled', revoke: 'revoked', withdraw: 'withdrew an action on', note: 'noted on', rules: 'applied' };
@@ -47,11 +47,11 @@ export function watchLog() {
     actionButton('Note', 'something for the handover', 'It goes into the operator log and the report.', ['v1/notes']),
     hours, html('button', { id: 'report', onclick: report }, 'Report'));
   poll(10000, async () => {
-    /** @type {{actions: Action[], unreachable?: number[]}} */
+    /** @type {{actions: Action[]} & Coverage} */
     const log = await get('v1/actions');
     update(byId('log'), log, () => [
       coverage(log),
-      log.actions.length === 0 && html('p', { class: 'quiet' }, 'No operator has acted.'),
+      log.actions.length === 0 && none(log, 'No operator has acted.'),
       // Notes are for the next person, so no routine action may push them out of sight.
       listOf('notes', 'Notes', runsOf(log.actions.filter((a) => a.what === 'note'))),
       listOf('actions', 'Actions', runsOf(log.actions.filter((a) => a.what !== 'note'))),

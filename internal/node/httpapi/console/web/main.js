@@ -12,7 +12,7 @@ import { watchSubregion } from './subregion.js';
 /** @param {string} why */
 function askForToken(why) {
   byId('console').hidden = true;
-  byId('lost').hidden = true;
+  byId('lost').hidden = byId('unfit').hidden = true;
   byId('sign-in').hidden = false;
   byId('sign-in-error').textContent = why;
   update(byId('link'), null, () => 'Signed out');

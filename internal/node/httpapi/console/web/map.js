@@ -5,11 +5,11 @@ import { go } from './address.js';
 import { keySymbol } from './axes.js';
 import { html, patch, svg } from './dom.js';
 import { stateText } from './follow.js';
-import { clock, highestOf, measure, whereText } from './format.js';
+import { clock, highestOf, measure, stateOf, whereText } from './format.js';
 import { status } from './link.js';
 import { followedSensor } from './navigate.js';
 
-/** @import {RadioMap, Reading, Sensor, Station} from './types.js' */
+/** @import {Answer, RadioMap, Reading, Sensor, Station} from './types.js' */
 
 const [width, margin] = [1400, 14];
 
@@ -27,7 +27,23 @@ function dot([x, y], reading) {
   return { class: reading ? 'station' : 'station other', d: `M${x - r} ${y}a${r} ${r} 0 1 0 ${2 * r} 0a${r} ${r} 0 1 0 ${-2 * r} 0` };
 }
 
-/** @param {HTMLElement} element @param {number} subregion @param {Sensor[]} known @param {Reading[]} pressure oldest first @param {RadioMap | null} radio */
+/**
+ * While a subregion is unavailable its readings age out of the answer, and the highest of the rest would seem to fall.
+ * So only the newest one beyond the limit is named then, which may have come along the levee.
+ * @param {Answer} answer @param {Reading | undefined} highest
+ */
+function highestText({ label, subregions: [part], readings }, highest) {
+  /** @param {Reading} r */
+  const text = (r) => `${measure(r.value, 'kPa')} at ${clock(r.time)}, ${whereText(r)}.`;
+  if (label === 'unavailable') {
+    const alarming = readings.findLast((r) => r.value > (status.limits.pressure.high ?? Infinity));
+    return [html('b', {}, 'Highest now: unknown'), `, since ${part.reason}.`, alarming && ` Last heard beyond the limit: sensor ${alarming.sensor}, ${text(alarming)}`];
+  }
+  const doubt = label !== 'complete' && ' A missing reading could be higher.';
+  return highest ? [html('b', {}, `Highest now: sensor ${highest.sensor}, `), text(highest), doubt] : [html('b', {}, 'Highest now: unknown'), ', since no recent reading has come.'];
+}
+
+/** @param {HTMLElement} element @param {number} subregion @param {Sensor[]} known @param {Answer} pressure with its readings oldest first @param {RadioMap | null} radio */
 export function drawMap(element, subregion, known, pressure, radio) {
   const scale = (width - 2 * margin) / status.length;
   const depth = Math.min(400, status.width * scale);
@@ -35,7 +51,7 @@ export function drawMap(element, subregion, known, pressure, radio) {
   /** @param {{x: number, y: number}} at in metres from the subregion's corner @returns {[number, number]} */
   const point = (at) => [margin + at.x * scale, margin + (at.y / status.width) * depth];
   const heard = known.filter((s) => s.last_heard).map((s) => ({ ...s, x: s.x - start }));
-  const latest = new Map(pressure.map((r) => [r.sensor, r]));
+  const latest = new Map(pressure.readings.map((r) => [r.sensor, r]));
   const simulated = new Map(radio?.sensors.map((s) => [s.sensor, s]));
   // A value is drawn where it was taken, wherever its sensor has walked since.
   /** @type {Station[]} */
@@ -60,10 +76,10 @@ export function drawMap(element, subregion, known, pressure, radio) {
   const entry = (symbol, meaning) => html('span', {}, keySymbol(symbol), meaning);
   const [isNew, wasFollowing] = [!element.firstChild, element.querySelector('svg > .ring[id]')?.id];
   patch(element,
-    highest && html('p', {}, html('b', {}, `Highest now: sensor ${highest.sensor}, `), `${measure(highest.value, 'kPa')}, ${whereText(highest)}.`),
+    html('p', {}, highestText(pressure, highest)),
     named && html('p', { 'data-key': 'followed' }, html('b', {}, `Following sensor ${named.sensor}: `),
       itsLatest && named.state === 'reporting' ? `${measure(itsLatest.value, 'kPa')} at ${clock(itsLatest.time)}, ${whereText(itsLatest)}.` : stateText(named)),
-    html('div', { class: 'scroll', 'data-key': 'ground' },
+    html('div', { class: pressure.label === 'unavailable' ? 'scroll old' : 'scroll', 'data-key': 'ground' },
       svg('svg', { viewBox: `0 0 ${width} ${depth + 2 * margin + 10}`, role: 'img', 'aria-label': `Map of subregion ${subregion}` },
         svg('rect', { class: 'ground', x: margin, y: margin, width: width - 2 * margin, height: depth }),
         [0, 1, 2, 3, 4, 5].map((i) => svg('text', { x: margin + (i * (width - 2 * margin)) / 5, y: depth + margin + 18, 'text-anchor': ['start', 'middle', 'end'][Math.ceil(i / 4)] },
@@ -73,13 +89,14 @@ export function drawMap(element, subregion, known, pressure, radio) {
           svg('title', {}, describe(s, latest.get(s.sensor))))),
         svg('rect', { class: 'storage', x: sx - 8, y: sy - 8, width: 16, height: 16 }, svg('title', {}, `Storage ${subregion}`)),
         heard.filter((s) => s.state === 'silent').map((s) =>
-          svg('path', { class: 'hushed', d: cross(...point(s)), 'data-key': s.sensor, onclick: () => go({ follow: String(s.sensor) }) },
-            svg('title', {}, `Sensor ${s.sensor}, silent since ${clock(s.last_heard ?? 0)}`))),
+          svg('path', { class: s.unheard ? 'hushed unheard' : 'hushed', d: cross(...point(s)), 'data-key': s.sensor, onclick: () => go({ follow: String(s.sensor) }) },
+            svg('title', {}, `Sensor ${s.sensor}, ${stateOf(s)} since ${clock(s.last_heard ?? 0)}`))),
         followed && svg('circle', { class: 'ring', id: `ring-${followed.sensor}`, cx: point(followed)[0], cy: point(followed)[1], r: 18 }))),
     html('div', { class: 'key' },
       entry(svg('path', { class: 'station', d: 'M2 7a5 5 0 1 0 10 0a5 5 0 1 0 -10 0' }), 'latest pressure, by size'),
       entry(svg('path', { class: 'station alarming', d: 'M7 1l6 12h-12z' }), 'beyond the limit'),
       entry(svg('path', { class: 'hushed', d: cross(7, 7) }), 'silent, where last heard'),
+      known.some((s) => s.unheard) && entry(svg('path', { class: 'hushed unheard', d: cross(7, 7) }), 'unheard'),
       entry(svg('rect', { class: 'storage', x: 2, y: 2, width: 10, height: 10 }), 'storage'),
       followed && entry(svg('circle', { class: 'ring', cx: 7, cy: 7, r: 5 }), `sensor ${followed.sensor}`),
       radio && entry(svg('path', { class: 'route', d: 'M0 12L14 2' }), 'last route'),

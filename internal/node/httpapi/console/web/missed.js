@@ -4,11 +4,14 @@ import { byId, fill, html } from './dom.js';
 import { dated, places } from './format.js';
 import { askFor, given } from './navigate.js';
 
-/** @import {Answer, Pending, Reading} from './types.js' */
+/** @import {Answer, Gap, Pending, Reading} from './types.js' */
 /** @typedef {{subregions: number[], from: string, to: string}} Missed */
 
 /** Labels that are further apart than so many milliseconds vouch for nothing in between. */
 const patience = 2000;
+
+/** A window leaves out its start. @param {string} time */
+const justBefore = (time) => new Date(Date.parse(time) - 1).toISOString();
 
 /** Gathers it from one query's events, across breaks. */
 export class Lapses {
@@ -17,22 +20,42 @@ export class Lapses {
     this.tell = tell;
     /** The watermark and the time of the latest label in which each part was available. @type {Map<number, [string, string]>} */
     this.vouched = new Map();
+    /** By subregion, when the oldest gap began that no notice covers. Its reading may arrive during a break, once the window has passed it. @type {Map<number, string>} */
+    this.unfilled = new Map();
+    /** The subregions that have not been available since the latest break. @type {Set<number>} */
+    this.resumed = new Set();
+    this.started = '';
     /** @type {Missed | undefined} */
     this.all = undefined;
   }
 
-  /** The API's times are in order as text. @param {Missed} more */
+  /** Nothing was measured before the network began. The API's times are in order as text. @param {Missed} more */
   add(more) {
+    if (more.to < this.started) return;
+    if (more.from < this.started) more = { ...more, from: justBefore(this.started) };
     const { subregions, from, to } = this.all ?? more;
     this.all = { subregions: [...new Set([...subregions, ...more.subregions])].sort((a, b) => a - b), from: more.from < from ? more.from : from, to: more.to > to ? more.to : to };
     if (this.all.from !== from || this.all.to !== to || this.all.subregions.length > subregions.length || subregions === more.subregions) this.tell(this.all);
   }
 
-  /** @param {{pending: Pending[], readings: Reading[]}} [late] */
-  noteLate(late) {
-    for (const { subregion, time } of [...late?.pending ?? [], ...late?.readings ?? []]) {
-      this.add({ subregions: [subregion], from: new Date(Date.parse(time) - 1).toISOString(), to: time });
+  /** @param {Gap[]} gaps */
+  noteGaps(gaps) {
+    for (const { subregion, from } of gaps) {
+      if (from <= (this.unfilled.get(subregion) ?? from)) this.unfilled.set(subregion, from);
     }
+  }
+
+  /** A whole answer follows a break. @param {Answer} answer */
+  noteAnswer(answer) {
+    [this.started, this.resumed] = [answer.started, new Set(answer.subregions.map((p) => p.subregion))];
+    this.noteGaps(answer.gaps);
+    this.noteLabel(answer);
+  }
+
+  /** @param {{gaps?: Gap[], late?: {pending: Pending[], readings: Reading[]}}} change */
+  noteChange({ gaps, late }) {
+    this.noteGaps(gaps ?? []);
+    for (const { subregion, time } of [...late?.pending ?? [], ...late?.readings ?? []]) this.add({ subregions: [subregion], from: justBefore(time), to: time });
   }
 
   /** @param {Answer} answer @param {Missed} [said] by the server, which knows nothing of breaks */
@@ -41,7 +64,13 @@ export class Lapses {
     for (const { subregion, label } of subregions) {
       const [until, at] = this.vouched.get(subregion) ?? [from, to];
       this.vouched.set(subregion, label === 'unavailable' ? [until, at] : [watermark, to]);
-      if (label !== 'unavailable' && until < from && Date.parse(to) - Date.parse(at) > patience) this.add({ subregions: [subregion], from: until, to: from });
+      if (label === 'unavailable') continue;
+      if (until < from && Date.parse(to) - Date.parse(at) > patience) this.add({ subregions: [subregion], from: until, to: from });
+      const gap = this.unfilled.get(subregion);
+      if (this.resumed.delete(subregion) && gap && gap <= from) {
+        this.unfilled.delete(subregion);
+        this.add({ subregions: [subregion], from: justBefore(gap), to: from });
+      }
     }
   }
 }

@@ -2,13 +2,13 @@
 // Asks the query in the address, which holds the API's own parameters.
 import { follow, params } from './address.js';
 import { showAnswer } from './answer.js';
-import { get, messageOf } from './api.js';
+import { messageOf } from './api.js';
 import { byId, fill, html } from './dom.js';
 import { field, fillForm, form, readForm, startForm } from './form.js';
 import { status } from './link.js';
 import { showMissed } from './missed.js';
 import { alarming, askFor, given } from './navigate.js';
-import { stream } from './stream.js';
+import { Standing } from './stream.js';
 
 /** @import {Occasion} from './table.js' */
 /** @import {Answer} from './types.js' */
@@ -24,6 +24,9 @@ const wanted = () => `${current()} ${params().has('live')}`;
 
 /** The query whose answer was drawn last. */
 let shown = '';
+
+/** The query as last asked by the user. Hiding and showing the tab goes on with it. @type {Standing} */
+let standing;
 
 /** Ends the latest request, which alone may touch the page. */
 let request = new AbortController();
@@ -55,10 +58,14 @@ async function ask(occasion) {
   const { signal } = (request = new AbortController());
   const query = current();
   const live = setLive(params().has('live') && query.has('last'));
+  if (occasion !== 'renewed') {
+    fill(byId('missed'));
+    standing = new Standing(query, live ? showMissed : () => {}, shown === String(query) ? standing.sum : undefined);
+  }
   if (shown !== String(query)) occasion = 'new';
-  if (occasion !== 'renewed') fill(byId('missed'));
   asked = wanted();
   byId('answer').hidden ||= occasion === 'new';
+  if (live) byId('answer').classList.add('stale');
   byId('query-error').textContent = '';
   byId('edited').hidden = true;
   form.ariaBusy = 'true';
@@ -73,9 +80,10 @@ async function ask(occasion) {
   };
   try {
     // A hidden tab keeps no stream: it would take a connection from those in sight, for nobody to read.
-    if (live && !document.hidden) return await stream(query, signal, paced(draw, signal), (why) => (byId('query-error').textContent = `No answer yet, still asking: ${why}`), showMissed);
-    const answer = await get('v1/readings', query, 60000);
-    if (!signal.aborted) draw(answer);
+    if (live && !document.hidden) return await standing.follow(signal, paced(draw, signal), (why) => (byId('query-error').textContent = `No answer yet, still asking: ${why}`));
+    if (occasion === 'renewed') form.ariaBusy = 'false';
+    else draw(await standing.ask(signal));
+    if (live) byId('answer').classList.add('stale');
   } catch (error) {
     if (!signal.aborted) refuse(error);
   }
@@ -121,11 +129,7 @@ export function startQueries() {
     event.preventDefault();
     submit(params().has('live'));
   });
-  document.addEventListener('visibilitychange', () => {
-    if (!field('live').checked) return;
-    byId('answer').classList.add('stale');
-    ask('renewed');
-  });
+  document.addEventListener('visibilitychange', () => field('live').checked && ask('renewed'));
   addEventListener('ask', () => (asked = ''));
   addEventListener('show-query', () => {
     form.scrollIntoView({ block: 'start' });

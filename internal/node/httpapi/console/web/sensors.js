@@ -2,13 +2,13 @@
 // Silent sensors, by where they were last heard, and the lone ones that are only for maintenance.
 import { get, poll } from './api.js';
 import { byId, html, update } from './dom.js';
-import { count, coverage } from './format.js';
+import { count, coverage, none, stateOf } from './format.js';
 import { age } from './link.js';
 import { followButton, openMap } from './navigate.js';
 import { actionButton, showFailure } from './operator.js';
 import { table } from './table.js';
 
-/** @import {Sensor} from './types.js' */
+/** @import {Coverage, Sensor} from './types.js' */
 
 const groupsShown = 30;
 
@@ -29,28 +29,37 @@ const columns = {
   Sensor: (s) => followButton(s.sensor, s.subregion),
   Kind: (s) => s.kind,
   'Last heard': (s) => (s.last_heard ? [age(s.last_heard), ' ago'] : 'never'),
-  '': (s) => (s.state === 'silent' ? retire([s]) : enroll(s)),
+  '': (s) => (s.unheard ? html('span', { class: 'quiet' }, 'unheard') : s.state === 'silent' ? retire([s]) : enroll(s)),
 };
 
 /** @param {Sensor[]} sensors */
-export const sensorTable = (sensors) => table(sensors, { Sensor: columns.Sensor, State: (s) => html('span', { class: `state ${s.state}` }, s.state), ...columns });
+export const sensorTable = (sensors) => table(sensors, { Sensor: columns.Sensor, State: (s) => html('span', { class: `state ${s.state}` }, stateOf(s)), ...columns });
 
-/** @param {[number, Sensor[]]} group */
-const groupOf = ([subregion, sensors]) => html('details', { id: `silent-${subregion}` },
-  html('summary', {}, html('b', {}, `Subregion ${subregion}`), `: ${count(sensors.length, 'sensor')}`),
-  html('div', { class: 'buttons' },
-    html('button', { onclick: () => openMap(subregion) }, 'Map'),
-    sensors.length > 1 && [html('span', { class: 'quiet' }, `All ${sensors.length}:`), retire(sensors)]),
-  table(sensors, columns));
+/** Only those that would be heard if they lived can be retired together. @param {[number, Sensor[]]} group */
+function groupOf([subregion, sensors]) {
+  const audible = sensors.filter((s) => !s.unheard);
+  const unheard = sensors.length - audible.length;
+  return html('details', { id: `silent-${subregion}` },
+    html('summary', {}, html('b', {}, `Subregion ${subregion}`), `: ${count(sensors.length, 'sensor')}`, unheard > 0 && `, ${audible.length ? unheard : 'all'} unheard`),
+    html('div', { class: 'buttons' },
+      html('button', { onclick: () => openMap(subregion) }, 'Map'),
+      audible.length > 1 && [html('span', { class: 'quiet' }, `${unheard ? 'The other' : 'All'} ${audible.length}:`), retire(audible)]),
+    table(sensors, columns));
+}
+
+/** @param {Sensor[]} sensors */
+export const unheardNote = (sensors) => sensors.some((s) => s.unheard) &&
+  html('p', {}, 'Unheard sensors may well be working: a storage node near them is out, or was until lately.');
 
 export function watchSilent() {
   poll(10000, async () => {
-    /** @type {{sensors: Sensor[], unreachable?: number[]}} */
+    /** @type {{sensors: Sensor[]} & Coverage} */
     const list = await get('v1/sensors', { state: 'silent' });
     const groups = [...Map.groupBy(list.sensors, (s) => s.subregion)].sort((a, b) => b[1].length - a[1].length || a[0] - b[0]);
     update(byId('silent'), list, () => [
       coverage(list),
-      groups.length ? groups.slice(0, groupsShown).map(groupOf) : html('p', { class: 'quiet' }, 'No sensor is silent.'),
+      unheardNote(list.sensors),
+      groups.length ? groups.slice(0, groupsShown).map(groupOf) : none(list, 'No sensor is silent.'),
       groups.length > groupsShown &&
         html('p', { class: 'quiet' }, `And ${count(groups.length - groupsShown, 'more subregion')}: see `, html('code', {}, 'levee sensors')),
     ]);
@@ -59,12 +68,13 @@ export function watchSilent() {
 
 export function watchMaintenance() {
   poll(10000, async () => {
-    /** @type {{sensors: Sensor[], unreachable?: number[]}} */
+    /** @type {{sensors: Sensor[]} & Coverage} */
     const list = await get('v1/maintenance');
     const longestFirst = list.sensors.toSorted((a, b) => (a.last_heard ?? '').localeCompare(b.last_heard ?? ''));
     update(byId('maintenance'), list, () => [
       coverage(list),
-      list.sensors.length === 0 ? html('p', { class: 'quiet' }, 'No sensor needs a visit.') : html('details', { id: 'lone-sensors' },
+      unheardNote(list.sensors),
+      list.sensors.length === 0 ? none(list, 'No sensor needs a visit.') : html('details', { id: 'lone-sensors' },
         html('summary', {}, count(list.sensors.length, 'lone silent sensor'), ', with no alarm'),
         table(longestFirst, { Subregion: (s) => s.subregion, ...columns })),
     ]);

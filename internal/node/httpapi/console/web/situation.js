@@ -11,8 +11,11 @@ import { labels } from './format.js';
  *   highest: number | null, blind: boolean, dark: boolean}} Cell
  */
 
-/** The open danger alarms, gravest first or null while they are not known, and every subregion's cell. @type {{dangers: Alarm[] | null, cells: Cell[]}} */
-export const situation = { dangers: null, cells: [] };
+/**
+ * The open danger alarms, gravest first or null while they are not known, any reason to doubt that list, and every subregion's cell.
+ * @type {{dangers: Alarm[] | null, doubt: string, cells: Cell[]}}
+ */
+export const situation = { dangers: null, doubt: '', cells: [] };
 
 /** A sort order: the greatest first by the first key, then by the next. @template T @param {(item: T) => number[]} keys @returns {(a: T, b: T) => number} */
 export const descending = (keys) => (a, b) => {

@@ -9,6 +9,9 @@ import { Lapses } from './missed.js';
 /** A label stands for this many milliseconds. After that, nobody vouches for the answer. */
 const labelPatience = 2000;
 
+/** @param {number} patience */
+const noLabel = (patience) => `No label has come for ${Math.round(patience / 1000)} s.`;
+
 /** What tells the entries of each list apart. */
 const keys = {
   /** @param {Gap} g */
@@ -85,58 +88,104 @@ async function takeSeat(signal) {
   return false;
 }
 
-/**
- * Follows a query until the signal ends it, across breaks and replicas. It throws only if the query is refused.
- * A tab that gets no seat asks for the whole answer again and again instead.
- * @param {URLSearchParams} query @param {AbortSignal} signal @param {(answer: () => Answer) => void} changed
- * @param {(why: string) => void} delayed is told of each failure before the first answer
- * @param {(all: Missed) => void} missed is told whenever more has left the window unseen
- */
-export async function stream(query, signal, changed, delayed, missed) {
-  const lapses = new Lapses((all) => signal.aborted || missed(all));
-  /** @type {Sum | undefined} */
-  let sum;
-  const tell = () => sum && !signal.aborted && changed(() => /** @type {Sum} */ (sum).answer());
+/** A tab without a seat rests for so many milliseconds between its queries. */
+const pollPause = 1000;
 
-  /** @param {AbortSignal} end @param {(patience: number) => void} expect gives the next label so long */
-  async function read(end, expect) {
-    expect(60000); // the first answer may be large
-    for await (const [name, data] of eventsOf(await send(`v1/readings/stream?${query}&parts=all`, { signal: end }))) {
-      if (name === 'answer') sum = new Sum(data);
-      else if (name === 'change') sum?.add(data);
-      else if (name === 'label' && sum) sum.heading = { ...sum.heading, ...data };
-      if (name === 'change') lapses.noteLate(data.late);
-      else if (sum) lapses.noteLabel(sum.heading, name === 'label' ? data.missed : undefined);
-      if (name !== 'change') expect(labelPatience);
-      tell();
-    }
-    throw new Problem(0, 'The stream has ended.');
+/** One query's answer, kept up to date. It outlasts any one stream, so that a label lapses and a break is noticed whatever ended that. */
+export class Standing {
+  /**
+   * @param {URLSearchParams} query @param {(all: Missed) => void} missed is told whenever more has left the window unseen
+   * @param {Sum} [shown] the answer that is on the page already
+   */
+  constructor(query, missed, shown) {
+    this.query = query;
+    this.lapses = new Lapses(missed);
+    this.sum = shown;
   }
 
-  while (!signal.aborted) {
-    const attempt = new AbortController();
-    const end = AbortSignal.any([signal, attempt.signal, untilMoved()]);
-    let [timer, pause] = [0, 500];
-    try {
-      if (await takeSeat(end)) {
-        await read(end, (patience) => {
-          clearTimeout(timer);
-          timer = setTimeout(() => attempt.abort(new Problem(0, `No label has come for ${patience / 1000} s.`)), patience);
-        });
-      } else {
-        [sum, pause] = [new Sum(await get('v1/readings', query, 10000)), 1000];
-        lapses.noteLabel(sum.heading);
-      }
-    } catch (error) {
-      if (signal.aborted) return;
-      if (error instanceof Problem && error.final) throw error;
-      if (sum) sum.lapse(messageOf(end.reason ?? error));
-      else delayed(messageOf(end.reason ?? error));
-    } finally {
-      clearTimeout(timer);
-      attempt.abort();
+  /** Asks once for the whole answer. @param {AbortSignal} signal */
+  async ask(signal, timeout = 60000) {
+    const answer = await get('v1/readings', this.query, timeout);
+    signal.throwIfAborted();
+    this.take('answer', answer);
+    return answer;
+  }
+
+  /** @param {string} name @param {any} data */
+  take(name, data) {
+    if (name === 'answer') {
+      this.sum = new Sum(data);
+      this.lapses.noteAnswer(data);
+    } else if (name === 'change') {
+      this.sum?.add(data);
+      this.lapses.noteChange(data);
+    } else if (name === 'label' && this.sum) {
+      this.sum.heading = { ...this.sum.heading, ...data };
+      this.lapses.noteLabel(this.sum.heading, data.missed);
     }
-    tell();
-    await new Promise((resolve) => setTimeout(resolve, pause));
+  }
+
+  /**
+   * Follows the query until the signal ends it, across breaks and replicas. It throws only if the query is refused.
+   * A tab that gets no seat asks for the whole answer again and again instead.
+   * @param {AbortSignal} signal @param {(answer: () => Answer) => void} changed
+   * @param {(why: string) => void} delayed is told of each failure before the first answer
+   */
+  async follow(signal, changed, delayed) {
+    const tell = () => this.sum && !signal.aborted && changed(() => /** @type {Sum} */ (this.sum).answer());
+    /** @param {string} why */
+    const lapse = (why) => {
+      if (signal.aborted) return;
+      this.sum?.lapse(why);
+      tell();
+    };
+    // A request may wait far longer than a label stands, so each has its own timer.
+    let label = 0;
+    /** @param {number} patience */
+    const vouchFor = (patience) => {
+      clearTimeout(label);
+      label = setTimeout(() => lapse(noLabel(patience)), patience);
+    };
+    vouchFor(labelPatience);
+
+    /** @param {AbortSignal} end @param {(patience: number) => void} expect gives the next label so long */
+    const read = async (end, expect) => {
+      expect(60000); // the first answer may be large
+      for await (const [name, data] of eventsOf(await send(`v1/readings/stream?${this.query}&parts=all`, { signal: end }))) {
+        end.throwIfAborted();
+        this.take(name, data);
+        if (name !== 'change') for (const wait of [expect, vouchFor]) wait(labelPatience);
+        tell();
+      }
+      throw new Problem(0, 'The stream has ended.');
+    };
+
+    while (!signal.aborted) {
+      const attempt = new AbortController();
+      const end = AbortSignal.any([signal, attempt.signal, untilMoved()]);
+      let [timer, pause] = [0, 500];
+      try {
+        if (await takeSeat(end)) {
+          await read(end, (patience) => {
+            clearTimeout(timer);
+            timer = setTimeout(() => attempt.abort(new Problem(0, noLabel(patience))), patience);
+          });
+        } else {
+          const began = performance.now();
+          await this.ask(signal, 10000);
+          pause = pollPause;
+          vouchFor(pause + labelPatience + performance.now() - began); // the next may take as long as this one
+          tell();
+        }
+      } catch (error) {
+        if (signal.aborted) return;
+        if (error instanceof Problem && error.final) throw error;
+        (this.sum ? lapse : delayed)(messageOf(end.reason ?? error));
+      } finally {
+        clearTimeout(timer);
+        attempt.abort();
+      }
+      await new Promise((resolve) => setTimeout(resolve, pause));
+    }
   }
 }

@@ -3,14 +3,14 @@
 import { follow, go, params } from './address.js';
 import { get, messageOf, poll, refresh } from './api.js';
 import { byId, fill, focusOn, html, patch, reveal, update } from './dom.js';
-import { count, coverage, runs } from './format.js';
+import { count, coverage, runs, stateOf } from './format.js';
 import { now, status } from './link.js';
 import { drawMap } from './map.js';
 import { askAbout } from './navigate.js';
-import { sensorTable } from './sensors.js';
+import { sensorTable, unheardNote } from './sensors.js';
 import { stepFor, trendIn } from './trend.js';
 
-/** @import {Answer, RadioMap, Sensor, Status} from './types.js' */
+/** @import {Answer, Coverage, RadioMap, Sensor, Status} from './types.js' */
 
 /** Sensors are listed by their first subregion, and roam. This many on each side are searched. */
 const reach = 2;
@@ -55,7 +55,7 @@ async function look() {
   const subregion = Number(asked);
   /** @type {Status} */
   const { nodes: [node] } = await get('v1/status', { subregions: asked });
-  /** @type {[{sensors: Sensor[], unreachable?: number[]}, Answer, RadioMap | null]} */
+  /** @type {[{sensors: Sensor[]} & Coverage, Answer, RadioMap | null]} */
   const [list, pressure, radio] = await Promise.all([
     get('v1/sensors', { subregions: `${Math.max(0, subregion - reach)}-${Math.min(status.subregions - 1, subregion + reach)}` }),
     get('v1/readings', { kind: 'pressure', subregions: asked, last: `${2 * status.period_seconds}s` }),
@@ -63,15 +63,15 @@ async function look() {
   ]);
   if (asked !== opened) return;
   const here = list.sensors.filter((s) => s.subregion === subregion);
-  const states = Map.groupBy(here, (s) => s.state);
-  const [silent, resting] = [states.get('silent') ?? [], here.filter((s) => s.state === 'retired' || s.state === 'spare')];
+  const states = Map.groupBy(here, stateOf);
+  const [silent, resting] = [here.filter((s) => s.state === 'silent'), here.filter((s) => s.state === 'retired' || s.state === 'spare')];
   patch(facts, coverage(list), html('p', {},
     'Storage node ', html('b', {}, node.state), node.reason ? ` (${node.reason})` : '', `, its log on ${count(node.copies, 'node')}. Sensors: `,
-    [...states].sort().map(([state, members]) => `${members.length} ${state}`).join(', '), '.'));
-  drawMap(map, subregion, here, pressure.readings, radio);
+    [...states].sort().map(([state, members]) => `${members.length} ${state}`).join(', '), '.'), unheardNote(here));
+  drawMap(map, subregion, here, pressure, radio);
   showTrend({ kind: 'pressure', subregions: asked, last: '30m', step: stepFor(now() - 1800000, now()) });
   update(idle, [silent, resting], () => [
-    silent.length > 0 && html('details', { id: 'hushed' }, html('summary', {}, `${count(silent.length, 'silent sensor')}: ${runs(silent.map((s) => s.sensor), 20)}`), sensorTable(silent)),
+    silent.length > 0 && html('details', { id: 'hushed' }, html('summary', {}, `${count(silent.length, `${['silent', 'unheard'].filter((state) => states.has(state)).join(' or ')} sensor`)}: ${runs(silent.map((s) => s.sensor), 20)}`), sensorTable(silent)),
     resting.length > 0 && html('details', { id: 'resting' },
       html('summary', {}, ['retired', 'spare'].filter((state) => states.has(state)).map((state) => count(states.get(state)?.length ?? 0, `${state} sensor`)).join(' and ')), sensorTable(resting)),
   ]);

@@ -3,6 +3,7 @@
 
 /** @typedef {'complete' | 'gaps-explained' | 'suspect' | 'unavailable'} Label */
 /** @typedef {[number | null, number | null]} Band */
+/** @typedef {{unreachable?: number[], degraded?: boolean}} Coverage */
 /** @typedef {{low: number | null, high: number | null}} Limits */
 /** @typedef {{subregion: number, state: string, reason?: string, audited: string, newest?: string, copies: number, challenges: number}} StorageNode */
 /**
@@ -38,7 +39,7 @@
  *   stretches?: string[], km?: {from: number, to: number}, level?: string, peak?: Peak, rise?: number, late?: boolean, during?: {from: string, to: string},
  *   history?: {at: string, level: string, subregions: string, peak: number}[]}} Alarm
  */
-/** @typedef {{sensor: number, kind: string, state: string, subregion: number, last_heard: string | null, x: number, y: number}} Sensor */
+/** @typedef {{sensor: number, kind: string, state: string, unheard?: boolean, subregion: number, last_heard: string | null, x: number, y: number}} Sensor */
 /** @typedef {{node: number, incarnation: string, challenge: boolean, from: string, to: string, rows: number, signed: string}} Reply */
 /**
  * @typedef {{subregion: number, band?: Band, value?: number, witnesses: number[] | null, replies: Reply[] | null,

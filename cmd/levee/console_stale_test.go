@@ -1,0 +1,241 @@
+package main
+
+import (
+	"fmt"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+)
+
+func TestConsoleShowsNothingOldAsPresent(t *testing.T) {
+	path := findBrowser(t)
+	t.Parallel()
+	_, r := up(t, t.TempDir(), "testdata/stale.yaml")
+	r.awaitComplete(7, 11)
+	for _, step := range []struct {
+		name string
+		run  func(page, running)
+	}{
+		{"a trend names its time", trendNamesItsTime},
+		{"the foot of the page stays still", footStaysStill},
+		{"two files are saved at once", twoFilesAreSavedAtOnce},
+		{"a break is missed from the oldest gap", breakIsMissedFromTheOldestGap},
+		{"an outage is not the present", outageIsNotThePresent},
+		{"a label lapses in every tab", labelLapsesInEveryTab},
+		{"a process that is cut off says so", cutOffProcessSaysSo},
+		{"the report says when nobody watched", reportSaysWhenNobodyWatched},
+		{"the page moves to an added replica", pageMovesToAnAddedReplica},
+	} {
+		t.Run(step.name, func(t *testing.T) {
+			r := running{t, r.dir, r.client}
+			step.run(signedIn(openPage(t, path), r, 0), r)
+		})
+	}
+}
+
+func signedIn(p page, r running, control int) page {
+	p.Helper()
+	p.do(chromedp.Navigate(r.info().Control[control] + "/#token=" + r.info().Token))
+	p.see("#role", "Operator")
+	return p
+}
+
+// await returns what the body of an async function returns, or its error.
+func (p page) await(body string) string {
+	p.Helper()
+	p.eval("window.outcome = undefined, (async () => {" + body + "})().then(String, String).then(text => window.outcome = text)")
+	p.require("outcome !== undefined")
+	return p.eval("outcome")
+}
+
+func (p page) setHidden(hidden bool) {
+	p.eval(fmt.Sprintf("Object.defineProperty(document, 'hidden', {value: %t, configurable: true}), document.dispatchEvent(new Event('visibilitychange'))", hidden))
+}
+
+// lacks fails the test if the elements show a phrase now.
+func (p page) lacks(selector, phrase string) {
+	p.Helper()
+	if text := p.text(selector); strings.Contains(text, phrase) {
+		p.Errorf("%s has %q:\n%s", selector, phrase, text)
+	}
+}
+
+// bothControls applies a fault to the first two control processes.
+func (r running) bothControls(what string) {
+	r.Helper()
+	r.fault(what + " control 0")
+	r.fault(what + " control 1")
+}
+
+func trendNamesItsTime(p page, r running) {
+	start := r.awaitComplete(7).Started
+	from, to := start+1999, start+7999 // three periods
+	eventually(p.T, "the window in the past", func() bool { return r.awaitComplete(7).Watermark > to })
+	p.visit(fmt.Sprintf("?kind=pressure&subregions=7&from=%v&to=%v&live=on", from, to))
+	want := fmt.Sprintf("a minute from %s to %s UTC", (from + 1).UTC().Format(time.DateTime), (to + 1).UTC().Format(time.TimeOnly))
+	eventually(p.T, want, func() bool {
+		p.click("#query button") // a fixed window is asked once, and may have been unavailable then
+		return strings.Contains(p.text("#trend h3"), want)
+	})
+}
+
+// footStaysStill renews an answer twice in one go, so that nothing else can move meanwhile.
+func footStaysStill(p page, _ running) {
+	p.do(chromedp.EmulateViewport(1600, 600))
+	p.visit("?kind=pressure&subregions=7&last=1h")
+	p.see("#rows", "kPa")
+	if got := p.await(`
+		const [{showAnswer}, {get}] = await Promise.all([import('./answer.js'), import('./api.js')]);
+		const query = new URLSearchParams(location.search), answer = await get('v1/readings', query, 60000);
+		const top = () => document.querySelector('#rows tbody').getBoundingClientRect().top;
+		showAnswer(query, {...answer, pending: answer.readings.slice(0, 5).map(r => ({...r, band: [80, null]}))}, 'renewed');
+		scrollTo(0, 1e6);
+		const before = top();
+		showAnswer(query, {...answer, pending: []}, 'renewed');
+		return [scrollY > 0, document.querySelector('#pending').hidden, Math.round(Math.abs(top() - before))];`); got != "true,true,0" {
+		p.Errorf("scrolled, the list gone, pixels moved: %s", got)
+	}
+}
+
+func twoFilesAreSavedAtOnce(p page, _ running) {
+	p.visit("?kind=pressure&subregions=7&last=6s")
+	p.see("#verdict", "in subregion 7")
+	p.eval(`(real => { const held = new Promise(resolve => window.release = resolve);
+		fetch = async (url, init) => (url.includes('v1/proof') && await held, real(url, init)) })(fetch)`)
+	p.click("#proof")
+	p.see("#export-progress", "Fetching levee-proof-")
+	p.download("#export", "levee-pressure-*.csv")
+	p.see("#export-progress", "Saved levee-pressure-", "Fetching levee-proof-")
+	p.eval("release()")
+	p.see("#export-progress", "Saved levee-proof-", "Saved levee-pressure-")
+}
+
+// breakIsMissedFromTheOldestGap has a break that is too short to show in the labels. Times are seconds after the start.
+func breakIsMissedFromTheOldestGap(p page, _ running) {
+	got := p.await(`
+		const {Standing} = await import('./stream.js'), told = [];
+		const start = Date.UTC(2030, 0), at = (s) => new Date(start + 1000 * s).toISOString();
+		const standing = new Standing(new URLSearchParams(), (m) => told.push([m.subregions, Date.parse(m.from) - start, Date.parse(m.to) - start].join(' ')));
+		const label = (s, second = 'complete') => ({from: at(s - 10), to: at(s), watermark: at(s - 2), subregions: [{subregion: 1, label: 'complete'}, {subregion: 2, label: second}]});
+		const answer = (s, second) => ({...label(s, second), started: at(0), gaps: []});
+		standing.take('answer', answer(30));
+		standing.take('change', {gaps: [{subregion: 2, from: at(26)}, {subregion: 2, from: at(25)}, {subregion: 1, from: at(28)}]});
+		for (let s = 31; s <= 36; s++) standing.take('label', label(s));
+		told.push('break');
+		standing.take('answer', answer(37, 'unavailable'));
+		told.push('available');
+		standing.take('label', label(38));
+		standing.take('label', label(39));
+		return told;`)
+	if got != "break,available,2 24999 28000" {
+		p.Errorf("missed: %s", got)
+	}
+}
+
+func outageIsNotThePresent(p page, r running) {
+	p.visit("?kind=pressure&subregions=11&last=1m&map=7")
+	eventually(p.T, "the highest reading with its time", func() bool {
+		return regexp.MustCompile(`Highest now: sensor \d+, [\d.]+ kPa at \d\d:\d\d:\d\d`).MatchString(p.text("#map"))
+	})
+	p.see("#freshness", "Accounted for up to")
+
+	r.fault("cut storage 5-9")
+	p.see("#map", "Highest now: unknown, since storage 7 is down or cut off")
+	p.see("#freshness", "not accounted for in subregions 5–9", "The rest is accounted")
+	cut := time.Now()
+	p.require(fmt.Sprintf("Date.parse(document.querySelector('#freshness .headline [data-since]').dataset.since) < %d", cut.UnixMilli()))
+
+	p.see("#silent", "may well be working")
+	p.see("#silent-7 summary", "all unheard")
+	p.require("!document.querySelector('#silent-7 [aria-label^=Retire]')")
+	p.require("!!document.querySelector('#silent-1 [aria-label^=Retire]')") // these are dead
+	p.see("#subregion", "unheard sensors")
+	eventually(p.T, "unheard sensors on the command line", func() bool {
+		c := begin(p.T, "sensors", "--dir", r.dir, "--subregions", "7")
+		<-c.exited
+		return regexp.MustCompile(`(?m)of them unheard(?s:.*)^\d+ +\w+ +unheard `).Match(c.output.Bytes())
+	})
+
+	// This window begins before the network did, so it passes over nothing.
+	p.visit("?kind=pressure&subregions=7&last=1h&live=on")
+	p.see("#verdict .badge", "unavailable")
+	for range 10 { // for longer than labels may be apart
+		renewed(p)
+	}
+	r.fault("heal storage 5-9")
+	p.require("!document.querySelector('#verdict .badge.unavailable')")
+	p.lacks("#missed", "too late")
+}
+
+func labelLapsesInEveryTab(p page, r running) {
+	ctx, closeTab := chromedp.NewContext(p.ctx)
+	defer closeTab()
+	polling := signedIn(page{p.T, ctx}, r, 0)
+	polling.eval("navigator.locks.request = (name, options, use) => use(null)") // it gets no seat
+	for _, tab := range []page{p, polling} {
+		// No request times out, so only the label's own age can end it.
+		tab.eval("AbortSignal.timeout = () => new AbortController().signal, (real => void (setTimeout = (f, ms) => ms < 60000 ? real(f, ms) : 0))(setTimeout)")
+		tab.setHidden(false)
+		tab.visit("?kind=pressure&subregions=11&last=6s&live=on")
+		tab.see("#verdict", "in subregion 11.", "Nothing that belongs here is missing")
+	}
+	p.setHidden(true)
+	r.bothControls("pause")
+	p.setHidden(false)
+	for _, tab := range []page{p, polling} {
+		tab.see("#verdict .badge", "unavailable")
+		tab.lacks("#verdict", "Nothing that belongs here is missing")
+	}
+	time.Sleep(6 * time.Second) // the window passes over the break
+	r.bothControls("resume")
+	for _, tab := range []page{p, polling} {
+		tab.see("#verdict .badge", "complete")
+		tab.see("#missed", "subregion 11", "too late")
+	}
+}
+
+func cutOffProcessSaysSo(p page, r running) {
+	p.see("#log", "No operator has acted")
+	r.bothControls("cut")
+	p.see("#unfit", "may be short or old", "cannot reach most of its storage nodes")
+	for _, list := range []string{"#alarms", "#silent", "#maintenance", "#log", "#danger"} {
+		p.see(list, "may be short or old")
+	}
+	p.lacks("#log", "No operator has acted")
+	p.see("#freshness", "ot accounted for", "subregions 0–11")
+	p.lacks("#freshness", "ccounted for up to")
+	r.bothControls("heal")
+	p.require("document.querySelector('#unfit').hidden")
+	p.see("#log", "No operator has acted")
+}
+
+func reportSaysWhenNobodyWatched(p page, r running) {
+	r.awaitComplete(11)
+	r.bothControls("kill")
+	killed := time.Now()
+	time.Sleep(12 * time.Second) // a shorter break is not told
+	restarted := time.Now()
+	r.bothControls("restart")
+	r.awaitComplete(11)
+	p.see("#link", "Live")
+	told := regexp.MustCompile(`Nobody could see subregions 0-11 from (?:\d+ \w+ )?(\S+) to (?:\d+ \w+ )?(\S+):`)
+	// A time of day is taken for the one that is nearest.
+	beyond := func(text string, t time.Time) time.Duration {
+		clock, _ := time.Parse(time.TimeOnly, text)
+		day := 24 * time.Hour
+		d := clock.Sub(clock.Truncate(day)) - t.Truncate(time.Second).Sub(t.Truncate(day))
+		return d - d.Round(day)
+	}
+	eventually(p.T, "the break in the report", func() bool {
+		p.require("!document.querySelector('#report-progress [aria-busy=true]')")
+		for _, m := range told.FindAllStringSubmatch(p.download("#report", "levee-report-*.html"), -1) {
+			if beyond(m[1], killed) <= 0 && beyond(m[2], restarted) >= 0 {
+				return true
+			}
+		}
+		return false
+	})
+}

@@ -1,0 +1,56 @@
+package control
+
+import (
+	"encoding/binary"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/node/control/clock"
+	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/proto/roster"
+)
+
+// A replica raises an alarm for a twin that is down. When all are down nobody is left to, and the readings
+// are complete again afterwards. So each keeps a record of when it was there, on its own disk alone.
+
+// attendedPrefix, followed by the start of a spell, holds its end.
+const attendedPrefix = "Attended/"
+
+// Attendance is the record of the spells in which the process could show the levee. It is for one goroutine.
+type Attendance struct {
+	node            *Node
+	from, to, saved roster.Time
+}
+
+// Attendance returns that record.
+func (n *Node) Attendance() *Attendance { return &Attendance{node: n} }
+
+// Note must be called about once a heartbeat. A crash takes up to downAfter off the last spell.
+func (a *Attendance) Note(wall roster.Time) {
+	n := a.node
+	n.lock(wall)
+	defer n.mu.Unlock()
+	if !n.Ready() || n.clock.Verdict() != clock.InStep {
+		return
+	}
+	date := n.clock.Date()
+	if date.Sub(a.to).Abs() > downAfter {
+		a.from, a.saved = date, 0
+	}
+	a.to = date
+	n.Disk.Write(disk.Change{Key: binary.BigEndian.AppendUint64([]byte(attendedPrefix), uint64(a.from)), Value: binary.BigEndian.AppendUint64(nil, uint64(a.to))})
+	if date.Sub(a.saved) >= downAfter-time.Second {
+		a.saved = date
+		n.office.sync()
+	}
+}
+
+// Attended returns the spells on record, the oldest first.
+func (n *Node) Attended() (spells []api.Interval) {
+	stamp := func(b []byte) api.Time { return roster.Time(binary.BigEndian.Uint64(b)).Stamp() }
+	n.Disk.Scan([]byte(attendedPrefix), []byte(attendedPrefix+"\xff"), func(key, value []byte) bool {
+		spells = append(spells, api.Interval{From: stamp(key[len(attendedPrefix):]), To: stamp(value)})
+		return true
+	})
+	return spells
+}
