@@ -14,3 +14,12 @@ A `complete` part rests on at least two fresh replies, so the first query alread
 replicas, nodes, outage, radio, and a clock that steps, stops, creeps or starts wrong, with and without a node that shares the error. `skew-clock --stop` now makes this fault.
 
 **What failed.** With only the rule, the answers were right and the alarm still closed: the process ended it by a date before it had opened.
+
+**An independent try** covered second sleeps, clocks that are put right on waking, lists, streams and relayed orders. It found three more ways, now fixed:
+
+- The clock was put right between the setting of a window and the asking of another shard, and the old window was `complete`. A query is now refused if the wall clock has gone on by more than the monotonic one meanwhile,
+  or is no longer in step. `TestAClockThatIsPutRightDuringAQueryLeavesNoOldWindow`, `TestAWokenReplicaThatFindsOutDuringAQuerySendsItsClientOn`.
+- A sleep that was mended by slewing used up the nodes' ration of leaps, so a second within ten minutes passed until most had been asked. Leaps that prove true now use none. `TestTwoRepliesExposeASecondSleepToo`.
+- An order from another shard was [dated by the stopped clock](c05-changes-dated-by-an-unchecked-clock.md).
+
+Until it hears another server, a woken process still gives its old lists of alarms without a mark. To prevent that, every list would have to wait for a round trip.

@@ -16,3 +16,5 @@ With one replica and one node, queries are refused while that node's clock drift
 
 **What failed.** The search broke the first version twice. A node whose clock kept moving voided the reports that spoke against it, again and again, so reports now count for 3 s against a drift.
 But that let a clock that gains 0.5 s a second pass at 4 s, so a small drift ahead still voids them.
+
+**An independent try** read the search and its three allowances, and found no other way. Each allowance needs all nodes but one to be out, and then no part can be `complete`.

@@ -14,3 +14,5 @@ A process without a verdict used to answer `unavailable` by its own clock whenev
 
 **What is left.** In an outage a control clock and every node that answers may stop or creep together. If no other replica is in step to say so, it takes most of the sensors heard, and so up to a period.
 A quicker rule would let a few captured sensors stop every answer in an outage.
+
+**An independent try** went through ties with two replicas that sleep together, and found no way to `complete`: that takes two fresh replies, which outvote the peer.

@@ -10,3 +10,5 @@ A round in which more than one sensor in nine is early vouches for nothing. Nor 
 **Cost.** Where most storage clocks are wrong and most reports need a second sending, queries are refused until either ends.
 
 **Test.** `TestReportsThatWereSentAgainDoNotVouchForASlowClock`, with one replica and with two.
+
+**An independent try** read the paths by which a report counts as direct, saw the test fail without the fix, and found nothing.

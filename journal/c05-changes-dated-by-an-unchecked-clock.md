@@ -15,3 +15,11 @@ No rule can choose between two such clocks. Two replicas that start from one wro
 **Tests.** `TestWhileStorageIsOutOnlyAClockThatAPeerHasCheckedDatesChanges` and `TestAChangeIsRefusedUntilAnotherServerVouchesForItsDate`.
 
 **What failed.** A peer's word alone was first enough for `in-step`. Two tests rightly hold that a process which has reached no storage takes no order for a sensor, so it now only lets the other changes be dated.
+
+**An independent try** went through every route that changes something, the calls between shards, and the commands that sign at the root. It found three faults, now fixed:
+
+- A retirement that another shard passed to a woken replica began by the stopped clock, and a silence from before it was `complete`. That replica now has its own clock vouched for too, at one more round trip. `TestAnOrderPassedToAWokenReplicaExcusesNoPast`.
+- `levee tokens rotate` and `levee rekey` dated a token's end by the operator's machine, so a slow one withdrew confirmed actions. They now ask the control center. If it cannot tell, they go on and say so,
+  since a stolen token must be ended in any case. `TestTheRootDatesATokensEndByTheControlCentersClock`.
+- The fix itself stopped acknowledgements once the replicas had drifted 2 s apart with storage out. One of the two is right, so their difference bounds the error of both. Acknowledgements and notes now go on up to a minute apart,
+  and may be misdated by as much. `TestClocksThatPartByAMinuteWhileStorageIsOutStopNoAcknowledgement`.

@@ -10,3 +10,5 @@ the difference counts as a pause. The control center gave its time once a second
 **Cost.** A few bytes in those probes. A change of leader between replicas whose clocks differ ages the node's radio contact once by the difference.
 
 **Test.** `TestAPauseThatANodesClockHidesHidesNoRadioCut`, with a step back and with a clock that stops.
+
+**An independent try** went through relayed and queued probes, jitter and a control clock that steps, saw the test fail without the fix, and found nothing.

@@ -22,3 +22,5 @@ A damaged store is set aside, not deleted.
 expires, and after ten minutes the `clock` alarm says so.
 
 **Tests.** `TestOnlyTheRetentionInForceExpiresReadings`, `TestACanvassNeedsFreshWordFromMostNodesAndEveryLiveControl`.
+
+**An independent try** went through pauses and sleeps between a canvass and its use, stale replies, and liars that could stop expiry for good. It saw the test fail without the fix, and found nothing.

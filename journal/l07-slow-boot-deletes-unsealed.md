@@ -12,3 +12,5 @@ Noting arrivals only while the sensors agree would not have been enough. Their r
 **Cost.** After a pause, a captured sensor's reports can hold up their chain for as much longer as the pause took.
 
 **Test.** `TestReportsThatSlowClocksTookForAbsurdAreSealedBeforeTheyGo`.
+
+**An independent try** went through steps, sleeps and restarts between an arrival and its judging, saw the test fail without the fix, and found nothing.

@@ -11,3 +11,6 @@
 **Tests.** `TestARevokedSensorsSlotsAreExcusedWhateverItDatedAhead`.
 
 **Other tries, and what is left.** Dropping the rows too was rejected. A replica that learns of a revocation late has shown honest rows for those slots, and no row is taken back.
+
+**An independent try** went through carried digests, second versions and whole readings dated ahead. The readings still counted in the danger rules: calm ones kept a real flood under a rule's share, and
+alarming ones raised a false alarm. The rules now pass over them, and answers keep the rows. `TestReadingsThatRevokedSensorsDatedAheadNeitherHideNorFakeAFlood`.

@@ -39,8 +39,12 @@ func reviseAtRoot(cmd *cobra.Command, dir string, change func(*deploy.Root) erro
 			fmt.Fprintf(cmd.ErrOrStderr(), "The network's revisions could not be read, so this builds on those in %s: %v\n", dir, plainLines(err.Error()))
 		}
 	}
+	checked, before := stopped == nil && root.CheckTime(ctx) == nil, root.State().Len()
 	if err := change(root); err != nil {
 		return err
+	}
+	if !checked && root.State().Len() > before {
+		fmt.Fprintf(cmd.ErrOrStderr(), "No control process could vouch for the time, so the change is dated by this machine's clock: %v.\n", api.TimeOf(time.Now()))
 	}
 	if stopped != nil {
 		fmt.Fprintln(cmd.ErrOrStderr(), "The network is not running. The change takes effect when it starts.")

@@ -128,6 +128,15 @@ func (n *Node) MayAnswer(wall roster.Time) bool {
 // CheckClock has other servers asked the time. What it returns reports whether, by their
 // replies, a change may be dated by the wall clock.
 func (n *Node) CheckClock(wall roster.Time) (mayDate func(wall roster.Time) bool) {
+	return n.checkClock(wall, (*clock.Keeper).MayDate)
+}
+
+// CheckClockRoughly is CheckClock for an acknowledgement or a note, whose date decides nothing.
+func (n *Node) CheckClockRoughly(wall roster.Time) (mayDate func(wall roster.Time) bool) {
+	return n.checkClock(wall, (*clock.Keeper).MayDateRoughly)
+}
+
+func (n *Node) checkClock(wall roster.Time, mayDate func(k *clock.Keeper, since roster.Time) bool) func(wall roster.Time) bool {
 	const enough = 3
 	n.lock(wall)
 	defer n.mu.Unlock()
@@ -142,7 +151,7 @@ func (n *Node) CheckClock(wall roster.Time) (mayDate func(wall roster.Time) bool
 	return func(wall roster.Time) bool {
 		n.lock(wall)
 		defer n.mu.Unlock()
-		return n.clock.MayDate(since)
+		return mayDate(n.clock.Keeper, since)
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/node/storage"
 	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/platform/known"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/revision"
@@ -273,15 +274,16 @@ func TestASurvivorsSegmentsCountThoughTheLostNetworkExpiredTheEntriesBeforeTheir
 	}
 }
 
-// Expected to fail: such a horizon cannot be told from the restored network's own.
-func TestALostNetworksHorizonBindsNobodyAfterAnEarlierReleasesRestore(t *testing.T) {
+// Such a horizon cannot be told from the restored network's own.
+func TestKnownIssueALostNetworksHorizonBindsAfterAnEarlierReleasesRestore(t *testing.T) {
 	lost := running(t)
 	b := lost.beginEra(lost.plan, false)
 	b.restoreBut(message.Addr{}, lost.disks[center(0)])
 	log := b.logOn(center(0), 2)
 	b.nodes[center(0)].Receive(b.now, store(2), &message.Message{Horizon: signedlog.Horizon{Log: log.Log, Floor: log.Vector()}.Sign(b.authority.Signer())})
-	if b.original(center(0), 2, 0) {
-		t.Fatal("the restored batch is kept: make this an ordinary test")
+	found := ""
+	if !b.original(center(0), 2, 0) {
+		found = "the restored batch is deleted"
 	}
-	t.Skip("known issue: the restored batch is deleted")
+	known.Issue(t, found)
 }

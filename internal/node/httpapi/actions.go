@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"example.com/levee/api"
@@ -188,6 +189,12 @@ type sensorAction struct {
 }
 
 var shardSensorAction = shardCall[sensorAction, struct{}]{"sensor-action", func(s *Server, c *call, in sensorAction) (struct{}, error) {
+	// An order begins by this process's clock, for which the one that passed it on cannot vouch.
+	if strings.HasPrefix(c.Pattern, shardPrefix) {
+		if err := s.checkDate(c, s.Now(), time.Now()); err != nil {
+			return struct{}{}, err
+		}
+	}
 	return s.record(c, in.Action.What, func(now roster.Time, confirmed func()) error {
 		return s.Node.ActOnSensor(now, in.Sensor, in.Action, in.By, confirmed)
 	})

@@ -42,10 +42,17 @@ func (s *Server) checkedNow() (roster.Time, error) {
 	}
 }
 
+// datedRoughly are the changes that go on when two replicas' clocks have drifted apart while storage is out.
+var datedRoughly = map[string]bool{"/v1/alarms/{id}/ack": true, "/v1/notes": true}
+
 // checkDate refuses a change unless another server, asked now, vouches for the clock that dated it.
 // The date was taken at began, by the monotonic clock.
 func (s *Server) checkDate(c *call, taken roster.Time, began time.Time) error {
-	mayDate := s.Node.CheckClock(s.Now())
+	check := s.Node.CheckClock
+	if datedRoughly[c.Pattern] {
+		check = s.Node.CheckClockRoughly
+	}
+	mayDate := check(s.Now())
 	s.Wake()
 	vouched := false
 	c.await(confirmPatience, func() bool {
@@ -54,9 +61,28 @@ func (s *Server) checkDate(c *call, taken roster.Time, began time.Time) error {
 		return vouched || verdict.Wrong()
 	})
 	// The clock may have been put right since.
-	if age := s.Now().Sub(taken); vouched && -clock.Tolerance <= age && age <= time.Since(began)+clock.Tolerance {
+	if vouched && !s.setSince(taken, began) {
 		return nil
 	}
 	return problem(http.StatusServiceUnavailable,
 		"no other server vouches for the clock of control %d, so it cannot date the change: nothing was done, so ask again, or ask another", s.Index)
+}
+
+// setSince reports whether the clock has been set since a reading, which was taken at began by the monotonic clock.
+func (s *Server) setSince(taken roster.Time, began time.Time) bool {
+	age := s.Now().Sub(taken)
+	return age < -clock.Tolerance || age > time.Since(began)+clock.Tolerance
+}
+
+// watchWindow comes before a query's window is set, and what it returns last before the answer is sent. A machine that has just
+// woken sets the window by a clock that stopped. The replies that it waits for show that, unless the clock is put right first.
+func (s *Server) watchWindow() (check func() error) {
+	taken, began := s.Now(), time.Now()
+	return func() error {
+		if s.setSince(taken, began) {
+			return problem(http.StatusServiceUnavailable, "the clock of control %d was set during this query, so its window may be old: ask again", s.Index)
+		}
+		_, err := s.checkedNow()
+		return err
+	}
 }

@@ -70,6 +70,7 @@ func (s *Server) reserveProof(c *call, q *query.Query) error {
 }
 
 func (s *Server) proof(c *call) error {
+	checkWindow := s.watchWindow()
 	q, err := s.queryOf(c)
 	if err != nil {
 		return err
@@ -96,6 +97,9 @@ func (s *Server) proof(c *call) error {
 	}
 	for _, n := range control.Sources(s.Plan, q.resolved.Subregions) {
 		statement.AddKeys(n, s.Node.StorageKeys(n))
+	}
+	if err := checkWindow(); err != nil {
+		return err
 	}
 	statement.Issued, statement.Answer.Heading = s.Now(), query.Heading(s.Plan, q.Query, &statement.Answer)
 	text, err := proof.Sign(&statement, s.Authority)

@@ -94,6 +94,7 @@ func (c *call) takeFormat(params url.Values) (string, error) {
 }
 
 func (s *Server) readings(c *call) error {
+	checkWindow := s.watchWindow()
 	params, err := c.params()
 	if err != nil {
 		return err
@@ -121,6 +122,9 @@ func (s *Server) readings(c *call) error {
 		return err
 	}
 	defer recycle(a)
+	if err := checkWindow(); err != nil {
+		return err
+	}
 	a.Heading = query.Heading(s.Plan, q.Query, a)
 	status := s.announce(c, &q, a)
 
@@ -168,6 +172,7 @@ func (c *call) writeInPieces(status int, format string, a *api.Answer) error {
 }
 
 func (s *Server) overview(c *call) error {
+	checkWindow := s.watchWindow()
 	q, err := s.queryOf(c)
 	if err != nil {
 		return err
@@ -177,6 +182,9 @@ func (s *Server) overview(c *call) error {
 		return err
 	}
 	defer recycle(a)
+	if err := checkWindow(); err != nil {
+		return err
+	}
 	a.Heading = query.Heading(s.Plan, q.Query, a)
 	return c.writeJSON(s.announce(c, &q, a), summarise(a))
 }

@@ -16,6 +16,7 @@ const (
 )
 
 func (s *Server) series(c *call) error {
+	checkWindow := s.watchWindow()
 	params, err := c.only(api.SeriesParameters...)
 	if err != nil {
 		return err
@@ -29,6 +30,9 @@ func (s *Server) series(c *call) error {
 	}
 	series, err := s.seriesOf(c, q)
 	if err != nil {
+		return err
+	}
+	if err := checkWindow(); err != nil {
 		return err
 	}
 	c.header().Set(api.LabelHeader, string(series.Label))

@@ -6,7 +6,7 @@ import (
 )
 
 // AppendHeard appends all that is known of one kind's readings in subregion s,
-// in from < time <= to. A slot counts once, however many versions it has.
+// in from < time <= to. A slot counts once, however many versions it has, and not at all after its sensor's revocation.
 func (l *Ledger) AppendHeard(all []danger.Reading, s int, kind roster.Kind, from, to roster.Time) []danger.Reading {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
@@ -16,7 +16,7 @@ func (l *Ledger) AppendHeard(all []danger.Reading, s int, kind roster.Kind, from
 		rs := p.Rows[kind]
 		for i, r := range rs {
 			taken := r.key().taken(start)
-			if from < taken && taken <= to && (i == 0 || rs[i-1].key() != r.key()) {
+			if from < taken && taken <= to && (i == 0 || rs[i-1].key() != r.key()) && !l.lockedOut(roster.Slot{Sensor: r.key().sensor(), Period: period}) {
 				all = append(all, danger.Reading{Taken: taken, Sensor: r.key().sensor(), Value: roster.Range{Min: r.value(), Max: r.value()}, X: r.x(), Placed: true})
 			}
 		}

@@ -1,6 +1,7 @@
 package deploy
 
 import (
+	"context"
 	"crypto"
 	"errors"
 	"fmt"
@@ -30,6 +31,8 @@ type Root struct {
 	lock   *os.File
 	// unsaved is why the revisions on disk are behind.
 	unsaved error
+	// now is the control center's time, once CheckTime has learnt it.
+	now func() time.Time
 }
 
 // OpenRoot waits until no other command has the root open.
@@ -96,11 +99,24 @@ func (r *Root) Learn(revisions []revision.Signed) error {
 	return errors.Join(r.updatePlacement(), r.updateAccess())
 }
 
+// CheckTime has changes dated by the control center's checked clock. What a token did after the date
+// of its end is withdrawn, so a slow clock on this machine would undo confirmed actions.
+func (r *Root) CheckTime(ctx context.Context) error {
+	told, err := checkedTime(ctx, r.Path)
+	if asked := time.Now(); err == nil {
+		r.now = func() time.Time { return told.Stamp().UTC().Add(time.Since(asked)) }
+	}
+	return err
+}
+
 // Revise signs a change with the root's key. It takes effect once it reaches any node.
 func (r *Root) Revise(action *api.Action, change revision.Change) error {
 	key, err := r.key()
 	if err != nil {
 		return err
+	}
+	if action != nil && r.now != nil {
+		action.At = api.TimeOf(r.now())
 	}
 	if err := errors.Join(r.issuer.book.Revise(key, action, change), r.unsaved); err != nil {
 		return err

@@ -62,6 +62,9 @@ type Keeper struct {
 	lastLeap, askedAgain roster.Time
 	// mayHaveStopped is set from such a leap until reports come on time again.
 	mayHaveStopped bool
+	// Leaps that proved true use up no ration. wasSlow is set until the clock is put right, and rationedFrom is when that was.
+	wasSlow      bool
+	rationedFrom roster.Time
 
 	sensors poll
 	heard   heard

@@ -22,9 +22,14 @@ const quorumWait = 2 * time.Second
 
 func (k *Keeper) decide() {
 	switch k.verdict = k.weigh(); {
+	case k.verdict == Slow:
+		k.checked, k.wasSlow = false, true
 	case k.verdict == InStep:
 		k.now, k.jumped, k.checked = max(k.now, k.wall), false, true
-	case k.verdict.Wrong():
+		if k.wasSlow {
+			k.wasSlow, k.rationedFrom = false, k.now
+		}
+	case k.verdict == Fast:
 		k.checked = false
 	}
 }

@@ -10,6 +10,9 @@ import (
 // leapRation is how often one server's leap can make the others be asked again. It may be captured.
 const leapRation = 10 * time.Minute
 
+// roughTolerance is what an ordinary clock drifts in about two weeks.
+const roughTolerance = time.Minute
+
 // opinion is what another server's clock says of the wall clock.
 type opinion struct {
 	// verdict is Unchecked once the opinion has been taken back. The rest stays, to show what has changed by the next.
@@ -161,7 +164,7 @@ func (k *Keeper) noteChange(before opinion, o *opinion) {
 		return
 	}
 	k.mayHaveStopped = true
-	if o.leapt != 0 && o.sent.Sub(o.leapt) < leapRation {
+	if o.leapt > k.rationedFrom && o.sent.Sub(o.leapt) < leapRation {
 		return
 	}
 	// The older opinions would go on vouching for a clock that has stopped, until their nodes are next asked. While they
@@ -232,6 +235,14 @@ func (k *Keeper) MayDate(since roster.Time) bool {
 	}
 	peers := k.peersSay()
 	return !k.jumped && k.votes[Slow]+k.votes[Fast] == 0 && (peers.sure || peers.agree && !k.Checking() && k.wall.Add(Tolerance) >= k.passed)
+}
+
+// MayDateRoughly is MayDate for a change that an error of roughTolerance cannot harm. When the clocks of two control processes
+// have drifted apart, or start apart, and there is no third, neither can be shown right. But one is, so their difference bounds the error of both.
+func (k *Keeper) MayDateRoughly(since roster.Time) bool {
+	near := func(p peer) bool { return p.verdict.Wrong() && p.sent >= since && p.lead.Abs() <= roughTolerance }
+	return k.MayDate(since) ||
+		k.verdict == Unchecked && k.Uncontested() && k.wall.Add(roughTolerance) >= k.passed && slices.ContainsFunc(k.peers, near)
 }
 
 func (k *Keeper) peersSay() (v voice) {

@@ -1,0 +1,73 @@
+package cli
+
+import (
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/client"
+	"example.com/levee/internal/ops/deploy"
+	"example.com/levee/internal/platform/known"
+	"example.com/levee/internal/run/cluster"
+	"example.com/levee/internal/world/scenario"
+)
+
+// datedAtRoot rotates a token in a network's directory, on a machine whose clock is an hour behind the control
+// center's. It returns how much too early the command has dated its change, and what it printed.
+func datedAtRoot(t *testing.T, clock api.ClockStatus) (early time.Duration, printed string) {
+	dir, out := t.TempDir(), new(strings.Builder)
+	sc, err := scenario.Parse(t.Name(), []byte("extends: calm\nlayout: {subregions: 2, sensors: 30}"))
+	if err == nil {
+		_, err = cluster.Create(dir, sc, deploy.Options{})
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	center := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		replying(http.StatusOK, api.Status{Now: api.TimeOf(time.Now().Add(time.Hour)), Clock: clock})(w, r)
+	}))
+	defer center.Close()
+	config, _ := json.Marshal(client.Config{Servers: []string{center.URL}, Token: "token"})
+	if err := os.WriteFile(filepath.Join(dir, "cluster.json"), config, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	began := time.Now().Add(time.Hour)
+	if Main([]string{"tokens", "rotate", "operator", "--dir", dir}, out, out) != 0 {
+		t.Fatal(out)
+	}
+	d, err := deploy.Open(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	root, err := d.OpenRoot()
+	if err != nil || len(root.State().Actions) != 1 {
+		t.Fatal(err, out)
+	}
+	defer root.Close()
+	return began.Sub(root.State().Actions[0].At.UTC()), out.String()
+}
+
+// What a token did after the date of its end is withdrawn.
+func TestTheRootDatesATokensEndByTheControlCentersClock(t *testing.T) {
+	if early, printed := datedAtRoot(t, api.ClockStatus{}); early > time.Second {
+		t.Errorf("it is dated %v early: %s", early, printed)
+	}
+}
+
+func TestKnownIssueARootThatNoClockChecksDatesByItsOwn(t *testing.T) {
+	early, printed := datedAtRoot(t, api.ClockStatus{Reason: "it has just started"})
+	if !strings.Contains(printed, "this machine's clock") {
+		t.Errorf("there is no warning in %s", printed)
+	}
+	found := ""
+	if early > time.Minute {
+		found = "the token's end is dated " + early.Round(time.Minute).String() + " early"
+	}
+	known.Issue(t, found)
+}

@@ -1,0 +1,47 @@
+package clock
+
+import (
+	"testing"
+	"time"
+
+	"example.com/levee/internal/platform/known"
+	"example.com/levee/internal/proto/roster"
+)
+
+// playedFor returns a model that has run until some time after its clock went wrong.
+func playedFor(one mishap, d time.Duration) *model {
+	m := &model{mishap: one, plan: &roster.Plan{Config: roster.Config{Start: 1.8e18, Period: sensorsANode * time.Second}}}
+	for m.start(); m.elapsed < goesWrong+d; {
+		m.step()
+	}
+	return m
+}
+
+func foundIf(shows bool, words string) string {
+	if shows {
+		return words
+	}
+	return ""
+}
+
+func TestKnownIssueTwoReplicasThatStartFromOneWrongSourceDateChangesByIt(t *testing.T) {
+	const passed = roster.Time(1.8e18)
+	wall := passed.Add(40 * 24 * time.Hour)
+	k := NewKeeper(wall, passed, 3, 3)
+	for range 5 {
+		wall = wall.Add(time.Second)
+		k.Read(wall)
+		k.ComparePeer(0, k.Now(), wall, Standing{})
+	}
+	known.Issue(t, foundIf(k.MayDate(k.Now()), "it dates a change 40 days ahead"))
+}
+
+func TestKnownIssueAClockThatStopsWithTheOneNodeLeftPassesForAWhile(t *testing.T) {
+	one := mishap{replicas: 1, nodes: 7, up: 1, outageFirst: true, radio: true, control: true, followed: true, how: stopped, by: -10 * time.Minute}
+	known.Issue(t, foundIf(playedFor(one, -one.by+5*time.Second).keepers[0].Verdict() == InStep, "5 s after it woke it is still in step"))
+}
+
+func TestKnownIssueALoneReplicaIsOutvotedByTheOneNodeLeftIfNoSensorIsHeard(t *testing.T) {
+	one := mishap{replicas: 1, nodes: 7, up: 1, outageFirst: true, how: stepped, by: time.Hour}
+	known.Issue(t, foundIf(playedFor(one, time.Minute).keepers[0].Verdict() != InStep, "its right clock is not in step"))
+}

@@ -1,0 +1,120 @@
+package httpapi
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/node/httpapi/admit"
+	"example.com/levee/internal/platform/known"
+	"example.com/levee/internal/proto/roster"
+)
+
+const asleepFor = time.Minute
+
+// wokenWorld returns a network that stands still at the moment when a control process wakes. Its clock slept with it.
+// The network runs on once a process has work for it, so a request is the first thing that it meets.
+func wokenWorld(t *testing.T, who int, adjust ...func(*Options)) *world {
+	var w *world
+	wake := sync.OnceFunc(func() { w.keepRunning() })
+	w = newWorld(t, 0, slices.Insert(adjust, 0, func(o *Options) { o.Wake = wake })...)
+	const tick = 100 * time.Millisecond
+	for w.now().Sub(start) < time.Minute {
+		w.step(tick)
+	}
+	w.cut[who].Store(true)
+	for range asleepFor / tick {
+		w.skew[who].Add(-int64(tick))
+		w.step(tick)
+	}
+	w.cut[who].Store(false)
+	return w
+}
+
+func TestAnOrderPassedToAWokenReplicaExcusesNoPast(t *testing.T) {
+	t.Parallel()
+	w := wokenWorld(t, 2)
+	past := api.Query{Kind: "pressure", Subregions: []int{6}, From: start.Add(time.Minute).Stamp(), To: w.now().Add(-w.plan.Lag).Stamp()}
+	in := sensorAction{Sensor: deadSensor, Action: api.Action{At: w.now().Stamp(), What: api.VerbRetire, Subject: "sensor 261", By: "dana"}}
+	if _, err := shardSensorAction.remote(t.Context(), w.servers[0].peers, admit.Client{}, 1, time.Minute, in); err != nil {
+		t.Fatal(err)
+	}
+	w.eventually("the other replica has the order", func() bool { return len(w.controls[3].Actions()) > 0 })
+	w.eventually("it answers", func() bool {
+		a, err := w.client(3).Query(t.Context(), past)
+		if err == nil && a.Label == api.Complete {
+			t.Errorf("a silence from before the order is excused: %+v", a.Subregions)
+		}
+		return err == nil && a.Label != api.Unavailable
+	})
+}
+
+// A machine's clock is often put right within moments of its waking: here, at each of the first readings that a request takes.
+func TestAClockThatIsPutRightDuringAQueryLeavesNoOldWindow(t *testing.T) {
+	for _, path := range []string{"readings", "overview", "series", "proof"} {
+		for reading := int32(4); reading < 7; reading++ {
+			t.Run(fmt.Sprint(path, reading), func(t *testing.T) {
+				t.Parallel()
+				var woken atomic.Pointer[world]
+				var readings atomic.Int32
+				w := wokenWorld(t, 0, func(o *Options) {
+					now := o.Now
+					o.Now = func() roster.Time {
+						if w := woken.Load(); o.Index == 0 && w != nil && readings.Add(1) == reading {
+							w.skew[0].Store(0)
+						}
+						return now()
+					}
+				})
+				woken.Store(w)
+				sent := w.now()
+				w.eventually("it answers", func() bool {
+					var a struct {
+						Label api.Label
+						To    api.Time
+					}
+					resp, body := w.request("GET", "/v1/"+path+"?kind=pressure&last=30s&subregions=7", viewerToken, "")
+					if resp.StatusCode != http.StatusOK || json.Unmarshal([]byte(body), &a) != nil || a.Label == api.Unavailable {
+						return false
+					}
+					if late := sent.Stamp().UTC().Sub(a.To.UTC()); late > asleepFor/2 {
+						t.Errorf("the last 30 s are %s, and ended %v ago", a.Label, late)
+					}
+					return true
+				})
+			})
+		}
+	}
+}
+
+func TestAWokenReplicaThatFindsOutDuringAQuerySendsItsClientOn(t *testing.T) {
+	t.Parallel()
+	w := wokenWorld(t, 0)
+	if resp, body := w.request("GET", "/v1/readings?kind=pressure&last=30s&subregions=1", viewerToken, ""); resp.StatusCode != http.StatusServiceUnavailable {
+		t.Errorf("%s: %.200s", resp.Status, body)
+	}
+}
+
+func TestKnownIssueAWokenReplicaListsTheAlarmsFromBeforeItsSleep(t *testing.T) {
+	t.Parallel()
+	w := wokenWorld(t, 0, func(o *Options) { o.Wake = func() {} })
+	found := ""
+	if resp, _ := w.request("GET", "/v1/alarms", viewerToken, ""); resp.StatusCode == http.StatusOK && resp.Header.Get(api.DegradedHeader) == "" {
+		found = "it has heard nobody for a minute, and its list has no mark"
+	}
+	known.Issue(t, found)
+}
+
+func TestTheChangesThatAreDatedRoughlyAreRoutes(t *testing.T) {
+	for path := range datedRoughly {
+		if !slices.ContainsFunc(routes, func(r route) bool { return r.path == path }) {
+			t.Errorf("there is no route %s", path)
+		}
+	}
+}
