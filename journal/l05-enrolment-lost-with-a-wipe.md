@@ -9,6 +9,7 @@ Until then the subregion is `unavailable` if another holder cannot be read. Afte
 
 **Cost.** A subregion is `unavailable` while one holder is freshly wiped, another is down and so is a control process. A control store has one new key, `Holders`, and proofs can give one new reason.
 
-**Limit.** A disk that goes back to a time after this process last saved its record looks like a restart.
+**Limit.** A disk that goes back to a time after this process last saved its record looks like a restart: the replica is sent just the same in both histories.
+To distrust every restart would make a dead node's neighbours `unavailable` after any power cut that one replica does not come back from. `TestKnownIssueAShortRollbackHidesAnEnrolment` shows it.
 
 **Tests.** `TestAWipedHolderDoesNotStandInForOneThatHasAnEnrolment` and `TestAHoldersWordThatItHasAnEnrolmentEndsWithItsDisk`.

@@ -9,6 +9,6 @@ What comes unasked can cause a minute's debt for each other replica.
 
 **Cost.** A control store has one new key, `Rations`. A process that starts with a slow clock reads a primary's backlog no faster than the ration. With more than two replicas, a cheat's debt can outlast it by a minute for each other replica.
 
-**Limit.** A process with an empty disk starts with half an hour's savings. A node near a shard's border also has the other shard's replicas to turn to, and can gain up to one more ration.
+**Limit.** A process with an empty disk starts with half an hour's savings. A node near a shard's border also has the other shard's replicas to turn to, and can gain up to one more ration. `TestKnownIssueAnEmptyControlDiskGivesACheatFullSavings` shows the first.
 
 **Tests.** `TestALeaderPassesOnOnlyTheBatchesThatItHasLetIn`, `TestACheatGainsNoRationFromMoreReplicas` and `TestARestartAddsToARationOnlyTheTimeThatHasPassed`.

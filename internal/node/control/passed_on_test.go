@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/platform/known"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/signedlog"
@@ -64,4 +66,20 @@ func TestACheatGainsNoRationFromMoreReplicas(t *testing.T) {
 	if taken, most := len(b.logOn(center(0), 2).Vector()), int((lasts+replicas*time.Minute)/price); taken > most || taken < most/4 {
 		t.Errorf("it began %d chains, and the ration has room for %d", taken, most)
 	}
+}
+
+func TestKnownIssueAnEmptyControlDiskGivesACheatFullSavings(t *testing.T) {
+	t.Parallel()
+	b := running(t)
+	b.run(5 * time.Minute)
+	b.start(center(1), disk.NewMemory())
+	for i := range 100 {
+		b.control(1).Receive(b.now, store(2), &message.Message{Push: b.signedBy2(signedlog.Head{Incarnation: signedlog.Incarnation(i + 1)})})
+	}
+	found := ""
+	// A minute's savings pay for ten chains.
+	if len(b.logOn(center(1), 2).Vector()) > 20 {
+		found = "a process with an empty disk lets in more than a minute's junk at once"
+	}
+	known.Issue(t, found)
 }

@@ -87,3 +87,16 @@ func TestGrowthCountsAsBegunWhileTheClockIsInDoubt(t *testing.T) {
 		t.Error("a clock that may be slow says that it has not begun")
 	}
 }
+
+func TestAProcessThatHearsOnlyAFewNodesIsNotSureOfItsRevisions(t *testing.T) {
+	r := newRevisedRig(t)
+	if r.agree(0, 4); !r.KnowsRevisions() {
+		t.Fatal("it is not sure with every node up")
+	}
+	for node := 1; node <= 3; node++ {
+		r.links.markDown(r.layout.node(node))
+	}
+	if r.KnowsRevisions() {
+		t.Error("two nodes that may be as old as its disk make it sure")
+	}
+}

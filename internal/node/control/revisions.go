@@ -2,6 +2,7 @@ package control
 
 import (
 	"crypto/ed25519"
+	"slices"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/proto/keys"
@@ -83,7 +84,9 @@ func (n *Node) KnowsRevisions() bool {
 	n.mu.Lock()
 	current := n.gossip.Current()
 	n.mu.Unlock()
-	return current && n.Ready() && !n.Stranded()
+	// The few nodes that it hears may be as far behind as its own disk.
+	misled := (n.Isolated() || n.Rejoining()) && len(n.RecordsInDoubt(slices.Collect(n.layout.owned.All))) > 0
+	return current && n.Ready() && !n.MayBeBehind() && !misled
 }
 
 // Poll returns a test of whether a storage node has been asked since now, and had no

@@ -100,7 +100,8 @@ func (r revisionSync) vouched(ctx context.Context) bool {
 	return r.anySays(ctx, func(theirs *revision.Note) bool { return theirs.Current && !r.book.State().Lacks(theirs.Have) })
 }
 
-// anySays has every other process list its revisions, and send those that this one lacks. It reports whether any reply passes a test.
+// anySays has every other process list its revisions, and send those that this one lacks. It reports whether any reply
+// passes a test. It waits for them all, since the quickest may have missed a revision that another has.
 func (r revisionSync) anySays(ctx context.Context, test func(theirs *revision.Note) bool) bool {
 	ctx, cancel := context.WithTimeout(ctx, r.peers.patience)
 	defer cancel()
@@ -111,7 +112,6 @@ func (r revisionSync) anySays(ctx context.Context, test func(theirs *revision.No
 		asking.Go(func() {
 			if theirs, err := r.sendNote(ctx, index, &note); err == nil && test(&theirs) {
 				passed.Store(true)
-				cancel()
 			}
 		})
 	}

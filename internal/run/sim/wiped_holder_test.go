@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/platform/known"
 	"example.com/levee/internal/run/sim"
 )
 
@@ -52,4 +53,36 @@ func TestAWipedHolderDoesNotStandInForOneThatHasAnEnrolment(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The disk goes back only to a time when the replica that answers was already down, so that takes it for a restart.
+func TestKnownIssueAShortRollbackHidesAnEnrolment(t *testing.T) {
+	t.Parallel()
+	enrolled := false
+	s, err := sim.New(small(t, `faults:
+- {what: retire, who: sensor 71, at: 50s, order_only: true}
+- {what: kill, who: sensor 71, at: 50100ms, for: 10m}
+- {what: kill, who: control 0, at: 2m0s, for: 20s}
+- {what: cut, who: storage 0, from: backhaul, at: 2m5s, for: 15s}
+- {what: enroll, who: sensor 71, at: 2m10s, order_only: true}
+- {what: kill, who: control 1, at: 2m15s, for: 3m}
+- {what: kill, who: storage 2-3, at: 2m15s, for: 3m}
+- {what: rollback, who: storage 1, at: 2m15s, age: 10s, for: 1s}
+`), sim.Options{Confirmed: func(_ int, a api.Action) { enrolled = enrolled || a.What == api.VerbEnroll }})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer s.Close()
+	if err := s.RunUntil(t.Context(), 4*time.Minute); err != nil {
+		t.Fatal(err)
+	}
+	a, err := s.Ask(t.Context(), api.Query{Kind: "pressure", Subregions: []int{1}, Last: 100 * time.Second})
+	if err != nil {
+		t.Fatal(err)
+	}
+	found := ""
+	if enrolled && a.Label == api.Complete {
+		found = "the answer is complete, and excuses a dead sensor whose enrolment was confirmed"
+	}
+	known.Issue(t, found)
 }
