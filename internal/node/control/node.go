@@ -132,6 +132,9 @@ func Open(now roster.Time, o Options) (*Node, error) {
 		if err := n.layout.follow(plan, n.public, o.Disk, s); err != nil {
 			return nil, err
 		}
+		for _, h := range n.layout.subregion(s).holders {
+			h.data.Prepare = n.ledger.Prepare
+		}
 	}
 	n.assemble(detector, rules)
 	if err := n.assembleComparison(); err != nil {

@@ -26,6 +26,8 @@ const (
 	// backlog, such as an upgrade leaves, gets backlogSpeed times as much.
 	sealingBytes = 32 << 10
 	backlogSpeed = 8
+	// decodingBytes is what it takes of that to decode an interval's segments.
+	decodingBytes = 4 << 10
 	// One deletion covers about so much of a log, and so much evidence.
 	deletionBytes = 32 << 20
 	evidenceBytes = 256 << 10
@@ -192,6 +194,7 @@ func (s *sealer) check(sub *subregion, d *deletion, budget int) (cost int) {
 			cost += len(b.Signed)
 			d.check.Ceiling = s.ceilingFor(sub, b)
 			need, interval := s.ledger.NeedOf(b, &d.check)
+			cost += decodingBytes * d.check.Decoded
 			if need == ledger.Evidence {
 				d.evidence[interval], d.bytesForEvidence = append(d.evidence[interval], b.Signed), d.bytesForEvidence+len(b.Signed)
 			}
@@ -200,7 +203,9 @@ func (s *sealer) check(sub *subregion, d *deletion, budget int) (cost int) {
 		if !sub.data.Expired(floor) {
 			d.checked = d.checked.With(floor)
 		}
-		if !more {
+		if d.check.Unfinished {
+			d.check.Unfinished = false
+		} else if !more {
 			d.chains = d.chains[1:]
 		}
 	}

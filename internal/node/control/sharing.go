@@ -30,7 +30,8 @@ func (sh *sharer) source(p *peer, log signedlog.Log) (*catchup.Source, *subregio
 		p.sources[log] = &catchup.Source{Archive: sub.office}
 		if !log.Office {
 			// The primary pays for these too, or a cheat could spend one at each replica.
-			p.sources[log] = &catchup.Source{Archive: sub.data, Ration: sub.holders[0].data.Ration, Admit: sh.pinner.guardPeer(sub)}
+			p.sources[log] = &catchup.Source{Archive: sub.data, Ration: sub.holders[0].data.Ration, Admit: sh.pinner.guardPeer(sub),
+				Prepare: sub.holders[0].data.Prepare}
 		}
 	}
 	return p.sources[log], sub

@@ -113,7 +113,7 @@ func (l *Ledger) Rewitness(all []Verified) {
 }
 
 func (l *Ledger) witnessWithheld(c report.Claim, by roster.SensorID) {
-	p := l.read(c.Subregion, c.Period)
+	p := l.lookUp(c.Subregion, c.Period)
 	for i, end := p.notesAt(slotKeyOf(l.plan, c.Sensor)); i < end; i++ {
 		if n := &p.Notes[i]; !n.missing() && n.Band == c.Band {
 			l.edit(c.Subregion, c.Period).Notes[i].addWitness(by)

@@ -69,6 +69,16 @@ func (l *Ledger) hearingOf(b *signedlog.Batch) roster.Span {
 	return l.plan.LogsOf(roster.Span{First: b.Log.Subregion, Last: b.Log.Subregion})
 }
 
+// unchecked returns all that a batch claims, whether or not it is genuine.
+func (l *Ledger) unchecked(b *signedlog.Batch) (all []Verified) {
+	for _, entry := range b.Entries {
+		if r, err := report.Parse(l.plan, entry); err == nil {
+			all = append(all, Verified{Report: r, Witnessed: r.Block.Claims()})
+		}
+	}
+	return all
+}
+
 // genuine checks the tags in a batch. A report with a bad tag is dropped, and
 // proves nothing against the node that logged it.
 func (l *Ledger) genuine(b *signedlog.Batch) []Verified {
@@ -138,7 +148,7 @@ func (w *writer) deliver(h *report.Header) {
 		return
 	}
 	kind, at := w.ledger.plan.Kind(h.Sensor), slotKeyOf(w.ledger.plan, h.Sensor)
-	p := w.ledger.read(h.Subregion, h.Period)
+	p := w.ledger.lookUp(h.Subregion, h.Period)
 	r := rowOf(at, h.X, h.Value)
 	if p.Rows[kind].has(r) || w.ledger.overrides.FirstStands && p.Rows[kind].full(at) {
 		return
@@ -161,7 +171,7 @@ func (w *writer) witness(c report.Claim, by roster.SensorID) {
 		return
 	}
 	at, scale := slotKeyOf(w.ledger.plan, c.Sensor), w.ledger.plan.Scale(c.Sensor)
-	p := w.ledger.read(c.Subregion, c.Period)
+	p := w.ledger.lookUp(c.Subregion, c.Period)
 	band := scale.Range(c.Band)
 	for _, r := range p.Rows[w.ledger.plan.Kind(c.Sensor)].at(at) {
 		if band.Contains(r.value()) {
@@ -215,13 +225,13 @@ func (w *writer) markHeard(c report.Claim, f fix) {
 	kind, at := w.ledger.plan.Kind(c.Sensor), slotKeyOf(w.ledger.plan, c.Sensor)
 	total := 0
 	for s := range w.ledger.plan.Around(home).All {
-		total += w.ledger.read(s, c.Period).versions(kind, at)
+		total += w.ledger.lookUp(s, c.Period).versions(kind, at)
 	}
 	if total < 2 {
 		return
 	}
 	for s := range w.ledger.plan.Around(home).All {
-		if p := w.ledger.read(s, c.Period); p.versions(kind, at) > 0 && !slices.Contains(p.Conflicts, c.Sensor) {
+		if p := w.ledger.lookUp(s, c.Period); p.versions(kind, at) > 0 && !slices.Contains(p.Conflicts, c.Sensor) {
 			p = w.ledger.edit(s, c.Period)
 			p.Conflicts = append(p.Conflicts, c.Sensor)
 			c.Subregion = s

@@ -22,6 +22,10 @@ const (
 	Unsealed
 )
 
+// An honest batch has at most usualDecodes intervals decoded, and an interval is decoded for fewer than
+// usualChecks batches. Beyond either the interval is spread. One check of a batch stops at mostDecodes.
+const usualDecodes, usualChecks, mostDecodes = 4, 48, 32
+
 // DeletionCheck is the state of one pass over a log, which compares its batches with the
 // segments before they are deleted.
 type DeletionCheck struct {
@@ -34,6 +38,10 @@ type DeletionCheck struct {
 	Alarmed func(roster.Time) bool
 	// Relied collects the intervals whose segments stand in for a batch.
 	Relied map[segment.Interval]bool
+	// Decoded is how many intervals the last batch has had decoded. Unfinished says that it
+	// needs more, and is Unsealed only for that. The next check of it gets further.
+	Decoded    int
+	Unfinished bool
 
 	// kept is the batches in one interval's segments of evidence.
 	kept         map[signedlog.Hash]bool
@@ -54,15 +62,11 @@ func (on *DeletionCheck) ignores(p roster.Period) bool {
 // that changes the ledger.
 func (l *Ledger) NeedOf(b *signedlog.Batch, on *DeletionCheck) (Need, segment.Interval) {
 	// Checking tags can only take claims away, so most batches need none checked.
-	var unchecked []Verified
-	for _, entry := range b.Entries {
-		if r, err := report.Parse(l.plan, entry); err == nil {
-			unchecked = append(unchecked, Verified{Report: r, Witnessed: r.Block.Claims()})
-		}
-	}
-	need, newest := l.needOfReports(unchecked, l.hearingOf(b), on)
+	on.Decoded, on.Unfinished = 0, false
+	need, newest := l.needOfReports(l.unchecked(b), l.hearingOf(b), on, usualDecodes)
 	if need != Spent {
-		need, newest = l.needOfReports(l.genuine(b), l.hearingOf(b), on)
+		on.Unfinished = false
+		need, newest = l.needOfReports(l.genuine(b), l.hearingOf(b), on, mostDecodes)
 	}
 	if need != Evidence {
 		return need, segment.Interval{}
@@ -78,9 +82,8 @@ func (l *Ledger) NeedOf(b *signedlog.Batch, on *DeletionCheck) (Need, segment.In
 }
 
 // needOfReports returns the highest need of any claim in the reports, and the newest period
-// that they mention.
-func (l *Ledger) needOfReports(all []Verified, near roster.Span, on *DeletionCheck) (need Need, newest roster.Period) {
-	var sealed *sealedInterval // nearly always the next claim's too
+// that they mention. It decodes no more intervals once the batch has had so many.
+func (l *Ledger) needOfReports(all []Verified, near roster.Span, on *DeletionCheck, decodes int) (need Need, newest roster.Period) {
 	// judge assesses what is said of one slot.
 	judge := func(c report.Claim, says func(*page, slotKey) Need) {
 		switch {
@@ -95,15 +98,11 @@ func (l *Ledger) needOfReports(all []Verified, near roster.Span, on *DeletionChe
 			need = max(need, Evidence) // this process cannot tell, or the ledger has not taken it
 			return
 		}
-		if sealed == nil || sealed.Subregion != c.Subregion || c.Period < sealed.First || c.Period > sealed.Last {
-			sealed = l.history.sealed(l.history.intervalAt(c.Subregion, c.Period))
-			if sealed == nil {
-				need = Unsealed
-				return
-			}
-			on.Relied[sealed.Interval] = true
+		p, at := l.pageToCheck(c, on, decodes), slotKeyOf(l.plan, c.Sensor)
+		if p == nil {
+			need = Unsealed
+			return
 		}
-		p, at := sealed.page(c.Period), slotKeyOf(l.plan, c.Sensor)
 		need = max(need, says(p, at))
 		if first, end := p.notesAt(at); first < end || slices.Contains(p.Conflicts, c.Sensor) {
 			need = max(need, Evidence)
@@ -135,6 +134,26 @@ func (l *Ledger) needOfReports(all []Verified, near roster.Span, on *DeletionChe
 		}
 	}
 	return need, newest
+}
+
+// pageToCheck returns what the segments say of a claim's period. It returns nil if there are none, or they must wait.
+func (l *Ledger) pageToCheck(c report.Claim, on *DeletionCheck, decodes int) *page {
+	h, interval := l.history, l.history.intervalAt(c.Subregion, c.Period)
+	if h.costly(interval) {
+		if on.Decoded >= decodes {
+			on.Unfinished = true
+			return nil
+		}
+		on.Decoded++
+		if h.spreads.checks[interval]++; on.Decoded > usualDecodes || h.spreads.checks[interval] >= usualChecks {
+			h.spread(h.sealed(interval))
+		}
+	}
+	p := h.onePage(c.Subregion, c.Period)
+	if p != nil {
+		on.Relied[interval] = true
+	}
+	return p
 }
 
 func needUnless(sealed bool) Need {

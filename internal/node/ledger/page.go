@@ -153,8 +153,8 @@ func (l *Ledger) read(s int, period roster.Period) *page {
 		return p
 	}
 	if period >= l.floor && !l.subregion(s).hasPage(period) {
-		if all := l.history.sealed(l.history.intervalAt(s, period)); all != nil {
-			return all.page(period)
+		if p := l.history.onePage(s, period); p != nil {
+			return p
 		}
 	}
 	if blob := l.disk.Get(pageKey(s, period)); blob != nil {

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
@@ -31,7 +32,7 @@ const cachedIntervals = 16
 // history is the sealed part of the ledger: which segments it has adopted, what they say,
 // and their summaries and totals. It knows nothing of pages that can still change, or of tracks.
 //
-// It has no lock but its cache's. The ledger's lock guards it, as it does the pages.
+// It has no locks but those of its cache and spreads. The ledger's lock guards it, as it does the pages.
 type history struct {
 	plan *roster.Plan
 	disk disk.Disk
@@ -39,18 +40,23 @@ type history struct {
 	// segments and evidence list, for each subregion of span, the adopted segments that hold
 	// readings, and those that hold original batches.
 	segments, evidence []intervalSegments
-	cache              intervalCache
+	// newest is the last period of any segment of readings.
+	newest  roster.Period
+	cache   intervalCache
+	spreads spreads
 }
 
 // openHistory reads which segments the last checkpoint includes.
 func openHistory(plan *roster.Plan, d disk.Disk, span roster.Span, floor roster.Period) *history {
-	h := &history{plan: plan, disk: d, span: span}
+	h := &history{plan: plan, disk: d, span: span, newest: -1}
+	h.openSpreads()
 	for s := range span.All {
 		segments, evidence := intervalSegments{}, intervalSegments{}
 		d.Scan(segment.IntervalKey(tableAdopted, s, floor), disk.End(key(tableAdopted, s)), func(k, value []byte) bool {
 			id := segment.ID{Interval: h.intervalAt(s, roster.Period(binary.BigEndian.Uint32(k[3:]))), Hash: signedlog.Hash(k[7:])}
 			if len(value) == 0 {
 				segments.add(id)
+				h.newest = max(h.newest, id.Last)
 			} else {
 				evidence.add(id)
 			}
@@ -128,7 +134,11 @@ func (h *history) holds(id segment.ID) bool {
 // It returns the write that must go with the next checkpoint.
 func (h *history) addReadings(id segment.ID, all *sealedInterval) disk.Change {
 	h.segments[id.Subregion-h.span.First].add(id)
+	h.newest = max(h.newest, id.Last)
 	h.cache.put(all)
+	if h.isSpread(id.Interval) {
+		h.spread(all)
+	}
 	return disk.Change{Key: id.Key(tableAdopted), Value: []byte{}}
 }
 
@@ -157,10 +167,7 @@ func (h *history) sealed(interval segment.Interval) *sealedInterval {
 
 // sealedPage returns what the segments say of a period. The caller holds a lock.
 func (h *history) sealedPage(s int, period roster.Period) *page {
-	if all := h.sealed(h.intervalAt(s, period)); all != nil {
-		return all.page(period)
-	}
-	return &emptyPage
+	return cmp.Or(h.onePage(s, period), &emptyPage)
 }
 
 // load stops the process as damaged unless the disk has the very segment.
@@ -245,6 +252,7 @@ func (h *history) keptIn(interval segment.Interval) map[signedlog.Hash]bool {
 
 // expire forgets the intervals that ended before the floor.
 func (h *history) expire(floor roster.Period) {
+	h.expireSpreads(floor)
 	for s := range h.span.All {
 		h.segments[s-h.span.First].expire(floor)
 		h.evidence[s-h.span.First].expire(floor)

@@ -17,6 +17,8 @@ const (
 	Portion = message.Portion
 	// A chain that a copy lacks more than LongRun batches of has a backlog.
 	LongRun = 16
+	// stepsPerReply bounds what one reply has Prepare do. A batch that comes unasked gets none.
+	stepsPerReply = 32
 )
 
 // Serve answers a Fetch.
@@ -55,6 +57,9 @@ type Source struct {
 	Ration *Ration
 	// Admit, if not nil, says whether the peer may be the first to bring a batch.
 	Admit func(*signedlog.Batch) bool
+	// Prepare, if not nil, does at most so many slow steps that a new batch needs before it is added, and says whether they were
+	// the last. No step is needed twice. A batch that is not ready is still claimed, and is fetched again.
+	Prepare func(b *signedlog.Batch, most int) (done int, ready bool)
 
 	claim  claim
 	barred barred
@@ -225,7 +230,17 @@ func (s *Source) aimAt(want signedlog.Head) {
 
 // Add writes a batch that the peer holds. It has come from a storage node, or from a control process.
 func (s *Source) Add(now steady.Time, from message.Role, b *signedlog.Batch) signedlog.Outcome {
+	if _, ready := s.prepare(b, 0); !ready {
+		return signedlog.Orphan
+	}
 	return s.add(now, from, b, false)
+}
+
+func (s *Source) prepare(b *signedlog.Batch, most int) (done int, ready bool) {
+	if s.Prepare == nil || b.Log != s.Archive.Log || s.Archive.Has(b.Head) {
+		return 0, true
+	}
+	return s.Prepare(b, most)
 }
 
 func (s *Source) add(now steady.Time, from message.Role, b *signedlog.Batch, asked bool) signedlog.Outcome {
@@ -303,6 +318,7 @@ func (s *Source) ServeClaim(f message.Fetch) *message.Batches {
 }
 
 func (s *Source) takeBatches(now steady.Time, from message.Role, batches []*signedlog.Batch, kept func(*signedlog.Batch, signedlog.Outcome)) (progress bool) {
+	steps := stepsPerReply
 	for _, b := range batches {
 		if b == nil || b.Head.Incarnation != s.next.Incarnation || signedlog.CompareHeads(b.Head, s.next) <= 0 {
 			break
@@ -315,6 +331,10 @@ func (s *Source) takeBatches(now steady.Time, from message.Role, batches []*sign
 			s.next = b.Head
 			s.noteBarred(b)
 			continue
+		}
+		done, ready := s.prepare(b, steps)
+		if steps -= done; !ready {
+			return true
 		}
 		outcome := s.add(now, from, b, true)
 		// A parent that is not held, at a number that is, proves a fork further back.
