@@ -36,6 +36,8 @@ const (
 	// One challenge names at most maxChallenged slots, within challengePeriods.
 	maxChallenged    = 256
 	challengePeriods = 240
+	// denialsSaved is how much of the ration for replies is saved up: those to one challenge of the largest size.
+	denialsSaved = 5 * time.Minute
 )
 
 // tableDenial holds the replies to a challenge: subregion, period, id.
@@ -176,7 +178,7 @@ func (a *auditor) review(sub *subregion) {
 // missing, in time for the verdict to be in when the watermark reaches them.
 func (a *auditor) challenge(sub *subregion, watermark roster.Time) {
 	// A denial is about the log as far as this process has read it, which is too little until the primary has been compared.
-	if sub.audit.challenging || a.clock.Now() < sub.audit.challengeAt || sub.holders[0].debt.stale {
+	if sub.audit.challenging || a.clock.Now() < sub.audit.challengeAt || sub.holders[0].debt.stale || !sub.denials.Left(a.clock.Steady()) {
 		return
 	}
 	lead := challengeEvery + 2*heartbeat
@@ -244,18 +246,33 @@ func (a *auditor) takeDenial(c *challenge, h *holder, ask *signedlog.Inquiry, si
 	if s == nil {
 		return
 	}
-	if h == c.sub.holders[0] {
-		c.byPrimary = a.judge(c.sub, s, signed)
+	switch rows, _ := c.sub.data.Rows(ask); {
+	case h == c.sub.holders[0]:
+		// One with made-up rows is proof against the primary. It is also a denial, unless they swell it.
+		c.byPrimary = a.judge(c.sub, s, signed) && len(s.Rows) <= len(rows)+len(c.slots)
 		c.replies = slices.Insert(c.replies, 0, signed)
 		c.id = ask.ID
-	} else if rows, _ := c.sub.data.Rows(ask); slices.Equal(rows, s.Rows) {
+	case slices.Equal(rows, s.Rows):
 		c.replies = append(c.replies, signed)
+	default:
+		return
 	}
+	c.sub.denials.Spend(a.clock.Steady(), len(signed))
 	if c.byPrimary && len(c.replies) > 1 {
 		denied := &message.Denied{Subregion: c.sub.index, ID: c.id, Slots: c.slots, Replies: slices.Clone(c.replies)}
 		a.takeDenied(denied)
 		a.peers.tell(c.sub.index, &message.Message{Denied: denied})
 	}
+}
+
+// takePeersDenied charges the ration too, or a cheat could spend one at each replica.
+func (a *auditor) takePeersDenied(m *message.Denied) {
+	if a.layout.owned.Contains(m.Subregion) {
+		for _, signed := range m.Replies {
+			a.layout.subregion(m.Subregion).denials.Spend(a.clock.Steady(), len(signed))
+		}
+	}
+	a.takeDenied(m)
 }
 
 // takeDenied records the outcome of a challenge, this process's or a peer's.
@@ -265,6 +282,14 @@ func (a *auditor) takeDenied(m *message.Denied) {
 		a.disk.Write(disk.Change{Key: denialKey(m.Subregion, denial), Value: codec.Encode(m.Replies)})
 		a.ledger.Deny(m.Subregion, m.Slots, denial)
 	}
+}
+
+// storedReplies returns the replies behind a denial, unless they have expired. It leaves out the padded ones that an earlier release has kept.
+func storedReplies(from disk.Disk, s int, d ledger.Denial) (replies []codec.Signed, found bool) {
+	if codec.DecodeOwn(from.Get(denialKey(s, d)), &replies) != nil {
+		return nil, false
+	}
+	return slices.DeleteFunc(replies, signedlog.Padded), true
 }
 
 func denialKey(s int, d ledger.Denial) []byte {

@@ -78,8 +78,8 @@ func (a *auditor) evidenceIn(d ledger.GapEvidence, slot roster.Slot) api.Evidenc
 	case d.Proof != nil:
 		e.Value = new(d.Value.Float())
 		replies, e.Batch = a.proofOf(d, slot)
-	case d.Denial != nil && codec.DecodeOwn(a.disk.Get(denialKey(d.Subregion, *d.Denial)), &replies) != nil:
-		return e // they have expired
+	case d.Denial != nil:
+		replies, _ = storedReplies(a.disk, d.Subregion, *d.Denial)
 	}
 	for _, signed := range replies {
 		if s, err := signedlog.OpenStatement(signed, a.public); err == nil {

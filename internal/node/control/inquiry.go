@@ -111,6 +111,8 @@ func (in *inquirer) takeAnswer(node *storageNode, a *message.Answer) {
 	case q == nil || q.holder.node != node:
 	case a.Abridged != nil:
 		in.finish(q, a.Abridged.Restore(node.addr.Index, q.ask, q.rows))
+	case signedlog.Padded(a.Statement):
+		in.finish(q, nil) // it might be kept, and could be a thousand times what it says
 	default:
 		in.finish(q, a.Statement)
 	}

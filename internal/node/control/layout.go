@@ -40,6 +40,8 @@ type subregion struct {
 	silence    silence
 	// proofs rations the records of a primary that stands accused, and repeats the batches that are passed on again.
 	proofs, repeats *catchup.Ration
+	// denials rations the challenges by their replies, whose rows the primary chooses.
+	denials *catchup.Ration
 
 	expiry  expiry
 	sealing sealState
@@ -88,7 +90,8 @@ func (l *layout) follow(plan *roster.Plan, public *keys.Public, d disk.Disk, s i
 		sub.holders, h.node.holders = append(sub.holders, h), append(h.node.holders, h)
 	}
 	sub.proofs, sub.repeats = catchup.WriteRation(plan, s), catchup.WriteRation(plan, s)
-	sub.repeats.Saved = steady.Seldom
+	sub.denials = catchup.WriteRation(plan, s)
+	sub.repeats.Saved, sub.denials.Saved = steady.Seldom, denialsSaved
 	// The backups hold only what has passed this ration.
 	sub.holders[0].data.Ration = catchup.WriteRation(plan, s)
 	l.subregions = append(l.subregions, sub)

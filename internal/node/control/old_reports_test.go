@@ -35,7 +35,9 @@ func TestABatchFromManySealedIntervalsIsReadInStepsAndLosesNothing(t *testing.T)
 	if err != nil {
 		t.Fatal(err)
 	}
-	reads.OnSync = func(ticket uint64) { b.work = append(b.work, func() { reads.Flush(ticket); node.Synced(b.now, ticket) }) }
+	reads.OnSync = func(ticket uint64) {
+		b.work = append(b.work, func() { reads.Flush(ticket); node.Synced(b.now, ticket) })
+	}
 	b.nodes[center(0)] = node
 	b.connect(center(0))
 	b.run(30 * time.Second)

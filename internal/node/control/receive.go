@@ -81,7 +81,7 @@ func (n *Node) receiveFromPeer(p *peer, m *message.Message, current bool) {
 	case m.Carried != nil:
 		n.terminus.take(p, m.Carried)
 	case m.Denied != nil:
-		n.auditor.takeDenied(m.Denied)
+		n.auditor.takePeersDenied(m.Denied)
 	}
 }
 

@@ -113,9 +113,8 @@ func repliesFor(d disk.Disk, seg *segment.Segment) (all []segment.Replies) {
 			continue
 		}
 		seen[*note.Denial] = true
-		r := segment.Replies{Denial: *note.Denial}
-		if codec.DecodeOwn(d.Get(denialKey(seg.Subregion, r.Denial)), &r.Statements) == nil {
-			all = append(all, r)
+		if statements, found := storedReplies(d, seg.Subregion, *note.Denial); found {
+			all = append(all, segment.Replies{Denial: *note.Denial, Statements: statements})
 		}
 	}
 	return all

@@ -128,7 +128,21 @@ func OpenStatement(signed codec.Signed, public *keys.Public) (*Statement, error)
 	if !slices.ContainsFunc(public.Of(s.Node), signed.By) {
 		return nil, codec.ErrSignature
 	}
+	s.orderRows()
+	return s, nil
+}
+
+func (s *Statement) orderRows() {
 	slices.SortFunc(s.Rows, CompareRows)
 	s.Rows = slices.Compact(s.Rows)
-	return s, nil
+}
+
+// Padded reports whether a statement is over twice as long as it takes to say the same. It checks no signature.
+func Padded(signed codec.Signed) bool {
+	s := new(Statement)
+	if signed.Peek(kindStatement, s) != nil {
+		return true
+	}
+	s.orderRows()
+	return len(signed) > 2*(len(codec.Assemble(kindStatement, s, nil))+ed25519.SignatureSize)
 }

@@ -82,12 +82,17 @@ func (c *Catalog) failFetch(now steady.Time, h held) {
 
 // check has a node show that it has every byte of a segment. One that lacks it
 // asks for a piece instead, which goes with the next check.
-func (c *Catalog) check(now steady.Time, h held, put *segment.Piece) {
+func (c *Catalog) check(now steady.Time, h held, put *segment.Piece) { c.checkWith(now, h, nil, put) }
+
+// checkWith is given the process's own copy once that has been read, so that it is not hashed again for each piece.
+func (c *Catalog) checkWith(now steady.Time, h held, own codec.Signed, put *segment.Piece) {
 	// A peer may deliver the same segment while this reply is on its way, so only an earlier claim counts against the node.
 	question, claimed := &segment.Check{ID: h.ID}, h.state >= listed
 	_, _ = c.Random.Read(question.Nonce[:]) // a generator cannot fail
 	c.ask(now, h.link, h.link.node, h.item, &segment.Request{Check: question, Put: put}, func(now steady.Time, reply *segment.Reply) bool {
-		own := c.own(h.item)
+		if own == nil || h.stage == expired {
+			own = c.own(h.item)
+		}
 		switch {
 		case own == nil:
 			h.link.restUntil = now.Add(steady.Patience)
@@ -103,7 +108,7 @@ func (c *Catalog) check(now steady.Time, h held, put *segment.Piece) {
 			if put == nil && (claimed && h.state >= listed || reply.Altered || reply.Fingerprint != nil) {
 				c.fault(now, h)
 			}
-			c.check(now, h, segment.PieceOf(h.ID, own, reply.Want))
+			c.checkWith(now, h, own, segment.PieceOf(h.ID, own, reply.Want))
 		}
 		return true
 	})
