@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"example.com/levee/internal/node/routing"
 	"example.com/levee/internal/proto/catchup"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/report"
@@ -56,7 +57,15 @@ type intake struct {
 // cache: logging a report twice is harmless.
 type recentReports struct {
 	byID   map[report.ID]*entry
-	bySlot map[roster.Slot]*entry
+	bySlot map[slotVia]*entry
+	// origins has the subregions of those that the gateway heard, by what steers a receipt on the air.
+	origins map[routing.Ref]uint8
+}
+
+// slotVia keeps apart what each gateway has heard of a slot, since a neighbour can make up resends.
+type slotVia struct {
+	roster.Slot
+	via int
 }
 
 // entry is a report on its way to a receipt.
@@ -75,7 +84,7 @@ type entry struct {
 }
 
 func (in *intake) forget() {
-	in.recent = [2]recentReports{{map[report.ID]*entry{}, map[roster.Slot]*entry{}}, in.recent[0]}
+	in.recent = [2]recentReports{{map[report.ID]*entry{}, map[slotVia]*entry{}, map[routing.Ref]uint8{}}, in.recent[0]}
 }
 
 // Hear takes a whole report from the node's gateway.
@@ -86,6 +95,7 @@ func (n *Node) Hear(now roster.Time, encoded []byte) {
 		n.Reached(now)
 	}
 	if h, ok := n.admissible(encoded); ok {
+		n.recent[0].origins[routing.RefOf(report.IDOf(encoded))] |= n.origin(h.Subregion)
 		n.accept(h, encoded, n.Index)
 	}
 }
@@ -107,6 +117,9 @@ func (n *Node) accept(h report.Header, encoded []byte, via int) {
 	e := &entry{Header: h, id: report.IDOf(encoded), encoded: encoded, via: via, used: -1}
 	for _, m := range n.recent {
 		if known := m.byID[e.id]; known != nil && !known.abandoned {
+			if via != n.Index && via != known.via {
+				known = new(*known) // a neighbour's replay must not draw the receipt away
+			}
 			known.via = via
 			n.sendReceipts([]*entry{known})
 			return
@@ -117,11 +130,11 @@ func (n *Node) accept(h report.Header, encoded []byte, via int) {
 	}
 	if h.HasReading {
 		for _, m := range n.recent {
-			if earlier := m.bySlot[h.Slot]; earlier != nil && e.used < 0 {
+			if earlier := m.bySlot[slotVia{h.Slot, via}]; earlier != nil && e.used < 0 {
 				e.used = earlier.used
 			}
 		}
-		n.recent[0].bySlot[h.Slot] = e
+		n.recent[0].bySlot[slotVia{h.Slot, via}] = e
 	}
 	n.recent[0].byID[e.id] = e
 

@@ -229,7 +229,7 @@ func (n *Node) Receive(now roster.Time, from message.Addr, m *message.Message) {
 	case m.Stored != nil:
 		n.takeShares(m.Stored)
 	case m.Receipts != nil:
-		n.Air(n.hostNow, m.Receipts.List)
+		n.airFor(m.Receipts)
 	case m.Stray != nil:
 		n.dropStrayRecord(m.Stray)
 	case m.Leave != nil:

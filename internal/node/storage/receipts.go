@@ -1,12 +1,15 @@
 package storage
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
+	"example.com/levee/internal/node/routing"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/report"
+	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/signedlog"
 	"example.com/levee/internal/proto/steady"
 )
@@ -22,6 +25,8 @@ type flight struct {
 	batch     *signedlog.Batch
 	entries   []*entry
 	flushedAt steady.Time
+	// confirmedAt is when the first shares came.
+	confirmedAt steady.Time
 	// ticket is that of the Sync that makes the batch durable here.
 	ticket uint64
 	// shares has each backup's halves of the receipts, once it has synced.
@@ -47,47 +52,19 @@ type receiptTag struct {
 	ready bool
 }
 
-// preference picks the backup whose shares go into receipts. The primary
-// cannot check a share, but sensors resend when one is false; so a slot's next
-// receipt uses the other backup, and many resends move the preference.
-type preference struct {
-	preferred int
-	// first counts recent slots that got a first receipt, and resent those that came again
-	// after one from the preferred backup.
-	first, resent int
-	// generations are the backups' when they were last looked at.
-	generations [2]int
-}
-
-func (p *preference) choose(e *entry) int {
-	choice := p.preferred
-	switch e.used {
-	case -1:
-		p.first++
-	case p.preferred:
-		p.resent++
-		choice = 1 - p.preferred
-	}
-	if p.first >= 32 {
-		if 2*p.resent > p.first {
-			p.preferred = 1 - p.preferred
-		}
-		p.first, p.resent = 0, 0
-	}
-	if !e.receipts[choice].ready {
-		choice = 1 - choice
-	}
-	return choice
-}
-
 func (n *Node) takeShares(stored *message.Stored) {
 	backup := slices.Index(n.backups, stored.Peer)
 	if backup < 0 || stored.Log != n.own.Log {
 		return
 	}
+	n.silentSince[backup] = 0
 	for i, f := range n.flights {
 		if f.batch.Head == stored.Head && len(stored.Shares) == len(f.entries) && f.shares[backup] == nil {
 			f.shares[backup], f.due, n.unconfirmed = stored.Shares, n.now.Add(secondShareWait), 0
+			f.confirmedAt = cmp.Or(f.confirmedAt, n.now)
+			if f.confirmations() == 1 {
+				n.silentSince[1-backup] = cmp.Or(n.silentSince[1-backup], n.now)
+			}
 			n.name(n.flights[:i+1])
 		}
 	}
@@ -125,8 +102,8 @@ func (n *Node) release() {
 		confirmed, overdue := f.confirmations(), n.now >= f.due
 		switch {
 		case f.ticket <= n.synced && confirmed > 0 && (confirmed == len(n.backups) || overdue):
-			n.acknowledge(f)
-			return true
+			f.due = n.now.Add(secondShareWait)
+			return n.acknowledge(f)
 		case !overdue:
 		case n.now.Sub(f.flushedAt) >= steady.Timeout:
 			for _, e := range f.entries {
@@ -142,9 +119,20 @@ func (n *Node) release() {
 	})
 }
 
-func (n *Node) acknowledge(f *flight) {
+// acknowledge sends the receipts that need wait no longer, and reports whether that was the last.
+func (n *Node) acknowledge(f *flight) (all bool) {
 	n.preferRekeyed()
+	var ready []*entry
+	all = true
 	for i, e := range f.entries {
+		if e.answered() {
+			continue
+		}
+		if n.awaits(f, e) {
+			all = false
+			continue
+		}
+		ready = append(ready, e)
 		pair := n.ring.For(e.Sensor)
 		if e.Subregion != n.Index {
 			e.receipts[0] = receiptTag{e.id.CustodyTag(pair), true}
@@ -157,14 +145,17 @@ func (n *Node) acknowledge(f *flight) {
 			}
 		}
 	}
-	n.sendReceipts(f.entries)
+	n.sendReceipts(ready)
+	return all
 }
+
+func (e *entry) answered() bool { return e.receipts[0].ready || e.receipts[1].ready }
 
 // sendReceipts sends each ready receipt through the gateway that heard the report.
 func (n *Node) sendReceipts(entries []*entry) {
 	var byGateway [5][]report.Receipt
 	for _, e := range entries {
-		if !e.receipts[0].ready && !e.receipts[1].ready {
+		if !e.answered() {
 			continue
 		}
 		r := report.Receipt{Report: e.id, Slot: e.Slot, Tag: e.receipts[0].tag, Custody: e.Subregion != n.Index}
@@ -184,4 +175,23 @@ func (n *Node) sendReceipts(entries []*entry) {
 			n.tellLeaders(&message.Message{Receipts: &message.Receipts{Peer: via, List: receipts}})
 		}
 	}
+}
+
+// airFor has the gateway send a neighbour's receipts. Only a few pass for each report, so
+// false ones could shut out the true one: a neighbour may answer only its own subregion's reports.
+func (n *Node) airFor(m *message.Receipts) {
+	anothers := func(r report.Receipt) bool {
+		return slices.ContainsFunc(n.recent[:], func(recent recentReports) bool {
+			return recent.origins[routing.RefOf(r.Report)]&^n.origin(m.Peer) != 0
+		})
+	}
+	n.Air(n.hostNow, slices.DeleteFunc(slices.Clone(m.List), anothers))
+}
+
+// origin returns a subregion's bit in recentReports.origins, or 0 if it is out of hearing.
+func (n *Node) origin(subregion int) uint8 {
+	if distance := subregion - n.Index; max(distance, -distance) <= roster.StorageReach {
+		return 1 << (distance + roster.StorageReach)
+	}
+	return 0
 }

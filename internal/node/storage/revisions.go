@@ -72,7 +72,8 @@ func (n *Node) indexAgain() {
 func (n *Node) preferRekeyed() {
 	for i, backup := range n.backups {
 		if generation := n.Revisions.State().Rekeys(message.StorageAddr(backup).Process()); generation > n.generations[i] {
-			n.generations[i], n.preferred = generation, i
+			n.generations[i] = generation
+			n.insist(n.now, i)
 		}
 	}
 }
