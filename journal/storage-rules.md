@@ -210,7 +210,7 @@ A node that is given its new keys on its old disk vouches for what is on it, so 
 Proofs list every key that a node has had, and verify as before.
 
 **Receipts.** The new node shares a new key with each sensor, which the sensor derives from its own. Nothing is sent: the first receipt under the new key shows
-the sensor that there was a rekey, and it refuses the old key from then on. A sensor that reboots learns it again from its next receipt.
+the sensor that there was a rekey, and it refuses the old key from then on. That outlasts a reboot.
 
 **Who can derive what.** Storage nodes' signing keys follow from the root, so no control process can sign for one. In a network begun under `levee-format-1`
 that holds for each node once it has been rekeyed. To rekey them all, keep their disks and go one at a time.

@@ -13,6 +13,8 @@ import (
 //	4 bytes  its number, from 1, and in the top bit flagNewAddress
 //	         the packet under AES-GCM, with those four bytes as the nonce, and a tag of 16 bytes
 //
+// With the flag, the packet has an addressToken before it.
+//
 // Invariants:
 //   - No nonce is used twice with one key: each direction has its own key, and a sealer stops at maxNumber.
 //   - No datagram is delivered twice: a number that has been seen, or is too old to tell, is dropped.
@@ -22,10 +24,11 @@ const (
 
 	idSize, numberSize, tagSize, keySize = 4, 4, 16, 16
 
-	maxSealed = idSize + numberSize + MaxPacket + tagSize
+	// maxSealed is of a datagram with a token. Only an empty one has an id too.
+	maxSealed = numberSize + tokenSize + MaxPacket + tagSize
 	// maxNumber is what RFC 9001 allows one key, for packets of this size.
 	maxNumber = 1 << 28
-	// flagNewAddress tells a node that its address has changed, which it cannot see behind NAT.
+	// flagNewAddress tells a node that its address has changed, which it cannot see behind NAT. The node echoes the token with it.
 	flagNewAddress = 1 << 31
 )
 
@@ -80,7 +83,9 @@ func (s *sealer) seal(packet []byte, flags uint32) (datagram []byte, ok bool) {
 type opened struct {
 	packet []byte
 	// newest says that no datagram with a higher number has come.
-	newest, newAddress bool
+	newest bool
+	// token is nil without flagNewAddress.
+	token *addressToken
 }
 
 // open decrypts a datagram, less any id, in place, if it is authentic and has not come before.
@@ -95,7 +100,13 @@ func (o *opener) open(datagram []byte) (_ opened, ok bool) {
 	if err != nil || !o.seen.add(number) {
 		return opened{}, false
 	}
-	return opened{packet, number == o.seen.newest, header != number}, true
+	if header == number {
+		return opened{packet: packet, newest: number == o.seen.newest}, true
+	}
+	if len(packet) < tokenSize {
+		return opened{}, false
+	}
+	return opened{packet[tokenSize:], number == o.seen.newest, new(addressToken(packet))}, true
 }
 
 // windowWords allows for the jitter of a link that carries thousands of small packets a second.

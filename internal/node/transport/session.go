@@ -24,8 +24,6 @@ const (
 	// A hail is sent only along with a packet. The gap between hails grows from the first of these to the
 	// last.
 	firstHailGap, lastHailGap = 100 * time.Millisecond, time.Minute
-	// addressNotices is how often a node is told of its new address, since any datagram may be lost.
-	addressNotices = 3
 	// burstRoom is the bytes of one session that may wait to be read, or for TCP. More are lost.
 	burstRoom = 1 << 20
 )
@@ -56,8 +54,8 @@ type session struct {
 	out    *writer
 	// onUDP says that packets go as datagrams.
 	onUDP bool
-	// notices is how many more datagrams are to have flagNewAddress.
-	notices  int
+	// address is kept only by the control process.
+	address  destination
 	nextHail time.Time
 	hailGap  time.Duration
 }
@@ -164,10 +162,20 @@ func (s *session) hail() {
 
 // writeDatagram seals a packet and sends it over UDP. The caller holds s.mu.
 func (s *session) writeDatagram(packet []byte) {
+	cost := s.headers + numberSize + tokenSize + tagSize
+	// A packet that may not go is lost. The token goes without it, if it can.
+	if s.address.allows(cost + len(packet)) {
+		s.writeWith(s.address.token, packet)
+	} else if s.address.allows(cost) {
+		s.writeWith(s.address.token, nil)
+	}
+}
+
+// writeWith puts a token, unless it is nil, before the packet.
+func (s *session) writeWith(token *addressToken, packet []byte) {
 	var flags uint32
-	if s.notices > 0 {
-		s.notices--
-		flags = flagNewAddress
+	if token != nil {
+		flags, packet = flagNewAddress, slices.Concat(token[:], packet)
 	}
 	datagram, ok := s.sealer.seal(packet, flags)
 	if !ok {
@@ -201,18 +209,18 @@ func (s *session) takeDatagram(datagram []byte, from netip.AddrPort) {
 		return
 	}
 	s.mu.Lock()
+	s.address.hear(s.headers+len(datagram), o.token)
 	switch {
-	case s.atNode:
+	case s.atNode && o.token != nil:
 		s.onUDP = true
-	case len(o.packet) == 0:
+		s.writeWith(o.token, nil)
+	case s.atNode, len(o.packet) > 0:
+		s.onUDP = true
+	case o.token == nil:
 		s.writeDatagram(nil)
-	case o.newest && from.IsValid():
-		s.onUDP, s.notices = true, addressNotices
-	default:
-		s.onUDP = true
 	}
 	s.mu.Unlock()
-	if s.atNode && o.newAddress {
+	if s.atNode && o.token != nil {
 		s.hailOthers()
 	}
 	s.take(o.packet)
@@ -233,7 +241,11 @@ func (s *session) open(datagram []byte, from netip.AddrPort) (_ opened, ok bool)
 	defer s.opening.Unlock()
 	o, ok := s.opener.open(datagram)
 	if o.newest && from.IsValid() {
-		_ = connect(s.in.raw, from) // or with the next datagram
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if connect(s.in.raw, from) == nil { // or else with the next datagram
+			s.address.move(time.Now(), from)
+		}
 	}
 	return o, ok
 }

@@ -18,7 +18,28 @@ type pairKey struct {
 	mac              *MAC
 }
 
-// NewPairs starts with every node's first key.
+// Rekeys is the generation of each rekeyed node, as far as one sensor has learnt. It belongs with the
+// sensor's keys, in memory that outlasts a reboot, and is written at most MaxGeneration times for a node.
+type Rekeys map[int]int
+
+func (r *Rekeys) of(node int) int {
+	if r == nil {
+		return 0
+	}
+	return (*r)[node]
+}
+
+func (r *Rekeys) note(node, generation int) {
+	if r == nil || generation <= (*r)[node] {
+		return
+	}
+	if *r == nil {
+		*r = Rekeys{}
+	}
+	(*r)[node] = generation
+}
+
+// NewPairs starts with the keys that the sensor knew last.
 func NewPairs(k Sensor) Pairs { return Pairs{keys: k} }
 
 func (p *Pairs) of(node int) *pairKey {
@@ -27,15 +48,29 @@ func (p *Pairs) of(node int) *pairKey {
 			return &p.current[i]
 		}
 	}
-	p.current = append(p.current, pairKey{node: node, mac: p.keys.cache.mac(p.keys.receipt(node))})
+	k := pairKey{node: node, mac: p.keys.cache.mac(p.keys.receipt(node))}
+	if g := p.keys.Rekeys.of(node); g > 0 {
+		k = p.later(node, g)
+	}
+	p.current = append(p.current, k)
 	return &p.current[len(p.current)-1]
+}
+
+func (p *Pairs) later(node, generation int) pairKey {
+	return pairKey{node, generation, NewMAC(laterPair(p.keys.Own, node, generation))}
+}
+
+// adopt refuses the node's earlier keys from now on.
+func (p *Pairs) adopt(k pairKey) {
+	*p.of(k.node) = k
+	p.keys.Rekeys.note(k.node, k.generation)
 }
 
 // candidates returns a node's latest key and, if wanted, those that may have followed it.
 func (p *Pairs) candidates(node int, later bool) []pairKey {
 	all := []pairKey{*p.of(node)}
 	for g := all[0].generation + 1; later && g <= MaxGeneration; g++ {
-		all = append(all, pairKey{node, g, NewMAC(laterPair(p.keys.Own, node, g))})
+		all = append(all, p.later(node, g))
 	}
 	return all
 }
@@ -46,7 +81,7 @@ func (p *Pairs) Single(want Tag, nodes []int, tag func(*MAC) Tag) bool {
 		for _, node := range nodes {
 			for _, k := range p.candidates(node, later) {
 				if tag(k.mac) == want {
-					*p.of(node) = k
+					p.adopt(k)
 					return true
 				}
 			}
@@ -70,7 +105,8 @@ func (p *Pairs) Joint(want Tag, primary int, backups []int, tag func(*MAC) Tag) 
 	for _, backup := range backups {
 		for _, k := range p.candidates(backup, true) {
 			if first, found := needed[tag(k.mac)]; found {
-				*p.of(primary), *p.of(backup) = first, k
+				p.adopt(first)
+				p.adopt(k)
 				return true
 			}
 		}

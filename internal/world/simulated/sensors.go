@@ -28,6 +28,8 @@ type Sensors struct {
 	keys  func(roster.SensorID) keys.Sensor
 	ids   []roster.SensorID
 	state map[roster.SensorID]*sensorState
+	// rekeys is what each sensor keeps through a reboot.
+	rekeys map[roster.SensorID]*keys.Rekeys
 	// steps are the faults and repairs still to come.
 	steps agenda.Queue[step]
 }
@@ -69,8 +71,10 @@ const install scenario.Action = "install"
 
 // Sensors prepares some sensors, with the scenario's faults. They are off until Start.
 func (w *World) Sensors(ids []roster.SensorID, own func(roster.SensorID) keys.Sensor, on Air) *Sensors {
-	s := &Sensors{world: w, air: on, keys: own, ids: ids, state: make(map[roster.SensorID]*sensorState, len(ids))}
+	s := &Sensors{world: w, air: on, keys: own, ids: ids, state: make(map[roster.SensorID]*sensorState, len(ids)),
+		rekeys: make(map[roster.SensorID]*keys.Rekeys, len(ids))}
 	for _, id := range ids {
+		s.rekeys[id] = new(keys.Rekeys)
 		s.state[id] = &sensorState{shelved: w.Plan.Spare(id)}
 	}
 	for _, f := range w.timeline {
@@ -161,7 +165,9 @@ func (s *Sensors) change(now roster.Time, id roster.SensorID, was sensorState) {
 		s.air.Detach(addr)
 	}
 	if is.on() && (reboots || !was.on()) {
-		s.air.Attach(now, addr, s.world.sensor(id, s.keys(id), s.air.Port(addr), is.boots))
+		own := s.keys(id)
+		own.Rekeys = s.rekeys[id]
+		s.air.Attach(now, addr, s.world.sensor(id, own, s.air.Port(addr), is.boots))
 	}
 }
 

@@ -1,0 +1,67 @@
+package simulated
+
+import (
+	"testing"
+	"time"
+
+	"example.com/levee/internal/node/routing"
+	"example.com/levee/internal/proto/keys"
+	"example.com/levee/internal/proto/report"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/transceiver"
+	"example.com/levee/internal/world/scenario"
+)
+
+// outgoing is a diary that keeps the frames too.
+type outgoing struct {
+	diary
+	frames []transceiver.Frame
+}
+
+func (o *outgoing) Transmit(f transceiver.Frame)           { o.frames = append(o.frames, f) }
+func (o *outgoing) Port(transceiver.Addr) transceiver.Port { return o }
+
+// Storage 0 has been rekeyed, and then its backup captured. After the reboot, only the thief answers.
+func TestARebootedSensorStillRefusesAReplacedKey(t *testing.T) {
+	sc, err := scenario.Parse("reboot", []byte("layout: {subregions: 3}\nfaults: [{what: restart, who: sensor 0, at: 100s}]"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	plan, _ := sc.Plan(0)
+	authority, root := keys.Authority{}, keys.RootOf([]byte("ca"))
+	// listed reports whether the sensor says of any reading that it lacks a receipt.
+	listed := func(generationAfter int) (lacks bool) {
+		o := &outgoing{}
+		w, err := New(sc, plan, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		sensors := w.Sensors([]roster.SensorID{0}, func(id roster.SensorID) keys.Sensor { return authority.Sensor(plan, id) }, o)
+		for sensors.Start(0); o.wake < roster.Time(300*time.Second); {
+			if sensors.Due() <= o.wake {
+				sensors.Tick(sensors.Due())
+			}
+			now, generation := o.wake, 1
+			if now >= roster.Time(100*time.Second) {
+				generation = generationAfter
+			}
+			for o.station.Wake(now); len(o.frames) > 0; o.frames = o.frames[1:] {
+				encoded, _ := routing.ReportStart(o.frames[0].Payload)
+				if r, err := report.Parse(plan, encoded); err == nil {
+					id := report.IDOf(encoded)
+					lacks = lacks || len(r.Earlier) > 0
+					tag := id.Share(root.Storage(authority, plan, 0, generation).Ring().For(0)) ^ id.Share(authority.Storage(1).Ring().For(0))
+					o.station.Hear(now, transceiver.Frame{From: transceiver.OfStorage(0), To: transceiver.OfSensor(0),
+						Payload: routing.Receipts{Stubs: []routing.Stub{{Ref: routing.RefOf(id), Tag: tag}}}.Encode()})
+				}
+			}
+		}
+		return lacks
+	}
+	if listed(1) {
+		t.Error("it takes no receipt under the present key")
+	}
+	if !listed(0) {
+		t.Error("it drops its readings for receipts under the replaced key")
+	}
+}
