@@ -23,7 +23,7 @@ func (o *outgoing) Port(transceiver.Addr) transceiver.Port { return o }
 
 // Storage 0 has been rekeyed, and then its backup captured. After the reboot, only the thief answers.
 func TestARebootedSensorStillRefusesAReplacedKey(t *testing.T) {
-	sc, err := scenario.Parse("reboot", []byte("layout: {subregions: 3}\nfaults: [{what: restart, who: sensor 0, at: 100s}]"))
+	sc, err := scenario.Parse("reboot", []byte("layout: {subregions: 3, length: 40}\nmobility: {roam: 10}\nfaults: [{what: restart, who: sensor 0, at: 100s}]"))
 	if err != nil {
 		t.Fatal(err)
 	}
