@@ -9,3 +9,6 @@
 **Cost.** A backlog queues a little more: in the link's own test, a probe behind one takes up to 70 ms longer at the 99th percentile.
 
 **Tests.** `TestJitterIsNotTakenForAQueue`.
+
+**On real processes.** One network of 12 subregions on one machine, under load, on the imitated link with 400 ms of jitter: five nodes were cut off for ten minutes in a flood. They were available 34 to 47 s after the repair,
+where such a link had needed 350 s. No promise was broken in 20,177 answers, and no stream's label was stale. So jitter can explain the outage runs that failed on separate machines, but whether that rig had any is still unknown. The three named links have not been run again.

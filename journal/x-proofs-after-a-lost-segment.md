@@ -4,8 +4,10 @@
 `levee verify --key authority.json`: the evidence gives other gaps than the signed answer. They pass with `public.json`, and the drill found no wrong row or `complete` in the answers.
 It showed with each of the seeds 4460, 4462 and 4464, in two to four proofs.
 
-**Cause.** Not traced. The proof may carry batches that tell of slots which the ledger has as silent.
+**Cause.** A proof carries the original batches that were kept as evidence. They also tell of readings that the ledger had only from the lost segment, and so lists as silent.
 
-**Fix.** None has been tried. It takes more failures than the promises allow, or perhaps the restore of a backup that lacks a segment.
+**Fix.** A proof leaves kept batches out while a segment nearby is lost, as it already did while one is unread.
 
-**Test.** `tools/recorder/run.py beyond`, under P72.
+**Cost.** Such a proof rests on the Authority's segments alone for sealed time.
+
+**Tests.** `TestAProofHoldsThoughItsSegmentIsLostAndEvidenceOfItIsNot`, and `tools/recorder/run.py beyond` under P72.

@@ -84,6 +84,11 @@ func (t *PendingQuery) Prove(a *api.Answer) ledger.Section {
 	section.Sightings = n.ledger.ExpiredSightings(asked, section.Span())
 	section.Revocations = n.revoker.cutToHeld(n.ledger.RevocationsNear(section.Span()))
 	sealed, kept := n.ledger.SegmentsFor(asked, section.Span(), refs, witnessPeriods)
+	// A kept batch also has readings that the ledger knows only from their segments, which may be unread or lost.
+	if slices.ContainsFunc(t.parts, func(s ledger.Standing) bool { return s.Facts.UnreadIn(0, roster.Never) }) ||
+		slices.ContainsFunc(c.logs, func(s int) bool { return len(n.history.catalog.Lost(s)) > 0 }) {
+		kept = nil
+	}
 	var drafts []*segment.Segment
 	if n.history.deletedAhead(c.logs) || n.ledger.Inherits(section.Span()) {
 		drafts = n.ledger.DraftsFor(asked, section.Span(), refs)
@@ -101,10 +106,7 @@ func (t *PendingQuery) Prove(a *api.Answer) ledger.Section {
 	for _, log := range nearestFirst(c.logs, section.Span()) {
 		c.take(log, window.first, window.last+witnessPeriods, window.adds)
 	}
-	// A kept batch also has readings that the ledger knows only once it has read their segments.
-	if !slices.ContainsFunc(t.parts, func(s ledger.Standing) bool { return s.Facts.UnreadIn(0, roster.Never) }) {
-		c.takeKept(kept, n.Plan.PeriodAt(q.From), n.Plan.PeriodAt(q.To))
-	}
+	c.takeKept(kept, window.first, window.last)
 	c.follow(refs, latest)
 	section.Segments = append(section.Segments, n.vouch(drafts, c.batches)...)
 	section.Rivals = n.rivalsAmong(c.batches, section.Revocations)
