@@ -10,3 +10,5 @@ counts as only listed, so it is checked again soon, and no batch is deleted on i
 **Cost.** A small message between control processes for each check. A round takes as much longer as its node was away.
 
 **Test.** `TestACopyKeepsItsTurnInTheRoundThroughACutOrAChangeOfLeader`.
+
+**An independent try** went through restarts, changes of leader and replies that never come, and found the round whole. Campaign seed 7102664 is [another bug](x-altered-copy-untold.md).

@@ -111,7 +111,7 @@ func (n *Node) receiveFromNode(leader *peer, node *storageNode, m *message.Messa
 	case m.Answer != nil:
 		n.inquiries.takeAnswer(node, m.Answer)
 	case m.SegmentReply != nil:
-		n.history.catalog.Take(n.clock.Steady(), node.addr, m.SegmentReply)
+		n.history.takeReply(node, m.SegmentReply)
 	case m.Horizon != nil:
 		n.expirer.takeHorizon(m.Horizon)
 	case m.Stray != nil && !relayed:

@@ -177,6 +177,19 @@ func (hist *history) tendCopies(node *storageNode) {
 		route.Leader = &node.leader.addr
 	}
 	hist.catalog.Tend(hist.clock.Steady(), index, route)
+	hist.watchCopies(node)
+}
+
+// takeReply records a fault at once. The copy is repaired within moments, so after a restart nothing would show it.
+func (hist *history) takeReply(node *storageNode, reply *segment.Reply) {
+	before := hist.catalog.FaultAt(node.addr.Index)
+	if hist.catalog.Take(hist.clock.Steady(), node.addr, reply); hist.catalog.FaultAt(node.addr.Index) != before {
+		hist.watchCopies(node)
+	}
+}
+
+func (hist *history) watchCopies(node *storageNode) {
+	index := node.addr.Index
 	// The cause names this process, since another replica has not seen what it has.
 	keeper := hist.layout.subregion(max(hist.layout.owned.First, min(index, hist.layout.owned.Last)))
 	cause := fmt.Sprintf("%s segments at control %d", node.addr, hist.index)
