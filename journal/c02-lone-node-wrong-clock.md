@@ -17,4 +17,9 @@ With one replica and one node, queries are refused while that node's clock drift
 **What failed.** The search broke the first version twice. A node whose clock kept moving voided the reports that spoke against it, again and again, so reports now count for 3 s against a drift.
 But that let a clock that gains 0.5 s a second pass at 4 s, so a small drift ahead still voids them.
 
-**An independent try** read the search and its three allowances, and found no other way. Each allowance needs all nodes but one to be out, and then no part can be `complete`.
+**An independent try** read the search and its three allowances. Each needs all nodes but one to be out, and then no part can be `complete`. The search has no clock that goes wrong again and again, and those broke the rule twice for a lone replica in an outage:
+
+- Its own clock jumped every second. Reading and judging waited for a verdict after each jump, so a flood had no alarm. They now wait 10 s at most. `TestAClockThatKeepsJumpingInAnOutageHoldsNoAlarmBack`.
+- One of two nodes kept leaping ahead and back. Each leap voided the sensors' word, and half of the queries were refused. A node that does so alone is now passed over. `TestANodeWhoseClockKeepsLeapingStopsNoAnswersInAnOutage`.
+
+A process whose clock stands still while it runs does no timed work at all, so only another replica raises alarms. All its timers come from that clock, as a real machine's do.

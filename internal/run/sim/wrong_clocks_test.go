@@ -195,3 +195,19 @@ faults:
 		t.Error("no answer had rows")
 	}
 }
+
+func TestANodeWhoseClockKeepsLeapingStopsNoAnswersInAnOutage(t *testing.T) {
+	t.Parallel()
+	settings := `layout: {subregions: 5, sensors: 40, length: 100}
+deployment: {replicas: 1}
+queries: {rate: 0, watch: 0, census: 0}
+faults:
+  - {what: cut, who: storage 3-4, from: backhaul, at: 45s}
+  - {what: cut, who: storage 0, from: backhaul, at: 45s}`
+	for at := 70; at < 100; at += 3 {
+		settings += fmt.Sprintf("\n  - {what: skew-clock, who: storage 1, at: %ds, for: 1.5s, offset: 1h}", at)
+	}
+	if got := calmStory(t, settings).presentAnswers(85*time.Second, 95*time.Second, 2); got < 200 {
+		t.Errorf("%d of 200 answers had rows", got)
+	}
+}

@@ -41,6 +41,8 @@ type Keeper struct {
 	// wall is the latest reading of the wall clock. doubted is what now was at the start, or
 	// at the last jump.
 	wall, doubted roster.Time
+	// firstDoubted is the first of the latest doubts that followed each other with no verdict, and no rest, between.
+	firstDoubted roster.Time
 	// reported is a time that the sensors have reached. It is kept up only while other clocks are behind now.
 	reported roster.Time
 	verdict  Verdict
@@ -106,11 +108,16 @@ func (k *Keeper) vouched() roster.Time {
 func (k *Keeper) Verdict() Verdict { return k.verdict }
 
 // Checking reports whether a verdict is still to be expected at any moment.
-func (k *Keeper) Checking() bool { return k.verdict == Unchecked && k.now.Sub(k.doubted) < quorumWait }
+func (k *Keeper) Checking() bool { return k.awaited() && k.now.Sub(k.doubted) < quorumWait }
 
 // Listening reports whether, since a leap, the first live report is still to be expected at any moment.
 func (k *Keeper) Listening() bool {
-	return k.verdict == Unchecked && k.arrears.contests(k.wall) && k.arrears.leads == nil
+	return k.awaited() && k.arrears.contests(k.wall) && k.arrears.leads == nil
+}
+
+// awaited reports whether work may wait for a verdict. A clock that keeps jumping never has one.
+func (k *Keeper) awaited() bool {
+	return k.verdict == Unchecked && k.now.Sub(k.firstDoubted) < longestWait
 }
 
 // Jumped reports whether the wall clock has jumped, and not been found InStep since.
@@ -154,6 +161,9 @@ func (k *Keeper) Read(wall roster.Time) (jumped bool) {
 
 func (k *Keeper) doubt() {
 	clear(k.storage)
+	if k.verdict != Unchecked || k.firstDoubted == 0 || k.now.Sub(k.doubted) >= longestWait {
+		k.firstDoubted = k.now
+	}
 	k.doubted, k.verdict, k.votes = k.now, Unchecked, [verdicts]int{Unchecked: k.voters}
 	k.fallen, k.peers, k.lastLeap, k.checked, k.mayHaveStopped = 0, nil, 0, false, false
 	k.sensors, k.heard, k.creep = poll{began: k.wall}, heard{}, creep{}

@@ -20,6 +20,9 @@ import "time"
 // give a verdict. From then on, those that have answered will do.
 const quorumWait = 2 * time.Second
 
+// longestWait bounds how long reading and judging wait for a verdict, however many jumps follow each other.
+const longestWait = 10 * time.Second
+
 func (k *Keeper) decide() {
 	switch k.verdict = k.weigh(); {
 	case k.verdict == Slow:

@@ -154,6 +154,11 @@ func (k *Keeper) noteChange(before opinion, o *opinion) {
 	if !o.verdict.Wrong() || o.settled == before.settled || o.fell || before.wall == 0 && !k.checked {
 		return
 	}
+	// One that leaps again and again, and alone, is at fault itself. Had this clock stopped, the others would say so too.
+	rationed := o.leapt > k.rationedFrom && o.sent.Sub(o.leapt) < leapRation
+	if rationed && before.verdict == InStep && k.votes[InStep] > 0 && k.dissenters() == 1 {
+		return
+	}
 	// Reports that came on time a moment ago cannot show that the clock has not gained a few seconds since.
 	if before.settled != 0 && !apart(o.lead, before.lead, Tolerance) && (o.verdict == Slow || o.lead < -overdueAfter) {
 		k.heard.from = k.wall.Add(-driftMemory)
@@ -164,7 +169,7 @@ func (k *Keeper) noteChange(before opinion, o *opinion) {
 		return
 	}
 	k.mayHaveStopped = true
-	if o.leapt > k.rationedFrom && o.sent.Sub(o.leapt) < leapRation {
+	if rationed {
 		return
 	}
 	// The older opinions would go on vouching for a clock that has stopped, until their nodes are next asked. While they
@@ -190,6 +195,15 @@ func (k *Keeper) opinions(yield func(opinion) bool) {
 			return
 		}
 	}
+}
+
+func (k *Keeper) dissenters() (count int) {
+	for o := range k.opinions {
+		if o.verdict.Wrong() {
+			count++
+		}
+	}
+	return count
 }
 
 // inStepSince counts the servers that were asked at a time or later, and agreed.
