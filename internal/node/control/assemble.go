@@ -101,7 +101,7 @@ func (n *Node) assembleRevisions(signer ed25519.PrivateKey) {
 	n.revoker = revoker{book: n.Revisions, signer: signer, ledger: n.ledger, disk: n.Disk, log: n.Log, plan: n.Plan, clock: &n.clock, layout: &n.layout,
 		follower: &n.follower, obeyed: map[revision.ID]bool{}, first: map[roster.SensorID]revision.Revocation{},
 		awaited: map[int]signedlog.Vector{}, ancestors: map[ancestor]bool{}, reader: &n.reader}
-	n.withdrawer = withdrawer{book: n.Revisions, office: &n.office}
+	n.withdrawer = withdrawer{book: n.Revisions, office: &n.office, saved: map[savedLog][]signedlog.Vector{}}
 	n.ledger.TellBranches(n.revoker.leadsTo)
 	for _, sub := range n.layout.subregions {
 		sub.data.Reissue(signer)

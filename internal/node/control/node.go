@@ -143,6 +143,9 @@ func Open(now roster.Time, o Options) (*Node, error) {
 	n.revoker.recall()
 	n.revoker.follow()
 	n.clock.start(now, plan, n.ledger, &n.layout)
+	if err := n.recordSaved(); err != nil {
+		return nil, err
+	}
 	if err := n.reader.replay(); err != nil {
 		return nil, err
 	}

@@ -32,6 +32,7 @@ type record struct {
 	Order   *ledger.Order   `cbor:"5,keyasint,omitempty"`
 	// Asker is set if the action must be withdrawn should its token turn out to have been ended.
 	Asker   *asker         `cbor:"6,keyasint,omitempty"`
+	Saved   *saved         `cbor:"7,keyasint,omitempty"`
 	Segment *catalog.Entry `cbor:"20,keyasint,omitempty"`
 }
 

@@ -98,8 +98,8 @@ func (rd *reader) readRecords(sub *subregion, b *signedlog.Batch) {
 		if r.Action != nil {
 			sub.actions = append(sub.actions, *r.Action)
 		}
-		if r.Asker != nil && rd.layout.owned.Contains(sub.index) {
-			rd.withdrawer.note(sub, r)
+		if rd.layout.owned.Contains(sub.index) {
+			rd.withdrawer.note(sub, b.Head, r)
 		}
 		if r.Segment != nil {
 			rd.history.readEntry(*r.Segment)

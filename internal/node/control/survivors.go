@@ -1,13 +1,17 @@
 package control
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
 	"example.com/levee/internal/node/ledger"
+	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/report"
+	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/signedlog"
 )
@@ -18,6 +22,37 @@ const lostLingers = time.Hour
 // restoredAt returns when the network was last restored, or 0 if it never was.
 func restoredAt(public *keys.Public) roster.Time {
 	return roster.Time(0).Add(time.Duration(public.Era().Number) * time.Millisecond)
+}
+
+// saved is a record of how much of its office log the backup had, from which an era began. It is a stored format.
+type saved struct {
+	Era     revision.Era
+	Records signedlog.Vector
+}
+
+// eraKey holds the last era in which the store has been opened.
+var eraKey = []byte("Era")
+
+// recordSaved must be called before the logs are read. A store that has a checkpoint from before the era is the backup's.
+// It says so in the logs, since replicas that start empty must know it too when a survivor comes.
+func (n *Node) recordSaved() error {
+	era, opened := n.Revisions.State().MarkedEra, revision.Era(0)
+	if blob := n.Disk.Get(eraKey); blob != nil {
+		if err := codec.DecodeOwn(blob, &opened); err != nil {
+			return fmt.Errorf("the store's era is damaged; empty this directory to rebuild it from storage: %w", err)
+		}
+	}
+	if opened >= era {
+		return nil
+	}
+	if n.Disk.Get(cursorsKey) != nil {
+		for _, sub := range n.layout.ownedSubregions() {
+			r := record{Saved: &saved{era, sub.office.Vector()}}
+			sub.office.Append(n.office.signer, n.office.incarnation, [][]byte{codec.Encode(r)})
+		}
+	}
+	n.Disk.Write(disk.Change{Key: eraKey, Value: codec.Encode(era)})
+	return nil
 }
 
 // blameable returns the witness records with false tags that may be held against a report's sender. The lost

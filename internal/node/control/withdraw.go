@@ -8,11 +8,14 @@ import (
 	"example.com/levee/internal/node/alarm"
 	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/proto/revision"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/signedlog"
 )
 
 // A part of the network that has missed a token's revocation still takes its actions. Those
 // that hide something are withdrawn once the parts meet: an acknowledgement, a clear and a
 // retirement. The withdrawal is a record too, so it stands wherever the action is known.
+// So are those that a survivor brings from a lost network, unless the backup had them.
 
 // asker is the token that asked for an action. It is a stored format.
 type asker struct {
@@ -26,6 +29,8 @@ type withdrawer struct {
 	office *office
 
 	actions []askedAction
+	// saved has each replica's word on how much of a subregion's office log an era's backup had.
+	saved map[savedLog][]signedlog.Vector
 	// The first judged of the actions stand under the revisions in state.
 	judged int
 	state  *revision.State
@@ -33,7 +38,13 @@ type withdrawer struct {
 
 type askedAction struct {
 	sub *subregion
+	in  signedlog.Head
 	record
+}
+
+type savedLog struct {
+	subregion int
+	era       revision.Era
 }
 
 // asker returns nil for an action that came with no token.
@@ -44,8 +55,22 @@ func (w *withdrawer) asker(by *revision.Bearer) *asker {
 	return &asker{*by, w.book.State().Era}
 }
 
-func (w *withdrawer) note(sub *subregion, r record) {
-	w.actions = append(w.actions, askedAction{sub, r})
+// note takes every record of an owned subregion, with its batch.
+func (w *withdrawer) note(sub *subregion, in signedlog.Head, r record) {
+	if r.Asker != nil {
+		w.actions = append(w.actions, askedAction{sub, in, r})
+	}
+	if r.Saved != nil {
+		log := savedLog{sub.index, r.Saved.Era}
+		w.saved[log], w.judged = append(w.saved[log], r.Saved.Records), 0
+	}
+}
+
+// lost reports whether an action was taken in a lost network, after its backup.
+func (w *withdrawer) lost(a askedAction) bool {
+	words := w.saved[savedLog{a.sub.index, w.state.Era}]
+	had := func(v signedlog.Vector) bool { return v.Covers(signedlog.Vector{a.in}) }
+	return len(words) > 0 && a.Asker.Era != w.state.Era && !slices.ContainsFunc(words, had)
 }
 
 // review judges what is new, or everything if the revisions have changed.
@@ -55,15 +80,17 @@ func (w *withdrawer) review() {
 	}
 	for ; w.judged < len(w.actions); w.judged++ {
 		if a := w.actions[w.judged]; a.Asker.Era == w.state.Era && w.state.Disowns(a.Asker.Bearer, a.Action.At) {
-			w.withdraw(a)
+			w.withdraw(a, fmt.Sprintf("came from token %q, which had been revoked or replaced", a.Asker.Name))
+		} else if w.lost(a) {
+			w.withdraw(a, "was made in the lost network, after the backup that this one was restored from")
 		}
 	}
 }
 
 // withdraw is the same at every replica, so the operator log shows it once.
-func (w *withdrawer) withdraw(a askedAction) {
+func (w *withdrawer) withdraw(a askedAction, why string) {
 	entry := api.Action{At: a.Action.At + 1, What: api.VerbWithdraw, Subject: a.Action.Subject, By: "control center",
-		Comment: fmt.Sprintf("the %s came from token %q, which had been revoked or replaced", a.Action.What, a.Asker.Name)}
+		Comment: fmt.Sprintf("the %s %s", a.Action.What, why)}
 	switch {
 	case slices.Contains(a.sub.actions, entry):
 	case a.Event != nil:
@@ -73,6 +100,19 @@ func (w *withdrawer) withdraw(a askedAction) {
 	default:
 		undo := *a.Order
 		undo.Verb = ledger.Void
-		w.office.recordOrder(record{Action: &entry, Order: &undo}, nil)
+		if r := (record{Action: &entry, Order: &undo}); w.isHome(a.sub, undo.Sensor) {
+			w.office.recordOrder(r, nil)
+		} else {
+			w.office.record(a.sub, r, nil)
+		}
 	}
+}
+
+// isHome is false for a sensor that only a lost network had, even if its id has been given out again elsewhere.
+func (w *withdrawer) isHome(sub *subregion, id roster.SensorID) bool {
+	if !w.office.plan.Exists(id) {
+		return false
+	}
+	home, _ := w.office.plan.Home(id)
+	return home == sub.index
 }

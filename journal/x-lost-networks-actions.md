@@ -1,0 +1,15 @@
+# A survivor brought back the lost network's retirements and acknowledgements
+
+**How it showed.** A sensor was retired and an alarm acknowledged after a backup. The restored network listed the sensor's silence as a gap, until a storage node of the lost one returned. Then it answered `complete`, and the alarm was acknowledged.
+
+**Cause.** Actions are in the office logs, which storage nodes hold. Nothing told the backup's records from the lost network's later ones, since both are of the earlier era.
+
+**Fix.** When a control process first opens a backup's store, it writes in each office log how far that log went. An acknowledgement, clear or retirement of another era that lies beyond is withdrawn, like one by a revoked token.
+The record is in the log, so replicas that start empty know it too. Notes, enrolments and alarms stay, since they hide nothing.
+
+Dating the backup would have been simpler, but a wrong clock would then withdraw what the backup had.
+
+**Cost.** An office record has one more field, and a control store the key `Era`. The action counts for a moment before it is withdrawn, and withdrawing a retirement also ends an earlier one of that sensor.
+Networks that an earlier release restored have no such record, and the first release's actions name no era: those still come back.
+
+**Tests.** `TestASurvivorBringsNoActionThatHidesAnything`.
