@@ -40,13 +40,19 @@ func (s *Server) mayLack(c *call, unreachable []int) []int {
 	return unreachable
 }
 
+// knowsTokens reads the clock first, since that is how a process finds that it has been paused.
+func (s *Server) knowsTokens() bool {
+	s.Node.Clock(s.Now())
+	return s.Node.KnowsRevisions() && len(s.ownDoubts()) == 0
+}
+
 // refuseUnheardOf refuses for now a token that the process may have yet to learn of, or returns nil.
 // Another process that has caught up can settle that.
 func (s *Server) refuseUnheardOf(c *call) error {
 	token := tokenOf(c.Request)
 	hash := revision.HashOf(token)
 	ended := hash == revision.HashOf(s.Token) || hash == revision.HashOf(s.ViewerToken) || s.Node.Revisions.State().HasIssued(hash)
-	if _, peer := s.peerTokens.open(token); token == "" || ended || peer || s.Node.KnowsRevisions() {
+	if _, peer := s.peerTokens.open(token); token == "" || ended || peer || s.knowsTokens() {
 		return nil
 	}
 	if s.askingAboutToken.TryLock() {

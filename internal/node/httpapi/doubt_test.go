@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"slices"
 	"testing"
+	"time"
 
 	"example.com/levee/api"
 )
@@ -85,5 +86,18 @@ func TestAProcessThatIsBehindAsksAnotherAboutAToken(t *testing.T) {
 	}
 	if resp, _ := w.request(http.MethodGet, "/v1/rules", "wrong", ""); resp.StatusCode != http.StatusUnauthorized {
 		t.Errorf("a wrong token gets %s", resp.Status)
+	}
+}
+
+func TestAProcessThatResumesDoesNotCallANewTokenWrong(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 0)
+	for w.now().Sub(start) < settled {
+		w.step(settled / 1000)
+	}
+	w.grantAt(1, "dana", "good")
+	w.clock.Add(int64(time.Minute))
+	if resp, _ := w.request(http.MethodGet, "/v1/settings", "good", ""); resp.StatusCode != http.StatusServiceUnavailable {
+		t.Errorf("it gets %s", resp.Status)
 	}
 }
