@@ -8,6 +8,6 @@
 
 **Cost.** A push or a reply takes the lock twice. New batches are not counted, so a refill is as fast as before.
 
-**Left.** A frame of batches is still decoded before the door sees it. That takes time in proportion to its bytes, which only the node's link limits.
-
 **Tests.** `TestOnlyBatchesThatWereAskedForReachTheSignatures` and `TestABacklogOfHoursIsNotHeldUpAtTheDoor`.
+
+**An independent try** at frames of every long kind found that 4 MiB of batches with empty entries took 99 MB to decode, before the door saw them. A frame with a batch that begins beyond a portion is now dropped unparsed: `TestBatchesBeyondAPortionAreNotDecoded`. The worst other frame tried, a note of revisions, took under 50 ms.

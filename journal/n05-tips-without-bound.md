@@ -10,3 +10,5 @@ A listing that outgrows the process's own copy by two pages begins again after 4
 **Cost.** A holder with over 2,048 rival tips that have all expired is not read until it has obeyed the horizon.
 
 **Tests.** `TestAListingThatNeverEndsKeepsFewTipsAndIsNeverMatched` and `TestANodesFrameThatWouldSwellIsNotDecoded`.
+
+**An independent try** found that no test failed if the link stopped measuring frames. `TestOnlyANodesFramesAreMeasuredAndAnOversizeOneEndsNothing` now does.

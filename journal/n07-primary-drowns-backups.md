@@ -9,3 +9,5 @@
 **Cost.** A log has a digest from five tips on, not seventeen: 34 bytes more in each reply in which it has moved. The whole reply, once a minute, may still take several packets.
 
 **Test.** `TestWhatHasMovedFitsAPacketAndHidesNothing`.
+
+**An independent try** found that no test failed if a storage node stopped using `Brief`. `TestAReplyFitsAPacketThoughEveryChainHasMoved` now does.

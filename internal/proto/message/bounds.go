@@ -5,6 +5,9 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/fxamacker/cbor/v2"
+
+	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/segment"
 	"example.com/levee/internal/proto/signedlog"
@@ -44,10 +47,36 @@ var errBounds = errors.New("the frame is too long for its kind")
 // DecodeFrom is Decode for a frame from a process of some role. A tip that takes
 // one byte in a frame takes 48 once decoded, so a storage node's frames are measured first.
 func DecodeFrom(sender Role, frame []byte) (*Message, error) {
-	if sender == Storage && len(frame) > maxStatus && len(frame) > longestFrame(frame) {
+	if sender == Storage && len(frame) > maxStatus && (len(frame) > longestFrame(frame) || overrunsPortion(frame)) {
 		return nil, errBounds
 	}
 	return Decode(frame)
+}
+
+// overrunsPortion reports whether a frame has a batch that begins beyond a Portion. It leaves the batches unparsed, since that is the costly part.
+func overrunsPortion(frame []byte) bool {
+	var m struct {
+		Reply *struct {
+			_              struct{} `cbor:",toarray"`
+			Fetch, Horizon cbor.RawMessage
+			Batches        []codec.Signed
+			Tips, Declined cbor.RawMessage
+		} `cbor:"6,keyasint"`
+	}
+	if len(frame) <= Portion || frame[0] != leadOneField {
+		return false
+	}
+	if err := codec.Decode(frame, &m); err != nil || m.Reply == nil {
+		return err != nil
+	}
+	size := 0
+	for _, signed := range m.Reply.Batches {
+		if size >= Portion {
+			return true
+		}
+		size += len(signed)
+	}
+	return false
 }
 
 // longestFrame returns the bound for a frame's kind, from its first three bytes.
