@@ -13,3 +13,7 @@ Until then the subregion is `unavailable` if another holder cannot be read. Afte
 To distrust every restart would make a dead node's neighbours `unavailable` after any power cut that one replica does not come back from. `TestKnownIssueAShortRollbackHidesAnEnrolment` shows it.
 
 **Tests.** `TestAWipedHolderDoesNotStandInForOneThatHasAnEnrolment` and `TestAHoldersWordThatItHasAnEnrolmentEndsWithItsDisk`.
+
+**An independent try** at wipes and rollbacks of the holders found that a replica with an empty disk noticed no wipe, not even the primary's, and could say `complete`. It looked at each first claim once, while its own copy was empty.
+It now looks again as its copy grows, until it has had the records whole, and takes a backup that lacks a whole chain for wiped. A node that passes for a new start in every reply no longer costs a sync each time.
+Tests: `TestAnEmptyReplicaTellsAWipedHolderFromOneThatWasAway` and `TestAnEmptyReplicaAnswersWhileItsTwinAndABackupAreDown`.

@@ -2,6 +2,7 @@ package control
 
 import (
 	"fmt"
+	"slices"
 
 	"example.com/levee/internal/node/control/fresh"
 	"example.com/levee/internal/platform/disk"
@@ -78,19 +79,41 @@ func (w *wipes) saveIfDue() {
 func (w *wipes) state(sub *subregion) *wipeState { return w.of[sub.index] }
 
 // notice looks at the first claim of each start of a holder. It must be called before that is offered what it lacks.
+// A process that began with an empty disk has nothing to hold that claim against, so it looks again as its own copy grows.
 func (w *wipes) notice(sub *subregion) {
 	state := w.state(sub)
 	for place, h := range sub.holders {
 		memory := &state.Holders[place]
-		if h.node.replied == 0 || h.node.incarnation == memory.Incarnation || h.data.Listing() {
+		if h.node.replied == 0 || h.data.Listing() {
 			continue
 		}
+		first, known := h.node.incarnation != memory.Incarnation, memory.Had.Seq != 0
 		memory.Incarnation = h.node.incarnation
-		if known := memory.Had.Seq != 0; known && h.data.Lacks(signedlog.Vector{memory.Had}) || !known && place == 0 && h.lacksEarlierStarts() {
-			memory.Had, memory.Wiped, state.foundIn, state.foundAt = signedlog.Head{}, true, w.probes.nextRound(), w.clock.Steady()
-			w.save()
-			w.office.sync()
+		guesses := first && !known || !memory.Wiped && !w.comparer.state(sub).stocked
+		if first && known && h.data.Lacks(signedlog.Vector{memory.Had}) || guesses && h.seemsWiped() {
+			w.mark(state, memory)
 		}
+	}
+}
+
+// seemsWiped reports whether a holder lacks what it would have unless it was away for very long, or has lost its disk.
+func (h *holder) seemsWiped() bool {
+	primary, claimed := h.sub.holders[0], h.data.Claimed()
+	if h == primary {
+		return h.lacksEarlierStarts()
+	}
+	return slices.ContainsFunc(h.sub.data.Vector(), func(tip signedlog.Head) bool {
+		return claimed.Of(tip.Incarnation).Seq == 0 && (len(claimed) == 0 || tip.Incarnation != primary.node.chain && !h.sub.data.Former(tip.Incarnation))
+	})
+}
+
+// mark writes only for a new mark, since a captured node can pass for a new start in every reply.
+func (w *wipes) mark(state *wipeState, memory *holderMemory) {
+	was := memory.Wiped
+	memory.Had, memory.Wiped, state.foundIn, state.foundAt = signedlog.Head{}, true, w.probes.nextRound(), w.clock.Steady()
+	if !was {
+		w.save()
+		w.office.sync()
 	}
 }
 
