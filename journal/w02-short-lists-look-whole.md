@@ -13,3 +13,8 @@ The doubt travels with a relayed list, which marks the reply as degraded so that
 **Cost.** About 12 bytes a subregion and second between replicas. Lists name more in `unreachable`: when a replica starts while its twin and a holder are down, and in an outage while the twin is down or both have started again.
 
 **Tests.** `TestRecordsAreInDoubtUntilTheyHaveBeenRead`, `TestTwoEmptyReplicasDoNotVouchForEachOther`, `TestAReplicaThatIsCutOffDoubtsRecordsThatItHadRead`, `TestAReplicaThatResumesTakesNoOldWordForAComparison` and `TestAListThatIsRelayedFromACutOffReplicaSaysSo`.
+
+**An independent try** at partitions found a short list that claimed to be whole. One replica and one holder confirmed an action, and the other replica took the two other holders for enough. Most of the holders now do only while every replica is heard: `TestAReplicaDoubtsItsRecordsWhileItsTwinMayBeWithAHolder`.
+So lists name a subregion in `unreachable` while a replica and one of its holders are both down. `TestAReplicaThatIsCutOffDoubtsRecordsThatItHadRead` had demanded no doubt in that very state. It now demands doubt there, and none with all the holders, or with the twin and most of them.
+
+**Limit.** Two control processes that are cut off from storage can confirm an action that a third, which reads all the holders, does not doubt: `TestKnownIssueTwoReplicasAwayFromStorageConfirmWhatAThirdDoesNotDoubt`. They look like two that are down, and doubting then would mark every list for as long as any two are.

@@ -49,10 +49,20 @@ func (f *follower) busy(node *storageNode) bool {
 	return false
 }
 
-// excused reports whether a holder waits for a turn by no fault of its own. A node can
-// keep its link busy at will, so that is no excuse once a turn has brought nothing.
-func (f *follower) excused(h *holder) bool {
-	return h.queuedAt() != 0 && (!h.fruitless || !f.busy(h.node))
+// pressing reports whether a backup is asked out of turn, since its subregion waits for nothing else.
+// Its time must then count, and it could keep itself waiting at will.
+func (f *follower) pressing(h *holder) bool {
+	primary := h.sub.holders[0]
+	return f.holdsUp(h) && !primary.data.FarAhead() && !primary.office.FarAhead() && !primary.lacksEarlierStarts()
+}
+
+// nextTurn returns the place in the queue of a fetch that may go now, or -1.
+func (f *follower) nextTurn() int {
+	i := slices.IndexFunc(f.backlog.queued, func(t turn) bool { return f.pressing(t.holder) })
+	if i < 0 && len(f.backlog.taken) < maxTurns {
+		return slices.IndexFunc(f.backlog.queued, f.aim)
+	}
+	return i
 }
 
 func (f *follower) awaitTurn(h *holder, s *source) {
@@ -74,11 +84,7 @@ func (f *follower) renewTurns() {
 }
 
 func (f *follower) takeTurns() {
-	for len(f.backlog.taken) < maxTurns {
-		i := slices.IndexFunc(f.backlog.queued, f.aim)
-		if i < 0 {
-			return
-		}
+	for i := f.nextTurn(); i >= 0; i = f.nextTurn() {
 		h, s := f.backlog.queued[i].holder, f.backlog.queued[i].source
 		f.backlog.queued = slices.Delete(f.backlog.queued, i, i+1)
 		// A holder that was delivering still is, however long it has waited for its turn.

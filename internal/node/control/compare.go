@@ -54,6 +54,7 @@ func (n *Node) assembleComparison() error {
 	}
 	n.wipes = wipes{plan: n.Plan, disk: n.Disk, clock: &n.clock, layout: &n.layout, probes: &n.probes, peers: &n.peers, office: &n.office, comparer: &n.comparer}
 	n.peers.comparer, n.intake.wipes, n.assessor.wipes = &n.comparer, &n.wipes, &n.wipes
+	n.follower.startup = &n.startup
 	return n.wipes.load()
 }
 
@@ -127,8 +128,8 @@ func (c *comparer) recordsRead(h *holder) bool {
 // whole reports whether the process has a subregion's records.
 //
 // A record can be confirmed by one holder, or by two replicas, so it takes all the holders or all the replicas.
-// Replicas that have all just started may all be behind. Most of the holders will do only for a process
-// that has not been away, since each record goes to all those that are up.
+// Replicas that have all just started may all be behind. Most of the holders will do only for a process that has not been
+// away, and hears every replica, since each record goes to all that its writer reaches. A silent replica may be with the other holder.
 func (c *comparer) whole(sub *subregion) bool {
 	state, now := c.state(sub), c.clock.Steady()
 	c.wipes.review(sub)
@@ -145,6 +146,7 @@ func (c *comparer) whole(sub *subregion) bool {
 	for _, p := range c.peers.all {
 		if p.owned.Contains(sub.index) {
 			word, level := c.levelWith(p, sub)
+			present = present && now.Sub(p.heardAt) < steady.Lapse
 			replicas, compared = replicas && level && !c.gossip.MayHaveMore(p.addr), compared || level && word.Compared
 		}
 	}

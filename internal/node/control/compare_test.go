@@ -78,7 +78,14 @@ func TestAReplicaThatIsCutOffDoubtsRecordsThatItHadRead(t *testing.T) {
 	b.kill(store(3))
 	b.run(10 * time.Second)
 	b.requireDoubt("cut off", 0, true)
-	b.requireDoubt("with most holders", 1, false)
+	b.requireDoubt("without its twin and a holder", 1, true)
+	b.start(store(3), b.afterPowerCut(store(3)))
+	b.run(5 * time.Second)
+	b.requireDoubt("with all the holders", 1, false)
+	b.heal()
+	b.kill(store(3))
+	b.run(10 * time.Second)
+	b.requireDoubt("with its twin and most holders", 1, false)
 }
 
 func TestAReplicaThatResumesTakesNoOldWordForAComparison(t *testing.T) {

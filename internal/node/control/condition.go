@@ -65,6 +65,11 @@ func (a *assessor) keptFor() time.Duration {
 // settle releases the queries for which every holder has replied, or need not
 // be waited for. A backup's reply is what exposes a primary that understates its log.
 func (a *assessor) settle(sub *subregion) {
+	for _, backup := range sub.holders[1:] {
+		if backup.reading.BehindSince() != 0 {
+			a.follower.reckon(backup)
+		}
+	}
 	if len(sub.waiting) == 0 {
 		return
 	}

@@ -10,6 +10,7 @@ type follower struct {
 	out      message.Sender
 	clock    *timekeeping
 	deadline *deadline
+	startup  *startup
 	backlog  backlog
 }
 
@@ -17,11 +18,11 @@ type follower struct {
 // whether nothing is lacking any more, so that the holder's latest reply is good for queries.
 func (f *follower) catchUp(h *holder) (caughtUp bool) {
 	defer h.compare()
+	defer f.reckon(h)
 	for _, s := range h.sources() {
 		s.Recognise()
 	}
 	if h.data.Matched() && h.office.Matched() {
-		f.endStall(h)
 		h.data.unlisted, h.office.unlisted = false, false
 		h.lagging, h.data.direct, h.office.direct = false, false, false
 		return h.reading.CatchUp()
@@ -58,7 +59,8 @@ func (f *follower) beginsToLag(h *holder) bool {
 	if h.lagging || !f.deadline.passed(f.clock.Steady(), h.expected()) {
 		return false
 	}
-	h.lagging, h.laggedAt = true, f.clock.Steady()
+	h.lagging = true
+	f.reckon(h)
 	return true
 }
 

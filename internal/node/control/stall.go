@@ -1,6 +1,7 @@
 package control
 
 import (
+	"slices"
 	"time"
 
 	"example.com/levee/internal/proto/message"
@@ -23,18 +24,29 @@ const (
 
 // stall is how long a backup's word has been taken.
 type stall struct {
-	// stalled is how long the holder's unproven claim alone has kept the subregion
-	// unavailable. It last grew at stalledAt, and the holder last began to lag at laggedAt.
-	stalled             time.Duration
-	stalledAt, laggedAt steady.Time
+	// stalled is how long the holder's unproven claim alone has kept the subregion unavailable. It last grew at stalledAt.
+	stalled   time.Duration
+	stalledAt steady.Time
+	// stallingSince is when the time that has yet to be added began, or 0 while none counts.
+	stallingSince steady.Time
 	// seen is the data log's position a heartbeat ago, and stirredAt when it last moved as no honest primary's does.
 	seen      signedlog.Vector
 	stirredAt steady.Time
+	// watched is set if the process had caught up by the time of seen.
+	watched bool
 }
 
 // patience allows for listing the log's tips, whose number the primary chooses.
 func (h *holder) patience() time.Duration {
 	return stallPatience + pagePatience*time.Duration((len(h.sub.data.Vector())+len(h.sub.office.Vector()))/message.PageSize)
+}
+
+// stalledBy leaves out most of any time for which this process has been held up.
+func (st *stall) stalledBy(now steady.Time) time.Duration {
+	if st.stallingSince == 0 {
+		return st.stalled
+	}
+	return st.stalled + min(now.Sub(st.stallingSince), 2*heartbeat)
 }
 
 // holdsMore reports whether a holder that queries no longer wait for is believed
@@ -43,36 +55,50 @@ func (f *follower) holdsMore(h *holder) bool {
 	if !h.lagging && !h.node.down || h.reading.BehindSince() == 0 {
 		return false
 	}
-	return f.delivering(h) || h.stalled < h.patience() && (h.data.Credible() || h.office.Credible())
+	return f.delivering(h) || h.stalledBy(f.clock.Steady()) < h.patience() && (h.data.Credible() || h.office.Credible())
 }
 
-// atFault reports whether time counts against a backup. It does only while its primary answers: otherwise it may be this process
-// that is cut off. Nor does it after the primary has stirred its log, which can keep an honest backup listing its tips.
-func (f *follower) atFault(h *holder) bool {
+// holdsUp reports whether a subregion is unavailable for a backup's claim alone. While the
+// primary does not answer, it may be this process that is cut off.
+func (f *follower) holdsUp(h *holder) bool {
 	primary := h.sub.holders[0]
-	return !f.delivering(h) && !f.excused(h) && !primary.node.down && !primary.lagging && f.clock.Steady().Sub(h.stirredAt) >= h.patience()
+	brings := func(other *holder) bool { return other != h && f.delivering(other) && f.holdsMore(other) }
+	return h != primary && !primary.node.down && !primary.lagging && f.holdsMore(h) && !slices.ContainsFunc(h.sub.holders[1:], brings)
 }
 
-// countStall must be called once a heartbeat.
-func (f *follower) countStall(h *holder) {
-	now, tips := f.clock.Steady(), h.sub.data.Vector()
-	if stirred(h.seen, tips) {
-		h.stirredAt = now
+// atFault reports whether time counts against a backup. It does not while that waits
+// to be asked, nor after the primary has stirred its log, which can keep an honest backup listing its tips.
+func (f *follower) atFault(h *holder) bool {
+	waits := h.queuedAt() != 0 && !h.node.down
+	return f.holdsUp(h) && !f.delivering(h) && !waits && f.clock.Steady().Sub(h.stirredAt) >= h.patience()
+}
+
+// reckon must be called whenever a holder may have begun or ceased to hold its subregion up. A
+// liar chooses those moments, so a look at fixed times would miss them.
+func (f *follower) reckon(h *holder) {
+	if h.queuedAt() != 0 && f.pressing(h) {
+		f.takeTurns()
 	}
-	h.seen = tips
+	now := f.clock.Steady()
+	if h.stallingSince != 0 {
+		h.stalled, h.stalledAt, h.stallingSince = h.stalledBy(now), now, 0
+	}
 	if now.Sub(h.stalledAt) > stallMemory || f.delivering(h) {
 		h.stalled = 0
 	}
-	if f.holdsMore(h) && f.atFault(h) {
-		h.stalled, h.stalledAt = h.stalled+heartbeat, now
+	if f.atFault(h) {
+		h.stallingSince = now
 	}
 }
 
-// endStall takes the end of a claim. One that is always withdrawn just before the heartbeat is counted here.
-func (f *follower) endStall(h *holder) {
-	if now := f.clock.Steady(); h.lagging && h.laggedAt > h.stalledAt && now.Sub(h.laggedAt) < heartbeat && f.atFault(h) {
-		h.stalled, h.stalledAt = h.stalled+now.Sub(h.laggedAt), now
+// countStall must be called once a heartbeat. What a process reads as it starts is no stirring: the backups had that already.
+func (f *follower) countStall(h *holder) {
+	tips := h.sub.data.Vector()
+	if h.watched && stirred(h.seen, tips) {
+		h.stirredAt = f.clock.Steady()
 	}
+	h.seen, h.watched = tips, f.startup.ready.Load()
+	f.reckon(h)
 }
 
 // stirred reports whether many chains have moved between two positions, or one that has rival branches.

@@ -63,6 +63,7 @@ type Source struct {
 
 	claim  claim
 	barred barred
+	lead   lead
 	// refuted is set when a reply brings the copy no nearer to the claim, and cleared when one
 	// does.
 	refuted bool
@@ -204,7 +205,7 @@ func (s *Source) Pull(now steady.Time) *message.Fetch {
 	f := message.Fetch{Log: s.Archive.Log, Tips: true, After: s.claim.listed, Listing: s.claim.listings}
 	if want, found := s.choose(); found {
 		s.aimAt(want)
-		f, s.pushed = message.Fetch{Log: f.Log, After: s.next}, signedlog.Head{}
+		f, s.pushed = message.Fetch{Log: f.Log, After: s.from()}, signedlog.Head{}
 	}
 	s.asked, s.askFrom, s.secondhand = &f, now.Add(steady.Timeout), false
 	return &f
@@ -263,7 +264,7 @@ func (s *Source) Expect(h signedlog.Head) {
 }
 
 // Take adds the batches that a Fetch brought, calling kept for each new one.
-// It reports whether the peer showed something that the copy lacked.
+// It reports whether the peer showed something that the copy lacked, then or when it was asked.
 func (s *Source) Take(now steady.Time, from message.Role, reply *message.Batches, kept func(*signedlog.Batch, signedlog.Outcome)) (progress bool) {
 	if !s.Asked(reply) {
 		return false
@@ -279,7 +280,11 @@ func (s *Source) Take(now steady.Time, from message.Role, reply *message.Batches
 		return s.claim.awaits(reply.Fetch) && s.takePage(now, reply.Tips)
 	}
 	progress = reply.Horizon != nil && s.Archive.Expire(reply.Horizon)
+	if s.lead.showing {
+		return s.takeShown(reply.Batches) || progress
+	}
 	progress = s.takeBatches(now, from, reply.Batches, kept) || progress
+	earned := !progress && s.earned(reply)
 	onTheWay := s.next != reply.Fetch.After && signedlog.CompareHeads(s.next, s.wanted) < 0
 	switch {
 	case s.settled(s.wanted):
@@ -291,7 +296,7 @@ func (s *Source) Take(now steady.Time, from message.Role, reply *message.Batches
 		s.refuted, s.next, s.askFrom = true, signedlog.Head{}, now.Add(steady.Moment)
 		s.wanted.Seq++
 	}
-	return progress
+	return progress || earned
 }
 
 // takePage reports whether there are more pages. A listing that outgrows any
@@ -339,6 +344,7 @@ func (s *Source) takeBatches(now steady.Time, from message.Role, batches []*sign
 		outcome := s.add(now, from, b, true)
 		// A parent that is not held, at a number that is, proves a fork further back.
 		if outcome == signedlog.Orphan && b.Parent.Seq > 0 && b.Parent.Seq <= s.Archive.Vector().Of(b.Head.Incarnation).Seq {
+			s.show(b.Head)
 			s.stride = min(b.Parent.Seq, 4*s.stride+4)
 			s.next = signedlog.Head{Incarnation: b.Head.Incarnation, Seq: b.Head.Seq - s.stride}
 			return true
