@@ -9,3 +9,5 @@
 **Cost.** After a node's restart, such a log's tips are listed once.
 
 **Test.** `TestLogsOfManyChainsOutlastARestartOfEveryHolder`, with twenty chains in both logs. The empty replicas are refilled by replies, and their holders by offers.
+
+**An independent try** read the other users of `Recent` and the path of a holding that has only a digest, and found nothing. Undoing the fix fails its test.

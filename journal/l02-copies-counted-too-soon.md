@@ -11,3 +11,5 @@ A restart also drops the tips that the node had claimed.
 **Cost.** `copies` is lower for up to a second longer after such an event.
 
 **Tests.** `TestAHolderIsACopyOnlyByAComparisonSinceItWasAway`, `TestAFollowerThatGetsNoRepliesCountsNoCopies` and `TestRecordsMadeDuringAnOutageAreOwedAtOnceAfterIt`.
+
+**An independent try** read how restarts, listings and a follower without replies bear on `copies`, and found no count too high. Undoing either half of the fix fails a test.

@@ -12,3 +12,5 @@ A second fault lay beside it: a listing that had to begin again hid all its tips
 **Cost.** `Fetch` has one more field, so the wire protocol changes.
 
 **Tests.** `TestAFirstPageOfOneListingDoesNotStandForTheNext` and `TestWhatAListingShowedIsFetchedThoughItMustBeginAgain`.
+
+**An independent try** read the paths of late, repeated and secondhand pages, and found none that stands for a later listing. It did find [another way past a backup](x-primary-outruns-its-backup.md). Undoing either fix fails its test.

@@ -12,3 +12,5 @@
 **Cost.** Notes have new fields. A store has one new key, `Read under`. The first start of a network that an earlier release has grown reads its unsealed batches once more, which also mends a store that was misled.
 
 **Tests.** `TestAReplicaFromBeforeAGrowthHasASparesReadingsAndAccusesNobody`, `TestWhatWasReadUnderAPlanThatWasBehindIsReadAgain`, `TestReadingsArePutOffWhileTheirHolderHasALaterPlan` and `TestGrowthCountsAsBegunWhileTheClockIsInDoubt`.
+
+**An independent try** read what a false or stale count of amendments can hold back, and found only its sender's own readings. Undoing the holding back or the second reading fails a test.

@@ -9,3 +9,5 @@
 **Cost.** After an outage that the backups come out of first, such readings cross the radio once more.
 
 **Test.** `TestReadingsThatOnlyALostPrimaryHadNotedReachABackup`.
+
+**An independent try** read the sensor's routes after a note, and found nothing. Undoing the fix fails its test.

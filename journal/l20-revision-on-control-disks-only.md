@@ -10,3 +10,5 @@ A second control disk will do only while most storage nodes are down, or none ca
 **Cost.** A change of tokens, rules, keys or settings takes one or two round trips to storage longer.
 
 **Tests.** `TestWhileStorageIsUpARevisionIsConfirmedOnlyOnceStorageHasIt`, `TestWhileStorageIsOutTwoControlDisksConfirmARevision` and `TestAPeerMayVouchThatStorageHasARevision`.
+
+**An independent try** read the ways to a confirmation, and found none that skips storage while it is up. Undoing the fix fails its test.

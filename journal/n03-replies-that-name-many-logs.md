@@ -10,3 +10,5 @@ The simulator fails a run in which an honest node exceeds one.
 **Cost.** None for an honest node.
 
 **Tests.** `TestAReplyThatNamesTooMuchIsNeitherKeptNorTakenForAnAnswer` and `TestTheLargestHonestMessagesAreWithinBoundsAndNoLargerOnes`.
+
+**An independent try** read the decoder for messages of two kinds at once, which would pass one kind's bound. It takes none. Undoing the fix fails its test.

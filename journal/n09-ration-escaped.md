@@ -12,3 +12,5 @@ What comes unasked can cause a minute's debt for each other replica.
 **Limit.** A process with an empty disk starts with half an hour's savings. A node near a shard's border also has the other shard's replicas to turn to, and can gain up to one more ration. `TestKnownIssueAnEmptyControlDiskGivesACheatFullSavings` shows the first.
 
 **Tests.** `TestALeaderPassesOnOnlyTheBatchesThatItHasLetIn`, `TestACheatGainsNoRationFromMoreReplicas` and `TestARestartAddsToARationOnlyTheTimeThatHasPassed`.
+
+**An independent try** read the relay of replies and the saved rations, and found no further gain. Undoing any of the three fixes fails its test.

@@ -9,3 +9,5 @@
 **Cost.** While a replica reaches neither its twin nor most storage nodes, a client asks both.
 
 **Tests.** `TestEveryListOfACutOffReplicaSaysSo` and `TestAListThatIsRelayedFromACutOffReplicaSaysSo`.
+
+**An independent try** read when a reply is marked, and found nothing. Undoing the fix fails its test.

@@ -11,3 +11,5 @@ So was one about expired readings, from a replica that had been paused for longe
 **Cost.** Such gaps stay `undetermined` for longer, and for good if their segment is lost.
 
 **Tests.** `TestNoChallengeIsMadeBeforeThePrimaryHasBeenRead`, `TestNoChallengeIsAboutAPeriodThatHasExpired` and `TestNoChallengeIsAboutAPeriodWhoseSegmentIsUnread`.
+
+**An independent try** read when a challenge is made, and found nothing. Undoing the wait for the primary, or for segments, fails a test.

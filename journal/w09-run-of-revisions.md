@@ -10,3 +10,5 @@ A note gives the number of its sender's revisions, so a peer that has the same o
 **Cost.** About 16 bytes in each note.
 
 **Tests.** `TestTenRevisionsASecondDelayNoAnswerAndNoAlarm` and `TestOnlyRevisionsThatBearOnReadingHoldBackPushedBatches`.
+
+**An independent try** read what a lost or false note can hold back, and found only its sender's batches. With pushes held back as before, the test of ten revisions a second still passes; `TestOnlyRevisionsThatBearOnReadingHoldBackPushedBatches` guards that half.

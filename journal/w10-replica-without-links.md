@@ -10,3 +10,5 @@ A process is also stranded if it has given up a node that its replica leads, whi
 **Cost.** None on a backhaul.
 
 **Tests.** The three in `linkless_test.go`, and `TestAPageAtSecondHandCountsOnlyIfItHasTheDigest`.
+
+**An independent try** read the secondhand listing and the rule for a mute replica, and found nothing. Undoing either fails a test.
