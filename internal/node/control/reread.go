@@ -10,6 +10,13 @@ import (
 // readUnderKey holds how many steps of growth the plan had under which every held batch has been read.
 var readUnderKey = []byte("Read under")
 
+// planMayBeBehind reports whether the process hears too few nodes to be sure of its plan.
+// Under one that lacks added sensors, honest witness blocks fail their tags.
+func (rd *reader) planMayBeBehind() bool {
+	su := rd.auditor.startup
+	return !su.ready.Load() || su.rejoining.Load() || su.probes.isolated.Load()
+}
+
 // readAgain takes in what was passed over in the batches that were read under a plan with fewer sensors.
 // There are mostly none, since a process reopens before added sensors begin.
 func (rd *reader) readAgain() {

@@ -4,7 +4,9 @@ import (
 	"testing"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/signedlog"
@@ -98,5 +100,19 @@ func TestAProcessThatHearsOnlyAFewNodesIsNotSureOfItsRevisions(t *testing.T) {
 	}
 	if r.KnowsRevisions() {
 		t.Error("two nodes that may be as old as its disk make it sure")
+	}
+}
+
+func TestFailedTagsCountAgainstNobodyWhileThePlanMayBeBehind(t *testing.T) {
+	r := newRig(t)
+	carrier := ledger.Verified{Report: readingOf(22, 59), Spoiled: []report.Claim{readingOf(21, 59).Claim(r.Plan)}}
+	if len(r.reader.blameable(carrier)) != 1 {
+		t.Fatal("they do not count with every node up")
+	}
+	for node := 1; node <= 3; node++ {
+		r.links.markDown(r.layout.node(node))
+	}
+	if len(r.reader.blameable(carrier)) > 0 {
+		t.Error("they count at a process that hears only two nodes")
 	}
 }

@@ -58,6 +58,9 @@ func (n *Node) recordSaved() error {
 // blameable returns the witness records with false tags that may be held against a report's sender. The lost
 // network may have had sensors that the backup lacks, and a record of one spoils all that share its tag.
 func (rd *reader) blameable(t ledger.Verified) []report.Claim {
+	if rd.planMayBeBehind() {
+		return nil
+	}
 	unknown := func(c report.Claim) bool { return !c.Possible(rd.plan) }
 	if slices.ContainsFunc(t.Spoiled, unknown) && rd.plan.TimeOf(t.Slot) < restoredAt(rd.auditor.public).Add(lostLingers) {
 		return nil
