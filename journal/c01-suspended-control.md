@@ -22,4 +22,5 @@ replicas, nodes, outage, radio, and a clock that steps, stops, creeps or starts 
 - A sleep that was mended by slewing used up the nodes' ration of leaps, so a second within ten minutes passed until most had been asked. Leaps that prove true now use none. `TestTwoRepliesExposeASecondSleepToo`.
 - An order from another shard was [dated by the stopped clock](c05-changes-dated-by-an-unchecked-clock.md).
 
+Of 285 campaign seeds with a stop added to one clock, one failed, by the first of these. The simulator's client now asks again, as a real one does after that refusal.
 Until it hears another server, a woken process still gives its old lists of alarms without a mark. To prevent that, every list would have to wait for a round trip.

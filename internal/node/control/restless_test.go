@@ -36,7 +36,7 @@ func raisesFloodAlone(t *testing.T, skew func(since time.Duration) time.Duration
 			b.mute[id] = true
 		}
 	}
-	return slices.ContainsFunc(alarm.Group(s.Episodes()), func(a api.Alarm) bool { return a.Kind == api.Danger && !a.Severity.Late })
+	return slices.ContainsFunc(alarm.Group(s.Episodes()), func(a api.Alarm) bool { return a.Kind == api.Danger && !a.Late })
 }
 
 // So does that of a process which is held up again and again.

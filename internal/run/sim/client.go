@@ -103,7 +103,17 @@ type request struct {
 // ask sends a query to the control processes in turn, and has the answer checked.
 func (s *Simulation) ask(q loadgen.Query, done func(*loadgen.Exchange)) {
 	s.turn++
-	s.askAt(s.entry(), q, func(x *loadgen.Exchange) {
+	entry := s.entry()
+	ahead := func() time.Duration { return entry.time().Sub(s.now) }
+	var before time.Duration
+	if entry != nil {
+		before = ahead()
+	}
+	s.askAt(entry, q, func(x *loadgen.Exchange) {
+		if x.Answer != nil && ahead()-before > clock.Tolerance {
+			s.ask(q, done) // a server refuses a query during which its clock was set ahead, and the client asks again
+			return
+		}
 		if s.options.Exchange != nil {
 			s.options.Exchange(x)
 		}

@@ -24,15 +24,15 @@ const quorumWait = 2 * time.Second
 const longestWait = 10 * time.Second
 
 func (k *Keeper) decide() {
-	switch k.verdict = k.weigh(); {
-	case k.verdict == Slow:
+	switch k.verdict = k.weigh(); k.verdict {
+	case Slow:
 		k.checked, k.wasSlow = false, true
-	case k.verdict == InStep:
+	case InStep:
 		k.now, k.jumped, k.checked = max(k.now, k.wall), false, true
 		if k.wasSlow {
 			k.wasSlow, k.rationedFrom = false, k.now
 		}
-	case k.verdict == Fast:
+	case Fast:
 		k.checked = false
 	}
 }
