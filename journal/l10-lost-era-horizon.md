@@ -21,3 +21,5 @@ My first version left their entries unread if earlier ones had expired. The node
 **Cost.** Horizons and restores have one more field, and a storage store the table `o` and the key `Joined`. Reports are logged again at a quarter of the node's ration, and are gaps until then.
 
 **Tests.** `TestASurvivorBringsItsReadingsAndNotItsHorizons`, `TestASurvivorsSegmentsCountThoughTheLostNetworkExpiredTheEntriesBeforeTheirs`, `TestNoNodeObeysAHorizonOfTheLostNetwork`, `TestHorizonsThatNameNoEraStillBindInANetworkThatAnEarlierReleaseRestored`.
+
+**An independent try** restored backups of 0.2.0 and 0.3.0, and upgraded networks that those had restored, on real processes and with a survivor. Nothing was deleted. `TestBackupsAndRestoresOfEarlierReleasesOpenWhole` keeps such files.

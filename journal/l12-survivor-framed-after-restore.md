@@ -12,3 +12,5 @@ Testing that showed a loss. A segment with such a sensor was taken for one of a 
 **Cost.** A survivor restarts once, and reads its unsealed batches. An inquiry has one more field after a restore. The added sensors' readings are not restored.
 
 **Tests.** `TestNobodyIsAccusedOfTheSensorsThatASurvivorKnewAndTheBackupLacks`, `TestASurvivorsSegmentsCountThoughTheyTellOfSensorsThatTheBackupLacks`.
+
+**An independent try** grew the restored network so that the lost one's added ids went to other subregions, before and after a survivor's return. Nobody was accused, and no old reading was shown for a new sensor: `TestTheLostNetworksAddedSensorsAreNotThoseOfALaterGrowth`.

@@ -56,10 +56,14 @@ func (b restoredBench) startInEra(who message.Addr, d *disk.Memory) {
 	switch b.starts += 1 << 40; {
 	case err != nil:
 	case who.Role == message.Control:
-		node, err = control.Open(b.now, control.Options{Plan: b.plan, Index: who.Index, Authority: b.authority, Revisions: book,
+		node, err = control.Open(b.now, control.Options{Plan: b.plan, Index: who.Index, Authority: b.authority, Public: b.firstKeys, Revisions: book,
 			Incarnation: b.starts, Disk: d, Out: outlet{b.bench, who}})
 	default:
-		node, err = storage.Open(b.now, storage.Options{Plan: b.plan.Copy(), Index: who.Index, Keys: b.authority.Storage(who.Index), Public: b.public(), Revisions: book,
+		own := b.authority.Storage(who.Index)
+		if signer := b.signers[who]; signer != nil {
+			own.Signer = signer
+		}
+		node, err = storage.Open(b.now, storage.Options{Plan: b.plan.Copy(), Index: who.Index, Keys: own, Public: b.public(), Revisions: book,
 			Incarnation: b.starts, Disk: d, Out: outlet{b.bench, who}, Air: func(_ roster.Time, receipts []report.Receipt) {
 				for _, r := range receipts {
 					b.receipts[r.Report] = r
