@@ -10,3 +10,6 @@ A backup that already lacks a shard is restored as far as it goes, since it may 
 **Cost.** One more request for each backup.
 
 **Tests.** `TestABackupFromADirectoryThatMissedAGrowthHasTheAddedShard`, `TestARestoreSaysWhichShardsItsBackupLacks`.
+
+**An independent try** did the same on one machine, where a restore copied the processes' keys as the directory had them. Backup and restore exited with 0, and a rekeyed and an added node stayed down. A backup in the middle of a growth lacked keys likewise.
+A restore now makes every process's keys anew there too: `TestARestoreOnOneMachineGivesEveryProcessItsPresentKeys`.

@@ -56,17 +56,26 @@ func (d *Directory) Restore(ctx context.Context, path string, field FieldReader,
 		}
 		return nil
 	}
+	// Every process starts under this plan, whatever the directory that was saved had seen of its growth and its rekeys.
+	restored.manifest.Keyed = len(restored.Plan.Growth)
 	if restored.Spread() {
-		// Every control process starts under this plan, whatever the directory that was saved had seen of its growth.
-		restored.manifest.Keyed = len(restored.Plan.Growth)
 		err = restored.writeShares(ctx, field, fillStores)
-	} else {
+	} else if err = restored.renewKeys(); err == nil {
 		err = fillStores()
 	}
 	if err != nil {
 		return nil, err
 	}
 	return restored, restored.commit()
+}
+
+// renewKeys writes every process's keys anew, on one machine.
+func (d *Directory) renewKeys() error {
+	from, err := d.issuer()
+	if err != nil {
+		return err
+	}
+	return d.writeKeys(from, d.On(""))
 }
 
 // beginRestore takes a directory that is empty, or has only a restore that broke off and of which nothing has run.
