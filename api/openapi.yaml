@@ -9,6 +9,7 @@ info:
 security: [{token: []}]
 paths:
   /v1/readings:
+    parameters: [{$ref: "#/components/parameters/era"}]
     get:
       operationId: readings
       summary: Readings in a range, with label, watermark and gaps
@@ -36,6 +37,7 @@ paths:
         "503": {$ref: "#/components/responses/StrandedAnswer"}
         default: {$ref: "#/components/responses/Problem"}
   /v1/readings/stream:
+    parameters: [{$ref: "#/components/parameters/era"}]
     get:
       operationId: streamReadings
       summary: A standing query, as server-sent events
@@ -61,6 +63,7 @@ paths:
           content: {text/event-stream: {schema: {type: string}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/overview:
+    parameters: [{$ref: "#/components/parameters/era"}]
     get:
       operationId: overview
       summary: A query's answer with each subregion's entries counted, not listed
@@ -84,6 +87,7 @@ paths:
         "503": {$ref: "#/components/responses/StrandedOverview"}
         default: {$ref: "#/components/responses/Problem"}
   /v1/series:
+    parameters: [{$ref: "#/components/parameters/era"}]
     get:
       operationId: series
       summary: Each subregion's readings summed up step by step, with a label for each step
@@ -110,6 +114,7 @@ paths:
         "503": {$ref: "#/components/responses/StrandedSeries"}
         default: {$ref: "#/components/responses/Problem"}
   /v1/proof:
+    parameters: [{$ref: "#/components/parameters/era"}]
     get:
       operationId: proof
       summary: A signed answer with its evidence, for `levee verify`
@@ -133,6 +138,7 @@ paths:
         "503": {$ref: "#/components/responses/StrandedProof"}
         default: {$ref: "#/components/responses/Problem"}
   /v1/evidence:
+    parameters: [{$ref: "#/components/parameters/era"}]
     get:
       operationId: evidence
       summary: The witnesses, challenges and replies about one missing reading
@@ -146,6 +152,7 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Evidence"}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/status:
+    parameters: [{$ref: "#/components/parameters/era"}]
     get:
       operationId: status
       summary: The network's settings and the state of its storage nodes
@@ -156,6 +163,7 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/alarms:
+    parameters: [{$ref: "#/components/parameters/era"}]
     get:
       operationId: alarms
       summary: The alarms, open or closed, that touch the subregions and were open at some time in the window, if one is given
@@ -170,6 +178,7 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Alarms"}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/alarms/{id}/ack:
+    parameters: [{$ref: "#/components/parameters/era"}]
     post:
       operationId: acknowledgeAlarm
       summary: Record that an operator has seen an alarm
@@ -179,6 +188,7 @@ paths:
         "200": {$ref: "#/components/responses/Action"}
         default: {$ref: "#/components/responses/Problem"}
   /v1/alarms/{id}/clear:
+    parameters: [{$ref: "#/components/parameters/era"}]
     post:
       operationId: clearAlarm
       summary: Close an alarm, and lift the flag from a proven cheat
@@ -188,6 +198,7 @@ paths:
         "200": {$ref: "#/components/responses/Action"}
         default: {$ref: "#/components/responses/Problem"}
   /v1/rules:
+    parameters: [{$ref: "#/components/parameters/era"}]
     get:
       operationId: rules
       summary: The danger rules in force
@@ -197,6 +208,7 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Rules"}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/rules/apply:
+    parameters: [{$ref: "#/components/parameters/era"}]
     post:
       operationId: applyRules
       summary: Replace the danger rules. An empty list brings back the default ones.
@@ -219,6 +231,7 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Rules"}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/settings:
+    parameters: [{$ref: "#/components/parameters/era"}]
     get:
       operationId: settings
       summary: The part of the plan that can change. A change is signed with the root key, and sent to /v1/revisions/add.
@@ -228,6 +241,7 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Settings"}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/webhook/secret:
+    parameters: [{$ref: "#/components/parameters/era"}]
     get:
       operationId: webhookSecret
       summary: The key that signs the webhook's events, each a `Notice`. It needs the operator token.
@@ -237,6 +251,7 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/WebhookSecret"}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/backup:
+    parameters: [{$ref: "#/components/parameters/era"}]
     get:
       operationId: backup
       summary: A copy of this control process's store, which holds every log of its shard. It needs an operator's token.
@@ -248,6 +263,7 @@ paths:
           content: {application/x-tar: {}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/maintenance:
+    parameters: [{$ref: "#/components/parameters/era"}]
     get:
       operationId: maintenance
       summary: The lone silent sensors, which raise no alarm, by the subregion where they were last heard
@@ -258,6 +274,7 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Sensors"}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/sensors:
+    parameters: [{$ref: "#/components/parameters/era"}]
     get:
       operationId: sensors
       summary: Sensors, by home subregion and state
@@ -270,6 +287,7 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Sensors"}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/sensors/{id}/retire:
+    parameters: [{$ref: "#/components/parameters/era"}]
     post:
       operationId: retireSensor
       summary: Excuse a sensor's later slots, until it is enrolled or heard
@@ -279,6 +297,7 @@ paths:
         "200": {$ref: "#/components/responses/Action"}
         default: {$ref: "#/components/responses/Problem"}
   /v1/sensors/{id}/enroll:
+    parameters: [{$ref: "#/components/parameters/era"}]
     post:
       operationId: enrollSensor
       summary: Start expecting readings from a spare or retired sensor
@@ -288,6 +307,7 @@ paths:
         "200": {$ref: "#/components/responses/Action"}
         default: {$ref: "#/components/responses/Problem"}
   /v1/sensors/{id}/revoke:
+    parameters: [{$ref: "#/components/parameters/era"}]
     post:
       operationId: revokeSensor
       summary: Lock out a captured sensor for good. Its later slots are excused, and what it claims from now on is ignored
@@ -299,6 +319,7 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Revised"}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/actions:
+    parameters: [{$ref: "#/components/parameters/era"}]
     get:
       operationId: actions
       summary: The operator log of the shards that own the subregions, within the window if one is given
@@ -313,6 +334,7 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Actions"}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/notes:
+    parameters: [{$ref: "#/components/parameters/era"}]
     post:
       operationId: note
       summary: Add a note to the operator log
@@ -333,6 +355,7 @@ paths:
         "200": {$ref: "#/components/responses/Action"}
         default: {$ref: "#/components/responses/Problem"}
   /v1/report:
+    parameters: [{$ref: "#/components/parameters/era"}]
     get:
       operationId: report
       summary: One HTML page with a window's timeline, peaks, labels and actions. The default window is the last 12 hours.
@@ -347,6 +370,7 @@ paths:
           content: {text/html: {schema: {type: string}}}
         default: {$ref: "#/components/responses/Problem"}
   /metrics:
+    parameters: [{$ref: "#/components/parameters/era"}]
     get:
       operationId: metrics
       summary: This process's Prometheus metrics
@@ -354,6 +378,7 @@ paths:
         "200": {$ref: "#/components/responses/Text"}
         default: {$ref: "#/components/responses/Problem"}
   /v1/tokens:
+    parameters: [{$ref: "#/components/parameters/era"}]
     get:
       operationId: tokens
       summary: The tokens that are good; needs an operator's
@@ -363,6 +388,7 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Tokens"}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/tokens/add:
+    parameters: [{$ref: "#/components/parameters/era"}]
     post:
       operationId: addToken
       summary: Make a token for one person or program. The operator log takes `by` from it
@@ -374,6 +400,7 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/NewToken"}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/tokens/{name}/revoke:
+    parameters: [{$ref: "#/components/parameters/era"}]
     post:
       operationId: revokeToken
       summary: End a named token and its streams
@@ -385,6 +412,7 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Revised"}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/revisions:
+    parameters: [{$ref: "#/components/parameters/era"}]
     get:
       operationId: revisions
       summary: Every change to the network, as it is signed; needs an operator's token
@@ -394,6 +422,7 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Revisions"}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/revisions/add:
+    parameters: [{$ref: "#/components/parameters/era"}]
     post:
       operationId: addRevisions
       summary: Publish revisions that the root key has signed, as `levee rekey` does. Any other gets 403
@@ -445,6 +474,11 @@ components:
     km: {name: km, in: query, description: Only readings taken in this range of distances along the levee. It rules out no gap in its subregions., example: 20.1-20.4, schema: {type: string}}
     gaps: {name: gaps, in: query, description: Also list missing readings that are proven out of range., schema: {type: string, enum: [all]}}
     require: {name: require, in: query, description: Give any other label status 409., schema: {type: string, enum: [complete]}}
+    era:
+      name: Levee-Era
+      in: header
+      description: The `era` of the client's cluster.json. If that is of a restored copy of this network, the request is refused with 412.
+      schema: {type: integer}
     alarm: {name: id, in: path, required: true, schema: {type: string}}
     sensor: {name: id, in: path, required: true, schema: {type: integer, minimum: 0}}
   headers:
@@ -552,7 +586,7 @@ components:
       description: Plain text.
       content: {text/plain: {schema: {type: string}}}
     Problem:
-      description: An RFC 9457 problem. 429 and 503 come with Retry-After.
+      description: An RFC 9457 problem. 429 and 503 come with Retry-After. 412 refuses a later `Levee-Era`.
       headers:
         Retry-After: {schema: {type: integer}}
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}

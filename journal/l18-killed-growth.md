@@ -25,7 +25,7 @@ If only one control process gets the amendment, and stops between saving it and 
 The amendment goes to all of them at once to make this rare. No reading is hidden, since those sensors had no keys, but windows that were `complete` gain gaps.
 
 More rounds do not help: whichever message decides can be the one that is lost. The others would have to withhold `complete` from the claimed date until that process returns. A dead command and a dead replica would then blind the network, which is worse.
-`TestGrowthThatOneProcessAloneHasTakenDoesNotSurfaceLate` shows it, and is expected to fail.
+`TestKnownIssueGrowthThatOneProcessAloneHasTakenSurfacesLate` shows it, and is expected to fail.
 
 ## Tests
 

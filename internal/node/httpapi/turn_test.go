@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"example.com/levee/internal/platform/known"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
@@ -94,8 +95,7 @@ func TestAReplicasPassEndsWithItsRemoval(t *testing.T) {
 	}
 }
 
-// This is a known issue, and is expected to fail: it skips while the fault is there, and fails once that has gone.
-func TestGrowthThatOneProcessAloneHasTakenDoesNotSurfaceLate(t *testing.T) {
+func TestKnownIssueGrowthThatOneProcessAloneHasTakenSurfacesLate(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, settled, certified)
 	from := w.plan.PeriodAt(w.now()) + 1000
@@ -108,8 +108,9 @@ func TestGrowthThatOneProcessAloneHasTakenDoesNotSurfaceLate(t *testing.T) {
 	if err := w.controls[1].Revisions.Add(w.controls[0].Revisions.State().Signed()...); err != nil {
 		t.Fatal(err)
 	}
+	found := ""
 	if len(w.controls[1].Revisions.State().Amendments) > 0 {
-		t.Skip("expected to fail: the growth comes into force after its first period")
+		found = "the growth comes into force after its first period"
 	}
-	t.Error("the known issue has gone: make this an ordinary test")
+	known.Issue(t, found)
 }
