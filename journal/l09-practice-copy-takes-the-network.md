@@ -18,3 +18,11 @@ New certificates at each restore would have shut out survivors, which may have t
 **Cost.** `network.json` and `cluster.json` of a restored network have an `era`. A surviving machine that runs a radio needs its restored share. `curl` with the copy's token and the real address still reaches the real network.
 
 **Tests.** `TestACopyRestoredForPracticeCannotTouchTheRealNetwork`, `TestOnlyAStorageNodeOfAnEarlierEraIsLetInAcrossARestore`, `TestAMachineTakesAShareOnlyFromItsOwnEra`.
+
+**An independent try** went through every port that a copy can dial, and found two more ways in.
+
+- The `cluster.json` that a supervisor writes had no era, on one machine or in a share. A copy's `levee sensors retire` was carried out by the real network. It has one now: `TestTheClusterFileOfARestoredMachineNamesItsEra`.
+- A copy's storage machine opened a line at the real switchboard, which displaced the real machine's. A line now names its era: `TestOnlyAMachineOfNoLaterEraGetsALine`.
+
+**What is left.** A copy that was restored before the real network was has the earlier era, and so passes for the lost network. Refusing every era that the backup does not descend from would shut out the survivors of
+a restored network that is lost again before its first backup. `TestKnownIssueACopyRestoredBeforeTheRealRestorePassesForTheLostNetwork` shows it.

@@ -10,3 +10,5 @@ A directory that learns of a later era than its own goes back to the first plan,
 **Cost.** After a restore, every copy of the old authority's directory must be replaced.
 
 **Tests.** `TestAMachineTakesAShareOnlyFromItsOwnEra`, `TestASurvivorThatHasJoinedLeavesTheLostNetworksPlanAndRootBehind`.
+
+**An independent try** had the lost network move processes, and take operators' actions, after its backup. Both still bound the restored one: see [moves](x-lost-networks-moves.md) and [actions](x-lost-networks-actions.md).

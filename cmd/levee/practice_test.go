@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"example.com/levee/internal/ops/deploy"
@@ -36,4 +37,32 @@ func TestACopyRestoredForPracticeCannotTouchTheRealNetwork(t *testing.T) {
 	}
 	s.requireRows(before)
 	s.apply(0, machines)
+}
+
+// A supervisor that is killed leaves its cluster.json, whose address the real network may then have.
+func TestTheClusterFileOfARestoredMachineNamesItsEra(t *testing.T) {
+	t.Parallel()
+	s := &site{running{T: t, dir: t.TempDir()}, freePorts(t, 60), map[string]string{}, map[string]*command{}}
+	levee(t, 0, "init", small, "--subregions", "3", "--dir", s.dir, "--start-in", "5s", "--hosts", s.list("hq 0 control,radio,sensors", "a 1 storage,control", "b 2 storage", "c 3 storage"))
+	s.start("hq", "a", "b", "c")
+	s.running = open(t, s.dir)
+	s.awaitComplete()
+	realShares := s.shares
+	s.loseAndRestore(backUp(t, s.dir))
+	s.start("hq")
+	practice := s.shares["hq"]
+	left, err := os.ReadFile(filepath.Join(practice, deploy.InfoFile))
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.ups["hq"].end(syscall.SIGTERM)
+	s.writeFile(filepath.Join(practice, deploy.InfoFile), left)
+
+	s.shares = realShares
+	s.start("hq", "a", "b", "c")
+	s.awaitComplete()
+	if said := levee(t, 1, "sensors", "retire", "3", "--dir", practice); !strings.Contains(said, "restored") {
+		t.Errorf("it says: %s", said)
+	}
+	levee(t, 0, "sensors", "retire", "3", "--dir", realShares["hq"])
 }

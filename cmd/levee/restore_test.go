@@ -89,3 +89,52 @@ func TestABackupFromADirectoryThatMissedAGrowthHasTheAddedShard(t *testing.T) {
 	s.awaitComplete(6) // so the added sensors are on
 	s.requireRows(before)
 }
+
+func TestASurvivorFindsTheControlProcessThatTheLostNetworkHadMoved(t *testing.T) {
+	t.Parallel()
+	s := &site{running{T: t, dir: t.TempDir()}, freePorts(t, 60), map[string]string{}, map[string]*command{}}
+	others := []string{"hq-1 0 control", "a 2 storage,radio,sensors", "b 3 storage", "c 4 storage"}
+	first := s.list(append(others, "hq-2 1 control")...)
+	levee(t, 0, "init", small, "--subregions", "3", "--dir", s.dir, "--start-in", "5s", "--hosts", first)
+	s.start("hq-1", "hq-2", "a", "b", "c")
+	s.running = open(t, s.dir)
+	s.awaitComplete()
+	saved, moved := backUp(t, s.dir), s.list(append(others, "hq-3 5 control")...)
+	s.apply(3, moved)
+	s.start("hq-3")
+	s.untilDone("hosts", "apply", moved, "--dir", s.dir)
+
+	survivor := s.shares["b"]
+	s.loseAndRestore(saved)
+	s.shares["b"] = survivor
+	s.start("hq-1", "hq-2", "a", "b", "c")
+	s.running = open(t, s.dir)
+	s.awaitComplete(1)
+	s.untilDone("hosts", "apply", first, "--dir", s.dir)
+	s.ups["hq-1"].end(syscall.SIGTERM)
+	s.awaitComplete(1)
+}
+
+func TestARestoredNodeTakesOverFromTheSurvivorThatItHadMovedTo(t *testing.T) {
+	t.Parallel()
+	s := &site{running{T: t, dir: t.TempDir()}, freePorts(t, 60), map[string]string{}, map[string]*command{}}
+	others := []string{"hq 0 control,radio,sensors", "a 1 storage,control", "c 3 storage"}
+	levee(t, 0, "init", small, "--subregions", "3", "--dir", s.dir, "--start-in", "5s", "--hosts", s.list(append(others, "b 2 storage")...))
+	s.start("hq", "a", "b", "c")
+	s.running = open(t, s.dir)
+	s.awaitComplete()
+	saved, moved := backUp(t, s.dir), s.list(append(others, "d 4 storage")...)
+	s.apply(3, moved)
+	s.start("d")
+	s.untilDone("hosts", "apply", moved, "--dir", s.dir)
+
+	survivor := s.shares["d"]
+	s.loseAndRestore(saved)
+	s.shares["d"] = survivor
+	s.start("hq", "a", "c", "d")
+	s.running = open(t, s.dir)
+	s.awaitComplete(2)
+	s.ups["d"].end(syscall.SIGTERM)
+	s.start("b")
+	s.awaitComplete(2)
+}

@@ -22,30 +22,49 @@ func (l *Links) era(called message.Role) int {
 	return l.options.Era(called)
 }
 
-// nameEra prepares a caller's settings.
-func (l *Links) nameEra(config *tls.Config, to message.Addr) {
-	if era := l.era(to.Role); era != 0 {
-		config.NextProtos = []string{eraProtocol + strconv.Itoa(era)}
+// NameEra prepares a caller's settings.
+func NameEra(config *tls.Config, era int) {
+	if era != 0 {
+		config.NextProtos = append(config.NextProtos, eraProtocol+strconv.Itoa(era))
 	}
 }
 
-// admittingEra returns the settings for one call to this process.
-func (l *Links) admittingEra() *tls.Config {
-	config, theirs := l.tls.Clone(), 0
-	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (_ *tls.Config, err error) {
-		for _, protocol := range hello.SupportedProtos {
-			if number, found := strings.CutPrefix(protocol, eraProtocol); found {
-				theirs, err = strconv.Atoi(number)
-			}
+// EraNamed is the inverse of NameEra.
+func EraNamed(hello *tls.ClientHelloInfo) (int, error) {
+	for _, protocol := range hello.SupportedProtos {
+		if number, found := strings.CutPrefix(protocol, eraProtocol); found {
+			return strconv.Atoi(number)
 		}
+	}
+	return 0, nil
+}
+
+// admittingEra returns the settings for one call to this process. The handshake sets the caller's era.
+func (l *Links) admittingEra(theirs *int) *tls.Config {
+	config := l.tls.Clone()
+	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (_ *tls.Config, err error) {
+		*theirs, err = EraNamed(hello)
 		return nil, err
 	}
 	config.VerifyConnection = func(s tls.ConnectionState) error {
 		who, err := named(s.PeerCertificates[0])
-		if own := l.era(l.role); err == nil && (theirs > own || theirs < own && who.Role == message.Control && l.role == message.Control) {
-			err = fmt.Errorf("%s is of era %d, and this process of era %d: one is from a restore of the other's network", who, theirs, own)
+		if own := l.era(l.role); err == nil && (*theirs > own || *theirs < own && who.Role == message.Control && l.role == message.Control) {
+			err = fmt.Errorf("%s is of era %d, and this process of era %d: one is from a restore of the other's network", who, *theirs, own)
 		}
 		return err
 	}
 	return config
+}
+
+// meet has a caller's certificate lock out its earlier ones. One that a lost network may have given to a storage
+// node does so only while it is linked: that network may have moved the node, and the restored one runs it where it was.
+// The revisions say which of those count for good. A radio has none, so it goes by the era that the caller names.
+func (l *Links) meet(c *Conn, theirs int) error {
+	if held := l.connTo(c.Peer); held != nil && held.generation > c.generation {
+		return fmt.Errorf("%s is linked already, with a later certificate", c.Peer)
+	}
+	if own := l.era(l.role); c.Peer.Role != message.Storage || c.generation >= own || l.role == message.Radio && theirs == own {
+		l.Require(c.Peer, c.generation)
+	}
+	return nil
 }

@@ -34,3 +34,42 @@ func TestOnlyAStorageNodeOfAnEarlierEraIsLetInAcrossARestore(t *testing.T) {
 		}
 	}
 }
+
+// The lost network had moved storage 0, and the restored one has it where it was.
+func TestASurvivorsCertificateOutranksTheRestoredNodesOnlyWhileItIsThere(t *testing.T) {
+	const present = 5000
+	radio := message.Addr{Role: message.Radio}
+	for _, tc := range []struct {
+		callee          message.Addr
+		era, generation int
+		lasts           bool
+	}{{control0, 0, 1, false}, {control0, present, 1, false}, {radio, 0, 1, false}, {radio, present, 1, true}, {control0, present, present + 1, true}} {
+		ca := must(NewCA())
+		callee := start(t, ca, control0, inEra(present), func(o *Options) {
+			o.Identity, o.Up, o.Down = must(ca.Issue(tc.callee)), func(*Conn) {}, func(*Conn) {}
+		})
+		callee.Start()
+		call := func(era, generation int) (*Conn, error) {
+			caller := start(t, ca, storage0, inEra(era), func(o *Options) { o.Identity = must(ca.Reissue(storage0, generation)) })
+			caller.target.Store(new(callee.address()))
+			return caller.call(tc.callee)
+		}
+		survivor := must(call(tc.era, tc.generation))
+		if _, err := call(present, 0); err == nil {
+			t.Errorf("%+v: the two displace each other", tc)
+		}
+		held := callee.connTo(storage0)
+		survivor.Close()
+		for ; held != nil; held = callee.connTo(storage0) {
+			held.Close()
+			<-held.done
+		}
+		c, err := call(present, 0)
+		if err == nil {
+			c.Close()
+		}
+		if (err != nil) != tc.lasts {
+			t.Errorf("%+v: once it has gone, the restored node gets %v", tc, err)
+		}
+	}
+}

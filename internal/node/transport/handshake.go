@@ -70,7 +70,11 @@ func (l *Links) answer(socket net.Conn) (*Conn, error) {
 	if _, err := io.ReadFull(w, first[:]); err != nil || first[0] != preface {
 		return nil, errors.Join(errors.New("the caller is no levee process of this version"), err)
 	}
-	c, err := l.handshake(w, tls.Server(w, l.admittingEra()))
+	var era int
+	c, err := l.handshake(w, tls.Server(w, l.admittingEra(&era)))
+	if err == nil {
+		err = l.meet(c, era)
+	}
 	switch {
 	case err != nil:
 		return nil, err
@@ -145,11 +149,12 @@ func (l *Links) dial(ctx context.Context, to message.Addr) (*Conn, error) {
 	w.lead = []byte{preface}
 	config := l.tls.Clone()
 	config.ServerName = ServerName(to)
-	l.nameEra(config, to)
+	NameEra(config, l.era(to.Role))
 	c, err := l.handshake(w, tls.Client(w, config))
 	if err != nil {
 		return nil, errors.Join(err, w.Close())
 	}
+	l.Require(c.Peer, c.generation)
 	return c, nil
 }
 
@@ -176,6 +181,5 @@ func (l *Links) handshake(w *wire, secured *tls.Conn) (*Conn, error) {
 	if !c.admitted() {
 		return nil, fmt.Errorf("%s has been rekeyed since it got this certificate", who)
 	}
-	l.Require(who, c.generation)
 	return c, nil
 }

@@ -2,6 +2,7 @@ package deploy
 
 import (
 	"errors"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -84,5 +85,61 @@ func TestAControlProcessDoesNotStartInAFolderOfTheLostNetwork(t *testing.T) {
 		if err := share.CheckOwnStore(who, k); (err != nil) != (ranIn == lost) {
 			t.Errorf("in the lost network's folder: %v, it says %v", ranIn == lost, err)
 		}
+	}
+}
+
+func TestOnlyAMachineOfNoLaterEraGetsALine(t *testing.T) {
+	a, _ := newExchange(t)
+	share := a.share("m1")
+	supervise(t, share, share.Line(t.Context()), "real")
+	a.askThrough(a.Wanted[1])
+
+	real, err := Open(a.Dir)
+	a.must(err)
+	restored, err := real.Restore(t.Context(), t.TempDir(), ReadField, fillWithAFile)
+	a.must(err)
+	root, err := restored.OpenRoot()
+	a.must(err)
+	_, err = root.Rekey(nil, root.On("m1")[0]) // so its machine's certificate outranks the real one
+	a.must(errors.Join(err, root.Close()))
+	path := filepath.Join(t.TempDir(), "m1")
+	a.must(restored.WriteShare("m1", path, ReadField))
+	practice, err := Open(path)
+	a.must(err)
+	if line, err := practice.Line(t.Context()).open(t.Context(), a.Wanted[0]); err == nil {
+		_ = line.Close()
+		t.Fatal("the copy's machine has opened a line at the real switchboard")
+	}
+	if got := a.askThrough(a.Wanted[1]); got != "real" {
+		t.Errorf("the call is answered by %q", got)
+	}
+}
+
+func TestASurvivorThatRefusesTheLostNetworksOldControlCertificatesTakesTheRestoredOnes(t *testing.T) {
+	restored, err := planned(t, t.TempDir(), 6, machines(4)).Restore(t.Context(), t.TempDir(), ReadField, fillWithAFile)
+	if err != nil {
+		t.Fatal(err)
+	}
+	who := message.ControlAddr(0)
+	shown := func() int {
+		share, err := Open(restored.HomeOf(who))
+		if err != nil {
+			t.Fatal(err)
+		}
+		k, err := share.ReadKeys(who)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return k.Identity.Generation()
+	}
+	lost := revision.Era(0).After(100)
+	first := shown()
+	root, err := restored.OpenRoot()
+	if err == nil {
+		_, err = root.Rekey(nil, who)
+		err = errors.Join(err, root.Close())
+	}
+	if err != nil || first < lost || shown() <= first {
+		t.Errorf("its generation is %d, and %d after a rekey (%v)", first, shown(), err)
 	}
 }

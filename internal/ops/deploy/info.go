@@ -40,7 +40,7 @@ type Access struct {
 	CA string `json:"ca,omitempty"`
 	// Generations says how often each control process has been rekeyed, among several machines, in the order of Info.Control.
 	Generations []int `json:"generations,omitempty"`
-	// Era is that of the last restore, among several machines.
+	// Era is that of the last restore.
 	Era int `json:"era,omitempty"`
 }
 

@@ -72,7 +72,11 @@ func (d *Directory) storageKeys(from issuer, n, generation int) keys.Storage {
 func (d *Directory) keysOf(who message.Addr, from issuer) (k Keys, err error) {
 	state, ca := from.book.State(), from.operator.CA
 	k.Generation = state.Generation(who.Process())
-	k.Identity, err = ca.Reissue(who, k.Generation)
+	shown := k.Generation
+	if who.Role == message.Control { // a survivor refuses all that the lost network had replaced
+		shown = max(shown, int(d.Era()))
+	}
+	k.Identity, err = ca.Reissue(who, shown)
 	if err != nil {
 		return k, err
 	}

@@ -54,7 +54,8 @@ func (d *Directory) CatchUp() (*Directory, error) {
 	left := d.LeftBehind()
 	latest := d.AsKnownTo(append(d.On(d.Share()), left...)...)
 	belongs := func(who message.Addr) bool { return latest.Has(who) && latest.HostOf(who) == d.Share() }
-	if latest.Plan.Edition() <= d.Plan.Edition() && !slices.ContainsFunc(left, belongs) {
+	// A survivor's manifest has the lost network's moves, so only a restored share can take its place.
+	if latest.Era() != d.Era() || latest.Plan.Edition() <= d.Plan.Edition() && !slices.ContainsFunc(left, belongs) {
 		return d, nil
 	}
 	latest.manifest.Changes = latest.changes.get()

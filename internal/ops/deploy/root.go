@@ -220,8 +220,8 @@ func (r *Root) updateAccess() error {
 			*token = r.issuer.root.Token(name, rotated.Generation)
 		}
 	}
-	if r.Spread() {
-		access.Generations, access.Era = r.generations(), int(state.Era)
+	if access.Era = int(state.Era); r.Spread() {
+		access.Generations = r.generations()
 	}
 	if access.equal(o.Access) {
 		return nil

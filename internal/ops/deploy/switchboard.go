@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"crypto/tls"
+	"errors"
 	"io"
 	"net"
 	"net/http"
@@ -59,7 +60,10 @@ func (s *Switchboard) Attach(ctx context.Context, server *http.Server) {
 }
 
 // proveSwitchboard returns the settings for a machine that opens a line. Those admit it to nothing else.
-func (d *Directory) proveSwitchboard() (*tls.Config, error) {
+func (d *Directory) proveSwitchboard(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	if era, err := transport.EraNamed(hello); err != nil || era > int(d.Era()) { // it would displace the real machine's line
+		return nil, errors.Join(ErrOtherEra, err)
+	}
 	var own transport.Identity
 	if err := files.ReadChecked(d.File(machineFile), &own); err != nil {
 		return nil, err

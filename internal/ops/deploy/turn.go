@@ -246,7 +246,7 @@ func callControl(ctx context.Context, all client.Config, plan *roster.Plan, cont
 	ctx, cancel := context.WithTimeout(ctx, reachTimeout)
 	defer cancel()
 	place := slices.Index(plan.ActiveControls(), control)
-	one, err := client.New(client.Config{Servers: all.Servers[place:][:1], Token: all.Token, CA: all.CA, Generations: all.Generations[min(place, len(all.Generations)):]})
+	one, err := client.New(client.Config{Servers: all.Servers[place:][:1], Token: all.Token, CA: all.CA, Era: all.Era, Generations: all.Generations[min(place, len(all.Generations)):]})
 	if err != nil {
 		return err
 	}

@@ -147,7 +147,7 @@ func (w shareWriter) refreshShare(host string) error {
 // ProveMachine shows the certificate that the caller asks for: a process's, or else the machine's own.
 func (d *Directory) ProveMachine(hello *tls.ClientHelloInfo) (_ *tls.Config, err error) {
 	if slices.Contains(hello.SupportedProtos, lineProtocol) {
-		return d.proveSwitchboard()
+		return d.proveSwitchboard(hello)
 	}
 	var k Keys
 	if who, ok := transport.Addressee(hello.ServerName); ok && slices.Contains(Roles, who.Role) {

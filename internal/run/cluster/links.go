@@ -44,10 +44,10 @@ func (p *Process) Links(h transport.Handler) (_ *transport.Links, err error) {
 	return p.links, nil
 }
 
-// eraTowards goes by the directory on the radio's links, since a radio keeps no revisions.
+// eraTowards goes by the share on the radio's links, since a radio keeps no revisions.
 func (p *Process) eraTowards(called message.Role) int {
 	if called == message.Radio || p.Revisions == nil {
-		return int(p.Era())
+		return int(p.shareEra)
 	}
 	return int(p.Revisions.State().Era)
 }

@@ -95,6 +95,8 @@ type Process struct {
 	Launch    Launch
 	Log       *slog.Logger
 
+	// shareEra is the one in network.json, which a survivor's revisions may have left behind.
+	shareEra revision.Era
 	orders   *json.Decoder
 	troubles atomic.Pointer[fault.Troubles]
 	links    *transport.Links

@@ -62,7 +62,8 @@ func (c *Cluster) obeyPlacement(u deploy.Update, rekeyed []message.Addr) error {
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for i, m := range members {
 		address, wasHere := bound[m.who]
-		changed := address != c.listensAt(m.who) || slices.Contains(rekeyed, m.who) || hearsMore(m.who, before.Layout, d.Plan)
+		changed := address != c.listensAt(m.who) || slices.Contains(rekeyed, m.who) || hearsMore(m.who, before.Layout, d.Plan) ||
+			d.Era() != before.Era() // it has the lost network's addresses
 		group.Go(func() error {
 			failures[i] = c.reseat(ctx, m, wasHere, changed)
 			return nil

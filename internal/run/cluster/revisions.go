@@ -14,6 +14,7 @@ const saveAgainEvery = 2 * time.Second
 // openRevisions gives a storage or control process the revisions on its disk, and those that came with
 // its keys, and the plan that they make.
 func (p *Process) openRevisions() (err error) {
+	p.shareEra = p.Era()
 	var authority ed25519.PublicKey
 	switch p.Self.Role {
 	case message.Storage:
